@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/levada-sync/levada/internal/group"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Engine is the node behind the gateway. Any goroutine may call it.
+type Engine interface {
+	// State is cheap, and never waits for the engine's goroutine.
+	State() State
+	// ConfirmEpoch returns nil if Postgres says that this is its current epoch.
+	ConfirmEpoch(ctx context.Context, id string) error
+	// Join starts serving a group. If the group is already served here, its older socket is closed.
+	Join(a Arrival) (Group, *protocol.Error)
+}
+
+// State is how an Engine is doing.
+type State struct {
+	Ready    bool // it has a copy that has caught up; the fields below are set only then
+	Epoch    row.Epoch
+	Schema   json.RawMessage // Epoch.Schema.Public()
+	SchemaID string
+	Version  uint64
+	Behind   time.Duration
+	Opening  int // views that are waiting to be opened
+}
+
+// Arrival is a client whose token and id were checked, and whose version the engine has reached.
+type Arrival struct {
+	Epoch    string // the one that the client was welcomed to
+	Client   string
+	User     string
+	Claims   query.Values
+	Position protocol.Position
+	Resume   bool           // the replica holds exactly Held at Position; otherwise it is reset
+	Held     protocol.Items // keys
+	Settled  uint64
+	Queries  []protocol.Query
+
+	Socket group.Socket
+	// Record takes a record to store behind the patches, and must not block. It is called when enough has changed,
+	// and after Leave.
+	Record func(*group.Record)
+	// Loaded is called once, when the first patch has been queued or the group has ended without one. It must not block.
+	Loaded func()
+}
+
+// Group is a joined group. One goroutine at a time calls it. It compiles queries on that goroutine, and may block
+// while the engine's queue is full.
+type Group interface {
+	Open(queries []protocol.Query)
+	Close(ids []uint32)
+	Refresh(claims query.Values)
+	// Leave is called once, when the socket has closed for any reason.
+	Leave()
+}

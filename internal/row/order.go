@@ -1,0 +1,180 @@
+package row
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
+// Compare orders two cells of an ordered type as Postgres does, with text by bytes and NULL last.
+func (t *Type) Compare(a, b Cell) int {
+	switch {
+	case a == nil && b == nil:
+		return 0
+	case a == nil:
+		return 1
+	case b == nil:
+		return -1
+	}
+	switch t.Kind {
+	case Int, Date, Time, Timestamp:
+		return cmp.Compare(a.Int(), b.Int())
+	case Float, Numeric, Enum:
+		var x, y [32]byte
+		return bytes.Compare(t.appendAscending(x[:0], a), t.appendAscending(y[:0], b))
+	}
+	return bytes.Compare(a, b)
+}
+
+// Equal reports whether two cells are the same value; NULL equals only NULL.
+func (t *Type) Equal(a, b Cell) bool {
+	if t.Kind == Float || t.Kind == Numeric { // 0 and -0, 1.0 and 1.00
+		return t.Compare(a, b) == 0
+	}
+	return bytes.Equal(a, b) && (a == nil) == (b == nil)
+}
+
+// Compare orders two rows of the table.
+func (t *Table) Compare(order []Sort, a, b Row) int {
+	for _, s := range order {
+		if c := t.Type(s.Column).Compare(a.Cell(s.Column), b.Cell(s.Column)); c != 0 {
+			if s.Desc {
+				return -c
+			}
+			return c
+		}
+	}
+	return 0
+}
+
+// AppendSortKey adds the place of r in the index to dst.
+func (x *Index) AppendSortKey(dst []byte, r Row) []byte {
+	for _, s := range x.Order {
+		dst = x.Table.Type(s.Column).AppendSortKey(dst, r.Cell(s.Column), s.Desc)
+	}
+	return dst
+}
+
+// AppendKeySortKey adds to dst the place, in the primary index, of the row with these key cells.
+func (t *Table) AppendKeySortKey(dst []byte, key Row) []byte {
+	for _, column := range t.Key {
+		var c Cell
+		c, key = key.Next()
+		dst = t.Type(column).AppendSortKey(dst, c, false)
+	}
+	return dst
+}
+
+// AppendSortKey adds bytes to dst that sort as the cell does. Equal values give equal bytes, and no value's bytes are
+// a prefix of another's. The first byte is never 0xff, so appending 0xff to a prefix gives a bound past all its keys.
+func (t *Type) AppendSortKey(dst []byte, c Cell, desc bool) []byte {
+	start := len(dst)
+	dst = t.appendAscending(dst, c)
+	if desc {
+		invert(dst[start:])
+	}
+	return dst
+}
+
+// First bytes of sort keys. Integers use 0x78 to 0x87, for their sign and length.
+const (
+	tagMinusInfinity = 0x10
+	tagNegative      = 0x20
+	tagValue         = 0x80
+	tagPositive      = 0x90
+	tagInfinity      = 0xa0
+	tagNaN           = 0xb0
+	tagNull          = 0xf0
+)
+
+func (t *Type) appendAscending(dst []byte, c Cell) []byte {
+	if c == nil {
+		return append(dst, tagNull)
+	}
+	switch t.Kind {
+	case Int, Date, Time, Timestamp:
+		return appendIntKey(dst, c)
+	case Enum:
+		return appendSmallKey(dst, slices.IndexFunc(t.Labels, func(label string) bool { return label == string(c) }))
+	case Float:
+		return appendFloatKey(dst, c.Float())
+	case Numeric:
+		return appendNumericKey(dst, c)
+	case Bool, UUID:
+		return append(append(dst, tagValue), c...)
+	case Bytes:
+		dst = append(dst, tagValue)
+		for _, b := range c {
+			if dst = append(dst, b); b == 0 {
+				dst = append(dst, 1)
+			}
+		}
+		return append(dst, 0, 0)
+	}
+	return append(append(append(dst, tagValue), c...), 0) // Postgres allows no NUL in text
+}
+
+func appendIntKey(dst []byte, c Cell) []byte {
+	if c[0] >= 0x80 {
+		return append(append(dst, tagValue-byte(len(c))), c...)
+	}
+	return append(append(dst, tagValue-1+byte(len(c))), c...)
+}
+
+func appendSmallKey(dst []byte, v int) []byte {
+	var cell [8]byte
+	return appendIntKey(dst, AppendInt(cell[:0], int64(v)))
+}
+
+func appendFloatKey(dst []byte, v float64) []byte {
+	switch {
+	case math.IsNaN(v):
+		return append(dst, tagNaN)
+	case v == 0:
+		return append(dst, tagValue)
+	case v < 0:
+		return binary.BigEndian.AppendUint64(append(dst, tagNegative), ^math.Float64bits(v))
+	}
+	return binary.BigEndian.AppendUint64(append(dst, tagPositive), math.Float64bits(v))
+}
+
+// appendNumericKey writes the sign, the decimal exponent and the significant digits.
+func appendNumericKey(dst []byte, text []byte) []byte {
+	switch string(text) {
+	case "NaN":
+		return append(dst, tagNaN)
+	case "Infinity":
+		return append(dst, tagInfinity)
+	case "-Infinity":
+		return append(dst, tagMinusInfinity)
+	}
+	text, negative := bytes.CutPrefix(text, []byte("-"))
+	whole, fraction, _ := bytes.Cut(text, []byte("."))
+	whole, fraction = bytes.TrimLeft(whole, "0"), bytes.TrimRight(fraction, "0")
+	exponent := len(whole)
+	switch {
+	case len(whole) == 0 && len(fraction) == 0:
+		return append(dst, tagValue)
+	case len(whole) == 0:
+		significant := bytes.TrimLeft(fraction, "0")
+		exponent, fraction = len(significant)-len(fraction), significant
+	case len(fraction) == 0:
+		whole = bytes.TrimRight(whole, "0")
+	}
+	start := len(dst)
+	dst = appendSmallKey(append(dst, tagPositive), exponent)
+	dst = append(append(append(dst, whole...), fraction...), 0)
+	if negative {
+		invert(dst[start:])
+		dst[start] = tagNegative
+	}
+	return dst
+}
+
+func invert(b []byte) {
+	for i := range b {
+		b[i] = ^b[i]
+	}
+}

@@ -1,0 +1,37 @@
+package row
+
+import "time"
+
+// Epoch is one unbroken history of one database, under one schema.
+type Epoch struct {
+	ID     string
+	Schema *Schema
+}
+
+// Transaction is one commit in Postgres, or one piece of a commit that is too large to hold at once.
+type Transaction struct {
+	Version uint64    // the commit's end position
+	Time    time.Time // the commit's timestamp
+	More    bool      // further pieces of the same commit follow
+	Ops     []Op
+}
+
+// OpKind is what an Op does.
+type OpKind uint8
+
+// The kinds of Op.
+const (
+	Insert OpKind = 1 + iota
+	Update
+	Delete
+	Truncate
+)
+
+// Op is one change as Postgres reports it: without the old row, and perhaps without large values that stayed the same.
+type Op struct {
+	Kind  OpKind
+	Table uint32
+	Key   Row   // of the row deleted; for an update, the old key, or nil if Row has it
+	Row   Row   // for an insert or update
+	Kept  []int // ascending columns that are NULL in Row, and keep the value they had
+}

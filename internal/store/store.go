@@ -1,0 +1,60 @@
+// Package store is the node's copy: every synced row and its indexes, at one version.
+//
+// One goroutine applies transactions. Any number read snapshots, each through a Reader of its own.
+package store
+
+import (
+	"time"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Stored is a row with the version that last changed it. The zero value is no row.
+type Stored struct {
+	Row     row.Row
+	Version uint64
+}
+
+// Snapshot is the copy as it stood after one tick. Taking and holding one is cheap.
+type Snapshot interface {
+	// Reader returns a reader for one goroutine, to be closed before its holder releases the snapshot.
+	Reader() Reader
+	// Retain adds a holder. Each holder, the first included, calls Release once.
+	Retain()
+	Release()
+}
+
+// Reader reads a snapshot. The rows that it returns stay valid, and must not be changed, until it is closed.
+// It keeps none of the keys that it is given.
+type Reader interface {
+	// Get returns the row with this sort key in the table's primary index.
+	Get(t *row.Table, sortKey []byte) (Stored, bool)
+	// Scan returns the rows whose sort keys in the index are in [low, high). Any number of cursors may be open.
+	Scan(index *row.Index, low, high []byte, reverse bool) Cursor
+	// Close reports the first failed read. A read that fails finds nothing, so no answer counts until Close returns nil.
+	Close() error
+}
+
+// Cursor is one scan.
+type Cursor interface {
+	Next() (Stored, bool)
+	Close()
+}
+
+// Change is the net effect of a tick on one key. Old and New have the same key cells, and at most one of them is no row.
+// They can be equal but for their versions: another node's client may hold what the row was in between.
+type Change struct {
+	Table    *row.Table
+	Old, New Stored
+}
+
+// Tick is one step of the copy. Its rows are never changed or reused.
+type Tick struct {
+	Version uint64    // of its last transaction
+	Time    time.Time // when that committed
+	More    bool      // it ends inside that transaction, so nobody may be shown its state
+
+	Changes   []Change     // at most one for each key; none for a table in Truncated
+	Truncated []*row.Table // anything in these may have changed
+	Snapshot  Snapshot     // the receiver releases it
+}

@@ -1,0 +1,78 @@
+package protocol
+
+import "fmt"
+
+// Code names why a socket was closed, a query refused or a write rejected.
+type Code string
+
+// Codes that close a socket.
+const (
+	Unavailable   Code = "unavailable"
+	Overloaded    Code = "overloaded"
+	Draining      Code = "draining"
+	Behind        Code = "behind"
+	Slow          Code = "slow"
+	NewEpoch      Code = "new_epoch"
+	WriteGap      Code = "write_gap"
+	Internal      Code = "internal" // may also refuse a query
+	TokenExpired  Code = "token_expired"
+	BadResume     Code = "bad_resume"
+	LedgerBehind  Code = "ledger_behind"
+	ClientExpired Code = "client_expired"
+	BadMessage    Code = "bad_message"
+	TooLarge      Code = "too_large"
+	Unauthorized  Code = "unauthorized"
+	WrongUser     Code = "wrong_user"
+	Replaced      Code = "replaced"
+	OldProtocol   Code = "old_protocol"
+)
+
+// Codes that refuse a query.
+const (
+	BadQuery   Code = "bad_query"
+	OverBudget Code = "over_budget"
+)
+
+// Codes that reject a write.
+const (
+	Forbidden  Code = "forbidden"
+	BadWrite   Code = "bad_write"
+	NotFound   Code = "not_found"
+	Constraint Code = "constraint"
+	Mutator    Code = "mutator"
+)
+
+// Action is what a client does after an Error.
+type Action string
+
+// The actions.
+const (
+	Retry  Action = "retry"
+	Resync Action = "resync"
+	Stop   Action = "stop"
+)
+
+// Error is the last message of a socket. Without its Action, it is also why a query was refused or a write rejected.
+type Error struct {
+	Code    Code   `json:"code"`
+	Action  Action `json:"action"`
+	Message string `json:"message"`
+	RetryMS int64  `json:"retry_ms,omitempty"`
+}
+
+// Errorf makes an Error with the action that belongs to its code.
+func Errorf(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Action: code.action(), Message: fmt.Sprintf(format, args...)}
+}
+
+func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
+
+func (c Code) action() Action {
+	switch c {
+	case Unavailable, Overloaded, Draining, Behind, Slow, NewEpoch, WriteGap, Internal, TokenExpired:
+		return Retry
+	case BadResume, LedgerBehind, ClientExpired:
+		return Resync
+	}
+	return Stop
+}

@@ -1,0 +1,214 @@
+// Package protocol is what a client and a node say to each other, as docs/protocol.md specifies it.
+// It holds formats only: no sockets and no state, so any goroutine may use it.
+package protocol
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+)
+
+// Version is the protocol version that this package speaks.
+const Version = 1
+
+// Limits that a node enforces on a client.
+const (
+	MaxMessageBytes  = 1 << 20
+	MaxHelloBytes    = 16 << 20 // also for Keys
+	MaxPendingWrites = 256
+)
+
+// Position says where a replica stands.
+type Position struct {
+	Epoch   string `json:"epoch"`
+	Version uint64 `json:"version"`
+	Step    uint64 `json:"step"`
+}
+
+// Message is one JSON text frame.
+type Message interface{ messageType() string }
+
+// Hello is a client's first message.
+type Hello struct {
+	Protocol int      `json:"protocol"`
+	Token    string   `json:"token"`
+	Queries  []Query  `json:"queries,omitempty"`
+	Client   string   `json:"client,omitempty"`
+	Schema   string   `json:"schema,omitempty"`
+	Position Position `json:"position,omitzero"`
+	Held     *Held    `json:"held,omitempty"`
+	Settled  uint64   `json:"settled,omitempty"`
+}
+
+// Held tells a node which keys a resuming replica has, relative to the group's record unless All is set.
+type Held struct {
+	Digest uint32 `json:"digest"`
+	All    bool   `json:"all,omitempty"`
+	Gained Items  `json:"gained,omitempty"`
+	Lost   Items  `json:"lost,omitempty"`
+}
+
+// Query is one opening of a query.
+type Query struct {
+	ID     uint32                     `json:"id"`
+	Query  json.RawMessage            `json:"query"`
+	Params map[string]json.RawMessage `json:"params,omitempty"`
+}
+
+// Keys answers NeedKeys.
+type Keys struct {
+	Keys Items `json:"keys"`
+}
+
+// Open starts syncing queries.
+type Open struct {
+	Queries []Query `json:"queries"`
+}
+
+// Close starts the grace period of queries.
+type Close struct {
+	IDs []uint32 `json:"ids"`
+}
+
+// Write is one transaction: row operations, or a named mutator.
+type Write struct {
+	ID      uint64          `json:"id"`
+	Settled uint64          `json:"settled,omitempty"`
+	Ops     []Op            `json:"ops,omitempty"`
+	Mutator string          `json:"mutator,omitempty"`
+	Args    json.RawMessage `json:"args,omitempty"`
+}
+
+// Op is a row operation. Exactly one of its first four fields names a table.
+type Op struct {
+	Insert string                     `json:"insert,omitempty"`
+	Update string                     `json:"update,omitempty"`
+	Upsert string                     `json:"upsert,omitempty"`
+	Delete string                     `json:"delete,omitempty"`
+	Row    map[string]json.RawMessage `json:"row"`
+}
+
+// Token replaces the token of a live socket.
+type Token struct {
+	Token string `json:"token"`
+}
+
+// Welcome is a node's first message.
+type Welcome struct {
+	Client   string          `json:"client"`
+	Epoch    string          `json:"epoch"`
+	SchemaID string          `json:"schema_id"`
+	Schema   json.RawMessage `json:"schema,omitempty"`
+	BeatMS   int64           `json:"beat_ms"`
+	GraceMS  int64           `json:"grace_ms"`
+}
+
+// NeedKeys asks a resuming client for all its keys.
+type NeedKeys struct{}
+
+// Stored says that the group's record is durable up to a step.
+type Stored struct {
+	Step uint64 `json:"step"`
+}
+
+// Beat shows that a node is alive, and how stale it is.
+type Beat struct {
+	BehindMS int64 `json:"behind_ms"`
+}
+
+// Unknown is a message of a type that this version does not have.
+type Unknown struct{ Type string }
+
+// Readiness is the body of GET /ready.
+type Readiness struct {
+	Ready    bool   `json:"ready"`
+	Epoch    string `json:"epoch"`
+	Version  uint64 `json:"version"`
+	BehindMS int64  `json:"behind_ms"`
+	Clients  int    `json:"clients"`
+}
+
+func (*Hello) messageType() string     { return "hello" }
+func (*Keys) messageType() string      { return "keys" }
+func (*Open) messageType() string      { return "open" }
+func (*Close) messageType() string     { return "close" }
+func (*Write) messageType() string     { return "write" }
+func (*Token) messageType() string     { return "token" }
+func (*Welcome) messageType() string   { return "welcome" }
+func (*NeedKeys) messageType() string  { return "need_keys" }
+func (*Stored) messageType() string    { return "stored" }
+func (*Beat) messageType() string      { return "beat" }
+func (*Error) messageType() string     { return "error" }
+func (u *Unknown) messageType() string { return u.Type }
+
+func newMessage(name string) Message {
+	switch name {
+	case "hello":
+		return new(Hello)
+	case "keys":
+		return new(Keys)
+	case "open":
+		return new(Open)
+	case "close":
+		return new(Close)
+	case "write":
+		return new(Write)
+	case "token":
+		return new(Token)
+	case "welcome":
+		return new(Welcome)
+	case "need_keys":
+		return new(NeedKeys)
+	case "stored":
+		return new(Stored)
+	case "beat":
+		return new(Beat)
+	case "error":
+		return new(Error)
+	}
+	return nil
+}
+
+// Marshal returns the text frame for m. It fails only if a json.RawMessage in m is not JSON.
+func Marshal(m Message) ([]byte, error) {
+	body, err := json.Marshal(m)
+	if err != nil {
+		return nil, err
+	}
+	frame := make([]byte, 0, len(body)+24)
+	frame = append(append(append(frame, `{"type":"`...), m.messageType()...), '"')
+	if len(body) > len("{}") {
+		frame = append(frame, ',')
+	}
+	return append(frame, body[1:]...), nil
+}
+
+// Unmarshal reads a text frame. The result shares no memory with it.
+func Unmarshal(frame []byte) (Message, error) {
+	name, err := typeOf(frame)
+	if err != nil {
+		return nil, fmt.Errorf("a message must be a JSON object with a type: %w", err)
+	}
+	m := newMessage(name)
+	if m == nil {
+		return &Unknown{Type: name}, nil
+	}
+	if err := json.Unmarshal(frame, m); err != nil {
+		return nil, fmt.Errorf("%s message: %w", name, err)
+	}
+	return m, nil
+}
+
+// typeOf spares a pass over the frame when the type comes first, as our clients send it.
+func typeOf(frame []byte) (string, error) {
+	if rest, ok := bytes.CutPrefix(frame, []byte(`{"type":"`)); ok {
+		if name, _, ok := bytes.Cut(rest, []byte(`"`)); ok && !bytes.ContainsRune(name, '\\') {
+			return string(name), nil
+		}
+	}
+	var head struct {
+		Type string `json:"type"`
+	}
+	err := json.Unmarshal(frame, &head)
+	return head.Type, err
+}

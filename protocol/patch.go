@@ -1,0 +1,147 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// Patch takes a replica from one position to the next, all or nothing.
+type Patch struct {
+	First  bool // of its socket; Queries then lists every query that is synced
+	Reset  bool // the replica is emptied before Puts
+	Claims bool // the rows follow the latest token
+
+	FromVersion uint64
+	FromStep    uint64
+	Version     uint64
+	Digest      uint32 // of all rows afterwards
+
+	Queries []QueryState
+	Ledger  *Ledger
+
+	Deletes     Items // keys
+	DeleteCount int
+	Puts        Items // rows
+	PutCount    int
+}
+
+// State is what became of a query.
+type State byte
+
+// The states.
+const (
+	Complete State = 1 + iota
+	Refused
+	Dropped
+)
+
+// QueryState reports that a query entered a state. Only a refusal has a Code and a Message.
+type QueryState struct {
+	ID      uint32
+	State   State
+	Code    Code
+	Message string
+}
+
+// Ledger settles every write up to Last: all were saved except those listed.
+type Ledger struct {
+	Last     uint64
+	Rejected []Rejection
+}
+
+// Rejection says why a write was not applied. The ledger in Postgres holds a JSON list of these.
+type Rejection struct {
+	ID      uint64 `json:"id"`
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+}
+
+const patchFrame = 1
+
+const (
+	flagFirst = 1 << iota
+	flagReset
+	flagLedger
+	flagClaims
+)
+
+func flag(set bool, bit byte) byte {
+	if set {
+		return bit
+	}
+	return 0
+}
+
+// Append adds the patch's binary frame to dst.
+func (p *Patch) Append(dst []byte) []byte {
+	dst = append(dst, patchFrame,
+		flag(p.First, flagFirst)|flag(p.Reset, flagReset)|flag(p.Ledger != nil, flagLedger)|flag(p.Claims, flagClaims))
+	dst = binary.AppendUvarint(dst, p.FromVersion)
+	dst = binary.AppendUvarint(dst, p.FromStep)
+	dst = binary.AppendUvarint(dst, p.Version)
+	dst = binary.LittleEndian.AppendUint32(dst, p.Digest)
+	dst = binary.AppendUvarint(dst, uint64(len(p.Queries)))
+	for _, q := range p.Queries {
+		dst = append(binary.AppendUvarint(dst, uint64(q.ID)), byte(q.State))
+		if q.State == Refused {
+			dst = appendReason(dst, q.Code, q.Message)
+		}
+	}
+	if p.Ledger != nil {
+		dst = binary.AppendUvarint(dst, p.Ledger.Last)
+		dst = binary.AppendUvarint(dst, uint64(len(p.Ledger.Rejected)))
+		for _, r := range p.Ledger.Rejected {
+			dst = appendReason(binary.AppendUvarint(dst, r.ID), r.Code, r.Message)
+		}
+	}
+	dst = append(binary.AppendUvarint(dst, uint64(p.DeleteCount)), p.Deletes...)
+	return append(binary.AppendUvarint(dst, uint64(p.PutCount)), p.Puts...)
+}
+
+func appendReason(dst []byte, code Code, message string) []byte {
+	dst = append(binary.AppendUvarint(dst, uint64(len(code))), code...)
+	return append(binary.AppendUvarint(dst, uint64(len(message))), message...)
+}
+
+// ErrBadPatch is returned for a binary frame that is not a patch.
+var ErrBadPatch = errors.New("malformed patch")
+
+// Decode reads a binary frame into p, whose Deletes and Puts then point into the frame.
+func (p *Patch) Decode(frame []byte) error {
+	if len(frame) < 2 || frame[0] != patchFrame {
+		return ErrBadPatch
+	}
+	flags, r := frame[1], reader{rest: frame[2:]}
+	*p = Patch{First: flags&flagFirst != 0, Reset: flags&flagReset != 0, Claims: flags&flagClaims != 0}
+	p.FromVersion, p.FromStep, p.Version = r.uvarint(), r.uvarint(), r.uvarint()
+	if digest := r.take(4); !r.bad {
+		p.Digest = binary.LittleEndian.Uint32(digest)
+	}
+	for n := r.uvarint(); n > 0 && !r.bad; n-- {
+		p.Queries = append(p.Queries, r.queryState())
+	}
+	if flags&flagLedger != 0 {
+		p.Ledger = &Ledger{Last: r.uvarint()}
+		for n := r.uvarint(); n > 0 && !r.bad; n-- {
+			p.Ledger.Rejected = append(p.Ledger.Rejected, Rejection{r.uvarint(), Code(r.string()), r.string()})
+		}
+	}
+	p.Deletes, p.DeleteCount = r.items()
+	p.Puts, p.PutCount = r.items()
+	if r.bad || len(r.rest) > 0 {
+		return ErrBadPatch
+	}
+	return nil
+}
+
+func (r *reader) queryState() QueryState {
+	q := QueryState{ID: r.id(), State: State(r.uvarint())}
+	switch q.State {
+	case Refused:
+		q.Code, q.Message = Code(r.string()), r.string()
+	case Complete, Dropped:
+	default:
+		r.fail()
+	}
+	return q
+}
