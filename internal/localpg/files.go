@@ -1,0 +1,135 @@
+package localpg
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+)
+
+const nobody = 65534
+
+// FindBinaries returns the first folder that has initdb and postgres, of: $LEVADA_PG_BIN, those on the PATH, Debian's,
+// and .tools/postgres/bin in or above the working directory or the folder of this program.
+func FindBinaries() (string, error) {
+	if dir := os.Getenv("LEVADA_PG_BIN"); dir != "" {
+		if !hasBinaries(dir) {
+			return "", fmt.Errorf("LEVADA_PG_BIN is %s, which lacks initdb or postgres", dir)
+		}
+		return filepath.Abs(dir)
+	}
+	debian, _ := filepath.Glob("/usr/lib/postgresql/[1-9][0-9]/bin")
+	slices.Reverse(debian)
+	candidates := slices.Concat(filepath.SplitList(os.Getenv("PATH")), debian, inCheckout("postgres"))
+	if i := slices.IndexFunc(candidates, hasBinaries); i >= 0 {
+		return filepath.Abs(candidates[i])
+	}
+	return "", errors.New("no Postgres binaries found: run scripts/postgres.sh, or set LEVADA_PG_BIN to their folder")
+}
+
+func inCheckout(tool string) (dirs []string) {
+	here, _ := os.Getwd()
+	program, _ := os.Executable()
+	for _, dir := range []string{here, filepath.Dir(program)} {
+		for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+			dirs = append(dirs, filepath.Join(dir, ".tools", tool, "bin"))
+		}
+	}
+	return dirs
+}
+
+func hasBinaries(dir string) bool {
+	_, noInitdb := os.Stat(filepath.Join(dir, "initdb"))
+	_, noPostgres := os.Stat(filepath.Join(dir, "postgres"))
+	return noInitdb == nil && noPostgres == nil
+}
+
+// prepare returns a Server whose folder and binaries its owner can reach.
+func prepare(options Options) (s *Server, err error) {
+	options.Listen = cmp.Or(options.Listen, loopback)
+	if options.Bin == "" {
+		if options.Bin, err = FindBinaries(); err != nil {
+			return nil, err
+		}
+	}
+	s = &Server{options: options}
+	if os.Geteuid() == 0 {
+		s.owner = &syscall.Credential{Uid: nobody, Gid: nobody}
+	}
+	if s.dir, err = s.makeDir(); err != nil {
+		return nil, err
+	}
+	if err = s.own(s.dir); err != nil {
+		return nil, err
+	}
+	if !s.reachable(options.Bin) {
+		err = s.copyBinaries()
+	}
+	return s, err
+}
+
+// makeDir never loosens the permissions of a folder that is not ours, such as /root. If one of those hides
+// Options.Dir from the owner, the data goes to the temporary folder, and Options.Dir gets a link to it.
+func (s *Server) makeDir() (string, error) {
+	if s.options.Dir == "" {
+		return os.MkdirTemp("", "levada-pg-")
+	}
+	dir, err := filepath.Abs(s.options.Dir)
+	if err != nil {
+		return "", err
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil || s.reachable(filepath.Dir(dir)) {
+		return dir, err
+	}
+	link := filepath.Join(dir, "moved")
+	if moved, err := filepath.EvalSymlinks(link); err == nil {
+		return moved, nil
+	}
+	moved, err := os.MkdirTemp("", "levada-pg-")
+	if err != nil {
+		return "", err
+	}
+	return moved, errors.Join(os.RemoveAll(link), os.Symlink(moved, link))
+}
+
+func (s *Server) reachable(dir string) bool {
+	if s.owner == nil {
+		return true
+	}
+	dir, err := filepath.EvalSymlinks(dir)
+	for ; err == nil && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if info, err := os.Stat(dir); err != nil || info.Mode()&0o001 == 0 {
+			return false
+		}
+	}
+	return err == nil
+}
+
+// copyBinaries takes the whole installation, since Postgres finds its libraries and templates beside bin.
+func (s *Server) copyBinaries() error {
+	install := filepath.Join(s.dir, "install")
+	if err := os.RemoveAll(install); err != nil {
+		return err
+	}
+	if output, err := exec.Command("cp", "-R", filepath.Dir(s.options.Bin)+"/.", install).CombinedOutput(); err != nil {
+		return fmt.Errorf("copying Postgres to where an unprivileged user can run it: %w\n%s", err, output)
+	}
+	s.options.Bin = filepath.Join(install, filepath.Base(s.options.Bin))
+	return nil
+}
+
+func (s *Server) own(path string) error {
+	if s.owner == nil {
+		return nil
+	}
+	return os.Lchown(path, int(s.owner.Uid), int(s.owner.Gid))
+}
+
+func (s *Server) writeFile(name, text string) error {
+	path := filepath.Join(s.DataDir(), name)
+	return errors.Join(os.WriteFile(path, []byte(text), 0o600), s.own(path))
+}
