@@ -1,0 +1,16 @@
+//go:build !linux
+
+package devcluster
+
+import (
+	"errors"
+	"os/exec"
+)
+
+// startChild leaves the child in our process group, so that at least a terminal's signals reach it.
+func startChild(cmd *exec.Cmd, cpus []int) error {
+	if len(cpus) > 0 {
+		return errors.New("pinning a process to CPUs needs Linux")
+	}
+	return cmd.Start()
+}
