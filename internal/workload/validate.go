@@ -1,0 +1,243 @@
+package workload
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// name is a mention of a table, or of one of its columns, for Check to look up.
+type name struct{ place, table, column string }
+
+// validator walks workload.json, and collects its mistakes, names and params.
+type validator struct {
+	mistakes []error
+	names    []name
+	params   map[string]string // of the query or write being walked; nil in a rule, which has none
+}
+
+var operators = []string{"=", "!=", "<", "<=", ">", ">=", "in", "like", "ilike", "is", "is not"}
+
+func (v *validator) fail(place, format string, args ...any) {
+	v.mistakes = append(v.mistakes, fmt.Errorf("%s: %s: %s", manifest, place, fmt.Sprintf(format, args...)))
+}
+
+func (w *Workload) validate() error {
+	v := new(validator)
+	if w.Clients <= 0 {
+		v.fail("clients", "must be a positive number")
+	}
+	if w.GraceS != nil && *w.GraceS < 0 {
+		v.fail("grace_s", "must not be negative")
+	}
+	for _, table := range slices.Sorted(maps.Keys(w.Rules)) {
+		v.names = append(v.names, name{"rules." + table, table, ""})
+		if rule := w.Rules[table].Read; rule != nil {
+			v.cond("rules."+table+".read", table, decode(rule))
+		}
+		if rule := w.Rules[table].Write; rule != nil {
+			v.cond("rules."+table+".write", table, decode(rule))
+		}
+	}
+	v.panes(w)
+	for i, d := range w.DirectWrites {
+		if d == nil || d.PerS < 0 || d.EveryS < 0 || d.PerS > 0 && d.EveryS > 0 {
+			v.fail(fmt.Sprintf("direct_writes[%d]", i), "needs a script, and a positive per_s or every_s but not both")
+		}
+	}
+	for i, write := range w.ClientWrites {
+		v.clientWrite(fmt.Sprintf("client_writes[%d]", i), write, w.Panes)
+	}
+	w.names = v.names
+	return errors.Join(v.mistakes...)
+}
+
+func (v *validator) panes(w *Workload) {
+	params := map[string]map[string]string{}
+	for _, query := range slices.Sorted(maps.Keys(w.Queries)) {
+		v.params = map[string]string{}
+		v.query("queries."+query, "", decode(w.Queries[query]))
+		params[query] = v.params
+		var compact bytes.Buffer
+		_ = json.Compact(&compact, w.Queries[query]) // it was decoded from JSON
+		w.Queries[query] = compact.Bytes()
+	}
+	if len(w.Panes) == 0 {
+		v.fail("panes", "there are none, so no client would open a query")
+	}
+	for _, name := range w.PaneNames() {
+		pane := w.Panes[name]
+		if pane == nil || len(pane.Queries) == 0 || pane.EveryS < 0 {
+			v.fail("panes."+name, "needs queries, and every_s must not be negative")
+			delete(w.Panes, name)
+			continue
+		}
+		pane.params = map[string]string{}
+		for i, query := range pane.Queries {
+			if params[query] == nil {
+				v.fail(fmt.Sprintf("panes.%s.queries[%d]", name, i), "there is no query %q", query)
+			}
+			maps.Copy(pane.params, params[query])
+		}
+	}
+}
+
+// decode reads JSON that is known to be well formed.
+func decode(text json.RawMessage) (value any) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	_ = decoder.Decode(&value)
+	return value
+}
+
+// query checks a query, or a subquery if it has a parent table.
+func (v *validator) query(place, parent string, value any) {
+	q, _ := value.(map[string]any)
+	table, _ := q["from"].(string)
+	if table == "" {
+		v.fail(place, `a query is an object with a table's name in "from"`)
+		return
+	}
+	v.names = append(v.names, name{place + ".from", table, ""})
+	if (q["on"] != nil) != (parent != "") {
+		v.fail(place, `a subquery needs "on", and only a subquery may have it`)
+		return
+	}
+	for _, field := range slices.Sorted(maps.Keys(q)) {
+		at := place + "." + field
+		switch field {
+		case "from":
+		case "where":
+			v.cond(at, table, q[field])
+		case "order":
+			v.order(at, table, q[field])
+		case "limit":
+			limit, _ := q[field].(json.Number)
+			if n, err := limit.Int64(); err != nil || n < 0 {
+				v.fail(at, "must be a whole number, 0 or more")
+			}
+		case "on":
+			v.each(at, q[field], func(at, child string, value any) {
+				v.column(at, table, child)
+				v.column(at, parent, value)
+			})
+		case "after":
+			v.each(at, q[field], func(at, column string, value any) {
+				v.column(at, table, column)
+				v.value(at, value)
+			})
+		case "related":
+			v.each(at, q[field], func(at, _ string, value any) { v.query(at, table, value) })
+		default:
+			v.fail(at, "a query has no such field")
+		}
+	}
+}
+
+func (v *validator) each(place string, value any, visit func(place, key string, value any)) {
+	object, ok := value.(map[string]any)
+	if !ok {
+		v.fail(place, "must be an object")
+	}
+	for _, key := range slices.Sorted(maps.Keys(object)) {
+		visit(place+"."+key, key, object[key])
+	}
+}
+
+func (v *validator) column(place, table string, value any) {
+	if column, _ := value.(string); column != "" {
+		v.names = append(v.names, name{place, table, column})
+	} else {
+		v.fail(place, "%v is not the name of a column", value)
+	}
+}
+
+func (v *validator) order(place, table string, value any) {
+	sorts, ok := value.([]any)
+	if !ok {
+		v.fail(place, "must be a list")
+	}
+	for i, sort := range sorts {
+		at := fmt.Sprintf("%s[%d]", place, i)
+		if pair, _ := sort.([]any); len(pair) == 2 && (pair[1] == "asc" || pair[1] == "desc") {
+			v.column(at, table, pair[0])
+		} else {
+			v.fail(at, `must be [COLUMN, "asc" or "desc"]`)
+		}
+	}
+}
+
+func (v *validator) cond(place, table string, value any) {
+	switch c := value.(type) {
+	case bool:
+		return
+	case []any:
+		if len(c) == 3 {
+			v.test(place, table, c)
+			return
+		}
+	case map[string]any:
+		if len(c) == 1 && v.compound(place, table, c) {
+			return
+		}
+	}
+	v.fail(place, `a condition is true, false, [COLUMN, OPERATOR, VALUE], or one of "and", "or", "not" and "exists"`)
+}
+
+func (v *validator) test(place, table string, test []any) {
+	v.column(place, table, test[0])
+	operator, _ := test[1].(string)
+	_, isList := test[2].([]any)
+	_, isNamed := test[2].(map[string]any)
+	if !slices.Contains(operators, operator) {
+		v.fail(place, "the operator %v is not one of %q", test[1], operators)
+	} else if operator == "in" && !isList && !isNamed {
+		v.fail(place, `"in" needs a list`)
+	}
+	v.value(place, test[2])
+}
+
+func (v *validator) compound(place, table string, c map[string]any) bool {
+	for _, word := range []string{"and", "or"} {
+		if parts, ok := c[word].([]any); ok {
+			for i, part := range parts {
+				v.cond(fmt.Sprintf("%s.%s[%d]", place, word, i), table, part)
+			}
+			return true
+		}
+	}
+	if negated, ok := c["not"]; ok {
+		v.cond(place+".not", table, negated)
+		return true
+	}
+	subquery, ok := c["exists"]
+	if ok {
+		v.query(place+".exists", table, subquery)
+	}
+	return ok
+}
+
+func (v *validator) value(place string, value any) {
+	if list, ok := value.([]any); ok {
+		for _, element := range list {
+			v.value(place, element)
+		}
+	}
+	object, ok := value.(map[string]any)
+	if !ok {
+		return
+	}
+	param, _ := object["param"].(string)
+	claim, _ := object["auth"].(string)
+	switch {
+	case len(object) != 1 || param == "" && claim == "":
+		v.fail(place, `a value is a literal, {"param": NAME} or {"auth": CLAIM}`)
+	case param != "" && v.params == nil:
+		v.fail(place, "only a query or a write with a pane has params")
+	case param != "":
+		v.params[param] = place
+	}
+}
