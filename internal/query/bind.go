@@ -1,0 +1,157 @@
+package query
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Bind fills in the params and claims. A claim that is missing, or not of its column's type, is NULL.
+func (t *Template) Bind(params, claims Values) (*Query, error) {
+	b := binder{params: params, claims: claims}
+	q := b.query(t.root)
+	if b.err != nil {
+		return nil, b.err
+	}
+	return q, nil
+}
+
+// binder keeps the first mistake, and carries on with NULL.
+type binder struct {
+	params, claims Values
+	err            error
+}
+
+func (b *binder) fail(format string, args ...any) {
+	if b.err == nil {
+		b.err = fmt.Errorf(format, args...)
+	}
+}
+
+func (b *binder) query(t *queryTemplate) *Query {
+	q := t.Query
+	q.Where = b.cond(t.where)
+	for _, r := range t.related {
+		q.Related = append(q.Related, Related{r.name, b.query(r.query)})
+	}
+	return &q
+}
+
+func (b *binder) cond(t *condTemplate) *Cond {
+	switch t.op {
+	case True, False:
+		return constant(t.op == True)
+	case And, Or:
+		parts := make([]*Cond, len(t.parts))
+		for i, p := range t.parts {
+			parts[i] = b.cond(p)
+		}
+		return combine(t.op, parts...)
+	case Exists, NotExists:
+		where := b.cond(t.query.where)
+		if t.query.Limit == 0 {
+			where = never
+		}
+		return exists(t.op, t.rule, t.query.Table, t.query.On, where)
+	case After:
+		c := &Cond{Op: After, Order: t.order}
+		for i, s := range t.order {
+			c.Values = append(c.Values, b.value(t.operands[i], t.table.Type(s.Column)))
+		}
+		return c
+	case In, NotIn:
+		return b.membership(t)
+	}
+	return b.comparison(t)
+}
+
+func (b *binder) comparison(t *condTemplate) *Cond {
+	value := b.value(t.operands[0], t.operandType())
+	switch {
+	case value == nil && t.is:
+		return &Cond{Op: choose(t.op == NotEqual, IsNull, NotNull), Column: t.column}
+	case value == nil:
+		return never
+	case t.isPattern() && len(value) > MaxPattern:
+		b.fail("%w: a pattern is over %d bytes", ErrShape, MaxPattern)
+	case t.isPattern() && endsInEscape(value):
+		b.fail("a pattern must not end with a backslash")
+	}
+	c := &Cond{Op: t.op, Column: t.column, Values: []row.Cell{value}}
+	if t.is && t.op == NotEqual {
+		return combine(Or, c, &Cond{Op: IsNull, Column: t.column})
+	}
+	return c
+}
+
+func (b *binder) membership(t *condTemplate) *Cond {
+	var values []row.Cell
+	columnType := t.operandType()
+	if t.list {
+		values = b.list(t.operands[0], columnType)
+	} else {
+		for _, v := range t.operands {
+			values = append(values, b.value(v, columnType))
+		}
+	}
+	if len(values) > MaxListLength {
+		b.fail("%w: a list has over %d values", ErrShape, MaxListLength)
+	}
+	slices.SortFunc(values, columnType.Compare)
+	values = slices.CompactFunc(values, columnType.Equal)
+	if n := len(values); n > 0 && values[n-1] == nil {
+		if values = values[:n-1]; t.op == NotIn {
+			return never // nothing is known to differ from NULL
+		}
+	}
+	switch len(values) {
+	case 0:
+		return constant(t.op == NotIn)
+	case 1:
+		return &Cond{Op: choose(t.op == NotIn, Equal, NotEqual), Column: t.column, Values: values}
+	}
+	return &Cond{Op: t.op, Column: t.column, Values: values}
+}
+
+func (b *binder) text(v operand) json.RawMessage {
+	if v.source == fromClaim {
+		return b.claims[v.name]
+	}
+	text, ok := b.params[v.name]
+	if !ok {
+		b.fail("the param %.60q is missing", v.name)
+	}
+	return text
+}
+
+func (b *binder) value(v operand, t *row.Type) row.Cell {
+	if v.source == fromLiteral {
+		return v.literal
+	}
+	return b.parse(v, b.text(v), t)
+}
+
+func (b *binder) parse(v operand, text []byte, t *row.Type) row.Cell {
+	c, err := t.ParseJSON(text)
+	if err != nil && v.source == fromParam {
+		b.fail("the param %.60q: %w", v.name, err)
+	}
+	return c
+}
+
+// list reads a param or claim for "in". A single value is a list of one.
+func (b *binder) list(v operand, t *row.Type) []row.Cell {
+	var items []json.RawMessage
+	if v.source == fromLiteral || !bytes.HasPrefix(bytes.TrimSpace(b.text(v)), []byte("[")) ||
+		json.Unmarshal(b.text(v), &items) != nil {
+		return []row.Cell{b.value(v, t)}
+	}
+	values := make([]row.Cell, len(items))
+	for i, item := range items {
+		values[i] = b.parse(v, item, t)
+	}
+	return values
+}

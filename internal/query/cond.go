@@ -1,0 +1,122 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+var (
+	always = &Cond{Op: True}
+	never  = &Cond{Op: False}
+)
+
+func constant(truth bool) *Cond {
+	if truth {
+		return always
+	}
+	return never
+}
+
+// combine makes a canonical And or Or: flat, without constants or repeats, and sorted, which puts cheap parts first.
+func combine(op Op, parts ...*Cond) *Cond {
+	neutral := constant(op == And)
+	flat := make([]*Cond, 0, len(parts))
+	for _, p := range parts {
+		switch p.Op {
+		case neutral.Op:
+		case True, False:
+			return p
+		case op:
+			flat = append(flat, p.Parts...)
+		default:
+			flat = append(flat, p)
+		}
+	}
+	slices.SortFunc(flat, compareConds)
+	switch flat = slices.CompactFunc(flat, sameCond); len(flat) {
+	case 0:
+		return neutral
+	case 1:
+		return flat[0]
+	}
+	return &Cond{Op: op, Parts: flat}
+}
+
+// exists makes a canonical Exists or NotExists.
+func exists(op Op, rule bool, table *row.Table, on []Join, where *Cond) *Cond {
+	if where.Op == False {
+		return constant(op == NotExists)
+	}
+	first := &Query{Table: table, On: on, Where: where, Order: table.Indexes[0].Order, Limit: 1}
+	return &Cond{Op: op, Rule: rule, Query: first}
+}
+
+// mapParts rebuilds an And or an Or from what f makes of its parts.
+func (c *Cond) mapParts(f func(*Cond) *Cond) *Cond {
+	parts := make([]*Cond, len(c.Parts))
+	for i, p := range c.Parts {
+		parts[i] = f(p)
+	}
+	if slices.Equal(parts, c.Parts) {
+		return c
+	}
+	return combine(c.Op, parts...)
+}
+
+// conjuncts returns the conditions that must all hold for c to.
+func (c *Cond) conjuncts() []*Cond {
+	switch c.Op {
+	case True:
+		return nil
+	case And:
+		return c.Parts
+	}
+	return []*Cond{c}
+}
+
+// Local reports whether c has no subquery, so that the row alone decides it.
+func (c *Cond) Local() bool {
+	return c.Query == nil && !slices.ContainsFunc(c.Parts, func(p *Cond) bool { return !p.Local() })
+}
+
+func sameCond(a, b *Cond) bool { return compareConds(a, b) == 0 }
+
+func compareConds(a, b *Cond) int {
+	if a == b {
+		return 0
+	}
+	if c := cmp.Or(cmp.Compare(a.Op, b.Op), compareBools(b.Rule, a.Rule), cmp.Compare(a.Column, b.Column)); c != 0 {
+		return c
+	}
+	if a.Query != nil {
+		x, y := a.Query, b.Query
+		if c := cmp.Or(cmp.Compare(x.Table.ID, y.Table.ID), slices.CompareFunc(x.On, y.On, compareJoins)); c != 0 {
+			return c
+		}
+		return compareConds(x.Where, y.Where)
+	}
+	return cmp.Or(
+		slices.CompareFunc(a.Parts, b.Parts, compareConds),
+		slices.CompareFunc(a.Values, b.Values, func(x, y row.Cell) int {
+			return cmp.Or(bytes.Compare(x, y), compareBools(x == nil, y == nil))
+		}),
+		slices.CompareFunc(a.Order, b.Order, func(x, y row.Sort) int {
+			return cmp.Or(cmp.Compare(x.Column, y.Column), compareBools(x.Desc, y.Desc))
+		}))
+}
+
+func compareJoins(a, b Join) int {
+	return cmp.Or(cmp.Compare(a.Child, b.Child), cmp.Compare(a.Parent, b.Parent))
+}
+
+func compareBools(a, b bool) int { return cmp.Compare(bit(a), bit(b)) }
+
+func bit(set bool) byte {
+	if set {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,256 @@
+package query
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Limits on the shape of one query or rule.
+const (
+	MaxBytes      = 64 << 10
+	MaxDepth      = 32 // of conditions and subqueries together
+	MaxSubqueries = 32
+	MaxTests      = 256
+	MaxListLength = 2000
+	MaxPattern    = 256
+)
+
+// ErrShape is wrapped by the errors for a query that is valid but too large.
+var ErrShape = errors.New("query too large")
+
+// Template is a checked query whose params and claims are not yet filled in.
+type Template struct {
+	// Params names the params that the query uses.
+	Params []string
+
+	root *queryTemplate
+}
+
+type queryTemplate struct {
+	Query   // without Where and Related
+	where   *condTemplate
+	related []relatedTemplate
+}
+
+type relatedTemplate struct {
+	name  string
+	query *queryTemplate
+}
+
+// parser walks decoded JSON, so that each byte is read once however deep the query is.
+type parser struct {
+	schema     *row.Schema
+	rule       bool
+	params     []string
+	subqueries int
+	tests      int
+}
+
+// Parse checks a query's JSON against the schema.
+func Parse(schema *row.Schema, text []byte) (*Template, error) {
+	if len(text) > MaxBytes {
+		return nil, fmt.Errorf("%w: over %d bytes", ErrShape, MaxBytes)
+	}
+	tree, err := decode(text)
+	if err != nil {
+		return nil, err
+	}
+	p := parser{schema: schema}
+	root, err := p.query(tree, nil, 0)
+	if err != nil {
+		return nil, err
+	}
+	return &Template{Params: p.params, root: root}, nil
+}
+
+func decode(text []byte) (tree any, err error) {
+	d := json.NewDecoder(bytes.NewReader(text))
+	d.UseNumber()
+	if err := d.Decode(&tree); err != nil {
+		return nil, fmt.Errorf("not JSON: %w", err)
+	}
+	return tree, nil
+}
+
+// object returns tree as an object, which if any names are given may have no others.
+func object(tree any, what string, names ...string) (map[string]any, error) {
+	fields, ok := tree.(map[string]any)
+	if !ok {
+		return nil, fmt.Errorf("%s must be an object", what)
+	}
+	for _, name := range sortedNames(fields) {
+		if len(names) > 0 && !slices.Contains(names, name) {
+			return nil, fmt.Errorf("%s has no field %.60q; it has %q", what, name, names)
+		}
+	}
+	return fields, nil
+}
+
+func sortedNames(fields map[string]any) []string { return slices.Sorted(maps.Keys(fields)) }
+
+func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, error) {
+	fields, err := object(tree, "a query", "from", "on", "where", "order", "after", "limit", "related")
+	if err != nil {
+		return nil, err
+	}
+	if p.subqueries++; p.subqueries > MaxSubqueries+1 {
+		return nil, fmt.Errorf("%w: over %d subqueries", ErrShape, MaxSubqueries)
+	}
+	name, _ := fields["from"].(string)
+	q := &queryTemplate{Query: Query{Table: p.schema.Table(name)}}
+	if q.Table == nil {
+		return nil, fmt.Errorf("from: no synced table is called %.60q", name)
+	}
+	if q.On, err = parseOn(fields["on"], q.Table, parent); err != nil {
+		return nil, fmt.Errorf("on: %w", err)
+	}
+	if q.Order, err = parseOrder(fields["order"], q.Table); err != nil {
+		return nil, fmt.Errorf("order: %w", err)
+	}
+	if q.Limit, err = parseLimit(fields["limit"]); err != nil {
+		return nil, err
+	}
+	if q.where, err = p.where(fields, q, depth); err != nil {
+		return nil, err
+	}
+	if fields["related"] == nil {
+		return q, nil
+	}
+	related, err := object(fields["related"], "related")
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range sortedNames(related) {
+		child, err := p.query(related[name], q.Table, depth+1)
+		if err != nil {
+			return nil, fmt.Errorf("related %.60q: %w", name, err)
+		}
+		q.related = append(q.related, relatedTemplate{name, child})
+	}
+	return q, nil
+}
+
+func (p *parser) where(fields map[string]any, q *queryTemplate, depth int) (*condTemplate, error) {
+	all := &condTemplate{op: And}
+	if fields["where"] != nil {
+		c, err := p.cond(fields["where"], q.Table, false, depth+1)
+		if err != nil {
+			return nil, fmt.Errorf("where: %w", err)
+		}
+		all.parts = append(all.parts, c)
+	}
+	if fields["after"] != nil {
+		c, err := p.cursor(fields["after"], q)
+		if err != nil {
+			return nil, fmt.Errorf("after: %w", err)
+		}
+		all.parts = append(all.parts, c)
+	}
+	if len(all.parts) == 1 {
+		return all.parts[0], nil
+	}
+	return all, nil
+}
+
+func (p *parser) cursor(tree any, q *queryTemplate) (*condTemplate, error) {
+	fields, err := object(tree, "a cursor")
+	if err != nil {
+		return nil, err
+	}
+	if len(fields) == 0 {
+		return &condTemplate{op: True}, nil
+	}
+	c := &condTemplate{op: After, table: q.Table, order: q.Order[:min(len(fields), len(q.Order))]}
+	for _, s := range c.order {
+		if value, ok := fields[q.Table.Columns[s.Column].Name]; ok {
+			v, err := p.operand(value, q.Table.Type(s.Column))
+			if err != nil {
+				return nil, err
+			}
+			c.operands = append(c.operands, v)
+		}
+	}
+	if len(c.operands) != len(fields) {
+		return nil, errors.New("a cursor must name a leading part of the order")
+	}
+	return c, nil
+}
+
+func findColumn(t *row.Table, name any, ordered bool) (int, error) {
+	text, _ := name.(string)
+	column := t.Column(text)
+	if column < 0 {
+		return 0, fmt.Errorf("%s has no synced column %.60q", t.Name, text)
+	}
+	if ordered && !t.Type(column).Ordered() {
+		return 0, fmt.Errorf("%s.%s is of type %s, which cannot be compared", t.Name, text, t.Type(column).Name)
+	}
+	return column, nil
+}
+
+func parseOn(tree any, child, parent *row.Table) ([]Join, error) {
+	if tree == nil {
+		return nil, nil
+	}
+	if parent == nil {
+		return nil, errors.New("only a subquery has a parent")
+	}
+	fields, err := object(tree, "it")
+	if err != nil {
+		return nil, err
+	}
+	var on []Join
+	for _, name := range sortedNames(fields) {
+		var j Join
+		if j.Child, err = findColumn(child, name, true); err != nil {
+			return nil, err
+		}
+		if j.Parent, err = findColumn(parent, fields[name], true); err != nil {
+			return nil, err
+		}
+		if a, b := child.Type(j.Child), parent.Type(j.Parent); a.Kind != b.Kind || !slices.Equal(a.Labels, b.Labels) {
+			return nil, fmt.Errorf("%s.%s (%s) cannot be joined to a column of type %s", child.Name, name, a.Name, b.Name)
+		}
+		on = append(on, j)
+	}
+	slices.SortFunc(on, compareJoins)
+	return on, nil
+}
+
+func parseOrder(tree any, t *row.Table) ([]row.Sort, error) {
+	list, ok := tree.([]any)
+	if !ok && tree != nil {
+		return nil, errors.New("it must be a list")
+	}
+	var order []row.Sort
+	for _, item := range list {
+		pair, _ := item.([]any)
+		if len(pair) != 2 || pair[1] != "asc" && pair[1] != "desc" {
+			return nil, errors.New(`each part must be [COLUMN, "asc" or "desc"]`)
+		}
+		column, err := findColumn(t, pair[0], true)
+		if err != nil {
+			return nil, err
+		}
+		order = append(order, row.Sort{Column: column, Desc: pair[1] == "desc"})
+	}
+	return t.TotalOrder(order), nil
+}
+
+func parseLimit(tree any) (int, error) {
+	if tree == nil {
+		return NoLimit, nil
+	}
+	number, _ := tree.(json.Number)
+	limit, err := number.Int64()
+	if err != nil || limit < 0 {
+		return 0, errors.New("limit must be a whole number, 0 or more")
+	}
+	return int(min(limit, 1<<30)), nil
+}

@@ -1,0 +1,168 @@
+package query
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// condTemplate is a condition with its negations pushed down and its values still open.
+type condTemplate struct {
+	op       Op
+	table    *row.Table
+	column   int
+	operands []operand
+	list     bool // the one operand is a param or claim that holds a whole list
+	is       bool // an Equal or NotEqual for which NULL is a value like any other
+	order    []row.Sort
+	parts    []*condTemplate
+	query    *queryTemplate
+	rule     bool
+}
+
+// operand is a literal, a param or a claim.
+type operand struct {
+	source  operandSource
+	name    string
+	literal row.Cell
+}
+
+type operandSource uint8
+
+const (
+	fromLiteral operandSource = iota
+	fromParam
+	fromClaim
+)
+
+// tests gives each test's Op, and that of its negation.
+var tests = map[string][2]Op{
+	"=": {Equal, NotEqual}, "!=": {NotEqual, Equal}, "is": {Equal, NotEqual}, "is not": {NotEqual, Equal},
+	"<": {Less, GreaterEqual}, "<=": {LessEqual, Greater}, ">": {Greater, LessEqual}, ">=": {GreaterEqual, Less},
+	"in": {In, NotIn}, "like": {Like, NotLike}, "ilike": {ILike, NotILike},
+}
+
+func choose(negated bool, plain, negation Op) Op {
+	if negated {
+		return negation
+	}
+	return plain
+}
+
+func (p *parser) cond(tree any, t *row.Table, negated bool, depth int) (*condTemplate, error) {
+	if p.tests++; p.tests > MaxTests || depth > MaxDepth {
+		return nil, fmt.Errorf("%w: over %d conditions, or nested over %d deep", ErrShape, MaxTests, MaxDepth)
+	}
+	switch tree := tree.(type) {
+	case bool:
+		return &condTemplate{op: constant(tree != negated).Op}, nil
+	case []any:
+		return p.test(tree, t, negated)
+	case map[string]any:
+		switch {
+		case len(tree) != 1:
+		case tree["not"] != nil:
+			return p.cond(tree["not"], t, !negated, depth+1)
+		case tree["and"] != nil:
+			return p.parts(choose(negated, And, Or), tree["and"], t, negated, depth)
+		case tree["or"] != nil:
+			return p.parts(choose(negated, Or, And), tree["or"], t, negated, depth)
+		case tree["exists"] != nil:
+			q, err := p.query(tree["exists"], t, depth)
+			if err != nil {
+				return nil, fmt.Errorf("exists: %w", err)
+			}
+			return &condTemplate{op: choose(negated, Exists, NotExists), query: q, rule: p.rule}, nil
+		}
+	}
+	return nil, errors.New("a condition is true, false, [COLUMN, TEST, VALUE], or an object with one of and, or, not, exists")
+}
+
+func (p *parser) parts(op Op, tree any, t *row.Table, negated bool, depth int) (*condTemplate, error) {
+	list, ok := tree.([]any)
+	if !ok {
+		return nil, errors.New("and and or take a list")
+	}
+	c := &condTemplate{op: op}
+	for _, item := range list {
+		part, err := p.cond(item, t, negated, depth+1)
+		if err != nil {
+			return nil, err
+		}
+		c.parts = append(c.parts, part)
+	}
+	return c, nil
+}
+
+func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, error) {
+	if len(triple) != 3 {
+		return nil, errors.New("a test is [COLUMN, TEST, VALUE]")
+	}
+	name, _ := triple[1].(string)
+	ops, ok := tests[name]
+	if !ok {
+		return nil, fmt.Errorf("there is no test %.60q", name)
+	}
+	c := &condTemplate{op: choose(negated, ops[0], ops[1]), table: t, is: name == "is" || name == "is not"}
+	var err error
+	if c.column, err = findColumn(t, triple[0], !c.is || triple[2] != nil); err != nil {
+		return nil, err
+	}
+	if c.isPattern() && t.Type(c.column).Kind != row.Text {
+		return nil, fmt.Errorf("%s needs a text column, which %s is not", name, triple[0])
+	}
+	values := triple[2:]
+	if list, ok := triple[2].([]any); ok && name == "in" {
+		values = list
+	} else {
+		c.list = name == "in"
+	}
+	for _, value := range values {
+		v, err := p.operand(value, c.operandType())
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", triple[0], err)
+		}
+		if c.list && v.source == fromLiteral && v.literal != nil {
+			return nil, fmt.Errorf("%s: in takes a list", triple[0])
+		}
+		c.operands = append(c.operands, v)
+	}
+	return c, nil
+}
+
+func (c *condTemplate) isPattern() bool { return c.op >= Like && c.op <= NotILike }
+
+var patternType = &row.Type{Kind: row.Text, Name: "text"}
+
+func (c *condTemplate) operandType() *row.Type {
+	if c.isPattern() {
+		return patternType
+	}
+	return c.table.Type(c.column)
+}
+
+func (p *parser) operand(tree any, t *row.Type) (operand, error) {
+	if fields, ok := tree.(map[string]any); ok && len(fields) == 1 {
+		if name, ok := fields["auth"].(string); ok {
+			return operand{source: fromClaim, name: name}, nil
+		}
+		if name, ok := fields["param"].(string); ok {
+			if p.rule {
+				return operand{}, errors.New("a rule has no params")
+			}
+			if !slices.Contains(p.params, name) {
+				p.params = append(p.params, name)
+			}
+			return operand{source: fromParam, name: name}, nil
+		}
+	}
+	text, err := json.Marshal(tree)
+	if err != nil {
+		return operand{}, err
+	}
+	literal, err := t.ParseJSON(text)
+	return operand{literal: literal}, err
+}

@@ -1,0 +1,68 @@
+package query
+
+import (
+	"fmt"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Rules says who may read and write each table. What has no rule is denied.
+type Rules struct {
+	read, write map[uint32]*condTemplate
+}
+
+// ParseRules checks {"TABLE": {"read": COND, "write": COND}} against the schema.
+func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
+	r := &Rules{read: map[uint32]*condTemplate{}, write: map[uint32]*condTemplate{}}
+	if len(text) == 0 || string(text) == "null" {
+		return r, nil
+	}
+	tree, err := decode(text)
+	if err != nil {
+		return nil, fmt.Errorf("rules: %w", err)
+	}
+	tables, err := object(tree, "rules")
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range sortedNames(tables) {
+		t := schema.Table(name)
+		if t == nil {
+			return nil, fmt.Errorf("rules: no synced table is called %q; add it to the configuration's tables", name)
+		}
+		fields, err := object(tables[name], "rules."+name, "read", "write")
+		if err != nil {
+			return nil, err
+		}
+		for _, kind := range sortedNames(fields) {
+			p := parser{schema: schema, rule: true}
+			c, err := p.cond(fields[kind], t, false, 0)
+			if err != nil {
+				return nil, fmt.Errorf("rules.%s.%s: %w", name, kind, err)
+			}
+			if kind == "read" {
+				r.read[t.ID] = c
+			} else {
+				r.write[t.ID] = c
+			}
+		}
+	}
+	return r, nil
+}
+
+// Read returns the condition on which a user may read a row of the table.
+func (r *Rules) Read(t *row.Table, claims Values) *Cond { return bindRule(r.read[t.ID], claims) }
+
+// Write returns the condition that a row must meet, before and after, for a user to change it.
+func (r *Rules) Write(t *row.Table, claims Values) *Cond { return bindRule(r.write[t.ID], claims) }
+
+func bindRule(rule *condTemplate, claims Values) *Cond {
+	if rule == nil {
+		return never
+	}
+	b := binder{claims: claims}
+	if c := b.cond(rule); b.err == nil {
+		return c
+	}
+	return never // a claim that is too long, or a broken pattern
+}

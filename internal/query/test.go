@@ -1,0 +1,135 @@
+package query
+
+import (
+	"bytes"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Test decides a Local condition for a row of the table.
+func (c *Cond) Test(t *row.Table, r row.Row) bool { return c.TestWith(t, r, nil) }
+
+// TestWith is Test for a condition in a plan, whose values are in the args of a Form.
+func (c *Cond) TestWith(t *row.Table, r, args row.Row) bool {
+	switch c.Op {
+	case True, False:
+		return c.Op == True
+	case And, Or:
+		for _, p := range c.Parts {
+			if p.TestWith(t, r, args) == (c.Op == Or) {
+				return c.Op == Or
+			}
+		}
+		return c.Op == And
+	case After:
+		return follows(t, c.Order, r, c.Args(args))
+	}
+	return c.testCell(t.Type(c.Column), r.Cell(c.Column), args)
+}
+
+// Args returns the values of a test, as a run of cells.
+func (c *Cond) Args(args row.Row) row.Row {
+	if args != nil {
+		return row.Row(args.Cell(c.slot))
+	}
+	var values row.Row
+	for _, v := range c.Values {
+		values = values.Append(v)
+	}
+	return values
+}
+
+func (c *Cond) testCell(t *row.Type, cell row.Cell, args row.Row) bool {
+	switch {
+	case c.Op == IsNull || c.Op == NotNull:
+		return (cell == nil) == (c.Op == IsNull)
+	case cell == nil:
+		return false
+	case c.Op == In || c.Op == NotIn:
+		return contains(t, c.Args(args), cell) == (c.Op == In)
+	}
+	var value row.Cell
+	if args == nil {
+		value = c.Values[0]
+	} else {
+		value = c.Args(args).Cell(0)
+	}
+	switch c.Op {
+	case Equal, NotEqual:
+		return t.Equal(cell, value) == (c.Op == Equal)
+	case Less, GreaterEqual:
+		return (t.Compare(cell, value) < 0) == (c.Op == Less)
+	case Greater, LessEqual:
+		return (t.Compare(cell, value) > 0) == (c.Op == Greater)
+	case Like, NotLike:
+		return like(cell, value, false) == (c.Op == Like)
+	}
+	return like(cell, value, true) == (c.Op == ILike)
+}
+
+func contains(t *row.Type, list row.Row, cell row.Cell) bool {
+	for len(list) > 0 {
+		var value row.Cell
+		if value, list = list.Next(); t.Equal(cell, value) {
+			return true
+		}
+	}
+	return false
+}
+
+func follows(t *row.Table, order []row.Sort, r, cursor row.Row) bool {
+	for _, s := range order {
+		var value row.Cell
+		value, cursor = cursor.Next()
+		if c := t.Type(s.Column).Compare(r.Cell(s.Column), value); c != 0 {
+			return (c > 0) != s.Desc
+		}
+	}
+	return false
+}
+
+// like matches a pattern that does not end in an escape. On a mismatch only the latest % takes more text, which is
+// enough, and bounds the work by the product of the lengths.
+func like(text, pattern []byte, fold bool) bool {
+	var retryText, retryPattern []byte
+	for len(text) > 0 {
+		if len(pattern) > 0 && pattern[0] == '%' {
+			if pattern = pattern[1:]; len(pattern) == 0 {
+				return true
+			}
+			retryText, retryPattern = text, pattern
+			continue
+		}
+		got, size := utf8.DecodeRune(text)
+		if rest, ok := matchRune(pattern, got, fold); ok {
+			text, pattern = text[size:], rest
+			continue
+		}
+		if retryPattern == nil {
+			return false
+		}
+		_, size = utf8.DecodeRune(retryText)
+		retryText = retryText[size:]
+		text, pattern = retryText, retryPattern
+	}
+	return len(bytes.TrimLeft(pattern, "%")) == 0
+}
+
+func matchRune(pattern []byte, got rune, fold bool) (rest []byte, ok bool) {
+	switch {
+	case len(pattern) == 0:
+		return nil, false
+	case pattern[0] == '_':
+		return pattern[1:], true
+	case pattern[0] == '\\':
+		pattern = pattern[1:]
+	}
+	want, size := utf8.DecodeRune(pattern)
+	return pattern[size:], got == want || fold && unicode.ToLower(got) == unicode.ToLower(want)
+}
+
+func endsInEscape(pattern []byte) bool {
+	return (len(pattern)-len(bytes.TrimRight(pattern, `\`)))%2 == 1
+}

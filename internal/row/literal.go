@@ -1,0 +1,183 @@
+package row
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+)
+
+var errLiteral = errors.New("not a literal of the type")
+
+// ParseJSON turns a JSON literal into a cell of the type, exactly or not at all. JSON's null is NULL.
+func (t *Type) ParseJSON(raw []byte) (Cell, error) {
+	raw = bytes.TrimSpace(raw)
+	if string(raw) == "null" {
+		return nil, nil
+	}
+	c, err := t.parseJSON(raw)
+	if err != nil {
+		return nil, fmt.Errorf("%.60s is not a valid %s", raw, t.Name)
+	}
+	return c, nil
+}
+
+func (t *Type) parseJSON(raw []byte) (Cell, error) {
+	switch {
+	case len(raw) == 0 || !utf8.Valid(raw):
+		return nil, errLiteral
+	case t.Kind == JSON && json.Valid(raw):
+		return bytes.Clone(raw), nil
+	case t.Kind == Array:
+		return t.parseArray(raw)
+	case t.Kind == Bool && string(raw) == "true":
+		return Cell{1}, nil
+	case t.Kind == Bool && string(raw) == "false":
+		return Cell{0}, nil
+	case raw[0] == '"':
+		var s string
+		if err := json.Unmarshal(raw, &s); err != nil {
+			return nil, err
+		}
+		return t.parseString(s)
+	case t.Kind == Int || t.Kind == Float || t.Kind == Numeric:
+		return t.parseString(string(raw))
+	}
+	return nil, errLiteral
+}
+
+func (t *Type) parseString(s string) (Cell, error) {
+	switch t.Kind {
+	case Int:
+		return parseInt(s)
+	case Float:
+		return parseFloat(s, t.floatBits())
+	case Numeric:
+		s, err := plainDecimal(s)
+		return Cell(s), err
+	case Date, Time, Timestamp:
+		v, err := t.parseTime(s)
+		return AppendInt(nil, v), err
+	case Text:
+		if t.Name == "bpchar" {
+			s = strings.TrimRight(s, " ")
+		}
+		if !strings.Contains(s, "\x00") {
+			return append(Cell{}, s...), nil
+		}
+	case Enum:
+		if slices.Contains(t.Labels, s) {
+			return append(Cell{}, s...), nil
+		}
+	case UUID:
+		if digits := strings.ReplaceAll(s, "-", ""); len(digits) == 32 {
+			return hex.DecodeString(digits)
+		}
+	case Bytes:
+		if digits, ok := strings.CutPrefix(s, `\x`); ok {
+			return hex.AppendDecode(Cell{}, []byte(digits))
+		}
+	}
+	return nil, errLiteral
+}
+
+func (t *Type) floatBits() int {
+	if t.Name == "float4" {
+		return 32
+	}
+	return 64
+}
+
+func parseInt(s string) (Cell, error) {
+	v, err := strconv.ParseInt(s, 10, 64)
+	if err != nil { // 1e3 and 1.0 are integers too
+		if s, err = plainDecimal(s); err != nil {
+			return nil, err
+		}
+		whole, fraction, _ := strings.Cut(s, ".")
+		if v, err = strconv.ParseInt(whole, 10, 64); err != nil || strings.Trim(fraction, "0") != "" {
+			return nil, errLiteral
+		}
+	}
+	return AppendInt(nil, v), nil
+}
+
+func isNotFinite(s string) bool { return s == "NaN" || s == "Infinity" || s == "-Infinity" }
+
+func parseFloat(s string, bits int) (Cell, error) {
+	if !isNotFinite(s) && !decimal.MatchString(s) {
+		return nil, errLiteral
+	}
+	v, err := strconv.ParseFloat(s, bits)
+	if math.IsNaN(v) {
+		v = math.Float64frombits(0x7ff8 << 48) // the one that Postgres makes
+	}
+	return AppendFloat(nil, v), err
+}
+
+// The exponent has at most three digits, so that a short literal cannot make a huge cell.
+var decimal = regexp.MustCompile(`^([+-]?)(?:(\d+)\.?(\d*)|\.(\d+))(?:[eE]([+-]?\d{1,3}))?$`)
+
+// plainDecimal rewrites a number as Postgres would print it.
+func plainDecimal(s string) (string, error) {
+	if isNotFinite(s) {
+		return s, nil
+	}
+	m := decimal.FindStringSubmatch(s)
+	if m == nil {
+		return "", errLiteral
+	}
+	exponent, _ := strconv.Atoi(m[5]) // 0 if there is none
+	digits, point := m[2]+m[3]+m[4], len(m[2])+exponent
+	digits = strings.Repeat("0", max(-point, 0)) + digits + strings.Repeat("0", max(point-len(digits), 0))
+	point = max(point, 0)
+	plain := strings.TrimLeft(digits[:point], "0")
+	if plain == "" {
+		plain = "0"
+	}
+	if point < len(digits) {
+		plain += "." + digits[point:]
+	}
+	if m[1] == "-" && strings.Trim(digits, "0") != "" {
+		plain = "-" + plain
+	}
+	return plain, nil
+}
+
+const maxDimensions = 6 // as in Postgres
+
+func (t *Type) parseArray(raw []byte) (Cell, error) {
+	var dims []Dimension
+	level := []json.RawMessage{raw}
+	for len(dims) == 0 || len(level) > 0 && level[0][0] == '[' && t.Elem.Kind != JSON && len(dims) < maxDimensions {
+		var next []json.RawMessage
+		length := -1
+		for _, text := range level {
+			var list []json.RawMessage
+			if text[0] != '[' || json.Unmarshal(text, &list) != nil || length >= 0 && len(list) != length {
+				return nil, errLiteral
+			}
+			next, length = append(next, list...), len(list)
+		}
+		level, dims = next, append(dims, Dimension{Length: length, Lower: 1})
+	}
+	if len(level) == 0 {
+		dims = nil
+	}
+	var elements Row
+	for _, text := range level {
+		c, err := t.Elem.ParseJSON(text)
+		if err != nil {
+			return nil, err
+		}
+		elements = elements.Append(c)
+	}
+	return AppendArray(nil, dims, elements), nil
+}
