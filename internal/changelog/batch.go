@@ -1,0 +1,115 @@
+package changelog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/klauspost/compress/s2"
+)
+
+// A batch is, with numbers big-endian:
+//
+//	size     4  of the whole batch
+//	checksum 8  xxhash of all that follows
+//	format   1
+//	flags    1
+//	run      8
+//	after    8
+//	last     8
+//	part     4
+//	epoch    1 and as many bytes
+//	body     transactions (codec.go), perhaps compressed with S2
+//
+// A message is one batch or several in a row, except that a part travels alone.
+const (
+	format     = 1
+	headerSize = 43
+
+	flagMore       = 1
+	flagCompressed = 2
+
+	maxBody    = 256 << 10 // before compression
+	maxBundle  = 768 << 10 // of batches in one message
+	maxMessage = maxBundle + 4<<10
+
+	leastToCompress = 1 << 10
+)
+
+// batch holds every commit in (after, last], or one part of a single commit that is too large for that.
+type batch struct {
+	epoch string
+	run   uint64 // one tailer's one hold on the slot. Two runs may cut the same commit differently.
+	after uint64
+	last  uint64 // equal to after until the commit's last part
+	part  uint32
+	more  bool // parts follow
+
+	compressed bool
+	body       []byte
+	encoded    []byte
+}
+
+func (b *batch) whole() bool { return b.part == 0 && !b.more }
+
+// seal encodes the batch with a copy of body.
+func (b *batch) seal(body []byte) {
+	var flags byte
+	if b.more {
+		flags |= flagMore
+	}
+	if len(body) >= leastToCompress {
+		if small := s2.Encode(nil, body); len(small) < len(body)-len(body)/8 {
+			body, b.compressed, flags = small, true, flags|flagCompressed
+		}
+	}
+	size := headerSize + len(b.epoch) + len(body)
+	e := binary.BigEndian.AppendUint32(make([]byte, 0, size), uint32(size))
+	e = append(binary.BigEndian.AppendUint64(e, 0), format, flags)
+	e = binary.BigEndian.AppendUint64(e, b.run)
+	e = binary.BigEndian.AppendUint64(e, b.after)
+	e = binary.BigEndian.AppendUint64(e, b.last)
+	e = binary.BigEndian.AppendUint32(e, b.part)
+	e = append(append(append(e, byte(len(b.epoch))), b.epoch...), body...)
+	binary.BigEndian.PutUint64(e[4:], xxhash.Sum64(e[12:]))
+	b.encoded, b.body = e, e[size-len(body):]
+}
+
+var errDamaged = errors.New("a batch is damaged")
+
+// parseBatch splits off the first batch of a message.
+func parseBatch(message []byte) (b batch, rest []byte, err error) {
+	if len(message) < headerSize {
+		return b, nil, errDamaged
+	}
+	size, start := int(binary.BigEndian.Uint32(message)), headerSize+int(message[headerSize-1])
+	if size < start || size > len(message) || binary.BigEndian.Uint64(message[4:]) != xxhash.Sum64(message[12:size]) {
+		return b, nil, errDamaged
+	}
+	if message[12] != format {
+		return b, nil, fmt.Errorf("a batch has format %d, and this program reads %d: upgrade it", message[12], format)
+	}
+	return batch{
+		more:       message[13]&flagMore != 0,
+		compressed: message[13]&flagCompressed != 0,
+		run:        binary.BigEndian.Uint64(message[14:]),
+		after:      binary.BigEndian.Uint64(message[22:]),
+		last:       binary.BigEndian.Uint64(message[30:]),
+		part:       binary.BigEndian.Uint32(message[38:]),
+		epoch:      string(message[headerSize:start]),
+		body:       message[start:size],
+		encoded:    message[:size],
+	}, message[size:], nil
+}
+
+// contents returns the body as it was before compression.
+func (b *batch) contents() ([]byte, error) {
+	if !b.compressed {
+		return b.body, nil
+	}
+	if size, err := s2.DecodedLen(b.body); err != nil || size > maxBody {
+		return nil, errDamaged
+	}
+	return s2.Decode(nil, b.body)
+}

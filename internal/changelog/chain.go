@@ -1,0 +1,123 @@
+package changelog
+
+import "github.com/levada-sync/levada/internal/row"
+
+// maxTake bounds the bytes of transactions that are handed on at once, give or take one batch or piece.
+const maxTake = 512 << 10
+
+// chain turns batches that come in any order, twice or not at all into an unbroken run of whole commits.
+type chain struct {
+	dir     string // for the spool
+	version uint64 // every commit up to here is ready, or has been taken
+
+	ready     []row.Transaction
+	sizes     []int // of each in ready
+	readySize int
+	spool     *spool // a complete one follows ready
+}
+
+// fit is how a batch relates to a chain.
+type fit int
+
+const (
+	joined fit = iota
+	spare      // it adds nothing
+	beyond     // something before it is missing
+)
+
+// offer takes from b whatever continues the chain, which must not be full.
+func (c *chain) offer(b *batch) (fit, error) {
+	switch {
+	case b.after > c.version:
+		return beyond, nil
+	case !b.more && b.last <= c.version:
+		return spare, nil
+	case !b.whole():
+		return c.offerPart(b)
+	}
+	body, err := b.contents()
+	if err != nil {
+		return beyond, err
+	}
+	all, err := parseTransactions(body)
+	if err != nil {
+		return beyond, err
+	}
+	for _, t := range all {
+		if t.Version > c.version {
+			size := len(body) / len(all)
+			c.ready, c.sizes, c.readySize = append(c.ready, t), append(c.sizes, size), c.readySize+size
+		}
+	}
+	c.version = b.last
+	c.dropSpool()
+	return joined, nil
+}
+
+func (c *chain) offerPart(b *batch) (_ fit, err error) {
+	if b.part == 0 && !c.spool.holds(b) {
+		c.dropSpool()
+		if c.spool, err = newSpool(c.dir, b); err != nil {
+			return beyond, err
+		}
+	}
+	if !c.spool.holds(b) || b.part != c.spool.parts {
+		if b.more { // another tailer may yet start this commit again
+			return spare, nil
+		}
+		return beyond, nil
+	}
+	if err := c.spool.add(b); err != nil {
+		c.dropSpool()
+		return beyond, err
+	}
+	if !b.more {
+		c.version = b.last
+	}
+	return joined, nil
+}
+
+func (c *chain) place() place {
+	if c.spool == nil {
+		return place{version: c.version}
+	}
+	return place{c.version, c.spool.run, c.spool.parts}
+}
+
+func (c *chain) full() bool { return c.readySize >= maxTake || c.spool.complete() }
+
+// take returns the next transactions, if there are any. Only the last can be a piece whose commit has not ended.
+func (c *chain) take() ([]row.Transaction, error) {
+	if len(c.ready) == 0 && c.spool.complete() {
+		return c.takePieces()
+	}
+	n, size := 0, 0
+	for ; n < len(c.ready) && size < maxTake; n++ {
+		size += c.sizes[n]
+	}
+	taken := c.ready[:n:n]
+	if c.ready, c.sizes, c.readySize = c.ready[n:], c.sizes[n:], c.readySize-size; len(c.ready) == 0 {
+		c.ready = nil
+	}
+	return taken, nil
+}
+
+func (c *chain) takePieces() (pieces []row.Transaction, _ error) {
+	for size := 0; size < maxTake && c.spool != nil; {
+		piece, n, err := c.spool.next()
+		if err != nil {
+			return nil, err
+		}
+		if pieces, size = append(pieces, piece), size+n; !piece.More {
+			c.dropSpool()
+		}
+	}
+	return pieces, nil
+}
+
+func (c *chain) dropSpool() {
+	if c.spool != nil {
+		c.spool.file.Close()
+		c.spool = nil
+	}
+}

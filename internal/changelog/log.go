@@ -1,0 +1,153 @@
+// Package changelog carries committed transactions from the slot to every node, in order, over NATS.
+//
+// A tailer packs transactions into batches. It sends each at once on a core subject, keeps the recent ones in memory
+// for readers that missed one, and stores them all in a JetStream stream for readers that are further behind. All
+// three are caches: a Reader checks every batch against its checksum, its epoch and the version before it, so it hands
+// on exactly the commits of one epoch, whole and in order, or says that it cannot.
+//
+// A Log may be shared by any number of goroutines. A Reader belongs to one.
+package changelog
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/nats-io/nats.go"
+	"github.com/nats-io/nats.go/jetstream"
+)
+
+const (
+	streamName    = "LEVADA"
+	storedSubject = "levada.stored." // and the epoch
+	recentSubject = "levada.recent." // and the epoch
+	liveSubject   = "levada.live"
+
+	// NATS's default of two minutes would wait out a frozen server.
+	pingInterval = 500 * time.Millisecond
+	missedPings  = 4
+
+	defaultMaxBytes = 2 << 30
+	defaultMaxAge   = 24 * time.Hour
+)
+
+// Config says where the log is.
+type Config struct {
+	Server *Server // in this process; or
+	URLs   string  // of NATS servers, separated by commas; they may carry a user and a password
+
+	Secret string      // the cluster secret, given as the token
+	TLS    *tls.Config // nil for none
+
+	// The stream keeps at most this much (2 GiB and a day by default). It must outlast a copy from Postgres.
+	MaxBytes int64
+	MaxAge   time.Duration
+	// Replicas of a stream that has to be created: by default three in a cluster.
+	Replicas int
+
+	Logger *slog.Logger
+}
+
+// Log is a connection to the log.
+type Log struct {
+	config Config
+	logger *slog.Logger
+	// Live batches have a connection to themselves, so they never queue behind the filling of a gap.
+	live, bulk *nats.Conn
+	jetStream  jetstream.JetStream
+}
+
+// Connect returns at once if no server is up, and keeps trying; from then on it reconnects for ever.
+func Connect(config Config) (*Log, error) {
+	if config.Server == nil && config.URLs == "" {
+		return nil, errors.New("log: no address given")
+	}
+	config.MaxBytes = cmp.Or(config.MaxBytes, defaultMaxBytes)
+	config.MaxAge = cmp.Or(config.MaxAge, defaultMaxAge)
+	l := &Log{config: config, logger: cmp.Or(config.Logger, slog.Default())}
+	var err error
+	if l.live, err = l.dial("levada-live"); err != nil {
+		return nil, err
+	}
+	if l.bulk, err = l.dial("levada-bulk"); err != nil {
+		l.live.Close()
+		return nil, err
+	}
+	if l.jetStream, err = jetstream.New(l.bulk); err != nil {
+		l.Close()
+		return nil, fmt.Errorf("log: %w", err)
+	}
+	return l, nil
+}
+
+func (l *Log) dial(name string) (*nats.Conn, error) {
+	options := []nats.Option{
+		nats.Name(name), nats.Timeout(2 * time.Second),
+		nats.MaxReconnects(-1), nats.ReconnectWait(100 * time.Millisecond), nats.IgnoreAuthErrorAbort(),
+		nats.ReconnectBufSize(-1),      // whatever is sent while disconnected would arrive stale
+		nats.IgnoreDiscoveredServers(), // an operator may have put proxies in between
+		nats.ErrorHandler(func(_ *nats.Conn, _ *nats.Subscription, err error) {
+			if !errors.Is(err, nats.ErrSlowConsumer) { // a reader sees that as a gap
+				l.logger.Warn("the log's server reported an error", "connection", name, "error", err)
+			}
+		}),
+		nats.DisconnectErrHandler(func(_ *nats.Conn, err error) {
+			if err != nil {
+				l.logger.Warn("lost a connection to the log; reconnecting", "connection", name, "error", err)
+			}
+		}),
+	}
+	if l.config.Secret != "" {
+		options = append(options, nats.Token(l.config.Secret))
+	}
+	if l.config.Server != nil {
+		options = append(options, nats.InProcessServer(l.config.Server.nats))
+	} else {
+		options = append(options, nats.PingInterval(pingInterval), nats.MaxPingsOutstanding(missedPings),
+			nats.FlusherTimeout(missedPings*pingInterval))
+		if l.config.TLS != nil {
+			options = append(options, nats.Secure(l.config.TLS.Clone()))
+		}
+	}
+	// The first attempt is made without retries, to tell a refusal from an absence.
+	conn, err := nats.Connect(l.config.URLs, options...)
+	var untrusted *tls.CertificateVerificationError
+	switch {
+	case errors.Is(err, nats.ErrAuthorization):
+		return nil, errors.New("the log refused our credentials: give every process the same --cluster-secret")
+	case errors.As(err, &untrusted), errors.Is(err, nats.ErrSecureConnWanted):
+		return nil, fmt.Errorf("log: %w: give every process the same TLS settings", err)
+	case err != nil:
+		l.logger.Warn("the log is out of reach; waiting for it", "error", err)
+		if conn, err = nats.Connect(l.config.URLs, append(options, nats.RetryOnFailedConnect(true))...); err != nil {
+			return nil, fmt.Errorf("log: %w", err)
+		}
+	case conn.MaxPayload() < maxMessage:
+		conn.Close()
+		return nil, fmt.Errorf("the log's max_payload is %d bytes: raise it to 1 MiB or more", conn.MaxPayload())
+	}
+	return conn, nil
+}
+
+// Bus returns a connection on which nodes may find each other, under subjects that begin "levada.peer.".
+func (l *Log) Bus() *nats.Conn { return l.bulk }
+
+// Close ends the connection.
+func (l *Log) Close() {
+	l.live.Close()
+	l.bulk.Close()
+}
+
+// sleep reports whether the time passed before the context ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

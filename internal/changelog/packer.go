@@ -1,0 +1,64 @@
+package changelog
+
+import "github.com/levada-sync/levada/internal/row"
+
+// packer cuts one run's transactions into batches.
+type packer struct {
+	epoch string
+	run   uint64
+	emit  func(batch)
+
+	after, last uint64 // body holds the commits between them
+	body        []byte
+	large       bool   // body holds the unsent bytes of one large commit instead
+	part        uint32 // the next of that commit
+}
+
+// add emits whatever no longer fits. Call flush for the rest.
+func (p *packer) add(t *row.Transaction) {
+	waiting := len(p.body)
+	p.body = appendTransaction(p.body, t)
+	if !p.large && (t.More || len(p.body) > maxBody) {
+		p.emitWhole(waiting)
+		p.large = t.More || len(p.body) > maxBody
+	}
+	if !t.More {
+		p.last = t.Version
+	}
+	if !p.large {
+		return
+	}
+	rest := p.body
+	for ; len(rest) > maxBody; rest = rest[maxBody:] {
+		p.seal(batch{last: p.after, part: p.part, more: true}, rest[:maxBody])
+		p.part++
+	}
+	if !t.More {
+		p.seal(batch{last: p.last, part: p.part}, rest)
+		p.body, p.after, p.large, p.part = nil, p.last, false, 0
+		return
+	}
+	p.body = append(p.body[:0], rest...)
+}
+
+// waiting reports whether flush has anything to emit.
+func (p *packer) waiting() bool { return !p.large && len(p.body) > 0 }
+
+func (p *packer) flush() {
+	if p.waiting() {
+		p.emitWhole(len(p.body))
+	}
+}
+
+func (p *packer) emitWhole(size int) {
+	if size > 0 {
+		p.seal(batch{last: p.last}, p.body[:size])
+		p.body, p.after = append(p.body[:0], p.body[size:]...), p.last
+	}
+}
+
+func (p *packer) seal(b batch, body []byte) {
+	b.epoch, b.run, b.after = p.epoch, p.run, p.after
+	b.seal(body)
+	p.emit(b)
+}

@@ -1,0 +1,169 @@
+package changelog
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/nats-io/nats-server/v2/server"
+)
+
+// syncInterval is how long our own servers may hold a stored batch without syncing it to disk.
+const syncInterval = time.Second
+
+// ServerConfig describes one JetStream server. With only Dir it serves its own process and nobody else.
+type ServerConfig struct {
+	Dir    string
+	Listen string // for tailers and nodes
+
+	Name        string   // unique in a cluster, and the same after a restart
+	RouteListen string   // for the other servers of a cluster
+	Routes      []string // their RouteListen addresses; its own may be among them
+
+	Secret string      // needed to listen anywhere but on loopback
+	TLS    *tls.Config // with ClientCAs, whoever connects must show a certificate
+
+	Logger *slog.Logger
+}
+
+// Server is a running JetStream server.
+type Server struct{ nats *server.Server }
+
+// StartServer returns when the server accepts connections. A cluster may still be electing its leader.
+func StartServer(config ServerConfig) (*Server, error) {
+	options, err := config.options()
+	if err != nil {
+		return nil, fmt.Errorf("log server: %w", err)
+	}
+	s, err := server.NewServer(options)
+	if err != nil {
+		return nil, fmt.Errorf("log server: %w", err)
+	}
+	logger := &serverLogger{to: cmp.Or(config.Logger, slog.Default()), fatal: make(chan error, 1)}
+	s.SetLogger(logger, false, false)
+	s.Start()
+	for deadline := time.Now().Add(time.Minute); err == nil; {
+		ready := s.ReadyForConnections(50 * time.Millisecond)
+		select {
+		case err = <-logger.fatal:
+		default:
+			if ready {
+				return &Server{s}, nil
+			}
+			if time.Now().After(deadline) {
+				err = errors.New("not ready after a minute")
+			}
+		}
+	}
+	s.Shutdown()
+	return nil, fmt.Errorf("log server: %w", err)
+}
+
+// URL returns the address at which other processes connect.
+func (s *Server) URL() string { return s.nats.ClientURL() }
+
+// Close stops the server.
+func (s *Server) Close() {
+	s.nats.Shutdown()
+	s.nats.WaitForShutdown()
+}
+
+func (c ServerConfig) options() (*server.Options, error) {
+	if c.Dir == "" {
+		return nil, errors.New("it needs a data folder")
+	}
+	o := &server.Options{
+		ServerName: cmp.Or(c.Name, "levada"), NoSigs: true, DontListen: c.Listen == "", Authorization: c.Secret,
+		JetStream: true, StoreDir: c.Dir, SyncInterval: syncInterval, DisableJetStreamBanner: true,
+		// The stream has its own bound. The default here, a share of the free disk, could refuse it after a restart.
+		JetStreamMaxStore: 1 << 50,
+		// A reader that cannot keep up loses live batches, which it can fetch later. It must not slow the tailer.
+		NoFastProducerStall: true,
+	}
+	var err error
+	if c.Listen != "" {
+		if o.Host, o.Port, err = c.address(c.Listen); err != nil {
+			return nil, err
+		}
+		o.PingInterval, o.MaxPingsOut = 2*pingInterval, missedPings
+		o.TLSConfig = c.serverTLS()
+	}
+	if c.RouteListen == "" && len(c.Routes) == 0 {
+		return o, nil
+	}
+	if c.Name == "" || c.Listen == "" || c.RouteListen == "" || len(c.Routes) == 0 {
+		return nil, errors.New("a server of a cluster needs --name, --listen, --route-listen and --routes")
+	}
+	password := sha256.Sum256([]byte("levada route " + c.Secret))
+	o.Cluster = server.ClusterOpts{
+		Name: "levada", Username: "levada", Password: hex.EncodeToString(password[:]), TLSConfig: c.serverTLS(),
+		PingInterval: pingInterval, MaxPingsOut: missedPings,
+	}
+	for _, route := range c.Routes {
+		if _, host, ok := strings.Cut(route, "://"); ok {
+			route = host
+		}
+		user := url.UserPassword(o.Cluster.Username, o.Cluster.Password)
+		o.Routes = append(o.Routes, &url.URL{Scheme: "nats-route", Host: route, User: user})
+	}
+	o.Cluster.Host, o.Cluster.Port, err = c.address(c.RouteListen)
+	return o, err
+}
+
+func (c ServerConfig) address(listen string) (host string, port int, err error) {
+	host, digits, err := net.SplitHostPort(listen)
+	if err == nil {
+		port, err = strconv.Atoi(digits)
+	}
+	switch {
+	case err != nil:
+		return "", 0, fmt.Errorf("%q is not an address of the form host:port", listen)
+	case c.Secret == "" && host != "localhost" && !net.ParseIP(host).IsLoopback():
+		return "", 0, fmt.Errorf("anyone who reaches %s could read and forge changes: set --cluster-secret", listen)
+	}
+	return cmp.Or(host, "0.0.0.0"), cmp.Or(port, server.RANDOM_PORT), nil
+}
+
+func (c ServerConfig) serverTLS() *tls.Config {
+	config := c.TLS.Clone()
+	if config != nil && config.ClientCAs != nil {
+		config.ClientAuth = tls.RequireAndVerifyClientCert
+	}
+	return config
+}
+
+// serverLogger passes the server's messages to slog, and keeps its first fatal error from ending the process.
+type serverLogger struct {
+	to    *slog.Logger
+	fatal chan error
+}
+
+func (l *serverLogger) Tracef(string, ...any) {}
+func (l *serverLogger) Debugf(string, ...any) {}
+func (l *serverLogger) Noticef(format string, v ...any) {
+	l.to.Debug("nats: " + fmt.Sprintf(format, v...))
+}
+func (l *serverLogger) Warnf(format string, v ...any) {
+	l.to.Info("nats: " + fmt.Sprintf(format, v...))
+}
+func (l *serverLogger) Errorf(format string, v ...any) {
+	l.to.Warn("nats: " + fmt.Sprintf(format, v...))
+}
+
+func (l *serverLogger) Fatalf(format string, v ...any) {
+	err := fmt.Errorf(format, v...)
+	l.to.Error("nats: " + err.Error())
+	select {
+	case l.fatal <- err:
+	default:
+	}
+}

@@ -1,0 +1,121 @@
+package changelog
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+const (
+	// The stream serves only those who are far behind, so it is written in few, large messages.
+	storeGap   = 50 * time.Millisecond
+	retryPause = 200 * time.Millisecond
+	// The slot is confirmed only up to what has been in the stream for long enough to be on its disks.
+	confirmDelay = 2 * syncInterval
+)
+
+// storer copies a window to the stream, one message at a time, and confirms the slot behind it.
+type storer struct {
+	log      *Log
+	database string
+	epoch    string
+	window   *window
+	confirm  func(version uint64)
+
+	sequence uint64 // of the stream's last message
+	place    place  // where that ends
+
+	confirmed  uint64
+	ripening   uint64 // stored, and to be confirmed
+	ripeningAt time.Time
+}
+
+// run returns when the context ends, or when the stream needs what only the slot still has.
+func (s *storer) run(ctx context.Context) error {
+	var failingSince, warned time.Time
+	for {
+		err := s.resume(ctx)
+		for err == nil {
+			if err = s.storeNext(ctx); err == nil && !failingSince.IsZero() {
+				s.log.logger.Info("the stream takes batches again", "after", time.Since(failingSince))
+				failingSince = time.Time{}
+			}
+		}
+		if errors.Is(err, errForgotten) || errors.Is(err, ErrWrongLog) {
+			return err
+		}
+		if !sleep(ctx, retryPause) {
+			return ctx.Err()
+		}
+		if failingSince.IsZero() {
+			failingSince = time.Now()
+		}
+		if time.Since(warned) > 10*time.Second {
+			s.log.logger.Warn("cannot store batches; the slot holds them meanwhile", "error", err)
+			warned = time.Now()
+		}
+	}
+}
+
+// resume finds where the stream ends. It may have lost its tail, or everything, or have had more from another tailer.
+func (s *storer) resume(ctx context.Context) error {
+	if err := s.log.ensureStream(ctx, s.database); err != nil {
+		return err
+	}
+	head, err := s.log.head(ctx, s.epoch)
+	if err != nil {
+		return err
+	}
+	s.sequence, s.place = head.sequence, place{version: head.last}
+	if b, _, err := parseBatch(head.data); err == nil && b.more {
+		s.place = placeAfter(&b)
+	}
+	s.ripening = min(s.ripening, head.last)
+	return nil
+}
+
+func (s *storer) storeNext(ctx context.Context) error {
+	s.window.markStored(s.place)
+	message, end, err := s.window.following(s.place)
+	if err != nil {
+		return s.leaveGap()
+	}
+	if len(message) == 0 {
+		select {
+		case <-s.window.grew:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if s.sequence, err = s.log.store(ctx, s.epoch, s.sequence, end.version, message); err != nil {
+		return err
+	}
+	backlog := len(message) > maxBundle-maxBody || end.parts > 0
+	s.place = end
+	if now := time.Now(); now.Sub(s.ripeningAt) >= confirmDelay {
+		if s.ripening > s.confirmed {
+			s.confirmed = s.ripening
+			s.confirm(s.confirmed)
+		}
+		s.ripening, s.ripeningAt = end.version, now
+	}
+	if !backlog && !sleep(ctx, storeGap) {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// leaveGap goes on from the oldest batch in memory, unless the slot can give older ones.
+func (s *storer) leaveGap() error {
+	oldest, ok := s.window.oldest()
+	if !ok || oldest > s.confirmed {
+		return errForgotten
+	}
+	if s.sequence != 0 {
+		s.log.logger.Warn("the stream has lost batches for good; nodes that lack them will replace their copies",
+			"after", s.place.version, "through", oldest)
+	}
+	s.place = place{version: oldest}
+	return nil
+}

@@ -1,0 +1,175 @@
+package changelog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/nats-io/nats.go"
+	"github.com/nats-io/nats.go/jetstream"
+)
+
+const (
+	databaseKey = "levada.database" // in the stream's metadata
+	// lastHeader is the last whole version in the stream up to and with this message. Within an epoch it never falls,
+	// because a message is stored only if the one before it is the one that its tailer expects.
+	lastHeader = "Levada-Last"
+
+	streamTimeout = 2 * time.Second
+	checkPatience = 10 * time.Second
+)
+
+// ErrWrongLog means that the log belongs to another database.
+var ErrWrongLog = errors.New("this log carries the changes of another database: " +
+	"correct --log or --upstream, or, if that database is gone for good, delete the stream " + streamName)
+
+// Check returns ErrWrongLog if the stream is another database's. If the log does not answer it gives up and returns
+// nil: a reader takes nothing from another epoch anyway.
+func (l *Log) Check(ctx context.Context, database string) error {
+	patience, cancel := context.WithTimeout(ctx, checkPatience)
+	defer cancel()
+	for {
+		_, err := l.streamConfig(patience, database)
+		switch {
+		case err == nil, errors.Is(err, jetstream.ErrStreamNotFound):
+			return nil
+		case errors.Is(err, ErrWrongLog):
+			return err
+		case !sleep(patience, retryPause):
+			if ctx.Err() == nil {
+				l.logger.Warn("JetStream does not answer; going on without it", "error", err)
+			}
+			return ctx.Err()
+		}
+	}
+}
+
+func (l *Log) streamConfig(ctx context.Context, database string) (jetstream.StreamConfig, error) {
+	ctx, cancel := context.WithTimeout(ctx, streamTimeout)
+	defer cancel()
+	stream, err := l.jetStream.Stream(ctx, streamName)
+	if err != nil {
+		return jetstream.StreamConfig{}, err
+	}
+	config := stream.CachedInfo().Config
+	if config.Metadata[databaseKey] != database {
+		return config, ErrWrongLog
+	}
+	return config, nil
+}
+
+// ensureStream creates the stream if it is missing, and gives it our retention.
+func (l *Log) ensureStream(ctx context.Context, database string) error {
+	config, err := l.streamConfig(ctx, database)
+	ctx, cancel := context.WithTimeout(ctx, streamTimeout)
+	defer cancel()
+	if err == nil && (config.MaxBytes != l.config.MaxBytes || config.MaxAge != l.config.MaxAge) {
+		config.MaxBytes, config.MaxAge, config.Duplicates = l.config.MaxBytes, l.config.MaxAge, 0
+		_, err = l.jetStream.UpdateStream(ctx, config)
+		return err
+	}
+	if !errors.Is(err, jetstream.ErrStreamNotFound) {
+		return err
+	}
+	replicas := l.config.Replicas
+	if replicas == 0 && l.bulk.ConnectedClusterName() != "" {
+		replicas = 3
+	}
+	_, err = l.jetStream.CreateStream(ctx, jetstream.StreamConfig{
+		Name: streamName, Subjects: []string{storedSubject + "*"}, Metadata: map[string]string{databaseKey: database},
+		Storage: jetstream.FileStorage, Replicas: replicas, AllowDirect: true,
+		MaxBytes: l.config.MaxBytes, MaxAge: l.config.MaxAge,
+	})
+	if err == nil {
+		l.logger.Info("created the log's stream", "replicas", max(replicas, 1))
+	}
+	return err
+}
+
+// stored is a message of the stream. The zero value is none.
+type stored struct {
+	sequence uint64
+	last     uint64
+	data     []byte
+}
+
+// store appends a message if the epoch's last one still has that sequence, and returns the new one's.
+func (l *Log) store(ctx context.Context, epoch string, previous, last uint64, data []byte) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, streamTimeout)
+	defer cancel()
+	message := &nats.Msg{
+		Subject: storedSubject + epoch, Data: data, Header: nats.Header{lastHeader: {strconv.FormatUint(last, 10)}},
+	}
+	ack, err := l.jetStream.PublishMsg(ctx, message,
+		jetstream.WithExpectLastSequencePerSubject(previous), jetstream.WithRetryAttempts(0))
+	if err != nil {
+		return 0, err
+	}
+	return ack.Sequence, nil
+}
+
+// head returns the epoch's last message.
+func (l *Log) head(ctx context.Context, epoch string) (stored, error) {
+	return l.get(ctx, fmt.Sprintf(`{"last_by_subj":%q}`, storedSubject+epoch))
+}
+
+// from returns the epoch's first message at or after a sequence.
+func (l *Log) from(ctx context.Context, epoch string, sequence uint64) (stored, error) {
+	return l.get(ctx, fmt.Sprintf(`{"seq":%d,"next_by_subj":%q}`, sequence, storedSubject+epoch))
+}
+
+// get asks any replica. It goes round the client library, whose handle on a stream can only be had from a leader.
+func (l *Log) get(ctx context.Context, request string) (stored, error) {
+	ctx, cancel := context.WithTimeout(ctx, streamTimeout)
+	defer cancel()
+	reply, err := l.bulk.RequestWithContext(ctx, "$JS.API.DIRECT.GET."+streamName, []byte(request))
+	if err != nil {
+		return stored{}, err
+	}
+	if status := reply.Header.Get("Status"); status == "404" {
+		return stored{}, nil
+	} else if status != "" {
+		return stored{}, fmt.Errorf("the stream answered %s %s", status, reply.Header.Get("Description"))
+	}
+	m := stored{data: reply.Data}
+	m.last, _ = strconv.ParseUint(reply.Header.Get(lastHeader), 10, 64) // only a hint: the batches are verified
+	m.sequence, err = strconv.ParseUint(reply.Header.Get(jetstream.SequenceHeader), 10, 64)
+	return m, err
+}
+
+// locate returns the sequence from which to read for the commits after version, or 0 if the stream has none.
+func (l *Log) locate(ctx context.Context, epoch string, version uint64) (uint64, error) {
+	found, err := l.head(ctx, epoch)
+	if err != nil || found.last <= version {
+		return 0, err
+	}
+	if found, err = l.firstReaching(ctx, epoch, version+1, found); err != nil {
+		return 0, err
+	}
+	if b, _, damage := parseBatch(found.data); damage == nil && b.part > 0 {
+		found, err = l.firstReaching(ctx, epoch, b.after, found)
+	}
+	return found.sequence, err
+}
+
+// firstReaching searches for the first message whose last version is at least the given one, as found's is.
+func (l *Log) firstReaching(ctx context.Context, epoch string, version uint64, found stored) (stored, error) {
+	// Most readers are near the end, so the search starts there, with growing steps.
+	for low, high, step := uint64(1), found.sequence, uint64(1); low < high; step = min(step*4, high) {
+		middle := high - min(step, (high-low+1)/2)
+		m, err := l.from(ctx, epoch, middle)
+		switch {
+		case err != nil:
+			return found, err
+		case m.sequence == 0: // a replica that lags
+			return found, errors.New("the stream's replicas disagree")
+		case m.last >= version:
+			found, high = m, middle
+		default:
+			low = m.sequence + 1
+		}
+	}
+	return found, nil
+}

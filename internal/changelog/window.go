@@ -1,0 +1,166 @@
+package changelog
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+)
+
+// The bounds of a tailer's memory. Past maxUnstored it stops reading the slot until the stream takes batches again.
+const (
+	maxUnstored = 128 << 20
+	maxRecent   = 32 << 20
+	recentAge   = 30 * time.Second
+)
+
+// place is how far a reader, or the stream, has come.
+type place struct {
+	version uint64 // it has every commit up to here,
+	run     uint64 // and from this run
+	parts   uint32 // so many parts of the next
+}
+
+func placeAfter(b *batch) place {
+	if b.more {
+		return place{b.last, b.run, b.part + 1}
+	}
+	return place{version: b.last}
+}
+
+func (p place) encode() []byte {
+	encoded, _ := binary.Append(nil, binary.BigEndian, [3]uint64{p.version, p.run, uint64(p.parts)})
+	return encoded
+}
+
+func parsePlace(encoded []byte) (place, error) {
+	var n [3]uint64
+	_, err := binary.Decode(encoded, binary.BigEndian, &n)
+	return place{n[0], n[1], uint32(n[2])}, err
+}
+
+var errForgotten = errors.New("the tailer no longer holds what follows")
+
+// window is the batches of one run that are recent or not yet stored. Any goroutine may use it.
+type window struct {
+	grew, shrank chan struct{} // each has one waiter
+
+	mu      sync.Mutex
+	batches []heldBatch
+	total   int64 // bytes ever added
+	stored  int64 // how many of those the stream has
+}
+
+type heldBatch struct {
+	batch
+	added time.Time
+	end   int64 // the total with it
+}
+
+func newWindow() *window {
+	return &window{grew: make(chan struct{}, 1), shrank: make(chan struct{}, 1)}
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (w *window) add(b batch, now time.Time) {
+	w.mu.Lock()
+	w.total += int64(len(b.encoded))
+	w.batches = append(w.batches, heldBatch{b, now, w.total})
+	for first := &w.batches[0]; first.end <= w.stored; first = &w.batches[0] {
+		if w.stored-first.end < maxRecent && now.Sub(first.added) < recentAge {
+			break
+		}
+		*first, w.batches = heldBatch{}, w.batches[1:]
+	}
+	w.mu.Unlock()
+	signal(w.grew)
+}
+
+// waitForRoom returns when the stream is near enough for more to be added.
+func (w *window) waitForRoom(ctx context.Context) error {
+	for {
+		w.mu.Lock()
+		full := w.total-w.stored > maxUnstored
+		w.mu.Unlock()
+		if !full {
+			return nil
+		}
+		select {
+		case <-w.shrank:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// markStored notes that the stream has come to p, which may be short of where it once was.
+func (w *window) markStored(p place) {
+	w.mu.Lock()
+	if i, err := w.find(p); err == nil {
+		if w.stored = w.total; i < len(w.batches) {
+			w.stored = w.batches[i].end - int64(len(w.batches[i].encoded))
+		}
+	}
+	w.mu.Unlock()
+	signal(w.shrank)
+}
+
+// following returns one message of the batches that continue from p, if there are any yet, and where it ends.
+func (w *window) following(p place) (message []byte, end place, err error) {
+	w.mu.Lock()
+	i, err := w.find(p)
+	var bundle [][]byte
+	for size := 0; err == nil && i < len(w.batches); i++ {
+		b := &w.batches[i]
+		if size += len(b.encoded); len(bundle) > 0 && (size > maxBundle || !b.whole()) {
+			break
+		}
+		if bundle, end = append(bundle, b.encoded), placeAfter(&b.batch); !b.whole() {
+			break
+		}
+	}
+	w.mu.Unlock()
+	return slices.Concat(bundle...), end, err
+}
+
+// find returns the index of the batch that continues from p, or the number of batches if that is yet to come.
+func (w *window) find(p place) (int, error) {
+	n := len(w.batches)
+	i := sort.Search(n, func(i int) bool { return w.batches[i].last > p.version })
+	if i == n {
+		// Whether a commit that has not ended lies past p shows only in the version before it.
+		if n == 0 || !w.batches[n-1].more || w.batches[n-1].after < p.version {
+			return n, nil
+		}
+		i--
+	}
+	b := &w.batches[i]
+	if i -= int(b.part); b.run == p.run {
+		i += int(p.parts)
+	}
+	if i < 0 || b.after > p.version {
+		return 0, errForgotten
+	}
+	return min(i, n), nil
+}
+
+// oldest returns the version before the first commit that the window holds from its start.
+func (w *window) oldest() (version uint64, ok bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i := range w.batches {
+		if w.batches[i].part == 0 {
+			return w.batches[i].after, true
+		}
+	}
+	return 0, false
+}
