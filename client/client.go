@@ -1,0 +1,261 @@
+// Package client keeps a live replica of the rows that its open queries need, answers queries from it, and shows its
+// own writes before they are saved.
+//
+//	c, err := client.New(client.Options{Addrs: []string{"localhost:7700"}, Token: client.StaticToken(token)})
+//	q, err := c.Open(`{"from": "issue", "where": ["project_id", "=", {"param": "p"}]}`, client.Values{"p": 7})
+//	for range q.Changed() {
+//		draw(q.Result().Rows)
+//	}
+//
+// This package owns the socket, the clock and the disk; every decision is made in package core. Any goroutine may use
+// anything here.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/levada-sync/levada/client/core"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Options configure a Client. Addrs and Token are required.
+type Options struct {
+	// Addrs are nodes, or a load balancer, each as host:port or as a ws, wss, http or https URL.
+	Addrs []string
+	// Token is called at the start, and again before each token expires.
+	Token func(ctx context.Context) (string, error)
+	// Dial opens the connections, if net.Dialer should not.
+	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
+	// Storage keeps the replica and the pending writes for the next Client. Without it they end with this one.
+	Storage Storage
+	// Mutators guess the effects of named mutators. One that has no guess is shown when it is saved.
+	Mutators map[string]Mutator
+	Observer Observer
+}
+
+// StaticToken is an Options.Token that always gives the same one.
+func StaticToken(token string) func(context.Context) (string, error) {
+	return func(context.Context) (string, error) { return token, nil }
+}
+
+// Observer sees all that a client does, in order. Any field may be nil. The client waits for each call, which may read
+// results and snapshots but must not open, close or write.
+type Observer struct {
+	Sent         func(frame []byte)
+	Received     func(frame []byte, binary bool)
+	Applied      func(patch *protocol.Patch, to protocol.Position)
+	Shown        func(s *Snapshot, changed []uint32) // after each patch, and whenever else a result changes
+	Settled      func(Outcome)                       // also for writes that an earlier Client left in Storage
+	Disconnected func(addr string, reason error)
+}
+
+// Types of package core that are part of this API.
+type (
+	Result  = core.Result
+	State   = core.State
+	Outcome = core.Outcome
+	Stats   = core.Stats
+)
+
+// The states of a query.
+const (
+	Partial  = core.Partial
+	Complete = core.Complete
+	Refused  = core.Refused
+)
+
+// ErrClosed is returned by a Client, or a Query, that has been closed.
+var ErrClosed = errors.New("closed")
+
+// Client is one group: one replica, one socket and one sequence of writes.
+type Client struct {
+	options  Options
+	http     *http.Client
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	workers  sync.WaitGroup
+	snapshot atomic.Pointer[Snapshot]
+
+	mu      sync.Mutex
+	core    *core.Core
+	timer   *time.Timer
+	socket  *socket
+	asking  uint64 // numbers the calls of Options.Token, of which only the latest counts
+	queries map[uint32]*Query
+	writes  map[uint64]*Write
+}
+
+// New returns at once, and connects in the background until Close.
+func New(options Options) (*Client, error) {
+	if len(options.Addrs) == 0 || options.Token == nil {
+		return nil, errors.New("client: Options needs Addrs and Token")
+	}
+	for _, addr := range options.Addrs {
+		if _, err := endpoint(addr, syncPath); err != nil {
+			return nil, err
+		}
+	}
+	state, err := load(options)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{
+		options: options, core: state, queries: map[uint32]*Query{}, writes: map[uint64]*Write{},
+		http: &http.Client{Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, DialContext: options.Dial, DisableKeepAlives: true,
+		}},
+	}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	c.snapshot.Store(&Snapshot{Status: state.Status(), next: make(chan struct{})})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.timer = time.AfterFunc(0, func() { c.tell(c.core.Tick) })
+	return c, nil
+}
+
+func load(options Options) (*core.Core, error) {
+	config := core.Config{
+		Addrs: options.Addrs, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Mutators: guesses(options.Mutators),
+	}
+	if options.Storage != nil {
+		state, err := options.Storage.Load()
+		if err != nil {
+			return nil, fmt.Errorf("client: %w", err)
+		}
+		if state != nil {
+			return core.Restore(config, time.Now(), state)
+		}
+	}
+	return core.New(config, time.Now()), nil
+}
+
+// Close ends the client, and waits for its goroutines. Pending writes stay in Storage.
+func (c *Client) Close() {
+	c.mu.Lock()
+	c.end(ErrClosed)
+	c.mu.Unlock()
+	c.workers.Wait()
+}
+
+func (c *Client) end(cause error) {
+	c.cancel(cause)
+	c.timer.Stop()
+	for _, q := range c.queries {
+		q.end()
+	}
+}
+
+// RefreshToken calls Options.Token now, as when the user's claims have changed.
+func (c *Client) RefreshToken() { c.tell(c.core.RefreshToken) }
+
+// Resume connects again, with a fresh token, after the error in Snapshot.Stopped.
+func (c *Client) Resume() { c.tell(c.core.Resume) }
+
+// Stats counts sockets, resets and bad patches.
+func (c *Client) Stats() Stats { return c.Snapshot().Stats }
+
+// step gives the core an input and carries out the effects. It fails if the input does, or the client has ended.
+func (c *Client) step(input func(now time.Time) error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ctx.Err() != nil {
+		return context.Cause(c.ctx)
+	}
+	now := time.Now()
+	c.core.Tick(now)
+	err := input(now)
+	effects := c.core.Take()
+	if effects.Save && c.options.Storage != nil {
+		if err := c.options.Storage.Save(c.core.Save()); err != nil {
+			c.end(fmt.Errorf("client: stopped, since its state could not be stored: %w", err))
+			return context.Cause(c.ctx)
+		}
+	}
+	c.communicate(effects)
+	c.show(effects)
+	if deadline := c.core.Deadline(); !deadline.IsZero() {
+		c.timer.Reset(time.Until(deadline))
+	}
+	return err
+}
+
+// tell is step for news, which a client that has ended no longer needs.
+func (c *Client) tell(news func(now time.Time)) {
+	_ = c.step(func(now time.Time) error { news(now); return nil })
+}
+
+func (c *Client) show(effects core.Effects) {
+	old, status, observer := c.Snapshot(), c.core.Status(), &c.options.Observer
+	if status == old.Status && len(effects.Changed) == 0 && len(old.Results) == len(c.queries) {
+		return
+	}
+	next := &Snapshot{Status: status, Results: old.Results, next: make(chan struct{})}
+	changed := make([]uint32, len(effects.Changed))
+	if len(changed) > 0 || len(old.Results) != len(c.queries) {
+		next.Results = make(map[uint32]Result, len(c.queries))
+		maps.Copy(next.Results, old.Results)
+		maps.DeleteFunc(next.Results, func(id uint32, _ Result) bool { return c.queries[id] == nil })
+		for i, change := range effects.Changed {
+			next.Results[change.ID], changed[i] = change.Result, change.ID
+		}
+	}
+	for _, patch := range effects.Applied {
+		if observer.Applied != nil {
+			observer.Applied(patch, status.Position)
+		}
+	}
+	c.snapshot.Store(next)
+	if observer.Shown != nil && len(changed)+len(effects.Applied) > 0 {
+		observer.Shown(next, changed)
+	}
+	for _, id := range changed {
+		c.queries[id].notify()
+	}
+	for _, outcome := range effects.Settled {
+		c.settle(outcome)
+	}
+	close(old.next)
+}
+
+// Snapshot is all that a client shows at one moment. It is never changed.
+type Snapshot struct {
+	core.Status
+	Results map[uint32]Result // of every open query, by id
+
+	next chan struct{}
+}
+
+// Next is closed when there is a newer snapshot.
+func (s *Snapshot) Next() <-chan struct{} { return s.next }
+
+// Snapshot returns what is shown now. Use it to read several queries at one position.
+func (c *Client) Snapshot() *Snapshot { return c.snapshot.Load() }
+
+// Wait returns the first snapshot that it sees and done accepts. It fails if the client is closed or has stopped.
+func (c *Client) Wait(ctx context.Context, done func(*Snapshot) bool) (*Snapshot, error) {
+	for {
+		s := c.Snapshot()
+		if done(s) {
+			return s, nil
+		}
+		if s.Stopped != nil {
+			return s, s.Stopped
+		}
+		select {
+		case <-s.next:
+		case <-ctx.Done():
+			return s, context.Cause(ctx)
+		case <-c.ctx.Done():
+			return s, context.Cause(c.ctx)
+		}
+	}
+}

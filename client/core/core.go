@@ -1,0 +1,163 @@
+// Package core is the Go client without its sockets, clock and goroutines: messages and the time go in, and Effects
+// come out. Package client runs it for real; a simulation can run it from a seed, and gets the same effects each time.
+//
+// It promises that the replica only ever moves by whole, checked patches, that all queries change in one step, and that
+// nothing is sent or shown that a restart could contradict. One goroutine at a time may use a Core.
+package core
+
+import (
+	"encoding/json"
+	"iter"
+	"math/rand/v2"
+	"time"
+
+	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Config is what a Core needs from its surroundings.
+type Config struct {
+	Addrs    []string // at least one
+	Rand     *rand.Rand
+	Mutators map[string]Mutator
+}
+
+// Effects is what the caller must do after an input, in the order of the fields.
+type Effects struct {
+	// Save asks that the result of Core.Save be durable before anything below is done. A caller that never restores a
+	// Core may ignore it.
+	Save bool
+
+	Hangup    error              // close the socket, which ended for this reason
+	Dial      string             // open a socket to this address, and report on it under the number Socket
+	Socket    uint64             // the present socket
+	Send      []protocol.Message // on the present socket
+	NeedToken bool               // answer with SetToken or TokenFailed
+	Probe     string             // GET /ready there, and answer with Probed if it replies
+
+	Applied []*protocol.Patch
+	Changed []Change // in the order of their ids; to be shown together
+	Settled []Outcome
+}
+
+// Stats counts what should be rare.
+type Stats struct {
+	Sockets    int // that were dialed
+	Resets     int // patches that emptied a replica which had a position
+	BadPatches int // malformed, or with the wrong start or digest: each is a bug
+	Moves      int // to a fresher node
+}
+
+// Core is one group's client.
+type Core struct {
+	config Config
+	now    time.Time
+	out    Effects
+	stats  Stats
+
+	client   string
+	position protocol.Position
+	schema   schema
+	replica  *replica.Replica // nil before the first patch
+	claims   replica.Values   // that the replica's rows follow
+	tracker  tracker
+	distrust bool // the replica is not offered for a resume, until a patch has reset it
+
+	link    link
+	token   token
+	queries queries
+	writes  writes
+}
+
+type schema struct {
+	id   string
+	text json.RawMessage
+}
+
+// New returns the client of a new group.
+func New(config Config, now time.Time) *Core {
+	c := &Core{config: config, now: now}
+	c.link = newLink(config, now)
+	c.token.refreshAt = now
+	c.queries.open = map[uint32]*openQuery{}
+	return c
+}
+
+// Take returns the effects of all inputs since the last call.
+func (c *Core) Take() Effects {
+	c.runTimers()
+	if c.link.phase == live {
+		c.sendToken()
+		c.sendQueries()
+		c.sendWrites()
+	}
+	c.refreshAnswers()
+	out := c.out
+	out.Socket, c.out = c.link.socket, Effects{}
+	return out
+}
+
+// Tick tells the time. It must be called, followed by Take, when Deadline has come.
+func (c *Core) Tick(now time.Time) { c.now = now }
+
+// Deadline returns when the core next wants a Tick, or zero if it waits for nothing but input.
+func (c *Core) Deadline() time.Time {
+	var first time.Time
+	for _, t := range []time.Time{c.token.refreshAt, c.linkDeadline(), c.link.freshness.probeAt} {
+		if !t.IsZero() && (first.IsZero() || t.Before(first)) {
+			first = t
+		}
+	}
+	return first
+}
+
+func (c *Core) runTimers() {
+	if c.due(c.token.refreshAt) {
+		c.token.refreshAt, c.out.NeedToken = time.Time{}, true
+	}
+	if c.link.phase != waiting && c.due(c.linkDeadline()) {
+		c.hangUp(ErrSilent, elsewhere, 0)
+	}
+	if c.link.phase == waiting && c.due(c.linkDeadline()) {
+		c.dial()
+	}
+	if c.due(c.link.freshness.probeAt) {
+		c.probe()
+	}
+}
+
+func (c *Core) due(t time.Time) bool { return !t.IsZero() && !t.After(c.now) }
+
+// between draws a duration from [low, high].
+func (c *Core) between(low, high time.Duration) time.Duration {
+	return low + time.Duration(c.config.Rand.Int64N(int64(high-low)+1))
+}
+
+// Status is how the client stands.
+type Status struct {
+	Client    string // the group's id; empty until a node has issued one
+	Position  protocol.Position
+	Addr      string          // of the node that it has or tries
+	Live      bool            // the present socket has had its first patch
+	Stopped   *protocol.Error // why it waits for Resume
+	Pending   int             // writes not yet settled
+	LastWrite uint64          // the id of the latest write, settled or not
+	Stats     Stats
+}
+
+// Status returns how the client stands.
+func (c *Core) Status() Status {
+	return Status{
+		Client: c.client, Position: c.position, Addr: c.link.addr(), Live: c.link.phase == live,
+		Stopped: c.link.stopped, Pending: len(c.writes.pending), Stats: c.stats,
+		LastWrite: c.writes.settled + uint64(len(c.writes.pending)),
+	}
+}
+
+// Confirmed yields the replica's rows without pending writes, in a fixed order. They must not be changed.
+func (c *Core) Confirmed() iter.Seq2[replica.Item, []byte] {
+	if c.replica == nil {
+		return func(func(replica.Item, []byte) bool) {}
+	}
+	return c.replica.Confirmed()
+}

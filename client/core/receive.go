@@ -1,0 +1,148 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// ErrBadPatch is wrapped by the reason for a Hangup when a patch could not be applied. The client then resyncs.
+var ErrBadPatch = errors.New("bad patch")
+
+// Receive takes a frame. A binary one must stay unchanged while the Effects that follow are in use.
+func (c *Core) Receive(now time.Time, socket uint64, frame []byte, binary bool) {
+	if !c.current(now, socket) || c.link.phase == dialing {
+		return
+	}
+	if binary {
+		if err := c.receivePatch(frame); err != nil {
+			c.stats.BadPatches++
+			c.distrust = true
+			c.hangUp(fmt.Errorf("%w: %w", ErrBadPatch, err), sameNode, 0)
+		}
+	} else if err := c.receiveMessage(frame); err != nil {
+		c.hangUp(err, elsewhere, 0)
+	}
+	if c.link.phase != waiting {
+		c.link.deadline = now.Add(c.link.patience())
+	}
+}
+
+// Receiving reports that part of a frame has come, so that a long patch on a slow network is not taken for silence.
+func (c *Core) Receiving(now time.Time, socket uint64) {
+	if c.current(now, socket) && c.link.phase != dialing {
+		c.link.deadline = now.Add(c.link.patience())
+	}
+}
+
+func (c *Core) receiveMessage(frame []byte) error {
+	message, err := protocol.Unmarshal(frame)
+	if err != nil {
+		return err
+	}
+	switch m := message.(type) {
+	case *protocol.Welcome:
+		return c.receiveWelcome(m)
+	case *protocol.NeedKeys:
+		c.send(&protocol.Keys{Keys: c.keys()})
+	case *protocol.Stored:
+		c.tracker.stored(m.Step, c.position.Step)
+	case *protocol.Beat:
+		c.receiveBeat(m)
+	case *protocol.Error:
+		c.receiveError(m)
+	}
+	return nil
+}
+
+// receiveWelcome leaves the epoch and the schema for the first patch: until then the old rows are still shown.
+func (c *Core) receiveWelcome(w *protocol.Welcome) error {
+	if c.link.phase != greeting || w.Client == "" || c.client != "" && w.Client != c.client {
+		return errors.New("the node sent a welcome out of turn, or for another group")
+	}
+	if c.client == "" {
+		c.client, c.out.Save = w.Client, true
+	}
+	if w.BeatMS > 0 {
+		c.link.beat = millis(w.BeatMS, 10*time.Millisecond, time.Hour)
+	}
+	c.link.phase, c.link.welcome = loading, w
+	return nil
+}
+
+func (c *Core) receivePatch(frame []byte) error {
+	p := new(protocol.Patch)
+	if err := p.Decode(frame); err != nil {
+		return err
+	}
+	if err := c.checkStart(p); err != nil {
+		return err
+	}
+	if err := c.applyRows(p); err != nil {
+		c.replayWrites()
+		return err
+	}
+	c.position = protocol.Position{Epoch: c.link.welcome.Epoch, Version: p.Version, Step: p.FromStep + 1}
+	if p.First {
+		c.link.phase, c.link.liveSince, c.writes.sentHere = live, c.now, 0
+	}
+	if p.First || p.Claims {
+		c.claims, c.token.unanswered = claimsOf(c.token.offered), false
+	}
+	if p.First || p.Claims || p.Reset {
+		c.queries.recompile()
+	}
+	c.queries.receive(p)
+	if p.Ledger != nil {
+		c.settle(p.Ledger)
+	}
+	c.replayWrites()
+	c.out.Save, c.out.Applied = true, append(c.out.Applied, p)
+	return nil
+}
+
+func (c *Core) checkStart(p *protocol.Patch) error {
+	if c.link.phase == greeting || p.First != (c.link.phase == loading) {
+		return errors.New("it came out of turn")
+	}
+	at, welcome := c.position, c.link.welcome
+	switch {
+	case p.FromVersion != at.Version || p.FromStep != at.Step:
+		return fmt.Errorf("it starts from version %d step %d, and the replica is at version %d step %d",
+			p.FromVersion, p.FromStep, at.Version, at.Step)
+	case welcome.Epoch == at.Epoch && p.Version < at.Version:
+		return fmt.Errorf("it goes back from version %d to %d", at.Version, p.Version)
+	case !p.Reset && (c.replica == nil || welcome.Epoch != at.Epoch || welcome.SchemaID != c.schema.id):
+		return errors.New("it keeps rows of another epoch or schema")
+	}
+	return nil
+}
+
+func (c *Core) applyRows(p *protocol.Patch) error {
+	if !p.Reset {
+		moved, err := c.replica.Apply(p)
+		if err == nil {
+			c.tracker.add(moved, p.FromStep+1, c.replica.Len())
+		}
+		return err
+	}
+	next := c.schema
+	if w := c.link.welcome; w.SchemaID != next.id {
+		next = schema{w.SchemaID, w.Schema}
+	}
+	fresh, err := replica.New(next.text)
+	if err != nil {
+		return err
+	}
+	if _, err := fresh.Apply(p); err != nil {
+		return err
+	}
+	if c.replica != nil {
+		c.stats.Resets++
+	}
+	c.replica, c.schema, c.distrust, c.tracker = fresh, next, false, tracker{since: p.FromStep + 1}
+	return nil
+}

@@ -1,0 +1,82 @@
+package core
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"strings"
+	"time"
+
+	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	minTokenGap = 100 * time.Millisecond
+	// A token that looks expired may only show that this device's clock is wrong. The node is the judge of that.
+	expiredTokenGap = 30 * time.Second
+)
+
+// token is the client's credential.
+type token struct {
+	text      string    // empty while a fresh one is needed
+	refreshAt time.Time // zero while the app is being asked, or if the token never expires
+	failures  int
+
+	offered string // the last one sent on the present socket
+	// unanswered is set until a patch follows the offered token. No other is sent meanwhile, since a patch does not
+	// say which token it follows.
+	unanswered bool
+}
+
+func (t *token) offer() string {
+	t.offered, t.unanswered = t.text, true
+	return t.text
+}
+
+// SetToken gives the client a token, asked for or not. A live socket gets it at once.
+func (c *Core) SetToken(now time.Time, text string) {
+	if text == "" {
+		c.TokenFailed(now)
+		return
+	}
+	c.now, c.token.text, c.token.failures, c.token.refreshAt = now, text, 0, time.Time{}
+	var expiry float64
+	if json.Unmarshal(claimsOf(text)["exp"], &expiry) != nil {
+		return
+	}
+	const year = 365 * 24 * 3600
+	left := time.Duration(min(max(expiry-float64(now.UnixMilli())/1e3, 0), year) * float64(time.Second))
+	if left == 0 {
+		c.token.refreshAt = now.Add(expiredTokenGap)
+		return
+	}
+	c.token.refreshAt = now.Add(max(c.between(left/10*6, left/10*8), minTokenGap))
+}
+
+// TokenFailed reports that the app could not give a token. The client keeps the one that it has, and asks again.
+func (c *Core) TokenFailed(now time.Time) {
+	backoff := min(2*minTokenGap<<min(c.token.failures, 16), maxBackoff)
+	c.now, c.token.refreshAt = now, now.Add(c.between(backoff/2, backoff))
+	c.token.failures++
+}
+
+// RefreshToken asks the app for a token now, as when the user's claims have changed.
+func (c *Core) RefreshToken(now time.Time) { c.now, c.token.refreshAt = now, now }
+
+func (c *Core) discardToken() { c.token.text, c.token.refreshAt = "", c.now }
+
+func (c *Core) sendToken() {
+	if !c.token.unanswered && c.token.text != c.token.offered {
+		c.send(&protocol.Token{Token: c.token.offer()})
+	}
+}
+
+// claimsOf reads a JWT without checking it, which is the node's job. Queries need the claims to be answered here.
+func claimsOf(text string) (claims replica.Values) {
+	if parts := strings.Split(text, "."); len(parts) == 3 {
+		if payload, err := base64.RawURLEncoding.DecodeString(parts[1]); err == nil {
+			_ = json.Unmarshal(payload, &claims) // the node will refuse such a token
+		}
+	}
+	return claims
+}

@@ -1,0 +1,161 @@
+package core
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// MaxPendingWrites bounds the writes that wait for a node. Beyond it, Write returns ErrTooManyWrites.
+const MaxPendingWrites = 10_000
+
+// Errors of writes.
+var (
+	ErrTooManyWrites = errors.New("too many writes are pending; wait for some to be settled")
+	// ErrUnknown is the outcome of a write that may or may not have been applied, and will not be sent again.
+	ErrUnknown = errors.New("the write may or may not have been applied")
+)
+
+// Mutator guesses what a named mutator will do. It runs again after every patch, so it must have no other effect.
+// If it fails or panics, the write is not shown, but is still sent.
+type Mutator func(tx *replica.Tx, args json.RawMessage) error
+
+// Outcome settles a write.
+type Outcome struct {
+	Ref    uint64 // as Write returned it
+	Client string
+	ID     uint64 // in that client's ledger
+	Err    error  // nil if saved, a *protocol.Error if rejected, or one that wraps ErrUnknown
+}
+
+// writes are numbered by their place: pending[i] has the id settled+1+i.
+type writes struct {
+	pending  []pendingWrite
+	settled  uint64
+	lastRef  uint64
+	sentEver int // so many of pending may have reached a node
+	sentHere int // so many were sent on the present socket
+}
+
+// pendingWrite is known to the app by its Ref, which unlike its id survives a change of group.
+type pendingWrite struct {
+	Ref     uint64          `json:"ref"`
+	Ops     []protocol.Op   `json:"ops,omitempty"`
+	Mutator string          `json:"mutator,omitempty"`
+	Args    json.RawMessage `json:"args,omitempty"`
+}
+
+// Write shows row operations at once, and sends them as one transaction. It keeps ops.
+func (c *Core) Write(ops []protocol.Op) (ref uint64, err error) {
+	if len(ops) == 0 {
+		return 0, errors.New("write: it has no operations")
+	}
+	return c.add(pendingWrite{Ops: ops})
+}
+
+// Mutate sends a named mutator, and shows the guess of the Mutator with that name if there is one.
+func (c *Core) Mutate(name string, args json.RawMessage) (ref uint64, err error) {
+	if name == "" {
+		return 0, errors.New("write: the mutator has no name")
+	}
+	return c.add(pendingWrite{Mutator: name, Args: args})
+}
+
+func (c *Core) add(w pendingWrite) (uint64, error) {
+	if len(c.writes.pending) >= MaxPendingWrites {
+		return 0, ErrTooManyWrites
+	}
+	if _, err := measure(w); err != nil {
+		return 0, fmt.Errorf("write: %w", err)
+	}
+	c.writes.lastRef++
+	w.Ref = c.writes.lastRef
+	c.writes.pending, c.out.Save = append(c.writes.pending, w), true
+	c.show(w)
+	return w.Ref, nil
+}
+
+func (c *Core) show(w pendingWrite) {
+	if c.replica == nil {
+		return
+	}
+	_ = c.replica.Try(c.claims, func(tx *replica.Tx) error { // a failed guess settles nothing; only the ledger does
+		if guess := c.config.Mutators[w.Mutator]; guess != nil {
+			return guess(tx, w.Args)
+		}
+		for _, op := range w.Ops {
+			if err := tx.Apply(op); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (c *Core) replayWrites() {
+	if c.replica != nil {
+		c.replica.Rewind()
+	}
+	for _, w := range c.writes.pending {
+		c.show(w)
+	}
+}
+
+func (c *Core) sendWrites() {
+	ws := &c.writes
+	for ; ws.sentHere < min(len(ws.pending), protocol.MaxPendingWrites); ws.sentHere++ {
+		w := ws.pending[ws.sentHere]
+		c.send(&protocol.Write{
+			ID: ws.settled + 1 + uint64(ws.sentHere), Settled: ws.settled, Ops: w.Ops, Mutator: w.Mutator, Args: w.Args,
+		})
+	}
+	if ws.sentHere > ws.sentEver {
+		ws.sentEver, c.out.Save = ws.sentHere, true
+	}
+}
+
+func (c *Core) settle(ledger *protocol.Ledger) {
+	ws := &c.writes
+	if ledger.Last <= ws.settled {
+		return
+	}
+	if ledger.Last-ws.settled > uint64(ws.sentEver) {
+		// Something else wrote under this client's id, so the ledger's ids are not those of these writes.
+		c.finish(ws.sentEver, func(uint64) error {
+			return fmt.Errorf("%w: this client's saved state is older than its ledger", ErrUnknown)
+		})
+		ws.settled = ledger.Last
+		return
+	}
+	c.finish(int(ledger.Last-ws.settled), func(id uint64) error {
+		if i := slices.IndexFunc(ledger.Rejected, func(r protocol.Rejection) bool { return r.ID == id }); i >= 0 {
+			return &protocol.Error{Code: ledger.Rejected[i].Code, Message: ledger.Rejected[i].Message}
+		}
+		return nil
+	})
+}
+
+// finish removes the first n pending writes, and reports their outcomes.
+func (c *Core) finish(n int, outcome func(id uint64) error) {
+	ws := &c.writes
+	for _, w := range ws.pending[:n] {
+		ws.settled++
+		c.out.Settled = append(c.out.Settled, Outcome{w.Ref, c.client, ws.settled, outcome(ws.settled)})
+	}
+	ws.pending = slices.Delete(ws.pending, 0, n)
+	ws.sentEver, ws.sentHere = ws.sentEver-n, max(ws.sentHere-n, 0)
+}
+
+// newGroup gives up the client's id. The writes that are known not to be applied go to the next one.
+func (c *Core) newGroup(reason *protocol.Error) {
+	ws := &c.writes
+	if reason.Code == protocol.ClientExpired {
+		c.finish(ws.sentEver, func(uint64) error { return fmt.Errorf("%w: %s", ErrUnknown, reason) })
+		c.replayWrites()
+	}
+	c.client, ws.settled, ws.sentEver, c.tracker.recorded, c.out.Save = "", 0, 0, false, true
+}

@@ -1,0 +1,125 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/levada-sync/levada/client/replica"
+)
+
+// Row is one row of a result, with its related rows.
+type Row = replica.Row
+
+// Spec is a query in the language of docs/workloads.md, with its params.
+// Nodes cache a query by its text, so keep the text fixed and vary the params.
+type Spec struct {
+	Query  string
+	Params Values
+}
+
+// Query is an open query.
+type Query struct {
+	client  *Client
+	id      uint32
+	changed chan struct{}
+}
+
+// Open starts syncing a query. It already has a partial result, from the rows that the replica holds.
+func (c *Client) Open(query string, params Values) (*Query, error) {
+	opened, err := c.OpenAll([]Spec{{query, params}})
+	if err != nil {
+		return nil, err
+	}
+	return opened[0], nil
+}
+
+// OpenAll opens all the queries or none. They become complete in one step when they can.
+func (c *Client) OpenAll(specs []Spec) ([]*Query, error) {
+	var opened []*Query
+	err := c.step(func(time.Time) error {
+		for _, spec := range specs {
+			q, err := c.open(spec)
+			if err != nil {
+				for _, q := range opened {
+					q.end()
+				}
+				return err
+			}
+			opened = append(opened, q)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return opened, nil
+}
+
+func (c *Client) open(spec Spec) (*Query, error) {
+	params, err := spec.Params.literals()
+	if err != nil {
+		return nil, err
+	}
+	id, err := c.core.Open([]byte(spec.Query), params)
+	if err != nil {
+		return nil, err
+	}
+	c.queries[id] = &Query{client: c, id: id, changed: make(chan struct{}, 1)}
+	return c.queries[id], nil
+}
+
+// ID is the query's number in the protocol and in a Snapshot.
+func (q *Query) ID() uint32 { return q.id }
+
+// Result returns what the query shows now. After Close it is empty.
+func (q *Query) Result() Result { return q.client.Snapshot().Results[q.id] }
+
+// Changed has a value whenever the result has changed since it was last received from, and at first.
+// It is closed with the query or the client.
+func (q *Query) Changed() <-chan struct{} { return q.changed }
+
+func (q *Query) notify() {
+	select {
+	case q.changed <- struct{}{}:
+	default:
+	}
+}
+
+// Wait returns the first result that it sees and done accepts. It fails with the reason if the query is refused.
+func (q *Query) Wait(ctx context.Context, done func(Result) bool) (result Result, err error) {
+	_, ended := q.client.Wait(ctx, func(s *Snapshot) bool {
+		var open bool
+		switch result, open = s.Results[q.id]; {
+		case !open:
+			err = ErrClosed
+		case done(result):
+		case result.State == Refused:
+			err = result.Reason
+		default:
+			return false
+		}
+		return true
+	})
+	if ended != nil {
+		return result, ended
+	}
+	return result, err
+}
+
+// Complete waits until the query is complete.
+func (q *Query) Complete(ctx context.Context) (Result, error) {
+	return q.Wait(ctx, func(r Result) bool { return r.State == Complete })
+}
+
+// Close ends the query. Its rows stay in the replica for the node's grace period, so opening it again is cheap.
+func (q *Query) Close() {
+	q.client.tell(func(time.Time) { q.end() })
+}
+
+func (q *Query) end() {
+	if c := q.client; c.queries[q.id] != nil {
+		c.core.Close(q.id)
+		delete(c.queries, q.id)
+		close(q.changed)
+	}
+}

@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"encoding/json"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Values are the params of a query or the claims of a token, by name.
+type Values = map[string]json.RawMessage
+
+// Query is a query bound to its values and to one replica's schema. It has no rules: all rows held are readable.
+type Query struct{ root *query.Query }
+
+// Compile checks a query against the replica's schema.
+func (r *Replica) Compile(text []byte, params, claims Values) (*Query, error) {
+	template, err := query.Parse(r.schema, text)
+	if err != nil {
+		return nil, err
+	}
+	root, err := template.Bind(params, claims)
+	if err != nil {
+		return nil, err
+	}
+	return &Query{root}, nil
+}
+
+// Answer runs a query on the rows as they are shown.
+func (r *Replica) Answer(q *Query) []Row { return r.answer(q.root, nil) }
+
+func (r *Replica) answer(q *query.Query, parent row.Row) []Row {
+	var rows []Row
+	for _, candidate := range r.joined(q, parent) {
+		if r.holds(q.Where, q.Table, candidate) {
+			rows = append(rows, Row{query: q, data: candidate})
+		}
+	}
+	slices.SortFunc(rows, func(a, b Row) int { return q.Table.Compare(q.Order, a.data, b.data) })
+	if q.Limit != query.NoLimit && len(rows) > q.Limit {
+		rows = slices.Clone(rows[:q.Limit])
+	}
+	if len(q.Related) > 0 {
+		for i := range rows {
+			rows[i].related = make([][]Row, len(q.Related))
+			for j, child := range q.Related {
+				rows[i].related[j] = r.answer(child.Query, rows[i].data)
+			}
+		}
+	}
+	return rows
+}
+
+func (r *Replica) holds(c *query.Cond, t *row.Table, data row.Row) bool {
+	switch c.Op {
+	case query.And:
+		return !slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return !r.holds(part, t, data) })
+	case query.Or:
+		return slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return r.holds(part, t, data) })
+	case query.Exists, query.NotExists:
+		found := slices.ContainsFunc(r.joined(c.Query, data), func(child row.Row) bool {
+			return r.holds(c.Query.Where, c.Query.Table, child)
+		})
+		return found == (c.Op == query.Exists)
+	}
+	return c.Test(t, data)
+}
+
+// index groups a table's rows by their values in some columns. With no columns, it has one group of all rows.
+type index struct {
+	columns []int
+	groups  map[string][]row.Row
+}
+
+// joined returns the rows of q's table that belong to the parent, in no order.
+func (r *Replica) joined(q *query.Query, parent row.Row) []row.Row {
+	columns, key := make([]int, 0, 8), make([]byte, 0, 64)
+	for _, join := range q.On {
+		cell := parent.Cell(join.Parent)
+		if cell == nil {
+			return nil
+		}
+		columns, key = append(columns, join.Child), q.Table.Type(join.Child).AppendSortKey(key, cell, false)
+	}
+	return r.groups(q.Table, columns)[string(key)]
+}
+
+func (r *Replica) groups(of *row.Table, columns []int) map[string][]row.Row {
+	t := &r.tables[of.ID]
+	for _, x := range t.indexes {
+		if slices.Equal(x.columns, columns) {
+			return x.groups
+		}
+	}
+	groups := map[string][]row.Row{}
+	var key []byte
+	var all []row.Row
+	for _, data := range t.rows {
+		if len(columns) == 0 {
+			all = append(all, data)
+			continue
+		}
+		key = appendGroupKey(key[:0], of, columns, data)
+		groups[string(key)] = append(groups[string(key)], data)
+	}
+	if all != nil {
+		groups[""] = all
+	}
+	t.indexes = append(t.indexes, index{slices.Clone(columns), groups})
+	return groups
+}
+
+// appendGroupKey uses sort keys because they are equal for equal values, such as 1.0 and 1.00, and cells are not.
+func appendGroupKey(dst []byte, t *row.Table, columns []int, data row.Row) []byte {
+	for _, column := range columns {
+		dst = t.Type(column).AppendSortKey(dst, data.Cell(column), false)
+	}
+	return dst
+}
+
+// Affects reports whether the answer to q may have changed since the last Forget.
+func (r *Replica) Affects(q *Query) bool {
+	return slices.ContainsFunc(r.touched, func(t touch) bool { return reads(q.root, t) })
+}
+
+// Forget starts a new period for Affects.
+func (r *Replica) Forget() { r.touched = nil }
+
+// reads reports whether any part of q could accept the row.
+func reads(q *query.Query, t touch) bool {
+	return q.Table.ID == t.table && possible(q.Where, q.Table, t.row) ||
+		subqueryReads(q.Where, t) ||
+		slices.ContainsFunc(q.Related, func(child query.Related) bool { return reads(child.Query, t) })
+}
+
+func subqueryReads(c *query.Cond, t touch) bool {
+	if c.Op == query.Exists || c.Op == query.NotExists {
+		return reads(c.Query, t)
+	}
+	return slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return subqueryReads(part, t) })
+}
+
+// possible is holds with every subquery taken as true. Conditions have no "not", so this errs only towards true.
+func possible(c *query.Cond, t *row.Table, data row.Row) bool {
+	switch c.Op {
+	case query.And:
+		return !slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return !possible(part, t, data) })
+	case query.Or:
+		return slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return possible(part, t, data) })
+	case query.Exists, query.NotExists:
+		return true
+	}
+	return c.Test(t, data)
+}

@@ -1,0 +1,174 @@
+// Package replica owns a client's rows: those that patches confirmed, with pending writes laid on top, and the
+// answers that queries give on them.
+//
+// A Replica belongs to one goroutine at a time. The Rows that it returns never change, and any goroutine may read them.
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Replica holds rows as they are shown. An undo list leads back from there to the confirmed rows.
+type Replica struct {
+	schema  *row.Schema
+	tables  []table // by table id
+	digest  uint32  // of the rows as shown
+	undo    []edit
+	touched []touch
+}
+
+type table struct {
+	rows    map[string]row.Row // by key
+	indexes []index            // made when a query needs them, and dropped when any row changes
+}
+
+type edit struct {
+	table uint32
+	key   string
+	old   row.Row
+}
+
+// touch is a row that was added or removed since the last Forget.
+type touch struct {
+	table uint32
+	row   row.Row
+}
+
+// Item names one row.
+type Item struct {
+	Table uint32
+	Key   string
+}
+
+// New returns an empty replica for the schema of a welcome.
+func New(schemaText []byte) (*Replica, error) {
+	schema, err := row.ParseSchema(schemaText)
+	if err != nil {
+		return nil, err
+	}
+	for _, t := range schema.Tables {
+		for _, c := range t.Columns {
+			if !validType(&c.Type) {
+				return nil, fmt.Errorf("schema: %s.%s is an array of nothing", t.Name, c.Name)
+			}
+		}
+	}
+	return &Replica{schema: schema, tables: make([]table, len(schema.Tables))}, nil
+}
+
+func (r *Replica) set(id uint32, key string, to row.Row) (old row.Row) {
+	t := &r.tables[id]
+	old = t.rows[key]
+	if bytes.Equal(old, to) {
+		return old
+	}
+	t.indexes = nil
+	if old != nil {
+		r.digest -= protocol.Hash(id, old)
+		r.touched = append(r.touched, touch{id, old})
+		delete(t.rows, key)
+	}
+	if to != nil {
+		r.digest += protocol.Hash(id, to)
+		r.touched = append(r.touched, touch{id, to})
+		if t.rows == nil {
+			t.rows = map[string]row.Row{}
+		}
+		t.rows[key] = to
+	}
+	return old
+}
+
+func (r *Replica) edit(id uint32, key string, to row.Row) {
+	r.undo = append(r.undo, edit{id, key, r.set(id, key, to)})
+}
+
+// rewind takes back all edits but the first n.
+func (r *Replica) rewind(n int) {
+	for _, e := range slices.Backward(r.undo[n:]) {
+		r.set(e.table, e.key, e.old)
+	}
+	r.undo = r.undo[:n]
+}
+
+// Rewind takes back every pending write.
+func (r *Replica) Rewind() { r.rewind(0) }
+
+// ErrDigest says that a patch would leave the replica with other rows than the node expects.
+var ErrDigest = errors.New("the replica's digest differs from the patch's")
+
+// Apply takes back every pending write, and then applies all of a patch's rows or none.
+// It returns the keys that entered or left. The caller handles Reset, by applying the patch to a new replica.
+func (r *Replica) Apply(p *protocol.Patch) (moved []Item, err error) {
+	r.Rewind()
+	if err := r.editAll(p); err != nil {
+		r.Rewind()
+		return nil, err
+	}
+	for _, e := range r.undo {
+		if _, held := r.tables[e.table].rows[e.key]; held != (e.old != nil) {
+			moved = append(moved, Item{e.table, e.key})
+		}
+	}
+	r.undo = nil
+	return moved, nil
+}
+
+func (r *Replica) editAll(p *protocol.Patch) error {
+	for id, key := range p.Deletes.All() {
+		if !r.hasTable(id) {
+			return fmt.Errorf("a delete names table %d, which the schema lacks", id)
+		}
+		r.edit(id, string(key), nil)
+	}
+	var key row.Row
+	for id, data := range p.Puts.All() {
+		if !r.hasTable(id) || !validRow(r.schema.Tables[id], data) {
+			return fmt.Errorf("a row of table %d does not fit the schema", id)
+		}
+		key = r.schema.Tables[id].AppendKey(key[:0], data)
+		r.edit(id, string(key), bytes.Clone(data)) // a copy, so that one row does not keep a whole frame alive
+	}
+	if r.digest != p.Digest {
+		return ErrDigest
+	}
+	return nil
+}
+
+func (r *Replica) hasTable(id uint32) bool { return id != row.LedgerTable && int(id) < len(r.tables) }
+
+// Confirmed yields the rows that patches put there, without pending writes, in the order of their tables and key bytes.
+func (r *Replica) Confirmed() iter.Seq2[Item, []byte] {
+	return func(yield func(Item, []byte) bool) {
+		for id, t := range r.tables {
+			rows := make(map[string]row.Row, len(t.rows))
+			maps.Copy(rows, t.rows)
+			for _, e := range slices.Backward(r.undo) {
+				if int(e.table) == id {
+					rows[e.key] = e.old
+				}
+			}
+			for _, key := range slices.Sorted(maps.Keys(rows)) {
+				if rows[key] != nil && !yield(Item{uint32(id), key}, rows[key]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Len returns the number of rows shown.
+func (r *Replica) Len() (n int) {
+	for _, t := range r.tables {
+		n += len(t.rows)
+	}
+	return n
+}

@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Tx is one pending write, as it is laid on the replica. It is valid only during the call that receives it.
+type Tx struct {
+	replica *Replica
+	claims  Values
+}
+
+// Try lays a pending write on the rows shown. If it fails or panics, nothing of it is shown.
+func (r *Replica) Try(claims Values, write func(*Tx) error) (err error) {
+	mark := len(r.undo)
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("panic: %v", p)
+		}
+		if err != nil {
+			r.rewind(mark)
+		}
+	}()
+	return write(&Tx{r, claims})
+}
+
+// Query answers a query from the rows shown, this write's own changes included.
+func (tx *Tx) Query(text []byte, params Values) ([]Row, error) {
+	q, err := tx.replica.Compile(text, params, tx.claims)
+	if err != nil {
+		return nil, err
+	}
+	return tx.replica.Answer(q), nil
+}
+
+// Apply guesses what Postgres will make of a row operation. A column that an insert leaves out is shown as NULL,
+// since its default is not known here. An operation has no effect if it leaves out part of the key, or updates a row
+// that is not held: the row may well exist, outside the replica.
+func (tx *Tx) Apply(op protocol.Op) error {
+	r := tx.replica
+	name := cmp.Or(op.Insert, op.Update, op.Upsert, op.Delete)
+	t := r.schema.Table(name)
+	if t == nil {
+		return fmt.Errorf("no table %q is synced", name)
+	}
+	given, err := parseCells(t, op.Row)
+	if err != nil {
+		return err
+	}
+	for _, column := range t.Key {
+		if given[column] == nil {
+			return nil
+		}
+	}
+	next := merge(t, nil, given)
+	var old row.Row
+	if same := r.groups(t, t.Key)[string(appendGroupKey(nil, t, t.Key, next))]; len(same) > 0 {
+		old = same[0]
+	}
+	switch {
+	case old == nil && (op.Insert != "" || op.Upsert != ""):
+		r.edit(t.ID, string(t.AppendKey(nil, next)), next)
+	case old == nil:
+	case op.Insert != "":
+		return fmt.Errorf("%s already has a row with this key", name)
+	case op.Delete != "":
+		r.edit(t.ID, string(t.AppendKey(nil, old)), nil)
+	default:
+		for _, column := range t.Key { // an equal key can be spelled differently, and the row keeps its own
+			delete(given, column)
+		}
+		r.edit(t.ID, string(t.AppendKey(nil, old)), merge(t, old, given))
+	}
+	return nil
+}
+
+func parseCells(t *row.Table, literals Values) (map[int]row.Cell, error) {
+	cells := make(map[int]row.Cell, len(literals))
+	for name, literal := range literals {
+		column := t.Column(name)
+		if column < 0 {
+			return nil, fmt.Errorf("%s has no synced column %q", t.Name, name)
+		}
+		cell, err := t.Type(column).ParseJSON(literal)
+		if err != nil {
+			return nil, fmt.Errorf("%s.%s: %w", t.Name, name, err)
+		}
+		cells[column] = cell
+	}
+	return cells, nil
+}
+
+// merge returns the old row, or a row of NULLs if there is none, with the given cells in place of its own.
+func merge(t *row.Table, old row.Row, given map[int]row.Cell) row.Row {
+	var merged row.Row
+	for column := range t.Columns {
+		cell, ok := given[column]
+		if !ok && old != nil {
+			cell = old.Cell(column)
+		}
+		merged = merged.Append(cell)
+	}
+	return merged
+}

@@ -1,0 +1,207 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/levada-sync/levada/client/core"
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	syncPath  = "/sync"
+	readyPath = "/ready"
+
+	probeTimeout  = time.Second
+	tokenTimeout  = 30 * time.Second
+	maxFrameBytes = 1 << 30
+	// maxQueuedFrames is well above what a client may have unsettled. A socket that falls further behind is closed.
+	maxQueuedFrames = 16 * protocol.MaxPendingWrites
+	progressEvery   = 250 * time.Millisecond
+)
+
+var errBacklog = errors.New("the node has stopped reading")
+
+// socket is one connection to a node. The client's lock guards its queue.
+type socket struct {
+	number uint64
+	addr   string
+	cancel context.CancelCauseFunc
+	queue  [][]byte
+	wake   chan struct{}
+}
+
+func endpoint(addr, path string) (string, error) {
+	if !strings.Contains(addr, "://") {
+		addr = "http://" + addr
+	}
+	u, err := url.Parse(addr)
+	if err != nil || u.Host == "" || !slices.Contains([]string{"ws", "wss", "http", "https"}, u.Scheme) {
+		return "", fmt.Errorf("client: address %q is neither host:port nor a ws, wss, http or https URL", addr)
+	}
+	u.Scheme = strings.Replace(u.Scheme, "ws", "http", 1)
+	u.Path = strings.TrimSuffix(strings.TrimSuffix(u.Path, "/"), syncPath) + path
+	return u.String(), nil
+}
+
+// communicate starts whatever the effects need from the network and the app. It never waits.
+func (c *Client) communicate(effects core.Effects) {
+	observer := &c.options.Observer
+	if effects.Hangup != nil {
+		c.socket.cancel(effects.Hangup)
+		if observer.Disconnected != nil {
+			observer.Disconnected(c.socket.addr, effects.Hangup)
+		}
+	}
+	if effects.Dial != "" {
+		ctx, cancel := context.WithCancelCause(c.ctx)
+		s := &socket{number: effects.Socket, addr: effects.Dial, cancel: cancel, wake: make(chan struct{}, 1)}
+		c.socket = s
+		c.workers.Go(func() {
+			err := c.serve(ctx, s)
+			c.tell(func(now time.Time) { c.core.Disconnected(now, s.number, err) })
+		})
+	}
+	for _, message := range effects.Send {
+		frame, _ := protocol.Marshal(message) // the core has checked all raw JSON
+		if observer.Sent != nil {
+			observer.Sent(frame)
+		}
+		c.socket.enqueue(frame)
+	}
+	if effects.NeedToken {
+		c.asking++
+		asking := c.asking
+		c.workers.Go(func() { c.fetchToken(asking) })
+	}
+	if effects.Probe != "" {
+		c.workers.Go(func() { c.probe(effects.Probe) })
+	}
+}
+
+func (s *socket) enqueue(frame []byte) {
+	if len(s.queue) >= maxQueuedFrames {
+		s.cancel(errBacklog)
+		return
+	}
+	s.queue = append(s.queue, frame)
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// serve dials, and reads until the socket ends. The core keeps all timeouts, and enforces them by hanging up.
+func (c *Client) serve(ctx context.Context, s *socket) error {
+	address, _ := endpoint(s.addr, syncPath) // checked by New
+	conn, _, err := websocket.Dial(ctx, address, &websocket.DialOptions{HTTPClient: c.http})
+	if err != nil {
+		return err
+	}
+	defer conn.CloseNow()
+	conn.SetReadLimit(maxFrameBytes)
+	c.tell(func(now time.Time) { c.core.Connected(now, s.number) })
+	c.workers.Go(func() { c.write(ctx, s, conn) })
+	for {
+		kind, body, err := conn.Reader(ctx)
+		var frame []byte
+		if err == nil {
+			frame, err = io.ReadAll(&progress{body, time.Now(), func() {
+				c.tell(func(now time.Time) { c.core.Receiving(now, s.number) })
+			}})
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		c.tell(func(now time.Time) {
+			if received := c.options.Observer.Received; received != nil && ctx.Err() == nil {
+				received(frame, kind == websocket.MessageBinary)
+			}
+			c.core.Receive(now, s.number, frame, kind == websocket.MessageBinary)
+		})
+	}
+}
+
+// write leaves a failure for the reader to find, which may first get the node's error.
+func (c *Client) write(ctx context.Context, s *socket, conn *websocket.Conn) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.wake:
+		}
+		c.mu.Lock()
+		frames := s.queue
+		s.queue = nil
+		c.mu.Unlock()
+		for _, frame := range frames {
+			if conn.Write(ctx, websocket.MessageText, frame) != nil {
+				return
+			}
+		}
+	}
+}
+
+// progress reports now and then that a long frame is still arriving.
+type progress struct {
+	body   io.Reader
+	last   time.Time
+	report func()
+}
+
+func (p *progress) Read(into []byte) (int, error) {
+	n, err := p.body.Read(into[:min(len(into), 16<<10)])
+	if n > 0 && time.Since(p.last) > progressEvery {
+		p.last = time.Now()
+		p.report()
+	}
+	return n, err
+}
+
+func (c *Client) fetchToken(asking uint64) {
+	ctx, cancel := context.WithTimeout(c.ctx, tokenTimeout)
+	defer cancel()
+	token, err := c.options.Token(ctx)
+	c.tell(func(now time.Time) {
+		switch {
+		case asking != c.asking:
+		case err != nil:
+			c.core.TokenFailed(now)
+		default:
+			c.core.SetToken(now, token)
+		}
+	})
+}
+
+// probe reports nothing of a node that does not answer: such a node is no reason to move.
+func (c *Client) probe(addr string) {
+	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
+	defer cancel()
+	address, _ := endpoint(addr, readyPath) // checked by New
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return
+	}
+	defer response.Body.Close()
+	var answer protocol.Readiness
+	if json.NewDecoder(io.LimitReader(response.Body, 4<<10)).Decode(&answer) == nil {
+		c.tell(func(now time.Time) { c.core.Probed(now, addr, answer) })
+	}
+}

@@ -1,0 +1,157 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/levada-sync/levada/client/core"
+	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Errors of writes, besides a rejection.
+var (
+	ErrUnknown       = core.ErrUnknown
+	ErrTooManyWrites = core.ErrTooManyWrites
+)
+
+// Op is a row operation.
+type Op struct {
+	op  protocol.Op
+	err error
+}
+
+// Insert adds a row. The columns that it leaves out are shown as NULL until Postgres has given them their defaults.
+func Insert(table string, row Values) Op { return newOp(protocol.Op{Insert: table}, row) }
+
+// Update changes the given columns of the row with the given key. It is rejected if there is none.
+func Update(table string, row Values) Op { return newOp(protocol.Op{Update: table}, row) }
+
+// Upsert is an Update if the row exists, and otherwise an Insert.
+func Upsert(table string, row Values) Op { return newOp(protocol.Op{Upsert: table}, row) }
+
+// Delete removes the row with the given key, if there is one.
+func Delete(table string, key Values) Op { return newOp(protocol.Op{Delete: table}, key) }
+
+// RawOp is an operation whose values are already literals. The client keeps its map.
+func RawOp(op protocol.Op) Op { return Op{op: op} }
+
+func newOp(op protocol.Op, row Values) Op {
+	var err error
+	op.Row, err = row.literals()
+	return Op{op, err}
+}
+
+// Write is a write that is shown, and waits for the ledger to settle it.
+type Write struct {
+	client  *Client
+	ref     uint64
+	done    chan struct{}
+	outcome Outcome // set before done is closed
+}
+
+// Write shows the operations at once, and has them run as one transaction, after all earlier writes and at most once.
+// When it returns, the write is in Storage.
+func (c *Client) Write(ops ...Op) (*Write, error) {
+	raw := make([]protocol.Op, len(ops))
+	for i, op := range ops {
+		if op.err != nil {
+			return nil, op.err
+		}
+		raw[i] = op.op
+	}
+	return c.track(func() (uint64, error) { return c.core.Write(raw) })
+}
+
+// Mutate is Write for a mutator that runs in the app's backend. The arguments go through json.Marshal.
+func (c *Client) Mutate(name string, args any) (*Write, error) {
+	text, err := json.Marshal(args)
+	if err != nil {
+		return nil, fmt.Errorf("arguments of %s: %w", name, err)
+	}
+	return c.track(func() (uint64, error) { return c.core.Mutate(name, text) })
+}
+
+func (c *Client) track(add func() (uint64, error)) (*Write, error) {
+	w := &Write{client: c, done: make(chan struct{})}
+	err := c.step(func(time.Time) (err error) {
+		if w.ref, err = add(); err == nil {
+			c.writes[w.ref] = w
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+func (c *Client) settle(outcome Outcome) {
+	if settled := c.options.Observer.Settled; settled != nil {
+		settled(outcome)
+	}
+	if w := c.writes[outcome.Ref]; w != nil {
+		delete(c.writes, outcome.Ref)
+		w.outcome = outcome
+		close(w.done)
+	}
+}
+
+// Ref names the write in its Outcome. It counts from 1, and goes on counting in a Client restored from Storage.
+func (w *Write) Ref() uint64 { return w.ref }
+
+// Done is closed when the write is settled, and the results show that.
+func (w *Write) Done() <-chan struct{} { return w.done }
+
+// Wait returns nil when the write is saved, and a *protocol.Error when it is rejected. Any other error leaves it open
+// whether the write is applied.
+func (w *Write) Wait(ctx context.Context) error {
+	select {
+	case <-w.done:
+	case <-ctx.Done():
+	case <-w.client.ctx.Done():
+	}
+	select {
+	case <-w.done:
+		return w.outcome.Err
+	default:
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return context.Cause(w.client.ctx)
+}
+
+// Mutator guesses what a named mutator will do, so that it can be shown at once. It runs again after every patch, so it
+// must have no other effect, and must not call the Client. If it fails or panics, the write is sent but not shown.
+type Mutator func(tx Tx, args json.RawMessage) error
+
+// Tx is a Mutator's view of the replica, with earlier pending writes and its own changes on top.
+type Tx struct{ tx *replica.Tx }
+
+// Apply shows a row operation.
+func (t Tx) Apply(op Op) error {
+	if op.err != nil {
+		return op.err
+	}
+	return t.tx.Apply(op.op)
+}
+
+// Query answers a query from the rows that the replica holds.
+func (t Tx) Query(query string, params Values) ([]Row, error) {
+	literals, err := params.literals()
+	if err != nil {
+		return nil, err
+	}
+	return t.tx.Query([]byte(query), literals)
+}
+
+func guesses(mutators map[string]Mutator) map[string]core.Mutator {
+	wrapped := make(map[string]core.Mutator, len(mutators))
+	for name, guess := range mutators {
+		wrapped[name] = func(tx *replica.Tx, args json.RawMessage) error { return guess(Tx{tx}, args) }
+	}
+	return wrapped
+}
