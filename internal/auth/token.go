@@ -1,0 +1,150 @@
+// Package auth says who a client is. It verifies the app's JWTs, and issues and checks client ids.
+//
+// Nothing here changes after it is made, except the keys fetched from a JWKS URL. Any goroutine may use any of it.
+package auth
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strconv"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/levada-sync/levada/internal/query"
+)
+
+// MaxTokenBytes bounds what a socket keeps of its token, and the work that a stranger can ask for.
+const MaxTokenBytes = 16 << 10
+
+// clockLeeway is how far the issuer's clock may be ahead of ours. Expiry gets none.
+const clockLeeway = time.Minute
+
+var (
+	// ErrExpired is returned for a token that is right but for its age.
+	ErrExpired = errors.New("the token has expired")
+	// ErrNoKeys is returned when a token cannot be judged yet, so that the client should try again.
+	ErrNoKeys = errors.New("the token's key could not be fetched from auth.jwks_url")
+)
+
+// Config says which tokens are accepted. Exactly one of Secret and JWKSURL is set.
+type Config struct {
+	Secret   string `json:"secret,omitempty"`
+	JWKSURL  string `json:"jwks_url,omitempty"`
+	Issuer   string `json:"issuer,omitempty"`
+	Audience string `json:"audience,omitempty"`
+}
+
+// Identity is what a verified token says.
+type Identity struct {
+	User    string       // the sub claim; 7 and "7" are the same user
+	Claims  query.Values // as they were signed, so that large numbers stay exact
+	Token   string
+	Expires time.Time
+}
+
+// Verifier checks tokens.
+type Verifier struct {
+	parser *jwt.Parser
+	key    func(context.Context, *jwt.Token) (any, error)
+}
+
+// NewVerifier returns a Verifier, which keeps the keys of a JWKS URL fresh until ctx ends.
+func NewVerifier(ctx context.Context, cfg Config, log *slog.Logger) (*Verifier, error) {
+	if (cfg.Secret == "") == (cfg.JWKSURL == "") {
+		return nil, errors.New("set exactly one of auth.secret and auth.jwks_url")
+	}
+	options := []jwt.ParserOption{jwt.WithExpirationRequired(), jwt.WithLeeway(clockLeeway)}
+	if cfg.Issuer != "" {
+		options = append(options, jwt.WithIssuer(cfg.Issuer))
+	}
+	if cfg.Audience != "" {
+		options = append(options, jwt.WithAudience(cfg.Audience))
+	}
+	if cfg.Secret != "" {
+		secret := []byte(cfg.Secret)
+		return &Verifier{
+			parser: jwt.NewParser(append(options, jwt.WithValidMethods([]string{"HS256"}))...),
+			key:    func(context.Context, *jwt.Token) (any, error) { return secret, nil },
+		}, nil
+	}
+	keys, err := fetchKeys(ctx, cfg.JWKSURL, log)
+	if err != nil {
+		return nil, err
+	}
+	return &Verifier{parser: jwt.NewParser(append(options, jwt.WithValidMethods(publicMethods))...), key: keys.find}, nil
+}
+
+// Verify checks a token's signature, algorithm, expiry, issuer and audience.
+func (v *Verifier) Verify(ctx context.Context, token string) (Identity, error) {
+	if len(token) > MaxTokenBytes {
+		return Identity{}, fmt.Errorf("the token is longer than %d bytes", MaxTokenBytes)
+	}
+	var c claims
+	_, err := v.parser.ParseWithClaims(token, &c, func(t *jwt.Token) (any, error) { return v.key(ctx, t) })
+	switch {
+	case errors.Is(err, jwt.ErrTokenExpired):
+		return Identity{}, ErrExpired
+	case err != nil:
+		return Identity{}, err
+	case !time.Now().Before(c.ExpiresAt.Time):
+		return Identity{}, ErrExpired
+	}
+	user, ok := userOf(c.all["sub"])
+	if !ok {
+		return Identity{}, errors.New("the token needs a sub claim that is a string or a number")
+	}
+	return Identity{User: user, Claims: c.all, Token: token, Expires: c.ExpiresAt.Time}, nil
+}
+
+// claims keeps every claim as raw JSON, beside those that the parser validates.
+type claims struct {
+	jwt.RegisteredClaims
+	all query.Values
+}
+
+func (c *claims) UnmarshalJSON(data []byte) error {
+	if err := json.Unmarshal(data, &c.all); err != nil {
+		return err
+	}
+	for name, field := range map[string]any{
+		"exp": &c.ExpiresAt, "nbf": &c.NotBefore, "iss": &c.Issuer, "aud": &c.Audience,
+	} {
+		if raw, ok := c.all[name]; ok {
+			if err := json.Unmarshal(raw, field); err != nil {
+				return fmt.Errorf("claim %s: %w", name, err)
+			}
+		}
+	}
+	return nil
+}
+
+func userOf(sub json.RawMessage) (user string, ok bool) {
+	if json.Unmarshal(sub, &user) == nil {
+		return user, user != ""
+	}
+	var number json.Number
+	err := json.Unmarshal(sub, &number)
+	return number.String(), err == nil
+}
+
+// Sign makes a development token that a Verifier with the same Config accepts.
+func Sign(cfg Config, values query.Values, expires time.Time) (string, error) {
+	if cfg.Secret == "" {
+		return "", errors.New("only a configuration with auth.secret can sign tokens")
+	}
+	signed := jwt.MapClaims{"exp": json.RawMessage(strconv.FormatInt(expires.Unix(), 10))}
+	if cfg.Issuer != "" {
+		signed["iss"] = cfg.Issuer
+	}
+	if cfg.Audience != "" {
+		signed["aud"] = cfg.Audience
+	}
+	for name, value := range values {
+		signed[name] = value
+	}
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, signed).SignedString([]byte(cfg.Secret))
+}

@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	leastRetry = 250 * time.Millisecond
+	mostRetry  = 15 * time.Second
+)
+
+// admission lets only a few arriving clients load at once, in the order that they ask. However many arrive, a connected
+// client's new query then waits behind the views of those few, and the engine sets the pace by finishing them.
+type admission struct {
+	engine   Engine
+	limits   Limits
+	patience patience
+	turns    *semaphore.Weighted
+
+	waiting  atomic.Int64
+	loading  atomic.Int64
+	loadTime atomic.Int64 // a running mean of how long a turn lasts
+}
+
+func newAdmission(cfg Config) *admission {
+	return &admission{
+		engine: cfg.Engine, limits: cfg.Limits, patience: cfg.patience,
+		turns: semaphore.NewWeighted(int64(cfg.Limits.Loading)),
+	}
+}
+
+// enter takes a place in the line, which leave gives back.
+func (a *admission) enter() *protocol.Error {
+	if a.waiting.Add(1) > int64(a.limits.Waiting) {
+		a.leave()
+		return a.refusal()
+	}
+	return nil
+}
+
+func (a *admission) leave() { a.waiting.Add(-1) }
+
+// refusal tells a client to come back when half of the present line will have gone.
+func (a *admission) refusal() *protocol.Error {
+	waiting := a.waiting.Load()
+	line := time.Duration(waiting * a.loadTime.Load() / int64(a.limits.Loading))
+	return overloaded(min(max(line/2, leastRetry), mostRetry), "%d clients are waiting for this node", waiting)
+}
+
+// takeTurn waits for a turn to load, and returns the function that ends it.
+func (a *admission) takeTurn(ctx context.Context) (loaded func(), refusal *protocol.Error) {
+	ctx, cancel := context.WithTimeout(ctx, a.patience.line)
+	defer cancel()
+	if a.turns.Acquire(ctx, 1) != nil {
+		return nil, a.refusal()
+	}
+	a.loading.Add(1)
+	t := &turn{admission: a, start: time.Now()}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.overdue = time.AfterFunc(a.patience.turn, t.review)
+	return t.end, nil
+}
+
+type turn struct {
+	admission *admission
+	start     time.Time
+
+	mu      sync.Mutex
+	overdue *time.Timer // nil once the turn has ended
+}
+
+// review ends a long turn if the engine has little to open: the group is slow, not the engine, and must not hold up
+// the line.
+func (t *turn) review() {
+	a := t.admission
+	if a.engine.State().Opening < a.limits.Loading {
+		t.end()
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.overdue != nil {
+		t.overdue.Reset(a.patience.turn)
+	}
+}
+
+func (t *turn) end() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.overdue == nil {
+		return
+	}
+	t.overdue.Stop()
+	t.overdue = nil
+	a := t.admission
+	mean := a.loadTime.Load() // a sample lost to a race does no harm
+	a.loadTime.Store(mean + (int64(time.Since(t.start))-mean)/16)
+	a.loading.Add(-1)
+	a.turns.Release(1)
+}
+
+// epochCheck shares one question to Postgres among all the clients that were waiting when it was asked. An older answer
+// will not do: the client may come from an epoch that began since.
+type epochCheck struct {
+	engine   Engine
+	patience time.Duration
+
+	lock  *semaphore.Weighted // guards the rest
+	id    string
+	asked time.Time
+	err   error
+}
+
+func newEpochCheck(cfg Config) *epochCheck {
+	return &epochCheck{engine: cfg.Engine, patience: cfg.patience.epoch, lock: semaphore.NewWeighted(1)}
+}
+
+func (e *epochCheck) confirm(ctx context.Context, id string) error {
+	arrived := time.Now()
+	if err := e.lock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer e.lock.Release(1)
+	if e.id != id || !e.asked.After(arrived) {
+		// Others will use the answer, so it must not depend on this client staying.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), e.patience)
+		defer cancel()
+		e.id, e.asked = id, time.Now()
+		e.err = e.engine.ConfirmEpoch(ctx, id)
+	}
+	return e.err
+}

@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"cmp"
+	"crypto/tls"
+	"log/slog"
+	"time"
+
+	"github.com/levada-sync/levada/internal/auth"
+	"github.com/levada-sync/levada/internal/record"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Config is what a Server is made of.
+type Config struct {
+	Engine   Engine
+	Verifier *auth.Verifier
+	Secret   func() []byte           // the installation's, which signs client ids; nil until the node knows it
+	Records  *record.Store           // without one, every resuming client sends its keys
+	Writes   func(Writer) WriteQueue // called at a socket's first write
+	Beat     time.Duration           // the engine's; 2.5 s by default
+	Grace    time.Duration           // the engine's
+	TLS      *tls.Config             // optional
+	Limits   Limits
+	Log      *slog.Logger
+
+	patience patience
+}
+
+// Writer is the client of one socket, as its writes need to know it.
+type Writer struct {
+	Client string
+	Issued time.Time // when the client id was
+	Schema *row.Schema
+	// Fail closes the socket. Any goroutine may call it at any time, and it never blocks.
+	Fail func(*protocol.Error)
+}
+
+// WriteQueue runs one socket's writes in order. One goroutine at a time calls it.
+type WriteQueue interface {
+	// Submit takes a write, with the token that the socket had when it came. The queue keeps to its own bound.
+	Submit(w *protocol.Write, who auth.Identity)
+	// Close is called once, when the socket has closed.
+	Close()
+}
+
+// Limits are those that an operator may set. Zero stands for the default.
+type Limits struct {
+	// FramesPerSecond is this node's share of what the machine's network carries without loss. By default it is 40,000,
+	// and does not count frames to loopback addresses, which cross no network.
+	FramesPerSecond int `json:"frames_per_second,omitempty"`
+	// Connections bounds the open files that go to clients. By default it is all but a tenth of the process's limit.
+	Connections    int `json:"connections,omitempty"`
+	SocketsPerUser int `json:"sockets_per_user,omitempty"`
+	// Loading is how many arriving clients may have views opened at once, and Waiting how many may wait for that.
+	Loading int `json:"loading,omitempty"`
+	Waiting int `json:"waiting,omitempty"`
+
+	// A socket that sends faster than these is read more slowly. Each may be spent ten seconds ahead.
+	OpensPerSecond    int `json:"opens_per_second,omitempty"` // queries, not messages
+	WritesPerSecond   int `json:"writes_per_second,omitempty"`
+	TokensPerSecond   int `json:"tokens_per_second,omitempty"`
+	MessagesPerSecond int `json:"messages_per_second,omitempty"` // frames of any kind, and each 8 KiB of them
+}
+
+func (l Limits) withDefaults() Limits {
+	files := openFileLimit()
+	return Limits{
+		FramesPerSecond:   cmp.Or(l.FramesPerSecond, 40_000),
+		Connections:       min(cmp.Or(l.Connections, files), files-max(files/10, min(files/2, 1024))),
+		SocketsPerUser:    cmp.Or(l.SocketsPerUser, 256),
+		Loading:           cmp.Or(l.Loading, 32),
+		Waiting:           cmp.Or(l.Waiting, 8192),
+		OpensPerSecond:    cmp.Or(l.OpensPerSecond, 50),
+		WritesPerSecond:   cmp.Or(l.WritesPerSecond, 100),
+		TokensPerSecond:   cmp.Or(l.TokensPerSecond, 2),
+		MessagesPerSecond: cmp.Or(l.MessagesPerSecond, 200),
+	}
+}
+
+// patience is how long the gateway waits for each thing.
+type patience struct {
+	hello    time.Duration // from the upgrade to the end of the hello; as long again for what comes before the upgrade
+	stranger time.Duration // before a connection without a token may be closed to make room
+	message  time.Duration // from a message's first byte to its last, and for the answer to need_keys
+	version  time.Duration // for the node to reach a client's version
+	epoch    time.Duration // for Postgres to confirm the epoch
+	line     time.Duration // for a turn to load
+	turn     time.Duration // for a load, after which an idle engine is given another client
+	write    time.Duration // for a client to take writeChunk bytes
+	linger   time.Duration // for a client to read the last message and hang up
+	drain    time.Duration // over which a draining node closes its sockets, at most
+}
+
+var defaultPatience = patience{
+	hello: 10 * time.Second, stranger: time.Second, message: 30 * time.Second, version: 3 * time.Second,
+	epoch: 5 * time.Second, line: 20 * time.Second, turn: 500 * time.Millisecond, write: 20 * time.Second,
+	linger: 2 * time.Second, drain: 20 * time.Second,
+}
+
+const (
+	maxHeaderBytes = 32 << 10 // of an HTTP request
+	maxStrangers   = 4096     // connections that have not shown a token yet
+	maxQueries     = 10_000   // in one message
+	// Messages up to smallMessageBytes are always read. The larger ones of all strangers together may take
+	// largeMessageBytes, and those of all clients as much again; beyond that, their senders are told `overloaded`.
+	smallMessageBytes = 32 << 10
+	largeMessageBytes = 128 << 20
+	// maxEarlyMessages is how many may come between need_keys and keys.
+	maxEarlyMessages = 4 * protocol.MaxPendingWrites
+)

@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"net"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxUnsentBytes keeps the kernel from queuing megabytes for a slow client, whose changes are better merged.
+	maxUnsentBytes = 128 << 10
+	// deadPeerMS ends a connection whose beats go unacknowledged, which otherwise takes a quarter of an hour.
+	deadPeerMS = 30_000
+)
+
+// prepare tunes a connection, and returns the way to read and write it without blocking.
+func prepare(conn *net.TCPConn) syscall.RawConn {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return nil
+	}
+	_ = raw.Control(func(fd uintptr) { // the connection works without them
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, deadPeerMS)
+	})
+	return raw
+}
+
+// directWriter makes writes that neither block nor allocate. It belongs to one sender.
+type directWriter struct {
+	bytes   []byte
+	written int
+	call    func(fd uintptr)
+}
+
+func newDirectWriter() *directWriter {
+	w := new(directWriter)
+	w.call = func(fd uintptr) {
+		// The call cannot block, so the scheduler need not be told of it.
+		n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd,
+			uintptr(unsafe.Pointer(&w.bytes[0])), uintptr(len(w.bytes)), unix.MSG_NOSIGNAL|unix.MSG_DONTWAIT, 0, 0)
+		if errno == 0 {
+			w.written = int(n)
+		}
+	}
+	return w
+}
+
+// write returns how many bytes the connection took. If it has failed, the ordinary write of the rest says how.
+func (w *directWriter) write(raw syscall.RawConn, bytes []byte) int {
+	w.bytes, w.written = bytes, 0
+	_ = raw.Control(w.call)
+	w.bytes = nil
+	return w.written
+}
+
+// readNow reads what has come, without waiting. At the end of the input it returns 0 and true.
+func readNow(fd uintptr, buffer []byte) (n int, ready bool) {
+	n, err := unix.Read(int(fd), buffer)
+	for err == unix.EINTR {
+		n, err = unix.Read(int(fd), buffer)
+	}
+	return max(n, 0), err != unix.EAGAIN
+}

@@ -1,0 +1,20 @@
+//go:build !linux
+
+package gateway
+
+import (
+	"net"
+	"syscall"
+)
+
+// prepare returns nil, so that every connection is read and written as those under TLS are, and the rest of this file
+// is never called.
+func prepare(*net.TCPConn) syscall.RawConn { return nil }
+
+type directWriter struct{}
+
+func newDirectWriter() *directWriter { return nil }
+
+func (*directWriter) write(syscall.RawConn, []byte) int { return 0 }
+
+func readNow(uintptr, []byte) (n int, ready bool) { return 0, false }

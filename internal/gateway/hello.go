@@ -1,0 +1,214 @@
+package gateway
+
+import (
+	"encoding/json"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/levada-sync/levada/internal/auth"
+	"github.com/levada-sync/levada/internal/group"
+	"github.com/levada-sync/levada/internal/record"
+	"github.com/levada-sync/levada/protocol"
+)
+
+var errTooManyQueries = protocol.Errorf(protocol.TooLarge, "a message may have %d queries", maxQueries)
+
+// arrive takes a client from its upgrade into the engine. Whatever waits on the client, the log or a database comes
+// before the client's turn to load, so that a turn is spent on the engine alone.
+func (c *session) arrive() error {
+	hello, err := c.readHello()
+	if err != nil {
+		return err
+	}
+	if err := c.server.admission.enter(); err != nil {
+		return err
+	}
+	r, err := c.waitInLine(hello)
+	if err != nil {
+		return err
+	}
+	for _, text := range r.early {
+		if err := c.handle(text); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *session) waitInLine(hello *protocol.Hello) (resumption, error) {
+	defer c.server.admission.leave()
+	defer c.beatMeanwhile()()
+	state, err := c.reach(hello.Position)
+	if err != nil {
+		return resumption{}, err
+	}
+	c.welcome(hello, state)
+	r, err := c.resume(hello, state.Epoch.ID)
+	if err != nil {
+		return r, err
+	}
+	return r, c.join(hello, state.Epoch.ID, r)
+}
+
+func (c *session) readHello() (*protocol.Hello, error) {
+	c.input.deadline = time.Now().Add(c.server.cfg.patience.hello)
+	text, err := c.nextText(protocol.MaxHelloBytes)
+	if err != nil {
+		return nil, err
+	}
+	// Decoded JSON can be many times its text, so a stranger's is only skimmed.
+	var head struct {
+		Type, Token string
+		Protocol    int
+		Queries     []struct{}
+	}
+	switch err := json.Unmarshal(text, &head); {
+	case head.Type == "hello" && head.Protocol != protocol.Version:
+		return nil, protocol.Errorf(protocol.OldProtocol, "this node speaks protocol %d", protocol.Version)
+	case err != nil:
+		return nil, protocol.Errorf(protocol.BadMessage, "the first message must be a hello: %.200s", err)
+	case head.Type != "hello":
+		return nil, protocol.Errorf(protocol.BadMessage, "the first message must be a hello")
+	case len(head.Queries) > maxQueries:
+		return nil, errTooManyQueries
+	}
+	if err := c.authenticate(head.Token); err != nil {
+		return nil, err
+	}
+	hello := new(protocol.Hello)
+	if err := json.Unmarshal(text, hello); err != nil {
+		return nil, protocol.Errorf(protocol.BadMessage, "hello message: %.200s", err)
+	}
+	return hello, c.identify(hello)
+}
+
+func (c *session) authenticate(token string) (err error) {
+	if c.who, err = c.verify(token); err != nil {
+		return err
+	}
+	if err := c.server.roster.add(c, c.who.User); err != nil {
+		return err
+	}
+	c.server.door.know(tcpOf(c.socket.conn))
+	c.expiry = time.AfterFunc(time.Until(c.who.Expires), func() { c.socket.close(errTokenExpired) })
+	if !c.share.moveTo(&c.server.clientBytes) {
+		return errNoMemory()
+	}
+	return nil
+}
+
+func (c *session) identify(hello *protocol.Hello) (err error) {
+	secret := c.server.cfg.Secret()
+	if secret == nil {
+		return errNotReady
+	}
+	if c.client = hello.Client; c.client == "" {
+		c.client = auth.IssueClient(secret, c.who.User, time.Now())
+	}
+	switch c.issued, err = auth.CheckClient(secret, c.who.User, c.client); {
+	case errors.Is(err, auth.ErrForeignClient):
+		return protocol.Errorf(protocol.ClientExpired, "%v", err)
+	case err != nil:
+		return protocol.Errorf(protocol.WrongUser, "%v", err)
+	}
+	return nil
+}
+
+// beatMeanwhile keeps a waiting client from taking the node for dead, until the returned function is called.
+func (c *session) beatMeanwhile() (stop func()) {
+	var mu sync.Mutex
+	var timer *time.Timer
+	mu.Lock()
+	defer mu.Unlock()
+	cfg := &c.server.cfg
+	timer = time.AfterFunc(cfg.Beat/2, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if timer != nil {
+			c.socket.Send(&protocol.Beat{BehindMS: cfg.Engine.State().Behind.Milliseconds()})
+			timer.Reset(cfg.Beat / 2)
+		}
+	})
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		timer.Stop()
+		timer = nil
+	}
+}
+
+var errNotReady = unavailable("this node is not ready")
+
+// reach waits until the node can serve a replica at that position without taking it back.
+func (c *session) reach(at protocol.Position) (State, error) {
+	cfg := &c.server.cfg
+	deadline := time.Now().Add(cfg.patience.version)
+	for gap := 2 * time.Millisecond; ; gap = min(2*gap, 100*time.Millisecond) {
+		state := cfg.Engine.State()
+		switch {
+		case !state.Ready:
+			return state, errNotReady
+		case at.Epoch == "", at.Epoch == state.Epoch.ID && at.Version <= state.Version:
+			return state, nil
+		case at.Epoch != state.Epoch.ID:
+			if err := c.server.epochs.confirm(c.socket.ctx, state.Epoch.ID); err != nil {
+				cfg.Log.Debug("cannot confirm the epoch", "error", err)
+				return state, unavailable("the client is from another epoch, and this node's may be the older")
+			}
+			return state, nil
+		case time.Now().After(deadline):
+			return state, protocol.Errorf(protocol.Behind, "this node has not reached the client's version")
+		case !pause(c.socket.ctx, gap):
+			return state, errGone
+		}
+	}
+}
+
+func (c *session) welcome(hello *protocol.Hello, state State) {
+	cfg := &c.server.cfg
+	w := &protocol.Welcome{
+		Client: c.client, Epoch: state.Epoch.ID, SchemaID: state.SchemaID,
+		BeatMS: cfg.Beat.Milliseconds(), GraceMS: cfg.Grace.Milliseconds(),
+	}
+	if hello.Schema != state.SchemaID {
+		w.Schema = state.Schema
+	}
+	c.schema = state.Epoch.Schema
+	c.socket.Send(w)
+}
+
+func (c *session) join(hello *protocol.Hello, epoch string, r resumption) error {
+	loaded, refusal := c.server.admission.takeTurn(c.socket.ctx)
+	if refusal != nil {
+		return refusal
+	}
+	defer func() {
+		if c.group == nil {
+			loaded()
+		}
+	}()
+	if c.socket.isClosed() || c.input.hungUp() {
+		return errGone
+	}
+	joined, refusal := c.server.cfg.Engine.Join(Arrival{
+		Epoch: epoch, Client: c.client, User: c.who.User, Claims: c.who.Claims,
+		Position: hello.Position, Resume: r.resumes, Held: r.held, Settled: hello.Settled, Queries: hello.Queries,
+		Socket: &c.socket, Record: c.recorder(record.NextFence(r.fence, time.Now())), Loaded: loaded,
+	})
+	if refusal != nil {
+		return refusal
+	}
+	c.group = joined
+	return nil
+}
+
+func (c *session) recorder(fence record.Fence) func(*group.Record) {
+	records := c.server.cfg.Records
+	if records == nil {
+		return func(*group.Record) {}
+	}
+	return func(r *group.Record) {
+		records.Put(r, fence, func() { c.socket.Send(&protocol.Stored{Step: r.Position.Step}) })
+	}
+}

@@ -1,0 +1,175 @@
+package gateway
+
+import (
+	"runtime"
+	"sync"
+	"time"
+)
+
+const (
+	sendBatch = 32
+	// frontLaneLength is how many sockets may wait in the front lane. Those that come on top of them are a burst.
+	frontLaneLength = 256
+	// burstShare of each batch is kept for a burst, so that the front lane cannot starve it.
+	burstShare = sendBatch / 4
+	// paceSlack is how much of the node's share of frames may be saved up and spent at once.
+	paceSlack  = 10 * time.Millisecond
+	maxSenders = 4
+)
+
+const (
+	frontLane = iota
+	burstLane
+)
+
+// outbox is the sockets that have frames to write, and the senders that write them at the node's pace.
+//
+// A frame goes to the front lane unless that is full, as it is only while the engine queues a burst. So frames that come
+// later pass the burst. One for a socket that is waiting in the burst brings that socket to the front, and both frames
+// leave in one write. A socket is in each lane at most once, which bounds the lanes.
+type outbox struct {
+	gap          time.Duration // between two writes
+	paceLoopback bool
+	patience     time.Duration
+	counters     *counters
+	running      sync.WaitGroup
+
+	mu      sync.Mutex
+	work    sync.Cond
+	lanes   [2]lane
+	awake   int       // senders that are not waiting for work
+	paidTo  time.Time // when the writes made so far will have used up their share
+	stopped bool
+}
+
+func newOutbox(cfg Config, paceLoopback bool, c *counters) *outbox {
+	o := &outbox{
+		gap: time.Second / time.Duration(cfg.Limits.FramesPerSecond), paceLoopback: paceLoopback,
+		patience: cfg.patience.write, counters: c, awake: min(max(runtime.GOMAXPROCS(0)-1, 1), maxSenders),
+	}
+	o.work.L = &o.mu
+	for range o.awake {
+		o.running.Go(o.runSender)
+	}
+	return o
+}
+
+func (o *outbox) stop() {
+	o.mu.Lock()
+	o.stopped = true
+	o.mu.Unlock()
+	o.work.Broadcast()
+	o.running.Wait()
+}
+
+func (o *outbox) push(s *socket) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	to := frontLane
+	if s.lanes&(1<<frontLane) == 0 && o.lanes[frontLane].length() >= frontLaneLength {
+		to = burstLane
+	}
+	if s.lanes&(1<<to) != 0 {
+		return
+	}
+	s.lanes |= 1 << to
+	o.lanes[to].push(s)
+	// One sender does for ordinary traffic; waking costs as much as a write.
+	if o.awake == 0 || to == burstLane && o.lanes[burstLane].length()%frontLaneLength == 0 {
+		o.work.Signal()
+	}
+}
+
+func (o *outbox) length() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.lanes[frontLane].length() + o.lanes[burstLane].length()
+}
+
+// next charges for a sender's last batch, waits for work and for the pace, and fills the batch again.
+func (o *outbox) next(batch []*socket, pacedWrites int) (_ []*socket, ok bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if pacedWrites > 0 {
+		if earliest := time.Now().Add(-paceSlack); o.paidTo.Before(earliest) {
+			o.paidTo = earliest
+		}
+		o.paidTo = o.paidTo.Add(time.Duration(pacedWrites) * o.gap)
+		wait := time.Until(o.paidTo)
+		o.mu.Unlock()
+		time.Sleep(wait)
+		o.mu.Lock()
+	}
+	for o.lanes[frontLane].length()+o.lanes[burstLane].length() == 0 && !o.stopped {
+		o.awake--
+		o.work.Wait()
+		o.awake++
+	}
+	batch = o.drawFrom(frontLane, batch[:0], sendBatch-min(o.lanes[burstLane].length(), burstShare))
+	return o.drawFrom(burstLane, batch, sendBatch), !o.stopped
+}
+
+func (o *outbox) drawFrom(from int, batch []*socket, upTo int) []*socket {
+	for len(batch) < upTo && o.lanes[from].length() > 0 {
+		s := o.lanes[from].pop()
+		s.lanes &^= 1 << from
+		batch = append(batch, s)
+	}
+	return batch
+}
+
+func (o *outbox) runSender() {
+	w := newDirectWriter()
+	batch, ok := o.next(make([]*socket, 0, sendBatch), 0)
+	for ok {
+		pacedWrites := o.write(w, batch)
+		clear(batch)
+		batch, ok = o.next(batch, pacedWrites)
+	}
+}
+
+// write never blocks: what a connection does not take at once is left to a goroutine.
+func (o *outbox) write(w *directWriter, batch []*socket) (pacedWrites int) {
+	var count, bytes int
+	for _, s := range batch {
+		f := s.take()
+		if f == nil {
+			continue
+		}
+		count, bytes = count+f.count, bytes+len(f.bytes)
+		if s.paced {
+			pacedWrites++
+		}
+		if s.raw == nil {
+			go s.writeRest(f, 0)
+		} else if written := w.write(s.raw, f.bytes); written < len(f.bytes) {
+			o.counters.blockedWrites.Add(1)
+			go s.writeRest(f, written)
+		} else {
+			s.finish(f, nil)
+		}
+	}
+	o.counters.sentFrames.Add(int64(count))
+	o.counters.sentBytes.Add(int64(bytes))
+	return pacedWrites
+}
+
+// lane is a first-in, first-out queue that reuses its memory.
+type lane struct {
+	sockets []*socket
+	head    int
+}
+
+func (l *lane) length() int { return len(l.sockets) - l.head }
+
+func (l *lane) push(s *socket) { l.sockets = append(l.sockets, s) }
+
+func (l *lane) pop() *socket {
+	s := l.sockets[l.head]
+	if l.head++; l.head*2 >= len(l.sockets) {
+		left := copy(l.sockets, l.sockets[l.head:])
+		clear(l.sockets[left:])
+		l.sockets, l.head = l.sockets[:left], 0
+	}
+	return s
+}

@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"time"
+
+	"github.com/levada-sync/levada/internal/record"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// resumption is what was learned of an arriving client's replica.
+type resumption struct {
+	resumes bool
+	held    protocol.Items
+	fence   record.Fence // of the record, if one was read
+	early   [][]byte     // messages that crossed need_keys on the way
+}
+
+// resume finds out which keys the client holds: from its hello, from its record, or else by asking. They are only what
+// the client claims. A lie can cost that client rows, but brings it none.
+func (c *session) resume(hello *protocol.Hello, epoch string) (resumption, error) {
+	held, counters := hello.Held, &c.server.counters
+	if held == nil || hello.Position.Epoch != epoch {
+		counters.resets.Add(1)
+		return resumption{}, nil
+	}
+	r := resumption{resumes: true, held: held.Gained}
+	if held.All {
+		counters.fromHello.Add(1)
+		return r, checkKeys(r.held, held.Digest)
+	}
+	if records := c.server.cfg.Records; records != nil && hello.Client != "" {
+		stored, fence := records.Get(c.socket.ctx, c.client)
+		if r.fence = fence; stored != nil && stored.Position.Epoch == epoch {
+			if r.held = amend(stored.Keys, held); checkKeys(r.held, held.Digest) == nil {
+				counters.fromRecord.Add(1)
+				return r, nil
+			}
+		}
+	}
+	counters.fromKeys.Add(1)
+	if err := c.askForKeys(&r); err != nil {
+		return r, err
+	}
+	return r, checkKeys(r.held, held.Digest)
+}
+
+// amend applies what a client has gained and lost to a record's keys. The record may be newer than the client knows,
+// and so may already have some of those changes.
+func amend(recorded protocol.Items, held *protocol.Held) protocol.Items {
+	if len(held.Gained)+len(held.Lost) == 0 {
+		return bytes.Clone(recorded)
+	}
+	// The set is of the record's keys, whose number the node chose, and not of the client's lists.
+	type name struct {
+		table uint32
+		key   string
+	}
+	n, _ := recorded.Count()
+	unchanged := make(map[name]struct{}, n)
+	for table, key := range recorded.All() {
+		unchanged[name{table, string(key)}] = struct{}{}
+	}
+	for _, changed := range []protocol.Items{held.Gained, held.Lost} {
+		for table, key := range changed.All() {
+			delete(unchanged, name{table, string(key)})
+		}
+	}
+	keys := make(protocol.Items, 0, len(recorded)+len(held.Gained))
+	for k := range unchanged {
+		keys = keys.Append(k.table, []byte(k.key))
+	}
+	return append(keys, held.Gained...)
+}
+
+func checkKeys(keys protocol.Items, digest uint32) error {
+	if _, ok := keys.Count(); !ok {
+		return protocol.Errorf(protocol.BadResume, "a key list is malformed")
+	}
+	for table, key := range keys.All() {
+		digest -= protocol.Hash(table, key)
+	}
+	if digest != 0 {
+		return protocol.Errorf(protocol.BadResume, "the keys do not add up to their digest")
+	}
+	return nil
+}
+
+func (c *session) askForKeys(r *resumption) error {
+	c.socket.Send(&protocol.NeedKeys{})
+	c.input.deadline = time.Now().Add(c.server.cfg.patience.message)
+	for len(r.early) < maxEarlyMessages {
+		text, err := c.nextText(protocol.MaxHelloBytes)
+		if err != nil {
+			return err
+		}
+		var m struct {
+			Type string
+			protocol.Keys
+		}
+		switch err := json.Unmarshal(text, &m); {
+		case err != nil:
+			return protocol.Errorf(protocol.BadMessage, "%.200s", err)
+		case m.Type == "keys":
+			r.held = m.Keys.Keys
+			return nil
+		case len(text) > protocol.MaxMessageBytes:
+			return protocol.Errorf(protocol.TooLarge, "this message may be %d bytes long", protocol.MaxMessageBytes)
+		}
+		r.early = append(r.early, text)
+	}
+	return protocol.Errorf(protocol.BadResume, "the client did not answer need_keys")
+}

@@ -1,0 +1,133 @@
+// Package gateway is a node's face to its clients. It accepts their sockets, checks their tokens, admits them at the
+// pace that the engine opens views, and carries frames both ways.
+//
+// It promises that nothing a client does or fails to do blocks the engine, or holds memory or files without bound.
+// Any goroutine may call a Server. Each socket has a session, which one goroutine at a time runs to read it; frames
+// are queued by any goroutine, and written by a few senders that all sockets share.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Server serves /sync, /ready and /live.
+type Server struct {
+	cfg       Config
+	http      *http.Server
+	door      *door
+	roster    *roster
+	admission *admission
+	epochs    *epochCheck
+	outbox    *outbox
+	counters  counters
+
+	strangerBytes, clientBytes budget
+
+	ctx      context.Context
+	stop     context.CancelFunc
+	mu       sync.Mutex // orders the start of a session against Close
+	sessions sync.WaitGroup
+}
+
+// New returns a Server, which must be closed.
+func New(cfg Config) *Server {
+	paceLoopback := cfg.Limits.FramesPerSecond != 0
+	cfg.Limits = cfg.Limits.withDefaults()
+	cfg.Beat = cmp.Or(cfg.Beat, 2500*time.Millisecond)
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	cfg.patience = cmp.Or(cfg.patience, defaultPatience)
+	s := &Server{
+		cfg:       cfg,
+		door:      newDoor(cfg.Limits.Connections, cfg.patience.stranger),
+		roster:    newRoster(cfg.Limits),
+		admission: newAdmission(cfg),
+		epochs:    newEpochCheck(cfg),
+	}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.outbox = newOutbox(cfg, paceLoopback, &s.counters)
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /sync", s.upgrade)
+	mux.HandleFunc("GET /ready", s.answerReady)
+	mux.HandleFunc("GET /live", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("live\n")) })
+	s.http = &http.Server{
+		Handler: mux, MaxHeaderBytes: maxHeaderBytes,
+		ReadTimeout: cfg.patience.hello, WriteTimeout: cfg.patience.hello,
+		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
+	}
+	s.http.SetKeepAlivesEnabled(false)
+	go s.shedSlowly()
+	return s
+}
+
+// Serve takes connections from a TCP listener until Close, after which it returns nil.
+func (s *Server) Serve(l net.Listener) error {
+	l = &listener{Listener: l, door: s.door, closed: s.ctx.Done()}
+	if s.cfg.TLS != nil {
+		settings := s.cfg.TLS.Clone()
+		settings.NextProtos = []string{"http/1.1"} // an HTTP/2 connection cannot be taken over
+		l = tls.NewListener(l, settings)
+	}
+	if err := s.http.Serve(l); !errors.Is(err, http.ErrServerClosed) && s.ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// Close ends every socket at once, and returns when each group has left the engine.
+func (s *Server) Close() {
+	s.mu.Lock()
+	s.stop()
+	s.mu.Unlock()
+	_ = s.http.Close()
+	s.door.closeAll()
+	for _, c := range s.roster.startDraining() {
+		c.socket.close(nil)
+	}
+	s.sessions.Wait()
+	s.outbox.stop()
+}
+
+// upgrade checks no origin: a socket is worth nothing without a token, which no browser sends by itself.
+func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
+	conn, buffered, _, err := ws.HTTPUpgrader{Timeout: s.cfg.patience.hello}.Upgrade(r, w)
+	if conn == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// A WebSocket client must not send before it has the answer to its upgrade.
+	if err != nil || buffered.Reader.Buffered() > 0 || s.ctx.Err() != nil {
+		_ = tcpOf(conn).Close()
+		return
+	}
+	s.sessions.Add(1)
+	go newSession(s, conn).start()
+}
+
+func (s *Server) answerReady(w http.ResponseWriter, _ *http.Request) {
+	state := s.cfg.Engine.State()
+	answer := protocol.Readiness{
+		Ready: state.Ready && s.cfg.Secret() != nil && s.roster.hasRoom(),
+		Epoch: state.Epoch.ID, Version: state.Version, BehindMS: state.Behind.Milliseconds(), Clients: s.roster.size(),
+	}
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("Content-Type", "application/json")
+	if !answer.Ready {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
+	_ = json.NewEncoder(w).Encode(answer)
+}

@@ -1,0 +1,174 @@
+package gateway
+
+import (
+	"errors"
+	"net"
+	"runtime/debug"
+	"time"
+
+	"github.com/levada-sync/levada/internal/auth"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+var errTokenExpired = protocol.Errorf(protocol.TokenExpired, "the token has expired")
+
+// session is the receiving side of one socket. One goroutine at a time runs it; others touch only its socket.
+type session struct {
+	server *Server
+	socket socket
+	input  input
+	share  share
+	rates  struct{ messages, opens, writes, tokens rate }
+
+	who    auth.Identity
+	expiry *time.Timer
+	client string
+	issued time.Time
+	schema *row.Schema
+	group  Group
+	writes WriteQueue
+}
+
+func newSession(s *Server, conn net.Conn) *session {
+	c := &session{server: s, share: share{budget: &s.strangerBytes}}
+	c.socket.init(conn, s.outbox)
+	c.input.socket = &c.socket
+	return c
+}
+
+func (c *session) start() {
+	if err := c.guard(c.arrive); err != nil {
+		c.end(err)
+		return
+	}
+	// The hello has grown this goroutine's stack, so a new one does the waiting.
+	go func() { c.end(c.guard(c.serve)) }()
+}
+
+// guard keeps a bug that one client's input reaches from taking all the other clients with it.
+func (c *session) guard(step func() error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			c.server.cfg.Log.Error("a bug closed a socket; please report it", "panic", cause, "stack", string(debug.Stack()))
+			err = protocol.Errorf(protocol.Internal, "the node failed on a message")
+		}
+	}()
+	return step()
+}
+
+func (c *session) serve() error {
+	for {
+		c.share.release()
+		if c.input.deadline = (time.Time{}); !c.input.wait() {
+			return errGone
+		}
+		if err := c.receive(); err != nil {
+			return err
+		}
+	}
+}
+
+// receive handles the message or control frame whose first byte has come.
+func (c *session) receive() error {
+	c.input.deadline = time.Now().Add(c.server.cfg.patience.message)
+	text, err := c.readText(protocol.MaxMessageBytes)
+	if err != nil || text == nil {
+		return err
+	}
+	if err := c.handle(text); err != nil {
+		return err
+	}
+	c.share.release()
+	c.throttle(&c.rates.messages, len(text)/messageUnit, c.server.cfg.Limits.MessagesPerSecond)
+	return nil
+}
+
+func (c *session) handle(text []byte) error {
+	m, err := parse(text)
+	if err != nil {
+		return err
+	}
+	limits := &c.server.cfg.Limits
+	switch m := m.(type) {
+	case *protocol.Open:
+		if len(m.Queries) > maxQueries {
+			return errTooManyQueries
+		}
+		if c.throttle(&c.rates.opens, len(m.Queries), limits.OpensPerSecond) {
+			c.group.Open(m.Queries)
+		}
+	case *protocol.Close:
+		c.group.Close(m.IDs)
+	case *protocol.Write:
+		if c.throttle(&c.rates.writes, 1, limits.WritesPerSecond) {
+			c.write(m)
+		}
+	case *protocol.Token:
+		if c.throttle(&c.rates.tokens, 1, limits.TokensPerSecond) {
+			return c.refresh(m.Token)
+		}
+	default:
+		return protocol.Errorf(protocol.BadMessage, "after the hello, a client sends only open, close, write and token")
+	}
+	return nil
+}
+
+func (c *session) write(w *protocol.Write) {
+	if c.writes == nil {
+		c.writes = c.server.cfg.Writes(Writer{Client: c.client, Issued: c.issued, Schema: c.schema, Fail: c.socket.close})
+	}
+	c.writes.Submit(w, c.who)
+}
+
+func (c *session) refresh(token string) error {
+	who, err := c.verify(token)
+	if err != nil {
+		return err
+	}
+	if who.User != c.who.User {
+		return protocol.Errorf(protocol.WrongUser, "a fresh token must have the sub of the first")
+	}
+	c.who = who
+	c.expiry.Reset(time.Until(who.Expires))
+	c.group.Refresh(who.Claims)
+	return nil
+}
+
+func (c *session) verify(token string) (auth.Identity, error) {
+	who, err := c.server.cfg.Verifier.Verify(c.socket.ctx, token)
+	switch {
+	case errors.Is(err, auth.ErrExpired):
+		return who, errTokenExpired
+	case errors.Is(err, auth.ErrNoKeys):
+		return who, unavailable("%v", auth.ErrNoKeys)
+	case err != nil:
+		return who, protocol.Errorf(protocol.Unauthorized, "%.200s", err)
+	}
+	return who, nil
+}
+
+func unavailable(format string, args ...any) *protocol.Error {
+	err := protocol.Errorf(protocol.Unavailable, format, args...)
+	err.RetryMS = leastRetry.Milliseconds()
+	return err
+}
+
+// end is the last thing that a session does. A cause that is a *protocol.Error goes to the client.
+func (c *session) end(cause error) {
+	reason, _ := errors.AsType[*protocol.Error](cause)
+	c.socket.close(reason)
+	c.share.release()
+	if c.expiry != nil {
+		c.expiry.Stop()
+	}
+	if c.writes != nil {
+		c.writes.Close()
+	}
+	if c.group != nil {
+		c.group.Leave()
+	}
+	c.socket.hangUp(c.server.cfg.patience.linger)
+	c.server.roster.remove(c, c.who.User)
+	c.server.sessions.Done()
+}

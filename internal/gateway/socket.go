@@ -1,0 +1,207 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	// A socket is busy with this much queued. Less is worth adding to: it all leaves in one write.
+	busyBytes = 4 << 10
+	// maxQueuedFrames is how far a client may fall behind on frames that cannot be merged before it is `slow`.
+	maxQueuedFrames = 4096
+	writeChunk      = 32 << 10
+	maxLingerBytes  = 1 << 20 // that a client may still send after the last message
+)
+
+var errSlow = protocol.Errorf(protocol.Slow, "the client does not read what it is sent")
+
+// socket is the sending side of one WebSocket, and a group.Socket. Any goroutine may queue frames or close it, without
+// blocking. Whoever set writing owns the connection's writes: a sender, or for a write that blocks, a goroutine of its own.
+type socket struct {
+	conn   net.Conn
+	raw    syscall.RawConn // nil if every read and write must go through conn
+	outbox *outbox
+	paced  bool
+	ctx    context.Context // ends when the socket closes
+	cancel context.CancelFunc
+	busy   atomic.Bool
+	lanes  uint8 // those of the outbox that it is in; guarded by outbox.mu
+
+	mu      sync.Mutex
+	queued  *frames
+	writing bool
+	blocked bool
+	flushed chan struct{} // nil while it is open; then closed when the last frame has been written or given up
+}
+
+func (s *socket) init(conn net.Conn, o *outbox) {
+	tcp := tcpOf(conn)
+	peer, _ := tcp.RemoteAddr().(*net.TCPAddr)
+	s.conn, s.outbox, s.paced = conn, o, o.paceLoopback || peer == nil || !peer.IP.IsLoopback()
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	if raw := prepare(tcp.TCPConn); conn == net.Conn(tcp) {
+		s.raw = raw
+	}
+}
+
+func (s *socket) Busy() bool { return s.busy.Load() }
+
+func (s *socket) SendPatch(frame []byte) { s.send(ws.OpBinary, frame) }
+
+func (s *socket) Send(m protocol.Message) {
+	switch m := m.(type) {
+	case *protocol.Error:
+		s.close(m)
+	case *protocol.Beat:
+		var buffer [64]byte
+		s.send(ws.OpText, appendBeat(buffer[:0], m))
+	default:
+		if text, err := protocol.Marshal(m); err != nil {
+			s.close(protocol.Errorf(protocol.Internal, "cannot encode a message: %v", err))
+		} else {
+			s.send(ws.OpText, text)
+		}
+	}
+}
+
+func (s *socket) send(op ws.OpCode, payload []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.flushed != nil:
+	case s.queued != nil && s.queued.count >= maxQueuedFrames:
+		s.closeLocked(errSlow)
+	default:
+		s.queue(op, payload)
+	}
+}
+
+func (s *socket) queue(op ws.OpCode, payload []byte) {
+	if s.queued == nil {
+		s.queued = newFrames(len(payload))
+	}
+	s.queued.add(op, payload)
+	s.settle()
+}
+
+// settle does what follows from any change made under mu.
+func (s *socket) settle() {
+	if busy := s.blocked || s.queued != nil && len(s.queued.bytes) >= busyBytes; busy != s.busy.Load() {
+		s.busy.Store(busy)
+	}
+	switch {
+	case s.writing:
+	case s.queued != nil:
+		s.outbox.push(s)
+	case s.flushed != nil:
+		close(s.flushed) // once: a closed socket queues nothing more, and so is not written again
+	}
+}
+
+// take makes the caller the socket's writer, unless there is nothing for it to write.
+func (s *socket) take() *frames {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.queued
+	if f == nil || s.writing {
+		return nil
+	}
+	s.queued, s.writing = nil, true
+	return f
+}
+
+// finish ends the write that take began.
+func (s *socket) finish(f *frames, err error) {
+	f.release()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			s.closeLocked(errSlow)
+		}
+		s.closeLocked(nil)
+		s.queued = nil // nothing can follow a part of a frame
+	}
+	s.writing, s.blocked = false, false
+	s.settle()
+}
+
+// writeRest finishes a write that may block, on a goroutine of its own.
+func (s *socket) writeRest(f *frames, written int) {
+	s.mu.Lock()
+	s.blocked = true
+	s.settle()
+	s.mu.Unlock()
+	var err error
+	for rest := f.bytes[written:]; len(rest) > 0 && err == nil; rest = rest[written:] {
+		_ = s.conn.SetWriteDeadline(time.Now().Add(s.outbox.patience))
+		written, err = s.conn.Write(rest[:min(len(rest), writeChunk)])
+	}
+	_ = s.conn.SetWriteDeadline(time.Time{})
+	s.finish(f, err)
+}
+
+// close queues the reason, if there is one, as the last message, and interrupts the session. Only the first call counts.
+func (s *socket) close(reason *protocol.Error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closeLocked(reason)
+}
+
+func (s *socket) closeLocked(reason *protocol.Error) {
+	if s.flushed != nil {
+		return
+	}
+	if reason != nil {
+		s.outbox.counters.countClose(reason.Code)
+		text, _ := protocol.Marshal(reason) // it holds no raw JSON
+		s.queue(ws.OpText, text)
+	}
+	s.queue(ws.OpClose, ws.NewCloseFrameBody(ws.StatusNormalClosure, ""))
+	s.flushed = make(chan struct{})
+	_ = s.conn.SetReadDeadline(time.Unix(1, 0))
+	s.cancel()
+}
+
+func (s *socket) isClosed() bool { return s.ctx.Err() != nil }
+
+// readUntil sets the deadline for reading, but never undoes the one by which close interrupts it.
+func (s *socket) readUntil(deadline time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.flushed == nil {
+		_ = s.conn.SetReadDeadline(deadline)
+	}
+}
+
+// hangUp frees the connection of a closed socket. It first reads until the client hangs up, because closing with unread
+// input resets the connection, and the client may then lose the message that says why.
+func (s *socket) hangUp(linger time.Duration) {
+	s.mu.Lock()
+	flushed := s.flushed
+	s.mu.Unlock()
+	tcp := tcpOf(s.conn)
+	defer tcp.Close()
+	select {
+	case <-flushed:
+		_ = tcp.CloseWrite()
+		_ = tcp.SetReadDeadline(time.Now().Add(linger))
+		if _, err := io.CopyN(io.Discard, tcp, maxLingerBytes); errors.Is(err, io.EOF) {
+			return
+		}
+	case <-time.After(linger):
+	}
+	_ = tcp.SetLinger(0) // or the kernel would go on holding what the client does not read
+}

@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+type counters struct {
+	sentFrames, sentBytes, blockedWrites       atomic.Int64
+	receivedMessages, receivedBytes, throttled atomic.Int64
+	resets, fromRecord, fromHello, fromKeys    atomic.Int64 // how each arrival's keys were learned
+
+	mu     sync.Mutex
+	closed map[string]int64 // by code
+}
+
+func (c *counters) countClose(code protocol.Code) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed == nil {
+		c.closed = map[string]int64{}
+	}
+	c.closed["closed_"+string(code)]++
+}
+
+// Stats returns the Server's counters. Each error code that has closed a socket has one, called closed_CODE.
+func (s *Server) Stats() map[string]int64 {
+	c := &s.counters
+	connections, strangers, evicted := s.door.counts()
+	stats := map[string]int64{
+		"connections":         connections,
+		"strangers":           strangers,
+		"strangers_evicted":   evicted,
+		"sockets":             int64(s.roster.size()),
+		"clients_waiting":     s.admission.waiting.Load(),
+		"clients_loading":     s.admission.loading.Load(),
+		"large_message_bytes": s.strangerBytes.used.Load() + s.clientBytes.used.Load(),
+		"sockets_queued":      int64(s.outbox.length()),
+		"sent_frames":         c.sentFrames.Load(),
+		"sent_bytes":          c.sentBytes.Load(),
+		"blocked_writes":      c.blockedWrites.Load(),
+		"received_messages":   c.receivedMessages.Load(),
+		"received_bytes":      c.receivedBytes.Load(),
+		"throttled_messages":  c.throttled.Load(),
+		"joined_by_reset":     c.resets.Load(),
+		"resumed_by_record":   c.fromRecord.Load(),
+		"resumed_by_hello":    c.fromHello.Load(),
+		"resumed_by_keys":     c.fromKeys.Load(),
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.Copy(stats, c.closed)
+	return stats
+}

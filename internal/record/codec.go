@@ -1,0 +1,188 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"math"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/group"
+)
+
+// A stored record, in varints unless a width is given:
+//
+//	format, epoch (length and bytes), version, step
+//	n, then n queries: id, 8-byte hash
+//	n, then n runs of the keys that share a table and a length: table, length, n, then n keys in order
+//	n, then n counts other than 1: how many keys further on, count
+//	4-byte CRC-32C of the client id and all of the above
+//
+// A key is its head, the first 8 bytes as a number, less the head of the key before it; and then its other bytes.
+// Integer keys that are near each other thus take one or two bytes.
+const (
+	format    = 1
+	headBytes = 8
+)
+
+var (
+	errDamaged = errors.New("the record is damaged, or of another format")
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+type heldKey struct {
+	run   uint64 // the table, then the length
+	head  uint64
+	tail  []byte
+	count uint32
+}
+
+func sortedKeys(r *group.Record) []heldKey {
+	keys := make([]heldKey, 0, len(r.Counts))
+	for table, key := range r.Keys.All() {
+		k := heldKey{run: uint64(table)<<32 | uint64(len(key)), count: r.Counts[len(keys)]}
+		split := min(len(key), headBytes)
+		for _, b := range key[:split] {
+			k.head = k.head<<8 | uint64(b)
+		}
+		k.tail = key[split:]
+		keys = append(keys, k)
+	}
+	slices.SortFunc(keys, func(a, b heldKey) int {
+		if a.run != b.run {
+			return cmp.Compare(a.run, b.run)
+		}
+		if a.head != b.head {
+			return cmp.Compare(a.head, b.head)
+		}
+		return bytes.Compare(a.tail, b.tail)
+	})
+	return keys
+}
+
+func encode(r *group.Record) []byte {
+	dst := appendNumbers(make([]byte, 0, 256+3*len(r.Counts)), format, uint64(len(r.Position.Epoch)))
+	dst = append(dst, r.Position.Epoch...)
+	dst = appendNumbers(dst, r.Position.Version, r.Position.Step, uint64(len(r.Queries)))
+	for _, q := range r.Queries {
+		dst = binary.LittleEndian.AppendUint64(appendNumbers(dst, uint64(q.ID)), q.Hash)
+	}
+	keys := sortedKeys(r)
+	dst = appendCounts(appendRuns(dst, keys), keys)
+	return binary.LittleEndian.AppendUint32(dst, checksum(r.Client, dst))
+}
+
+func appendRuns(dst []byte, keys []heldKey) []byte {
+	var runs [][]heldKey
+	for start, end := 0, 1; end <= len(keys); end++ {
+		if end == len(keys) || keys[end].run != keys[start].run {
+			runs, start = append(runs, keys[start:end]), end
+		}
+	}
+	dst = appendNumbers(dst, uint64(len(runs)))
+	for _, run := range runs {
+		dst = appendNumbers(dst, run[0].run>>32, run[0].run&math.MaxUint32, uint64(len(run)))
+		previous := uint64(0)
+		for _, k := range run {
+			dst, previous = append(binary.AppendUvarint(dst, k.head-previous), k.tail...), k.head
+		}
+	}
+	return dst
+}
+
+func appendCounts(dst []byte, keys []heldKey) []byte {
+	var counts []byte
+	n, previous := uint64(0), 0
+	for i, k := range keys {
+		if k.count != 1 {
+			counts, n, previous = appendNumbers(counts, uint64(i-previous), uint64(k.count)), n+1, i
+		}
+	}
+	return append(appendNumbers(dst, n), counts...)
+}
+
+func appendNumbers(dst []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		dst = binary.AppendUvarint(dst, n)
+	}
+	return dst
+}
+
+func checksum(client string, body []byte) uint32 {
+	return crc32.Update(crc32.Checksum([]byte(client), castagnoli), castagnoli, body)
+}
+
+func decode(client string, value []byte) (*group.Record, error) {
+	end := len(value) - crc32.Size
+	if end < 0 || binary.LittleEndian.Uint32(value[end:]) != checksum(client, value[:end]) {
+		return nil, errDamaged
+	}
+	d := decoder{rest: value[:end]}
+	if d.number() != format {
+		return nil, errDamaged
+	}
+	r := &group.Record{Client: client}
+	r.Position.Epoch = string(d.take(d.number()))
+	r.Position.Version, r.Position.Step = d.number(), d.number()
+	for n := d.number(); n > 0 && !d.bad; n-- {
+		if id, hash := d.small(), d.take(8); !d.bad {
+			r.Queries = append(r.Queries, group.RecordedQuery{ID: id, Hash: binary.LittleEndian.Uint64(hash)})
+		}
+	}
+	for n := d.number(); n > 0 && !d.bad; n-- {
+		d.run(r)
+	}
+	for n, at := d.number(), uint64(0); n > 0 && !d.bad; n-- {
+		if at += uint64(d.small()); at >= uint64(len(r.Counts)) {
+			return nil, errDamaged
+		}
+		r.Counts[at] = d.small()
+	}
+	if d.bad || len(d.rest) > 0 {
+		return nil, errDamaged
+	}
+	return r, nil
+}
+
+// decoder consumes stored bytes. Once it is bad, what it returns means nothing.
+type decoder struct {
+	rest []byte
+	bad  bool
+}
+
+func (d *decoder) run(r *group.Record) {
+	table, length := d.small(), uint64(d.small())
+	split := min(length, headBytes)
+	var head uint64
+	var key []byte
+	for n := d.number(); n > 0 && !d.bad; n-- {
+		head += d.number()
+		key = append(binary.BigEndian.AppendUint64(key[:0], head), d.take(length-split)...)
+		r.Keys, r.Counts = r.Keys.Append(table, key[headBytes-split:]), append(r.Counts, 1)
+	}
+}
+
+func (d *decoder) number() uint64 {
+	n, size := binary.Uvarint(d.rest)
+	d.bad = d.bad || size <= 0
+	d.rest = d.rest[max(size, 0):]
+	return n
+}
+
+func (d *decoder) small() uint32 {
+	n := d.number()
+	d.bad = d.bad || n > math.MaxUint32
+	return uint32(n)
+}
+
+func (d *decoder) take(n uint64) []byte {
+	if n > uint64(len(d.rest)) {
+		d.bad = true
+		return nil
+	}
+	taken := d.rest[:n]
+	d.rest = d.rest[n:]
+	return taken
+}
