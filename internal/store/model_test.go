@@ -1,0 +1,294 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+func testOrigin() Origin {
+	column := func(name string, kind row.Kind) row.Column {
+		return row.Column{Name: name, Type: row.Type{Kind: kind, Name: kind.String()}, Nullable: true}
+	}
+	index := func(order ...row.Sort) *row.Index { return &row.Index{Order: order} }
+	return Origin{Database: "db", Epoch: row.Epoch{ID: "epoch", Schema: row.NewSchema([]*row.Table{
+		row.Ledger(),
+		{
+			Name: "plain", Key: []int{0},
+			Columns: []row.Column{column("id", row.Int), column("owner", row.Int), column("body", row.Text)},
+			Indexes: []*row.Index{index(row.Sort{Column: 1}, row.Sort{Column: 2, Desc: true}), index(row.Sort{Column: 2})},
+		},
+		{
+			Name: "odd", Key: []int{2, 0},
+			Columns: []row.Column{
+				column("amount", row.Numeric), column("blob", row.Bytes), column("name", row.Text), column("ratio", row.Float),
+			},
+			Indexes: []*row.Index{
+				index(row.Sort{Column: 1, Desc: true}), index(row.Sort{Column: 0, Desc: true}), index(row.Sort{Column: 3}),
+			},
+		},
+	})}}
+}
+
+// model is what the copy should hold: for each table, rows by their primary sort key.
+type model []map[string]Stored
+
+func (m model) clone() model {
+	c := make(model, len(m))
+	for i := range m {
+		c[i] = maps.Clone(m[i])
+	}
+	return c
+}
+
+// world makes random transactions, and keeps the model that they lead to.
+type world struct {
+	*rand.Rand
+	origin  Origin
+	rows    model
+	version uint64
+	spread  int // how many values a column takes
+}
+
+func newWorld(seed uint64) *world {
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), origin: testOrigin(), rows: model{{}, {}, {}}, version: 10}
+	w.spread = []int{6, 60, 2000}[w.IntN(3)]
+	return w
+}
+
+func (w *world) table() *row.Table { return w.origin.Epoch.Schema.Tables[1+w.IntN(2)] }
+
+func (w *world) cell(t *row.Table, column int) row.Cell {
+	if !slices.Contains(t.Key, column) && w.IntN(8) == 0 {
+		return nil
+	}
+	n := w.IntN(w.spread) - w.spread/4
+	switch t.Type(column).Kind {
+	case row.Int:
+		return row.AppendInt(nil, int64(n/(1+9*column))*37)
+	case row.Float:
+		return row.AppendFloat(nil, float64(n%5))
+	case row.Numeric:
+		return fmt.Appendf(nil, "%d.%s", n%20, "000"[w.IntN(3):])
+	case row.Bytes:
+		return row.Cell{0, byte(n), 0xff, 0}[:w.IntN(5)]
+	}
+	if w.IntN(400) == 0 {
+		return row.Cell(strings.Repeat("long", 20000+n))
+	}
+	return fmt.Appendf(row.Cell{}, "%s%d", []string{"", "a start that many keys share "}[n&1], n/8)
+}
+
+func (w *world) row(t *row.Table) (r row.Row) {
+	for column := range t.Columns {
+		r = r.Append(w.cell(t, column))
+	}
+	return r
+}
+
+func primaryKey(t *row.Table, r row.Row) string { return string(t.Indexes[0].AppendSortKey(nil, r)) }
+
+// op returns a valid operation, and applies it to the model.
+func (w *world) op() row.Op {
+	t := w.table()
+	rows, next := w.rows[t.ID], w.row(t)
+	if w.IntN(1500) == 0 {
+		clear(rows)
+		return row.Op{Kind: row.Truncate, Table: t.ID}
+	}
+	old, ok := rows[primaryKey(t, next)]
+	if !ok {
+		rows[primaryKey(t, next)] = Stored{next, w.version}
+		return row.Op{Kind: row.Insert, Table: t.ID, Row: next}
+	}
+	delete(rows, primaryKey(t, next))
+	op := row.Op{Kind: row.Update, Table: t.ID, Key: t.AppendKey(nil, old.Row)}
+	if w.IntN(4) == 0 {
+		op.Kind = row.Delete
+		return op
+	}
+	if moved := w.row(t); w.IntN(4) == 0 && rows[primaryKey(t, moved)].Row == nil {
+		next = moved
+	}
+	var filled row.Row
+	for column := range t.Columns {
+		sent, cell := next.Cell(column), next.Cell(column)
+		if !slices.Contains(t.Key, column) && w.IntN(3) == 0 {
+			sent, cell, op.Kept = nil, old.Row.Cell(column), append(op.Kept, column)
+		}
+		op.Row, filled = op.Row.Append(sent), filled.Append(cell)
+	}
+	if bytes.Equal(op.Key, t.AppendKey(nil, next)) {
+		op.Key = nil
+	}
+	rows[primaryKey(t, filled)] = Stored{filled, w.version}
+	return op
+}
+
+// transaction returns the pieces of the next transaction.
+func (w *world) transaction() (pieces []row.Transaction) {
+	w.version++
+	for more := true; more; {
+		more = w.IntN(8) == 0
+		piece := row.Transaction{Version: w.version, More: more}
+		for range w.IntN(20) {
+			piece.Ops = append(piece.Ops, w.op())
+		}
+		pieces = append(pieces, piece)
+	}
+	return pieces
+}
+
+func (w *world) load(t testing.TB, s *Store, rows int) {
+	t.Helper()
+	loader, err := s.Load(w.origin, w.version)
+	must(t, err)
+	sinks := []*Sink{loader.Sink(), loader.Sink()}
+	for range rows {
+		table := w.table()
+		if r := w.row(table); w.rows[table.ID][primaryKey(table, r)].Row == nil {
+			w.rows[table.ID][primaryKey(table, r)] = Stored{r, w.version}
+			must(t, sinks[w.IntN(2)].Add(table, r))
+		}
+	}
+	must(t, sinks[0].Close())
+	must(t, sinks[1].Close())
+	must(t, loader.Commit(t.Context()))
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func sameStored(a, b Stored) bool { return a.Version == b.Version && bytes.Equal(a.Row, b.Row) }
+
+// bound returns a key that a scan might start or end at: whole columns, a cut inside one, or just past either.
+func (w *world) bound(x *row.Index, r row.Row) []byte {
+	key := (&row.Index{Table: x.Table, Order: x.Order[:w.IntN(len(x.Order)+1)]}).AppendSortKey(nil, r)
+	switch w.IntN(6) {
+	case 0:
+		return key[:w.IntN(len(key)+1)]
+	case 1:
+		return append(key, 0)
+	case 2, 3:
+		return append(key, 0xff)
+	}
+	return key
+}
+
+// compare reads a snapshot in every way, and returns the first difference from the model or the first failed read.
+func (w *world) compare(snapshot Snapshot, want model) (difference, failure error) {
+	r := snapshot.Reader()
+	for _, t := range w.origin.Epoch.Schema.Tables[1:] {
+		for range 30 {
+			key := primaryKey(t, w.row(t))
+			if got, ok := r.Get(t, []byte(key)); !sameStored(got, want[t.ID][key]) || ok != (got.Row != nil) {
+				difference = fmt.Errorf("get %s %.40x: got %.40x, want %.40x", t.Name, key, got, want[t.ID][key])
+			}
+		}
+		for _, x := range t.Indexes {
+			if err := w.compareScans(r, x, want[t.ID]); err != nil {
+				difference = err
+			}
+		}
+	}
+	return difference, r.Close()
+}
+
+func (w *world) compareScans(r Reader, x *row.Index, rows map[string]Stored) error {
+	byKey := make(map[string]Stored, len(rows))
+	for _, stored := range rows {
+		byKey[string(x.AppendSortKey(nil, stored.Row))] = stored
+	}
+	keys := slices.Sorted(maps.Keys(byKey))
+	low, high := []byte(nil), []byte{0xff}
+	for range 12 {
+		from, _ := slices.BinarySearch(keys, string(low))
+		to, _ := slices.BinarySearch(keys, string(high))
+		want, reverse := slices.Clone(keys[from:max(from, to)]), w.IntN(2) == 0
+		if reverse {
+			slices.Reverse(want)
+		}
+		cursor := r.Scan(x, low, high, reverse)
+		for i, key := range append(want, "") {
+			if got, ok := cursor.Next(); ok != (key != "") || !sameStored(got, byKey[key]) {
+				cursor.Close()
+				return fmt.Errorf("index %d of %s, [%.40x, %.40x), reverse %v, row %d: got %.40x, want %.40x",
+					x.Number, x.Table.Name, low, high, reverse, i, got, byKey[key])
+			}
+		}
+		cursor.Close()
+		near := w.row(x.Table)
+		if low = w.bound(x, near); w.IntN(3) == 0 {
+			near = w.row(x.Table)
+		}
+		high = w.bound(x, near)
+	}
+	return nil
+}
+
+func (w *world) check(t testing.TB, snapshot Snapshot, want model) {
+	t.Helper()
+	difference, failure := w.compare(snapshot, want)
+	must(t, failure)
+	must(t, difference)
+}
+
+func (w *world) checkStore(t testing.TB, s *Store) {
+	t.Helper()
+	if s.State() != Whole || s.Version() != w.version {
+		t.Fatalf("the copy is %v at %d (%v), want whole at %d", s.State(), s.Version(), s.Err(), w.version)
+	}
+	snapshot := s.Snapshot()
+	defer snapshot.Release()
+	w.check(t, snapshot, w.rows)
+}
+
+// follow applies a tick to a replica that knows rows by the bytes of their keys, as a client does.
+func follow(t *testing.T, replica model, tick Tick) {
+	t.Helper()
+	seen := map[string]bool{}
+	for _, c := range tick.Changes {
+		some := c.New.Row
+		if some == nil {
+			some = c.Old.Row
+		}
+		key, rows := string(c.Table.AppendKey(nil, some)), replica[c.Table.ID]
+		if seen[c.Table.Name+key] || slices.Contains(tick.Truncated, c.Table) || !sameStored(c.Old, rows[key]) {
+			t.Fatalf("version %d has a wrong change of %s %.40x", tick.Version, c.Table.Name, key)
+		}
+		seen[c.Table.Name+key] = true
+		if rows[key] = c.New; c.New.Row == nil {
+			delete(rows, key)
+		}
+	}
+	r := tick.Snapshot.Reader()
+	for _, table := range tick.Truncated {
+		clear(replica[table.ID])
+		cursor := r.Scan(table.Indexes[0], nil, []byte{0xff}, false)
+		for stored, ok := cursor.Next(); ok; stored, ok = cursor.Next() {
+			replica[table.ID][string(table.AppendKey(nil, stored.Row))] = Stored{bytes.Clone(stored.Row), stored.Version}
+		}
+		cursor.Close()
+	}
+	must(t, r.Close())
+}
+
+func (w *world) replica() model {
+	replica := model{{}, {}, {}}
+	for id, rows := range w.rows {
+		for _, stored := range rows {
+			replica[id][string(w.origin.Epoch.Schema.Tables[id].AppendKey(nil, stored.Row))] = stored
+		}
+	}
+	return replica
+}

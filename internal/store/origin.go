@@ -1,0 +1,106 @@
+package store
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Origin says whose rows a copy holds.
+type Origin struct {
+	Database string // opaque to the store
+	Epoch    row.Epoch
+}
+
+// The origin's file is written last and removed first, so a folder without it is empty whatever else it holds.
+const originFile = "origin"
+
+type originJSON struct {
+	Database string          `json:"database"`
+	Epoch    string          `json:"epoch"`
+	Schema   json.RawMessage `json:"schema"`
+}
+
+func (o Origin) encode() []byte {
+	schema, _ := json.Marshal(o.Epoch.Schema) // nothing in either can fail to marshal
+	text, _ := json.Marshal(originJSON{o.Database, o.Epoch.ID, schema})
+	return text
+}
+
+func decodeOrigin(text []byte) (Origin, error) {
+	var o originJSON
+	if err := json.Unmarshal(text, &o); err != nil {
+		return Origin{}, damaged("origin: %v", err)
+	}
+	schema, err := row.ParseSchema(o.Schema)
+	if err != nil {
+		return Origin{}, damaged("origin: %v", err)
+	}
+	return Origin{o.Database, row.Epoch{ID: o.Epoch, Schema: schema}}, nil
+}
+
+func readOrigin(dir string) (Origin, error) {
+	text, err := readSealed(filepath.Join(dir, originFile))
+	if err != nil {
+		return Origin{}, err
+	}
+	return decodeOrigin(text)
+}
+
+func removeOrigin(dir string) error {
+	err := os.Remove(filepath.Join(dir, originFile))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return syncPath(dir)
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(b []byte) uint32 { return crc32.Update(0, castagnoli, b) }
+
+// writeSealed replaces a file, all or nothing, by content and its checksum.
+func writeSealed(path string, content []byte, durable bool) error {
+	next := path + ".next"
+	if err := os.WriteFile(next, binary.LittleEndian.AppendUint32(content, checksum(content)), 0o600); err != nil {
+		return err
+	}
+	if !durable {
+		return os.Rename(next, path)
+	}
+	if err := syncPath(next); err != nil {
+		return err
+	}
+	if err := os.Rename(next, path); err != nil {
+		return err
+	}
+	return syncPath(filepath.Dir(path))
+}
+
+func readSealed(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	end := len(content) - crc32.Size
+	if end < 0 || checksum(content[:end]) != binary.LittleEndian.Uint32(content[end:]) {
+		return nil, damaged("%s fails its checksum", path)
+	}
+	return content[:end], nil
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
