@@ -48,6 +48,7 @@ var defaultSettings = map[string]string{
 	"max_wal_senders":         "100",
 	"max_replication_slots":   "100",
 	"track_commit_timestamp":  "on",
+	"max_slot_wal_keep_size":  "20GB",
 	"unix_socket_directories": "",
 	"timezone":                "UTC",
 }

@@ -1,0 +1,49 @@
+package upstream
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// Prefixes of the logical messages that we commit. A heartbeat's commit is a version; a barrier's is not.
+const (
+	heartbeatPrefix = "levada.heartbeat"
+	barrierPrefix   = "levada.barrier"
+)
+
+// committer is a connection that commits logical messages, which leave no dead rows behind. Its commits wait for the
+// synchronous standbys, so each proves that they have all before it, by Postgres's own rules and with no privilege.
+type committer struct {
+	conn   *pgx.Conn
+	warned error
+}
+
+func (db *DB) connectCommitter(ctx context.Context, purpose string) (_ *committer, err error) {
+	c := &committer{}
+	config := db.configure(purpose, settings{"client_min_messages": "warning"})
+	// A commit whose wait for the standbys is cancelled succeeds, with only a warning.
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
+		c.warned = fmt.Errorf("a commit may not have reached the standbys: %s", notice.Message)
+	}
+	c.conn, err = pgx.ConnectConfig(ctx, config)
+	return c, err
+}
+
+// commit returns a position up to which the standbys have the WAL, and whether there are any.
+func (c *committer) commit(ctx context.Context, prefix string) (safe uint64, synchronous bool, err error) {
+	var standbys string
+	c.warned = nil
+	err = c.conn.QueryRow(ctx,
+		"select pg_logical_emit_message(true, $1, '') - '0/0', current_setting('synchronous_standby_names')", prefix).
+		Scan(&safe, &standbys)
+	switch {
+	case err != nil:
+		return 0, false, err
+	case countsAsStandby(standbys):
+		return 0, false, setupError(standbyProblem(standbys))
+	}
+	return safe, standbys != "", c.warned
+}

@@ -1,0 +1,191 @@
+package upstream
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+var errMalformed = errors.New("malformed message from Postgres")
+
+// wire reads Postgres's binary formats. Reading past the end gives zeros and sets short.
+type wire struct {
+	rest  []byte
+	short bool
+}
+
+func (w *wire) take(n int) []byte {
+	if uint(n) > uint(len(w.rest)) {
+		w.rest, w.short = nil, true
+		return nil
+	}
+	taken := w.rest[:n]
+	w.rest = w.rest[n:]
+	return taken
+}
+
+func (w *wire) fixed(n int) []byte {
+	if b := w.take(n); b != nil {
+		return b
+	}
+	return zeros[:n]
+}
+
+var zeros [8]byte
+
+func (w *wire) byte() byte     { return w.fixed(1)[0] }
+func (w *wire) int16() int     { return int(int16(binary.BigEndian.Uint16(w.fixed(2)))) }
+func (w *wire) int32() int     { return int(int32(w.uint32())) }
+func (w *wire) uint32() uint32 { return binary.BigEndian.Uint32(w.fixed(4)) }
+func (w *wire) uint64() uint64 { return binary.BigEndian.Uint64(w.fixed(8)) }
+
+func (w *wire) text() []byte {
+	text := w.take(bytes.IndexByte(w.rest, 0))
+	w.take(1)
+	return text
+}
+
+// value reads a length and that many bytes. It returns nil for NULL.
+func (w *wire) value() []byte {
+	if size := w.int32(); size != -1 {
+		return w.take(size)
+	}
+	return nil
+}
+
+// appendValue adds to a row the cell for a value in Postgres's binary format, or for nil, which is NULL.
+func appendValue(dst row.Row, t *row.Type, value []byte) (row.Row, error) {
+	if value == nil {
+		return dst.Append(nil), nil
+	}
+	switch t.Kind {
+	case row.Int, row.Date, row.Time, row.Timestamp:
+		return appendInteger(dst, t.Kind, value)
+	case row.Float:
+		return appendFloat(dst, value)
+	case row.Numeric:
+		var buffer [64]byte
+		text, err := appendNumeric(buffer[:0], value)
+		return dst.Append(text), err
+	case row.Array:
+		return appendArray(dst, t.Elem, value)
+	case row.Enum:
+		if !slices.ContainsFunc(t.Labels, func(label string) bool { return label == string(value) }) {
+			return dst, ended("the enum %s has the new label %q", t.Name, value)
+		}
+	case row.Text:
+		if t.Name == "bpchar" {
+			value = value[:len(bytes.TrimRight(value, " "))]
+		}
+	case row.JSON:
+		if t.Name == "jsonb" {
+			const formatVersion = 1
+			if len(value) == 0 || value[0] != formatVersion {
+				return dst, errMalformed
+			}
+			value = value[1:]
+		}
+	}
+	return dst.Append(value), nil
+}
+
+func appendInteger(dst row.Row, kind row.Kind, value []byte) (row.Row, error) {
+	var v int64
+	switch len(value) {
+	case 2:
+		v = int64(int16(binary.BigEndian.Uint16(value)))
+	case 4:
+		v = int64(int32(binary.BigEndian.Uint32(value)))
+	case 8:
+		v = int64(binary.BigEndian.Uint64(value))
+	default:
+		return dst, errMalformed
+	}
+	if kind == row.Date && v == math.MaxInt32 {
+		v = row.Infinity
+	} else if kind == row.Date && v == math.MinInt32 {
+		v = row.MinusInfinity
+	}
+	var cell [8]byte
+	return dst.Append(row.AppendInt(cell[:0], v)), nil
+}
+
+func appendFloat(dst row.Row, value []byte) (row.Row, error) {
+	switch len(value) {
+	case 4:
+		var cell [8]byte
+		return dst.Append(row.AppendFloat(cell[:0], float64(math.Float32frombits(binary.BigEndian.Uint32(value))))), nil
+	case 8:
+		return dst.Append(value), nil
+	}
+	return dst, errMalformed
+}
+
+// appendNumeric prints a numeric as Postgres does. It comes as groups of four decimal digits, the first of which
+// counts 10000 to the power of weight, and is shown with scale digits after the point.
+func appendNumeric(dst, value []byte) ([]byte, error) {
+	w := wire{rest: value}
+	count, weight, sign, scale := int(uint16(w.int16())), w.int16(), uint16(w.int16()), w.int16()
+	if w.short || len(w.rest) != 2*count || scale < 0 {
+		return dst, errMalformed
+	}
+	switch sign {
+	case 0xc000:
+		return append(dst, "NaN"...), nil
+	case 0xd000:
+		return append(dst, "Infinity"...), nil
+	case 0xf000:
+		return append(dst, "-Infinity"...), nil
+	case 0x4000:
+		dst = append(dst, '-')
+	}
+	appendGroup := func(dst []byte, i int) []byte {
+		var g uint16
+		if 0 <= i && i < count {
+			g = binary.BigEndian.Uint16(w.rest[2*i:])
+		}
+		return append(dst, byte('0'+g/1000%10), byte('0'+g/100%10), byte('0'+g/10%10), byte('0'+g%10))
+	}
+	start := len(dst)
+	for i := 0; i <= weight; i++ {
+		dst = appendGroup(dst, i)
+	}
+	if dst = append(dst[:start], bytes.TrimLeft(dst[start:], "0")...); len(dst) == start {
+		dst = append(dst, '0')
+	}
+	if scale == 0 {
+		return dst, nil
+	}
+	dst = append(dst, '.')
+	end := len(dst) + scale
+	for i := weight + 1; len(dst) < end; i++ {
+		dst = appendGroup(dst, i)
+	}
+	return dst[:end], nil
+}
+
+func appendArray(dst row.Row, elem *row.Type, value []byte) (_ row.Row, err error) {
+	const maxDimensions = 6
+	w := wire{rest: value}
+	n := w.int32()
+	w.take(8) // whether it has NULLs, and the elements' type
+	if n < 0 || n > maxDimensions {
+		return dst, errMalformed
+	}
+	dims := make([]row.Dimension, n, maxDimensions)
+	for i := range dims {
+		dims[i] = row.Dimension{Length: w.int32(), Lower: w.int32()}
+	}
+	cell := row.Row(row.AppendArray(make([]byte, 0, len(value)), dims, nil))
+	for len(w.rest) > 0 && err == nil {
+		cell, err = appendValue(cell, elem, w.value())
+	}
+	if w.short {
+		return dst, errMalformed
+	}
+	return dst.Append(row.Cell(cell)), err
+}

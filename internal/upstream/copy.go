@@ -1,0 +1,205 @@
+package upstream
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// CopyOptions are the choices for a Copy.
+type CopyOptions struct {
+	Workers int // connections, each with its own goroutine; by default 1
+
+	// Begin, if set, is told the copy's version before any row is given.
+	Begin func(version uint64) error
+	// Sink takes each row, in no order, on the goroutine of the worker with that number. It must copy what it keeps.
+	Sink func(worker int, t *row.Table, r row.Row) error
+	// Progress, if set, is called as each part of a table is finished, by one goroutine at a time.
+	Progress func(Progress)
+}
+
+// Progress is how far a Copy has come. The bytes are those of the tables in Postgres.
+type Progress struct{ Rows, Bytes, TotalBytes int64 }
+
+// copySettings plan each part as one scan of its pages, and end the snapshot and the locks of a node that has frozen.
+var copySettings = settings{
+	"enable_seqscan": "off", "enable_indexonlyscan": "off", "max_parallel_workers_per_gather": "0",
+	"idle_in_transaction_session_timeout": "5min", "tcp_user_timeout": "5min",
+}
+
+// Copy gives every synced row as of one position, which it returns: the rows show exactly the commits whose versions
+// are not above it. The position is not itself a commit, so the rows may be served only once a later version has been
+// applied. Copy first waits for the transactions then open in Postgres. After an error the rows are worthless.
+func (db *DB) Copy(ctx context.Context, epoch row.Epoch, options CopyOptions) (version uint64, err error) {
+	c := &copier{db: db, epoch: epoch, options: options}
+	defer c.close()
+	if version, err = c.takeSnapshot(ctx); err != nil {
+		return 0, err
+	}
+	if options.Begin != nil {
+		if err := options.Begin(version); err != nil {
+			return 0, err
+		}
+	}
+	group, workCtx := errgroup.WithContext(ctx)
+	for worker := range c.workers {
+		group.Go(func() error { return c.work(workCtx, worker) })
+	}
+	if err := group.Wait(); err != nil {
+		return 0, err
+	}
+	// COPY names columns and prints enum labels by the latest catalog, not by the snapshot's.
+	return version, db.CheckVersion(ctx, epoch.ID, version)
+}
+
+type copier struct {
+	db      *DB
+	epoch   row.Epoch
+	options CopyOptions
+	workers []*pgx.Conn // each in a transaction with the snapshot
+
+	mu       sync.Mutex
+	parts    []part // still to do
+	progress Progress
+}
+
+func (c *copier) close() {
+	for _, conn := range c.workers {
+		hangUp(conn)
+	}
+}
+
+// takeSnapshot uses a temporary slot, the one way to tie a snapshot to a position. The slot goes with its connection,
+// as soon as the workers have the snapshot, so a long copy keeps no WAL back.
+func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
+	control, err := c.db.connectCommitter(ctx, "copy")
+	if err != nil {
+		return 0, err
+	}
+	defer hangUp(control.conn)
+	e, err := c.db.checkEpoch(ctx, control.conn, c.epoch.ID)
+	if err != nil {
+		return 0, err
+	}
+	exporter, err := c.db.connectReplication(ctx, "copy", copySettings)
+	if err != nil {
+		return 0, err
+	}
+	defer hangUp(exporter)
+	slot, err := pglogrepl.CreateReplicationSlot(ctx, exporter, "levada_copy_"+newID(), "pgoutput",
+		pglogrepl.CreateReplicationSlotOptions{Temporary: true, SnapshotAction: "EXPORT_SNAPSHOT"})
+	if err != nil {
+		return 0, explainSlot(err)
+	}
+	position, err := pglogrepl.ParseLSN(slot.ConsistentPoint)
+	if err != nil {
+		return 0, err
+	}
+	// The snapshot can show commits that are still waiting for a synchronous standby.
+	if _, _, err := control.commit(ctx, barrierPrefix); err != nil {
+		return 0, err
+	}
+	for range cmp.Or(c.options.Workers, 1) {
+		if err := c.addWorker(ctx, slot.SnapshotName, e.shape); err != nil {
+			return 0, err
+		}
+	}
+	if _, err := c.db.checkEpoch(ctx, c.workers[0], c.epoch.ID); err != nil {
+		return 0, err
+	}
+	return uint64(position), c.plan(ctx, e.shape)
+}
+
+// addWorker takes all its locks at once, and does not wait long: DDL that is queued behind an earlier worker's lock
+// would otherwise stop this one, and with it the app, for ever.
+func (c *copier) addWorker(ctx context.Context, snapshot string, s shape) error {
+	conn, err := c.db.connect(ctx, "copy", copySettings)
+	if err != nil {
+		return err
+	}
+	c.workers = append(c.workers, conn)
+	var names []string
+	for _, t := range s.Tables {
+		for _, leaf := range t.Leaves {
+			names = append(names, leaf.Name)
+		}
+	}
+	_, err = conn.Exec(ctx, fmt.Sprintf(`begin isolation level repeatable read read only; set transaction snapshot '%s';
+		set local lock_timeout = '3s'; lock table %s in access share mode`, snapshot, strings.Join(names, ", ")))
+	if err != nil {
+		return fmt.Errorf("starting a copy: %w", err)
+	}
+	return nil
+}
+
+func (c *copier) work(ctx context.Context, worker int) error {
+	defer hangUp(c.workers[worker])
+	rows := &rowWriter{sink: func(t *row.Table, r row.Row) error { return c.options.Sink(worker, t, r) }}
+	for p, ok := c.nextPart(); ok; p, ok = c.nextPart() {
+		rows.table, rows.inBody = p.table, false
+		tag, err := c.workers[worker].PgConn().CopyTo(ctx, rows, p.sql)
+		if err != nil {
+			return fmt.Errorf("copying %s: %w", p.table.Name, err)
+		}
+		c.finished(p, tag.RowsAffected())
+	}
+	return nil
+}
+
+func (c *copier) nextPart() (p part, ok bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if ok = len(c.parts) > 0; ok {
+		p, c.parts = c.parts[0], c.parts[1:]
+	}
+	return p, ok
+}
+
+func (c *copier) finished(p part, rows int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.progress.Rows += rows
+	c.progress.Bytes += p.bytes
+	if c.options.Progress != nil {
+		c.options.Progress(c.progress)
+	}
+}
+
+// TryLockCopy takes the lock that lets one node copy at a time, or returns ErrCopyBusy at once. It only spares
+// Postgres work: a node that dies or freezes loses it within seconds, and its Copy is still right.
+func (db *DB) TryLockCopy(ctx context.Context) (unlock func(), err error) {
+	conn, err := db.connect(ctx, "copy", settings{"idle_session_timeout": "10s"})
+	if err != nil {
+		return nil, err
+	}
+	var locked bool
+	if err := conn.QueryRow(ctx, "select pg_try_advisory_lock($1)", copyLock).Scan(&locked); !locked {
+		hangUp(conn)
+		return nil, cmp.Or(err, ErrCopyBusy)
+	}
+	stop, stopped := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		defer unlockAll(conn)
+		for {
+			select {
+			case <-stop:
+				return
+			case <-time.After(time.Second):
+				ctx, cancel := context.WithTimeout(context.Background(), silenceTimeout)
+				_ = conn.Ping(ctx) // if it fails, the lock is gone
+				cancel()
+			}
+		}
+	}()
+	return sync.OnceFunc(func() { close(stop); <-stopped }), nil
+}

@@ -1,0 +1,113 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// What an epoch is tied to, as SQL. Slots are named for a whole cluster, hence the database in the name.
+const (
+	systemIDSQL = `(select system_identifier::text from pg_control_system())`
+	timelineSQL = `('x' || left(pg_walfile_name(pg_current_wal_insert_lsn()), 8))::bit(32)::int`
+	slotNameSQL = `(select 'levada_' || oid from pg_database where datname = current_database())`
+)
+
+// epochRow is the last epoch minted, and how it stands now.
+type epochRow struct {
+	row.Epoch
+	shape       shape
+	timeline    int32
+	synchronous bool
+
+	ended       string // why it is over, whatever the timeline, or ""
+	nowTimeline int32
+	walEnd      uint64
+	sameTables  bool // as this process is configured with
+}
+
+// readEpoch returns ErrNoEpoch if there is no row, or one still being minted.
+func (db *DB) readEpoch(ctx context.Context, conn *pgx.Conn) (*epochRow, error) {
+	var e epochRow
+	var schema []byte
+	err := conn.QueryRow(ctx, `
+		select id, schema, shape, timeline, synchronous, coalesce(
+			case when (system_id, slot) <> (`+systemIDSQL+`, `+slotNameSQL+`) then 'the database was restored or copied' end,
+			(select min(reason) from levada.ended), levada.drift(e), ''),
+			`+timelineSQL+`, pg_current_wal_insert_lsn() - '0/0', tables = $1
+		from levada.epoch e where id is not null`, db.sources).
+		Scan(&e.ID, &schema, &e.shape, &e.timeline, &e.synchronous, &e.ended, &e.nowTimeline, &e.walEnd, &e.sameTables)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return nil, ErrNoEpoch
+	} else if err != nil {
+		return nil, explainMissing(err)
+	}
+	e.Schema, err = row.ParseSchema(schema)
+	return &e, err
+}
+
+// CurrentEpoch returns the epoch that Postgres is in, or ErrNoEpoch. Each call makes a connection.
+func (db *DB) CurrentEpoch(ctx context.Context) (row.Epoch, error) {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return row.Epoch{}, err
+	}
+	defer hangUp(conn)
+	e, err := db.readEpoch(ctx, conn)
+	switch {
+	case err != nil:
+		return row.Epoch{}, err
+	case e.ended != "":
+		return row.Epoch{}, fmt.Errorf("%w, since %s", ErrNoEpoch, e.ended)
+	case e.timeline != e.nowTimeline:
+		return row.Epoch{}, errUndecided
+	}
+	return e.Epoch, nil
+}
+
+// errUndecided holds from a promotion until a tailer has found whether the epoch goes on.
+var errUndecided = fmt.Errorf("%w, or to carry the last one over a failover", ErrNoEpoch)
+
+// checkEpoch returns the epoch if it is the current one. Otherwise the error is ErrEpochEnded or errUndecided.
+func (db *DB) checkEpoch(ctx context.Context, conn *pgx.Conn, id string) (*epochRow, error) {
+	e, err := db.readEpoch(ctx, conn)
+	switch {
+	case errors.Is(err, ErrNoEpoch) || err == nil && e.ID != id:
+		return nil, ended("a tailer has replaced it")
+	case err != nil:
+		return nil, err
+	case e.ended != "":
+		return nil, ended("%s", e.ended)
+	case e.timeline != e.nowTimeline:
+		return nil, errUndecided
+	}
+	return e, nil
+}
+
+// CheckVersion returns nil if the epoch is current and Postgres has reached the version, which must have come from a
+// Tail or a Copy. If Postgres has not, it was put back to an older state of its disk, and CheckVersion ends the epoch.
+// The error is ErrEpochEnded, or ErrNoEpoch while the outcome of a failover is unknown.
+func (db *DB) CheckVersion(ctx context.Context, epoch string, version uint64) error {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return err
+	}
+	defer hangUp(conn)
+	e, err := db.checkEpoch(ctx, conn, epoch)
+	if err != nil || version <= e.walEnd {
+		return err
+	}
+	cause := ended(reasonForked)
+	return errors.Join(cause, endEpoch(ctx, conn, epoch, reasonForked))
+}
+
+const reasonForked = "Postgres has lost commits that were already delivered"
+
+func endEpoch(ctx context.Context, conn *pgx.Conn, id, reason string) error {
+	_, err := conn.Exec(ctx, "insert into levada.ended (reason) select $2 from levada.epoch where id = $1", id, reason)
+	return err
+}

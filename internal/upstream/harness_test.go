@@ -1,0 +1,281 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+func TestMain(m *testing.M) { pgtest.Main(m) }
+
+const patience = time.Minute
+
+// fixture is a database with Levada installed, and a copy that is kept as a node would keep it.
+type fixture struct {
+	*testing.T
+	ctx  context.Context
+	url  string
+	db   *DB
+	tail *Tail
+
+	copy    rows
+	version uint64
+}
+
+// rows holds a copy by table and key.
+type rows map[rowID]row.Row
+
+type rowID struct {
+	table uint32
+	key   string
+}
+
+func tables(names ...string) (list []Table) {
+	for _, name := range names {
+		list = append(list, Table{Name: name})
+	}
+	return list
+}
+
+func newFixture(t *testing.T, url string, tables []Table) *fixture {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+	t.Cleanup(cancel)
+	f := &fixture{T: t, ctx: ctx, url: url}
+	var err error
+	f.db, err = New(url, tables, slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError})))
+	f.must(err)
+	return f
+}
+
+// follow installs, tails and copies.
+func follow(t *testing.T, url string, tables []Table) *fixture {
+	t.Helper()
+	f := newFixture(t, url, tables)
+	_, err := f.db.Install(f.ctx)
+	f.must(err)
+	f.retail(TailOptions{})
+	f.recopy()
+	return f
+}
+
+func (f *fixture) must(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f *fixture) wantError(err, want error, parts ...string) {
+	f.Helper()
+	if !errors.Is(err, want) {
+		f.Fatalf("got error %v, want %v", err, want)
+	}
+	for _, part := range parts {
+		if !strings.Contains(err.Error(), part) {
+			f.Errorf("the error lacks %q: %v", part, err)
+		}
+	}
+}
+
+func (f *fixture) exec(statements ...string) {
+	f.Helper()
+	pgtest.Exec(f, f.url, statements...)
+}
+
+func ask[T any](f *fixture, sql string, args ...any) (answer T) {
+	f.Helper()
+	conn, err := pgx.Connect(f.ctx, f.url)
+	f.must(err)
+	defer hangUp(conn)
+	f.must(conn.QueryRow(f.ctx, sql, args...).Scan(&answer))
+	return answer
+}
+
+// await polls for a state of Postgres, of which nothing tells us.
+func (f *fixture) await(what string, done func() bool) {
+	f.Helper()
+	deadline, poll := time.After(patience), time.Tick(10*time.Millisecond)
+	for !done() {
+		select {
+		case <-poll:
+		case <-deadline:
+			f.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func (f *fixture) awaitSQL(condition string) {
+	f.Helper()
+	f.await(condition, func() bool { return ask[bool](f, "select "+condition) })
+}
+
+// retail closes the Tail, if there is one, and opens the next.
+func (f *fixture) retail(options TailOptions) {
+	f.Helper()
+	if f.tail != nil {
+		f.tail.Close()
+	}
+	var err error
+	f.await("the slot is free", func() bool {
+		f.tail, err = f.db.Tail(f.ctx, options)
+		return !errors.Is(err, ErrSlotBusy)
+	})
+	f.must(err)
+	f.Cleanup(f.tail.Close)
+}
+
+func (f *fixture) snapshot() (rows, uint64, error) {
+	var mu sync.Mutex
+	got := rows{}
+	version, err := f.db.Copy(f.ctx, f.tail.Epoch(), CopyOptions{Workers: 2,
+		Sink: func(_ int, t *row.Table, r row.Row) error {
+			mu.Lock()
+			defer mu.Unlock()
+			return got.insert(t, slices.Clone(r))
+		}})
+	return got, version, err
+}
+
+func (f *fixture) recopy() {
+	f.Helper()
+	var err error
+	f.copy, f.version, err = f.snapshot()
+	f.must(err)
+	if f.tail.Start() > f.version {
+		f.Fatalf("the tail starts at %d, after the copy at %d", f.tail.Start(), f.version)
+	}
+}
+
+func (c rows) insert(t *row.Table, r row.Row) error {
+	id := rowID{t.ID, string(t.AppendKey(nil, r))}
+	if c[id] != nil {
+		return fmt.Errorf("%s already has the key %q", t.Name, id.key)
+	}
+	c[id] = r
+	return nil
+}
+
+// apply is strict, so that a commit that is missed, or is both in a copy and after its version, shows.
+func (c rows) apply(t *row.Table, op row.Op) error {
+	switch op.Kind {
+	case row.Truncate:
+		maps.DeleteFunc(c, func(id rowID, _ row.Row) bool { return id.table == t.ID })
+		return nil
+	case row.Insert:
+		return c.insert(t, op.Row)
+	}
+	if op.Key == nil {
+		op.Key = t.AppendKey(nil, op.Row)
+	}
+	old := c[rowID{t.ID, string(op.Key)}]
+	if old == nil {
+		return fmt.Errorf("%s lacks the key %q", t.Name, op.Key)
+	}
+	delete(c, rowID{t.ID, string(op.Key)})
+	if op.Kind == row.Delete {
+		return nil
+	}
+	var filled row.Row
+	for column := range t.Columns {
+		if slices.Contains(op.Kept, column) {
+			filled = filled.Append(old.Cell(column))
+		} else {
+			filled = filled.Append(op.Row.Cell(column))
+		}
+	}
+	return c.insert(t, filled)
+}
+
+// step applies the next piece, unless the copy already has it, and returns it.
+func (f *fixture) step() (row.Transaction, error) {
+	f.Helper()
+	tx, err := f.tail.Next(f.ctx)
+	if err != nil || tx.Version <= f.version {
+		return row.Transaction{}, err
+	}
+	for _, op := range tx.Ops {
+		f.must(f.copy.apply(f.tail.Epoch().Schema.Tables[op.Table], op))
+	}
+	if !tx.More {
+		f.version = tx.Version
+	}
+	return tx, nil
+}
+
+// catchUp applies everything committed so far, and returns its ops. It commits a heartbeat so as not to wait for one.
+func (f *fixture) catchUp() (ops []row.Op) {
+	f.Helper()
+	for end := ask[uint64](f, "select pg_logical_emit_message(true, $1, '') - '0/0'", heartbeatPrefix); f.version < end; {
+		tx, err := f.step()
+		f.must(err)
+		ops = append(ops, tx.Ops...)
+	}
+	return ops
+}
+
+// untilFailure applies commits until the Tail fails, and returns their ops.
+func (f *fixture) untilFailure() (ops []row.Op, err error) {
+	for err == nil {
+		var tx row.Transaction
+		tx, err = f.step()
+		ops = append(ops, tx.Ops...)
+	}
+	return ops, err
+}
+
+// verify catches up, and compares the copy with a new one.
+func (f *fixture) verify() {
+	f.Helper()
+	f.catchUp()
+	want, _, err := f.snapshot()
+	f.must(err)
+	for id, r := range want {
+		if string(f.copy[id]) != string(r) {
+			f.Fatalf("table %d: followed to %.200q, but a new copy has %.200q", id.table, f.copy[id], r)
+		}
+	}
+	if len(f.copy) != len(want) {
+		f.Fatalf("followed to %d rows, but a new copy has %d", len(f.copy), len(want))
+	}
+}
+
+// wantNewEpoch opens the next Tail, and checks that it can be followed in another epoch.
+func (f *fixture) wantNewEpoch(options TailOptions) {
+	f.Helper()
+	old := f.tail.Epoch()
+	if f.retail(options); f.tail.Epoch().ID == old.ID {
+		f.Fatal("the epoch went on")
+	}
+	f.wantError(f.db.CheckVersion(f.ctx, old.ID, 0), ErrEpochEnded)
+	f.recopy()
+	f.verify()
+	f.awaitSQL("count(*) = 1 from pg_replication_slots where database = current_database()")
+}
+
+// wantSameEpoch opens the next Tail, and checks that the copy can go on from it.
+func (f *fixture) wantSameEpoch() {
+	f.Helper()
+	old := f.tail.Epoch()
+	if f.retail(TailOptions{SeenEpoch: old.ID, SeenVersion: f.lastCommit()}); f.tail.Epoch().ID != old.ID {
+		f.Fatal("the epoch ended")
+	}
+	if f.tail.Start() > f.version {
+		f.Fatalf("the tail starts at %d, after the copy at %d", f.tail.Start(), f.version)
+	}
+	f.verify()
+}
+
+func (f *fixture) lastCommit() uint64 { return f.tail.delivered.Load() }

@@ -1,0 +1,140 @@
+package upstream
+
+import (
+	"context"
+	"crypto/rand"
+	_ "embed"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+//go:embed install.sql
+var installSQL string
+
+// installVersion rises with each release that changes install.sql.
+const installVersion = 1
+
+// Identity is made once for a database, and outlives epochs, failovers and restores.
+type Identity struct {
+	Database string // a log or a data folder made under another name belongs to another database
+	Secret   []byte // 32 random bytes, which sign client ids
+}
+
+// Install checks that the tables can be synced, and makes the schema levada if it is missing. Any number of processes
+// may run it at once. It publishes nothing, so a process with another list of tables cannot disturb a running tailer.
+func (db *DB) Install(ctx context.Context) (Identity, error) {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return Identity{}, explainConnect(err)
+	}
+	defer hangUp(conn)
+	if err := db.checkServer(ctx, conn); err != nil {
+		return Identity{}, err
+	}
+	if err := install(ctx, conn); err != nil {
+		return Identity{}, err
+	}
+	described, err := db.describe(ctx, conn)
+	if err == nil {
+		err = setupError(described.leftOut...)
+	}
+	if err != nil {
+		return Identity{}, err
+	}
+	if !described.shape.Triggered {
+		db.log.Warn("this role may not create event triggers, so a migration that changes rows without writing them " +
+			"is noticed a moment late; to notice it at its commit, run as a superuser: " + createTriggerSQL)
+	}
+	return readIdentity(ctx, conn)
+}
+
+const createTriggerSQL = "CREATE EVENT TRIGGER levada_ddl ON ddl_command_end EXECUTE FUNCTION levada.after_ddl(); " +
+	"ALTER EVENT TRIGGER levada_ddl ENABLE ALWAYS"
+
+func explainConnect(err error) error {
+	const badAuthorization, unknownDatabase = "28", "3D000"
+	if state := sqlState(err); strings.HasPrefix(state, badAuthorization) || state == unknownDatabase {
+		return setupError(fmt.Sprintf("%v: correct the upstream URL, or pg_hba.conf", err))
+	}
+	return err
+}
+
+func install(ctx context.Context, conn *pgx.Conn) error {
+	if version, err := installedVersion(ctx, conn); err != nil || version >= installVersion {
+		return err
+	}
+	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, "select pg_advisory_xact_lock($1)", installLock); err != nil {
+			return err
+		}
+		if version, err := installedVersion(ctx, conn); err != nil || version >= installVersion {
+			return err
+		}
+		if _, err := tx.Exec(ctx, installSQL); err != nil {
+			return explainOwnership(err)
+		}
+		secret := make([]byte, 32)
+		rand.Read(secret)
+		_, err := tx.Exec(ctx, `insert into levada.meta (version, database, secret) values ($1, $2, $3)
+			on conflict (one) do update set version = excluded.version`, installVersion, newID(), secret)
+		return err
+	})
+}
+
+func installedVersion(ctx context.Context, conn *pgx.Conn) (version int, err error) {
+	var installed bool
+	err = conn.QueryRow(ctx, `select exists (select from pg_tables where (schemaname, tablename) = ('levada', 'meta'))`).
+		Scan(&installed)
+	if installed {
+		err = conn.QueryRow(ctx, "select coalesce(max(version), 0) from levada.meta").Scan(&version)
+	}
+	return version, explainOwnership(err)
+}
+
+func explainOwnership(err error) error {
+	if sqlState(err) == insufficientPrivilege {
+		return setupError(fmt.Sprintf("%v: connect as the role that owns the schema levada, or GRANT it to this one", err))
+	}
+	return err
+}
+
+func newID() string { return strings.ToLower(rand.Text()[:20]) }
+
+// Identity returns what Install did, without checking or installing anything.
+func (db *DB) Identity(ctx context.Context) (Identity, error) {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return Identity{}, err
+	}
+	defer hangUp(conn)
+	return readIdentity(ctx, conn)
+}
+
+func readIdentity(ctx context.Context, conn *pgx.Conn) (id Identity, err error) {
+	err = conn.QueryRow(ctx, "select database, secret from levada.meta").Scan(&id.Database, &id.Secret)
+	return id, explainMissing(err)
+}
+
+func explainMissing(err error) error {
+	if sqlState(err) == undefinedTable {
+		return setupError("the schema levada is missing: start Levada again, which installs it")
+	}
+	return err
+}
+
+// Uninstall removes the slot, the publication, the event trigger, and the schema levada with the ledger and any
+// records. It returns ErrSlotBusy, having removed nothing, while a tailer runs.
+func (db *DB) Uninstall(ctx context.Context) error {
+	conn, err := db.lockSlot(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlockAll(conn)
+	if err := dropSlot(ctx, conn); err != nil {
+		return err
+	}
+	_, err = conn.Exec(ctx, "drop schema if exists levada cascade; drop publication if exists levada")
+	return err
+}

@@ -1,0 +1,88 @@
+package upstream
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// partBytes is how much of a table one COPY reads: enough to hide its start, and little enough to keep all workers busy.
+const partBytes = 16 << 20
+
+// part is a range of pages of one leaf.
+type part struct {
+	table *row.Table
+	sql   string
+	bytes int64
+}
+
+// plan runs once the tables are locked. TRUNCATE and rewrites give a table a new file, in which an older snapshot sees
+// no rows, so the file that the snapshot knows must still be the table's.
+func (c *copier) plan(ctx context.Context, s shape) error {
+	for i, t := range c.epoch.Schema.Tables {
+		for _, leaf := range s.Tables[i].Leaves {
+			var size, pageBytes int64
+			var sameFile bool
+			err := c.workers[0].QueryRow(ctx, `select pg_relation_size(oid), current_setting('block_size')::int,
+				relfilenode = pg_relation_filenode(oid) from pg_class where oid = $1`, leaf.OID).
+				Scan(&size, &pageBytes, &sameFile)
+			if err != nil {
+				return err
+			}
+			if !sameFile {
+				return fmt.Errorf("%s was truncated or rewritten as the copy began; the next copy will see that", leaf.Name)
+			}
+			c.progress.TotalBytes += size
+			for start := int64(0); start < size; start += partBytes {
+				end := min(start+partBytes, size)
+				c.parts = append(c.parts, part{t, copySQL(t, leaf, start/pageBytes, end/pageBytes), end - start})
+			}
+		}
+	}
+	return nil
+}
+
+func copySQL(t *row.Table, leaf leafShape, firstPage, endPage int64) string {
+	var columns []string
+	for _, column := range t.Columns {
+		columns = append(columns, pgx.Identifier{column.Name}.Sanitize())
+	}
+	return fmt.Sprintf("copy (select %s from only %s where ctid >= '(%d,0)' and ctid < '(%d,0)') to stdout (format binary)",
+		strings.Join(columns, ", "), leaf.Name, firstPage, endPage)
+}
+
+// rowWriter takes the output of a binary COPY, of which Postgres sends each row as one message.
+type rowWriter struct {
+	table  *row.Table
+	sink   func(*row.Table, row.Row) error
+	inBody bool
+	row    row.Row
+}
+
+func (r *rowWriter) Write(message []byte) (_ int, err error) {
+	const signatureAndFlags, trailer = 11 + 4, -1
+	w := wire{rest: message}
+	if !r.inBody {
+		w.take(signatureAndFlags)
+		w.value() // the header's extension
+		r.inBody = true
+	}
+	width := w.int16()
+	if width == trailer {
+		return len(message), nil
+	}
+	r.row = r.row[:0]
+	for i := range r.table.Columns {
+		if r.row, err = appendValue(r.row, r.table.Type(i), w.value()); err != nil {
+			return 0, err
+		}
+	}
+	if w.short || len(w.rest) > 0 || width != len(r.table.Columns) {
+		return 0, errMalformed
+	}
+	return len(message), r.sink(r.table, r.row)
+}

@@ -1,0 +1,103 @@
+package upstream
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// checkServer reports everything about the server and the role that would stop a tailer or a copy.
+func (db *DB) checkServer(ctx context.Context, conn *pgx.Conn) error {
+	var version, slots, senders int
+	var role, database, walLevel, standbys, walKept string
+	var mayCreate bool
+	err := conn.QueryRow(ctx, `select current_setting('server_version_num')::int,
+		current_setting('max_replication_slots')::int, current_setting('max_wal_senders')::int,
+		quote_ident(current_user), quote_ident(current_database()), current_setting('wal_level'),
+		current_setting('synchronous_standby_names'), coalesce(current_setting('max_slot_wal_keep_size', true), ''),
+		has_database_privilege(current_database(), 'create')`).
+		Scan(&version, &slots, &senders, &role, &database, &walLevel, &standbys, &walKept, &mayCreate)
+	if err != nil {
+		return err
+	}
+	var problems problems
+	if version < 150000 {
+		problems.add("Postgres %d is too old: upgrade to 15 or later", version/10000)
+	}
+	if walLevel != "logical" {
+		problems.add("wal_level is %s: run ALTER SYSTEM SET wal_level = logical, and restart Postgres", walLevel)
+	}
+	if min(slots, senders) < 2 {
+		problems.add("the tailer and a first copy need a slot each: " +
+			"set max_replication_slots and max_wal_senders to 10 or more, and restart Postgres")
+	}
+	if !mayCreate {
+		problems.add("this role may not create a publication: run GRANT CREATE ON DATABASE %s TO %s", database, role)
+	}
+	if countsAsStandby(standbys) {
+		problems.add("%s", standbyProblem(standbys))
+	}
+	// Hosted services grant replication in ways of their own, so only trying tells.
+	if replication, err := db.connectReplication(ctx, "control", nil); err == nil {
+		hangUp(replication)
+	} else if sqlState(err) == insufficientPrivilege {
+		problems.add("this role may not replicate: run ALTER ROLE %s REPLICATION", role)
+	}
+	if walKept == "-1" {
+		db.log.Warn("if every tailer stops, the slot keeps WAL until the disk is full; bound it with " +
+			"ALTER SYSTEM SET max_slot_wal_keep_size = '20GB', or what the disk can spare; passing it starts a new epoch")
+	}
+	return setupError(problems...)
+}
+
+// countsAsStandby reports whether Postgres could take the tailer's confirmations for a standby's.
+func countsAsStandby(names string) bool {
+	for name := range strings.FieldsFuncSeq(names, func(r rune) bool { return strings.ContainsRune(`(), "`, r) }) {
+		if name == "*" || strings.EqualFold(name, "levada-tailer") {
+			return true
+		}
+	}
+	return false
+}
+
+func standbyProblem(names string) string {
+	return fmt.Sprintf("synchronous_standby_names is %q, so a tailer could count as a standby, and commits would wait "+
+		"for it and be lost in a failover: list the real standbys by name", names)
+}
+
+// checkPrivileges reports the relations that this role could not publish, or not read whole.
+func checkPrivileges(ctx context.Context, conn *pgx.Conn, s shape) error {
+	var roots, leaves []uint32
+	for _, t := range s.Tables {
+		roots = append(roots, t.OID)
+		for _, leaf := range t.Leaves {
+			leaves = append(leaves, leaf.OID)
+		}
+	}
+	rows, _ := conn.Query(ctx, `
+		select format('only its owner may publish %s: run GRANT %s TO %I', oid::regclass, relowner::regrole, current_user)
+		from pg_class where oid = any ($1) and not pg_has_role(relowner, 'usage')
+		union
+		select format('this role may not use the schema %s: run GRANT USAGE ON SCHEMA %1$s TO %I',
+			relnamespace::regnamespace, current_user)
+		from pg_class where oid = any ($1 || $2) and not has_schema_privilege(relnamespace, 'usage')
+		union
+		select format('this role may not read %s: run GRANT SELECT ON %1$s TO %I', oid::regclass, current_user)
+		from pg_class where oid = any ($2) and not has_table_privilege(oid, 'select')
+		union
+		select format('row-level security hides rows of %s: run ALTER ROLE %I BYPASSRLS, and let read rules hide them',
+			oid::regclass, current_user)
+		from pg_class where oid = any ($2) and row_security_active(oid)
+		order by 1`, roots, leaves)
+	problems, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return err
+	}
+	return setupError(problems...)
+}
+
+type problems []string
+
+func (p *problems) add(format string, args ...any) { *p = append(*p, fmt.Sprintf(format, args...)) }

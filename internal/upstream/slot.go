@@ -1,0 +1,217 @@
+package upstream
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+)
+
+// slot is a row of pg_replication_slots. Some of its columns exist only from Postgres 17.
+type slot struct {
+	Name        string `json:"slot_name"`
+	Holder      uint32 `json:"active_pid"`
+	Confirmed   string `json:"confirmed_flush_lsn"`
+	WALStatus   string `json:"wal_status"`
+	Invalidated string `json:"invalidation_reason"`
+	Failover    bool   `json:"failover"`
+}
+
+// readSlot returns the zero slot if there is none.
+func readSlot(ctx context.Context, conn *pgx.Conn) (s slot, err error) {
+	err = conn.QueryRow(ctx, `select coalesce(
+		(select to_jsonb(s) from pg_replication_slots s where slot_name = `+slotNameSQL+`), '{}')`).Scan(&s)
+	return s, err
+}
+
+// lockSlot returns a session that alone may drop, make or take the slot, which nobody holds. Only a streaming
+// connection can hold a slot, so this lock covers the steps before; Postgres takes it from a process that freezes.
+func (db *DB) lockSlot(ctx context.Context) (*pgx.Conn, error) {
+	conn, err := db.connect(ctx, "control",
+		settings{"idle_session_timeout": holderTimeout, "idle_in_transaction_session_timeout": holderTimeout})
+	if err != nil {
+		return nil, err
+	}
+	var locked bool
+	var s slot
+	if err = conn.QueryRow(ctx, "select pg_try_advisory_lock($1)", slotLock).Scan(&locked); locked {
+		s, err = readSlot(ctx, conn)
+	}
+	if err == nil && (!locked || s.Holder != 0) {
+		err = ErrSlotBusy
+	}
+	if err != nil {
+		unlockAll(conn)
+		return nil, err
+	}
+	return conn, nil
+}
+
+// unlockAll does not leave it to the end of the session, which Postgres gets to only after we have moved on.
+func unlockAll(conn *pgx.Conn) {
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	_, _ = conn.Exec(ctx, "select pg_advisory_unlock_all()")
+	hangUp(conn)
+}
+
+func dropSlot(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx,
+		"select pg_drop_replication_slot(slot_name) from pg_replication_slots where slot_name = "+slotNameSQL)
+	return explainSlot(err)
+}
+
+func explainSlot(err error) error {
+	switch sqlState(err) {
+	case objectInUse:
+		return ErrSlotBusy
+	case limitExceeded:
+		return fmt.Errorf("%w: drop slots that are no longer used, or raise max_replication_slots", err)
+	}
+	return err
+}
+
+// claim is the steps from lockSlot to a slot that can be streamed in a current epoch.
+type claim struct {
+	db      *DB
+	conn    *pgx.Conn // from lockSlot
+	options TailOptions
+}
+
+// epoch returns the last epoch if it can go on, and otherwise mints one.
+func (c *claim) epoch(ctx context.Context) (*epochRow, error) {
+	reason := "there is none yet"
+	e, err := c.db.readEpoch(ctx, c.conn)
+	if err == nil {
+		if reason, err = c.whyOver(ctx, e); err == nil && reason == "" {
+			return e, nil
+		}
+	}
+	if err != nil && !errors.Is(err, ErrNoEpoch) {
+		return nil, err
+	}
+	id := newID()
+	c.db.log.Info("starting a new epoch, once the transactions now open have ended", "epoch", id, "reason", reason)
+	if err := c.mint(ctx, id); err != nil {
+		return nil, err
+	}
+	return c.db.checkEpoch(ctx, c.conn, id)
+}
+
+func (c *claim) whyOver(ctx context.Context, e *epochRow) (string, error) {
+	s, err := readSlot(ctx, c.conn)
+	switch {
+	case err != nil:
+		return "", err
+	case e.ended != "":
+		return e.ended, nil
+	case !e.sameTables:
+		return "the configuration's tables changed", nil
+	case s.Name == "":
+		return "the slot is gone", nil
+	case s.WALStatus == "lost" || s.Invalidated != "":
+		return "Postgres invalidated the slot", nil
+	case c.options.seen(e.ID) > e.walEnd:
+		return reasonForked, nil
+	case e.timeline == e.nowTimeline:
+		return "", nil
+	case !s.Failover || !e.synchronous:
+		return "Postgres failed over to a standby that may lack delivered commits", nil
+	}
+	return c.crossFailover(ctx, e)
+}
+
+// crossFailover moves the epoch to the new timeline, if that branched off after everything known to be delivered.
+func (c *claim) crossFailover(ctx context.Context, e *epochRow) (whyNot string, err error) {
+	replication, err := c.db.connectReplication(ctx, "control", nil)
+	if err != nil {
+		return "", err
+	}
+	defer hangUp(replication)
+	history, err := pglogrepl.TimelineHistory(ctx, replication, e.nowTimeline)
+	if err != nil {
+		return "", err
+	}
+	if branch, found := branchPoint(string(history.Content), e.timeline); !found || branch < c.options.seen(e.ID) {
+		return reasonForked, nil
+	}
+	c.db.log.Info("the epoch goes on after a failover", "epoch", e.ID, "timeline", e.nowTimeline)
+	_, err = c.conn.Exec(ctx, "update levada.epoch set timeline = $1", e.nowTimeline)
+	return "", err
+}
+
+// branchPoint finds where a timeline history left an earlier timeline.
+func branchPoint(history string, timeline int32) (position uint64, found bool) {
+	for line := range strings.Lines(history) {
+		var left int32
+		var high, low uint64
+		if _, err := fmt.Sscanf(line, "%d %X/%X", &left, &high, &low); err == nil && left == timeline {
+			return high<<32 | low, true
+		}
+	}
+	return 0, false
+}
+
+// mint gives each epoch a new slot, made after its publication and its shape are committed. Making a slot waits for
+// open transactions, so every commit in the stream saw both. A crash at any step leaves no epoch and at most one slot.
+func (c *claim) mint(ctx context.Context, id string) error {
+	if _, err := c.conn.Exec(ctx, "delete from levada.epoch"); err != nil {
+		return err
+	}
+	if err := dropSlot(ctx, c.conn); err != nil {
+		return err
+	}
+	if err := pgx.BeginFunc(ctx, c.conn, func(pgx.Tx) error { return c.publish(ctx) }); err != nil {
+		return err
+	}
+	failover := ""
+	if major := c.conn.PgConn().ParameterStatus("server_version"); major >= "17" {
+		failover = ", failover => true"
+	}
+	_, err := c.conn.Exec(ctx, "select pg_create_logical_replication_slot("+slotNameSQL+", 'pgoutput'"+failover+")")
+	if err != nil {
+		return explainSlot(err)
+	}
+	_, err = c.conn.Exec(ctx, "update levada.epoch set id = $1", id)
+	return err
+}
+
+// publish checks the tables first, since publishing one without a key makes the app's own updates fail.
+//
+// Whole tables are published, and partitions under their own names. A column list would make Postgres refuse some of
+// the app's migrations and updates, and publishing through the root would hide the TRUNCATE of one partition.
+func (c *claim) publish(ctx context.Context) error {
+	if _, err := c.conn.Exec(ctx, "drop publication if exists levada; delete from levada.ended"); err != nil {
+		return err
+	}
+	if _, err := c.db.describe(ctx, c.conn); err != nil {
+		return err
+	}
+	names := []string{"levada.ended"}
+	for _, s := range c.db.sources {
+		names = append(names, s.quoted())
+	}
+	if _, err := c.conn.Exec(ctx, "create publication levada for table "+strings.Join(names, ", ")); err != nil {
+		return err
+	}
+	var text json.RawMessage
+	var s shape
+	if err := c.conn.QueryRow(ctx, "select s, s from levada.shape($1) s", c.db.sources).Scan(&text, &s); err != nil {
+		return err
+	}
+	d, err := interpret(c.db.sources, s)
+	if err != nil {
+		return err
+	}
+	for _, problem := range d.leftOut {
+		c.db.log.Warn("a column is left out of this epoch, and Levada will not start again until that is settled: " + problem)
+	}
+	_, err = c.conn.Exec(ctx, `insert into levada.epoch (system_id, timeline, slot, tables, shape, storage, schema)
+		values (`+systemIDSQL+`, `+timelineSQL+`, `+slotNameSQL+`, $1, $2, levada.storage($2), $3)`,
+		c.db.sources, text, d.schema)
+	return err
+}

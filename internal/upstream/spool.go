@@ -1,0 +1,102 @@
+package upstream
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"os"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// pieceBytes bounds a piece, but for its last op.
+const pieceBytes = 256 << 10
+
+// spool holds the ops of the open transaction, since the stream gives its version only at its end. The last piece is
+// in memory, and any before it are in a file without a name, so a stream that is cut leaves nothing behind.
+type spool struct {
+	dir   string
+	last  row.Row // three cells for each op: its numbers, its key and its row
+	ops   int     // in last
+	file  *os.File
+	filed []filedPiece
+}
+
+type filedPiece struct{ bytes, ops int }
+
+func (s *spool) empty() bool { return s.ops == 0 }
+
+func (s *spool) add(op row.Op) error {
+	if len(s.last) >= pieceBytes {
+		if err := s.spill(); err != nil {
+			return fmt.Errorf("keeping a large transaction on disk: %w", err)
+		}
+	}
+	numbers := binary.AppendUvarint(append(make([]byte, 0, 16), byte(op.Kind)), uint64(op.Table))
+	for _, column := range op.Kept {
+		numbers = binary.AppendUvarint(numbers, uint64(column))
+	}
+	s.last = s.last.Append(numbers).Append(row.Cell(op.Key)).Append(row.Cell(op.Row))
+	s.ops++
+	return nil
+}
+
+func (s *spool) spill() (err error) {
+	if s.file == nil {
+		if s.file, err = os.CreateTemp(s.dir, "levada-transaction-"); err != nil {
+			return err
+		}
+		if err = os.Remove(s.file.Name()); err != nil {
+			return err
+		}
+	}
+	_, err = s.file.Write(s.last)
+	s.filed = append(s.filed, filedPiece{len(s.last), s.ops})
+	s.last, s.ops = s.last[:0], 0
+	return err
+}
+
+// drain hands over each piece, of which there is at least one, and empties the spool.
+func (s *spool) drain(take func(ops []row.Op, more bool) error) error {
+	defer s.reset()
+	var offset int64
+	for _, filed := range s.filed {
+		piece := make([]byte, filed.bytes)
+		if _, err := s.file.ReadAt(piece, offset); err != nil {
+			return fmt.Errorf("reading a large transaction back from disk: %w", err)
+		}
+		if err := take(splitOps(piece, filed.ops), true); err != nil {
+			return err
+		}
+		offset += int64(filed.bytes)
+	}
+	return take(splitOps(bytes.Clone(s.last), s.ops), false)
+}
+
+func (s *spool) reset() {
+	if s.file != nil {
+		_ = s.file.Close() // nothing in it is wanted
+	}
+	s.last, s.ops, s.file, s.filed = s.last[:0], 0, nil, nil
+}
+
+func splitOps(piece row.Row, n int) []row.Op {
+	if n == 0 {
+		return nil
+	}
+	ops := make([]row.Op, n)
+	for i := range ops {
+		var numbers, key, cells row.Cell
+		numbers, piece = piece.Next()
+		key, piece = piece.Next()
+		cells, piece = piece.Next()
+		table, size := binary.Uvarint(numbers[1:])
+		ops[i] = row.Op{Kind: row.OpKind(numbers[0]), Table: uint32(table), Key: row.Row(key), Row: row.Row(cells)}
+		for kept := numbers[1+size:]; len(kept) > 0; kept = kept[size:] {
+			var column uint64
+			column, size = binary.Uvarint(kept)
+			ops[i].Kept = append(ops[i].Kept, int(column))
+		}
+	}
+	return ops
+}

@@ -1,0 +1,101 @@
+package upstream
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+)
+
+const (
+	holderTimeout  = "3s" // after this much silence, Postgres takes the slot from its holder
+	statusInterval = 250 * time.Millisecond
+	silenceTimeout = 15 * time.Second // after this much silence, we give Postgres up; every status asks for a reply
+	closeTimeout   = time.Second
+)
+
+// stream is the connection that holds the slot. One goroutine reads it while another writes, so that the slot is kept
+// while the reader waits for a slow caller.
+type stream struct {
+	pid      uint32
+	conn     net.Conn
+	frontend *pgproto3.Frontend
+}
+
+func (db *DB) openStream(ctx context.Context, slot string) (*stream, error) {
+	conn, err := db.connectReplication(ctx, "tailer", settings{"wal_sender_timeout": holderTimeout})
+	if err != nil {
+		return nil, err
+	}
+	// Position 0 means the slot's confirmed position, which the caller reads once the slot is ours.
+	err = pglogrepl.StartReplication(ctx, conn, slot, 0, pglogrepl.StartReplicationOptions{PluginArgs: []string{
+		"proto_version '1'", "publication_names 'levada'", "binary 'true'", "messages 'true'"}})
+	if err != nil {
+		hangUp(conn)
+		return nil, explainSlot(err)
+	}
+	return &stream{pid: conn.PID(), conn: conn.Conn(), frontend: conn.Frontend()}, nil
+}
+
+// next returns a message of pgoutput, which is valid until the next call.
+func (s *stream) next() ([]byte, error) {
+	const walData, header = 'w', 1 + 3*8
+	for {
+		if s.frontend.ReadBufferLen() == 0 {
+			_ = s.conn.SetReadDeadline(time.Now().Add(silenceTimeout))
+		}
+		received, err := s.frontend.Receive()
+		switch message := received.(type) {
+		case nil:
+			return nil, fmt.Errorf("reading the slot: %w", err)
+		case *pgproto3.CopyData:
+			if len(message.Data) > header && message.Data[0] == walData {
+				return message.Data[header:], nil
+			}
+		case *pgproto3.ErrorResponse:
+			return nil, fmt.Errorf("reading the slot: %w", pgconn.ErrorResponseToPgError(message))
+		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
+			return nil, errors.New("reading the slot: Postgres ended the stream")
+		}
+	}
+}
+
+// sendStatus keeps the slot ours, and lets Postgres forget all up to a position.
+func (s *stream) sendStatus(confirmed uint64) error {
+	const status, replyPlease = 'r', 1
+	data := []byte{status}
+	for range 3 { // written, flushed, applied
+		data = binary.BigEndian.AppendUint64(data, confirmed)
+	}
+	data = binary.BigEndian.AppendUint64(data, uint64(time.Since(postgresEpoch).Microseconds()))
+	return s.send(&pgproto3.CopyData{Data: append(data, replyPlease)}, silenceTimeout)
+}
+
+func (s *stream) send(message pgproto3.FrontendMessage, timeout time.Duration) error {
+	encoded, err := message.Encode(nil)
+	if err == nil {
+		_ = s.conn.SetWriteDeadline(time.Now().Add(timeout))
+		_, err = s.conn.Write(encoded)
+	}
+	return err
+}
+
+// release asks Postgres to end the session, which also wakes the reader.
+func (s *stream) release() {
+	_ = s.send(&pgproto3.Terminate{}, closeTimeout)
+	time.AfterFunc(closeTimeout, func() { _ = s.conn.Close() })
+}
+
+// close waits for Postgres to hang up after release, by when the slot is free for the next tailer.
+func (s *stream) close() {
+	_, _ = bufio.NewReader(s.conn).WriteTo(io.Discard)
+	_ = s.conn.Close()
+}

@@ -1,0 +1,226 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// maxQueued bounds the pieces that wait for Next. Beyond it the stream is not read, and the WAL waits in Postgres.
+const maxQueued = 256
+
+// TailOptions are the choices for a Tail.
+type TailOptions struct {
+	// SeenEpoch and SeenVersion name the last commit known to have been delivered by any Tail, if there is one.
+	// If Postgres turns out not to have that commit, its history has forked, and the epoch ends.
+	SeenEpoch   string
+	SeenVersion uint64
+
+	SpoolDir string // where a large transaction waits for its commit; by default the temporary folder
+}
+
+func (o TailOptions) seen(epoch string) uint64 {
+	if o.SeenEpoch != epoch {
+		return 0
+	}
+	return o.SeenVersion
+}
+
+// Tail holds the slot, and gives the commits of one epoch in order. Commits after the last one confirmed are given
+// again by the next Tail, and after a crash of Postgres, some before it too.
+//
+// One goroutine calls Next. Any may call the other methods.
+type Tail struct {
+	db      *DB
+	epoch   *epochRow
+	start   uint64
+	options TailOptions
+	stream  *stream
+	guard   *guard
+
+	queue     chan row.Transaction // closed once the Tail has failed
+	delivered atomic.Uint64
+	confirmed atomic.Uint64
+
+	running context.Context // its cause is why the Tail failed
+	fail    context.CancelCauseFunc
+	done    chan struct{}
+}
+
+// Tail takes the slot, or returns ErrSlotBusy at once. If the last epoch cannot go on it mints one, which waits for
+// the transactions then open in Postgres. The context bounds only this call.
+func (db *DB) Tail(ctx context.Context, options TailOptions) (*Tail, error) {
+	conn, err := db.lockSlot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer unlockAll(conn)
+	t := &Tail{db: db, options: options, queue: make(chan row.Transaction, maxQueued), done: make(chan struct{})}
+	if t.epoch, err = (&claim{db, conn, options}).epoch(ctx); err != nil {
+		return nil, err
+	}
+	if err := t.takeSlot(ctx, conn); err != nil {
+		return nil, err
+	}
+	t.confirmed.Store(t.start)
+	t.running, t.fail = context.WithCancelCause(context.WithoutCancel(ctx))
+	go t.run()
+	return t, nil
+}
+
+func (t *Tail) takeSlot(ctx context.Context, conn *pgx.Conn) error {
+	s, err := readSlot(ctx, conn)
+	if err != nil {
+		return err
+	}
+	if t.guard, err = t.db.openGuard(ctx, t.epoch); err != nil {
+		return err
+	}
+	if t.stream, err = t.db.openStream(ctx, s.Name); err != nil {
+		t.guard.close()
+		return err
+	}
+	// That each connection sees our stream as the holder also shows that all of them reached one server.
+	for _, conn := range []*pgx.Conn{conn, t.guard.beats.conn, t.guard.barriers.conn} {
+		if s, err = readSlot(ctx, conn); err == nil && s.Holder != t.stream.pid {
+			err = ErrSlotBusy
+		}
+		if err != nil {
+			t.guard.close()
+			_ = t.stream.conn.Close()
+			return err
+		}
+	}
+	start, err := pglogrepl.ParseLSN(s.Confirmed)
+	t.start = uint64(start)
+	return err
+}
+
+// run owns the Tail's goroutines. The first to fail stops the others.
+func (t *Tail) run() {
+	defer close(t.done)
+	var group sync.WaitGroup
+	group.Go(func() { t.fail(t.guard.beat(t.running)) })
+	group.Go(func() {
+		t.fail(t.report())
+		t.stream.release()
+	})
+	t.fail(t.read())
+	group.Wait()
+	t.stream.close()
+	t.guard.close()
+	close(t.queue)
+}
+
+func (t *Tail) report() error {
+	ticker := time.NewTicker(statusInterval)
+	defer ticker.Stop()
+	for t.running.Err() == nil {
+		select {
+		case <-ticker.C:
+		case <-t.running.Done():
+		}
+		if err := t.stream.sendStatus(t.confirmed.Load()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Tail) read() error {
+	spool := &spool{dir: t.options.SpoolDir}
+	defer spool.reset()
+	decoder := newDecoder(t.epoch.Schema, t.epoch.shape, spool, func() error { return t.guard.relationSeen(t.running) })
+	previous, seen := t.start, t.options.seen(t.epoch.ID)
+	for t.running.Err() == nil {
+		message, err := t.stream.next()
+		if err != nil {
+			return err
+		}
+		c, err := decoder.decode(message)
+		if err == nil && previous < seen && seen < c.version {
+			err = ended(reasonForked)
+		}
+		if errors.Is(err, ErrEpochEnded) {
+			return t.endEpoch(err)
+		}
+		if err == nil && c.version != 0 {
+			previous, err = c.version, t.deliver(c, spool)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// endEpoch writes down an end that perhaps only the stream shows, before the slot is let go.
+func (t *Tail) endEpoch(cause error) error {
+	reason := strings.TrimPrefix(cause.Error(), ErrEpochEnded.Error()+": ")
+	return errors.Join(cause, endEpoch(t.running, t.guard.barriers.conn, t.epoch.ID, reason))
+}
+
+func (t *Tail) deliver(c commit, spool *spool) error {
+	if err := t.guard.awaitStandbys(t.running, c.version); err != nil {
+		return err
+	}
+	return spool.drain(func(ops []row.Op, more bool) error {
+		select {
+		case t.queue <- row.Transaction{Version: c.version, Time: c.time, More: more, Ops: ops}:
+			return nil
+		case <-t.running.Done():
+			return t.running.Err()
+		}
+	})
+}
+
+// Epoch returns the epoch of every commit that the Tail gives.
+func (t *Tail) Epoch() row.Epoch { return t.epoch.Epoch }
+
+// Start returns a position such that the Tail gives every version after it. It is the version last confirmed, or for
+// a new epoch a position that is no commit and is not after any Copy's.
+func (t *Tail) Start() uint64 { return t.start }
+
+// Next returns the next commit, or the next piece of a large one, for the caller to keep. A heartbeat has no ops.
+// Any error but the context's is final, and can come between two pieces; the slot has then been let go.
+func (t *Tail) Next(ctx context.Context) (row.Transaction, error) {
+	select {
+	case tx, ok := <-t.queue:
+		if !ok {
+			return tx, context.Cause(t.running)
+		}
+		if !tx.More {
+			t.delivered.Store(tx.Version)
+		}
+		return tx, nil
+	case <-ctx.Done():
+		return row.Transaction{}, ctx.Err()
+	}
+}
+
+// Buffered reports whether Next would return a transaction at once.
+func (t *Tail) Buffered() bool { return len(t.queue) > 0 }
+
+// Confirm lets Postgres forget the commits up to a version. It is cheap. It ignores a version that Next has not yet
+// given whole, and one before the last confirmed.
+func (t *Tail) Confirm(version uint64) {
+	for last := t.confirmed.Load(); last < version && version <= t.delivered.Load(); last = t.confirmed.Load() {
+		t.confirmed.CompareAndSwap(last, version)
+	}
+}
+
+var errClosed = errors.New("the tail is closed")
+
+// Close sends the last confirmation and lets go of the slot.
+func (t *Tail) Close() {
+	t.fail(errClosed)
+	<-t.done
+}

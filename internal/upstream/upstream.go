@@ -1,0 +1,169 @@
+// Package upstream owns Levada's reading of Postgres: what is installed there, epochs, the slot and the first copy.
+//
+// It promises that within an epoch, a Copy and the commits after its version, as any Tail gives them, add up to exactly
+// the rows that Postgres has. Whatever would break that ends the epoch, and the next Tail mints another.
+//
+// Any goroutine may use a DB. It holds no connection between calls, so a thousand idle nodes cost Postgres nothing.
+package upstream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+var (
+	// ErrSetup marks an error that trying again will not cure. Its text says what the operator should change.
+	ErrSetup = errors.New("cannot sync from this Postgres")
+	// ErrNoEpoch says that the last epoch has ended, or none has begun, and that a tailer has yet to mint the next.
+	ErrNoEpoch = errors.New("no current epoch: waiting for a tailer to mint one")
+	// ErrEpochEnded says that the caller's epoch is over.
+	ErrEpochEnded = errors.New("the epoch has ended")
+	// ErrSlotBusy says that another tailer holds the slot.
+	ErrSlotBusy = errors.New("another tailer holds the slot")
+	// ErrCopyBusy says that another node is copying from Postgres.
+	ErrCopyBusy = errors.New("another node is copying from Postgres")
+)
+
+// Table is a table to sync.
+type Table struct {
+	Name    string   `json:"name"`              // "issue" is public.issue; "other.t" names a schema
+	Columns []string `json:"columns,omitempty"` // all, if empty
+	Indexes [][]Sort `json:"indexes,omitempty"` // beside those that Postgres has
+}
+
+// Sort is one column of an index.
+type Sort struct {
+	Column string `json:"column"`
+	Desc   bool   `json:"desc"`
+}
+
+// source is a Table as levada.shape takes it.
+type source struct {
+	Table
+	Namespace string `json:"namespace"`
+	Relation  string `json:"relation"`
+}
+
+func (s source) quoted() string { return pgx.Identifier{s.Namespace, s.Relation}.Sanitize() }
+
+// DB is the app's database.
+type DB struct {
+	config  *pgx.ConnConfig
+	sources []source // in the order of the schema's tables
+	log     *slog.Logger
+}
+
+// Keys of advisory locks. Their high bytes spell "levada".
+const (
+	installLock int64 = 0x6c6576616461_0001 + iota
+	slotLock
+	copyLock
+)
+
+// New checks its arguments and does not connect. Of several hosts in the URL, the primary is used.
+func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
+	pool, err := pgxpool.ParseConfig(url) // unlike pgx.ParseConfig, it keeps a pool's settings from Postgres
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrSetup, err)
+	}
+	config := pool.ConnConfig
+	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, 10*time.Second)
+	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	config.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement
+
+	ledger := Table{Name: row.Ledger().Name}
+	for _, column := range row.Ledger().Columns {
+		ledger.Columns = append(ledger.Columns, column.Name)
+	}
+	byName := slices.SortedFunc(slices.Values(tables), func(a, b Table) int { return cmp.Compare(a.Name, b.Name) })
+	db := &DB{config: config, log: cmp.Or(log, slog.Default())}
+	for _, t := range slices.Insert(byName, row.LedgerTable, ledger) {
+		namespace, relation, qualified := strings.Cut(t.Name, ".")
+		if !qualified {
+			namespace, relation = "public", t.Name
+		}
+		t.Columns = slices.Sorted(slices.Values(t.Columns))
+		db.sources = append(db.sources, source{t, namespace, relation})
+	}
+	return db, nil
+}
+
+type settings = map[string]string
+
+// sessionSettings override whatever the role or the database sets for the app's own sessions.
+var sessionSettings = settings{
+	"client_encoding":                     "UTF8",
+	"search_path":                         "pg_catalog, pg_temp",
+	"default_transaction_isolation":       "read committed",
+	"synchronous_commit":                  "on",
+	"statement_timeout":                   "0",
+	"lock_timeout":                        "0",
+	"idle_session_timeout":                "0",
+	"idle_in_transaction_session_timeout": "10s", // a frozen process must not keep locks
+	"row_security":                        "off", // fail instead of leaving rows out
+	"jit":                                 "off",
+}
+
+func (db *DB) configure(purpose string, extra settings) *pgx.ConnConfig {
+	config := db.config.Copy()
+	maps.Copy(config.RuntimeParams, sessionSettings)
+	maps.Copy(config.RuntimeParams, extra)
+	config.RuntimeParams["application_name"] = "levada-" + purpose
+	return config
+}
+
+func (db *DB) connect(ctx context.Context, purpose string, extra settings) (*pgx.Conn, error) {
+	return pgx.ConnectConfig(ctx, db.configure(purpose, extra))
+}
+
+func (db *DB) connectReplication(ctx context.Context, purpose string, extra settings) (*pgconn.PgConn, error) {
+	config := db.configure(purpose, extra)
+	config.RuntimeParams["replication"] = "database"
+	return pgconn.ConnectConfig(ctx, &config.Config)
+}
+
+func hangUp(conn interface{ Close(context.Context) error }) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	_ = conn.Close(ctx) // the socket is closed either way
+}
+
+// SQLSTATEs that we act on.
+const (
+	insufficientPrivilege = "42501"
+	undefinedTable        = "42P01"
+	objectInUse           = "55006"
+	limitExceeded         = "53400"
+)
+
+func sqlState(err error) string {
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return failure.Code
+	}
+	return ""
+}
+
+func ended(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrEpochEnded, fmt.Sprintf(format, args...))
+}
+
+// setupError joins problems, each of which says how to fix it. It is nil if there are none.
+func setupError(problems ...string) error {
+	if len(problems) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: %s", ErrSetup, strings.Join(problems, "\n  and: "))
+}
