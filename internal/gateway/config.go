@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"log/slog"
 	"time"
@@ -24,6 +25,9 @@ type Config struct {
 	TLS      *tls.Config             // optional
 	Limits   Limits
 	Log      *slog.Logger
+
+	// Admit, if set, may turn away a client that brings an id, given when that was issued.
+	Admit func(ctx context.Context, client string, issued time.Time) *protocol.Error
 
 	patience patience
 }

@@ -43,6 +43,11 @@ func (c *session) waitInLine(hello *protocol.Hello) (resumption, error) {
 	if err != nil {
 		return resumption{}, err
 	}
+	if admit := c.server.cfg.Admit; admit != nil && hello.Client != "" {
+		if err := admit(c.socket.ctx, c.client, c.issued); err != nil {
+			return resumption{}, err
+		}
+	}
 	c.welcome(hello, state)
 	r, err := c.resume(hello, state.Epoch.ID)
 	if err != nil {
