@@ -1,0 +1,187 @@
+package write
+
+import (
+	"context"
+	"crypto/sha256"
+	_ "embed"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+// A row is touched after its id was issued, so a collected row belongs to an id that is over collectDays old, and
+// such an id may not start a new row. The gaps allow for clocks that differ, and let a client learn that it has
+// expired when it connects rather than in the middle of a write.
+const (
+	admitDays   = 90
+	claimDays   = 93
+	collectDays = 97
+
+	collectEvery = 24 * time.Hour
+	collectBatch = 1000
+)
+
+const (
+	maxRejections     = 2 * protocol.MaxPendingWrites // in one ledger row, not yet acknowledged
+	maxRejectionRunes = 200
+
+	verdictState = "LV001" // the SQLSTATE that levada.expect raises
+	installLock  = 0x6c6576_777269
+)
+
+//go:embed ledger.sql
+var ledgerSQL string
+
+// Install makes the ledger's functions, unless they are already as this version wants them.
+// The schema levada and its ledger must exist.
+func Install(ctx context.Context, url string) error {
+	sql := strings.NewReplacer(
+		"{{most_rejections}}", strconv.Itoa(maxRejections),
+		"{{claim_days}}", strconv.Itoa(claimDays),
+		"{{verdict_state}}", verdictState,
+	).Replace(ledgerSQL)
+	stamp := fmt.Sprintf("%x", sha256.Sum256([]byte(sql)))
+
+	config, err := pgx.ParseConfig(url)
+	if err != nil {
+		return err
+	}
+	config.RuntimeParams["application_name"] = applicationName
+	conn, err := pgx.ConnectConfig(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	err = pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, "SELECT pg_advisory_xact_lock($1)", installLock); err != nil {
+			return err
+		}
+		var installed string
+		err := tx.QueryRow(ctx, `SELECT coalesce(obj_description(to_regprocedure('levada.claim(text)'), 'pg_proc'), '')`).
+			Scan(&installed)
+		if err != nil || installed == stamp {
+			return err
+		}
+		_, err = tx.Exec(ctx, sql+"COMMENT ON FUNCTION levada.claim(text) IS '"+stamp+"'")
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("install the ledger's functions (Levada's role must own the schema levada): %w", err)
+	}
+	return nil
+}
+
+// ticket is what the ledger needs to know of one write.
+type ticket struct {
+	client      string
+	issued      time.Time
+	id, settled uint64
+}
+
+// String is the form that levada.claim reads.
+func (t ticket) String() string {
+	return fmt.Sprintf("%d:%d:%d:%s", t.id, t.settled, t.issued.Unix(), t.client)
+}
+
+func (t ticket) arguments(rejection []byte) [][]byte {
+	return [][]byte{
+		[]byte(t.client), strconv.AppendUint(nil, t.id, 10), strconv.AppendUint(nil, t.settled, 10),
+		strconv.AppendInt(nil, t.issued.Unix(), 10), rejection,
+	}
+}
+
+// claim opens the transaction of a write, and ends it if the id is not the client's next.
+func (t ticket) claim() statement {
+	return statement{sql: "SELECT levada.expect(levada.advance($1, $2, $3, $4, $5))", args: t.arguments(nil)}
+}
+
+// reject uses up the id for a rejection, unless the write was settled in the meantime.
+func (t ticket) reject(why *protocol.Error) statement {
+	// Whatever a client or a backend put in the message, jsonb must accept it, or the write could never be settled.
+	message := []rune(strings.ReplaceAll(why.Message, "\x00", " "))
+	rejection, _ := json.Marshal([]protocol.Rejection{{ // cannot fail
+		ID: t.id, Code: why.Code, Message: string(message[:min(len(message), maxRejectionRunes)]),
+	}})
+	return statement{sql: "SELECT levada.advance($1, $2, $3, $4, $5)", args: t.arguments(rejection)}
+}
+
+// refusal turns a verdict of levada.advance into the error that closes the socket, or nil if the id has been used.
+func (t ticket) refusal(verdict string) *protocol.Error {
+	switch verdict {
+	case verdictOK, verdictRepeat:
+		return nil
+	case string(protocol.ClientExpired):
+		return expired()
+	case string(protocol.LedgerBehind):
+		return protocol.Errorf(protocol.LedgerBehind,
+			"write %d was settled, but the database no longer has it: it was restored to an earlier time", t.settled)
+	case "unacknowledged":
+		return protocol.Errorf(protocol.WriteGap,
+			"%d rejections are waiting: acknowledge them in the settled field of a write", maxRejections)
+	}
+	return protocol.Errorf(protocol.WriteGap, "write %d is not the next: send every unsettled write, in order", t.id)
+}
+
+func expired() *protocol.Error {
+	return protocol.Errorf(protocol.ClientExpired, "this client has not written for over %d days", admitDays)
+}
+
+// Admit says whether a client may connect. It asks Postgres only about an id so old that its ledger row may have been
+// collected: the copy cannot tell that from a restore, after which a client sends its pending writes again.
+func (w *Writer) Admit(ctx context.Context, client string, issued time.Time) *protocol.Error {
+	if time.Since(issued) < admitDays*24*time.Hour {
+		return nil
+	}
+	result := w.pool.run(ctx, attempt{statements: []statement{{
+		sql: `WITH kept AS (UPDATE levada.ledger SET touched = now() WHERE client = $1 AND touched < now() - interval '1 day')
+		      SELECT 'ok' FROM levada.ledger WHERE client = $1 FOR KEY SHARE`,
+		args: [][]byte{[]byte(client)},
+	}}})
+	switch {
+	case result.err != nil:
+		return protocol.Errorf(protocol.Unavailable, "the database cannot be reached")
+	case result.verdict != verdictOK:
+		return expired()
+	}
+	return nil
+}
+
+// Run collects old ledger rows now and then, and closes idle connections, until the context ends.
+func (w *Writer) Run(ctx context.Context) {
+	idle := time.NewTicker(idleTime)
+	defer idle.Stop()
+	collect := time.NewTimer(rand.N(collectEvery))
+	defer collect.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-idle.C:
+			w.pool.closeIdle(now.Add(-idleTime))
+		case <-collect.C:
+			if err := w.collect(ctx); err != nil && ctx.Err() == nil {
+				w.log.Warn("could not collect old ledger rows; will try again tomorrow", "error", err)
+			}
+			collect.Reset(collectEvery)
+		}
+	}
+}
+
+func (w *Writer) collect(ctx context.Context) error {
+	sql := fmt.Sprintf(`WITH gone AS (DELETE FROM levada.ledger WHERE client IN (
+		SELECT client FROM levada.ledger WHERE touched < now() - interval '%d days' LIMIT %d FOR UPDATE SKIP LOCKED
+	) RETURNING 1) SELECT count(*) FROM gone`, collectDays, collectBatch)
+	for {
+		result := w.pool.run(ctx, attempt{statements: []statement{{sql: sql}}, patient: true})
+		if result.err != nil || result.verdict != strconv.Itoa(collectBatch) {
+			return result.err
+		}
+	}
+}

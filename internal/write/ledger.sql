@@ -1,0 +1,65 @@
+-- advance claims a write id, for a success or, given a rejection, for that. It returns 'ok' or the reason why not.
+-- The UPDATE waits for the row's lock and then tests "last" again, so of all who race for one id exactly one wins.
+CREATE OR REPLACE FUNCTION levada.advance(who text, id bigint, settled bigint, issued bigint, rejection jsonb)
+RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  unseen  CONSTANT jsonpath := '$[*] ? (@.id > $settled)';
+  reached bigint;
+  expired boolean;
+BEGIN
+  IF current_setting('synchronous_commit') NOT IN ('on', 'remote_apply') THEN
+    PERFORM set_config('synchronous_commit', 'on', true);
+  END IF;
+
+  UPDATE levada.ledger
+  SET last = id, touched = now(),
+      rejected = jsonb_path_query_array(rejected, unseen, jsonb_build_object('settled', settled))
+                 || coalesce(rejection, '[]')
+  WHERE client = who AND last = id - 1 AND (rejection IS NULL OR {{most_rejections}} >
+        jsonb_array_length(jsonb_path_query_array(rejected, unseen, jsonb_build_object('settled', settled))));
+  IF FOUND THEN
+    RETURN 'ok';
+  END IF;
+
+  expired := to_timestamp(issued) < now() - interval '{{claim_days}} days';
+  IF id = 1 AND NOT expired THEN
+    INSERT INTO levada.ledger (client, last, rejected) VALUES (who, 1, '[]' || coalesce(rejection, '[]'::jsonb))
+    ON CONFLICT DO NOTHING;
+    IF FOUND THEN
+      RETURN 'ok';
+    END IF;
+  END IF;
+
+  SELECT last INTO reached FROM levada.ledger WHERE client = who;
+  RETURN CASE
+    WHEN reached IS NULL AND expired THEN 'client_expired'
+    WHEN id <= reached THEN 'repeat'
+    WHEN settled > coalesce(reached, 0) THEN 'ledger_behind'
+    WHEN id = reached + 1 AND rejection IS NOT NULL THEN 'unacknowledged'
+    ELSE 'write_gap'
+  END;
+END $$;
+
+-- expect ends the transaction unless the verdict lets the write go on. That is what allows a node to send a whole
+-- write without waiting for any answer.
+CREATE OR REPLACE FUNCTION levada.expect(verdict text) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  IF verdict IN ('ok', 'unchecked') THEN
+    RETURN verdict;
+  END IF;
+  RAISE EXCEPTION USING ERRCODE = '{{verdict_state}}', MESSAGE = 'levada: ' || verdict;
+END $$;
+
+-- claim is all that an app's backend needs, and all that it may call.
+CREATE OR REPLACE FUNCTION levada.claim(ticket text) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  parts CONSTANT text[] := regexp_match(ticket, '^(\d+):(\d+):(-?\d+):(.+)$');
+BEGIN
+  IF parts IS NULL THEN
+    RAISE EXCEPTION 'levada.claim takes the "ticket" of the request, unchanged';
+  END IF;
+  RETURN levada.advance(parts[4], parts[1]::bigint, parts[2]::bigint, parts[3]::bigint, NULL) = 'ok';
+END $$;
+
+REVOKE ALL ON FUNCTION levada.advance(text, bigint, bigint, bigint, jsonb), levada.claim(text) FROM PUBLIC;

@@ -1,0 +1,93 @@
+package write
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+// outcome is what one attempt at a write came to. At most one field is set; with none, the write was saved.
+type outcome struct {
+	retry     error           // nothing is known, or it may go differently next time
+	rejection *protocol.Error // it was rolled back, and would be again
+	ledger    string          // the id was not claimed, and this is the ledger's verdict
+}
+
+func rejectOp(number int, code protocol.Code, format string, args ...any) *protocol.Error {
+	if number == 0 {
+		return protocol.Errorf(code, format, args...)
+	}
+	return protocol.Errorf(code, "op %d: %s", number, fmt.Sprintf(format, args...))
+}
+
+func forbidden(number int) *protocol.Error {
+	return rejectOp(number, protocol.Forbidden, "the table's write rule does not allow it")
+}
+
+// judge reads the result of a write's statements.
+func judge(statements []statement, r result) outcome {
+	var failure *pgconn.PgError
+	if r.err == nil {
+		return outcome{}
+	}
+	if r.failed < 0 || !errors.As(r.err, &failure) || transient(failure) {
+		return outcome{retry: r.err}
+	}
+	verdict := ""
+	if failure.Code == verdictState {
+		verdict = strings.TrimPrefix(failure.Message, "levada: ")
+	}
+	if r.failed == 0 {
+		if verdict == "" {
+			return outcome{retry: r.err} // the ledger's own trouble is never the write's fault
+		}
+		return outcome{ledger: verdict}
+	}
+	op := 0 // a deferred constraint fails at the commit, which belongs to no operation
+	if r.failed < len(statements) {
+		op = statements[r.failed].op
+	}
+	switch {
+	case verdict == string(protocol.Forbidden), r.verdict == verdictUnchecked:
+		return outcome{rejection: forbidden(op)}
+	case verdict == string(protocol.NotFound):
+		return outcome{rejection: rejectOp(op, protocol.NotFound, "there is no such row")}
+	}
+	return outcome{rejection: explain(op, failure)}
+}
+
+// transient reports whether an error says more about the moment than about the write.
+func transient(failure *pgconn.PgError) bool {
+	switch class(failure) {
+	case "08", "25", "26", "28", "40", "53", "57", "58", "72", "F0", "XX":
+		return true
+	}
+	return failure.Code == "55P03" || failure.Code == "55006" || failure.SeverityUnlocalized != "ERROR"
+}
+
+func class(failure *pgconn.PgError) string { return failure.Code[:min(2, len(failure.Code))] }
+
+// explain uses only names from the schema. Postgres's own text can quote any row, and so can a trigger's.
+func explain(op int, failure *pgconn.PgError) *protocol.Error {
+	switch {
+	case failure.Code == "23502" && failure.ColumnName != "":
+		return rejectOp(op, protocol.Constraint, "column %q needs a value", failure.ColumnName)
+	case class(failure) == "23" && failure.ConstraintName != "":
+		return rejectOp(op, protocol.Constraint, "it violates the constraint %q", failure.ConstraintName)
+	case failure.Code == "42501":
+		return rejectOp(op, protocol.Forbidden, "Postgres does not let Levada's role do it: see GRANT and row security")
+	case failure.Code == "428C9":
+		return rejectOp(op, protocol.BadWrite, "a generated column cannot be written")
+	}
+	switch class(failure) {
+	case "22", "54":
+		return rejectOp(op, protocol.BadWrite, "a value does not fit its column (SQLSTATE %s)", failure.Code)
+	case "0A", "3F", "42":
+		return rejectOp(op, protocol.BadWrite, "Postgres cannot run it (SQLSTATE %s); its log says why", failure.Code)
+	}
+	return rejectOp(op, protocol.Constraint, "a constraint or a trigger refused it (SQLSTATE %s)", failure.Code)
+}

@@ -1,0 +1,240 @@
+package write
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+const (
+	applicationName = "levada-write"
+
+	attemptTimeout = 20 * time.Second
+	connectTimeout = 5 * time.Second
+	idleTime       = time.Minute
+	maxPrepared    = 256 // on one connection
+)
+
+// A write that waits for a lock gives up its connection soon, and queues again behind the others.
+var sessionSettings = map[string]string{
+	"application_name":              applicationName,
+	"lock_timeout":                  "500ms",
+	"statement_timeout":             "15s",
+	"default_transaction_isolation": "read committed",
+	"client_encoding":               "UTF8",
+	"TimeZone":                      "UTC",
+	"jit":                           "off",
+	"tcp_keepalives_idle":           "10",
+	"tcp_keepalives_interval":       "2",
+	"tcp_keepalives_count":          "3",
+}
+
+// statement is SQL with its arguments in text form. Its first cell, if it returns any, is its verdict.
+type statement struct {
+	sql  string
+	args [][]byte
+	op   int // which of the write's operations it belongs to, from 1; 0 for the ledger's
+}
+
+// attempt is one transaction.
+type attempt struct {
+	statements []statement
+	schema     *row.Schema // that they were made for, if they name the app's tables
+	patient    bool        // it has failed before, or nobody waits for it
+}
+
+// result is how far an attempt got.
+type result struct {
+	err     error
+	failed  int    // the statement that gave err; one past the last for the commit; -1 if nothing was sent
+	verdict string // of the last statement that succeeded
+}
+
+// pool lends connections first come, first served. A socket has one write in it at a time, so sockets take turns.
+// Patient attempts share half of it, so writes that are stuck cannot keep out those that are not.
+type pool struct {
+	config       *pgconn.Config
+	all, patient semaphore
+	roundTrips   atomic.Int64
+
+	mu     sync.Mutex
+	idle   []*conn // the latest last, and taken first, so that spare ones age and are closed
+	closed bool
+}
+
+type conn struct {
+	*pgconn.PgConn
+	prepared map[string]string // names, by SQL
+	schema   *row.Schema
+	used     time.Time
+}
+
+// semaphore relies on a channel serving its senders in order.
+type semaphore chan struct{}
+
+func (s semaphore) acquire(ctx context.Context) error {
+	select {
+	case s <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s semaphore) release() { <-s }
+
+func newPool(url string, size int) (*pool, error) {
+	config, err := pgconn.ParseConfig(url)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(config.RuntimeParams, sessionSettings)
+	if config.ConnectTimeout == 0 {
+		config.ConnectTimeout = connectTimeout
+	}
+	return &pool{config: config, all: make(semaphore, size), patient: make(semaphore, (size+1)/2)}, nil
+}
+
+// run waits for a connection while the context lasts. What it has begun it finishes, since a cut costs the connection.
+func (p *pool) run(ctx context.Context, a attempt) result {
+	if a.patient {
+		if err := p.patient.acquire(ctx); err != nil {
+			return result{err: err, failed: -1}
+		}
+		defer p.patient.release()
+	}
+	if err := p.all.acquire(ctx); err != nil {
+		return result{err: err, failed: -1}
+	}
+	defer p.all.release()
+
+	c, err := p.take(ctx, a.schema)
+	if err != nil {
+		return result{err: err, failed: -1}
+	}
+	defer p.give(c)
+	_ = c.Conn().SetDeadline(time.Now().Add(attemptTimeout)) // on a closed connection, what follows fails too
+	r := p.exec(c, a.statements)
+	var refused *pgconn.PgError
+	if r.err != nil && !errors.As(r.err, &refused) {
+		c.close()
+	}
+	if c.IsClosed() {
+		p.closeIdle(time.Now()) // whatever ended this one has probably ended them all
+	}
+	return r
+}
+
+func (p *pool) take(ctx context.Context, schema *row.Schema) (*conn, error) {
+	var c *conn
+	p.mu.Lock()
+	if last := len(p.idle) - 1; last >= 0 {
+		c, p.idle = p.idle[last], p.idle[:last]
+	}
+	p.mu.Unlock()
+
+	// A prepared statement keeps the types of its arguments, so it must not outlive its schema.
+	if c != nil && (len(c.prepared) >= maxPrepared || schema != nil && c.schema != nil && c.schema != schema) {
+		c.close()
+		c = nil
+	}
+	if c == nil {
+		fresh, err := pgconn.ConnectConfig(ctx, p.config)
+		if err != nil {
+			return nil, err
+		}
+		c = &conn{PgConn: fresh, prepared: map[string]string{}}
+	}
+	if schema != nil {
+		c.schema = schema
+	}
+	return c, nil
+}
+
+func (p *pool) give(c *conn) {
+	c.used = time.Now()
+	p.mu.Lock()
+	keep := !p.closed && !c.IsClosed()
+	if keep {
+		p.idle = append(p.idle, c)
+	}
+	p.mu.Unlock()
+	if !keep {
+		c.close()
+	}
+}
+
+// exec sends all statements at once. With no BEGIN, they are one transaction that commits at their end, or is rolled
+// back at the first error.
+func (p *pool) exec(c *conn, statements []statement) result {
+	var batch pgconn.Batch
+	for i, s := range statements {
+		name, ok := c.prepared[s.sql]
+		if !ok && len(c.prepared) >= maxPrepared {
+			batch.ExecParams(s.sql, s.args, nil, nil, nil)
+			continue
+		}
+		if !ok {
+			name = "w" + strconv.Itoa(len(c.prepared))
+			p.roundTrips.Add(1)
+			if _, err := c.Prepare(context.Background(), name, s.sql, nil); err != nil {
+				return result{err: err, failed: i}
+			}
+			c.prepared[s.sql] = name
+		}
+		batch.ExecPrepared(name, s.args, nil, nil)
+	}
+
+	var r result
+	p.roundTrips.Add(1)
+	results := c.ExecBatch(context.Background(), &batch)
+	for results.NextResult() {
+		rows, verdict := results.ResultReader(), ""
+		if rows.NextRow() {
+			verdict = string(rows.Values()[0])
+		}
+		if _, err := rows.Close(); err != nil {
+			break
+		}
+		r.failed, r.verdict = r.failed+1, verdict
+	}
+	r.err = results.Close()
+	return r
+}
+
+func (c *conn) close() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	_ = c.Close(ctx) // Postgres rolls back whatever was open either way
+}
+
+// closeIdle closes the connections that were last used before a time.
+func (p *pool) closeIdle(before time.Time) {
+	p.mu.Lock()
+	n := 0
+	for n < len(p.idle) && !p.idle[n].used.After(before) {
+		n++
+	}
+	old := slices.Clone(p.idle[:n])
+	p.idle = slices.Delete(p.idle, 0, n)
+	p.mu.Unlock()
+	for _, c := range old {
+		c.close()
+	}
+}
+
+func (p *pool) close() {
+	p.mu.Lock()
+	p.closed = true
+	p.mu.Unlock()
+	p.closeIdle(time.Now())
+}

@@ -1,0 +1,141 @@
+package write
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// A client may have protocol.MaxPendingWrites unsettled, and as many again can be here that another node has settled.
+const (
+	maxQueuedWrites = 2 * protocol.MaxPendingWrites
+	maxQueuedBytes  = 16 * protocol.MaxMessageBytes
+)
+
+// Queue runs the writes of one socket, one at a time and in order.
+//
+// When it is over its bound it takes no more, finishes those that it has, and only then fails the socket. So a client
+// that comes back with the same long list gets further each time.
+type Queue struct {
+	writer *Writer
+	socket Socket
+
+	mu      sync.Mutex
+	waiting []pending
+	bytes   int
+	cancel  context.CancelFunc // set while a goroutine is running the writes
+	full    bool
+	closed  bool
+}
+
+type pending struct {
+	write  *protocol.Write
+	claims query.Values
+	schema *row.Schema
+	bytes  int
+}
+
+// Socket is whose writes a Queue runs.
+type Socket struct {
+	Client string
+	Issued time.Time             // when that id was
+	Schema *row.Schema           // of the epoch that the client was welcomed to
+	Fail   func(*protocol.Error) // closes the socket; called at most once, with no lock held
+}
+
+// Open makes the queue of a socket.
+func (w *Writer) Open(socket Socket) *Queue { return &Queue{writer: w, socket: socket} }
+
+// Submit adds a write, to be checked against these claims. It never blocks.
+func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
+	p := pending{write: write, claims: claims, schema: q.socket.Schema, bytes: size(write)}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.waiting) >= maxQueuedWrites || q.bytes >= maxQueuedBytes {
+		q.full = true
+	}
+	if q.closed || q.full {
+		return
+	}
+	q.waiting, q.bytes = append(q.waiting, p), q.bytes+p.bytes
+	q.writer.queued.Add(1)
+	if q.cancel == nil {
+		var ctx context.Context
+		ctx, q.cancel = context.WithCancel(context.Background())
+		go q.run(ctx)
+	}
+}
+
+// size estimates the memory that a write holds.
+func size(write *protocol.Write) int {
+	const perOp, perColumn = 400, 50
+	n := len(write.Mutator) + len(write.Args)
+	for _, op := range write.Ops {
+		n += perOp + len(op.Insert) + len(op.Update) + len(op.Upsert) + len(op.Delete)
+		for name, value := range op.Row {
+			n += perColumn + len(name) + len(value)
+		}
+	}
+	return n
+}
+
+// Close drops the writes that have not begun; the client sends them again. It never blocks.
+func (q *Queue) Close() { q.close() }
+
+func (q *Queue) close() (wasOpen bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.cancel != nil {
+		q.cancel()
+	}
+	q.writer.queued.Add(-int64(len(q.waiting)))
+	wasOpen, q.closed, q.waiting = !q.closed, true, nil
+	return wasOpen
+}
+
+func (q *Queue) run(ctx context.Context) {
+	for {
+		p, refusal := q.next()
+		if p.write != nil {
+			refusal = q.settle(ctx, p)
+		}
+		if refusal != nil && q.close() {
+			q.socket.Fail(refusal)
+		}
+		if p.write == nil || refusal != nil {
+			return
+		}
+	}
+}
+
+// next takes the first write. If there is none, the goroutine must end.
+func (q *Queue) next() (pending, *protocol.Error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.waiting) == 0 {
+		q.cancel()
+		q.cancel, q.waiting = nil, nil
+		if q.full {
+			return pending{}, protocol.Errorf(protocol.Overloaded, "too many writes at once: send the rest again")
+		}
+		return pending{}, nil
+	}
+	p := q.waiting[0]
+	q.waiting[0] = pending{}
+	q.waiting, q.bytes = q.waiting[1:], q.bytes-p.bytes
+	q.writer.queued.Add(-1)
+	return p, nil
+}
+
+func (q *Queue) settle(ctx context.Context, p pending) *protocol.Error {
+	if p.write.ID == 0 || p.write.ID > math.MaxInt64 || p.write.Settled > math.MaxInt64 {
+		return protocol.Errorf(protocol.BadMessage, "write ids count from 1, and stay below 2^63")
+	}
+	t := ticket{client: q.socket.Client, issued: q.socket.Issued, id: p.write.ID, settled: p.write.Settled}
+	return q.writer.settle(ctx, t, p)
+}

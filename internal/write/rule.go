@@ -1,0 +1,237 @@
+package write
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// sqlBuilder builds one statement. Values only ever become arguments, so the text depends on the shape of a write
+// alone and is prepared once.
+type sqlBuilder struct {
+	text    []byte
+	args    [][]byte
+	aliases int
+}
+
+// subject is the row that a condition tests: a stored row, new values, or the one overlaid with the other.
+type subject struct {
+	table  *row.Table
+	alias  string
+	values []string // by column, the expression for a new value, if there is one
+}
+
+func (b *sqlBuilder) add(parts ...string) {
+	for _, part := range parts {
+		b.text = append(b.text, part...)
+	}
+}
+
+func (b *sqlBuilder) arg(text []byte) string {
+	b.args = append(b.args, text)
+	return "$" + strconv.Itoa(len(b.args))
+}
+
+func quote(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
+
+func tableName(t *row.Table) string {
+	if schema, name, ok := strings.Cut(t.Name, "."); ok {
+		return quote(schema) + "." + quote(name)
+	}
+	return "public." + quote(t.Name)
+}
+
+func (s subject) column(column int) string {
+	if s.values != nil && s.values[column] != "" {
+		return s.values[column]
+	}
+	return s.alias + "." + quote(s.table.Columns[column].Name)
+}
+
+// exact is a column as Levada compares it: text by its bytes, whatever its collation, padding or case folding.
+func (s subject) exact(column int) string {
+	switch s.table.Type(column).Kind {
+	case row.Text:
+		return "(" + s.column(column) + `::text COLLATE "C")`
+	case row.Enum:
+		return "coalesce(" + s.column(column) + ", NULL)" // a domain over an enum has no operators of its own
+	}
+	return s.column(column)
+}
+
+// equal also tests text in the column's own collation, which exact equality implies, so that its indexes are used.
+func (b *sqlBuilder) equal(s subject, column int, other func(exact bool) string) {
+	if s.table.Type(column).Kind == row.Text {
+		b.add(s.column(column), " = ", other(false), " AND ")
+	}
+	b.add(s.exact(column), " = ", other(true))
+}
+
+var operators = map[query.Op]string{
+	query.NotEqual: " <> ", query.Less: " < ", query.LessEqual: " <= ", query.Greater: " > ", query.GreaterEqual: " >= ",
+	query.Like: " LIKE ", query.NotLike: " NOT LIKE ", query.ILike: " ~ ", query.NotILike: " !~ ",
+	query.IsNull: " IS NULL", query.NotNull: " IS NOT NULL", query.And: " AND ", query.Or: " OR ",
+	query.Exists: "EXISTS", query.NotExists: "NOT EXISTS", query.True: "true", query.False: "false",
+}
+
+// cond adds a condition that is true when c holds, and otherwise false or NULL. So it must never be negated.
+func (b *sqlBuilder) cond(c *query.Cond, s subject) {
+	b.add("(")
+	switch c.Op {
+	case query.True, query.False:
+		b.add(operators[c.Op])
+	case query.And, query.Or:
+		for i, part := range c.Parts {
+			if i > 0 {
+				b.add(operators[c.Op])
+			}
+			b.cond(part, s)
+		}
+	case query.Exists, query.NotExists:
+		b.add(operators[c.Op])
+		b.subquery(c.Query, s)
+	case query.After:
+		b.cond(after(c.Order, c.Values), s)
+	default:
+		b.test(c, s)
+	}
+	b.add(")")
+}
+
+func (b *sqlBuilder) test(c *query.Cond, s subject) {
+	t := s.table.Type(c.Column)
+	switch c.Op {
+	case query.IsNull, query.NotNull:
+		b.add(s.column(c.Column), operators[c.Op])
+	case query.Equal:
+		b.equal(s, c.Column, func(bool) string { return b.arg(cellText(t, c.Values[0])) })
+	case query.In:
+		b.equal(s, c.Column, func(bool) string { return "ANY(" + b.arg(arrayText(t, c.Values)) + ")" })
+	case query.NotIn:
+		b.add(s.exact(c.Column), " <> ALL(", b.arg(arrayText(t, c.Values)), ")")
+	case query.ILike, query.NotILike:
+		b.add(s.exact(c.Column), operators[c.Op], b.arg(caseless(string(c.Values[0]))))
+	default:
+		b.add(s.exact(c.Column), operators[c.Op], b.arg(cellText(t, c.Values[0])))
+	}
+}
+
+func (b *sqlBuilder) subquery(q *query.Query, parent subject) {
+	b.aliases++
+	child := subject{table: q.Table, alias: "s" + strconv.Itoa(b.aliases)}
+	b.add(" (SELECT FROM ", tableName(q.Table), " ", child.alias, " WHERE ")
+	for _, join := range q.On {
+		b.equal(child, join.Child, func(exact bool) string {
+			if exact {
+				return parent.exact(join.Parent)
+			}
+			return "(SELECT " + parent.column(join.Parent) + ` COLLATE "default")` // yields to the child's collation
+		})
+		b.add(" AND ")
+	}
+	b.cond(q.Where, child)
+	b.add(")")
+}
+
+// after spells out a cursor as plain tests. NULL is the largest value.
+func after(order []row.Sort, cursor []row.Cell) *query.Cond {
+	if len(order) == 0 {
+		return &query.Cond{Op: query.False}
+	}
+	test := func(op query.Op) *query.Cond {
+		return &query.Cond{Op: op, Column: order[0].Column, Values: cursor[:1]}
+	}
+	join := func(op query.Op, parts ...*query.Cond) *query.Cond { return &query.Cond{Op: op, Parts: parts} }
+	var beyond, tie *query.Cond
+	switch {
+	case cursor[0] == nil && order[0].Desc:
+		beyond, tie = test(query.NotNull), test(query.IsNull)
+	case cursor[0] == nil:
+		beyond, tie = test(query.False), test(query.IsNull)
+	case order[0].Desc:
+		beyond, tie = test(query.Less), test(query.Equal)
+	default:
+		beyond, tie = join(query.Or, test(query.Greater), test(query.IsNull)), test(query.Equal)
+	}
+	return join(query.Or, beyond, join(query.And, tie, after(order[1:], cursor[1:])))
+}
+
+func cellText(t *row.Type, c row.Cell) []byte {
+	if c == nil {
+		return nil
+	}
+	return append([]byte{}, t.Text(c)...)
+}
+
+var arrayEscapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
+
+func arrayText(t *row.Type, cells []row.Cell) []byte {
+	elements := make([]string, len(cells))
+	for i, c := range cells {
+		elements[i] = `"` + arrayEscapes.Replace(t.Text(c)) + `"`
+	}
+	return []byte("{" + strings.Join(elements, ",") + "}")
+}
+
+// caseless turns an ilike pattern into a regular expression that lists each letter's cases, because Postgres's own
+// folding depends on the database's locale.
+func caseless(pattern string) []byte {
+	re, escaped := []byte("^"), false
+	for _, r := range pattern {
+		switch {
+		case !escaped && r == '\\':
+			escaped = true
+			continue
+		case !escaped && r == '%':
+			re = append(re, ".*"...)
+		case !escaped && r == '_':
+			re = append(re, '.')
+		default:
+			re = appendCases(re, unicode.ToLower(r))
+		}
+		escaped = false
+	}
+	return append(re, '$')
+}
+
+func appendCases(re []byte, lower rune) []byte {
+	cases := []rune{lower, 'İ'} // the one letter that lowercases to another without folding to it
+	for r := unicode.SimpleFold(lower); r != lower; r = unicode.SimpleFold(r) {
+		cases = append(cases, r)
+	}
+	re = append(re, '[')
+	for _, r := range cases {
+		if unicode.ToLower(r) == lower {
+			digits := strconv.FormatInt(int64(r), 16)
+			re = append(append(re, `\U00000000`[:10-len(digits)]...), digits...)
+		}
+	}
+	return append(re, ']')
+}
+
+// needs reports whether a condition reads any column of its row for which lacking is true.
+func needs(c *query.Cond, lacking func(column int) bool) bool {
+	switch c.Op {
+	case query.True, query.False:
+		return false
+	case query.And, query.Or:
+		return slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return needs(part, lacking) })
+	case query.Exists, query.NotExists:
+		return slices.ContainsFunc(c.Query.On, func(join query.Join) bool { return lacking(join.Parent) })
+	case query.After:
+		return slices.ContainsFunc(c.Order, func(s row.Sort) bool { return lacking(s.Column) })
+	}
+	return lacking(c.Column)
+}
+
+// reads reports whether a condition has a subquery on a table, at any depth.
+func reads(c *query.Cond, t *row.Table) bool {
+	if c.Op == query.Exists || c.Op == query.NotExists {
+		return c.Query.Table == t || reads(c.Query.Where, t)
+	}
+	return slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return reads(part, t) })
+}

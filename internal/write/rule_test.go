@@ -1,0 +1,150 @@
+package write
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Each text column compares otherwise in Postgres than in Levada.
+const awkwardDDL = `
+CREATE COLLATION loose (provider = icu, locale = 'und-u-ks-level1', deterministic = false);
+CREATE TYPE mood AS ENUM ('sad', 'fine', 'happy');
+CREATE DOMAIN feeling AS mood;
+CREATE TABLE t (id int8 PRIMARY KEY, folded text COLLATE loose, sorted text COLLATE "en-x-icu", padded char(8),
+                f float8, n numeric, m feeling);
+CREATE INDEX ON t (folded);`
+
+var (
+	awkward = row.NewSchema([]*row.Table{row.Ledger(), table("t", 1,
+		"id int8", "folded text", "sorted text", "padded text", "f float8", "n numeric", "m mood")})
+	words    = []any{"a", "A", "B", "é", "É", "", "a\nb", "İ", "i", "ı", "K", "k", `"\`, "%", "NULL", "ſ", "s", "😀", nil}
+	patterns = []any{"a%", "%b", "_", "a_b", "é", "I", "k", "S", `\%`, `_\\`, "", "[a]", "%"}
+	samples  = map[row.Kind][]any{
+		row.Int: {1, 2, 30}, row.Text: words, row.Float: {0, -1.5, "NaN", "Infinity", nil},
+		row.Numeric: {"1.0", "1.00", "-3", "NaN", nil}, row.Enum: {"sad", "fine", "happy", nil},
+	}
+)
+
+func pick[T any](random *rand.Rand, list []T) T { return list[random.IntN(len(list))] }
+
+func randomCond(random *rand.Rand, depth int) any {
+	if depth > 0 && random.IntN(2) == 0 {
+		if random.IntN(3) == 0 {
+			return map[string]any{"not": randomCond(random, depth-1)}
+		}
+		parts := []any{randomCond(random, depth-1), randomCond(random, depth-1)}
+		return map[string]any{pick(random, []string{"and", "or"}): parts}
+	}
+	column := pick(random, awkward.Table("t").Columns)
+	values := samples[column.Type.Kind]
+	switch op := pick(random, []string{"=", "!=", "<", "<=", ">", ">=", "in", "is", "is not", "like", "ilike"}); {
+	case op == "in":
+		return []any{column.Name, op, []any{pick(random, values), pick(random, values)}}
+	case !strings.HasSuffix(op, "like"):
+		return []any{column.Name, op, pick(random, values)}
+	default:
+		return []any{pick(random, []string{"folded", "sorted", "padded"}), op, pick(random, patterns)}
+	}
+}
+
+func (f *fixture) randomRows(random *rand.Rand, t *row.Table) (rows []row.Row) {
+	for id := range 60 {
+		var r row.Row
+		var args [][]byte
+		for i := range t.Columns {
+			value := pick(random, samples[t.Type(i).Kind])
+			if i == 0 {
+				value = id
+			}
+			raw, _ := json.Marshal(value)
+			cell, err := t.Type(i).ParseJSON(raw)
+			if err != nil {
+				f.Fatal(err)
+			}
+			r, args = r.Append(cell), append(args, cellText(t.Type(i), cell))
+		}
+		f.rows("INSERT INTO t VALUES ($1, $2, $3, $4, $5, $6, $7)", args)
+		rows = append(rows, r)
+	}
+	return rows
+}
+
+func (f *fixture) rows(sql string, args [][]byte) (firstCells []string) {
+	result := f.conn.PgConn().ExecParams(f.Context(), sql, args, nil, nil, nil).Read()
+	if result.Err != nil {
+		f.Fatalf("%s %q: %v", sql, args, result.Err)
+	}
+	for _, cells := range result.Rows {
+		firstCells = append(firstCells, string(cells[0]))
+	}
+	return firstCells
+}
+
+func (f *fixture) rule(cond any) *query.Cond {
+	text, _ := json.Marshal(map[string]any{"t": map[string]any{"write": cond}})
+	rules, err := query.ParseRules(awkward, text)
+	if err != nil {
+		f.Fatalf("%s: %v", text, err)
+	}
+	return rules.Write(awkward.Table("t"), nil)
+}
+
+func selectIDs(c *query.Cond) (string, [][]byte) {
+	var b sqlBuilder
+	b.add("SELECT id FROM t r WHERE ")
+	b.cond(c, subject{table: awkward.Table("t"), alias: "r"})
+	return string(b.text), b.args
+}
+
+func TestRulesMeanInSQLWhatTheyMeanInViews(t *testing.T) {
+	f := newFixture(t, awkwardDDL)
+	random, table := rand.New(rand.NewPCG(1, 2)), awkward.Table("t")
+	rows := f.randomRows(random, table)
+	for n := range 1500 {
+		c := f.rule(randomCond(random, 2))
+		if n%10 == 0 {
+			c = &query.Cond{Op: query.After}
+			for range 2 {
+				column := random.IntN(len(table.Columns))
+				c.Order = append(c.Order, row.Sort{Column: column, Desc: random.IntN(2) == 0})
+				c.Values = append(c.Values, pick(random, rows).Cell(column))
+			}
+		}
+		var want []string
+		for id, r := range rows {
+			if c.Test(table, r) {
+				want = append(want, fmt.Sprint(id))
+			}
+		}
+		sql, args := selectIDs(c)
+		if got := f.rows(sql+" ORDER BY id", args); fmt.Sprint(got) != fmt.Sprint(want) {
+			t.Fatalf("%s %q\ngives %v\nwant  %v", sql, args, got, want)
+		}
+	}
+}
+
+func TestExactEqualityStillUsesIndexes(t *testing.T) {
+	f := newFixture(t, awkwardDDL, "INSERT INTO t (id, folded) SELECT n, 'w' || n FROM generate_series(1, 5000) n",
+		"INSERT INTO t (id, folded, sorted) VALUES (-1, NULL, 'w7'), (-2, NULL, 'W7')", "ANALYZE t")
+	sql, args := selectIDs(f.rule([]any{"folded", "in", []any{"w1", "W2"}}))
+	if plan := fmt.Sprint(f.rows("EXPLAIN "+sql, args)); strings.Contains(plan, "Seq Scan") {
+		t.Errorf("%s scans the table: %s", sql, plan)
+	}
+	if got := fmt.Sprint(f.rows(sql, args)); got != "[1]" {
+		t.Errorf("%s gives %s", sql, got)
+	}
+	sql, args = selectIDs(f.rule(map[string]any{"and": []any{[]any{"id", "<", 0},
+		map[string]any{"exists": map[string]any{"from": "t", "on": map[string]any{"folded": "sorted"}}}}}))
+	if plan := fmt.Sprint(f.rows("EXPLAIN "+sql, args)); strings.Contains(plan, "Seq Scan") {
+		t.Errorf("%s scans the table: %s", sql, plan)
+	}
+	if got := fmt.Sprint(f.rows(sql, args)); got != "[-1]" {
+		t.Errorf("%s gives %s", sql, got)
+	}
+}

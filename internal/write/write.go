@@ -1,0 +1,159 @@
+// Package write owns clients' writes and the ledger in Postgres; docs/writes.md says what it promises to users.
+//
+// A write is applied at most once, and in order for each client, however many nodes get it however often. It is never
+// answered: the ledger settles it through the log. So nothing here needs to survive a crash, and whatever is in doubt
+// is simply tried again. Any goroutine may use a Writer or a Queue. A Queue has a goroutine only while it has writes.
+package write
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	defaultConnections = 16
+	firstRetry         = 10 * time.Millisecond
+	slowestRetry       = 2 * time.Second
+	warnEvery          = 10 * time.Second
+)
+
+// Config is what a Writer needs.
+type Config struct {
+	URL         string          // of the app's database
+	Connections int             // the most that it opens; by default 16
+	Rules       json.RawMessage // as in the configuration
+
+	MutatorURL, MutatorSecret string // without them, named mutators are rejected
+
+	Log *slog.Logger
+}
+
+// Writer runs the writes of all of a node's sockets.
+type Writer struct {
+	config  Config
+	log     *slog.Logger
+	pool    *pool
+	backend *backend
+	policy  atomic.Pointer[policy]
+	warn    rate.Sometimes
+
+	saved, rejected, repeated, retried, queued atomic.Int64
+}
+
+// New makes a Writer, which connects only when there is a write. Install must have run.
+func New(config Config) (*Writer, error) {
+	pool, err := newPool(config.URL, cmp.Or(config.Connections, defaultConnections))
+	if err != nil {
+		return nil, err
+	}
+	w := &Writer{config: config, log: cmp.Or(config.Log, slog.Default()), pool: pool}
+	w.warn.Interval = warnEvery
+	if config.MutatorURL != "" {
+		w.backend = newBackend(config.MutatorURL, config.MutatorSecret)
+	}
+	return w, nil
+}
+
+// Close closes the Writer's connections, each as soon as it is free.
+func (w *Writer) Close() { w.pool.close() }
+
+// Stats returns counters, by name.
+func (w *Writer) Stats() map[string]int64 {
+	return map[string]int64{
+		"writes_saved": w.saved.Load(), "writes_rejected": w.rejected.Load(), "writes_repeated": w.repeated.Load(),
+		"write_retries": w.retried.Load(), "writes_queued": w.queued.Load(), "write_round_trips": w.pool.roundTrips.Load(),
+	}
+}
+
+// settle returns nil once the ledger has the write's id or the context has ended, or why the socket must close.
+func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Error {
+	for wait := firstRetry; ; wait = min(2*wait, slowestRetry) {
+		patient := wait > firstRetry
+		o := w.try(ctx, t, p, patient)
+		if o.rejection != nil {
+			o = w.reject(ctx, t, o.rejection, patient)
+		} else if o == (outcome{}) {
+			w.saved.Add(1)
+			return nil
+		} else if o.ledger == verdictRepeat {
+			w.repeated.Add(1)
+		}
+		if o.retry == nil {
+			return t.refusal(o.ledger)
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		w.retried.Add(1)
+		w.warn.Do(func() { w.log.Warn("a write failed for now, and will be tried again", "error", o.retry) })
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(wait/2 + rand.N(wait)):
+		}
+	}
+}
+
+func (w *Writer) try(ctx context.Context, t ticket, p pending, patient bool) outcome {
+	switch {
+	case p.write.Mutator != "" && len(p.write.Ops) > 0:
+		return outcome{rejection: protocol.Errorf(protocol.BadWrite, "a write has ops or a mutator, not both")}
+	case p.write.Mutator != "" && w.backend == nil:
+		return outcome{rejection: protocol.Errorf(protocol.BadWrite, `the node's configuration has no "mutators"`)}
+	case p.write.Mutator != "":
+		return w.backend.run(ctx, t, p, patient)
+	}
+	policy, err := w.policyFor(p.schema)
+	if err != nil {
+		return outcome{retry: err}
+	}
+	statements, rejection := policy.compile(t, p.write.Ops, p.claims)
+	if rejection != nil {
+		return outcome{rejection: rejection}
+	}
+	return judge(statements, w.pool.run(ctx, attempt{statements: statements, schema: policy.schema, patient: patient}))
+}
+
+// reject records a rejection, unless another node's attempt has used the id since ours was rolled back.
+func (w *Writer) reject(ctx context.Context, t ticket, why *protocol.Error, patient bool) outcome {
+	r := w.pool.run(ctx, attempt{statements: []statement{t.reject(why)}, patient: patient})
+	switch {
+	case r.err != nil:
+		return outcome{retry: r.err}
+	case r.verdict == verdictOK:
+		w.rejected.Add(1)
+		if why == unclaimed {
+			w.log.Error("the mutator backend must call levada.claim in its transaction, in the synced database")
+		}
+	case r.verdict == verdictRepeat && why == unclaimed:
+		w.saved.Add(1)
+	case r.verdict == verdictRepeat:
+		w.repeated.Add(1)
+	}
+	return outcome{ledger: r.verdict}
+}
+
+func (w *Writer) policyFor(schema *row.Schema) (*policy, error) {
+	if p := w.policy.Load(); p != nil && p.schema == schema {
+		return p, nil
+	}
+	rules, err := query.ParseRules(schema, w.config.Rules)
+	if err != nil {
+		return nil, fmt.Errorf("the rules no longer fit the schema: %w", err)
+	}
+	p := &policy{schema: schema, rules: rules}
+	w.policy.Store(p)
+	return p, nil
+}
