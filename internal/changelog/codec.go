@@ -52,14 +52,8 @@ func parseTransactions(body []byte) ([]row.Transaction, error) {
 		}
 		all, body = append(all, t), body[end:]
 	}
-	// Postgres tells where a commit ends only when it does.
-	for i := len(all) - 1; i >= 0; i-- {
-		if all[i].More {
-			if i == len(all)-1 {
-				return nil, errDamaged
-			}
-			all[i].Version = all[i+1].Version
-		}
+	if len(all) > 0 && all[len(all)-1].More {
+		return nil, errDamaged
 	}
 	return all, nil
 }

@@ -136,6 +136,9 @@ func (l *Log) dial(name string) (*nats.Conn, error) {
 // Bus returns a connection on which nodes may find each other, under subjects that begin "levada.peer.".
 func (l *Log) Bus() *nats.Conn { return l.bulk }
 
+// Shared reports whether other processes can reach this log.
+func (l *Log) Shared() bool { return l.config.Server == nil || l.config.Server.nats.Addr() != nil }
+
 // Close ends the connection.
 func (l *Log) Close() {
 	l.live.Close()

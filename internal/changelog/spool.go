@@ -14,7 +14,7 @@ type spool struct {
 	file       *os.File
 	run, after uint64
 	parts      uint32
-	version    uint64 // known with the last part
+	ended      bool
 
 	unread []byte // of the part being read
 }
@@ -31,7 +31,7 @@ func newSpool(dir string, first *batch) (*spool, error) {
 // holds reports whether b is a part of the same commit, cut by the same tailer.
 func (s *spool) holds(b *batch) bool { return s != nil && b.run == s.run && b.after == s.after }
 
-func (s *spool) complete() bool { return s != nil && s.version != 0 }
+func (s *spool) complete() bool { return s != nil && s.ended }
 
 func (s *spool) add(b *batch) error {
 	if _, err := s.file.Write(b.encoded); err != nil {
@@ -40,7 +40,7 @@ func (s *spool) add(b *batch) error {
 	if s.parts++; b.more {
 		return nil
 	}
-	s.version = b.last
+	s.ended = true
 	_, err := s.file.Seek(0, io.SeekStart)
 	return err
 }
@@ -56,7 +56,6 @@ func (s *spool) next() (row.Transaction, int, error) {
 		return row.Transaction{}, 0, err
 	}
 	t, err := parseTransaction(encoded)
-	t.Version = s.version
 	return t, len(encoded), err
 }
 

@@ -7,8 +7,6 @@ import (
 )
 
 const (
-	// The stream serves only those who are far behind, so it is written in few, large messages.
-	storeGap   = 50 * time.Millisecond
 	retryPause = 200 * time.Millisecond
 	// The slot is confirmed only up to what has been in the stream for long enough to be on its disks.
 	confirmDelay = 2 * syncInterval
@@ -50,7 +48,7 @@ func (s *storer) run(ctx context.Context) error {
 		if failingSince.IsZero() {
 			failingSince = time.Now()
 		}
-		if time.Since(warned) > 10*time.Second {
+		if time.Since(warned) > warnEvery {
 			s.log.logger.Warn("cannot store batches; the slot holds them meanwhile", "error", err)
 			warned = time.Now()
 		}
@@ -91,7 +89,13 @@ func (s *storer) storeNext(ctx context.Context) error {
 	if s.sequence, err = s.log.store(ctx, s.epoch, s.sequence, end.version, message); err != nil {
 		return err
 	}
-	backlog := len(message) > maxBundle-maxBody || end.parts > 0
+	for len(message) > 0 {
+		var b batch
+		if b, message, err = parseBatch(message); err != nil {
+			return err
+		}
+		s.log.announce(&b)
+	}
 	s.place = end
 	if now := time.Now(); now.Sub(s.ripeningAt) >= confirmDelay {
 		if s.ripening > s.confirmed {
@@ -99,9 +103,6 @@ func (s *storer) storeNext(ctx context.Context) error {
 			s.confirm(s.confirmed)
 		}
 		s.ripening, s.ripeningAt = end.version, now
-	}
-	if !backlog && !sleep(ctx, storeGap) {
-		return ctx.Err()
 	}
 	return nil
 }

@@ -1,0 +1,208 @@
+// Package follow keeps a node's copy current, and gives its ticks to a Sink.
+//
+// It continues from the disk when it can. Otherwise it takes a checkpoint from another node, or a copy from Postgres.
+// A Sink sees a copy only after it has caught up, and only at versions that are commits. While Postgres or the log is
+// down, ticks merely stop. Run belongs to one goroutine; Behind, ReportDamage and Stats are for any.
+package follow
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/upstream"
+)
+
+const (
+	defaultLeastTick      = 5 * time.Millisecond
+	defaultCheckpointRate = 100 << 20
+
+	// The pause after a failure doubles between these, so that one which repeats cannot swamp Postgres with copies.
+	leastPause = 100 * time.Millisecond
+	mostPause  = 30 * time.Second
+)
+
+// Config is what a Follower needs.
+type Config struct {
+	Dir      string
+	Upstream *upstream.DB
+	Log      *changelog.Log
+
+	PeerListen     string      // where other nodes fetch checkpoints; none if empty
+	PeerAdvertise  string      // how they reach that, if not by this machine's own address
+	Secret         string      // the cluster secret
+	TLS            *tls.Config // for both ends of a transfer; nil for none
+	CheckpointRate int         // bytes a second given to another node, 100 MiB by default
+
+	LeastTick time.Duration // between the starts of two ticks, unless there is a backlog; 5 ms by default
+
+	Logger *slog.Logger
+}
+
+var (
+	// ErrWrongDatabase means that the data folder holds a copy of another database.
+	ErrWrongDatabase = errors.New("the data folder holds a copy of another database: " +
+		"correct --upstream or --data, or, if that database is gone for good, empty the folder")
+	// ErrNewEpoch is the reason for Sink.End when Postgres has begun another epoch.
+	ErrNewEpoch = errors.New("a new epoch has begun")
+)
+
+// Follower owns a data folder.
+type Follower struct {
+	config Config
+	logger *slog.Logger
+	copy   *store.Store
+	source *source // nil without PeerListen
+	clock  clock
+
+	mu        sync.Mutex
+	interrupt context.CancelCauseFunc // ends the run of ticks, if there is one
+
+	version, ticks, postgresCopies, checkpoints, gaps atomic.Int64
+}
+
+// Open locks the data folder and listens for other nodes.
+func Open(config Config) (*Follower, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.LeastTick = cmp.Or(config.LeastTick, defaultLeastTick)
+	config.CheckpointRate = cmp.Or(config.CheckpointRate, defaultCheckpointRate)
+	f := &Follower{config: config, logger: config.Logger, clock: clock{start: time.Now()}}
+	var err error
+	if f.copy, err = store.Open(config.Dir); err != nil {
+		return nil, err
+	}
+	if config.PeerListen != "" {
+		if f.source, err = startSource(config, f.copy); err != nil {
+			f.copy.Close()
+			return nil, err
+		}
+	}
+	return f, nil
+}
+
+// Close saves the copy and unlocks the folder. Run must have returned.
+func (f *Follower) Close() error {
+	if f.source != nil {
+		f.source.close()
+	}
+	return f.copy.Close()
+}
+
+// Behind returns the age of the copy's latest commit. In a quiet database that is up to one heartbeat.
+func (f *Follower) Behind() time.Duration { return f.clock.behind(time.Now()) }
+
+// ReportDamage takes the error of a failed read of the copy, which is then replaced. It does not wait.
+func (f *Follower) ReportDamage(err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.interrupt != nil {
+		f.interrupt(fmt.Errorf("%w: %w", store.ErrDamaged, err))
+	}
+}
+
+// Stats returns counters for the operator.
+func (f *Follower) Stats() map[string]int64 {
+	return map[string]int64{
+		"copy_version": f.version.Load(), "copy_ticks": f.ticks.Load(), "behind_ms": f.Behind().Milliseconds(),
+		"postgres_copies": f.postgresCopies.Load(), "checkpoints_taken": f.checkpoints.Load(), "log_gaps": f.gaps.Load(),
+	}
+}
+
+// Run feeds the sink until the context ends, and then ends its run of ticks and returns nil. It outlasts every
+// failure, and returns an error only if the folder, the log and the database do not belong together.
+func (f *Follower) Run(ctx context.Context, sink Sink) error {
+	var unfit error // what is wrong with the copy, though the store takes it for whole
+	for pause := leastPause; ; pause = min(2*pause, mostPause) {
+		current, err := f.awaitPostgres(ctx)
+		if ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		served, err := f.follow(ctx, current, &unfit, sink)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, changelog.ErrGap):
+			f.gaps.Add(1)
+			unfit = err
+		case errors.Is(err, store.ErrDamaged):
+			unfit = err
+		}
+		f.logger.Warn("stopped following the log; starting again", "reason", err)
+		if served > mostPause || errors.Is(err, ErrNewEpoch) {
+			pause = leastPause
+		}
+		if !sleep(ctx, pause) {
+			return nil
+		}
+	}
+}
+
+// follow makes one run of ticks, if it gets so far, and says how long that lasted and why it ended.
+func (f *Follower) follow(ctx context.Context, current *postgresState, unfit *error, sink Sink) (time.Duration, error) {
+	unlock := func() {}
+	if why := f.whyReplace(current, *unfit); why != nil {
+		f.logger.Info("this node needs a new copy", "reason", why)
+		var err error
+		if unlock, err = f.replace(ctx, current, why); err != nil {
+			return 0, err
+		}
+		*unfit = nil
+	}
+	defer unlock()
+
+	ctx, interrupt := context.WithCancelCause(ctx)
+	defer interrupt(nil)
+	t, err := f.startTicker(current)
+	if err != nil {
+		return 0, err
+	}
+	defer t.close()
+	first, err := t.catchUp(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if f.source != nil {
+		defer f.source.open(current.origin.Epoch.ID, current.secret, f.config.Secret)()
+	}
+	unlock() // those who waited for this copy can have it now
+
+	f.mu.Lock()
+	f.interrupt = interrupt
+	f.mu.Unlock()
+	began := time.Now()
+	sink.Begin(f.copy.Origin().Epoch, first)
+	err = t.feed(ctx, sink)
+	sink.End(err)
+	return time.Since(began), err
+}
+
+func (f *Follower) whyReplace(current *postgresState, unfit error) error {
+	if err := cmp.Or(f.copy.Err(), unfit); err != nil {
+		return err
+	}
+	if f.copy.Origin().Epoch.ID != current.origin.Epoch.ID {
+		return ErrNewEpoch
+	}
+	return nil
+}
+
+// sleep waits for about d, so that nodes do not act in step, and reports whether the context is still live.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d/2 + rand.N(d)):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

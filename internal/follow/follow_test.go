@@ -1,0 +1,155 @@
+package follow
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/localpg"
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+func TestAloneCopiesFollowsAndContinuesFromDisk(t *testing.T) {
+	t.Parallel()
+	w, dir := install(t, pgtest.Database(t)), t.TempDir()
+	w.write(5 * time.Millisecond)
+	n, stop := w.alone(dir)
+	n.awaitCount(1)
+	n.awaitCount(w.grow(1))
+	n.want(0, 1, 0)
+	stop()
+
+	missed := w.grow(20000)
+	n, _ = w.alone(dir)
+	if s := n.awaitCount(w.grow(1)); s.begunAt < missed {
+		t.Errorf("began with %d rows, though there were %d before it started", s.begunAt, missed)
+	}
+	n.want(0, 0, 0)
+}
+
+func TestPostgresRestartOnlyDelaysTicks(t *testing.T) {
+	t.Parallel()
+	postgres := pgtest.Server(t, localpg.Options{})
+	w := install(t, postgres.URL("postgres"))
+	n, _ := w.alone(t.TempDir())
+	n.awaitCount(1)
+	for _, stop := range []func(){postgres.Shutdown, postgres.Kill} {
+		n.awaitCount(w.grow(1))
+		stop()
+		await(t, "the node to know that it is behind", func() bool { return n.Behind() > time.Second })
+		must(t, postgres.Restart(t.Context()))
+		n.awaitCount(w.grow(1))
+		await(t, "the node to know that it is current", func() bool { return n.Behind() < time.Second })
+	}
+	n.want(0, 1, 0)
+}
+
+func TestLostSlotStartsANewEpoch(t *testing.T) {
+	w := newWorld(t, 1)
+	nodes := []*node{w.current(), w.current()}
+	before := nodes[0].state().epoch
+	w.tailers[0].kill()
+	await(t, "the slot to be free", func() bool {
+		return w.number(`select count(pg_drop_replication_slot(slot_name)) from pg_replication_slots
+			where database = current_database() and not active`) > 0
+	})
+	unlogged := w.grow(10)
+	w.addTailer()
+	for _, n := range nodes {
+		if s := n.awaitCount(unlogged); s.epoch == before || len(s.ends) != 1 || !errors.Is(s.ends[0], ErrNewEpoch) {
+			t.Errorf("in epoch %s after %s, having ended for %v", s.epoch, before, s.ends)
+		}
+	}
+	if copies := nodes[0].postgresCopies.Load() + nodes[1].postgresCopies.Load(); copies != 2 {
+		t.Errorf("%d copies from Postgres for two epochs", copies)
+	}
+}
+
+func TestStaleTailerCannotEndAnEpoch(t *testing.T) {
+	w := newWorld(t, 1)
+	bus := w.connect().Bus()
+	live, err := bus.SubscribeSync("levada.live")
+	must(t, err)
+	stale, err := live.NextMsg(time.Minute)
+	must(t, err)
+	must(t, live.Unsubscribe())
+	n := w.current()
+	pgtest.Exec(t, w.url, "alter table item add column extra int")
+	await(t, "the new epoch", func() bool { s := n.state(); return s.running && len(s.ends) == 1 })
+	for began := time.Now(); time.Since(began) < 2500*time.Millisecond; {
+		must(t, bus.Publish(stale.Subject, stale.Data))
+		n.awaitCount(w.grow(1))
+	}
+	n.want(1, 2, 0)
+}
+
+func TestWrongFolderDatabaseOrLogIsRefused(t *testing.T) {
+	w := newWorld(t, 1)
+	n, other := w.current(), install(t, pgtest.Database(t))
+	w.awaitConfirmed(n.state().version) // so the stream exists
+	if _, err := Open(Config{Dir: n.dir}); !errors.Is(err, store.ErrLocked) {
+		t.Errorf("a folder in use: %v", err)
+	}
+	n.stop()
+	astray := startNode(t, other.url, n.dir, w.connect())
+	if err := <-astray.done; !errors.Is(err, ErrWrongDatabase) {
+		t.Errorf("another database's folder: %v", err)
+	}
+	astray.stop()
+	if err := <-startNode(t, other.url, t.TempDir(), w.connect()).done; !errors.Is(err, changelog.ErrWrongLog) {
+		t.Errorf("a node on another database's log: %v", err)
+	}
+	err := changelog.RunTailer(t.Context(), changelog.TailerConfig{Log: w.connect(), Upstream: database(other.url)})
+	if !errors.Is(err, changelog.ErrWrongLog) {
+		t.Errorf("a tailer on another database's log: %v", err)
+	}
+	n = w.restart(n)
+	n.awaitCount(w.grow(1))
+	n.want(0, 0, 0)
+}
+
+func TestDamagedCopyIsReplacedByACheckpoint(t *testing.T) {
+	w := newWorld(t, 1)
+	w.write(5 * time.Millisecond)
+	source, n := w.current(), w.current()
+	n.ReportDamage(errors.New("a read failed"))
+	await(t, "a new run", func() bool { s := n.state(); return s.running && len(s.ends) == 1 })
+	n.awaitCount(w.grow(1))
+	n.want(1, 0, 2)
+
+	n.stop()
+	must(t, filepath.WalkDir(n.dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		return os.WriteFile(path, []byte("rubbish"), 0o600)
+	}))
+	n = w.restart(n)
+	n.awaitCount(w.grow(1))
+	n.want(0, 0, 1)
+	source.want(0, 1, 0)
+}
+
+func TestBehindIgnoresSkew(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, 0, time.Hour} {
+		now := time.Now()
+		c := &clock{start: now}
+		c.compare(now.Add(skew), now)
+		now = now.Add(time.Minute)
+		if age := c.reached(now.Add(skew-3*time.Second), now); age != 3*time.Second {
+			t.Errorf("skew %v: a commit of 3 s ago is %v old", skew, age)
+		}
+		if behind := c.behind(now.Add(time.Second)); behind != 4*time.Second {
+			t.Errorf("skew %v: a second later the copy is %v behind", skew, behind)
+		}
+		c.reached(now.Add(skew+time.Hour), now) // Postgres's clock was put forward
+		if behind := c.behind(now.Add(time.Second)); behind != time.Second {
+			t.Errorf("skew %v: a second after a step the copy is %v behind", skew, behind)
+		}
+	}
+}

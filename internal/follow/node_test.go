@@ -1,0 +1,165 @@
+package follow
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// node is a follower, and a sink that checks all that it is given. The table has a row for each number from 1 to the
+// one in row 0, so a commit that is lost, repeated or shown in part breaks the count.
+type node struct {
+	*Follower
+	t    *testing.T
+	dir  string
+	stop func()
+	done chan error
+
+	mu   sync.Mutex
+	seen seen
+}
+
+type seen struct {
+	running      bool
+	epoch        string
+	version      uint64
+	rows, count  int64
+	begunAt      int64 // the count at the last Begin
+	ends         []error
+	pieces       int
+	lastTick     time.Time
+	longestStall time.Duration
+	largestTick  int
+	waits        []time.Duration // from each commit that ended a tick to that tick
+}
+
+func startNode(t *testing.T, url, dir string, log *changelog.Log) *node {
+	t.Helper()
+	config := Config{
+		Dir: dir, Upstream: database(url), Log: log, Secret: clusterSecret, Logger: testLogger(t),
+	}
+	if log.Shared() {
+		config.PeerListen = "127.0.0.1:0"
+	}
+	f, err := Open(config)
+	must(t, err)
+	n := &node{Follower: f, t: t, dir: dir, done: make(chan error, 1)}
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { n.done <- f.Run(ctx, n) })
+	n.stop = sync.OnceFunc(func() {
+		cancel()
+		running.Wait()
+		must(t, f.Close())
+	})
+	t.Cleanup(n.stop)
+	return n
+}
+
+func testLogger(t *testing.T) *slog.Logger { return slog.New(slog.NewTextHandler(t.Output(), nil)) }
+
+func (n *node) Begin(epoch row.Epoch, first store.Tick) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	s := &n.seen
+	if s.running || first.More || len(first.Changes) > 0 || first.Time.IsZero() {
+		n.t.Errorf("a bad Begin: running %v, %+v", s.running, first)
+	}
+	if epoch.ID == s.epoch && first.Version < s.version {
+		n.t.Errorf("began again at %d, after %d", first.Version, s.version)
+	}
+	s.running, s.epoch, s.version, s.rows, s.lastTick = true, epoch.ID, first.Version, 0, time.Now()
+	reader := first.Snapshot.Reader()
+	cursor := reader.Scan(epoch.Schema.Table("item").Indexes[0], nil, []byte{0xff}, false)
+	for r, ok := cursor.Next(); ok; r, ok = cursor.Next() {
+		n.put(r.Row)
+	}
+	cursor.Close()
+	if err := reader.Close(); err != nil {
+		n.ReportDamage(err)
+	} else if s.begunAt = s.count; s.rows != s.count {
+		n.t.Errorf("began with %d rows and a count of %d", s.rows, s.count)
+	}
+	first.Snapshot.Release()
+}
+
+func (n *node) put(r row.Row) {
+	if r.Cell(0).Int() == 0 {
+		n.seen.count = r.Cell(1).Int()
+	} else {
+		n.seen.rows++
+	}
+}
+
+func (n *node) Tick(tick store.Tick) {
+	defer tick.Snapshot.Release()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	s, now := &n.seen, time.Now()
+	if !s.running || tick.Version <= s.version {
+		n.t.Errorf("a tick to %d after %d; running %v", tick.Version, s.version, s.running)
+	}
+	for _, change := range tick.Changes {
+		if change.Table.Name == "item" {
+			n.put(change.New.Row)
+		}
+	}
+	s.largestTick, s.longestStall = max(s.largestTick, len(tick.Changes)), max(s.longestStall, now.Sub(s.lastTick))
+	if s.lastTick = now; tick.More {
+		s.pieces++
+		return
+	}
+	if s.version, s.waits = tick.Version, append(s.waits, now.Sub(tick.Time)); s.rows != s.count {
+		n.t.Errorf("%d rows and a count of %d at version %d", s.rows, s.count, s.version)
+	}
+}
+
+func (n *node) End(reason error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.seen.running, n.seen.ends = false, append(n.seen.ends, reason)
+}
+
+func (n *node) state() seen {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.seen
+}
+
+// awaitCount waits until the node shows at least so many rows.
+func (n *node) awaitCount(count int64) seen {
+	n.t.Helper()
+	await(n.t, "a node to be current", func() bool { s := n.state(); return s.running && s.count >= count })
+	return n.state()
+}
+
+// want checks how often the node ended a run of ticks, copied from Postgres and took a checkpoint.
+func (n *node) want(ends int, copies, checkpoints int64) {
+	n.t.Helper()
+	if s := n.state(); len(s.ends) != ends || n.postgresCopies.Load() != copies || n.checkpoints.Load() != checkpoints {
+		n.t.Errorf("ended for %v, and made %d copies and took %d checkpoints; want %d, %d and %d",
+			s.ends, n.postgresCopies.Load(), n.checkpoints.Load(), ends, copies, checkpoints)
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func await(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}

@@ -1,0 +1,130 @@
+package follow
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"time"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/upstream"
+)
+
+const (
+	askTimeout     = 5 * time.Second
+	maxCopyWorkers = 8
+)
+
+// postgresState is what Postgres says that a copy should be of.
+type postgresState struct {
+	origin store.Origin
+	secret []byte
+}
+
+// retry asks Postgres until it answers.
+func (f *Follower) retry(ctx context.Context, ask func(context.Context) error) error {
+	logged := time.Now()
+	for pause := leastPause / 2; ; pause = min(2*pause, time.Second) {
+		attempt, cancel := context.WithTimeout(ctx, askTimeout)
+		err := ask(attempt)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if time.Since(logged) > progressEvery {
+			f.logger.Warn("waiting for Postgres", "error", err)
+			logged = time.Now()
+		}
+		if !sleep(ctx, pause) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// awaitPostgres returns the current epoch, once it has made sure that the data folder and the log are this database's.
+func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
+	db, ours := f.config.Upstream, f.copy.Origin()
+	var identity upstream.Identity
+	err := f.retry(ctx, func(ctx context.Context) (err error) {
+		identity, err = db.Identity(ctx)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if ours.Database != "" && ours.Database != identity.Database {
+		return nil, fmt.Errorf("%s: %w", f.config.Dir, ErrWrongDatabase)
+	}
+	if err := f.config.Log.Check(ctx, identity.Database); err != nil {
+		return nil, err
+	}
+	current := &postgresState{origin: store.Origin{Database: identity.Database}, secret: identity.Secret}
+	return current, f.retry(ctx, func(ctx context.Context) (err error) {
+		current.origin.Epoch, err = db.CurrentEpoch(ctx)
+		if err == nil && current.origin.Epoch.ID == ours.Epoch.ID { // Postgres may have been put back to before our copy
+			err = db.CheckVersion(ctx, ours.Epoch.ID, f.copy.Version())
+		}
+		return err
+	})
+}
+
+// superseded reports whether Postgres says that another epoch is now the current one.
+func (f *Follower) superseded(ctx context.Context, epoch string) bool {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	current, err := f.config.Upstream.CurrentEpoch(ctx)
+	return err == nil && current.ID != epoch
+}
+
+// present returns a position that no commit so far is past, and compares the clocks.
+func (f *Follower) present(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	position, theirs, err := f.config.Upstream.Now(ctx)
+	if err == nil {
+		f.clock.compare(theirs, time.Now())
+	}
+	return position, err
+}
+
+// copyPostgres replaces the copy by a snapshot, whose version is not a commit.
+func (f *Follower) copyPostgres(ctx context.Context, current *postgresState) error {
+	var loader *store.Loader
+	sinks := make([]*store.Sink, min(runtime.GOMAXPROCS(0), maxCopyWorkers))
+	began, logged, rows := time.Now(), time.Now(), int64(0)
+	f.logger.Info("copying from Postgres, once the transactions now open there have ended")
+	_, err := f.config.Upstream.Copy(ctx, current.origin.Epoch, upstream.CopyOptions{
+		Workers: len(sinks),
+		Begin: func(version uint64) (err error) {
+			loader, err = f.copy.Load(current.origin, version)
+			for i := 0; i < len(sinks) && err == nil; i++ {
+				sinks[i] = loader.Sink()
+			}
+			return err
+		},
+		Sink: func(worker int, t *row.Table, r row.Row) error { return sinks[worker].Add(t, r) },
+		Progress: func(p upstream.Progress) {
+			if rows = p.Rows; time.Since(logged) > progressEvery {
+				f.logger.Info("copying from Postgres", "rows", rows, "percent", 100*p.Bytes/max(p.TotalBytes, 1))
+				logged = time.Now()
+			}
+		},
+	})
+	if loader != nil {
+		defer loader.Abort()
+	}
+	for i := 0; i < len(sinks) && err == nil; i++ {
+		err = sinks[i].Close()
+	}
+	if err == nil {
+		f.logger.Info("building the copy's indexes", "rows", rows)
+		err = loader.Commit(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("copying from Postgres: %w", err)
+	}
+	f.postgresCopies.Add(1)
+	f.logger.Info("copied from Postgres", "rows", rows, "took", time.Since(began).Round(time.Millisecond))
+	return nil
+}

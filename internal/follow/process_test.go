@@ -1,0 +1,111 @@
+package follow
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+)
+
+// Log servers and tailers are this test program run again, so that they can really be killed and frozen.
+const roleVariable = "LEVADA_TEST_ROLE"
+
+type role struct {
+	Server        *changelog.ServerConfig
+	Upstream, Log string // for a tailer
+}
+
+func TestMain(m *testing.M) {
+	if text := os.Getenv(roleVariable); text != "" {
+		go func() { io.Copy(io.Discard, os.Stdin); os.Exit(0) }() // the test is gone
+		fmt.Fprintln(os.Stderr, play(text))
+		os.Exit(1)
+	}
+	flag.Set("test.parallel", "6") // these tests mostly wait, however few cores there are
+	pgtest.Main(m)
+}
+
+func play(text string) error {
+	var r role
+	if err := json.Unmarshal([]byte(text), &r); err != nil {
+		return err
+	}
+	if r.Server != nil {
+		if _, err := changelog.StartServer(*r.Server); err != nil {
+			return err
+		}
+		select {}
+	}
+	log, err := changelog.Connect(changelog.Config{URLs: r.Log, Secret: clusterSecret})
+	if err != nil {
+		return err
+	}
+	return changelog.RunTailer(context.Background(), changelog.TailerConfig{Log: log, Upstream: database(r.Upstream)})
+}
+
+type process struct {
+	t    *testing.T
+	role role
+	cmd  *exec.Cmd
+}
+
+func startProcess(t *testing.T, r role) *process {
+	p := &process{t: t, role: r}
+	p.start()
+	t.Cleanup(p.kill)
+	return p
+}
+
+func (p *process) start() {
+	text, err := json.Marshal(p.role)
+	must(p.t, err)
+	p.cmd = exec.Command(os.Args[0])
+	p.cmd.Env, p.cmd.Stderr = append(os.Environ(), roleVariable+"="+string(text)), p.t.Output()
+	_, err = p.cmd.StdinPipe()
+	must(p.t, err)
+	must(p.t, p.cmd.Start())
+}
+
+func (p *process) signal(s syscall.Signal) { must(p.t, p.cmd.Process.Signal(s)) }
+
+func (p *process) kill() {
+	p.cmd.Process.Kill()
+	p.cmd.Wait()
+}
+
+// freeAddress picks a port below those that the kernel gives out, so that none takes it while its server is down.
+func freeAddress() string {
+	for {
+		if l, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", 10000+rand.IntN(5000))); err == nil {
+			defer l.Close()
+			return l.Addr().String()
+		}
+	}
+}
+
+// startLogServers starts one server or a cluster, and returns their URLs too.
+func startLogServers(t *testing.T, n int) (servers []*process, urls string) {
+	var routes, addresses []string
+	for range n {
+		routes, addresses = append(routes, freeAddress()), append(addresses, freeAddress())
+	}
+	for i := range n {
+		config := changelog.ServerConfig{Dir: t.TempDir(), Listen: addresses[i], Secret: clusterSecret}
+		if n > 1 {
+			config.Name, config.RouteListen, config.Routes = fmt.Sprint("log", i), routes[i], routes
+		}
+		servers = append(servers, startProcess(t, role{Server: &config}))
+	}
+	return servers, "nats://" + strings.Join(addresses, ",nats://")
+}

@@ -1,0 +1,192 @@
+package follow
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nats-io/nats.go"
+
+	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+const (
+	quickAsk   = 150 * time.Millisecond // to wait for offers,
+	patientAsk = time.Second            // and before troubling Postgres
+	askPause   = 400 * time.Millisecond
+	maxOffers  = 32
+	maxTries   = 2 // for each source
+)
+
+var errBusy = errors.New("the source is busy")
+
+// replacement is one search for a new copy.
+type replacement struct {
+	*Follower
+	current  *postgresState
+	useless  uint64 // the log does not continue from this version, or any before
+	failures map[string]int
+}
+
+// replace gets a new copy: from another node if one has it, and otherwise from Postgres, but only one node at a time.
+// That node holds the others back until unlock, which may be called more than once.
+func (f *Follower) replace(ctx context.Context, current *postgresState, why error) (unlock func(), _ error) {
+	if !f.config.Log.Shared() {
+		return func() {}, f.copyPostgres(ctx, current)
+	}
+	r := &replacement{Follower: f, current: current, failures: map[string]int{}}
+	if errors.Is(why, changelog.ErrGap) && f.copy.Origin().Epoch.ID == current.origin.Epoch.ID {
+		r.useless = f.copy.Version()
+	}
+	for logged := time.Now(); ; {
+		offers, err := r.ask(ctx, quickAsk)
+		switch {
+		case err != nil:
+		case len(offers) == 0:
+			if unlock, err := r.copyInTurn(ctx); unlock != nil || err != nil {
+				return unlock, err
+			}
+		case r.fetchAny(ctx, offers):
+			return func() {}, nil
+		}
+		if time.Since(logged) > 2*progressEvery {
+			f.logger.Info("waiting for another node's copy", "busy", len(offers), "log_reachable", err == nil)
+			logged = time.Now()
+			if f.superseded(ctx, current.origin.Epoch.ID) {
+				return nil, ErrNewEpoch
+			}
+		}
+		if !sleep(ctx, askPause) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// copyInTurn returns a nil function and no error if it is not this node's turn, or another has the copy by now.
+func (r *replacement) copyInTurn(ctx context.Context) (unlock func(), _ error) {
+	unlock, err := r.config.Upstream.TryLockCopy(ctx)
+	if err != nil {
+		r.logger.Debug("no turn to copy from Postgres", "reason", err)
+		return nil, nil
+	}
+	if offers, err := r.ask(ctx, patientAsk); err != nil || len(offers) > 0 {
+		unlock()
+		return nil, nil
+	}
+	if err := r.copyPostgres(ctx, r.current); err != nil {
+		unlock()
+		return nil, err
+	}
+	return sync.OnceFunc(unlock), nil
+}
+
+// ask returns the offers that could help, in random order.
+func (r *replacement) ask(ctx context.Context, patience time.Duration) ([]offer, error) {
+	bus := r.config.Log.Bus()
+	answers, err := bus.SubscribeSync(bus.NewInbox())
+	if err != nil {
+		return nil, err
+	}
+	defer answers.Unsubscribe()
+	if err := bus.PublishRequest(offersSubject, answers.Subject, []byte(r.current.origin.Epoch.ID)); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var offers []offer
+	for len(offers) < maxOffers {
+		answer, err := answers.NextMsgWithContext(ctx)
+		if err != nil {
+			break
+		}
+		var o offer
+		if json.Unmarshal(answer.Data, &o) == nil && o.Version > r.useless && r.failures[o.URL] < maxTries {
+			offers = append(offers, o)
+		}
+	}
+	if len(offers) == 0 && !bus.IsConnected() {
+		return nil, nats.ErrDisconnected
+	}
+	rand.Shuffle(len(offers), func(i, j int) { offers[i], offers[j] = offers[j], offers[i] })
+	return offers, nil
+}
+
+func (r *replacement) fetchAny(ctx context.Context, offers []offer) bool {
+	for _, o := range slices.DeleteFunc(offers, func(o offer) bool { return o.Busy }) {
+		began := time.Now()
+		err := r.fetch(ctx, o)
+		if err == nil {
+			r.checkpoints.Add(1)
+			r.logger.Info("took a checkpoint", "from", o.URL, "version", r.copy.Version(), "took", time.Since(began))
+			return true
+		}
+		if !errors.Is(err, errBusy) && ctx.Err() == nil {
+			r.failures[o.URL]++
+			r.logger.Warn("could not take a checkpoint; check that node's --peer-advertise", "from", o.URL, "error", err)
+		}
+	}
+	return false
+}
+
+func (r *replacement) fetch(ctx context.Context, o offer) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stall := time.AfterFunc(stallTimeout, func() { cancel(errors.New("the source has stalled")) })
+	defer stall.Stop()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, o.URL+"/checkpoint", nil)
+	if err != nil {
+		return err
+	}
+	if r.config.TLS != nil && request.URL.Scheme != "https" {
+		return errors.New("it does not use TLS")
+	}
+	request.Header.Set("Authorization", credential(r.current.secret, r.config.Secret, o.Nonce))
+	transport := &http.Transport{TLSClientConfig: r.config.TLS.Clone(), DisableKeepAlives: true, DisableCompression: true}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusServiceUnavailable {
+		return errBusy
+	} else if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("it answered %s", response.Status)
+	}
+	body := &watchedReader{from: response.Body, stall: stall, logged: time.Now(), progress: func(bytes int64) {
+		r.logger.Info("taking a checkpoint", "from", o.URL, "mib", bytes>>20)
+	}}
+	return r.copy.Restore(body, func(origin store.Origin, version uint64) error {
+		if want := r.current.origin; origin.Database != want.Database || origin.Epoch.ID != want.Epoch.ID {
+			return errors.New("it is of another epoch")
+		}
+		return nil
+	})
+}
+
+// watchedReader runs a timer while it waits for bytes, and reports how many have come.
+type watchedReader struct {
+	from     io.Reader
+	stall    *time.Timer
+	progress func(bytes int64)
+	bytes    int64
+	logged   time.Time
+}
+
+func (w *watchedReader) Read(p []byte) (int, error) {
+	w.stall.Reset(stallTimeout)
+	n, err := w.from.Read(p)
+	w.stall.Stop()
+	if w.bytes += int64(n); time.Since(w.logged) > progressEvery {
+		w.progress(w.bytes)
+		w.logged = time.Now()
+	}
+	return n, err
+}

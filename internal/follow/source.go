@@ -1,0 +1,201 @@
+package follow
+
+import (
+	"cmp"
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nats-io/nats.go"
+	"golang.org/x/time/rate"
+
+	"github.com/levada-sync/levada/internal/store"
+)
+
+const (
+	offersSubject = "levada.peer.checkpoints"
+
+	// A source serves one node at a time: that one is done soonest, and is then a source itself.
+	maxTransfers = 1
+	chunkSize    = 256 << 10
+	stallTimeout = 15 * time.Second // of a transfer that moves nothing
+)
+
+// offer is a node's answer to the question of who has a copy of an epoch.
+type offer struct {
+	URL     string `json:"url"`
+	Nonce   string `json:"nonce"` // to be signed by whoever fetches
+	Version uint64 `json:"version"`
+	Busy    bool   `json:"busy,omitempty"`
+}
+
+// source gives checkpoints to other nodes, while this one has a copy that follows the log.
+type source struct {
+	copy     *store.Store
+	logger   *slog.Logger
+	url      string
+	nonce    string
+	limiter  *rate.Limiter
+	slots    chan struct{}
+	server   *http.Server
+	question *nats.Subscription
+
+	mu       sync.Mutex
+	offering *offering // nil while there is nothing to offer
+}
+
+// offering is a time during which the copy stays the same one.
+type offering struct {
+	ctx        context.Context
+	epoch      string
+	credential string
+	transfers  sync.WaitGroup
+}
+
+func credential(secret []byte, clusterSecret, nonce string) string {
+	mac := hmac.New(sha256.New, secret)
+	fmt.Fprintf(mac, "levada checkpoint %s %s", nonce, clusterSecret)
+	return "Bearer " + hex.EncodeToString(mac.Sum(nil))
+}
+
+func startSource(config Config, from *store.Store) (*source, error) {
+	listener, err := net.Listen("tcp", config.PeerListen)
+	if err != nil {
+		return nil, fmt.Errorf("--peer-listen: %w", err)
+	}
+	s := &source{
+		copy: from, logger: config.Logger, nonce: rand.Text(), slots: make(chan struct{}, maxTransfers),
+		url:     "http://" + cmp.Or(config.PeerAdvertise, reachable(listener.Addr().(*net.TCPAddr), config.Log.Bus())),
+		limiter: rate.NewLimiter(rate.Limit(config.CheckpointRate), chunkSize),
+	}
+	if config.TLS != nil {
+		listener, s.url = tls.NewListener(listener, config.TLS), "https"+s.url[len("http"):]
+	}
+	if s.question, err = config.Log.Bus().Subscribe(offersSubject, s.answer); err != nil {
+		listener.Close()
+		return nil, err
+	}
+	s.server = &http.Server{
+		Handler: s, ReadHeaderTimeout: stallTimeout, IdleTimeout: stallTimeout,
+		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+	}
+	go s.server.Serve(listener)
+	return s, nil
+}
+
+// reachable puts the address by which this machine reaches the log in place of "every address".
+func reachable(listening *net.TCPAddr, bus *nats.Conn) string {
+	host, _, err := net.SplitHostPort(bus.LocalAddr())
+	if !listening.IP.IsUnspecified() {
+		return listening.String()
+	}
+	if err != nil {
+		host, _ = os.Hostname()
+	}
+	return net.JoinHostPort(host, fmt.Sprint(listening.Port))
+}
+
+func (s *source) close() {
+	s.question.Unsubscribe()
+	s.server.Close()
+}
+
+// open offers the copy. The function that it returns stops that, and waits until no transfer reads the copy.
+func (s *source) open(epoch string, secret []byte, clusterSecret string) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	o := &offering{ctx: ctx, epoch: epoch, credential: credential(secret, clusterSecret, s.nonce)}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.offering = o
+	return func() {
+		s.mu.Lock()
+		s.offering = nil
+		s.mu.Unlock()
+		cancel()
+		o.transfers.Wait()
+	}
+}
+
+func (s *source) answer(question *nats.Msg) {
+	s.mu.Lock()
+	have := s.offering != nil && s.offering.epoch == string(question.Data)
+	s.mu.Unlock()
+	if have {
+		text, _ := json.Marshal(offer{s.url, s.nonce, s.copy.Version(), len(s.slots) == cap(s.slots)})
+		_ = question.Respond(text) // it will be asked again
+	}
+}
+
+func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	o, status := s.admit(r)
+	if o == nil {
+		http.Error(w, http.StatusText(status), status)
+		return
+	}
+	defer func() { <-s.slots; o.transfers.Done() }()
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	defer context.AfterFunc(o.ctx, cancel)()
+	control := http.NewResponseController(w)
+	defer context.AfterFunc(ctx, func() { control.SetWriteDeadline(time.Now()) })()
+
+	started := time.Now()
+	if err := s.copy.Checkpoint(ctx, &pacedWriter{ctx, w, control, s.limiter}); err != nil {
+		s.logger.Warn("a checkpoint for another node was cut short", "to", r.RemoteAddr, "error", err)
+		return
+	}
+	s.logger.Info("gave a checkpoint to another node", "to", r.RemoteAddr, "took", time.Since(started))
+}
+
+func (s *source) admit(r *http.Request) (*offering, int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.offering == nil {
+		return nil, http.StatusServiceUnavailable
+	}
+	if !hmac.Equal([]byte(r.Header.Get("Authorization")), []byte(s.offering.credential)) {
+		return nil, http.StatusUnauthorized
+	}
+	select {
+	case s.slots <- struct{}{}:
+		s.offering.transfers.Add(1)
+		return s.offering, http.StatusOK
+	default:
+		return nil, http.StatusServiceUnavailable
+	}
+}
+
+// pacedWriter leaves most of the source's disk and network to its clients, and gives up on a receiver that stalls.
+type pacedWriter struct {
+	ctx     context.Context
+	to      io.Writer
+	control *http.ResponseController
+	limiter *rate.Limiter
+}
+
+func (w *pacedWriter) Write(p []byte) (written int, _ error) {
+	for chunk := range slices.Chunk(p, chunkSize) {
+		w.control.SetWriteDeadline(time.Now().Add(stallTimeout))
+		if err := w.limiter.WaitN(w.ctx, len(chunk)); err != nil {
+			return written, err
+		}
+		n, err := w.to.Write(chunk)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}

@@ -1,0 +1,125 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+const (
+	caughtUp      = time.Second // a round of catching up that takes less leaves the copy current
+	progressEvery = 5 * time.Second
+
+	// A commit older than suspectAge may only look so because a clock was set, so the clocks are compared again.
+	suspectAge   = time.Second
+	compareEvery = 30 * time.Second
+)
+
+// ticker applies one reader's transactions to the copy.
+type ticker struct {
+	*Follower
+	epoch    string
+	reader   *changelog.Reader
+	unsound  bool // the copy is inside a transaction, or failed to apply one
+	compared time.Time
+}
+
+func (f *Follower) startTicker(current *postgresState) (*ticker, error) {
+	epoch := current.origin.Epoch.ID
+	reader, err := f.config.Log.Read(epoch, f.copy.Version(), f.config.Dir)
+	return &ticker{Follower: f, epoch: epoch, reader: reader, compared: time.Now()}, err
+}
+
+// close needs every snapshot to have been released.
+func (t *ticker) close() {
+	t.reader.Close()
+	if t.unsound && t.copy.State() == store.Whole {
+		if err := t.copy.Rollback(); err != nil {
+			t.logger.Warn("cannot drop an unfinished transaction from the copy", "error", err)
+		}
+	}
+}
+
+// next waits for transactions and applies them. It also returns when it began to apply them.
+func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
+	transactions, err := t.reader.Next(ctx)
+	for errors.Is(err, changelog.ErrOtherEpoch) {
+		// Only Postgres knows which epoch is current: the other may be a stale tailer's.
+		if t.superseded(ctx, t.epoch) {
+			return store.Tick{}, time.Time{}, ErrNewEpoch
+		}
+		transactions, err = t.reader.Next(ctx)
+	}
+	began := time.Now()
+	if err != nil {
+		return store.Tick{}, began, err
+	}
+	tick, err := t.copy.Apply(transactions)
+	t.unsound = err != nil || tick.More
+	return tick, began, err
+}
+
+// catchUp applies the log up to a commit that was made after the call, and returns the copy as it then stands.
+// While that leaves the copy behind, and it is gaining, it goes round again.
+func (t *ticker) catchUp(ctx context.Context) (store.Tick, error) {
+	logged := time.Now()
+	for before := time.Duration(1<<63 - 1); ; {
+		var target uint64
+		err := t.retry(ctx, func(ctx context.Context) (err error) {
+			target, err = t.present(ctx)
+			return err
+		})
+		if err != nil {
+			return store.Tick{}, err
+		}
+		began := time.Now()
+		var tick store.Tick
+		for tick.More || tick.Version < target {
+			if tick, _, err = t.next(ctx); err != nil {
+				return store.Tick{}, err
+			}
+			tick.Snapshot.Release()
+			if t.reached(tick); time.Since(logged) > progressEvery {
+				t.logger.Info("catching up", "behind", t.Behind().Round(time.Second))
+				logged = time.Now()
+			}
+		}
+		took := time.Since(began)
+		if took < caughtUp || took > before {
+			t.logger.Info("the copy is current", "epoch", t.epoch, "version", tick.Version)
+			return store.Tick{Version: tick.Version, Time: tick.Time, Snapshot: t.copy.Snapshot()}, nil
+		}
+		before = took
+	}
+}
+
+// feed gives the sink one tick for whatever has arrived, until something fails.
+func (t *ticker) feed(ctx context.Context, sink Sink) error {
+	for {
+		tick, began, err := t.next(ctx)
+		if err != nil {
+			return err
+		}
+		sink.Tick(tick)
+		t.ticks.Add(1)
+		if t.reached(tick) > suspectAge && began.Sub(t.compared) > compareEvery {
+			t.compared = began
+			go t.present(ctx)
+		}
+		if !tick.More {
+			time.Sleep(t.config.LeastTick - time.Since(began))
+		}
+	}
+}
+
+// reached returns the age of the tick's commit, if it has ended.
+func (t *ticker) reached(tick store.Tick) time.Duration {
+	if tick.More {
+		return 0
+	}
+	t.version.Store(int64(tick.Version))
+	return t.clock.reached(tick.Time, time.Now())
+}
