@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nats-io/nats.go"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -35,6 +36,11 @@ type publisher struct {
 func (l *Log) publish(ctx context.Context, r run, gap time.Duration) error {
 	p := &publisher{log: l, window: newWindow(), gap: gap}
 	p.packer = packer{epoch: r.epoch, run: rand.Uint64(), emit: p.emit, after: r.start, last: r.start}
+	recent, err := l.bulk.Subscribe(recentSubject+r.epoch, p.serveRecent)
+	if err != nil {
+		return err
+	}
+	defer recent.Unsubscribe()
 	defer p.flush()
 
 	s := &storer{log: l, database: r.database, epoch: r.epoch, window: p.window, confirm: r.confirm, confirmed: r.start}
@@ -77,8 +83,10 @@ func (p *publisher) flush() {
 	p.packer.flush()
 }
 
+// emit sends a batch beside the stream, not through it: its commits are already safe in Postgres.
 func (p *publisher) emit(b batch) {
 	p.window.add(b, time.Now())
+	p.log.announce(&b)
 }
 
 // announce sends a batch to every reader. Parts would flood them, so for a large commit it sends only an empty batch
@@ -92,4 +100,16 @@ func (l *Log) announce(b *batch) {
 		b.seal(nil)
 	}
 	_ = l.live.Publish(liveSubject, b.encoded) // readers fetch what they miss
+}
+
+func (p *publisher) serveRecent(request *nats.Msg) {
+	from, err := parsePlace(request.Data)
+	if err != nil {
+		return
+	}
+	reply := &nats.Msg{}
+	if reply.Data, _, err = p.window.following(from); err != nil {
+		reply.Header = nats.Header{forgottenHeader: {"true"}}
+	}
+	_ = request.RespondMsg(reply) // the reader asks again
 }

@@ -7,6 +7,8 @@ import (
 )
 
 const (
+	// The stream serves only those who are far behind, so it is written in few, large messages.
+	storeGap   = 50 * time.Millisecond
 	retryPause = 200 * time.Millisecond
 	// The slot is confirmed only up to what has been in the stream for long enough to be on its disks.
 	confirmDelay = 2 * syncInterval
@@ -89,13 +91,7 @@ func (s *storer) storeNext(ctx context.Context) error {
 	if s.sequence, err = s.log.store(ctx, s.epoch, s.sequence, end.version, message); err != nil {
 		return err
 	}
-	for len(message) > 0 {
-		var b batch
-		if b, message, err = parseBatch(message); err != nil {
-			return err
-		}
-		s.log.announce(&b)
-	}
+	backlog := len(message) > maxBundle-maxBody || end.parts > 0
 	s.place = end
 	if now := time.Now(); now.Sub(s.ripeningAt) >= confirmDelay {
 		if s.ripening > s.confirmed {
@@ -103,6 +99,9 @@ func (s *storer) storeNext(ctx context.Context) error {
 			s.confirm(s.confirmed)
 		}
 		s.ripening, s.ripeningAt = end.version, now
+	}
+	if !backlog && !sleep(ctx, storeGap) {
+		return ctx.Err()
 	}
 	return nil
 }

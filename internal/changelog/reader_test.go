@@ -1,0 +1,309 @@
+package changelog
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+var quiet = slog.New(slog.DiscardHandler)
+
+func startServer(t *testing.T, config ServerConfig) *Server {
+	t.Helper()
+	config.Dir, config.Logger = t.TempDir(), quiet
+	server, err := StartServer(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(server.Close)
+	return server
+}
+
+func connect(t *testing.T, config Config) *Log {
+	t.Helper()
+	config.Logger = quiet
+	l, err := Connect(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(l.Close)
+	return l
+}
+
+func embedded(t *testing.T) *Log {
+	t.Parallel()
+	return connect(t, Config{Server: startServer(t, ServerConfig{})})
+}
+
+// script is a run whose commits the test chooses.
+type script struct {
+	commits   chan row.Transaction
+	confirmed atomic.Uint64
+	stop      func()
+}
+
+func startScript(t *testing.T, l *Log, epoch string, start uint64, gap time.Duration) *script {
+	s := &script{commits: make(chan row.Transaction)}
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	next := func(ctx context.Context) (row.Transaction, error) {
+		select {
+		case t := <-s.commits:
+			return t, nil
+		case <-ctx.Done():
+			return row.Transaction{}, ctx.Err()
+		}
+	}
+	running.Go(func() {
+		err := l.publish(ctx, run{database: "db", epoch: epoch, start: start, next: next, confirm: s.confirmed.Store}, gap)
+		if ctx.Err() == nil {
+			t.Errorf("the run ended: %v", err)
+		}
+	})
+	s.stop = func() { cancel(); running.Wait() }
+	t.Cleanup(s.stop)
+	return s
+}
+
+func (s *script) send(history ...row.Transaction) {
+	for _, t := range history {
+		s.commits <- t
+	}
+}
+
+func await(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+func awaitStored(t *testing.T, l *Log, version uint64) {
+	t.Helper()
+	await(t, "the stream", func() bool {
+		head, err := l.head(t.Context(), "e")
+		return err == nil && head.last >= version
+	})
+}
+
+func newReader(t *testing.T, l *Log, version uint64) *Reader {
+	r, err := l.Read("e", version, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(r.Close)
+	return r
+}
+
+func readThrough(t *testing.T, r *Reader, version uint64) (all []row.Transaction, _ error) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for len(all) == 0 || all[len(all)-1].More || all[len(all)-1].Version < version {
+		taken, err := r.Next(ctx)
+		if err != nil {
+			return all, err
+		}
+		all = append(all, taken...)
+	}
+	return all, nil
+}
+
+func wantRead(t *testing.T, r *Reader, want ...row.Transaction) {
+	t.Helper()
+	got, err := readThrough(t, r, want[len(want)-1].Version)
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantSame(t, got, want)
+}
+
+func after(history []row.Transaction, version uint64) []row.Transaction {
+	return slices.DeleteFunc(slices.Clone(history), func(t row.Transaction) bool { return t.Version <= version })
+}
+
+func TestReadingFromAnyVersionLiveFromMemoryAndFromTheStream(t *testing.T) {
+	l := embedded(t)
+	history := randomHistory(rand.New(rand.NewPCG(1, 1)))
+	live, s := newReader(t, l, 1), startScript(t, l, "e", 1, time.Millisecond)
+	go s.send(history...)
+	wantRead(t, live, history...)
+	everyStart := func() {
+		for version := uint64(5); version < 300; version += 5 {
+			wantRead(t, newReader(t, l, version), after(history, version)...)
+		}
+	}
+	everyStart()
+	awaitStored(t, l, 300)
+	s.stop()
+	everyStart()
+}
+
+func TestQuietCommitGoesAtOnceAndThoseBehindItWait(t *testing.T) {
+	l := embedded(t)
+	r, s := newReader(t, l, 1), startScript(t, l, "e", 1, time.Hour)
+	s.send(commit(10, 1), commit(20, 1), commit(30, 1))
+	wantRead(t, r, commit(10, 1))
+	awaitStored(t, l, 10)
+	if head, _ := l.head(t.Context(), "e"); head.last != 10 {
+		t.Fatalf("published through %d within the gap", head.last)
+	}
+}
+
+func TestReaderThatOverflowsFetchesWhatItDropped(t *testing.T) {
+	l := embedded(t)
+	r, s := newReader(t, l, 1), startScript(t, l, "e", 1, 0)
+	var history []row.Transaction
+	for i := range uint64(3 * maxLive) {
+		history = append(history, commit(10+i, 10))
+	}
+	s.send(history...)
+	await(t, "dropped batches", func() bool { n, _ := r.subscription.Dropped(); return n > 0 })
+	wantRead(t, r, history...)
+}
+
+// The first tailer dies inside a commit. The second starts from further back, and cuts that commit differently.
+func TestCutTransactionLeavesNothingBehind(t *testing.T) {
+	l := embedded(t)
+	r, first := newReader(t, l, 1), startScript(t, l, "e", 1, 0)
+	first.send(commit(10, 1))
+	first.send(pieces(20, 5, maxBody)[:4]...)
+	wantRead(t, r, commit(10, 1))
+	await(t, "the reader to hold parts", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		if taken, _ := r.Next(ctx); len(taken) > 0 {
+			t.Fatal("handed on a piece of a commit that has not ended")
+		}
+		return r.chain.spool != nil
+	})
+	first.stop()
+
+	history := append([]row.Transaction{commit(10, 1)}, pieces(20, 3, 2*maxBody)...)
+	second := startScript(t, l, "e", 1, 0)
+	second.send(history...)
+	wantRead(t, r, history[1:]...)
+	awaitStored(t, l, 20)
+	second.stop()
+	wantRead(t, newReader(t, l, 1), history...)
+}
+
+func TestTwoTailersAtOnceKeepTheStreamInOrder(t *testing.T) {
+	l := embedded(t)
+	var history []row.Transaction
+	for i := range uint64(300) {
+		history = append(history, commit(10+i, 10))
+	}
+	r, one, two := newReader(t, l, 1), startScript(t, l, "e", 1, 0), startScript(t, l, "e", 1, time.Millisecond)
+	for i := 0; i < len(history); i += 50 {
+		one.send(history[i : i+50]...)
+		two.send(history[max(0, i-20) : i+30]...)
+		awaitStored(t, l, history[i+49].Version)
+	}
+	wantRead(t, r, history...)
+	one.stop()
+	two.stop()
+	for m, last := (stored{}), uint64(0); last < 309; last = m.last {
+		if m, _ = l.from(t.Context(), "e", m.sequence+1); m.last <= last {
+			t.Fatalf("message %d ends at %d, after one that ends at %d", m.sequence, m.last, last)
+		}
+	}
+	wantRead(t, newReader(t, l, 1), history...)
+}
+
+func TestDeletedStreamIsMadeAgainFromMemory(t *testing.T) {
+	l := embedded(t)
+	s := startScript(t, l, "e", 1, 0)
+	s.send(commit(10, 1))
+	awaitStored(t, l, 10)
+	if err := l.jetStream.DeleteStream(t.Context(), streamName); err != nil {
+		t.Fatal(err)
+	}
+	s.send(commit(20, 1))
+	awaitStored(t, l, 20)
+	s.stop()
+	wantRead(t, newReader(t, l, 1), commit(10, 1), commit(20, 1))
+}
+
+func TestReaderStopsAtAGap(t *testing.T) {
+	l := embedded(t)
+	first := startScript(t, l, "e", 1, 0)
+	first.send(commit(10, 1))
+	awaitStored(t, l, 10)
+	first.stop()
+	startScript(t, l, "e", 20, 0).send(commit(30, 1))
+	got, err := readThrough(t, newReader(t, l, 1), 30)
+	if !errors.Is(err, ErrGap) {
+		t.Fatalf("got %v", err)
+	}
+	wantSame(t, got, []row.Transaction{commit(10, 1)})
+}
+
+func TestRetentionIsBounded(t *testing.T) {
+	t.Parallel()
+	l := connect(t, Config{Server: startServer(t, ServerConfig{}), MaxBytes: 2 << 20})
+	s := startScript(t, l, "e", 1, 0)
+	for version := range uint64(50) {
+		s.send(commit(10+version, 100<<10))
+	}
+	awaitStored(t, l, 59)
+	s.stop()
+	wantRead(t, newReader(t, l, 58), commit(59, 100<<10))
+	if got, err := readThrough(t, newReader(t, l, 1), 59); !errors.Is(err, ErrGap) || len(got) > 0 {
+		t.Fatalf("from before the retention: %d transactions, %v", len(got), err)
+	}
+}
+
+func TestSlotIsConfirmedOnlyBehindTheStream(t *testing.T) {
+	l := embedded(t)
+	s, version := startScript(t, l, "e", 1, 0), uint64(1)
+	beat := func() { version++; s.send(commit(version, 1)) }
+	await(t, "a confirmation", func() bool { beat(); return s.confirmed.Load() > 0 })
+
+	if err := l.config.Server.nats.DisableJetStream(); err != nil {
+		t.Fatal(err)
+	}
+	stored, r := version, newReader(t, l, version)
+	for began := time.Now(); time.Since(began) < 2*confirmDelay+time.Second; time.Sleep(50 * time.Millisecond) {
+		beat()
+		wantRead(t, r, commit(version, 1))
+	}
+	if s.confirmed.Load() > stored {
+		t.Fatalf("confirmed %d, but the stream has at most %d", s.confirmed.Load(), stored)
+	}
+}
+
+func TestOtherEpochIsReportedAndNotTaken(t *testing.T) {
+	l := embedded(t)
+	r := newReader(t, l, 1)
+	startScript(t, l, "other", 1, 0).send(commit(10, 7))
+	if got, err := readThrough(t, r, 10); !errors.Is(err, ErrOtherEpoch) || len(got) > 0 {
+		t.Fatalf("%d transactions, %v", len(got), err)
+	}
+	startScript(t, l, "e", 1, 0).send(commit(10, 1))
+	wantRead(t, r, commit(10, 1))
+}
+
+func TestLogOfAnotherDatabaseIsRefused(t *testing.T) {
+	l := embedded(t)
+	if err := l.Check(t.Context(), "other"); err != nil {
+		t.Fatalf("an empty log: %v", err)
+	}
+	startScript(t, l, "e", 1, 0).send(commit(10, 1))
+	awaitStored(t, l, 10)
+	if err := l.Check(t.Context(), "db"); err != nil {
+		t.Errorf("its own database: %v", err)
+	}
+	if err := l.Check(t.Context(), "other"); !errors.Is(err, ErrWrongLog) {
+		t.Errorf("another database: %v", err)
+	}
+}
