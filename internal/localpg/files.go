@@ -13,20 +13,20 @@ import (
 
 const nobody = 65534
 
-// FindBinaries returns the first folder that has initdb and postgres, of: $LEVADA_PG_BIN, those on the PATH, Debian's,
+// FindBinaries returns the first folder with Postgres 15 or later, of: $LEVADA_PG_BIN, those on the PATH, Debian's,
 // and .tools/postgres/bin in or above the working directory or the folder of this program.
 func FindBinaries() (string, error) {
 	if dir := os.Getenv("LEVADA_PG_BIN"); dir != "" {
-		if !hasBinaries(dir) {
-			return "", fmt.Errorf("LEVADA_PG_BIN is %s, which lacks initdb or postgres", dir)
+		if dir, _ = filepath.Abs(dir); !hasBinaries(dir) {
+			return "", fmt.Errorf("LEVADA_PG_BIN is %s, which lacks initdb and postgres of version 15 or later", dir)
 		}
-		return filepath.Abs(dir)
+		return dir, nil
 	}
 	debian, _ := filepath.Glob("/usr/lib/postgresql/[1-9][0-9]/bin")
 	slices.Reverse(debian)
 	candidates := slices.Concat(filepath.SplitList(os.Getenv("PATH")), debian, inCheckout("postgres"))
 	if i := slices.IndexFunc(candidates, hasBinaries); i >= 0 {
-		return filepath.Abs(candidates[i])
+		return candidates[i], nil
 	}
 	return "", errors.New("no Postgres binaries found: run scripts/postgres.sh, or set LEVADA_PG_BIN to their folder")
 }
@@ -43,9 +43,13 @@ func inCheckout(tool string) (dirs []string) {
 }
 
 func hasBinaries(dir string) bool {
-	_, noInitdb := os.Stat(filepath.Join(dir, "initdb"))
-	_, noPostgres := os.Stat(filepath.Join(dir, "postgres"))
-	return noInitdb == nil && noPostgres == nil
+	if _, err := os.Stat(filepath.Join(dir, "initdb")); err != nil || !filepath.IsAbs(dir) {
+		return false
+	}
+	var major int
+	output, _ := exec.Command(filepath.Join(dir, "postgres"), "--version").Output()
+	_, _ = fmt.Sscanf(string(output), "postgres (PostgreSQL) %d", &major)
+	return major >= 15
 }
 
 // prepare returns a Server whose folder and binaries its owner can reach.
@@ -56,6 +60,11 @@ func prepare(options Options) (s *Server, err error) {
 			return nil, err
 		}
 	}
+	program, err := filepath.EvalSymlinks(filepath.Join(options.Bin, "postgres"))
+	if err != nil {
+		return nil, err
+	}
+	options.Bin = filepath.Dir(program)
 	s = &Server{options: options}
 	if os.Geteuid() == 0 {
 		s.owner = &syscall.Credential{Uid: nobody, Gid: nobody}

@@ -47,3 +47,17 @@ func TestDataInAPrivateFolderSurvivesEveryKindOfStop(t *testing.T) {
 		t.Fatalf("%d rows, want 2", n)
 	}
 }
+
+func TestPromotedStandbyHasEverySynchronousCommit(t *testing.T) {
+	primary := pgtest.Server(t, localpg.Options{Settings: map[string]string{"synchronous_standby_names": "second"}})
+	standby := pgtest.Standby(t, primary, "second", localpg.Options{})
+	pgtest.Exec(t, primary.URL("postgres"), "create table t as select 1")
+	primary.Kill()
+	if err := standby.Promote(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	pgtest.Exec(t, standby.URL("postgres"), "insert into t values (2)")
+	if n := count(t, standby.URL("postgres")); n != 2 {
+		t.Fatalf("%d rows, want 2", n)
+	}
+}

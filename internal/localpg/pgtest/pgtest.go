@@ -86,6 +86,17 @@ func Server(t testing.TB, options localpg.Options) *localpg.Server {
 	return server
 }
 
+// Standby starts a standby of a server, for this test alone.
+func Standby(t testing.TB, of *localpg.Server, name string, options localpg.Options) *localpg.Server {
+	t.Helper()
+	standby, err := of.Standby(t.Context(), name, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = standby.Remove() })
+	return standby
+}
+
 // Connect returns a connection that is closed when the test ends.
 func Connect(t testing.TB, url string) *pgx.Conn {
 	t.Helper()

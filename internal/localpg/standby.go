@@ -1,0 +1,106 @@
+package localpg
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// Standby starts a physical standby of the running server, with its settings unless the options have others. The name
+// is the standby's in synchronous_standby_names, and that of its slot on the server.
+func (s *Server) Standby(ctx context.Context, name string, options Options) (*Server, error) {
+	settings := map[string]string{}
+	maps.Copy(settings, s.options.Settings)
+	delete(settings, "synchronous_standby_names") // once promoted, it must not wait for itself
+	settings["primary_conninfo"] = s.URL("postgres") + "&application_name=" + name
+	settings["primary_slot_name"] = name
+	settings["hot_standby_feedback"] = "on"
+	maps.Copy(settings, options.Settings)
+	options.Settings = settings
+	if options.Bin == "" {
+		options.Bin = s.options.Bin
+	}
+	standby, err := prepare(options)
+	if err != nil {
+		return nil, err
+	}
+	if err = s.backUp(ctx, name, standby); err == nil {
+		err = standby.launchFirst(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, standby.Stop())
+	}
+	return standby, nil
+}
+
+// backUp does the work of pg_basebackup, which not every installation has. The slot keeps the WAL that the standby needs.
+func (s *Server) backUp(ctx context.Context, slot string, to *Server) error {
+	conn, err := pgx.Connect(ctx, s.URL("postgres"))
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	_, err = conn.Exec(ctx, "select pg_create_physical_replication_slot($1, true), pg_backup_start('standby', true)", slot)
+	if err != nil {
+		return err
+	}
+	if err := to.copyData(s.DataDir()); err != nil {
+		return fmt.Errorf("copying the data for a standby: %w", err)
+	}
+	var label string
+	if err := conn.QueryRow(ctx, "select labelfile from pg_backup_stop(false)").Scan(&label); err != nil {
+		return err
+	}
+	return errors.Join(to.writeFile("backup_label", label), to.writeFile("standby.signal", ""))
+}
+
+func (s *Server) copyData(from string) error {
+	leftEmpty := []string{"pg_wal", "pg_replslot", "pg_dynshmem"}
+	leftOut := []string{"postmaster.pid", "postgresql.auto.conf"}
+	return fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
+		path := filepath.Join(s.DataDir(), name)
+		switch {
+		case err != nil || slices.Contains(leftOut, name):
+		case entry.IsDir():
+			err = errors.Join(os.Mkdir(path, 0o700), s.own(path))
+		default:
+			if err = copyFile(filepath.Join(from, name), path); err == nil {
+				err = s.own(path)
+			}
+		}
+		switch {
+		case errors.Is(err, fs.ErrNotExist): // the server removed it meanwhile, and so will the replay of its WAL
+			return nil
+		case err == nil && slices.Contains(leftEmpty, name):
+			return fs.SkipDir
+		}
+		return err
+	})
+}
+
+func copyFile(from, to string) error {
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(target, source)
+	return errors.Join(err, target.Close())
+}
+
+// Promote turns a standby into a primary on a new timeline, and returns once it takes writes.
+func (s *Server) Promote(ctx context.Context) error {
+	return s.Exec(ctx, "postgres", `do $$ begin assert pg_promote(true, 120), 'the promotion timed out'; end $$`)
+}
