@@ -1,0 +1,199 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+const ledgerName = "levada.ledger"
+
+// valueType is a Postgres type with domains resolved.
+type valueType struct {
+	Kind string // as docs/protocol.md names it
+	Name string // in pg_type
+	SQL  string // for a cast; it has no length or precision, so it never rounds
+	Elem *valueType
+}
+
+type column struct {
+	Name             string
+	Type             *valueType
+	Declared         string // the type as declared, which rounds as an insert does
+	NotNull          bool
+	Generated        bool
+	Identity         bool
+	DefaultCollation bool
+}
+
+func (c *column) sql() string { return pgx.Identifier{c.Name}.Sanitize() }
+
+type table struct {
+	Index    int    // in the catalog
+	Name     string // as the protocol names it
+	SQL      string
+	Columns  []*column
+	Key      []int
+	Own      bool // Levada's, not the app's
+	Rewrites bool // a trigger may change what a statement stores
+}
+
+func (t *table) position(name string) int {
+	return slices.IndexFunc(t.Columns, func(c *column) bool { return c.Name == name })
+}
+
+func (t *table) column(name string) (*column, error) {
+	if i := t.position(name); i >= 0 {
+		return t.Columns[i], nil
+	}
+	return nil, fmt.Errorf("table %s has no column %q", t.Name, name)
+}
+
+// describe names a row for a person.
+func (t *table) describe(key []string) string { return t.Name + "(" + strings.Join(key, ",") + ")" }
+
+// catalog is what the checker knows of the tables, taken from Postgres and not from a node.
+type catalog []*table
+
+func (c catalog) table(name string) (*table, error) {
+	for _, t := range c {
+		if t.Name == name {
+			return t, nil
+		}
+	}
+	return nil, fmt.Errorf("there is no table %q with a primary key", name)
+}
+
+// Records are left out: they are bulky, and are never in the log that nodes follow.
+const columnsSQL = `
+SELECT n.nspname, c.relname, a.attname, a.atttypid, format_type(a.atttypid, a.atttypmod), a.attnotnull,
+       a.attgenerated <> '', a.attidentity <> '', a.attcollation = 100,
+       coalesce(array_position(k.conkey, a.attnum), 0), cardinality(k.conkey),
+       EXISTS (SELECT FROM pg_trigger g WHERE g.tgrelid = c.oid AND NOT g.tgisinternal AND g.tgtype & 3 = 3)
+FROM pg_class c
+JOIN pg_namespace n ON n.oid = c.relnamespace
+JOIN pg_constraint k ON k.conrelid = c.oid AND k.contype = 'p'
+JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
+WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition AND c.relpersistence = 'p'
+  AND n.nspname NOT IN ('pg_catalog', 'information_schema') AND NOT (n.nspname = 'levada' AND c.relname ~ '^record')
+ORDER BY n.nspname, c.relname, a.attnum`
+
+func loadCatalog(ctx context.Context, conn *pgx.Conn) (catalog, error) {
+	types, err := loadTypes(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	var (
+		tables           catalog
+		schema, name     string
+		c                column
+		oid              uint32
+		keyPlace, keyLen int
+		rewrites         bool
+	)
+	rows, _ := conn.Query(ctx, columnsSQL)
+	_, err = pgx.ForEachRow(rows, []any{&schema, &name, &c.Name, &oid, &c.Declared, &c.NotNull,
+		&c.Generated, &c.Identity, &c.DefaultCollation, &keyPlace, &keyLen, &rewrites}, func() error {
+		quoted := pgx.Identifier{schema, name}.Sanitize()
+		if len(tables) == 0 || tables[len(tables)-1].SQL != quoted {
+			if schema != "public" {
+				name = schema + "." + name
+			}
+			tables = append(tables, &table{Index: len(tables), Name: name, SQL: quoted, Key: make([]int, keyLen),
+				Own: schema == "levada", Rewrites: rewrites})
+		}
+		t, added := tables[len(tables)-1], c
+		if keyPlace > 0 {
+			t.Key[keyPlace-1] = len(t.Columns)
+		}
+		added.Type = types.resolve(oid)
+		t.Columns = append(t.Columns, &added)
+		return nil
+	})
+	return tables, err
+}
+
+type pgType struct {
+	name, sql  string
+	enum       bool
+	base, elem uint32
+}
+
+type pgTypes map[uint32]pgType
+
+func loadTypes(ctx context.Context, conn *pgx.Conn) (pgTypes, error) {
+	types := pgTypes{}
+	var oid uint32
+	var t pgType
+	rows, _ := conn.Query(ctx, `SELECT oid, typname, format_type(oid, -1), typtype = 'e', typbasetype,
+		CASE WHEN typcategory = 'A' THEN typelem ELSE 0 END FROM pg_type`)
+	_, err := pgx.ForEachRow(rows, []any{&oid, &t.name, &t.sql, &t.enum, &t.base, &t.elem}, func() error {
+		types[oid] = t
+		return nil
+	})
+	return types, err
+}
+
+var kinds = map[string]string{
+	"bool": "bool", "int2": "int", "int4": "int", "int8": "int", "float4": "float", "float8": "float",
+	"numeric": "numeric", "uuid": "uuid", "date": "date", "time": "time", "timestamp": "timestamp",
+	"timestamptz": "timestamp", "json": "json", "jsonb": "json", "bytea": "bytes",
+}
+
+func (types pgTypes) resolve(oid uint32) *valueType {
+	t := types[oid]
+	resolved := &valueType{Kind: kinds[t.name], Name: t.name, SQL: t.sql}
+	switch {
+	case t.base != 0:
+		return types.resolve(t.base)
+	case t.elem != 0:
+		resolved.Kind, resolved.Elem = "array", types.resolve(t.elem)
+	case t.enum:
+		resolved.Kind = "enum"
+	case resolved.Kind == "":
+		resolved.Kind = "text"
+	}
+	return resolved
+}
+
+// sessionSettings make every connection print values alike, so that texts from two of them can be compared.
+var sessionSettings = map[string]string{
+	"application_name": "levada-check", "client_encoding": "UTF8", "DateStyle": "ISO, YMD", "TimeZone": "UTC",
+	"IntervalStyle": "postgres", "extra_float_digits": "1", "bytea_output": "hex", "search_path": "public",
+	"standard_conforming_strings": "on", "statement_timeout": "0", "jit": "off",
+}
+
+func connectionConfig(url string) (*pgx.ConnConfig, error) {
+	config, err := pgx.ParseConfig(url)
+	if err != nil {
+		return nil, err
+	}
+	for name, value := range sessionSettings {
+		config.RuntimeParams[name] = value
+	}
+	return config, nil
+}
+
+// connect opens a connection and runs some statements on it.
+func connect(ctx context.Context, url string, statements ...string) (*pgx.Conn, error) {
+	config, err := connectionConfig(url)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := pgx.ConnectConfig(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	for _, statement := range statements {
+		if _, err := conn.Exec(ctx, statement); err != nil {
+			conn.Close(ctx)
+			return nil, fmt.Errorf("%s: %w", statement, err)
+		}
+	}
+	return conn, nil
+}
+
+func quote(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }

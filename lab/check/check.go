@@ -1,0 +1,253 @@
+// Package check decides whether a run kept the promises of docs/promises.md. A Capture reads Postgres's history through
+// its own slot while the load runs. Run then follows each recorded client (see package history) by the protocol's rules,
+// replays the history into a second database, and asks SQL what each state should have been at its version.
+//
+// It is written from the documents alone, and imports nothing of the product but the frames of package protocol: it has
+// its own decoding of cells and its own translation of queries, so that a mistake in the engine cannot hide itself.
+//
+// A Capture's methods are for one goroutine. Run starts its own, and has ended them when it returns.
+package check
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"hash/fnv"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/levada-sync/levada/lab/history"
+)
+
+const (
+	defaultMaxStates = 20_000
+	maxWorkers       = 16
+)
+
+// Config says what Run checks.
+type Config struct {
+	Capture   string          // the folder of a finished Capture
+	Histories string          // a folder of histories
+	Rules     json.RawMessage // "rules" of workload.json
+
+	// Replay is the URL, for a superuser, of a database that holds the app's rows as they were when the capture started:
+	// a copy of the seeded one, or the run's own after Rewind. Run changes it, and leaves it at the last commit.
+	Replay string
+
+	MaxStates int    // how many states to compare with SQL, beside each client's last; by default 20,000
+	Seed      uint64 // draws the sample, if there are more
+	Workers   int    // connections that ask SQL; by default one for each core, up to 16
+}
+
+// checker is what is known of a run. All but findings and queries is fixed before clients are read.
+type checker struct {
+	config    Config
+	manifest  *manifest
+	rules     map[string]*condition
+	byteOrder bool
+	commits   []uint64
+	changes   []int // for each table
+	ledger    ledger
+	applied   map[uint64]uint64 // how many client writes each commit applied
+
+	queries  queries
+	findings findings
+}
+
+// Run checks a run. An error means that it could not; whether the run was right is the Result's Passed.
+func Run(ctx context.Context, config Config) (*Result, error) {
+	started := time.Now()
+	config.MaxStates = cmp.Or(config.MaxStates, defaultMaxStates)
+	config.Workers = cmp.Or(config.Workers, min(runtime.GOMAXPROCS(0), maxWorkers))
+	k := &checker{config: config, ledger: ledger{}, applied: map[uint64]uint64{}}
+	k.findings.result.ByPromise = map[Promise]int{}
+	var err error
+	if k.rules, err = parseRules(config.Rules); err != nil {
+		return nil, err
+	}
+	if err := k.readCapture(); err != nil {
+		return nil, err
+	}
+	states, writes, err := k.readClients(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := k.compare(ctx, states, writes); err != nil {
+		return nil, err
+	}
+	result := &k.findings.result
+	result.Commits, result.Gap, result.Seconds = len(k.commits), k.manifest.Gap, time.Since(started).Seconds()
+	slices.SortStableFunc(result.Violations, func(a, b Violation) int { return cmp.Compare(a.Version, b.Version) })
+	return result, nil
+}
+
+func (k *checker) readCapture() (err error) {
+	if k.manifest, err = readManifest(k.config.Capture); err != nil {
+		return err
+	}
+	k.changes = make([]int, len(k.manifest.Catalog))
+	return readTransactions(k.config.Capture, func(tx *transaction) error {
+		k.commits = append(k.commits, tx.End)
+		for _, c := range tx.Changes {
+			k.changes[c.Table]++
+		}
+		return k.readLedger(tx)
+	})
+}
+
+// beyondGap says that a version cannot be judged. With no gap, one past the last commit is a heartbeat that came after
+// the capture had finished, which is a mistake of whoever ended it before the clients.
+func (k *checker) beyondGap(version uint64) bool {
+	return k.manifest.Gap != "" && version > k.manifest.End
+}
+
+// readClients returns the states to compare with SQL, by version, and all recorded writes.
+func (k *checker) readClients(ctx context.Context) ([]*state, []*write, error) {
+	paths, err := filepath.Glob(filepath.Join(k.config.Histories, "*"+history.Extension))
+	if err != nil {
+		return nil, nil, err
+	}
+	var mu sync.Mutex
+	drawn := sample{size: k.config.MaxStates}
+	var writes []*write
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(k.config.Workers)
+	for _, path := range paths {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			c, err := k.readClient(path)
+			if err != nil {
+				return err
+			}
+			states := c.conclude()
+			mu.Lock()
+			defer mu.Unlock()
+			drawn.add(states)
+			writes = append(writes, c.writes...)
+			return nil
+		})
+	}
+	err = group.Wait()
+	return drawn.byVersion(), writes, err
+}
+
+// conclude counts what the client did, and hands over the states that can be judged, each with its lot for the sample.
+func (c *client) conclude() (states []*state) {
+	name := fnv.New64a()
+	name.Write([]byte(c.name))
+	lots := rand.New(rand.NewPCG(c.config.Seed, name.Sum64()))
+	epoch := ""
+	c.findings.count(func(r *Result) {
+		r.Clients++
+		for _, s := range c.states {
+			if !s.final {
+				r.RecordedStates++
+			}
+			// After a gap, a later epoch may be another history that uses the same positions.
+			epoch = cmp.Or(epoch, s.position.Epoch)
+			if c.beyondGap(s.checkAt) || c.manifest.Gap != "" && s.position.Epoch != epoch {
+				r.StatesBeyondGap++
+				continue
+			}
+			s.priority = lots.Uint64()
+			states = append(states, s)
+		}
+		for _, w := range c.writes {
+			if r.CheckedWrites++; w.rejected {
+				r.RejectedWrites++
+			}
+		}
+	})
+	c.states, c.current, c.socket, c.watches = nil, nil, nil, nil
+	return states
+}
+
+// sample keeps a uniform sample of states, and every final one.
+type sample struct {
+	size         int
+	drawn, final []*state
+}
+
+func (s *sample) add(states []*state) {
+	for _, state := range states {
+		if state.final {
+			s.final = append(s.final, state)
+		} else {
+			s.drawn = append(s.drawn, state)
+		}
+	}
+	if len(s.drawn) > 2*s.size {
+		s.trim()
+	}
+}
+
+func (s *sample) trim() {
+	slices.SortFunc(s.drawn, func(a, b *state) int { return cmp.Compare(a.priority, b.priority) })
+	s.drawn = slices.Clone(s.drawn[:min(len(s.drawn), s.size)])
+}
+
+func (s *sample) byVersion() []*state {
+	s.trim()
+	states := slices.Concat(s.drawn, s.final)
+	slices.SortFunc(states, func(a, b *state) int { return cmp.Compare(a.checkAt, b.checkAt) })
+	return states
+}
+
+// compare goes through the history once. It stops at each version that is wanted just long enough for a judge to take a
+// snapshot, so judges work on many versions at once.
+func (k *checker) compare(ctx context.Context, states []*state, writes []*write) error {
+	court, err := k.openCourt(ctx)
+	if err != nil {
+		return err
+	}
+	defer court.close(ctx)
+	effects, err := k.planEffects(ctx, court.judges[0].conn, writes)
+	if err != nil {
+		return err
+	}
+	total, told := len(states), time.Now()
+	hearUpTo := func(version uint64) error {
+		for ; len(states) > 0 && states[0].checkAt <= version; states = states[1:] {
+			s := states[0]
+			if err := court.hear(ctx, func(j *judge) ([]Violation, error) { return j.state(ctx, s) }); err != nil {
+				return err
+			}
+			if time.Since(told) > 10*time.Second {
+				slog.Info("checking", "states", fmt.Sprintf("%d of %d", total-len(states), total))
+				told = time.Now()
+			}
+		}
+		return nil
+	}
+	err = readTransactions(k.config.Capture, func(tx *transaction) error {
+		if err := hearUpTo(tx.End - 1); err != nil {
+			return err
+		}
+		if err := court.replay.add(ctx, tx); err != nil {
+			return err
+		}
+		for _, idle := range effects.audit(tx) {
+			if err := court.hear(ctx, func(j *judge) ([]Violation, error) { return idle.checkIdle(ctx, j.conn) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		err = hearUpTo(1<<64 - 1)
+	}
+	if err == nil {
+		err = court.replay.flush(ctx)
+	}
+	return cmp.Or(err, court.wait())
+}

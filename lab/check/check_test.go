@@ -1,0 +1,247 @@
+package check
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/lab/history"
+	"github.com/levada-sync/levada/protocol"
+)
+
+const notesSQL = `
+CREATE TABLE "Team Member" (team int, who text, PRIMARY KEY (who, team));
+CREATE TABLE "Note" (id int8 PRIMARY KEY, team int NOT NULL, "order" int, title text, edited timestamptz);
+INSERT INTO "Team Member" VALUES (1, 'ann'), (2, 'bob');
+INSERT INTO "Note" VALUES (1, 1, 10, 'a'), (2, 1, 20, 'b'), (3, 1, 30, 'c'), (4, 1, 40, 'd'), (5, 1, 50, 'e'),
+	(9, 2, 0, 'secret')`
+
+const notesRules = `{"Team Member": {"read": true}, "Note": {"read":
+	{"exists": {"from": "Team Member", "on": {"team": "team"}, "where": ["who", "=", {"auth": "sub"}]}}}}`
+
+var (
+	topNotes = protocol.Query{ID: 1, Query: []byte(`{"from": "Note", "order": [["order", "asc"]], "limit": 2}`)}
+	oneNote  = protocol.Query{ID: 2, Query: []byte(`{"from": "Note", "where": ["id", "=", {"param": "id"}]}`),
+		Params: map[string]json.RawMessage{"id": []byte("5")}}
+)
+
+// story is one client's life, in which the node or the client makes the named mistake.
+type story struct {
+	*forger
+	flaw string
+}
+
+// notes returns some notes, or others if the story has this flaw.
+func (s story) notes(ids string, flawed map[string]string) map[string]*heldRow {
+	if other, ok := flawed[s.flaw]; ok {
+		ids = other
+	}
+	return s.rows("Note: id IN (" + ids + ")")
+}
+
+func (s story) show(rows ...string) {
+	var shown []history.Row
+	for _, row := range rows {
+		shown = append(shown, history.Row{})
+		if err := json.Unmarshal([]byte(row), &shown[len(shown)-1].Values); err != nil {
+			s.t.Fatal(err)
+		}
+	}
+	s.recorder.Showed(1, s.position.Step, s.last, true, shown)
+}
+
+func (s story) read() {
+	s.connect(`{"sub": "ann"}`, topNotes, oneNote)
+	s.recorder.Watched(1, topNotes.Query, nil)
+	first := s.commit(`UPDATE "Note" SET title = 'A' WHERE id = 1`)
+	s.patch(states(protocol.Complete, 1, 2),
+		s.notes("1, 2, 5", map[string]string{"leaked row": "1, 2, 5, 9", "unneeded row": "1, 2, 3, 5"}))
+
+	before := s.held
+	s.commit(`DELETE FROM "Note" WHERE id = 1`)
+	rows := s.notes("2, 3, 5", map[string]string{"window not refilled": "2, 5"})
+	if s.flaw == "dropped delete" {
+		maps.Copy(rows, before)
+	}
+	s.patch(protocol.Patch{}, rows)
+	if s.flaw == "version goes back" {
+		s.patch(protocol.Patch{Version: first.End}, before)
+	}
+
+	old := s.rows("Note: id = 3")
+	s.commit(`UPDATE "Note" SET title = upper(title) WHERE id IN (2, 3)`)
+	rows, patch := s.notes("2, 3, 5", nil), protocol.Patch{}
+	switch s.flaw {
+	case "torn transaction":
+		maps.Copy(rows, old)
+	case "version is no commit":
+		patch.Version = s.version + 1
+	}
+	s.patch(patch, rows)
+
+	if s.flaw != "open query dropped" {
+		s.send(&protocol.Close{IDs: []uint32{2}})
+	}
+	if s.flaw != "grace cut short" {
+		s.now = s.now.Add(40 * time.Second)
+	}
+	if s.flaw != "endless grace" {
+		s.patch(states(protocol.Dropped, 2), s.notes("2, 3", nil))
+	}
+}
+
+const (
+	note2 = `{"id": 2, "team": 1, "order": 20, "title": "B"}`
+	note3 = `{"id": 3, "team": 1, "order": 30, "title": "C"}`
+	note7 = `{"id": 7, "team": 2, "order": 1}`
+)
+
+func (s story) window() map[string]*heldRow {
+	return s.notes("2, 3", map[string]string{"endless grace": "2, 3, 5"})
+}
+
+func (s story) beRejected() {
+	s.write(true, `[{"insert": "Note", "row": `+note7+`}]`)
+	if s.flaw == "pending write not shown" {
+		s.show(note2, note3)
+	}
+	s.show(note7, note2)
+	sql := s.claim(s.flaw != "forbidden write applied")
+	if s.flaw == "rejected write has effect" || s.flaw == "forbidden write applied" {
+		sql += `INSERT INTO "Note" VALUES (7, 2, 1)`
+	}
+	s.commit(sql)
+	s.settle(s.flaw != "forbidden write applied" && s.flaw != "rejection reported saved", s.window())
+	if s.flaw == "revived rejection" {
+		s.show(note7, note2)
+	}
+	s.show(note2, note3)
+}
+
+func (s story) beSaved() {
+	edited := s.now.UTC().Format("2006-01-02T15:04:05") + ".25Z"
+	s.write(false, `[{"update": "Note", "row": {"id": 2, "edited": "`+edited+`"}}, {"delete": "Note", "row": {"id": 4}},
+		{"upsert": "Team Member", "row": {"team": 1, "who": "ann"}}]`)
+	update, remove := `UPDATE "Note" SET edited = '`+edited+`' WHERE id = 2;`, `DELETE FROM "Note" WHERE id = 4;`
+	switch s.flaw {
+	case "lost write":
+		s.commit(s.claim(false) + remove)
+	case "lost delete":
+		s.commit(s.claim(false) + update)
+	case "saved with no commit":
+		s.recorder.Reported(s.last, history.Saved, "")
+		return
+	default:
+		s.commit(s.claim(false) + update + remove)
+	}
+	if s.flaw == "effects before the ledger" {
+		s.patch(protocol.Patch{}, s.window())
+	}
+	s.settle(false, s.window())
+
+	s.commit(`UPDATE "Note" SET edited = NULL WHERE id = 2`)
+	switch s.flaw {
+	case "doubled write":
+		s.commit(update)
+	case "ledger forgotten":
+		s.commit(`DELETE FROM levada.ledger; INSERT INTO levada.ledger VALUES ('g', 1)`)
+	case "last update never sent":
+		return
+	case "wrong digest":
+		s.patch(protocol.Patch{Digest: 1}, s.window())
+		return
+	}
+	s.patch(protocol.Patch{}, s.window())
+}
+
+func tell(t *testing.T, flaw string, maxStates int) *Result {
+	s := story{newForger(t, pgtest.Database(t, ledgerSQL, notesSQL), notesRules), flaw}
+	s.config.MaxStates = maxStates
+	s.read()
+	s.beRejected()
+	s.beSaved()
+	return s.finish()
+}
+
+func TestACorrectHistoryPasses(t *testing.T) {
+	t.Parallel()
+	r := tell(t, "", 0)
+	got := fmt.Sprint(r.RecordedStates, r.CheckedStates, r.CheckedShows, r.CheckedWrites, r.RejectedWrites, r.FinalStates)
+	if !r.Passed() || got != "7 7 2 2 1 1" {
+		t.Fatal(r)
+	}
+}
+
+func TestASampleIsStatedAndKeepsTheLastState(t *testing.T) {
+	t.Parallel()
+	r := tell(t, "last update never sent", 2)
+	if r.RecordedStates != 6 || r.CheckedStates != 2 || r.ByPromise[Converges] != 1 {
+		t.Fatal(r)
+	}
+}
+
+func TestEachMistakeIsNamed(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		flaw    string
+		promise Promise
+		row     string
+		also    []Promise // that the mistake breaks too
+	}{
+		{"dropped delete", OneVersion, "Note(1)", []Promise{RightAnswers}},
+		{"torn transaction", OneVersion, "Note(3)", nil},
+		{"window not refilled", RightAnswers, "Note(3)", []Promise{OneVersion}},
+		{"version goes back", OnlyForward, "", nil},
+		{"version is no commit", OneVersion, "", []Promise{OnlyForward}},
+		{"wrong digest", RightPatches, "", []Promise{Converges}},
+		{"leaked row", OnlyReadable, "Note(9)", []Promise{RightAnswers}},
+		{"unneeded row", OnlyNeeded, "Note(3)", nil},
+		{"endless grace", GraceEnds, "", nil},
+		{"grace cut short", GraceEnds, "", nil},
+		{"open query dropped", QueriesAnswered, "", nil},
+		{"doubled write", AtMostOnce, "Note(2)", nil},
+		{"ledger forgotten", AtMostOnce, "", nil},
+		{"lost write", NoneLost, "Note(2)", nil},
+		{"lost delete", NoneLost, "Note(4)", nil},
+		{"saved with no commit", SavedIsCommitted, "Note{", nil},
+		{"rejection reported saved", SavedIsCommitted, "Note{", []Promise{SettledByLedger}},
+		{"effects before the ledger", SettledByLedger, "", nil},
+		{"revived rejection", NeverShownAgain, "Note(7)", nil},
+		{"pending write not shown", ShowsReplica, "Note(7)", nil},
+		{"rejected write has effect", RejectedIsNothing, "Note(7)", nil},
+		{"forbidden write applied", WriteRulesHold, "Note{", nil},
+		{"last update never sent", Converges, "Note(2)", nil},
+	} {
+		t.Run(test.flaw, func(t *testing.T) {
+			t.Parallel()
+			r := tell(t, test.flaw, 0)
+			named := slices.ContainsFunc(r.Violations, func(v Violation) bool {
+				return v.Promise == test.promise && strings.HasPrefix(v.Row, test.row) && v.Client != "" && v.Version != 0
+			})
+			if r.Passed() || !named {
+				t.Fatalf("want %v about %q, got %v", test.promise, test.row, r)
+			}
+			for promise := range r.ByPromise {
+				if promise != test.promise && !slices.Contains(test.also, promise) {
+					t.Fatalf("%v was not broken: %v", promise, r)
+				}
+			}
+		})
+	}
+}
+
+func TestACheckOfNothingFails(t *testing.T) {
+	t.Parallel()
+	f := newForger(t, pgtest.Database(t, ledgerSQL, notesSQL), notesRules)
+	f.commit(`DELETE FROM "Note"`)
+	f.connect(`{"sub": "ann"}`)
+	f.patch(protocol.Patch{}, nil)
+	if r := f.finish(); r.Passed() || r.ViolationCount != 0 {
+		t.Fatal(r)
+	}
+}

@@ -1,0 +1,339 @@
+package check
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/levada-sync/levada/lab/history"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Clocks and queues blur the end of a grace period by this much.
+const (
+	graceEarly = time.Second
+	graceLate  = 5 * time.Second
+)
+
+// client follows one history by the protocol's rules, and checks all that needs no SQL.
+type client struct {
+	*checker
+	name string
+
+	states  []*state
+	current *state
+	socket  *socket
+	schemas map[string]schema
+	now     time.Time
+
+	group     string // the protocol's client id
+	base      uint64 // the app's writes that came before this group's first
+	expired   bool
+	writes    []*write
+	watches   map[int]*asked
+	lastShown protocol.Position
+}
+
+// socket is what has been said on the client's latest socket.
+type socket struct {
+	number  int
+	epoch   string
+	schema  schema
+	grace   time.Duration
+	patched bool
+	hello   []uint32
+	queries map[uint32]*opening
+	tokens  []map[string]json.RawMessage // the claims of each, the hello's first
+	token   int                          // the earliest that the node can be following
+}
+
+type opening struct {
+	*asked
+	closed  time.Time
+	overdue time.Time // when the node was first heard from after the grace period
+}
+
+func (c *client) violate(promise Promise, row, format string, args ...any) {
+	c.findings.add(Violation{promise, c.name, c.current.position.Version, row, fmt.Sprintf(format, args...)})
+}
+
+func (k *checker) readClient(path string) (*client, error) {
+	c := &client{checker: k, name: strings.TrimSuffix(filepath.Base(path), history.Extension),
+		schemas: map[string]schema{}, watches: map[int]*asked{}}
+	c.current = c.emptyState()
+	ended := false
+	for event, err := range history.Read(path) {
+		if err == nil {
+			c.now, ended = time.UnixMicro(event.Time), event.Kind == history.Ended
+			err = c.take(event)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the history of %s: %w", c.name, err)
+		}
+	}
+	if !ended {
+		return nil, fmt.Errorf("the history of %s has no end: its recorder was not closed", c.name)
+	}
+	return c, nil
+}
+
+func (c *client) emptyState() *state {
+	return &state{client: c, rows: newRowSet(), complete: map[uint32]*asked{}}
+}
+
+func (c *client) take(event *history.Event) error {
+	switch event.Kind {
+	case history.Sent, history.Received:
+		return c.frame(event)
+	case history.Wrote:
+		return c.wrote(event)
+	case history.Reported:
+		return c.reported(event)
+	case history.Watched:
+		c.watches[event.Watch] = c.queries.ask(event.Query, event.Params)
+	case history.Showed:
+		return c.showed(event)
+	case history.Ended:
+		if event.Stayed && c.manifest.Gap == "" {
+			c.converged()
+		}
+	}
+	return nil
+}
+
+func (c *client) frame(event *history.Event) error {
+	var message protocol.Message
+	if event.Patch == nil {
+		var err error
+		if message, err = protocol.Unmarshal(event.Message); err != nil {
+			return err
+		}
+	}
+	if hello, ok := message.(*protocol.Hello); ok {
+		c.hello(event.Socket, hello)
+	}
+	if c.socket == nil || c.socket.number != event.Socket {
+		return nil // a client ignores a socket that it has left
+	}
+	switch m := message.(type) {
+	case nil:
+		c.patch(event.Patch)
+	case *protocol.Welcome:
+		return c.welcome(m)
+	case *protocol.Open:
+		c.socket.open(m.Queries, &c.queries)
+	case *protocol.Close:
+		for _, id := range m.IDs {
+			if q := c.socket.queries[id]; q != nil && q.closed.IsZero() {
+				q.closed = c.now
+			}
+		}
+	case *protocol.Token:
+		c.socket.tokens = append(c.socket.tokens, claimsOf(m.Token))
+	case *protocol.Write:
+		c.sentWrite(m)
+	case *protocol.Error:
+		c.expired, c.socket = c.expired || m.Code == protocol.ClientExpired, nil
+	}
+	if event.Kind == history.Received && c.socket != nil {
+		c.checkGrace(false)
+	}
+	return nil
+}
+
+func claimsOf(token string) map[string]json.RawMessage {
+	var claims map[string]json.RawMessage
+	if parts := strings.Split(token, "."); len(parts) == 3 {
+		payload, _ := base64.RawURLEncoding.DecodeString(parts[1])
+		_ = json.Unmarshal(payload, &claims) // a token that cannot be read has no claims
+	}
+	return claims
+}
+
+func (s *socket) open(opened []protocol.Query, parser *queries) {
+	for _, q := range opened {
+		s.queries[q.ID] = &opening{asked: parser.ask(q.Query, q.Params)}
+	}
+}
+
+// hello also goes back to the state that the client says it has, since it may not have kept the last patches.
+func (c *client) hello(number int, hello *protocol.Hello) {
+	c.socket = &socket{number: number, queries: map[uint32]*opening{},
+		tokens: []map[string]json.RawMessage{claimsOf(hello.Token)}}
+	c.socket.open(hello.Queries, &c.queries)
+	c.socket.hello = slices.Collect(maps.Keys(c.socket.queries))
+	if hello.Position == (protocol.Position{}) {
+		c.current = c.emptyState()
+		c.current.settled = c.base
+		return
+	}
+	for _, s := range slices.Backward(c.states) {
+		if s.position == hello.Position {
+			c.current = s
+			return
+		}
+	}
+	c.violate(RightPatches, "", "it resumed from %+v, where no patch had taken it", hello.Position)
+	c.socket = nil
+}
+
+func (c *client) welcome(welcome *protocol.Welcome) error {
+	if welcome.Schema != nil {
+		var err error
+		if c.schemas[welcome.SchemaID], err = parseSchema(welcome.Schema, c.manifest.Catalog); err != nil {
+			return fmt.Errorf("the welcome's schema: %w", err)
+		}
+	}
+	c.socket.epoch, c.socket.schema = welcome.Epoch, c.schemas[welcome.SchemaID]
+	c.socket.grace = time.Duration(welcome.GraceMS) * time.Millisecond
+	if c.group != "" && c.group != welcome.Client {
+		c.base = max(c.base, c.current.settled)
+		for c.base < uint64(len(c.writes)) && c.writes[c.base].outcome != "" {
+			c.base++
+		}
+	}
+	c.group = welcome.Client
+	return nil
+}
+
+func (c *client) patch(frame []byte) {
+	next, patch, err := c.nextState(frame)
+	if err != nil {
+		// As a client does, the checker applies none of it and leaves the socket.
+		c.violate(RightPatches, "", "the next patch is wrong: %v", err)
+		c.socket = nil
+		return
+	}
+	before := c.current
+	c.current, c.states = next, append(c.states, next)
+	if next.position.Epoch == before.position.Epoch && patch.Version < before.position.Version {
+		c.violate(OnlyForward, "", "its version went back from %d", before.position.Version)
+	}
+	c.takeClaims(patch)
+	c.takeQueries(patch)
+	if !c.beyondGap(patch.Version) {
+		if _, real := slices.BinarySearch(c.commits, patch.Version); !real && patch.Version > c.manifest.Start {
+			c.violate(OneVersion, "", "no commit ends at its version")
+		}
+		c.checkLedger(patch)
+	}
+	if patch.Ledger != nil {
+		next.settled = c.base + patch.Ledger.Last
+	}
+	c.socket.patched = true
+}
+
+func (c *client) nextState(frame []byte) (*state, *protocol.Patch, error) {
+	patch, at := new(protocol.Patch), c.current.position
+	if err := patch.Decode(frame); err != nil {
+		return nil, nil, err
+	}
+	switch {
+	case patch.FromVersion != at.Version || patch.FromStep != at.Step:
+		return nil, nil, fmt.Errorf("it starts from version %d, step %d, and the replica is at step %d",
+			patch.FromVersion, patch.FromStep, at.Step)
+	case patch.First == c.socket.patched:
+		return nil, nil, fmt.Errorf("its flag first is %v", patch.First)
+	case at.Epoch != c.socket.epoch && !patch.Reset && c.current.rows.Len() > 0:
+		return nil, nil, fmt.Errorf("it goes from epoch %q to %q with no reset", at.Epoch, c.socket.epoch)
+	}
+	before := *c.current
+	before.schema = c.socket.schema
+	next, err := before.apply(patch)
+	if err != nil {
+		return nil, nil, err
+	}
+	if next.digest != patch.Digest {
+		return nil, nil, fmt.Errorf("its digest for version %d is %08x, and its rows give %08x",
+			patch.Version, patch.Digest, next.digest)
+	}
+	next.position = protocol.Position{Epoch: c.socket.epoch, Version: patch.Version, Step: at.Step + 1}
+	next.checkAt = patch.Version
+	return next, patch, nil
+}
+
+func (c *client) takeClaims(patch *protocol.Patch) {
+	s := c.socket
+	switch {
+	case patch.Claims && len(s.tokens) > 1:
+		s.token = min(s.token+1, len(s.tokens)-1)
+		c.current.claims = s.tokens[s.token:]
+	case patch.First:
+		c.current.claims = s.tokens[:1]
+	}
+}
+
+func (c *client) takeQueries(patch *protocol.Patch) {
+	if patch.First {
+		clear(c.current.complete)
+		for _, id := range c.socket.hello {
+			if !slices.ContainsFunc(patch.Queries, func(q protocol.QueryState) bool { return q.ID == id }) {
+				c.violate(QueriesAnswered, "", "the first patch has no state for query %d of the hello", id)
+			}
+		}
+	}
+	for _, told := range patch.Queries {
+		q := c.socket.queries[told.ID]
+		switch {
+		case told.State == protocol.Complete && (q == nil || q.err != nil):
+			c.violate(QueriesAnswered, "", "query %d is called complete, but is not open or not well formed", told.ID)
+			continue
+		case told.State == protocol.Complete:
+			c.current.complete[told.ID] = q.asked
+			continue
+		case told.State == protocol.Refused || q == nil:
+		case q.closed.IsZero():
+			c.violate(QueriesAnswered, "", "query %d was dropped while open: %s", told.ID, q.text)
+		case c.now.Sub(q.closed) < c.socket.grace-graceEarly && c.current.complete[told.ID] != nil:
+			c.violate(GraceEnds, "", "query %d was dropped only %v after it was closed", told.ID, c.now.Sub(q.closed))
+		}
+		delete(c.current.complete, told.ID)
+		delete(c.socket.queries, told.ID)
+	}
+}
+
+// checkGrace blames a node only for time in which it was being heard, since a fault may delay anything.
+func (c *client) checkGrace(atEnd bool) {
+	for id, q := range c.socket.queries {
+		due := q.closed.Add(c.socket.grace)
+		if q.closed.IsZero() || c.now.Before(due) || c.current.complete[id] == nil {
+			continue
+		}
+		if atEnd {
+			q.overdue = due
+		} else if q.overdue.IsZero() {
+			q.overdue = c.now
+		}
+		if c.now.Sub(q.overdue) > graceLate {
+			c.violate(GraceEnds, "", "query %d is still synced %v after it was closed", id, c.now.Sub(q.closed))
+			delete(c.socket.queries, id)
+		}
+	}
+}
+
+// converged checks a client that stayed, and adds its last state again, to be compared with the last commit.
+func (c *client) converged() {
+	for _, w := range c.writes {
+		if w.outcome == "" {
+			c.violate(Converges, "", "write %d never had an outcome", w.number)
+		}
+	}
+	if c.socket == nil || !c.socket.patched {
+		c.violate(Converges, "", "it ended with no working socket")
+		return
+	}
+	c.checkGrace(true)
+	for id, q := range c.socket.queries {
+		if q.closed.IsZero() && c.current.complete[id] == nil {
+			c.violate(Converges, "", "query %d was never complete or refused: %s", id, q.text)
+		}
+	}
+	last := *c.current
+	last.final, last.checkAt, last.shows, last.rows = true, c.manifest.End, nil, last.rows.Copy()
+	c.states = append(c.states, &last)
+}

@@ -1,0 +1,171 @@
+package check
+
+import (
+	"bufio"
+	"encoding/gob"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// The files of a capture's folder, beside the base.
+const (
+	manifestFile = "capture.json"
+	commitsFile  = "commits.gob"
+)
+
+// manifest describes a finished capture.
+type manifest struct {
+	Catalog  catalog
+	Start    uint64  // every commit that ends after this, up to End, was captured
+	End      uint64  // the end of the last commit, or Start
+	Gap      string  // why the capture ended before it was asked to, if it did
+	BaseRows []int64 // for each table, if the base was kept
+}
+
+func readManifest(dir string) (*manifest, error) {
+	data, err := os.ReadFile(filepath.Join(dir, manifestFile))
+	if err != nil {
+		return nil, fmt.Errorf("the capture is missing or was not finished: %w", err)
+	}
+	m := new(manifest)
+	return m, json.Unmarshal(data, m)
+}
+
+// transaction is one commit, with values as Postgres prints them.
+type transaction struct {
+	End     uint64
+	Micros  int64
+	Changes []change
+	Marks   []string
+}
+
+// The operations of a change, and the marks of its values, as pgoutput spells them.
+const (
+	opInsert   = 'I'
+	opUpdate   = 'U'
+	opDelete   = 'D'
+	opTruncate = 'T'
+
+	markText      = 't'
+	markNull      = 'n'
+	markUnchanged = 'u' // also a generated column, which is never sent
+)
+
+type change struct {
+	Table  int
+	Op     byte
+	Key    []string // before an update or a delete, after an insert
+	Values []string // by the table's columns
+	Marks  []byte
+}
+
+// newKey returns the row's key after an insert or an update.
+func (c *change) newKey(t *table) []string {
+	key := make([]string, len(t.Key))
+	for i, position := range t.Key {
+		if key[i] = c.Values[position]; c.Marks[position] == markUnchanged {
+			key[i] = c.Key[i]
+		}
+	}
+	return key
+}
+
+// keys returns the keys that a change touches: two if it changes a row's key, none if it truncates.
+func (c *change) keys(t *table) [][]string {
+	if c.Op == opTruncate {
+		return nil
+	}
+	if c.Op == opUpdate {
+		if key := c.newKey(t); !slices.Equal(key, c.Key) {
+			return [][]string{c.Key, key}
+		}
+	}
+	return [][]string{c.Key}
+}
+
+func readTransactions(dir string, visit func(*transaction) error) error {
+	file, err := os.Open(filepath.Join(dir, commitsFile))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	decoder := gob.NewDecoder(bufio.NewReaderSize(file, 1<<20))
+	for {
+		tx := new(transaction)
+		if err := decoder.Decode(tx); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", file.Name(), err)
+		}
+		if err := visit(tx); err != nil {
+			return err
+		}
+	}
+}
+
+// Commit is one commit as the checker's slot saw it.
+type Commit struct {
+	End  uint64    // its version
+	Time time.Time // Postgres's commit timestamp
+	Rows []Touch   // of the app's tables; none for a heartbeat or a rejection
+
+	Truncated []string // tables
+	Ledger    bool     // it changed the ledger, as a client's write does
+	Marks     []string // its transactional messages with the prefix MarkPrefix
+}
+
+// MarkPrefix is what a writer gives pg_logical_emit_message to mark its commit.
+const MarkPrefix = "levada-lab"
+
+// Touch names a row that a commit inserted, updated or deleted. A change of key touches both keys.
+type Touch struct {
+	Table string // as the protocol names it
+	Key   []byte // as the protocol encodes it
+}
+
+func (c catalog) commit(tx *transaction) (Commit, error) {
+	commit := Commit{End: tx.End, Time: time.UnixMicro(tx.Micros), Marks: tx.Marks}
+	for i := range tx.Changes {
+		t := c[tx.Changes[i].Table]
+		if t.Own {
+			commit.Ledger = commit.Ledger || t.Name == ledgerName
+			continue
+		}
+		if tx.Changes[i].Op == opTruncate {
+			commit.Truncated = append(commit.Truncated, t.Name)
+		}
+		for _, texts := range tx.Changes[i].keys(t) {
+			var key []byte
+			for k, text := range texts {
+				value, err := t.Columns[t.Key[k]].Type.parse(text)
+				if err != nil {
+					return commit, fmt.Errorf("the key of %s: %w", t.describe(texts), err)
+				}
+				key = appendCell(key, value)
+			}
+			commit.Rows = append(commit.Rows, Touch{t.Name, key})
+		}
+	}
+	return commit, nil
+}
+
+// ReadCommits visits the commits of a finished capture, in order.
+func ReadCommits(dir string, visit func(Commit)) error {
+	m, err := readManifest(dir)
+	if err != nil {
+		return err
+	}
+	return readTransactions(dir, func(tx *transaction) error {
+		commit, err := m.Catalog.commit(tx)
+		if err == nil {
+			visit(commit)
+		}
+		return err
+	})
+}

@@ -1,0 +1,88 @@
+package check
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+)
+
+// Parents p have children c, which have grandchildren g. The rules hide c(20).
+const familySQL = `
+CREATE TYPE size AS ENUM ('small', 'large', 'huge');
+CREATE TABLE p (id int PRIMARY KEY, n int, name text COLLATE "POSIX", size size);
+CREATE TABLE c (id int PRIMARY KEY, p int, ok bool);
+CREATE TABLE g (id int PRIMARY KEY, c int);
+INSERT INTO p VALUES (1, 5, 'Größe', 'huge'), (2, NULL, 'a', 'small'), (3, 5, 'İ' || chr(10) || '%', 'large'),
+	(4, 7, 'Z', NULL), (5, 1, NULL, 'small');
+INSERT INTO c VALUES (11, 1, true), (10, 1, false), (12, 1, true), (20, 2, true), (30, 3, NULL), (50, 5, true);
+INSERT INTO g VALUES (100, 10), (111, 11), (110, 11), (500, 50)`
+
+const (
+	familyRules = `{"p": {"read": true}, "c": {"read": ["id", "!=", {"auth": "hidden"}]}, "g": {"read": true}}`
+	hasChild    = `{"exists": {"from": "c", "on": {"p": "id"}}}`
+	hasOKChild  = `{"exists": {"from": "c", "on": {"p": "id"}, "where": ["ok", "=", true]}}`
+	hasLeaf     = `{"exists": {"from": "c", "on": {"p": "id"}, "where": {"not": {"exists": {"from": "g", "on": {"c": "id"}}}}}}`
+)
+
+// Each answer was worked out by hand from docs/workloads.md and docs/protocol.md.
+var familyCases = []struct{ query, results, others string }{
+	{`"order": [["n", "desc"]]`, "2 4 1 3 5", ""},
+	{`"order": [["name", "asc"]], "limit": 3`, "1 4 2", ""},
+	{`"order": [["size", "asc"]], "after": {"size": "small"}`, "3 1 4", ""},
+	{`"order": [["n", "asc"]], "after": {"n": 5, "id": 1}`, "3 4 2", ""},
+	{`"order": [["n", "desc"]], "after": {"n": null}`, "4 1 3 5", ""},
+	{`"where": {"not": ["n", "in", [5, 7]]}`, "5", ""},
+	{`"where": {"not": ["n", "in", [5, null]]}`, "", ""},
+	{`"where": {"not": ["n", "in", {"auth": "absent"}]}`, "", ""},
+	{`"where": ["n", "in", {"auth": "list"}]`, "4 5", ""},
+	{`"where": ["n", "is", null]`, "2", ""},
+	{`"where": ["name", "ilike", "GRÖ_E"]`, "1", ""},
+	{`"where": ["name", "ilike", "i_\\%"]`, "3", ""},
+	{`"where": ["name", "like", "g%"]`, "", ""},
+	{`"limit": 2, "related": {"c": {"from": "c", "on": {"p": "id"}, "order": [["ok", "desc"]], "limit": 1}}`, "1 2", "c(11)"},
+	{`"where": ` + hasOKChild, "1 5", "c(11) c(50)"},
+	{`"where": ` + hasOKChild + `, "limit": 0`, "", ""},
+	{`"where": {"or": [["n", "=", 1], ` + hasOKChild + `]}`, "1 5", "c(11)"},
+	{`"where": {"or": [` + hasChild + `, ` + hasOKChild + `]}, "limit": 1`, "1", "c(10) c(11)"},
+	{`"where": {"not": ` + hasChild + `}`, "2 4", "c(10) c(30) c(50)"},
+	{`"where": {"not": ` + hasChild + `}, "limit": 1`, "2", "c(10)"},
+	{`"where": {"not": ` + hasChild + `}, "limit": 3`, "2 4", "c(10) c(30) c(50)"},
+	{`"where": {"not": ` + hasChild + `}, "order": [["n", "asc"]], "limit": 1`, "4", "c(10) c(30) c(50)"},
+	{`"where": {"not": ` + hasChild + `}, "order": [["n", "desc"]], "limit": 2`, "2 4", ""},
+	{`"where": {"not": ` + hasChild + `}, "after": {"id": 3}`, "4", "c(50)"},
+	{`"where": {"not": {"or": [["n", "=", 5], ` + hasChild + `]}}`, "4", "c(50)"},
+	{`"where": ` + hasLeaf, "1 3", "c(12) c(30) g(500)"},
+	{`"where": {"not": ` + hasLeaf + `}`, "2 4 5", "c(12) c(30) g(500)"},
+	{`"where": {"and": [` + hasOKChild + `, {"not": ` + hasChild + `}]}`, "", "c(10) c(50)"},
+}
+
+func TestResultsAndEvidence(t *testing.T) {
+	t.Parallel()
+	conn := must(connect(t.Context(), pgtest.Database(t, familySQL)))
+	defer conn.Close(t.Context())
+	k := &checker{manifest: &manifest{Catalog: must(loadCatalog(t.Context(), conn))}, byteOrder: true,
+		rules: must(parseRules([]byte(familyRules)))}
+	trial := &trial{judge: &judge{k, conn},
+		claims: map[string]json.RawMessage{"hidden": []byte(`"20"`), "list": []byte("[1, 7]")}}
+	for _, test := range familyCases {
+		a := k.queries.ask([]byte(`{"from": "p", `+test.query+"}"), nil)
+		if a.err != nil {
+			t.Fatal(test.query, a.err)
+		}
+		got, needed := must(trial.ask(t.Context(), a, false)), map[string]*asked{}
+		got.needs(needed, a)
+		var ids []string
+		for _, row := range got.Rows {
+			ids = append(ids, strings.Trim(row.Tag, "p()"))
+			delete(needed, row.Tag)
+		}
+		results, others := strings.Join(ids, " "), strings.Join(slices.Sorted(maps.Keys(needed)), " ")
+		if results != test.results || others != test.others {
+			t.Errorf("%s\n got %q and %q\nwant %q and %q", test.query, results, others, test.results, test.others)
+		}
+	}
+}

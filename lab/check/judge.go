@@ -1,0 +1,311 @@
+package check
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
+)
+
+// judge asks SQL about states, one at a time, on its own connection. The app's tables are seen in a snapshot at the
+// state's version, and the replica is in temporary tables.
+type judge struct {
+	*checker
+	conn *pgx.Conn
+}
+
+func (k *checker) newJudge(ctx context.Context) (*judge, error) {
+	statements := []string{"SET max_parallel_workers_per_gather = 0; SET synchronous_commit = off; SET random_page_cost = 1.1"}
+	for _, t := range k.manifest.Catalog {
+		columns := []string{"lab_place int8"}
+		for _, c := range t.Columns {
+			columns = append(columns, c.sql()+" "+c.Type.SQL)
+		}
+		if !t.Own {
+			statements = append(statements,
+				fmt.Sprintf("CREATE TEMP TABLE %s (%s) ON COMMIT DELETE ROWS", replicaTable(t), strings.Join(columns, ", ")))
+		}
+	}
+	conn, err := connect(ctx, k.config.Replay, statements...)
+	return &judge{k, conn}, err
+}
+
+func (j *judge) translation(a *asked, claims map[string]json.RawMessage, onReplica bool) *translation {
+	return &translation{catalog: j.manifest.Catalog, rules: j.rules, byteOrder: j.byteOrder, onReplica: onReplica,
+		params: a.params, claims: claims, slots: map[string]string{}}
+}
+
+// nonsense is a replica or a query that cannot even be put to Postgres.
+type nonsense struct{ error }
+
+// state passes a state if it is right under any of the claims that it may follow.
+func (j *judge) state(ctx context.Context, s *state) (violations []Violation, err error) {
+	for _, claims := range s.claims {
+		t := &trial{judge: j, state: s, claims: claims}
+		if _, err := j.conn.Exec(ctx, "SAVEPOINT trial"); err != nil {
+			return nil, err
+		}
+		if err := t.run(ctx); errors.As(err, new(nonsense)) || strings.HasPrefix(sqlState(err), "22") {
+			t.violate(OneVersion, "", "it cannot be compared with Postgres: %v", err)
+		} else if err != nil {
+			return nil, fmt.Errorf("checking %s at version %d: %w", s.client.name, s.position.Version, err)
+		}
+		if violations = t.violations; len(violations) == 0 {
+			break
+		}
+		if _, err := j.conn.Exec(ctx, "ROLLBACK TO trial"); err != nil {
+			return nil, err
+		}
+	}
+	j.findings.count(func(r *Result) {
+		if s.final {
+			r.FinalStates++
+			return
+		}
+		r.CheckedStates++
+		r.CheckedQueries += len(s.complete)
+		r.CheckedRows += s.rows.Len()
+		r.CheckedShows += len(s.shows)
+	})
+	return violations, nil
+}
+
+// trial is the comparison of one state with SQL.
+type trial struct {
+	*judge
+	state      *state
+	claims     map[string]json.RawMessage
+	violations []Violation
+
+	loaded *rowSet
+	places []string          // of the loaded rows, by their lab_place
+	tags   map[string]string // of the loaded rows, by place
+}
+
+func (t *trial) violate(promise Promise, row, format string, args ...any) {
+	if t.state.final {
+		promise, format = Converges, fmt.Sprintf("by the last commit, %d: ", t.state.checkAt)+format
+	}
+	t.violations = append(t.violations, t.state.violation(promise, row, format, args...))
+}
+
+func (t *trial) run(ctx context.Context) error {
+	tables, err := t.load(ctx, t.state.rows)
+	if err != nil {
+		return err
+	}
+	sound, err := t.compareRows(ctx, tables)
+	if err != nil {
+		return err
+	}
+	needed, local := map[string]*asked{}, map[string]*answer{}
+	for _, a := range t.state.complete {
+		if local[a.text] != nil {
+			continue
+		}
+		want, err := t.ask(ctx, a, false)
+		if err != nil {
+			return err
+		}
+		if local[a.text], err = t.ask(ctx, a, true); err != nil {
+			return err
+		}
+		want.needs(needed, a)
+		if got, want := local[a.text].difference(want); got != want {
+			t.violate(RightAnswers, cmp.Or(want, got), "the replica answers %q where Postgres answers %q, in %s", got, want, a.text)
+		}
+	}
+	for _, tag := range t.tags {
+		if needed[tag] == nil && sound[tag] {
+			t.violate(OnlyNeeded, tag, "no complete query needs it")
+		}
+		delete(needed, tag)
+	}
+	for _, tag := range slices.Sorted(maps.Keys(needed)) {
+		t.violate(OneVersion, tag, "it is missing, and needed by %s", needed[tag].text)
+	}
+	return t.compareShows(ctx, local)
+}
+
+func (t *trial) ask(ctx context.Context, a *asked, onReplica bool) (*answer, error) {
+	x := t.translation(a, t.claims, onReplica)
+	sql := "SELECT " + x.answer(a.query, source{})
+	if x.err != nil {
+		return nil, nonsense{fmt.Errorf("%w, in %s", x.err, a.text)}
+	}
+	result := new(answer)
+	if err := t.conn.QueryRow(ctx, sql, x.args...).Scan(result); err != nil {
+		return nil, fmt.Errorf("%w, in %s", err, a.text)
+	}
+	return result, nil
+}
+
+// load puts rows into the temporary tables, and returns the tables that have any.
+func (t *trial) load(ctx context.Context, rows *rowSet) (tables []*synced, err error) {
+	t.loaded, t.tags = rows, map[string]string{}
+	var held []*heldRow
+	t.places, held = rows.KeyValues()
+	batch := new(pgx.Batch)
+	for _, id := range slices.Sorted(maps.Keys(t.state.schema)) {
+		batch.Queue("DELETE FROM " + replicaTable(t.state.schema[id].table))
+	}
+	for first, end := 0, 0; first < len(held); first = end {
+		for end < len(held) && held[end].table.id == held[first].table.id {
+			end++
+		}
+		table := held[first].table
+		args, err := columnTexts(held[first:end])
+		if err != nil {
+			return nil, nonsense{err}
+		}
+		tables = append(tables, table)
+		batch.Queue(insertSQL(table), append(args, first-1)...).Query(func(rows pgx.Rows) error {
+			var place int
+			var tag string
+			_, err := pgx.ForEachRow(rows, []any{&place, &tag}, func() error {
+				t.tags[t.places[place]] = tag
+				return nil
+			})
+			return err
+		})
+	}
+	return tables, t.conn.SendBatch(ctx, batch).Close()
+}
+
+// columnTexts turns rows of one table into an array for each column.
+func columnTexts(rows []*heldRow) ([]any, error) {
+	table := rows[0].table
+	columns := make([]pgtype.FlatArray[pgtype.Text], len(table.columns))
+	for _, row := range rows {
+		cells := row.cells()
+		for i, c := range cells {
+			text := pgtype.Text{Valid: c != nil}
+			if c != nil {
+				var err error
+				if text.String, err = table.columns[i].Type.text(c); err != nil {
+					return nil, fmt.Errorf("%s of %s: %w", table.columns[i].Name, table.describeRow(cells), err)
+				}
+			}
+			columns[i] = append(columns[i], text)
+		}
+	}
+	args := make([]any, len(columns))
+	for i := range columns {
+		args[i] = columns[i]
+	}
+	return args, nil
+}
+
+func insertSQL(t *synced) string {
+	var names, arrays, fields, casts []string
+	for i, c := range t.columns {
+		names, arrays = append(names, c.sql()), append(arrays, fmt.Sprintf("$%d::text[]", i+1))
+		fields, casts = append(fields, fmt.Sprintf("c%d", i)), append(casts, fmt.Sprintf("c%d::%s", i, c.Type.SQL))
+	}
+	return fmt.Sprintf("INSERT INTO %s AS r (%s, lab_place) SELECT %s, n + $%d FROM unnest(%s) WITH ORDINALITY u (%s, n) "+
+		"RETURNING lab_place, %s", replicaTable(t.table), strings.Join(names, ", "), strings.Join(casts, ", "),
+		len(t.columns)+1, strings.Join(arrays, ", "), strings.Join(fields, ", "), source{table: t.table, alias: "r"}.tag())
+}
+
+// compareRows checks each loaded row against Postgres's, and returns the tags of those that it found no fault with.
+func (t *trial) compareRows(ctx context.Context, tables []*synced) (map[string]bool, error) {
+	sound := map[string]bool{}
+	for _, tag := range t.tags {
+		sound[tag] = true
+	}
+	for _, table := range tables {
+		x := t.translation(&asked{}, t.claims, false)
+		sql := x.faultyRows(table)
+		if x.err != nil {
+			return nil, nonsense{fmt.Errorf("%w, in the read rule of %s", x.err, table.Name)}
+		}
+		var place int
+		var got, want []*string
+		var readable bool
+		rows, _ := t.conn.Query(ctx, sql, x.args...)
+		_, err := pgx.ForEachRow(rows, []any{&place, &got, &want, &readable}, func() error {
+			tag := t.tags[t.places[place]]
+			switch sound[tag] = false; {
+			case want == nil:
+				t.violate(OneVersion, tag, "Postgres has no such row at this version")
+			case !readable:
+				t.violate(OnlyReadable, tag, "the read rule denies it to this user")
+			default:
+				t.violate(OneVersion, tag, "%s", differentColumns(table, got, want))
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return sound, nil
+}
+
+// faultyRows selects the replica's rows that Postgres lacks, hides from the user, or has with other contents.
+func (x *translation) faultyRows(t *synced) string {
+	real := x.source(t.Name, false)
+	var got, want, sameKey []string
+	for i, c := range t.columns {
+		got, want = append(got, "r."+c.sql()+`::text COLLATE "C"`), append(want, real.alias+"."+c.sql()+`::text COLLATE "C"`)
+		if slices.Contains(t.key, i) {
+			sameKey = append(sameKey, fmt.Sprintf("%s.%s::%s = r.%[2]s", real.alias, c.sql(), c.Type.SQL))
+		}
+	}
+	return fmt.Sprintf("SELECT r.lab_place, ARRAY[%s], p.want, p.readable IS TRUE FROM %s r LEFT JOIN LATERAL "+
+		"(SELECT ARRAY[%s] AS want, %s AS readable FROM %s WHERE %s OFFSET 0) p ON true "+
+		"WHERE p.readable IS NOT TRUE OR p.want <> ARRAY[%[1]s]", strings.Join(got, ", "), replicaTable(t.table),
+		strings.Join(want, ", "), x.readable(real), x.from(real), strings.Join(sameKey, " AND "))
+}
+
+func differentColumns(t *synced, got, want []*string) string {
+	spell := func(text *string) string {
+		if text == nil {
+			return "NULL"
+		}
+		return fmt.Sprintf("%.80q", *text)
+	}
+	var parts []string
+	for i, c := range t.columns {
+		if (got[i] == nil) != (want[i] == nil) || got[i] != nil && *got[i] != *want[i] {
+			parts = append(parts, fmt.Sprintf("%s is %s, but %s in Postgres", c.Name, spell(got[i]), spell(want[i])))
+		}
+	}
+	return strings.Join(parts, "; ")
+}
+
+// compareShows checks which rows the app was shown, and in what order. Known has answers for the loaded rows.
+func (t *trial) compareShows(ctx context.Context, known map[string]*answer) (err error) {
+	var pending []*write
+	for _, sh := range t.state.shows {
+		if !slices.Equal(sh.pending, pending) {
+			if _, err := t.load(ctx, sh.rows); err != nil {
+				return err
+			}
+			pending, known = sh.pending, map[string]*answer{}
+		}
+		if known[sh.text] == nil {
+			if known[sh.text], err = t.ask(ctx, sh.asked, true); err != nil {
+				return err
+			}
+		}
+		if got, want := asAnswer(sh.shown, t.tags).difference(known[sh.text]); got != want {
+			row := t.rowTagged(cmp.Or(want, got))
+			how := fmt.Sprintf("out of place (%q, where its replica and pending writes give %q)", got, want)
+			t.violations = append(t.violations, t.state.misshown(sh, row.table, row.cells(), how))
+		}
+	}
+	return nil
+}
+
+func (t *trial) rowTagged(tag string) *heldRow {
+	row, _ := t.loaded.Get(t.places[slices.IndexFunc(t.places, func(place string) bool { return t.tags[place] == tag })])
+	return row
+}

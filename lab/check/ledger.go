@@ -1,0 +1,201 @@
+package check
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sort"
+	"strconv"
+
+	"github.com/levada-sync/levada/lab/history"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// claim is a commit that moved a client's ledger from after one write id up to another.
+type claim struct {
+	version     uint64
+	after, last uint64
+	rejected    []uint64
+}
+
+// ledger is every client's claims in commit order, as Postgres's history has them.
+type ledger map[string][]claim
+
+// last returns the last write id that a client had claimed at a version.
+func (l ledger) last(group string, version uint64) uint64 {
+	claims := l[group]
+	if i := sort.Search(len(claims), func(i int) bool { return claims[i].version > version }); i > 0 {
+		return claims[i-1].last
+	}
+	return 0
+}
+
+// fate returns the version at which a write was applied or rejected, or 0 if it never was.
+func (l ledger) fate(group string, id uint64) (version uint64, rejected bool) {
+	claims := l[group]
+	if i := sort.Search(len(claims), func(i int) bool { return claims[i].last >= id }); i < len(claims) {
+		return claims[i].version, slices.Contains(claims[i].rejected, id)
+	}
+	return 0, false
+}
+
+// readLedger notes a commit's claims, and checks them for all clients, whether or not they have a history.
+func (k *checker) readLedger(tx *transaction) error {
+	var group, appRow string
+	var applied, rejected uint64
+	for _, c := range tx.Changes {
+		t := k.manifest.Catalog[c.Table]
+		if !t.Own {
+			appRow = t.describe(c.Key)
+		}
+		if t.Name != ledgerName || c.Values == nil {
+			continue
+		}
+		group = c.Key[0]
+		next, err := parseClaim(t, &c, k.ledger.last(group, tx.End))
+		if err != nil {
+			return fmt.Errorf("the ledger of %s: %w", group, err)
+		}
+		switch next.version = tx.End; {
+		case next.last > next.after:
+			k.ledger[group] = append(k.ledger[group], next)
+			applied += next.last - next.after - uint64(len(next.rejected))
+			rejected += uint64(len(next.rejected))
+		case next.last < next.after || c.Op == opInsert && next.after > 0:
+			k.findings.add(Violation{AtMostOnce, group, tx.End, "",
+				fmt.Sprintf("its ledger had reached write %d, and starts again from %d", next.after, next.last)})
+		}
+	}
+	if applied > 0 {
+		k.applied[tx.End] = applied
+	}
+	switch {
+	case group == "" || appRow == "" || applied > 0:
+	case rejected > 0:
+		k.findings.add(Violation{RejectedIsNothing, group, tx.End, appRow, "the commit of a rejection changed this row"})
+	default:
+		k.findings.add(Violation{AtMostOnce, group, tx.End, appRow, "a commit changed this row but claimed no new write id"})
+	}
+	return nil
+}
+
+func parseClaim(t *table, c *change, after uint64) (claim, error) {
+	last, err := strconv.ParseUint(c.Values[t.position("last")], 10, 64)
+	next := claim{after: after, last: last}
+	var rejections []protocol.Rejection
+	if position := t.position("rejected"); err == nil && c.Marks[position] == markText {
+		err = json.Unmarshal([]byte(c.Values[position]), &rejections)
+	}
+	for _, r := range rejections {
+		if r.ID > after && r.ID <= last {
+			next.rejected = append(next.rejected, r.ID)
+		}
+	}
+	return next, err
+}
+
+// write is one of the app's writes.
+type write struct {
+	client         string
+	number         uint64
+	ops            []protocol.Op
+	mutator        bool
+	expectRejected bool
+	micros         int64
+	outcome        history.Outcome
+
+	version  uint64 // of the commit that claimed it, if one did
+	rejected bool   // by that commit
+}
+
+func (c *client) wrote(event *history.Event) error {
+	if event.Write != uint64(len(c.writes))+1 {
+		return fmt.Errorf("write %d follows write %d", event.Write, len(c.writes))
+	}
+	c.writes = append(c.writes, &write{client: c.name, number: event.Write, ops: event.Ops,
+		mutator: event.Mutator != "", expectRejected: event.ExpectRejected, micros: event.Time})
+	return nil
+}
+
+func (c *client) sentWrite(sent *protocol.Write) {
+	number := c.base + sent.ID
+	if sent.ID == 0 || number > uint64(len(c.writes)) || !sameOps(c.writes[number-1].ops, sent.Ops) {
+		c.violate(InOrder, "", "what it sent as write id %d is not the app's write %d", sent.ID, number)
+		return
+	}
+	w := c.writes[number-1]
+	version, rejected := c.ledger.fate(c.group, sent.ID)
+	if version == 0 || version == w.version {
+		return
+	}
+	if w.version != 0 && !w.rejected && !rejected {
+		c.violate(AtMostOnce, "", "write %d was applied at %d, and as a new group at %d", number, w.version, version)
+	}
+	w.version, w.rejected = version, rejected
+	if w.expectRejected && !rejected {
+		c.findings.add(Violation{WriteRulesHold, c.name, version, w.firstRow(), fmt.Sprintf("write %d was applied", number)})
+	}
+}
+
+func sameOps(a, b []protocol.Op) bool {
+	x, _ := json.Marshal(a)
+	y, _ := json.Marshal(b)
+	return sameJSON(x, y)
+}
+
+// firstRow describes a write by its first op.
+func (w *write) firstRow() string {
+	if len(w.ops) == 0 {
+		return ""
+	}
+	_, name := opTarget(w.ops[0])
+	row, _ := json.Marshal(w.ops[0].Row)
+	return fmt.Sprintf("%s%.200s", name, row)
+}
+
+// checkLedger compares what the client has been told of its writes with the ledger at the patch's version.
+func (c *client) checkLedger(patch *protocol.Patch) {
+	before := max(c.current.settled, c.base) - c.base
+	told, want := before, c.ledger.last(c.group, patch.Version)
+	if patch.Ledger != nil {
+		told = patch.Ledger.Last
+	} else if patch.First {
+		c.violate(SettledByLedger, "", "a first patch has no ledger")
+	}
+	if told != want {
+		c.violate(SettledByLedger, "", "its writes are settled up to %d, but the ledger at this version has %d", told, want)
+		return
+	}
+	for id := before + 1; id <= told; id++ {
+		listed := slices.ContainsFunc(patch.Ledger.Rejected, func(r protocol.Rejection) bool { return r.ID == id })
+		known := c.base+id <= uint64(len(c.writes)) && c.writes[c.base+id-1].outcome != ""
+		if _, rejected := c.ledger.fate(c.group, id); rejected != listed && !known {
+			c.violate(SettledByLedger, "", "write id %d is rejected: %v by the patch, %v by the ledger", id, listed, rejected)
+		}
+	}
+}
+
+func (c *client) reported(event *history.Event) error {
+	if event.Write == 0 || event.Write > uint64(len(c.writes)) {
+		return fmt.Errorf("write %d has an outcome, but was never made", event.Write)
+	}
+	w := c.writes[event.Write-1]
+	if w.outcome != "" && w.outcome != event.Outcome {
+		c.violate(SettledByLedger, w.firstRow(), "write %d was reported %s, then %s", w.number, w.outcome, event.Outcome)
+	}
+	w.outcome = event.Outcome
+	switch {
+	case w.outcome == history.Unknown:
+		if !c.expired {
+			c.violate(SettledByLedger, w.firstRow(), "write %d was given up, though the client had not expired", w.number)
+		}
+	case w.version == 0 && c.manifest.Gap != "":
+	case w.outcome == history.Saved && (w.version == 0 || w.rejected):
+		c.violate(SavedIsCommitted, w.firstRow(), "write %d was reported saved, but no commit applied it", w.number)
+	case w.outcome == history.Rejected && w.version != 0 && !w.rejected:
+		c.violate(RejectedIsNothing, w.firstRow(), "write %d was reported rejected, but applied at %d", w.number, w.version)
+	case w.number > c.current.settled:
+		c.violate(SettledByLedger, w.firstRow(), "write %d was reported %s before a patch settled it", w.number, w.outcome)
+	}
+	return nil
+}

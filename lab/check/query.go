@@ -1,0 +1,166 @@
+package check
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+)
+
+// query is a QUERY or a SUBQUERY of docs/workloads.md.
+type query struct {
+	From    string
+	On      map[string]string
+	Where   *condition
+	Order   [][2]string
+	After   map[string]json.RawMessage
+	Limit   *int
+	Related map[string]*query
+}
+
+func (q *query) empty() bool { return q.Limit != nil && *q.Limit == 0 }
+
+func (q *query) relatedNames() []string { return slices.Sorted(maps.Keys(q.Related)) }
+
+// filter returns all that a row must pass: the where and the cursor.
+func (q *query) filter() *condition {
+	all := &condition{form: formAnd}
+	if q.Where != nil {
+		all.add(q.Where)
+	}
+	if len(q.After) > 0 {
+		all.add(&condition{form: formCursor, query: q})
+	}
+	return all
+}
+
+type form int
+
+const (
+	formAnd form = iota // with no branches, true
+	formOr              // with no branches, false
+	formTest
+	formCursor
+	formExists
+)
+
+// condition is a COND with each not pushed down, so that an and or an or is never negated.
+type condition struct {
+	form     form
+	negated  bool
+	branches []*condition
+	query    *query
+
+	column, operator string
+	value            json.RawMessage
+}
+
+func (c *condition) add(branch *condition) {
+	if branch.form == c.form {
+		c.branches = append(c.branches, branch.branches...)
+	} else {
+		c.branches = append(c.branches, branch)
+	}
+}
+
+func (c *condition) negate() {
+	switch c.form {
+	case formAnd:
+		c.form = formOr
+	case formOr:
+		c.form = formAnd
+	default:
+		c.negated = !c.negated
+	}
+	for _, branch := range c.branches {
+		branch.negate()
+	}
+}
+
+func (c *condition) UnmarshalJSON(data []byte) error {
+	var constant bool
+	if json.Unmarshal(data, &constant) == nil {
+		if !constant {
+			c.form = formOr
+		}
+		return nil
+	}
+	if test := [3]any{&c.column, &c.operator, &c.value}; data[0] == '[' {
+		c.form = formTest
+		return json.Unmarshal(data, &test)
+	}
+	var object struct {
+		And, Or []*condition
+		Not     *condition
+		Exists  *query
+	}
+	if err := json.Unmarshal(data, &object); err != nil {
+		return err
+	}
+	switch {
+	case object.Not != nil:
+		*c = *object.Not
+		c.negate()
+	case object.Exists != nil:
+		c.form, c.query = formExists, object.Exists
+	case object.Or != nil:
+		c.form = formOr
+	case object.And == nil:
+		return fmt.Errorf("%s is not a condition", data)
+	}
+	for _, branch := range slices.Concat(object.And, object.Or) {
+		if branch == nil {
+			return fmt.Errorf("%s has a null condition", data)
+		}
+		c.add(branch)
+	}
+	return nil
+}
+
+func parseRules(data json.RawMessage) (map[string]*condition, error) {
+	var tables map[string]struct{ Read *condition }
+	if err := json.Unmarshal(data, &tables); err != nil {
+		return nil, fmt.Errorf("the rules: %w", err)
+	}
+	rules := map[string]*condition{}
+	for name, t := range tables {
+		rules[name] = t.Read
+	}
+	return rules, nil
+}
+
+// asked is a query with its parameters.
+type asked struct {
+	query  *query
+	err    error // why it cannot be parsed
+	params map[string]json.RawMessage
+	text   string // of both, in one spelling
+}
+
+// queries parses each text once. Any goroutine may use it.
+type queries struct{ parsed sync.Map }
+
+func (qs *queries) ask(text json.RawMessage, params map[string]json.RawMessage) *asked {
+	cached, ok := qs.parsed.Load(string(text))
+	if !ok {
+		a := &asked{query: new(query), text: respell(text)}
+		a.err = json.Unmarshal(text, a.query)
+		cached, _ = qs.parsed.LoadOrStore(string(text), a)
+	}
+	a := *cached.(*asked)
+	a.params = params
+	for _, name := range slices.Sorted(maps.Keys(params)) {
+		a.text += " " + name + "=" + string(params[name])
+	}
+	return &a
+}
+
+// respell writes JSON with its top-level names in order and no spaces.
+func respell(text json.RawMessage) string {
+	var fields map[string]json.RawMessage
+	if json.Unmarshal(text, &fields) == nil {
+		text, _ = json.Marshal(fields)
+	}
+	return string(text)
+}

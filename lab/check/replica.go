@@ -1,0 +1,236 @@
+package check
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+// synced is a table as a welcome describes it: some of the columns of the catalog's, in some order.
+type synced struct {
+	*table
+	id      uint32
+	columns []*column
+	key     []int // positions in columns
+}
+
+type schema map[uint32]*synced
+
+func parseSchema(data json.RawMessage, tables catalog) (schema, error) {
+	var described struct {
+		Tables []struct {
+			ID      uint32
+			Name    string
+			Key     []int
+			Columns []struct{ Name string }
+		}
+	}
+	if err := json.Unmarshal(data, &described); err != nil {
+		return nil, err
+	}
+	s := schema{}
+	for _, d := range described.Tables {
+		if d.ID == 0 {
+			continue // the ledger, whose rows are never sent as rows
+		}
+		t, err := tables.table(d.Name)
+		if err != nil {
+			return nil, err
+		}
+		s[d.ID] = &synced{table: t, id: d.ID, key: d.Key}
+		for _, c := range d.Columns {
+			column, err := t.column(c.Name)
+			if err != nil {
+				return nil, err
+			}
+			s[d.ID].columns = append(s[d.ID].columns, column)
+		}
+		if !slices.EqualFunc(d.Key, t.Key, func(got, want int) bool {
+			return got >= 0 && got < len(d.Columns) && d.Columns[got].Name == t.Columns[want].Name
+		}) {
+			return nil, fmt.Errorf("the key of %s is not its primary key", d.Name)
+		}
+	}
+	return s, nil
+}
+
+func (s schema) named(name string) (*synced, error) {
+	for _, t := range s {
+		if t.Name == name {
+			return t, nil
+		}
+	}
+	return nil, fmt.Errorf("the table %q is not synced", name)
+}
+
+// heldRow is a row on a client. It never changes, so states share it.
+type heldRow struct {
+	table *synced
+	data  []byte
+}
+
+func (t *synced) cells(data []byte) ([]cell, error) {
+	cells, err := splitCells(data)
+	if err == nil && len(cells) != len(t.columns) {
+		err = fmt.Errorf("a row of %s has %d cells, not %d", t.Name, len(cells), len(t.columns))
+	}
+	return cells, err
+}
+
+func (r *heldRow) cells() []cell {
+	cells, _ := r.table.cells(r.data)
+	return cells
+}
+
+// place returns the name under which a replica keeps a row: the item of its key.
+func (t *synced) place(cells []cell) string {
+	var key []byte
+	for _, position := range t.key {
+		key = appendCell(key, cells[position])
+	}
+	return string(protocol.Items{}.Append(t.id, key))
+}
+
+func (t *synced) describeRow(cells []cell) string {
+	key := make([]string, len(t.key))
+	for i, position := range t.key {
+		key[i], _ = t.columns[position].Type.text(cells[position])
+	}
+	return t.describe(key)
+}
+
+// literals returns a row from values by column, on top of an older row if there is one.
+func (t *synced) literals(values map[string]json.RawMessage, older *heldRow) ([]cell, error) {
+	cells := make([]cell, len(t.columns))
+	if older != nil {
+		cells = older.cells()
+	}
+	for i, c := range t.columns {
+		if value, ok := values[c.Name]; ok {
+			var err error
+			if cells[i], err = c.Type.literal(value); err != nil {
+				return nil, fmt.Errorf("%s.%s: %w", t.Name, c.Name, err)
+			}
+		}
+	}
+	return cells, nil
+}
+
+// rowSet copies in constant time, which is what lets every state of a client be kept.
+type rowSet = btree.Map[string, *heldRow]
+
+// state is a replica after one patch. It does not change once the next patch is applied, except to gain shows.
+type state struct {
+	client   *client
+	position protocol.Position
+	schema   schema
+	rows     *rowSet
+	digest   uint32
+	complete map[uint32]*asked
+	claims   []map[string]json.RawMessage // one of these, as a patch does not say which token it follows
+	settled  uint64                       // the app's last write that the ledger has settled
+
+	shows    []*show
+	priority uint64 // in the sample, which keeps the lowest
+	// checkAt is the version that the state must equal: its own, or for a last state, the last commit.
+	checkAt uint64
+	final   bool
+}
+
+// apply returns the state with a patch's rows and nothing else of it.
+func (s state) apply(patch *protocol.Patch) (*state, error) {
+	s.rows, s.complete, s.shows = s.rows.Copy(), maps.Clone(s.complete), nil
+	if patch.Reset {
+		s.rows, s.digest = newRowSet(), 0
+	}
+	deleted := map[string]bool{}
+	for id, key := range patch.Deletes.All() {
+		place := string(protocol.Items{}.Append(id, key))
+		if old, ok := s.rows.Delete(place); ok {
+			s.digest -= protocol.Hash(id, old.data)
+		}
+		deleted[place] = true
+	}
+	for id, data := range patch.Puts.All() {
+		t := s.schema[id]
+		if t == nil {
+			return nil, fmt.Errorf("it has a row of table %d, which the schema does not give to clients", id)
+		}
+		cells, err := t.cells(data)
+		if err != nil {
+			return nil, err
+		}
+		place := t.place(cells)
+		if deleted[place] {
+			return nil, errors.New("it both deletes and puts " + t.describeRow(cells))
+		}
+		if old, ok := s.rows.Set(place, &heldRow{t, data}); ok {
+			s.digest -= protocol.Hash(id, old.data)
+		}
+		s.digest += protocol.Hash(id, data)
+	}
+	return &s, nil
+}
+
+func newRowSet() *rowSet { return btree.NewMap[string, *heldRow](8) }
+
+// opTarget returns an op's verb and table.
+func opTarget(op protocol.Op) (verb, table string) {
+	switch {
+	case op.Insert != "":
+		return "insert", op.Insert
+	case op.Update != "":
+		return "update", op.Update
+	case op.Upsert != "":
+		return "upsert", op.Upsert
+	}
+	return "delete", op.Delete
+}
+
+// withWrites returns the state's rows with some writes on top. A write that cannot be run locally changes nothing.
+func (s *state) withWrites(writes []*write) *rowSet {
+	rows := s.rows.Copy()
+	for _, w := range writes {
+		if attempt := rows.Copy(); s.schema.run(w.ops, attempt) == nil {
+			rows = attempt
+		}
+	}
+	return rows
+}
+
+func (s schema) run(ops []protocol.Op, rows *rowSet) error {
+	for _, op := range ops {
+		verb, name := opTarget(op)
+		t, err := s.named(name)
+		if err != nil {
+			return err
+		}
+		cells, err := t.literals(op.Row, nil)
+		if err != nil {
+			return err
+		}
+		place := t.place(cells)
+		older, _ := rows.Get(place)
+		switch {
+		case verb == "delete":
+			rows.Delete(place)
+			continue
+		case verb == "update" && older == nil, slices.ContainsFunc(t.key, func(i int) bool { return cells[i] == nil }):
+			continue
+		case verb != "insert":
+			cells, _ = t.literals(op.Row, older)
+		}
+		var data []byte
+		for _, c := range cells {
+			data = appendCell(data, c)
+		}
+		rows.Set(place, &heldRow{t, data})
+	}
+	return nil
+}

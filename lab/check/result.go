@@ -1,0 +1,155 @@
+package check
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+)
+
+// Promise is a promise's number in docs/promises.md.
+type Promise int
+
+// The promises that Run checks.
+const (
+	SavedIsCommitted  Promise = 1
+	AtMostOnce        Promise = 2
+	NoneLost          Promise = 3
+	OneVersion        Promise = 4
+	RightAnswers      Promise = 5
+	OnlyForward       Promise = 6
+	RightPatches      Promise = 8
+	NeverShownAgain   Promise = 9
+	OnlyNeeded        Promise = 11
+	GraceEnds         Promise = 12
+	ShowsReplica      Promise = 13
+	OnlyReadable      Promise = 17
+	SettledByLedger   Promise = 18
+	InOrder           Promise = 19
+	RejectedIsNothing Promise = 20
+	WriteRulesHold    Promise = 21
+	Converges         Promise = 22
+	QueriesAnswered   Promise = 23
+)
+
+var promiseNames = map[Promise]string{
+	SavedIsCommitted:  "a write is saved only when committed",
+	AtMostOnce:        "a write is applied at most once",
+	NoneLost:          "no confirmed write is lost",
+	OneVersion:        "a replica is one committed version",
+	RightAnswers:      "a complete query gives Postgres's answer",
+	OnlyForward:       "versions only rise",
+	RightPatches:      "no patch is wrong",
+	NeverShownAgain:   "a rejected write is never shown again",
+	OnlyNeeded:        "no row is unneeded",
+	GraceEnds:         "a closed query stays for its grace period and no longer",
+	ShowsReplica:      "the app sees the replica with pending writes on top",
+	OnlyReadable:      "no row is unreadable",
+	SettledByLedger:   "a write is settled by the ledger, with its effects",
+	InOrder:           "writes are applied in order",
+	RejectedIsNothing: "a rejected write has no effect",
+	WriteRulesHold:    "a write that the rules forbid is rejected",
+	Converges:         "every client converges",
+	QueriesAnswered:   "a query's state is told, and told truly",
+}
+
+func (p Promise) String() string { return fmt.Sprintf("promise %d (%s)", int(p), promiseNames[p]) }
+
+// Violation is one broken promise.
+type Violation struct {
+	Promise Promise `json:"promise"`
+	Client  string  `json:"client"` // the history's name, or the ledger's id of a client that has none
+	Version uint64  `json:"version"`
+	Row     string  `json:"row,omitempty"`
+	Detail  string  `json:"detail"`
+}
+
+func (v Violation) String() string {
+	row := ""
+	if v.Row != "" {
+		row = ", row " + v.Row
+	}
+	return fmt.Sprintf("%v: client %s, version %d%s: %s", v.Promise, v.Client, v.Version, row, v.Detail)
+}
+
+// Result says what was checked and what was found.
+type Result struct {
+	Clients int `json:"clients"`
+	Commits int `json:"commits"`
+
+	// Every recorded state has its position, version, digest, ledger and query states checked. The checked ones, a
+	// uniform sample if there are too many, and the last of each client that stayed, are also compared with SQL.
+	RecordedStates int `json:"recorded_states"`
+	CheckedStates  int `json:"checked_states"`
+	CheckedQueries int `json:"checked_queries"`
+	CheckedRows    int `json:"checked_rows"`
+	RecordedShows  int `json:"recorded_shows"`
+	CheckedShows   int `json:"checked_shows"`
+	CheckedWrites  int `json:"checked_writes"`
+	RejectedWrites int `json:"rejected_writes"`
+	FinalStates    int `json:"final_states"`
+
+	// Gap says why Postgres's history ended early. Of the states beyond it, only position and digest were checked.
+	Gap             string `json:"gap,omitempty"`
+	StatesBeyondGap int    `json:"states_beyond_gap,omitempty"`
+
+	ViolationCount int             `json:"violation_count"`
+	ByPromise      map[Promise]int `json:"by_promise,omitempty"`
+	Violations     []Violation     `json:"violations,omitempty"` // the first few of each promise
+	Seconds        float64         `json:"seconds"`
+}
+
+// Passed says that no promise was broken, and that there was something to check and all the history to check it with.
+func (r *Result) Passed() bool { return r.ViolationCount == 0 && r.shortcoming() == "" }
+
+func (r *Result) shortcoming() string {
+	switch {
+	case r.Gap != "":
+		return fmt.Sprintf("%d states and convergence are unchecked, as the capture ended early: %s",
+			r.StatesBeyondGap, r.Gap)
+	case r.CheckedStates == 0 || r.CheckedQueries == 0 || r.CheckedRows == 0:
+		return "no state with a complete query and a row was recorded"
+	case r.FinalStates == 0:
+		return "no client stayed to the end, so convergence is unchecked"
+	}
+	return ""
+}
+
+func (r *Result) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%d violations. %d clients, %d commits; compared with SQL: %d of %d states (%d queries, %d rows), "+
+		"%d of %d shown answers, %d final states; %d writes (%d rejected); %.1f s",
+		r.ViolationCount, r.Clients, r.Commits, r.CheckedStates, r.RecordedStates, r.CheckedQueries, r.CheckedRows,
+		r.CheckedShows, r.RecordedShows, r.FinalStates, r.CheckedWrites, r.RejectedWrites, r.Seconds)
+	if reason := r.shortcoming(); reason != "" {
+		b.WriteString("\nnot a valid check: " + reason)
+	}
+	for _, v := range r.Violations {
+		b.WriteString("\n" + v.String())
+	}
+	return b.String()
+}
+
+const keptForPromise = 10
+
+// findings gathers a Result from many goroutines.
+type findings struct {
+	mu     sync.Mutex
+	result Result
+}
+
+func (f *findings) count(update func(*Result)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	update(&f.result)
+}
+
+func (f *findings) add(violations ...Violation) {
+	f.count(func(r *Result) {
+		for _, v := range violations {
+			r.ViolationCount++
+			if r.ByPromise[v.Promise]++; r.ByPromise[v.Promise] <= keptForPromise {
+				r.Violations = append(r.Violations, v)
+			}
+		}
+	})
+}

@@ -1,0 +1,168 @@
+package check
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/levada-sync/levada/lab/history"
+)
+
+// show is an answer that the app was given.
+type show struct {
+	*asked
+	rows     *rowSet // the replica with pending writes on top
+	pending  []*write
+	shown    []shownRow
+	rejected []*write // those that the app had been told of, or that the replica's ledger had
+}
+
+type shownRow struct {
+	place   string
+	related [][]shownRow // in the order of their names
+}
+
+// showed checks the contents of every row shown. Which rows, and their order, is left to SQL.
+func (c *client) showed(event *history.Event) error {
+	a := c.watches[event.Watch]
+	if a == nil || event.Write > uint64(len(c.writes)) {
+		return fmt.Errorf("an answer refers to watch %d or write %d before it was recorded", event.Watch, event.Write)
+	}
+	if !event.Complete && len(event.Rows) == 0 {
+		return nil
+	}
+	c.findings.count(func(r *Result) { r.RecordedShows++ })
+	s := c.stateAt(event.Step)
+	if s == nil && event.Step == 0 {
+		return nil // only its own writes, before any patch
+	}
+	if s == nil || a.err != nil {
+		c.violate(ShowsReplica, "", "it showed %s at step %d, which no patch gave it", a.text, event.Step)
+		return nil
+	}
+	if s.position.Epoch == c.lastShown.Epoch && s.position.Version < c.lastShown.Version {
+		c.violate(OnlyForward, "", "it showed version %d after version %d", s.position.Version, c.lastShown.Version)
+	}
+	c.lastShown = s.position
+	if event.Complete && !s.has(a) {
+		c.violate(QueriesAnswered, "", "it showed as complete, at step %d, what was not: %s", event.Step, a.text)
+	}
+	shown := &show{asked: a, rows: s.rows}
+	for _, w := range c.writes[:event.Write] {
+		switch {
+		case w.outcome == history.Rejected || w.rejected && w.number <= s.settled:
+			shown.rejected = append(shown.rejected, w)
+		case w.number <= s.settled || w.outcome == history.Unknown:
+		case w.mutator:
+			return nil // only the app knows what it does
+		default:
+			shown.pending = append(shown.pending, w)
+		}
+	}
+	if len(shown.pending) > 0 {
+		shown.rows = s.withWrites(shown.pending)
+	}
+	var ok bool
+	if shown.shown, ok = s.checkShown(shown, a.query, event.Rows); ok {
+		s.shows = append(s.shows, shown)
+	}
+	return nil
+}
+
+func (c *client) stateAt(step uint64) *state {
+	for _, s := range slices.Backward(c.states) {
+		if s.position.Step == step {
+			return s
+		}
+	}
+	return nil
+}
+
+func (s *state) has(a *asked) bool {
+	for _, complete := range s.complete {
+		if complete.text == a.text {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *state) violation(promise Promise, row, format string, args ...any) Violation {
+	return Violation{promise, s.client.name, s.position.Version, row, fmt.Sprintf(format, args...)}
+}
+
+func (s *state) checkShown(sh *show, q *query, rows []history.Row) ([]shownRow, bool) {
+	var shown []shownRow
+	for _, row := range rows {
+		t, cells, err := s.shownCells(q, row)
+		if err != nil {
+			s.client.findings.add(s.violation(ShowsReplica, "", "it showed a malformed row: %v", err))
+			return nil, false
+		}
+		next := shownRow{place: t.place(cells)}
+		held, _ := sh.rows.Get(next.place)
+		if held == nil || !bytes.Equal(held.data, row.Cells) && !t.sameRow(held.cells(), cells) {
+			s.client.findings.add(s.misshown(sh, t, cells, "with contents that its replica and pending writes do not give"))
+			return nil, false
+		}
+		for _, name := range q.relatedNames() {
+			related, ok := s.checkShown(sh, q.Related[name], row.Related[name])
+			if !ok {
+				return nil, false
+			}
+			next.related = append(next.related, related)
+		}
+		shown = append(shown, next)
+	}
+	return shown, true
+}
+
+func (s *state) shownCells(q *query, row history.Row) (t *synced, cells []cell, err error) {
+	if t, err = s.schema.named(q.From); err != nil {
+		return nil, nil, err
+	}
+	if row.Cells != nil {
+		cells, err = t.cells(row.Cells)
+	} else {
+		cells, err = t.literals(row.Values, nil)
+	}
+	return t, cells, err
+}
+
+func (t *synced) sameRow(a, b []cell) bool {
+	for i, c := range t.columns {
+		if !c.Type.same(a[i], b[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+// misshown blames a row that was shown wrongly, or not shown, on a rejected write if one had touched it.
+func (s *state) misshown(sh *show, t *synced, cells []cell, how string) Violation {
+	for _, w := range sh.rejected {
+		for _, op := range w.ops {
+			if _, name := opTarget(op); name != t.Name {
+				continue
+			}
+			if written, err := t.literals(op.Row, nil); err == nil && t.place(written) == t.place(cells) {
+				return s.violation(NeverShownAgain, t.describeRow(cells),
+					"after write %d to this row was rejected, it was shown %s, in %s", w.number, how, sh.text)
+			}
+		}
+	}
+	return s.violation(ShowsReplica, t.describeRow(cells), "at step %d it was shown %s, in %s", s.position.Step, how, sh.text)
+}
+
+// asAnswer names the rows shown as SQL does.
+func asAnswer(shown []shownRow, tags map[string]string) *answer {
+	a := new(answer)
+	for _, row := range shown {
+		next := answerRow{Tag: tags[row.place]}
+		for _, related := range row.related {
+			next.Related = append(next.Related, asAnswer(related, tags))
+		}
+		a.Rows = append(a.Rows, next)
+	}
+	return a
+}

@@ -1,0 +1,371 @@
+package check
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+)
+
+// translation writes one SQL statement for one query. Parameters and claims become arguments, so that Postgres plans
+// each query text once. It keeps the first mistake in err and goes on, which spares every caller a test.
+type translation struct {
+	catalog   catalog
+	rules     map[string]*condition
+	onReplica bool // read the temporary tables that hold a replica, which need no rules
+	byteOrder bool // the database's default collation is C
+	params    map[string]json.RawMessage
+	claims    map[string]json.RawMessage
+
+	args    []any
+	slots   map[string]string
+	aliases int
+	err     error
+}
+
+// source is one occurrence of a table in a statement.
+type source struct {
+	table *table
+	alias string
+	raw   bool // it is read for a rule, and so sees every row
+}
+
+func (x *translation) fail(err error) {
+	if x.err == nil {
+		x.err = err
+	}
+}
+
+func (x *translation) source(name string, raw bool) source {
+	t, err := x.catalog.table(name)
+	if err != nil {
+		x.fail(err)
+		t = &table{}
+	}
+	x.aliases++
+	return source{t, "t" + strconv.Itoa(x.aliases), raw}
+}
+
+func replicaTable(t *table) string { return "pg_temp.lab_replica_" + strconv.Itoa(t.Index) }
+
+func (x *translation) from(s source) string {
+	if x.onReplica {
+		return replicaTable(s.table) + " " + s.alias
+	}
+	return s.table.SQL + " " + s.alias
+}
+
+// tag is an expression that names a row in the same way in every statement, and readably.
+func (s source) tag() string {
+	var key []string
+	for _, position := range s.table.Key {
+		key = append(key, s.alias+"."+s.table.Columns[position].sql())
+	}
+	return fmt.Sprintf("(%s || ROW(%s)::text)", quote(s.table.Name), strings.Join(key, ", "))
+}
+
+// operand is a column made ready for comparing.
+type operand struct {
+	*column
+	plain   string // for equality
+	ordered string
+}
+
+func (x *translation) operand(s source, name string) operand {
+	c, err := s.table.column(name)
+	if err != nil {
+		x.fail(err)
+		c = &column{Type: &valueType{Kind: "text"}}
+	}
+	o := operand{column: c, plain: s.alias + "." + c.sql()}
+	if c.Type.Kind == "text" || c.Type.Kind == "enum" {
+		o.plain += "::" + castType(c.Type)
+	}
+	o.ordered = o.plain
+	// Naming the collation that a column has anyway would keep Postgres from using its indexes.
+	if c.Type.Kind == "text" && !(x.byteOrder && c.DefaultCollation) {
+		o.ordered += ` COLLATE "C"`
+	}
+	return o
+}
+
+func castType(t *valueType) string {
+	switch t.Kind {
+	case "text":
+		return "text"
+	case "int":
+		return "int8"
+	}
+	return t.SQL
+}
+
+// resolve returns the literal that a VALUE stands for, and a name for it if it is not part of the query's text.
+func (x *translation) resolve(value json.RawMessage) (literal json.RawMessage, name string) {
+	var reference struct{ Param, Auth *string }
+	if len(value) == 0 || value[0] != '{' || json.Unmarshal(value, &reference) != nil {
+		return value, ""
+	}
+	switch {
+	case reference.Param != nil:
+		literal, ok := x.params[*reference.Param]
+		if !ok {
+			x.fail(fmt.Errorf("the parameter %q is missing", *reference.Param))
+		}
+		return literal, "param " + *reference.Param
+	case reference.Auth != nil:
+		return x.claims[*reference.Auth], "auth " + *reference.Auth
+	}
+	return value, ""
+}
+
+func (x *translation) text(t *valueType, literal json.RawMessage) *string {
+	text, err := t.literalText(literal)
+	if err != nil {
+		x.fail(fmt.Errorf("the value %s: %w", literal, err))
+	}
+	return text
+}
+
+// bind returns SQL for a text: an argument if it has a name, and otherwise a constant, which partial indexes need.
+func (x *translation) bind(text *string, name, cast string) string {
+	if name == "" {
+		if text == nil {
+			return "NULL::" + cast
+		}
+		return quote(*text) + "::" + cast
+	}
+	name += " as " + cast
+	if x.slots[name] == "" {
+		x.args = append(x.args, text)
+		x.slots[name] = fmt.Sprintf("$%d::%s", len(x.args), cast)
+	}
+	return x.slots[name]
+}
+
+func (x *translation) value(t *valueType, value json.RawMessage) (sql string, null bool) {
+	literal, name := x.resolve(value)
+	return x.bind(x.text(t, literal), name, castType(t)), isNull(literal)
+}
+
+func (x *translation) list(t *valueType, value json.RawMessage) string {
+	literal, name := x.resolve(value)
+	if isNull(literal) {
+		return x.bind(nil, name, castType(t)+"[]")
+	}
+	var elements []json.RawMessage
+	if json.Unmarshal(literal, &elements) != nil {
+		elements = []json.RawMessage{literal}
+	}
+	parts := make([]string, len(elements))
+	for i, element := range elements {
+		element, _ = x.resolve(element)
+		if parts[i] = "NULL"; !isNull(element) && x.text(t, element) != nil {
+			parts[i] = quoteElement(*x.text(t, element))
+		}
+	}
+	return x.bind(new("{"+strings.Join(parts, ",")+"}"), name, castType(t)+"[]")
+}
+
+// capitals has, for each character, the others that Unicode's simple mapping lowercases to it.
+var capitals = func() map[rune][]rune {
+	capitals := map[rune][]rune{}
+	for _, span := range unicode.CaseRanges {
+		for r := rune(span.Lo); r <= rune(span.Hi); r++ {
+			if lower := unicode.ToLower(r); lower != r {
+				capitals[lower] = append(capitals[lower], r)
+			}
+		}
+	}
+	return capitals
+}()
+
+// ilike depends on no locale: it lowercases just those characters that could then match one of the pattern's.
+func (x *translation) ilike(o operand, value json.RawMessage) string {
+	literal, name := x.resolve(value)
+	text := x.text(o.Type, literal)
+	if text == nil {
+		return "NULL::bool"
+	}
+	pattern := strings.Map(unicode.ToLower, *text)
+	var from, to []rune
+	for _, lower := range slices.Compact(slices.Sorted(slices.Values([]rune(pattern)))) {
+		for _, capital := range capitals[lower] {
+			from, to = append(from, capital), append(to, lower)
+		}
+	}
+	return fmt.Sprintf(`translate(%s, %s, %s) COLLATE "C" LIKE %s`, o.plain,
+		x.bind(new(string(from)), "capitals of "+name+string(value), "text"),
+		x.bind(new(string(to)), "smalls of "+name+string(value), "text"),
+		x.bind(&pattern, "pattern of "+name+string(value), "text"))
+}
+
+func (x *translation) test(c *condition, s source) string {
+	o := x.operand(s, c.column)
+	switch c.operator {
+	case "in":
+		return o.plain + " = ANY (" + x.list(o.Type, c.value) + ")"
+	case "ilike":
+		return x.ilike(o, c.value)
+	case "is", "is not":
+		if literal, _ := x.resolve(c.value); isNull(literal) {
+			return o.plain + " " + c.operator + " NULL"
+		}
+	}
+	value, _ := x.value(o.Type, c.value)
+	switch c.operator {
+	case "=", "!=":
+		return o.plain + " " + c.operator + " " + value
+	case "is":
+		return o.plain + " IS NOT DISTINCT FROM " + value
+	case "is not":
+		return o.plain + " IS DISTINCT FROM " + value
+	case "<", "<=", ">", ">=", "like":
+		return o.ordered + " " + c.operator + " " + value
+	}
+	x.fail(fmt.Errorf("there is no operator %q", c.operator))
+	return ""
+}
+
+func (x *translation) condition(c *condition, s source) string {
+	var sql string
+	switch c.form {
+	case formTest:
+		sql = x.test(c, s)
+	case formCursor:
+		sql = x.cursor(c.query, s)
+	case formExists:
+		child := x.source(c.query.From, s.raw)
+		sql = fmt.Sprintf("EXISTS (SELECT FROM %s WHERE %s)", x.from(child), x.matching(c.query, child, s))
+	case formAnd, formOr:
+		parts, joint := []string{"true"}, " AND "
+		if c.form == formOr {
+			parts, joint = []string{"false"}, " OR "
+		}
+		for _, branch := range c.branches {
+			parts = append(parts, x.condition(branch, s))
+		}
+		sql = strings.Join(parts, joint)
+	}
+	if c.negated {
+		return "(NOT (" + sql + "))"
+	}
+	return "(" + sql + ")"
+}
+
+// readable says that the user may read a row.
+func (x *translation) readable(s source) string {
+	if s.raw || x.onReplica {
+		return "true"
+	}
+	if x.rules[s.table.Name] == nil {
+		return "false"
+	}
+	s.raw = true
+	return x.condition(x.rules[s.table.Name], s)
+}
+
+// joined says that a row is readable and belongs to its parent, if it has one.
+func (x *translation) joined(q *query, s, parent source) string {
+	parts := []string{x.readable(s)}
+	for _, name := range slices.Sorted(maps.Keys(q.On)) {
+		if parent.table != nil {
+			parts = append(parts, x.operand(s, name).plain+" = "+x.operand(parent, q.On[name]).plain)
+		}
+	}
+	return strings.Join(parts, " AND ")
+}
+
+func (x *translation) matching(q *query, s, parent source) string {
+	if q.empty() {
+		return "false"
+	}
+	return x.joined(q, s, parent) + " AND " + x.condition(q.filter(), s)
+}
+
+// term is one column of an order.
+type term struct {
+	operand
+	descending bool
+}
+
+// order returns the given order with the primary key to break its ties.
+func (x *translation) order(order [][2]string, s source) []term {
+	var terms []term
+	for _, o := range order {
+		terms = append(terms, term{x.operand(s, o[0]), o[1] == "desc"})
+	}
+	for _, position := range s.table.Key {
+		c := s.table.Columns[position]
+		if !slices.ContainsFunc(terms, func(t term) bool { return t.column == c }) {
+			terms = append(terms, term{operand: x.operand(s, c.Name)})
+		}
+	}
+	return terms
+}
+
+func orderBy(terms []term) string {
+	parts := make([]string, len(terms))
+	for i, t := range terms {
+		if parts[i] = t.ordered; t.descending {
+			parts[i] += " DESC"
+		}
+	}
+	return "ORDER BY " + strings.Join(parts, ", ")
+}
+
+// beyond says that a row comes strictly after some values in an order, or with reversed, strictly before them.
+// NULL is larger than any value. If the first of the values cannot be NULL, it also bounds an index scan.
+func (x *translation) beyond(terms []term, values []string, reversed, firstNotNull bool) string {
+	sql := "false"
+	for i, value := range slices.Backward(values) {
+		large, small := terms[i].ordered, value
+		if terms[i].descending != reversed {
+			large, small = small, large
+		}
+		sql = fmt.Sprintf("(%s > %s OR %[1]s IS NULL AND %[2]s IS NOT NULL OR %[1]s IS NOT DISTINCT FROM %[2]s AND %s)",
+			large, small, sql)
+		if i == 0 && firstNotNull && terms[0].NotNull && !x.onReplica {
+			sql = fmt.Sprintf("(%s >= %s AND %s)", large, small, sql)
+		}
+	}
+	return sql
+}
+
+func (x *translation) cursor(q *query, s source) string {
+	terms := x.order(q.Order, s)
+	var values []string
+	firstNotNull := true
+	for i, t := range terms[:min(len(terms), len(q.After))] {
+		if _, ok := q.After[t.Name]; !ok {
+			x.fail(fmt.Errorf("the cursor lacks %q", t.Name))
+		}
+		value, null := x.value(t.Type, q.After[t.Name])
+		values, firstNotNull = append(values, value), firstNotNull && (i > 0 || !null)
+	}
+	return x.beyond(terms, values, false, firstNotNull)
+}
+
+// answer returns an expression whose JSON is an answer. Evidence is left out on a replica.
+func (x *translation) answer(q *query, parent source) string {
+	scan, row := x.source(q.From, false), x.source(q.From, false)
+	window, limit := scan.alias+"_window", ""
+	if q.Limit != nil {
+		limit = fmt.Sprintf(" LIMIT %d", *q.Limit)
+	}
+	var related []string
+	for _, name := range q.relatedNames() {
+		related = append(related, x.answer(q.Related[name], row))
+	}
+	included, excluded := noEvidence, noEvidence
+	if !x.onReplica {
+		included, excluded = x.evidence(q.filter(), row, true), x.exclusions(q, parent, window)
+	}
+	rows := fmt.Sprintf(
+		"SELECT json_agg(json_build_object('tag', %s, 'evidence', %s, 'related', ARRAY[%s]::json[]) %s) FROM %s %s",
+		row.tag(), included, strings.Join(related, ", "), orderBy(x.order(q.Order, row)), window, row.alias)
+	return fmt.Sprintf("(WITH %s AS (SELECT * FROM %s WHERE %s %s%s) SELECT json_build_object('rows', (%s), 'evidence', %s))",
+		window, x.from(scan), x.matching(q, scan, parent), orderBy(x.order(q.Order, scan)), limit, rows, excluded)
+}
