@@ -30,6 +30,8 @@ const (
 	// NATS's default of two minutes would wait out a frozen server.
 	pingInterval = 500 * time.Millisecond
 	missedPings  = 4
+	// Leaving a server by mistake costs a reader only a fetch, so it is less patient than servers are.
+	missedClientPings = 2
 
 	defaultMaxBytes = 2 << 30
 	defaultMaxAge   = 24 * time.Hour
@@ -107,7 +109,7 @@ func (l *Log) dial(name string) (*nats.Conn, error) {
 	if l.config.Server != nil {
 		options = append(options, nats.InProcessServer(l.config.Server.nats))
 	} else {
-		options = append(options, nats.PingInterval(pingInterval), nats.MaxPingsOutstanding(missedPings),
+		options = append(options, nats.PingInterval(pingInterval), nats.MaxPingsOutstanding(missedClientPings),
 			nats.FlusherTimeout(missedPings*pingInterval))
 		if l.config.TLS != nil {
 			options = append(options, nats.Secure(l.config.TLS.Clone()))

@@ -16,7 +16,7 @@ import (
 // one in row 0, so a commit that is lost, repeated or shown in part breaks the count.
 type node struct {
 	*Follower
-	t    *testing.T
+	t    testing.TB
 	dir  string
 	stop func()
 	done chan error
@@ -27,6 +27,7 @@ type node struct {
 
 type seen struct {
 	running      bool
+	inside       bool // a transaction
 	epoch        string
 	version      uint64
 	rows, count  int64
@@ -39,7 +40,7 @@ type seen struct {
 	waits        []time.Duration // from each commit that ended a tick to that tick
 }
 
-func startNode(t *testing.T, url, dir string, log *changelog.Log) *node {
+func startNode(t testing.TB, url, dir string, log *changelog.Log) *node {
 	t.Helper()
 	config := Config{
 		Dir: dir, Upstream: database(url), Log: log, Secret: clusterSecret, Logger: testLogger(t),
@@ -62,7 +63,7 @@ func startNode(t *testing.T, url, dir string, log *changelog.Log) *node {
 	return n
 }
 
-func testLogger(t *testing.T) *slog.Logger { return slog.New(slog.NewTextHandler(t.Output(), nil)) }
+func testLogger(t testing.TB) *slog.Logger { return slog.New(slog.NewTextHandler(t.Output(), nil)) }
 
 func (n *node) Begin(epoch row.Epoch, first store.Tick) {
 	n.mu.Lock()
@@ -75,6 +76,7 @@ func (n *node) Begin(epoch row.Epoch, first store.Tick) {
 		n.t.Errorf("began again at %d, after %d", first.Version, s.version)
 	}
 	s.running, s.epoch, s.version, s.rows, s.lastTick = true, epoch.ID, first.Version, 0, time.Now()
+	s.inside = false
 	reader := first.Snapshot.Reader()
 	cursor := reader.Scan(epoch.Schema.Table("item").Indexes[0], nil, []byte{0xff}, false)
 	for r, ok := cursor.Next(); ok; r, ok = cursor.Next() {
@@ -111,7 +113,7 @@ func (n *node) Tick(tick store.Tick) {
 		}
 	}
 	s.largestTick, s.longestStall = max(s.largestTick, len(tick.Changes)), max(s.longestStall, now.Sub(s.lastTick))
-	if s.lastTick = now; tick.More {
+	if s.lastTick, s.inside = now, tick.More; s.inside {
 		s.pieces++
 		return
 	}
@@ -135,7 +137,7 @@ func (n *node) state() seen {
 // awaitCount waits until the node shows at least so many rows.
 func (n *node) awaitCount(count int64) seen {
 	n.t.Helper()
-	await(n.t, "a node to be current", func() bool { s := n.state(); return s.running && s.count >= count })
+	await(n.t, "a node to be current", func() bool { s := n.state(); return s.running && !s.inside && s.count >= count })
 	return n.state()
 }
 
@@ -148,14 +150,14 @@ func (n *node) want(ends int, copies, checkpoints int64) {
 	}
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func await(t *testing.T, what string, done func() bool) {
+func await(t testing.TB, what string, done func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(2 * time.Minute); !done(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {

@@ -55,12 +55,12 @@ func play(text string) error {
 }
 
 type process struct {
-	t    *testing.T
+	t    testing.TB
 	role role
 	cmd  *exec.Cmd
 }
 
-func startProcess(t *testing.T, r role) *process {
+func startProcess(t testing.TB, r role) *process {
 	p := &process{t: t, role: r}
 	p.start()
 	t.Cleanup(p.kill)
@@ -95,7 +95,7 @@ func freeAddress() string {
 }
 
 // startLogServers starts one server or a cluster, and returns their URLs too.
-func startLogServers(t *testing.T, n int) (servers []*process, urls string) {
+func startLogServers(t testing.TB, n int) (servers []*process, urls string) {
 	var routes, addresses []string
 	for range n {
 		routes, addresses = append(routes, freeAddress()), append(addresses, freeAddress())

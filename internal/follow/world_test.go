@@ -35,23 +35,27 @@ func database(url string) *upstream.DB {
 
 // world is a database, a log and tailers.
 type world struct {
-	t       *testing.T
+	t       testing.TB
 	url     string
 	servers []*process
 	urls    string
 	tailers []*process
 }
 
-func install(t *testing.T, url string) *world {
+func install(t testing.TB, url string) *world {
 	pgtest.Exec(t, url, schema)
 	_, err := database(url).Install(t.Context())
 	must(t, err)
 	return &world{t: t, url: url}
 }
 
-// newWorld starts so many log servers, and a tailer.
 func newWorld(t *testing.T, servers int) *world {
 	t.Parallel()
+	return startWorld(t, servers)
+}
+
+// startWorld starts so many log servers, and a tailer.
+func startWorld(t testing.TB, servers int) *world {
 	w := install(t, pgtest.Database(t))
 	w.servers, w.urls = startLogServers(t, servers)
 	w.addTailer()

@@ -1,0 +1,37 @@
+package follow
+
+import (
+	"flag"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+)
+
+var commitGap = flag.Duration("commit-gap", time.Millisecond, "between the commits of BenchmarkDelivery")
+
+// BenchmarkDelivery times commit to tick on five nodes and three log servers: for 15 s in peace, and for 15 s from
+// when the stream's leader is killed. Run it with -benchtime 1x.
+func BenchmarkDelivery(b *testing.B) {
+	w := startWorld(b, 3)
+	nodes := []*node{w.current(), w.current(), w.current(), w.current(), w.current()}
+	w.write(*commitGap)
+	leader := w.leader()
+	phase := func(name string, fault func()) {
+		measure(nodes...)
+		fault()
+		time.Sleep(15 * time.Second)
+		var waits []time.Duration
+		var stall time.Duration
+		for _, n := range nodes {
+			s := n.awaitCount(w.grow(1))
+			waits, stall = append(waits, s.waits...), max(stall, s.longestStall)
+		}
+		slices.Sort(waits)
+		b.ReportMetric(waits[len(waits)/2].Seconds()*1000, name+"-p50-ms")
+		b.ReportMetric(waits[len(waits)*99/100].Seconds()*1000, name+"-p99-ms")
+		b.ReportMetric(stall.Seconds()*1000, name+"-stall-ms")
+	}
+	phase("steady", func() {})
+	phase("killed", func() { leader.signal(syscall.SIGKILL) })
+}
