@@ -1,0 +1,262 @@
+// Package oracle decides whether the engine is right. It draws a case from a seed: a schema, rules, queries, users and
+// what they do. It runs the case through the real store, hub and client core, under simulated time and network, and
+// checks every patch against a naive reference and against Postgres. A case that fails is shrunk.
+//
+// The reference and the SQL read a query's JSON themselves, and share no logic with packages query and row.
+// Only tests import this package. Nothing in it is shared between goroutines.
+package oracle
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// object is decoded JSON: a query, a row, params or claims. Its numbers are json.Number, so literals stay exact.
+type object = map[string]any
+
+// Case is one test, whole. Any step can be left out and the rest still mean something, which lets it shrink.
+type Case struct {
+	Seed    uint64   `json:"seed,omitempty"` // that it was drawn from
+	Tables  []*Table `json:"tables"`
+	Rules   object   `json:"rules,omitempty"` // read rules, by table
+	Queries []object `json:"queries"`
+	Users   []object `json:"users"` // the first claims of each client
+	Knobs   Knobs    `json:"knobs,omitzero"`
+	Steps   []Step   `json:"steps"`
+}
+
+// Knobs must not change what any client holds at a version.
+type Knobs struct {
+	Nodes int   `json:"nodes,omitempty"` // beyond the first
+	Spare []int `json:"spare,omitempty"` // rows past a window's edge, for each node
+}
+
+// Table is a table in Postgres's terms.
+type Table struct {
+	Name    string        `json:"name"`
+	Columns []Column      `json:"columns"`
+	Key     []string      `json:"key"`
+	Indexes [][][2]string `json:"indexes,omitempty"` // as in the configuration
+}
+
+// Column has a type by its name in Postgres, with [] for an array. A type with labels is an enum.
+type Column struct {
+	Name     string   `json:"name"`
+	Type     string   `json:"type"`
+	Labels   []string `json:"labels,omitempty"`
+	Nullable bool     `json:"nullable,omitempty"`
+}
+
+// Step is one thing that a user or a backend does.
+type Step struct {
+	Do     string `json:"do"`
+	Client int    `json:"client,omitempty"`
+	N      int    `json:"n,omitempty"` // which query, which opening, which node, or how many milliseconds
+	Values object `json:"values,omitempty"`
+	Ops    []Op   `json:"ops,omitempty"`
+	// Noise seeds the delays, reorderings and losses that follow the step. Without it, all work is then finished.
+	Noise uint32 `json:"noise,omitempty"`
+}
+
+// What a step does.
+const (
+	doCommit    = "commit"    // Ops
+	doOpen      = "open"      // query N with the params Values
+	doClose     = "close"     // the client's Nth open query
+	doClaims    = "claims"    // a new token with Values
+	doWait      = "wait"      // N milliseconds
+	doReconnect = "reconnect" // to node N
+	doReload    = "reload"    // the client starts again from its saved state, on node N
+	doWrite     = "write"     // Ops, as the client's write
+	doReject    = "reject"    // the same, but it will be rejected
+)
+
+// Op puts a row whether or not its key exists, deletes one, or empties a table.
+type Op struct {
+	Table    string `json:"table"`
+	Put      object `json:"put,omitempty"`
+	Delete   object `json:"delete,omitempty"` // with Put, it is the old key of an update
+	Truncate bool   `json:"truncate,omitempty"`
+}
+
+// ParseCase reads a case from its JSON.
+func ParseCase(text []byte) (*Case, error) {
+	c := new(Case)
+	return c, decode(text, c)
+}
+
+// JSON returns the case with one line for each table, query and step.
+func (c *Case) JSON() []byte {
+	var fields map[string]json.RawMessage
+	_ = json.Unmarshal(encode(c), &fields) // it was just encoded
+	var lines []string
+	for _, name := range []string{"seed", "tables", "rules", "queries", "users", "knobs", "steps"} {
+		var items []json.RawMessage
+		text := string(fields[name])
+		if json.Unmarshal(fields[name], &items) == nil && len(items) > 1 {
+			text = "["
+			for _, item := range items {
+				text += "\n  " + string(item) + ","
+			}
+			text = strings.TrimSuffix(text, ",") + "]"
+		}
+		if text != "" {
+			lines = append(lines, fmt.Sprintf("%q: %s", name, text))
+		}
+	}
+	return []byte("{" + strings.Join(lines, ",\n ") + "}\n")
+}
+
+func decode(text []byte, into any) error {
+	d := json.NewDecoder(bytes.NewReader(text))
+	d.UseNumber()
+	return d.Decode(into)
+}
+
+func encode(v any) json.RawMessage {
+	var text bytes.Buffer
+	e := json.NewEncoder(&text)
+	e.SetEscapeHTML(false)
+	if err := e.Encode(v); err != nil {
+		panic(err) // only decoded JSON and this package's own types come here
+	}
+	return bytes.TrimSpace(text.Bytes())
+}
+
+func rawValues(values object) map[string]json.RawMessage {
+	raw := make(map[string]json.RawMessage, len(values))
+	for name, v := range values {
+		raw[name] = encode(v)
+	}
+	return raw
+}
+
+// fields returns v as an object, which is empty if v is absent.
+func fields(v any) object { o, _ := v.(object); return o }
+
+// items returns v as a list, which is empty if v is absent.
+func items(v any) []any { l, _ := v.([]any); return l }
+
+func names(o object) []string { return slices.Sorted(maps.Keys(o)) }
+
+func (c *Case) table(name any) *Table {
+	return c.Tables[slices.IndexFunc(c.Tables, func(t *Table) bool { return t.Name == name })]
+}
+
+func (t *Table) position(name any) int {
+	return slices.IndexFunc(t.Columns, func(c Column) bool { return c.Name == name })
+}
+
+func (t *Table) column(name any) *Column { return &t.Columns[t.position(name)] }
+
+// sorting is one column of an order.
+type sorting struct {
+	column *Column
+	desc   bool
+}
+
+// order returns a query's order, with the key to break ties.
+func (t *Table) order(q object) (order []sorting) {
+	add := func(name any, desc bool) {
+		if !slices.ContainsFunc(order, func(s sorting) bool { return s.column.Name == name }) {
+			order = append(order, sorting{t.column(name), desc})
+		}
+	}
+	for _, pair := range items(q["order"]) {
+		add(items(pair)[0], items(pair)[1] == "desc")
+	}
+	for _, name := range t.Key {
+		add(name, false)
+	}
+	return order
+}
+
+// limit returns a query's limit, or -1.
+func limit(q object) int {
+	if number, ok := q["limit"].(json.Number); ok {
+		n, _ := number.Int64()
+		return int(n)
+	}
+	return -1
+}
+
+// binding gives a query's params and claims their values.
+type binding struct{ params, claims object }
+
+func (b binding) value(v any) any {
+	source, ok := v.(object)
+	if !ok {
+		return v
+	}
+	if name, ok := source["param"].(string); ok {
+		return b.params[name]
+	}
+	return b.claims[source["auth"].(string)]
+}
+
+// list returns the values of an "in". Anything but a list, NULL included, is a list of one.
+func (b binding) list(v any) (values []any) {
+	list, ok := b.value(v).([]any)
+	if !ok {
+		return []any{b.value(v)}
+	}
+	for _, item := range list {
+		values = append(values, b.value(item))
+	}
+	return values
+}
+
+// rulesJSON returns the rules as the configuration has them. Anybody may write anything.
+func (c *Case) rulesJSON() json.RawMessage {
+	rules := object{}
+	for name, read := range c.Rules {
+		rules[name] = object{"read": read, "write": true}
+	}
+	return encode(rules)
+}
+
+var kinds = map[string]row.Kind{
+	"bool": row.Bool, "int2": row.Int, "int4": row.Int, "int8": row.Int, "float4": row.Float, "float8": row.Float,
+	"numeric": row.Numeric, "text": row.Text, "varchar": row.Text, "uuid": row.UUID, "date": row.Date, "time": row.Time,
+	"timestamp": row.Timestamp, "timestamptz": row.Timestamp, "jsonb": row.JSON, "bytea": row.Bytes,
+}
+
+func (c Column) engineType() row.Type {
+	if elem, ok := strings.CutSuffix(c.Type, "[]"); ok {
+		return row.Type{Kind: row.Array, Name: "_" + elem, Elem: &row.Type{Kind: kinds[elem], Name: elem}}
+	}
+	if c.Labels != nil {
+		return row.Type{Kind: row.Enum, Name: c.Type, Labels: c.Labels}
+	}
+	return row.Type{Kind: kinds[c.Type], Name: c.Type}
+}
+
+// schema returns the tables as the engine knows them.
+func (c *Case) schema() *row.Schema {
+	tables := []*row.Table{row.Ledger()}
+	for _, t := range c.Tables {
+		table := &row.Table{Name: t.Name}
+		for _, column := range t.Columns {
+			table.Columns = append(table.Columns,
+				row.Column{Name: column.Name, Type: column.engineType(), Nullable: column.Nullable})
+		}
+		for _, name := range t.Key {
+			table.Key = append(table.Key, t.position(name))
+		}
+		for _, columns := range t.Indexes {
+			index := new(row.Index)
+			for _, pair := range columns {
+				index.Order = append(index.Order, row.Sort{Column: t.position(pair[0]), Desc: pair[1] == "desc"})
+			}
+			table.Indexes = append(table.Indexes, index)
+		}
+		tables = append(tables, table)
+	}
+	return row.NewSchema(tables)
+}

@@ -1,0 +1,309 @@
+package oracle
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+)
+
+// generator draws one case. Every table has the columns id, p and u, so that rules and joins often take the shapes of
+// a real app (a row belongs to a project p and a user u), beside shapes drawn with no plan.
+type generator struct {
+	*rand.Rand
+	c       *Case
+	domains map[*palette][]any // few values, so that rows collide
+	members *Table
+	params  []map[string]func() any // for each query, how to draw each of its params
+
+	model *model
+	db    database
+}
+
+// Generate returns the same case for the same seed.
+func Generate(seed uint64) *Case {
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, 1)), c: &Case{Seed: seed}, domains: map[*palette][]any{}}
+	g.tables()
+	g.rules()
+	for range 1 + g.IntN(5) {
+		g.addQuery()
+	}
+	for range 1 + g.IntN(4) {
+		g.c.Users = append(g.c.Users, g.claims(g.valueOf(integers)))
+	}
+	g.c.Knobs.Nodes = g.IntN(2)
+	for range 1 + g.c.Knobs.Nodes {
+		g.c.Knobs.Spare = append(g.c.Knobs.Spare, pick(g, 0, 0, 1, 2, 8))
+	}
+	g.steps()
+	return g.c
+}
+
+func pick[T any](g *generator, options ...T) T { return options[g.IntN(len(options))] }
+
+func (g *generator) chance(percent int) bool { return g.IntN(100) < percent }
+
+// some returns up to n of the options, in a random order.
+func some[T any](g *generator, n int, options []T) (chosen []T) {
+	for _, i := range g.Perm(len(options))[:min(n, len(options))] {
+		chosen = append(chosen, options[i])
+	}
+	return chosen
+}
+
+func (g *generator) domain(p *palette) []any {
+	if g.domains[p] == nil {
+		g.domains[p] = some(g, pick(g, 2, 3, 3, 4, 4, 5, 8), p.values)
+	}
+	return g.domains[p]
+}
+
+// valueOf favours the first values of a domain, as real data has its hot projects.
+func (g *generator) valueOf(p *palette) any {
+	domain := g.domain(p)
+	return domain[min(g.IntN(len(domain)), g.IntN(len(domain)+1))]
+}
+
+func (g *generator) cell(c *Column) any {
+	if c.Nullable && g.chance(20) {
+		return nil
+	}
+	if c.Name == "id" {
+		return pick(g, g.domain(integers)...)
+	}
+	return g.valueOf(c.palette())
+}
+
+func (g *generator) column(name string, p *palette) Column {
+	c := Column{Name: name, Type: pick(g, p.types...), Labels: p.labels, Nullable: g.chance(40)}
+	if slices.ContainsFunc(p.wide, func(v any) bool { return slices.Contains(g.domain(p), v) }) {
+		c.Type = p.types[0]
+	}
+	return c
+}
+
+func (g *generator) tables() {
+	g.domains[integers] = some(g, pick(g, 3, 4, 5, 6, 8, 12), integers.values)
+	project := pick(g, integers, integers, pick(g, orderedPalettes...))
+	others := append(some(g, 2, orderedPalettes), integers, pick(g, texts, project))
+	for _, name := range []string{"s", "t", "v", "w"}[:pick(g, 1, 2, 2, 3, 3, 4)] {
+		t := &Table{Name: name, Columns: []Column{g.column("id", integers), g.column("p", project), g.column("u", integers)}}
+		for _, name := range []string{"a", "b", "c"}[:g.IntN(4)] {
+			t.Columns = append(t.Columns, g.column(name, pick(g, others...)))
+		}
+		var ordered []string
+		for _, c := range t.Columns {
+			ordered = append(ordered, c.Name)
+		}
+		if g.chance(10) {
+			t.Columns = append(t.Columns, g.column("j", pick(g, unorderedPalettes...)))
+		}
+		t.Columns = some(g, len(t.Columns), t.Columns)
+		t.Key = pick(g, []string{"id"}, []string{"id"}, []string{"p", "u"}, []string{"p", "id"}, []string{"id", "u"},
+			some(g, 1+g.IntN(3), ordered))
+		for _, name := range t.Key {
+			t.column(name).Nullable = false
+		}
+		for range pick(g, 0, 1, 2, 4) {
+			g.addIndex(t, some(g, 1+g.IntN(3), ordered), nil)
+		}
+		g.c.Tables = append(g.c.Tables, t)
+	}
+	g.members = g.c.Tables[0]
+}
+
+// addIndex adds an index on some columns in any direction, followed by an order or its reverse.
+func (g *generator) addIndex(t *Table, columns []string, order []any) {
+	var index [][2]string
+	for _, name := range columns {
+		index = append(index, [2]string{name, pick(g, "asc", "asc", "desc")})
+	}
+	reverse := g.chance(30)
+	for _, pair := range order {
+		name, direction := items(pair)[0].(string), "asc"
+		if (items(pair)[1] == "desc") != reverse {
+			direction = "desc"
+		}
+		if !slices.Contains(columns, name) {
+			index = append(index, [2]string{name, direction})
+		}
+	}
+	if len(index) > 0 {
+		t.Indexes = append(t.Indexes, index)
+	}
+}
+
+// claims has sub, and for the types in use mostly a value and a list, under the type's name.
+func (g *generator) claims(sub any) object {
+	claims := object{"sub": sub}
+	for _, p := range orderedPalettes {
+		if g.domains[p] != nil && g.chance(85) {
+			claims[p.types[0]], claims[p.types[0]+"s"] = g.valueOf(p), g.listOf(p)
+		}
+	}
+	return claims
+}
+
+func (g *generator) listOf(p *palette) []any {
+	list := []any{}
+	for range pick(g, 0, 1, 2, 2, 3, 3, 4) {
+		list = append(list, pick(g, g.domain(p)...))
+	}
+	if g.chance(10) {
+		list = append(list, nil)
+	}
+	return list
+}
+
+func (g *generator) steps() {
+	g.model = newModel(g.c)
+	var first []Op
+	for _, t := range g.c.Tables {
+		for range pick(g, 0, 4, 6, 8, 12, 12, 24) {
+			first = append(first, Op{Table: t.Name, Put: g.row(t)})
+		}
+	}
+	g.add(Step{Do: doCommit, Ops: first})
+	noise, opens := pick(g, 0, 50, 90, 100), 1+g.IntN(6)
+	for i := range opens + 5 + g.IntN(30) {
+		step := Step{Do: doOpen, Client: g.IntN(len(g.c.Users))}
+		if i >= opens {
+			step.Do = g.action()
+		}
+		if g.chance(noise) {
+			step.Noise = 1 + g.Uint32N(1<<20)
+		}
+		g.add(g.fill(step))
+	}
+}
+
+func (g *generator) action() string {
+	if g.chance(55) {
+		return doCommit
+	}
+	return pick(g, doOpen, doOpen, doOpen, doOpen, doClose, doClose, doClaims, doWait, doWait, doReconnect, doReconnect,
+		doReconnect, doReload, doWrite, doReject)
+}
+
+func (g *generator) add(step Step) {
+	if g.c.Steps = append(g.c.Steps, step); step.Do == doCommit {
+		g.db, _ = g.model.apply(g.db, step.Ops)
+	}
+}
+
+func (g *generator) fill(step Step) Step {
+	switch step.Do {
+	case doCommit:
+		step.Client = 0
+		for range pick(g, 0, 1, 1, 1, 1, 2, 2, 3, 6) {
+			step.Ops = append(step.Ops, g.ops()...)
+		}
+	case doOpen:
+		step.N = g.IntN(len(g.c.Queries))
+		step.Values = g.drawParams(step.N)
+	case doClaims:
+		step.Values = g.claims(g.c.Users[step.Client]["sub"])
+	case doWait:
+		step.N = pick(g, 1, 2, 3) * int(grace.Milliseconds()) / 2
+	case doWrite, doReject:
+		t := pick(g, g.c.Tables...)
+		step.Ops = []Op{pick(g, Op{Table: t.Name, Put: g.edited(t)}, Op{Table: t.Name, Delete: keyOf(t, g.existing(t))})}
+	default:
+		step.N = g.IntN(4)
+	}
+	return step
+}
+
+func (g *generator) drawParams(query int) object {
+	params := object{}
+	for _, name := range slices.Sorted(maps.Keys(g.params[query])) {
+		params[name] = g.params[query][name]()
+	}
+	return params
+}
+
+func (g *generator) row(t *Table) object {
+	values := object{}
+	for i := range t.Columns {
+		values[t.Columns[i].Name] = g.cell(&t.Columns[i])
+	}
+	return values
+}
+
+func (g *generator) existing(t *Table) object {
+	if len(g.db[t.Name]) == 0 {
+		return g.row(t)
+	}
+	return maps.Clone(pick(g, g.db[t.Name]...).values)
+}
+
+func (g *generator) edited(t *Table) object { return g.edit(t, g.existing(t)) }
+
+func (g *generator) edit(t *Table, values object) object {
+	values = maps.Clone(values)
+	for _, c := range some(g, pick(g, 1, 1, 1, 2), t.Columns) {
+		values[c.Name] = g.cell(&c)
+	}
+	return values
+}
+
+func keyOf(t *Table, values object) object {
+	key := object{}
+	for _, name := range t.Key {
+		key[name] = values[name]
+	}
+	return key
+}
+
+func (g *generator) ops() []Op {
+	t := pick(g, g.c.Tables...)
+	old := g.existing(t)
+	remove := Op{Table: t.Name, Delete: keyOf(t, old)}
+	switch n := g.IntN(100); {
+	case n < 32:
+		return []Op{{Table: t.Name, Put: g.row(t)}}
+	case n < 70:
+		return []Op{{Table: t.Name, Delete: remove.Delete, Put: g.edit(t, old)}}
+	case n < 84:
+		return []Op{remove}
+	case n < 88:
+		return []Op{remove, {Table: t.Name, Put: old}}
+	case n < 94:
+		return g.moveFamily()
+	case n < 99:
+		return g.deleteWindow()
+	}
+	return []Op{{Table: t.Name, Truncate: true}, {Table: t.Name, Put: old}}
+}
+
+// moveFamily gives one value of a column another, in every table: parents and children change together.
+func (g *generator) moveFamily() (ops []Op) {
+	name := pick(g, "id", "p", "p", "u")
+	p := g.members.column(name).palette()
+	from, to := g.valueOf(p), g.valueOf(p)
+	for _, t := range g.c.Tables {
+		for _, r := range g.db[t.Name] {
+			if r.values[name] == from {
+				moved := maps.Clone(r.values)
+				moved[name] = to
+				ops = append(ops, Op{Table: t.Name, Delete: keyOf(t, r.values), Put: moved})
+			}
+		}
+	}
+	return ops
+}
+
+// deleteWindow deletes the rows of a query that was opened, and perhaps some spare rows behind them.
+func (g *generator) deleteWindow() (ops []Op) {
+	step := pick(g, g.c.Steps...)
+	for step.Do != doOpen {
+		step = pick(g, g.c.Steps...)
+	}
+	q := maps.Clone(g.c.Queries[step.N])
+	if limit(q) >= 0 {
+		q["limit"] = number(limit(q) + g.IntN(3))
+	}
+	for _, r := range newReference(g.c, g.db, binding{step.Values, g.c.Users[step.Client]}).results(q, nil) {
+		ops = append(ops, Op{Table: r.table.Name, Delete: keyOf(r.table, r.values)})
+	}
+	return ops
+}

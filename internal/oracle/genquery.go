@@ -1,0 +1,218 @@
+package oracle
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+)
+
+func number(n int) json.Number { return json.Number(strconv.Itoa(n)) }
+
+// author draws one query or rule.
+type author struct {
+	*generator
+	drawn      map[string]func() any // its params; nil for a rule, which has none
+	subqueries int                   // that it may still add
+}
+
+var isMine = []any{"u", "=", object{"auth": "sub"}}
+
+func (g *generator) isMember() any {
+	return object{"exists": object{"from": g.members.Name, "on": object{"p": "p"}, "where": isMine}}
+}
+
+func (g *generator) rules() {
+	g.c.Rules = object{}
+	open := pick(g, 100, 50, 30, 10)
+	for i, t := range g.c.Tables {
+		a := &author{generator: g, subqueries: 3}
+		switch {
+		case g.chance(open):
+			g.c.Rules[t.Name] = true
+		case g.chance(97):
+			g.c.Rules[t.Name] = a.rule(t, g.c.Tables[:i])
+		}
+	}
+}
+
+// rule may defer to the rule of an earlier table, as a comment does to its issue's.
+func (a *author) rule(t *Table, earlier []*Table) any {
+	switch n := a.IntN(100); {
+	case n < 30:
+		return a.isMember()
+	case n < 36:
+		return isMine
+	case n < 55:
+		return object{"or": []any{a.rule(t, earlier), a.cond(t, 1)}}
+	case n < 63:
+		return object{"and": []any{a.rule(t, earlier), object{"not": a.cond(t, 1)}}}
+	case n < 83 && len(earlier) > 0:
+		parent := pick(a.generator, earlier...)
+		if rule := a.c.Rules[parent.Name]; rule != nil {
+			return object{"exists": object{"from": parent.Name, "on": a.on(parent, t), "where": rule}}
+		}
+	}
+	return a.cond(t, 2)
+}
+
+func (g *generator) addQuery() {
+	a := &author{generator: g, drawn: map[string]func() any{}, subqueries: pick(g, 0, 1, 2, 3, 4, 6)}
+	g.c.Queries = append(g.c.Queries, a.query(pick(g, g.c.Tables...), nil, 3, true))
+	g.params = append(g.params, a.drawn)
+}
+
+// query draws a root, a related query, or with shown false the subquery of an exists.
+func (a *author) query(t, parent *Table, depth int, shown bool) object {
+	q := object{"from": t.Name}
+	var equal []string
+	var terms []any
+	if parent != nil {
+		q["on"] = a.on(t, parent)
+		equal = names(fields(q["on"]))
+	}
+	for _, name := range []string{"p", "id", "u"} {
+		if parent == nil && a.chance(map[string]int{"p": 45, "id": 8, "u": 8}[name]) || parent != nil && a.chance(5) {
+			terms, equal = append(terms, []any{name, "=", a.operand(t.column(name))}), append(equal, name)
+		}
+	}
+	for range pick(a.generator, 0, 0, 1, 1, 1, 2) {
+		terms = append(terms, a.cond(t, depth))
+	}
+	if len(terms) == 1 {
+		q["where"] = terms[0]
+	} else if len(terms) > 1 {
+		q["where"] = object{"and": terms}
+	}
+	if shown || a.chance(10) {
+		a.window(q, t)
+	}
+	if a.chance(40) {
+		a.addIndex(t, slices.Compact(slices.Sorted(slices.Values(equal))), items(q["order"]))
+	}
+	related := object{}
+	for _, name := range []string{"x", "y"} {
+		if a.subqueries > 0 && depth > 0 && (shown && a.chance(45) || a.chance(2)) {
+			a.subqueries--
+			related[name] = a.query(pick(a.generator, a.c.Tables...), t, depth-1, true)
+			q["related"] = related
+		}
+	}
+	return q
+}
+
+func (a *author) orderedColumns(t *Table) []Column {
+	return slices.DeleteFunc(slices.Clone(t.Columns), func(c Column) bool { return !c.ordered() })
+}
+
+func (a *author) window(q object, t *Table) {
+	var order []any
+	for _, c := range some(a.generator, pick(a.generator, 0, 1, 1, 2, 3), a.orderedColumns(t)) {
+		order = append(order, []any{c.Name, pick(a.generator, "asc", "desc")})
+		q["order"] = order
+	}
+	if a.chance(60) {
+		q["limit"] = number(pick(a.generator, 0, 1, 1, 1, 1, 2, 2, 2, 2, 3, 3, 5, 50))
+	}
+	if a.chance(15) {
+		total, after := t.order(q), object{}
+		for _, s := range total[:1+a.IntN(len(total))] {
+			after[s.column.Name] = a.operand(s.column)
+		}
+		q["after"] = after
+	}
+}
+
+func (a *author) on(child, parent *Table) object {
+	on := object{}
+	switch n := a.IntN(100); {
+	case n < 6:
+	case n < 36:
+		on["p"] = "p"
+	case n < 48:
+		on["id"] = pick(a.generator, "u", "id")
+	case n < 60:
+		on["u"] = "id"
+	case n < 68:
+		on["p"], on[pick(a.generator, "id", "u")] = "p", pick(a.generator, "id", "u")
+	default:
+		for _, c := range some(a.generator, pick(a.generator, 1, 1, 2, 3), a.orderedColumns(child)) {
+			for _, p := range some(a.generator, len(parent.Columns), parent.Columns) {
+				if p.palette() == c.palette() {
+					on[c.Name] = p.Name
+				}
+			}
+		}
+	}
+	return on
+}
+
+func (a *author) cond(t *Table, depth int) any {
+	n := a.IntN(100)
+	switch {
+	case depth <= 0:
+	case n < 40 && a.subqueries > 0:
+		a.subqueries--
+		exists := object{"exists": a.query(pick(a.generator, a.c.Tables...), t, depth-1, false)}
+		return pick[any](a.generator, exists, exists, object{"not": exists})
+	case n >= 40 && n < 64:
+		parts := []any{}
+		for range pick(a.generator, 0, 1, 2, 2, 2, 2, 2, 2, 2, 3, 3) {
+			parts = append(parts, a.cond(t, depth-a.IntN(2)))
+			depth -= len(parts) / 2 // which keeps the tree finite
+		}
+		return object{pick(a.generator, "and", "or", "or"): parts}
+	case n >= 64 && n < 71:
+		return object{"not": a.cond(t, depth-a.IntN(2))}
+	case n >= 71 && n < 75 && a.subqueries > 0: // a query that says what a rule says must still get its evidence
+		a.subqueries -= 2
+		if rule := a.c.Rules[t.Name]; rule != nil && a.chance(50) {
+			return rule
+		}
+		return a.isMember()
+	case n == 99:
+		return a.chance(50)
+	}
+	return a.test(&t.Columns[a.IntN(len(t.Columns))])
+}
+
+func (a *author) test(c *Column) any {
+	switch {
+	case !c.ordered() || c.Nullable && a.chance(15):
+		return []any{c.Name, pick(a.generator, "is", "is not", "is not"), nil}
+	case c.palette() == texts && a.chance(40):
+		return []any{c.Name, pick(a.generator, "like", "ilike"), a.vary(func() any { return pick(a.generator, patterns...) })}
+	case c.Name == "u" && a.chance(30):
+		return isMine
+	case a.chance(80):
+		op := pick(a.generator, "=", "=", "=", "=", "!=", "!=", "<", "<=", "<=", ">", ">=", ">=", "is", "is not")
+		return []any{c.Name, op, a.operand(c)}
+	case a.chance(25):
+		return []any{c.Name, "in", object{"auth": c.palette().types[0] + "s"}}
+	case a.chance(25):
+		return []any{c.Name, "in", []any{a.operand(c), a.operand(c)}}
+	}
+	return []any{c.Name, "in", a.vary(func() any { return a.listOf(c.palette()) })}
+}
+
+func (a *author) operand(c *Column) any {
+	if a.chance(12) {
+		return object{"auth": c.palette().types[0]}
+	}
+	return a.vary(func() any {
+		if a.chance(2) || c.Nullable && a.chance(5) {
+			return nil
+		}
+		return a.valueOf(c.palette())
+	})
+}
+
+// vary returns a literal, or a param that each opening draws anew.
+func (a *author) vary(draw func() any) any {
+	if a.drawn == nil || a.chance(50) {
+		return draw()
+	}
+	name := fmt.Sprint("k", len(a.drawn))
+	a.drawn[name] = draw
+	return object{"param": name}
+}

@@ -1,0 +1,100 @@
+package oracle
+
+import (
+	"cmp"
+	"slices"
+)
+
+// palette is all the values that cases use for some types. They are listed in Postgres's order, so the reference
+// compares values by their places here and needs no knowledge of any type. Postgres checks the lists.
+type palette struct {
+	types  []string // that can be joined to each other; the first is the widest
+	labels []string
+	values []any
+	wide   []any // those that fit only the first type
+	ranks  map[any]int
+}
+
+// newPalette takes a JSON list in ascending order. An inner list holds spellings of one value.
+func newPalette(ascending, wide string, types ...string) *palette {
+	p := &palette{types: types, ranks: map[any]int{}}
+	var list []any
+	if err := cmp.Or(decode([]byte(ascending), &list), decode([]byte(wide), &p.wide)); err != nil {
+		panic(err)
+	}
+	for rank, entry := range list {
+		spellings := items(entry)
+		if spellings == nil {
+			spellings = []any{entry}
+		}
+		for _, v := range spellings {
+			p.values, p.ranks[v] = append(p.values, v), rank
+		}
+	}
+	return p
+}
+
+var (
+	integers = newPalette(
+		`[-9223372036854775808, -129, -1, 0, 1, 2, 3, 4, 5, 6, 7, 8, 127, 128, 256, 9007199254740992, 9007199254740993]`,
+		`[-9223372036854775808, 9007199254740992, 9007199254740993]`, "int8", "int4", "int2")
+	texts = newPalette(`["", "%", "A", "Ab", "a", "a\nb", "a%", "a_", "ab", "b", "É", "é", "～", "😀"]`, `[]`,
+		"text", "varchar")
+	moods = withLabels(newPalette(`["sad", "calm", "glad", "Elated"]`, `[]`, "mood"))
+
+	orderedPalettes = []*palette{
+		integers, texts, moods,
+		newPalette(`[false, true]`, `[]`, "bool"),
+		newPalette(`["-Infinity", -1.5, [0, -0], 5e-324, 0.1, 1, 1.5, "Infinity", "NaN"]`, `[5e-324, 0.1]`,
+			"float8", "float4"),
+		newPalette(`["-Infinity", "-10", "-0.05", ["0", "0.00"], ["1", "1.0", "1.00"], "9.5", "10", "NaN"]`, `[]`, "numeric"),
+		newPalette(`["00000000-0000-0000-0000-000000000000", "00000000-0000-0000-0000-0000000000ff",
+			"7fffffff-0000-0000-0000-000000000000", "ffffffff-ffff-ffff-ffff-ffffffffffff"]`, `[]`, "uuid"),
+		newPalette(`["-infinity", "1969-12-31", "1999-12-31", "2000-01-01", "2026-01-31", "infinity"]`, `[]`, "date"),
+		newPalette(`["00:00:00", "00:00:00.000001", "13:45:00.5", "24:00:00"]`, `[]`, "time"),
+		newPalette(`["-infinity", "1999-12-31T23:59:59.999999Z", "2000-01-01T00:00:00Z", "2026-01-31T13:45:00.000001Z",
+			"2026-01-31T13:45:00.000002Z", "infinity"]`, `[]`, "timestamptz", "timestamp"),
+		newPalette(`["\\x", "\\x00", "\\x0000", "\\x0001", "\\x01", "\\xff", "\\xff00"]`, `[]`, "bytea"),
+	}
+	unorderedPalettes = []*palette{
+		{types: []string{"jsonb"}, values: []any{true, "x", object{}, []any{}}},
+		{types: []string{"text[]"}, values: []any{[]any{}, []any{"a"}, []any{nil, ""}}},
+	}
+	patterns = []any{"%", "", "_", "a%", "%b", "a_", `a\%`, `a\_`, "a_b", "_%_", "A%", "é", "%a%", "%%"}
+)
+
+func withLabels(p *palette) *palette {
+	for _, v := range p.values {
+		p.labels = append(p.labels, v.(string))
+	}
+	return p
+}
+
+var paletteOfType = func() map[string]*palette {
+	byType := map[string]*palette{}
+	for _, p := range slices.Concat(orderedPalettes, unorderedPalettes) {
+		for _, name := range p.types {
+			byType[name] = p
+		}
+	}
+	return byType
+}()
+
+func (c *Column) palette() *palette { return paletteOfType[c.Type] }
+
+func (c *Column) ordered() bool { return c.palette().ranks != nil }
+
+// compare orders two of the column's values, with NULL last.
+func (c *Column) compare(a, b any) int { return cmp.Compare(c.rank(a), c.rank(b)) }
+
+func (c *Column) rank(v any) int {
+	p := c.palette()
+	if v == nil {
+		return len(p.values)
+	}
+	rank, ok := p.ranks[v]
+	if !ok {
+		panic("a case has a value that is not in its type's palette: " + string(encode(v)))
+	}
+	return rank
+}

@@ -1,0 +1,68 @@
+package oracle
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// Postgres answers a case's queries in a real database, and leaves nothing behind there.
+type Postgres struct {
+	conn    *pgx.Conn
+	folding string
+}
+
+// NewPostgres takes over a connection.
+func NewPostgres(ctx context.Context, conn *pgx.Conn) (*Postgres, error) {
+	p := &Postgres{conn: conn}
+	if _, err := conn.Exec(ctx, "SET jit = off; SET timezone = 'UTC'"); err != nil {
+		return nil, err
+	}
+	err := conn.QueryRow(ctx, `SELECT quote_ident(collname) FROM pg_collation
+		WHERE collname IN ('pg_c_utf8', 'C.utf8', 'en_US.utf8', 'en_US.UTF-8') ORDER BY collname DESC`).Scan(&p.folding)
+	if err != nil {
+		return nil, fmt.Errorf("ilike needs Postgres 17, or the locale C.utf8 or en_US.UTF-8: %w", err)
+	}
+	return p, nil
+}
+
+// question is a query put after some of a case's commits.
+type question struct {
+	commits int
+	query   object
+	binding
+}
+
+func (p *Postgres) selectSQL(c *Case, q question) string {
+	t := translator{Case: c, binding: q.binding, folding: p.folding}
+	return "SELECT " + t.answer(q.query, scope{})
+}
+
+// answers makes the tables, runs the commits' changes, and puts each question in its place among them.
+func (p *Postgres) answers(ctx context.Context, c *Case, commits [][]change, questions []question) ([]string, error) {
+	statements := append([]string{"BEGIN", "SET LOCAL search_path = pg_temp"}, createSQL(c.Tables, "TEMPORARY")...)
+	places := make([]int, len(questions))
+	for done := 0; done <= len(commits); done++ {
+		if done > 0 {
+			for _, change := range commits[done-1] {
+				statements = append(statements, changeSQL(change))
+			}
+		}
+		for i, q := range questions {
+			if q.commits == done {
+				places[i], statements = len(statements), append(statements, p.selectSQL(c, q))
+			}
+		}
+	}
+	results, err := p.conn.PgConn().Exec(ctx, strings.Join(statements, ";\n")).ReadAll()
+	if _, rollback := p.conn.Exec(ctx, "ROLLBACK"); err != nil || rollback != nil {
+		return nil, fmt.Errorf("postgres: %v, %v", err, rollback)
+	}
+	answers := make([]string, len(questions))
+	for i, place := range places {
+		answers[i] = string(results[place].Rows[0][0])
+	}
+	return answers, nil
+}

@@ -1,0 +1,213 @@
+package oracle
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"unicode"
+)
+
+// reference answers queries by brute force, over one whole database, for one user.
+type reference struct {
+	*Case
+	binding
+	db    database
+	rule  bool // it sees every row
+	shown map[string][]*record
+}
+
+func newReference(c *Case, db database, b binding) *reference {
+	return &reference{Case: c, binding: b, db: db, shown: map[string][]*record{}}
+}
+
+// truth is SQL's.
+type truth int
+
+const (
+	no      truth = -1
+	unknown truth = 0
+	yes     truth = 1
+)
+
+func truthOf(b bool) truth {
+	if b {
+		return yes
+	}
+	return no
+}
+
+func (r *reference) readable(table string) []*record {
+	if r.rule {
+		return r.db[table]
+	}
+	rows, ok := r.shown[table]
+	if rule := r.Rules[table]; !ok && rule != nil {
+		whole := &reference{Case: r.Case, binding: r.binding, db: r.db, rule: true}
+		for _, candidate := range r.db[table] {
+			if whole.eval(rule, candidate) == yes {
+				rows = append(rows, candidate)
+			}
+		}
+		r.shown[table] = rows
+	}
+	return rows
+}
+
+// joined returns the readable rows of q's table that belong to the parent, in the given order.
+func (r *reference) joined(q object, parent *record, order []sorting) (rows []*record) {
+	t := r.table(q["from"])
+	for _, child := range r.readable(t.Name) {
+		belongs := true
+		for name, parentName := range fields(q["on"]) {
+			v := child.values[name]
+			belongs = belongs && v != nil && t.column(name).compare(v, parent.values[parentName.(string)]) == 0
+		}
+		if belongs {
+			rows = append(rows, child)
+		}
+	}
+	slices.SortFunc(rows, func(a, b *record) int { return compareBy(order, a.values, b.values) })
+	return rows
+}
+
+func compareBy(order []sorting, a, b object) int {
+	for _, s := range order {
+		if c := s.column.compare(a[s.column.Name], b[s.column.Name]); c != 0 {
+			if s.desc {
+				return -c
+			}
+			return c
+		}
+	}
+	return 0
+}
+
+func (r *reference) pastCursor(q object, candidate *record) bool {
+	after := fields(q["after"])
+	if len(after) == 0 {
+		return true
+	}
+	cursor := object{}
+	for name, v := range after {
+		cursor[name] = r.value(v)
+	}
+	return compareBy(candidate.table.order(q)[:len(cursor)], candidate.values, cursor) > 0
+}
+
+func where(q object) any {
+	if q["where"] == nil {
+		return true
+	}
+	return q["where"]
+}
+
+func (r *reference) matches(q object, candidate *record) bool {
+	return r.pastCursor(q, candidate) && r.eval(where(q), candidate) == yes
+}
+
+// results returns a query's rows for one parent.
+func (r *reference) results(q object, parent *record) (rows []*record) {
+	for _, candidate := range r.joined(q, parent, r.table(q["from"]).order(q)) {
+		if len(rows) != limit(q) && r.matches(q, candidate) {
+			rows = append(rows, candidate)
+		}
+	}
+	return rows
+}
+
+// answer writes a result as the corpus does: "a b(name: x y)".
+func (r *reference) answer(q object, parent *record) string {
+	var rows []string
+	for _, result := range r.results(q, parent) {
+		text := result.label
+		for _, name := range names(fields(q["related"])) {
+			text += "(" + name + ": " + r.answer(fields(fields(q["related"])[name]), result) + ")"
+		}
+		rows = append(rows, text)
+	}
+	return strings.Join(rows, " ")
+}
+
+func (r *reference) eval(cond any, on *record) truth {
+	switch c := cond.(type) {
+	case bool:
+		return truthOf(c)
+	case []any:
+		return r.test(on.table.column(c[0]), on.values[c[0].(string)], c[1].(string), c[2])
+	}
+	c := cond.(object)
+	switch {
+	case c["not"] != nil:
+		return -r.eval(c["not"], on)
+	case c["exists"] != nil:
+		return truthOf(len(r.results(fields(c["exists"]), on)) > 0)
+	case c["and"] != nil:
+		all := yes
+		for _, part := range items(c["and"]) {
+			all = min(all, r.eval(part, on))
+		}
+		return all
+	}
+	some := no
+	for _, part := range c["or"].([]any) {
+		some = max(some, r.eval(part, on))
+	}
+	return some
+}
+
+func (r *reference) test(column *Column, have any, op string, operand any) truth {
+	if op == "in" {
+		some := no
+		for _, v := range r.list(operand) {
+			some = max(some, r.test(column, have, "=", v))
+		}
+		return some
+	}
+	want := r.value(operand)
+	switch {
+	case op == "is not":
+		return -r.test(column, have, "is", want)
+	case op == "is" && (have == nil || want == nil):
+		return truthOf(have == nil && want == nil)
+	case have == nil || want == nil:
+		return unknown
+	case op == "like":
+		return truthOf(likeExpression(want.(string)).MatchString(have.(string)))
+	case op == "ilike":
+		lower := func(v any) string { return strings.Map(unicode.ToLower, v.(string)) }
+		return r.test(column, lower(have), "like", lower(want))
+	}
+	c := column.compare(have, want)
+	switch op {
+	case "is":
+		return truthOf(c == 0)
+	case "!=":
+		return truthOf(c != 0)
+	}
+	return truthOf(strings.Contains(op, [...]string{"<", "=", ">"}[c+1]))
+}
+
+var likeExpressions sync.Map
+
+func likeExpression(pattern string) *regexp.Regexp {
+	if known, ok := likeExpressions.Load(pattern); ok {
+		return known.(*regexp.Regexp)
+	}
+	text, escaped := "", false
+	for _, c := range pattern {
+		switch {
+		case escaped || !strings.ContainsRune(`\%_`, c):
+			text, escaped = text+regexp.QuoteMeta(string(c)), false
+		case c == '%':
+			text += ".*"
+		case c == '_':
+			text += "."
+		default:
+			escaped = true
+		}
+	}
+	compiled := regexp.MustCompile(`(?s)\A` + text + `\z`)
+	likeExpressions.Store(pattern, compiled)
+	return compiled
+}

@@ -1,0 +1,213 @@
+package oracle
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Each table in Postgres has one more column, with the row's label, and a query's SQL gives its answer as one text.
+const labelColumn = `"#"`
+
+func quoteName(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
+
+func quoteText(text string) string { return `'` + strings.ReplaceAll(text, `'`, `''`) + `'` }
+
+// literalSQL leaves it to Postgres to read the value.
+func literalSQL(column *Column, v any) string {
+	elem, isArray := strings.CutSuffix(column.Type, "[]")
+	switch {
+	case v == nil:
+		return "NULL::" + column.Type
+	case column.Type == "jsonb":
+		return quoteText(string(encode(v))) + "::jsonb"
+	case isArray:
+		var elements []string
+		for _, item := range items(v) {
+			elements = append(elements, literalSQL(&Column{Type: elem}, item))
+		}
+		return "ARRAY[" + strings.Join(elements, ",") + "]::" + column.Type
+	case slices.Contains([]string{"int2", "int4", "int8"}, column.Type):
+		return quoteText(fmt.Sprint(v)) + "::numeric::int8"
+	}
+	return quoteText(fmt.Sprint(v)) + "::" + column.Type
+}
+
+// createSQL makes a case's types and tables. It leaves out the indexes, which cannot change an answer.
+func createSQL(tables []*Table, persistence string) (statements []string) {
+	enums := map[string]bool{}
+	for _, t := range tables {
+		var columns, key []string
+		for _, c := range t.Columns {
+			if c.Labels != nil && !enums[c.Type] {
+				enums[c.Type] = true
+				statements = append(statements, fmt.Sprintf("CREATE TYPE %s AS ENUM (%s)", c.Type, joinMapped(c.Labels, quoteText)))
+			}
+			column := quoteName(c.Name) + " " + c.Type
+			if c.Type == "text" || c.Type == "varchar" {
+				column += ` COLLATE "C"`
+			}
+			if !c.Nullable {
+				column += " NOT NULL"
+			}
+			columns = append(columns, column)
+		}
+		key = append(key, "PRIMARY KEY ("+joinMapped(t.Key, quoteName)+")")
+		statements = append(statements, fmt.Sprintf("CREATE %s TABLE %s (%s)", persistence, quoteName(t.Name),
+			strings.Join(slices.Concat(columns, []string{labelColumn + " text"}, key), ", ")))
+	}
+	return statements
+}
+
+func joinMapped[T any](list []T, f func(T) string) string {
+	texts := make([]string, len(list))
+	for i, item := range list {
+		texts[i] = f(item)
+	}
+	return strings.Join(texts, ", ")
+}
+
+func changeSQL(c change) string {
+	table := quoteName(c.table.Name)
+	if c.old == nil && c.new == nil {
+		return "TRUNCATE " + table
+	}
+	var values, key string
+	if c.new != nil {
+		values = joinMapped(c.table.Columns, func(column Column) string {
+			return literalSQL(&column, c.new.values[column.Name])
+		}) + ", " + quoteText(c.new.label)
+	}
+	if c.old == nil {
+		return fmt.Sprintf("INSERT INTO %s VALUES (%s)", table, values)
+	}
+	key = fmt.Sprintf("(%s) = (%s)", joinMapped(c.table.Key, quoteName), joinMapped(c.table.Key, func(name string) string {
+		return literalSQL(c.table.column(name), c.old.values[name])
+	}))
+	if c.new == nil {
+		return fmt.Sprintf("DELETE FROM %s WHERE %s", table, key)
+	}
+	columns := joinMapped(c.table.Columns, func(column Column) string { return quoteName(column.Name) })
+	return fmt.Sprintf("UPDATE %s SET (%s, %s) = (%s) WHERE %s", table, columns, labelColumn, values, key)
+}
+
+// translator writes one query as SQL.
+type translator struct {
+	*Case
+	binding
+	folding string // a collation that lowercases by Unicode's simple mapping
+	aliases int
+}
+
+// scope is one use of a table.
+type scope struct {
+	table *Table
+	alias string
+	rule  bool // it is inside a rule, which sees every row
+}
+
+func (s scope) name(column any) string { return s.alias + "." + quoteName(column.(string)) }
+
+// answer returns an expression for the query's rows, written as reference.answer writes them.
+func (t *translator) answer(q object, parent scope) string {
+	rows, s := t.rows(q, parent)
+	text := s.alias + "." + labelColumn
+	for _, name := range names(fields(q["related"])) {
+		text += fmt.Sprintf(" || %s || %s || ')'", quoteText("("+name+": "), t.answer(fields(fields(q["related"])[name]), s))
+	}
+	return fmt.Sprintf("(SELECT coalesce(string_agg(%s, ' ' ORDER BY %s), '') FROM (%s) %s)",
+		text, s.orderBy(q), rows, s.alias)
+}
+
+func (s scope) orderBy(q object) string {
+	return joinMapped(s.table.order(q), func(by sorting) string {
+		if by.desc {
+			return s.name(by.column.Name) + " DESC"
+		}
+		return s.name(by.column.Name)
+	})
+}
+
+func (t *translator) rows(q object, parent scope) (string, scope) {
+	t.aliases++
+	s := scope{t.table(q["from"]), fmt.Sprint("r", t.aliases), parent.rule}
+	terms := []string{t.cond(where(q), s), t.cursor(q, s)}
+	for _, name := range names(fields(q["on"])) {
+		terms = append(terms, s.name(name)+" = "+parent.name(fields(q["on"])[name]))
+	}
+	if rule := t.Rules[s.table.Name]; !s.rule && rule == nil {
+		terms = append(terms, "false")
+	} else if !s.rule {
+		terms = append(terms, t.cond(rule, scope{s.table, s.alias, true}))
+	}
+	text := fmt.Sprintf("SELECT * FROM %s %s WHERE %s ORDER BY %s",
+		quoteName(s.table.Name), s.alias, strings.Join(terms, " AND "), s.orderBy(q))
+	if limit(q) >= 0 {
+		text += fmt.Sprint(" LIMIT ", limit(q))
+	}
+	return text, s
+}
+
+// cursor builds its test from the last column to the first: a row is later in this column, or ties and is later in the rest.
+func (t *translator) cursor(q object, s scope) string {
+	after := fields(q["after"])
+	if len(after) == 0 {
+		return "true"
+	}
+	text := "false"
+	for _, by := range slices.Backward(s.table.order(q)[:len(after)]) {
+		column, value := s.name(by.column.Name), literalSQL(by.column, t.value(after[by.column.Name]))
+		large, small := column, value
+		if by.desc {
+			large, small = value, column
+		}
+		text = fmt.Sprintf("(%[1]s > %[2]s OR %[1]s IS NULL AND %[2]s IS NOT NULL OR %[1]s IS NOT DISTINCT FROM %[2]s AND %[3]s)",
+			large, small, text)
+	}
+	return text
+}
+
+func (t *translator) cond(cond any, s scope) string {
+	switch c := cond.(type) {
+	case bool:
+		return fmt.Sprint(c)
+	case []any:
+		return "(" + t.test(s.name(c[0]), s.table.column(c[0]), c[1].(string), c[2]) + ")"
+	}
+	c := cond.(object)
+	parts, text, word := items(c["or"]), "(false", " OR "
+	switch {
+	case c["not"] != nil:
+		return "(NOT " + t.cond(c["not"], s) + ")"
+	case c["exists"] != nil:
+		// OFFSET keeps the planner from trying join orders, which for these tiny tables costs more than it saves.
+		rows, _ := t.rows(fields(c["exists"]), s)
+		return "EXISTS (" + rows + " OFFSET 0)"
+	case c["and"] != nil:
+		parts, text, word = items(c["and"]), "(true", " AND "
+	}
+	for _, part := range parts {
+		text += word + t.cond(part, s)
+	}
+	return text + ")"
+}
+
+func (t *translator) test(name string, column *Column, op string, operand any) string {
+	if op == "in" {
+		list := t.list(operand)
+		if len(list) == 0 {
+			return fmt.Sprintf("%s = ANY ('{}'::%s[])", name, column.Type)
+		}
+		return name + " IN (" + joinMapped(list, func(v any) string { return literalSQL(column, v) }) + ")"
+	}
+	value := literalSQL(column, t.value(operand))
+	switch op {
+	case "is":
+		return name + " IS NOT DISTINCT FROM " + value
+	case "is not":
+		return name + " IS DISTINCT FROM " + value
+	case "ilike":
+		return fmt.Sprintf("lower(%s COLLATE %[3]s) LIKE lower(%[2]s COLLATE %[3]s)", name, value, t.folding)
+	}
+	return name + " " + op + " " + value
+}
