@@ -1,0 +1,196 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// These tests script the far end of a real socket, to make it do what a healthy node never would.
+// Package oracle runs the client against real nodes.
+
+const noteSchema = `{"tables": [{"id": 1, "name": "note", "key": [0],
+	"columns": [{"name": "id", "type": {"kind": "int", "name": "int8"}}]}]}`
+
+type peer struct {
+	t    *testing.T
+	addr string
+	conn *websocket.Conn
+}
+
+// listen starts n servers, and returns their addresses and the sockets that they accept.
+func listen(t *testing.T, n int) (addrs []string, peers chan peer) {
+	peers = make(chan peer, 100)
+	for range n {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if conn, err := websocket.Accept(w, r, nil); err == nil && r.URL.Path == "/sync" {
+				peers <- peer{t, r.Host, conn}
+			}
+		}))
+		t.Cleanup(server.Close)
+		addrs = append(addrs, server.Listener.Addr().String())
+	}
+	return addrs, peers
+}
+
+func (p peer) read() protocol.Message {
+	p.t.Helper()
+	_, frame, err := p.conn.Read(deadline(p.t))
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	message, _ := protocol.Unmarshal(frame)
+	return message
+}
+
+func (p peer) say(m protocol.Message) {
+	frame, _ := protocol.Marshal(m)
+	_ = p.conn.Write(p.t.Context(), websocket.MessageText, frame)
+}
+
+func (p peer) patch(patch protocol.Patch) {
+	_ = p.conn.Write(p.t.Context(), websocket.MessageBinary, patch.Append(nil))
+}
+
+// load answers a hello with a replica that holds note 1.
+func (p peer) load(beatMS int64) *protocol.Hello {
+	hello := p.read().(*protocol.Hello)
+	p.say(&protocol.Welcome{Client: "c", Epoch: "e", SchemaID: "s", Schema: []byte(noteSchema), BeatMS: beatMS})
+	note := row.Row{}.Append(row.Cell{1})
+	p.patch(protocol.Patch{
+		First: true, Reset: true, FromVersion: hello.Position.Version, FromStep: hello.Position.Step, Version: 5,
+		Puts: protocol.Items{}.Append(1, note), PutCount: 1, Digest: protocol.Hash(1, note),
+	})
+	return hello
+}
+
+func deadline(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func start(t *testing.T, options Options) *Client {
+	options.Token = StaticToken("token")
+	c, err := New(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
+}
+
+func waitLive(t *testing.T, c *Client) {
+	t.Helper()
+	if _, err := c.Wait(deadline(t), func(s *Snapshot) bool { return s.Live }); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestRejectionIsStoredBeforeItIsReported(t *testing.T) {
+	addrs, peers := listen(t, 1)
+	file := File(filepath.Join(t.TempDir(), "state"))
+	pendingOnDisk := func() bool { state, _ := file.Load(); return bytes.Contains(state, []byte(`"pending"`)) }
+	c := start(t, Options{Addrs: addrs, Storage: file, Observer: Observer{
+		Sent: func(frame []byte) {
+			if bytes.Contains(frame, []byte(`"write"`)) && !pendingOnDisk() {
+				t.Error("a write was sent before it was stored")
+			}
+		},
+		Settled: func(Outcome) {
+			if pendingOnDisk() {
+				t.Error("a rejection was reported before it was stored")
+			}
+		},
+	}})
+	node := <-peers
+	node.load(0)
+	waitLive(t, c)
+	q, _ := c.Open(`{"from": "note"}`, nil)
+	w, err := c.Write(Delete("note", Values{"id": 1}))
+	if err != nil || len(q.Result().Rows) != 0 {
+		t.Fatalf("the delete is not shown at once: %v", err)
+	}
+	<-q.Changed()
+	node.read()
+	node.read()
+	node.patch(protocol.Patch{
+		FromVersion: 5, FromStep: 1, Version: 6, Digest: protocol.Hash(1, row.Row{}.Append(row.Cell{1})),
+		Ledger: &protocol.Ledger{Last: 1, Rejected: []protocol.Rejection{{ID: 1, Code: protocol.Forbidden}}},
+	})
+	var rejection *protocol.Error
+	if err := w.Wait(deadline(t)); !errors.As(err, &rejection) || len(q.Result().Rows) != 1 || len(q.Changed()) != 1 {
+		t.Fatalf("%v, with %v", err, q.Result())
+	}
+	c.Close()
+	if _, err := c.Open(`{"from": "note"}`, nil); !errors.Is(err, ErrClosed) {
+		t.Fatal(err)
+	}
+
+	q, _ = start(t, Options{Addrs: addrs, Storage: file}).Open(`{"from": "note"}`, nil)
+	if result := q.Result(); result.State != Partial || len(result.Rows) != 1 {
+		t.Fatalf("after a restart: %v", result)
+	}
+	if hello := (<-peers).load(0); hello.Client != "c" || hello.Settled != 1 || hello.Position.Step != 2 {
+		t.Fatalf("%+v", hello)
+	}
+}
+
+func TestClientEndsRatherThanActOnWhatItCannotStore(t *testing.T) {
+	addrs, peers := listen(t, 1)
+	c := start(t, Options{Addrs: addrs, Storage: File(filepath.Join(t.TempDir(), "absent", "state"))})
+	(<-peers).load(0)
+	if s, err := c.Wait(deadline(t), func(s *Snapshot) bool { return s.Client != "" }); err == nil {
+		t.Fatalf("it went on as %q", s.Client)
+	}
+}
+
+func TestClientLeavesAFrozenNode(t *testing.T) {
+	addrs, peers := listen(t, 2)
+	start(t, Options{Addrs: addrs})
+	frozen := <-peers
+	frozen.load(100)
+	if next := <-peers; next.addr == frozen.addr {
+		t.Fatal("it tried the frozen node again")
+	}
+}
+
+func TestStoppedClientWaitsForTheApp(t *testing.T) {
+	addrs, peers := listen(t, 1)
+	c := start(t, Options{Addrs: addrs})
+	q, _ := c.Open(`{"from": "note"}`, nil)
+	node := <-peers
+	node.read()
+	node.say(protocol.Errorf(protocol.Unauthorized, "who?"))
+	var reason *protocol.Error
+	if _, err := q.Complete(deadline(t)); !errors.As(err, &reason) || reason.Code != protocol.Unauthorized {
+		t.Fatal(err)
+	}
+	c.Resume()
+	(<-peers).load(0)
+	waitLive(t, c)
+}
+
+func TestEndpoint(t *testing.T) {
+	for addr, want := range map[string]string{
+		"host:1":                "http://host:1/ready",
+		"ws://host/sync":        "http://host/ready",
+		"wss://host/app/":       "https://host/app/ready",
+		"https://host/sync?k=v": "https://host/ready?k=v",
+		"ftp://host":            "",
+	} {
+		if got, _ := endpoint(addr, readyPath); got != want {
+			t.Errorf("%s gives %q, want %q", addr, got, want)
+		}
+	}
+}

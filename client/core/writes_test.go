@@ -1,0 +1,184 @@
+package core
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/protocol"
+)
+
+func ledger(last uint64, rejected ...uint64) protocol.Patch {
+	l := &protocol.Ledger{Last: last}
+	for _, id := range rejected {
+		l.Rejected = append(l.Rejected, protocol.Rejection{ID: id, Code: protocol.Forbidden, Message: "no"})
+	}
+	return protocol.Patch{Ledger: l}
+}
+
+func first(p protocol.Patch) protocol.Patch {
+	p.First, p.Queries = true, complete(1)
+	return p
+}
+
+func (h *harness) settled(want string) {
+	h.t.Helper()
+	if got := fmt.Sprint(h.last.Settled); got != want {
+		h.t.Fatalf("settled %s, want %s", got, want)
+	}
+}
+
+func TestWritesAreRebasedAndSettled(t *testing.T) {
+	h := liveHarness(t)
+	h.write(`{"update": "note", "row": {"id": 1, "text": "mine"}}, {"update": "note", "row": {"id": 3, "text": "late"}}`)
+	h.sent("write 1 settled 0")
+	h.write(`{"delete": "note", "row": {"id": 2}}, {"upsert": "note", "row": {"id": 4}}`)
+	h.shows(1, "complete 1:mine 4:<nil>")
+
+	h.patch(protocol.Patch{}, map[int64]string{1: "theirs", 2: "b2", 3: "c"})
+	h.shows(1, "complete 1:mine 3:late 4:<nil>")
+
+	if e := h.patch(ledger(1), map[int64]string{1: "mine", 3: "late"}); len(e.Changed) > 0 {
+		t.Fatal("a write that was guessed right flickered when it was saved")
+	}
+	h.settled("[{1 c1 1 <nil>}]")
+	h.patch(ledger(2, 2), nil)
+	h.settled("[{2 c1 2 forbidden: no}]")
+	h.shows(1, "complete 1:mine 2:b2 3:late")
+
+	h.patch(ledger(2, 2), nil)
+	h.settled("[]")
+	h.write(`{"delete": "note", "row": {"id": 1}}, {"insert": "note", "row": {"id": 2}}`)
+	h.sent("write 3 settled 2")
+	h.shows(1, "complete 1:mine 2:b2 3:late") // its insert fails, so its delete is not shown either
+}
+
+func TestCrashLosesNoWriteAndRevivesNone(t *testing.T) {
+	h := newHarness(t)
+	h.open(allNotes)
+	h.write(`{"insert": "note", "row": {"id": 5, "text": "offline"}}`)
+	h.connect()
+	h.sent("")
+	h.crash()
+	if hello := h.connect(); hello.Client != "c1" {
+		t.Fatal("the client id was not stored with the welcome")
+	}
+	p := first(ledger(0))
+	p.Reset = true
+	h.patch(p, map[int64]string{1: "a"})
+	h.sent("write 1 settled 0")
+	h.write(`{"insert": "note", "row": {"id": 6, "text": "next"}}`)
+
+	h.crash()
+	h.connect()
+	h.shows(1, "partial 1:a 5:offline 6:next")
+	h.patch(first(ledger(1, 1)), nil)
+	h.settled("[{1 c1 1 forbidden: no}]")
+	h.sent("write 2 settled 1")
+
+	h.crash()
+	h.take()
+	h.shows(1, "partial 1:a 6:next")
+}
+
+func TestDamagedRowsCostOnlyAResync(t *testing.T) {
+	h := liveHarness(t)
+	h.write(`{"delete": "note", "row": {"id": 1}}`)
+	h.disk = bytes.Replace(h.disk, []byte(`"rows":"AQQCAQJh`), []byte(`"rows":"AQQCAQJi`), 1)
+	h.crash()
+	if hello := h.connect(); hello.Held != nil || h.Status().Pending != 1 {
+		t.Fatalf("%+v %+v", hello, h.Status())
+	}
+}
+
+func TestWritesAreBounded(t *testing.T) {
+	h := liveHarness(t)
+	huge := json.RawMessage(`"` + strings.Repeat("x", protocol.MaxMessageBytes) + `"`)
+	if _, err := h.Mutate("m", huge); err == nil {
+		t.Fatal("it took a write that no node would read")
+	}
+	for range MaxPendingWrites {
+		if _, err := h.Mutate("m", []byte("0")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := h.Mutate("m", nil); !errors.Is(err, ErrTooManyWrites) {
+		t.Fatal(err)
+	}
+	if sent := len(h.take().Send); sent != protocol.MaxPendingWrites {
+		t.Fatalf("it sent %d writes ahead", sent)
+	}
+	h.patch(ledger(1), nil)
+	h.sent("write 257 settled 1")
+
+	h.disk = bytes.Replace(h.disk, []byte(`"args":0`), append([]byte(`"args":`), huge...), 1)
+	h.crash()
+	h.connect()
+	if frame, _ := protocol.Marshal(h.patch(first(ledger(1)), nil).Send[0]); len(frame) > 100 {
+		t.Fatalf("an oversized stored write was sent with %d bytes", len(frame))
+	}
+}
+
+func TestMutatorThatPanicsInARebaseIsOnlyHidden(t *testing.T) {
+	h := liveHarness(t)
+	h.config.Mutators["copy"] = func(tx *replica.Tx, id json.RawMessage) error {
+		_ = tx.Apply(protocol.Op{Delete: "note", Row: replica.Values{"id": []byte("2")}})
+		rows, _ := tx.Query([]byte(`{"from": "note", "where": ["id", "=", 1]}`), nil)
+		text, _ := json.Marshal(rows[0].Get("text"))
+		return tx.Apply(protocol.Op{Insert: "note", Row: replica.Values{"id": id, "text": text}})
+	}
+	_, _ = h.Mutate("copy", []byte("7"))
+	h.write(`{"insert": "note", "row": {"id": 8, "text": "after"}}`)
+	h.shows(1, "complete 1:a 7:a 8:after")
+	h.patch(protocol.Patch{}, map[int64]string{1: "z"})
+	h.shows(1, "complete 1:z 7:z 8:after")
+	h.patch(protocol.Patch{}, map[int64]string{1: ""})
+	h.shows(1, "complete 2:b 8:after")
+}
+
+func TestLedgerBehindSendsPendingWritesAsANewGroup(t *testing.T) {
+	h := liveHarness(t)
+	h.write(`{"delete": "note", "row": {"id": 1}}`)
+	h.write(`{"delete": "note", "row": {"id": 2}}`)
+	h.patch(ledger(1), map[int64]string{1: ""})
+	h.say(protocol.Errorf(protocol.LedgerBehind, "restored"))
+	h.crash()
+	h.client = "c2"
+	if hello := h.connect(); hello.Client != "" || hello.Settled != 0 {
+		t.Fatalf("%+v", hello)
+	}
+	h.patch(first(ledger(0)), nil)
+	h.sent("write 1 settled 0")
+	h.patch(ledger(1), map[int64]string{2: ""})
+	h.settled("[{2 c2 1 <nil>}]")
+}
+
+func TestExpiredClientNeverResendsWhatItSent(t *testing.T) {
+	h := liveHarness(t)
+	h.write(`{"delete": "note", "row": {"id": 1}}`)
+	h.crash()
+	h.connect()
+	h.write(`{"delete": "note", "row": {"id": 2}}`)
+	settled := h.say(protocol.Errorf(protocol.ClientExpired, "away")).Settled
+	if len(settled) != 1 || settled[0].Ref != 1 || !errors.Is(settled[0].Err, ErrUnknown) {
+		t.Fatal(settled)
+	}
+	h.client = "c2"
+	h.connect()
+	h.patch(first(ledger(0)), nil)
+	h.sent("write 1 settled 0")
+	h.shows(1, "complete 1:a")
+}
+
+func TestLedgerAheadOfAnOldBackupSavesNothing(t *testing.T) {
+	h := liveHarness(t)
+	h.reconnect()
+	h.write(`{"delete": "note", "row": {"id": 1}}`)
+	h.patch(first(ledger(4)), nil)
+	h.settled("[]")
+	h.sent("write 5 settled 4")
+}
