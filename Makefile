@@ -1,12 +1,21 @@
-.PHONY: build test lint
+# Each target installs what it needs into the checkout. Only Go and Node have to be there.
+
+.PHONY: build dev test lint postgres
 
 build:
 	go build -o bin/ ./cmd/...
 
-test:
-	go test ./...
+dev: build postgres
+	bin/levada dev
+
+test: postgres
+	go test -timeout 9m ./...
 
 lint:
-	test -z "$$(gofmt -l .)"
+	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)); \
+		test -z "$$unformatted" || { echo "run gofmt -w on: $$unformatted"; exit 1; }
 	go vet ./...
 	go tool staticcheck ./...
+
+postgres:
+	@scripts/postgres.sh >/dev/null

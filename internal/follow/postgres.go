@@ -53,10 +53,7 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 	if err != nil {
 		return nil, err
 	}
-	if ours.Database != "" && ours.Database != identity.Database {
-		return nil, fmt.Errorf("%s: %w", f.config.Dir, ErrWrongDatabase)
-	}
-	if err := f.config.Log.Check(ctx, identity.Database); err != nil {
+	if err := f.Check(ctx, identity.Database); err != nil {
 		return nil, err
 	}
 	current := &postgresState{origin: store.Origin{Database: identity.Database}, secret: identity.Secret}
@@ -67,6 +64,14 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 		}
 		return err
 	})
+}
+
+// Check fails if the data folder or the log belongs to another database. It must not be called while Run is running.
+func (f *Follower) Check(ctx context.Context, database string) error {
+	if ours := f.copy.Origin().Database; ours != "" && ours != database {
+		return fmt.Errorf("%s: %w", f.config.Dir, ErrWrongDatabase)
+	}
+	return f.config.Log.Check(ctx, database)
 }
 
 // superseded reports whether Postgres says that another epoch is now the current one.

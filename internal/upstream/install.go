@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/row"
 )
 
 //go:embed install.sql
@@ -20,6 +22,8 @@ const installVersion = 1
 type Identity struct {
 	Database string // a log or a data folder made under another name belongs to another database
 	Secret   []byte // 32 random bytes, which sign client ids
+
+	Schema *row.Schema // only from Install: the tables as it found them, to check rules against before any epoch
 }
 
 // Install checks that the tables can be synced, and makes the schema levada if it is missing. Any number of processes
@@ -47,7 +51,9 @@ func (db *DB) Install(ctx context.Context) (Identity, error) {
 		db.log.Warn("this role may not create event triggers, so a migration that changes rows without writing them " +
 			"is noticed a moment late; to notice it at its commit, run as a superuser: " + createTriggerSQL)
 	}
-	return readIdentity(ctx, conn)
+	identity, err := readIdentity(ctx, conn)
+	identity.Schema = described.schema
+	return identity, err
 }
 
 const createTriggerSQL = "CREATE EVENT TRIGGER levada_ddl ON ddl_command_end EXECUTE FUNCTION levada.after_ddl(); " +

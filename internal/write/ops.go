@@ -1,6 +1,7 @@
 package write
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/query"
@@ -16,6 +17,9 @@ const (
 	// may be anybody, and no error may say more than a failed rule would.
 	verdictUnchecked = "unchecked"
 )
+
+// mark tells our statements from the app's in pg_stat_statements, which drops a comment that comes first.
+const mark = " /* " + applicationName + " */ "
 
 type verb uint8
 
@@ -131,7 +135,9 @@ func (o *operation) appendStatements(statements []statement) []statement {
 	for _, step := range steps {
 		b := o.newBuilder()
 		step(b)
-		statements = append(statements, statement{sql: string(b.text), args: b.args, op: o.number})
+		first, rest, _ := bytes.Cut(b.text, []byte(" "))
+		sql := string(first) + mark + string(rest)
+		statements = append(statements, statement{sql: sql, args: b.args, op: o.number})
 	}
 	return statements
 }

@@ -1,0 +1,88 @@
+// Package balance decides how many clients a node should hand to emptier ones.
+//
+// Nodes need not agree: each decides alone, from the loads that it has heard lately, and errs towards moving nobody.
+// The package is pure, and a Peers belongs to one goroutine.
+package balance
+
+import (
+	"maps"
+	"math"
+	"time"
+)
+
+const (
+	shortestGap  = 2 * time.Second
+	gapPerPeer   = 50 * time.Millisecond // so that a node hears at most twenty reports a second
+	forgetAfter  = 3                     // gaps
+	longestPause = 10 * time.Minute
+
+	leastStep  = 10 // clients in a round, if so many should go
+	stepsToAll = 50 // otherwise a round moves at most one client in so many
+)
+
+// Load is what a node tells the others.
+type Load struct {
+	Node    string `json:"node"`
+	Clients int    `json:"clients"`
+	Open    bool   `json:"open"` // it is ready, fresh and not draining
+}
+
+// Peers is one node's knowledge of the others.
+type Peers struct {
+	heard map[string]report
+
+	target Load // the emptiest node, as it stood when clients were last shed for it
+	pause  time.Duration
+	resume time.Time
+}
+
+type report struct {
+	Load
+	at time.Time
+}
+
+// New returns a Peers that has heard of nobody.
+func New() *Peers { return &Peers{heard: map[string]report{}} }
+
+// Gap is the time from one round, in which a node tells its load and calls ToShed, to the next.
+func (p *Peers) Gap() time.Duration { return max(shortestGap, time.Duration(len(p.heard))*gapPerPeer) }
+
+// Hear takes the load of another node.
+func (p *Peers) Hear(load Load, now time.Time) { p.heard[load.Node] = report{load, now} }
+
+// ToShed returns how many clients should leave in this round.
+func (p *Peers) ToShed(mine Load, now time.Time) int {
+	oldest := now.Add(-forgetAfter * p.Gap())
+	maps.DeleteFunc(p.heard, func(_ string, r report) bool { return r.at.Before(oldest) })
+
+	emptiest, total, nodes := mine, mine.Clients, 1
+	for _, r := range p.heard {
+		if !r.Open {
+			continue
+		}
+		total, nodes = total+r.Clients, nodes+1
+		if r.Clients < emptiest.Clients {
+			emptiest = r.Load
+		}
+	}
+	excess := mine.Clients - total/nodes
+	if !mine.Open || excess <= 0 || mine.Clients-emptiest.Clients <= tolerance(mine.Clients) {
+		return 0
+	}
+
+	// A client chooses its next node itself, and may not know the emptiest or reach it. Shedding that does not help
+	// is tried ever more rarely.
+	switch helped := emptiest.Node != p.target.Node || emptiest.Clients > p.target.Clients; {
+	case helped:
+		p.pause = 0
+	case now.Before(p.resume):
+		return 0
+	default:
+		p.pause = min(max(2*p.pause, p.Gap()), longestPause)
+	}
+	p.target, p.resume = emptiest, now.Add(p.pause)
+	return min((excess+1)/2, max(leastStep, mine.Clients/stepsToAll))
+}
+
+// tolerance is more than the difference that clients who choose at random would make.
+func tolerance(clients int) int { return clients/10 + int(5*math.Sqrt(float64(clients))) }
