@@ -85,8 +85,8 @@ func dumpBase(ctx context.Context, config CaptureConfig, tables catalog, snapsho
 var copyEscapes = strings.NewReplacer(`\`, `\\`, "\b", `\b`, "\f", `\f`, "\n", `\n`, "\r", `\r`, "\t", `\t`, "\v", `\v`)
 
 // Rewind puts the app's tables back as they were when a capture with KeepBase started, so that a run's own database can
-// serve as Config.Replay and no second copy is needed. It rewrites only the rows that the capture saw touched, so nothing
-// may have written to those tables since Finish. Stop the nodes first.
+// serve as Config.Replay and no second copy is needed. It rewrites only the rows that the capture saw touched, so
+// nothing may have written to those tables since Finish. Stop the nodes first.
 func Rewind(ctx context.Context, url, dir string) error {
 	m, err := readManifest(dir)
 	if err != nil {
@@ -152,7 +152,7 @@ func (r rewind) run(ctx context.Context, path string, wantRows int64) error {
 		return err
 	}
 	if rows != wantRows {
-		return fmt.Errorf("%d rows after rewinding, not %d: stop all writers before finishing the capture", rows, wantRows)
+		return fmt.Errorf("%d rows after rewinding, not %d: stop all writers before Finish", rows, wantRows)
 	}
 	return nil
 }
@@ -163,7 +163,8 @@ func (r rewind) remove(ctx context.Context) error {
 		return err
 	}
 	key, _ := baseColumns(r.table)
-	_, err := r.conn.Exec(ctx, fmt.Sprintf("CREATE TEMP TABLE lab_touched AS SELECT %s FROM %s LIMIT 0", key, r.table.SQL))
+	_, err := r.conn.Exec(ctx,
+		fmt.Sprintf("CREATE TEMP TABLE lab_touched AS SELECT %s FROM %s LIMIT 0", key, r.table.SQL))
 	if err != nil {
 		return err
 	}

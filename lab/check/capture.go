@@ -182,7 +182,7 @@ func (c *Capture) save() error {
 	return os.WriteFile(filepath.Join(c.config.Dir, manifestFile), data, 0o600)
 }
 
-// currentPosition takes a transaction id too, so that a commit record follows and the slot is sure to pass the position.
+// currentPosition takes a transaction id too, so that a commit record follows and the slot is sure to get there.
 func (c *Capture) currentPosition(ctx context.Context) (uint64, error) {
 	conn, err := connect(ctx, c.config.Upstream)
 	if err != nil {
@@ -206,7 +206,7 @@ func (c *Capture) drop(ctx context.Context) error {
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("drop the slot and the publication %s by hand, or the slot will fill the disk: %w", c.name, err)
+		return fmt.Errorf("drop the slot and the publication %s by hand, or the disk will fill: %w", c.name, err)
 	}
 	return nil
 }

@@ -22,7 +22,8 @@ ALTER TABLE "It's" ALTER big SET STORAGE EXTERNAL;
 INSERT INTO "It's" VALUES (E'tab\t\\', md5('')::uuid, 'ok', 1.5, 0.1, '-0', 'ab', '', true, '0044-03-15 BC', '24:00',
 	'1999-12-31 23:59:59.999999', '2026-01-31 12:00+05:30', '{"a" : 1}', '{"b": [1.50]}', '{"q\"", NULL, ""}',
 	'{{1,-129},{128,4}}', repeat('wide', 5000));
-INSERT INTO "It's" ("a""b", u, n, f8, d, tz, words) VALUES ('', md5('x')::uuid, 'NaN', 'NaN', 'infinity', '-infinity', '{}');
+INSERT INTO "It's" ("a""b", u, n, f8, d, tz, words)
+	VALUES ('', md5('x')::uuid, 'NaN', 'NaN', 'infinity', '-infinity', '{}');
 CREATE TABLE part (id int8 GENERATED ALWAYS AS IDENTITY PRIMARY KEY, v int) PARTITION BY HASH (id);
 CREATE TABLE part0 PARTITION OF part FOR VALUES WITH (MODULUS 1, REMAINDER 0);
 INSERT INTO part (v) VALUES (1), (2)`
@@ -44,7 +45,12 @@ func TestEveryTypeAndKindOfChangeIsReplayed(t *testing.T) {
 		f.patch(patch, f.rows("It's: true", "part: true"))
 		patch.Queries = nil
 	}
-	if r := f.finish(); !r.Passed() || r.CheckedRows != 17 {
+	commit := f.commit(`UPDATE "It's" SET big = 'short', "a""b" = 'again'`)
+	f.patch(patch, f.rows("It's: true", "part: true"))
+	if len(commit.Rows) != 2 || commit.Rows[0].Op != 'D' || commit.Rows[1].Op != 'I' {
+		t.Errorf("a change of key gave %+v", commit.Rows)
+	}
+	if r := f.finish(); !r.Passed() || r.CheckedRows != 19 {
 		t.Fatal(r)
 	}
 }
@@ -65,6 +71,17 @@ func TestCellsAreAsDocumented(t *testing.T) {
 		c := must(kind.literal([]byte(test.literal)))
 		if text := must(kind.text(c)); string(c) != test.cell || text != test.text {
 			t.Errorf("%s %s gives %x and %s", test.kind, test.literal, c, text)
+		}
+	}
+}
+
+func TestPrintedArraysAreTheirLiterals(t *testing.T) {
+	texts := &valueType{Kind: "array", Elem: &valueType{Kind: "text"}}
+	for printed, literal := range map[string]string{
+		`{}`: `[]`, `{{a,NULL},{"NULL","\"\\"}}`: `[["a", null], ["NULL", "\"\\"]]`, `{""}`: `[""]`,
+	} {
+		if got, want := must(texts.parse(printed)), must(texts.literal([]byte(literal))); !bytes.Equal(got, want) {
+			t.Errorf("%s gives %x, not %x", printed, got, want)
 		}
 	}
 }
@@ -93,9 +110,10 @@ func TestTheCaptureRidesOutRestartsButNotALostSlot(t *testing.T) {
 			t.Fatal(err)
 		}
 		f.conn = pgtest.Connect(t, url)
-		commit := f.commit(fmt.Sprintf(`INSERT INTO "Note" VALUES (%d, 1); SELECT pg_logical_emit_message(true, '%s', 'hot')`,
-			300+i, MarkPrefix))
-		if len(commit.Rows) != 1 || !bytes.Equal(commit.Rows[0].Key, []byte{3, 1, byte(44 + i)}) || commit.Marks[0] != "hot" {
+		commit := f.commit(fmt.Sprintf(`INSERT INTO "Note" VALUES (%d, 1);
+			SELECT pg_logical_emit_message(true, '%s', 'hot')`, 300+i, MarkPrefix))
+		if len(commit.Rows) != 1 || !bytes.Equal(commit.Rows[0].Key, []byte{3, 1, byte(44 + i)}) ||
+			commit.Marks[0] != "hot" {
 			t.Fatalf("after restart %d: %+v", i, commit)
 		}
 		f.patch(patch, f.rows("Note: id = 5"))
@@ -108,7 +126,8 @@ func TestTheCaptureRidesOutRestartsButNotALostSlot(t *testing.T) {
 	EXCEPTION WHEN object_in_use THEN END; END LOOP; END $$`, `DELETE FROM "Note" WHERE id = 5`)
 	f.patch(protocol.Patch{Version: f.version + 100}, nil)
 	r := f.finish()
-	if r.Passed() || r.ViolationCount != 0 || r.CheckedStates != 3 || r.StatesBeyondGap != 1 || !strings.Contains(r.Gap, "slot") {
+	if r.Passed() || r.ViolationCount != 0 || r.CheckedStates != 3 || r.StatesBeyondGap != 1 ||
+		!strings.Contains(r.Gap, "slot") {
 		t.Fatal(r)
 	}
 }

@@ -1,6 +1,6 @@
 // Package check decides whether a run kept the promises of docs/promises.md. A Capture reads Postgres's history through
-// its own slot while the load runs. Run then follows each recorded client (see package history) by the protocol's rules,
-// replays the history into a second database, and asks SQL what each state should have been at its version.
+// its own slot while the load runs. Run then follows each recorded client (see package history) by the protocol's
+// rules, replays the history into a second database, and asks SQL what each state should have been at its version.
 //
 // It is written from the documents alone, and imports nothing of the product but the frames of package protocol: it has
 // its own decoding of cells and its own translation of queries, so that a mistake in the engine cannot hide itself.
@@ -38,7 +38,7 @@ type Config struct {
 	Histories string          // a folder of histories
 	Rules     json.RawMessage // "rules" of workload.json
 
-	// Replay is the URL, for a superuser, of a database that holds the app's rows as they were when the capture started:
+	// Replay is a superuser's URL for a database that holds the app's rows as they were when the capture started:
 	// a copy of the seeded one, or the run's own after Rewind. Run changes it, and leaves it at the last commit.
 	Replay string
 
@@ -103,8 +103,8 @@ func (k *checker) readCapture() (err error) {
 	})
 }
 
-// beyondGap says that a version cannot be judged. With no gap, one past the last commit is a heartbeat that came after
-// the capture had finished, which is a mistake of whoever ended it before the clients.
+// beyondGap says that a version cannot be judged. With no gap, a version past the last commit is a violation, so every
+// history must end before the capture does.
 func (k *checker) beyondGap(version uint64) bool {
 	return k.manifest.Gap != "" && version > k.manifest.End
 }
@@ -237,7 +237,8 @@ func (k *checker) compare(ctx context.Context, states []*state, writes []*write)
 			return err
 		}
 		for _, idle := range effects.audit(tx) {
-			if err := court.hear(ctx, func(j *judge) ([]Violation, error) { return idle.checkIdle(ctx, j.conn) }); err != nil {
+			err := court.hear(ctx, func(j *judge) ([]Violation, error) { return idle.checkIdle(ctx, j.conn) })
+			if err != nil {
 				return err
 			}
 		}

@@ -171,7 +171,8 @@ func tell(t *testing.T, flaw string, maxStates int) *Result {
 func TestACorrectHistoryPasses(t *testing.T) {
 	t.Parallel()
 	r := tell(t, "", 0)
-	got := fmt.Sprint(r.RecordedStates, r.CheckedStates, r.CheckedShows, r.CheckedWrites, r.RejectedWrites, r.FinalStates)
+	got := fmt.Sprint(r.RecordedStates, r.CheckedStates, r.CheckedShows,
+		r.CheckedWrites, r.RejectedWrites, r.FinalStates)
 	if !r.Passed() || got != "7 7 2 2 1 1" {
 		t.Fatal(r)
 	}
@@ -221,7 +222,8 @@ func TestEachMistakeIsNamed(t *testing.T) {
 			t.Parallel()
 			r := tell(t, test.flaw, 0)
 			named := slices.ContainsFunc(r.Violations, func(v Violation) bool {
-				return v.Promise == test.promise && strings.HasPrefix(v.Row, test.row) && v.Client != "" && v.Version != 0
+				return v.Promise == test.promise && strings.HasPrefix(v.Row, test.row) &&
+					v.Client != "" && v.Version != 0
 			})
 			if r.Passed() || !named {
 				t.Fatalf("want %v about %q, got %v", test.promise, test.row, r)

@@ -123,10 +123,43 @@ type Commit struct {
 // MarkPrefix is what a writer gives pg_logical_emit_message to mark its commit.
 const MarkPrefix = "levada-lab"
 
-// Touch names a row that a commit inserted, updated or deleted. A change of key touches both keys.
+// Touch is a row that a commit inserted, updated or deleted. A change of key is a delete and an insert.
 type Touch struct {
 	Table string // as the protocol names it
+	Op    byte   // 'I', 'U' or 'D'
 	Key   []byte // as the protocol encodes it
+	Row   []byte // likewise, with every column; nil after a delete, or if Postgres left a value out
+}
+
+func (c *change) touches(t *table) (touches []Touch, err error) {
+	for _, texts := range c.keys(t) {
+		touch := Touch{Table: t.Name, Op: c.Op}
+		for k, text := range texts {
+			value, err := t.Columns[t.Key[k]].Type.parse(text)
+			if err != nil {
+				return nil, fmt.Errorf("the key of %s: %w", t.describe(texts), err)
+			}
+			touch.Key = appendCell(touch.Key, value)
+		}
+		touches = append(touches, touch)
+	}
+	if len(touches) == 2 {
+		touches[0].Op, touches[1].Op = opDelete, opInsert
+	}
+	if c.Values == nil || slices.Contains(c.Marks, markUnchanged) {
+		return touches, nil
+	}
+	last := &touches[len(touches)-1]
+	for i, text := range c.Values {
+		var value cell
+		if c.Marks[i] == markText {
+			if value, err = t.Columns[i].Type.parse(text); err != nil {
+				return nil, fmt.Errorf("%s of %s: %w", t.Columns[i].Name, t.describe(c.Key), err)
+			}
+		}
+		last.Row = appendCell(last.Row, value)
+	}
+	return touches, nil
 }
 
 func (c catalog) commit(tx *transaction) (Commit, error) {
@@ -140,17 +173,11 @@ func (c catalog) commit(tx *transaction) (Commit, error) {
 		if tx.Changes[i].Op == opTruncate {
 			commit.Truncated = append(commit.Truncated, t.Name)
 		}
-		for _, texts := range tx.Changes[i].keys(t) {
-			var key []byte
-			for k, text := range texts {
-				value, err := t.Columns[t.Key[k]].Type.parse(text)
-				if err != nil {
-					return commit, fmt.Errorf("the key of %s: %w", t.describe(texts), err)
-				}
-				key = appendCell(key, value)
-			}
-			commit.Rows = append(commit.Rows, Touch{t.Name, key})
+		touches, err := tx.Changes[i].touches(t)
+		if err != nil {
+			return commit, err
 		}
+		commit.Rows = append(commit.Rows, touches...)
 	}
 	return commit, nil
 }

@@ -133,7 +133,8 @@ func (e *effect) shownBy(c *change) bool {
 	for position, want := range e.values {
 		switch mark := c.Marks[position]; {
 		case mark == markUnchanged || e.table.Rewrites:
-		case (want == nil) != (mark == markNull), want != nil && !e.table.Columns[position].Type.sameText(*want, c.Values[position]):
+		case (want == nil) != (mark == markNull),
+			want != nil && !e.table.Columns[position].Type.sameText(*want, c.Values[position]):
 			return false
 		}
 	}

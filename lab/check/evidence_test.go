@@ -25,7 +25,8 @@ const (
 	familyRules = `{"p": {"read": true}, "c": {"read": ["id", "!=", {"auth": "hidden"}]}, "g": {"read": true}}`
 	hasChild    = `{"exists": {"from": "c", "on": {"p": "id"}}}`
 	hasOKChild  = `{"exists": {"from": "c", "on": {"p": "id"}, "where": ["ok", "=", true]}}`
-	hasLeaf     = `{"exists": {"from": "c", "on": {"p": "id"}, "where": {"not": {"exists": {"from": "g", "on": {"c": "id"}}}}}}`
+	hasLeaf     = `{"exists": {"from": "c", "on": {"p": "id"},
+		"where": {"not": {"exists": {"from": "g", "on": {"c": "id"}}}}}}`
 )
 
 // Each answer was worked out by hand from docs/workloads.md and docs/protocol.md.
@@ -43,7 +44,8 @@ var familyCases = []struct{ query, results, others string }{
 	{`"where": ["name", "ilike", "GRÖ_E"]`, "1", ""},
 	{`"where": ["name", "ilike", "i_\\%"]`, "3", ""},
 	{`"where": ["name", "like", "g%"]`, "", ""},
-	{`"limit": 2, "related": {"c": {"from": "c", "on": {"p": "id"}, "order": [["ok", "desc"]], "limit": 1}}`, "1 2", "c(11)"},
+	{`"limit": 2, "related": {"c": {"from": "c", "on": {"p": "id"}, "order": [["ok", "desc"]], "limit": 1}}`,
+		"1 2", "c(11)"},
 	{`"where": ` + hasOKChild, "1 5", "c(11) c(50)"},
 	{`"where": ` + hasOKChild + `, "limit": 0`, "", ""},
 	{`"where": {"or": [["n", "=", 1], ` + hasOKChild + `]}`, "1 5", "c(11)"},

@@ -51,8 +51,8 @@ type forger struct {
 func newForger(t *testing.T, url, rules string) *forger {
 	f := &forger{t: t, url: url, conn: pgtest.Connect(t, url), commits: make(chan Commit, 100), now: time.Now(),
 		config: Config{Capture: t.TempDir(), Histories: t.TempDir(), Replay: url, Rules: []byte(rules), Workers: 2}}
-	f.capture = must(StartCapture(t.Context(),
-		CaptureConfig{Upstream: url, Dir: f.config.Capture, KeepBase: true, OnCommit: func(c Commit) { f.commits <- c }}))
+	f.capture = must(StartCapture(t.Context(), CaptureConfig{Upstream: url, Dir: f.config.Capture, KeepBase: true,
+		OnCommit: func(c Commit) { f.commits <- c }}))
 	f.recorder = must(history.NewRecorder(f.config.Histories, "ann", func() time.Time { return f.now }))
 	return f
 }
@@ -78,7 +78,8 @@ func (f *forger) connect(claims string, queries ...protocol.Query) {
 	var tables []any
 	for _, t := range f.capture.manifest.Catalog {
 		if !t.Own {
-			tables = append(tables, map[string]any{"id": t.Index + 1, "name": t.Name, "key": t.Key, "columns": t.Columns})
+			tables = append(tables,
+				map[string]any{"id": t.Index + 1, "name": t.Name, "key": t.Key, "columns": t.Columns})
 		}
 	}
 	described := must(json.Marshal(map[string]any{"tables": tables}))

@@ -22,15 +22,17 @@ type judge struct {
 }
 
 func (k *checker) newJudge(ctx context.Context) (*judge, error) {
-	statements := []string{"SET max_parallel_workers_per_gather = 0; SET synchronous_commit = off; SET random_page_cost = 1.1"}
+	statements := []string{
+		"SET max_parallel_workers_per_gather = 0", "SET synchronous_commit = off", "SET random_page_cost = 1.1",
+	}
 	for _, t := range k.manifest.Catalog {
 		columns := []string{"lab_place int8"}
 		for _, c := range t.Columns {
 			columns = append(columns, c.sql()+" "+c.Type.SQL)
 		}
 		if !t.Own {
-			statements = append(statements,
-				fmt.Sprintf("CREATE TEMP TABLE %s (%s) ON COMMIT DELETE ROWS", replicaTable(t), strings.Join(columns, ", ")))
+			statements = append(statements, fmt.Sprintf("CREATE TEMP TABLE %s (%s) ON COMMIT DELETE ROWS",
+				replicaTable(t), strings.Join(columns, ", ")))
 		}
 	}
 	conn, err := connect(ctx, k.config.Replay, statements...)
@@ -119,7 +121,8 @@ func (t *trial) run(ctx context.Context) error {
 		}
 		want.needs(needed, a)
 		if got, want := local[a.text].difference(want); got != want {
-			t.violate(RightAnswers, cmp.Or(want, got), "the replica answers %q where Postgres answers %q, in %s", got, want, a.text)
+			t.violate(RightAnswers, cmp.Or(want, got),
+				"the replica answers %q where Postgres answers %q, in %s", got, want, a.text)
 		}
 	}
 	for _, tag := range t.tags {
@@ -209,9 +212,10 @@ func insertSQL(t *synced) string {
 		names, arrays = append(names, c.sql()), append(arrays, fmt.Sprintf("$%d::text[]", i+1))
 		fields, casts = append(fields, fmt.Sprintf("c%d", i)), append(casts, fmt.Sprintf("c%d::%s", i, c.Type.SQL))
 	}
-	return fmt.Sprintf("INSERT INTO %s AS r (%s, lab_place) SELECT %s, n + $%d FROM unnest(%s) WITH ORDINALITY u (%s, n) "+
-		"RETURNING lab_place, %s", replicaTable(t.table), strings.Join(names, ", "), strings.Join(casts, ", "),
-		len(t.columns)+1, strings.Join(arrays, ", "), strings.Join(fields, ", "), source{table: t.table, alias: "r"}.tag())
+	return fmt.Sprintf("INSERT INTO %s AS r (%s, lab_place) SELECT %s, n + $%d "+
+		"FROM unnest(%s) WITH ORDINALITY u (%s, n) RETURNING lab_place, %s",
+		replicaTable(t.table), strings.Join(names, ", "), strings.Join(casts, ", "), len(t.columns)+1,
+		strings.Join(arrays, ", "), strings.Join(fields, ", "), source{table: t.table, alias: "r"}.tag())
 }
 
 // compareRows checks each loaded row against Postgres's, and returns the tags of those that it found no fault with.
@@ -254,7 +258,8 @@ func (x *translation) faultyRows(t *synced) string {
 	real := x.source(t.Name, false)
 	var got, want, sameKey []string
 	for i, c := range t.columns {
-		got, want = append(got, "r."+c.sql()+`::text COLLATE "C"`), append(want, real.alias+"."+c.sql()+`::text COLLATE "C"`)
+		got = append(got, "r."+c.sql()+`::text COLLATE "C"`)
+		want = append(want, real.alias+"."+c.sql()+`::text COLLATE "C"`)
 		if slices.Contains(t.key, i) {
 			sameKey = append(sameKey, fmt.Sprintf("%s.%s::%s = r.%[2]s", real.alias, c.sql(), c.Type.SQL))
 		}
@@ -306,6 +311,7 @@ func (t *trial) compareShows(ctx context.Context, known map[string]*answer) (err
 }
 
 func (t *trial) rowTagged(tag string) *heldRow {
-	row, _ := t.loaded.Get(t.places[slices.IndexFunc(t.places, func(place string) bool { return t.tags[place] == tag })])
+	i := slices.IndexFunc(t.places, func(place string) bool { return t.tags[place] == tag })
+	row, _ := t.loaded.Get(t.places[i])
 	return row
 }

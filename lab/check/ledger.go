@@ -72,9 +72,9 @@ func (k *checker) readLedger(tx *transaction) error {
 	switch {
 	case group == "" || appRow == "" || applied > 0:
 	case rejected > 0:
-		k.findings.add(Violation{RejectedIsNothing, group, tx.End, appRow, "the commit of a rejection changed this row"})
+		k.findings.add(Violation{RejectedIsNothing, group, tx.End, appRow, "a rejection's commit changed it"})
 	default:
-		k.findings.add(Violation{AtMostOnce, group, tx.End, appRow, "a commit changed this row but claimed no new write id"})
+		k.findings.add(Violation{AtMostOnce, group, tx.End, appRow, "a commit that claimed no new write id changed it"})
 	}
 	return nil
 }
@@ -133,7 +133,8 @@ func (c *client) sentWrite(sent *protocol.Write) {
 	}
 	w.version, w.rejected = version, rejected
 	if w.expectRejected && !rejected {
-		c.findings.add(Violation{WriteRulesHold, c.name, version, w.firstRow(), fmt.Sprintf("write %d was applied", number)})
+		c.findings.add(Violation{WriteRulesHold, c.name, version, w.firstRow(),
+			fmt.Sprintf("write %d was applied", number)})
 	}
 }
 
@@ -163,14 +164,15 @@ func (c *client) checkLedger(patch *protocol.Patch) {
 		c.violate(SettledByLedger, "", "a first patch has no ledger")
 	}
 	if told != want {
-		c.violate(SettledByLedger, "", "its writes are settled up to %d, but the ledger at this version has %d", told, want)
+		c.violate(SettledByLedger, "", "its writes are settled up to %d, but the ledger has %d", told, want)
 		return
 	}
 	for id := before + 1; id <= told; id++ {
 		listed := slices.ContainsFunc(patch.Ledger.Rejected, func(r protocol.Rejection) bool { return r.ID == id })
 		known := c.base+id <= uint64(len(c.writes)) && c.writes[c.base+id-1].outcome != ""
 		if _, rejected := c.ledger.fate(c.group, id); rejected != listed && !known {
-			c.violate(SettledByLedger, "", "write id %d is rejected: %v by the patch, %v by the ledger", id, listed, rejected)
+			c.violate(SettledByLedger, "",
+				"write id %d is rejected: %v by the patch, %v by the ledger", id, listed, rejected)
 		}
 	}
 }
@@ -181,21 +183,25 @@ func (c *client) reported(event *history.Event) error {
 	}
 	w := c.writes[event.Write-1]
 	if w.outcome != "" && w.outcome != event.Outcome {
-		c.violate(SettledByLedger, w.firstRow(), "write %d was reported %s, then %s", w.number, w.outcome, event.Outcome)
+		c.violate(SettledByLedger, w.firstRow(),
+			"write %d was reported %s, then %s", w.number, w.outcome, event.Outcome)
 	}
 	w.outcome = event.Outcome
 	switch {
 	case w.outcome == history.Unknown:
 		if !c.expired {
-			c.violate(SettledByLedger, w.firstRow(), "write %d was given up, though the client had not expired", w.number)
+			c.violate(SettledByLedger, w.firstRow(),
+				"write %d was given up, though the client had not expired", w.number)
 		}
 	case w.version == 0 && c.manifest.Gap != "":
 	case w.outcome == history.Saved && (w.version == 0 || w.rejected):
 		c.violate(SavedIsCommitted, w.firstRow(), "write %d was reported saved, but no commit applied it", w.number)
 	case w.outcome == history.Rejected && w.version != 0 && !w.rejected:
-		c.violate(RejectedIsNothing, w.firstRow(), "write %d was reported rejected, but applied at %d", w.number, w.version)
+		c.violate(RejectedIsNothing, w.firstRow(),
+			"write %d was reported rejected, but applied at %d", w.number, w.version)
 	case w.number > c.current.settled:
-		c.violate(SettledByLedger, w.firstRow(), "write %d was reported %s before a patch settled it", w.number, w.outcome)
+		c.violate(SettledByLedger, w.firstRow(),
+			"write %d was reported %s before a patch settled it", w.number, w.outcome)
 	}
 	return nil
 }

@@ -13,7 +13,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgtype"
 )
 
 func isNull(raw json.RawMessage) bool { return len(raw) == 0 || string(bytes.TrimSpace(raw)) == "null" }
@@ -78,7 +81,34 @@ func (t *valueType) arrayLiteral(raw json.RawMessage) (cell, error) {
 	return array, nil
 }
 
-// parse returns the cell for a scalar, as Postgres prints it or as a literal spells it.
+// parseArray returns the cell for an array as Postgres prints it.
+func (t *valueType) parseArray(text string) (cell, error) {
+	var parsed pgtype.Array[*string]
+	types := typeMaps.Get().(*pgtype.Map)
+	defer typeMaps.Put(types)
+	if err := types.Scan(pgtype.TextArrayOID, pgtype.TextFormatCode, []byte(text), &parsed); err != nil {
+		return nil, err
+	}
+	array := cell{byte(len(parsed.Dims))}
+	for _, d := range parsed.Dims {
+		array = binary.AppendVarint(binary.AppendUvarint(array, uint64(d.Length)), int64(d.LowerBound))
+	}
+	for _, element := range parsed.Elements {
+		var c cell
+		if element != nil {
+			var err error
+			if c, err = t.Elem.parse(*element); err != nil {
+				return nil, err
+			}
+		}
+		array = appendCell(array, c)
+	}
+	return array, nil
+}
+
+var typeMaps = sync.Pool{New: func() any { return pgtype.NewMap() }}
+
+// parse returns the cell for a value as Postgres prints it, or for a scalar as a literal spells it.
 func (t *valueType) parse(text string) (cell, error) {
 	switch t.Kind {
 	case "bool":
@@ -92,7 +122,12 @@ func (t *valueType) parse(text string) (cell, error) {
 		return intCell(v), err
 	case "float":
 		v, err := strconv.ParseFloat(text, 64)
+		if t.Name == "float4" {
+			v, err = strconv.ParseFloat(text, 32)
+		}
 		return binary.BigEndian.AppendUint64(nil, math.Float64bits(v)), err
+	case "array":
+		return t.parseArray(text)
 	case "uuid":
 		return hex.AppendDecode(cell{}, []byte(strings.ReplaceAll(text, "-", "")))
 	case "bytes":

@@ -43,7 +43,8 @@ func startReplay(ctx context.Context, url string, tables catalog, changes []int)
 		}
 		r.lanes = append(r.lanes, &lane{conn: conn, statements: map[string]string{}})
 	}
-	busiest := slices.SortedFunc(slices.Values(tables), func(a, b *table) int { return changes[b.Index] - changes[a.Index] })
+	busiest := slices.SortedFunc(slices.Values(tables),
+		func(a, b *table) int { return changes[b.Index] - changes[a.Index] })
 	load := make([]int, replayLanes)
 	for _, t := range busiest {
 		if !t.Own {
@@ -83,7 +84,7 @@ func (r *replay) flush(ctx context.Context) error {
 	}
 	r.queued = 0
 	if err := group.Wait(); err != nil {
-		return fmt.Errorf("replaying the history; does the database hold exactly the rows of the capture's start? %w", err)
+		return fmt.Errorf("replaying the history; is the database as it was at the capture's start? %w", err)
 	}
 	return nil
 }

@@ -102,7 +102,7 @@ func (s *state) checkShown(sh *show, q *query, rows []history.Row) ([]shownRow, 
 		next := shownRow{place: t.place(cells)}
 		held, _ := sh.rows.Get(next.place)
 		if held == nil || !bytes.Equal(held.data, row.Cells) && !t.sameRow(held.cells(), cells) {
-			s.client.findings.add(s.misshown(sh, t, cells, "with contents that its replica and pending writes do not give"))
+			s.client.findings.add(s.misshown(sh, t, cells, "unlike its replica and pending writes"))
 			return nil, false
 		}
 		for _, name := range q.relatedNames() {
@@ -151,7 +151,8 @@ func (s *state) misshown(sh *show, t *synced, cells []cell, how string) Violatio
 			}
 		}
 	}
-	return s.violation(ShowsReplica, t.describeRow(cells), "at step %d it was shown %s, in %s", s.position.Step, how, sh.text)
+	return s.violation(ShowsReplica, t.describeRow(cells),
+		"at step %d it was shown %s, in %s", s.position.Step, how, sh.text)
 }
 
 // asAnswer names the rows shown as SQL does.

@@ -366,6 +366,7 @@ func (x *translation) answer(q *query, parent source) string {
 	rows := fmt.Sprintf(
 		"SELECT json_agg(json_build_object('tag', %s, 'evidence', %s, 'related', ARRAY[%s]::json[]) %s) FROM %s %s",
 		row.tag(), included, strings.Join(related, ", "), orderBy(x.order(q.Order, row)), window, row.alias)
-	return fmt.Sprintf("(WITH %s AS (SELECT * FROM %s WHERE %s %s%s) SELECT json_build_object('rows', (%s), 'evidence', %s))",
+	return fmt.Sprintf(
+		"(WITH %s AS (SELECT * FROM %s WHERE %s %s%s) SELECT json_build_object('rows', (%s), 'evidence', %s))",
 		window, x.from(scan), x.matching(q, scan, parent), orderBy(x.order(q.Order, scan)), limit, rows, excluded)
 }
