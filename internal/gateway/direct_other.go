@@ -18,3 +18,12 @@ func newDirectWriter() *directWriter { return nil }
 func (*directWriter) write(syscall.RawConn, []byte) int { return 0 }
 
 func readNow(uintptr, []byte) (n int, ready bool) { return 0, false }
+
+type poller struct{}
+
+func newPoller() (*poller, error) { return nil, nil }
+
+func (*poller) add(*socket) bool { return false }
+func (*poller) watch(*socket)    {}
+func (*poller) remove(*socket)   {}
+func (*poller) close()           {}

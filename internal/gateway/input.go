@@ -46,12 +46,26 @@ func (in *input) wait() bool {
 	return len(in.unread) > 0
 }
 
-// hungUp reports, without blocking, whether the client is known to have gone.
-func (in *input) hungUp() bool {
-	if raw := in.socket.raw; raw != nil && len(in.unread) == 0 && in.err == nil {
-		_ = raw.Control(func(fd uintptr) { in.readDirect(fd) })
+// buffered reports whether wait would return at once.
+func (in *input) buffered() bool { return len(in.unread) > 0 || in.err != nil }
+
+// poll reads what has come, if it can without blocking, and returns buffered.
+func (in *input) poll() bool {
+	if raw := in.socket.raw; raw != nil && !in.buffered() {
+		if err := raw.Control(func(fd uintptr) { in.readDirect(fd) }); err != nil {
+			in.err = err
+		}
 	}
-	return in.err != nil
+	return in.buffered()
+}
+
+// hungUp reports, without blocking, whether the client is known to have gone.
+func (in *input) hungUp() bool { return in.poll() && in.err != nil }
+
+// release gives back a buffer that has been read to its end.
+func (in *input) release() {
+	inputPool.Put(in.buffer)
+	in.buffer, in.unread = nil, nil
 }
 
 func (in *input) readConn() {
@@ -70,8 +84,7 @@ func (in *input) readDirect(fd uintptr) (ready bool) {
 	n, ready := readNow(fd, in.buffer[:])
 	in.unread = in.buffer[:n]
 	if !ready {
-		inputPool.Put(in.buffer)
-		in.buffer, in.unread = nil, nil
+		in.release()
 	} else if n == 0 {
 		in.err = io.EOF
 	}

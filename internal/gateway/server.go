@@ -32,6 +32,7 @@ type Server struct {
 	admission *admission
 	epochs    *epochCheck
 	outbox    *outbox
+	poller    *poller // nil where there is none
 	counters  counters
 
 	strangerBytes, clientBytes budget
@@ -58,6 +59,10 @@ func New(cfg Config) *Server {
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.outbox = newOutbox(cfg, paceLoopback, &s.counters)
+	var err error
+	if s.poller, err = newPoller(); err != nil {
+		cfg.Log.Warn("cannot make an epoll instance, so each idle socket takes more memory", "error", err)
+	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /sync", s.upgrade)
 	mux.HandleFunc("GET /ready", s.answerReady)
@@ -98,6 +103,9 @@ func (s *Server) Close() {
 	}
 	s.sessions.Wait()
 	s.outbox.stop()
+	if s.poller != nil {
+		s.poller.close()
+	}
 }
 
 // upgrade checks no origin: a socket is worth nothing without a token, which no browser sends by itself.

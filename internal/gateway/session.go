@@ -18,6 +18,7 @@ type session struct {
 	server *Server
 	socket socket
 	input  input
+	polled bool
 	share  share
 	rates  struct{ messages, opens, writes, tokens rate }
 
@@ -42,8 +43,21 @@ func (c *session) start() {
 		c.end(err)
 		return
 	}
-	// The hello has grown this goroutine's stack, so a new one does the waiting.
-	go func() { c.end(c.guard(c.serve)) }()
+	c.share.release()
+	c.polled = c.socket.raw != nil && c.server.poller != nil && c.server.poller.add(&c.socket)
+	go c.run() // on a new stack, since the hello has grown this one
+}
+
+// run handles messages until the socket closes, or until it has to wait and the poller can do that instead.
+func (c *session) run() {
+	switch err := c.guard(c.serve); {
+	case err != nil:
+		c.end(err)
+	case c.socket.park(c.run):
+		c.server.poller.watch(&c.socket)
+	default:
+		c.end(errGone)
+	}
 }
 
 // guard keeps a bug that one client's input reaches from taking all the other clients with it.
@@ -57,9 +71,12 @@ func (c *session) guard(step func() error) (err error) {
 	return step()
 }
 
+// serve returns nil when the session is to be parked.
 func (c *session) serve() error {
-	for {
-		c.share.release()
+	if c.polled && !c.input.poll() {
+		return nil
+	}
+	for !c.polled || c.input.buffered() {
 		if c.input.deadline = (time.Time{}); !c.input.wait() {
 			return errGone
 		}
@@ -67,6 +84,8 @@ func (c *session) serve() error {
 			return err
 		}
 	}
+	c.input.release()
+	return nil
 }
 
 // receive handles the message or control frame whose first byte has come.
@@ -167,6 +186,9 @@ func (c *session) end(cause error) {
 	}
 	if c.group != nil {
 		c.group.Leave()
+	}
+	if c.polled {
+		c.server.poller.remove(&c.socket)
 	}
 	c.socket.hangUp(c.server.cfg.patience.linger)
 	c.server.roster.remove(c, c.who.User)

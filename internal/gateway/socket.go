@@ -39,7 +39,10 @@ type socket struct {
 	busy   atomic.Bool
 	lanes  uint8 // those of the outbox that it is in; guarded by outbox.mu
 
+	descriptor int32 // guarded by poller.mu
+
 	mu      sync.Mutex
+	parked  func() // what to run when there is input or the socket closes; nil while a goroutine runs the session
 	queued  *frames
 	writing bool
 	blocked bool
@@ -173,6 +176,30 @@ func (s *socket) closeLocked(reason *protocol.Error) {
 	s.flushed = make(chan struct{})
 	_ = s.conn.SetReadDeadline(time.Unix(1, 0))
 	s.cancel()
+	s.wakeLocked()
+}
+
+// park leaves the session to the next wake, unless the socket has closed.
+func (s *socket) park(resume func()) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.flushed == nil {
+		s.parked = resume
+	}
+	return s.flushed == nil
+}
+
+func (s *socket) wake() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wakeLocked()
+}
+
+func (s *socket) wakeLocked() {
+	if s.parked != nil {
+		go s.parked()
+		s.parked = nil
+	}
 }
 
 func (s *socket) isClosed() bool { return s.ctx.Err() != nil }
