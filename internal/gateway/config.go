@@ -55,7 +55,8 @@ type Limits struct {
 	// and does not count frames to loopback addresses, which cross no network.
 	FramesPerSecond int `json:"frames_per_second,omitempty"`
 	// Connections bounds the open files that go to clients. By default it is all but a tenth of the process's limit.
-	Connections    int `json:"connections,omitempty"`
+	Connections int `json:"connections,omitempty"`
+	// SocketsPerUser falls to an eighth on a node that is nearly full. A user may join as often in two minutes.
 	SocketsPerUser int `json:"sockets_per_user,omitempty"`
 	// Loading is how many arriving clients may have views opened at once, and Waiting how many may wait for that.
 	Loading int `json:"loading,omitempty"`

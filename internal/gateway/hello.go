@@ -205,6 +205,7 @@ func (c *session) join(hello *protocol.Hello, epoch string, r resumption) error 
 		return refusal
 	}
 	c.group = joined
+	c.server.roster.countJoin(c.who.User)
 	return nil
 }
 

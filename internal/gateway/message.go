@@ -5,8 +5,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"sync/atomic"
-	"time"
 	"unicode/utf8"
 
 	"github.com/gobwas/ws"
@@ -19,44 +17,6 @@ const messageUnit = 8 << 10
 
 // errGone ends a session whose client needs no reason, or cannot be given one.
 var errGone = errors.New("the socket has closed")
-
-// budget is the memory that large messages share.
-type budget struct{ used atomic.Int64 }
-
-// share is what one session has taken of a budget.
-type share struct {
-	budget *budget
-	bytes  int
-}
-
-// grow reports whether there is room for that many more bytes.
-func (s *share) grow(bytes int) bool {
-	before := s.charged()
-	s.bytes += bytes
-	more := s.charged() - before
-	return more == 0 || s.budget.used.Add(more) <= largeMessageBytes
-}
-
-func (s *share) charged() int64 { return int64(max(s.bytes-smallMessageBytes, 0)) }
-
-func (s *share) release() {
-	if s.charged() > 0 {
-		s.budget.used.Add(-s.charged())
-	}
-	s.bytes = 0
-}
-
-// moveTo reports whether the other budget has room for the share.
-func (s *share) moveTo(b *budget) bool {
-	bytes := s.bytes
-	s.release()
-	s.budget = b
-	return s.grow(bytes)
-}
-
-func errNoMemory() error {
-	return overloaded(fullRetry, "this node is reading too many large messages")
-}
 
 // readText returns the next message, which counts against the session's share until that is released. It returns nil
 // after a control frame that stood alone.
@@ -158,24 +118,4 @@ func parse(text []byte) (protocol.Message, error) {
 		return nil, protocol.Errorf(protocol.BadMessage, "%.200s", err)
 	}
 	return m, nil
-}
-
-// rate is when what a socket has sent of one kind will have been paid for, counted from the start of the process.
-type rate time.Duration
-
-const rateBurst = 10 * time.Second
-
-var processStart = time.Now()
-
-// throttle charges for n things and, if the socket is too far ahead, waits. Meanwhile nothing is read, so TCP slows the
-// client down. It reports false if the socket has closed.
-func (c *session) throttle(r *rate, n, perSecond int) bool {
-	now := time.Since(processStart)
-	paidTo := max(time.Duration(*r), now) + time.Duration(n)*time.Second/time.Duration(perSecond)
-	*r = rate(paidTo)
-	wait := paidTo - now - rateBurst
-	if wait > 0 {
-		c.server.counters.throttled.Add(1)
-	}
-	return pause(c.socket.ctx, wait)
 }

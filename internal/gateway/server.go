@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -34,6 +35,7 @@ type Server struct {
 	outbox    *outbox
 	poller    *poller // nil where there is none
 	counters  counters
+	toShed    atomic.Int64
 
 	strangerBytes, clientBytes budget
 

@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+func TestArrivalsGoAtTheEnginesPace(t *testing.T) {
+	r := newRig(t, func(cfg *Config) {
+		cfg.Limits.Loading, cfg.Limits.Waiting, cfg.patience.turn = 2, 3, time.Millisecond
+		cfg.Beat = 20 * time.Millisecond
+	})
+	r.change(func(s *State) { s.Opening = 40 })
+	r.greet(helloOf(1))
+	r.greet(helloOf(2))
+	first, second := receive(t, r.joins), receive(t, r.joins)
+	r.await("clients_waiting", 0)
+	for user := 3; user <= 5; user++ {
+		p := r.greet(helloOf(user))
+		for beats := 0; beats < 2; {
+			if _, ok := p.message().(*protocol.Beat); ok {
+				beats++
+			}
+		}
+		if user == 3 {
+			p.Close()
+		}
+	}
+	r.await("clients_waiting", 2)
+	r.greet(helloOf(6))
+	r.await("clients_waiting", 3)
+	r.admission.loadTime.Store(int64(4 * time.Second))
+	if refusal := r.greet(helloOf(7)).expectError(protocol.Overloaded); refusal.RetryMS != 3000 {
+		t.Errorf("with a line of 6 s: %+v", refusal)
+	}
+	if len(r.joins) > 0 {
+		t.Fatal("a third client is loading")
+	}
+	first.Loaded()
+	first.Loaded()
+	if g := receive(t, r.joins); g.User != "4" || r.Stats()["clients_loading"] != 2 {
+		t.Errorf("user %s came next, with %v", g.User, r.Stats())
+	}
+	second.Loaded()
+	receive(t, r.joins)
+}
+
+func TestASlowGroupDoesNotHoldUpAnIdleEngine(t *testing.T) {
+	r := newRig(t, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.turn = 1, time.Millisecond })
+	for user := range 3 {
+		r.greet(helloOf(user))
+		receive(t, r.joins)
+	}
+}
+
+func TestTheWaitForATurnEnds(t *testing.T) {
+	r := newRig(t, func(cfg *Config) {
+		cfg.Limits.Loading, cfg.patience.turn, cfg.patience.line = 1, time.Hour, 200*time.Millisecond
+	})
+	r.greet(helloOf(1))
+	receive(t, r.joins)
+	r.greet(helloOf(2)).expectError(protocol.Overloaded)
+}
+
+func (r *rig) connectMany(n int) (peers []*peer, groups []*joined) {
+	for user := range n {
+		p, g := r.connect(helloOf(user))
+		peers, groups = append(peers, p), append(groups, g)
+	}
+	return peers, groups
+}
+
+func TestDrainingIsGradual(t *testing.T) {
+	const n = 100
+	r := newRig(t)
+	peers, groups := r.connectMany(n)
+	start, drained := time.Now(), make(chan struct{})
+	go func() {
+		r.Drain(context.Background())
+		close(drained)
+	}()
+	for _, g := range groups {
+		receive(t, g.left)
+	}
+	if took := time.Since(start); took < (n-1)*longestDrainGap {
+		t.Errorf("all were closed within %v", took)
+	}
+	r.greet(helloOf(n)).expectError(protocol.Draining)
+	if r.readiness().Ready {
+		t.Error("a draining node is ready")
+	}
+	for _, p := range peers {
+		p.expectError(protocol.Draining)
+	}
+	receive(t, drained)
+}
+
+func TestSheddingHandsAwayThatMany(t *testing.T) {
+	r := newRig(t, func(cfg *Config) { cfg.patience.linger = time.Millisecond })
+	r.connectMany(10)
+	r.Shed(4)
+	r.await("sockets", 6)
+	if answer := r.readiness(); !answer.Ready || r.toShed.Load() != 0 || r.Stats()["closed_draining"] != 4 {
+		t.Errorf("got %+v and %v", answer, r.Stats())
+	}
+}

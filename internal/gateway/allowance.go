@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// budget is the memory that large messages share.
+type budget struct{ used atomic.Int64 }
+
+// share is what one session has taken of a budget.
+type share struct {
+	budget *budget
+	bytes  int
+}
+
+// grow reports whether there is room for that many more bytes.
+func (s *share) grow(bytes int) bool {
+	before := s.charged()
+	s.bytes += bytes
+	more := s.charged() - before
+	return more == 0 || s.budget.used.Add(more) <= largeMessageBytes
+}
+
+func (s *share) charged() int64 { return int64(max(s.bytes-smallMessageBytes, 0)) }
+
+func (s *share) release() {
+	if s.charged() > 0 {
+		s.budget.used.Add(-s.charged())
+	}
+	s.bytes = 0
+}
+
+// moveTo reports whether the other budget has room for the share.
+func (s *share) moveTo(b *budget) bool {
+	bytes := s.bytes
+	s.release()
+	s.budget = b
+	return s.grow(bytes)
+}
+
+func errNoMemory() error {
+	return overloaded(fullRetry, "this node is reading too many large messages")
+}
+
+// rate is when what has been done so far will have been paid for, counted from the start of the process.
+type rate time.Duration
+
+// rateBurst is how far a socket may be ahead of its rates.
+const rateBurst = 10 * time.Second
+
+var processStart = time.Now()
+
+func (r rate) owed() time.Duration { return max(time.Duration(r)-time.Since(processStart), 0) }
+
+// charge returns what is owed afterwards.
+func (r *rate) charge(cost time.Duration) time.Duration {
+	now := rate(time.Since(processStart))
+	*r = max(*r, now) + rate(cost)
+	return time.Duration(*r - now)
+}
+
+// throttle charges for n things and, if the socket is too far ahead, waits. Meanwhile nothing is read, so TCP slows the
+// client down. It reports false if the socket has closed.
+func (c *session) throttle(r *rate, n, perSecond int) bool {
+	wait := r.charge(time.Duration(n)*time.Second/time.Duration(perSecond)) - rateBurst
+	if wait > 0 {
+		c.server.counters.throttled.Add(1)
+	}
+	return pause(c.socket.ctx, wait)
+}

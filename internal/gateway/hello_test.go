@@ -1,0 +1,210 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/auth"
+	"github.com/levada-sync/levada/internal/group"
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/record"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// keysOf makes each letter a key.
+func keysOf(letters string) (keys protocol.Items, digest uint32) {
+	for _, letter := range []byte(letters) {
+		keys, digest = keys.Append(1, []byte{letter}), digest+protocol.Hash(1, []byte{letter})
+	}
+	return keys, digest
+}
+
+func lettersOf(keys protocol.Items) string {
+	var letters []byte
+	for _, key := range keys.All() {
+		letters = append(letters, key...)
+	}
+	slices.Sort(letters)
+	return string(letters)
+}
+
+func resuming(client, holds, gained, lost string) *protocol.Hello {
+	hello := helloOf(1)
+	hello.Client, hello.Held = client, new(protocol.Held)
+	hello.Position = protocol.Position{Epoch: testEpoch, Version: testVersion, Step: 5}
+	_, hello.Held.Digest = keysOf(holds)
+	hello.Held.Gained, _ = keysOf(gained)
+	hello.Held.Lost, _ = keysOf(lost)
+	return hello
+}
+
+func withRecords(t *testing.T, url string) func(*Config) {
+	return func(cfg *Config) {
+		records, err := record.Open(record.Config{URL: url, Log: cfg.Log})
+		must(t, err)
+		t.Cleanup(func() { records.Close(t.Context()) })
+		cfg.Records = records
+	}
+}
+
+func (g *joined) expectHeld(t *testing.T, letters string) {
+	t.Helper()
+	if got := lettersOf(g.Held); !g.Resume || got != letters {
+		t.Fatalf("joined with resume %v and keys %q, want %q", g.Resume, got, letters)
+	}
+}
+
+func TestANewClientIsWelcomedAndKnownAgain(t *testing.T) {
+	r := newRig(t)
+	hello := helloOf(7)
+	hello.Queries = []protocol.Query{crowdQuery}
+	p := r.greet(hello)
+	welcome, g := expect[*protocol.Welcome](p), receive(t, r.joins)
+	if welcome.Epoch != testEpoch || welcome.Schema == nil || welcome.GraceMS != 30_000 {
+		t.Errorf("welcomed with %+v", welcome)
+	}
+	if g.Client != welcome.Client || g.User != "7" || g.Resume || len(g.Queries) != 1 || g.Epoch != testEpoch {
+		t.Errorf("joined as %+v", g.Arrival)
+	}
+	p.Close()
+	receive(t, g.left)
+
+	hello.Client, hello.Schema = welcome.Client, welcome.SchemaID
+	if again := expect[*protocol.Welcome](r.greet(hello)); again.Client != welcome.Client || again.Schema != nil {
+		t.Errorf("welcomed again with %+v", again)
+	}
+}
+
+func TestHellosThatAreTurnedAway(t *testing.T) {
+	old := time.Now().Add(-1000 * time.Hour)
+	r := newRig(t, func(cfg *Config) {
+		cfg.Admit = func(_ context.Context, _ string, issued time.Time) *protocol.Error {
+			if issued.Unix() == old.Unix() {
+				return protocol.Errorf(protocol.ClientExpired, "collected")
+			}
+			return nil
+		}
+	})
+	for _, c := range []struct {
+		code   protocol.Code
+		change func(*protocol.Hello)
+	}{
+		{protocol.OldProtocol, func(h *protocol.Hello) { h.Protocol = 2 }},
+		{protocol.Unauthorized, func(h *protocol.Hello) { h.Token = "" }},
+		{protocol.Unauthorized, func(h *protocol.Hello) { h.Token += "x" }},
+		{protocol.TokenExpired, func(h *protocol.Hello) { h.Token = tokenUntil(1, old) }},
+		{protocol.WrongUser, func(h *protocol.Hello) { h.Client = auth.IssueClient(testSecret, "2", time.Now()) }},
+		{protocol.ClientExpired, func(h *protocol.Hello) { h.Client = auth.IssueClient([]byte("x"), "1", time.Now()) }},
+		{protocol.ClientExpired, func(h *protocol.Hello) { h.Client = auth.IssueClient(testSecret, "1", old) }},
+		{protocol.TooLarge, func(h *protocol.Hello) { h.Queries = make([]protocol.Query, maxQueries+1) }},
+		{protocol.BadResume, func(h *protocol.Hello) { h.Held.All, h.Held.Digest = true, 1 }},
+		{protocol.BadResume, func(h *protocol.Hello) { h.Held.All, h.Held.Gained = true, []byte{1, 200} }},
+	} {
+		hello := resuming("", "", "", "")
+		c.change(hello)
+		r.greet(hello).expectError(c.code)
+	}
+	r.change(func(s *State) { *s = State{} })
+	r.greet(helloOf(1)).expectError(protocol.Unavailable)
+	if len(r.joins) > 0 {
+		t.Error("one of them reached the engine")
+	}
+}
+
+func TestAClientAheadOfTheNodeHearsBeatsUntilItIsReached(t *testing.T) {
+	r := newRig(t, func(cfg *Config) { cfg.Beat, cfg.patience.version = 10*time.Millisecond, longWait })
+	hello := helloOf(1)
+	hello.Position = protocol.Position{Epoch: testEpoch, Version: testVersion + 1}
+	p := r.greet(hello)
+	for range 3 {
+		expect[*protocol.Beat](p)
+	}
+	if len(r.joins) > 0 {
+		t.Fatal("it joined a node that would take it back")
+	}
+	r.change(func(s *State) { s.Version++ })
+	receive(t, r.joins)
+
+	hello.Position.Version++
+	newRig(t, func(cfg *Config) { cfg.patience.version = time.Millisecond }).greet(hello).expectError(protocol.Behind)
+}
+
+func TestAnotherEpochIsResetOnlyOncePostgresAgrees(t *testing.T) {
+	r := newRig(t)
+	hello := resuming("", "ab", "ab", "")
+	hello.Held.All, hello.Position.Epoch, hello.Position.Version = true, "epoch-3", 2*testVersion
+	first := r.greet(hello)
+	askedEarlier := receive(t, r.confirms)
+	second := r.greet(hello)
+	r.await("clients_waiting", 2)
+	askedEarlier <- nil
+	expect[*protocol.Welcome](first)
+	if g := receive(t, r.joins); g.Resume || g.Held != nil {
+		t.Errorf("keys of another epoch were trusted: %+v", g.Arrival)
+	}
+	receive(t, r.confirms) <- errors.New("there is a newer one")
+	second.expectError(protocol.Unavailable)
+}
+
+func TestResumingFromTheRecord(t *testing.T) {
+	url := pgtest.Database(t)
+	former, r := newRig(t, withRecords(t, url)), newRig(t, withRecords(t, url))
+	p, g := former.connect(helloOf(1))
+	keys, _ := keysOf("abcd")
+	g.Record(&group.Record{
+		Client: g.Client, Position: protocol.Position{Epoch: testEpoch, Step: 3}, Keys: keys, Counts: []uint32{1, 1, 2, 1},
+	})
+	if stored := expect[*protocol.Stored](p); stored.Step != 3 {
+		t.Fatalf("got %+v", stored)
+	}
+	for _, c := range []struct{ holds, gained, lost string }{
+		{"abcd", "", ""},
+		{"acde", "e", "b"},
+		{"abde", "de", "cz"}, // the record is newer than the client was told
+	} {
+		_, again := r.connect(resuming(g.Client, c.holds, c.gained, c.lost))
+		again.expectHeld(t, c.holds)
+	}
+
+	ahead := r.greet(resuming(g.Client, "abc", "", "")) // the patch that brought d never came
+	expect[*protocol.Welcome](ahead)
+	expect[*protocol.NeedKeys](ahead)
+	ahead.send(&protocol.Close{IDs: []uint32{4}})
+	keys, _ = keysOf("abc")
+	ahead.send(&protocol.Keys{Keys: keys})
+	again := receive(t, r.joins)
+	again.expectHeld(t, "abc")
+	if ids := again.awaitCalls(t, 1)[0].([]uint32); ids[0] != 4 {
+		t.Errorf("the message that crossed need_keys became %v", ids)
+	}
+
+	again.Record(&group.Record{Client: g.Client, Position: protocol.Position{Epoch: testEpoch, Step: 6}})
+	expect[*protocol.Stored](ahead)
+	g.Record(&group.Record{Client: g.Client, Position: protocol.Position{Epoch: testEpoch, Step: 9}})
+	eventually(t, func() bool { return former.cfg.Records.Stats()["records_fenced"] == 1 },
+		func() any { return former.cfg.Records.Stats() })
+}
+
+func TestResumingWithoutARecord(t *testing.T) {
+	r := newRig(t, withRecords(t, "postgres://127.0.0.1:1/nowhere"))
+	client := auth.IssueClient(testSecret, "1", time.Now())
+	all := resuming(client, "ab", "ab", "")
+	all.Held.All = true
+	_, g := r.connect(all)
+	g.expectHeld(t, "ab")
+
+	answer := func(letters string) *peer {
+		p := r.greet(resuming(client, "ab", "b", ""))
+		expect[*protocol.Welcome](p)
+		expect[*protocol.NeedKeys](p)
+		keys, _ := keysOf(letters)
+		p.send(&protocol.Keys{Keys: keys})
+		return p
+	}
+	answer("ab")
+	receive(t, r.joins).expectHeld(t, "ab")
+	answer("ax").expectError(protocol.BadResume)
+}

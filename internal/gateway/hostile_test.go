@@ -1,0 +1,258 @@
+package gateway
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+// promise is the header of a text frame of that length.
+func promise(length int64) []byte {
+	var header bytes.Buffer
+	_ = ws.WriteHeader(&header, ws.Header{Fin: true, OpCode: ws.OpText, Masked: true, Length: length})
+	return header.Bytes()
+}
+
+func textFrame(text string) []byte { return masked(ws.NewTextFrame([]byte(text))) }
+
+var malformed = map[string][]byte{
+	"not JSON":             textFrame(`{"type":"open",`),
+	"empty":                textFrame(``),
+	"a list":               textFrame(`[]`),
+	"unknown type":         textFrame(`{"type":"sudo"}`),
+	"a node's message":     textFrame(`{"type":"beat"}`),
+	"keys unasked":         textFrame(`{"type":"keys"}`),
+	"a field's type":       textFrame(`{"type":"close","ids":[-1]}`),
+	"deep":                 textFrame(`{"type":"open","x":` + strings.Repeat("[", 500_000)),
+	"not UTF-8":            textFrame("{\"type\":\"close\",\"x\":\"\xff\"}"),
+	"binary":               masked(ws.NewBinaryFrame([]byte(`{"type":"close"}`))),
+	"unmasked":             ws.MustCompileFrame(ws.NewTextFrame([]byte(`{"type":"close"}`))),
+	"a stray continuation": masked(ws.NewFrame(ws.OpContinuation, true, nil)),
+	"a long ping":          masked(ws.NewPingFrame(make([]byte, 126))),
+	"a negative length":    append([]byte{0x81, 0xff}, bytes.Repeat([]byte{0xff}, 12)...),
+}
+
+func TestBadInputClosesThatSocketOnly(t *testing.T) {
+	bothWays(t, func(t *testing.T, r *rig) {
+		bystander, watched := r.connect(helloOf(1))
+		for name, input := range malformed {
+			t.Log(name)
+			stranger := r.dial()
+			stranger.sendBytes(input)
+			stranger.expectError(protocol.BadMessage)
+			p, g := r.connect(helloOf(2))
+			p.sendBytes(input)
+			p.expectError(protocol.BadMessage)
+			receive(t, g.left)
+		}
+		bystander.send(&protocol.Close{})
+		watched.awaitCalls(t, 1)
+		r.await("connections", 1)
+	})
+}
+
+func TestOversizedMessagesAreRefusedUnread(t *testing.T) {
+	r := newRig(t)
+	stranger := r.dial()
+	stranger.sendBytes(promise(protocol.MaxHelloBytes + 1))
+	stranger.expectError(protocol.TooLarge)
+
+	p, g := r.connect(helloOf(1))
+	const head, tail = `{"type":"close","x":"`, `"}`
+	p.sendText(head + strings.Repeat("x", protocol.MaxMessageBytes-len(head+tail)) + tail)
+	g.awaitCalls(t, 1)
+	half := make([]byte, protocol.MaxMessageBytes/2+1)
+	p.sendBytes(masked(ws.NewFrame(ws.OpText, false, half)))
+	p.sendBytes(masked(ws.NewFrame(ws.OpContinuation, true, half)))
+	p.expectError(protocol.TooLarge)
+}
+
+func TestStrangersShareABoundedMemory(t *testing.T) {
+	r := newRig(t, func(cfg *Config) { cfg.patience.hello = time.Hour })
+	client, g := r.connect(helloOf(1))
+	for range 100 {
+		r.dial().sendBytes(promise(protocol.MaxHelloBytes))
+	}
+	r.connect(helloOf(2))
+	if used := r.Stats()["large_message_bytes"]; used != 0 {
+		t.Fatalf("promises took %d bytes", used)
+	}
+	nearlyAll := append(promise(protocol.MaxHelloBytes), make([]byte, protocol.MaxHelloBytes-1)...)
+	for range largeMessageBytes / protocol.MaxHelloBytes {
+		r.dial().sendBytes(nearlyAll)
+	}
+	r.await("large_message_bytes", largeMessageBytes-8*smallMessageBytes)
+	last := r.dial()
+	last.sendBytes(nearlyAll[:1<<20])
+	last.expectError(protocol.Overloaded)
+
+	r.connect(helloOf(3))
+	client.send(&protocol.Close{IDs: make([]uint32, 100_000)})
+	g.awaitCalls(t, 1)
+}
+
+func TestSilenceHasADeadline(t *testing.T) {
+	bothWays(t, func(t *testing.T, r *rig) {
+		idle, g := r.connect(helloOf(1))
+		mute, err := net.Dial("tcp", r.address)
+		must(t, err)
+		defer mute.Close()
+		silent := r.dial()
+		halting, _ := r.connect(helloOf(2))
+		halting.sendBytes(promise(10))
+		evasive := r.greet(resuming("", "a", "", ""))
+		for _, p := range []*peer{silent, halting, evasive} {
+			p.expectError(protocol.Slow)
+		}
+		r.await("connections", 1)
+		idle.send(&protocol.Close{})
+		g.awaitCalls(t, 1)
+	}, func(cfg *Config) { cfg.patience.hello, cfg.patience.message = time.Second, 100*time.Millisecond })
+}
+
+func TestSilentConnectionsCannotKeepClientsOut(t *testing.T) {
+	r := newRig(t, func(cfg *Config) {
+		cfg.Limits.Connections, cfg.patience.hello, cfg.patience.stranger = 40, time.Hour, 500*time.Millisecond
+	})
+	p, g := r.connect(helloOf(1))
+	for range 70 {
+		mute, err := net.Dial("tcp", r.address)
+		must(t, err)
+		defer mute.Close()
+	}
+	r.connect(helloOf(2))
+	p.send(&protocol.Close{})
+	g.awaitCalls(t, 1)
+	if stats := r.Stats(); stats["connections"] > 40 || stats["strangers_evicted"] != 72-40 {
+		t.Errorf("got %v", stats)
+	}
+}
+
+func TestAFullNodeSaysSo(t *testing.T) {
+	r := newRig(t, func(cfg *Config) { cfg.Limits.Connections, cfg.Limits.SocketsPerUser = 80, 30 })
+	fill := func(user, n int) {
+		for range n {
+			r.connect(helloOf(user))
+		}
+		if refusal := r.greet(helloOf(user)).expectError(protocol.Overloaded); refusal.RetryMS == 0 {
+			t.Errorf("%v does not say when to retry", refusal)
+		}
+	}
+	fill(1, 30) // its limit
+	fill(2, 16) // three quarters of the node's 60
+	fill(3, 8)
+	fill(4, 6)
+	if r.readiness().Ready {
+		t.Error("a full node is ready")
+	}
+}
+
+func TestAUserCannotJoinWithoutEnd(t *testing.T) {
+	r := newRig(t, func(cfg *Config) { cfg.Limits.SocketsPerUser = 3 })
+	for range 4 {
+		p, _ := r.connect(helloOf(1))
+		p.Close()
+		r.await("sockets", 0)
+	}
+	r.greet(helloOf(1)).expectError(protocol.Overloaded)
+	r.connect(helloOf(2))
+}
+
+func TestFloodsAreSlowedToTheirRates(t *testing.T) {
+	const perSecond, burst = 1, int(rateBurst / time.Second)
+	for name, c := range map[string]struct {
+		frame  []byte
+		limits Limits
+	}{
+		"opens":  {frameOf(&protocol.Open{Queries: []protocol.Query{crowdQuery}}), Limits{OpensPerSecond: perSecond}},
+		"writes": {frameOf(&protocol.Write{}), Limits{WritesPerSecond: perSecond}},
+		"tokens": {frameOf(&protocol.Token{Token: helloOf(1).Token}), Limits{TokensPerSecond: perSecond}},
+		"closes": {frameOf(&protocol.Close{}), Limits{MessagesPerSecond: perSecond}},
+		"pings":  {masked(ws.NewPingFrame(nil)), Limits{MessagesPerSecond: perSecond}},
+	} {
+		writes := make(notedWrites, 1000)
+		r := newRig(t, func(cfg *Config) { cfg.Limits, cfg.Writes = c.limits, writes.open })
+		start := time.Now()
+		p, g := r.connect(helloOf(1))
+		p.sendBytes(bytes.Repeat(c.frame, 100))
+		eventually(t, func() bool { return r.Stats()["throttled_messages"] > 0 }, func() any { return name })
+		g.Socket.Send(errDraining)
+		receive(t, g.left)
+		passed := len(g.calls) + max(len(writes)-2, 0)
+		for p.frame().Header.OpCode == ws.OpPong {
+			passed++
+		}
+		if most := burst + int(time.Since(start).Seconds()*perSecond); passed < burst-1 || passed > most {
+			t.Errorf("%d %s passed, want about %d", passed, name, burst)
+		}
+	}
+}
+
+func TestASocketThatNeverReadsDelaysOnlyItself(t *testing.T) {
+	bothWays(t, func(t *testing.T, r *rig) {
+		_, deaf := r.connect(helloOf(1))
+		bystander, g := r.connect(helloOf(2))
+		deaf.Socket.SendPatch(make([]byte, 32<<20))
+		if !deaf.Socket.Busy() {
+			t.Error("it is not busy")
+		}
+		g.Socket.Send(&protocol.Beat{})
+		expect[*protocol.Beat](bystander)
+		receive(t, deaf.left)
+		r.await("closed_slow", 1)
+		r.await("connections", 1)
+	}, func(cfg *Config) { cfg.patience.write, cfg.patience.linger = 500*time.Millisecond, 10*time.Millisecond })
+}
+
+func TestWhatWaitsForABlockedSocketIsBounded(t *testing.T) {
+	r := newRig(t, func(cfg *Config) { cfg.patience.write, cfg.patience.linger = time.Hour, 10*time.Millisecond })
+	p, g := r.connect(helloOf(1))
+	g.Socket.SendPatch(make([]byte, 32<<20))
+	r.await("blocked_writes", 1)
+	for range maxQueuedFrames + 1 {
+		g.Socket.Send(&protocol.Beat{})
+	}
+	receive(t, g.left)
+	r.await("connections", 0)
+	if n, _ := io.Copy(io.Discard, p); n > 16<<20 {
+		t.Errorf("the kernel held %d bytes for it", n)
+	}
+}
+
+// FuzzSession sends any bytes as a stranger and as a client, raw and as a message. A panic closes with `internal`.
+func FuzzSession(f *testing.F) {
+	for _, input := range malformed {
+		f.Add(input[:min(len(input), 100)])
+	}
+	hello, _ := protocol.Marshal(resuming("", "a", "a", "b"))
+	f.Add(hello)
+	f.Add([]byte(`{"type":"write","id":1,"ops":[{"insert":"t","row":{"a":1}}]}`))
+	f.Add([]byte(`{"type":"keys","keys":"AQFh"}`))
+	r := newRig(f, func(cfg *Config) {
+		cfg.Limits.SocketsPerUser = 1 << 30
+		cfg.Writes = func(Writer) WriteQueue { return make(notedWrites, 1<<10) }
+		cfg.patience.epoch, cfg.patience.version = 0, 0
+	})
+	r.onJoin = func(g *joined) { g.Loaded() }
+	openings := [][]byte{nil, frameOf(helloOf(1)), frameOf(resuming("", "a", "", ""))}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		for _, opening := range openings {
+			conn, err := dialSync(r.address, nil)
+			must(t, err)
+			_, _ = conn.Write(bytes.Join([][]byte{opening, textFrame(string(input)), input}, nil))
+			_ = conn.(*net.TCPConn).CloseWrite()
+			_, _ = io.Copy(io.Discard, conn)
+			conn.Close()
+		}
+		if r.Stats()["closed_internal"] > 0 {
+			t.Fatal("a session panicked")
+		}
+	})
+}
