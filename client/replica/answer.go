@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/json"
+	"maps"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/query"
@@ -75,6 +76,13 @@ type index struct {
 
 // joined returns the rows of q's table that belong to the parent, in no order.
 func (r *Replica) joined(q *query.Query, parent row.Row) []row.Row {
+	if joinsOnKey(q) {
+		key := make(row.Row, 0, 64).Append(parent.Cell(q.On[0].Parent))
+		if found := r.tables[q.Table.ID].rows[string(key)]; found != nil {
+			return []row.Row{found}
+		}
+		return nil
+	}
 	columns, key := make([]int, 0, 8), make([]byte, 0, 64)
 	for _, join := range q.On {
 		cell := parent.Cell(join.Parent)
@@ -86,6 +94,15 @@ func (r *Replica) joined(q *query.Query, parent row.Row) []row.Row {
 	return r.groups(q.Table, columns)[string(key)]
 }
 
+// joinsOnKey reports whether the parent's cell is the child's key, byte for byte, so that no index is needed.
+func joinsOnKey(q *query.Query) bool {
+	if len(q.On) != 1 || len(q.Table.Key) != 1 || q.On[0].Child != q.Table.Key[0] {
+		return false
+	}
+	kind := q.Table.Type(q.On[0].Child).Kind
+	return kind != row.Float && kind != row.Numeric
+}
+
 func (r *Replica) groups(of *row.Table, columns []int) map[string][]row.Row {
 	t := &r.tables[of.ID]
 	for _, x := range t.indexes {
@@ -94,18 +111,14 @@ func (r *Replica) groups(of *row.Table, columns []int) map[string][]row.Row {
 		}
 	}
 	groups := map[string][]row.Row{}
-	var key []byte
-	var all []row.Row
-	for _, data := range t.rows {
-		if len(columns) == 0 {
-			all = append(all, data)
-			continue
+	if len(columns) == 0 {
+		groups[""] = slices.AppendSeq(make([]row.Row, 0, len(t.rows)), maps.Values(t.rows))
+	} else {
+		var key []byte
+		for _, data := range t.rows {
+			key = appendGroupKey(key[:0], of, columns, data)
+			groups[string(key)] = append(groups[string(key)], data)
 		}
-		key = appendGroupKey(key[:0], of, columns, data)
-		groups[string(key)] = append(groups[string(key)], data)
-	}
-	if all != nil {
-		groups[""] = all
 	}
 	t.indexes = append(t.indexes, index{slices.Clone(columns), groups})
 	return groups
