@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -32,18 +33,24 @@ func (db *DB) connectCommitter(ctx context.Context, purpose string) (_ *committe
 	return c, err
 }
 
-// commit returns a position up to which the standbys have the WAL, and whether there are any.
-func (c *committer) commit(ctx context.Context, prefix string) (safe uint64, synchronous bool, err error) {
-	var standbys string
+// commit returns a position up to which the standbys have the WAL.
+func (c *committer) commit(ctx context.Context, prefix string) (safe uint64, err error) {
 	c.warned = nil
-	err = c.conn.QueryRow(ctx,
-		"select pg_logical_emit_message(true, $1, '') - '0/0', current_setting('synchronous_standby_names')", prefix).
-		Scan(&safe, &standbys)
-	switch {
-	case err != nil:
-		return 0, false, err
-	case countsAsStandby(standbys):
-		return 0, false, setupError(standbyProblem(standbys))
+	err = c.conn.QueryRow(ctx, "select pg_logical_emit_message(true, $1, '') - '0/0'", prefix).Scan(&safe)
+	if err = cmp.Or(err, c.warned); err != nil {
+		return 0, err
 	}
-	return safe, standbys != "", c.warned
+	return safe, nil
+}
+
+// hasStandbys reports whether commits wait for synchronous standbys, and fails if a tailer could count as one.
+func hasStandbys(ctx context.Context, conn *pgx.Conn) (bool, error) {
+	var names string
+	if err := conn.QueryRow(ctx, "select current_setting('synchronous_standby_names')").Scan(&names); err != nil {
+		return false, err
+	}
+	if countsAsStandby(names) {
+		return false, setupError(standbyProblem(names))
+	}
+	return names != "", nil
 }

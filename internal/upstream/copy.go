@@ -105,7 +105,7 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	// The snapshot can show commits that are still waiting for a synchronous standby.
-	if _, _, err := control.commit(ctx, barrierPrefix); err != nil {
+	if _, err := control.commit(ctx, barrierPrefix); err != nil {
 		return 0, err
 	}
 	for range cmp.Or(c.options.Workers, 1) {

@@ -4,11 +4,14 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 )
 
 const (
 	heartbeatInterval = 250 * time.Millisecond
-	catalogInterval   = 5 * time.Second      // with the event trigger; without, the catalog is compared at each heartbeat
+	watchInterval     = 250 * time.Millisecond
+	catalogInterval   = 5 * time.Second      // with the event trigger; without it, watchInterval
 	barrierGap        = 2 * time.Millisecond // at least, so that barriers add at most 500 commits a second
 )
 
@@ -16,78 +19,98 @@ const (
 // commits back until the synchronous standbys have them. Its connections are never renewed, so they cannot end up on
 // another server than the stream's.
 type guard struct {
-	db          *DB
 	epoch       *epochRow
 	synchronous atomic.Bool
 
-	beats *committer // only beat uses it
+	beats   *committer // only beat uses it
+	watcher *pgx.Conn  // only watch uses it; it never waits for a standby, so it sees the setting that makes others wait
 
 	// Only the stream's reader uses these.
 	barriers    *committer
 	safe        uint64
 	lastBarrier time.Time
+
+	conns []*pgx.Conn // all of the above
 }
 
 func (db *DB) openGuard(ctx context.Context, epoch *epochRow) (g *guard, err error) {
-	g = &guard{db: db, epoch: epoch}
-	if g.beats, err = db.connectCommitter(ctx, "control"); err != nil {
+	g = &guard{epoch: epoch}
+	g.synchronous.Store(true) // until watch has found out
+	if g.watcher, err = db.connect(ctx, "control", settings{"synchronous_commit": "local"}); err != nil {
 		return nil, err
 	}
-	if g.barriers, err = db.connectCommitter(ctx, "control"); err != nil {
-		hangUp(g.beats.conn)
-		return nil, err
+	g.conns = append(g.conns, g.watcher)
+	for _, c := range []**committer{&g.beats, &g.barriers} {
+		if *c, err = db.connectCommitter(ctx, "control"); err != nil {
+			g.close()
+			return nil, err
+		}
+		g.conns = append(g.conns, (*c).conn)
 	}
-	g.synchronous.Store(true) // until the first heartbeat has found out
 	return g, nil
 }
 
 func (g *guard) close() {
-	hangUp(g.beats.conn)
-	hangUp(g.barriers.conn)
+	for _, conn := range g.conns {
+		hangUp(conn)
+	}
+}
+
+// repeat calls step at once and then at each interval, until it fails or the context ends.
+func repeat(ctx context.Context, interval time.Duration, step func() error) error {
+	for tick := time.Tick(interval); ; {
+		if err := step(); err != nil {
+			return err
+		}
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // beat commits heartbeats however busy the app is. They give the caller something to confirm while only other tables
 // are written, which is what bounds the slot's WAL.
 func (g *guard) beat(ctx context.Context) error {
-	ticker := time.NewTicker(heartbeatInterval)
-	defer ticker.Stop()
+	return repeat(ctx, heartbeatInterval, func() error {
+		_, err := g.beats.commit(ctx, heartbeatPrefix)
+		return err
+	})
+}
+
+// watch follows the setting for synchronous standbys, and the catalog.
+func (g *guard) watch(ctx context.Context) error {
 	recorded, compared := g.epoch.synchronous, time.Now()
-	for {
-		_, synchronous, err := g.beats.commit(ctx, heartbeatPrefix)
-		if err == nil && synchronous != recorded {
-			_, err = g.beats.conn.Exec(ctx, "update levada.epoch set synchronous = $1 where id = $2", synchronous, g.epoch.ID)
-		}
+	return repeat(ctx, watchInterval, func() error {
+		synchronous, err := hasStandbys(ctx, g.watcher)
 		if err != nil {
 			return err
 		}
-		recorded = synchronous
-		g.synchronous.Store(synchronous)
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return nil
+		if g.synchronous.Store(synchronous); synchronous != recorded {
+			recorded = synchronous
+			_, err = g.watcher.Exec(ctx, "update levada.epoch set synchronous = $1 where id = $2", synchronous, g.epoch.ID)
 		}
-		if !g.epoch.shape.Triggered || time.Since(compared) >= catalogInterval {
-			if err := g.compareCatalog(ctx, g.beats); err != nil {
-				return err
-			}
-			compared = time.Now()
+		if err != nil || g.epoch.shape.Triggered && time.Since(compared) < catalogInterval {
+			return err
 		}
-	}
+		compared = time.Now()
+		return g.compareCatalog(ctx, g.watcher, true)
+	})
 }
 
-// compareCatalog also renews the epoch's record of storage, so that a TRUNCATE today and a SET DEFAULT tomorrow do not
-// add up to a rewrite. One statement does both, so both see one state of the catalog.
-func (g *guard) compareCatalog(ctx context.Context, on *committer) error {
+// compareCatalog can also renew the epoch's record of storage, so that a TRUNCATE today and a SET DEFAULT tomorrow do
+// not add up to a rewrite. One statement does both, so both see one state of the catalog.
+func (g *guard) compareCatalog(ctx context.Context, conn *pgx.Conn, renew bool) error {
 	var reason string
-	err := on.conn.QueryRow(ctx, `
+	err := conn.QueryRow(ctx, `
 		with now as materialized (
 			select coalesce(levada.drift(e), '') as reason, levada.storage(shape) as storage
 			from levada.epoch e where id = $1),
 		renewed as (
 			update levada.epoch e set storage = now.storage from now
-			where id = $1 and reason = '' and e.storage <> now.storage)
-		select coalesce((select reason from now), 'its row in levada.epoch is gone')`, g.epoch.ID).Scan(&reason)
+			where $2 and id = $1 and reason = '' and e.storage <> now.storage)
+		select coalesce((select reason from now), 'its row in levada.epoch is gone')`, g.epoch.ID, renew).Scan(&reason)
 	if err == nil && reason != "" {
 		return ended("%s", reason)
 	}
@@ -99,15 +122,15 @@ func (g *guard) relationSeen(ctx context.Context) error {
 	if g.epoch.shape.Triggered {
 		return nil
 	}
-	return g.compareCatalog(ctx, g.barriers)
+	return g.compareCatalog(ctx, g.barriers.conn, false)
 }
 
-// awaitStandbys returns once a failover could not take the version back. One barrier covers every commit made before it.
+// awaitStandbys returns once a failover could not take the version back. A barrier covers every commit made before it.
 func (g *guard) awaitStandbys(ctx context.Context, version uint64) (err error) {
 	for version > g.safe && g.synchronous.Load() && err == nil {
 		time.Sleep(time.Until(g.lastBarrier.Add(barrierGap)))
 		g.lastBarrier = time.Now()
-		g.safe, _, err = g.barriers.commit(ctx, barrierPrefix)
+		g.safe, err = g.barriers.commit(ctx, barrierPrefix)
 	}
 	return err
 }

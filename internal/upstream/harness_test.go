@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -18,7 +19,13 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-func TestMain(m *testing.M) { pgtest.Main(m) }
+func TestMain(m *testing.M) {
+	if url := os.Getenv(holdSlotAt); url != "" {
+		fmt.Fprintln(os.Stderr, holdSlot(url))
+		os.Exit(1)
+	}
+	pgtest.Main(m)
+}
 
 const patience = time.Minute
 
@@ -51,7 +58,7 @@ func tables(names ...string) (list []Table) {
 
 func newFixture(t *testing.T, url string, tables []Table) *fixture {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	t.Cleanup(cancel)
 	f := &fixture{T: t, ctx: ctx, url: url}
 	var err error

@@ -1,12 +1,12 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
@@ -63,6 +63,9 @@ func (db *DB) Tail(ctx context.Context, options TailOptions) (*Tail, error) {
 		return nil, err
 	}
 	defer unlockAll(conn)
+	if _, err := hasStandbys(ctx, conn); err != nil { // before a commit that could wait for a tailer
+		return nil, err
+	}
 	t := &Tail{db: db, options: options, queue: make(chan row.Transaction, maxQueued), done: make(chan struct{})}
 	if t.epoch, err = (&claim{db, conn, options}).epoch(ctx); err != nil {
 		return nil, err
@@ -89,7 +92,7 @@ func (t *Tail) takeSlot(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	// That each connection sees our stream as the holder also shows that all of them reached one server.
-	for _, conn := range []*pgx.Conn{conn, t.guard.beats.conn, t.guard.barriers.conn} {
+	for _, conn := range append([]*pgx.Conn{conn}, t.guard.conns...) {
 		if s, err = readSlot(ctx, conn); err == nil && s.Holder != t.stream.pid {
 			err = ErrSlotBusy
 		}
@@ -109,6 +112,7 @@ func (t *Tail) run() {
 	defer close(t.done)
 	var group sync.WaitGroup
 	group.Go(func() { t.fail(t.guard.beat(t.running)) })
+	group.Go(func() { t.fail(t.guard.watch(t.running)) })
 	group.Go(func() {
 		t.fail(t.report())
 		t.stream.release()
@@ -121,18 +125,8 @@ func (t *Tail) run() {
 }
 
 func (t *Tail) report() error {
-	ticker := time.NewTicker(statusInterval)
-	defer ticker.Stop()
-	for t.running.Err() == nil {
-		select {
-		case <-ticker.C:
-		case <-t.running.Done():
-		}
-		if err := t.stream.sendStatus(t.confirmed.Load()); err != nil {
-			return err
-		}
-	}
-	return nil
+	send := func() error { return t.stream.sendStatus(t.confirmed.Load()) }
+	return cmp.Or(repeat(t.running, statusInterval, send), send())
 }
 
 func (t *Tail) read() error {

@@ -1,0 +1,170 @@
+package upstream
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+const customTypes = `
+	create type mood as enum ('z', 'a b', 'é', ''); alter type mood add value 'mid' before 'a b';
+	create domain positive as numeric check (value > 0); create domain nested as positive;
+	create domain tags as text[]; create domain feeling as mood;
+	create extension citext; create schema of`
+
+// typeCases have, for each type, values at its edges and an expression for a random one.
+var typeCases = []struct {
+	name   string
+	edges  []string
+	random string
+}{
+	{"boolean", []string{"t", "f"}, "random() < 0.5"},
+	{"int2", []string{"0", "-1", "127", "128", "-128", "-129", "32767", "-32768"}, "(random() - 0.5) * 2 ^ (random() * 15)"},
+	{"int4", []string{"2147483647", "-2147483648"}, "(random() - 0.5) * 2 ^ (random() * 31)"},
+	{"int8", []string{"9223372036854775807", "-9223372036854775808", "9007199254740993"},
+		"(random() - 0.5) * 2 ^ (random() * 63)"},
+	{"float4", []string{"0", "-0", "0.1", "NaN", "Infinity", "-Infinity", "1e-45", "3.4028235e38"},
+		"(random() - 0.5) * 10 ^ (random() * 40 - 20)"},
+	{"float8", []string{"0", "-0", "0.1", "NaN", "Infinity", "-Infinity", "5e-324", "-1.7976931348623157e308"},
+		"(random() - 0.5) * 10 ^ (random() * 400 - 200)"},
+	{"numeric", []string{"0", "0.000", "1.0", "1.00", "-0.00001", "10000", "9999.9999", "1e-300", "-1e300", "1e131071",
+		"1e-16383", "100000000.00000001", "NaN", "Infinity", "-Infinity", "12345678901234567890.123456789012345678900"},
+		"round(((random() - 0.5) * 10 ^ (random() * 30 - 15))::numeric, (random() * 30 - 8)::int)"},
+	{"numeric(8,-2)", []string{"1234", "0"}, "random() * 1000"},
+	{"nested", []string{"1.50"}, "1 + random()"},
+	{"text", []string{"", " ", "a ", "a\nb", `"\`, "NULL", "\uffff", "😀", "日本語", strings.Repeat("long", 9000)}, randomText},
+	{"varchar(10)", []string{"", "a "}, randomText},
+	{"char(5)", []string{"", "a", " a", "a\t", "é"}, randomText},
+	{"name", []string{"", "Name"}, randomText},
+	{"citext", []string{"a", "A", "B"}, randomText},
+	{"uuid", []string{"00000000-0000-0000-0000-000000000000", "ffffffff-ffff-ffff-ffff-ffffffffffff"}, "md5(random()::text)"},
+	{"mood", []string{"z", "mid", "a b", "é", ""}, ""},
+	{"feeling", []string{"z", "é"}, ""},
+	{"date", []string{"2000-01-01", "1999-12-31", "4714-11-24 BC", "0001-01-01 BC", "5874897-12-31", "infinity", "-infinity"},
+		"date '2000-01-01' + ((random() - 0.5) * 2 ^ (random() * 22))::int"},
+	{"time", []string{"00:00", "24:00", "23:59:59.999999"}, "time '00:00' + random() * interval '24 h'"},
+	{"timestamp", []string{"1999-12-31 23:59:59.999999", "4714-11-24 00:00 BC", "294276-12-31 23:59:59.999999", "infinity",
+		"-infinity"}, randomTimestamp},
+	{"timestamptz", []string{"2026-03-29 02:30:00.000001+05:45", "infinity", "-infinity"}, randomTimestamp},
+	{"bytea", []string{"", `\x00`, `\x0000`, `\x0001`, `\x00ff`, `\xff`}, "substr(decode(md5(random()::text), 'hex'), 1, 2)"},
+	{"json", []string{"null", ` {"a": 1,  "a": 2} `, `"\u0000"`}, ""},
+	{"jsonb", []string{"null", `{"b": [1.0, 1e30], "__proto__": "é"}`}, ""},
+	{"int4[]", []string{"{}", "{NULL}", "{{1,2},{3,NULL}}", "[-2:-1]={1,2}", "{{{{{{1}}}}}}"}, ""},
+	{"text[]", []string{`{"",NULL,"NULL","a\"b"}`}, ""},
+	{"char(3)[]", []string{`{a,""}`}, ""},
+	{"tags", []string{"{a}"}, ""},
+	{"mood[]", []string{`{z,"a b"}`}, ""},
+	{"nested[]", []string{"{1.10,NULL}"}, ""},
+	{"jsonb[]", []string{`{"{}",NULL,"null"}`}, ""},
+	{"date[]", []string{"{infinity,2026-01-01}"}, ""},
+	{"float4[]", []string{"{0.1,NaN}"}, ""},
+	{"bytea[]", []string{`{"","\\x00"}`}, ""},
+}
+
+const (
+	randomText      = `translate(substr(md5(random()::text), 1, (random() * 4)::int), '0123456', 'é😀 Z\' || chr(1) || chr(65533))`
+	randomTimestamp = "timestamp '2000-01-01' + (random() - 0.5) * 2 ^ (random() * 57) * interval '1 us'"
+)
+
+func TestEveryTypeIsExactAndOrderedAsInPostgres(t *testing.T) {
+	url := pgtest.Database(t, customTypes)
+	conn := pgtest.Connect(t, url)
+	var names []string
+	for _, c := range typeCases {
+		names = append(names, "of."+c.name)
+		pgtest.Exec(t, url, fmt.Sprintf("create table of.%q (id serial primary key, v %s)", c.name, c.name))
+	}
+	f := follow(t, url, tables(names...))
+	seed := rand.Float64()
+	t.Log("seed", seed)
+	_, err := conn.Exec(f.ctx, "select setseed($1)", seed)
+	f.must(err)
+	for _, c := range typeCases {
+		_, err := conn.Exec(f.ctx, fmt.Sprintf("insert into of.%q (v) select unnest($1::text[] || null::text)::%[2]s", c.name, c.name), c.edges)
+		f.must(err)
+		if c.random != "" {
+			_, err = conn.Exec(f.ctx, fmt.Sprintf("insert into of.%q (v) select (%s)::%s from generate_series(1, 500)",
+				c.name, c.random, c.name))
+			f.must(err)
+		}
+	}
+	f.verify() // the stream and a copy agree
+	for _, c := range typeCases {
+		table := f.tail.Epoch().Schema.Table("of." + c.name)
+		cells := map[int64]row.Cell{}
+		for id, r := range f.copy {
+			if id.table == table.ID {
+				cells[r.Cell(0).Int()] = r.Cell(1)
+			}
+		}
+		f.checkValues(conn, table, cells)
+		if table.Type(1).Ordered() {
+			f.checkOrder(conn, table, cells)
+		}
+	}
+}
+
+// sqlType returns the type that a table is named for.
+func sqlType(table *row.Table) string { return strings.TrimPrefix(table.Name, "of.") }
+
+// checkValues has Postgres read each cell's text, and compare it with what it has.
+func (f *fixture) checkValues(conn *pgx.Conn, table *row.Table, cells map[int64]row.Cell) {
+	var ids []int64
+	var texts []*string
+	for id, cell := range cells {
+		if ids, texts = append(ids, id), append(texts, nil); cell != nil {
+			texts[len(texts)-1] = new(table.Type(1).Text(cell))
+		}
+	}
+	differs := fmt.Sprintf("v::text is distinct from text::%s::text", sqlType(table))
+	if slices.Contains([]row.Kind{row.Numeric, row.Text, row.Enum, row.JSON}, table.Type(1).Kind) {
+		differs = "v::text is distinct from text"
+	}
+	rows, _ := conn.Query(f.ctx, fmt.Sprintf(`select format('%%L came as %%L', v, text) from of.%q
+		full join unnest($1::int8[], $2::text[]) got(id, text) using (id) where `+differs, sqlType(table)), ids, texts)
+	wrong, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil || len(wrong) > 0 {
+		f.Errorf("%s: %v %.300q", table.Name, err, wrong)
+	}
+}
+
+func (f *fixture) checkOrder(conn *pgx.Conn, table *row.Table, cells map[int64]row.Cell) {
+	t, order := table.Type(1), "v"
+	if t.Kind == row.Text {
+		order = `v::text collate "C"`
+	}
+	rows, _ := conn.Query(f.ctx, fmt.Sprintf("select id, rank() over (order by %s) from of.%q", order, sqlType(table)))
+	ranked, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct{ ID, Rank int64 }])
+	f.must(err)
+	for i, a := range ranked {
+		for _, b := range append(slices.Clone(ranked[max(i-2, 0):i+1]), ranked[rand.N(len(ranked))]) {
+			x, y, want := cells[a.ID], cells[b.ID], cmp.Compare(a.Rank, b.Rank)
+			if t.Compare(x, y) != want || t.Equal(x, y) != (want == 0) ||
+				bytes.Compare(t.AppendSortKey(nil, x, false), t.AppendSortKey(nil, y, false)) != want ||
+				bytes.Compare(t.AppendSortKey(nil, x, true), t.AppendSortKey(nil, y, true)) != -want {
+				f.Fatalf("%s: Postgres compares %.60q and %.60q as %d", table.Name, x, y, want)
+			}
+		}
+	}
+}
+
+func TestCellsHaveTheProtocolsBytes(t *testing.T) {
+	f := follow(t, pgtest.Database(t, `create table t (id int8 primary key, a bool, b float4, c date, d date, e time,
+			f timestamptz, g int2[], h text, i text);
+		insert into t values (-129, true, 1.5, '1999-12-31', 'infinity', '00:00:00.000128',
+			'2000-01-01 01:00:00.000001+01', '[0:1]={5,NULL}', '', null)`), tables("t"))
+	want := "\x03\xff\x7f" + "\x02\x01" + "\x09\x3f\xf8\x00\x00\x00\x00\x00\x00" + "\x02\xff" +
+		"\x09\x7f\xff\xff\xff\xff\xff\xff\xff" + "\x03\x00\x80" + "\x02\x01" + "\x07\x01\x02\x00\x02\x05\x00" + "\x01" + "\x00"
+	if got := f.copy[rowID{1, "\x03\xff\x7f"}]; string(got) != want {
+		t.Fatalf("got  %q\nwant %q", got, want)
+	}
+}

@@ -1,0 +1,143 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+const noCopySlot = "count(*) = 0 from pg_replication_slots where database = current_database() and temporary"
+
+// Each write changes a key, so a commit that a copy has on the wrong side of its version cannot be applied.
+func TestCopyIsAtExactlyItsVersionUnderWrites(t *testing.T) {
+	f := follow(t, pgtest.Database(t, `create table t (id int, n int, primary key (id, n));
+		insert into t select generate_series(0, 3), 0`), tables("t"))
+	var stop atomic.Bool
+	var writers sync.WaitGroup
+	for id := range 4 {
+		conn := pgtest.Connect(t, f.url)
+		writers.Go(func() {
+			for !stop.Load() {
+				if _, err := conn.Exec(f.ctx, "update t set n = n + 1 where id = $1", id); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	defer writers.Wait()
+	defer stop.Store(true)
+	applied := 0
+	for range 10 {
+		f.recopy()
+		applied += len(f.catchUp())
+	}
+	stop.Store(true)
+	writers.Wait()
+	if f.verify(); applied == 0 {
+		t.Fatal("no write overlapped a copy")
+	}
+}
+
+func TestCopySplitsATableAmongWorkers(t *testing.T) {
+	const n = 6000
+	f := follow(t, pgtest.Database(t, fmt.Sprintf(`create table t (id int primary key, pad text) with (fillfactor = 10);
+		insert into t select generate_series(1, %d), repeat('x', 900)`, n)), tables("t"))
+	var both sync.WaitGroup
+	both.Add(2)
+	var rows [2]int
+	var reports []Progress
+	_, err := f.db.Copy(f.ctx, f.tail.Epoch(), CopyOptions{Workers: 2,
+		Sink: func(worker int, _ *row.Table, _ row.Row) error {
+			if rows[worker]++; rows[worker] == 1 {
+				both.Done()
+				both.Wait()
+			}
+			return nil
+		},
+		Progress: func(p Progress) { reports = append(reports, p) }})
+	f.must(err)
+	last := reports[len(reports)-1]
+	if len(f.copy) != n || rows[0]+rows[1] != n || len(reports) < 3 || last.Rows != n || last.Bytes != last.TotalBytes {
+		t.Fatalf("copied %d rows, then %v, with the reports %v", len(f.copy), rows, reports)
+	}
+}
+
+func TestRowWriterMakesNoGarbage(t *testing.T) {
+	schema, _ := fuzzSchema()
+	table := &row.Table{Columns: schema.Tables[1].Columns[:4]}
+	message := []byte("\x00\x04" + fuzzValues[0] + fuzzValues[1] + fuzzValues[2] + fuzzValues[3])
+	w := rowWriter{table: table, inBody: true, sink: func(*row.Table, row.Row) error { return nil }}
+	if n := testing.AllocsPerRun(100, func() {
+		if _, err := w.Write(message); err != nil {
+			t.Fatal(err)
+		}
+	}); n > 0 {
+		t.Fatalf("%v allocations for a row", n)
+	}
+}
+
+func TestFailedCopyLeavesNoSlot(t *testing.T) {
+	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
+	full := errors.New("disk full")
+	_, err := f.db.Copy(f.ctx, f.tail.Epoch(), CopyOptions{Sink: func(int, *row.Table, row.Row) error { return full }})
+	f.wantError(err, full)
+	f.awaitSQL(noCopySlot)
+
+	_, err = pgtest.Connect(t, f.url).Exec(f.ctx, "begin; insert into t values (3)")
+	f.must(err)
+	ctx, cancel := context.WithCancel(f.ctx)
+	result := make(chan error)
+	go func() {
+		_, err := f.db.Copy(ctx, f.tail.Epoch(), CopyOptions{})
+		result <- err
+	}()
+	f.awaitSQL("not (select " + noCopySlot + ")")
+	cancel()
+	f.wantError(<-result, context.Canceled)
+	f.awaitSQL(noCopySlot) // while the transaction that it waited for is still open
+}
+
+func TestCopyFailsIfTheCatalogChangesUnderIt(t *testing.T) {
+	f := follow(t, pgtest.Database(t, migrated), migratedTables)
+	_, err := f.db.Copy(f.ctx, f.tail.Epoch(), CopyOptions{
+		Begin: func(uint64) error { f.exec("alter type mood rename value 'glad' to 'happy'"); return nil },
+		Sink:  func(int, *row.Table, row.Row) error { return nil }})
+	f.wantError(err, ErrEpochEnded)
+}
+
+// A table that is truncated after a snapshot looks empty in it.
+func TestCopyNoticesATruncateBetweenSnapshotAndLock(t *testing.T) {
+	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
+	exporter, err := pgtest.Connect(t, f.url).BeginTx(f.ctx, pgx.TxOptions{IsoLevel: pgx.RepeatableRead})
+	f.must(err)
+	var snapshot string
+	f.must(exporter.QueryRow(f.ctx, "select pg_export_snapshot()").Scan(&snapshot))
+	f.exec("truncate t")
+	c := &copier{db: f.db, epoch: f.tail.Epoch()}
+	defer c.close()
+	f.must(c.addWorker(f.ctx, snapshot, f.tail.epoch.shape))
+	if err := c.plan(f.ctx, f.tail.epoch.shape); err == nil {
+		t.Fatal("the copy would have missed two rows")
+	}
+}
+
+func TestOneNodeCopiesAtATime(t *testing.T) {
+	f := newFixture(t, pgtest.Database(t), nil)
+	unlock, err := f.db.TryLockCopy(f.ctx)
+	f.must(err)
+	_, err = f.db.TryLockCopy(f.ctx)
+	f.wantError(err, ErrCopyBusy)
+	unlock()
+	unlock, err = f.db.TryLockCopy(f.ctx)
+	f.must(err)
+	unlock()
+}

@@ -1,0 +1,172 @@
+package upstream
+
+import (
+	"fmt"
+	"net/url"
+	"reflect"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/localpg"
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// asRole makes a role that is no superuser, named as the database is, and returns its URL. ROLE in the statements,
+// which the superuser runs, stands for that name.
+func asRole(t *testing.T, superuser string, statements ...string) string {
+	u, _ := url.Parse(superuser)
+	name := u.Path[1:]
+	for _, sql := range append([]string{"create role ROLE login"}, statements...) {
+		pgtest.Exec(t, superuser, strings.ReplaceAll(sql, "ROLE", name))
+	}
+	u.User = url.User(name)
+	return u.String()
+}
+
+const grantEnough = "alter role ROLE replication; grant create on database ROLE to ROLE; grant all on schema public to ROLE"
+
+func TestInstallGivesTheFix(t *testing.T) {
+	f := newFixture(t, pgtest.Database(t, `
+		create table keyless (v int); insert into keyless values (1);
+		create table deferred (id int primary key deferrable);
+		create table nothing (id int primary key); alter table nothing replica identity nothing;
+		create table elsewhere (id int primary key, n int not null unique);
+		alter table elsewhere replica identity using index elsewhere_n_key;
+		create table odd (id int primary key, address inet, twice int generated always as (id * 2) stored, j jsonb);
+		create unlogged table unlogged (id int primary key);
+		create table parent (id int primary key); create table child () inherits (parent);
+		create table jsonkey (id jsonb primary key);
+		create view view as select 1`, partitioned), nil)
+	for want, table := range map[string][]Table{
+		`no table "public"."missing"`:                      tables("missing"),
+		`ALTER TABLE "public"."keyless" ADD PRIMARY KEY`:   tables("keyless"),
+		"or a deferrable one":                              tables("deferred"),
+		"public.nothing REPLICA IDENTITY DEFAULT":          tables("nothing"),
+		"public.elsewhere REPLICA IDENTITY DEFAULT":        tables("elsewhere"),
+		`"address" of "odd" has the unsupported type inet`: tables("odd"),
+		`"twice" of "odd" is generated`:                    {{Name: "odd", Columns: []string{"id", "twice"}}},
+		`has no column "typo"`:                             {{Name: "odd", Columns: []string{"id", "typo"}}},
+		`key column "id" of "odd" must be synced`:          {{Name: "odd", Columns: []string{"j"}}},
+		`key column "id" of "jsonkey"`:                     tables("jsonkey"),
+		`in the configuration names "j"`:                   {{Name: "odd", Indexes: [][]Sort{{{Column: "j"}}}}},
+		"public.unlogged SET LOGGED":                       tables("unlogged"),
+		"other tables inherit":                             tables("parent"),
+		"is not a table":                                   tables("view"),
+		"sync only one of them":                            tables("t", "t1"),
+	} {
+		_, err := newFixture(t, f.url, table).db.Install(f.ctx)
+		f.wantError(err, ErrSetup, want)
+	}
+	_, err := newFixture(t, f.url, tables("keyless")).db.Tail(f.ctx, TailOptions{})
+	f.wantError(err, ErrSetup, "ADD PRIMARY KEY")
+	f.exec("update keyless set v = 2") // fails if the table is published
+	f.awaitSQL("count(*) = 0 from pg_replication_slots where database = current_database()")
+
+	_, err = newFixture(t, strings.Replace(f.url, "/test", "/typo", 1), nil).db.Install(f.ctx)
+	f.wantError(err, ErrSetup, "correct the upstream URL")
+}
+
+func TestEachFixForAPrivilegeWorks(t *testing.T) {
+	admin := newFixture(t, pgtest.Database(t, `create schema app;
+		create table app.t (id int primary key); insert into app.t values (1);
+		alter table app.t enable row level security, force row level security`), nil)
+	f := newFixture(t, asRole(t, admin.url, "create role ROLE_owner; alter table app.t owner to ROLE_owner"), tables("app.t"))
+	var fixes []string
+	for _, err := f.db.Install(f.ctx); err != nil; _, err = f.db.Install(f.ctx) {
+		if f.wantError(err, ErrSetup, ": run "); len(fixes) > 5 {
+			t.Fatalf("still failing after %q", fixes)
+		}
+		_, fix, _ := strings.Cut(strings.Split(err.Error(), "\n")[0], ": run ")
+		fix, _, _ = strings.Cut(fix, ", and")
+		admin.exec(fix)
+		fixes = append(fixes, fix)
+	}
+	f = follow(t, f.url, tables("app.t"))
+	if f.verify(); len(f.copy) != 1 || len(fixes) < 4 {
+		t.Fatalf("%d rows after %q", len(f.copy), fixes)
+	}
+}
+
+func TestInstallGivesTheFixForServerSettings(t *testing.T) {
+	server := pgtest.Server(t, localpg.Options{Settings: map[string]string{
+		"wal_level": "replica", "max_replication_slots": "1", "synchronous_standby_names": "FIRST 1 (a, *)"}})
+	f := newFixture(t, server.URL("postgres"), nil)
+	_, err := f.db.Install(f.ctx)
+	f.wantError(err, ErrSetup, "SET wal_level = logical", "max_replication_slots", "list the real standbys by name")
+}
+
+func TestManyInstallAndTailAtOnce(t *testing.T) {
+	f := newFixture(t, pgtest.Database(t, simpleTable), tables("t"))
+	_, err := f.db.Identity(f.ctx)
+	f.wantError(err, ErrSetup)
+	var group sync.WaitGroup
+	identities, errs, tails := make([]Identity, 12), make([]error, 12), make([]*Tail, 12)
+	for i := range identities {
+		group.Go(func() {
+			if identities[i], errs[i] = f.db.Install(f.ctx); errs[i] == nil {
+				tails[i], errs[i] = f.db.Tail(f.ctx, TailOptions{})
+			}
+		})
+	}
+	group.Wait()
+	for i, identity := range identities {
+		if len(identity.Secret) != 32 || !reflect.DeepEqual(identity, identities[0]) {
+			t.Fatalf("got %v and %v: %v", identity, identities[0], errs[i])
+		}
+		if tails[i] == nil || f.tail != nil {
+			f.wantError(errs[i], ErrSlotBusy)
+			continue
+		}
+		f.tail = tails[i]
+		defer f.tail.Close()
+	}
+	current, err := f.db.CurrentEpoch(f.ctx)
+	if f.must(err); !reflect.DeepEqual(current, f.tail.Epoch()) {
+		t.Fatalf("the current epoch is %+v, and the tail's %+v", current, f.tail.Epoch())
+	}
+	if other := follow(t, pgtest.Database(t), nil); ask[string](other, "select database from levada.meta") ==
+		identities[0].Database {
+		t.Fatal("two databases have one identity")
+	}
+}
+
+func TestSchemaHasTheIndexesThatWeCanUse(t *testing.T) {
+	f := follow(t, pgtest.Database(t, `
+		create table t (a int not null, id int primary key, b text, j jsonb, hidden int);
+		create index on t (a desc, b) include (j); create index on t (a desc, b nulls first);
+		create index on t (b) where a > 0; create index on t (b desc, lower(b), a); create index on t (lower(b));
+		create index on t (a, hidden, b); create index on t (b, a, j); create index on t using hash (a);
+		create table u (x int not null, y int not null, unique (y, x)); alter table u replica identity using index u_y_x_key`),
+		[]Table{{Name: "u"}, {Name: "t", Columns: []string{"id", "a", "b", "j"}, Indexes: [][]Sort{{{"id", true}}}}})
+	schema := f.tail.Epoch().Schema
+	got := map[string]bool{}
+	for _, index := range schema.Table("t").Indexes {
+		got[fmt.Sprint(index.Order)] = true
+	}
+	want := map[string]bool{
+		"[{1 false}]": true, "[{0 true} {2 false} {1 false}]": true, "[{2 false} {1 false}]": true, "[{1 true}]": true,
+		"[{2 true} {1 false}]": true, "[{0 false} {1 false}]": true, "[{2 false} {0 false} {1 false}]": true,
+	}
+	if !reflect.DeepEqual(got, want) || !reflect.DeepEqual(schema.Table("u").Key, []int{1, 0}) {
+		t.Errorf("got the indexes %v, and the key %v", got, schema.Table("u").Key)
+	}
+	columns := schema.Table("t").Columns
+	if len(columns) != 4 || columns[0].Nullable || !columns[2].Nullable ||
+		!reflect.DeepEqual(schema.Tables[row.LedgerTable].Columns, row.Ledger().Columns) {
+		t.Errorf("got the columns %+v, and the ledger %+v", columns, schema.Tables[row.LedgerTable])
+	}
+}
+
+func TestUninstallLeavesNothing(t *testing.T) {
+	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
+	f.wantError(f.db.Uninstall(f.ctx), ErrSlotBusy)
+	f.verify()
+	f.tail.Close()
+	f.must(f.db.Uninstall(f.ctx))
+	f.must(f.db.Uninstall(f.ctx))
+	f.awaitSQL(`not exists (select from pg_replication_slots where database = current_database()
+		union all select from pg_publication union all select from pg_event_trigger
+		union all select from pg_namespace where nspname = 'levada') and (select count(*) from t) = 2`)
+}
