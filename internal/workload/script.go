@@ -110,7 +110,9 @@ func linesBefore(err error, sql string) int {
 }
 
 // exec sends a statement by itself, as both programs do, so that VACUUM and its like are outside a transaction.
-func exec(ctx context.Context, conn *pgconn.PgConn, sql string) error { return conn.Exec(ctx, sql).Close() }
+func exec(ctx context.Context, conn *pgconn.PgConn, sql string) error {
+	return conn.Exec(ctx, sql).Close()
+}
 
 func connect(ctx context.Context, url string) (*pgconn.PgConn, error) {
 	config, err := pgconn.ParseConfig(url)

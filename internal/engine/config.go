@@ -1,0 +1,63 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"github.com/levada-sync/levada/internal/group"
+	"github.com/levada-sync/levada/internal/view"
+)
+
+// Config is what an Engine needs. Durations that are zero take their defaults.
+type Config struct {
+	Rules  json.RawMessage
+	Budget Budget
+
+	Grace time.Duration // for which a closed query stays synced; zero is none
+	Beat  time.Duration
+	Gap   time.Duration // the least between one client's patches
+
+	Behind       func() time.Duration
+	ConfirmEpoch func(ctx context.Context, id string) error
+	Damaged      func(error) // is told when a read of the copy fails
+	Log          *slog.Logger
+}
+
+// Budget bounds what clients can ask of a node. A field that is zero takes its default.
+type Budget struct {
+	QueryRows  int `json:"query_rows,omitempty"`  // that one query holds, with evidence and what its rules read
+	QueryBytes int `json:"query_bytes,omitempty"` // of those rows
+	OpenReads  int `json:"open_reads,omitempty"`  // rows that one query reads to open
+	TickWork   int `json:"tick_work,omitempty"`   // changes and rows that one query looks at in a tick
+	SpareRows  int `json:"spare_rows,omitempty"`  // that a list keeps past its limit
+	Queries    int `json:"queries,omitempty"`     // of one client
+	UserRows   int `json:"user_rows,omitempty"`   // that all queries of one user hold
+	NodeRows   int `json:"node_rows,omitempty"`   // that all queries hold
+}
+
+const (
+	defaultBeat = 2500 * time.Millisecond
+	defaultGap  = 25 * time.Millisecond
+)
+
+func (b Budget) filled() group.Budget {
+	return group.Budget{
+		View: view.Budget{
+			Rows:      cmp.Or(b.QueryRows, 50_000),
+			Bytes:     cmp.Or(b.QueryBytes, 64<<20),
+			OpenReads: cmp.Or(b.OpenReads, 1_000_000),
+			TickWork:  cmp.Or(b.TickWork, 100_000),
+			Spare:     cmp.Or(b.SpareRows, 4),
+		},
+		Queries:  cmp.Or(b.Queries, 1000),
+		UserRows: cmp.Or(b.UserRows, 2_000_000),
+		NodeRows: cmp.Or(b.NodeRows, 100_000_000),
+	}
+}
+
+// openers leaves a core to the ticks.
+func openers() int { return min(max(runtime.GOMAXPROCS(0)-1, 1), 8) }

@@ -1,0 +1,317 @@
+// Package group keeps each client group's replica equal to what its queries need.
+//
+// A Hub subscribes groups to shared views (subscription.go, shared.go), counts for each group how many times it needs
+// each row (replica.go), and turns what changed into patches (patch.go) when they are due (schedule.go). A patch is
+// only ever made at a whole version, and for a group all of whose complete queries are at that version.
+//
+// The package has no clock, socket or goroutine: events go in, and frames and records come out through the callbacks
+// of an Arrival. One goroutine calls a Hub in a loop like this, with time as any duration that only grows:
+//
+//	Advance, Join, Open, Close, Refresh, Leave    as they happen
+//	NextOpening → view.Opener.Open → Opened       the middle step on any goroutine, however late
+//	Flush                                         after any of those, and at the time that it returns
+package group
+
+import (
+	"errors"
+	"time"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/view"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Config is what a Hub needs to know.
+type Config struct {
+	Epoch    row.Epoch
+	Compiler *query.Compiler
+	Budget   Budget
+
+	Grace time.Duration // for which a closed query stays synced
+	Beat  time.Duration // of silence, after which a socket gets a beat
+	Gap   time.Duration // the least between one group's patches
+}
+
+// Budget bounds what clients can ask of a node.
+type Budget struct {
+	View     view.Budget
+	Queries  int // of one group, with those in their grace period
+	UserRows int // held by all of one user's views
+	NodeRows int // held by all views
+}
+
+// Hub is every group and view of one node, in one epoch.
+type Hub struct {
+	Stats Stats
+
+	config Config
+	views  *view.Set
+	shared map[string]*shared // by form
+	groups map[string]*Group  // by client id
+	users  map[string]*user
+
+	version uint64
+	partway bool // through a transaction
+	now     time.Duration
+	size    int // of all views
+
+	lanes     [laneCount][]*shared // waiting to be opened
+	unsettled []*shared            // whose subscriptions have to be looked at again
+	ready     []*Group             // that may have something to send
+	alarms    alarms
+	scratch   scratch
+}
+
+// Stats counts what a Hub has done.
+type Stats struct {
+	Groups, Queries           int64 // now
+	Opening                   int64 // views waiting or being opened, now
+	Patches, PatchBytes       int64
+	Puts, Deletes             int64
+	Resumes, Resets, Refusals int64
+	Reopenings, Records       int64
+}
+
+// Arrival is a client whose socket is to be served.
+type Arrival struct {
+	Client   string
+	User     string
+	Claims   query.Values
+	Position protocol.Position
+	Held     *KeySet // what the replica holds at Position; nil if it is to be reset
+	Settled  uint64  // the last write that the client has seen settled
+	Queries  []Query
+
+	Socket Socket
+	Record func(*Record) // takes a record to store
+	Loaded func()        // is called once: after the first patch, or when the group ends without one
+}
+
+// Query is one opening of a query, compiled for the group's latest claims.
+type Query struct {
+	id       uint32
+	request  query.Request
+	compiled *query.Compiled
+	err      error
+}
+
+// Compile does the part of opening a query that needs no Hub, and so may run on any goroutine.
+func Compile(c *query.Compiler, q protocol.Query, claims query.Values) Query {
+	out := Query{id: q.ID}
+	if out.request, out.err = c.Request(q.Query, q.Params); out.err == nil {
+		out.compiled, out.err = c.Compile(out.request, claims)
+	}
+	return out
+}
+
+// Group is one client group on one socket.
+type Group struct {
+	client string
+	user   *user
+	claims query.Values
+	socket Socket
+	record func(*Record)
+	ended  bool
+
+	queries map[uint32]*subscription
+	closed  []*subscription // in their grace period, the oldest first
+	waiting int             // subscriptions without their view
+	blocked int             // those of them that the client counts on, which hold the group at its version
+
+	replica  replica
+	position protocol.Position
+	arriving *arriving // until the first patch
+	news     news
+	clock    clock
+}
+
+// arriving is what only the first patch needs.
+type arriving struct {
+	held    *KeySet
+	settled uint64
+	loaded  func()
+}
+
+// news is what the next patch has to say besides rows.
+type news struct {
+	states []protocol.QueryState
+	ledger row.Row
+	claims bool
+}
+
+// user is what all groups of one user share.
+type user struct {
+	name   string
+	groups int
+	size   int // of their views
+
+	reads  int // at openings, less what time has forgiven
+	readAt time.Duration
+}
+
+// NewHub starts at a whole version, and takes over the tick's snapshot.
+func NewHub(config Config, first store.Tick) *Hub {
+	return &Hub{
+		config: config, views: view.NewSet(config.Budget.View, first), version: first.Version,
+		shared: map[string]*shared{}, groups: map[string]*Group{}, users: map[string]*user{},
+	}
+}
+
+// Shutdown ends every group with a reason, and releases the snapshots of all but unfinished openings.
+func (h *Hub) Shutdown(reason *protocol.Error) {
+	for _, g := range h.groups {
+		g.socket.Send(reason)
+		g.finish()
+	}
+	h.views.Close()
+}
+
+// Views returns the hub's views, for their statistics.
+func (h *Hub) Views() *view.Set { return h.views }
+
+// Advance takes every view and group through a tick, and takes over its snapshot.
+// After an error from this or any other method the copy is damaged, and only Shutdown may be called.
+func (h *Hub) Advance(t store.Tick) error {
+	if h.partway = t.More; !t.More {
+		h.version = t.Version
+	}
+	if err := h.views.Advance(t, h.viewChanged); err != nil {
+		return err
+	}
+	for i := range t.Changes {
+		// A ledger row is deleted only to collect it, which settles nothing.
+		if c := &t.Changes[i]; c.Table.ID == row.LedgerTable && c.New.Row != nil {
+			if g := h.groups[string(c.New.Row.Cell(row.LedgerClient))]; g != nil {
+				g.news.ledger = c.New.Row
+				h.wake(g)
+			}
+		}
+	}
+	h.settle()
+	return nil
+}
+
+// Join starts serving a group, in place of any older socket of the same.
+func (h *Hub) Join(now time.Duration, a Arrival) (*Group, error) {
+	h.now = now
+	if older := h.groups[a.Client]; older != nil {
+		h.fail(older, protocol.Errorf(protocol.Replaced, "this group has connected again"))
+	}
+	u := h.users[a.User]
+	if u == nil {
+		u = &user{name: a.User}
+		h.users[a.User] = u
+	}
+	g := &Group{
+		client: a.Client, user: u, claims: a.Claims, socket: a.Socket, record: a.Record, position: a.Position,
+		queries:  make(map[uint32]*subscription, len(a.Queries)),
+		arriving: &arriving{held: a.Held, settled: a.Settled, loaded: a.Loaded},
+		clock:    clock{spoke: now, patched: now - h.config.Gap},
+	}
+	if a.Position.Epoch != h.config.Epoch.ID {
+		g.arriving.held = nil
+	}
+	u.groups++
+	h.groups[a.Client] = g
+	h.Stats.Groups++
+	h.Open(g, a.Queries)
+	h.wake(g)
+	return g, h.readLedger(g)
+}
+
+func (h *Hub) readLedger(g *Group) error {
+	ledger, reader := h.config.Epoch.Schema.Tables[row.LedgerTable], h.views.Snapshot().Reader()
+	if found, ok := reader.Get(ledger, ledger.AppendKeySortKey(nil, row.Row{}.Append(row.Cell(g.client)))); ok {
+		g.news.ledger = append(row.Row{}, found.Row...)
+	}
+	return reader.Close()
+}
+
+var errTooMany = errors.New("too many open queries")
+
+// Open subscribes a group to queries.
+func (h *Hub) Open(g *Group, queries []Query) {
+	for _, q := range queries {
+		if len(g.closed) > 0 && len(g.queries) >= h.config.Budget.Queries {
+			h.expire(g) // its grace is cut short, which is better than refusing an open query
+		}
+		switch {
+		case g.ended:
+		case g.queries[q.id] != nil:
+			h.fail(g, protocol.Errorf(protocol.BadMessage, "query id %d is in use", q.id))
+		case len(g.news.states) > 4*h.config.Budget.Queries:
+			h.fail(g, protocol.Errorf(protocol.Slow, "queries are opened faster than their answers are read"))
+		case q.err != nil:
+			h.report(g, refusal(q.id, q.err))
+		case len(g.queries) >= h.config.Budget.Queries:
+			h.report(g, refusal(q.id, errTooMany))
+		default:
+			s := &subscription{group: g, id: q.id, request: q.request}
+			g.queries[q.id] = s
+			h.Stats.Queries++
+			h.bind(s, q.compiled)
+		}
+	}
+}
+
+// Close starts the grace period of queries. It ignores ids that were refused or closed before.
+func (h *Hub) Close(now time.Duration, g *Group, ids []uint32) {
+	h.now = now
+	for _, id := range ids {
+		if s := g.queries[id]; s != nil && !s.closed {
+			s.closed, s.expires = true, now+h.config.Grace
+			g.closed = append(g.closed, s)
+			h.alarm(g, s.expires)
+		}
+	}
+}
+
+// Refresh applies new claims to all of a group's queries, in one patch.
+func (h *Hub) Refresh(g *Group, claims query.Values) {
+	if g.ended {
+		return
+	}
+	g.claims, g.news.claims = claims, true
+	for _, s := range g.sorted() {
+		if compiled, err := h.config.Compiler.Compile(s.request, claims); err != nil {
+			h.refuse(s, err)
+		} else {
+			h.bind(s, compiled)
+		}
+	}
+	h.wake(g)
+}
+
+// Leave ends a group whose socket has closed. It does nothing if the hub has ended the group itself.
+func (h *Hub) Leave(g *Group) {
+	if g.ended {
+		return
+	}
+	if g.arriving == nil && g.replica.churn > 0 {
+		h.writeRecord(g)
+	}
+	g.finish()
+	for _, s := range g.sorted() {
+		h.unsubscribe(s)
+	}
+	g.replica.discard(&h.views.Rows)
+	delete(h.groups, g.client)
+	if g.user.groups--; g.user.groups == 0 {
+		delete(h.users, g.user.name)
+	}
+	h.Stats.Groups--
+}
+
+func (g *Group) finish() {
+	if g.ended = true; g.arriving != nil {
+		g.arriving.loaded()
+		g.arriving = nil
+	}
+}
+
+func (h *Hub) fail(g *Group, reason *protocol.Error) {
+	g.socket.Send(reason)
+	h.Leave(g)
+}

@@ -1,0 +1,131 @@
+package group
+
+import (
+	"encoding/json"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/view"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// scratch is buffers that no call keeps.
+type scratch struct {
+	gained, lost  []view.RowID
+	replaced      KeySet
+	puts, deletes protocol.Items
+	key           row.Row
+	frame         []byte
+	subscriptions []*subscription
+}
+
+func (g *Group) hasNews() bool {
+	return len(g.replica.pending) > 0 || len(g.news.states) > 0 || g.news.ledger != nil || g.news.claims || g.arriving != nil
+}
+
+// patch sends a group all that it has not heard, as of the hub's version.
+func (h *Hub) patch(g *Group) {
+	p := protocol.Patch{
+		FromVersion: g.position.Version, FromStep: g.position.Step, Version: h.version,
+		Queries: g.news.states, Claims: g.news.claims, First: g.arriving != nil,
+	}
+	if reason := g.settleWrites(&p); reason != nil {
+		h.fail(g, reason)
+		return
+	}
+	h.addRows(g, &p)
+	if !p.First && !p.Claims && p.Ledger == nil && len(p.Queries)+p.PutCount+p.DeleteCount == 0 {
+		return // all that changed has changed back
+	}
+	h.scratch.frame = p.Append(h.scratch.frame[:0])
+	g.socket.SendPatch(h.scratch.frame)
+	g.position = protocol.Position{Epoch: h.config.Epoch.ID, Version: h.version, Step: p.FromStep + 1}
+	g.news, g.clock.spoke, g.clock.patched = news{}, h.now, h.now
+
+	h.Stats.Patches++
+	h.Stats.PatchBytes += int64(len(h.scratch.frame))
+	h.Stats.Puts += int64(p.PutCount)
+	h.Stats.Deletes += int64(p.DeleteCount)
+	if p.First {
+		h.Stats.Resets += int64(count(p.Reset && p.FromStep > 0))
+		h.Stats.Resumes += int64(count(!p.Reset))
+		g.arriving.loaded()
+		g.arriving = nil
+	}
+}
+
+// settleWrites adds the ledger, if it changed or the patch is the first.
+func (g *Group) settleWrites(p *protocol.Patch) *protocol.Error {
+	if g.news.ledger == nil && !p.First {
+		return nil
+	}
+	p.Ledger = new(protocol.Ledger)
+	if ledger := g.news.ledger; ledger != nil {
+		p.Ledger.Last = uint64(ledger.Cell(row.LedgerLast).Int())
+		if list := ledger.Cell(row.LedgerRejected); len(list) > len("[]") && json.Unmarshal(list, &p.Ledger.Rejected) != nil {
+			return protocol.Errorf(protocol.Internal, "this client's row in levada.ledger is malformed")
+		}
+	}
+	if p.First && p.Ledger.Last < g.arriving.settled {
+		return protocol.Errorf(protocol.LedgerBehind,
+			"the database has this client's writes up to %d, but %d was settled; it was probably restored",
+			p.Ledger.Last, g.arriving.settled)
+	}
+	return nil
+}
+
+// addRows adds the puts and deletes. A row's bytes are those that the copy has; nothing is encoded for a client.
+func (h *Hub) addRows(g *Group, p *protocol.Patch) {
+	rows, s := &h.views.Rows, &h.scratch
+	s.gained, s.lost = g.replica.take(rows, s.gained[:0], s.lost[:0])
+	held, resuming := &s.replaced, p.First && g.arriving.held != nil
+	if resuming {
+		held = g.arriving.held
+	} else {
+		held.reset()
+		for _, id := range s.lost {
+			held.add(uint32(rows.Header(id).Table), h.keyOf(id), rows.Header(id).KeySum)
+		}
+		held.sort()
+	}
+
+	s.puts = s.puts[:0]
+	for _, id := range s.gained {
+		header := rows.Header(id)
+		alike := held.alike(header.KeySum)
+		had := len(alike) > 0 && held.claim(alike, uint32(header.Table), h.keyOf(id))
+		if g.replica.churn += count(!had); had && resuming && header.Version <= p.FromVersion {
+			continue // a replica at a version holds each row as of that version
+		}
+		s.puts = s.puts.Append(uint32(header.Table), rows.Bytes(id))
+		p.PutCount++
+	}
+	s.deletes, p.DeleteCount = held.appendUnclaimed(s.deletes[:0])
+	p.Puts, p.Deletes, p.Digest, p.Reset = s.puts, s.deletes, g.replica.digest, p.First && !resuming
+	g.replica.churn += p.DeleteCount
+}
+
+// keyOf returns a row's key, until the next call.
+func (h *Hub) keyOf(id view.RowID) row.Row {
+	rows := &h.views.Rows
+	h.scratch.key = h.config.Epoch.Schema.Tables[rows.Header(id).Table].AppendKey(h.scratch.key[:0], rows.Bytes(id))
+	return h.scratch.key
+}
+
+// writeRecord hands over the account of what the client has been sent.
+func (h *Hub) writeRecord(g *Group) {
+	n := len(g.replica.rows)
+	r := &Record{Client: g.client, Position: g.position, Keys: make(protocol.Items, 0, 8*n), Counts: make([]uint32, 0, n)}
+	for _, s := range g.sorted() {
+		if s.attached {
+			r.Queries = append(r.Queries, RecordedQuery{ID: s.id, Hash: xxhash.Sum64String(s.content.shared.form.Key)})
+		}
+	}
+	for id, times := range g.replica.held() {
+		r.Keys, r.Counts = r.Keys.Append(uint32(h.views.Rows.Header(id).Table), h.keyOf(id)), append(r.Counts, times)
+	}
+	g.record(r)
+	g.replica.churn, g.clock.record = 0, 0
+	h.Stats.Records++
+}

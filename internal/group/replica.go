@@ -1,0 +1,101 @@
+package group
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/view"
+)
+
+// replica is the node's account of one client's rows: how many times its views need each, and which of them the client
+// has yet to hear about. However long it goes unsent, it is no larger than the rows held plus the rows needed.
+type replica struct {
+	rows    map[view.RowID]tally
+	pending []view.RowID // has every unsent row; the others in it mean nothing
+	digest  uint32       // of what the client holds
+	churn   int          // keys gained and lost since the last record
+}
+
+// tally is a count, shifted past the unsent bit. Without the bit, the client holds the row if the count is above 0.
+// With it, the opposite: it lacks a row that is needed, or still holds one that is not.
+type tally uint32
+
+const unsent tally = 1
+
+func (t tally) needed() bool { return t > unsent }
+
+func (t tally) held() bool { return t.needed() != (t&unsent != 0) }
+
+// count changes how many times a row is needed. The replica itself holds a row that only the client still has.
+func (r *replica) count(rows *view.Rows, id view.RowID, n int32) {
+	before := r.rows[id]
+	after := before + tally(n<<1)
+	if before.needed() != after.needed() {
+		switch after ^= unsent; {
+		case after == unsent:
+			rows.Retain(id)
+		case before == unsent:
+			rows.Release(id)
+		}
+		if after&unsent != 0 {
+			r.addPending(id)
+		}
+	}
+	if after == 0 {
+		delete(r.rows, id)
+		return
+	}
+	if r.rows == nil {
+		r.rows = map[view.RowID]tally{}
+	}
+	r.rows[id] = after
+}
+
+func (r *replica) addPending(id view.RowID) {
+	if len(r.pending) > 2*len(r.rows)+16 {
+		slices.Sort(r.pending)
+		r.pending = slices.DeleteFunc(slices.Compact(r.pending), func(id view.RowID) bool { return r.rows[id]&unsent == 0 })
+	}
+	r.pending = append(r.pending, id)
+}
+
+// keptPending is the room for pending rows that is worth keeping between patches.
+const keptPending = 32
+
+// take appends the rows that the client must gain and lose, and counts them as sent. They can be read until the next
+// sweep.
+func (r *replica) take(rows *view.Rows, gained, lost []view.RowID) (_, _ []view.RowID) {
+	for _, id := range r.pending {
+		switch t := r.rows[id]; {
+		case t&unsent == 0:
+		case t.needed():
+			gained, r.rows[id] = append(gained, id), t&^unsent
+			r.digest += rows.Header(id).Sum
+		default:
+			lost = append(lost, id)
+			delete(r.rows, id)
+			r.digest -= rows.Header(id).Sum
+			rows.Release(id)
+		}
+	}
+	if r.pending = r.pending[:0]; cap(r.pending) > keptPending {
+		r.pending = nil
+	}
+	return gained, lost
+}
+
+// held yields the rows that the client has been sent, with their counts.
+func (r *replica) held() iter.Seq2[view.RowID, uint32] {
+	return func(yield func(view.RowID, uint32) bool) {
+		for id, t := range r.rows {
+			if t.held() && !yield(id, uint32(t>>1)) {
+				return
+			}
+		}
+	}
+}
+
+func (r *replica) discard(rows *view.Rows) {
+	r.take(rows, nil, nil)
+	*r = replica{}
+}

@@ -1,0 +1,126 @@
+package group
+
+import (
+	"container/heap"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	// gather is how long a complete query waits for others of its group that are still opening, to share their patch.
+	gather = 25 * time.Millisecond
+	// retry is how soon a group is looked at again when it could not be sent a patch.
+	retry = 20 * time.Millisecond
+	// farBehind is when a node says that it is behind even to clients that get patches.
+	farBehind = 2 * time.Second
+
+	// A record is written once half a replica's keys have changed, and then only after this long and up to as long
+	// again, which spreads out the records of clients that arrive together. Until then the client tracks the difference.
+	recordDelay = 5 * time.Second
+	recordChurn = 32
+)
+
+// clock is when a group last heard from the node, and when it is next due for something.
+type clock struct {
+	spoke, patched, beat time.Duration
+	record               time.Duration // 0 if none is due
+	alarm                time.Duration // the earliest that is set, or 0
+	ready                bool
+}
+
+// wake has the next Flush look at a group.
+func (h *Hub) wake(g *Group) {
+	if !g.clock.ready {
+		g.clock.ready = true
+		h.ready = append(h.ready, g)
+	}
+}
+
+func (h *Hub) alarm(g *Group, at time.Duration) {
+	if at = max(at, 1); g.clock.alarm == 0 || at < g.clock.alarm {
+		g.clock.alarm = at
+		heap.Push(&h.alarms, alarm{at, g})
+	}
+}
+
+// Flush sends every patch, beat and record that is due, and returns when the next may be.
+func (h *Hub) Flush(now, behind time.Duration) (next time.Duration) {
+	h.now = now
+	for len(h.alarms) > 0 && h.alarms[0].at <= now {
+		if a := heap.Pop(&h.alarms).(alarm); a.at == a.group.clock.alarm {
+			a.group.clock.alarm = 0
+			h.wake(a.group)
+		}
+	}
+	for i := 0; i < len(h.ready); i++ {
+		g := h.ready[i]
+		if !g.ended {
+			h.serve(g, behind)
+		}
+		g.clock.ready, h.ready[i] = false, nil
+	}
+	h.ready = h.ready[:0]
+	h.views.Rows.Sweep()
+	if len(h.alarms) == 0 {
+		return now + time.Hour
+	}
+	return h.alarms[0].at
+}
+
+func (h *Hub) serve(g *Group, behind time.Duration) {
+	c, now := &g.clock, h.now
+	for len(g.closed) > 0 && g.closed[0].expires <= now {
+		h.expire(g)
+	}
+	switch {
+	case !g.hasNews() || g.blocked > 0:
+	case now < c.patched+h.config.Gap:
+		h.alarm(g, c.patched+h.config.Gap)
+	case h.partway || g.socket.Busy() || g.position.Epoch == h.config.Epoch.ID && g.position.Version > h.version:
+		h.alarm(g, now+retry)
+	default:
+		if h.patch(g); g.ended {
+			return
+		}
+	}
+
+	if now >= c.spoke+h.config.Beat || behind > farBehind && now >= c.beat+h.config.Beat {
+		if c.spoke, c.beat = now, now; !g.socket.Busy() {
+			g.socket.Send(&protocol.Beat{BehindMS: behind.Milliseconds()})
+		}
+	}
+	h.alarm(g, c.spoke+h.config.Beat)
+	if len(g.closed) > 0 {
+		h.alarm(g, g.closed[0].expires)
+	}
+
+	// The beat's alarm comes often enough for records.
+	if c.record == 0 && g.replica.churn >= max(recordChurn, len(g.replica.rows)/2) {
+		c.record = now + recordDelay + time.Duration(xxhash.Sum64String(g.client)%uint64(recordDelay))
+	} else if c.record != 0 && now >= c.record {
+		h.writeRecord(g)
+	}
+}
+
+// alarms is a heap. An alarm that an earlier one of its group has replaced stays in it, and is ignored.
+type alarms []alarm
+
+type alarm struct {
+	at    time.Duration
+	group *Group
+}
+
+func (a alarms) Len() int           { return len(a) }
+func (a alarms) Less(i, j int) bool { return a[i].at < a[j].at }
+func (a alarms) Swap(i, j int)      { a[i], a[j] = a[j], a[i] }
+func (a *alarms) Push(x any)        { *a = append(*a, x.(alarm)) }
+
+func (a *alarms) Pop() any {
+	last := len(*a) - 1
+	x := (*a)[last]
+	(*a)[last], *a = alarm{}, (*a)[:last]
+	return x
+}

@@ -1,0 +1,235 @@
+package group
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/view"
+)
+
+// shared is a view and everyone who uses it. It lives as long as anyone does.
+type shared struct {
+	form query.Form
+	view *view.View // nil while it is being opened, or if err is set
+	err  error
+	uses []*use
+
+	size  int // of the view, when it was last taken note of
+	price int // what each user is charged for it
+
+	overworkedAt time.Duration
+	overworked   int // times in a row
+
+	gate      bool
+	holds     bool
+	unsettled bool
+}
+
+// use ties a subscription to a shared view.
+type use struct {
+	shared *shared
+	by     *subscription
+	place  int // in shared.uses
+}
+
+// Views are opened from three lanes. Connected clients come before arriving ones. Costly views have a worker apart,
+// so that they delay only each other.
+type lane uint8
+
+const (
+	connectedLane lane = iota
+	arrivingLane
+	costlyLane
+	laneCount
+)
+
+const (
+	// A user whose openings read more than this, beyond so many a second, waits in the costly lane.
+	readBurst      = 200_000
+	readsPerSecond = 20_000
+
+	// A view that ticks overwork this often, each time within the span of the last, is refused: opening it again and
+	// again would only add to the load.
+	maxOverworked  = 8
+	overworkedSpan = 10 * time.Second
+)
+
+func (h *Hub) acquire(u *use, s *subscription, form query.Form, gate bool) {
+	sh := h.shared[form.Key]
+	if sh == nil {
+		sh = &shared{form: form, gate: gate}
+		h.shared[form.Key] = sh
+		switch {
+		case h.size > 2*h.config.Budget.NodeRows:
+			sh.err = fmt.Errorf("%w: the node's views hold %d rows, which is its limit", view.ErrOverBudget, h.config.Budget.NodeRows)
+		case s.group.user.owes(h.now, 0) > readBurst:
+			h.enqueue(sh, costlyLane)
+		case s.group.arriving != nil:
+			h.enqueue(sh, arrivingLane)
+		default:
+			h.enqueue(sh, connectedLane)
+		}
+	}
+	*u = use{shared: sh, by: s, place: len(sh.uses)}
+	sh.uses = append(sh.uses, u)
+}
+
+func (u *user) owes(now time.Duration, reads int) int {
+	u.reads = max(0, u.reads-int((now-u.readAt).Seconds()*readsPerSecond)) + reads
+	u.readAt = now
+	return u.reads
+}
+
+func (h *Hub) release(u *use) {
+	sh := u.shared
+	if sh == nil {
+		return
+	}
+	last := len(sh.uses) - 1
+	sh.uses[u.place], sh.uses[last].place = sh.uses[last], u.place
+	sh.uses[last], sh.uses, u.shared = nil, sh.uses[:last], nil
+	if last > 0 {
+		return
+	}
+	delete(h.shared, sh.form.Key)
+	if sh.view != nil {
+		h.views.Drop(sh.view)
+		h.setView(sh, nil)
+	}
+}
+
+func (h *Hub) enqueue(sh *shared, l lane) {
+	h.lanes[l] = append(h.lanes[l], sh)
+	h.Stats.Opening++
+}
+
+// NextOpening begins to open the view that has waited longest, among the costly ones or the others. It returns nil if
+// there is none. The opening must be run and given to Opened.
+func (h *Hub) NextOpening(costly bool) *view.Opening {
+	for l := range laneCount {
+		for (l == costlyLane) == costly && len(h.lanes[l]) > 0 {
+			sh := h.lanes[l][0]
+			h.lanes[l][0], h.lanes[l] = nil, h.lanes[l][1:]
+			if len(sh.uses) > 0 {
+				o := h.views.Begin(sh.form)
+				o.Owner, o.Thorough = sh, costly
+				return o
+			}
+			h.Stats.Opening--
+		}
+	}
+	return nil
+}
+
+// Opened takes back openings that have been run, in any order.
+func (h *Hub) Opened(openings []*view.Opening) error {
+	if err := h.views.Join(openings); err != nil {
+		return err
+	}
+	for _, o := range openings {
+		sh := o.Owner.(*shared)
+		if h.Stats.Opening--; len(sh.uses) == 0 {
+			if o.View != nil {
+				h.views.Drop(o.View)
+			}
+			continue
+		}
+		sh.uses[0].by.group.user.owes(h.now, o.Reads)
+		if h.setView(sh, o.View); o.Err != nil {
+			h.stopped(sh, o.Err)
+		}
+		h.unsettle(sh)
+	}
+	h.settle()
+	return nil
+}
+
+func (h *Hub) setView(sh *shared, v *view.View) {
+	h.size -= sh.size
+	if sh.view, sh.size, sh.price = v, 0, 0; v == nil {
+		return
+	}
+	sh.size, sh.price, sh.holds = v.Size(), v.Size(), v.Holds()
+	if h.size += sh.size; v.Unrouted() {
+		sh.price += 2 * h.config.Budget.UserRows / unroutedShare
+	}
+}
+
+// stopped decides whether a view that is not running is opened again, or refused.
+func (h *Hub) stopped(sh *shared, err error) {
+	if errors.Is(err, view.ErrOverworked) && !h.partway {
+		if h.now-sh.overworkedAt > overworkedSpan {
+			sh.overworked = 0
+		}
+		if sh.overworked, sh.overworkedAt = sh.overworked+1, h.now; sh.overworked > maxOverworked {
+			err = fmt.Errorf("%w: keeping the query current takes too much work; narrow it with an = test", view.ErrOverBudget)
+		}
+	}
+	switch {
+	case errors.Is(err, view.ErrCostly):
+		h.enqueue(sh, costlyLane)
+	case errors.Is(err, view.ErrReopen):
+		h.enqueue(sh, connectedLane)
+		h.Stats.Reopenings++
+	case errors.Is(err, view.ErrOverBudget):
+		sh.err = err
+	default:
+		slog.Error("a view failed, which is a bug; its query is refused", "error", err)
+		sh.err = errInternal
+	}
+}
+
+// viewChanged fans a view's deltas out. This loop is all that a commit costs for each client that it concerns.
+func (h *Hub) viewChanged(v *view.View, deltas []view.Delta) {
+	sh := v.Owner.(*shared)
+	stopped := v.Err() != nil
+	if len(deltas) > 0 || stopped {
+		for _, u := range sh.uses {
+			if s := u.by; s.attached && !sh.gate {
+				for _, d := range deltas {
+					s.group.replica.count(&h.views.Rows, d.Row, d.N)
+				}
+				s.attached = !stopped
+				h.wake(s.group)
+			}
+		}
+	}
+	switch {
+	case stopped:
+		h.setView(sh, nil)
+		h.stopped(sh, v.Err())
+		h.unsettle(sh)
+	case sh.gate && v.Holds() != sh.holds, v.Size() > 2*sh.size+100, v.Size() < sh.size/2-100:
+		h.setView(sh, v)
+		h.unsettle(sh)
+	}
+}
+
+func (h *Hub) unsettle(sh *shared) {
+	if !sh.unsettled {
+		sh.unsettled = true
+		h.unsettled = append(h.unsettled, sh)
+	}
+}
+
+// settle resolves the subscriptions whose views started, stopped, flipped or grew.
+func (h *Hub) settle() {
+	subscriptions := h.scratch.subscriptions[:0]
+	for _, sh := range h.unsettled {
+		sh.unsettled = false
+		for _, u := range sh.uses {
+			subscriptions = append(subscriptions, u.by)
+		}
+	}
+	for _, s := range subscriptions {
+		if !s.ended {
+			h.resolve(s)
+		}
+	}
+	clear(subscriptions)
+	clear(h.unsettled)
+	h.scratch.subscriptions, h.unsettled = subscriptions, h.unsettled[:0]
+}

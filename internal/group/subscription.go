@@ -1,0 +1,219 @@
+package group
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/view"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// subscription is one query of one group. Its gates decide which view it gets.
+type subscription struct {
+	group    *Group
+	request  query.Request
+	compiled *query.Compiled // only while it may be needed soon: it is large, and can be made again
+
+	gates   []use
+	content use
+	truths  uint64 // of the gates, when content was chosen
+	size    int    // as charged to the user
+	expires time.Duration
+	id      uint32
+
+	attached bool // content's rows are counted in the replica
+	complete bool // the client has been told so, or is about to be
+	waiting  bool
+	blocking bool
+	closed   bool
+	ended    bool
+}
+
+// unroutedShare is how many views that look at every change of a table use up a user's whole budget.
+const unroutedShare = 64
+
+var errInternal = errors.New("the node failed to run this query")
+
+// sorted returns a group's subscriptions in an order that a simulation can repeat.
+func (g *Group) sorted() []*subscription {
+	return slices.SortedFunc(maps.Values(g.queries), func(a, b *subscription) int { return cmp.Compare(a.id, b.id) })
+}
+
+// bind gives a subscription a new compilation. Views that it has already are kept, since they are taken before the
+// old uses are given up.
+func (h *Hub) bind(s *subscription, compiled *query.Compiled) {
+	old := s.gates
+	s.compiled, s.gates = compiled, make([]use, len(compiled.Gates))
+	for i, gate := range compiled.Gates {
+		h.acquire(&s.gates[i], s, gate, true)
+	}
+	for i := range old {
+		h.release(&old[i])
+	}
+	h.resolve(s)
+}
+
+// resolve moves a subscription as far as the state of its gates and its view allows.
+func (h *Hub) resolve(s *subscription) {
+	var truths uint64
+	for i := range s.gates {
+		gate := s.gates[i].shared
+		if !h.usable(s, gate) {
+			return
+		}
+		if gate.holds {
+			truths |= 1 << i
+		}
+	}
+	if s.compiled != nil || truths != s.truths {
+		if err := h.choose(s, truths); err != nil {
+			h.refuse(s, err)
+			return
+		}
+	}
+	if !h.usable(s, s.content.shared) {
+		return
+	}
+	if err := h.charge(s); err != nil {
+		h.refuse(s, err)
+		return
+	}
+	h.setAttached(s, true)
+	h.setWaiting(s, false)
+	if !s.complete {
+		s.complete = true
+		h.report(s.group, protocol.QueryState{ID: s.id, State: protocol.Complete})
+	} else {
+		h.wake(s.group)
+	}
+}
+
+// usable reports whether a view is running. If not, the subscription is refused or waits.
+func (h *Hub) usable(s *subscription, sh *shared) bool {
+	switch {
+	case sh.err != nil:
+		h.refuse(s, sh.err)
+	case sh.view == nil:
+		h.setWaiting(s, true)
+	}
+	return sh.view != nil && sh.err == nil
+}
+
+func (h *Hub) choose(s *subscription, truths uint64) (err error) {
+	compiled := s.compiled
+	if compiled == nil {
+		if compiled, err = h.config.Compiler.Compile(s.request, s.group.claims); err != nil {
+			return err
+		}
+	}
+	s.compiled, s.truths = nil, truths
+	if form := compiled.Form(truths); s.content.shared == nil || s.content.shared.form.Key != form.Key {
+		h.setAttached(s, false)
+		h.release(&s.content)
+		h.acquire(&s.content, s, form, false)
+	}
+	return nil
+}
+
+func (h *Hub) setAttached(s *subscription, attached bool) {
+	if s.attached == attached {
+		return
+	}
+	n := int32(-1)
+	if s.attached = attached; attached {
+		n = 1
+	}
+	if !s.group.ended {
+		for id := range s.content.shared.view.Rows() {
+			s.group.replica.count(&h.views.Rows, id, n)
+		}
+	}
+}
+
+func (h *Hub) setWaiting(s *subscription, waiting bool) {
+	g := s.group
+	blocking := waiting && (s.complete || g.arriving != nil)
+	g.waiting += count(waiting) - count(s.waiting)
+	g.blocked += count(blocking) - count(s.blocking)
+	s.waiting, s.blocking = waiting, blocking
+}
+
+func count(set bool) int {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+// charge bills the user for a subscription's views. Only one that grew can be the one that is refused.
+func (h *Hub) charge(s *subscription) error {
+	size, u, limit := s.content.shared.price, s.group.user, h.config.Budget.UserRows
+	for i := range s.gates {
+		size += s.gates[i].shared.price
+	}
+	grew := size > s.size
+	if u.size, s.size = u.size+size-s.size, size; grew && u.size > 2*limit {
+		return fmt.Errorf("%w: this user's queries together hold over %d rows, or too many have no = test", view.ErrOverBudget, limit)
+	}
+	return nil
+}
+
+func (h *Hub) refuse(s *subscription, err error) {
+	h.unsubscribe(s)
+	h.report(s.group, refusal(s.id, err))
+}
+
+func refusal(id uint32, err error) protocol.QueryState {
+	state := protocol.QueryState{ID: id, State: protocol.Refused, Code: protocol.BadQuery, Message: err.Error()}
+	switch {
+	case errors.Is(err, view.ErrOverBudget), errors.Is(err, query.ErrShape), errors.Is(err, errTooMany):
+		state.Code = protocol.OverBudget
+	case errors.Is(err, errInternal):
+		state.Code = protocol.Internal
+	}
+	return state
+}
+
+// expire drops the query that has been closed longest.
+func (h *Hub) expire(g *Group) {
+	s := g.closed[0]
+	h.unsubscribe(s)
+	h.report(g, protocol.QueryState{ID: s.id, State: protocol.Dropped})
+}
+
+func (h *Hub) unsubscribe(s *subscription) {
+	g := s.group
+	h.setAttached(s, false)
+	h.setWaiting(s, false)
+	h.release(&s.content)
+	for i := range s.gates {
+		h.release(&s.gates[i])
+	}
+	if i := slices.Index(g.closed, s); i >= 0 {
+		g.closed = slices.Delete(g.closed, i, i+1)
+	}
+	delete(g.queries, s.id)
+	g.user.size -= s.size
+	s.ended = true
+	h.Stats.Queries--
+}
+
+// report puts a query's state in the next patch, in place of any other.
+func (h *Hub) report(g *Group, state protocol.QueryState) {
+	if state.State != protocol.Complete {
+		g.news.states = slices.DeleteFunc(g.news.states, func(s protocol.QueryState) bool { return s.ID == state.ID })
+	}
+	if g.news.states = append(g.news.states, state); state.State == protocol.Refused {
+		h.Stats.Refusals++
+	}
+	if g.waiting > 0 && state.State == protocol.Complete {
+		h.alarm(g, h.now+gather)
+	} else {
+		h.wake(g)
+	}
+}

@@ -1,0 +1,242 @@
+package query
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Form is a query in canonical form, with its rules applied. Equal keys mean equal rows, so they share a view.
+type Form struct {
+	Key  string
+	Plan *Plan   // shared by all forms that differ only in their Args
+	Args row.Row // for each test, its values as one cell
+}
+
+// Request is a client's query in the least memory from which it can be compiled again.
+type Request struct {
+	template *Template
+	params   row.Row // the JSON of each of template.Params
+}
+
+// Compiled is a Request for one user's claims.
+type Compiled struct {
+	// Gates are the facts that decide which view the user gets. Each holds if its view has a row.
+	Gates []Form
+
+	compiler *Compiler
+	secured  *Secured
+	likely   Form // when every gate holds
+}
+
+// Compiler turns the queries of one epoch into forms.
+type Compiler struct {
+	schema    *row.Schema
+	rules     *Rules
+	templates cache[*Template]
+	plans     cache[*Plan]
+}
+
+// NewCompiler returns a compiler with empty caches.
+func NewCompiler(schema *row.Schema, rules *Rules) *Compiler {
+	return &Compiler{schema: schema, rules: rules}
+}
+
+// Request parses a query, or finds it parsed.
+func (c *Compiler) Request(text []byte, params Values) (Request, error) {
+	template, ok := c.templates.get(text)
+	if !ok {
+		var err error
+		if template, err = Parse(c.schema, text); err != nil {
+			return Request{}, err
+		}
+		c.templates.put(text, template)
+	}
+	r := Request{template: template}
+	for _, name := range template.Params {
+		r.params = r.params.Append(row.Cell(params[name]))
+	}
+	if len(r.params) > 2*MaxBytes {
+		return Request{}, fmt.Errorf("%w: its params are over %d bytes", ErrShape, 2*MaxBytes)
+	}
+	return r, nil
+}
+
+// Compile binds a request and applies the user's read rules.
+func (c *Compiler) Compile(r Request, claims Values) (*Compiled, error) {
+	if r.template == nil {
+		return nil, errors.New("no query")
+	}
+	params, rest := make(Values, len(r.template.Params)), r.params
+	for _, name := range r.template.Params {
+		var text row.Cell
+		if text, rest = rest.Next(); text != nil {
+			params[name] = json.RawMessage(text)
+		}
+	}
+	q, err := r.template.Bind(params, claims)
+	if err != nil {
+		return nil, err
+	}
+	out := &Compiled{compiler: c, secured: c.rules.Secure(q, claims)}
+	for _, gate := range out.secured.gates {
+		out.Gates = append(out.Gates, c.form(gate, true))
+	}
+	out.likely = c.form(out.secured.given(out.allHold()), false)
+	if len(out.likely.Args) > 4*MaxBytes {
+		return nil, fmt.Errorf("%w: its values are over %d bytes", ErrShape, 4*MaxBytes)
+	}
+	return out, nil
+}
+
+func (c *Compiled) allHold() uint64 { return 1<<len(c.Gates) - 1 }
+
+// Form returns the view for a user for whom bit i of truths says whether gate i holds.
+func (c *Compiled) Form(truths uint64) Form {
+	if truths == c.allHold() {
+		return c.likely
+	}
+	return c.compiler.form(c.secured.given(truths), false)
+}
+
+func (c *Compiler) form(q *Query, gate bool) Form {
+	q = essential(q)
+	e := encoder{shape: append(make([]byte, 0, 128), bit(gate)), args: make(row.Row, 0, 32)}
+	e.query(q)
+	plan, ok := c.plans.get(e.shape)
+	if !ok {
+		plan = newPlan(q, gate)
+		c.plans.put(e.shape, plan)
+	}
+	return Form{Key: string(append(e.shape, e.args...)), Plan: plan, Args: e.args}
+}
+
+// essential leaves out what cannot change which rows a query needs.
+func essential(q *Query) *Query {
+	out := Query{Table: q.Table, On: q.On, Where: q.Where, Order: q.Order, Limit: q.Limit}
+	if q.Limit == NoLimit && q.cursor() == nil {
+		out.Order = q.Table.Indexes[0].Order
+	}
+	for _, r := range q.Related {
+		if q.Where.Op != False && r.Query.Where.Op != False {
+			out.Related = append(out.Related, Related{Query: essential(r.Query)})
+		}
+	}
+	return &out
+}
+
+// cursor returns the After that a scan in the query's order can seek to. That of an exists is in another order.
+func (q *Query) cursor() *Cond {
+	for _, c := range q.Where.conjuncts() {
+		if c.Op == After && slices.Equal(c.Order, q.Order[:min(len(c.Order), len(q.Order))]) {
+			return c
+		}
+	}
+	return nil
+}
+
+// encoder splits a query into its shape, of which none is a prefix of another, and its values.
+// It meets the tests in the same order as numberer.
+type encoder struct {
+	shape []byte
+	args  row.Row
+}
+
+func (e *encoder) ints(values ...int) {
+	for _, v := range values {
+		e.shape = binary.AppendVarint(e.shape, int64(v))
+	}
+}
+
+func (e *encoder) order(order []row.Sort) {
+	e.ints(len(order))
+	for _, s := range order {
+		e.ints(s.Column<<1 | int(bit(s.Desc)))
+	}
+}
+
+func (e *encoder) query(q *Query) {
+	e.ints(int(q.Table.ID), q.Limit, len(q.On), len(q.Related))
+	for _, j := range q.On {
+		e.ints(j.Child, j.Parent)
+	}
+	e.order(q.Order)
+	e.cond(q.Where)
+	for _, r := range q.Related {
+		e.query(r.Query)
+	}
+}
+
+func (e *encoder) cond(c *Cond) {
+	e.ints(int(c.Op)<<1|int(bit(c.Rule)), c.Column, len(c.Parts))
+	if c.Op == After {
+		e.order(c.Order)
+	}
+	if len(c.Values) > 0 {
+		e.args = e.args.Append(row.Cell(c.Args(nil)))
+	}
+	for _, p := range c.Parts {
+		e.cond(p)
+	}
+	if c.Query != nil {
+		e.query(c.Query)
+	}
+}
+
+// numberer copies a query, giving each test the slot of its values in place of the values.
+type numberer struct{ slots int }
+
+func (n *numberer) query(q *Query) *Query {
+	out := *q
+	out.Where, out.Related = n.cond(q.Where), nil
+	for _, r := range q.Related {
+		out.Related = append(out.Related, Related{Query: n.query(r.Query)})
+	}
+	return &out
+}
+
+func (n *numberer) cond(c *Cond) *Cond {
+	out := *c
+	out.Values, out.Parts = nil, nil
+	if len(c.Values) > 0 {
+		out.slot = n.slots
+		n.slots++
+	}
+	for _, p := range c.Parts {
+		out.Parts = append(out.Parts, n.cond(p))
+	}
+	if c.Query != nil {
+		out.Query = n.query(c.Query)
+	}
+	return &out
+}
+
+// cacheBytes bounds the keys of a cache. A full one starts again, which costs only time.
+const cacheBytes = 2 << 20
+
+type cache[T any] struct {
+	mu      sync.RWMutex
+	entries map[string]T
+	bytes   int
+}
+
+func (c *cache[T]) get(key []byte) (T, bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	value, ok := c.entries[string(key)]
+	return value, ok
+}
+
+func (c *cache[T]) put(key []byte, value T) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.bytes += len(key); c.entries == nil || c.bytes > cacheBytes {
+		c.entries, c.bytes = map[string]T{}, len(key)
+	}
+	c.entries[string(key)] = value
+}

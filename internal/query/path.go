@@ -1,0 +1,218 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+	"hash/maphash"
+	"slices"
+	"strings"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Path is one way by which an operator finds rows: in the copy by an index, and among changes by a route. Each set of
+// values for its terms is a binding. There is one for each value of a list and each row of a driver, or else just one.
+type Path struct {
+	Terms  []Term    // by column
+	Driver *Operator // whose rows give the FromDriver terms
+
+	Index        *row.Index
+	Prefix       []int // for each leading column of the index that a binding fixes, its place in Terms
+	Unique       bool  // the prefix is the primary key
+	Lower, Upper *Cond // tests of the column after the prefix
+	Sorted       int   // how many leading columns of the operator's order a scan follows
+	Reverse      bool
+
+	Route *Route
+	Nudge *Route // if the operator has an Anchor
+
+	follows int // how many columns of the index after the prefix make up Sorted
+}
+
+// Term says that a column equals a value.
+type Term struct {
+	Column int
+	From   Source
+	Cond   *Cond // for FromValue and FromList, the test that has the values
+	Other  int   // for FromParent and FromDriver, the column of that row
+}
+
+// Source is where a term's value comes from. Of two terms for a column, the lesser source is used.
+type Source uint8
+
+// The sources.
+const (
+	FromDriver Source = iota
+	FromParent
+	FromValue
+	FromNull
+	FromList
+)
+
+// Route is a set of columns by whose values a changed row finds the windows that it may belong in.
+type Route struct {
+	ID      uint64 // equal for equal routes
+	Table   *row.Table
+	Columns []int
+
+	// A nudge starts from a changed row of Child, and routes the parent that it names. It also matches on the child's
+	// values in the columns of ChildTerms.
+	Child      *row.Table
+	On         []Join
+	ChildTerms []Term
+}
+
+var routeSeed = maphash.MakeSeed()
+
+func (p *Path) setRoutes(o *Operator) {
+	p.Route = &Route{Table: o.Table, Columns: columnsOf(p.Terms)}
+	name := fmt.Sprint(o.Table.ID, p.Route.Columns)
+	p.Route.ID = maphash.String(routeSeed, name)
+	if o.Anchor == nil {
+		return
+	}
+	p.Nudge = &Route{Table: o.Table, Columns: p.Route.Columns, Child: o.Anchor.Table, On: o.Anchor.On}
+	p.Nudge.ChildTerms = slices.DeleteFunc(o.Anchor.terms(nil), func(t Term) bool { return t.From != FromValue })
+	p.Nudge.ID = maphash.String(routeSeed, fmt.Sprint(name, o.Anchor.Table.ID, o.Anchor.On, columnsOf(p.Nudge.ChildTerms)))
+}
+
+func columnsOf(terms []Term) (columns []int) {
+	for _, t := range terms {
+		columns = append(columns, t.Column)
+	}
+	return columns
+}
+
+// terms returns the equalities in the operator's join, in its filter, and among further conjuncts.
+func (o *Operator) terms(more []*Cond) (terms []Term) {
+	for _, j := range o.On {
+		terms = append(terms, Term{Column: j.Child, From: FromParent, Other: j.Parent})
+	}
+	for _, c := range slices.Concat(more, o.Filter) {
+		if from, ok := termSources[c.Op]; ok {
+			terms = append(terms, Term{Column: c.Column, From: from, Cond: c})
+		}
+	}
+	return terms
+}
+
+var termSources = map[Op]Source{Equal: FromValue, IsNull: FromNull, In: FromList}
+
+// scans returns a path for each index that no other beats in every way, the most promising first.
+func (o *Operator) scans(terms []Term) []*Path {
+	slices.SortStableFunc(terms, func(a, b Term) int { return cmp.Or(a.Column-b.Column, int(a.From)-int(b.From)) })
+	terms = slices.CompactFunc(terms, func(a, b Term) bool { return a.Column == b.Column })
+	var all, kept []*Path
+	for _, index := range o.Table.Indexes {
+		all = append(all, o.scan(index, terms))
+	}
+	slices.SortStableFunc(all, func(a, b *Path) int { return slices.Compare(o.merits(b), o.merits(a)) })
+	for _, p := range all {
+		if !slices.ContainsFunc(kept, func(better *Path) bool { return better.beats(p) }) {
+			kept = append(kept, p)
+		}
+	}
+	return kept
+}
+
+func (o *Operator) merits(p *Path) []int {
+	joined := p.seeksBy(func(t Term) bool { return t.From <= FromParent })
+	keyed := p.seeksBy(func(t Term) bool { return t.From != FromNull })
+	stopsEarly := p.follows > 0 && !o.Witness
+	return []int{
+		int(bit(p.Unique)), int(bit(joined)), int(bit(keyed)), int(bit(stopsEarly)),
+		len(p.Prefix), p.follows, int(bit(p.bounded())),
+	}
+}
+
+func (p *Path) bounded() bool { return p.Lower != nil || p.Upper != nil }
+
+func (p *Path) beats(other *Path) bool {
+	fixesMore := other.seeksBy(func(t Term) bool { return !p.seeksBy(func(u Term) bool { return u.Column == t.Column }) })
+	return p.Unique || !fixesMore && p.follows >= other.follows && (p.bounded() || !other.bounded())
+}
+
+func (p *Path) seeksBy(match func(Term) bool) bool {
+	return slices.ContainsFunc(p.Prefix, func(i int) bool { return match(p.Terms[i]) })
+}
+
+// scan fits terms, of which there is at most one for a column, to an index. It uses at most one list, so that
+// bindings never multiply.
+func (o *Operator) scan(index *row.Index, terms []Term) *Path {
+	list, depth := -1, 0
+	for _, s := range index.Order {
+		i := slices.IndexFunc(terms, func(t Term) bool { return t.Column == s.Column })
+		if i < 0 || terms[i].From == FromList && list >= 0 {
+			break
+		}
+		if depth++; terms[i].From == FromList {
+			list = s.Column
+		}
+	}
+	p := &Path{Index: index, Unique: index.Number == 0 && depth == len(index.Order)}
+	p.Terms = slices.DeleteFunc(slices.Clone(terms), func(t Term) bool { return t.From == FromList && t.Column != list })
+	if len(p.Terms) == 0 && len(terms) > 0 {
+		p.Terms = terms[:1] // a list that helps no scan still narrows the route
+	}
+	for _, s := range index.Order[:depth] {
+		p.Prefix = append(p.Prefix, slices.IndexFunc(p.Terms, func(t Term) bool { return t.Column == s.Column }))
+	}
+	rest := index.Order[depth:]
+	for _, c := range o.Filter {
+		switch {
+		case len(rest) == 0 || c.Column != rest[0].Column:
+		case c.Op == Greater || c.Op == GreaterEqual:
+			p.Lower = c
+		case c.Op == Less || c.Op == LessEqual:
+			p.Upper = c
+		}
+	}
+	if p.fitOrder(o.Order, rest); o.anyOrder() {
+		p.follows = 0
+	}
+	return p
+}
+
+func (p *Path) fitOrder(order, rest []row.Sort) {
+	for _, s := range order {
+		if !p.Unique && !p.seeksBy(func(t Term) bool { return t.Column == s.Column }) {
+			if p.follows == len(rest) || rest[p.follows].Column != s.Column {
+				return
+			}
+			reverse := rest[p.follows].Desc != s.Desc
+			if p.follows > 0 && reverse != p.Reverse {
+				return
+			}
+			p.follows, p.Reverse = p.follows+1, reverse
+		}
+		p.Sorted++
+	}
+}
+
+// Advice names the index that would let the operator read only the rows that it keeps. It is empty if that exists.
+func (o *Operator) Advice() string {
+	terms := o.terms(nil)
+	var ideal []row.Sort
+	for _, t := range terms {
+		if t.From != FromList || len(terms) == 1 {
+			ideal = append(ideal, row.Sort{Column: t.Column})
+		}
+	}
+	if !o.anyOrder() && !o.Witness {
+		ideal = append(ideal, o.Order...)
+	}
+	total := o.Table.TotalOrder(ideal)
+	if slices.ContainsFunc(o.Table.Indexes, func(x *row.Index) bool { return slices.Equal(x.Order, total) }) {
+		return ""
+	}
+	for len(total) > 1 && slices.Equal(o.Table.TotalOrder(total[:len(total)-1]), o.Table.TotalOrder(total)) {
+		total = total[:len(total)-1]
+	}
+	names := make([]string, len(total))
+	for i, s := range total {
+		if names[i] = o.Table.Columns[s.Column].Name; s.Desc {
+			names[i] += " DESC"
+		}
+	}
+	return fmt.Sprintf("an index on %s (%s) would help", o.Table.Name, strings.Join(names, ", "))
+}

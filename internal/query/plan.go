@@ -1,0 +1,234 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Plan is how to run every query of one shape.
+type Plan struct {
+	// Roots are the ways to find the top-level rows, the most promising first. All give the same rows. Which is
+	// cheapest depends on the data, so whoever opens views finds that out by trying them.
+	Roots []*Operator
+	// Operators holds every operator at its ID.
+	Operators []*Operator
+}
+
+// Operator keeps one query or subquery. It runs once for each parent row, and each such run is called a window.
+type Operator struct {
+	ID    int
+	Table *row.Table
+	On    []Join
+	Paths []*Path // together they find every row that can matter
+
+	Filter []*Cond // the conjuncts that the row alone decides
+	Cursor *Cond   // the one of them that is an After, if any
+	Where  *Cond   // the other conjuncts; nil if there are none
+	Order  []row.Sort
+	Limit  int
+
+	// Children has an operator for each subquery of Where, at its Cond.Child, and from FirstRelated on the related ones.
+	Children     []*Operator
+	FirstRelated int
+
+	Hidden  bool // its rows are never sent: it serves a rule, or is a driver
+	Witness bool // it serves an exists, so its first row makes the others irrelevant
+
+	// Anchor is a child that must have a row for Where to hold, and whose rows each name one parent by its key. A window
+	// need not remember the rows for which it is empty, since a new child finds its parent by Path.Nudge.
+	Anchor *Operator
+}
+
+// Child returns the place in Operator.Children of the operator that runs this Exists or NotExists.
+func (c *Cond) Child() int { return c.slot }
+
+// Walk visits the operator, its drivers and its children.
+func (o *Operator) Walk(visit func(*Operator)) {
+	visit(o)
+	for _, p := range o.Paths {
+		if p.Driver != nil {
+			p.Driver.Walk(visit)
+		}
+	}
+	for _, child := range o.Children {
+		child.Walk(visit)
+	}
+}
+
+// Unrouted reports whether the operator, or one below it, has to look at every change of its table.
+func (o *Operator) Unrouted() (unrouted bool) {
+	o.Walk(func(o *Operator) {
+		unrouted = unrouted || slices.ContainsFunc(o.Paths, func(p *Path) bool { return len(p.Terms) == 0 })
+	})
+	return unrouted
+}
+
+const maxRoots = 6
+
+func newPlan(q *Query, gate bool) *Plan {
+	p := new(Plan)
+	q = new(numberer).query(q)
+	base := p.operator(q, gate, gate)
+	ways := p.ways(base, q.Where.conjuncts())
+	for _, paths := range ways[:min(len(ways), maxRoots)] {
+		root := *base
+		p.Roots = append(p.Roots, p.finish(&root, paths, true))
+	}
+	return p
+}
+
+// operator plans all but the paths.
+func (p *Plan) operator(q *Query, hidden, witness bool) *Operator {
+	o := &Operator{
+		Table: q.Table, On: q.On, Cursor: q.cursor(), Order: q.Order, Limit: q.Limit, Hidden: hidden, Witness: witness,
+	}
+	var rest []*Cond
+	for _, c := range q.Where.conjuncts() {
+		switch {
+		case c.Local():
+			o.Filter = append(o.Filter, c)
+		case c.Op == Exists && namesKey(c.Query.On, q.Table) && (len(rest) == 0 || !o.anchors(rest[0])):
+			rest = slices.Insert(rest, 0, c) // first, so that it is always evaluated
+		default:
+			rest = append(rest, c)
+		}
+	}
+	if len(rest) > 0 {
+		o.Where = &Cond{Op: And, Parts: rest}
+		p.subqueries(o, o.Where)
+	}
+	o.FirstRelated = len(o.Children)
+	for _, r := range q.Related {
+		o.Children = append(o.Children, p.child(r.Query, false, false, true))
+	}
+	return o
+}
+
+func (o *Operator) anchors(c *Cond) bool { return c.Op == Exists && namesKey(c.Query.On, o.Table) }
+
+func namesKey(on []Join, parent *row.Table) bool {
+	return !slices.ContainsFunc(parent.Key, func(column int) bool {
+		return !slices.ContainsFunc(on, func(j Join) bool { return j.Parent == column })
+	})
+}
+
+func (p *Plan) subqueries(o *Operator, c *Cond) {
+	for _, part := range c.Parts {
+		p.subqueries(o, part)
+	}
+	if c.Query != nil {
+		// An anchor's window is not kept when it is empty, so it cannot itself wait for a nudge.
+		isAnchor := c == o.Where.Parts[0] && o.anchors(c)
+		c.slot = len(o.Children)
+		o.Children = append(o.Children, p.child(c.Query, o.Hidden || c.Rule, true, !isAnchor))
+	}
+}
+
+func (p *Plan) child(q *Query, hidden, witness, mayAnchor bool) *Operator {
+	o := p.operator(q, hidden, witness)
+	return p.finish(o, o.scans(o.terms(nil))[:1], mayAnchor)
+}
+
+// finish gives an operator its paths and its ID.
+func (p *Plan) finish(o *Operator, paths []*Path, mayAnchor bool) *Operator {
+	o.ID, o.Paths = len(p.Operators), paths
+	p.Operators = append(p.Operators, o)
+	if len(paths) == 1 && o.anyOrder() {
+		o.Order, paths[0].Sorted, paths[0].Reverse = paths[0].Index.Order, len(paths[0].Index.Order), false
+	}
+	if mayAnchor && o.Where != nil && o.anchors(o.Where.Parts[0]) &&
+		!slices.ContainsFunc(paths, func(path *Path) bool { return path.Driver != nil || path.Unique }) {
+		o.Anchor = o.Children[0]
+	}
+	for _, path := range paths {
+		path.setRoutes(o)
+	}
+	return o
+}
+
+// anyOrder reports whether the rows that a client gets are the same in whatever order the operator keeps its own.
+func (o *Operator) anyOrder() bool { return o.Cursor == nil && (o.Hidden || o.Limit == NoLimit) }
+
+// ways lists the sets of paths by which the operator's rows can be found, the most promising first.
+func (p *Plan) ways(o *Operator, conjuncts []*Cond) (ways [][]*Path) {
+	if slices.ContainsFunc(conjuncts, func(c *Cond) bool { return c.Op == False }) {
+		return [][]*Path{nil}
+	}
+	scans := o.scans(o.terms(nil))
+	if scans[0].Unique {
+		return [][]*Path{scans[:1]}
+	}
+	if len(scans[0].Prefix) > 0 {
+		ways, scans = append(ways, scans[:1]), scans[1:]
+	}
+	for _, c := range conjuncts {
+		if paths := p.pathsFrom(o, c); paths != nil {
+			ways = append(ways, paths)
+		}
+	}
+	for _, scan := range scans {
+		ways = append(ways, []*Path{scan})
+	}
+	return ways
+}
+
+// pathsFrom returns paths that start from a condition, and find every row for which it can hold. It returns nil if
+// there are none worth having.
+func (p *Plan) pathsFrom(o *Operator, c *Cond) (paths []*Path) {
+	switch c.Op {
+	case Exists:
+		return p.driven(o, c.Query)
+	case Or:
+		for _, branch := range c.Parts {
+			found := p.branchPaths(o, branch.conjuncts())
+			if found == nil {
+				return nil
+			}
+			paths = append(paths, found...)
+		}
+	}
+	return paths
+}
+
+func (p *Plan) branchPaths(o *Operator, conjuncts []*Cond) []*Path {
+	own := func(t Term) bool { return slices.Contains(conjuncts, t.Cond) }
+	scans := o.scans(o.terms(conjuncts))
+	if i := slices.IndexFunc(scans, func(scan *Path) bool { return scan.seeksBy(own) }); i >= 0 {
+		return scans[i : i+1]
+	}
+	for _, c := range conjuncts {
+		if paths := p.pathsFrom(o, c); paths != nil {
+			return paths
+		}
+	}
+	if slices.ContainsFunc(scans[0].Terms, own) {
+		return scans[:1] // no cheaper to open, but reached by fewer changes
+	}
+	return nil
+}
+
+// driven returns a path that finds the rows of a subquery first, and looks up their parents.
+func (p *Plan) driven(o *Operator, sub *Query) []*Path {
+	var terms []Term
+	for _, j := range sub.On {
+		terms = append(terms, Term{Column: j.Parent, From: FromDriver, Other: j.Child})
+	}
+	scans := o.scans(append(terms, o.terms(nil)...))
+	path := scans[0]
+	if !path.seeksBy(func(t Term) bool { return t.From == FromDriver }) {
+		return nil
+	}
+	driver := &Operator{Table: sub.Table, Order: sub.Order, Limit: NoLimit, Hidden: true}
+	for _, c := range sub.Where.conjuncts() {
+		if c.Local() {
+			driver.Filter = append(driver.Filter, c)
+		}
+	}
+	paths := p.ways(driver, sub.Where.conjuncts())[0]
+	if slices.ContainsFunc(paths, func(path *Path) bool { return len(path.Prefix) == 0 }) {
+		return nil
+	}
+	path.Driver = p.finish(driver, paths, false)
+	return []*Path{path}
+}

@@ -1,0 +1,140 @@
+package view
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// bindings returns the values of a path's terms for a window: n runs of len(Terms) cells, valid until the next call.
+// The driver's entries are those given, or else all that it has.
+func (r *run) bindings(w windowID, p *query.Path, drivers []entryID) (cells []row.Cell, n int) {
+	r.cells = r.cells[:0]
+	parent := r.row(r.windows[w].parent)
+	switch {
+	case p.Driver == nil:
+		n = r.bind(p, parent, nil)
+	case drivers != nil:
+		for _, e := range drivers {
+			n += r.bind(p, parent, r.row(e))
+		}
+	default:
+		for e := r.windows[r.child(0, p.Driver)].first; e != 0; e = r.entries[e].next {
+			n += r.bind(p, parent, r.row(e))
+		}
+	}
+	return r.cells, n
+}
+
+// bind adds one binding, or one for each value of a list, or none if it would join on NULL.
+func (r *run) bind(p *query.Path, parent, driver row.Row) (n int) {
+	start, list, values := len(r.cells), 0, row.Row(nil)
+	for i, t := range p.Terms {
+		var c row.Cell
+		switch t.From {
+		case query.FromParent:
+			c = parent.Cell(t.Other)
+		case query.FromDriver:
+			c = driver.Cell(t.Other)
+		case query.FromValue:
+			c = t.Cond.Args(r.args).Cell(0)
+		case query.FromList:
+			list = i
+			c, values = t.Cond.Args(r.args).Next()
+		}
+		if c == nil && t.From != query.FromNull {
+			r.cells = r.cells[:start]
+			return 0
+		}
+		r.cells = append(r.cells, c)
+	}
+	for n = 1; len(values) > 0; n++ {
+		r.cells = append(r.cells, r.cells[start:start+len(p.Terms)]...)
+		r.cells[start+n*len(p.Terms)+list], values = values.Next()
+	}
+	return n
+}
+
+// routeHashes returns, in order, the hashes under which a window must be registered. They are valid until the next call.
+func (r *run) routeHashes(w windowID) []uint32 {
+	r.hashes = r.hashes[:0]
+	for _, p := range r.operator(w).Paths {
+		cells, n := r.bindings(w, p, nil)
+		for i := range n {
+			key := r.low[:0]
+			for j, t := range p.Terms {
+				key = p.Route.Table.Type(t.Column).AppendSortKey(key, cells[i*len(p.Terms)+j], false)
+			}
+			r.hashes = append(r.hashes, hashRoute(p.Route, key))
+			if p.Nudge != nil {
+				for _, t := range p.Nudge.ChildTerms {
+					key = p.Nudge.Child.Type(t.Column).AppendSortKey(key, t.Cond.Args(r.args).Cell(0), false)
+				}
+				r.hashes = append(r.hashes, hashRoute(p.Nudge, key))
+			}
+			r.low = key
+		}
+	}
+	slices.Sort(r.hashes)
+	return slices.Compact(r.hashes)
+}
+
+var routeSeed = maphash.MakeSeed()
+
+// hashRoute may collide, which only shows a window a row that it then turns down.
+func hashRoute(route *query.Route, key []byte) uint32 {
+	return uint32(maphash.Bytes(routeSeed, key) ^ route.ID)
+}
+
+func appendRouteKey(dst []byte, route *query.Route, r row.Row) []byte {
+	for _, column := range route.Columns {
+		dst = route.Table.Type(column).AppendSortKey(dst, r.Cell(column), false)
+	}
+	return dst
+}
+
+// filter decides which rows a window may have as entries.
+type filter struct {
+	op     *query.Operator
+	parent row.Row
+
+	// An entry that no route leads to would go stale. With one plain path, the join and the operator's filter ensure
+	// that one does. Otherwise these hashes are checked.
+	routed []uint32
+	loose  bool
+}
+
+func (r *run) filter(w windowID) filter {
+	f := filter{op: r.operator(w), parent: r.row(r.windows[w].parent)}
+	if f.loose = len(f.op.Paths) != 1 || f.op.Paths[0].Driver != nil; f.loose {
+		f.routed = slices.Clone(r.routeHashes(w))
+	}
+	return f
+}
+
+func (r *run) admits(f *filter, candidate row.Row) bool {
+	t := f.op.Table
+	for _, j := range f.op.On {
+		if c := f.parent.Cell(j.Parent); c == nil || !t.Type(j.Child).Equal(candidate.Cell(j.Child), c) {
+			return false
+		}
+	}
+	for _, c := range f.op.Filter {
+		if !c.TestWith(t, candidate, r.args) {
+			return false
+		}
+	}
+	return !f.loose || r.reaches(f, candidate)
+}
+
+func (r *run) reaches(f *filter, candidate row.Row) bool {
+	for _, p := range f.op.Paths {
+		r.low = appendRouteKey(r.low[:0], p.Route, candidate)
+		if _, ok := slices.BinarySearch(f.routed, hashRoute(p.Route, r.low)); ok {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,233 @@
+package view
+
+import (
+	"math"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// list is a window's entries while they are being put together, in order.
+type list struct {
+	window  windowID
+	op      *query.Operator
+	tail    entryID
+	passing int
+	flags   flags // passes and disputed, gathered from the entries; complete
+}
+
+// arrival is a row that is to enter a window.
+type arrival struct {
+	store.Stored
+	was RowID // its content before the tick, whose entry it can take over
+}
+
+func limitOf(op *query.Operator) int {
+	if op.Limit == query.NoLimit {
+		return math.MaxInt32
+	}
+	return op.Limit
+}
+
+// room is how many passing entries a window may keep. Spare ones let most deletes do without a read.
+func (r *run) room(op *query.Operator) int {
+	if op.Witness {
+		return 1
+	}
+	return limitOf(op) + r.budget.Spare
+}
+
+// open makes the window of an operator for a parent. It reads no spare rows: most windows never lose a row.
+func (r *run) open(parent entryID, op *query.Operator) windowID {
+	for _, p := range op.Paths {
+		if p.Driver != nil {
+			r.open(0, p.Driver)
+		}
+	}
+	l := list{window: r.addWindow(parent, op), op: op}
+	r.register(l.window)
+	r.fill(&l, r.filter(l.window), nil, limitOf(op))
+	r.windows[l.window].flags |= l.flags
+	return l.window
+}
+
+func (r *run) register(w windowID) {
+	if r.set == nil {
+		return
+	}
+	r.set.router.remove(r.View, w)
+	for _, hash := range r.routeHashes(w) {
+		r.set.router.add(r.View, w, hash)
+	}
+}
+
+// fill reads on from the edge until enough entries pass.
+func (r *run) fill(l *list, f filter, edge row.Row, enough int) {
+	s := r.openSource(f, edge)
+	for _, p := range l.op.Paths {
+		r.addScans(s, l.window, p, nil)
+	}
+	for l.passing < enough {
+		found, ok := r.next(s)
+		if !ok {
+			l.flags |= complete
+			break
+		}
+		e := r.addEntry(l.window, r.hold(l.op.Table, found))
+		r.judge(e, l.op)
+		r.push(l, e)
+	}
+	r.closeSource(s)
+}
+
+// push adds a judged entry to the end of the list, unless a nudge will tell when it matters.
+func (r *run) push(l *list, e entryID) {
+	if l.op.Anchor != nil && r.windows[r.child(e, l.op.Anchor)].first == 0 {
+		r.dropEntry(e)
+		return
+	}
+	if r.entries[e].next = 0; l.tail == 0 {
+		r.windows[l.window].first = e
+	} else {
+		r.entries[l.tail].next = e
+	}
+	l.tail = e
+	if l.flags |= r.entries[e].flags & (passes | disputed); r.entries[e].flags.has(passes) {
+		l.passing++
+	}
+}
+
+// edit is one tick's work on one window.
+type edit struct {
+	list
+	filter   filter
+	edge     row.Row   // the last row that the window accounts for; nil if it is complete
+	kept     []entryID // in order
+	gone     []entryID // whose rows changed or were deleted, by RowID
+	arrivals []arrival
+}
+
+// update takes a touched window through the tick.
+func (r *run) update(w windowID) {
+	listed, arrivals := len(r.listed), len(r.arrivals)
+	op := r.operator(w)
+	drivers := r.updateDrivers(w, op)
+	d := edit{list: list{window: w, op: op, flags: r.windows[w].flags & complete}, filter: r.filter(w)}
+	r.takeHits(&d)
+	if drivers != nil {
+		r.followDrivers(&d, drivers)
+	}
+	r.merge(&d)
+	if !d.flags.has(complete) && d.passing < limitOf(op) {
+		r.fill(&d.list, d.filter, d.edge, r.room(op))
+	}
+	r.windows[w].flags = r.windows[w].flags&shown | d.flags | stale
+	r.listed, r.arrivals = r.listed[:listed], r.arrivals[:arrivals]
+}
+
+// takeHits sorts the window's entries into kept and gone, and collects the changed rows that belong in it.
+func (r *run) takeHits(d *edit) {
+	start := len(r.listed)
+	for e := r.windows[d.window].first; e != 0; e = r.entries[e].next {
+		r.listed = append(r.listed, e)
+	}
+	all := r.listed[start:]
+	if r.windows[d.window].first = 0; !d.flags.has(complete) {
+		d.edge = r.row(all[len(all)-1])
+	}
+
+	start, r.left = len(r.arrivals), r.left[:0]
+	for _, h := range r.hitsOf(d.window) {
+		if !r.spend(d.op, len(h.changes)) {
+			break
+		}
+		for i := range h.changes {
+			c := &h.changes[i]
+			if c.leaves {
+				r.left = append(r.left, c.was)
+			}
+			if c.Row != nil && c.table == d.op.Table && r.admits(&d.filter, c.Row) && !d.beyondEdge(c.Row) {
+				r.arrivals = append(r.arrivals, c.arrival)
+			}
+		}
+	}
+	d.arrivals = r.arrivals[start:]
+
+	slices.Sort(r.left)
+	start, d.kept = len(r.listed), all[:0]
+	for _, e := range all {
+		if _, left := slices.BinarySearch(r.left, r.entries[e].row); left {
+			r.listed = append(r.listed, e)
+		} else {
+			d.kept = append(d.kept, e)
+		}
+	}
+	d.gone = r.listed[start:]
+	slices.SortFunc(d.gone, func(a, b entryID) int { return int(r.entries[a].row) - int(r.entries[b].row) })
+}
+
+func (d *edit) compare(a, b row.Row) int { return d.op.Table.Compare(d.op.Order, a, b) }
+
+func (d *edit) beyondEdge(candidate row.Row) bool {
+	return d.edge != nil && d.compare(candidate, d.edge) > 0
+}
+
+// merge lists the kept entries and the arrivals in order. It stops judging once the window is full, so a transaction
+// that puts a million rows at the top of a list opens the subqueries of only a windowful.
+func (r *run) merge(d *edit) {
+	slices.SortStableFunc(d.arrivals, func(a, b arrival) int { return d.compare(a.Row, b.Row) })
+	for _, a := range slices.CompactFunc(d.arrivals, func(a, b arrival) bool { return d.compare(a.Row, b.Row) == 0 }) {
+		i, present := slices.BinarySearchFunc(d.kept, a.Row, func(e entryID, x row.Row) int { return d.compare(r.row(e), x) })
+		if r.keep(d, i); present {
+			continue
+		}
+		if d.passing >= r.room(d.op) {
+			d.flags &^= complete
+			break
+		}
+		r.push(&d.list, r.enter(d, a))
+	}
+	r.keep(d, len(d.kept))
+	for _, e := range d.gone {
+		r.dropEntry(e)
+	}
+}
+
+// keep lists the next n kept entries, as far as there is room.
+func (r *run) keep(d *edit, n int) {
+	room := r.room(d.op)
+	for _, e := range d.kept[:n] {
+		if d.passing >= room {
+			d.flags &^= complete
+			r.dropEntry(e)
+			continue
+		}
+		if r.entries[e].flags.has(touched) {
+			r.judge(e, d.op)
+		}
+		r.push(&d.list, e)
+	}
+	d.kept = d.kept[n:]
+}
+
+// enter makes the entry for an arrival. An updated row keeps the windows whose join it did not change.
+func (r *run) enter(d *edit, a arrival) entryID {
+	i, updated := slices.BinarySearchFunc(d.gone, a.was, func(e entryID, id RowID) int { return int(r.entries[e].row) - int(id) })
+	e := r.addEntry(d.window, r.hold(d.op.Table, a.Stored))
+	if updated {
+		former := d.gone[i]
+		r.closeChildren(former, func(w windowID) bool {
+			return slices.ContainsFunc(r.operator(w).On, func(j query.Join) bool {
+				return !d.op.Table.Type(j.Parent).Equal(r.row(former).Cell(j.Parent), a.Row.Cell(j.Parent))
+			})
+		})
+		r.entries[e].children, r.entries[former].children = r.entries[former].children, 0
+		for w := r.entries[e].children; w != 0; w = r.windows[w].sibling {
+			r.windows[w].parent = e
+		}
+	}
+	r.judge(e, d.op)
+	return e
+}

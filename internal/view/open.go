@@ -1,0 +1,194 @@
+package view
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// Opening is a view on its way into a Set. Set.Begin makes it, an Opener runs it, and Set.Join takes it back.
+type Opening struct {
+	// Owner becomes the view's.
+	Owner any
+	// Thorough lets the Opener use the whole budget. Otherwise it gives up early, with ErrCostly.
+	Thorough bool
+
+	// After Join, the view, or why there is none.
+	View *View
+	Err  error
+	// Reads counts the rows read from the copy.
+	Reads int
+
+	form     query.Form
+	snapshot store.Snapshot
+	tick     uint64
+	damage   error
+	parcel   *parcel
+}
+
+// parcel carries an opened view's rows and routes to the Set's goroutine.
+type parcel struct {
+	rows   []draftRow // of the live entries, in turn
+	bytes  row.Row
+	routes []draftRoute
+}
+
+type draftRoute struct {
+	window windowID
+	hash   uint32
+}
+
+var parcels = sync.Pool{New: func() any { return new(parcel) }}
+
+const (
+	firstAttempt = 1 << 10 // rows that a root may read before the next is tried
+	quickReads   = 1 << 12
+	unroutedCost = 1 << 14 // of testing every change of a table, in rows read at opening
+	retryEvery   = 256     // openings, a root that has been losing gets another chance
+	maxPlans     = 1 << 12
+)
+
+// Opener opens views on one goroutine. It learns, for each plan, which root tends to read least.
+type Opener struct {
+	run
+	scratch View
+	costs   map[*query.Plan]*costs
+}
+
+type costs struct {
+	openings int
+	roots    []rootCost
+}
+
+type rootCost struct {
+	*query.Operator
+	reads   int // a moving average; 0 until it has been tried
+	penalty int
+}
+
+// NewOpener returns an opener that has learned nothing yet.
+func NewOpener(budget Budget) *Opener { return &Opener{run: run{budget: budget}} }
+
+// Open reads the view's rows from the snapshot that the opening began with.
+func (o *Opener) Open(opening *Opening) {
+	o.reader = opening.snapshot.Reader()
+	if opening.Err = o.race(opening); opening.Err == nil {
+		o.pack(opening)
+	}
+	opening.damage = o.reader.Close()
+	opening.snapshot.Release()
+}
+
+// race gives each root in turn a number of reads, which grows until one is enough. That costs a small multiple of the
+// best root, needs no statistics, and copes with constants for which the usual root is a bad one.
+func (o *Opener) race(opening *Opening) error {
+	most := o.budget.OpenReads
+	if !opening.Thorough {
+		most = min(most, quickReads)
+	}
+	roots := o.ranked(opening.form.Plan)
+	first := max(firstAttempt, 2*roots[0].reads)
+	if len(roots) == 1 {
+		first = most
+	}
+	for allowed := min(first, most); ; allowed = min(4*allowed, most) {
+		for i := range roots {
+			root := &roots[i]
+			if root.penalty > allowed && allowed < o.budget.OpenReads {
+				continue
+			}
+			err := o.attempt(opening.form, root.Operator, allowed)
+			if opening.Reads += o.work; err == nil {
+				root.learn(o.work)
+				return nil
+			}
+			root.learn(4 * allowed)
+			if !errors.Is(err, ErrReopen) && (len(roots) == 1 || !errors.Is(err, ErrOverBudget)) {
+				return err
+			}
+		}
+		switch {
+		case allowed < most:
+		case most < o.budget.OpenReads:
+			return ErrCostly
+		case errors.Is(o.err, ErrOverBudget):
+			return o.err
+		default:
+			return o.overBudget("the query reads over %d rows", most)
+		}
+	}
+}
+
+func (c *rootCost) learn(reads int) {
+	if c.reads == 0 {
+		c.reads = reads + 1
+	}
+	c.reads += (reads + 1 - c.reads) / 8
+}
+
+func (o *Opener) ranked(plan *query.Plan) []rootCost {
+	c := o.costs[plan]
+	if c == nil {
+		if o.costs == nil || len(o.costs) >= maxPlans {
+			o.costs = map[*query.Plan]*costs{}
+		}
+		c = new(costs)
+		anyRouted := slices.ContainsFunc(plan.Roots, func(root *query.Operator) bool { return !root.Unrouted() })
+		for _, root := range plan.Roots {
+			if c.roots = append(c.roots, rootCost{Operator: root}); anyRouted && root.Unrouted() {
+				c.roots[len(c.roots)-1].penalty = unroutedCost
+			}
+		}
+		o.costs[plan] = c
+	}
+	if c.openings++; c.openings%retryEvery == 0 && len(c.roots) > 1 {
+		c.roots[1+c.openings/retryEvery%(len(c.roots)-1)].reads = 0
+	}
+	slices.SortStableFunc(c.roots, func(a, b rootCost) int { return cmp.Compare(a.reads+a.penalty, b.reads+b.penalty) })
+	return c.roots
+}
+
+func (o *Opener) attempt(form query.Form, root *query.Operator, allowed int) error {
+	o.scratch = View{
+		plan: form.Plan, root: root, args: form.Args,
+		windows: append(o.scratch.windows[:0], window{}), entries: append(o.scratch.entries[:0], entry{}),
+	}
+	o.draft = o.draft[:0]
+	o.begin(&o.scratch, allowed)
+	o.guard(func() { o.show(o.open(0, root), true) })
+	return o.err
+}
+
+// pack copies the draft out of the reader's memory and the opener's buffers.
+func (o *Opener) pack(opening *Opening) {
+	p := parcels.Get().(*parcel)
+	p.rows, p.routes, p.bytes = p.rows[:0], p.routes[:0], slices.Grow(p.bytes[:0], o.bytes)
+	o.guard(func() {
+		for _, e := range o.entries {
+			if e.row != 0 {
+				r := o.draft[e.row-1]
+				p.bytes = append(p.bytes, r.Row...)
+				r.Row = p.bytes[len(p.bytes)-len(r.Row):]
+				p.rows = append(p.rows, r)
+			}
+			for w := e.children; w != 0; w = o.windows[w].sibling {
+				for _, hash := range o.routeHashes(w) {
+					p.routes = append(p.routes, draftRoute{w, hash})
+				}
+			}
+		}
+	})
+	if o.err != nil {
+		opening.Err = fmt.Errorf("packing: %w", o.err)
+		return
+	}
+	v := o.scratch
+	v.windows, v.entries = slices.Clone(v.windows), slices.Clone(v.entries)
+	opening.View, opening.parcel = &v, p
+}

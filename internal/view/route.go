@@ -1,0 +1,221 @@
+package view
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// router finds the windows that a changed row may concern. A change costs one lookup for each route that is in use on
+// its table, however many windows there are.
+type router struct {
+	routes map[*row.Table][]routeUse // by the table whose changes start them
+	roots  map[*query.Operator]int   // how many views run each
+
+	heads map[uint32]nodeID // by hash
+	nodes []*[nodesPerChunk]node
+	count nodeID
+	free  nodeID
+
+	changes []routed
+	hits    []hit
+	key     []byte
+}
+
+type routeUse struct {
+	*query.Route
+	uses int
+}
+
+// node registers one window under one hash.
+type node struct {
+	hash       uint32
+	view       uint32
+	window     windowID
+	prev, next nodeID // with the same hash
+	sibling    nodeID // of the same window, or the next free node
+}
+
+type nodeID uint32
+
+const nodesPerChunk = 1 << 12
+
+// routed is a change as it looks under one hash: a row that leaves, one that arrives, or both.
+type routed struct {
+	hash   uint32
+	leaves bool
+	table  *row.Table
+	arrival
+}
+
+// hit is the changes that reach one window under one hash.
+type hit struct {
+	view    uint32
+	window  windowID
+	changes []routed
+}
+
+func newRouter() router {
+	return router{routes: map[*row.Table][]routeUse{}, roots: map[*query.Operator]int{}, heads: map[uint32]nodeID{}}
+}
+
+func (t *router) node(id nodeID) *node { return &t.nodes[id/nodesPerChunk][id%nodesPerChunk] }
+
+func (t *router) add(v *View, w windowID, hash uint32) {
+	id := t.free
+	if id != 0 {
+		t.free = t.node(id).sibling
+	} else if t.count++; int(t.count/nodesPerChunk) == len(t.nodes) {
+		id, t.nodes = t.count, append(t.nodes, new([nodesPerChunk]node))
+	} else {
+		id = t.count
+	}
+	head := t.heads[hash]
+	*t.node(id) = node{hash: hash, view: v.id, window: w, next: head, sibling: v.windows[w].routes}
+	if head != 0 {
+		t.node(head).prev = id
+	}
+	t.heads[hash], v.windows[w].routes = id, id
+}
+
+func (t *router) remove(v *View, w windowID) {
+	for id := v.windows[w].routes; id != 0; {
+		n := t.node(id)
+		switch {
+		case n.prev != 0:
+			t.node(n.prev).next = n.next
+		case n.next != 0:
+			t.heads[n.hash] = n.next
+		default:
+			delete(t.heads, n.hash)
+		}
+		if n.next != 0 {
+			t.node(n.next).prev = n.prev
+		}
+		id, n.sibling, t.free = n.sibling, t.free, id
+	}
+	v.windows[w].routes = 0
+}
+
+// use counts one more view that runs a root, or one fewer.
+func (t *router) use(root *query.Operator, n int) {
+	before := t.roots[root]
+	if t.roots[root] += n; before+n == 0 {
+		delete(t.roots, root)
+	} else if before > 0 {
+		return
+	}
+	root.Walk(func(op *query.Operator) {
+		for _, p := range op.Paths {
+			if t.useRoute(op.Table, p.Route, n); p.Nudge != nil {
+				t.useRoute(p.Nudge.Child, p.Nudge, n)
+			}
+		}
+	})
+}
+
+func (t *router) useRoute(from *row.Table, route *query.Route, n int) {
+	uses := t.routes[from]
+	i := slices.IndexFunc(uses, func(u routeUse) bool { return u.ID == route.ID })
+	if i < 0 {
+		i, uses = len(uses), append(uses, routeUse{Route: route})
+	}
+	if uses[i].uses += n; uses[i].uses == 0 {
+		uses = slices.Delete(uses, i, i+1)
+	}
+	t.routes[from] = uses
+}
+
+// route returns the hits of a tick on the wanted views, by view and window. They are valid until the next call.
+func (t *router) route(changes []store.Change, rows *Rows, reader store.Reader, wanted func(view uint32) bool) []hit {
+	t.changes, t.hits = t.changes[:0], t.hits[:0]
+	for i := range changes {
+		t.routeChange(&changes[i], rows, reader)
+	}
+	// Changes are gathered by hash first, so that there are never more hits than nodes.
+	slices.SortStableFunc(t.changes, func(a, b routed) int { return cmp.Compare(a.hash, b.hash) })
+	for rest := t.changes; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n].hash == rest[0].hash {
+			n++
+		}
+		for id := t.heads[rest[0].hash]; id != 0; id = t.node(id).next {
+			if at := t.node(id); wanted(at.view) {
+				t.hits = append(t.hits, hit{at.view, at.window, rest[:n]})
+			}
+		}
+		rest = rest[n:]
+	}
+	slices.SortFunc(t.hits, func(a, b hit) int { return cmp.Or(cmp.Compare(a.view, b.view), cmp.Compare(a.window, b.window)) })
+	return t.hits
+}
+
+func (t *router) routeChange(c *store.Change, rows *Rows, reader store.Reader) {
+	routes := t.routes[c.Table]
+	var was RowID // stays 0 if no window has the old row, so that none needs to hear that it left
+	if c.Old.Row != nil && len(routes) > 0 {
+		was = rows.find(c.Table.ID, c.Old.Row, contentHash(c.Table.ID, c.Old.Row))
+	}
+	for _, route := range routes {
+		if route.Child != nil {
+			t.nudge(route.Route, c.New.Row, reader)
+			continue
+		}
+		leaving, arriving := routed{leaves: true, arrival: arrival{was: was}}, routed{table: c.Table, arrival: arrival{c.New, was}}
+		if was != 0 {
+			leaving.hash = t.hash(route.Route, c.Old.Row)
+		}
+		if c.New.Row != nil {
+			arriving.hash = t.hash(route.Route, c.New.Row)
+			arriving.leaves = was != 0 && arriving.hash == leaving.hash
+			t.offer(arriving)
+		}
+		if was != 0 && !arriving.leaves {
+			t.offer(leaving)
+		}
+	}
+}
+
+func (t *router) hash(route *query.Route, r row.Row) uint32 {
+	t.key = appendRouteKey(t.key[:0], route, r)
+	return hashRoute(route, t.key)
+}
+
+func (t *router) offer(c routed) {
+	if t.heads[c.hash] != 0 {
+		t.changes = append(t.changes, c)
+	}
+}
+
+// nudge offers the parent of a new child row, once for the node, to the windows that may have forgotten it.
+func (t *router) nudge(route *query.Route, child row.Row, reader store.Reader) {
+	if child == nil {
+		return
+	}
+	t.key = t.key[:0]
+	for _, column := range route.Table.Key {
+		j := route.On[slices.IndexFunc(route.On, func(j query.Join) bool { return j.Parent == column })]
+		t.key = route.Table.Type(column).AppendSortKey(t.key, child.Cell(j.Child), false)
+	}
+	parent, ok := reader.Get(route.Table, t.key)
+	if !ok {
+		return
+	}
+	t.key = appendRouteKey(t.key[:0], route, parent.Row)
+	for _, term := range route.ChildTerms {
+		t.key = route.Child.Type(term.Column).AppendSortKey(t.key, child.Cell(term.Column), false)
+	}
+	t.offer(routed{hash: hashRoute(route, t.key), table: route.Table, arrival: arrival{Stored: parent}})
+}
+
+func (r *run) hitsOf(w windowID) []hit {
+	start, _ := slices.BinarySearchFunc(r.hits, w, func(h hit, w windowID) int { return cmp.Compare(h.window, w) })
+	end := start
+	for end < len(r.hits) && r.hits[end].window == w {
+		end++
+	}
+	return r.hits[start:end]
+}

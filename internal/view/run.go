@@ -1,0 +1,165 @@
+package view
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// Delta says that a view needs a row N more times, or fewer.
+type Delta struct {
+	Row RowID
+	N   int32
+}
+
+// run works on one view at a time: it opens it, or takes it through a tick. It is kept for its buffers.
+//
+// When the view's err is set, everything winds down without reading more. The view is then wrong and is thrown away,
+// but its flags still say truly what it has delivered.
+type run struct {
+	*View
+	budget Budget
+	reader store.Reader
+
+	// A draft has no Set: it keeps the reader's own rows, and has neither routes nor deltas.
+	set   *Set
+	draft []draftRow
+
+	hits   []hit // of this view, by window
+	deltas []Delta
+
+	work, maxWork int
+	workBy        []int // for each operator
+
+	// Buffers. Those that calls for nested windows share are used as stacks.
+	listed   []entryID
+	left     []RowID
+	arrivals []arrival
+	cells    []row.Cell
+	hashes   []uint32
+	low      []byte
+	high     []byte
+	sources  []*source
+}
+
+type draftRow struct {
+	store.Stored
+	table *row.Table
+}
+
+func (r *run) begin(v *View, maxWork int) {
+	r.View, r.work, r.maxWork = v, 0, maxWork
+	r.workBy = append(r.workBy[:0], make([]int, len(v.plan.Operators))...)
+	r.deltas, r.listed, r.left, r.arrivals = r.deltas[:0], r.listed[:0], r.left[:0], r.arrivals[:0]
+}
+
+// guard runs f so that a bug in it stops this view and no other.
+func (r *run) guard(f func()) {
+	defer func() {
+		if p := recover(); p != nil {
+			r.err = fmt.Errorf("view failed: %v", p)
+		}
+	}()
+	f()
+}
+
+// spend counts work, and reports whether the run may go on.
+func (r *run) spend(op *query.Operator, work int) bool {
+	r.workBy[op.ID] += work
+	if r.work += work; r.work > r.maxWork && r.err == nil {
+		r.err = ErrOverworked
+	}
+	return r.err == nil
+}
+
+// overBudget names the index that would help the operator that worked most.
+func (r *run) overBudget(format string, limit int) error {
+	reason := fmt.Sprintf(format, limit)
+	if advice := r.plan.Operators[slices.Index(r.workBy, slices.Max(r.workBy))].Advice(); advice != "" {
+		reason += "; " + advice
+	}
+	return fmt.Errorf("%w: %s", ErrOverBudget, reason)
+}
+
+func (r *run) row(e entryID) row.Row {
+	id := r.entries[e].row
+	switch {
+	case id == 0:
+		return nil
+	case r.set == nil:
+		return r.draft[id-1].Row
+	}
+	return r.set.Rows.Bytes(id)
+}
+
+func (r *run) hold(t *row.Table, s store.Stored) RowID {
+	switch r.bytes += len(s.Row); {
+	case r.err != nil:
+	case r.size > 2*r.budget.Rows: // a row and a window for each
+		r.err = r.overBudget("the query holds over %d rows; give it a limit", r.budget.Rows)
+	case r.bytes > r.budget.Bytes:
+		r.err = r.overBudget("the query holds over %d bytes; give it a limit", r.budget.Bytes)
+	}
+	if r.set != nil {
+		return r.set.Rows.hold(t, s)
+	}
+	r.draft = append(r.draft, draftRow{s, t})
+	return RowID(len(r.draft))
+}
+
+// release lets go of an entry's row.
+func (r *run) release(e entryID) {
+	r.deliver(e, false)
+	r.bytes -= len(r.row(e))
+	if id := r.entries[e].row; r.set != nil {
+		r.set.Rows.Release(id)
+	} else if int(id) == len(r.draft) {
+		r.draft = r.draft[:id-1]
+	}
+	r.entries[e].row = 0
+}
+
+func (r *run) deliver(e entryID, on bool) {
+	at := &r.entries[e]
+	if at.flags.has(delivered) == on {
+		return
+	}
+	at.flags.set(delivered, on)
+	if r.set != nil && on {
+		r.deltas = append(r.deltas, Delta{at.row, 1})
+	} else if r.set != nil {
+		r.deltas = append(r.deltas, Delta{at.row, -1})
+	}
+}
+
+// dropEntry frees an entry that is in no list, with all that is below it.
+func (r *run) dropEntry(e entryID) {
+	r.closeChildren(e, func(windowID) bool { return true })
+	r.release(e)
+	r.entries[e], r.freeEntry = entry{next: r.freeEntry}, e
+	r.size--
+}
+
+func (r *run) closeChildren(e entryID, unwanted func(windowID) bool) {
+	link := &r.entries[e].children // closing never moves the slices
+	for w := *link; w != 0; w = *link {
+		if !unwanted(w) {
+			link = &r.windows[w].sibling
+			continue
+		}
+		for child := r.windows[w].first; child != 0; {
+			next := r.entries[child].next
+			r.dropEntry(child)
+			child = next
+		}
+		if r.set != nil {
+			r.set.router.remove(r.View, w)
+		}
+		*link = r.windows[w].sibling
+		r.windows[w], r.freeWindow = window{sibling: r.freeWindow}, w
+		r.size--
+	}
+}

@@ -1,0 +1,266 @@
+package view
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+const (
+	live = math.MaxUint64
+
+	// maxHistory bounds the changes kept for openings to catch up with. One that is further behind starts again.
+	maxHistory = 200_000
+)
+
+// Set is all the views of a node, at one tick.
+type Set struct {
+	Rows  Rows
+	Stats Stats
+
+	views  []*View // by id
+	vacant []uint32
+	router router
+	run    run
+
+	// history ends with the latest tick, and goes back as far as the oldest opening.
+	history []pastTick
+	oldest  uint64 // the number of history[0]
+	changes int
+}
+
+// Stats counts what a Set has done, so that tests can assert costs without a clock.
+type Stats struct {
+	Views     int64
+	Unrouted  int64 // views that look at every change of some table
+	Opened    int64
+	OpenReads int64
+	Updates   int64 // times that a tick reached a view
+	TickWork  int64 // changes looked at and rows read in those
+}
+
+type pastTick struct {
+	store.Tick
+	openings int // that began at it, and have not joined
+}
+
+// Changed receives what a tick did to a view: its net deltas, valid during the call, and possibly none. If the view
+// has stopped, they take back all its rows. It must not call the Set.
+type Changed func(v *View, deltas []Delta)
+
+// NewSet starts at a tick, and takes over its snapshot.
+func NewSet(budget Budget, first store.Tick) *Set {
+	s := &Set{router: newRouter(), history: []pastTick{{Tick: first}}}
+	s.run = run{budget: budget, set: s}
+	return s
+}
+
+// Close releases the snapshots, other than those of openings that were never run; see Abandon.
+func (s *Set) Close() {
+	for _, t := range s.history {
+		t.Snapshot.Release()
+	}
+	s.history = nil
+}
+
+// Snapshot returns the copy at the latest tick. It is valid until the next.
+func (s *Set) Snapshot() store.Snapshot { return s.history[len(s.history)-1].Snapshot }
+
+// Advance takes every view through a tick, and takes over its snapshot.
+// An error means that the copy is damaged, and that nothing which this call reported may be believed.
+func (s *Set) Advance(t store.Tick, changed Changed) error {
+	s.history, s.changes = append(s.history, pastTick{Tick: t}), s.changes+len(t.Changes)
+	s.forget()
+	if len(t.Truncated) > 0 {
+		for _, v := range s.views {
+			if v != nil && v.readsTruncated(t) {
+				s.run.begin(v, 0)
+				v.err = ErrReopen
+				s.finish(v, changed)
+			}
+		}
+	}
+	return s.apply(t, func(uint32) bool { return true }, changed)
+}
+
+func (v *View) readsTruncated(t store.Tick) (reads bool) {
+	if len(t.Truncated) > 0 {
+		v.root.Walk(func(op *query.Operator) { reads = reads || slices.Contains(t.Truncated, op.Table) })
+	}
+	return reads
+}
+
+func (s *Set) forget() {
+	n := 0
+	for ; n < len(s.history)-1 && (s.history[n].openings == 0 || s.changes > maxHistory); n++ {
+		s.history[n].Snapshot.Release()
+		s.changes -= len(s.history[n].Changes)
+	}
+	s.history, s.oldest = slices.Delete(s.history, 0, n), s.oldest+uint64(n)
+}
+
+func (s *Set) apply(t store.Tick, wanted func(view uint32) bool, changed Changed) error {
+	if len(t.Changes) == 0 {
+		return nil
+	}
+	r := &s.run
+	r.reader = t.Snapshot.Reader()
+	for hits := s.router.route(t.Changes, &s.Rows, r.reader, wanted); len(hits) > 0; hits = hits[len(r.hits):] {
+		n := 1
+		for n < len(hits) && hits[n].view == hits[0].view {
+			n++
+		}
+		v := s.views[hits[0].view]
+		r.hits = hits[:n]
+		r.begin(v, r.budget.TickWork)
+		r.guard(r.tick)
+		s.Stats.Updates++
+		s.Stats.TickWork += int64(r.work)
+		s.finish(v, changed)
+	}
+	return r.reader.Close()
+}
+
+func (r *run) tick() {
+	for _, h := range r.hits {
+		r.touch(h.window)
+	}
+	root := r.child(0, r.root)
+	r.update(root)
+	r.show(root, true)
+}
+
+func (s *Set) finish(v *View, changed Changed) {
+	r := &s.run
+	if v.err != nil {
+		for id := range v.Rows() {
+			r.deltas = append(r.deltas, Delta{id, -1})
+		}
+		s.remove(v)
+	}
+	slices.SortFunc(r.deltas, func(a, b Delta) int { return cmp.Compare(a.Row, b.Row) })
+	net := r.deltas[:0]
+	for _, d := range r.deltas {
+		if last := len(net) - 1; last < 0 || net[last].Row != d.Row {
+			net = append(net, d)
+		} else if net[last].N += d.N; net[last].N == 0 {
+			net = net[:last]
+		}
+	}
+	changed(v, net)
+}
+
+// Begin starts opening a view at the latest tick.
+func (s *Set) Begin(form query.Form) *Opening {
+	latest := &s.history[len(s.history)-1]
+	latest.openings++
+	latest.Snapshot.Retain()
+	return &Opening{form: form, snapshot: latest.Snapshot, tick: s.oldest + uint64(len(s.history)) - 1}
+}
+
+// Abandon releases an opening that no Opener will run, because its Set is being closed.
+func (o *Opening) Abandon() { o.snapshot.Release() }
+
+// Join takes back openings that have been run, and brings their views up to the latest tick.
+// An error means that the copy is damaged.
+func (s *Set) Join(openings []*Opening) error {
+	from := uint64(live)
+	for _, o := range openings {
+		if o.damage != nil {
+			return fmt.Errorf("opening a view: %w", o.damage)
+		}
+		if s.adopt(o); o.Err == nil {
+			from = min(from, o.tick)
+		}
+	}
+	for i, t := range s.history {
+		if number := s.oldest + uint64(i); number > from {
+			behind := func(view uint32) bool { return s.views[view].since < number }
+			if err := s.apply(t.Tick, behind, func(*View, []Delta) {}); err != nil {
+				return err
+			}
+		}
+	}
+	for _, o := range openings {
+		if o.Err == nil {
+			o.View.since, o.Err = live, o.View.err
+		}
+		if o.Err != nil {
+			o.View = nil
+		}
+	}
+	s.forget()
+	return nil
+}
+
+func (s *Set) adopt(o *Opening) {
+	s.Stats.OpenReads += int64(o.Reads)
+	if o.tick < s.oldest {
+		o.Err = cmp.Or(o.Err, ErrReopen)
+		return
+	}
+	s.history[o.tick-s.oldest].openings--
+	missed := s.history[o.tick-s.oldest+1:]
+	if o.Err == nil && slices.ContainsFunc(missed, func(t pastTick) bool { return o.View.readsTruncated(t.Tick) }) {
+		o.Err = ErrReopen
+	}
+	if o.Err != nil {
+		return
+	}
+	v, rows := o.View, o.parcel.rows
+	v.Owner, v.since = o.Owner, o.tick
+	if n := len(s.vacant); n > 0 {
+		v.id, s.vacant = s.vacant[n-1], s.vacant[:n-1]
+	} else {
+		v.id, s.views = uint32(len(s.views)), append(s.views, nil)
+	}
+	s.views[v.id] = v
+	for i := range v.entries {
+		if e := &v.entries[i]; e.row != 0 {
+			e.row, rows = s.Rows.hold(rows[0].table, rows[0].Stored), rows[1:]
+		}
+	}
+	for _, route := range o.parcel.routes {
+		s.router.add(v, route.window, route.hash)
+	}
+	parcels.Put(o.parcel)
+	s.count(v, 1)
+	s.Stats.Opened++
+}
+
+func (s *Set) count(v *View, n int) {
+	s.router.use(v.root, n)
+	if s.Stats.Views += int64(n); v.Unrouted() {
+		s.Stats.Unrouted += int64(n)
+	}
+}
+
+// Unrouted reports whether the view has to look at every change of some table.
+func (v *View) Unrouted() bool { return v.root.Unrouted() }
+
+// Drop closes a view, unless it has stopped by itself.
+func (s *Set) Drop(v *View) {
+	if v.err == nil {
+		s.remove(v)
+		v.err = ErrReopen
+	}
+}
+
+// remove does not follow the view's links, which a failure may have left broken.
+func (s *Set) remove(v *View) {
+	for _, e := range v.entries {
+		if e.row != 0 {
+			s.Rows.Release(e.row)
+		}
+	}
+	for w := range v.windows {
+		s.router.remove(v, windowID(w))
+	}
+	s.count(v, -1)
+	s.views[v.id], s.vacant = nil, append(s.vacant, v.id)
+	v.windows, v.entries, v.size = nil, nil, 0
+}

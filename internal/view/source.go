@@ -1,0 +1,144 @@
+package view
+
+import (
+	"container/heap"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// source reads the copy for one window: it merges a scan for each binding into the rows that the window's filter
+// admits, in the operator's order, each once.
+type source struct {
+	filter
+	scans []scan  // a heap by head
+	last  row.Row // only rows after it are wanted
+	taken bool    // the first scan's head has been returned; it is replaced only if more is asked for
+}
+
+type scan struct {
+	path   *query.Path
+	cursor store.Cursor // nil once it has run out
+	head   store.Stored
+
+	// Where the index gives only the start of the order, rows that tie in it are gathered and sorted.
+	ties  []store.Stored // backwards
+	ahead store.Stored   // the row that ended them
+}
+
+func (r *run) openSource(f filter, after row.Row) *source {
+	if len(r.sources) == 0 {
+		r.sources = append(r.sources, new(source))
+	}
+	s := r.sources[len(r.sources)-1]
+	r.sources = r.sources[:len(r.sources)-1]
+	*s = source{filter: f, scans: s.scans[:0], last: after}
+	return s
+}
+
+func (r *run) closeSource(s *source) {
+	for i := range s.scans {
+		s.scans[i].stop()
+	}
+	r.sources = append(r.sources, s)
+}
+
+// addScans starts the scans of one path. See bindings for drivers.
+func (r *run) addScans(s *source, w windowID, p *query.Path, drivers []entryID) {
+	cells, n := r.bindings(w, p, drivers)
+	if len(p.Prefix) == 0 {
+		n = min(n, 1) // they would all be the same scan
+	}
+	for i := 0; i < n && r.spend(s.op, 1); i++ {
+		s.scans = slices.Grow(s.scans, 1)[:len(s.scans)+1]
+		sc := &s.scans[len(s.scans)-1]
+		*sc = scan{path: p, ties: sc.ties[:0]}
+		if r.setRange(s, p, cells[i*len(p.Terms):]); !p.Unique {
+			sc.cursor = r.reader.Scan(p.Index, r.low, r.high, p.Reverse)
+			r.advance(s, sc)
+		} else if found, ok := r.reader.Get(s.op.Table, r.low); ok && r.wants(s, found.Row) {
+			sc.head = found
+		}
+		if sc.head.Row == nil {
+			sc.stop()
+			s.scans = s.scans[:len(s.scans)-1]
+		}
+	}
+	if len(s.scans) > 1 {
+		heap.Init(s)
+	}
+}
+
+func (r *run) wants(s *source, candidate row.Row) bool {
+	return r.admits(&s.filter, candidate) && (s.last == nil || s.op.Table.Compare(s.op.Order, candidate, s.last) > 0)
+}
+
+func (r *run) next(s *source) (store.Stored, bool) {
+	for len(s.scans) > 0 && r.err == nil {
+		if !s.taken {
+			head := s.scans[0].head
+			if s.taken = true; s.last == nil || s.op.Table.Compare(s.op.Order, head.Row, s.last) > 0 {
+				s.last = head.Row
+				return head, true
+			}
+		}
+		if r.advance(s, &s.scans[0]); s.scans[0].head.Row == nil {
+			s.Swap(0, len(s.scans)-1)
+			s.scans = s.scans[:len(s.scans)-1]
+		}
+		if s.taken = false; len(s.scans) > 1 {
+			heap.Fix(s, 0)
+		}
+	}
+	return store.Stored{}, false
+}
+
+func (r *run) advance(s *source, sc *scan) {
+	t, order := s.op.Table, s.op.Order
+	if sc.path.Sorted == len(order) {
+		sc.head = r.read(s, sc)
+		return
+	}
+	if len(sc.ties) == 0 {
+		if sc.ahead.Row == nil {
+			sc.ahead = r.read(s, sc)
+		}
+		for first := sc.ahead.Row; sc.ahead.Row != nil && t.Compare(order[:sc.path.Sorted], sc.ahead.Row, first) == 0; {
+			sc.ties = append(sc.ties, sc.ahead)
+			sc.ahead = r.read(s, sc)
+		}
+		slices.SortFunc(sc.ties, func(a, b store.Stored) int { return t.Compare(order[sc.path.Sorted:], b.Row, a.Row) })
+	}
+	if sc.head = (store.Stored{}); len(sc.ties) > 0 {
+		sc.head, sc.ties = sc.ties[len(sc.ties)-1], sc.ties[:len(sc.ties)-1]
+	}
+}
+
+func (r *run) read(s *source, sc *scan) store.Stored {
+	for sc.cursor != nil {
+		found, ok := sc.cursor.Next()
+		if !ok || !r.spend(s.op, 1) {
+			sc.stop()
+		} else if r.wants(s, found.Row) {
+			return found
+		}
+	}
+	return store.Stored{}
+}
+
+func (sc *scan) stop() {
+	if sc.cursor != nil {
+		sc.cursor.Close()
+		sc.cursor = nil
+	}
+}
+
+func (s *source) Len() int      { return len(s.scans) }
+func (s *source) Swap(i, j int) { s.scans[i], s.scans[j] = s.scans[j], s.scans[i] }
+func (s *source) Push(any)      { panic("scans are added before the heap is made") }
+func (s *source) Pop() any      { panic("scans are removed in place") }
+func (s *source) Less(i, j int) bool {
+	return s.op.Table.Compare(s.op.Order, s.scans[i].head.Row, s.scans[j].head.Row) < 0
+}

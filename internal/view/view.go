@@ -1,0 +1,186 @@
+// Package view keeps the rows that each distinct query needs, and turns each tick into changes of those rows.
+//
+// A view runs the operators of a query.Plan. One run of an operator, for one parent row, is a window: a sorted list of
+// entries, each a row with the windows of its subqueries. A changed row finds its windows by a route (route.go). A
+// window takes it in or out, and refills from the copy (limit.go, source.go); the entries above it are judged again
+// (exists.go); and what has become needed or unneeded goes out as deltas (show.go). Only that path is visited.
+//
+// A node has millions of windows and entries, so they are kept in slices and refer to each other by number, which
+// gives the garbage collector nothing to follow.
+//
+// The package has no clock, socket or goroutine. One goroutine owns a Set with its Views and Rows; an Opener may run
+// on any other.
+package view
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Budget bounds one view.
+type Budget struct {
+	Rows      int // rows held, with evidence, rejected candidates and the rows that rules read
+	Bytes     int // of those rows
+	OpenReads int // rows read to open it
+	TickWork  int // changes looked at and rows read in one tick, beyond which it is opened afresh instead
+	Spare     int // rows that a window may keep past its limit
+}
+
+// Why a view stopped or could not be opened. Any other error is a bug.
+var (
+	// ErrOverBudget is wrapped, with the reason and the index that would help.
+	ErrOverBudget = errors.New("over budget")
+	// ErrReopen says that nothing is wrong with the query, but its view must be opened afresh.
+	ErrReopen = errors.New("view must be opened again")
+	// ErrOverworked is an ErrReopen: one tick gave the view more work than opening it afresh should be.
+	ErrOverworked = fmt.Errorf("%w: too much work", ErrReopen)
+	// ErrCostly says that a quick attempt to open was not enough.
+	ErrCostly = errors.New("view is costly to open")
+)
+
+// View is one running query.
+type View struct {
+	// Owner is for whoever joined the view to its Set.
+	Owner any
+
+	plan *query.Plan
+	root *query.Operator
+	args row.Row
+	err  error
+
+	// Number 0 is never a window. Entry 0 has no row; it is the parent of the root's window and of the drivers'.
+	windows    []window
+	entries    []entry
+	freeWindow windowID
+	freeEntry  entryID
+	size       int // live windows and entries
+	bytes      int
+
+	id    uint32
+	since uint64 // while it catches up, the last tick that it has; otherwise live
+}
+
+type (
+	windowID uint32
+	entryID  uint32
+)
+
+// window holds every row that passes its operator's filter, up to its last entry or, if it is complete, to the end.
+// The exception is a row whose anchor is empty. An incomplete window has at least its limit of passing entries.
+type window struct {
+	parent  entryID
+	first   entryID
+	sibling windowID // of the same parent, or the next free window
+	routes  nodeID
+	op      uint16
+	flags   flags
+}
+
+type entry struct {
+	row      RowID // 0 if the entry is free
+	next     entryID
+	window   windowID
+	children windowID
+	flags    flags
+}
+
+type flags uint8
+
+const (
+	touched flags = 1 << iota // this tick has a change for it, or for something below it
+	stale                     // it has changed since it was last shown
+	shown                     // the result depends on it
+
+	passes    // an entry: its row meets the condition. A window: it has such an entry.
+	disputed  // an entry: it fails, but only evidence proves that. A window: it has such an entry.
+	delivered // an entry: clients are sent its row
+	complete  // a window
+)
+
+func (f flags) has(bit flags) bool { return f&bit != 0 }
+
+func (f *flags) set(bit flags, on bool) {
+	if *f &^= bit; on {
+		*f |= bit
+	}
+}
+
+// Err says why the view stopped. A view that has stopped holds nothing.
+func (v *View) Err() error { return v.err }
+
+// Size is what the view costs in memory, in rows and windows.
+func (v *View) Size() int { return v.size }
+
+// Holds reports whether the query has any result, which is the truth of a gate.
+func (v *View) Holds() bool { return v.err == nil && v.windows[v.child(0, v.root)].flags.has(passes) }
+
+// Rows yields the rows that a client needs, each as many times as it is needed.
+func (v *View) Rows() iter.Seq[RowID] {
+	return func(yield func(RowID) bool) {
+		for i := range v.entries {
+			if e := &v.entries[i]; e.flags.has(delivered) && !yield(e.row) {
+				return
+			}
+		}
+	}
+}
+
+func (v *View) operator(w windowID) *query.Operator { return v.plan.Operators[v.windows[w].op] }
+
+// child returns the window of an entry for an operator, or 0.
+func (v *View) child(e entryID, op *query.Operator) windowID {
+	w := v.entries[e].children
+	for w != 0 && int(v.windows[w].op) != op.ID {
+		w = v.windows[w].sibling
+	}
+	return w
+}
+
+// The two functions below may move the slices, so no pointer to a window or an entry is kept across them.
+
+func (v *View) addWindow(parent entryID, op *query.Operator) windowID {
+	w := v.freeWindow
+	if w != 0 {
+		v.freeWindow = v.windows[w].sibling
+	} else {
+		w, v.windows = windowID(len(v.windows)), append(grown(v.windows), window{})
+	}
+	v.windows[w] = window{parent: parent, sibling: v.entries[parent].children, op: uint16(op.ID), flags: stale}
+	v.entries[parent].children = w
+	v.size++
+	return w
+}
+
+func (v *View) addEntry(w windowID, id RowID) entryID {
+	e := v.freeEntry
+	if e != 0 {
+		v.freeEntry = v.entries[e].next
+	} else {
+		e, v.entries = entryID(len(v.entries)), append(grown(v.entries), entry{})
+	}
+	v.entries[e] = entry{row: id, window: w}
+	v.size++
+	return e
+}
+
+// grown makes room for one more. Most views only ever gain a few spare rows, which is no reason to double.
+func grown[T any](s []T) []T {
+	if len(s) < cap(s) {
+		return s
+	}
+	return append(make([]T, 0, len(s)+len(s)/5+4), s...)
+}
+
+// touch marks the way from the root down to a window.
+func (v *View) touch(w windowID) {
+	for w != 0 && !v.windows[w].flags.has(touched) {
+		v.windows[w].flags |= touched
+		parent := &v.entries[v.windows[w].parent]
+		parent.flags |= touched
+		w = parent.window
+	}
+}
