@@ -23,6 +23,7 @@ type router struct {
 	changes []routed
 	hits    []hit
 	key     []byte
+	lookups int64
 }
 
 type routeUse struct {
@@ -185,7 +186,7 @@ func (t *router) hash(route *query.Route, r row.Row) uint32 {
 }
 
 func (t *router) offer(c routed) {
-	if t.heads[c.hash] != 0 {
+	if t.lookups++; t.heads[c.hash] != 0 {
 		t.changes = append(t.changes, c)
 	}
 }

@@ -26,7 +26,7 @@ type Rows struct {
 	dying   []RowID
 	scratch row.Row
 
-	count, stored int64
+	count, stored, copies int64
 }
 
 // Header is what is known of a held row. Its bytes follow it in memory.
@@ -92,6 +92,9 @@ func (s *Rows) Sweep() {
 // Len returns how many rows are held, and their bytes.
 func (s *Rows) Len() (rows, bytes int64) { return s.count, s.stored }
 
+// Copies returns how many times a row has been copied in.
+func (s *Rows) Copies() int64 { return s.copies }
+
 var contentSeed = maphash.MakeSeed()
 
 func contentHash(table uint32, r row.Row) uint32 {
@@ -153,7 +156,7 @@ func sizeClass(size int) (class, rounded int) {
 }
 
 func (s *Rows) allocate(size int) RowID {
-	s.count, s.stored = s.count+1, s.stored+int64(size)
+	s.count, s.stored, s.copies = s.count+1, s.stored+int64(size), s.copies+1
 	if size > largeRow {
 		return s.addChunk(size)
 	}

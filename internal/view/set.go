@@ -39,6 +39,7 @@ type Stats struct {
 	Unrouted  int64 // views that look at every change of some table
 	Opened    int64
 	OpenReads int64
+	Lookups   int64 // of a changed row under a route
 	Updates   int64 // times that a tick reached a view
 	TickWork  int64 // changes looked at and rows read in those
 }
@@ -122,6 +123,7 @@ func (s *Set) apply(t store.Tick, wanted func(view uint32) bool, changed Changed
 		s.Stats.TickWork += int64(r.work)
 		s.finish(v, changed)
 	}
+	s.Stats.Lookups, s.router.lookups = s.Stats.Lookups+s.router.lookups, 0
 	return r.reader.Close()
 }
 
