@@ -75,7 +75,8 @@ func NewVerifier(ctx context.Context, cfg Config, log *slog.Logger) (*Verifier, 
 	if err != nil {
 		return nil, err
 	}
-	return &Verifier{parser: jwt.NewParser(append(options, jwt.WithValidMethods(publicMethods))...), key: keys.find}, nil
+	options = append(options, jwt.WithValidMethods(publicMethods))
+	return &Verifier{parser: jwt.NewParser(options...), key: keys.find}, nil
 }
 
 // Verify checks a token's signature, algorithm, expiry, issuer and audience.

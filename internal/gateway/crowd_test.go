@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"encoding/binary"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 	"os/exec"
 	"runtime"
 	"runtime/debug"
+	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -154,4 +157,39 @@ func measureSending(b *testing.B, r *rig, sockets []*socket) {
 	b.ReportMetric(cpuFor(frames, func() {
 		atRate(frames, perSecond, tick, func() { _, _ = sockets[rand.N(len(sockets))].conn.Write(patch) })
 	}), "µs/bare-write")
+}
+
+// BenchmarkBurst measures how a paced burst and ordinary frames delay each other. Run it with -benchtime 1x.
+func BenchmarkBurst(b *testing.B) {
+	const sockets, ordinaryPerSecond, ordinary, hot = 9000, 18_000, 0, 1
+	peers, groups := newRig(b, func(cfg *Config) { cfg.Limits.FramesPerSecond = 40_000 }).connectMany(sockets)
+	var mu sync.Mutex
+	var delays [2][]time.Duration
+	var unread sync.WaitGroup
+	for _, p := range peers {
+		go func() {
+			for f, err := readFrame(p); err == nil && len(f.Payload) == 200; f, err = readFrame(p) {
+				delay := time.Since(processStart) - time.Duration(binary.BigEndian.Uint64(f.Payload[1:]))
+				mu.Lock()
+				delays[f.Payload[0]] = append(delays[f.Payload[0]], delay)
+				mu.Unlock()
+				unread.Done()
+			}
+		}()
+	}
+	send := func(g *joined, kind byte) {
+		patch := [200]byte{kind}
+		binary.BigEndian.PutUint64(patch[1:], uint64(time.Since(processStart)))
+		g.Socket.SendPatch(patch[:])
+	}
+	unread.Add(sockets + ordinaryPerSecond)
+	runtime.GC()
+	for _, g := range groups {
+		send(g, hot)
+	}
+	atRate(ordinaryPerSecond, ordinaryPerSecond, 5*time.Millisecond, func() { send(groups[rand.N(sockets)], ordinary) })
+	unread.Wait()
+	slices.Sort(delays[ordinary])
+	b.ReportMetric(delays[ordinary][ordinaryPerSecond*99/100].Seconds()*1000, "ms/ordinary-p99")
+	b.ReportMetric(slices.Max(delays[hot]).Seconds()*1000, "ms/burst")
 }

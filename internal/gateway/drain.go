@@ -33,7 +33,7 @@ func (s *Server) Drain(ctx context.Context) {
 	}
 }
 
-// Shed hands n clients to other nodes, fifty a second. It returns at once, and replaces what is left of an earlier call.
+// Shed hands n clients to other nodes, fifty a second. It returns at once, and replaces any earlier call.
 func (s *Server) Shed(n int) { s.toShed.Store(int64(n)) }
 
 func (s *Server) shedSlowly() {

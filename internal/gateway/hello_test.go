@@ -155,7 +155,8 @@ func TestResumingFromTheRecord(t *testing.T) {
 	p, g := former.connect(helloOf(1))
 	keys, _ := keysOf("abcd")
 	g.Record(&group.Record{
-		Client: g.Client, Position: protocol.Position{Epoch: testEpoch, Step: 3}, Keys: keys, Counts: []uint32{1, 1, 2, 1},
+		Client: g.Client, Position: protocol.Position{Epoch: testEpoch, Step: 3},
+		Keys: keys, Counts: []uint32{1, 1, 2, 1},
 	})
 	if stored := expect[*protocol.Stored](p); stored.Step != 3 {
 		t.Fatalf("got %+v", stored)

@@ -10,8 +10,8 @@ const inputBytes = 4 << 10
 
 var inputPool = sync.Pool{New: func() any { return new([inputBytes]byte) }}
 
-// input buffers what a socket receives. It holds a buffer only while there are bytes in it, unless the connection cannot
-// be read without blocking.
+// input buffers what a socket receives. It holds a buffer only while there are bytes in it, unless the connection
+// cannot be read without blocking.
 type input struct {
 	socket   *socket
 	buffer   *[inputBytes]byte

@@ -24,9 +24,9 @@ const (
 
 // outbox is the sockets that have frames to write, and the senders that write them at the node's pace.
 //
-// A frame goes to the front lane unless that is full, as it is only while the engine queues a burst. So frames that come
-// later pass the burst. One for a socket that is waiting in the burst brings that socket to the front, and both frames
-// leave in one write. A socket is in each lane at most once, which bounds the lanes.
+// A frame goes to the front lane unless that is full, as it is only while the engine queues a burst. So frames that
+// come later pass the burst. One for a socket that is waiting in the burst brings that socket to the front, and both
+// frames leave in one write. A socket is in each lane at most once, which bounds the lanes.
 type outbox struct {
 	gap          time.Duration // between two writes
 	paceLoopback bool

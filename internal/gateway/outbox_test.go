@@ -83,7 +83,8 @@ func TestLaterFramesPassABurstWithoutStarvingIt(t *testing.T) {
 func TestSendingAllocatesNothing(t *testing.T) {
 	r := newRig(t)
 	p, g := r.connect(helloOf(1))
-	patch, beat, received := make([]byte, 100), &protocol.Beat{}, make([]byte, 2+100+2+len(`{"type":"beat","behind_ms":0}`))
+	patch, beat := make([]byte, 100), &protocol.Beat{}
+	received := make([]byte, 2+100+2+len(`{"type":"beat","behind_ms":0}`))
 	perRound := testing.AllocsPerRun(2000, func() {
 		g.Socket.SendPatch(patch)
 		g.Socket.Send(beat)

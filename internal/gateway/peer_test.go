@@ -64,9 +64,17 @@ func (p *peer) sendText(text string) { must(p.t, wsutil.WriteClientText(p, []byt
 
 func (p *peer) frame() ws.Frame {
 	p.t.Helper()
-	frame, err := ws.ReadFrame(p)
+	frame, err := readFrame(p)
 	must(p.t, err)
 	return frame
+}
+
+func readFrame(from io.Reader) (frame ws.Frame, err error) {
+	if frame.Header, err = ws.ReadHeader(from); err == nil {
+		frame.Payload = make([]byte, frame.Header.Length)
+		_, err = io.ReadFull(from, frame.Payload)
+	}
+	return frame, err
 }
 
 func (p *peer) message() protocol.Message {

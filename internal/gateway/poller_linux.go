@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// poller watches the sockets of idle sessions, so that those need no goroutine, and so no stack for the collector to scan.
+// poller watches the sockets of idle sessions, which then need no goroutine: no stack to keep, and none to scan.
 type poller struct {
 	file *os.File
 	raw  syscall.RawConn

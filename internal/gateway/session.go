@@ -64,7 +64,8 @@ func (c *session) run() {
 func (c *session) guard(step func() error) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			c.server.cfg.Log.Error("a bug closed a socket; please report it", "panic", cause, "stack", string(debug.Stack()))
+			c.server.cfg.Log.Error("a bug closed a socket; please report it",
+				"panic", cause, "stack", string(debug.Stack()))
 			err = protocol.Errorf(protocol.Internal, "the node failed on a message")
 		}
 	}()
@@ -135,7 +136,9 @@ func (c *session) handle(text []byte) error {
 
 func (c *session) write(w *protocol.Write) {
 	if c.writes == nil {
-		c.writes = c.server.cfg.Writes(Writer{Client: c.client, Issued: c.issued, Schema: c.schema, Fail: c.socket.close})
+		c.writes = c.server.cfg.Writes(Writer{
+			Client: c.client, Issued: c.issued, Schema: c.schema, Fail: c.socket.close,
+		})
 	}
 	c.writes.Submit(w, c.who)
 }

@@ -124,7 +124,8 @@ func (r *rig) readiness() (answer protocol.Readiness) {
 	must(r.t, err)
 	defer response.Body.Close()
 	must(r.t, json.NewDecoder(response.Body).Decode(&answer))
-	if answer.Ready != (response.StatusCode == http.StatusOK) || response.Header.Get("Access-Control-Allow-Origin") != "*" {
+	origins := response.Header.Get("Access-Control-Allow-Origin")
+	if answer.Ready != (response.StatusCode == http.StatusOK) || origins != "*" {
 		r.t.Errorf("%+v came with %s and %v", answer, response.Status, response.Header)
 	}
 	return answer

@@ -28,7 +28,7 @@ const (
 var errSlow = protocol.Errorf(protocol.Slow, "the client does not read what it is sent")
 
 // socket is the sending side of one WebSocket, and a group.Socket. Any goroutine may queue frames or close it, without
-// blocking. Whoever set writing owns the connection's writes: a sender, or for a write that blocks, a goroutine of its own.
+// blocking. Whoever set writing owns the connection's writes: a sender, or the goroutine of a write that blocked.
 type socket struct {
 	conn   net.Conn
 	raw    syscall.RawConn // nil if every read and write must go through conn
@@ -156,7 +156,7 @@ func (s *socket) writeRest(f *frames, written int) {
 	s.finish(f, err)
 }
 
-// close queues the reason, if there is one, as the last message, and interrupts the session. Only the first call counts.
+// close queues the reason, if there is one, as the last message and interrupts the session. The first call wins.
 func (s *socket) close(reason *protocol.Error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -15,7 +15,8 @@ import (
 // typical has 20 queries and 700 rows of five tables, with integer keys that lie in clusters.
 func typical(client string, step uint64) *group.Record {
 	random := rand.New(rand.NewPCG(step, 1))
-	r := &group.Record{Client: client, Position: protocol.Position{Epoch: "3f2a9c01d4e5b678", Version: 1 << 33, Step: step}}
+	r := &group.Record{Client: client}
+	r.Position = protocol.Position{Epoch: "3f2a9c01d4e5b678", Version: 1 << 33, Step: step}
 	for id := range uint32(20) {
 		r.Queries = append(r.Queries, group.RecordedQuery{ID: id, Hash: random.Uint64()})
 	}

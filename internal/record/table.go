@@ -72,7 +72,8 @@ func (s *Store) attempt(parent context.Context, timeout time.Duration, statement
 func (s *Store) collect(ctx context.Context, retention time.Duration) {
 	for pause(ctx, rand.N(min(retention, collectGap))) {
 		for deleted := int64(collectBatch); deleted == collectBatch; s.collected.Add(deleted) {
-			_ = s.attempt(ctx, collectTimeout, func(ctx context.Context) error { // the next round makes up for a failure
+			// The next round makes up for a failure.
+			_ = s.attempt(ctx, collectTimeout, func(ctx context.Context) error {
 				tag, err := s.pool.Exec(ctx, collectSQL, retention, collectBatch)
 				deleted = tag.RowsAffected()
 				return err
