@@ -161,7 +161,7 @@ func (e *encoder) order(order []row.Sort) {
 }
 
 func (e *encoder) query(q *Query) {
-	e.ints(int(q.Table.ID), q.Limit, len(q.On), len(q.Related))
+	e.ints(int(q.Table.ID), q.Limit, len(q.On), len(q.Related), int(q.partialIndexes()))
 	for _, j := range q.On {
 		e.ints(j.Child, j.Parent)
 	}
@@ -193,7 +193,7 @@ type numberer struct{ slots int }
 
 func (n *numberer) query(q *Query) *Query {
 	out := *q
-	out.Where, out.Related = n.cond(q.Where), nil
+	out.Where, out.Related, out.partial = n.cond(q.Where), nil, q.partialIndexes()
 	for _, r := range q.Related {
 		out.Related = append(out.Related, Related{Query: n.query(r.Query)})
 	}

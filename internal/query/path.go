@@ -104,7 +104,9 @@ func (o *Operator) scans(terms []Term) []*Path {
 	terms = slices.CompactFunc(terms, func(a, b Term) bool { return a.Column == b.Column })
 	var all, kept []*Path
 	for _, index := range o.Table.Indexes {
-		all = append(all, o.scan(index, terms))
+		if index.Only == nil || o.partial>>index.Number&1 == 1 {
+			all = append(all, o.scan(index, terms))
+		}
 	}
 	slices.SortStableFunc(all, func(a, b *Path) int { return slices.Compare(o.merits(b), o.merits(a)) })
 	for _, p := range all {
@@ -121,7 +123,7 @@ func (o *Operator) merits(p *Path) []int {
 	stopsEarly := p.follows > 0 && !o.Witness
 	return []int{
 		int(bit(p.Unique)), int(bit(joined)), int(bit(keyed)), int(bit(stopsEarly)),
-		len(p.Prefix), p.follows, int(bit(p.bounded())),
+		len(p.Prefix) + len(p.Index.Only), p.follows, int(bit(p.bounded())),
 	}
 }
 
@@ -129,7 +131,8 @@ func (p *Path) bounded() bool { return p.Lower != nil || p.Upper != nil }
 
 func (p *Path) beats(other *Path) bool {
 	fixesMore := other.seeksBy(func(t Term) bool { return !p.seeksBy(func(u Term) bool { return u.Column == t.Column }) })
-	return p.Unique || !fixesMore && p.follows >= other.follows && (p.bounded() || !other.bounded())
+	return p.Unique || !fixesMore && p.follows >= other.follows && (p.bounded() || !other.bounded()) &&
+		len(p.Index.Only) >= len(other.Index.Only)
 }
 
 func (p *Path) seeksBy(match func(Term) bool) bool {

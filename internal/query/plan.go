@@ -38,6 +38,8 @@ type Operator struct {
 	// Anchor is a child that must have a row for Where to hold, and whose rows each name one parent by its key. A window
 	// need not remember the rows for which it is empty, since a new child finds its parent by Path.Nudge.
 	Anchor *Operator
+
+	partial indexSet
 }
 
 // Child returns the place in Operator.Children of the operator that runs this Exists or NotExists.
@@ -82,6 +84,7 @@ func newPlan(q *Query, gate bool) *Plan {
 func (p *Plan) operator(q *Query, hidden, witness bool) *Operator {
 	o := &Operator{
 		Table: q.Table, On: q.On, Cursor: q.cursor(), Order: q.Order, Limit: q.Limit, Hidden: hidden, Witness: witness,
+		partial: q.partial,
 	}
 	var rest []*Cond
 	for _, c := range q.Where.conjuncts() {
@@ -219,7 +222,7 @@ func (p *Plan) driven(o *Operator, sub *Query) []*Path {
 	if !path.seeksBy(func(t Term) bool { return t.From == FromDriver }) {
 		return nil
 	}
-	driver := &Operator{Table: sub.Table, Order: sub.Order, Limit: NoLimit, Hidden: true}
+	driver := &Operator{Table: sub.Table, Order: sub.Order, Limit: NoLimit, Hidden: true, partial: sub.partial}
 	for _, c := range sub.Where.conjuncts() {
 		if c.Local() {
 			driver.Filter = append(driver.Filter, c)

@@ -21,6 +21,8 @@ type Query struct {
 	Order   []row.Sort // total
 	Limit   int
 	Related []Related // sorted by name
+
+	partial indexSet // in a plan, the partial indexes that it may use
 }
 
 // Join says that a child's column equals its parent's, neither being NULL.

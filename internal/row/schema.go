@@ -71,10 +71,12 @@ type Sort struct {
 	Desc   bool `json:"desc,omitempty"`
 }
 
-// Index is an order in which the copy keeps all rows of a table.
+// Index is an order in which the copy keeps the rows of a table.
 type Index struct {
 	// Order ends with those key columns that it did not already have, ascending, so no two rows tie.
 	Order []Sort `json:"order"`
+	// Only makes the index partial: it need have only the rows that meet all of these.
+	Only []Restriction `json:"only,omitempty"`
 
 	Table  *Table `json:"-"`
 	Number int    `json:"-"` // its place in Table.Indexes
@@ -118,8 +120,8 @@ func NewSchema(tables []*Table) *Schema {
 		t.Indexes = nil
 		for _, index := range given {
 			order := t.TotalOrder(index.Order)
-			if !slices.ContainsFunc(t.Indexes, func(other *Index) bool { return slices.Equal(other.Order, order) }) {
-				t.Indexes = append(t.Indexes, &Index{Order: order, Table: t, Number: len(t.Indexes)})
+			if !slices.ContainsFunc(t.Indexes, func(had *Index) bool { return had.Only == nil && slices.Equal(had.Order, order) }) {
+				t.Indexes = append(t.Indexes, &Index{Order: order, Only: index.Only, Table: t, Number: len(t.Indexes)})
 			}
 		}
 	}
@@ -146,7 +148,8 @@ func ParseSchema(text []byte) (*Schema, error) {
 func (t *Table) wellFormed() bool {
 	missing := func(column int) bool { return column < 0 || column >= len(t.Columns) }
 	return len(t.Key) > 0 && !slices.ContainsFunc(t.Key, missing) && !slices.ContainsFunc(t.Indexes, func(x *Index) bool {
-		return x == nil || slices.ContainsFunc(x.Order, func(s Sort) bool { return missing(s.Column) })
+		return x == nil || slices.ContainsFunc(x.Order, func(s Sort) bool { return missing(s.Column) }) ||
+			slices.ContainsFunc(x.Only, func(r Restriction) bool { return missing(r.Column) })
 	})
 }
 
