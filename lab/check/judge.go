@@ -21,9 +21,15 @@ type judge struct {
 	conn *pgx.Conn
 }
 
+// planSQL has each statement planned for its own arguments once tables are large. A plan made for the average tenant
+// can read all of a giant one; on small tables that costs less than planning does.
+const planSQL = `SELECT set_config('plan_cache_mode', 'force_custom_plan', false)
+	FROM pg_class WHERE reltuples > 100000`
+
 func (k *checker) newJudge(ctx context.Context) (*judge, error) {
 	statements := []string{
 		"SET max_parallel_workers_per_gather = 0", "SET synchronous_commit = off", "SET random_page_cost = 1.1",
+		planSQL,
 	}
 	for _, t := range k.manifest.Catalog {
 		columns := []string{"lab_place int8"}
