@@ -1,0 +1,17 @@
+# The journal
+
+One file for each key decision, written when it was made: the problem, what was tried, the numbers, and the wrong guesses.
+Entries are not revised when the code moves on; a later entry says what changed.
+
+| numbers | about |
+|---|---|
+| 001–009 | rows, queries, views and groups |
+| 010–019 | Postgres |
+| 020–029 | the log, and following it |
+| 030–039 | the copy |
+| 040–049 | sockets and records |
+| 050–059 | writes, and the node as a whole |
+| 060–069 | the Go client, and testing against Postgres |
+| 070–089 | the lab and its checker |
+| 090–099 | the browser |
+| 100– | speed, faults and scale |
