@@ -35,6 +35,13 @@ type Case struct {
 type Knobs struct {
 	Nodes int   `json:"nodes,omitempty"` // beyond the first
 	Spare []int `json:"spare,omitempty"` // rows past a window's edge, for each node
+	Root  int   `json:"root,omitempty"`  // if not 0, it picks the root that a plan is opened by
+	Lag   bool  `json:"lag,omitempty"`   // the last node is slow to apply the log
+	GapMS int   `json:"gap_ms,omitempty"`
+
+	// Budgets. With either, a query may be refused as over budget.
+	TickWork int `json:"tick_work,omitempty"`
+	Rows     int `json:"rows,omitempty"`
 }
 
 // Table is a table in Postgres's terms.
@@ -88,7 +95,17 @@ type Op struct {
 // ParseCase reads a case from its JSON.
 func ParseCase(text []byte) (*Case, error) {
 	c := new(Case)
-	return c, decode(text, c)
+	if err := decode(text, c); err != nil {
+		return nil, err
+	}
+	for _, t := range c.Tables {
+		for _, column := range t.Columns {
+			if column.Name == "" || column.palette() == nil || !slices.Equal(column.Labels, column.palette().labels) {
+				return nil, fmt.Errorf("column %q of %s has no name, or a type with no palette", column.Name, t.Name)
+			}
+		}
+	}
+	return c, nil
 }
 
 // JSON returns the case with one line for each table, query and step.

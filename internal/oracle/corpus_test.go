@@ -1,7 +1,6 @@
 package oracle
 
 import (
-	"encoding/base64"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -117,7 +116,7 @@ func (c *corpus) clientAnswer(t *testing.T, q question) string {
 	text, id := schema.Public()
 	welcome, _ := protocol.Marshal(&protocol.Welcome{Client: "c", Epoch: "e", SchemaID: id, Schema: text})
 	client := core.New(core.Config{Addrs: []string{"node"}, Rand: rand.New(rand.NewPCG(1, 1))}, now)
-	client.SetToken(now, "."+base64.RawURLEncoding.EncodeToString(encode(q.claims))+".")
+	client.SetToken(now, sign(q.claims))
 	socket := client.Take().Socket
 	client.Connected(now, socket)
 	client.Receive(now, socket, welcome, false)

@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -24,13 +25,19 @@ func Generate(seed uint64) *Case {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 1)), c: &Case{Seed: seed}, domains: map[*palette][]any{}}
 	g.tables()
 	g.rules()
+	g.populate()
+	for range 1 + g.IntN(4) {
+		g.c.Users = append(g.c.Users, g.claims(cmp.Or(g.existing(g.members)["u"], g.valueOf(integers))))
+	}
 	for range 1 + g.IntN(5) {
 		g.addQuery()
 	}
-	for range 1 + g.IntN(4) {
-		g.c.Users = append(g.c.Users, g.claims(g.valueOf(integers)))
+	g.c.Knobs = Knobs{Nodes: g.IntN(2), Lag: g.chance(50), Root: g.IntN(7), GapMS: pick(g, 0, 0, 10, 50)}
+	if g.chance(10) {
+		g.c.Knobs.TickWork = 1 + g.IntN(20)
+	} else if g.chance(5) {
+		g.c.Knobs.Rows = 1 + g.IntN(10)
 	}
-	g.c.Knobs.Nodes = g.IntN(2)
 	for range 1 + g.c.Knobs.Nodes {
 		g.c.Knobs.Spare = append(g.c.Knobs.Spare, pick(g, 0, 0, 1, 2, 8))
 	}
@@ -154,16 +161,19 @@ func (g *generator) listOf(p *palette) []any {
 	return list
 }
 
-func (g *generator) steps() {
+func (g *generator) populate() {
 	g.model = newModel(g.c)
 	var first []Op
 	for _, t := range g.c.Tables {
-		for range pick(g, 0, 4, 6, 8, 12, 12, 24) {
+		for range pick(g, 1, 6, 8, 8, 12, 12, 12, 24, 24) {
 			first = append(first, Op{Table: t.Name, Put: g.row(t)})
 		}
 	}
 	g.add(Step{Do: doCommit, Ops: first})
-	noise, opens := pick(g, 0, 50, 90, 100), 1+g.IntN(6)
+}
+
+func (g *generator) steps() {
+	noise, opens := pick(g, 0, 50, 80, 90, 100), 1+g.IntN(6)
 	for i := range opens + 5 + g.IntN(30) {
 		step := Step{Do: doOpen, Client: g.IntN(len(g.c.Users))}
 		if i >= opens {
@@ -199,7 +209,10 @@ func (g *generator) fill(step Step) Step {
 		}
 	case doOpen:
 		step.N = g.IntN(len(g.c.Queries))
-		step.Values = g.drawParams(step.N)
+		step.Values = drawParams(g.params[step.N])
+		for try := 0; try < 2 && !g.finds(g.c.Queries[step.N], step.Values, g.c.Users[step.Client]); try++ {
+			step.Values = drawParams(g.params[step.N])
+		}
 	case doClaims:
 		step.Values = g.claims(g.c.Users[step.Client]["sub"])
 	case doWait:
@@ -213,12 +226,17 @@ func (g *generator) fill(step Step) Step {
 	return step
 }
 
-func (g *generator) drawParams(query int) object {
+func drawParams(draw map[string]func() any) object {
 	params := object{}
-	for _, name := range slices.Sorted(maps.Keys(g.params[query])) {
-		params[name] = g.params[query][name]()
+	for _, name := range slices.Sorted(maps.Keys(draw)) {
+		params[name] = draw[name]()
 	}
 	return params
+}
+
+// finds reports whether a query has rows now. Most that are drawn blindly have none, ever, and test little.
+func (g *generator) finds(q, params, claims object) bool {
+	return len(newReference(g.c, g.db, binding{params, claims}).results(q, nil)) > 0
 }
 
 func (g *generator) row(t *Table) object {

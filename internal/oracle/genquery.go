@@ -56,10 +56,49 @@ func (a *author) rule(t *Table, earlier []*Table) any {
 	return a.cond(t, 2)
 }
 
+// addQuery keeps its size while it looks for a query that has rows, or the simplest ones would win.
 func (g *generator) addQuery() {
-	a := &author{generator: g, drawn: map[string]func() any{}, subqueries: pick(g, 0, 1, 2, 3, 4, 6)}
-	g.c.Queries = append(g.c.Queries, a.query(pick(g, g.c.Tables...), nil, 3, true))
-	g.params = append(g.params, a.drawn)
+	subqueries := pick(g, 0, 1, 2, 2, 3, 4, 6)
+	for tries := pick(g, 1, 4, 12, 12); ; tries-- {
+		var indexes []int
+		for _, t := range g.c.Tables {
+			indexes = append(indexes, len(t.Indexes))
+		}
+		a := &author{generator: g, drawn: map[string]func() any{}, subqueries: subqueries}
+		q := a.query(pick(g, g.c.Tables...), nil, 3, true)
+		if tries == 1 || a.subqueries <= subqueries/2 && g.finds(q, drawParams(a.drawn), pick(g, g.c.Users...)) {
+			g.c.Queries, g.params = append(g.c.Queries, q), append(g.params, a.drawn)
+			return
+		}
+		for i, t := range g.c.Tables {
+			t.Indexes = t.Indexes[:indexes[i]]
+		}
+	}
+}
+
+// selective draws a condition that a plan can start from, as in "assigned to me, or watched by me", and its indexes.
+func (a *author) selective(t *Table, depth int) any {
+	switch n := a.IntN(100); {
+	case n < 30 && depth > 0:
+		return object{"or": []any{a.selective(t, depth-1), a.selective(t, depth-1)}}
+	case n < 75 && depth > 0 && a.subqueries > 0:
+		a.subqueries--
+		child := pick(a.generator, a.c.Tables...)
+		on, where := a.on(child, t), a.selective(child, depth-1)
+		for _, name := range names(on) {
+			a.addIndex(t, []string{on[name].(string)}, nil)
+		}
+		if a.chance(30) {
+			where = object{"and": []any{where, a.cond(child, depth-1)}}
+		}
+		return object{"exists": object{"from": child.Name, "on": on, "where": where}}
+	}
+	c := pick(a.generator, a.orderedColumns(t)...)
+	a.addIndex(t, []string{c.Name}, nil)
+	if a.chance(25) {
+		return []any{c.Name, "in", a.vary(func() any { return a.listOf(c.palette()) })}
+	}
+	return []any{c.Name, "=", a.operand(&c)}
 }
 
 // query draws a root, a related query, or with shown false the subquery of an exists.
@@ -78,6 +117,9 @@ func (a *author) query(t, parent *Table, depth int, shown bool) object {
 	}
 	for range pick(a.generator, 0, 0, 1, 1, 1, 2) {
 		terms = append(terms, a.cond(t, depth))
+	}
+	if parent == nil && a.chance(25) {
+		terms = append(terms, a.selective(t, depth))
 	}
 	if len(terms) == 1 {
 		q["where"] = terms[0]

@@ -32,6 +32,9 @@ type Opening struct {
 	parcel   *parcel
 }
 
+// Plan returns the plan of the view that is being opened.
+func (o *Opening) Plan() *query.Plan { return o.form.Plan }
+
 // parcel carries an opened view's rows and routes to the Set's goroutine.
 type parcel struct {
 	rows   []draftRow // of the live entries, in turn

@@ -1,0 +1,196 @@
+package oracle
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// history is every version of a case's database, and what the reference has said of them.
+type history struct {
+	*model
+	versions []*version
+	born     map[*record]uint64
+	known    map[questionKey]*expectation
+	asked    []*expectation // those that a client's answer was compared with
+	counts   Counts
+}
+
+type version struct {
+	commits int // that led to it
+	number  uint64
+	db      database
+	changes []change
+	ledger  map[string]protocol.Ledger
+}
+
+// opening is a query with its params.
+type opening struct {
+	query, params object
+	text          string
+}
+
+func newOpening(query, params object) *opening {
+	return &opening{query, params, string(encode(query)) + " with " + string(encode(params))}
+}
+
+// identity is a token's claims.
+type identity struct {
+	claims object
+	text   string
+}
+
+type questionKey struct {
+	commits         int
+	opening, claims string
+}
+
+type expectation struct {
+	question
+	answer string
+	needs  []*record
+	asked  bool
+}
+
+func newHistory(c *Case) *history {
+	return &history{
+		model: newModel(c), versions: []*version{{number: 1, ledger: map[string]protocol.Ledger{}}},
+		born: map[*record]uint64{}, known: map[questionKey]*expectation{}, counts: Counts{},
+	}
+}
+
+func (h *history) latest() *version { return h.versions[len(h.versions)-1] }
+
+func (h *history) add(ops []Op) *version {
+	last := h.latest()
+	v := &version{commits: last.commits + 1, number: last.number + 10, ledger: maps.Clone(last.ledger)}
+	v.db, v.changes = h.apply(last.db, ops)
+	for _, c := range v.changes {
+		h.born[c.new] = v.number
+	}
+	h.versions = append(h.versions, v)
+	h.counts["commits"]++
+	return v
+}
+
+func (h *history) at(number uint64) *version {
+	i := slices.IndexFunc(h.versions, func(v *version) bool { return v.number == number })
+	if i < 0 {
+		fail("version", "%d is no commit", number)
+	}
+	return h.versions[i]
+}
+
+func (h *history) expect(v *version, o *opening, who identity) *expectation {
+	key := questionKey{v.commits, o.text, who.text}
+	if h.known[key] == nil {
+		b := binding{o.params, who.claims}
+		r := newReference(h.Case, v.db, b)
+		h.known[key] = &expectation{
+			question: question{v.commits, o.query, b}, answer: r.answer(o.query, nil), needs: r.needs(o.query, nil),
+		}
+	}
+	return h.known[key]
+}
+
+// needed returns the rows that a replica with these complete queries must hold, by label.
+func (h *history) needed(v *version, openings []*opening, who identity) map[string]*record {
+	rows := map[string]*record{}
+	for _, o := range openings {
+		for _, r := range h.expect(v, o, who).needs {
+			rows[r.label] = r
+		}
+	}
+	return rows
+}
+
+func (h *history) labelOf(r replica.Row) string { return label(h.engine.Table(r.Table()), r.Bytes()) }
+
+// checkAnswer compares a client's answer with the reference's, which Verify will compare with Postgres's.
+func (h *history) checkAnswer(v *version, o *opening, who identity, rows []replica.Row) {
+	want := h.expect(v, o, who)
+	if got := render(rows, h.labelOf); got != want.answer {
+		fail("answer", "at version %d, %s for %s\n got %s\nwant %s", v.number, o.text, who.text, got, want.answer)
+	}
+	if h.counts["answers"]++; want.asked {
+		return
+	}
+	want.asked, h.asked = true, append(h.asked, want)
+	if h.counts["distinct answers"]++; want.answer != "" {
+		h.counts["distinct answers with rows"]++
+	}
+	if slices.ContainsFunc(want.needs, func(r *record) bool { return !strings.Contains(want.answer, r.label) }) {
+		h.counts["distinct answers with evidence"]++
+	}
+}
+
+// render writes a client's rows as reference.answer does.
+func render(rows []replica.Row, label func(replica.Row) string) string {
+	texts := make([]string, len(rows))
+	for i, r := range rows {
+		texts[i] = label(r)
+		for _, name := range r.Relations() {
+			texts[i] += "(" + name + ": " + render(r.Related(name), label) + ")"
+		}
+	}
+	return strings.Join(texts, " ")
+}
+
+// Verify runs the same commits in Postgres, and compares its answer with each that a client gave.
+func (r *Report) Verify(ctx context.Context, pg *Postgres) *Failure {
+	h := r.history
+	var commits [][]change
+	for _, v := range h.versions[1:] {
+		commits = append(commits, v.changes)
+	}
+	questions := make([]question, len(h.asked))
+	for i, e := range h.asked {
+		questions[i] = e.question
+	}
+	answers, err := pg.answers(ctx, h.Case, commits, questions)
+	if err != nil {
+		return &Failure{"sql", err.Error()}
+	}
+	for i, e := range h.asked {
+		if answers[i] != e.answer {
+			return &Failure{"postgres", pg.selectSQL(h.Case, e.question) + "\n got " + e.answer + "\nwant " + answers[i]}
+		}
+	}
+	r.Counts["answers from Postgres"] += len(answers)
+	return nil
+}
+
+// Dump returns the run's questions for another engine to answer; testdata/corpus/README.md has the form.
+func (r *Report) Dump() []byte {
+	h := r.history
+	schema, _ := h.engine.Public()
+	checks := []object{}
+	for _, e := range h.asked {
+		rows := func(records []*record) (labels []string) {
+			for _, r := range records {
+				labels = append(labels, r.label)
+			}
+			return slices.Compact(slices.Sorted(slices.Values(append(labels, ""))))[1:]
+		}
+		reference := newReference(h.Case, h.versions[e.commits].db, e.binding)
+		var readable []*record
+		for _, t := range h.Tables {
+			readable = append(readable, reference.readable(t.Name)...)
+		}
+		checks = append(checks, object{
+			"query": e.query, "params": e.params, "claims": e.claims, "answer": e.answer,
+			"needed": rows(e.needs), "readable": rows(readable),
+		})
+	}
+	cells := object{}
+	for r := range h.born {
+		if r != nil {
+			cells[r.label] = object{"table": r.table.Name, "cells": []byte(r.cells)}
+		}
+	}
+	return encode(object{"seed": h.Seed, "schema": schema, "rows": cells, "checks": checks})
+}

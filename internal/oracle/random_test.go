@@ -1,0 +1,170 @@
+package oracle
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+)
+
+var (
+	firstSeed     = flag.Uint64("first", 1, "the first seed")
+	seedCount     = flag.Uint64("seeds", 600, "how many seeds to run")
+	postgresEvery = flag.Uint64("postgres-every", 1, "ask Postgres about every Nth seed; for the others the reference is trusted")
+	keepDir       = flag.String("keep", "testdata", "the folder to which a failing case is written, shrunk")
+	dumpFile      = flag.String("dump", "", "a file to which each seed's questions and answers are written, as a line of JSON")
+)
+
+const maxFailures = 3
+
+// judge runs cases on one goroutine.
+type judge struct {
+	t   *testing.T
+	dir string
+	pg  *Postgres
+}
+
+func (j judge) run(c *Case, askPostgres bool) (*Report, *Failure) {
+	report, failure := Run(c, j.dir, nil)
+	if failure == nil && askPostgres {
+		failure = report.Verify(j.t.Context(), j.pg)
+	}
+	return report, failure
+}
+
+// keep shrinks a failing case, and writes it where TestKeptCases will find it.
+func (j judge) keep(c *Case, failure *Failure) {
+	path, askPostgres := filepath.Join(*keepDir, fmt.Sprintf("seed-%d.json", c.Seed)), failure.Kind == "postgres"
+	c = Shrink(c, func(smaller *Case) bool {
+		_, again := j.run(smaller, askPostgres)
+		if again != nil && again.Kind == failure.Kind {
+			failure = again
+		}
+		return again == failure
+	})
+	if err := os.WriteFile(path, c.JSON(), 0o644); err != nil {
+		j.t.Error(err)
+	}
+	j.t.Errorf("%v\nkept as %s:\n%s", failure, path, c.JSON())
+}
+
+// TestRandomCases is the long run too:
+//
+//	go test ./internal/oracle -run RandomCases -v -timeout 0 -seeds 100000 -postgres-every 10
+func TestRandomCases(t *testing.T) {
+	url, total := pgtest.Database(t), Counts{}
+	var next, failures atomic.Uint64
+	var mu sync.Mutex
+	var dumps bytes.Buffer
+	var workers sync.WaitGroup
+	for range min(runtime.GOMAXPROCS(0), 16) {
+		j := judge{t, t.TempDir(), openPostgres(t, url)}
+		workers.Go(func() {
+			for n := next.Add(1) - 1; n < *seedCount && failures.Load() < maxFailures; n = next.Add(1) - 1 {
+				c := Generate(*firstSeed + n)
+				report, failure := j.run(c, n%*postgresEvery == 0)
+				if failure != nil {
+					if failures.Add(1) <= maxFailures {
+						j.keep(c, failure)
+					}
+					continue
+				}
+				mu.Lock()
+				total["seeds"]++
+				for name, count := range report.Counts {
+					total[name] += count
+				}
+				if *dumpFile != "" {
+					dumps.Write(append(report.Dump(), '\n'))
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	for _, name := range slices.Sorted(maps.Keys(total)) {
+		t.Logf("%10d %s", total[name], name)
+	}
+	if *dumpFile != "" {
+		if err := os.WriteFile(*dumpFile, dumps.Bytes(), 0o644); err != nil {
+			t.Error(err)
+		}
+	} else if !t.Failed() && *seedCount >= 500 {
+		checkReach(t, total)
+	}
+}
+
+// checkReach fails if the cases have stopped reaching some part of the engine.
+func checkReach(t *testing.T, total Counts) {
+	for _, name := range []string{
+		"answers from Postgres", "distinct answers with rows", "distinct answers with evidence", "views that are gates",
+		"views with a driver", "views with an anchor", "views with several paths", "views with a reverse scan",
+		"pieces", "ticks during an opening", "reopenings", "queries refused", "queries dropped", "frames lost",
+		"resumes from the hello", "resumes from a record", "resumes from need_keys", "resumes on a node that is behind",
+		"writes", "repeated writes", "reloads",
+	} {
+		if total[name] == 0 {
+			t.Errorf("no case had %s", name)
+		}
+	}
+}
+
+// TestKeptCases replays every case that once failed. With -v, it tells what happens in each.
+func TestKeptCases(t *testing.T) {
+	paths, _ := filepath.Glob(filepath.Join(*keepDir, "*.json"))
+	pg := openPostgres(t, pgtest.Database(t))
+	for _, path := range paths {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".json"), func(t *testing.T) {
+			text, err := os.ReadFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			c, err := ParseCase(text)
+			if err != nil {
+				t.Fatal(err)
+			}
+			report, failure := Run(c, t.TempDir(), t.Output())
+			if failure == nil {
+				failure = report.Verify(t.Context(), pg)
+			}
+			if failure != nil {
+				t.Fatal(failure)
+			}
+		})
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(40) {
+		written, err := ParseCase(Generate(seed).JSON())
+		if err != nil {
+			t.Fatal(err)
+		}
+		first, failure := Run(Generate(seed), t.TempDir(), nil)
+		second, again := Run(written, t.TempDir(), nil)
+		if failure != nil || again != nil || first.Digest != second.Digest || !maps.Equal(first.Counts, second.Counts) {
+			t.Fatalf("seed %d ran differently from its file: %v, %v", seed, failure, again)
+		}
+	}
+}
+
+func TestShrinkKeepsOnlyWhatTheFailureNeeds(t *testing.T) {
+	truncates := func(c *Case) bool { return bytes.Contains(c.JSON(), []byte(`"truncate":true`)) }
+	seed := uint64(0)
+	for !truncates(Generate(seed)) {
+		seed++
+	}
+	if c := Shrink(Generate(seed), truncates); len(c.Steps) != 1 || len(c.Steps[0].Ops) != 1 || len(c.Queries) != 0 {
+		t.Fatalf("%s", c.JSON())
+	}
+}

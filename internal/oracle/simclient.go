@@ -1,0 +1,204 @@
+package oracle
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/client/core"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// simClient is a real client core, with its app and its disk.
+type simClient struct {
+	*world
+	*witness
+	number int
+	core   *core.Core
+	node   *simNode // that it dials
+	socket *socket
+	token  string
+	disk   []byte
+
+	open     []uint32
+	closedAt map[uint32]time.Duration
+	writes   []Step // by id, from 1
+	settled  uint64
+}
+
+func (w *world) addClient(number int, claims object) {
+	c := &simClient{world: w, number: number, node: w.nodes[number%len(w.nodes)], token: sign(claims)}
+	w.clients = append(w.clients, c)
+	c.start(core.New(c.config(), c.time()))
+}
+
+func (c *simClient) config() core.Config {
+	return core.Config{Addrs: []string{"any"}, Rand: rand.New(rand.NewPCG(uint64(c.number), uint64(c.now)))}
+}
+
+func (c *simClient) time() time.Time { return time.Unix(1e9, 0).Add(c.now) }
+
+func (c *simClient) start(state *core.Core) {
+	c.core, c.witness, c.closedAt = state, newWitness(c.world.history), map[uint32]time.Duration{}
+	c.core.SetToken(c.time(), c.token)
+	c.act()
+}
+
+// act carries out the core's effects, and checks them.
+func (c *simClient) act() {
+	e := c.core.Take()
+	if e.Save && slices.ContainsFunc(c.Steps, func(s Step) bool { return s.Do == doReload }) {
+		c.disk = c.core.Save()
+	}
+	if e.Hangup != nil {
+		if c.socket.cut = true; !errors.Is(e.Hangup, io.EOF) {
+			fail("hangup", "client %d: %v", c.number, e.Hangup)
+		}
+	}
+	for _, change := range e.Changed {
+		c.results[change.ID] = change.Result
+	}
+	for _, p := range e.Applied {
+		c.checkPatch(p, e.Settled)
+	}
+	for _, m := range e.Send {
+		c.sent(m)
+		c.socket.up = append(c.socket.up, m)
+	}
+	if e.Dial != "" {
+		c.socket = &socket{world: c.world, client: c, node: c.node, number: e.Socket, clientID: clientID(c.number)}
+		c.sockets = append(c.sockets, c.socket)
+		c.core.Connected(c.time(), e.Socket)
+		c.act()
+	}
+}
+
+func (c *simClient) tick() {
+	if c.socket != nil {
+		c.core.Receiving(c.time(), c.socket.number) // in place of beats
+	}
+	c.core.Tick(c.time())
+	c.act()
+}
+
+func (c *simClient) receive(from *socket, f frame) {
+	c.core.Receive(c.time(), from.number, f.bytes, f.binary)
+	c.act()
+}
+
+func (c *simClient) checkPatch(p *protocol.Patch, outcomes []core.Outcome) {
+	summary := fmt.Sprintf("client %d: patch from %d/%d to %d, first %v, claims %v, digest %d, %v, %d puts, %d deletes",
+		c.number, p.FromVersion, p.FromStep, p.Version, p.First, p.Claims, p.Digest, p.Queries, p.PutCount, p.DeleteCount)
+	c.log("%s", summary)
+	fmt.Fprint(c.digest, c.now, summary)
+	for _, state := range p.Queries {
+		closedAt, closed := c.closedAt[state.ID]
+		switch {
+		case state.State == protocol.Dropped && (!closed || c.now < closedAt+grace):
+			fail("grace", "client %d: query %d was dropped early", c.number, state.ID)
+		case state.State == protocol.Refused && (state.Code != protocol.OverBudget || c.Knobs.Rows+c.Knobs.TickWork == 0):
+			fail("refused: "+string(state.Code), "%s: %s", c.openings[state.ID].text, state.Message)
+		}
+	}
+	v := c.at(p.Version)
+	for _, outcome := range outcomes {
+		if c.settled++; outcome.ID != c.settled || (outcome.Err != nil) != (c.writes[outcome.ID-1].Do == doReject) {
+			fail("write", "client %d: write %d was settled as %+v", c.number, c.settled, outcome)
+		}
+		c.counts["writes"]++
+	}
+	c.applied(p, v)
+	c.checkVersion(v)
+}
+
+func (c *simClient) checkVersion(v *version) {
+	if last := v.ledger[clientID(c.number)].Last; last != c.settled {
+		fail("write", "client %d has %d writes settled at version %d, which has %d", c.number, c.settled, v.number, last)
+	}
+	var held []string
+	for item, cells := range c.core.Confirmed() {
+		held = append(held, label(c.engine.Tables[item.Table], cells))
+	}
+	c.checkRows(v, held)
+	if c.core.Status().Pending == 0 {
+		c.checkAnswers(v, c.open)
+	}
+}
+
+// checkCurrent is for a client with nothing on its way to it.
+func (c *simClient) checkCurrent(v *version) {
+	partial := slices.ContainsFunc(c.open, func(id uint32) bool { return c.results[id].State == core.Partial })
+	if partial || c.core.Status().Pending > 0 || c.who.text != identify(c.token).text {
+		fail("stuck", "client %d still waits for a query, a write or its claims", c.number)
+	}
+	c.checkVersion(v)
+}
+
+func (c *simClient) openQuery(q, params object) {
+	if _, err := query.Parse(c.engine, encode(q)); errors.Is(err, query.ErrShape) {
+		return
+	}
+	id, err := c.core.Open(encode(q), rawValues(params))
+	must(err)
+	c.open, c.openings[id] = append(c.open, id), newOpening(q, params)
+	c.act()
+}
+
+func (c *simClient) closeQuery(n int) {
+	if len(c.open) == 0 {
+		return
+	}
+	n %= len(c.open)
+	c.core.Close(c.open[n])
+	c.closedAt[c.open[n]] = c.now
+	c.open = slices.Delete(c.open, n, n+1)
+	c.act()
+}
+
+func (c *simClient) setClaims(claims object) {
+	c.token = sign(claims)
+	c.core.SetToken(c.time(), c.token)
+	c.act()
+}
+
+// reconnect loses whatever was on its way to the client.
+func (c *simClient) reconnect(to *simNode) {
+	c.node = to
+	c.core.Disconnected(c.time(), c.socket.number, io.EOF)
+	c.act()
+}
+
+func (c *simClient) reload(to *simNode) {
+	state, err := core.New(c.config(), c.time()), error(nil)
+	if c.disk != nil {
+		state, err = core.Restore(c.config(), c.time(), c.disk)
+	}
+	must(err)
+	open, before := c.open, c.witness
+	c.node, c.socket.cut, c.open = to, true, nil
+	c.start(state)
+	c.held = before.held
+	for _, id := range open {
+		c.openQuery(before.openings[id].query, before.openings[id].params)
+	}
+	c.counts["reloads"]++
+}
+
+func (c *simClient) write(step Step) {
+	var ops []protocol.Op
+	for _, op := range step.Ops {
+		if op.Put != nil {
+			ops = append(ops, protocol.Op{Upsert: op.Table, Row: rawValues(op.Put)})
+		} else {
+			ops = append(ops, protocol.Op{Delete: op.Table, Row: rawValues(op.Delete)})
+		}
+	}
+	_, err := c.core.Write(ops)
+	must(err)
+	c.writes = append(c.writes, step)
+	c.act()
+}

@@ -1,0 +1,234 @@
+package oracle
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/base64"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/internal/group"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// socket is the network between a client and a hub, and the least of a gateway that joins them.
+type socket struct {
+	*world
+	client *simClient
+	node   *simNode
+	number uint64 // as the client's core knows it
+
+	up   []protocol.Message
+	down []frame
+	busy bool
+	cut  bool // the client has left it, and the node does not know yet
+
+	hello    *protocol.Hello // until it is joined
+	clientID string
+	claims   query.Values
+	group    *group.Group
+	sent     keys // that the client holds once it has every patch
+	step     uint64
+}
+
+type frame struct {
+	bytes  []byte
+	binary bool
+}
+
+type keys map[replica.Item]bool
+
+func (k keys) set(list protocol.Items, held bool) keys {
+	for table, key := range list.All() {
+		if item := (replica.Item{Table: table, Key: string(key)}); held {
+			k[item] = true
+		} else {
+			delete(k, item)
+		}
+	}
+	return k
+}
+
+func (k keys) items() (list protocol.Items, digest uint32) {
+	for _, item := range slices.SortedFunc(maps.Keys(k), func(a, b replica.Item) int {
+		return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Key, b.Key))
+	}) {
+		list, digest = list.Append(item.Table, []byte(item.Key)), digest+protocol.Hash(item.Table, []byte(item.Key))
+	}
+	return list, digest
+}
+
+// Busy implements group.Socket.
+func (s *socket) Busy() bool { return s.busy }
+
+// Send implements group.Socket.
+func (s *socket) Send(m protocol.Message) {
+	text, err := protocol.Marshal(m)
+	must(err)
+	if _, isBeat := m.(*protocol.Beat); !isBeat {
+		s.down = append(s.down, frame{text, false})
+	}
+}
+
+// SendPatch implements group.Socket.
+func (s *socket) SendPatch(patch []byte) {
+	var p protocol.Patch
+	must(p.Decode(patch))
+	s.down, s.step = append(s.down, frame{bytes.Clone(patch), true}), p.FromStep+1
+	s.sent.set(p.Deletes, false)
+	for table, cells := range p.Puts.All() {
+		s.sent[replica.Item{Table: table, Key: string(s.engine.Tables[table].AppendKey(nil, cells))}] = true
+	}
+}
+
+func (s *socket) deliverDown() bool {
+	if len(s.down) == 0 || s.cut {
+		return false
+	}
+	f := s.down[0]
+	s.down = s.down[1:]
+	s.client.receive(s, f)
+	return true
+}
+
+// end tells the node that the socket has closed.
+func (s *socket) end() {
+	if s.group != nil {
+		s.node.hub.Leave(s.group)
+	}
+	s.counts["frames lost"] += len(s.down)
+	s.sockets = slices.DeleteFunc(s.sockets, func(other *socket) bool { return other == s })
+}
+
+// deliverUp handles the client's next message. Those of a cut socket can still arrive, after a newer socket's.
+func (s *socket) deliverUp() bool {
+	if len(s.up) == 0 || s.cut && s.group == nil {
+		return false
+	}
+	message, hub := s.up[0], s.node.hub
+	s.up = s.up[1:]
+	s.log("node %d reads from client %d: %T %s", s.node.number, s.client.number, message, encode(message))
+	switch m := message.(type) {
+	case *protocol.Hello:
+		s.greet(m)
+	case *protocol.Keys:
+		s.join(keys{}.set(m.Keys, true), "resumes from need_keys")
+	case *protocol.Open:
+		hub.Open(s.group, s.compile(m.Queries))
+	case *protocol.Close:
+		hub.Close(s.now, s.group, m.IDs)
+	case *protocol.Token:
+		s.claims = rawValues(identify(m.Token).claims)
+		hub.Refresh(s.group, s.claims)
+	case *protocol.Write:
+		s.write(m)
+	}
+	return true
+}
+
+func sign(claims object) string {
+	return "." + base64.RawURLEncoding.EncodeToString(encode(claims)) + "."
+}
+
+func identify(token string) (who identity) {
+	text, err := base64.RawURLEncoding.DecodeString(strings.Split(token, ".")[1])
+	must(err)
+	must(decode(text, &who.claims))
+	who.text = string(text)
+	return who
+}
+
+func (s *socket) compile(queries []protocol.Query) (compiled []group.Query) {
+	for _, q := range queries {
+		compiled = append(compiled, group.Compile(s.node.compiler, q, s.claims))
+	}
+	return compiled
+}
+
+func (s *socket) greet(hello *protocol.Hello) {
+	s.hello, s.claims = hello, rawValues(identify(hello.Token).claims)
+	schema, id := s.engine.Public()
+	s.Send(&protocol.Welcome{Client: s.clientID, Epoch: epoch, SchemaID: id, Schema: schema})
+	held, source := hello.Held, "resumes from the hello"
+	if held == nil {
+		s.join(nil, "first loads")
+		return
+	}
+	has := keys{}
+	if !held.All {
+		has, source = has.set(s.records[s.clientID], true), "resumes from a record"
+	}
+	if _, digest := has.set(held.Lost, false).set(held.Gained, true).items(); digest == held.Digest {
+		s.join(has, source)
+	} else {
+		s.Send(&protocol.NeedKeys{})
+	}
+}
+
+// join does not wait for the node to reach the client's version, which leaves that to the hub.
+func (s *socket) join(held keys, source string) {
+	a := group.Arrival{
+		Client: s.clientID, User: string(s.claims["sub"]), Claims: s.claims, Position: s.hello.Position,
+		Settled: s.hello.Settled, Queries: s.compile(s.hello.Queries), Socket: s, Record: s.takeRecord, Loaded: func() {},
+	}
+	if s.sent = (keys{}); held != nil {
+		list, _ := held.items()
+		a.Held, s.sent = group.NewKeySet(list), held
+	}
+	if s.counts[source]++; a.Position.Version > s.node.store.Version() {
+		s.counts["resumes on a node that is behind"]++
+	}
+	var err error
+	s.group, err = s.node.hub.Join(s.now, a)
+	must(err)
+}
+
+func (s *socket) takeRecord(r *group.Record) {
+	if !maps.Equal(keys{}.set(r.Keys, true), s.sent) || r.Position.Step != s.step {
+		fail("record", "the record of client %d is not what it was sent", s.client.number)
+	}
+	s.counts["records"]++
+	if s.noisy() { // otherwise it is lost, and an older one stays
+		s.records[s.clientID] = r.Keys
+	}
+}
+
+// storeRecord stands in for the hub, which writes a record for a live socket only after more churn than a case has.
+func (s *socket) storeRecord() {
+	if s.step > 0 {
+		s.records[s.clientID], _ = s.sent.items()
+		s.Send(&protocol.Stored{Step: s.step})
+	}
+}
+
+// write does what package write does: the operations and the ledger's row change in one commit, at most once.
+func (s *socket) write(m *protocol.Write) {
+	ledger, known := s.latest().ledger[s.clientID]
+	if m.ID <= ledger.Last {
+		s.counts["repeated writes"]++
+		return
+	}
+	if m.ID > ledger.Last+1 {
+		fail("write", "client %d sent write %d after %d", s.client.number, m.ID, ledger.Last)
+	}
+	step := s.client.writes[m.ID-1]
+	ledger.Last, ledger.Rejected = m.ID, slices.DeleteFunc(append([]protocol.Rejection{}, ledger.Rejected...),
+		func(r protocol.Rejection) bool { return r.ID <= m.Settled })
+	if step.Do == doReject {
+		step.Ops = nil
+		ledger.Rejected = append(ledger.Rejected, protocol.Rejection{ID: m.ID, Code: protocol.Forbidden})
+	}
+	op := row.Op{Kind: row.Insert, Table: row.LedgerTable, Row: row.Row{}.Append(row.Cell(s.clientID)).
+		Append(row.AppendInt(nil, int64(m.ID))).Append(row.Cell(encode(ledger.Rejected)))}
+	if known {
+		op.Kind = row.Update
+	}
+	s.commit(step.Ops, &op).ledger[s.clientID] = ledger
+}
+
+func clientID(number int) string { return fmt.Sprint("client-", number) }

@@ -1,0 +1,257 @@
+package oracle
+
+import (
+	"fmt"
+	"hash"
+	"hash/fnv"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	grace = 2 * time.Second
+	epoch = "oracle"
+)
+
+// Failure is a broken promise. Two failures of one Kind are taken for the same bug while a case shrinks.
+type Failure struct {
+	Kind   string
+	Detail string
+}
+
+func (f *Failure) Error() string { return f.Kind + ": " + f.Detail }
+
+// fail unwinds to Run, from however deep in the engine's callbacks.
+func fail(kind, format string, args ...any) { panic(&Failure{kind, fmt.Sprintf(format, args...)}) }
+
+func must(err error) {
+	if err != nil {
+		fail("error", "%v", err)
+	}
+}
+
+// Counts says what runs did, so that a test can tell that they did something.
+type Counts map[string]int
+
+// Report is a run that broke no promise.
+type Report struct {
+	Counts Counts
+	Digest uint64 // of all that the clients were told and when; equal for two runs of one case
+
+	history *history
+}
+
+// world is one run of a case: a database, nodes that follow it, and clients of those.
+type world struct {
+	*history
+	rand    *rand.Rand // of the present step
+	now     time.Duration
+	nodes   []*simNode
+	clients []*simClient
+	sockets []*socket
+	records map[string]protocol.Items // by client id
+	digest  hash.Hash64
+	trace   io.Writer
+}
+
+// Run runs a case, with its nodes' copies under dir. It tells trace, if not nil, what happens.
+func Run(c *Case, dir string, trace io.Writer) (report *Report, failure *Failure) {
+	w := &world{records: map[string]protocol.Items{}, digest: fnv.New64a(), trace: trace}
+	defer func() {
+		switch p := recover().(type) {
+		case nil:
+		case *Failure:
+			failure = p
+		default:
+			failure = &Failure{fmt.Sprint("panic: ", p), string(debug.Stack())}
+		}
+		for _, n := range w.nodes {
+			n.close(failure == nil)
+		}
+	}()
+	w.history, w.rand = newHistory(c), rand.New(rand.NewPCG(0, 0))
+	for i := range 1 + c.Knobs.Nodes {
+		w.addNode(i, dir)
+	}
+	for i, claims := range c.Users {
+		w.addClient(i, claims)
+	}
+	for _, step := range c.Steps {
+		w.rand = rand.New(rand.NewPCG(uint64(step.Noise), 0))
+		w.log("step %s", encode(step))
+		if w.do(step); step.Noise == 0 {
+			w.calm()
+		} else {
+			w.stir()
+		}
+	}
+	w.calm()
+	w.finish()
+	return &Report{Counts: w.counts, Digest: w.digest.Sum64(), history: w.history}, nil
+}
+
+func (w *world) log(format string, args ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%8v  %s\n", w.now, fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) do(step Step) {
+	c := w.clients[step.Client%len(w.clients)]
+	switch step.Do {
+	case doCommit:
+		w.commit(step.Ops, nil)
+	case doWait:
+		w.pass(time.Duration(step.N) * time.Millisecond)
+	case doOpen:
+		c.openQuery(w.Queries[step.N%len(w.Queries)], step.Values)
+	case doClose:
+		c.closeQuery(step.N)
+	case doClaims:
+		c.setClaims(step.Values)
+	case doReconnect:
+		c.reconnect(w.nodes[step.N%len(w.nodes)])
+	case doReload:
+		c.reload(w.nodes[step.N%len(w.nodes)])
+	case doWrite, doReject:
+		c.write(step)
+	}
+}
+
+// commit adds a version, and queues it for every node, each of which may get it in other pieces.
+func (w *world) commit(ops []Op, ledger *row.Op) *version {
+	v := w.add(ops)
+	for _, n := range w.nodes {
+		piece := row.Transaction{Version: v.number}
+		split, toast := w.noisy() && w.rand.IntN(3) == 0, w.noisy()
+		for _, change := range v.changes {
+			if piece.Ops = append(piece.Ops, w.engineOp(change, toast)); split && w.rand.IntN(2) == 0 {
+				piece.More = true
+				n.log, piece = append(n.log, piece), row.Transaction{Version: v.number}
+				w.counts["pieces"]++
+			}
+		}
+		if ledger != nil {
+			piece.Ops = append(piece.Ops, *ledger)
+		}
+		n.log = append(n.log, piece)
+	}
+	return v
+}
+
+func (w *world) noisy() bool { return w.rand.IntN(2) == 0 }
+
+func (w *world) pass(d time.Duration) {
+	w.now += d
+	for _, n := range w.nodes {
+		n.flush()
+	}
+	for _, c := range w.clients {
+		c.tick()
+	}
+}
+
+// stir does some of the work that is waiting, in any order, and some harm.
+func (w *world) stir() {
+	for range w.rand.IntN(1 << w.rand.IntN(9)) {
+		n := w.nodes[w.rand.IntN(len(w.nodes))]
+		switch draw := w.rand.IntN(100); {
+		case draw < 12:
+			if !w.Knobs.Lag || n.number != w.Knobs.Nodes || w.rand.IntN(8) == 0 {
+				n.tick(1 + w.rand.IntN(3))
+			}
+		case draw < 24:
+			n.beginOpening()
+		case draw < 34:
+			n.finishOpenings(1 + w.rand.IntN(3))
+		case draw < 46:
+			w.pass(time.Duration(w.rand.IntN(60)) * time.Millisecond)
+		case len(w.sockets) > 0:
+			w.stirSocket(w.sockets[w.rand.IntN(len(w.sockets))])
+		}
+		if w.noisy() {
+			n.flush()
+		}
+	}
+}
+
+func (w *world) stirSocket(s *socket) {
+	switch draw := w.rand.IntN(100); {
+	case draw < 42:
+		s.deliverUp()
+	case draw < 86:
+		s.deliverDown()
+	case draw < 92:
+		s.busy = !s.busy
+	case draw < 97:
+		s.storeRecord()
+	case draw < 98:
+		delete(w.records, s.clientID)
+	case s.cut:
+		s.end()
+	default:
+		s.client.reconnect(w.nodes[w.rand.IntN(len(w.nodes))])
+	}
+}
+
+// calm finishes all work. Then every client must be current, though it may have had no patch to say so.
+func (w *world) calm() {
+	const step, stillSteps, patience = 30 * time.Millisecond, 3, 1000
+	for still, steps := 0, 0; still < stillSteps; steps++ {
+		if steps == patience {
+			fail("stuck", "the clients never became current")
+		}
+		if still++; w.work() || slices.ContainsFunc(w.clients, func(c *simClient) bool { return !c.core.Status().Live }) {
+			still = 0
+		}
+		w.pass(step)
+	}
+	w.work()
+	for _, c := range w.clients {
+		c.checkCurrent(w.latest())
+	}
+}
+
+func (w *world) work() (worked bool) {
+	for _, s := range slices.Clone(w.sockets) {
+		for s.busy = false; s.deliverUp() || s.deliverDown(); {
+			worked = true
+		}
+		if s.cut {
+			s.end()
+		}
+	}
+	for _, n := range w.nodes {
+		for n.tick(1) || n.beginOpening() || n.finishOpenings(1) {
+			worked = true
+		}
+		n.flush()
+	}
+	return worked
+}
+
+// finish checks that nothing outlives the queries that needed it.
+func (w *world) finish() {
+	for _, c := range w.clients {
+		for len(c.open) > 0 {
+			c.closeQuery(0)
+		}
+	}
+	w.calm()
+	w.pass(grace)
+	w.calm()
+	for _, c := range w.clients {
+		if len(c.synced) > 0 {
+			fail("leak", "client %d still has queries after their grace period", c.number)
+		}
+	}
+	for _, n := range w.nodes {
+		n.checkEmpty()
+	}
+}
