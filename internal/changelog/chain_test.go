@@ -64,7 +64,7 @@ func wantSame(t *testing.T, got, want []row.Transaction) {
 	t.Helper()
 	for i := range min(len(got), len(want)) {
 		if !reflect.DeepEqual(got[i], want[i]) {
-			t.Fatalf("transaction %d has version %d, or differs otherwise; want version %d", i, got[i].Version, want[i].Version)
+			t.Fatalf("transaction %d differs: version %d, want %d", i, got[i].Version, want[i].Version)
 		}
 	}
 	if len(got) != len(want) {

@@ -12,11 +12,12 @@ import (
 )
 
 const (
-	// maxLive bounds the live batches that wait for a reader. Further ones are dropped, and fetched when their turn comes.
+	// maxLive bounds the live batches that wait for a reader. Further ones are dropped, and fetched later.
 	maxLive = 512
 
 	silence       = 1500 * time.Millisecond // after which a reader asks whether it has missed something
 	fillPause     = 50 * time.Millisecond   // between fruitless attempts to fill a gap
+	maxFill       = 20 * time.Millisecond   // of reading the stream, before a look at the live batches
 	recentTimeout = time.Second
 	gapPatience   = 3 * time.Second // a tailer may be about to restore what the stream lost
 	epochPause    = time.Second
@@ -126,7 +127,7 @@ func (r *Reader) receive(message *nats.Msg) {
 	}
 }
 
-// fill makes one request for what follows, so that it never keeps a live batch waiting for long.
+// fill fetches a little of what follows, so that it never keeps a live batch waiting for long.
 func (r *Reader) fill(ctx context.Context) error {
 	var progress bool
 	var err error
@@ -139,6 +140,9 @@ func (r *Reader) fill(ctx context.Context) error {
 	now := time.Now()
 	switch {
 	case progress:
+		if err != nil {
+			r.cursor = 0
+		}
 		return nil
 	case errors.Is(err, ErrGap) && r.gapAt.IsZero():
 		r.gapAt = now
@@ -176,20 +180,25 @@ func (r *Reader) fillFromStream(ctx context.Context) (progress bool, err error) 
 			return false, err
 		}
 	}
-	for {
+	// Were each small message a tick of its own, a node would gain on the tailer slowly or never.
+	for began := time.Now(); !progress || !r.chain.full() && time.Since(began) < maxFill; {
 		m, err := r.log.from(ctx, r.epoch, r.cursor)
 		if err != nil {
-			return false, err
+			return progress, err
 		}
 		if m.sequence == 0 { // the tailer has the rest
-			r.cursor = 0
+			if r.cursor = 0; progress {
+				return true, nil
+			}
 			return r.fillFromTailer(ctx)
 		}
 		r.cursor = m.sequence + 1
-		if progress, err = r.join(m.data); progress || err != nil {
+		more, err := r.join(m.data)
+		if progress = progress || more; err != nil {
 			return progress, err
 		}
 	}
+	return true, nil
 }
 
 // join offers every batch of a fetched message. It returns ErrGap if they are damaged, or leave something out.

@@ -63,8 +63,8 @@ func startScript(t *testing.T, l *Log, epoch string, start uint64, gap time.Dura
 		}
 	}
 	running.Go(func() {
-		err := l.publish(ctx, run{database: "db", epoch: epoch, start: start, next: next, confirm: s.confirmed.Store}, gap)
-		if ctx.Err() == nil {
+		r := run{database: "db", epoch: epoch, start: start, next: next, confirm: s.confirmed.Store}
+		if err := l.publish(ctx, r, gap); ctx.Err() == nil {
 			t.Errorf("the run ended: %v", err)
 		}
 	})

@@ -10,11 +10,14 @@ import (
 	"log/slog"
 	"net"
 	"net/url"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/nats-io/nats-server/v2/server"
+	"golang.org/x/sys/unix"
 )
 
 // syncInterval is how long our own servers may hold a stored batch without syncing it to disk.
@@ -36,7 +39,10 @@ type ServerConfig struct {
 }
 
 // Server is a running JetStream server.
-type Server struct{ nats *server.Server }
+type Server struct {
+	nats *server.Server
+	lock *os.File
+}
 
 // StartServer returns when the server accepts connections. A cluster may still be electing its leader.
 func StartServer(config ServerConfig) (*Server, error) {
@@ -44,11 +50,40 @@ func StartServer(config ServerConfig) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("log server: %w", err)
 	}
-	s, err := server.NewServer(options)
+	lock, err := lockFolder(config.Dir)
 	if err != nil {
 		return nil, fmt.Errorf("log server: %w", err)
 	}
-	logger := &serverLogger{to: cmp.Or(config.Logger, slog.Default()), fatal: make(chan error, 1)}
+	s, err := launch(options, cmp.Or(config.Logger, slog.Default()))
+	if err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("log server: %w", err)
+	}
+	return &Server{s, lock}, nil
+}
+
+// lockFolder does what NATS does not: it keeps a second server out.
+func lockFolder(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := os.OpenFile(filepath.Join(dir, "log.lock"), os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("%s is in use by another process (%w): give each its own --data", dir, err)
+	}
+	return lock, nil
+}
+
+func launch(options *server.Options, to *slog.Logger) (*server.Server, error) {
+	s, err := server.NewServer(options)
+	if err != nil {
+		return nil, err
+	}
+	logger := &serverLogger{to: to, fatal: make(chan error, 1)}
 	s.SetLogger(logger, false, false)
 	s.Start()
 	for deadline := time.Now().Add(time.Minute); err == nil; {
@@ -57,7 +92,7 @@ func StartServer(config ServerConfig) (*Server, error) {
 		case err = <-logger.fatal:
 		default:
 			if ready {
-				return &Server{s}, nil
+				return s, nil
 			}
 			if time.Now().After(deadline) {
 				err = errors.New("not ready after a minute")
@@ -65,7 +100,7 @@ func StartServer(config ServerConfig) (*Server, error) {
 		}
 	}
 	s.Shutdown()
-	return nil, fmt.Errorf("log server: %w", err)
+	return nil, err
 }
 
 // URL returns the address at which other processes connect.
@@ -75,6 +110,7 @@ func (s *Server) URL() string { return s.nats.ClientURL() }
 func (s *Server) Close() {
 	s.nats.Shutdown()
 	s.nats.WaitForShutdown()
+	s.lock.Close()
 }
 
 func (c ServerConfig) options() (*server.Options, error) {

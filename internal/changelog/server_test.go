@@ -35,6 +35,18 @@ func TestServerReportsATakenPort(t *testing.T) {
 	}
 }
 
+func TestServerLocksItsFolder(t *testing.T) {
+	config := ServerConfig{Dir: t.TempDir(), Logger: quiet}
+	first, err := StartServer(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer first.Close()
+	if _, err := StartServer(config); err == nil || !strings.Contains(err.Error(), "another process") {
+		t.Fatal(err)
+	}
+}
+
 func TestTLS(t *testing.T) {
 	issuer := httptest.NewTLSServer(nil) // for its certificate
 	defer issuer.Close()

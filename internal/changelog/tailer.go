@@ -20,8 +20,14 @@ const (
 	standbySilence = 500 * time.Millisecond
 	// A tailer that cannot reach the log for this long gives the slot to one that can.
 	cutOffPatience = 2 * time.Second
-	warnEvery      = 10 * time.Second
+	// Postgres takes the slot from a dead or frozen holder well within this.
+	elsewherePatience = 10 * time.Second
+	warnEvery         = 10 * time.Second
 )
+
+// ErrTailerElsewhere means that the slot's holder publishes nothing in this log.
+var ErrTailerElsewhere = errors.New("another process holds this database's slot and publishes nothing in our log: " +
+	"stop it, or give it and this one the same --log")
 
 var errCutOff = errors.New("the log is out of reach")
 
@@ -35,12 +41,14 @@ type TailerConfig struct {
 
 type tailer struct {
 	TailerConfig
-	options upstream.TailOptions // with the latest commit known to have been published
-	worked  bool                 // so Postgres was once set up properly
+	options  upstream.TailOptions // with the latest commit known to have been published
+	busyFrom time.Time            // since when the slot has been taken, and the log silent
+	worked   bool                 // so Postgres was once set up properly
+	held     bool                 // the slot, at some time
 }
 
 // RunTailer stands by for the slot, and publishes its commits whenever it holds it, until the context ends. It returns
-// an error only if the log is another database's, or if Postgres is set up wrongly from the start.
+// an error only if the log is not this database's, or if Postgres is set up wrongly from the start.
 func RunTailer(ctx context.Context, config TailerConfig) error {
 	config.BatchGap = cmp.Or(config.BatchGap, defaultBatchGap)
 	t := &tailer{TailerConfig: config, options: upstream.TailOptions{SpoolDir: config.SpoolDir}}
@@ -55,9 +63,11 @@ func RunTailer(ctx context.Context, config TailerConfig) error {
 		if err == nil {
 			err = t.hold(ctx)
 		}
-		switch {
+		switch err = t.judgeBusy(err); {
 		case ctx.Err() != nil:
 			return nil
+		case errors.Is(err, ErrTailerElsewhere) && !t.Log.Shared() && !t.held:
+			return err
 		case errors.Is(err, ErrWrongLog), errors.Is(err, upstream.ErrSetup) && !t.worked:
 			return err
 		case errors.Is(err, upstream.ErrSlotBusy):
@@ -70,6 +80,19 @@ func RunTailer(ctx context.Context, config TailerConfig) error {
 		}
 		t.standBy(ctx)
 	}
+}
+
+// judgeBusy tells a holder that works for some other log from one that is starting or has just died.
+func (t *tailer) judgeBusy(err error) error {
+	switch {
+	case !errors.Is(err, upstream.ErrSlotBusy):
+		t.busyFrom = time.Time{}
+	case t.busyFrom.IsZero():
+		t.busyFrom = time.Now()
+	case time.Since(t.busyFrom) > elsewherePatience:
+		return ErrTailerElsewhere
+	}
+	return err
 }
 
 // checkLog keeps a tailer from publishing in another database's log, and learns how far that has come.
@@ -107,6 +130,7 @@ func (t *tailer) standBy(ctx context.Context) {
 		case message := <-live:
 			if b, _, err := parseBatch(message.Data); err == nil {
 				t.saw(b.epoch, b.last)
+				t.busyFrom = time.Time{}
 			}
 		case <-timer.C:
 			return
@@ -130,7 +154,7 @@ func (t *tailer) hold(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	t.worked = true
+	t.worked, t.held = true, true
 	r := run{database: identity.Database, epoch: tail.Epoch().ID, start: tail.Start(), confirm: tail.Confirm}
 	r.next = func(ctx context.Context) (row.Transaction, error) {
 		next, err := tail.Next(ctx)

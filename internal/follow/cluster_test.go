@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/nats-io/nats.go/jetstream"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
 )
 
 const (
@@ -41,7 +43,7 @@ func (w *world) stream(version uint64) (info *jetstream.StreamInfo) {
 
 func (w *world) leader() *process {
 	name := w.stream(0).Cluster.Leader
-	return w.servers[slices.IndexFunc(w.servers, func(p *process) bool { return p.role.Server.Name == name })]
+	return w.servers[slices.IndexFunc(w.servers, func(p *process) bool { return p.role.Name == name })]
 }
 
 // measure starts the nodes' timings afresh.
@@ -92,7 +94,7 @@ func (w *world) killServers(then func(dir string)) {
 		server.kill()
 	}
 	for _, server := range w.servers {
-		then(server.role.Server.Dir)
+		then(server.role.Dir)
 	}
 }
 
@@ -168,7 +170,8 @@ func TestTailerFailsOver(t *testing.T) {
 	first, second := w.tailers[0], w.addTailer()
 	// What the former holder had already sent can still make a tick, so each step waits for the slot to change hands.
 	step := func(fault func()) {
-		const holder = "select coalesce(max(active_pid), 0) from pg_replication_slots where database = current_database()"
+		const holder = `select coalesce(max(active_pid), 0) from pg_replication_slots
+			where database = current_database()`
 		before := w.number(holder)
 		measure(n)
 		fault()
@@ -183,6 +186,33 @@ func TestTailerFailsOver(t *testing.T) {
 	if slots := w.number("select count(*) from pg_replication_slots where database = current_database()"); slots != 1 {
 		t.Errorf("%d slots", slots)
 	}
+}
+
+func TestTailerCutOffFromTheLogGivesUpTheSlot(t *testing.T) {
+	t.Parallel()
+	w := install(t, pgtest.Database(t))
+	w.servers, w.urls = startLogServers(t, 3)
+	startProcess(t, role{Upstream: w.url, Log: "nats://" + w.servers[0].role.Listen})
+	n := w.current()
+	w.addTailer()
+	w.awaitConfirmed(n.state().version)
+	measure(n)
+	w.servers[0].kill()
+	w.wantNoStall(failoverBound, n)
+	n.want(0, 1, 0)
+}
+
+// The source dies with its checkpoint half sent. No other node has one.
+func TestCutCheckpointFallsBackToPostgres(t *testing.T) {
+	w := newWorld(t, 1)
+	w.grow(50_000)
+	source := w.current()
+	source.source.limiter.SetLimit(1000)
+	n := w.node()
+	await(t, "a transfer", func() bool { return source.source.limiter.Tokens() < 0 })
+	source.stop()
+	n.awaitCount(w.grow(1))
+	n.want(0, 1, 0)
 }
 
 func TestMillionRowTransactionCutByATailersDeath(t *testing.T) {

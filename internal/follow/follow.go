@@ -43,7 +43,7 @@ type Config struct {
 	TLS            *tls.Config // for both ends of a transfer; nil for none
 	CheckpointRate int         // bytes a second given to another node, 100 MiB by default
 
-	LeastTick time.Duration // between the starts of two ticks, unless there is a backlog; 5 ms by default
+	LeastTick time.Duration // between the starts of two ticks; 5 ms by default
 
 	Logger *slog.Logger
 }
@@ -67,7 +67,7 @@ type Follower struct {
 	mu        sync.Mutex
 	interrupt context.CancelCauseFunc // ends the run of ticks, if there is one
 
-	version, ticks, postgresCopies, checkpoints, gaps atomic.Int64
+	version, applied, postgresCopies, checkpoints, gaps atomic.Int64
 }
 
 // Open locks the data folder and listens for other nodes.
@@ -81,7 +81,7 @@ func Open(config Config) (*Follower, error) {
 		return nil, err
 	}
 	if config.PeerListen != "" {
-		if f.source, err = startSource(config, f.copy); err != nil {
+		if f.source, err = startSource(config, f.copy, f.ReportDamage); err != nil {
 			f.copy.Close()
 			return nil, err
 		}
@@ -112,8 +112,9 @@ func (f *Follower) ReportDamage(err error) {
 // Stats returns counters for the operator.
 func (f *Follower) Stats() map[string]int64 {
 	return map[string]int64{
-		"copy_version": f.version.Load(), "copy_ticks": f.ticks.Load(), "behind_ms": f.Behind().Milliseconds(),
-		"postgres_copies": f.postgresCopies.Load(), "checkpoints_taken": f.checkpoints.Load(), "log_gaps": f.gaps.Load(),
+		"copy_version": f.version.Load(), "copy_ticks": f.applied.Load(), "behind_ms": f.Behind().Milliseconds(),
+		"log_gaps":        f.gaps.Load(),
+		"postgres_copies": f.postgresCopies.Load(), "checkpoints_taken": f.checkpoints.Load(),
 	}
 }
 

@@ -113,6 +113,62 @@ func TestWrongFolderDatabaseOrLogIsRefused(t *testing.T) {
 	n.want(0, 0, 0)
 }
 
+func ruin(t *testing.T, dir string) {
+	must(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		return os.WriteFile(path, []byte("rubbish"), 0o600)
+	}))
+}
+
+func TestAloneOutlivesARuinedLog(t *testing.T) {
+	t.Parallel()
+	w, dir := install(t, pgtest.Database(t)), t.TempDir()
+	n, stop := w.alone(dir)
+	w.awaitConfirmed(n.awaitCount(1).version)
+	stop()
+	ruin(t, dir+"/log")
+	n, _ = w.alone(dir)
+	w.awaitConfirmed(n.awaitCount(w.grow(1)).version)
+	n.want(0, 0, 0)
+}
+
+func TestPrivateLogIsRefusedBesideAnotherTailer(t *testing.T) {
+	w := newWorld(t, 1)
+	w.current()
+	server, err := changelog.StartServer(changelog.ServerConfig{Dir: t.TempDir(), Logger: testLogger(t)})
+	must(t, err)
+	defer server.Close()
+	log, err := changelog.Connect(changelog.Config{Server: server, Logger: testLogger(t)})
+	must(t, err)
+	defer log.Close()
+	err = changelog.RunTailer(t.Context(), changelog.TailerConfig{Log: log, Upstream: database(w.url)})
+	if !errors.Is(err, changelog.ErrTailerElsewhere) {
+		t.Fatal(err)
+	}
+}
+
+// Postgres says nothing when a slot has been moved past commits that nobody has read.
+func TestSlotMovedByAnotherHandIsAGap(t *testing.T) {
+	w := newWorld(t, 1)
+	nodes := []*node{w.current(), w.current()}
+	w.tailers[0].kill()
+	const slot = " from pg_replication_slots where database = current_database() and not active"
+	await(t, "the slot to be free", func() bool { return w.number("select count(*)"+slot) > 0 })
+	skipped := w.grow(10)
+	w.number("select count(pg_replication_slot_advance(slot_name, pg_current_wal_lsn()))" + slot)
+	w.addTailer()
+	for _, n := range nodes {
+		if s := n.awaitCount(skipped); len(s.ends) != 1 || !errors.Is(s.ends[0], changelog.ErrGap) {
+			t.Errorf("ended for %v", s.ends)
+		}
+	}
+	if copies := nodes[0].postgresCopies.Load() + nodes[1].postgresCopies.Load(); copies != 2 {
+		t.Errorf("%d copies from Postgres, with the first", copies)
+	}
+}
+
 func TestDamagedCopyIsReplacedByACheckpoint(t *testing.T) {
 	w := newWorld(t, 1)
 	w.write(5 * time.Millisecond)
@@ -123,12 +179,7 @@ func TestDamagedCopyIsReplacedByACheckpoint(t *testing.T) {
 	n.want(1, 0, 2)
 
 	n.stop()
-	must(t, filepath.WalkDir(n.dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		return os.WriteFile(path, []byte("rubbish"), 0o600)
-	}))
+	ruin(t, n.dir)
 	n = w.restart(n)
 	n.awaitCount(w.grow(1))
 	n.want(0, 0, 1)

@@ -8,13 +8,19 @@ import (
 	"time"
 )
 
-var commitGap = flag.Duration("commit-gap", time.Millisecond, "between the commits of BenchmarkDelivery")
+var (
+	commitGap = flag.Duration("commit-gap", time.Millisecond, "between the commits of BenchmarkDelivery")
+	nodeCount = flag.Int("nodes", 5, "in BenchmarkDelivery")
+)
 
-// BenchmarkDelivery times commit to tick on five nodes and three log servers: for 15 s in peace, and for 15 s from
+// BenchmarkDelivery times commit to tick with three log servers: for 15 s in peace, and for 15 s from
 // when the stream's leader is killed. Run it with -benchtime 1x.
 func BenchmarkDelivery(b *testing.B) {
 	w := startWorld(b, 3)
-	nodes := []*node{w.current(), w.current(), w.current(), w.current(), w.current()}
+	var nodes []*node
+	for range *nodeCount {
+		nodes = append(nodes, w.current())
+	}
 	w.write(*commitGap)
 	leader := w.leader()
 	phase := func(name string, fault func()) {
@@ -23,8 +29,9 @@ func BenchmarkDelivery(b *testing.B) {
 		time.Sleep(15 * time.Second)
 		var waits []time.Duration
 		var stall time.Duration
+		count := w.grow(1)
 		for _, n := range nodes {
-			s := n.awaitCount(w.grow(1))
+			s := n.awaitCount(count)
 			waits, stall = append(waits, s.waits...), max(stall, s.longestStall)
 		}
 		slices.Sort(waits)

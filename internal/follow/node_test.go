@@ -112,7 +112,8 @@ func (n *node) Tick(tick store.Tick) {
 			n.put(change.New.Row)
 		}
 	}
-	s.largestTick, s.longestStall = max(s.largestTick, len(tick.Changes)), max(s.longestStall, now.Sub(s.lastTick))
+	s.largestTick = max(s.largestTick, len(tick.Changes))
+	s.longestStall = max(s.longestStall, now.Sub(s.lastTick))
 	if s.lastTick, s.inside = now, tick.More; s.inside {
 		s.pieces++
 		return
@@ -144,8 +145,9 @@ func (n *node) awaitCount(count int64) seen {
 // want checks how often the node ended a run of ticks, copied from Postgres and took a checkpoint.
 func (n *node) want(ends int, copies, checkpoints int64) {
 	n.t.Helper()
-	if s := n.state(); len(s.ends) != ends || n.postgresCopies.Load() != copies || n.checkpoints.Load() != checkpoints {
-		n.t.Errorf("ended for %v, and made %d copies and took %d checkpoints; want %d, %d and %d",
+	s := n.state()
+	if len(s.ends) != ends || n.postgresCopies.Load() != copies || n.checkpoints.Load() != checkpoints {
+		n.t.Errorf("ended for %v, made %d copies, took %d checkpoints; want %d, %d and %d",
 			s.ends, n.postgresCopies.Load(), n.checkpoints.Load(), ends, copies, checkpoints)
 	}
 }

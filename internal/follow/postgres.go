@@ -59,7 +59,8 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 	current := &postgresState{origin: store.Origin{Database: identity.Database}, secret: identity.Secret}
 	return current, f.retry(ctx, func(ctx context.Context) (err error) {
 		current.origin.Epoch, err = db.CurrentEpoch(ctx)
-		if err == nil && current.origin.Epoch.ID == ours.Epoch.ID { // Postgres may have been put back to before our copy
+		if err == nil && current.origin.Epoch.ID == ours.Epoch.ID {
+			// Postgres may have been put back to before our copy.
 			err = db.CheckVersion(ctx, ours.Epoch.ID, f.copy.Version())
 		}
 		return err

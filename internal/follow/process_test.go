@@ -22,8 +22,9 @@ import (
 const roleVariable = "LEVADA_TEST_ROLE"
 
 type role struct {
-	Server        *changelog.ServerConfig
-	Upstream, Log string // for a tailer
+	Name, Dir, Listen, RouteListen string // for a log server
+	Routes                         []string
+	Upstream, Log                  string // for a tailer
 }
 
 func TestMain(m *testing.M) {
@@ -41,8 +42,12 @@ func play(text string) error {
 	if err := json.Unmarshal([]byte(text), &r); err != nil {
 		return err
 	}
-	if r.Server != nil {
-		if _, err := changelog.StartServer(*r.Server); err != nil {
+	if r.Listen != "" {
+		_, err := changelog.StartServer(changelog.ServerConfig{
+			Name: r.Name, Dir: r.Dir, Listen: r.Listen, RouteListen: r.RouteListen, Routes: r.Routes,
+			Secret: clusterSecret,
+		})
+		if err != nil {
 			return err
 		}
 		select {}
@@ -101,11 +106,11 @@ func startLogServers(t testing.TB, n int) (servers []*process, urls string) {
 		routes, addresses = append(routes, freeAddress()), append(addresses, freeAddress())
 	}
 	for i := range n {
-		config := changelog.ServerConfig{Dir: t.TempDir(), Listen: addresses[i], Secret: clusterSecret}
+		r := role{Dir: t.TempDir(), Listen: addresses[i]}
 		if n > 1 {
-			config.Name, config.RouteListen, config.Routes = fmt.Sprint("log", i), routes[i], routes
+			r.Name, r.RouteListen, r.Routes = fmt.Sprint("log", i), routes[i], routes
 		}
-		servers = append(servers, startProcess(t, role{Server: &config}))
+		servers = append(servers, startProcess(t, r))
 	}
 	return servers, "nats://" + strings.Join(addresses, ",nats://")
 }

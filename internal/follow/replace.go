@@ -130,7 +130,7 @@ func (r *replacement) fetchAny(ctx context.Context, offers []offer) bool {
 		}
 		if !errors.Is(err, errBusy) && ctx.Err() == nil {
 			r.failures[o.URL]++
-			r.logger.Warn("could not take a checkpoint; check that node's --peer-advertise", "from", o.URL, "error", err)
+			r.logger.Warn("no checkpoint; check that node's --peer-advertise", "from", o.URL, "error", err)
 		}
 	}
 	return false
@@ -149,7 +149,7 @@ func (r *replacement) fetch(ctx context.Context, o offer) error {
 		return errors.New("it does not use TLS")
 	}
 	request.Header.Set("Authorization", credential(r.current.secret, r.config.Secret, o.Nonce))
-	transport := &http.Transport{TLSClientConfig: r.config.TLS.Clone(), DisableKeepAlives: true, DisableCompression: true}
+	transport := &http.Transport{TLSClientConfig: r.config.TLS.Clone(), DisableKeepAlives: true}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -17,6 +18,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -45,6 +47,8 @@ type offer struct {
 // source gives checkpoints to other nodes, while this one has a copy that follows the log.
 type source struct {
 	copy     *store.Store
+	damaged  func(error)
+	inside   atomic.Bool // the copy is in the middle of a transaction
 	logger   *slog.Logger
 	url      string
 	nonce    string
@@ -71,18 +75,20 @@ func credential(secret []byte, clusterSecret, nonce string) string {
 	return "Bearer " + hex.EncodeToString(mac.Sum(nil))
 }
 
-func startSource(config Config, from *store.Store) (*source, error) {
+func startSource(config Config, from *store.Store, damaged func(error)) (*source, error) {
 	listener, err := net.Listen("tcp", config.PeerListen)
 	if err != nil {
 		return nil, fmt.Errorf("--peer-listen: %w", err)
 	}
+	address := cmp.Or(config.PeerAdvertise, reachable(listener.Addr().(*net.TCPAddr), config.Log.Bus()))
 	s := &source{
-		copy: from, logger: config.Logger, nonce: rand.Text(), slots: make(chan struct{}, maxTransfers),
-		url:     "http://" + cmp.Or(config.PeerAdvertise, reachable(listener.Addr().(*net.TCPAddr), config.Log.Bus())),
+		copy: from, damaged: damaged, logger: config.Logger, nonce: rand.Text(),
+		slots:   make(chan struct{}, maxTransfers),
+		url:     "http://" + address,
 		limiter: rate.NewLimiter(rate.Limit(config.CheckpointRate), chunkSize),
 	}
 	if config.TLS != nil {
-		listener, s.url = tls.NewListener(listener, config.TLS), "https"+s.url[len("http"):]
+		listener, s.url = tls.NewListener(listener, config.TLS), "https://"+address
 	}
 	if s.question, err = config.Log.Bus().Subscribe(offersSubject, s.answer); err != nil {
 		listener.Close()
@@ -98,10 +104,10 @@ func startSource(config Config, from *store.Store) (*source, error) {
 
 // reachable puts the address by which this machine reaches the log in place of "every address".
 func reachable(listening *net.TCPAddr, bus *nats.Conn) string {
-	host, _, err := net.SplitHostPort(bus.LocalAddr())
 	if !listening.IP.IsUnspecified() {
 		return listening.String()
 	}
+	host, _, err := net.SplitHostPort(bus.LocalAddr())
 	if err != nil {
 		host, _ = os.Hostname()
 	}
@@ -134,7 +140,8 @@ func (s *source) answer(question *nats.Msg) {
 	have := s.offering != nil && s.offering.epoch == string(question.Data)
 	s.mu.Unlock()
 	if have {
-		text, _ := json.Marshal(offer{s.url, s.nonce, s.copy.Version(), len(s.slots) == cap(s.slots)})
+		busy := s.inside.Load() || len(s.slots) == cap(s.slots)
+		text, _ := json.Marshal(offer{s.url, s.nonce, s.copy.Version(), busy})
 		_ = question.Respond(text) // it will be asked again
 	}
 }
@@ -155,6 +162,9 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	started := time.Now()
 	if err := s.copy.Checkpoint(ctx, &pacedWriter{ctx, w, control, s.limiter}); err != nil {
 		s.logger.Warn("a checkpoint for another node was cut short", "to", r.RemoteAddr, "error", err)
+		if errors.Is(err, store.ErrDamaged) {
+			s.damaged(err)
+		}
 		return
 	}
 	s.logger.Info("gave a checkpoint to another node", "to", r.RemoteAddr, "took", time.Since(started))
@@ -163,7 +173,7 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (s *source) admit(r *http.Request) (*offering, int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.offering == nil {
+	if s.offering == nil || s.inside.Load() {
 		return nil, http.StatusServiceUnavailable
 	}
 	if !hmac.Equal([]byte(r.Header.Get("Authorization")), []byte(s.offering.credential)) {

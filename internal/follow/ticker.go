@@ -58,14 +58,19 @@ func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
 		return store.Tick{}, began, err
 	}
 	tick, err := t.copy.Apply(transactions)
-	t.unsound = err != nil || tick.More
+	t.applied.Add(1)
+	if t.unsound = err != nil || tick.More; t.source != nil {
+		t.source.inside.Store(t.unsound)
+	}
 	return tick, began, err
 }
 
 // catchUp applies the log up to a commit that was made after the call, and returns the copy as it then stands.
 // While that leaves the copy behind, and it is gaining, it goes round again.
 func (t *ticker) catchUp(ctx context.Context) (store.Tick, error) {
-	logged := time.Now()
+	reporting, stop := context.WithCancel(ctx)
+	defer stop()
+	go t.reportProgress(reporting)
 	for before := time.Duration(1<<63 - 1); ; {
 		var target uint64
 		err := t.retry(ctx, func(ctx context.Context) (err error) {
@@ -82,10 +87,7 @@ func (t *ticker) catchUp(ctx context.Context) (store.Tick, error) {
 				return store.Tick{}, err
 			}
 			tick.Snapshot.Release()
-			if t.reached(tick); time.Since(logged) > progressEvery {
-				t.logger.Info("catching up", "behind", t.Behind().Round(time.Second))
-				logged = time.Now()
-			}
+			t.reached(tick)
 		}
 		took := time.Since(began)
 		if took < caughtUp || took > before {
@@ -93,6 +95,16 @@ func (t *ticker) catchUp(ctx context.Context) (store.Tick, error) {
 			return store.Tick{Version: tick.Version, Time: tick.Time, Snapshot: t.copy.Snapshot()}, nil
 		}
 		before = took
+	}
+}
+
+func (t *ticker) reportProgress(ctx context.Context) {
+	for before := t.applied.Load(); sleep(ctx, progressEvery); before = t.applied.Load() {
+		if t.applied.Load() == before {
+			t.logger.Warn("waiting for the log; is a tailer running, and with the same --log?")
+		} else {
+			t.logger.Info("catching up", "behind", t.Behind().Round(time.Second))
+		}
 	}
 }
 
@@ -104,7 +116,6 @@ func (t *ticker) feed(ctx context.Context, sink Sink) error {
 			return err
 		}
 		sink.Tick(tick)
-		t.ticks.Add(1)
 		if t.reached(tick) > suspectAge && began.Sub(t.compared) > compareEvery {
 			t.compared = began
 			go t.present(ctx)
