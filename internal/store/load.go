@@ -1,11 +1,11 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
-	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 
@@ -13,12 +13,10 @@ import (
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/extsort"
+	"github.com/levada-sync/levada/internal/store/run"
 )
 
-const (
-	spillBytes     = 48 << 20 // what one sink, or one table's indexes, may hold unsorted
-	parallelTables = 4
-)
+const parallelTables = 4
 
 // Loader fills an empty store with rows in any order. The folder stays Empty, also after a crash, until Commit.
 type Loader struct {
@@ -30,11 +28,8 @@ type Loader struct {
 
 // Load wipes the store and starts a copy whose rows are all of one version.
 func (s *Store) Load(origin Origin, version uint64) (*Loader, error) {
-	if err := s.Wipe(); err != nil {
+	if err := s.prepare(); err != nil {
 		return nil, err
-	}
-	if err := os.Mkdir(s.dir, 0o700); err != nil {
-		return nil, fmt.Errorf("start a copy: %w", err)
 	}
 	l := &Loader{store: s, origin: origin, version: version}
 	for range origin.Epoch.Schema.Tables {
@@ -65,7 +60,7 @@ func (k *Sink) Add(t *row.Table, r row.Row) error {
 		k.batches[t.ID] = batch
 	}
 	k.key = t.Indexes[0].AppendSortKey(k.key[:0], r)
-	if k.held += batch.Add(k.key, r); k.held < spillBytes {
+	if k.held += batch.Add(k.key, r); k.held < k.loader.store.spillBytes {
 		return nil
 	}
 	err := k.Close()
@@ -100,42 +95,83 @@ func (l *Loader) Abort() {
 // Commit builds every index, and leaves the store Whole; or, if it fails, Empty.
 func (l *Loader) Commit(ctx context.Context) error {
 	defer l.Abort()
-	if err := l.build(ctx); err != nil {
-		return fmt.Errorf("build the copy in %s: %w", l.store.dir, err)
+	runs, err := l.buildAll(ctx)
+	if err == nil {
+		manifest := appendManifest(nil, l.version, runs, 0)
+		closeRuns(runs)
+		err = l.store.adopt(l.origin, manifest)
 	}
-	if err := l.store.adopt(l.origin); err != nil {
-		return err
+	if err != nil {
+		return fmt.Errorf("build the copy in %s: %w", l.store.dir, err)
 	}
 	l.tables = nil
 	return nil
 }
 
-// adopt makes the files in the folder a copy.
-func (s *Store) adopt(origin Origin) error {
-	if err := writeSealed(filepath.Join(s.dir, originFile), origin.encode(), s.durable); err != nil {
-		return fmt.Errorf("finish the copy: %w", err)
-	}
-	if err := s.mount(); err != nil {
-		return err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.origin = origin; s.engine != nil {
-		s.engine.netter.schema = origin.Epoch.Schema // ticks name the caller's own tables
-	}
-	return s.err
-}
-
-// eachTable runs build on the tables that have rows, a few at a time and the largest first.
-func (l *Loader) eachTable(ctx context.Context, build func(context.Context, *row.Table) error) error {
-	tables := slices.DeleteFunc(slices.Clone(l.origin.Epoch.Schema.Tables), func(t *row.Table) bool {
-		return l.tables[t.ID].Size() == 0
-	})
-	slices.SortFunc(tables, func(a, b *row.Table) int { return cmp.Compare(l.tables[b.ID].Size(), l.tables[a.ID].Size()) })
+// buildAll makes a run of each table that has rows, a few at a time and the largest first.
+func (l *Loader) buildAll(ctx context.Context) ([]*runFile, error) {
+	size := func(t *row.Table) int64 { return l.tables[t.ID].Size() }
+	tables := slices.DeleteFunc(slices.Clone(l.origin.Epoch.Schema.Tables), func(t *row.Table) bool { return size(t) == 0 })
+	slices.SortFunc(tables, func(a, b *row.Table) int { return cmp.Compare(size(b), size(a)) })
+	runs := make([]*runFile, len(tables))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(parallelTables, runtime.GOMAXPROCS(0)))
-	for _, t := range tables {
-		group.Go(func() error { return build(ctx, t) })
+	for i, t := range tables {
+		group.Go(func() error {
+			id := newRunID()
+			spec := run.Spec{Path: id.path(l.store.dir), Table: t, Durable: l.store.durable, Floor: l.version, Pace: ctx.Err}
+			r, err := run.Write(spec, func(w *run.Writer) error { return l.build(w, t) })
+			if err == nil {
+				runs[i] = newRunFile(id, r)
+			}
+			return err
+		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		closeRuns(runs)
+		return nil, err
+	}
+	return runs, nil
+}
+
+// build writes a table's rows in order, and sorts the entries of its other indexes, each led by the index's number.
+func (l *Loader) build(w *run.Writer, t *row.Table) error {
+	entries := extsort.New(l.store.dir)
+	defer entries.Close()
+	var batch extsort.Batch
+	var previous, key, ref []byte
+	held := 0
+	err := l.tables[t.ID].Merge(func(primary, cells []byte) error {
+		if bytes.Equal(primary, previous) {
+			return fmt.Errorf("two rows of %s have the same key", t.Name)
+		}
+		at, err := w.AddRow(primary, cells, l.version)
+		previous, ref = append(previous[:0], primary...), binary.AppendUvarint(ref[:0], at)
+		for _, x := range t.Indexes[1:] {
+			key = x.AppendSortKey(binary.BigEndian.AppendUint16(key[:0], uint16(x.Number)), cells)
+			held += batch.Add(key, ref)
+		}
+		if held >= l.store.spillBytes && err == nil {
+			held, err = 0, entries.Spill(&batch)
+		}
+		return err
+	})
+	if err = cmp.Or(err, entries.Spill(&batch)); err != nil {
+		return err
+	}
+	number := uint16(0)
+	err = entries.Merge(func(key, ref []byte) error {
+		if next := binary.BigEndian.Uint16(key); next != number {
+			if err := w.EndIndex(); err != nil {
+				return err
+			}
+			number = next
+		}
+		at, _ := binary.Uvarint(ref)
+		return w.AddEntry(key[2:], at)
+	})
+	if err != nil {
+		return err
+	}
+	return w.EndIndex()
 }

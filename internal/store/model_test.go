@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -60,6 +61,15 @@ func newWorld(seed uint64) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), origin: testOrigin(), rows: model{{}, {}, {}}, version: 10}
 	w.spread = []int{6, 60, 2000}[w.IntN(3)]
 	return w
+}
+
+// tuning draws settings under which a few hundred rows are spilled, flushed and merged many times.
+func (w *world) tuning() tuning {
+	flushBytes := 1 << (8 + w.IntN(11))
+	return tuning{
+		spillBytes: 1 << (14 + w.IntN(8)), flushEvery: time.Hour, flushBytes: flushBytes, recentLimit: flushBytes << w.IntN(8),
+		mergeRatio: int64(w.IntN(5)), smallRun: 1 << w.IntN(14), smallMerge: 1 << (10 + w.IntN(12)),
+	}
 }
 
 func (w *world) table() *row.Table { return w.origin.Epoch.Schema.Tables[1+w.IntN(2)] }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -10,13 +11,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/run"
 )
 
 var (
 	// ErrLocked means that another process has the folder open.
 	ErrLocked = errors.New("the data folder is in use by another process; give each node a folder of its own")
 	// ErrDamaged means that the copy cannot be trusted, and must be loaded or restored anew.
-	ErrDamaged = errors.New("the copy is damaged")
+	ErrDamaged = run.ErrDamaged
 
 	errNoCopy = errors.New("there is no whole copy")
 )
@@ -32,34 +34,38 @@ type State uint8
 const (
 	Empty State = iota
 	Whole
-	Torn // stopped inside a transaction
 	Damaged
 )
 
-func (s State) String() string { return [...]string{"empty", "whole", "torn", "damaged"}[s] }
+func (s State) String() string { return [...]string{"empty", "whole", "damaged"}[s] }
 
 // Store is a folder that holds at most one copy.
 //
-// Load, Restore, Rollback, Wipe, Apply and Close belong to one goroutine; all but Apply need every snapshot to have
-// been released. The other methods are for any goroutine.
+// Load, Restore, Rollback, Wipe, Apply and Close belong to one goroutine. The other methods are for any goroutine.
+// A snapshot stays readable until it is released, whatever happens to the store.
 type Store struct {
-	dir     string
-	lock    *os.File
-	durable bool
+	tuning
+	dir  string
+	lock *os.File
 
 	mu     sync.Mutex
 	origin Origin
-	engine *engine // nil unless the copy is whole
-	err    error
+	engine *engine
+	damage error // why there is no engine
 }
 
 // Open locks a folder, making it if need be. It deletes no copy: one that cannot be used is reported by State.
-func Open(dir string) (*Store, error) { return open(dir, true) }
+func Open(dir string) (*Store, error) { return open(dir, defaultTuning) }
 
-// OpenVolatile is Open for a copy that need not outlive a power cut, as in a test. It never waits for the disk.
-func OpenVolatile(dir string) (*Store, error) { return open(dir, false) }
+// OpenVolatile is Open for a copy that need not outlive a power cut, as in a test. It never waits for the disk,
+// and its readers spoil their rows when they are closed, which shows up whoever keeps one.
+func OpenVolatile(dir string) (*Store, error) {
+	tune := defaultTuning
+	tune.durable, tune.scrub = false, true
+	return open(dir, tune)
+}
 
-func open(dir string, durable bool) (*Store, error) {
+func open(dir string, tune tuning) (*Store, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("make the data folder: %w", err)
 	}
@@ -74,62 +80,69 @@ func open(dir string, durable bool) (*Store, error) {
 		}
 		return nil, fmt.Errorf("lock %s: %w", dir, err)
 	}
-	s := &Store{dir: filepath.Join(dir, "copy"), lock: lock, durable: durable}
-	if err := s.mount(); err != nil {
+	s := &Store{dir: filepath.Join(dir, "copy"), lock: lock, tuning: tune}
+	if err := s.mountSaved(); err != nil {
 		lock.Close()
 		return nil, err
 	}
 	return s, nil
 }
 
-// mount opens what the folder holds. Damage is a state, and not an error.
-func (s *Store) mount() error {
-	var e *engine
+// mountSaved opens what the folder holds.
+func (s *Store) mountSaved() error {
 	origin, err := readOrigin(s.dir)
-	if errors.Is(err, os.ErrNotExist) {
+	switch {
+	case errors.Is(err, os.ErrNotExist):
 		return nil
+	case errors.Is(err, ErrDamaged):
+		s.set(Origin{}, nil, err)
+		return nil
+	case err != nil:
+		return fmt.Errorf("open the copy in %s: %w", s.dir, err)
 	}
-	if err == nil {
-		e, err = openEngine(s.dir, origin.Epoch.Schema, s.durable)
-	}
+	return s.mount(origin)
+}
+
+// mount opens the copy. Damage is a state, and not an error.
+func (s *Store) mount(origin Origin) error {
+	e, err := openEngine(s.dir, origin, s.tuning)
 	if err != nil && !errors.Is(err, ErrDamaged) {
 		return fmt.Errorf("open the copy in %s: %w", s.dir, err)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.origin, s.engine, s.err = origin, e, err
+	s.set(origin, e, err)
 	return nil
 }
 
-func (s *Store) unmount() error {
+// set closes the engine that it replaces, without saving.
+func (s *Store) set(origin Origin, e *engine, damage error) {
 	s.mu.Lock()
-	e := s.engine
-	s.origin, s.engine, s.err = Origin{}, nil, nil
+	was := s.engine
+	s.origin, s.engine, s.damage = origin, e, damage
 	s.mu.Unlock()
-	if e == nil {
-		return nil
+	if was != nil {
+		was.close()
 	}
-	return e.close()
 }
 
 func (s *Store) whole() (*engine, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.err == nil && s.engine == nil {
-		return nil, errNoCopy
+	if s.engine == nil {
+		return nil, cmp.Or(s.damage, errNoCopy)
 	}
-	return s.engine, s.err
+	if err := s.engine.failed(); errors.Is(err, ErrDamaged) {
+		return nil, err
+	}
+	return s.engine, nil
 }
 
-// State says what the folder holds.
+// State says what the folder holds. Any read or tick that meets damage makes it Damaged.
 func (s *Store) State() State {
 	switch _, err := s.whole(); {
 	case err == nil:
 		return Whole
 	case errors.Is(err, errNoCopy):
 		return Empty
-	case errors.Is(err, errTorn):
-		return Torn
 	}
 	return Damaged
 }
@@ -156,56 +169,90 @@ func (s *Store) Version() uint64 {
 	return e.version.Load()
 }
 
-// Snapshot returns the copy as it stands, for the caller to release, or nil if it is not Whole.
+// Snapshot returns the copy as it stands, for the caller to release, or nil if there is none.
 func (s *Store) Snapshot() Snapshot {
-	e, err := s.whole()
-	if err != nil {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.engine == nil {
 		return nil
 	}
-	return e.snapshot()
+	return s.engine.snapshot()
 }
 
 // Apply makes one tick of transactions that follow the copy's version, all or nothing. The tick shares their rows.
-// It does not wait for the disk: after a crash the copy opens at some earlier version.
+// It does not wait for the disk: after a crash the copy opens at an earlier version, which is always a whole one.
+//
+// If the disk refuses to take the copy, every Apply fails until a Rollback or a restart.
 func (s *Store) Apply(transactions []row.Transaction) (Tick, error) {
 	e, err := s.whole()
 	if err != nil {
 		return Tick{}, err
 	}
-	tick, err := e.apply(transactions)
-	if errors.Is(err, ErrDamaged) {
-		s.mu.Lock()
-		s.err = err
-		s.mu.Unlock()
-	}
-	return tick, err
+	return e.apply(transactions)
 }
 
-// Sync returns when the last whole version would outlive a power cut.
+// Sync returns when the present version would outlive a power cut. It may fail inside a transaction.
 func (s *Store) Sync() error {
 	e, err := s.whole()
 	if err != nil {
 		return err
 	}
-	return e.db.Flush()
+	return e.sync()
 }
 
-// Rollback drops the pieces of an unfinished transaction. It may drop more: ask State and Version what is left.
+// Rollback drops the pieces of an unfinished transaction, by opening what was last saved. That is usually the
+// version before the transaction, but may be an earlier one: ask Version.
 func (s *Store) Rollback() error {
-	if err := s.unmount(); err != nil {
-		return err
+	if _, err := s.whole(); err != nil {
+		return nil // there is nothing to go back to, as State says
 	}
-	return s.mount()
+	_ = s.Sync() // the less it saves, the further back we go
+	origin := s.Origin()
+	s.set(origin, nil, nil)
+	return s.mount(origin)
 }
 
 // Wipe leaves the folder Empty.
 func (s *Store) Wipe() error {
-	_ = s.unmount() // what could not be saved is about to go
-	if err := removeOrigin(s.dir); err != nil {
+	s.set(Origin{}, nil, nil)
+	if err := removeOrigin(s.dir, s.durable); err != nil {
 		return fmt.Errorf("wipe the copy: %w", err)
 	}
 	return os.RemoveAll(s.dir)
 }
 
-// Close saves the copy and unlocks the folder.
-func (s *Store) Close() error { return errors.Join(s.unmount(), s.lock.Close()) }
+// prepare makes an empty folder for a new copy.
+func (s *Store) prepare() error {
+	if err := s.Wipe(); err != nil {
+		return err
+	}
+	if err := os.Mkdir(s.dir, 0o700); err != nil {
+		return fmt.Errorf("start a copy: %w", err)
+	}
+	if s.durable {
+		return syncPath(filepath.Dir(s.dir))
+	}
+	return nil
+}
+
+// adopt makes a copy of the runs in the folder.
+func (s *Store) adopt(origin Origin, manifest []byte) error {
+	if err := writeManifest(s.dir, manifest, s.durable); err != nil {
+		return err
+	}
+	if err := writeSealed(filepath.Join(s.dir, originFile), origin.encode(), s.durable); err != nil {
+		return err
+	}
+	return cmp.Or(s.mount(origin), s.Err())
+}
+
+// Close saves the copy, as far as it is whole, and unlocks the folder.
+func (s *Store) Close() (err error) {
+	if s.State() == Whole {
+		if err = s.Sync(); errors.Is(err, errInside) {
+			err = nil
+		}
+	}
+	s.set(Origin{}, nil, nil)
+	return errors.Join(err, s.lock.Close())
+}

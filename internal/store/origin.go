@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/run"
 )
 
 // Origin says whose rows a copy holds.
@@ -52,25 +53,22 @@ func readOrigin(dir string) (Origin, error) {
 	return decodeOrigin(text)
 }
 
-func removeOrigin(dir string) error {
+func removeOrigin(dir string, durable bool) error {
 	err := os.Remove(filepath.Join(dir, originFile))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
-	if err != nil {
+	if err != nil || !durable {
 		return err
 	}
 	return syncPath(dir)
 }
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-func checksum(b []byte) uint32 { return crc32.Update(0, castagnoli, b) }
-
 // writeSealed replaces a file, all or nothing, by content and its checksum.
 func writeSealed(path string, content []byte, durable bool) error {
 	next := path + ".next"
-	if err := os.WriteFile(next, binary.LittleEndian.AppendUint32(content, checksum(content)), 0o600); err != nil {
+	sealed := binary.LittleEndian.AppendUint32(content, run.Checksum(0, content))
+	if err := os.WriteFile(next, sealed, 0o600); err != nil {
 		return err
 	}
 	if !durable {
@@ -90,9 +88,13 @@ func readSealed(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return unseal(content, path)
+}
+
+func unseal(content []byte, name string) ([]byte, error) {
 	end := len(content) - crc32.Size
-	if end < 0 || checksum(content[:end]) != binary.LittleEndian.Uint32(content[end:]) {
-		return nil, damaged("%s fails its checksum", path)
+	if end < 0 || run.Checksum(0, content[:end]) != binary.LittleEndian.Uint32(content[end:]) {
+		return nil, damaged("%s fails its checksum", name)
 	}
 	return content[:end], nil
 }

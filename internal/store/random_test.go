@@ -10,14 +10,14 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-var seeds = flag.Uint64("seeds", 2, "how many random histories to run")
+var seeds = flag.Uint64("seeds", 24, "how many random histories to run")
 
 func TestRandomHistoriesMatchTheModel(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w, dir := newWorld(seed), t.TempDir()
-			s, err := OpenVolatile(dir)
+			s, err := open(dir, w.tuning())
 			must(t, err)
 			w.load(t, s, w.IntN(3)*1500)
 			for range 4 {
@@ -28,7 +28,7 @@ func TestRandomHistoriesMatchTheModel(t *testing.T) {
 					must(t, s.Restore(&checkpoint, func(Origin, uint64) error { return nil }))
 				} else {
 					must(t, s.Close())
-					s, err = OpenVolatile(dir)
+					s, err = open(dir, w.tuning())
 					must(t, err)
 				}
 				w.checkStore(t, s)

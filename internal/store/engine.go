@@ -1,0 +1,264 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/store/recent"
+	"github.com/levada-sync/levada/internal/store/run"
+)
+
+// tuning changes costs, and never answers.
+type tuning struct {
+	durable bool
+	scrub   bool
+
+	spillBytes  int           // what one sink, or one table being built, may hold unsorted
+	flushEvery  time.Duration // bounds the log that a restart must replay
+	flushBytes  int           // of recent rows
+	recentLimit int           // bytes of recent rows at which ticks wait for the disk
+	mergeRatio  int64         // a run is merged with the smaller ones when it is at most so many times their size
+	smallRun    int64         // runs below this size count as this size
+	smallMerge  int64         // merges up to this size never queue behind larger ones
+}
+
+var defaultTuning = tuning{
+	durable: true, spillBytes: 48 << 20,
+	flushEvery: 20 * time.Second, flushBytes: 32 << 20, recentLimit: 128 << 20,
+	mergeRatio: 4, smallRun: 256 << 10, smallMerge: 64 << 20,
+}
+
+var errClosed = errors.New("the copy was closed")
+
+// engine is an open copy. Ticks add recent rows and mark old ones dead; goroutines of its own turn recent rows into
+// runs, and merge runs.
+type engine struct {
+	tuning
+	dir     string
+	origin  Origin
+	schema  *row.Schema
+	version atomic.Uint64 // the last whole one
+	failure atomic.Pointer[error]
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	// mu is held for a whole tick. The background holds it only for moments, and never while it waits for the disk.
+	mu       sync.Mutex
+	changed  sync.Cond // a flush began or ended, or the engine stopped
+	netter   netter
+	key      []byte
+	inside   bool                // a transaction is half applied
+	watching []*snapshot         // those that may still be reading the active arena, oldest first
+	doomed   map[layer]*[]uint64 // layers whose rows are being copied to a new run, and the rows that died meanwhile
+	flush    *flush              // in progress
+	saved    uint64              // the manifest's version
+	retired  []runID             // out of the layout, but still on disk
+
+	currentMu sync.Mutex // changing current takes both locks, so that Snapshot need not wait for a tick
+	current   *snapshot
+
+	files    sync.Mutex     // held while the manifest is replaced and runs are deleted
+	manifest map[runID]bool // the runs that it names
+	encoded  []byte         // reused for each manifest
+}
+
+// start runs the engine on the runs of a manifest.
+func (e *engine) start(version uint64, runs []*runFile) error {
+	e.changed.L, e.netter.schema = &e.mu, e.schema
+	e.doomed, e.manifest, e.saved = map[layer]*[]uint64{}, map[runID]bool{}, version
+	e.version.Store(version)
+	l := &layout{tables: make([]layers, len(e.schema.Tables))}
+	if err := e.renewArena(l, 0); err != nil {
+		return err
+	}
+	for _, r := range runs {
+		l.tables[r.Table.ID].runs, e.manifest[r.id] = append(l.tables[r.Table.ID].runs, r), true
+	}
+	e.publish(l, 0)
+	var ctx context.Context
+	ctx, e.stop = context.WithCancel(context.Background())
+	e.workers.Go(func() { e.flushLoop(ctx) })
+	e.workers.Go(func() { e.flushRegularly(ctx) })
+	e.workers.Go(func() { e.mergeLoop(ctx, false) })
+	e.workers.Go(func() { e.mergeLoop(ctx, true) })
+	return nil
+}
+
+// renewArena gives a layout empty recent tables, with room for a tick of some size.
+func (e *engine) renewArena(l *layout, need int) error {
+	for _, t := range e.schema.Tables {
+		need += recent.Need(t, nil)
+	}
+	a, err := recent.NewArena(4*e.recentLimit + need)
+	if err != nil {
+		return err
+	}
+	l.active = &arena{a, holders{free: a.Close}}
+	for id, t := range e.schema.Tables {
+		l.tables[id].active = a.NewTable(t)
+	}
+	e.watching = nil
+	return nil
+}
+
+func (e *engine) publish(l *layout, tick uint64) {
+	if l.snapshots.Add(1) == 1 {
+		l.complete()
+	}
+	next, previous := &snapshot{engine: e, layout: l, tick: tick}, e.current
+	next.Retain()
+	e.currentMu.Lock()
+	e.current = next
+	e.currentMu.Unlock()
+	if e.watching = append(e.watching, next); previous != nil {
+		previous.Release()
+	}
+}
+
+// snapshot returns nil once the engine is closed.
+func (e *engine) snapshot() *snapshot {
+	e.currentMu.Lock()
+	defer e.currentMu.Unlock()
+	if e.current != nil {
+		e.current.Retain()
+	}
+	return e.current
+}
+
+// fail stops all further ticks and saves. Snapshots go on, as each read checks its own bytes.
+func (e *engine) fail(err error) { e.failure.CompareAndSwap(nil, &err) }
+
+func (e *engine) failed() error {
+	if err := e.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (e *engine) close() {
+	e.files.Lock() // no checkpoint may be between its test of failure and its opening of files
+	e.fail(errClosed)
+	e.files.Unlock()
+	e.mu.Lock()
+	e.stop()
+	e.changed.Broadcast()
+	e.mu.Unlock()
+	e.workers.Wait()
+
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.currentMu.Lock()
+	defer e.currentMu.Unlock()
+	e.current.Release()
+	e.current = nil
+}
+
+func (e *engine) apply(transactions []row.Transaction) (Tick, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if err := e.failed(); err != nil {
+		return Tick{}, err
+	}
+	before := &reader{snapshot: e.current}
+	var tick Tick
+	err := run.Guard(func() (err error) {
+		tick, err = e.netter.net(before, e.version.Load(), transactions)
+		return err
+	})
+	err = cmp.Or(before.Close(), err)
+	if err == nil {
+		err = e.makeRoom(tick)
+	}
+	if err == nil {
+		err = run.Guard(func() error { e.write(tick.Truncated, e.netter.edits); return nil })
+	}
+	if err != nil {
+		if errors.Is(err, ErrDamaged) {
+			e.fail(err)
+		}
+		return Tick{}, err
+	}
+	for _, t := range transactions {
+		if e.inside = t.More; !t.More {
+			e.version.Store(t.Version)
+		}
+	}
+	tick.Snapshot = e.snapshot()
+	return tick, nil
+}
+
+// makeRoom starts a flush when one is due. It waits only if changes come faster than the disk takes them.
+func (e *engine) makeRoom(tick Tick) error {
+	need := 0
+	for _, t := range tick.Truncated {
+		need += recent.Need(t, nil)
+	}
+	for _, edit := range e.netter.edits {
+		need += recent.Need(edit.Table, edit.New.Row)
+	}
+	entering := tick.More && !e.inside // nothing can be saved until the transaction ends, so save now
+	for e.failed() == nil {
+		a := e.current.layout.active
+		fits := need <= a.Room() && a.Used() < e.recentLimit
+		switch {
+		case e.flush == nil && (!fits || entering || a.Used() >= e.flushBytes):
+			return e.startFlush(need)
+		case fits:
+			return nil
+		}
+		e.changed.Wait()
+	}
+	return e.failed()
+}
+
+// write makes the edits under the next tick's number, which no snapshot has until they are all made.
+func (e *engine) write(truncated []*row.Table, edits []Change) {
+	l, tick := e.current.layout, e.current.tick+1
+	for len(e.watching) > 1 && e.watching[0].holders.Load() == 0 {
+		e.watching = e.watching[1:]
+	}
+	l.active.Bury(e.watching[0].tick)
+	if len(truncated) > 0 {
+		l = l.clone()
+	}
+	for _, t := range truncated {
+		e.retire(l.tables[t.ID].runs...)
+		l.tables[t.ID] = layers{active: l.active.NewTable(t)}
+	}
+	for _, edit := range edits {
+		t := &l.tables[edit.Table.ID]
+		if edit.Old.Row != nil {
+			e.key = edit.Table.Indexes[0].AppendSortKey(e.key[:0], edit.Old.Row)
+			e.kill(t, e.key, tick)
+		}
+		if edit.New.Row != nil {
+			t.active.Insert(edit.New.Row, edit.New.Version, tick)
+		}
+	}
+	e.publish(l, tick)
+}
+
+func (e *engine) kill(t *layers, key []byte, tick uint64) {
+	hash := filter.Of(key)
+	for _, l := range t.all {
+		if ref, ok := l.Kill(key, hash, tick); ok {
+			if died := e.doomed[l]; died != nil {
+				*died = append(*died, ref)
+			}
+			return
+		}
+	}
+	panic("a row that was just read is gone")
+}
+
+func (e *engine) retire(runs ...*runFile) {
+	for _, r := range runs {
+		e.retired = append(e.retired, r.id)
+	}
+}

@@ -1,0 +1,191 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/levada-sync/levada/internal/store/run"
+)
+
+// flush turns a frozen arena into one run for each table that it has rows of.
+type flush struct {
+	at      *snapshot
+	version uint64  // to put in the manifest, if whole
+	whole   bool    // inside a transaction the runs are written but not named, so a crash forgets them
+	retired []runID // before the snapshot, so its manifest names none of them
+}
+
+var errInside = errors.New("the copy cannot be saved inside a transaction")
+
+// startFlush freezes the active arena, and opens one with room for need. No flush may be in progress.
+func (e *engine) startFlush(need int) error {
+	was := e.current.layout
+	l := was.clone()
+	if err := e.renewArena(l, need); err != nil {
+		return err
+	}
+	l.frozen = was.active
+	for id, t := range was.tables {
+		if t.active.Rows() > 0 {
+			l.tables[id].frozen, e.doomed[t.active] = t.active, new([]uint64)
+		}
+	}
+	e.publish(l, e.current.tick)
+	// The flush reads only what is frozen, so it is not among the watchers of the new arena.
+	at := &snapshot{engine: e, layout: l, tick: e.current.tick}
+	l.snapshots.Add(1)
+	at.Retain()
+	e.flush = &flush{at: at, version: e.version.Load(), whole: !e.inside, retired: e.retired}
+	e.retired = nil
+	e.changed.Broadcast()
+	return nil
+}
+
+// sync returns once the manifest has the present version, and none of the runs retired so far.
+func (e *engine) sync() error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.flush != nil {
+		e.awaitFlush()
+	}
+	if e.flush == nil && e.failed() == nil && e.unsaved() {
+		if e.inside {
+			return errInside
+		}
+		if err := e.startFlush(0); err != nil {
+			return err
+		}
+	}
+	if f := e.flush; f != nil { // ours, or one that a tick began meanwhile
+		if e.awaitFlush(); !f.whole {
+			return cmp.Or(e.failed(), errInside)
+		}
+	}
+	return e.failed()
+}
+
+func (e *engine) awaitFlush() {
+	for f := e.flush; e.flush == f; {
+		e.changed.Wait()
+	}
+}
+
+func (e *engine) flushRegularly(ctx context.Context) {
+	ticker := time.NewTicker(e.flushEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		e.mu.Lock()
+		if e.flush == nil && e.failed() == nil && !e.inside && e.unsaved() {
+			if err := e.startFlush(0); err != nil {
+				e.fail(err)
+			}
+		}
+		e.mu.Unlock()
+	}
+}
+
+func (e *engine) unsaved() bool { return e.version.Load() != e.saved || len(e.retired) > 0 }
+
+func (e *engine) flushLoop(ctx context.Context) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for {
+		for e.flush == nil && ctx.Err() == nil {
+			e.changed.Wait()
+		}
+		f := e.flush
+		if f == nil {
+			return
+		}
+		e.mu.Unlock()
+		kept, err := e.runFlush(ctx, f)
+		e.mu.Lock()
+		if err != nil {
+			e.fail(fmt.Errorf("save the copy in %s (if its disk is full, make room and restart): %w", e.dir, err))
+		} else if e.retired = append(e.retired, kept...); f.whole {
+			e.saved = f.version
+		}
+		f.at.Release()
+		e.flush = nil
+		e.changed.Broadcast()
+	}
+}
+
+// runFlush returns the retired runs that must stay on disk for now.
+func (e *engine) runFlush(ctx context.Context, f *flush) (kept []runID, err error) {
+	var made []*replacement
+	defer func() {
+		for _, r := range made {
+			r.release()
+		}
+	}()
+	for id, t := range f.at.layout.tables {
+		if t.frozen == nil {
+			continue
+		}
+		spec, name := e.newRun(e.schema.Tables[id], func() error { runtime.Gosched(); return ctx.Err() })
+		spec.FilterFor = t.frozen.Rows()
+		r, err := run.Write(spec, func(w *run.Writer) error { return t.frozen.Fill(w, f.at.tick) })
+		if err != nil {
+			return nil, err
+		}
+		made = append(made, newReplacement(spec.Table, []layer{t.frozen}, f.at.tick, name, r))
+	}
+	if kept, err = e.save(f, made); err != nil {
+		return nil, err
+	}
+	for _, r := range made {
+		if err := e.install(r); err != nil {
+			return nil, err
+		}
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	l := e.current.layout.clone()
+	l.frozen = nil
+	e.publish(l, e.current.tick)
+	return kept, nil
+}
+
+// save replaces the manifest, and deletes the retired runs that it does not name.
+func (e *engine) save(f *flush, made []*replacement) (kept []runID, err error) {
+	e.files.Lock()
+	defer e.files.Unlock()
+	if f.whole {
+		var runs []*runFile
+		for _, t := range f.at.layout.tables {
+			runs = append(runs, t.runs...)
+		}
+		for _, r := range made {
+			if r.run != nil {
+				runs = append(runs, r.run)
+			}
+		}
+		e.encoded = appendManifest(e.encoded[:0], f.version, runs, f.at.tick)
+		if err := writeManifest(e.dir, e.encoded, e.durable); err != nil {
+			return nil, err
+		}
+		clear(e.manifest)
+		for _, r := range runs {
+			e.manifest[r.id] = true
+		}
+	}
+	for _, id := range f.retired {
+		if e.manifest[id] {
+			kept = append(kept, id)
+		} else {
+			_ = os.Remove(id.path(e.dir)) // a stray file goes when the store is next opened
+		}
+	}
+	return kept, nil
+}

@@ -1,0 +1,51 @@
+// Package mapped gives memory that Go's collector neither scans nor counts: mapped files, and zeroed regions.
+// Its owner must free it, and nobody may touch it afterwards.
+package mapped
+
+import (
+	"fmt"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Line is the size of a cache line.
+const Line = 64
+
+// HugePage is the size of a huge page. A file written in aligned pieces of this size can be cached in them.
+const HugePage = 2 << 20
+
+// File maps the start of a file for reading.
+func File(f *os.File, size int) ([]byte, error) {
+	b, err := unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("map %s: %w", f.Name(), err)
+	}
+	return b, nil
+}
+
+// Zeroes returns a region of which only the pages that get written take memory.
+func Zeroes(size int) ([]byte, error) {
+	b, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, fmt.Errorf("reserve %d bytes of memory: %w", size, err)
+	}
+	return b, nil
+}
+
+// Free gives back what File or Zeroes returned. Nil is ignored.
+func Free(b []byte) {
+	if b != nil {
+		_ = unix.Munmap(b) // fails only for what was never mapped
+	}
+}
+
+// As views aligned bytes as values, which must hold no pointers.
+func As[T any](b []byte) []T {
+	var one T
+	return unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(b))), len(b)/int(unsafe.Sizeof(one)))
+}
+
+// Prefetch starts to bring cache lines in, from at onwards. It never faults, wherever they lie.
+func Prefetch[T any](at *T, lines int) { prefetch(unsafe.Pointer(at), lines) }

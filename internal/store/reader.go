@@ -1,0 +1,150 @@
+package store
+
+import (
+	"bytes"
+	"runtime/debug"
+	"slices"
+	"sync"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/store/recent"
+	"github.com/levada-sync/levada/internal/store/run"
+)
+
+type reader struct {
+	snapshot *snapshot
+	spare    *cursor // closed ones, chained
+	lent     []row.Row
+	err      error
+}
+
+func (r *reader) Get(t *row.Table, sortKey []byte) (Stored, bool) {
+	defer run.Recover(debug.SetPanicOnFault(true), &r.err)
+	hash := filter.Of(sortKey)
+	for _, l := range r.snapshot.layout.tables[t.ID].all {
+		if ref, ok := l.Find(sortKey, hash, r.snapshot.tick); ok {
+			return r.lend(l.Row(ref)), true
+		}
+	}
+	return Stored{}, false
+}
+
+// lend returns a row in place. With scrubbing it returns a copy for Close to spoil: a row that is kept too long
+// would otherwise go bad only after a merge, which few tests reach.
+func (r *reader) lend(cells row.Row, version uint64) Stored {
+	if r.snapshot.engine.scrub {
+		cells = bytes.Clone(cells)
+		r.lent = append(r.lent, cells)
+	}
+	return Stored{cells, version}
+}
+
+func (r *reader) Close() error {
+	for _, cells := range r.lent {
+		clear(cells)
+	}
+	for r.lent = nil; r.spare != nil; {
+		c := r.spare
+		r.spare, c.spare, c.reader = c.spare, nil, nil
+		cursors.Put(c)
+	}
+	if r.err != nil {
+		r.snapshot.engine.fail(r.err)
+	}
+	return r.err
+}
+
+// source is a scan of one layer, standing on an entry.
+type source interface {
+	Next() bool
+	Key() []byte
+	Row() (row.Row, uint64)
+}
+
+// cursor interleaves the scans of a table's layers. No key is alive in two of them, so nothing hides anything.
+type cursor struct {
+	reader  *reader
+	spare   *cursor
+	open    bool
+	started bool
+	sign    int      // -1 in reverse
+	sources []source // those with entries left, the one whose turn it is first
+
+	bounds []byte
+	recent [2]recent.Scan
+	runs   []run.Scan
+}
+
+var cursors = sync.Pool{New: func() any { return new(cursor) }}
+
+func (r *reader) Scan(x *row.Index, low, high []byte, reverse bool) Cursor {
+	c := r.spare
+	if c != nil {
+		r.spare = c.spare
+	} else {
+		c = cursors.Get().(*cursor)
+	}
+	c.reader, c.open, c.started, c.sign, c.sources = r, true, false, 1, c.sources[:0]
+	if reverse {
+		c.sign = -1
+	}
+	c.bounds = append(append(c.bounds[:0], low...), high...)
+	c.start(x, c.bounds[:len(low)], c.bounds[len(low):], reverse)
+	return c
+}
+
+func (c *cursor) start(x *row.Index, low, high []byte, reverse bool) {
+	defer run.Recover(debug.SetPanicOnFault(true), &c.reader.err)
+	t, tick := &c.reader.snapshot.layout.tables[x.Table.ID], c.reader.snapshot.tick
+	hash := filter.OfRange(x, low, high)
+	for i, rows := range [...]*recent.Table{t.active, t.frozen} {
+		if rows != nil && c.recent[i].Start(rows, x.Number, low, high, hash, reverse, tick) {
+			c.sources = append(c.sources, &c.recent[i])
+		}
+	}
+	if len(c.runs) < len(t.runs) {
+		c.runs = make([]run.Scan, 2*len(t.runs))
+	}
+	for i, r := range t.runs {
+		if c.runs[i].Start(r.Run, x.Number, low, high, hash, reverse, tick) {
+			c.sources = append(c.sources, &c.runs[i])
+		}
+	}
+	for i := len(c.sources) - 2; i >= 0; i-- {
+		c.settle(i)
+	}
+}
+
+// settle moves a source back to its place among those after it, which are in order.
+func (c *cursor) settle(i int) {
+	for s := c.sources; i+1 < len(s) && bytes.Compare(s[i].Key(), s[i+1].Key()) == c.sign; i++ {
+		s[i], s[i+1] = s[i+1], s[i]
+	}
+}
+
+func (c *cursor) Next() (Stored, bool) {
+	if len(c.sources) == 0 || c.reader.err != nil {
+		return Stored{}, false
+	}
+	defer run.Recover(debug.SetPanicOnFault(true), &c.reader.err)
+	switch {
+	case !c.started:
+		c.started = true
+	case c.sources[0].Next():
+		c.settle(0)
+	case len(c.sources) == 1:
+		c.sources = c.sources[:0]
+		return Stored{}, false
+	default:
+		c.sources = slices.Delete(c.sources, 0, 1)
+	}
+	return c.reader.lend(c.sources[0].Row()), true
+}
+
+func (c *cursor) Close() {
+	if c.open {
+		c.open, c.sources = false, c.sources[:0]
+		c.spare, c.reader.spare = c.reader.spare, c
+	}
+}

@@ -1,0 +1,97 @@
+package recent
+
+import (
+	"bytes"
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"sync/atomic"
+
+	"github.com/levada-sync/levada/internal/store/filter"
+)
+
+const levels = 10 // each has a quarter of the nodes of the one below
+
+// list is one index, ordered by key and then newest first. A node's place is that of its links, one for each of its
+// levels; just before them lie its key, the key's length and its record's place.
+//
+// A node that is removed keeps its links, so a reader that stands on it goes on, and misses only rows born since.
+type list struct {
+	arena *Arena
+	head  place
+	salt  filter.Hash // all lists share one filter
+}
+
+const newest = math.MaxUint32
+
+func (a *Arena) next(node place, level int) place {
+	return atomic.LoadUint32(&a.words[node+place(level)])
+}
+func (a *Arena) recordOf(node place) place { return a.words[node-1] }
+
+func (a *Arena) keyOf(node place) []byte {
+	end := 4 * int(node-2)
+	return a.bytes[end-int(a.words[node-2]) : end]
+}
+
+func (l *list) mayHave(hash filter.Hash) bool {
+	return l.arena.next(l.head, 0) != 0 && (hash == filter.Any || l.arena.filter.MayHave(hash^l.salt))
+}
+
+// search fills path with the last node, at each level, that comes before a key and record. It returns the node after.
+func (l *list) search(path *[levels]place, key []byte, record place) (after place) {
+	a, node := l.arena, l.head
+	for level := levels - 1; level >= 0; level-- {
+		known := after // not before the key, as the level above found
+		for after = a.next(node, level); after != 0 && after != known; after = a.next(node, level) {
+			if order := bytes.Compare(a.keyOf(after), key); order > 0 || order == 0 && a.recordOf(after) <= record {
+				break
+			}
+			node = after
+		}
+		path[level] = node
+	}
+	return after
+}
+
+// find returns the node with a key that is alive at a tick, or 0.
+func (l *list) find(key []byte, tick uint64) place {
+	var path [levels]place
+	a := l.arena
+	for node := l.search(&path, key, newest); node != 0 && bytes.Equal(a.keyOf(node), key); node = a.next(node, 0) {
+		if at := a.recordOf(node); a.aliveAt(at, tick) {
+			return node
+		} else if a.record(at).born <= tick {
+			break // the older ones died before this one was born
+		}
+	}
+	return 0
+}
+
+func (l *list) insert(key []byte, record place) place {
+	a := l.arena
+	height := min(1+bits.TrailingZeros32(rand.Uint32())/2, levels)
+	keyWords := (len(key) + 3) / 4
+	node := a.take(4*(keyWords+2+height)) + place(keyWords+2)
+	a.words[node-2], a.words[node-1] = uint32(len(key)), record
+	copy(a.keyOf(node), key)
+
+	var path [levels]place
+	l.search(&path, key, record)
+	for level := range place(height) {
+		a.words[node+level] = a.words[path[level]+level]
+	}
+	for level := range place(height) {
+		atomic.StoreUint32(&a.words[path[level]+level], node)
+	}
+	return node
+}
+
+func (l *list) remove(node place) {
+	var path [levels]place
+	a := l.arena
+	l.search(&path, a.keyOf(node), a.recordOf(node))
+	for level := place(0); level < levels && a.words[path[level]+level] == node; level++ {
+		atomic.StoreUint32(&a.words[path[level]+level], a.words[node+level])
+	}
+}

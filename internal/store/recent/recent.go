@@ -1,0 +1,181 @@
+// Package recent holds the rows of the latest ticks, until they are written to runs.
+//
+// Each index is a skip list in one arena outside Go's heap. A row carries the ticks of its birth and its death, so a
+// snapshot is just a tick's number. One goroutine at a time may change an arena; any number may read it meanwhile.
+package recent
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/store/mapped"
+)
+
+const filterBytes = 512 << 10
+
+// place counts 4-byte words from the start of the arena. Nothing is at 0.
+type place = uint32
+
+// record is followed by the row's node in each index, and then by its cells.
+type record struct {
+	born, died uint64
+	version    uint64
+	written    uint64 // the row's ref in the run that is being made of it
+	length     uint64
+}
+
+const recordWords = place(unsafe.Sizeof(record{}) / 4)
+
+// Arena is memory that tables share. It only grows.
+type Arena struct {
+	bytes  []byte
+	words  []uint32
+	filter filter.Filter
+
+	_       [mapped.Line]byte // keeps the writer off the readers' cache line
+	used    int
+	corpses []corpse // dead rows that are still in their lists, oldest first
+	key     []byte
+	hashes  []filter.Hash
+}
+
+type corpse struct {
+	table *Table
+	at    place
+}
+
+// NewArena reserves room. Only what gets used takes memory.
+func NewArena(room int) (*Arena, error) {
+	if room += filterBytes; room/4 > math.MaxUint32 {
+		return nil, fmt.Errorf("a tick of %d bytes is too large to apply", room)
+	}
+	b, err := mapped.Zeroes(room)
+	if err != nil {
+		return nil, err
+	}
+	return &Arena{bytes: b, words: mapped.As[uint32](b), filter: mapped.As[uint64](b[:filterBytes]), used: filterBytes}, nil
+}
+
+// Close frees the arena. No row that was read from it may be touched afterwards.
+func (a *Arena) Close() { mapped.Free(a.bytes) }
+
+// Used returns the bytes that tables have taken.
+func (a *Arena) Used() int { return a.used - filterBytes }
+
+// Room returns the bytes that are left.
+func (a *Arena) Room() int { return len(a.bytes) - a.used }
+
+// Need returns the most room that Insert can take for a row; or NewTable, given no row.
+func Need(t *row.Table, cells row.Row) int {
+	const small, forEachColumn, forEachNode = 1 << 10, 16, 4*levels + 32
+	need := 4*int(recordWords) + len(cells) + 16
+	for _, x := range t.Indexes {
+		if need += forEachNode + forEachColumn*len(x.Order); len(cells) <= small {
+			need += 2 * len(cells)
+			continue
+		}
+		for _, s := range x.Order {
+			need += 2 * len(cells.Cell(s.Column))
+		}
+	}
+	return need
+}
+
+// take returns zeroed bytes that start at a multiple of 8.
+func (a *Arena) take(size int) place {
+	at := a.used
+	a.used += (size + 7) &^ 7
+	return place(at / 4)
+}
+
+func (a *Arena) from(at place) []byte { return a.bytes[4*int(at):] }
+
+func (a *Arena) record(at place) *record { return (*record)(unsafe.Pointer(&a.words[at])) }
+
+func (a *Arena) aliveAt(at place, tick uint64) bool {
+	r := a.record(at)
+	return r.born <= tick && tick < atomic.LoadUint64(&r.died)
+}
+
+// Bury takes the rows that died at or before a tick out of their lists, so that a row that changes all the time does
+// not slow the scans that pass it. No snapshot of an earlier tick may still be read.
+func (a *Arena) Bury(tick uint64) {
+	for len(a.corpses) > 0 && a.record(a.corpses[0].at).died <= tick {
+		c := a.corpses[0]
+		for i := range c.table.lists {
+			c.table.lists[i].remove(a.words[c.at+recordWords+place(i)])
+		}
+		a.corpses = a.corpses[1:]
+	}
+}
+
+// Table is the recent rows of one table.
+type Table struct {
+	arena *Arena
+	table *row.Table
+	lists []list
+	rows  atomic.Int64 // ever inserted
+}
+
+// NewTable returns an empty table in the arena.
+func (a *Arena) NewTable(t *row.Table) *Table {
+	lists := make([]list, len(t.Indexes))
+	for i := range lists {
+		lists[i] = list{arena: a, head: a.take(4 * levels), salt: filter.Hash(rand.Uint64() >> 1)}
+	}
+	return &Table{arena: a, table: t, lists: lists}
+}
+
+// Rows returns how many rows were ever inserted.
+func (t *Table) Rows() int { return int(t.rows.Load()) }
+
+// Insert adds a copy of a row, born at a tick. The arena must have room, and no live row may have the same key.
+func (t *Table) Insert(cells row.Row, version, tick uint64) {
+	a, indexes := t.arena, place(len(t.lists))
+	at := a.take(4*int(recordWords+indexes) + len(cells))
+	*a.record(at) = record{born: tick, died: math.MaxUint64, version: version, length: uint64(len(cells))}
+	copy(a.from(at+recordWords+indexes), cells)
+	for i, x := range t.table.Indexes {
+		l := &t.lists[i]
+		a.key = x.AppendSortKey(a.key[:0], cells)
+		a.hashes = filter.AppendAll(a.hashes[:0], x, a.key)
+		for _, h := range a.hashes {
+			a.filter.Add(h ^ l.salt)
+		}
+		a.words[at+recordWords+place(i)] = l.insert(a.key, at)
+	}
+	t.rows.Add(1)
+}
+
+// Row returns a row and its version.
+func (t *Table) Row(at uint64) (row.Row, uint64) {
+	r := t.arena.record(place(at))
+	return t.arena.from(place(at) + recordWords + place(len(t.lists)))[:r.length:r.length], r.version
+}
+
+// Find returns the row with a primary sort key, if it is alive at a tick.
+func (t *Table) Find(key []byte, hash filter.Hash, tick uint64) (uint64, bool) {
+	if !t.lists[0].mayHave(hash) {
+		return 0, false
+	}
+	node := t.lists[0].find(key, tick)
+	if node == 0 {
+		return 0, false
+	}
+	return uint64(t.arena.recordOf(node)), true
+}
+
+// Kill marks a row dead from a tick onwards, if the table has it alive.
+func (t *Table) Kill(key []byte, hash filter.Hash, tick uint64) (uint64, bool) {
+	at, ok := t.Find(key, hash, tick)
+	if ok {
+		atomic.StoreUint64(&t.arena.record(place(at)).died, tick)
+		t.arena.corpses = append(t.arena.corpses, corpse{t, place(at)})
+	}
+	return at, ok
+}

@@ -1,0 +1,96 @@
+package recent
+
+import (
+	"bytes"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/store/run"
+)
+
+// Scan walks the live entries of an index between two bounds. It can be started again and again.
+type Scan struct {
+	table     *Table
+	list      *list
+	tick      uint64
+	low, high []byte
+	reverse   bool
+	node      place
+}
+
+// Start goes to the first entry in [low, high), or the last, and reports whether there is one. It keeps the bounds.
+func (s *Scan) Start(t *Table, number int, low, high []byte, hash filter.Hash, reverse bool, tick uint64) bool {
+	if !t.lists[number].mayHave(hash) {
+		return false
+	}
+	*s = Scan{table: t, list: &t.lists[number], tick: tick, low: low, high: high, reverse: reverse}
+	if reverse {
+		return s.backFrom(high)
+	}
+	var path [levels]place
+	return s.onFrom(s.list.search(&path, low, newest))
+}
+
+// Next moves on, and reports whether there is an entry.
+func (s *Scan) Next() bool {
+	if s.reverse {
+		return s.backFrom(s.Key())
+	}
+	return s.onFrom(s.table.arena.next(s.node, 0))
+}
+
+func (s *Scan) onFrom(node place) bool {
+	a := s.table.arena
+	for s.node = node; s.node != 0 && bytes.Compare(s.Key(), s.high) < 0; s.node = a.next(s.node, 0) {
+		if a.aliveAt(a.recordOf(s.node), s.tick) {
+			return true
+		}
+	}
+	return false
+}
+
+// backFrom goes to the last live entry before a key. Nodes have no links back, so each step is a search.
+func (s *Scan) backFrom(key []byte) bool {
+	a := s.table.arena
+	for {
+		var path [levels]place
+		s.list.search(&path, key, newest)
+		if s.node = path[0]; s.node == s.list.head || bytes.Compare(s.Key(), s.low) < 0 {
+			return false
+		}
+		if key = s.Key(); a.aliveAt(a.recordOf(s.node), s.tick) {
+			return true
+		}
+		if s.node = s.list.find(key, s.tick); s.node != 0 {
+			return true
+		}
+	}
+}
+
+// Key returns the entry's sort key.
+func (s *Scan) Key() []byte { return s.table.arena.keyOf(s.node) }
+
+// Row returns the entry's row and its version.
+func (s *Scan) Row() (row.Row, uint64) { return s.table.Row(uint64(s.table.arena.recordOf(s.node))) }
+
+// Fill gives a run's writer the rows that are alive at a tick. One goroutine at a time may call it.
+func (t *Table) Fill(w *run.Writer, tick uint64) (err error) {
+	var s Scan
+	for number := range t.lists {
+		for ok := s.Start(t, number, nil, []byte{0xff}, filter.Any, false, tick); ok; ok = s.Next() {
+			if r := t.arena.record(t.arena.recordOf(s.node)); number == 0 {
+				cells, version := s.Row()
+				r.written, err = w.AddRow(s.Key(), cells, version)
+			} else {
+				err = w.AddEntry(s.Key(), r.written)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if err := w.EndIndex(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,81 @@
+package run
+
+import (
+	"errors"
+	"os"
+	"sync"
+
+	"github.com/levada-sync/levada/internal/store/mapped"
+)
+
+// syncEvery bounds the dirty pages of a large file, which would hold up everybody's fsync on that disk.
+const syncEvery = 32 << 20
+
+var buffers = sync.Pool{New: func() any { return new([mapped.HugePage]byte) }}
+
+// File is a new file that is written from start to end. Its first error sticks.
+type File struct {
+	file    *os.File
+	durable bool
+	buffer  *[mapped.HugePage]byte
+	held    int
+	seal    Seal // of what has left the buffer
+	err     error
+}
+
+// CreateFile starts a file, which must end with Finish or Abort. A durable one is on the disk when Finish returns.
+func CreateFile(path string, durable bool) (*File, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return &File{file: file, durable: durable, buffer: buffers.Get().(*[mapped.HugePage]byte)}, nil
+}
+
+func (f *File) offset() uint64 { return uint64(f.seal.Size) + uint64(f.held) }
+
+func (f *File) Write(b []byte) (int, error) {
+	for rest := b; len(rest) > 0; {
+		n := copy(f.buffer[f.held:], rest)
+		if f.held, rest = f.held+n, rest[n:]; f.held == len(f.buffer) {
+			f.flush()
+		}
+	}
+	return len(b), f.err
+}
+
+func (f *File) flush() {
+	b := f.buffer[:f.held]
+	f.seal, f.held = Seal{f.seal.Size + int64(len(b)), Checksum(f.seal.Sum, b)}, 0
+	if f.err == nil {
+		_, f.err = f.file.Write(b)
+	}
+	if f.err == nil && f.durable && (len(b) < len(f.buffer) || f.seal.Size%syncEvery == 0) {
+		f.err = f.file.Sync()
+	}
+}
+
+// Finish closes the file, or removes it if it could not be written.
+func (f *File) Finish() (Seal, error) {
+	if f.flush(); f.err != nil {
+		f.Abort()
+		return Seal{}, f.err
+	}
+	if err := f.close(); err != nil {
+		return Seal{}, errors.Join(err, os.Remove(f.file.Name()))
+	}
+	return f.seal, nil
+}
+
+// Abort removes the file. After Finish it does nothing.
+func (f *File) Abort() {
+	if f.buffer != nil {
+		_, _ = f.close(), os.Remove(f.file.Name()) // a stray file goes when the store is next opened
+	}
+}
+
+func (f *File) close() error {
+	buffers.Put(f.buffer)
+	f.buffer = nil
+	return f.file.Close()
+}

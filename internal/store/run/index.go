@@ -1,0 +1,116 @@
+package run
+
+import (
+	"bytes"
+	"math/bits"
+	"sort"
+
+	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/store/mapped"
+)
+
+const fanOut = 16
+
+// index finds leaves without touching the file. Each leaf has a fence: the shortest bytes that are greater than all
+// keys before the leaf, and not greater than its first.
+type index struct {
+	run     *Run
+	entries int
+
+	// levels[0] has the heads of the fences, and each further level every 16th of the one below, padded with ones.
+	levels    [][]uint64
+	places    []uint64 // of the leaves
+	fenceEnds []uint64 // in fences, after a leading 0
+	fences    []byte
+	filter    filter.Filter
+	marks     marks
+}
+
+// A place is a leaf's offset, and how many cache lines to fetch before it (its rows, if they are few) and from it on.
+func placeOf(offset uint64, rowBytes, leafBytes int) uint64 {
+	const mostLines = 12
+	before := (rowBytes + mapped.Line - 1) / mapped.Line
+	if before > mostLines {
+		before = 0
+	}
+	lines := (int(offset%mapped.Line) + leafBytes + mapped.Line - 1) / mapped.Line
+	return offset<<16 | uint64(before)<<8 | uint64(min(lines, mostLines))
+}
+
+func (x *index) fence(number int) []byte { return x.fences[x.fenceEnds[number]:x.fenceEnds[number+1]] }
+
+// compareFence orders a leaf's fence and a key, whose head is given.
+func (x *index) compareFence(number int, key []byte, head uint64) int {
+	switch own := x.levels[0][number]; {
+	case own < head:
+		return -1
+	case own > head:
+		return 1
+	}
+	return bytes.Compare(x.fence(number), key)
+}
+
+// countLess looks at all heads, so that their cache lines load together and no branch is guessed.
+func countLess(heads *[fanOut]uint64, head uint64) int {
+	var n uint64
+	for i := 0; i < fanOut; i += 4 {
+		_, a := bits.Sub64(heads[i], head, 0)
+		_, b := bits.Sub64(heads[i+1], head, 0)
+		_, c := bits.Sub64(heads[i+2], head, 0)
+		_, d := bits.Sub64(heads[i+3], head, 0)
+		n += a + b + c + d
+	}
+	return int(n)
+}
+
+// leafOf returns the last leaf whose fence is not greater than key.
+func (x *index) leafOf(key []byte) int {
+	head, start := headOf(key), 0
+	for level := len(x.levels) - 1; level > 0; level-- {
+		less := countLess((*[fanOut]uint64)(x.levels[level][start:]), head)
+		start = (start + max(less-1, 0)) * fanOut
+	}
+	mapped.Prefetch(&x.places[start], fanOut*8/mapped.Line)
+	next := start + countLess((*[fanOut]uint64)(x.levels[0][start:]), head)
+	if next == len(x.places) || x.levels[0][next] != head {
+		return next - 1
+	}
+	past := func(i int) bool { return next+i >= len(x.places) || x.compareFence(next+i, key, head) > 0 }
+	span := 1
+	for !past(span - 1) {
+		next, span = next+span, span*2
+	}
+	return next + sort.Search(span-1, past) - 1
+}
+
+func (x *index) prefetch(number int) {
+	place := x.places[number]
+	offset, before := int(place>>16), int(place>>8&0xff)
+	mapped.Prefetch(&x.run.data[offset], int(place&0xff))
+	mapped.Prefetch(&x.marks.words[number], 1)
+	if before > 0 {
+		mapped.Prefetch(&x.run.data[max(offset-before*mapped.Line, 0)], before)
+	}
+}
+
+func (x *index) read(l *leaf, number int) {
+	offset := x.places[number] >> 16
+	data := x.run.data[offset:]
+	x.run.check(offset, data[:le.Uint32(data[4:])])
+	l.parse(data, min(leafEntries, x.entries-number*leafEntries))
+}
+
+// find returns the position and the row of the entry with a key, dead or not.
+func (x *index) find(key []byte) (position int, at Ref, ok bool) {
+	number := x.leafOf(key)
+	x.prefetch(number)
+	var l leaf
+	x.read(&l, number)
+	i, ok := l.search(key)
+	if !ok {
+		return 0, 0, false
+	}
+	at = l.ref(i)
+	mapped.Prefetch(&x.run.data[at], x.run.rowLines)
+	return number*leafEntries + i, at, true
+}

@@ -1,0 +1,104 @@
+package run
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/store/mapped"
+)
+
+// Merge makes one run of the rows that are alive at a tick in others, or returns nil if there are none.
+// It reads each file once from start to end, and sorts nothing. The largest input should come last.
+func Merge(spec Spec, inputs []*Run, tick uint64) (*Run, error) {
+	spec.Floor = inputs[len(inputs)-1].floor // a lower version only takes more room, as the subtraction wraps around
+	return Write(spec, func(w *Writer) error {
+		moves := make([]moves, len(inputs))
+		err := interleave(inputs, 0, tick, func(input int, s *Scan) error {
+			from := s.leaf.ref(s.entry)
+			cells, version := inputs[input].Row(from)
+			to, err := w.AddRow(s.Key(), cells, version)
+			moves[input].add(from, to)
+			return err
+		})
+		if err == nil {
+			err = w.EndIndex()
+		}
+		w.translate = func(refs []Ref) { translate(moves, refs) }
+		for number := 1; err == nil && number < len(spec.Table.Indexes); number++ {
+			err = interleave(inputs, number, tick, func(input int, s *Scan) error {
+				return w.AddEntry(s.Key(), uint64(input)<<inputShift|s.leaf.ref(s.entry))
+			})
+			if err == nil {
+				err = w.EndIndex()
+			}
+		}
+		return err
+	})
+}
+
+// interleave visits the live entries of one index of several runs, in order.
+func interleave(inputs []*Run, number int, tick uint64, visit func(input int, s *Scan) error) error {
+	scans := make([]Scan, len(inputs))
+	var order []int // inputs that have entries left, by their next keys
+	for i, r := range inputs {
+		if scans[i].Start(r, number, nil, []byte{0xff}, filter.Any, false, tick) {
+			order = append(order, i)
+		}
+	}
+	compare := func(a, b int) int { return bytes.Compare(scans[a].Key(), scans[b].Key()) }
+	slices.SortFunc(order, compare)
+	for len(order) > 0 {
+		if err := visit(order[0], &scans[order[0]]); err != nil {
+			return err
+		}
+		if !scans[order[0]].Next() {
+			order = order[1:]
+			continue
+		}
+		for i := 1; i < len(order) && compare(order[i-1], order[i]) > 0; i++ {
+			order[i-1], order[i] = order[i], order[i-1]
+		}
+	}
+	return nil
+}
+
+// moves says where the rows of an input went. Rows that stayed together share one stretch.
+type moves struct {
+	stretches []stretch
+	buckets   []uint32 // for each kilobyte of the input, the first stretch that a row there can be in
+}
+
+type stretch struct{ start, shift uint64 }
+
+const (
+	bucketShift = 10
+	inputShift  = 48
+)
+
+func (m *moves) add(from, to Ref) {
+	if n := len(m.stretches); n == 0 || m.stretches[n-1].shift != to-from {
+		m.stretches = append(m.stretches, stretch{from, to - from})
+	}
+	for len(m.buckets) <= int(from>>bucketShift) {
+		m.buckets = append(m.buckets, uint32(len(m.stretches)-1))
+	}
+}
+
+// translate replaces refs into the inputs, which carry their input's number, by refs into the output.
+func translate(all []moves, refs []Ref) {
+	var first [leafEntries]uint32
+	for i, ref := range refs {
+		first[i] = all[ref>>inputShift].buckets[ref&(1<<inputShift-1)>>bucketShift]
+	}
+	for i, ref := range refs {
+		mapped.Prefetch(&all[ref>>inputShift].stretches[first[i]], 2)
+	}
+	for i, ref := range refs {
+		stretches, from := all[ref>>inputShift].stretches[first[i]:], ref&(1<<inputShift-1)
+		for len(stretches) > 1 && stretches[1].start <= from {
+			stretches = stretches[1:]
+		}
+		refs[i] = from + stretches[0].shift
+	}
+}

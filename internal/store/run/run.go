@@ -1,0 +1,195 @@
+// Package run keeps some rows of one table, with all their indexes, in a file that never changes.
+//
+// The file is mapped, and rows are read in place. Every entry of every index points straight at its row. A row that is
+// replaced or deleted is marked dead, in memory, as of a tick; so there are no tombstones, and runs have no order.
+//
+//	file       the primary index's leaves, each after its rows; the other indexes' leaves; the directory; the footer
+//	row        checksum (4), length and version less the floor (varints), cells
+//	footer     the floor (8), where the directory starts (8)
+//
+// Open checks the whole file and keeps the directory in memory. A row or leaf is checked again each time it is read,
+// as its page may have come from the disk since. Reads panic on damage; call them under Guard or Recover.
+//
+// One goroutine at a time may call Kill. Any number may read meanwhile.
+package run
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"runtime/debug"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/store/mapped"
+)
+
+// ErrDamaged means that stored bytes are not what was written.
+var ErrDamaged = errors.New("the copy is damaged")
+
+const footerSize = 16
+
+var (
+	le         = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// Checksum continues a checksum, which starts at 0.
+func Checksum(sum uint32, b []byte) uint32 { return crc32.Update(sum, castagnoli, b) }
+
+// Seal is what a file must be to be trusted.
+type Seal struct {
+	Size int64
+	Sum  uint32
+}
+
+// Ref is where a row starts in its file.
+type Ref = uint64
+
+// Run is an open file.
+type Run struct {
+	Seal  Seal
+	Table *row.Table
+
+	data      []byte
+	floor     uint64 // no row's version is lower
+	indexes   []index
+	directory []byte // holds the indexes' fences, filters and marks
+	deaths    []byte
+	rowLines  int // cache lines that a typical row touches
+	dead      int
+	key       []byte
+}
+
+// Guard runs f, and returns as an error any damage that it meets, a fault in a mapped file included.
+func Guard(f func() error) (err error) {
+	defer Recover(debug.SetPanicOnFault(true), &err)
+	return f()
+}
+
+// Recover is Guard without a closure: defer Recover(debug.SetPanicOnFault(true), &err). It keeps an earlier error.
+func Recover(panicOnFault bool, err *error) {
+	debug.SetPanicOnFault(panicOnFault)
+	if cause := recover(); cause != nil && *err == nil {
+		*err = fmt.Errorf("%w: %v", ErrDamaged, cause)
+	}
+}
+
+// Open maps a file and checks all of it, which also brings it into memory.
+func Open(path string, t *row.Table, seal Seal) (*Run, error) {
+	f, err := os.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, path)
+	} else if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	if info, err := f.Stat(); err != nil {
+		return nil, err
+	} else if info.Size() != seal.Size || seal.Size < footerSize {
+		return nil, fmt.Errorf("%w: %s has %d bytes, not %d", ErrDamaged, path, info.Size(), seal.Size)
+	}
+	r := &Run{Seal: seal, Table: t}
+	if r.data, err = mapped.File(f, int(seal.Size)); err != nil {
+		return nil, err
+	}
+	if err := Guard(r.load); err != nil {
+		r.Close()
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return r, nil
+}
+
+func (r *Run) load() error {
+	// Huge pages spare most TLB misses. But a page that is evicted later should come back alone, not with 2 MB.
+	mapped.AdviseHuge(r.data, true)
+	defer mapped.AdviseHuge(r.data, false)
+	var sum uint32
+	for rest := r.data; len(rest) > 0; {
+		n := min(len(rest), 256<<10) // the collector cannot stop the world during one call
+		sum, rest = Checksum(sum, rest[:n]), rest[n:]
+	}
+	if sum != r.Seal.Sum {
+		return fmt.Errorf("%w: the file fails its checksum", ErrDamaged)
+	}
+	end := len(r.data) - footerSize
+	r.floor = le.Uint64(r.data[end:])
+	return r.loadDirectory(r.data[le.Uint64(r.data[end+8:]):end:end])
+}
+
+// Close frees the run's memory. No row that was read from it may be touched afterwards.
+func (r *Run) Close() {
+	mapped.Free(r.data)
+	mapped.Free(r.directory)
+	mapped.Free(r.deaths)
+}
+
+// Rows returns how many rows the file has, dead or not.
+func (r *Run) Rows() int { return r.indexes[0].entries }
+
+// Dead returns how many of them are dead. It must not be called during a Kill.
+func (r *Run) Dead() int { return r.dead }
+
+// Row returns a row and its version.
+func (r *Run) Row(at Ref) (row.Row, uint64) {
+	b := r.data[at:]
+	length, start := uvarint(b, crc32.Size)
+	version, start := uvarint(b, start)
+	end := start + int(length)
+	r.check(at, b[:end])
+	return b[start:end:end], r.floor + version
+}
+
+// check tests a row or leaf. Its place seeds its checksum, so good bytes in the wrong place fail too.
+func (r *Run) check(at uint64, b []byte) {
+	if Checksum(uint32(at), b[crc32.Size:]) != le.Uint32(b) {
+		panic(fmt.Sprintf("a file of table %s fails its checksum at byte %d", r.Table.Name, at))
+	}
+}
+
+func uvarint(b []byte, at int) (v uint64, next int) {
+	for shift := 0; ; shift += 7 {
+		c := b[at]
+		v, at = v|uint64(c&0x7f)<<shift, at+1
+		if c < 0x80 {
+			return v, at
+		}
+	}
+}
+
+// Find returns the row with a primary sort key, if it is alive at a tick.
+func (r *Run) Find(key []byte, hash filter.Hash, tick uint64) (Ref, bool) {
+	x := &r.indexes[0]
+	if !x.filter.MayHave(hash) {
+		return 0, false
+	}
+	position, at, ok := x.find(key)
+	return at, ok && x.marks.deadAt(position/leafEntries, tick)>>(position%leafEntries)&1 == 0
+}
+
+// Kill marks a row dead from a tick onwards, if the run has it alive. Ticks must not decrease.
+func (r *Run) Kill(key []byte, hash filter.Hash, tick uint64) (Ref, bool) {
+	x := &r.indexes[0]
+	if !x.filter.MayHave(hash) {
+		return 0, false
+	}
+	position, at, ok := x.find(key)
+	if !ok || !x.marks.kill(position, tick) {
+		return 0, false
+	}
+	r.dead++
+	if len(r.indexes) == 1 {
+		return at, true
+	}
+	cells, _ := r.Row(at)
+	for _, order := range r.Table.Indexes[1:] {
+		x := &r.indexes[order.Number]
+		r.key = order.AppendSortKey(r.key[:0], cells)
+		if position, same, ok := x.find(r.key); !ok || same != at || !x.marks.kill(position, tick) {
+			panic(fmt.Sprintf("index %d of table %s lacks a row", order.Number, r.Table.Name))
+		}
+	}
+	return at, true
+}

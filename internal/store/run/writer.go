@@ -1,0 +1,157 @@
+package run
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"os"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/filter"
+)
+
+const (
+	mostRows  = math.MaxUint32 - 1
+	paceEvery = 64 // leaves
+)
+
+// Spec describes a run to be written.
+type Spec struct {
+	Path    string
+	Table   *row.Table
+	Durable bool
+	Floor   uint64 // no row's version is lower; the closer it is, the less room versions take
+	// FilterFor is the most rows that will come, or 0 for no filters: a table's largest run has most of what is sought.
+	FilterFor int
+	// Pace is called every few thousand entries. It may wait, and its error ends the writing.
+	Pace func() error
+}
+
+// Writer takes the rows in the order of the primary index, and then the entries of each further index in its order.
+// The first error sticks.
+type Writer struct {
+	spec   Spec
+	file   *File
+	number int // of the index being written
+
+	leaf      leafBuilder
+	index     indexBuilder
+	filter    filter.Filter
+	directory []byte
+	translate func([]Ref) // for a merge: turns a leaf's refs into this file's, all at once so that misses overlap
+
+	rows, entries int
+	rowBytes      uint64
+	leafStart     uint64 // where the rows of the current leaf start
+	scratch       []byte
+	hashes        []filter.Hash
+}
+
+// Write makes a run of what fill gives to the writer, and opens it. If there are no rows it returns nil.
+// Whatever fails, damage to a run that fill reads included, leaves no file.
+func Write(spec Spec, fill func(*Writer) error) (*Run, error) {
+	file, err := CreateFile(spec.Path, spec.Durable)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Abort()
+	w := &Writer{spec: spec, file: file}
+	w.startIndex()
+	if err := Guard(func() error { return fill(w) }); err != nil || w.rows == 0 {
+		return nil, err
+	}
+	if w.number != len(spec.Table.Indexes) {
+		return nil, fmt.Errorf("a run of %s got %d of its indexes", spec.Table.Name, w.number)
+	}
+	start := file.offset()
+	_, _ = file.Write(le.AppendUint64(le.AppendUint64(nil, uint64(w.rows)), w.rowBytes)) // Finish reports errors
+	_, _ = file.Write(le.AppendUint64(le.AppendUint64(w.directory, spec.Floor), start))
+	seal, err := file.Finish()
+	if err != nil {
+		return nil, err
+	}
+	r, err := Open(spec.Path, spec.Table, seal)
+	if err != nil {
+		_ = os.Remove(spec.Path) // a stray file goes when the store is next opened
+	}
+	return r, err
+}
+
+func (w *Writer) startIndex() {
+	w.index, w.entries, w.filter = indexBuilder{}, 0, nil
+	if t := w.spec.Table; w.spec.FilterFor > 0 && w.number == 0 {
+		w.filter = filter.New(w.spec.FilterFor * len(t.Key))
+	} else if w.spec.FilterFor > 0 && w.number < len(t.Indexes) {
+		w.filter = filter.New(w.rows)
+	}
+}
+
+// AddRow adds a row under its primary sort key, and returns what the other indexes must point at.
+func (w *Writer) AddRow(key []byte, cells row.Row, version uint64) (Ref, error) {
+	if w.rows++; w.rows > mostRows {
+		return 0, fmt.Errorf("table %s has more than %d rows; leave it out of the configuration", w.spec.Table.Name, mostRows)
+	}
+	w.scratch = binary.AppendUvarint(le.AppendUint32(w.scratch[:0], 0), uint64(len(cells)))
+	w.scratch = append(binary.AppendUvarint(w.scratch, version-w.spec.Floor), cells...)
+	w.rowBytes += uint64(len(w.scratch))
+	at := w.put(w.scratch)
+	return at, w.AddEntry(key, at)
+}
+
+// put fills in the checksum of a row or leaf, and writes it.
+func (w *Writer) put(b []byte) uint64 {
+	at := w.file.offset()
+	le.PutUint32(b, Checksum(uint32(at), b[crc32.Size:]))
+	_, _ = w.file.Write(b) // endLeaf reports errors
+	return at
+}
+
+// AddEntry adds an entry to the current index.
+func (w *Writer) AddEntry(key []byte, at Ref) error {
+	if w.filter != nil {
+		w.hashes = filter.AppendAll(w.hashes[:0], w.spec.Table.Indexes[w.number], key)
+		for _, h := range w.hashes {
+			w.filter.Add(h)
+		}
+	}
+	w.leaf.add(key, at)
+	if w.entries++; w.entries%leafEntries == 0 {
+		return w.endLeaf()
+	}
+	return nil
+}
+
+func (w *Writer) endLeaf() error {
+	if w.translate != nil {
+		w.translate(w.leaf.refs)
+	}
+	if len(w.leaf.keys) > math.MaxInt32 {
+		return fmt.Errorf("an index of table %s has keys of many megabytes; remove that index", w.spec.Table.Name)
+	}
+	w.scratch = w.leaf.encode(w.scratch)
+	at := w.put(w.scratch)
+	w.index.addLeaf(placeOf(at, int(at-w.leafStart), len(w.scratch)), w.leaf.key(0), w.leaf.key(len(w.leaf.refs)-1))
+	w.leaf.reset()
+	w.leafStart = w.file.offset()
+	if w.file.err == nil && len(w.index.places)%paceEvery == 0 {
+		return w.spec.Pace()
+	}
+	return w.file.err
+}
+
+// EndIndex ends the current index, the primary one too.
+func (w *Writer) EndIndex() error {
+	if w.entries != w.rows {
+		return fmt.Errorf("%w: an index of %s has %d entries for %d rows", ErrDamaged, w.spec.Table.Name, w.entries, w.rows)
+	}
+	if len(w.leaf.refs) > 0 {
+		if err := w.endLeaf(); err != nil {
+			return err
+		}
+	}
+	w.directory = w.index.appendTo(w.directory, w.filter.Shrink())
+	w.number++
+	w.startIndex()
+	return nil
+}

@@ -1,0 +1,123 @@
+package store
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/store/recent"
+	"github.com/levada-sync/levada/internal/store/run"
+)
+
+// layer is where a row can be: among the recent ones, or in a run. At any tick a key is alive in at most one layer.
+type layer interface {
+	Find(key []byte, hash filter.Hash, tick uint64) (ref uint64, ok bool)
+	Kill(key []byte, hash filter.Hash, tick uint64) (ref uint64, ok bool)
+	Row(ref uint64) (row.Row, uint64)
+}
+
+// holders counts those who may still touch some mapped memory.
+type holders struct {
+	count atomic.Int32
+	free  func()
+}
+
+func (h *holders) retain() { h.count.Add(1) }
+
+func (h *holders) release() {
+	if h.count.Add(-1) == 0 {
+		go h.free() // unmapping gigabytes takes too long for a tick
+	}
+}
+
+type arena struct {
+	*recent.Arena
+	holders
+}
+
+// runID names a run's file. It is random, so that no name is ever used twice.
+type runID uint64
+
+func newRunID() runID { return runID(rand.Uint64()) }
+
+type runFile struct {
+	*run.Run
+	holders
+	id runID
+}
+
+func newRunFile(id runID, r *run.Run) *runFile {
+	return &runFile{Run: r, holders: holders{free: r.Close}, id: id}
+}
+
+// layers is all the rows of one table.
+type layers struct {
+	active *recent.Table
+	frozen *recent.Table // being written to a run, or nil
+	runs   []*runFile    // smallest first
+	all    []layer
+}
+
+// layout is the layers of every table. It never changes once a snapshot has it.
+type layout struct {
+	tables         []layers
+	active, frozen *arena
+	snapshots      atomic.Int32
+}
+
+func (l *layout) clone() *layout {
+	c := &layout{tables: slices.Clone(l.tables), active: l.active, frozen: l.frozen}
+	for i := range c.tables {
+		c.tables[i].runs = slices.Clone(c.tables[i].runs)
+	}
+	return c
+}
+
+// complete readies a layout for its first snapshot.
+func (l *layout) complete() {
+	for i := range l.tables {
+		t := &l.tables[i]
+		slices.SortFunc(t.runs, func(a, b *runFile) int { return cmp.Compare(a.Seal.Size, b.Seal.Size) })
+		if t.all = []layer{t.active}; t.frozen != nil {
+			t.all = append(t.all, t.frozen)
+		}
+		for _, r := range t.runs {
+			t.all = append(t.all, r.Run)
+		}
+	}
+	l.each((*holders).retain)
+}
+
+func (l *layout) each(f func(*holders)) {
+	if f(&l.active.holders); l.frozen != nil {
+		f(&l.frozen.holders)
+	}
+	for _, t := range l.tables {
+		for _, r := range t.runs {
+			f(&r.holders)
+		}
+	}
+}
+
+// snapshot is a layout and a tick's number. Ticks are counted from the opening of the store.
+type snapshot struct {
+	engine  *engine
+	layout  *layout
+	tick    uint64
+	holders atomic.Int32
+}
+
+func (s *snapshot) Reader() Reader { return &reader{snapshot: s} }
+func (s *snapshot) Retain()        { s.holders.Add(1) }
+
+func (s *snapshot) Release() {
+	switch left := s.holders.Add(-1); {
+	case left < 0:
+		panic("store: a snapshot was released too often")
+	case left == 0 && s.layout.snapshots.Add(-1) == 0:
+		s.layout.each((*holders).release)
+	}
+}
