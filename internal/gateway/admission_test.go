@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"runtime"
 	"testing"
 	"time"
 
@@ -53,6 +54,20 @@ func TestASlowGroupDoesNotHoldUpAnIdleEngine(t *testing.T) {
 	for user := range 3 {
 		r.greet(helloOf(user))
 		receive(t, r.joins)
+	}
+}
+
+func TestNoViewsAreOpenedForAClientThatHasGone(t *testing.T) {
+	r := newRig(t, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.turn = 1, time.Hour })
+	r.greet(helloOf(1))
+	loading, gone := receive(t, r.joins), r.greet(helloOf(2))
+	expect[*protocol.Welcome](gone)
+	gone.Close()
+	r.greet(helloOf(3))
+	r.await("clients_waiting", 2)
+	loading.Loaded()
+	if g := receive(t, r.joins); g.User != "3" && runtime.GOOS == "linux" { // elsewhere only a beat finds it out
+		t.Errorf("user %s came next", g.User)
 	}
 }
 
