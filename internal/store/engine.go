@@ -241,6 +241,7 @@ func (e *engine) write(truncated []*row.Table, edits []Change) {
 			t.active.Insert(edit.New.Row, edit.New.Version, tick)
 		}
 	}
+	l.active.Settle()
 	e.publish(l, tick)
 }
 

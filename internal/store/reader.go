@@ -21,8 +21,9 @@ type reader struct {
 
 func (r *reader) Get(t *row.Table, sortKey []byte) (Stored, bool) {
 	defer run.Recover(debug.SetPanicOnFault(true), &r.err)
-	hash := filter.Of(sortKey)
-	for _, l := range r.snapshot.layout.tables[t.ID].all {
+	layers, hash := &r.snapshot.layout.tables[t.ID], filter.Of(sortKey)
+	layers.expect(0, hash)
+	for _, l := range layers.all {
 		if ref, ok := l.Find(sortKey, hash, r.snapshot.tick); ok {
 			return r.lend(l.Row(ref)), true
 		}
@@ -98,17 +99,18 @@ func (c *cursor) start(x *row.Index, low, high []byte, reverse bool) {
 	defer run.Recover(debug.SetPanicOnFault(true), &c.reader.err)
 	t, tick := &c.reader.snapshot.layout.tables[x.Table.ID], c.reader.snapshot.tick
 	hash := filter.OfRange(x, low, high)
-	for i, rows := range [...]*recent.Table{t.active, t.frozen} {
-		if rows != nil && c.recent[i].Start(rows, x.Number, low, high, hash, reverse, tick) {
-			c.sources = append(c.sources, &c.recent[i])
-		}
-	}
+	t.expect(x.Number, hash)
 	if len(c.runs) < len(t.runs) {
 		c.runs = make([]run.Scan, 2*len(t.runs))
 	}
-	for i, r := range t.runs {
+	for i, r := range slices.Backward(t.runs) {
 		if c.runs[i].Start(r.Run, x.Number, low, high, hash, reverse, tick) {
 			c.sources = append(c.sources, &c.runs[i])
+		}
+	}
+	for i, rows := range [...]*recent.Table{t.active, t.frozen} {
+		if rows != nil && c.recent[i].Start(rows, x.Number, low, high, hash, reverse, tick) {
+			c.sources = append(c.sources, &c.recent[i])
 		}
 	}
 	for i := len(c.sources) - 2; i >= 0; i-- {

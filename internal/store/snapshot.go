@@ -14,6 +14,7 @@ import (
 
 // layer is where a row can be: among the recent ones, or in a run. At any tick a key is alive in at most one layer.
 type layer interface {
+	Expect(index int, hash filter.Hash)
 	Find(key []byte, hash filter.Hash, tick uint64) (ref uint64, ok bool)
 	Kill(key []byte, hash filter.Hash, tick uint64) (ref uint64, ok bool)
 	Row(ref uint64) (row.Row, uint64)
@@ -58,7 +59,14 @@ type layers struct {
 	active *recent.Table
 	frozen *recent.Table // being written to a run, or nil
 	runs   []*runFile    // smallest first
-	all    []layer
+	all    []layer       // the largest run first: it has most rows, and no filter to wait for
+}
+
+// expect starts to fetch what the filters know of a hash, so that it is there when the largest run has been searched.
+func (t *layers) expect(index int, hash filter.Hash) {
+	for _, l := range t.all[1:] {
+		l.Expect(index, hash)
+	}
 }
 
 // layout is the layers of every table. It never changes once a snapshot has it.
@@ -81,11 +89,12 @@ func (l *layout) complete() {
 	for i := range l.tables {
 		t := &l.tables[i]
 		slices.SortFunc(t.runs, func(a, b *runFile) int { return cmp.Compare(a.Seal.Size, b.Seal.Size) })
-		if t.all = []layer{t.active}; t.frozen != nil {
-			t.all = append(t.all, t.frozen)
-		}
-		for _, r := range t.runs {
+		t.all = nil
+		for _, r := range slices.Backward(t.runs) {
 			t.all = append(t.all, r.Run)
+		}
+		if t.all = append(t.all, t.active); t.frozen != nil {
+			t.all = append(t.all, t.frozen)
 		}
 	}
 	l.each((*holders).retain)

@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/mapped"
 )
 
 // Hash stands for some whole columns at the start of a sort key. Hashes are stored, so they must never change.
@@ -73,6 +74,14 @@ func (f Filter) place(h Hash) (word *uint64, mask uint64) {
 func (f Filter) Add(h Hash) {
 	if word, mask := f.place(h); *word&mask != mask {
 		atomic.OrUint64(word, mask)
+	}
+}
+
+// Expect starts to fetch what Add or MayHave will need.
+func (f Filter) Expect(h Hash) {
+	if len(f) > 0 {
+		word, _ := f.place(h)
+		mapped.Prefetch(word, 1)
 	}
 }
 

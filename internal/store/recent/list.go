@@ -38,13 +38,18 @@ func (l *list) mayHave(hash filter.Hash) bool {
 	return l.arena.next(l.head, 0) != 0 && (hash == filter.Any || l.arena.filter.MayHave(hash^l.salt))
 }
 
+func (a *Arena) before(node place, key []byte, record place) bool {
+	order := bytes.Compare(a.keyOf(node), key)
+	return order < 0 || order == 0 && a.recordOf(node) > record
+}
+
 // search fills path with the last node, at each level, that comes before a key and record. It returns the node after.
 func (l *list) search(path *[levels]place, key []byte, record place) (after place) {
 	a, node := l.arena, l.head
 	for level := levels - 1; level >= 0; level-- {
 		known := after // not before the key, as the level above found
 		for after = a.next(node, level); after != 0 && after != known; after = a.next(node, level) {
-			if order := bytes.Compare(a.keyOf(after), key); order > 0 || order == 0 && a.recordOf(after) <= record {
+			if !a.before(after, key, record) {
 				break
 			}
 			node = after
@@ -68,23 +73,25 @@ func (l *list) find(key []byte, tick uint64) place {
 	return 0
 }
 
-func (l *list) insert(key []byte, record place) place {
-	a := l.arena
-	height := min(1+bits.TrailingZeros32(rand.Uint32())/2, levels)
+func (a *Arena) newNode(key []byte, record place) (node place, height int) {
+	height = min(1+bits.TrailingZeros32(rand.Uint32())/2, levels)
 	keyWords := (len(key) + 3) / 4
-	node := a.take(4*(keyWords+2+height)) + place(keyWords+2)
+	node = a.take(4*(keyWords+2+height)) + place(keyWords+2)
 	a.words[node-2], a.words[node-1] = uint32(len(key)), record
 	copy(a.keyOf(node), key)
+	return node, height
+}
 
+func (l *list) insert(node place, height int) {
 	var path [levels]place
-	l.search(&path, key, record)
+	a := l.arena
+	l.search(&path, a.keyOf(node), a.recordOf(node))
 	for level := range place(height) {
 		a.words[node+level] = a.words[path[level]+level]
 	}
 	for level := range place(height) {
 		atomic.StoreUint32(&a.words[path[level]+level], node)
 	}
-	return node
 }
 
 func (l *list) remove(node place) {

@@ -40,8 +40,9 @@ type Arena struct {
 	_       [mapped.Line]byte // keeps the writer off the readers' cache line
 	used    int
 	corpses []corpse // dead rows that are still in their lists, oldest first
+	errands []errand
 	key     []byte
-	hashes  []filter.Hash
+	hashes  []filter.Hash // of the errands
 }
 
 type corpse struct {
@@ -108,7 +109,7 @@ func (a *Arena) Bury(tick uint64) {
 	for len(a.corpses) > 0 && a.record(a.corpses[0].at).died <= tick {
 		c := a.corpses[0]
 		for i := range c.table.lists {
-			c.table.lists[i].remove(a.words[c.at+recordWords+place(i)])
+			a.queue(errand{list: &c.table.lists[i], node: a.words[c.at+recordWords+place(i)]})
 		}
 		a.corpses = a.corpses[1:]
 	}
@@ -135,6 +136,7 @@ func (a *Arena) NewTable(t *row.Table) *Table {
 func (t *Table) Rows() int { return int(t.rows.Load()) }
 
 // Insert adds a copy of a row, born at a tick. The arena must have room, and no live row may have the same key.
+// The row can be found after the next Settle.
 func (t *Table) Insert(cells row.Row, version, tick uint64) {
 	a, indexes := t.arena, place(len(t.lists))
 	at := a.take(4*int(recordWords+indexes) + len(cells))
@@ -143,11 +145,15 @@ func (t *Table) Insert(cells row.Row, version, tick uint64) {
 	for i, x := range t.table.Indexes {
 		l := &t.lists[i]
 		a.key = x.AppendSortKey(a.key[:0], cells)
-		a.hashes = filter.AppendAll(a.hashes[:0], x, a.key)
-		for _, h := range a.hashes {
-			a.filter.Add(h ^ l.salt)
+		first := len(a.hashes)
+		a.hashes = filter.AppendAll(a.hashes, x, a.key)
+		for j := first; j < len(a.hashes); j++ {
+			a.hashes[j] ^= l.salt
+			a.filter.Expect(a.hashes[j])
 		}
-		a.words[at+recordWords+place(i)] = l.insert(a.key, at)
+		node, height := a.newNode(a.key, at)
+		a.words[at+recordWords+place(i)] = node
+		a.queue(errand{list: l, node: node, height: height})
 	}
 	t.rows.Add(1)
 }
@@ -168,6 +174,13 @@ func (t *Table) Find(key []byte, hash filter.Hash, tick uint64) (uint64, bool) {
 		return 0, false
 	}
 	return uint64(t.arena.recordOf(node)), true
+}
+
+// Expect starts to fetch what the filter knows of a hash in an index.
+func (t *Table) Expect(number int, hash filter.Hash) {
+	if t.Rows() > 0 {
+		t.arena.filter.Expect(hash ^ t.lists[number].salt)
+	}
 }
 
 // Kill marks a row dead from a tick onwards, if the table has it alive.

@@ -24,17 +24,15 @@ type index struct {
 	fences    []byte
 	filter    filter.Filter
 	marks     marks
+
+	dying     []byte // Kill's own: the key that it looks for
+	dyingLeaf int
 }
 
-// A place is a leaf's offset, and how many cache lines to fetch before it (its rows, if they are few) and from it on.
-func placeOf(offset uint64, rowBytes, leafBytes int) uint64 {
+// A place is a leaf's offset, and how many cache lines of it to prefetch.
+func placeOf(offset uint64, size int) uint64 {
 	const mostLines = 12
-	before := (rowBytes + mapped.Line - 1) / mapped.Line
-	if before > mostLines {
-		before = 0
-	}
-	lines := (int(offset%mapped.Line) + leafBytes + mapped.Line - 1) / mapped.Line
-	return offset<<16 | uint64(before)<<8 | uint64(min(lines, mostLines))
+	return offset<<16 | uint64(min((int(offset%mapped.Line)+size+mapped.Line-1)/mapped.Line, mostLines))
 }
 
 func (x *index) fence(number int) []byte { return x.fences[x.fenceEnds[number]:x.fenceEnds[number+1]] }
@@ -85,12 +83,34 @@ func (x *index) leafOf(key []byte) int {
 
 func (x *index) prefetch(number int) {
 	place := x.places[number]
-	offset, before := int(place>>16), int(place>>8&0xff)
-	mapped.Prefetch(&x.run.data[offset], int(place&0xff))
+	mapped.Prefetch(&x.run.data[place>>16], int(place&0xff))
 	mapped.Prefetch(&x.marks.words[number], 1)
-	if before > 0 {
-		mapped.Prefetch(&x.run.data[max(offset-before*mapped.Line, 0)], before)
+}
+
+// prefetchRow guesses where a key's row lies among those before a primary leaf, by where the key lies between the
+// fences. Where keys are about evenly spread, the row then arrives with the leaf, and not one cache miss after it.
+func (x *index) prefetchRow(number int, key []byte) {
+	if number == 0 || number == len(x.places)-1 {
+		return
 	}
+	low, high := x.levels[0][number], x.levels[0][number+1]
+	if low == high {
+		return
+	}
+	previous, end := x.places[number-1], x.places[number]>>16
+	start := min(previous>>16+(previous&0xff-1)*mapped.Line, end)
+	share := float64(headOf(key)-low) / float64(high-low)
+	guess := int(start) + int(share*float64(end-start))
+	mapped.Prefetch(&x.run.data[max(guess-mapped.Line, 0)], x.run.rowLines+1)
+}
+
+// locate returns the leaf where a key belongs, and starts to fetch what will be read there.
+func (x *index) locate(key []byte) int {
+	number := x.leafOf(key)
+	if x.prefetch(number); x == &x.run.indexes[0] {
+		x.prefetchRow(number, key)
+	}
+	return number
 }
 
 func (x *index) read(l *leaf, number int) {
@@ -100,17 +120,13 @@ func (x *index) read(l *leaf, number int) {
 	l.parse(data, min(leafEntries, x.entries-number*leafEntries))
 }
 
-// find returns the position and the row of the entry with a key, dead or not.
-func (x *index) find(key []byte) (position int, at Ref, ok bool) {
-	number := x.leafOf(key)
-	x.prefetch(number)
+// find returns the position and the row of the entry with a key in a leaf, dead or not.
+func (x *index) find(number int, key []byte) (position int, at Ref, ok bool) {
 	var l leaf
 	x.read(&l, number)
 	i, ok := l.search(key)
 	if !ok {
 		return 0, 0, false
 	}
-	at = l.ref(i)
-	mapped.Prefetch(&x.run.data[at], x.run.rowLines)
-	return number*leafEntries + i, at, true
+	return number*leafEntries + i, l.ref(i), true
 }

@@ -60,7 +60,6 @@ type Run struct {
 	deaths    []byte
 	rowLines  int // cache lines that a typical row touches
 	dead      int
-	key       []byte
 }
 
 // Guard runs f, and returns as an error any damage that it meets, a fault in a mapped file included.
@@ -165,9 +164,16 @@ func (r *Run) Find(key []byte, hash filter.Hash, tick uint64) (Ref, bool) {
 	if !x.filter.MayHave(hash) {
 		return 0, false
 	}
-	position, at, ok := x.find(key)
-	return at, ok && x.marks.deadAt(position/leafEntries, tick)>>(position%leafEntries)&1 == 0
+	position, at, ok := x.find(x.locate(key), key)
+	if !ok || x.marks.deadAt(position/leafEntries, tick)>>(position%leafEntries)&1 != 0 {
+		return 0, false
+	}
+	mapped.Prefetch(&r.data[at], r.rowLines)
+	return at, true
 }
+
+// Expect starts to fetch what an index's filter knows of a hash.
+func (r *Run) Expect(number int, hash filter.Hash) { r.indexes[number].filter.Expect(hash) }
 
 // Kill marks a row dead from a tick onwards, if the run has it alive. Ticks must not decrease.
 func (r *Run) Kill(key []byte, hash filter.Hash, tick uint64) (Ref, bool) {
@@ -175,7 +181,7 @@ func (r *Run) Kill(key []byte, hash filter.Hash, tick uint64) (Ref, bool) {
 	if !x.filter.MayHave(hash) {
 		return 0, false
 	}
-	position, at, ok := x.find(key)
+	position, at, ok := x.find(x.leafOf(key), key)
 	if !ok || !x.marks.kill(position, tick) {
 		return 0, false
 	}
@@ -184,11 +190,17 @@ func (r *Run) Kill(key []byte, hash filter.Hash, tick uint64) (Ref, bool) {
 		return at, true
 	}
 	cells, _ := r.Row(at)
-	for _, order := range r.Table.Indexes[1:] {
-		x := &r.indexes[order.Number]
-		r.key = order.AppendSortKey(r.key[:0], cells)
-		if position, same, ok := x.find(r.key); !ok || same != at || !x.marks.kill(position, tick) {
-			panic(fmt.Sprintf("index %d of table %s lacks a row", order.Number, r.Table.Name))
+	others := r.indexes[1:]
+	for i := range others { // apart from the searches, so that the leaves load together
+		x := &others[i]
+		x.dying = r.Table.Indexes[1+i].AppendSortKey(x.dying[:0], cells)
+		x.dyingLeaf = x.locate(x.dying)
+		mapped.Prefetch(&x.marks.latest[x.dyingLeaf], 1)
+	}
+	for i := range others {
+		x := &others[i]
+		if position, same, ok := x.find(x.dyingLeaf, x.dying); !ok || same != at || !x.marks.kill(position, tick) {
+			panic(fmt.Sprintf("index %d of table %s lacks a row", 1+i, r.Table.Name))
 		}
 	}
 	return at, true

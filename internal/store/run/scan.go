@@ -36,8 +36,7 @@ func (s *Scan) Start(r *Run, number int, low, high []byte, hash filter.Hash, rev
 	if reverse {
 		near, far = high, low
 	}
-	s.number = x.leafOf(near)
-	x.prefetch(s.number)
+	s.number = x.locate(near)
 	s.x, s.tick, s.low, s.high, s.farHead, s.reverse = x, tick, low, high, headOf(far), reverse
 	s.enter(true)
 	return s.Next()

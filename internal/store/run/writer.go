@@ -43,9 +43,8 @@ type Writer struct {
 
 	rows, entries int
 	rowBytes      uint64
-	leafStart     uint64 // where the rows of the current leaf start
 	scratch       []byte
-	hashes        []filter.Hash
+	hashes        []filter.Hash // of the current leaf
 }
 
 // Write makes a run of what fill gives to the writer, and opens it. If there are no rows it returns nil.
@@ -110,10 +109,7 @@ func (w *Writer) put(b []byte) uint64 {
 // AddEntry adds an entry to the current index.
 func (w *Writer) AddEntry(key []byte, at Ref) error {
 	if w.filter != nil {
-		w.hashes = filter.AppendAll(w.hashes[:0], w.spec.Table.Indexes[w.number], key)
-		for _, h := range w.hashes {
-			w.filter.Add(h)
-		}
+		w.hashes = filter.AppendAll(w.hashes, w.spec.Table.Indexes[w.number], key)
 	}
 	w.leaf.add(key, at)
 	if w.entries++; w.entries%leafEntries == 0 {
@@ -123,6 +119,9 @@ func (w *Writer) AddEntry(key []byte, at Ref) error {
 }
 
 func (w *Writer) endLeaf() error {
+	for _, h := range w.hashes {
+		w.filter.Expect(h)
+	}
 	if w.translate != nil {
 		w.translate(w.leaf.refs)
 	}
@@ -131,9 +130,12 @@ func (w *Writer) endLeaf() error {
 	}
 	w.scratch = w.leaf.encode(w.scratch)
 	at := w.put(w.scratch)
-	w.index.addLeaf(placeOf(at, int(at-w.leafStart), len(w.scratch)), w.leaf.key(0), w.leaf.key(len(w.leaf.refs)-1))
+	w.index.addLeaf(placeOf(at, len(w.scratch)), w.leaf.key(0), w.leaf.key(len(w.leaf.refs)-1))
 	w.leaf.reset()
-	w.leafStart = w.file.offset()
+	for _, h := range w.hashes {
+		w.filter.Add(h)
+	}
+	w.hashes = w.hashes[:0]
 	if w.file.err == nil && len(w.index.places)%paceEvery == 0 {
 		return w.spec.Pace()
 	}
