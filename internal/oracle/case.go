@@ -13,8 +13,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-
-	"github.com/levada-sync/levada/internal/row"
 )
 
 // object is decoded JSON: a query, a row, params or claims. Its numbers are json.Number, so literals stay exact.
@@ -46,10 +44,16 @@ type Knobs struct {
 
 // Table is a table in Postgres's terms.
 type Table struct {
-	Name    string        `json:"name"`
-	Columns []Column      `json:"columns"`
-	Key     []string      `json:"key"`
-	Indexes [][][2]string `json:"indexes,omitempty"` // as in the configuration
+	Name    string   `json:"name"`
+	Columns []Column `json:"columns"`
+	Key     []string `json:"key"`
+	Indexes []Index  `json:"indexes,omitempty"`
+}
+
+// Index is an order, as in the configuration. With Only, which has tests of literals, it is partial.
+type Index struct {
+	Order [][2]string `json:"order"`
+	Only  [][]any     `json:"only,omitempty"`
 }
 
 // Column has a type by its name in Postgres, with [] for an array. A type with labels is an enum.
@@ -236,44 +240,4 @@ func (c *Case) rulesJSON() json.RawMessage {
 		rules[name] = object{"read": read, "write": true}
 	}
 	return encode(rules)
-}
-
-var kinds = map[string]row.Kind{
-	"bool": row.Bool, "int2": row.Int, "int4": row.Int, "int8": row.Int, "float4": row.Float, "float8": row.Float,
-	"numeric": row.Numeric, "text": row.Text, "varchar": row.Text, "uuid": row.UUID, "date": row.Date, "time": row.Time,
-	"timestamp": row.Timestamp, "timestamptz": row.Timestamp, "jsonb": row.JSON, "bytea": row.Bytes,
-}
-
-func (c Column) engineType() row.Type {
-	if elem, ok := strings.CutSuffix(c.Type, "[]"); ok {
-		return row.Type{Kind: row.Array, Name: "_" + elem, Elem: &row.Type{Kind: kinds[elem], Name: elem}}
-	}
-	if c.Labels != nil {
-		return row.Type{Kind: row.Enum, Name: c.Type, Labels: c.Labels}
-	}
-	return row.Type{Kind: kinds[c.Type], Name: c.Type}
-}
-
-// schema returns the tables as the engine knows them.
-func (c *Case) schema() *row.Schema {
-	tables := []*row.Table{row.Ledger()}
-	for _, t := range c.Tables {
-		table := &row.Table{Name: t.Name}
-		for _, column := range t.Columns {
-			table.Columns = append(table.Columns,
-				row.Column{Name: column.Name, Type: column.engineType(), Nullable: column.Nullable})
-		}
-		for _, name := range t.Key {
-			table.Key = append(table.Key, t.position(name))
-		}
-		for _, columns := range t.Indexes {
-			index := new(row.Index)
-			for _, pair := range columns {
-				index.Order = append(index.Order, row.Sort{Column: t.position(pair[0]), Desc: pair[1] == "desc"})
-			}
-			table.Indexes = append(table.Indexes, index)
-		}
-		tables = append(tables, table)
-	}
-	return row.NewSchema(tables)
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 )
 
 // generator draws one case. Every table has the columns id, p and u, so that rules and joins often take the shapes of
@@ -93,6 +94,7 @@ func (g *generator) tables() {
 	project := pick(g, integers, integers, pick(g, orderedPalettes...))
 	others := append(some(g, 2, orderedPalettes), integers, pick(g, texts, project))
 	for _, name := range []string{"s", "t", "v", "w"}[:pick(g, 1, 2, 2, 3, 3, 4)] {
+		name += strconv.FormatUint(g.c.Seed, 10) // so that cases can share a database
 		t := &Table{Name: name, Columns: []Column{g.column("id", integers), g.column("p", project), g.column("u", integers)}}
 		for _, name := range []string{"a", "b", "c"}[:g.IntN(4)] {
 			t.Columns = append(t.Columns, g.column(name, pick(g, others...)))
@@ -119,7 +121,7 @@ func (g *generator) tables() {
 }
 
 // addIndex adds an index on some columns in any direction, followed by an order or its reverse.
-func (g *generator) addIndex(t *Table, columns []string, order []any) {
+func (g *generator) addIndex(t *Table, columns []string, order []any, only ...[]any) {
 	var index [][2]string
 	for _, name := range columns {
 		index = append(index, [2]string{name, pick(g, "asc", "asc", "desc")})
@@ -135,7 +137,7 @@ func (g *generator) addIndex(t *Table, columns []string, order []any) {
 		}
 	}
 	if len(index) > 0 {
-		t.Indexes = append(t.Indexes, index)
+		t.Indexes = append(t.Indexes, Index{index, only})
 	}
 }
 

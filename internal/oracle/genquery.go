@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 func number(n int) json.Number { return json.Number(strconv.Itoa(n)) }
@@ -94,11 +95,12 @@ func (a *author) selective(t *Table, depth int) any {
 		return object{"exists": object{"from": child.Name, "on": on, "where": where}}
 	}
 	c := pick(a.generator, a.orderedColumns(t)...)
-	a.addIndex(t, []string{c.Name}, nil)
+	test := []any{c.Name, "=", a.operand(&c)}
 	if a.chance(25) {
-		return []any{c.Name, "in", a.vary(func() any { return a.listOf(c.palette()) })}
+		test = []any{c.Name, "in", a.vary(func() any { return a.listOf(c.palette()) })}
 	}
-	return []any{c.Name, "=", a.operand(&c)}
+	a.addIndex(t, []string{c.Name}, nil, a.predicate(t, object{"where": test})...)
+	return test
 }
 
 // query draws a root, a related query, or with shown false the subquery of an exists.
@@ -129,8 +131,8 @@ func (a *author) query(t, parent *Table, depth int, shown bool) object {
 	if shown || a.chance(10) {
 		a.window(q, t)
 	}
-	if a.chance(40) {
-		a.addIndex(t, slices.Compact(slices.Sorted(slices.Values(equal))), items(q["order"]))
+	if a.chance(50) {
+		a.addIndex(t, slices.Compact(slices.Sorted(slices.Values(equal))), items(q["order"]), a.predicate(t, q)...)
 	}
 	related := object{}
 	for _, name := range []string{"x", "y"} {
@@ -141,6 +143,36 @@ func (a *author) query(t, parent *Table, depth int, shown bool) object {
 		}
 	}
 	return q
+}
+
+// predicate may draw the tests of a partial index. They are near those of the query, which implies them or just fails to.
+func (a *author) predicate(t *Table, q object) (only [][]any) {
+	terms := slices.Concat([]any{q["where"]}, items(fields(q["where"])["and"]))
+	for _, name := range names(fields(q["on"])) {
+		terms = append(terms, []any{name, "is not", nil})
+	}
+	for _, term := range terms {
+		test := items(term)
+		if test == nil || !t.column(test[0]).ordered() || a.chance(40) {
+			continue
+		}
+		p, op := t.column(test[0]).palette(), pick(a.generator, "=", "!=", "<", "<=", ">", ">=", "in", "is", "is not")
+		value := a.valueOf(p)
+		if slices.ContainsFunc(p.values, func(v any) bool { return v == test[2] }) && a.chance(70) {
+			value = test[2]
+		}
+		if same := test[1].(string); !strings.Contains(same, "like") && a.chance(50) {
+			op = same
+		}
+		switch op {
+		case "in":
+			value = []any{value, a.valueOf(p), a.valueOf(p)}
+		case "is", "is not":
+			value = nil
+		}
+		only = append(only, []any{test[0], op, value})
+	}
+	return only
 }
 
 func (a *author) orderedColumns(t *Table) []Column {

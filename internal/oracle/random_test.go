@@ -109,7 +109,7 @@ func checkReach(t *testing.T, total Counts) {
 	for _, name := range []string{
 		"answers from Postgres", "distinct answers with rows", "distinct answers with evidence", "views that are gates",
 		"views with a driver", "views with an anchor", "views with several paths", "views with a reverse scan",
-		"pieces", "ticks during an opening", "reopenings", "queries refused", "queries dropped", "frames lost",
+		"views with a partial index", "pieces", "ticks during an opening", "reopenings", "queries refused", "queries dropped", "frames lost",
 		"resumes from the hello", "resumes from a record", "resumes from need_keys", "resumes on a node that is behind",
 		"writes", "repeated writes", "reloads",
 	} {

@@ -131,6 +131,7 @@ func (n *simNode) runOpening(o *view.Opening) {
 		features["views with several paths"] = features["views with several paths"] || len(op.Paths) > 1
 		for _, p := range op.Paths {
 			features["views with a driver"] = features["views with a driver"] || p.Driver != nil
+			features["views with a partial index"] = features["views with a partial index"] || p.Index.Only != nil
 			features["views with a reverse scan"] = features["views with a reverse scan"] || p.Reverse
 		}
 	})

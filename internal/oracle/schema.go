@@ -1,0 +1,63 @@
+package oracle
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+var kinds = map[string]row.Kind{
+	"bool": row.Bool, "int2": row.Int, "int4": row.Int, "int8": row.Int, "float4": row.Float, "float8": row.Float,
+	"numeric": row.Numeric, "text": row.Text, "varchar": row.Text, "uuid": row.UUID, "date": row.Date, "time": row.Time,
+	"timestamp": row.Timestamp, "timestamptz": row.Timestamp, "jsonb": row.JSON, "bytea": row.Bytes,
+}
+
+func (c Column) engineType() row.Type {
+	if elem, ok := strings.CutSuffix(c.Type, "[]"); ok {
+		return row.Type{Kind: row.Array, Name: "_" + elem, Elem: &row.Type{Kind: kinds[elem], Name: elem}}
+	}
+	if c.Labels != nil {
+		return row.Type{Kind: row.Enum, Name: c.Type, Labels: c.Labels}
+	}
+	return row.Type{Kind: kinds[c.Type], Name: c.Type}
+}
+
+// schema returns the tables as the engine knows them.
+func (c *Case) schema() *row.Schema {
+	tables := []*row.Table{row.Ledger()}
+	for _, t := range c.Tables {
+		table := &row.Table{Name: t.Name}
+		for _, column := range t.Columns {
+			table.Columns = append(table.Columns,
+				row.Column{Name: column.Name, Type: column.engineType(), Nullable: column.Nullable})
+		}
+		for _, name := range t.Key {
+			table.Key = append(table.Key, t.position(name))
+		}
+		for _, index := range t.Indexes {
+			table.Indexes = append(table.Indexes, index.engineIndex(t))
+		}
+		tables = append(tables, table)
+	}
+	return row.NewSchema(tables)
+}
+
+func (x Index) engineIndex(t *Table) *row.Index {
+	index := new(row.Index)
+	for _, pair := range x.Order {
+		index.Order = append(index.Order, row.Sort{Column: t.position(pair[0]), Desc: pair[1] == "desc"})
+	}
+	for _, test := range x.Only {
+		op, columnType := test[1].(string), t.column(test[0]).engineType()
+		var cells []row.Cell
+		for _, v := range (binding{}).list(test[2]) {
+			cell, err := columnType.ParseJSON(encode(v))
+			must(err)
+			cells = append(cells, cell)
+		}
+		op = cmp.Or(map[string]string{"in": "=", "is": "is null", "is not": "is not null"}[op], op)
+		index.Only = append(index.Only, row.Restriction{Column: t.position(test[0]), Ranges: row.Ranges(op, cells...)})
+	}
+	return index
+}
