@@ -1,0 +1,96 @@
+// Command levada is the product's one binary: every role of a cluster, and the tools for development.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// errTerminated is the cause of the main context's end on SIGTERM, after which a node drains.
+var errTerminated = errors.New("terminated")
+
+func main() {
+	var level, format string
+	root := &cobra.Command{
+		Use:   "levada",
+		Short: "Levada keeps a live replica of your Postgres rows on every client",
+		Long: "Levada keeps a live replica of your Postgres rows on every client. Try: levada dev\n\n" +
+			"Every flag can also be set in the environment: --cluster-secret is LEVADA_CLUSTER_SECRET.",
+		SilenceUsage: true, SilenceErrors: true,
+		CompletionOptions: cobra.CompletionOptions{HiddenDefaultCmd: true},
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
+			if err := readEnvironment(cmd.Flags()); err != nil {
+				return err
+			}
+			return setLogger(level, format)
+		},
+	}
+	root.PersistentFlags().StringVar(&level, "verbosity", "info", "debug, info, warn or error")
+	root.PersistentFlags().StringVar(&format, "output", "text", "of messages: text or json")
+	root.AddCommand(serveCommand(), tailerCommand(), logCommand(), uninstallCommand())
+	root.AddCommand(devCommand(), watchCommand(), tokenCommand())
+	if err := root.ExecuteContext(untilSignal()); err != nil {
+		fmt.Fprintln(os.Stderr, "levada:", err)
+		os.Exit(1)
+	}
+}
+
+// untilSignal returns a context that the first signal ends. A second ends the process.
+func untilSignal() context.Context {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
+	go func() {
+		if <-signals == syscall.SIGTERM {
+			cancel(errTerminated)
+		}
+		cancel(nil)
+		<-signals
+		os.Exit(1)
+	}()
+	return ctx
+}
+
+func readEnvironment(flags *pflag.FlagSet) (err error) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		name := "LEVADA_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		if value, ok := os.LookupEnv(name); ok && !flag.Changed && err == nil {
+			if err = flags.Set(flag.Name, value); err != nil {
+				err = fmt.Errorf("%s: %w", name, err)
+			}
+		}
+	})
+	return err
+}
+
+func setLogger(verbosity, format string) error {
+	var level slog.Level
+	if level.UnmarshalText([]byte(verbosity)) != nil {
+		return errors.New("--verbosity is one of debug, info, warn and error")
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "text":
+		slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, options)))
+	case "json":
+		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, options)))
+	default:
+		return errors.New("--output is text or json")
+	}
+	return nil
+}
+
+func require(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+}

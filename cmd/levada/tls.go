@@ -1,0 +1,60 @@
+package main
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+)
+
+// clusterFlags protect the traffic between our own processes.
+type clusterFlags struct{ secret, cert, key, ca string }
+
+func (f *clusterFlags) add(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.secret, "cluster-secret", "", "the same for all processes; best set in the environment")
+	flags.StringVar(&f.cert, "tls-cert", "", "this process's certificate `file`, for TLS within the cluster")
+	flags.StringVar(&f.key, "tls-key", "", "its key `file`")
+	flags.StringVar(&f.ca, "tls-ca", "", "the `file` of the authority that signs all the cluster's certificates")
+}
+
+func (f *clusterFlags) tls() (*tls.Config, error) {
+	config, err := loadTLS(f.cert, f.key, f.ca)
+	if err != nil {
+		return nil, fmt.Errorf("--tls-cert, --tls-key and --tls-ca: %w", err)
+	}
+	return config, nil
+}
+
+// loadTLS returns settings for both ends of a connection, or nil if no file is named.
+func loadTLS(cert, key, ca string) (*tls.Config, error) {
+	if cert == "" && key == "" && ca == "" {
+		return nil, nil
+	}
+	if (cert == "") != (key == "") {
+		return nil, errors.New("give both a certificate and its key")
+	}
+	config := &tls.Config{MinVersion: tls.VersionTLS12}
+	if cert != "" {
+		pair, err := tls.LoadX509KeyPair(cert, key)
+		if err != nil {
+			return nil, err
+		}
+		config.Certificates = []tls.Certificate{pair}
+	}
+	if ca != "" {
+		text, err := os.ReadFile(ca)
+		if err != nil {
+			return nil, err
+		}
+		config.RootCAs = x509.NewCertPool()
+		if !config.RootCAs.AppendCertsFromPEM(text) {
+			return nil, fmt.Errorf("%s holds no certificate in PEM form", ca)
+		}
+		config.ClientCAs = config.RootCAs
+	}
+	return config, nil
+}

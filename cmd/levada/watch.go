@@ -1,0 +1,144 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/examples/tallyboard"
+	"github.com/levada-sync/levada/internal/workload"
+)
+
+type watch struct {
+	signer
+	addrs      []string
+	token      string
+	json, once bool
+}
+
+func watchCommand() *cobra.Command {
+	var w watch
+	cmd := &cobra.Command{
+		Use:   "watch QUERY [PARAM=VALUE ...]",
+		Short: "Show a query live",
+		Long:  "Show a query live. QUERY is JSON in the query language, or the name of one of the demo's queries.",
+		Example: "  levada watch recent project=2\n" +
+			`  levada watch --config levada.json --user 17 '{"from": "todo", "order": [["id", "desc"]], "limit": 20}'`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := w.run(cmd.Context(), args[0], args[1:]); cmd.Context().Err() == nil {
+				return err
+			}
+			return nil
+		},
+	}
+	w.signer.add(cmd)
+	flags := cmd.Flags()
+	flags.StringSliceVar(&w.addrs, "addrs", []string{"127.0.0.1:" + strconv.Itoa(devPort)}, "of the nodes")
+	flags.StringVar(&w.token, "token", "", "to use instead of signing one")
+	flags.BoolVar(&w.json, "json", false, "print each result as a line of JSON")
+	flags.BoolVar(&w.once, "once", false, "print the first complete result, and exit")
+	return cmd
+}
+
+func (w *watch) run(ctx context.Context, text string, pairs []string) error {
+	spec, err := parseSpec(text, pairs)
+	if err != nil {
+		return err
+	}
+	token := client.StaticToken(w.token)
+	if w.token == "" {
+		if _, err := w.sign(); err != nil {
+			return err
+		}
+		token = func(context.Context) (string, error) { return w.sign() }
+	}
+	lost := make(chan string, 1)
+	c, err := client.New(client.Options{Addrs: w.addrs, Token: token, Observer: client.Observer{
+		Disconnected: func(addr string, reason error) {
+			select {
+			case lost <- fmt.Sprintf("%s: %v", addr, reason):
+			default:
+			}
+		},
+	}})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	q, err := c.Open(spec.Query, spec.Params)
+	if err != nil {
+		return err
+	}
+	return w.show(ctx, c, q, lost)
+}
+
+func (w *watch) show(ctx context.Context, c *client.Client, q *client.Query, lost <-chan string) error {
+	screen := screen{out: os.Stdout, live: !w.once}
+	for said := ""; ; {
+		snapshot := c.Snapshot()
+		if snapshot.Stopped != nil {
+			return snapshot.Stopped
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-snapshot.Next():
+			continue
+		case why := <-lost:
+			if why != said && c.Snapshot().Stopped == nil {
+				said = why
+				fmt.Fprintln(os.Stderr, "reconnecting after", why)
+			}
+			continue
+		case <-q.Changed():
+		}
+		snapshot = c.Snapshot()
+		switch result := snapshot.Results[q.ID()]; {
+		case result.State == client.Refused:
+			return result.Reason
+		case result.State != client.Complete:
+			continue
+		case w.json:
+			if err := json.NewEncoder(os.Stdout).Encode(append([]client.Row{}, result.Rows...)); err != nil {
+				return err
+			}
+		default:
+			screen.draw(result.Rows, snapshot)
+		}
+		if w.once {
+			return nil
+		}
+	}
+}
+
+func parseSpec(text string, pairs []string) (client.Spec, error) {
+	spec := client.Spec{Query: text, Params: client.Values{}}
+	values, err := parseValues(pairs)
+	if err != nil {
+		return spec, err
+	}
+	for name, value := range values {
+		spec.Params[name] = value
+	}
+	if strings.HasPrefix(strings.TrimSpace(text), "{") {
+		return spec, nil
+	}
+	demo, err := workload.Load(tallyboard.Workload())
+	if err != nil {
+		return spec, err
+	}
+	if spec.Query = string(demo.Queries[text]); spec.Query == "" {
+		return spec, fmt.Errorf(`give a query such as '{"from": %q, "limit": 20}', or one of the demo's: %s`,
+			text, strings.Join(slices.Sorted(maps.Keys(demo.Queries)), ", "))
+	}
+	return spec, nil
+}

@@ -1,0 +1,189 @@
+// Package config reads the configuration file of docs/configuration.md.
+//
+// Every mistake is reported with its line and its fix, and nothing in the file is silently ignored.
+// A Config never changes once it is read, and any goroutine may use it.
+package config
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/levada-sync/levada/internal/auth"
+	"github.com/levada-sync/levada/internal/engine"
+	"github.com/levada-sync/levada/internal/gateway"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/upstream"
+)
+
+const (
+	defaultGraceS = 30
+	longestGraceS = 24 * 60 * 60
+)
+
+// Config is what all the processes of one installation share.
+type Config struct {
+	Auth     auth.Config      `json:"auth"`
+	Tables   map[string]Table `json:"tables"`
+	Rules    json.RawMessage  `json:"rules"`
+	GraceS   float64          `json:"grace_s"`
+	Budget   engine.Budget    `json:"budget"`
+	Limits   gateway.Limits   `json:"limits"`
+	Mutators Mutators         `json:"mutators"`
+
+	file *file
+}
+
+// Table says how much of a table is synced.
+type Table struct {
+	Columns []string     `json:"columns"`
+	Indexes [][][]string `json:"indexes"` // each a list of [column, direction]
+}
+
+// Mutators is the app's backend for named mutators.
+type Mutators struct {
+	URL    string `json:"url"`
+	Secret string `json:"secret"`
+}
+
+// Load reads a file.
+func Load(path string) (*Config, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w: give --config a file such as %s", err, example)
+	}
+	return Parse(path, text, os.LookupEnv)
+}
+
+const example = `{"auth": {"secret": "…"}, "tables": {"todo": {}}, "rules": {"todo": {"read": true}}}`
+
+// Parse reads the text of a file, and finds every mistake that shows without a database.
+func Parse(name string, text []byte, lookupEnv func(string) (string, bool)) (*Config, error) {
+	c := &Config{GraceS: defaultGraceS, file: &file{name: name, text: text}}
+	if err := c.file.decode(c); err != nil {
+		return nil, err
+	}
+	mistakes := []error{
+		c.expand("auth.secret", &c.Auth.Secret, lookupEnv),
+		c.expand("auth.jwks_url", &c.Auth.JWKSURL, lookupEnv),
+		c.expand("mutators.url", &c.Mutators.URL, lookupEnv),
+		c.expand("mutators.secret", &c.Mutators.Secret, lookupEnv),
+	}
+	if err := errors.Join(mistakes...); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(c.checkAuth(), c.checkTables(), c.checkMutators(), c.checkGrace()); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// expand replaces a value of the form ${NAME}, so that the file can be committed without its secrets.
+func (c *Config) expand(path string, value *string, lookupEnv func(string) (string, bool)) error {
+	name, opened := strings.CutPrefix(*value, "${")
+	name, closed := strings.CutSuffix(name, "}")
+	if !opened || !closed {
+		return nil
+	}
+	if *value, _ = lookupEnv(name); *value == "" {
+		return c.file.mistake(path, "set the environment variable %s", name)
+	}
+	return nil
+}
+
+func (c *Config) checkAuth() error {
+	if (c.Auth.Secret == "") == (c.Auth.JWKSURL == "") {
+		return c.file.mistake("auth", `give either "secret", for HS256 tokens, or "jwks_url"`)
+	}
+	return c.checkURL("auth.jwks_url", c.Auth.JWKSURL)
+}
+
+func (c *Config) checkMutators() error {
+	if (c.Mutators.URL == "") != (c.Mutators.Secret == "") {
+		return c.file.mistake("mutators", `give both "url" and "secret"`)
+	}
+	return c.checkURL("mutators.url", c.Mutators.URL)
+}
+
+func (c *Config) checkURL(path, text string) error {
+	if text == "" {
+		return nil
+	}
+	if u, err := url.Parse(text); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return c.file.mistake(path, "give a whole URL, starting with https:// or http://")
+	}
+	return nil
+}
+
+func (c *Config) checkGrace() error {
+	if c.GraceS > longestGraceS {
+		return c.file.mistake("grace_s", "give at most %d seconds", longestGraceS)
+	}
+	return nil
+}
+
+func (c *Config) checkTables() error {
+	if len(c.Tables) == 0 {
+		return c.file.mistake("tables", `list the tables to sync, such as {"todo": {}}`)
+	}
+	var mistakes []error
+	for _, name := range slices.Sorted(maps.Keys(c.Tables)) {
+		path, t := "tables."+name, c.Tables[name]
+		if strings.HasPrefix(name, "levada.") {
+			mistakes = append(mistakes, c.file.mistake(path, "Levada's own tables cannot be synced: take it out"))
+		}
+		if t.Columns != nil && len(t.Columns) == 0 {
+			mistakes = append(mistakes, c.file.mistake(path+".columns", "list some, or leave this out to sync all"))
+		}
+		for i, index := range t.Indexes {
+			if len(index) == 0 || slices.ContainsFunc(index, badSort) {
+				mistakes = append(mistakes, c.file.mistake(fmt.Sprintf("%s.indexes.%d", path, i),
+					`write an index like [["project_id", "asc"], ["updated_at", "desc"]]`))
+			}
+		}
+	}
+	return errors.Join(mistakes...)
+}
+
+func badSort(sort []string) bool {
+	return len(sort) != 1 && (len(sort) != 2 || sort[1] != "asc" && sort[1] != "desc")
+}
+
+// CheckRules finds the mistakes that only the schema shows.
+func (c *Config) CheckRules(schema *row.Schema) error {
+	_, err := query.ParseRules(schema, c.Rules)
+	if err == nil {
+		return nil
+	}
+	path, _, _ := strings.Cut(err.Error(), ":")
+	return fmt.Errorf("%s: %w", c.file.place(c.file.offset(path)), err)
+}
+
+// Grace is how long a closed query stays synced. It is never zero, which others take to mean their default.
+func (c *Config) Grace() time.Duration {
+	return max(time.Duration(c.GraceS*float64(time.Second)), time.Millisecond)
+}
+
+// UpstreamTables returns the tables to sync.
+func (c *Config) UpstreamTables() []upstream.Table {
+	var tables []upstream.Table
+	for name, t := range c.Tables {
+		table := upstream.Table{Name: name, Columns: t.Columns}
+		for _, index := range t.Indexes {
+			var sorts []upstream.Sort
+			for _, sort := range index {
+				sorts = append(sorts, upstream.Sort{Column: sort[0], Desc: len(sort) == 2 && sort[1] == "desc"})
+			}
+			table.Indexes = append(table.Indexes, sorts)
+		}
+		tables = append(tables, table)
+	}
+	return tables
+}

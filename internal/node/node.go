@@ -1,0 +1,227 @@
+// Package node wires the parts of a sync node together, and starts and stops them in order.
+//
+// Open and Run belong to one goroutine. Any may call the other methods.
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/levada-sync/levada/internal/auth"
+	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/config"
+	"github.com/levada-sync/levada/internal/engine"
+	"github.com/levada-sync/levada/internal/follow"
+	"github.com/levada-sync/levada/internal/gateway"
+	"github.com/levada-sync/levada/internal/record"
+	"github.com/levada-sync/levada/internal/upstream"
+	"github.com/levada-sync/levada/internal/write"
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	beat          = 2500 * time.Millisecond
+	flushPatience = 5 * time.Second // for the last records
+)
+
+// Shared is what a node and a tailer both need.
+type Shared struct {
+	Upstream string // the URL of the app's database
+	Config   *config.Config
+
+	Log           string // the URLs of the log's servers, separated by commas
+	LogMaxBytes   int64
+	ClusterSecret string
+	ClusterTLS    *tls.Config
+
+	Logger *slog.Logger
+}
+
+// Options describe a node. Without Log it embeds one.
+type Options struct {
+	Shared
+	Data      string // its folder
+	Listen    string
+	ListenTLS *tls.Config
+	Admin     string // none if empty
+	Records   string // the URL of their database; by default Upstream
+
+	WriteConnections    int
+	PatchGap, LeastTick time.Duration // zero for the defaults
+
+	NoTailer, NoBalance       bool
+	PeerListen, PeerAdvertise string
+}
+
+// Node is one sync node.
+type Node struct {
+	options  Options
+	secret   atomic.Pointer[[]byte] // nil until Postgres has been reached
+	draining atomic.Bool
+	closers  []func()
+
+	listener, admin net.Listener
+	db              *upstream.DB
+	log             *changelog.Log
+	follower        *follow.Follower
+	engine          *engine.Engine
+	records         *record.Store
+	writer          *write.Writer
+	gateway         *gateway.Server
+}
+
+// Open takes the node's ports and its folder. It waits neither for Postgres nor for the log. Run must follow.
+func Open(options Options) (*Node, error) {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if options.Log == "" && options.NoTailer {
+		return nil, errors.New("--no-tailer needs --log: nothing else would fill the embedded log")
+	}
+	n := &Node{options: options}
+	for _, step := range []func() error{n.listen, n.openCopy, n.openStores, n.openGateway} {
+		if err := step(); err != nil {
+			n.close()
+			return nil, err
+		}
+	}
+	return n, nil
+}
+
+func (n *Node) onClose(closer func()) { n.closers = append(n.closers, closer) }
+
+func (n *Node) close() {
+	for _, closer := range slices.Backward(n.closers) {
+		closer()
+	}
+}
+
+func (n *Node) listen() (err error) {
+	if n.listener, err = net.Listen("tcp", n.options.Listen); err != nil {
+		return fmt.Errorf("%w: choose another --listen", err)
+	}
+	n.onClose(func() { n.listener.Close() })
+	if n.options.Admin == "" {
+		return nil
+	}
+	if n.admin, err = net.Listen("tcp", n.options.Admin); err != nil {
+		return fmt.Errorf("%w: choose another --admin", err)
+	}
+	n.onClose(func() { n.admin.Close() })
+	return nil
+}
+
+func (n *Node) openCopy() (err error) {
+	o := n.options
+	unlock, err := lockFolder(o.Data)
+	if err != nil {
+		return err
+	}
+	n.onClose(unlock)
+	if n.db, err = o.database(); err != nil {
+		return err
+	}
+	logConfig := o.logConfig()
+	if o.Log == "" {
+		logConfig.Server, err = changelog.StartServer(changelog.ServerConfig{
+			Dir: filepath.Join(o.Data, "log"), Secret: o.ClusterSecret, Logger: o.Logger,
+		})
+		if err != nil {
+			return err
+		}
+		n.onClose(logConfig.Server.Close)
+	}
+	if n.log, err = changelog.Connect(logConfig); err != nil {
+		return err
+	}
+	n.onClose(n.log.Close)
+	n.follower, err = follow.Open(follow.Config{
+		Dir: filepath.Join(o.Data, "copy"), Upstream: n.db, Log: n.log, LeastTick: o.LeastTick, Logger: o.Logger,
+		PeerListen: o.PeerListen, PeerAdvertise: o.PeerAdvertise, Secret: o.ClusterSecret, TLS: o.ClusterTLS,
+	})
+	if err != nil {
+		return err
+	}
+	n.onClose(func() {
+		if err := n.follower.Close(); err != nil {
+			o.Logger.Warn("the copy was not saved cleanly, so the next start may take longer", "error", err)
+		}
+	})
+	return nil
+}
+
+func (n *Node) openStores() (err error) {
+	o := n.options
+	if n.records, err = record.Open(record.Config{URL: cmp.Or(o.Records, o.Upstream), Log: o.Logger}); err != nil {
+		return fmt.Errorf("--records: %w", err)
+	}
+	n.onClose(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), flushPatience)
+		defer cancel()
+		n.records.Close(ctx)
+	})
+	n.writer, err = write.New(write.Config{
+		URL: o.Upstream, Connections: o.WriteConnections, Rules: o.Config.Rules, Log: o.Logger,
+		MutatorURL: o.Config.Mutators.URL, MutatorSecret: o.Config.Mutators.Secret,
+	})
+	if err != nil {
+		return err
+	}
+	n.onClose(n.writer.Close)
+	return nil
+}
+
+func (n *Node) openGateway() error {
+	o := n.options
+	ctx, cancel := context.WithCancel(context.Background())
+	n.onClose(cancel)
+	verifier, err := auth.NewVerifier(ctx, o.Config.Auth, o.Logger)
+	if err != nil {
+		return err
+	}
+	n.engine = engine.New(engine.Config{
+		Rules: o.Config.Rules, Budget: o.Config.Budget, Grace: o.Config.Grace(), Beat: beat, Log: o.Logger,
+		Gap: o.PatchGap, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage,
+		ConfirmEpoch: func(ctx context.Context, id string) error { return n.db.CheckVersion(ctx, id, 0) },
+	})
+	n.gateway = gateway.New(gateway.Config{
+		Engine: n.engine, Verifier: verifier, Records: n.records, Admit: n.writer.Admit,
+		Beat: beat, Grace: o.Config.Grace(), TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
+		Secret: func() []byte { return *cmp.Or(n.secret.Load(), new([]byte)) },
+		Writes: func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
+	})
+	return nil
+}
+
+type writeQueue struct{ *write.Queue }
+
+func (q writeQueue) Submit(w *protocol.Write, who auth.Identity) { q.Queue.Submit(w, who.Claims) }
+
+// Addr is where the node takes clients.
+func (n *Node) Addr() string { return n.listener.Addr().String() }
+
+// Drain hands the node's clients to others, gradually, and returns when they have left or the context ends.
+func (n *Node) Drain(ctx context.Context) {
+	n.draining.Store(true)
+	n.options.Logger.Info("draining", "clients", n.gateway.Stats()["sockets"])
+	n.gateway.Drain(ctx)
+}
+
+// Stats returns the counters of all the parts.
+func (n *Node) Stats() map[string]int64 {
+	stats := map[string]int64{}
+	for _, part := range []func() map[string]int64{
+		n.follower.Stats, n.engine.Stats, n.gateway.Stats, n.records.Stats, n.writer.Stats,
+	} {
+		maps.Copy(stats, part())
+	}
+	return stats
+}

@@ -1,0 +1,166 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/upstream"
+	"github.com/levada-sync/levada/internal/write"
+)
+
+const installRetry = time.Second
+
+// Run serves until the context ends or something fails that only the operator can mend, and then closes the node.
+// Clients leave first, so that the engine makes their last records; and the engine outlasts the ticks that feed it.
+func (n *Node) Run(ctx context.Context) error {
+	defer n.close()
+	failure := make(chan error, 1)
+	views, feed := newStage(failure), newStage(failure)
+	views.start(n.engine.Run)
+	feed.start(func(context.Context) error { return n.gateway.Serve(n.listener) })
+	feed.start(n.serveAdmin)
+	feed.start(func(ctx context.Context) error { return n.follow(ctx, feed) })
+	n.options.Logger.Info("listening for clients", "addr", n.Addr())
+
+	var err error
+	select {
+	case <-ctx.Done():
+	case err = <-failure:
+	}
+	n.gateway.Close()
+	feed.stop()
+	views.stop()
+	return err
+}
+
+// follow starts the tailer only for the right database: a slot made in another would fill its disk.
+func (n *Node) follow(ctx context.Context, feed *stage) error {
+	o := n.options
+	identity, err := o.install(ctx, n.db)
+	if err != nil {
+		return err
+	}
+	if err := n.follower.Check(ctx, identity.Database); err != nil {
+		return err
+	}
+	n.secret.Store(&identity.Secret)
+	if !o.NoTailer {
+		tailer := changelog.TailerConfig{Log: n.log, Upstream: n.db, SpoolDir: o.Data}
+		feed.start(func(ctx context.Context) error { return changelog.RunTailer(ctx, tailer) })
+	}
+	if o.Log != "" {
+		feed.start(n.balance)
+	}
+	feed.start(func(ctx context.Context) error { n.writer.Run(ctx); return nil })
+	return n.follower.Run(ctx, n.engine)
+}
+
+// RunTailer stands by for the slot, or holds it, until the context ends.
+func RunTailer(ctx context.Context, s Shared) error {
+	s.Logger = cmp.Or(s.Logger, slog.Default())
+	db, err := s.database()
+	if err != nil {
+		return err
+	}
+	log, err := changelog.Connect(s.logConfig())
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	if _, err = s.install(ctx, db); err == nil {
+		err = changelog.RunTailer(ctx, changelog.TailerConfig{Log: log, Upstream: db})
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (s Shared) database() (*upstream.DB, error) {
+	return upstream.New(s.Upstream, s.Config.UpstreamTables(), s.Logger)
+}
+
+func (s Shared) logConfig() changelog.Config {
+	return changelog.Config{
+		URLs: s.Log, MaxBytes: s.LogMaxBytes, Secret: s.ClusterSecret, TLS: s.ClusterTLS, Logger: s.Logger,
+	}
+}
+
+// install waits for Postgres, and fails on whatever is wrong with it or with the configuration.
+func (s Shared) install(ctx context.Context, db *upstream.DB) (upstream.Identity, error) {
+	for warned := ""; ; {
+		identity, err := db.Install(ctx)
+		if err == nil {
+			if err := s.Config.CheckRules(identity.Schema); err != nil {
+				return identity, err
+			}
+			err = write.Install(ctx, s.Upstream)
+		}
+		if err == nil || errors.Is(err, upstream.ErrSetup) {
+			return identity, err
+		}
+		if err.Error() != warned && ctx.Err() == nil {
+			warned = err.Error()
+			s.Logger.Warn("waiting for Postgres", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return identity, ctx.Err()
+		case <-time.After(installRetry):
+		}
+	}
+}
+
+// lockFolder comes before anything in the folder is opened, because the embedded log has no lock of its own.
+func lockFolder(dir string) (unlock func(), err error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("%w: give --data a folder that this user may write", err)
+	}
+	lock, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("%w: give --data a folder that this user may write", err)
+	}
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("another node is using the folder %s (%w): give each its own --data", dir, err)
+	}
+	return func() { lock.Close() }, nil
+}
+
+// stage is goroutines that are stopped together. It reports the first error from before that.
+type stage struct {
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+	failure chan<- error
+}
+
+func newStage(failure chan<- error) *stage {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &stage{ctx: ctx, cancel: cancel, failure: failure}
+}
+
+func (s *stage) start(run func(context.Context) error) {
+	s.running.Go(func() {
+		if err := run(s.ctx); err != nil && s.ctx.Err() == nil {
+			select {
+			case s.failure <- err:
+			default:
+			}
+		}
+	})
+}
+
+func (s *stage) stop() {
+	s.cancel()
+	s.running.Wait()
+}
