@@ -85,7 +85,7 @@ func prepare(options Options) (s *Server, err error) {
 // Options.Dir from the owner, the data goes to the temporary folder, and Options.Dir gets a link to it.
 func (s *Server) makeDir() (string, error) {
 	if s.options.Dir == "" {
-		return os.MkdirTemp("", "levada-pg-")
+		return s.makeThrowaway()
 	}
 	dir, err := filepath.Abs(s.options.Dir)
 	if err != nil {
@@ -103,6 +103,34 @@ func (s *Server) makeDir() (string, error) {
 		return "", err
 	}
 	return moved, errors.Join(os.RemoveAll(link), os.Symlink(moved, link))
+}
+
+// makeThrowaway locks its folder for as long as this process lives, and removes those that killed processes left.
+func (s *Server) makeThrowaway() (string, error) {
+	const pattern = "levada-throwaway-pg-*"
+	left, _ := filepath.Glob(filepath.Join(os.TempDir(), pattern, "data")) // data is made only after the lock is taken
+	for _, data := range left {
+		if lock, err := lockDir(filepath.Dir(data)); err == nil {
+			_ = os.RemoveAll(filepath.Dir(data))
+			_ = lock.Close()
+		}
+	}
+	dir, err := os.MkdirTemp("", pattern)
+	if err == nil {
+		s.lock, err = lockDir(dir)
+	}
+	return dir, err
+}
+
+func lockDir(dir string) (*os.File, error) {
+	lock, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
 }
 
 func (s *Server) reachable(dir string) bool {

@@ -37,6 +37,7 @@ type Server struct {
 	options Options
 	owner   *syscall.Credential // nil unless we are root, as whom Postgres refuses to run
 	dir     string              // options.Dir, or a stand-in for it that the owner can reach
+	lock    *os.File            // on dir, if that is temporary
 	process *process
 }
 
@@ -154,8 +155,8 @@ func (s *Server) URL(database string) string {
 	if host == "*" || host == "0.0.0.0" {
 		host = loopback
 	}
-	address := url.URL{Scheme: "postgres", User: url.User("postgres"), Path: "/" + database, RawQuery: "sslmode=disable",
-		Host: net.JoinHostPort(host, strconv.Itoa(s.options.Port))}
+	address := url.URL{Scheme: "postgres", User: url.User("postgres"), Path: "/" + database,
+		RawQuery: "sslmode=disable", Host: net.JoinHostPort(host, strconv.Itoa(s.options.Port))}
 	return address.String()
 }
 
@@ -205,6 +206,7 @@ func (s *Server) Stop() error {
 // Remove ends the server and deletes its data, also from Options.Dir.
 func (s *Server) Remove() error {
 	s.Kill()
+	defer s.lock.Close()
 	return errors.Join(os.RemoveAll(s.dir), os.RemoveAll(cmp.Or(s.options.Dir, s.dir)))
 }
 

@@ -41,14 +41,15 @@ func (s *Server) Standby(ctx context.Context, name string, options Options) (*Se
 	return standby, nil
 }
 
-// backUp does the work of pg_basebackup, which not every installation has. The slot keeps the WAL that the standby needs.
+// backUp does the work of pg_basebackup, which not every installation has. The slot keeps the WAL for it.
 func (s *Server) backUp(ctx context.Context, slot string, to *Server) error {
 	conn, err := pgx.Connect(ctx, s.URL("postgres"))
 	if err != nil {
 		return err
 	}
 	defer conn.Close(ctx)
-	_, err = conn.Exec(ctx, "select pg_create_physical_replication_slot($1, true), pg_backup_start('standby', true)", slot)
+	_, err = conn.Exec(ctx,
+		"select pg_create_physical_replication_slot($1, true), pg_backup_start('standby', true)", slot)
 	if err != nil {
 		return err
 	}

@@ -65,7 +65,7 @@ func (db *DB) describe(ctx context.Context, conn *pgx.Conn) (*description, error
 	if err != nil {
 		return nil, err
 	}
-	return d, checkPrivileges(ctx, conn, s)
+	return d, checkRelations(ctx, conn, s)
 }
 
 func interpret(sources []source, s shape) (*description, error) {
@@ -107,7 +107,7 @@ func (r *tableReader) read() *row.Table {
 	case r.shape.Kind != "r" && r.shape.Kind != "p":
 		r.fatal.add("%s is not a table, so its changes are not in the WAL: sync the tables behind it", name)
 	case r.shape.Kind == "r" && len(r.shape.Leaves) > 1:
-		r.fatal.add("other tables inherit from %s, so its key is not unique: use partitions, or sync those tables", name)
+		r.fatal.add("other tables inherit from %s, so its key is not unique: use partitions instead", name)
 	case len(r.shape.Key) == 0:
 		r.fatal.add("%s has no primary key, or a deferrable one: run ALTER TABLE %[1]s ADD PRIMARY KEY (...)", name)
 	default:
@@ -128,7 +128,7 @@ func (r *tableReader) readColumns() {
 	for _, c := range r.shape.Columns {
 		switch t, supported := c.Type.resolve(); {
 		case c.Generated:
-			unusable.add("column %q of %q is generated, so its values are not in the stream: "+fix, c.Name, r.source.Name)
+			unusable.add("column %q of %q is generated, so it is not in the stream: "+fix, c.Name, r.source.Name)
 		case !supported:
 			unusable.add("column %q of %q has the unsupported type %s: "+fix, c.Name, r.source.Name, c.Type.Name)
 		default:
@@ -146,8 +146,8 @@ func (r *tableReader) readKey() {
 	for _, name := range r.shape.Key {
 		column := r.table.Column(name)
 		if column < 0 || !r.table.Type(column).Ordered() {
-			r.fatal.add(`key column %q of %q must be synced, and neither JSON nor an array: add it to "columns" in the `+
-				"configuration, or change the primary key", name, r.source.Name)
+			r.fatal.add(`key column %q of %q must be synced, and neither JSON nor an array: `+
+				`add it to "columns" in the configuration, or change the primary key`, name, r.source.Name)
 		}
 		r.table.Key = append(r.table.Key, column)
 	}
@@ -183,7 +183,7 @@ func (r *tableReader) checkLeaves() {
 	for _, leaf := range r.shape.Leaves {
 		missing := func(name string) bool { return !slices.Contains(leaf.Identity, name) }
 		if !leaf.Logged {
-			r.fatal.add("%s is unlogged or foreign, so its changes are not in the WAL: run ALTER TABLE %[1]s SET LOGGED",
+			r.fatal.add("%s is unlogged or foreign, so it is not in the WAL: run ALTER TABLE %[1]s SET LOGGED",
 				leaf.Name)
 		} else if !leaf.Full && slices.ContainsFunc(r.shape.Key, missing) {
 			r.fatal.add("the replica identity of %s lacks its key (%s): run ALTER TABLE %[1]s REPLICA IDENTITY DEFAULT",

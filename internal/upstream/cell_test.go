@@ -28,7 +28,8 @@ var typeCases = []struct {
 	random string
 }{
 	{"boolean", []string{"t", "f"}, "random() < 0.5"},
-	{"int2", []string{"0", "-1", "127", "128", "-128", "-129", "32767", "-32768"}, "(random() - 0.5) * 2 ^ (random() * 15)"},
+	{"int2", []string{"0", "-1", "127", "128", "-128", "-129", "32767", "-32768"},
+		"(random() - 0.5) * 2 ^ (random() * 15)"},
 	{"int4", []string{"2147483647", "-2147483648"}, "(random() - 0.5) * 2 ^ (random() * 31)"},
 	{"int8", []string{"9223372036854775807", "-9223372036854775808", "9007199254740993"},
 		"(random() - 0.5) * 2 ^ (random() * 63)"},
@@ -41,21 +42,24 @@ var typeCases = []struct {
 		"round(((random() - 0.5) * 10 ^ (random() * 30 - 15))::numeric, (random() * 30 - 8)::int)"},
 	{"numeric(8,-2)", []string{"1234", "0"}, "random() * 1000"},
 	{"nested", []string{"1.50"}, "1 + random()"},
-	{"text", []string{"", " ", "a ", "a\nb", `"\`, "NULL", "\uffff", "😀", "日本語", strings.Repeat("long", 9000)}, randomText},
+	{"text", []string{"", " ", "a ", "a\nb", `"\`, "NULL", "\uffff", "😀", "日本語",
+		strings.Repeat("long", 9000)}, randomText},
 	{"varchar(10)", []string{"", "a "}, randomText},
 	{"char(5)", []string{"", "a", " a", "a\t", "é"}, randomText},
 	{"name", []string{"", "Name"}, randomText},
 	{"citext", []string{"a", "A", "B"}, randomText},
-	{"uuid", []string{"00000000-0000-0000-0000-000000000000", "ffffffff-ffff-ffff-ffff-ffffffffffff"}, "md5(random()::text)"},
+	{"uuid", []string{"00000000-0000-0000-0000-000000000000", "ffffffff-ffff-ffff-ffff-ffffffffffff"},
+		"md5(random()::text)"},
 	{"mood", []string{"z", "mid", "a b", "é", ""}, ""},
 	{"feeling", []string{"z", "é"}, ""},
-	{"date", []string{"2000-01-01", "1999-12-31", "4714-11-24 BC", "0001-01-01 BC", "5874897-12-31", "infinity", "-infinity"},
-		"date '2000-01-01' + ((random() - 0.5) * 2 ^ (random() * 22))::int"},
+	{"date", []string{"2000-01-01", "1999-12-31", "4714-11-24 BC", "0001-01-01 BC", "5874897-12-31",
+		"infinity", "-infinity"}, "date '2000-01-01' + ((random() - 0.5) * 2 ^ (random() * 22))::int"},
 	{"time", []string{"00:00", "24:00", "23:59:59.999999"}, "time '00:00' + random() * interval '24 h'"},
-	{"timestamp", []string{"1999-12-31 23:59:59.999999", "4714-11-24 00:00 BC", "294276-12-31 23:59:59.999999", "infinity",
-		"-infinity"}, randomTimestamp},
+	{"timestamp", []string{"1999-12-31 23:59:59.999999", "4714-11-24 00:00 BC", "294276-12-31 23:59:59.999999",
+		"infinity", "-infinity"}, randomTimestamp},
 	{"timestamptz", []string{"2026-03-29 02:30:00.000001+05:45", "infinity", "-infinity"}, randomTimestamp},
-	{"bytea", []string{"", `\x00`, `\x0000`, `\x0001`, `\x00ff`, `\xff`}, "substr(decode(md5(random()::text), 'hex'), 1, 2)"},
+	{"bytea", []string{"", `\x00`, `\x0000`, `\x0001`, `\x00ff`, `\xff`},
+		"substr(decode(md5(random()::text), 'hex'), 1, 2)"},
 	{"json", []string{"null", ` {"a": 1,  "a": 2} `, `"\u0000"`}, ""},
 	{"jsonb", []string{"null", `{"b": [1.0, 1e30], "__proto__": "é"}`}, ""},
 	{"int4[]", []string{"{}", "{NULL}", "{{1,2},{3,NULL}}", "[-2:-1]={1,2}", "{{{{{{1}}}}}}"}, ""},
@@ -71,7 +75,8 @@ var typeCases = []struct {
 }
 
 const (
-	randomText      = `translate(substr(md5(random()::text), 1, (random() * 4)::int), '0123456', 'é😀 Z\' || chr(1) || chr(65533))`
+	randomText = `translate(substr(md5(random()::text), 1, (random() * 4)::int),
+		'0123456', 'é😀 Z\' || chr(1) || chr(65533))`
 	randomTimestamp = "timestamp '2000-01-01' + (random() - 0.5) * 2 ^ (random() * 57) * interval '1 us'"
 )
 
@@ -89,7 +94,8 @@ func TestEveryTypeIsExactAndOrderedAsInPostgres(t *testing.T) {
 	_, err := conn.Exec(f.ctx, "select setseed($1)", seed)
 	f.must(err)
 	for _, c := range typeCases {
-		_, err := conn.Exec(f.ctx, fmt.Sprintf("insert into of.%q (v) select unnest($1::text[] || null::text)::%[2]s", c.name, c.name), c.edges)
+		_, err := conn.Exec(f.ctx,
+			fmt.Sprintf("insert into of.%q (v) select unnest($1::text[] || null::text)::%[1]s", c.name), c.edges)
 		f.must(err)
 		if c.random != "" {
 			_, err = conn.Exec(f.ctx, fmt.Sprintf("insert into of.%q (v) select (%s)::%s from generate_series(1, 500)",
@@ -163,7 +169,8 @@ func TestCellsHaveTheProtocolsBytes(t *testing.T) {
 		insert into t values (-129, true, 1.5, '1999-12-31', 'infinity', '00:00:00.000128',
 			'2000-01-01 01:00:00.000001+01', '[0:1]={5,NULL}', '', null)`), tables("t"))
 	want := "\x03\xff\x7f" + "\x02\x01" + "\x09\x3f\xf8\x00\x00\x00\x00\x00\x00" + "\x02\xff" +
-		"\x09\x7f\xff\xff\xff\xff\xff\xff\xff" + "\x03\x00\x80" + "\x02\x01" + "\x07\x01\x02\x00\x02\x05\x00" + "\x01" + "\x00"
+		"\x09\x7f\xff\xff\xff\xff\xff\xff\xff" + "\x03\x00\x80" + "\x02\x01" + "\x07\x01\x02\x00\x02\x05\x00" +
+		"\x01" + "\x00"
 	if got := f.copy[rowID{1, "\x03\xff\x7f"}]; string(got) != want {
 		t.Fatalf("got  %q\nwant %q", got, want)
 	}

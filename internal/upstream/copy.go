@@ -127,6 +127,11 @@ func (c *copier) addWorker(ctx context.Context, snapshot string, s shape) error 
 		return err
 	}
 	c.workers = append(c.workers, conn)
+	if majorVersion(conn) >= 17 {
+		if _, err := conn.Exec(ctx, "set transaction_timeout = 0"); err != nil {
+			return err
+		}
+	}
 	var names []string
 	for _, t := range s.Tables {
 		for _, leaf := range t.Leaves {

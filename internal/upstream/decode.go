@@ -104,7 +104,8 @@ func (d *decoder) relation(w *wire) error {
 		w.take(4) // the type's modifier
 		same := func(c columnShape) bool { return c.Name == name && c.OID == typeOID }
 		column := l.table.Column(name)
-		if column >= 0 && slices.ContainsFunc(l.shape.Columns, same) && (inIdentity || !slices.Contains(l.table.Key, column)) {
+		keyMissing := !inIdentity && slices.Contains(l.table.Key, column)
+		if column >= 0 && slices.ContainsFunc(l.shape.Columns, same) && !keyMissing {
 			l.places[column] = place
 		}
 	}

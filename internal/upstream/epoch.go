@@ -36,7 +36,8 @@ func (db *DB) readEpoch(ctx context.Context, conn *pgx.Conn) (*epochRow, error) 
 	var schema []byte
 	err := conn.QueryRow(ctx, `
 		select id, schema, shape, timeline, synchronous, coalesce(
-			case when (system_id, slot) <> (`+systemIDSQL+`, `+slotNameSQL+`) then 'the database was restored or copied' end,
+			case when (system_id, slot) <> (`+systemIDSQL+`, `+slotNameSQL+`)
+				then 'the database was restored or copied' end,
 			(select min(reason) from levada.ended), levada.drift(e), ''),
 			`+timelineSQL+`, pg_current_wal_insert_lsn() - '0/0', tables = $1
 		from levada.epoch e where id is not null`, db.sources).

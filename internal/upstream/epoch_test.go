@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -52,7 +53,8 @@ func TestMigrationEndsTheEpochBeforeAnyLaterChange(t *testing.T) {
 			"alter publication levada drop table m; update m set n = n + 1; alter publication levada add table m",
 			"alter table t alter v type text using v || '!'",
 			"truncate t2a",
-			"create table t3 (like t); insert into t3 values (99, 3); alter table t attach partition t3 for values in (3)",
+			`create table t3 (like t); insert into t3 values (99, 3);
+				alter table t attach partition t3 for values in (3)`,
 			"alter table t detach partition t1",
 			"drop table t3",
 		} {
@@ -159,5 +161,69 @@ func TestLostSlotOrPublicationStartsAnEpoch(t *testing.T) {
 		f.tail.Close()
 		f.exec(loss, "update t set v = v || 'x'")
 		f.wantNewEpoch(TailOptions{})
+	}
+}
+
+func TestTableThatLosesItsKeyIsNoLongerPublished(t *testing.T) {
+	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
+	f.exec("alter table t drop constraint t_pkey")
+	_, err := f.untilFailure()
+	f.wantError(err, ErrEpochEnded, "the definition of t changed")
+	_, err = f.db.Tail(f.ctx, TailOptions{})
+	f.wantError(err, ErrSetup, "ADD PRIMARY KEY")
+	f.exec("update t set v = 'x'", "alter table t add primary key (id)")
+	f.wantNewEpoch(TailOptions{})
+}
+
+// Postgres 18 refuses to update a published table whose replica identity has a column that is not in the stream.
+func TestPublishingNeverBreaksTheAppsUpdates(t *testing.T) {
+	f := newFixture(t, pgtest.Database(t, simpleTable, `alter table t add secret text,
+		add twice int generated always as (2 * id) stored, replica identity full`),
+		[]Table{{Name: "t", Columns: []string{"id", "v"}}})
+	if _, err := f.db.Install(f.ctx); err != nil {
+		f.wantError(err, ErrSetup, "REPLICA IDENTITY DEFAULT")
+		f.exec("alter table t replica identity default")
+	}
+	f.install()
+	f.recopy()
+	f.exec("update t set v = 'x', secret = 'y'", "delete from t where id = 1")
+	f.verify()
+	f.exec("alter table t alter v type varchar(9)", "alter table t drop v")
+}
+
+// Minting waits for open transactions, and the event trigger of one that began before it had no epoch to compare with.
+func TestMintingCanBeAbandonedAndMissesNothingInFlight(t *testing.T) {
+	f := newFixture(t, pgtest.Database(t, migrated), migratedTables)
+	_, err := f.db.Install(f.ctx)
+	f.must(err)
+	const waiting = "count(*) = 1 from pg_replication_slots where database = current_database()"
+	open := pgtest.Connect(t, f.url)
+	tailAround := func(before string, during func(cancel func())) error {
+		_, err := open.Exec(f.ctx, before)
+		f.must(err)
+		ctx, cancel := context.WithCancel(f.ctx)
+		defer cancel()
+		result := make(chan error)
+		go func() {
+			_, err := f.db.Tail(ctx, TailOptions{})
+			result <- err
+		}()
+		f.awaitSQL(waiting)
+		_, err = f.db.CurrentEpoch(f.ctx)
+		f.wantError(err, ErrNoEpoch)
+		during(cancel)
+		return <-result
+	}
+	f.wantError(tailAround("begin; update m set n = 2", func(cancel func()) { cancel() }), context.Canceled)
+	f.awaitSQL("not (select " + waiting + ") and not exists (select from pg_locks where locktype = 'advisory' " +
+		"and database = (select oid from pg_database where datname = current_database()))")
+	f.wantError(tailAround("alter type mood add value 'calm'", func(func()) {
+		_, err := open.Exec(f.ctx, "commit")
+		f.must(err)
+	}), ErrEpochEnded)
+	f.retail(TailOptions{})
+	f.recopy()
+	if f.verify(); len(f.tail.Epoch().Schema.Table("m").Type(3).Labels) != 3 {
+		t.Fatal("the epoch lacks the new label")
 	}
 }

@@ -66,7 +66,10 @@ func TestSlotIsTakenFromAKilledOrFrozenHolder(t *testing.T) {
 func TestSlowCallerKeepsTheSlot(t *testing.T) {
 	t.Parallel()
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
-	f.exec(`do $$ begin for i in 3..1000 loop insert into t values (i, repeat(md5(i::text), 1000)); commit; end loop; end $$`)
+	f.db.silence = 3 * time.Second // shorter than the caller's pause
+	f.retail(TailOptions{})
+	f.exec(`do $$ begin for i in 3..1000 loop
+		insert into t values (i, repeat(md5(i::text), 1000)); commit; end loop; end $$`)
 	f.awaitSQL(fmt.Sprintf(`exists (select from pg_stat_replication
 		where pid = %d and reply_time > backend_start + 2 * interval '%s')`, f.tail.stream.pid, holderTimeout))
 	if !f.tail.Buffered() {
@@ -75,7 +78,21 @@ func TestSlowCallerKeepsTheSlot(t *testing.T) {
 	f.verify()
 }
 
-func followServer(t *testing.T, options localpg.Options) (*fixture, *localpg.Server) {
+func TestTailGivesUpOnASilentPostgres(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
+	f.db.silence = time.Second
+	f.retail(TailOptions{})
+	sender := int(f.tail.stream.pid)
+	f.must(syscall.Kill(sender, syscall.SIGSTOP))
+	_, err := f.untilFailure()
+	f.must(syscall.Kill(sender, syscall.SIGCONT))
+	f.wantError(err, os.ErrDeadlineExceeded)
+	f.db.silence = silenceTimeout
+	f.wantSameEpoch()
+}
+
+func followServer(t testing.TB, options localpg.Options) (*fixture, *localpg.Server) {
 	server := pgtest.Server(t, options)
 	pgtest.Exec(t, server.URL("postgres"), simpleTable)
 	return follow(t, server.URL("postgres"), tables("t")), server
@@ -180,10 +197,11 @@ func TestTailStopsRatherThanCountAsAStandby(t *testing.T) {
 
 // withStandby gives the server a synchronous standby, and the fixture a URL that names both.
 func (f *fixture) withStandby(primary *localpg.Server, settings map[string]string) *localpg.Server {
-	standby := pgtest.Standby(f.T, primary, "second", localpg.Options{Settings: settings})
+	standby := pgtest.Standby(f.TB, primary, "second", localpg.Options{Settings: settings})
 	f.set("synchronous_standby_names", "second")
 	f.awaitSQL("synchronous from levada.epoch")
-	f.db = newFixture(f.T, strings.Replace(f.url, "@", fmt.Sprintf("@127.0.0.1:%d,", standby.Port()), 1), tables("t")).db
+	both := strings.Replace(f.url, "@", fmt.Sprintf("@127.0.0.1:%d,", standby.Port()), 1)
+	f.db = newFixture(f.TB, both, tables("t")).db
 	f.wantSameEpoch()
 	return standby
 }
@@ -229,7 +247,7 @@ func TestNothingIsShownBeforeTheStandbyHasIt(t *testing.T) {
 		_, _, err := f.snapshot()
 		copied <- err
 	}()
-	f.awaitSQL("exists (select from pg_stat_activity where wait_event = 'SyncRep' and application_name = 'levada-copy')")
+	f.awaitSQL("count(*) > 0 from pg_stat_activity where wait_event = 'SyncRep' and application_name = 'levada-copy'")
 	f.must(standby.Restart(f.ctx))
 	f.must(<-copied)
 	f.wantSameEpoch()

@@ -23,7 +23,7 @@ type guard struct {
 	synchronous atomic.Bool
 
 	beats   *committer // only beat uses it
-	watcher *pgx.Conn  // only watch uses it; it never waits for a standby, so it sees the setting that makes others wait
+	watcher *pgx.Conn  // only watch uses it; it never waits for a standby, so it sees why the others do
 
 	// Only the stream's reader uses these.
 	barriers    *committer
@@ -89,7 +89,8 @@ func (g *guard) watch(ctx context.Context) error {
 		}
 		if g.synchronous.Store(synchronous); synchronous != recorded {
 			recorded = synchronous
-			_, err = g.watcher.Exec(ctx, "update levada.epoch set synchronous = $1 where id = $2", synchronous, g.epoch.ID)
+			_, err = g.watcher.Exec(ctx,
+				"update levada.epoch set synchronous = $1 where id = $2", synchronous, g.epoch.ID)
 		}
 		if err != nil || g.epoch.shape.Triggered && time.Since(compared) < catalogInterval {
 			return err

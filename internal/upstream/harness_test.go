@@ -31,7 +31,7 @@ const patience = time.Minute
 
 // fixture is a database with Levada installed, and a copy that is kept as a node would keep it.
 type fixture struct {
-	*testing.T
+	testing.TB
 	ctx  context.Context
 	url  string
 	db   *DB
@@ -56,26 +56,31 @@ func tables(names ...string) (list []Table) {
 	return list
 }
 
-func newFixture(t *testing.T, url string, tables []Table) *fixture {
+func newFixture(t testing.TB, url string, tables []Table) *fixture {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	t.Cleanup(cancel)
-	f := &fixture{T: t, ctx: ctx, url: url}
+	f := &fixture{TB: t, ctx: ctx, url: url}
 	var err error
-	f.db, err = New(url, tables, slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError})))
+	f.db, err = New(url, tables, slog.New(slog.DiscardHandler))
 	f.must(err)
 	return f
 }
 
 // follow installs, tails and copies.
-func follow(t *testing.T, url string, tables []Table) *fixture {
+func follow(t testing.TB, url string, tables []Table) *fixture {
 	t.Helper()
 	f := newFixture(t, url, tables)
+	f.install()
+	f.recopy()
+	return f
+}
+
+func (f *fixture) install() {
+	f.Helper()
 	_, err := f.db.Install(f.ctx)
 	f.must(err)
 	f.retail(TailOptions{})
-	f.recopy()
-	return f
 }
 
 func (f *fixture) must(err error) {
@@ -225,7 +230,8 @@ func (f *fixture) step() (row.Transaction, error) {
 // catchUp applies everything committed so far, and returns its ops. It commits a heartbeat so as not to wait for one.
 func (f *fixture) catchUp() (ops []row.Op) {
 	f.Helper()
-	for end := ask[uint64](f, "select pg_logical_emit_message(true, $1, '') - '0/0'", heartbeatPrefix); f.version < end; {
+	end := ask[uint64](f, "select pg_logical_emit_message(true, $1, '') - '0/0'", heartbeatPrefix)
+	for f.version < end {
 		tx, err := f.step()
 		f.must(err)
 		ops = append(ops, tx.Ops...)

@@ -91,7 +91,7 @@ func install(ctx context.Context, conn *pgx.Conn) error {
 
 func installedVersion(ctx context.Context, conn *pgx.Conn) (version int, err error) {
 	var installed bool
-	err = conn.QueryRow(ctx, `select exists (select from pg_tables where (schemaname, tablename) = ('levada', 'meta'))`).
+	err = conn.QueryRow(ctx, "select count(*) > 0 from pg_tables where (schemaname, tablename) = ('levada', 'meta')").
 		Scan(&installed)
 	if installed {
 		err = conn.QueryRow(ctx, "select coalesce(max(version), 0) from levada.meta").Scan(&version)
@@ -101,7 +101,7 @@ func installedVersion(ctx context.Context, conn *pgx.Conn) (version int, err err
 
 func explainOwnership(err error) error {
 	if sqlState(err) == insufficientPrivilege {
-		return setupError(fmt.Sprintf("%v: connect as the role that owns the schema levada, or GRANT it to this one", err))
+		return setupError(err.Error() + ": connect as the role that owns the schema levada, or GRANT it to this one")
 	}
 	return err
 }

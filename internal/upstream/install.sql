@@ -139,7 +139,8 @@ begin
       'file', (select relfilenode from pg_class where oid = (leaf->>'oid')::oid),
       'altered', (
         select jsonb_agg(a.xmin::text order by attnum) from pg_attribute a
-        where attrelid = (leaf->>'oid')::oid and t->'columns' @> jsonb_build_array(jsonb_build_object('name', attname)))))
+        where attrelid = (leaf->>'oid')::oid
+          and t->'columns' @> jsonb_build_array(jsonb_build_object('name', attname)))))
     from jsonb_array_elements(shape->'tables') t, jsonb_array_elements(t->'leaves') leaf);
 end $$;
 

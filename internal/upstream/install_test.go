@@ -25,7 +25,8 @@ func asRole(t *testing.T, superuser string, statements ...string) string {
 	return u.String()
 }
 
-const grantEnough = "alter role ROLE replication; grant create on database ROLE to ROLE; grant all on schema public to ROLE"
+const grantEnough = `alter role ROLE replication; grant create on database ROLE to ROLE;
+	grant all on schema public to ROLE`
 
 func TestInstallGivesTheFix(t *testing.T) {
 	f := newFixture(t, pgtest.Database(t, `
@@ -72,7 +73,8 @@ func TestEachFixForAPrivilegeWorks(t *testing.T) {
 	admin := newFixture(t, pgtest.Database(t, `create schema app;
 		create table app.t (id int primary key); insert into app.t values (1);
 		alter table app.t enable row level security, force row level security`), nil)
-	f := newFixture(t, asRole(t, admin.url, "create role ROLE_owner; alter table app.t owner to ROLE_owner"), tables("app.t"))
+	powerless := asRole(t, admin.url, "create role ROLE_owner; alter table app.t owner to ROLE_owner")
+	f := newFixture(t, powerless, tables("app.t"))
 	var fixes []string
 	for _, err := f.db.Install(f.ctx); err != nil; _, err = f.db.Install(f.ctx) {
 		if f.wantError(err, ErrSetup, ": run "); len(fixes) > 5 {
@@ -138,7 +140,8 @@ func TestSchemaHasTheIndexesThatWeCanUse(t *testing.T) {
 		create index on t (a desc, b) include (j); create index on t (a desc, b nulls first);
 		create index on t (b) where a > 0; create index on t (b desc, lower(b), a); create index on t (lower(b));
 		create index on t (a, hidden, b); create index on t (b, a, j); create index on t using hash (a);
-		create table u (x int not null, y int not null, unique (y, x)); alter table u replica identity using index u_y_x_key`),
+		create table u (x int not null, y int not null, unique (y, x));
+		alter table u replica identity using index u_y_x_key`),
 		[]Table{{Name: "u"}, {Name: "t", Columns: []string{"id", "a", "b", "j"}, Indexes: [][]Sort{{{"id", true}}}}})
 	schema := f.tail.Epoch().Schema
 	got := map[string]bool{}

@@ -10,7 +10,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// partBytes is how much of a table one COPY reads: enough to hide its start, and little enough to keep all workers busy.
+// partBytes is how much of a table one COPY reads: enough to hide its start, little enough to keep all workers busy.
 const partBytes = 16 << 20
 
 // part is a range of pages of one leaf.
@@ -34,7 +34,7 @@ func (c *copier) plan(ctx context.Context, s shape) error {
 				return err
 			}
 			if !sameFile {
-				return fmt.Errorf("%s was truncated or rewritten as the copy began; the next copy will see that", leaf.Name)
+				return fmt.Errorf("%s was truncated or rewritten as the copy began: try again", leaf.Name)
 			}
 			c.progress.TotalBytes += size
 			for start := int64(0); start < size; start += partBytes {
@@ -51,7 +51,8 @@ func copySQL(t *row.Table, leaf leafShape, firstPage, endPage int64) string {
 	for _, column := range t.Columns {
 		columns = append(columns, pgx.Identifier{column.Name}.Sanitize())
 	}
-	return fmt.Sprintf("copy (select %s from only %s where ctid >= '(%d,0)' and ctid < '(%d,0)') to stdout (format binary)",
+	return fmt.Sprintf(
+		"copy (select %s from only %s where ctid >= '(%d,0)' and ctid < '(%d,0)') to stdout (format binary)",
 		strings.Join(columns, ", "), leaf.Name, firstPage, endPage)
 }
 

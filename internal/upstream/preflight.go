@@ -47,7 +47,7 @@ func (db *DB) checkServer(ctx context.Context, conn *pgx.Conn) error {
 	}
 	if walKept == "-1" {
 		db.log.Warn("if every tailer stops, the slot keeps WAL until the disk is full; bound it with " +
-			"ALTER SYSTEM SET max_slot_wal_keep_size = '20GB', or what the disk can spare; passing it starts a new epoch")
+			"ALTER SYSTEM SET max_slot_wal_keep_size = '20GB', or what the disk can spare")
 	}
 	return setupError(problems...)
 }
@@ -67,8 +67,8 @@ func standbyProblem(names string) string {
 		"for it and be lost in a failover: list the real standbys by name", names)
 }
 
-// checkPrivileges reports the relations that this role could not publish, or not read whole.
-func checkPrivileges(ctx context.Context, conn *pgx.Conn, s shape) error {
+// checkRelations reports the relations that this role could not safely publish, or not read whole.
+func checkRelations(ctx context.Context, conn *pgx.Conn, s shape) error {
 	var roots, leaves []uint32
 	for _, t := range s.Tables {
 		roots = append(roots, t.OID)
@@ -77,7 +77,8 @@ func checkPrivileges(ctx context.Context, conn *pgx.Conn, s shape) error {
 		}
 	}
 	rows, _ := conn.Query(ctx, `
-		select format('only its owner may publish %s: run GRANT %s TO %I', oid::regclass, relowner::regrole, current_user)
+		select format('only its owner may publish %s: run GRANT %s TO %I',
+			oid::regclass, relowner::regrole, current_user)
 		from pg_class where oid = any ($1) and not pg_has_role(relowner, 'usage')
 		union
 		select format('this role may not use the schema %s: run GRANT USAGE ON SCHEMA %1$s TO %I',
@@ -90,6 +91,14 @@ func checkPrivileges(ctx context.Context, conn *pgx.Conn, s shape) error {
 		select format('row-level security hides rows of %s: run ALTER ROLE %I BYPASSRLS, and let read rules hide them',
 			oid::regclass, current_user)
 		from pg_class where oid = any ($2) and row_security_active(oid)
+		union
+		select format('once it is published, Postgres would refuse updates of %s, '
+			'whose replica identity has a generated column: run ALTER TABLE %1$s REPLICA IDENTITY DEFAULT',
+			oid::regclass)
+		from pg_class c where oid = any ($2) and current_setting('server_version_num')::int >= 180000 and exists (
+			select from pg_attribute where attrelid = c.oid and attgenerated <> '' and not attisdropped
+			and (relreplident = 'f'
+				or attnum in (select unnest(indkey) from pg_index where indrelid = c.oid and indisreplident)))
 		order by 1`, roots, leaves)
 	problems, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {

@@ -165,11 +165,15 @@ func (c *claim) mint(ctx context.Context, id string) error {
 	if err := dropSlot(ctx, c.conn); err != nil {
 		return err
 	}
+	// This commits even if the next publication cannot be made: a table that has lost its key must not stay published.
+	if _, err := c.conn.Exec(ctx, "drop publication if exists levada; delete from levada.ended"); err != nil {
+		return err
+	}
 	if err := pgx.BeginFunc(ctx, c.conn, func(pgx.Tx) error { return c.publish(ctx) }); err != nil {
 		return err
 	}
 	failover := ""
-	if major := c.conn.PgConn().ParameterStatus("server_version"); major >= "17" {
+	if majorVersion(c.conn) >= 17 {
 		failover = ", failover => true"
 	}
 	_, err := c.conn.Exec(ctx, "select pg_create_logical_replication_slot("+slotNameSQL+", 'pgoutput'"+failover+")")
@@ -185,9 +189,6 @@ func (c *claim) mint(ctx context.Context, id string) error {
 // Whole tables are published, and partitions under their own names. A column list would make Postgres refuse some of
 // the app's migrations and updates, and publishing through the root would hide the TRUNCATE of one partition.
 func (c *claim) publish(ctx context.Context) error {
-	if _, err := c.conn.Exec(ctx, "drop publication if exists levada; delete from levada.ended"); err != nil {
-		return err
-	}
 	if _, err := c.db.describe(ctx, c.conn); err != nil {
 		return err
 	}
@@ -208,7 +209,7 @@ func (c *claim) publish(ctx context.Context) error {
 		return err
 	}
 	for _, problem := range d.leftOut {
-		c.db.log.Warn("a column is left out of this epoch, and Levada will not start again until that is settled: " + problem)
+		c.db.log.Warn("a column is left out of this epoch; settle this before the next start: " + problem)
 	}
 	_, err = c.conn.Exec(ctx, `insert into levada.epoch (system_id, timeline, slot, tables, shape, storage, schema)
 		values (`+systemIDSQL+`, `+timelineSQL+`, `+slotNameSQL+`, $1, $2, levada.storage($2), $3)`,

@@ -26,6 +26,8 @@ type filedPiece struct{ bytes, ops int }
 
 func (s *spool) empty() bool { return s.ops == 0 }
 
+func (s *spool) large() bool { return s.file != nil }
+
 func (s *spool) add(op row.Op) error {
 	if len(s.last) >= pieceBytes {
 		if err := s.spill(); err != nil {

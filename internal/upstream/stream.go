@@ -1,7 +1,6 @@
 package upstream
 
 import (
-	"bufio"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -18,8 +17,12 @@ import (
 const (
 	holderTimeout  = "3s" // after this much silence, Postgres takes the slot from its holder
 	statusInterval = 250 * time.Millisecond
-	silenceTimeout = 15 * time.Second // after this much silence, we give Postgres up; every status asks for a reply
+	silenceTimeout = 10 * time.Second // after this much silence, we give Postgres up; every status asks for a reply
 	closeTimeout   = time.Second
+
+	// Postgres sends each row by itself, and is slowed by a reader that takes each by itself. Inside a large
+	// transaction nothing can be delivered yet, so we let rows gather.
+	bulkPause = 500 * time.Microsecond
 )
 
 // stream is the connection that holds the slot. One goroutine reads it while another writes, so that the slot is kept
@@ -28,10 +31,21 @@ type stream struct {
 	pid      uint32
 	conn     net.Conn
 	frontend *pgproto3.Frontend
+	silence  time.Duration
+
+	source  io.Reader // conn, by way of pgconn
+	drained bool      // the last read emptied the socket
+	bulk    bool
 }
 
 func (db *DB) openStream(ctx context.Context, slot string) (*stream, error) {
-	conn, err := db.connectReplication(ctx, "tailer", settings{"wal_sender_timeout": holderTimeout})
+	s := &stream{silence: db.silence}
+	config := db.configureReplication("tailer", settings{"wal_sender_timeout": holderTimeout})
+	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
+		s.source = r
+		return pgproto3.NewFrontend(s, w)
+	}
+	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
 		return nil, err
 	}
@@ -42,16 +56,27 @@ func (db *DB) openStream(ctx context.Context, slot string) (*stream, error) {
 		hangUp(conn)
 		return nil, explainSlot(err)
 	}
-	return &stream{pid: conn.PID(), conn: conn.Conn(), frontend: conn.Frontend()}, nil
+	s.pid, s.conn, s.frontend = conn.PID(), conn.Conn(), conn.Frontend()
+	return s, nil
 }
 
-// next returns a message of pgoutput, which is valid until the next call.
-func (s *stream) next() ([]byte, error) {
+// Read feeds the frontend. Until the stream has started, the deadlines are pgconn's.
+func (s *stream) Read(p []byte) (int, error) {
+	if s.bulk && s.drained {
+		time.Sleep(bulkPause)
+	}
+	if s.conn != nil {
+		_ = s.conn.SetReadDeadline(time.Now().Add(s.silence))
+	}
+	n, err := s.source.Read(p)
+	s.drained = n < len(p)
+	return n, err
+}
+
+// next returns a message of pgoutput, which is valid until the next call. Bulk says that it can wait a moment.
+func (s *stream) next(bulk bool) ([]byte, error) {
 	const walData, header = 'w', 1 + 3*8
-	for {
-		if s.frontend.ReadBufferLen() == 0 {
-			_ = s.conn.SetReadDeadline(time.Now().Add(silenceTimeout))
-		}
+	for s.bulk = bulk; ; {
 		received, err := s.frontend.Receive()
 		switch message := received.(type) {
 		case nil:
@@ -76,7 +101,7 @@ func (s *stream) sendStatus(confirmed uint64) error {
 		data = binary.BigEndian.AppendUint64(data, confirmed)
 	}
 	data = binary.BigEndian.AppendUint64(data, uint64(time.Since(postgresEpoch).Microseconds()))
-	return s.send(&pgproto3.CopyData{Data: append(data, replyPlease)}, silenceTimeout)
+	return s.send(&pgproto3.CopyData{Data: append(data, replyPlease)}, s.silence)
 }
 
 func (s *stream) send(message pgproto3.FrontendMessage, timeout time.Duration) error {
@@ -96,6 +121,6 @@ func (s *stream) release() {
 
 // close waits for Postgres to hang up after release, by when the slot is free for the next tailer.
 func (s *stream) close() {
-	_, _ = bufio.NewReader(s.conn).WriteTo(io.Discard)
+	_, _ = io.Copy(io.Discard, s.conn)
 	_ = s.conn.Close()
 }

@@ -135,7 +135,7 @@ func (t *Tail) read() error {
 	decoder := newDecoder(t.epoch.Schema, t.epoch.shape, spool, func() error { return t.guard.relationSeen(t.running) })
 	previous, seen := t.start, t.options.seen(t.epoch.ID)
 	for t.running.Err() == nil {
-		message, err := t.stream.next()
+		message, err := t.stream.next(spool.large())
 		if err != nil {
 			return err
 		}

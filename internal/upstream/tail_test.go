@@ -21,12 +21,14 @@ func TestKeysChangeUnderEveryReplicaIdentity(t *testing.T) {
 	for _, identity := range []string{"default", "full", "using index wide"} {
 		t.Run(identity, func(t *testing.T) {
 			f := follow(t, pgtest.Database(t, `create schema "Odd ""one"""; set search_path = "Odd ""one""";
-				create table "a.B c" (big text, "Select" int, n int not null, "k""2" text, primary key ("k""2", "Select"));
+				create table "a.B c" (big text, "Select" int, n int not null, "k""2" text,
+					primary key ("k""2", "Select"));
 				create unique index wide on "a.B c" (n, "Select", "k""2");
 				alter table "a.B c" replica identity `+identity+`;
 				insert into "a.B c" values (`+large+`, 1, 0, 'x'), (null, 2, 0, '')`), tables(`Odd "one".a.B c`))
 			const name = `"Odd ""one"""."a.B c"`
-			f.exec("update "+name+` set n = 1 where "Select" = 1`, "update "+name+` set "Select" = 3 where "Select" = 1`,
+			f.exec("update "+name+` set n = 1 where "Select" = 1`,
+				"update "+name+` set "Select" = 3 where "Select" = 1`,
 				"delete from "+name+` where "Select" = 2`)
 			ops := f.catchUp()
 			key := func(text string, n byte) row.Row { return row.Row{}.Append([]byte(text)).Append([]byte{n}) }
@@ -86,7 +88,8 @@ func TestPartitionsAreOneTable(t *testing.T) {
 func TestOnlySyncedChangesAndHeartbeatsAreVersions(t *testing.T) {
 	f := follow(t, pgtest.Database(t, simpleTable, "create table other (v int)"), tables("t"))
 	f.exec("insert into other values (1); truncate other", "begin; insert into t values (9); rollback",
-		"begin; savepoint s; insert into t values (8); rollback to s; insert into t values (3); truncate t, other; commit",
+		`begin; savepoint s; insert into t values (8); rollback to s;
+			insert into t values (3); truncate t, other; commit`,
 		"insert into levada.ledger values ('c', 1)", "update levada.ledger set touched = now()")
 	foreign := ask[uint64](f, "select pg_logical_emit_message(true, 'other', '') - '0/0'")
 	var kinds []row.OpKind
@@ -113,7 +116,8 @@ func (f *fixture) messagesOf(version uint64) []string {
 			select * from pg_logical_slot_peek_binary_changes(`+slotNameSQL+`, null, null,
 				'proto_version', '1', 'publication_names', 'levada', 'messages', 'true'))
 		select array_agg(split_part(encode(substr(m.data, 11), 'escape'), '\000', 1)) from stream m, stream c
-		where m.xid = c.xid and chr(get_byte(m.data, 0)) = 'M' and chr(get_byte(c.data, 0)) = 'C' and c.lsn - '0/0' = $1`,
+		where m.xid = c.xid and chr(get_byte(m.data, 0)) = 'M' and chr(get_byte(c.data, 0)) = 'C'
+			and c.lsn - '0/0' = $1`,
 		version)
 }
 
@@ -211,7 +215,8 @@ func TestMillionRowTransactionComesInPiecesAndCanBeCut(t *testing.T) {
 			next++
 		}
 		if size > pieceBytes || tx.Version != cut.Version || tx.More != (next <= n) {
-			t.Fatalf("a piece of %d bytes at version %d ends before row %d, with More %v", size, tx.Version, next, tx.More)
+			t.Fatalf("a piece of %d bytes at version %d ends before row %d, with More %v",
+				size, tx.Version, next, tx.More)
 		}
 		if !tx.More {
 			break

@@ -64,6 +64,7 @@ type DB struct {
 	config  *pgx.ConnConfig
 	sources []source // in the order of the schema's tables
 	log     *slog.Logger
+	silence time.Duration
 }
 
 // Keys of advisory locks. Their high bytes spell "levada".
@@ -89,7 +90,7 @@ func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
 		ledger.Columns = append(ledger.Columns, column.Name)
 	}
 	byName := slices.SortedFunc(slices.Values(tables), func(a, b Table) int { return cmp.Compare(a.Name, b.Name) })
-	db := &DB{config: config, log: cmp.Or(log, slog.Default())}
+	db := &DB{config: config, log: cmp.Or(log, slog.Default()), silence: silenceTimeout}
 	for _, t := range slices.Insert(byName, row.LedgerTable, ledger) {
 		namespace, relation, qualified := strings.Cut(t.Name, ".")
 		if !qualified {
@@ -129,14 +130,23 @@ func (db *DB) connect(ctx context.Context, purpose string, extra settings) (*pgx
 	return pgx.ConnectConfig(ctx, db.configure(purpose, extra))
 }
 
-func (db *DB) connectReplication(ctx context.Context, purpose string, extra settings) (*pgconn.PgConn, error) {
+func (db *DB) configureReplication(purpose string, extra settings) *pgconn.Config {
 	config := db.configure(purpose, extra)
 	config.RuntimeParams["replication"] = "database"
-	return pgconn.ConnectConfig(ctx, &config.Config)
+	return &config.Config
+}
+
+func (db *DB) connectReplication(ctx context.Context, purpose string, extra settings) (*pgconn.PgConn, error) {
+	return pgconn.ConnectConfig(ctx, db.configureReplication(purpose, extra))
+}
+
+func majorVersion(conn *pgx.Conn) (major int) {
+	_, _ = fmt.Sscanf(conn.PgConn().ParameterStatus("server_version"), "%d", &major)
+	return major
 }
 
 func hangUp(conn interface{ Close(context.Context) error }) {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
 	_ = conn.Close(ctx) // the socket is closed either way
 }
