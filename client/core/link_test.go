@@ -134,6 +134,14 @@ func TestClientMovesOnlyToAFresherNode(t *testing.T) {
 		if moved, _ := behind(t, stall, stall); moved {
 			t.Fatalf("it moved because of a stall of Postgres that ended after %v", end)
 		}
+		twice := func(elapsed time.Duration) int64 { return (elapsed % end).Milliseconds() }
+		if moved, _ := behind(t, twice, twice); moved {
+			t.Fatalf("it moved because of stalls of %v, one after another", end)
+		}
+		sooner := func(elapsed time.Duration) int64 { return stall(elapsed + 900*time.Millisecond) }
+		if moved, _ := behind(t, stall, sooner); moved {
+			t.Fatalf("it moved because another node recovered a little sooner from a stall of %v", end)
+		}
 	}
 }
 
