@@ -2,6 +2,8 @@ package upstream
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -21,8 +23,13 @@ type tableShape struct {
 	Kind    string // pg_class.relkind
 	Columns []columnShape
 	Key     []string
-	Indexes [][]Sort
+	Indexes []indexShape
 	Leaves  []leafShape
+}
+
+type indexShape struct {
+	Order     []Sort
+	Predicate string // a hash of it, or "" if the index is not partial
 }
 
 type columnShape struct {
@@ -51,30 +58,35 @@ type leafShape struct {
 // description is a shape and the schema that it gives.
 type description struct {
 	shape   shape
+	text    json.RawMessage // of the shape
 	schema  *row.Schema
 	leftOut problems // columns that cannot be synced, of tables that list none
 }
 
 // describe reads the catalog, and fails if the tables cannot be synced.
 func (db *DB) describe(ctx context.Context, conn *pgx.Conn) (*description, error) {
-	var s shape
-	if err := conn.QueryRow(ctx, "select levada.shape($1)", db.sources).Scan(&s); err != nil {
-		return nil, err
+	d := &description{}
+	var predicates map[string]string
+	err := conn.QueryRow(ctx, `select s, s, (
+			select jsonb_object_agg(indrelid || levada.predicate_hash(indpred::text), pg_get_expr(indpred, indrelid))
+			from jsonb_array_elements(s->'tables') t join pg_index on indrelid = (t->>'oid')::oid
+			where indpred is not null)
+		from levada.shape($1) s`, db.sources).Scan(&d.shape, &d.text, &predicates)
+	if err == nil {
+		err = d.interpret(db.sources, predicates)
 	}
-	d, err := interpret(db.sources, s)
 	if err != nil {
 		return nil, err
 	}
-	return d, checkRelations(ctx, conn, s)
+	return d, checkRelations(ctx, conn, d.shape)
 }
 
-func interpret(sources []source, s shape) (*description, error) {
-	d := &description{shape: s}
+func (d *description) interpret(sources []source, predicates map[string]string) error {
 	var tables []*row.Table
 	var fatal problems
 	owners := map[uint32]string{}
-	for i, t := range s.Tables {
-		reader := tableReader{source: sources[i], shape: t, fatal: &fatal, leftOut: &d.leftOut}
+	for i, t := range d.shape.Tables {
+		reader := tableReader{source: sources[i], shape: t, predicates: predicates, fatal: &fatal, leftOut: &d.leftOut}
 		tables = append(tables, reader.read())
 		for _, leaf := range t.Leaves {
 			if other, taken := owners[leaf.OID]; taken {
@@ -85,16 +97,17 @@ func interpret(sources []source, s shape) (*description, error) {
 		}
 	}
 	if len(fatal) > 0 {
-		return nil, setupError(append(fatal, d.leftOut...)...)
+		return setupError(append(fatal, d.leftOut...)...)
 	}
 	d.schema = row.NewSchema(tables)
-	return d, nil
+	return nil
 }
 
 // tableReader turns the shape of one table into its part of the schema.
 type tableReader struct {
 	source         source
 	shape          tableShape
+	predicates     map[string]string // by table OID and hash
 	table          *row.Table
 	fatal, leftOut *problems
 }
@@ -154,11 +167,11 @@ func (r *tableReader) readKey() {
 }
 
 func (r *tableReader) readIndexes() {
-	for _, sorts := range r.shape.Indexes {
-		r.addIndex(sorts)
+	for _, index := range r.shape.Indexes {
+		r.addIndex(index.Order, restrictions(r.table, r.predicates[fmt.Sprint(r.shape.OID, index.Predicate)]))
 	}
 	for _, sorts := range r.source.Indexes {
-		if n := r.addIndex(sorts); n < len(sorts) {
+		if n := r.addIndex(sorts, nil); n < len(sorts) {
 			r.fatal.add("an index of %q in the configuration names %q: use only synced columns, and no JSON or arrays",
 				r.source.Name, sorts[n].Column)
 		}
@@ -166,7 +179,7 @@ func (r *tableReader) readIndexes() {
 }
 
 // addIndex adds an index on the leading columns that have an order, and returns how many those are.
-func (r *tableReader) addIndex(sorts []Sort) int {
+func (r *tableReader) addIndex(sorts []Sort, only []row.Restriction) int {
 	var order []row.Sort
 	for _, s := range sorts {
 		column := r.table.Column(s.Column)
@@ -175,7 +188,9 @@ func (r *tableReader) addIndex(sorts []Sort) int {
 		}
 		order = append(order, row.Sort{Column: column, Desc: s.Desc})
 	}
-	r.table.Indexes = append(r.table.Indexes, &row.Index{Order: order})
+	if len(order) > 0 {
+		r.table.Indexes = append(r.table.Indexes, &row.Index{Order: order, Only: only})
+	}
 	return len(order)
 }
 

@@ -16,7 +16,7 @@ import (
 var installSQL string
 
 // installVersion rises with each release that changes install.sql.
-const installVersion = 1
+const installVersion = 2
 
 // Identity is made once for a database, and outlives epochs, failovers and restores.
 type Identity struct {

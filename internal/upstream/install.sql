@@ -30,6 +30,8 @@ create table if not exists levada.epoch (
   schema      jsonb not null
 );
 
+delete from levada.epoch; -- its shape was made by the functions that this file replaces
+
 -- A row here ends the epoch. The table is published, so the stream stops at exactly the commit that adds one.
 create table if not exists levada.ended (
   id     uuid primary key default gen_random_uuid(),
@@ -78,12 +80,18 @@ begin
     where c.relkind <> 'p');
 end $$;
 
--- The distinct orders of a table's b-tree indexes, each cut before its first expression or unsynced column.
-create or replace function levada.orders(root oid, synced smallint[]) returns jsonb
+-- Stands for the predicate of a partial index, which cannot be printed without locking the table.
+create or replace function levada.predicate_hash(predicate text) returns text
+language sql immutable set search_path = pg_catalog, pg_temp
+return encode(sha256(convert_to(regexp_replace(predicate, ' :location -?[0-9]+', '', 'g'), 'UTF8')), 'hex');
+
+-- A table's distinct b-tree indexes, each cut before its first expression or unsynced column.
+create or replace function levada.indexes(root oid, synced smallint[]) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
 begin
   return (
-    select jsonb_agg(distinct sorts order by sorts) from pg_index
+    select jsonb_agg(distinct jsonb_build_object('order', sorts, 'predicate', levada.predicate_hash(indpred::text)))
+    from pg_index
     join pg_class c on c.oid = indexrelid
     join pg_am on pg_am.oid = c.relam and amname = 'btree'
     cross join lateral (
@@ -113,7 +121,7 @@ begin
                   join pg_attribute on attrelid = c.oid and attnum = indkey[i])
           from pg_index where indrelid = c.oid and indimmediate and (indisprimary or indisreplident)
           order by indisprimary desc limit 1),
-        'indexes', levada.orders(c.oid, a.numbers),
+        'indexes', levada.indexes(c.oid, a.numbers),
         'leaves', levada.leaves(c.oid)
       ) order by place)
       from jsonb_array_elements(tables) with ordinality t(wanted, place)

@@ -138,7 +138,7 @@ func TestSchemaHasTheIndexesThatWeCanUse(t *testing.T) {
 	f := follow(t, pgtest.Database(t, `
 		create table t (a int not null, id int primary key, b text, j jsonb, hidden int);
 		create index on t (a desc, b) include (j); create index on t (a desc, b nulls first);
-		create index on t (b) where a > 0; create index on t (b desc, lower(b), a); create index on t (lower(b));
+		create index on t (b) where hidden > 0; create index on t (b desc, lower(b), a); create index on t (lower(b));
 		create index on t (a, hidden, b); create index on t (b, a, j); create index on t using hash (a);
 		create table u (x int not null, y int not null, unique (y, x));
 		alter table u replica identity using index u_y_x_key`),

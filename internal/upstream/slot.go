@@ -2,7 +2,6 @@ package upstream
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -199,12 +198,7 @@ func (c *claim) publish(ctx context.Context) error {
 	if _, err := c.conn.Exec(ctx, "create publication levada for table "+strings.Join(names, ", ")); err != nil {
 		return err
 	}
-	var text json.RawMessage
-	var s shape
-	if err := c.conn.QueryRow(ctx, "select s, s from levada.shape($1) s", c.db.sources).Scan(&text, &s); err != nil {
-		return err
-	}
-	d, err := interpret(c.db.sources, s)
+	d, err := c.db.describe(ctx, c.conn) // again, since the shape covers the publication
 	if err != nil {
 		return err
 	}
@@ -213,6 +207,6 @@ func (c *claim) publish(ctx context.Context) error {
 	}
 	_, err = c.conn.Exec(ctx, `insert into levada.epoch (system_id, timeline, slot, tables, shape, storage, schema)
 		values (`+systemIDSQL+`, `+timelineSQL+`, `+slotNameSQL+`, $1, $2, levada.storage($2), $3)`,
-		c.db.sources, text, d.schema)
+		c.db.sources, d.text, d.schema)
 	return err
 }

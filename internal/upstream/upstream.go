@@ -107,6 +107,8 @@ type settings = map[string]string
 // sessionSettings override whatever the role or the database sets for the app's own sessions.
 var sessionSettings = settings{
 	"client_encoding":                     "UTF8",
+	"datestyle":                           "ISO",
+	"timezone":                            "UTC",
 	"search_path":                         "pg_catalog, pg_temp",
 	"default_transaction_isolation":       "read committed",
 	"synchronous_commit":                  "on",
