@@ -49,6 +49,7 @@ func devCommand() *cobra.Command {
 			"LEVADA_ADDRS, LEVADA_UPSTREAM and LEVADA_SECRET (for tokens and mutators) in its environment.",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			d.command = args
+			forgetEnvironment()
 			if err := d.run(cmd.Context()); cmd.Context().Err() == nil {
 				return err
 			}
@@ -62,6 +63,16 @@ func devCommand() *cobra.Command {
 	flags.BoolVar(&d.quiet, "no-traffic", false, "make no writes")
 	flags.StringVar(&d.mutators, "mutators", "", "the `URL` of a backend for named mutators")
 	return cmd
+}
+
+// forgetEnvironment keeps the settings of a real installation, such as its log, from the processes started here.
+func forgetEnvironment() {
+	for _, entry := range os.Environ() {
+		name, _, _ := strings.Cut(entry, "=")
+		if strings.HasPrefix(name, "LEVADA_") && name != "LEVADA_PG_BIN" && name != "LEVADA_VERBOSITY" {
+			os.Unsetenv(name)
+		}
+	}
 }
 
 func (d *dev) run(ctx context.Context) error {
@@ -111,9 +122,9 @@ func (d *dev) options(w *workload.Workload) (o devcluster.Options, err error) {
 		}
 		probe.Close()
 	}
+	settings := map[string]string{"max_connections": strconv.Itoa(100 + connectionsByNode*d.nodes)}
 	o = devcluster.Options{
-		Nodes:    d.nodes,
-		Postgres: localpg.Options{Settings: map[string]string{"max_connections": strconv.Itoa(100 + connectionsByNode*d.nodes)}},
+		Nodes: d.nodes, Postgres: localpg.Options{Settings: settings},
 		Prepare: func(ctx context.Context, url string) error {
 			return w.Seed(ctx, url, workload.Data{Scale: d.scale, Seed: 1}, slog.New(slog.DiscardHandler))
 		},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -60,6 +61,9 @@ func serveCommand() *cobra.Command {
 			if options.ListenTLS, err = loadTLS(cert, key, ""); err != nil {
 				return fmt.Errorf("--listen-cert and --listen-key: %w", err)
 			}
+			if host, _, _ := net.SplitHostPort(options.Listen); options.Log != "" && !cmd.Flags().Changed("peer-listen") {
+				options.PeerListen = net.JoinHostPort(host, "0")
+			}
 			return serve(cmd.Context(), options, drain)
 		},
 	}
@@ -76,7 +80,8 @@ func serveCommand() *cobra.Command {
 	flags.DurationVar(&options.LeastTick, "least-tick", 0, "the least time between two steps of the copy")
 	flags.BoolVar(&options.NoTailer, "no-tailer", false, "never stand by for the slot")
 	flags.BoolVar(&options.NoBalance, "no-balance", false, "neither hand clients to emptier nodes nor ask for theirs")
-	flags.StringVar(&options.PeerListen, "peer-listen", "", "the `address` at which other nodes fetch checkpoints")
+	flags.StringVar(&options.PeerListen, "peer-listen", "",
+		"the `address` at which other nodes fetch checkpoints (default: with --log, a free port beside --listen)")
 	flags.StringVar(&options.PeerAdvertise, "peer-advertise", "", "that `address` as they reach it, if it differs")
 	flags.DurationVar(&drain, "drain", 25*time.Second, "the longest that draining may take")
 	return cmd

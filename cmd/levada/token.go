@@ -23,7 +23,7 @@ type signer struct {
 
 func (s *signer) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.StringVar(&s.configFile, "config", "", "the configuration `file` whose secret signs (default: that of levada dev)")
+	flags.StringVar(&s.configFile, "config", "", "the `file` with the secret to sign with (default: levada dev's)")
 	flags.StringVar(&s.user, "user", "1", "the token's sub")
 	flags.StringArrayVar(&s.claims, "claim", nil, "a further claim, as `NAME=VALUE`")
 	flags.DurationVar(&s.lifetime, "expires", 24*time.Hour, "how long the token lasts")

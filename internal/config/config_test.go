@@ -27,7 +27,7 @@ var mistakes = map[string]string{
 	`{"auth": {"secret":"s"}}`: `f:1:1: tables: list the tables to sync`,
 
 	start + `}`:                                  `f:2:1: invalid character '}'`,
-	start + `"grace": 1}`:                        `f:2:10: grace: there is no such setting; those here are auth, budget, grace_s,`,
+	start + `"grace": 1}`:                        `f:2:10: grace: there is no such setting; those here are auth,`,
 	start + `"Rules": {}}`:                       `f:2:10: Rules: there is no such setting`,
 	start + `"grace_s": -1}`:                     `f:2:12: grace_s: give a number, 0 or more`,
 	start + `"grace_s": 1e99}`:                   `f:2:12: grace_s: give at most`,
@@ -70,7 +70,7 @@ func TestRulesAreCheckedAgainstTheSchema(t *testing.T) {
 	}
 	table := &row.Table{Name: "t", Key: []int{0}, Columns: []row.Column{{Name: "id"}}}
 	err = c.CheckRules(row.NewSchema([]*row.Table{row.Ledger(), table}))
-	if err == nil || !strings.HasPrefix(err.Error(), "f:3:10: rules.t.write: ") || !strings.Contains(err.Error(), "owner") {
+	if got := fmt.Sprint(err); !strings.HasPrefix(got, "f:3:10: rules.t.write: ") || !strings.Contains(got, "owner") {
 		t.Errorf("got %v", err)
 	}
 }

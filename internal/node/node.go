@@ -223,5 +223,6 @@ func (n *Node) Stats() map[string]int64 {
 	} {
 		maps.Copy(stats, part())
 	}
+	stats["clients"] = stats["sockets"]
 	return stats
 }

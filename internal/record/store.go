@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 )
 
@@ -55,6 +56,7 @@ func Open(cfg Config) (*Store, error) {
 		return nil, fmt.Errorf("the URL of the record database: %w", err)
 	}
 	settings.ConnConfig.RuntimeParams["application_name"] = "levada-record"
+	settings.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary // of several hosts
 	settings.MaxConns = 3 // to write, to read and to collect
 	ctx, stop := context.WithCancel(context.Background())
 	pool, err := pgxpool.NewWithConfig(ctx, settings)

@@ -49,11 +49,10 @@ func Install(ctx context.Context, url string) error {
 	).Replace(ledgerSQL)
 	stamp := fmt.Sprintf("%x", sha256.Sum256([]byte(sql)))
 
-	config, err := pgx.ParseConfig(url)
+	config, err := parseURL(url)
 	if err != nil {
 		return err
 	}
-	config.RuntimeParams["application_name"] = applicationName
 	conn, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
 		return err
@@ -140,8 +139,9 @@ func (w *Writer) Admit(ctx context.Context, client string, issued time.Time) *pr
 		return nil
 	}
 	result := w.pool.run(ctx, attempt{statements: []statement{{
-		sql: `WITH kept AS (UPDATE levada.ledger SET touched = now() WHERE client = $1 AND touched < now() - interval '1 day')
-		      SELECT 'ok' FROM levada.ledger WHERE client = $1 FOR KEY SHARE`,
+		sql: `WITH kept AS (
+			UPDATE levada.ledger SET touched = now() WHERE client = $1 AND touched < now() - interval '1 day'
+		) SELECT 'ok' FROM levada.ledger WHERE client = $1 FOR KEY SHARE`,
 		args: [][]byte{[]byte(client)},
 	}}})
 	switch {

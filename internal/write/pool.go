@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -10,7 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -26,7 +29,6 @@ const (
 
 // A write that waits for a lock gives up its connection soon, and queues again behind the others.
 var sessionSettings = map[string]string{
-	"application_name":              applicationName,
 	"lock_timeout":                  "500ms",
 	"statement_timeout":             "15s",
 	"default_transaction_isolation": "read committed",
@@ -92,16 +94,26 @@ func (s semaphore) acquire(ctx context.Context) error {
 
 func (s semaphore) release() { <-s }
 
+// parseURL chooses the primary among several hosts.
+func parseURL(url string) (*pgx.ConnConfig, error) {
+	pooled, err := pgxpool.ParseConfig(url) // unlike pgx.ParseConfig, it keeps a pool's settings from Postgres
+	if err != nil {
+		return nil, err
+	}
+	config := pooled.ConnConfig
+	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
+	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	config.RuntimeParams["application_name"] = applicationName
+	return config, nil
+}
+
 func newPool(url string, size int) (*pool, error) {
-	config, err := pgconn.ParseConfig(url)
+	config, err := parseURL(url)
 	if err != nil {
 		return nil, err
 	}
 	maps.Copy(config.RuntimeParams, sessionSettings)
-	if config.ConnectTimeout == 0 {
-		config.ConnectTimeout = connectTimeout
-	}
-	return &pool{config: config, all: make(semaphore, size), patient: make(semaphore, (size+1)/2)}, nil
+	return &pool{config: &config.Config, all: make(semaphore, size), patient: make(semaphore, (size+1)/2)}, nil
 }
 
 // run waits for a connection while the context lasts. What it has begun it finishes, since a cut costs the connection.
