@@ -40,13 +40,14 @@ var errClosed = errors.New("the copy was closed")
 // runs, and merge runs.
 type engine struct {
 	tuning
-	dir     string
-	origin  Origin
-	schema  *row.Schema
-	version atomic.Uint64 // the last whole one
-	failure atomic.Pointer[error]
-	stop    context.CancelFunc
-	workers sync.WaitGroup
+	dir                    string
+	origin                 Origin
+	schema                 *row.Schema
+	version                atomic.Uint64 // the last whole one
+	failure                atomic.Pointer[error]
+	flushes, merges, waits atomic.Int64
+	stop                   context.CancelFunc
+	workers                sync.WaitGroup
 
 	// mu is held for a whole tick. The background holds it only for moments, and never while it waits for the disk.
 	mu       sync.Mutex
@@ -212,6 +213,7 @@ func (e *engine) makeRoom(tick Tick) error {
 		case fits:
 			return nil
 		}
+		e.waits.Add(1)
 		e.changed.Wait()
 	}
 	return e.failed()

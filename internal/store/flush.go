@@ -117,6 +117,7 @@ func (e *engine) flushLoop(ctx context.Context) {
 		}
 		f.at.Release()
 		e.flush = nil
+		e.flushes.Add(1)
 		e.changed.Broadcast()
 	}
 }

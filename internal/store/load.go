@@ -148,8 +148,10 @@ func (l *Loader) build(w *run.Writer, t *row.Table) error {
 		at, err := w.AddRow(primary, cells, l.version)
 		previous, ref = append(previous[:0], primary...), binary.AppendUvarint(ref[:0], at)
 		for _, x := range t.Indexes[1:] {
-			key = x.AppendSortKey(binary.BigEndian.AppendUint16(key[:0], uint16(x.Number)), cells)
-			held += batch.Add(key, ref)
+			if x.Has(cells) {
+				key = x.AppendSortKey(binary.BigEndian.AppendUint16(key[:0], uint16(x.Number)), cells)
+				held += batch.Add(key, ref)
+			}
 		}
 		if held >= l.store.spillBytes && err == nil {
 			held, err = 0, entries.Spill(&batch)
@@ -159,19 +161,11 @@ func (l *Loader) build(w *run.Writer, t *row.Table) error {
 	if err = cmp.Or(err, entries.Spill(&batch)); err != nil {
 		return err
 	}
-	number := uint16(0)
-	err = entries.Merge(func(key, ref []byte) error {
-		if next := binary.BigEndian.Uint16(key); next != number {
-			if err := w.EndIndex(); err != nil {
-				return err
-			}
-			number = next
+	return entries.Merge(func(key, ref []byte) error {
+		if err := w.StartIndex(int(binary.BigEndian.Uint16(key))); err != nil {
+			return err
 		}
 		at, _ := binary.Uvarint(ref)
 		return w.AddEntry(key[2:], at)
 	})
-	if err != nil {
-		return err
-	}
-	return w.EndIndex()
 }

@@ -116,6 +116,7 @@ func (e *engine) merge(ctx context.Context, inputs []*runFile, tick uint64) erro
 	}
 	r := newReplacement(t, sources, tick, id, made)
 	defer r.release()
+	e.merges.Add(1)
 	return e.install(r)
 }
 

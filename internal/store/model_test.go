@@ -18,12 +18,19 @@ func testOrigin() Origin {
 		return row.Column{Name: name, Type: row.Type{Kind: kind, Name: kind.String()}, Nullable: true}
 	}
 	index := func(order ...row.Sort) *row.Index { return &row.Index{Order: order} }
+	partial := func(test string, values ...row.Cell) *row.Index {
+		only := []row.Restriction{{Column: 1, Ranges: row.Ranges(test, values...)}}
+		return &row.Index{Order: []row.Sort{{Column: 2, Desc: true}}, Only: only}
+	}
 	return Origin{Database: "db", Epoch: row.Epoch{ID: "epoch", Schema: row.NewSchema([]*row.Table{
 		row.Ledger(),
 		{
 			Name: "plain", Key: []int{0},
 			Columns: []row.Column{column("id", row.Int), column("owner", row.Int), column("body", row.Text)},
-			Indexes: []*row.Index{index(row.Sort{Column: 1}, row.Sort{Column: 2, Desc: true}), index(row.Sort{Column: 2})},
+			Indexes: []*row.Index{
+				index(row.Sort{Column: 1}, row.Sort{Column: 2, Desc: true}), partial("=", row.AppendInt(nil, 37)),
+				index(row.Sort{Column: 2}), partial("is null"),
+			},
 		},
 		{
 			Name: "odd", Key: []int{2, 0},
@@ -54,12 +61,13 @@ type world struct {
 	origin  Origin
 	rows    model
 	version uint64
-	spread  int // how many values a column takes
+	spread  int  // how many values a column takes
+	long    bool // some texts are longer than 64 KB
 }
 
 func newWorld(seed uint64) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), origin: testOrigin(), rows: model{{}, {}, {}}, version: 10}
-	w.spread = []int{6, 60, 2000}[w.IntN(3)]
+	w.spread, w.long = []int{6, 60, 2000}[seed%3], seed%5 == 4
 	return w
 }
 
@@ -89,7 +97,7 @@ func (w *world) cell(t *row.Table, column int) row.Cell {
 	case row.Bytes:
 		return row.Cell{0, byte(n), 0xff, 0}[:w.IntN(5)]
 	}
-	if w.IntN(400) == 0 {
+	if w.long && w.IntN(400) == 0 {
 		return row.Cell(strings.Repeat("long", 20000+n))
 	}
 	return fmt.Appendf(row.Cell{}, "%s%d", []string{"", "a start that many keys share "}[n&1], n/8)
@@ -217,7 +225,9 @@ func (w *world) compare(snapshot Snapshot, want model) (difference, failure erro
 func (w *world) compareScans(r Reader, x *row.Index, rows map[string]Stored) error {
 	byKey := make(map[string]Stored, len(rows))
 	for _, stored := range rows {
-		byKey[string(x.AppendSortKey(nil, stored.Row))] = stored
+		if x.Has(stored.Row) {
+			byKey[string(x.AppendSortKey(nil, stored.Row))] = stored
+		}
 	}
 	keys := slices.Sorted(maps.Keys(byKey))
 	low, high := []byte(nil), []byte{0xff}

@@ -179,6 +179,28 @@ func (s *Store) Snapshot() Snapshot {
 	return s.engine.snapshot()
 }
 
+// Stats returns counters for the operator. They start again with each new copy.
+func (s *Store) Stats() map[string]int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e := s.engine
+	if e == nil {
+		return map[string]int64{}
+	}
+	stats := map[string]int64{
+		"copy_flushes": e.flushes.Load(), "copy_merges": e.merges.Load(), "copy_waits": e.waits.Load(),
+	}
+	now := e.snapshot()
+	defer now.Release()
+	for _, t := range now.layout.tables {
+		for _, r := range t.runs {
+			stats["copy_runs"]++
+			stats["copy_bytes"] += r.Seal.Size
+		}
+	}
+	return stats
+}
+
 // Apply makes one tick of transactions that follow the copy's version, all or nothing. The tick shares their rows.
 // It does not wait for the disk: after a crash the copy opens at an earlier version, which is always a whole one.
 //

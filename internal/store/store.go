@@ -1,5 +1,10 @@
 // Package store is the node's copy: every synced row and its indexes, at one version.
 //
+// Each table is a few runs, which are mapped files that never change (package run), and the rows of the latest ticks
+// (package recent). A tick marks old rows dead where they lie and adds new ones to the recent. In the background the
+// recent rows become runs, runs are merged, and a manifest names those of one whole version; a crash goes back to it.
+// No read gives bytes that fail their checksum.
+//
 // One goroutine applies transactions. Any number read snapshots, each through a Reader of its own.
 package store
 
@@ -9,7 +14,8 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// Stored is a row with the version that last changed it. The zero value is no row.
+// Stored is a row with the version that last changed it; or, if that came in pieces, a number above the version before
+// and not above that one, which orders the same among versions. The zero value is no row.
 type Stored struct {
 	Row     row.Row
 	Version uint64
@@ -35,7 +41,7 @@ type Reader interface {
 	Close() error
 }
 
-// Cursor is one scan.
+// Cursor is one scan. It is reused once it is closed, so it must be closed only once, and before its reader.
 type Cursor interface {
 	Next() (Stored, bool)
 	Close()

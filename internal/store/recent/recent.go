@@ -21,7 +21,7 @@ const filterBytes = 512 << 10
 // place counts 4-byte words from the start of the arena. Nothing is at 0.
 type place = uint32
 
-// record is followed by the row's node in each index, and then by its cells.
+// record is followed by the row's node in each index, or 0 where it is left out, and then by its cells.
 type record struct {
 	born, died uint64
 	version    uint64
@@ -109,7 +109,9 @@ func (a *Arena) Bury(tick uint64) {
 	for len(a.corpses) > 0 && a.record(a.corpses[0].at).died <= tick {
 		c := a.corpses[0]
 		for i := range c.table.lists {
-			a.queue(errand{list: &c.table.lists[i], node: a.words[c.at+recordWords+place(i)]})
+			if node := a.words[c.at+recordWords+place(i)]; node != 0 {
+				a.queue(errand{list: &c.table.lists[i], node: node})
+			}
 		}
 		a.corpses = a.corpses[1:]
 	}
@@ -143,6 +145,9 @@ func (t *Table) Insert(cells row.Row, version, tick uint64) {
 	*a.record(at) = record{born: tick, died: math.MaxUint64, version: version, length: uint64(len(cells))}
 	copy(a.from(at+recordWords+indexes), cells)
 	for i, x := range t.table.Indexes {
+		if !x.Has(cells) {
+			continue
+		}
 		l := &t.lists[i]
 		a.key = x.AppendSortKey(a.key[:0], cells)
 		first := len(a.hashes)

@@ -77,6 +77,9 @@ func (s *Scan) Row() (row.Row, uint64) { return s.table.Row(uint64(s.table.arena
 func (t *Table) Fill(w *run.Writer, tick uint64) (err error) {
 	var s Scan
 	for number := range t.lists {
+		if err := w.StartIndex(number); err != nil {
+			return err
+		}
 		for ok := s.Start(t, number, nil, []byte{0xff}, filter.Any, false, tick); ok; ok = s.Next() {
 			if r := t.arena.record(t.arena.recordOf(s.node)); number == 0 {
 				cells, version := s.Row()
@@ -87,9 +90,6 @@ func (t *Table) Fill(w *run.Writer, tick uint64) (err error) {
 			if err != nil {
 				return err
 			}
-		}
-		if err := w.EndIndex(); err != nil {
-			return err
 		}
 	}
 	return nil

@@ -7,11 +7,12 @@ import (
 	"github.com/levada-sync/levada/internal/store/mapped"
 )
 
-// The directory is, in 8-byte words, the number of rows and their bytes; and then for each index the length of its
-// filter, the length of its fences, its places, the ends of its fences, its filter, and the fences' bytes.
+// The directory is, in 8-byte words, the number of rows and their bytes; and then for each index the number of its
+// entries, the lengths of its filter and of its fences, its places, the ends of its fences, its filter, and the fences.
 
 // indexBuilder collects an index's part of the directory.
 type indexBuilder struct {
+	entries           int
 	places, fenceEnds []uint64
 	fences            []byte
 	lastKey           []byte
@@ -26,8 +27,8 @@ func (b *indexBuilder) addLeaf(place uint64, first, last []byte) {
 }
 
 func (b *indexBuilder) appendTo(dst []byte, filter []uint64) []byte {
-	dst = le.AppendUint64(le.AppendUint64(dst, uint64(len(filter))), uint64(len(b.fences)))
-	for _, words := range [][]uint64{b.places, b.fenceEnds, filter} {
+	sizes := []uint64{uint64(b.entries), uint64(len(filter)), uint64(len(b.fences))}
+	for _, words := range [][]uint64{sizes, b.places, b.fenceEnds, filter} {
 		for _, word := range words {
 			dst = le.AppendUint64(dst, word)
 		}
@@ -57,7 +58,7 @@ func readWords(dst []uint64, src []byte) (rest []byte) {
 func (r *Run) loadDirectory(src []byte) (err error) {
 	rows, rowBytes, src := le.Uint64(src), le.Uint64(src[8:]), src[16:]
 	leaves, indexes := int(rows+leafEntries-1)/leafEntries, len(r.Table.Indexes)
-	if rows == 0 || rows > mostRows || 16*leaves*indexes > len(src) {
+	if rows == 0 || rows > mostRows || 16*leaves > len(src) {
 		return fmt.Errorf("%w: the file claims %d rows", ErrDamaged, rows)
 	}
 	r.rowLines = int(min(rowBytes/rows/mapped.Line+2, 8))
@@ -74,16 +75,20 @@ func (r *Run) loadDirectory(src []byte) (err error) {
 	r.indexes = make([]index, indexes)
 	for i := range r.indexes {
 		x := &r.indexes[i]
-		x.run, x.entries = r, int(rows)
-		x.filter, x.fences = memory.words(int(le.Uint64(src))), memory.bytes(int(le.Uint64(src[8:])))
+		x.run, x.entries = r, int(min(le.Uint64(src), rows))
+		leaves := (x.entries + leafEntries - 1) / leafEntries
+		x.filter, x.fences = memory.words(int(le.Uint64(src[8:]))), memory.bytes(int(le.Uint64(src[16:])))
 		x.places, x.fenceEnds = memory.words(leaves), memory.words(leaves+1)
-		src = readWords(x.filter, readWords(x.fenceEnds[1:], readWords(x.places, src[16:])))
+		src = readWords(x.filter, readWords(x.fenceEnds[1:], readWords(x.places, src[24:])))
 		src = src[copy(x.fences, src[:len(x.fences)]):]
 		x.buildLevels(&memory)
 		x.marks = marks{
 			words: mapped.As[uint32](memory.bytes(4 * leaves)), latest: mapped.As[uint32](memory.bytes(4 * leaves)),
 			deaths: deaths[i*int(rows+1):][:rows+1],
 		}
+	}
+	if r.Rows() != int(rows) {
+		return fmt.Errorf("%w: the file's primary index lacks rows", ErrDamaged)
 	}
 	return nil
 }

@@ -73,7 +73,6 @@ func (r *Run) SetMarks(src []byte) error {
 	return Guard(func() error {
 		at := 0
 		for i := range r.indexes {
-			r.dead = 0
 			for number := -1; ; at += 4 {
 				var gap uint64
 				if gap, at = uvarint(src, at); gap == 0 {
@@ -81,8 +80,10 @@ func (r *Run) SetMarks(src []byte) error {
 				}
 				number += int(gap)
 				r.indexes[i].marks.words[number] = le.Uint32(src[at:])
-				r.dead += bits.OnesCount32(le.Uint32(src[at:]))
 			}
+		}
+		for _, dead := range r.indexes[0].marks.words {
+			r.dead += bits.OnesCount32(dead)
 		}
 		return nil
 	})

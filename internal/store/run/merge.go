@@ -21,17 +21,14 @@ func Merge(spec Spec, inputs []*Run, tick uint64) (*Run, error) {
 			moves[input].add(from, to)
 			return err
 		})
-		if err == nil {
-			err = w.EndIndex()
-		}
-		w.translate = func(refs []Ref) { translate(moves, refs) }
 		for number := 1; err == nil && number < len(spec.Table.Indexes); number++ {
+			if err := w.StartIndex(number); err != nil {
+				return err
+			}
+			w.translate = func(refs []Ref) { translate(moves, refs) }
 			err = interleave(inputs, number, tick, func(input int, s *Scan) error {
 				return w.AddEntry(s.Key(), uint64(input)<<inputShift|s.leaf.ref(s.entry))
 			})
-			if err == nil {
-				err = w.EndIndex()
-			}
 		}
 		return err
 	})

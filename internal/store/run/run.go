@@ -192,13 +192,18 @@ func (r *Run) Kill(key []byte, hash filter.Hash, tick uint64) (Ref, bool) {
 	cells, _ := r.Row(at)
 	others := r.indexes[1:]
 	for i := range others { // apart from the searches, so that the leaves load together
-		x := &others[i]
-		x.dying = r.Table.Indexes[1+i].AppendSortKey(x.dying[:0], cells)
-		x.dyingLeaf = x.locate(x.dying)
-		mapped.Prefetch(&x.marks.latest[x.dyingLeaf], 1)
+		x, order := &others[i], r.Table.Indexes[1+i]
+		if x.dying = x.dying[:0]; order.Has(cells) {
+			x.dying = order.AppendSortKey(x.dying, cells)
+			x.dyingLeaf = x.locate(x.dying)
+			mapped.Prefetch(&x.marks.latest[x.dyingLeaf], 1)
+		}
 	}
 	for i := range others {
 		x := &others[i]
+		if len(x.dying) == 0 {
+			continue
+		}
 		if position, same, ok := x.find(x.dyingLeaf, x.dying); !ok || same != at || !x.marks.kill(position, tick) {
 			panic(fmt.Sprintf("index %d of table %s lacks a row", 1+i, r.Table.Name))
 		}

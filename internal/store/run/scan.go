@@ -29,7 +29,7 @@ type Scan struct {
 // Start goes to the first entry in [low, high), or the last, and reports whether there is one. It keeps the bounds.
 func (s *Scan) Start(r *Run, number int, low, high []byte, hash filter.Hash, reverse bool, tick uint64) bool {
 	x := &r.indexes[number]
-	if !x.filter.MayHave(hash) {
+	if x.entries == 0 || !x.filter.MayHave(hash) {
 		return false
 	}
 	near, far := low, high

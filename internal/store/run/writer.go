@@ -41,10 +41,10 @@ type Writer struct {
 	directory []byte
 	translate func([]Ref) // for a merge: turns a leaf's refs into this file's, all at once so that misses overlap
 
-	rows, entries int
-	rowBytes      uint64
-	scratch       []byte
-	hashes        []filter.Hash // of the current leaf
+	rows     int
+	rowBytes uint64
+	scratch  []byte
+	hashes   []filter.Hash // of the current leaf
 }
 
 // Write makes a run of what fill gives to the writer, and opens it. If there are no rows it returns nil.
@@ -56,12 +56,12 @@ func Write(spec Spec, fill func(*Writer) error) (*Run, error) {
 	}
 	defer file.Abort()
 	w := &Writer{spec: spec, file: file}
-	w.startIndex()
+	w.reset()
 	if err := Guard(func() error { return fill(w) }); err != nil || w.rows == 0 {
 		return nil, err
 	}
-	if w.number != len(spec.Table.Indexes) {
-		return nil, fmt.Errorf("a run of %s got %d of its indexes", spec.Table.Name, w.number)
+	if err := w.StartIndex(len(spec.Table.Indexes)); err != nil {
+		return nil, err
 	}
 	start := file.offset()
 	_, _ = file.Write(le.AppendUint64(le.AppendUint64(nil, uint64(w.rows)), w.rowBytes)) // Finish reports errors
@@ -77,8 +77,8 @@ func Write(spec Spec, fill func(*Writer) error) (*Run, error) {
 	return r, err
 }
 
-func (w *Writer) startIndex() {
-	w.index, w.entries, w.filter = indexBuilder{}, 0, nil
+func (w *Writer) reset() {
+	w.index, w.filter = indexBuilder{}, nil
 	if t := w.spec.Table; w.spec.FilterFor > 0 && w.number == 0 {
 		w.filter = filter.New(w.spec.FilterFor * len(t.Key))
 	} else if w.spec.FilterFor > 0 && w.number < len(t.Indexes) {
@@ -112,7 +112,7 @@ func (w *Writer) AddEntry(key []byte, at Ref) error {
 		w.hashes = filter.AppendAll(w.hashes, w.spec.Table.Indexes[w.number], key)
 	}
 	w.leaf.add(key, at)
-	if w.entries++; w.entries%leafEntries == 0 {
+	if w.index.entries++; w.index.entries%leafEntries == 0 {
 		return w.endLeaf()
 	}
 	return nil
@@ -142,10 +142,19 @@ func (w *Writer) endLeaf() error {
 	return w.file.err
 }
 
-// EndIndex ends the current index, the primary one too.
-func (w *Writer) EndIndex() error {
-	if w.entries != w.rows {
-		return fmt.Errorf("%w: an index of %s has %d entries for %d rows", ErrDamaged, w.spec.Table.Name, w.entries, w.rows)
+// StartIndex goes on to an index, unless it is the current one. Those that it passes over are left empty.
+func (w *Writer) StartIndex(number int) error {
+	for w.number < number {
+		if err := w.endIndex(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *Writer) endIndex() error {
+	if t, n := w.spec.Table, w.index.entries; n != w.rows && t.Indexes[w.number].Only == nil {
+		return fmt.Errorf("%w: an index of %s has %d entries for %d rows", ErrDamaged, t.Name, n, w.rows)
 	}
 	if len(w.leaf.refs) > 0 {
 		if err := w.endLeaf(); err != nil {
@@ -154,6 +163,6 @@ func (w *Writer) EndIndex() error {
 	}
 	w.directory = w.index.appendTo(w.directory, w.filter.Shrink())
 	w.number++
-	w.startIndex()
+	w.reset()
 	return nil
 }

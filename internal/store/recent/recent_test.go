@@ -1,0 +1,53 @@
+package recent
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/filter"
+)
+
+func newTable(t *testing.T) (*Arena, *Table) {
+	a, err := NewArena(16 << 20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(a.Close)
+	return a, a.NewTable(row.NewSchema([]*row.Table{row.Ledger(), {
+		Key: []int{0}, Columns: []row.Column{{Type: row.Type{Kind: row.Int}}, {Type: row.Type{Kind: row.Bytes}}},
+		Indexes: []*row.Index{{Order: []row.Sort{{Column: 1}}}},
+	}}).Tables[1])
+}
+
+func TestAHotRowLeavesNoTrailForScans(t *testing.T) {
+	a, table := newTable(t)
+	const ticks, lag = 10_000, 3
+	for tick := uint64(1); tick <= ticks; tick++ {
+		cells := row.Row(nil).Append(row.Cell{1}).Append(row.AppendInt(nil, int64(tick)))
+		a.Bury(max(tick, lag) - lag)
+		table.Kill(table.table.Indexes[0].AppendSortKey(nil, cells), filter.Any, tick)
+		table.Insert(cells, tick, tick)
+		a.Settle()
+	}
+	for _, l := range table.lists {
+		nodes := 0
+		for node := a.next(l.head, 0); node != 0; node = a.next(node, 0) {
+			nodes++
+		}
+		if nodes != lag+1 {
+			t.Errorf("%d nodes, want one for each of %d snapshots", nodes, lag+1)
+		}
+	}
+}
+
+func TestNeedIsNeverTooLittle(t *testing.T) {
+	a, table := newTable(t)
+	for size := range 2000 {
+		cells := row.Row(nil).Append(row.AppendInt(nil, int64(size))).Append(row.Cell(strings.Repeat("\x00", size)))
+		before := a.Used()
+		if table.Insert(cells, 1, 1); a.Used()-before > Need(table.table, cells) {
+			t.Fatalf("%d zeroes took %d bytes, not %d", size, a.Used()-before, Need(table.table, cells))
+		}
+	}
+}
