@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -111,11 +112,13 @@ func (f *Follower) ReportDamage(err error) {
 
 // Stats returns counters for the operator.
 func (f *Follower) Stats() map[string]int64 {
-	return map[string]int64{
+	stats := f.copy.Stats()
+	maps.Copy(stats, map[string]int64{
 		"copy_version": f.version.Load(), "copy_ticks": f.applied.Load(), "behind_ms": f.Behind().Milliseconds(),
 		"log_gaps":        f.gaps.Load(),
 		"postgres_copies": f.postgresCopies.Load(), "checkpoints_taken": f.checkpoints.Load(),
-	}
+	})
+	return stats
 }
 
 // Run feeds the sink until the context ends, and then ends its run of ticks and returns nil. It outlasts every

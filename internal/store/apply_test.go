@@ -75,7 +75,8 @@ func TestAKeptValueSurvivesAChangeOfKey(t *testing.T) {
 	sent := plainKey(2).Append(row.AppendInt(nil, 6)).Append(nil)
 	tick := commit(t, s, row.Op{Kind: row.Update, Table: plainTable, Key: plainKey(1), Row: sent, Kept: []int{2}})
 	if c := tick.Changes; len(c) != 2 || c[0].New.Row != nil || c[1].Old.Row != nil ||
-		!sameStored(c[0].Old, Stored{plainRow(1, 5, "body"), 11}) || !sameStored(c[1].New, Stored{plainRow(2, 6, "body"), 12}) {
+		!sameStored(c[0].Old, Stored{plainRow(1, 5, "body"), 11}) ||
+		!sameStored(c[1].New, Stored{plainRow(2, 6, "body"), 12}) {
 		t.Fatalf("got %v, want a delete and an insert with the kept body", c)
 	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -34,8 +35,8 @@ func TestReadersAndCheckpointsRunBesideTicks(t *testing.T) {
 				} else {
 					others.Go(func() {
 						defer snapshot.Release()
-						if difference, failure := newWorld(seed).compare(snapshot, want); difference != nil || failure != nil {
-							t.Error(difference, failure)
+						if err := errors.Join(newWorld(seed).compare(snapshot, want)); err != nil {
+							t.Error(err)
 						}
 					})
 				}
@@ -78,8 +79,8 @@ func TestRunsStayFewAndDeadRowsGiveTheirSpaceBack(t *testing.T) {
 		commit(t, s, insert(id, id))
 	}
 	settle(t, s)
-	full := s.Stats()
-	if files := len(runFiles(t, dir)); full["copy_flushes"] < 100 || full["copy_runs"] > 5 || files != int(full["copy_runs"]) {
+	full, files := s.Stats(), len(runFiles(t, dir))
+	if full["copy_flushes"] < 100 || full["copy_runs"] > 5 || files != int(full["copy_runs"]) {
 		t.Fatalf("%d files for %v", files, full)
 	}
 	for id := range rows * 9 / 10 {
@@ -121,10 +122,11 @@ func TestAQuietCopyIsSavedWithoutBeingAsked(t *testing.T) {
 }
 
 func TestReadsAllocateNothing(t *testing.T) {
-	w := newWorld(2)
-	s, _ := openLoaded(t, w, testTuning(), 2000)
+	w, tune := newWorld(2), testTuning()
+	tune.mergeRatio = 0
+	s, _ := openLoaded(t, w, tune, 2000)
 	w.advance(t, s, 20)
-	must(t, s.Sync())
+	settle(t, s) // allocations are counted for the whole process
 	commit(t, s, insert(1, 1))
 	snapshot, table := s.Snapshot(), w.origin.Epoch.Schema.Tables[plainTable]
 	defer snapshot.Release()

@@ -21,7 +21,8 @@ var (
 )
 
 func child(t *testing.T, dir string, seed uint64) *exec.Cmd {
-	return exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-child-dir", dir, "-child-seed", fmt.Sprint(seed))
+	return exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$",
+		"-child-dir", dir, "-child-seed", fmt.Sprint(seed))
 }
 
 const crashRows = 400

@@ -151,6 +151,9 @@ func (e *engine) close() {
 	e.changed.Broadcast()
 	e.mu.Unlock()
 	e.workers.Wait()
+	if _, m, err := readManifest(e.dir, e.schema); err == nil && errors.Is(e.failed(), errClosed) {
+		removeStrays(e.dir, m)
+	}
 
 	e.mu.Lock()
 	defer e.mu.Unlock()

@@ -111,7 +111,8 @@ func (l *Loader) Commit(ctx context.Context) error {
 // buildAll makes a run of each table that has rows, a few at a time and the largest first.
 func (l *Loader) buildAll(ctx context.Context) ([]*runFile, error) {
 	size := func(t *row.Table) int64 { return l.tables[t.ID].Size() }
-	tables := slices.DeleteFunc(slices.Clone(l.origin.Epoch.Schema.Tables), func(t *row.Table) bool { return size(t) == 0 })
+	tables := slices.Clone(l.origin.Epoch.Schema.Tables)
+	tables = slices.DeleteFunc(tables, func(t *row.Table) bool { return size(t) == 0 })
 	slices.SortFunc(tables, func(a, b *row.Table) int { return cmp.Compare(size(b), size(a)) })
 	runs := make([]*runFile, len(tables))
 	group, ctx := errgroup.WithContext(ctx)
@@ -119,7 +120,9 @@ func (l *Loader) buildAll(ctx context.Context) ([]*runFile, error) {
 	for i, t := range tables {
 		group.Go(func() error {
 			id := newRunID()
-			spec := run.Spec{Path: id.path(l.store.dir), Table: t, Durable: l.store.durable, Floor: l.version, Pace: ctx.Err}
+			spec := run.Spec{
+				Path: id.path(l.store.dir), Table: t, Durable: l.store.durable, Floor: l.version, Pace: ctx.Err,
+			}
 			r, err := run.Write(spec, func(w *run.Writer) error { return l.build(w, t) })
 			if err == nil {
 				runs[i] = newRunFile(id, r)

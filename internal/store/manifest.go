@@ -49,7 +49,8 @@ type runHeader struct {
 func appendManifest(dst []byte, version uint64, runs []*runFile, tick uint64) []byte {
 	dst = binary.LittleEndian.AppendUint64(append(dst, manifestMagic...), version)
 	for _, r := range runs {
-		dst, _ = binary.Append(dst, binary.LittleEndian, runHeader{ID: r.id, Table: r.Table.ID, Seal: r.Seal}) // fixed size
+		header := runHeader{ID: r.id, Table: r.Table.ID, Seal: r.Seal}
+		dst, _ = binary.Append(dst, binary.LittleEndian, header) // fails only for a type of no fixed size
 		start := len(dst)
 		dst = r.AppendMarks(dst, tick)
 		binary.LittleEndian.PutUint64(dst[start-8:], uint64(len(dst)-start))

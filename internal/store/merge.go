@@ -41,7 +41,8 @@ func (e *engine) mergeLoop(ctx context.Context, large bool) {
 		case errors.Is(err, ErrDamaged):
 			e.fail(err)
 		case err != nil && ctx.Err() == nil:
-			slog.Warn("the copy cannot be merged, so reads will slow down; make room on its disk", "dir", e.dir, "err", err)
+			slog.Warn("the copy cannot be merged, so reads will slow down; make room on its disk",
+				"dir", e.dir, "err", err)
 			select {
 			case <-ctx.Done():
 			case <-time.After(mergeRetry):

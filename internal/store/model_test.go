@@ -35,10 +35,12 @@ func testOrigin() Origin {
 		{
 			Name: "odd", Key: []int{2, 0},
 			Columns: []row.Column{
-				column("amount", row.Numeric), column("blob", row.Bytes), column("name", row.Text), column("ratio", row.Float),
+				column("amount", row.Numeric), column("blob", row.Bytes),
+				column("name", row.Text), column("ratio", row.Float),
 			},
 			Indexes: []*row.Index{
-				index(row.Sort{Column: 1, Desc: true}), index(row.Sort{Column: 0, Desc: true}), index(row.Sort{Column: 3}),
+				index(row.Sort{Column: 1, Desc: true}), index(row.Sort{Column: 0, Desc: true}),
+				index(row.Sort{Column: 3}),
 			},
 		},
 	})}}
@@ -75,7 +77,8 @@ func newWorld(seed uint64) *world {
 func (w *world) tuning() tuning {
 	flushBytes := 1 << (8 + w.IntN(11))
 	return tuning{
-		spillBytes: 1 << (14 + w.IntN(8)), flushEvery: time.Hour, flushBytes: flushBytes, recentLimit: flushBytes << w.IntN(8),
+		spillBytes: 1 << (14 + w.IntN(8)), flushEvery: time.Hour,
+		flushBytes: flushBytes, recentLimit: flushBytes << w.IntN(8),
 		mergeRatio: int64(w.IntN(5)), smallRun: 1 << w.IntN(14), smallMerge: 1 << (10 + w.IntN(12)),
 	}
 }
@@ -296,7 +299,8 @@ func follow(t *testing.T, replica model, tick Tick) {
 		clear(replica[table.ID])
 		cursor := r.Scan(table.Indexes[0], nil, []byte{0xff}, false)
 		for stored, ok := cursor.Next(); ok; stored, ok = cursor.Next() {
-			replica[table.ID][string(table.AppendKey(nil, stored.Row))] = Stored{bytes.Clone(stored.Row), stored.Version}
+			stored.Row = bytes.Clone(stored.Row)
+			replica[table.ID][string(table.AppendKey(nil, stored.Row))] = stored
 		}
 		cursor.Close()
 	}

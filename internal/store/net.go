@@ -51,7 +51,9 @@ func (n *netter) net(before Reader, version uint64, transactions []row.Transacti
 		}
 	}
 	last := transactions[len(transactions)-1]
-	return Tick{Version: last.Version, Time: last.Time, More: last.More, Changes: n.changes(), Truncated: n.truncated}, nil
+	return Tick{
+		Version: last.Version, Time: last.Time, More: last.More, Changes: n.changes(), Truncated: n.truncated,
+	}, nil
 }
 
 func (n *netter) add(op *row.Op, version uint64) error {

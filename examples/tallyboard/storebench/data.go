@@ -18,8 +18,8 @@ import (
 func table(name, columns string, keys int, indexes ...[]int) *row.Table {
 	t := &row.Table{Name: name, Key: []int{0, 1}[:keys]}
 	for i, letter := range columns {
-		kind := map[rune]row.Kind{'i': row.Int, 't': row.Text}[letter]
-		t.Columns = append(t.Columns, row.Column{Name: strconv.Itoa(i), Type: row.Type{Kind: kind}, Nullable: i >= keys})
+		typ := map[rune]row.Type{'i': {Kind: row.Int}, 't': {Kind: row.Text}}[letter]
+		t.Columns = append(t.Columns, row.Column{Name: strconv.Itoa(i), Type: typ, Nullable: i >= keys})
 	}
 	for _, columns := range indexes {
 		x := new(row.Index)

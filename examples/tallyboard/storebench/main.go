@@ -6,6 +6,7 @@
 //
 //	load        make the copy
 //	read        time cold reads, and the boards of busy projects
+//	uncached    time cold reads, each with none of the copy in the page cache (Linux only)
 //	write       apply changes at -rate for -seconds
 //	age         apply -changes as fast as the copy takes them
 //	checkpoint  write a checkpoint, and restore it in a second folder
@@ -52,7 +53,7 @@ func main() {
 		defer pprof.StopCPUProfile()
 	}
 	steps := map[string]func(*store.Store) string{
-		"load": load, "read": read, "checkpoint": checkpoint,
+		"load": load, "read": read, "uncached": uncached, "checkpoint": checkpoint,
 		"write": func(s *store.Store) string { return write(s, int(*rate**seconds), *rate) },
 		"age":   func(s *store.Store) string { return write(s, *changes, 0) },
 	}

@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -95,4 +97,23 @@ func timeReads(s *store.Store, one func(*prober)) string {
 	runtime.ReadMemStats(&after)
 	return fmt.Sprintf("CPU %.0f µs, %s, %d rows, %d allocations",
 		cpu, tail(times), p.rows/n, (after.Mallocs-before.Mallocs)/uint64(n))
+}
+
+// uncached is the worst case of a copy that is far larger than memory.
+func uncached(s *store.Store) string {
+	snapshot := s.Snapshot()
+	defer snapshot.Release()
+	var times []time.Duration
+	var before, after unix.Rusage
+	check(unix.Getrusage(unix.RUSAGE_SELF, &before))
+	for began := time.Now(); time.Since(began).Seconds() < *seconds; {
+		evict()
+		p, now := &prober{Reader: snapshot.Reader()}, time.Now()
+		coldRead(p)
+		check(p.Close())
+		times = append(times, time.Since(now))
+	}
+	check(unix.Getrusage(unix.RUSAGE_SELF, &after))
+	fromDisk := float64(after.Inblock-before.Inblock) * 512 / 1e6 / float64(len(times))
+	return fmt.Sprintf("%d reads, %s, %.1f MB from the disk for each", len(times), tail(times), fromDisk)
 }

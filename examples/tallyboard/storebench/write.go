@@ -57,7 +57,8 @@ func (w *writer) issuesOf(project int64) []issueCells {
 	if _, ok := w.active[project]; !ok {
 		w.scan(recent, activeIssues, func(r row.Row) {
 			at := func(column int) int64 { return r.Cell(column).Int() }
-			w.active[project] = append(w.active[project], issueCells{at(0), at(1), at(2), at(3), at(4), at(5), at(6), at(7)})
+			cells := issueCells{at(0), at(1), at(2), at(3), at(4), at(5), at(6), at(7)}
+			w.active[project] = append(w.active[project], cells)
 		}, project)
 	}
 	return w.active[project]

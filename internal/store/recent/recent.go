@@ -59,7 +59,8 @@ func NewArena(room int) (*Arena, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Arena{bytes: b, words: mapped.As[uint32](b), filter: mapped.As[uint64](b[:filterBytes]), used: filterBytes}, nil
+	shared := mapped.As[uint64](b[:filterBytes])
+	return &Arena{bytes: b, words: mapped.As[uint32](b), filter: shared, used: filterBytes}, nil
 }
 
 // Close frees the arena. No row that was read from it may be touched afterwards.

@@ -78,7 +78,7 @@ func (l *leaf) search(key []byte) (int, bool) {
 	return low, false
 }
 
-// headOf returns the first 8 bytes of a key, padded with zeroes. Keys are in the order of their heads where those differ.
+// headOf returns the first 8 bytes of a key, padded with zeroes. Heads that differ order their keys.
 func headOf(key []byte) (head uint64) {
 	if len(key) >= 8 {
 		return binary.BigEndian.Uint64(key)

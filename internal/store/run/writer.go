@@ -88,8 +88,8 @@ func (w *Writer) reset() {
 
 // AddRow adds a row under its primary sort key, and returns what the other indexes must point at.
 func (w *Writer) AddRow(key []byte, cells row.Row, version uint64) (Ref, error) {
-	if w.rows++; w.rows > mostRows {
-		return 0, fmt.Errorf("table %s has more than %d rows; leave it out of the configuration", w.spec.Table.Name, mostRows)
+	if w.rows++; uint64(w.rows) > mostRows {
+		return 0, fmt.Errorf("table %s has over 4 billion rows; leave it out of the configuration", w.spec.Table.Name)
 	}
 	w.scratch = binary.AppendUvarint(le.AppendUint32(w.scratch[:0], 0), uint64(len(cells)))
 	w.scratch = append(binary.AppendUvarint(w.scratch, version-w.spec.Floor), cells...)
