@@ -20,7 +20,9 @@ func main() {
 		SilenceErrors: true,
 	}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(seedCommand())
+	cobra.EnableCommandSorting = false
+	root.AddCommand(runCommand(), seedCommand(), postgresCommand(), configCommand(),
+		observeCommand(), clientsCommand(), writersCommand(), monitorCommand(), markCommand(), checkCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {

@@ -47,11 +47,12 @@ type piece struct {
 
 type variables map[string]string
 
-func readScript(folder fs.FS, file string, d dialect) (*script, error) {
+func (w *Workload) readScript(folder fs.FS, file string, d dialect) (*script, error) {
 	text, err := fs.ReadFile(folder, file)
 	if err != nil {
 		return nil, err
 	}
+	w.Files[file] = text
 	steps, err := split(string(text), d)
 	if err != nil {
 		return nil, fmt.Errorf("%s:%w", file, err)

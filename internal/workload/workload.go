@@ -28,6 +28,9 @@ type Workload struct {
 	DirectWrites []*DirectWrite             `json:"direct_writes"`
 	ClientWrites []*ClientWrite             `json:"client_writes"`
 
+	// Files holds the text of all that was read, so that the workload can be sent to another machine.
+	Files map[string][]byte `json:"-"`
+
 	schema, seed, indexes, clients *script
 	names                          []name // every table and column that workload.json mentions
 }
@@ -61,7 +64,7 @@ func Load(folder fs.FS) (*Workload, error) {
 	if err != nil {
 		return nil, fmt.Errorf("this is not a workload folder: %w", err)
 	}
-	w := new(Workload)
+	w := &Workload{Files: map[string][]byte{manifest: text}}
 	if err := decodeManifest(text, w); err != nil {
 		return nil, err
 	}
@@ -71,7 +74,7 @@ func Load(folder fs.FS) (*Workload, error) {
 	for file, into := range map[string]**script{
 		"schema.sql": &w.schema, "seed.sql": &w.seed, "indexes.sql": &w.indexes, "clients.sql": &w.clients,
 	} {
-		*into, err = readScript(folder, file, psql)
+		*into, err = w.readScript(folder, file, psql)
 		if file == "indexes.sql" && errors.Is(err, fs.ErrNotExist) {
 			*into, err = &script{file: file}, nil
 		}
@@ -80,7 +83,7 @@ func Load(folder fs.FS) (*Workload, error) {
 		}
 	}
 	for i, d := range w.DirectWrites {
-		if d.script, err = readScript(folder, path.Clean(d.Script), pgbench); err != nil {
+		if d.script, err = w.readScript(folder, path.Clean(d.Script), pgbench); err != nil {
 			return nil, fmt.Errorf("%s: direct_writes[%d]: %w", manifest, i, err)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -25,6 +26,13 @@ import (
 
 // Name is the database that holds the workload.
 const Name = "app"
+
+// EngineRole is for Levada alone, so that Postgres's statistics tell its statements from the lab's. It is not named
+// after Levada's schema, which would put that schema first on its search path.
+const EngineRole = "levada_engine"
+
+// Disposable has the settings for a server that the checker replays into.
+var Disposable = map[string]string{"fsync": "off", "full_page_writes": "off", "wal_level": "replica", "max_wal_size": "1GB"}
 
 // While seeding, a crash costs only the seeding.
 var seeding = map[string]string{
@@ -48,25 +56,56 @@ type Source struct {
 }
 
 // Start returns a server in options.Dir whose database Name is as the seed left it.
-func (s Source) Start(ctx context.Context, options localpg.Options) (*localpg.Server, error) {
+func (s Source) Start(ctx context.Context, options localpg.Options) (server *localpg.Server, err error) {
 	settings := s.sized(serving)
 	maps.Copy(settings, options.Settings)
 	options.Settings = settings
 	if s.Shelf == "" {
-		if err := s.seed(ctx, options.Dir); err != nil {
-			return nil, err
-		}
-		return localpg.Start(ctx, options)
+		err = s.seed(ctx, options.Dir)
+	} else {
+		err = s.copyFromShelf(ctx, options.Dir)
 	}
-	seeded, err := s.Stock(ctx)
 	if err != nil {
 		return nil, err
 	}
-	s.Log.Info("copying the seeded database", "from", seeded)
-	if err := copyCluster(ctx, seeded, options); err != nil {
-		return nil, fmt.Errorf("copying the seeded database: %w", err)
+	const library = "pg_stat_statements"
+	settings["shared_preload_libraries"], settings[library+".track"] = library, "none"
+	if server, err = localpg.Start(ctx, options); err != nil && strings.Contains(err.Error(), library) {
+		delete(settings, "shared_preload_libraries")
+		server, err = localpg.Start(ctx, options)
 	}
+	if err != nil {
+		return nil, err
+	}
+	err = server.Exec(ctx, "postgres",
+		fmt.Sprintf("CREATE ROLE %[1]s SUPERUSER LOGIN; ALTER ROLE %[1]s SET %s.track = 'top'", EngineRole, library))
+	if err != nil {
+		return nil, errors.Join(err, server.Stop())
+	}
+	return server, nil
+}
+
+// StartRecords returns an empty server, set up as for a workload.
+func StartRecords(ctx context.Context, options localpg.Options) (*localpg.Server, error) {
+	settings := maps.Clone(serving)
+	maps.Copy(settings, options.Settings)
+	options.Settings = settings
 	return localpg.Start(ctx, options)
+}
+
+// EngineURL turns the URL of a server's own superuser into the one for Levada.
+func EngineURL(url string) string { return strings.Replace(url, "//postgres@", "//"+EngineRole+"@", 1) }
+
+func (s Source) copyFromShelf(ctx context.Context, dir string) error {
+	seeded, err := s.Stock(ctx)
+	if err != nil {
+		return err
+	}
+	s.Log.Info("copying the seeded database", "to", dir)
+	if err := copyCluster(ctx, seeded, dir); err != nil {
+		return fmt.Errorf("copying the seeded database: %w", err)
+	}
+	return nil
 }
 
 // sized keeps a tiny run from taking the memory of a large one.
@@ -128,8 +167,8 @@ func (s Source) seed(ctx context.Context, dir string) error {
 }
 
 // copyCluster lets localpg make an empty cluster first, which shows where the data has to go and who must own it.
-func copyCluster(ctx context.Context, seeded string, options localpg.Options) error {
-	empty, err := localpg.Start(ctx, localpg.Options{Dir: options.Dir, Settings: map[string]string{"fsync": "off"}})
+func copyCluster(ctx context.Context, seeded, dir string) error {
+	empty, err := localpg.Start(ctx, localpg.Options{Dir: dir, Settings: Disposable})
 	if err != nil {
 		return err
 	}

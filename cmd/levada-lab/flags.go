@@ -1,0 +1,123 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/lab/load"
+	"github.com/levada-sync/levada/lab/part"
+	"github.com/levada-sync/levada/lab/report"
+)
+
+// workloadFlags name a workload and its data.
+type workloadFlags struct {
+	dir  string
+	data workload.Data
+}
+
+func (f *workloadFlags) add(flags *pflag.FlagSet) {
+	flags.SortFlags = false
+	flags.StringVar(&f.dir, "workload", "", "the workload's `folder`")
+	flags.Float64Var(&f.data.Scale, "scale", 1, "multiplies rows, clients and rates")
+	flags.Int64Var(&f.data.Seed, "seed", 1, "gives new data and new draws")
+}
+
+func (f *workloadFlags) load() (*workload.Workload, error) {
+	if f.dir == "" {
+		return nil, errors.New("name a workload's folder with --workload")
+	}
+	w, err := workload.Load(os.DirFS(f.dir))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", f.dir, err)
+	}
+	return w, nil
+}
+
+// name passes over a folder that is just called "workload".
+func (f *workloadFlags) name() string {
+	dir, _ := filepath.Abs(f.dir)
+	if filepath.Base(dir) == "workload" {
+		dir = filepath.Dir(dir)
+	}
+	return filepath.Base(dir)
+}
+
+func addShelfFlag(flags *pflag.FlagSet, shelf *string) {
+	flags.StringVar(shelf, "db-dir", os.Getenv("LEVADA_LAB_DB_DIR"), "a `folder` that keeps seeded databases for reuse")
+}
+
+// shapeFlags say what load to make.
+type shapeFlags struct {
+	workloadFlags
+	part.Shape
+	rates map[string]string
+}
+
+func (f *shapeFlags) add(flags *pflag.FlagSet) {
+	f.workloadFlags.add(flags)
+	flags.IntVar(&f.Clients, "clients", 0, "how many clients; the commit rate stays that of the scale")
+	flags.IntVar(&f.Seconds, "seconds", 60, "how long to measure")
+	flags.IntVar(&f.WarmupSeconds, "warmup", -1, "`seconds` of load before that; by default half as long, up to 30")
+	flags.Float64Var(&f.CommitsPerS, "commits", 0, "commits a second, in the workload's proportions, whatever the scale")
+	flags.StringToStringVar(&f.rates, "rate", nil, "`NAME=PER_S` for one script or client write")
+	flags.BoolVar(&f.OnlyRates, "only-rates", false, "make no write with per_s but those that --rate names")
+	flags.Float64Var(&f.Churn, "churn", 0.005, "the share of the clients that new ones replace each second")
+	flags.IntVar(&f.FullClients, "full-clients", 50, "how many of the clients are Go clients, recorded for the checker")
+	flags.StringSliceVar(&f.Scenarios, "scenario", nil, "all, or any of "+strings.Join(load.Scenarios(), ", "))
+	flags.Float64Var(&f.ScenarioShare, "scenario-share", 0.01, "the share of the clients in each scenario")
+}
+
+func (f *shapeFlags) shape() (part.Shape, error) {
+	shape := f.Shape
+	shape.Data, shape.Rates = f.data, map[string]float64{}
+	for name, text := range f.rates {
+		rate, err := strconv.ParseFloat(text, 64)
+		if err != nil || rate < 0 {
+			return shape, fmt.Errorf("--rate %s=%s: that is not a number of writes a second", name, text)
+		}
+		shape.Rates[name] = rate
+	}
+	if slices.Contains(shape.Scenarios, "all") {
+		shape.Scenarios = load.Scenarios()
+	}
+	for _, name := range shape.Scenarios {
+		if !slices.Contains(load.Scenarios(), name) {
+			return shape, fmt.Errorf("there is no scenario %q; there are %s", name, strings.Join(load.Scenarios(), ", "))
+		}
+	}
+	return shape, nil
+}
+
+// reportFlags say how much to check, and where the report goes.
+type reportFlags struct {
+	json, html string
+	states     int
+}
+
+func (f *reportFlags) add(flags *pflag.FlagSet) {
+	flags.StringVar(&f.json, "json", "", "a `file` for the report")
+	flags.StringVar(&f.html, "html", "", "a `file` for the report as a page; by default beside NAME.json")
+	flags.IntVar(&f.states, "states", 5000, "the most recorded states to compare with SQL; more are sampled at random")
+}
+
+// publish returns an error if the run has not passed.
+func (f *reportFlags) publish(r *report.Report) error {
+	html := f.html
+	if name, ok := strings.CutSuffix(f.json, ".json"); ok && html == "" {
+		html = name + ".html"
+	}
+	err := r.Save(f.json, html)
+	fmt.Print(r.Summary())
+	if !r.Passed {
+		return errors.Join(err, errors.New("the run did not pass"))
+	}
+	return err
+}

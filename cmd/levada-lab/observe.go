@@ -1,0 +1,122 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/levada-sync/levada/lab/database"
+	"github.com/levada-sync/levada/lab/observe"
+	"github.com/levada-sync/levada/lab/part"
+	"github.com/levada-sync/levada/lab/report"
+)
+
+// uncheckedReport is kept in a run's folder, for the check command.
+const uncheckedReport = "unchecked.json"
+
+// observeFlags describe a running cluster, and the parts that will load it.
+type observeFlags struct {
+	shapeFlags
+	output                           reportFlags
+	config                           observe.Config
+	listen, upstream, secret, replay string
+	nodes                            []string
+}
+
+func observeCommand() *cobra.Command {
+	var f observeFlags
+	command := &cobra.Command{
+		Use:   "observe",
+		Short: "Conduct a run against a running cluster, with its parts on any machines",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return f.observe(command.Context()) },
+	}
+	flags := command.Flags()
+	f.add(flags)
+	flags.StringVar(&f.listen, "listen", ":7800", "where the parts join; whoever reaches it learns the secret")
+	flags.StringVar(&f.upstream, "upstream", "", "the `URL` of the app's database, for a superuser, as all parts reach it")
+	flags.StringSliceVar(&f.nodes, "addrs", nil, "each node's `host:port` for clients")
+	flags.StringSliceVar(&f.config.Admins, "admins", nil, "each node's admin `host:port`")
+	flags.StringVar(&f.secret, "secret", "", "signs the clients' tokens, as in the nodes' configuration")
+	flags.IntVar(&f.config.Loaders, "load-processes", 1, "how many clients commands will join")
+	flags.IntVar(&f.config.Writers, "writers", 1, "how many writers commands will join")
+	flags.StringVar(&f.config.Dir, "dir", "", "a `folder` for the commits and the histories")
+	flags.StringVar(&f.replay, "replay", "", "the `URL` of a disposable database with the same rows; without it, run check")
+	flags.StringVar(&f.config.EngineRole, "engine-role", database.EngineRole, "as which Levada logs in to Postgres")
+	flags.StringVar(&f.config.ProfileDir, "profile", "", "a `folder` for the nodes' CPU and heap profiles")
+	f.output.add(flags)
+	require(command, "upstream", "addrs", "secret", "dir")
+	return command
+}
+
+func (f *observeFlags) observe(ctx context.Context) error {
+	w, err := f.load()
+	if err != nil {
+		return err
+	}
+	shape, err := f.shape()
+	if err != nil {
+		return err
+	}
+	plan, err := part.NewPlan(w, shape)
+	if err != nil {
+		return err
+	}
+	if f.config.Loaders < 1 || f.config.Loaders > plan.Clients || f.config.Writers < 1 {
+		return fmt.Errorf("a run needs a writer, and from 1 to %d load processes", plan.Clients)
+	}
+	plan.Upstream, plan.Nodes, plan.Secret = f.upstream, f.nodes, f.secret
+	plan.Draws = rand.Uint64() // an earlier run may have left its new keys in this database
+	f.config.Plan = plan
+	if f.config.Listener, err = net.Listen("tcp", f.listen); err != nil {
+		return err
+	}
+	seen, err := observe.Run(ctx, f.config)
+	if err != nil {
+		return err
+	}
+	r := report.New(f.name(), seen)
+	if err := r.Save(filepath.Join(f.config.Dir, uncheckedReport), ""); err != nil {
+		return err
+	}
+	if f.replay == "" {
+		return f.output.publish(r)
+	}
+	fmt.Print(r.Summary())
+	return f.output.check(ctx, r, f.config.Dir, f.replay)
+}
+
+func (f *reportFlags) check(ctx context.Context, r *report.Report, dir, replay string) error {
+	result, err := observe.Check(ctx, dir, replay, f.states, uint64(r.Seed))
+	if err != nil {
+		r.Problems = append(r.Problems, "the checker could not finish: "+err.Error())
+	}
+	r.Checked(result)
+	return f.publish(r)
+}
+
+func checkCommand() *cobra.Command {
+	var output reportFlags
+	var dir, replay string
+	command := &cobra.Command{
+		Use:   "check",
+		Short: "Check an observed run, and give its report",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			r, err := report.Read(filepath.Join(dir, uncheckedReport))
+			if err != nil {
+				return err
+			}
+			return output.check(command.Context(), r, dir, replay)
+		},
+	}
+	command.Flags().StringVar(&dir, "dir", "", "the `folder` that observe filled")
+	command.Flags().StringVar(&replay, "replay", "", "the `URL` of a disposable database with the rows as the run found them")
+	output.add(command.Flags())
+	require(command, "dir", "replay")
+	return command
+}

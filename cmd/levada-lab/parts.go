@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/levada-sync/levada/lab/load"
+	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/lab/part"
+)
+
+// partCommand is a command that joins an observer.
+func partCommand(use, short string, work func(ctx context.Context, observer string, args []string) error) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs}
+	observer := command.Flags().String("observer", "", "the observer's `host:port`")
+	require(command, "observer")
+	command.RunE = func(command *cobra.Command, args []string) error { return work(command.Context(), *observer, args) }
+	return command
+}
+
+func clientsCommand() *cobra.Command {
+	var source net.IP
+	var profile string
+	work := func(ctx context.Context, link *part.Link, share *part.Assignment) (*measure.Tally, error) {
+		if profile != "" {
+			_ = os.MkdirAll(filepath.Dir(profile), 0o755) // if it fails, so does the next
+			file, err := os.Create(profile)
+			if err != nil {
+				return nil, err
+			}
+			defer file.Close()
+			if err := pprof.StartCPUProfile(file); err != nil {
+				return nil, err
+			}
+			defer pprof.StopCPUProfile()
+		}
+		return load.Clients(ctx, link, share, source)
+	}
+	command := partCommand("clients", "Be one load process of an observed run, with up to about 15,000 clients",
+		func(ctx context.Context, observer string, _ []string) error {
+			return part.Work(ctx, observer, part.Clients, work)
+		})
+	command.Flags().IPVar(&source, "source", nil, "the address to connect from")
+	command.Flags().StringVar(&profile, "cpu-profile", "", "a `file` for this process's own profile")
+	return command
+}
+
+func writersCommand() *cobra.Command {
+	return partCommand("writers", "Make the direct writes of an observed run",
+		func(ctx context.Context, observer string, _ []string) error {
+			return part.Work(ctx, observer, part.Writers, load.Writers)
+		})
+}
+
+func monitorCommand() *cobra.Command {
+	var name string
+	var records bool
+	command := partCommand("monitor", "Tell each observed run what Levada and Postgres use on this machine, until interrupted",
+		func(ctx context.Context, observer string, _ []string) error {
+			role := measure.Postgres
+			if records {
+				role = measure.Records
+			}
+			part.Watch(ctx, observer, name, role)
+			return nil
+		})
+	host, _ := os.Hostname()
+	command.Flags().StringVar(&name, "name", host, "this machine's name in the report, unlike any other's")
+	command.Flags().BoolVar(&records, "records", false, "the Postgres here holds the records, so it counts in shared_cores")
+	return command
+}
+
+func markCommand() *cobra.Command {
+	var lasts time.Duration
+	command := partCommand("mark NAME", "Tell an observed run that a fault begins now",
+		func(ctx context.Context, observer string, args []string) error {
+			if lasts < 0 {
+				return errors.New("--for must not be negative")
+			}
+			return part.Mark(ctx, observer, args[0], lasts)
+		})
+	command.Args = cobra.ExactArgs(1)
+	command.Flags().DurationVar(&lasts, "for", 0, "how long until it is undone; the recovery is found by itself")
+	return command
+}

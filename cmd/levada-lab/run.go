@@ -1,0 +1,68 @@
+package main
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/levada-sync/levada/lab/fault"
+	"github.com/levada-sync/levada/lab/run"
+)
+
+func runCommand() *cobra.Command {
+	var (
+		shape   shapeFlags
+		output  reportFlags
+		options run.Options
+		config  string
+	)
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Start everything on this machine, run a workload, check it, and clean up",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Workload, err = shape.load(); err != nil {
+				return err
+			}
+			if options.Shape, err = shape.shape(); err != nil {
+				return err
+			}
+			if options.Lab, err = os.Executable(); err != nil {
+				return err
+			}
+			if options.Levada, err = filepath.Abs(cmp.Or(options.Levada, filepath.Dir(options.Lab)+"/levada")); err != nil {
+				return err
+			}
+			if config != "" {
+				options.Config = []byte(config)
+			}
+			options.Name, options.CheckedStates = shape.name(), output.states
+			report, err := run.Run(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			return output.publish(report)
+		},
+	}
+	flags := command.Flags()
+	shape.add(flags)
+	flags.IntVar(&options.Nodes, "nodes", 1, "how many nodes")
+	flags.IntVar(&options.NodeCores, "node-cores", 0, "pin each node to so many cores, and all else off them")
+	flags.StringVar(&options.Fault, "fault", "", "one of "+strings.Join(fault.Names(), ", "))
+	output.add(flags)
+	flags.BoolVar(&options.Embedded, "embedded", false, "the small install: one process, with the log and the tailer in it")
+	flags.IntVar(&options.LogServers, "log-servers", 1, "1 or 3")
+	flags.StringVar(&options.Levada, "levada", "", "the levada `binary`; by default the one beside this")
+	flags.StringArrayVar(&options.NodeArgs, "node-arg", nil, "one more `argument` for each node, such as --node-arg=--x=1")
+	flags.StringArrayVar(&options.Env, "env", nil, "`NAME=VALUE` for the nodes, the tailer and the log")
+	flags.StringVar(&config, "node-config", "", "a JSON `object` whose fields are added to the configuration")
+	flags.StringVar(&options.ProfileDir, "profile", "", "a `folder` for the nodes' CPU and heap profiles")
+	flags.IntVar(&options.LoadProcesses, "load-processes", 0, "by default one for each 15,000 clients")
+	addShelfFlag(flags, &options.Shelf)
+	flags.StringVar(&options.WorkDir, "work-dir", os.Getenv("LEVADA_LAB_WORK_DIR"), "where to make the run's `folder`")
+	flags.BoolVar(&options.Keep, "keep", false, "leave the run's folder, with its databases, copies and logs")
+	return command
+}

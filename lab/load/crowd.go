@@ -1,0 +1,223 @@
+// Package load makes a run's traffic, and measures what its clients get.
+//
+// A load process has a crowd of users. Each user navigates and writes through a device: a thin one, which speaks the
+// protocol and keeps only keys and hashes, or a full Go client, whose history goes to the checker. Every user is
+// measured. A user's lock guards it and its thin device; the timeline belongs to its own goroutine.
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/lab/part"
+)
+
+const (
+	loadingForNode = 32               // users that a node is asked to load at once, before the clock starts
+	restSeconds    = 60               // how long a client's line of clients.sql is out of use after it has left
+	patience       = 60 * time.Second // for what should take a second; after it, that is a miss
+	lingering      = 2 * time.Second  // after the last commit, for rows that only the checker knows to expect
+)
+
+// crowd is the users of one load process.
+type crowd struct {
+	ctx       context.Context
+	share     *part.Assignment
+	plan      *part.Plan
+	workload  *workload.Workload
+	paneNames []string
+	clock     *measure.Clock
+	tally     *measure.Tally
+	timeline  *timeline
+	dialer    net.Dialer
+	prober    *http.Client
+	histories string // a folder
+	schemas   sync.Map
+
+	seats   []atomic.Pointer[user]
+	resting []workload.Client // belongs to whoever seats users: first the ramp, then the churn
+	serial  uint64            // likewise
+	leaving sync.WaitGroup
+
+	stopped atomic.Bool // no more navigation
+	live    atomic.Int64
+	bytes   atomic.Int64
+	patches atomic.Int64
+}
+
+// Clients is the work of a load process. Its sockets come from the source address, if that is not nil.
+func Clients(ctx context.Context, link *part.Link, share *part.Assignment, source net.IP) (*measure.Tally, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c := &crowd{
+		ctx: ctx, share: share, plan: share.Plan, clock: link.Clock, tally: measure.NewTally(), dialer: newDialer(source),
+		prober: &http.Client{Timeout: time.Second, Transport: &http.Transport{MaxConnsPerHost: 8, MaxIdleConnsPerHost: 8}},
+	}
+	var err error
+	if c.histories, err = os.MkdirTemp("", "levada-histories-"); err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(c.histories)
+	c.timeline = newTimeline(c.tally)
+	go c.timeline.run(ctx, link.Commits)
+	go link.Report(ctx, part.Self(measure.Clients, share.Index), c.status)
+	go c.watchSelf(ctx)
+	if err := errors.Join(c.list(ctx), ctx.Err()); err != nil {
+		return nil, err
+	}
+	if err := c.ramp(ctx); err != nil {
+		return nil, err
+	}
+	link.Tell(part.News{Loaded: true})
+	schedule, err := part.Await(ctx, link.Schedule)
+	if err != nil {
+		return nil, err
+	}
+	c.act(ctx, schedule)
+	c.await(ctx, (*user).isQuiet)
+	link.Tell(part.News{Quiet: true})
+	if _, err := part.Await(ctx, link.Finish); err != nil {
+		return nil, err
+	}
+	c.finish(ctx, schedule)
+	return c.tally.Snapshot(), errors.Join(sendHistories(link, c.histories), context.Cause(ctx))
+}
+
+// list fetches the crowd's clients, and further ones to replace those that leave, so that a newcomer does not find its
+// own views still warm.
+func (c *crowd) list(ctx context.Context) (err error) {
+	if c.workload, err = c.plan.Workload(); err != nil {
+		return err
+	}
+	if err := c.workload.Check(ctx, c.plan.Upstream); err != nil {
+		return err
+	}
+	c.paneNames = c.workload.PaneNames()
+	from, to := c.share.Share(c.plan.Clients)
+	c.seats = make([]atomic.Pointer[user], to-from)
+	if c.resting, err = c.workload.ListClients(ctx, c.plan.Upstream, c.plan.Data, from+1, to); err != nil {
+		return err
+	}
+	if err := c.checkWritable(); err != nil {
+		return err
+	}
+	rest := min(restSeconds, c.plan.Seconds+c.plan.WarmupSeconds)
+	from, to = c.share.Share(int(math.Ceil(min(1, c.plan.Churn*float64(rest)) * float64(c.plan.Clients))))
+	spares, err := c.workload.ListClients(ctx, c.plan.Upstream, c.plan.Data, c.plan.Clients+from+1, c.plan.Clients+to)
+	if err != nil {
+		c.tally.Event("clients.sql has no clients beyond the run's, so each that left came back as a new group")
+		spares = nil
+	}
+	c.resting = append(c.resting, spares...)
+	return nil
+}
+
+// ramp seats the users, no faster than the nodes load them.
+func (c *crowd) ramp(ctx context.Context) error {
+	places := make(chan struct{}, max(4, loadingForNode*len(c.plan.Nodes)/c.share.Of))
+	take := func() error {
+		select {
+		case places <- struct{}{}:
+			return nil
+		case <-time.After(patience):
+			return fmt.Errorf("no client has finished loading for %v; so far: %v", patience, c.tally.Snapshot().Events)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	for seat := range c.seats {
+		if err := take(); err != nil {
+			return err
+		}
+		if err := c.seat(seat, c.clock.Now(), measure.RampLoad, func() { <-places }); err != nil {
+			return err
+		}
+	}
+	for range cap(places) {
+		if err := take(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// seat puts a new user in a seat. It calls loaded when all the user's first queries are answered.
+func (c *crowd) seat(seat int, due measure.Time, wait measure.Wait, loaded func()) error {
+	c.serial++
+	u := &user{
+		crowd: c, who: c.resting[0], name: fmt.Sprintf("client-%d-%d", c.share.Index, c.serial),
+		random:  c.random(c.serial),
+		arrival: arrival{due: due, wait: wait, loaded: loaded},
+	}
+	c.resting = c.resting[1:]
+	var full bool
+	full, u.scenario = c.cast(seat)
+	if err := u.start(full); err != nil {
+		return err
+	}
+	c.seats[seat].Store(u)
+	return nil
+}
+
+func (c *crowd) random(stream uint64) *rand.Rand {
+	return rand.New(rand.NewPCG(c.plan.Draws, uint64(c.share.Index+1)<<40|stream))
+}
+
+func (c *crowd) users() (users []*user) {
+	for seat := range c.seats {
+		users = append(users, c.seats[seat].Load())
+	}
+	return users
+}
+
+// await returns when each user has been seen done, or patience has run out.
+func (c *crowd) await(ctx context.Context, done func(*user) bool) {
+	deadline := time.Now().Add(patience)
+	for _, u := range c.users() {
+		for !done(u) && time.Now().Before(deadline) && measure.Sleep(ctx, 20*time.Millisecond) {
+		}
+	}
+}
+
+// finish gives every user the time to converge, and counts what it then still lacks.
+func (c *crowd) finish(ctx context.Context, schedule part.Schedule) {
+	measure.Sleep(ctx, lingering)
+	c.await(ctx, func(u *user) bool { return u.isQuiet() && c.timeline.isCurrent(ctx, u) })
+	for _, u := range c.users() {
+		c.leaving.Go(func() { u.leave(true) })
+	}
+	c.leaving.Wait()
+	c.timeline.close(ctx, schedule)
+}
+
+func (c *crowd) status(status *part.Status) {
+	recent := c.clock.Now().Second() - 2
+	status.Live = int(c.live.Load())
+	status.Recent = c.tally.Sum(func(s measure.Second) bool { return s == recent }, measure.Commit, measure.HotCommit)
+	for miss := range measure.Misses {
+		status.Misses += c.tally.Total(func(measure.Second) bool { return true }, miss)
+	}
+}
+
+// miss counts one, and says why.
+func (c *crowd) miss(kind measure.Count, at measure.Time, why any) {
+	c.tally.Add(kind, at, 1)
+	c.tally.Event("%s: %v", kind, why)
+}
+
+func (c *crowd) violation(u *user, promise string, detail any) {
+	slog.Error("a promise was broken", "promise", promise, "client", u.name, "claims", string(u.who.Claims), "detail", detail)
+	c.tally.Violation("%s", promise)
+}

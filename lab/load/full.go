@@ -1,0 +1,210 @@
+package load
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/lab/history"
+	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Answers are large, so only one in so many is recorded, unless a write is pending or has just been settled.
+const recordOneAnswerIn = 8
+
+// full is a device that is the real Go client, and records its history for the checker.
+//
+// The user calls the client with its own lock held, and the client calls its hooks with the client's. So a hook never
+// takes the user's lock: it leaves its news for a goroutine that does.
+type full struct {
+	user     *user
+	client   *client.Client
+	recorder *history.Recorder
+	started  chan struct{}
+
+	// Under the user's lock.
+	queries map[uint32]*client.Query
+	lastID  int
+	writes  uint64
+	node    *node
+
+	// Under the client's lock.
+	socket     int
+	hadPending bool
+
+	mu      sync.Mutex
+	news    []func()
+	telling bool
+	tellers sync.WaitGroup
+}
+
+func newFull(u *user) (f *full, err error) {
+	f = &full{user: u, started: make(chan struct{}), queries: map[uint32]*client.Query{}, socket: 1}
+	now := func() time.Time { return time.UnixMicro(int64(u.crowd.clock.Now())) }
+	if f.recorder, err = history.NewRecorder(u.crowd.histories, u.name, now); err != nil {
+		return nil, err
+	}
+	f.client, err = client.New(client.Options{
+		Addrs: u.crowd.plan.Nodes, Dial: u.line.dial, Token: f.token,
+		Observer: client.Observer{
+			Sent:     func(frame []byte) { f.recorder.Sent(f.socket, frame) },
+			Received: f.received, Applied: f.applied, Shown: f.shown, Settled: f.settled, Disconnected: f.disconnected,
+		},
+	})
+	return f, err
+}
+
+// token holds the hello back until the first queries are open.
+func (f *full) token(ctx context.Context) (string, error) {
+	select {
+	case <-f.started:
+		return f.user.token(), nil
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
+}
+
+func (f *full) start() { close(f.started) }
+
+func (f *full) refreshToken() { f.client.RefreshToken() }
+
+func (f *full) stop(stayed bool) {
+	f.client.Close()
+	f.tellers.Wait()
+	if err := f.recorder.End(stayed); err != nil {
+		f.user.crowd.violation(f.user, "a history could not be recorded, so it is unchecked", err)
+	}
+}
+
+// open records each query first, under the id that it is about to get, since opening shows an answer at once.
+func (f *full) open(texts []json.RawMessage, params workload.Values) (ids []uint32) {
+	values, specs := client.Values{}, make([]client.Spec, len(texts))
+	for name, value := range params {
+		values[name] = value
+	}
+	for i, text := range texts {
+		specs[i] = client.Spec{Query: string(text), Params: values}
+		f.lastID++
+		f.recorder.Watched(f.lastID, text, params)
+	}
+	queries, err := f.client.OpenAll(specs)
+	if err != nil {
+		f.user.crowd.miss(measure.Refused, f.user.crowd.clock.Now(), err)
+	}
+	for _, q := range queries {
+		f.queries[q.ID()], ids = q, append(ids, q.ID())
+	}
+	return ids
+}
+
+func (f *full) close(ids []uint32) {
+	for _, id := range ids {
+		f.queries[id].Close()
+		delete(f.queries, id)
+	}
+}
+
+func (f *full) write(ops []protocol.Op, expectRejected bool) error {
+	raw := make([]client.Op, len(ops))
+	for i, op := range ops {
+		raw[i] = client.RawOp(op)
+	}
+	f.writes++
+	f.recorder.Wrote(f.writes, ops, expectRejected)
+	_, err := f.client.Write(raw...)
+	return err
+}
+
+// tell has news taken in order, with the user's lock held. The node's pace bounds how much can be waiting.
+func (f *full) tell(news func(at measure.Time)) {
+	at := f.user.crowd.clock.Now()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.news = append(f.news, func() { news(at) })
+	if !f.telling {
+		f.telling = true
+		f.tellers.Go(f.tellAll)
+	}
+}
+
+func (f *full) tellAll() {
+	f.user.mu.Lock()
+	defer f.user.mu.Unlock()
+	for {
+		f.mu.Lock()
+		news := f.news
+		f.news, f.telling = nil, news != nil
+		f.mu.Unlock()
+		if news == nil {
+			return
+		}
+		for _, take := range news {
+			take()
+		}
+	}
+}
+
+func (f *full) received(frame []byte, binary bool) {
+	f.recorder.Received(f.socket, binary, frame)
+	if binary {
+		return
+	}
+	message, _ := protocol.Unmarshal(frame) // the client hangs up on a malformed one
+	if welcome, ok := message.(*protocol.Welcome); ok {
+		f.tell(func(measure.Time) { f.node, _ = f.user.crowd.welcomed(welcome) })
+	}
+}
+
+func (f *full) applied(p *protocol.Patch, _ protocol.Position) {
+	f.tell(func(at measure.Time) {
+		if err := f.user.patched(p, f.node, at); err != nil {
+			f.user.crowd.violation(f.user, "the Go client applied a patch that did not fit", err)
+		}
+	})
+}
+
+func (f *full) settled(outcome client.Outcome) {
+	result, code := history.Saved, protocol.Code("")
+	if rejection, ok := errors.AsType[*protocol.Error](outcome.Err); errors.Is(outcome.Err, client.ErrUnknown) {
+		result, code = history.Unknown, unknownOutcome
+	} else if ok {
+		result, code = history.Rejected, rejection.Code
+	}
+	f.recorder.Reported(outcome.Ref, result, code)
+	f.tell(func(at measure.Time) { f.user.settled(code, at) })
+}
+
+func (f *full) disconnected(_ string, reason error) {
+	f.socket++
+	f.tell(func(at measure.Time) { f.user.lost(reason, at) })
+}
+
+func (f *full) shown(s *client.Snapshot, changed []uint32) {
+	all := f.hadPending || s.Pending > 0
+	f.hadPending = s.Pending > 0
+	for _, id := range changed {
+		if result := s.Results[id]; result.State != client.Refused && (all || rand.N(recordOneAnswerIn) == 0) {
+			f.recorder.Showed(int(id), s.Position.Step, s.LastWrite, result.State == client.Complete, recorded(result.Rows))
+		}
+	}
+}
+
+func recorded(rows []client.Row) []history.Row {
+	out := make([]history.Row, len(rows))
+	for i, r := range rows {
+		out[i].Cells = r.Bytes()
+		for _, name := range r.Relations() {
+			if out[i].Related == nil {
+				out[i].Related = map[string][]history.Row{}
+			}
+			out[i].Related[name] = recorded(r.Related(name))
+		}
+	}
+	return out
+}

@@ -1,0 +1,110 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A trickling line carries 320 bytes a second.
+const (
+	trickleBytes = 32
+	trickleGap   = 100 * time.Millisecond
+)
+
+var errOffline = errors.New("the device is offline")
+
+// line is a user's network. It counts what arrives, and a scenario can cut it or slow it. Any goroutine may use it.
+type line struct {
+	crowd     *crowd
+	received  atomic.Int64
+	trickling atomic.Bool
+
+	mu      sync.Mutex
+	offline bool
+	conns   []*lineConn
+}
+
+type lineConn struct {
+	net.Conn
+	line *line
+}
+
+func (l *line) dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	if l.isOffline() {
+		return nil, errOffline
+	}
+	raw, err := l.crowd.dialer.DialContext(ctx, network, addr)
+	if err != nil {
+		return nil, err
+	}
+	conn := &lineConn{raw, l}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.offline {
+		return nil, errors.Join(errOffline, raw.Close())
+	}
+	l.conns = append(l.conns, conn)
+	return conn, nil
+}
+
+func (l *line) isOffline() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.offline
+}
+
+func (l *line) setOffline(offline bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.offline = offline; offline {
+		for _, conn := range l.conns {
+			_ = conn.Conn.Close() // its reader reports the end
+		}
+	}
+}
+
+// setTrickling also shrinks the socket's buffer for that time, so that the node soon feels it.
+func (l *line) setTrickling(trickling bool) {
+	l.trickling.Store(trickling)
+	size := 1 << 20
+	if trickling {
+		size = 4 << 10
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, conn := range l.conns {
+		_ = conn.Conn.(*net.TCPConn).SetReadBuffer(size) // fails only if it has been closed
+	}
+}
+
+func (c *lineConn) Read(into []byte) (int, error) {
+	if c.line.trickling.Load() {
+		time.Sleep(trickleGap)
+		into = into[:min(len(into), trickleBytes)]
+	}
+	n, err := c.Conn.Read(into)
+	c.line.received.Add(int64(n))
+	c.line.crowd.bytes.Add(int64(n))
+	return n, err
+}
+
+func (c *lineConn) Close() error {
+	c.line.mu.Lock()
+	defer c.line.mu.Unlock()
+	c.line.conns = slices.DeleteFunc(c.line.conns, func(other *lineConn) bool { return other == c })
+	return c.Conn.Close()
+}
+
+// newDialer sends no keep-alives: the node's beats do that job.
+func newDialer(source net.IP) net.Dialer {
+	dialer := net.Dialer{KeepAlive: -1}
+	if source != nil {
+		dialer.LocalAddr, dialer.Control = &net.TCPAddr{IP: source}, pickPortLate
+	}
+	return dialer
+}

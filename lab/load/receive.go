@@ -1,0 +1,165 @@
+package load
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+
+	"github.com/levada-sync/levada/client/core"
+	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// patched applies a patch that came after this welcome, and ends the waits that it ends. If the patch is wrong, the
+// replica is left empty, and the device must resync. It takes the time when it is done, unless the device has.
+func (u *user) patched(p *protocol.Patch, from *node, at measure.Time) error {
+	hadRows := u.replica.schema != nil
+	changes, err := u.replica.apply(p, from)
+	if err != nil {
+		u.replica.forget()
+		return fmt.Errorf("%w: %w", core.ErrBadPatch, err)
+	}
+	if at == 0 {
+		at = u.crowd.clock.Now()
+	}
+	u.crowd.patches.Add(1)
+	if p.Reset && hadRows {
+		u.crowd.miss(measure.Resynced, at, "the node reset the replica")
+	}
+	if len(changes) > 0 && p.Version > p.FromVersion {
+		u.crowd.timeline.deliver(delivery{
+			from: p.FromVersion, to: p.Version, at: at, changes: changes,
+			wait: u.commitWait(p), onlyCommits: len(p.Queries) == 0 && !p.First && !p.Claims,
+		})
+	}
+	u.answered(p, at)
+	if p.First {
+		u.connected(at)
+	}
+	if u.arrival.loaded != nil && len(u.opening) == 0 {
+		u.loaded(at)
+	}
+	return nil
+}
+
+func (u *user) commitWait(p *protocol.Patch) measure.Wait {
+	switch {
+	case u.scenario != nil:
+		return measure.OddCommit
+	case p.First:
+		return measure.ResumeCommit
+	}
+	return measure.Commit
+}
+
+func (u *user) answered(p *protocol.Patch, at measure.Time) {
+	for _, s := range p.Queries {
+		o, waiting := u.opening[s.ID]
+		delete(u.opening, s.ID)
+		switch {
+		case o.answer != nil:
+			o.answer(s)
+		case s.State == protocol.Refused && u.scenario != nil && u.scenario.mayBeRefused:
+		case s.State == protocol.Refused:
+			u.crowd.miss(measure.Refused, at, fmt.Sprintf("%s: %s: %s", u.queryName(s.ID), s.Code, s.Message))
+		case !waiting || u.arrival.loaded != nil:
+		case s.State == protocol.Complete:
+			u.waited(measure.Open, o.due, at)
+		case o.closed != 0:
+			u.waited(measure.Open, o.due, o.closed)
+		default:
+			u.crowd.miss(measure.NeverOpened, o.due, "it was dropped while open")
+		}
+	}
+	if !p.First {
+		return
+	}
+	for id, o := range u.opening {
+		if o.closed != 0 { // the new socket knows nothing of it
+			delete(u.opening, id)
+			u.waited(measure.Open, o.due, at)
+		}
+	}
+}
+
+func (u *user) connected(at measure.Time) {
+	u.live = true
+	u.crowd.live.Add(1)
+	if u.outage == nil {
+		return
+	}
+	u.outage.Back, u.outage.ResumeBytes = at, u.line.received.Load()-u.outage.ResumeBytes
+	if u.scenario == nil {
+		u.crowd.tally.Outage(*u.outage)
+	} else if u.scenario.resumed != "" {
+		u.crowd.tally.Event("%s", u.scenario.resumed)
+	}
+	u.outage = nil
+}
+
+func (u *user) loaded(at measure.Time) {
+	u.waited(u.arrival.wait, u.arrival.due, at)
+	u.arrival.loaded()
+	u.arrival.loaded, u.arrival.bytes = nil, u.line.received.Load()
+	for _, name := range u.crowd.paneNames {
+		if p := u.panes[name]; p != nil && p.EveryS > 0 {
+			u.navigateAfter(p, at)
+		}
+	}
+}
+
+// unknownOutcome settles a write of a group whose ledger row was collected.
+const unknownOutcome protocol.Code = "unknown"
+
+// settled ends the oldest write. It was saved if there is no code.
+func (u *user) settled(code protocol.Code, at measure.Time) {
+	w := u.writing[0]
+	u.writing = u.writing[1:]
+	u.waited(measure.Settle, w.due, at)
+	if code == "" && w.kind.Expect != "" {
+		u.crowd.violation(u, "a write that the rules must refuse was saved", w.kind.Name)
+	} else if code != "" {
+		u.crowd.tally.Event("write %s was rejected: %s", w.kind.Name, code)
+	}
+}
+
+// lost takes the end of a socket, or of a try for one.
+func (u *user) lost(reason error, at measure.Time) {
+	if errors.Is(reason, core.ErrBadPatch) {
+		u.crowd.violation(u, "a patch did not fit the replica", reason)
+		u.crowd.miss(measure.Resynced, at, "after a wrong patch")
+	}
+	if !u.live {
+		if u.scenario == nil {
+			u.crowd.tally.Event("a try to connect failed: %s", describe(reason))
+		}
+		return
+	}
+	u.live = false
+	u.crowd.live.Add(-1)
+	u.outage = &measure.Outage{Lost: at, ResumeBytes: u.line.received.Load(), FirstLoadBytes: u.arrival.bytes}
+	if u.scenario == nil {
+		u.crowd.miss(measure.Dropped, at, describe(reason))
+	}
+}
+
+// describe leaves out addresses and the like, so that equal reasons are counted together.
+func describe(reason error) string {
+	if e, ok := errors.AsType[*protocol.Error](reason); ok && e.Action == protocol.Stop {
+		return e.Error()
+	} else if ok {
+		return string(e.Code)
+	}
+	if errno, ok := errors.AsType[syscall.Errno](reason); ok {
+		return errno.Error()
+	}
+	switch {
+	case errors.Is(reason, io.EOF), errors.Is(reason, io.ErrUnexpectedEOF):
+		return "the node closed the socket"
+	case errors.Is(reason, os.ErrDeadlineExceeded), os.IsTimeout(reason):
+		return core.ErrSilent.Error()
+	}
+	return reason.Error()
+}

@@ -1,0 +1,224 @@
+package load
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/lab/part"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// schema is a node's, with what RowID needs of each table.
+type schema struct {
+	*row.Schema
+	id       string
+	tableIDs []uint64
+}
+
+// node is what a socket's welcome said.
+type node struct {
+	epoch  string
+	schema *schema
+}
+
+// welcomed parses each schema once for the whole crowd.
+func (c *crowd) welcomed(w *protocol.Welcome) (*node, error) {
+	if known, ok := c.schemas.Load(w.SchemaID); ok {
+		return &node{w.Epoch, known.(*schema)}, nil
+	}
+	parsed, err := row.ParseSchema(w.Schema)
+	if err != nil {
+		return nil, err
+	}
+	s := &schema{Schema: parsed, id: w.SchemaID}
+	for _, t := range parsed.Tables {
+		s.tableIDs = append(s.tableIDs, part.TableID(t.Name))
+	}
+	c.schemas.Store(w.SchemaID, s)
+	return &node{w.Epoch, s}, nil
+}
+
+// replica is a client's rows without their values. It has no pointer for each row, so the collector passes over it.
+type replica struct {
+	schema   *schema // nil if the rows cannot be resumed
+	position protocol.Position
+	rows     map[part.RowID]held
+	digest   uint32
+	keys     protocol.Items // of the rows, and of some that have left
+	deadKeys int
+
+	moves  []byte // for each key that entered or left after the step since: a varint step, and an item
+	since  uint64
+	stored uint64 // the step of the group's record, or 0
+}
+
+type held struct {
+	term    uint32 // in the digest
+	content part.Content
+	key     uint32 // where its item starts in keys
+}
+
+// change is a row of a patch.
+type change struct {
+	row part.RowID
+	was part.Content // Deleted if the replica did not hold it
+}
+
+func (r *replica) forget() { *r = replica{position: r.position} }
+
+// apply returns the rows that a commit may have caused: not those that came with a newly opened query.
+func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err error) {
+	if err := r.checkStart(p, from); err != nil {
+		return nil, err
+	}
+	r.position = protocol.Position{Epoch: from.epoch, Version: p.Version, Step: p.FromStep + 1}
+	if p.Reset {
+		*r = replica{
+			schema: from.schema, position: r.position, since: r.position.Step, rows: make(map[part.RowID]held, p.PutCount),
+		}
+	}
+	for table, key := range p.Deletes.All() {
+		if table == row.LedgerTable || int(table) >= len(r.schema.Tables) {
+			return nil, fmt.Errorf("it deletes from table %d", table)
+		}
+		changes = r.delete(table, key, changes)
+	}
+	opens := p.First || p.Claims
+	for _, q := range p.Queries {
+		opens = opens || q.State == protocol.Complete
+	}
+	for table, data := range p.Puts.All() {
+		cells, ok := row.Row(data).Count()
+		if !ok || table == row.LedgerTable || int(table) >= len(r.schema.Tables) || cells != len(r.schema.Tables[table].Columns) {
+			return nil, fmt.Errorf("it puts a malformed row in table %d", table)
+		}
+		if c := r.put(table, data); c.was != part.Deleted || !opens {
+			changes = append(changes, c)
+		}
+	}
+	if r.digest != p.Digest {
+		return nil, fmt.Errorf("the digest at version %d, step %d is wrong", p.Version, r.position.Step)
+	}
+	r.tidy()
+	return changes, nil
+}
+
+func (r *replica) checkStart(p *protocol.Patch, from *node) error {
+	switch at := r.position; {
+	case p.FromVersion != at.Version || p.FromStep != at.Step:
+		return fmt.Errorf("it starts from version %d, step %d, and the replica is at %+v", p.FromVersion, p.FromStep, at)
+	case from.epoch == at.Epoch && p.Version < at.Version:
+		return fmt.Errorf("it goes back from version %d to %d", at.Version, p.Version)
+	case !p.Reset && (r.schema == nil || r.schema.id != from.schema.id || from.epoch != at.Epoch):
+		return errors.New("it keeps rows that were not offered, or of another epoch")
+	}
+	return nil
+}
+
+func (r *replica) delete(table uint32, key []byte, changes []change) []change {
+	id := part.NewRowID(r.schema.tableIDs[table], key)
+	old, had := r.rows[id]
+	if !had {
+		return changes
+	}
+	delete(r.rows, id)
+	r.digest -= old.term
+	r.deadKeys++
+	r.moved(table, key)
+	return append(changes, change{id, old.content})
+}
+
+func (r *replica) put(table uint32, data row.Row) change {
+	key := r.schema.Tables[table].AppendKey(make([]byte, 0, 64), data)
+	id := part.NewRowID(r.schema.tableIDs[table], key)
+	old, had := r.rows[id]
+	if !had {
+		old = held{content: part.Deleted, key: uint32(len(r.keys))}
+		r.keys = r.keys.Append(table, key)
+		r.moved(table, key)
+	}
+	now := held{term: protocol.Hash(table, data), content: part.ContentOf(data), key: old.key}
+	r.rows[id] = now
+	r.digest += now.term - old.term
+	return change{id, old.content}
+}
+
+func (r *replica) moved(table uint32, key []byte) {
+	if r.position.Step > r.since {
+		r.moves = protocol.Items(binary.AppendUvarint(r.moves, r.position.Step)).Append(table, key)
+	}
+}
+
+// firstItem splits well-formed items.
+func firstItem(items []byte) (table uint32, key, rest []byte) {
+	id, n := binary.Uvarint(items)
+	length, m := binary.Uvarint(items[n:])
+	return uint32(id), items[n+m:][:length], items[n+m+int(length):]
+}
+
+// tidy bounds the memory of rows that have left.
+func (r *replica) tidy() {
+	if len(r.moves) > 4096+4*len(r.keys) {
+		r.moves, r.since = nil, r.position.Step
+	}
+	if r.deadKeys <= 64+len(r.rows) {
+		return
+	}
+	var keys protocol.Items
+	for id, h := range r.rows {
+		table, key, _ := firstItem(r.keys[h.key:])
+		h.key, keys = uint32(len(keys)), keys.Append(table, key)
+		r.rows[id] = h
+	}
+	r.keys, r.deadKeys = keys, 0
+}
+
+// recorded takes the news that the group's record is durable up to a step.
+func (r *replica) recorded(step uint64) {
+	if step < r.since || step > r.position.Step {
+		return
+	}
+	r.stored, r.since = step, step
+	for len(r.moves) > 0 {
+		at, n := binary.Uvarint(r.moves)
+		if at > step {
+			return
+		}
+		_, _, r.moves = firstItem(r.moves[n:])
+	}
+	r.moves = nil
+}
+
+func (r *replica) allKeys() (keys protocol.Items, digest uint32) {
+	for _, h := range r.rows {
+		table, key, _ := firstItem(r.keys[h.key:])
+		keys, digest = keys.Append(table, key), digest+protocol.Hash(table, key)
+	}
+	return keys, digest
+}
+
+// offer returns the held of a hello.
+func (r *replica) offer() *protocol.Held {
+	if r.schema == nil {
+		return nil
+	}
+	keys, digest := r.allKeys()
+	if r.stored != r.since {
+		return &protocol.Held{Digest: digest, All: true, Gained: keys}
+	}
+	offer, listed := &protocol.Held{Digest: digest}, map[part.RowID]bool{}
+	for rest := r.moves; len(rest) > 0; {
+		_, n := binary.Uvarint(rest)
+		table, key, after := firstItem(rest[n:])
+		id := part.NewRowID(r.schema.tableIDs[table], key)
+		if _, has := r.rows[id]; has && !listed[id] {
+			offer.Gained = offer.Gained.Append(table, key)
+		} else if !listed[id] {
+			offer.Lost = offer.Lost.Append(table, key)
+		}
+		rest, listed[id] = after, true
+	}
+	return offer
+}

@@ -1,0 +1,140 @@
+package load
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/client/core"
+	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// A thin device picks nodes and waits between tries as the Go client does, so that a crash looks the same to both.
+const (
+	firstPatience = 4800 * time.Millisecond
+	firstBackoff  = 100 * time.Millisecond
+	maxBackoff    = 5 * time.Second
+	provenAfter   = time.Second
+	staleMS       = 2000
+)
+
+// route is a thin device's choice of node. The user's lock guards it.
+type route struct {
+	user      *user
+	addrs     []string // shuffled; the first is the present one
+	failures  int
+	patience  time.Duration
+	liveSince time.Time
+
+	behindMS      int64
+	probeAt       time.Time
+	rival         string
+	rivalBehindMS int64
+}
+
+func newRoute(u *user) route {
+	addrs := slices.Clone(u.crowd.plan.Nodes)
+	u.random.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	return route{user: u, addrs: addrs, patience: firstPatience}
+}
+
+func (r *route) turnTo(i int) { r.addrs = slices.Concat(r.addrs[i:], r.addrs[:i]) }
+
+// run connects again and again, until ctx ends or a node says to stop.
+func (t *thin) run(ctx context.Context) {
+	defer close(t.done)
+	for {
+		reason := t.serve(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		pause, again := t.hangUp(reason)
+		if !again || !measure.Sleep(ctx, pause) {
+			return
+		}
+	}
+}
+
+func (t *thin) serve(ctx context.Context) error {
+	s, err := dialSocket(ctx, &t.user.line, t.route.addrs[0], t.route.patience)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	defer context.AfterFunc(ctx, s.close)()
+	t.greet(s)
+	for take := t.take; err == nil; {
+		err = s.receive(take)
+	}
+	return err
+}
+
+// hangUp does what the end of a socket calls for, and says how long to wait.
+func (t *thin) hangUp(reason error) (pause time.Duration, again bool) {
+	u, r := t.user, &t.route
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.lost(reason, u.crowd.clock.Now())
+	if t.live && time.Since(r.liveSince) >= provenAfter {
+		r.failures = 0
+	}
+	stay, after := t.live && describe(reason) != core.ErrSilent.Error(), time.Duration(0)
+	if e, ok := errors.AsType[*protocol.Error](reason); ok {
+		after = time.Duration(e.RetryMS) * time.Millisecond
+		stay = e.Action == protocol.Resync || e.Code == protocol.Slow || e.Code == protocol.WriteGap ||
+			e.Code == protocol.TokenExpired
+		if e.Action == protocol.Resync {
+			u.replica.forget()
+			u.crowd.miss(measure.Resynced, u.crowd.clock.Now(), e.Code)
+		}
+		if e.Code == protocol.LedgerBehind || e.Code == protocol.ClientExpired {
+			t.newGroup(e.Code)
+		}
+		again = e.Action != protocol.Stop
+	} else {
+		again = true
+	}
+	if errors.Is(reason, core.ErrMoved) {
+		r.turnTo(slices.Index(r.addrs, r.rival))
+	} else if !stay {
+		r.turnTo(1)
+	}
+	t.socket, t.node, t.live, t.deferred, r.rival, r.behindMS = nil, nil, false, nil, "", 0
+	backoff := min(firstBackoff<<min(r.failures, 16), maxBackoff)
+	r.failures++
+	return after + time.Duration(u.random.Int64N(int64(max(backoff, after/2)))), again
+}
+
+// beat returns ErrMoved if a rival was fresher than both this beat and the one before its answer.
+func (r *route) beat(behindMS int64) error {
+	if r.rival != "" && min(r.behindMS, behindMS)-r.rivalBehindMS >= staleMS {
+		return core.ErrMoved
+	}
+	r.behindMS, r.rival = behindMS, ""
+	if behindMS > staleMS && len(r.addrs) > 1 && time.Now().After(r.probeAt) {
+		gap := time.Second + rand.N(4*time.Second)
+		addr := r.addrs[1+rand.N(len(r.addrs)-1)]
+		r.probeAt = time.Now().Add(gap)
+		time.AfterFunc(gap, func() { r.probe(addr) })
+	}
+	return nil
+}
+
+func (r *route) probe(addr string) {
+	response, err := r.user.crowd.prober.Get("http://" + addr + "/ready")
+	if err != nil {
+		return
+	}
+	defer response.Body.Close()
+	var answer protocol.Readiness
+	if json.NewDecoder(response.Body).Decode(&answer) != nil || !answer.Ready {
+		return
+	}
+	r.user.mu.Lock()
+	defer r.user.mu.Unlock()
+	r.rival, r.rivalBehindMS = addr, answer.BehindMS
+}

@@ -1,0 +1,149 @@
+package load
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/lab/part"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// scenario is a way in which some users are not healthy. Their waits are reported apart, and losing a socket is no miss
+// for them, but they must keep every promise and converge like the rest.
+type scenario struct {
+	// play runs for each of its users from the start of the writes, and leaves the user healthy when ctx ends.
+	play func(ctx context.Context, u *user)
+
+	proof        string // an event that shows that it took place
+	resumed      string // the event of resuming, if that is part of it
+	tokenLife    time.Duration
+	mayBeRefused bool
+	thinOnly     bool
+}
+
+const (
+	returned   = "a client came back after an absence"
+	trickled   = "a client read slowly"
+	renewed    = "a client came back after its token had expired"
+	overBudget = "a query over the budget was refused"
+)
+
+var scenarios = map[string]*scenario{
+	"absence":         {play: absence, proof: returned, resumed: returned},
+	"slow-readers":    {play: readSlowly, proof: trickled},
+	"expiring-tokens": {play: expireTokens, proof: renewed, resumed: renewed, tokenLife: 3 * time.Second},
+	"over-budget":     {play: askTooMuch, proof: overBudget, mayBeRefused: true, thinOnly: true},
+}
+
+// Scenarios lists the names that a Shape may have.
+func Scenarios() []string { return slices.Sorted(maps.Keys(scenarios)) }
+
+// Proof returns the event that a run with this scenario must have.
+func Proof(scenario string) string { return scenarios[scenario].proof }
+
+// cast says whether a seat has a full client, and which scenario, if any. Full clients are spread evenly. Each scenario
+// gets at least one thin client and one full one, where there are enough, but healthy ones stay the greater part.
+func (c *crowd) cast(seat int) (full bool, s *scenario) {
+	from, to := c.share.Share(c.plan.FullClients)
+	fulls, seats := min(to-from, len(c.seats)), len(c.seats)
+	before := seat * fulls / seats
+	full = (seat+1)*fulls/seats > before
+	rank, peers := seat-before, seats-fulls
+	if full {
+		rank, peers = before, fulls
+	}
+	names := c.plan.Scenarios
+	if rank < min(peers/2, len(names)*int(math.Ceil(c.plan.ScenarioShare*float64(peers)))) {
+		s = scenarios[names[rank%len(names)]]
+	}
+	if s != nil && s.thinOnly && full {
+		s = nil
+	}
+	return full, s
+}
+
+// spell draws a time of about this share of the run.
+func spell(plan *part.Plan, share float64) time.Duration {
+	return time.Duration((0.5 + rand.Float64()) * share * float64(plan.Seconds+plan.WarmupSeconds) * float64(time.Second))
+}
+
+// absence takes the user offline for much of the run. It goes on navigating, and queues writes of every kind.
+func absence(ctx context.Context, u *user) {
+	const writesOfKind = 5
+	for measure.Sleep(ctx, spell(u.crowd.plan, 0.1)) {
+		u.line.setOffline(true)
+		away := spell(u.crowd.plan, 0.5)
+		for i := 0; i < writesOfKind && measure.Sleep(ctx, away/writesOfKind); i++ {
+			for _, kind := range u.crowd.workload.ClientWrites {
+				u.write(kind, u.crowd.clock.Now())
+			}
+		}
+		u.line.setOffline(false)
+		for !u.isQuiet() && measure.Sleep(ctx, 100*time.Millisecond) {
+		}
+	}
+}
+
+func readSlowly(ctx context.Context, u *user) {
+	u.line.setTrickling(true)
+	<-ctx.Done()
+	u.line.setTrickling(false)
+	u.crowd.tally.Event(trickled)
+}
+
+// expireTokens lets a thin device's token lapse, and then renews it in time for a while. A full client always renews.
+func expireTokens(ctx context.Context, u *user) {
+	life := u.scenario.tokenLife
+	for measure.Sleep(ctx, 2*life) {
+		for i := 0; i < 6 && measure.Sleep(ctx, life/3); i++ {
+			u.mu.Lock()
+			u.device.refreshToken()
+			u.mu.Unlock()
+		}
+	}
+}
+
+// askTooMuch opens, in turn, whole tables, which may be answered if they are small, and a query that joins a table to
+// itself so often that no budget allows it.
+func askTooMuch(ctx context.Context, u *user) {
+	const bombDepth = 200
+	for turn := 0; ctx.Err() == nil; turn++ {
+		u.mu.Lock()
+		var ids []uint32
+		if s := u.replica.schema; s != nil {
+			table := s.Tables[1+u.random.IntN(len(s.Tables)-1)]
+			ids = u.device.open([]json.RawMessage{nested(table, (turn+1)%2*bombDepth)}, nil)
+			u.opening[ids[0]] = opening{due: u.crowd.clock.Now(), answer: func(state protocol.QueryState) {
+				if state.State == protocol.Refused {
+					u.crowd.tally.Event(overBudget)
+				}
+			}}
+		}
+		u.mu.Unlock()
+		measure.Sleep(ctx, time.Second+rand.N(4*time.Second))
+		u.mu.Lock()
+		u.close(ids)
+		u.mu.Unlock()
+	}
+}
+
+func nested(table *row.Table, depth int) json.RawMessage {
+	on := map[string]string{}
+	for _, column := range table.Key {
+		on[table.Columns[column].Name] = table.Columns[column].Name
+	}
+	query := map[string]any{"from": table.Name}
+	for range depth {
+		query["on"] = on
+		query = map[string]any{"from": table.Name, "related": map[string]any{"again": query}}
+	}
+	text, _ := json.Marshal(query) // it has only strings and maps
+	return text
+}

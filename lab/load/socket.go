@@ -1,0 +1,155 @@
+package load
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	dialTimeout   = 3 * time.Second
+	readBytes     = 2048 // most patches fit; a larger frame borrows a buffer
+	maxFrameBytes = 1 << 30
+	maxUnsent     = 64 << 20 // a socket with more is closed
+)
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// socket is a thin device's WebSocket. One goroutine reads it. Any may send, and never waits.
+type socket struct {
+	conn     net.Conn
+	reader   *bufio.Reader
+	patience time.Duration // for the node's silence
+
+	mu      sync.Mutex
+	unsent  []byte
+	sending bool
+}
+
+func dialSocket(ctx context.Context, l *line, addr string, patience time.Duration) (*socket, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := l.dial(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	s := &socket{conn: conn, patience: dialTimeout}
+	s.reader = bufio.NewReaderSize(s, readBytes)
+	// One byte at a time from the buffer, so that the handshake takes none of the first frame.
+	_, _, err = ws.Dialer{}.Upgrade(handshake{s.reader, conn}, &url.URL{Scheme: "ws", Host: addr, Path: "/sync"})
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	s.patience = patience
+	return s, nil
+}
+
+type handshake struct {
+	reader *bufio.Reader
+	io.Writer
+}
+
+func (h handshake) Read(into []byte) (int, error) { return h.reader.Read(into[:1]) }
+
+// Read fills the socket's own buffer.
+func (s *socket) Read(into []byte) (int, error) {
+	if err := s.conn.SetReadDeadline(time.Now().Add(s.patience)); err != nil {
+		return 0, err
+	}
+	return s.conn.Read(into)
+}
+
+// receive passes the next message to take, which must not keep it.
+func (s *socket) receive(take func(message []byte, binary bool) error) error {
+	var whole *[]byte
+	var binary bool
+	for {
+		header, err := ws.ReadHeader(s.reader)
+		switch {
+		case err != nil:
+			return err
+		case header.OpCode == ws.OpClose:
+			return io.EOF
+		case header.Masked || header.Length > maxFrameBytes:
+			return fmt.Errorf("the node sent a masked frame, or one of %d bytes", header.Length)
+		case header.OpCode.IsControl():
+			if err := s.control(header); err != nil {
+				return err
+			}
+			continue
+		case whole == nil && header.Fin && header.Length <= readBytes:
+			message, err := s.reader.Peek(int(header.Length))
+			if err != nil {
+				return err
+			}
+			_, _ = s.reader.Discard(len(message)) // they stay in the buffer until the next read
+			return take(message, header.OpCode == ws.OpBinary)
+		case whole == nil:
+			whole, binary = buffers.Get().(*[]byte), header.OpCode == ws.OpBinary
+			*whole = (*whole)[:0]
+			defer buffers.Put(whole)
+		}
+		had := len(*whole)
+		*whole = slices.Grow(*whole, int(header.Length))[:had+int(header.Length)]
+		if _, err := io.ReadFull(s.reader, (*whole)[had:]); err != nil {
+			return err
+		} else if header.Fin {
+			return take(*whole, binary)
+		}
+	}
+}
+
+func (s *socket) control(header ws.Header) error {
+	payload := make([]byte, min(header.Length, ws.MaxControlFramePayloadSize))
+	_, err := io.ReadFull(s.reader, payload)
+	if header.OpCode == ws.OpPing {
+		s.sendFrame(ws.NewPongFrame(payload))
+	}
+	return err
+}
+
+func (s *socket) send(m protocol.Message) {
+	text, _ := protocol.Marshal(m) // all raw JSON in it has been decoded once
+	s.sendFrame(ws.NewTextFrame(text))
+}
+
+// sendFrame leaves the writing to a goroutine that lives only while there is something to write, so that a node that
+// holds one socket back holds up no other.
+func (s *socket) sendFrame(frame ws.Frame) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unsent = append(s.unsent, ws.MustCompileFrame(ws.MaskFrameInPlace(frame))...); len(s.unsent) > maxUnsent {
+		s.close()
+	}
+	if !s.sending {
+		s.sending = true
+		go s.flush()
+	}
+}
+
+// flush leaves a failure for the reader to find, which may first get the node's error.
+func (s *socket) flush() {
+	for {
+		s.mu.Lock()
+		frames := s.unsent
+		s.unsent, s.sending = nil, frames != nil
+		s.mu.Unlock()
+		if frames == nil {
+			return
+		}
+		_, _ = s.conn.Write(frames)
+	}
+}
+
+func (s *socket) close() { _ = s.conn.Close() }

@@ -1,0 +1,215 @@
+package load
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/client/core"
+	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// thin is a device that speaks the protocol and keeps no values. The user's lock guards it.
+type thin struct {
+	user   *user
+	cancel context.CancelFunc
+	done   chan struct{}
+	route  route
+
+	socket   *socket // from the hello on
+	node     *node   // from the welcome on
+	live     bool    // from the first patch on
+	deferred []protocol.Message
+
+	client  string
+	queries map[uint32]protocol.Query
+	lastID  uint32
+	settled uint64
+	writes  [][]protocol.Op // that are not settled
+	sent    int             // how many of those this socket has had
+	risked  int             // how many any socket has had
+}
+
+func newThin(u *user) *thin {
+	return &thin{user: u, done: make(chan struct{}), queries: map[uint32]protocol.Query{}, route: newRoute(u)}
+}
+
+func (t *thin) start() {
+	ctx, cancel := context.WithCancel(t.user.crowd.ctx)
+	t.cancel = cancel
+	go t.run(ctx)
+}
+
+func (t *thin) stop(bool) {
+	t.cancel()
+	<-t.done
+}
+
+func (t *thin) open(texts []json.RawMessage, params workload.Values) (ids []uint32) {
+	message := new(protocol.Open)
+	for _, text := range texts {
+		t.lastID++
+		q := protocol.Query{ID: t.lastID, Query: text, Params: params}
+		t.queries[q.ID], message.Queries, ids = q, append(message.Queries, q), append(ids, q.ID)
+	}
+	t.send(message)
+	return ids
+}
+
+func (t *thin) close(ids []uint32) {
+	message := new(protocol.Close)
+	for _, id := range ids {
+		if _, open := t.queries[id]; open {
+			delete(t.queries, id)
+			message.IDs = append(message.IDs, id)
+		}
+	}
+	if message.IDs != nil {
+		t.send(message)
+	}
+}
+
+func (t *thin) refreshToken() { t.send(&protocol.Token{Token: t.user.token()}) }
+
+// send drops a message if there is no socket: the next hello says as much.
+func (t *thin) send(m protocol.Message) {
+	if t.node != nil {
+		t.socket.send(m)
+	} else if t.socket != nil {
+		t.deferred = append(t.deferred, m)
+	}
+}
+
+func (t *thin) write(ops []protocol.Op, _ bool) error {
+	t.writes = append(t.writes, ops)
+	t.sendWrites()
+	return nil
+}
+
+func (t *thin) sendWrites() {
+	for ; t.live && t.sent < min(len(t.writes), protocol.MaxPendingWrites); t.sent++ {
+		t.socket.send(&protocol.Write{ID: t.settled + uint64(t.sent) + 1, Settled: t.settled, Ops: t.writes[t.sent]})
+	}
+	t.risked = max(t.risked, t.sent)
+}
+
+func (t *thin) greet(s *socket) {
+	t.user.mu.Lock()
+	defer t.user.mu.Unlock()
+	r := &t.user.replica
+	hello := &protocol.Hello{
+		Protocol: protocol.Version, Token: t.user.token(), Client: t.client, Position: r.position, Held: r.offer(),
+		Settled: t.settled,
+	}
+	if r.schema != nil {
+		hello.Schema = r.schema.id
+	}
+	for _, id := range slices.Sorted(maps.Keys(t.queries)) {
+		hello.Queries = append(hello.Queries, t.queries[id])
+	}
+	t.socket = s
+	s.send(hello)
+}
+
+// take handles a message. An error ends the socket.
+func (t *thin) take(frame []byte, binary bool) error {
+	t.user.mu.Lock()
+	defer t.user.mu.Unlock()
+	if binary {
+		return t.takePatch(frame)
+	}
+	message, err := protocol.Unmarshal(frame)
+	switch m := message.(type) {
+	case *protocol.Welcome:
+		return t.takeWelcome(m)
+	case *protocol.NeedKeys:
+		keys, _ := t.user.replica.allKeys()
+		t.socket.send(&protocol.Keys{Keys: keys})
+		t.user.crowd.tally.Event("a node had no use of a record, and asked for all keys")
+	case *protocol.Stored:
+		t.user.replica.recorded(m.Step)
+	case *protocol.Beat:
+		return t.route.beat(m.BehindMS)
+	case *protocol.Error:
+		return m
+	}
+	return err
+}
+
+func (t *thin) takeWelcome(w *protocol.Welcome) (err error) {
+	if t.node != nil || t.client != "" && t.client != w.Client {
+		return errors.New("the node sent a welcome out of turn, or for another group")
+	}
+	if t.node, err = t.user.crowd.welcomed(w); err != nil {
+		return err
+	}
+	t.client = w.Client
+	if w.BeatMS > 0 {
+		t.route.patience = time.Duration(w.BeatMS) * time.Millisecond * 16 / 10
+		t.socket.patience = t.route.patience
+	}
+	for _, m := range t.deferred {
+		t.socket.send(m)
+	}
+	t.deferred = nil
+	return nil
+}
+
+func (t *thin) takePatch(frame []byte) error {
+	var p protocol.Patch
+	if p.Decode(frame) != nil || t.node == nil || p.First == t.live || p.First && p.Ledger == nil {
+		t.user.replica.forget()
+		return fmt.Errorf("%w: it is malformed, or came out of turn", core.ErrBadPatch)
+	}
+	if err := t.user.patched(&p, t.node, 0); err != nil {
+		return err
+	}
+	if p.First {
+		t.live, t.sent, t.route.liveSince = true, 0, time.Now()
+	}
+	for _, q := range p.Queries {
+		if q.State == protocol.Refused {
+			delete(t.queries, q.ID)
+		}
+	}
+	if p.Ledger != nil {
+		t.settle(p.Ledger)
+		t.sendWrites()
+	}
+	return nil
+}
+
+func (t *thin) settle(ledger *protocol.Ledger) {
+	if ledger.Last < t.settled || ledger.Last > t.settled+uint64(t.risked) {
+		t.user.crowd.violation(t.user, "a ledger lost a settled write, or settled one that was never sent",
+			fmt.Sprintf("it is at %d, with %d settled and %d more sent", ledger.Last, t.settled, t.risked))
+		return
+	}
+	for t.settled < ledger.Last {
+		var code protocol.Code
+		for _, rejection := range ledger.Rejected {
+			if rejection.ID == t.settled+1 {
+				code = rejection.Code
+			}
+		}
+		t.settleOne(code)
+	}
+}
+
+func (t *thin) settleOne(code protocol.Code) {
+	t.settled, t.writes, t.sent, t.risked = t.settled+1, t.writes[1:], max(0, t.sent-1), t.risked-1
+	t.user.settled(code, t.user.crowd.clock.Now())
+}
+
+// newGroup keeps the writes that are sure not to have been applied.
+func (t *thin) newGroup(why protocol.Code) {
+	for why == protocol.ClientExpired && t.risked > 0 {
+		t.settleOne(unknownOutcome)
+	}
+	t.client, t.settled, t.risked = "", 0, 0
+}

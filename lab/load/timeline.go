@@ -1,0 +1,278 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/lab/part"
+)
+
+const (
+	// A user that leaves is owed what was committed this long before.
+	overdue = 5 * time.Second
+	// The share of the delivered commits, by audience, that counts as the smallest.
+	smallestShare = 0.1
+)
+
+// timeline joins the patches that users applied with the commits in the lab's slot. Each patch waits here until the
+// slot has reached its version, so the users never do. The wait is bounded by the observer, which ends a run whose
+// slot has failed.
+type timeline struct {
+	tally *measure.Tally
+	calls chan func()
+
+	mu       sync.Mutex
+	arriving []delivery
+
+	waiting []delivery
+	commits []commit
+	touches []touch
+	latest  map[part.RowID]int32 // in touches
+	owed    []int32              // scratch, in commits
+	doubted []int32              // likewise
+}
+
+type commit struct {
+	version uint64
+	time    measure.Time
+	hot     bool
+	clients int32
+	lastMS  float32
+}
+
+type touch struct {
+	commit  int32
+	before  int32 // the row's previous touch, or -1
+	content part.Content
+	created bool
+}
+
+// delivery is one applied patch.
+type delivery struct {
+	from, to    uint64
+	at          measure.Time
+	wait        measure.Wait
+	changes     []change
+	onlyCommits bool // nothing but commits can have caused it
+}
+
+func newTimeline(tally *measure.Tally) *timeline {
+	return &timeline{tally: tally, calls: make(chan func()), latest: map[part.RowID]int32{}}
+}
+
+func (t *timeline) deliver(d delivery) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.arriving = append(t.arriving, d)
+}
+
+func (t *timeline) run(ctx context.Context, batches <-chan []part.Commit) {
+	for {
+		select {
+		case batch := <-batches:
+			t.add(batch)
+			t.join(false)
+		case call := <-t.calls:
+			for len(batches) > 0 {
+				t.add(<-batches)
+			}
+			call()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// call runs f on the timeline's goroutine, and waits for it.
+func (t *timeline) call(ctx context.Context, f func()) {
+	done := make(chan struct{})
+	select {
+	case t.calls <- func() { f(); close(done) }:
+		<-done
+	case <-ctx.Done():
+	}
+}
+
+func (t *timeline) add(batch []part.Commit) {
+	for _, c := range batch {
+		index := int32(len(t.commits))
+		t.commits = append(t.commits, commit{version: c.Version, time: c.Time, hot: c.Hot})
+		for _, touched := range c.Touches {
+			before, known := t.latest[touched.Row]
+			if !known {
+				before = -1
+			} else if t.touches[before].commit == index {
+				t.touches[before].content = touched.Content
+				continue
+			}
+			t.latest[touched.Row] = int32(len(t.touches))
+			t.touches = append(t.touches, touch{index, before, touched.Content, touched.Created})
+		}
+	}
+}
+
+func (t *timeline) reached(version uint64) bool {
+	return len(t.commits) > 0 && t.commits[len(t.commits)-1].version >= version
+}
+
+// join samples the patches whose commits are known, or all of them.
+func (t *timeline) join(all bool) {
+	t.mu.Lock()
+	t.waiting = append(t.waiting, t.arriving...)
+	clear(t.arriving)
+	t.arriving = t.arriving[:0]
+	t.mu.Unlock()
+	t.waiting = slices.DeleteFunc(t.waiting, func(d delivery) bool {
+		ready := all || t.reached(d.to)
+		if ready {
+			t.sample(d)
+		}
+		return ready
+	})
+}
+
+// sample takes one sample for each commit that the patch delivered.
+//
+// A commit that changed a row that the client held, or created one that it now gets, was owed to it. An older row that
+// enters may have been let in by its own last change, or by a later commit, such as the deletion of the row above it.
+// Its last change counts if the patch was owed by then, or if no later commit shows what else let it in. The changes
+// that this leaves out are kept as StrictCommit, so the report shows what the choice is worth.
+func (t *timeline) sample(d delivery) {
+	t.owed, t.doubted = t.owed[:0], t.doubted[:0]
+	for _, c := range d.changes {
+		t.collect(c, d.from, d.to)
+	}
+	if len(t.owed) == 0 && len(t.doubted) > 0 {
+		t.owed = append(t.owed, slices.Max(t.doubted))
+	} else if len(t.owed) == 0 {
+		// Only a row that the client never sees, such as one that a rule reads, has changed.
+		last := sort.Search(len(t.commits), func(i int) bool { return t.commits[i].version > d.to }) - 1
+		if !d.onlyCommits || last < 0 || t.commits[last].version <= d.from {
+			return
+		}
+		t.owed = append(t.owed, int32(last))
+	}
+	first := slices.Min(t.owed)
+	all := append(t.owed, t.doubted...)
+	slices.Sort(all)
+	for _, index := range slices.Compact(all) {
+		c, wait := &t.commits[index], d.wait
+		switch {
+		case index < first && wait != measure.Commit:
+			continue
+		case index < first:
+			wait = measure.StrictCommit
+		case wait != measure.OddCommit:
+			c.clients, c.lastMS = c.clients+1, max(c.lastMS, float32(d.at.MS(c.time)))
+			if c.hot && wait == measure.Commit {
+				wait = measure.HotCommit
+			}
+		}
+		t.tally.Waited(wait, c.time, d.at)
+	}
+}
+
+// collect finds the commits in a span that touched a row. One that left its values as they were owes nothing.
+func (t *timeline) collect(c change, from, to uint64) {
+	inSpan := func(i int32) bool { return i >= 0 && t.commits[t.touches[i].commit].version > from }
+	i, known := t.latest[c.row]
+	for ; known && inSpan(i); i = t.touches[i].before {
+		touched := t.touches[i]
+		if t.commits[touched.commit].version > to {
+			continue
+		}
+		if c.was == part.Deleted && touched.created {
+			t.owed = append(t.owed, touched.commit)
+			return
+		} else if c.was == part.Deleted {
+			t.doubted = append(t.doubted, touched.commit)
+			return
+		}
+		was := c.was
+		if inSpan(touched.before) {
+			was = t.touches[touched.before].content
+		}
+		if touched.content != was || was == part.Unknown {
+			t.owed = append(t.owed, touched.commit)
+		}
+	}
+}
+
+// stale returns the commits up to a time that left a row otherwise than the replica has it.
+func (t *timeline) stale(r *replica, until measure.Time) (commits []commit) {
+	for id, h := range r.rows {
+		i, known := t.latest[id]
+		if !known {
+			continue
+		}
+		touched := t.touches[i]
+		if c := t.commits[touched.commit]; touched.content != part.Unknown && touched.content != h.content && c.time <= until {
+			commits = append(commits, c)
+		}
+	}
+	return commits
+}
+
+// isCurrent reports whether each row that the user holds is as the last commit left it.
+func (t *timeline) isCurrent(ctx context.Context, u *user) (current bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	t.call(ctx, func() { current = len(t.stale(&u.replica, u.crowd.clock.Now())) == 0 })
+	return current
+}
+
+// audit counts the updates that never reached a user that has stopped. The caller holds its lock.
+func (t *timeline) audit(u *user, stayed bool) {
+	c := u.crowd
+	until := c.clock.Now()
+	if !stayed {
+		until = until.Add(-overdue)
+	}
+	var missed []commit
+	for known := stayed; ; measure.Sleep(c.ctx, 100*time.Millisecond) {
+		t.call(c.ctx, func() {
+			known = known || len(t.commits) == 0 || t.reached(u.replica.position.Version)
+			missed = t.stale(&u.replica, until)
+		})
+		if known || len(missed) == 0 || c.ctx.Err() != nil {
+			break
+		}
+	}
+	for _, m := range missed {
+		if stayed || m.version <= u.replica.position.Version {
+			c.violation(u, "a row is not as Postgres has it",
+				fmt.Sprintf("it was last changed at version %d, and the replica is at %+v", m.version, u.replica.position))
+		}
+		c.miss(measure.NeverArrived, m.time, "before the client stopped")
+	}
+}
+
+// close samples what is left, and sums up the commits of the measured seconds by their audiences.
+func (t *timeline) close(ctx context.Context, schedule part.Schedule) {
+	t.call(ctx, func() {
+		t.join(true)
+		summary := measure.NewTally()
+		var delivered []commit
+		for _, c := range t.commits {
+			if second := c.time.Second(); c.clients == 0 || second < schedule.From || second >= schedule.To {
+				continue
+			}
+			if delivered = append(delivered, c); c.hot {
+				summary.Hot[c.version] = measure.Reach{Time: c.time, Clients: int(c.clients), LastMS: float64(c.lastMS)}
+			}
+		}
+		slices.SortFunc(delivered, func(a, b commit) int { return cmp.Compare(a.clients, b.clients) })
+		for _, c := range delivered {
+			if c.clients <= delivered[int(smallestShare*float64(len(delivered)))].clients {
+				summary.Waited(measure.Smallest, c.time, c.time+measure.Time(c.lastMS*1000))
+			}
+		}
+		t.tally.Merge(summary)
+	})
+}

@@ -1,0 +1,114 @@
+package measure
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Role says whose cost a process is.
+type Role string
+
+// The roles.
+const (
+	Node     Role = "node"
+	Tailer   Role = "tailer"
+	Log      Role = "log"
+	Records  Role = "records"
+	Postgres Role = "postgres"
+	Clients  Role = "clients"
+	Writers  Role = "writers"
+	Observer Role = "observer"
+)
+
+// Process is one to be measured, together with its children if it is a Postgres.
+type Process struct {
+	Role Role
+	Name string // unique in the run, and the same after a restart
+	PID  int
+}
+
+// Usage is what a process used since the last reading, as the kernel counts it.
+type Usage struct {
+	Role       Role
+	Name       string
+	Time       Time
+	CPUSeconds float64
+	AnonBytes  int64 // resident
+	FileBytes  int64 // resident, and backed by a file or by shared memory
+}
+
+// Meter reads /proc. Where there is none, it reads nothing. One goroutine may use it.
+type Meter struct{ spent map[int]time.Duration }
+
+// Read returns the usage of those processes that are running. The first call gives no CPU time.
+func (m *Meter) Read(now Time, processes []Process) (usages []Usage) {
+	spent := map[int]time.Duration{}
+	for _, p := range processes {
+		_, cpu, alive := readStat(p.PID)
+		if !alive {
+			continue
+		}
+		if p.Role == Postgres || p.Role == Records {
+			for _, pid := range PIDs() {
+				if parent, childCPU, _ := readStat(pid); parent == p.PID {
+					cpu += childCPU
+				}
+			}
+		}
+		memory := readStatus(p.PID)
+		usage := Usage{
+			Role: p.Role, Name: p.Name, Time: now,
+			AnonBytes: memory["RssAnon"], FileBytes: memory["RssFile"] + memory["RssShmem"],
+		}
+		if m.spent != nil {
+			usage.CPUSeconds = (cpu - m.spent[p.PID]).Seconds()
+		}
+		spent[p.PID], usages = cpu, append(usages, usage)
+	}
+	m.spent = spent
+	return usages
+}
+
+// PIDs lists this machine's processes.
+func PIDs() (pids []int) {
+	entries, _ := os.ReadDir("/proc")
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil {
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
+const clockTick = 10 * time.Millisecond
+
+// readStat counts the children that have ended as part of their parent.
+func readStat(pid int) (parent int, cpu time.Duration, alive bool) {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	fields := strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
+	if len(fields) < 15 {
+		return 0, 0, false
+	}
+	for _, field := range fields[11:15] {
+		ticks, _ := strconv.ParseInt(field, 10, 64)
+		cpu += time.Duration(ticks) * clockTick
+	}
+	parent, _ = strconv.Atoi(fields[1])
+	return parent, cpu, true
+}
+
+func readStatus(pid int) map[string]int64 {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	sizes := map[string]int64{}
+	for line := range strings.Lines(string(text)) {
+		if fields := strings.Fields(line); len(fields) == 3 && fields[2] == "kB" {
+			kilobytes, _ := strconv.ParseInt(fields[1], 10, 64)
+			sizes[strings.TrimSuffix(fields[0], ":")] = kilobytes << 10
+		}
+	}
+	return sizes
+}

@@ -1,0 +1,74 @@
+package observe
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/levada-sync/levada/lab/measure"
+)
+
+// NodeStats is a node's own counters at one time.
+type NodeStats struct {
+	Node     int // in Config.Admins
+	Time     measure.Time
+	Counters map[string]float64
+}
+
+func (o *observer) watchNodes(ctx context.Context) {
+	for node, admin := range o.Admins {
+		go func() {
+			for measure.Sleep(ctx, time.Second) {
+				stats := NodeStats{Node: node, Time: o.clock.Now()}
+				err := get(ctx, admin, "/stats", 3*time.Second, func(body io.Reader) error {
+					return json.NewDecoder(body).Decode(&stats.Counters)
+				})
+				if err == nil { // a node may be down on purpose
+					o.gather(func(seen *Observation) { seen.Stats = append(seen.Stats, stats) })
+				}
+			}
+		}()
+	}
+}
+
+// profile takes the CPU over the measured seconds, and the rest at their end, while the clients are still there.
+func (o *observer) profile(ctx context.Context, admin, name string) {
+	for _, profile := range [][2]string{
+		{"cpu", fmt.Sprint("profile?seconds=", o.Plan.Seconds)}, {"heap", "heap"}, {"goroutine", "goroutine"},
+	} {
+		patience := time.Duration(o.Plan.Seconds)*time.Second + time.Minute
+		err := get(ctx, admin, "/debug/pprof/"+profile[1], patience, func(body io.Reader) error {
+			data, err := io.ReadAll(body)
+			return errors.Join(err, os.MkdirAll(o.ProfileDir, 0o755),
+				os.WriteFile(filepath.Join(o.ProfileDir, name+"."+profile[0]+".pprof"), data, 0o644))
+		})
+		if err != nil {
+			slog.Warn("a profile is missing", "node", name, "profile", profile[0], "error", err)
+		}
+	}
+}
+
+func get(ctx context.Context, addr, path string, patience time.Duration, read func(io.Reader) error) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+addr+path, nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("GET %s: %s", path, response.Status)
+	}
+	return read(response.Body)
+}

@@ -1,0 +1,229 @@
+// Package observe conducts a run against a cluster that is already up. It gathers the parts, reads the lab's slot, sets
+// the schedule, and collects what everyone measured. It starts no process, and the parts may be on any machine.
+//
+// Run starts its own goroutines. One lock guards all that they gather.
+package observe
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/lab/part"
+)
+
+const (
+	idleTime     = 2 * time.Second // in which the nodes are measured with no clients
+	slotPatience = 2 * time.Minute
+	partPatience = 5 * time.Minute // for a part to wind down, which it bounds itself unless its machine is gone
+)
+
+// Config describes a run.
+type Config struct {
+	Plan     *part.Plan
+	Listener net.Listener // where the parts join; Run closes it
+	Loaders  int
+	Writers  int
+	Dir      string // for what the checker needs
+
+	Admins     []string // of the nodes, for their counters and profiles
+	ProfileDir string   // if set, gets each node's profiles of the measured seconds
+	EngineRole string   // as which Levada logs in to Postgres
+
+	// Processes lists those on this machine that no monitor reports. It may be nil.
+	Processes func() []measure.Process
+	// Injure, if set, is called when the measured seconds begin. The run does not end before it has returned.
+	Injure func(ctx context.Context, clock *measure.Clock) ([]part.Fault, error)
+}
+
+// Observation is all that was measured.
+type Observation struct {
+	Plan       *part.Plan
+	Loaders    int
+	Arrival    measure.Time // when the first client was let in
+	Schedule   part.Schedule
+	Tally      *measure.Tally
+	Usage      []measure.Usage
+	Faults     []part.Fault
+	ClockDoubt time.Duration
+	Stats      []NodeStats
+	Reads      *Reads // nil if Postgres could not tell
+}
+
+// observer is the state of one Run.
+type observer struct {
+	Config
+	workload *workload.Workload
+	clock    *measure.Clock
+	fail     context.CancelCauseFunc
+	fenced   chan struct{}
+
+	mu      sync.Mutex
+	seen    Observation
+	members []*member
+	unsent  []part.Commit
+}
+
+// Run returns an error if the run could not be finished. Whether it was right is for Check and the report to say.
+func Run(ctx context.Context, config Config) (*Observation, error) {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	o := &observer{
+		Config: config, clock: measure.NewClock(), fail: fail, fenced: make(chan struct{}, 1),
+		seen: Observation{Plan: config.Plan, Loaders: config.Loaders, Tally: measure.NewTally()},
+	}
+	defer o.Listener.Close()
+	if err := o.prepare(ctx); err != nil {
+		return nil, err
+	}
+	capture, err := check.StartCapture(ctx, check.CaptureConfig{
+		Upstream: o.Plan.Upstream, Dir: filepath.Join(o.Dir, captureDir), OnCommit: o.committed,
+	})
+	if err != nil {
+		return nil, err
+	}
+	go o.accept(ctx)
+	go o.watch(ctx)
+	o.watchNodes(ctx)
+	err = o.conduct(ctx)
+	finishing, cancel := context.WithTimeout(ctx, slotPatience)
+	defer cancel()
+	if finishErr := capture.Finish(finishing); err == nil {
+		err = finishErr
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	seen := o.seen
+	seen.Tally = seen.Tally.Snapshot()
+	return &seen, err
+}
+
+func (o *observer) prepare(ctx context.Context) (err error) {
+	if o.workload, err = o.Plan.Workload(); err != nil {
+		return err
+	}
+	if err := o.workload.Check(ctx, o.Plan.Upstream); err != nil {
+		return err
+	}
+	histories := filepath.Join(o.Dir, historiesDir)
+	err = errors.Join(os.RemoveAll(histories), os.MkdirAll(histories, 0o755),
+		os.WriteFile(filepath.Join(o.Dir, rulesFile), o.workload.RulesJSON(), 0o644))
+	if err != nil {
+		return err
+	}
+	return o.followClock(ctx)
+}
+
+func (o *observer) conduct(ctx context.Context) error {
+	measure.Sleep(ctx, idleTime)
+	if err := o.awaitAll(ctx, func(*member) bool { return true }); err != nil {
+		return err
+	}
+	before := o.statements(ctx)
+	feed := o.assign(ctx)
+	defer feed.stop()
+	if err := o.awaitAll(ctx, func(m *member) bool { return m.loaded }); err != nil {
+		return err
+	}
+	if err := o.measure(ctx, o.schedule()); err != nil {
+		return err
+	}
+	slog.Info("the load has stopped; waiting for every client to converge")
+	ctx, cancel := context.WithTimeoutCause(ctx, partPatience, errors.New("a part of the run never finished"))
+	defer cancel()
+	if err := o.awaitAll(ctx, func(m *member) bool { return m.quiet }); err != nil {
+		return err
+	}
+	if err := o.fence(ctx); err != nil {
+		return err
+	}
+	feed.flush()
+	o.tell(part.Clients, part.Order{Finish: true})
+	if err := o.awaitAll(ctx, func(m *member) bool { return m.done }); err != nil {
+		return err
+	}
+	reads := countReads(before, o.statements(ctx), o.workload.Tables())
+	o.gather(func(seen *Observation) { seen.Reads = reads })
+	return nil
+}
+
+func (o *observer) gather(update func(seen *Observation)) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	update(&o.seen)
+}
+
+func (o *observer) assign(ctx context.Context) *feed {
+	o.gather(func(seen *Observation) { seen.Arrival = o.clock.Now() })
+	for _, kind := range []part.Kind{part.Clients, part.Writers} {
+		members := o.membersOf(kind)
+		for i, m := range members {
+			_ = m.Send(part.Order{Assignment: &part.Assignment{Plan: o.Plan, Index: i, Of: len(members)}}) // see tell
+		}
+	}
+	return o.startFeed(ctx)
+}
+
+func (o *observer) schedule() part.Schedule {
+	start := o.clock.Now().Add(1200 * time.Millisecond).Second()
+	from := start + measure.Second(o.Plan.WarmupSeconds)
+	schedule := part.Schedule{Start: start, From: from, To: from + measure.Second(o.Plan.Seconds)}
+	o.gather(func(seen *Observation) { seen.Schedule = schedule })
+	o.tell(part.Clients, part.Order{Schedule: &schedule})
+	o.tell(part.Writers, part.Order{Schedule: &schedule})
+	slog.Info("all clients are loaded", "warm_up_s", o.Plan.WarmupSeconds, "seconds", o.Plan.Seconds,
+		"measuring_from", time.Unix(int64(from), 0).Format(time.TimeOnly))
+	return schedule
+}
+
+// measure returns when the measured seconds, the profiles and the faults are over.
+func (o *observer) measure(ctx context.Context, schedule part.Schedule) error {
+	measure.Sleep(ctx, o.clock.Until(schedule.From.Start()))
+	var profiles sync.WaitGroup
+	defer profiles.Wait()
+	for i, admin := range o.Admins {
+		if o.ProfileDir != "" {
+			profiles.Go(func() { o.profile(ctx, admin, fmt.Sprint("node", i)) })
+		}
+	}
+	if o.Injure != nil && ctx.Err() == nil {
+		faults, err := o.Injure(ctx, o.clock)
+		if err != nil {
+			o.fail(fmt.Errorf("the fault went wrong: %w", err))
+		}
+		o.gather(func(seen *Observation) { seen.Faults = slices.Concat(seen.Faults, faults) })
+	}
+	measure.Sleep(ctx, o.clock.Until(schedule.To.Start()))
+	return context.Cause(ctx)
+}
+
+// The contents of a run's folder.
+const (
+	captureDir   = "capture"
+	historiesDir = "histories"
+	rulesFile    = "rules.json"
+)
+
+// Check runs the checker on a run's folder. The database at replay must hold the app's rows as they were when the run
+// began, and is left with those of its end.
+func Check(ctx context.Context, dir, replay string, states int, seed uint64) (*check.Result, error) {
+	rules, err := os.ReadFile(filepath.Join(dir, rulesFile))
+	if err != nil {
+		return nil, fmt.Errorf("%s is not the folder of a run: %w", dir, err)
+	}
+	slog.Info("checking the full clients' histories against SQL")
+	return check.Run(ctx, check.Config{
+		Capture: filepath.Join(dir, captureDir), Histories: filepath.Join(dir, historiesDir),
+		Rules: rules, Replay: replay, MaxStates: states, Seed: seed,
+	})
+}

@@ -1,0 +1,161 @@
+package part
+
+import (
+	"bufio"
+	"encoding/gob"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Kind is what a part does.
+type Kind string
+
+// The kinds of part. A run needs its clients and writers to the end; monitors may come and go.
+const (
+	Clients Kind = "clients"
+	Writers Kind = "writers"
+	Monitor Kind = "monitor"
+	Marker  Kind = "marker" // only tells of a fault
+)
+
+// Order is a message from the observer. They come in the order of these fields, with Pong and Commits at any time.
+type Order struct {
+	Pong       *Pong
+	Commits    []Commit
+	Assignment *Assignment
+	Schedule   *Schedule
+	Finish     bool // every commit of the run has been sent
+}
+
+// News is a message to the observer. They come in the order of these fields, with Ping and Status at any time.
+type News struct {
+	Join    Kind
+	Ping    bool
+	Status  *Status
+	Loaded  bool // all the part's clients are there
+	Quiet   bool // it will cause no more commits
+	History *File
+	Tally   *measure.Tally // the last message of a part that has done its work
+	Failure string         // the last message of one that has not
+	Fault   *Fault
+}
+
+// Pong is the observer's clock.
+type Pong struct {
+	Now   measure.Time
+	Doubt time.Duration
+}
+
+// Assignment gives a part its share of the plan.
+type Assignment struct {
+	Plan      *Plan
+	Index, Of int // among the parts of its kind
+}
+
+// Share returns the part's stretch of n things, counted from 0.
+func (a *Assignment) Share(n int) (from, to int) { return n * a.Index / a.Of, n * (a.Index + 1) / a.Of }
+
+// Schedule says when writes begin, and which seconds are measured. The load stops at the start of To.
+type Schedule struct{ Start, From, To measure.Second }
+
+// Status is sent every second.
+type Status struct {
+	Usage      []measure.Usage
+	ClockDoubt time.Duration
+	Live       int // clients that have a socket and its first patch
+	Misses     int64
+	Recent     *measure.Histogram // commit to client
+}
+
+// File is a part of a full client's history.
+type File struct {
+	Name string
+	Data []byte
+}
+
+// Fault is an injury to the cluster, from its start until it was undone.
+type Fault struct {
+	Name     string
+	From, To measure.Time
+}
+
+// Commit is one commit as the lab's slot saw it.
+type Commit struct {
+	Version uint64
+	Time    measure.Time
+	Hot     bool
+	Touches []Touch
+}
+
+// Touch is what a commit did to one row.
+type Touch struct {
+	Row     RowID
+	Content Content
+	Created bool
+}
+
+// RowID stands for a table and a key.
+type RowID uint64
+
+// TableID returns what RowID needs of a table.
+func TableID(name string) uint64 { return xxhash.Sum64String(name) }
+
+// NewRowID takes a key as the protocol encodes it.
+func NewRowID(table uint64, key []byte) RowID { return RowID(table ^ xxhash.Sum64(key)) }
+
+// Content stands for a row's values.
+type Content uint32
+
+// Contents that are not a row's.
+const (
+	Unknown Content = iota // the slot left out a value
+	Deleted
+)
+
+// ContentOf takes a row as the protocol encodes it.
+func ContentOf(row []byte) Content { return max(Deleted+1, Content(protocol.Hash(0, row))) }
+
+const sendPatience = time.Minute
+
+// Conn carries Orders one way and News the other. One goroutine may receive.
+type Conn struct {
+	conn    net.Conn
+	decoder *gob.Decoder
+
+	mu      sync.Mutex
+	buffer  *bufio.Writer
+	encoder *gob.Encoder
+}
+
+// NewConn takes over a connection.
+func NewConn(conn net.Conn) *Conn {
+	buffer := bufio.NewWriter(conn)
+	return &Conn{conn: conn, decoder: gob.NewDecoder(conn), buffer: buffer, encoder: gob.NewEncoder(buffer)}
+}
+
+// Send closes the connection if it fails, so the failure is also seen by whoever receives.
+func (c *Conn) Send(message any) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	err := errors.Join(c.conn.SetWriteDeadline(time.Now().Add(sendPatience)), c.encoder.Encode(message), c.buffer.Flush())
+	if err != nil {
+		c.Close()
+	}
+	return err
+}
+
+// Receive reads the next message into a zero Order or News.
+func (c *Conn) Receive(message any) error { return c.decoder.Decode(message) }
+
+// Close ends the connection.
+func (c *Conn) Close() { _ = c.conn.Close() }
+
+// String returns the other end's address.
+func (c *Conn) String() string { return c.conn.RemoteAddr().String() }

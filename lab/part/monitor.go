@@ -1,0 +1,73 @@
+package part
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/levada-sync/levada/lab/measure"
+)
+
+var roleOfCommand = map[string]measure.Role{"serve": measure.Node, "tailer": measure.Tailer, "log": measure.Log}
+
+// Watch tells each run's observer what Levada's processes on this machine use, until ctx ends. Any Postgres here is
+// counted under the given role.
+func Watch(ctx context.Context, observer, machine string, postgres measure.Role) {
+	for measure.Sleep(ctx, 100*time.Millisecond) {
+		if ctx, link, err := Join(ctx, observer, Monitor); err == nil {
+			link.Report(ctx, func() []measure.Process { return discover(machine, postgres) }, nil)
+		}
+	}
+}
+
+func discover(machine string, postgres measure.Role) (found []measure.Process) {
+	for _, pid := range measure.PIDs() {
+		line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+		args := strings.Split(string(line), "\x00")
+		program := filepath.Base(args[0])
+		p := measure.Process{PID: pid}
+		switch {
+		case len(args) < 2:
+			continue
+		case program == "postgres" && slices.Contains(args, "-D"):
+			p.Role, p.Name = postgres, flagValue(args, "-D", pid)
+		case strings.HasPrefix(program, "levada") && roleOfCommand[args[1]] != "":
+			p.Role, p.Name = roleOfCommand[args[1]], flagValue(args, "--listen", pid)
+		default:
+			continue
+		}
+		p.Name = fmt.Sprintf("%s %s %s", machine, p.Role, p.Name)
+		found = append(found, p)
+	}
+	return found
+}
+
+// flagValue falls back on the process's id, which names it only until it is restarted.
+func flagValue(args []string, flag string, pid int) string {
+	for i, arg := range args[:len(args)-1] {
+		if arg == flag {
+			return args[i+1]
+		} else if value, ok := strings.CutPrefix(arg, flag+"="); ok {
+			return value
+		}
+	}
+	return fmt.Sprint(pid)
+}
+
+// Mark tells the observer that a fault begins now, and is undone after so long.
+func Mark(ctx context.Context, observer, name string, lasts time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	ctx, link, err := Join(ctx, observer, Marker)
+	if err != nil {
+		return err
+	}
+	now := link.Clock.Now()
+	err = link.Send(News{Fault: &Fault{Name: name, From: now, To: now.Add(lasts)}})
+	<-ctx.Done() // the observer hangs up once it has the mark
+	return err
+}

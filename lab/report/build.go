@@ -1,0 +1,216 @@
+package report
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/levada-sync/levada/lab/load"
+	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/lab/observe"
+)
+
+const (
+	// A miss is a sample of this length, so it moves the percentiles as a wait without end would.
+	missMS = 60_000
+	// A generator may fall this far short, beyond four standard deviations of its own random arrivals.
+	shortfall    = 0.02
+	loadLagMS    = 50 // at p99; more is worth a warning, though it only makes the figures worse
+	leastSeconds = 60
+)
+
+// builder is the state of New.
+type builder struct {
+	*observe.Observation
+	report  *Report
+	windows []window
+}
+
+// New works out the figures. The report has not passed until it is Checked.
+func New(workload string, seen *observe.Observation) *Report {
+	plan := seen.Plan
+	r := &Report{
+		Problems: []string{}, Warnings: []string{}, Workload: workload, Scale: plan.Scale, Seed: plan.Seed,
+		Nodes: len(plan.Nodes), Seconds: plan.Seconds, WarmupS: plan.WarmupSeconds, Churn: plan.Churn,
+		Clients: plan.Clients, FullClients: plan.FullClients,
+		Events: seen.Tally.Events, ViolationsInLoad: seen.Tally.Violations,
+		ClockErrorMS: round(seen.ClockDoubt.Seconds() * 1000),
+	}
+	b := &builder{Observation: seen, report: r}
+	b.findWindows()
+	b.traffic()
+	b.waits()
+	b.failure()
+	b.cost()
+	b.counters()
+	b.generators()
+	b.timeline()
+	b.bounds()
+	r.Checked(nil)
+	return r
+}
+
+func (b *builder) measured(s measure.Second) bool { return s >= b.Schedule.From && s < b.Schedule.To }
+
+func (b *builder) calm(s measure.Second) bool { return b.measured(s) && !b.failing(s) }
+
+func always(measure.Second) bool { return true }
+
+func (b *builder) perS(n int64) float64 { return round(float64(n) / float64(b.Plan.Seconds)) }
+
+func (b *builder) problem(format string, args ...any) {
+	b.report.Problems = append(b.report.Problems, fmt.Sprintf(format, args...))
+}
+
+func (b *builder) warn(format string, args ...any) {
+	b.report.Warnings = append(b.report.Warnings, fmt.Sprintf(format, args...))
+}
+
+var deliveries = []measure.Wait{measure.Commit, measure.HotCommit, measure.ResumeCommit}
+
+func (b *builder) traffic() {
+	r, t := b.report, b.Tally
+	r.CommitsPerS = b.perS(t.Total(b.measured, measure.Commits))
+	r.DeliveriesPerS = b.perS(int64(t.Sum(b.measured, deliveries...).Count))
+	r.PatchesPerS = b.perS(t.Total(b.measured, measure.Patches))
+	r.OpensPerS = b.perS(t.Total(b.measured, measure.Opens))
+	r.SentBytesPerS = b.perS(t.Total(b.measured, measure.Bytes))
+	r.MissesByKind = map[measure.Count]int64{}
+	for miss := range measure.Misses {
+		if n := t.Total(always, miss); n > 0 {
+			r.MissesByKind[miss], r.Misses = n, r.Misses+n
+		}
+	}
+	if b.Reads != nil {
+		r.UpstreamReads, r.UpstreamReadsBySQL, r.UpstreamForWrites = new(int64), b.Reads.Others, b.Reads.ForWrites
+		for _, n := range b.Reads.Others {
+			*r.UpstreamReads += n
+		}
+	}
+}
+
+// calmWaits has the waits of the calm seconds, and every miss outside a failure window, from the first client on.
+func (b *builder) calmWaits(waits ...measure.Wait) Waits {
+	h := b.Tally.Sum(b.calm, waits...)
+	for miss, wait := range measure.Misses {
+		if wait == waits[0] {
+			h.Add(missMS, uint64(b.Tally.Total(func(s measure.Second) bool { return !b.failing(s) }, miss)))
+		}
+	}
+	return summarize(h)
+}
+
+func (b *builder) waits() {
+	r := b.report
+	r.CommitMS = b.calmWaits(deliveries...)
+	r.CommitWithoutHotMS = b.calmWaits(measure.Commit, measure.ResumeCommit)
+	r.CommitStrictMS = b.calmWaits(measure.Commit, measure.HotCommit, measure.ResumeCommit, measure.StrictCommit)
+	r.SmallestAudiencesMS, r.UnhealthyCommitMS = b.calmWaits(measure.Smallest), b.calmWaits(measure.OddCommit)
+	r.OpenMS, r.SettleMS = b.calmWaits(measure.Open), b.calmWaits(measure.Settle)
+	r.FirstLoadMS, r.RampLoadMS = b.calmWaits(measure.FirstLoad), summarize(b.Tally.Sum(always, measure.RampLoad))
+	if r.FirstLoadMS.Samples == 0 {
+		r.FirstLoadMS = r.RampLoadMS
+		b.warn("no client was replaced, so first_load_ms is of those that loaded before the writes began")
+	}
+	r.HotRowMS = b.hotRow(b.calm)
+	for _, reach := range b.Tally.Hot {
+		r.HotRowClients = max(r.HotRowClients, reach.Clients)
+	}
+	if r.DeliveriesPerS == 0 {
+		b.warn("no commit reached a client in the measured seconds")
+	}
+	if b.Plan.Seconds < leastSeconds {
+		b.warn("a run of under %d s is a test, and its figures are no measurement", leastSeconds)
+	}
+}
+
+func (b *builder) hotRow(wanted func(measure.Second) bool) Waits {
+	var last measure.Histogram
+	for _, reach := range b.Tally.Hot {
+		if wanted(reach.Time.Second()) {
+			last.Add(reach.LastMS, 1)
+		}
+	}
+	return summarize(&last)
+}
+
+func (b *builder) generators() {
+	g := &b.report.Generators
+	g.DirectWrites = b.rate(measure.DirectWrites, b.Plan.DirectPerS())
+	g.ClientWrites = b.rate(measure.ClientWrites, b.Plan.ClientPerS())
+	g.Arrivals = b.rate(measure.Arrivals, b.Plan.Churn*float64(b.Plan.Clients))
+	g.DirectWriteMS, g.LoadLagMS = b.calmWaits(measure.DirectWrite), summarize(b.Tally.Sum(b.measured, measure.LoadLag))
+	g.DirectWriteMS.Tail, g.LoadLagMS.Tail, g.LoadProcesses = nil, nil, b.Loaders
+	if g.LoadLagMS.P99 > loadLagMS {
+		b.warn("the load processes added %.0f ms to a wait at p99; give them more cores", g.LoadLagMS.P99)
+	}
+	for _, scenario := range b.Plan.Scenarios {
+		if b.Tally.Events[load.Proof(scenario)] == 0 {
+			b.problem("the scenario %s did not take place: there is no event %q", scenario, load.Proof(scenario))
+		}
+	}
+}
+
+// rate leaves out the failure windows, in which Postgres may be down.
+func (b *builder) rate(count measure.Count, wantedPerS float64) Rate {
+	var seconds float64
+	for s := b.Schedule.From; s < b.Schedule.To; s++ {
+		if b.calm(s) {
+			seconds++
+		}
+	}
+	made, wanted := float64(b.Tally.Total(b.calm, count)), wantedPerS*seconds
+	if made < wanted*(1-shortfall)-4*math.Sqrt(wanted) {
+		b.problem("the generator fell short: %.1f %s a second instead of %.1f", made/seconds, count, wantedPerS)
+	}
+	return Rate{WantedPerS: round(wantedPerS), PerS: round(made / max(1, seconds))}
+}
+
+func (b *builder) timeline() {
+	cores := map[measure.Role]map[measure.Second]float64{measure.Node: {}, measure.Clients: {}}
+	for _, usage := range b.Usage {
+		if cores[usage.Role] != nil {
+			cores[usage.Role][usage.Time.Second()] += usage.CPUSeconds
+		}
+	}
+	for s := b.Schedule.Start; s < b.Schedule.To; s++ {
+		now := func(other measure.Second) bool { return other == s }
+		p99 := func(wait measure.Wait) float64 { return round(b.Tally.Sum(now, wait).Quantile(0.99)) }
+		all := b.Tally.Sum(now, deliveries...)
+		m := Moment{
+			Second: int64(s - b.Schedule.From), Commits: b.Tally.Total(now, measure.Commits), Deliveries: all.Count,
+			CommitP50: round(all.Quantile(0.5)), CommitP99: round(all.Quantile(0.99)), CommitMax: round(all.Max),
+			HotMax: b.hotRow(now).Max, OpenP99: p99(measure.Open), SettleP99: p99(measure.Settle),
+			LoadP99: p99(measure.FirstLoad), DirectP99: p99(measure.DirectWrite),
+			BusyCores: round(cores[measure.Node][s]), LoadCores: round(cores[measure.Clients][s]),
+		}
+		for miss := range measure.Misses {
+			m.Misses += b.Tally.Total(now, miss)
+		}
+		b.report.Timeline = append(b.report.Timeline, m)
+	}
+}
+
+func (b *builder) bounds() {
+	r := b.report
+	atMost := func(name string, value, bound, aim float64) {
+		r.Bounds = append(r.Bounds, Bound{name, value, bound, aim, value <= bound})
+	}
+	atMost("commit to client, p99 ms", r.CommitMS.P99, 1000, 250)
+	atMost("query opened to complete, p99 ms", r.OpenMS.P99, 1000, 250)
+	atMost("write sent to settled, p99 ms", r.SettleMS.P99, 1000, 250)
+	atMost("first load, p99 ms", r.FirstLoadMS.P99, 2000, 500)
+	atMost("hot row to its last client, ms", r.HotRowMS.Max, 1000, 500)
+	if r.UpstreamReads != nil {
+		atMost("reads of the app's tables", float64(*r.UpstreamReads), 0, 0)
+	}
+	if r.Recovery != nil {
+		atMost("recovery, s", r.Recovery.Seconds, 30, 5)
+		atMost("bytes to resume, as a share of the first load", r.Recovery.ResentShare, 0.1, 0)
+		atMost("commit to the other clients meanwhile, p99 ms", r.Failure.OthersCommitMS.P99, 1000, 250)
+	}
+	if r.BusyCores > 0 {
+		const least, aim = 7000, 15000
+		atMost("node memory for each client, KB", round(float64(r.BytesPerClient)/1000), 200, 50)
+		r.Bounds = append(r.Bounds, Bound{"clients for each core", r.ClientsPerCore, least, aim, r.ClientsPerCore >= least})
+	}
+}

@@ -1,0 +1,121 @@
+package report
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/lab/part"
+)
+
+const (
+	noticeTime = 10 * time.Second // how long after a fault a client may still be finding out about it
+	lateMS     = 1000
+)
+
+// Recovery is the worst of the run's faults.
+type Recovery struct {
+	Seconds     float64 `json:"seconds"`      // from a fault until its last client was current
+	ResentShare float64 `json:"resent_share"` // bytes to resume, as a share of those clients' first loads
+	Clients     int     `json:"clients"`      // that lost their node
+	ResumeBytes int64   `json:"resume_bytes"`
+}
+
+// Failure has the waits that began in a failure window.
+type Failure struct {
+	Windows        []Window `json:"windows"`
+	CommitMS       Waits    `json:"commit_ms"`
+	OthersCommitMS Waits    `json:"others_commit_ms"` // without what clients got when they resumed
+	OpenMS         Waits    `json:"open_ms"`
+	SettleMS       Waits    `json:"settle_ms"`
+	FirstLoadMS    Waits    `json:"first_load_ms"`
+	HotRowMS       Waits    `json:"hot_row_ms"`
+	Misses         int64    `json:"misses"`
+}
+
+// Window is one fault, in seconds from the first measured one.
+type Window struct {
+	Name       string  `json:"name"`
+	FromS      float64 `json:"from_s"`
+	UndoneS    float64 `json:"undone_s"`
+	RecoveredS float64 `json:"recovered_s"`
+	Clients    int     `json:"clients"`
+}
+
+// window lasts from the second before a fault, whose commits it can catch in flight, to the second after the recovery.
+type window struct {
+	part.Fault
+	recovered measure.Time
+	outages   []measure.Outage
+}
+
+func (b *builder) failing(s measure.Second) bool {
+	return slices.ContainsFunc(b.windows, func(w window) bool {
+		return s >= w.From.Second()-1 && s <= max(w.To, w.recovered).Second()+1
+	})
+}
+
+func (b *builder) findWindows() {
+	for _, fault := range b.Faults {
+		b.windows = append(b.windows, window{Fault: fault, recovered: b.endOfStall(fault)})
+	}
+	slices.SortFunc(b.windows, func(a, b window) int { return cmp.Compare(a.From, b.From) })
+	outages := slices.SortedFunc(slices.Values(b.Tally.Outages), func(a, b measure.Outage) int {
+		return cmp.Compare(a.Lost, b.Lost)
+	})
+	for _, outage := range outages {
+		for i := len(b.windows) - 1; i >= 0; i-- {
+			w := &b.windows[i]
+			if outage.Lost >= w.From.Add(-2*b.ClockDoubt) && outage.Lost <= max(w.To.Add(noticeTime), w.recovered) {
+				w.outages = append(w.outages, outage)
+				w.recovered = max(w.recovered, cmp.Or(outage.Back, outage.Lost.Add(missMS*time.Millisecond)))
+				break
+			}
+		}
+	}
+}
+
+// endOfStall returns when clients that kept their sockets were last served late, in an unbroken run from the fault.
+func (b *builder) endOfStall(fault part.Fault) measure.Time {
+	end := fault.From
+	for s := fault.From.Second() - 1; s <= max(fault.To, end).Second()+1; s++ {
+		h := b.Tally.Sum(func(other measure.Second) bool { return other == s }, measure.Commit, measure.HotCommit)
+		if h.Quantile(0.99) > lateMS {
+			end = max(end, max(s.Start(), fault.From)+measure.Time(h.Max*1000))
+		}
+	}
+	return end
+}
+
+func (b *builder) failure() {
+	if len(b.windows) == 0 {
+		return
+	}
+	waits := func(kinds ...measure.Wait) Waits { return summarize(b.Tally.Sum(b.failing, kinds...)) }
+	failure := &Failure{
+		CommitMS: waits(deliveries...), OthersCommitMS: waits(measure.Commit, measure.HotCommit),
+		OpenMS: waits(measure.Open), SettleMS: waits(measure.Settle), FirstLoadMS: waits(measure.FirstLoad),
+		HotRowMS: b.hotRow(b.failing),
+	}
+	for miss := range measure.Misses {
+		failure.Misses += b.Tally.Total(b.failing, miss)
+	}
+	recovery, firstLoads := new(Recovery), int64(0)
+	seconds := func(t measure.Time) float64 { return round(t.MS(b.Schedule.From.Start()) / 1000) }
+	for _, w := range b.windows {
+		failure.Windows = append(failure.Windows,
+			Window{w.Name, seconds(w.From), seconds(w.To), seconds(w.recovered), len(w.outages)})
+		recovery.Seconds = max(recovery.Seconds, round(w.recovered.MS(w.From)/1000))
+		for _, outage := range w.outages {
+			if recovery.Clients++; outage.Back != 0 {
+				recovery.ResumeBytes, firstLoads = recovery.ResumeBytes+outage.ResumeBytes, firstLoads+outage.FirstLoadBytes
+			}
+		}
+	}
+	recovery.ResentShare = round(float64(recovery.ResumeBytes) / float64(max(1, firstLoads)))
+	b.report.Recovery, b.report.Failure = recovery, failure
+	if b.report.CommitMS.Samples == 0 {
+		b.warn("the failure windows cover all the measured seconds, so only \"failure\" has waits")
+	}
+}

@@ -1,0 +1,110 @@
+package report
+
+import (
+	"fmt"
+	"strings"
+)
+
+// namedWaits is a row of the table of waits.
+type namedWaits struct {
+	Name string
+	Waits
+}
+
+func (r *Report) waitsTable() (rows []namedWaits) {
+	all := []namedWaits{
+		{"commit to client", r.CommitMS}, {"  without the hot row", r.CommitWithoutHotMS},
+		{"  counted strictly", r.CommitStrictMS}, {"  smallest audiences", r.SmallestAudiencesMS},
+		{"  unhealthy clients", r.UnhealthyCommitMS},
+		{fmt.Sprintf("hot row, last of %d", r.HotRowClients), r.HotRowMS},
+		{"open", r.OpenMS}, {"settle", r.SettleMS}, {"first load", r.FirstLoadMS},
+	}
+	if f := r.Failure; f != nil {
+		all = append(all, namedWaits{"in failure: commit", f.CommitMS}, namedWaits{"  to other clients", f.OthersCommitMS},
+			namedWaits{"  open", f.OpenMS}, namedWaits{"  settle", f.SettleMS})
+	}
+	for _, row := range all {
+		if row.Samples > 0 {
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
+func (r *Report) title() string {
+	return fmt.Sprintf("%s: scale %v, clients %d, nodes %d, %d s", r.Workload, r.Scale, r.Clients, r.Nodes, r.Seconds)
+}
+
+// facts are the figures that are not waits, a line for each kind.
+func (r *Report) facts() []string {
+	reads, g := "unknown", r.Generators
+	if r.UpstreamReads != nil {
+		reads = fmt.Sprint(*r.UpstreamReads)
+	}
+	facts := []string{
+		fmt.Sprintf("a second: %.0f commits, %.0f deliveries, %.0f patches, %.0f opens, %.2f MB sent; %d views",
+			r.CommitsPerS, r.DeliveriesPerS, r.PatchesPerS, r.OpensPerS, r.SentBytesPerS/1e6, r.DistinctViews),
+		fmt.Sprintf("cores: nodes %.2f, shared %.2f, Postgres %.2f; %.0f clients for each core",
+			r.BusyCores, r.SharedCores, r.PostgresCores, r.ClientsPerCore),
+		fmt.Sprintf("node memory: %d MB anonymous (%d MB idle), %d MB of files; %d KB for each client",
+			r.AnonBytes/1e6, r.IdleAnonBytes/1e6, r.FileBytes/1e6, r.BytesPerClient/1e3),
+		fmt.Sprintf("generators: %.0f of %.0f direct and %.0f of %.0f client writes a second; %.2f cores; lag p99 %.1f ms",
+			g.DirectWrites.PerS, g.DirectWrites.WantedPerS, g.ClientWrites.PerS, g.ClientWrites.WantedPerS,
+			g.ClientsCores+g.WritersCores+g.ObserverCores, g.LoadLagMS.P99),
+		fmt.Sprintf("misses: %d; upstream reads: %s; clock error: %.2f ms", r.Misses, reads, r.ClockErrorMS),
+	}
+	if r.Recovery != nil {
+		facts = append(facts, fmt.Sprintf("recovery: %d clients, %.2f s, %.1f%% resent",
+			r.Recovery.Clients, r.Recovery.Seconds, 100*r.Recovery.ResentShare))
+	}
+	return facts
+}
+
+func (r *Report) checkLines() []string {
+	lines := counted(r.ViolationsInLoad)
+	if r.Check == nil {
+		return append(lines, "checker: not run")
+	}
+	return append(lines, strings.Split("checker: "+r.Check.String(), "\n")...)
+}
+
+func (r *Report) verdict() string {
+	var missed []string
+	for _, bound := range r.Bounds {
+		if !bound.Holds {
+			missed = append(missed, bound.Name)
+		}
+	}
+	switch {
+	case !r.Passed:
+		return "FAILED: " + r.Err().Error()
+	case len(missed) > 0:
+		return "PASSED, but outside the target's bounds for: " + strings.Join(missed, "; ")
+	}
+	return "PASSED, within the target's bounds"
+}
+
+// Summary returns a screenful, with the verdict last.
+func (r *Report) Summary() string {
+	const mostLines, width = 8, 300
+	var text strings.Builder
+	some := func(lines []string) {
+		for _, line := range lines[:min(len(lines), mostLines)] {
+			fmt.Fprintf(&text, "%.*s\n", width, line)
+		}
+		if len(lines) > mostLines {
+			fmt.Fprintf(&text, "… and %d more in the report\n", len(lines)-mostLines)
+		}
+	}
+	some(counted(r.Events))
+	for _, warning := range r.Warnings {
+		fmt.Fprintln(&text, "warning:", warning)
+	}
+	fmt.Fprintf(&text, "\n%s\n%-26s %9s %9s %9s %10s\n", r.title(), "ms", "p50", "p99", "max", "samples")
+	for _, row := range r.waitsTable() {
+		fmt.Fprintf(&text, "%-26s %9.1f %9.1f %9.1f %10d\n", row.Name, row.P50, row.P99, row.Max, row.Samples)
+	}
+	some(r.facts())
+	some(r.checkLines())
+	return text.String() + r.verdict() + "\n"
+}

@@ -1,0 +1,221 @@
+// Package run is a whole run on one machine: it starts Postgres, a cluster and the parts, has them observed and
+// checked, and cleans up. It does nothing that the lab's other commands cannot do on separate machines, except faults.
+//
+// Run pins the process to CPUs if it is asked to, so only one may be under way at a time.
+package run
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/localpg"
+	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/lab/database"
+	"github.com/levada-sync/levada/lab/fault"
+	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/lab/observe"
+	"github.com/levada-sync/levada/lab/part"
+	"github.com/levada-sync/levada/lab/report"
+)
+
+// Options describe a run.
+type Options struct {
+	Name     string // of the workload, for the report
+	Workload *workload.Workload
+	Shape    part.Shape
+	Fault    string
+
+	Levada, Lab string // the paths of the two programs
+	Nodes       int
+	NodeCores   int
+	LogServers  int
+	Embedded    bool     // the one node holds the log and tails, and records go in the app's database
+	NodeArgs    []string // further flags of each node
+	Env         []string // for every process of Levada
+	Config      []byte   // a JSON object whose fields are added to the configuration
+
+	LoadProcesses int // by default as few as will do
+	CheckedStates int
+	Shelf         string // keeps seeded databases
+	WorkDir       string // where the run's folder is made
+	Keep          bool   // leave all of that folder; otherwise only a failed run's logs and histories stay
+	ProfileDir    string
+}
+
+// runner is the state of one Run.
+type runner struct {
+	Options
+	plan     *part.Plan
+	fault    *fault.Fault
+	dir      string
+	source   database.Source
+	nodeCPUs [][]int
+	warnings []string
+}
+
+// Run returns an error if there is no report to give.
+func Run(ctx context.Context, options Options) (result *report.Report, err error) {
+	r := &runner{Options: options}
+	if err := r.prepare(); err != nil {
+		return nil, err
+	}
+	defer func() { r.cleanUp(ctx.Err() == nil && (err != nil || !result.Passed)) }()
+	if _, err := r.source.Stock(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.pin(); err != nil {
+		return nil, err
+	}
+	if result, err = r.load(ctx); err != nil {
+		return nil, err
+	}
+	replay, err := r.source.Start(ctx, localpg.Options{Dir: filepath.Join(r.dir, "replay"), Settings: database.Disposable})
+	if err != nil {
+		return nil, err
+	}
+	defer replay.Remove()
+	checked, err := observe.Check(ctx, r.observed(), replay.URL(database.Name), r.CheckedStates, uint64(r.plan.Seed))
+	if err != nil {
+		result.Problems = append(result.Problems, "the checker could not finish: "+err.Error())
+	}
+	result.Checked(checked)
+	return result, context.Cause(ctx)
+}
+
+func (r *runner) observed() string { return filepath.Join(r.dir, "observed") }
+
+func (r *runner) prepare() (err error) {
+	if r.Nodes < 1 || r.Embedded && r.Nodes > 1 {
+		return errors.New("--nodes must be at least 1, and just 1 with --embedded")
+	}
+	if _, err := os.Stat(r.Levada); err != nil {
+		return fmt.Errorf("run `make build`, or name the levada binary with --levada: %w", err)
+	}
+	if r.plan, err = part.NewPlan(r.Workload, r.Shape); err != nil {
+		return err
+	}
+	r.plan.Secret = rand.Text() + rand.Text()
+	if r.Fault != "" {
+		if r.fault, err = fault.New(r.Fault); err != nil {
+			return err
+		}
+	}
+	parent, err := filepath.Abs(cmp.Or(r.WorkDir, os.TempDir()))
+	if err := errors.Join(err, os.MkdirAll(parent, 0o755)); err != nil {
+		return err
+	}
+	if r.dir, err = os.MkdirTemp(parent, "levada-lab-"); err != nil {
+		return err
+	}
+	r.source = database.Source{
+		Workload: r.Workload, Data: r.Shape.Data, Shelf: cmp.Or(r.Shelf, filepath.Join(r.dir, "shelf")), Log: slog.Default(),
+	}
+	return os.Chmod(r.dir, 0o755) // for Postgres, which may run as another user
+}
+
+// load is the part of the run that needs the cluster. Its report has not been checked.
+func (r *runner) load(ctx context.Context) (*report.Report, error) {
+	postgres, err := r.source.Start(ctx, localpg.Options{Dir: filepath.Join(r.dir, "postgres")})
+	if err != nil {
+		return nil, err
+	}
+	defer r.stopPostgres(postgres)
+	r.plan.Upstream = postgres.URL(database.Name)
+	cluster, err := r.startCluster(ctx, postgres)
+	if err != nil {
+		return nil, err
+	}
+	defer r.stopCluster(cluster)
+	seen, err := r.observe(ctx, cluster)
+	crashes := crashed(cluster)
+	if err != nil {
+		return nil, errors.Join(err, crashes)
+	}
+	result := report.New(r.Name, seen)
+	result.Warnings = append(result.Warnings, r.warnings...)
+	if crashes != nil {
+		result.Problems = append(result.Problems, crashes.Error())
+	}
+	if r.fault != nil {
+		result.Problems = append(result.Problems, r.fault.Judge(result)...)
+	}
+	return result, nil
+}
+
+func (r *runner) observe(ctx context.Context, cluster *devcluster.Cluster) (*observe.Observation, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	config := observe.Config{
+		Plan: r.plan, Listener: listener, Dir: r.observed(), ProfileDir: r.ProfileDir, EngineRole: database.EngineRole,
+		Loaders: min(r.plan.Clients, cmp.Or(r.LoadProcesses, (r.plan.Clients-1)/clientsForProcess+1)), Writers: 1,
+		Processes: func() []measure.Process { return processes(cluster) },
+	}
+	for _, node := range cluster.Nodes {
+		config.Admins = append(config.Admins, node.Admin)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	if r.fault != nil {
+		config.Injure = func(ctx context.Context, clock *measure.Clock) ([]part.Fault, error) {
+			return r.fault.Play(ctx, cluster, r.plan, clock)
+		}
+	} else {
+		endOnExit(ctx, cluster, cancel)
+	}
+	wait := r.startParts(ctx, config, cancel)
+	defer wait()
+	defer cancel(nil)
+	return observe.Run(ctx, config)
+}
+
+// stopCluster frees the nodes' disk for the checker's database. If anything fails, at worst a folder stays.
+func (r *runner) stopCluster(cluster *devcluster.Cluster) {
+	cluster.Postgres = nil
+	_ = cluster.Stop()
+	for _, p := range cluster.Processes() {
+		if !r.Keep {
+			_ = p.Wipe()
+		}
+	}
+}
+
+func (r *runner) stopPostgres(server *localpg.Server) {
+	if r.Keep {
+		server.Shutdown()
+		return
+	}
+	_ = os.Rename(server.LogFile(), filepath.Join(r.dir, "postgres.log")) // it only helps to explain a failure
+	_ = server.Remove()
+}
+
+// cleanUp leaves the small files that explain a failure.
+func (r *runner) cleanUp(failed bool) {
+	if r.Keep {
+		slog.Info("the run's folder is kept", "dir", r.dir)
+		return
+	}
+	moved, _ := filepath.Glob(filepath.Join(r.dir, "shelf", "*", "moved"))
+	for _, link := range moved {
+		if target, err := filepath.EvalSymlinks(link); err == nil {
+			_ = os.RemoveAll(target)
+		}
+	}
+	entries, _ := os.ReadDir(r.dir)
+	for _, entry := range entries {
+		if path := filepath.Join(r.dir, entry.Name()); !failed || entry.IsDir() && path != r.observed() {
+			_ = os.RemoveAll(path)
+		}
+	}
+	if os.Remove(r.dir) != nil {
+		slog.Info("the logs and histories of the failed run are kept", "dir", r.dir)
+	}
+}
