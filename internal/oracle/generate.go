@@ -31,7 +31,9 @@ func Generate(seed uint64) *Case {
 		g.c.Users = append(g.c.Users, g.claims(cmp.Or(g.existing(g.members)["u"], g.valueOf(integers))))
 	}
 	for range 1 + g.IntN(5) {
-		g.addQuery()
+		if g.addQuery(); g.chance(30) {
+			g.addTwin()
+		}
 	}
 	g.c.Knobs = Knobs{Nodes: g.IntN(2), Lag: g.chance(50), Root: g.IntN(7), GapMS: pick(g, 0, 0, 10, 50)}
 	if g.chance(10) {
@@ -184,7 +186,26 @@ func (g *generator) steps() {
 		if g.chance(noise) {
 			step.Noise = 1 + g.Uint32N(1<<20)
 		}
-		g.add(g.fill(step))
+		if step.Do == doCommit && g.chance(6) {
+			g.changeBack(step.Client)
+		} else {
+			g.add(g.fill(step))
+		}
+	}
+}
+
+// changeBack has a client move while rows change and change back, so that it can hold what its next node never saw.
+func (g *generator) changeBack(client int) {
+	there, back := Step{Do: doCommit}, Step{Do: doCommit}
+	for _, t := range g.c.Tables {
+		for _, r := range some(g, 3, g.db[t.Name]) {
+			there.Ops = append(there.Ops, Op{Table: t.Name, Put: g.edit(t, r.values)})
+			back.Ops = append(back.Ops, Op{Table: t.Name, Put: r.values})
+		}
+	}
+	for _, step := range []Step{there, {Do: doReconnect, Client: client, N: 1}, back} {
+		step.Noise = 1 + g.Uint32N(1<<20)
+		g.add(step)
 	}
 }
 

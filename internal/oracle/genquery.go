@@ -77,6 +77,26 @@ func (g *generator) addQuery() {
 	}
 }
 
+var twins = [][2]string{
+	{`"asc"`, `"desc"`}, {`"desc"`, `"asc"`}, {`"limit":1`, `"limit":2`}, {`"limit":2`, `"limit":3`}, {`"or":`, `"and":`},
+	{`"<"`, `"<="`}, {`"="`, `"!="`}, {`"like"`, `"ilike"`}, {`{"u":"id"}`, `{"id":"u"}`}, {`["u","=",`, `["id","=",`},
+}
+
+// addTwin adds a query that differs from the latest in one word, which sharing must not overlook.
+func (g *generator) addTwin() {
+	last := len(g.c.Queries) - 1
+	text := string(encode(g.c.Queries[last]))
+	for _, words := range some(g, len(twins), twins) {
+		if parts := strings.Split(text, words[0]); len(parts) > 1 {
+			var twin object
+			at := 1 + g.IntN(len(parts)-1)
+			must(decode([]byte(strings.Join(parts[:at], words[0])+words[1]+strings.Join(parts[at:], words[0])), &twin))
+			g.c.Queries, g.params = append(g.c.Queries, twin), append(g.params, g.params[last])
+			return
+		}
+	}
+}
+
 // selective draws a condition that a plan can start from, as in "assigned to me, or watched by me", and its indexes.
 func (a *author) selective(t *Table, depth int) any {
 	switch n := a.IntN(100); {

@@ -80,10 +80,7 @@ func TestRandomCases(t *testing.T) {
 					continue
 				}
 				mu.Lock()
-				total["seeds"]++
-				for name, count := range report.Counts {
-					total[name] += count
-				}
+				total.add(report.Counts)
 				if *dumpFile != "" {
 					dumps.Write(append(report.Dump(), '\n'))
 				}
@@ -92,15 +89,26 @@ func TestRandomCases(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	for _, name := range slices.Sorted(maps.Keys(total)) {
-		t.Logf("%10d %s", total[name], name)
-	}
+	logCounts(t, total)
 	if *dumpFile != "" {
 		if err := os.WriteFile(*dumpFile, dumps.Bytes(), 0o644); err != nil {
 			t.Error(err)
 		}
 	} else if !t.Failed() && *seedCount >= 500 {
 		checkReach(t, total)
+	}
+}
+
+func (total Counts) add(run Counts) {
+	total["seeds"]++
+	for name, count := range run {
+		total[name] += count
+	}
+}
+
+func logCounts(t *testing.T, total Counts) {
+	for _, name := range slices.Sorted(maps.Keys(total)) {
+		t.Logf("%10d %s", total[name], name)
 	}
 }
 
@@ -119,9 +127,13 @@ func checkReach(t *testing.T, total Counts) {
 	}
 }
 
-// TestKeptCases replays every case that once failed. With -v, it tells what happens in each.
+// TestKeptCases replays cases that failed, on a bug or on an engine that was broken on purpose.
+// With -v, it tells what happens in each.
 func TestKeptCases(t *testing.T) {
 	paths, _ := filepath.Glob(filepath.Join(*keepDir, "*.json"))
+	if len(paths) == 0 {
+		t.Fatal("no case is kept")
+	}
 	pg := openPostgres(t, pgtest.Database(t))
 	for _, path := range paths {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".json"), func(t *testing.T) {

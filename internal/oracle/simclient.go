@@ -56,7 +56,7 @@ func (c *simClient) act() {
 	}
 	if e.Hangup != nil {
 		if c.socket.cut = true; !errors.Is(e.Hangup, io.EOF) {
-			fail("hangup", "client %d: %v", c.number, e.Hangup)
+			fail(fmt.Sprintf("hangup: %.24s", e.Hangup), "client %d: %v", c.number, e.Hangup)
 		}
 	}
 	for _, change := range e.Changed {
@@ -111,7 +111,8 @@ func (c *simClient) checkPatch(p *protocol.Patch, outcomes []core.Outcome) {
 		}
 		c.counts["writes"]++
 	}
-	c.applied(p, v)
+	c.applied(p)
+	c.checkPuts(p, v)
 	c.checkVersion(v)
 }
 

@@ -34,7 +34,7 @@ func (w *witness) sent(message protocol.Message) {
 	}
 }
 
-func (w *witness) applied(p *protocol.Patch, v *version) {
+func (w *witness) applied(p *protocol.Patch) {
 	h := w.history
 	if h.counts["patches"]++; p.First {
 		clear(w.synced)
@@ -48,12 +48,16 @@ func (w *witness) applied(p *protocol.Patch, v *version) {
 		}
 		h.counts[[...]string{"", "queries completed", "queries refused", "queries dropped"}[state.State]]++
 	}
+}
+
+// checkPuts fails if a patch has a row that the client had. Only a resume has an excuse: a row that changed back.
+func (w *witness) checkPuts(p *protocol.Patch, v *version) {
 	if p.Reset {
 		return
 	}
+	h := w.history
 	needed := h.needed(v, slices.Collect(maps.Values(w.synced)), w.who)
 	for table, cells := range p.Puts.All() {
-		// A live patch has no such excuse as a resume has, that the row changed and changed back.
 		name := label(h.engine.Tables[table], cells)
 		if now := needed[name]; now != nil && w.held[name] != nil && (!p.First || h.born[now] <= p.FromVersion) {
 			fail("resent", "%s was sent to a client that had it", name)

@@ -1,0 +1,132 @@
+package oracle
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/auth"
+	"github.com/levada-sync/levada/internal/config"
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/node"
+)
+
+var nodeSeeds = flag.Uint64("node-seeds", 24, "how many seeds to run through a whole node")
+
+const casesForEachNode = 24
+
+var testAuth = auth.Config{Secret: "a secret of at least thirty-two bytes"}
+
+// TestWholeNode runs cases with nothing simulated: Postgres, slot, log, copy, engine, records, writes and sockets.
+// The cases of one node run at the same time, each in tables of its own.
+func TestWholeNode(t *testing.T) {
+	total := Counts{}
+	for first := uint64(0); first < *nodeSeeds; first += casesForEachNode {
+		t.Run(fmt.Sprint(*firstSeed+first), func(t *testing.T) {
+			var cases []*Case
+			for seed := first; seed < min(first+casesForEachNode, *nodeSeeds); seed++ {
+				cases = append(cases, withClock(Generate(*firstSeed+seed)))
+			}
+			runOnNode(t, cases, total)
+		})
+	}
+	logCounts(t, total)
+}
+
+// withClock adds a table whose one row counts the case's commits. Each client syncs it, which tells the test how many
+// commits a patch has: Postgres does not tell a transaction its own version.
+func withClock(c *Case) *Case {
+	clock := &Table{Name: fmt.Sprint("clock", c.Seed), Key: []string{"id"},
+		Columns: []Column{{Name: "id", Type: "int4"}, {Name: "commits", Type: "int4"}}}
+	c.Tables, c.Rules[clock.Name] = append(c.Tables, clock), true
+	return c
+}
+
+func runOnNode(t *testing.T, cases []*Case, total Counts) {
+	all := &Case{Rules: object{}}
+	for _, c := range cases {
+		all.Tables = append(all.Tables, c.Tables...)
+		for name, rule := range c.Rules {
+			all.Rules[name] = rule
+		}
+	}
+	url := pgtest.Database(t, strings.Join(slices.Concat(createSQL(all.Tables, ""), indexSQL(all.Tables)), ";"))
+	runs := make([]*liveRun, len(cases))
+	for i, c := range cases {
+		runs[i] = &liveRun{t: t, history: newHistory(c), conn: pgtest.Connect(t, url)}
+		if i%2 == 0 { // these rows come by the first copy, and the others through the log
+			runs[i].commit(c.Steps[0].Ops, nil)
+			c.Steps = c.Steps[1:]
+		}
+	}
+	addr := startNode(t, url, all)
+	var running sync.WaitGroup
+	for _, r := range runs {
+		running.Go(func() { r.run(addr) })
+	}
+	running.Wait()
+	pg := openPostgres(t, pgtest.Database(t))
+	for _, r := range runs {
+		if failure := (&Report{Counts: r.counts, history: r.history}).Verify(t.Context(), pg); failure != nil {
+			t.Errorf("seed %d: %v", r.Seed, failure)
+		}
+		total.add(r.counts)
+	}
+}
+
+func indexSQL(tables []*Table) (statements []string) {
+	for _, t := range tables {
+		for _, index := range t.Indexes {
+			text := fmt.Sprintf("CREATE INDEX ON %s (%s)", t.Name, joinMapped(index.Order, func(pair [2]string) string {
+				return pair[0] + " " + pair[1]
+			}))
+			for i, test := range index.Only {
+				term := new(translator).test(test[0].(string), t.column(test[0]), test[1].(string), test[2])
+				text += []string{" WHERE ", " AND "}[min(i, 1)] + term
+			}
+			statements = append(statements, text)
+		}
+	}
+	return statements
+}
+
+func startNode(t *testing.T, url string, c *Case) (addr string) {
+	tables := object{}
+	for _, table := range c.Tables {
+		var columns []string
+		for _, column := range table.Columns {
+			columns = append(columns, column.Name)
+		}
+		tables[table.Name] = object{"columns": columns}
+	}
+	settings, err := config.Parse("test", encode(object{
+		"auth": object{"secret": testAuth.Secret}, "tables": tables, "rules": c.rulesJSON(), "grace_s": 0.2,
+		"budget": object{"user_rows": 1 << 30},
+	}), os.LookupEnv)
+	if err != nil {
+		t.Fatal(err)
+	}
+	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	n, err := node.Open(node.Options{
+		Shared: node.Shared{Upstream: url, Config: settings, Logger: logger}, Data: t.TempDir(), Listen: "127.0.0.1:0",
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithTimeout(context.Background(), 10*time.Minute)
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := n.Run(ctx); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(func() { stop(); running.Wait() })
+	return n.Addr()
+}
