@@ -137,7 +137,10 @@ func (n *node) state() seen {
 
 // awaitCount waits until the node shows at least so many rows.
 func (n *node) awaitCount(count int64) seen {
-	n.t.Helper()
+	await(n.t, "a node to be current", func() bool {
+		s := n.state()
+		return s.running && !s.inside && s.count >= count
+	})
 	await(n.t, "a node to be current", func() bool { s := n.state(); return s.running && !s.inside && s.count >= count })
 	return n.state()
 }
