@@ -41,13 +41,13 @@ func (p *packer) add(t *row.Transaction) {
 	p.body = append(p.body[:0], rest...)
 }
 
-// waiting reports whether flush has anything to emit.
-func (p *packer) waiting() bool { return !p.large && len(p.body) > 0 }
-
-func (p *packer) flush() {
-	if p.waiting() {
-		p.emitWhole(len(p.body))
+// flush emits the whole commits that wait, and reports whether there were any.
+func (p *packer) flush() bool {
+	if p.large || len(p.body) == 0 {
+		return false
 	}
+	p.emitWhole(len(p.body))
+	return true
 }
 
 func (p *packer) emitWhole(size int) {

@@ -3,7 +3,6 @@ package changelog
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -12,43 +11,48 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
+// After a batch of this many commits the publisher does not pause: the slot's queue might fill meanwhile.
+const backlog = 128
+
 // run is one hold on the slot.
 type run struct {
 	database, epoch string
 	start           uint64 // the slot's confirmed version
 	next            func(context.Context) (row.Transaction, error)
+	buffered        func() bool // next would not wait
 	confirm         func(version uint64)
 }
 
-// publisher sends a commit at once if it has sent nothing for gap, and otherwise with all others when gap is over.
 type publisher struct {
 	log    *Log
 	window *window
-	gap    time.Duration
-
-	mu      sync.Mutex
-	packer  packer
-	flushed time.Time
-	timer   *time.Timer // not nil while it is set
+	packer packer
 }
 
 // publish carries a run's commits to the log until either fails.
 func (l *Log) publish(ctx context.Context, r run, gap time.Duration) error {
-	p := &publisher{log: l, window: newWindow(), gap: gap}
+	p := &publisher{log: l, window: newWindow()}
 	p.packer = packer{epoch: r.epoch, run: rand.Uint64(), emit: p.emit, after: r.start, last: r.start}
 	recent, err := l.bulk.Subscribe(recentSubject+r.epoch, p.serveRecent)
 	if err != nil {
 		return err
 	}
 	defer recent.Unsubscribe()
-	defer p.flush()
 
 	s := &storer{log: l, database: r.database, epoch: r.epoch, window: p.window, confirm: r.confirm, confirmed: r.start}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.run(ctx) })
 	group.Go(func() error { return l.awaitCutOff(ctx) })
-	group.Go(func() error {
-		for {
+	group.Go(func() error { return p.pump(ctx, r, gap) })
+	return group.Wait()
+}
+
+// pump sends what has come, and then sleeps for the gap. So a commit in a quiet time goes at once, and in a busy one
+// the commits gather without waking anybody.
+func (p *publisher) pump(ctx context.Context, r run, gap time.Duration) error {
+	for {
+		taken := 0
+		for ; taken == 0 || r.buffered(); taken++ {
 			if err := p.window.waitForRoom(ctx); err != nil {
 				return err
 			}
@@ -56,31 +60,12 @@ func (l *Log) publish(ctx context.Context, r run, gap time.Duration) error {
 			if err != nil {
 				return err
 			}
-			p.add(&t)
+			p.packer.add(&t)
 		}
-	})
-	return group.Wait()
-}
-
-func (p *publisher) add(t *row.Transaction) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.packer.add(t); p.timer != nil || !p.packer.waiting() {
-		return
+		if p.packer.flush() && taken < backlog && !sleep(ctx, gap) {
+			return ctx.Err()
+		}
 	}
-	if wait := p.gap - time.Since(p.flushed); wait > 0 {
-		p.timer = time.AfterFunc(wait, p.flush)
-		return
-	}
-	p.flushed = time.Now()
-	p.packer.flush()
-}
-
-func (p *publisher) flush() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.flushed, p.timer = time.Now(), nil
-	p.packer.flush()
 }
 
 // emit sends a batch beside the stream, not through it: its commits are already safe in Postgres.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -51,7 +52,7 @@ type script struct {
 }
 
 func startScript(t *testing.T, l *Log, epoch string, start uint64, gap time.Duration) *script {
-	s := &script{commits: make(chan row.Transaction)}
+	s := &script{commits: make(chan row.Transaction, 16)}
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	next := func(ctx context.Context) (row.Transaction, error) {
@@ -64,6 +65,7 @@ func startScript(t *testing.T, l *Log, epoch string, start uint64, gap time.Dura
 	}
 	running.Go(func() {
 		r := run{database: "db", epoch: epoch, start: start, next: next, confirm: s.confirmed.Store}
+		r.buffered = func() bool { return len(s.commits) > 0 }
 		if err := l.publish(ctx, r, gap); ctx.Err() == nil {
 			t.Errorf("the run ended: %v", err)
 		}
@@ -151,8 +153,9 @@ func TestReadingFromAnyVersionLiveFromMemoryAndFromTheStream(t *testing.T) {
 func TestQuietCommitGoesAtOnceAndThoseBehindItWait(t *testing.T) {
 	l := embedded(t)
 	r, s := newReader(t, l, 1), startScript(t, l, "e", 1, time.Hour)
-	s.send(commit(10, 1), commit(20, 1), commit(30, 1))
+	s.send(commit(10, 1))
 	wantRead(t, r, commit(10, 1))
+	s.send(commit(20, 1), commit(30, 1))
 	awaitStored(t, l, 10)
 	if head, _ := l.head(t.Context(), "e"); head.last != 10 {
 		t.Fatalf("published through %d within the gap", head.last)
@@ -165,8 +168,11 @@ func TestReaderThatOverflowsFetchesWhatItDropped(t *testing.T) {
 	var history []row.Transaction
 	for i := range uint64(3 * maxLive) {
 		history = append(history, commit(10+i, 10))
+		s.send(history[i])
+		for len(s.commits) > 0 { // so that each has a batch to itself
+			runtime.Gosched()
+		}
 	}
-	s.send(history...)
 	await(t, "dropped batches", func() bool { n, _ := r.subscription.Dropped(); return n > 0 })
 	wantRead(t, r, history...)
 }

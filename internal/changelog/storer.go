@@ -91,7 +91,7 @@ func (s *storer) storeNext(ctx context.Context) error {
 	if s.sequence, err = s.log.store(ctx, s.epoch, s.sequence, end.version, message); err != nil {
 		return err
 	}
-	backlog := len(message) > maxBundle-maxBody || end.parts > 0
+	hurry := len(message) > maxBundle-maxBody || end.parts > 0
 	s.place = end
 	if now := time.Now(); now.Sub(s.ripeningAt) >= confirmDelay {
 		if s.ripening > s.confirmed {
@@ -100,7 +100,7 @@ func (s *storer) storeNext(ctx context.Context) error {
 		}
 		s.ripening, s.ripeningAt = end.version, now
 	}
-	if !backlog && !sleep(ctx, storeGap) {
+	if !hurry && !sleep(ctx, storeGap) {
 		return ctx.Err()
 	}
 	return nil

@@ -155,7 +155,8 @@ func (t *tailer) hold(ctx context.Context) error {
 		return err
 	}
 	t.worked, t.held = true, true
-	r := run{database: identity.Database, epoch: tail.Epoch().ID, start: tail.Start(), confirm: tail.Confirm}
+	r := run{database: identity.Database, epoch: tail.Epoch().ID, start: tail.Start()}
+	r.buffered, r.confirm = tail.Buffered, tail.Confirm
 	r.next = func(ctx context.Context) (row.Transaction, error) {
 		next, err := tail.Next(ctx)
 		if err == nil && !next.More {
