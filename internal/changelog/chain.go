@@ -1,6 +1,10 @@
 package changelog
 
-import "github.com/levada-sync/levada/internal/row"
+import (
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+)
 
 // maxTake bounds the bytes of transactions that are handed on at once, give or take one batch or piece.
 const maxTake = 512 << 10
@@ -9,6 +13,7 @@ const maxTake = 512 << 10
 type chain struct {
 	dir     string // for the spool
 	version uint64 // every commit up to here is ready, or has been taken
+	commit  bool   // version is known to be a commit's, not a snapshot's
 
 	ready     []row.Transaction
 	sizes     []int // of each in ready
@@ -32,6 +37,11 @@ func (c *chain) offer(b *batch) (fit, error) {
 		return beyond, nil
 	case !b.more && b.last <= c.version:
 		return spare, nil
+	case !b.whole() && c.commit && b.after < c.version:
+		if b.more {
+			return spare, nil
+		}
+		return beyond, nil
 	case !b.whole():
 		return c.offerPart(b)
 	}
@@ -43,13 +53,18 @@ func (c *chain) offer(b *batch) (fit, error) {
 	if err != nil {
 		return beyond, err
 	}
+	// A batch that spans our version without having that commit is of a history that has forked from ours.
+	ours := func(t row.Transaction) bool { return t.Version == c.version }
+	if c.commit && b.after < c.version && !slices.ContainsFunc(all, ours) {
+		return beyond, nil
+	}
 	for _, t := range all {
 		if t.Version > c.version {
 			size := len(body) / len(all)
 			c.ready, c.sizes, c.readySize = append(c.ready, t), append(c.sizes, size), c.readySize+size
 		}
 	}
-	c.version = b.last
+	c.version, c.commit = b.last, true
 	c.dropSpool()
 	return joined, nil
 }
@@ -72,7 +87,7 @@ func (c *chain) offerPart(b *batch) (_ fit, err error) {
 		return beyond, err
 	}
 	if !b.more {
-		c.version = b.last
+		c.version, c.commit = b.last, true
 	}
 	return joined, nil
 }

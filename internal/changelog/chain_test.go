@@ -137,6 +137,20 @@ func TestPartsOfTwoTailersAreNeverJoined(t *testing.T) {
 	}
 }
 
+// Postgres was put back to before version 20, and has used the same positions for other commits.
+func TestForkedHistoryIsAGap(t *testing.T) {
+	for _, fork := range [][]row.Transaction{{commit(15, 1), commit(25, 1)}, pieces(25, 3, maxBody)} {
+		c := &chain{dir: t.TempDir(), version: 1}
+		last := joined
+		for _, b := range append(pack(1, 1, []row.Transaction{commit(20, 1)}, never), pack(2, 1, fork, never)...) {
+			last, _ = c.offer(&b)
+		}
+		if wantSame(t, drain(t, c), []row.Transaction{commit(20, 1)}); last != beyond {
+			t.Error("the fork did not show as a gap")
+		}
+	}
+}
+
 func TestEveryFlippedBitIsNoticed(t *testing.T) {
 	encoded := pack(1, 1, []row.Transaction{commit(10, 20)}, never)[0].encoded
 	for bit := range 8 * len(encoded) {

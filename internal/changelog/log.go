@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -117,11 +118,10 @@ func (l *Log) dial(name string) (*nats.Conn, error) {
 	}
 	// The first attempt is made without retries, to tell a refusal from an absence.
 	conn, err := nats.Connect(l.config.URLs, options...)
-	var untrusted *tls.CertificateVerificationError
 	switch {
 	case errors.Is(err, nats.ErrAuthorization):
 		return nil, errors.New("the log refused our credentials: give every process the same --cluster-secret")
-	case errors.As(err, &untrusted), errors.Is(err, nats.ErrSecureConnWanted):
+	case mismatchedTLS(err):
 		return nil, fmt.Errorf("log: %w: give every process the same TLS settings", err)
 	case err != nil:
 		l.logger.Warn("the log is out of reach; waiting for it", "error", err)
@@ -133,6 +133,13 @@ func (l *Log) dial(name string) (*nats.Conn, error) {
 		return nil, fmt.Errorf("the log's max_payload is %d bytes: raise it to 1 MiB or more", conn.MaxPayload())
 	}
 	return conn, nil
+}
+
+// mismatchedTLS tells a refusal by either end from a handshake that was merely cut short.
+func mismatchedTLS(err error) bool {
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	alert, _ := errors.AsType[*net.OpError](err)
+	return untrusted || alert != nil && alert.Op == "remote error" || errors.Is(err, nats.ErrSecureConnWanted)
 }
 
 // Bus returns a connection on which nodes may find each other, under subjects that begin "levada.peer.".

@@ -1,11 +1,14 @@
 package changelog
 
 import (
+	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"net/http/httptest"
+	"net"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestServerWantsItsSecret(t *testing.T) {
@@ -47,19 +50,48 @@ func TestServerLocksItsFolder(t *testing.T) {
 	}
 }
 
-func TestTLS(t *testing.T) {
-	issuer := httptest.NewTLSServer(nil) // for its certificate
-	defer issuer.Close()
-	config := &tls.Config{Certificates: issuer.TLS.Certificates, RootCAs: x509.NewCertPool()}
-	server := startServer(t, ServerConfig{Listen: "127.0.0.1:0", TLS: config})
-	if _, err := Connect(Config{URLs: server.URL(), TLS: config, Logger: quiet}); err == nil {
-		t.Error("trusted an unknown certificate")
-	}
-	config.RootCAs.AddCert(issuer.Certificate())
-	l := connect(t, Config{URLs: server.URL(), TLS: config})
-	if _, err := l.Bus().TLSConnectionState(); err != nil {
+// selfSigned returns settings under which both ends show, and trust, one new certificate.
+func selfSigned(t *testing.T) *tls.Config {
+	public, private, _ := ed25519.GenerateKey(nil)
+	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+	if err != nil {
 		t.Fatal(err)
 	}
-	startScript(t, l, "e", 1, 0).send(commit(10, 1))
-	wantRead(t, newReader(t, l, 1), commit(10, 1))
+	leaf, _ := x509.ParseCertificate(der)
+	pool := x509.NewCertPool()
+	pool.AddCert(leaf)
+	certificates := []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}}
+	return &tls.Config{Certificates: certificates, RootCAs: pool, ClientCAs: pool}
+}
+
+func TestClusterOverMutualTLS(t *testing.T) {
+	t.Parallel()
+	config := selfSigned(t)
+	var routes, urls []string
+	for range 3 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		routes = append(routes, listener.Addr().String())
+		listener.Close()
+	}
+	for _, route := range routes {
+		urls = append(urls, startServer(t, ServerConfig{
+			Name: route[len("127.0.0.1:"):], Listen: "127.0.0.1:0", RouteListen: route, Routes: routes, TLS: config,
+		}).URL())
+	}
+	if _, err := Connect(Config{URLs: urls[0], TLS: selfSigned(t), Logger: quiet}); err == nil {
+		t.Error("trusted an unknown certificate")
+	}
+	if _, err := Connect(Config{URLs: urls[0], TLS: &tls.Config{RootCAs: config.RootCAs}, Logger: quiet}); err == nil {
+		t.Error("connected without a certificate")
+	}
+	one, other := connect(t, Config{URLs: urls[0], TLS: config}), connect(t, Config{URLs: urls[1], TLS: config})
+	s := startScript(t, one, "e", 1, 0)
+	s.send(commit(10, 1))
+	awaitStored(t, other, 10)
+	s.stop()
+	wantRead(t, newReader(t, other, 1), commit(10, 1))
 }

@@ -1,8 +1,11 @@
 package follow
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"slices"
 	"strconv"
@@ -252,6 +255,24 @@ func TestHundredNodesStartAtOnceWithOneCopyFromPostgres(t *testing.T) {
 			t.Errorf("a node ended for %v", s.ends)
 		}
 	}
+}
+
+func TestCheckpointOverTLS(t *testing.T) {
+	w := newWorld(t, 1)
+	issuer := httptest.NewTLSServer(nil) // for its certificate
+	defer issuer.Close()
+	trusted := x509.NewCertPool()
+	trusted.AddCert(issuer.Certificate())
+	start := func(roots *x509.CertPool) *node {
+		n := startNode(t, w.url, t.TempDir(), w.connect(), func(c *Config) {
+			c.TLS = &tls.Config{Certificates: issuer.TLS.Certificates, RootCAs: roots}
+		})
+		n.awaitCount(1)
+		return n
+	}
+	start(trusted).want(0, 1, 0)
+	start(trusted).want(0, 0, 1)
+	start(x509.NewCertPool()).want(0, 1, 0)
 }
 
 func TestCheckpointNeedsBothSecrets(t *testing.T) {

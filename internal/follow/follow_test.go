@@ -2,6 +2,7 @@ package follow
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -47,6 +48,31 @@ func TestPostgresRestartOnlyDelaysTicks(t *testing.T) {
 		await(t, "the node to know that it is current", func() bool { return n.Behind() < time.Second })
 	}
 	n.want(0, 1, 0)
+}
+
+func TestFailoverToASynchronousStandbyTakesNothingBack(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Server(t, localpg.Options{})
+	standby := pgtest.Standby(t, primary, "spare", localpg.Options{})
+	url := fmt.Sprintf("postgres://postgres@127.0.0.1:%d,127.0.0.1:%d/postgres", primary.Port(), standby.Port())
+	pgtest.Exec(t, url, "alter system set synchronous_standby_names = 'spare'", "select pg_reload_conf()")
+	w := install(t, url)
+	n, _ := w.alone(t.TempDir())
+	n.awaitCount(1)
+	safe := n.awaitCount(w.grow(1))
+
+	standby.Shutdown()
+	pgtest.Exec(t, url, "set synchronous_commit = local; select grow(1000)")
+	await(t, "the node to fall behind", func() bool { return n.Behind() > 2*time.Second })
+	primary.Kill()
+	if shown := n.state().count; shown != safe.count {
+		t.Fatalf("showed %d rows, of which the standby has %d", shown, safe.count)
+	}
+	must(t, standby.Restart(t.Context()))
+	must(t, standby.Promote(t.Context()))
+	if s := n.awaitCount(w.grow(1)); s.count != safe.count+1 || s.epoch == safe.epoch {
+		t.Errorf("%d rows in epoch %s, after %d in %s", s.count, s.epoch, safe.count, safe.epoch)
+	}
 }
 
 func TestLostSlotStartsANewEpoch(t *testing.T) {

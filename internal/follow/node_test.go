@@ -40,13 +40,16 @@ type seen struct {
 	waits        []time.Duration // from each commit that ended a tick to that tick
 }
 
-func startNode(t testing.TB, url, dir string, log *changelog.Log) *node {
+func startNode(t testing.TB, url, dir string, log *changelog.Log, tune ...func(*Config)) *node {
 	t.Helper()
 	config := Config{
 		Dir: dir, Upstream: database(url), Log: log, Secret: clusterSecret, Logger: testLogger(t),
 	}
 	if log.Shared() {
 		config.PeerListen = "127.0.0.1:0"
+	}
+	for _, change := range tune {
+		change(&config)
 	}
 	f, err := Open(config)
 	must(t, err)

@@ -18,7 +18,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -48,7 +47,6 @@ type offer struct {
 type source struct {
 	copy     *store.Store
 	damaged  func(error)
-	inside   atomic.Bool // the copy is in the middle of a transaction
 	logger   *slog.Logger
 	url      string
 	nonce    string
@@ -140,8 +138,7 @@ func (s *source) answer(question *nats.Msg) {
 	have := s.offering != nil && s.offering.epoch == string(question.Data)
 	s.mu.Unlock()
 	if have {
-		busy := s.inside.Load() || len(s.slots) == cap(s.slots)
-		text, _ := json.Marshal(offer{s.url, s.nonce, s.copy.Version(), busy})
+		text, _ := json.Marshal(offer{s.url, s.nonce, s.copy.Version(), len(s.slots) == cap(s.slots)})
 		_ = question.Respond(text) // it will be asked again
 	}
 }
@@ -173,7 +170,7 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (s *source) admit(r *http.Request) (*offering, int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.offering == nil || s.inside.Load() {
+	if s.offering == nil {
 		return nil, http.StatusServiceUnavailable
 	}
 	if !hmac.Equal([]byte(r.Header.Get("Authorization")), []byte(s.offering.credential)) {

@@ -59,9 +59,7 @@ func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
 	}
 	tick, err := t.copy.Apply(transactions)
 	t.applied.Add(1)
-	if t.unsound = err != nil || tick.More; t.source != nil {
-		t.source.inside.Store(t.unsound)
-	}
+	t.unsound = err != nil || tick.More
 	return tick, began, err
 }
 
