@@ -34,6 +34,8 @@ var defaultTuning = tuning{
 	mergeRatio: 4, smallRun: 256 << 10, smallMerge: 64 << 20,
 }
 
+const adaptEvery = time.Second
+
 var errClosed = errors.New("the copy was closed")
 
 // engine is an open copy. Ticks add recent rows and mark old ones dead; goroutines of its own turn recent rows into
@@ -85,10 +87,36 @@ func (e *engine) start(version uint64, runs []*runFile) error {
 	var ctx context.Context
 	ctx, e.stop = context.WithCancel(context.Background())
 	e.workers.Go(func() { e.flushLoop(ctx) })
-	e.workers.Go(func() { e.flushRegularly(ctx) })
+	e.workers.Go(func() { every(ctx, e.flushEvery, e.flushIfUnsaved) })
+	e.workers.Go(func() { every(ctx, adaptEvery, e.adapt) })
 	e.workers.Go(func() { e.mergeLoop(ctx, false) })
 	e.workers.Go(func() { e.mergeLoop(ctx, true) })
 	return nil
+}
+
+func every(ctx context.Context, gap time.Duration, do func()) {
+	ticker := time.NewTicker(gap)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			do()
+		}
+	}
+}
+
+func (e *engine) adapt() {
+	s := e.snapshot()
+	defer s.Release()
+	for _, t := range s.layout.tables {
+		for _, r := range t.runs {
+			if r.Seal.Size > e.smallRun {
+				r.Adapt()
+			}
+		}
+	}
 }
 
 // renewArena gives a layout empty recent tables, with room for a tick of some size.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"time"
 
 	"github.com/levada-sync/levada/internal/store/run"
 )
@@ -75,22 +74,13 @@ func (e *engine) awaitFlush() {
 	}
 }
 
-func (e *engine) flushRegularly(ctx context.Context) {
-	ticker := time.NewTicker(e.flushEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
+func (e *engine) flushIfUnsaved() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.flush == nil && e.failed() == nil && !e.inside && e.unsaved() {
+		if err := e.startFlush(0); err != nil {
+			e.fail(err)
 		}
-		e.mu.Lock()
-		if e.flush == nil && e.failed() == nil && !e.inside && e.unsaved() {
-			if err := e.startFlush(0); err != nil {
-				e.fail(err)
-			}
-		}
-		e.mu.Unlock()
 	}
 }
 

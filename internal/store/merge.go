@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -106,10 +107,11 @@ func (e *engine) merge(ctx context.Context, inputs []*runFile, tick uint64) erro
 		rows = 0
 	}
 	e.mu.Unlock()
-	if err := e.checkRoom(size); err != nil {
+	reserve := min(size, 2*int64(e.recentLimit))
+	if err := e.checkRoom(size + reserve); err != nil {
 		return err
 	}
-	spec, id := e.newRun(t, e.pacer(ctx, t.ID))
+	spec, id := e.newRun(t, e.pacer(ctx, t.ID, reserve))
 	spec.FilterFor = rows
 	made, err := run.Merge(spec, runs, tick)
 	if err != nil {
@@ -122,19 +124,20 @@ func (e *engine) merge(ctx context.Context, inputs []*runFile, tick uint64) erro
 }
 
 // checkRoom keeps a merge, which can wait, from filling the disk under a flush, which cannot.
-func (e *engine) checkRoom(size int64) error {
+func (e *engine) checkRoom(need int64) error {
 	var disk unix.Statfs_t
 	if err := unix.Statfs(e.dir, &disk); err != nil {
 		return err
 	}
-	if free, need := int64(disk.Bavail)*int64(disk.Bsize), size+min(size, int64(e.recentLimit)); free < need {
+	if free := int64(disk.Bavail) * int64(disk.Bsize); free < need {
 		return fmt.Errorf("merging needs %d bytes, and %d are free", need, free)
 	}
 	return nil
 }
 
 // pacer keeps a long merge to about a third of a core, in slices too short for a tick to notice, unless runs pile up.
-func (e *engine) pacer(ctx context.Context, table uint32) func() error {
+// It gives up before the disk is full, as other nodes may be merging on it too.
+func (e *engine) pacer(ctx context.Context, table uint32, reserve int64) func() error {
 	const slice = 2 * time.Millisecond
 	rested := time.Now()
 	return func() error {
@@ -147,6 +150,6 @@ func (e *engine) pacer(ctx context.Context, table uint32) func() error {
 			time.Sleep(2 * slice)
 		}
 		rested = time.Now()
-		return ctx.Err()
+		return cmp.Or(ctx.Err(), e.checkRoom(reserve))
 	}
 }

@@ -103,6 +103,8 @@ func timeReads(s *store.Store, one func(*prober)) string {
 func uncached(s *store.Store) string {
 	snapshot := s.Snapshot()
 	defer snapshot.Release()
+	evict()
+	time.Sleep(2 * time.Second) // for the copy to notice
 	var times []time.Duration
 	var before, after unix.Rusage
 	check(unix.Getrusage(unix.RUSAGE_SELF, &before))

@@ -41,6 +41,18 @@ func Free(b []byte) {
 	}
 }
 
+// AdviseRandom says whether a fault in a mapped file should read one page only, or those around it too.
+func AdviseRandom(b []byte, random bool) {
+	advice := unix.MADV_NORMAL
+	if random {
+		advice = unix.MADV_RANDOM
+	}
+	_ = unix.Madvise(b, advice) // ignoring it is only slower
+}
+
+// ReadAhead starts to read part of a mapped file from the disk. The part must start at a page.
+func ReadAhead(b []byte) { _ = unix.Madvise(b, unix.MADV_WILLNEED) } // ignoring it is only slower
+
 // As views aligned bytes as values, which must hold no pointers.
 func As[T any](b []byte) []T {
 	var one T

@@ -20,6 +20,7 @@ import (
 	"hash/crc32"
 	"os"
 	"runtime/debug"
+	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
@@ -60,6 +61,7 @@ type Run struct {
 	deaths    []byte
 	rowLines  int // cache lines that a typical row touches
 	dead      int
+	scarce    atomic.Bool // it does not fit in memory
 }
 
 // Guard runs f, and returns as an error any damage that it meets, a fault in a mapped file included.
@@ -123,6 +125,16 @@ func (r *Run) Close() {
 	mapped.Free(r.data)
 	mapped.Free(r.directory)
 	mapped.Free(r.deaths)
+}
+
+// Adapt suits the run to how much of it the kernel keeps in memory. One goroutine should call it now and then.
+//
+// While it fits, the kernel is left to its usual ways, which keep pages that are in use. Once it does not, a fault must
+// read one page only: reading megabytes around each would evict all the rest.
+func (r *Run) Adapt() {
+	if scarce := !mapped.MostlyCached(r.data); r.scarce.Swap(scarce) != scarce {
+		mapped.AdviseRandom(r.data, scarce)
+	}
 }
 
 // Rows returns how many rows the file has, dead or not.

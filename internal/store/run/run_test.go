@@ -125,3 +125,19 @@ func use(r *Run, spec Spec) error {
 	}
 	return err
 }
+
+func TestARunThatIsOutOfMemoryStillMerges(t *testing.T) {
+	const rows = 300_000 // larger than the distance that a merge reads ahead
+	r := write(t, specIn(t.TempDir()), rows)
+	if r.Adapt(); r.scarce.Load() {
+		t.Fatal("a run that was just written is said not to be in memory")
+	}
+	r.scarce.Store(true)
+	r.Kill(keyOf(0, 0), filter.Any, 1)
+	merged, err := Merge(specIn(t.TempDir()), []*Run{r}, 1)
+	must(t, err)
+	defer merged.Close()
+	if _, ok := merged.Kill(keyOf(0, rows-1), filter.Any, 2); !ok || merged.Rows() != rows-1 {
+		t.Fatalf("%d rows, the last found: %v", merged.Rows(), ok)
+	}
+}

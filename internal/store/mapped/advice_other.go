@@ -4,3 +4,6 @@ package mapped
 
 // AdviseHuge does nothing: only Linux takes this advice.
 func AdviseHuge([]byte, bool) {}
+
+// MostlyCached assumes so: only Linux is asked.
+func MostlyCached([]byte) bool { return true }
