@@ -119,3 +119,46 @@ func uncached(s *store.Store) string {
 	fromDisk := float64(after.Inblock-before.Inblock) * 512 / 1e6 / float64(len(times))
 	return fmt.Sprintf("%d reads, %s, %.1f MB from the disk for each", len(times), tail(times), fromDisk)
 }
+
+var hintKeys, hintIDs = make([][]byte, 50), [3][]int64{}
+
+func (p *prober) hint(t *row.Table, ids []int64) {
+	for i, id := range ids {
+		hintKeys[i] = intKey(hintKeys[i][:0], id)
+	}
+	p.Reader.(interface{ Expect(*row.Index, [][]byte) }).Expect(t.Indexes[0], hintKeys[:len(ids)])
+}
+
+func (p *prober) hinted(a, b *row.Table) {
+	for i, t := range []*row.Table{a, b, issueLabel} {
+		p.hint(t, hintIDs[i])
+		for _, id := range hintIDs[i] {
+			if t == issueLabel {
+				p.scan(t.Indexes[0], 50, ignore, id)
+			} else {
+				p.get(t, id)
+			}
+		}
+		hintIDs[i] = hintIDs[i][:0]
+	}
+}
+
+func note(ids ...int64) {
+	for i, id := range ids {
+		hintIDs[i] = append(hintIDs[i], id)
+	}
+}
+
+func hintedRead(s *store.Store) string {
+	return "cold " + timeReads(s, func(p *prober) {
+		p.scan(recent, 50, ignore, 2+rand.Int64N(projects()-1))
+		for range 50 {
+			note(1+rand.Int64N(issues()), 1+rand.Int64N(comments()), 1+rand.Int64N(issues()))
+		}
+		p.hinted(issue, comment)
+	}) + "; busy board " + timeReads(s, func(p *prober) {
+		p.scan(board, 50, func(r row.Row) { note(r.Cell(2).Int(), r.Cell(3).Int(), r.Cell(0).Int()) },
+			projectAt(rand.Float64()), rand.Int64N(3))
+		p.hinted(person, person)
+	})
+}
