@@ -150,9 +150,3 @@ func (c *cursor) Close() {
 		c.spare, c.reader.spare = c.reader.spare, c
 	}
 }
-
-func (r *reader) Expect(x *row.Index, keys [][]byte) {
-	if runs := r.snapshot.layout.tables[x.Table.ID].runs; len(runs) > 0 {
-		runs[len(runs)-1].Approach(x.Number, keys)
-	}
-}

@@ -53,7 +53,7 @@ func main() {
 		defer pprof.StopCPUProfile()
 	}
 	steps := map[string]func(*store.Store) string{
-		"load": load, "read": read, "hinted": hintedRead, "uncached": uncached, "checkpoint": checkpoint,
+		"load": load, "read": read, "uncached": uncached, "checkpoint": checkpoint,
 		"write": func(s *store.Store) string { return write(s, int(*rate**seconds), *rate) },
 		"age":   func(s *store.Store) string { return write(s, *changes, 0) },
 	}
