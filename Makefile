@@ -8,8 +8,10 @@ build:
 dev: build postgres
 	bin/levada dev
 
+# The end-to-end tests assert some times, so they run alone. They build the binary themselves, which Go's cache cannot see.
 test: postgres
-	go test -timeout 9m ./...
+	go test -timeout 9m $$(go list ./... | grep -v /e2e)
+	go test -timeout 9m -count 1 -parallel 6 ./e2e
 
 lint:
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)); \

@@ -152,6 +152,7 @@ func logCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&server.Dir, "data", "", "the server's own `folder`")
 	flags.StringVar(&server.Listen, "listen", "127.0.0.1:4222", "the `address` for tailers and nodes")
+	flags.StringVar(&server.Admin, "admin", "", "the `address` of NATS's monitoring pages, such as /healthz")
 	flags.StringVar(&server.Name, "name", "", "unique among the log's servers, and the same after a restart")
 	flags.StringVar(&server.RouteListen, "route-listen", "", "the `address` for the log's other servers")
 	flags.StringSliceVar(&server.Routes, "routes", nil, "the route `addresses` of all the log's servers")

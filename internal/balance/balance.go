@@ -15,6 +15,8 @@ const (
 	gapPerPeer   = 50 * time.Millisecond // so that a node hears at most twenty reports a second
 	forgetAfter  = 3                     // gaps
 	longestPause = 10 * time.Minute
+	// An imbalance must last this long. One that a restart or a wave of arrivals makes is gone by then.
+	lasting = 20 * time.Second
 
 	leastStep  = 10 // clients in a round, if so many should go
 	stepsToAll = 50 // otherwise a round moves at most one client in so many
@@ -29,9 +31,11 @@ type Load struct {
 
 // Peers is one node's knowledge of the others.
 type Peers struct {
-	heard map[string]report
+	heard  map[string]report
+	before int // this node's clients in the last round
 
-	target Load // the emptiest node, as it stood when clients were last shed for it
+	uneven time.Time // since when this node has had too many; zero if it has not
+	target Load      // the emptiest node, as it stood when clients were last shed for it
 	pause  time.Duration
 	resume time.Time
 }
@@ -65,8 +69,18 @@ func (p *Peers) ToShed(mine Load, now time.Time) int {
 			emptiest = r.Load
 		}
 	}
-	excess := mine.Clients - total/nodes
-	if !mine.Open || excess <= 0 || mine.Clients-emptiest.Clients <= tolerance(mine.Clients) {
+	// The others' numbers are up to a round old. While all are filling, ours must be as old to be comparable.
+	clients := min(mine.Clients, p.before)
+	p.before = mine.Clients
+	if !mine.Open || clients-emptiest.Clients <= tolerance(clients) {
+		p.uneven = time.Time{}
+		return 0
+	}
+	if p.uneven.IsZero() {
+		p.uneven = now
+	}
+	excess := clients - total/nodes
+	if excess <= 0 || now.Sub(p.uneven) < lasting {
 		return 0
 	}
 

@@ -8,6 +8,8 @@ import (
 	"time"
 )
 
+var start = time.Unix(1e9, 0)
+
 // play runs nodes with these numbers of clients for a time. A client that is shed goes to another of the first
 // reachable nodes, at random. It returns how many moved.
 func play(clients []int, reachable int, open bool, span time.Duration) (moved int) {
@@ -16,7 +18,7 @@ func play(clients []int, reachable int, open bool, span time.Duration) (moved in
 	for i := range peers {
 		peers[i] = New()
 	}
-	for now := (time.Time{}); now.Sub(time.Time{}) < span; now = now.Add(peers[0].Gap()) {
+	for now := start; now.Sub(start) < span; now = now.Add(peers[0].Gap()) {
 		for i := range clients {
 			mine := Load{Node: strconv.Itoa(i), Clients: clients[i], Open: open || i < len(clients)-1}
 			for j := range peers {
@@ -37,7 +39,7 @@ func play(clients []int, reachable int, open bool, span time.Duration) (moved in
 func TestNewNodeGraduallyGetsItsShare(t *testing.T) {
 	for _, nodes := range []int{2, 3, 15} {
 		clients := append(slices.Repeat([]int{13_000}, nodes-1), 0)
-		if moved := play(clients, nodes, true, 10*time.Second); moved == 0 || moved > 1300*(nodes-1) {
+		if moved := play(clients, nodes, true, lasting+10*time.Second); moved == 0 || moved > 1300*(nodes-1) {
 			t.Errorf("%d nodes: %d moved in the first ten seconds", nodes, moved)
 		}
 		moved := play(clients, nodes, true, time.Hour)
@@ -77,9 +79,21 @@ func TestSheddingThatDoesNotHelpDiesDown(t *testing.T) {
 }
 
 func TestSilentNodeIsForgotten(t *testing.T) {
-	peers, mine, now := New(), Load{Node: "a", Clients: 1000, Open: true}, time.Time{}
-	peers.Hear(Load{Node: "b", Open: true}, now)
-	if n := peers.ToShed(mine, now.Add(time.Minute)); n > 0 {
-		t.Errorf("%d clients were shed", n)
+	peers := New()
+	peers.Hear(Load{Node: "b", Open: true}, start)
+	for now := start; now.Sub(start) < time.Minute; now = now.Add(peers.Gap()) {
+		if n := peers.ToShed(Load{Node: "a", Clients: 1000, Open: true}, now); n > 0 {
+			t.Fatalf("%d clients were shed", n)
+		}
+	}
+}
+
+func TestNodesThatFillAlikeMoveNobody(t *testing.T) {
+	peers := New()
+	for now, clients := start, 100; clients < 20_000; now, clients = now.Add(peers.Gap()), clients*13/10 {
+		if n := peers.ToShed(Load{Node: "a", Clients: clients, Open: true}, now); n > 0 {
+			t.Fatalf("%d of %d clients were shed", n, clients)
+		}
+		peers.Hear(Load{Node: "b", Clients: clients, Open: true}, now)
 	}
 }

@@ -27,6 +27,7 @@ const syncInterval = time.Second
 type ServerConfig struct {
 	Dir    string
 	Listen string // for tailers and nodes
+	Admin  string // for NATS's own monitoring, such as /healthz; none if empty
 
 	Name        string   // unique in a cluster, and the same after a restart
 	RouteListen string   // for the other servers of a cluster
@@ -132,6 +133,11 @@ func (c ServerConfig) options() (*server.Options, error) {
 		}
 		o.PingInterval, o.MaxPingsOut = 2*pingInterval, missedPings
 		o.TLSConfig = c.serverTLS()
+	}
+	if c.Admin != "" {
+		if o.HTTPHost, o.HTTPPort, err = c.address(c.Admin); err != nil {
+			return nil, err
+		}
 	}
 	if c.RouteListen == "" && len(c.Routes) == 0 {
 		return o, nil

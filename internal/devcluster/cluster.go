@@ -137,15 +137,16 @@ func startPostgres(ctx context.Context, options localpg.Options, database string
 }
 
 func (c *Cluster) startLog(ctx context.Context) error {
-	addrs, err := c.ports.take(2 * c.options.LogServers)
+	n := c.options.LogServers
+	addrs, err := c.ports.take(3 * n)
 	if err != nil {
 		return err
 	}
-	listens, routes := addrs[:c.options.LogServers], addrs[c.options.LogServers:]
+	listens, admins, routes := addrs[:n], addrs[n:2*n], addrs[2*n:]
 	for i, addr := range listens {
 		p := c.newProcess(Log, i)
-		p.Addr = addr
-		p.Args = []string{"--name", p.Name, "--data", p.Data}
+		p.Addr, p.Admin = addr, admins[i]
+		p.Args = []string{"--name", p.Name, "--data", p.Data, "--admin", p.Admin}
 		if len(routes) > 1 {
 			p.Args = append(p.Args, "--route-listen", routes[i], "--routes", strings.Join(routes, ","))
 		}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -103,5 +104,15 @@ func copyFile(from, to string) error {
 
 // Promote turns a standby into a primary on a new timeline, and returns once it takes writes.
 func (s *Server) Promote(ctx context.Context) error {
-	return s.Exec(ctx, "postgres", `do $$ begin assert pg_promote(true, 120), 'the promotion timed out'; end $$`)
+	// Waiting inside pg_promote holds a snapshot, which the replay that comes before the promotion may have to cancel.
+	if err := s.Exec(ctx, "postgres", "select pg_promote(false)"); err != nil {
+		return err
+	}
+	for {
+		err := s.Exec(ctx, "postgres", "do $$ begin assert not pg_is_in_recovery(), 'still a standby'; end $$")
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
 }

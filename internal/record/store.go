@@ -57,7 +57,7 @@ func Open(cfg Config) (*Store, error) {
 	}
 	settings.ConnConfig.RuntimeParams["application_name"] = "levada-record"
 	settings.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary // of several hosts
-	settings.MaxConns = 3 // to write, to read and to collect
+	settings.MaxConns = 3                                                                 // to write, to read and to collect
 	ctx, stop := context.WithCancel(context.Background())
 	pool, err := pgxpool.NewWithConfig(ctx, settings)
 	if err != nil {

@@ -1,11 +1,14 @@
 package write
 
 import (
+	"cmp"
 	"encoding/json"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -172,4 +175,26 @@ func BenchmarkCompile(b *testing.B) {
 	for b.Loop() {
 		p.compile(ticket{client: "c", id: 1}, write.Ops, personOne)
 	}
+}
+
+// BenchmarkWrite reports this process's CPU for a write, which is what a node pays.
+func BenchmarkWrite(b *testing.B) {
+	url := pgtest.Database(b, testDDL)
+	w, err := New(Config{URL: url, Rules: json.RawMessage(testRules)})
+	if err = cmp.Or(err, Install(b.Context(), url)); err != nil {
+		b.Fatal(err)
+	}
+	defer w.Close()
+	cpu := func() int64 {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+		return usage.Utime.Nano() + usage.Stime.Nano()
+	}
+	p := pending{write: ops(1, retitle), claims: personOne, schema: testSchema}
+	t, before := ticket{client: "c", issued: time.Now()}, cpu()
+	for b.Loop() {
+		t.id++
+		w.settle(b.Context(), t, p)
+	}
+	b.ReportMetric(float64(cpu()-before)/float64(b.N), "cpu-ns/op")
 }

@@ -1,0 +1,173 @@
+package e2e
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/devcluster"
+)
+
+func TestRollingRestartOfEveryProcessNeedsNoResync(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{LogServers: 3, Tailers: 2, Nodes: 3, SeparateRecords: true})
+	c := w.gather(24, nil)
+	for _, p := range w.Processes() {
+		w.restart(p)
+		t.Logf("%s was restarted, and %v later all were current", p.Name, c.current().Round(time.Millisecond))
+	}
+	w.must(w.RecordPostgres.Restart(w.ctx()))
+	w.must(w.Postgres.Restart(w.ctx()))
+	c.finish(0)
+	for _, p := range w.Logs {
+		w.until(p.Name+" is healthy", func() bool { return status(p.Admin, "/healthz") == 200 })
+	}
+	if copies := w.stat("postgres_copies") + w.stat("checkpoints_taken"); copies > 0 {
+		t.Errorf("%d nodes did not continue from their disks", copies)
+	}
+}
+
+// holder returns the process that took the slot last.
+func (w *world) holder(among []*devcluster.Process) (holder *devcluster.Process) {
+	took, latest := regexp.MustCompile(`time=(\S+) .*now holds the slot`), ""
+	for _, p := range among {
+		for _, match := range took.FindAllStringSubmatch(p.Output(), -1) {
+			if match[1] > latest {
+				holder, latest = p, match[1]
+			}
+		}
+	}
+	return holder
+}
+
+func TestTailerFailsOverWithinFiveSeconds(t *testing.T) {
+	w := start(t, bank, devcluster.Options{LogServers: 1, Tailers: 2, Nodes: 3})
+	c := w.gather(12, nil)
+	sockets := c.sockets()
+	check := func(after string) {
+		took := c.current()
+		t.Logf("after a %s, all were current in %v", after, took.Round(time.Millisecond))
+		if took > 5*time.Second {
+			t.Error("that is too long")
+		}
+	}
+
+	killed := w.holder(w.Tailers)
+	killed.Kill()
+	check("kill")
+	w.restart(killed)
+	frozen := w.holder(w.Tailers)
+	frozen.Pause()
+	check("freeze")
+	frozen.Resume()
+	check("former tailer woke")
+	c.finish(0)
+
+	if c.sockets() != sockets {
+		t.Errorf("%d clients reconnected", c.sockets()-sockets)
+	}
+	if slots := w.value("SELECT count(*) FROM pg_replication_slots"); slots != "1" {
+		t.Errorf("Postgres has %s slots", slots)
+	}
+	w.exec("CREATE TABLE unsynced AS SELECT generate_series(1, 100000)")
+	now := w.value("SELECT pg_current_wal_lsn()")
+	w.until("the slot lets go of the WAL", func() bool {
+		return w.value("SELECT confirmed_flush_lsn >= $1::text::pg_lsn FROM pg_replication_slots", now) == "true"
+	})
+}
+
+func TestLogThatLosesServersOrDisksCostsOnlyTime(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{LogServers: 3, Nodes: 2})
+	c := w.gather(12, nil)
+	for _, p := range w.Logs { // one of them is the leader when it dies
+		p.Kill()
+		c.current()
+		w.restart(p)
+	}
+
+	// This node can no longer get from the log what it misses.
+	behind := w.Nodes[0]
+	if w.holder(w.Nodes) == behind {
+		behind = w.Nodes[1]
+	}
+	behind.Kill()
+	c.current()
+	for _, p := range w.Logs {
+		w.must(p.Wipe())
+	}
+	for _, p := range w.Logs {
+		w.restart(p)
+	}
+	c.current()
+	other := w.Nodes[1-behind.Index]
+	w.restart(other) // and its tailer forgets what it had in memory
+	w.restart(behind)
+	c.current()
+	other.Kill()
+	c.finish(0)
+}
+
+func TestNodeWithABadDiskTakesACheckpoint(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 4})
+	if copies := w.stat("postgres_copies"); copies != 1 {
+		t.Errorf("four nodes starting at once made %d copies from Postgres", copies)
+	}
+	c := w.gather(12, nil)
+	empty, damaged := w.Nodes[0], w.Nodes[1]
+	w.must(empty.Wipe())
+	damaged.Interrupt()
+	w.must(filepath.WalkDir(damaged.Data, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		for i := 0; i < len(data); i += 64 {
+			data[i] ^= 0x10
+		}
+		return os.WriteFile(path, data, 0o600)
+	}))
+	for _, node := range []*devcluster.Process{empty, damaged} {
+		w.restart(node)
+		if w.stat("checkpoints_taken", node) != 1 || w.stat("postgres_copies", node) != 0 {
+			t.Errorf("%s is ready without a checkpoint", node.Name)
+		}
+	}
+	w.Nodes[2].Kill()
+	w.Nodes[3].Kill()
+	c.finish(0)
+}
+
+// LEVADA_E2E_NODES=100 is the full size, which needs more than two cores.
+func TestManyNodesFollowOneLog(t *testing.T) {
+	nodes := 20
+	if text := os.Getenv("LEVADA_E2E_NODES"); text != "" {
+		nodes, _ = strconv.Atoi(text)
+	}
+	began := time.Now()
+	options := devcluster.Options{LogServers: 3, Tailers: 2, Nodes: nodes, SeparateRecords: true}
+	options.Postgres.Settings = map[string]string{"max_connections": strconv.Itoa(100 + 5*nodes)}
+	options.Tune = func(p *devcluster.Process) { p.Env = append(p.Env, "GOMAXPROCS=2") }
+	w := start(t, bank, options)
+	t.Logf("%d nodes were ready in %v", nodes, time.Since(began).Round(time.Millisecond))
+	c := w.gather(2*nodes, func(i int) []string { return w.Addrs()[i%nodes:][:1] })
+	var times []string
+	for range 10 {
+		times = append(times, c.current().Round(time.Millisecond).String())
+	}
+	t.Logf("a commit reached the last client in %s", strings.Join(times, ", "))
+	c.finish(0)
+	slots, copies := w.value("SELECT count(*) FROM pg_replication_slots"), w.stat("postgres_copies")
+	if slots != "1" || copies != 1 {
+		t.Errorf("Postgres has %s slots, and gave %d copies", slots, copies)
+	}
+}

@@ -1,0 +1,121 @@
+package e2e
+
+import (
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/localpg"
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+)
+
+func TestPostgresRestartsAndCrashesAreSurvived(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{})
+	c := w.gather(8, nil)
+	sockets := c.sockets()
+	for _, stop := range []func(){w.Postgres.Shutdown, w.Postgres.Kill} {
+		stop()
+		w.must(w.Postgres.Restart(w.ctx()))
+		c.current()
+	}
+	c.finish(0)
+	if c.sockets() != sockets {
+		t.Errorf("%d clients reconnected", c.sockets()-sockets)
+	}
+}
+
+func TestLostSlotStartsANewEpochAndKeepsPendingWrites(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 2})
+	c := w.gather(8, nil)
+	w.Tailers[0].Kill()
+	w.until("the slot is dropped", func() bool {
+		_, err := w.db.Exec(w.ctx(), "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+		return err == nil
+	})
+	w.until("writes are pending", func() bool { return c.people[0].Snapshot().Pending > 2 })
+	w.restart(w.Tailers[0])
+	c.finish(1)
+}
+
+func TestFailoverToASynchronousStandbyTakesNothingBack(t *testing.T) {
+	t.Parallel()
+	failOver(t, "", false)
+}
+
+func TestFailoverWithAFailoverSlotKeepsTheEpoch(t *testing.T) {
+	t.Parallel()
+	script := exec.Command("../scripts/postgres.sh", "17")
+	script.Stderr = t.Output()
+	bin, err := script.Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	failOver(t, strings.TrimSpace(string(bin)), true)
+}
+
+// startWithStandby names the standby first in the nodes' URL, so that they have to look for the primary.
+func startWithStandby(t *testing.T, bin string, syncSlots bool) (w *world, primary, standby *localpg.Server) {
+	primary = pgtest.Server(t, localpg.Options{Bin: bin, Settings: map[string]string{"fsync": "off"}})
+	pgtest.Exec(t, primary.URL("postgres"), bank.ddl)
+	var options localpg.Options
+	if syncSlots {
+		options.Settings = map[string]string{"sync_replication_slots": "on"}
+	}
+	standby = pgtest.Standby(t, primary, "standby", options)
+	pgtest.Exec(t, primary.URL("postgres"),
+		"ALTER SYSTEM SET synchronous_standby_names = 'standby'", "SELECT pg_reload_conf()")
+	both := fmt.Sprintf("postgres://postgres@127.0.0.1:%d,127.0.0.1:%d/postgres?sslmode=disable",
+		standby.Port(), primary.Port())
+	w = start(t, app{config: bank.config}, devcluster.Options{Upstream: both, LogServers: 1, Nodes: 2})
+	if syncSlots {
+		conn := pgtest.Connect(t, standby.URL("postgres"))
+		w.until("the standby has the slot", func() (has bool) {
+			w.exec("SELECT pg_log_standby_snapshot()")
+			const sql = "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE synced AND NOT temporary)"
+			w.must(conn.QueryRow(w.ctx(), sql).Scan(&has))
+			return has
+		})
+	}
+	return w, primary, standby
+}
+
+// failOver kills a primary that has a commit which its standby never got.
+func failOver(t *testing.T, bin string, syncSlots bool) {
+	w, primary, standby := startWithStandby(t, bin, syncSlots)
+	c := w.gather(8, nil)
+	w.until("records are stored", func() bool { return w.stat("records_written") > 0 && w.stat("writes_saved") > 0 })
+	witness := w.connect(9, client.Options{Observer: client.Observer{Shown: func(s *client.Snapshot, _ []uint32) {
+		if rows := s.Results[1].Rows; len(rows) > 0 {
+			t.Errorf("a commit was shown that the standby does not have: %s", show(s.Results[1]))
+		}
+	}}})
+	doomed := witness.complete(`{"from": "note", "where": ["id", "=", 9999]}`, nil)
+
+	standby.Kill()
+	watcher, err := pgxpool.New(w.ctx(), primary.URL("postgres"))
+	w.must(err)
+	defer watcher.Close()
+	go func() { _, _ = watcher.Exec(w.Context(), "INSERT INTO note VALUES (9999, 1, 'doomed')") }()
+	w.until("the commit has waited for the standby", func() (waited bool) {
+		w.must(watcher.QueryRow(w.ctx(), `SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'
+			AND query LIKE 'INSERT INTO note%' AND query_start < now() - interval '2 s')`).Scan(&waited))
+		return waited
+	})
+	primary.Kill()
+	w.must(standby.Restart(w.ctx()))
+	w.must(standby.Promote(w.ctx()))
+	w.db.Reset()
+	if syncSlots {
+		c.finish(0)
+	} else {
+		c.finish(1)
+	}
+	witness.agree(doomed, "SELECT * FROM note WHERE id = 9999")
+}
