@@ -124,7 +124,8 @@ func New(options Options) (*Client, error) {
 
 func load(options Options) (*core.Core, error) {
 	config := core.Config{
-		Addrs: options.Addrs, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Mutators: guesses(options.Mutators),
+		Addrs: options.Addrs, Mutators: guesses(options.Mutators),
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	if options.Storage != nil {
 		state, err := options.Storage.Load()

@@ -17,7 +17,7 @@ const (
 // freshness looks for a fresher node while the client's own is behind.
 //
 // Two nodes are compared by when each last had news, not by how far behind they were at different moments, and only
-// by a beat that comes well after the rival's answer. So a stall that all share moves nobody, however it begins or ends.
+// by a beat that comes well after the rival's answer. So a stall that all share moves nobody, however it ends.
 type freshness struct {
 	behindMS int64 // of the last beat
 	beatAt   time.Time

@@ -59,7 +59,7 @@ func TestSlowFrameIsNotSilence(t *testing.T) {
 
 func TestEachErrorGetsItsAction(t *testing.T) {
 	for want, codes := range map[string][]protocol.Code{
-		"moved, group, held":   {protocol.Unavailable, protocol.Overloaded, protocol.Draining, protocol.Behind, "internal"},
+		"moved, group, held":   {"unavailable", "overloaded", "draining", "behind", "new_epoch", "internal"},
 		"group, held":          {protocol.Slow, protocol.WriteGap},
 		"group":                {protocol.BadResume},
 		"held":                 {protocol.LedgerBehind, protocol.ClientExpired},

@@ -74,7 +74,7 @@ func (c *Core) Open(text json.RawMessage, params replica.Values) (id uint32, err
 func measure(body any) (int, error) {
 	text, err := json.Marshal(body)
 	if len(text) > maxBodyBytes {
-		return 0, protocol.Errorf(protocol.TooLarge, "it has %d bytes, and at most %d fit a message", len(text), maxBodyBytes)
+		return 0, protocol.Errorf(protocol.TooLarge, "%d bytes is over the limit of %d", len(text), maxBodyBytes)
 	}
 	return len(text), err
 }

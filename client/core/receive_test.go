@@ -38,7 +38,8 @@ func TestRefusedAndClosedQueriesAreNotAskedAgain(t *testing.T) {
 	h.Close(brief)
 	h.take()
 	h.Close(closed)
-	h.patch(protocol.Patch{Queries: []protocol.QueryState{{ID: refused, State: protocol.Refused, Code: "over_budget"}}}, nil)
+	refusal := protocol.QueryState{ID: refused, State: protocol.Refused, Code: protocol.OverBudget}
+	h.patch(protocol.Patch{Queries: []protocol.QueryState{refusal}}, nil)
 	h.sent(`{"type":"close","ids":[3]}`)
 	h.shows(refused, "refused")
 	if reason := h.results[refused].Reason; reason.Code != protocol.OverBudget {
@@ -58,7 +59,7 @@ func TestBadPatchChangesNothingAndResyncs(t *testing.T) {
 		"second first":  func(p *protocol.Patch) { p.First = true },
 		"reset digest":  func(p *protocol.Patch) { p.Reset = true },
 		"short row":     func(p *protocol.Patch) { p.Puts, p.PutCount = p.Puts.Append(1, key(9)), p.PutCount+1 },
-		"table":         func(p *protocol.Patch) { p.Deletes, p.DeleteCount = p.Deletes.Append(7, key(9)), p.DeleteCount+1 },
+		"table":         func(p *protocol.Patch) { p.Deletes = protocol.Items{}.Append(7, key(1)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := liveHarness(t)
@@ -151,7 +152,8 @@ func TestResumeSendsTheKeysMovedSinceStored(t *testing.T) {
 func FuzzReceive(f *testing.F) {
 	f.Add([]byte(`{"type":"error","code":"slow","retry_ms":-5}`), false)
 	f.Add([]byte(`{"type":"beat","behind_ms":9000}`), false)
-	f.Add((&protocol.Patch{FromVersion: 10, FromStep: 1, Version: 11, Ledger: &protocol.Ledger{Last: 9}}).Append(nil), true)
+	h := liveHarness(f)
+	f.Add(h.frame(ledger(1, 1), map[int64]string{1: "", 3: "c"}).Append(nil), true)
 	f.Fuzz(func(t *testing.T, frame []byte, binary bool) {
 		h := liveHarness(t)
 		h.write(`{"update": "note", "row": {"id": 1, "text": "x"}}`)

@@ -34,7 +34,8 @@ func (h *harness) settled(want string) {
 
 func TestWritesAreRebasedAndSettled(t *testing.T) {
 	h := liveHarness(t)
-	h.write(`{"update": "note", "row": {"id": 1, "text": "mine"}}, {"update": "note", "row": {"id": 3, "text": "late"}}`)
+	h.write(`{"update": "note", "row": {"id": 1, "text": "mine"}},
+		{"update": "note", "row": {"id": 3, "text": "late"}}`)
 	h.sent("write 1 settled 0")
 	h.write(`{"delete": "note", "row": {"id": 2}}, {"upsert": "note", "row": {"id": 4}}`)
 	h.shows(1, "complete 1:mine 4:<nil>")

@@ -30,7 +30,7 @@ var samples = []struct {
 	{`"kind": "timestamp"`, `"1999-12-31T23:59:59.999999Z"`, time.Date(1999, 12, 31, 23, 59, 59, 999999000, time.UTC)},
 	{`"kind": "json"`, `{"n":1.000}`, json.RawMessage(`{"n":1.000}`)},
 	{`"kind": "bytes"`, `"\\x00ff"`, []byte{0, 0xff}},
-	{`"kind": "array", "elem": {"kind": "int"}`, `[[1,null],[3,4]]`, []any{[]any{int64(1), nil}, []any{int64(3), int64(4)}}},
+	{`"kind": "array", "elem": {"kind": "int"}`, `[[1],[null]]`, []any{[]any{int64(1)}, []any{nil}}},
 	{`"kind": "array", "elem": {"kind": "text"}`, `[]`, []any{}},
 }
 
@@ -80,7 +80,8 @@ func FuzzRow(f *testing.F) {
 	f.Add(sample)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := sampleReplica(t)
-		if _, err := r.Apply(&protocol.Patch{Puts: protocol.Items{}.Append(1, data), Digest: protocol.Hash(1, data)}); err != nil {
+		patch := protocol.Patch{Puts: protocol.Items{}.Append(1, data), Digest: protocol.Hash(1, data)}
+		if _, err := r.Apply(&patch); err != nil {
 			return
 		}
 		got := allRows(t, r)[0]

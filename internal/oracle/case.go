@@ -69,6 +69,7 @@ type Step struct {
 	Do     string `json:"do"`
 	Client int    `json:"client,omitempty"`
 	N      int    `json:"n,omitempty"` // which query, which opening, which node, or how many milliseconds
+	Back   int    `json:"back,omitempty"`
 	Values object `json:"values,omitempty"`
 	Ops    []Op   `json:"ops,omitempty"`
 	// Noise seeds the delays, reorderings and losses that follow the step. Without it, all work is then finished.
@@ -84,6 +85,7 @@ const (
 	doWait      = "wait"      // N milliseconds
 	doReconnect = "reconnect" // to node N
 	doReload    = "reload"    // the client starts again from its saved state, on node N
+	doCrash     = "crash"     // node N loses everything, and comes back with a copy from Back commits ago
 	doWrite     = "write"     // Ops, as the client's write
 	doReject    = "reject"    // the same, but it will be rejected
 )

@@ -128,7 +128,8 @@ func (c *corpus) clientAnswer(t *testing.T, q question) string {
 	if effects.Hangup != nil {
 		t.Fatal(effects.Hangup)
 	}
-	return render(effects.Changed[0].Result.Rows, func(r replica.Row) string { return labels[r.Table()+string(r.Bytes())] })
+	labelOf := func(r replica.Row) string { return labels[r.Table()+string(r.Bytes())] }
+	return render(effects.Changed[0].Result.Rows, labelOf)
 }
 
 func TestCorpus(t *testing.T) {

@@ -97,7 +97,8 @@ func (g *generator) tables() {
 	others := append(some(g, 2, orderedPalettes), integers, pick(g, texts, project))
 	for _, name := range []string{"s", "t", "v", "w"}[:pick(g, 1, 2, 2, 3, 3, 4)] {
 		name += strconv.FormatUint(g.c.Seed, 10) // so that cases can share a database
-		t := &Table{Name: name, Columns: []Column{g.column("id", integers), g.column("p", project), g.column("u", integers)}}
+		t := &Table{Name: name}
+		t.Columns = []Column{g.column("id", integers), g.column("p", project), g.column("u", integers)}
 		for _, name := range []string{"a", "b", "c"}[:g.IntN(4)] {
 			t.Columns = append(t.Columns, g.column(name, pick(g, others...)))
 		}
@@ -214,7 +215,7 @@ func (g *generator) action() string {
 		return doCommit
 	}
 	return pick(g, doOpen, doOpen, doOpen, doOpen, doClose, doClose, doClaims, doWait, doWait, doReconnect, doReconnect,
-		doReconnect, doReload, doWrite, doReject)
+		doReconnect, doReload, doCrash, doWrite, doReject)
 }
 
 func (g *generator) add(step Step) {
@@ -238,11 +239,14 @@ func (g *generator) fill(step Step) Step {
 		}
 	case doClaims:
 		step.Values = g.claims(g.c.Users[step.Client]["sub"])
+	case doCrash:
+		step.N, step.Back = g.IntN(2), g.IntN(4)
 	case doWait:
 		step.N = pick(g, 1, 2, 3) * int(grace.Milliseconds()) / 2
 	case doWrite, doReject:
 		t := pick(g, g.c.Tables...)
-		step.Ops = []Op{pick(g, Op{Table: t.Name, Put: g.edited(t)}, Op{Table: t.Name, Delete: keyOf(t, g.existing(t))})}
+		put, remove := Op{Table: t.Name, Put: g.edited(t)}, Op{Table: t.Name, Delete: keyOf(t, g.existing(t))}
+		step.Ops = []Op{pick(g, put, remove)}
 	default:
 		step.N = g.IntN(4)
 	}

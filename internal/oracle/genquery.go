@@ -78,8 +78,9 @@ func (g *generator) addQuery() {
 }
 
 var twins = [][2]string{
-	{`"asc"`, `"desc"`}, {`"desc"`, `"asc"`}, {`"limit":1`, `"limit":2`}, {`"limit":2`, `"limit":3`}, {`"or":`, `"and":`},
-	{`"<"`, `"<="`}, {`"="`, `"!="`}, {`"like"`, `"ilike"`}, {`{"u":"id"}`, `{"id":"u"}`}, {`["u","=",`, `["id","=",`},
+	{`"asc"`, `"desc"`}, {`"desc"`, `"asc"`}, {`"limit":1`, `"limit":2`}, {`"limit":2`, `"limit":3`},
+	{`"or":`, `"and":`}, {`"<"`, `"<="`}, {`"="`, `"!="`}, {`"like"`, `"ilike"`},
+	{`{"u":"id"}`, `{"id":"u"}`}, {`["u","=",`, `["id","=",`},
 }
 
 // addTwin adds a query that differs from the latest in one word, which sharing must not overlook.
@@ -165,7 +166,7 @@ func (a *author) query(t, parent *Table, depth int, shown bool) object {
 	return q
 }
 
-// predicate may draw the tests of a partial index. They are near those of the query, which implies them or just fails to.
+// predicate may draw the tests of a partial index, which the query implies or just fails to.
 func (a *author) predicate(t *Table, q object) (only [][]any) {
 	terms := slices.Concat([]any{q["where"]}, items(fields(q["where"])["and"]))
 	for _, name := range names(fields(q["on"])) {
@@ -275,7 +276,8 @@ func (a *author) test(c *Column) any {
 	case !c.ordered() || c.Nullable && a.chance(15):
 		return []any{c.Name, pick(a.generator, "is", "is not", "is not"), nil}
 	case c.palette() == texts && a.chance(40):
-		return []any{c.Name, pick(a.generator, "like", "ilike"), a.vary(func() any { return pick(a.generator, patterns...) })}
+		op := pick(a.generator, "like", "ilike")
+		return []any{c.Name, op, a.vary(func() any { return pick(a.generator, patterns...) })}
 	case c.Name == "u" && a.chance(30):
 		return isMine
 	case a.chance(80):

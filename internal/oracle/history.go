@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -26,6 +27,7 @@ type version struct {
 	db      database
 	changes []change
 	ledger  map[string]protocol.Ledger
+	settles *row.Op // the change of the ledger, if it is a client's write
 }
 
 // opening is a query with its params.
@@ -157,7 +159,8 @@ func (r *Report) Verify(ctx context.Context, pg *Postgres) *Failure {
 	}
 	for i, e := range h.asked {
 		if answers[i] != e.answer {
-			return &Failure{"postgres", pg.selectSQL(h.Case, e.question) + "\n got " + e.answer + "\nwant " + answers[i]}
+			sql := pg.selectSQL(h.Case, e.question)
+			return &Failure{"postgres", sql + "\n got " + e.answer + "\nwant " + answers[i]}
 		}
 	}
 	r.Counts["answers from Postgres"] += len(answers)

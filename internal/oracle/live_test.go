@@ -104,7 +104,7 @@ func (r *liveRun) do(step Step) {
 	case doClaims:
 		c.sign(step.Values)
 		c.client.RefreshToken()
-	case doReconnect:
+	case doReconnect, doCrash:
 		r.locked(func() { c.conn.Close() })
 	case doReload:
 		c.client.Close()
@@ -162,15 +162,17 @@ func (r *liveRun) calm() {
 
 func (c *liveClient) current() (is bool) {
 	c.locked(func() {
+		partial := func(q *client.Query) bool { return c.results[q.ID()].State == client.Partial }
 		is = c.commits == c.latest().commits && c.who.text == identify(c.token).text &&
-			!slices.ContainsFunc(c.queries, func(q *client.Query) bool { return c.results[q.ID()].State == client.Partial })
+			!slices.ContainsFunc(c.queries, partial)
 	})
 	return is
 }
 
 func (r *liveRun) addClient(addr string, claims object) {
 	c := &liveClient{
-		liveRun: r, checked: make(chan struct{}, 1), rows: map[replica.Item]row.Row{}, tableIDs: map[uint32]*row.Table{},
+		liveRun: r, checked: make(chan struct{}, 1),
+		rows: map[replica.Item]row.Row{}, tableIDs: map[uint32]*row.Table{},
 	}
 	c.options = client.Options{
 		Addrs: []string{addr}, Storage: client.File(filepath.Join(r.t.TempDir(), "state")),

@@ -20,9 +20,9 @@ import (
 var (
 	firstSeed     = flag.Uint64("first", 1, "the first seed")
 	seedCount     = flag.Uint64("seeds", 600, "how many seeds to run")
-	postgresEvery = flag.Uint64("postgres-every", 1, "ask Postgres about every Nth seed; for the others the reference is trusted")
+	postgresEvery = flag.Uint64("postgres-every", 1, "ask Postgres about every Nth seed only")
 	keepDir       = flag.String("keep", "testdata", "the folder to which a failing case is written, shrunk")
-	dumpFile      = flag.String("dump", "", "a file to which each seed's questions and answers are written, as a line of JSON")
+	dumpFile      = flag.String("dump", "", "a file for each seed's questions and answers, as a line of JSON")
 )
 
 const maxFailures = 3
@@ -117,7 +117,8 @@ func checkReach(t *testing.T, total Counts) {
 	for _, name := range []string{
 		"answers from Postgres", "distinct answers with rows", "distinct answers with evidence", "views that are gates",
 		"views with a driver", "views with an anchor", "views with several paths", "views with a reverse scan",
-		"views with a partial index", "pieces", "ticks during an opening", "reopenings", "queries refused", "queries dropped", "frames lost",
+		"views with a partial index", "pieces", "ticks during an opening", "reopenings",
+		"queries refused", "queries dropped", "frames lost", "crashes",
 		"resumes from the hello", "resumes from a record", "resumes from need_keys", "resumes on a node that is behind",
 		"writes", "repeated writes", "reloads",
 	} {

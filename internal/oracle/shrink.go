@@ -19,7 +19,8 @@ func Shrink(c *Case, fails func(*Case) bool) *Case {
 			if tried++; tried <= skip {
 				continue
 			}
-			if next, err := ParseCase(encode(candidate)); err == nil && len(encode(next)) < len(encode(c)) && fails(next) {
+			next, err := ParseCase(encode(candidate))
+			if err == nil && len(encode(next)) < len(encode(c)) && fails(next) {
 				c, tree, found = next, candidate, true
 				break
 			}

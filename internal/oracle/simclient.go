@@ -92,15 +92,17 @@ func (c *simClient) receive(from *socket, f frame) {
 
 func (c *simClient) checkPatch(p *protocol.Patch, outcomes []core.Outcome) {
 	summary := fmt.Sprintf("client %d: patch from %d/%d to %d, first %v, claims %v, digest %d, %v, %d puts, %d deletes",
-		c.number, p.FromVersion, p.FromStep, p.Version, p.First, p.Claims, p.Digest, p.Queries, p.PutCount, p.DeleteCount)
+		c.number, p.FromVersion, p.FromStep, p.Version, p.First, p.Claims, p.Digest, p.Queries,
+		p.PutCount, p.DeleteCount)
 	c.log("%s", summary)
 	fmt.Fprint(c.digest, c.now, summary)
+	tight := c.Knobs.Rows+c.Knobs.TickWork > 0
 	for _, state := range p.Queries {
 		closedAt, closed := c.closedAt[state.ID]
 		switch {
 		case state.State == protocol.Dropped && (!closed || c.now < closedAt+grace):
 			fail("grace", "client %d: query %d was dropped early", c.number, state.ID)
-		case state.State == protocol.Refused && (state.Code != protocol.OverBudget || c.Knobs.Rows+c.Knobs.TickWork == 0):
+		case state.State == protocol.Refused && (state.Code != protocol.OverBudget || !tight):
 			fail("refused: "+string(state.Code), "%s: %s", c.openings[state.ID].text, state.Message)
 		}
 	}
@@ -112,13 +114,15 @@ func (c *simClient) checkPatch(p *protocol.Patch, outcomes []core.Outcome) {
 		c.counts["writes"]++
 	}
 	c.applied(p)
-	c.checkPuts(p, v)
+	if !p.First || c.socket.node.loaded <= p.FromVersion {
+		c.checkPuts(p, v)
+	}
 	c.checkVersion(v)
 }
 
 func (c *simClient) checkVersion(v *version) {
 	if last := v.ledger[clientID(c.number)].Last; last != c.settled {
-		fail("write", "client %d has %d writes settled at version %d, which has %d", c.number, c.settled, v.number, last)
+		fail("write", "client %d has settled %d; version %d has %d", c.number, c.settled, v.number, last)
 	}
 	var held []string
 	for item, cells := range c.core.Confirmed() {

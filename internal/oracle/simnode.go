@@ -27,44 +27,106 @@ type simNode struct {
 	opener   *view.Opener
 	hub      *group.Hub
 
+	loaded   uint64            // the version of its first copy, which all rows of that copy claim
 	log      []row.Transaction // yet to be applied
 	openings []*view.Opening   // begun, and not yet run
 }
 
+const plenty = 1 << 24
+
 func (w *world) addNode(number int, dir string) {
-	const plenty = 1 << 24
 	n := &simNode{world: w, number: number, budget: view.Budget{
-		Rows: cmp.Or(w.Knobs.Rows, plenty), Bytes: plenty, OpenReads: plenty, TickWork: cmp.Or(w.Knobs.TickWork, plenty),
+		Rows: cmp.Or(w.Knobs.Rows, plenty), TickWork: cmp.Or(w.Knobs.TickWork, plenty),
+		Bytes: plenty, OpenReads: plenty,
 	}}
 	if number < len(w.Knobs.Spare) {
 		n.budget.Spare = w.Knobs.Spare[number]
 	}
-	rules, err := query.ParseRules(w.engine, w.rulesJSON())
-	must(err)
-	n.compiler, n.opener = query.NewCompiler(w.engine, rules), view.NewOpener(n.budget)
+	var err error
 	n.dir, err = os.MkdirTemp(dir, "node")
 	must(err)
 	n.store, err = store.OpenVolatile(n.dir)
 	must(err)
 	w.nodes = append(w.nodes, n)
-	origin := store.Origin{Database: epoch, Epoch: row.Epoch{ID: epoch, Schema: w.engine}}
-	loader, err := n.store.Load(origin, 1)
+	n.start(w.latest())
+}
+
+// start loads a copy of one version, and has the later ones still to apply.
+func (n *simNode) start(from *version) {
+	origin := store.Origin{Database: epoch, Epoch: row.Epoch{ID: epoch, Schema: n.engine}}
+	loader, err := n.store.Load(origin, from.number)
 	must(err)
+	sink := loader.Sink()
+	for _, t := range n.Tables {
+		for _, r := range from.db[t.Name] {
+			must(sink.Add(n.engine.Table(t.Name), r.cells))
+		}
+	}
+	for client, ledger := range from.ledger {
+		must(sink.Add(n.engine.Tables[row.LedgerTable], ledgerRow(client, ledger)))
+	}
+	must(sink.Close())
 	must(loader.Commit(context.Background()))
+
+	rules, err := query.ParseRules(n.engine, n.rulesJSON())
+	must(err)
+	n.compiler, n.opener = query.NewCompiler(n.engine, rules), view.NewOpener(n.budget)
 	n.hub = group.NewHub(group.Config{
 		Epoch: origin.Epoch, Compiler: n.compiler,
 		Budget: group.Budget{View: n.budget, Queries: plenty, UserRows: plenty, NodeRows: plenty},
-		Grace:  grace, Beat: 3 * time.Second, Gap: time.Duration(w.Knobs.GapMS) * time.Millisecond,
-	}, store.Tick{Version: 1, Snapshot: n.store.Snapshot()})
+		Grace:  grace, Beat: 3 * time.Second, Gap: time.Duration(n.Knobs.GapMS) * time.Millisecond,
+	}, store.Tick{Version: from.number, Snapshot: n.store.Snapshot()})
+	n.loaded, n.log, n.openings = from.number, nil, nil
+	for _, v := range n.versions[from.commits+1:] {
+		n.queue(v)
+	}
 }
 
-// close shuts the hub down only if it is sound: after a failure it may be half way through anything.
+// crash loses the node's frames and makes no records. Its clients come back to any node.
+func (n *simNode) crash(from *version) {
+	n.stop()
+	lost := slices.DeleteFunc(slices.Clone(n.sockets), func(s *socket) bool { return s.node != n })
+	n.start(from)
+	for _, s := range lost {
+		if s.group = nil; !s.cut {
+			s.client.reconnect(n.nodes[n.rand.IntN(len(n.nodes))])
+		}
+		s.end()
+	}
+	n.counts["crashes"]++
+}
+
+func (n *simNode) stop() {
+	n.hub.Shutdown(protocol.Errorf(protocol.Draining, "the node is gone"))
+	for _, o := range n.openings {
+		o.Abandon()
+	}
+}
+
+// close stops the hub only if it is sound: after a failure it may be half way through anything.
 func (n *simNode) close(sound bool) {
 	if sound {
-		n.hub.Shutdown(protocol.Errorf(protocol.Draining, "the case is over"))
+		n.stop()
 	}
 	_ = n.store.Close() // which complains of snapshots that a failure left open
 	_ = os.RemoveAll(n.dir)
+}
+
+// queue adds a commit to the node's log, perhaps in pieces, and perhaps without the values that stay the same.
+func (n *simNode) queue(v *version) {
+	piece := row.Transaction{Version: v.number}
+	split, toast := n.rand.IntN(6) == 0, n.noisy()
+	for _, change := range v.changes {
+		if piece.Ops = append(piece.Ops, n.engineOp(change, toast)); split && n.noisy() {
+			piece.More = true
+			n.log, piece = append(n.log, piece), row.Transaction{Version: v.number}
+			n.counts["pieces"]++
+		}
+	}
+	if v.settles != nil {
+		piece.Ops = append(piece.Ops, *v.settles)
+	}
+	n.log = append(n.log, piece)
 }
 
 func (n *simNode) flush() { n.hub.Flush(n.now, 0) }
@@ -147,8 +209,7 @@ func (n *simNode) checkEmpty() {
 	rows, bytes := views.Rows.Len()
 	left := fmt.Sprint(views.Stats.Views, views.Stats.Unrouted, n.hub.Stats.Queries, n.hub.Stats.Opening, rows, bytes)
 	if left != "0 0 0 0 0 0" {
-		fail("leak", "with no query open, node %d has these views, unrouted views, queries, openings, rows and bytes: %s",
-			n.number, left)
+		fail("leak", "idle node %d has views, unrouted views, queries, openings, rows and bytes: %s", n.number, left)
 	}
 	n.counts["reopenings"] += int(n.hub.Stats.Reopenings)
 }

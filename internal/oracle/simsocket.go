@@ -174,7 +174,8 @@ func (s *socket) greet(hello *protocol.Hello) {
 func (s *socket) join(held keys, source string) {
 	a := group.Arrival{
 		Client: s.clientID, User: string(s.claims["sub"]), Claims: s.claims, Position: s.hello.Position,
-		Settled: s.hello.Settled, Queries: s.compile(s.hello.Queries), Socket: s, Record: s.takeRecord, Loaded: func() {},
+		Settled: s.hello.Settled, Queries: s.compile(s.hello.Queries),
+		Socket: s, Record: s.takeRecord, Loaded: func() {},
 	}
 	if s.sent = (keys{}); held != nil {
 		list, _ := held.items()
@@ -223,12 +224,16 @@ func (s *socket) write(m *protocol.Write) {
 		step.Ops = nil
 		ledger.Rejected = append(ledger.Rejected, protocol.Rejection{ID: m.ID, Code: protocol.Forbidden})
 	}
-	op := row.Op{Kind: row.Insert, Table: row.LedgerTable, Row: row.Row{}.Append(row.Cell(s.clientID)).
-		Append(row.AppendInt(nil, int64(m.ID))).Append(row.Cell(encode(ledger.Rejected)))}
+	op := row.Op{Kind: row.Insert, Table: row.LedgerTable, Row: ledgerRow(s.clientID, ledger)}
 	if known {
 		op.Kind = row.Update
 	}
 	s.commit(step.Ops, &op).ledger[s.clientID] = ledger
+}
+
+func ledgerRow(client string, l protocol.Ledger) row.Row {
+	last, rejected := row.AppendInt(nil, int64(l.Last)), row.Cell(encode(l.Rejected))
+	return row.Row{}.Append(row.Cell(client)).Append(last).Append(rejected)
 }
 
 func clientID(number int) string { return fmt.Sprint("client-", number) }

@@ -37,11 +37,12 @@ func literalSQL(column *Column, v any) string {
 func createSQL(tables []*Table, persistence string) (statements []string) {
 	enums := map[string]bool{}
 	for _, t := range tables {
-		var columns, key []string
+		var columns []string
 		for _, c := range t.Columns {
 			if c.Labels != nil && !enums[c.Type] {
 				enums[c.Type] = true
-				statements = append(statements, fmt.Sprintf("CREATE TYPE %s AS ENUM (%s)", c.Type, joinMapped(c.Labels, quoteText)))
+				labels := joinMapped(c.Labels, quoteText)
+				statements = append(statements, fmt.Sprintf("CREATE TYPE %s AS ENUM (%s)", c.Type, labels))
 			}
 			column := quoteName(c.Name) + " " + c.Type
 			if c.Type == "text" || c.Type == "varchar" {
@@ -52,9 +53,9 @@ func createSQL(tables []*Table, persistence string) (statements []string) {
 			}
 			columns = append(columns, column)
 		}
-		key = append(key, "PRIMARY KEY ("+joinMapped(t.Key, quoteName)+")")
+		columns = append(columns, labelColumn+" text", "PRIMARY KEY ("+joinMapped(t.Key, quoteName)+")")
 		statements = append(statements, fmt.Sprintf("CREATE %s TABLE %s (%s)", persistence, quoteName(t.Name),
-			strings.Join(slices.Concat(columns, []string{labelColumn + " text"}, key), ", ")))
+			strings.Join(columns, ", ")))
 	}
 	return statements
 }
@@ -72,7 +73,7 @@ func changeSQL(c change) string {
 	if c.old == nil && c.new == nil {
 		return "TRUNCATE " + table
 	}
-	var values, key string
+	var values string
 	if c.new != nil {
 		values = joinMapped(c.table.Columns, func(column Column) string {
 			return literalSQL(&column, c.new.values[column.Name])
@@ -81,9 +82,8 @@ func changeSQL(c change) string {
 	if c.old == nil {
 		return fmt.Sprintf("INSERT INTO %s VALUES (%s)", table, values)
 	}
-	key = fmt.Sprintf("(%s) = (%s)", joinMapped(c.table.Key, quoteName), joinMapped(c.table.Key, func(name string) string {
-		return literalSQL(c.table.column(name), c.old.values[name])
-	}))
+	oldValue := func(name string) string { return literalSQL(c.table.column(name), c.old.values[name]) }
+	key := fmt.Sprintf("(%s) = (%s)", joinMapped(c.table.Key, quoteName), joinMapped(c.table.Key, oldValue))
 	if c.new == nil {
 		return fmt.Sprintf("DELETE FROM %s WHERE %s", table, key)
 	}
@@ -113,7 +113,8 @@ func (t *translator) answer(q object, parent scope) string {
 	rows, s := t.rows(q, parent)
 	text := s.alias + "." + labelColumn
 	for _, name := range names(fields(q["related"])) {
-		text += fmt.Sprintf(" || %s || %s || ')'", quoteText("("+name+": "), t.answer(fields(fields(q["related"])[name]), s))
+		related := t.answer(fields(fields(q["related"])[name]), s)
+		text += fmt.Sprintf(" || %s || %s || ')'", quoteText("("+name+": "), related)
 	}
 	return fmt.Sprintf("(SELECT coalesce(string_agg(%s, ' ' ORDER BY %s), '') FROM (%s) %s)",
 		text, s.orderBy(q), rows, s.alias)
@@ -148,7 +149,7 @@ func (t *translator) rows(q object, parent scope) (string, scope) {
 	return text, s
 }
 
-// cursor builds its test from the last column to the first: a row is later in this column, or ties and is later in the rest.
+// cursor starts from the last column: a row is later in this one, or ties and is later in the rest.
 func (t *translator) cursor(q object, s scope) string {
 	after := fields(q["after"])
 	if len(after) == 0 {
@@ -161,8 +162,8 @@ func (t *translator) cursor(q object, s scope) string {
 		if by.desc {
 			large, small = value, column
 		}
-		text = fmt.Sprintf("(%[1]s > %[2]s OR %[1]s IS NULL AND %[2]s IS NOT NULL OR %[1]s IS NOT DISTINCT FROM %[2]s AND %[3]s)",
-			large, small, text)
+		text = fmt.Sprintf("(%[1]s > %[2]s OR %[1]s IS NULL AND %[2]s IS NOT NULL"+
+			" OR %[1]s IS NOT DISTINCT FROM %[2]s AND %[3]s)", large, small, text)
 	}
 	return text
 }

@@ -119,28 +119,18 @@ func (w *world) do(step Step) {
 		c.reconnect(w.nodes[step.N%len(w.nodes)])
 	case doReload:
 		c.reload(w.nodes[step.N%len(w.nodes)])
+	case doCrash:
+		w.nodes[step.N%len(w.nodes)].crash(w.versions[max(len(w.versions)-1-step.Back, 0)])
 	case doWrite, doReject:
 		c.write(step)
 	}
 }
 
-// commit adds a version, and queues it for every node, each of which may get it in other pieces.
-func (w *world) commit(ops []Op, ledger *row.Op) *version {
+func (w *world) commit(ops []Op, settles *row.Op) *version {
 	v := w.add(ops)
+	v.settles = settles
 	for _, n := range w.nodes {
-		piece := row.Transaction{Version: v.number}
-		split, toast := w.noisy() && w.rand.IntN(3) == 0, w.noisy()
-		for _, change := range v.changes {
-			if piece.Ops = append(piece.Ops, w.engineOp(change, toast)); split && w.rand.IntN(2) == 0 {
-				piece.More = true
-				n.log, piece = append(n.log, piece), row.Transaction{Version: v.number}
-				w.counts["pieces"]++
-			}
-		}
-		if ledger != nil {
-			piece.Ops = append(piece.Ops, *ledger)
-		}
-		n.log = append(n.log, piece)
+		n.queue(v)
 	}
 	return v
 }
@@ -207,7 +197,8 @@ func (w *world) calm() {
 		if steps == patience {
 			fail("stuck", "the clients never became current")
 		}
-		if still++; w.work() || slices.ContainsFunc(w.clients, func(c *simClient) bool { return !c.core.Status().Live }) {
+		away := func(c *simClient) bool { return !c.core.Status().Live }
+		if still++; w.work() || slices.ContainsFunc(w.clients, away) {
 			still = 0
 		}
 		w.pass(step)
