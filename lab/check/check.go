@@ -54,7 +54,8 @@ type checker struct {
 	rules     map[string]*condition
 	byteOrder bool
 	commits   []uint64
-	changes   []int // for each table
+	micros    []int64 // the time of each commit
+	changes   []int   // for each table
 	ledger    ledger
 	applied   map[uint64]uint64 // how many client writes each commit applied
 
@@ -95,7 +96,7 @@ func (k *checker) readCapture() (err error) {
 	}
 	k.changes = make([]int, len(k.manifest.Catalog))
 	return readTransactions(k.config.Capture, func(tx *transaction) error {
-		k.commits = append(k.commits, tx.End)
+		k.commits, k.micros = append(k.commits, tx.End), append(k.micros, tx.Micros)
 		for _, c := range tx.Changes {
 			k.changes[c.Table]++
 		}

@@ -83,12 +83,26 @@ func (s story) read() {
 		patch.Version = s.version + 1
 	}
 	s.patch(patch, rows)
+}
 
+func (s story) beat(count int, receivedEvery time.Duration) {
+	for range count {
+		s.now = s.now.Add(receivedEvery)
+		s.recorder.Received(1, false, must(protocol.Marshal(&protocol.Beat{})))
+	}
+}
+
+// closeOne makes the client a slow reader, which must not be blamed on the node.
+func (s story) closeOne() {
 	if s.flaw != "open query dropped" {
 		s.send(&protocol.Close{IDs: []uint32{2}})
 	}
-	if s.flaw != "grace cut short" {
-		s.now = s.now.Add(40 * time.Second)
+	switch s.flaw {
+	case "grace cut short":
+	case "late drop":
+		s.beat(14, 3*time.Second)
+	default:
+		s.beat(10, 10*time.Second)
 	}
 	if s.flaw != "endless grace" {
 		s.patch(states(protocol.Dropped, 2), s.notes("2, 3", nil))
@@ -163,6 +177,7 @@ func tell(t *testing.T, flaw string, maxStates int) *Result {
 	s := story{newForger(t, pgtest.Database(t, ledgerSQL, notesSQL), notesRules), flaw}
 	s.config.MaxStates = maxStates
 	s.read()
+	s.closeOne()
 	s.beRejected()
 	s.beSaved()
 	return s.finish()
@@ -203,6 +218,7 @@ func TestEachMistakeIsNamed(t *testing.T) {
 		{"leaked row", OnlyReadable, "Note(9)", []Promise{RightAnswers}},
 		{"unneeded row", OnlyNeeded, "Note(3)", nil},
 		{"endless grace", GraceEnds, "", nil},
+		{"late drop", GraceEnds, "", nil},
 		{"grace cut short", GraceEnds, "", nil},
 		{"open query dropped", QueriesAnswered, "", nil},
 		{"doubled write", AtMostOnce, "Note(2)", nil},
@@ -234,6 +250,23 @@ func TestEachMistakeIsNamed(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestALateDropIsSeenInTheTimesOfCommits(t *testing.T) {
+	t.Parallel()
+	closed := time.Unix(1000, 0)
+	for lastCommit, want := range map[int]int{35: 0, 37: 1} {
+		c := &client{checker: &checker{findings: findings{result: Result{ByPromise: map[Promise]int{}}}},
+			now: closed.Add(time.Hour), current: &state{complete: map[uint32]*asked{1: {}}},
+			socket: &socket{grace: 30 * time.Second, queries: map[uint32]*opening{1: {closed: closed}}}}
+		for _, seconds := range []int{29, 31, lastCommit} {
+			c.socket.clock.patch(closed.Add(time.Duration(seconds) * time.Second))
+			c.checkGrace(false)
+		}
+		if got := c.findings.result.ByPromise[GraceEnds]; got != want {
+			t.Errorf("%d violations for a query still synced after %d s, want %d", got, lastCommit, want)
+		}
 	}
 }
 

@@ -14,12 +14,6 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// Clocks and queues blur the end of a grace period by this much.
-const (
-	graceEarly = time.Second
-	graceLate  = 5 * time.Second
-)
-
 // client follows one history by the protocol's rules, and checks all that needs no SQL.
 type client struct {
 	*checker
@@ -45,6 +39,7 @@ type socket struct {
 	epoch   string
 	schema  schema
 	grace   time.Duration
+	clock   nodeClock
 	patched bool
 	hello   []uint32
 	queries map[uint32]*opening
@@ -55,7 +50,7 @@ type socket struct {
 type opening struct {
 	*asked
 	closed  time.Time
-	overdue time.Time // when the node was first heard from after the grace period
+	overdue time.Time // when the node made its first frame after the grace period
 }
 
 func (c *client) violate(promise Promise, row, format string, args ...any) {
@@ -133,6 +128,8 @@ func (c *client) frame(event *history.Event) error {
 				q.closed = c.now
 			}
 		}
+	case *protocol.Beat:
+		c.socket.clock.beat()
 	case *protocol.Token:
 		c.socket.tokens = append(c.socket.tokens, claimsOf(m.Token))
 	case *protocol.Write:
@@ -191,6 +188,7 @@ func (c *client) welcome(welcome *protocol.Welcome) error {
 	}
 	c.socket.epoch, c.socket.schema = welcome.Epoch, c.schemas[welcome.SchemaID]
 	c.socket.grace = time.Duration(welcome.GraceMS) * time.Millisecond
+	c.socket.clock.interval = time.Duration(welcome.BeatMS) * time.Millisecond
 	if c.group != "" && c.group != welcome.Client {
 		c.base = max(c.base, c.current.settled)
 		for c.base < uint64(len(c.writes)) && c.writes[c.base].outcome != "" {
@@ -217,7 +215,9 @@ func (c *client) patch(frame []byte) {
 	c.takeClaims(patch)
 	c.takeQueries(patch)
 	if !c.beyondGap(patch.Version) {
-		if _, real := slices.BinarySearch(c.commits, patch.Version); !real && patch.Version > c.manifest.Start {
+		if i, real := slices.BinarySearch(c.commits, patch.Version); real {
+			c.socket.clock.patch(time.UnixMicro(c.micros[i]))
+		} else if patch.Version > c.manifest.Start {
 			c.violate(OneVersion, "", "no commit ends at its version")
 		}
 		c.checkLedger(patch)
@@ -294,25 +294,6 @@ func (c *client) takeQueries(patch *protocol.Patch) {
 		}
 		delete(c.current.complete, told.ID)
 		delete(c.socket.queries, told.ID)
-	}
-}
-
-// checkGrace blames a node only for time in which it was being heard, since a fault may delay anything.
-func (c *client) checkGrace(atEnd bool) {
-	for id, q := range c.socket.queries {
-		due := q.closed.Add(c.socket.grace)
-		if q.closed.IsZero() || c.now.Before(due) || c.current.complete[id] == nil {
-			continue
-		}
-		if atEnd {
-			q.overdue = due
-		} else if q.overdue.IsZero() {
-			q.overdue = c.now
-		}
-		if c.now.Sub(q.overdue) > graceLate {
-			c.violate(GraceEnds, "", "query %d is still synced %v after it was closed", id, c.now.Sub(q.closed))
-			delete(c.socket.queries, id)
-		}
 	}
 }
 

@@ -84,7 +84,8 @@ func (f *forger) connect(claims string, queries ...protocol.Query) {
 	}
 	described := must(json.Marshal(map[string]any{"tables": tables}))
 	f.schema = must(parseSchema(described, f.capture.manifest.Catalog))
-	welcome := &protocol.Welcome{Client: "g", Epoch: "e", SchemaID: "s", Schema: described, GraceMS: 30_000}
+	welcome := &protocol.Welcome{Client: "g", Epoch: "e", SchemaID: "s", Schema: described,
+		BeatMS: 3000, GraceMS: 30_000}
 	f.recorder.Received(1, false, must(protocol.Marshal(welcome)))
 }
 
