@@ -93,8 +93,8 @@ const (
 // Op puts a row whether or not its key exists, deletes one, or empties a table.
 type Op struct {
 	Table    string `json:"table"`
-	Put      object `json:"put,omitempty"`
-	Delete   object `json:"delete,omitempty"` // with Put, it is the old key of an update
+	Put      object `json:"put,omitzero"`
+	Delete   object `json:"delete,omitzero"` // with Put, it is the old key of an update
 	Truncate bool   `json:"truncate,omitempty"`
 }
 

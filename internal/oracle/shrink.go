@@ -20,6 +20,9 @@ func Shrink(c *Case, fails func(*Case) bool) *Case {
 				continue
 			}
 			next, err := ParseCase(encode(candidate))
+			if err == nil {
+				next, err = ParseCase(next.JSON()) // what must fail is the case as its file will have it
+			}
 			if err == nil && len(encode(next)) < len(encode(c)) && fails(next) {
 				c, tree, found = next, candidate, true
 				break
