@@ -15,7 +15,10 @@ type generator struct {
 	c       *Case
 	domains map[*palette][]any // few values, so that rows collide
 	members *Table
-	params  []map[string]func() any // for each query, how to draw each of its params
+	// A narrow case has only short lists that hang on a subquery, whose rows come and go. Drivers and nudges go wrong
+	// there, and the other cases seldom get there.
+	narrow bool
+	params []map[string]func() any // for each query, how to draw each of its params
 
 	model *model
 	db    database
@@ -24,6 +27,7 @@ type generator struct {
 // Generate returns the same case for the same seed.
 func Generate(seed uint64) *Case {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 1)), c: &Case{Seed: seed}, domains: map[*palette][]any{}}
+	g.narrow = g.chance(20)
 	g.tables()
 	g.rules()
 	g.populate()
@@ -301,6 +305,9 @@ func keyOf(t *Table, values object) object {
 
 func (g *generator) ops() []Op {
 	t := pick(g, g.c.Tables...)
+	if g.narrow && g.chance(25) {
+		return g.toggle(t)
+	}
 	old := g.existing(t)
 	remove := Op{Table: t.Name, Delete: keyOf(t, old)}
 	switch n := g.IntN(100); {
@@ -318,6 +325,23 @@ func (g *generator) ops() []Op {
 		return g.deleteWindow()
 	}
 	return []Op{{Table: t.Name, Truncate: true}, {Table: t.Name, Put: old}}
+}
+
+// toggle deletes every row with some value in a column, or adds a few if there is none.
+func (g *generator) toggle(t *Table) (ops []Op) {
+	name := pick(g, "p", "u")
+	value := g.valueOf(t.column(name).palette())
+	for _, r := range g.db[t.Name] {
+		if r.values[name] == value {
+			ops = append(ops, Op{Table: t.Name, Delete: keyOf(t, r.values)})
+		}
+	}
+	for more := ops == nil; more; more = g.chance(60) {
+		values := g.row(t)
+		values[name] = value
+		ops = append(ops, Op{Table: t.Name, Put: values})
+	}
+	return ops
 }
 
 // moveFamily gives one value of a column another, in every table: parents and children change together.

@@ -26,6 +26,9 @@ func (g *generator) isMember() any {
 func (g *generator) rules() {
 	g.c.Rules = object{}
 	open := pick(g, 100, 50, 30, 10)
+	if g.narrow {
+		open = 85
+	}
 	for i, t := range g.c.Tables {
 		a := &author{generator: g, subqueries: 3}
 		switch {
@@ -67,6 +70,10 @@ func (g *generator) addQuery() {
 		}
 		a := &author{generator: g, drawn: map[string]func() any{}, subqueries: subqueries}
 		q := a.query(pick(g, g.c.Tables...), nil, 3, true)
+		if g.narrow {
+			a.hang(q)
+			tries = 1
+		}
 		if tries == 1 || a.subqueries <= subqueries/2 && g.finds(q, drawParams(a.drawn), pick(g, g.c.Users...)) {
 			g.c.Queries, g.params = append(g.c.Queries, q), append(g.params, a.drawn)
 			return
@@ -96,6 +103,27 @@ func (g *generator) addTwin() {
 			return
 		}
 	}
+}
+
+// hang makes a query a short list of the rows that some user's rows point at.
+func (a *author) hang(q object) {
+	t, child := a.c.table(q["from"]), pick(a.generator, a.c.Tables...)
+	on := pick(a.generator, object{"p": "p"}, object{"id": "u"}, object{})
+	if len(on) == 0 {
+		for _, name := range t.Key {
+			if child.position(name) >= 0 && child.column(name).palette() == t.column(name).palette() {
+				on[name] = name
+			}
+		}
+	}
+	a.addIndex(child, []string{"u"}, nil)
+	for _, name := range names(on) {
+		a.addIndex(t, []string{on[name].(string)}, pick(a.generator, nil, items(q["order"])))
+	}
+	theirs := []any{"u", "=", a.operand(child.column("u"))}
+	owned := object{"exists": object{"from": child.Name, "on": on, "where": theirs}}
+	q["limit"], q["where"] = number(1+a.IntN(3)), pick[any](a.generator, owned, owned,
+		object{"and": []any{owned, a.cond(t, 2)}}, object{"or": []any{owned, a.selective(t, 2)}})
 }
 
 // selective draws a condition that a plan can start from, as in "assigned to me, or watched by me", and its indexes.
