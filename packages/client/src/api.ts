@@ -1,0 +1,147 @@
+/** The client, as an app sees it. */
+import type { Mutators, RowWriter } from "./mutators.ts";
+import type { Query } from "./query.ts";
+import type { Json, Schema } from "./schema.ts";
+
+export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {
+  /** The nodes, or a load balancer: `https://sync.example.com`, `ws://localhost:4700`, or `host:port` without TLS. */
+  readonly url: string | readonly string[];
+  readonly schema: S;
+  /** The `sub` of the user's tokens. It names the data on this device, which can so be shown before there is a token. */
+  readonly user: string | number | bigint;
+  /** Gives a JWT. It is asked again before the token expires, and again later if it fails. */
+  readonly token: string | (() => string | Promise<string>);
+  readonly mutators?: M;
+  /** `device`, the default in a browser, is IndexedDB, shared by the user's tabs. `memory` ends with the client. */
+  readonly storage?: "device" | "memory";
+  /** Keeps apart the data of several apps on one origin. */
+  readonly name?: string;
+  /** For Node before 22, which has none of its own: the class that the `ws` package exports. */
+  readonly WebSocket?: new (url: string) => unknown;
+}
+
+/** Why something failed. The codes are the protocol's, and `storage`, `logged_out`, `closed`, `too_many_writes`. */
+export interface Problem {
+  readonly code: string;
+  readonly message: string;
+}
+
+/** A value that changes. `current` keeps its identity until it does. */
+export interface Live<T> {
+  readonly current: T;
+  /** Calls the listener after each change, until the returned function is called. */
+  readonly subscribe: (listener: (value: T) => void) => () => void;
+}
+
+export interface Result<Data> {
+  /** With pending writes on top. Rows and lists that did not change keep their identity, and must not be modified. */
+  readonly data: Data;
+  /**
+   * `partial`: the answer on whatever rows the replica holds. `complete`: Postgres's answer at the replica's version.
+   * `refused`: the node will not run the query, and there are no rows.
+   */
+  readonly status: "partial" | "complete" | "refused";
+  /** Of a refusal. */
+  readonly reason?: Problem;
+}
+
+export interface PagedResult<R> extends Result<readonly R[]> {
+  /** The last page is full, so more rows may follow. */
+  readonly hasMore: boolean;
+}
+
+export interface Pages<R> extends Live<PagedResult<R>> {
+  /** Adds a page. It does nothing while the last one is not full, so it is safe to call on every scroll. */
+  readonly loadMore: () => void;
+}
+
+/** `unknown` is rare: the write may or may not be applied, and this client will not learn which. */
+export type Outcome = { readonly status: "saved" } | ({ readonly status: "rejected" | "unknown" } & Problem);
+
+/** A write that is already shown. Neither promise ever rejects, so both may be ignored. */
+export interface Write {
+  /** True once the write is on the device and will survive a reload; false if it is only in memory. */
+  readonly queued: Promise<boolean>;
+  /** Resolves when Postgres has decided, and queries show the effect. */
+  readonly outcome: Promise<Outcome>;
+}
+
+/** A write that was not saved, with what it tried to do. */
+export type FailedWrite = Exclude<Outcome, { status: "saved" }> & {
+  readonly ops?: readonly Json[];
+  readonly mutator?: string;
+  readonly args?: unknown;
+};
+
+export interface Status {
+  /** `connecting` keeps trying by itself. `offline` was asked for. `stopped` waits for the app: see `error`. */
+  readonly connection: "connecting" | "online" | "offline" | "stopped";
+  /** Why the last socket ended, until the next is online. */
+  readonly error?: Problem;
+  /** How long the node had been without news from Postgres, when it last said. */
+  readonly behindMs: number;
+  /** Writes of all the user's tabs that are not yet settled. */
+  readonly pendingWrites: number;
+  readonly storage: "loading" | "device" | "memory";
+  /** Why the client fell back to memory, or is syncing anew. */
+  readonly storageError?: Problem;
+  /** The server's protocol or schema no longer fits this code: have the user reload the app. */
+  readonly outdated?: Problem;
+}
+
+/** What the client holds at one moment, for a debugging panel. */
+export interface Inspection {
+  readonly position: { readonly epoch: string; readonly version: number; readonly step: number };
+  readonly rows: number;
+  /** This tab has the socket. */
+  readonly leader: boolean;
+  /** Those of this tab. */
+  readonly queries: readonly { table: string; text: string; params: string; status: Result<unknown>["status"] }[];
+}
+
+type ArgsOf<F> = F extends (tx: never, ...args: infer Args) => unknown ? Args : never;
+
+/** `insert`, `update`, `upsert` and `delete` each make a write of one row, which the table's write rule must allow. */
+export interface Client<S extends Schema = Schema, M = {}> extends RowWriter<S, Write> {
+  /**
+   * Answers a query at once from the replica, and syncs it. Equal queries share one `Live`, which closes by itself a
+   * few seconds after it last had a subscriber. All queries change before any listener is called.
+   */
+  watch<Data>(query: Query<Data>): Live<Result<Data>>;
+  /** Waits for a query's complete answer. It rejects with a `LevadaError` if the query is refused. */
+  fetch<Data>(query: Query<Data>): Promise<Data>;
+  /** Keeps a query's rows in the replica, without computing its answer, until `release` is called. */
+  preload(query: Query): { readonly complete: Promise<boolean>; readonly release: () => void };
+  /** A list that grows by cursor, in pages of the query's `limit`. As rows move, none is missed or repeated. */
+  pages<R>(query: Query<readonly R[]>): Pages<R>;
+
+  /** Makes one write of several row operations, which are saved or rejected together. */
+  write(operations: (rows: RowWriter<S, void>) => void): Write;
+  /** Runs a named mutator here at once, and then on the app's backend. */
+  readonly mutate: { readonly [N in keyof M]: (...args: ArgsOf<M[N]>) => Write };
+  /** Hears of every write that is not saved, also those of other tabs and from before a reload. */
+  onFailedWrite(listener: (write: FailedWrite) => void): () => void;
+
+  readonly status: Live<Status>;
+  /** Resolves once what the device had stored is shown. */
+  readonly loaded: Promise<void>;
+  inspect(): Inspection;
+  /** Disconnects all the user's tabs, or lets them connect again. */
+  setOffline(offline: boolean): void;
+  /** Asks for a token now, as when the user's claims have changed. It also starts a `stopped` client again. */
+  refreshToken(): void;
+  /** Ends this client. What is stored stays, pending writes included. */
+  close(): Promise<void>;
+  /** Ends the user's client in every tab, and wipes their rows and pending writes from the device. */
+  logout(): Promise<void>;
+}
+
+export class LevadaError extends Error implements Problem {
+  override readonly name = "LevadaError";
+  readonly code: string;
+
+  constructor({ code, message }: Problem) {
+    super(message);
+    this.code = code;
+  }
+}

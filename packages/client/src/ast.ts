@@ -1,0 +1,102 @@
+/** The query language as JSON, and its form on the wire. */
+import type { Json } from "./schema.ts";
+
+export type Test = "=" | "!=" | "<" | "<=" | ">" | ">=" | "in" | "like" | "ilike" | "is" | "is not";
+
+/** A literal, a list of them for `in`, `{auth: CLAIM}`, or on the wire `{param: NAME}`. */
+export type Operand = Json;
+
+export type ConditionAst =
+  | boolean
+  | readonly [column: string, test: Test, value: Operand]
+  | { readonly and: readonly ConditionAst[] }
+  | { readonly or: readonly ConditionAst[] }
+  | { readonly not: ConditionAst }
+  | { readonly exists: QueryAst };
+
+export type Order = readonly (readonly [column: string, direction: "asc" | "desc"])[];
+
+export interface QueryAst {
+  readonly from: string;
+  readonly on?: Readonly<Record<string, string>>;
+  readonly where?: ConditionAst;
+  readonly order?: Order;
+  readonly after?: Readonly<Record<string, Operand>>;
+  readonly limit?: number;
+  readonly related?: Readonly<Record<string, QueryAst>>;
+  /** The app wants the first row or `undefined`, instead of a list. Nodes are not told. */
+  readonly one?: boolean;
+}
+
+/** A query as a node gets it. The text holds no values, so that all users share the node's parse of it. */
+export interface WireQuery {
+  readonly text: string;
+  readonly params: string;
+}
+
+export function mapValues<A, B>(
+  object: Readonly<Record<string, A>>,
+  f: (value: A, name: string) => B,
+): Record<string, B> {
+  return Object.fromEntries(Object.entries(object).map(([name, value]) => [name, f(value, name)]));
+}
+
+/** Reads a field that the object has itself: a column may be called `constructor`. */
+export function own<V>(object: Readonly<Record<string, V>> | undefined, name: string): V | undefined {
+  return object && Object.hasOwn(object, name) ? object[name] : undefined;
+}
+
+/** The name in `{auth: NAME}` or `{param: NAME}`, if the operand is that. */
+export function reference(operand: Operand, source: "auth" | "param"): string | undefined {
+  return (operand as Record<string, string> | null)?.[source];
+}
+
+/** Adds the key to an order, as the tie-breaker, and drops repeated columns. */
+export function totalOrder(order: Order | undefined, key: readonly string[]): Order {
+  const all = [...(order ?? []), ...key.map((column) => [column, "asc"] as const)];
+  return all.filter(([column], i) => all.findIndex(([other]) => other === column) === i);
+}
+
+/** Copies a query with each operand replaced, and without what only the client knows. */
+export function mapQuery(query: QueryAst, f: (operand: Operand) => Operand): QueryAst {
+  const { from, on, where, order, after, limit, related } = query;
+  return {
+    from,
+    on,
+    where: where && mapCondition(where, f),
+    order,
+    after: after && mapValues(after, f),
+    limit,
+    related: related && mapValues(related, (child) => mapQuery(child, f)),
+  };
+}
+
+export function mapCondition(condition: ConditionAst, f: (operand: Operand) => Operand): ConditionAst {
+  if (typeof condition === "boolean") return condition;
+  if ("and" in condition) return { and: condition.and.map((part) => mapCondition(part, f)) };
+  if ("or" in condition) return { or: condition.or.map((part) => mapCondition(part, f)) };
+  if ("not" in condition) return { not: mapCondition(condition.not, f) };
+  if ("exists" in condition) return { exists: mapQuery(condition.exists, f) };
+  return [condition[0], condition[1], f(condition[2])];
+}
+
+export function toWire(query: QueryAst): WireQuery {
+  const params: Record<string, Operand> = {};
+  let count = 0;
+  const fixed = mapQuery(query, (operand) => {
+    if (operand === null || reference(operand, "auth") !== undefined) return operand;
+    const param = `p${count++}`;
+    params[param] = operand;
+    return { param };
+  });
+  return { text: JSON.stringify(fixed), params: JSON.stringify(params) };
+}
+
+/** Spells a value as the protocol's JSON does, losing no digit. */
+export function toLiteral(value: unknown): Json {
+  if (value === undefined) throw new TypeError("undefined is not a value; SQL's NULL is null");
+  if (typeof value === "bigint" || (typeof value === "number" && !Number.isFinite(value))) return String(value);
+  if (value instanceof Date) return value.toISOString();
+  if (value instanceof Uint8Array) return "\\x" + Array.from(value, (b) => b.toString(16).padStart(2, "0")).join("");
+  return Array.isArray(value) ? value.map(toLiteral) : (value as Json);
+}

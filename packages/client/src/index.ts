@@ -1,0 +1,6 @@
+export * from "./api.ts";
+export { toLiteral, totalOrder, type ConditionAst, type Operand, type Order, type QueryAst, type Test } from "./ast.ts";
+export * from "./client.ts";
+export * from "./mutators.ts";
+export * from "./query.ts";
+export * from "./schema.ts";

@@ -1,0 +1,235 @@
+/** The typed query builder. A query is an immutable value: build it anywhere, as often as you like. */
+import {
+  mapCondition,
+  mapValues,
+  own,
+  toLiteral,
+  totalOrder,
+  type ConditionAst,
+  type Order,
+  type QueryAst,
+  type Test,
+} from "./ast.ts";
+import type { ColumnName, Flat, Input, Row, Schema, TableName } from "./schema.ts";
+
+/** A claim of the user's token, in the place of a value. */
+export interface Claim {
+  readonly auth: string;
+}
+
+export function claim(name: string): Claim {
+  return { auth: name };
+}
+
+/** Any query whose answer is `Data`. */
+export interface Query<Data = unknown> {
+  readonly ast: QueryAst;
+  /** Only a type; it is never set. */
+  readonly types?: { readonly answer: Data };
+}
+
+/** The type of a query's answer. */
+export type Answer<Q extends Query> = Q extends Query<infer Data> ? Data : never;
+
+type Operands<C, Op extends Test> = C extends { kind: "json" | "array" }
+  ? Op extends "is" | "is not"
+    ? null
+    : never
+  : Op extends "is" | "is not"
+    ? Input<C> | null | Claim
+    : Op extends "in"
+      ? readonly NonNullable<Input<C>>[] | Claim
+      : Op extends "like" | "ilike"
+        ? C extends { kind: "text" }
+          ? string | Claim
+          : never
+        : NonNullable<Input<C>> | Claim;
+
+type Ordered<S extends Schema, T extends keyof S> = {
+  [C in ColumnName<S, T>]: S[T]["columns"][C] extends { kind: "json" | "array" } ? never : C;
+}[ColumnName<S, T>];
+
+type Cursor<S extends Schema, T extends keyof S> = { readonly [C in Ordered<S, T>]?: Input<S[T]["columns"][C]> };
+type Relations<S extends Schema, T extends keyof S> = S[T] extends { relations: infer R } ? R : {};
+type RelationName<S extends Schema, T extends keyof S> = keyof Relations<S, T> & string;
+
+/** The query that a relation starts as. */
+type Child<S extends Schema, T extends keyof S, N extends RelationName<S, T>> = Relations<S, T>[N] extends {
+  table: infer U extends TableName<S>;
+}
+  ? QueryBuilder<S, U, Row<S, U>, Relations<S, T>[N] extends { one: true } ? true : false>
+  : never;
+
+/** Makes conditions on the rows of one table. They mean what they do in SQL, NULLs included. */
+export class Conditions<S extends Schema, T extends TableName<S>> {
+  readonly #schema: S;
+  readonly #table: T;
+
+  constructor(schema: S, table: T) {
+    this.#schema = schema;
+    this.#table = table;
+  }
+
+  /** Compares a column with a value. Only `is` and `is not` can find NULL. */
+  test<C extends ColumnName<S, T>, Op extends Test>(
+    column: C,
+    test: Op,
+    value: Operands<S[T]["columns"][C], Op>,
+  ): ConditionAst {
+    return [column, test, toLiteral(value)];
+  }
+
+  and(...parts: ConditionAst[]): ConditionAst {
+    return { and: parts };
+  }
+
+  or(...parts: ConditionAst[]): ConditionAst {
+    return { or: parts };
+  }
+
+  not(part: ConditionAst): ConditionAst {
+    return { not: part };
+  }
+
+  /** Holds if the relation has a row, or one that passes `narrow`. */
+  exists<N extends RelationName<S, T>>(relation: N, narrow?: (rows: Child<S, T, N>) => Query): ConditionAst {
+    return { exists: follow(this.#schema, this.#table, relation, narrow, false) };
+  }
+}
+
+function follow(
+  schema: Schema,
+  table: string,
+  name: string,
+  narrow: ((rows: never) => Query) | undefined,
+  shown: boolean,
+) {
+  const relation = own(schema[table]?.relations, name);
+  if (!relation) throw new TypeError(`${table} has no relation called ${name}`);
+  const ast = { from: relation.table, on: relation.on };
+  const child = new QueryBuilder(schema, shown && relation.one ? { ...ast, one: true } : ast);
+  return (narrow ? narrow(child as never) : child).ast;
+}
+
+/** A query on table `T` whose rows are `R`. Each method returns a new query. */
+export class QueryBuilder<
+  S extends Schema,
+  T extends TableName<S>,
+  R = Row<S, T>,
+  One extends boolean = false,
+> implements Query<One extends true ? R | undefined : readonly R[]> {
+  readonly #schema: S;
+  readonly ast: QueryAst;
+  declare readonly types?: { readonly answer: One extends true ? R | undefined : readonly R[] };
+
+  constructor(schema: S, ast: QueryAst) {
+    this.#schema = schema;
+    this.ast = ast;
+  }
+
+  /** Keeps the rows that pass a test, or any condition. Several calls must all hold. */
+  where<C extends ColumnName<S, T>, Op extends Test>(
+    column: C,
+    test: Op,
+    value: Operands<S[T]["columns"][C], Op>,
+  ): this;
+  where(condition: (c: Conditions<S, T>) => ConditionAst): this;
+  where(first: string | ((c: Conditions<S, T>) => ConditionAst), test?: Test, value?: unknown): this {
+    const next: ConditionAst =
+      typeof first === "string"
+        ? [first, test!, toLiteral(value)]
+        : first(new Conditions(this.#schema, this.ast.from as T));
+    const had = this.ast.where;
+    if (had === undefined) return this.#with({ where: next });
+    return this.#with({ where: { and: [...(typeof had === "object" && "and" in had ? had.and : [had]), next] } });
+  }
+
+  /** Keeps the rows whose relation has a row, or one that passes `narrow`. */
+  whereExists<N extends RelationName<S, T>>(relation: N, narrow?: (rows: Child<S, T, N>) => Query): this {
+    return this.where((c) => c.exists(relation, narrow));
+  }
+
+  /** Adds a column to the order. The primary key breaks ties, NULL is largest, and text goes by its UTF-8 bytes. */
+  orderBy(column: Ordered<S, T>, direction: "asc" | "desc" = "asc"): this {
+    return this.#with({ order: [...(this.ast.order ?? []), [column, direction]] });
+  }
+
+  /** Starts just after a row, or after any values for a leading part of the order. Call it after `orderBy`. */
+  after(cursor: Cursor<S, T>): this {
+    return this.#with({ after: Object.fromEntries(this.#cursor(cursor).map(([column, , value]) => [column, value])) });
+  }
+
+  /** Ends with a row: keeps just those that `after` would leave out. Call it after `orderBy`. */
+  through(cursor: Cursor<S, T>): this {
+    const columns = this.#schema[this.ast.from]!.columns;
+    let rest: ConditionAst = true;
+    for (const [column, direction, value] of this.#cursor(cursor).reverse()) {
+      const orNull = (test: Test): ConditionAst =>
+        direction === "desc" && columns[column]?.nullable
+          ? {
+              or: [
+                [column, test, value],
+                [column, "is", null],
+              ],
+            }
+          : [column, test, value];
+      const upTo: ConditionAst =
+        value === null ? direction === "asc" || [column, "is", null] : orNull(direction === "asc" ? "<=" : ">=");
+      // The bound on each column stands by itself, so that a node can end its scan of an index there.
+      rest = rest === true ? upTo : { and: [upTo, { or: [[column, "is not", value], rest] }] };
+    }
+    return this.where(() => rest);
+  }
+
+  /** Keeps the first rows; in a relation, so many for each parent. */
+  limit(rows: number): this {
+    return this.#with({ limit: rows });
+  }
+
+  /** Gives the first row or `undefined`, instead of a list. */
+  one(): QueryBuilder<S, T, R, true> {
+    return this.#with({ limit: 1, one: true }) as never;
+  }
+
+  /** Gives each row a field with the rows of a relation, which `refine` may filter, order, limit and nest. */
+  related<N extends RelationName<S, T>, Q extends Query = Child<S, T, N>>(
+    relation: N,
+    refine?: (rows: Child<S, T, N>) => Q,
+  ): QueryBuilder<S, T, Flat<Omit<R, N> & { readonly [K in N]: Answer<Q> }>, One> {
+    const child = follow(this.#schema, this.ast.from, relation, refine, true);
+    return this.#with({ related: { ...this.ast.related, [relation]: child } }) as never;
+  }
+
+  #with(change: Partial<QueryAst>): this {
+    return new QueryBuilder(this.#schema, { ...this.ast, ...change }) as this;
+  }
+
+  #cursor(cursor: object) {
+    const order: Order = totalOrder(this.ast.order, this.#schema[this.ast.from]!.key);
+    const values = order.map(([column]) => own(cursor as Record<string, unknown>, column));
+    const given = values.includes(undefined) ? values.indexOf(undefined) : values.length;
+    if (given === 0) throw new TypeError(`a cursor needs ${order[0]![0]}, the first column of the order`);
+    return order.slice(0, given).map(([column, direction], i) => [column, direction, toLiteral(values[i])] as const);
+  }
+}
+
+export type Queries<S extends Schema> = { readonly [T in TableName<S>]: QueryBuilder<S, T> };
+
+/** Returns, for each table, the query of all its rows: `q.issue.where("status", "=", 0).limit(50)`. */
+export function queries<S extends Schema>(schema: S): Queries<S> {
+  return mapValues(schema, (_, from) => new QueryBuilder(schema, { from })) as never;
+}
+
+type Rule<S extends Schema, T extends TableName<S>> = boolean | ((c: Conditions<S, T>) => ConditionAst);
+
+/** Returns the `rules` of a node's configuration, ready for `JSON.stringify`. A missing rule denies. */
+export function defineRules<S extends Schema>(
+  schema: S,
+  rules: { readonly [T in TableName<S>]?: { readonly read?: Rule<S, T>; readonly write?: Rule<S, T> } },
+): Record<string, { read?: ConditionAst; write?: ConditionAst }> {
+  return mapValues(rules as Record<string, Record<string, Rule<S, TableName<S>>>>, (pair, table) =>
+    mapValues(pair, (rule) =>
+      typeof rule === "function" ? mapCondition(rule(new Conditions(schema, table)), (value) => value) : rule,
+    ),
+  );
+}

@@ -1,0 +1,146 @@
+/** The app's schema, as `levada generate` writes it, and the TypeScript types that follow from it. */
+
+export type Json = null | boolean | number | string | readonly Json[] | { readonly [name: string]: Json };
+
+export type Kind =
+  | "bool"
+  | "int"
+  | "float"
+  | "numeric"
+  | "text"
+  | "uuid"
+  | "enum"
+  | "date"
+  | "time"
+  | "timestamp"
+  | "json"
+  | "bytes"
+  | "array";
+
+/** A Postgres type, spelled as in the protocol. */
+export interface ColumnType {
+  readonly kind: Kind;
+  /** Postgres's own name, such as `int8`. */
+  readonly name: string;
+  readonly labels?: readonly string[];
+  readonly elem?: ColumnType;
+}
+
+export interface ColumnSchema extends ColumnType {
+  readonly nullable?: boolean;
+  /**
+   * Postgres fills the column in, so an insert may leave it out. Until the write is settled, the row shows `value`
+   * (a literal), or for `true` a stand-in: the present time, zero, or the like.
+   */
+  readonly default?: true | { readonly value: Json };
+}
+
+export interface RelationSchema {
+  readonly table: string;
+  /** Each column of `table`, with the column of this table that it must equal. */
+  readonly on: Readonly<Record<string, string>>;
+  /** The relation gives one row or `undefined`, instead of a list. */
+  readonly one?: boolean;
+}
+
+export interface TableSchema {
+  readonly key: readonly string[];
+  readonly columns: Readonly<Record<string, ColumnSchema>>;
+  readonly relations?: Readonly<Record<string, RelationSchema>>;
+}
+
+export type Schema = Readonly<Record<string, TableSchema>>;
+
+/** Keeps the exact names and types of a schema, for everything else to infer from. */
+export function defineSchema<const S extends Schema>(schema: S): S {
+  return schema;
+}
+
+type MoreRelations<S extends Schema> = {
+  readonly [T in TableName<S>]?: Record<
+    string,
+    {
+      [U in TableName<S>]: { table: U; on: { [C in ColumnName<S, U>]?: ColumnName<S, T> }; one?: boolean };
+    }[TableName<S>]
+  >;
+};
+
+/** Adds relations that no foreign key declares. */
+export function withRelations<S extends Schema, const R extends MoreRelations<S>>(schema: S, more: R) {
+  const tables = Object.entries(schema).map(([name, table]) => [
+    name,
+    { ...table, relations: { ...table.relations, ...more[name] } },
+  ]);
+  return Object.fromEntries(tables) as {
+    readonly [T in keyof S]: T extends keyof R ? S[T] & { relations: R[T] } : S[T];
+  };
+}
+
+export type TableName<S extends Schema> = keyof S & string;
+export type ColumnName<S extends Schema, T extends keyof S> = keyof S[T]["columns"] & string;
+export type Flat<T> = { [K in keyof T]: T[K] } & {};
+
+interface Values {
+  bool: boolean;
+  int: number;
+  float: number;
+  /** Every digit, as Postgres prints it. */
+  numeric: string;
+  text: string;
+  uuid: string;
+  /** `2026-01-31` */
+  date: string;
+  /** `13:45:00.500000` */
+  time: string;
+  /** `2026-01-31T13:45:00.000001Z`: always UTC and six digits, so that `<` orders them. `new Date` reads it. */
+  timestamp: string;
+  json: Json;
+  bytes: Uint8Array;
+}
+
+type Present<C> = C extends { name: "int8" }
+  ? bigint
+  : C extends { labels: readonly (infer Label)[] }
+    ? Label
+    : C extends { elem: infer Element }
+      ? readonly (Present<Element> | null)[]
+      : C extends { kind: infer K extends keyof Values }
+        ? Values[K]
+        : unknown;
+
+type AlsoAccepted<C> = C extends { name: "int8" }
+  ? number
+  : C extends { kind: "numeric" }
+    ? number | bigint
+    : C extends { kind: "timestamp" }
+      ? Date
+      : never;
+
+type Null<C> = C extends { nullable: true } ? null : never;
+
+/** What reading a column gives. Nothing is rounded: an `int8` is a bigint, and a `numeric` or a time is a string. */
+export type Value<C> = Present<C> | Null<C>;
+
+/** What may be written to a column, or compared with it. */
+export type Input<C> = Value<C> | AlsoAccepted<C>;
+
+export type Row<S extends Schema, T extends keyof S> = {
+  readonly [C in keyof S[T]["columns"]]: Value<S[T]["columns"][C]>;
+} & {};
+
+type Inputs<S extends Schema, T extends keyof S> = { [C in keyof S[T]["columns"]]: Input<S[T]["columns"][C]> };
+
+type Needed<Columns> = {
+  [C in keyof Columns]: Columns[C] extends { nullable: true } | { default: {} } ? never : C;
+}[keyof Columns];
+
+/** A row's primary key. */
+export type Key<S extends Schema, T extends keyof S> = Pick<Inputs<S, T>, S[T]["key"][number]>;
+
+/** The key, and any other columns. One that is `undefined` is left as it is. */
+export type Update<S extends Schema, T extends keyof S> = Flat<Key<S, T> & Partial<Inputs<S, T>>>;
+
+/** The key, and every column that Postgres cannot fill in. */
+export type Insert<S extends Schema, T extends keyof S> = Flat<
+  Update<S, T> & Pick<Inputs<S, T>, Needed<S[T]["columns"]>>
+>;

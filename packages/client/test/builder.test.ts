@@ -1,0 +1,66 @@
+import { expect, expectTypeOf, test } from "vitest";
+import { toWire } from "../src/ast.ts";
+import { claim, decodeArgs, defineRules, encodeArgs, type Answer, type Client } from "../src/index.ts";
+import { mutators, q, schema } from "./tracker.ts";
+
+test("values travel as params, so that the text is the same for all", () => {
+  const board = (project: bigint, statuses: number[]) =>
+    toWire(q.issue.where("project_id", "=", project).where("status", "in", statuses).related("assignee").ast);
+  expect(board(1n, [0]).text).toBe(board(2n, [1, 2]).text);
+  expect(board(2n ** 60n, [1, 2]).params).toBe('{"p0":"1152921504606846976","p1":[1,2]}');
+  expect(board(1n, []).text).not.toContain('"one"');
+});
+
+test("rules are the configuration's JSON", () => {
+  const rules = defineRules(schema, {
+    person: { read: true },
+    comment: { write: (c) => c.exists("author", (person) => person.where("id", "=", claim("sub"))) },
+  });
+  expect(JSON.parse(JSON.stringify(rules))).toEqual({
+    person: { read: true },
+    comment: { write: { exists: { from: "person", on: { id: "author_id" }, where: ["id", "=", { auth: "sub" }] } } },
+  });
+});
+
+test("arguments keep their bigints", () => {
+  const args = { id: 2n ** 62n, list: [1, "2", 3n] };
+  expect(decodeArgs(JSON.parse(JSON.stringify(encodeArgs(args))))).toEqual(args);
+});
+
+test("undefined is not taken for NULL", () => {
+  expect(() => q.issue.where("id", "=", undefined as never)).toThrow(/undefined/);
+});
+
+/** Checked by the compiler, and never run. */
+export function types(client: Client<typeof schema, typeof mutators>) {
+  const page = q.issue
+    .related("assignee")
+    .related("comments", (c) => c.related("author").limit(5))
+    .one();
+  type Page = NonNullable<Answer<typeof page>>;
+  type Person = { readonly id: bigint; readonly name: string };
+  expectTypeOf<undefined>().toExtend<Answer<typeof page>>();
+  expectTypeOf<Page["assignee_id"]>().toEqualTypeOf<bigint | null>();
+  expectTypeOf<Page["status"]>().toEqualTypeOf<number>();
+  expectTypeOf<Page["assignee"]>().toEqualTypeOf<Person | undefined>();
+  expectTypeOf<Page["comments"][number]["author"]>().toEqualTypeOf<Person | undefined>();
+  expectTypeOf(client.watch(q.person).current.data).toEqualTypeOf<readonly Person[]>();
+  expectTypeOf(client.pages(q.person.limit(9)).current.data).toEqualTypeOf<readonly Person[]>();
+
+  client.insert("issue", { id: 1, project_id: 2n, title: "", updated_at: new Date() });
+  client.mutate.advance({ id: 1n });
+  // @ts-expect-error the title has no default
+  client.insert("issue", { id: 1, project_id: 2n });
+  // @ts-expect-error an update names the key
+  client.update("issue", { title: "" });
+  // @ts-expect-error the argument is a bigint
+  client.mutate.advance({ id: "1" });
+  // @ts-expect-error no such column
+  q.issue.where("name", "=", "");
+  // @ts-expect-error nothing equals NULL
+  q.issue.where("assignee_id", "=", null);
+  // @ts-expect-error like needs text
+  q.issue.where("status", "like", "1%");
+  // @ts-expect-error no such relation
+  q.person.related("comments");
+}
