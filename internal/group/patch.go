@@ -115,12 +115,15 @@ func (h *Hub) keyOf(id view.RowID) row.Row {
 
 // writeRecord hands over the account of what the client has been sent.
 func (h *Hub) writeRecord(g *Group) {
-	n := len(g.replica.rows)
+	n := g.replica.rows.Len()
 	r := &Record{Client: g.client, Position: g.position, Keys: make(protocol.Items, 0, 8*n), Counts: make([]uint32, 0, n)}
 	for _, s := range g.sorted() {
 		if s.attached {
 			r.Queries = append(r.Queries, RecordedQuery{ID: s.id, Hash: xxhash.Sum64String(s.content.shared.form.Key)})
 		}
+	}
+	for id := range g.replica.held() {
+		h.views.Rows.Expect(id)
 	}
 	for id, times := range g.replica.held() {
 		r.Keys, r.Counts = r.Keys.Append(uint32(h.views.Rows.Header(id).Table), h.keyOf(id)), append(r.Counts, times)

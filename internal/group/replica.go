@@ -4,13 +4,14 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/levada-sync/levada/internal/arena"
 	"github.com/levada-sync/levada/internal/view"
 )
 
 // replica is the node's account of one client's rows: how many times its views need each, and which of them the client
 // has yet to hear about. However long it goes unsent, it is no larger than the rows held plus the rows needed.
 type replica struct {
-	rows    map[view.RowID]tally
+	rows    arena.Table[view.RowID, tally]
 	pending []view.RowID // has every unsent row; the others in it mean nothing
 	digest  uint32       // of what the client holds
 	churn   int          // keys gained and lost since the last record
@@ -28,7 +29,7 @@ func (t tally) held() bool { return t.needed() != (t&unsent != 0) }
 
 // count changes how many times a row is needed. The replica itself holds a row that only the client still has.
 func (r *replica) count(rows *view.Rows, id view.RowID, n int32) {
-	before := r.rows[id]
+	before := r.rows.Get(id)
 	after := before + tally(n<<1)
 	if before.needed() != after.needed() {
 		switch after ^= unsent; {
@@ -41,20 +42,13 @@ func (r *replica) count(rows *view.Rows, id view.RowID, n int32) {
 			r.addPending(id)
 		}
 	}
-	if after == 0 {
-		delete(r.rows, id)
-		return
-	}
-	if r.rows == nil {
-		r.rows = map[view.RowID]tally{}
-	}
-	r.rows[id] = after
+	r.rows.Set(&rows.Arena, id, after)
 }
 
 func (r *replica) addPending(id view.RowID) {
-	if len(r.pending) > 2*len(r.rows)+16 {
+	if len(r.pending) > 2*r.rows.Len()+16 {
 		slices.Sort(r.pending)
-		r.pending = slices.DeleteFunc(slices.Compact(r.pending), func(id view.RowID) bool { return r.rows[id]&unsent == 0 })
+		r.pending = slices.DeleteFunc(slices.Compact(r.pending), func(id view.RowID) bool { return r.rows.Get(id)&unsent == 0 })
 	}
 	r.pending = append(r.pending, id)
 }
@@ -66,14 +60,18 @@ const keptPending = 32
 // sweep.
 func (r *replica) take(rows *view.Rows, gained, lost []view.RowID) (_, _ []view.RowID) {
 	for _, id := range r.pending {
-		switch t := r.rows[id]; {
+		rows.Expect(id)
+	}
+	for _, id := range r.pending {
+		switch t := r.rows.Get(id); {
 		case t&unsent == 0:
 		case t.needed():
-			gained, r.rows[id] = append(gained, id), t&^unsent
+			gained = append(gained, id)
+			r.rows.Set(&rows.Arena, id, t&^unsent)
 			r.digest += rows.Header(id).Sum
 		default:
 			lost = append(lost, id)
-			delete(r.rows, id)
+			r.rows.Set(&rows.Arena, id, 0)
 			r.digest -= rows.Header(id).Sum
 			rows.Release(id)
 		}
@@ -87,7 +85,7 @@ func (r *replica) take(rows *view.Rows, gained, lost []view.RowID) (_, _ []view.
 // held yields the rows that the client has been sent, with their counts.
 func (r *replica) held() iter.Seq2[view.RowID, uint32] {
 	return func(yield func(view.RowID, uint32) bool) {
-		for id, t := range r.rows {
+		for id, t := range r.rows.All() {
 			if t.held() && !yield(id, uint32(t>>1)) {
 				return
 			}
@@ -97,5 +95,5 @@ func (r *replica) held() iter.Seq2[view.RowID, uint32] {
 
 func (r *replica) discard(rows *view.Rows) {
 	r.take(rows, nil, nil)
-	*r = replica{}
+	r.rows.Clear(&rows.Arena)
 }

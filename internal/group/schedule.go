@@ -98,7 +98,7 @@ func (h *Hub) serve(g *Group, behind time.Duration) {
 	}
 
 	// The beat's alarm comes often enough for records.
-	if c.record == 0 && g.replica.churn >= max(recordChurn, len(g.replica.rows)/2) {
+	if c.record == 0 && g.replica.churn >= max(recordChurn, g.replica.rows.Len()/2) {
 		c.record = now + recordDelay + time.Duration(xxhash.Sum64String(g.client)%uint64(recordDelay))
 	} else if c.record != 0 && now >= c.record {
 		h.writeRecord(g)

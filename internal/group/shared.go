@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/levada-sync/levada/internal/arena"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/view"
 )
@@ -63,8 +64,8 @@ func (h *Hub) acquire(u *use, s *subscription, form query.Form, gate bool) {
 		sh = &shared{form: form, gate: gate}
 		h.shared[form.Key] = sh
 		switch {
-		case h.size > 2*h.config.Budget.NodeRows:
-			sh.err = fmt.Errorf("%w: the node's views hold %d rows, which is its limit", view.ErrOverBudget, h.config.Budget.NodeRows)
+		case h.size > 2*h.config.Budget.NodeRows || h.views.Rows.Arena.Used() > arena.Capacity/2:
+			sh.err = fmt.Errorf("%w: the node's views hold as much as they may", view.ErrOverBudget)
 		case s.group.user.owes(h.now, 0) > readBurst:
 			h.enqueue(sh, costlyLane)
 		case s.group.arriving != nil:

@@ -130,6 +130,9 @@ func (h *Hub) setAttached(s *subscription, attached bool) {
 	}
 	if !s.group.ended {
 		for id := range s.content.shared.view.Rows() {
+			s.group.replica.rows.Expect(id)
+		}
+		for id := range s.content.shared.view.Rows() {
 			s.group.replica.count(&h.views.Rows, id, n)
 		}
 	}

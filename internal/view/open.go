@@ -37,9 +37,11 @@ func (o *Opening) Plan() *query.Plan { return o.form.Plan }
 
 // parcel carries an opened view's rows and routes to the Set's goroutine.
 type parcel struct {
-	rows   []draftRow // of the live entries, in turn
-	bytes  row.Row
-	routes []draftRoute
+	windows []window
+	entries []entry
+	rows    []draftRow // of the live entries, in turn
+	bytes   row.Row
+	routes  []draftRoute
 }
 
 type draftRoute struct {
@@ -177,7 +179,7 @@ func (o *Opener) pack(opening *Opening) {
 			if e.row != 0 {
 				r := o.draft[e.row-1]
 				p.bytes = append(p.bytes, r.Row...)
-				r.Row = p.bytes[len(p.bytes)-len(r.Row):]
+				r.Row, r.hash = p.bytes[len(p.bytes)-len(r.Row):], contentHash(r.table.ID, r.Row)
 				p.rows = append(p.rows, r)
 			}
 			for w := e.children; w != 0; w = o.windows[w].sibling {
@@ -192,6 +194,7 @@ func (o *Opener) pack(opening *Opening) {
 		return
 	}
 	v := o.scratch
-	v.windows, v.entries = slices.Clone(v.windows), slices.Clone(v.entries)
+	p.windows, p.entries = append(p.windows[:0], v.windows...), append(p.entries[:0], v.entries...)
+	v.windows, v.entries = nil, nil
 	opening.View, opening.parcel = &v, p
 }

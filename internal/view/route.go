@@ -3,10 +3,13 @@ package view
 import (
 	"cmp"
 	"slices"
+	"unsafe"
 
+	"github.com/levada-sync/levada/internal/arena"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/store/mapped"
 )
 
 // router finds the windows that a changed row may concern. A change costs one lookup for each route that is in use on
@@ -15,10 +18,8 @@ type router struct {
 	routes map[*row.Table][]routeUse // by the table whose changes start them
 	roots  map[*query.Operator]int   // how many views run each
 
-	heads map[uint32]nodeID // by hash
-	nodes []*[nodesPerChunk]node
-	count nodeID
-	free  nodeID
+	memory *arena.Arena
+	heads  arena.Index[nodeID] // by hash
 
 	changes []routed
 	hits    []hit
@@ -37,12 +38,12 @@ type node struct {
 	view       uint32
 	window     windowID
 	prev, next nodeID // with the same hash
-	sibling    nodeID // of the same window, or the next free node
+	sibling    nodeID // of the same window
 }
 
-type nodeID uint32
+type nodeID arena.Block
 
-const nodesPerChunk = 1 << 12
+const nodeSize = int(unsafe.Sizeof(node{}))
 
 // routed is a change as it looks under one hash: a row that leaves, one that arrives, or both.
 type routed struct {
@@ -59,46 +60,56 @@ type hit struct {
 	changes []routed
 }
 
-func newRouter() router {
-	return router{routes: map[*row.Table][]routeUse{}, roots: map[*query.Operator]int{}, heads: map[uint32]nodeID{}}
+func newRouter(memory *arena.Arena) router {
+	return router{routes: map[*row.Table][]routeUse{}, roots: map[*query.Operator]int{}, memory: memory}
 }
 
-func (t *router) node(id nodeID) *node { return &t.nodes[id/nodesPerChunk][id%nodesPerChunk] }
+func (t *router) node(id nodeID) *node { return arena.At[node](t.memory, arena.Block(id)) }
+
+func (t *router) head(hash uint32) nodeID { return t.heads.Of(hash).Get(hash) }
 
 func (t *router) add(v *View, w windowID, hash uint32) {
-	id := t.free
-	if id != 0 {
-		t.free = t.node(id).sibling
-	} else if t.count++; int(t.count/nodesPerChunk) == len(t.nodes) {
-		id, t.nodes = t.count, append(t.nodes, new([nodesPerChunk]node))
-	} else {
-		id = t.count
-	}
-	head := t.heads[hash]
+	id, head := nodeID(t.memory.Allocate(nodeSize)), t.head(hash)
 	*t.node(id) = node{hash: hash, view: v.id, window: w, next: head, sibling: v.windows[w].routes}
 	if head != 0 {
 		t.node(head).prev = id
 	}
-	t.heads[hash], v.windows[w].routes = id, id
+	t.heads.Of(hash).Set(t.memory, hash, id)
+	v.windows[w].routes = id
 }
 
 func (t *router) remove(v *View, w windowID) {
 	for id := v.windows[w].routes; id != 0; {
-		n := t.node(id)
-		switch {
-		case n.prev != 0:
+		n := *t.node(id)
+		if n.prev != 0 {
 			t.node(n.prev).next = n.next
-		case n.next != 0:
-			t.heads[n.hash] = n.next
-		default:
-			delete(t.heads, n.hash)
+		} else {
+			t.heads.Of(n.hash).Set(t.memory, n.hash, n.next)
 		}
 		if n.next != 0 {
 			t.node(n.next).prev = n.prev
 		}
-		id, n.sibling, t.free = n.sibling, t.free, id
+		t.memory.Free(arena.Block(id), nodeSize)
+		id = n.sibling
 	}
 	v.windows[w].routes = 0
+}
+
+// The two functions below only warm the cache.
+
+func (t *router) expectHead(hash uint32) { mapped.Prefetch(t.node(t.head(hash)), 1) }
+
+func (t *router) expectRemoval(v *View) {
+	for _, w := range v.windows {
+		mapped.Prefetch(t.node(w.routes), 1)
+	}
+	for _, w := range v.windows {
+		n := t.node(w.routes)
+		mapped.Prefetch(t.node(n.next), 1)
+		if mapped.Prefetch(t.node(n.prev), 1); n.prev == 0 {
+			t.heads.Of(n.hash).Expect(n.hash)
+		}
+	}
 }
 
 // use counts one more view that runs a root, or one fewer.
@@ -143,7 +154,7 @@ func (t *router) route(changes []store.Change, rows *Rows, reader store.Reader, 
 		for n < len(rest) && rest[n].hash == rest[0].hash {
 			n++
 		}
-		for id := t.heads[rest[0].hash]; id != 0; id = t.node(id).next {
+		for id := t.head(rest[0].hash); id != 0; id = t.node(id).next {
 			if at := t.node(id); wanted(at.view) {
 				t.hits = append(t.hits, hit{at.view, at.window, rest[:n]})
 			}
@@ -186,7 +197,7 @@ func (t *router) hash(route *query.Route, r row.Row) uint32 {
 }
 
 func (t *router) offer(c routed) {
-	if t.lookups++; t.heads[c.hash] != 0 {
+	if t.lookups++; t.head(c.hash) != 0 {
 		t.changes = append(t.changes, c)
 	}
 }

@@ -3,27 +3,27 @@ package view
 import (
 	"bytes"
 	"hash/maphash"
-	"math/bits"
 	"unsafe"
 
+	"github.com/levada-sync/levada/internal/arena"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/store/mapped"
 	"github.com/levada-sync/levada/protocol"
 )
 
 // RowID names one content of one row, for as long as anything holds it. A changed row is another RowID, so a change
 // is just a row lost and a row gained, and these cancel when a row changes back. 0 is no row.
-type RowID uint32
+type RowID arena.Block
 
 // Rows has the bytes of every row that some view or group holds, once for the whole node.
 type Rows struct {
-	chunks  [][]byte // a RowID is a chunk and an offset; a row that is large has a chunk to itself
-	vacant  []int    // chunks that large rows have left
-	next    RowID    // of the unused part of the latest shared chunk
-	room    int      // bytes there
-	free    [sizeClasses]RowID
-	index   map[uint32]RowID // by content; rows with the same hash are chained
+	// Arena has the rows, and is also for whatever else holds RowIDs in bulk.
+	Arena arena.Arena
+
+	index   arena.Index[RowID] // by content; rows with the same hash are chained
 	dying   []RowID
+	hashes  []uint32
 	scratch row.Row
 
 	count, stored, copies int64
@@ -42,28 +42,18 @@ type Header struct {
 	next  RowID
 }
 
-const (
-	headerSize  = int(unsafe.Sizeof(Header{}))
-	unit        = 8
-	offsetBits  = 17
-	chunkSize   = unit << offsetBits
-	maxChunks   = 1 << (32 - offsetBits)
-	largeRow    = chunkSize / 4
-	sizeClasses = 256
-)
+const headerSize = int(unsafe.Sizeof(Header{}))
 
 // Header returns the header of a held row.
-func (s *Rows) Header(id RowID) *Header {
-	return (*Header)(unsafe.Pointer(&s.at(id)[0]))
-}
+func (s *Rows) Header(id RowID) *Header { return arena.At[Header](&s.Arena, arena.Block(id)) }
 
 // Bytes returns a held row. It stays valid until the Sweep after its last Release.
 func (s *Rows) Bytes(id RowID) row.Row {
-	end := headerSize + int(s.Header(id).size)
-	return s.at(id)[headerSize:end:end]
+	return s.Arena.Bytes(arena.Block(id), headerSize+int(s.Header(id).size))[headerSize:]
 }
 
-func (s *Rows) at(id RowID) []byte { return s.chunks[id>>offsetBits][id&(1<<offsetBits-1)*unit:] }
+// Expect starts to fetch a row into the cache. Doing so for many before reading any overlaps the waits.
+func (s *Rows) Expect(id RowID) { mapped.Prefetch(s.Header(id), 2) }
 
 // Retain adds a holder to a row that has not been swept.
 func (s *Rows) Retain(id RowID) { s.Header(id).holds++ }
@@ -79,11 +69,18 @@ func (s *Rows) Release(id RowID) {
 
 // Sweep frees the rows that nothing holds. Until then, a delta can still name a row that its view has let go.
 func (s *Rows) Sweep() {
+	s.hashes = s.hashes[:0]
 	for _, id := range s.dying {
+		hash := contentHash(uint32(s.Header(id).Table), s.Bytes(id))
+		s.hashes = append(s.hashes, hash)
+		s.index.Of(hash).Expect(hash)
+	}
+	for i, id := range s.dying {
 		h := s.Header(id)
 		if h.dying = false; h.holds == 0 {
-			s.unlink(id)
-			s.deallocate(id)
+			s.count, s.stored = s.count-1, s.stored-int64(h.size)
+			s.unlink(id, s.hashes[i])
+			s.Arena.Free(arena.Block(id), headerSize+int(h.size))
 		}
 	}
 	s.dying = s.dying[:0]
@@ -97,12 +94,13 @@ func (s *Rows) Copies() int64 { return s.copies }
 
 var contentSeed = maphash.MakeSeed()
 
+// contentHash is keyed, unlike the protocol's, so that no client can write rows that collide.
 func contentHash(table uint32, r row.Row) uint32 {
 	return uint32(maphash.Bytes(contentSeed, r)) + table
 }
 
 func (s *Rows) find(table uint32, r row.Row, hash uint32) RowID {
-	id := s.index[hash]
+	id := s.index.Of(hash).Get(hash)
 	for id != 0 && (uint32(s.Header(id).Table) != table || !bytes.Equal(s.Bytes(id), r)) {
 		id = s.Header(id).next
 	}
@@ -110,20 +108,17 @@ func (s *Rows) find(table uint32, r row.Row, hash uint32) RowID {
 }
 
 // hold adds a holder to a row, which it copies if it is new.
-func (s *Rows) hold(t *row.Table, r store.Stored) RowID {
-	hash := contentHash(t.ID, r.Row)
+func (s *Rows) hold(t *row.Table, r store.Stored, hash uint32) RowID {
 	id := s.find(t.ID, r.Row, hash)
 	if id == 0 {
-		if s.index == nil {
-			s.index = map[uint32]RowID{}
-		}
-		id, s.scratch = s.allocate(headerSize+len(r.Row)), t.AppendKey(s.scratch[:0], r.Row)
+		id, s.scratch = RowID(s.Arena.Allocate(headerSize+len(r.Row))), t.AppendKey(s.scratch[:0], r.Row)
 		*s.Header(id) = Header{
 			Sum: protocol.Hash(t.ID, r.Row), KeySum: protocol.Hash(t.ID, s.scratch), Table: uint16(t.ID),
-			size: uint32(len(r.Row)), next: s.index[hash],
+			size: uint32(len(r.Row)), next: s.index.Of(hash).Get(hash),
 		}
 		copy(s.Bytes(id), r.Row)
-		s.index[hash] = id
+		s.index.Of(hash).Set(&s.Arena, hash, id)
+		s.count, s.stored, s.copies = s.count+1, s.stored+int64(len(r.Row)), s.copies+1
 	}
 	h := s.Header(id)
 	h.holds++
@@ -131,72 +126,26 @@ func (s *Rows) hold(t *row.Table, r store.Stored) RowID {
 	return id
 }
 
-func (s *Rows) unlink(id RowID) {
-	h := s.Header(id)
-	hash := contentHash(uint32(h.Table), s.Bytes(id))
-	switch before := s.index[hash]; {
-	case before == id && h.next == 0:
-		delete(s.index, hash)
-	case before == id:
-		s.index[hash] = h.next
-	default:
-		for s.Header(before).next != id {
-			before = s.Header(before).next
+// expectAll fetches what holding some rows will look at.
+func (s *Rows) expectAll(rows []draftRow) {
+	for i := range rows {
+		s.index.Of(rows[i].hash).Expect(rows[i].hash)
+	}
+	for i := range rows {
+		if id := s.index.Of(rows[i].hash).Get(rows[i].hash); id != 0 {
+			s.Expect(id)
 		}
-		s.Header(before).next = h.next
 	}
 }
 
-// sizeClass rounds up to a unit, or by at most a sixteenth.
-func sizeClass(size int) (class, rounded int) {
-	units := (size + unit - 1) / unit
-	shift := max(bits.Len(uint(units-1))-5, 0)
-	steps := (units-1)>>shift + 1
-	return shift*16 + steps, steps << shift * unit
-}
-
-func (s *Rows) allocate(size int) RowID {
-	s.count, s.stored, s.copies = s.count+1, s.stored+int64(size), s.copies+1
-	if size > largeRow {
-		return s.addChunk(size)
-	}
-	class, size := sizeClass(size)
-	if id := s.free[class]; id != 0 {
-		s.free[class] = s.Header(id).next
-		return id
-	}
-	if s.room < size {
-		s.next, s.room = s.addChunk(chunkSize), chunkSize
-	}
-	id := s.next
-	s.next, s.room = s.next+RowID(size/unit), s.room-size
-	return id
-}
-
-func (s *Rows) addChunk(size int) RowID {
-	if len(s.chunks) == 0 {
-		s.chunks = append(s.chunks, nil) // so that no row is number 0
-	}
-	i := len(s.chunks)
-	if n := len(s.vacant); n > 0 {
-		i, s.vacant = s.vacant[n-1], s.vacant[:n-1]
-	} else if i == maxChunks {
-		panic("the node holds too many rows")
-	} else {
-		s.chunks = append(s.chunks, nil)
-	}
-	s.chunks[i] = make([]byte, size)
-	return RowID(i << offsetBits)
-}
-
-func (s *Rows) deallocate(id RowID) {
-	size := headerSize + int(s.Header(id).size)
-	s.count, s.stored = s.count-1, s.stored-int64(size)
-	if size > largeRow {
-		s.chunks[id>>offsetBits] = nil
-		s.vacant = append(s.vacant, int(id>>offsetBits))
+func (s *Rows) unlink(id RowID, hash uint32) {
+	next, before := s.Header(id).next, s.index.Of(hash).Get(hash)
+	if before == id {
+		s.index.Of(hash).Set(&s.Arena, hash, next)
 		return
 	}
-	class, _ := sizeClass(size)
-	s.Header(id).next, s.free[class] = s.free[class], id
+	for s.Header(before).next != id {
+		before = s.Header(before).next
+	}
+	s.Header(before).next = next
 }

@@ -48,6 +48,7 @@ type run struct {
 type draftRow struct {
 	store.Stored
 	table *row.Table
+	hash  uint32 // of its content, once it is packed
 }
 
 func (r *run) begin(v *View, maxWork int) {
@@ -104,9 +105,9 @@ func (r *run) hold(t *row.Table, s store.Stored) RowID {
 		r.err = r.overBudget("the query holds over %d bytes; give it a limit", r.budget.Bytes)
 	}
 	if r.set != nil {
-		return r.set.Rows.hold(t, s)
+		return r.set.Rows.hold(t, s, contentHash(t.ID, s.Row))
 	}
-	r.draft = append(r.draft, draftRow{s, t})
+	r.draft = append(r.draft, draftRow{Stored: s, table: t})
 	return RowID(len(r.draft))
 }
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/levada-sync/levada/internal/arena"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -55,13 +56,15 @@ type Changed func(v *View, deltas []Delta)
 
 // NewSet starts at a tick, and takes over its snapshot.
 func NewSet(budget Budget, first store.Tick) *Set {
-	s := &Set{router: newRouter(), history: []pastTick{{Tick: first}}}
+	s := &Set{history: []pastTick{{Tick: first}}}
+	s.router = newRouter(&s.Rows.Arena)
 	s.run = run{budget: budget, set: s}
 	return s
 }
 
-// Close releases the snapshots, other than those of openings that were never run; see Abandon.
+// Close frees the views and rows, and releases the snapshots other than those of openings; see Abandon.
 func (s *Set) Close() {
+	s.Rows.Arena.Close()
 	for _, t := range s.history {
 		t.Snapshot.Release()
 	}
@@ -213,25 +216,38 @@ func (s *Set) adopt(o *Opening) {
 	if o.Err != nil {
 		return
 	}
-	v, rows := o.View, o.parcel.rows
-	v.Owner, v.since = o.Owner, o.tick
+	o.View.Owner, o.View.since = o.Owner, o.tick
+	s.unpack(o.View, o.parcel)
+	parcels.Put(o.parcel)
+	s.count(o.View, 1)
+	s.Stats.Opened++
+}
+
+func (s *Set) unpack(v *View, p *parcel) {
+	for _, route := range p.routes {
+		s.router.heads.Of(route.hash).Expect(route.hash)
+	}
+	s.Rows.expectAll(p.rows)
 	if n := len(s.vacant); n > 0 {
 		v.id, s.vacant = s.vacant[n-1], s.vacant[:n-1]
 	} else {
 		v.id, s.views = uint32(len(s.views)), append(s.views, nil)
 	}
-	s.views[v.id] = v
+	s.views[v.id], v.memory = v, &s.Rows.Arena
+	v.windows = append(arena.Make[window](v.memory, len(p.windows)), p.windows...)
+	v.entries = append(arena.Make[entry](v.memory, len(p.entries)), p.entries...)
+	rows := p.rows
 	for i := range v.entries {
 		if e := &v.entries[i]; e.row != 0 {
-			e.row, rows = s.Rows.hold(rows[0].table, rows[0].Stored), rows[1:]
+			e.row, rows = s.Rows.hold(rows[0].table, rows[0].Stored, rows[0].hash), rows[1:]
 		}
 	}
-	for _, route := range o.parcel.routes {
+	for _, route := range p.routes {
+		s.router.expectHead(route.hash)
+	}
+	for _, route := range p.routes {
 		s.router.add(v, route.window, route.hash)
 	}
-	parcels.Put(o.parcel)
-	s.count(v, 1)
-	s.Stats.Opened++
 }
 
 func (s *Set) count(v *View, n int) {
@@ -256,6 +272,12 @@ func (s *Set) Drop(v *View) {
 func (s *Set) remove(v *View) {
 	for _, e := range v.entries {
 		if e.row != 0 {
+			s.Rows.Expect(e.row)
+		}
+	}
+	s.router.expectRemoval(v)
+	for _, e := range v.entries {
+		if e.row != 0 {
 			s.Rows.Release(e.row)
 		}
 	}
@@ -264,5 +286,7 @@ func (s *Set) remove(v *View) {
 	}
 	s.count(v, -1)
 	s.views[v.id], s.vacant = nil, append(s.vacant, v.id)
+	arena.Release(v.memory, v.windows)
+	arena.Release(v.memory, v.entries)
 	v.windows, v.entries, v.size = nil, nil, 0
 }

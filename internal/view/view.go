@@ -5,8 +5,7 @@
 // window takes it in or out, and refills from the copy (limit.go, source.go); the entries above it are judged again
 // (exists.go); and what has become needed or unneeded goes out as deltas (show.go). Only that path is visited.
 //
-// A node has millions of windows and entries, so they are kept in slices and refer to each other by number, which
-// gives the garbage collector nothing to follow.
+// A node has millions of windows and entries, so they are kept in an arena and refer to each other by number.
 //
 // The package has no clock, socket or goroutine. One goroutine owns a Set with its Views and Rows; an Opener may run
 // on any other.
@@ -17,6 +16,7 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/levada-sync/levada/internal/arena"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -47,10 +47,11 @@ type View struct {
 	// Owner is for whoever joined the view to its Set.
 	Owner any
 
-	plan *query.Plan
-	root *query.Operator
-	args row.Row
-	err  error
+	plan   *query.Plan
+	root   *query.Operator
+	args   row.Row
+	err    error
+	memory *arena.Arena // that has the windows and entries; nil for a draft
 
 	// Number 0 is never a window. Entry 0 has no row; it is the parent of the root's window and of the drivers'.
 	windows    []window
@@ -147,7 +148,7 @@ func (v *View) addWindow(parent entryID, op *query.Operator) windowID {
 	if w != 0 {
 		v.freeWindow = v.windows[w].sibling
 	} else {
-		w, v.windows = windowID(len(v.windows)), append(grown(v.windows), window{})
+		w, v.windows = windowID(len(v.windows)), append(grown(v.memory, v.windows), window{})
 	}
 	v.windows[w] = window{parent: parent, sibling: v.entries[parent].children, op: uint16(op.ID), flags: stale}
 	v.entries[parent].children = w
@@ -160,7 +161,7 @@ func (v *View) addEntry(w windowID, id RowID) entryID {
 	if e != 0 {
 		v.freeEntry = v.entries[e].next
 	} else {
-		e, v.entries = entryID(len(v.entries)), append(grown(v.entries), entry{})
+		e, v.entries = entryID(len(v.entries)), append(grown(v.memory, v.entries), entry{})
 	}
 	v.entries[e] = entry{row: id, window: w}
 	v.size++
@@ -168,11 +169,13 @@ func (v *View) addEntry(w windowID, id RowID) entryID {
 }
 
 // grown makes room for one more. Most views only ever gain a few spare rows, which is no reason to double.
-func grown[T any](s []T) []T {
-	if len(s) < cap(s) {
+func grown[T any](memory *arena.Arena, s []T) []T {
+	if len(s) < cap(s) || memory == nil {
 		return s
 	}
-	return append(make([]T, 0, len(s)+len(s)/5+4), s...)
+	larger := append(arena.Make[T](memory, len(s)+len(s)/5+4), s...)
+	arena.Release(memory, s)
+	return larger
 }
 
 // touch marks the way from the root down to a window.

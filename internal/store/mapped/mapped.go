@@ -61,3 +61,11 @@ func As[T any](b []byte) []T {
 
 // Prefetch starts to bring cache lines in, from at onwards. It never faults, wherever they lie.
 func Prefetch[T any](at *T, lines int) { prefetch(unsafe.Pointer(at), lines) }
+
+// Discard gives back the memory of the whole pages within part of a region. What they hold afterwards is undefined.
+func Discard(b []byte) {
+	page := os.Getpagesize()
+	if skip := int(-uintptr(unsafe.Pointer(unsafe.SliceData(b))) % uintptr(page)); len(b) >= skip+page {
+		_ = unix.Madvise(b[skip:][:(len(b)-skip)/page*page], unix.MADV_DONTNEED) // ignoring it only costs memory
+	}
+}
