@@ -1,8 +1,12 @@
 package e2e
 
 import (
+	"encoding/json"
+	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -12,6 +16,14 @@ import (
 
 	"github.com/levada-sync/levada/internal/devcluster"
 )
+
+// untilConfirmed waits until the slot has let go of every commit so far, so that only the log has them.
+func (w *world) untilConfirmed() {
+	w.Helper()
+	const sql = "SELECT bool_and(confirmed_flush_lsn >= $1::text::pg_lsn) FROM pg_replication_slots"
+	now := w.value("SELECT pg_current_wal_lsn()")
+	w.until("the slot is confirmed", func() bool { return w.value(sql, now) == "true" })
+}
 
 func TestRollingRestartOfEveryProcessNeedsNoResync(t *testing.T) {
 	t.Parallel()
@@ -75,10 +87,7 @@ func TestTailerFailsOverWithinFiveSeconds(t *testing.T) {
 		t.Errorf("Postgres has %s slots", slots)
 	}
 	w.exec("CREATE TABLE unsynced AS SELECT generate_series(1, 100000)")
-	now := w.value("SELECT pg_current_wal_lsn()")
-	w.until("the slot lets go of the WAL", func() bool {
-		return w.value("SELECT confirmed_flush_lsn >= $1::text::pg_lsn FROM pg_replication_slots", now) == "true"
-	})
+	w.untilConfirmed()
 }
 
 func TestLogThatLosesServersOrDisksCostsOnlyTime(t *testing.T) {
@@ -98,6 +107,7 @@ func TestLogThatLosesServersOrDisksCostsOnlyTime(t *testing.T) {
 	}
 	behind.Kill()
 	c.current()
+	w.untilConfirmed()
 	for _, p := range w.Logs {
 		w.must(p.Wipe())
 	}
@@ -108,9 +118,69 @@ func TestLogThatLosesServersOrDisksCostsOnlyTime(t *testing.T) {
 	other := w.Nodes[1-behind.Index]
 	w.restart(other) // and its tailer forgets what it had in memory
 	w.restart(behind)
+	if w.stat("checkpoints_taken", behind) != 1 {
+		t.Error("the node with the old disk did not take a checkpoint")
+	}
 	c.current()
 	other.Kill()
 	c.finish(0)
+}
+
+// rewinder returns a function that puts a folder back as it is now. Nothing may be using the folder at either time.
+func (w *world) rewinder(dir string) func() {
+	saved := filepath.Join(w.TempDir(), "saved")
+	w.must(exec.Command("cp", "-a", dir, saved).Run())
+	return func() {
+		w.must(os.RemoveAll(dir))
+		w.must(exec.Command("cp", "-a", saved, dir).Run())
+	}
+}
+
+func TestLogThatLosesItsTail(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 2})
+	c := w.gather(12, nil)
+	log, absent := w.Logs[0], w.Nodes[0]
+	w.must(log.Stop())
+	rewind := w.rewinder(log.Data)
+	w.restart(log)
+	absent.Kill()
+	c.current()
+	w.untilConfirmed()
+
+	w.Tailers[0].Kill()
+	log.Kill()
+	rewind()
+	for _, p := range []*devcluster.Process{log, w.Tailers[0], absent} {
+		w.restart(p)
+	}
+	c.current()
+	w.Nodes[1].Kill()
+	c.finish(0)
+}
+
+func TestLogKeepsOnlySoMuch(t *testing.T) {
+	t.Parallel()
+	const mib = 8
+	w := start(t, bank, devcluster.Options{LogServers: 1, Tune: func(p *devcluster.Process) {
+		p.Env = append(p.Env, fmt.Sprint("LEVADA_LOG_MIB=", mib))
+	}})
+	c := w.gather(4, nil)
+	for i := range 40 { // about 20 MB, even compressed
+		w.exec(fmt.Sprintf(`INSERT INTO note SELECT 1000 + %d * 1000 + n, 9,
+			(SELECT string_agg(md5(random()::text || n + k), '') FROM generate_series(1, 32) k)
+			FROM generate_series(1, 1000) n`, i))
+	}
+	c.finish(0)
+	w.untilConfirmed()
+	response, err := http.Get("http://" + w.Logs[0].Admin + "/jsz")
+	w.must(err)
+	defer response.Body.Close()
+	var stored struct{ Bytes int }
+	w.must(json.NewDecoder(response.Body).Decode(&stored))
+	if stored.Bytes < mib<<19 || stored.Bytes > mib<<20 {
+		t.Errorf("the log holds %d bytes", stored.Bytes)
+	}
 }
 
 func TestNodeWithABadDiskTakesACheckpoint(t *testing.T) {

@@ -80,7 +80,7 @@ func TestDevWatchAndToken(t *testing.T) {
 		t.Error("the demo's traffic changed nothing")
 	}
 	token := strings.TrimSpace(run(t, "token", "--user", "17").readUntil("."))
-	run(t, "watch", "--addrs", addr, "--token", token, "--once", "me").readUntil("1 row")
+	run(t, "watch", "--addrs", addr, "--token", token, "--once", "me").readUntil("rows: 1 ")
 	run(t, "watch", "--addrs", addr, "--token", token+"x", "me").readUntil("levada: unauthorized")
 	run(t, "watch", "--addrs", addr, `{"from": "nothing"}`).readUntil("levada: bad_query")
 }
@@ -97,7 +97,7 @@ func TestDevClusterLeavesNothingBehind(t *testing.T) {
 			dev := runWith(t, []string{"TMPDIR=" + temp}, "dev", "--port", "0", "--scale", "0.001", "--nodes", "2")
 			greeting := dev.readUntil("Ctrl-C")
 			for _, addr := range find(greeting, `ws://(127\S+)/sync`) {
-				run(t, "watch", "--addrs", addr, "--once", "me").readUntil("1 row")
+				run(t, "watch", "--addrs", addr, "--once", "me").readUntil("rows: 1 ")
 			}
 			pids := find(greeting, `pid (\d+)`)
 			if len(pids) != 7 {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/levada-sync/levada/internal/auth"
 	"github.com/levada-sync/levada/internal/devcluster"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -78,6 +79,9 @@ func TestBadInputFailsOnlyWhatItBelongsTo(t *testing.T) {
 
 func badMessages(w *world) {
 	_, stolen := w.greeted(101)
+	var signing []byte
+	w.must(w.db.QueryRow(w.ctx(), "SELECT secret FROM levada.meta").Scan(&signing))
+	collected := fmt.Sprintf(`, "client": %q, "settled": 7`, auth.IssueClient(signing, "101", time.Now().AddDate(-1, 0, 0)))
 	for _, c := range []struct {
 		greeted bool
 		text    string
@@ -89,6 +93,7 @@ func badMessages(w *world) {
 		{false, `{"type": "hello", "protocol": 0}`, protocol.OldProtocol, protocol.Stop},
 		{false, `{"type": "hello", "protocol": 1, "token": "x"}`, protocol.Unauthorized, protocol.Stop},
 		{false, hello(102, fmt.Sprintf(`, "client": %q`, stolen)), protocol.WrongUser, protocol.Stop},
+		{false, hello(101, collected), protocol.ClientExpired, protocol.Resync},
 		{true, `{"type": "open", "queries": 7}`, protocol.BadMessage, protocol.Stop},
 		{true, `{"type": "close", "x": "` + strings.Repeat("x", 2<<20) + `"}`, protocol.TooLarge, protocol.Stop},
 		{true, `{"type": "write", "id": 5, "ops": []}`, protocol.WriteGap, protocol.Retry},

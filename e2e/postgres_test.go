@@ -12,6 +12,7 @@ import (
 	"github.com/levada-sync/levada/internal/devcluster"
 	"github.com/levada-sync/levada/internal/localpg"
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/protocol"
 )
 
 func TestPostgresRestartsAndCrashesAreSurvived(t *testing.T) {
@@ -42,6 +43,35 @@ func TestLostSlotStartsANewEpochAndKeepsPendingWrites(t *testing.T) {
 	w.until("writes are pending", func() bool { return c.people[0].Snapshot().Pending > 2 })
 	w.restart(w.Tailers[0])
 	c.finish(1)
+}
+
+// Postgres is put back to an older state of its disk, slot and all, so its positions are used again for other data.
+func TestForkedHistoryStartsANewEpoch(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{})
+	restart := func() {
+		w.must(w.Postgres.Restart(w.ctx()))
+		w.db.Reset()
+	}
+	u := w.connect(1, client.Options{})
+	notes := u.complete(teamNotes, u.team())
+	u.save(client.Insert("note", note(1001, 1, "kept")))
+	w.Postgres.Shutdown()
+	rewind := w.rewinder(w.Postgres.DataDir())
+	restart()
+	w.exec("UPDATE note SET body = 'lost'")
+	u.save(client.Insert("note", note(1002, 1, "lost")))
+
+	w.Postgres.Kill()
+	pending := u.write(client.Insert("note", note(1003, 1, "pending")))
+	rewind()
+	restart()
+	w.must(pending.Wait(w.ctx()))
+	u.agree(notes, notesOfTeam, 1)
+	got := w.value("SELECT string_agg(body, ' ' ORDER BY id) FROM note WHERE id > 1000")
+	if got != "kept pending" || !strings.Contains(u.closed(), string(protocol.LedgerBehind)) {
+		t.Errorf("Postgres has %q; the sockets ended with %s", got, u.closed())
+	}
 }
 
 func TestFailoverToASynchronousStandbyTakesNothingBack(t *testing.T) {

@@ -37,7 +37,7 @@ func (s *screen) draw(rows []client.Row, at *client.Snapshot) {
 	if terminal {
 		room = int(size.Row) - 4
 	}
-	status := fmt.Sprintf("%d rows at version %d, from %s, %s",
+	status := fmt.Sprintf("rows: %d  version: %d  node: %s  at: %s",
 		len(rows), at.Position.Version, at.Addr, time.Now().Format("15:04:05.000"))
 	lines := table(rows[:min(len(rows), room)])
 	if !terminal {

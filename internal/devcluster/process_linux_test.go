@@ -1,0 +1,57 @@
+package devcluster
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestProcessGetsItsCPUsAndEnvironment(t *testing.T) {
+	var ours unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &ours); err != nil {
+		t.Fatal(err)
+	}
+	cpu := 0
+	for !ours.IsSet(cpu) {
+		cpu++
+	}
+	t.Chdir(t.TempDir())
+	if err := os.WriteFile("tailer", []byte("echo $WORD; grep Cpus_allowed_list /proc/self/status"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	p := &Process{
+		Role: Tailer, binary: "sh", LogFile: filepath.Join(t.TempDir(), "log"), CPUs: []int{cpu}, Env: []string{"WORD=hi"},
+	}
+	for range 2 {
+		if err := p.Start(); err != nil {
+			t.Fatal(err)
+		}
+		<-p.Exited()
+	}
+	if want := strings.Repeat(fmt.Sprintf("hi\nCpus_allowed_list:\t%d\n", cpu), 2); p.Output() != want || p.PID() != 0 {
+		t.Errorf("process %d printed %q, want %q", p.PID(), p.Output(), want)
+	}
+}
+
+func TestClustersNeverShareAPort(t *testing.T) {
+	var a, b ports
+	defer a.release()
+	defer b.release()
+	seen := map[string]bool{}
+	for _, p := range []*ports{&a, &b} {
+		addrs, err := p.take(500)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, addr := range addrs {
+			seen[addr] = true
+		}
+	}
+	if len(seen) != 1000 {
+		t.Errorf("%d distinct ports of 1000", len(seen))
+	}
+}
