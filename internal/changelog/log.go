@@ -113,7 +113,7 @@ func (l *Log) dial(name string) (*nats.Conn, error) {
 		options = append(options, nats.PingInterval(pingInterval), nats.MaxPingsOutstanding(missedClientPings),
 			nats.FlusherTimeout(missedPings*pingInterval))
 		if l.config.TLS != nil {
-			options = append(options, nats.Secure(l.config.TLS.Clone()))
+			options = append(options, nats.Secure(insistOnCertificate(l.config.TLS)))
 		}
 	}
 	// The first attempt is made without retries, to tell a refusal from an absence.
@@ -121,7 +121,7 @@ func (l *Log) dial(name string) (*nats.Conn, error) {
 	switch {
 	case errors.Is(err, nats.ErrAuthorization):
 		return nil, errors.New("the log refused our credentials: give every process the same --cluster-secret")
-	case mismatchedTLS(err):
+	case mismatchedTLS(err), errors.Is(err, errNoCertificate):
 		return nil, fmt.Errorf("log: %w: give every process the same TLS settings", err)
 	case err != nil:
 		l.logger.Warn("the log is out of reach; waiting for it", "error", err)
@@ -141,6 +141,20 @@ func mismatchedTLS(err error) bool {
 	alert, _ := errors.AsType[*net.OpError](err)
 	return untrusted || alert != nil && alert.Op == "remote error" || errors.Is(err, nats.ErrSecureConnWanted)
 }
+
+// insistOnCertificate fails a handshake in which the server asks for a certificate that we lack. Otherwise TLS 1.3
+// reports that only afterwards, and perhaps as a reset, which looks like an outage.
+func insistOnCertificate(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	if len(config.Certificates) == 0 && config.GetClientCertificate == nil {
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return nil, errNoCertificate
+		}
+	}
+	return config
+}
+
+var errNoCertificate = errors.New("the server asks for a certificate, and there is no --tls-cert")
 
 // Bus returns a connection on which nodes may find each other, under subjects that begin "levada.peer.".
 func (l *Log) Bus() *nats.Conn { return l.bulk }
