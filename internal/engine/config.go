@@ -18,7 +18,6 @@ type Config struct {
 	Budget Budget
 
 	Grace time.Duration // for which a closed query stays synced; zero is none
-	Beat  time.Duration
 	Gap   time.Duration // the least between one client's patches
 
 	Behind       func() time.Duration
@@ -39,10 +38,7 @@ type Budget struct {
 	NodeRows   int `json:"node_rows,omitempty"`   // that all queries hold
 }
 
-const (
-	defaultBeat = 2500 * time.Millisecond
-	defaultGap  = 25 * time.Millisecond
-)
+const defaultGap = 25 * time.Millisecond
 
 func (b Budget) filled() group.Budget {
 	return group.Budget{

@@ -27,7 +27,7 @@ type Engine struct {
 
 // New returns an engine that is not ready until its first Begin.
 func New(config Config) *Engine {
-	config.Beat, config.Gap = cmp.Or(config.Beat, defaultBeat), cmp.Or(config.Gap, defaultGap)
+	config.Gap = cmp.Or(config.Gap, defaultGap)
 	config.Log = cmp.Or(config.Log, slog.Default())
 	if config.Behind == nil {
 		config.Behind = func() time.Duration { return 0 }

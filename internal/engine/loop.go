@@ -21,7 +21,7 @@ const (
 	// but have more to catch up with, and keep ticks waiting while they join.
 	openingsAhead = 16
 
-	// turn is how long the loop takes clients' events before it looks for ticks and sends patches.
+	// turn is the least time for which the loop takes clients' events before it looks for ticks and sends patches.
 	turn = 2 * time.Millisecond
 	// leastSleep lets alarms that are close together share a wake-up.
 	leastSleep = 4 * time.Millisecond
@@ -73,7 +73,7 @@ func startLoop(config Config, epoch row.Epoch, rules *query.Rules, first store.T
 	l.state.Schema, l.state.SchemaID = epoch.Schema.Public()
 	l.version.Store(first.Version)
 	l.hub = group.NewHub(group.Config{
-		Epoch: epoch, Compiler: l.compiler, Budget: budget, Grace: config.Grace, Beat: config.Beat, Gap: config.Gap,
+		Epoch: epoch, Compiler: l.compiler, Budget: budget, Grace: config.Grace, Gap: config.Gap,
 	}, first)
 	l.opened = make(chan *view.Opening, cap(l.pools[0].work)+cap(l.pools[1].work))
 	for range openers() {
@@ -137,34 +137,53 @@ func (l *loop) run() {
 	close(l.finished)
 }
 
-// serve returns nil when the ticks end.
+// serve returns nil when the ticks end. Each round takes the ticks that have queued up, so that a node which falls behind
+// merges more into each patch. Clients then get as long as the ticks took, so that neither can starve the other.
 func (l *loop) serve() (err error) {
 	alarm := time.NewTimer(time.Hour)
 	defer alarm.Stop()
-	for {
+	for err == nil {
+		var start time.Duration
 		select {
 		case t, ok := <-l.ticks:
 			if !ok {
 				return nil
 			}
-			err = l.advance(t)
+			start, err = l.now(), l.advance(t)
 		case o := <-l.opened:
-			err = l.join(o)
+			start, err = l.now(), l.join(o)
 		case event := <-l.events:
-			err = l.handle(event)
+			start, err = l.now(), event()
 		case <-alarm.C:
+			start = l.now()
 		}
-		// Ticks that have queued up share one round of patches, so a node that falls behind does less.
 		for n := len(l.ticks); n > 0 && err == nil; n-- {
 			err = l.advance(<-l.ticks)
 		}
-		if err != nil {
-			return err
+		if err == nil && len(l.opened)+len(l.events) > 0 {
+			l.hub.Flush(l.now())
+			err = l.serveClients(l.now() + max(turn, l.now()-start))
+		}
+		if err == nil {
+			l.dispatch()
+			now := l.now()
+			alarm.Reset(max(l.hub.Flush(now)-now, leastSleep))
+		}
+	}
+	return err
+}
+
+func (l *loop) serveClients(until time.Duration) (err error) {
+	for err == nil && len(l.opened)+len(l.events) > 0 && l.now() < until {
+		select {
+		case o := <-l.opened:
+			err = l.join(o)
+		case event := <-l.events:
+			err = event()
 		}
 		l.dispatch()
-		now := l.now()
-		alarm.Reset(max(l.hub.Flush(now, l.config.Behind())-now, leastSleep))
 	}
+	return err
 }
 
 func (l *loop) advance(t store.Tick) error {
@@ -175,14 +194,6 @@ func (l *loop) advance(t store.Tick) error {
 		l.version.Store(t.Version)
 	}
 	return nil
-}
-
-func (l *loop) handle(event func() error) error {
-	for end := l.now() + turn; ; event = <-l.events {
-		if err := event(); err != nil || len(l.events) == 0 || l.now() > end {
-			return err
-		}
-	}
 }
 
 func (l *loop) join(first *view.Opening) error {

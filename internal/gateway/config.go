@@ -20,7 +20,7 @@ type Config struct {
 	Secret   func() []byte           // the installation's, which signs client ids; nil until the node knows it
 	Records  *record.Store           // without one, every resuming client sends its keys
 	Writes   func(Writer) WriteQueue // called at a socket's first write
-	Beat     time.Duration           // the engine's; 2.5 s by default
+	Beat     time.Duration           // the longest that a socket hears nothing; 2.5 s by default
 	Grace    time.Duration           // the engine's
 	TLS      *tls.Config             // optional
 	Limits   Limits

@@ -62,7 +62,7 @@ func (f *frames) add(op ws.OpCode, payload []byte) {
 	f.count++
 }
 
-// appendBeat spares the engine's goroutine the JSON encoder, for the one text frame that it sends all the time.
+// appendBeat does without the JSON encoder, for the one text frame that is sent all the time.
 func appendBeat(dst []byte, beat *protocol.Beat) []byte {
 	return append(strconv.AppendInt(append(dst, `{"type":"beat","behind_ms":`...), beat.BehindMS, 10), '}')
 }

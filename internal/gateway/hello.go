@@ -3,7 +3,6 @@ package gateway
 import (
 	"encoding/json"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/levada-sync/levada/internal/auth"
@@ -38,7 +37,6 @@ func (c *session) arrive() error {
 
 func (c *session) waitInLine(hello *protocol.Hello) (resumption, error) {
 	defer c.server.admission.leave()
-	defer c.beatMeanwhile()()
 	state, err := c.reach(hello.Position)
 	if err != nil {
 		return resumption{}, err
@@ -62,13 +60,24 @@ func (c *session) readHello() (*protocol.Hello, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Decoded JSON can be many times its text, so a stranger's is only skimmed.
+	// Decoded JSON can be many times its text, so a stranger's is only skimmed if it is large.
+	var first struct {
+		Type string
+		protocol.Hello
+	}
 	var head struct {
 		Type, Token string
 		Protocol    int
 		Queries     []struct{}
 	}
-	switch err := json.Unmarshal(text, &head); {
+	large := len(text) > smallMessageBytes
+	if large {
+		err = c.server.decode(text, &head)
+	} else {
+		err = c.server.decode(text, &first)
+		head.Type, head.Token, head.Protocol, head.Queries = first.Type, first.Token, first.Protocol, make([]struct{}, len(first.Queries))
+	}
+	switch {
 	case head.Type == "hello" && head.Protocol != protocol.Version:
 		return nil, protocol.Errorf(protocol.OldProtocol, "this node speaks protocol %d", protocol.Version)
 	case err != nil:
@@ -81,11 +90,24 @@ func (c *session) readHello() (*protocol.Hello, error) {
 	if err := c.authenticate(head.Token); err != nil {
 		return nil, err
 	}
-	hello := new(protocol.Hello)
-	if err := json.Unmarshal(text, hello); err != nil {
-		return nil, protocol.Errorf(protocol.BadMessage, "hello message: %.200s", err)
+	if large {
+		if err := c.server.decode(text, &first); err != nil {
+			return nil, protocol.Errorf(protocol.BadMessage, "hello message: %.200s", err)
+		}
 	}
-	return hello, c.identify(hello)
+	return &first.Hello, c.identify(&first.Hello)
+}
+
+// decode reads one small hello at a time, and one large. Go shares its cores equally among goroutines that can run, so
+// thousands of hellos at once would leave the engine a thousandth.
+func (s *Server) decode(text []byte, into any) error {
+	turn := &s.smallHello
+	if len(text) > smallMessageBytes {
+		turn = &s.largeHello
+	}
+	turn.Lock()
+	defer turn.Unlock()
+	return json.Unmarshal(text, into)
 }
 
 func (c *session) authenticate(token string) (err error) {
@@ -118,29 +140,6 @@ func (c *session) identify(hello *protocol.Hello) (err error) {
 		return protocol.Errorf(protocol.WrongUser, "%v", err)
 	}
 	return nil
-}
-
-// beatMeanwhile keeps a waiting client from taking the node for dead, until the returned function is called.
-func (c *session) beatMeanwhile() (stop func()) {
-	var mu sync.Mutex
-	var timer *time.Timer
-	mu.Lock()
-	defer mu.Unlock()
-	cfg := &c.server.cfg
-	timer = time.AfterFunc(cfg.Beat/2, func() {
-		mu.Lock()
-		defer mu.Unlock()
-		if timer != nil {
-			c.socket.Send(&protocol.Beat{BehindMS: cfg.Engine.State().Behind.Milliseconds()})
-			timer.Reset(cfg.Beat / 2)
-		}
-	})
-	return func() {
-		mu.Lock()
-		defer mu.Unlock()
-		timer.Stop()
-		timer = nil
-	}
 }
 
 var errNotReady = unavailable("this node is not ready")

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -21,7 +22,7 @@ type roster struct {
 	limit, perUser int
 
 	mu       sync.Mutex
-	sessions map[*session]struct{}
+	sessions []*session
 	users    map[string]usage
 	swept    time.Time
 	draining bool
@@ -36,7 +37,7 @@ type usage struct {
 func newRoster(l Limits) *roster {
 	return &roster{
 		limit: l.Connections - min(l.Connections/4, 256), perUser: l.SocketsPerUser,
-		sessions: map[*session]struct{}{}, users: map[string]usage{},
+		users: map[string]usage{},
 	}
 }
 
@@ -58,7 +59,8 @@ func (r *roster) add(c *session, user string) *protocol.Error {
 		return overloaded(u.joins.owed()-joinWindow+leastRetry, "this user connects too often")
 	}
 	u.sockets++
-	r.sessions[c], r.users[user] = struct{}{}, u
+	r.sessions, r.users[user] = append(r.sessions, c), u
+	c.place = len(r.sessions)
 	return nil
 }
 
@@ -73,10 +75,12 @@ func (r *roster) countJoin(user string) {
 func (r *roster) remove(c *session, user string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if _, ok := r.sessions[c]; !ok {
+	if c.place == 0 {
 		return
 	}
-	delete(r.sessions, c)
+	last := r.sessions[len(r.sessions)-1]
+	r.sessions[c.place-1], last.place = last, c.place
+	r.sessions, c.place = slices.Delete(r.sessions, len(r.sessions)-1, len(r.sessions)), 0
 	u := r.users[user]
 	u.sockets--
 	r.users[user] = u
@@ -103,14 +107,21 @@ func (r *roster) startDraining() []*session {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.draining = true
-	return slices.Collect(maps.Keys(r.sessions))
+	return slices.Clone(r.sessions)
+}
+
+func (r *roster) appendAll(all []*session) []*session {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return append(all, r.sessions...)
 }
 
 func (r *roster) anyOne() *session {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for c := range r.sessions {
-		if !c.socket.isClosed() {
+	start := rand.IntN(len(r.sessions) + 1)
+	for i := range r.sessions {
+		if c := r.sessions[(start+i)%len(r.sessions)]; !c.socket.isClosed() {
 			return c
 		}
 	}

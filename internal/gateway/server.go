@@ -38,6 +38,7 @@ type Server struct {
 	toShed    atomic.Int64
 
 	strangerBytes, clientBytes budget
+	smallHello, largeHello     sync.Mutex
 
 	ctx      context.Context
 	stop     context.CancelFunc
@@ -76,6 +77,7 @@ func New(cfg Config) *Server {
 	}
 	s.http.SetKeepAlivesEnabled(false)
 	go s.shedSlowly()
+	go s.sendBeats()
 	return s
 }
 

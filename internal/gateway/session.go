@@ -19,6 +19,7 @@ type session struct {
 	socket socket
 	input  input
 	polled bool
+	place  int // in the roster, counted from 1; guarded by roster.mu
 	share  share
 	rates  struct{ messages, opens, writes, tokens rate }
 

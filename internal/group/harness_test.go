@@ -70,7 +70,7 @@ func newNode(t *testing.T, tune ...func(*Config)) *node {
 	}
 	config := Config{
 		Epoch: row.Epoch{ID: "test", Schema: schema}, Compiler: query.NewCompiler(schema, parsed),
-		Grace: 30 * time.Second, Beat: 2 * time.Second,
+		Grace: 30 * time.Second,
 		Budget: Budget{
 			View:    view.Budget{Rows: 1000, Bytes: 1 << 20, OpenReads: 20_000, TickWork: 5000, Spare: 4},
 			Queries: 1000, UserRows: 100_000, NodeRows: 10_000_000,
@@ -147,7 +147,7 @@ func (n *node) wait(d time.Duration) {
 		}
 	}
 	for end := n.now + d; ; {
-		next := n.Flush(n.now, 0)
+		next := n.Flush(n.now)
 		if n.now == end {
 			return
 		}

@@ -30,7 +30,6 @@ type Config struct {
 	Budget   Budget
 
 	Grace time.Duration // for which a closed query stays synced
-	Beat  time.Duration // of silence, after which a socket gets a beat
 	Gap   time.Duration // the least between one group's patches
 }
 
@@ -208,7 +207,7 @@ func (h *Hub) Join(now time.Duration, a Arrival) (*Group, error) {
 		client: a.Client, user: u, claims: a.Claims, socket: a.Socket, record: a.Record, position: a.Position,
 		queries:  make(map[uint32]*subscription, len(a.Queries)),
 		arriving: &arriving{held: a.Held, settled: a.Settled, loaded: a.Loaded},
-		clock:    clock{spoke: now, patched: now - h.config.Gap},
+		clock:    clock{patched: now - h.config.Gap},
 	}
 	if a.Position.Epoch != h.config.Epoch.ID {
 		g.arriving.held = nil

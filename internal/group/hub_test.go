@@ -21,7 +21,7 @@ func TestRevokedRowsLeaveInTheVersionThatRevokes(t *testing.T) {
 	n.wait(0)
 
 	n.advance(n.op(row.Delete, "member", 1, 0), n.op(row.Update, "notice", 1, 1))
-	n.Flush(n.now, 0)
+	n.Flush(n.now)
 	n.expect("patches while its new view is being opened", revoked.patches, 1)
 	n.expect("patches of the other member", other.patches, 2)
 	n.wait(0)

@@ -41,7 +41,7 @@ func (h *Hub) patch(g *Group) {
 	h.scratch.frame = p.Append(h.scratch.frame[:0])
 	g.socket.SendPatch(h.scratch.frame)
 	g.position = protocol.Position{Epoch: h.config.Epoch.ID, Version: h.version, Step: p.FromStep + 1}
-	g.news, g.clock.spoke, g.clock.patched = news{}, h.now, h.now
+	g.news, g.clock.patched = news{}, h.now
 
 	h.Stats.Patches++
 	h.Stats.PatchBytes += int64(len(h.scratch.frame))

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-
-	"github.com/levada-sync/levada/protocol"
 )
 
 const (
@@ -14,8 +12,6 @@ const (
 	gather = 25 * time.Millisecond
 	// retry is how soon a group is looked at again when it could not be sent a patch.
 	retry = 20 * time.Millisecond
-	// farBehind is when a node says that it is behind even to clients that get patches.
-	farBehind = 2 * time.Second
 
 	// A record is written once half a replica's keys have changed, and then only after this long and up to as long
 	// again, which spreads out the records of clients that arrive together. Until then the client tracks the difference.
@@ -23,12 +19,12 @@ const (
 	recordChurn = 32
 )
 
-// clock is when a group last heard from the node, and when it is next due for something.
+// clock is when a group was last sent a patch, and when it is next due for something.
 type clock struct {
-	spoke, patched, beat time.Duration
-	record               time.Duration // 0 if none is due
-	alarm                time.Duration // the earliest that is set, or 0
-	ready                bool
+	patched time.Duration
+	record  time.Duration // 0 if none is due
+	alarm   time.Duration // the earliest that is set, or 0
+	ready   bool
 }
 
 // wake has the next Flush look at a group.
@@ -46,8 +42,8 @@ func (h *Hub) alarm(g *Group, at time.Duration) {
 	}
 }
 
-// Flush sends every patch, beat and record that is due, and returns when the next may be.
-func (h *Hub) Flush(now, behind time.Duration) (next time.Duration) {
+// Flush sends every patch and record that is due, and returns when the next may be.
+func (h *Hub) Flush(now time.Duration) (next time.Duration) {
 	h.now = now
 	for len(h.alarms) > 0 && h.alarms[0].at <= now {
 		if a := heap.Pop(&h.alarms).(alarm); a.at == a.group.clock.alarm {
@@ -58,7 +54,7 @@ func (h *Hub) Flush(now, behind time.Duration) (next time.Duration) {
 	for i := 0; i < len(h.ready); i++ {
 		g := h.ready[i]
 		if !g.ended {
-			h.serve(g, behind)
+			h.serve(g)
 		}
 		g.clock.ready, h.ready[i] = false, nil
 	}
@@ -70,7 +66,7 @@ func (h *Hub) Flush(now, behind time.Duration) (next time.Duration) {
 	return h.alarms[0].at
 }
 
-func (h *Hub) serve(g *Group, behind time.Duration) {
+func (h *Hub) serve(g *Group) {
 	c, now := &g.clock, h.now
 	for len(g.closed) > 0 && g.closed[0].expires <= now {
 		h.expire(g)
@@ -87,21 +83,17 @@ func (h *Hub) serve(g *Group, behind time.Duration) {
 		}
 	}
 
-	if now >= c.spoke+h.config.Beat || behind > farBehind && now >= c.beat+h.config.Beat {
-		if c.spoke, c.beat = now, now; !g.socket.Busy() {
-			g.socket.Send(&protocol.Beat{BehindMS: behind.Milliseconds()})
-		}
-	}
-	h.alarm(g, c.spoke+h.config.Beat)
 	if len(g.closed) > 0 {
 		h.alarm(g, g.closed[0].expires)
 	}
 
-	// The beat's alarm comes often enough for records.
 	if c.record == 0 && g.replica.churn >= max(recordChurn, g.replica.rows.Len()/2) {
 		c.record = now + recordDelay + time.Duration(xxhash.Sum64String(g.client)%uint64(recordDelay))
 	} else if c.record != 0 && now >= c.record {
 		h.writeRecord(g)
+	}
+	if c.record != 0 {
+		h.alarm(g, c.record)
 	}
 }
 

@@ -30,7 +30,6 @@ import (
 )
 
 const (
-	beat          = 2500 * time.Millisecond
 	flushPatience = 5 * time.Second // for the last records
 )
 
@@ -188,13 +187,13 @@ func (n *Node) openGateway() error {
 		return err
 	}
 	n.engine = engine.New(engine.Config{
-		Rules: o.Config.Rules, Budget: o.Config.Budget, Grace: o.Config.Grace(), Beat: beat, Log: o.Logger,
+		Rules: o.Config.Rules, Budget: o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
 		Gap: o.PatchGap, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage,
 		ConfirmEpoch: func(ctx context.Context, id string) error { return n.db.CheckVersion(ctx, id, 0) },
 	})
 	n.gateway = gateway.New(gateway.Config{
 		Engine: n.engine, Verifier: verifier, Records: n.records, Admit: n.writer.Admit,
-		Beat: beat, Grace: o.Config.Grace(), TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
+		Grace: o.Config.Grace(), TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
 		Secret: func() []byte { return *cmp.Or(n.secret.Load(), new([]byte)) },
 		Writes: func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
 	})

@@ -74,7 +74,7 @@ func (n *simNode) start(from *version) {
 	n.hub = group.NewHub(group.Config{
 		Epoch: origin.Epoch, Compiler: n.compiler,
 		Budget: group.Budget{View: n.budget, Queries: plenty, UserRows: plenty, NodeRows: plenty},
-		Grace:  grace, Beat: 3 * time.Second, Gap: time.Duration(n.Knobs.GapMS) * time.Millisecond,
+		Grace:  grace, Gap: time.Duration(n.Knobs.GapMS) * time.Millisecond,
 	}, store.Tick{Version: from.number, Snapshot: n.store.Snapshot()})
 	n.loaded, n.log, n.openings = from.number, nil, nil
 	for _, v := range n.versions[from.commits+1:] {
@@ -129,7 +129,7 @@ func (n *simNode) queue(v *version) {
 	n.log = append(n.log, piece)
 }
 
-func (n *simNode) flush() { n.hub.Flush(n.now, 0) }
+func (n *simNode) flush() { n.hub.Flush(n.now) }
 
 // tick applies up to so many transactions or pieces at once.
 func (n *simNode) tick(most int) bool {
