@@ -270,6 +270,21 @@ func TestALateDropIsSeenInTheTimesOfCommits(t *testing.T) {
 	}
 }
 
+func TestNewClaimsCountFromThePatchThatSaysSo(t *testing.T) {
+	t.Parallel()
+	rules := `{"Note": {"read": ["id", "<=", {"auth": "most"}]}}`
+	f := newForger(t, pgtest.Database(t, ledgerSQL, notesSQL), rules)
+	f.connect(`{"most": 2}`, topNotes)
+	f.commit(`DELETE FROM "Note" WHERE id = 9`)
+	f.send(&protocol.Token{Token: token(`{"most": 1}`)})
+	f.patch(states(protocol.Complete, 1), f.rows("Note: id <= 2"))
+	f.patch(protocol.Patch{Claims: true}, f.rows("Note: id <= 2"))
+	f.patch(protocol.Patch{}, f.rows("Note: id = 1"))
+	if r := f.finish(); r.ByPromise[OnlyReadable] != 1 || r.ByPromise[Converges] != 0 {
+		t.Fatal(r)
+	}
+}
+
 func TestACheckOfNothingFails(t *testing.T) {
 	t.Parallel()
 	f := newForger(t, pgtest.Database(t, ledgerSQL, notesSQL), notesRules)

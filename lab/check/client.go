@@ -43,8 +43,8 @@ type socket struct {
 	patched bool
 	hello   []uint32
 	queries map[uint32]*opening
-	tokens  []map[string]json.RawMessage // the claims of each, the hello's first
-	token   int                          // the earliest that the node can be following
+	claims  map[string]json.RawMessage // that patches follow
+	latest  map[string]json.RawMessage // of the last token sent
 }
 
 type opening struct {
@@ -131,7 +131,7 @@ func (c *client) frame(event *history.Event) error {
 	case *protocol.Beat:
 		c.socket.clock.beat()
 	case *protocol.Token:
-		c.socket.tokens = append(c.socket.tokens, claimsOf(m.Token))
+		c.socket.latest = claimsOf(m.Token)
 	case *protocol.Write:
 		c.sentWrite(m)
 	case *protocol.Error:
@@ -160,8 +160,8 @@ func (s *socket) open(opened []protocol.Query, parser *queries) {
 
 // hello also goes back to the state that the client says it has, since it may not have kept the last patches.
 func (c *client) hello(number int, hello *protocol.Hello) {
-	c.socket = &socket{number: number, queries: map[uint32]*opening{},
-		tokens: []map[string]json.RawMessage{claimsOf(hello.Token)}}
+	claims := claimsOf(hello.Token)
+	c.socket = &socket{number: number, queries: map[uint32]*opening{}, claims: claims, latest: claims}
 	c.socket.open(hello.Queries, &c.queries)
 	c.socket.hello = slices.Collect(maps.Keys(c.socket.queries))
 	if hello.Position == (protocol.Position{}) {
@@ -212,7 +212,10 @@ func (c *client) patch(frame []byte) {
 	if next.position.Epoch == before.position.Epoch && patch.Version < before.position.Version {
 		c.violate(OnlyForward, "", "its version went back from %d", before.position.Version)
 	}
-	c.takeClaims(patch)
+	if patch.Claims {
+		c.socket.claims = c.socket.latest
+	}
+	next.claims = c.socket.claims
 	c.takeQueries(patch)
 	if !c.beyondGap(patch.Version) {
 		if i, real := slices.BinarySearch(c.commits, patch.Version); real {
@@ -255,17 +258,6 @@ func (c *client) nextState(frame []byte) (*state, *protocol.Patch, error) {
 	next.position = protocol.Position{Epoch: c.socket.epoch, Version: patch.Version, Step: at.Step + 1}
 	next.checkAt = patch.Version
 	return next, patch, nil
-}
-
-func (c *client) takeClaims(patch *protocol.Patch) {
-	s := c.socket
-	switch {
-	case patch.Claims && len(s.tokens) > 1:
-		s.token = min(s.token+1, len(s.tokens)-1)
-		c.current.claims = s.tokens[s.token:]
-	case patch.First:
-		c.current.claims = s.tokens[:1]
-	}
 }
 
 func (c *client) takeQueries(patch *protocol.Patch) {

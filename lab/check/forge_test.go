@@ -72,9 +72,12 @@ func (f *forger) commit(sql string) Commit {
 
 func (f *forger) send(m protocol.Message) { f.recorder.Sent(1, must(protocol.Marshal(m))) }
 
+func token(claims string) string {
+	return "e30." + base64.RawURLEncoding.EncodeToString([]byte(claims)) + ".c2ln"
+}
+
 func (f *forger) connect(claims string, queries ...protocol.Query) {
-	token := "e30." + base64.RawURLEncoding.EncodeToString([]byte(claims)) + ".c2ln"
-	f.send(&protocol.Hello{Token: token, Queries: queries})
+	f.send(&protocol.Hello{Token: token(claims), Queries: queries})
 	var tables []any
 	for _, t := range f.capture.manifest.Catalog {
 		if !t.Own {

@@ -53,24 +53,15 @@ func (j *judge) translation(a *asked, claims map[string]json.RawMessage, onRepli
 // nonsense is a replica or a query that cannot even be put to Postgres.
 type nonsense struct{ error }
 
-// state passes a state if it is right under any of the claims that it may follow.
-func (j *judge) state(ctx context.Context, s *state) (violations []Violation, err error) {
-	for _, claims := range s.claims {
-		t := &trial{judge: j, state: s, claims: claims}
-		if _, err := j.conn.Exec(ctx, "SAVEPOINT trial"); err != nil {
-			return nil, err
-		}
-		if err := t.run(ctx); errors.As(err, new(nonsense)) || strings.HasPrefix(sqlState(err), "22") {
-			t.violate(OneVersion, "", "it cannot be compared with Postgres: %v", err)
-		} else if err != nil {
-			return nil, fmt.Errorf("checking %s at version %d: %w", s.client.name, s.position.Version, err)
-		}
-		if violations = t.violations; len(violations) == 0 {
-			break
-		}
-		if _, err := j.conn.Exec(ctx, "ROLLBACK TO trial"); err != nil {
-			return nil, err
-		}
+// dataException is the class of SQLSTATE for a value that does not fit its type.
+const dataException = "22"
+
+func (j *judge) state(ctx context.Context, s *state) ([]Violation, error) {
+	t := &trial{judge: j, state: s, claims: s.claims}
+	if err := t.run(ctx); errors.As(err, new(nonsense)) || strings.HasPrefix(sqlState(err), dataException) {
+		t.violate(OneVersion, "", "it cannot be compared with Postgres: %v", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("checking %s at version %d: %w", s.client.name, s.position.Version, err)
 	}
 	j.findings.count(func(r *Result) {
 		if s.final {
@@ -82,7 +73,7 @@ func (j *judge) state(ctx context.Context, s *state) (violations []Violation, er
 		r.CheckedRows += s.rows.Len()
 		r.CheckedShows += len(s.shows)
 	})
-	return violations, nil
+	return t.violations, nil
 }
 
 // trial is the comparison of one state with SQL.

@@ -133,8 +133,8 @@ type state struct {
 	rows     *rowSet
 	digest   uint32
 	complete map[uint32]*asked
-	claims   []map[string]json.RawMessage // one of these, as a patch does not say which token it follows
-	settled  uint64                       // the app's last write that the ledger has settled
+	claims   map[string]json.RawMessage
+	settled  uint64 // the app's last write that the ledger has settled
 
 	shows    []*show
 	priority uint64 // in the sample, which keeps the lowest
