@@ -16,9 +16,19 @@ const Line = 64
 // HugePage is the size of a huge page. A file written in aligned pieces of this size can be cached in them.
 const HugePage = 2 << 20
 
+// mmap avoids unix.Mmap, which shares a lock with unix.Munmap: a tick that needs a new arena would wait while the
+// kernel drops a deleted run of gigabytes.
+func mmap(fd, size, protection, flags int) ([]byte, error) {
+	start, err := unix.MmapPtr(fd, 0, nil, uintptr(size), protection, flags)
+	if err != nil {
+		return nil, err
+	}
+	return unsafe.Slice((*byte)(start), size), nil
+}
+
 // File maps the start of a file for reading.
 func File(f *os.File, size int) ([]byte, error) {
-	b, err := unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
+	b, err := mmap(int(f.Fd()), size, unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
 		return nil, fmt.Errorf("map %s: %w", f.Name(), err)
 	}
@@ -27,7 +37,7 @@ func File(f *os.File, size int) ([]byte, error) {
 
 // Zeroes returns a region of which only the pages that get written take memory.
 func Zeroes(size int) ([]byte, error) {
-	b, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	b, err := mmap(-1, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
 	if err != nil {
 		return nil, fmt.Errorf("reserve %d bytes of memory: %w", size, err)
 	}
@@ -37,7 +47,7 @@ func Zeroes(size int) ([]byte, error) {
 // Free gives back what File or Zeroes returned. Nil is ignored.
 func Free(b []byte) {
 	if b != nil {
-		_ = unix.Munmap(b) // fails only for what was never mapped
+		_ = unix.MunmapPtr(unsafe.Pointer(&b[0]), uintptr(len(b))) // fails only for what was never mapped
 	}
 }
 

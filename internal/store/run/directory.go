@@ -26,7 +26,8 @@ func (b *indexBuilder) addLeaf(place uint64, first, last []byte) {
 	b.lastKey = append(b.lastKey[:0], last...)
 }
 
-func (b *indexBuilder) appendTo(dst []byte, filter []uint64) []byte {
+func (b *indexBuilder) encode(filter []uint64) []byte {
+	dst := make([]byte, 0, 8*(3+2*len(b.places)+len(filter))+len(b.fences))
 	sizes := []uint64{uint64(b.entries), uint64(len(filter)), uint64(len(b.fences))}
 	for _, words := range [][]uint64{sizes, b.places, b.fenceEnds, filter} {
 		for _, word := range words {

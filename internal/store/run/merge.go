@@ -3,6 +3,7 @@ package run
 import (
 	"bytes"
 	"slices"
+	"unsafe"
 
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/mapped"
@@ -12,8 +13,15 @@ import (
 // It reads each file once from start to end, and sorts nothing. The largest input should come last.
 func Merge(spec Spec, inputs []*Run, tick uint64) (*Run, error) {
 	spec.Floor = inputs[len(inputs)-1].floor // a lower version only takes more room, as the subtraction wraps around
+	moves := make([]moves, len(inputs))
+	for i, r := range inputs {
+		memory, err := moves[i].reserve(r)
+		if err != nil {
+			return nil, err
+		}
+		defer mapped.Free(memory)
+	}
 	return Write(spec, func(w *Writer) error {
-		moves := make([]moves, len(inputs))
 		err := interleave(inputs, 0, tick, func(input int, s *Scan) error {
 			from := s.leaf.ref(s.entry)
 			cells, version := inputs[input].Row(from)
@@ -85,6 +93,16 @@ const (
 	bucketShift = 10
 	inputShift  = 48
 )
+
+// reserve takes room for the worst case, outside the heap. Growing a slice this large could not be interrupted, and
+// so would hold up the collector, and with it every goroutine.
+func (m *moves) reserve(r *Run) (memory []byte, err error) {
+	split := r.Rows() * int(unsafe.Sizeof(stretch{}))
+	if memory, err = mapped.Zeroes(split + 4*(len(r.data)>>bucketShift+1)); err == nil {
+		m.stretches, m.buckets = mapped.As[stretch](memory[:split])[:0], mapped.As[uint32](memory[split:])[:0]
+	}
+	return memory, err
+}
 
 func (m *moves) add(from, to Ref) {
 	if n := len(m.stretches); n == 0 || m.stretches[n-1].shift != to-from {

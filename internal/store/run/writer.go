@@ -38,7 +38,7 @@ type Writer struct {
 	leaf      leafBuilder
 	index     indexBuilder
 	filter    filter.Filter
-	directory []byte
+	directory [][]byte
 	translate func([]Ref) // for a merge: turns a leaf's refs into this file's, all at once so that misses overlap
 
 	rows     int
@@ -65,7 +65,9 @@ func Write(spec Spec, fill func(*Writer) error) (*Run, error) {
 	}
 	start := file.offset()
 	_, _ = file.Write(le.AppendUint64(le.AppendUint64(nil, uint64(w.rows)), w.rowBytes)) // Finish reports errors
-	_, _ = file.Write(le.AppendUint64(le.AppendUint64(w.directory, spec.Floor), start))
+	for _, part := range append(w.directory, le.AppendUint64(le.AppendUint64(nil, spec.Floor), start)) {
+		_, _ = file.Write(part)
+	}
 	seal, err := file.Finish()
 	if err != nil {
 		return nil, err
@@ -161,7 +163,7 @@ func (w *Writer) endIndex() error {
 			return err
 		}
 	}
-	w.directory = w.index.appendTo(w.directory, w.filter.Shrink())
+	w.directory = append(w.directory, w.index.encode(w.filter.Shrink()))
 	w.number++
 	w.reset()
 	return nil
