@@ -29,7 +29,9 @@ can be held back, and an epoch is tied to one slot. It would hide the tailer's f
 and 3.0 to 3.5 s after a freeze (022). Readers already take overlapping batches from two tailers, and a test keeps it so.
 
 **What still stalls.** A server that freezes holds up those connected to it until their pings fail: 2.5 s when four could
-be missed, 1.2 to 1.6 s now that two may be.
+be missed, 1.2 to 1.6 s now that two may be. One run in six on an overloaded machine still stalled for 4.4 s. That is
+what the pings, a question to the tailer and a question to the stream add up to when all three meet the frozen server: the
+questions waited a fixed 1 s and 2 s. They now wait 200 ms, or four times the last answer, and double that after a miss.
 
 **A wrong guess.** In the losing runs the median stayed at 360 to 520 ms for the 15 s after the kill, long after the
 election. The stream was not at fault. A reader that had fallen back to it took one message for each tick, and ticks are

@@ -24,6 +24,11 @@ On Tallyboard at scale 1 with 3,000 commits a second, once each: 0.59 s after a 
 tailer was woken 8 s later, found its connection reset, and stood by. A new holder must decode the WAL again from the
 slot's restart position, so a long open transaction in Postgres will lengthen all of these; that was not measured.
 
+**A failure.** With the machine far overloaded, the freeze test once saw 5.0004 s against its bound of 5. The round number
+gave it away: a reader that hears nothing for 1.5 s asks the tailer, and waits 1 s for a frozen one, twice. The new
+tailer's batches sat in its queue meanwhile, which may be the fourth second above as well. A live batch now ends such a
+question at once, and a test counts that.
+
 **What it costs.** At that load the holder took 0.30 to 0.40 cores, a standby 0.03, and the three log servers 0.19 together;
 the stream grew by 260 kB a second, so its 2 GiB last over two hours. Half of the holder's profile was waking and parking
 threads, because each commit woke the publisher only to be added to a batch that a timer would send. Now the publisher

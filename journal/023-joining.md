@@ -8,6 +8,11 @@ copy that the log cannot continue. If none does, it tries an advisory lock in Po
 and copies. It keeps the lock until it has caught up and answers in turn; releasing it sooner would let the next node copy
 too. The lock is not in NATS's key-value store, because a wiped log is just when every node might need it.
 
+At first that last question waited one second. On two starved cores the test with 100 nodes once made a second copy from
+Postgres, because no source answered in time. Now late answers count, silence counts only while the server answers a ping,
+and a node that has seen an offer or a held lock asks for 10 s. That is still patience, not proof: a cluster frozen for
+longer can make a needless copy, though never two at once.
+
 A source serves one node at a time, at 100 MiB a second. Serving several at a share of that would finish them all late;
 this way the first is soon a source itself, and their number doubles with each round. A source that fails twice is passed
 over, so a wrong `--peer-advertise` costs a copy from Postgres and not a node that never starts.

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -33,6 +34,9 @@ const (
 	missedPings  = 4
 	// Leaving a server by mistake costs a reader only a fetch, so it is less patient than servers are.
 	missedClientPings = 2
+
+	leastPatience = 200 * time.Millisecond
+	mostPatience  = 2 * time.Second
 
 	defaultMaxBytes = 2 << 30
 	defaultMaxAge   = 24 * time.Hour
@@ -62,6 +66,7 @@ type Log struct {
 	// Live batches have a connection to themselves, so they never queue behind the filling of a gap.
 	live, bulk *nats.Conn
 	jetStream  jetstream.JetStream
+	patience   atomic.Int64 // of the next fetch
 }
 
 // Connect returns at once if no server is up, and keeps trying; from then on it reconnects for ever.
@@ -135,11 +140,28 @@ func (l *Log) dial(name string) (*nats.Conn, error) {
 	return conn, nil
 }
 
-// mismatchedTLS tells a refusal by either end from a handshake that was merely cut short.
+// mismatchedTLS tells a refusal by either end from a handshake that was merely slow. A server's refusal comes as an
+// alert or as a closed connection, whichever wins.
 func mismatchedTLS(err error) bool {
-	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	alert, _ := errors.AsType[*net.OpError](err)
-	return untrusted || alert != nil && alert.Op == "remote error" || errors.Is(err, nats.ErrSecureConnWanted)
+	if failed, ok := errors.AsType[*net.OpError](err); ok && (failed.Timeout() || failed.Op == "remote error") {
+		return !failed.Timeout()
+	}
+	return errors.Is(err, nats.ErrTLS) || errors.Is(err, nats.ErrSecureConnWanted)
+}
+
+// fetch asks for batches. A question that meets a frozen server or tailer is never answered, and asking again usually
+// finds another, so it waits only a few times as long as the last answer took, and longer after each that did not come.
+func (l *Log) fetch(ctx context.Context, subject string, question []byte) (*nats.Msg, error) {
+	began, patience := time.Now(), min(max(time.Duration(l.patience.Load()), leastPatience), mostPatience)
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	reply, err := l.bulk.RequestWithContext(ctx, subject, question)
+	if err == nil {
+		l.patience.Store(int64(max(4*time.Since(began), patience/2)))
+	} else if errors.Is(err, context.DeadlineExceeded) {
+		l.patience.Store(int64(2 * patience))
+	}
+	return reply, err
 }
 
 // insistOnCertificate fails a handshake in which the server asks for a certificate that we lack. Otherwise TLS 1.3

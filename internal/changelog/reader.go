@@ -15,12 +15,11 @@ const (
 	// maxLive bounds the live batches that wait for a reader. Further ones are dropped, and fetched later.
 	maxLive = 512
 
-	silence       = 1500 * time.Millisecond // after which a reader asks whether it has missed something
-	fillPause     = 50 * time.Millisecond   // between fruitless attempts to fill a gap
-	maxFill       = 20 * time.Millisecond   // of reading the stream, before a look at the live batches
-	recentTimeout = time.Second
-	gapPatience   = 3 * time.Second // a tailer may be about to restore what the stream lost
-	epochPause    = time.Second
+	silence     = 1500 * time.Millisecond // after which a reader asks whether it has missed something
+	fillPause   = 50 * time.Millisecond   // between fruitless attempts to fill a gap
+	maxFill     = 20 * time.Millisecond   // of reading the stream, before a look at the live batches
+	gapPatience = 3 * time.Second         // a tailer may be about to restore what the stream lost
+	epochPause  = time.Second
 
 	forgottenHeader = "Levada-Forgotten"
 )
@@ -89,7 +88,11 @@ func (r *Reader) Next(ctx context.Context) ([]row.Transaction, error) {
 			return nil, ErrOtherEpoch
 		}
 		if !now.Before(r.fillAt) {
-			if err := r.fill(ctx); err != nil {
+			fill := r.fill
+			if r.cursor == 0 && r.heard <= r.chain.version {
+				fill = r.fillUntilLive
+			}
+			if err := fill(ctx); err != nil {
 				return nil, err
 			}
 			continue
@@ -127,6 +130,26 @@ func (r *Reader) receive(message *nats.Msg) {
 	}
 }
 
+// fillUntilLive is for when nothing is known to be missing. Silence often means that whoever is asked is frozen, and
+// its successor's first batch must not wait for that answer.
+func (r *Reader) fillUntilLive(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	filled := make(chan error)
+	go func() { filled <- r.fill(ctx) }()
+	select {
+	case err := <-filled:
+		return err
+	case message := <-r.live:
+		cancel()
+		err := <-filled
+		if !r.chain.full() {
+			r.receive(message)
+		}
+		return err
+	}
+}
+
 // fill fetches a little of what follows, so that it never keeps a live batch waiting for long.
 func (r *Reader) fill(ctx context.Context) error {
 	var progress bool
@@ -158,9 +181,7 @@ func (r *Reader) fill(ctx context.Context) error {
 }
 
 func (r *Reader) fillFromTailer(ctx context.Context) (progress bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, recentTimeout)
-	defer cancel()
-	reply, err := r.log.bulk.RequestWithContext(ctx, recentSubject+r.epoch, r.chain.place().encode())
+	reply, err := r.log.fetch(ctx, recentSubject+r.epoch, r.chain.place().encode())
 	if err != nil {
 		return false, err
 	}

@@ -288,6 +288,31 @@ func TestSlotIsConfirmedOnlyBehindTheStream(t *testing.T) {
 	}
 }
 
+func TestLiveBatchDoesNotWaitForAFrozenTailersAnswer(t *testing.T) {
+	l := embedded(t)
+	asked, err := l.bulk.SubscribeSync(recentSubject + "e")
+	if err != nil {
+		t.Fatal(err)
+	}
+	l.patience.Store(int64(mostPatience))
+	r := newReader(t, l, 1)
+	go func() {
+		if _, err := asked.NextMsg(time.Minute); err == nil {
+			l.announce(&pack(1, 1, []row.Transaction{commit(10, 1)}, never)[0])
+		}
+	}()
+	// Had the reader waited out its question, it would have gone on to ask the stream.
+	stream, err := l.bulk.SubscribeSync("$JS.API.DIRECT.GET." + streamName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantRead(t, r, commit(10, 1))
+	l.bulk.Flush()
+	if n, _, _ := stream.Pending(); n > 0 {
+		t.Fatal("the live batch waited for the question to time out")
+	}
+}
+
 func TestOtherEpochIsReportedAndNotTaken(t *testing.T) {
 	l := embedded(t)
 	r := newReader(t, l, 1)

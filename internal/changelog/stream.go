@@ -122,9 +122,7 @@ func (l *Log) from(ctx context.Context, epoch string, sequence uint64) (stored, 
 
 // get asks any replica. It goes round the client library, whose handle on a stream can only be had from a leader.
 func (l *Log) get(ctx context.Context, request string) (stored, error) {
-	ctx, cancel := context.WithTimeout(ctx, streamTimeout)
-	defer cancel()
-	reply, err := l.bulk.RequestWithContext(ctx, "$JS.API.DIRECT.GET."+streamName, []byte(request))
+	reply, err := l.fetch(ctx, "$JS.API.DIRECT.GET."+streamName, []byte(request))
 	if err != nil {
 		return stored{}, err
 	}

@@ -144,7 +144,10 @@ func (n *node) awaitCount(count int64) seen {
 		s := n.state()
 		return s.running && !s.inside && s.count >= count
 	})
-	await(n.t, "a node to be current", func() bool { s := n.state(); return s.running && !s.inside && s.count >= count })
+	await(n.t, "a node to be current", func() bool {
+		s := n.state()
+		return s.running && !s.inside && s.count >= count
+	})
 	return n.state()
 }
 

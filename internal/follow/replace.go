@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -16,14 +17,18 @@ import (
 
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/upstream"
 )
 
 const (
-	quickAsk   = 150 * time.Millisecond // to wait for offers,
-	patientAsk = time.Second            // and before troubling Postgres
+	answerTime = 150 * time.Millisecond
 	askPause   = 400 * time.Millisecond
-	maxOffers  = 32
-	maxTries   = 2 // for each source
+	// So many questions go unanswered before a node turns to Postgres: about 1 s, or 10 s if a source is expected.
+	lastQuestions      = 7
+	expectantQuestions = 70
+
+	maxOffers = 64
+	maxTries  = 2 // for each source
 )
 
 var errBusy = errors.New("the source is busy")
@@ -34,6 +39,10 @@ type replacement struct {
 	current  *postgresState
 	useless  uint64 // the log does not continue from this version, or any before
 	failures map[string]int
+	expected bool // some node has, or was making, a copy: it may only be slow to answer
+
+	inbox   string
+	answers chan *nats.Msg
 }
 
 // replace gets a new copy: from another node if one has it, and otherwise from Postgres, but only one node at a time.
@@ -43,11 +52,17 @@ func (f *Follower) replace(ctx context.Context, current *postgresState, why erro
 		return func() {}, f.copyPostgres(ctx, current)
 	}
 	r := &replacement{Follower: f, current: current, failures: map[string]int{}}
+	r.inbox, r.answers = nats.NewInbox(), make(chan *nats.Msg, maxOffers)
+	subscription, err := f.config.Log.Bus().ChanSubscribe(r.inbox, r.answers)
+	if err != nil {
+		return nil, err
+	}
+	defer subscription.Unsubscribe()
 	if errors.Is(why, changelog.ErrGap) && f.copy.Origin().Epoch.ID == current.origin.Epoch.ID {
 		r.useless = f.copy.Version()
 	}
 	for logged := time.Now(); ; {
-		offers, err := r.ask(ctx, quickAsk)
+		offers, err := r.ask(ctx)
 		switch {
 		case err != nil:
 		case len(offers) == 0:
@@ -74,12 +89,19 @@ func (f *Follower) replace(ctx context.Context, current *postgresState, why erro
 func (r *replacement) copyInTurn(ctx context.Context) (unlock func(), _ error) {
 	unlock, err := r.config.Upstream.TryLockCopy(ctx)
 	if err != nil {
+		r.expected = r.expected || errors.Is(err, upstream.ErrCopyBusy)
 		r.logger.Debug("no turn to copy from Postgres", "reason", err)
 		return nil, nil
 	}
-	if offers, err := r.ask(ctx, patientAsk); err != nil || len(offers) > 0 {
-		unlock()
-		return nil, nil
+	questions := lastQuestions
+	if r.expected {
+		questions = expectantQuestions
+	}
+	for range questions {
+		if offers, err := r.ask(ctx); err != nil || len(offers) > 0 {
+			unlock()
+			return nil, nil
+		}
 	}
 	if err := r.copyPostgres(ctx, r.current); err != nil {
 		unlock()
@@ -88,33 +110,27 @@ func (r *replacement) copyInTurn(ctx context.Context) (unlock func(), _ error) {
 	return sync.OnceFunc(unlock), nil
 }
 
-// ask returns the offers that could help, in random order.
-func (r *replacement) ask(ctx context.Context, patience time.Duration) ([]offer, error) {
+// ask returns the offers that could help, in random order. Late answers to earlier questions count too.
+func (r *replacement) ask(ctx context.Context) ([]offer, error) {
 	bus := r.config.Log.Bus()
-	answers, err := bus.SubscribeSync(bus.NewInbox())
-	if err != nil {
+	if err := bus.PublishRequest(offersSubject, r.inbox, []byte(r.current.origin.Epoch.ID)); err != nil {
 		return nil, err
 	}
-	defer answers.Unsubscribe()
-	if err := bus.PublishRequest(offersSubject, answers.Subject, []byte(r.current.origin.Epoch.ID)); err != nil {
-		return nil, err
+	if !sleep(ctx, answerTime) {
+		return nil, ctx.Err()
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	var offers []offer
-	for len(offers) < maxOffers {
-		answer, err := answers.NextMsgWithContext(ctx)
-		if err != nil {
-			break
-		}
+	latest := map[string]offer{}
+	for range len(r.answers) {
 		var o offer
-		if json.Unmarshal(answer.Data, &o) == nil && o.Version > r.useless && r.failures[o.URL] < maxTries {
-			offers = append(offers, o)
+		if json.Unmarshal((<-r.answers).Data, &o) == nil && o.Version > r.useless && r.failures[o.URL] < maxTries {
+			latest[o.URL], r.expected = o, true
 		}
 	}
-	if len(offers) == 0 && !bus.IsConnected() {
-		return nil, nats.ErrDisconnected
+	if len(latest) == 0 {
+		// Silence means nothing unless the server is answering us.
+		return nil, bus.FlushTimeout(time.Second)
 	}
+	offers := slices.Collect(maps.Values(latest))
 	rand.Shuffle(len(offers), func(i, j int) { offers[i], offers[j] = offers[j], offers[i] })
 	return offers, nil
 }
@@ -130,6 +146,7 @@ func (r *replacement) fetchAny(ctx context.Context, offers []offer) bool {
 		}
 		if !errors.Is(err, errBusy) && ctx.Err() == nil {
 			r.failures[o.URL]++
+			r.expected = false
 			r.logger.Warn("no checkpoint; check that node's --peer-advertise", "from", o.URL, "error", err)
 		}
 	}
