@@ -26,7 +26,7 @@ the stream in order whoever writes to it (021).
 
 **One tailer or two.** Not built. A second would need a second slot, which doubles Postgres's decoding and the WAL that
 can be held back, and an epoch is tied to one slot. It would hide the tailer's failover, which measured 0.6 s after a kill
-and 3.0 to 3.5 s after a freeze (022). Readers already take overlapping batches from two tailers, and a test keeps it so.
+and 2 to 3 s after a freeze (022). Readers already take overlapping batches from two tailers, and a test keeps it so.
 
 **What still stalls.** A server that freezes holds up those connected to it until their pings fail: 2.5 s when four could
 be missed, 1.2 to 1.6 s now that two may be. One run in six on an overloaded machine still stalled for 4.4 s. That is

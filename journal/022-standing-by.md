@@ -17,7 +17,7 @@ The longest time without a tick, in the tests of `internal/follow`, on a shared 
 | the holder is | |
 |---|---|
 | killed | 0.62 to 0.65 s |
-| frozen (`wal_sender_timeout` is 3 s) | 3.0 to 3.5 s |
+| frozen (`wal_sender_timeout` was then 3 s) | 3.0 to 3.5 s |
 | cut off from the log | 2.2 to 2.4 s |
 
 On Tallyboard at scale 1 with 3,000 commits a second, once each: 0.59 s after a kill and 4.0 s after a freeze. The frozen
@@ -28,6 +28,12 @@ slot's restart position, so a long open transaction in Postgres will lengthen al
 gave it away: a reader that hears nothing for 1.5 s asks the tailer, and waits 1 s for a frozen one, twice. The new
 tailer's batches sat in its queue meanwhile, which may be the fourth second above as well. A live batch now ends such a
 question at once, and a test counts that.
+
+That was not all: on two starved cores, beside a million-row transaction whose WAL the new holder had to read, one run in
+eight took 5.2 s. Three seconds of the five were ours to shorten. `wal_sender_timeout` is now 2 s (eight missed status
+messages; a mistaken failover costs under a second), a standby that finds the slot held by a silent tailer asks every
+150 ms for 3 s, and taking over needs one connection less. In eight more runs under the same strain, a freeze cost
+2.1 to 3.1 s and a kill 0.6 to 0.9 s.
 
 **What it costs.** At that load the holder took 0.30 to 0.40 cores, a standby 0.03, and the three log servers 0.19 together;
 the stream grew by 260 kB a second, so its 2 GiB last over two hours. Half of the holder's profile was waking and parking

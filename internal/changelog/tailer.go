@@ -18,6 +18,9 @@ const (
 
 	// A standby troubles Postgres only after two heartbeats have failed to come.
 	standbySilence = 500 * time.Millisecond
+	// While a frozen holder is about to lose the slot, it asks more often.
+	eagerPause = 150 * time.Millisecond
+	eagerFor   = 3 * time.Second
 	// A tailer that cannot reach the log for this long gives the slot to one that can.
 	cutOffPatience = 2 * time.Second
 	// Postgres takes the slot from a dead or frozen holder well within this.
@@ -41,6 +44,7 @@ type TailerConfig struct {
 
 type tailer struct {
 	TailerConfig
+	database string
 	options  upstream.TailOptions // with the latest commit known to have been published
 	busyFrom time.Time            // since when the slot has been taken, and the log silent
 	worked   bool                 // so Postgres was once set up properly
@@ -97,11 +101,10 @@ func (t *tailer) judgeBusy(err error) error {
 
 // checkLog keeps a tailer from publishing in another database's log, and learns how far that has come.
 func (t *tailer) checkLog(ctx context.Context) error {
-	identity, err := t.Upstream.Identity(ctx)
-	if err != nil {
+	if err := t.identify(ctx); err != nil {
 		return err
 	}
-	if err := t.Log.Check(ctx, identity.Database); err != nil {
+	if err := t.Log.Check(ctx, t.database); err != nil {
 		return err
 	}
 	if head, err := t.Log.head(ctx, "*"); err == nil {
@@ -110,6 +113,14 @@ func (t *tailer) checkLog(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (t *tailer) identify(ctx context.Context) error {
+	identity, err := t.Upstream.Identity(ctx)
+	if err == nil {
+		t.database = identity.Database
+	}
+	return err
 }
 
 func (t *tailer) saw(epoch string, version uint64) {
@@ -125,7 +136,11 @@ func (t *tailer) standBy(ctx context.Context) {
 		defer subscription.Unsubscribe()
 	}
 	patience := standbySilence + rand.N(standbySilence/5)
-	for timer := time.NewTimer(patience); ; timer.Reset(patience) {
+	timer := time.NewTimer(patience)
+	if time.Since(t.busyFrom) < eagerFor {
+		timer.Reset(eagerPause)
+	}
+	for ; ; timer.Reset(patience) {
 		select {
 		case message := <-live:
 			if b, _, err := parseBatch(message.Data); err == nil {
@@ -150,12 +165,13 @@ func (t *tailer) hold(ctx context.Context) error {
 		return err
 	}
 	defer tail.Close()
-	identity, err := t.Upstream.Identity(ctx)
-	if err != nil {
-		return err
+	if tail.Epoch().ID != t.options.SeenEpoch { // a known epoch is of the known database
+		if err := t.identify(ctx); err != nil {
+			return err
+		}
 	}
 	t.worked, t.held = true, true
-	r := run{database: identity.Database, epoch: tail.Epoch().ID, start: tail.Start()}
+	r := run{database: t.database, epoch: tail.Epoch().ID, start: tail.Start()}
 	r.buffered, r.confirm = tail.Buffered, tail.Confirm
 	r.next = func(ctx context.Context) (row.Transaction, error) {
 		next, err := tail.Next(ctx)

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	holderTimeout  = "3s" // after this much silence, Postgres takes the slot from its holder
+	senderTimeout  = "2s" // after this much silence, Postgres takes the slot from its holder
+	holderTimeout  = "3s" // and after this much, the lock from one that is about to take the slot
 	statusInterval = 250 * time.Millisecond
 	silenceTimeout = 10 * time.Second // after this much silence, we give Postgres up; every status asks for a reply
 	closeTimeout   = time.Second
@@ -40,7 +41,7 @@ type stream struct {
 
 func (db *DB) openStream(ctx context.Context, slot string) (*stream, error) {
 	s := &stream{silence: db.silence}
-	config := db.configureReplication("tailer", settings{"wal_sender_timeout": holderTimeout})
+	config := db.configureReplication("tailer", settings{"wal_sender_timeout": senderTimeout})
 	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
 		s.source = r
 		return pgproto3.NewFrontend(s, w)
