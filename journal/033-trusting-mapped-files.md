@@ -34,7 +34,7 @@ shortage of memory.
 **How it was tested.**
 
 - Random histories against a model, with random sizes for flushes and merges, old snapshots, readers beside the ticks,
-  restarts and checkpoints: 600 seeds, and 100 under the race detector.
+  restarts and checkpoints: 600 seeds, and 24 under the race detector.
 - 1,500 kills at random points of loading, applying, saving and restoring. The copy always reopened at a whole version, no
   older than its last `Sync`; or empty, if it was being replaced.
 - Flipped bits, cuts and deletions of every file, closed and open; cut and flipped checkpoints; writes refused by a limit on
