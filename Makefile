@@ -8,7 +8,7 @@ build:
 dev: build postgres
 	bin/levada dev
 
-# The end-to-end tests assert some times, so they run alone. They build the binary themselves, which Go's cache cannot see.
+# The end-to-end tests run alone, as they assert some times, and uncached, as they build the binary themselves.
 test: postgres
 	go test -timeout 9m $$(go list ./... | grep -v /e2e)
 	go test -timeout 9m -count 1 -parallel 6 ./e2e

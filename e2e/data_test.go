@@ -62,7 +62,8 @@ var awkwardTables = app{
 CREATE SCHEMA "My App";
 CREATE TABLE "My App"."Doc ""1""" ("Shelf" text, "select" int4, body text, n int4, PRIMARY KEY ("select", "Shelf"));
 INSERT INTO "My App"."Doc ""1"""
-SELECT 'a', k, (SELECT string_agg(md5(k || '.' || i), '') FROM generate_series(1, 500) i), 0 FROM generate_series(1, 3) k;
+SELECT 'a', k, (SELECT string_agg(md5(k || '.' || i), '') FROM generate_series(1, 500) i), 0
+FROM generate_series(1, 3) k;
 CREATE TABLE event (day int4, id int4, what text, PRIMARY KEY (day, id)) PARTITION BY RANGE (day);
 CREATE TABLE early PARTITION OF event FOR VALUES FROM (0) TO (10);
 CREATE TABLE late PARTITION OF event FOR VALUES FROM (10) TO (20);

@@ -81,7 +81,8 @@ func badMessages(w *world) {
 	_, stolen := w.greeted(101)
 	var signing []byte
 	w.must(w.db.QueryRow(w.ctx(), "SELECT secret FROM levada.meta").Scan(&signing))
-	collected := fmt.Sprintf(`, "client": %q, "settled": 7`, auth.IssueClient(signing, "101", time.Now().AddDate(-1, 0, 0)))
+	lastYear := time.Now().AddDate(-1, 0, 0)
+	collected := fmt.Sprintf(`, "client": %q, "settled": 7`, auth.IssueClient(signing, "101", lastYear))
 	for _, c := range []struct {
 		greeted bool
 		text    string

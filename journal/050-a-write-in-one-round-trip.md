@@ -15,7 +15,8 @@ A rejection costs a second round trip, to record it, and a line in Postgres's lo
 | one pipeline (e049786) | 64 to 87 µs | 165 to 204 µs |
 
 The saving is smaller than I expected: a quarter, not four fifths. On loopback most of the cost is waking a goroutine, not the
-extra system calls. The better reason turned out to be that locks are never held across a wait for the node.
+extra system calls. The better reason turned out to be that no lock is held across a wait for the node, unless a write is too large
+for the socket's buffers.
 
 Building the SQL afresh for each write takes 9 µs and 83 allocations, so there is no cache of compiled writes. Values are always
 arguments, and each connection prepares a text once. We keep that cache ourselves, because pgx drops a batch's prepared

@@ -13,9 +13,9 @@ The first version (01da320) acted on one round's numbers. The lab caught it shed
 A shed client picks its next node at random, and may not know the empty one at all. If the emptiest node does not grow, shedding
 pauses for twice as long each time, up to ten minutes. The random pick is also what makes this costly. Simulated, from 13,000 clients on each old node:
 
-| nodes, with the new one | moves | the new one ends with |
+| nodes, with the new one | moves, after the first ten seconds of them | the new one ends with |
 |---|---|---|
-| 2 | 5,000 after the first ten seconds | 6,039 |
+| 2 | 5,000 | 6,039 |
 | 3 | 14,000 | 7,913 |
 | 15 | 133,000 | 10,525 |
 

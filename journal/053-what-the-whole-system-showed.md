@@ -10,6 +10,8 @@ doubled or reordered write shows at the end. Each part had passed its own tests.
   had news, not how far behind each was when asked, and only by a beat at least 1 s after the answer. This replaces the rule of 061.
 - **Writes and records did not look for the primary.** With the standby first in the URL, records were never stored. The failover
   test had passed only because it named the primary first.
+- **A test proved less than it said.** It wiped the log to leave a stopped node with a gap, but the slot had not been confirmed
+  that far, so a new tailer simply replayed the commits. It now waits for the slot, and asserts that the node took a checkpoint.
 
 One stall remains. Restarting the three log servers within a third of a second, and then both tailers, holds up commits for 4.5 to 8 s:
 a tailer that has just started waits for JetStream's election, to learn whose log this is. I tried asking any replica for the last stored
