@@ -140,6 +140,7 @@ func (u *user) lost(reason error, at measure.Time) {
 	u.live = false
 	u.crowd.live.Add(-1)
 	u.outage = &measure.Outage{Lost: at, ResumeBytes: u.line.received.Load(), FirstLoadBytes: u.arrival.bytes}
+	u.outage.HandedOver = describe(reason) == string(protocol.Draining)
 	if u.scenario == nil {
 		u.crowd.miss(measure.Dropped, at, describe(reason))
 	}

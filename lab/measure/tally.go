@@ -62,6 +62,7 @@ type Outage struct {
 	Lost, Back     Time  // Back is 0 if it never came back
 	ResumeBytes    int64 // received from Lost to Back
 	FirstLoadBytes int64
+	HandedOver     bool // the node asked it to go, to drain or to even the load
 }
 
 // Reach is how one commit got to its audience.

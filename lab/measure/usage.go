@@ -48,14 +48,16 @@ type Meter struct{ spent map[int]time.Duration }
 func (m *Meter) Read(now Time, processes []Process) (usages []Usage) {
 	spent := map[int]time.Duration{}
 	for _, p := range processes {
-		_, cpu, alive := readStat(p.PID)
-		if !alive {
+		own := readStat(p.PID)
+		if own == nil {
 			continue
 		}
+		cpu := own.cpu
 		if p.Role == Postgres || p.Role == Records {
+			cpu += own.endedChildrenCPU
 			for _, pid := range PIDs() {
-				if parent, childCPU, _ := readStat(pid); parent == p.PID {
-					cpu += childCPU
+				if other := readStat(pid); other != nil && other.parent == p.PID {
+					cpu += other.cpu
 				}
 			}
 		}
@@ -86,19 +88,26 @@ func PIDs() (pids []int) {
 
 const clockTick = 10 * time.Millisecond
 
-// readStat counts the children that have ended as part of their parent.
-func readStat(pid int) (parent int, cpu time.Duration, alive bool) {
+type stat struct {
+	parent                int
+	cpu, endedChildrenCPU time.Duration
+}
+
+// readStat returns nil if there is no such process.
+func readStat(pid int) *stat {
 	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	fields := strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
 	if len(fields) < 15 {
-		return 0, 0, false
+		return nil
 	}
-	for _, field := range fields[11:15] {
-		ticks, _ := strconv.ParseInt(field, 10, 64)
-		cpu += time.Duration(ticks) * clockTick
+	field := func(number int) int { // as proc(5) numbers them
+		n, _ := strconv.Atoi(fields[number-3])
+		return n
 	}
-	parent, _ = strconv.Atoi(fields[1])
-	return parent, cpu, true
+	return &stat{
+		parent: field(4), cpu: time.Duration(field(14)+field(15)) * clockTick,
+		endedChildrenCPU: time.Duration(field(16)+field(17)) * clockTick,
+	}
 }
 
 func readStatus(pid int) map[string]int64 {
