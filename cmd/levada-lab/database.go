@@ -102,15 +102,18 @@ func postgresCommand() *cobra.Command {
 
 func configCommand() *cobra.Command {
 	var (
-		folder workloadFlags
-		secret string
+		folder           workloadFlags
+		secret, upstream string
 	)
 	command := &cobra.Command{
 		Use:   "config",
 		Short: "Print the configuration of a node that serves a workload",
 		Args:  cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
+		RunE: func(command *cobra.Command, _ []string) error {
 			w, err := folder.load()
+			if err == nil && upstream != "" {
+				err = w.Check(command.Context(), upstream)
+			}
 			if err == nil {
 				_, err = os.Stdout.Write(w.Config(secret))
 			}
@@ -119,6 +122,7 @@ func configCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&folder.dir, "workload", "", "the workload's `folder`")
 	command.Flags().StringVar(&secret, "secret", "", "signs the clients' tokens")
+	command.Flags().StringVar(&upstream, "upstream", "", "the database's `URL`, to leave out columns that cannot be synced")
 	require(command, "secret")
 	return command
 }

@@ -5,60 +5,118 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
+// columnsSQL gives each column's innermost type, through any domains and arrays.
 const columnsSQL = `
-SELECT c.relname, a.attname, t.typname,
-       EXISTS (SELECT FROM pg_index i WHERE i.indrelid = c.oid AND (i.indisprimary OR i.indisreplident))
+SELECT c.relname, a.attname, CASE WHEN t.typtype = 'e' THEN 'enum' ELSE t.typname END, a.attgenerated <> '',
+       EXISTS (SELECT FROM pg_index i WHERE i.indrelid = c.oid AND i.indisprimary)
 FROM pg_class c
-JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
-JOIN pg_type d ON d.oid = a.atttypid
-JOIN pg_type t ON t.oid = coalesce(nullif(d.typbasetype, 0), d.oid)
-WHERE c.relnamespace = 'public'::regnamespace AND c.relkind IN ('r', 'p')`
+JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped,
+LATERAL (WITH RECURSIVE inside AS (
+           SELECT *, 0 AS depth FROM pg_type WHERE oid = a.atttypid
+           UNION ALL
+           SELECT t.*, depth + 1 FROM inside i
+           JOIN pg_type t ON t.oid = CASE WHEN i.typtype = 'd' THEN i.typbasetype WHEN i.typcategory = 'A' THEN i.typelem END)
+         SELECT * FROM inside ORDER BY depth DESC LIMIT 1) t
+WHERE c.relnamespace = 'public'::regnamespace AND c.relkind IN ('r', 'p')
+ORDER BY a.attnum`
+
+// syncedTypes are those of docs/protocol.md.
+var syncedTypes = strings.Fields(`bool int2 int4 int8 float4 float8 numeric text varchar bpchar name citext uuid enum
+	date time timestamp timestamptz json jsonb bytea`)
+
+// table is what the database says of one.
+type table struct {
+	keyed   bool
+	columns []column
+}
+
+type column struct {
+	name, kind string
+	synced     bool // it is neither generated nor of a type that the protocol lacks
+}
+
+func (t *table) column(name string) *column {
+	if i := slices.IndexFunc(t.columns, func(c column) bool { return c.name == name }); i >= 0 {
+		return &t.columns[i]
+	}
+	return nil
+}
+
+// Synced says, for each column of a table in order, whether it can be synced. It is nil if all can, or before Check.
+func (w *Workload) Synced(name string) (synced []bool) {
+	if t := w.catalog[name]; t != nil && slices.ContainsFunc(t.columns, func(c column) bool { return !c.synced }) {
+		for _, c := range t.columns {
+			synced = append(synced, c.synced)
+		}
+	}
+	return synced
+}
 
 // Check finds the mistakes that only a database with the workload's schema shows. It changes nothing there.
-// It also learns which columns take {"now": true} as a date or a time of day.
+// It also learns which columns cannot be synced, and which take {"now": true} as a date or a time of day.
 func (w *Workload) Check(ctx context.Context, url string) error {
 	conn, err := connect(ctx, url)
 	if err != nil {
 		return err
 	}
 	defer conn.Close(ctx)
-	columns := conn.ExecParams(ctx, columnsSQL, nil, nil, nil, nil).Read()
-	if columns.Err != nil {
-		return columns.Err
-	}
-	types, keyed := map[[2]string]string{}, map[string]bool{}
-	for _, c := range columns.Rows {
-		types[[2]string{string(c[0]), string(c[1])}], keyed[string(c[0])] = string(c[2]), string(c[3]) == "t"
+	if w.catalog, err = readCatalog(ctx, conn); err != nil {
+		return err
 	}
 	v := new(validator)
 	for _, n := range w.names {
-		hasKey, exists := keyed[n.table]
-		switch {
-		case n.column == "" && !exists:
-			v.fail(n.place, "schema.sql has no table %q", n.table)
-		case n.column == "" && !hasKey:
-			v.fail(n.place, "the table %q has no primary key, so it cannot be synced", n.table)
-		case n.column != "" && exists && types[[2]string{n.table, n.column}] == "":
-			v.fail(n.place, "the table %q has no column %q", n.table, n.column)
-		}
-	}
-	layouts := map[string]string{"date": time.DateOnly, "time": "15:04:05.999999"}
-	for _, write := range w.ClientWrites {
-		for _, c := range slices.Concat(write.cells...) {
-			if layout := layouts[types[[2]string{c.table, c.column}]]; layout != "" {
-				c.layout = layout
-			}
-		}
+		v.lookUp(n, w.catalog[n.table])
 	}
 	for _, d := range w.DirectWrites {
 		v.mistakes = append(v.mistakes, d.script.parse(ctx, conn))
 	}
-	return errors.Join(v.mistakes...)
+	if err := errors.Join(v.mistakes...); err != nil {
+		return err
+	}
+	layouts := map[string]string{"date": time.DateOnly, "time": "15:04:05.999999"}
+	for _, write := range w.ClientWrites {
+		for _, c := range slices.Concat(write.cells...) {
+			if layout := layouts[w.catalog[c.table].column(c.column).kind]; layout != "" {
+				c.layout = layout
+			}
+		}
+	}
+	return nil
+}
+
+func readCatalog(ctx context.Context, conn *pgconn.PgConn) (map[string]*table, error) {
+	result := conn.ExecParams(ctx, columnsSQL, nil, nil, nil, nil).Read()
+	catalog := map[string]*table{}
+	for _, r := range result.Rows {
+		name, kind, generated := string(r[0]), string(r[2]), string(r[3]) == "t"
+		if catalog[name] == nil {
+			catalog[name] = &table{keyed: string(r[4]) == "t"}
+		}
+		catalog[name].columns = append(catalog[name].columns,
+			column{string(r[1]), kind, !generated && slices.Contains(syncedTypes, kind)})
+	}
+	return catalog, result.Err
+}
+
+func (v *validator) lookUp(n name, t *table) {
+	switch {
+	case n.column == "" && t == nil:
+		v.fail(n.place, "schema.sql has no table %q", n.table)
+	case n.column == "" && !t.keyed:
+		v.fail(n.place, "the table %q has no primary key, so it cannot be synced", n.table)
+	case n.column == "" || t == nil:
+	case t.column(n.column) == nil:
+		v.fail(n.place, "the table %q has no column %q", n.table, n.column)
+	case !t.column(n.column).synced:
+		v.fail(n.place, "the column %q of %q cannot be synced: it is generated, or the protocol lacks its type",
+			n.column, n.table)
+	}
 }
 
 // parse has Postgres analyse a script's statements without running them, as far as the first that might define
@@ -66,7 +124,7 @@ func (w *Workload) Check(ctx context.Context, url string) error {
 func (s *script) parse(ctx context.Context, conn *pgconn.PgConn) error {
 	defines := false
 	return s.each(pgbenchVariables(0), rand.New(rand.NewPCG(1, 1)), func(step *step, sql string) error {
-		if defines = defines || step.verb == "create" || step.verb == "alter"; defines {
+		if defines = defines || step.verb == "create" || step.verb == "alter" || step.several; defines {
 			return nil
 		}
 		_, err := conn.Prepare(ctx, "", sql, nil)

@@ -30,9 +30,10 @@ type script struct {
 
 // step is one statement, or one \set.
 type step struct {
-	line   int
-	verb   string // a statement's first word, in lower case
-	pieces []piece
+	line    int
+	verb    string // a statement's first word, in lower case
+	pieces  []piece
+	several bool // statements, joined by \;
 
 	variable string     // that a \set sets: to its pieces in psql, to its formula in pgbench
 	formula  expression // nil in psql

@@ -55,6 +55,7 @@ func (s *splitter) token() error {
 	case strings.HasPrefix(s.rest, `\;`):
 		s.skip(1)
 		s.keep(1)
+		s.open.several = true
 	case c == '\\':
 		return s.command()
 	case strings.HasPrefix(s.rest, "::"):

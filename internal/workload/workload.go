@@ -32,7 +32,8 @@ type Workload struct {
 	Files map[string][]byte `json:"-"`
 
 	schema, seed, indexes, clients *script
-	names                          []name // every table and column that workload.json mentions
+	names                          []name            // every table and column that workload.json mentions
+	catalog                        map[string]*table // from Check
 }
 
 // Rule holds a table's conditions. One that is missing denies.
@@ -133,10 +134,16 @@ func (w *Workload) RulesJSON() json.RawMessage {
 }
 
 // Config returns the configuration file of a node that serves the workload, and takes tokens signed with secret.
+// After Check, it leaves out the columns that cannot be synced.
 func (w *Workload) Config(secret string) []byte {
-	tables := map[string]struct{}{}
-	for _, table := range w.Tables() {
-		tables[table] = struct{}{}
+	tables := map[string]map[string][]string{}
+	for _, name := range w.Tables() {
+		tables[name] = map[string][]string{}
+		for i, synced := range w.Synced(name) {
+			if synced {
+				tables[name]["columns"] = append(tables[name]["columns"], w.catalog[name].columns[i].name)
+			}
+		}
 	}
 	config := map[string]any{"auth": map[string]string{"secret": secret}, "tables": tables, "rules": w.RulesJSON()}
 	if w.GraceS != nil {

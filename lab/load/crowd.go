@@ -25,10 +25,11 @@ import (
 )
 
 const (
-	loadingForNode = 32               // users that a node is asked to load at once, before the clock starts
-	restSeconds    = 60               // how long a client's line of clients.sql is out of use after it has left
-	patience       = 60 * time.Second // for what should take a second; after it, that is a miss
-	lingering      = 2 * time.Second  // after the last commit, for rows that only the checker knows to expect
+	loadingForNode   = 32 // users that a node is asked to load at once, before the clock starts
+	loggedViolations = 20
+	restSeconds      = 60               // how long a client's line of clients.sql is out of use after it has left
+	patience         = 60 * time.Second // for what should take a second; after it, that is a miss
+	lingering        = 2 * time.Second  // after the last commit, for rows that only the checker knows to expect
 )
 
 // crowd is the users of one load process.
@@ -51,10 +52,12 @@ type crowd struct {
 	serial  uint64            // likewise
 	leaving sync.WaitGroup
 
-	stopped atomic.Bool // no more navigation
-	live    atomic.Int64
-	bytes   atomic.Int64
-	patches atomic.Int64
+	stopped    atomic.Bool // no more navigation
+	live       atomic.Int64
+	violations atomic.Int64
+	bytes      atomic.Int64
+	patches    atomic.Int64
+	lastMiss   atomic.Value // a string
 }
 
 // Clients is the work of a load process. Its sockets come from the source address, if that is not nil.
@@ -205,6 +208,7 @@ func (c *crowd) finish(ctx context.Context, schedule part.Schedule) {
 func (c *crowd) status(status *part.Status) {
 	recent := c.clock.Now().Second() - 2
 	status.Live = int(c.live.Load())
+	status.LastMiss, _ = c.lastMiss.Swap("").(string)
 	status.Recent = c.tally.Sum(func(s measure.Second) bool { return s == recent }, measure.Commit, measure.HotCommit)
 	for miss := range measure.Misses {
 		status.Misses += c.tally.Total(func(measure.Second) bool { return true }, miss)
@@ -214,10 +218,14 @@ func (c *crowd) status(status *part.Status) {
 // miss counts one, and says why.
 func (c *crowd) miss(kind measure.Count, at measure.Time, why any) {
 	c.tally.Add(kind, at, 1)
-	c.tally.Event("%s: %v", kind, why)
+	text := fmt.Sprintf("%s: %v", kind, why)
+	c.tally.Event("%s", text)
+	c.lastMiss.Store(text)
 }
 
 func (c *crowd) violation(u *user, promise string, detail any) {
-	slog.Error("a promise was broken", "promise", promise, "client", u.name, "claims", string(u.who.Claims), "detail", detail)
+	if c.violations.Add(1) <= loggedViolations {
+		slog.Error(promise, "client", u.name, "claims", string(u.who.Claims), "detail", detail)
+	}
 	c.tally.Violation("%s", promise)
 }

@@ -20,6 +20,7 @@ const (
 	maxBackoff    = 5 * time.Second
 	provenAfter   = time.Second
 	staleMS       = 2000
+	headStart     = time.Second
 )
 
 // route is a thin device's choice of node. The user's lock guards it.
@@ -30,10 +31,10 @@ type route struct {
 	patience  time.Duration
 	liveSince time.Time
 
-	behindMS      int64
-	probeAt       time.Time
-	rival         string
-	rivalBehindMS int64
+	probeAt    time.Time
+	rival      string
+	answeredAt time.Time
+	rivalNews  time.Time
 }
 
 func newRoute(u *user) route {
@@ -82,6 +83,7 @@ func (t *thin) hangUp(reason error) (pause time.Duration, again bool) {
 	if t.live && time.Since(r.liveSince) >= provenAfter {
 		r.failures = 0
 	}
+	again = true
 	stay, after := t.live && describe(reason) != core.ErrSilent.Error(), time.Duration(0)
 	if e, ok := errors.AsType[*protocol.Error](reason); ok {
 		after = time.Duration(e.RetryMS) * time.Millisecond
@@ -95,26 +97,31 @@ func (t *thin) hangUp(reason error) (pause time.Duration, again bool) {
 			t.newGroup(e.Code)
 		}
 		again = e.Action != protocol.Stop
-	} else {
-		again = true
 	}
 	if errors.Is(reason, core.ErrMoved) {
 		r.turnTo(slices.Index(r.addrs, r.rival))
 	} else if !stay {
 		r.turnTo(1)
 	}
-	t.socket, t.node, t.live, t.deferred, r.rival, r.behindMS = nil, nil, false, nil, "", 0
+	t.socket, t.node, t.live, t.deferred, r.rival = nil, nil, false, nil, ""
 	backoff := min(firstBackoff<<min(r.failures, 16), maxBackoff)
 	r.failures++
 	return after + time.Duration(u.random.Int64N(int64(max(backoff, after/2)))), again
 }
 
-// beat returns ErrMoved if a rival was fresher than both this beat and the one before its answer.
+// news is when a node that is so far behind now last heard from Postgres.
+func news(behindMS int64) time.Time {
+	return time.Now().Add(-time.Duration(behindMS) * time.Millisecond)
+}
+
+// beat returns ErrMoved if a rival, well before this beat, had much later news.
 func (r *route) beat(behindMS int64) error {
-	if r.rival != "" && min(r.behindMS, behindMS)-r.rivalBehindMS >= staleMS {
-		return core.ErrMoved
+	if r.rival != "" && time.Since(r.answeredAt) >= headStart {
+		if r.rivalNews.Sub(news(behindMS)).Milliseconds() >= staleMS {
+			return core.ErrMoved
+		}
+		r.rival = ""
 	}
-	r.behindMS, r.rival = behindMS, ""
 	if behindMS > staleMS && len(r.addrs) > 1 && time.Now().After(r.probeAt) {
 		gap := time.Second + rand.N(4*time.Second)
 		addr := r.addrs[1+rand.N(len(r.addrs)-1)]
@@ -136,5 +143,7 @@ func (r *route) probe(addr string) {
 	}
 	r.user.mu.Lock()
 	defer r.user.mu.Unlock()
-	r.rival, r.rivalBehindMS = addr, answer.BehindMS
+	if r.rival == "" {
+		r.rival, r.answeredAt, r.rivalNews = addr, time.Now(), news(answer.BehindMS)
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/load"
 	"github.com/levada-sync/levada/lab/measure"
@@ -30,7 +31,7 @@ func (o *observer) committed(c check.Commit) {
 		if touch.Op == 'D' {
 			content = part.Deleted
 		} else if touch.Row != nil {
-			content = part.ContentOf(touch.Row)
+			content = part.ContentOf(project(touch.Row, o.workload.Synced(touch.Table)))
 		}
 		commit.Touches = append(commit.Touches, part.Touch{
 			Row: part.NewRowID(part.TableID(touch.Table), touch.Key), Content: content, Created: touch.Op == 'I',
@@ -48,6 +49,19 @@ func (o *observer) committed(c check.Commit) {
 		default:
 		}
 	}
+}
+
+// project leaves out the columns that are not synced, if there are any.
+func project(whole row.Row, synced []bool) (projected row.Row) {
+	if synced == nil {
+		return whole
+	}
+	for i, keep := range synced {
+		if keep {
+			projected = projected.Append(whole.Cell(i))
+		}
+	}
+	return projected
 }
 
 // feed passes the commits on to the load processes. One that stops reading is given up within a minute, which bounds

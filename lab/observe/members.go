@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,7 +74,7 @@ func (o *observer) take(m *member, news *part.News) bool {
 		}
 		m.kind, o.members = news.Join, append(o.members, m)
 	case news.Status != nil:
-		m.status = *news.Status
+		m.status, o.lastMiss = *news.Status, cmp.Or(news.Status.LastMiss, o.lastMiss)
 		o.seen.Usage = append(o.seen.Usage, m.status.Usage...)
 		if m.kind == part.Clients && m.loaded {
 			o.seen.ClockDoubt = max(o.seen.ClockDoubt, m.status.ClockDoubt)
@@ -166,6 +167,10 @@ func (o *observer) showProgress() {
 		slog.Info("waiting for parts to join", "at", o.Listener.Addr(),
 			"clients", o.lacking(part.Clients), "writers", o.lacking(part.Writers))
 		return
+	}
+	if o.lastMiss != "" {
+		slog.Warn("missed", "latest", o.lastMiss)
+		o.lastMiss = ""
 	}
 	var live, misses int64
 	var recent measure.Histogram

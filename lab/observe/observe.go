@@ -68,10 +68,11 @@ type observer struct {
 	fail     context.CancelCauseFunc
 	fenced   chan struct{}
 
-	mu      sync.Mutex
-	seen    Observation
-	members []*member
-	unsent  []part.Commit
+	mu       sync.Mutex
+	seen     Observation
+	members  []*member
+	unsent   []part.Commit
+	lastMiss string // not yet shown
 }
 
 // Run returns an error if the run could not be finished. Whether it was right is for Check and the report to say.

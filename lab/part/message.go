@@ -71,6 +71,7 @@ type Status struct {
 	ClockDoubt time.Duration
 	Live       int // clients that have a socket and its first patch
 	Misses     int64
+	LastMiss   string             // and why, if there was one since the last Status
 	Recent     *measure.Histogram // commit to client
 }
 

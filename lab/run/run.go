@@ -129,6 +129,9 @@ func (r *runner) load(ctx context.Context) (*report.Report, error) {
 	}
 	defer r.stopPostgres(postgres)
 	r.plan.Upstream = postgres.URL(database.Name)
+	if err := r.Workload.Check(ctx, r.plan.Upstream); err != nil {
+		return nil, err
+	}
 	cluster, err := r.startCluster(ctx, postgres)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,161 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/devcluster/clustertest"
+	"github.com/levada-sync/levada/lab/report"
+)
+
+const (
+	asLab = "LEVADA_LAB_TEST_AS_LAB"
+
+	tallyboard = "../../examples/tallyboard/workload"
+	quaydesk   = "../../examples/quaydesk/workload"
+	odd        = "../../internal/workload/testdata/odd"
+)
+
+// TestMain lets the test binary stand in for levada-lab, also when that starts itself.
+func TestMain(m *testing.M) {
+	if os.Getenv(asLab) != "" {
+		main()
+		return
+	}
+	os.Exit(m.Run())
+}
+
+func lab(t *testing.T, line string) *exec.Cmd {
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute)
+	t.Cleanup(cancel)
+	command := exec.CommandContext(ctx, os.Args[0], strings.Fields(line)...)
+	command.Env, command.WaitDelay = append(os.Environ(), asLab+"=1"), time.Minute
+	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	return command
+}
+
+// passing runs a command that gives a report, and asks of it what every run must show.
+func passing(t *testing.T, line string) *report.Report {
+	t.Helper()
+	file := filepath.Join(t.TempDir(), "report.json")
+	output, err := lab(t, line+" --json "+file).CombinedOutput()
+	if t.Logf("%s", output); err != nil {
+		t.Fatal(err)
+	}
+	r, err := report.Read(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.Violations != 0 || r.CheckedStates == 0 || r.CommitsPerS == 0 || r.DeliveriesPerS == 0 || r.DistinctViews == 0 ||
+		r.BusyCores == 0 || r.RSSBytes == 0 || r.UpstreamReads == nil || *r.UpstreamReads != 0 || r.UpstreamForWrites == 0 {
+		t.Error("the report lacks a figure, or has reads of Postgres")
+	}
+	if _, err := os.Stat(strings.TrimSuffix(file, "json") + "html"); err != nil {
+		t.Error(err)
+	}
+	return r
+}
+
+func short(t *testing.T, flags string) *report.Report {
+	t.Helper()
+	t.Parallel()
+	return passing(t, "run --nodes 3 --warmup 1 --full-clients 12 --states 200 --churn 0.02 --levada "+
+		clustertest.Binary(t)+" "+flags)
+}
+
+func TestTallyboardThroughACrash(t *testing.T) {
+	r := short(t, "--workload "+tallyboard+" --scale 0.001 --clients 120 --commits 30 --seconds 10 --fault kill-node")
+	if r.Recovery.Clients < 10 || r.Recovery.ResentShare > 0.5 || r.Misses != r.Failure.Misses || r.HotRowClients < 60 {
+		t.Error("want many clients to resume cheaply, no miss outside the failure, and the hot row to reach most")
+	}
+}
+
+func TestQuaydeskInEveryScenario(t *testing.T) {
+	r := short(t, "--workload "+quaydesk+" --scale 0.001 --clients 100 --commits 20 --seconds 8 --scenario all")
+	if r.Misses != 0 || r.UnhealthyCommitMS.Samples == 0 || r.OpenMS.Samples == 0 || r.SettleMS.Samples == 0 {
+		t.Error("want no miss, and samples of every wait")
+	}
+}
+
+func TestOddWorkloadThroughARollingRestart(t *testing.T) {
+	r := short(t, "--workload "+odd+" --seconds 8 --load-processes 2 --fault rolling-restart")
+	if len(r.Failure.Windows) != 3 || r.MissesByKind["full resync"] != 0 {
+		t.Error("want three restarts, and no resync")
+	}
+}
+
+// background starts a command, and returns the last word of each of its first lines.
+func background(t *testing.T, line string, lines int) (words []string) {
+	command := lab(t, line)
+	output, err := command.StdoutPipe()
+	if command.Stderr = t.Output(); err == nil {
+		err = command.Start()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = command.Wait() }) // the test's context has ended it
+	for scanner := bufio.NewScanner(output); len(words) < lines; {
+		if !scanner.Scan() {
+			t.Fatalf("%s ended", line)
+		}
+		words = append(words, scanner.Text()[strings.LastIndexByte(scanner.Text(), ' ')+1:])
+	}
+	return words
+}
+
+// Two runs, one after the other, share a cluster and a replay database.
+func TestPartsApart(t *testing.T) {
+	t.Parallel()
+	const secret = "a-secret-that-is-long-enough-to-sign-with"
+	serve := func() []string {
+		return background(t, "postgres --port 0 --workload "+odd+" --dir "+filepath.Join(t.TempDir(), "pg"), 2)
+	}
+	urls, replay := serve(), serve()[0]
+	config, err := lab(t, "config --workload "+odd+" --secret "+secret+" --upstream "+urls[0]).Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	node := clustertest.Start(t, devcluster.Options{Config: config, Upstream: urls[1]}).Nodes[0]
+	listener, err := net.Listen("tcp", "127.0.0.2:0") // an address that no other test draws ports from
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener.Close()
+	observer := " --observer " + listener.Addr().String()
+	background(t, "monitor"+observer, 0)
+	for range 2 {
+		for _, part := range []string{"clients", "clients", "writers"} {
+			background(t, part+observer, 0)
+		}
+		r := passing(t, fmt.Sprintf("observe --workload %s --seconds 2 --warmup 0 --load-processes 2 --full-clients 6 "+
+			"--states 100 --listen %s --upstream %s --replay %s --addrs %s --admins %s --secret %s --dir %s",
+			odd, listener.Addr(), urls[0], replay, node.Addr, node.Admin, secret, t.TempDir()))
+		if r.Misses != 0 || r.HotRowClients != 60 {
+			t.Error("want no miss, and the hot row to reach the clients of both load processes")
+		}
+	}
+}
+
+func TestAMistakeIsRefusedBeforeTheLoad(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS(odd)); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(filepath.Join(dir, "writes/hot.sql"), []byte("\nUPDATE ledger SET m = 1"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	output, err := lab(t, "run --workload "+dir+" --levada "+os.Args[0]).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), `writes/hot.sql:2: ERROR: column "m"`) {
+		t.Errorf("got %v:\n%s", err, output)
+	}
+}

@@ -1,0 +1,3 @@
+BEGIN ISOLATION LEVEL READ COMMITTED;
+UPDATE ledger SET n = n + 1 WHERE id = 1; -- everyone has it
+COMMIT;

@@ -1,0 +1,97 @@
+package load
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/lab/part"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// commitsOf gives the commits from version 1 on, each at the second of its version. One is a list of key=value, with
+// no value for a delete, and a + before a new row.
+func commitsOf(texts ...string) (commits []part.Commit) {
+	for i, text := range texts {
+		c := part.Commit{Version: uint64(i + 1), Time: measure.Second(i + 1).Start()}
+		for change := range strings.FieldsSeq(text) {
+			change, created := strings.CutPrefix(change, "+")
+			key, value, _ := strings.Cut(change, "=")
+			touch := part.Touch{Row: part.NewRowID(part.TableID("t"), keyOf(key)), Content: part.Deleted, Created: created}
+			if value != "" {
+				touch.Content = part.ContentOf(rowOf(key, value))
+			}
+			c.Touches = append(c.Touches, touch)
+		}
+		commits = append(commits, c)
+	}
+	return commits
+}
+
+func sampled(t *measure.Tally, wait measure.Wait) (seconds []int) {
+	for second, h := range t.Waits[wait] {
+		for range h.Count {
+			seconds = append(seconds, int(second))
+		}
+	}
+	slices.Sort(seconds)
+	return seconds
+}
+
+func TestSamples(t *testing.T) {
+	type rows = map[string]string
+	for name, c := range map[string]struct {
+		commits      []string // the client has a=0 and b=0 at version 1
+		patch        rows     // to version 4
+		opens        bool
+		want, strict []int
+	}{
+		"merging hides nothing":       {[]string{"a=0", "a=1", "b=1", "a=2", "a=3"}, rows{"a": "2", "b": "1"}, false, []int{2, 3, 4}, nil},
+		"a commit counts once":        {[]string{"", "a=1 b=1", "x=1", ""}, rows{"a": "1", "b": "1"}, false, []int{2}, nil},
+		"new rows count":              {[]string{"", "+x=1", "+y=1", ""}, rows{"x": "1", "y": "1"}, false, []int{2, 3}, nil},
+		"no change owes nothing":      {[]string{"", "a=0", "a=1", "a=1"}, rows{"a": "1"}, false, []int{3}, nil},
+		"a row let in by a delete":    {[]string{"", "x=1", "", "a="}, rows{"a": "", "x": "1"}, false, []int{4}, []int{2}},
+		"a row that moves in":         {[]string{"", "x=1", "x=2", ""}, rows{"x": "2", "b": ""}, false, []int{3}, nil},
+		"moves in while owed":         {[]string{"", "a=1", "x=1", ""}, rows{"a": "1", "x": "1"}, false, []int{2, 3}, nil},
+		"a rule lets it in":           {[]string{"", "", "", "acl=1"}, rows{"x": "1"}, false, []int{4}, nil},
+		"rows of a new query are out": {[]string{"", "+x=1", "a=1", ""}, rows{"x": "1", "a": "1"}, true, []int{3}, nil},
+	} {
+		s, r, tally := newSource(t), new(replica), measure.NewTally()
+		line := newTimeline(tally)
+		_, _ = r.apply(s.patch(1, rows{"a": "0", "b": "0"}), s.node)
+		p := s.patch(4, c.patch)
+		if c.opens {
+			p.Queries = []protocol.QueryState{{ID: 1, State: protocol.Complete}}
+		}
+		changes, err := r.apply(p, s.node)
+		if err != nil {
+			t.Fatal(err)
+		}
+		line.deliver(delivery{from: 1, to: 4, at: 9e6, wait: measure.Commit, changes: changes, onlyCommits: !c.opens})
+		commits := commitsOf(c.commits...)
+		line.add(commits[:3])
+		if line.join(false); len(tally.Waits) > 0 {
+			t.Errorf("%s: sampled before the slot had reached the patch", name)
+		}
+		line.add(commits[3:])
+		line.join(false)
+		if got, strict := sampled(tally, measure.Commit), sampled(tally, measure.StrictCommit); !slices.Equal(got, c.want) ||
+			!slices.Equal(strict, c.strict) {
+			t.Errorf("%s: sampled the commits %v, and strictly also %v", name, got, strict)
+		} else if ms := tally.Waits[measure.Commit][measure.Second(got[0])].Max; ms != float64(9-got[0])*1000 {
+			t.Errorf("%s: commit %d waited %v ms", name, got[0], ms)
+		}
+	}
+}
+
+func TestUpdatesThatNeverArriveAreFound(t *testing.T) {
+	s, r, line := newSource(t), new(replica), newTimeline(measure.NewTally())
+	_, _ = r.apply(s.patch(1, map[string]string{"a": "0", "b": "0", "c": "0", "d": "0"}), s.node)
+	line.add(commitsOf("a=0", "b=1 c=1", "c=0 x=1", "d="))
+	for until, want := range map[measure.Second]int{1: 0, 3: 1, 4: 2} {
+		if got := line.stale(r, until.Start()); len(got) != want {
+			t.Errorf("by second %d, these are missed: %v", until, got)
+		}
+	}
+}

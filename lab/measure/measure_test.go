@@ -1,0 +1,54 @@
+package measure
+
+import (
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestQuantilesErrOnlyUpward(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var halves [2]Histogram
+	var waits []float64
+	for i := range 10_000 {
+		waits = append(waits, 1+random.ExpFloat64()*100)
+		halves[i%2].Add(waits[i], 1)
+	}
+	slices.Sort(waits)
+	halves[0].Merge(&halves[1])
+	for share, rank := range map[float64]int{0.5: 5000, 0.99: 9900, 1: 10_000} {
+		if got, exact := halves[0].Quantile(share), waits[rank-1]; got < exact || got > exact*1.022 {
+			t.Errorf("quantile %v is %v, and exactly %v", share, got, exact)
+		}
+	}
+}
+
+func TestClockTrustsTheShortestRoundTrip(t *testing.T) {
+	c, start := NewClock(), time.Now()
+	at := func(ms int) time.Time { return start.Add(time.Duration(ms) * time.Millisecond) }
+	c.Adjust(at(0), at(100), 5_095_000, 0) // the question was held up
+	c.Adjust(at(200), at(202), 5_201_000, time.Millisecond)
+	c.Adjust(at(300), at(400), 5_305_000, 0) // the answer was
+	if got := c.At(at(1000)); got < 5_999_998 || got > 6_000_002 || c.Doubt() != 2*time.Millisecond {
+		t.Errorf("the clock shows %d, give or take %v", got, c.Doubt())
+	}
+}
+
+func TestMeterCountsOnlyWhatIsSpentBetweenReadings(t *testing.T) {
+	var meter Meter
+	self := []Process{{Node, "self", os.Getpid()}, {Node, "down", 0}}
+	burn := func() {
+		for start := readStat(os.Getpid()).cpu; readStat(os.Getpid()).cpu < start+200*time.Millisecond; {
+		}
+	}
+	burn()
+	first := meter.Read(0, self)
+	burn()
+	second := meter.Read(0, self)
+	if len(second) != 1 || first[0].CPUSeconds != 0 || second[0].CPUSeconds < 0.2 || second[0].CPUSeconds >= 0.4 ||
+		second[0].AnonBytes < 1<<20 {
+		t.Errorf("read %+v and %+v", first, second)
+	}
+}

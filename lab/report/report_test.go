@@ -1,0 +1,111 @@
+package report
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/lab/observe"
+	"github.com/levada-sync/levada/lab/part"
+)
+
+var clean = &check.Result{CheckedStates: 1, CheckedQueries: 1, CheckedRows: 1, FinalStates: 1}
+
+// steady is a run of the seconds from 100 to 160, each with these direct writes and 100 deliveries of 10 ms.
+func steady(writesPerS int64) *observe.Observation {
+	seen := &observe.Observation{
+		Plan: &part.Plan{
+			Shape: part.Shape{Seconds: 60, WarmupSeconds: 10, Clients: 1000}, Nodes: []string{"a"},
+			DirectRates: map[string]float64{"edit": 1000},
+		},
+		Arrival: 80e6, Schedule: part.Schedule{Start: 90, From: 100, To: 160}, Tally: measure.NewTally(),
+		Usage: []measure.Usage{{Role: measure.Node, Name: "a", Time: 79e6, AnonBytes: 100e6}},
+	}
+	for s := seen.Schedule.Start; s < seen.Schedule.To; s++ {
+		seen.Tally.Add(measure.DirectWrites, s.Start(), writesPerS)
+		seen.Usage = append(seen.Usage, measure.Usage{Role: measure.Node, Name: "a", Time: s.Start(), CPUSeconds: 0.5, AnonBytes: 150e6})
+		for range 100 {
+			seen.Tally.Waited(measure.Commit, s.Start(), s.Start().Add(10*time.Millisecond))
+		}
+	}
+	return seen
+}
+
+func judge(seen *observe.Observation, result *check.Result) *Report {
+	r := New("test", seen)
+	r.Checked(result)
+	return r
+}
+
+func TestSteadyRun(t *testing.T) {
+	seen := steady(1000)
+	seen.Tally.Waited(measure.Commit, 95e6, 99e6) // in the warm-up
+	r := judge(seen, clean)
+	if !r.Passed || r.CommitMS.Max != 10 || r.DeliveriesPerS != 100 || r.BusyCores != 0.5 || r.ClientsPerCore != 2000 ||
+		r.BytesPerClient != 50_000 {
+		t.Error(r.Summary())
+	}
+}
+
+func TestWhatFailsARun(t *testing.T) {
+	broken, idle := steady(1000), steady(1000)
+	broken.Tally.Violation("a wrong digest")
+	idle.Plan.Scenarios = []string{"absence"}
+	for want, r := range map[string]*Report{
+		"fell short":         judge(steady(950), clean),
+		"1 violations":       judge(broken, clean),
+		"2 violations":       judge(steady(1000), &check.Result{ViolationCount: 2}),
+		"did not take place": judge(idle, clean),
+		"not checked":        judge(steady(1000), nil),
+		"checked in full":    judge(steady(1000), &check.Result{}),
+	} {
+		if r.Passed || !strings.Contains(r.Err().Error(), want) {
+			t.Errorf("want %q, got %v", want, r.Err())
+		}
+	}
+}
+
+func TestMissesMoveThePercentiles(t *testing.T) {
+	seen := steady(1000)
+	seen.Tally.Add(measure.NeverArrived, 110e6, 100)
+	seen.Tally.Add(measure.Refused, 85e6, 1)
+	if r := judge(seen, clean); r.Misses != 101 || r.CommitMS.P50 > 10.3 || r.CommitMS.P99 != missMS || r.OpenMS.Max != missMS {
+		t.Error(r.Summary())
+	}
+}
+
+func TestFailureWindow(t *testing.T) {
+	seen := steady(1000)
+	seen.Faults = []part.Fault{{Name: "cut", From: 120e6, To: 120e6}}
+	seen.Tally.Outages = []measure.Outage{
+		{Lost: 124e6, Back: 125e6, ResumeBytes: 10, FirstLoadBytes: 1000},
+		{Lost: 125e6, Back: 127e6, ResumeBytes: 30, FirstLoadBytes: 1000},
+		{Lost: 128e6, Back: 129e6, ResumeBytes: 900, FirstLoadBytes: 1000, HandedOver: true},
+	}
+	seen.Tally.Add(measure.Dropped, 124e6, 2)
+	seen.Tally.Waited(measure.ResumeCommit, 120e6, 127e6)
+	r := judge(seen, clean)
+	if *r.Recovery != (Recovery{Seconds: 7, ResentShare: 0.02, Clients: 2, ResumeBytes: 40}) || r.Misses != 2 ||
+		r.CommitMS.Max != 10 || r.Failure.CommitMS.Max != 7000 || r.Failure.OthersCommitMS.Max != 10 ||
+		r.CommitMS.Samples+r.Failure.CommitMS.Samples != 6001 {
+		t.Error(r.Summary())
+	}
+	if page, err := r.page(); err != nil || !strings.Contains(string(page), ">cut</text>") || strings.Contains(string(page), "NaN") {
+		t.Errorf("the page does not mark the fault: %v", err)
+	}
+}
+
+func TestStallWithoutOutages(t *testing.T) {
+	seen := steady(1000)
+	seen.Faults = []part.Fault{{Name: "kill tailer", From: 120e6, To: 120e6}}
+	for s := measure.Second(120); s < 125; s++ {
+		for range 100 {
+			seen.Tally.Waited(measure.Commit, s.Start(), 126e6)
+		}
+	}
+	if r := judge(seen, clean); r.Recovery.Seconds != 6 || r.CommitMS.Max != 10 {
+		t.Error(r.Summary())
+	}
+}
