@@ -204,6 +204,24 @@ func (s *state) withWrites(writes []*write) *rowSet {
 	return rows
 }
 
+// find returns the row with the key that these cells have, and its place. A numeric key has many spellings, such as 1.5
+// and 1.50, which all name one row.
+func (t *synced) find(rows *rowSet, cells []cell) (place string, found *heldRow) {
+	place = t.place(cells)
+	found, _ = rows.Get(place)
+	if found != nil || !slices.ContainsFunc(t.key, func(i int) bool { return t.columns[i].Type.Kind == "numeric" }) {
+		return place, found
+	}
+	rows.Scan(func(at string, held *heldRow) bool {
+		differs := func(i int) bool { return !t.columns[i].Type.same(held.cells()[i], cells[i]) }
+		if held.table.id == t.id && !slices.ContainsFunc(t.key, differs) {
+			place, found = at, held
+		}
+		return found == nil
+	})
+	return place, found
+}
+
 func (s schema) run(ops []protocol.Op, rows *rowSet) error {
 	for _, op := range ops {
 		verb, name := opTarget(op)
@@ -215,8 +233,7 @@ func (s schema) run(ops []protocol.Op, rows *rowSet) error {
 		if err != nil {
 			return err
 		}
-		place := t.place(cells)
-		older, _ := rows.Get(place)
+		place, older := t.find(rows, cells)
 		switch {
 		case verb == "delete":
 			rows.Delete(place)
