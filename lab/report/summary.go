@@ -76,6 +76,8 @@ func (r *Report) verdict() string {
 		}
 	}
 	switch {
+	case r.Check == nil && r.Violations == 0 && len(r.Problems) == 0:
+		return "NOT CHECKED YET"
 	case !r.Passed:
 		return "FAILED: " + r.Err().Error()
 	case len(missed) > 0:
