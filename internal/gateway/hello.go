@@ -114,11 +114,11 @@ func (c *session) authenticate(token string) (err error) {
 	if c.who, err = c.verify(token); err != nil {
 		return err
 	}
+	c.expires.Store(c.who.Expires.UnixMilli())
 	if err := c.server.roster.add(c, c.who.User); err != nil {
 		return err
 	}
 	c.server.door.know(tcpOf(c.socket.conn))
-	c.expiry = time.AfterFunc(time.Until(c.who.Expires), func() { c.socket.close(errTokenExpired) })
 	if !c.share.moveTo(&c.server.clientBytes) {
 		return errNoMemory()
 	}

@@ -45,7 +45,7 @@ type outbox struct {
 func newOutbox(cfg Config, paceLoopback bool, c *counters) *outbox {
 	o := &outbox{
 		gap: time.Second / time.Duration(cfg.Limits.FramesPerSecond), paceLoopback: paceLoopback,
-		patience: cfg.patience.write, counters: c, awake: min(max(runtime.GOMAXPROCS(0)-1, 1), maxSenders),
+		patience: cfg.patience.write, counters: c, awake: min(runtime.GOMAXPROCS(0), maxSenders),
 	}
 	o.work.L = &o.mu
 	for range o.awake {
@@ -123,7 +123,9 @@ func (o *outbox) runSender() {
 	batch, ok := o.next(make([]*socket, 0, sendBatch), 0)
 	for ok {
 		pacedWrites := o.write(w, batch)
-		clear(batch)
+		if clear(batch); len(batch) == sendBatch {
+			runtime.Gosched() // a burst may have every core, and ticks must not wait for it to be preempted
+		}
 		batch, ok = o.next(batch, pacedWrites)
 	}
 }

@@ -77,7 +77,7 @@ func New(cfg Config) *Server {
 	}
 	s.http.SetKeepAlivesEnabled(false)
 	go s.shedSlowly()
-	go s.sendBeats()
+	go s.patrol()
 	return s
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/auth"
@@ -23,13 +24,13 @@ type session struct {
 	share  share
 	rates  struct{ messages, opens, writes, tokens rate }
 
-	who    auth.Identity
-	expiry *time.Timer
-	client string
-	issued time.Time
-	schema *row.Schema
-	group  Group
-	writes WriteQueue
+	who     auth.Identity
+	expires atomic.Int64 // when the token does, in Unix milliseconds
+	client  string
+	issued  time.Time
+	schema  *row.Schema
+	group   Group
+	writes  WriteQueue
 }
 
 func newSession(s *Server, conn net.Conn) *session {
@@ -153,7 +154,7 @@ func (c *session) refresh(token string) error {
 		return protocol.Errorf(protocol.WrongUser, "a fresh token must have the sub of the first")
 	}
 	c.who = who
-	c.expiry.Reset(time.Until(who.Expires))
+	c.expires.Store(who.Expires.UnixMilli())
 	c.group.Refresh(who.Claims)
 	return nil
 }
@@ -182,9 +183,6 @@ func (c *session) end(cause error) {
 	reason, _ := errors.AsType[*protocol.Error](cause)
 	c.socket.close(reason)
 	c.share.release()
-	if c.expiry != nil {
-		c.expiry.Stop()
-	}
 	if c.writes != nil {
 		c.writes.Close()
 	}

@@ -37,7 +37,7 @@ type socket struct {
 	ctx     context.Context // ends when the socket closes
 	cancel  context.CancelFunc
 	busy    atomic.Bool
-	silence atomic.Int32 // rounds of sendBeats since a frame was queued
+	silence atomic.Int32 // rounds of the patrol since a frame was queued
 	lanes   uint8        // those of the outbox that it is in; guarded by outbox.mu
 
 	descriptor int32 // guarded by poller.mu

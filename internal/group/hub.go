@@ -15,10 +15,12 @@ package group
 import (
 	"errors"
 	"time"
+	"unsafe"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/store/mapped"
 	"github.com/levada-sync/levada/internal/view"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -107,24 +109,26 @@ func Compile(c *query.Compiler, q protocol.Query, claims query.Values) Query {
 
 // Group is one client group on one socket.
 type Group struct {
-	client string
-	user   *user
-	claims query.Values
-	socket Socket
-	record func(*Record)
-	ended  bool
-
-	queries map[uint32]*subscription
-	closed  []*subscription // in their grace period, the oldest first
-	waiting int             // subscriptions without their view
-	blocked int             // those of them that the client counts on, which hold the group at its version
-
+	// What every change and every patch touches comes first, within hotLines.
 	replica  replica
+	clock    clock
 	position protocol.Position
 	arriving *arriving // until the first patch
 	news     news
-	clock    clock
+	socket   Socket
+	closed   []*subscription // in their grace period, the oldest first
+	blocked  int             // waiting subscriptions that the client counts on, which hold the group at its version
+	ended    bool
+
+	waiting int // subscriptions without their view
+	queries map[uint32]*subscription
+	client  string
+	user    *user
+	claims  query.Values
+	record  func(*Record)
 }
+
+const hotLines = int(unsafe.Offsetof(Group{}.ended))/mapped.Line + 1
 
 // arriving is what only the first patch needs.
 type arriving struct {

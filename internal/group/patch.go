@@ -118,7 +118,7 @@ func (h *Hub) writeRecord(g *Group) {
 	n := g.replica.rows.Len()
 	r := &Record{Client: g.client, Position: g.position, Keys: make(protocol.Items, 0, 8*n), Counts: make([]uint32, 0, n)}
 	for _, s := range g.sorted() {
-		if s.attached {
+		if s.attached() {
 			r.Queries = append(r.Queries, RecordedQuery{ID: s.id, Hash: xxhash.Sum64String(s.content.shared.form.Key)})
 		}
 	}

@@ -3,8 +3,10 @@ package group
 import (
 	"iter"
 	"slices"
+	"unsafe"
 
 	"github.com/levada-sync/levada/internal/arena"
+	"github.com/levada-sync/levada/internal/store/mapped"
 	"github.com/levada-sync/levada/internal/view"
 )
 
@@ -43,6 +45,14 @@ func (r *replica) count(rows *view.Rows, id view.RowID, n int32) {
 		}
 	}
 	r.rows.Set(&rows.Arena, id, after)
+}
+
+// expect starts to fetch what counting some deltas will touch.
+func (r *replica) expect(deltas []view.Delta) {
+	mapped.Prefetch(unsafe.SliceData(r.pending), 1)
+	for _, d := range deltas {
+		r.rows.Expect(d.Row)
+	}
 }
 
 func (r *replica) addPending(id view.RowID) {

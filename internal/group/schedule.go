@@ -3,8 +3,11 @@ package group
 import (
 	"container/heap"
 	"time"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/levada-sync/levada/internal/store/mapped"
 )
 
 const (
@@ -53,6 +56,7 @@ func (h *Hub) Flush(now time.Duration) (next time.Duration) {
 	}
 	for i := 0; i < len(h.ready); i++ {
 		g := h.ready[i]
+		h.expect(h.ready[i:])
 		if !g.ended {
 			h.serve(g)
 		}
@@ -64,6 +68,22 @@ func (h *Hub) Flush(now time.Duration) (next time.Duration) {
 		return now + time.Hour
 	}
 	return h.alarms[0].at
+}
+
+// expect starts to fetch what will be needed to serve the groups a few places on.
+func (h *Hub) expect(ready []*Group) {
+	if len(ready) > 4 {
+		mapped.Prefetch(ready[4], hotLines)
+	}
+	if len(ready) > 2 {
+		mapped.Prefetch(unsafe.SliceData(ready[2].replica.pending), 1)
+	}
+	if len(ready) > 1 {
+		for _, id := range ready[1].replica.pending[:min(len(ready[1].replica.pending), 8)] {
+			ready[1].replica.rows.Expect(id)
+			h.views.Rows.Expect(id)
+		}
+	}
 }
 
 func (h *Hub) serve(g *Group) {

@@ -4,19 +4,22 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/levada-sync/levada/internal/arena"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/store/mapped"
 	"github.com/levada-sync/levada/internal/view"
 )
 
 // shared is a view and everyone who uses it. It lives as long as anyone does.
 type shared struct {
-	form query.Form
-	view *view.View // nil while it is being opened, or if err is set
-	err  error
-	uses []*use
+	form   query.Form
+	view   *view.View // nil while it is being opened, or if err is set
+	err    error
+	uses   []*use
+	groups []*Group // for each use, its group if that counts the view's rows; else nil
 
 	size  int // of the view, when it was last taken note of
 	price int // what each user is charged for it
@@ -75,7 +78,7 @@ func (h *Hub) acquire(u *use, s *subscription, form query.Form, gate bool) {
 		}
 	}
 	*u = use{shared: sh, by: s, place: len(sh.uses)}
-	sh.uses = append(sh.uses, u)
+	sh.uses, sh.groups = append(sh.uses, u), append(sh.groups, nil)
 }
 
 func (u *user) owes(now time.Duration, reads int) int {
@@ -92,6 +95,8 @@ func (h *Hub) release(u *use) {
 	last := len(sh.uses) - 1
 	sh.uses[u.place], sh.uses[last].place = sh.uses[last], u.place
 	sh.uses[last], sh.uses, u.shared = nil, sh.uses[:last], nil
+	sh.groups[u.place] = sh.groups[last]
+	sh.groups[last], sh.groups = nil, sh.groups[:last]
 	if last > 0 {
 		return
 	}
@@ -183,23 +188,38 @@ func (h *Hub) stopped(sh *shared, err error) {
 	}
 }
 
-// viewChanged fans a view's deltas out. This loop is all that a commit costs for each client that it concerns.
-func (h *Hub) viewChanged(v *view.View, deltas []view.Delta) {
-	sh := v.Owner.(*shared)
-	stopped := v.Err() != nil
-	if len(deltas) > 0 || stopped {
-		for _, u := range sh.uses {
-			if s := u.by; s.attached && !sh.gate {
-				for _, d := range deltas {
-					s.group.replica.count(&h.views.Rows, d.Row, d.N)
-				}
-				s.attached = !stopped
-				h.wake(s.group)
+// fanOut is all that a commit costs for each client that it concerns. Groups and their tables are cold, so they are
+// fetched a block at a time.
+func (h *Hub) fanOut(groups []*Group, deltas []view.Delta) {
+	for block := range slices.Chunk(groups, max(64/len(deltas), 4)) {
+		for _, g := range block {
+			mapped.Prefetch(g, hotLines)
+		}
+		for _, g := range block {
+			if g != nil {
+				g.replica.expect(deltas)
 			}
 		}
+		for _, g := range block {
+			if g == nil {
+				continue
+			}
+			for _, d := range deltas {
+				g.replica.count(&h.views.Rows, d.Row, d.N)
+			}
+			h.wake(g)
+		}
+	}
+}
+
+func (h *Hub) viewChanged(v *view.View, deltas []view.Delta) {
+	sh := v.Owner.(*shared)
+	if len(deltas) > 0 {
+		h.fanOut(sh.groups, deltas)
 	}
 	switch {
-	case stopped:
+	case v.Err() != nil:
+		clear(sh.groups) // the deltas took back every row
 		h.setView(sh, nil)
 		h.stopped(sh, v.Err())
 		h.unsettle(sh)

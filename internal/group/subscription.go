@@ -26,7 +26,6 @@ type subscription struct {
 	expires time.Duration
 	id      uint32
 
-	attached bool // content's rows are counted in the replica
 	complete bool // the client has been told so, or is about to be
 	waiting  bool
 	blocking bool
@@ -120,14 +119,20 @@ func (h *Hub) choose(s *subscription, truths uint64) (err error) {
 	return nil
 }
 
+// attached reports whether the rows of the subscription's view are counted in the replica.
+func (s *subscription) attached() bool {
+	return s.content.shared != nil && s.content.shared.groups[s.content.place] != nil
+}
+
 func (h *Hub) setAttached(s *subscription, attached bool) {
-	if s.attached == attached {
+	if s.attached() == attached {
 		return
 	}
-	n := int32(-1)
-	if s.attached = attached; attached {
-		n = 1
+	g, n := s.group, int32(1)
+	if !attached {
+		g, n = nil, -1
 	}
+	s.content.shared.groups[s.content.place] = g
 	if !s.group.ended {
 		for id := range s.content.shared.view.Rows() {
 			s.group.replica.rows.Expect(id)

@@ -1,13 +1,11 @@
 package record
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"math"
-	"slices"
+	"sync"
 
 	"github.com/levada-sync/levada/internal/group"
 )
@@ -29,38 +27,9 @@ const (
 
 var (
 	errDamaged = errors.New("the record is damaged, or of another format")
+	sorters    = sync.Pool{New: func() any { return new(sorter) }}
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
-
-type heldKey struct {
-	run   uint64 // the table, then the length
-	head  uint64
-	tail  []byte
-	count uint32
-}
-
-func sortedKeys(r *group.Record) []heldKey {
-	keys := make([]heldKey, 0, len(r.Counts))
-	for table, key := range r.Keys.All() {
-		k := heldKey{run: uint64(table)<<32 | uint64(len(key)), count: r.Counts[len(keys)]}
-		split := min(len(key), headBytes)
-		for _, b := range key[:split] {
-			k.head = k.head<<8 | uint64(b)
-		}
-		k.tail = key[split:]
-		keys = append(keys, k)
-	}
-	slices.SortFunc(keys, func(a, b heldKey) int {
-		if a.run != b.run {
-			return cmp.Compare(a.run, b.run)
-		}
-		if a.head != b.head {
-			return cmp.Compare(a.head, b.head)
-		}
-		return bytes.Compare(a.tail, b.tail)
-	})
-	return keys
-}
 
 func encode(r *group.Record) []byte {
 	dst := appendNumbers(make([]byte, 0, 256+3*len(r.Counts)), format, uint64(len(r.Position.Epoch)))
@@ -69,12 +38,15 @@ func encode(r *group.Record) []byte {
 	for _, q := range r.Queries {
 		dst = binary.LittleEndian.AppendUint64(appendNumbers(dst, uint64(q.ID)), q.Hash)
 	}
-	keys := sortedKeys(r)
-	dst = appendCounts(appendRuns(dst, keys), keys)
+	s := sorters.Get().(*sorter)
+	defer sorters.Put(s)
+	s.sort(r)
+	dst = appendCounts(s.appendRuns(dst), s.keys)
 	return binary.LittleEndian.AppendUint32(dst, checksum(r.Client, dst))
 }
 
-func appendRuns(dst []byte, keys []heldKey) []byte {
+func (s *sorter) appendRuns(dst []byte) []byte {
+	keys := s.keys
 	var runs [][]heldKey
 	for start, end := 0, 1; end <= len(keys); end++ {
 		if end == len(keys) || keys[end].run != keys[start].run {
@@ -86,7 +58,7 @@ func appendRuns(dst []byte, keys []heldKey) []byte {
 		dst = appendNumbers(dst, run[0].run>>32, run[0].run&math.MaxUint32, uint64(len(run)))
 		previous := uint64(0)
 		for _, k := range run {
-			dst, previous = append(binary.AppendUvarint(dst, k.head-previous), k.tail...), k.head
+			dst, previous = append(binary.AppendUvarint(dst, k.head-previous), s.tailOf(k)...), k.head
 		}
 	}
 	return dst

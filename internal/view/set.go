@@ -9,6 +9,7 @@ import (
 	"github.com/levada-sync/levada/internal/arena"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/store/mapped"
 )
 
 const (
@@ -119,7 +120,10 @@ func (s *Set) apply(t store.Tick, wanted func(view uint32) bool, changed Changed
 			n++
 		}
 		v := s.views[hits[0].view]
-		r.hits = hits[:n]
+		if r.hits = hits[:n]; n < len(hits) {
+			mapped.Prefetch(s.views[hits[n].view], 3)
+		}
+		mapped.Prefetch(&v.entries[0], min(len(v.entries)*entrySize/mapped.Line+1, 64))
 		r.begin(v, r.budget.TickWork)
 		r.guard(r.tick)
 		s.Stats.Updates++

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"unsafe"
 
 	"github.com/levada-sync/levada/internal/arena"
 	"github.com/levada-sync/levada/internal/query"
@@ -88,6 +89,8 @@ type entry struct {
 	children windowID
 	flags    flags
 }
+
+const entrySize = int(unsafe.Sizeof(entry{}))
 
 type flags uint8
 

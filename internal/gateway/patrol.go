@@ -1,0 +1,50 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	// longestRound is the time in which every socket is looked at, and so how long a token can outlive its expiry.
+	longestRound = 250 * time.Millisecond
+	// roundSlices spreads a round over its time, so that sockets which fell silent together are no burst.
+	roundSlices = 10
+	// farBehind is when a node says that it is behind even to clients that get patches.
+	farBehind = 2 * time.Second
+)
+
+// patrol sends beats, and closes sockets whose tokens have expired. A timer for each socket would do too, but the
+// runtime then walks them all whenever another timer is moved forward.
+//
+// It runs apart from the engine. An engine that is overloaded is then reported as behind, and its clients leave only
+// for a fresher node; were it silent, they would all reconnect at once and add to the load.
+func (s *Server) patrol() {
+	length := min(s.cfg.Beat/roundSlices, longestRound)
+	roundsPerBeat := int(s.cfg.Beat / length)
+	clock := time.NewTicker(length / roundSlices)
+	defer clock.Stop()
+	var all []*session
+	for round := 0; ; round++ {
+		clear(all)
+		all = s.roster.appendAll(all[:0])
+		for slice := range roundSlices {
+			select {
+			case <-clock.C:
+			case <-s.ctx.Done():
+				return
+			}
+			now, behind := time.Now().UnixMilli(), s.cfg.Engine.State().Behind
+			beat := &protocol.Beat{BehindMS: behind.Milliseconds()}
+			toAll := behind > farBehind && round%roundsPerBeat == slice
+			for _, c := range all[len(all)*slice/roundSlices : len(all)*(slice+1)/roundSlices] {
+				if now >= c.expires.Load() {
+					c.socket.close(errTokenExpired)
+				} else if (int(c.socket.silence.Add(1)) >= roundsPerBeat || toAll) && !c.socket.Busy() {
+					c.socket.Send(beat)
+				}
+			}
+		}
+	}
+}
