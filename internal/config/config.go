@@ -34,6 +34,7 @@ type Config struct {
 	Tables   map[string]Table `json:"tables"`
 	Rules    json.RawMessage  `json:"rules"`
 	GraceS   float64          `json:"grace_s"`
+	RecordsS float64          `json:"records_s"` // how long a record outlives its last change; zero for the default
 	Budget   engine.Budget    `json:"budget"`
 	Limits   gateway.Limits   `json:"limits"`
 	Mutators Mutators         `json:"mutators"`

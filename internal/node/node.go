@@ -159,7 +159,10 @@ func (n *Node) openCopy() (err error) {
 
 func (n *Node) openStores() (err error) {
 	o := n.options
-	if n.records, err = record.Open(record.Config{URL: cmp.Or(o.Records, o.Upstream), Log: o.Logger}); err != nil {
+	n.records, err = record.Open(record.Config{
+		URL: cmp.Or(o.Records, o.Upstream), Retention: time.Duration(o.Config.RecordsS * float64(time.Second)), Log: o.Logger,
+	})
+	if err != nil {
 		return fmt.Errorf("--records: %w", err)
 	}
 	n.onClose(func() {
