@@ -22,7 +22,8 @@ type Config struct {
 
 	Behind       func() time.Duration
 	ConfirmEpoch func(ctx context.Context, id string) error
-	Damaged      func(error) // is told when a read of the copy fails
+	Damaged      func(error)            // is told when a read of the copy fails
+	Applied      func(commit time.Time) // is told of each whole tick's oldest commit, once the views have it
 	Log          *slog.Logger
 }
 

@@ -32,6 +32,9 @@ func New(config Config) *Engine {
 	if config.Behind == nil {
 		config.Behind = func() time.Duration { return 0 }
 	}
+	if config.Applied == nil {
+		config.Applied = func(time.Time) {}
+	}
 	return &Engine{config: config, fatal: make(chan error, 1)}
 }
 
@@ -94,24 +97,19 @@ func (e *Engine) ConfirmEpoch(ctx context.Context, id string) error {
 
 // Stats returns counters for the present run. It waits for the engine's goroutine, and has none if there is no run.
 func (e *Engine) Stats() map[string]int64 {
-	answer := make(chan map[string]int64, 1)
-	if l := e.loop.Load(); l != nil && l.post(func() error { answer <- l.stats(); return nil }) {
-		select {
-		case stats := <-answer:
-			return stats
-		case <-l.stopping:
-		}
-	}
-	return map[string]int64{}
+	stats, _ := ask(e, (*loop).stats)
+	return stats
 }
 
 func (l *loop) stats() map[string]int64 {
 	hub, views := l.hub.Stats, l.hub.Views().Stats
 	rows, bytes := l.hub.Views().Rows.Len()
 	return map[string]int64{
-		"version": int64(l.version.Load()), "ticks": l.tickCount,
+		"version": int64(l.version.Load()), "ticks": l.tickCount, "engine_busy_us": l.busy.Microseconds(),
 		"groups": hub.Groups, "queries": hub.Queries, "refusals": hub.Refusals,
-		"patches": hub.Patches, "patch_bytes": hub.PatchBytes, "puts": hub.Puts, "deletes": hub.Deletes,
+		"refused_over_budget": hub.OverBudget, "refused_bad_query": hub.BadQueries,
+		"refused_internal": hub.Refusals - hub.OverBudget - hub.BadQueries,
+		"patches":          hub.Patches, "patch_bytes": hub.PatchBytes, "puts": hub.Puts, "deletes": hub.Deletes,
 		"resumes": hub.Resumes, "resets": hub.Resets, "records_made": hub.Records,
 		"views": views.Views, "views_unrouted": views.Unrouted, "views_opening": hub.Opening,
 		"views_opened": views.Opened, "views_reopened": hub.Reopenings, "open_reads": views.OpenReads,

@@ -49,6 +49,7 @@ type loop struct {
 	batch     []*view.Opening
 	workers   sync.WaitGroup
 	tickCount int64
+	busy      time.Duration
 }
 
 // pool is the workers for the costly openings, or for the others.
@@ -168,6 +169,7 @@ func (l *loop) serve() (err error) {
 			l.dispatch()
 			now := l.now()
 			alarm.Reset(max(l.hub.Flush(now)-now, leastSleep))
+			l.busy += l.now() - start
 		}
 	}
 	return err
@@ -192,6 +194,7 @@ func (l *loop) advance(t store.Tick) error {
 	}
 	if l.tickCount++; !t.More {
 		l.version.Store(t.Version)
+		l.config.Applied(t.Oldest)
 	}
 	return nil
 }

@@ -27,6 +27,10 @@ func (c *clock) reached(commit, now time.Time) time.Duration {
 	return c.behind(now)
 }
 
+func (c *clock) age(commit, now time.Time) time.Duration {
+	return max(0, now.Sub(c.start)-time.Duration(commit.UnixNano()+c.skew.Load()))
+}
+
 func (c *clock) behind(now time.Time) time.Duration {
 	return max(0, now.Sub(c.start)-time.Duration(c.current.Load()))
 }

@@ -101,6 +101,9 @@ func (f *Follower) Close() error {
 // Behind returns the age of the copy's latest commit. In a quiet database that is up to one heartbeat.
 func (f *Follower) Behind() time.Duration { return f.clock.behind(time.Now()) }
 
+// Age returns how long ago a commit was made, given its time by Postgres's clock.
+func (f *Follower) Age(commit time.Time) time.Duration { return f.clock.age(commit, time.Now()) }
+
 // ReportDamage takes the error of a failed read of the copy, which is then replaced. It does not wait.
 func (f *Follower) ReportDamage(err error) {
 	f.mu.Lock()

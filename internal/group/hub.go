@@ -63,6 +63,7 @@ type Hub struct {
 	ready     []*Group             // that may have something to send
 	alarms    alarms
 	scratch   scratch
+	refusals  []protocol.QueryState
 }
 
 // Stats counts what a Hub has done.
@@ -72,6 +73,7 @@ type Stats struct {
 	Patches, PatchBytes       int64
 	Puts, Deletes             int64
 	Resumes, Resets, Refusals int64
+	OverBudget, BadQueries    int64 // of the refusals
 	Reopenings, Records       int64
 }
 

@@ -217,7 +217,7 @@ func (h *Hub) report(g *Group, state protocol.QueryState) {
 		g.news.states = slices.DeleteFunc(g.news.states, func(s protocol.QueryState) bool { return s.ID == state.ID })
 	}
 	if g.news.states = append(g.news.states, state); state.State == protocol.Refused {
-		h.Stats.Refusals++
+		h.noteRefusal(state)
 	}
 	if g.waiting > 0 && state.State == protocol.Complete {
 		h.alarm(g, h.now+gather)

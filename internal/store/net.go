@@ -52,7 +52,8 @@ func (n *netter) net(before Reader, version uint64, transactions []row.Transacti
 	}
 	last := transactions[len(transactions)-1]
 	return Tick{
-		Version: last.Version, Time: last.Time, More: last.More, Changes: n.changes(), Truncated: n.truncated,
+		Version: last.Version, Time: last.Time, Oldest: transactions[0].Time, More: last.More,
+		Changes: n.changes(), Truncated: n.truncated,
 	}, nil
 }
 

@@ -58,6 +58,7 @@ type Change struct {
 type Tick struct {
 	Version uint64    // of its last transaction
 	Time    time.Time // when that committed
+	Oldest  time.Time // when its first transaction did
 	More    bool      // it ends inside that transaction, so nobody may be shown its state
 
 	Changes   []Change     // at most one for each key; none for a table in Truncated

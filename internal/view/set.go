@@ -28,6 +28,7 @@ type Set struct {
 	vacant []uint32
 	router router
 	run    run
+	costs  map[*query.Plan]*Cost
 
 	// history ends with the latest tick, and goes back as far as the oldest opening.
 	history []pastTick
@@ -57,7 +58,7 @@ type Changed func(v *View, deltas []Delta)
 
 // NewSet starts at a tick, and takes over its snapshot.
 func NewSet(budget Budget, first store.Tick) *Set {
-	s := &Set{history: []pastTick{{Tick: first}}}
+	s := &Set{history: []pastTick{{Tick: first}}, costs: map[*query.Plan]*Cost{}}
 	s.router = newRouter(&s.Rows.Arena)
 	s.run = run{budget: budget, set: s}
 	return s
@@ -124,10 +125,13 @@ func (s *Set) apply(t store.Tick, wanted func(view uint32) bool, changed Changed
 			mapped.Prefetch(s.views[hits[n].view], 3)
 		}
 		mapped.Prefetch(&v.entries[0], min(len(v.entries)*entrySize/mapped.Line+1, 64))
+		size := v.size
 		r.begin(v, r.budget.TickWork)
 		r.guard(r.tick)
 		s.Stats.Updates++
 		s.Stats.TickWork += int64(r.work)
+		v.cost.TickWork += int64(r.work)
+		v.cost.Size += int64(v.size - size)
 		s.finish(v, changed)
 	}
 	s.Stats.Lookups, s.router.lookups = s.Stats.Lookups+s.router.lookups, 0
@@ -208,6 +212,8 @@ func (s *Set) Join(openings []*Opening) error {
 
 func (s *Set) adopt(o *Opening) {
 	s.Stats.OpenReads += int64(o.Reads)
+	cost := s.costOf(o.form.Plan)
+	cost.opened(o)
 	if o.tick < s.oldest {
 		o.Err = cmp.Or(o.Err, ErrReopen)
 		return
@@ -220,7 +226,7 @@ func (s *Set) adopt(o *Opening) {
 	if o.Err != nil {
 		return
 	}
-	o.View.Owner, o.View.since = o.Owner, o.tick
+	o.View.Owner, o.View.since, o.View.cost = o.Owner, o.tick, cost
 	s.unpack(o.View, o.parcel)
 	parcels.Put(o.parcel)
 	s.count(o.View, 1)
@@ -256,6 +262,8 @@ func (s *Set) unpack(v *View, p *parcel) {
 
 func (s *Set) count(v *View, n int) {
 	s.router.use(v.root, n)
+	v.cost.Views += int64(n)
+	v.cost.Size += int64(n * v.size)
 	if s.Stats.Views += int64(n); v.Unrouted() {
 		s.Stats.Unrouted += int64(n)
 	}

@@ -52,6 +52,7 @@ type View struct {
 	root   *query.Operator
 	args   row.Row
 	err    error
+	cost   *Cost
 	memory *arena.Arena // that has the windows and entries; nil for a draft
 
 	// Number 0 is never a window. Entry 0 has no row; it is the parent of the root's window and of the drivers'.
