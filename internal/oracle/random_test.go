@@ -66,6 +66,7 @@ func TestRandomCases(t *testing.T) {
 	var next, failures atomic.Uint64
 	var mu sync.Mutex
 	var dumps bytes.Buffer
+	var digest uint64
 	var workers sync.WaitGroup
 	for range min(runtime.GOMAXPROCS(0), 16) {
 		j := judge{t, t.TempDir(), openPostgres(t, url)}
@@ -81,6 +82,7 @@ func TestRandomCases(t *testing.T) {
 				}
 				mu.Lock()
 				total.add(report.Counts)
+				digest += report.Digest
 				if *dumpFile != "" {
 					dumps.Write(append(report.Dump(), '\n'))
 				}
@@ -89,6 +91,7 @@ func TestRandomCases(t *testing.T) {
 		})
 	}
 	workers.Wait()
+	t.Logf("digest %016x, which another process must also get from these seeds", digest)
 	logCounts(t, total)
 	if *dumpFile != "" {
 		if err := os.WriteFile(*dumpFile, dumps.Bytes(), 0o644); err != nil {
