@@ -76,7 +76,7 @@ func forgetEnvironment() {
 }
 
 func (d *dev) run(ctx context.Context) error {
-	w, err := workload.Load(tallyboard.Workload())
+	w, err := workload.Load(tallyboard.Demo())
 	if err != nil {
 		return err
 	}

@@ -4,13 +4,27 @@ package tallyboard
 import (
 	"embed"
 	"io/fs"
+	"path"
+	"slices"
 )
 
-//go:embed workload
+//go:embed workload demo
 var files embed.FS
 
 // Workload returns the folder, in the format of docs/workloads.md.
 func Workload() fs.FS {
 	folder, _ := fs.Sub(files, "workload") // fails only for a malformed name
 	return folder
+}
+
+// Demo returns the workload with names, titles and dates that a person would want to read. It is not for measuring.
+func Demo() fs.FS { return demo{Workload()} }
+
+// demo continues each file of the workload with the file of the same name in the folder demo.
+type demo struct{ fs.FS }
+
+func (d demo) ReadFile(name string) ([]byte, error) {
+	text, err := fs.ReadFile(d.FS, name)
+	more, _ := files.ReadFile(path.Join("demo", name)) // most files have no sequel
+	return slices.Concat(text, more), err
 }
