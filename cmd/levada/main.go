@@ -37,7 +37,7 @@ func main() {
 	root.PersistentFlags().StringVar(&level, "verbosity", "info", "debug, info, warn or error")
 	root.PersistentFlags().StringVar(&format, "output", "text", "of messages: text or json")
 	root.AddCommand(serveCommand(), tailerCommand(), logCommand(), uninstallCommand())
-	root.AddCommand(devCommand(), watchCommand(), tokenCommand())
+	root.AddCommand(devCommand(), generateCommand(), watchCommand(), tokenCommand())
 	if err := root.ExecuteContext(untilSignal()); err != nil {
 		fmt.Fprintln(os.Stderr, "levada:", err)
 		os.Exit(1)

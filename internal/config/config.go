@@ -55,12 +55,19 @@ type Mutators struct {
 }
 
 // Load reads a file.
-func Load(path string) (*Config, error) {
+func Load(path string) (*Config, error) { return load(path, os.LookupEnv) }
+
+// LoadWithoutSecrets reads a file for its tables and rules. What the file takes from the environment is made up.
+func LoadWithoutSecrets(path string) (*Config, error) {
+	return load(path, func(string) (string, bool) { return "https://unset.invalid", true })
+}
+
+func load(path string, lookupEnv func(string) (string, bool)) (*Config, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("%w: give --config a file such as %s", err, example)
 	}
-	return Parse(path, text, os.LookupEnv)
+	return Parse(path, text, lookupEnv)
 }
 
 const example = `{"auth": {"secret": "…"}, "tables": {"todo": {}}, "rules": {"todo": {"read": true}}}`

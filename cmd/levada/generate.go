@@ -1,0 +1,67 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/levada-sync/levada/internal/config"
+	"github.com/levada-sync/levada/internal/typescript"
+	"github.com/levada-sync/levada/internal/upstream"
+)
+
+func generateCommand() *cobra.Command {
+	var url, configFile, out string
+	var check bool
+	cmd := &cobra.Command{
+		Use:   "generate --upstream URL [--out FILE]",
+		Short: "Write the TypeScript schema of the synced tables",
+		Long: "Write the TypeScript schema of the synced tables, with a relation each way for every foreign key.\n" +
+			"It changes nothing in Postgres, and needs none of the configuration's secrets.",
+		Example: "  levada generate --upstream $DATABASE_URL --out src/schema.ts",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if check && out == "" {
+				return errors.New("--check needs --out, the file to compare with")
+			}
+			c, err := config.LoadWithoutSecrets(configFile)
+			if err != nil {
+				return err
+			}
+			db, err := upstream.New(url, c.UpstreamTables(), nil)
+			if err != nil {
+				return err
+			}
+			catalog, err := db.Describe(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return deliver(typescript.Schema(catalog), out, check)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&url, "upstream", "", "the `URL` of the app's Postgres")
+	flags.StringVar(&configFile, "config", "levada.json", "the configuration `file`, which lists the tables")
+	flags.StringVar(&out, "out", "", "the `file` to write (default: standard output)")
+	flags.BoolVar(&check, "check", false, "write nothing, and fail if the file is out of date")
+	require(cmd, "upstream")
+	return cmd
+}
+
+// deliver leaves a file that is up to date alone, so that tools that watch it stay quiet.
+func deliver(text []byte, path string, check bool) error {
+	if path == "" {
+		_, err := os.Stdout.Write(text)
+		return err
+	}
+	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, text) {
+		return nil
+	}
+	if check {
+		return fmt.Errorf("%s does not match the database: run this again without --check", path)
+	}
+	return os.WriteFile(path, text, 0o644)
+}

@@ -1,0 +1,120 @@
+package typescript
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/upstream"
+)
+
+// relation leads from a row to the rows of target whose targetColumns equal its columns.
+type relation struct {
+	name                   string
+	target                 *row.Table
+	columns, targetColumns []string
+	one                    bool
+}
+
+// relations gives each foreign key a relation in both directions. Unless names clash, a relation's name depends on its
+// own key alone, so a migration that adds another does not rename it.
+func relations(c *upstream.Catalog) map[*row.Table][]relation {
+	all := map[*row.Table][]relation{}
+	add := func(t *row.Table, r relation, names ...string) {
+		r.name = firstFree(names, func(name string) bool {
+			return t.Column(name) >= 0 || slices.ContainsFunc(all[t], func(had relation) bool { return had.name == name })
+		})
+		all[t] = append(all[t], r)
+	}
+	for _, key := range c.ForeignKeys {
+		child, parent := c.Schema.Tables[key.Table], c.Schema.Tables[key.Target]
+		if !joinable(child, key.Columns) || !joinable(parent, key.TargetColumns) {
+			continue
+		}
+		column := tellingColumn(key)
+		role := withoutID(column)
+		if slices.Equal(key.Columns, keyColumns(child)) && role == column {
+			role = bare(parent) // the child extends its parent's row
+		}
+		add(child, relation{target: parent, columns: key.Columns, targetColumns: key.TargetColumns, one: true},
+			role, role+"_row")
+
+		children := bare(child)
+		if !key.Unique {
+			children = plural(children)
+		}
+		names := []string{children, children + "_by_" + role}
+		if plural(role) != plural(bare(parent)) {
+			names = names[1:]
+		}
+		add(parent, relation{target: child, columns: key.TargetColumns, targetColumns: key.Columns, one: key.Unique},
+			names...)
+	}
+	return all
+}
+
+// firstFree numbers the last of the names if all are taken.
+func firstFree(names []string, taken func(string) bool) string {
+	for _, name := range names {
+		if !taken(name) {
+			return name
+		}
+	}
+	for n := 2; ; n++ {
+		if name := fmt.Sprintf("%s_%d", names[len(names)-1], n); !taken(name) {
+			return name
+		}
+	}
+}
+
+func joinable(t *row.Table, columns []string) bool {
+	return !slices.ContainsFunc(columns, func(name string) bool {
+		return t.Column(name) < 0 || !t.Type(t.Column(name)).Ordered()
+	})
+}
+
+// tellingColumn passes over columns that both tables share, such as a tenant's id.
+func tellingColumn(key upstream.ForeignKey) string {
+	for i, column := range slices.Backward(key.Columns) {
+		if column != key.TargetColumns[i] {
+			return column
+		}
+	}
+	return key.Columns[len(key.Columns)-1]
+}
+
+func withoutID(column string) string {
+	for _, suffix := range []string{"_id", "Id", "ID"} {
+		if role, found := strings.CutSuffix(column, suffix); found && role != "" {
+			return role
+		}
+	}
+	return column
+}
+
+// bare is a table's name without its schema.
+func bare(t *row.Table) string { return t.Name[strings.Index(t.Name, ".")+1:] }
+
+func keyColumns(t *row.Table) (names []string) {
+	for _, column := range t.Key {
+		names = append(names, t.Columns[column].Name)
+	}
+	return names
+}
+
+// plural knows regular English nouns, and takes most that end in s to be plural already.
+func plural(noun string) string {
+	ends := func(suffixes ...string) bool {
+		return slices.ContainsFunc(suffixes, func(suffix string) bool { return strings.HasSuffix(noun, suffix) })
+	}
+	switch {
+	case ends("ss", "us", "x", "ch", "sh"):
+		return noun + "es"
+	case ends("s"):
+		return noun
+	case ends("y") && !ends("ay", "ey", "oy", "uy"):
+		return strings.TrimSuffix(noun, "y") + "ies"
+	}
+	return noun + "s"
+}

@@ -1,0 +1,123 @@
+// Package typescript writes the schema that @levada/client takes its types from.
+//
+// The text depends on the catalog alone, so it can be committed and compared. Any goroutine may call Schema.
+package typescript
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/upstream"
+)
+
+const preamble = `// Written by levada generate. Run that again after a migration, and add relations of your own with withRelations.
+import { defineSchema } from "@levada/client";
+
+// prettier-ignore
+export const schema = defineSchema({
+`
+
+// Schema returns a TypeScript module.
+func Schema(c *upstream.Catalog) []byte {
+	text, related := bytes.NewBufferString(preamble), relations(c)
+	for _, t := range c.Schema.Tables[row.LedgerTable+1:] {
+		fmt.Fprintf(text, "  %s: {\n    key: %s,\n    columns: {\n", property(t.Name), list(keyColumns(t)))
+		for _, column := range t.Columns {
+			fields := typeFields(&column.Type)
+			if column.Nullable {
+				fields += ", nullable: true"
+			}
+			if sql, has := c.Defaults[t.ID][column.Name]; has {
+				fields += ", default: " + defaultValue(&column.Type, sql)
+			}
+			fmt.Fprintf(text, "      %s: { %s },\n", property(column.Name), fields)
+		}
+		if len(related[t]) > 0 {
+			text.WriteString("    },\n    relations: {\n")
+		}
+		for _, r := range related[t] {
+			fmt.Fprintf(text, "      %s: { %s },\n", property(r.name), relationFields(r))
+		}
+		text.WriteString("    },\n  },\n")
+	}
+	text.WriteString("});\n")
+	return text.Bytes()
+}
+
+func typeFields(t *row.Type) string {
+	fields := fmt.Sprintf("kind: %s, name: %s", quote(t.Kind.String()), quote(t.Name))
+	switch t.Kind {
+	case row.Enum:
+		fields += ", labels: " + list(t.Labels)
+	case row.Array:
+		fields += ", elem: { " + typeFields(t.Elem) + " }"
+	}
+	return fields
+}
+
+func relationFields(r relation) string {
+	pairs := make([]string, len(r.columns))
+	for i, column := range r.columns {
+		pairs[i] = property(r.targetColumns[i]) + ": " + quote(column)
+	}
+	fields := fmt.Sprintf("table: %s, on: { %s }", quote(r.target.Name), strings.Join(pairs, ", "))
+	if r.one {
+		fields += ", one: true"
+	}
+	return fields
+}
+
+// constant matches how Postgres prints one. It puts anything computed in brackets, or after a function's name.
+var constant = regexp.MustCompile(`^(?:(true|false|[\d.]+)|'((?:[^']|'')*)'::[^':]+)$`)
+
+// defaultValue gives a constant as a literal, for optimistic inserts to show, and "true" for what only Postgres knows.
+func defaultValue(t *row.Type, sql string) string {
+	match := constant.FindStringSubmatch(sql)
+	if match == nil {
+		return "true"
+	}
+	literal := match[1] + strings.ReplaceAll(match[2], "''", "'")
+	switch {
+	case t.Kind == row.Array && literal == "{}":
+		literal = "[]"
+	case t.Kind != row.Bool && t.Kind != row.JSON:
+		literal = quote(literal)
+	}
+	cell, err := t.ParseJSON([]byte(literal))
+	if err != nil {
+		return "true"
+	}
+	if t.Name != "int8" { // a JavaScript number would round that
+		literal = string(t.AppendJSON(nil, cell))
+	}
+	return "{ value: " + literal + " }"
+}
+
+var identifier = regexp.MustCompile(`^[A-Za-z_$][\w$]*$`)
+
+func property(name string) string {
+	switch {
+	case name == "__proto__": // bare or quoted, it would set the object's prototype
+		return "[" + quote(name) + "]"
+	case identifier.MatchString(name):
+		return name
+	}
+	return quote(name)
+}
+
+func quote(text string) string {
+	quoted, _ := json.Marshal(text) // cannot fail
+	return string(quoted)
+}
+
+func list(texts []string) string {
+	quoted := make([]string, len(texts))
+	for i, text := range texts {
+		quoted[i] = quote(text)
+	}
+	return "[" + strings.Join(quoted, ", ") + "]"
+}

@@ -1,0 +1,50 @@
+package typescript
+
+import (
+	"errors"
+	"flag"
+	"os"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/upstream"
+)
+
+var rewrite = flag.Bool("rewrite", false, "replace testdata/shop.ts")
+
+func TestMain(m *testing.M) { pgtest.Main(m) }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// The tests of packages/server import testdata/shop.ts, so the compiler and Postgres judge it too.
+func TestSchema(t *testing.T) {
+	url := pgtest.Database(t, string(must(os.ReadFile("testdata/shop.sql"))))
+	db := must(upstream.New(url, []upstream.Table{
+		{Name: "profile"}, {Name: "sales.box"}, {Name: "sales.item"},
+		{Name: "delivery", Columns: []string{"id", "user_id", "courierId", "signer", "warehouse_id"}},
+		{Name: "users", Columns: []string{
+			"id", "name", "mood", "boss_id", "balance", "large", "joined", "slogan", "tags", "settings", "admin",
+		}},
+	}, nil))
+
+	got := Schema(must(db.Describe(t.Context())))
+	if *rewrite {
+		must(0, os.WriteFile("testdata/shop.ts", got, 0o644))
+	}
+	if string(got) != string(must(os.ReadFile("testdata/shop.ts"))) {
+		t.Errorf("it differs from testdata/shop.ts; if that is meant, run with -rewrite:\n%s", got)
+	}
+	if _, err := db.Identity(t.Context()); !errors.Is(err, upstream.ErrSetup) {
+		t.Errorf("describing the database installed Levada in it: %v", err)
+	}
+
+	must(db.Install(t.Context()))
+	if again := Schema(must(db.Describe(t.Context()))); string(again) != string(got) {
+		t.Errorf("once Levada is installed, it is:\n%s", again)
+	}
+}

@@ -1,0 +1,89 @@
+package upstream
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Catalog is what an app's code can know about the synced tables. Tables are named by their place in the schema.
+type Catalog struct {
+	Schema      *row.Schema
+	Defaults    map[uint32]map[string]string // by column, the SQL of its default: "" for an identity
+	ForeignKeys []ForeignKey                 // between synced tables, though perhaps on columns that are not synced
+}
+
+// ForeignKey says that Columns of Table name the row of Target whose TargetColumns equal them.
+type ForeignKey struct {
+	Table, Target          uint32
+	Columns, TargetColumns []string
+	Unique                 bool // at most one row names each row of Target
+}
+
+// Describe reads the catalog. It changes nothing, and needs neither replication nor an installation.
+func (db *DB) Describe(ctx context.Context) (*Catalog, error) {
+	conn, err := db.connect(ctx, "control", settings{"standard_conforming_strings": "on"})
+	if err != nil {
+		return nil, explainConnect(err)
+	}
+	defer hangUp(conn)
+
+	// The functions that read a table's shape may have to be made, in a transaction that never commits.
+	if _, err := conn.Exec(ctx, "begin"); err != nil {
+		return nil, err
+	}
+	version, err := installedVersion(ctx, conn)
+	if err == nil && version < installVersion {
+		_, err = conn.Exec(ctx, installSQL)
+	}
+	if err != nil {
+		return nil, explainOwnership(err)
+	}
+	described, err := db.describe(ctx, conn)
+	if err == nil {
+		err = setupError(described.leftOut...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return readCatalog(ctx, conn, described)
+}
+
+func readCatalog(ctx context.Context, conn *pgx.Conn, described *description) (*Catalog, error) {
+	var oids []uint32
+	for _, t := range described.shape.Tables {
+		oids = append(oids, t.OID)
+	}
+	c := &Catalog{Schema: described.schema}
+	err := conn.QueryRow(ctx, catalogSQL, oids).Scan(&c.Defaults, &c.ForeignKeys)
+	return c, err
+}
+
+const catalogSQL = `
+	with synced as (select oid, place - 1 as id from unnest($1::oid[]) with ordinality t(oid, place))
+	select (
+		select jsonb_object_agg(id, (
+			select jsonb_object_agg(attname, coalesce(pg_get_expr(adbin, adrelid), typdefault, ''))
+			from pg_attribute join pg_type on pg_type.oid = atttypid
+			left join pg_attrdef on (adrelid, adnum) = (attrelid, attnum)
+			where attrelid = synced.oid and (atthasdef or attidentity <> '' or typdefault is not null)))
+		from synced
+	), (
+		select jsonb_agg(jsonb_build_object(
+			'table', child.id, 'target', parent.id, 'columns', names.own, 'targetColumns', names.target,
+			'unique', exists (
+				select from pg_index where indrelid = conrelid and indisunique and indisvalid and indpred is null
+					and (indkey::int2[])[0:indnkeyatts - 1] <@ conkey)
+		) order by child.id, conkey, conname)
+		from pg_constraint
+		join synced child on child.oid = conrelid
+		join synced parent on parent.oid = confrelid
+		cross join lateral (
+			select jsonb_agg(a.attname order by place) as own, jsonb_agg(b.attname order by place) as target
+			from unnest(conkey, confkey) with ordinality pair(own, target, place)
+			join pg_attribute a on (a.attrelid, a.attnum) = (conrelid, pair.own)
+			join pg_attribute b on (b.attrelid, b.attnum) = (confrelid, pair.target)) names
+		where contype = 'f'
+	)`
