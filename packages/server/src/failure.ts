@@ -1,0 +1,41 @@
+/** Whether an error is the write's own fault, and what the user may be told of it. */
+import { LevadaError } from "@levada/client";
+
+/** Throw this from a mutator when something that it needs is down. The node then sends the write again. */
+export class RetryLater extends Error {
+  override readonly name = "RetryLater";
+}
+
+interface PostgresError extends Error {
+  readonly code: string;
+  readonly constraint?: string;
+}
+
+function isPostgresError(error: unknown): error is PostgresError {
+  return error instanceof Error && "severity" in error && "code" in error && typeof error.code === "string";
+}
+
+/** Running the transaction again at once is likely to work. */
+export function isConflict(error: unknown): boolean {
+  return isPostgresError(error) && (error.code === "40001" || error.code === "40P01");
+}
+
+/** The SQLSTATEs that say more about the moment than about the write. A node uses the same for row operations. */
+const momentary = /^(08|25(?!P02)|26|28|40|53|55P03|55006|57|58|72|F0|XX)/;
+
+/** Judges an error of the connection. One that does not come from Postgres means that Postgres was not reached. */
+export function isMomentary(error: unknown): boolean {
+  return !isPostgresError(error) || momentary.test(error.code);
+}
+
+/** The mutator said no. Anything else is a bug or a constraint, and its text may quote rows or code. */
+export function isRefusal(error: unknown): error is Error {
+  return error instanceof LevadaError || (error instanceof Error && error.constructor === Error && !("code" in error));
+}
+
+export function explain(error: unknown): string {
+  if (isRefusal(error)) return error.message;
+  if (!isPostgresError(error)) return "the mutator failed; the backend's log says why";
+  if (error.constraint) return `it violates the constraint "${error.constraint}"`;
+  return `Postgres refused it (SQLSTATE ${error.code})`;
+}

@@ -1,0 +1,5 @@
+export { createMutatorHandler, type HandlerOptions } from "./handler.ts";
+export { toNodeHandler } from "./node.ts";
+export { RetryLater } from "./failure.ts";
+export type { Connection, Pool } from "./session.ts";
+export { sql } from "./transaction.ts";

@@ -1,0 +1,163 @@
+/** A query as one SELECT, which gives the answer that a client with every row would. */
+import { totalOrder } from "@levada/client";
+import type { Claims, ConditionAst, Json, Operand, QueryAst, Schema, Test } from "@levada/client";
+import { Parameters, Source, type Statement } from "./statement.ts";
+import { arrayText, fromJson, readingCast, toText } from "./values.ts";
+
+/** The statement gives one row, whose `answer` is for `readAnswer`. */
+export function select(schema: Schema, query: QueryAst, claims: Claims): Statement {
+  const compiler = new Compiler(schema, claims);
+  return { text: `SELECT ${compiler.answer(query)}::text AS answer`, values: compiler.parameters.values };
+}
+
+/** Each row is a list: its columns in the schema's order, and then the answer of each relation. */
+export function readAnswer(schema: Schema, query: QueryAst, answer: Json): unknown {
+  const columns = Object.entries(schema[query.from]!.columns);
+  const related = Object.entries(query.related ?? {});
+  const rows = (answer as Json[][]).map((cells) =>
+    Object.fromEntries([
+      ...columns.map(([name, type], i) => [name, fromJson(type, cells[i]!)]),
+      ...related.map(([name, child], i) => [name, readAnswer(schema, child, cells[columns.length + i]!)]),
+    ]),
+  );
+  return query.one ? rows[0] : rows;
+}
+
+class Compiler {
+  readonly parameters = new Parameters();
+  readonly #schema: Schema;
+  readonly #claims: Claims;
+  #aliases = 0;
+
+  constructor(schema: Schema, claims: Claims) {
+    this.#schema = schema;
+    this.#claims = claims;
+  }
+
+  answer(query: QueryAst, parent?: Source): string {
+    const rows = this.#source(query);
+    const cells = [
+      ...Object.entries(rows.table.columns).map(([name, type]) => `to_json(${rows.column(name) + readingCast(type)})`),
+      ...Object.values(query.related ?? {}).map((child) => this.answer(child, rows)),
+    ];
+    const order = totalOrder(query.order, rows.table.key).map(
+      ([column, direction]) => rows.exact(column) + (direction === "desc" ? " DESC" : ""),
+    );
+    const body = `${this.#from(query, rows, parent)} ORDER BY ${order.join(", ")}${this.#limit(query)}`;
+    return `to_json(ARRAY(SELECT to_json(ARRAY[${cells.join(", ")}]) ${body}))`;
+  }
+
+  #source(query: QueryAst): Source {
+    return new Source(this.#schema, query.from, `t${this.#aliases++}`);
+  }
+
+  #limit({ limit }: QueryAst): string {
+    if (limit === undefined) return "";
+    if (!Number.isSafeInteger(limit) || limit < 0) throw new TypeError("a limit is a whole number");
+    return ` LIMIT ${limit}`;
+  }
+
+  #from(query: QueryAst, rows: Source, parent?: Source): string {
+    const joins = Object.entries(query.on ?? {}).map(([column, other]) =>
+      rows.equals(column, (exact) =>
+        // A subquery's collation yields to that of the column.
+        exact ? parent!.exact(other) : `(SELECT ${parent!.column(other)} COLLATE "default")`,
+      ),
+    );
+    const where = this.#condition({ and: [query.where ?? true, this.#cursor(query, rows)] }, rows);
+    return `FROM ${rows} WHERE ${[...joins, where].join(" AND ")}`;
+  }
+
+  /** A row is after a cursor if it is beyond it in the first column, or ties there and is after the rest. */
+  #cursor({ order, after = {} }: QueryAst, rows: Source): ConditionAst {
+    const given = Object.keys(after).length;
+    const leading = totalOrder(order, rows.table.key).slice(0, given);
+    if (leading.length < given || leading.some(([column]) => !Object.hasOwn(after, column))) {
+      throw new TypeError("a cursor names a leading part of the order");
+    }
+    return leading.reduceRight<ConditionAst>((rest, [column, direction]) => {
+      const value = this.#resolve(after[column]!);
+      const larger: ConditionAst = value !== null && {
+        or: [
+          [column, ">", value],
+          [column, "is", null],
+        ],
+      };
+      const smaller: ConditionAst = [column, value === null ? "is not" : "<", value];
+      return { or: [direction === "desc" ? smaller : larger, { and: [[column, "is", value], rest] }] };
+    }, given === 0);
+  }
+
+  #condition(condition: ConditionAst, rows: Source): string {
+    const joined = (parts: readonly ConditionAst[], word: string, ifNone: string) =>
+      `(${parts.map((part) => this.#condition(part, rows)).join(word) || ifNone})`;
+    if (typeof condition === "boolean") return String(condition);
+    if ("and" in condition) return joined(condition.and, " AND ", "true");
+    if ("or" in condition) return joined(condition.or, " OR ", "false");
+    if ("not" in condition) return `(NOT ${this.#condition(condition.not, rows)})`;
+    if ("exists" in condition) {
+      const child = condition.exists;
+      return `EXISTS (SELECT ${this.#from(child, this.#source(child), rows)}${this.#limit(child)})`;
+    }
+    return `(${this.#test(rows, condition[0], condition[1], this.#resolve(condition[2]))})`;
+  }
+
+  #resolve(operand: Operand): Json {
+    if (Array.isArray(operand)) return operand.map((element) => this.#resolve(element));
+    const name = (operand as { auth?: string } | null)?.auth;
+    if (name === undefined) return operand;
+    return Object.hasOwn(this.#claims, name) ? this.#claims[name]! : null;
+  }
+
+  #test(rows: Source, column: string, test: Test, literal: Json): string {
+    const type = rows.type(column);
+    // A number too wide for its column is still larger than all that the column holds.
+    const value = () => this.parameters.add(toText(type, literal)) + (type.kind === "int" ? "::int8" : "");
+    switch (test) {
+      case "=":
+        return rows.equals(column, value);
+      case "!=":
+      case "<":
+      case "<=":
+      case ">":
+      case ">=":
+        return `${rows.exact(column)} ${test} ${value()}`;
+      case "is":
+      case "is not":
+        if (literal === null) return `${rows.column(column)} ${test} NULL`;
+        return `${rows.exact(column)} ${test === "is" ? "IS NOT" : "IS"} DISTINCT FROM ${value()}`;
+      case "in": {
+        if (literal !== null && !Array.isArray(literal)) throw new TypeError("in needs a list");
+        const list = literal && arrayText(type, literal);
+        return rows.equals(column, () => `ANY(${this.parameters.add(list)}${type.kind === "int" ? "::int8[]" : ""})`);
+      }
+      case "like":
+      case "ilike": {
+        if (typeof literal === "string" && literal.replace(/\\./gs, "").endsWith("\\")) {
+          throw new TypeError("a pattern must not end with a lone backslash");
+        }
+        if (type.kind !== "text" || test === "like" || literal === null) return `${rows.exact(column)} LIKE ${value()}`;
+        const [pattern, from, to] = fold(toText(type, literal)!).map((text) => this.parameters.add(text));
+        return `translate(${rows.exact(column)}, ${from}, ${to}) LIKE ${pattern}`;
+      }
+      default:
+        throw new TypeError(`there is no test called ${String(test)}`);
+    }
+  }
+}
+
+/** Unicode's simple mapping: only the full one gives a second character. */
+const lower = (character: string) => String.fromCodePoint(character.toLowerCase().codePointAt(0)!);
+
+const lastCased = 0x1ffff;
+let capitals: [capital: string, small: string][] | undefined;
+
+/** Lowercases a pattern, and lists the capitals of its letters, because Postgres's `lower` depends on the locale. */
+function fold(text: string): [pattern: string, from: string, to: string] {
+  capitals ??= Array.from({ length: lastCased }, (_, point) => String.fromCodePoint(point))
+    .filter((character) => lower(character) !== character)
+    .map((capital) => [capital, lower(capital)]);
+  const pattern = Array.from(text, lower).join("");
+  const pairs = capitals.filter(([, small]) => pattern.includes(small));
+  return [pattern, pairs.map((pair) => pair[0]).join(""), pairs.map((pair) => pair[1]).join("")];
+}

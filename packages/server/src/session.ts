@@ -1,0 +1,65 @@
+/** One borrowed connection, for one write. */
+import { isMomentary, RetryLater } from "./failure.ts";
+
+export interface QueryResult {
+  readonly command: string;
+  readonly rowCount: number | null;
+  readonly rows: Record<string, unknown>[];
+}
+
+/** What is needed of a `pg.PoolClient`. */
+export interface Connection {
+  query(text: string, values?: unknown[]): Promise<QueryResult>;
+  release(destroy?: boolean): void;
+  on(event: "error", listener: () => void): unknown;
+  off(event: "error", listener: () => void): unknown;
+}
+
+/** What is needed of a `pg.Pool`. */
+export interface Pool {
+  connect(): Promise<Connection>;
+}
+
+/** A borrowed connection that breaks ends the process unless someone listens. Its statements fail all the same. */
+const ignore = () => {};
+
+/** Runs statements in the order in which they were asked for, and none once the connection has been given back. */
+export class Session {
+  /** The first error that makes this attempt worthless, whether or not the mutator caught it. */
+  trouble: unknown;
+  /** The error that last aborted the transaction. */
+  lastError: unknown;
+  #connection: Connection | undefined;
+  #queue: Promise<unknown> = Promise.resolve();
+
+  constructor(connection: Connection) {
+    this.#connection = connection;
+    connection.on("error", ignore);
+  }
+
+  query(text: string, values?: unknown[]): Promise<QueryResult> {
+    const result = this.#queue.then(() => this.#run(text, values));
+    this.#queue = result.catch(ignore);
+    return result;
+  }
+
+  async #run(text: string, values?: unknown[]): Promise<QueryResult> {
+    if (!this.#connection) throw new RetryLater("the transaction has ended");
+    try {
+      const result = await this.#connection.query(text, values);
+      this.lastError = undefined;
+      return result;
+    } catch (error) {
+      this.lastError ??= error;
+      if (isMomentary(error)) this.trouble ??= error;
+      throw error;
+    }
+  }
+
+  /** Only a connection that is known to be outside a transaction may be used again. */
+  end(clean: boolean): void {
+    if (clean) this.#connection?.off("error", ignore);
+    this.#connection?.release(!clean);
+    this.#connection = undefined;
+  }
+}

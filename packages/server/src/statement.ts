@@ -1,0 +1,67 @@
+/** The parts of one SQL statement. Only names found in the schema reach its text; every value is a parameter. */
+import type { ColumnSchema, Schema, TableSchema } from "@levada/client";
+
+export interface Statement {
+  readonly text: string;
+  readonly values: (string | null)[];
+}
+
+export const quote = (name: string) => `"${name.replaceAll('"', '""')}"`;
+
+export class Parameters {
+  readonly values: (string | null)[] = [];
+
+  add(text: string | null): string {
+    return `$${this.values.push(text)}`;
+  }
+}
+
+/** One use of a table in a statement. */
+export class Source {
+  readonly table: TableSchema;
+  readonly name: string;
+  readonly alias: string;
+
+  constructor(schema: Schema, name: string, alias = "t") {
+    if (!Object.hasOwn(schema, name)) throw new TypeError(`the schema has no table ${name}`);
+    this.table = schema[name]!;
+    this.name = name;
+    this.alias = alias;
+  }
+
+  toString(): string {
+    const dot = this.name.indexOf(".");
+    return `${dot < 0 ? "public" : quote(this.name.slice(0, dot))}.${quote(this.name.slice(dot + 1))} AS ${this.alias}`;
+  }
+
+  type(column: string): ColumnSchema {
+    if (!Object.hasOwn(this.table.columns, column)) throw new TypeError(`${this.name} has no column ${column}`);
+    return this.table.columns[column]!;
+  }
+
+  column(column: string): string {
+    this.type(column);
+    return `${this.alias}.${quote(column)}`;
+  }
+
+  /** A column as Levada compares it: text by its bytes, whatever its collation, padding or case folding. */
+  exact(column: string): string {
+    switch (this.type(column).kind) {
+      case "text":
+        return `(${this.column(column)}::text COLLATE "C")`;
+      case "enum":
+        return `coalesce(${this.column(column)}, NULL)`; // a domain over an enum has no operators of its own
+      case "json":
+      case "array":
+        throw new TypeError(`${this.name}.${column} can only be tested for NULL`);
+      default:
+        return this.column(column);
+    }
+  }
+
+  /** Tests text in its own collation too, which changes no answer but lets Postgres use the column's indexes. */
+  equals(column: string, other: (exact: boolean) => string): string {
+    const test = `${this.exact(column)} = ${other(true)}`;
+    return this.type(column).kind === "text" ? `(${test} AND ${this.column(column)} = ${other(false)})` : test;
+  }
+}

@@ -1,0 +1,84 @@
+/** A mutator's `tx` on the backend. It sees every row: neither read rules nor write rules apply. */
+import type { Claims, Query, Schema, Transaction } from "@levada/client";
+import { change, type Verb } from "./change.ts";
+import { readAnswer, select } from "./select.ts";
+import type { QueryResult, Session } from "./session.ts";
+
+export class PostgresTransaction implements Transaction<Schema> {
+  readonly location = "server";
+  readonly claims: Claims;
+  readonly #schema: Schema;
+  readonly #session: Session;
+  readonly #running = new Set<Promise<unknown>>();
+  #finished = false;
+
+  constructor(schema: Schema, session: Session, claims: Claims) {
+    this.#schema = schema;
+    this.#session = session;
+    this.claims = claims;
+  }
+
+  read<Data>({ ast }: Query<Data>): Promise<Data> {
+    return this.#start(
+      () => select(this.#schema, ast, this.claims),
+      ({ rows }) => readAnswer(this.#schema, ast, JSON.parse(rows[0]!.answer as string)) as Data,
+    );
+  }
+
+  readonly insert = this.#operation("insert");
+  readonly update = this.#operation("update");
+  readonly upsert = this.#operation("upsert");
+  readonly delete = this.#operation("delete");
+
+  #operation(verb: Verb) {
+    return (table: string, row: object): Promise<void> =>
+      this.#start(
+        () => change(this.#schema, verb, table, row),
+        ({ rowCount }) => {
+          if (verb === "update" && rowCount === 0) throw new Error(`there is no such row in ${table}`);
+        },
+      );
+  }
+
+  sql(text: string, values: unknown[]): Promise<QueryResult["rows"]> {
+    return this.#start(
+      () => ({ text, values }),
+      ({ rows }) => rows,
+    );
+  }
+
+  /** A mistake in making the statement is thrown at once, so that it fails the mutator even without an `await`. */
+  #start<T>(make: () => { text: string; values: unknown[] }, read: (result: QueryResult) => T): Promise<T> {
+    if (this.#finished) throw new TypeError("tx was used after its mutator had returned: an await is missing");
+    const { text, values } = make();
+    const result = this.#session.query(text, values).then(read);
+    const forget = () => this.#running.delete(result);
+    this.#running.add(result);
+    result.then(forget, forget);
+    return result;
+  }
+
+  /** Runs a mutator, and then waits for any operations that it did not wait for. */
+  async run(mutator: () => unknown): Promise<void> {
+    try {
+      await mutator();
+      while (this.#running.size > 0) await Promise.all(this.#running);
+    } finally {
+      this.#finished = true;
+    }
+  }
+}
+
+/**
+ * Runs any SQL in a mutator's transaction, for what only the backend does: locks, outboxes, tables that are not synced.
+ *
+ *     await sql(tx, "INSERT INTO outbox (email) VALUES ($1)", [email]);
+ */
+export function sql<R = Record<string, unknown>>(
+  tx: Pick<Transaction<Schema>, "location">,
+  text: string,
+  values: unknown[] = [],
+): Promise<R[]> {
+  if (!(tx instanceof PostgresTransaction)) throw new TypeError("sql needs the tx of a mutator on the backend");
+  return tx.sql(text, values) as Promise<R[]>;
+}

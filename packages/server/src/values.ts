@@ -1,0 +1,106 @@
+/** Values on their way to and from Postgres. Both ways they are text, so no driver's parser can round them. */
+import type { ColumnType, Json } from "@levada/client";
+
+/** Postgres's input for a literal. Arguments come from clients, so a literal of another type is an error. */
+export function toText(type: ColumnType, literal: Json): string | null {
+  if (literal === null) return null;
+  const text = type.kind === "json" ? JSON.stringify(literal) : plainText(type, literal);
+  if (text === undefined) throw new TypeError(`${JSON.stringify(literal).slice(0, 60)} is not a valid ${type.name}`);
+  return text;
+}
+
+function plainText(type: ColumnType, literal: Json): string | undefined {
+  switch (type.kind) {
+    case "array":
+      return Array.isArray(literal) ? arrayText(type.elem!, literal) : undefined;
+    case "bool":
+      return typeof literal === "boolean" ? String(literal) : undefined;
+    case "int":
+    case "float":
+    case "numeric":
+      if (typeof literal === "number") return Object.is(literal, -0) ? "-0" : String(literal);
+  }
+  if (typeof literal !== "string") return undefined;
+  if (type.kind === "date" || type.kind === "timestamp") return momentText(type, literal);
+  return type.name === "bpchar" ? literal.replace(/(?<! ) +$/, "") : literal;
+}
+
+export function arrayText(element: ColumnType, literals: readonly Json[]): string {
+  const texts = literals.map((literal) => {
+    if (Array.isArray(literal) && element.kind !== "json") return arrayText(element, literal);
+    const text = toText(element, literal);
+    return text === null ? "NULL" : `"${text.replace(/["\\]/g, "\\$&")}"`;
+  });
+  return `{${texts.join(",")}}`;
+}
+
+const isInfinite = (text: string) => text === "infinity" || text === "-infinity";
+const pad = (digits: number | string, width: number) => String(digits).padStart(width, "0");
+
+/** RFC 3339, and what Postgres's JSON adds to it: seconds in an offset, and an era. */
+const moment =
+  /^([+-]?\d{4,6})(-\d\d-\d\d)(?:[Tt ](\d\d:\d\d:\d\d)(?:\.(\d{1,6}))?(?:[Zz]|([+-])([\d:]{5,8}))?)?( BC)?$/;
+
+/** Returns the year, counted as ISO 8601 does, and all that follows it in UTC. */
+function inUTC(type: ColumnType, text: string): [year: number, rest: string] | undefined {
+  const [, digits, day, clock = "00:00:00", fraction = "", sign, offset = "00:00", era] = moment.exec(text) ?? [];
+  if (day === undefined) return undefined;
+  const year = era ? 1 - Number(digits) : Number(digits);
+  if (type.kind === "date") return [year, day];
+
+  // The calendar repeats every 400 years, and a Date does not reach as far as Postgres.
+  const standIn = 2000 + (year % 400);
+  const local = new Date(`${standIn}${day}T${clock}Z`);
+  if (local.toJSON()?.slice(4, 10) !== day) return undefined;
+  const [hours = 0, minutes = 0, seconds = 0] = offset.split(":").map(Number);
+  const utc = new Date(local.getTime() - (sign === "-" ? -1000 : 1000) * (hours * 3600 + minutes * 60 + seconds));
+  return [year + utc.getUTCFullYear() - standIn, `${utc.toISOString().slice(4, 19)}.${fraction.padEnd(6, "0")}Z`];
+}
+
+/** Postgres would ignore an offset for a timestamp without a zone, and it has no year 0. */
+function momentText(type: ColumnType, literal: string): string | undefined {
+  if (isInfinite(literal)) return literal;
+  const [year, rest] = inUTC(type, literal) ?? [];
+  if (year === undefined) return undefined;
+  return year > 0 ? pad(year, 4) + rest : `${pad(1 - year, 4)}${rest} BC`;
+}
+
+/** The cast that keeps a value whole through `to_json`. */
+export function readingCast(type: ColumnType): string {
+  const list = type.elem ? "[]" : "";
+  switch ((type.elem ?? type).kind) {
+    case "float":
+      return `::float8${list}::text${list}`;
+    case "int":
+    case "numeric":
+    case "text":
+      return `::text${list}`;
+    default:
+      return "";
+  }
+}
+
+/** Turns what `to_json` made of a value into what the client would show. */
+export function fromJson(type: ColumnType, json: Json): unknown {
+  if (json === null || type.kind === "json") return json;
+  if (Array.isArray(json)) return json.map((element) => fromJson(type.elem ?? type, element));
+  const text = json as string;
+  switch (type.kind) {
+    case "int":
+      return type.name === "int8" ? BigInt(text) : Number(text);
+    case "float":
+      return Number(text);
+    case "bytes":
+      return Uint8Array.from(text.slice(2).match(/../g) ?? [], (pair) => parseInt(pair, 16));
+    case "time":
+      return `${text.slice(0, 8)}.${text.slice(9).padEnd(6, "0")}`;
+    case "date":
+    case "timestamp": {
+      if (isInfinite(text)) return text;
+      const [year, rest] = inUTC(type, text)!;
+      return (year >= 0 && year <= 9999 ? pad(year, 4) : (year < 0 ? "-" : "+") + pad(Math.abs(year), 6)) + rest;
+    }
+    default:
+      return json;
+  }
+}

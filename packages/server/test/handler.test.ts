@@ -1,0 +1,194 @@
+/** The contract of docs/writes.md, against a real ledger. The schema is one that `levada generate` wrote. */
+import { randomUUID } from "node:crypto";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { encodeArgs, queries, type Mutator } from "@levada/client";
+import pg from "pg";
+import { afterAll, beforeAll, beforeEach, expect, test } from "vitest";
+import { schema } from "../../../internal/typescript/testdata/shop.ts";
+import { freePort, root, secret, startDev, type Dev } from "../../testing/dev.ts";
+import { createMutatorHandler, RetryLater, sql, toNodeHandler, type HandlerOptions } from "../src/index.ts";
+
+type Shop = typeof schema;
+const q = queries(schema);
+const done = { outcome: "done" };
+const rejected = (message: string) => ({ outcome: "rejected", message });
+
+let dev: Dev;
+let pool: pg.Pool;
+
+beforeAll(async () => {
+  dev = await startDev();
+  pool = new pg.Pool({ connectionString: dev.upstream });
+  await pool.query(readFileSync(`${root}internal/typescript/testdata/shop.sql`, "utf8"));
+});
+
+beforeEach(async () => {
+  await pool.query("TRUNCATE users, levada.ledger CASCADE; INSERT INTO users (id, large) VALUES (1, 0), (2, 0)");
+  return () => expect(pool.idleCount).toBe(pool.totalCount);
+});
+
+afterAll(async () => {
+  await pool?.end();
+  await dev?.stop();
+});
+
+/** The first write of a client, as a node would post it. */
+function request({ client = randomUUID() as string, mutator = "it", args = {} as unknown, key = secret } = {}) {
+  const ticket = `1:0:${Math.floor(Date.now() / 1000)}:${client}`;
+  const body = JSON.stringify({ mutator, args: encodeArgs(args), claims: { sub: 1 }, client, id: 1, ticket });
+  return { method: "POST", headers: { authorization: `Bearer ${key}` }, body };
+}
+
+function handlerOf(it: Mutator<Shop>, options: Partial<HandlerOptions<Shop>> = {}) {
+  return createMutatorHandler({ schema, mutators: { it }, pool, secret, onError() {}, ...options });
+}
+
+/** Returns the answer, or the status if there is none. */
+async function post(it: Mutator<Shop>, init = request(), options?: Partial<HandlerOptions<Shop>>) {
+  const response = await handlerOf(it, options)(new Request("http://backend/", init));
+  return response.ok ? response.json() : response.status;
+}
+
+async function state() {
+  const { rows } = await pool.query(
+    "SELECT (SELECT sum(large) FROM users)::int AS counted, (SELECT count(*) FROM levada.ledger)::int AS claimed",
+  );
+  return rows[0];
+}
+
+const untouched = { counted: 0, claimed: 0 };
+
+const count: Mutator<Shop, unknown> = async (tx) => {
+  const user = await tx.read(q.users.where("id", "=", 1).one());
+  await tx.update("users", { id: 1, large: user!.large + 1n });
+};
+
+const countAnd =
+  (more: Mutator<Shop, unknown>): Mutator<Shop> =>
+  async (tx) => {
+    await count(tx, {});
+    await more(tx, {});
+  };
+
+test("a mutator reads its own changes, through generated relations", async () => {
+  let seen;
+  const hire: Mutator<Shop, { id: bigint }> = async (tx, { id }) => {
+    await tx.insert("users", { id, boss_id: BigInt(tx.claims.sub), name: undefined });
+    await tx.upsert("profile", { id, rating: 4 });
+    await tx.upsert("profile", { id, "two words": "2026-01-31" });
+    await tx.upsert("profile", { id });
+    await tx.delete("users", { id: 2 });
+    await tx.delete("users", { id: 2 });
+    const users = await tx.read(q.users.related("users_by_boss", (staff) => staff.related("profile")).related("boss"));
+    seen = users.map(({ boss, users_by_boss: [first] }) => [boss?.id, first?.name, first?.profile?.rating]);
+  };
+  expect(await post(hire, request({ args: { id: 2n ** 60n + 1n } }))).toEqual(done);
+  expect(seen).toEqual([
+    [undefined, "it's me", 4],
+    [1n, undefined, undefined],
+  ]);
+  expect((await pool.query("SELECT id FROM profile")).rows).toEqual([{ id: String(2n ** 60n + 1n) }]);
+});
+
+test("a write that many nodes send at once applies once", async () => {
+  const same = request();
+  expect(await Promise.all(Array.from({ length: 8 }, () => post(count, same)))).toEqual(Array(8).fill(done));
+  expect(await state()).toEqual({ counted: 1, claimed: 1 });
+});
+
+test("writes that race for a row lose nothing, and none is rejected", async () => {
+  const race = async (init = request()) => {
+    let answer;
+    while ((answer = await post(count, init)) === 503);
+    expect(answer).toEqual(done);
+  };
+  await Promise.all(Array.from({ length: 20 }, () => race()));
+  expect(await state()).toEqual({ counted: 20, claimed: 20 });
+});
+
+test("a deadlock is tried again, even if the mutator blames the write", async () => {
+  let holding = 0;
+  const lock: Mutator<Shop, { first: number }> = async (tx, { first }) => {
+    await sql(tx, "UPDATE users SET large = large + 1 WHERE id = $1", [first]);
+    holding++;
+    await expect.poll(() => holding).toBeGreaterThan(1);
+    await sql(tx, "UPDATE users SET large = large + 1 WHERE id = $1", [3 - first]).catch(() => {
+      throw new Error("it is all your fault");
+    });
+  };
+  expect(await Promise.all([1, 2].map((first) => post(lock, request({ args: { first } }))))).toEqual([done, done]);
+  expect(await state()).toEqual({ counted: 4, claimed: 2 });
+});
+
+const violate: Mutator<Shop, unknown> = (tx) => tx.insert("users", { id: 2 });
+const violation = 'it violates the constraint "users_pkey"';
+const bug = "the mutator failed; the backend's log says why";
+
+test.each<[string, Mutator<Shop, unknown>, string]>([
+  ["a refusal", () => Promise.reject(new Error("Not today")), "Not today"],
+  ["a bug", () => JSON.parse("a secret"), bug],
+  ["a constraint", violate, violation],
+  ["an error that was caught", (tx) => Promise.resolve(violate(tx, {})).catch(() => {}), violation],
+  ["an error that nobody waited for", (tx) => void violate(tx, {}), violation],
+  ["a missing row", (tx) => tx.update("users", { id: 3, name: "" }), "there is no such row in users"],
+  ["a column that is not synced", (tx) => tx.update("users", { id: 1, password: "" } as never), bug],
+  ["a value of another type", (tx) => tx.update("users", { id: 1, name: {} as string }), bug],
+  ["a missing key", (tx) => tx.delete("users", {} as never), bug],
+  [
+    "a failure at the commit",
+    async (tx) => {
+      await sql(tx, "CREATE TEMP TABLE late (n int UNIQUE INITIALLY DEFERRED); INSERT INTO late VALUES (1), (1)");
+    },
+    'it violates the constraint "late_n_key"',
+  ],
+])("%s rejects the write, and undoes it", async (_, mutator, message) => {
+  expect(await post(countAnd(mutator))).toEqual(rejected(message));
+  expect(await state()).toEqual(untouched);
+});
+
+test("only the mutators that were given can be called", async () => {
+  expect(await post(count, request({ mutator: "toString" }))).toEqual(rejected("there is no mutator called toString"));
+});
+
+test.each<[string, Mutator<Shop, unknown>]>([
+  ["RetryLater", () => Promise.reject(new RetryLater())],
+  ["a lost connection", (tx) => void sql(tx, "SELECT pg_terminate_backend(pg_backend_pid())")],
+  ["a statement that hangs", (tx) => void sql(tx, "SELECT pg_sleep(600)")],
+  ["a mutator that hangs", () => new Promise(() => {})],
+])("%s means retry, and frees the ledger for it", async (_, mutator) => {
+  const same = request();
+  expect(await post(countAnd(mutator), same, { timeoutMs: 1000 })).toBe(503);
+  expect(await post(count, same)).toEqual(done);
+  expect(await state()).toEqual({ counted: 1, claimed: 1 });
+});
+
+test("a database that is down, or has no ledger, means retry", async () => {
+  for (const url of [`postgres://127.0.0.1:${await freePort()}/`, dev.upstream.replace("/app", "/postgres")]) {
+    const other = new pg.Pool({ connectionString: url });
+    expect(await post(count, request(), { pool: other })).toBe(503);
+    await other.end();
+  }
+});
+
+test("a tx cannot be used once its connection may be another's", async () => {
+  let late = () => {};
+  await post((tx) => void (late = () => void tx.delete("users", { id: 1 })));
+  expect(late).toThrow("an await is missing");
+});
+
+test("over HTTP, only the secret is let in", async () => {
+  const port = await freePort();
+  const server = createServer(toNodeHandler(handlerOf(count))).listen(port, "127.0.0.1");
+  await once(server, "listening");
+  const status = async (init: RequestInit) => (await fetch(`http://127.0.0.1:${port}/`, init)).status;
+  for (const key of ["", secret.slice(0, -1), secret + "B", secret.toUpperCase()]) {
+    expect(await status(request({ key }))).toBe(401);
+  }
+  expect(await status({ ...request(), body: "{" })).toBe(400);
+  expect(await state()).toEqual(untouched);
+  expect(await status(request())).toBe(200);
+  expect(await state()).toEqual({ counted: 1, claimed: 1 });
+  server.close();
+});

@@ -1,0 +1,71 @@
+/** Real servers and a real browser, for the tests of every package. `make test` builds the binary first. */
+import { execFileSync, spawn, type SpawnOptions } from "node:child_process";
+import { once } from "node:events";
+import { createServer, type AddressInfo } from "node:net";
+import { fileURLToPath } from "node:url";
+import { chromium } from "playwright-core";
+
+export const root = fileURLToPath(new URL("../..", import.meta.url));
+export const binary = process.env.LEVADA_TEST_BINARY ?? `${root}bin/levada`;
+export const secret = "levada-dev-secret-for-loopback-only";
+
+export async function freePort(): Promise<number> {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = server.address() as AddressInfo;
+  await once(server.close(), "close");
+  return port;
+}
+
+/** Starts a command in a process group of its own, and waits until it has printed something. */
+export async function start(command: string, args: string[], ready: RegExp, options: SpawnOptions = {}) {
+  const child = spawn(command, args, { ...options, detached: true, stdio: ["ignore", "pipe", "pipe"] });
+  const ended = once(child, "close");
+  const interrupt = () => child.exitCode ?? child.signalCode ?? process.kill(-child.pid!, "SIGINT");
+  process.once("exit", interrupt);
+  let output = "";
+  await new Promise<void>((resolve, reject) => {
+    const hear = (chunk: Buffer) => ready.test((output += chunk.toString())) && resolve();
+    child.stdout.on("data", hear);
+    child.stderr.on("data", hear);
+    ended.then(() => reject(new Error(`${command} ${args.join(" ")} ended:\n${output}`)), reject);
+  });
+  return {
+    output: () => output,
+    async stop() {
+      process.off("exit", interrupt);
+      interrupt();
+      await ended;
+    },
+  };
+}
+
+export interface DevOptions {
+  readonly nodes?: number;
+  readonly scale?: number;
+  readonly traffic?: boolean;
+  /** The URL of a backend. */
+  readonly mutators?: string;
+}
+
+export type Dev = Awaited<ReturnType<typeof startDev>>;
+
+/** Runs `levada dev`: a private Postgres with Tallyboard's data, and nodes. */
+export async function startDev({ nodes = 0, scale = 0.0005, traffic = false, mutators = "" }: DevOptions = {}) {
+  const flags = [`--nodes=${nodes}`, `--scale=${scale}`, `--no-traffic=${!traffic}`, `--mutators=${mutators}`];
+  const dev = await start(binary, ["dev", "--port=0", ...flags], /Ctrl-C/);
+  const greeting = dev.output();
+  return {
+    ...dev,
+    upstream: /postgres +(\S+)/.exec(greeting)![1]!,
+    files: /files +(\S+)/.exec(greeting)![1]!,
+    nodes: [...greeting.matchAll(/ws:\/\/(\S+)\/sync .* pid (\d+)/g)].map(([, addr, pid]) => ({
+      addr: addr!,
+      pid: Number(pid),
+    })),
+  };
+}
+
+export function launchChromium() {
+  return chromium.launch({ executablePath: execFileSync(`${root}scripts/chromium.sh`, { encoding: "utf8" }).trim() });
+}
