@@ -70,7 +70,7 @@ func (f *shapeFlags) add(flags *pflag.FlagSet) {
 	flags.StringToStringVar(&f.rates, "rate", nil, "`NAME=PER_S` for one script or client write")
 	flags.BoolVar(&f.OnlyRates, "only-rates", false, "make no write with per_s but those that --rate names")
 	flags.Float64Var(&f.Churn, "churn", 0.005, "the share of the clients that new ones replace each second")
-	flags.IntVar(&f.FullClients, "full-clients", 50, "how many of the clients are Go clients, recorded for the checker")
+	flags.IntVar(&f.FullClients, "full-clients", 0, "Go clients among them, for the checker; by default 0.1%, and at least 50")
 	flags.StringSliceVar(&f.Scenarios, "scenario", nil, "all, or any of "+strings.Join(load.Scenarios(), ", "))
 	flags.Float64Var(&f.ScenarioShare, "scenario-share", 0.01, "the share of the clients in each scenario")
 }

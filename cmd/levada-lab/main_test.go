@@ -134,14 +134,14 @@ func TestPartsApart(t *testing.T) {
 	observer := " --observer " + listener.Addr().String()
 	background(t, "monitor"+observer, 0)
 	for range 2 {
-		for _, part := range []string{"clients", "clients", "writers"} {
+		for _, part := range []string{"clients", "clients", "writers", "mark nothing"} {
 			background(t, part+observer, 0)
 		}
 		r := passing(t, fmt.Sprintf("observe --workload %s --seconds 2 --warmup 0 --load-processes 2 --full-clients 6 "+
 			"--states 100 --listen %s --upstream %s --replay %s --addrs %s --admins %s --secret %s --dir %s",
 			odd, listener.Addr(), urls[0], replay, node.Addr, node.Admin, secret, t.TempDir()))
-		if r.Misses != 0 || r.HotRowClients != 60 {
-			t.Error("want no miss, and the hot row to reach the clients of both load processes")
+		if r.Misses != 0 || r.HotRowClients != 60 || r.Failure == nil || r.Failure.Windows[0].Name != "nothing" {
+			t.Error("want no miss, the mark, and the hot row to reach the clients of both load processes")
 		}
 	}
 }

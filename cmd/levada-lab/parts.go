@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"runtime/pprof"
 	"time"
 
@@ -41,6 +42,7 @@ func clientsCommand() *cobra.Command {
 			}
 			defer pprof.StopCPUProfile()
 		}
+		collectRarely()
 		return load.Clients(ctx, link, share, source)
 	}
 	command := partCommand("clients", "Be one load process of an observed run, with up to about 15,000 clients",
@@ -50,6 +52,14 @@ func clientsCommand() *cobra.Command {
 	command.Flags().IPVar(&source, "source", nil, "the address to connect from")
 	command.Flags().StringVar(&profile, "cpu-profile", "", "a `file` for this process's own profile")
 	return command
+}
+
+// collectRarely spends memory to keep the collector out of the waits: on two cores, one cycle holds frames up for some
+// tenths of a second. The garbage may grow to twice the live heap, which keeps Tallyboard's 15,000 within 4 GiB.
+func collectRarely() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(200)
+	}
 }
 
 func writersCommand() *cobra.Command {

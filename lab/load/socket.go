@@ -30,6 +30,7 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 type socket struct {
 	conn     net.Conn
 	reader   *bufio.Reader
+	header   [ws.MaxHeaderSize]byte
 	patience time.Duration // for the node's silence
 
 	mu      sync.Mutex
@@ -75,7 +76,7 @@ func (s *socket) receive(take func(message []byte, binary bool) error) error {
 	var whole *[]byte
 	var binary bool
 	for {
-		header, err := ws.ReadHeader(s.reader)
+		header, err := ws.ReadHeaderBuffer(s.reader, s.header[:])
 		switch {
 		case err != nil:
 			return err

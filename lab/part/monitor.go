@@ -60,7 +60,7 @@ func flagValue(args []string, flag string, pid int) string {
 
 // Mark tells the observer that a fault begins now, and is undone after so long.
 func Mark(ctx context.Context, observer, name string, lasts time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
 	ctx, link, err := Join(ctx, observer, Marker)
 	if err != nil {

@@ -5,6 +5,8 @@
 package part
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -47,15 +49,15 @@ type Plan struct {
 
 // NewPlan works out the sizes and rates. The caller fills in the addresses.
 func NewPlan(w *workload.Workload, shape Shape) (*Plan, error) {
-	if shape.Scale <= 0 || shape.Seconds <= 0 || shape.Clients < 0 || shape.Churn < 0 || shape.FullClients <= 0 {
-		return nil, fmt.Errorf("the scale, the seconds, the clients and the full clients must be positive")
+	if shape.Scale <= 0 || shape.Seconds <= 0 || shape.Clients < 0 || shape.Churn < 0 || shape.FullClients < 0 {
+		return nil, errors.New("the scale and the seconds must be positive, and no size may be negative")
 	}
 	p := &Plan{Shape: shape, Files: w.Files, Draws: uint64(shape.Seed)}
 	atScale := float64(w.Clients) * shape.Scale
 	if p.Clients == 0 {
 		p.Clients = max(1, int(math.Round(atScale)))
 	}
-	p.FullClients = min(p.FullClients, p.Clients)
+	p.FullClients = min(cmp.Or(p.FullClients, max(50, p.Clients/1000)), p.Clients)
 	if p.WarmupSeconds < 0 {
 		p.WarmupSeconds = min(30, max(1, p.Seconds/2))
 	}
