@@ -122,7 +122,8 @@ func configCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&folder.dir, "workload", "", "the workload's `folder`")
 	command.Flags().StringVar(&secret, "secret", "", "signs the clients' tokens")
-	command.Flags().StringVar(&upstream, "upstream", "", "the database's `URL`, to leave out columns that cannot be synced")
+	command.Flags().StringVar(&upstream, "upstream", "",
+		"the database's `URL`, to leave out columns that cannot be synced")
 	require(command, "secret")
 	return command
 }

@@ -66,11 +66,13 @@ func (f *shapeFlags) add(flags *pflag.FlagSet) {
 	flags.IntVar(&f.Clients, "clients", 0, "how many clients; the commit rate stays that of the scale")
 	flags.IntVar(&f.Seconds, "seconds", 60, "how long to measure")
 	flags.IntVar(&f.WarmupSeconds, "warmup", -1, "`seconds` of load before that; by default half as long, up to 30")
-	flags.Float64Var(&f.CommitsPerS, "commits", 0, "commits a second, in the workload's proportions, whatever the scale")
+	flags.Float64Var(&f.CommitsPerS, "commits", 0,
+		"commits a second, in the workload's proportions, whatever the scale")
 	flags.StringToStringVar(&f.rates, "rate", nil, "`NAME=PER_S` for one script or client write")
 	flags.BoolVar(&f.OnlyRates, "only-rates", false, "make no write with per_s but those that --rate names")
 	flags.Float64Var(&f.Churn, "churn", 0.005, "the share of the clients that new ones replace each second")
-	flags.IntVar(&f.FullClients, "full-clients", 0, "Go clients among them, for the checker; by default 0.1%, and at least 50")
+	flags.IntVar(&f.FullClients, "full-clients", 0,
+		"Go clients among them, for the checker; by default 0.1%, and at least 50")
 	flags.StringSliceVar(&f.Scenarios, "scenario", nil, "all, or any of "+strings.Join(load.Scenarios(), ", "))
 	flags.Float64Var(&f.ScenarioShare, "scenario-share", 0.01, "the share of the clients in each scenario")
 }
@@ -90,7 +92,8 @@ func (f *shapeFlags) shape() (part.Shape, error) {
 	}
 	for _, name := range shape.Scenarios {
 		if !slices.Contains(load.Scenarios(), name) {
-			return shape, fmt.Errorf("there is no scenario %q; there are %s", name, strings.Join(load.Scenarios(), ", "))
+			return shape, fmt.Errorf("there is no scenario %q; there are %s", name,
+				strings.Join(load.Scenarios(), ", "))
 		}
 	}
 	return shape, nil

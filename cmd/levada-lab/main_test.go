@@ -55,8 +55,9 @@ func passing(t *testing.T, line string) *report.Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if r.Violations != 0 || r.CheckedStates == 0 || r.CommitsPerS == 0 || r.DeliveriesPerS == 0 || r.DistinctViews == 0 ||
-		r.BusyCores == 0 || r.RSSBytes == 0 || r.UpstreamReads == nil || *r.UpstreamReads != 0 || r.UpstreamForWrites == 0 {
+	if r.Violations != 0 || r.CheckedStates == 0 || r.CommitsPerS == 0 || r.DeliveriesPerS == 0 ||
+		r.DistinctViews == 0 || r.BusyCores == 0 || r.RSSBytes == 0 ||
+		r.UpstreamReads == nil || *r.UpstreamReads != 0 || r.UpstreamForWrites == 0 {
 		t.Error("the report lacks a figure, or has reads of Postgres")
 	}
 	if _, err := os.Stat(strings.TrimSuffix(file, "json") + "html"); err != nil {
@@ -151,7 +152,8 @@ func TestAMistakeIsRefusedBeforeTheLoad(t *testing.T) {
 	if err := os.CopyFS(dir, os.DirFS(odd)); err != nil {
 		t.Fatal(err)
 	}
-	if err := os.WriteFile(filepath.Join(dir, "writes/hot.sql"), []byte("\nUPDATE ledger SET m = 1"), 0o600); err != nil {
+	mistake := []byte("\nUPDATE ledger SET m = 1")
+	if err := os.WriteFile(filepath.Join(dir, "writes/hot.sql"), mistake, 0o600); err != nil {
 		t.Fatal(err)
 	}
 	output, err := lab(t, "run --workload "+dir+" --levada "+os.Args[0]).CombinedOutput()

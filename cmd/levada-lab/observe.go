@@ -38,14 +38,15 @@ func observeCommand() *cobra.Command {
 	flags := command.Flags()
 	f.add(flags)
 	flags.StringVar(&f.listen, "listen", ":7800", "where the parts join; whoever reaches it learns the secret")
-	flags.StringVar(&f.upstream, "upstream", "", "the `URL` of the app's database, for a superuser, as all parts reach it")
+	flags.StringVar(&f.upstream, "upstream", "",
+		"the `URL` of the app's database, for a superuser, as all parts reach it")
 	flags.StringSliceVar(&f.nodes, "addrs", nil, "each node's `host:port` for clients")
 	flags.StringSliceVar(&f.config.Admins, "admins", nil, "each node's admin `host:port`")
 	flags.StringVar(&f.secret, "secret", "", "signs the clients' tokens, as in the nodes' configuration")
 	flags.IntVar(&f.config.Loaders, "load-processes", 1, "how many clients commands will join")
 	flags.IntVar(&f.config.Writers, "writers", 1, "how many writers commands will join")
 	flags.StringVar(&f.config.Dir, "dir", "", "a `folder` for the commits and the histories")
-	flags.StringVar(&f.replay, "replay", "", "the `URL` of a disposable database with the same rows; without it, run check")
+	flags.StringVar(&f.replay, "replay", "", "the `URL` of a disposable database with the same rows")
 	flags.StringVar(&f.config.EngineRole, "engine-role", database.EngineRole, "as which Levada logs in to Postgres")
 	flags.StringVar(&f.config.ProfileDir, "profile", "", "a `folder` for the nodes' CPU and heap profiles")
 	f.output.add(flags)
@@ -115,7 +116,8 @@ func checkCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&dir, "dir", "", "the `folder` that observe filled")
-	command.Flags().StringVar(&replay, "replay", "", "the `URL` of a disposable database with the rows as the run found them")
+	command.Flags().StringVar(&replay, "replay", "",
+		"the `URL` of a disposable database with the rows as the run found them")
 	output.add(command.Flags())
 	require(command, "dir", "replay")
 	return command

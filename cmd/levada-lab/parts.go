@@ -18,7 +18,9 @@ import (
 )
 
 // partCommand is a command that joins an observer.
-func partCommand(use, short string, work func(ctx context.Context, observer string, args []string) error) *cobra.Command {
+func partCommand(
+	use, short string, work func(ctx context.Context, observer string, args []string) error,
+) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs}
 	observer := command.Flags().String("observer", "", "the observer's `host:port`")
 	require(command, "observer")
@@ -72,7 +74,7 @@ func writersCommand() *cobra.Command {
 func monitorCommand() *cobra.Command {
 	var name string
 	var records bool
-	command := partCommand("monitor", "Tell each observed run what Levada and Postgres use on this machine, until interrupted",
+	command := partCommand("monitor", "Tell each observed run what Levada and Postgres use here, until interrupted",
 		func(ctx context.Context, observer string, _ []string) error {
 			role := measure.Postgres
 			if records {
@@ -83,7 +85,8 @@ func monitorCommand() *cobra.Command {
 		})
 	host, _ := os.Hostname()
 	command.Flags().StringVar(&name, "name", host, "this machine's name in the report, unlike any other's")
-	command.Flags().BoolVar(&records, "records", false, "the Postgres here holds the records, so it counts in shared_cores")
+	command.Flags().BoolVar(&records, "records", false,
+		"the Postgres here holds the records, so it counts in shared_cores")
 	return command
 }
 

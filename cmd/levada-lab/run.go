@@ -33,7 +33,8 @@ func runCommand() *cobra.Command {
 			if options.Lab, err = os.Executable(); err != nil {
 				return err
 			}
-			if options.Levada, err = filepath.Abs(cmp.Or(options.Levada, filepath.Dir(options.Lab)+"/levada")); err != nil {
+			beside := filepath.Join(filepath.Dir(options.Lab), "levada")
+			if options.Levada, err = filepath.Abs(cmp.Or(options.Levada, beside)); err != nil {
 				return err
 			}
 			if config != "" {
@@ -53,10 +54,12 @@ func runCommand() *cobra.Command {
 	flags.IntVar(&options.NodeCores, "node-cores", 0, "pin each node to so many cores, and all else off them")
 	flags.StringVar(&options.Fault, "fault", "", "one of "+strings.Join(fault.Names(), ", "))
 	output.add(flags)
-	flags.BoolVar(&options.Embedded, "embedded", false, "the small install: one process, with the log and the tailer in it")
+	flags.BoolVar(&options.Embedded, "embedded", false,
+		"the small install: one process, with the log and the tailer in it")
 	flags.IntVar(&options.LogServers, "log-servers", 1, "1 or 3")
 	flags.StringVar(&options.Levada, "levada", "", "the levada `binary`; by default the one beside this")
-	flags.StringArrayVar(&options.NodeArgs, "node-arg", nil, "one more `argument` for each node, such as --node-arg=--x=1")
+	flags.StringArrayVar(&options.NodeArgs, "node-arg", nil,
+		"one more `argument` for each node, such as --node-arg=--x=1")
 	flags.StringArrayVar(&options.Env, "env", nil, "`NAME=VALUE` for the nodes, the tailer and the log")
 	flags.StringVar(&config, "node-config", "", "a JSON `object` whose fields are added to the configuration")
 	flags.StringVar(&options.ProfileDir, "profile", "", "a `folder` for the nodes' CPU and heap profiles")

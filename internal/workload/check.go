@@ -21,7 +21,8 @@ LATERAL (WITH RECURSIVE inside AS (
            SELECT *, 0 AS depth FROM pg_type WHERE oid = a.atttypid
            UNION ALL
            SELECT t.*, depth + 1 FROM inside i
-           JOIN pg_type t ON t.oid = CASE WHEN i.typtype = 'd' THEN i.typbasetype WHEN i.typcategory = 'A' THEN i.typelem END)
+           JOIN pg_type t ON t.oid = CASE WHEN i.typtype = 'd' THEN i.typbasetype
+                                          WHEN i.typcategory = 'A' THEN i.typelem END)
          SELECT * FROM inside ORDER BY depth DESC LIMIT 1) t
 WHERE c.relnamespace = 'public'::regnamespace AND c.relkind IN ('r', 'p')
 ORDER BY a.attnum`

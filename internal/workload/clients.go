@@ -57,7 +57,8 @@ func (w *Workload) listInto(ctx context.Context, url string, data Data, first in
 		return err
 	}
 	if len(lines) != len(clients) {
-		return fmt.Errorf("clients.sql: it gave %d JSON lines for the clients from %d to %s", len(lines), first, vars["last"])
+		return fmt.Errorf("clients.sql: it gave %d JSON lines for the clients from %d to %s", len(lines), first,
+			vars["last"])
 	}
 	for i, line := range lines {
 		if err := w.readClient(line, &clients[i]); err != nil {

@@ -59,7 +59,8 @@ func (v *validator) clientWrite(place string, write *ClientWrite, panes map[stri
 	}
 	for i, op := range write.Ops {
 		at := fmt.Sprintf("%s.ops[%d]", place, i)
-		tables := slices.DeleteFunc([]string{op.Insert, op.Update, op.Upsert, op.Delete}, func(t string) bool { return t == "" })
+		tables := slices.DeleteFunc([]string{op.Insert, op.Update, op.Upsert, op.Delete},
+			func(t string) bool { return t == "" })
 		if len(tables) != 1 || op.Row == nil {
 			v.fail(at, `needs a row, and exactly one of "insert", "update", "upsert" and "delete"`)
 			continue

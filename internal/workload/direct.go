@@ -14,7 +14,7 @@ import (
 
 // Traffic says how to make a workload's direct writes.
 type Traffic struct {
-	PerS        map[string]float64 // by script, as DirectRates gives them; one with every_s runs if it is present at all
+	PerS        map[string]float64 // by script, as DirectRates gives them; one with every_s runs if it is present
 	Connections int                // at most this many writes with per_s are under way at once
 	Seed        uint64
 

@@ -175,7 +175,8 @@ func (s *splitter) command() (err error) {
 	length := lineLength(s.rest)
 	match := setPattern.FindStringSubmatch(s.rest[:length])
 	if match == nil {
-		return fmt.Errorf(`%s: a workload may use no backslash command but \set NAME random(LOW, HIGH)`, s.rest[:length])
+		return fmt.Errorf(`%s: a workload may use no backslash command but \set NAME random(LOW, HIGH)`,
+			s.rest[:length])
 	}
 	set := step{line: s.line, variable: match[1]}
 	if s.dialect == psql {

@@ -68,7 +68,8 @@ func TestMistakesAreNamedWithTheirPlace(t *testing.T) {
 		{manifest, `"pane": "shop"`, `"pane": "shops"`, `client_writes[0].pane: there is no pane "shops"`},
 		{manifest, `{"new": "uuid"}`, `{"new": "id"}`, "client_writes[0].ops[0].row.id: "},
 		{manifest, `writes/move.sql`, `writes/gone.sql`, "direct_writes[0]: open writes/gone.sql"},
-		{manifest, `{"from": "unruled"}`, `{"from": "unknown"}`, `queries.denied.from: schema.sql has no table "unknown"`},
+		{manifest, `{"from": "unruled"}`, `{"from": "unknown"}`,
+			`queries.denied.from: schema.sql has no table "unknown"`},
 		{manifest, `{"from": "unruled"}`, `{"from": "keyless"}`, `"keyless" has no primary key`},
 		{manifest, `["at", "desc"]`, `["At", "desc"]`, `notes.order[0]: the table "select" has no column "At"`},
 		{manifest, `["at", "desc"]`, `["took", "desc"]`, `the column "took" of "select" cannot be synced`},
@@ -183,12 +184,13 @@ func FuzzSplit(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		for _, d := range []dialect{psql, pgbench} {
 			steps, _ := split(text, d)
-			_ = (&script{steps: steps}).each(variables{"n": "1"}, rand.New(rand.NewPCG(1, 1)), func(s *step, sql string) error {
-				if s.line < 1 || s.line > 1+strings.Count(text, "\n") {
-					t.Errorf("%q is said to be on line %d", sql, s.line)
-				}
-				return nil
-			})
+			_ = (&script{steps: steps}).each(variables{"n": "1"}, rand.New(rand.NewPCG(1, 1)),
+				func(s *step, sql string) error {
+					if s.line < 1 || s.line > 1+strings.Count(text, "\n") {
+						t.Errorf("%q is said to be on line %d", sql, s.line)
+					}
+					return nil
+				})
 		}
 	})
 }

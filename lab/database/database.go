@@ -32,7 +32,9 @@ const Name = "app"
 const EngineRole = "levada_engine"
 
 // Disposable has the settings for a server that the checker replays into.
-var Disposable = map[string]string{"fsync": "off", "full_page_writes": "off", "wal_level": "replica", "max_wal_size": "1GB"}
+var Disposable = map[string]string{
+	"fsync": "off", "full_page_writes": "off", "wal_level": "replica", "max_wal_size": "1GB",
+}
 
 // While seeding, a crash costs only the seeding.
 var seeding = map[string]string{

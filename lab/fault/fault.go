@@ -32,7 +32,7 @@ type Fault struct {
 	// Shape, if set, changes the plan and the cluster before they start: more log servers, say, or a proxy in between.
 	// If the plan lists nodes once the cluster is up, clients use those addresses instead of the cluster's own.
 	Shape func(*part.Plan, *devcluster.Options)
-	// Inject starts with the measured seconds. It marks each injury with Stage.Injure, and leaves every process running.
+	// Inject starts with the measured seconds. It marks each injury with Stage.Injure, and leaves all running.
 	Inject func(context.Context, *Stage) error
 	// Proof says why the report does not show that the fault took effect, or returns nil.
 	Proof func(*report.Report) error
@@ -61,7 +61,8 @@ func (f *Fault) Judge(r *report.Report) (problems []string) {
 	}
 	for _, w := range r.Failure.Windows {
 		if took := w.RecoveredS - w.UndoneS; took > f.Within.Seconds() {
-			problems = append(problems, fmt.Sprintf("recovery from %q took %.1f s, and may take %v", w.Name, took, f.Within))
+			problems = append(problems, fmt.Sprintf("recovery from %q took %.1f s, and may take %v", w.Name, took,
+				f.Within))
 		}
 	}
 	return problems

@@ -65,8 +65,9 @@ func Clients(ctx context.Context, link *part.Link, share *part.Assignment, sourc
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c := &crowd{
-		ctx: ctx, share: share, plan: share.Plan, clock: link.Clock, tally: measure.NewTally(), dialer: newDialer(source),
-		prober: &http.Client{Timeout: time.Second, Transport: &http.Transport{MaxConnsPerHost: 8, MaxIdleConnsPerHost: 8}},
+		ctx: ctx, share: share, plan: share.Plan, clock: link.Clock, tally: measure.NewTally(),
+		dialer: newDialer(source),
+		prober: &http.Client{Timeout: time.Second, Transport: &http.Transport{MaxConnsPerHost: 8}},
 	}
 	var err error
 	if c.histories, err = os.MkdirTemp("", "levada-histories-"); err != nil {

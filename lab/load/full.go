@@ -190,7 +190,8 @@ func (f *full) shown(s *client.Snapshot, changed []uint32) {
 	f.hadPending = s.Pending > 0
 	for _, id := range changed {
 		if result := s.Results[id]; result.State != client.Refused && (all || rand.N(recordOneAnswerIn) == 0) {
-			f.recorder.Showed(int(id), s.Position.Step, s.LastWrite, result.State == client.Complete, recorded(result.Rows))
+			f.recorder.Showed(int(id), s.Position.Step, s.LastWrite, result.State == client.Complete,
+				recorded(result.Rows))
 		}
 	}
 }

@@ -76,7 +76,8 @@ func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err er
 	r.position = protocol.Position{Epoch: from.epoch, Version: p.Version, Step: p.FromStep + 1}
 	if p.Reset {
 		*r = replica{
-			schema: from.schema, position: r.position, since: r.position.Step, rows: make(map[part.RowID]held, p.PutCount),
+			schema: from.schema, position: r.position, since: r.position.Step,
+			rows: make(map[part.RowID]held, p.PutCount),
 		}
 	}
 	for table, key := range p.Deletes.All() {
@@ -91,7 +92,8 @@ func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err er
 	}
 	for table, data := range p.Puts.All() {
 		cells, ok := row.Row(data).Count()
-		if !ok || table == row.LedgerTable || int(table) >= len(r.schema.Tables) || cells != len(r.schema.Tables[table].Columns) {
+		if !ok || table == row.LedgerTable || int(table) >= len(r.schema.Tables) ||
+			cells != len(r.schema.Tables[table].Columns) {
 			return nil, fmt.Errorf("it puts a malformed row in table %d", table)
 		}
 		if c := r.put(table, data); c.was != part.Deleted || !opens {
@@ -108,7 +110,8 @@ func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err er
 func (r *replica) checkStart(p *protocol.Patch, from *node) error {
 	switch at := r.position; {
 	case p.FromVersion != at.Version || p.FromStep != at.Step:
-		return fmt.Errorf("it starts from version %d, step %d, and the replica is at %+v", p.FromVersion, p.FromStep, at)
+		return fmt.Errorf("it starts from version %d, step %d, and the replica is at %+v", p.FromVersion, p.FromStep,
+			at)
 	case from.epoch == at.Epoch && p.Version < at.Version:
 		return fmt.Errorf("it goes back from version %d to %d", at.Version, p.Version)
 	case !p.Reset && (r.schema == nil || r.schema.id != from.schema.id || from.epoch != at.Epoch):

@@ -34,7 +34,8 @@ func newSource(t *testing.T) *source {
 
 // patch deletes the keys whose value is empty, and puts the rest.
 func (s *source) patch(version uint64, changes map[string]string) *protocol.Patch {
-	p := &protocol.Patch{First: s.step == 0, Reset: s.step == 0, FromVersion: s.version, FromStep: s.step, Version: version}
+	p := &protocol.Patch{First: s.step == 0, Reset: s.step == 0, FromVersion: s.version, FromStep: s.step,
+		Version: version}
 	for key, value := range changes {
 		if s.rows[key] = value; value == "" {
 			delete(s.rows, key)
@@ -112,6 +113,7 @@ func TestOfferAndRecordGiveTheKeys(t *testing.T) {
 		}
 	}
 	if relative < 1000 || relative > 4990 || len(r.keys) > 1000 || len(r.moves) > 10_000 {
-		t.Errorf("%d offers used the record; %d bytes of keys and %d of moves are kept", relative, len(r.keys), len(r.moves))
+		t.Errorf("%d offers used the record; %d bytes of keys and %d of moves are kept", relative, len(r.keys),
+			len(r.moves))
 	}
 }

@@ -71,7 +71,8 @@ func (c *crowd) cast(seat int) (full bool, s *scenario) {
 
 // spell draws a time of about this share of the run.
 func spell(plan *part.Plan, share float64) time.Duration {
-	return time.Duration((0.5 + rand.Float64()) * share * float64(plan.Seconds+plan.WarmupSeconds) * float64(time.Second))
+	whole := time.Duration(plan.Seconds+plan.WarmupSeconds) * time.Second
+	return time.Duration((0.5 + rand.Float64()) * share * float64(whole))
 }
 
 // absence takes the user offline for much of the run. It goes on navigating, and queues writes of every kind.

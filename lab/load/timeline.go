@@ -212,7 +212,8 @@ func (t *timeline) stale(r *replica, until measure.Time) (commits []commit) {
 			continue
 		}
 		touched := t.touches[i]
-		if c := t.commits[touched.commit]; touched.content != part.Unknown && touched.content != h.content && c.time <= until {
+		c := t.commits[touched.commit]
+		if touched.content != part.Unknown && touched.content != h.content && c.time <= until {
 			commits = append(commits, c)
 		}
 	}
@@ -247,7 +248,8 @@ func (t *timeline) audit(u *user, stayed bool) {
 	for _, m := range missed {
 		if stayed || m.version <= u.replica.position.Version {
 			c.violation(u, "a row is not as Postgres has it",
-				fmt.Sprintf("it was last changed at version %d, and the replica is at %+v", m.version, u.replica.position))
+				fmt.Sprintf("it was last changed at version %d, and the replica is at %+v", m.version,
+					u.replica.position))
 		}
 		c.miss(measure.NeverArrived, m.time, "before the client stopped")
 	}

@@ -18,7 +18,8 @@ func commitsOf(texts ...string) (commits []part.Commit) {
 		for change := range strings.FieldsSeq(text) {
 			change, created := strings.CutPrefix(change, "+")
 			key, value, _ := strings.Cut(change, "=")
-			touch := part.Touch{Row: part.NewRowID(part.TableID("t"), keyOf(key)), Content: part.Deleted, Created: created}
+			touch := part.Touch{Row: part.NewRowID(part.TableID("t"), keyOf(key)), Content: part.Deleted,
+				Created: created}
 			if value != "" {
 				touch.Content = part.ContentOf(rowOf(key, value))
 			}
@@ -42,20 +43,20 @@ func sampled(t *measure.Tally, wait measure.Wait) (seconds []int) {
 func TestSamples(t *testing.T) {
 	type rows = map[string]string
 	for name, c := range map[string]struct {
-		commits      []string // the client has a=0 and b=0 at version 1
-		patch        rows     // to version 4
+		commits      string // the client has a=0 and b=0 at version 1
+		patch        rows   // to version 4
 		opens        bool
 		want, strict []int
 	}{
-		"merging hides nothing":       {[]string{"a=0", "a=1", "b=1", "a=2", "a=3"}, rows{"a": "2", "b": "1"}, false, []int{2, 3, 4}, nil},
-		"a commit counts once":        {[]string{"", "a=1 b=1", "x=1", ""}, rows{"a": "1", "b": "1"}, false, []int{2}, nil},
-		"new rows count":              {[]string{"", "+x=1", "+y=1", ""}, rows{"x": "1", "y": "1"}, false, []int{2, 3}, nil},
-		"no change owes nothing":      {[]string{"", "a=0", "a=1", "a=1"}, rows{"a": "1"}, false, []int{3}, nil},
-		"a row let in by a delete":    {[]string{"", "x=1", "", "a="}, rows{"a": "", "x": "1"}, false, []int{4}, []int{2}},
-		"a row that moves in":         {[]string{"", "x=1", "x=2", ""}, rows{"x": "2", "b": ""}, false, []int{3}, nil},
-		"moves in while owed":         {[]string{"", "a=1", "x=1", ""}, rows{"a": "1", "x": "1"}, false, []int{2, 3}, nil},
-		"a rule lets it in":           {[]string{"", "", "", "acl=1"}, rows{"x": "1"}, false, []int{4}, nil},
-		"rows of a new query are out": {[]string{"", "+x=1", "a=1", ""}, rows{"x": "1", "a": "1"}, true, []int{3}, nil},
+		"merged":         {"a=0, a=1, b=1, a=2, a=3", rows{"a": "2", "b": "1"}, false, []int{2, 3, 4}, nil},
+		"once a commit":  {", a=1 b=1, x=1,", rows{"a": "1", "b": "1"}, false, []int{2}, nil},
+		"new rows":       {", +x=1, +y=1,", rows{"x": "1", "y": "1"}, false, []int{2, 3}, nil},
+		"no change":      {", a=0, a=1, a=1", rows{"a": "1"}, false, []int{3}, nil},
+		"after a delete": {", x=1, , a=", rows{"a": "", "x": "1"}, false, []int{4}, []int{2}},
+		"moves in":       {", x=1, x=2,", rows{"x": "2", "b": ""}, false, []int{3}, nil},
+		"while owed":     {", a=1, x=1,", rows{"a": "1", "x": "1"}, false, []int{2, 3}, nil},
+		"by a rule":      {", , , acl=1", rows{"x": "1"}, false, []int{4}, nil},
+		"with a query":   {", +x=1, a=1,", rows{"x": "1", "a": "1"}, true, []int{3}, nil},
 	} {
 		s, r, tally := newSource(t), new(replica), measure.NewTally()
 		line := newTimeline(tally)
@@ -69,15 +70,15 @@ func TestSamples(t *testing.T) {
 			t.Fatal(err)
 		}
 		line.deliver(delivery{from: 1, to: 4, at: 9e6, wait: measure.Commit, changes: changes, onlyCommits: !c.opens})
-		commits := commitsOf(c.commits...)
+		commits := commitsOf(strings.Split(c.commits, ",")...)
 		line.add(commits[:3])
 		if line.join(false); len(tally.Waits) > 0 {
 			t.Errorf("%s: sampled before the slot had reached the patch", name)
 		}
 		line.add(commits[3:])
 		line.join(false)
-		if got, strict := sampled(tally, measure.Commit), sampled(tally, measure.StrictCommit); !slices.Equal(got, c.want) ||
-			!slices.Equal(strict, c.strict) {
+		got, strict := sampled(tally, measure.Commit), sampled(tally, measure.StrictCommit)
+		if !slices.Equal(got, c.want) || !slices.Equal(strict, c.strict) {
 			t.Errorf("%s: sampled the commits %v, and strictly also %v", name, got, strict)
 		} else if ms := tally.Waits[measure.Commit][measure.Second(got[0])].Max; ms != float64(9-got[0])*1000 {
 			t.Errorf("%s: commit %d waited %v ms", name, got[0], ms)

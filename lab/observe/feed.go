@@ -98,7 +98,8 @@ func (f *feed) flush() {
 
 // fence returns when the slot has passed all that has committed so far.
 func (o *observer) fence(ctx context.Context) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, slotPatience, errors.New("the lab's slot never caught up with Postgres"))
+	ctx, cancel := context.WithTimeoutCause(ctx, slotPatience,
+		errors.New("the lab's slot never caught up with Postgres"))
 	defer cancel()
 	conn, err := pgx.Connect(ctx, o.Plan.Upstream)
 	if err != nil {

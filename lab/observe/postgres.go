@@ -79,7 +79,7 @@ func (o *observer) statements(ctx context.Context) map[string]int64 {
 		err = errors.New("it has seen no statement of that role")
 	}
 	if err != nil {
-		slog.Warn("upstream_reads is unknown: it needs pg_stat_statements, and Levada logged in under a role of its own",
+		slog.Warn("upstream_reads is unknown: it needs pg_stat_statements, and a role for Levada alone",
 			"role", o.EngineRole, "error", err)
 		return nil
 	}
@@ -94,8 +94,8 @@ func countReads(before, after map[string]int64, tables []string) *Reads {
 	for _, table := range tables {
 		names = append(names, regexp.QuoteMeta(table), regexp.QuoteMeta(pgx.Identifier{table}.Sanitize()))
 	}
-	naming := regexp.MustCompile(
-		`(?i)\b(from|join|copy|table|update|into)\s+(only\s+)?("?public"?\.)?(` + strings.Join(names, "|") + `)($|[^\w.])`)
+	const beforeName = `(?i)\b(from|join|copy|table|update|into)\s+(only\s+)?("?public"?\.)?`
+	naming := regexp.MustCompile(beforeName + "(" + strings.Join(names, "|") + `)($|[^\w.])`)
 	reads := &Reads{Others: map[string]int64{}}
 	for text, n := range after {
 		if n >= before[text] { // otherwise a crash has reset the counts

@@ -16,7 +16,8 @@ func TestCountReads(t *testing.T) {
 		`SELECT record FROM issues`:                             17,
 	}
 	reads := countReads(before, after, []string{"issue", "Order Line", "record", "levada"})
-	want := map[string]int64{`SELECT * FROM issue WHERE id = $1`: 3, `select 1 from x join only "public"."Order Line" l`: 7}
+	want := map[string]int64{`SELECT * FROM issue WHERE id = $1`: 3,
+		`select 1 from x join only "public"."Order Line" l`: 7}
 	if reads.ForWrites != 11 || !maps.Equal(reads.Others, want) {
 		t.Errorf("got %+v", reads)
 	}

@@ -44,7 +44,8 @@ func Join(ctx context.Context, observer string, kind Kind) (context.Context, *Li
 	}
 	l := &Link{
 		Conn: NewConn(conn), Clock: measure.NewClock(), pongs: make(chan *Pong, 1), Finish: make(chan struct{}),
-		Assignment: make(chan *Assignment, 1), Schedule: make(chan Schedule, 1), Commits: make(chan []Commit, commitBacklog),
+		Assignment: make(chan *Assignment, 1), Schedule: make(chan Schedule, 1),
+		Commits: make(chan []Commit, commitBacklog),
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, l.Close)
@@ -126,7 +127,8 @@ func Self(role measure.Role, index int) func() []measure.Process {
 
 // Work joins the observer, does a part's work once it is assigned, and sends the outcome.
 func Work(
-	ctx context.Context, observer string, kind Kind, work func(context.Context, *Link, *Assignment) (*measure.Tally, error),
+	ctx context.Context, observer string, kind Kind,
+	work func(context.Context, *Link, *Assignment) (*measure.Tally, error),
 ) error {
 	ctx, link, err := Join(ctx, observer, kind)
 	if err != nil {

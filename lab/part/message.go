@@ -145,7 +145,8 @@ func NewConn(conn net.Conn) *Conn {
 func (c *Conn) Send(message any) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	err := errors.Join(c.conn.SetWriteDeadline(time.Now().Add(sendPatience)), c.encoder.Encode(message), c.buffer.Flush())
+	err := errors.Join(c.conn.SetWriteDeadline(time.Now().Add(sendPatience)), c.encoder.Encode(message),
+		c.buffer.Flush())
 	if err != nil {
 		c.Close()
 	}

@@ -110,7 +110,8 @@ func (p *Plan) overrideRates(w *workload.Workload) error {
 			}
 		}
 		if found != 1 {
-			return fmt.Errorf("--rate %s fits %d of the workload's writes; give a script's path, or client:NAME", name, found)
+			return fmt.Errorf("--rate %s fits %d of the workload's writes; give a script's path, or client:NAME", name,
+				found)
 		}
 	}
 	return nil

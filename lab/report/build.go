@@ -211,6 +211,7 @@ func (b *builder) bounds() {
 	if r.BusyCores > 0 {
 		const least, aim = 7000, 15000
 		atMost("node memory for each client, KB", round(float64(r.BytesPerClient)/1000), 200, 50)
-		r.Bounds = append(r.Bounds, Bound{"clients for each core", r.ClientsPerCore, least, aim, r.ClientsPerCore >= least})
+		r.Bounds = append(r.Bounds, Bound{"clients for each core", r.ClientsPerCore, least, aim,
+			r.ClientsPerCore >= least})
 	}
 }

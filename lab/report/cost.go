@@ -72,7 +72,8 @@ func (b *builder) cost() {
 		c.Processes = append(c.Processes, *p)
 	}
 	if nodes < len(b.Plan.Nodes) {
-		b.warn("cores and memory are of only %d of the %d nodes; run a monitor on each machine", nodes, len(b.Plan.Nodes))
+		b.warn("cores and memory are of only %d of the %d nodes; run a monitor on each machine", nodes,
+			len(b.Plan.Nodes))
 	}
 	c.BusyCores, c.PostgresCores = round(cores[measure.Node]), round(cores[measure.Postgres])
 	c.SharedCores = round(cores[measure.Tailer] + cores[measure.Log] + cores[measure.Records])
@@ -110,7 +111,8 @@ func (b *builder) counters() {
 		r.NodeCounters = append(r.NodeCounters, last.Counters)
 		for name, value := range last.Counters {
 			if value != first.Counters[name] {
-				r.NodeRates[name] = round(r.NodeRates[name] + (value-first.Counters[name])/last.Time.MS(first.Time)*1000)
+				perS := (value - first.Counters[name]) / last.Time.MS(first.Time) * 1000
+				r.NodeRates[name] = round(r.NodeRates[name] + perS)
 			}
 		}
 	}

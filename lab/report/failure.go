@@ -113,7 +113,8 @@ func (b *builder) failure() {
 		recovery.Seconds = max(recovery.Seconds, round(w.recovered.MS(w.From)/1000))
 		for _, outage := range w.outages {
 			if recovery.Clients++; outage.Back != 0 {
-				recovery.ResumeBytes, firstLoads = recovery.ResumeBytes+outage.ResumeBytes, firstLoads+outage.FirstLoadBytes
+				recovery.ResumeBytes += outage.ResumeBytes
+				firstLoads += outage.FirstLoadBytes
 			}
 		}
 	}

@@ -25,7 +25,8 @@ func steady(writesPerS int64) *observe.Observation {
 	}
 	for s := seen.Schedule.Start; s < seen.Schedule.To; s++ {
 		seen.Tally.Add(measure.DirectWrites, s.Start(), writesPerS)
-		seen.Usage = append(seen.Usage, measure.Usage{Role: measure.Node, Name: "a", Time: s.Start(), CPUSeconds: 0.5, AnonBytes: 150e6})
+		seen.Usage = append(seen.Usage, measure.Usage{Role: measure.Node, Name: "a", Time: s.Start(), CPUSeconds: 0.5,
+			AnonBytes: 150e6})
 		for range 100 {
 			seen.Tally.Waited(measure.Commit, s.Start(), s.Start().Add(10*time.Millisecond))
 		}
@@ -71,7 +72,8 @@ func TestMissesMoveThePercentiles(t *testing.T) {
 	seen := steady(1000)
 	seen.Tally.Add(measure.NeverArrived, 110e6, 100)
 	seen.Tally.Add(measure.Refused, 85e6, 1)
-	if r := judge(seen, clean); r.Misses != 101 || r.CommitMS.P50 > 10.3 || r.CommitMS.P99 != missMS || r.OpenMS.Max != missMS {
+	if r := judge(seen, clean); r.Misses != 101 || r.CommitMS.P50 > 10.3 || r.CommitMS.P99 != missMS ||
+		r.OpenMS.Max != missMS {
 		t.Error(r.Summary())
 	}
 }
@@ -92,7 +94,8 @@ func TestFailureWindow(t *testing.T) {
 		r.CommitMS.Samples+r.Failure.CommitMS.Samples != 6001 {
 		t.Error(r.Summary())
 	}
-	if page, err := r.page(); err != nil || !strings.Contains(string(page), ">cut</text>") || strings.Contains(string(page), "NaN") {
+	if page, err := r.page(); err != nil || !strings.Contains(string(page), ">cut</text>") ||
+		strings.Contains(string(page), "NaN") {
 		t.Errorf("the page does not mark the fault: %v", err)
 	}
 }

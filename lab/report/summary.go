@@ -20,7 +20,8 @@ func (r *Report) waitsTable() (rows []namedWaits) {
 		{"open", r.OpenMS}, {"settle", r.SettleMS}, {"first load", r.FirstLoadMS},
 	}
 	if f := r.Failure; f != nil {
-		all = append(all, namedWaits{"in failure: commit", f.CommitMS}, namedWaits{"  to other clients", f.OthersCommitMS},
+		all = append(all, namedWaits{"in failure: commit", f.CommitMS},
+			namedWaits{"  to other clients", f.OthersCommitMS},
 			namedWaits{"  open", f.OpenMS}, namedWaits{"  settle", f.SettleMS})
 	}
 	for _, row := range all {
@@ -48,7 +49,7 @@ func (r *Report) facts() []string {
 			r.BusyCores, r.SharedCores, r.PostgresCores, r.ClientsPerCore),
 		fmt.Sprintf("node memory: %d MB anonymous (%d MB idle), %d MB of files; %d KB for each client",
 			r.AnonBytes/1e6, r.IdleAnonBytes/1e6, r.FileBytes/1e6, r.BytesPerClient/1e3),
-		fmt.Sprintf("generators: %.0f of %.0f direct and %.0f of %.0f client writes a second; %.2f cores; lag p99 %.1f ms",
+		fmt.Sprintf("generators: %.0f of %.0f direct and %.0f of %.0f client writes/s; %.2f cores; lag p99 %.1f ms",
 			g.DirectWrites.PerS, g.DirectWrites.WantedPerS, g.ClientWrites.PerS, g.ClientWrites.WantedPerS,
 			g.ClientsCores+g.WritersCores+g.ObserverCores, g.LoadLagMS.P99),
 		fmt.Sprintf("misses: %d; upstream reads: %s; clock error: %.2f ms", r.Misses, reads, r.ClockErrorMS),

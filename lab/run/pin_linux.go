@@ -31,7 +31,8 @@ func (r *runner) pin() error {
 		rest.Clear(cpu)
 	}
 	if rest.Count() == 0 {
-		r.warnings = append(r.warnings, fmt.Sprintf("this machine has %d CPUs, so the nodes had to share theirs", len(cpus)))
+		r.warnings = append(r.warnings, fmt.Sprintf("this machine has %d CPUs, so the nodes had to share theirs",
+			len(cpus)))
 		return nil
 	}
 	// Twice, since a thread that starts meanwhile takes the CPUs of the one that starts it.

@@ -77,7 +77,8 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 	if result, err = r.load(ctx); err != nil {
 		return nil, err
 	}
-	replay, err := r.source.Start(ctx, localpg.Options{Dir: filepath.Join(r.dir, "replay"), Settings: database.Disposable})
+	replay, err := r.source.Start(ctx, localpg.Options{Dir: filepath.Join(r.dir, "replay"),
+		Settings: database.Disposable})
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +117,8 @@ func (r *runner) prepare() (err error) {
 		return err
 	}
 	r.source = database.Source{
-		Workload: r.Workload, Data: r.Shape.Data, Shelf: cmp.Or(r.Shelf, filepath.Join(r.dir, "shelf")), Log: slog.Default(),
+		Workload: r.Workload, Data: r.Shape.Data, Shelf: cmp.Or(r.Shelf, filepath.Join(r.dir, "shelf")),
+		Log: slog.Default(),
 	}
 	return os.Chmod(r.dir, 0o755) // for Postgres, which may run as another user
 }
