@@ -1,7 +1,129 @@
-import type { Client, ClientOptions } from "./api.ts";
-import type { Mutators } from "./mutators.ts";
+/** Puts the app's face on a group. */
+import {
+  LevadaError,
+  type Client,
+  type ClientOptions,
+  type Live,
+  type Problem,
+  type Result,
+  type Write,
+} from "./api.ts";
+import { mapValues } from "./ast.ts";
+import { Group, loggedOut } from "./group.ts";
+import { rowWriter, type Op, type WriteBody } from "./guess.ts";
+import { listen } from "./live.ts";
+import { encodeArgs, type Mutators } from "./mutators.ts";
+import { PagedList } from "./pages.ts";
+import { fromText } from "./replica/bytes.ts";
 import type { Schema } from "./schema.ts";
+import type { PendingWrite } from "./screen.ts";
+import { DeviceStorage } from "./storage/device.ts";
+import { MAX_BODY_BYTES } from "./sync/queries.ts";
 
-export declare function createClient<S extends Schema, M extends Mutators<S> = {}>(
-  options: ClientOptions<S, M>,
-): Client<S, M>;
+const MAX_PENDING_WRITES = 10_000;
+
+function startGroup(options: ClientOptions<Schema, Mutators<Schema>>, name: string | undefined): Group {
+  const urls = [options.url].flat();
+  const Socket = (options.WebSocket ?? globalThis.WebSocket) as typeof WebSocket | undefined;
+  if (urls.length === 0) throw new TypeError("the option url needs at least one address");
+  if (!Socket) throw new TypeError('there is no WebSocket here; pass the one from the package "ws" as an option');
+  const { schema, token, mutators = {} } = options;
+  return new Group({ urls, Socket, name, schema, token, mutators, user: String(options.user) });
+}
+
+function refusal(group: Group, json: string): Problem | undefined {
+  if (fromText(json).length > MAX_BODY_BYTES) return { code: "too_large", message: "a write may have at most 1 MiB" };
+  if (group.screen.pending.length < MAX_PENDING_WRITES) return group.ended;
+  return { code: "too_many_writes", message: `${MAX_PENDING_WRITES} writes are pending; wait for some to be settled` };
+}
+
+function submit(group: Group, body: WriteBody): Write {
+  if (body.ops?.length === 0) return { queued: Promise.resolve(true), outcome: Promise.resolve({ status: "saved" }) };
+  const json = JSON.stringify(body);
+  // The copy keeps the guess from following objects that the app goes on to change.
+  const copy: WriteBody = JSON.parse(json);
+  const refused = refusal(group, json);
+  if (refused) {
+    const outcome = { status: "rejected", ...refused } as const;
+    queueMicrotask(() => group.screen.report(copy, outcome));
+    return { queued: Promise.resolve(false), outcome: Promise.resolve(outcome) };
+  }
+  const promises = {} as NonNullable<PendingWrite["promises"]>;
+  const write: Write = {
+    queued: new Promise((resolve) => (promises.queued = resolve)),
+    outcome: new Promise((resolve) => (promises.outcome = resolve)),
+  };
+  group.write({ json, body: copy, seenAt: new Date(), promises });
+  return write;
+}
+
+/** Keeps a query open. `decided` gives its result once that is not partial, or nothing more will come. */
+function hold(group: Group, live: Live<Result<unknown>>) {
+  let release = () => {};
+  const decided = new Promise<Result<unknown>>((resolve) => {
+    const check = () => (live.current.status !== "partial" || group.ended) && resolve(live.current);
+    const stops = [live.subscribe(check), group.screen.status.subscribe(check)];
+    release = () => {
+      resolve(live.current);
+      for (const stop of stops) stop();
+    };
+    check();
+  });
+  return { decided, release };
+}
+
+/** Starts a client for one user. Make one for each tab, outside any component, and a new one when the user changes. */
+export function createClient<S extends Schema, M extends Mutators<S> = {}>(options: ClientOptions<S, M>): Client<S, M> {
+  const { schema, storage = "location" in globalThis ? "device" : "memory" } = options;
+  const name =
+    storage === "device" ? `levada ${JSON.stringify([options.name ?? "", String(options.user)])}` : undefined;
+  const group = startGroup(options as never, name);
+  const { screen } = group;
+  const client: Client<Schema, object> = {
+    watch: (query) => screen.watches.get(query.ast, true) as never,
+    async fetch(query) {
+      const { decided, release } = hold(group, client.watch(query));
+      const { data, status, reason } = await decided.finally(release);
+      if (status !== "complete") throw new LevadaError(reason ?? group.ended!);
+      return data as never;
+    },
+    preload(query) {
+      const { decided, release } = hold(group, screen.watches.get(query.ast, false));
+      return { complete: decided.then(({ status }) => status === "complete"), release };
+    },
+    pages: (query) => new PagedList(schema, query.ast, (ast) => client.watch({ ast })) as never,
+
+    ...rowWriter(schema, (op) => submit(group, { ops: [op()] })),
+    write(operations) {
+      const ops: Op[] = [];
+      operations(rowWriter(schema, (op) => void ops.push(op())));
+      return submit(group, { ops });
+    },
+    mutate: mapValues(
+      options.mutators ?? {},
+      (_, mutator) => (args: unknown) => submit(group, { mutator, args: encodeArgs(args) }),
+    ),
+    onFailedWrite: (listener) => listen(screen.failureListeners, listener),
+
+    status: screen.status,
+    loaded: group.loaded,
+    inspect: () => ({
+      position: screen.state.position,
+      rows: screen.replica.size,
+      leader: group.leading,
+      queries: Array.from(screen.watches.all, ({ ast, wire, current }) => ({
+        table: ast.from,
+        ...wire,
+        status: current.status,
+      })),
+    }),
+    setOffline: (offline) => group.setOffline(offline),
+    refreshToken: () => group.refreshToken(),
+    close: () => group.close({ code: "closed", message: "the client was closed" }),
+    async logout() {
+      await group.close(loggedOut);
+      if (name && globalThis.indexedDB) await DeviceStorage.wipe(name);
+    },
+  };
+  return client as never;
+}

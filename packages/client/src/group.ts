@@ -1,0 +1,330 @@
+/**
+ * One tab's part in its group. A single loop trades with storage: it hands over the tab's new writes, and the session's
+ * commit if this tab leads, and shows whatever has been stored since it last looked. So nothing is shown, sent or
+ * reported that the death of any tab could contradict.
+ */
+import type { Outcome, Problem } from "./api.ts";
+import type { WriteBody } from "./guess.ts";
+import { fromText } from "./replica/bytes.ts";
+import { Screen, type App, type PendingWrite } from "./screen.ts";
+import { DeviceStorage } from "./storage/device.ts";
+import { MemoryStorage, OUTCOMES_KEPT, firstState, type News, type Request, type Storage } from "./storage/storage.ts";
+import { MAX_BODY_BYTES, type Interest } from "./sync/queries.ts";
+import { Session, type Connection, type SessionConfig } from "./sync/session.ts";
+import { Tabs, type TabMessage } from "./tabs.ts";
+
+export interface GroupConfig extends App, SessionConfig {
+  /** Of the database and the locks; unset for a group in memory. */
+  readonly name: string | undefined;
+}
+
+export const loggedOut: Problem = { code: "logged_out", message: "the user logged out" };
+
+/** A stored write that a node would close the socket for must not be sent, or it would be for ever. */
+function readWrite(number: number, json: string | undefined): PendingWrite {
+  const seenAt = new Date();
+  try {
+    const body: WriteBody = JSON.parse(json!);
+    const wellFormed = json![0] === "{" && (typeof body.mutator === "string" || body.ops!.every((op) => op.row));
+    if (wellFormed && fromText(json!).length <= MAX_BODY_BYTES) return { number, json, body, seenAt };
+  } catch {
+    // Damaged, like the others that get here.
+  }
+  return { number, json: undefined, body: {}, seenAt };
+}
+
+export class Group {
+  readonly screen: Screen;
+  readonly loaded: Promise<void>;
+  /** Why the client has ended. */
+  ended: Problem | undefined;
+  readonly #config: GroupConfig;
+  readonly #tab = Math.random().toString(36).slice(2);
+  #storage: Storage = new MemoryStorage(firstState);
+  #device: DeviceStorage | undefined;
+  #tabs: Tabs | undefined;
+  #leading = false;
+  #session: Session | undefined;
+  /** Those of the other tabs, while this one leads. */
+  readonly #interests = new Map<string, readonly Interest[]>();
+  #connection: Connection = { connection: "connecting", behindMs: 0 };
+  #offline = false;
+  /** The number of the last stored write. */
+  #last = 0;
+  /** The same, for the device, once that has failed. */
+  #lastOnDevice = 0;
+  #wanted = false;
+  #loop: Promise<void> | undefined;
+  #closing: Promise<void> | undefined;
+  readonly #retryNow = () => this.#session?.retryNow();
+
+  constructor(config: GroupConfig) {
+    this.#config = config;
+    this.screen = new Screen(config, this.#tab, () => this.#announceInterests());
+    globalThis.addEventListener?.("online", this.#retryNow);
+    this.loaded = this.#open().then(() => this.#trade());
+    this.#loop = this.loaded.then(() => this.#work());
+  }
+
+  get leading(): boolean {
+    return this.#leading;
+  }
+
+  write(write: PendingWrite): void {
+    this.screen.add(write);
+    this.#wake();
+  }
+
+  setOffline(offline: boolean): void {
+    this.#tell({ type: "offline", offline });
+  }
+
+  refreshToken(): void {
+    this.#tell({ type: "refresh" });
+  }
+
+  /** Writes that were made are stored first. */
+  close(reason: Problem): Promise<void> {
+    return (this.#closing ??= this.#close(reason));
+  }
+
+  async #close(reason: Problem): Promise<void> {
+    this.ended = reason;
+    globalThis.removeEventListener?.("online", this.#retryNow);
+    this.#resign();
+    await this.#loop;
+    this.#tabs?.close();
+    this.#device?.close();
+    await this.screen.whenIdle(() => this.screen.end(reason, reason === loggedOut));
+  }
+
+  async #open(): Promise<void> {
+    const { name } = this.#config;
+    this.#leading = !name;
+    if (!name) return;
+    try {
+      if (!navigator.locks) throw new Error("Web Locks are missing; they need HTTPS or localhost");
+      this.#device = await DeviceStorage.open(name, () => void this.close(loggedOut));
+      this.#tabs = await Tabs.join(name, this.#tab, {
+        heard: (message) => this.#hear(message),
+        leading: (leading) => this.#lead(leading),
+      });
+      this.#storage = this.#device;
+      this.#tabs.post({ type: "ask" });
+      this.#announceInterests();
+    } catch (error) {
+      this.#reportStorage(error);
+      this.#leading = true;
+    }
+  }
+
+  #reportStorage(error: unknown): void {
+    const message = `the device's storage failed, so what follows is kept only until this tab closes: ${error}`;
+    this.screen.status.set({ storageError: { code: "storage", message } });
+    if ((error as Error | undefined)?.name !== "VersionError") return;
+    this.screen.status.set({
+      outdated: { code: "old_storage", message: "update the app: a later version has run here" },
+    });
+  }
+
+  #wake(): void {
+    this.#wanted = true;
+    this.#loop ??= Promise.resolve().then(() => this.#work());
+  }
+
+  async #work(): Promise<void> {
+    while (this.#wanted) await this.#trade();
+    this.#loop = undefined;
+  }
+
+  async #trade(): Promise<void> {
+    const { screen } = this;
+    this.#wanted = false;
+    const adding = screen.pending.filter((write) => write.number === undefined);
+    if (this.ended && adding.length === 0) return;
+    // Another tab has taken over the device's writes from this one, which was retiring.
+    if (!this.#leading && this.#storage !== this.#device) this.#goAlone();
+    // A new leader starts from what it reads after it has won, since the last one may have committed until then.
+    const electing = this.#leading && !this.#session;
+    const session = this.#session;
+    const { commits, settled } = screen.state;
+    const request: Request = {
+      seen: { commits: screen.sound ? commits : 0, settled, last: this.#last },
+      adds: adding.map((write) => write.json!),
+      commit: session?.take(adding.length),
+      wantQueries: electing,
+    };
+    let news: News;
+    try {
+      news = await this.#storage.exchange(request);
+    } catch (error) {
+      if (this.ended) return;
+      news = await this.#fallBack(error, request);
+    }
+    if (this.#storage !== this.#device) await this.#leaveDevice(settled, news.state.settled);
+    else if (request.commit || adding.length > 0) this.#tabs!.post({ type: "stored" });
+    await screen.whenIdle(() => this.#show(news, adding));
+    if (news.conflict) this.#resign();
+    if (this.#session) this.#session.stored(news.state);
+    else if (electing) await screen.whenIdle(() => this.#startSession(news));
+    else if (this.#leading && !this.ended) this.#wake();
+  }
+
+  #show(news: News, added: readonly PendingWrite[]): void {
+    const { screen } = this;
+    const { state, last } = news;
+    const durable = this.#storage === this.#device;
+    added.forEach((write, i) => {
+      write.number = last - added.length + 1 + i;
+      write.promises?.queued(durable);
+    });
+    this.#last = last;
+    if (news.writes.size > 0) {
+      const place = (write: PendingWrite) => write.number ?? last + 1;
+      const theirs = Array.from(news.writes, ([number, json]) => readWrite(number, json));
+      screen.pending = [...screen.pending, ...theirs].sort((a, b) => place(a) - place(b));
+      screen.rebase();
+    }
+    const outcome = ({ number }: PendingWrite): Outcome =>
+      news.failures.get(number!) ??
+      (number! > state.settled - OUTCOMES_KEPT
+        ? { status: "saved" }
+        : { status: "unknown", code: "storage", message: "the outcome is no longer stored" });
+    screen.settle(screen.pending.filter((write) => write.number! <= state.settled).length, outcome);
+    if (!screen.advance(state, news.changes) || news.damaged) this.#repair();
+    screen.status.set({ storage: durable ? "device" : "memory" });
+    screen.show();
+  }
+
+  #repair(): void {
+    const { status } = this.screen;
+    if (!status.current.storageError) {
+      status.set({
+        storageError: { code: "storage", message: "the stored data was damaged, and is being synced anew" },
+      });
+    }
+    if (!this.#session) this.#tabs?.post({ type: "damaged" });
+  }
+
+  /** Makes this tab a group by itself, in memory. The writes that the device has are never dropped without a word. */
+  async #fallBack(error: unknown, request: Request): Promise<News> {
+    const { state } = this.screen;
+    this.#reportStorage(error);
+    this.#tabs!.mute();
+    this.#interests.clear();
+    if ((error as Error | undefined)?.name !== "QuotaExceededError") void this.#device!.dropRows();
+    if (this.#session && state.client && state.client === (request.commit?.state ?? state).client) {
+      this.#storage = new MemoryStorage(state);
+      this.#session.retire((this.#lastOnDevice = this.#last));
+      return this.#storage.exchange(request);
+    }
+    this.#goAlone();
+    return this.#storage.exchange({ ...request, commit: undefined });
+  }
+
+  /** Without the group's id, a new session gives up the stored writes: they are left to the other tabs, or a reload. */
+  #goAlone(): void {
+    this.#resign();
+    this.#tabs?.close();
+    this.#device?.close();
+    this.#tabs = this.#device = undefined;
+    this.#storage = new MemoryStorage({ ...this.screen.state, client: "", sent: this.#last });
+    this.#leading = true;
+  }
+
+  /** While a session retires, the writes that it settles are taken off the device, so that a reload shows none. */
+  async #leaveDevice(settledBefore: number, settled: number): Promise<void> {
+    if (settled > settledBefore) await this.#device?.dropWrites(settledBefore, Math.min(settled, this.#lastOnDevice));
+    if (settled < this.#lastOnDevice) return;
+    this.#tabs?.close();
+    this.#device?.close();
+    this.#tabs = this.#device = undefined;
+  }
+
+  #lead(leading: boolean): void {
+    this.#leading = leading;
+    if (!leading) this.#resign();
+    this.#wake();
+  }
+
+  #resign(): void {
+    this.#session?.stop();
+    this.#session = undefined;
+  }
+
+  #startSession({ state, queries = [] }: News): void {
+    if (this.ended || !this.#leading) return;
+    const { screen } = this;
+    this.#session = new Session(this.#config, {
+      state,
+      replica: screen.sound ? screen.replica : undefined,
+      queries,
+      writes: {
+        last: () => this.#last,
+        body: (number) => screen.pending.find((write) => write.number === number)?.json,
+      },
+      offline: this.#offline,
+      wake: () => this.#wake(),
+      report: (connection) => {
+        if (JSON.stringify(connection) !== JSON.stringify(this.#connection))
+          this.#tell({ type: "connection", connection });
+      },
+    });
+    this.#tabs?.post({ type: "elected" });
+    this.#announceInterests();
+  }
+
+  #announceInterests(): void {
+    const own = this.screen.watches.interests;
+    if (this.#session) this.#session.setInterests([own, ...this.#interests.values()].flat());
+    else this.#tabs?.post({ type: "interests", tab: this.#tab, interests: own });
+  }
+
+  /** Tells every tab, this one too. */
+  #tell(message: TabMessage): void {
+    this.#tabs?.post(message);
+    this.#hear(message);
+  }
+
+  #hear(message: TabMessage): void {
+    if (this.ended) return;
+    switch (message.type) {
+      case "stored":
+        return this.#wake();
+      case "offline":
+        this.#offline = message.offline;
+        return this.#session?.setOffline(message.offline);
+      case "refresh":
+        return this.#session?.refreshToken();
+      case "damaged":
+        return this.#session?.rewriteRows();
+      case "ask":
+        return this.#leading ? this.#tabs?.post({ type: "connection", connection: this.#connection }) : undefined;
+      case "elected":
+        this.#wake(); // the last leader may have died between a commit and telling of it
+        return this.#announceInterests();
+      case "interests":
+        return this.#session && this.#takeInterests(message.tab, message.interests);
+      case "connection":
+        return this.#showConnection(message.connection);
+    }
+  }
+
+  #takeInterests(tab: string, interests: readonly Interest[]): void {
+    if (!this.#interests.has(tab)) {
+      // The trade that follows also finds any write that the tab stored without living to tell of it.
+      this.#tabs!.onDeath(tab, () => this.#interests.delete(tab) && this.#announceInterests());
+    }
+    this.#interests.set(tab, interests);
+    this.#announceInterests();
+  }
+
+  #showConnection(connection: Connection): void {
+    const { status } = this.screen;
+    this.#connection = connection;
+    if (connection.connection === "offline") this.#offline = true;
+    status.set({ error: undefined, ...connection });
+    if (connection.error?.code === "old_protocol") status.set({ outdated: connection.error });
+    status.tell();
+  }
+}

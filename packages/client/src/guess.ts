@@ -1,0 +1,137 @@
+/** Lays a pending write on the replica. A guess that fails shows nothing and settles nothing: only the ledger does. */
+import { own, toLiteral } from "./ast.ts";
+import { decodeArgs, type Claims, type Mutators, type RowWriter, type Transaction } from "./mutators.ts";
+import { cell, splitCells } from "./replica/bytes.ts";
+import { parseLiteral } from "./replica/literal.ts";
+import type { Replica } from "./replica/replica.ts";
+import type { ColumnSchema, Json, Schema } from "./schema.ts";
+import { Plan } from "./view/plan.ts";
+import { View } from "./view/view.ts";
+
+/** A row operation, as the protocol has it. */
+export type Op = { readonly [verb in keyof RowWriter<Schema, void>]?: string } & { readonly row: Record<string, Json> };
+
+export type WriteBody = { readonly ops?: readonly Op[]; readonly mutator?: string; readonly args?: Json };
+
+export interface Guessable {
+  readonly body: WriteBody;
+  /** Stands in for `now()` in a default, and stays the same from one replay to the next. */
+  readonly seenAt: Date;
+  /** Its mutator waited for something other than the replica, and is not run again. */
+  stuck?: boolean;
+}
+
+export interface Scene {
+  readonly replica: Replica;
+  readonly claims: Claims;
+  readonly schema: Schema;
+  readonly mutators: Mutators<Schema>;
+}
+
+/** The four row operations, each of which hands its `Op` to `run`. */
+export function rowWriter<Returns>(schema: Schema, run: (op: () => Op) => Returns): RowWriter<Schema, Returns> {
+  const verb = (name: string) => (table: string, row: object) =>
+    run(() => {
+      const { key, columns } = own(schema, table) ?? {};
+      // An app may pass a whole result row, with its related rows, and for a delete with more than its key.
+      const given = Object.entries(row).filter(([column, value]) => {
+        const related = !own(columns, column) && own(own(schema, table)?.relations, column);
+        return value !== undefined && !related && (name !== "delete" || key?.includes(column));
+      });
+      return { [name]: table, row: Object.fromEntries(given.map(([column, value]) => [column, toLiteral(value)])) };
+    });
+  return { insert: verb("insert"), update: verb("update"), upsert: verb("upsert"), delete: verb("delete") };
+}
+
+/** What a column that an insert leaves out shows meanwhile. It keeps the promise of the column's TypeScript type. */
+function standIn(column: ColumnSchema | undefined, now: Date): Json {
+  if (typeof column?.default === "object") return column.default.value;
+  if (!column || (column.nullable && !(column.default && column.kind === "timestamp"))) return null;
+  const iso = now.toISOString();
+  const standIns = {
+    bool: false,
+    int: 0,
+    float: 0,
+    numeric: 0,
+    text: "",
+    uuid: "0".repeat(32),
+    enum: column.labels?.[0] ?? null,
+    date: iso.slice(0, 10),
+    time: iso.slice(11, -1),
+    timestamp: iso,
+    json: {},
+    bytes: "\\x",
+    array: [],
+  };
+  return standIns[column.kind];
+}
+
+/** An update of a row that is not held shows nothing, and is no error: the row may well exist outside the replica. */
+function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
+  const table = replica.table(op.insert ?? op.update ?? op.upsert ?? op.delete ?? "");
+  const { name, key, columns } = table.layout;
+  const given = new Map(
+    Object.entries(op.row).map(([column, literal]) => {
+      const at = table.column(column);
+      return [at, parseLiteral(table.types[at]!, literal)];
+    }),
+  );
+  if (key.some((column) => given.get(column) == null)) return;
+  const id = table.idOfKey(key.map((column) => cell(given.get(column)!)).join(""));
+  const old = table.rows.get(id);
+  if (old && op.insert) throw new Error(`${name} already has a row with this key`);
+  if (!old && (op.update || op.delete)) return;
+  if (op.delete) return replica.guess(table, id, undefined);
+  // An equal key can be spelled differently, and the row keeps its own.
+  if (old) for (const column of key) given.delete(column);
+  const before = old && splitCells(old.bytes);
+  const cells = columns.map((column, at) => {
+    if (given.has(at)) return given.get(at)!;
+    return before ? before[at]! : parseLiteral(column.type, standIn(own(own(schema, name)?.columns, column.name), now));
+  });
+  replica.guess(table, id, table.parse(cells.map(cell).join("")));
+}
+
+/** Returns a promise, which never rejects, if the guess is not done at once. Nothing else may edit the replica till then. */
+export function guess(scene: Scene, write: Guessable): Promise<void> | undefined {
+  const { replica, claims } = scene;
+  const mark = replica.mark;
+  const mutator = own(scene.mutators, write.body.mutator ?? "");
+  if (!mutator || write.stuck) {
+    try {
+      for (const op of write.body.ops ?? []) applyOp(scene, op, write.seenAt);
+    } catch {
+      replica.rewind(mark);
+    }
+    return undefined;
+  }
+  let over = false;
+  const during = async <T>(action: () => T) => {
+    if (over) throw new Error("a mutator may wait for nothing but its transaction");
+    return action();
+  };
+  const tx: Transaction<Schema> = {
+    ...rowWriter(scene.schema, (op) => during(() => applyOp(scene, op(), write.seenAt))),
+    location: "client",
+    claims,
+    read: (query) => during(() => new View(new Plan(replica, query.ast, claims)).answer as never),
+  };
+  return new Promise((resolve) => {
+    const end = (succeeded: boolean) => {
+      if (over) return;
+      over = true;
+      clearTimeout(timer);
+      if (!succeeded) replica.rewind(mark);
+      resolve();
+    };
+    // A mutator that waits only for `tx` is done before any timer can fire.
+    const timer = setTimeout(() => {
+      write.stuck = true;
+      end(false);
+    });
+    during(() => mutator(tx, decodeArgs(write.body.args) as never)).then(
+      () => end(true),
+      () => end(false),
+    );
+  });
+}

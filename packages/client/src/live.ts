@@ -1,0 +1,45 @@
+import type { Live } from "./api.ts";
+
+/** Calls each listener. One that throws is reported as an uncaught error, and stops neither the others nor sync. */
+export function callEach<T>(listeners: ReadonlySet<(value: T) => void>, value: () => T): void {
+  for (const listener of Array.from(listeners)) {
+    try {
+      if (listeners.has(listener)) listener(value());
+    } catch (error) {
+      queueMicrotask(() => {
+        throw error;
+      });
+    }
+  }
+}
+
+/** Adds a listener, also if the same function is there already, and returns what removes it. */
+export function listen<T>(listeners: Set<(value: T) => void>, listener: (value: T) => void): () => void {
+  const entry = (value: T) => listener(value);
+  listeners.add(entry);
+  return () => void listeners.delete(entry);
+}
+
+/** A small record that changes. Setting and telling are apart, so that many values can change in one step. */
+export class LiveRecord<T extends object> implements Live<T> {
+  current: T;
+  readonly #listeners = new Set<(value: T) => void>();
+  #told: T;
+
+  constructor(first: T) {
+    this.current = this.#told = first;
+  }
+
+  readonly subscribe = (listener: (value: T) => void) => listen(this.#listeners, listener);
+
+  set(fields: Partial<T>): void {
+    const next = { ...this.current, ...fields };
+    if (JSON.stringify(next) !== JSON.stringify(this.current)) this.current = next;
+  }
+
+  tell(): void {
+    if (this.#told === this.current) return;
+    this.#told = this.current;
+    callEach(this.#listeners, () => this.current);
+  }
+}

@@ -1,0 +1,104 @@
+/** The protocol's varints, cells, items and hashes. */
+
+/**
+ * Bytes, one to a character. Engines keep such a string as compactly as an array, and it can key a Map, go into
+ * IndexedDB as it is, and be compared natively, which for UTF-8 is just the order that Postgres's "C" collation has.
+ */
+export type Bytes = string;
+
+export function fromArray(array: Uint8Array): Bytes {
+  let bytes = "";
+  for (let i = 0; i < array.length; i += 8192) {
+    bytes += String.fromCharCode.apply(null, array.subarray(i, i + 8192) as unknown as number[]);
+  }
+  return bytes;
+}
+
+export function toArray(bytes: Bytes): Uint8Array {
+  const array = new Uint8Array(bytes.length);
+  for (let i = 0; i < bytes.length; i++) array[i] = bytes.charCodeAt(i);
+  return array;
+}
+
+const beyondAscii = /[\x80-\uffff]/;
+const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
+const encoder = new TextEncoder();
+
+export const fromText = (text: string): Bytes => (beyondAscii.test(text) ? fromArray(encoder.encode(text)) : text);
+export const toText = (bytes: Bytes): string => (beyondAscii.test(bytes) ? decoder.decode(toArray(bytes)) : bytes);
+
+export function varint(n: number): Bytes {
+  return n < 128 ? String.fromCharCode(n) : String.fromCharCode(128 + (n % 128)) + varint(Math.floor(n / 128));
+}
+
+export const cell = (bytes: Bytes | null): Bytes => (bytes === null ? "\0" : varint(bytes.length + 1) + bytes);
+export const item = (table: number, bytes: Bytes): Bytes => varint(table) + varint(bytes.length) + bytes;
+
+/** Consumes bytes that may be malformed, and throws if they are. */
+export class Reader {
+  readonly bytes: Bytes;
+  at = 0;
+
+  constructor(bytes: Bytes) {
+    this.bytes = bytes;
+  }
+
+  get done(): boolean {
+    return this.at >= this.bytes.length;
+  }
+
+  varint(): number {
+    for (let n = 0, scale = 1; !this.done && scale < 2 ** 56; scale *= 128) {
+      const byte = this.bytes.charCodeAt(this.at++);
+      n += (byte & 127) * scale;
+      if (byte < 128) return n;
+    }
+    throw new RangeError("a varint is cut short or too long");
+  }
+
+  skip(length: number): void {
+    if ((this.at += length) > this.bytes.length) throw new RangeError("the bytes are cut short");
+  }
+
+  take(length: number): Bytes {
+    this.skip(length);
+    return this.bytes.slice(this.at - length, this.at);
+  }
+
+  cell(): Bytes | null {
+    const length = this.varint();
+    return length === 0 ? null : this.take(length - 1);
+  }
+
+  text(): string {
+    return toText(this.take(this.varint()));
+  }
+}
+
+export function forEachItem(items: Bytes, visit: (table: number, bytes: Bytes) => void): void {
+  for (const reader = new Reader(items); !reader.done;) visit(reader.varint(), reader.take(reader.varint()));
+}
+
+export function splitCells(row: Bytes): (Bytes | null)[] {
+  const cells = [];
+  for (const reader = new Reader(row); !reader.done;) cells.push(reader.cell());
+  return cells;
+}
+
+/** A slice keeps the whole of its string alive. This is a copy, so that one row does not keep a whole patch. */
+export const detach = (bytes: Bytes): Bytes => (" " + bytes).slice(1);
+
+const castagnoli = Int32Array.from({ length: 256 }, (_, crc) => {
+  for (let bit = 0; bit < 8; bit++) crc = crc & 1 ? (crc >>> 1) ^ 0x82f63b78 : crc >>> 1;
+  return crc;
+});
+
+/** A row's or a key's term in a digest. Like a digest, it is kept as a signed 32-bit integer. */
+export function hash(table: number, bytes: Bytes): number {
+  let h = -1;
+  for (let i = 0; i < bytes.length; i++) h = castagnoli[(h ^ bytes.charCodeAt(i)) & 255]! ^ (h >>> 8);
+  h = (~h + Math.imul(table, 0x9e3779b1)) | 0;
+  h = Math.imul(h ^ (h >>> 16), 0x85ebca6b);
+  h = Math.imul(h ^ (h >>> 13), 0xc2b2ae35);
+  return h ^ (h >>> 16);
+}

@@ -1,0 +1,103 @@
+/** From a cell's bytes to what queries compare, and to what the app reads. */
+import type { ColumnType } from "../schema.ts";
+import { Reader, fromArray, toArray, toText, type Bytes } from "./bytes.ts";
+import { formatTime } from "./time.ts";
+
+/** A cell in a form for which `===` and `<` agree with Postgres, among cells of one kind. */
+export type Sortable = number | bigint | string | null;
+
+/** NULL is the largest value. */
+export function compare(a: Sortable, b: Sortable): number {
+  return a === b ? 0 : a === null ? 1 : b === null || a < b ? -1 : 1;
+}
+
+/** An integer is a number whenever one can hold it, so each has one form. */
+function readInt(bytes: Bytes, from: number, to: number): number | bigint {
+  let n = (bytes.charCodeAt(from) << 24) >> 24;
+  for (let i = from + 1; i < to; i++) n = n * 256 + bytes.charCodeAt(i);
+  if (Number.isSafeInteger(n)) return n;
+  if (to - from > 8 || to === from) throw new RangeError("an integer is malformed");
+  const big = (BigInt(readInt(bytes, from, to - 4)) << 32n) + BigInt(Number(readInt(bytes, to - 4, to)) >>> 0);
+  return Number.isSafeInteger(Number(big)) ? Number(big) : big;
+}
+
+const readFloat = (bytes: Bytes) => new DataView(toArray(bytes).buffer).getFloat64(0);
+
+/** NaN is above Infinity and equals itself, and -0 is 0. */
+function sortableFloat(bytes: Bytes): string {
+  const value = readFloat(bytes);
+  if (Number.isNaN(value)) return "\xff\xff";
+  if (value === 0) return "\x80";
+  return fromArray(toArray(bytes).map((byte, i) => (value < 0 ? ~byte : i === 0 ? byte | 128 : byte)));
+}
+
+function sortableNumeric(text: string): string {
+  const special = ["-Infinity", "Infinity", "NaN"].indexOf(text);
+  if (special >= 0) return "045"[special]!;
+  const [whole = "", fraction = ""] = text.replace("-", "").split(".");
+  const digits = (whole + fraction).replace(/^0+/, "");
+  if (digits === "") return "2";
+  const magnitude = String(500_000 + digits.length - fraction.length) + digits.replace(/0+$/, "");
+  return text[0] === "-" ? `1${magnitude.replace(/\d/g, (digit) => String(9 - Number(digit)))}~` : `3${magnitude}`;
+}
+
+export function sortable(type: ColumnType, bytes: Bytes, from = 0, to = bytes.length): Sortable {
+  switch (type.kind) {
+    case "int":
+    case "timestamp":
+    case "bool":
+    case "date":
+    case "time":
+      return readInt(bytes, from, to);
+    case "float":
+      return sortableFloat(bytes.slice(from, to));
+    case "numeric":
+      return sortableNumeric(bytes.slice(from, to));
+    case "enum":
+      return type.labels!.indexOf(toText(bytes.slice(from, to)));
+    default:
+      return bytes.slice(from, to);
+  }
+}
+
+function readArray(element: ColumnType, bytes: Bytes): unknown[] {
+  const reader = new Reader(bytes);
+  const lengths: number[] = [];
+  for (let dimensions = reader.varint(); dimensions > 0; dimensions--) {
+    lengths.push(reader.varint());
+    reader.varint(); // the lower bound, which a list has no place for
+  }
+  const list = (depth: number): unknown[] =>
+    Array.from({ length: lengths[depth] ?? 0 }, () =>
+      depth + 1 < lengths.length ? list(depth + 1) : appValue(element, reader.cell()),
+    );
+  return list(0);
+}
+
+export function appValue(type: ColumnType, bytes: Bytes | null): unknown {
+  if (bytes === null) return null;
+  switch (type.kind) {
+    case "bool":
+      return bytes !== "\0";
+    case "int":
+      return (type.name === "int8" ? BigInt : Number)(readInt(bytes, 0, bytes.length));
+    case "float":
+      return readFloat(bytes);
+    case "date":
+    case "time":
+    case "timestamp":
+      return formatTime(type, BigInt(readInt(bytes, 0, bytes.length)));
+    case "uuid":
+      return Array.from(toArray(bytes), (byte) => byte.toString(16).padStart(2, "0"))
+        .join("")
+        .replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+    case "json":
+      return JSON.parse(toText(bytes));
+    case "bytes":
+      return toArray(bytes);
+    case "array":
+      return readArray(type.elem!, bytes);
+    default:
+      return toText(bytes);
+  }
+}

@@ -1,0 +1,53 @@
+/** The schema as a node describes it, by which rows are laid out, and how it compares with the app's. */
+import type { ColumnType, Schema } from "../schema.ts";
+import type { Bytes } from "./bytes.ts";
+
+export interface TableLayout {
+  readonly id: number;
+  readonly name: string;
+  readonly key: readonly number[];
+  readonly columns: readonly { readonly name: string; readonly type: ColumnType; readonly nullable?: boolean }[];
+}
+
+/** Takes a replica from one position to the next. Deletes come first. */
+export interface Change {
+  /** The layout, as JSON. If it is set, the replica holds just `puts` afterwards. */
+  readonly layout?: string;
+  /** Items that hold keys. */
+  readonly deletes: Bytes;
+  /** Items that hold rows. */
+  readonly puts: Bytes;
+}
+
+export function parseLayout(layout: string): readonly TableLayout[] {
+  return JSON.parse(layout).tables;
+}
+
+/** A layout for showing writes on a device that has never reached a node. */
+export function guessLayout(schema: Schema): string {
+  const tables = Object.entries(schema).map(([name, table], id): TableLayout => {
+    const columns = Object.entries(table.columns).map(([name, type]) => ({ name, type, nullable: type.nullable }));
+    return { id, name, columns, key: table.key.map((key) => columns.findIndex((column) => column.name === key)) };
+  });
+  return JSON.stringify({ tables });
+}
+
+/** Two types give the app the same kind of value just if this is the same. */
+const shape = (type: ColumnType): string => `${type.kind} ${type.name === "int8"} ${type.elem && shape(type.elem)}`;
+
+/** Names the first thing that the app's types promise and the node's rows do not keep. The node may have more. */
+export function findMisfit(schema: Schema, layout: string): string | undefined {
+  const tables = parseLayout(layout);
+  for (const [name, table] of Object.entries(schema)) {
+    const theirs = tables.find((t) => t.name === name);
+    if (!theirs) return `the table ${name} is no longer synced`;
+    if (theirs.key.map((i) => theirs.columns[i]!.name).join() !== table.key.join()) return `${name} has another key`;
+    for (const [column, type] of Object.entries(table.columns)) {
+      const found = theirs.columns.find((c) => c.name === column);
+      if (!found) return `${name}.${column} is no longer synced`;
+      const wider = (found.nullable && !type.nullable) || found.type.labels?.some((l) => !type.labels?.includes(l));
+      if (wider || shape(found.type) !== shape(type)) return `${name}.${column} has another type`;
+    }
+  }
+  return undefined;
+}

@@ -1,0 +1,97 @@
+/** From a JSON literal to a cell's bytes: exactly, or not at all. */
+import type { ColumnType, Json } from "../schema.ts";
+import { cell, fromArray, fromText, varint, type Bytes } from "./bytes.ts";
+import { parseTime } from "./time.ts";
+
+const notFinite = /^(NaN|-?Infinity)$/;
+
+/** Rewrites a number as Postgres prints a numeric. */
+function plainDecimal(text: string): string | undefined {
+  const m = /^([+-]?)(?=\.?\d)(\d*)\.?(\d*)(?:e([+-]?\d{1,3}))?$/i.exec(text);
+  if (!m) return notFinite.test(text) ? text : undefined;
+  const point = m[2]!.length + Number(m[4] ?? 0);
+  const digits = "0".repeat(Math.max(-point, 0)) + (m[2]! + m[3]!).padEnd(point, "0");
+  const whole = digits.slice(0, Math.max(point, 0)).replace(/^0+/, "") || "0";
+  const fraction = digits.slice(Math.max(point, 0));
+  return (m[1] === "-" && /[1-9]/.test(digits) ? "-" : "") + whole + (fraction && "." + fraction);
+}
+
+function intBytes(n: bigint | undefined): Bytes | undefined {
+  if (n === undefined || n !== BigInt.asIntN(64, n)) return undefined;
+  return (n < -128n || n > 127n ? intBytes(n >> 8n) : "") + String.fromCharCode(Number(n & 255n));
+}
+
+function floatBytes(value: number): Bytes {
+  const array = new Uint8Array(8);
+  new DataView(array.buffer).setFloat64(0, value);
+  return fromArray(array);
+}
+
+function hexBytes(digits: string): Bytes | undefined {
+  if (digits.length % 2 || /[^\da-f]/i.test(digits)) return undefined;
+  return digits.replace(/../g, (pair) => String.fromCharCode(parseInt(pair, 16)));
+}
+
+function arrayBytes(element: ColumnType, list: readonly Json[]): Bytes | undefined {
+  const lengths = [list.length];
+  while (element.kind !== "json" && Array.isArray(list[0])) {
+    const length = list[0].length;
+    if (!list.every((inner) => Array.isArray(inner) && inner.length === length)) return undefined;
+    lengths.push(length);
+    list = (list as Json[][]).flat();
+  }
+  if (list.length === 0) return varint(0);
+  const lowerBound = varint(2); // 1, in zigzag
+  const dimensions = lengths.map((length) => varint(length) + lowerBound);
+  return (
+    varint(lengths.length) + dimensions.join("") + list.map((value) => cell(parseLiteral(element, value))).join("")
+  );
+}
+
+function numberBytes(type: ColumnType, text: string): Bytes | undefined {
+  const plain = plainDecimal(text);
+  if (type.kind === "numeric" || plain === undefined) return plain;
+  if (type.kind === "float") return floatBytes(type.name === "float4" ? Math.fround(Number(text)) : Number(text));
+  const whole = /^(-?\d+)(\.0*)?$/.exec(plain);
+  return whole ? intBytes(BigInt(whole[1]!)) : undefined;
+}
+
+function textBytes(type: ColumnType, text: string): Bytes | undefined {
+  switch (type.kind) {
+    case "text":
+      return text.includes("\0") ? undefined : fromText(type.name === "bpchar" ? text.replace(/ +$/, "") : text);
+    case "enum":
+      return type.labels!.includes(text) ? fromText(text) : undefined;
+    case "uuid": {
+      const digits = text.replaceAll("-", "");
+      return digits.length === 32 ? hexBytes(digits) : undefined;
+    }
+    case "bytes":
+      return text.startsWith("\\x") ? hexBytes(text.slice(2)) : undefined;
+    default:
+      return intBytes(parseTime(type, text));
+  }
+}
+
+function literalBytes(type: ColumnType, literal: Json): Bytes | undefined {
+  switch (type.kind) {
+    case "json":
+      return fromText(JSON.stringify(literal));
+    case "array":
+      return Array.isArray(literal) ? arrayBytes(type.elem!, literal) : undefined;
+    case "bool":
+      return typeof literal === "boolean" ? String.fromCharCode(Number(literal)) : undefined;
+    case "int":
+    case "float":
+    case "numeric":
+      return typeof literal === "object" ? undefined : numberBytes(type, String(literal));
+    default:
+      return typeof literal === "string" ? textBytes(type, literal) : undefined;
+  }
+}
+
+export function parseLiteral(type: ColumnType, literal: Json): Bytes | null {
+  const bytes = literal === null ? null : literalBytes(type, literal);
+  if (bytes === undefined) throw new TypeError(`${JSON.stringify(literal).slice(0, 60)} is not a valid ${type.name}`);
+  return bytes;
+}

@@ -1,0 +1,124 @@
+/** The rows that a tab shows: the confirmed ones, with the guesses of pending writes laid on top. */
+import { detach, forEachItem, hash, type Bytes } from "./bytes.ts";
+import type { Sortable } from "./decode.ts";
+import { parseLayout, type Change } from "./layout.ts";
+import { Table, type Row } from "./table.ts";
+
+/** A row as it was and as it is. They are the same if only what the row depends on has changed. */
+export type Move = readonly [before: Row | undefined, after: Row | undefined];
+export type Moves = ReadonlyMap<Table, readonly Move[]>;
+
+type Undo = readonly [table: Table, id: Sortable, before: Row | undefined];
+
+// Past this many bytes in one change, building the indexes again is cheaper than searching them for each row.
+const BULK_BYTES = 256 << 10;
+
+export class Replica {
+  readonly layout: string;
+  /** Of the confirmed rows. */
+  digest = 0;
+  readonly #tables = new Map<string | number, Table>();
+  readonly #all: readonly Table[];
+  #guesses: Undo[] = [];
+  /** Every edit since `takeMoves`. Nobody has seen a replica before the first such call, so its load is not kept. */
+  #edits: Undo[] | undefined;
+
+  constructor(layout: string) {
+    this.layout = layout;
+    this.#all = parseLayout(layout).map((table) => new Table(table));
+    for (const table of this.#all) this.#tables.set(table.layout.id, table).set(table.layout.name, table);
+  }
+
+  table(nameOrId: string | number): Table {
+    const table = this.#tables.get(nameOrId);
+    if (!table) throw new TypeError(`no synced table is called ${nameOrId}`);
+    return table;
+  }
+
+  get size(): number {
+    return this.#all.reduce((sum, table) => sum + table.rows.size, 0);
+  }
+
+  /** Takes back all guesses, and changes the confirmed rows. If it throws, the replica is of no further use. */
+  apply({ layout, deletes, puts }: Change): void {
+    this.rewind();
+    for (const table of this.#all) {
+      if (layout || deletes.length + puts.length > BULK_BYTES) table.indexes.clear();
+      if (layout) for (const id of table.rows.keys()) this.#confirm(table, id, undefined);
+    }
+    forEachItem(deletes, (id, key) => {
+      const table = this.table(id);
+      this.#confirm(table, table.idOfKey(key), undefined);
+    });
+    forEachItem(puts, (id, bytes) => {
+      const table = this.table(id);
+      const row = table.parse(layout ? bytes : detach(bytes));
+      this.#confirm(table, table.idOf(row), row);
+    });
+  }
+
+  #confirm(table: Table, id: Sortable, row: Row | undefined): void {
+    const old = this.#edit(table, id, row);
+    if (old) this.digest = (this.digest - hash(table.layout.id, old.bytes)) | 0;
+    if (row) this.digest = (this.digest + hash(table.layout.id, row.bytes)) | 0;
+  }
+
+  #edit(table: Table, id: Sortable, row: Row | undefined): Row | undefined {
+    const old = table.swap(id, row);
+    this.#edits?.push([table, id, old]);
+    return old;
+  }
+
+  guess(table: Table, id: Sortable, row: Row | undefined): void {
+    this.#guesses.push([table, id, this.#edit(table, id, row)]);
+  }
+
+  /** The present number of guesses, for `rewind`. */
+  get mark(): number {
+    return this.#guesses.length;
+  }
+
+  rewind(mark = 0): void {
+    for (const undo of this.#guesses.splice(mark).reverse()) this.#edit(...undo);
+  }
+
+  /** Returns the net effect of all edits since the last call. A row that came back unchanged keeps its identity. */
+  takeMoves(): Moves {
+    const first = new Map<Table, Map<Sortable, Row | undefined>>();
+    for (const [table, id, before] of this.#edits?.reverse() ?? []) {
+      first.set(table, (first.get(table) ?? new Map()).set(id, before));
+    }
+    this.#edits = [];
+    const moves = new Map<Table, Move[]>();
+    for (const [table, rows] of first) {
+      const list: Move[] = [];
+      for (const [id, before] of rows) {
+        const after = table.rows.get(id);
+        if (before?.bytes !== after?.bytes) list.push([before, after]);
+        else if (before !== after) table.swap(id, before);
+      }
+      if (list.length > 0) moves.set(table, list);
+    }
+    return moves;
+  }
+
+  /** Runs `read` on the rows as `takeMoves` last left them: a mutator that is being replayed may be half way. */
+  asShown<T>(read: () => T): T {
+    return undone(this.#edits ?? [], read);
+  }
+
+  forEachConfirmed(visit: (table: number, row: Bytes) => void): void {
+    undone(this.#guesses, () => {
+      for (const table of this.#all) for (const row of table.rows.values()) visit(table.layout.id, row.bytes);
+    });
+  }
+}
+
+function undone<T>(edits: readonly Undo[], read: () => T): T {
+  const redo = edits.toReversed().map(([table, id, before]): Undo => [table, id, table.swap(id, before)]);
+  try {
+    return read();
+  } finally {
+    for (const [table, id, after] of redo.reverse()) table.swap(id, after);
+  }
+}

@@ -1,0 +1,120 @@
+/** One table's rows, with a hash index on each column that a query has looked rows up by. */
+import type { ColumnType } from "../schema.ts";
+import { Reader, splitCells, type Bytes } from "./bytes.ts";
+import { appValue, sortable, type Sortable } from "./decode.ts";
+import type { TableLayout } from "./layout.ts";
+
+/** A row never changes; an update makes another. */
+export interface Row {
+  readonly bytes: Bytes;
+  readonly cells: readonly Sortable[];
+  /** What the app reads, made when it first does. Most rows of a large replica are never shown. */
+  value: object | undefined;
+}
+
+/** One value that is equal for two rows just if these cells are. */
+export function combine(cells: readonly Sortable[], columns: readonly number[]): Sortable {
+  if (columns.length === 1) return cells[columns[0]!]!;
+  let combined = "";
+  for (const column of columns) combined += `${cells[column]}${cells[column] === null ? "\u0101" : "\u0100"}`;
+  return combined;
+}
+
+function readCells(types: readonly ColumnType[], bytes: Bytes): Sortable[] {
+  const reader = new Reader(bytes);
+  const cells = types.map((type) => {
+    const length = reader.varint() - 1;
+    if (length < 0) return null;
+    reader.skip(length);
+    return sortable(type, bytes, reader.at - length, reader.at);
+  });
+  if (!reader.done) throw new RangeError("a row has too many cells");
+  return cells;
+}
+
+type Index = Map<Sortable, Row[]>;
+
+function addTo(index: Index, value: Sortable, row: Row): void {
+  const rows = index.get(value);
+  if (rows) rows.push(row);
+  else if (value !== null) index.set(value, [row]);
+}
+
+function removeFrom(index: Index, value: Sortable, row: Row): void {
+  const rows = index.get(value);
+  if (!rows) return;
+  const last = rows.pop()!;
+  if (last !== row) rows[rows.lastIndexOf(row)] = last;
+  if (rows.length === 0) index.delete(value);
+}
+
+const none: readonly Row[] = [];
+
+export class Table {
+  readonly layout: TableLayout;
+  readonly types: readonly ColumnType[];
+  readonly rows = new Map<Sortable, Row>();
+  /** By column. Any may be dropped at any time, and is built again when it is wanted. */
+  readonly indexes = new Map<number, Index>();
+
+  constructor(layout: TableLayout) {
+    this.layout = layout;
+    this.types = layout.columns.map((column) => column.type);
+  }
+
+  column(name: string): number {
+    const column = this.layout.columns.findIndex((c) => c.name === name);
+    if (column < 0) throw new TypeError(`${this.layout.name} has no synced column ${name}`);
+    return column;
+  }
+
+  parse(bytes: Bytes): Row {
+    return { bytes, cells: readCells(this.types, bytes), value: undefined };
+  }
+
+  idOf(row: Row): Sortable {
+    return combine(row.cells, this.layout.key);
+  }
+
+  idOfKey(key: Bytes): Sortable {
+    const cells = readCells(
+      this.layout.key.map((column) => this.types[column]!),
+      key,
+    );
+    return combine(cells, [...cells.keys()]);
+  }
+
+  valueOf(row: Row): object {
+    return (row.value ??= Object.fromEntries(
+      splitCells(row.bytes).map((bytes, i) => [this.layout.columns[i]!.name, appValue(this.types[i]!, bytes)]),
+    ));
+  }
+
+  /** Puts or removes a row, and returns the one that was there. */
+  swap(id: Sortable, row: Row | undefined): Row | undefined {
+    const old = this.rows.get(id);
+    if (row) this.rows.set(id, row);
+    else this.rows.delete(id);
+    for (const [column, index] of this.indexes) {
+      if (old) removeFrom(index, old.cells[column]!, old);
+      if (row) addTo(index, row.cells[column]!, row);
+    }
+    return old;
+  }
+
+  /** The rows whose column equals the value, in no order. NULL equals nothing. */
+  find(column: number, value: Sortable): readonly Row[] {
+    const { key } = this.layout;
+    if (key.length === 1 && key[0] === column) {
+      const row = this.rows.get(value);
+      return row ? [row] : none;
+    }
+    let index = this.indexes.get(column);
+    if (!index) {
+      const built: Index = (index = new Map());
+      this.rows.forEach((row) => addTo(built, row.cells[column]!, row));
+      this.indexes.set(column, built);
+    }
+    return index.get(value) ?? none;
+  }
+}

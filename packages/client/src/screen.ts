@@ -1,0 +1,161 @@
+/**
+ * What a tab shows: the stored rows, its pending writes replayed on top, and the queries over both. Mutators are
+ * asynchronous, so a replay can take several microtasks; the app sees nothing of it until all is done, in one step.
+ */
+import type { FailedWrite, Outcome, Problem, Status } from "./api.ts";
+import { guess, type Guessable, type WriteBody } from "./guess.ts";
+import { LiveRecord, callEach } from "./live.ts";
+import { decodeArgs, type Claims, type Mutators } from "./mutators.ts";
+import { findMisfit, guessLayout, type Change } from "./replica/layout.ts";
+import { Replica } from "./replica/replica.ts";
+import type { Schema } from "./schema.ts";
+import { firstState, type Failure, type GroupState } from "./storage/storage.ts";
+import { Watches } from "./watches.ts";
+
+export interface PendingWrite extends Guessable {
+  /** The body as JSON; unset if its stored form is damaged. */
+  readonly json: string | undefined;
+  /** Unset until it is stored. */
+  number?: number;
+  /** Set if this tab made the write. */
+  readonly promises?: { queued(durable: boolean): void; outcome(outcome: Outcome): void };
+}
+
+export interface App {
+  readonly schema: Schema;
+  readonly mutators: Mutators<Schema>;
+  readonly user: string;
+}
+
+export class Screen {
+  readonly status = new LiveRecord<Status>({
+    connection: "connecting",
+    behindMs: 0,
+    pendingWrites: 0,
+    storage: "loading",
+  });
+  readonly failureListeners = new Set<(write: FailedWrite) => void>();
+  readonly watches: Watches;
+  replica: Replica;
+  /** The replica holds just the rows of `state`. Otherwise it holds none, or those of a state that was lost. */
+  sound = false;
+  state: GroupState = firstState;
+  /** Those that are stored, in order, and then this tab's that are not yet. */
+  pending: PendingWrite[] = [];
+  readonly #app: App;
+  #claims: Claims;
+  #ended = false;
+  /** So many pending writes are laid on the replica. */
+  #laid = 0;
+  /** Set while a mutator is running. */
+  #replay: Promise<void> | undefined;
+  #outcomes: (readonly [PendingWrite, Outcome])[] = [];
+
+  constructor(app: App, tab: string, interestsChanged: () => void) {
+    this.#app = app;
+    this.#claims = { sub: app.user };
+    this.replica = new Replica(guessLayout(app.schema));
+    this.replica.takeMoves();
+    this.watches = new Watches(tab, { replica: this.replica, claims: this.#claims, verdicts: {} }, interestsChanged);
+  }
+
+  add(write: PendingWrite): void {
+    this.pending.push(write);
+    this.show();
+  }
+
+  /** Runs `action` when no mutator is running; it may then use `advance`, and must end with `show`. */
+  async whenIdle<T>(action: () => T): Promise<T> {
+    while (this.#replay) await this.#replay;
+    return action();
+  }
+
+  /** Moves to a later state. Returns false if the stored rows turn out to be damaged. */
+  advance(state: GroupState, changes: readonly Change[]): boolean {
+    if (state.claims && state.claims !== this.state.claims) {
+      this.#claims = JSON.parse(state.claims);
+      this.rebase();
+    }
+    this.state = state;
+    if (changes.length > 0) this.rebase();
+    if (!state.schemaId) {
+      this.sound = false;
+      return true;
+    }
+    try {
+      for (const change of changes) this.#apply(change);
+    } catch {
+      this.sound = false;
+    }
+    if (this.sound && this.replica.digest === state.digest) return true;
+    this.#empty();
+    return false;
+  }
+
+  #apply(change: Change): void {
+    if (change.layout && (!this.sound || change.layout !== this.replica.layout)) {
+      this.replica = new Replica(change.layout);
+      this.sound = true;
+      const misfit = findMisfit(this.#app.schema, change.layout);
+      this.status.set({ outdated: misfit ? { code: "old_schema", message: `update the app: ${misfit}` } : undefined });
+    }
+    if (this.sound) this.replica.apply(change);
+  }
+
+  #empty(): void {
+    this.replica = new Replica(guessLayout(this.#app.schema));
+    this.sound = false;
+    this.#laid = 0;
+  }
+
+  /** Takes back all guesses. To be called when `pending` changes other than at its end. */
+  rebase(): void {
+    this.replica.rewind();
+    this.#laid = 0;
+  }
+
+  /** Removes the first pending writes. Their outcomes are reported once queries no longer show the guesses. */
+  settle(count: number, outcome: (write: PendingWrite) => Outcome): void {
+    if (count > 0) this.rebase();
+    for (const write of this.pending.splice(0, count)) this.#outcomes.push([write, outcome(write)]);
+  }
+
+  end(reason: Problem, wipe: boolean): void {
+    this.#ended = true;
+    for (const write of this.pending) write.promises?.queued(false);
+    this.settle(this.pending.length, () => ({ status: "unknown", ...reason }));
+    this.failureListeners.clear();
+    if (wipe) this.#empty();
+    this.status.set({ connection: "stopped", error: reason });
+    this.show();
+  }
+
+  show(): void {
+    const { replica } = this;
+    const claims = this.#claims;
+    while (!this.#replay && this.#laid < this.pending.length) {
+      // Set first, since a mutator's first statements run at once and could make another write.
+      this.#replay = Promise.resolve();
+      this.#replay = guess({ ...this.#app, replica, claims }, this.pending[this.#laid++]!)?.then(() => {
+        this.#replay = undefined;
+        this.show();
+      });
+    }
+    if (this.#replay) return;
+    const verdicts = this.sound ? this.state.verdicts : {};
+    const tell = this.watches.update({ replica, claims, verdicts, ended: this.#ended });
+    const outcomes = this.#outcomes.splice(0);
+    this.status.set({ pendingWrites: this.pending.length });
+    tell();
+    this.status.tell();
+    for (const [{ promises, body }, outcome] of outcomes) {
+      promises?.outcome(outcome);
+      if (outcome.status !== "saved") this.report(body, outcome);
+    }
+  }
+
+  report({ ops, mutator, args }: WriteBody, failure: Failure): void {
+    const tried = () => (mutator ? { mutator, args: decodeArgs(args) } : { ops });
+    callEach(this.failureListeners, () => ({ ...failure, ...tried() }));
+  }
+}

@@ -1,0 +1,105 @@
+/**
+ * What a group keeps: its state, a log of changes to its rows, and its writes. Storage is the only truth that the
+ * tabs share. Any tab adds writes, the leader alone commits, and each reads what it has not yet seen.
+ */
+import type { Inspection, Outcome } from "../api.ts";
+import type { Change } from "../replica/layout.ts";
+import type { Verdict } from "../sync/patch.ts";
+
+/** A tab that sleeps through more writes than this no longer learns how its own ended. */
+export const OUTCOMES_KEPT = 20_000;
+
+export type Failure = Exclude<Outcome, { status: "saved" }>;
+
+export interface GroupState {
+  /** How many commits there have been. */
+  commits: number;
+  /** Empty until a node has issued an id. */
+  client: string;
+  position: Inspection["position"];
+  /** Empty until the first patch. */
+  schemaId: string;
+  digest: number;
+  /** Those that the rows follow, as JSON. */
+  claims: string;
+  /** By handle. No handle outlives its tab, so a stored "complete" is never believed after a reload. */
+  verdicts: Record<string, Verdict>;
+  /** The number of the last write that has an outcome. */
+  settled: number;
+  /** The number of the last write that may have reached a node. */
+  sent: number;
+  /** A write's number, less this, is its id. */
+  offset: number;
+  /** Of the log since the last snapshot, roughly in bytes. */
+  logCost: number;
+}
+
+export const firstState: Readonly<GroupState> = {
+  commits: 0,
+  client: "",
+  position: { epoch: "", version: 0, step: 0 },
+  schemaId: "",
+  digest: 0,
+  claims: "",
+  verdicts: {},
+  settled: 0,
+  sent: 0,
+  offset: 0,
+  logCost: 0,
+};
+
+export interface Commit {
+  readonly state: GroupState;
+  readonly changes: readonly Change[];
+  /** All rows after the changes, to take the place of the log. */
+  readonly snapshot: Change | undefined;
+  /** Of the writes that the state newly settles; the others were saved. */
+  readonly failures: ReadonlyMap<number, Failure>;
+  /** The open queries, if they changed. */
+  readonly queries: readonly string[] | undefined;
+}
+
+export interface Request {
+  /** What the tab has seen: commits, outcomes, and writes. */
+  readonly seen: { readonly commits: number; readonly settled: number; readonly last: number };
+  /** New writes, as JSON. */
+  readonly adds: readonly string[];
+  readonly commit: Commit | undefined;
+  readonly wantQueries: boolean;
+}
+
+/** All that the tab had not seen, its own request included. */
+export interface News {
+  readonly state: GroupState;
+  readonly changes: readonly Change[];
+  readonly failures: ReadonlyMap<number, Failure>;
+  /** Pending writes that other tabs added, by number. One that is damaged has no body. */
+  readonly writes: ReadonlyMap<number, string | undefined>;
+  /** The number of the last write. Those of the request are the last. */
+  readonly last: number;
+  readonly queries?: readonly string[];
+  /** The commit was not made, since another tab has made one. */
+  readonly conflict?: boolean;
+  /** The stored state was unreadable, and `state` starts anew. */
+  readonly damaged?: boolean;
+}
+
+export interface Storage {
+  /** Does all of a request or none. */
+  exchange(request: Request): Promise<News>;
+}
+
+/** For a tab that is a group by itself. It has seen everything, so there is nothing to keep but the state. */
+export class MemoryStorage implements Storage {
+  #state: GroupState;
+
+  constructor(state: GroupState) {
+    this.#state = state;
+  }
+
+  async exchange({ seen, adds, commit }: Request): Promise<News> {
+    this.#state = commit?.state ?? this.#state;
+    const { changes = [], failures = new Map() } = commit ?? {};
+    return { state: this.#state, changes, failures, writes: new Map(), last: seen.last + adds.length };
+  }
+}

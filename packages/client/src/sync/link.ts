@@ -1,0 +1,131 @@
+/** The hold on a node: dialing, back-off and silence. What is said over the socket is the session's business. */
+import type { Problem } from "../api.ts";
+
+const DIAL_MS = 3000;
+const DEFAULT_BEAT_MS = 3000;
+const FIRST_BACKOFF_MS = 100;
+const MAX_BACKOFF_MS = 5000;
+// A socket that was live for this long starts the back-off anew.
+const PROVEN_MS = 1000;
+// After a pause of this thread, the timer comes before the frames that are waiting. They get this long.
+const LAST_CALL_MS = 50;
+
+export const between = (low: number, high: number) => low + Math.random() * (high - low);
+
+export interface LinkListener {
+  /** False while there is no point in dialing; `dial` must be called when that ends. */
+  wanted(): boolean;
+  opened(): void;
+  received(frame: string | ArrayBuffer): void;
+  ended(reason: Problem | undefined): void;
+}
+
+/** `host:port`, or an http or ws URL, as an http URL without a trailing slash or `/sync`. */
+function baseUrl(address: string): string {
+  return (address.includes("://") ? address.replace(/^ws/, "http") : `http://${address}`).replace(/(\/sync)?\/?$/, "");
+}
+
+export class Link {
+  /** Shuffled, so that the clients of a dead node spread over the rest. */
+  readonly urls: readonly string[];
+  at = 0;
+  beatMs = DEFAULT_BEAT_MS;
+  readonly #Socket: typeof WebSocket;
+  readonly #listener: LinkListener;
+  #socket: WebSocket | undefined;
+  /** Of the back-off, the dial, or the node's silence. */
+  #timer: ReturnType<typeof setTimeout> | undefined;
+  #liveSince: number | undefined;
+  #failures = 0;
+  /**
+   * A browser shows nothing of a frame until all has come, so a long patch on a slow network looks like silence.
+   * Each socket that falls silent while loading doubles the patience of the next.
+   */
+  #stretch = 1;
+
+  constructor(addresses: readonly string[], Socket: typeof WebSocket, listener: LinkListener) {
+    const drawn = addresses.map((address) => ({ url: baseUrl(address), place: Math.random() }));
+    this.urls = drawn.sort((a, b) => a.place - b.place).map(({ url }) => url);
+    this.#Socket = Socket;
+    this.#listener = listener;
+  }
+
+  get live(): boolean {
+    return this.#liveSince !== undefined;
+  }
+
+  get patienceMs(): number {
+    return this.beatMs * 1.6 * this.#stretch;
+  }
+
+  /** Dials unless there is a socket, or a back-off that is not to be cut short. */
+  dial(skipBackoff = false): void {
+    if (this.#socket || (this.#timer && !skipBackoff) || !this.#listener.wanted()) return;
+    let socket: WebSocket;
+    try {
+      socket = this.#socket = new this.#Socket(`${this.urls[this.at]!.replace(/^http/, "ws")}/sync`);
+    } catch (error) {
+      return this.hangUp({ code: "unavailable", message: String(error) }, true);
+    }
+    let heard = false;
+    const listen = (ms: number) =>
+      this.#after(ms, () =>
+        this.#after(LAST_CALL_MS, () => {
+          if (heard && !this.live) this.#stretch = Math.min(this.#stretch * 2, 64);
+          this.hangUp({ code: "unavailable", message: "the node did not answer in time" }, true);
+        }),
+      );
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => {
+      this.#listener.opened();
+      if (socket === this.#socket) listen(this.patienceMs);
+    };
+    socket.onmessage = ({ data }) => {
+      heard = true;
+      this.#listener.received(data);
+      if (socket === this.#socket) listen(this.patienceMs);
+    };
+    socket.onerror = () => {}; // a close follows
+    // A node that was live may still have the group's views open, so it is tried once more.
+    socket.onclose = () => this.hangUp({ code: "unavailable", message: "the connection broke" }, !this.live);
+    listen(DIAL_MS * this.#stretch);
+  }
+
+  send(frame: string): void {
+    this.#socket?.send(frame);
+  }
+
+  /** The socket has had its first patch. */
+  markLive(): void {
+    this.#liveSince = performance.now();
+    this.#stretch = 1;
+  }
+
+  /** Ends the socket, and plans the next dial for no sooner than `afterMs`. */
+  hangUp(reason: Problem | undefined, elsewhere = false, afterMs = 0): void {
+    if (performance.now() - (this.#liveSince ?? Infinity) >= PROVEN_MS) this.#failures = 0;
+    const backoff = Math.min(FIRST_BACKOFF_MS * 2 ** this.#failures++, MAX_BACKOFF_MS);
+    this.stop();
+    if (elsewhere) this.at = (this.at + 1) % this.urls.length;
+    this.#after(afterMs + between(0, Math.max(backoff, afterMs / 2)), () => this.dial());
+    this.#listener.ended(reason);
+  }
+
+  /** Nothing that the socket still brings is heard. */
+  stop(): void {
+    const socket = this.#socket;
+    clearTimeout(this.#timer);
+    this.#socket = this.#liveSince = this.#timer = undefined;
+    if (!socket) return;
+    socket.onopen = socket.onmessage = socket.onclose = null;
+    socket.close();
+  }
+
+  #after(ms: number, action: () => void): void {
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => {
+      this.#timer = undefined;
+      action();
+    }, ms);
+  }
+}

@@ -1,0 +1,67 @@
+import type { Problem } from "../api.ts";
+import { Reader, type Bytes } from "../replica/bytes.ts";
+
+/** A node's word on a query: true if it is complete, or why it was refused. */
+export type Verdict = true | Problem;
+
+export interface Patch {
+  readonly first: boolean;
+  readonly reset: boolean;
+  readonly claims: boolean;
+  readonly fromVersion: number;
+  readonly fromStep: number;
+  readonly version: number;
+  readonly digest: number;
+  /** By id; a dropped query has no verdict. */
+  readonly queries: ReadonlyMap<number, Verdict | undefined>;
+  readonly ledger: Ledger | undefined;
+  readonly deletes: Bytes;
+  readonly puts: Bytes;
+}
+
+export interface Ledger {
+  readonly last: number;
+  readonly rejected: ReadonlyMap<number, Problem>;
+}
+
+/** Throws if the frame is malformed. */
+export function decodePatch(frame: Bytes): Patch {
+  const r = new Reader(frame);
+  const byte = () => r.take(1).charCodeAt(0);
+  const problem = () => ({ code: r.text(), message: r.text() });
+  const byId = <T>(read: () => T) => {
+    const map = new Map<number, T>();
+    for (let n = r.varint(); n > 0; n--) map.set(r.varint(), read());
+    return map;
+  };
+  const verdict = () => {
+    const state = byte();
+    return state === 1 || (state === 2 ? problem() : undefined);
+  };
+  const items = () => {
+    let n = r.varint();
+    const start = r.at;
+    for (; n > 0; n--) {
+      r.varint();
+      r.skip(r.varint());
+    }
+    return frame.slice(start, r.at);
+  };
+  if (byte() !== 1) throw new RangeError("the frame is not a patch");
+  const flags = byte();
+  const patch: Patch = {
+    first: (flags & 1) !== 0,
+    reset: (flags & 2) !== 0,
+    claims: (flags & 8) !== 0,
+    fromVersion: r.varint(),
+    fromStep: r.varint(),
+    version: r.varint(),
+    digest: byte() | (byte() << 8) | (byte() << 16) | (byte() << 24),
+    queries: byId(verdict),
+    ledger: flags & 4 ? { last: r.varint(), rejected: byId(problem) } : undefined,
+    deletes: items(),
+    puts: items(),
+  };
+  if (!r.done) throw new RangeError("the patch has bytes past its end");
+  return patch;
+}

@@ -1,0 +1,378 @@
+/**
+ * The group's conversation with a node, held by the leading tab. It checks what the node sends and turns it into commits
+ * for storage. It shows nothing itself: every tab, this one too, shows only what has been stored.
+ */
+import type { Problem, Status } from "../api.ts";
+import { fromArray } from "../replica/bytes.ts";
+import type { Change } from "../replica/layout.ts";
+import type { Replica } from "../replica/replica.ts";
+import type { Commit, GroupState } from "../storage/storage.ts";
+import { Freshness } from "./freshness.ts";
+import { Held } from "./held.ts";
+import { Link } from "./link.ts";
+import { Outbox, type StoredWrites } from "./outbox.ts";
+import { decodePatch, type Patch } from "./patch.ts";
+import { SyncedQueries, type Interest } from "./queries.ts";
+import { Tokens, claimsOf, type TokenSource } from "./token.ts";
+
+// The log is replaced by a snapshot when reading it would take about half as long as reading the rows.
+const LOG_ENTRY_COST = 1000;
+const LEAST_LOG_COST = 256 << 10;
+// A browser cannot stop reading a socket, so past this backlog for storage the session hangs up.
+const MAX_UNSTORED_BYTES = 64 << 20;
+
+export type Connection = Pick<Status, "connection" | "error" | "behindMs">;
+
+export interface SessionConfig {
+  readonly urls: readonly string[];
+  readonly Socket: typeof WebSocket;
+  readonly user: string;
+  readonly token: TokenSource;
+}
+
+export interface SessionStart {
+  readonly state: GroupState;
+  /** Unset if there are no rows to trust. */
+  readonly replica: Replica | undefined;
+  readonly queries: readonly string[];
+  readonly writes: StoredWrites;
+  readonly offline: boolean;
+  /** There is something for `take`. */
+  wake(): void;
+  report(connection: Connection): void;
+}
+
+interface Welcome {
+  readonly client: string;
+  readonly epoch: string;
+  readonly schema_id: string;
+  readonly schema?: object;
+  readonly beat_ms: number;
+}
+
+const clamp = (ms: number, low: number, high: number) => Math.min(Math.max(ms || 0, low), high);
+
+export class Session {
+  readonly #user: string;
+  readonly #host: Pick<SessionStart, "wake" | "report">;
+  readonly #link: Link;
+  readonly #freshness: Freshness;
+  readonly #tokens: Tokens;
+  readonly #queries: SyncedQueries;
+  readonly #outbox: Outbox;
+
+  /** Runs ahead of `#stored`, by what `#changes` and the commit in flight hold. */
+  readonly #state: GroupState;
+  #stored: GroupState;
+  #storedQueries: string;
+  #changes: Change[] = [];
+  #unstoredBytes = 0;
+  #dirty = false;
+  /** Unset if the rows cannot be trusted, which asks for a reset. */
+  #held: Held | undefined;
+  /** Until the first patch, the verdicts of the session before still describe the rows. */
+  #patched = false;
+
+  #welcome: Welcome | undefined;
+  /** The last token sent. No other is sent until a patch follows it, since a patch does not say which it follows. */
+  #offered = { token: "", answered: false };
+  #offline: boolean;
+  #stopped = false;
+  #error: Problem | undefined;
+
+  constructor(config: SessionConfig, start: SessionStart) {
+    this.#user = config.user;
+    this.#host = { wake: start.wake, report: start.report };
+    this.#offline = start.offline;
+    this.#stored = start.state;
+    this.#state = { ...start.state };
+    this.#queries = new SyncedQueries(start.queries);
+    this.#storedQueries = start.queries.join();
+    this.#outbox = new Outbox(this.#state, start.writes);
+    if (start.replica) {
+      const held = (this.#held = new Held(start.replica.layout, start.state.position.step));
+      start.replica.forEachConfirmed((table, row) => held.put(table, row));
+    }
+    if (!start.state.client && start.state.sent > start.state.settled) {
+      const message = "storage failed while this write was pending; it may have been sent, or may be after a reload";
+      this.#newGroup({ code: "storage", message });
+    }
+    this.#link = new Link(config.urls, config.Socket, {
+      wanted: () =>
+        !this.#offline && !this.#stopped && !!this.#tokens.current && this.#unstoredBytes <= MAX_UNSTORED_BYTES,
+      opened: () => this.#greet(),
+      received: (frame) => this.#receive(frame),
+      ended: (reason) => this.#ended(reason),
+    });
+    this.#freshness = new Freshness(this.#link);
+    this.#tokens = new Tokens(config.token, (error) => this.#tokenChanged(error));
+    void this.#tokens.refresh();
+    this.#report();
+  }
+
+  stop(): void {
+    this.#stopped = true;
+    this.#link.stop();
+    this.#tokens.stop();
+    this.#freshness.reset();
+  }
+
+  setInterests(interests: readonly Interest[]): void {
+    this.#queries.set(interests);
+    this.#flush();
+    this.#touch();
+  }
+
+  setOffline(offline: boolean): void {
+    if (offline === this.#offline) return;
+    this.#offline = offline;
+    if (offline) this.#link.hangUp(this.#stopped ? this.#error : undefined);
+    else this.retryNow();
+    this.#report();
+  }
+
+  retryNow(): void {
+    this.#link.dial(true);
+  }
+
+  refreshToken(): void {
+    if (!this.#stopped) return void this.#tokens.refresh();
+    this.#stopped = false;
+    this.#tokens.discard();
+    this.#report();
+  }
+
+  /** Has the next commit replace the stored rows, which another tab could not read. */
+  rewriteRows(): void {
+    this.#state.logCost = Infinity;
+    this.#touch();
+  }
+
+  /**
+   * Storage has failed, with the writes up to `last` in it. A later session will send those again under this client's
+   * id, so this one does the same, and moves to a new id before it sends any that the device does not have.
+   */
+  retire(last: number): void {
+    this.#outbox.retiring = { last, settled: this.#stored.settled };
+    this.#finishRetiring();
+  }
+
+  get retiring(): boolean {
+    return this.#outbox.retiring !== undefined;
+  }
+
+  /** Returns what is to be stored, together with so many new writes. `stored` must be called before the next. */
+  take(adding: number): Commit | undefined {
+    const reserved = this.#link.live && this.#outbox.reserve(adding);
+    if (!reserved && !this.#dirty) return undefined;
+    const state = this.#state;
+    const { bodies } = this.#queries;
+    const queries = bodies.join() === this.#storedQueries ? undefined : bodies;
+    if (queries) this.#storedQueries = queries.join();
+    if (this.#patched) state.verdicts = this.#queries.verdicts();
+    const snapshot =
+      this.#held && state.logCost > Math.max(this.#held.bytes / 2, LEAST_LOG_COST) ? this.#held.snapshot() : undefined;
+    if (snapshot) state.logCost = 0;
+    state.commits++;
+    const commit = { state: { ...state }, changes: this.#changes, snapshot, failures: this.#outbox.failures, queries };
+    this.#changes = [];
+    this.#outbox.failures = new Map();
+    this.#unstoredBytes = 0;
+    this.#dirty = false;
+    return commit;
+  }
+
+  /** Storage has this state, and perhaps new writes. */
+  stored(state: GroupState): void {
+    this.#stored = state;
+    this.#flush();
+    this.#link.dial();
+    if (this.#link.live && this.#outbox.waiting) this.#host.wake();
+  }
+
+  #touch(): void {
+    this.#dirty = true;
+    this.#host.wake();
+  }
+
+  #report(): void {
+    const connection = this.#stopped
+      ? "stopped"
+      : this.#offline
+        ? "offline"
+        : this.#link.live
+          ? "online"
+          : "connecting";
+    this.#host.report({ connection, error: this.#error, behindMs: this.#freshness.behindMs });
+  }
+
+  #send(message: object): void {
+    this.#link.send(JSON.stringify(message));
+  }
+
+  #offerToken(): string {
+    this.#offered = { token: this.#tokens.current!, answered: false };
+    return this.#offered.token;
+  }
+
+  #tokenChanged(error: unknown): void {
+    const token = this.#tokens.current;
+    if (error !== undefined) {
+      if (!token) this.#ended({ code: "unauthorized", message: `the app gave no token: ${error}` });
+    } else if (String(claimsOf(token!)!.sub) !== this.#user) {
+      this.#stopped = true;
+      this.#link.hangUp({ code: "wrong_user", message: `the token is not for the user ${this.#user}` });
+    } else {
+      this.#flush();
+      this.#link.dial();
+    }
+  }
+
+  #greet(): void {
+    const { client, position, schemaId } = this.#state;
+    const hello = JSON.stringify({
+      type: "hello",
+      protocol: 1,
+      token: this.#offerToken(),
+      client: client || undefined,
+      schema: this.#held && schemaId,
+      position,
+      held: this.#held?.describe(),
+      settled: this.#outbox.acknowledged(this.#stored),
+    });
+    this.#link.send(`${hello.slice(0, -1)},"queries":${this.#queries.greet()}}`);
+  }
+
+  #flush(): void {
+    if (!this.#link.live) return;
+    const token = this.#tokens.current;
+    if (this.#offered.answered && token && token !== this.#offered.token)
+      this.#send({ type: "token", token: this.#offerToken() });
+    for (const message of [...this.#queries.flush(), ...this.#outbox.flush(this.#stored)]) this.#link.send(message);
+  }
+
+  #ended(reason: Problem | undefined): void {
+    this.#welcome = undefined;
+    this.#error = reason;
+    this.#freshness.reset();
+    this.#report();
+  }
+
+  #receive(frame: string | ArrayBuffer): void {
+    try {
+      if (typeof frame === "string") this.#receiveMessage(JSON.parse(frame));
+      else this.#receivePatch(decodePatch(fromArray(new Uint8Array(frame))));
+    } catch (error) {
+      const text = typeof frame === "string";
+      if (!text) this.#held = undefined;
+      this.#link.hangUp({ code: text ? "bad_message" : "bad_patch", message: `from the node: ${error}` }, text);
+    }
+    this.#report();
+  }
+
+  #receiveMessage(
+    message: Welcome & Problem & { type: string; step: number; behind_ms: number; action: string; retry_ms: number },
+  ): void {
+    switch (message.type) {
+      case "welcome":
+        return this.#receiveWelcome(message);
+      case "need_keys":
+        return this.#send({ type: "keys", keys: this.#held?.keys() });
+      case "stored":
+        return message.step <= this.#state.position.step ? this.#held?.recordStored(message.step) : undefined;
+      case "beat":
+        return this.#freshness.beat(message.behind_ms);
+      case "error":
+        return this.#receiveError({ code: message.code, message: message.message }, message.action, message.retry_ms);
+    }
+  }
+
+  /** The epoch and the schema wait for the first patch: until then the old rows are still shown. */
+  #receiveWelcome(welcome: Welcome): void {
+    const state = this.#state;
+    if (this.#welcome || !welcome.client || (state.client && state.client !== welcome.client)) {
+      throw new Error("a welcome out of turn, or for another group");
+    }
+    this.#welcome = welcome;
+    if (welcome.beat_ms) this.#link.beatMs = clamp(welcome.beat_ms, 10, 3_600_000);
+    if (state.client) return;
+    state.client = welcome.client;
+    this.#touch();
+  }
+
+  #receiveError(error: Problem, action: string, retryMs: number): void {
+    let elsewhere = false;
+    if (error.code === "token_expired") this.#tokens.discard();
+    else if (error.code === "ledger_behind") this.#newGroup(this.retiring ? error : undefined);
+    else if (error.code === "client_expired") this.#newGroup(error);
+    else if (action === "resync") this.#held = undefined;
+    else if (action === "stop") this.#stopped = true;
+    else elsewhere = error.code !== "slow" && error.code !== "write_gap";
+    this.#link.hangUp(error, elsewhere, clamp(retryMs, 0, 60_000));
+  }
+
+  /** With a reason, the writes that may have been applied are given up. */
+  #newGroup(reason?: Problem): void {
+    if (reason) this.#outbox.abandon(this.#outbox.retiring?.last ?? this.#state.sent, reason);
+    this.#outbox.renumber();
+    this.#held?.forgetRecord(this.#state.position.step);
+    this.#touch();
+  }
+
+  #finishRetiring(): void {
+    if (this.#state.settled < (this.#outbox.retiring?.last ?? Infinity)) return;
+    this.#newGroup();
+    this.#link.hangUp(undefined);
+  }
+
+  #receivePatch(patch: Patch): void {
+    const state = this.#state;
+    const welcome = this.#welcome;
+    const change = this.#applyRows(patch);
+    state.position = { epoch: welcome!.epoch, version: patch.version, step: patch.fromStep + 1 };
+    state.schemaId = welcome!.schema_id;
+    state.digest = patch.digest;
+    const bytes = change.puts.length + change.deletes.length;
+    if (patch.reset) {
+      this.#changes = [change];
+      state.logCost = 0;
+    } else if (bytes > 0) {
+      this.#changes.push(change);
+      state.logCost += bytes + LOG_ENTRY_COST;
+    }
+    if (patch.first) {
+      this.#link.markLive();
+      this.#outbox.restart();
+      this.#patched = true;
+      this.#error = undefined;
+    }
+    if (patch.first || patch.claims) {
+      state.claims = JSON.stringify(claimsOf(this.#offered.token));
+      this.#offered.answered = true;
+    }
+    this.#queries.receive(patch);
+    if (patch.ledger) this.#outbox.settle(patch.ledger);
+    this.#touch();
+    this.#finishRetiring();
+    this.#unstoredBytes += bytes;
+    if (this.#unstoredBytes > MAX_UNSTORED_BYTES) this.#link.hangUp({ code: "slow", message: "storage is behind" });
+    this.#flush();
+  }
+
+  /** Throws unless the patch fits. */
+  #applyRows({ first, reset, fromVersion, fromStep, version, digest, deletes, puts }: Patch): Change {
+    const { position: at, schemaId } = this.#state;
+    const welcome = this.#welcome;
+    if (!welcome || first === this.#link.live) throw new Error("a patch out of turn");
+    if (fromVersion !== at.version || fromStep !== at.step) throw new Error("a patch from another position");
+    if (welcome.epoch === at.epoch && version < at.version) throw new Error("a patch that goes back");
+    if (!reset && (!this.#held || welcome.epoch !== at.epoch || welcome.schema_id !== schemaId)) {
+      throw new Error("a patch that keeps rows of another epoch or schema");
+    }
+    const layout = !reset ? undefined : welcome.schema ? JSON.stringify(welcome.schema) : this.#held!.layout;
+    if (layout) this.#held = new Held(layout, fromStep + 1);
+    const change = { layout, deletes, puts };
+    this.#held!.apply(change, fromStep + 1, digest);
+    return change;
+  }
+}

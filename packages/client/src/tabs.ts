@@ -1,0 +1,108 @@
+/**
+ * The tabs of one user. The one that holds a Web Lock leads, and the browser hands that on when it dies. The channel
+ * between them carries nothing that must not be lost: rows and writes go through storage, and this only says to look.
+ */
+import type { Interest } from "./sync/queries.ts";
+import type { Connection } from "./sync/session.ts";
+
+// A tab that is in view asks this often whether the leader is awake, and takes over after so many asks without a word.
+const ASK_MS = 2000;
+const UNANSWERED_ASKS = 3;
+
+export type TabMessage =
+  /** From any tab. */
+  | { readonly type: "stored" }
+  | { readonly type: "offline"; readonly offline: boolean }
+  /** To the leader. */
+  | { readonly type: "interests"; readonly tab: string; readonly interests: readonly Interest[] }
+  | { readonly type: "ask" | "refresh" | "damaged" }
+  /** From the leader. */
+  | { readonly type: "elected" }
+  | { readonly type: "connection"; readonly connection: Connection };
+
+export interface TabListener {
+  heard(message: TabMessage): void;
+  leading(leading: boolean): void;
+}
+
+export class Tabs {
+  readonly #name: string;
+  readonly #listener: TabListener;
+  readonly #channel: BroadcastChannel;
+  readonly #closing = new AbortController();
+  readonly #closed = new Promise((resolve) => this.#closing.signal.addEventListener("abort", resolve));
+  readonly #timer = setInterval(() => this.#ask(), ASK_MS);
+  #queued = new AbortController();
+  #leading = false;
+  #unanswered = 0;
+
+  private constructor(name: string, listener: TabListener) {
+    this.#name = name;
+    this.#listener = listener;
+    this.#channel = new BroadcastChannel(name);
+    this.#channel.onmessage = ({ data }: MessageEvent<TabMessage>) => {
+      if (data.type === "connection") this.#unanswered = 0;
+      listener.heard(data);
+    };
+  }
+
+  /** Resolves once this tab holds a lock of its own, by which the leader learns of its death. */
+  static async join(name: string, tab: string, listener: TabListener): Promise<Tabs> {
+    const release = await new Promise<() => void>((granted, refused) => {
+      navigator.locks.request(`${name} tab ${tab}`, () => new Promise<void>(granted)).catch(refused);
+    });
+    const tabs = new Tabs(name, listener);
+    void tabs.#closed.then(release);
+    tabs.#contend({ signal: tabs.#queued.signal });
+    return tabs;
+  }
+
+  post(message: TabMessage): void {
+    if (this.#channel.onmessage) this.#channel.postMessage(message);
+  }
+
+  onDeath(tab: string, died: () => void): void {
+    navigator.locks
+      .request(`${this.#name} tab ${tab}`, { mode: "shared", signal: this.#closing.signal }, died)
+      .catch(() => {});
+  }
+
+  /** Stops talking and waiting for the lead. A leader keeps its lock until `close`. */
+  mute(): void {
+    this.#channel.onmessage = null;
+    this.#channel.close();
+    this.#queued.abort();
+    clearInterval(this.#timer);
+  }
+
+  close(): void {
+    this.mute();
+    this.#closing.abort();
+  }
+
+  #contend(options: LockOptions): void {
+    let granted = false;
+    const lead = () => {
+      granted = this.#leading = true;
+      if (!this.#channel.onmessage) return undefined;
+      this.#listener.leading(true);
+      return this.#closed;
+    };
+    navigator.locks.request(`${this.#name} leader`, options, lead).catch(() => {
+      if (!granted || this.#closing.signal.aborted) return;
+      this.#leading = false;
+      this.#unanswered = 0;
+      this.#listener.leading(false);
+      if (this.#channel.onmessage) this.#contend({ signal: (this.#queued = new AbortController()).signal });
+    });
+  }
+
+  /** A browser may freeze a tab and leave it its locks. Storage refuses such a leader's commits when it wakes. */
+  #ask(): void {
+    if (this.#leading || globalThis.document?.hidden) return;
+    if (this.#unanswered++ < UNANSWERED_ASKS) return this.post({ type: "ask" });
+    this.#unanswered = 0;
+    this.#queued.abort();
+    this.#contend({ steal: true });
+  }
+}

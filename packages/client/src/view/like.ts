@@ -1,0 +1,24 @@
+/** Unicode's simple mapping. JavaScript's is the full one, which differs for these two letters alone. */
+const lower = (text: string) => text.replaceAll("İ", "i").replaceAll("Σ", "σ").toLowerCase();
+
+/** Compiles a pattern. The pieces between its `%` are found one after another, so nothing ever backtracks. */
+export function like(pattern: string, ignoreCase: boolean): (text: string) => boolean {
+  const pieces = [""];
+  for (const [token] of (ignoreCase ? lower(pattern) : pattern).matchAll(/\\?./gsu)) {
+    if (token === "\\") throw new TypeError("a pattern must not end with a backslash");
+    if (token === "%") pieces.push("");
+    else pieces[pieces.length - 1] += token === "_" ? "." : `\\u{${[...token].pop()!.codePointAt(0)!.toString(16)}}`;
+  }
+  pieces[pieces.length - 1] += "$";
+  const finders = pieces.map((piece, i) => new RegExp(piece, i === 0 ? "suy" : "sug"));
+  return (given) => {
+    const text = ignoreCase ? lower(given) : given;
+    let at = 0;
+    return finders.every((finder) => {
+      finder.lastIndex = at;
+      const found = finder.test(text);
+      at = finder.lastIndex;
+      return found;
+    });
+  };
+}

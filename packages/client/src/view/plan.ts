@@ -1,0 +1,162 @@
+/** A query or subquery, checked against a replica's layout and compiled to closures. */
+import { own, totalOrder, type ConditionAst, type QueryAst } from "../ast.ts";
+import { compare, type Sortable } from "../replica/decode.ts";
+import type { Move, Moves, Replica } from "../replica/replica.ts";
+import type { Row, Table } from "../replica/table.ts";
+import { compileTest, operandValue, orderedColumn, type ClaimValues, type Predicate } from "./test.ts";
+
+// So few candidates are not worth building another index for.
+const FEW_ROWS = 64;
+
+function all(parts: readonly Predicate[]): Predicate {
+  return parts.length === 0 ? () => true : parts.reduce((a, b) => (row) => a(row) && b(row));
+}
+
+function any(parts: readonly Predicate[]): Predicate {
+  return parts.length === 0 ? () => false : parts.reduce((a, b) => (row) => a(row) || b(row));
+}
+
+function conjuncts(condition: ConditionAst): ConditionAst[] {
+  return typeof condition === "object" && "and" in condition ? condition.and.flatMap(conjuncts) : [condition];
+}
+
+export class Plan {
+  readonly table: Table;
+  /** The join: each of `columns` must equal the parent's column at the same place in `parentColumns`. */
+  readonly columns: number[] = [];
+  readonly parentColumns: number[] = [];
+  readonly limit: number;
+  readonly one: boolean;
+  readonly related: readonly (readonly [name: string, plan: Plan])[];
+  /** The whole condition, but for the join. */
+  readonly matches: Predicate;
+  /** That part of the condition which reads no other row. */
+  readonly mayMatch: Predicate;
+  readonly #order: readonly { column: number; sign: number }[];
+  readonly #equalities: (readonly [column: number, value: Sortable])[] = [];
+  readonly #exists: Plan[] = [];
+  readonly #replica: Replica;
+  readonly #claims: ClaimValues;
+
+  /** Throws if the query does not fit the replica. */
+  constructor(replica: Replica, query: QueryAst, claims: ClaimValues, parent?: Table) {
+    const table = (this.table = replica.table(query.from));
+    this.#replica = replica;
+    this.#claims = claims;
+    this.one = query.one ?? false;
+    this.limit = query.limit ?? Infinity;
+    if (this.limit < 0 || this.limit !== Math.floor(this.limit)) throw new TypeError("a limit is a whole number");
+    for (const [name, parentName] of Object.entries(query.on ?? {})) {
+      const [column, parentColumn] = [orderedColumn(table, name), orderedColumn(parent!, parentName)];
+      if (table.types[column]!.kind !== parent!.types[parentColumn]!.kind) {
+        throw new TypeError(`${name} cannot be joined to ${parentName}, which has another type`);
+      }
+      this.columns.push(column);
+      this.parentColumns.push(parentColumn);
+    }
+    const key = table.layout.key.map((column) => table.layout.columns[column]!.name);
+    this.#order = totalOrder(query.order, key).map(([name, direction]) => ({
+      column: orderedColumn(table, name),
+      sign: direction === "desc" ? -1 : 1,
+    }));
+    const local = this.#cursor(query.after ?? {});
+    const joined: Predicate[] = [];
+    for (const part of conjuncts(query.where ?? { and: [] })) {
+      const subqueries = this.#exists.length;
+      const predicate = this.#condition(part, false);
+      (this.#exists.length === subqueries ? local : joined).push(predicate);
+      if (Array.isArray(part) && part[1] === "=") {
+        const column = table.column(part[0]);
+        this.#equalities.push([column, operandValue(table.types[column]!, part[2], claims)]);
+      }
+    }
+    this.mayMatch = all(local);
+    this.matches = all([...local, ...joined]);
+    this.related = Object.entries(query.related ?? {}).map(([name, q]) => [name, new Plan(replica, q, claims, table)]);
+  }
+
+  #condition(condition: ConditionAst, negated: boolean): Predicate {
+    if (typeof condition === "boolean") return () => condition !== negated;
+    if ("not" in condition) return this.#condition(condition.not, !negated);
+    if ("and" in condition) return (negated ? any : all)(condition.and.map((part) => this.#condition(part, negated)));
+    if ("or" in condition) return (negated ? all : any)(condition.or.map((part) => this.#condition(part, negated)));
+    if (!("exists" in condition)) return compileTest(this.table, condition, negated, this.#claims);
+    const child = new Plan(this.#replica, condition.exists, this.#claims, this.table);
+    this.#exists.push(child);
+    return (row) => child.#existsFor(row) !== negated;
+  }
+
+  #existsFor(parent: Row): boolean {
+    if (this.limit === 0) return false;
+    for (const row of this.candidates(parent)) if (this.joins(row, parent) && this.matches(row)) return true;
+    return false;
+  }
+
+  #cursor(after: NonNullable<QueryAst["after"]>): Predicate[] {
+    const length = Object.keys(after).length;
+    if (length === 0) return [];
+    const cursor: Sortable[] = [];
+    for (let i = 0; i < length; i++) {
+      const column = this.#order[i]?.column ?? -1;
+      const operand = column < 0 ? undefined : own(after, this.table.layout.columns[column]!.name);
+      if (operand === undefined) throw new TypeError("a cursor must name a leading part of the order");
+      cursor[column] = operandValue(this.table.types[column]!, operand, this.#claims);
+    }
+    return [(row) => this.#compareCells(row.cells, cursor, length) > 0];
+  }
+
+  #compareCells(a: readonly Sortable[], b: readonly Sortable[], length: number): number {
+    for (let i = 0; i < length; i++) {
+      const { column, sign } = this.#order[i]!;
+      const order = compare(a[column]!, b[column]!);
+      if (order !== 0) return order * sign;
+    }
+    return 0;
+  }
+
+  readonly compare = (a: Row, b: Row): number => this.#compareCells(a.cells, b.cells, this.#order.length);
+
+  joins(row: Row, parent: Row | undefined): boolean {
+    for (let i = 0; i < this.columns.length; i++) {
+      const value = row.cells[this.columns[i]!];
+      if (value === null || value !== parent!.cells[this.parentColumns[i]!]) return false;
+    }
+    return true;
+  }
+
+  /** At least the rows that match and join the parent, from the narrowest index. */
+  candidates(parent: Row | undefined): Iterable<Row> {
+    let best: readonly Row[] | undefined;
+    const joins = this.columns.length;
+    for (let i = 0; i < joins + this.#equalities.length && (!best || best.length > FEW_ROWS); i++) {
+      const rows =
+        i < joins
+          ? this.table.find(this.columns[i]!, parent!.cells[this.parentColumns[i]!]!)
+          : this.table.find(...this.#equalities[i - joins]!);
+      if (!best || rows.length < best.length) best = rows;
+    }
+    return best ?? this.table.rows.values();
+  }
+
+  /**
+   * The rows of this table that may have entered, left or changed in the answer: those that moved themselves, and then
+   * those for which an `exists` may have turned. A parent is looked up as it is now; if it was otherwise, it has moved.
+   */
+  affected(moves: Moves): Move[] {
+    const affected = moves.get(this.table)?.filter((move) => move.some((row) => row && this.mayMatch(row))) ?? [];
+    for (const child of this.#exists) {
+      const parents = new Set<Row>();
+      const seen = new Set<Sortable>();
+      const [column] = child.columns;
+      for (const row of child.affected(moves).flat()) {
+        const value = row && (column === undefined ? null : row.cells[column]!);
+        if (value === undefined || seen.has(value)) continue;
+        seen.add(value);
+        const rows = column === undefined ? this.table.rows.values() : this.table.find(child.parentColumns[0]!, value);
+        for (const parent of rows) if (this.mayMatch(parent)) parents.add(parent);
+      }
+      for (const parent of parents) affected.push([parent, parent]);
+    }
+    return affected;
+  }
+}

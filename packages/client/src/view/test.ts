@@ -1,0 +1,94 @@
+/** Tests of a row's own columns. With negations pushed down to them, "unknown" can be treated as false. */
+import { own, reference, type Operand, type Test } from "../ast.ts";
+import { toText } from "../replica/bytes.ts";
+import { sortable, type Sortable } from "../replica/decode.ts";
+import { parseLiteral } from "../replica/literal.ts";
+import type { Row, Table } from "../replica/table.ts";
+import type { ColumnType, Json } from "../schema.ts";
+import { like } from "./like.ts";
+
+export type Predicate = (row: Row) => boolean;
+export type ClaimValues = Readonly<Record<string, Json>>;
+
+export function orderedColumn(table: Table, name: string): number {
+  const column = table.column(name);
+  if (["json", "array"].includes(table.types[column]!.kind)) throw new TypeError(`${name} cannot be compared`);
+  return column;
+}
+
+function literalValue(type: ColumnType, literal: Json): Sortable {
+  const bytes = parseLiteral(type, literal);
+  return bytes === null ? null : sortable(type, bytes);
+}
+
+/** A claim that is missing, or not of the column's type, is NULL. */
+function claimValue(type: ColumnType, claim: Json | undefined): Sortable {
+  try {
+    return literalValue(type, claim ?? null);
+  } catch {
+    return null;
+  }
+}
+
+export function operandValue(type: ColumnType, operand: Operand, claims: ClaimValues): Sortable {
+  const claim = reference(operand, "auth");
+  return claim === undefined ? literalValue(type, operand) : claimValue(type, own(claims, claim));
+}
+
+function listValues(type: ColumnType, operand: Operand, claims: ClaimValues): Sortable[] {
+  const claim = reference(operand, "auth");
+  if (claim === undefined) return [operand].flat().map((value) => operandValue(type, value, claims));
+  return [own(claims, claim)].flat().map((value) => claimValue(type, value));
+}
+
+type Present = NonNullable<Sortable>;
+
+function comparison(test: Test, value: Present): (cell: Present) => boolean {
+  switch (test) {
+    case "=":
+      return (cell) => cell === value;
+    case "!=":
+      return (cell) => cell !== value;
+    case "<":
+      return (cell) => cell < value;
+    case "<=":
+      return (cell) => cell <= value;
+    case ">":
+      return (cell) => cell > value;
+    case ">=":
+      return (cell) => cell >= value;
+    case "like":
+    case "ilike": {
+      const matches = like(toText(value as string), test === "ilike");
+      return (cell) => matches(toText(cell as string));
+    }
+    default:
+      throw new TypeError(`there is no test ${test}`);
+  }
+}
+
+export function compileTest(
+  table: Table,
+  [name, test, operand]: readonly [string, Test, Operand],
+  negated: boolean,
+  claims: ClaimValues,
+): Predicate {
+  const is = test === "is" || test === "is not";
+  const column = is && operand === null ? table.column(name) : orderedColumn(table, name);
+  let type = table.types[column]!;
+  if (test === "like" || test === "ilike") {
+    if (type.kind !== "text") throw new TypeError(`${test} needs a text column, which ${name} is not`);
+    type = { kind: "text", name: "text" }; // a pattern keeps its trailing spaces, whatever the column does
+  }
+  const whenKnown = (holds: (cell: Present) => boolean): Predicate => {
+    return ({ cells }) => cells[column] !== null && holds(cells[column]!) !== negated;
+  };
+  if (test === "in") {
+    const values = new Set(listValues(type, operand, claims));
+    if (values.size === 0) return () => negated;
+    return negated && values.has(null) ? () => false : whenKnown((cell) => values.has(cell));
+  }
+  const value = operandValue(type, operand, claims);
+  if (is) return ({ cells }) => (cells[column] === value) === ((test === "is") !== negated);
+  return value === null ? () => false : whenKnown(comparison(test, value));
+}

@@ -1,0 +1,163 @@
+/**
+ * Keeps one query's answer. A change costs the windows that it touches and the lists above them. Whatever did not
+ * change keeps its identity, so that a UI can skip it.
+ */
+import type { Sortable } from "../replica/decode.ts";
+import type { Move, Moves } from "../replica/replica.ts";
+import { combine, type Row } from "../replica/table.ts";
+import type { Plan } from "./plan.ts";
+import { Window } from "./window.ts";
+
+// Past this many moves, one scan is cheaper than placing each row.
+const BULK_MOVES = 1024;
+
+/** A row that is shown, with its related lists and the value that was last made of them. */
+interface Entry {
+  readonly lists: readonly List[];
+  answers: readonly unknown[];
+  value: object;
+}
+
+/** A plan's answer for one value of its join, shared by all parents that have that value. */
+interface List {
+  readonly level: Level;
+  readonly id: Sortable;
+  readonly window: Window;
+  /** How many entries of each list above use this one. It goes with the last. */
+  readonly parents: Map<List, number>;
+  entries: Map<Row, Entry>;
+  values: readonly object[];
+  /** If a list is stale, so are all those above it. */
+  stale: boolean;
+}
+
+/** One plan of the query's tree, with all its lists. */
+interface Level {
+  readonly plan: Plan;
+  readonly lists: Map<Sortable, List>;
+  readonly below: readonly Level[];
+}
+
+const empty: readonly object[] = Object.freeze([]);
+
+export const sameItems = (a: readonly unknown[], b: readonly unknown[]) =>
+  a.length === b.length && a.every((item, i) => item === b[i]);
+
+function newLevel(plan: Plan): Level {
+  return { plan, lists: new Map(), below: plan.related.map(([, child]) => newLevel(child)) };
+}
+
+function listFor(level: Level, parent: Row | undefined): List {
+  const id = combine(parent?.cells ?? [], level.plan.parentColumns);
+  let list = level.lists.get(id);
+  if (!list) {
+    const window = new Window(level.plan, parent);
+    level.lists.set(
+      id,
+      (list = { level, id, window, parents: new Map(), entries: new Map(), values: empty, stale: true }),
+    );
+  }
+  return list;
+}
+
+function markStale(list: List): void {
+  if (list.stale) return;
+  list.stale = true;
+  for (const parent of list.parents.keys()) markStale(parent);
+}
+
+function refill(list: List): void {
+  list.window.fill();
+  markStale(list);
+}
+
+function place({ plan, lists }: Level, affected: readonly Move[]): void {
+  const shrunk = new Set<List>();
+  // A row can come twice, as itself and for an `exists`; each time it is first taken out.
+  for (const [before, after] of affected) {
+    const from = before && lists.get(combine(before.cells, plan.columns));
+    if (from?.window.remove(before!)) markStale(from);
+    if (from) shrunk.add(from);
+    const to = after && lists.get(combine(after.cells, plan.columns));
+    if (to?.window.add(after!)) markStale(to);
+  }
+  for (const list of shrunk) if (list.window.short) refill(list);
+}
+
+function route(level: Level, moves: Moves): void {
+  if (level.lists.size === 0) return;
+  const affected = level.plan.affected(moves);
+  if (affected.length > BULK_MOVES) level.lists.forEach(refill);
+  else if (affected.length > 0) place(level, affected);
+  for (const below of level.below) route(below, moves);
+}
+
+function release(list: List, entry: Entry): void {
+  for (const child of entry.lists) {
+    const uses = child.parents.get(list)! - 1;
+    if (uses > 0) child.parents.set(list, uses);
+    else child.parents.delete(list);
+    if (child.parents.size > 0) continue;
+    child.level.lists.delete(child.id);
+    for (const inner of child.entries.values()) release(child, inner);
+  }
+}
+
+function newEntry(list: List, row: Row): Entry {
+  const lists = list.level.below.map((level) => listFor(level, row));
+  for (const child of lists) child.parents.set(list, (child.parents.get(list) ?? 0) + 1);
+  return { lists, answers: empty, value: empty };
+}
+
+/** Entries that are no longer shown go to `gone`, to be released last: a row's next version reuses their lists. */
+function answerOf(list: List, gone: [List, Entry][]): unknown {
+  const { plan } = list.level;
+  if (list.stale) {
+    const had = list.entries;
+    list.entries = new Map();
+    const values = list.window.rows.slice(0, plan.limit).map((row) => {
+      if (plan.related.length === 0) return plan.table.valueOf(row);
+      const entry = had.get(row) ?? newEntry(list, row);
+      had.delete(row);
+      list.entries.set(row, entry);
+      const answers = entry.lists.map((child) => answerOf(child, gone));
+      if (!sameItems(answers, entry.answers)) {
+        const related = Object.fromEntries(plan.related.map(([name], i) => [name, answers[i]]));
+        entry.answers = answers;
+        entry.value = { ...plan.table.valueOf(row), ...related };
+      }
+      return entry.value;
+    });
+    for (const entry of had.values()) gone.push([list, entry]);
+    if (!sameItems(values, list.values)) list.values = values;
+    list.stale = false;
+  }
+  return plan.one ? list.values[0] : list.values;
+}
+
+export class View {
+  answer: unknown;
+  readonly #root: List;
+
+  constructor(plan: Plan) {
+    this.#root = listFor(newLevel(plan), undefined);
+    this.answer = answerOf(this.#root, []);
+  }
+
+  /** The replica must already have all the moves. */
+  update(moves: Moves): void {
+    route(this.#root.level, moves);
+    const gone: [List, Entry][] = [];
+    this.answer = answerOf(this.#root, gone);
+    for (const [list, entry] of gone) release(list, entry);
+  }
+
+  /** How many lists it keeps. */
+  get size(): number {
+    const count = (level: Level): number => level.below.reduce((sum, below) => sum + count(below), level.lists.size);
+    return count(this.#root.level);
+  }
+}
+
+/** The answer that has no rows. */
+export const noAnswer = (one: boolean | undefined): unknown => (one ? undefined : empty);

@@ -1,0 +1,166 @@
+/** The queries that this tab has open. */
+import type { Live, Result } from "./api.ts";
+import { toWire, type QueryAst, type WireQuery } from "./ast.ts";
+import { callEach, listen } from "./live.ts";
+import type { Claims } from "./mutators.ts";
+import { fromText } from "./replica/bytes.ts";
+import type { Moves, Replica } from "./replica/replica.ts";
+import type { Verdict } from "./sync/patch.ts";
+import { MAX_BODY_BYTES, bodyOf, type Interest } from "./sync/queries.ts";
+import { Plan } from "./view/plan.ts";
+import { View, noAnswer } from "./view/view.ts";
+
+/** Long enough for a component to mount after rendering, or to mount again, without its query closing in between. */
+const LINGER_MS = 3000;
+
+/** All that answers depend on, but for the rows that move within the replica. */
+export interface Shown {
+  readonly replica: Replica;
+  readonly claims: Claims;
+  readonly verdicts: Readonly<Record<string, Verdict>>;
+  /** The client has ended, and must leave no timer behind. */
+  readonly ended?: boolean;
+}
+
+class Watch implements Live<Result<unknown>> {
+  readonly key: string;
+  readonly ast: QueryAst;
+  readonly wire: WireQuery;
+  readonly listeners = new Set<(value: Result<unknown>) => void>();
+  /** Unset while it is closed. */
+  handle: string | undefined;
+  timer: ReturnType<typeof setTimeout> | undefined;
+  /** Set if it is too large to send. */
+  readonly refusal: Verdict | undefined;
+  readonly #owner: Watches;
+  /** False for a preload, which has a status but no answer. */
+  readonly #answered: boolean;
+  #view: View | undefined;
+  #result: Result<unknown>;
+
+  constructor(owner: Watches, key: string, ast: QueryAst, answered: boolean) {
+    this.#owner = owner;
+    this.key = key;
+    this.ast = ast;
+    this.wire = toWire(ast);
+    this.#answered = answered;
+    this.#result = { data: noAnswer(ast.one), status: "partial" };
+    if (fromText(bodyOf(this.wire)).length > MAX_BODY_BYTES - 32)
+      this.refusal = { code: "too_large", message: "the query is over 1 MiB" };
+  }
+
+  get current(): Result<unknown> {
+    if (!this.handle) this.#owner.open(this);
+    return this.#result;
+  }
+
+  readonly subscribe = (listener: (value: Result<unknown>) => void) => {
+    if (!this.handle) this.#owner.open(this);
+    const stop = listen(this.listeners, listener);
+    return () => {
+      stop();
+      this.#owner.linger(this);
+    };
+  };
+
+  /** Without moves, it starts anew. Returns whether the result changed. */
+  update({ replica, claims, verdicts }: Shown, moves?: Moves): boolean {
+    if (!moves) this.#view = this.#answered ? compile(replica, this.ast, claims) : undefined;
+    else if (moves.size > 0) this.#view?.update(moves);
+    const was = this.#result;
+    const verdict = this.refusal ?? verdicts[this.handle!];
+    const reason = typeof verdict === "object" ? verdict : undefined;
+    const status = reason ? "refused" : verdict ? "complete" : "partial";
+    const data = this.#view && !reason ? this.#view.answer : noAnswer(this.ast.one);
+    if (data !== was.data || status !== was.status) this.#result = reason ? { data, status, reason } : { data, status };
+    return this.#result !== was;
+  }
+
+  close(): void {
+    this.handle = this.#view = undefined;
+  }
+}
+
+/** A query that does not fit the replica has no rows here; the node will say why. */
+function compile(replica: Replica, ast: QueryAst, claims: Claims): View | undefined {
+  let plan: Plan;
+  try {
+    plan = new Plan(replica, ast, claims);
+  } catch {
+    return undefined;
+  }
+  return replica.asShown(() => new View(plan));
+}
+
+export class Watches {
+  readonly all = new Set<Watch>();
+  readonly #byKey = new Map<string, Watch>();
+  readonly #tab: string;
+  readonly #interestsChanged: () => void;
+  #shown: Shown;
+  #openings = 0;
+  #announcing = false;
+
+  constructor(tab: string, shown: Shown, interestsChanged: () => void) {
+    this.#tab = tab;
+    this.#shown = shown;
+    this.#interestsChanged = interestsChanged;
+  }
+
+  get(ast: QueryAst, answered: boolean): Live<Result<unknown>> {
+    const key = answered + JSON.stringify(ast);
+    const watch = this.#byKey.get(key) ?? new Watch(this, key, ast, answered);
+    if (watch.handle) this.linger(watch);
+    else this.open(watch);
+    return watch;
+  }
+
+  open(watch: Watch): void {
+    watch.handle = `${this.#tab}.${++this.#openings}`;
+    watch.update(this.#shown);
+    this.all.add(watch);
+    if (!this.#byKey.has(watch.key)) this.#byKey.set(watch.key, watch);
+    this.linger(watch);
+    this.#announce();
+  }
+
+  /** Closes the query soon, unless it has a subscriber by then. */
+  linger(watch: Watch): void {
+    if (watch.listeners.size > 0 || this.#shown.ended) return;
+    clearTimeout(watch.timer);
+    watch.timer = setTimeout(() => {
+      if (watch.listeners.size > 0) return;
+      watch.close();
+      this.all.delete(watch);
+      if (this.#byKey.get(watch.key) === watch) this.#byKey.delete(watch.key);
+      this.#announce();
+    }, LINGER_MS);
+  }
+
+  get interests(): Interest[] {
+    return [...this.all].filter((watch) => !watch.refusal).map((watch) => [watch.handle!, watch.wire]);
+  }
+
+  /** Queries that open together are announced together, and so complete in one patch. */
+  #announce(): void {
+    if (this.#announcing) return;
+    this.#announcing = true;
+    queueMicrotask(() => {
+      this.#announcing = false;
+      this.#interestsChanged();
+    });
+  }
+
+  /** Brings every result up to date, and returns the function that then tells their listeners. */
+  update(shown: Shown): () => void {
+    const moves = shown.replica.takeMoves();
+    const anew = shown.replica !== this.#shown.replica;
+    const newClaims = shown.claims !== this.#shown.claims;
+    this.#shown = shown;
+    const changed = [...this.all].filter((watch) => {
+      if (shown.ended) clearTimeout(watch.timer);
+      return watch.update(shown, anew || (newClaims && watch.wire.text.includes('"auth"')) ? undefined : moves);
+    });
+    return () => changed.forEach((watch) => callEach(watch.listeners, () => watch.current));
+  }
+}

@@ -1,0 +1,70 @@
+/** A real Postgres and real nodes, with the tracker's tables. */
+import { spawn } from "node:child_process";
+import { createHmac } from "node:crypto";
+import { once } from "node:events";
+import { createInterface } from "node:readline";
+import { fileURLToPath } from "node:url";
+import { claim, defineRules } from "../src/index.ts";
+import { schema } from "./tracker.ts";
+
+export const root = fileURLToPath(new URL("../../..", import.meta.url));
+const secret = "a secret for tests, which is long enough";
+
+export function tokenFor(sub: number, claims: object = {}, seconds = 3600): string {
+  const part = (json: object) => Buffer.from(JSON.stringify(json)).toString("base64url");
+  const signed = `${part({ alg: "HS256", typ: "JWT" })}.${part({ sub, exp: Math.ceil(Date.now() / 1000 + seconds), ...claims })}`;
+  return `${signed}.${createHmac("sha256", secret).update(signed).digest("base64url")}`;
+}
+
+const tables = `
+  CREATE TABLE person (id bigint PRIMARY KEY, name text NOT NULL);
+  CREATE TABLE issue (id bigint PRIMARY KEY, project_id bigint NOT NULL, assignee_id bigint,
+    status smallint NOT NULL DEFAULT 0, updated_at timestamptz NOT NULL DEFAULT now(), title text NOT NULL);
+  CREATE TABLE comment (id bigint PRIMARY KEY, issue_id bigint NOT NULL, author_id bigint NOT NULL, body text NOT NULL);
+  CREATE INDEX ON issue (project_id, updated_at DESC);
+  CREATE INDEX ON comment (issue_id);
+  INSERT INTO person SELECT n, 'person ' || n FROM generate_series(1, 100) n;`;
+
+/** Ten projects of 30 issues, with ids from 100 times the project's. */
+export const someIssues = `
+  INSERT INTO issue SELECT p * 100 + n, p, 1 + n % 5, n % 3, timestamptz '2026-01-01Z' + n * interval '1.000001 s', 'issue ' || n
+  FROM generate_series(1, 10) p, generate_series(0, 29) n;`;
+
+const rules = defineRules(schema, {
+  person: { read: true },
+  issue: {
+    read: (c) => c.or(c.test("project_id", "<", 1000), c.test("project_id", "in", claim("projects"))),
+    write: true,
+  },
+  comment: { read: true, write: (c) => c.test("author_id", "=", claim("sub")) },
+});
+
+export type Rig = Awaited<ReturnType<typeof startRig>>;
+
+/** Tables that `sql` makes must be named in `more`, and are open to all. */
+export async function startRig(options: { sql: string; nodes?: number; more?: string[]; config?: object }) {
+  const { sql, nodes = 1, more = [] } = options;
+  const child = spawn("go", ["run", "./packages/client/test/rig"], { cwd: root, stdio: ["pipe", "pipe", "inherit"] });
+  const answers = createInterface(child.stdout)[Symbol.asyncIterator]();
+  async function ask<T>(request: object): Promise<T> {
+    child.stdin.write(JSON.stringify(request) + "\n");
+    const { value, error } = JSON.parse((await answers.next()).value ?? '{"error": "the rig has ended"}');
+    if (error) throw new Error(error);
+    return value;
+  }
+  const config = {
+    auth: { secret },
+    tables: Object.fromEntries([...Object.keys(schema), ...more].map((name) => [name, {}])),
+    rules: { ...rules, ...Object.fromEntries(more.map((name) => [name, { read: true, write: true }])) },
+    ...options.config,
+  };
+  return {
+    addresses: await ask<string[]>({ do: "start", binary: `${root}bin/levada`, sql: tables + sql, nodes, config }),
+    ask,
+    sql: (sql: string) => ask<string[]>({ do: "sql", sql }),
+    async stop() {
+      child.stdin.end();
+      await once(child, "exit");
+    },
+  };
+}

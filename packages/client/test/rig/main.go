@@ -1,0 +1,150 @@
+// Command rig runs a real Postgres and real nodes for the TypeScript client's tests, and the checker for its histories.
+//
+// It reads one request a line from its input, answers each with a line of JSON, and stops everything when its input
+// ends. It has one goroutine.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/lab/check"
+)
+
+type request struct {
+	Do     string
+	SQL    string
+	Node   int
+	Nodes  int
+	Binary string
+	Config json.RawMessage
+	Dir    string // of histories
+}
+
+type rig struct {
+	cluster *devcluster.Cluster
+	rules   json.RawMessage
+	capture *check.Capture
+}
+
+func main() {
+	if err := serve(context.Background()); err != nil {
+		fmt.Fprintln(os.Stderr, "rig:", err)
+		os.Exit(1)
+	}
+}
+
+func serve(ctx context.Context) (err error) {
+	var r rig
+	defer func() {
+		if r.cluster != nil {
+			err = errors.Join(err, r.cluster.Stop())
+		}
+	}()
+	in, out := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
+	for {
+		var q request
+		if err := in.Decode(&q); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		value, err := r.do(ctx, q)
+		answer := map[string]any{"value": value}
+		if err != nil {
+			answer["error"] = err.Error()
+		}
+		if err := out.Encode(answer); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *rig) do(ctx context.Context, q request) (value any, err error) {
+	switch q.Do {
+	case "start":
+		return r.start(ctx, q)
+	case "sql":
+		return sql(ctx, r.cluster.Upstream, q.SQL)
+	case "kill":
+		r.cluster.Nodes[q.Node].Kill()
+	case "pause":
+		r.cluster.Nodes[q.Node].Pause()
+	case "resume":
+		r.cluster.Nodes[q.Node].Resume()
+	case "restart":
+		err = r.cluster.Nodes[q.Node].Restart(ctx)
+	case "capture":
+		r.capture, err = check.StartCapture(ctx, check.CaptureConfig{
+			Upstream: r.cluster.Upstream, Dir: r.captureDir(), KeepBase: true,
+		})
+	case "check":
+		return r.check(ctx, q.Dir)
+	default:
+		err = fmt.Errorf("no request is called %q", q.Do)
+	}
+	return nil, err
+}
+
+func (r *rig) captureDir() string { return filepath.Join(r.cluster.Dir, "capture") }
+
+func (r *rig) start(ctx context.Context, q request) (addrs []string, err error) {
+	var config struct{ Rules json.RawMessage }
+	if err := json.Unmarshal(q.Config, &config); err != nil {
+		return nil, err
+	}
+	r.rules = config.Rules
+	r.cluster, err = devcluster.Start(ctx, devcluster.Options{
+		Binary: q.Binary, Config: q.Config, Nodes: q.Nodes, LogServers: min(q.Nodes-1, 1), Tailers: min(q.Nodes-1, 1),
+		Prepare: func(ctx context.Context, url string) error {
+			_, err := sql(ctx, url, q.SQL)
+			return err
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return r.cluster.Addrs(), nil
+}
+
+// sql runs statements, and returns the first column of the last one's rows, as text.
+func sql(ctx context.Context, url, statements string) ([]string, error) {
+	conn, err := pgx.Connect(ctx, url)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close(ctx)
+	results, err := conn.PgConn().Exec(ctx, statements).ReadAll()
+	if err != nil {
+		return nil, err
+	}
+	column := []string{}
+	for _, row := range results[len(results)-1].Rows {
+		column = append(column, string(row[0]))
+	}
+	return column, nil
+}
+
+// check ends the nodes, since it rewinds their database.
+func (r *rig) check(ctx context.Context, histories string) (*check.Result, error) {
+	if err := r.capture.Finish(ctx); err != nil {
+		return nil, err
+	}
+	for _, p := range r.cluster.Processes() {
+		p.Kill()
+	}
+	if err := check.Rewind(ctx, r.cluster.Upstream, r.captureDir()); err != nil {
+		return nil, err
+	}
+	return check.Run(ctx, check.Config{
+		Capture: r.captureDir(), Histories: histories, Rules: r.rules, Replay: r.cluster.Upstream, Workers: 2,
+	})
+}
