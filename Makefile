@@ -9,15 +9,22 @@ dev: build postgres
 	bin/levada dev
 
 # The end-to-end tests run alone, as they assert some times, and uncached, as they build the binary themselves.
-test: postgres
+test: build postgres node_modules
 	go test -timeout 9m $$(go list ./... | grep -v /e2e)
 	go test -timeout 9m -count 1 -parallel 6 ./e2e
+	@scripts/chromium.sh >/dev/null
+	npm test
 
-lint:
+lint: node_modules
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)); \
 		test -z "$$unformatted" || { echo "run gofmt -w on: $$unformatted"; exit 1; }
 	go vet ./...
 	go tool staticcheck ./...
+	npm run lint
 
 postgres:
 	@scripts/postgres.sh >/dev/null
+
+node_modules: package-lock.json
+	npm ci
+	@touch $@

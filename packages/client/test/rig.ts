@@ -3,11 +3,10 @@ import { spawn } from "node:child_process";
 import { createHmac } from "node:crypto";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
-import { fileURLToPath } from "node:url";
+import { binary, root } from "../../testing/dev.ts";
 import { claim, defineRules } from "../src/index.ts";
 import { schema } from "./tracker.ts";
 
-export const root = fileURLToPath(new URL("../../..", import.meta.url));
 const secret = "a secret for tests, which is long enough";
 
 export function tokenFor(sub: number, claims: object = {}, seconds = 3600): string {
@@ -59,7 +58,7 @@ export async function startRig(options: { sql: string; nodes?: number; more?: st
     ...options.config,
   };
   return {
-    addresses: await ask<string[]>({ do: "start", binary: `${root}bin/levada`, sql: tables + sql, nodes, config }),
+    addresses: await ask<string[]>({ do: "start", binary, sql: tables + sql, nodes, config }),
     ask,
     sql: (sql: string) => ask<string[]>({ do: "sql", sql }),
     async stop() {
