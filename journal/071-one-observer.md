@@ -27,3 +27,8 @@ the checker, which took the key 14.5 of a pending write for another row than 14.
 **A mistake in counting CPU.** To include Postgres's ended backends, we added to every process the time of its ended
 children. The observer is the parent of the nodes, so killing one charged its whole life to the lab: 11.9 cores in one
 second. Only a Postgres is counted that way now.
+
+**And one in counting memory.** Memory for each client was first the growth of the nodes' resident anonymous memory from
+before the first client. Then a run with 1,000 clients reported 0 KB each: the idle node had 336 MB, mostly garbage of its
+first copy, and the loaded one 225 MB. The baseline is now the live heap after a forced collection, so all garbage counts
+against the clients. Figures from before this change, those of the tag `baseline` among them, are too low.

@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"time"
 
 	"github.com/levada-sync/levada/lab/measure"
@@ -36,6 +38,27 @@ func (o *observer) watchNodes(ctx context.Context) {
 			}
 		}()
 	}
+}
+
+var liveHeap = regexp.MustCompile(`# HeapAlloc = (\d+)`)
+
+// idleHeap has each node collect its garbage, and adds up what is left. Resident memory would not do as the measure of
+// an idle node: it still has the garbage of the first copy, which clients then fill without seeming to cost anything.
+func (o *observer) idleHeap(ctx context.Context) (total int64) {
+	for _, admin := range o.Admins {
+		err := get(ctx, admin, "/debug/pprof/heap?gc=1&debug=1", 30*time.Second, func(body io.Reader) error {
+			text, err := io.ReadAll(body)
+			if match := liveHeap.FindSubmatch(text); match != nil {
+				bytes, _ := strconv.ParseInt(string(match[1]), 10, 64)
+				total += bytes
+			}
+			return err
+		})
+		if err != nil {
+			slog.Warn("all of this node's anonymous memory will be counted as the clients'", "node", admin, "error", err)
+		}
+	}
+	return total
 }
 
 // profile takes the CPU over the measured seconds, and the rest at their end, while the clients are still there.

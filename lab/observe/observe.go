@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	idleTime     = 2 * time.Second // in which the nodes are measured with no clients
+	idleTime     = time.Second // in which monitors can join
 	slotPatience = 2 * time.Minute
 	partPatience = 5 * time.Minute // for a part to wind down, which it bounds itself unless its machine is gone
 )
@@ -57,6 +57,7 @@ type Observation struct {
 	Faults     []part.Fault
 	ClockDoubt time.Duration
 	Stats      []NodeStats
+	IdleHeap   int64  // live bytes in all nodes, before the first client
 	Reads      *Reads // nil if Postgres could not tell
 }
 
@@ -130,7 +131,8 @@ func (o *observer) conduct(ctx context.Context) error {
 	if err := o.awaitAll(ctx, func(*member) bool { return true }); err != nil {
 		return err
 	}
-	before := o.statements(ctx)
+	before, idleHeap := o.statements(ctx), o.idleHeap(ctx)
+	o.gather(func(seen *Observation) { seen.IdleHeap = idleHeap })
 	feed := o.assign(ctx)
 	defer feed.stop()
 	if err := o.awaitAll(ctx, func(m *member) bool { return m.loaded }); err != nil {

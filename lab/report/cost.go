@@ -20,8 +20,8 @@ type Cost struct {
 	RSSBytes       int64 `json:"rss_bytes"` // of the nodes
 	AnonBytes      int64 `json:"anon_bytes"`
 	FileBytes      int64 `json:"file_bytes"`
-	IdleAnonBytes  int64 `json:"idle_anon_bytes"`  // the least, before the first client
-	BytesPerClient int64 `json:"bytes_per_client"` // the growth of anonymous memory since then
+	IdleHeapBytes  int64 `json:"idle_heap_bytes"`  // live, before the first client
+	BytesPerClient int64 `json:"bytes_per_client"` // all anonymous memory beyond that
 
 	Processes []ProcessCost `json:"processes"`
 }
@@ -34,8 +34,6 @@ type ProcessCost struct {
 	PeakCores float64      `json:"peak_cores"` // in one second
 	AnonBytes int64        `json:"anon_bytes"`
 	FileBytes int64        `json:"file_bytes"`
-
-	idleAnonBytes int64
 }
 
 func (b *builder) processes() map[string]*ProcessCost {
@@ -45,9 +43,6 @@ func (b *builder) processes() map[string]*ProcessCost {
 		if p == nil {
 			p = &ProcessCost{Name: usage.Name, Role: usage.Role}
 			processes[usage.Name] = p
-		}
-		if usage.Time < b.Arrival && (p.idleAnonBytes == 0 || usage.AnonBytes < p.idleAnonBytes) {
-			p.idleAnonBytes = usage.AnonBytes
 		}
 		if b.measured(usage.Time.Second()) {
 			p.Cores += usage.CPUSeconds / float64(b.Plan.Seconds)
@@ -66,7 +61,6 @@ func (b *builder) cost() {
 		if cores[p.Role] += p.Cores; p.Role == measure.Node {
 			nodes++
 			c.AnonBytes, c.FileBytes = c.AnonBytes+p.AnonBytes, c.FileBytes+p.FileBytes
-			c.IdleAnonBytes += p.idleAnonBytes
 		}
 		p.Cores = round(p.Cores)
 		c.Processes = append(c.Processes, *p)
@@ -77,7 +71,8 @@ func (b *builder) cost() {
 	}
 	c.BusyCores, c.PostgresCores = round(cores[measure.Node]), round(cores[measure.Postgres])
 	c.SharedCores = round(cores[measure.Tailer] + cores[measure.Log] + cores[measure.Records])
-	c.RSSBytes, c.BytesPerClient = c.AnonBytes+c.FileBytes, max(0, c.AnonBytes-c.IdleAnonBytes)/int64(b.Plan.Clients)
+	c.RSSBytes, c.IdleHeapBytes = c.AnonBytes+c.FileBytes, b.IdleHeap
+	c.BytesPerClient = max(0, c.AnonBytes-c.IdleHeapBytes) / int64(b.Plan.Clients)
 	if c.BusyCores > 0 {
 		c.ClientsPerNodeCore = math.Round(float64(b.Plan.Clients) / c.BusyCores)
 		c.ClientsPerCore = math.Round(float64(b.Plan.Clients) / (c.BusyCores + c.SharedCores))

@@ -21,7 +21,7 @@ func steady(writesPerS int64) *observe.Observation {
 			DirectRates: map[string]float64{"edit": 1000},
 		},
 		Arrival: 80e6, Schedule: part.Schedule{Start: 90, From: 100, To: 160}, Tally: measure.NewTally(),
-		Usage: []measure.Usage{{Role: measure.Node, Name: "a", Time: 79e6, AnonBytes: 100e6}},
+		IdleHeap: 100e6,
 	}
 	for s := seen.Schedule.Start; s < seen.Schedule.To; s++ {
 		seen.Tally.Add(measure.DirectWrites, s.Start(), writesPerS)
