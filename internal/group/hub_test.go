@@ -112,3 +112,18 @@ func TestLeavingFreesEverything(t *testing.T) {
 	n.expect("rows, bytes, views, size, users and records",
 		[]any{rows, bytes, len(n.shared), n.size, len(n.users), d.records}, []int{0, 0, 0, 0, 0, 1})
 }
+
+func TestARuleThatDiffersByRowHoldsWithFewMembershipsAndWithMany(t *testing.T) {
+	n := newNode(t)
+	n.insert("task", 50, func(i int) []int { return []int{i, i, i} })
+	d := n.connect(0)
+	d.open(`{"from": "task"}`, 0)
+	for project := range 50 {
+		n.commit(n.op(row.Insert, "member", project, 0))
+		n.expect("rows", len(d.rows), project+1)
+	}
+	for project := range 50 {
+		n.commit(n.op(row.Delete, "member", project, 0))
+		n.expect("rows", len(d.rows), 49-project)
+	}
+}

@@ -21,6 +21,9 @@ type shared struct {
 	uses   []*use
 	groups []*Group // for each use, its group if that counts the view's rows; else nil
 
+	fact     query.Fact // of a gate
+	revision uint32     // counts its changes
+
 	size  int // of the view, when it was last taken note of
 	price int // what each user is charged for it
 
@@ -28,7 +31,6 @@ type shared struct {
 	overworked   int // times in a row
 
 	gate      bool
-	holds     bool
 	unsettled bool
 }
 
@@ -158,10 +160,23 @@ func (h *Hub) setView(sh *shared, v *view.View) {
 	if sh.view, sh.size, sh.price = v, 0, 0; v == nil {
 		return
 	}
-	sh.size, sh.price, sh.holds = v.Size(), v.Size(), v.Holds()
+	h.readFact(sh)
+	sh.size, sh.price = v.Size(), v.Size()
 	if h.size += sh.size; v.Unrouted() {
 		sh.price += 2 * h.config.Budget.UserRows / unroutedShare
 	}
+}
+
+// readFact reports whether a gate's fact has changed.
+func (h *Hub) readFact(sh *shared) bool {
+	if !sh.gate {
+		return false
+	}
+	before := sh.fact
+	if sh.fact = sh.form.Fact(sh.view.Results(&h.views.Rows)); sh.fact != before {
+		sh.revision++
+	}
+	return sh.fact != before
 }
 
 // stopped decides whether a view that is not running is opened again, or refused.
@@ -223,7 +238,7 @@ func (h *Hub) viewChanged(v *view.View, deltas []view.Delta) {
 		h.setView(sh, nil)
 		h.stopped(sh, v.Err())
 		h.unsettle(sh)
-	case sh.gate && v.Holds() != sh.holds, v.Size() > 2*sh.size+100, v.Size() < sh.size/2-100:
+	case h.readFact(sh), v.Size() > 2*sh.size+100, v.Size() < sh.size/2-100:
 		h.setView(sh, v)
 		h.unsettle(sh)
 	}

@@ -21,7 +21,7 @@ type subscription struct {
 
 	gates   []use
 	content use
-	truths  uint64 // of the gates, when content was chosen
+	chosen  uint32 // the sum of the gates' revisions when content was
 	size    int    // as charged to the user
 	expires time.Duration
 	id      uint32
@@ -59,18 +59,17 @@ func (h *Hub) bind(s *subscription, compiled *query.Compiled) {
 
 // resolve moves a subscription as far as the state of its gates and its view allows.
 func (h *Hub) resolve(s *subscription) {
-	var truths uint64
+	var revisions uint32
 	for i := range s.gates {
 		gate := s.gates[i].shared
 		if !h.usable(s, gate) {
 			return
 		}
-		if gate.holds {
-			truths |= 1 << i
-		}
+		revisions += gate.revision
 	}
-	if s.compiled != nil || truths != s.truths {
-		if err := h.choose(s, truths); err != nil {
+	if s.compiled != nil || revisions != s.chosen {
+		s.chosen = revisions
+		if err := h.choose(s); err != nil {
 			h.refuse(s, err)
 			return
 		}
@@ -103,15 +102,19 @@ func (h *Hub) usable(s *subscription, sh *shared) bool {
 	return sh.view != nil && sh.err == nil
 }
 
-func (h *Hub) choose(s *subscription, truths uint64) (err error) {
+func (h *Hub) choose(s *subscription) (err error) {
 	compiled := s.compiled
 	if compiled == nil {
 		if compiled, err = h.config.Compiler.Compile(s.request, s.group.claims); err != nil {
 			return err
 		}
 	}
-	s.compiled, s.truths = nil, truths
-	if form := compiled.Form(truths); s.content.shared == nil || s.content.shared.form.Key != form.Key {
+	facts := make([]query.Fact, 0, query.MaxGates)
+	for i := range s.gates {
+		facts = append(facts, s.gates[i].shared.fact)
+	}
+	s.compiled = nil
+	if form := compiled.Form(facts); s.content.shared == nil || s.content.shared.form.Key != form.Key {
 		h.setAttached(s, false)
 		h.release(&s.content)
 		h.acquire(&s.content, s, form, false)

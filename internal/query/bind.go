@@ -81,6 +81,7 @@ func (b *binder) comparison(t *condTemplate) *Cond {
 		b.fail("a pattern must not end with a backslash")
 	}
 	c := &Cond{Op: t.op, Column: t.column, Values: []row.Cell{value}}
+	c.personal = t.operands[0].source == fromClaim && t.operands[0].name == "sub"
 	if t.is && t.op == NotEqual {
 		return combine(Or, c, &Cond{Op: IsNull, Column: t.column})
 	}

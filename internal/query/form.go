@@ -16,6 +16,8 @@ type Form struct {
 	Key  string
 	Plan *Plan   // shared by all forms that differ only in their Args
 	Args row.Row // for each test, its values as one cell
+
+	gathers int // the column whose values are a gate's fact
 }
 
 // Request is a client's query in the least memory from which it can be compiled again.
@@ -26,12 +28,12 @@ type Request struct {
 
 // Compiled is a Request for one user's claims.
 type Compiled struct {
-	// Gates are the facts that decide which view the user gets. Each holds if its view has a row.
+	// Gates are the views whose facts decide which view the user gets.
 	Gates []Form
 
 	compiler *Compiler
 	secured  *Secured
-	likely   Form // when every gate holds
+	likely   Form // when every gate simply holds; none if some gather values
 }
 
 // Compiler turns the queries of one epoch into forms.
@@ -85,35 +87,72 @@ func (c *Compiler) Compile(r Request, claims Values) (*Compiled, error) {
 	}
 	out := &Compiled{compiler: c, secured: c.rules.Secure(q, claims)}
 	for _, gate := range out.secured.gates {
-		out.Gates = append(out.Gates, c.form(gate, true))
+		out.Gates = append(out.Gates, c.gateForm(gate))
 	}
-	out.likely = c.form(out.secured.given(out.allHold()), false)
-	if len(out.likely.Args) > 4*MaxBytes {
+	if out.secured.query.weight() > 4*MaxBytes {
 		return nil, fmt.Errorf("%w: its values are over %d bytes", ErrShape, 4*MaxBytes)
+	}
+	if !slices.ContainsFunc(out.Gates, func(gate Form) bool { return gate.gathers >= 0 }) {
+		out.likely = out.Form(slices.Repeat([]Fact{holds}, len(out.Gates)))
 	}
 	return out, nil
 }
 
-func (c *Compiled) allHold() uint64 { return 1<<len(c.Gates) - 1 }
-
-// Form returns the view for a user for whom bit i of truths says whether gate i holds.
-func (c *Compiled) Form(truths uint64) Form {
-	if truths == c.allHold() {
+// Form returns the view for a user whose gates have these facts.
+func (c *Compiled) Form(facts []Fact) Form {
+	if c.likely.Plan != nil && !slices.ContainsFunc(facts, func(f Fact) bool { return f != holds }) {
 		return c.likely
 	}
-	return c.compiler.form(c.secured.given(truths), false)
+	return c.compiler.form(c.secured.given(facts), notAGate)
 }
 
-func (c *Compiler) form(q *Query, gate bool) Form {
+// What a form gathers, other than a column.
+const (
+	nothing  = -1
+	notAGate = -2
+)
+
+func (c *Compiler) gateForm(gate *Query) Form {
+	q, gathers := *gate, nothing
+	if len(q.On) > 0 {
+		q.On, q.Limit, gathers = nil, maxGathered+1, q.On[0].Child
+	}
+	return c.form(&q, gathers)
+}
+
+func (c *Compiler) form(q *Query, gathers int) Form {
 	q = essential(q)
-	e := encoder{shape: append(make([]byte, 0, 128), bit(gate)), args: make(row.Row, 0, 32)}
+	e := encoder{shape: make([]byte, 0, 128), args: make(row.Row, 0, 32)}
+	e.ints(gathers)
 	e.query(q)
 	plan, ok := c.plans.get(e.shape)
 	if !ok {
-		plan = newPlan(q, gate)
+		plan = newPlan(q, gathers != notAGate)
 		c.plans.put(e.shape, plan)
 	}
-	return Form{Key: string(append(e.shape, e.args...)), Plan: plan, Args: e.args}
+	return Form{Key: string(append(e.shape, e.args...)), Plan: plan, Args: e.args, gathers: gathers}
+}
+
+// weight returns the bytes of all values in a query. A param can be used many times.
+func (q *Query) weight() int {
+	n := q.Where.weight()
+	for _, r := range q.Related {
+		n += r.Query.weight()
+	}
+	return n
+}
+
+func (c *Cond) weight() (n int) {
+	for _, v := range c.Values {
+		n += len(v) + 1
+	}
+	for _, p := range c.Parts {
+		n += p.weight()
+	}
+	if c.Query != nil {
+		n += c.Query.weight()
+	}
+	return n
 }
 
 // essential leaves out what cannot change which rows a query needs.

@@ -71,7 +71,7 @@ const maxRoots = 6
 func newPlan(q *Query, gate bool) *Plan {
 	p := new(Plan)
 	q = new(numberer).query(q)
-	base := p.operator(q, gate, gate)
+	base := p.operator(q, gate, gate && q.Limit == 1)
 	ways := p.ways(base, q.Where.conjuncts())
 	for _, paths := range ways[:min(len(ways), maxRoots)] {
 		root := *base

@@ -75,6 +75,8 @@ type Cond struct {
 	// Rule marks an Exists or NotExists that comes from a rule, so that the rows it reads are never sent.
 	Rule bool
 
+	personal bool // it tests for the token's sub
+
 	slot int // in a plan, which argument holds the Values, or which of the operator's children runs the Query
 }
 

@@ -3,6 +3,7 @@ package query
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -60,8 +61,8 @@ func TestWhichQueriesTwoUsersShare(t *testing.T) {
 		{`{"from": "secret"}`, 0, 1, true},
 		// A membership of one's own is its own proof, and that of its project's tasks.
 		{`{"from": "member", "where": ["person", "=", {"auth": "sub"}], "related": {"t": {"from": "task", "on": {"project": "project"}}}}`, 0, 2, false},
-		// The task's rule differs by row, but implies that of its tags.
-		{`{"from": "task", "where": ["id", "=", "1"], ` + tags + `}`, 0, 3, false},
+		// The task's rule differs by row, and stays for a user with too many projects. It implies that of the tags.
+		{`{"from": "task", "where": ["id", "=", "1"], ` + tags + `}`, 1, 3, false},
 	} {
 		compiler := testCompiler(t)
 		ann, err := compile(compiler, c.query, "ann")
@@ -70,8 +71,9 @@ func TestWhichQueriesTwoUsersShare(t *testing.T) {
 			t.Fatal(err)
 		}
 		operators := 0
-		ann.likely.Plan.Roots[0].Walk(func(*Operator) { operators++ })
-		if shared := ann.likely.Key == bob.likely.Key; len(ann.Gates) != c.gates || shared != c.shared || operators != c.readsOf {
+		form := func(c *Compiled) Form { return c.Form(slices.Repeat([]Fact{holds}, len(c.Gates))) }
+		form(ann).Plan.Roots[0].Walk(func(*Operator) { operators++ })
+		if shared := form(ann).Key == form(bob).Key; len(ann.Gates) != c.gates || shared != c.shared || operators != c.readsOf {
 			t.Errorf("%s\nhas %d gates and %d operators; shared: %v", c.query, len(ann.Gates), operators, shared)
 		}
 	}
@@ -119,7 +121,7 @@ func FuzzCompile(f *testing.F) {
 		"related": {"m": {"from": "member", "on": {"project": "project"}, "where": ["person", "in", {"auth": "sub"}]}}}`)
 	compiler := testCompiler(f)
 	f.Fuzz(func(t *testing.T, text string) {
-		if c, err := compile(compiler, text, "ann"); err == nil && len(c.Form(0).Plan.Roots) == 0 {
+		if c, err := compile(compiler, text, "ann"); err == nil && len(c.Form(make([]Fact, len(c.Gates))).Plan.Roots) == 0 {
 			t.Fatal("no plan")
 		}
 	})

@@ -6,14 +6,11 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// MaxGates bounds the gates of one query. Any further ones stay inside its view, which is then personal.
-const MaxGates = 16
-
 // Secured is a query joined with one user's read rules.
 //
-// Rules name the user, so taken as they stand they would give each user a view of their own. Two things prevent that.
-// A rule that the surrounding query already implies is dropped. And a rule's subquery that does not depend on the row,
-// such as "is a member of project 7", is a gate: it is watched apart, and only its truth goes into the view.
+// Rules name the user, so taken as they stand they would give each user a view of their own, with a subquery for each
+// row. Two things prevent that. A rule that the surrounding query already implies is dropped. And a rule's subquery
+// that can be answered without the row becomes a gate.
 type Secured struct {
 	query *Query
 	gates []*Query
@@ -22,39 +19,25 @@ type Secured struct {
 // Secure applies the read rules to every table that q names.
 func (r *Rules) Secure(q *Query, claims Values) *Secured {
 	s := &Secured{query: securer{r, claims}.query(q, nil)}
-	s.query.rewrite(func(c *Cond) *Cond {
-		if c.isGate() && s.gate(c) < 0 && len(s.gates) < MaxGates {
-			s.gates = append(s.gates, c.Query)
-		}
-		return c
-	})
+	s.query.findGates(&s.gates)
 	return s
 }
 
-func (c *Cond) isGate() bool { return c.Rule && len(c.Query.On) == 0 }
-
-func (s *Secured) gate(c *Cond) int {
-	return slices.IndexFunc(s.gates, func(g *Query) bool {
-		return g.Table == c.Query.Table && sameCond(g.Where, c.Query.Where)
-	})
-}
-
-// given returns the query that is left when bit i of truths says whether gate i has a row.
-func (s *Secured) given(truths uint64) *Query {
+// given returns the query that is left once the gates' facts are known.
+func (s *Secured) given(facts []Fact) *Query {
 	if len(s.gates) == 0 {
 		return s.query
 	}
 	return s.query.rewrite(func(c *Cond) *Cond {
-		if c.isGate() {
-			if i := s.gate(c); i >= 0 {
-				return constant((truths>>i&1 == 1) == (c.Op == Exists))
-			}
+		if i := slices.IndexFunc(s.gates, c.asks); i >= 0 {
+			return facts[i].decide(c)
 		}
 		return c
 	})
 }
 
-// rewrite replaces each subquery condition by what f makes of it, outermost first. It does not look inside a gate.
+// rewrite replaces each subquery condition by what f makes of it, outermost first. It does not look inside a rule's
+// subquery that has no join.
 func (q *Query) rewrite(f func(*Cond) *Cond) *Query {
 	out := *q
 	out.Where, out.Related = q.Where.rewrite(f), slices.Clone(q.Related)
@@ -71,7 +54,7 @@ func (c *Cond) rewrite(f func(*Cond) *Cond) *Cond {
 	case c.Query == nil:
 		return c.mapParts(func(p *Cond) *Cond { return p.rewrite(f) })
 	}
-	if replaced := f(c); replaced != c || c.isGate() {
+	if replaced := f(c); replaced != c || c.isClosed() {
 		return replaced
 	}
 	return c.withWhere(c.Query.On, c.Query.Where.rewrite(f))

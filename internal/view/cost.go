@@ -54,7 +54,7 @@ type Trial struct {
 	Root      *query.Operator // the way that was taken
 	Operators []Tally         // by ID
 	Bytes     int             // of the rows held
-	Holds     bool
+	Fact      query.Fact      // if it is a gate
 	Err       error
 }
 
@@ -66,7 +66,10 @@ func Try(budget Budget, snapshot store.Snapshot, form query.Form) Trial {
 	o := NewOpener(budget)
 	o.reader = snapshot.Reader()
 	err := o.race(&Opening{form: form, Thorough: true})
-	t := Trial{Root: o.root, Operators: make([]Tally, len(o.workBy)), Bytes: o.bytes, Holds: err == nil && o.Holds()}
+	t := Trial{Root: o.root, Operators: make([]Tally, len(o.workBy)), Bytes: o.bytes}
+	if err == nil {
+		t.Fact = form.Fact(o.results(o.row))
+	}
 	t.Err = cmp.Or(o.reader.Close(), err)
 	for id, reads := range o.workBy {
 		t.Operators[id].Reads = reads

@@ -120,8 +120,20 @@ func (v *View) Err() error { return v.err }
 // Size is what the view costs in memory, in rows and windows.
 func (v *View) Size() int { return v.size }
 
-// Holds reports whether the query has any result, which is the truth of a gate.
-func (v *View) Holds() bool { return v.err == nil && v.windows[v.child(0, v.root)].flags.has(passes) }
+// Results yields the query's top-level rows, and perhaps a few past its limit. They give the fact of a gate.
+func (v *View) Results(rows *Rows) iter.Seq[row.Row] {
+	return v.results(func(e entryID) row.Row { return rows.Bytes(v.entries[e].row) })
+}
+
+func (v *View) results(rowOf func(entryID) row.Row) iter.Seq[row.Row] {
+	return func(yield func(row.Row) bool) {
+		for e := v.windows[v.child(0, v.root)].first; e != 0; e = v.entries[e].next {
+			if v.entries[e].flags.has(passes) && !yield(rowOf(e)) {
+				return
+			}
+		}
+	}
+}
 
 // Rows yields the rows that a client needs, each as many times as it is needed.
 func (v *View) Rows() iter.Seq[RowID] {
