@@ -47,7 +47,7 @@ func intTable(name string, keys int, columns []string, indexes ...[]row.Sort) *r
 
 // node is a hub on a real copy, with openings run in line.
 type node struct {
-	*testing.T
+	testing.TB
 	*Hub
 	store   *store.Store
 	opener  *view.Opener
@@ -56,7 +56,7 @@ type node struct {
 	clients int
 }
 
-func newNode(t *testing.T, tune ...func(*Config)) *node {
+func newNode(t testing.TB, tune ...func(*Config)) *node {
 	schema := row.NewSchema([]*row.Table{
 		row.Ledger(),
 		intTable("notice", 1, []string{"id", "value"}),
@@ -79,7 +79,7 @@ func newNode(t *testing.T, tune ...func(*Config)) *node {
 	for _, f := range tune {
 		f(&config)
 	}
-	n := &node{T: t, store: storetest.Open(t, schema), opener: view.NewOpener(config.Budget.View), version: 1}
+	n := &node{TB: t, store: storetest.Open(t, schema), opener: view.NewOpener(config.Budget.View), version: 1}
 	n.Hub = NewHub(config, store.Tick{Version: 1, Snapshot: n.store.Snapshot()})
 	return n
 }

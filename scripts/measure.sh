@@ -1,0 +1,51 @@
+#!/bin/sh
+# Makes one of the runs of docs/performance.md, and prints its figures in one line.
+#
+#   scripts/measure.sh CASE [further flags of levada-lab run]
+#
+# Seeded databases are kept in $SEEDED. The report and the log go to $REPORTS, under $NAME, which is CASE by default.
+set -u
+root=$(dirname "$0")/..
+case=${1:-}
+tallyboard="--workload $root/examples/tallyboard/workload"
+slice="$tallyboard --clients 13333 --node-cores 3"
+
+case $case in
+slice) flags=$slice ;;
+deletes) flags="$slice --only-rates --rate delete=3000" ;;
+crash) flags="$tallyboard --nodes 5 --clients 66665 --node-cores 3 --fault kill-node" ;;
+small) flags="$tallyboard --scale 0.025 --embedded --node-cores 2" ;;
+peer) flags="$tallyboard --scale 0.1 --commits 100 --clients 10000 --embedded --node-cores 4" ;;
+awkward) flags="--workload $root/examples/quaydesk/workload --clients 6667 --node-cores 3" ;;
+*) echo "usage: $0 slice|deletes|crash|small|peer|awkward [FLAGS]" >&2; exit 2 ;;
+esac
+shift
+
+name=${NAME:-$case}
+reports=${REPORTS:-/var/tmp/levada-reports}
+out=$reports/$name
+mkdir -p "$reports" && rm -f "$out.json"
+"$root/bin/levada-lab" run $flags --db-dir "${SEEDED:-/var/tmp/levada-seeded}" --json "$out.json" "$@" >"$out.log" 2>&1
+status=$?
+if [ ! -s "$out.json" ]; then
+	echo "$name: no report: $(tail -c 400 "$out.log")"
+	exit 1
+fi
+
+jq -r --arg name "$name" '
+	def waits: "\(.p50 | round)/\(.p99 | round)/\(.max | round)";
+	def cores: . * 100 | round / 100;
+	[ "\($name): \(if .passed then "passed" else "FAILED \(.problems | join("; ") | .[:200])" end)",
+	  "\(.clients) clients", "\(.commits_per_s | round) commits/s", "\(.deliveries_per_s | round) deliveries/s",
+	  "\(.opens_per_s | round) opens/s", "\(.distinct_views) views",
+	  "p50/p99/max ms: commit \(.commit_ms | waits)", "without hot \(.commit_without_hot_ms | waits)",
+	  "smallest \(.smallest_audiences_ms | waits)", "open \(.open_ms | waits)", "settle \(.settle_ms | waits)",
+	  "load \(.first_load_ms | waits)", "hot row \(.hot_row_ms.max | round)",
+	  "direct write \(.generators.direct_write_ms | waits)", "lab lag \(.generators.load_lag_ms.p99 | round)",
+	  "cores \(.busy_cores | cores) + \(.shared_cores | cores) shared",
+	  "anon \(.anon_bytes / 1e6 | round) MB", "\(.bytes_per_client / 1e3 | round) KB a client",
+	  "misses \(.misses)", "reads \(.upstream_reads)", "states \(.checked_states)", "violations \(.violations)",
+	  (.recovery // empty | "\(.clients) resumed in \(.seconds) s, share \(.resent_share)"),
+	  (.failure // empty | "meanwhile others \(.others_commit_ms | waits), open \(.open_ms | waits), misses \(.misses)")
+	] | join(", ")' "$out.json"
+exit $status
