@@ -9,10 +9,14 @@ import (
 )
 
 // Test decides a Local condition for a row of the table.
-func (c *Cond) Test(t *row.Table, r row.Row) bool { return c.TestWith(t, r, nil) }
+func (c *Cond) Test(t *row.Table, r row.Row) bool {
+	var split row.Split
+	split.Reset(r)
+	return c.TestWith(t, &split, nil)
+}
 
 // TestWith is Test for a condition in a plan, whose values are in the args of a Form.
-func (c *Cond) TestWith(t *row.Table, r, args row.Row) bool {
+func (c *Cond) TestWith(t *row.Table, r, args *row.Split) bool {
 	switch c.Op {
 	case True, False:
 		return c.Op == True
@@ -24,13 +28,13 @@ func (c *Cond) TestWith(t *row.Table, r, args row.Row) bool {
 		}
 		return c.Op == And
 	case After:
-		return follows(t, c.Order, r, c.Args(args))
+		return follows(t, c.Order, r.Row, c.Args(args))
 	}
 	return c.testCell(t.Type(c.Column), r.Cell(c.Column), args)
 }
 
 // Args returns the values of a test, as a run of cells.
-func (c *Cond) Args(args row.Row) row.Row {
+func (c *Cond) Args(args *row.Split) row.Row {
 	if args != nil {
 		return row.Row(args.Cell(c.slot))
 	}
@@ -41,7 +45,7 @@ func (c *Cond) Args(args row.Row) row.Row {
 	return values
 }
 
-func (c *Cond) testCell(t *row.Type, cell row.Cell, args row.Row) bool {
+func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split) bool {
 	switch {
 	case c.Op == IsNull || c.Op == NotNull:
 		return (cell == nil) == (c.Op == IsNull)

@@ -115,3 +115,22 @@ func (c Cell) Array() (dims []Dimension, elements Row) {
 	}
 	return dims, Row(c)
 }
+
+// Split finds the cells of a row that is read many times, walking over each only once.
+type Split struct {
+	Row    Row
+	starts []uint32
+}
+
+// Reset makes it the split of another row.
+func (s *Split) Reset(r Row) { s.Row, s.starts = r, append(s.starts[:0], 0) }
+
+// Cell is Row.Cell.
+func (s *Split) Cell(column int) Cell {
+	for len(s.starts) <= column {
+		_, rest := s.Row[s.starts[len(s.starts)-1]:].Next()
+		s.starts = append(s.starts, uint32(len(s.Row)-len(rest)))
+	}
+	c, _ := s.Row[s.starts[column]:].Next()
+	return c
+}

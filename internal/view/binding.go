@@ -39,10 +39,10 @@ func (r *run) bind(p *query.Path, parent, driver row.Row) (n int) {
 		case query.FromDriver:
 			c = driver.Cell(t.Other)
 		case query.FromValue:
-			c = t.Cond.Args(r.args).Cell(0)
+			c = t.Cond.Args(&r.values).Cell(0)
 		case query.FromList:
 			list = i
-			c, values = t.Cond.Args(r.args).Next()
+			c, values = t.Cond.Args(&r.values).Next()
 		}
 		if c == nil && t.From != query.FromNull {
 			r.cells = r.cells[:start]
@@ -70,7 +70,7 @@ func (r *run) routeHashes(w windowID) []uint32 {
 			r.hashes = append(r.hashes, hashRoute(p.Route, key))
 			if p.Nudge != nil {
 				for _, t := range p.Nudge.ChildTerms {
-					key = p.Nudge.Child.Type(t.Column).AppendSortKey(key, t.Cond.Args(r.args).Cell(0), false)
+					key = p.Nudge.Child.Type(t.Column).AppendSortKey(key, t.Cond.Args(&r.values).Cell(0), false)
 				}
 				r.hashes = append(r.hashes, hashRoute(p.Nudge, key))
 			}
@@ -115,18 +115,23 @@ func (r *run) filter(w windowID) filter {
 }
 
 func (r *run) admits(f *filter, candidate row.Row) bool {
-	t := f.op.Table
-	for _, j := range f.op.On {
-		if c := f.parent.Cell(j.Parent); c == nil || !t.Type(j.Child).Equal(candidate.Cell(j.Child), c) {
+	r.candidate.Reset(candidate)
+	return r.matches(f.op, f.parent, &r.candidate) && (!f.loose || r.reaches(f, candidate))
+}
+
+// matches tests the operator's join and filter.
+func (r *run) matches(op *query.Operator, parent row.Row, candidate *row.Split) bool {
+	for _, j := range op.On {
+		if c := parent.Cell(j.Parent); c == nil || !op.Table.Type(j.Child).Equal(candidate.Cell(j.Child), c) {
 			return false
 		}
 	}
-	for _, c := range f.op.Filter {
-		if !c.TestWith(t, candidate, r.args) {
+	for _, c := range op.Filter {
+		if !c.TestWith(op.Table, candidate, &r.values) {
 			return false
 		}
 	}
-	return !f.loose || r.reaches(f, candidate)
+	return true
 }
 
 func (r *run) reaches(f *filter, candidate row.Row) bool {

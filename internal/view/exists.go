@@ -41,7 +41,8 @@ func (r *run) decide(c *query.Cond, e entryID, op *query.Operator) (bool, eviden
 		}
 		return truth, 1 << c.Child()
 	}
-	return c.TestWith(op.Table, r.row(e), r.args), 0
+	r.candidate.Reset(r.row(e))
+	return c.TestWith(op.Table, &r.candidate, &r.values), 0
 }
 
 func (r *run) decideParts(c *query.Cond, e entryID, op *query.Operator) (bool, evidence) {

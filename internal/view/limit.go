@@ -13,7 +13,6 @@ import (
 type list struct {
 	window  windowID
 	op      *query.Operator
-	tail    entryID
 	passing int
 	flags   flags // passes and disputed, gathered from the entries; complete
 }
@@ -88,12 +87,13 @@ func (r *run) push(l *list, e entryID) {
 		r.dropEntry(e)
 		return
 	}
-	if r.entries[e].next = 0; l.tail == 0 {
-		r.windows[l.window].first = e
+	w := &r.windows[l.window]
+	if r.entries[e].next = 0; w.last == 0 {
+		w.first = e
 	} else {
-		r.entries[l.tail].next = e
+		r.entries[w.last].next = e
 	}
-	l.tail = e
+	w.last = e
 	if l.flags |= r.entries[e].flags & (passes | disputed); r.entries[e].flags.has(passes) {
 		l.passing++
 	}
@@ -127,6 +127,34 @@ func (r *run) update(w windowID) {
 	r.listed, r.arrivals = r.listed[:listed], r.arrivals[:arrivals]
 }
 
+// edge returns the last row that a window accounts for, or nil if it is complete.
+func (r *run) edge(w windowID) row.Row {
+	if r.windows[w].flags.has(complete) {
+		return nil
+	}
+	return r.row(r.windows[w].last)
+}
+
+// belongs reports whether a window would have a row as an entry, leaving aside its routes and its anchor.
+func (r *run) belongs(w windowID, edge row.Row, t *row.Table, candidate *row.Split) bool {
+	op := r.operator(w)
+	return t == op.Table && r.matches(op, r.row(r.windows[w].parent), candidate) &&
+		(edge == nil || t.Compare(op.Order, candidate.Row, edge) <= 0)
+}
+
+// matters reports whether a hit can change its window. Most cannot, when many lists are cut from the same rows, and
+// this finds that out without walking the entries.
+func (r *run) matters(h hit) bool {
+	edge := r.edge(h.window)
+	for i := range h.changes {
+		c := &h.changes[i]
+		if c.arrives && r.belongs(h.window, edge, c.table, &c.sides.new) || c.leaves && r.belongs(h.window, edge, c.table, &c.sides.old) {
+			return true
+		}
+	}
+	return false
+}
+
 // takeHits sorts the window's entries into kept and gone, and collects the changed rows that belong in it.
 func (r *run) takeHits(d *edit) {
 	start := len(r.listed)
@@ -134,21 +162,17 @@ func (r *run) takeHits(d *edit) {
 		r.listed = append(r.listed, e)
 	}
 	all := r.listed[start:]
-	if r.windows[d.window].first = 0; !d.flags.has(complete) {
-		d.edge = r.row(all[len(all)-1])
-	}
+	d.edge = r.edge(d.window)
+	r.windows[d.window].first, r.windows[d.window].last = 0, 0
 
 	start, r.left = len(r.arrivals), r.left[:0]
 	for _, h := range r.hitsOf(d.window) {
-		if !r.spend(d.op, len(h.changes)) {
-			break
-		}
 		for i := range h.changes {
 			c := &h.changes[i]
 			if c.leaves {
 				r.left = append(r.left, c.was)
 			}
-			if c.Row != nil && c.table == d.op.Table && r.admits(&d.filter, c.Row) && !d.beyondEdge(c.Row) {
+			if c.arrives && r.belongs(d.window, d.edge, c.table, &c.sides.new) && (!d.filter.loose || r.reaches(&d.filter, c.Row)) {
 				r.arrivals = append(r.arrivals, c.arrival)
 			}
 		}

@@ -27,13 +27,13 @@ func (r *run) setRange(s *source, p *query.Path, binding []row.Cell) {
 		first, last = last, first
 	}
 	if first != nil {
-		r.low = appendColumn(r.low, p.Index, len(p.Prefix), first.Args(r.args).Cell(0))
+		r.low = appendColumn(r.low, p.Index, len(p.Prefix), first.Args(&r.values).Cell(0))
 		if isStrict(first) {
 			r.low = append(r.low, past)
 		}
 	}
 	if last != nil {
-		r.high = appendColumn(r.high, p.Index, len(p.Prefix), last.Args(r.args).Cell(0))
+		r.high = appendColumn(r.high, p.Index, len(p.Prefix), last.Args(&r.values).Cell(0))
 	}
 	if last == nil || !isStrict(last) {
 		r.high = append(r.high, past)
@@ -54,7 +54,7 @@ func appendColumn(dst []byte, index *row.Index, place int, c row.Cell) []byte {
 func (r *run) seek(s *source, p *query.Path, binding []row.Cell, prefix int) {
 	order, cursor := s.op.Order, row.Row(nil)
 	if s.last == nil {
-		order, cursor = s.op.Cursor.Order, s.op.Cursor.Args(r.args)
+		order, cursor = s.op.Cursor.Order, s.op.Cursor.Args(&r.values)
 	}
 	key := append(make([]byte, 0, 64), r.low[:prefix]...)
 	place, matched := len(p.Prefix), 0

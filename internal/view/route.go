@@ -22,6 +22,9 @@ type router struct {
 	heads  arena.Index[nodeID] // by hash
 
 	changes []routed
+	sides   []*sides // the first used are in use
+	used    int
+	walks   []walk
 	hits    []hit
 	key     []byte
 	lookups int64
@@ -47,11 +50,15 @@ const nodeSize = int(unsafe.Sizeof(node{}))
 
 // routed is a change as it looks under one hash: a row that leaves, one that arrives, or both.
 type routed struct {
-	hash   uint32
-	leaves bool
-	table  *row.Table
+	hash            uint32
+	leaves, arrives bool
+	table           *row.Table
+	sides           *sides
 	arrival
 }
+
+// sides is a change's rows, split once for all the windows that test them.
+type sides struct{ old, new row.Split }
 
 // hit is the changes that reach one window under one hash.
 type hit struct {
@@ -143,26 +150,46 @@ func (t *router) useRoute(from *row.Table, route *query.Route, n int) {
 
 // route returns the hits of a tick on the wanted views, by view and window. They are valid until the next call.
 func (t *router) route(changes []store.Change, rows *Rows, reader store.Reader, wanted func(view uint32) bool) []hit {
-	t.changes, t.hits = t.changes[:0], t.hits[:0]
+	t.changes, t.hits, t.used = t.changes[:0], t.hits[:0], 0
 	for i := range changes {
 		t.routeChange(&changes[i], rows, reader)
 	}
+	t.changes = slices.DeleteFunc(t.changes, func(c routed) bool { return t.head(c.hash) == 0 })
+
 	// Changes are gathered by hash first, so that there are never more hits than nodes.
-	slices.SortStableFunc(t.changes, func(a, b routed) int { return cmp.Compare(a.hash, b.hash) })
+	slices.SortFunc(t.changes, func(a, b routed) int { return cmp.Compare(a.hash, b.hash) })
+	t.walks = t.walks[:0]
 	for rest := t.changes; len(rest) > 0; {
 		n := 1
 		for n < len(rest) && rest[n].hash == rest[0].hash {
 			n++
 		}
-		for id := t.head(rest[0].hash); id != 0; id = t.node(id).next {
-			if at := t.node(id); wanted(at.view) {
-				t.hits = append(t.hits, hit{at.view, at.window, rest[:n]})
+		t.walks, rest = append(t.walks, walk{t.head(rest[0].hash), rest[:n]}), rest[n:]
+	}
+	// Each step along a chain is a cache miss, so all the chains are walked together.
+	for len(t.walks) > 0 {
+		left := t.walks[:0]
+		for _, w := range t.walks {
+			at := t.node(w.at)
+			if wanted(at.view) {
+				t.hits = append(t.hits, hit{at.view, at.window, w.changes})
+			}
+			if at.next != 0 {
+				mapped.Prefetch(t.node(at.next), 1)
+				left = append(left, walk{at.next, w.changes})
 			}
 		}
-		rest = rest[n:]
+		t.walks = left
 	}
-	slices.SortFunc(t.hits, func(a, b hit) int { return cmp.Or(cmp.Compare(a.view, b.view), cmp.Compare(a.window, b.window)) })
+	slices.SortFunc(t.hits, func(a, b hit) int { return cmp.Compare(a.place(), b.place()) })
 	return t.hits
+}
+
+func (h *hit) place() uint64 { return uint64(h.view)<<32 | uint64(h.window) }
+
+type walk struct {
+	at      nodeID
+	changes []routed
 }
 
 func (t *router) routeChange(c *store.Change, rows *Rows, reader store.Reader) {
@@ -171,24 +198,37 @@ func (t *router) routeChange(c *store.Change, rows *Rows, reader store.Reader) {
 	if c.Old.Row != nil && len(routes) > 0 {
 		was = rows.find(c.Table.ID, c.Old.Row, contentHash(c.Table.ID, c.Old.Row))
 	}
+	both := t.split(c.Old.Row, c.New.Row)
 	for _, route := range routes {
 		if route.Child != nil {
 			t.nudge(route.Route, c.New.Row, reader)
 			continue
 		}
-		leaving, arriving := routed{leaves: true, arrival: arrival{was: was}}, routed{table: c.Table, arrival: arrival{c.New, was}}
+		leaving := routed{leaves: was != 0, table: c.Table, sides: both, arrival: arrival{c.New, was}}
+		arriving := leaving
 		if was != 0 {
 			leaving.hash = t.hash(route.Route, c.Old.Row)
 		}
-		if c.New.Row != nil {
+		if arriving.arrives = c.New.Row != nil; arriving.arrives {
 			arriving.hash = t.hash(route.Route, c.New.Row)
-			arriving.leaves = was != 0 && arriving.hash == leaving.hash
+			arriving.leaves = leaving.leaves && arriving.hash == leaving.hash
+			leaving.leaves = leaving.leaves && !arriving.leaves
 			t.offer(arriving)
 		}
-		if was != 0 && !arriving.leaves {
+		if leaving.leaves {
 			t.offer(leaving)
 		}
 	}
+}
+
+func (t *router) split(old, changed row.Row) *sides {
+	if t.used++; t.used > len(t.sides) {
+		t.sides = append(t.sides, new(sides))
+	}
+	s := t.sides[t.used-1]
+	s.old.Reset(old)
+	s.new.Reset(changed)
+	return s
 }
 
 func (t *router) hash(route *query.Route, r row.Row) uint32 {
@@ -197,9 +237,9 @@ func (t *router) hash(route *query.Route, r row.Row) uint32 {
 }
 
 func (t *router) offer(c routed) {
-	if t.lookups++; t.head(c.hash) != 0 {
-		t.changes = append(t.changes, c)
-	}
+	t.heads.Of(c.hash).Expect(c.hash)
+	t.changes = append(t.changes, c)
+	t.lookups++
 }
 
 // nudge offers the parent of a new child row, once for the node, to the windows that may have forgotten it.
@@ -220,7 +260,10 @@ func (t *router) nudge(route *query.Route, child row.Row, reader store.Reader) {
 	for _, term := range route.ChildTerms {
 		t.key = route.Child.Type(term.Column).AppendSortKey(t.key, child.Cell(term.Column), false)
 	}
-	t.offer(routed{hash: hashRoute(route, t.key), table: route.Table, arrival: arrival{Stored: parent}})
+	t.offer(routed{
+		hash: hashRoute(route, t.key), arrives: true, table: route.Table,
+		sides: t.split(nil, parent.Row), arrival: arrival{Stored: parent},
+	})
 }
 
 func (r *run) hitsOf(w windowID) []hit {

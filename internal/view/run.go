@@ -28,8 +28,12 @@ type run struct {
 	set   *Set
 	draft []draftRow
 
-	hits   []hit // of this view, by window
-	deltas []Delta
+	values    row.Split // of the view's args
+	candidate row.Split
+
+	hits    []hit // of this view, by window
+	updated bool  // some hit mattered
+	deltas  []Delta
 
 	work, maxWork int
 	workBy        []int // for each operator
@@ -53,6 +57,7 @@ type draftRow struct {
 
 func (r *run) begin(v *View, maxWork int) {
 	r.View, r.work, r.maxWork = v, 0, maxWork
+	r.values.Reset(v.args)
 	r.workBy = append(r.workBy[:0], make([]int, len(v.plan.Operators))...)
 	r.deltas, r.listed, r.left, r.arrivals = r.deltas[:0], r.listed[:0], r.left[:0], r.arrivals[:0]
 }

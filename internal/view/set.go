@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/levada-sync/levada/internal/arena"
 	"github.com/levada-sync/levada/internal/query"
@@ -24,7 +25,8 @@ type Set struct {
 	Rows  Rows
 	Stats Stats
 
-	views  []*View // by id
+	views  []*View  // by id
+	since  []uint64 // by id: while the view catches up, the last tick that it has; otherwise live
 	vacant []uint32
 	router router
 	run    run
@@ -43,7 +45,7 @@ type Stats struct {
 	Opened    int64
 	OpenReads int64
 	Lookups   int64 // of a changed row under a route
-	Updates   int64 // times that a tick reached a view
+	Updates   int64 // times that a tick may have changed a view
 	TickWork  int64 // changes looked at and rows read in those
 }
 
@@ -121,27 +123,58 @@ func (s *Set) apply(t store.Tick, wanted func(view uint32) bool, changed Changed
 			n++
 		}
 		v := s.views[hits[0].view]
-		if r.hits = hits[:n]; n < len(hits) {
-			mapped.Prefetch(s.views[hits[n].view], 3)
-		}
-		mapped.Prefetch(&v.entries[0], min(len(v.entries)*entrySize/mapped.Line+1, 64))
+		r.hits = hits[:n]
+		s.expect(hits[n:])
 		size := v.size
 		r.begin(v, r.budget.TickWork)
 		r.guard(r.tick)
-		s.Stats.Updates++
 		s.Stats.TickWork += int64(r.work)
 		v.cost.TickWork += int64(r.work)
-		v.cost.Size += int64(v.size - size)
-		s.finish(v, changed)
+		if v.cost.Size += int64(v.size - size); r.updated || v.err != nil {
+			s.Stats.Updates++
+			s.finish(v, changed)
+		}
 	}
 	s.Stats.Lookups, s.router.lookups = s.Stats.Lookups+s.router.lookups, 0
 	return r.reader.Close()
 }
 
-func (r *run) tick() {
-	for _, h := range r.hits {
-		r.touch(h.window)
+// expect fetches, in the stages by which each leads to the next, what the coming hits will be tested against.
+func (s *Set) expect(hits []hit) {
+	if len(hits) > 3 {
+		mapped.Prefetch(s.views[hits[3].view], 3)
 	}
+	if len(hits) > 2 {
+		v := s.views[hits[2].view]
+		mapped.Prefetch(&v.windows[hits[2].window], 1)
+		mapped.Prefetch(unsafe.SliceData(v.args), 2)
+	}
+	if len(hits) > 1 {
+		v := s.views[hits[1].view]
+		w := &v.windows[hits[1].window]
+		mapped.Prefetch(&v.entries[w.last], 1)
+		mapped.Prefetch(&v.entries[w.parent], 1)
+	}
+	if len(hits) > 0 {
+		v := s.views[hits[0].view]
+		w := &v.windows[hits[0].window]
+		s.Rows.Expect(v.entries[w.last].row)
+		s.Rows.Expect(v.entries[w.parent].row)
+	}
+}
+
+func (r *run) tick() {
+	r.updated = false
+	for _, h := range r.hits {
+		if r.spend(r.operator(h.window), len(h.changes)) && r.matters(h) {
+			r.touch(h.window)
+			r.updated = true
+		}
+	}
+	if !r.updated || r.err != nil {
+		return
+	}
+	mapped.Prefetch(&r.entries[0], min(len(r.entries)*entrySize/mapped.Line+1, 64))
 	root := r.child(0, r.root)
 	r.update(root)
 	r.show(root, true)
@@ -192,7 +225,7 @@ func (s *Set) Join(openings []*Opening) error {
 	}
 	for i, t := range s.history {
 		if number := s.oldest + uint64(i); number > from {
-			behind := func(view uint32) bool { return s.views[view].since < number }
+			behind := func(view uint32) bool { return s.since[view] < number }
 			if err := s.apply(t.Tick, behind, func(*View, []Delta) {}); err != nil {
 				return err
 			}
@@ -200,7 +233,7 @@ func (s *Set) Join(openings []*Opening) error {
 	}
 	for _, o := range openings {
 		if o.Err == nil {
-			o.View.since, o.Err = live, o.View.err
+			s.since[o.View.id], o.Err = live, o.View.err
 		}
 		if o.Err != nil {
 			o.View = nil
@@ -226,8 +259,9 @@ func (s *Set) adopt(o *Opening) {
 	if o.Err != nil {
 		return
 	}
-	o.View.Owner, o.View.since, o.View.cost = o.Owner, o.tick, cost
+	o.View.Owner, o.View.cost = o.Owner, cost
 	s.unpack(o.View, o.parcel)
+	s.since[o.View.id] = o.tick
 	parcels.Put(o.parcel)
 	s.count(o.View, 1)
 	s.Stats.Opened++
@@ -241,7 +275,7 @@ func (s *Set) unpack(v *View, p *parcel) {
 	if n := len(s.vacant); n > 0 {
 		v.id, s.vacant = s.vacant[n-1], s.vacant[:n-1]
 	} else {
-		v.id, s.views = uint32(len(s.views)), append(s.views, nil)
+		v.id, s.views, s.since = uint32(len(s.views)), append(s.views, nil), append(s.since, live)
 	}
 	s.views[v.id], v.memory = v, &s.Rows.Arena
 	v.windows = append(arena.Make[window](v.memory, len(p.windows)), p.windows...)

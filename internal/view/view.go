@@ -63,8 +63,7 @@ type View struct {
 	size       int // live windows and entries
 	bytes      int
 
-	id    uint32
-	since uint64 // while it catches up, the last tick that it has; otherwise live
+	id uint32
 }
 
 type (
@@ -75,12 +74,12 @@ type (
 // window holds every row that passes its operator's filter, up to its last entry or, if it is complete, to the end.
 // The exception is a row whose anchor is empty. An incomplete window has at least its limit of passing entries.
 type window struct {
-	parent  entryID
-	first   entryID
-	sibling windowID // of the same parent, or the next free window
-	routes  nodeID
-	op      uint16
-	flags   flags
+	parent      entryID
+	first, last entryID
+	sibling     windowID // of the same parent, or the next free window
+	routes      nodeID
+	op          uint16
+	flags       flags
 }
 
 type entry struct {
