@@ -43,6 +43,7 @@ type Config struct {
 	Secret         string      // the cluster secret
 	TLS            *tls.Config // for both ends of a transfer; nil for none
 	CheckpointRate int         // bytes a second given to another node, 100 MiB by default
+	Idle           func() bool // if set, reports that the node has no clients for that rate to protect
 
 	LeastTick time.Duration // between the starts of two ticks; 5 ms by default
 

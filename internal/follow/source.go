@@ -51,6 +51,7 @@ type source struct {
 	url      string
 	nonce    string
 	limiter  *rate.Limiter
+	idle     func() bool // may be nil
 	slots    chan struct{}
 	server   *http.Server
 	question *nats.Subscription
@@ -80,7 +81,7 @@ func startSource(config Config, from *store.Store, damaged func(error)) (*source
 	}
 	address := cmp.Or(config.PeerAdvertise, reachable(listener.Addr().(*net.TCPAddr), config.Log.Bus()))
 	s := &source{
-		copy: from, damaged: damaged, logger: config.Logger, nonce: rand.Text(),
+		copy: from, damaged: damaged, logger: config.Logger, nonce: rand.Text(), idle: config.Idle,
 		slots:   make(chan struct{}, maxTransfers),
 		url:     "http://" + address,
 		limiter: rate.NewLimiter(rate.Limit(config.CheckpointRate), chunkSize),
@@ -157,7 +158,7 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer context.AfterFunc(ctx, func() { control.SetWriteDeadline(time.Now()) })()
 
 	started := time.Now()
-	if err := s.copy.Checkpoint(ctx, &pacedWriter{ctx, w, control, s.limiter}); err != nil {
+	if err := s.copy.Checkpoint(ctx, &pacedWriter{ctx, w, control, s.limiter, s.idle}); err != nil {
 		s.logger.Warn("a checkpoint for another node was cut short", "to", r.RemoteAddr, "error", err)
 		if errors.Is(err, store.ErrDamaged) {
 			s.damaged(err)
@@ -191,12 +192,13 @@ type pacedWriter struct {
 	to      io.Writer
 	control *http.ResponseController
 	limiter *rate.Limiter
+	idle    func() bool
 }
 
 func (w *pacedWriter) Write(p []byte) (written int, _ error) {
 	for chunk := range slices.Chunk(p, chunkSize) {
 		w.control.SetWriteDeadline(time.Now().Add(stallTimeout))
-		if err := w.limiter.WaitN(w.ctx, len(chunk)); err != nil {
+		if err := w.await(len(chunk)); err != nil {
 			return written, err
 		}
 		n, err := w.to.Write(chunk)
@@ -205,4 +207,11 @@ func (w *pacedWriter) Write(p []byte) (written int, _ error) {
 		}
 	}
 	return written, nil
+}
+
+func (w *pacedWriter) await(bytes int) error {
+	if w.idle != nil && w.idle() {
+		return w.ctx.Err()
+	}
+	return w.limiter.WaitN(w.ctx, bytes)
 }

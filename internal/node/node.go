@@ -145,6 +145,7 @@ func (n *Node) openCopy() (err error) {
 	n.follower, err = follow.Open(follow.Config{
 		Dir: filepath.Join(o.Data, "copy"), Upstream: n.db, Log: n.log, LeastTick: o.LeastTick, Logger: o.Logger,
 		PeerListen: o.PeerListen, PeerAdvertise: o.PeerAdvertise, Secret: o.ClusterSecret, TLS: o.ClusterTLS,
+		Idle: func() bool { return n.gateway.Stats()["sockets"] == 0 },
 	})
 	if err != nil {
 		return err
