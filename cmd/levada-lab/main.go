@@ -22,7 +22,8 @@ func main() {
 	root.CompletionOptions.DisableDefaultCmd = true
 	cobra.EnableCommandSorting = false
 	root.AddCommand(runCommand(), seedCommand(), postgresCommand(), configCommand(),
-		observeCommand(), clientsCommand(), writersCommand(), monitorCommand(), markCommand(), checkCommand())
+		observeCommand(), clientsCommand(), writersCommand(), monitorCommand(), markCommand(), checkCommand(),
+		readersCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {
