@@ -2,7 +2,6 @@ package core
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/levada-sync/levada/protocol"
@@ -34,7 +33,7 @@ const (
 
 // link is the client's hold on a node.
 type link struct {
-	addrs    []string // shuffled, so that the clients of a dead node spread over the rest
+	addrs    []string // in Order
 	at       int
 	phase    phase
 	socket   uint64
@@ -49,9 +48,7 @@ type link struct {
 }
 
 func newLink(config Config, now time.Time) link {
-	addrs := slices.Clone(config.Addrs)
-	config.Rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-	return link{addrs: addrs, deadline: now, beat: defaultBeat}
+	return link{addrs: Order(config.Addrs, config.Rand), deadline: now, beat: defaultBeat}
 }
 
 func (l *link) addr() string { return l.addrs[l.at] }

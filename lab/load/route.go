@@ -38,9 +38,7 @@ type route struct {
 }
 
 func newRoute(u *user) route {
-	addrs := slices.Clone(u.crowd.plan.Nodes)
-	u.random.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-	return route{user: u, addrs: addrs, patience: firstPatience}
+	return route{user: u, addrs: core.Order(u.crowd.plan.Nodes, u.random), patience: firstPatience}
 }
 
 func (r *route) turnTo(i int) { r.addrs = slices.Concat(r.addrs[i:], r.addrs[:i]) }
