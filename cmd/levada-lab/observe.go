@@ -24,7 +24,7 @@ type observeFlags struct {
 	output                           reportFlags
 	config                           observe.Config
 	listen, upstream, secret, replay string
-	nodes                            []string
+	nodes, spares                    []string
 }
 
 func observeCommand() *cobra.Command {
@@ -41,6 +41,7 @@ func observeCommand() *cobra.Command {
 	flags.StringVar(&f.upstream, "upstream", "",
 		"the `URL` of the app's database, for a superuser, as all parts reach it")
 	flags.StringSliceVar(&f.nodes, "addrs", nil, "each node's `host:port` for clients")
+	flags.StringSliceVar(&f.spares, "spare-addrs", nil, "the `host:port` of idle nodes, to take every client that loses its own")
 	flags.StringSliceVar(&f.config.Admins, "admins", nil, "each node's admin `host:port`")
 	flags.StringVar(&f.secret, "secret", "", "signs the clients' tokens, as in the nodes' configuration")
 	flags.IntVar(&f.config.Loaders, "load-processes", 1, "how many clients commands will join")
@@ -70,7 +71,7 @@ func (f *observeFlags) observe(ctx context.Context) error {
 	if f.config.Loaders < 1 || f.config.Loaders > plan.Clients || f.config.Writers < 1 {
 		return fmt.Errorf("a run needs a writer, and from 1 to %d load processes", plan.Clients)
 	}
-	plan.Upstream, plan.Nodes, plan.Secret = f.upstream, f.nodes, f.secret
+	plan.Upstream, plan.Nodes, plan.Spares, plan.Secret = f.upstream, f.nodes, f.spares, f.secret
 	plan.Draws = rand.Uint64() // an earlier run may have left its new keys in this database
 	f.config.Plan = plan
 	if f.config.Listener, err = net.Listen("tcp", f.listen); err != nil {

@@ -44,7 +44,8 @@ type Plan struct {
 
 	Upstream string
 	Nodes    []string
-	Secret   string // signs the clients' tokens
+	Spares   []string // if any, they get every connection of a client but its first
+	Secret   string   // signs the clients' tokens
 }
 
 // NewPlan works out the sizes and rates. The caller fills in the addresses.
