@@ -21,6 +21,7 @@ type Config struct {
 	Gap   time.Duration // the least between one client's patches
 
 	Behind       func() time.Duration
+	Crowding     func() float64 // if set, how much of its share of frames the node uses, from 0 to 1
 	ConfirmEpoch func(ctx context.Context, id string) error
 	Damaged      func(error)            // is told when a read of the copy fails
 	Applied      func(commit time.Time) // is told of each whole tick's oldest commit, once the views have it
@@ -39,7 +40,22 @@ type Budget struct {
 	NodeRows   int `json:"node_rows,omitempty"`   // that all queries hold
 }
 
-const defaultGap = 25 * time.Millisecond
+const (
+	defaultGap = 25 * time.Millisecond
+
+	// Between these shares of the network, the gap grows by up to crowdedGap, which leaves room for bursts.
+	roomy, crowded = 0.3, 0.6
+	crowdedGap     = 100 * time.Millisecond
+	gapReview      = 250 * time.Millisecond
+)
+
+// gap trades delay for fewer frames, but only as they get scarce.
+func (c *Config) gap() time.Duration {
+	if c.Crowding == nil {
+		return c.Gap
+	}
+	return c.Gap + time.Duration(min(max((c.Crowding()-roomy)/(crowded-roomy), 0), 1)*float64(crowdedGap))
+}
 
 func (b Budget) filled() group.Budget {
 	return group.Budget{

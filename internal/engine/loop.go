@@ -49,6 +49,7 @@ type loop struct {
 	batch     []*view.Opening
 	workers   sync.WaitGroup
 	tickCount int64
+	gapSet    time.Duration // when the hub was last given its gap
 	busy      time.Duration
 }
 
@@ -168,11 +169,19 @@ func (l *loop) serve() (err error) {
 		if err == nil {
 			l.dispatch()
 			now := l.now()
+			l.reviewGap(now)
 			alarm.Reset(max(l.hub.Flush(now)-now, leastSleep))
 			l.busy += l.now() - start
 		}
 	}
 	return err
+}
+
+func (l *loop) reviewGap(now time.Duration) {
+	if now-l.gapSet >= gapReview {
+		l.gapSet = now
+		l.hub.SetGap(l.config.gap())
+	}
 }
 
 func (l *loop) serveClients(until time.Duration) (err error) {

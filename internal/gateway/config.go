@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"runtime"
 	"time"
 
 	"github.com/levada-sync/levada/internal/auth"
@@ -51,8 +52,8 @@ type WriteQueue interface {
 
 // Limits are those that an operator may set. Zero stands for the default.
 type Limits struct {
-	// FramesPerSecond is this node's share of what the machine's network carries without loss. By default it is 40,000,
-	// and does not count frames to loopback addresses, which cross no network.
+	// FramesPerSecond is this node's share of what the machine's network carries without loss. By default it is 8,000
+	// for each core that the node may use, and does not count frames to loopback addresses, which cross no network.
 	FramesPerSecond int `json:"frames_per_second,omitempty"`
 	// Connections bounds the open files that go to clients. By default it is all but a tenth of the process's limit.
 	Connections int `json:"connections,omitempty"`
@@ -72,7 +73,7 @@ type Limits struct {
 func (l Limits) withDefaults() Limits {
 	files := openFileLimit()
 	return Limits{
-		FramesPerSecond:   cmp.Or(l.FramesPerSecond, 40_000),
+		FramesPerSecond:   cmp.Or(l.FramesPerSecond, 8000*max(2, runtime.GOMAXPROCS(0))),
 		Connections:       min(cmp.Or(l.Connections, files), files-max(files/10, min(files/2, 1024))),
 		SocketsPerUser:    cmp.Or(l.SocketsPerUser, 256),
 		Loading:           cmp.Or(l.Loading, 32),

@@ -9,12 +9,20 @@ import (
 const (
 	sendBatch = 32
 	// frontLaneLength is how many sockets may wait in the front lane. Those that come on top of them are a burst.
-	frontLaneLength = 256
+	// It holds the audience of an ordinary commit, and takes about a tenth of a second to send.
+	frontLaneLength = 2048
+	// burstPatience is how long later frames may pass a burst. After that nothing does, so that a node which is short
+	// of frames still reaches every socket in one round, and none is taken for dead.
+	burstPatience = 400 * time.Millisecond
+	// wakeEvery is how many waiting sockets are worth another sender; waking costs as much as a write.
+	wakeEvery = 256
 	// burstShare of each batch is kept for a burst, so that the front lane cannot starve it.
 	burstShare = sendBatch / 4
 	// paceSlack is how much of the node's share of frames may be saved up and spent at once.
 	paceSlack  = 10 * time.Millisecond
 	maxSenders = 4
+	// crowdingSpan is the time over which the use of that share is averaged: long enough to span bursts.
+	crowdingSpan = 5 * time.Second
 )
 
 const (
@@ -40,6 +48,13 @@ type outbox struct {
 	awake   int       // senders that are not waiting for work
 	paidTo  time.Time // when the writes made so far will have used up their share
 	stopped bool
+
+	burstFrom time.Time // since when the burst lane has not been empty; zero if it is
+	overdue   bool      // that is longer than burstPatience
+
+	used      float64 // of the share, as a running mean
+	averaged  time.Time
+	paidSince time.Duration // for the writes since then
 }
 
 func newOutbox(cfg Config, paceLoopback bool, c *counters) *outbox {
@@ -66,7 +81,7 @@ func (o *outbox) push(s *socket) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	to := frontLane
-	if s.lanes&(1<<frontLane) == 0 && o.lanes[frontLane].length() >= frontLaneLength {
+	if s.lanes&(1<<frontLane) == 0 && (o.overdue || o.lanes[frontLane].length() >= frontLaneLength) {
 		to = burstLane
 	}
 	if s.lanes&(1<<to) != 0 {
@@ -74,8 +89,7 @@ func (o *outbox) push(s *socket) {
 	}
 	s.lanes |= 1 << to
 	o.lanes[to].push(s)
-	// One sender does for ordinary traffic; waking costs as much as a write.
-	if o.awake == 0 || to == burstLane && o.lanes[burstLane].length()%frontLaneLength == 0 {
+	if o.awake == 0 || o.lanes[to].length()%wakeEvery == 0 {
 		o.work.Signal()
 	}
 }
@@ -94,7 +108,8 @@ func (o *outbox) next(batch []*socket, pacedWrites int) (_ []*socket, ok bool) {
 		if earliest := time.Now().Add(-paceSlack); o.paidTo.Before(earliest) {
 			o.paidTo = earliest
 		}
-		o.paidTo = o.paidTo.Add(time.Duration(pacedWrites) * o.gap)
+		cost := time.Duration(pacedWrites) * o.gap
+		o.paidTo, o.paidSince = o.paidTo.Add(cost), o.paidSince+cost
 		wait := time.Until(o.paidTo)
 		o.mu.Unlock()
 		time.Sleep(wait)
@@ -106,7 +121,31 @@ func (o *outbox) next(batch []*socket, pacedWrites int) (_ []*socket, ok bool) {
 		o.awake++
 	}
 	batch = o.drawFrom(frontLane, batch[:0], sendBatch-min(o.lanes[burstLane].length(), burstShare))
-	return o.drawFrom(burstLane, batch, sendBatch), !o.stopped
+	batch = o.drawFrom(burstLane, batch, sendBatch)
+	o.timeBurst()
+	return batch, !o.stopped
+}
+
+func (o *outbox) timeBurst() {
+	switch {
+	case o.lanes[burstLane].length() == 0:
+		o.burstFrom, o.overdue = time.Time{}, false
+	case o.burstFrom.IsZero():
+		o.burstFrom = time.Now()
+	default:
+		o.overdue = time.Since(o.burstFrom) > burstPatience
+	}
+}
+
+// crowding returns how much of its share of frames the node has used lately, from 0 to 1.
+func (o *outbox) crowding(now time.Time) float64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if passed := now.Sub(o.averaged); passed > 0 {
+		o.used += (float64(o.paidSince) - o.used*float64(passed)) / float64(max(passed, crowdingSpan))
+		o.averaged, o.paidSince = now, 0
+	}
+	return o.used
 }
 
 func (o *outbox) drawFrom(from int, batch []*socket, upTo int) []*socket {

@@ -80,6 +80,44 @@ func TestLaterFramesPassABurstWithoutStarvingIt(t *testing.T) {
 	}
 }
 
+func TestNothingPassesABurstThatIsOverdue(t *testing.T) {
+	o := &outbox{awake: 1}
+	burst := make([]socket, 3*frontLaneLength)
+	for i := range burst {
+		o.push(&burst[i])
+	}
+	o.burstFrom = time.Now().Add(-2 * burstPatience)
+	batch, _ := o.next(nil, 0)
+	for sent := len(batch); burst[len(burst)-1].lanes != 0; sent += len(batch) {
+		for range sendBatch {
+			o.push(new(socket))
+		}
+		if batch, _ = o.next(batch, 0); sent > len(burst) {
+			t.Fatal("later frames hold the burst back")
+		}
+	}
+	for o.length() > 0 {
+		batch, _ = o.next(batch, 0)
+	}
+	if o.push(new(socket)); o.lanes[frontLane].length() != 1 {
+		t.Error("the front lane stays shut after the burst")
+	}
+}
+
+func TestCrowdingFollowsTheUseOfTheShare(t *testing.T) {
+	o, now := new(outbox), time.Now()
+	for _, want := range []float64{0.8, 0} {
+		var got float64
+		for range 30 {
+			now, o.paidSince = now.Add(time.Second), time.Duration(want*float64(time.Second))
+			got = o.crowding(now)
+		}
+		if got < want-0.01 || got > want+0.01 {
+			t.Errorf("it is %.2f, and should be %.2f", got, want)
+		}
+	}
+}
+
 func TestSendingAllocatesNothing(t *testing.T) {
 	r := newRig(t)
 	p, g := r.connect(helloOf(1))

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/levada-sync/levada/protocol"
 )
@@ -55,3 +56,6 @@ func (s *Server) Stats() map[string]int64 {
 	maps.Copy(stats, c.closed)
 	return stats
 }
+
+// Crowding returns how much of its share of frames the node has used in the last few seconds, from 0 to 1.
+func (s *Server) Crowding() float64 { return s.outbox.crowding(time.Now()) }

@@ -30,6 +30,9 @@ type clock struct {
 	ready   bool
 }
 
+// SetGap changes the least time between one group's patches.
+func (h *Hub) SetGap(gap time.Duration) { h.config.Gap = gap }
+
 // wake has the next Flush look at a group.
 func (h *Hub) wake(g *Group) {
 	if !g.clock.ready {

@@ -193,6 +193,7 @@ func (n *Node) openGateway() error {
 	n.engine = engine.New(engine.Config{
 		Rules: o.Config.Rules, Budget: o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
 		Gap: o.PatchGap, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage,
+		Crowding:     func() float64 { return n.gateway.Crowding() },
 		ConfirmEpoch: func(ctx context.Context, id string) error { return n.db.CheckVersion(ctx, id, 0) },
 	})
 	n.gateway = gateway.New(gateway.Config{
