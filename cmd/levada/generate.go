@@ -19,7 +19,9 @@ func generateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "generate --upstream URL [--out FILE]",
 		Short: "Write the TypeScript schema of the synced tables",
-		Long: "Write the TypeScript schema of the synced tables, with a relation each way for every foreign key.\n" +
+		Long: "Write the TypeScript schema of the synced tables, with a relation each way for every foreign key:\n" +
+			"comment.issue_id gives comment.issue and issue.comments, and\n" +
+			"issue.assignee_id gives issue.assignee and person.issues_by_assignee.\n" +
 			"It changes nothing in Postgres, and needs none of the configuration's secrets.",
 		Example: "  levada generate --upstream $DATABASE_URL --out src/schema.ts",
 		Args:    cobra.NoArgs,

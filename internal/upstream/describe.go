@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/jackc/pgx/v5"
 
@@ -31,7 +32,7 @@ func (db *DB) Describe(ctx context.Context) (*Catalog, error) {
 	defer hangUp(conn)
 
 	// The functions that read a table's shape may have to be made, in a transaction that never commits.
-	if _, err := conn.Exec(ctx, "begin"); err != nil {
+	if _, err := conn.Exec(ctx, fmt.Sprintf("begin; select pg_advisory_xact_lock(%d)", installLock)); err != nil {
 		return nil, err
 	}
 	version, err := installedVersion(ctx, conn)
