@@ -1,12 +1,19 @@
 # Each target installs what it needs into the checkout. Only Go and Node have to be there.
 
-.PHONY: build dev test lint postgres
+.PHONY: build pack dev test lint postgres
 
 build:
 	go build -o bin/ ./cmd/...
 
-dev: build postgres
-	bin/levada dev
+pack: build node_modules
+	npm run pack -- --pack-destination bin
+
+# For a cluster: make dev DEV='--nodes 3'. For another address: make dev PORT=8080 DEV='--port 0'.
+PORT ?= 5173
+dev: build postgres node_modules
+	@npm run --silent build
+	@bin/levada dev --mutators http://127.0.0.1:$(PORT)/api/mutate $(DEV) -- \
+		node_modules/.bin/vite examples/tallyboard/app --port $(PORT)
 
 # The end-to-end tests run alone, as they assert some times, and uncached, as they build the binary themselves.
 test: build postgres node_modules

@@ -17,12 +17,13 @@ export async function freePort(): Promise<number> {
   return port;
 }
 
+/** Runs its arguments, and presses Ctrl-C for them when its input ends, as it does even if this process is killed. */
+const leash = `exec 3<&0; (read -r _ <&3; kill -INT 0) >/dev/null 2>&1 & exec "$@" </dev/null 3<&-`;
+
 /** Starts a command in a process group of its own, and waits until it has printed something. */
 export async function start(command: string, args: string[], ready: RegExp, options: SpawnOptions = {}) {
-  const child = spawn(command, args, { ...options, detached: true, stdio: ["ignore", "pipe", "pipe"] });
+  const child = spawn("sh", ["-c", leash, "sh", command, ...args], { ...options, detached: true, stdio: "pipe" });
   const ended = once(child, "close");
-  const interrupt = () => child.exitCode ?? child.signalCode ?? process.kill(-child.pid!, "SIGINT");
-  process.once("exit", interrupt);
   let output = "";
   await new Promise<void>((resolve, reject) => {
     const hear = (chunk: Buffer) => ready.test((output += chunk.toString())) && resolve();
@@ -33,8 +34,7 @@ export async function start(command: string, args: string[], ready: RegExp, opti
   return {
     output: () => output,
     async stop() {
-      process.off("exit", interrupt);
-      interrupt();
+      child.stdin.destroy();
       await ended;
     },
   };

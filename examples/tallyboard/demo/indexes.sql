@@ -12,6 +12,8 @@ UPDATE milestone SET name = 'Release 4.' || id % 5, due_at = now() + (id % 5 * 2
 UPDATE person SET name = demo_person.name FROM demo_person WHERE person.id = demo_person.id;
 UPDATE member SET role = CASE person_id WHEN 1 THEN 'admin' ELSE 'member' END
 WHERE person_id IN (SELECT id FROM demo_person);
+UPDATE notification SET created_at = now() - (now() - created_at) / 80, read = created_at < past(0.3)
+WHERE person_id IN (SELECT id FROM demo_person);
 
 -- New issues get numbers that are short enough to say.
 SELECT setval('new_id', issues() * 2);

@@ -1,0 +1,38 @@
+/** All that Tallyboard needs of a backend: tokens, and the other half of its mutators. Reads never come here. */
+import type { IncomingMessage, ServerResponse } from "node:http";
+import { createMutatorHandler, toNodeHandler } from "@levada/server";
+import { SignJWT } from "jose";
+import pg from "pg";
+import { mutators } from "../src/data/mutators.ts";
+import { schema } from "../src/data/schema.ts";
+
+export function createBackend(upstream: string, secret: string) {
+  const pool = new pg.Pool({ connectionString: upstream });
+  pool.on("error", (error) => console.error("an idle connection to Postgres broke:", error.message));
+  const mutate = toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret }));
+
+  // A real app would look at its own session here. The demo believes whoever asks.
+  const token = (user: string) =>
+    new SignJWT({ sub: user }).setProtectedHeader({ alg: "HS256" }).setExpirationTime("1h").sign(Buffer.from(secret));
+
+  async function route(request: IncomingMessage, response: ServerResponse) {
+    const { pathname, searchParams } = new URL(request.url!, "http://backend");
+    switch (pathname) {
+      case "/mutate":
+        return mutate(request, response);
+      case "/token":
+        return response.end(await token(searchParams.get("user") ?? ""));
+      case "/people":
+        return response.end(JSON.stringify((await pool.query("SELECT id FROM demo_person")).rows.map((row) => row.id)));
+      default:
+        return response.writeHead(404).end();
+    }
+  }
+
+  return {
+    handle(request: IncomingMessage, response: ServerResponse, fail: (error: unknown) => void) {
+      route(request, response).catch(fail);
+    },
+    close: () => void pool.end(),
+  };
+}

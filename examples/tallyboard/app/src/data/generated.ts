@@ -1,0 +1,98 @@
+// Written by levada generate. Run that again after a migration, and add relations of your own with withRelations.
+import { defineSchema } from "@levada/client";
+
+// prettier-ignore
+export const schema = defineSchema({
+  comment: {
+    key: ["id"],
+    columns: {
+      id: { kind: "int", name: "int8" },
+      issue_id: { kind: "int", name: "int8" },
+      project_id: { kind: "int", name: "int8" },
+      author_id: { kind: "int", name: "int8" },
+      created_at: { kind: "timestamp", name: "timestamptz", default: true },
+      body: { kind: "text", name: "text" },
+    },
+  },
+  issue: {
+    key: ["id"],
+    columns: {
+      id: { kind: "int", name: "int8" },
+      project_id: { kind: "int", name: "int8" },
+      creator_id: { kind: "int", name: "int8" },
+      assignee_id: { kind: "int", name: "int8", nullable: true },
+      created_at: { kind: "timestamp", name: "timestamptz", default: true },
+      updated_at: { kind: "timestamp", name: "timestamptz", default: true },
+      status: { kind: "int", name: "int2", default: { value: 0 } },
+      priority: { kind: "int", name: "int2", default: { value: 0 } },
+      title: { kind: "text", name: "text" },
+    },
+  },
+  issue_label: {
+    key: ["issue_id", "label_id"],
+    columns: {
+      issue_id: { kind: "int", name: "int8" },
+      label_id: { kind: "int", name: "int8" },
+    },
+  },
+  label: {
+    key: ["id"],
+    columns: {
+      id: { kind: "int", name: "int8" },
+      project_id: { kind: "int", name: "int8" },
+      name: { kind: "text", name: "text" },
+    },
+  },
+  member: {
+    key: ["project_id", "person_id"],
+    columns: {
+      project_id: { kind: "int", name: "int8" },
+      person_id: { kind: "int", name: "int8" },
+      role: { kind: "text", name: "text", default: { value: "member" } },
+    },
+  },
+  milestone: {
+    key: ["id"],
+    columns: {
+      id: { kind: "int", name: "int8" },
+      project_id: { kind: "int", name: "int8" },
+      name: { kind: "text", name: "text" },
+      due_at: { kind: "timestamp", name: "timestamptz", nullable: true },
+    },
+  },
+  notification: {
+    key: ["id"],
+    columns: {
+      id: { kind: "int", name: "int8" },
+      person_id: { kind: "int", name: "int8" },
+      issue_id: { kind: "int", name: "int8" },
+      created_at: { kind: "timestamp", name: "timestamptz", default: true },
+      read: { kind: "bool", name: "bool", default: { value: false } },
+    },
+  },
+  person: {
+    key: ["id"],
+    columns: {
+      id: { kind: "int", name: "int8" },
+      name: { kind: "text", name: "text" },
+      avatar: { kind: "text", name: "text", nullable: true },
+    },
+  },
+  project: {
+    key: ["id"],
+    columns: {
+      id: { kind: "int", name: "int8" },
+      name: { kind: "text", name: "text" },
+      headline: { kind: "text", name: "text" },
+      public: { kind: "bool", name: "bool", default: { value: false } },
+      updated_at: { kind: "timestamp", name: "timestamptz", default: true },
+    },
+  },
+  watcher: {
+    key: ["issue_id", "person_id"],
+    columns: {
+      issue_id: { kind: "int", name: "int8" },
+      person_id: { kind: "int", name: "int8" },
+    },
+  },
+});

@@ -1,0 +1,75 @@
+import { usePages } from "@levada/react";
+import { Trash2 } from "lucide-react";
+import { useState, type ReactNode } from "react";
+import { client, me } from "../data/client.ts";
+import { newId, q, type Person } from "../data/schema.ts";
+import { Ago } from "../ui/Ago.tsx";
+import { Avatar } from "../ui/badges.tsx";
+import { Endless } from "../ui/Endless.tsx";
+
+export function Comments({ issueId }: { issueId: bigint }) {
+  const pages = usePages(
+    q.comment.where("issue_id", "=", issueId).orderBy("created_at", "desc").related("author").limit(30),
+  );
+  return (
+    <>
+      <Composer issueId={issueId} />
+      <Endless pages={pages} empty="No comments yet">
+        {pages.data.map((comment) => (
+          <Comment key={comment.id} comment={comment} />
+        ))}
+      </Endless>
+    </>
+  );
+}
+
+interface CommentProps {
+  comment: { id: bigint; author_id: bigint; author: Person | undefined; body: string; created_at: string };
+  children?: ReactNode;
+}
+
+export function Comment({ comment: { id, author_id, author, body, created_at }, children }: CommentProps) {
+  return (
+    <li className="comment">
+      <Avatar person={author} size={28} />
+      <div className="grow">
+        <header>
+          <strong>{author?.name}</strong>
+          {children}
+          <Ago time={created_at} />
+          {author_id === me && (
+            <button className="tool" aria-label="Delete comment" onClick={() => client.delete("comment", { id })}>
+              <Trash2 />
+            </button>
+          )}
+        </header>
+        <p>{body}</p>
+      </div>
+    </li>
+  );
+}
+
+function Composer({ issueId }: { issueId: bigint }) {
+  const [body, setBody] = useState("");
+  const send = () => {
+    if (!body.trim()) return;
+    client.mutate.comment({ id: newId(), issueId, body: body.trim(), at: new Date().toISOString() });
+    setBody("");
+  };
+  return (
+    <div className="composer">
+      <textarea
+        placeholder="Leave a comment…"
+        value={body}
+        onChange={(event) => setBody(event.target.value)}
+        onKeyDown={(event) => event.key === "Enter" && (event.ctrlKey || event.metaKey) && send()}
+      />
+      <footer>
+        <span className="grow faint">The assignee and watchers will be told.</span>
+        <button className="button primary" disabled={!body.trim()} onClick={send}>
+          Comment
+        </button>
+      </footer>
+    </div>
+  );
+}

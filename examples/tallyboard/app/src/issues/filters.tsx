@@ -1,0 +1,113 @@
+/** Filters live in the address, so a filtered list can be reloaded or sent to someone. */
+import { useQuery } from "@levada/react";
+import { CircleDashed, Search, SignalHigh, Tag, User, X } from "lucide-react";
+import type { ReactNode } from "react";
+import { useSearchParams } from "wouter";
+import { containing, issues, labelsOf } from "../data/queries.ts";
+import { priorities, q, statuses } from "../data/schema.ts";
+import { Picker } from "../ui/Picker.tsx";
+import { LabelMenu, PersonMenu, PriorityMenu, StatusMenu } from "./menus.tsx";
+
+function useFilters() {
+  const [params, setParams] = useSearchParams();
+  const numbers = (name: string) => params.getAll(name).filter((text) => /^\d{1,16}$/.test(text));
+  const edit = (change: (next: URLSearchParams) => void) => {
+    const next = new URLSearchParams(params);
+    change(next);
+    setParams(next, { replace: true });
+  };
+  return {
+    text: params.get("text") ?? "",
+    status: numbers("status").map(Number),
+    priority: numbers("priority").map(Number),
+    label: numbers("label").map(BigInt),
+    assignee: [...numbers("assignee").map(BigInt), ...(params.has("assignee", "null") ? [null] : [])],
+    any: [...params.keys()].some((name) => name !== "user"),
+    clear: () => setParams({}, { replace: true }),
+    search: (text: string) => edit((next) => (text ? next.set("text", text) : next.delete("text"))),
+    toggle: (name: string) => (value: number | bigint | null) =>
+      edit((next) => next[next.has(name, String(value)) ? "delete" : "append"](name, String(value))),
+  };
+}
+
+/** The issues that pass the filters. */
+export function useFilteredIssues(): typeof issues {
+  const { text, status, priority, label, assignee } = useFilters();
+  let query = issues;
+  if (text) query = query.where("title", "ilike", containing(text));
+  if (status.length > 0) query = query.where("status", "in", status);
+  if (priority.length > 0) query = query.where("priority", "in", priority);
+  if (label.length > 0) query = query.whereExists("labels", (labels) => labels.where("label_id", "in", label));
+  if (assignee.length > 0) query = query.where((c) => c.or(...assignee.map((id) => c.test("assignee_id", "is", id))));
+  return query;
+}
+
+/** Labels and people belong to a project, and a board has a column for each status. */
+export function Filters({ project, board }: { project?: bigint; board?: boolean }) {
+  const { text, status, priority, label, assignee, any, clear, search, toggle } = useFilters();
+  const { data: labels } = useQuery(project === undefined ? undefined : labelsOf(project));
+  const { data: person } = useQuery(assignee[0] ? q.person.where("id", "=", assignee[0]).one() : undefined);
+  return (
+    <>
+      <span className="grow" />
+      {any && (
+        <button className="quiet faint" onClick={clear}>
+          <X />
+          Clear
+        </button>
+      )}
+      {!board && (
+        <Filter name="Status" icon={<CircleDashed />} count={status.length} first={statuses[status[0]!]}>
+          <StatusMenu chosen={status} onChoose={toggle("status")} staysOpen />
+        </Filter>
+      )}
+      <Filter name="Priority" icon={<SignalHigh />} count={priority.length} first={priorities[priority[0]!]}>
+        <PriorityMenu chosen={priority} onChoose={toggle("priority")} staysOpen />
+      </Filter>
+      {project !== undefined && (
+        <>
+          <Filter
+            name="Label"
+            icon={<Tag />}
+            count={label.length}
+            first={labels?.find(({ id }) => id === label[0])?.name}
+          >
+            <LabelMenu project={project} chosen={label} onChoose={toggle("label")} staysOpen />
+          </Filter>
+          <Filter name="Assignee" icon={<User />} count={assignee.length} first={person?.name ?? "Nobody"}>
+            <PersonMenu project={project} chosen={assignee} onChoose={toggle("assignee")} staysOpen />
+          </Filter>
+        </>
+      )}
+      <label className="search">
+        <Search />
+        <input
+          type="search"
+          aria-label="Search titles"
+          placeholder="Search"
+          value={text}
+          onChange={(event) => search(event.target.value)}
+        />
+      </label>
+    </>
+  );
+}
+
+function Filter(props: { name: string; icon: ReactNode; count: number; first?: string; children: ReactNode }) {
+  const { name, icon, count, first = name } = props;
+  const words = count === 0 ? name : count === 1 ? first : `${first} +${count - 1}`;
+  return (
+    <Picker
+      label={`Filter by ${name.toLowerCase()}`}
+      className={count ? "button chosen" : "button"}
+      face={
+        <>
+          {icon}
+          {words}
+        </>
+      }
+    >
+      {props.children}
+    </Picker>
+  );
+}

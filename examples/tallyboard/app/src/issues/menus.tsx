@@ -1,0 +1,47 @@
+import { useQuery } from "@levada/react";
+import { useState } from "react";
+import { me } from "../data/client.ts";
+import { containing, labelsOf } from "../data/queries.ts";
+import { priorities, q, statuses } from "../data/schema.ts";
+import { Avatar, LabelDot, PriorityIcon, StatusIcon } from "../ui/badges.tsx";
+import { Menu } from "../ui/Picker.tsx";
+
+interface Props<T> {
+  chosen: readonly T[];
+  onChoose(value: T): void;
+  staysOpen?: boolean;
+}
+
+export function StatusMenu(props: Props<number>) {
+  const choices = statuses.map((name, value) => ({ name, value, icon: <StatusIcon status={value} /> }));
+  return <Menu placeholder="Status…" choices={choices} {...props} />;
+}
+
+export function PriorityMenu(props: Props<number>) {
+  const choices = priorities.map((name, value) => ({ name, value, icon: <PriorityIcon priority={value} /> }));
+  return <Menu placeholder="Priority…" choices={choices.reverse()} {...props} />;
+}
+
+export function LabelMenu({ project, ...props }: Props<bigint> & { project: bigint }) {
+  const { data: labels } = useQuery(labelsOf(project));
+  const choices = labels.map((label) => ({ name: label.name, value: label.id, icon: <LabelDot label={label} /> }));
+  return <Menu placeholder="Label…" choices={choices} {...props} />;
+}
+
+/** A project can have thousands of members. Each keystroke is a new query, answered at once from those already held. */
+export function PersonMenu({ project, ...props }: Props<bigint | null> & { project: bigint }) {
+  const [search, setSearch] = useState("");
+  const { data: people } = useQuery(
+    q.person
+      .whereExists("memberships", (memberships) => memberships.where("project_id", "=", project))
+      .where("name", "ilike", containing(search))
+      .limit(20),
+  );
+  const choices = people.map((person) => ({
+    name: person.id === me ? `${person.name} (you)` : person.name,
+    value: person.id,
+    icon: <Avatar person={person} />,
+  }));
+  const nobody = { name: "Nobody", value: null, icon: <Avatar person={null} /> };
+  return <Menu placeholder="Person…" choices={[nobody, ...choices]} onSearch={setSearch} {...props} />;
+}

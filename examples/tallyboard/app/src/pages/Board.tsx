@@ -1,0 +1,65 @@
+import { usePages } from "@levada/react";
+import { Plus } from "lucide-react";
+import { use, useState, type DragEvent } from "react";
+import type { issues } from "../data/queries.ts";
+import { statuses } from "../data/schema.ts";
+import { editIssue } from "../data/writes.ts";
+import { draggedIssue, IssueCard } from "../issues/items.tsx";
+import { OpenNewIssue } from "../issues/NewIssue.tsx";
+import { StatusIcon } from "../ui/badges.tsx";
+import { Endless } from "../ui/Endless.tsx";
+
+export function Board({ query }: { query: typeof issues }) {
+  return (
+    <div className="board">
+      {statuses.map((name, status) => (
+        <Column key={name} query={query} status={status} />
+      ))}
+    </div>
+  );
+}
+
+function Column({ query, status }: { query: typeof issues; status: number }) {
+  const pages = usePages(query.where("status", "=", status).orderBy("updated_at", "desc").limit(25));
+  const openNewIssue = use(OpenNewIssue);
+  const [target, setTarget] = useState(false);
+
+  const hover = (event: DragEvent) => {
+    if (!event.dataTransfer.types.includes(draggedIssue)) return;
+    event.preventDefault();
+    setTarget(true);
+  };
+  const drop = (event: DragEvent) => {
+    const [id, from] = event.dataTransfer.getData(draggedIssue).split(" ");
+    if (id && Number(from) !== status) editIssue(BigInt(id), { status });
+    setTarget(false);
+  };
+  return (
+    <section
+      className={target ? "column target" : "column"}
+      aria-label={statuses[status]}
+      onDragOver={hover}
+      onDragLeave={() => setTarget(false)}
+      onDrop={drop}
+    >
+      <header>
+        <StatusIcon status={status} />
+        <h2>{statuses[status]}</h2>
+        <span className="grow faint">
+          {pages.data.length}
+          {pages.hasMore && "+"}
+        </span>
+        <button className="tool" aria-label="Add an issue" onClick={() => openNewIssue(status)}>
+          <Plus />
+        </button>
+      </header>
+      <div className="scroll">
+        <Endless pages={pages} empty="No issues">
+          {pages.data.map((issue) => (
+            <IssueCard key={issue.id} issue={issue} />
+          ))}
+        </Endless>
+      </div>
+    </section>
+  );
+}

@@ -1,0 +1,66 @@
+import { usePages, useQuery } from "@levada/react";
+import { CheckCheck, Mail, MailOpen } from "lucide-react";
+import { Link } from "wouter";
+import { client } from "../data/client.ts";
+import { inbox, unread } from "../data/queries.ts";
+import { IssueKey } from "../issues/fields.tsx";
+import { Ago } from "../ui/Ago.tsx";
+import { StatusIcon } from "../ui/badges.tsx";
+import { Endless } from "../ui/Endless.tsx";
+
+const notes = inbox
+  .limit(30)
+  .related("issue", (issue) =>
+    issue
+      .related("project")
+      .related("comments", (comments) => comments.orderBy("created_at", "desc").related("author").one()),
+  );
+
+export function Inbox() {
+  const pages = usePages(notes);
+  const { data: fresh } = useQuery(unread);
+  const mark = (id: bigint, read: boolean) => client.update("notification", { id, read });
+  const readAll = () =>
+    client.write((rows) => fresh.forEach(({ id }) => rows.update("notification", { id, read: true })));
+  return (
+    <>
+      <title>Inbox · Tallyboard</title>
+      <header className="heading ruled">
+        <h1>Inbox</h1>
+        <span className="grow" />
+        <button className="button" disabled={fresh.length === 0} onClick={readAll}>
+          <CheckCheck />
+          Mark all as read
+        </button>
+      </header>
+      <div className="scroll">
+        <Endless pages={pages} empty="You are all caught up">
+          {pages.data.map(
+            ({ id, read, issue, created_at }) =>
+              issue && (
+                <li key={id} className={read ? "row note read" : "row note"}>
+                  <span className="unread" />
+                  <StatusIcon status={issue.status} />
+                  <Link className="cover grow" href={`/issue/${issue.id}`} onClick={() => read || mark(id, true)}>
+                    <strong className="clip">{issue.title}</strong>
+                    <span className="clip">
+                      {issue.comments ? `${issue.comments.author?.name}: ${issue.comments.body}` : "No comments yet"}
+                    </span>
+                  </Link>
+                  <IssueKey issue={issue} />
+                  <Ago time={created_at} />
+                  <button
+                    className="tool"
+                    aria-label={read ? "Mark as unread" : "Mark as read"}
+                    onClick={() => mark(id, !read)}
+                  >
+                    {read ? <MailOpen /> : <Mail />}
+                  </button>
+                </li>
+              ),
+          )}
+        </Endless>
+      </div>
+    </>
+  );
+}

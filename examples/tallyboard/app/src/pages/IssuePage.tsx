@@ -1,0 +1,115 @@
+import { useQuery } from "@levada/react";
+import { Bell, BellOff, ChevronRight, Tag, Trash2 } from "lucide-react";
+import { Link, useLocation } from "wouter";
+import { client, me } from "../data/client.ts";
+import { issues, type ShownIssue } from "../data/queries.ts";
+import { q } from "../data/schema.ts";
+import { editIssue } from "../data/writes.ts";
+import { Comments } from "../issues/Comments.tsx";
+import { AssigneeField, IssueKey, Labels, PriorityField, StatusField } from "../issues/fields.tsx";
+import { LabelMenu } from "../issues/menus.tsx";
+import { Ago } from "../ui/Ago.tsx";
+import { Avatar, Emblem } from "../ui/badges.tsx";
+import { Editable } from "../ui/Editable.tsx";
+import { Nothing } from "../ui/Endless.tsx";
+import { Picker } from "../ui/Picker.tsx";
+
+/** The list that led here has already brought the issue's row, so the page draws before the node has heard of it. */
+export function IssuePage({ id }: { id: bigint }) {
+  const result = useQuery(issues.where("id", "=", id).related("creator").one());
+  const [, navigate] = useLocation();
+  const issue = result.data;
+  if (!issue) return <Nothing result={result} empty="This issue was deleted, or you are not in its project" />;
+
+  const board = `/project/${issue.project_id}/board`;
+  const remove = () => {
+    if (!confirm("Delete this issue and its comments?")) return;
+    client.mutate.deleteIssue({ issueId: id });
+    navigate(board);
+  };
+  return (
+    <>
+      <title>{`${issue.title} · Tallyboard`}</title>
+      <header className="heading ruled">
+        {issue.project && (
+          <Link href={board}>
+            <Emblem project={issue.project} />
+            {issue.project.name}
+          </Link>
+        )}
+        <ChevronRight />
+        <IssueKey issue={issue} />
+        <span className="grow" />
+        <button className="tool" aria-label="Delete issue" title="Delete issue" onClick={remove}>
+          <Trash2 />
+        </button>
+      </header>
+      <div className="issue">
+        <div className="scroll">
+          <article>
+            <Editable
+              label="Title"
+              className="title"
+              value={issue.title}
+              onSave={(title) => editIssue(id, { title })}
+            />
+            <p className="byline">
+              <Avatar person={issue.creator} />
+              <strong>{issue.creator?.name}</strong> opened this <Ago time={issue.created_at} />
+            </p>
+            <h2>Comments</h2>
+            <Comments issueId={id} />
+          </article>
+        </div>
+        <Properties issue={issue} />
+      </div>
+    </>
+  );
+}
+
+function Properties({ issue }: { issue: ShownIssue }) {
+  const { data: watchers } = useQuery(q.watcher.where("issue_id", "=", issue.id).related("person"));
+  const watching = watchers.some(({ person_id }) => person_id === me);
+  const labels = issue.labels.map(({ label_id }) => label_id);
+  const toggleLabel = (label_id: bigint) =>
+    client[labels.includes(label_id) ? "delete" : "upsert"]("issue_label", { issue_id: issue.id, label_id });
+  const toggleWatch = () => client[watching ? "delete" : "upsert"]("watcher", { issue_id: issue.id, person_id: me });
+  return (
+    <aside className="properties">
+      <h2>Properties</h2>
+      <StatusField issue={issue} wide />
+      <PriorityField issue={issue} wide />
+      <AssigneeField issue={issue} wide />
+      <h2>Labels</h2>
+      <Picker
+        label="Labels"
+        className={labels.length ? "quiet labels" : "quiet faint"}
+        face={
+          labels.length ? (
+            <Labels issue={issue} />
+          ) : (
+            <>
+              <Tag />
+              Add a label
+            </>
+          )
+        }
+      >
+        <LabelMenu project={issue.project_id} chosen={labels} onChoose={toggleLabel} staysOpen />
+      </Picker>
+      <h2>Watchers</h2>
+      <ul>
+        {watchers.map(({ person_id, person }) => (
+          <li key={person_id}>
+            <Avatar person={person} />
+            {person?.name}
+          </li>
+        ))}
+      </ul>
+      <button className="quiet faint" onClick={toggleWatch}>
+        {watching ? <BellOff /> : <Bell />}
+        {watching ? "Stop watching" : "Watch this issue"}
+      </button>
+    </aside>
+  );
+}

@@ -1,0 +1,93 @@
+import { usePages, useQuery } from "@levada/react";
+import { Flag, List, MessageSquare, SquareKanban } from "lucide-react";
+import { Link, useSearch } from "wouter";
+import { client } from "../data/client.ts";
+import { q } from "../data/schema.ts";
+import { Comment } from "../issues/Comments.tsx";
+import { Filters, useFilteredIssues } from "../issues/filters.tsx";
+import { IssueList } from "../issues/items.tsx";
+import { day } from "../ui/Ago.tsx";
+import { Emblem } from "../ui/badges.tsx";
+import { Editable } from "../ui/Editable.tsx";
+import { Endless, Nothing } from "../ui/Endless.tsx";
+import { Board } from "./Board.tsx";
+
+const tabs = [
+  { tab: "board", name: "Board", Icon: SquareKanban },
+  { tab: "list", name: "List", Icon: List },
+  { tab: "activity", name: "Activity", Icon: MessageSquare },
+];
+
+export function ProjectPage({ id, tab }: { id: bigint; tab: string }) {
+  const result = useQuery(
+    q.project
+      .where("id", "=", id)
+      .related("milestones", (m) => m.orderBy("due_at"))
+      .one(),
+  );
+  const issues = useFilteredIssues().where("project_id", "=", id);
+  const search = useSearch();
+  const project = result.data;
+  if (!project) return <Nothing result={result} empty="There is no such project, or you are not in it" />;
+
+  const next = project.milestones.find(({ due_at }) => due_at && due_at > new Date().toISOString());
+  return (
+    <>
+      <title>{`${project.name} · Tallyboard`}</title>
+      <header className="heading">
+        <Emblem project={project} size={22} />
+        <h1>{project.name}</h1>
+        <Editable
+          label="Headline"
+          className="headline"
+          value={project.headline}
+          onSave={(headline) => client.mutate.setHeadline({ projectId: id, headline })}
+        />
+        {next && (
+          <span className="chip">
+            <Flag />
+            {next.name} · {day.format(new Date(next.due_at!))}
+          </span>
+        )}
+      </header>
+      <div className="toolbar">
+        {tabs.map(({ tab: to, name, Icon }) => (
+          <Link key={to} href={`/project/${id}/${to}${search && `?${search}`}`} className={to === tab ? "current" : ""}>
+            <Icon />
+            {name}
+          </Link>
+        ))}
+        {tab !== "activity" && <Filters project={id} board={tab === "board"} />}
+      </div>
+      {tab === "board" && <Board query={issues} />}
+      {tab === "list" && <IssueList query={issues.orderBy("updated_at", "desc")} />}
+      {tab === "activity" && <Activity project={id} />}
+    </>
+  );
+}
+
+function Activity({ project }: { project: bigint }) {
+  const pages = usePages(
+    q.comment
+      .where("project_id", "=", project)
+      .orderBy("created_at", "desc")
+      .related("author")
+      .related("issue")
+      .limit(40),
+  );
+  return (
+    <div className="scroll">
+      <article>
+        <Endless pages={pages} empty="Nobody has commented yet">
+          {pages.data.map((comment) => (
+            <Comment key={comment.id} comment={comment}>
+              <Link className="clip" href={`/issue/${comment.issue_id}`}>
+                on {comment.issue?.title}
+              </Link>
+            </Comment>
+          ))}
+        </Endless>
+      </article>
+    </div>
+  );
+}

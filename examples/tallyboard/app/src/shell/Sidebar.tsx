@@ -1,0 +1,90 @@
+import { useQuery } from "@levada/react";
+import { ChevronsUpDown, CircleUser, Eraser, Inbox, SquarePen } from "lucide-react";
+import { use, useEffect, useState } from "react";
+import { Link, useLocation } from "wouter";
+import { api, client, me, switchUser } from "../data/client.ts";
+import { myProjects, unread } from "../data/queries.ts";
+import { q } from "../data/schema.ts";
+import { OpenNewIssue } from "../issues/NewIssue.tsx";
+import { Avatar, Emblem } from "../ui/badges.tsx";
+import { Menu, Picker } from "../ui/Picker.tsx";
+import { SyncPanel } from "./SyncPanel.tsx";
+
+export function Sidebar({ open, onLeave }: { open: boolean; onLeave(): void }) {
+  const [path] = useLocation();
+  const openNewIssue = use(OpenNewIssue);
+  const { data: memberships } = useQuery(myProjects);
+  const { data: fresh } = useQuery(unread);
+  const { data: person } = useQuery(q.person.where("id", "=", me).one());
+  const to = (section: string, tab = "") => ({
+    href: section + tab,
+    className: path.startsWith(section) ? "current" : "",
+    onClick: onLeave,
+  });
+  return (
+    <aside className={open ? "sidebar open" : "sidebar"}>
+      <div className="brand">
+        <img src="/logo.svg" alt="" width={22} />
+        Tallyboard
+      </div>
+      <button className="button" onClick={() => openNewIssue(0)}>
+        <SquarePen />
+        <span className="grow">New issue</span>
+        <kbd>C</kbd>
+      </button>
+      <nav className="scroll">
+        <Link {...to("/inbox")}>
+          <Inbox />
+          <span className="grow">Inbox</span>
+          {fresh.length > 0 && <span className="badge">{fresh.length > 99 ? "99+" : fresh.length}</span>}
+        </Link>
+        <Link {...to("/mine/", "assigned")}>
+          <CircleUser />
+          My issues
+        </Link>
+        <h2>Projects</h2>
+        {memberships.map(
+          ({ project }) =>
+            project && (
+              <Link key={project.id} {...to(`/project/${project.id}/`, "board")}>
+                <Emblem project={project} />
+                {project.name}
+              </Link>
+            ),
+        )}
+      </nav>
+      <SyncPanel />
+      <Picker
+        label="Switch user"
+        className="quiet account"
+        face={
+          <>
+            <Avatar person={person} size={26} />
+            <span className="grow clip">{person?.name}</span>
+            <ChevronsUpDown className="faint" />
+          </>
+        }
+      >
+        <UserMenu />
+      </Picker>
+    </aside>
+  );
+}
+
+function UserMenu() {
+  const [ids, setIds] = useState([me]);
+  useEffect(() => {
+    api("people").then(async (response) => setIds((await response.json()).map(BigInt)), console.warn);
+  }, []);
+  const { data: people } = useQuery(q.person.where("id", "in", ids));
+  const choices = people.map((person) => ({ name: person.name, value: person.id, icon: <Avatar person={person} /> }));
+  const wipe = { name: "Wipe this device’s copy", value: null, icon: <Eraser className="faint" /> };
+  return (
+    <Menu
+      placeholder="Switch to…"
+      choices={[...choices, wipe]}
+      chosen={[me]}
+      onChoose={(user) => (user === null ? client.logout().then(() => switchUser(me)) : switchUser(user))}
+    />
+  );
+}

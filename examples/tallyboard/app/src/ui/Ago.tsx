@@ -1,0 +1,28 @@
+import { useSyncExternalStore } from "react";
+
+const listeners = new Set<() => void>();
+setInterval(() => listeners.forEach((listener) => listener()), 5000);
+
+function everyFewSeconds(listener: () => void) {
+  listeners.add(listener);
+  return () => void listeners.delete(listener);
+}
+
+export const day = new Intl.DateTimeFormat("en", { month: "short", day: "numeric" });
+
+function ago(time: Date): string {
+  const minutes = Math.floor((Date.now() - time.getTime()) / 60_000);
+  if (minutes < 1) return "just now";
+  if (minutes < 60) return `${minutes}m ago`;
+  if (minutes < 24 * 60) return `${Math.floor(minutes / 60)}h ago`;
+  return minutes < 7 * 24 * 60 ? `${Math.floor(minutes / 24 / 60)}d ago` : day.format(time);
+}
+
+export function Ago({ time }: { time: string }) {
+  const text = useSyncExternalStore(everyFewSeconds, () => ago(new Date(time)));
+  return (
+    <time dateTime={time} title={time}>
+      {text}
+    </time>
+  );
+}

@@ -1,0 +1,218 @@
+/** The app in Chromium, against real nodes and Postgres. Each browser context is one device. */
+import { execFileSync } from "node:child_process";
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { binary, root } from "../../../../packages/testing/dev.ts";
+import { ada, ben, startWorld, Tab, type World } from "./world.ts";
+
+let world: World;
+
+beforeAll(async () => {
+  world = await startWorld({ nodes: 2, scale: 0.001 });
+});
+
+afterAll(() => world?.stop());
+
+async function newDevice() {
+  const device = await world.browser.newContext({ baseURL: world.address, reducedMotion: "reduce" });
+  onTestFinished(() => device.close());
+  return device;
+}
+
+/** Makes an issue of Ben's, and returns its page. */
+async function newIssue(title: string) {
+  const [{ id }] = await world.sql(
+    "INSERT INTO issue (id, project_id, creator_id, assignee_id, title) VALUES (nextval('new_id'), 2, $1, $1, $2) RETURNING id",
+    ben,
+    title,
+  );
+  return { id: id as string, path: `/issue/${id}` };
+}
+
+async function savedComments(issue: string) {
+  const rows = await world.sql("SELECT body FROM comment WHERE issue_id = $1 ORDER BY created_at DESC", issue);
+  return rows.map(({ body }) => body);
+}
+
+test("the app's schema is what levada generate writes", () => {
+  const flags = ["--upstream", world.dev.upstream, "--config", `${world.dev.files}/levada.json`, "--check"];
+  const check = (file: string) => execFileSync(binary, ["generate", ...flags, "--out", root + file], { stdio: "pipe" });
+  check("examples/tallyboard/app/src/data/generated.ts");
+  expect(() => check("examples/tallyboard/app/src/data/schema.ts")).toThrow("does not match");
+});
+
+test("two users see each other's work", async () => {
+  const hers = await Tab.open(await newDevice(), ada, "/project/2/board");
+  const his = await Tab.open(await newDevice(), ben, "/project/2/board");
+  const column = (tab: Tab, name: string) => tab.page.getByRole("region", { name });
+
+  await hers.page.keyboard.press("c");
+  await hers.page.getByPlaceholder("Issue title").fill("Water the plants");
+  await hers.page.keyboard.press("Enter");
+  await column(his, "To do").locator(".card", { hasText: "Water the plants" }).dragTo(column(his, "In review"));
+  await column(hers, "In review").getByText("Water the plants").click();
+
+  await his.page.getByRole("link", { name: "Inbox" }).click();
+  await hers.pick(/^Assignee/, "Ben Lindqvist");
+  await hers.comment("They look thirsty");
+  await expect.poll(() => his.page.getByText("Ada Okafor: They look thirsty").count()).toBe(2);
+  await his.page.getByText("Water the plants").first().click();
+  await his.comment("Done");
+  await expect.poll(hers.comments).toEqual(["Done", "They look thirsty"]);
+
+  await world.sql("UPDATE project SET headline = 'Cake in the kitchen' WHERE id = 1");
+  for (const tab of [hers, his]) await expect.poll(tab.headline).toBe("Cake in the kitchen");
+
+  hers.page.once("dialog", (dialog) => void dialog.accept());
+  await hers.button("Delete issue").click();
+  await his.page.getByText("This issue was deleted").waitFor();
+});
+
+test("a filtered list scrolls to its end, and is Postgres's answer", async () => {
+  const tab = await Tab.open(await newDevice(), ada, "/project/2/list");
+  await tab.pick("Filter by label", "Feature");
+  await tab.page.keyboard.press("Escape");
+  await tab.page.getByRole("searchbox").fill("THE ");
+  const answer = await world.sql(`SELECT id FROM issue JOIN issue_label ON issue_id = id
+    WHERE project_id = 2 AND label_id = 21 AND title ILIKE '%the %' ORDER BY updated_at DESC, id`);
+  expect(answer.length).toBeGreaterThan(100);
+
+  const scrolled = async () => {
+    await tab.page.locator("main .scroll").evaluate((list) => list.scrollTo(0, list.scrollHeight));
+    return tab.issues();
+  };
+  await expect.poll(scrolled).toEqual(answer.map(({ id }) => id));
+});
+
+test("two tabs share one socket and their pending writes, and either may die", async () => {
+  const { id, path } = await newIssue("Two tabs");
+  const device = await newDevice();
+  const first = await Tab.open(device, ada, path);
+  const second = await Tab.open(device, ada, path);
+  expect([first.sockets.size, second.sockets.size]).toEqual([1, 0]);
+
+  await second.button("Go offline").click();
+  await expect.poll(first.panel).toMatch(/^Offline/);
+  await first.comment("From the first");
+  await expect.poll(second.comments).toEqual(["From the first"]);
+  await second.comment("From the second");
+  await expect.poll(first.comments).toEqual(["From the second", "From the first"]);
+  await first.page.close();
+
+  await expect.poll(second.panel).toContain("main tab");
+  expect(await savedComments(id)).toEqual([]);
+  await second.button("Go online").click();
+  await second.settled();
+  expect(await savedComments(id)).toEqual(["From the second", "From the first"]);
+});
+
+test("offline writes survive a reload that reaches no node, and apply once", async () => {
+  const { id, path } = await newIssue("Offline");
+  const device = await newDevice();
+  let reachable = true;
+  await device.routeWebSocket(/\/sync/, (socket) => (reachable ? socket.connectToServer() : socket.close()));
+  const tab = await Tab.open(device, ada, path);
+  await tab.page.getByText("No comments yet").waitFor();
+
+  await tab.button("Go offline").click();
+  await expect.poll(tab.panel).toMatch(/^Offline/);
+  reachable = false;
+  await tab.comment("On a train");
+  await tab.pick(/^Status/, "Done");
+  await world.sql("UPDATE issue SET title = 'Renamed meanwhile' WHERE id = $1", id);
+  await expect.poll(tab.panel).toMatch(/Pending\s+2\s/);
+
+  await tab.page.reload();
+  await expect.poll(tab.comments).toEqual(["On a train"]);
+  await tab.button("Status: Done").waitFor();
+  expect(await tab.page.getByLabel("Title").inputValue()).toBe("Offline");
+  expect(await savedComments(id)).toEqual([]);
+
+  reachable = true;
+  await tab.button("Go online").click();
+  await tab.settled();
+  expect(await tab.page.getByLabel("Title").inputValue()).toBe("Renamed meanwhile");
+  expect(await savedComments(id)).toEqual(["On a train"]);
+  expect(await world.sql("SELECT status FROM issue WHERE id = $1", id)).toEqual([{ status: 3 }]);
+  expect(await world.sql("SELECT person_id::int FROM notification WHERE issue_id = $1", id)).toEqual([
+    { person_id: ben },
+  ]);
+});
+
+test("a rejected write is taken back, and never shows again", async () => {
+  const device = await newDevice();
+  const tab = await Tab.open(device, ben, "/project/2/activity");
+  const sibling = await Tab.open(device, ben, "/project/2/activity");
+  const headlines = (of: Tab) => async () => [await of.headline(), await of.page.getByLabel("Headline").inputValue()];
+  const before = (await world.sql("SELECT headline FROM project WHERE id <= 2 ORDER BY id")).map((row) => row.headline);
+  await expect.poll(headlines(tab)).toEqual(before);
+
+  await tab.button("Go offline").click();
+  await expect.poll(tab.panel).toMatch(/^Offline/);
+  await tab.button("Try a forbidden write").click();
+  await tab.page.getByLabel("Headline").fill("Ben is in charge");
+  await tab.page.keyboard.press("Enter");
+  await expect.poll(headlines(sibling)).toEqual(["Everyone gets Friday off", "Ben is in charge"]);
+
+  await tab.button("Go online").click();
+  await expect
+    .poll(tab.toasts)
+    .toEqual([expect.stringContaining("Only an admin"), expect.stringContaining("not allowed")]);
+  for (const each of [tab, sibling]) await expect.poll(headlines(each)).toEqual(before);
+
+  await sibling.page.close();
+  await device.routeWebSocket(/\/sync/, (socket) => socket.close());
+  await tab.page.addInitScript(() => {
+    const note = () => (sessionStorage.shown += document.body?.textContent);
+    new MutationObserver(note).observe(document, { subtree: true, childList: true, characterData: true });
+  });
+  await tab.page.reload();
+  await expect.poll(headlines(tab)).toEqual(before);
+  const everShown: string = await tab.page.evaluate(() => sessionStorage.shown);
+  expect(before.map((text) => everShown.includes(text))).toEqual([true, true]);
+  expect(everShown).not.toMatch(/Friday off|in charge/);
+  expect(await tab.panel()).toMatch(/Pending\s+0\s/);
+});
+
+test("users on one device share nothing, and a wipe leaves nothing", async () => {
+  const { path } = await newIssue("Only for the team");
+  const device = await newDevice();
+  const tab = await Tab.open(device, ada, path);
+  await tab.page.getByLabel("Title").waitFor();
+
+  await world.sql("DELETE FROM member WHERE project_id = 2 AND person_id = 3");
+  await tab.pick("Switch user", "Carmen Silva");
+  await tab.page.getByText("you are not in its project").waitFor();
+  await tab.pick("Switch user", "Ada Okafor");
+  await tab.page.getByLabel("Title").waitFor();
+
+  await device.routeWebSocket(/\/sync/, (socket) => socket.close());
+  await tab.pick("Switch user", "Wipe");
+  await tab.page.getByText("Not on this device yet").waitFor();
+  await expect.poll(tab.panel).toMatch(/Rows held\s+0\s/);
+});
+
+test("when its node dies, a tab moves to another, and what it had sent applies once", async () => {
+  const { id, path } = await newIssue("A node dies");
+  const tab = await Tab.open(await newDevice(), ada, path);
+  await tab.comment("Before");
+  await expect.poll(() => savedComments(id)).toEqual(["Before"]);
+  const [socket] = tab.sockets;
+  const doomed = world.dev.nodes.find(({ addr }) => addr === socket!.host)!;
+
+  // A lock holds the next write inside its transaction, so the node dies without learning the outcome.
+  await world.sql("BEGIN");
+  await world.sql("SELECT FROM issue WHERE id = $1 FOR UPDATE", id);
+  await tab.comment("During");
+  await expect.poll(() => world.sql("SELECT FROM pg_locks WHERE NOT granted")).not.toEqual([]);
+  process.kill(doomed.pid, "SIGKILL");
+  await world.sql("COMMIT");
+  await tab.comment("After");
+
+  await tab.settled();
+  expect([...tab.sockets].map(({ host }) => host === doomed.addr)).toEqual([false]);
+  expect(await savedComments(id)).toEqual(["After", "During", "Before"]);
+  expect(await tab.comments()).toEqual(["After", "During", "Before"]);
+  expect(await tab.toasts()).toEqual([]);
+  await world.sql("UPDATE project SET headline = 'Still here' WHERE id = 1");
+  await expect.poll(tab.headline).toBe("Still here");
+});
