@@ -1,0 +1,145 @@
+/** Does what docs/guide.md says, in an empty folder and with the packed packages, and tries the app that results. */
+import { execFile } from "node:child_process";
+import { mkdtemp, readFile, rm, symlink, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { promisify } from "node:util";
+import pg from "pg";
+import { expect, onTestFinished, test } from "vitest";
+import { binary, freePort, launchChromium, root, start, startDev } from "./dev.ts";
+
+interface Block {
+  readonly language: string;
+  /** A file's name, or `keep-running`. */
+  readonly target: string | undefined;
+  readonly text: string;
+}
+
+/** Returns the code of each step, with free ports for the guide's own. */
+async function readGuide(): Promise<{ steps: Block[][]; address: string }> {
+  let guide = await readFile(`${root}docs/guide.md`, "utf8");
+  const ports = new Map([
+    ["5173", 0],
+    ["7700", 0],
+    ["7701", 0],
+  ]);
+  for (const port of ports.keys()) ports.set(port, await freePort());
+  guide = guide.replace(/\b\d{4}\b/g, (number) => String(ports.get(number) ?? number));
+  const steps = guide.split(/^## /m).map((step) =>
+    [...step.matchAll(/^```(\w+) ?(\S+)?\n(.*?)^```$/gms)].map(([, language, target, text]) => ({
+      language: language!,
+      target,
+      text: text!,
+    })),
+  );
+  return { steps, address: /<(http:.+?)>/.exec(guide)![1]! };
+}
+
+/** A person at a terminal. */
+class Reader {
+  readonly running: Awaited<ReturnType<typeof start>>[] = [];
+  readonly #db: pg.Client;
+  readonly #env: NodeJS.ProcessEnv;
+  #cwd: string;
+
+  constructor(folder: string, db: pg.Client, url: string) {
+    const own = Object.entries(process.env).filter(
+      ([name]) => !/^(npm_(?!config_registry)|NODE_ENV|VITEST)/.test(name),
+    );
+    this.#env = { ...Object.fromEntries(own), LEVADA: folder, DATABASE_URL: url, npm_config_prefer_offline: "true" };
+    this.#cwd = folder;
+    this.#db = db;
+  }
+
+  async follow(blocks: Block[]) {
+    for (const { language, target, text } of blocks) {
+      const options = { cwd: this.#cwd, env: this.#env };
+      if (language === "sql") await this.#db.query(text);
+      else if (language === "diff") await patch(join(this.#cwd, target!), text);
+      else if (language !== "sh") await writeFile(join(this.#cwd, target!), text);
+      else if (target) this.running.push(await start("sh", ["-c", text], /listening|localhost/, options));
+      else this.#cwd = (await shell(`${text}\npwd`, options)).trim().split("\n").at(-1)!;
+    }
+  }
+}
+
+async function shell(script: string, options: { cwd: string; env?: NodeJS.ProcessEnv }): Promise<string> {
+  try {
+    return (await promisify(execFile)("sh", ["-ec", script], options)).stdout;
+  } catch (error) {
+    throw new Error(`${(error as Error).message}\n${(error as { stdout: string }).stdout}`);
+  }
+}
+
+async function patch(file: string, diff: string) {
+  const without = (sign: string) =>
+    diff
+      .split("\n")
+      .filter((line) => line[0] !== sign)
+      .map((line) => line.slice(1))
+      .join("\n");
+  const text = await readFile(file, "utf8");
+  expect(text).toContain(without("+"));
+  await writeFile(file, text.replace(without("+"), without("-")));
+}
+
+async function prepare() {
+  const folder = await mkdtemp(join(tmpdir(), "levada-guide-"));
+  onTestFinished(() => rm(folder, { recursive: true }));
+  await symlink(binary, join(folder, "levada"));
+  await shell(`npm run pack -- --ignore-scripts --pack-destination '${folder}'`, { cwd: root });
+
+  const dev = await startDev();
+  onTestFinished(dev.stop);
+  const url = dev.upstream.replace("/app", "/postgres");
+  const db = new pg.Client(url);
+  await db.connect();
+  onTestFinished(() => db.end());
+
+  const reader = new Reader(folder, db, url);
+  onTestFinished(async () => void (await Promise.all(reader.running.map((command) => command.stop()))));
+  const browser = await launchChromium();
+  onTestFinished(() => browser.close());
+  return { db, reader, page: await browser.newPage() };
+}
+
+test("the guide leads to a live list and a mutator", { timeout: 300_000 }, async () => {
+  const { steps, address } = await readGuide();
+  const { db, reader, page } = await prepare();
+  const saved = async () =>
+    (await db.query("SELECT title, person_id, done FROM todo ORDER BY title")).rows.map(Object.values);
+  const shown = () => page.locator("label").allTextContents();
+
+  const list = steps.slice(2, 6).flat();
+  await reader.follow(list.slice(0, -1));
+  await page.goto(address);
+  await expect.poll(shown).toEqual(["Read the guide (Ada)"]);
+  await reader.follow(list.slice(-1));
+  await expect.poll(shown).toEqual(["Changed in psql (Ada)"]);
+
+  const alerts: string[] = [];
+  page.on("dialog", (dialog) => (alerts.push(dialog.message()), dialog.dismiss()));
+  await page.getByRole("checkbox").click();
+  for (const title of ["Typed here", "x".repeat(61)]) {
+    await page.getByRole("textbox").fill(title);
+    await page.keyboard.press("Enter");
+  }
+  await expect.poll(() => alerts).toEqual([expect.stringContaining("todo_title_check")]);
+  await expect.poll(shown).toEqual(["Typed here (Ada)", "Changed in psql (Ada)"]);
+
+  // With the backend down, the write shows and waits.
+  await reader.follow(steps[6]!);
+  await reader.running.pop()!.stop();
+  await page.getByText("Hand the rest to Ben").click();
+  await expect.poll(shown).toEqual(["Changed in psql (Ada)"]);
+  await expect.poll(reader.running[0]!.output).toContain("mutator backend");
+  expect(await saved()).toContainEqual(["Typed here", 1, false]);
+
+  await reader.follow(steps[6]!.filter(({ target }) => target === "keep-running"));
+  await expect.poll(saved).toEqual([
+    ["Changed in psql", 1, true],
+    ["Plan a surprise for Ada", 2, false],
+    ["Typed here", 2, false],
+  ]);
+  expect(alerts).toHaveLength(1);
+});
