@@ -27,6 +27,12 @@ const (
 	OldProtocol   Code = "old_protocol"
 )
 
+// SocketCodes lists the codes above.
+var SocketCodes = []Code{
+	Unavailable, Overloaded, Draining, Behind, Slow, NewEpoch, WriteGap, Internal, TokenExpired, BadResume, LedgerBehind,
+	ClientExpired, BadMessage, TooLarge, Unauthorized, WrongUser, Replaced, OldProtocol,
+}
+
 // Codes that refuse a query.
 const (
 	BadQuery   Code = "bad_query"

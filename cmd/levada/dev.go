@@ -169,7 +169,7 @@ func (d *dev) greet(c *devcluster.Cluster) {
 		fmt.Printf("  %-9s nats://%s  pid %d\n", p.Name, p.Addr, p.PID())
 	}
 	for _, p := range c.Nodes {
-		fmt.Printf("  %-9s ws://%s/sync  http://%s/stats  pid %d\n", p.Name, p.Addr, p.Admin, p.PID())
+		fmt.Printf("  %-9s ws://%s/sync  http://%s  pid %d\n", p.Name, p.Addr, p.Admin, p.PID())
 	}
 	watch := os.Args[0] + " watch"
 	if addrs := strings.Join(c.Addrs(), ","); addrs != "127.0.0.1:"+strconv.Itoa(devPort) {
@@ -181,10 +181,11 @@ Levada is ready. In another terminal, try:
 
   %[2]s recent project=2
   %[2]s '{"from": "project", "where": ["id", "=", 1]}'
-  psql '%s' -c "UPDATE project SET headline = 'Hello' WHERE id = 1"
+  %[4]s explain --admin %[5]s board_todo project=2
+  psql '%[3]s' -c "UPDATE project SET headline = 'Hello' WHERE id = 1"
 
 Ctrl-C stops it all.
-`, c.Dir, watch, c.Upstream)
+`, c.Dir, watch, c.Upstream, os.Args[0], c.Nodes[0].Admin)
 }
 
 // mourn lets a cluster carry on without a process, since killing one is a thing to try.

@@ -13,10 +13,15 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/levada-sync/levada/internal/admin"
 )
 
 // errTerminated is the cause of the main context's end on SIGTERM, after which a node drains.
 var errTerminated = errors.New("terminated")
+
+// errReported asks only for a failing exit status: the command has printed what is wrong.
+var errReported = errors.New("reported")
 
 func main() {
 	var level, format string
@@ -25,7 +30,7 @@ func main() {
 		Short: "Levada keeps a live replica of your Postgres rows on every client",
 		Long: "Levada keeps a live replica of your Postgres rows on every client. Try: levada dev\n\n" +
 			"Every flag can also be set in the environment: --cluster-secret is LEVADA_CLUSTER_SECRET.",
-		SilenceUsage: true, SilenceErrors: true,
+		Version: admin.Version(), SilenceUsage: true, SilenceErrors: true,
 		CompletionOptions: cobra.CompletionOptions{HiddenDefaultCmd: true},
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
 			if err := readEnvironment(cmd.Flags()); err != nil {
@@ -37,9 +42,12 @@ func main() {
 	root.PersistentFlags().StringVar(&level, "verbosity", "info", "debug, info, warn or error")
 	root.PersistentFlags().StringVar(&format, "output", "text", "of messages: text or json")
 	root.AddCommand(serveCommand(), tailerCommand(), logCommand(), uninstallCommand())
+	root.AddCommand(statusCommand(), doctorCommand(), explainCommand())
 	root.AddCommand(devCommand(), generateCommand(), watchCommand(), tokenCommand())
 	if err := root.ExecuteContext(untilSignal()); err != nil {
-		fmt.Fprintln(os.Stderr, "levada:", err)
+		if err != errReported {
+			fmt.Fprintln(os.Stderr, "levada:", err)
+		}
 		os.Exit(1)
 	}
 }

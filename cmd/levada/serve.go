@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,7 +14,6 @@ import (
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/config"
 	"github.com/levada-sync/levada/internal/node"
-	"github.com/levada-sync/levada/internal/upstream"
 )
 
 // sharedFlags are those of a node and of a tailer.
@@ -25,55 +25,51 @@ type sharedFlags struct {
 }
 
 func (f *sharedFlags) add(cmd *cobra.Command) {
+	f.addAddresses(cmd)
+	cmd.Flags().StringVar(&f.configFile, "config", "levada.json", "the configuration `file`")
+	cmd.Flags().Int64Var(&f.logMiB, "log-mib", 2048, "how much the log keeps; it must outlast a copy from Postgres")
+}
+
+func (f *sharedFlags) addAddresses(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.shared.Upstream, "upstream", "", "the `URL` of the app's Postgres")
-	flags.StringVar(&f.configFile, "config", "levada.json", "the configuration `file`")
 	flags.StringVar(&f.shared.Log, "log", "", "the `URLs` of the log's servers, such as nats://a:4222,nats://b:4222")
-	flags.Int64Var(&f.logMiB, "log-mib", 2048, "how much the log keeps; it must outlast a copy from Postgres")
+	flags.StringVar(&f.shared.LogCreds, "log-creds", "", "a .creds `file`, if your NATS wants one")
 	f.cluster.add(cmd)
 	require(cmd, "upstream")
 }
 
 func (f *sharedFlags) load() (s node.Shared, err error) {
+	if s, err = f.loadLog(); err == nil {
+		s.Config, err = config.Load(f.configFile)
+	}
+	return s, err
+}
+
+// loadLog is load without the configuration.
+func (f *sharedFlags) loadLog() (s node.Shared, err error) {
 	s = f.shared
 	s.ClusterSecret, s.LogMaxBytes = f.cluster.secret, f.logMiB<<20
-	if s.Config, err = config.Load(f.configFile); err != nil {
-		return s, err
-	}
 	s.ClusterTLS, err = f.cluster.tls()
 	return s, err
 }
 
-func serveCommand() *cobra.Command {
-	var shared sharedFlags
-	var options node.Options
-	var cert, key string
-	var drain time.Duration
-	cmd := &cobra.Command{
-		Use:   "serve --upstream URL",
-		Short: "Run a sync node",
-		Long:  "Run a sync node. Without --log it needs nothing but Postgres. SIGTERM drains it; SIGINT stops it at once.",
-		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if options.Shared, err = shared.load(); err != nil {
-				return err
-			}
-			if options.ListenTLS, err = loadTLS(cert, key, ""); err != nil {
-				return fmt.Errorf("--listen-cert and --listen-key: %w", err)
-			}
-			if host, _, _ := net.SplitHostPort(options.Listen); options.Log != "" && !cmd.Flags().Changed("peer-listen") {
-				options.PeerListen = net.JoinHostPort(host, "0")
-			}
-			return serve(cmd.Context(), options, drain)
-		},
-	}
-	shared.add(cmd)
-	flags := cmd.Flags()
+// nodeFlags are those of a node.
+type nodeFlags struct {
+	sharedFlags
+	options   node.Options
+	cert, key string
+	drain     time.Duration
+}
+
+func (f *nodeFlags) add(cmd *cobra.Command) {
+	f.sharedFlags.add(cmd)
+	flags, options := cmd.Flags(), &f.options
 	flags.StringVar(&options.Data, "data", ".levada", "the node's own `folder`; losing it costs only time")
 	flags.StringVar(&options.Listen, "listen", ":7700", "the `address` for clients: /sync, /ready and /live")
-	flags.StringVar(&cert, "listen-cert", "", "a certificate `file`, to take clients over TLS")
-	flags.StringVar(&key, "listen-key", "", "its key `file`")
-	flags.StringVar(&options.Admin, "admin", "127.0.0.1:7701", "the `address` of /metrics, /stats and /debug/pprof")
+	flags.StringVar(&f.cert, "listen-cert", "", "a certificate `file`, to take clients over TLS")
+	flags.StringVar(&f.key, "listen-key", "", "its key `file`")
+	flags.StringVar(&f.shared.Admin, "admin", defaultAdmin, "the `address` of the admin page, /metrics and /debug/pprof")
 	flags.StringVar(&options.Records, "records", "", "the `URL` of a database for records (default: the app's)")
 	flags.IntVar(&options.WriteConnections, "write-connections", 16, "the most that clients' writes use in Postgres")
 	flags.DurationVar(&options.PatchGap, "patch-gap", 0, "the least time between two patches to one client")
@@ -83,7 +79,39 @@ func serveCommand() *cobra.Command {
 	flags.StringVar(&options.PeerListen, "peer-listen", "",
 		"the `address` at which other nodes fetch checkpoints (default: with --log, a free port beside --listen)")
 	flags.StringVar(&options.PeerAdvertise, "peer-advertise", "", "that `address` as they reach it, if it differs")
-	flags.DurationVar(&drain, "drain", 25*time.Second, "the longest that draining may take")
+	flags.DurationVar(&f.drain, "drain", 25*time.Second, "the longest that draining may take")
+}
+
+func (f *nodeFlags) listenTLS() (*tls.Config, error) {
+	config, err := loadTLS(f.cert, f.key, "")
+	if err != nil {
+		return nil, fmt.Errorf("--listen-cert and --listen-key: %w", err)
+	}
+	return config, nil
+}
+
+func serveCommand() *cobra.Command {
+	var f nodeFlags
+	cmd := &cobra.Command{
+		Use:   "serve --upstream URL",
+		Short: "Run a sync node",
+		Long:  "Run a sync node. Without --log it needs nothing but Postgres. SIGTERM drains it; SIGINT stops it at once.",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			options := f.options
+			if options.Shared, err = f.load(); err != nil {
+				return err
+			}
+			if options.ListenTLS, err = f.listenTLS(); err != nil {
+				return err
+			}
+			if host, _, _ := net.SplitHostPort(options.Listen); options.Log != "" && !cmd.Flags().Changed("peer-listen") {
+				options.PeerListen = net.JoinHostPort(host, "0")
+			}
+			return serve(cmd.Context(), options, f.drain)
+		},
+	}
+	f.add(cmd)
 	return cmd
 }
 
@@ -123,6 +151,7 @@ func tailerCommand() *cobra.Command {
 		},
 	}
 	flags.add(cmd)
+	cmd.Flags().StringVar(&flags.shared.Admin, "admin", "", "the `address` of /metrics and /debug/pprof")
 	require(cmd, "log")
 	return cmd
 }
@@ -158,29 +187,5 @@ func logCommand() *cobra.Command {
 	flags.StringSliceVar(&server.Routes, "routes", nil, "the route `addresses` of all the log's servers")
 	cluster.add(cmd)
 	require(cmd, "data")
-	return cmd
-}
-
-func uninstallCommand() *cobra.Command {
-	var url string
-	cmd := &cobra.Command{
-		Use:   "uninstall --upstream URL",
-		Short: "Remove Levada's slot, publication and schema from a database",
-		Long: "Remove Levada's slot, publication and schema from a database, with the ledger and any records.\n" +
-			"Run it when you stop using Levada: a slot that nobody reads keeps WAL. The app's tables are not touched.",
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			db, err := upstream.New(url, nil, nil)
-			if err == nil {
-				err = db.Uninstall(cmd.Context())
-			}
-			if errors.Is(err, upstream.ErrSlotBusy) {
-				return errors.New("a tailer still holds the slot: stop every node and tailer first")
-			}
-			return err
-		},
-	}
-	cmd.Flags().StringVar(&url, "upstream", "", "the `URL` of the app's Postgres")
-	require(cmd, "upstream")
 	return cmd
 }

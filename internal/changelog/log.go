@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -47,6 +48,7 @@ type Config struct {
 	Server *Server // in this process; or
 	URLs   string  // of NATS servers, separated by commas; they may carry a user and a password
 
+	Creds  string      // a file with a NATS user's JWT and seed
 	Secret string      // the cluster secret, given as the token
 	TLS    *tls.Config // nil for none
 
@@ -73,6 +75,9 @@ type Log struct {
 func Connect(config Config) (*Log, error) {
 	if config.Server == nil && config.URLs == "" {
 		return nil, errors.New("log: no address given")
+	}
+	if _, err := os.Stat(config.Creds); config.Creds != "" && err != nil {
+		return nil, fmt.Errorf("--log-creds: %w", err)
 	}
 	config.MaxBytes = cmp.Or(config.MaxBytes, defaultMaxBytes)
 	config.MaxAge = cmp.Or(config.MaxAge, defaultMaxAge)
@@ -109,7 +114,9 @@ func (l *Log) dial(name string) (*nats.Conn, error) {
 			}
 		}),
 	}
-	if l.config.Secret != "" {
+	if l.config.Creds != "" {
+		options = append(options, nats.UserCredentials(l.config.Creds))
+	} else if l.config.Secret != "" {
 		options = append(options, nats.Token(l.config.Secret))
 	}
 	if l.config.Server != nil {
@@ -125,7 +132,8 @@ func (l *Log) dial(name string) (*nats.Conn, error) {
 	conn, err := nats.Connect(l.config.URLs, options...)
 	switch {
 	case errors.Is(err, nats.ErrAuthorization):
-		return nil, errors.New("the log refused our credentials: give every process the same --cluster-secret")
+		return nil, errors.New("the log refused our credentials: give every process the same --cluster-secret, " +
+			"or, for a NATS of your own, give USER:PASSWORD@ in each URL of --log, or --log-creds")
 	case mismatchedTLS(err), errors.Is(err, errNoCertificate):
 		return nil, fmt.Errorf("log: %w: give every process the same TLS settings", err)
 	case err != nil:

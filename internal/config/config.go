@@ -5,6 +5,7 @@
 package config
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -173,6 +174,9 @@ func (c *Config) CheckRules(schema *row.Schema) error {
 	path, _, _ := strings.Cut(err.Error(), ":")
 	return fmt.Errorf("%s: %w", c.file.place(c.file.offset(path)), err)
 }
+
+// Digest tells whether two processes were given the same file.
+func (c *Config) Digest() string { return fmt.Sprintf("%.3x", sha256.Sum256(c.file.text)) }
 
 // Grace is how long a closed query stays synced. It is never zero, which others take to mean their default.
 func (c *Config) Grace() time.Duration {

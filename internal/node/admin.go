@@ -2,51 +2,42 @@ package node
 
 import (
 	"context"
-	"encoding/json"
-	"net/http"
-	"net/http/pprof"
-	"time"
+	"net"
+	"os"
+	"strconv"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/levada-sync/levada/internal/admin"
 )
 
-// serveAdmin asks for no credentials, which is why its address is on loopback unless the operator chooses another.
-func (n *Node) serveAdmin(ctx context.Context) error {
-	if n.admin == nil {
-		return nil
-	}
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(
-		statsCollector(n.Stats), collectors.NewGoCollector(),
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-	)
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /stats", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(n.Stats()) // fails only if the asker has gone
+func (n *Node) startAdmin(s *stage) {
+	server := admin.New(admin.Config{
+		Name: n.name(), Settings: n.options.Config.Digest(), Stats: n.Stats, Phase: n.phase,
+		Lag: n.lag, Messages: &n.messages, Engine: n.engine, Upstream: n.db, Log: n.log,
 	})
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	return server.Serve(n.admin)
+	s.start(server.Watch)
+	if n.admin != nil {
+		s.start(func(ctx context.Context) error { return server.Serve(ctx, n.admin) })
+	}
 }
 
-// statsCollector shows each counter of /stats as levada_NAME.
-type statsCollector func() map[string]int64
-
-// Describe names nothing ahead, since some counters appear only once they have counted.
-func (statsCollector) Describe(chan<- *prometheus.Desc) {}
-
-func (stats statsCollector) Collect(metrics chan<- prometheus.Metric) {
-	for name, value := range stats() {
-		desc := prometheus.NewDesc("levada_"+name, "", nil, nil)
-		metrics <- prometheus.MustNewConstMetric(desc, prometheus.UntypedValue, float64(value))
+// name tells this node from the others, also from those on its machine.
+func (n *Node) name() string {
+	host, _ := os.Hostname()
+	addr := n.listener.Addr().(*net.TCPAddr)
+	if !addr.IP.IsUnspecified() && !addr.IP.Equal(net.IPv4(127, 0, 0, 1)) {
+		host = addr.IP.String()
 	}
+	return net.JoinHostPort(host, strconv.Itoa(addr.Port))
+}
+
+func (n *Node) phase() admin.Phase {
+	switch {
+	case n.draining.Load():
+		return admin.Draining
+	case n.secret.Load() == nil:
+		return admin.AwaitingPostgres
+	case !n.engine.State().Ready:
+		return admin.Copying
+	}
+	return admin.Serving
 }

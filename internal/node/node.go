@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/levada-sync/levada/internal/admin"
 	"github.com/levada-sync/levada/internal/auth"
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/config"
@@ -37,8 +38,10 @@ const (
 type Shared struct {
 	Upstream string // the URL of the app's database
 	Config   *config.Config
+	Admin    string // none if empty
 
 	Log           string // the URLs of the log's servers, separated by commas
+	LogCreds      string // a file of NATS credentials
 	LogMaxBytes   int64
 	ClusterSecret string
 	ClusterTLS    *tls.Config
@@ -52,7 +55,6 @@ type Options struct {
 	Data      string // its folder
 	Listen    string
 	ListenTLS *tls.Config
-	Admin     string // none if empty
 	Records   string // the URL of their database; by default Upstream
 
 	WriteConnections    int
@@ -68,6 +70,8 @@ type Node struct {
 	secret   atomic.Pointer[[]byte] // nil until Postgres has been reached
 	draining atomic.Bool
 	closers  []func()
+	lag      *admin.Lag
+	messages admin.Messages
 
 	listener, admin net.Listener
 	db              *upstream.DB
@@ -85,7 +89,8 @@ func Open(options Options) (*Node, error) {
 	if options.Log == "" && options.NoTailer {
 		return nil, errors.New("--no-tailer needs --log: nothing else would fill the embedded log")
 	}
-	n := &Node{options: options}
+	n := &Node{options: options, lag: admin.NewLag()}
+	n.options.Logger = n.messages.Tee(options.Logger)
 	for _, step := range []func() error{n.listen, n.openCopy, n.openStores, n.openGateway} {
 		if err := step(); err != nil {
 			n.close()
@@ -128,7 +133,7 @@ func (n *Node) openCopy() (err error) {
 	if n.db, err = o.database(); err != nil {
 		return err
 	}
-	logConfig := o.logConfig()
+	logConfig := o.LogConfig()
 	if o.Log == "" {
 		logConfig.Server, err = changelog.StartServer(changelog.ServerConfig{
 			Dir: filepath.Join(o.Data, "log"), Secret: o.ClusterSecret, Logger: o.Logger,
@@ -194,6 +199,7 @@ func (n *Node) openGateway() error {
 		Rules: o.Config.Rules, Budget: o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
 		Gap: o.PatchGap, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage,
 		Crowding:     func() float64 { return n.gateway.Crowding() },
+		Applied:      func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },
 		ConfirmEpoch: func(ctx context.Context, id string) error { return n.db.CheckVersion(ctx, id, 0) },
 	})
 	n.gateway = gateway.New(gateway.Config{

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
 
+	"github.com/levada-sync/levada/internal/admin"
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/upstream"
 	"github.com/levada-sync/levada/internal/write"
@@ -27,9 +29,9 @@ func (n *Node) Run(ctx context.Context) error {
 	views, feed := newStage(failure), newStage(failure)
 	views.start(n.engine.Run)
 	feed.start(func(context.Context) error { return n.gateway.Serve(n.listener) })
-	feed.start(n.serveAdmin)
-	feed.start(func(ctx context.Context) error { return n.follow(ctx, feed) })
+	n.startAdmin(feed)
 	n.options.Logger.Info("listening for clients", "addr", n.Addr())
+	feed.start(func(ctx context.Context) error { return n.follow(ctx, feed) })
 
 	var err error
 	select {
@@ -71,7 +73,15 @@ func RunTailer(ctx context.Context, s Shared) error {
 	if err != nil {
 		return err
 	}
-	log, err := changelog.Connect(s.logConfig())
+	if s.Admin != "" {
+		listener, err := net.Listen("tcp", s.Admin)
+		if err != nil {
+			return fmt.Errorf("%w: choose another --admin", err)
+		}
+		defer listener.Close()
+		go admin.ServeTailer(ctx, listener, db)
+	}
+	log, err := changelog.Connect(s.LogConfig())
 	if err != nil {
 		return err
 	}
@@ -89,9 +99,11 @@ func (s Shared) database() (*upstream.DB, error) {
 	return upstream.New(s.Upstream, s.Config.UpstreamTables(), s.Logger)
 }
 
-func (s Shared) logConfig() changelog.Config {
+// LogConfig says how to reach the log.
+func (s Shared) LogConfig() changelog.Config {
 	return changelog.Config{
-		URLs: s.Log, MaxBytes: s.LogMaxBytes, Secret: s.ClusterSecret, TLS: s.ClusterTLS, Logger: s.Logger,
+		URLs: s.Log, Creds: s.LogCreds, MaxBytes: s.LogMaxBytes,
+		Secret: s.ClusterSecret, TLS: s.ClusterTLS, Logger: s.Logger,
 	}
 }
 

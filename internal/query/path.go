@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
-	"strings"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -190,32 +189,4 @@ func (p *Path) fitOrder(order, rest []row.Sort) {
 		}
 		p.Sorted++
 	}
-}
-
-// Advice names the index that would let the operator read only the rows that it keeps. It is empty if that exists.
-func (o *Operator) Advice() string {
-	terms := o.terms(nil)
-	var ideal []row.Sort
-	for _, t := range terms {
-		if t.From != FromList || len(terms) == 1 {
-			ideal = append(ideal, row.Sort{Column: t.Column})
-		}
-	}
-	if !o.anyOrder() && !o.Witness {
-		ideal = append(ideal, o.Order...)
-	}
-	total := o.Table.TotalOrder(ideal)
-	if slices.ContainsFunc(o.Table.Indexes, func(x *row.Index) bool { return slices.Equal(x.Order, total) }) {
-		return ""
-	}
-	for len(total) > 1 && slices.Equal(o.Table.TotalOrder(total[:len(total)-1]), o.Table.TotalOrder(total)) {
-		total = total[:len(total)-1]
-	}
-	names := make([]string, len(total))
-	for i, s := range total {
-		if names[i] = o.Table.Columns[s.Column].Name; s.Desc {
-			names[i] += " DESC"
-		}
-	}
-	return fmt.Sprintf("an index on %s (%s) would help", o.Table.Name, strings.Join(names, ", "))
 }

@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 )
 
@@ -51,13 +50,11 @@ type Store struct {
 
 // Open returns a Store without waiting for its database, in which it makes its table whenever that is missing.
 func Open(cfg Config) (*Store, error) {
-	settings, err := pgxpool.ParseConfig(cfg.URL)
+	settings, err := parseURL(cfg.URL)
 	if err != nil {
-		return nil, fmt.Errorf("the URL of the record database: %w", err)
+		return nil, err
 	}
-	settings.ConnConfig.RuntimeParams["application_name"] = "levada-record"
-	settings.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary // of several hosts
-	settings.MaxConns = 3                                                                 // to write, to read and to collect
+	settings.MaxConns = 3 // to write, to read and to collect
 	ctx, stop := context.WithCancel(context.Background())
 	pool, err := pgxpool.NewWithConfig(ctx, settings)
 	if err != nil {

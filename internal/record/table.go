@@ -40,7 +40,9 @@ const (
 	collectTimeout   = time.Minute
 	collectBatch     = 5000
 	collectGap       = 4 * time.Hour // at most
-	undefinedTable   = "42P01"
+
+	undefinedTable        = "42P01"
+	insufficientPrivilege = "42501"
 )
 
 // attempt runs a statement, first making the table if it turns out to be missing, and notes whether the database works.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	_ "embed"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -131,16 +132,44 @@ func explainMissing(err error) error {
 }
 
 // Uninstall removes the slot, the publication, the event trigger, and the schema levada with the ledger and any
-// records. It returns ErrSlotBusy, having removed nothing, while a tailer runs.
-func (db *DB) Uninstall(ctx context.Context) error {
+// records. It removes nothing while a tailer runs (ErrSlotBusy) or a node is connected. Otherwise it begins by giving
+// Identity.Database to first, unless nothing is installed.
+func (db *DB) Uninstall(ctx context.Context, first func(database string) error) error {
 	conn, err := db.lockSlot(ctx)
 	if err != nil {
 		return err
 	}
 	defer unlockAll(conn)
-	if err := dropSlot(ctx, conn); err != nil {
+	if err := awaitAlone(ctx, conn); err != nil {
 		return err
 	}
-	_, err = conn.Exec(ctx, "drop schema if exists levada cascade; drop publication if exists levada")
+	identity, err := readIdentity(ctx, conn)
+	if err == nil {
+		err = first(identity.Database)
+	} else if errors.Is(err, ErrSetup) {
+		err = nil
+	}
+	if err == nil {
+		err = dropSlot(ctx, conn)
+	}
+	if err == nil {
+		_, err = conn.Exec(ctx, "drop schema if exists levada cascade; drop publication if exists levada")
+	}
 	return err
+}
+
+// awaitAlone fails if a node is connected, since it would make its table of records again. The sessions of one that
+// has just stopped take a moment to end.
+func awaitAlone(ctx context.Context, conn *pgx.Conn) error {
+	const attempts = 20
+	var others *string
+	for range attempts {
+		err := conn.QueryRow(ctx, `select string_agg(distinct coalesce(host(client_addr), 'this machine'), ', ')
+			from pg_stat_activity, pg_sleep(0.1)
+			where datname = current_database() and application_name like 'levada-%' and pid <> pg_backend_pid()`).Scan(&others)
+		if err != nil || others == nil {
+			return err
+		}
+	}
+	return fmt.Errorf("a node is still connected, from %s: stop every node and tailer first", *others)
 }

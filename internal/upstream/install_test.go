@@ -164,11 +164,11 @@ func TestSchemaHasTheIndexesThatWeCanUse(t *testing.T) {
 
 func TestUninstallLeavesNothing(t *testing.T) {
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
-	f.wantError(f.db.Uninstall(f.ctx), ErrSlotBusy)
+	f.wantError(f.db.Uninstall(f.ctx, func(string) error { return nil }), ErrSlotBusy)
 	f.verify()
 	f.tail.Close()
-	f.must(f.db.Uninstall(f.ctx))
-	f.must(f.db.Uninstall(f.ctx))
+	f.must(f.db.Uninstall(f.ctx, func(string) error { return nil }))
+	f.must(f.db.Uninstall(f.ctx, func(string) error { return nil }))
 	f.awaitSQL(`not exists (select from pg_replication_slots where database = current_database()
 		union all select from pg_publication union all select from pg_event_trigger
 		union all select from pg_namespace where nspname = 'levada') and (select count(*) from t) = 2`)

@@ -1,0 +1,132 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/levada-sync/levada/internal/admin"
+	"github.com/levada-sync/levada/internal/explain"
+)
+
+const defaultAdmin = "127.0.0.1:7701"
+
+// adminPort holds the flags of a command that asks a node and prints its answer.
+type adminPort struct {
+	addr string
+	json bool
+}
+
+func (a *adminPort) add(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&a.addr, "admin", defaultAdmin, "the admin `address` of any node")
+	cmd.Flags().BoolVar(&a.json, "json", false, "print JSON")
+}
+
+func (a *adminPort) ask(ctx context.Context, method, path string, body []byte, answer fmt.Stringer) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	url := strings.TrimSuffix(a.addr, "/") + path
+	if !strings.Contains(url, "://") {
+		url = "http://" + url
+	}
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return fmt.Errorf("--admin: %w", err)
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return fmt.Errorf("%w: give --admin the admin address of a running node", err)
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	switch {
+	case err != nil:
+		return err
+	case response.StatusCode == http.StatusNotFound, response.StatusCode == http.StatusOK && json.Unmarshal(text, answer) != nil:
+		return fmt.Errorf("%s is not the admin port of a node: correct --admin", a.addr)
+	case response.StatusCode != http.StatusOK:
+		return errors.New(strings.TrimSpace(string(text)))
+	case !a.json:
+		text = []byte(answer.String())
+	}
+	_, err = os.Stdout.Write(text)
+	return err
+}
+
+func statusCommand() *cobra.Command {
+	var port adminPort
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the nodes, the slot and the log",
+		Long: "Show the slot, the log, and every node that answers through the log. A node that is down is not listed.\n" +
+			"The exit status is 1 if anything is amiss.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			var status admin.Status
+			err := port.ask(cmd.Context(), http.MethodGet, "/status", nil, &status)
+			if err == nil && len(status.Problems) > 0 {
+				return errReported
+			}
+			return err
+		},
+	}
+	port.add(cmd)
+	return cmd
+}
+
+func explainCommand() *cobra.Command {
+	var port adminPort
+	var user string
+	var claims []string
+	cmd := &cobra.Command{
+		Use:   "explain QUERY [PARAM=VALUE ...]",
+		Short: "Show a query's plan and cost, whether it is shared, and the index to add",
+		Long: "Open a query on a node's copy, as one user, and show its plan, the rows that it reads and holds, whether\n" +
+			"its view is shared, and the index to add. QUERY is as for watch. The exit status is 1 if it would be refused.",
+		Example: "  levada explain board_todo project=2\n" +
+			`  levada explain --user 17 '{"from": "todo", "order": [["title", "asc"]], "limit": 20}'`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			question, err := explainQuestion(args, append([]string{"sub=" + user}, claims...))
+			if err != nil {
+				return err
+			}
+			var report explain.Report
+			if err = port.ask(cmd.Context(), http.MethodPost, "/explain", question, &report); report.Refused != "" {
+				return errReported
+			}
+			return err
+		},
+	}
+	port.add(cmd)
+	cmd.Flags().StringVar(&user, "user", "1", "the sub of the user who asks")
+	cmd.Flags().StringArrayVar(&claims, "claim", nil, "a further claim, as `NAME=VALUE`")
+	return cmd
+}
+
+func explainQuestion(args, claims []string) ([]byte, error) {
+	spec, err := parseSpec(args[0], nil)
+	if err != nil {
+		return nil, err
+	}
+	question := explain.Question{Query: []byte(spec.Query)}
+	if err := json.Unmarshal(question.Query, new(any)); err != nil {
+		return nil, fmt.Errorf("the query is not JSON: %w", err)
+	}
+	if question.Params, err = parseValues(args[1:]); err != nil {
+		return nil, err
+	}
+	if question.Claims, err = parseValues(claims); err != nil {
+		return nil, err
+	}
+	return json.Marshal(question)
+}

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/node"
+	"github.com/levada-sync/levada/internal/record"
+	"github.com/levada-sync/levada/internal/upstream"
+)
+
+func uninstallCommand() *cobra.Command {
+	var flags sharedFlags
+	var records string
+	cmd := &cobra.Command{
+		Use:   "uninstall --upstream URL",
+		Short: "Remove all that Levada put into Postgres",
+		Long: "Remove Levada's slot, publication, event trigger and schema, with the ledger and whatever of yours refers\n" +
+			"to that schema; with --records, the records; and with --log, the stream. Stop every node and tailer first.\n" +
+			"Run it when you stop using Levada: a slot that nobody reads keeps WAL.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			shared, err := flags.loadLog()
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
+			defer cancel()
+			return uninstall(ctx, shared, records)
+		},
+	}
+	flags.addAddresses(cmd)
+	cmd.Flags().StringVar(&records, "records", "", "the `URL` of the records' database, if they have their own")
+	return cmd
+}
+
+// uninstall can be run again after any failure. So the stream goes first, while Postgres can still say whose it is.
+func uninstall(ctx context.Context, shared node.Shared, records string) error {
+	db, err := upstream.New(shared.Upstream, nil, nil)
+	if err != nil {
+		return err
+	}
+	err = db.Uninstall(ctx, func(database string) error {
+		if shared.Log == "" {
+			return nil
+		}
+		log, err := changelog.Connect(shared.LogConfig())
+		if err != nil {
+			return err
+		}
+		defer log.Close()
+		return log.Remove(ctx, database)
+	})
+	if errors.Is(err, upstream.ErrSlotBusy) {
+		return errors.New("a tailer still holds the slot: stop every node and tailer first")
+	}
+	if err == nil && records != "" {
+		err = record.Uninstall(ctx, records)
+	}
+	if err == nil {
+		fmt.Println("Levada is removed. The folders of its nodes and log servers can be deleted.")
+	}
+	return err
+}

@@ -1,0 +1,195 @@
+package admin
+
+import (
+	"maps"
+	"runtime/debug"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/levada-sync/levada/internal/upstream"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// metric shows counters of /stats to Prometheus. Every value of every label is listed here, so no client can add a series.
+type metric struct {
+	name, help string
+	label      string
+	stats      map[string]string // by the label's value
+}
+
+func one(name, stat, help string) metric {
+	return metric{name: name, help: help, stats: map[string]string{"": stat}}
+}
+
+func by(name, label, prefix, values, help string) metric {
+	m := metric{name: name, help: help, label: label, stats: map[string]string{}}
+	for value := range strings.FieldsSeq(values) {
+		m.stats[value] = prefix + value
+	}
+	return m
+}
+
+// A name that ends in _total is a counter's, and any other a gauge's.
+var metrics = []metric{
+	one("behind_seconds", "behind_ms", "Age of the copy's latest commit. Heartbeats keep it under 0.3 when all is well."),
+	one("engine_busy_seconds_total", "engine_busy_us",
+		"Time at work of the one goroutine that runs views and groups. At a rate near 1, the node is full."),
+	one("ticks_total", "ticks", "Steps of the views to a later version."),
+	one("tick_work_total", "tick_work", "Changes looked at and rows read to keep views current."),
+
+	one("clients", "clients", "Connected client groups."),
+	by("clients_arriving", "stage", "clients_", "waiting loading", "Clients that have not had their first patch."),
+	one("connections", "connections", "Open connections on the clients' port."),
+	one("first_loads_total", "joined_by_reset", "Clients that were sent everything: new ones, and resyncs."),
+	one("resyncs_total", "resets", "Clients that had a replica, and were sent everything again."),
+	by("resumes_total", "by", "resumed_by_", "record hello keys",
+		"Clients that kept their replica, by how the node learned its keys."),
+	by("sockets_closed_total", "code", "closed_", socketCodes(), "Sockets that the node closed, by the error's code."),
+	one("throttled_messages_total", "throttled_messages", "Messages that were read late, as their socket sent too many."),
+
+	one("queries", "queries", "Open queries, with those in their grace period."),
+	by("queries_refused_total", "code", "refused_", "over_budget bad_query internal", "Refused queries."),
+	one("views", "views", "Running views, each shared by equal queries."),
+	one("views_unrouted", "views_unrouted", "Views that look at every change of some table."),
+	one("views_opening", "views_opening", "Views that are being opened, or wait for that."),
+	one("views_opened_total", "views_opened", "Views opened."),
+	one("views_reopened_total", "views_reopened", "Views opened afresh, as a tick was too much work or truncated a table."),
+	one("open_reads_total", "open_reads", "Rows read from the copy to open views."),
+	one("rows_held", "rows_held", "Distinct rows that views and groups hold."),
+	one("view_memory_bytes", "arena_bytes", "Memory of views, groups and their rows, which is outside Go's heap."),
+
+	one("patches_total", "patches", "Patches made."),
+	{name: "patch_rows_total", help: "Rows in patches.", label: "op",
+		stats: map[string]string{"put": "puts", "delete": "deletes"}},
+	one("sent_bytes_total", "sent_bytes", "Bytes sent to clients."),
+	one("received_bytes_total", "received_bytes", "Bytes received from clients."),
+	one("sockets_queued", "sockets_queued", "Sockets with frames that wait to be sent."),
+
+	by("writes_total", "outcome", "writes_", "saved rejected repeated", "Clients' writes, by what Postgres made of them."),
+	one("write_retries_total", "write_retries", "Attempts at a write that failed for a passing reason."),
+	one("writes_queued", "writes_queued", "Writes that wait for Postgres or for the mutators' backend."),
+
+	by("records_total", "event", "records_", "written fenced dropped found missing damaged collected",
+		"What became of records."),
+	one("record_failures_total", "record_failures", "Statements that the record database failed."),
+	one("records_queued", "records_queued", "Records that wait to be written."),
+
+	one("copy_bytes", "copy_bytes", "Size of the copy's files."),
+	one("copy_waits_total", "copy_waits", "Ticks that waited for the disk."),
+	{name: "copy_replacements_total", help: "Times that the node took a new copy.", label: "source",
+		stats: map[string]string{"postgres": "postgres_copies", "node": "checkpoints_taken"}},
+	one("log_gaps_total", "log_gaps", "Times that the log no longer had what the node needed."),
+}
+
+func socketCodes() (names string) {
+	for _, code := range protocol.SocketCodes {
+		names += string(code) + " "
+	}
+	return names
+}
+
+func (m metric) desc() *prometheus.Desc {
+	return prometheus.NewDesc("levada_"+m.name, m.help, strings.Fields(m.label), nil)
+}
+
+func newRegistry(slot *cached[*upstream.Slot], more ...prometheus.Collector) *prometheus.Registry {
+	build := prometheus.NewGauge(prometheus.GaugeOpts{
+		Name: "levada_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"version": Version()},
+	})
+	build.Set(1)
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(build, slotCollector{slot},
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(more...)
+	return registry
+}
+
+// Version names this build: by its tag or its commit, if Go knew them.
+func Version() string {
+	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
+		return build.Main.Version
+	}
+	return "unknown"
+}
+
+func (s *Server) readiness() prometheus.Collector {
+	options := prometheus.GaugeOpts{Name: "levada_serving", Help: "1 while the node has a copy and is not draining."}
+	return prometheus.NewGaugeFunc(options, func() float64 { return truth(s.config.Phase() == Serving) })
+}
+
+func truth(holds bool) float64 {
+	if holds {
+		return 1
+	}
+	return 0
+}
+
+type statsCollector func() map[string]int64
+
+func (statsCollector) Describe(descs chan<- *prometheus.Desc) {
+	for _, m := range metrics {
+		descs <- m.desc()
+	}
+}
+
+// Collect gives a counter that has not counted yet as 0, so that its first step shows in a rate.
+func (read statsCollector) Collect(out chan<- prometheus.Metric) {
+	stats := read()
+	for _, m := range metrics {
+		desc, kind := m.desc(), prometheus.GaugeValue
+		if strings.HasSuffix(m.name, "_total") {
+			kind = prometheus.CounterValue
+		}
+		for label, stat := range m.stats {
+			value := float64(stats[stat])
+			if strings.HasSuffix(stat, "_ms") {
+				value /= 1e3
+			} else if strings.HasSuffix(stat, "_us") {
+				value /= 1e6
+			}
+			out <- prometheus.MustNewConstMetric(desc, kind, value, strings.Fields(label)...)
+		}
+	}
+}
+
+var (
+	postgresUp = one("postgres_up", "", "1 if Postgres answered; the slot's metrics are missing otherwise.").desc()
+	slotHeld   = one("slot_held", "", "1 while a tailer reads the slot.").desc()
+	slotKept   = one("slot_wal_bytes", "", "WAL that Postgres keeps because of the slot.").desc()
+	slotBehind = one("slot_unconfirmed_bytes", "", "WAL that the tailer has not confirmed.").desc()
+)
+
+type slotCollector struct{ slot *cached[*upstream.Slot] }
+
+func (slotCollector) Describe(descs chan<- *prometheus.Desc) {
+	for _, desc := range []*prometheus.Desc{postgresUp, slotHeld, slotKept, slotBehind} {
+		descs <- desc
+	}
+}
+
+func (c slotCollector) Collect(out chan<- prometheus.Metric) {
+	gauge := func(desc *prometheus.Desc, value float64) {
+		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value)
+	}
+	slot, err := c.slot.get()
+	if gauge(postgresUp, truth(err == nil)); err != nil {
+		return
+	}
+	if slot == nil {
+		slot = new(upstream.Slot)
+	}
+	gauge(slotHeld, truth(slot.Holder != ""))
+	gauge(slotKept, float64(slot.Kept))
+	gauge(slotBehind, float64(slot.Unconfirmed))
+}
+
+// Sources lists the counters of /stats that metrics show.
+func Sources() (names []string) {
+	for _, m := range metrics {
+		names = slices.AppendSeq(names, maps.Values(m.stats))
+	}
+	return names
+}

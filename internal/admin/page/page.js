@@ -1,0 +1,184 @@
+// Polls this node for its recent past, and for the cluster's status, while the page is in view.
+
+import { clock, el, plot } from "./plot.js";
+
+const KEPT_SECONDS = 15 * 60;
+const POLL_MS = 2000;
+
+const $ = (id) => document.getElementById(id);
+const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+const count = (n = 0) =>
+  n < 10 ? String(+n.toFixed(1)) : n < 1e4 ? Math.round(n).toLocaleString("en") : compact.format(n);
+const percent = (share = 0) => `${Math.round(100 * share)}%`;
+
+function time(seconds = 0) {
+  if (seconds < 1) return `${count(seconds * 1000)} ms`;
+  if (seconds < 120) return `${count(seconds)} s`;
+  return seconds < 7200 ? `${count(seconds / 60)} min` : `${count(seconds / 3600)} h`;
+}
+
+function bytes(n = 0) {
+  const power = Math.min(4, Math.max(1, Math.floor(Math.log2(n) / 10)));
+  return `${count(n / 1024 ** power)} ${" KMGT"[power]}iB`;
+}
+
+const plots = [
+  {
+    title: "Lag",
+    note: "from commit to views",
+    format: time,
+    least: 0.02,
+    series: [
+      ["lag_mean", "mean", "water"],
+      ["lag_worst", "worst", "earth"],
+    ],
+  },
+  { title: "Clients", note: "on this node", format: count, least: 10, series: [["clients", "connected", "water"]] },
+  { title: "Engine", note: "full at 100%", format: percent, least: 1, series: [["busy", "busy", "water"]] },
+  {
+    title: "The slot's WAL",
+    note: "while watched",
+    format: bytes,
+    least: 2 ** 20,
+    base: 2,
+    series: [
+      ["slot_kept", "kept", "water"],
+      ["slot_unconfirmed", "unconfirmed", "earth"],
+    ],
+  },
+  {
+    title: "Traffic",
+    note: "each second",
+    format: count,
+    least: 10,
+    series: [
+      ["patches", "patches", "water"],
+      ["views_opened", "views opened", "earth"],
+    ],
+  },
+  {
+    title: "Writes",
+    note: "each second",
+    format: count,
+    least: 2,
+    series: [
+      ["saved", "saved", "water"],
+      ["rejected", "rejected", "earth"],
+    ],
+  },
+  { title: "Refusals", note: "each second", format: count, least: 2, series: [["refusals", "queries", "earth"]] },
+  {
+    title: "Resyncs",
+    note: "each second",
+    format: count,
+    least: 2,
+    series: [
+      ["resets", "sent everything", "alarm"],
+      ["resumes", "resumed", "water"],
+    ],
+  },
+].map((spec) => plot($("plots"), spec));
+
+function table(id, headings, rows) {
+  const tr = (tag, cells) => el("tr", "", ...cells.map((cell) => el(tag, "", cell)));
+  $(id).replaceChildren(tr("th", headings), ...rows.map((cells) => tr("td", cells)));
+}
+
+function list(id, items) {
+  $(id).replaceChildren(...(items.length > 0 ? items.toReversed() : [el("li", "empty", "None.")]));
+}
+
+const pill = (text, good) => el("span", good ? "pill" : "pill bad", text);
+
+function showShapes(shapes) {
+  const most = Math.max(1, ...shapes.map((s) => s.open_reads + s.tick_work));
+  const part = (color, value) => {
+    const bar = el("i", color);
+    bar.style.width = `${(100 * value) / most}%`;
+    return bar;
+  };
+  table(
+    "shapes",
+    [
+      "shape",
+      "",
+      el("span", "water", "to open"),
+      el("span", "earth", "to keep current"),
+      "opens",
+      "views",
+      "size",
+      "refused",
+    ],
+    shapes.map((s) => [
+      el("code", "", s.name),
+      el("div", "bar", part("water", s.open_reads), part("earth", s.tick_work)),
+      ...[s.open_reads, s.tick_work, s.opens, s.views, s.size].map(count),
+      el("span", s.refused > 0 ? "bad" : "empty", count(s.refused)),
+    ]),
+  );
+}
+
+function showPhase(phase) {
+  $("phase").textContent = phase;
+  $("phase").classList.toggle("bad", phase !== "serving");
+}
+
+let points = [];
+
+function showRecent(recent) {
+  document.title = `${recent.node.name} · Levada`;
+  $("name").textContent = recent.node.name;
+  showPhase(recent.node.phase);
+  points = points.concat(recent.points ?? []);
+  points = points.filter((p) => p.time > points.at(-1).time - KEPT_SECONDS);
+  for (const draw of plots) draw(points);
+  showShapes(recent.shapes ?? []);
+  list(
+    "refusals",
+    (recent.refusals ?? []).map((r) => el("li", "", pill(r.code), r.message)),
+  );
+  const line = (m) => el("li", m.warning ? "bad" : "", el("time", "", clock(Date.parse(m.time) / 1000)), m.text);
+  list("messages", (recent.messages ?? []).map(line));
+}
+
+function showStatus({ nodes, slot, stream, problems }) {
+  $("problems").replaceChildren(...(problems ?? []).map((text) => el("li", "", text)));
+  $("sources").textContent = [
+    slot?.holder && `the slot is read from ${slot.holder}`,
+    stream &&
+      `the log has the last ${time(stream.span_ns / 1e9)}, in ${bytes(stream.bytes)} of ${bytes(stream.max_bytes)}`,
+  ]
+    .filter(Boolean)
+    .join(" · ");
+  table(
+    "nodes",
+    ["node", "state", "up", "worst lag", "clients", "queries", "views", "busy", "copy", "config"],
+    nodes.map(({ latest: p, ...n }) => [
+      n.name,
+      pill(n.phase, n.phase === "serving"),
+      time(n.uptime_ns / 1e9),
+      n.epoch ? time(p?.lag_worst) : "–",
+      count(p?.clients),
+      count(p?.queries),
+      count(p?.views),
+      percent(p?.busy),
+      bytes(p?.copy_bytes),
+      el("code", "", n.settings),
+    ]),
+  );
+}
+
+async function poll(url, show) {
+  if (!document.hidden) {
+    const answer = await fetch(url(), { signal: AbortSignal.timeout(10_000) })
+      .then((r) => r.json())
+      .catch(() => null);
+    document.body.classList.toggle("stale", answer === null);
+    if (answer === null) showPhase("no answer");
+    else show(answer);
+  }
+  setTimeout(poll, POLL_MS, url, show);
+}
+
+void poll(() => `recent?after=${points.at(-1)?.time ?? 0}`, showRecent);
+void poll(() => "status", showStatus);

@@ -1,0 +1,158 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nats-io/nats.go"
+
+	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/upstream"
+)
+
+const (
+	statusSubject = "levada.peer.status"
+	// Nodes do not know each other, so the cluster is whoever answers in this time.
+	rollCall = 400 * time.Millisecond
+
+	farBehind = 2 * time.Second
+)
+
+// Phase is what a node is doing.
+type Phase string
+
+// The phases.
+const (
+	AwaitingPostgres Phase = "waiting for Postgres"
+	Copying          Phase = "getting its copy up to date"
+	Serving          Phase = "serving"
+	Draining         Phase = "draining"
+)
+
+// NodeStatus is how one node is.
+type NodeStatus struct {
+	Name     string        `json:"name"`
+	Build    string        `json:"build"`
+	Settings string        `json:"settings"`
+	Uptime   time.Duration `json:"uptime_ns"`
+	Phase    Phase         `json:"phase"`
+	Said     string        `json:"said,omitempty"` // last, if it has no copy
+	Epoch    string        `json:"epoch"`
+	Version  uint64        `json:"version"`
+	Behind   time.Duration `json:"behind_ns"`
+	Latest   Point         `json:"latest"`
+}
+
+// Status is the cluster as one node finds it.
+type Status struct {
+	Nodes    []NodeStatus      `json:"nodes"`
+	Slot     *upstream.Slot    `json:"slot"`
+	Stream   *changelog.Stream `json:"stream"`
+	Problems []string          `json:"problems"`
+}
+
+// own never waits for the engine, so a node that is stuck still answers.
+func (s *Server) own() NodeStatus {
+	state := s.config.Engine.State()
+	n := NodeStatus{
+		Name: s.config.Name, Build: Version(), Settings: s.config.Settings, Uptime: time.Since(s.started),
+		Phase: s.config.Phase(), Epoch: state.Epoch.ID, Version: state.Version, Behind: state.Behind,
+		Latest: s.history.last(),
+	}
+	if said := s.config.Messages.list(); !state.Ready && len(said) > 0 {
+		n.Said = said[len(said)-1].Text
+	}
+	return n
+}
+
+func (s *Server) answerPeers() (stop func() error, err error) {
+	subscription, err := s.config.Log.Bus().Subscribe(statusSubject, func(question *nats.Msg) {
+		text, _ := json.Marshal(s.own()) // cannot fail
+		_ = question.Respond(text)       // the asker then goes without
+	})
+	if err != nil {
+		return nil, fmt.Errorf("listen for questions about this node: %w", err)
+	}
+	return subscription.Unsubscribe, nil
+}
+
+func (s *Server) askPeers(ctx context.Context) (others []NodeStatus) {
+	bus := s.config.Log.Bus()
+	answers, err := bus.SubscribeSync(bus.NewInbox())
+	if err != nil {
+		return nil
+	}
+	defer answers.Unsubscribe()
+	ctx, cancel := context.WithTimeout(ctx, rollCall)
+	defer cancel()
+	for err = bus.PublishRequest(statusSubject, answers.Subject, nil); err == nil; {
+		var message *nats.Msg
+		var n NodeStatus
+		message, err = answers.NextMsgWithContext(ctx)
+		if err == nil && json.Unmarshal(message.Data, &n) == nil && n.Name != s.config.Name {
+			others = append(others, n)
+		}
+	}
+	return others
+}
+
+func (s *Server) gather(ctx context.Context) (*Status, error) {
+	status := new(Status)
+	var postgresErr, logErr error
+	var asking sync.WaitGroup
+	asking.Go(func() { status.Slot, postgresErr = s.slot.get() })
+	asking.Go(func() { status.Stream, logErr = s.config.Log.Stream(ctx) })
+	if s.config.Log.Shared() {
+		status.Nodes = s.askPeers(ctx)
+	}
+	asking.Wait()
+	status.Nodes = append(status.Nodes, s.own())
+	slices.SortFunc(status.Nodes, func(a, b NodeStatus) int { return cmp.Compare(a.Name, b.Name) })
+	status.judgeSources(postgresErr, logErr)
+	status.judgeNodes()
+	return status, nil
+}
+
+func (s *Status) problem(format string, args ...any) {
+	s.Problems = append(s.Problems, fmt.Sprintf(format, args...))
+}
+
+func (s *Status) judgeSources(postgresErr, logErr error) {
+	switch slot := s.Slot; {
+	case postgresErr != nil:
+		s.problem("Postgres does not answer: %s", OneLine(postgresErr))
+	case slot == nil || slot.Lost:
+		s.problem("there is no usable slot: a tailer will make one, once Postgres's open transactions have ended")
+	case slot.Holder == "":
+		s.problem("no tailer reads the slot, so no commit reaches a client, and WAL piles up: start one")
+	case slot.Limit > 0 && slot.Kept > slot.Limit/2:
+		s.problem("the slot keeps over half of max_slot_wal_keep_size; passing it makes every client resync")
+	}
+	switch {
+	case logErr != nil:
+		s.problem("%v", logErr)
+	case s.Stream == nil:
+		s.problem("the log has no stream yet; if that lasts, the tailer's output says why")
+	case len(s.Stream.Lagging) > 0:
+		s.problem("log servers are down or behind: %v", s.Stream.Lagging)
+	}
+}
+
+func (s *Status) judgeNodes() {
+	for _, n := range s.Nodes {
+		switch {
+		case n.Said != "":
+			s.problem("%s is %s. It last said: %s", n.Name, n.Phase, n.Said)
+		case n.Behind > farBehind:
+			s.problem("%s is %v behind", n.Name, n.Behind.Round(100*time.Millisecond))
+		}
+	}
+	if slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.Settings != s.Nodes[0].Settings }) {
+		s.problem("the nodes run with different configuration files, so their rules may differ")
+	}
+}

@@ -1,0 +1,103 @@
+package doctor
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/levada-sync/levada/internal/admin"
+	"github.com/levada-sync/levada/internal/record"
+	"github.com/levada-sync/levada/internal/upstream"
+)
+
+const (
+	otherConnections = 3 + 4 + 8 // of one node, at most: for records, its tailer, and a first copy
+	longTransaction  = time.Minute
+)
+
+func (d *doctor) checkPostgres(ctx context.Context) {
+	var tables []upstream.Table
+	if d.config != nil {
+		tables = d.config.UpstreamTables()
+	}
+	db, err := upstream.New(d.Upstream, tables, silent)
+	if err == nil {
+		d.postgres, err = db.Examine(ctx)
+	}
+	switch {
+	case errors.Is(err, upstream.ErrSetup):
+		for problem := range strings.SplitSeq(strings.TrimPrefix(err.Error(), upstream.ErrSetup.Error()+": "), "\n  and: ") {
+			d.fail("%s", problem)
+		}
+	case err != nil:
+		d.fail("%s\nstart Postgres, or give --upstream its primary, with no pooler in between", admin.OneLine(err))
+	default:
+		d.judge(d.postgres)
+		d.checkSlots(ctx, db)
+	}
+	if d.Records == "" {
+		return
+	}
+	if err := record.Examine(ctx, d.Records); err != nil {
+		d.fail("--records: %s", admin.OneLine(err))
+	} else {
+		d.ok("the record database can be written")
+	}
+}
+
+func (d *doctor) judge(e *upstream.Examination) {
+	d.ok("version %s; its settings and this role's privileges will do", e.Version)
+	if d.config != nil {
+		if err := d.config.CheckRules(e.Schema); err != nil {
+			d.fail("%v", err)
+		} else {
+			d.ok("the tables can be synced (%s with their indexes), and the rules fit them", admin.Bytes(e.Bytes))
+		}
+	}
+	if !e.Triggered {
+		d.warn("this role may not create an event trigger, so migrations are noticed a moment late: " +
+			"accept that (docs/postgres.md), or run the statement that a node logs at start as a superuser")
+	}
+	if !e.WALBounded {
+		d.warn("if every tailer stops, the slot keeps WAL until the disk is full: " +
+			"run ALTER SYSTEM SET max_slot_wal_keep_size = '20GB', or what the disk can spare, and reload")
+	}
+	if need := d.WriteConnections + otherConnections; e.FreeConnections < need {
+		d.warn("one node may open %d connections, and %d are free: raise max_connections, or lower --write-connections",
+			need, e.FreeConnections)
+	}
+	if e.OldestWrite > longTransaction {
+		d.warn("a transaction has been open for %v, and a first copy waits for it: find it in pg_stat_activity",
+			e.OldestWrite.Round(time.Second))
+	}
+}
+
+func (d *doctor) checkSlots(ctx context.Context, db *upstream.DB) {
+	slots, err := db.Slots(ctx)
+	if err != nil {
+		d.fail("cannot read pg_replication_slots: %s", admin.OneLine(err))
+		return
+	}
+	need := 2
+	for _, slot := range slots {
+		if slot.Ours {
+			need--
+		}
+		switch kept := admin.Bytes(slot.Kept); {
+		case slot.Ours && slot.Lost:
+			d.warn("the slot has lost its WAL, so every client will resync: start a tailer, and raise max_slot_wal_keep_size")
+		case slot.Ours && slot.Holder == "":
+			d.warn("nobody reads the slot, which keeps %s of WAL: start Levada, or run levada uninstall", kept)
+		case slot.Ours:
+			d.ok("the slot is read from %s, and keeps %s of WAL", slot.Holder, kept)
+		case slot.Holder == "":
+			d.warn("nobody reads the slot %s, which is not this database's Levada's, and keeps %s of WAL: "+
+				"if it is left over, run SELECT pg_drop_replication_slot('%[1]s')", slot.Name, kept)
+		}
+	}
+	if d.postgres.FreeSlots < need {
+		d.fail("%d more slots are needed, and %d are free: drop unused ones, or raise max_replication_slots",
+			need, d.postgres.FreeSlots)
+	}
+}

@@ -1,0 +1,93 @@
+package upstream
+
+import (
+	"context"
+	"time"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Slot is a replication slot, as an operator needs to know it.
+type Slot struct {
+	Name        string `json:"name"`
+	Ours        bool   `json:"ours"`
+	Holder      string `json:"holder"`            // the address of whoever reads it; empty if nobody does
+	Lost        bool   `json:"lost"`              // Postgres has removed WAL that it needs
+	Kept        int64  `json:"kept_bytes"`        // of WAL that Postgres cannot remove because of it
+	Unconfirmed int64  `json:"unconfirmed_bytes"` // of that, what its reader has not confirmed
+	Limit       int64  `json:"limit_bytes"`       // max_slot_wal_keep_size; negative for none
+}
+
+// Slots returns every slot of the server.
+func (db *DB) Slots(ctx context.Context) (slots []Slot, err error) {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return nil, err
+	}
+	defer hangUp(conn)
+	err = conn.QueryRow(ctx, `select jsonb_agg(s order by name) from (
+		select slot_name as name, slot_name = `+slotNameSQL+` as ours, wal_status = 'lost' as lost,
+			case when active then coalesce(host(client_addr), 'an unknown address') end as holder,
+			pg_current_wal_lsn() - restart_lsn as kept_bytes,
+			greatest(0, pg_current_wal_lsn() - confirmed_flush_lsn) as unconfirmed_bytes,
+			pg_size_bytes(current_setting('max_slot_wal_keep_size')) as limit_bytes
+		from pg_replication_slots left join pg_stat_activity on pid = active_pid) s`).Scan(&slots)
+	return slots, err
+}
+
+// Examination is what Examine found.
+type Examination struct {
+	Version   string
+	Database  string // as in Identity; empty if nothing is installed
+	Schema    *row.Schema
+	Triggered bool
+	Bytes     int64 // of the synced tables, with their indexes
+
+	WALBounded                 bool
+	FreeSlots, FreeConnections int
+	OldestWrite                time.Duration // how long the oldest transaction that has written has been open
+}
+
+// Examine fails where Install would, but changes nothing: what it must install to look, it rolls back.
+func (db *DB) Examine(ctx context.Context) (*Examination, error) {
+	conn, err := db.connect(ctx, "control", settings{"lock_timeout": "2s"})
+	if err != nil {
+		return nil, explainConnect(err)
+	}
+	defer hangUp(conn) // which rolls back
+	if err := db.checkServer(ctx, conn); err != nil {
+		return nil, err
+	}
+	e := new(Examination)
+	version, err := installedVersion(ctx, conn)
+	if err == nil && version > 0 {
+		err = conn.QueryRow(ctx, "select database from levada.meta").Scan(&e.Database)
+	}
+	if err == nil && version < installVersion {
+		_, err = conn.Exec(ctx, "begin;"+installSQL)
+	}
+	if err != nil {
+		return nil, explainOwnership(err)
+	}
+	described, err := db.describe(ctx, conn)
+	if err == nil {
+		err = setupError(described.leftOut...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	e.Schema, e.Triggered = described.schema, described.shape.Triggered
+	var leaves []uint32
+	for _, t := range described.shape.Tables {
+		for _, leaf := range t.Leaves {
+			leaves = append(leaves, leaf.OID)
+		}
+	}
+	return e, conn.QueryRow(ctx, `select split_part(current_setting('server_version'), ' ', 1),
+		(select sum(pg_total_relation_size(leaf))::int8 from unnest($1::oid[]) leaf),
+		current_setting('max_slot_wal_keep_size') <> '-1',
+		current_setting('max_replication_slots')::int - (select count(*) from pg_replication_slots),
+		current_setting('max_connections')::int - (select count(*) from pg_stat_activity where datid is not null),
+		(select coalesce(clock_timestamp() - min(xact_start), '0') from pg_stat_activity where backend_xid is not null)`,
+		leaves).Scan(&e.Version, &e.Bytes, &e.WALBounded, &e.FreeSlots, &e.FreeConnections, &e.OldestWrite)
+}
