@@ -66,6 +66,8 @@ export async function startDev({ nodes = 0, scale = 0.0005, traffic = false, mut
   };
 }
 
+export const chromiumPath = () => execFileSync(`${root}scripts/chromium.sh`, { encoding: "utf8" }).trim();
+
 export function launchChromium() {
-  return chromium.launch({ executablePath: execFileSync(`${root}scripts/chromium.sh`, { encoding: "utf8" }).trim() });
+  return chromium.launch({ executablePath: chromiumPath() });
 }

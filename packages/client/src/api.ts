@@ -51,7 +51,7 @@ export interface PagedResult<R> extends Result<readonly R[]> {
 }
 
 export interface Pages<R> extends Live<PagedResult<R>> {
-  /** Adds a page. It does nothing while the last one is not full, so it is safe to call on every scroll. */
+  /** Adds a page, once the last is complete. It does nothing unless that is full, so call it on every scroll. */
   readonly loadMore: () => void;
 }
 

@@ -53,6 +53,8 @@ export class Group {
   #last = 0;
   /** The same, for the device, once that has failed. */
   #lastOnDevice = 0;
+  /** The step at which this tab last asked the leader to rewrite the rows. If that did not help, asking again will not. */
+  #askedForRowsAt: number | undefined;
   #wanted = false;
   #loop: Promise<void> | undefined;
   #closing: Promise<void> | undefined;
@@ -110,6 +112,7 @@ export class Group {
         leading: (leading) => this.#lead(leading),
       });
       this.#storage = this.#device;
+      if (this.#offline) this.setOffline(true);
       this.#tabs.post({ type: "ask" });
       this.#announceInterests();
     } catch (error) {
@@ -203,7 +206,9 @@ export class Group {
         storageError: { code: "storage", message: "the stored data was damaged, and is being synced anew" },
       });
     }
-    if (!this.#session) this.#tabs?.post({ type: "damaged" });
+    const { step } = this.screen.state.position;
+    if (!this.#session && this.#askedForRowsAt !== step) this.#tabs?.post({ type: "damaged" });
+    this.#askedForRowsAt = step;
   }
 
   /** Makes this tab a group by itself, in memory. The writes that the device has are never dropped without a word. */
@@ -272,6 +277,7 @@ export class Group {
     });
     this.#tabs?.post({ type: "elected" });
     this.#announceInterests();
+    this.#session.start();
   }
 
   #announceInterests(): void {
@@ -301,6 +307,7 @@ export class Group {
       case "ask":
         return this.#leading ? this.#tabs?.post({ type: "connection", connection: this.#connection }) : undefined;
       case "elected":
+        this.#askedForRowsAt = undefined;
         this.#wake(); // the last leader may have died between a commit and telling of it
         return this.#announceInterests();
       case "interests":
@@ -322,7 +329,7 @@ export class Group {
   #showConnection(connection: Connection): void {
     const { status } = this.screen;
     this.#connection = connection;
-    if (connection.connection === "offline") this.#offline = true;
+    if (connection.connection !== "stopped") this.#offline = connection.connection === "offline";
     status.set({ error: undefined, ...connection });
     if (connection.error?.code === "old_protocol") status.set({ outdated: connection.error });
     status.tell();

@@ -16,6 +16,7 @@ export class PagedList implements Pages<object> {
   readonly #watch: (ast: QueryAst) => Page;
   readonly #size: number;
   readonly #listeners = new Set<(value: PagedResult<object>) => void>();
+  #moreWanted = false;
   #lastQuery: QueryAst;
   #pages: readonly Page[];
   #stops: (() => void)[] = [];
@@ -51,10 +52,11 @@ export class PagedList implements Pages<object> {
     };
   };
 
-  /** A partial page may end far past where the true one does, and would then fix too many rows in one page. */
+  /** It waits for the last page to be complete: a partial one may end far past the true one, and fix too many rows. */
   readonly loadMore = () => {
     const { data, status } = this.#pages.at(-1)!.current;
-    if (data.length < this.#size || status !== "complete") return;
+    this.#moreWanted = data.length === this.#size && status === "partial";
+    if (data.length < this.#size || this.#moreWanted) return;
     const query = new QueryBuilder(this.#schema, this.#lastQuery);
     const fixed = { ...query.through(data.at(-1) as never).ast, limit: undefined };
     this.#lastQuery = query.after(data.at(-1) as never).ast;
@@ -70,6 +72,7 @@ export class PagedList implements Pages<object> {
   }
 
   #tell(): void {
+    if (this.#moreWanted) this.loadMore();
     if (this.#told === this.current) return;
     this.#told = this.current;
     callEach(this.#listeners, () => this.current);

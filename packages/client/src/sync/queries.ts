@@ -9,6 +9,9 @@ export type Interest = readonly [handle: string, query: WireQuery];
 /** Leaves room in a message of 1 MiB for its type and its numbers. */
 export const MAX_BODY_BYTES = (1 << 20) - 256;
 
+// Each reload without a network adds to the inherited queries, and they count against the node's budget.
+const MAX_INHERITED = 256;
+
 export const bodyOf = ({ text, params }: WireQuery) => `"query":${text},"params":${params}`;
 
 interface Opening {
@@ -31,7 +34,7 @@ export class SyncedQueries {
   #lastId = 0;
 
   constructor(inherited: readonly string[]) {
-    this.#inherited = new Set(inherited);
+    this.#inherited = new Set(inherited.slice(-MAX_INHERITED));
     this.set([]);
   }
 

@@ -106,6 +106,9 @@ export class Session {
     });
     this.#freshness = new Freshness(this.#link);
     this.#tokens = new Tokens(config.token, (error) => this.#tokenChanged(error));
+  }
+
+  start(): void {
     void this.#tokens.refresh();
     this.#report();
   }

@@ -1,0 +1,82 @@
+/** The corpus that the Go engine and Postgres are also held to. Its README gives the form. */
+import { readFileSync, readdirSync } from "node:fs";
+import { expect, test } from "vitest";
+import { root } from "../../testing/dev.ts";
+import { cell } from "../src/replica/bytes.ts";
+import type { TableLayout } from "../src/replica/layout.ts";
+import { parseLiteral } from "../src/replica/literal.ts";
+import type { ColumnType, Json, Kind } from "../src/schema.ts";
+import { Bench, withParams, type Labelled, type Values } from "./engine.ts";
+
+const kinds: Record<string, Kind> = {
+  int2: "int",
+  int4: "int",
+  int8: "int",
+  float4: "float",
+  float8: "float",
+  varchar: "text",
+  bpchar: "text",
+  timestamptz: "timestamp",
+  jsonb: "json",
+  bytea: "bytes",
+};
+
+function typeOf(name: string, enums: Map<string, string[]>): ColumnType {
+  if (name.endsWith("[]")) return { kind: "array", name, elem: typeOf(name.slice(0, -2), enums) };
+  return enums.has(name)
+    ? { kind: "enum", name, labels: enums.get(name) }
+    : { kind: kinds[name] ?? (name as Kind), name };
+}
+
+function parseTable(id: number, [name, ...words]: string[], enums: Map<string, string[]>): TableLayout {
+  const keyAt = words.lastIndexOf("key");
+  const columns = words.slice(0, keyAt).map((word) => {
+    const [name, type] = word.replace("?", "").split(":");
+    return { name: name!, type: typeOf(type!, enums) };
+  });
+  return {
+    id,
+    name: name!,
+    columns,
+    key: words.slice(keyAt + 1).map((key) => columns.findIndex((c) => c.name === key)),
+  };
+}
+
+const folder = `${root}testdata/corpus/`;
+
+test.each(readdirSync(folder).filter((file) => file.endsWith(".txt")))("%s", (file) => {
+  const enums = new Map<string, string[]>();
+  const tables: TableLayout[] = [];
+  const rows = new Map<string, Labelled>();
+  const bound: Record<string, Values> = { params: {}, claims: {} };
+  let bench: Bench | undefined;
+  let query = "";
+  const answer = () => {
+    if (!bench) (bench = new Bench({ tables }, rows)).change([], [...rows.values()]);
+    try {
+      const ast = withParams(JSON.parse(query), bound["params"]!);
+      return bench.spell(ast, bench.once(ast, bound["claims"]!).answer);
+    } catch {
+      return "error";
+    }
+  };
+  for (const line of readFileSync(folder + file, "utf8").split("\n")) {
+    const [verb = "", ...words] = line.split(" ");
+    const rest = words.join(" ");
+    if (verb === "enum") enums.set(words[0]!, words.slice(1));
+    else if (verb === "table") tables.push(parseTable(tables.length + 1, words, enums));
+    else if (verb === "params" || verb === "claims") bound[verb] = JSON.parse(rest);
+    else if (verb === "query") query = rest;
+    else if (verb === "=>") expect.soft(answer(), query).toBe(rest);
+    else if (verb === "row") {
+      const { name, columns } = tables.at(-1)!;
+      const literals: Json[] = JSON.parse(words.slice(1).join(" "));
+      rows.set(words[0]!, {
+        table: name,
+        bytes: literals.map((v, i) => cell(parseLiteral(columns[i]!.type, v))).join(""),
+      });
+    } else if (verb !== "" && verb[0] !== "#")
+      throw new Error(`the corpus has a line that this test does not know: ${line}`);
+  }
+  expect.hasAssertions();
+});

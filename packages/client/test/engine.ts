@@ -1,0 +1,87 @@
+/** Runs queries in the protocol's JSON on a bare replica, and spells answers as the corpus does. */
+import { inspect } from "node:util";
+import { mapQuery, own, reference, type Operand, type QueryAst } from "../src/ast.ts";
+import { cell, item, splitCells, type Bytes } from "../src/replica/bytes.ts";
+import { Replica } from "../src/replica/replica.ts";
+import type { Json } from "../src/schema.ts";
+import { Plan } from "../src/view/plan.ts";
+import { View } from "../src/view/view.ts";
+
+export type Values = Record<string, Json>;
+
+export interface Labelled {
+  readonly table: string;
+  readonly bytes: Bytes;
+}
+
+/** The builder puts values straight into a query, so the engine has no params of its own. */
+export function withParams(query: QueryAst, params: Values): QueryAst {
+  const fill = (operand: Operand): Operand => {
+    if (Array.isArray(operand)) return operand.map(fill);
+    const name = reference(operand, "param");
+    if (name !== undefined && own(params, name) === undefined) throw new Error(`the param ${name} is missing`);
+    return name === undefined ? operand : params[name]!;
+  };
+  return mapQuery(query, fill);
+}
+
+export class Bench {
+  readonly replica: Replica;
+  readonly #views: View[] = [];
+  readonly #labels = new Map<string, string>();
+  readonly #texts = new WeakMap<object, string>();
+
+  constructor(layout: object, rows: ReadonlyMap<string, Labelled>) {
+    this.replica = new Replica(JSON.stringify(layout));
+    this.replica.takeMoves();
+    for (const [label, { table: name, bytes }] of rows) {
+      const table = this.replica.table(name);
+      this.#labels.set(this.#contents(name, table.valueOf(table.parse(bytes))), label);
+    }
+  }
+
+  #contents(table: string, value: object): string {
+    if (!this.#texts.has(value)) {
+      const cells = this.replica.table(table).layout.columns.map(({ name }) => own(value as Values, name));
+      this.#texts.set(value, table + inspect(cells, { depth: null }));
+    }
+    return this.#texts.get(value)!;
+  }
+
+  once(query: QueryAst, claims: Values): View {
+    return new View(new Plan(this.replica, query, claims));
+  }
+
+  /** The view is kept up to date by `change`. */
+  keep(query: QueryAst, claims: Values): View {
+    this.#views.push(this.once(query, claims));
+    return this.#views.at(-1)!;
+  }
+
+  change(deletes: readonly Labelled[], puts: readonly Labelled[]): void {
+    const layout = ({ table }: Labelled) => this.replica.table(table).layout;
+    const key = (row: Labelled) => layout(row).key.map((column) => cell(splitCells(row.bytes)[column]!));
+    this.replica.apply({
+      deletes: deletes.map((row) => item(layout(row).id, key(row).join(""))).join(""),
+      puts: puts.map((row) => item(layout(row).id, row.bytes)).join(""),
+    });
+    const moves = this.replica.takeMoves();
+    for (const view of this.#views) view.update(moves);
+  }
+
+  spell(query: QueryAst, answer: unknown): string {
+    const names = Object.keys(query.related ?? {}).sort();
+    const spellRow = (row: Values) =>
+      this.#labels.get(this.#contents(query.from, row)) +
+      names.map((name) => `(${name}: ${this.spell(query.related![name]!, row[name])})`).join("");
+    return (answer as Values[]).map(spellRow).join(" ");
+  }
+}
+
+/** A small generator that one seed replays: it draws whole numbers below `n`. */
+export function seeded(seed: number): (n: number) => number {
+  return (n) => {
+    seed = (Math.imul(seed, 1664525) + 1013904223) >>> 0;
+    return Math.floor((seed / 2 ** 32) * n);
+  };
+}

@@ -1,0 +1,78 @@
+/** The Go engine's random cases, whose answers Postgres has confirmed. LEVADA_SEEDS makes the run longer. */
+import { execFile } from "node:child_process";
+import { createReadStream } from "node:fs";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { createInterface } from "node:readline";
+import { promisify } from "node:util";
+import { expect, onTestFinished, test } from "vitest";
+import { root } from "../../testing/dev.ts";
+import type { QueryAst } from "../src/ast.ts";
+import { Bench, withParams, type Labelled, type Values } from "./engine.ts";
+
+const seeds = Number(process.env["LEVADA_SEEDS"] ?? 100);
+
+interface Case {
+  seed: number;
+  schema: object;
+  rows: Record<string, { table: string; cells: string }>;
+  checks: { query: QueryAst; params: Values; claims: Values; answer: string; needed: string[]; readable: string[] }[];
+}
+
+/** Quotes the numbers that a double would round, as the client does when it sends them. */
+function parseExactly(line: string): Case {
+  return JSON.parse(
+    line.replace(/"(?:\\.|[^"\\])*"|-?\d[\d.eE+-]*/g, (t) => (t[0] === '"' || t.length < 16 ? t : `"${t}"`)),
+  );
+}
+
+/** Every query is open from the start, so each answer is also reached by changes from all the replicas before it. */
+function run({ seed, schema, rows: cells, checks }: Case): void {
+  const rows = new Map<string, Labelled>(
+    Object.entries(cells).map(([label, r]) => [label, { table: r.table, bytes: atob(r.cells) }]),
+  );
+  const bench = new Bench(schema, rows);
+  const asts = checks.map((check) => withParams(check.query, check.params ?? {}));
+  const views = checks.map((check, i) => bench.keep(asts[i]!, check.claims ?? {}));
+  let held: string[] = [];
+  checks.forEach((check, i) => {
+    const [ast, view] = [asts[i]!, views[i]!];
+    const context = `seed ${seed}: ${JSON.stringify(ast)}`;
+    let before: unknown;
+    for (const labels of [check.needed, check.readable]) {
+      const only = (a: string[], b: string[]) =>
+        a.filter((label) => !b.includes(label)).map((label) => rows.get(label)!);
+      bench.change(only(held, labels), only(labels, held));
+      held = labels;
+      const fresh = bench.once(ast, check.claims ?? {});
+      expect(bench.spell(ast, fresh.answer), context).toBe(check.answer);
+      expect(bench.spell(ast, view.answer), `kept, ${context}`).toBe(check.answer);
+      expect(view.size, `lists left behind, ${context}`).toBe(fresh.size);
+      expect(view.answer, `identity, ${context}`).toBe(before ?? view.answer);
+      before = view.answer;
+    }
+  });
+}
+
+test("random cases, answered afresh and incrementally", { timeout: 240_000 + seeds * 500 }, async ({ annotate }) => {
+  const folder = await mkdtemp(`${tmpdir()}/levada-cases-`);
+  onTestFinished(() => rm(folder, { recursive: true }));
+  const args = [
+    "test",
+    "./internal/oracle",
+    "-timeout=0",
+    "-run=RandomCases",
+    `-seeds=${seeds}`,
+    `-dump=${folder}/cases`,
+  ];
+  await promisify(execFile)("go", args, { cwd: root });
+  let [cases, checks] = [0, 0];
+  for await (const line of createInterface(createReadStream(`${folder}/cases`))) {
+    const next = parseExactly(line);
+    run(next);
+    cases++;
+    checks += next.checks.length;
+  }
+  expect(cases).toBe(seeds);
+  await annotate(`${cases} cases, ${checks} questions`);
+});
