@@ -5,6 +5,7 @@
  */
 import type { Outcome, Problem } from "./api.ts";
 import type { WriteBody } from "./guess.ts";
+import { differ } from "./live.ts";
 import { fromText } from "./replica/bytes.ts";
 import { Screen, type App, type PendingWrite } from "./screen.ts";
 import { DeviceStorage } from "./storage/device.ts";
@@ -55,6 +56,8 @@ export class Group {
   #lastOnDevice = 0;
   /** The step at which this tab last asked the leader to rewrite the rows. If that did not help, asking again will not. */
   #askedForRowsAt: number | undefined;
+  /** Another tab may have stored something. */
+  #hinted = true;
   #wanted = false;
   #loop: Promise<void> | undefined;
   #closing: Promise<void> | undefined;
@@ -135,6 +138,11 @@ export class Group {
     this.#loop ??= Promise.resolve().then(() => this.#work());
   }
 
+  #look(): void {
+    this.#hinted = true;
+    this.#wake();
+  }
+
   async #work(): Promise<void> {
     while (this.#wanted) await this.#trade();
     this.#loop = undefined;
@@ -155,8 +163,10 @@ export class Group {
       seen: { commits: screen.sound ? commits : 0, settled, last: this.#last },
       adds: adding.map((write) => write.json!),
       commit: session?.take(adding.length),
+      look: this.#hinted,
       wantQueries: electing,
     };
+    this.#hinted = false;
     let news: News;
     try {
       news = await this.#storage.exchange(request);
@@ -165,7 +175,8 @@ export class Group {
       news = await this.#fallBack(error, request);
     }
     if (this.#storage !== this.#device) await this.#leaveDevice(settled, news.state.settled);
-    else if (request.commit || adding.length > 0) this.#tabs!.post({ type: "stored" });
+    // A tab that joins sends its interests, which leads to a commit; so a leader that knows of none need not speak.
+    else if (adding.length > 0 || (request.commit && this.#interests.size > 0)) this.#tabs!.post({ type: "stored" });
     await screen.whenIdle(() => this.#show(news, adding));
     if (news.conflict) this.#resign();
     if (this.#session) this.#session.stored(news.state);
@@ -271,8 +282,7 @@ export class Group {
       offline: this.#offline,
       wake: () => this.#wake(),
       report: (connection) => {
-        if (JSON.stringify(connection) !== JSON.stringify(this.#connection))
-          this.#tell({ type: "connection", connection });
+        if (differ(this.#connection, connection)) this.#tell({ type: "connection", connection });
       },
     });
     this.#tabs?.post({ type: "elected" });
@@ -296,7 +306,7 @@ export class Group {
     if (this.ended) return;
     switch (message.type) {
       case "stored":
-        return this.#wake();
+        return this.#look();
       case "offline":
         this.#offline = message.offline;
         return this.#session?.setOffline(message.offline);
@@ -305,24 +315,31 @@ export class Group {
       case "damaged":
         return this.#session?.rewriteRows();
       case "ask":
-        return this.#leading ? this.#tabs?.post({ type: "connection", connection: this.#connection }) : undefined;
+        if (!this.#leading) return;
+        this.#tabs?.post({ type: "connection", connection: this.#connection });
+        return this.#look();
       case "elected":
         this.#askedForRowsAt = undefined;
-        this.#wake(); // the last leader may have died between a commit and telling of it
+        this.#look(); // the last leader may have died between a commit and telling of it
         return this.#announceInterests();
       case "interests":
         return this.#session && this.#takeInterests(message.tab, message.interests);
       case "connection":
+        if (!this.#leading) this.#look(); // a tab that was paused may have missed every hint
         return this.#showConnection(message.connection);
     }
   }
 
   #takeInterests(tab: string, interests: readonly Interest[]): void {
     if (!this.#interests.has(tab)) {
-      // The trade that follows also finds any write that the tab stored without living to tell of it.
-      this.#tabs!.onDeath(tab, () => this.#interests.delete(tab) && this.#announceInterests());
+      this.#tabs!.onDeath(tab, () => {
+        this.#interests.delete(tab);
+        this.#announceInterests();
+        this.#look(); // it may have stored a write without living to tell of it
+      });
     }
     this.#interests.set(tab, interests);
+    this.#hinted = true;
     this.#announceInterests();
   }
 

@@ -20,6 +20,14 @@ export function listen<T>(listeners: Set<(value: T) => void>, listener: (value: 
   return () => void listeners.delete(entry);
 }
 
+/** Whether any of the fields has another value than in the record. */
+export function differ<T extends object>(record: T, fields: Partial<T>): boolean {
+  for (const name in fields) {
+    if (fields[name] !== record[name] && JSON.stringify(fields[name]) !== JSON.stringify(record[name])) return true;
+  }
+  return false;
+}
+
 /** A small record that changes. Setting and telling are apart, so that many values can change in one step. */
 export class LiveRecord<T extends object> implements Live<T> {
   current: T;
@@ -33,8 +41,7 @@ export class LiveRecord<T extends object> implements Live<T> {
   readonly subscribe = (listener: (value: T) => void) => listen(this.#listeners, listener);
 
   set(fields: Partial<T>): void {
-    const next = { ...this.current, ...fields };
-    if (JSON.stringify(next) !== JSON.stringify(this.current)) this.current = next;
+    if (differ(this.current, fields)) this.current = { ...this.current, ...fields };
   }
 
   tell(): void {

@@ -97,7 +97,8 @@ export class Screen {
       this.replica = new Replica(change.layout);
       this.sound = true;
       const misfit = findMisfit(this.#app.schema, change.layout);
-      this.status.set({ outdated: misfit ? { code: "old_schema", message: `update the app: ${misfit}` } : undefined });
+      if (misfit) this.status.set({ outdated: { code: "old_schema", message: `update the app: ${misfit}` } });
+      else if (this.status.current.outdated?.code === "old_schema") this.status.set({ outdated: undefined });
     }
     if (this.sound) this.replica.apply(change);
   }

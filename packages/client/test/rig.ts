@@ -41,9 +41,13 @@ const rules = defineRules(schema, {
 export type Rig = Awaited<ReturnType<typeof startRig>>;
 
 /** Tables that `sql` makes must be named in `more`, and are open to all. */
-export async function startRig(options: { sql: string; nodes?: number; more?: string[]; config?: object }) {
+export async function startRig(options: { sql: string; nodes?: number; more?: string[]; env?: object }) {
   const { sql, nodes = 1, more = [] } = options;
-  const child = spawn("go", ["run", "./packages/client/test/rig"], { cwd: root, stdio: ["pipe", "pipe", "inherit"] });
+  const child = spawn("go", ["run", "./packages/client/test/rig"], {
+    cwd: root,
+    env: { ...process.env, ...options.env },
+    stdio: ["pipe", "pipe", "inherit"],
+  });
   const answers = createInterface(child.stdout)[Symbol.asyncIterator]();
   async function ask<T>(request: object): Promise<T> {
     child.stdin.write(JSON.stringify(request) + "\n");
@@ -55,7 +59,6 @@ export async function startRig(options: { sql: string; nodes?: number; more?: st
     auth: { secret },
     tables: Object.fromEntries([...Object.keys(schema), ...more].map((name) => [name, {}])),
     rules: { ...rules, ...Object.fromEntries(more.map((name) => [name, { read: true, write: true }])) },
-    ...options.config,
   };
   return {
     addresses: await ask<string[]>({ do: "start", binary, sql: tables + sql, nodes, config }),

@@ -4,13 +4,30 @@ import { q, schema } from "./tracker.ts";
 
 let client: Client<typeof schema>;
 let frameAt = 0;
+let checkMs = 0;
+let storedAt = 0;
 
 class Timed extends WebSocket {
   constructor(url: string) {
     super(url);
     this.addEventListener("message", () => (frameAt = performance.now()));
   }
+
+  override set onmessage(handle: ((event: MessageEvent) => void) | null) {
+    super.onmessage = (event) => {
+      handle?.(event);
+      checkMs = performance.now() - frameAt;
+    };
+  }
 }
+
+IDBDatabase.prototype.transaction = new Proxy(IDBDatabase.prototype.transaction, {
+  apply(begin, db, args) {
+    const tx: IDBTransaction = Reflect.apply(begin, db, args);
+    tx.addEventListener("complete", () => (storedAt = performance.now()));
+    return tx;
+  },
+});
 
 const top50 = (project: number, status?: number) =>
   (status === undefined ? q.issue : q.issue.where("status", "=", status))
@@ -32,6 +49,8 @@ async function start({ url, token }: { url: string[]; token?: string }) {
 const bench = {
   /** From each patch's arrival to the first listener that heard of it. */
   delays: [] as number[],
+  /** The same without the transaction that stores it: decoding, checking, applying, and updating every query. */
+  work: [] as number[],
 
   started: start(JSON.parse(sessionStorage.getItem("options")!)),
 
@@ -49,7 +68,9 @@ const bench = {
     await Promise.all(lists.map(client.fetch));
     for (const list of lists) {
       client.watch(list).subscribe(() => {
-        if (frameAt) bench.delays.push(performance.now() - frameAt);
+        if (!frameAt) return;
+        bench.delays.push(performance.now() - frameAt);
+        bench.work.push(checkMs + performance.now() - storedAt);
         frameAt = 0;
       });
     }

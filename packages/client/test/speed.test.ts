@@ -14,7 +14,6 @@ import { serveScript } from "./site.ts";
 import type {} from "./speed.page.ts";
 
 const slack = Number(process.env["LEVADA_SLACK"] ?? 10);
-const PATCHES = 200;
 
 // A third of the 30,000 issues are in project 1, and their key order is the worst for a list of the latest.
 const rows = `
@@ -29,25 +28,28 @@ function summary(times: number[]) {
 }
 
 /** Moves one issue to the top of two lists, again and again. The thread's time includes IndexedDB and the socket. */
-async function measurePatches(page: Page, rig: Rig) {
-  await page.evaluate(() => bench.keepTwenty());
-  await expect.poll(() => page.evaluate(() => bench.openQueries())).toBe(20 + 3);
+async function measurePatches(page: Page, rig: Rig, patches: number, gapMs: number) {
   const cdp = await page.context().newCDPSession(page);
   await cdp.send("Performance.enable", { timeDomain: "threadTicks" });
   const busy = async () =>
     (await cdp.send("Performance.getMetrics")).metrics.find((m) => m.name === "TaskDuration")!.value;
   const before = await busy();
-  await rig.sql(`DO $$ BEGIN FOR i IN 1..${PATCHES} LOOP
-    UPDATE issue SET updated_at = now() WHERE id = i * 37; COMMIT; PERFORM pg_sleep(0.02); END LOOP; END $$`);
+  await rig.sql(`DO $$ BEGIN FOR i IN 1..${patches} LOOP
+    UPDATE issue SET updated_at = now() WHERE id = i * 37 % 10000; COMMIT; PERFORM pg_sleep(${gapMs / 1000}); END LOOP; END $$`);
   const busyMs = ((await busy()) - before) * 1000;
   // On a busy machine a node merges some commits, which makes each patch dearer.
-  const delays = await page.evaluate(() => bench.delays);
-  return { patches: delays.length, threadMs: Number((busyMs / delays.length).toFixed(2)), frameToListener: summary(delays) };
+  const [delays, work] = await page.evaluate(() => [bench.delays.splice(0), bench.work.splice(0)] as const);
+  return {
+    patches: delays.length,
+    work: summary(work),
+    threadMs: Number((busyMs / delays.length).toFixed(2)),
+    frameToListener: summary(delays),
+  };
 }
 
 test("with 50,000 rows: opening, patching and reloading", async ({ annotate }) => {
   const [rig, site] = await Promise.all([
-    startRig({ sql: rows }),
+    startRig({ sql: rows, env: { LEVADA_PATCH_GAP: "1ms" } }),
     serveScript(new URL("speed.page.ts", import.meta.url)),
   ]);
   // A profile on disk, since a private window keeps IndexedDB in memory.
@@ -77,14 +79,18 @@ test("with 50,000 rows: opening, patching and reloading", async ({ annotate }) =
   const opens: number[] = [];
   for (let project = 1; project <= 11; project++)
     for (const status of [0, 1, 2]) opens.push(await open(project, status));
-  const patch = await measurePatches(page, rig);
+  await page.evaluate(() => bench.keepTwenty());
+  await expect.poll(() => page.evaluate(() => bench.openQueries())).toBe(20 + 3);
+  const patch = await measurePatches(page, rig, 500, 4);
+  // Between these the processor's caches go cold.
+  const sparsePatch = await measurePatches(page, rig, 50, 40);
   const reloads: number[] = [];
   for (let i = 0; i < 5; i++) reloads.push(await load());
 
-  const measured = { firstOpen, open: summary(opens), patch, reload: summary(reloads) };
+  const measured = { firstOpen, open: summary(opens), patch, sparsePatch, reload: summary(reloads) };
   await annotate(JSON.stringify(measured));
   expect(measured.open.median).toBeLessThan(5 * slack);
-  expect(measured.patch.threadMs).toBeLessThan(1 * slack);
+  expect(measured.patch.work.median).toBeLessThan(1 * slack);
   expect(measured.reload.median).toBeLessThan(300 * slack);
 });
 

@@ -44,7 +44,7 @@ function removeFrom(index: Index, value: Sortable, row: Row): void {
   const rows = index.get(value);
   if (!rows) return;
   const last = rows.pop()!;
-  if (last !== row) rows[rows.lastIndexOf(row)] = last;
+  if (last !== row) rows[rows.indexOf(row)] = last;
   if (rows.length === 0) index.delete(value);
 }
 

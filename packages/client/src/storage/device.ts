@@ -15,6 +15,8 @@ const FORMAT = 1;
 const STORES = ["meta", "log", "writes"];
 const OPEN_PATIENCE_MS = 10_000;
 
+type Stores = Readonly<Record<"meta" | "log" | "writes", IDBObjectStore>>;
+
 /** Stored under its number. One with a snapshot, or whose first change is a reset, is the first in the log. */
 interface LogEntry {
   readonly commit: number;
@@ -75,39 +77,35 @@ export class DeviceStorage implements Storage {
     this.#db.close();
   }
 
-  exchange(request: Request): Promise<News> {
-    const { seen, adds, commit } = request;
+  async exchange(request: Request): Promise<News> {
+    const { seen, adds, commit, look } = request;
     // Rows can be fetched again, so only what concerns a write waits for the disk.
-    const precious = adds.length > 0 || (commit && Math.max(commit.state.sent, seen.last) > seen.settled);
-    return this.#transact(commit || adds.length > 0 ? "readwrite" : "readonly", precious, async (meta, log, writes) => {
-      const news = await read(request, meta, log, writes);
-      const conflict = commit && commit.state.commits !== news.state.commits + 1;
-      adds.forEach((body, i) => writes.put(body, news.last + 1 + i));
-      const last = news.last + adds.length;
-      if (adds.length > 0) meta.put(last, "last");
-      if (!commit || conflict) return { ...news, last, conflict };
-      write(commit, news.state, meta, log, writes);
-      const changes =
-        commit.snapshot && seen.commits < news.state.commits ? [commit.snapshot] : [...news.changes, ...commit.changes];
-      return { ...news, last, state: commit.state, changes, failures: commit.failures, damaged: false };
-    });
+    const precious = adds.length > 0 || (commit !== undefined && Math.max(commit.state.sent, seen.last) > seen.settled);
+    if (commit?.state.commits === seen.commits + 1 && adds.length === 0 && !look) {
+      const news = await this.#transact("readwrite", precious, (stores) => justCommit(request, commit, stores)).catch(
+        () => {},
+      );
+      if (news) return news;
+    }
+    const mode = commit || adds.length > 0 ? "readwrite" : "readonly";
+    return this.#transact(mode, precious, (stores) => readAndWrite(request, stores));
   }
 
   /** Removes the rows, which could not be read, so that the next load fetches them again. */
   async dropRows(): Promise<void> {
-    await this.#transact("readwrite", false, (_, log) => log.clear()).catch(() => {});
+    await this.#transact("readwrite", false, ({ log }) => log.clear()).catch(() => {});
   }
 
   /** Removes writes that were settled after storage had failed. Deleting often works when nothing else does. */
   async dropWrites(after: number, upTo: number): Promise<void> {
-    const drop = (writes: IDBObjectStore) => writes.delete(IDBKeyRange.bound(after, upTo, true));
-    await this.#transact("readwrite", true, (_meta, _log, writes) => drop(writes)).catch(() => {});
+    const drop = ({ writes }: Stores) => writes.delete(IDBKeyRange.bound(after, upTo, true));
+    await this.#transact("readwrite", true, drop).catch(() => {});
   }
 
   async #transact<T>(
     mode: IDBTransactionMode,
-    precious: boolean | undefined,
-    work: (meta: IDBObjectStore, log: IDBObjectStore, writes: IDBObjectStore) => T | Promise<T>,
+    precious: boolean,
+    work: (stores: Stores) => T | Promise<T>,
   ): Promise<T> {
     const tx = this.#db.transaction(STORES, mode, { durability: precious ? "strict" : "relaxed" });
     const committed = new Promise<boolean>((resolve) => {
@@ -116,7 +114,11 @@ export class DeviceStorage implements Storage {
     });
     let value: T;
     try {
-      value = await work(tx.objectStore("meta"), tx.objectStore("log"), tx.objectStore("writes"));
+      value = await work({
+        meta: tx.objectStore("meta"),
+        log: tx.objectStore("log"),
+        writes: tx.objectStore("writes"),
+      });
     } catch (error) {
       if (!tx.error) tx.abort();
       throw tx.error ?? error;
@@ -126,12 +128,29 @@ export class DeviceStorage implements Storage {
   }
 }
 
-async function read(
-  request: Request,
-  meta: IDBObjectStore,
-  log: IDBObjectStore,
-  writes: IDBObjectStore,
-): Promise<News> {
+/** The way of most patches. Its writes do not wait for its one read, which aborts them if another tab has committed. */
+async function justCommit({ seen }: Request, commit: Commit, stores: Stores): Promise<News> {
+  const before = result<GroupState>(stores.meta.get("state"));
+  write(commit, seen.settled, stores);
+  if ((await before).commits !== seen.commits) throw new Error("another tab has committed");
+  return { ...commit, writes: new Map(), last: seen.last };
+}
+
+async function readAndWrite(request: Request, stores: Stores): Promise<News> {
+  const { seen, adds, commit } = request;
+  const news = await read(request, stores);
+  const conflict = commit && commit.state.commits !== news.state.commits + 1;
+  adds.forEach((body, i) => stores.writes.put(body, news.last + 1 + i));
+  const last = news.last + adds.length;
+  if (adds.length > 0) stores.meta.put(last, "last");
+  if (!commit || conflict) return { ...news, last, conflict };
+  write(commit, news.state.settled, stores);
+  const behind = seen.commits < news.state.commits;
+  const changes = commit.snapshot && behind ? [commit.snapshot] : [...news.changes, ...commit.changes];
+  return { ...news, last, state: commit.state, changes, failures: commit.failures, damaged: false };
+}
+
+async function read(request: Request, { meta, log, writes }: Stores): Promise<News> {
   const { seen, wantQueries } = request;
   const [stored, counter, entries, numbers, bodies, queries] = await Promise.all([
     result(meta.get("state")),
@@ -176,16 +195,16 @@ function isQuery(body: string): boolean {
   }
 }
 
-function write(commit: Commit, before: GroupState, meta: IDBObjectStore, log: IDBObjectStore, writes: IDBObjectStore) {
+function write(commit: Commit, settledBefore: number, { meta, log, writes }: Stores): void {
   const { state, changes, snapshot } = commit;
   meta.put(state, "state");
   if (commit.queries) meta.put(commit.queries, "queries");
   if (snapshot || changes[0]?.layout) log.clear();
   if (snapshot || changes.length > 0)
     log.put({ commit: state.commits, changes, snapshot } satisfies LogEntry, state.commits);
-  if (state.settled <= before.settled) return;
+  if (state.settled <= settledBefore) return;
   // A failure takes its write's place, so no tab and no reload can find one without the other having gone.
-  writes.delete(IDBKeyRange.bound(before.settled, state.settled, true));
+  writes.delete(IDBKeyRange.bound(settledBefore, state.settled, true));
   writes.delete(IDBKeyRange.upperBound(state.settled - OUTCOMES_KEPT));
   for (const failure of commit.failures) writes.put(failure, failure[0]);
 }

@@ -55,7 +55,7 @@ export interface Commit {
   readonly snapshot: Change | undefined;
   /** Of the writes that the state newly settles; the others were saved. */
   readonly failures: ReadonlyMap<number, Failure>;
-  /** The open queries, if they changed. */
+  /** The open queries, if they may have changed. */
   readonly queries: readonly string[] | undefined;
 }
 
@@ -65,6 +65,8 @@ export interface Request {
   /** New writes, as JSON. */
   readonly adds: readonly string[];
   readonly commit: Commit | undefined;
+  /** False if the tab has had no hint that another has stored anything. */
+  readonly look: boolean;
   readonly wantQueries: boolean;
 }
 

@@ -10,6 +10,8 @@ const PROVEN_MS = 1000;
 // After a pause of this thread, the timer comes before the frames that are waiting. They get this long.
 const LAST_CALL_MS = 50;
 
+const silent: Problem = { code: "unavailable", message: "the node did not answer in time" };
+
 export const between = (low: number, high: number) => low + Math.random() * (high - low);
 
 export interface LinkListener {
@@ -36,6 +38,8 @@ export class Link {
   /** Of the back-off, the dial, or the node's silence. */
   #timer: ReturnType<typeof setTimeout> | undefined;
   #liveSince: number | undefined;
+  #heardAt = 0;
+  #answered = false;
   #failures = 0;
   /**
    * A browser shows nothing of a frame until all has come, so a long patch on a slow network looks like silence.
@@ -67,28 +71,29 @@ export class Link {
     } catch (error) {
       return this.hangUp({ code: "unavailable", message: String(error) }, true);
     }
-    let heard = false;
-    const listen = (ms: number) =>
-      this.#after(ms, () =>
-        this.#after(LAST_CALL_MS, () => {
-          if (heard && !this.live) this.#stretch = Math.min(this.#stretch * 2, 64);
-          this.hangUp({ code: "unavailable", message: "the node did not answer in time" }, true);
-        }),
-      );
+    this.#answered = false;
     socket.binaryType = "arraybuffer";
     socket.onopen = () => {
+      this.#heardAt = performance.now();
+      this.#watchSilence(false);
       this.#listener.opened();
-      if (socket === this.#socket) listen(this.patienceMs);
     };
     socket.onmessage = ({ data }) => {
-      heard = true;
       this.#listener.received(data);
-      if (socket === this.#socket) listen(this.patienceMs);
+      this.#heardAt = performance.now();
+      this.#answered = true;
     };
     socket.onerror = () => {}; // a close follows
     // A node that was live may still have the group's views open, so it is tried once more.
     socket.onclose = () => this.hangUp({ code: "unavailable", message: "the connection broke" }, !this.live);
-    listen(DIAL_MS * this.#stretch);
+    this.#after(DIAL_MS * this.#stretch, () => this.hangUp(silent, true));
+  }
+
+  #watchSilence(lastCall: boolean): void {
+    const left = this.#heardAt + this.patienceMs - performance.now();
+    if (left > 0 || !lastCall) return this.#after(Math.max(left, LAST_CALL_MS), () => this.#watchSilence(left <= 0));
+    if (this.#answered && !this.live) this.#stretch = Math.min(this.#stretch * 2, 64);
+    this.hangUp(silent, true);
   }
 
   send(frame: string): void {
@@ -99,6 +104,8 @@ export class Link {
   markLive(): void {
     this.#liveSince = performance.now();
     this.#stretch = 1;
+    this.#heardAt = this.#liveSince;
+    this.#watchSilence(false);
   }
 
   /** Ends the socket, and plans the next dial for no sooner than `afterMs`. */

@@ -32,13 +32,17 @@ export class SyncedQueries {
   #inherited: ReadonlySet<string>;
   #closing: number[] = [];
   #lastId = 0;
+  #changed = false;
 
   constructor(inherited: readonly string[]) {
     this.#inherited = new Set(inherited.slice(-MAX_INHERITED));
     this.set([]);
   }
 
-  get bodies(): string[] {
+  /** Returns the open queries, unless neither they nor their verdicts can have changed since the last call. */
+  takeChanged(): string[] | undefined {
+    if (!this.#changed) return undefined;
+    this.#changed = false;
     return [...this.#open.values()].filter(isAlive).map((opening) => opening.body);
   }
 
@@ -53,6 +57,7 @@ export class SyncedQueries {
   }
 
   #closeUnwanted(): void {
+    this.#changed = true;
     const wanted = new Set(this.#handles.values());
     for (const opening of this.#open.values()) {
       if (wanted.has(opening) || this.#inherited.has(opening.body)) continue;

@@ -64,7 +64,6 @@ export class Session {
   /** Runs ahead of `#stored`, by what `#changes` and the commit in flight hold. */
   readonly #state: GroupState;
   #stored: GroupState;
-  #storedQueries: string;
   #changes: Change[] = [];
   #unstoredBytes = 0;
   #dirty = false;
@@ -87,7 +86,6 @@ export class Session {
     this.#stored = start.state;
     this.#state = { ...start.state };
     this.#queries = new SyncedQueries(start.queries);
-    this.#storedQueries = start.queries.join();
     this.#outbox = new Outbox(this.#state, start.writes);
     if (start.replica) {
       const held = (this.#held = new Held(start.replica.layout, start.state.position.step));
@@ -169,10 +167,8 @@ export class Session {
     const reserved = this.#link.live && this.#outbox.reserve(adding);
     if (!reserved && !this.#dirty) return undefined;
     const state = this.#state;
-    const { bodies } = this.#queries;
-    const queries = bodies.join() === this.#storedQueries ? undefined : bodies;
-    if (queries) this.#storedQueries = queries.join();
-    if (this.#patched) state.verdicts = this.#queries.verdicts();
+    const queries = this.#queries.takeChanged();
+    if (queries && this.#patched) state.verdicts = this.#queries.verdicts();
     const snapshot =
       this.#held && state.logCost > Math.max(this.#held.bytes / 2, LEAST_LOG_COST) ? this.#held.snapshot() : undefined;
     if (snapshot) state.logCost = 0;

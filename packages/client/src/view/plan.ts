@@ -143,7 +143,8 @@ export class Plan {
    * those for which an `exists` may have turned. A parent is looked up as it is now; if it was otherwise, it has moved.
    */
   affected(moves: Moves): Move[] {
-    const affected = moves.get(this.table)?.filter((move) => move.some((row) => row && this.mayMatch(row))) ?? [];
+    const relevant = (move: Move) => (move[0] && this.mayMatch(move[0])) || (move[1] && this.mayMatch(move[1]));
+    const affected = moves.get(this.table)?.filter(relevant) ?? [];
     for (const child of this.#exists) {
       const parents = new Set<Row>();
       const seen = new Set<Sortable>();

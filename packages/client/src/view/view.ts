@@ -14,8 +14,10 @@ const BULK_MOVES = 1024;
 /** A row that is shown, with its related lists and the value that was last made of them. */
 interface Entry {
   readonly lists: readonly List[];
-  answers: readonly unknown[];
-  value: object;
+  readonly answers: unknown[];
+  value: object | undefined;
+  /** The last round of its list in which it was shown. */
+  round: number;
 }
 
 /** A plan's answer for one value of its join, shared by all parents that have that value. */
@@ -25,10 +27,13 @@ interface List {
   readonly window: Window;
   /** How many entries of each list above use this one. It goes with the last. */
   readonly parents: Map<List, number>;
-  entries: Map<Row, Entry>;
+  readonly entries: Map<Row, Entry>;
+  round: number;
   values: readonly object[];
   /** If a list is stale, so are all those above it. */
   stale: boolean;
+  /** Some list below it is stale, so its entries must be looked into. */
+  staleBelow: boolean;
 }
 
 /** One plan of the query's tree, with all its lists. */
@@ -54,7 +59,17 @@ function listFor(level: Level, parent: Row | undefined): List {
     const window = new Window(level.plan, parent);
     level.lists.set(
       id,
-      (list = { level, id, window, parents: new Map(), entries: new Map(), values: empty, stale: true }),
+      (list = {
+        level,
+        id,
+        window,
+        parents: new Map(),
+        entries: new Map(),
+        round: 0,
+        values: empty,
+        stale: true,
+        staleBelow: false,
+      }),
     );
   }
   return list;
@@ -63,7 +78,10 @@ function listFor(level: Level, parent: Row | undefined): List {
 function markStale(list: List): void {
   if (list.stale) return;
   list.stale = true;
-  for (const parent of list.parents.keys()) markStale(parent);
+  for (const parent of list.parents.keys()) {
+    parent.staleBelow = true;
+    markStale(parent);
+  }
 }
 
 function refill(list: List): void {
@@ -106,31 +124,44 @@ function release(list: List, entry: Entry): void {
 function newEntry(list: List, row: Row): Entry {
   const lists = list.level.below.map((level) => listFor(level, row));
   for (const child of lists) child.parents.set(list, (child.parents.get(list) ?? 0) + 1);
-  return { lists, answers: empty, value: empty };
+  const entry = { lists, answers: [], value: undefined, round: 0 };
+  list.entries.set(row, entry);
+  return entry;
+}
+
+type Gone = [List, Entry][];
+
+function valueOf(list: List, row: Row, gone: Gone): object {
+  const { table, related } = list.level.plan;
+  if (related.length === 0) return table.valueOf(row);
+  const entry = list.entries.get(row) ?? newEntry(list, row);
+  entry.round = list.round;
+  if (entry.value && !list.staleBelow) return entry.value;
+  for (let i = 0; i < related.length; i++) {
+    const answer = answerOf(entry.lists[i]!, gone);
+    if (answer !== entry.answers[i]) entry.value = undefined;
+    entry.answers[i] = answer;
+  }
+  return (entry.value ??= {
+    ...table.valueOf(row),
+    ...Object.fromEntries(related.map(([name], i) => [name, entry.answers[i]])),
+  });
 }
 
 /** Entries that are no longer shown go to `gone`, to be released last: a row's next version reuses their lists. */
-function answerOf(list: List, gone: [List, Entry][]): unknown {
+function answerOf(list: List, gone: Gone): unknown {
   const { plan } = list.level;
   if (list.stale) {
-    const had = list.entries;
-    list.entries = new Map();
-    const values = list.window.rows.slice(0, plan.limit).map((row) => {
-      if (plan.related.length === 0) return plan.table.valueOf(row);
-      const entry = had.get(row) ?? newEntry(list, row);
-      had.delete(row);
-      list.entries.set(row, entry);
-      const answers = entry.lists.map((child) => answerOf(child, gone));
-      if (!sameItems(answers, entry.answers)) {
-        const related = Object.fromEntries(plan.related.map(([name], i) => [name, answers[i]]));
-        entry.answers = answers;
-        entry.value = { ...plan.table.valueOf(row), ...related };
-      }
-      return entry.value;
-    });
-    for (const entry of had.values()) gone.push([list, entry]);
-    if (!sameItems(values, list.values)) list.values = values;
     list.stale = false;
+    list.round++;
+    const values = list.window.rows.slice(0, plan.limit).map((row) => valueOf(list, row, gone));
+    list.staleBelow = false;
+    if (!sameItems(values, list.values)) list.values = values;
+    list.entries.forEach((entry, row) => {
+      if (entry.round === list.round) return;
+      list.entries.delete(row);
+      gone.push([list, entry]);
+    });
   }
   return plan.one ? list.values[0] : list.values;
 }
@@ -147,7 +178,8 @@ export class View {
   /** The replica must already have all the moves. */
   update(moves: Moves): void {
     route(this.#root.level, moves);
-    const gone: [List, Entry][] = [];
+    if (!this.#root.stale) return;
+    const gone: Gone = [];
     this.answer = answerOf(this.#root, gone);
     for (const [list, entry] of gone) release(list, entry);
   }
