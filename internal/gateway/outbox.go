@@ -41,13 +41,15 @@ type outbox struct {
 	patience     time.Duration
 	counters     *counters
 	running      sync.WaitGroup
+	drops        *dropCounters
 
-	mu      sync.Mutex
-	work    sync.Cond
-	lanes   [2]lane
-	awake   int       // senders that are not waiting for work
-	paidTo  time.Time // when the writes made so far will have used up their share
-	stopped bool
+	mu       sync.Mutex
+	work     sync.Cond
+	lanes    [2]lane
+	awake    int       // senders that are not waiting for work
+	paidTo   time.Time // when the writes made so far will have used up their share
+	stopped  bool
+	overflow overflow
 
 	burstFrom time.Time // since when the burst lane has not been empty; zero if it is
 	overdue   bool      // that is longer than burstPatience
@@ -62,7 +64,8 @@ func newOutbox(cfg Config, paceLoopback bool, c *counters) *outbox {
 		gap: time.Second / time.Duration(cfg.Limits.FramesPerSecond), paceLoopback: paceLoopback,
 		patience: cfg.patience.write, counters: c, awake: min(runtime.GOMAXPROCS(0), maxSenders),
 	}
-	o.work.L = &o.mu
+	o.drops = openDropCounters()
+	o.work.L, o.overflow.drops = &o.mu, o.drops.sum
 	for range o.awake {
 		o.running.Go(o.runSender)
 	}
@@ -75,6 +78,7 @@ func (o *outbox) stop() {
 	o.mu.Unlock()
 	o.work.Broadcast()
 	o.running.Wait()
+	o.drops.close()
 }
 
 func (o *outbox) push(s *socket) {
@@ -105,12 +109,7 @@ func (o *outbox) next(batch []*socket, pacedWrites int) (_ []*socket, ok bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if pacedWrites > 0 {
-		if earliest := time.Now().Add(-paceSlack); o.paidTo.Before(earliest) {
-			o.paidTo = earliest
-		}
-		cost := time.Duration(pacedWrites) * o.gap
-		o.paidTo, o.paidSince = o.paidTo.Add(cost), o.paidSince+cost
-		wait := time.Until(o.paidTo)
+		wait := o.charge(pacedWrites, time.Now())
 		o.mu.Unlock()
 		time.Sleep(wait)
 		o.mu.Lock()
@@ -124,6 +123,26 @@ func (o *outbox) next(batch []*socket, pacedWrites int) (_ []*socket, ok bool) {
 	batch = o.drawFrom(burstLane, batch, sendBatch)
 	o.timeBurst()
 	return batch, !o.stopped
+}
+
+// charge returns how long the sender must wait.
+func (o *outbox) charge(writes int, now time.Time) time.Duration {
+	earliest := now.Add(-paceSlack)
+	if pause := o.overflow.look(now); pause > 0 {
+		earliest = now.Add(pause)
+	}
+	if o.paidTo.Before(earliest) {
+		o.paidTo = earliest
+	}
+	cost := time.Duration(float64(writes) * float64(o.gap) * (1 + o.overflow.slowing))
+	o.paidTo, o.paidSince = o.paidTo.Add(cost), o.paidSince+cost
+	return o.paidTo.Sub(now)
+}
+
+func (o *outbox) overflows() int64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.overflow.count
 }
 
 func (o *outbox) timeBurst() {

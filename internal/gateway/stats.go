@@ -40,6 +40,7 @@ func (s *Server) Stats() map[string]int64 {
 		"clients_loading":     s.admission.loading.Load(),
 		"large_message_bytes": s.strangerBytes.used.Load() + s.clientBytes.used.Load(),
 		"sockets_queued":      int64(s.outbox.length()),
+		"link_overflows":      s.outbox.overflows(),
 		"sent_frames":         c.sentFrames.Load(),
 		"sent_bytes":          c.sentBytes.Load(),
 		"blocked_writes":      c.blockedWrites.Load(),
