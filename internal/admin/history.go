@@ -72,8 +72,9 @@ func (s *Server) Watch(ctx context.Context) error {
 func (s *Server) point(stats, before map[string]int64, now time.Time, span time.Duration) Point {
 	rate := func(name string) float64 { return growth(before[name], stats[name]) / span.Seconds() }
 	p := Point{
-		"time": float64(now.UnixMilli()) / 1e3,
-		"busy": min(1, rate("engine_busy_us")/1e6), "rejected": rate("writes_rejected"), "saved": rate("writes_saved"),
+		"time":     float64(now.UnixMilli()) / 1e3,
+		"busy":     min(1, rate("engine_busy_us")/1e6/max(1, float64(stats["engine_loops"]))),
+		"rejected": rate("writes_rejected"), "saved": rate("writes_saved"),
 	}
 	for _, name := range []string{"clients", "queries", "views", "copy_bytes"} {
 		p[name] = float64(stats[name])

@@ -36,7 +36,9 @@ func by(name, label, prefix, values, help string) metric {
 var metrics = []metric{
 	one("behind_seconds", "behind_ms", "Age of the copy's latest commit. Heartbeats keep it under 0.3 when all is well."),
 	one("engine_busy_seconds_total", "engine_busy_us",
-		"Time at work of the one goroutine that runs views and groups. At a rate near 1, the node is full."),
+		"Time at work of the goroutines that run views and groups. At a rate near engine_loops, the node is full."),
+	one("engine_loops", "engine_loops", "Goroutines that run views and groups. A busy node starts more."),
+	one("groups_moved_total", "groups_moved", "Groups handed from one of those to another."),
 	one("ticks_total", "ticks", "Steps of the views to a later version."),
 	one("tick_work_total", "tick_work", "Changes looked at and rows read to keep views current."),
 

@@ -1,6 +1,9 @@
 package engine
 
 import (
+	"sync"
+	"sync/atomic"
+
 	"github.com/levada-sync/levada/internal/gateway"
 	"github.com/levada-sync/levada/internal/group"
 	"github.com/levada-sync/levada/internal/query"
@@ -9,77 +12,95 @@ import (
 
 // client is the gateway's handle on a group. It does on the socket's goroutine whatever needs no hub.
 type client struct {
-	loop   *loop
+	crew   *crew
+	id     string
 	claims query.Values
-	group  *group.Group // only the loop touches it
+
+	mu    sync.Mutex // keeps the group's events in order across a move
+	loop  atomic.Pointer[loop]
+	group *group.Group // only its loop may use it
 }
+
+var errStopped = protocol.Errorf(protocol.Unavailable, "the node is replacing its copy, or stopping")
 
 // Join implements gateway.Engine.
 func (e *Engine) Join(a gateway.Arrival) (gateway.Group, *protocol.Error) {
-	l := e.loop.Load()
-	if l == nil || l.state.Epoch.ID != a.Epoch {
-		return nil, errStopped()
+	crew := e.crew.Load()
+	if crew == nil || crew.state.Epoch.ID != a.Epoch {
+		return nil, errStopped
 	}
-	c := &client{loop: l, claims: a.Claims}
+	if most := 4 * crew.budget.Queries; len(a.Queries) > most {
+		return nil, protocol.Errorf(protocol.TooLarge, "a hello may open at most %d queries", most)
+	}
+	c := &client{crew: crew, id: a.Client, claims: a.Claims}
 	arrival := group.Arrival{
 		Client: a.Client, User: a.User, Claims: a.Claims, Position: a.Position, Settled: a.Settled,
-		Socket: a.Socket, Record: a.Record, Loaded: a.Loaded,
+		Queries: c.compile(a.Queries), Socket: a.Socket, Record: a.Record, Loaded: a.Loaded,
 	}
-	if len(a.Queries) > l.maxQueries {
-		return nil, l.errTooMany()
-	}
-	if arrival.Queries = c.compile(a.Queries); a.Resume {
+	if a.Resume {
 		arrival.Held = group.NewKeySet(a.Held)
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	crew.enlist(c)
 	// Waiting tells whether the hub took the socket, and so will close it when the run ends.
-	joined := make(chan struct{})
-	l.post(func() (err error) {
-		c.group, err = l.hub.Join(l.now(), arrival)
-		close(joined)
-		return err
-	})
-	select {
-	case <-joined:
-	case <-l.stopping:
-	}
-	if !closed(joined) {
-		return nil, errStopped()
+	if !c.loop.Load().call(func(hub *group.Hub) (err error) { c.group, err = hub.Join(crew.now(), arrival); return err }) {
+		crew.dismiss(c)
+		return nil, errStopped
 	}
 	return c, nil
 }
 
-func errStopped() *protocol.Error {
-	return protocol.Errorf(protocol.Unavailable, "the node is replacing its copy, or stopping")
-}
-
-func (l *loop) errTooMany() *protocol.Error {
-	return protocol.Errorf(protocol.TooLarge, "one message may open at most %d queries", l.maxQueries)
+func (c *client) moveTo(to *loop) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var move *group.Move
+	if c.group != nil {
+		c.loop.Load().call(func(hub *group.Hub) error { move = hub.MoveOut(c.group); return nil })
+	}
+	if move == nil {
+		return
+	}
+	move.Prepare(c.crew.compiler)
+	if !to.call(func(hub *group.Hub) (err error) { c.group, err = hub.MoveIn(c.crew.now(), move); return err }) {
+		move.Abandon(errStopped)
+		return
+	}
+	c.loop.Store(to)
+	c.crew.moves.Add(1)
 }
 
 func (c *client) compile(queries []protocol.Query) []group.Query {
 	compiled := make([]group.Query, len(queries))
 	for i, q := range queries {
-		compiled[i] = group.Compile(c.loop.compiler, q, c.claims)
+		compiled[i] = group.Compile(c.crew.compiler, q, c.claims)
 	}
 	return compiled
 }
 
-func (c *client) do(f func(hub *group.Hub)) {
-	c.loop.post(func() error { f(c.loop.hub); return nil })
+func (c *client) do(f func(*group.Hub, *group.Group)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l, g := c.loop.Load(), c.group
+	l.post(func() error { f(l.hub, g); return nil })
 }
 
 func (c *client) Open(queries []protocol.Query) {
 	compiled := c.compile(queries)
-	c.do(func(hub *group.Hub) { hub.Open(c.group, compiled) })
+	c.do(func(hub *group.Hub, g *group.Group) { hub.Open(g, compiled) })
 }
 
 func (c *client) Close(ids []uint32) {
-	c.do(func(hub *group.Hub) { hub.Close(c.loop.now(), c.group, ids) })
+	now := c.crew.now()
+	c.do(func(hub *group.Hub, g *group.Group) { hub.Close(now, g, ids) })
 }
 
 func (c *client) Refresh(claims query.Values) {
 	c.claims = claims
-	c.do(func(hub *group.Hub) { hub.Refresh(c.group, claims) })
+	c.do(func(hub *group.Hub, g *group.Group) { hub.Refresh(g, claims) })
 }
 
-func (c *client) Leave() { c.do(func(hub *group.Hub) { hub.Leave(c.group) }) }
+func (c *client) Leave() {
+	c.crew.dismiss(c)
+	c.do((*group.Hub).Leave)
+}

@@ -26,6 +26,8 @@ type Config struct {
 	Damaged      func(error)            // is told when a read of the copy fails
 	Applied      func(commit time.Time) // is told of each whole tick's oldest commit, once the views have it
 	Log          *slog.Logger
+
+	heavyLoad float64
 }
 
 // Budget bounds what clients can ask of a node. A field that is zero takes its default.

@@ -1,4 +1,5 @@
-// Package engine runs a node's views and groups: it gives the pure group.Hub its goroutine, its clock and its workers.
+// Package engine runs a node's views and groups: it gives the pure group.Hub its goroutine, its clock and its workers,
+// and starts further hubs when one goroutine is not enough.
 //
 // The follower feeds it ticks and the gateway feeds it clients, both through bounded queues that slow the sender when
 // they are full. Ticks come first. Every method may be called from any goroutine.
@@ -9,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -21,13 +23,13 @@ import (
 // Engine serves one run of ticks after another.
 type Engine struct {
 	config Config
-	loop   atomic.Pointer[loop]
+	crew   atomic.Pointer[crew]
 	fatal  chan error
 }
 
 // New returns an engine that is not ready until its first Begin.
 func New(config Config) *Engine {
-	config.Gap = cmp.Or(config.Gap, defaultGap)
+	config.Gap, config.heavyLoad = cmp.Or(config.Gap, defaultGap), cmp.Or(config.heavyLoad, heavyLoad)
 	config.Log = cmp.Or(config.Log, slog.Default())
 	if config.Behind == nil {
 		config.Behind = func() time.Duration { return 0 }
@@ -59,13 +61,13 @@ func (e *Engine) Begin(epoch row.Epoch, first store.Tick) {
 		}
 		return
 	}
-	e.loop.Store(startLoop(e.config, epoch, rules, first))
+	e.crew.Store(startCrew(e.config, epoch, rules, first))
 }
 
 // Tick implements follow.Sink.
 func (e *Engine) Tick(t store.Tick) {
-	if l := e.loop.Load(); l != nil {
-		l.ticks <- t
+	if c := e.crew.Load(); c != nil {
+		c.tick(t)
 	} else {
 		t.Snapshot.Release()
 	}
@@ -73,20 +75,25 @@ func (e *Engine) Tick(t store.Tick) {
 
 // End implements follow.Sink.
 func (e *Engine) End(error) {
-	if l := e.loop.Swap(nil); l != nil {
-		close(l.ticks)
-		<-l.finished
+	if c := e.crew.Swap(nil); c != nil {
+		c.end()
 	}
 }
 
 // State implements gateway.Engine.
 func (e *Engine) State() gateway.State {
-	l := e.loop.Load()
-	if l == nil || l.stopped() {
+	c := e.crew.Load()
+	if c == nil {
 		return gateway.State{}
 	}
-	state := l.state
-	state.Version, state.Opening, state.Behind = l.version.Load(), int(l.opening.Load()), e.config.Behind()
+	state := c.state
+	state.Version, state.Behind = math.MaxUint64, e.config.Behind()
+	for _, l := range c.all() {
+		if l.stopped() {
+			return gateway.State{}
+		}
+		state.Version, state.Opening = min(state.Version, l.version.Load()), state.Opening+int(l.opening.Load())
+	}
 	return state
 }
 
@@ -95,10 +102,16 @@ func (e *Engine) ConfirmEpoch(ctx context.Context, id string) error {
 	return e.config.ConfirmEpoch(ctx, id)
 }
 
-// Stats returns counters for the present run. It waits for the engine's goroutine, and has none if there is no run.
+// Stats returns counters for the present run. It waits for the engine's goroutines, and has none if there is no run.
 func (e *Engine) Stats() map[string]int64 {
-	stats, _ := ask(e, (*loop).stats)
-	return stats
+	total := map[string]int64{}
+	for _, stats := range ask(e, (*loop).stats) {
+		for name, n := range stats {
+			total[name] += n
+		}
+		total["version"], total["ticks"], total["groups_moved"] = stats["version"], stats["ticks"], stats["groups_moved"]
+	}
+	return total
 }
 
 func (l *loop) stats() map[string]int64 {
@@ -114,6 +127,7 @@ func (l *loop) stats() map[string]int64 {
 		"views": views.Views, "views_unrouted": views.Unrouted, "views_opening": hub.Opening,
 		"views_opened": views.Opened, "views_reopened": hub.Reopenings, "open_reads": views.OpenReads,
 		"view_updates": views.Updates, "tick_work": views.TickWork, "rows_held": rows, "row_bytes_held": bytes,
+		"engine_loops": 1, "groups_moved": l.moves.Load(),
 		"arena_bytes": int64(l.hub.Views().Rows.Arena.Used()),
 	}
 }

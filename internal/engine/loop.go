@@ -1,14 +1,12 @@
 package engine
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/levada-sync/levada/internal/gateway"
 	"github.com/levada-sync/levada/internal/group"
-	"github.com/levada-sync/levada/internal/query"
-	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/view"
 )
@@ -27,13 +25,9 @@ const (
 	leastSleep = 4 * time.Millisecond
 )
 
-// loop is the goroutine that owns the hub, for one run of ticks.
+// loop is the goroutine that owns one hub.
 type loop struct {
-	config     Config
-	state      gateway.State // the part that never changes
-	compiler   *query.Compiler
-	maxQueries int
-	started    time.Time
+	*crew
 
 	ticks    chan store.Tick // closed to end the run
 	events   chan func() error
@@ -42,6 +36,8 @@ type loop struct {
 
 	version atomic.Uint64
 	opening atomic.Int64
+	loaded  atomic.Int64  // time that counts towards its load, since the last review
+	share   atomic.Uint64 // its load, as the bits of a float
 
 	hub       *group.Hub
 	pools     [2]pool
@@ -60,11 +56,9 @@ type pool struct {
 	out    int
 }
 
-func startLoop(config Config, epoch row.Epoch, rules *query.Rules, first store.Tick) *loop {
-	budget := config.Budget.filled()
+func startLoop(c *crew, first store.Tick) *loop {
 	l := &loop{
-		config: config, state: gateway.State{Ready: true, Epoch: epoch}, started: time.Now(),
-		compiler: query.NewCompiler(epoch.Schema, rules), maxQueries: 4 * budget.Queries,
+		crew:  c,
 		ticks: make(chan store.Tick, tickQueue), events: make(chan func() error, eventQueue),
 		stopping: make(chan struct{}), finished: make(chan struct{}),
 		pools: [2]pool{
@@ -72,21 +66,26 @@ func startLoop(config Config, epoch row.Epoch, rules *query.Rules, first store.T
 			{work: make(chan *view.Opening, 1), costly: true},
 		},
 	}
-	l.state.Schema, l.state.SchemaID = epoch.Schema.Public()
 	l.version.Store(first.Version)
 	l.hub = group.NewHub(group.Config{
-		Epoch: epoch, Compiler: l.compiler, Budget: budget, Grace: config.Grace, Gap: config.Gap,
+		Epoch: c.state.Epoch, Compiler: c.compiler, Budget: c.budget, Grace: c.config.Grace, Gap: c.config.Gap,
 	}, first)
 	l.opened = make(chan *view.Opening, cap(l.pools[0].work)+cap(l.pools[1].work))
 	for range openers() {
-		l.workers.Go(func() { l.open(l.pools[0].work, budget.View) })
+		l.workers.Go(func() { l.open(l.pools[0].work) })
 	}
-	l.workers.Go(func() { l.open(l.pools[1].work, budget.View) })
+	l.workers.Go(func() { l.open(l.pools[1].work) })
 	go l.run()
 	return l
 }
 
-func (l *loop) now() time.Duration { return time.Since(l.started) }
+func (l *loop) load() float64 { return math.Float64frombits(l.share.Load()) }
+
+// measure averages over about two seconds, so that one slow tick moves nobody.
+func (l *loop) measure(elapsed time.Duration) {
+	latest := min(float64(l.loaded.Swap(0))/float64(elapsed), 1)
+	l.share.Store(math.Float64bits(l.load() + (latest-l.load())/6))
+}
 
 func (l *loop) stopped() bool { return closed(l.stopping) }
 
@@ -109,8 +108,23 @@ func (l *loop) post(event func() error) bool {
 	}
 }
 
-func (l *loop) open(work <-chan *view.Opening, budget view.Budget) {
-	opener := view.NewOpener(budget)
+// call runs an event and waits for it. It reports false if the loop stopped first.
+func (l *loop) call(event func(*group.Hub) error) bool {
+	done := make(chan struct{})
+	l.post(func() error {
+		defer close(done)
+		defer l.dispatch() // so that the caller sees what it has added to the openings
+		return event(l.hub)
+	})
+	select {
+	case <-done:
+	case <-l.stopping:
+	}
+	return closed(done)
+}
+
+func (l *loop) open(work <-chan *view.Opening) {
+	opener := view.NewOpener(l.budget.View)
 	for o := range work {
 		if l.stopped() {
 			o.Abandon()
@@ -124,7 +138,7 @@ func (l *loop) open(work <-chan *view.Opening, budget view.Budget) {
 func (l *loop) run() {
 	err := l.serve()
 	close(l.stopping)
-	l.hub.Shutdown(errStopped())
+	l.hub.Shutdown(errStopped)
 	for _, p := range l.pools {
 		close(p.work)
 	}
@@ -163,14 +177,13 @@ func (l *loop) serve() (err error) {
 			err = l.advance(<-l.ticks)
 		}
 		if err == nil && len(l.opened)+len(l.events) > 0 {
-			l.hub.Flush(l.now())
+			l.flush()
 			err = l.serveClients(l.now() + max(turn, l.now()-start))
 		}
 		if err == nil {
 			l.dispatch()
-			now := l.now()
-			l.reviewGap(now)
-			alarm.Reset(max(l.hub.Flush(now)-now, leastSleep))
+			l.reviewGap(l.now())
+			alarm.Reset(max(l.flush(), leastSleep))
 			l.busy += l.now() - start
 		}
 	}
@@ -197,13 +210,23 @@ func (l *loop) serveClients(until time.Duration) (err error) {
 	return err
 }
 
+// flush returns how long it is until the next is due.
+func (l *loop) flush() time.Duration {
+	start := l.now()
+	next := l.hub.Flush(start)
+	l.loaded.Add(int64(l.now() - start))
+	return next - start
+}
+
 func (l *loop) advance(t store.Tick) error {
+	start := l.now()
 	if err := l.hub.Advance(t); err != nil {
 		return err
 	}
 	if l.tickCount++; !t.More {
 		l.version.Store(t.Version)
 		l.config.Applied(t.Oldest)
+		l.loaded.Add(int64(l.now() - start))
 	}
 	return nil
 }

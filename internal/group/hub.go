@@ -137,6 +137,15 @@ type arriving struct {
 	held    *KeySet
 	settled uint64
 	loaded  func()
+	moved   *KeySet // its rows, if it comes from another hub; to the client this patch is then one like any other
+}
+
+// has reports whether the client, which holds the key of a row, holds it as it is now.
+func (a *arriving) has(header *view.Header, r row.Row, version uint64) bool {
+	if a.moved != nil {
+		return a.moved.claim(a.moved.alike(header.Sum), uint32(header.Table), r)
+	}
+	return header.Version <= version // a replica at a version holds each row as of that version
 }
 
 // news is what the next patch has to say besides rows.
@@ -200,10 +209,14 @@ func (h *Hub) Advance(t store.Tick) error {
 
 // Join starts serving a group, in place of any older socket of the same.
 func (h *Hub) Join(now time.Duration, a Arrival) (*Group, error) {
-	h.now = now
 	if older := h.groups[a.Client]; older != nil {
 		h.fail(older, protocol.Errorf(protocol.Replaced, "this group has connected again"))
 	}
+	return h.join(now, a, nil)
+}
+
+func (h *Hub) join(now time.Duration, a Arrival, moved *KeySet) (*Group, error) {
+	h.now = now
 	u := h.users[a.User]
 	if u == nil {
 		u = &user{name: a.User}
@@ -212,7 +225,7 @@ func (h *Hub) Join(now time.Duration, a Arrival) (*Group, error) {
 	g := &Group{
 		client: a.Client, user: u, claims: a.Claims, socket: a.Socket, record: a.Record, position: a.Position,
 		queries:  make(map[uint32]*subscription, len(a.Queries)),
-		arriving: &arriving{held: a.Held, settled: a.Settled, loaded: a.Loaded},
+		arriving: &arriving{held: a.Held, settled: a.Settled, loaded: a.Loaded, moved: moved},
 		clock:    clock{patched: now - h.config.Gap},
 	}
 	if a.Position.Epoch != h.config.Epoch.ID {
@@ -221,7 +234,7 @@ func (h *Hub) Join(now time.Duration, a Arrival) (*Group, error) {
 	u.groups++
 	h.groups[a.Client] = g
 	h.Stats.Groups++
-	h.Open(g, a.Queries)
+	h.open(g, a.Queries, moved != nil)
 	h.wake(g)
 	return g, h.readLedger(g)
 }
@@ -237,7 +250,9 @@ func (h *Hub) readLedger(g *Group) error {
 var errTooMany = errors.New("too many open queries")
 
 // Open subscribes a group to queries.
-func (h *Hub) Open(g *Group, queries []Query) {
+func (h *Hub) Open(g *Group, queries []Query) { h.open(g, queries, false) }
+
+func (h *Hub) open(g *Group, queries []Query, complete bool) {
 	for _, q := range queries {
 		if len(g.closed) > 0 && len(g.queries) >= h.config.Budget.Queries {
 			h.expire(g) // its grace is cut short, which is better than refusing an open query
@@ -253,7 +268,7 @@ func (h *Hub) Open(g *Group, queries []Query) {
 		case len(g.queries) >= h.config.Budget.Queries:
 			h.report(g, refusal(q.id, errTooMany))
 		default:
-			s := &subscription{group: g, id: q.id, request: q.request}
+			s := &subscription{group: g, id: q.id, request: q.request, complete: complete}
 			g.queries[q.id] = s
 			h.Stats.Queries++
 			h.bind(s, q.compiled)
@@ -263,13 +278,16 @@ func (h *Hub) Open(g *Group, queries []Query) {
 
 // Close starts the grace period of queries. It ignores ids that were refused or closed before.
 func (h *Hub) Close(now time.Duration, g *Group, ids []uint32) {
-	h.now = now
 	for _, id := range ids {
-		if s := g.queries[id]; s != nil && !s.closed {
-			s.closed, s.expires = true, now+h.config.Grace
-			g.closed = append(g.closed, s)
-			h.alarm(g, s.expires)
-		}
+		h.close(g, id, now+h.config.Grace)
+	}
+}
+
+func (h *Hub) close(g *Group, id uint32, expires time.Duration) {
+	if s := g.queries[id]; s != nil && !s.closed {
+		s.closed, s.expires = true, expires
+		g.closed = append(g.closed, s)
+		h.alarm(g, expires)
 	}
 }
 

@@ -2,6 +2,7 @@ package group
 
 import (
 	"encoding/json"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -28,14 +29,14 @@ func (g *Group) hasNews() bool {
 func (h *Hub) patch(g *Group) {
 	p := protocol.Patch{
 		FromVersion: g.position.Version, FromStep: g.position.Step, Version: h.version,
-		Queries: g.news.states, Claims: g.news.claims, First: g.arriving != nil,
+		Queries: g.news.states, Claims: g.news.claims, First: g.arriving != nil && g.arriving.moved == nil,
 	}
 	if reason := g.settleWrites(&p); reason != nil {
 		h.fail(g, reason)
 		return
 	}
 	h.addRows(g, &p)
-	if !p.First && !p.Claims && p.Ledger == nil && len(p.Queries)+p.PutCount+p.DeleteCount == 0 {
+	if g.arriving == nil && !p.Claims && p.Ledger == nil && len(p.Queries)+p.PutCount+p.DeleteCount == 0 {
 		return // all that changed has changed back
 	}
 	h.scratch.frame = p.Append(h.scratch.frame[:0])
@@ -50,6 +51,8 @@ func (h *Hub) patch(g *Group) {
 	if p.First {
 		h.Stats.Resets += int64(count(p.Reset && p.FromStep > 0))
 		h.Stats.Resumes += int64(count(!p.Reset))
+	}
+	if g.arriving != nil {
 		g.arriving.loaded()
 		g.arriving = nil
 	}
@@ -79,7 +82,7 @@ func (g *Group) settleWrites(p *protocol.Patch) *protocol.Error {
 func (h *Hub) addRows(g *Group, p *protocol.Patch) {
 	rows, s := &h.views.Rows, &h.scratch
 	s.gained, s.lost = g.replica.take(rows, s.gained[:0], s.lost[:0])
-	held, resuming := &s.replaced, p.First && g.arriving.held != nil
+	held, resuming := &s.replaced, g.arriving != nil && g.arriving.held != nil
 	if resuming {
 		held = g.arriving.held
 	} else {
@@ -95,8 +98,8 @@ func (h *Hub) addRows(g *Group, p *protocol.Patch) {
 		header := rows.Header(id)
 		alike := held.alike(header.KeySum)
 		had := len(alike) > 0 && held.claim(alike, uint32(header.Table), h.keyOf(id))
-		if g.replica.churn += count(!had); had && resuming && header.Version <= p.FromVersion {
-			continue // a replica at a version holds each row as of that version
+		if g.replica.churn += count(!had); had && resuming && g.arriving.has(header, rows.Bytes(id), p.FromVersion) {
+			continue
 		}
 		s.puts = s.puts.Append(uint32(header.Table), rows.Bytes(id))
 		p.PutCount++
@@ -115,20 +118,25 @@ func (h *Hub) keyOf(id view.RowID) row.Row {
 
 // writeRecord hands over the account of what the client has been sent.
 func (h *Hub) writeRecord(g *Group) {
-	n := g.replica.rows.Len()
-	r := &Record{Client: g.client, Position: g.position, Keys: make(protocol.Items, 0, 8*n), Counts: make([]uint32, 0, n)}
+	r := &Record{Client: g.client, Position: g.position}
+	r.Keys, r.Counts = h.heldKeys(g)
 	for _, s := range g.sorted() {
 		if s.attached() {
 			r.Queries = append(r.Queries, RecordedQuery{ID: s.id, Hash: xxhash.Sum64String(s.content.shared.form.Key)})
 		}
 	}
-	for id := range g.replica.held() {
-		h.views.Rows.Expect(id)
-	}
-	for id, times := range g.replica.held() {
-		r.Keys, r.Counts = r.Keys.Append(uint32(h.views.Rows.Header(id).Table), h.keyOf(id)), append(r.Counts, times)
-	}
 	g.record(r)
 	g.replica.churn, g.clock.record = 0, 0
 	h.Stats.Records++
+}
+
+func (h *Hub) heldKeys(g *Group) (keys protocol.Items, counts []uint32) {
+	for id := range g.replica.held() {
+		h.views.Rows.Expect(id)
+	}
+	h.scratch.puts, counts = h.scratch.puts[:0], make([]uint32, 0, g.replica.rows.Len())
+	for id, times := range g.replica.held() {
+		h.scratch.puts, counts = h.scratch.puts.Append(uint32(h.views.Rows.Header(id).Table), h.keyOf(id)), append(counts, times)
+	}
+	return slices.Clone(h.scratch.puts), counts
 }

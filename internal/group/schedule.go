@@ -112,10 +112,10 @@ func (h *Hub) serve(g *Group) {
 
 	if c.record == 0 && g.replica.churn >= max(recordChurn, g.replica.rows.Len()/2) {
 		c.record = now + recordDelay + time.Duration(xxhash.Sum64String(g.client)%uint64(recordDelay))
-	} else if c.record != 0 && now >= c.record {
+	} else if c.record != 0 && now >= c.record && g.arriving == nil {
 		h.writeRecord(g)
 	}
-	if c.record != 0 {
+	if c.record > now {
 		h.alarm(g, c.record)
 	}
 }

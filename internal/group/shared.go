@@ -24,13 +24,13 @@ type shared struct {
 	fact     query.Fact // of a gate
 	revision uint32     // counts its changes
 
-	size  int // of the view, when it was last taken note of
-	price int // what each user is charged for it
+	size int // of the view, when it was last taken note of
 
 	overworkedAt time.Duration
 	overworked   int // times in a row
 
 	gate      bool
+	unrouted  bool
 	unsettled bool
 }
 
@@ -73,7 +73,7 @@ func (h *Hub) acquire(u *use, s *subscription, form query.Form, gate bool) {
 			sh.err = fmt.Errorf("%w: the node's views hold as much as they may", view.ErrOverBudget)
 		case s.group.user.owes(h.now, 0) > readBurst:
 			h.enqueue(sh, costlyLane)
-		case s.group.arriving != nil:
+		case s.group.arriving != nil && !s.complete:
 			h.enqueue(sh, arrivingLane)
 		default:
 			h.enqueue(sh, connectedLane)
@@ -157,14 +157,12 @@ func (h *Hub) Opened(openings []*view.Opening) error {
 
 func (h *Hub) setView(sh *shared, v *view.View) {
 	h.size -= sh.size
-	if sh.view, sh.size, sh.price = v, 0, 0; v == nil {
+	if sh.view, sh.size = v, 0; v == nil {
 		return
 	}
 	h.readFact(sh)
-	sh.size, sh.price = v.Size(), v.Size()
-	if h.size += sh.size; v.Unrouted() {
-		sh.price += 2 * h.config.Budget.UserRows / unroutedShare
-	}
+	sh.size, sh.unrouted = v.Size(), v.Unrouted()
+	h.size += sh.size
 }
 
 // readFact reports whether a gate's fact has changed.

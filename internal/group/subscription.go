@@ -163,15 +163,23 @@ func count(set bool) int {
 
 // charge bills the user for a subscription's views. Only one that grew can be the one that is refused.
 func (h *Hub) charge(s *subscription) error {
-	size, u, limit := s.content.shared.price, s.group.user, h.config.Budget.UserRows
+	size, u, limit := h.price(&s.content), s.group.user, h.config.Budget.UserRows
 	for i := range s.gates {
-		size += s.gates[i].shared.price
+		size += h.price(&s.gates[i])
 	}
 	grew := size > s.size
 	if u.size, s.size = u.size+size-s.size, size; grew && u.size > 2*limit {
 		return fmt.Errorf("%w: this user's queries together hold over %d rows, or too many have no = test", view.ErrOverBudget, limit)
 	}
 	return nil
+}
+
+// price charges for looking at every change only once, since that work does not grow with the view's users.
+func (h *Hub) price(u *use) int {
+	if u.shared.unrouted && u.place == 0 {
+		return u.shared.size + 2*h.config.Budget.UserRows/unroutedShare
+	}
+	return u.shared.size
 }
 
 func (h *Hub) refuse(s *subscription, err error) {

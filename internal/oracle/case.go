@@ -35,6 +35,7 @@ type Knobs struct {
 	Spare []int `json:"spare,omitempty"` // rows past a window's edge, for each node
 	Root  int   `json:"root,omitempty"`  // if not 0, it picks the root that a plan is opened by
 	Lag   bool  `json:"lag,omitempty"`   // the last node is slow to apply the log
+	Moves bool  `json:"moves,omitempty"` // groups move between the nodes, as between the hubs of one
 	GapMS int   `json:"gap_ms,omitempty"`
 
 	// Budgets. With either, a query may be refused as over budget.

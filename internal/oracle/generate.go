@@ -40,6 +40,7 @@ func Generate(seed uint64) *Case {
 		}
 	}
 	g.c.Knobs = Knobs{Nodes: g.IntN(2), Lag: g.chance(50), Root: g.IntN(7), GapMS: pick(g, 0, 0, 10, 50)}
+	g.c.Knobs.Moves = g.c.Knobs.Root%2 == 1
 	if g.chance(10) {
 		g.c.Knobs.TickWork = 1 + g.IntN(20)
 	} else if g.chance(5) {

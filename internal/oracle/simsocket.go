@@ -189,6 +189,22 @@ func (s *socket) join(held keys, source string) {
 	must(err)
 }
 
+// move hands the group to another hub behind the client's back.
+func (s *socket) move(to *simNode) {
+	taken := func(other *socket) bool { return other != s && other.client == s.client && other.node == to }
+	if s.group == nil || slices.ContainsFunc(s.sockets, taken) {
+		return
+	}
+	if m := s.node.hub.MoveOut(s.group); m != nil {
+		m.Prepare(to.compiler)
+		var err error
+		s.node = to
+		s.group, err = to.hub.MoveIn(s.now, m)
+		must(err)
+		s.counts["moves"]++
+	}
+}
+
 func (s *socket) takeRecord(r *group.Record) {
 	if !maps.Equal(keys{}.set(r.Keys, true), s.sent) || r.Position.Step != s.step {
 		fail("record", "the record of client %d is not what it was sent", s.client.number)

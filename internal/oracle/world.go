@@ -173,6 +173,8 @@ func (w *world) stir() {
 
 func (w *world) stirSocket(s *socket) {
 	switch draw := w.rand.IntN(100); {
+	case draw < 10 && w.Knobs.Moves:
+		s.move(w.nodes[w.rand.IntN(len(w.nodes))])
 	case draw < 42:
 		s.deliverUp()
 	case draw < 86:

@@ -106,6 +106,12 @@ func like(text, pattern []byte, fold bool) bool {
 			retryText, retryPattern = text, pattern
 			continue
 		}
+		if retryPattern != nil && len(pattern) == len(retryPattern) {
+			text = skipTo(text, pattern, fold)
+			if retryText = text; len(text) == 0 {
+				break
+			}
+		}
 		got, size := utf8.DecodeRune(text)
 		if rest, ok := matchRune(pattern, got, fold); ok {
 			text, pattern = text[size:], rest
@@ -119,6 +125,18 @@ func like(text, pattern []byte, fold bool) bool {
 		text, pattern = retryText, retryPattern
 	}
 	return len(bytes.TrimLeft(pattern, "%")) == 0
+}
+
+// skipTo passes over ASCII that cannot start a match of what follows a %, which is nearly all the work of a search.
+func skipTo(text, pattern []byte, fold bool) []byte {
+	if len(pattern) == 0 || pattern[0] >= utf8.RuneSelf || pattern[0] == '_' || pattern[0] == '\\' {
+		return text
+	}
+	caseBit := bit(fold) << 5 // ignoring it on other than letters only skips less
+	for len(text) > 0 && text[0] < utf8.RuneSelf && text[0]|caseBit != pattern[0]|caseBit {
+		text = text[1:]
+	}
+	return text
 }
 
 func matchRune(pattern []byte, got rune, fold bool) (rest []byte, ok bool) {

@@ -20,6 +20,14 @@ type Cost struct {
 	Refused                     int64 // openings that were over budget
 }
 
+// Plus adds the account of the same plan in another Set.
+func (c Cost) Plus(d Cost) Cost {
+	return Cost{
+		c.Plan, c.Views + d.Views, c.Size + d.Size,
+		c.Opened + d.Opened, c.OpenReads + d.OpenReads, c.TickWork + d.TickWork, c.Refused + d.Refused,
+	}
+}
+
 func (s *Set) costOf(plan *query.Plan) *Cost {
 	if s.costs[plan] == nil && len(s.costs) >= maxCosts {
 		plan = nil

@@ -1,0 +1,175 @@
+package engine
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/levada-sync/levada/internal/gateway"
+	"github.com/levada-sync/levada/internal/group"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+const (
+	// A loop's load is the share of its time that goes to ticks and patches. Openings do not count: they come in
+	// storms that pass, and mostly run on other goroutines.
+	reviewEvery = 250 * time.Millisecond
+	fullLoad    = 0.40 // a loop takes no arrivals beyond this, if another has room
+	heavyLoad   = 0.50 // and beyond this it hands groups on
+	evenWithin  = 0.25 // of the heaviest load
+	moveShare   = 50   // a review moves at most one in so many of the clients
+)
+
+// crew is the loops of one run of ticks. Each has every tick, and its own hub with a part of the groups.
+//
+// Views are shared only within a hub, so one loop is cheapest, and there is only one until it is too busy.
+type crew struct {
+	config   Config
+	state    gateway.State // the part that never changes
+	budget   group.Budget
+	compiler *query.Compiler
+	started  time.Time
+
+	loops       atomic.Pointer[[]*loop] // only grows
+	shortHanded atomic.Bool
+	moves       atomic.Int64
+	ending      chan struct{}
+
+	mu      sync.Mutex
+	clients map[string]*client
+}
+
+func startCrew(config Config, epoch row.Epoch, rules *query.Rules, first store.Tick) *crew {
+	c := &crew{
+		config: config, state: gateway.State{Ready: true, Epoch: epoch}, budget: config.Budget.filled(),
+		compiler: query.NewCompiler(epoch.Schema, rules), started: time.Now(),
+		ending: make(chan struct{}), clients: map[string]*client{},
+	}
+	c.state.Schema, c.state.SchemaID = epoch.Schema.Public()
+	c.loops.Store(&[]*loop{startLoop(c, first)})
+	go c.supervise()
+	return c
+}
+
+func (c *crew) now() time.Duration { return time.Since(c.started) }
+
+func (c *crew) all() []*loop { return *c.loops.Load() }
+
+// tick hands a tick to every loop. A further loop starts here, since it must miss none.
+func (c *crew) tick(t store.Tick) {
+	defer t.Snapshot.Release()
+	loops := c.all()
+	for _, l := range loops {
+		t.Snapshot.Retain()
+		l.ticks <- t
+	}
+	if !t.More && c.shortHanded.Swap(false) {
+		t.Snapshot.Retain()
+		loops = append(slices.Clip(loops), startLoop(c, store.Tick{Version: t.Version, Snapshot: t.Snapshot}))
+		c.loops.Store(&loops)
+		c.config.Log.Info("views and groups now run on more cores", "loops", len(loops))
+	}
+}
+
+func (c *crew) end() {
+	close(c.ending)
+	for _, l := range c.all() {
+		close(l.ticks)
+	}
+	for _, l := range c.all() {
+		<-l.finished
+	}
+}
+
+// extremes returns the least and the most loaded loop.
+func (c *crew) extremes() (lightest, heaviest *loop) {
+	lightest, heaviest = c.all()[0], c.all()[0]
+	for _, l := range c.all() {
+		if l.load() < lightest.load() {
+			lightest = l
+		}
+		if l.load() > heaviest.load() {
+			heaviest = l
+		}
+	}
+	return lightest, heaviest
+}
+
+// enlist gives a client its loop: that of an older socket, which it replaces, or else the first with room.
+func (c *crew) enlist(newcomer *client) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l, _ := c.extremes()
+	if older := c.clients[newcomer.id]; older != nil {
+		l = older.loop.Load()
+	} else if i := slices.IndexFunc(c.all(), func(l *loop) bool { return l.load() < fullLoad }); i >= 0 {
+		l = c.all()[i]
+	}
+	newcomer.loop.Store(l)
+	c.clients[newcomer.id] = newcomer
+}
+
+func (c *crew) dismiss(leaver *client) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.clients[leaver.id] == leaver {
+		delete(c.clients, leaver.id)
+	}
+}
+
+func (c *crew) supervise() {
+	clock := time.NewTicker(reviewEvery)
+	defer clock.Stop()
+	for last := c.now(); ; {
+		select {
+		case <-clock.C:
+		case <-c.ending:
+			return
+		}
+		now := c.now()
+		for _, l := range c.all() {
+			l.measure(now - last)
+		}
+		last = now
+		lightest, heaviest := c.extremes()
+		switch {
+		case heaviest.load() < c.config.heavyLoad:
+		case lightest.load() < (1-evenWithin)*heaviest.load():
+			c.move(heaviest, lightest)
+		case len(c.all()) < min(runtime.GOMAXPROCS(0)-1, maxLoops): // a core is left to the copy and the sockets
+			c.shortHanded.Store(true)
+		}
+	}
+}
+
+const maxLoops = 8
+
+func (c *crew) move(from, to *loop) {
+	var movers []*client
+	c.mu.Lock()
+	for _, candidate := range c.clients { // in no order
+		if candidate.loop.Load() == from && len(movers) <= len(c.clients)/moveShare {
+			movers = append(movers, candidate)
+		}
+	}
+	c.mu.Unlock()
+	// A group gets no patches until its views are open again, so only a few are on their way at once.
+	deadline := c.now() + reviewEvery
+	for few := range slices.Chunk(movers, 4) {
+		for to.opening.Load() > openingsAhead && c.now() < deadline {
+			time.Sleep(time.Millisecond)
+		}
+		if c.now() >= deadline {
+			return
+		}
+		var moving sync.WaitGroup
+		for _, mover := range few {
+			moving.Go(func() { mover.moveTo(to) })
+		}
+		moving.Wait()
+	}
+}

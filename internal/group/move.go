@@ -1,0 +1,76 @@
+package group
+
+import (
+	"time"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Move is a group between two hubs of one node, which share a clock. It is a resume that the client never hears of.
+type Move struct {
+	arrival Arrival
+	rows    KeySet // the whole rows that the client holds
+	closed  []closing
+	churn   int
+	record  time.Duration
+}
+
+type closing struct {
+	id      uint32
+	expires time.Duration
+}
+
+// MoveOut takes a group out of the hub and leaves its socket open. It returns nil unless the client has heard all that
+// there is to say, and all its queries are complete.
+func (h *Hub) MoveOut(g *Group) *Move {
+	if g.ended || g.hasNews() || g.waiting > 0 || h.partway {
+		return nil
+	}
+	m := &Move{churn: g.replica.churn, record: g.clock.record, arrival: Arrival{
+		Client: g.client, User: g.user.name, Claims: g.claims, Position: g.position,
+		Socket: g.socket, Record: g.record, Loaded: func() {},
+	}}
+	for _, s := range g.sorted() {
+		m.arrival.Queries = append(m.arrival.Queries, Query{id: s.id, request: s.request})
+	}
+	for _, s := range g.closed {
+		m.closed = append(m.closed, closing{s.id, s.expires})
+	}
+	m.arrival.Held = new(KeySet)
+	for id := range g.replica.held() {
+		header := h.views.Rows.Header(id)
+		m.arrival.Held.add(uint32(header.Table), h.keyOf(id), header.KeySum)
+		m.rows.add(uint32(header.Table), h.views.Rows.Bytes(id), header.Sum)
+	}
+	g.replica.churn = 0 // its record is for the next hub to write
+	h.Leave(g)
+	return m
+}
+
+// Prepare does the part of moving in that needs no Hub. It must be called once, on any goroutine.
+func (m *Move) Prepare(c *query.Compiler) {
+	m.arrival.Held.sort()
+	m.rows.sort()
+	for i := range m.arrival.Queries {
+		q := &m.arrival.Queries[i]
+		q.compiled, q.err = c.Compile(q.request, m.arrival.Claims)
+	}
+}
+
+// MoveIn serves a group from where the other hub left it. It is held there until its views are open.
+func (h *Hub) MoveIn(now time.Duration, m *Move) (*Group, error) {
+	if h.groups[m.arrival.Client] != nil { // it has connected again meanwhile
+		m.arrival.Socket.Send(protocol.Errorf(protocol.Unavailable, "this group has two sockets"))
+		return &Group{ended: true}, nil
+	}
+	g, err := h.join(now, m.arrival, &m.rows)
+	g.replica.churn, g.clock.record = m.churn, m.record
+	for _, c := range m.closed {
+		h.close(g, c.id, c.expires)
+	}
+	return g, err
+}
+
+// Abandon closes the socket of a group that no hub will take.
+func (m *Move) Abandon(reason *protocol.Error) { m.arrival.Socket.Send(reason) }
