@@ -42,6 +42,7 @@ export class Group {
   readonly #config: GroupConfig;
   readonly #tab = Math.random().toString(36).slice(2);
   #storage: Storage = new MemoryStorage(firstState);
+  /** It stays open after it has failed, to hear of a logout. */
   #device: DeviceStorage | undefined;
   #tabs: Tabs | undefined;
   #leading = false;
@@ -241,25 +242,29 @@ export class Group {
   /** Without the group's id, a new session gives up the stored writes: they are left to the other tabs, or a reload. */
   #goAlone(): void {
     this.#resign();
-    this.#tabs?.close();
-    this.#device?.close();
-    this.#tabs = this.#device = undefined;
+    this.#leaveTabs();
     this.#storage = new MemoryStorage({ ...this.screen.state, client: "", sent: this.#last });
     this.#leading = true;
   }
 
   /** While a session retires, the writes that it settles are taken off the device, so that a reload shows none. */
   async #leaveDevice(settledBefore: number, settled: number): Promise<void> {
+    if (!this.#tabs) return;
     if (settled > settledBefore) await this.#device?.dropWrites(settledBefore, Math.min(settled, this.#lastOnDevice));
-    if (settled < this.#lastOnDevice) return;
+    if (settled >= this.#lastOnDevice) this.#leaveTabs();
+  }
+
+  #leaveTabs(): void {
     this.#tabs?.close();
-    this.#device?.close();
-    this.#tabs = this.#device = undefined;
+    this.#tabs = undefined;
   }
 
   #lead(leading: boolean): void {
     this.#leading = leading;
-    if (!leading) this.#resign();
+    if (!leading) {
+      this.#resign();
+      this.#tabs?.post({ type: "ask" });
+    }
     this.#wake();
   }
 
@@ -282,7 +287,9 @@ export class Group {
       offline: this.#offline,
       wake: () => this.#wake(),
       report: (connection) => {
-        if (differ(this.#connection, connection)) this.#tell({ type: "connection", connection });
+        if (!differ(this.#connection, connection)) return;
+        this.#tabs?.post({ type: "connection", connection });
+        this.#showConnection(connection);
       },
     });
     this.#tabs?.post({ type: "elected" });
@@ -316,6 +323,7 @@ export class Group {
         return this.#session?.rewriteRows();
       case "ask":
         if (!this.#leading) return;
+        this.#session?.runOverdueTimer();
         this.#tabs?.post({ type: "connection", connection: this.#connection });
         return this.#look();
       case "elected":
@@ -325,7 +333,8 @@ export class Group {
       case "interests":
         return this.#session && this.#takeInterests(message.tab, message.interests);
       case "connection":
-        if (!this.#leading) this.#look(); // a tab that was paused may have missed every hint
+        if (this.#leading) return; // from a tab that has not yet learned that it lost the lead
+        this.#look(); // a tab that was paused may have missed every hint
         return this.#showConnection(message.connection);
     }
   }

@@ -221,6 +221,22 @@ describe("storage", () => {
     expect(await applied()).toEqual(["1", "2"]);
   });
 
+  test("that is full before the first rows come leaves a tab working, which still hears of a logout", async () => {
+    await rig().sql(
+      "INSERT INTO comment SELECT n, 700, 1, md5(n::text) || md5((-n)::text) FROM generate_series(1, 9000) n",
+    );
+    const page = await blank();
+    const cdp = await page.context().newCDPSession(page);
+    await cdp.send("Storage.overrideQuotaForOrigin", { origin: origin(), quotaSize: 100_000 });
+    await load(page, { project: 7 });
+    await expect.poll(async () => (await texts(page, 7)).length).toBe(9030);
+    expect(await status(page)).toMatchObject({ storage: "memory", storageError: { code: "storage" } });
+    await page.evaluate(() => tab.comment(9001, 700, "still writing"));
+    await expect.poll(() => outcomes(page)).toEqual(["saved"]);
+    await (await load(await blank(), { cutOff: true })).evaluate(() => tab.client.logout());
+    await expect.poll(() => status(page)).toMatchObject({ error: { code: "logged_out" } });
+  });
+
   async function withQueuedWrites() {
     const page = await open();
     await setOffline(page, true);

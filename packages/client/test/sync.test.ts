@@ -9,6 +9,7 @@ import {
   type ClientOptions,
   type FailedWrite,
   type Schema,
+  type Write,
 } from "../src/index.ts";
 import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
 import { mutators, q, schema } from "./tracker.ts";
@@ -330,6 +331,48 @@ test("after a restore that loses the ledger, pending writes go to a new group", 
   expect(await write.outcome).toEqual({ status: "saved" });
   expect(errors).toContain("ledger_behind");
   expect(await rig.sql("SELECT status FROM issue WHERE id = 700")).toEqual(["2"]);
+});
+
+test("when the group has expired, a write that may have been sent is unknown, and one that was not is saved", async () => {
+  let expire = false;
+  class Forgetful extends WebSocket {
+    override send(frame: string) {
+      if (expire && frame.includes('"type":"write"')) return void this.close();
+      // An id of another installation is answered as one whose ledger row was collected.
+      const forged = frame.replace('"client":"', '"client":"x');
+      super.send(expire ? forged : frame);
+    }
+  }
+  const client = connect({ WebSocket: Forgetful });
+  await client.fetch(q.person.limit(1));
+  expire = true;
+  const sent = client.update("issue", { id: 701, title: "sent" });
+  let unsent: Write | undefined;
+  client.status.subscribe(({ error }) => {
+    if (error?.code === "client_expired") expire = false;
+    else if (error && !unsent) queueMicrotask(() => (unsent ??= client.update("issue", { id: 702, title: "unsent" })));
+  });
+  expect(await sent.outcome).toMatchObject({ status: "unknown", code: "client_expired" });
+  expect(await unsent!.outcome).toEqual({ status: "saved" });
+  expect(await rig.sql("SELECT title FROM issue WHERE id IN (701, 702) ORDER BY id")).toEqual(["issue 1", "unsent"]);
+});
+
+test("a new epoch resets the replica and keeps pending writes", async () => {
+  const client = connect();
+  const query = q.issue.where("id", "=", 703).one();
+  await client.fetch(query);
+  const live = client.watch(query);
+  const { epoch } = client.inspect().position;
+  client.setOffline(true);
+  const write = client.update("issue", { id: 703, title: "across" });
+  const titles = new Set<string | undefined>();
+  live.subscribe(({ data }) => titles.add(data?.title));
+  await rig.sql("ALTER TABLE issue ADD COLUMN added int DEFAULT 5");
+  client.setOffline(false);
+  await expect.poll(() => live.current).toMatchObject({ data: { added: 5 }, status: "complete" });
+  expect(await write.outcome).toEqual({ status: "saved" });
+  expect(client.inspect().position.epoch).not.toBe(epoch);
+  expect([[...titles], client.status.current.outdated]).toEqual([["across"], undefined]);
 });
 
 test("closing ends all that waits", async () => {

@@ -27,8 +27,23 @@ function baseUrl(address: string): string {
   return (address.includes("://") ? address.replace(/^ws/, "http") : `http://${address}`).replace(/(\/sync)?\/?$/, "");
 }
 
+/**
+ * Random, so that the clients of a dead node spread over the rest. Where it can, it puts another host next: a dead
+ * machine would cost a dial's timeout for each of its nodes.
+ */
+function dialingOrder(urls: readonly string[]): string[] {
+  const left = [...urls];
+  const order: string[] = [];
+  const host = (url = "") => url.replace(/:\d+(\/.*)?$/, "");
+  while (left.length > 0) {
+    const elsewhere = left.filter((url) => host(url) !== host(order.at(-1)));
+    const choices = elsewhere.length > 0 ? elsewhere : left;
+    order.push(...left.splice(left.indexOf(choices[Math.floor(between(0, choices.length))]!), 1));
+  }
+  return order;
+}
+
 export class Link {
-  /** Shuffled, so that the clients of a dead node spread over the rest. */
   readonly urls: readonly string[];
   at = 0;
   beatMs = DEFAULT_BEAT_MS;
@@ -36,7 +51,7 @@ export class Link {
   readonly #listener: LinkListener;
   #socket: WebSocket | undefined;
   /** Of the back-off, the dial, or the node's silence. */
-  #timer: ReturnType<typeof setTimeout> | undefined;
+  #timer: { id: ReturnType<typeof setTimeout>; due: number; run(): void } | undefined;
   #liveSince: number | undefined;
   #heardAt = 0;
   #answered = false;
@@ -48,8 +63,7 @@ export class Link {
   #stretch = 1;
 
   constructor(addresses: readonly string[], Socket: typeof WebSocket, listener: LinkListener) {
-    const drawn = addresses.map((address) => ({ url: baseUrl(address), place: Math.random() }));
-    this.urls = drawn.sort((a, b) => a.place - b.place).map(({ url }) => url);
+    this.urls = dialingOrder(addresses.map(baseUrl));
     this.#Socket = Socket;
     this.#listener = listener;
   }
@@ -121,18 +135,29 @@ export class Link {
   /** Nothing that the socket still brings is heard. */
   stop(): void {
     const socket = this.#socket;
-    clearTimeout(this.#timer);
-    this.#socket = this.#liveSince = this.#timer = undefined;
+    this.#cancelTimer();
+    this.#socket = this.#liveSince = undefined;
     if (!socket) return;
     socket.onopen = socket.onmessage = socket.onclose = null;
     socket.close();
   }
 
+  /** A browser may run a hidden tab's timers only once a minute, while a tab in view waits for this one's socket. */
+  runOverdueTimer(): void {
+    if (this.#timer && this.#timer.due <= performance.now()) this.#timer.run();
+  }
+
   #after(ms: number, action: () => void): void {
-    clearTimeout(this.#timer);
-    this.#timer = setTimeout(() => {
-      this.#timer = undefined;
+    const run = () => {
+      this.#cancelTimer();
       action();
-    }, ms);
+    };
+    this.#cancelTimer();
+    this.#timer = { id: setTimeout(run, ms), due: performance.now() + ms, run };
+  }
+
+  #cancelTimer(): void {
+    clearTimeout(this.#timer?.id);
+    this.#timer = undefined;
   }
 }

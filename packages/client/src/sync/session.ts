@@ -136,6 +136,10 @@ export class Session {
     this.#link.dial(true);
   }
 
+  runOverdueTimer(): void {
+    this.#link.runOverdueTimer();
+  }
+
   refreshToken(): void {
     if (!this.#stopped) return void this.#tokens.refresh();
     this.#stopped = false;
