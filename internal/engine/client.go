@@ -71,9 +71,9 @@ func (c *client) moveTo(to *loop) {
 }
 
 func (c *client) compile(queries []protocol.Query) []group.Query {
-	compiled := make([]group.Query, len(queries))
+	compiled, user := make([]group.Query, len(queries)), c.crew.compiler.For(c.claims)
 	for i, q := range queries {
-		compiled[i] = group.Compile(c.crew.compiler, q, c.claims)
+		compiled[i] = group.Compile(user, q)
 	}
 	return compiled
 }

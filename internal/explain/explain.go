@@ -71,7 +71,7 @@ func Run(compiler *query.Compiler, snapshot store.Snapshot, budget view.Budget, 
 	if err != nil {
 		return nil, err
 	}
-	compiled, err := compiler.Compile(request, q.Claims)
+	compiled, err := compiler.For(q.Claims).Compile(request)
 	if err != nil {
 		return nil, err
 	}

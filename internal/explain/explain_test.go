@@ -77,7 +77,7 @@ func explain(t *testing.T, text, user string, indexes []string) (*Report, *query
 	must(t, err)
 	report.Took = 0
 	request, _ := compiler.Request([]byte(text), nil)
-	compiled, _ := compiler.Compile(request, claims)
+	compiled, _ := compiler.For(claims).Compile(request)
 	return report, compiled
 }
 

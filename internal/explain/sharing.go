@@ -15,7 +15,7 @@ import (
 // is changed in turn, and the tests that change with it are the reasons.
 func personal(compiler *query.Compiler, request query.Request, claims query.Values, facts []query.Fact) []string {
 	var reasons []string
-	mine, err := compiler.Compile(request, claims)
+	mine, err := compiler.For(claims).Compile(request)
 	if err != nil {
 		return nil
 	}
@@ -24,7 +24,7 @@ func personal(compiler *query.Compiler, request query.Request, claims query.Valu
 		changed := maps.Clone(claims)
 		changed[name] = another(claims[name])
 		theirs := form // so that no test is blamed if the two cannot be compared
-		if other, err := compiler.Compile(request, changed); err == nil && len(other.Gates) == len(facts) {
+		if other, err := compiler.For(changed).Compile(request); err == nil && len(other.Gates) == len(facts) {
 			if theirs = other.Form(facts); theirs.Key == form.Key {
 				continue
 			}

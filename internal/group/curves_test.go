@@ -104,7 +104,7 @@ func (n *node) watch(person, first, projects int) {
 	}
 	for i := range projects {
 		q := protocol.Query{ID: uint32(i), Query: []byte(board), Params: query.Values{"p": fmt.Append(nil, first+i)}}
-		a.Queries = append(a.Queries, Compile(n.config.Compiler, q, a.Claims))
+		a.Queries = append(a.Queries, Compile(n.config.Compiler.For(a.Claims), q))
 	}
 	_, err := n.Join(n.now, a)
 	n.must(err)

@@ -101,10 +101,10 @@ type Query struct {
 }
 
 // Compile does the part of opening a query that needs no Hub, and so may run on any goroutine.
-func Compile(c *query.Compiler, q protocol.Query, claims query.Values) Query {
+func Compile(u *query.User, q protocol.Query) Query {
 	out := Query{id: q.ID}
-	if out.request, out.err = c.Request(q.Query, q.Params); out.err == nil {
-		out.compiled, out.err = c.Compile(out.request, claims)
+	if out.request, out.err = u.Request(q.Query, q.Params); out.err == nil {
+		out.compiled, out.err = u.Compile(out.request)
 	}
 	return out
 }
@@ -297,8 +297,9 @@ func (h *Hub) Refresh(g *Group, claims query.Values) {
 		return
 	}
 	g.claims, g.news.claims = claims, true
+	user := h.config.Compiler.For(claims)
 	for _, s := range g.sorted() {
-		if compiled, err := h.config.Compiler.Compile(s.request, claims); err != nil {
+		if compiled, err := user.Compile(s.request); err != nil {
 			h.refuse(s, err)
 		} else {
 			h.bind(s, compiled)

@@ -52,9 +52,10 @@ func (h *Hub) MoveOut(g *Group) *Move {
 func (m *Move) Prepare(c *query.Compiler) {
 	m.arrival.Held.sort()
 	m.rows.sort()
+	user := c.For(m.arrival.Claims)
 	for i := range m.arrival.Queries {
 		q := &m.arrival.Queries[i]
-		q.compiled, q.err = c.Compile(q.request, m.arrival.Claims)
+		q.compiled, q.err = user.Compile(q.request)
 	}
 }
 

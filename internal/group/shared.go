@@ -21,6 +21,10 @@ type shared struct {
 	uses   []*use
 	groups []*Group // for each use, its group if that counts the view's rows; else nil
 
+	// Most views have one use, and these spare the collector two objects for each.
+	firstUse   [1]*use
+	firstGroup [1]*Group
+
 	fact     query.Fact // of a gate
 	revision uint32     // counts its changes
 
@@ -67,6 +71,7 @@ func (h *Hub) acquire(u *use, s *subscription, form query.Form, gate bool) {
 	sh := h.shared[form.Key]
 	if sh == nil {
 		sh = &shared{form: form, gate: gate}
+		sh.uses, sh.groups = sh.firstUse[:0], sh.firstGroup[:0]
 		h.shared[form.Key] = sh
 		switch {
 		case h.size > 2*h.config.Budget.NodeRows || h.views.Rows.Arena.Used() > arena.Capacity/2:
@@ -80,7 +85,9 @@ func (h *Hub) acquire(u *use, s *subscription, form query.Form, gate bool) {
 		}
 	}
 	*u = use{shared: sh, by: s, place: len(sh.uses)}
-	sh.uses, sh.groups = append(sh.uses, u), append(sh.groups, nil)
+	if sh.uses, sh.groups = append(sh.uses, u), append(sh.groups, nil); len(sh.uses) == 2 {
+		sh.firstUse[0], sh.firstGroup[0] = nil, nil // the slices have moved out
+	}
 }
 
 func (u *user) owes(now time.Duration, reads int) int {

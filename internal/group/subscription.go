@@ -105,7 +105,7 @@ func (h *Hub) usable(s *subscription, sh *shared) bool {
 func (h *Hub) choose(s *subscription) (err error) {
 	compiled := s.compiled
 	if compiled == nil {
-		if compiled, err = h.config.Compiler.Compile(s.request, s.group.claims); err != nil {
+		if compiled, err = h.config.Compiler.For(s.group.claims).Compile(s.request); err != nil {
 			return err
 		}
 	}

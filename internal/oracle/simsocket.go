@@ -145,7 +145,7 @@ func identify(token string) (who identity) {
 
 func (s *socket) compile(queries []protocol.Query) (compiled []group.Query) {
 	for _, q := range queries {
-		compiled = append(compiled, group.Compile(s.node.compiler, q, s.claims))
+		compiled = append(compiled, group.Compile(s.node.compiler.For(s.claims), q))
 	}
 	return compiled
 }

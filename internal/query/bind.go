@@ -41,13 +41,16 @@ func (b *binder) query(t *queryTemplate) *Query {
 }
 
 func (b *binder) cond(t *condTemplate) *Cond {
+	if t.fixed != nil {
+		return t.fixed
+	}
 	switch t.op {
 	case True, False:
 		return constant(t.op == True)
 	case And, Or:
-		parts := make([]*Cond, len(t.parts))
-		for i, p := range t.parts {
-			parts[i] = b.cond(p)
+		parts := make([]*Cond, 0, 16)
+		for _, p := range t.parts {
+			parts = append(parts, b.cond(p))
 		}
 		return combine(t.op, parts...)
 	case Exists, NotExists:

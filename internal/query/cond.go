@@ -23,7 +23,7 @@ func constant(truth bool) *Cond {
 // combine makes a canonical And or Or: flat, without constants or repeats, and sorted, which puts cheap parts first.
 func combine(op Op, parts ...*Cond) *Cond {
 	neutral := constant(op == And)
-	flat := make([]*Cond, 0, len(parts))
+	flat := make([]*Cond, 0, 16)
 	for _, p := range parts {
 		switch p.Op {
 		case neutral.Op:
@@ -42,7 +42,7 @@ func combine(op Op, parts ...*Cond) *Cond {
 	case 1:
 		return flat[0]
 	}
-	return &Cond{Op: op, Parts: flat}
+	return &Cond{Op: op, Parts: slices.Clone(flat)}
 }
 
 // exists makes a canonical Exists or NotExists.
@@ -56,9 +56,9 @@ func exists(op Op, rule bool, table *row.Table, on []Join, where *Cond) *Cond {
 
 // mapParts rebuilds an And or an Or from what f makes of its parts.
 func (c *Cond) mapParts(f func(*Cond) *Cond) *Cond {
-	parts := make([]*Cond, len(c.Parts))
-	for i, p := range c.Parts {
-		parts[i] = f(p)
+	parts := make([]*Cond, 0, 16)
+	for _, p := range c.Parts {
+		parts = append(parts, f(p))
 	}
 	if slices.Equal(parts, c.Parts) {
 		return c

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -70,7 +71,8 @@ func (c *Compiler) Request(text []byte, params Values) (Request, error) {
 }
 
 // Compile binds a request and applies the user's read rules.
-func (c *Compiler) Compile(r Request, claims Values) (*Compiled, error) {
+func (u *User) Compile(r Request) (*Compiled, error) {
+	c := u.Compiler
 	if r.template == nil {
 		return nil, errors.New("no query")
 	}
@@ -81,11 +83,11 @@ func (c *Compiler) Compile(r Request, claims Values) (*Compiled, error) {
 			params[name] = json.RawMessage(text)
 		}
 	}
-	q, err := r.template.Bind(params, claims)
+	q, err := r.template.Bind(params, u.claims)
 	if err != nil {
 		return nil, err
 	}
-	out := &Compiled{compiler: c, secured: c.rules.Secure(q, claims)}
+	out := &Compiled{compiler: c, secured: u.secure(q)}
 	for _, gate := range out.secured.gates {
 		out.Gates = append(out.Gates, c.gateForm(gate))
 	}
@@ -122,7 +124,9 @@ func (c *Compiler) gateForm(gate *Query) Form {
 
 func (c *Compiler) form(q *Query, gathers int) Form {
 	q = essential(q)
-	e := encoder{shape: make([]byte, 0, 128), args: make(row.Row, 0, 32)}
+	e := encoders.Get().(*encoder)
+	defer encoders.Put(e)
+	e.shape, e.args = e.shape[:0], e.args[:0]
 	e.ints(gathers)
 	e.query(q)
 	plan, ok := c.plans.get(e.shape)
@@ -130,8 +134,14 @@ func (c *Compiler) form(q *Query, gathers int) Form {
 		plan = newPlan(q, gathers != notAGate)
 		c.plans.put(e.shape, plan)
 	}
-	return Form{Key: string(append(e.shape, e.args...)), Plan: plan, Args: e.args, gathers: gathers}
+	// A node keeps a form for each view, so Args is the end of Key and no object of its own. Nothing writes to it.
+	shape := len(e.shape)
+	e.shape = append(e.shape, e.args...)
+	key := string(e.shape)
+	return Form{Key: key, Plan: plan, Args: unsafe.Slice(unsafe.StringData(key), len(key))[shape:], gathers: gathers}
 }
+
+var encoders = sync.Pool{New: func() any { return new(encoder) }}
 
 // weight returns the bytes of all values in a query. A param can be used many times.
 func (q *Query) weight() int {
@@ -182,8 +192,9 @@ func (q *Query) cursor() *Cond {
 // encoder splits a query into its shape, of which none is a prefix of another, and its values.
 // It meets the tests in the same order as numberer.
 type encoder struct {
-	shape []byte
-	args  row.Row
+	shape  []byte
+	args   row.Row
+	values row.Row
 }
 
 func (e *encoder) ints(values ...int) {
@@ -217,7 +228,8 @@ func (e *encoder) cond(c *Cond) {
 		e.order(c.Order)
 	}
 	if len(c.Values) > 0 {
-		e.args = e.args.Append(row.Cell(c.Args(nil)))
+		e.values = c.appendValues(e.values[:0])
+		e.args = e.args.Append(row.Cell(e.values))
 	}
 	for _, p := range c.Parts {
 		e.cond(p)

@@ -21,6 +21,7 @@ type condTemplate struct {
 	parts    []*condTemplate
 	query    *queryTemplate
 	rule     bool
+	fixed    *Cond // what a test with only literals always binds to
 }
 
 // operand is a literal, a param or a claim.
@@ -129,6 +130,11 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 			return nil, fmt.Errorf("%s: in takes a list", triple[0])
 		}
 		c.operands = append(c.operands, v)
+	}
+	if !slices.ContainsFunc(c.operands, func(v operand) bool { return v.source != fromLiteral }) {
+		var b binder
+		c.fixed = b.cond(c)
+		return c, b.err
 	}
 	return c, nil
 }

@@ -45,7 +45,7 @@ func compile(c *Compiler, text, person string) (*Compiled, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.Compile(r, Values{"sub": fmt.Appendf(nil, "%q", person)})
+	return c.For(Values{"sub": fmt.Appendf(nil, "%q", person)}).Compile(r)
 }
 
 func TestWhichQueriesTwoUsersShare(t *testing.T) {

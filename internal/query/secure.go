@@ -16,9 +16,8 @@ type Secured struct {
 	gates []*Query
 }
 
-// Secure applies the read rules to every table that q names.
-func (r *Rules) Secure(q *Query, claims Values) *Secured {
-	s := &Secured{query: securer{r, claims}.query(q, nil)}
+func (u *User) secure(q *Query) *Secured {
+	s := &Secured{query: u.query(q, nil)}
 	s.query.findGates(&s.gates)
 	return s
 }
@@ -39,11 +38,18 @@ func (s *Secured) given(facts []Fact) *Query {
 // rewrite replaces each subquery condition by what f makes of it, outermost first. It does not look inside a rule's
 // subquery that has no join.
 func (q *Query) rewrite(f func(*Cond) *Cond) *Query {
-	out := *q
-	out.Where, out.Related = q.Where.rewrite(f), slices.Clone(q.Related)
+	where, related := q.Where.rewrite(f), q.Related
 	for i, r := range q.Related {
-		out.Related[i].Query = r.Query.rewrite(f)
+		if child := r.Query.rewrite(f); child != r.Query {
+			related = slices.Clone(related)
+			related[i].Query = child
+		}
 	}
+	if where == q.Where && slices.Equal(related, q.Related) {
+		return q
+	}
+	out := *q
+	out.Where, out.Related = where, related
 	return &out
 }
 
@@ -67,38 +73,51 @@ func (c *Cond) withWhere(on []Join, where *Cond) *Cond {
 	return exists(c.Op, c.Rule, c.Query.Table, on, where)
 }
 
-type securer struct {
-	rules  *Rules
+// User compiles queries for one set of claims, on one goroutine. It keeps the rules that it has bound, which is
+// worth it for the queries of one message.
+type User struct {
+	*Compiler
 	claims Values
+	bound  map[*row.Table]*Cond
 }
 
-func (s securer) query(q *Query, parent *scope) *Query {
-	rule := s.rules.Read(q.Table, s.claims)
+// For returns a User with these claims.
+func (c *Compiler) For(claims Values) *User {
+	return &User{Compiler: c, claims: claims, bound: map[*row.Table]*Cond{}}
+}
+
+// query applies the read rules to every table that q names.
+func (u *User) query(q *Query, parent *scope) *Query {
+	rule := u.bound[q.Table]
+	if rule == nil {
+		rule = u.rules.Read(q.Table, u.claims)
+		u.bound[q.Table] = rule
+	}
 	here := newScope(q.Table, q.On, parent, q.Where, rule)
 	left := here.simplifyTop(rule)
 
 	// Only now is the rule a fact, or it would prove itself. What follows matters only for rows that meet it.
 	here.facts = append(here.facts, rule.conjuncts()...)
 	out := *q
-	out.Where, out.Related = combine(And, left, s.cond(q.Where, here)), nil
+	out.Where, out.Related = combine(And, left, u.cond(q.Where, here)), nil
 	if out.Where.Op == False || out.Limit == 0 {
 		out.Where = never
 		return &out
 	}
 	for _, r := range q.Related {
-		out.Related = append(out.Related, Related{r.Name, s.query(r.Query, here)})
+		out.Related = append(out.Related, Related{r.Name, u.query(r.Query, here)})
 	}
 	return &out
 }
 
-func (s securer) cond(c *Cond, here *scope) *Cond {
+func (u *User) cond(c *Cond, here *scope) *Cond {
 	switch {
 	case c.Local():
 		return c
 	case c.Query == nil:
-		return c.mapParts(func(p *Cond) *Cond { return s.cond(p, here) })
+		return c.mapParts(func(p *Cond) *Cond { return u.cond(p, here) })
 	}
-	return c.withWhere(c.Query.On, s.query(c.Query, here).Where)
+	return c.withWhere(c.Query.On, u.query(c.Query, here).Where)
 }
 
 // equalTo makes the test that a column has a value.

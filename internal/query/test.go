@@ -38,11 +38,14 @@ func (c *Cond) Args(args *row.Split) row.Row {
 	if args != nil {
 		return row.Row(args.Cell(c.slot))
 	}
-	var values row.Row
+	return c.appendValues(nil)
+}
+
+func (c *Cond) appendValues(dst row.Row) row.Row {
 	for _, v := range c.Values {
-		values = values.Append(v)
+		dst = dst.Append(v)
 	}
-	return values
+	return dst
 }
 
 func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split) bool {

@@ -41,6 +41,8 @@ func (t *Type) parseJSON(raw []byte) (Cell, error) {
 		return Cell{1}, nil
 	case t.Kind == Bool && string(raw) == "false":
 		return Cell{0}, nil
+	case isPlainString(raw):
+		return t.parseString(string(raw[1 : len(raw)-1]))
 	case raw[0] == '"':
 		var s string
 		if err := json.Unmarshal(raw, &s); err != nil {
@@ -51,6 +53,11 @@ func (t *Type) parseJSON(raw []byte) (Cell, error) {
 		return t.parseString(string(raw))
 	}
 	return nil, errLiteral
+}
+
+func isPlainString(raw []byte) bool {
+	return len(raw) >= 2 && raw[0] == '"' && raw[len(raw)-1] == '"' &&
+		!slices.ContainsFunc(raw[1:len(raw)-1], func(b byte) bool { return b < ' ' || b == '"' || b == '\\' })
 }
 
 func (t *Type) parseString(s string) (Cell, error) {
