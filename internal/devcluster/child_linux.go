@@ -2,7 +2,9 @@ package devcluster
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
+	"strconv"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -22,4 +24,29 @@ func startChild(cmd *exec.Cmd, cpus []int) error {
 	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	return cmd.Start()
+}
+
+// PinToOneCore confines a running process to one of its CPUs, until unpin is called.
+func (p *Process) PinToOneCore() (unpin func() error, err error) {
+	pid := p.PID()
+	var all, one unix.CPUSet
+	if err := unix.SchedGetaffinity(pid, &all); err != nil {
+		return nil, err
+	}
+	for cpu, skip := 0, p.Index%all.Count(); one.Count() == 0; cpu++ {
+		if all.IsSet(cpu) {
+			if skip--; skip < 0 {
+				one.Set(cpu)
+			}
+		}
+	}
+	confine := func(set *unix.CPUSet) error {
+		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name())
+			_ = unix.SchedSetaffinity(id, set) // the thread may have ended
+		}
+		return err
+	}
+	return func() error { return confine(&all) }, confine(&one)
 }

@@ -14,3 +14,6 @@ func startChild(cmd *exec.Cmd, cpus []int) error {
 	}
 	return cmd.Start()
 }
+
+// PinToOneCore needs Linux.
+func (p *Process) PinToOneCore() (unpin func() error, err error) { return nil, errors.ErrUnsupported }

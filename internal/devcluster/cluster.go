@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -269,4 +270,19 @@ func (c *Cluster) Stop() error {
 		errs = append(errs, os.RemoveAll(c.Dir))
 	}
 	return errors.Join(errs...)
+}
+
+var tookSlot = regexp.MustCompile(`time=(\S+) .*now holds the slot`)
+
+// Holder returns the process that last took the slot, or nil.
+func (c *Cluster) Holder() (holder *Process) {
+	latest := ""
+	for _, p := range slices.Concat(c.Tailers, c.Nodes) {
+		for _, match := range tookSlot.FindAllStringSubmatch(p.Output(), -1) {
+			if match[1] > latest {
+				holder, latest = p, match[1]
+			}
+		}
+	}
+	return holder
 }

@@ -116,3 +116,26 @@ func (s *Server) Promote(ctx context.Context) error {
 		time.Sleep(20 * time.Millisecond)
 	}
 }
+
+// TakeOver promotes a stopped standby, and moves it to the port of its stopped primary. It first takes from the
+// primary's disk the slots whose names match a pattern, which need the standby to have kept their WAL.
+func (s *Server) TakeOver(ctx context.Context, primary *Server, slots string) error {
+	const folder = "pg_replslot"
+	found, err := filepath.Glob(filepath.Join(primary.DataDir(), folder, slots))
+	for _, from := range found {
+		to := filepath.Join(s.DataDir(), folder, filepath.Base(from))
+		state := filepath.Join(to, "state")
+		err = errors.Join(err, os.Mkdir(to, 0o700), s.own(to), copyFile(filepath.Join(from, "state"), state), s.own(state))
+	}
+	for _, step := range []func(context.Context) error{s.Restart, s.Promote} {
+		if err == nil {
+			err = step(ctx)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	s.Shutdown()
+	s.options.Port = primary.options.Port
+	return s.launch(ctx)
+}

@@ -24,22 +24,27 @@ const (
 	cleanupTimeout = 20 * time.Second
 )
 
+// SlotPrefix starts the name of a capture's slot.
+const SlotPrefix = "lab_check_"
+
 // CaptureConfig says what to capture, and where to.
 type CaptureConfig struct {
 	Upstream string // the app's database, with Levada installed; the role must be a superuser
+	Standby  string // optional: a synchronous standby that may take over, with the capture's slot
 	Dir      string
 	KeepBase bool         // also keep the rows as they are at the start, compressed, for Rewind
 	OnCommit func(Commit) // optional; called in commit order from one goroutine, which it must not hold up
 }
 
 // Capture reads Postgres's history through a slot and a publication of its own. It rides out a restart or a crash of
-// Postgres. It cannot ride out the loss of its slot, a failover, a restore or a change of a table's columns: it then
-// ends at the last commit that it is sure of, and Run checks up to there and counts the rest as unchecked.
+// Postgres, and a failover to the configured standby. After any other, the loss of its slot, a restore or a change of a
+// table's columns, it ends at the last commit that it is sure of, and Run counts the rest as unchecked.
 type Capture struct {
 	config   CaptureConfig
 	name     string // of both the slot and the publication
 	manifest manifest
 	system   pglogrepl.IdentifySystemResult
+	standby  *standby // nil if there is none, or it has taken over
 
 	file    *os.File
 	buffer  *bufio.Writer
@@ -54,7 +59,10 @@ type Capture struct {
 // StartCapture makes the slot and follows it until Finish. Start it once Levada is installed and before the first
 // write: Run takes every earlier version to hold the same rows as the start.
 func StartCapture(ctx context.Context, config CaptureConfig) (_ *Capture, err error) {
-	c := &Capture{config: config, name: "lab_check_" + strings.ToLower(rand.Text()[:12]), done: make(chan struct{})}
+	c := &Capture{config: config, name: SlotPrefix + strings.ToLower(rand.Text()[:12]), done: make(chan struct{})}
+	if config.Standby != "" {
+		c.standby = &standby{url: config.Standby}
+	}
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -131,6 +139,7 @@ type gap struct{ error }
 
 func (c *Capture) follow(ctx context.Context) {
 	defer close(c.done)
+	defer func() { c.standby.close() }()
 	for {
 		err := c.stream(ctx)
 		if err == nil {

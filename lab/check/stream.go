@@ -52,6 +52,11 @@ func (c *Capture) verifySlot(ctx context.Context, conn *pgconn.PgConn) error {
 	if err != nil {
 		return err
 	}
+	if c.standby != nil && system.SystemID == c.system.SystemID && system.Timeline != c.system.Timeline {
+		if err := c.crossFailover(ctx, conn, system.Timeline); err != nil {
+			return err
+		}
+	}
 	if system.SystemID != c.system.SystemID || system.Timeline != c.system.Timeline || uint64(system.XLogPos) < c.safe {
 		return gap{errors.New("the database was failed over or restored")}
 	}
@@ -83,7 +88,9 @@ func (c *Capture) receive(conn *pgconn.PgConn, decoder *decoder) error {
 		}
 		switch message := message.(type) {
 		case *pgproto3.CopyData:
-			if err := c.take(message.Data, decoder); err != nil {
+			if err := c.take(message.Data, decoder); errors.Is(err, errStandbyLags) {
+				return err
+			} else if err != nil {
 				return gap{err}
 			}
 		case *pgproto3.ErrorResponse:
@@ -98,7 +105,9 @@ func (c *Capture) take(data []byte, decoder *decoder) error {
 	if data[0] == pglogrepl.PrimaryKeepaliveMessageByteID {
 		keepalive, err := pglogrepl.ParsePrimaryKeepaliveMessage(data[1:])
 		if err == nil && decoder.open == nil {
-			c.safe = max(c.safe, uint64(keepalive.ServerWALEnd))
+			if err = c.standby.await(uint64(keepalive.ServerWALEnd)); err == nil {
+				c.safe = max(c.safe, uint64(keepalive.ServerWALEnd))
+			}
 		}
 		return err
 	}
@@ -108,6 +117,9 @@ func (c *Capture) take(data []byte, decoder *decoder) error {
 	}
 	tx, err := decoder.decode(wal.WALData)
 	if err != nil || tx == nil || tx.End <= c.manifest.End {
+		return err
+	}
+	if err := c.standby.await(tx.End); err != nil {
 		return err
 	}
 	if err := c.encoder.Encode(tx); err != nil {

@@ -1,135 +1,169 @@
 // Package fault injures a cluster under load, and says what a run must then show.
 //
-// To add a fault, write a file with a Fault, and name it in the table below. Any goroutine may use a Stage's methods,
-// so injuries may overlap.
+// To add a fault, write a function that returns one, and name it in the table below. Each injury proves that it took
+// effect, and that the nodes and the clients recovered in time. Any goroutine may use a Stage's methods, so injuries may
+// overlap.
 package fault
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
-	"github.com/levada-sync/levada/internal/devcluster"
-	"github.com/levada-sync/levada/lab/measure"
-	"github.com/levada-sync/levada/lab/part"
 	"github.com/levada-sync/levada/lab/report"
 )
 
-var faults = map[string]func() *Fault{
-	"kill-node":       killNode,
-	"rolling-restart": rollingRestart,
+// recovery is how soon after an injury is undone every node and every client must be current again.
+const recovery = 30 * time.Second
+
+const mixedName = "mixed"
+
+var faults = map[string]fault{
+	"kill-node":         {inject: killNode, touches: nodes},
+	"pause-node":        {inject: pauseNode, touches: nodes, least: 8},
+	"cut-node":          {inject: cutNode, touches: nodes, needs: apart | wires, least: 32},
+	"wipe-node":         {inject: wipeNode, touches: nodes, least: 4},
+	"rolling-restart":   {inject: rollingRestart, touches: nodes},
+	"stale-disk":        {inject: staleDisk, touches: nodes, least: 6},
+	"corrupt-disk":      {inject: corruptDisk, touches: nodes, least: 9},
+	"full-disk":         {inject: fullDisk, touches: nodes | log, needs: smallDisks, least: 60},
+	"kill-tailer":       {inject: killTailer, touches: tailers, needs: apart | spareTailer, least: 8},
+	"pause-tailer":      {inject: pauseTailer, touches: tailers, needs: apart | spareTailer, least: 8},
+	"kill-log":          {inject: killLog, touches: log, needs: apart | threeLogs, least: 20},
+	"wipe-log":          {inject: wipeLog, touches: log, needs: apart, least: 10},
+	"kill-records":      {inject: killRecords, touches: records | nodes, needs: apart, least: 14},
+	"wipe-records":      {inject: wipeRecords, touches: records | nodes, needs: apart, least: 14},
+	"restart-postgres":  {inject: restartPostgres, touches: postgres, least: 12},
+	"failover-postgres": {inject: failOverPostgres, touches: postgres, needs: standby, least: 12},
+	"lose-slot":         {inject: loseSlot, touches: postgres, least: 8},
+	"slow-clients":      {inject: slowClients, needs: slowReaders, least: 20, proof: onlyTheSlowWaited},
+	"overload":          {inject: overload, touches: nodes, least: 20},
 }
 
-// Fault is one way to injure a cluster. Each run makes its own, so its functions can share state, such as proxies.
-type Fault struct {
-	// Shape, if set, changes the plan and the cluster before they start: more log servers, say, or a proxy in between.
-	// If the plan lists nodes once the cluster is up, clients use those addresses instead of the cluster's own.
-	Shape func(*part.Plan, *devcluster.Options)
-	// Inject starts with the measured seconds. It marks each injury with Stage.Injure, and leaves all running.
-	Inject func(context.Context, *Stage) error
-	// Proof says why the report does not show that the fault took effect, or returns nil.
-	Proof func(*report.Report) error
-	// Within is how soon after each injury is undone every client must be current again.
-	Within time.Duration
+// fault is one way to injure a cluster.
+type fault struct {
+	// inject has the Stage's span of time. It marks each injury with Stage.Injure, and leaves every process running.
+	inject  func(context.Context, *Stage) error
+	touches tier
+	needs   need
+	least   int                        // seconds of load
+	proof   func(*report.Report) error // of what no single injury shows; may be nil
 }
+
+// tier is a set of the cluster's parts. No two faults act on one at the same time.
+type tier uint8
+
+const (
+	nodes tier = 1 << iota
+	tailers
+	log
+	records
+	postgres
+	tierCount = iota
+)
 
 // Names lists the faults.
-func Names() []string { return slices.Sorted(maps.Keys(faults)) }
+func Names() []string { return append(slices.Sorted(maps.Keys(faults)), mixedName) }
 
-// New returns the fault of that name.
-func New(name string) (*Fault, error) {
-	if faults[name] == nil {
-		return nil, fmt.Errorf("there is no fault %q; there are %s", name, strings.Join(Names(), ", "))
-	}
-	return faults[name](), nil
+// Script is the faults of one run, with what they need of the cluster. Its methods are called in the order Prepare,
+// Play, Judge and Close, from one goroutine at a time.
+type Script struct {
+	faults []fault
+	mixed  bool
+	rig    rig
+	ledger ledger
 }
 
-// Judge returns what is wrong with the report of a run that had this fault.
-func (f *Fault) Judge(r *report.Report) (problems []string) {
+// New takes the name of a fault, or several with commas, which then share the measured seconds in turn.
+func New(names string) (*Script, error) {
+	s := &Script{mixed: names == mixedName}
+	list := strings.Split(names, ",")
+	if s.mixed {
+		list = mixable()
+	}
+	for _, name := range list {
+		f, ok := faults[name]
+		if !ok {
+			return nil, fmt.Errorf("there is no fault %q; there are %s", name, strings.Join(Names(), ", "))
+		}
+		s.faults, s.rig.needs = append(s.faults, f), s.rig.needs|f.needs
+	}
+	return s, nil
+}
+
+// leastSeconds is how long the load must last.
+func (s *Script) leastSeconds() (seconds int) {
+	if s.mixed {
+		return leastMixed
+	}
+	for _, f := range s.faults {
+		seconds += f.least
+	}
+	return seconds
+}
+
+// inTurn gives each fault the time that it needs, and an equal part of what is left over.
+func (s *Script) inTurn(ctx context.Context, stage *Stage) error {
+	spare := (stage.length - time.Duration(s.leastSeconds())*time.Second) / time.Duration(len(s.faults))
+	for _, f := range s.faults {
+		turn := stage.next(time.Duration(f.least)*time.Second + spare)
+		if err := f.inject(ctx, turn); err != nil {
+			return err
+		}
+		if err := turn.At(ctx, 1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Judge returns what is wrong with the report of a run that had these faults.
+func (s *Script) Judge(r *report.Report) []string {
 	if r.Failure == nil {
 		return []string{"the fault did not happen"}
 	}
-	if err := f.Proof(r); err != nil {
-		problems = append(problems, "the fault had no effect: "+err.Error())
+	problems := s.ledger.problems
+	for i, injury := range s.ledger.sorted() {
+		w := r.Failure.Windows[i]
+		if s.mixed {
+			w = widen(w, r.Failure.Windows)
+		}
+		if injury.proof != nil {
+			if err := injury.proof(w); err != nil {
+				problems = append(problems, fmt.Sprintf("%q had no effect: %v", w.Name, err))
+			}
+		}
+		if took := w.RecoveredS - w.UndoneS; took > recovery.Seconds() {
+			problems = append(problems, fmt.Sprintf("recovery from %q took %.1f s, and may take %v", w.Name, took, recovery))
+		}
 	}
-	for _, w := range r.Failure.Windows {
-		if took := w.RecoveredS - w.UndoneS; took > f.Within.Seconds() {
-			problems = append(problems, fmt.Sprintf("recovery from %q took %.1f s, and may take %v", w.Name, took,
-				f.Within))
+	for _, f := range s.faults {
+		if f.proof != nil {
+			if err := f.proof(r); err != nil {
+				problems = append(problems, err.Error())
+			}
 		}
 	}
 	return problems
 }
 
-// droppedClients is the Proof of a fault that costs clients their sockets.
-func droppedClients(r *report.Report) error {
-	if r.Recovery.Clients == 0 {
+// A proof says why an injury's window does not show that it took effect, or returns nil.
+type proof func(report.Window) error
+
+func droppedClients(w report.Window) error {
+	if w.Clients == 0 {
 		return errors.New("no client lost its node")
 	}
 	return nil
 }
 
-// Stage is what a fault acts on.
-type Stage struct {
-	Cluster *devcluster.Cluster
-
-	clock  *measure.Clock
-	start  measure.Time
-	length time.Duration
-
-	mu     sync.Mutex
-	random *rand.Rand
-	marks  []part.Fault
-}
-
-// Play injects the fault now, and returns the injuries that it marked.
-func (f *Fault) Play(
-	ctx context.Context, cluster *devcluster.Cluster, plan *part.Plan, clock *measure.Clock,
-) ([]part.Fault, error) {
-	s := &Stage{
-		Cluster: cluster, clock: clock, start: clock.Now(), length: time.Duration(plan.Seconds) * time.Second,
-		random: rand.New(rand.NewPCG(uint64(plan.Seed), 0)),
+func stalledClients(w report.Window) error {
+	if w.StallS < 1 {
+		return errors.New("no commit was a second late")
 	}
-	err := f.Inject(ctx, s)
-	return s.marks, err
-}
-
-// At waits until this share of the measured seconds has passed.
-func (s *Stage) At(ctx context.Context, share float64) error {
-	measure.Sleep(ctx, s.clock.Until(s.start.Add(time.Duration(share*float64(s.length)))))
-	return context.Cause(ctx)
-}
-
-// Pick draws one of the processes, by the run's seed.
-func (s *Stage) Pick(processes []*devcluster.Process) *devcluster.Process {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return processes[s.random.IntN(len(processes))]
-}
-
-// Injure marks a failure window. It opens now, and stays open until do has returned and the clients have recovered.
-func (s *Stage) Injure(name string, do func() error) error {
-	slog.Info("fault", "name", name)
-	from := s.clock.Now()
-	err := do()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.marks = append(s.marks, part.Fault{Name: name, From: from, To: s.clock.Now()})
-	return err
-}
-
-const startPatience = 10 * time.Minute // a large copy may have to be fetched
-
-// revive starts a process, after draining it if it is up, and waits until it is ready.
-func revive(ctx context.Context, p *devcluster.Process) error {
-	ctx, cancel := context.WithTimeout(ctx, startPatience)
-	defer cancel()
-	return p.Restart(ctx)
+	return nil
 }

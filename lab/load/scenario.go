@@ -35,9 +35,12 @@ const (
 	overBudget = "a query over the budget was refused"
 )
 
+// SlowReaders names the scenario that a fault also uses.
+const SlowReaders = "slow-readers"
+
 var scenarios = map[string]*scenario{
 	"absence":         {play: absence, proof: returned, resumed: returned},
-	"slow-readers":    {play: readSlowly, proof: trickled},
+	SlowReaders:       {play: readSlowly, proof: trickled},
 	"expiring-tokens": {play: expireTokens, proof: renewed, resumed: renewed, tokenLife: 3 * time.Second},
 	"over-budget":     {play: askTooMuch, proof: overBudget, mayBeRefused: true, thinOnly: true},
 }

@@ -85,6 +85,7 @@ type File struct {
 type Fault struct {
 	Name     string
 	From, To measure.Time
+	Current  measure.Time // when the nodes were current again, if that is known
 }
 
 // Commit is one commit as the lab's slot saw it.

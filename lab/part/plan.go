@@ -43,6 +43,7 @@ type Plan struct {
 	Draws       uint64             // seeds the traffic
 
 	Upstream string
+	Standby  string // the URL of a synchronous standby that may take over at Upstream's address, if there is one
 	Nodes    []string
 	Spares   []string // if any, they get every connection of a client but its first
 	Secret   string   // signs the clients' tokens

@@ -41,6 +41,7 @@ type Window struct {
 	UndoneS    float64 `json:"undone_s"`
 	RecoveredS float64 `json:"recovered_s"`
 	Clients    int     `json:"clients"`
+	StallS     float64 `json:"stall_s"` // the longest wait of a commit for a healthy client
 }
 
 // window lasts from the second before a fault, whose commits it can catch in flight, to the second after the recovery.
@@ -51,16 +52,18 @@ type window struct {
 }
 
 func (b *builder) failing(s measure.Second) bool {
-	return slices.ContainsFunc(b.windows, func(w window) bool {
-		return s >= w.From.Second()-1 && s <= max(w.To, w.recovered).Second()+1
-	})
+	return slices.ContainsFunc(b.windows, func(w window) bool { return w.has(s) })
+}
+
+func (w window) has(s measure.Second) bool {
+	return s >= w.From.Second()-1 && s <= max(w.To, w.recovered).Second()+1
 }
 
 func (b *builder) findWindows() {
 	for _, fault := range b.Faults {
-		b.windows = append(b.windows, window{Fault: fault, recovered: b.endOfStall(fault)})
+		b.windows = append(b.windows, window{Fault: fault, recovered: max(fault.Current, b.endOfStall(fault))})
 	}
-	slices.SortFunc(b.windows, func(a, b window) int { return cmp.Compare(a.From, b.From) })
+	slices.SortStableFunc(b.windows, func(a, b window) int { return cmp.Compare(a.From, b.From) })
 	outages := slices.SortedFunc(slices.Values(b.Tally.Outages), func(a, b measure.Outage) int {
 		return cmp.Compare(a.Lost, b.Lost)
 	})
@@ -83,7 +86,7 @@ func (b *builder) findWindows() {
 // endOfStall returns when clients that kept their sockets were last served late, in an unbroken run from the fault.
 func (b *builder) endOfStall(fault part.Fault) measure.Time {
 	end := fault.From
-	for s := fault.From.Second() - 1; s <= max(fault.To, end).Second()+1; s++ {
+	for s := fault.From.Second() - 1; s <= max(fault.To, fault.Current, end).Second()+1; s++ {
 		h := b.Tally.Sum(func(other measure.Second) bool { return other == s }, measure.Commit, measure.HotCommit)
 		if h.Quantile(0.99) > lateMS {
 			end = max(end, max(s.Start(), fault.From)+measure.Time(h.Max*1000))
@@ -108,8 +111,9 @@ func (b *builder) failure() {
 	recovery, firstLoads := new(Recovery), int64(0)
 	seconds := func(t measure.Time) float64 { return round(t.MS(b.Schedule.From.Start()) / 1000) }
 	for _, w := range b.windows {
+		stall := round(b.Tally.Sum(w.has, deliveries...).Max / 1000)
 		failure.Windows = append(failure.Windows,
-			Window{w.Name, seconds(w.From), seconds(w.To), seconds(w.recovered), len(w.outages)})
+			Window{w.Name, seconds(w.From), seconds(w.To), seconds(w.recovered), len(w.outages), stall})
 		recovery.Seconds = max(recovery.Seconds, round(w.recovered.MS(w.From)/1000))
 		for _, outage := range w.outages {
 			if recovery.Clients++; outage.Back != 0 {

@@ -38,8 +38,10 @@ func (r *runner) startCluster(ctx context.Context, postgres *localpg.Server) (*d
 	if !r.Embedded {
 		options.LogServers, options.Tailers, options.SeparateRecords = r.LogServers, 1, true
 	}
-	if r.fault != nil && r.fault.Shape != nil {
-		r.fault.Shape(r.plan, &options)
+	if r.fault != nil {
+		if err := r.fault.Prepare(ctx, r.plan, &options, postgres); err != nil {
+			return nil, err
+		}
 	}
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, startPatience)

@@ -54,7 +54,7 @@ type Options struct {
 type runner struct {
 	Options
 	plan     *part.Plan
-	fault    *fault.Fault
+	fault    *fault.Script
 	dir      string
 	source   database.Source
 	nodeCPUs [][]int
@@ -133,6 +133,9 @@ func (r *runner) load(ctx context.Context) (*report.Report, error) {
 	r.plan.Upstream = postgres.URL(database.Name)
 	if err := r.Workload.Check(ctx, r.plan.Upstream); err != nil {
 		return nil, err
+	}
+	if r.fault != nil {
+		defer r.fault.Close()
 	}
 	cluster, err := r.startCluster(ctx, postgres)
 	if err != nil {

@@ -1,0 +1,74 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"github.com/levada-sync/levada/internal/devcluster"
+)
+
+// killTailer crashes the tailer that holds the slot, and then leaves the cluster with none for a while.
+func killTailer(ctx context.Context, s *Stage) error {
+	err := s.depose(ctx, "kill", (*devcluster.Process).Kill, func(p *devcluster.Process) error { return revive(ctx, p) })
+	if err != nil {
+		return err
+	}
+	return s.killAll(ctx, 0.6, "kill every tailer", s.Tailers, nil)
+}
+
+// pauseTailer freezes the tailer that holds the slot. It wakes with old batches to publish.
+func pauseTailer(ctx context.Context, s *Stage) error {
+	return s.depose(ctx, "pause", (*devcluster.Process).Pause, func(p *devcluster.Process) error { p.Resume(); return nil })
+}
+
+// depose keeps the holder of the slot down until the other tailer has it.
+func (s *Stage) depose(ctx context.Context, verb string, harm func(*devcluster.Process), undo func(*devcluster.Process) error) error {
+	return s.Injure(ctx, 0.1, verb+" the tailer", nil, func() error {
+		holder := s.Holder()
+		harm(holder)
+		err := until(ctx, "the other tailer had the slot", func() bool { return s.Holder() != holder })
+		s.Hold(ctx, 0.1, 1)
+		return errors.Join(err, undo(holder))
+	})
+}
+
+// killLog crashes each of the log's servers in turn, one of which is the leader, and then all at once.
+func killLog(ctx context.Context, s *Stage) error {
+	for i, server := range s.Logs {
+		err := s.Injure(ctx, 0.2*float64(i), "kill "+server.Name, nil, func() error {
+			server.Kill()
+			s.Hold(ctx, 0.1, 1)
+			return revive(ctx, server)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return s.killAll(ctx, 0.6, "kill the whole log", s.Logs, nil)
+}
+
+// wipeLog loses all that the log has acknowledged.
+func wipeLog(ctx context.Context, s *Stage) error {
+	return s.killAll(ctx, 0.2, "wipe the whole log", s.Logs, func(server *devcluster.Process) error {
+		if _, err := os.Stat(server.Data); err != nil {
+			return err
+		}
+		return server.Wipe()
+	})
+}
+
+// killAll keeps some processes down together for long enough that clients must wait. The further harm may be nil.
+func (s *Stage) killAll(
+	ctx context.Context, at float64, name string, all []*devcluster.Process, harm func(*devcluster.Process) error,
+) error {
+	return s.Injure(ctx, at, name, stalledClients, func() (err error) {
+		for _, p := range all {
+			if p.Kill(); harm != nil {
+				err = errors.Join(err, harm(p))
+			}
+		}
+		s.Hold(ctx, 0.1, 3)
+		return errors.Join(err, revive(ctx, all...))
+	})
+}

@@ -1,0 +1,77 @@
+package fault
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/levada-sync/levada/lab/report"
+)
+
+const (
+	mixedAtOnce = 3
+	leastMixed  = 30 // seconds
+	mixedSpan   = 10 // seconds of each fault, unless it needs more
+	// A fault is not begun this close to the end of the load, which it needs in order to show.
+	mixedMargin = 15 * time.Second
+)
+
+// mixable leaves out the faults that need root, or that last for the whole run.
+func mixable() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool {
+		return faults[name].needs&(smallDisks|slowReaders) != 0
+	})
+}
+
+// mix runs several sequences of faults at once. The seed gives each sequence; how they overlap depends on the clock.
+func (s *Script) mix(ctx context.Context, stage *Stage) error {
+	var locks [tierCount]sync.Mutex
+	lock := func(touches tier, do func(*sync.Mutex)) {
+		for i := range locks {
+			if touches&(1<<i) != 0 {
+				do(&locks[i])
+			}
+		}
+	}
+	left := func() time.Duration { return stage.clock.Until(stage.start.Add(stage.length)) }
+	all, failed := errgroup.WithContext(ctx)
+	for i := range mixedAtOnce {
+		lane := *stage
+		lane.random = rand.New(rand.NewPCG(stage.random.Uint64(), 0))
+		draws := rand.New(rand.NewPCG(stage.random.Uint64(), 0))
+		all.Go(func() (err error) {
+			for err == nil && failed.Err() == nil && left() > mixedMargin {
+				f := s.faults[draws.IntN(len(s.faults))]
+				if (f.touches&nodes != 0) != (i == 0) { // half of the faults are of nodes, and would queue for them
+					continue
+				}
+				span := time.Duration(max(f.least, mixedSpan)) * time.Second
+				lock(f.touches, (*sync.Mutex).Lock)
+				if left() > max(span, mixedMargin) {
+					err = f.inject(ctx, lane.next(span))
+				}
+				lock(f.touches, (*sync.Mutex).Unlock)
+			}
+			return err
+		})
+	}
+	return all.Wait()
+}
+
+// widen adds to a window those that overlap it: their effects cannot be told apart, and its recovery cannot be asked
+// for until the last of them is undone.
+func widen(w report.Window, all []report.Window) report.Window {
+	wide := w
+	for _, other := range all {
+		if other != w && other.FromS <= w.RecoveredS+1 && max(other.UndoneS, other.RecoveredS)+1 >= w.FromS {
+			wide.Clients, wide.StallS = wide.Clients+other.Clients, max(wide.StallS, other.StallS)
+			wide.UndoneS = max(wide.UndoneS, other.UndoneS)
+		}
+	}
+	return wide
+}

@@ -1,0 +1,106 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/lab/check"
+)
+
+// query runs a statement on a connection of its own, and scans its row if it is given where to.
+func query(ctx context.Context, url, sql string, into ...any) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	conn, err := pgx.Connect(ctx, url)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	if len(into) == 0 {
+		_, err = conn.Exec(ctx, sql)
+		return err
+	}
+	return conn.QueryRow(ctx, sql).Scan(into...)
+}
+
+// epoch waits until there is one that is not the given one.
+func (s *Stage) epoch(ctx context.Context, not string) (id string, err error) {
+	err = until(ctx, "there was a new epoch", func() bool {
+		return query(ctx, s.url, "SELECT id FROM levada.epoch", &id) == nil && id != not
+	})
+	return id, err
+}
+
+// restartPostgres shuts Postgres down cleanly, and later crashes it. The epoch must outlast both.
+func restartPostgres(ctx context.Context, s *Stage) error {
+	before, err := s.epoch(ctx, "")
+	for i, stop := range []func(){s.primary.Shutdown, s.primary.Kill} {
+		if err != nil {
+			return err
+		}
+		err = s.Injure(ctx, 0.1+0.4*float64(i), []string{"shut down", "crash"}[i]+" Postgres", nil, func() error {
+			if stop(); query(ctx, s.url, "SELECT") == nil {
+				return errors.New("it still answers")
+			}
+			s.Hold(ctx, 0.05, 1)
+			return s.primary.Restart(ctx)
+		})
+	}
+	if err := errors.Join(err, s.At(ctx, 1)); err != nil {
+		return err
+	}
+	after, err := s.epoch(ctx, "")
+	if err == nil && after != before {
+		err = fmt.Errorf("a restart of Postgres ended epoch %s", before)
+	}
+	return err
+}
+
+// loseSlot drops Levada's slot, so that the commits of that moment never reach the log.
+func loseSlot(ctx context.Context, s *Stage) error {
+	const drop = `DO $$ DECLARE s record; BEGIN
+		SELECT * INTO STRICT s FROM pg_replication_slots WHERE slot_name LIKE 'levada\_%';
+		PERFORM pg_terminate_backend(s.active_pid, 200), pg_drop_replication_slot(s.slot_name);
+	END $$`
+	before, err := s.epoch(ctx, "")
+	if err != nil {
+		return err
+	}
+	err = s.Injure(ctx, 0.2, "drop the slot", droppedClients, func() error {
+		return until(ctx, "the slot was dropped", func() bool { return query(ctx, s.url, drop) == nil })
+	})
+	if err == nil {
+		_, err = s.epoch(ctx, before)
+	}
+	return err
+}
+
+// failOverPostgres crashes a primary that has commits which its synchronous standby never got, and gives its address
+// to the standby. Only the checker's slot is carried over, so Levada must start a new epoch. It can happen once.
+func failOverPostgres(ctx context.Context, s *Stage) error {
+	if s.failedOver.Swap(true) {
+		return nil
+	}
+	before, err := s.epoch(ctx, "")
+	if err != nil {
+		return err
+	}
+	err = s.Injure(ctx, 0.2, "fail over", droppedClients, func() error {
+		s.standby.Kill()
+		err := until(ctx, "a commit had waited a second for the standby", func() (waited bool) {
+			return query(ctx, s.url, `SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'
+				AND application_name NOT LIKE 'levada-%' AND query_start < now() - interval '1 s')`, &waited) == nil && waited
+		})
+		s.primary.Kill()
+		s.primary, s.standby = s.standby, s.primary
+		return errors.Join(err, s.primary.TakeOver(ctx, s.standby, check.SlotPrefix+"*"))
+	})
+	if err == nil {
+		_, err = s.epoch(ctx, before)
+	}
+	return err
+}

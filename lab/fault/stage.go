@@ -1,0 +1,180 @@
+package fault
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/lab/part"
+)
+
+const (
+	startPatience = 10 * time.Minute // a large copy may have to be fetched
+	proofPatience = 2 * time.Minute  // for an injury to show, whatever others overlap it
+	pollGap       = 100 * time.Millisecond
+
+	// leastClients is how many a node must have for some to be healthy, and so to be counted when they are dropped.
+	leastClients = 5
+)
+
+// Stage is what one fault acts on, and its span of time.
+type Stage struct {
+	*devcluster.Cluster
+	*rig
+	ledger *ledger
+
+	clock  *measure.Clock
+	start  measure.Time
+	length time.Duration
+	random *rand.Rand // belongs to the goroutine that injects
+}
+
+// ledger is what has been done to the cluster.
+type ledger struct {
+	watchers sync.WaitGroup
+
+	mu       sync.Mutex
+	injuries []*injury
+	problems []string
+}
+
+type injury struct {
+	part.Fault
+	proof proof
+}
+
+// sorted has the order of a report's windows.
+func (l *ledger) sorted() []*injury {
+	slices.SortStableFunc(l.injuries, func(a, b *injury) int { return cmp.Compare(a.From, b.From) })
+	return l.injuries
+}
+
+// Play injects the faults now, and returns the injuries once the nodes have recovered from them all.
+func (s *Script) Play(
+	ctx context.Context, cluster *devcluster.Cluster, plan *part.Plan, clock *measure.Clock,
+) (marks []part.Fault, err error) {
+	stage := &Stage{
+		Cluster: cluster, rig: &s.rig, ledger: &s.ledger,
+		clock: clock, start: clock.Now(), length: time.Duration(plan.Seconds) * time.Second,
+		random: rand.New(rand.NewPCG(uint64(plan.Seed), 0)),
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if s.mixed {
+		err = s.mix(ctx, stage)
+	} else {
+		err = s.inTurn(ctx, stage)
+	}
+	if err != nil {
+		cancel()
+	}
+	s.ledger.watchers.Wait()
+	for _, injury := range s.ledger.sorted() {
+		marks = append(marks, injury.Fault)
+	}
+	return marks, err
+}
+
+// next returns the stage for a span that starts now.
+func (s *Stage) next(length time.Duration) *Stage {
+	next := *s
+	next.start, next.length = s.clock.Now(), length
+	return &next
+}
+
+// At waits until this share of the span has passed.
+func (s *Stage) At(ctx context.Context, share float64) error {
+	measure.Sleep(ctx, s.clock.Until(s.start.Add(time.Duration(share*float64(s.length)))))
+	return context.Cause(ctx)
+}
+
+// Hold waits for this share of the span, but at least so many seconds.
+func (s *Stage) Hold(ctx context.Context, share, seconds float64) {
+	measure.Sleep(ctx, time.Duration(max(share*float64(s.length), seconds*float64(time.Second))))
+}
+
+// PickNode draws a node by the run's seed, among those that have clients.
+func (s *Stage) PickNode(ctx context.Context) *devcluster.Process {
+	idle := func(p *devcluster.Process) bool { return stat(ctx, "clients", p) < leastClients }
+	busy := slices.DeleteFunc(slices.Clone(s.Nodes), idle)
+	if len(busy) == 0 {
+		busy = s.Nodes
+	}
+	return busy[s.random.IntN(len(busy))]
+}
+
+// Injure waits for a share of the span, and then marks a failure window. That stays open until do has returned, every
+// running node has a later commit, and the clients have recovered. The proof may be nil if do has its own.
+func (s *Stage) Injure(ctx context.Context, at float64, name string, proof proof, do func() error) error {
+	if err := s.At(ctx, at); err != nil {
+		return err
+	}
+	slog.Info("fault", "name", name)
+	done := &injury{part.Fault{Name: name, From: s.clock.Now()}, proof}
+	if err := do(); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	done.To = s.clock.Now()
+	s.ledger.watchers.Go(func() {
+		err := s.awaitCurrent(ctx)
+		done.Current = s.clock.Now()
+		s.ledger.mu.Lock()
+		defer s.ledger.mu.Unlock()
+		if s.ledger.injuries = append(s.ledger.injuries, done); err != nil {
+			s.ledger.problems = append(s.ledger.problems, fmt.Sprintf("after %q: %v", name, err))
+		}
+	})
+	return nil
+}
+
+// awaitCurrent returns when each running node has been seen serving a version from after the call.
+func (s *Stage) awaitCurrent(ctx context.Context) error {
+	var now int64
+	err := until(ctx, "Postgres answered", func() bool {
+		return query(ctx, s.url, "SELECT (pg_current_wal_lsn() - '0/0')::int8", &now) == nil
+	})
+	for _, node := range s.Nodes {
+		current := func() bool { return !node.Running() || stat(ctx, "version", node) >= now }
+		err = errors.Join(err, until(ctx, node.Name+" was current", current))
+	}
+	return err
+}
+
+// until waits for something that no event announces.
+func until(ctx context.Context, what string, holds func() bool) error {
+	for deadline := time.Now().Add(proofPatience); !holds(); {
+		if time.Now().After(deadline) || !measure.Sleep(ctx, pollGap) {
+			return fmt.Errorf("gave up waiting until %s", what)
+		}
+	}
+	return nil
+}
+
+// stat adds up a counter over those of the nodes that answer.
+func stat(ctx context.Context, name string, nodes ...*devcluster.Process) (sum int64) {
+	for _, node := range nodes {
+		stats, _ := node.Stats(ctx) // it may be down on purpose
+		sum += stats[name]
+	}
+	return sum
+}
+
+// revive starts processes, each after draining it if it is up, and waits until they are ready.
+func revive(ctx context.Context, processes ...*devcluster.Process) error {
+	ctx, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	for _, p := range processes {
+		if err := p.Restart(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
