@@ -3,6 +3,7 @@ package engine
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/levada-sync/levada/internal/gateway"
 	"github.com/levada-sync/levada/internal/group"
@@ -14,7 +15,12 @@ import (
 type client struct {
 	crew   *crew
 	id     string
+	user   string
 	claims query.Values
+
+	gone     <-chan struct{}
+	stalled  func() // gives up the turn to load
+	unbilled time.Duration
 
 	mu    sync.Mutex // keeps the group's events in order across a move
 	loop  atomic.Pointer[loop]
@@ -32,10 +38,14 @@ func (e *Engine) Join(a gateway.Arrival) (gateway.Group, *protocol.Error) {
 	if most := 4 * crew.budget.Queries; len(a.Queries) > most {
 		return nil, protocol.Errorf(protocol.TooLarge, "a hello may open at most %d queries", most)
 	}
-	c := &client{crew: crew, id: a.Client, claims: a.Claims}
+	c := &client{crew: crew, id: a.Client, user: a.User, claims: a.Claims, gone: a.Gone, stalled: sync.OnceFunc(a.Loaded)}
+	queries, ok := c.compile(a.Queries)
+	if !ok {
+		return nil, errStopped
+	}
 	arrival := group.Arrival{
 		Client: a.Client, User: a.User, Claims: a.Claims, Position: a.Position, Settled: a.Settled,
-		Queries: c.compile(a.Queries), Socket: a.Socket, Record: a.Record, Loaded: a.Loaded,
+		Queries: queries, Socket: a.Socket, Record: a.Record, Loaded: c.stalled,
 	}
 	if a.Resume {
 		arrival.Held = group.NewKeySet(a.Held)
@@ -70,12 +80,40 @@ func (c *client) moveTo(to *loop) {
 	c.crew.moves.Add(1)
 }
 
-func (c *client) compile(queries []protocol.Query) []group.Query {
-	compiled, user := make([]group.Query, len(queries)), c.crew.compiler.For(c.claims)
-	for i, q := range queries {
-		compiled[i] = group.Compile(user, q)
+// paced runs a compilation, and then waits if the user has spent too long on them. Meanwhile its socket is not read.
+// It reports false if the socket closed or the run ended first.
+func (c *client) paced(compile func()) bool {
+	began := time.Now()
+	compile()
+	if c.unbilled += min(time.Since(began), longestSample); c.unbilled < compileLot {
+		return true
 	}
-	return compiled
+	wait := c.crew.pacer.bill(began, c.user, c.unbilled)
+	if c.unbilled = 0; wait <= 0 {
+		return true
+	}
+	c.stalled()
+	select {
+	case <-time.After(wait):
+		return true
+	case <-c.gone:
+	case <-c.crew.ending:
+	}
+	return false
+}
+
+func (c *client) compile(queries []protocol.Query) (compiled []group.Query, ok bool) {
+	compiled = make([]group.Query, len(queries))
+	user, weight := c.crew.compiler.For(c.claims), 0
+	for i, q := range queries {
+		if weight > group.MaxWeight {
+			compiled[i] = group.TooHeavy(q.ID)
+		} else if !c.paced(func() { compiled[i] = group.Compile(user, q) }) {
+			return nil, false
+		}
+		weight += compiled[i].Weight()
+	}
+	return compiled, true
 }
 
 func (c *client) do(f func(*group.Hub, *group.Group)) {
@@ -86,8 +124,9 @@ func (c *client) do(f func(*group.Hub, *group.Group)) {
 }
 
 func (c *client) Open(queries []protocol.Query) {
-	compiled := c.compile(queries)
-	c.do(func(hub *group.Hub, g *group.Group) { hub.Open(g, compiled) })
+	if compiled, ok := c.compile(queries); ok {
+		c.do(func(hub *group.Hub, g *group.Group) { hub.Open(g, compiled) })
+	}
 }
 
 func (c *client) Close(ids []uint32) {
@@ -96,8 +135,17 @@ func (c *client) Close(ids []uint32) {
 }
 
 func (c *client) Refresh(claims query.Values) {
-	c.claims = claims
-	c.do(func(hub *group.Hub, g *group.Group) { hub.Refresh(g, claims) })
+	var queries []group.Query
+	c.mu.Lock()
+	ok := c.loop.Load().call(func(hub *group.Hub) error { queries = hub.Queries(c.group); return nil })
+	c.mu.Unlock()
+	user := c.crew.compiler.For(claims)
+	for i := 0; ok && i < len(queries); i++ {
+		ok = c.paced(func() { queries[i].Compile(user) })
+	}
+	if c.claims = claims; ok { // otherwise the socket is closing
+		c.do(func(hub *group.Hub, g *group.Group) { hub.Refresh(g, claims, queries) })
+	}
 }
 
 func (c *client) Leave() {

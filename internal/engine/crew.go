@@ -17,11 +17,12 @@ import (
 const (
 	// A loop's load is the share of its time that goes to ticks and patches. Openings do not count: they come in
 	// storms that pass, and mostly run on other goroutines.
-	reviewEvery = 250 * time.Millisecond
-	fullLoad    = 0.40 // a loop takes no arrivals beyond this, if another has room
-	heavyLoad   = 0.50 // and beyond this it hands groups on
-	evenWithin  = 0.25 // of the heaviest load
-	moveShare   = 50   // a review moves at most one in so many of the clients
+	reviewEvery  = 250 * time.Millisecond
+	strainedLoad = 0.30 // beyond this, a loop refuses the queries of users who take much of it
+	fullLoad     = 0.40 // a loop takes no arrivals beyond this, if another has room
+	heavyLoad    = 0.50 // and beyond this it hands groups on
+	evenWithin   = 0.25 // of the heaviest load
+	moveShare    = 50   // a review moves at most one in so many of the clients
 )
 
 // crew is the loops of one run of ticks. Each has every tick, and its own hub with a part of the groups.
@@ -32,6 +33,7 @@ type crew struct {
 	state    gateway.State // the part that never changes
 	budget   group.Budget
 	compiler *query.Compiler
+	pacer    pacer
 	started  time.Time
 
 	loops       atomic.Pointer[[]*loop] // only grows

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"maps"
+	"runtime/debug"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/group"
@@ -56,6 +57,7 @@ func (e *Engine) Borrow(f func(*query.Compiler, store.Snapshot, group.Budget)) b
 		snapshot.Retain()
 		l.workers.Go(func() {
 			defer close(done)
+			debug.SetPanicOnFault(true)
 			defer snapshot.Release()
 			f(c.compiler, snapshot, c.budget)
 		})

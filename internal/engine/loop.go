@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,7 +36,7 @@ type loop struct {
 	finished chan struct{} // closed when every snapshot is released
 
 	version atomic.Uint64
-	opening atomic.Int64
+	opening atomic.Int64  // without the parked, which hold up no arrival
 	loaded  atomic.Int64  // time that counts towards its load, since the last review
 	share   atomic.Uint64 // its load, as the bits of a float
 
@@ -124,6 +125,7 @@ func (l *loop) call(event func(*group.Hub) error) bool {
 }
 
 func (l *loop) open(work <-chan *view.Opening) {
+	debug.SetPanicOnFault(true)
 	opener := view.NewOpener(l.budget.View)
 	for o := range work {
 		if l.stopped() {
@@ -156,6 +158,8 @@ func (l *loop) run() {
 // serve returns nil when the ticks end. Each round takes the ticks that have queued up, so that a node which falls behind
 // merges more into each patch. Clients then get as long as the ticks took, so that neither can starve the other.
 func (l *loop) serve() (err error) {
+	debug.SetPanicOnFault(true)
+	defer recoverFault(&err)
 	alarm := time.NewTimer(time.Hour)
 	defer alarm.Stop()
 	for err == nil {
@@ -190,6 +194,15 @@ func (l *loop) serve() (err error) {
 	return err
 }
 
+// recoverFault takes a failed read of the copy's files for damage, and lets any other panic go on.
+func recoverFault(err *error) {
+	if cause := recover(); cause != nil {
+		if *err = view.Fault(cause); *err == nil {
+			panic(cause)
+		}
+	}
+}
+
 func (l *loop) reviewGap(now time.Duration) {
 	if now-l.gapSet >= gapReview {
 		l.gapSet = now
@@ -220,6 +233,7 @@ func (l *loop) flush() time.Duration {
 
 func (l *loop) advance(t store.Tick) error {
 	start := l.now()
+	l.hub.Strained = l.load() > strainedLoad
 	if err := l.hub.Advance(t); err != nil {
 		return err
 	}
@@ -257,5 +271,5 @@ func (l *loop) dispatch() {
 			p.work <- o
 		}
 	}
-	l.opening.Store(l.hub.Stats.Opening)
+	l.opening.Store(l.hub.Stats.Opening - l.hub.Stats.Parked)
 }

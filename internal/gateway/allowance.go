@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -60,10 +61,42 @@ func (r *rate) charge(cost time.Duration) time.Duration {
 	return time.Duration(*r - now)
 }
 
-// throttle charges for n things and, if the socket is too far ahead, waits. Meanwhile nothing is read, so TCP slows the
-// client down. It reports false if the socket has closed.
-func (c *session) throttle(r *rate, n, perSecond int) bool {
-	wait := r.charge(time.Duration(n)*time.Second/time.Duration(perSecond)) - rateBurst
+// flow is a kind of thing whose rate is limited.
+type flow uint8
+
+const (
+	messages flow = iota
+	opens
+	writes
+	tokens
+	flowCount
+)
+
+// socketsAtFullRate is how many sockets' worth of each rate one user has, however many sockets it opens.
+const socketsAtFullRate = 8
+
+// userRates is shared by all of a user's sockets.
+type userRates struct {
+	mu    sync.Mutex
+	rates [flowCount]rate
+}
+
+func (u *userRates) charge(f flow, cost time.Duration) time.Duration {
+	if u == nil { // a stranger
+		return 0
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.rates[f].charge(cost / socketsAtFullRate)
+}
+
+// throttle charges for n things and, if the socket or its user is too far ahead, waits. Meanwhile nothing is read, so
+// TCP slows the client down. It reports false if the socket has closed.
+func (c *session) throttle(f flow, n int) bool {
+	l := &c.server.cfg.Limits
+	perSecond := [...]int{l.MessagesPerSecond, l.OpensPerSecond, l.WritesPerSecond, l.TokensPerSecond}[f]
+	cost := time.Duration(n) * time.Second / time.Duration(perSecond)
+	wait := max(c.rates[f].charge(cost), c.userRates.charge(f, cost)) - rateBurst
 	if wait > 0 {
 		c.server.counters.throttled.Add(1)
 	}

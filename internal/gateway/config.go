@@ -63,7 +63,8 @@ type Limits struct {
 	Loading int `json:"loading,omitempty"`
 	Waiting int `json:"waiting,omitempty"`
 
-	// A socket that sends faster than these is read more slowly. Each may be spent ten seconds ahead.
+	// A socket that sends faster than these is read more slowly. Each may be spent ten seconds ahead. All
+	// of a user's sockets together have eight times as much.
 	OpensPerSecond    int `json:"opens_per_second,omitempty"` // queries, not messages
 	WritesPerSecond   int `json:"writes_per_second,omitempty"`
 	TokensPerSecond   int `json:"tokens_per_second,omitempty"`
@@ -109,6 +110,8 @@ const (
 	maxHeaderBytes = 32 << 10 // of an HTTP request
 	maxStrangers   = 4096     // connections that have not shown a token yet
 	maxQueries     = 10_000   // in one message
+	opsPerWrite    = 16       // that count as one more write against the rate
+	closesPerOpen  = 1000     // likewise
 	// Messages up to smallMessageBytes are always read. The larger ones of all strangers together may take
 	// largeMessageBytes, and those of all clients as much again; beyond that, their senders are told `overloaded`.
 	smallMessageBytes = 32 << 10

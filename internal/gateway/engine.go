@@ -29,7 +29,7 @@ type State struct {
 	SchemaID string
 	Version  uint64
 	Behind   time.Duration
-	Opening  int // views that are waiting to be opened
+	Opening  int // views that are waiting to be opened, but for the costly ones
 }
 
 // Arrival is a client whose token and id were checked, and whose version the engine has reached.
@@ -48,12 +48,14 @@ type Arrival struct {
 	// Record takes a record to store behind the patches, and must not block. It is called when enough has changed,
 	// and after Leave.
 	Record func(*group.Record)
-	// Loaded is called once, when the first patch has been queued or the group has ended without one. It must not block.
+	// Loaded is called once: when the first patch has been queued, the group has ended without one, or it waits for
+	// something that other arrivals do not. It must not block.
 	Loaded func()
+	Gone   <-chan struct{} // closed with the socket
 }
 
 // Group is a joined group. One goroutine at a time calls it. It compiles queries on that goroutine, and may block
-// while the engine's queue is full.
+// while the engine's queue is full, or if the user's queries have taken long to compile.
 type Group interface {
 	Open(queries []protocol.Query)
 	Close(ids []uint32)

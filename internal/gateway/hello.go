@@ -91,6 +91,9 @@ func (c *session) readHello() (*protocol.Hello, error) {
 		return nil, err
 	}
 	if large {
+		if !c.throttle(messages, len(text)/messageUnit) {
+			return nil, errGone
+		}
 		if err := c.server.decode(text, &first); err != nil {
 			return nil, protocol.Errorf(protocol.BadMessage, "hello message: %.200s", err)
 		}
@@ -199,6 +202,7 @@ func (c *session) join(hello *protocol.Hello, epoch string, r resumption) error 
 		Epoch: epoch, Client: c.client, User: c.who.User, Claims: c.who.Claims,
 		Position: hello.Position, Resume: r.resumes, Held: r.held, Settled: hello.Settled, Queries: hello.Queries,
 		Socket: &c.socket, Record: c.recorder(record.NextFence(r.fence, time.Now())), Loaded: loaded,
+		Gone: c.socket.ctx.Done(),
 	})
 	if refusal != nil {
 		return refusal

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -255,4 +256,17 @@ func FuzzSession(f *testing.F) {
 			t.Fatal("a session panicked")
 		}
 	})
+}
+
+func TestMoreSocketsGiveAUserOnlySoMuchMoreRate(t *testing.T) {
+	r := newRig(t, func(cfg *Config) { cfg.Limits.OpensPerSecond = 1 })
+	burst := &protocol.Open{Queries: slices.Repeat([]protocol.Query{crowdQuery}, int(rateBurst/time.Second)-1)}
+	for range 2 * socketsAtFullRate {
+		p, _ := r.connect(helloOf(1))
+		p.send(burst)
+	}
+	eventually(t, func() bool { return r.Stats()["throttled_messages"] > 0 }, func() any { return r.Stats() })
+	p, g := r.connect(helloOf(2))
+	p.send(burst)
+	g.awaitCalls(t, 1)
 }

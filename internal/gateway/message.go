@@ -34,7 +34,7 @@ func (c *session) readText(limit int) ([]byte, error) {
 			return nil, protocol.Errorf(protocol.BadMessage, "a client's messages are text frames")
 		case header.OpCode.IsData() && header.Length > int64(limit-len(text)):
 			return nil, protocol.Errorf(protocol.TooLarge, "this message may be %d bytes long", limit)
-		case !c.throttle(&c.rates.messages, 1, c.server.cfg.Limits.MessagesPerSecond):
+		case !c.throttle(messages, 1):
 			return nil, errGone
 		case header.OpCode.IsControl():
 			if err := c.answerControl(header); err != nil || !state.Fragmented() {

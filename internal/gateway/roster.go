@@ -31,6 +31,7 @@ type roster struct {
 type usage struct {
 	sockets int
 	joins   rate
+	rates   *userRates
 }
 
 // newRoster leaves some connections over, so that a full node can still say that it is full.
@@ -58,9 +59,11 @@ func (r *roster) add(c *session, user string) *protocol.Error {
 	case u.joins.owed() > joinWindow:
 		return overloaded(u.joins.owed()-joinWindow+leastRetry, "this user connects too often")
 	}
-	u.sockets++
+	if u.sockets++; u.rates == nil {
+		u.rates = new(userRates)
+	}
 	r.sessions, r.users[user] = append(r.sessions, c), u
-	c.place = len(r.sessions)
+	c.place, c.userRates = len(r.sessions), u.rates
 	return nil
 }
 

@@ -22,7 +22,9 @@ type session struct {
 	polled bool
 	place  int // in the roster, counted from 1; guarded by roster.mu
 	share  share
-	rates  struct{ messages, opens, writes, tokens rate }
+
+	rates     [flowCount]rate
+	userRates *userRates // from the hello on
 
 	who     auth.Identity
 	expires atomic.Int64 // when the token does, in Unix milliseconds
@@ -102,7 +104,7 @@ func (c *session) receive() error {
 		return err
 	}
 	c.share.release()
-	c.throttle(&c.rates.messages, len(text)/messageUnit, c.server.cfg.Limits.MessagesPerSecond)
+	c.throttle(messages, len(text)/messageUnit)
 	return nil
 }
 
@@ -111,23 +113,24 @@ func (c *session) handle(text []byte) error {
 	if err != nil {
 		return err
 	}
-	limits := &c.server.cfg.Limits
 	switch m := m.(type) {
 	case *protocol.Open:
 		if len(m.Queries) > maxQueries {
 			return errTooManyQueries
 		}
-		if c.throttle(&c.rates.opens, len(m.Queries), limits.OpensPerSecond) {
+		if c.throttle(opens, len(m.Queries)) {
 			c.group.Open(m.Queries)
 		}
 	case *protocol.Close:
-		c.group.Close(m.IDs)
+		if c.throttle(opens, len(m.IDs)/closesPerOpen) {
+			c.group.Close(m.IDs)
+		}
 	case *protocol.Write:
-		if c.throttle(&c.rates.writes, 1, limits.WritesPerSecond) {
+		if c.throttle(writes, 1+len(m.Ops)/opsPerWrite) {
 			c.write(m)
 		}
 	case *protocol.Token:
-		if c.throttle(&c.rates.tokens, 1, limits.TokensPerSecond) {
+		if c.throttle(tokens, 1) {
 			return c.refresh(m.Token)
 		}
 	default:

@@ -46,6 +46,8 @@ type Budget struct {
 // Hub is every group and view of one node, in one epoch.
 type Hub struct {
 	Stats Stats
+	// Strained says that the node has little time to spare, so that users who take much of it are refused.
+	Strained bool
 
 	config Config
 	views  *view.Set
@@ -59,8 +61,11 @@ type Hub struct {
 	size    int // of all views
 
 	lanes     [laneCount][]*shared // waiting to be opened
-	unsettled []*shared            // whose subscriptions have to be looked at again
-	ready     []*Group             // that may have something to send
+	debtors   []*user              // who have parked views
+	absent    []*user              // who have no group, but a debt
+	overspent []*subscription
+	unsettled []*shared // whose subscriptions have to be looked at again
+	ready     []*Group  // that may have something to send
 	alarms    alarms
 	scratch   scratch
 	refusals  []protocol.QueryState
@@ -70,6 +75,7 @@ type Hub struct {
 type Stats struct {
 	Groups, Queries           int64 // now
 	Opening                   int64 // views waiting or being opened, now
+	Parked                    int64 // those of them that wait for the costly worker
 	Patches, PatchBytes       int64
 	Puts, Deletes             int64
 	Resumes, Resets, Refusals int64
@@ -89,7 +95,7 @@ type Arrival struct {
 
 	Socket Socket
 	Record func(*Record) // takes a record to store
-	Loaded func()        // is called once: after the first patch, or when the group ends without one
+	Loaded func()        // is called once: at the first patch, when the group ends, or when a view of it is parked
 }
 
 // Query is one opening of a query, compiled for the group's latest claims.
@@ -104,10 +110,19 @@ type Query struct {
 func Compile(u *query.User, q protocol.Query) Query {
 	out := Query{id: q.ID}
 	if out.request, out.err = u.Request(q.Query, q.Params); out.err == nil {
-		out.compiled, out.err = u.Compile(out.request)
+		out.Compile(u)
 	}
 	return out
 }
+
+// Compile compiles a query again.
+func (q *Query) Compile(u *query.User) { q.compiled, q.err = u.Compile(q.request) }
+
+// Weight is what the query counts against MaxWeight.
+func (q *Query) Weight() int { return q.request.Weight() }
+
+// TooHeavy stands for a query that was not compiled, because those before it already weigh more than MaxWeight.
+func TooHeavy(id uint32) Query { return Query{id: id, err: errTooMany} }
 
 // Group is one client group on one socket.
 type Group struct {
@@ -153,16 +168,6 @@ type news struct {
 	states []protocol.QueryState
 	ledger row.Row
 	claims bool
-}
-
-// user is what all groups of one user share.
-type user struct {
-	name   string
-	groups int
-	size   int // of their views
-
-	reads  int // at openings, less what time has forgiven
-	readAt time.Duration
 }
 
 // NewHub starts at a whole version, and takes over the tick's snapshot.
@@ -247,7 +252,7 @@ func (h *Hub) readLedger(g *Group) error {
 	return reader.Close()
 }
 
-var errTooMany = errors.New("too many open queries")
+var errTooMany = errors.New("too many open queries, or too large ones")
 
 // Open subscribes a group to queries.
 func (h *Hub) Open(g *Group, queries []Query) { h.open(g, queries, false) }
@@ -265,11 +270,11 @@ func (h *Hub) open(g *Group, queries []Query, complete bool) {
 			h.fail(g, protocol.Errorf(protocol.Slow, "queries are opened faster than their answers are read"))
 		case q.err != nil:
 			h.report(g, refusal(q.id, q.err))
-		case len(g.queries) >= h.config.Budget.Queries:
+		case len(g.queries) >= h.config.Budget.Queries || g.user.weight+q.Weight() > MaxWeight:
 			h.report(g, refusal(q.id, errTooMany))
 		default:
 			s := &subscription{group: g, id: q.id, request: q.request, complete: complete}
-			g.queries[q.id] = s
+			g.queries[q.id], g.user.weight = s, g.user.weight+q.Weight()
 			h.Stats.Queries++
 			h.bind(s, q.compiled)
 		}
@@ -291,18 +296,26 @@ func (h *Hub) close(g *Group, id uint32, expires time.Duration) {
 	}
 }
 
-// Refresh applies new claims to all of a group's queries, in one patch.
-func (h *Hub) Refresh(g *Group, claims query.Values) {
+// Queries returns a group's queries, to be compiled again for new claims.
+func (h *Hub) Queries(g *Group) (queries []Query) {
+	for _, s := range g.sorted() {
+		queries = append(queries, Query{id: s.id, request: s.request})
+	}
+	return queries
+}
+
+// Refresh applies new claims to all of a group's queries, in one patch. It takes what Queries returned, each compiled
+// for those claims; no query may have been opened since.
+func (h *Hub) Refresh(g *Group, claims query.Values, queries []Query) {
 	if g.ended {
 		return
 	}
 	g.claims, g.news.claims = claims, true
-	user := h.config.Compiler.For(claims)
-	for _, s := range g.sorted() {
-		if compiled, err := user.Compile(s.request); err != nil {
-			h.refuse(s, err)
-		} else {
-			h.bind(s, compiled)
+	for _, q := range queries {
+		if s := g.queries[q.id]; s != nil && q.err != nil {
+			h.refuse(s, q.err)
+		} else if s != nil {
+			h.bind(s, q.compiled)
 		}
 	}
 	h.wake(g)
@@ -323,7 +336,7 @@ func (h *Hub) Leave(g *Group) {
 	g.replica.discard(&h.views.Rows)
 	delete(h.groups, g.client)
 	if g.user.groups--; g.user.groups == 0 {
-		delete(h.users, g.user.name)
+		h.forget(g.user)
 	}
 	h.Stats.Groups--
 }

@@ -31,9 +31,7 @@ func (h *Hub) MoveOut(g *Group) *Move {
 		Client: g.client, User: g.user.name, Claims: g.claims, Position: g.position,
 		Socket: g.socket, Record: g.record, Loaded: func() {},
 	}}
-	for _, s := range g.sorted() {
-		m.arrival.Queries = append(m.arrival.Queries, Query{id: s.id, request: s.request})
-	}
+	m.arrival.Queries = h.Queries(g)
 	for _, s := range g.closed {
 		m.closed = append(m.closed, closing{s.id, s.expires})
 	}
@@ -54,8 +52,7 @@ func (m *Move) Prepare(c *query.Compiler) {
 	m.rows.sort()
 	user := c.For(m.arrival.Claims)
 	for i := range m.arrival.Queries {
-		q := &m.arrival.Queries[i]
-		q.compiled, q.err = user.Compile(q.request)
+		m.arrival.Queries[i].Compile(user)
 	}
 }
 

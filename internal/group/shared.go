@@ -33,8 +33,12 @@ type shared struct {
 	overworkedAt time.Duration
 	overworked   int // times in a row
 
+	unbilled, billed int // work, and lots of it
+
 	gate      bool
 	unrouted  bool
+	costly    bool // a quick attempt to open it was not enough
+	parked    bool
 	unsettled bool
 }
 
@@ -45,22 +49,7 @@ type use struct {
 	place  int // in shared.uses
 }
 
-// Views are opened from three lanes. Connected clients come before arriving ones. Costly views have a worker apart,
-// so that they delay only each other.
-type lane uint8
-
 const (
-	connectedLane lane = iota
-	arrivingLane
-	costlyLane
-	laneCount
-)
-
-const (
-	// A user whose openings read more than this, beyond so many a second, waits in the costly lane.
-	readBurst      = 200_000
-	readsPerSecond = 20_000
-
 	// A view that ticks overwork this often, each time within the span of the last, is refused: opening it again and
 	// again would only add to the load.
 	maxOverworked  = 8
@@ -76,24 +65,19 @@ func (h *Hub) acquire(u *use, s *subscription, form query.Form, gate bool) {
 		switch {
 		case h.size > 2*h.config.Budget.NodeRows || h.views.Rows.Arena.Used() > arena.Capacity/2:
 			sh.err = fmt.Errorf("%w: the node's views hold as much as they may", view.ErrOverBudget)
-		case s.group.user.owes(h.now, 0) > readBurst:
-			h.enqueue(sh, costlyLane)
 		case s.group.arriving != nil && !s.complete:
 			h.enqueue(sh, arrivingLane)
 		default:
 			h.enqueue(sh, connectedLane)
 		}
+	} else if sh.parked { // this user may owe less than the one that it waits with
+		h.unpark(sh)
+		h.enqueue(sh, connectedLane)
 	}
 	*u = use{shared: sh, by: s, place: len(sh.uses)}
 	if sh.uses, sh.groups = append(sh.uses, u), append(sh.groups, nil); len(sh.uses) == 2 {
 		sh.firstUse[0], sh.firstGroup[0] = nil, nil // the slices have moved out
 	}
-}
-
-func (u *user) owes(now time.Duration, reads int) int {
-	u.reads = max(0, u.reads-int((now-u.readAt).Seconds()*readsPerSecond)) + reads
-	u.readAt = now
-	return u.reads
 }
 
 func (h *Hub) release(u *use) {
@@ -110,33 +94,12 @@ func (h *Hub) release(u *use) {
 		return
 	}
 	delete(h.shared, sh.form.Key)
+	h.unpark(sh)
+	sh.form = query.Form{} // a queue may hold on to the rest for a while
 	if sh.view != nil {
 		h.views.Drop(sh.view)
 		h.setView(sh, nil)
 	}
-}
-
-func (h *Hub) enqueue(sh *shared, l lane) {
-	h.lanes[l] = append(h.lanes[l], sh)
-	h.Stats.Opening++
-}
-
-// NextOpening begins to open the view that has waited longest, among the costly ones or the others. It returns nil if
-// there is none. The opening must be run and given to Opened.
-func (h *Hub) NextOpening(costly bool) *view.Opening {
-	for l := range laneCount {
-		for (l == costlyLane) == costly && len(h.lanes[l]) > 0 {
-			sh := h.lanes[l][0]
-			h.lanes[l][0], h.lanes[l] = nil, h.lanes[l][1:]
-			if len(sh.uses) > 0 {
-				o := h.views.Begin(sh.form)
-				o.Owner, o.Thorough = sh, costly
-				return o
-			}
-			h.Stats.Opening--
-		}
-	}
-	return nil
 }
 
 // Opened takes back openings that have been run, in any order.
@@ -152,7 +115,8 @@ func (h *Hub) Opened(openings []*view.Opening) error {
 			}
 			continue
 		}
-		sh.uses[0].by.group.user.owes(h.now, o.Reads)
+		h.sponsor(sh).addReads(h.now, o.Reads)
+		sh.costly = false
 		if h.setView(sh, o.View); o.Err != nil {
 			h.stopped(sh, o.Err)
 		}
@@ -196,7 +160,8 @@ func (h *Hub) stopped(sh *shared, err error) {
 	}
 	switch {
 	case errors.Is(err, view.ErrCostly):
-		h.enqueue(sh, costlyLane)
+		sh.costly = true
+		h.park(sh)
 	case errors.Is(err, view.ErrReopen):
 		h.enqueue(sh, connectedLane)
 		h.Stats.Reopenings++
@@ -237,6 +202,7 @@ func (h *Hub) viewChanged(v *view.View, deltas []view.Delta) {
 	if len(deltas) > 0 {
 		h.fanOut(sh.groups, deltas)
 	}
+	h.bill(sh, v.Work()+len(deltas)*len(sh.groups)/16)
 	switch {
 	case v.Err() != nil:
 		clear(sh.groups) // the deltas took back every row
@@ -273,4 +239,5 @@ func (h *Hub) settle() {
 	clear(subscriptions)
 	clear(h.unsettled)
 	h.scratch.subscriptions, h.unsettled = subscriptions, h.unsettled[:0]
+	h.refuseOverspent()
 }

@@ -105,6 +105,7 @@ func (h *Hub) usable(s *subscription, sh *shared) bool {
 func (h *Hub) choose(s *subscription) (err error) {
 	compiled := s.compiled
 	if compiled == nil {
+		h.billTo(s, s.request.Weight()/16)
 		if compiled, err = h.config.Compiler.For(s.group.claims).Compile(s.request); err != nil {
 			return err
 		}
@@ -163,7 +164,7 @@ func count(set bool) int {
 
 // charge bills the user for a subscription's views. Only one that grew can be the one that is refused.
 func (h *Hub) charge(s *subscription) error {
-	size, u, limit := h.price(&s.content), s.group.user, h.config.Budget.UserRows
+	size, u, limit := h.price(&s.content), s.group.user, h.userRows()
 	for i := range s.gates {
 		size += h.price(&s.gates[i])
 	}
@@ -217,7 +218,7 @@ func (h *Hub) unsubscribe(s *subscription) {
 		g.closed = slices.Delete(g.closed, i, i+1)
 	}
 	delete(g.queries, s.id)
-	g.user.size -= s.size
+	g.user.size, g.user.weight = g.user.size-s.size, g.user.weight-s.request.Weight()
 	s.ended = true
 	h.Stats.Queries--
 }

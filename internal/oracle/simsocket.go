@@ -124,7 +124,11 @@ func (s *socket) deliverUp() bool {
 		hub.Close(s.now, s.group, m.IDs)
 	case *protocol.Token:
 		s.claims = rawValues(identify(m.Token).claims)
-		hub.Refresh(s.group, s.claims)
+		queries := hub.Queries(s.group)
+		for i := range queries {
+			queries[i].Compile(s.node.compiler.For(s.claims))
+		}
+		hub.Refresh(s.group, s.claims, queries)
 	case *protocol.Write:
 		s.write(m)
 	}

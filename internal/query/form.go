@@ -25,6 +25,7 @@ type Form struct {
 type Request struct {
 	template *Template
 	params   row.Row // the JSON of each of template.Params
+	weight   int
 }
 
 // Compiled is a Request for one user's claims.
@@ -61,14 +62,20 @@ func (c *Compiler) Request(text []byte, params Values) (Request, error) {
 		c.templates.put(text, template)
 	}
 	r := Request{template: template}
-	for _, name := range template.Params {
+	used := 0 // a param is read again at each use
+	for i, name := range template.Params {
+		if used += len(params[name]) * template.uses[i]; len(r.params)+len(params[name]) > 2*MaxBytes || used > 4*MaxBytes {
+			return Request{}, fmt.Errorf("%w: its params are over %d bytes, or %d with their repeats",
+				ErrShape, 2*MaxBytes, 4*MaxBytes)
+		}
 		r.params = r.params.Append(row.Cell(params[name]))
 	}
-	if len(r.params) > 2*MaxBytes {
-		return Request{}, fmt.Errorf("%w: its params are over %d bytes", ErrShape, 2*MaxBytes)
-	}
+	r.weight = template.weight + 3*used
 	return r, nil
 }
+
+// Weight is about the bytes that the query takes while it is open, apart from its rows.
+func (r Request) Weight() int { return r.weight }
 
 // Compile binds a request and applies the user's read rules.
 func (u *User) Compile(r Request) (*Compiled, error) {

@@ -21,6 +21,12 @@ const (
 	MaxPattern    = 256
 )
 
+// What a query weighs besides its text: about the bytes of a subscription with its view, and of a parsed part.
+const (
+	baseWeight = 1024
+	partWeight = 64
+)
+
 // ErrShape is wrapped by the errors for a query that is valid but too large.
 var ErrShape = errors.New("query too large")
 
@@ -29,7 +35,9 @@ type Template struct {
 	// Params names the params that the query uses.
 	Params []string
 
-	root *queryTemplate
+	root   *queryTemplate
+	uses   []int // of each param
+	weight int
 }
 
 type queryTemplate struct {
@@ -48,6 +56,8 @@ type parser struct {
 	schema     *row.Schema
 	rule       bool
 	params     []string
+	uses       []int
+	operands   int
 	subqueries int
 	tests      int
 }
@@ -66,7 +76,8 @@ func Parse(schema *row.Schema, text []byte) (*Template, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Template{Params: p.params, root: root}, nil
+	weight := baseWeight + len(text) + partWeight*(p.tests+p.operands)
+	return &Template{Params: p.params, root: root, uses: p.uses, weight: weight}, nil
 }
 
 func decode(text []byte) (tree any, err error) {

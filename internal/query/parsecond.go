@@ -151,6 +151,7 @@ func (c *condTemplate) operandType() *row.Type {
 }
 
 func (p *parser) operand(tree any, t *row.Type) (operand, error) {
+	p.operands++
 	if fields, ok := tree.(map[string]any); ok && len(fields) == 1 {
 		if name, ok := fields["auth"].(string); ok {
 			return operand{source: fromClaim, name: name}, nil
@@ -160,8 +161,9 @@ func (p *parser) operand(tree any, t *row.Type) (operand, error) {
 				return operand{}, errors.New("a rule has no params")
 			}
 			if !slices.Contains(p.params, name) {
-				p.params = append(p.params, name)
+				p.params, p.uses = append(p.params, name), append(p.uses, 0)
 			}
+			p.uses[slices.Index(p.params, name)]++
 			return operand{source: fromParam, name: name}, nil
 		}
 	}

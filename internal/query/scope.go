@@ -1,6 +1,7 @@
 package query
 
 import (
+	"math"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -109,7 +110,8 @@ func (s *scope) simplify(c *Cond) *Cond {
 		return s.detach(c)
 	}
 	if value := s.pinned(c.Column); value != nil {
-		return constant(c.testCell(s.table.Type(c.Column), value, nil))
+		steps := math.MaxInt
+		return constant(c.testCell(s.table.Type(c.Column), value, nil, &steps))
 	}
 	return c
 }

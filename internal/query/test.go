@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"math"
 	"unicode"
 	"unicode/utf8"
 
@@ -12,17 +13,20 @@ import (
 func (c *Cond) Test(t *row.Table, r row.Row) bool {
 	var split row.Split
 	split.Reset(r)
-	return c.TestWith(t, &split, nil)
+	steps := math.MaxInt
+	return c.TestWith(t, &split, nil, &steps)
 }
 
-// TestWith is Test for a condition in a plan, whose values are in the args of a Form.
-func (c *Cond) TestWith(t *row.Table, r, args *row.Split) bool {
+// TestWith is Test for a condition in a plan, whose values are in the args of a Form. It counts down a step for
+// each value or character that it looks at. If none is left, its answer means nothing.
+func (c *Cond) TestWith(t *row.Table, r, args *row.Split, steps *int) bool {
+	*steps--
 	switch c.Op {
 	case True, False:
 		return c.Op == True
 	case And, Or:
 		for _, p := range c.Parts {
-			if p.TestWith(t, r, args) == (c.Op == Or) {
+			if p.TestWith(t, r, args, steps) == (c.Op == Or) {
 				return c.Op == Or
 			}
 		}
@@ -30,7 +34,7 @@ func (c *Cond) TestWith(t *row.Table, r, args *row.Split) bool {
 	case After:
 		return follows(t, c.Order, r.Row, c.Args(args))
 	}
-	return c.testCell(t.Type(c.Column), r.Cell(c.Column), args)
+	return c.testCell(t.Type(c.Column), r.Cell(c.Column), args, steps)
 }
 
 // Args returns the values of a test, as a run of cells.
@@ -48,14 +52,14 @@ func (c *Cond) appendValues(dst row.Row) row.Row {
 	return dst
 }
 
-func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split) bool {
+func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split, steps *int) bool {
 	switch {
 	case c.Op == IsNull || c.Op == NotNull:
 		return (cell == nil) == (c.Op == IsNull)
 	case cell == nil:
 		return false
 	case c.Op == In || c.Op == NotIn:
-		return contains(t, c.Args(args), cell) == (c.Op == In)
+		return contains(t, c.Args(args), cell, steps) == (c.Op == In)
 	}
 	var value row.Cell
 	if args == nil {
@@ -71,13 +75,13 @@ func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split) bool {
 	case Greater, LessEqual:
 		return (t.Compare(cell, value) > 0) == (c.Op == Greater)
 	case Like, NotLike:
-		return like(cell, value, false) == (c.Op == Like)
+		return like(cell, value, false, steps) == (c.Op == Like)
 	}
-	return like(cell, value, true) == (c.Op == ILike)
+	return like(cell, value, true, steps) == (c.Op == ILike)
 }
 
-func contains(t *row.Type, list row.Row, cell row.Cell) bool {
-	for len(list) > 0 {
+func contains(t *row.Type, list row.Row, cell row.Cell, steps *int) bool {
+	for ; len(list) > 0; *steps-- {
 		var value row.Cell
 		if value, list = list.Next(); t.Equal(cell, value) {
 			return true
@@ -99,9 +103,9 @@ func follows(t *row.Table, order []row.Sort, r, cursor row.Row) bool {
 
 // like matches a pattern that does not end in an escape. On a mismatch only the latest % takes more text, which is
 // enough, and bounds the work by the product of the lengths.
-func like(text, pattern []byte, fold bool) bool {
+func like(text, pattern []byte, fold bool, steps *int) bool {
 	var retryText, retryPattern []byte
-	for len(text) > 0 {
+	for ; len(text) > 0 && *steps > 0; *steps-- {
 		if len(pattern) > 0 && pattern[0] == '%' {
 			if pattern = pattern[1:]; len(pattern) == 0 {
 				return true

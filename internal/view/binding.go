@@ -127,7 +127,7 @@ func (r *run) matches(op *query.Operator, parent row.Row, candidate *row.Split) 
 		}
 	}
 	for _, c := range op.Filter {
-		if !c.TestWith(op.Table, candidate, &r.values) {
+		if !r.test(op, c, candidate) {
 			return false
 		}
 	}

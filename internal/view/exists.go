@@ -42,7 +42,7 @@ func (r *run) decide(c *query.Cond, e entryID, op *query.Operator) (bool, eviden
 		return truth, 1 << c.Child()
 	}
 	r.candidate.Reset(r.row(e))
-	return c.TestWith(op.Table, &r.candidate, &r.values), 0
+	return r.test(op, c, &r.candidate), 0
 }
 
 func (r *run) decideParts(c *query.Cond, e entryID, op *query.Operator) (bool, evidence) {

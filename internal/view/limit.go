@@ -53,13 +53,14 @@ func (r *run) open(parent entryID, op *query.Operator) windowID {
 }
 
 func (r *run) register(w windowID) {
-	if r.set == nil {
+	if r.set == nil || r.err != nil {
 		return
 	}
 	r.set.router.remove(r.View, w)
 	for _, hash := range r.routeHashes(w) {
 		r.set.router.add(r.View, w, hash)
 	}
+	r.checkRoutes(r.routes)
 }
 
 // fill reads on from the edge until enough entries pass.
@@ -162,6 +163,7 @@ func (r *run) takeHits(d *edit) {
 		r.listed = append(r.listed, e)
 	}
 	all := r.listed[start:]
+	r.visited += len(all)
 	d.edge = r.edge(d.window)
 	r.windows[d.window].first, r.windows[d.window].last = 0, 0
 

@@ -3,7 +3,6 @@ package view
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -86,7 +85,7 @@ func (o *Opener) Open(opening *Opening) {
 	if opening.Err = o.race(opening); opening.Err == nil {
 		o.pack(opening)
 	}
-	opening.damage = o.reader.Close()
+	opening.damage = o.closeReader()
 	opening.snapshot.Release()
 }
 
@@ -182,15 +181,16 @@ func (o *Opener) pack(opening *Opening) {
 				r.Row, r.hash = p.bytes[len(p.bytes)-len(r.Row):], contentHash(r.table.ID, r.Row)
 				p.rows = append(p.rows, r)
 			}
-			for w := e.children; w != 0; w = o.windows[w].sibling {
+			for w := e.children; w != 0 && o.err == nil; w = o.windows[w].sibling {
 				for _, hash := range o.routeHashes(w) {
 					p.routes = append(p.routes, draftRoute{w, hash})
 				}
+				o.checkRoutes(len(p.routes))
 			}
 		}
 	})
 	if o.err != nil {
-		opening.Err = fmt.Errorf("packing: %w", o.err)
+		opening.Err = o.err
 		return
 	}
 	v := o.scratch

@@ -83,6 +83,7 @@ func (t *router) add(v *View, w windowID, hash uint32) {
 	}
 	t.heads.Of(hash).Set(t.memory, hash, id)
 	v.windows[w].routes = id
+	v.routes++
 }
 
 func (t *router) remove(v *View, w windowID) {
@@ -98,6 +99,7 @@ func (t *router) remove(v *View, w windowID) {
 		}
 		t.memory.Free(arena.Block(id), nodeSize)
 		id = n.sibling
+		v.routes--
 	}
 	v.windows[w].routes = 0
 }

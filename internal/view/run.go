@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -37,6 +38,9 @@ type run struct {
 
 	work, maxWork int
 	workBy        []int // for each operator
+	steps         int   // of tests, that have not been counted as work
+	visited       int   // entries of the windows that a tick touched
+	damage        error // a row of the copy could not be read
 
 	// Buffers. Those that calls for nested windows share are used as stacks.
 	listed   []entryID
@@ -56,7 +60,7 @@ type draftRow struct {
 }
 
 func (r *run) begin(v *View, maxWork int) {
-	r.View, r.work, r.maxWork = v, 0, maxWork
+	r.View, r.work, r.maxWork, r.steps, r.visited = v, 0, maxWork, 0, 0
 	r.values.Reset(v.args)
 	r.workBy = append(r.workBy[:0], make([]int, len(v.plan.Operators))...)
 	r.deltas, r.listed, r.left, r.arrivals = r.deltas[:0], r.listed[:0], r.left[:0], r.arrivals[:0]
@@ -66,10 +70,52 @@ func (r *run) begin(v *View, maxWork int) {
 func (r *run) guard(f func()) {
 	defer func() {
 		if p := recover(); p != nil {
-			r.err = fmt.Errorf("view failed: %v", p)
+			r.err, r.damage = fmt.Errorf("view failed: %v", p), cmp.Or(r.damage, Fault(p))
 		}
 	}()
 	f()
+}
+
+// Fault returns an error if a panic came from reading a mapped file that was cut short, or whose disk failed. Such a
+// read panics only on a goroutine that has called debug.SetPanicOnFault; on any other it ends the process.
+func Fault(cause any) error {
+	if _, ok := cause.(interface{ Addr() uintptr }); ok {
+		return fmt.Errorf("%w: %v", store.ErrDamaged, cause)
+	}
+	return nil
+}
+
+// closeReader returns the damage that the run has met, if any.
+func (r *run) closeReader() error {
+	err := cmp.Or(r.reader.Close(), r.damage)
+	r.damage = nil
+	return err
+}
+
+// stepsPerWork is how many steps of a test take about as long as reading a row.
+const stepsPerWork = 128
+
+// test counts long lists and patterns as work, and cuts one short that would take the run past its bound.
+func (r *run) test(op *query.Operator, c *query.Cond, candidate *row.Split) bool {
+	if r.err != nil {
+		return false
+	}
+	allowed := (r.maxWork - r.work + 1) * stepsPerWork
+	left := allowed
+	truth := c.TestWith(op.Table, candidate, &r.values, &left)
+	if r.steps += allowed - left; r.steps >= stepsPerWork {
+		r.spend(op, r.steps/stepsPerWork)
+		r.steps %= stepsPerWork
+	}
+	return truth
+}
+
+// checkRoutes bounds what a list under many parents can register.
+func (r *run) checkRoutes(routes int) {
+	if routes > routesPerRow*r.budget.Rows && r.err == nil {
+		r.err = fmt.Errorf("%w: the query watches over %d values; shorten its lists or give it a limit",
+			ErrOverBudget, routesPerRow*r.budget.Rows)
+	}
 }
 
 // spend counts work, and reports whether the run may go on.

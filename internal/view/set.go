@@ -18,6 +18,10 @@ const (
 
 	// maxHistory bounds the changes kept for openings to catch up with. One that is further behind starts again.
 	maxHistory = 200_000
+
+	// What a tick costs a view besides its counted work: so much at all, and one for so many entries that it passes.
+	updateWork    = 4
+	visitsPerWork = 8
 )
 
 // Set is all the views of a node, at one tick.
@@ -136,7 +140,7 @@ func (s *Set) apply(t store.Tick, wanted func(view uint32) bool, changed Changed
 		}
 	}
 	s.Stats.Lookups, s.router.lookups = s.Stats.Lookups+s.router.lookups, 0
-	return r.reader.Close()
+	return r.closeReader()
 }
 
 // expect fetches, in the stages by which each leads to the next, what the coming hits will be tested against.
@@ -182,7 +186,7 @@ func (r *run) tick() {
 
 func (s *Set) finish(v *View, changed Changed) {
 	r := &s.run
-	if v.err != nil {
+	if v.work = int32(updateWork + r.work + r.visited/visitsPerWork); v.err != nil {
 		for id := range v.Rows() {
 			r.deltas = append(r.deltas, Delta{id, -1})
 		}
@@ -334,5 +338,5 @@ func (s *Set) remove(v *View) {
 	s.views[v.id], s.vacant = nil, append(s.vacant, v.id)
 	arena.Release(v.memory, v.windows)
 	arena.Release(v.memory, v.entries)
-	v.windows, v.entries, v.size = nil, nil, 0
+	v.windows, v.entries, v.size, v.bytes = nil, nil, 0, 0
 }

@@ -62,8 +62,10 @@ type View struct {
 	freeEntry  entryID
 	size       int // live windows and entries
 	bytes      int
+	routes     int
 
-	id uint32
+	id   uint32
+	work int32
 }
 
 type (
@@ -116,8 +118,16 @@ func (f *flags) set(bit flags, on bool) {
 // Err says why the view stopped. A view that has stopped holds nothing.
 func (v *View) Err() error { return v.err }
 
-// Size is what the view costs in memory, in rows and windows.
-func (v *View) Size() int { return v.size }
+// Size is what the view costs in memory, in rows and windows, or in their worth of bytes or routes.
+func (v *View) Size() int { return max(v.size, v.bytes/bytesPerSize, v.routes*2/routesPerRow) }
+
+const (
+	bytesPerSize = 512
+	routesPerRow = 4
+)
+
+// Work is what the latest tick that reached the view cost, in about the time of reading so many rows.
+func (v *View) Work() int { return int(v.work) }
 
 // Results yields the query's top-level rows, and perhaps a few past its limit. They give the fact of a gate.
 func (v *View) Results(rows *Rows) iter.Seq[row.Row] {

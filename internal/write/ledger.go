@@ -138,7 +138,7 @@ func (w *Writer) Admit(ctx context.Context, client string, issued time.Time) *pr
 	if time.Since(issued) < admitDays*24*time.Hour {
 		return nil
 	}
-	result := w.pool.run(ctx, attempt{statements: []statement{{
+	result := w.pool.run(ctx, attempt{user: client, statements: []statement{{
 		sql: `WITH kept AS (
 			UPDATE levada.ledger SET touched = now() WHERE client = $1 AND touched < now() - interval '1 day'
 		) SELECT 'ok' FROM levada.ledger WHERE client = $1 FOR KEY SHARE`,

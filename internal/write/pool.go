@@ -25,6 +25,8 @@ const (
 	connectTimeout = 5 * time.Second
 	idleTime       = time.Minute
 	maxPrepared    = 256 // on one connection
+
+	shortStatements = 100
 )
 
 // A write that waits for a lock gives up its connection soon, and queues again behind the others.
@@ -52,6 +54,7 @@ type attempt struct {
 	statements []statement
 	schema     *row.Schema // that they were made for, if they name the app's tables
 	patient    bool        // it has failed before, or nobody waits for it
+	user       string      // whose it is, if it is a client's
 }
 
 // result is how far an attempt got.
@@ -62,10 +65,12 @@ type result struct {
 }
 
 // pool lends connections first come, first served. A socket has one write in it at a time, so sockets take turns.
-// Patient attempts share half of it, so writes that are stuck cannot keep out those that are not.
+// Patient attempts share half of it, so writes that are stuck cannot keep out those that are not. So do
+// long ones. And a user has only a few of the others in it, however many sockets it has.
 type pool struct {
 	config       *pgconn.Config
 	all, patient semaphore
+	users        turns
 	roundTrips   atomic.Int64
 
 	mu     sync.Mutex
@@ -118,12 +123,15 @@ func newPool(url string, size int) (*pool, error) {
 
 // run waits for a connection while the context lasts. What it has begun it finishes, since a cut costs the connection.
 func (p *pool) run(ctx context.Context, a attempt) result {
-	if a.patient {
-		if err := p.patient.acquire(ctx); err != nil {
-			return result{err: err, failed: -1}
-		}
-		defer p.patient.release()
+	first := p.patient
+	if !a.patient && len(a.statements) <= shortStatements {
+		first = p.users.enter(a.user)
+		defer p.users.leave(a.user)
 	}
+	if err := first.acquire(ctx); err != nil {
+		return result{err: err, failed: -1}
+	}
+	defer first.release()
 	if err := p.all.acquire(ctx); err != nil {
 		return result{err: err, failed: -1}
 	}

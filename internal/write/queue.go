@@ -15,6 +15,10 @@ import (
 const (
 	maxQueuedWrites = 2 * protocol.MaxPendingWrites
 	maxQueuedBytes  = 16 * protocol.MaxMessageBytes
+
+	// Once all queues together hold this much, each may hold only a little.
+	crowdedBytes = 256 << 20
+	littleBytes  = 16 << 10
 )
 
 // Queue runs the writes of one socket, one at a time and in order.
@@ -40,6 +44,8 @@ type pending struct {
 	bytes  int
 }
 
+func (p pending) user() string { return string(p.claims["sub"]) }
+
 // Socket is whose writes a Queue runs.
 type Socket struct {
 	Client string
@@ -56,7 +62,8 @@ func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
 	p := pending{write: write, claims: claims, schema: q.socket.Schema, bytes: size(write)}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.waiting) >= maxQueuedWrites || q.bytes >= maxQueuedBytes {
+	crowded := q.bytes >= littleBytes && q.writer.queuedBytes.Load() >= crowdedBytes
+	if len(q.waiting) >= maxQueuedWrites || q.bytes >= maxQueuedBytes || crowded {
 		q.full = true
 	}
 	if q.closed || q.full {
@@ -64,6 +71,7 @@ func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
 	}
 	q.waiting, q.bytes = append(q.waiting, p), q.bytes+p.bytes
 	q.writer.queued.Add(1)
+	q.writer.queuedBytes.Add(int64(p.bytes))
 	if q.cancel == nil {
 		var ctx context.Context
 		ctx, q.cancel = context.WithCancel(context.Background())
@@ -94,7 +102,8 @@ func (q *Queue) close() (wasOpen bool) {
 		q.cancel()
 	}
 	q.writer.queued.Add(-int64(len(q.waiting)))
-	wasOpen, q.closed, q.waiting = !q.closed, true, nil
+	q.writer.queuedBytes.Add(-int64(q.bytes))
+	wasOpen, q.closed, q.waiting, q.bytes = !q.closed, true, nil, 0
 	return wasOpen
 }
 
@@ -129,6 +138,7 @@ func (q *Queue) next() (pending, *protocol.Error) {
 	q.waiting[0] = pending{}
 	q.waiting, q.bytes = q.waiting[1:], q.bytes-p.bytes
 	q.writer.queued.Add(-1)
+	q.writer.queuedBytes.Add(-int64(p.bytes))
 	return p, nil
 }
 

@@ -49,7 +49,7 @@ type Writer struct {
 	policy  atomic.Pointer[policy]
 	warn    rate.Sometimes
 
-	saved, rejected, repeated, retried, queued atomic.Int64
+	saved, rejected, repeated, retried, queued, queuedBytes atomic.Int64
 }
 
 // New makes a Writer, which connects only when there is a write. Install must have run.
@@ -83,7 +83,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		patient := wait > firstRetry
 		o := w.try(ctx, t, p, patient)
 		if o.rejection != nil {
-			o = w.reject(ctx, t, o.rejection, patient)
+			o = w.reject(ctx, t, o.rejection, attempt{patient: patient, user: p.user()})
 		} else if o == (outcome{}) {
 			w.saved.Add(1)
 			return nil
@@ -123,12 +123,14 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, patient bool) out
 	if rejection != nil {
 		return outcome{rejection: rejection}
 	}
-	return judge(statements, w.pool.run(ctx, attempt{statements: statements, schema: policy.schema, patient: patient}))
+	a := attempt{statements: statements, schema: policy.schema, patient: patient, user: p.user()}
+	return judge(statements, w.pool.run(ctx, a))
 }
 
 // reject records a rejection, unless another node's attempt has used the id since ours was rolled back.
-func (w *Writer) reject(ctx context.Context, t ticket, why *protocol.Error, patient bool) outcome {
-	r := w.pool.run(ctx, attempt{statements: []statement{t.reject(why)}, patient: patient})
+func (w *Writer) reject(ctx context.Context, t ticket, why *protocol.Error, a attempt) outcome {
+	a.statements = []statement{t.reject(why)}
+	r := w.pool.run(ctx, a)
 	switch {
 	case r.err != nil:
 		return outcome{retry: r.err}

@@ -1,0 +1,134 @@
+package group
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/view"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// scanAll reads every notice, and keeps none.
+const scanAll = `{"from": "notice", "where": ["value", "<", {"param": "p"}]}`
+
+func numbers(n int) string {
+	list := make([]string, n)
+	for i := range list {
+		list[i] = fmt.Sprint(-1 - i)
+	}
+	return "[" + strings.Join(list, ",") + "]"
+}
+
+// openOne runs the next opening of a worker, and reports whether there was one.
+func (n *node) openOne(costly bool) bool {
+	o := n.NextOpening(costly)
+	if o != nil {
+		n.opener.Open(o)
+		n.must(n.Opened([]*view.Opening{o}))
+		n.Flush(n.now)
+	}
+	return o != nil
+}
+
+func TestAUsersCostlyQueriesDelayOnlyItsOwn(t *testing.T) {
+	n := newNode(t)
+	n.insert("notice", 10_000, func(i int) []int { return []int{i, i} })
+	greedy, modest := n.connect(1), n.connect(2)
+	n.wait(0)
+	for i := range 500 {
+		greedy.open(scanAll, -i)
+	}
+	for n.openOne(false) {
+	}
+	if reads := n.views.Stats.OpenReads; reads > readBurst+10_000 {
+		t.Errorf("the quick workers read %d rows for one user", reads)
+	}
+	own, parkedByOther := modest.open(scanAll, -1000), modest.open(scanAll, -499)
+	for n.openOne(false) {
+	}
+	n.openOne(true)
+	n.openOne(true)
+	n.Flush(n.now + time.Second)
+	n.expect("the other user's costly queries, after two turns",
+		[]any{modest.states[own].State, modest.states[parkedByOther].State}, []any{protocol.Complete, protocol.Complete})
+
+	n.Leave(greedy.group)
+	n.expect("views that still wait", []int64{n.Stats.Opening, n.Stats.Parked}, []int{0, 0})
+	again := n.connect(1)
+	again.open(notice, 1)
+	n.expect("quick openings for a user that came back to escape its debt", n.openOne(false), false)
+}
+
+func TestAnArrivalWithACostlyQueryGivesUpItsTurn(t *testing.T) {
+	n := newNode(t)
+	n.insert("notice", 10_000, func(i int) []int { return []int{i, i} })
+	d, loaded := n.connect(1), 0
+	d.group.arriving.loaded = func() { loaded++ }
+	d.open(scanAll, 0)
+	n.openOne(false)
+	n.expect("turns ended, and patches, while it is parked", []int{loaded, d.patches}, []int{1, 0})
+	n.wait(time.Second)
+	n.expect("and in the end", []int{loaded, d.patches}, []int{1, 1})
+}
+
+func TestOnAStrainedNodeAUserThatTakesMuchLosesItsCostlyQueries(t *testing.T) {
+	for _, strained := range []bool{false, true} {
+		n := newNode(t)
+		greedy, modest := n.connect(1), n.connect(2)
+		for i := range 50 {
+			greedy.open(fmt.Sprintf(`{"from": "notice", "where": {"or": [["value", "in", %s], ["value", "<", %d]]}}`,
+				numbers(2000), -i), 0)
+		}
+		modest.open(scanAll, 0)
+		n.wait(0)
+		n.Strained = strained
+		for tick := range 100 {
+			n.insert("notice", 10, func(i int) []int { return []int{10*tick + i, 1} })
+			n.wait(50 * time.Millisecond)
+		}
+		left := len(greedy.group.queries)
+		if len(modest.group.queries) != 1 || strained && left > 10 || !strained && left != 50 {
+			t.Errorf("strained is %v, and the users have %d and %d queries left", strained, left, len(modest.group.queries))
+		}
+	}
+}
+
+func TestWhatAQueryCostsBesidesRowsIsBudgeted(t *testing.T) {
+	n := newNode(t)
+	n.insert("notice", 5000, func(i int) []int { return []int{i, i} })
+	for mention, text := range map[string]string{
+		"reads over": `{"from": "notice", "where": {"or": [["value", "in", ` + numbers(2000) + `], ["value", "<", 0]]}}`,
+		"watches over": `{"from": "notice", "limit": 100, "related": {"r": {"from": "notice", "limit": 1,
+			"where": ["value", "in", [0, ` + numbers(100)[1:] + `]}}}`,
+	} {
+		d := n.connect(1)
+		id := d.open(text, 0)
+		n.wait(time.Second)
+		if state := d.states[id]; state.Code != protocol.OverBudget || !strings.Contains(state.Message, mention) {
+			t.Errorf("%s: %+v", mention, state)
+		}
+	}
+}
+
+func TestAUsersQueriesHaveABoundedWeight(t *testing.T) {
+	n := newNode(t)
+	heavy := `{"from": "notice", "where": ["id", "in", ` + numbers(2000) + `]}`
+	var devices []*device
+	for range 10 {
+		d := n.connect(1)
+		for range 100 {
+			d.open(heavy, 0)
+		}
+		devices = append(devices, d)
+	}
+	u := n.users["1"]
+	if n.Stats.Queries == 0 || n.Stats.Queries > MaxWeight/(2000*64) || n.Stats.Refusals != 1000-n.Stats.Queries {
+		t.Errorf("%d queries were taken, and %d refused", n.Stats.Queries, n.Stats.Refusals)
+	}
+	for _, d := range devices {
+		n.Leave(d.group)
+	}
+	n.expect("weight once they have left", u.weight, 0)
+}
