@@ -33,56 +33,53 @@ func onlyTheSlowWaited(r *report.Report) error {
 
 const (
 	overloadFactor = 3
-	dutyPeriod     = 200 * time.Millisecond
+	bearableMS     = 1000
+	searchStep     = 2 * time.Second
+	dutyPeriod     = 100 * time.Millisecond
+	leastRun       = time.Millisecond
 )
 
-// overload leaves every node a third of the processor time that its load has been taking, on one core. That is three
-// times what it can bear at any scale, and there is no fresher node to flee to.
+// overload pins every node to one core, and lets it run for less and less of the time until it is a second behind. That
+// is what it can just not bear, and it then gets a third of it. So the load is three times too much at any scale, and
+// there is no fresher node to flee to.
 func overload(ctx context.Context, s *Stage) error {
-	var meter measure.Meter
-	var measured []measure.Process
-	for _, node := range s.Nodes {
-		measured = append(measured, measure.Process{Role: measure.Node, Name: node.Name, PID: node.PID()})
-	}
-	from := s.clock.Now()
-	meter.Read(from, measured)
-	s.Hold(ctx, 0.2, 2)
-	usages, seconds := meter.Read(s.clock.Now(), measured), s.clock.Now().MS(from)/1000
-	if len(usages) != len(s.Nodes) {
-		return errors.New("cannot read the nodes' use of the processor from /proc")
-	}
-	return s.Injure(ctx, 0.2, "overload", nil, func() error {
-		ctx, cancel := context.WithCancel(ctx)
+	return s.Injure(ctx, 0.1, "overload", stalledClients, func() error {
 		var all errgroup.Group
-		for i, node := range s.Nodes {
-			all.Go(func() error { return starve(ctx, node, usages[i].CPUSeconds/seconds/overloadFactor) })
+		for _, node := range s.Nodes {
+			all.Go(func() error {
+				unpin, err := node.PinToOneCore()
+				if err != nil {
+					return err
+				}
+				share := 0.5
+				for ; starve(ctx, node, share, searchStep) < bearableMS && ctx.Err() == nil; share *= 0.6 {
+				}
+				behind := starve(ctx, node, share/overloadFactor, max(s.length*3/10, 10*time.Second))
+				slog.Info("overloaded", "node", node.Name, "cores", share/overloadFactor, "behind_ms", behind)
+				return unpin()
+			})
 		}
-		s.Hold(ctx, 0.5, 10)
-		cancel()
 		return all.Wait()
 	})
 }
 
-// starve lets a process run on one core for a share of the time, until ctx ends. It proves that the process got no more.
-func starve(ctx context.Context, p *devcluster.Process, share float64) error {
-	unpin, err := p.PinToOneCore()
-	if err != nil {
-		return err
+// starve lets a node run for a share of some time. It returns how far behind the node then was, counting how long its
+// engine took to say so.
+func starve(ctx context.Context, node *devcluster.Process, share float64, length time.Duration) (behindMS int64) {
+	answer := make(chan int64, 1)
+	go func() {
+		measure.Sleep(ctx, length)
+		asked := time.Now()
+		behind := stat(ctx, "behind_ms", node)
+		answer <- max(behind, time.Since(asked).Milliseconds())
+	}()
+	on := max(leastRun, time.Duration(share*float64(dutyPeriod)))
+	for len(answer) == 0 {
+		resumed := time.Now()
+		time.Sleep(on)
+		node.Pause()
+		measure.Sleep(ctx, min(length, time.Duration(float64(time.Since(resumed))*(1/share-1))))
+		node.Resume()
 	}
-	share = min(max(share, 0.01), 1)
-	var meter measure.Meter
-	process, began := []measure.Process{{PID: p.PID()}}, time.Now()
-	meter.Read(0, process)
-	for on := time.Duration(share * float64(dutyPeriod)); measure.Sleep(ctx, on); {
-		p.Pause()
-		measure.Sleep(ctx, dutyPeriod-on)
-		p.Resume()
-	}
-	for _, usage := range meter.Read(0, process) {
-		got := usage.CPUSeconds / time.Since(began).Seconds()
-		if slog.Info("starved", "node", p.Name, "allowed_cores", share, "got_cores", got); got > 2*share {
-			err = fmt.Errorf("%s got %.3f cores, and was to have %.3f", p.Name, got, share)
-		}
-	}
-	return errors.Join(err, unpin())
+	return <-answer
 }

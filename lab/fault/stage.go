@@ -77,6 +77,11 @@ func (s *Script) Play(
 		cancel()
 	}
 	s.ledger.watchers.Wait()
+	if err == nil {
+		if err := stage.awaitConfirmed(ctx); err != nil {
+			s.ledger.problems = append(s.ledger.problems, err.Error())
+		}
+	}
 	for _, injury := range s.ledger.sorted() {
 		marks = append(marks, injury.Fault)
 	}
@@ -146,6 +151,21 @@ func (s *Stage) awaitCurrent(ctx context.Context) error {
 		err = errors.Join(err, until(ctx, node.Name+" was current", current))
 	}
 	return err
+}
+
+// awaitConfirmed shows that the log stores again. Clients cannot tell, since live batches do not wait for that, but
+// Postgres's disk would fill.
+func (s *Stage) awaitConfirmed(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, recovery)
+	defer cancel()
+	var now string
+	if err := query(ctx, s.url, "SELECT pg_current_wal_lsn()::text", &now); err != nil {
+		return err
+	}
+	return until(ctx, "the slot was confirmed after the faults", func() (confirmed bool) {
+		return query(ctx, s.url, "SELECT confirmed_flush_lsn >= '"+now+"' FROM pg_replication_slots "+
+			`WHERE slot_name LIKE 'levada\_%'`, &confirmed) == nil && confirmed
+	})
 }
 
 // until waits for something that no event announces.
