@@ -120,7 +120,7 @@ func (l *Log) dial(name string) (*nats.Conn, error) {
 		options = append(options, nats.Token(l.config.Secret))
 	}
 	if l.config.Server != nil {
-		options = append(options, nats.InProcessServer(l.config.Server.nats))
+		options = append(options, nats.InProcessServer(l.config.Server))
 	} else {
 		options = append(options, nats.PingInterval(pingInterval), nats.MaxPingsOutstanding(missedClientPings),
 			nats.FlusherTimeout(missedPings*pingInterval))
@@ -190,7 +190,7 @@ var errNoCertificate = errors.New("the server asks for a certificate, and there 
 func (l *Log) Bus() *nats.Conn { return l.bulk }
 
 // Shared reports whether other processes can reach this log.
-func (l *Log) Shared() bool { return l.config.Server == nil || l.config.Server.nats.Addr() != nil }
+func (l *Log) Shared() bool { return l.config.Server == nil || l.config.Server.config.Listen != "" }
 
 // Close ends the connection.
 func (l *Log) Close() {

@@ -275,7 +275,7 @@ func TestSlotIsConfirmedOnlyBehindTheStream(t *testing.T) {
 	beat := func() { version++; s.send(commit(version, 1)) }
 	await(t, "a confirmation", func() bool { beat(); return s.confirmed.Load() > 0 })
 
-	if err := l.config.Server.nats.DisableJetStream(); err != nil {
+	if err := l.config.Server.nats.Load().DisableJetStream(); err != nil {
 		t.Fatal(err)
 	}
 	stored, r := version, newReader(t, l, version)

@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/hex"
@@ -14,6 +15,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/nats-io/nats-server/v2/server"
@@ -41,26 +43,32 @@ type ServerConfig struct {
 
 // Server is a running JetStream server.
 type Server struct {
-	nats *server.Server
-	lock *os.File
+	config ServerConfig
+	lock   *os.File
+	nats   atomic.Pointer[server.Server]
+	logger *serverLogger // of the latest launch
+	cancel context.CancelFunc
+	done   chan struct{}
 }
 
 // StartServer returns when the server accepts connections. A cluster may still be electing its leader.
 func StartServer(config ServerConfig) (*Server, error) {
-	options, err := config.options()
-	if err != nil {
+	if _, err := config.options(); err != nil {
 		return nil, fmt.Errorf("log server: %w", err)
 	}
 	lock, err := lockFolder(config.Dir)
 	if err != nil {
 		return nil, fmt.Errorf("log server: %w", err)
 	}
-	s, err := launch(options, cmp.Or(config.Logger, slog.Default()))
-	if err != nil {
+	s := &Server{config: config, lock: lock, done: make(chan struct{})}
+	if err := s.launch(); err != nil {
 		lock.Close()
 		return nil, fmt.Errorf("log server: %w", err)
 	}
-	return &Server{s, lock}, nil
+	var ctx context.Context
+	ctx, s.cancel = context.WithCancel(context.Background())
+	go s.outlastFullDisk(ctx)
+	return s, nil
 }
 
 // lockFolder does what NATS does not: it keeps a second server out.
@@ -79,39 +87,53 @@ func lockFolder(dir string) (*os.File, error) {
 	return lock, nil
 }
 
-func launch(options *server.Options, to *slog.Logger) (*server.Server, error) {
-	s, err := server.NewServer(options)
+func (s *Server) launch() error {
+	options, err := s.config.options()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	logger := &serverLogger{to: to, fatal: make(chan error, 1)}
-	s.SetLogger(logger, false, false)
-	s.Start()
+	next, err := server.NewServer(options)
+	if err != nil {
+		return err
+	}
+	logger := &serverLogger{
+		to: cmp.Or(s.config.Logger, slog.Default()), fatal: make(chan error, 1), full: make(chan struct{}, 1),
+	}
+	next.SetLogger(logger, false, false)
+	next.Start()
 	for deadline := time.Now().Add(time.Minute); err == nil; {
-		ready := s.ReadyForConnections(50 * time.Millisecond)
+		ready := next.ReadyForConnections(50 * time.Millisecond)
 		select {
 		case err = <-logger.fatal:
 		default:
 			if ready {
-				return s, nil
+				s.logger = logger
+				s.nats.Store(next)
+				return nil
 			}
 			if time.Now().After(deadline) {
 				err = errors.New("not ready after a minute")
 			}
 		}
 	}
-	s.Shutdown()
-	return nil, err
+	next.Shutdown()
+	return err
 }
 
 // URL returns the address at which other processes connect.
-func (s *Server) URL() string { return s.nats.ClientURL() }
+func (s *Server) URL() string { return s.nats.Load().ClientURL() }
 
 // Close stops the server.
 func (s *Server) Close() {
-	s.nats.Shutdown()
-	s.nats.WaitForShutdown()
+	s.cancel()
+	<-s.done
+	s.stop()
 	s.lock.Close()
+}
+
+func (s *Server) stop() {
+	s.nats.Load().Shutdown()
+	s.nats.Load().WaitForShutdown()
 }
 
 func (c ServerConfig) options() (*server.Options, error) {
@@ -187,6 +209,7 @@ func (c ServerConfig) serverTLS() *tls.Config {
 type serverLogger struct {
 	to    *slog.Logger
 	fatal chan error
+	full  chan struct{} // signalled when a write finds no room
 }
 
 func (l *serverLogger) Tracef(string, ...any) {}
@@ -195,10 +218,23 @@ func (l *serverLogger) Noticef(format string, v ...any) {
 	l.to.Debug("nats: " + fmt.Sprintf(format, v...))
 }
 func (l *serverLogger) Warnf(format string, v ...any) {
-	l.to.Info("nats: " + fmt.Sprintf(format, v...))
+	l.to.Info(l.watch(format, v...))
 }
 func (l *serverLogger) Errorf(format string, v ...any) {
-	l.to.Warn("nats: " + fmt.Sprintf(format, v...))
+	l.to.Warn(l.watch(format, v...))
+}
+
+// watch looks for a full disk in the text of a message, as the server tells of it in no other way.
+func (l *serverLogger) watch(format string, v ...any) string {
+	text := "nats: " + fmt.Sprintf(format, v...)
+	if strings.Contains(text, unix.ENOSPC.Error()) || strings.Contains(text, unix.EDQUOT.Error()) ||
+		strings.Contains(text, "JetStream out of") {
+		select {
+		case l.full <- struct{}{}:
+		default:
+		}
+	}
+	return text
 }
 
 func (l *serverLogger) Fatalf(format string, v ...any) {

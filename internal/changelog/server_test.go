@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"net"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -94,4 +95,19 @@ func TestClusterOverMutualTLS(t *testing.T) {
 	awaitStored(t, other, 10)
 	s.stop()
 	wantRead(t, newReader(t, other, 1), commit(10, 1))
+}
+
+// The lab's fault full-disk does this with a real disk.
+func TestServerStartsAgainOnceAFullDiskHasRoom(t *testing.T) {
+	server := startServer(t, ServerConfig{})
+	l := connect(t, Config{Server: server})
+	first := server.nats.Load()
+	first.Errorf("failed to store a msg: %v", syscall.ENOSPC)
+	for deadline := time.Now().Add(time.Minute); ; {
+		if server.nats.Load() != first && l.ensureStream(t.Context(), "db") == nil {
+			return
+		} else if time.Now().After(deadline) || !sleep(t.Context(), 50*time.Millisecond) {
+			t.Fatal("no new server took the connection")
+		}
+	}
 }

@@ -101,7 +101,7 @@ func (e *engine) flushLoop(ctx context.Context) {
 		kept, err := e.runFlush(ctx, f)
 		e.mu.Lock()
 		if err != nil {
-			e.fail(fmt.Errorf("save the copy in %s (if its disk is full, make room and restart): %w", e.dir, err))
+			e.fail(fmt.Errorf("save the copy in %s (if its disk is full, make room): %w", e.dir, err))
 		} else if e.retired = append(e.retired, kept...); f.whole {
 			e.saved = f.version
 		}
