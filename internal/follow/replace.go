@@ -27,6 +27,8 @@ const (
 	lastQuestions      = 7
 	expectantQuestions = 70
 
+	epochCheckGap = 2 * time.Second
+
 	maxOffers = 64
 	maxTries  = 2 // for each source
 )
@@ -41,6 +43,12 @@ type replacement struct {
 	failures map[string]int
 	expected bool // some node has, or was making, a copy: it may only be slow to answer
 
+	// unanswered counts questions since the last offer, across turns, or a log that keeps failing would never let the
+	// wait end.
+	unanswered int
+	checked    time.Time // when the epoch was last known to be current
+	ended      bool
+
 	inbox   string
 	answers chan *nats.Msg
 }
@@ -51,7 +59,7 @@ func (f *Follower) replace(ctx context.Context, current *postgresState, why erro
 	if !f.config.Log.Shared() {
 		return func() {}, f.copyPostgres(ctx, current)
 	}
-	r := &replacement{Follower: f, current: current, failures: map[string]int{}}
+	r := &replacement{Follower: f, current: current, failures: map[string]int{}, checked: time.Now()}
 	r.inbox, r.answers = nats.NewInbox(), make(chan *nats.Msg, maxOffers)
 	subscription, err := f.config.Log.Bus().ChanSubscribe(r.inbox, r.answers)
 	if err != nil {
@@ -72,12 +80,12 @@ func (f *Follower) replace(ctx context.Context, current *postgresState, why erro
 		case r.fetchAny(ctx, offers):
 			return func() {}, nil
 		}
+		if r.outdated(ctx) {
+			return nil, ErrNewEpoch
+		}
 		if time.Since(logged) > 2*progressEvery {
 			f.logger.Info("waiting for another node's copy", "busy", len(offers), "log_reachable", err == nil)
 			logged = time.Now()
-			if f.superseded(ctx, current.origin.Epoch.ID) {
-				return nil, ErrNewEpoch
-			}
 		}
 		if !sleep(ctx, askPause) {
 			return nil, ctx.Err()
@@ -85,20 +93,26 @@ func (f *Follower) replace(ctx context.Context, current *postgresState, why erro
 	}
 }
 
+// outdated reports whether the epoch that is sought has ended. It asks Postgres only now and then.
+func (r *replacement) outdated(ctx context.Context) bool {
+	if !r.ended && time.Since(r.checked) > epochCheckGap {
+		r.ended, r.checked = r.superseded(ctx, r.current.origin.Epoch.ID), time.Now()
+	}
+	return r.ended
+}
+
 // copyInTurn returns a nil function and no error if it is not this node's turn, or another has the copy by now.
 func (r *replacement) copyInTurn(ctx context.Context) (unlock func(), _ error) {
 	unlock, err := r.config.Upstream.TryLockCopy(ctx)
 	if err != nil {
-		r.expected = r.expected || errors.Is(err, upstream.ErrCopyBusy)
+		if errors.Is(err, upstream.ErrCopyBusy) { // its holder may be a source soon
+			r.expected, r.unanswered = true, 0
+		}
 		r.logger.Debug("no turn to copy from Postgres", "reason", err)
 		return nil, nil
 	}
-	questions := lastQuestions
-	if r.expected {
-		questions = expectantQuestions
-	}
-	for range questions {
-		if offers, err := r.ask(ctx); err != nil || len(offers) > 0 {
+	for asked := 0; asked < lastQuestions || r.expected && r.unanswered < expectantQuestions; asked++ {
+		if offers, err := r.ask(ctx); err != nil || len(offers) > 0 || r.outdated(ctx) {
 			unlock()
 			return nil, nil
 		}
@@ -128,8 +142,13 @@ func (r *replacement) ask(ctx context.Context) ([]offer, error) {
 	}
 	if len(latest) == 0 {
 		// Silence means nothing unless the server is answering us.
-		return nil, bus.FlushTimeout(time.Second)
+		err := bus.FlushTimeout(time.Second)
+		if err == nil {
+			r.unanswered++
+		}
+		return nil, err
 	}
+	r.unanswered = 0
 	offers := slices.Collect(maps.Values(latest))
 	rand.Shuffle(len(offers), func(i, j int) { offers[i], offers[j] = offers[j], offers[i] })
 	return offers, nil
