@@ -33,7 +33,7 @@ type shared struct {
 	overworkedAt time.Duration
 	overworked   int // times in a row
 
-	unbilled, billed int // work, and lots of it
+	billed int // lots of work
 
 	gate      bool
 	unrouted  bool
@@ -202,7 +202,10 @@ func (h *Hub) viewChanged(v *view.View, deltas []view.Delta) {
 	if len(deltas) > 0 {
 		h.fanOut(sh.groups, deltas)
 	}
-	h.bill(sh, v.Work()+len(deltas)*len(sh.groups)/16)
+	if work := v.TakeWork(len(deltas) * len(sh.groups) / countsPerWork); work > 0 && !h.partway {
+		sh.billed++
+		h.bill(sh.uses[sh.billed%len(sh.uses)].by, work)
+	}
 	switch {
 	case v.Err() != nil:
 		clear(sh.groups) // the deltas took back every row

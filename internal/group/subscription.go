@@ -105,7 +105,7 @@ func (h *Hub) usable(s *subscription, sh *shared) bool {
 func (h *Hub) choose(s *subscription) (err error) {
 	compiled := s.compiled
 	if compiled == nil {
-		h.billTo(s, s.request.Weight()/16)
+		h.bill(s, s.request.Weight()/weightPerWork)
 		if compiled, err = h.config.Compiler.For(s.group.claims).Compile(s.request); err != nil {
 			return err
 		}

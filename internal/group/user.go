@@ -30,12 +30,15 @@ const (
 	readsPerSecond = 20_000
 
 	// While the node is strained, a user whose views have for some time taken more work than this loses the queries
-	// that take it. A view's work is billed to each of its subscriptions in turn, in lots, which keeps it off the path
-	// of most commits.
+	// that take it. A view's work is billed to each of its subscriptions in turn. That for a large transaction is
+	// nobody's doing.
 	workBurst     = 50_000
 	workPerSecond = 10_000
 	workPatience  = 2 * time.Second
-	workLot       = 1024
+
+	// In about the time of reading a row, so many counts are changed in groups, or so much weight is compiled.
+	countsPerWork = 16
+	weightPerWork = 64
 
 	// On a node that is filling up, a user may hold only this much less, so that a few cannot fill it for the rest.
 	crowdedShare = 32
@@ -70,21 +73,7 @@ func (u *user) addWork(now time.Duration, work int) bool {
 	return now-u.overSince >= workPatience
 }
 
-// bill notes the work that a tick took for a view. Inside a large transaction, that is nobody's doing.
-func (h *Hub) bill(sh *shared, work int) {
-	if h.partway {
-		return
-	}
-	if sh.unbilled += work; sh.unbilled < workLot {
-		return
-	}
-	sh.billed++
-	s := sh.uses[sh.billed%len(sh.uses)].by
-	h.billTo(s, sh.unbilled)
-	sh.unbilled = 0
-}
-
-func (h *Hub) billTo(s *subscription, work int) {
+func (h *Hub) bill(s *subscription, work int) {
 	if s.group.user.addWork(h.now, work) && h.Strained {
 		h.overspent = append(h.overspent, s)
 	}

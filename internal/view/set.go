@@ -19,9 +19,9 @@ const (
 	// maxHistory bounds the changes kept for openings to catch up with. One that is further behind starts again.
 	maxHistory = 200_000
 
-	// What a tick costs a view besides its counted work: so much at all, and one for so many entries that it passes.
-	updateWork    = 4
-	visitsPerWork = 8
+	visitsPerWork = 8 // entries that a tick passes over in about the time of reading a row
+	// A view tells of its work in lots, which keeps the billing off the path of most commits.
+	workLot = 1024
 )
 
 // Set is all the views of a node, at one tick.
@@ -134,9 +134,12 @@ func (s *Set) apply(t store.Tick, wanted func(view uint32) bool, changed Changed
 		r.guard(r.tick)
 		s.Stats.TickWork += int64(r.work)
 		v.cost.TickWork += int64(r.work)
+		v.work += int32(1 + r.work + r.visited/visitsPerWork)
 		if v.cost.Size += int64(v.size - size); r.updated || v.err != nil {
 			s.Stats.Updates++
 			s.finish(v, changed)
+		} else if v.work >= workLot {
+			changed(v, nil)
 		}
 	}
 	s.Stats.Lookups, s.router.lookups = s.Stats.Lookups+s.router.lookups, 0
@@ -186,7 +189,7 @@ func (r *run) tick() {
 
 func (s *Set) finish(v *View, changed Changed) {
 	r := &s.run
-	if v.work = int32(updateWork + r.work + r.visited/visitsPerWork); v.err != nil {
+	if v.err != nil {
 		for id := range v.Rows() {
 			r.deltas = append(r.deltas, Delta{id, -1})
 		}

@@ -126,8 +126,14 @@ const (
 	routesPerRow = 4
 )
 
-// Work is what the latest tick that reached the view cost, in about the time of reading so many rows.
-func (v *View) Work() int { return int(v.work) }
+// TakeWork adds the caller's own work for the view to what ticks have cost it, in about the time of reading so many
+// rows. It returns the sum whenever that is worth billing, and otherwise 0.
+func (v *View) TakeWork(own int) (work int) {
+	if v.work += int32(own); v.work >= workLot {
+		work, v.work = int(v.work), 0
+	}
+	return work
+}
 
 // Results yields the query's top-level rows, and perhaps a few past its limit. They give the fact of a gate.
 func (v *View) Results(rows *Rows) iter.Seq[row.Row] {
