@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -44,19 +43,6 @@ func TestRollingRestartOfEveryProcessNeedsNoResync(t *testing.T) {
 	}
 }
 
-// holder returns the process that took the slot last.
-func (w *world) holder(among []*devcluster.Process) (holder *devcluster.Process) {
-	took, latest := regexp.MustCompile(`time=(\S+) .*now holds the slot`), ""
-	for _, p := range among {
-		for _, match := range took.FindAllStringSubmatch(p.Output(), -1) {
-			if match[1] > latest {
-				holder, latest = p, match[1]
-			}
-		}
-	}
-	return holder
-}
-
 func TestTailerFailsOverWithinFiveSeconds(t *testing.T) {
 	w := start(t, bank, devcluster.Options{LogServers: 1, Tailers: 2, Nodes: 3})
 	c := w.gather(12, nil)
@@ -69,11 +55,11 @@ func TestTailerFailsOverWithinFiveSeconds(t *testing.T) {
 		}
 	}
 
-	killed := w.holder(w.Tailers)
+	killed := w.Holder()
 	killed.Kill()
 	check("kill")
 	w.restart(killed)
-	frozen := w.holder(w.Tailers)
+	frozen := w.Holder()
 	frozen.Pause()
 	check("freeze")
 	frozen.Resume()
@@ -102,7 +88,7 @@ func TestLogThatLosesServersOrDisksCostsOnlyTime(t *testing.T) {
 
 	// This node can no longer get from the log what it misses.
 	behind := w.Nodes[0]
-	if w.holder(w.Nodes) == behind {
+	if w.Holder() == behind {
 		behind = w.Nodes[1]
 	}
 	behind.Kill()

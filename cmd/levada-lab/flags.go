@@ -73,7 +73,8 @@ func (f *shapeFlags) add(flags *pflag.FlagSet) {
 	flags.Float64Var(&f.Churn, "churn", 0.005, "the share of the clients that new ones replace each second")
 	flags.IntVar(&f.FullClients, "full-clients", 0,
 		"Go clients among them, for the checker; by default 0.1%, and at least 50")
-	flags.StringSliceVar(&f.Scenarios, "scenario", nil, "all, or any of "+strings.Join(load.Scenarios(), ", "))
+	flags.StringSliceVar(&f.Scenarios, "scenario", nil,
+		"any of "+strings.Join(load.Scenarios(), ", ")+"; all is all but hostile")
 	flags.Float64Var(&f.ScenarioShare, "scenario-share", 0.01, "the share of the clients in each scenario")
 }
 
@@ -88,7 +89,8 @@ func (f *shapeFlags) shape() (part.Shape, error) {
 		shape.Rates[name] = rate
 	}
 	if slices.Contains(shape.Scenarios, "all") {
-		shape.Scenarios = load.Scenarios()
+		hostile := slices.Contains(shape.Scenarios, load.Hostile)
+		shape.Scenarios = slices.DeleteFunc(load.Scenarios(), func(name string) bool { return name == load.Hostile && !hostile })
 	}
 	for _, name := range shape.Scenarios {
 		if !slices.Contains(load.Scenarios(), name) {

@@ -41,7 +41,7 @@ var faults = map[string]fault{
 	"failover-postgres": {inject: failOverPostgres, touches: postgres, needs: standby, least: 12},
 	"lose-slot":         {inject: loseSlot, touches: postgres, least: 8},
 	"slow-clients":      {inject: slowClients, needs: slowReaders, least: 20, proof: onlyTheSlowWaited},
-	"overload":          {inject: overload, touches: nodes, least: 36},
+	"overload":          {inject: overload, touches: nodes, least: 32},
 }
 
 // fault is one way to injure a cluster.

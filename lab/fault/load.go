@@ -51,8 +51,8 @@ func overload(ctx context.Context, s *Stage) error {
 				if err != nil {
 					return err
 				}
-				share := 0.5
-				for ; starve(ctx, node, share, searchStep) < bearableMS && ctx.Err() == nil; share *= 0.6 {
+				share := 0.8
+				for ; starve(ctx, node, share, searchStep) < bearableMS && ctx.Err() == nil; share /= 2 {
 				}
 				behind := starve(ctx, node, share/overloadFactor, max(s.length*3/10, 10*time.Second))
 				slog.Info("overloaded", "node", node.Name, "cores", share/overloadFactor, "behind_ms", behind)

@@ -35,14 +35,18 @@ const (
 	overBudget = "a query over the budget was refused"
 )
 
-// SlowReaders names the scenario that a fault also uses.
-const SlowReaders = "slow-readers"
+// The scenarios that other packages name.
+const (
+	SlowReaders = "slow-readers"
+	Hostile     = "hostile"
+)
 
 var scenarios = map[string]*scenario{
 	"absence":         {play: absence, proof: returned, resumed: returned},
 	SlowReaders:       {play: readSlowly, proof: trickled},
 	"expiring-tokens": {play: expireTokens, proof: renewed, resumed: renewed, tokenLife: 3 * time.Second},
 	"over-budget":     {play: askTooMuch, proof: overBudget, mayBeRefused: true, thinOnly: true},
+	Hostile:           {play: attack, proof: attacked, mayBeRefused: true},
 }
 
 // Scenarios lists the names that a Shape may have.
@@ -118,17 +122,29 @@ func expireTokens(ctx context.Context, u *user) {
 // itself so often that no budget allows it.
 func askTooMuch(ctx context.Context, u *user) {
 	const bombDepth = 200
-	for turn := 0; ctx.Err() == nil; turn++ {
+	turn := 0
+	keepAsking(ctx, u, func(tables []*row.Table) json.RawMessage {
+		turn++
+		return nested(tables[u.random.IntN(len(tables))], turn%2*bombDepth)
+	}, func(state protocol.QueryState) {
+		if state.State == protocol.Refused {
+			u.crowd.tally.Event(overBudget)
+		}
+	})
+}
+
+// keepAsking opens one query after another, each for a few seconds. It calls both functions with the user's lock held.
+func keepAsking(
+	ctx context.Context, u *user, next func([]*row.Table) json.RawMessage, answer func(protocol.QueryState),
+) {
+	for ctx.Err() == nil {
 		u.mu.Lock()
 		var ids []uint32
 		if s := u.replica.schema; s != nil {
-			table := s.Tables[1+u.random.IntN(len(s.Tables)-1)]
-			ids = u.device.open([]json.RawMessage{nested(table, (turn+1)%2*bombDepth)}, nil)
-			u.opening[ids[0]] = opening{due: u.crowd.clock.Now(), answer: func(state protocol.QueryState) {
-				if state.State == protocol.Refused {
-					u.crowd.tally.Event(overBudget)
-				}
-			}}
+			ids = u.device.open([]json.RawMessage{next(s.Tables[1:])}, nil)
+		}
+		for _, id := range ids {
+			u.opening[id] = opening{due: u.crowd.clock.Now(), answer: answer}
 		}
 		u.mu.Unlock()
 		measure.Sleep(ctx, time.Second+rand.N(4*time.Second))
