@@ -64,6 +64,8 @@ type Error struct {
 	Action  Action `json:"action"`
 	Message string `json:"message"`
 	RetryMS int64  `json:"retry_ms,omitempty"`
+	// Try names a node with room, as the Host of a request. It means nothing to a client that lacks that address.
+	Try string `json:"try,omitempty"`
 }
 
 // Errorf makes an Error with the action that belongs to its code.

@@ -136,6 +136,9 @@ func (c *Core) receiveError(e *protocol.Error) {
 		c.link.stopped = e
 	case e.Code != protocol.Slow && e.Code != protocol.WriteGap:
 		next = elsewhere
+		if i := Named(c.link.addrs, e.Try); i >= 0 && i != c.link.at {
+			next = destination(i - c.link.at + len(c.link.addrs))
+		}
 	}
 	c.hangUp(e, next, millis(e.RetryMS, 0, time.Minute))
 }

@@ -22,12 +22,20 @@ func Order(addrs []string, random *rand.Rand) []string {
 	return addrs
 }
 
-func host(addr string) string {
+// Named returns the index of the address whose requests have this Host, or -1. So a node can send a client only to
+// one that the app has listed.
+func Named(addrs []string, name string) int {
+	return slices.IndexFunc(addrs, func(addr string) bool { return name != "" && parse(addr).Host == name })
+}
+
+func host(addr string) string { return parse(addr).Hostname() }
+
+func parse(addr string) *url.URL {
 	if !strings.Contains(addr, "://") {
 		addr = "//" + addr
 	}
 	if u, err := url.Parse(addr); err == nil {
-		return u.Hostname()
+		return u
 	}
-	return addr
+	return &url.URL{Host: addr}
 }

@@ -25,6 +25,7 @@ const (
 // Load is what a node tells the others.
 type Load struct {
 	Node    string `json:"node"`
+	Host    string `json:"host,omitempty"` // as its clients name it
 	Clients int    `json:"clients"`
 	Open    bool   `json:"open"` // it is ready, fresh and not draining
 }

@@ -27,7 +27,7 @@ func (s *Server) Drain(ctx context.Context) {
 	start := time.Now()
 	for i, c := range all {
 		pause(ctx, span*time.Duration(i)/time.Duration(len(all))-time.Since(start))
-		c.socket.close(errDraining)
+		c.socket.close(s.redirect(errDraining))
 	}
 	for s.roster.size() > 0 && pause(ctx, 10*time.Millisecond) {
 	}
@@ -42,7 +42,7 @@ func (s *Server) shedSlowly() {
 			if c := s.roster.anyOne(); c == nil {
 				s.Shed(0)
 			} else if s.toShed.Add(-1) >= 0 {
-				c.socket.close(errDraining)
+				c.socket.close(s.redirect(errDraining))
 			}
 		}
 	}
@@ -57,4 +57,22 @@ func pause(ctx context.Context, d time.Duration) bool {
 		}
 	}
 	return ctx.Err() == nil
+}
+
+// Host returns the name by which most clients reach this node, or "" before the first.
+func (s *Server) Host() string {
+	s.roster.mu.Lock()
+	defer s.roster.mu.Unlock()
+	return s.roster.host
+}
+
+// SendTo sets what picks a Host for each client that is sent away. Any goroutine must be able to call it.
+func (s *Server) SendTo(pick func() string) { s.elsewhere.Store(&pick) }
+
+func (s *Server) redirect(reason *protocol.Error) *protocol.Error {
+	hinted := *reason
+	if pick := s.elsewhere.Load(); pick != nil {
+		hinted.Try = (*pick)()
+	}
+	return &hinted
 }

@@ -15,6 +15,9 @@ const (
 	// joinWindow is the time in which one user may join as often as it may have sockets. Each join opens views, so a
 	// client that kept reconnecting would otherwise escape the rate of opens.
 	joinWindow = 2 * time.Minute
+	// maxLead is how many arrivals it takes to change the name by which a node thinks that it is known.
+	maxLead      = 1000
+	maxHostBytes = 260
 )
 
 // roster is the sessions that have shown a token, and what each user has had of the node.
@@ -26,6 +29,9 @@ type roster struct {
 	users    map[string]usage
 	swept    time.Time
 	draining bool
+
+	host string // the Host that most users ask for, by a running majority vote
+	lead int
 }
 
 type usage struct {
@@ -51,20 +57,32 @@ func (r *roster) add(c *session, user string) *protocol.Error {
 	}
 	switch {
 	case r.draining:
-		return errDraining
-	case len(r.sessions) >= r.limit:
-		return overloaded(fullRetry, "this node has as many sockets as it may (%d)", r.limit)
+		return c.server.redirect(errDraining)
+	case len(r.sessions) >= r.limit: // another node probably has room; if none has, the client's back-off grows
+		return c.server.redirect(overloaded(leastRetry, "this node has as many sockets as it may (%d)", r.limit))
 	case u.sockets >= perUser:
 		return overloaded(fullRetry, "this user has as many sockets on this node as one may (%d)", perUser)
 	case u.joins.owed() > joinWindow:
 		return overloaded(u.joins.owed()-joinWindow+leastRetry, "this user connects too often")
 	}
+	r.vote(c.host.Value())
 	if u.sockets++; u.rates == nil {
 		u.rates = new(userRates)
 	}
 	r.sessions, r.users[user] = append(r.sessions, c), u
 	c.place, c.userRates = len(r.sessions), u.rates
 	return nil
+}
+
+func (r *roster) vote(host string) {
+	switch {
+	case host == r.host:
+		r.lead = min(r.lead+1, maxLead)
+	case r.lead > 0:
+		r.lead--
+	default:
+		r.host = host
+	}
 }
 
 func (r *roster) countJoin(user string) {

@@ -36,6 +36,7 @@ type Server struct {
 	poller    *poller // nil where there is none
 	counters  counters
 	toShed    atomic.Int64
+	elsewhere atomic.Pointer[func() string]
 
 	strangerBytes, clientBytes budget
 	smallHello, largeHello     sync.Mutex
@@ -126,7 +127,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s.sessions.Add(1)
-	go newSession(s, conn).start()
+	go newSession(s, conn, r.Host).start()
 }
 
 func (s *Server) answerReady(w http.ResponseWriter, _ *http.Request) {

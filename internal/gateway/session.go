@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 	"time"
+	"unique"
 
 	"github.com/levada-sync/levada/internal/auth"
 	"github.com/levada-sync/levada/internal/row"
@@ -26,6 +27,7 @@ type session struct {
 	rates     [flowCount]rate
 	userRates *userRates // from the hello on
 
+	host    unique.Handle[string] // that its request named
 	who     auth.Identity
 	expires atomic.Int64 // when the token does, in Unix milliseconds
 	client  string
@@ -35,8 +37,8 @@ type session struct {
 	writes  WriteQueue
 }
 
-func newSession(s *Server, conn net.Conn) *session {
-	c := &session{server: s, share: share{budget: &s.strangerBytes}}
+func newSession(s *Server, conn net.Conn, host string) *session {
+	c := &session{server: s, host: unique.Make(host[:min(len(host), maxHostBytes)]), share: share{budget: &s.strangerBytes}}
 	c.socket.init(conn, s.outbox)
 	c.input.socket = &c.socket
 	return c

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	mathrand "math/rand/v2"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -42,12 +43,14 @@ func (n *Node) balance(ctx context.Context) error {
 		case now := <-round.C:
 			state := n.engine.State()
 			mine := balance.Load{
-				Node: name, Clients: int(n.gateway.Stats()["sockets"]),
+				Node: name, Host: n.gateway.Host(), Clients: int(n.gateway.Stats()["sockets"]),
 				Open: state.Ready && state.Behind < freshEnough && !n.draining.Load() && !n.options.NoBalance,
 			}
 			text, _ := json.Marshal(mine)              // cannot fail
 			_ = n.log.Bus().Publish(loadSubject, text) // without the log, nobody is fresh enough to balance
 			n.gateway.Shed(peers.ToShed(mine, now))
+			room := peers.Room(mine)
+			n.gateway.SendTo(func() string { return room.Pick(mathrand.Float64()) })
 			round.Reset(peers.Gap())
 		}
 	}

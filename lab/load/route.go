@@ -81,7 +81,7 @@ func (t *thin) hangUp(reason error) (pause time.Duration, again bool) {
 	if t.live && time.Since(r.liveSince) >= provenAfter {
 		r.failures = 0
 	}
-	again = true
+	again, next := true, 1
 	stay, after := t.live && describe(reason) != core.ErrSilent.Error(), time.Duration(0)
 	if e, ok := errors.AsType[*protocol.Error](reason); ok {
 		after = time.Duration(e.RetryMS) * time.Millisecond
@@ -94,12 +94,12 @@ func (t *thin) hangUp(reason error) (pause time.Duration, again bool) {
 		if e.Code == protocol.LedgerBehind || e.Code == protocol.ClientExpired {
 			t.newGroup(e.Code)
 		}
-		again = e.Action != protocol.Stop
+		again, next = e.Action != protocol.Stop, max(next, core.Named(r.addrs, e.Try))
 	}
 	if errors.Is(reason, core.ErrMoved) {
 		r.turnTo(slices.Index(r.addrs, r.rival))
 	} else if !stay {
-		r.turnTo(1)
+		r.turnTo(next)
 	}
 	t.socket, t.node, t.live, t.deferred, r.rival = nil, nil, false, nil, ""
 	backoff := min(firstBackoff<<min(r.failures, 16), maxBackoff)
