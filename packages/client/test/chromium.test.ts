@@ -195,9 +195,11 @@ describe("storage", () => {
     });
     await setOffline(page, false);
     await expect.poll(() => outcomes(page)).toEqual(["saved", "rejected", "saved", "saved"]);
-    await load(page);
-    await page.evaluate(() => tab.comment(4, 100, "after the reload"));
-    await expect.poll(() => outcomes(page)).toEqual(["saved"]);
+    // This write takes the stored id that follows "forged", before the ledger can say whether that was used.
+    await load(page, { cutOff: true });
+    expect(await page.evaluate(() => tab.comment(4, 100, "after the reload"))).toBe(true);
+    expect(await page.evaluate(() => tab.everShown.has("forged"))).toBe(false);
+    await drained(await load(page));
     expect(await page.evaluate(() => [tab.everShown.has("forged"), tab.failed])).toEqual([false, []]);
     expect(await applied()).toEqual(["1", "2", "3", "4"]);
   });
@@ -235,6 +237,31 @@ describe("storage", () => {
     await expect.poll(() => outcomes(page)).toEqual(["saved"]);
     await (await load(await blank(), { cutOff: true })).evaluate(() => tab.client.logout());
     await expect.poll(() => status(page)).toMatchObject({ error: { code: "logged_out" } });
+  });
+
+  test.each([true, false])("refuses the commit of a leader that was overtaken (hinted: %s)", async (look) => {
+    const page = await load(await blank(), { cutOff: true });
+    const news = await page.evaluate(async (look) => {
+      const storage = await tab.DeviceStorage.open("two leaders", () => {});
+      const commit = (after: number, client: string) =>
+        storage.exchange({
+          seen: { commits: after, settled: 0, last: 0 },
+          commit: {
+            state: { ...tab.firstState, commits: after + 1, client },
+            changes: [],
+            snapshot: undefined,
+            failures: new Map(),
+            queries: [],
+          },
+          adds: [],
+          look,
+          wantQueries: false,
+        });
+      await commit(0, "old");
+      await commit(1, "new");
+      return commit(1, "old");
+    }, look);
+    expect(news).toMatchObject({ conflict: true, state: { client: "new" } });
   });
 
   async function withQueuedWrites() {

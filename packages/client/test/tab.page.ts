@@ -1,5 +1,7 @@
 /** What a tab runs in the Chromium tests: a client that shows one project, and notes all that passes. */
 import { createClient, type Client, type FailedWrite, type Outcome, type Write } from "../src/index.ts";
+import { DeviceStorage } from "../src/storage/device.ts";
+import { firstState } from "../src/storage/storage.ts";
 import { mutators, q, schema } from "./tracker.ts";
 
 function idb<T>(request: IDBRequest<T>): Promise<T> {
@@ -41,6 +43,8 @@ IDBDatabase.prototype.transaction = new Proxy(IDBDatabase.prototype.transaction,
 const view = (project: number) => q.issue.where("project_id", "=", project).related("comments");
 
 const tab = Object.assign(state, {
+  DeviceStorage,
+  firstState,
   /** Without a token, it is cut off from the network. */
   async start(options: { url: string[]; user: number; token?: string; project?: number }) {
     const { url, user, token = () => new Promise<string>(() => {}), project } = options;
