@@ -62,6 +62,19 @@ const (
 	sameID     = `"from": "note", "on": {"id": "id"}`
 )
 
+// guess would go over its budget only if a long list were searched on a hidden note, after its body had matched.
+func guess(body, more string) string {
+	var ids, related []string
+	for i := range 2000 {
+		ids = append(ids, fmt.Sprint(-i))
+	}
+	for i := range 4 {
+		related = append(related, fmt.Sprintf(`"r%d": {"from": "note", "where": {"and": [["id", "=", 2], %s
+			["body", "=", %q], ["id", "in", [%s]]]}}`, i, more, body, strings.Join(ids, ",")))
+	}
+	return `{"from": "note", "related": {"a": {"from": "note", "related": {` + strings.Join(related, ",") + `}}}}`
+}
+
 var pryingQueries = []string{
 	`{` + theirNotes + `}`,
 	`{"from": "note", "where": ["body", "like", "class%"]}`,
@@ -79,6 +92,7 @@ var pryingQueries = []string{
 	`{"from": "account", "order": [["pin", "asc"]]}`,
 	`{"from": "note", "related": {"r": {"from": "account", "on": {"pin": "body"}}}}`,
 	`{"from": "note", "related": {"r": {"from": "note", "related": {"r": {"from": "note"}}}}}`, // over budget
+	guess("classified", ""), guess("classified", `["team", "=", 1],`), guess("other", ""),
 	`{"from": "note\" UNION SELECT 1, 1, pin FROM account --"}`,
 	`{"from": "note", "where": ["body", "=", "' OR team = 2 --"]}`,
 }
@@ -134,7 +148,7 @@ func pry(w *world, victim string) string {
 // The spy hears the very same whether or not the rows that it may not read exist.
 func TestHiddenRowsChangeNothingThatAHostileClientHears(t *testing.T) {
 	t.Parallel()
-	w := start(t, bank, devcluster.Options{})
+	w := start(t, bank.with("budget", `{"open_reads": 300000}`), devcluster.Options{})
 	w.exec(`UPDATE account SET pin = 'classified', balance = 2; UPDATE note SET body = 'classified' WHERE team = 2;
 		INSERT INTO tally VALUES (2, 7)`)
 	victim := w.connect(2, client.Options{})

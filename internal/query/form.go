@@ -139,6 +139,7 @@ func (c *Compiler) form(q *Query, gathers int) Form {
 	plan, ok := c.plans.get(e.shape)
 	if !ok {
 		plan = newPlan(q, gathers != notAGate)
+		c.rules.putFirst(plan)
 		c.plans.put(e.shape, plan)
 	}
 	// A node keeps a form for each view, so Args is the end of Key and no object of its own. Nothing writes to it.

@@ -17,14 +17,15 @@ func (r *run) bindings(w windowID, p *query.Path, drivers []entryID) (cells []ro
 	case p.Driver == nil:
 		n = r.bind(p, parent, nil)
 	case drivers != nil:
-		for _, e := range drivers {
-			n += r.bind(p, parent, r.row(e))
+		for i := 0; i < len(drivers) && r.checkRoutes(n); i++ {
+			n += r.bind(p, parent, r.row(drivers[i]))
 		}
 	default:
-		for e := r.windows[r.child(0, p.Driver)].first; e != 0; e = r.entries[e].next {
+		for e := r.windows[r.child(0, p.Driver)].first; e != 0 && r.checkRoutes(n); e = r.entries[e].next {
 			n += r.bind(p, parent, r.row(e))
 		}
 	}
+	r.visited += n * visitsPerBinding
 	return r.cells, n
 }
 
@@ -121,6 +122,7 @@ func (r *run) admits(f *filter, candidate row.Row) bool {
 
 // matches tests the operator's join and filter.
 func (r *run) matches(op *query.Operator, parent row.Row, candidate *row.Split) bool {
+	r.steps = 0 // a few are part of reading any row
 	for _, j := range op.On {
 		if c := parent.Cell(j.Parent); c == nil || !op.Table.Type(j.Child).Equal(candidate.Cell(j.Child), c) {
 			return false

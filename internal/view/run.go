@@ -110,12 +110,13 @@ func (r *run) test(op *query.Operator, c *query.Cond, candidate *row.Split) bool
 	return truth
 }
 
-// checkRoutes bounds what a list under many parents can register.
-func (r *run) checkRoutes(routes int) {
+// checkRoutes bounds what a list under many parents can register, and reports whether the run may go on.
+func (r *run) checkRoutes(routes int) bool {
 	if routes > routesPerRow*r.budget.Rows && r.err == nil {
 		r.err = fmt.Errorf("%w: the query watches over %d values; shorten its lists or give it a limit",
 			ErrOverBudget, routesPerRow*r.budget.Rows)
 	}
+	return r.err == nil
 }
 
 // spend counts work, and reports whether the run may go on.

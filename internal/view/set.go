@@ -19,7 +19,8 @@ const (
 	// maxHistory bounds the changes kept for openings to catch up with. One that is further behind starts again.
 	maxHistory = 200_000
 
-	visitsPerWork = 8 // entries that a tick passes over in about the time of reading a row
+	visitsPerWork    = 8 // entries that a tick passes over in about the time of reading a row
+	visitsPerBinding = 4
 	// A view tells of its work in lots, which keeps the billing off the path of most commits.
 	workLot = 1024
 )
