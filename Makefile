@@ -1,6 +1,6 @@
 # Each target installs what it needs into the checkout. Only Go and Node have to be there.
 
-.PHONY: build pack dev test lint postgres
+.PHONY: build pack dev test soak lint postgres
 
 build:
 	go build -o bin/ ./cmd/...
@@ -21,6 +21,10 @@ test: build postgres node_modules
 	go test -timeout 9m -count 1 -parallel 6 ./e2e
 	@scripts/chromium.sh >/dev/null
 	npm test
+
+# Every fault on both example workloads, for about an hour. SOAK adds flags, such as --seed 2 or a larger --scale.
+soak: build postgres
+	scripts/soak.sh $(SOAK)
 
 lint: node_modules
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)); \

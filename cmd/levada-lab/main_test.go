@@ -161,3 +161,22 @@ func TestAMistakeIsRefusedBeforeTheLoad(t *testing.T) {
 		t.Errorf("got %v:\n%s", err, output)
 	}
 }
+
+// The two tours below leave out the faults that take long or need root; `make soak` has them all.
+
+func TestTallyboardThroughFaultsOfNodesAndPostgres(t *testing.T) {
+	r := short(t, "--workload "+tallyboard+" --scale 0.001 --clients 60 --commits 20 --seconds 1 "+
+		"--fault pause-node,wipe-node,stale-disk,corrupt-disk,restart-postgres,failover-postgres")
+	if len(r.Failure.Windows) != 10 || r.MissesByKind["full resync"] == 0 {
+		t.Error("want ten injuries, and a resync after the failover")
+	}
+}
+
+func TestQuaydeskThroughFaultsOfTheLogBesideHostileClients(t *testing.T) {
+	r := short(t, "--workload "+quaydesk+" --scale 0.001 --clients 60 --commits 20 --seconds 1 --scenario hostile "+
+		"--fault kill-tailer,pause-tailer,wipe-log,kill-records,lose-slot")
+	if len(r.Failure.Windows) != 6 || r.MissesByKind["refused query"] != 0 ||
+		r.Events["a hostile hello was refused"] == 0 || r.Events["a prying query was answered"] == 0 {
+		t.Error("want six injuries, both kinds of hostile client, and no healthy client's query refused")
+	}
+}

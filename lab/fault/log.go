@@ -23,7 +23,9 @@ func pauseTailer(ctx context.Context, s *Stage) error {
 }
 
 // depose keeps the holder of the slot down until the other tailer has it.
-func (s *Stage) depose(ctx context.Context, verb string, harm func(*devcluster.Process), undo func(*devcluster.Process) error) error {
+func (s *Stage) depose(
+	ctx context.Context, verb string, harm func(*devcluster.Process), undo func(*devcluster.Process) error,
+) error {
 	return s.Injure(ctx, 0.1, verb+" the tailer", nil, func() error {
 		holder := s.Holder()
 		harm(holder)
