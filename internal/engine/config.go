@@ -76,3 +76,5 @@ func (b Budget) filled() group.Budget {
 
 // openers leaves a core to the ticks.
 func openers() int { return min(max(runtime.GOMAXPROCS(0)-1, 1), 8) }
+
+func costlyOpeners() int { return max(openers()/2, 1) }

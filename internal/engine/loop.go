@@ -64,7 +64,7 @@ func startLoop(c *crew, first store.Tick) *loop {
 		stopping: make(chan struct{}), finished: make(chan struct{}),
 		pools: [2]pool{
 			{work: make(chan *view.Opening, openers()*openingsAhead)},
-			{work: make(chan *view.Opening, 1), costly: true},
+			{work: make(chan *view.Opening, costlyOpeners()), costly: true},
 		},
 	}
 	l.version.Store(first.Version)
@@ -75,7 +75,9 @@ func startLoop(c *crew, first store.Tick) *loop {
 	for range openers() {
 		l.workers.Go(func() { l.open(l.pools[0].work) })
 	}
-	l.workers.Go(func() { l.open(l.pools[1].work) })
+	for range costlyOpeners() {
+		l.workers.Go(func() { l.open(l.pools[1].work) })
+	}
 	go l.run()
 	return l
 }

@@ -26,7 +26,7 @@ func (r *Report) addSteps(w words, trial view.Trial, op, parent *query.Operator,
 	r.Steps = append(r.Steps, step)
 	r.Read, r.Held, r.Sent = r.Read+step.Read, r.Held+step.Held, r.Sent+step.Sent
 
-	unrouted := slices.ContainsFunc(op.Paths, func(p *query.Path) bool { return len(p.Terms) == 0 })
+	unrouted := slices.ContainsFunc(op.Routed, func(p *query.Path) bool { return len(p.Terms) == 0 })
 	if unrouted && !slices.Contains(r.Unrouted, op.Table.Name) {
 		r.Unrouted = append(r.Unrouted, op.Table.Name)
 	}

@@ -144,3 +144,15 @@ func TestABusyClientGetsOneMergedPatchAndHoldsNothingExtra(t *testing.T) {
 	n.wait(time.Second)
 	n.expect("patches and puts", []int{d.patches, d.last.PutCount}, []int{2, 1})
 }
+
+func TestListsOfOneTableAreReachedOnlyByTheirOwnBranches(t *testing.T) {
+	n := newNode(t)
+	n.insert("notice", 200, func(i int) []int { return []int{i, i} })
+	d := n.connect(0)
+	for mine := range 100 {
+		d.open(`{"from": "notice", "where": {"or": [["value", "=", {"param": "p"}], ["value", "in", [-1, -2]]]}}`, mine)
+	}
+	n.wait(0)
+	n.commit(n.op(row.Update, "notice", 150, 7))
+	n.expect("changes looked at, and rows", []int{int(n.views.Stats.TickWork), len(d.rows)}, []int{1, 101})
+}

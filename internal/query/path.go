@@ -75,6 +75,43 @@ func (p *Path) setRoutes(o *Operator) {
 	p.Nudge.ID = maphash.String(routeSeed, fmt.Sprint(name, o.Anchor.Table.ID, o.Anchor.On, columnsOf(p.Nudge.ChildTerms)))
 }
 
+// narrowed routes by the branches of an Or in the filter, if each has an equality. A thousand users' lists of one
+// tenant's rows, each "mine, or my team's", then do not all hear of every row of the tenant.
+func (o *Operator) narrowed() []*Path {
+	if len(o.Paths) != 1 || o.Paths[0].Driver != nil || o.Paths[0].Unique || len(o.On) > 0 {
+		return o.Paths
+	}
+	base := o.Paths[0].Terms
+	for _, c := range o.Filter {
+		var routed []*Path
+		for _, branch := range c.Parts {
+			if terms := withTerms(base, branch.conjuncts()); c.Op == Or && len(terms) > len(base) {
+				routed = append(routed, &Path{Terms: terms})
+			}
+		}
+		if len(routed) > 0 && len(routed) == len(c.Parts) && len(routed) <= maxBranches {
+			return routed
+		}
+	}
+	return o.Paths
+}
+
+const maxBranches = 8
+
+// withTerms adds the equalities among some conjuncts, keeping to one term for a column and one list in all.
+func withTerms(base []Term, conjuncts []*Cond) []Term {
+	terms := slices.Clone(base)
+	for _, c := range conjuncts {
+		from, ok := termSources[c.Op]
+		clashes := func(t Term) bool { return t.Column == c.Column || t.From == FromList && from == FromList }
+		if ok && !slices.ContainsFunc(terms, clashes) {
+			terms = append(terms, Term{Column: c.Column, From: from, Cond: c})
+		}
+	}
+	slices.SortFunc(terms, func(a, b Term) int { return a.Column - b.Column })
+	return terms
+}
+
 func columnsOf(terms []Term) (columns []int) {
 	for _, t := range terms {
 		columns = append(columns, t.Column)

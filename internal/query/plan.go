@@ -21,6 +21,8 @@ type Operator struct {
 	Table *row.Table
 	On    []Join
 	Paths []*Path // together they find every row that can matter
+	// Routed are the paths by whose terms changes find it: its Paths, or narrower ones that no index has to serve.
+	Routed []*Path
 
 	Filter []*Cond // the conjuncts that the row alone decides
 	Cursor *Cond   // the one of them that is an After, if any
@@ -61,7 +63,7 @@ func (o *Operator) Walk(visit func(*Operator)) {
 // Unrouted reports whether the operator, or one below it, has to look at every change of its table.
 func (o *Operator) Unrouted() (unrouted bool) {
 	o.Walk(func(o *Operator) {
-		unrouted = unrouted || slices.ContainsFunc(o.Paths, func(p *Path) bool { return len(p.Terms) == 0 })
+		unrouted = unrouted || slices.ContainsFunc(o.Routed, func(p *Path) bool { return len(p.Terms) == 0 })
 	})
 	return unrouted
 }
@@ -144,7 +146,8 @@ func (p *Plan) finish(o *Operator, paths []*Path, mayAnchor bool) *Operator {
 		!slices.ContainsFunc(paths, func(path *Path) bool { return path.Driver != nil || path.Unique }) {
 		o.Anchor = o.Children[0]
 	}
-	for _, path := range paths {
+	o.Routed = o.narrowed()
+	for _, path := range o.Routed {
 		path.setRoutes(o)
 	}
 	return o

@@ -61,7 +61,7 @@ func (r *run) bind(p *query.Path, parent, driver row.Row) (n int) {
 // routeHashes returns, in order, the hashes under which a window must be registered. They are valid until the next call.
 func (r *run) routeHashes(w windowID) []uint32 {
 	r.hashes = r.hashes[:0]
-	for _, p := range r.operator(w).Paths {
+	for _, p := range r.operator(w).Routed {
 		cells, n := r.bindings(w, p, nil)
 		for i := range n {
 			key := r.low[:0]
@@ -97,27 +97,27 @@ func appendRouteKey(dst []byte, route *query.Route, r row.Row) []byte {
 }
 
 // filter decides which rows a window may have as entries.
+//
+// An entry that no route leads to would go stale. With one plain path, the join and the operator's filter ensure that
+// one does. Otherwise the filter is loose, and a row must be known to have one of the window's hashes.
 type filter struct {
 	op     *query.Operator
+	window windowID
 	parent row.Row
-
-	// An entry that no route leads to would go stale. With one plain path, the join and the operator's filter ensure
-	// that one does. Otherwise these hashes are checked.
-	routed []uint32
 	loose  bool
+	routed []uint32 // those hashes, once listed; a driver can have thousands
 }
 
 func (r *run) filter(w windowID) filter {
-	f := filter{op: r.operator(w), parent: r.row(r.windows[w].parent)}
-	if f.loose = len(f.op.Paths) != 1 || f.op.Paths[0].Driver != nil; f.loose {
-		f.routed = slices.Clone(r.routeHashes(w))
-	}
-	return f
+	op := r.operator(w)
+	loose := len(op.Paths) != 1 || op.Paths[0].Driver != nil
+	return filter{op: op, window: w, parent: r.row(r.windows[w].parent), loose: loose}
 }
 
-func (r *run) admits(f *filter, candidate row.Row) bool {
-	r.candidate.Reset(candidate)
-	return r.matches(f.op, f.parent, &r.candidate) && (!f.loose || r.reaches(f, candidate))
+func (r *run) listRoutes(f *filter) {
+	if f.routed == nil {
+		f.routed = append([]uint32{}, r.routeHashes(f.window)...)
+	}
 }
 
 // matches tests the operator's join and filter.
@@ -137,9 +137,15 @@ func (r *run) matches(op *query.Operator, parent row.Row, candidate *row.Split) 
 }
 
 func (r *run) reaches(f *filter, candidate row.Row) bool {
-	for _, p := range f.op.Paths {
+	r.listRoutes(f)
+	return r.hasHash(f.op, candidate, f.routed)
+}
+
+// hasHash reports whether one of an operator's routes gives a row one of some sorted hashes.
+func (r *run) hasHash(op *query.Operator, candidate row.Row, hashes []uint32) bool {
+	for _, p := range op.Routed {
 		r.low = appendRouteKey(r.low[:0], p.Route, candidate)
-		if _, ok := slices.BinarySearch(f.routed, hashRoute(p.Route, r.low)); ok {
+		if _, ok := slices.BinarySearch(hashes, hashRoute(p.Route, r.low)); ok {
 			return true
 		}
 	}

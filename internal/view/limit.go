@@ -30,10 +30,16 @@ func limitOf(op *query.Operator) int {
 	return op.Limit
 }
 
+// dearSpare multiplies the spare rows of a window whose refill is no seek, but as much work as opening it.
+const dearSpare = 4
+
 // room is how many passing entries a window may keep. Spare ones let most deletes do without a read.
 func (r *run) room(op *query.Operator) int {
 	if op.Witness {
 		return 1
+	}
+	if slices.ContainsFunc(op.Paths, func(p *query.Path) bool { return p.Driver != nil || p.Sorted == 0 }) {
+		return limitOf(op) + dearSpare*r.budget.Spare
 	}
 	return limitOf(op) + r.budget.Spare
 }
@@ -108,6 +114,7 @@ type edit struct {
 	kept     []entryID // in order
 	gone     []entryID // whose rows changed or were deleted, by RowID
 	arrivals []arrival
+	rerouted bool // its drivers have changed
 }
 
 // update takes a touched window through the tick.
@@ -116,8 +123,8 @@ func (r *run) update(w windowID) {
 	op := r.operator(w)
 	drivers := r.updateDrivers(w, op)
 	d := edit{list: list{window: w, op: op, flags: r.windows[w].flags & complete}, filter: r.filter(w)}
-	r.takeHits(&d)
-	if drivers != nil {
+	d.rerouted = drivers != nil
+	if r.takeHits(&d); d.rerouted {
 		r.followDrivers(&d, drivers)
 	}
 	r.merge(&d)
@@ -156,6 +163,11 @@ func (r *run) matters(h hit) bool {
 	return false
 }
 
+// stillRouted reports whether later changes of an arriving row will find the window.
+func (r *run) stillRouted(d *edit, c *routed) bool {
+	return !d.filter.loose || !d.rerouted && r.hasHash(d.op, c.Row, []uint32{c.hash}) || r.reaches(&d.filter, c.Row)
+}
+
 // takeHits sorts the window's entries into kept and gone, and collects the changed rows that belong in it.
 func (r *run) takeHits(d *edit) {
 	start := len(r.listed)
@@ -174,7 +186,7 @@ func (r *run) takeHits(d *edit) {
 			if c.leaves {
 				r.left = append(r.left, c.was)
 			}
-			if c.arrives && r.belongs(d.window, d.edge, c.table, &c.sides.new) && (!d.filter.loose || r.reaches(&d.filter, c.Row)) {
+			if c.arrives && r.belongs(d.window, d.edge, c.table, &c.sides.new) && r.stillRouted(d, c) {
 				r.arrivals = append(r.arrivals, c.arrival)
 			}
 		}

@@ -130,7 +130,7 @@ func (t *router) use(root *query.Operator, n int) {
 		return
 	}
 	root.Walk(func(op *query.Operator) {
-		for _, p := range op.Paths {
+		for _, p := range op.Routed {
 			if t.useRoute(op.Table, p.Route, n); p.Nudge != nil {
 				t.useRoute(p.Nudge.Child, p.Nudge, n)
 			}

@@ -47,6 +47,9 @@ func (r *run) closeSource(s *source) {
 
 // addScans starts the scans of one path. See bindings for drivers.
 func (r *run) addScans(s *source, w windowID, p *query.Path, drivers []entryID) {
+	if s.needsRoute(p) {
+		r.listRoutes(&s.filter) // now, since that overwrites the bindings
+	}
 	cells, n := r.bindings(w, p, drivers)
 	if len(p.Prefix) == 0 {
 		n = min(n, 1) // they would all be the same scan
@@ -58,7 +61,7 @@ func (r *run) addScans(s *source, w windowID, p *query.Path, drivers []entryID) 
 		if r.setRange(s, p, cells[i*len(p.Terms):]); !p.Unique {
 			sc.cursor = r.reader.Scan(p.Index, r.low, r.high, p.Reverse)
 			r.advance(s, sc)
-		} else if found, ok := r.reader.Get(s.op.Table, r.low); ok && r.wants(s, found.Row) {
+		} else if found, ok := r.reader.Get(s.op.Table, r.low); ok && r.wants(s, sc.path, found.Row) {
 			sc.head = found
 		}
 		if sc.head.Row == nil {
@@ -71,8 +74,13 @@ func (r *run) addScans(s *source, w windowID, p *query.Path, drivers []entryID) 
 	}
 }
 
-func (r *run) wants(s *source, candidate row.Row) bool {
-	return r.admits(&s.filter, candidate) && (s.last == nil || s.op.Table.Compare(s.op.Order, candidate, s.last) > 0)
+// needsRoute reports whether a scan can find rows that have not all the values of its binding.
+func (s *source) needsRoute(p *query.Path) bool { return s.loose && len(p.Prefix) < len(p.Terms) }
+
+func (r *run) wants(s *source, p *query.Path, candidate row.Row) bool {
+	r.candidate.Reset(candidate)
+	return r.matches(s.op, s.parent, &r.candidate) && (!s.needsRoute(p) || r.reaches(&s.filter, candidate)) &&
+		(s.last == nil || s.op.Table.Compare(s.op.Order, candidate, s.last) > 0)
 }
 
 func (r *run) next(s *source) (store.Stored, bool) {
@@ -121,7 +129,7 @@ func (r *run) read(s *source, sc *scan) store.Stored {
 		found, ok := sc.cursor.Next()
 		if !ok || !r.spend(s.op, 1) {
 			sc.stop()
-		} else if r.wants(s, found.Row) {
+		} else if r.wants(s, sc.path, found.Row) {
 			return found
 		}
 	}
