@@ -14,5 +14,6 @@ thousand members watch would be a thousand views, each checking membership for e
 When a gate flips, the group is held at its version until its new view is open, so no state shows a revoked row.
 
 **Left personal:** a rule that really differs by row. Such a view is still routed by its equality terms.
+(101 made those cheaper.)
 
 The counting test has 1,000 members on one board: 1 view, 1,000 gates, and 1 view updated by a commit.

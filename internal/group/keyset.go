@@ -23,12 +23,16 @@ type heldKey struct {
 // NewKeySet sorts the keys that a resuming client says it has. They may be junk, which is only deleted.
 func NewKeySet(items protocol.Items) *KeySet {
 	n, _ := items.Count()
-	s := &KeySet{keys: make([]heldKey, 0, n), bytes: make([]byte, 0, len(items))}
+	s := sizedKeySet(n, len(items))
 	for table, key := range items.All() {
 		s.add(table, key, protocol.Hash(table, key))
 	}
 	s.sort()
 	return s
+}
+
+func sizedKeySet(keys, bytes int) *KeySet {
+	return &KeySet{keys: make([]heldKey, 0, keys), bytes: make([]byte, 0, bytes)}
 }
 
 func (s *KeySet) reset() { s.keys, s.bytes = s.keys[:0], s.bytes[:0] }

@@ -10,7 +10,7 @@ import (
 // Move is a group between two hubs of one node, which share a clock. It is a resume that the client never hears of.
 type Move struct {
 	arrival Arrival
-	rows    KeySet // the whole rows that the client holds
+	rows    *KeySet // the whole rows that the client holds
 	closed  []closing
 	churn   int
 	record  time.Duration
@@ -35,7 +35,11 @@ func (h *Hub) MoveOut(g *Group) *Move {
 	for _, s := range g.closed {
 		m.closed = append(m.closed, closing{s.id, s.expires})
 	}
-	m.arrival.Held = new(KeySet)
+	size := 0
+	for id := range g.replica.held() {
+		size += len(h.views.Rows.Bytes(id))
+	}
+	m.arrival.Held, m.rows = sizedKeySet(g.replica.rows.Len(), size/8), sizedKeySet(g.replica.rows.Len(), size)
 	for id := range g.replica.held() {
 		header := h.views.Rows.Header(id)
 		m.arrival.Held.add(uint32(header.Table), h.keyOf(id), header.KeySum)
@@ -62,7 +66,7 @@ func (h *Hub) MoveIn(now time.Duration, m *Move) (*Group, error) {
 		m.arrival.Socket.Send(protocol.Errorf(protocol.Unavailable, "this group has two sockets"))
 		return &Group{ended: true}, nil
 	}
-	g, err := h.join(now, m.arrival, &m.rows)
+	g, err := h.join(now, m.arrival, m.rows)
 	g.replica.churn, g.clock.record = m.churn, m.record
 	for _, c := range m.closed {
 		h.close(g, c.id, c.expires)
