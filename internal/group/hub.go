@@ -33,6 +33,8 @@ type Config struct {
 
 	Grace time.Duration // for which a closed query stays synced
 	Gap   time.Duration // the least between one group's patches
+
+	Unshared bool // no two groups share a view, which lets a test show that sharing changes no answer
 }
 
 // Budget bounds what clients can ask of a node.

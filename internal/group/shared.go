@@ -57,6 +57,7 @@ const (
 )
 
 func (h *Hub) acquire(u *use, s *subscription, form query.Form, gate bool) {
+	form.Key = h.keyFor(s.group, form)
 	sh := h.shared[form.Key]
 	if sh == nil {
 		sh = &shared{form: form, gate: gate}
@@ -78,6 +79,13 @@ func (h *Hub) acquire(u *use, s *subscription, form query.Form, gate bool) {
 	if sh.uses, sh.groups = append(sh.uses, u), append(sh.groups, nil); len(sh.uses) == 2 {
 		sh.firstUse[0], sh.firstGroup[0] = nil, nil // the slices have moved out
 	}
+}
+
+func (h *Hub) keyFor(g *Group, form query.Form) string {
+	if h.config.Unshared {
+		return form.Key + g.client
+	}
+	return form.Key
 }
 
 func (h *Hub) release(u *use) {

@@ -115,7 +115,7 @@ func (h *Hub) choose(s *subscription) (err error) {
 		facts = append(facts, s.gates[i].shared.fact)
 	}
 	s.compiled = nil
-	if form := compiled.Form(facts); s.content.shared == nil || s.content.shared.form.Key != form.Key {
+	if form := compiled.Form(facts); s.content.shared == nil || s.content.shared.form.Key != h.keyFor(s.group, form) {
 		h.setAttached(s, false)
 		h.release(&s.content)
 		h.acquire(&s.content, s, form, false)

@@ -13,6 +13,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/levada-sync/levada/internal/view"
 )
 
 // object is decoded JSON: a query, a row, params or claims. Its numbers are json.Number, so literals stay exact.
@@ -38,9 +40,15 @@ type Knobs struct {
 	Moves bool  `json:"moves,omitempty"` // groups move between the nodes, as between the hubs of one
 	GapMS int   `json:"gap_ms,omitempty"`
 
-	// Budgets. With either, a query may be refused as over budget.
-	TickWork int `json:"tick_work,omitempty"`
-	Rows     int `json:"rows,omitempty"`
+	Strain   view.Strain `json:"strain,omitzero"`
+	Gathered int         `json:"gathered,omitempty"` // the most rows that a gate makes a list of
+	Unshared bool        `json:"unshared,omitempty"` // each client has views of its own
+
+	// Budgets. With any, a query may be refused as over budget.
+	TickWork  int `json:"tick_work,omitempty"`
+	Rows      int `json:"rows,omitempty"`
+	OpenReads int `json:"open_reads,omitempty"`
+	UserRows  int `json:"user_rows,omitempty"`
 }
 
 // Table is a table in Postgres's terms.

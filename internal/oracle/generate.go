@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+
+	"github.com/levada-sync/levada/internal/view"
 )
 
 // generator draws one case. Every table has the columns id, p and u, so that rules and joins often take the shapes of
@@ -18,6 +20,7 @@ type generator struct {
 	// A narrow case has only short lists that hang on a subquery, whose rows come and go. Drivers and nudges go wrong
 	// there, and the other cases seldom get there.
 	narrow bool
+	large  bool                    // its tables have up to ten times the rows
 	params []map[string]func() any // for each query, how to draw each of its params
 
 	model *model
@@ -27,7 +30,7 @@ type generator struct {
 // Generate returns the same case for the same seed.
 func Generate(seed uint64) *Case {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 1)), c: &Case{Seed: seed}, domains: map[*palette][]any{}}
-	g.narrow = g.chance(20)
+	g.narrow, g.large = g.chance(20), g.chance(4)
 	g.tables()
 	g.rules()
 	g.populate()
@@ -39,18 +42,34 @@ func Generate(seed uint64) *Case {
 			g.addTwin()
 		}
 	}
+	g.knobs()
+	g.steps()
+	return g.c
+}
+
+func (g *generator) knobs() {
 	g.c.Knobs = Knobs{Nodes: g.IntN(2), Lag: g.chance(50), Root: g.IntN(7), GapMS: pick(g, 0, 0, 10, 50)}
 	g.c.Knobs.Moves = g.c.Knobs.Root%2 == 1
 	if g.chance(10) {
 		g.c.Knobs.TickWork = 1 + g.IntN(20)
 	} else if g.chance(5) {
 		g.c.Knobs.Rows = 1 + g.IntN(10)
+	} else if g.chance(5) {
+		g.c.Knobs.OpenReads = 1 + g.IntN(40)
+	} else if g.chance(3) {
+		g.c.Knobs.UserRows = 1 + g.IntN(40)
+	}
+	g.c.Knobs.Strain = view.Strain{
+		Hashes: pick[view.Hashes](g, 0, 0, 0, 0, 1, 2, 3, 7, 20), History: pick(g, 0, 0, 0, 1, 4),
+		FirstAttempt: pick(g, 0, 0, 0, 1, 4),
+	}
+	g.c.Knobs.Gathered, g.c.Knobs.Unshared = pick(g, 0, 1, 2), g.chance(15)
+	if g.c.Knobs.Strain.FirstAttempt == 1 {
+		g.c.Knobs.Root = 0 // the roots race
 	}
 	for range 1 + g.c.Knobs.Nodes {
 		g.c.Knobs.Spare = append(g.c.Knobs.Spare, pick(g, 0, 0, 1, 2, 8))
 	}
-	g.steps()
-	return g.c
 }
 
 func pick[T any](g *generator, options ...T) T { return options[g.IntN(len(options))] }
@@ -98,6 +117,9 @@ func (g *generator) column(name string, p *palette) Column {
 
 func (g *generator) tables() {
 	g.domains[integers] = some(g, pick(g, 3, 4, 5, 6, 8, 12), integers.values)
+	if g.large {
+		g.domains[integers] = some(g, len(integers.values), integers.values)
+	}
 	project := pick(g, integers, integers, pick(g, orderedPalettes...))
 	others := append(some(g, 2, orderedPalettes), integers, pick(g, texts, project))
 	for _, name := range []string{"s", "t", "v", "w"}[:pick(g, 1, 2, 2, 3, 3, 4)] {
@@ -175,7 +197,11 @@ func (g *generator) populate() {
 	g.model = newModel(g.c)
 	var first []Op
 	for _, t := range g.c.Tables {
-		for range pick(g, 1, 6, 8, 8, 12, 12, 12, 24, 24) {
+		rows := pick(g, 1, 6, 8, 8, 12, 12, 12, 24, 24)
+		if g.large {
+			rows *= 10
+		}
+		for range rows {
 			first = append(first, Op{Table: t.Name, Put: g.row(t)})
 		}
 	}

@@ -123,7 +123,8 @@ func checkReach(t *testing.T, total Counts) {
 		"views with a partial index", "pieces", "ticks during an opening", "reopenings",
 		"queries refused", "queries dropped", "frames lost", "crashes",
 		"resumes from the hello", "resumes from a record", "resumes from need_keys", "resumes on a node that is behind",
-		"writes", "repeated writes", "reloads",
+		"writes", "repeated writes", "reloads", "moves", "gates that gather", "views with weak hashes",
+		"views that are not shared", "views that are costly", "views of over 40 rows",
 	} {
 		if total[name] == 0 {
 			t.Errorf("no case had %s", name)

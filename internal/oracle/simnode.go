@@ -37,7 +37,7 @@ const plenty = 1 << 24
 func (w *world) addNode(number int, dir string) {
 	n := &simNode{world: w, number: number, budget: view.Budget{
 		Rows: cmp.Or(w.Knobs.Rows, plenty), TickWork: cmp.Or(w.Knobs.TickWork, plenty),
-		Bytes: plenty, OpenReads: plenty,
+		Bytes: plenty, OpenReads: cmp.Or(w.Knobs.OpenReads, plenty), Strain: w.Knobs.Strain,
 	}}
 	if number < len(w.Knobs.Spare) {
 		n.budget.Spare = w.Knobs.Spare[number]
@@ -71,10 +71,11 @@ func (n *simNode) start(from *version) {
 	rules, err := query.ParseRules(n.engine, n.rulesJSON())
 	must(err)
 	n.compiler, n.opener = query.NewCompiler(n.engine, rules), view.NewOpener(n.budget)
+	n.compiler.Gathered = cmp.Or(n.Knobs.Gathered, n.compiler.Gathered)
 	n.hub = group.NewHub(group.Config{
 		Epoch: origin.Epoch, Compiler: n.compiler,
-		Budget: group.Budget{View: n.budget, Queries: plenty, UserRows: plenty, NodeRows: plenty},
-		Grace:  grace, Gap: time.Duration(n.Knobs.GapMS) * time.Millisecond,
+		Budget: group.Budget{View: n.budget, Queries: plenty, UserRows: cmp.Or(n.Knobs.UserRows, plenty), NodeRows: plenty},
+		Grace:  grace, Gap: time.Duration(n.Knobs.GapMS) * time.Millisecond, Unshared: n.Knobs.Unshared,
 	}, store.Tick{Version: from.number, Snapshot: n.store.Snapshot()})
 	n.loaded, n.log, n.openings = from.number, nil, nil
 	for _, v := range n.versions[from.commits+1:] {
@@ -187,8 +188,13 @@ func (n *simNode) runOpening(o *view.Opening) {
 	opener.Open(o)
 	n.world.log("node %d: runs an opening: %v", n.number, o.Err)
 	n.counts["views"]++
-	features := map[string]bool{"views that are gates": plan.Roots[0].Hidden}
-	plan.Roots[0].Walk(func(op *query.Operator) {
+	root := plan.Roots[0]
+	features := map[string]bool{
+		"views that are gates": root.Hidden, "gates that gather": root.Hidden && root.Limit > 1,
+		"views with weak hashes": n.budget.Hashes > 0, "views that are not shared": n.Knobs.Unshared,
+		"views that are costly": o.Thorough, "views of over 40 rows": len(n.latest().db[root.Table.Name]) > 40,
+	}
+	root.Walk(func(op *query.Operator) {
 		features["views with an anchor"] = features["views with an anchor"] || op.Anchor != nil
 		features["views with several paths"] = features["views with several paths"] || len(op.Paths) > 1
 		for _, p := range op.Paths {

@@ -40,6 +40,9 @@ type Compiled struct {
 
 // Compiler turns the queries of one epoch into forms.
 type Compiler struct {
+	// Gathered is the most rows that a gate turns into a list. It changes no answer, and is set only before any use.
+	Gathered int
+
 	schema    *row.Schema
 	rules     *Rules
 	templates cache[*Template]
@@ -48,7 +51,7 @@ type Compiler struct {
 
 // NewCompiler returns a compiler with empty caches.
 func NewCompiler(schema *row.Schema, rules *Rules) *Compiler {
-	return &Compiler{schema: schema, rules: rules}
+	return &Compiler{Gathered: maxGathered, schema: schema, rules: rules}
 }
 
 // Request parses a query, or finds it parsed.
@@ -124,7 +127,7 @@ const (
 func (c *Compiler) gateForm(gate *Query) Form {
 	q, gathers := *gate, nothing
 	if len(q.On) > 0 {
-		q.On, q.Limit, gathers = nil, maxGathered+1, q.On[0].Child
+		q.On, q.Limit, gathers = nil, c.Gathered+1, q.On[0].Child
 	}
 	return c.form(&q, gathers)
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// MaxGates bounds the gates of one query. Any further ones stay subqueries.
 	MaxGates = 16
-	// maxGathered is the most rows that a gate turns into a list. A test looks through all of it.
+	// maxGathered is a Compiler's Gathered. It is small, since a test looks through the whole list.
 	maxGathered = 32
 )
 
@@ -29,7 +29,7 @@ func (f Form) Fact(results iter.Seq[row.Row]) Fact {
 	var cells []row.Cell
 	n := 0
 	for r := range results {
-		if n++; f.gathers < 0 || n > maxGathered {
+		if n++; f.gathers < 0 || n == f.Plan.Roots[0].Limit {
 			return holds
 		}
 		if c := r.Cell(f.gathers); c != nil {

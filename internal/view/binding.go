@@ -1,7 +1,6 @@
 package view
 
 import (
-	"hash/maphash"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/query"
@@ -68,25 +67,18 @@ func (r *run) routeHashes(w windowID) []uint32 {
 			for j, t := range p.Terms {
 				key = p.Route.Table.Type(t.Column).AppendSortKey(key, cells[i*len(p.Terms)+j], false)
 			}
-			r.hashes = append(r.hashes, hashRoute(p.Route, key))
+			r.hashes = append(r.hashes, r.budget.Hashes.route(p.Route, key))
 			if p.Nudge != nil {
 				for _, t := range p.Nudge.ChildTerms {
 					key = p.Nudge.Child.Type(t.Column).AppendSortKey(key, t.Cond.Args(&r.values).Cell(0), false)
 				}
-				r.hashes = append(r.hashes, hashRoute(p.Nudge, key))
+				r.hashes = append(r.hashes, r.budget.Hashes.route(p.Nudge, key))
 			}
 			r.low = key
 		}
 	}
 	slices.Sort(r.hashes)
 	return slices.Compact(r.hashes)
-}
-
-var routeSeed = maphash.MakeSeed()
-
-// hashRoute may collide, which only shows a window a row that it then turns down.
-func hashRoute(route *query.Route, key []byte) uint32 {
-	return uint32(maphash.Bytes(routeSeed, key) ^ route.ID)
 }
 
 func appendRouteKey(dst []byte, route *query.Route, r row.Row) []byte {
@@ -145,7 +137,7 @@ func (r *run) reaches(f *filter, candidate row.Row) bool {
 func (r *run) hasHash(op *query.Operator, candidate row.Row, hashes []uint32) bool {
 	for _, p := range op.Routed {
 		r.low = appendRouteKey(r.low[:0], p.Route, candidate)
-		if _, ok := slices.BinarySearch(hashes, hashRoute(p.Route, r.low)); ok {
+		if _, ok := slices.BinarySearch(hashes, r.budget.Hashes.route(p.Route, r.low)); ok {
 			return true
 		}
 	}

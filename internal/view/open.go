@@ -52,7 +52,7 @@ var parcels = sync.Pool{New: func() any { return new(parcel) }}
 
 const (
 	firstAttempt = 1 << 10 // rows that a root may read before the next is tried
-	quickReads   = 1 << 12
+	quickReads   = 4       // times that, in an opening that is not thorough
 	unroutedCost = 1 << 14 // of testing every change of a table, in rows read at opening
 	retryEvery   = 256     // openings, a root that has been losing gets another chance
 	maxPlans     = 1 << 12
@@ -92,12 +92,12 @@ func (o *Opener) Open(opening *Opening) {
 // race gives each root in turn a number of reads, which grows until one is enough. That costs a small multiple of the
 // best root, needs no statistics, and copes with constants for which the usual root is a bad one.
 func (o *Opener) race(opening *Opening) error {
-	most := o.budget.OpenReads
+	least, most := cmp.Or(o.budget.FirstAttempt, firstAttempt), o.budget.OpenReads
 	if !opening.Thorough {
-		most = min(most, quickReads)
+		most = min(most, quickReads*least)
 	}
 	roots := o.ranked(opening.form.Plan)
-	first := max(firstAttempt, 2*roots[0].reads)
+	first := max(least, 2*roots[0].reads)
 	if len(roots) == 1 {
 		first = most
 	}
@@ -178,7 +178,7 @@ func (o *Opener) pack(opening *Opening) {
 			if e.row != 0 {
 				r := o.draft[e.row-1]
 				p.bytes = append(p.bytes, r.Row...)
-				r.Row, r.hash = p.bytes[len(p.bytes)-len(r.Row):], contentHash(r.table.ID, r.Row)
+				r.Row, r.hash = p.bytes[len(p.bytes)-len(r.Row):], o.budget.Hashes.content(r.table.ID, r.Row)
 				p.rows = append(p.rows, r)
 			}
 			for w := e.children; w != 0 && o.err == nil; w = o.windows[w].sibling {

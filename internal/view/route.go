@@ -19,6 +19,7 @@ type router struct {
 	roots  map[*query.Operator]int   // how many views run each
 
 	memory *arena.Arena
+	hashes Hashes
 	heads  arena.Index[nodeID] // by hash
 
 	changes []routed
@@ -67,8 +68,8 @@ type hit struct {
 	changes []routed
 }
 
-func newRouter(memory *arena.Arena) router {
-	return router{routes: map[*row.Table][]routeUse{}, roots: map[*query.Operator]int{}, memory: memory}
+func newRouter(memory *arena.Arena, hashes Hashes) router {
+	return router{routes: map[*row.Table][]routeUse{}, roots: map[*query.Operator]int{}, memory: memory, hashes: hashes}
 }
 
 func (t *router) node(id nodeID) *node { return arena.At[node](t.memory, arena.Block(id)) }
@@ -198,7 +199,7 @@ func (t *router) routeChange(c *store.Change, rows *Rows, reader store.Reader) {
 	routes := t.routes[c.Table]
 	var was RowID // stays 0 if no window has the old row, so that none needs to hear that it left
 	if c.Old.Row != nil && len(routes) > 0 {
-		was = rows.find(c.Table.ID, c.Old.Row, contentHash(c.Table.ID, c.Old.Row))
+		was = rows.find(c.Table.ID, c.Old.Row, t.hashes.content(c.Table.ID, c.Old.Row))
 	}
 	both := t.split(c.Old.Row, c.New.Row)
 	for _, route := range routes {
@@ -235,7 +236,7 @@ func (t *router) split(old, changed row.Row) *sides {
 
 func (t *router) hash(route *query.Route, r row.Row) uint32 {
 	t.key = appendRouteKey(t.key[:0], route, r)
-	return hashRoute(route, t.key)
+	return t.hashes.route(route, t.key)
 }
 
 func (t *router) offer(c routed) {
@@ -263,7 +264,7 @@ func (t *router) nudge(route *query.Route, child row.Row, reader store.Reader) {
 		t.key = route.Child.Type(term.Column).AppendSortKey(t.key, child.Cell(term.Column), false)
 	}
 	t.offer(routed{
-		hash: hashRoute(route, t.key), arrives: true, table: route.Table,
+		hash: t.hashes.route(route, t.key), arrives: true, table: route.Table,
 		sides: t.split(nil, parent.Row), arrival: arrival{Stored: parent},
 	})
 }

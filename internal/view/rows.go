@@ -2,7 +2,6 @@ package view
 
 import (
 	"bytes"
-	"hash/maphash"
 	"unsafe"
 
 	"github.com/levada-sync/levada/internal/arena"
@@ -22,6 +21,7 @@ type Rows struct {
 	Arena arena.Arena
 
 	index   arena.Index[RowID] // by content; rows with the same hash are chained
+	hash    Hashes
 	dying   []RowID
 	hashes  []uint32
 	scratch row.Row
@@ -71,7 +71,7 @@ func (s *Rows) Release(id RowID) {
 func (s *Rows) Sweep() {
 	s.hashes = s.hashes[:0]
 	for _, id := range s.dying {
-		hash := contentHash(uint32(s.Header(id).Table), s.Bytes(id))
+		hash := s.hash.content(uint32(s.Header(id).Table), s.Bytes(id))
 		s.hashes = append(s.hashes, hash)
 		s.index.Of(hash).Expect(hash)
 	}
@@ -91,13 +91,6 @@ func (s *Rows) Len() (rows, bytes int64) { return s.count, s.stored }
 
 // Copies returns how many times a row has been copied in.
 func (s *Rows) Copies() int64 { return s.copies }
-
-var contentSeed = maphash.MakeSeed()
-
-// contentHash is keyed, unlike the protocol's, so that no client can write rows that collide.
-func contentHash(table uint32, r row.Row) uint32 {
-	return uint32(maphash.Bytes(contentSeed, r)) + table
-}
 
 func (s *Rows) find(table uint32, r row.Row, hash uint32) RowID {
 	id := s.index.Of(hash).Get(hash)

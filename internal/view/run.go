@@ -157,7 +157,7 @@ func (r *run) hold(t *row.Table, s store.Stored) RowID {
 		r.err = r.overBudget("the query holds over %d bytes; give it a limit", r.budget.Bytes)
 	}
 	if r.set != nil {
-		return r.set.Rows.hold(t, s, contentHash(t.ID, s.Row))
+		return r.set.Rows.hold(t, s, r.budget.Hashes.content(t.ID, s.Row))
 	}
 	r.draft = append(r.draft, draftRow{Stored: s, table: t})
 	return RowID(len(r.draft))

@@ -66,7 +66,7 @@ type Changed func(v *View, deltas []Delta)
 // NewSet starts at a tick, and takes over its snapshot.
 func NewSet(budget Budget, first store.Tick) *Set {
 	s := &Set{history: []pastTick{{Tick: first}}, costs: map[*query.Plan]*Cost{}}
-	s.router = newRouter(&s.Rows.Arena)
+	s.router, s.Rows.hash = newRouter(&s.Rows.Arena, budget.Hashes), budget.Hashes
 	s.run = run{budget: budget, set: s}
 	return s
 }
@@ -108,8 +108,8 @@ func (v *View) readsTruncated(t store.Tick) (reads bool) {
 }
 
 func (s *Set) forget() {
-	n := 0
-	for ; n < len(s.history)-1 && (s.history[n].openings == 0 || s.changes > maxHistory); n++ {
+	n, most := 0, cmp.Or(s.run.budget.History, maxHistory)
+	for ; n < len(s.history)-1 && (s.history[n].openings == 0 || s.changes > most); n++ {
 		s.history[n].Snapshot.Release()
 		s.changes -= len(s.history[n].Changes)
 	}

@@ -29,6 +29,8 @@ type Budget struct {
 	OpenReads int // rows read to open it
 	TickWork  int // changes looked at and rows read in one tick, beyond which it is opened afresh instead
 	Spare     int // rows that a window may keep past its limit
+
+	Strain
 }
 
 // Why a view stopped or could not be opened. Any other error is a bug.
