@@ -3,6 +3,8 @@ import { defineConfig } from "vitest/config";
 export default defineConfig({
   test: {
     include: ["{packages,examples}/**/*.test.{ts,tsx}"],
+    // The files mostly wait for servers and browsers, so several run at once even on two cores.
+    maxWorkers: 3,
     testTimeout: 120_000,
     hookTimeout: 240_000,
     expect: { poll: { timeout: 60_000, interval: 20 } },
