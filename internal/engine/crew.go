@@ -21,7 +21,7 @@ const (
 	strainedLoad = 0.30 // beyond this, a loop refuses the queries of users who take much of it
 	fullLoad     = 0.40 // a loop takes no arrivals beyond this, if another has room
 	heavyLoad    = 0.50 // and beyond this it hands groups on
-	evenWithin   = 0.25 // of the heaviest load
+	evenWithin   = 0.4  // of the heaviest load; a move costs a first load, and arrivals even out the rest
 	moveShare    = 50   // a review moves at most one in so many of the clients
 )
 
