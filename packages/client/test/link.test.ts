@@ -77,6 +77,13 @@ test("a live socket that breaks is tried again on the same node, and after that 
   ).toMatch(/^(ababa|babab)$/);
 });
 
+test("a node can suggest only an address that the app has listed", () => {
+  const { link } = dial(["wss://a/sync", "b:1", "https://c:2/levada"]);
+  expect([link.turnTo("elsewhere"), link.turnTo(undefined)]).toEqual([false, false]);
+  link.turnTo("a");
+  expect([link.turnTo("a"), link.turnTo("c:2"), link.urls[link.at]]).toEqual([false, true, "https://c:2/levada"]);
+});
+
 test.each([
   ["moves when only its own node is behind", () => 0, true],
   ["stays when all nodes are", (stalled: number) => stalled, false],

@@ -110,6 +110,14 @@ export class Link {
     this.hangUp(silent, true);
   }
 
+  /** Has the next dial go to a host that a node suggests, but only if it is another of the app's own addresses. */
+  turnTo(host: string | undefined): boolean {
+    const at = this.urls.findIndex((url) => url.split("/")[2] === host);
+    if (at < 0 || at === this.at) return false;
+    this.at = at;
+    return true;
+  }
+
   send(frame: string): void {
     this.#socket?.send(frame);
   }

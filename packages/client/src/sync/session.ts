@@ -50,6 +50,19 @@ interface Welcome {
   readonly beat_ms: number;
 }
 
+interface NodeError extends Problem {
+  readonly action: "retry" | "resync" | "stop";
+  readonly retry_ms: number;
+  readonly try?: string;
+}
+
+type NodeMessage =
+  | ({ type: "welcome" } & Welcome)
+  | { type: "need_keys" }
+  | { type: "stored"; step: number }
+  | { type: "beat"; behind_ms: number }
+  | ({ type: "error" } & NodeError);
+
 const clamp = (ms: number, low: number, high: number) => Math.min(Math.max(ms || 0, low), high);
 
 export class Session {
@@ -273,9 +286,7 @@ export class Session {
     this.#report();
   }
 
-  #receiveMessage(
-    message: Welcome & Problem & { type: string; step: number; behind_ms: number; action: string; retry_ms: number },
-  ): void {
+  #receiveMessage(message: NodeMessage): void {
     switch (message.type) {
       case "welcome":
         return this.#receiveWelcome(message);
@@ -286,7 +297,7 @@ export class Session {
       case "beat":
         return this.#freshness.beat(message.behind_ms);
       case "error":
-        return this.#receiveError({ code: message.code, message: message.message }, message.action, message.retry_ms);
+        return this.#receiveError(message);
     }
   }
 
@@ -303,7 +314,8 @@ export class Session {
     this.#touch();
   }
 
-  #receiveError(error: Problem, action: string, retryMs: number): void {
+  #receiveError({ code, message, action, retry_ms, try: suggested }: NodeError): void {
+    const error = { code, message };
     let elsewhere = false;
     if (error.code === "token_expired") this.#tokens.discard();
     else if (error.code === "ledger_behind") this.#newGroup(this.retiring ? error : undefined);
@@ -311,7 +323,8 @@ export class Session {
     else if (action === "resync") this.#held = undefined;
     else if (action === "stop") this.#stopped = true;
     else elsewhere = error.code !== "slow" && error.code !== "write_gap";
-    this.#link.hangUp(error, elsewhere, clamp(retryMs, 0, 60_000));
+    if (elsewhere && this.#link.turnTo(suggested)) elsewhere = false;
+    this.#link.hangUp(error, elsewhere, clamp(retry_ms, 0, 60_000));
   }
 
   /** With a reason, the writes that may have been applied are given up. */
