@@ -71,7 +71,14 @@ func (w *world) untilStatus(node *devcluster.Process, words string) (o outcome) 
 
 func TestAnOperatorSeesWhatClientsDo(t *testing.T) {
 	t.Parallel()
-	w := start(t, bank.with("budget", `{"query_rows": 150}`), devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 2})
+	tailerAdmin := (&world{T: t}).freeAddr()
+	w := start(t, bank.with("budget", `{"query_rows": 150}`), devcluster.Options{
+		LogServers: 1, Tailers: 1, Nodes: 2, Tune: func(p *devcluster.Process) {
+			if p.Role == devcluster.Tailer {
+				p.Args = append(p.Args, "--admin", tailerAdmin)
+			}
+		},
+	})
 	node := w.Nodes[0]
 	u := w.connect(1, client.Options{Addrs: []string{node.Addr}})
 	u.complete(richest, u.team())
@@ -96,7 +103,7 @@ func TestAnOperatorSeesWhatClientsDo(t *testing.T) {
 	if problems, err := promlint.New(strings.NewReader(text)).Lint(); err != nil || len(problems) > 0 {
 		t.Errorf("the metrics are unconventional: %v %v", problems, err)
 	}
-	if strings.Contains(text, "\nlevada_lag_seconds_count 0\n") || strings.Contains(text, `lag_seconds_bucket{le="10"} 0`) {
+	if strings.Contains(text, `lag_seconds_bucket{le="10"} 0`) {
 		t.Errorf("the lag is not measured:\n%s", text)
 	}
 	stats, err := node.Stats(w.ctx())
@@ -122,6 +129,9 @@ func TestAnOperatorSeesWhatClientsDo(t *testing.T) {
 	doctor := []string{"doctor", "--upstream", w.Upstream, "--log", "nats://" + w.Logs[0].Addr, "--data", node.Data}
 	w.levada(doctor...).want(0, "the slot is read from", "the stream has the last")
 
+	text, _ = w.get(tailerAdmin, "/metrics")
+	outcome{T: t, text: text}.want(0, "\nlevada_slot_held 1\n", "go_goroutines")
+
 	w.Tailers[0].Kill()
 	w.untilStatus(node, "s behind").want(1, "no tailer reads the slot")
 	w.levada(doctor...).want(0, "nobody reads the slot, which keeps")
@@ -140,7 +150,8 @@ func TestAdminPortIsClosedToWebPages(t *testing.T) {
 		"a name that points at loopback": func(r *http.Request) { r.Host = "evil.example:7701" },
 		"a post from another site":       func(r *http.Request) { r.Header.Set("Sec-Fetch-Site", "cross-site") },
 	} {
-		request, _ := http.NewRequest("POST", "http://"+w.Nodes[0].Admin+"/explain", strings.NewReader(`{"query": `+myTally+`}`))
+		question := strings.NewReader(`{"query": ` + myTally + `}`)
+		request, _ := http.NewRequest("POST", "http://"+w.Nodes[0].Admin+"/explain", question)
 		tamper(request)
 		response, err := http.DefaultClient.Do(request)
 		w.must(err)
@@ -194,19 +205,25 @@ func TestDoctorGivesFixesAndChangesNothing(t *testing.T) {
 	doctor := func(config []byte, args ...string) outcome {
 		file := filepath.Join(dir, "levada.json")
 		w.must(os.WriteFile(file, config, 0o600))
-		return w.levada(append([]string{"doctor", "--upstream", url, "--config", file, "--data", dir + "/a/b"}, args...)...)
+		usual := []string{"doctor", "--upstream", url, "--config", file, "--data", dir + "/a/b"}
+		return w.levada(append(usual, args...)...)
 	}
 	good, weak := app{config: `{"tables": {"t": {}}}`}.configText(), strings.Replace(url, "postgres@", "weak@", 1)
-	doctor(good, "--records", url).want(0, "0 to mend", "max_slot_wal_keep_size", "t has no read rule", "record database")
+	doctor(good, "--records", url).
+		want(0, "0 to mend", "max_slot_wal_keep_size", "t has no read rule", "record database")
 	doctor(bytes.Replace(good, []byte(secret), []byte("short"), 1)).want(0, "auth.secret is short")
-	doctor([]byte(`{"tabels": {}}`), "--upstream", weak).want(1, "levada.json:1:", "ALTER ROLE weak REPLICATION", "GRANT CREATE")
+	doctor([]byte(`{"tabels": {}}`), "--upstream", weak).
+		want(1, "levada.json:1:", "ALTER ROLE weak REPLICATION", "GRANT CREATE")
 	doctor(app{config: `{"tables": {"keyless": {}}}`}.configText()).want(1, "ADD PRIMARY KEY")
-	doctor(app{config: `{"tables": {"t": {}}, "rules": {"t": {"read": ["owner", "=", 1]}}}`}.configText()).want(1, "owner")
+	doctor(app{config: `{"tables": {"t": {}}, "rules": {"t": {"read": ["owner", "=", 1]}}}`}.configText()).
+		want(1, "owner")
 	doctor([]byte(`{"auth": {"jwks_url": "http://127.0.0.1:1"}, "tables": {"t": {}},
-		"mutators": {"url": "http://127.0.0.1:1", "secret": "s"}}`)).want(1, "auth.jwks_url", "auth.audience", "mutators.url")
+		"mutators": {"url": "http://127.0.0.1:1", "secret": "s"}}`)).
+		want(1, "auth.jwks_url", "auth.audience", "mutators.url")
 	doctor(good, "--log", "nats://127.0.0.1:1", "--records", weak, "--data", dir+"/levada.json").
 		want(1, "3 to mend", "check --log", "grant this role CREATE", "give --data a folder")
-	doctor(good, "--write-connections", "1000", "--log-mib", "1000000000").want(0, "raise max_connections", "larger disk")
+	doctor(good, "--write-connections", "1000", "--log-mib", "1000000000").
+		want(0, "raise max_connections", "larger disk")
 	wantNothingOfLevada(t, url)
 	if _, err := os.Stat(dir + "/a"); err == nil {
 		t.Error("it made the data folder")
@@ -231,7 +248,8 @@ func wantNothingOfLevada(t *testing.T, url string) {
 func TestUninstallLeavesNothingAndNoWriteIsAppliedTwice(t *testing.T) {
 	t.Parallel()
 	w := start(t, bank, devcluster.Options{LogServers: 1, Tailers: 1, SeparateRecords: true})
-	uninstall := []string{"uninstall", "--upstream", w.Upstream, "--records", w.Records, "--log", "nats://" + w.Logs[0].Addr}
+	log := "nats://" + w.Logs[0].Addr
+	uninstall := []string{"uninstall", "--upstream", w.Upstream, "--records", w.Records, "--log", log}
 	u := w.connect(1, client.Options{})
 	u.complete(teamNotes, u.team())
 	w.until("there is a record", func() bool { return w.stat("records_written") > 0 })

@@ -15,3 +15,4 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 070–089 | the lab and its checker |
 | 090–099 | the browser |
 | 100– | speed, faults and scale |
+| 130–139 | operating it |

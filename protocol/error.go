@@ -29,8 +29,8 @@ const (
 
 // SocketCodes lists the codes above.
 var SocketCodes = []Code{
-	Unavailable, Overloaded, Draining, Behind, Slow, NewEpoch, WriteGap, Internal, TokenExpired, BadResume, LedgerBehind,
-	ClientExpired, BadMessage, TooLarge, Unauthorized, WrongUser, Replaced, OldProtocol,
+	Unavailable, Overloaded, Draining, Behind, Slow, NewEpoch, WriteGap, Internal, TokenExpired, BadResume,
+	LedgerBehind, ClientExpired, BadMessage, TooLarge, Unauthorized, WrongUser, Replaced, OldProtocol,
 }
 
 // Codes that refuse a query.

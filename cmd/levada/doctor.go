@@ -14,8 +14,8 @@ func doctorCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "doctor --upstream URL",
 		Short: "Check the configuration, Postgres, the log and this machine, and print fixes",
-		Long: "Check the configuration, Postgres, the log and this machine, and print fixes. Give it the flags and the\n" +
-			"environment of serve. It changes nothing. The exit status is 1 if a node could not work.",
+		Long: "Check the configuration, Postgres, the log and this machine, and print fixes. Give it the flags\n" +
+			"and the environment of serve. It changes nothing, and fails if a node could not work.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			shared, err := flags.loadLog()

@@ -48,12 +48,12 @@ func (a *adminPort) ask(ctx context.Context, method, path string, body []byte, a
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
-	switch {
+	switch status := response.StatusCode; {
 	case err != nil:
 		return err
-	case response.StatusCode == http.StatusNotFound, response.StatusCode == http.StatusOK && json.Unmarshal(text, answer) != nil:
+	case status == http.StatusNotFound, status == http.StatusOK && json.Unmarshal(text, answer) != nil:
 		return fmt.Errorf("%s is not the admin port of a node: correct --admin", a.addr)
-	case response.StatusCode != http.StatusOK:
+	case status != http.StatusOK:
 		return errors.New(strings.TrimSpace(string(text)))
 	case !a.json:
 		text = []byte(answer.String())
@@ -67,8 +67,8 @@ func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show the nodes, the slot and the log",
-		Long: "Show the slot, the log, and every node that answers through the log. A node that is down is not listed.\n" +
-			"The exit status is 1 if anything is amiss.",
+		Long: "Show the slot, the log, and every node that answers through the log.\n" +
+			"A node that is down is not listed. The exit status is 1 if anything is amiss.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var status admin.Status
@@ -90,8 +90,9 @@ func explainCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "explain QUERY [PARAM=VALUE ...]",
 		Short: "Show a query's plan and cost, whether it is shared, and the index to add",
-		Long: "Open a query on a node's copy, as one user, and show its plan, the rows that it reads and holds, whether\n" +
-			"its view is shared, and the index to add. QUERY is as for watch. The exit status is 1 if it would be refused.",
+		Long: "Open a query on a node's copy, as one user, and show its plan, the rows that it reads and holds,\n" +
+			"whether its view is shared, and the index to add. QUERY is as for watch.\n" +
+			"The exit status is 1 if it would be refused.",
 		Example: "  levada explain board_todo project=2\n" +
 			`  levada explain --user 17 '{"from": "todo", "order": [["title", "asc"]], "limit": 20}'`,
 		Args: cobra.MinimumNArgs(1),

@@ -69,7 +69,7 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&options.Listen, "listen", ":7700", "the `address` for clients: /sync, /ready and /live")
 	flags.StringVar(&f.cert, "listen-cert", "", "a certificate `file`, to take clients over TLS")
 	flags.StringVar(&f.key, "listen-key", "", "its key `file`")
-	flags.StringVar(&f.shared.Admin, "admin", defaultAdmin, "the `address` of the admin page, /metrics and /debug/pprof")
+	flags.StringVar(&f.shared.Admin, "admin", defaultAdmin, "the `address` of the admin page and /metrics")
 	flags.StringVar(&options.Records, "records", "", "the `URL` of a database for records (default: the app's)")
 	flags.IntVar(&options.WriteConnections, "write-connections", 16, "the most that clients' writes use in Postgres")
 	flags.DurationVar(&options.PatchGap, "patch-gap", 0, "the least time between two patches to one client")
@@ -105,7 +105,8 @@ func serveCommand() *cobra.Command {
 			if options.ListenTLS, err = f.listenTLS(); err != nil {
 				return err
 			}
-			if host, _, _ := net.SplitHostPort(options.Listen); options.Log != "" && !cmd.Flags().Changed("peer-listen") {
+			host, _, _ := net.SplitHostPort(options.Listen)
+			if options.Log != "" && !cmd.Flags().Changed("peer-listen") {
 				options.PeerListen = net.JoinHostPort(host, "0")
 			}
 			return serve(cmd.Context(), options, f.drain)

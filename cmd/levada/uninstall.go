@@ -20,9 +20,9 @@ func uninstallCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "uninstall --upstream URL",
 		Short: "Remove all that Levada put into Postgres",
-		Long: "Remove Levada's slot, publication, event trigger and schema, with the ledger and whatever of yours refers\n" +
-			"to that schema; with --records, the records; and with --log, the stream. Stop every node and tailer first.\n" +
-			"Run it when you stop using Levada: a slot that nobody reads keeps WAL.",
+		Long: "Remove Levada's slot, publication, event trigger and schema, with the ledger and whatever of yours\n" +
+			"refers to that schema; with --records, the records; and with --log, the stream. Stop every node and\n" +
+			"tailer first. Do it when you stop using Levada: a slot that nobody reads keeps WAL.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			shared, err := flags.loadLog()

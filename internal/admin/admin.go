@@ -1,7 +1,7 @@
 // Package admin serves an operator: metrics, profiles, the cluster's status, explanations of queries, and one page.
 //
-// It asks for no credentials, so its port is on loopback unless the operator chooses another. It only reads, and it asks
-// Postgres and the other nodes only while somebody is looking. Any goroutine may use a Server.
+// It asks for no credentials, so its port is on loopback unless the operator chooses another. It only reads, and
+// asks Postgres and the other nodes only while somebody is looking. Any goroutine may use a Server.
 package admin
 
 import (
@@ -149,7 +149,7 @@ func (s *Server) explain(w http.ResponseWriter, r *http.Request) {
 	})
 	switch {
 	case !lent:
-		http.Error(w, fmt.Sprintf("the node is %s, and has no copy yet", s.config.Phase()), http.StatusServiceUnavailable)
+		http.Error(w, fmt.Sprintf("the node is %s", s.config.Phase()), http.StatusServiceUnavailable)
 	case errors.Is(err, store.ErrDamaged):
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 	case err != nil:

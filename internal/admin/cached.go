@@ -11,7 +11,8 @@ import (
 
 const (
 	askPatience = 3 * time.Second
-	slotLife    = 3 * time.Second
+	// Well under farBehind, so that a status which finds the nodes behind also knows if the tailer is gone.
+	slotLife = farBehind / 2
 )
 
 // cached asks another process for a value at most once in its life, however many are looking.

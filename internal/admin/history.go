@@ -112,7 +112,8 @@ func (h *history) add(p Point, costs []view.Cost, span time.Duration) {
 	for _, c := range costs {
 		was := h.shapes[c.Plan]
 		shapes[c.Plan] = Shape{
-			Views: c.Views, Size: c.Size, Refused: c.Refused, cost: c, Opens: blend(was.Opens, was.cost.Opened, c.Opened),
+			Views: c.Views, Size: c.Size, Refused: c.Refused, cost: c,
+			Opens:     blend(was.Opens, was.cost.Opened, c.Opened),
 			OpenReads: blend(was.OpenReads, was.cost.OpenReads, c.OpenReads),
 			TickWork:  blend(was.TickWork, was.cost.TickWork, c.TickWork),
 		}

@@ -21,7 +21,7 @@ type Lag struct {
 func NewLag() *Lag {
 	return &Lag{histogram: prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name:    "levada_lag_seconds",
-		Help:    "From the oldest commit of each tick until the views have it. A stall has no ticks: see levada_behind_seconds.",
+		Help:    "From the oldest commit of each tick until the views have it. A stall has no ticks.",
 		Buckets: []float64{.002, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 10, 60},
 	})}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// metric shows counters of /stats to Prometheus. Every value of every label is listed here, so no client can add a series.
+// metric shows counters of /stats to Prometheus. Every label's values are listed, so no client can add a series.
 type metric struct {
 	name, help string
 	label      string
@@ -34,7 +34,7 @@ func by(name, label, prefix, values, help string) metric {
 
 // A name that ends in _total is a counter's, and any other a gauge's.
 var metrics = []metric{
-	one("behind_seconds", "behind_ms", "Age of the copy's latest commit. Heartbeats keep it under 0.3 when all is well."),
+	one("behind_seconds", "behind_ms", "Age of the copy's latest commit. Heartbeats keep it under 0.3."),
 	one("engine_busy_seconds_total", "engine_busy_us",
 		"Time at work of the goroutines that run views and groups. At a rate near engine_loops, the node is full."),
 	one("engine_loops", "engine_loops", "Goroutines that run views and groups. A busy node starts more."),
@@ -50,7 +50,7 @@ var metrics = []metric{
 	by("resumes_total", "by", "resumed_by_", "record hello keys",
 		"Clients that kept their replica, by how the node learned its keys."),
 	by("sockets_closed_total", "code", "closed_", socketCodes(), "Sockets that the node closed, by the error's code."),
-	one("throttled_messages_total", "throttled_messages", "Messages that were read late, as their socket sent too many."),
+	one("throttled_messages_total", "throttled_messages", "Messages read late, as their socket sent too many."),
 
 	one("queries", "queries", "Open queries, with those in their grace period."),
 	by("queries_refused_total", "code", "refused_", "over_budget bad_query internal", "Refused queries."),
@@ -58,7 +58,7 @@ var metrics = []metric{
 	one("views_unrouted", "views_unrouted", "Views that look at every change of some table."),
 	one("views_opening", "views_opening", "Views that are being opened, or wait for that."),
 	one("views_opened_total", "views_opened", "Views opened."),
-	one("views_reopened_total", "views_reopened", "Views opened afresh, as a tick was too much work or truncated a table."),
+	one("views_reopened_total", "views_reopened", "Views opened afresh, after too much work or a truncation."),
 	one("open_reads_total", "open_reads", "Rows read from the copy to open views."),
 	one("rows_held", "rows_held", "Distinct rows that views and groups hold."),
 	one("view_memory_bytes", "arena_bytes", "Memory of views, groups and their rows, which is outside Go's heap."),
@@ -70,7 +70,7 @@ var metrics = []metric{
 	one("received_bytes_total", "received_bytes", "Bytes received from clients."),
 	one("sockets_queued", "sockets_queued", "Sockets with frames that wait to be sent."),
 
-	by("writes_total", "outcome", "writes_", "saved rejected repeated", "Clients' writes, by what Postgres made of them."),
+	by("writes_total", "outcome", "writes_", "saved rejected repeated", "Clients' writes, by their outcome."),
 	one("write_retries_total", "write_retries", "Attempts at a write that failed for a passing reason."),
 	one("writes_queued", "writes_queued", "Writes that wait for Postgres or for the mutators' backend."),
 

@@ -74,13 +74,13 @@ func (l *Log) Private() bool {
 	return err == nil || addr.Addr().IsLoopback()
 }
 
-// Room returns how many bytes the account may still give to streams, or a negative number if it has no limit.
+// Room returns the most bytes that the account allows a new stream, or a negative number if it has no limit.
 func (l *Log) Room(ctx context.Context) (int64, error) {
 	account, err := l.jetStream.AccountInfo(ctx)
 	if err != nil || account.Limits.MaxStore <= 0 {
 		return -1, err
 	}
-	return max(0, account.Limits.MaxStore-int64(account.ReservedStore)), nil
+	return max(0, account.Limits.MaxStore-int64(account.ReservedStore)) / int64(max(l.replicas(), 1)), nil
 }
 
 // Remove deletes the stream, if it is that database's.

@@ -73,10 +73,7 @@ func (l *Log) ensureStream(ctx context.Context, database string) error {
 	if !errors.Is(err, jetstream.ErrStreamNotFound) {
 		return err
 	}
-	replicas := l.config.Replicas
-	if replicas == 0 && l.bulk.ConnectedClusterName() != "" {
-		replicas = 3
-	}
+	replicas := l.replicas()
 	_, err = l.jetStream.CreateStream(ctx, jetstream.StreamConfig{
 		Name: streamName, Subjects: []string{storedSubject + "*"}, Metadata: map[string]string{databaseKey: database},
 		Storage: jetstream.FileStorage, Replicas: replicas, AllowDirect: true,
@@ -86,6 +83,13 @@ func (l *Log) ensureStream(ctx context.Context, database string) error {
 		l.logger.Info("created the log's stream", "replicas", max(replicas, 1))
 	}
 	return err
+}
+
+func (l *Log) replicas() int {
+	if l.config.Replicas == 0 && l.bulk.ConnectedClusterName() != "" {
+		return 3
+	}
+	return l.config.Replicas
 }
 
 // stored is a message of the stream. The zero value is none.

@@ -25,8 +25,9 @@ import (
 )
 
 const (
-	defaultGraceS = 30
-	longestGraceS = 24 * 60 * 60
+	defaultGraceS   = 30
+	longestGraceS   = 24 * 60 * 60
+	longestRecordsS = 365 * 24 * 60 * 60
 )
 
 // Config is what all the processes of one installation share.
@@ -88,7 +89,7 @@ func Parse(name string, text []byte, lookupEnv func(string) (string, bool)) (*Co
 	if err := errors.Join(mistakes...); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(c.checkAuth(), c.checkTables(), c.checkMutators(), c.checkGrace()); err != nil {
+	if err := errors.Join(c.checkAuth(), c.checkTables(), c.checkMutators(), c.checkTimes()); err != nil {
 		return nil, err
 	}
 	return c, nil
@@ -131,7 +132,10 @@ func (c *Config) checkURL(path, text string) error {
 	return nil
 }
 
-func (c *Config) checkGrace() error {
+func (c *Config) checkTimes() error {
+	if c.RecordsS != 0 && (c.RecordsS < 1 || c.RecordsS > longestRecordsS) {
+		return c.file.mistake("records_s", "give from 1 to %d seconds", longestRecordsS)
+	}
 	if c.GraceS > longestGraceS {
 		return c.file.mistake("grace_s", "give at most %d seconds", longestGraceS)
 	}

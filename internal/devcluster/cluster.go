@@ -37,9 +37,10 @@ type Options struct {
 	Records         string // the URL of a running record database; by default the app's database is used
 	SeparateRecords bool   // start a second private Postgres for records instead
 
-	LogServers int // 1 or 3; with 0, the only node embeds the log
-	Tailers    int // processes that only tail; with 0, every node stands by for the job
-	Nodes      int // by default 1
+	LogServers int  // 1 or 3; with 0, the only node embeds the log
+	OwnLog     bool // instead, Tune gives each process a --log
+	Tailers    int  // processes that only tail; with 0, every node stands by for the job
+	Nodes      int  // by default 1
 
 	// Tune sees each process before its first start, and may change its CPUs, Env, Args and Addr.
 	Tune func(p *Process)
@@ -80,7 +81,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 // Launch is Start without the wait for the nodes.
 func Launch(ctx context.Context, options Options) (*Cluster, error) {
 	options.Nodes = cmp.Or(options.Nodes, 1)
-	if options.LogServers == 0 && (options.Nodes > 1 || options.Tailers > 0) {
+	if options.LogServers == 0 && !options.OwnLog && (options.Nodes > 1 || options.Tailers > 0) {
 		return nil, errors.New("several nodes, or a tailer of its own, need a shared log: set LogServers to 1 or 3")
 	}
 	c := &Cluster{Dir: options.Dir, Secret: rand.Text(), options: options}

@@ -47,7 +47,8 @@ func Run(ctx context.Context, options Options, out io.Writer) bool {
 		name  string
 		check func(context.Context)
 	}{
-		{"Configuration", d.checkConfig}, {"Postgres", d.checkPostgres}, {"Log", d.checkLog}, {"Machine", d.checkMachine},
+		{"Configuration", d.checkConfig}, {"Postgres", d.checkPostgres},
+		{"Log", d.checkLog}, {"Machine", d.checkMachine},
 	} {
 		fmt.Fprintln(out, part.name)
 		ctx, cancel := context.WithTimeout(ctx, patience)

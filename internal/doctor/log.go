@@ -46,7 +46,7 @@ func (d *doctor) checkLog(ctx context.Context) {
 		d.ok("there is no stream yet; the first tailer makes it")
 	}
 	if !log.Private() {
-		d.warn("your rows, and the credentials, travel to the log in the clear: give --tls-ca, or keep the network private")
+		d.warn("rows and credentials reach the log in the clear: give --tls-ca, or keep the network private")
 	}
 }
 
@@ -60,6 +60,7 @@ func (d *doctor) judgeStream(s *changelog.Stream) {
 		d.warn("the stream is full, with only the last %v; it must outlast a restart and a first copy: raise --log-mib",
 			s.Span.Round(time.Second))
 	default:
-		d.ok("the stream has the last %v, in %s; copies: %d", s.Span.Round(time.Second), admin.Bytes(s.Bytes), s.Replicas)
+		d.ok("the stream has the last %v, in %s; copies: %d",
+			s.Span.Round(time.Second), admin.Bytes(s.Bytes), s.Replicas)
 	}
 }

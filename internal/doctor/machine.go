@@ -28,12 +28,14 @@ func (d *doctor) checkMachine(context.Context) {
 	}
 	var files unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &files); err == nil && files.Cur < fewFiles {
-		d.warn("a process may open %d files, and each client is one: raise ulimit -Hn, or systemd's LimitNOFILE", files.Cur)
+		d.warn("a process may open %d files, and each client is one: raise ulimit -Hn, or systemd's LimitNOFILE",
+			files.Cur)
 	} else if err == nil {
 		d.ok("a process may open %d files, which allows %d clients on a node", files.Cur, files.Cur/10*9)
 	}
 	if backlog, ok := number("/proc/sys/net/core/somaxconn", ""); ok && backlog < shortBacklog {
-		d.warn("only %d connections can wait to be accepted: run sysctl -w net.core.somaxconn=%d", backlog, shortBacklog)
+		d.warn("only %d connections can wait to be accepted: run sysctl -w net.core.somaxconn=%d",
+			backlog, shortBacklog)
 	}
 
 	// A copy is about the size of its tables in Postgres, or smaller, and for a moment twice that when it is merged.
@@ -69,7 +71,8 @@ func (d *doctor) checkFolder(need int64) {
 		return
 	}
 	if free := int64(disk.Bavail) * int64(disk.Bsize); free+used(d.Data) < need {
-		d.warn("%s has %s free, and a node may need %s: give --data a larger disk", dir, admin.Bytes(free), admin.Bytes(need))
+		d.warn("%s has %s free, and a node may need %s: give --data a larger disk",
+			dir, admin.Bytes(free), admin.Bytes(need))
 	} else {
 		d.ok("%s has %s free; a node may need %s", dir, admin.Bytes(free), admin.Bytes(need))
 	}

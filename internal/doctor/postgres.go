@@ -27,7 +27,8 @@ func (d *doctor) checkPostgres(ctx context.Context) {
 	}
 	switch {
 	case errors.Is(err, upstream.ErrSetup):
-		for problem := range strings.SplitSeq(strings.TrimPrefix(err.Error(), upstream.ErrSetup.Error()+": "), "\n  and: ") {
+		problems := strings.TrimPrefix(err.Error(), upstream.ErrSetup.Error()+": ")
+		for problem := range strings.SplitSeq(problems, "\n  and: ") {
 			d.fail("%s", problem)
 		}
 	case err != nil:
@@ -86,7 +87,8 @@ func (d *doctor) checkSlots(ctx context.Context, db *upstream.DB) {
 		}
 		switch kept := admin.Bytes(slot.Kept); {
 		case slot.Ours && slot.Lost:
-			d.warn("the slot has lost its WAL, so every client will resync: start a tailer, and raise max_slot_wal_keep_size")
+			d.warn("the slot has lost its WAL, so every client will resync: " +
+				"start a tailer, and raise max_slot_wal_keep_size")
 		case slot.Ours && slot.Holder == "":
 			d.warn("nobody reads the slot, which keeps %s of WAL: start Levada, or run levada uninstall", kept)
 		case slot.Ours:

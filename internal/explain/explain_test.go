@@ -18,11 +18,12 @@ var rewrite = flag.Bool("rewrite", false, "write what is explained now into test
 
 const (
 	isMember = `{"exists": {"from": "member", "on": {"project": "project"}, "where": ["person", "=", {"auth": "sub"}]}}`
-	rules    = `{"task": {"read": ` + isMember + `}, "tag": {"read": true}, "note": {"read": ["owner", "=", {"auth": "sub"}]}}`
+	rules    = `{"task": {"read": ` + isMember + `}, "tag": {"read": true},
+		"note": {"read": ["owner", "=", {"auth": "sub"}]}}`
 )
 
-// tables has, by name, the columns, how many of them are the key, and the rows. Person 1 is in projects 0 and 1, person 2
-// in all 40, and person 3 in none.
+// tables has, by name, the columns, how many of them are the key, and the rows. Person 1 is in projects 0 and 1,
+// person 2 in all 40, and person 3 in none.
 var tables = []struct {
 	name, columns string
 	key, count    int
@@ -105,7 +106,8 @@ func TestReports(t *testing.T) {
 			if indexes == nil {
 				continue
 			}
-			if after, _ := explain(t, fields[2], fields[1], indexes); after.Read > report.Read/2 || after.Indexes != nil {
+			after, _ := explain(t, fields[2], fields[1], indexes)
+			if after.Read > report.Read/2 || after.Indexes != nil {
 				t.Errorf("%safter taking the advice:\n%v", line, after)
 			}
 		}

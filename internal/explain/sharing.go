@@ -37,7 +37,7 @@ func personal(compiler *query.Compiler, request query.Request, claims query.Valu
 			}
 		}
 		if len(reasons) == before {
-			reasons = append(reasons, fmt.Sprintf("a read rule gives other rows for another value of the claim %q", name))
+			reasons = append(reasons, fmt.Sprintf("a read rule depends on the claim %q", name))
 		}
 	}
 	return reasons

@@ -77,7 +77,8 @@ func (w words) how(op, parent *query.Operator) (lines []string) {
 
 // seeks reports whether the path's index range has only rows that meet a test.
 func seeks(p *query.Path, c *query.Cond) bool {
-	return c == p.Lower || c == p.Upper || slices.ContainsFunc(p.Prefix, func(i int) bool { return p.Terms[i].Cond == c })
+	return c == p.Lower || c == p.Upper ||
+		slices.ContainsFunc(p.Prefix, func(i int) bool { return p.Terms[i].Cond == c })
 }
 
 func (w words) path(op, parent *query.Operator, p *query.Path) string {

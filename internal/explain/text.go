@@ -41,7 +41,8 @@ func (r *Report) String() string {
 	}
 	switch {
 	case len(r.Personal) > 0:
-		say("Personal: only users with the same claims share this view, because\n  - %s", strings.Join(r.Personal, "\n  - "))
+		say("Personal: only users with the same claims share this view, because\n  - %s",
+			strings.Join(r.Personal, "\n  - "))
 	case len(r.Gates) > 0:
 		say("Shared: one view serves all who ask this and whose gates find the same.")
 	default:
@@ -55,7 +56,8 @@ func (r *Report) String() string {
 		say("No index to add.")
 	}
 	for _, index := range r.Indexes {
-		say("Add an index: %s.\n  in Postgres:           %s;\n  or only on the nodes:  %s", index.Why, index.SQL, index.Config)
+		say("Add an index: %s.\n  in Postgres:           %s;\n  or only on the nodes:  %s",
+			index.Why, index.SQL, index.Config)
 	}
 	return b.String()
 }

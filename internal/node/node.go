@@ -166,7 +166,8 @@ func (n *Node) openCopy() (err error) {
 func (n *Node) openStores() (err error) {
 	o := n.options
 	n.records, err = record.Open(record.Config{
-		URL: cmp.Or(o.Records, o.Upstream), Retention: time.Duration(o.Config.RecordsS * float64(time.Second)), Log: o.Logger,
+		URL: cmp.Or(o.Records, o.Upstream), Log: o.Logger,
+		Retention: time.Duration(o.Config.RecordsS * float64(time.Second)),
 	})
 	if err != nil {
 		return fmt.Errorf("--records: %w", err)

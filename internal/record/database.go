@@ -38,7 +38,7 @@ func execOnce(ctx context.Context, url, sql string) error {
 func Examine(ctx context.Context, url string) error {
 	err := execOnce(ctx, url, "BEGIN;"+installSQL+"; DELETE FROM levada.record WHERE false; ROLLBACK")
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == insufficientPrivilege {
-		return fmt.Errorf("%w: grant this role CREATE on the database, or use the role that owns the schema levada", err)
+		return fmt.Errorf("%w: grant this role CREATE on the database, or use the owner of the schema levada", err)
 	}
 	return err
 }

@@ -88,6 +88,7 @@ func (db *DB) Examine(ctx context.Context) (*Examination, error) {
 		current_setting('max_slot_wal_keep_size') <> '-1',
 		current_setting('max_replication_slots')::int - (select count(*) from pg_replication_slots),
 		current_setting('max_connections')::int - (select count(*) from pg_stat_activity where datid is not null),
-		(select coalesce(clock_timestamp() - min(xact_start), '0') from pg_stat_activity where backend_xid is not null)`,
+		(select coalesce(clock_timestamp() - min(xact_start), '0')
+			from pg_stat_activity where backend_xid is not null)`,
 		leaves).Scan(&e.Version, &e.Bytes, &e.WALBounded, &e.FreeSlots, &e.FreeConnections, &e.OldestWrite)
 }

@@ -166,7 +166,8 @@ func awaitAlone(ctx context.Context, conn *pgx.Conn) error {
 	for range attempts {
 		err := conn.QueryRow(ctx, `select string_agg(distinct coalesce(host(client_addr), 'this machine'), ', ')
 			from pg_stat_activity, pg_sleep(0.1)
-			where datname = current_database() and application_name like 'levada-%' and pid <> pg_backend_pid()`).Scan(&others)
+			where datname = current_database() and application_name like 'levada-%' and pid <> pg_backend_pid()`).
+			Scan(&others)
 		if err != nil || others == nil {
 			return err
 		}

@@ -21,7 +21,7 @@ async function readGuide(): Promise<{ steps: Block[][]; address: string }> {
   const ports = new Map([
     ["5173", 0],
     ["7700", 0],
-    ["7701", 0],
+    ["7790", 0],
   ]);
   for (const port of ports.keys()) ports.set(port, await freePort());
   guide = guide.replace(/\b\d{4}\b/g, (number) => String(ports.get(number) ?? number));
@@ -47,6 +47,7 @@ class Reader {
       ([name]) => !/^(npm_(?!config_registry)|NODE_ENV|VITEST)/.test(name),
     );
     this.#env = { ...Object.fromEntries(own), LEVADA: folder, DATABASE_URL: url, npm_config_prefer_offline: "true" };
+    this.#env.LEVADA_ADMIN = "127.0.0.1:0";
     this.#cwd = folder;
     this.#db = db;
   }

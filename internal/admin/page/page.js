@@ -90,6 +90,9 @@ function list(id, items) {
 
 const pill = (text, good) => el("span", good ? "pill" : "pill bad", text);
 
+/** A refusal begins with the place in the query, which can be deep, and ends with the reason. */
+const abridge = (text) => (text.length > 240 ? `${text.slice(0, 60)} … ${text.slice(-160)}` : text);
+
 function showShapes(shapes) {
   const most = Math.max(1, ...shapes.map((s) => s.open_reads + s.tick_work));
   const part = (color, value) => {
@@ -135,7 +138,7 @@ function showRecent(recent) {
   showShapes(recent.shapes ?? []);
   list(
     "refusals",
-    (recent.refusals ?? []).map((r) => el("li", "", pill(r.code), r.message)),
+    (recent.refusals ?? []).map((r) => el("li", "", pill(r.code), abridge(r.message))),
   );
   const line = (m) => el("li", m.warning ? "bad" : "", el("time", "", clock(Date.parse(m.time) / 1000)), m.text);
   list("messages", (recent.messages ?? []).map(line));

@@ -1,0 +1,200 @@
+package e2e
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/levada-sync/levada/internal/devcluster/clustertest"
+	"github.com/levada-sync/levada/internal/localpg"
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+)
+
+func (w *world) file(name string) string {
+	w.Helper()
+	text, err := os.ReadFile(filepath.Join("..", name))
+	w.must(err)
+	return string(text)
+}
+
+// example returns the lines of a document's first block that has these words.
+func (w *world) example(name, words string) []string {
+	w.Helper()
+	for _, block := range find(w.file(name), "(?s)```\\w+\n(.*?)\n```") {
+		if strings.Contains(block, words) {
+			return strings.Split(block, "\n")
+		}
+	}
+	w.Fatalf("%s has no example with %q", name, words)
+	return nil
+}
+
+func (w *world) freeAddr() string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	w.must(err)
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+// shell is a reader's terminal, in which the default ports are replaced by free ones.
+type shell struct {
+	*world
+	dir, listen, admin string
+	env                []string
+}
+
+func (w *world) shell(env ...string) *shell {
+	s := &shell{world: w, dir: w.TempDir(), listen: w.freeAddr(), admin: w.freeAddr()}
+	s.env = append(os.Environ(), "PATH="+filepath.Dir(clustertest.Binary(w))+":"+os.Getenv("PATH"),
+		"LEVADA_LISTEN="+s.listen, "LEVADA_ADDRS="+s.listen, "LEVADA_ADMIN="+s.admin)
+	s.env = append(s.env, env...)
+	return s
+}
+
+func (s *shell) command(line string) *exec.Cmd {
+	cmd := exec.CommandContext(s.ctx(), "sh", "-c", "exec "+line)
+	cmd.Dir, cmd.Env = s.dir, s.env
+	return cmd
+}
+
+func (s *shell) run(line string) outcome {
+	cmd := s.command(line)
+	text, _ := cmd.CombinedOutput()
+	return outcome{s.T, string(text), cmd.ProcessState.ExitCode()}
+}
+
+// serve starts a node and waits until it is ready.
+func (s *shell) serve(line string) (stop func()) {
+	cmd := s.command(line)
+	cmd.Stderr = s.Output()
+	s.must(cmd.Start())
+	stop = func() {
+		_ = cmd.Process.Signal(syscall.SIGTERM)
+		_ = cmd.Wait()
+	}
+	s.Cleanup(stop)
+	s.until("the node is ready", func() bool {
+		_, status := s.get(s.listen, "/ready")
+		return status == 200
+	})
+	return stop
+}
+
+func TestOperatingGuideFromRoleToUninstall(t *testing.T) {
+	t.Parallel()
+	const guide = "docs/operating.md"
+	w := &world{T: t}
+	server := pgtest.Server(t, localpg.Options{Settings: map[string]string{"fsync": "off"}})
+	url, err := server.CreateDatabase(w.ctx(), "app")
+	w.must(err)
+	pgtest.Exec(t, url, "CREATE ROLE app;"+w.file("examples/compose/schema.sql")+"ALTER TABLE todo OWNER TO app")
+	for _, statement := range w.example(guide, "CREATE ROLE") {
+		pgtest.Exec(t, url, statement)
+	}
+	s := w.shell("LEVADA_UPSTREAM="+strings.Replace(url, "postgres@", "levada@", 1), "JWT_SECRET="+secret)
+	config := strings.Join(w.example("README.md", "JWT_SECRET"), "\n")
+	w.must(os.WriteFile(filepath.Join(s.dir, "levada.json"), []byte(config), 0o600))
+
+	first, looks := w.example(guide, "levada doctor"), w.example(guide, "levada status")
+	s.run(first[0]).want(0, "0 to mend", "event trigger")
+	stop := s.serve(first[1])
+	w.until("all is well", func() bool { return s.run(looks[0]).status == 0 })
+	s.run(looks[1]).want(0, "seek owner = 17", "Personal")
+	s.run(strings.TrimPrefix(w.example("README.md", "--user 17")[2], "bin/")+" --once").want(0, "Water the terraces")
+
+	metrics, _ := w.get(s.admin, "/metrics")
+	for _, name := range find(w.file(guide)+w.file("docs/errors.md"), `\b(levada_\w+)`) {
+		if !regexp.MustCompile(`\n` + name + `[ {]`).MatchString(metrics) {
+			t.Errorf("the documents name %s, which is no metric", name)
+		}
+	}
+	stop()
+	s.run(w.example(guide, "levada uninstall")[0]).want(0)
+	wantNothingOfLevada(t, url)
+}
+
+// This is as near as a machine without Docker gets: the same settings and commands, with other paths and addresses.
+func TestComposeFileAsPlainProcesses(t *testing.T) {
+	t.Parallel()
+	w, dir := &world{T: t}, "examples/compose/"
+	var compose struct {
+		Services map[string]struct {
+			Command, Volumes []string
+			Environment      map[string]string
+		}
+	}
+	text := w.file(dir + "compose.yaml")
+	w.must(yaml.Unmarshal([]byte(text), &compose))
+	postgres, node := compose.Services["postgres"], compose.Services["levada"]
+
+	settings := map[string]string{"fsync": "off", "wal_level": "replica"}
+	for _, word := range postgres.Command {
+		if name, value, ok := strings.Cut(word, "="); ok {
+			settings[name] = value
+		}
+	}
+	server := pgtest.Server(t, localpg.Options{Settings: settings})
+	url, err := server.CreateDatabase(w.ctx(), postgres.Environment["POSTGRES_DB"])
+	w.must(err)
+	pgtest.Exec(t, url, w.file(dir+strings.Split(postgres.Volumes[0], ":")[0]))
+
+	mount := strings.Split(node.Volumes[0], ":")
+	if !strings.Contains(w.file("Dockerfile"), "LEVADA_CONFIG="+mount[1]) {
+		t.Errorf("the image does not look for its configuration at %s", mount[1])
+	}
+	config, err := filepath.Abs(filepath.Join("..", dir, mount[0]))
+	w.must(err)
+	s := w.shell("LEVADA_CONFIG=" + config)
+	here := strings.NewReplacer("postgres:5432", find(url, `@([^/]+)/`)[0], ":7701", s.admin)
+	for name, value := range node.Environment {
+		s.env = append(s.env, name+"="+here.Replace(value))
+	}
+	s.serve("levada " + here.Replace(strings.Join(node.Command, " ")))
+	s.run(find(text, `docker compose exec levada (.*)`)[0]+" --once").want(0, "Water the terraces", "rows: 1 ")
+}
+
+func TestDocumentsNameOnlyWhatExists(t *testing.T) {
+	t.Parallel()
+	w := &world{T: t}
+	help := map[string]string{}
+	for _, command := range find(w.levada("--help").text, `(?m)^  ([a-z]+)  +[A-Z]`) {
+		help[command] = w.levada(command, "--help").text
+	}
+	top, _ := filepath.Glob("../*.md")
+	docs, _ := filepath.Glob("../docs/*.md")
+	for _, path := range append(top, docs...) {
+		text := w.file(path[len("../"):])
+		for _, line := range find(text, "(?m)(?:^|bin/|`)levada ([a-z]+\\b[^`#\n]*)") {
+			known, ok := help[strings.Fields(line)[0]]
+			for _, flag := range find(line, `(--[a-z-]+)`) {
+				ok = ok && strings.Contains(known, flag+" ")
+			}
+			if !ok {
+				t.Errorf("%s has a command or a flag that does not exist: levada %s", path, line)
+			}
+		}
+		for _, link := range find(text, `\]\(([^):#]+)[)#]`) {
+			if _, err := os.Stat(filepath.Join(filepath.Dir(path), link)); err != nil {
+				t.Errorf("%s: %v", path, err)
+			}
+		}
+	}
+	for _, flag := range find(w.file("docs/operating.md"), "`(--[a-z-]+)") {
+		if !strings.Contains(help["serve"], flag+" ") {
+			t.Errorf("the guide names %s, which a node does not have", flag)
+		}
+	}
+	for _, code := range find(w.file("protocol/error.go"), `Code = "(\w+)"`) {
+		if !strings.Contains(w.file("docs/errors.md"), fmt.Sprintf("| `%s` |", code)) {
+			t.Errorf("docs/errors.md lacks %s", code)
+		}
+	}
+}

@@ -1,0 +1,35 @@
+/** A node's own page, in a real browser. */
+import { spawnSync } from "node:child_process";
+import { expect, onTestFinished, test } from "vitest";
+import { binary, launchChromium, start, startDev } from "./dev.js";
+
+test("the admin page follows its node, and shows what clients sent as text", async () => {
+  const [dev, browser] = await Promise.all([startDev({ traffic: true }), launchChromium()]);
+  onTestFinished(async () => void (await Promise.all([browser.close(), dev.stop()])));
+  const { addr, pid } = dev.nodes[0]!;
+  const origin = /sync +(http\S+)/.exec(dev.output())![1]!;
+
+  const page = await browser.newPage();
+  const trouble: string[] = [];
+  page.on("pageerror", (error) => trouble.push(error.message));
+  page.on("console", (message) => trouble.push(message.text()));
+  page.on("request", (request) => request.url().startsWith(origin) || trouble.push(request.url()));
+  await page.goto(origin);
+  const shown = (selector: string) => expect.poll(() => page.locator(selector).innerText());
+  await shown("#phase").toBe("serving");
+
+  const watch = await start(binary, ["watch", "--addrs", addr, "recent", "project=2"], /rows: /);
+  onTestFinished(watch.stop);
+  spawnSync(binary, ["watch", "--addrs", addr, `{"from": "<b>bold</b>"}`]);
+  await shown(".plot:has-text('Clients') b").toBe("1");
+  await shown("#shapes").toContain("issue where project_id = ? order by updated_at desc limit 50");
+  await shown("#refusals").toContain("<b>bold</b>");
+  await shown(".plot:has-text('WAL') p").toMatch(/iB\s*kept/);
+  await shown("#nodes").toContain(addr.split(":")[1]);
+  expect(await page.locator(".plot:has(path.line)").count()).toBe(8);
+  expect(await page.locator("body").innerText()).not.toMatch(/undefined|NaN/);
+  expect(trouble).toEqual([]);
+
+  process.kill(pid, "SIGKILL");
+  await shown("#phase").toBe("no answer");
+});
