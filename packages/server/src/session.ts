@@ -13,6 +13,7 @@ export interface Connection {
   release(destroy?: boolean): void;
   on(event: "error", listener: () => void): unknown;
   off(event: "error", listener: () => void): unknown;
+  removeAllListeners(event: "error"): this;
 }
 
 /** What is needed of a `pg.Pool`. */
@@ -58,8 +59,10 @@ export class Session {
 
   /** Only a connection that is known to be outside a transaction may be used again. */
   end(clean: boolean): void {
-    if (clean) this.#connection?.off("error", ignore);
     this.#connection?.release(!clean);
+    // A pool would raise a discarded connection's last words, such as Postgres's own timeout, as an error of its own.
+    if (!clean) this.#connection?.removeAllListeners("error").on("error", ignore);
+    else this.#connection?.off("error", ignore);
     this.#connection = undefined;
   }
 }

@@ -164,6 +164,21 @@ test.each<[string, Mutator<Shop, unknown>]>([
   expect(await state()).toEqual({ counted: 1, claimed: 1 });
 });
 
+test("an error that reaches a discarded connection late does not end the process", async () => {
+  const own = new pg.Pool({ connectionString: dev.upstream });
+  let connection!: pg.PoolClient;
+  own.on("acquire", (client) => (connection = client));
+  expect(
+    await post(
+      countAnd(() => new Promise(() => {})),
+      request(),
+      { pool: own, timeoutMs: 1000 },
+    ),
+  ).toBe(503);
+  expect(() => connection.emit("error", new Error("terminating connection"))).not.toThrow();
+  await own.end();
+});
+
 test("a database that is down, or has no ledger, means retry", async () => {
   for (const url of [`postgres://127.0.0.1:${await freePort()}/`, dev.upstream.replace("/app", "/postgres")]) {
     const other = new pg.Pool({ connectionString: url });
