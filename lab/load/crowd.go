@@ -198,9 +198,15 @@ func (c *crowd) await(ctx context.Context, done func(*user) bool) {
 // finish gives every user the time to converge, and counts what it then still lacks.
 func (c *crowd) finish(ctx context.Context, schedule part.Schedule) {
 	measure.Sleep(ctx, lingering)
+	deadline := time.Now().Add(patience)
 	c.await(ctx, func(u *user) bool { return u.isQuiet() && c.timeline.isCurrent(ctx, u) })
 	for _, u := range c.users() {
-		c.leaving.Go(func() { u.leave(true) })
+		c.leaving.Go(func() {
+			// Nodes that even out their load may be handing this one over just now.
+			for !u.endLive() && time.Now().Before(deadline) && measure.Sleep(ctx, 20*time.Millisecond) {
+			}
+			u.leave(true)
+		})
 	}
 	c.leaving.Wait()
 	c.timeline.close(ctx, schedule)

@@ -159,6 +159,7 @@ func (t *timeline) sample(d delivery) {
 		t.owed = append(t.owed, int32(last))
 	}
 	first := slices.Min(t.owed)
+	t.explainLate(d, first)
 	all := append(t.owed, t.doubted...)
 	slices.Sort(all)
 	for _, index := range slices.Compact(all) {
@@ -176,6 +177,26 @@ func (t *timeline) sample(d delivery) {
 		}
 		t.tally.Waited(wait, c.time, d.at)
 	}
+}
+
+// explainLate tells a late change of a row that the client held from a row that was merely new to it: that may have
+// been created long ago, and only now have come into view.
+func (t *timeline) explainLate(d delivery, first int32) {
+	if d.wait != measure.Commit || d.at.MS(t.commits[first].time) < float64(overdue.Milliseconds()) {
+		return
+	}
+	cause := "a row that entered was last changed"
+	for _, c := range d.changes {
+		i, known := t.latest[c.row]
+		for ; known && i >= 0 && t.touches[i].commit >= first; i = t.touches[i].before {
+			if t.touches[i].commit == first && c.was != part.Deleted {
+				cause = "a row that the client held was changed"
+			} else if t.touches[i].commit == first && t.touches[i].created {
+				cause = "a row that entered was created"
+			}
+		}
+	}
+	t.tally.Event("%s over %v before its patch", cause, overdue)
 }
 
 // collect finds the commits in a span that touched a row. One that left its values as they were owes nothing.

@@ -45,6 +45,8 @@ type user struct {
 	outage  *measure.Outage
 	live    bool // its socket has had the first patch
 	retired bool
+
+	endedLive bool // it had a node when the run came to stop it
 }
 
 type pane struct {
@@ -192,6 +194,13 @@ func (u *user) retire() bool {
 	return u.retired
 }
 
+func (u *user) endLive() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.endedLive = u.live
+	return u.live
+}
+
 // leave ends the user, and counts all that it never got. If it stayed, the writes have stopped.
 func (u *user) leave(stayed bool) {
 	u.mu.Lock()
@@ -212,7 +221,7 @@ func (u *user) leave(stayed bool) {
 	if u.outage != nil && u.scenario == nil {
 		u.crowd.tally.Outage(*u.outage)
 	}
-	if stayed && !u.live {
+	if stayed && !u.live && !u.endedLive {
 		u.crowd.violation(u, "a client was still without a node after the faults had ended", nil)
 	} else {
 		u.crowd.timeline.audit(u, stayed)
