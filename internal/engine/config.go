@@ -20,6 +20,8 @@ type Config struct {
 	Grace time.Duration // for which a closed query stays synced; zero is none
 	Gap   time.Duration // the least between one client's patches
 
+	Loops int // the most goroutines that run views and groups; by default as the cores allow
+
 	Behind       func() time.Duration
 	Crowding     func() float64 // if set, how much of its share of frames the node uses, from 0 to 1
 	ConfirmEpoch func(ctx context.Context, id string) error
@@ -48,7 +50,9 @@ const (
 	// Between these shares of the network, the gap grows by up to crowdedGap, which leaves room for bursts.
 	roomy, crowded = 0.3, 0.6
 	crowdedGap     = 100 * time.Millisecond
-	gapReview      = 250 * time.Millisecond
+	// From there until the share is nearly used up, it grows by shortGap more.
+	short, shortGap = 0.9, 250 * time.Millisecond
+	gapReview       = 250 * time.Millisecond
 )
 
 // gap trades delay for fewer frames, but only as they get scarce.
@@ -56,7 +60,11 @@ func (c *Config) gap() time.Duration {
 	if c.Crowding == nil {
 		return c.Gap
 	}
-	return c.Gap + time.Duration(min(max((c.Crowding()-roomy)/(crowded-roomy), 0), 1)*float64(crowdedGap))
+	used := c.Crowding()
+	part := func(of time.Duration, from, to float64) time.Duration {
+		return time.Duration(min(max((used-from)/(to-from), 0), 1) * float64(of))
+	}
+	return c.Gap + part(crowdedGap, roomy, crowded) + part(shortGap, crowded, short)
 }
 
 func (b Budget) filled() group.Budget {

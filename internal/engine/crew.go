@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"sync"
@@ -142,7 +143,8 @@ func (c *crew) supervise() {
 		case heaviest.load() < c.config.heavyLoad:
 		case lightest.load() < (1-evenWithin)*heaviest.load():
 			c.move(heaviest, lightest)
-		case len(c.all()) < min(runtime.GOMAXPROCS(0)-1, maxLoops): // a core is left to the copy and the sockets
+		case len(c.all()) < min(runtime.GOMAXPROCS(0)-1, cmp.Or(c.config.Loops, maxLoops)):
+			// A core is left to the copy and the sockets.
 			c.shortHanded.Store(true)
 		}
 	}

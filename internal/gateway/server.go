@@ -84,7 +84,7 @@ func New(cfg Config) *Server {
 
 // Serve takes connections from a TCP listener until Close, after which it returns nil.
 func (s *Server) Serve(l net.Listener) error {
-	l = &listener{Listener: l, door: s.door, closed: s.ctx.Done()}
+	l = &listener{Listener: &pacedListener{Listener: l, outbox: s.outbox}, door: s.door, closed: s.ctx.Done()}
 	if s.cfg.TLS != nil {
 		settings := s.cfg.TLS.Clone()
 		settings.NextProtos = []string{"http/1.1"} // an HTTP/2 connection cannot be taken over

@@ -52,8 +52,7 @@ type socket struct {
 
 func (s *socket) init(conn net.Conn, o *outbox) {
 	tcp := tcpOf(conn)
-	peer, _ := tcp.RemoteAddr().(*net.TCPAddr)
-	s.conn, s.outbox, s.paced = conn, o, o.paceLoopback || peer == nil || !peer.IP.IsLoopback()
+	s.conn, s.outbox, s.paced = conn, o, o.paceLoopback || !isLoopback(tcp)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if raw := prepare(tcp.TCPConn); conn == net.Conn(tcp) {
 		s.raw = raw

@@ -57,8 +57,9 @@ type Options struct {
 	ListenTLS *tls.Config
 	Records   string // the URL of their database; by default Upstream
 
-	WriteConnections    int
-	PatchGap, LeastTick time.Duration // zero for the defaults
+	WriteConnections          int
+	Loops                     int
+	PatchGap, LeastTick, Beat time.Duration // zero for the defaults
 
 	NoTailer, NoBalance       bool
 	PeerListen, PeerAdvertise string
@@ -198,14 +199,14 @@ func (n *Node) openGateway() error {
 	}
 	n.engine = engine.New(engine.Config{
 		Rules: o.Config.Rules, Budget: o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
-		Gap: o.PatchGap, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage,
+		Gap: o.PatchGap, Loops: o.Loops, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage,
 		Crowding:     func() float64 { return n.gateway.Crowding() },
 		Applied:      func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },
 		ConfirmEpoch: func(ctx context.Context, id string) error { return n.db.CheckVersion(ctx, id, 0) },
 	})
 	n.gateway = gateway.New(gateway.Config{
 		Engine: n.engine, Verifier: verifier, Records: n.records, Admit: n.writer.Admit,
-		Grace: o.Config.Grace(), TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
+		Grace: o.Config.Grace(), Beat: o.Beat, TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
 		Secret: func() []byte { return *cmp.Or(n.secret.Load(), new([]byte)) },
 		Writes: func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
 	})

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"net"
+	"syscall"
+	"time"
+)
+
+const (
+	// framesForArrival is about what a connection costs the link: handshakes, hello, first patch, record and close.
+	framesForArrival = 16
+	// leastFreeShare of the link goes to arrivals even when the clients that are there use it all.
+	leastFreeShare = 0.25
+	arrivalSlack   = 100 * time.Millisecond
+)
+
+// pacedListener takes connections no faster than the link has room for them. Otherwise the clients of a dead machine
+// crowd out the beats of those that are here, which then leave and come back too, until nobody is served.
+//
+// Its backlog is short. The kernel ignores those that do not fit, which costs nothing; in a long one, each would be
+// taken only after its client had given up. One goroutine calls Accept.
+type pacedListener struct {
+	net.Listener
+	outbox *outbox
+
+	paidTo    time.Time
+	shortened bool
+}
+
+func (l *pacedListener) Accept() (net.Conn, error) {
+	time.Sleep(time.Until(l.paidTo))
+	conn, err := l.Listener.Accept()
+	if err != nil || isLoopback(conn) { // which crosses no link
+		return conn, err
+	}
+	if !l.shortened {
+		l.shortened = true
+		l.setBacklog(max(int(leastFreeShare*float64(time.Second/l.outbox.gap))/framesForArrival, 128))
+	}
+	now := time.Now()
+	if earliest := now.Add(-arrivalSlack); l.paidTo.Before(earliest) {
+		l.paidTo = earliest
+	}
+	free := max(1-l.outbox.crowding(now), leastFreeShare)
+	l.paidTo = l.paidTo.Add(time.Duration(float64(framesForArrival*l.outbox.gap) / free))
+	return conn, nil
+}
+
+func (l *pacedListener) setBacklog(length int) {
+	if socket, ok := l.Listener.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { _ = syscall.Listen(int(fd), length) }) // the long one still works
+		}
+	}
+}
+
+func isLoopback(conn net.Conn) bool {
+	peer, _ := conn.RemoteAddr().(*net.TCPAddr)
+	return peer != nil && peer.IP.IsLoopback()
+}
