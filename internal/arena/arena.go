@@ -9,7 +9,7 @@ import (
 	"math/bits"
 	"unsafe"
 
-	"github.com/levada-sync/levada/internal/store/mapped"
+	"github.com/levada-sync/levada/internal/mapped"
 )
 
 // Block is the place of an allocation. 0 is none.

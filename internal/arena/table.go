@@ -3,7 +3,7 @@ package arena
 import (
 	"iter"
 
-	"github.com/levada-sync/levada/internal/store/mapped"
+	"github.com/levada-sync/levada/internal/mapped"
 )
 
 // Table maps numbers to numbers other than 0. Unlike Go's map it costs one cache miss, which can be started early.

@@ -75,7 +75,8 @@ func (c *session) readHello() (*protocol.Hello, error) {
 		err = c.server.decode(text, &head)
 	} else {
 		err = c.server.decode(text, &first)
-		head.Type, head.Token, head.Protocol, head.Queries = first.Type, first.Token, first.Protocol, make([]struct{}, len(first.Queries))
+		head.Type, head.Token, head.Protocol = first.Type, first.Token, first.Protocol
+		head.Queries = make([]struct{}, len(first.Queries))
 	}
 	switch {
 	case head.Type == "hello" && head.Protocol != protocol.Version:

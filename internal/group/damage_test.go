@@ -7,9 +7,9 @@ import (
 	"runtime/debug"
 	"testing"
 
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
-	"github.com/levada-sync/levada/internal/store/mapped"
 	"github.com/levada-sync/levada/internal/view"
 )
 

@@ -17,10 +17,10 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
-	"github.com/levada-sync/levada/internal/store/mapped"
 	"github.com/levada-sync/levada/internal/view"
 	"github.com/levada-sync/levada/protocol"
 )

@@ -6,7 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/levada-sync/levada/internal/arena"
-	"github.com/levada-sync/levada/internal/store/mapped"
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/view"
 )
 

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/arena"
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/query"
-	"github.com/levada-sync/levada/internal/store/mapped"
 	"github.com/levada-sync/levada/internal/view"
 )
 

@@ -156,7 +156,8 @@ func (r *run) matters(h hit) bool {
 	edge := r.edge(h.window)
 	for i := range h.changes {
 		c := &h.changes[i]
-		if c.arrives && r.belongs(h.window, edge, c.table, &c.sides.new) || c.leaves && r.belongs(h.window, edge, c.table, &c.sides.old) {
+		if c.arrives && r.belongs(h.window, edge, c.table, &c.sides.new) ||
+			c.leaves && r.belongs(h.window, edge, c.table, &c.sides.old) {
 			return true
 		}
 	}
@@ -252,7 +253,8 @@ func (r *run) keep(d *edit, n int) {
 
 // enter makes the entry for an arrival. An updated row keeps the windows whose join it did not change.
 func (r *run) enter(d *edit, a arrival) entryID {
-	i, updated := slices.BinarySearchFunc(d.gone, a.was, func(e entryID, id RowID) int { return int(r.entries[e].row) - int(id) })
+	byRow := func(e entryID, id RowID) int { return int(r.entries[e].row) - int(id) }
+	i, updated := slices.BinarySearchFunc(d.gone, a.was, byRow)
 	e := r.addEntry(d.window, r.hold(d.op.Table, a.Stored))
 	if updated {
 		former := d.gone[i]

@@ -6,10 +6,10 @@ import (
 	"unsafe"
 
 	"github.com/levada-sync/levada/internal/arena"
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
-	"github.com/levada-sync/levada/internal/store/mapped"
 )
 
 // router finds the windows that a changed row may concern. A change costs one lookup for each route that is in use on

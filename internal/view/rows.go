@@ -5,9 +5,9 @@ import (
 	"unsafe"
 
 	"github.com/levada-sync/levada/internal/arena"
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
-	"github.com/levada-sync/levada/internal/store/mapped"
 	"github.com/levada-sync/levada/protocol"
 )
 

@@ -8,9 +8,9 @@ import (
 	"unsafe"
 
 	"github.com/levada-sync/levada/internal/arena"
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/store"
-	"github.com/levada-sync/levada/internal/store/mapped"
 )
 
 const (

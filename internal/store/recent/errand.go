@@ -1,6 +1,6 @@
 package recent
 
-import "github.com/levada-sync/levada/internal/store/mapped"
+import "github.com/levada-sync/levada/internal/mapped"
 
 // A search of a list is a chain of cache misses, which would be most of a tick's cost. So changes to the lists are
 // queued, and their searches are first walked side by side, each one step at a time, so that the misses overlap.

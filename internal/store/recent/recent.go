@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
-	"github.com/levada-sync/levada/internal/store/mapped"
 )
 
 const filterBytes = 512 << 10

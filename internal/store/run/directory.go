@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/levada-sync/levada/internal/store/mapped"
+	"github.com/levada-sync/levada/internal/mapped"
 )
 
 // The directory is, in 8-byte words, the number of rows and their bytes; and then for each index the number of its

@@ -5,7 +5,7 @@ import (
 	"os"
 	"sync"
 
-	"github.com/levada-sync/levada/internal/store/mapped"
+	"github.com/levada-sync/levada/internal/mapped"
 )
 
 // syncEvery bounds the dirty pages of a large file, which would hold up everybody's fsync on that disk.

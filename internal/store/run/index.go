@@ -5,8 +5,8 @@ import (
 	"math/bits"
 	"sort"
 
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/store/filter"
-	"github.com/levada-sync/levada/internal/store/mapped"
 )
 
 const fanOut = 16

@@ -22,9 +22,9 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
-	"github.com/levada-sync/levada/internal/store/mapped"
 )
 
 // ErrDamaged means that stored bytes are not what was written.

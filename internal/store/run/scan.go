@@ -3,9 +3,9 @@ package run
 import (
 	"math/bits"
 
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
-	"github.com/levada-sync/levada/internal/store/mapped"
 )
 
 // Scan walks the live entries of an index between two bounds. It can be started again and again.
