@@ -70,6 +70,7 @@ type joined struct {
 	mu     sync.Mutex
 	calls  []any
 	forget bool
+	stuck  bool // a Refresh lasts until the socket closes
 }
 
 func newRig(t testing.TB, tune ...func(*Config)) *rig {
@@ -164,8 +165,13 @@ func (g *joined) note(call any) {
 
 func (g *joined) Open(queries []protocol.Query) { g.note(queries) }
 func (g *joined) Close(ids []uint32)            { g.note(ids) }
-func (g *joined) Refresh(claims query.Values)   { g.note(claims) }
 func (g *joined) Leave()                        { close(g.left) }
+
+func (g *joined) Refresh(claims query.Values) {
+	if g.note(claims); g.stuck {
+		<-g.Gone
+	}
+}
 
 // awaitCalls returns the first n calls.
 func (g *joined) awaitCalls(t testing.TB, n int) (calls []any) {

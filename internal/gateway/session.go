@@ -159,8 +159,10 @@ func (c *session) refresh(token string) error {
 		return protocol.Errorf(protocol.WrongUser, "a fresh token must have the sub of the first")
 	}
 	c.who = who
-	c.expires.Store(who.Expires.UnixMilli())
+	// The engine may keep us waiting, and serves the old claims meanwhile. They must not outlive their own token.
+	c.expires.Store(min(c.expires.Load(), who.Expires.UnixMilli()))
 	c.group.Refresh(who.Claims)
+	c.expires.Store(who.Expires.UnixMilli())
 	return nil
 }
 

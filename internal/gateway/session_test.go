@@ -109,6 +109,19 @@ func TestATokenExpiresOnALiveSocketUnlessRefreshed(t *testing.T) {
 	}
 }
 
+// The engine makes a user who compiles much wait, and until then serves the old claims.
+func TestAFreshTokenExtendsNothingUntilTheEngineHasItsClaims(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.onJoin = func(g *joined) { g.stuck = true; r.joins <- g }
+	hello := helloOf(1)
+	hello.Token = tokenUntil(1, time.Now().Add(3*time.Second))
+	p, g := r.connect(hello)
+	p.send(&protocol.Token{Token: helloOf(1).Token})
+	g.awaitCalls(t, 1)
+	p.expectError(protocol.TokenExpired)
+}
+
 func TestABugInOneSessionSparesTheRest(t *testing.T) {
 	r := newRig(t, func(cfg *Config) { cfg.Writes = func(Writer) WriteQueue { panic("a bug") } })
 	p, g := r.connect(helloOf(1))
