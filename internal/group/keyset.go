@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/levada-sync/levada/protocol"
 )
 
 // KeySet is keys that a client holds. Those that no needed row claims are to be deleted.
 type KeySet struct {
-	keys  []heldKey // by sum
+	keys  []heldKey // by sum, table and bytes
 	bytes []byte
 }
 
@@ -43,26 +44,36 @@ func (s *KeySet) add(table uint32, key []byte, sum uint32) {
 	s.keys = append(s.keys, heldKey{sum: sum, table: table, start: uint32(start), end: uint32(len(s.bytes))})
 }
 
+// sort also drops repeats. A client can choose keys whose hashes are all equal, so those are put in order too.
 func (s *KeySet) sort() {
-	slices.SortFunc(s.keys, func(a, b heldKey) int { return cmp.Compare(a.sum, b.sum) })
+	compare := func(a, b heldKey) int {
+		if a.sum != b.sum {
+			return cmp.Compare(a.sum, b.sum)
+		}
+		return s.compare(a, b.table, s.bytes[b.start:b.end])
+	}
+	slices.SortFunc(s.keys, compare)
+	s.keys = slices.CompactFunc(s.keys, func(a, b heldKey) bool { return compare(a, b) == 0 })
+}
+
+func (s *KeySet) compare(k heldKey, table uint32, key []byte) int {
+	return cmp.Or(cmp.Compare(k.table, table), bytes.Compare(s.bytes[k.start:k.end], key))
 }
 
 // alike returns the keys with this hash.
 func (s *KeySet) alike(sum uint32) []heldKey {
-	start, _ := slices.BinarySearchFunc(s.keys, sum, func(k heldKey, sum uint32) int { return cmp.Compare(k.sum, sum) })
-	end := start
-	for end < len(s.keys) && s.keys[end].sum == sum {
-		end++
+	rest := s.keys[sort.Search(len(s.keys), func(i int) bool { return s.keys[i].sum >= sum }):]
+	if len(rest) < 2 || rest[1].sum != sum { // as nearly always
+		rest = rest[:min(len(rest), 1)]
 	}
-	return s.keys[start:end]
+	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].sum > sum })]
 }
 
 // claim reports whether the key is among some that are alike, and keeps it from being deleted.
-func (s *KeySet) claim(alike []heldKey, table uint32, key []byte) (found bool) {
-	for i := range alike {
-		if k := &alike[i]; k.table == table && bytes.Equal(s.bytes[k.start:k.end], key) {
-			k.claimed, found = true, true
-		}
+func (s *KeySet) claim(alike []heldKey, table uint32, key []byte) bool {
+	i, found := sort.Find(len(alike), func(i int) int { return -s.compare(alike[i], table, key) })
+	if found {
+		alike[i].claimed = true
 	}
 	return found
 }
