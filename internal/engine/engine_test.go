@@ -53,23 +53,30 @@ func counter(value uint64) row.Row {
 	return row.Row{}.Append(row.Cell{1}).Append(row.AppendInt(nil, int64(value)))
 }
 
-func TestABusyEngineSpreadsItsGroupsWithoutTheirNoticing(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+// newCounter returns a copy's epoch, and a function that commits the next value of its counter.
+func newCounter(t *testing.T) (row.Epoch, func() store.Tick) {
 	number := row.Type{Kind: row.Int, Name: "int8"}
 	schema := row.NewSchema([]*row.Table{row.Ledger(),
 		{Name: "counter", Key: []int{0}, Columns: []row.Column{{Name: "id", Type: number}, {Name: "value", Type: number}}}})
-	copied, version := storetest.Open(t, schema), uint64(1)
-	commit := func(kind row.OpKind) store.Tick {
+	copied, version, kind := storetest.Open(t, schema), uint64(1), row.Insert
+	return row.Epoch{ID: "test", Schema: schema}, func() store.Tick {
 		version++
-		tick, err := copied.Apply([]row.Transaction{{Version: version, Ops: []row.Op{{Kind: kind, Table: 1, Row: counter(version)}}}})
-		if err != nil {
+		op := row.Op{Kind: kind, Table: 1, Row: counter(version)}
+		tick, err := copied.Apply([]row.Transaction{{Version: version, Ops: []row.Op{op}}})
+		if kind = row.Update; err != nil {
 			t.Fatal(err)
 		}
 		return tick
 	}
+}
+
+func TestABusyEngineSpreadsItsGroupsWithoutTheirNoticing(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	epoch, commit := newCounter(t)
 	e := New(Config{Rules: []byte(`{"counter": {"read": true}}`), Gap: time.Nanosecond, heavyLoad: 1e-6})
-	first := commit(row.Insert)
-	e.Begin(row.Epoch{ID: "test", Schema: schema}, store.Tick{Version: first.Version, Snapshot: first.Snapshot})
+	first := commit()
+	version := first.Version
+	e.Begin(epoch, store.Tick{Version: version, Snapshot: first.Snapshot})
 
 	watchers := make([]*watcher, 1000)
 	for i := range watchers {
@@ -83,7 +90,8 @@ func TestABusyEngineSpreadsItsGroupsWithoutTheirNoticing(t *testing.T) {
 	}
 	deadline := time.Now().Add(time.Minute)
 	for e.Stats()["groups_moved"] < 50 && time.Now().Before(deadline) {
-		e.Tick(commit(row.Update))
+		version++
+		e.Tick(commit())
 	}
 	for _, w := range watchers {
 		for at, closed := w.state(); at != version; at, closed = w.state() {

@@ -1,0 +1,157 @@
+package engine
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/gateway"
+	"github.com/levada-sync/levada/internal/group"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// frailCopy counts the holders of its snapshots. Once it is broken, every new reader finds nothing and says why.
+type frailCopy struct {
+	holders atomic.Int64
+	broken  atomic.Bool
+}
+
+type frailSnapshot struct {
+	store.Snapshot
+	copy *frailCopy
+}
+
+func (c *frailCopy) lend(t store.Tick) store.Tick {
+	c.holders.Add(1)
+	t.Snapshot = frailSnapshot{t.Snapshot, c}
+	return t
+}
+
+func (s frailSnapshot) Retain()  { s.copy.holders.Add(1); s.Snapshot.Retain() }
+func (s frailSnapshot) Release() { s.Snapshot.Release(); s.copy.holders.Add(-1) }
+
+func (s frailSnapshot) Reader() store.Reader {
+	if s.copy.broken.Load() {
+		return brokenReader{}
+	}
+	return s.Snapshot.Reader()
+}
+
+type (
+	brokenReader struct{}
+	emptyCursor  struct{}
+)
+
+var errBroken = errors.New("the disk is broken")
+
+func (brokenReader) Get(*row.Table, []byte) (store.Stored, bool)        { return store.Stored{}, false }
+func (brokenReader) Scan(*row.Index, []byte, []byte, bool) store.Cursor { return emptyCursor{} }
+func (brokenReader) Close() error                                       { return errBroken }
+func (emptyCursor) Next() (store.Stored, bool)                          { return store.Stored{}, false }
+func (emptyCursor) Close()                                              {}
+
+// counterQuery has the one counter as its answer whatever n is, and a view for each n.
+func counterQuery(id uint32, n int) []protocol.Query {
+	return []protocol.Query{{
+		ID: id, Query: []byte(`{"from": "counter", "where": ["value", ">", {"param": "n"}], "limit": 1}`),
+		Params: query.Values{"n": json.RawMessage(fmt.Sprint(-n))},
+	}}
+}
+
+// visit is one socket's life. Its client id is one of few, so it often replaces another socket, or is replaced.
+func visit(t *testing.T, e *Engine, over *atomic.Bool) {
+	w, loaded := &watcher{t: t}, new(atomic.Int32)
+	g, refusal := e.Join(gateway.Arrival{
+		Epoch: "test", Client: fmt.Sprint(rand.N(400)), User: fmt.Sprint(rand.N(1000)), Queries: counterQuery(0, rand.N(50)),
+		Socket: w, Record: func(*group.Record) {}, Loaded: func() { loaded.Add(1) },
+	})
+	if refusal != nil {
+		return
+	}
+	for id, last := uint32(1), 2+rand.Uint32N(200); id < last; id++ {
+		if _, closed := w.state(); closed || over.Load() {
+			break
+		}
+		switch time.Sleep(rand.N(20 * time.Millisecond)); rand.N(8) {
+		case 0:
+			g.Open(counterQuery(id, rand.N(50)))
+		case 1:
+			g.Close([]uint32{1 + rand.Uint32N(id)})
+		case 2:
+			g.Refresh(nil)
+		}
+	}
+	if _, closed := w.state(); over.Load() && !closed {
+		awaitClosed(t, w)
+	}
+	g.Leave()
+	if loaded.Load() > 1 {
+		t.Error("a client's turn ended twice")
+	}
+}
+
+// awaitClosed allows for a group that was between two loops when the run ended.
+func awaitClosed(t *testing.T, w *watcher) {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); runtime.Gosched() {
+		if _, closed := w.state(); closed {
+			return
+		}
+	}
+	t.Error("a socket outlived the run")
+}
+
+// Each watcher checks every patch, so one made from a failed read, or sent twice by two loops, fails the test.
+func TestARunEndsOrBreaksWhileClientsComeGoAndMove(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	epoch, commit := newCounter(t)
+	for _, breaks := range []bool{false, true} {
+		var frail frailCopy
+		var damaged, over atomic.Bool
+		e := New(Config{
+			Rules: []byte(`{"counter": {"read": true}}`), Gap: time.Nanosecond, Grace: 10 * time.Millisecond,
+			Damaged: func(err error) { damaged.Store(errors.Is(err, errBroken)) },
+			Log:     slog.New(slog.DiscardHandler), heavyLoad: 1e-6,
+		})
+		first := frail.lend(commit())
+		e.Begin(epoch, store.Tick{Version: first.Version, Snapshot: first.Snapshot})
+		var clients sync.WaitGroup
+		for range 200 {
+			clients.Go(func() {
+				for !over.Load() {
+					visit(t, e, &over)
+					runtime.Gosched()
+				}
+			})
+		}
+		deadline := time.Now().Add(time.Minute)
+		tickUntil := func(what string, done func() bool) {
+			for !done() {
+				if time.Now().After(deadline) {
+					t.Errorf("%s never happened: %v", what, e.Stats())
+					return
+				}
+				e.Tick(frail.lend(commit()))
+			}
+		}
+		tickUntil("a move", func() bool { return e.Stats()["groups_moved"] > 4 })
+		if frail.broken.Store(breaks); breaks {
+			tickUntil("a report of the damage", damaged.Load)
+		}
+		e.End(nil)
+		if held := frail.holders.Load(); held != 0 {
+			t.Errorf("%d snapshots are held after the end", held)
+		}
+		over.Store(true)
+		clients.Wait()
+	}
+}
