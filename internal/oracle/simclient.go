@@ -114,7 +114,7 @@ func (c *simClient) checkPatch(p *protocol.Patch, outcomes []core.Outcome) {
 		c.counts["writes"]++
 	}
 	c.applied(p)
-	if !p.First || c.socket.node.loaded <= p.FromVersion {
+	if !p.First || c.socket.loaded <= p.FromVersion {
 		c.checkPuts(p, v)
 	}
 	c.checkVersion(v)

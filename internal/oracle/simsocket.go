@@ -34,6 +34,7 @@ type socket struct {
 	group    *group.Group
 	sent     keys // that the client holds once it has every patch
 	step     uint64
+	loaded   uint64 // of the node that it joined, and may since have moved from
 }
 
 type frame struct {
@@ -189,6 +190,7 @@ func (s *socket) join(held keys, source string) {
 		s.counts["resumes on a node that is behind"]++
 	}
 	var err error
+	s.loaded = s.node.loaded
 	s.group, err = s.node.hub.Join(s.now, a)
 	must(err)
 }
