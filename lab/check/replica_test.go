@@ -1,0 +1,45 @@
+package check
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+func TestAPendingWriteFindsItsRowByTheValueOfANumericKey(t *testing.T) {
+	priced := func(id uint32, name string) *synced {
+		return &synced{table: &table{Name: name}, id: id, key: []int{0, 1}, columns: []*column{
+			{Name: "price", Type: &valueType{Kind: "numeric"}},
+			{Name: "shop", Type: &valueType{Kind: "text"}},
+			{Name: "note", Type: &valueType{Kind: "text"}},
+		}}
+	}
+	tables := schema{1: priced(1, "a"), 2: priced(2, "b")}
+	const setUp = `{"insert": "a", "row": {"price": "14.50", "shop": "x", "note": "other table"}},
+		{"insert": "b", "row": {"price": "14.50", "shop": "w", "note": "other shop"}},
+		{"insert": "b", "row": {"price": "14.50", "shop": "x", "note": "old"}}`
+	for op, want := range map[string]string{
+		`"update": "b", "row": {"price": 14.5, "shop": "x", "note": "new"}`:   "[other table other shop new]",
+		`"upsert": "b", "row": {"price": 14.500, "shop": "x", "note": "new"}`: "[other table other shop new]",
+		`"delete": "b", "row": {"price": 14.5, "shop": "x"}`:                  "[other table other shop]",
+		`"update": "b", "row": {"price": 14.51, "shop": "x", "note": "new"}`:  "[other table other shop old]",
+		`"delete": "b", "row": {"price": 14.5, "shop": "y"}`:                  "[other table other shop old]",
+		`"delete": "b", "row": {"shop": "x"}`:                                 "[other table other shop old]",
+	} {
+		var ops []protocol.Op
+		if err := json.Unmarshal([]byte("["+setUp+", {"+op+"}]"), &ops); err != nil {
+			t.Fatal(err)
+		}
+		rows := newRowSet()
+		err := tables.run(ops, rows)
+		var notes []string
+		for _, held := range rows.Values() {
+			notes = append(notes, string(held.cells()[2]))
+		}
+		if got := fmt.Sprint(notes); err != nil || got != want {
+			t.Errorf("after %s the rows are %s, not %s: %v", op, got, want, err)
+		}
+	}
+}
