@@ -140,10 +140,7 @@ func (n *node) state() seen {
 
 // awaitCount waits until the node shows at least so many rows.
 func (n *node) awaitCount(count int64) seen {
-	await(n.t, "a node to be current", func() bool {
-		s := n.state()
-		return s.running && !s.inside && s.count >= count
-	})
+	n.t.Helper()
 	await(n.t, "a node to be current", func() bool {
 		s := n.state()
 		return s.running && !s.inside && s.count >= count
