@@ -18,9 +18,10 @@ type client struct {
 	user   string
 	claims query.Values
 
-	gone     <-chan struct{}
-	stalled  func() // gives up the turn to load
-	unbilled time.Duration
+	gone       <-chan struct{}
+	stalled    func() // gives up the turn to load
+	unbilled   time.Duration
+	impatience *time.Timer
 
 	mu    sync.Mutex // keeps the group's events in order across a move
 	loop  atomic.Pointer[loop]
@@ -40,6 +41,9 @@ func (e *Engine) Join(a gateway.Arrival) (gateway.Group, *protocol.Error) {
 	}
 	c := &client{crew: crew, id: a.Client, user: a.User, claims: a.Claims, gone: a.Gone, stalled: sync.OnceFunc(a.Loaded)}
 	queries, ok := c.compile(a.Queries)
+	if c.impatience != nil {
+		c.impatience.Stop()
+	}
 	if !ok {
 		return nil, errStopped
 	}
@@ -82,13 +86,14 @@ func (c *client) moveTo(to *loop) {
 
 // paced runs a compilation, and then waits if the user has spent too long on them. Meanwhile its socket is not read.
 // It reports false if the socket closed or the run ended first.
-func (c *client) paced(compile func()) bool {
-	began := time.Now()
-	compile()
-	if c.unbilled += min(time.Since(began), longestSample); c.unbilled < compileLot {
+func (c *client) paced(large bool, compile func() (weight int)) bool {
+	if large && c.impatience == nil {
+		c.impatience = time.AfterFunc(turnForLarge, c.stalled)
+	}
+	if c.unbilled += c.crew.pacer.run(large, compile); c.unbilled < compileLot {
 		return true
 	}
-	wait := c.crew.pacer.bill(began, c.user, c.unbilled)
+	wait := c.crew.pacer.bill(time.Now(), c.user, c.unbilled)
 	if c.unbilled = 0; wait <= 0 {
 		return true
 	}
@@ -106,14 +111,26 @@ func (c *client) compile(queries []protocol.Query) (compiled []group.Query, ok b
 	compiled = make([]group.Query, len(queries))
 	user, weight := c.crew.compiler.For(c.claims), 0
 	for i, q := range queries {
+		one := func() int { // one that is refused has no weight, but was parsed
+			compiled[i] = group.Compile(user, q)
+			return compiled[i].Weight() + len(q.Query)
+		}
 		if weight > group.MaxWeight {
 			compiled[i] = group.TooHeavy(q.ID)
-		} else if !c.paced(func() { compiled[i] = group.Compile(user, q) }) {
+		} else if !c.paced(size(q) > largeBytes, one) {
 			return nil, false
 		}
 		weight += compiled[i].Weight()
 	}
 	return compiled, true
+}
+
+func size(q protocol.Query) int {
+	n := len(q.Query)
+	for _, value := range q.Params {
+		n += len(value)
+	}
+	return n
 }
 
 func (c *client) do(f func(*group.Hub, *group.Group)) {
@@ -141,7 +158,8 @@ func (c *client) Refresh(claims query.Values) {
 	c.mu.Unlock()
 	user := c.crew.compiler.For(claims)
 	for i := 0; ok && i < len(queries); i++ {
-		ok = c.paced(func() { queries[i].Compile(user) })
+		q := &queries[i]
+		ok = c.paced(q.Weight() > largeWeight, func() int { q.Compile(user); return q.Weight() })
 	}
 	if c.claims = claims; ok { // otherwise the socket is closing
 		c.do(func(hub *group.Hub, g *group.Group) { hub.Refresh(g, claims, queries) })

@@ -48,6 +48,8 @@ type loop struct {
 	tickCount int64
 	gapSet    time.Duration // when the hub was last given its gap
 	busy      time.Duration
+
+	costlyAt, restUntil time.Duration // when the latest costly opening began, and when the rest after it ends
 }
 
 // pool is the workers for the costly openings, or for the others.
@@ -255,6 +257,7 @@ func (l *loop) join(first *view.Opening) error {
 	for _, o := range l.batch {
 		if o.Thorough {
 			l.pools[1].out--
+			l.restUntil = l.now() + restFactor*min(l.now()-l.costlyAt, time.Second)
 		} else {
 			l.pools[0].out--
 		}
@@ -264,13 +267,18 @@ func (l *loop) join(first *view.Opening) error {
 }
 
 func (l *loop) dispatch() {
+	if l.hub.Stats.Opening > 0 {
+		l.hub.Resting = l.now() < l.restUntil
+	}
 	for i := range l.pools {
 		for p := &l.pools[i]; p.out < cap(p.work); p.out++ {
 			o := l.hub.NextOpening(p.costly)
 			if o == nil {
 				break
 			}
-			p.work <- o
+			if p.work <- o; p.costly {
+				l.costlyAt = l.now()
+			}
 		}
 	}
 	l.opening.Store(l.hub.Stats.Opening - l.hub.Stats.Parked)

@@ -1,29 +1,34 @@
 package engine
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
 
-func TestAUserWaitsOnlyForWhatItCompiledBeyondItsBurst(t *testing.T) {
-	var p pacer
-	now := time.Now()
-	for _, c := range []struct {
-		after, spent, wait time.Duration
-		user               string
-	}{
-		{0, time.Second, 0, "greedy"},
-		{0, 20 * time.Millisecond, time.Second, "greedy"},
-		{0, 20 * time.Millisecond, 0, "modest"},
-		{time.Second, 40 * time.Millisecond, 2 * time.Second, "greedy"},
-		{time.Hour, time.Second, 0, "another"},
-	} {
-		now = now.Add(c.after)
-		if wait := max(0, p.bill(now, c.user, c.spent)); wait != c.wait {
-			t.Errorf("%+v: waits %v", c, wait)
-		}
+// sustain has users compile for a minute, each as soon as it may, and returns the share of a core that they got.
+func sustain(p *pacer, start time.Time, users int) float64 {
+	const length, piece = time.Minute, 5 * time.Millisecond
+	next, pieces := make([]time.Duration, users), 0
+	for ; slices.Min(next) < length; pieces++ {
+		i := slices.Index(next, slices.Min(next))
+		next[i] += piece + max(0, p.bill(start.Add(next[i]), fmt.Sprint(i), piece))
 	}
-	if len(p.paid) != 1 {
-		t.Errorf("%d users are remembered", len(p.paid))
+	return float64(pieces) * float64(piece) / float64(length)
+}
+
+func TestUsersWhoCompileMuchShareALittleOfACore(t *testing.T) {
+	for users, most := range map[int]float64{1: 0.14, 100: 0.7} {
+		p, start := new(pacer), time.Now()
+		if got := sustain(p, start, users); got > most || got < most/2 {
+			t.Errorf("%d users got %.3f cores", users, got)
+		}
+		if wait := p.bill(start.Add(time.Minute), "modest", 20*time.Millisecond); wait > 0 {
+			t.Errorf("beside %d of them, another waits %v", users, wait)
+		}
+		if p.bill(start.Add(time.Hour), "modest", 0); len(p.paid) != 1 {
+			t.Errorf("%d users are remembered", len(p.paid))
+		}
 	}
 }

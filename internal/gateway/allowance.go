@@ -75,10 +75,15 @@ const (
 // socketsAtFullRate is how many sockets' worth of each rate one user has, however many sockets it opens.
 const socketsAtFullRate = 8
 
+// joiningForUser keeps a user with many sockets from filling the line ahead of everyone else.
+const joiningForUser = 4
+
 // userRates is shared by all of a user's sockets.
 type userRates struct {
 	mu    sync.Mutex
 	rates [flowCount]rate
+
+	joining chan struct{} // has a place for each socket that is in line, or joining the engine
 }
 
 func (u *userRates) charge(f flow, cost time.Duration) time.Duration {

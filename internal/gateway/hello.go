@@ -72,13 +72,15 @@ func (c *session) readHello() (*protocol.Hello, error) {
 	}
 	large := len(text) > smallMessageBytes
 	if large {
-		err = c.server.decode(text, &head)
+		err = c.decode(text, &head)
 	} else {
-		err = c.server.decode(text, &first)
+		err = c.decode(text, &first)
 		head.Type, head.Token, head.Protocol = first.Type, first.Token, first.Protocol
 		head.Queries = make([]struct{}, len(first.Queries))
 	}
 	switch {
+	case err == errGone:
+		return nil, err
 	case head.Type == "hello" && head.Protocol != protocol.Version:
 		return nil, protocol.Errorf(protocol.OldProtocol, "this node speaks protocol %d", protocol.Version)
 	case err != nil:
@@ -95,7 +97,7 @@ func (c *session) readHello() (*protocol.Hello, error) {
 		if !c.throttle(messages, len(text)/messageUnit) {
 			return nil, errGone
 		}
-		if err := c.server.decode(text, &first); err != nil {
+		if err := c.decode(text, &first); err != nil {
 			return nil, protocol.Errorf(protocol.BadMessage, "hello message: %.200s", err)
 		}
 	}
@@ -103,14 +105,18 @@ func (c *session) readHello() (*protocol.Hello, error) {
 }
 
 // decode reads one small hello at a time, and one large. Go shares its cores equally among goroutines that can run, so
-// thousands of hellos at once would leave the engine a thousandth.
-func (s *Server) decode(text []byte, into any) error {
-	turn := &s.smallHello
+// thousands of hellos at once would leave the engine a thousandth. It passes over one whose client has given up
+// meanwhile, or a node that fell behind would spend all its time on those.
+func (c *session) decode(text []byte, into any) error {
+	turn := &c.server.smallHello
 	if len(text) > smallMessageBytes {
-		turn = &s.largeHello
+		turn = &c.server.largeHello
 	}
 	turn.Lock()
 	defer turn.Unlock()
+	if c.input.hungUp() {
+		return errGone
+	}
 	return json.Unmarshal(text, into)
 }
 
@@ -187,6 +193,14 @@ func (c *session) welcome(hello *protocol.Hello, state State) {
 }
 
 func (c *session) join(hello *protocol.Hello, epoch string, r resumption) error {
+	select {
+	case c.userRates.joining <- struct{}{}:
+		defer func() { <-c.userRates.joining }()
+	case <-time.After(c.server.cfg.patience.line):
+		return c.server.admission.refusal()
+	case <-c.socket.ctx.Done():
+		return errGone
+	}
 	loaded, refusal := c.server.admission.takeTurn(c.socket.ctx)
 	if refusal != nil {
 		return refusal

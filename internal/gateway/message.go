@@ -112,7 +112,12 @@ func (c *session) nextText(limit int) (text []byte, err error) {
 	return text, err
 }
 
-func parse(text []byte) (protocol.Message, error) {
+// parse takes large messages one at a time, for the reason that decode does.
+func (s *Server) parse(text []byte) (protocol.Message, error) {
+	if len(text) > messageUnit {
+		s.largeMessage.Lock()
+		defer s.largeMessage.Unlock()
+	}
 	m, err := protocol.Unmarshal(text)
 	if err != nil {
 		return nil, protocol.Errorf(protocol.BadMessage, "%.200s", err)

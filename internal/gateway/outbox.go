@@ -179,10 +179,14 @@ func (o *outbox) drawFrom(from int, batch []*socket, upTo int) []*socket {
 func (o *outbox) runSender() {
 	w := newDirectWriter()
 	batch, ok := o.next(make([]*socket, 0, sendBatch), 0)
-	for ok {
+	for yieldAt := time.Now(); ok; {
 		pacedWrites := o.write(w, batch)
-		if clear(batch); len(batch) == sendBatch {
-			runtime.Gosched() // a burst may have every core, and ticks must not wait for it to be preempted
+		// A burst may have every core, and ticks must not wait for it to be preempted. But on a busy node a yield takes
+		// far longer than a batch, so the sender then goes on for as long again, or not even beats would get out.
+		if clear(batch); len(batch) == sendBatch && time.Now().After(yieldAt) {
+			yielded := time.Now()
+			runtime.Gosched()
+			yieldAt = time.Now().Add(time.Since(yielded))
 		}
 		batch, ok = o.next(batch, pacedWrites)
 	}

@@ -23,16 +23,18 @@ const (
 func (s *Server) patrol() {
 	length := min(s.cfg.Beat/roundSlices, longestRound)
 	roundsPerBeat := int(s.cfg.Beat / length)
-	clock := time.NewTicker(length / roundSlices)
-	defer clock.Stop()
+	due := time.Now()
 	var all []*session
 	for round := 0; ; round++ {
 		clear(all)
 		all = s.roster.appendAll(all[:0])
 		for slice := range roundSlices {
-			select {
-			case <-clock.C:
-			case <-s.ctx.Done():
+			// A late slice makes up for lost time. On a starved node each wake-up is late, and if those delays added
+			// up, it would fall silent just when its clients must not all reconnect.
+			if due = due.Add(length / roundSlices); time.Since(due) > s.cfg.Beat {
+				due = time.Now().Add(-s.cfg.Beat)
+			}
+			if !pause(s.ctx, time.Until(due)) {
 				return
 			}
 			now, behind := time.Now().UnixMilli(), s.cfg.Engine.State().Behind

@@ -67,7 +67,7 @@ func (r *roster) add(c *session, user string) *protocol.Error {
 	}
 	r.vote(c.host.Value())
 	if u.sockets++; u.rates == nil {
-		u.rates = new(userRates)
+		u.rates = &userRates{joining: make(chan struct{}, joiningForUser)}
 	}
 	r.sessions, r.users[user] = append(r.sessions, c), u
 	c.place, c.userRates = len(r.sessions), u.rates

@@ -38,8 +38,8 @@ type Server struct {
 	toShed    atomic.Int64
 	elsewhere atomic.Pointer[func() string]
 
-	strangerBytes, clientBytes budget
-	smallHello, largeHello     sync.Mutex
+	strangerBytes, clientBytes           budget
+	smallHello, largeHello, largeMessage sync.Mutex
 
 	ctx      context.Context
 	stop     context.CancelFunc

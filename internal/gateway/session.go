@@ -111,7 +111,7 @@ func (c *session) receive() error {
 }
 
 func (c *session) handle(text []byte) error {
-	m, err := parse(text)
+	m, err := c.server.parse(text)
 	if err != nil {
 		return err
 	}

@@ -50,6 +50,8 @@ type Hub struct {
 	Stats Stats
 	// Strained says that the node has little time to spare, so that users who take much of it are refused.
 	Strained bool
+	// Resting keeps the costly worker from the views of users who are in debt.
+	Resting bool
 
 	config Config
 	views  *view.Set

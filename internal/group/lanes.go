@@ -102,6 +102,9 @@ func (h *Hub) nextInLane() *shared {
 func (h *Hub) nextParked() *shared {
 	for len(h.debtors) > 0 {
 		u := slices.MinFunc(h.debtors, func(a, b *user) int { return a.owesReads(h.now) - b.owesReads(h.now) })
+		if h.Resting && u.owesReads(h.now) > readBurst {
+			return nil
+		}
 		var found *shared
 		for found == nil && len(u.parked) > 0 {
 			if u.parked[0].parked {

@@ -23,7 +23,7 @@ type user struct {
 
 const (
 	// MaxWeight bounds the bytes that one user's queries take, apart from their rows.
-	MaxWeight = 32 << 20
+	MaxWeight = 16 << 20
 
 	// A user whose openings read more than this, beyond so many a second, waits for the costly worker.
 	readBurst      = 200_000

@@ -48,10 +48,11 @@ func TestAUsersCostlyQueriesDelayOnlyItsOwn(t *testing.T) {
 	own, parkedByOther := modest.open(scanAll, -1000), modest.open(scanAll, -499)
 	for n.openOne(false) {
 	}
-	n.openOne(true)
-	n.openOne(true)
+	for n.Resting = true; n.openOne(true); {
+	}
+	n.expect("views that wait out the rest", n.Stats.Parked > 400, true)
 	n.Flush(n.now + time.Second)
-	n.expect("the other user's costly queries, after two turns",
+	n.expect("the other user's costly queries",
 		[]any{modest.states[own].State, modest.states[parkedByOther].State}, []any{protocol.Complete, protocol.Complete})
 
 	n.Leave(greedy.group)
