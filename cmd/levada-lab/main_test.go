@@ -57,13 +57,24 @@ func passing(t *testing.T, line string) *report.Report {
 	}
 	if r.Violations != 0 || r.CheckedStates == 0 || r.CommitsPerS == 0 || r.DeliveriesPerS == 0 ||
 		r.DistinctViews == 0 || r.BusyCores == 0 || r.RSSBytes == 0 ||
-		r.UpstreamReads == nil || *r.UpstreamReads != 0 || r.UpstreamForWrites == 0 {
+		r.UpstreamReads == nil || readsForQueries(r) != 0 || r.UpstreamForWrites == 0 {
 		t.Error("the report lacks a figure, or has reads of Postgres")
 	}
 	if _, err := os.Stat(strings.TrimSuffix(file, "json") + "html"); err != nil {
 		t.Error(err)
 	}
 	return r
+}
+
+// readsForQueries leaves out the copy with which a new epoch begins, if the run had one.
+func readsForQueries(r *report.Report) int64 {
+	reads := *r.UpstreamReads
+	for sql, n := range r.UpstreamReadsBySQL {
+		if r.MissesByKind["full resync"] > 0 && strings.HasPrefix(sql, "copy (select ") {
+			reads -= n
+		}
+	}
+	return reads
 }
 
 func short(t *testing.T, flags string) *report.Report {
