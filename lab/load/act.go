@@ -46,6 +46,13 @@ func (c *crowd) act(ctx context.Context, schedule part.Schedule) {
 	<-ctx.Done()
 	c.stopped.Store(true)
 	actors.Wait()
+	for _, u := range c.users() {
+		if u.scenario != nil && u.scenario.tokenLife > 0 { // or its token might lapse just as it is audited
+			u.mu.Lock()
+			u.device.refreshToken()
+			u.mu.Unlock()
+		}
+	}
 }
 
 func (c *crowd) checkWritable() error {

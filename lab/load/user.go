@@ -99,7 +99,7 @@ func (u *user) start(full bool) (err error) {
 // token may be called without the lock.
 func (u *user) token() string {
 	life := 24 * time.Hour
-	if u.scenario != nil && u.scenario.tokenLife > 0 {
+	if u.scenario != nil && u.scenario.tokenLife > 0 && !u.crowd.stopped.Load() {
 		life = u.scenario.tokenLife
 	}
 	claims := jwt.MapClaims{}
