@@ -133,3 +133,31 @@ func TestAUsersQueriesHaveABoundedWeight(t *testing.T) {
 	}
 	n.expect("weight once they have left", u.weight, 0)
 }
+
+func TestClientsCannotMakeAChangeCostAnyNumberOfLookups(t *testing.T) {
+	n := newNode(t)
+	n.project(2, 1)
+	d := n.connect(1)
+	columns := []string{"id", "project", "rank"}
+	for i := range 4 * 4 * 4 * 8 { // each joins and tests other columns
+		var on, tests []string
+		for place, column := range columns {
+			if parent := i >> (2 * place) & 3; parent < 3 {
+				on = append(on, fmt.Sprintf("%q: %q", column, columns[parent]))
+			}
+			if i>>(6+place)&1 == 1 {
+				tests = append(tests, fmt.Sprintf(`[%q, "=", 1]`, column))
+			}
+		}
+		for _, outer := range []string{"true", `["rank", "=", 1]`, `["project", "=", 1]`} {
+			d.open(fmt.Sprintf(`{"from": "task", "where": {"and": [%s, {"exists": {"from": "task", "on": {%s},
+				"where": {"and": [%s]}}}]}}`, outer, strings.Join(on, ","), strings.Join(tests, ",")), 0)
+		}
+		n.wait(0)
+	}
+	before := n.views.Stats.Lookups
+	n.insert("task", 1, func(int) []int { return []int{1, 1, 1} })
+	if lookups := n.views.Stats.Lookups - before; lookups > 270 || !strings.Contains(fmt.Sprint(n.Refusals()), "sets of") {
+		t.Errorf("one change took %d lookups; the refusals were %v", lookups, n.Refusals())
+	}
+}

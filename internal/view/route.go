@@ -2,6 +2,7 @@ package view
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"unsafe"
 
@@ -137,6 +138,30 @@ func (t *router) use(root *query.Operator, n int) {
 			}
 		}
 	})
+}
+
+// maxRoutes bounds those of one table. Each costs every change a lookup, which no view is billed for, and clients can
+// invent any number. Those by one or two columns are few, and are always let in.
+const maxRoutes = 256
+
+var errRoutes = fmt.Errorf("%w: the node's queries watch too many different sets of columns", ErrOverBudget)
+
+// overfilledBy reports whether a root would add a route to a table that has enough.
+func (t *router) overfilledBy(root *query.Operator) (overfilled bool) {
+	if t.roots[root] > 0 {
+		return false
+	}
+	excess := func(from *row.Table, route *query.Route) bool {
+		uses := t.routes[from]
+		return len(uses) >= maxRoutes && !slices.ContainsFunc(uses, func(u routeUse) bool { return u.ID == route.ID })
+	}
+	root.Walk(func(op *query.Operator) {
+		for _, p := range op.Paths {
+			overfilled = overfilled || len(p.Route.Columns) > 2 && excess(op.Table, p.Route) ||
+				p.Nudge != nil && excess(p.Nudge.Child, p.Nudge)
+		}
+	})
+	return overfilled
 }
 
 func (t *router) useRoute(from *row.Table, route *query.Route, n int) {

@@ -264,6 +264,9 @@ func (s *Set) adopt(o *Opening) {
 	if o.Err == nil && slices.ContainsFunc(missed, func(t pastTick) bool { return o.View.readsTruncated(t.Tick) }) {
 		o.Err = ErrReopen
 	}
+	if o.Err == nil && s.router.overfilledBy(o.View.root) {
+		o.Err = errRoutes
+	}
 	if o.Err != nil {
 		return
 	}

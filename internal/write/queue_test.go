@@ -1,10 +1,12 @@
 package write
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -157,4 +159,28 @@ func TestBackendNeedsOnlyTheDocumentedGrants(t *testing.T) {
 	f.want(claim, "true")
 	f.want(claim, "false")
 	f.exec("RESET ROLE; DROP OWNED BY backend; DROP ROLE backend")
+}
+
+func TestAUserWithManySocketsTakesOnlyAFewConnections(t *testing.T) {
+	p, err := newPool(newFixture(t).url, 2*writesForUser)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.close()
+	ctx, cancel := context.WithCancel(t.Context())
+	var greedy sync.WaitGroup
+	for range 10 * writesForUser {
+		greedy.Go(func() { p.run(ctx, attempt{user: "greedy", statements: []statement{{sql: "SELECT pg_sleep(1)"}}}) })
+	}
+	const count = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND datname = current_database()"
+	for seen := ""; seen != fmt.Sprint(writesForUser); {
+		r := p.run(ctx, attempt{user: "modest", statements: []statement{{sql: count}}})
+		if seen = r.verdict; r.err != nil || len(seen) > 1 || seen > fmt.Sprint(writesForUser) {
+			t.Fatalf("%s of one user's writes ran at once: %v", seen, r.err)
+		}
+	}
+	cancel()
+	if greedy.Wait(); len(p.users.users) != 0 {
+		t.Errorf("%d users are remembered", len(p.users.users))
+	}
 }
