@@ -164,7 +164,7 @@ func (c *crew) move(from, to *loop) {
 	// A group gets no patches until its views are open again, so only a few are on their way at once.
 	deadline := c.now() + reviewEvery
 	for few := range slices.Chunk(movers, 4) {
-		for to.opening.Load() > openingsAhead && c.now() < deadline {
+		for to.opening.Load() > openingsAhead/4 && c.now() < deadline {
 			time.Sleep(time.Millisecond)
 		}
 		if c.now() >= deadline {

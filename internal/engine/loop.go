@@ -18,7 +18,7 @@ const (
 
 	// openingsAhead is how many openings each worker may have at once. More would keep it busy through a long tick,
 	// but have more to catch up with, and keep ticks waiting while they join.
-	openingsAhead = 16
+	openingsAhead = 64
 
 	// turn is the least time for which the loop takes clients' events before it looks for ticks and sends patches.
 	turn = 2 * time.Millisecond
