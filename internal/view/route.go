@@ -157,7 +157,7 @@ func (t *router) overfilledBy(root *query.Operator) (overfilled bool) {
 	}
 	root.Walk(func(op *query.Operator) {
 		for _, p := range op.Paths {
-			overfilled = overfilled || len(p.Route.Columns) > 2 && excess(op.Table, p.Route) ||
+			overfilled = overfilled || p.Route != nil && len(p.Route.Columns) > 2 && excess(op.Table, p.Route) ||
 				p.Nudge != nil && excess(p.Nudge.Child, p.Nudge)
 		}
 	})
