@@ -22,8 +22,11 @@ const (
 	strainedLoad = 0.30 // beyond this, a loop refuses the queries of users who take much of it
 	fullLoad     = 0.40 // a loop takes no arrivals beyond this, if another has room
 	heavyLoad    = 0.50 // and beyond this it hands groups on
-	evenWithin   = 0.4  // of the heaviest load; a move costs a first load, and arrivals even out the rest
-	moveShare    = 50   // a review moves at most one in so many of the clients
+	// Time is by the clock, so on a machine that is short of cores a loop looks heavy, and a further one would only add
+	// work. None starts until the heaviest is busy for this many times heavyLoad in all.
+	saturated  = 1.7
+	evenWithin = 0.4 // of the heaviest load; a move costs a first load, and arrivals even out the rest
+	moveShare  = 50  // a review moves at most one in so many of the clients
 )
 
 // crew is the loops of one run of ticks. Each has every tick, and its own hub with a part of the groups.
@@ -143,6 +146,7 @@ func (c *crew) supervise() {
 		case heaviest.load() < c.config.heavyLoad:
 		case lightest.load() < (1-evenWithin)*heaviest.load():
 			c.move(heaviest, lightest)
+		case heaviest.busyShare < saturated*c.config.heavyLoad:
 		case len(c.all()) < min(runtime.GOMAXPROCS(0)-1, cmp.Or(c.config.Loops, maxLoops)):
 			// A core is left to the copy and the sockets.
 			c.shortHanded.Store(true)

@@ -118,7 +118,7 @@ func (l *loop) stats() map[string]int64 {
 	hub, views := l.hub.Stats, l.hub.Views().Stats
 	rows, bytes := l.hub.Views().Rows.Len()
 	return map[string]int64{
-		"version": int64(l.version.Load()), "ticks": l.tickCount, "engine_busy_us": l.busy.Microseconds(),
+		"version": int64(l.version.Load()), "ticks": l.tickCount, "engine_busy_us": l.busy.Load() / 1000,
 		"groups": hub.Groups, "queries": hub.Queries, "refusals": hub.Refusals,
 		"refused_over_budget": hub.OverBudget, "refused_bad_query": hub.BadQueries,
 		"refused_internal": hub.Refusals - hub.OverBudget - hub.BadQueries,

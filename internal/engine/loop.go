@@ -38,7 +38,12 @@ type loop struct {
 	version atomic.Uint64
 	opening atomic.Int64  // without the parked, which hold up no arrival
 	loaded  atomic.Int64  // time that counts towards its load, since the last review
+	busy    atomic.Int64  // all its time at work
 	share   atomic.Uint64 // its load, as the bits of a float
+
+	// Only the supervisor touches these.
+	busyBefore int64
+	busyShare  float64
 
 	hub       *group.Hub
 	pools     [2]pool
@@ -47,7 +52,6 @@ type loop struct {
 	workers   sync.WaitGroup
 	tickCount int64
 	gapSet    time.Duration // when the hub was last given its gap
-	busy      time.Duration
 
 	costlyAt, restUntil time.Duration // when the latest costly opening began, and when the rest after it ends
 }
@@ -90,6 +94,9 @@ func (l *loop) load() float64 { return math.Float64frombits(l.share.Load()) }
 func (l *loop) measure(elapsed time.Duration) {
 	latest := min(float64(l.loaded.Swap(0))/float64(elapsed), 1)
 	l.share.Store(math.Float64bits(l.load() + (latest-l.load())/6))
+	busy := l.busy.Load()
+	l.busyShare += (min(float64(busy-l.busyBefore)/float64(elapsed), 1) - l.busyShare) / 6
+	l.busyBefore = busy
 }
 
 func (l *loop) stopped() bool { return closed(l.stopping) }
@@ -192,7 +199,7 @@ func (l *loop) serve() (err error) {
 			l.dispatch()
 			l.reviewGap(l.now())
 			alarm.Reset(max(l.flush(), leastSleep))
-			l.busy += l.now() - start
+			l.busy.Add(int64(l.now() - start))
 		}
 	}
 	return err
