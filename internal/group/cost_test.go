@@ -156,3 +156,24 @@ func TestListsOfOneTableAreReachedOnlyByTheirOwnBranches(t *testing.T) {
 	n.commit(n.op(row.Update, "notice", 150, 7))
 	n.expect("changes looked at, and rows", []int{int(n.views.Stats.TickWork), len(d.rows)}, []int{1, 101})
 }
+
+func TestAGroupWhoseKeysKeepChangingGetsARecordAMinute(t *testing.T) {
+	n := newNode(t)
+	n.project(1, 50)
+	d := n.connect(0)
+	d.open(board, 1)
+	n.wait(0)
+	replaced := 50
+	recordsAfter := func(seconds int) int {
+		for range seconds {
+			n.insert("task", 50, func(i int) []int { return []int{replaced + i, 1, replaced + i} })
+			replaced += 50
+			n.wait(time.Second)
+		}
+		return d.records
+	}
+	n.expect("records after 30 s", recordsAfter(30), 2)
+	n.expect("records after 10 minutes more", recordsAfter(600), 12)
+	n.Leave(d.group)
+	n.expect("records after leaving", d.records, 13)
+}

@@ -147,6 +147,8 @@ type Group struct {
 	user    *user
 	claims  query.Values
 	record  func(*Record)
+
+	recordsPaid time.Duration // when it will have earned all the records that it has had
 }
 
 const hotLines = int(unsafe.Offsetof(Group{}.ended))/mapped.Line + 1

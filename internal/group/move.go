@@ -13,7 +13,8 @@ type Move struct {
 	rows    *KeySet // the whole rows that the client holds
 	closed  []closing
 	churn   int
-	record  time.Duration
+
+	record, recordsPaid time.Duration
 }
 
 type closing struct {
@@ -27,7 +28,7 @@ func (h *Hub) MoveOut(g *Group) *Move {
 	if g.ended || g.hasNews() || g.waiting > 0 || h.partway {
 		return nil
 	}
-	m := &Move{churn: g.replica.churn, record: g.clock.record, arrival: Arrival{
+	m := &Move{churn: g.replica.churn, record: g.clock.record, recordsPaid: g.recordsPaid, arrival: Arrival{
 		Client: g.client, User: g.user.name, Claims: g.claims, Position: g.position,
 		Socket: g.socket, Record: g.record, Loaded: func() {},
 	}}
@@ -67,7 +68,7 @@ func (h *Hub) MoveIn(now time.Duration, m *Move) (*Group, error) {
 		return &Group{ended: true}, nil
 	}
 	g, err := h.join(now, m.arrival, m.rows)
-	g.replica.churn, g.clock.record = m.churn, m.record
+	g.replica.churn, g.clock.record, g.recordsPaid = m.churn, m.record, m.recordsPaid
 	for _, c := range m.closed {
 		h.close(g, c.id, c.expires)
 	}

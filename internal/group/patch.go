@@ -126,7 +126,7 @@ func (h *Hub) writeRecord(g *Group) {
 		}
 	}
 	g.record(r)
-	g.replica.churn, g.clock.record = 0, 0
+	g.replica.churn, g.clock.record, g.recordsPaid = 0, 0, max(g.recordsPaid, h.now)+recordEvery
 	h.Stats.Records++
 }
 

@@ -20,6 +20,9 @@ const (
 	// again, which spreads out the records of clients that arrive together. Until then the client tracks the difference.
 	recordDelay = 5 * time.Second
 	recordChurn = 32
+	// A group earns a record this often, and can save up two. One that is out of date sooner is not worth its cost,
+	// since all that it spares a resuming client is the sending of some keys.
+	recordEvery = time.Minute
 )
 
 // clock is when a group was last sent a patch, and when it is next due for something.
@@ -111,7 +114,7 @@ func (h *Hub) serve(g *Group) {
 	}
 
 	if c.record == 0 && g.replica.churn >= max(recordChurn, g.replica.rows.Len()/2) {
-		c.record = now + recordDelay + time.Duration(xxhash.Sum64String(g.client)%uint64(recordDelay))
+		c.record = max(now, g.recordsPaid-recordEvery) + recordDelay + time.Duration(xxhash.Sum64String(g.client)%uint64(recordDelay))
 	} else if c.record != 0 && now >= c.record && g.arriving == nil {
 		h.writeRecord(g)
 	}
