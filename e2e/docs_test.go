@@ -188,8 +188,8 @@ func TestDocumentsNameOnlyWhatExists(t *testing.T) {
 		}
 	}
 	for _, flag := range find(w.file("docs/operating.md"), "`(--[a-z-]+)") {
-		if !strings.Contains(help["serve"], flag+" ") {
-			t.Errorf("the guide names %s, which a node does not have", flag)
+		if !strings.Contains(help["serve"]+help["explain"], flag+" ") {
+			t.Errorf("the guide names %s, which is no flag", flag)
 		}
 	}
 	for _, code := range find(w.file("protocol/error.go"), `Code = "(\w+)"`) {

@@ -89,7 +89,7 @@ func TestDoctorFindsWhatTheUsersNATSLacks(t *testing.T) {
 	}
 }
 
-func TestNATSWithACredentialsFile(t *testing.T) {
+func TestNATSWithACredentialsFileAndTLS(t *testing.T) {
 	t.Parallel()
 	w := &world{T: t}
 	keys := func(create func() (nkeys.KeyPair, error)) (nkeys.KeyPair, string) {
@@ -109,7 +109,9 @@ func TestNATSWithACredentialsFile(t *testing.T) {
 	user, userID := keys(nkeys.CreateUser)
 	claims := jwt.NewAccountClaims(accountID)
 	claims.Limits.DiskStorage = jwt.NoLimit
-	s := w.plainNATS("n", fmt.Sprintf(`operator: %s, system_account: %s, resolver: MEMORY
+	pem := certificate(t)[1]
+	tls := fmt.Sprintf("tls { cert_file: %q, key_file: %[1]q }\n", pem)
+	s := w.plainNATS("n", tls+fmt.Sprintf(`operator: %s, system_account: %s, resolver: MEMORY
 		resolver_preload { %[2]s: %s, %s: %s }`, signed(jwt.NewOperatorClaims(operatorID), operator),
 		systemID, signed(jwt.NewAccountClaims(systemID), operator), accountID, signed(claims, operator)))
 	seed, _ := user.Seed()
@@ -118,10 +120,13 @@ func TestNATSWithACredentialsFile(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "levada.creds")
 	w.must(os.WriteFile(file, creds, 0o600))
 
-	w = startOn(t, "--log", s.ClientURL(), "--log-creds", file)
+	w = startOn(t, "--log", s.ClientURL(), "--log-creds", file, "--tls-ca", pem)
 	for _, addr := range w.Addrs() {
 		u := w.connect(1, client.Options{Addrs: []string{addr}})
 		u.save(client.Upsert("tally", client.Values{"person": 1, "n": 1}))
 	}
 	w.untilStatus(w.Nodes[0], "All is well")
+	if copies := w.stat("postgres_copies"); copies != 2 {
+		t.Errorf("with no certificate to give a checkpoint under, %d nodes copied from Postgres", copies)
+	}
 }

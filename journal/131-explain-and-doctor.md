@@ -13,7 +13,8 @@ Advice goes by what was read: an index is named only where an operator read over
 needs none. Our first version missed three cases. Two showed on the live cluster, in one query: rows that were found through a driver and then mostly
 filtered out, and a subquery with no index on its join, which read nothing only because no parent had matched. The third showed in
 the tests: a query holds the rows that fail its subqueries, so it looked thrifty while it found nothing. The test takes every piece of advice,
-and fails unless the reads at least halve. A refusal's own advice now comes from the same function, and so learned about ranges.
+and fails unless the reads at least halve. Mending the third made it advise a useless index on Quaydesk, for rows that only a subquery
+rejects, so the two kinds of waste are now told apart. Advice is still a guess: nothing builds the index to try it. A refusal's own advice now comes from the same function, and so learned about ranges.
 
 **Doctor.** The checks of tables are SQL functions that a node installs. A doctor that installs things is one that nobody dares to run on
 production, and a second set of checks would drift from the first. So it installs them in a transaction, looks, and rolls back. It takes the

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -85,7 +86,7 @@ func statusCommand() *cobra.Command {
 
 func explainCommand() *cobra.Command {
 	var port adminPort
-	var user string
+	var user, token string
 	var claims []string
 	cmd := &cobra.Command{
 		Use:   "explain QUERY [PARAM=VALUE ...]",
@@ -97,7 +98,7 @@ func explainCommand() *cobra.Command {
 			`  levada explain --user 17 '{"from": "todo", "order": [["title", "asc"]], "limit": 20}'`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			question, err := explainQuestion(args, append([]string{"sub=" + user}, claims...))
+			question, err := explainQuestion(args, token, append([]string{"sub=" + user}, claims...))
 			if err != nil {
 				return err
 			}
@@ -110,11 +111,12 @@ func explainCommand() *cobra.Command {
 	}
 	port.add(cmd)
 	cmd.Flags().StringVar(&user, "user", "1", "the sub of the user who asks")
+	cmd.Flags().StringVar(&token, "token", "", "a JWT whose claims to use; it is not checked")
 	cmd.Flags().StringArrayVar(&claims, "claim", nil, "a further claim, as `NAME=VALUE`")
 	return cmd
 }
 
-func explainQuestion(args, claims []string) ([]byte, error) {
+func explainQuestion(args []string, token string, claims []string) ([]byte, error) {
 	spec, err := parseSpec(args[0], nil)
 	if err != nil {
 		return nil, err
@@ -128,6 +130,14 @@ func explainQuestion(args, claims []string) ([]byte, error) {
 	}
 	if question.Claims, err = parseValues(claims); err != nil {
 		return nil, err
+	}
+	if token != "" {
+		_, rest, _ := strings.Cut(token, ".")
+		payload, _, _ := strings.Cut(rest, ".")
+		text, _ := base64.RawURLEncoding.DecodeString(payload) // then it is no JSON either
+		if json.Unmarshal(text, &question.Claims) != nil {
+			return nil, errors.New("--token is not a JWT")
+		}
 	}
 	return json.Marshal(question)
 }

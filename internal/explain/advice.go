@@ -41,26 +41,26 @@ func (r *Report) advise(trial view.Trial) {
 		if len(op.On) > 0 && columnsFrom(op.Paths[0], query.FromParent) == nil && !op.Paths[0].Unique {
 			r.addIndex("no index of "+op.Table.Name+" begins with the columns that it is joined by", op.Table, ideal)
 		}
-		useful := tally.Held
-		if op == trial.Root && !op.Hidden && op.Where != nil {
-			useful = tally.Sent // it also holds the rows that fail its subqueries
+		wasteful := func(found int) bool { return tally.Reads > wasteFactor*(found+seeks)+fewRows }
+		why := func(found int) string {
+			return fmt.Sprintf("%d rows of %s were read to find %d", tally.Reads, op.Table.Name, found)
 		}
-		if tally.Reads <= wasteFactor*(useful+seeks)+fewRows {
+		if wasteful(tally.Held) && r.addIndex(why(tally.Held), op.Table, ideal) {
 			return
 		}
-		why := fmt.Sprintf("%d rows of %s were read to find %d", tally.Reads, op.Table.Name, useful)
-		if r.addIndex(why, op.Table, ideal) || op != trial.Root || seeks > tally.Windows {
+		// An operator also holds the rows that fail its subqueries, and no index of its own would skip those.
+		if op != trial.Root || op.Hidden || seeks > tally.Windows || !wasteful(tally.Sent) {
 			return
 		}
-		// The rows fail a subquery. With these two, the plan could start from that side instead.
+		// With these two, the plan could start from the subquery's side instead.
 		for _, child := range op.Children[:op.FirstRelated] {
 			if own := child.Equalities(); own != nil && required(op, child) {
 				var back []row.Sort
 				for _, j := range child.On {
 					back = append(back, row.Sort{Column: j.Parent})
 				}
-				r.addIndex(why+", as the plan cannot start from "+child.Table.Name, child.Table, own)
-				r.addIndex(why+", as they cannot be found from "+child.Table.Name, op.Table, back)
+				r.addIndex(why(tally.Sent)+", as the plan cannot start from "+child.Table.Name, child.Table, own)
+				r.addIndex(why(tally.Sent)+", as they cannot be found from "+child.Table.Name, op.Table, back)
 			}
 		}
 	})

@@ -32,6 +32,7 @@ type Report struct {
 	Sent    int           `json:"sent"`
 	Bytes   int           `json:"bytes"` // of the rows held
 	Took    time.Duration `json:"took_ns"`
+	Denied  bool          `json:"denied"`            // no row can pass, whatever the data
 	Refused string        `json:"refused,omitempty"` // what a client would be told
 
 	Personal    []string `json:"personal"` // why no other user can have the same view; empty if they can
@@ -103,6 +104,7 @@ func Run(compiler *query.Compiler, snapshot store.Snapshot, budget view.Budget, 
 	form := compiled.Form(facts)
 	trial := try(form)
 	r.Took, r.Bytes, r.Key = time.Since(began), trial.Bytes, form.Key
+	r.Denied = len(trial.Root.Paths) == 0
 	r.addSteps(words{form.Args}, trial, trial.Root, nil, 0)
 	r.Personal = personal(compiler, request, q.Claims, facts)
 	return r, err

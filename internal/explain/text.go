@@ -2,7 +2,6 @@ package explain
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 )
@@ -35,14 +34,15 @@ func (r *Report) String() string {
 	if r.Refused != "" {
 		say("Refused, and counted only so far: %s.", r.Refused)
 	}
-	if r.Read == 0 && slices.ContainsFunc(r.Gates, func(g Gate) bool { return !g.Holds }) {
-		say("This user may read none of it. To see its cost, ask as one who may, with --user and --claim.")
+	if r.Denied {
+		say("To see its cost, ask as a user who may read it, with every claim that the rules name: see --token.")
 		return b.String()
 	}
-	switch {
-	case len(r.Personal) > 0:
-		say("Personal: only users with the same claims share this view, because\n  - %s",
-			strings.Join(r.Personal, "\n  - "))
+	switch reasons := strings.Join(r.Personal, "\n  - "); {
+	case strings.Contains(reasons, `the claim "sub"`):
+		say("Personal: each user has a view of their own, because\n  - %s", reasons)
+	case reasons != "":
+		say("Shared only by users with the same claims, because\n  - %s", reasons)
 	case len(r.Gates) > 0:
 		say("Shared: one view serves all who ask this and whose gates find the same.")
 	default:

@@ -82,7 +82,9 @@ func Open(config Config) (*Follower, error) {
 	if f.copy, err = store.Open(config.Dir); err != nil {
 		return nil, err
 	}
-	if config.PeerListen != "" {
+	if config.PeerListen != "" && config.TLS != nil && len(config.TLS.Certificates) == 0 {
+		f.logger.Warn("with --tls-ca and no --tls-cert this node offers no checkpoint, so new nodes copy from Postgres")
+	} else if config.PeerListen != "" {
 		if f.source, err = startSource(config, f.copy, f.ReportDamage); err != nil {
 			f.copy.Close()
 			return nil, err
