@@ -156,8 +156,8 @@ func (t *router) overfilledBy(root *query.Operator) (overfilled bool) {
 		return len(uses) >= maxRoutes && !slices.ContainsFunc(uses, func(u routeUse) bool { return u.ID == route.ID })
 	}
 	root.Walk(func(op *query.Operator) {
-		for _, p := range op.Paths {
-			overfilled = overfilled || p.Route != nil && len(p.Route.Columns) > 2 && excess(op.Table, p.Route) ||
+		for _, p := range op.Routed {
+			overfilled = overfilled || len(p.Route.Columns) > 2 && excess(op.Table, p.Route) ||
 				p.Nudge != nil && excess(p.Nudge.Child, p.Nudge)
 		}
 	})
