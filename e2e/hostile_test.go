@@ -139,7 +139,8 @@ func pry(w *world, victim string) string {
 		}
 	}
 	held, _ := json.Marshal(protocol.Held{All: true, Digest: digest, Gained: keys})
-	position := fmt.Sprintf(`, "position": {"epoch": %q, "version": 1, "step": 1}`, w.value("SELECT id FROM levada.epoch"))
+	position := fmt.Sprintf(`, "position": {"epoch": %q, "version": 1, "step": 1}`,
+		w.value("SELECT id FROM levada.epoch"))
 	claimed := w.spy(position + `, "held": ` + string(held) + `, "queries": [{"id": 1, "query": {` + theirNotes + `}}]`)
 	stolen := w.spy(position + fmt.Sprintf(`, "held": {"digest": 0}, "client": %q`, victim))
 	return s.heard.String() + claimed.heard.String() + stolen.heard.String()
@@ -170,7 +171,9 @@ func TestHiddenRowsChangeNothingThatAHostileClientHears(t *testing.T) {
 			t.Fatalf("answer %d is\n%.500s\nand without the hidden rows\n%.500s", i, line, without[i])
 		}
 	}
-	for _, code := range []protocol.Code{protocol.OverBudget, protocol.BadQuery, protocol.Forbidden, protocol.WrongUser} {
+	for _, code := range []protocol.Code{
+		protocol.OverBudget, protocol.BadQuery, protocol.Forbidden, protocol.WrongUser,
+	} {
 		if !strings.Contains(with, string(code)) {
 			t.Errorf("no attempt ended in %s", code)
 		}

@@ -90,7 +90,9 @@ func (f *shapeFlags) shape() (part.Shape, error) {
 	}
 	if slices.Contains(shape.Scenarios, "all") {
 		hostile := slices.Contains(shape.Scenarios, load.Hostile)
-		shape.Scenarios = slices.DeleteFunc(load.Scenarios(), func(name string) bool { return name == load.Hostile && !hostile })
+		shape.Scenarios = slices.DeleteFunc(load.Scenarios(), func(name string) bool {
+			return name == load.Hostile && !hostile
+		})
 	}
 	for _, name := range shape.Scenarios {
 		if !slices.Contains(load.Scenarios(), name) {

@@ -39,7 +39,9 @@ func (e *Engine) Join(a gateway.Arrival) (gateway.Group, *protocol.Error) {
 	if most := 4 * crew.budget.Queries; len(a.Queries) > most {
 		return nil, protocol.Errorf(protocol.TooLarge, "a hello may open at most %d queries", most)
 	}
-	c := &client{crew: crew, id: a.Client, user: a.User, claims: a.Claims, gone: a.Gone, stalled: sync.OnceFunc(a.Loaded)}
+	c := &client{
+		crew: crew, id: a.Client, user: a.User, claims: a.Claims, gone: a.Gone, stalled: sync.OnceFunc(a.Loaded),
+	}
 	queries, ok := c.compile(a.Queries)
 	if c.impatience != nil {
 		c.impatience.Stop()

@@ -53,7 +53,8 @@ func TestAUsersCostlyQueriesDelayOnlyItsOwn(t *testing.T) {
 	n.expect("views that wait out the rest", n.Stats.Parked > 400, true)
 	n.Flush(n.now + time.Second)
 	n.expect("the other user's costly queries",
-		[]any{modest.states[own].State, modest.states[parkedByOther].State}, []any{protocol.Complete, protocol.Complete})
+		[]any{modest.states[own].State, modest.states[parkedByOther].State},
+		[]any{protocol.Complete, protocol.Complete})
 
 	n.Leave(greedy.group)
 	n.expect("views that still wait", []int64{n.Stats.Opening, n.Stats.Parked}, []int{0, 0})
@@ -91,7 +92,8 @@ func TestOnAStrainedNodeAUserThatTakesMuchLosesItsCostlyQueries(t *testing.T) {
 		}
 		left := len(greedy.group.queries)
 		if len(modest.group.queries) != 1 || strained && left > 10 || !strained && left != 50 {
-			t.Errorf("strained is %v, and the users have %d and %d queries left", strained, left, len(modest.group.queries))
+			t.Errorf("strained is %v, and the users have %d and %d queries left",
+				strained, left, len(modest.group.queries))
 		}
 	}
 }
@@ -100,7 +102,8 @@ func TestWhatAQueryCostsBesidesRowsIsBudgeted(t *testing.T) {
 	n := newNode(t)
 	n.insert("notice", 5000, func(i int) []int { return []int{i, i} })
 	for mention, text := range map[string]string{
-		"reads over": `{"from": "notice", "where": {"or": [["value", "in", ` + numbers(2000) + `], ["value", "<", 0]]}}`,
+		"reads over": `{"from": "notice", "where":
+			{"or": [["value", "in", ` + numbers(2000) + `], ["value", "<", 0]]}}`,
 		"watches over": `{"from": "notice", "limit": 100, "related": {"r": {"from": "notice", "limit": 1,
 			"where": ["value", "in", [0, ` + numbers(100)[1:] + `]}}}`,
 	} {
@@ -157,7 +160,8 @@ func TestClientsCannotMakeAChangeCostAnyNumberOfLookups(t *testing.T) {
 	}
 	before := n.views.Stats.Lookups
 	n.insert("task", 1, func(int) []int { return []int{1, 1, 1} })
-	if lookups := n.views.Stats.Lookups - before; lookups > 270 || !strings.Contains(fmt.Sprint(n.Refusals()), "sets of") {
+	lookups := n.views.Stats.Lookups - before
+	if lookups > 270 || !strings.Contains(fmt.Sprint(n.Refusals()), "sets of") {
 		t.Errorf("one change took %d lookups; the refusals were %v", lookups, n.Refusals())
 	}
 }

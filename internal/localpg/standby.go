@@ -125,7 +125,8 @@ func (s *Server) TakeOver(ctx context.Context, primary *Server, slots string) er
 	for _, from := range found {
 		to := filepath.Join(s.DataDir(), folder, filepath.Base(from))
 		state := filepath.Join(to, "state")
-		err = errors.Join(err, os.Mkdir(to, 0o700), s.own(to), copyFile(filepath.Join(from, "state"), state), s.own(state))
+		err = errors.Join(err, os.Mkdir(to, 0o700), s.own(to),
+			copyFile(filepath.Join(from, "state"), state), s.own(state))
 	}
 	for _, step := range []func(context.Context) error{s.Restart, s.Promote} {
 		if err == nil {

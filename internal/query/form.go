@@ -67,7 +67,8 @@ func (c *Compiler) Request(text []byte, params Values) (Request, error) {
 	r := Request{template: template}
 	used := 0 // a param is read again at each use
 	for i, name := range template.Params {
-		if used += len(params[name]) * template.uses[i]; len(r.params)+len(params[name]) > 2*MaxBytes || used > 4*MaxBytes {
+		used += len(params[name]) * template.uses[i]
+		if len(r.params)+len(params[name]) > 2*MaxBytes || used > 4*MaxBytes {
 			return Request{}, fmt.Errorf("%w: its params are over %d bytes, or %d with their repeats",
 				ErrShape, 2*MaxBytes, 4*MaxBytes)
 		}

@@ -76,7 +76,11 @@ func corruptDisk(ctx context.Context, s *Stage) error {
 		name    string
 		stopped bool
 		do      func(path string) error
-	}{{"flip bits of stopped ", true, flip}, {"flip bits of running ", false, flip}, {"truncate running ", false, halve}} {
+	}{
+		{"flip bits of stopped ", true, flip},
+		{"flip bits of running ", false, flip},
+		{"truncate running ", false, halve},
+	} {
 		at := 0.1 + 0.3*float64(i)
 		if err := s.At(ctx, at); err != nil {
 			return err

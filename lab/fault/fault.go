@@ -1,8 +1,8 @@
 // Package fault injures a cluster under load, and says what a run must then show.
 //
 // To add a fault, write a function that returns one, and name it in the table below. Each injury proves that it took
-// effect, and that the nodes and the clients recovered in time. Any goroutine may use a Stage's methods, so injuries may
-// overlap.
+// effect, and that the nodes and the clients recovered in time. Any goroutine may use a Stage's methods, so injuries
+// may overlap.
 package fault
 
 import (
@@ -138,7 +138,8 @@ func (s *Script) Judge(r *report.Report) []string {
 			}
 		}
 		if took := w.RecoveredS - w.UndoneS; took > recovery.Seconds() {
-			problems = append(problems, fmt.Sprintf("recovery from %q took %.1f s, and may take %v", w.Name, took, recovery))
+			problems = append(problems,
+				fmt.Sprintf("recovery from %q took %.1f s, and may take %v", w.Name, took, recovery))
 		}
 	}
 	for _, f := range s.faults {

@@ -10,8 +10,8 @@ import (
 
 // killTailer crashes the tailer that holds the slot, and then leaves the cluster with none for a while.
 func killTailer(ctx context.Context, s *Stage) error {
-	err := s.depose(ctx, "kill", (*devcluster.Process).Kill, func(p *devcluster.Process) error { return revive(ctx, p) })
-	if err != nil {
+	restart := func(p *devcluster.Process) error { return revive(ctx, p) }
+	if err := s.depose(ctx, "kill", (*devcluster.Process).Kill, restart); err != nil {
 		return err
 	}
 	return s.killAll(ctx, 0.6, "kill every tailer", s.Tailers, nil)
@@ -19,7 +19,8 @@ func killTailer(ctx context.Context, s *Stage) error {
 
 // pauseTailer freezes the tailer that holds the slot. It wakes with old batches to publish.
 func pauseTailer(ctx context.Context, s *Stage) error {
-	return s.depose(ctx, "pause", (*devcluster.Process).Pause, func(p *devcluster.Process) error { p.Resume(); return nil })
+	resume := func(p *devcluster.Process) error { p.Resume(); return nil }
+	return s.depose(ctx, "pause", (*devcluster.Process).Pause, resume)
 }
 
 // depose keeps the holder of the slot down until the other tailer has it.

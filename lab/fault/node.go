@@ -100,7 +100,8 @@ func rollingRestart(ctx context.Context, s *Stage) error {
 			drained = droppedClients
 		}
 		at := 0.2 + 0.6*float64(i)/float64(len(s.Nodes))
-		if err := s.Injure(ctx, at, "restart "+node.Name, drained, func() error { return revive(ctx, node) }); err != nil {
+		err := s.Injure(ctx, at, "restart "+node.Name, drained, func() error { return revive(ctx, node) })
+		if err != nil {
 			return err
 		}
 	}

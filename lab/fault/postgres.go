@@ -93,7 +93,8 @@ func failOverPostgres(ctx context.Context, s *Stage) error {
 		s.standby.Kill()
 		err := until(ctx, "a commit had waited a second for the standby", func() (waited bool) {
 			return query(ctx, s.url, `SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'
-				AND application_name NOT LIKE 'levada-%' AND query_start < now() - interval '1 s')`, &waited) == nil && waited
+				AND application_name NOT LIKE 'levada-%' AND query_start < now() - interval '1 s')`,
+				&waited) == nil && waited
 		})
 		s.primary.Kill()
 		s.primary, s.standby = s.standby, s.primary

@@ -49,7 +49,7 @@ func (s *Script) Prepare(ctx context.Context, plan *part.Plan, o *devcluster.Opt
 	r := &s.rig
 	r.url, r.primary, plan.Seconds = plan.Upstream, primary, max(plan.Seconds, s.leastSeconds())
 	if r.needs&apart != 0 && o.LogServers == 0 {
-		return errors.New("this fault needs the log, the tailer and the records apart from the node: leave out --embedded")
+		return errors.New("this fault needs the log, the tailer and the records apart: leave out --embedded")
 	}
 	if r.needs&spareTailer != 0 {
 		o.Tailers = 2
@@ -141,7 +141,8 @@ func (r *rig) mountDisks(o *devcluster.Options) error {
 // startStandby keeps enough WAL on the standby for the checker's slot, which arrives there only at the failover.
 func (r *rig) startStandby(ctx context.Context, plan *part.Plan, dir string) (err error) {
 	settings := map[string]string{"wal_keep_size": "4GB"}
-	r.standby, err = r.primary.Standby(ctx, "standby", localpg.Options{Dir: filepath.Join(dir, "standby"), Settings: settings})
+	r.standby, err = r.primary.Standby(ctx, "standby",
+		localpg.Options{Dir: filepath.Join(dir, "standby"), Settings: settings})
 	if err != nil {
 		return err
 	}

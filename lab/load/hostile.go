@@ -214,7 +214,8 @@ func (a *attacker) floodWrites(ctx context.Context) {
 func (a *attacker) neverRead(ctx context.Context) {
 	var queries []protocol.Query
 	for i, table := range a.tables {
-		queries = append(queries, protocol.Query{ID: uint32(i), Query: encode(object{"from": table.Name, "limit": 20_000})})
+		whole := encode(object{"from": table.Name, "limit": 20_000})
+		queries = append(queries, protocol.Query{ID: uint32(i), Query: whole})
 	}
 	for range floodSockets {
 		a.greet(ctx, a.hello(queries), false)

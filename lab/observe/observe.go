@@ -89,7 +89,8 @@ func Run(ctx context.Context, config Config) (*Observation, error) {
 		return nil, err
 	}
 	capture, err := check.StartCapture(ctx, check.CaptureConfig{
-		Upstream: o.Plan.Upstream, Standby: o.Plan.Standby, Dir: filepath.Join(o.Dir, captureDir), OnCommit: o.committed,
+		Upstream: o.Plan.Upstream, Standby: o.Plan.Standby, Dir: filepath.Join(o.Dir, captureDir),
+		OnCommit: o.committed,
 	})
 	if err != nil {
 		return nil, err
