@@ -18,7 +18,6 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
-	"github.com/levada-sync/levada/internal/trial"
 )
 
 // Engine serves one run of ticks after another.
@@ -111,11 +110,6 @@ func (e *Engine) Stats() map[string]int64 {
 			total[name] += n
 		}
 		total["version"], total["ticks"], total["groups_moved"] = stats["version"], stats["ticks"], stats["groups_moved"]
-	}
-	if trial.Restore {
-		total["trial_opening_ns"], total["trial_fetched"] = trial.Opening.Load(), trial.Fetched.Load()
-		total["trial_at_once_ns"], total["trial_later_ns"] = trial.FetchingAtOnce.Load(), trial.FetchingLater.Load()
-		total["trial_found"] = trial.Found.Load()
 	}
 	return total
 }

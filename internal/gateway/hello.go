@@ -233,11 +233,6 @@ func (c *session) recorder(fence record.Fence) func(*group.Record) {
 		return func(*group.Record) {}
 	}
 	return func(r *group.Record) {
-		if r.Patch != nil {
-			c.socket.awaiting.Store(true)
-			records.Put(r, fence, func() { c.socket.SendPatch(r.Patch); c.socket.awaiting.Store(false) })
-			return
-		}
 		records.Put(r, fence, func() { c.socket.Send(&protocol.Stored{Step: r.Position.Step}) })
 	}
 }

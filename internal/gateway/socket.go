@@ -30,16 +30,15 @@ var errSlow = protocol.Errorf(protocol.Slow, "the client does not read what it i
 // socket is the sending side of one WebSocket, and a group.Socket. Any goroutine may queue frames or close it, without
 // blocking. Whoever set writing owns the connection's writes: a sender, or the goroutine of a write that blocked.
 type socket struct {
-	conn     net.Conn
-	raw      syscall.RawConn // nil if every read and write must go through conn
-	outbox   *outbox
-	paced    bool
-	ctx      context.Context // ends when the socket closes
-	cancel   context.CancelFunc
-	busy     atomic.Bool
-	awaiting atomic.Bool  // a patch waits for its record
-	silence  atomic.Int32 // rounds of the patrol since a frame was queued
-	lanes    uint8        // those of the outbox that it is in; guarded by outbox.mu
+	conn    net.Conn
+	raw     syscall.RawConn // nil if every read and write must go through conn
+	outbox  *outbox
+	paced   bool
+	ctx     context.Context // ends when the socket closes
+	cancel  context.CancelFunc
+	busy    atomic.Bool
+	silence atomic.Int32 // rounds of the patrol since a frame was queued
+	lanes   uint8        // those of the outbox that it is in; guarded by outbox.mu
 
 	descriptor int32 // guarded by poller.mu
 
@@ -60,7 +59,7 @@ func (s *socket) init(conn net.Conn, o *outbox) {
 	}
 }
 
-func (s *socket) Busy() bool { return s.busy.Load() || s.awaiting.Load() }
+func (s *socket) Busy() bool { return s.busy.Load() }
 
 func (s *socket) SendPatch(frame []byte) { s.send(ws.OpBinary, frame) }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/internal/trial"
 	"github.com/levada-sync/levada/internal/view"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -41,13 +40,9 @@ func (h *Hub) patch(g *Group) {
 		return // all that changed has changed back
 	}
 	h.scratch.frame = p.Append(h.scratch.frame[:0])
+	g.socket.SendPatch(h.scratch.frame)
 	g.position = protocol.Position{Epoch: h.config.Epoch.ID, Version: h.version, Step: p.FromStep + 1}
 	g.news, g.clock.patched = news{}, h.now
-	if trial.Records == "before" || trial.Records == "keys" && g.replica.churn > 0 {
-		h.writeRecordBefore(g, slices.Clone(h.scratch.frame))
-	} else {
-		g.socket.SendPatch(h.scratch.frame)
-	}
 
 	h.Stats.Patches++
 	h.Stats.PatchBytes += int64(len(h.scratch.frame))
@@ -123,13 +118,7 @@ func (h *Hub) keyOf(id view.RowID) row.Row {
 
 // writeRecord hands over the account of what the client has been sent.
 func (h *Hub) writeRecord(g *Group) {
-	if trial.Records != "never" {
-		h.writeRecordBefore(g, nil)
-	}
-}
-
-func (h *Hub) writeRecordBefore(g *Group, patch []byte) {
-	r := &Record{Client: g.client, Position: g.position, Patch: patch}
+	r := &Record{Client: g.client, Position: g.position}
 	r.Keys, r.Counts = h.heldKeys(g)
 	for _, s := range g.sorted() {
 		if s.attached() {

@@ -8,7 +8,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/levada-sync/levada/internal/mapped"
-	"github.com/levada-sync/levada/internal/trial"
 )
 
 const (
@@ -19,6 +18,7 @@ const (
 
 	// A record is written once half a replica's keys have changed, and then only after this long and up to as long
 	// again, which spreads out the records of clients that arrive together. Until then the client tracks the difference.
+	recordDelay = 5 * time.Second
 	recordChurn = 32
 	// A group earns a record this often, and can save up two. One that is out of date sooner is not worth its cost,
 	// since all that it spares a resuming client is the sending of some keys.
@@ -113,11 +113,8 @@ func (h *Hub) serve(g *Group) {
 		h.alarm(g, g.closed[0].expires)
 	}
 
-	if trial.Records != "" {
-		return
-	}
 	if c.record == 0 && g.replica.churn >= max(recordChurn, g.replica.rows.Len()/2) {
-		c.record = max(now, g.recordsPaid-recordEvery) + trial.RecordDelay + time.Duration(xxhash.Sum64String(g.client)%uint64(trial.RecordDelay))
+		c.record = max(now, g.recordsPaid-recordEvery) + recordDelay + time.Duration(xxhash.Sum64String(g.client)%uint64(recordDelay))
 	} else if c.record != 0 && now >= c.record && g.arriving == nil {
 		h.writeRecord(g)
 	}

@@ -21,7 +21,6 @@ type Record struct {
 	Queries  []RecordedQuery
 	Keys     protocol.Items
 	Counts   []uint32 // for each of Keys, how many times the group's views hold it
-	Patch    []byte   // to send once the record is stored
 }
 
 // RecordedQuery names one of a group's queries.

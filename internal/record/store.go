@@ -15,8 +15,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
-
-	"github.com/levada-sync/levada/internal/trial"
 )
 
 // Config says where records are kept. Only URL is required.
@@ -40,8 +38,6 @@ type Store struct {
 	queue queue
 	reads chan *read
 
-	helpers []*Store // further writers, for when patches wait
-
 	failing atomic.Bool // the latest statement failed
 	closing chan struct{}
 	flushed chan struct{}
@@ -54,16 +50,6 @@ type Store struct {
 
 // Open returns a Store without waiting for its database, in which it makes its table whenever that is missing.
 func Open(cfg Config) (*Store, error) {
-	s, err := openOne(cfg)
-	for err == nil && trial.Before && len(s.helpers) < 3 {
-		var helper *Store
-		helper, err = openOne(cfg)
-		s.helpers = append(s.helpers, helper)
-	}
-	return s, err
-}
-
-func openOne(cfg Config) (*Store, error) {
 	settings, err := parseURL(cfg.URL)
 	if err != nil {
 		return nil, err

@@ -4,11 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/group"
-	"github.com/levada-sync/levada/internal/trial"
 )
 
 const (
@@ -29,9 +27,6 @@ RETURNING client`
 // Put queues a record, which must not change afterwards, and never blocks. Once the record is durable it calls stored,
 // which must not block. It does not call it for a record that was replaced in the queue, dropped or fenced off.
 func (s *Store) Put(r *group.Record, fence Fence, stored func()) {
-	if n := xxhash.Sum64String(r.Client) % uint64(1+len(s.helpers)); n > 0 {
-		s = s.helpers[n-1]
-	}
 	if !s.queue.add(&entry{record: r, fence: fence, stored: stored}) {
 		s.dropped.Add(1)
 	}
@@ -39,10 +34,6 @@ func (s *Store) Put(r *group.Record, fence Fence, stored func()) {
 
 func (s *Store) writeBehind(ctx context.Context) {
 	defer close(s.flushed)
-	writeGap := writeGap
-	if trial.Before {
-		writeGap = 0
-	}
 	for gap := writeGap; ; {
 		if gap == writeGap {
 			select {

@@ -7,7 +7,6 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
-	"github.com/levada-sync/levada/internal/trial"
 )
 
 // list is a window's entries while they are being put together, in order.
@@ -38,9 +37,6 @@ const dearSpare = 4
 func (r *run) room(op *query.Operator) int {
 	if op.Witness {
 		return 1
-	}
-	if trial.NoSpare {
-		return limitOf(op)
 	}
 	if slices.ContainsFunc(op.Paths, func(p *query.Path) bool { return p.Driver != nil || p.Sorted == 0 }) {
 		return limitOf(op) + dearSpare*r.budget.Spare

@@ -5,12 +5,10 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
-	"github.com/levada-sync/levada/internal/trial"
 )
 
 // Opening is a view on its way into a Set. Set.Begin makes it, an Opener runs it, and Set.Join takes it back.
@@ -63,9 +61,8 @@ const (
 // Opener opens views on one goroutine. It learns, for each plan, which root tends to read least.
 type Opener struct {
 	run
-	scratch  View
-	recorded [][]recordedKey
-	costs    map[*query.Plan]*costs
+	scratch View
+	costs   map[*query.Plan]*costs
 }
 
 type costs struct {
@@ -84,15 +81,11 @@ func NewOpener(budget Budget) *Opener { return &Opener{run: run{budget: budget}}
 
 // Open reads the view's rows from the snapshot that the opening began with.
 func (o *Opener) Open(opening *Opening) {
-	start := time.Now()
 	o.reader = opening.snapshot.Reader()
 	if opening.Err = o.race(opening); opening.Err == nil {
 		o.pack(opening)
 	}
 	opening.damage = o.closeReader()
-	if trial.Restore && opening.Err == nil {
-		o.restore(opening, time.Since(start))
-	}
 	opening.snapshot.Release()
 }
 
