@@ -114,7 +114,8 @@ func (h *Hub) serve(g *Group) {
 	}
 
 	if c.record == 0 && g.replica.churn >= max(recordChurn, g.replica.rows.Len()/2) {
-		c.record = max(now, g.recordsPaid-recordEvery) + recordDelay + time.Duration(xxhash.Sum64String(g.client)%uint64(recordDelay))
+		spread := time.Duration(xxhash.Sum64String(g.client) % uint64(recordDelay))
+		c.record = max(now, g.recordsPaid-recordEvery) + recordDelay + spread
 	} else if c.record != 0 && now >= c.record && g.arriving == nil {
 		h.writeRecord(g)
 	}
