@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -124,7 +125,7 @@ func (r *replacement) copyInTurn(ctx context.Context) (unlock func(), _ error) {
 	return sync.OnceFunc(unlock), nil
 }
 
-// ask returns the offers that could help, in random order. Late answers to earlier questions count too.
+// ask returns the offers that could help, the best first. Late answers to earlier questions count too.
 func (r *replacement) ask(ctx context.Context) ([]offer, error) {
 	bus := r.config.Log.Bus()
 	if err := bus.PublishRequest(offersSubject, r.inbox, []byte(r.current.origin.Epoch.ID)); err != nil {
@@ -151,8 +152,22 @@ func (r *replacement) ask(ctx context.Context) ([]offer, error) {
 	r.unanswered = 0
 	offers := slices.Collect(maps.Values(latest))
 	rand.Shuffle(len(offers), func(i, j int) { offers[i], offers[j] = offers[j], offers[i] })
+	slices.SortStableFunc(offers, func(a, b offer) int { return r.burden(a) - r.burden(b) })
 	return offers, nil
 }
+
+// burden ranks sources by what a transfer takes from their clients. One within a machine crosses no network.
+func (r *replacement) burden(o offer) int {
+	switch {
+	case r.source != nil && hostOf(o.URL) == hostOf(r.source.url):
+		return 0
+	case o.Idle:
+		return 1
+	}
+	return 2
+}
+
+func hostOf(url string) string { return url[:max(strings.LastIndexByte(url, ':'), 0)] }
 
 func (r *replacement) fetchAny(ctx context.Context, offers []offer) bool {
 	for _, o := range slices.DeleteFunc(offers, func(o offer) bool { return o.Busy }) {

@@ -41,6 +41,7 @@ type offer struct {
 	Nonce   string `json:"nonce"` // to be signed by whoever fetches
 	Version uint64 `json:"version"`
 	Busy    bool   `json:"busy,omitempty"`
+	Idle    bool   `json:"idle,omitempty"` // it has no clients
 }
 
 // source gives checkpoints to other nodes, while this one has a copy that follows the log.
@@ -139,7 +140,7 @@ func (s *source) answer(question *nats.Msg) {
 	have := s.offering != nil && s.offering.epoch == string(question.Data)
 	s.mu.Unlock()
 	if have {
-		text, _ := json.Marshal(offer{s.url, s.nonce, s.copy.Version(), len(s.slots) == cap(s.slots)})
+		text, _ := json.Marshal(offer{s.url, s.nonce, s.copy.Version(), len(s.slots) == cap(s.slots), s.idle != nil && s.idle()})
 		_ = question.Respond(text) // it will be asked again
 	}
 }
