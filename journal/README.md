@@ -16,3 +16,4 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 090–099 | the browser |
 | 100– | speed, faults and scale |
 | 130–139 | operating it |
+| 150–154 | a second reading |

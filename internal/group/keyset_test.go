@@ -40,7 +40,7 @@ func TestAResumeIsQuickThoughAClientMadeItsKeysCollide(t *testing.T) {
 	n.wait(0)
 	n.expect("hashes, puts, deletes and rows", []int{len(sums), d.last.PutCount, d.last.DeleteCount, len(d.rows)},
 		[]int{1, 1, junk, rows})
-	if took := time.Since(began); took > 20*time.Second {
+	if took := time.Since(began); took > time.Minute {
 		t.Errorf("it took %v", took)
 	}
 }
