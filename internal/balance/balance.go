@@ -18,6 +18,10 @@ const (
 	// An imbalance must last this long. One that a restart or a wave of arrivals makes is gone by then.
 	lasting = 20 * time.Second
 
+	// A node loads only a few hundred clients a second, and each that waits is without news. So in a round it is sent at
+	// most intake, by all others together, and none while its line is long.
+	intake, longLine = 400, 200
+
 	leastStep  = 10 // clients in a round, if so many should go
 	stepsToAll = 50 // otherwise a round moves at most one client in so many
 )
@@ -27,7 +31,8 @@ type Load struct {
 	Node    string `json:"node"`
 	Host    string `json:"host,omitempty"` // as its clients name it
 	Clients int    `json:"clients"`
-	Open    bool   `json:"open"` // it is ready, fresh and not draining
+	Waiting int    `json:"waiting,omitempty"` // of those, to be loaded
+	Open    bool   `json:"open"`              // it is ready, fresh and not draining
 }
 
 // Peers is one node's knowledge of the others.
@@ -81,7 +86,8 @@ func (p *Peers) ToShed(mine Load, now time.Time) int {
 		p.uneven = now
 	}
 	excess := clients - total/nodes
-	if excess <= 0 || now.Sub(p.uneven) < lasting {
+	room := p.Room(mine)
+	if excess <= 0 || now.Sub(p.uneven) < lasting || room.places() == 0 {
 		return 0
 	}
 
@@ -96,7 +102,9 @@ func (p *Peers) ToShed(mine Load, now time.Time) int {
 		p.pause = min(max(2*p.pause, p.Gap()), longestPause)
 	}
 	p.target, p.resume = emptiest, now.Add(p.pause)
-	return min((excess+1)/2, max(leastStep, mine.Clients/stepsToAll))
+	// The emptiest node gets the largest part of what is shed.
+	bearable := intake * room.places() / max(total/nodes-emptiest.Clients, 1) / nodes
+	return min((excess+1)/2, max(leastStep, min(mine.Clients/stepsToAll, bearable)))
 }
 
 // tolerance is more than the difference that clients who choose at random would make.

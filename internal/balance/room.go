@@ -1,12 +1,16 @@
 package balance
 
-// Room is the other nodes that have fewer clients than their share. It does not change once it is made.
+// drainBias is how many times as many of a draining node's clients go to an empty node as to a full one.
+const drainBias = 3
+
+// Room is the other nodes that can take clients. It does not change once it is made.
 type Room struct {
 	hosts []string
 	upTo  []int // the places of this node and of all before it
 }
 
-// Room returns where this node's clients should go. If it is not open, they are all to be shared among the others.
+// Room returns where this node's clients should go: to those that have less than their share. If it is not open, they
+// leave faster than a few nodes could load them, so every other takes some.
 func (p *Peers) Room(mine Load) Room {
 	total, nodes := mine.Clients, 0
 	if mine.Open {
@@ -19,8 +23,15 @@ func (p *Peers) Room(mine Load) Room {
 	}
 	var room Room
 	for _, r := range p.heard {
-		if r.Open && r.Clients < total/nodes {
-			room.hosts, room.upTo = append(room.hosts, r.Host), append(room.upTo, room.places()+total/nodes-r.Clients)
+		if !r.Open || r.Waiting > longLine {
+			continue
+		}
+		places := total/nodes - r.Clients
+		if !mine.Open {
+			places += total / nodes / (drainBias - 1)
+		}
+		if places > 0 {
+			room.hosts, room.upTo = append(room.hosts, r.Host), append(room.upTo, room.places()+places)
 		}
 	}
 	return room

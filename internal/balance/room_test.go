@@ -6,18 +6,26 @@ import (
 	"time"
 )
 
-func TestClientsAreSentWhereTheyEvenOutTheLoad(t *testing.T) {
+func TestClientsAreSentWhereThereIsRoomAndNoLine(t *testing.T) {
 	peers := New()
-	for host, clients := range map[string]int{"empty": 0, "half": 300, "full": 900} {
-		peers.Hear(Load{Node: host, Host: host, Clients: clients, Open: true}, time.Now())
+	for _, load := range []Load{
+		{Host: "empty", Open: true}, {Host: "half", Clients: 300, Open: true}, {Host: "full", Clients: 600, Open: true},
+		{Host: "swamped", Clients: 300, Waiting: 300, Open: true}, {Host: "closed"},
+	} {
+		load.Node = load.Host
+		peers.Hear(load, time.Now())
 	}
-	peers.Hear(Load{Node: "closed", Host: "closed"}, time.Now())
-	room, got := peers.Room(Load{Node: "draining", Clients: 600}), map[string]int{}
-	for i := range 900 {
-		got[room.Pick((float64(i)+0.5)/900)]++
-	}
-	if want := map[string]int{"empty": 600, "half": 300}; !maps.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
+	for mine, want := range map[Load]map[string]int{
+		{Clients: 1800, Open: true}: {"empty": 600, "half": 300},
+		{Clients: 1200}:             {"empty": 450, "half": 300, "full": 150},
+	} {
+		room, got := peers.Room(mine), map[string]int{}
+		for i := range 900 {
+			got[room.Pick((float64(i)+0.5)/900)]++
+		}
+		if !maps.Equal(got, want) {
+			t.Errorf("from %+v: got %v, want %v", mine, got, want)
+		}
 	}
 	if host := New().Room(Load{Clients: 10}).Pick(0.5); host != "" {
 		t.Errorf("a node that is alone picked %q", host)

@@ -41,9 +41,9 @@ func (n *Node) balance(ctx context.Context) error {
 				peers.Hear(load, time.Now())
 			}
 		case now := <-round.C:
-			state := n.engine.State()
+			state, stats := n.engine.State(), n.gateway.Stats()
 			mine := balance.Load{
-				Node: name, Host: n.gateway.Host(), Clients: int(n.gateway.Stats()["sockets"]),
+				Node: name, Host: n.gateway.Host(), Clients: int(stats["sockets"]), Waiting: int(stats["clients_waiting"]),
 				Open: state.Ready && state.Behind < freshEnough && !n.draining.Load() && !n.options.NoBalance,
 			}
 			text, _ := json.Marshal(mine)              // cannot fail
