@@ -41,7 +41,7 @@ func observeCommand() *cobra.Command {
 	flags.StringVar(&f.upstream, "upstream", "",
 		"the `URL` of the app's database, for a superuser, as all parts reach it")
 	flags.StringSliceVar(&f.nodes, "addrs", nil, "each node's `host:port` for clients")
-	flags.StringSliceVar(&f.spares, "spare-addrs", nil, "the `host:port` of idle nodes, to take every client that loses its own")
+	flags.StringSliceVar(&f.spares, "spare-addrs", nil, "the `host:port` of idle nodes that take all who lose theirs")
 	flags.StringSliceVar(&f.config.Admins, "admins", nil, "each node's admin `host:port`")
 	flags.StringVar(&f.secret, "secret", "", "signs the clients' tokens, as in the nodes' configuration")
 	flags.IntVar(&f.config.Loaders, "load-processes", 1, "how many clients commands will join")

@@ -42,7 +42,8 @@ func readersCommand() *cobra.Command {
 			return err
 		}
 		waits := &result.Waits
-		fmt.Printf("%d readers got the same %d commits, %.0f a second; ms: p50 %.1f, p99 %.1f, max %.1f; clock error %v\n",
+		fmt.Printf("%d readers got the same %d commits, %.0f a second; "+
+			"ms: p50 %.1f, p99 %.1f, max %.1f; clock error %v\n",
 			config.Readers, result.Commits, float64(result.Commits)/config.Measured.Seconds(),
 			waits.Quantile(0.5), waits.Quantile(0.99), waits.Max, result.ClockDoubt.Round(100*time.Microsecond))
 		return nil

@@ -68,7 +68,7 @@ var metrics = []metric{
 		stats: map[string]string{"put": "puts", "delete": "deletes"}},
 	one("sent_bytes_total", "sent_bytes", "Bytes sent to clients."),
 	one("received_bytes_total", "received_bytes", "Bytes received from clients."),
-	one("link_overflows_total", "link_overflows", "Times that sending slowed, as this machine dropped outgoing packets."),
+	one("link_overflows_total", "link_overflows", "Times that sending slowed, as the machine dropped packets."),
 	one("sockets_queued", "sockets_queued", "Sockets with frames that wait to be sent."),
 
 	by("writes_total", "outcome", "writes_", "saved rejected repeated", "Clients' writes, by their outcome."),

@@ -18,8 +18,8 @@ const (
 	// An imbalance must last this long. One that a restart or a wave of arrivals makes is gone by then.
 	lasting = 20 * time.Second
 
-	// A node loads only a few hundred clients a second, and each that waits is without news. So in a round it is sent at
-	// most intake, by all others together, and none while its line is long.
+	// A node loads only a few hundred clients a second, and each that waits is without news. So in a round it is sent
+	// at most intake, by all others together, and none while its line is long.
 	intake, longLine = 400, 200
 
 	leastStep  = 10 // clients in a round, if so many should go

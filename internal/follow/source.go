@@ -140,7 +140,8 @@ func (s *source) answer(question *nats.Msg) {
 	have := s.offering != nil && s.offering.epoch == string(question.Data)
 	s.mu.Unlock()
 	if have {
-		text, _ := json.Marshal(offer{s.url, s.nonce, s.copy.Version(), len(s.slots) == cap(s.slots), s.idle != nil && s.idle()})
+		busy, idle := len(s.slots) == cap(s.slots), s.idle != nil && s.idle()
+		text, _ := json.Marshal(offer{s.url, s.nonce, s.copy.Version(), busy, idle})
 		_ = question.Respond(text) // it will be asked again
 	}
 }

@@ -17,7 +17,8 @@ func (endless) Accept() (net.Conn, error) {
 func TestArrivalsGetWhatTheLinkHasFree(t *testing.T) {
 	const gap = time.Microsecond
 	cost := func(used float64) time.Duration {
-		l := &pacedListener{Listener: endless{}, outbox: &outbox{gap: gap, used: used, averaged: time.Now().Add(time.Hour)}}
+		o := &outbox{gap: gap, used: used, averaged: time.Now().Add(time.Hour)}
+		l := &pacedListener{Listener: endless{}, outbox: o}
 		for {
 			before := time.Now()
 			l.paidTo = before

@@ -38,7 +38,8 @@ type session struct {
 }
 
 func newSession(s *Server, conn net.Conn, host string) *session {
-	c := &session{server: s, host: unique.Make(host[:min(len(host), maxHostBytes)]), share: share{budget: &s.strangerBytes}}
+	host = host[:min(len(host), maxHostBytes)]
+	c := &session{server: s, host: unique.Make(host), share: share{budget: &s.strangerBytes}}
 	c.socket.init(conn, s.outbox)
 	c.input.socket = &c.socket
 	return c
