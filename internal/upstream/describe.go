@@ -30,8 +30,16 @@ func (db *DB) Describe(ctx context.Context) (*Catalog, error) {
 		return nil, explainConnect(err)
 	}
 	defer hangUp(conn)
+	described, err := db.describeUninstalled(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	return readCatalog(ctx, conn, described)
+}
 
-	// The functions that read a table's shape may have to be made, in a transaction that never commits.
+// describeUninstalled makes the functions that read a table's shape, if need be, in a transaction that it leaves open
+// for the caller to abandon.
+func (db *DB) describeUninstalled(ctx context.Context, conn *pgx.Conn) (*description, error) {
 	if _, err := conn.Exec(ctx, fmt.Sprintf("begin; select pg_advisory_xact_lock(%d)", installLock)); err != nil {
 		return nil, err
 	}
@@ -46,10 +54,7 @@ func (db *DB) Describe(ctx context.Context) (*Catalog, error) {
 	if err == nil {
 		err = setupError(described.leftOut...)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return readCatalog(ctx, conn, described)
+	return described, err
 }
 
 func readCatalog(ctx context.Context, conn *pgx.Conn, described *description) (*Catalog, error) {

@@ -63,16 +63,10 @@ func (db *DB) Examine(ctx context.Context) (*Examination, error) {
 	if err == nil && version > 0 {
 		err = conn.QueryRow(ctx, "select database from levada.meta").Scan(&e.Database)
 	}
-	if err == nil && version < installVersion {
-		_, err = conn.Exec(ctx, "begin;"+installSQL)
-	}
 	if err != nil {
 		return nil, explainOwnership(err)
 	}
-	described, err := db.describe(ctx, conn)
-	if err == nil {
-		err = setupError(described.leftOut...)
-	}
+	described, err := db.describeUninstalled(ctx, conn)
 	if err != nil {
 		return nil, err
 	}
