@@ -24,8 +24,10 @@ now halves a node's share until it is a second behind, and takes a third of that
 stream and so no client could tell. I added one condition to every fault: afterwards, the slot must be confirmed again.
 That failed; see [111](111-what-the-faults-found.md).
 
-**One false alarm.** In `slow-clients` on Quaydesk, one client had no node at the end. By its seat it was in the scenario
+**Two false alarms.** In `slow-clients` on Quaydesk, one client had no node at the end. By its seat it was in the scenario
 of 3 s tokens, which went on lapsing after the load had stopped. The scenario now ends with a lasting token (1decb96).
+In `mixed` with seed 3, `wipe-records` could not prove itself, because a new epoch had just left no client with a record to
+lose. It now waits for new ones, and no epoch ends meanwhile.
 
 **An old report, made again.** Closes that took effect 11 to 21 s late, with opens of 11 to 53 s, did not come back in
 either of the two runs that had shown them. On Tallyboard, commits still took 3.2 s at p99 with a tenth of the clients

@@ -13,7 +13,7 @@ install's clients down too.
 expects a peer's checkpoint, and asks for 10 s before it turns to Postgres. That wait began again at each hiccup of the
 log, and went on for an epoch that had already ended. Each rule had been tested against one fault. Questions are now
 counted across interruptions, and the epoch is checked every 2 s. With the same seed the outage was about 35 s, during
-which the slot was dropped twice and the log killed four times. It is still the longest that we know: while the log is
+which the slot was dropped twice and the log killed four times. Another seed, with Postgres restarted four times as well, gave about 50 s. While the log is
 down, a node without a copy waits rather than risk that all of them copy from Postgres.
 
 **A copy's file that was cut short could crash a node** (01f01a6). The store turns a fault in its mapping into damage,

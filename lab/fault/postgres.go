@@ -74,6 +74,7 @@ func loseSlot(ctx context.Context, s *Stage) error {
 		return until(ctx, "the slot was dropped", func() bool { return query(ctx, s.url, drop) == nil })
 	})
 	if err == nil {
+		s.resynced = true
 		_, err = s.epoch(ctx, before)
 	}
 	return err
@@ -101,6 +102,7 @@ func failOverPostgres(ctx context.Context, s *Stage) error {
 		return errors.Join(err, s.primary.TakeOver(ctx, s.standby, check.SlotPrefix+"*"))
 	})
 	if err == nil {
+		s.resynced = true
 		_, err = s.epoch(ctx, before)
 	}
 	return err

@@ -18,6 +18,13 @@ func wipeRecords(ctx context.Context, s *Stage) error {
 }
 
 func (s *Stage) resumeWithout(ctx context.Context, verb string, harm, undo func() error) error {
+	if s.resynced { // the records so far are of no use to anyone, and the next come within this time of a load
+		s.resynced = false
+		if err := s.awaitCurrent(ctx); err != nil {
+			return err
+		}
+		s.Hold(ctx, 0, 15)
+	}
 	node := s.PickNode(ctx)
 	if err := until(ctx, "a node's clients had records", func() bool {
 		node = s.PickNode(ctx)

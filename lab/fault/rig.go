@@ -37,6 +37,7 @@ type rig struct {
 	url   string // of the app's database, before and after a failover
 
 	primary, standby *localpg.Server // they swap at a failover; only a fault that touches Postgres may use them
+	resynced         bool            // an epoch has ended; likewise
 	failedOver       atomic.Bool
 
 	clientWires, logWires map[*devcluster.Process][]*wire
