@@ -41,6 +41,7 @@ func (r *run) openSource(f filter, after row.Row) *source {
 func (r *run) closeSource(s *source) {
 	for i := range s.scans {
 		s.scans[i].stop()
+		s.scans[i].shrink()
 	}
 	r.sources = append(r.sources, s)
 }
@@ -121,6 +122,8 @@ func (r *run) advance(s *source, sc *scan) {
 	}
 	if sc.head = (store.Stored{}); len(sc.ties) > 0 {
 		sc.head, sc.ties = sc.ties[len(sc.ties)-1], sc.ties[:len(sc.ties)-1]
+	} else {
+		sc.shrink()
 	}
 }
 
@@ -134,6 +137,15 @@ func (r *run) read(s *source, sc *scan) store.Stored {
 		}
 	}
 	return store.Stored{}
+}
+
+// shrink lets go of a large buffer once the scan is over. Scans are reused, and each would in time meet the longest run
+// of ties in the database, and keep room for it.
+func (sc *scan) shrink() {
+	const keptTies = 512
+	if cap(sc.ties) > keptTies {
+		sc.ties = nil
+	}
 }
 
 func (sc *scan) stop() {
