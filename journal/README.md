@@ -16,4 +16,5 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 090–099 | the browser |
 | 100– | speed, faults and scale |
 | 130–139 | operating it |
+| 140–144 | trade-offs: records, spare rows, ticks and gaps |
 | 150–154 | a second reading |
