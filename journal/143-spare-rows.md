@@ -16,8 +16,8 @@ busy for p99 to mean anything (the lab's own lag was 16 to 211 ms), so the count
 The others are single runs. A second round of the deletes, on starved cores, looked at 46,200, 36,700 and 27,600 a second.
 There the first two nodes had fallen behind and held a quarter more rows, so they do not compare with the third.
 
-**Choice.** Four. Under deletes they save a third of the ticks' work, for 1% more rows and 2% more arena. Sixteen cost as
-much again, and saved nothing more in a run this short, where a refill reads rows that are never used. On the ordinary load
+**Choice.** Four. Under deletes they save a third of the ticks' work, for 1% more rows and 2% more arena. Sixteen hold 3%
+more rows again, and saved nothing more in a run this short, where a refill reads rows that are never used. On the ordinary load
 spare rows make no difference that we could see.
 
 We expected the deletes to show in the node's cores without spare rows. They do not: a refill is a seek in a mapped
