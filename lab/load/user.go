@@ -218,7 +218,9 @@ func (u *user) leave(stayed bool) {
 	if u.live {
 		u.crowd.live.Add(-1)
 	}
-	if u.outage != nil && u.scenario == nil {
+	// A user is only replaced while it is connected. If its node died just after, that is a dropped connection, but no
+	// outage that could have ended: it never tried to come back.
+	if u.outage != nil && u.scenario == nil && stayed {
 		u.crowd.tally.Outage(*u.outage)
 	}
 	if stayed && !u.live && !u.endedLive {
