@@ -125,6 +125,9 @@ func (t *valueType) parse(text string) (cell, error) {
 		if t.Name == "float4" {
 			v, err = strconv.ParseFloat(text, 32)
 		}
+		if math.IsNaN(v) {
+			v = math.Float64frombits(0x7ff8 << 48) // the one in docs/protocol.md
+		}
 		return binary.BigEndian.AppendUint64(nil, math.Float64bits(v)), err
 	case "array":
 		return t.parseArray(text)
