@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -123,9 +122,6 @@ func parseFloat(s string, bits int) (Cell, error) {
 		return nil, errLiteral
 	}
 	v, err := strconv.ParseFloat(s, bits)
-	if math.IsNaN(v) {
-		v = math.Float64frombits(0x7ff8 << 48) // the one that Postgres makes
-	}
 	return AppendFloat(nil, v), err
 }
 

@@ -76,8 +76,11 @@ func AppendInt(dst Cell, v int64) Cell {
 	return dst
 }
 
-// AppendFloat adds the bytes of a float to dst.
+// AppendFloat adds the bytes of a float to dst. Arithmetic makes NaNs with other bits, which Postgres takes for one value.
 func AppendFloat(dst Cell, v float64) Cell {
+	if math.IsNaN(v) {
+		return binary.BigEndian.AppendUint64(dst, 0x7ff8<<48)
+	}
 	return binary.BigEndian.AppendUint64(dst, math.Float64bits(v))
 }
 

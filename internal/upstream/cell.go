@@ -115,12 +115,12 @@ func appendInteger(dst row.Row, kind row.Kind, value []byte) (row.Row, error) {
 }
 
 func appendFloat(dst row.Row, value []byte) (row.Row, error) {
+	var cell [8]byte
 	switch len(value) {
 	case 4:
-		var cell [8]byte
 		return dst.Append(row.AppendFloat(cell[:0], float64(math.Float32frombits(binary.BigEndian.Uint32(value))))), nil
 	case 8:
-		return dst.Append(value), nil
+		return dst.Append(row.AppendFloat(cell[:0], row.Cell(value).Float())), nil
 	}
 	return dst, errMalformed
 }
