@@ -21,6 +21,7 @@ type sharedFlags struct {
 	shared     node.Shared
 	configFile string
 	logMiB     int64
+	batchGap   time.Duration
 	cluster    clusterFlags
 }
 
@@ -28,6 +29,8 @@ func (f *sharedFlags) add(cmd *cobra.Command) {
 	f.addAddresses(cmd)
 	cmd.Flags().StringVar(&f.configFile, "config", "levada.json", "the configuration `file`")
 	cmd.Flags().Int64Var(&f.logMiB, "log-mib", 2048, "how much the log keeps; it must outlast a copy from Postgres")
+	cmd.Flags().DurationVar(&f.batchGap, "batch-gap", 5*time.Millisecond,
+		"the least time between two batches of commits; each costs the log a packet for every node")
 }
 
 func (f *sharedFlags) addAddresses(cmd *cobra.Command) {
@@ -49,7 +52,7 @@ func (f *sharedFlags) load() (s node.Shared, err error) {
 // loadLog is load without the configuration.
 func (f *sharedFlags) loadLog() (s node.Shared, err error) {
 	s = f.shared
-	s.ClusterSecret, s.LogMaxBytes = f.cluster.secret, f.logMiB<<20
+	s.ClusterSecret, s.LogMaxBytes, s.BatchGap = f.cluster.secret, f.logMiB<<20, f.batchGap
 	s.ClusterTLS, err = f.cluster.tls()
 	return s, err
 }

@@ -43,6 +43,7 @@ type Shared struct {
 	Log           string // the URLs of the log's servers, separated by commas
 	LogCreds      string // a file of NATS credentials
 	LogMaxBytes   int64
+	BatchGap      time.Duration // zero for the default
 	ClusterSecret string
 	ClusterTLS    *tls.Config
 

@@ -56,7 +56,7 @@ func (n *Node) follow(ctx context.Context, feed *stage) error {
 	}
 	n.secret.Store(&identity.Secret)
 	if !o.NoTailer {
-		tailer := changelog.TailerConfig{Log: n.log, Upstream: n.db, SpoolDir: o.Data}
+		tailer := changelog.TailerConfig{Log: n.log, Upstream: n.db, SpoolDir: o.Data, BatchGap: o.BatchGap}
 		feed.start(func(ctx context.Context) error { return changelog.RunTailer(ctx, tailer) })
 	}
 	if o.Log != "" {
@@ -87,7 +87,7 @@ func RunTailer(ctx context.Context, s Shared) error {
 	}
 	defer log.Close()
 	if _, err = s.install(ctx, db); err == nil {
-		err = changelog.RunTailer(ctx, changelog.TailerConfig{Log: log, Upstream: db})
+		err = changelog.RunTailer(ctx, changelog.TailerConfig{Log: log, Upstream: db, BatchGap: s.BatchGap})
 	}
 	if ctx.Err() != nil {
 		return nil
