@@ -22,6 +22,7 @@ type client struct {
 	stalled    func() // gives up the turn to load
 	unbilled   time.Duration
 	impatience *time.Timer
+	unheard    atomic.Int64 // the weight of its requests
 
 	mu    sync.Mutex // keeps the group's events in order across a move
 	loop  atomic.Pointer[loop]
@@ -135,40 +136,40 @@ func size(q protocol.Query) int {
 	return n
 }
 
-func (c *client) do(f func(*group.Hub, *group.Group)) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	l, g := c.loop.Load(), c.group
-	l.post(func() error { f(l.hub, g); return nil })
+func weightOf(queries []group.Query) (weight int) {
+	for i := range queries {
+		weight += max(queries[i].Weight(), requestWeight)
+	}
+	return weight
 }
 
 func (c *client) Open(queries []protocol.Query) {
 	if compiled, ok := c.compile(queries); ok {
-		c.do(func(hub *group.Hub, g *group.Group) { hub.Open(g, compiled) })
+		c.request(weightOf(compiled), func(hub *group.Hub, g *group.Group) { hub.Open(g, compiled) })
 	}
 }
 
-func (c *client) Close(ids []uint32) {
-	now := c.crew.now()
-	c.do(func(hub *group.Hub, g *group.Group) { hub.Close(now, g, ids) })
+func (c *client) Close(ids []uint32, heard time.Time) {
+	c.request(4*len(ids), func(hub *group.Hub, g *group.Group) { hub.Close(heard.Sub(c.crew.started), g, ids) })
 }
 
 func (c *client) Refresh(claims query.Values) {
 	var queries []group.Query
-	c.mu.Lock()
-	ok := c.loop.Load().call(func(hub *group.Hub) error { queries = hub.Queries(c.group); return nil })
-	c.mu.Unlock()
+	ok := c.request(maxUnheard, func(hub *group.Hub, g *group.Group) { queries = hub.Queries(g) }) // which waits
 	user := c.crew.compiler.For(claims)
 	for i := 0; ok && i < len(queries); i++ {
 		q := &queries[i]
 		ok = c.paced(q.Weight() > largeWeight, func() int { q.Compile(user); return q.Weight() })
 	}
 	if c.claims = claims; ok { // otherwise the socket is closing
-		c.do(func(hub *group.Hub, g *group.Group) { hub.Refresh(g, claims, queries) })
+		c.request(weightOf(queries), func(hub *group.Hub, g *group.Group) { hub.Refresh(g, claims, queries) })
 	}
 }
 
 func (c *client) Leave() {
 	c.crew.dismiss(c)
-	c.do((*group.Hub).Leave)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l, g := c.loop.Load(), c.group
+	l.post(func() error { l.hub.Leave(g); return nil })
 }

@@ -22,6 +22,8 @@ const (
 
 	// turn is the least time for which the loop takes clients' events before it looks for ticks and sends patches.
 	turn = 2 * time.Millisecond
+	// longestRun is the time after which it takes no further tick before it has done both.
+	longestRun = 250 * time.Millisecond
 	// leastSleep lets alarms that are close together share a wake-up.
 	leastSleep = 4 * time.Millisecond
 )
@@ -31,9 +33,10 @@ type loop struct {
 	*crew
 
 	ticks    chan store.Tick // closed to end the run
-	events   chan func() error
-	stopping chan struct{} // closed when no event will be run any more
-	finished chan struct{} // closed when every snapshot is released
+	requests requests
+	events   chan func() error // arrivals, departures and questions, which take their turn
+	stopping chan struct{}     // closed when no event will be run any more
+	finished chan struct{}     // closed when every snapshot is released
 
 	version atomic.Uint64
 	opening atomic.Int64  // without the parked, which hold up no arrival
@@ -67,6 +70,7 @@ func startLoop(c *crew, first store.Tick) *loop {
 	l := &loop{
 		crew:  c,
 		ticks: make(chan store.Tick, tickQueue), events: make(chan func() error, eventQueue),
+		requests: requests{posted: make(chan struct{}, 1)},
 		stopping: make(chan struct{}), finished: make(chan struct{}),
 		pools: [2]pool{
 			{work: make(chan *view.Opening, openers()*openingsAhead)},
@@ -184,11 +188,13 @@ func (l *loop) serve() (err error) {
 		case o := <-l.opened:
 			start, err = l.now(), l.join(o)
 		case event := <-l.events:
-			start, err = l.now(), event()
+			start, err = l.now(), l.runEvent(event)
+		case <-l.requests.posted:
+			start = l.now()
 		case <-alarm.C:
 			start = l.now()
 		}
-		for n := len(l.ticks); n > 0 && err == nil; n-- {
+		for n := len(l.ticks); n > 0 && err == nil && l.now()-start < longestRun; n-- {
 			err = l.advance(<-l.ticks)
 		}
 		if err == nil && len(l.opened)+len(l.events) > 0 {
@@ -196,7 +202,6 @@ func (l *loop) serve() (err error) {
 			err = l.serveClients(l.now() + max(turn, l.now()-start))
 		}
 		if err == nil {
-			l.dispatch()
 			l.reviewGap(l.now())
 			alarm.Reset(max(l.flush(), leastSleep))
 			l.busy.Add(int64(l.now() - start))
@@ -227,15 +232,23 @@ func (l *loop) serveClients(until time.Duration) (err error) {
 		case o := <-l.opened:
 			err = l.join(o)
 		case event := <-l.events:
-			err = event()
+			err = l.runEvent(event)
 		}
 		l.dispatch()
 	}
 	return err
 }
 
+// runEvent keeps a client's departure or move behind its requests.
+func (l *loop) runEvent(event func() error) error {
+	l.requests.hear()
+	return event()
+}
+
 // flush returns how long it is until the next is due.
 func (l *loop) flush() time.Duration {
+	l.requests.hear()
+	l.dispatch()
 	start := l.now()
 	next := l.hub.Flush(start)
 	l.loaded.Add(int64(l.now() - start))

@@ -86,7 +86,7 @@ func visit(t *testing.T, e *Engine, over *atomic.Bool) {
 		case 0:
 			g.Open(counterQuery(id, rand.N(50)))
 		case 1:
-			g.Close([]uint32{1 + rand.Uint32N(id)})
+			g.Close([]uint32{1 + rand.Uint32N(id)}, time.Now())
 		case 2:
 			g.Refresh(nil)
 		}

@@ -94,6 +94,7 @@ type patience struct {
 	version  time.Duration // for the node to reach a client's version
 	epoch    time.Duration // for Postgres to confirm the epoch
 	line     time.Duration // for a turn to load
+	overhear time.Duration // between looks at the input of a client that is in line
 	turn     time.Duration // for a load, after which an idle engine is given another client
 	write    time.Duration // for a client to take writeChunk bytes
 	linger   time.Duration // for a client to read the last message and hang up
@@ -103,7 +104,7 @@ type patience struct {
 var defaultPatience = patience{
 	hello: 10 * time.Second, stranger: time.Second, message: 30 * time.Second, version: 3 * time.Second,
 	epoch: 5 * time.Second, line: 20 * time.Second, turn: 500 * time.Millisecond, write: 20 * time.Second,
-	linger: 2 * time.Second, drain: 20 * time.Second,
+	linger: 2 * time.Second, drain: 20 * time.Second, overhear: time.Second,
 }
 
 const (

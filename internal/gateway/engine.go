@@ -55,10 +55,10 @@ type Arrival struct {
 }
 
 // Group is a joined group. One goroutine at a time calls it. It compiles queries on that goroutine, and may block
-// while the engine's queue is full, or if the user's queries have taken long to compile.
+// if the engine has yet to hear much that it asked, or if the user's queries have taken long to compile.
 type Group interface {
 	Open(queries []protocol.Query)
-	Close(ids []uint32)
+	Close(ids []uint32, heard time.Time) // from when their grace period counts
 	Refresh(claims query.Values)
 	// Leave is called once, when the socket has closed for any reason.
 	Leave()

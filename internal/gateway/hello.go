@@ -27,8 +27,8 @@ func (c *session) arrive() error {
 	if err != nil {
 		return err
 	}
-	for _, text := range r.early {
-		if err := c.handle(text); err != nil {
+	for _, m := range r.early {
+		if err := c.handle(m.text, m.heard); err != nil {
 			return err
 		}
 	}
@@ -193,6 +193,8 @@ func (c *session) welcome(hello *protocol.Hello, state State) {
 }
 
 func (c *session) join(hello *protocol.Hello, epoch string, r resumption) error {
+	stopOverhearing := c.input.overhear(c.server.cfg.patience.overhear)
+	defer stopOverhearing()
 	select {
 	case c.userRates.joining <- struct{}{}:
 		defer func() { <-c.userRates.joining }()
@@ -210,9 +212,10 @@ func (c *session) join(hello *protocol.Hello, epoch string, r resumption) error 
 			loaded()
 		}
 	}()
-	if c.socket.isClosed() || c.input.hungUp() {
+	if stopOverhearing(); c.socket.isClosed() || c.input.hungUp() {
 		return errGone
 	}
+	defer c.input.overhear(c.server.cfg.patience.overhear)()
 	joined, refusal := c.server.cfg.Engine.Join(Arrival{
 		Epoch: epoch, Client: c.client, User: c.who.User, Claims: c.who.Claims,
 		Position: hello.Position, Resume: r.resumes, Held: r.held, Settled: hello.Settled, Queries: hello.Queries,

@@ -19,6 +19,8 @@ type input struct {
 	err      error
 	deadline time.Time // for reads that have to wait; set on the connection only when one does
 	applied  time.Time
+	taken    int       // bytes so far
+	heard    []heardBy // while the session was in line
 }
 
 func (in *input) Read(p []byte) (int, error) {
@@ -26,7 +28,7 @@ func (in *input) Read(p []byte) (int, error) {
 		return 0, in.err
 	}
 	n := copy(p, in.unread)
-	in.unread = in.unread[n:]
+	in.unread, in.taken = in.unread[n:], in.taken+n
 	return n, nil
 }
 
@@ -64,7 +66,9 @@ func (in *input) hungUp() bool { return in.poll() && in.err != nil }
 
 // release gives back a buffer that has been read to its end.
 func (in *input) release() {
-	inputPool.Put(in.buffer)
+	if in.buffer != nil {
+		inputPool.Put(in.buffer)
+	}
 	in.buffer, in.unread = nil, nil
 }
 

@@ -14,7 +14,12 @@ type resumption struct {
 	resumes bool
 	held    protocol.Items
 	fence   record.Fence // of the record, if one was read
-	early   [][]byte     // messages that crossed need_keys on the way
+	early   []message    // that crossed need_keys on the way
+}
+
+type message struct {
+	text  []byte
+	heard time.Time
 }
 
 // resume finds out which keys the client holds: from its hello, from its record, or else by asking. They are only what
@@ -108,7 +113,7 @@ func (c *session) askForKeys(r *resumption) error {
 		case len(text) > protocol.MaxMessageBytes:
 			return protocol.Errorf(protocol.TooLarge, "this message may be %d bytes long", protocol.MaxMessageBytes)
 		}
-		r.early = append(r.early, text)
+		r.early = append(r.early, message{text, time.Now()})
 	}
 	return protocol.Errorf(protocol.BadResume, "the client did not answer need_keys")
 }

@@ -65,7 +65,8 @@ type rig struct {
 // joined is a group that notes what it is asked to do.
 type joined struct {
 	Arrival
-	left chan struct{}
+	left       chan struct{}
+	closeHeard atomic.Pointer[time.Time]
 
 	mu     sync.Mutex
 	calls  []any
@@ -164,8 +165,12 @@ func (g *joined) note(call any) {
 }
 
 func (g *joined) Open(queries []protocol.Query) { g.note(queries) }
-func (g *joined) Close(ids []uint32)            { g.note(ids) }
 func (g *joined) Leave()                        { close(g.left) }
+
+func (g *joined) Close(ids []uint32, heard time.Time) {
+	g.closeHeard.Store(&heard)
+	g.note(ids)
+}
 
 func (g *joined) Refresh(claims query.Values) {
 	if g.note(claims); g.stuck {

@@ -103,7 +103,7 @@ func (c *session) receive() error {
 	if err != nil || text == nil {
 		return err
 	}
-	if err := c.handle(text); err != nil {
+	if err := c.handle(text, c.input.heardAt()); err != nil {
 		return err
 	}
 	c.share.release()
@@ -111,7 +111,7 @@ func (c *session) receive() error {
 	return nil
 }
 
-func (c *session) handle(text []byte) error {
+func (c *session) handle(text []byte, heard time.Time) error {
 	m, err := c.server.parse(text)
 	if err != nil {
 		return err
@@ -126,7 +126,7 @@ func (c *session) handle(text []byte) error {
 		}
 	case *protocol.Close:
 		if c.throttle(opens, len(m.IDs)/closesPerOpen) {
-			c.group.Close(m.IDs)
+			c.group.Close(m.IDs, heard)
 		}
 	case *protocol.Write:
 		if c.throttle(writes, 1+len(m.Ops)/opsPerWrite) {

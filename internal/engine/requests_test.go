@@ -1,0 +1,81 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/gateway"
+	"github.com/levada-sync/levada/internal/group"
+	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// listener hands on the states in each patch.
+type listener struct {
+	patches chan []protocol.QueryState
+}
+
+func (listener) Busy() bool            { return false }
+func (listener) Send(protocol.Message) {}
+
+func (l listener) SendPatch(frame []byte) {
+	var p protocol.Patch
+	if p.Decode(frame) == nil {
+		l.patches <- p.Queries
+	}
+}
+
+func TestACloseWaitsBehindNoOpenAndNoTick(t *testing.T) {
+	const crowd, grace = 2 * eventQueue, time.Hour
+	epoch, commit := newCounter(t)
+	var stall atomic.Bool
+	stalled, resume := make(chan struct{}), make(chan struct{})
+	e := New(Config{
+		Rules: []byte(`{"counter": {"read": true}}`), Gap: time.Nanosecond, Grace: grace,
+		Applied: func(time.Time) {
+			if stall.Swap(false) {
+				close(stalled)
+				<-resume
+			}
+		},
+	})
+	first := commit()
+	e.Begin(epoch, store.Tick{Version: first.Version, Snapshot: first.Snapshot})
+	defer e.End(nil)
+	groups, sockets := make([]gateway.Group, crowd), make([]listener, crowd)
+	for i := range crowd {
+		sockets[i].patches = make(chan []protocol.QueryState, 8)
+		groups[i], _ = e.Join(gateway.Arrival{
+			Epoch: "test", Client: fmt.Sprint(i), User: fmt.Sprint(i), Queries: counterQuery(0, 0),
+			Socket: sockets[i], Record: func(*group.Record) {}, Loaded: func() {},
+		})
+		<-sockets[i].patches
+	}
+
+	stall.Store(true)
+	e.Tick(commit())
+	<-stalled
+	read := make(chan struct{})
+	go func() {
+		defer close(read)
+		for i, g := range groups {
+			g.Open(counterQuery(1, 1+i))
+			g.Close([]uint32{0}, time.Now().Add(-grace))
+		}
+	}()
+	select {
+	case <-read:
+	case <-time.After(30 * time.Second):
+		t.Error("sockets were not read while the loop was in a tick")
+	}
+	close(resume)
+	<-read
+	for i, socket := range sockets {
+		if states := <-socket.patches; !slices.Contains(states, protocol.QueryState{ID: 0, State: protocol.Dropped}) {
+			t.Fatalf("client %d was sent a patch for a query whose grace was over, with the states %v", i, states)
+		}
+	}
+}
