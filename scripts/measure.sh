@@ -44,7 +44,7 @@ jq -r --arg name "$name" '
 	  "direct write \(.generators.direct_write_ms | waits)", "lab lag \(.generators.load_lag_ms.p99 | round)",
 	  "cores \(.busy_cores | cores) + \(.shared_cores | cores) shared",
 	  "anon \(.anon_bytes / 1e6 | round) MB", "\(.bytes_per_client / 1e3 | round) KB a client",
-	  "misses \(.misses)", "reads \(.upstream_reads)", "states \(.checked_states)", "violations \(.violations)",
+	  "misses \(.misses)", "reads \(.upstream_reads)", "states \(.checked_states)", (.broken // "violations \(.violations)"),
 	  (.recovery // empty | "\(.clients) resumed in \(.seconds) s, share \(.resent_share)"),
 	  (.failure // empty | "meanwhile others \(.others_commit_ms | waits), open \(.open_ms | waits), misses \(.misses)")
 	] | join(", ")' "$out.json"

@@ -38,6 +38,8 @@ type Config struct {
 	Histories string          // a folder of histories
 	Rules     json.RawMessage // "rules" of workload.json
 
+	Hindrances []Hindrance
+
 	// Replay is a superuser's URL for a database that holds the app's rows as they were when the capture started:
 	// a copy of the seeded one, or the run's own after Rewind. Run changes it, and leaves it at the last commit.
 	Replay string

@@ -94,6 +94,7 @@ func (s story) beat(count int, receivedEvery time.Duration) {
 
 // closeOne makes the client a slow reader, which must not be blamed on the node.
 func (s story) closeOne() {
+	s.recorder.Throttled()
 	if s.flaw != "open query dropped" {
 		s.send(&protocol.Close{IDs: []uint32{2}})
 	}
@@ -258,8 +259,9 @@ func TestALateDropIsSeenInTheTimesOfCommits(t *testing.T) {
 	closed := time.Unix(1000, 0)
 	for lastCommit, want := range map[int]int{35: 0, 37: 1} {
 		c := &client{checker: &checker{findings: findings{result: Result{ByPromise: map[Promise]int{}}}},
-			now: closed.Add(time.Hour), current: &state{complete: map[uint32]*asked{1: {}}},
-			socket: &socket{grace: 30 * time.Second, queries: map[uint32]*opening{1: {closed: closed}}}}
+			now: closed.Add(time.Hour), throttled: true, current: &state{complete: map[uint32]*asked{1: {}}},
+			socket: &socket{grace: 30 * time.Second, patched: true,
+				queries: map[uint32]*opening{1: {closed: closing{sent: closed, heard: closed}}}}}
 		for _, seconds := range []int{29, 31, lastCommit} {
 			c.socket.clock.patch(closed.Add(time.Duration(seconds) * time.Second))
 			c.checkGrace(false)

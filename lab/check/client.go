@@ -25,6 +25,9 @@ type client struct {
 	schemas map[string]schema
 	now     time.Time
 
+	dialed    string
+	throttled bool
+
 	group     string // the protocol's client id
 	base      uint64 // the app's writes that came before this group's first
 	expired   bool
@@ -36,12 +39,14 @@ type client struct {
 // socket is what has been said on the client's latest socket.
 type socket struct {
 	number  int
+	addr    string
 	epoch   string
 	schema  schema
 	grace   time.Duration
 	clock   nodeClock
 	patched bool
 	hello   []uint32
+	opens   int
 	queries map[uint32]*opening
 	claims  map[string]json.RawMessage // that patches follow
 	latest  map[string]json.RawMessage // of the last token sent
@@ -49,8 +54,8 @@ type socket struct {
 
 type opening struct {
 	*asked
-	closed  time.Time
-	overdue time.Time // when the node made its first frame after the grace period
+	number int // among the socket's, from 1
+	closed closing
 }
 
 func (c *client) violate(promise Promise, row, format string, args ...any) {
@@ -85,6 +90,10 @@ func (c *client) take(event *history.Event) error {
 	switch event.Kind {
 	case history.Sent, history.Received:
 		return c.frame(event)
+	case history.Dialed:
+		c.dialed = event.Addr
+	case history.Throttled:
+		c.throttled = true
 	case history.Wrote:
 		return c.wrote(event)
 	case history.Reported:
@@ -123,11 +132,7 @@ func (c *client) frame(event *history.Event) error {
 	case *protocol.Open:
 		c.socket.open(m.Queries, &c.queries)
 	case *protocol.Close:
-		for _, id := range m.IDs {
-			if q := c.socket.queries[id]; q != nil && q.closed.IsZero() {
-				q.closed = c.now
-			}
-		}
+		c.close(m.IDs)
 	case *protocol.Beat:
 		c.socket.clock.beat()
 	case *protocol.Token:
@@ -154,14 +159,15 @@ func claimsOf(token string) map[string]json.RawMessage {
 
 func (s *socket) open(opened []protocol.Query, parser *queries) {
 	for _, q := range opened {
-		s.queries[q.ID] = &opening{asked: parser.ask(q.Query, q.Params)}
+		s.opens++
+		s.queries[q.ID] = &opening{asked: parser.ask(q.Query, q.Params), number: s.opens}
 	}
 }
 
 // hello also goes back to the state that the client says it has, since it may not have kept the last patches.
 func (c *client) hello(number int, hello *protocol.Hello) {
 	claims := claimsOf(hello.Token)
-	c.socket = &socket{number: number, queries: map[uint32]*opening{}, claims: claims, latest: claims}
+	c.socket = &socket{number: number, addr: c.dialed, queries: map[uint32]*opening{}, claims: claims, latest: claims}
 	c.socket.open(hello.Queries, &c.queries)
 	c.socket.hello = slices.Collect(maps.Keys(c.socket.queries))
 	if hello.Position == (protocol.Position{}) {
@@ -271,6 +277,9 @@ func (c *client) takeQueries(patch *protocol.Patch) {
 	}
 	for _, told := range patch.Queries {
 		q := c.socket.queries[told.ID]
+		if q != nil {
+			c.answered(q)
+		}
 		switch {
 		case told.State == protocol.Complete && (q == nil || q.err != nil):
 			c.violate(QueriesAnswered, "", "query %d is called complete, but is not open or not well formed", told.ID)
@@ -279,10 +288,10 @@ func (c *client) takeQueries(patch *protocol.Patch) {
 			c.current.complete[told.ID] = q.asked
 			continue
 		case told.State == protocol.Refused || q == nil:
-		case q.closed.IsZero():
+		case q.closed.sent.IsZero():
 			c.violate(QueriesAnswered, "", "query %d was dropped while open: %s", told.ID, q.text)
-		case c.now.Sub(q.closed) < c.socket.grace-graceEarly && c.current.complete[told.ID] != nil:
-			c.violate(GraceEnds, "", "query %d was dropped only %v after it was closed", told.ID, c.now.Sub(q.closed))
+		case c.now.Sub(q.closed.sent) < c.socket.grace-graceEarly && c.current.complete[told.ID] != nil:
+			c.violate(GraceEnds, "", "query %d was dropped only %v after its close", told.ID, c.now.Sub(q.closed.sent))
 		}
 		delete(c.current.complete, told.ID)
 		delete(c.socket.queries, told.ID)
@@ -302,7 +311,7 @@ func (c *client) converged() {
 	}
 	c.checkGrace(true)
 	for id, q := range c.socket.queries {
-		if q.closed.IsZero() && c.current.complete[id] == nil {
+		if q.closed.sent.IsZero() && c.current.complete[id] == nil {
 			c.violate(Converges, "", "query %d was never complete or refused: %s", id, q.text)
 		}
 	}

@@ -1,15 +1,33 @@
 package check
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// Clocks and queues blur the end of a grace period by this much.
+// Clocks and queues blur the ends of a grace period, and of a hindrance, by this much.
 const (
 	graceEarly = time.Second
 	graceLate  = 5 * time.Second
+	linkBlur   = time.Second
 )
 
-// nodeClock is a time that the node had certainly reached when it made the latest frame. When the frame was received
-// says nothing of that, since a slow reader's frames can be many seconds old.
+// Hindrance is a time for which the lab held up bytes between a node and its clients.
+type Hindrance struct {
+	Addr     string // of the node, as its clients dial it; empty for every node
+	From, To time.Time
+}
+
+// closing is a query's grace period.
+type closing struct {
+	sent    time.Time // zero while the query is open
+	heard   time.Time // when the node read the close; on a healthy link, that is when it was sent
+	opens   int       // how many queries the socket had opened by then
+	overdue time.Time // when the node made its first frame after the grace period
+}
+
+// nodeClock is a time that the node had certainly reached when it made the latest frame. It stands in for the time of
+// receiving only where the lab itself may have kept the frame waiting.
 type nodeClock struct {
 	reached  time.Time
 	lastBeat time.Time
@@ -30,25 +48,60 @@ func (n *nodeClock) beat() {
 	n.lastBeat = n.reached
 }
 
+// hindered returns the hindrance that a message may have met, if it crossed the socket between these times.
+func (c *client) hindered(from, to time.Time) (Hindrance, bool) {
+	i := slices.IndexFunc(c.config.Hindrances, func(h Hindrance) bool {
+		return (h.Addr == "" || h.Addr == c.socket.addr) && h.From.Before(to) && from.Before(h.To)
+	})
+	if i < 0 {
+		return Hindrance{}, false
+	}
+	return c.config.Hindrances[i], true
+}
+
+func (c *client) close(ids []uint32) {
+	heard := c.now
+	for h, met := c.hindered(heard, heard.Add(linkBlur)); met; h, met = c.hindered(heard, heard.Add(linkBlur)) {
+		heard = h.To
+	}
+	for _, id := range ids {
+		if q := c.socket.queries[id]; q != nil && q.closed.sent.IsZero() {
+			q.closed = closing{sent: c.now, heard: heard, opens: c.socket.opens}
+		}
+	}
+}
+
+// answered notes that the node has read an opening, and so every close that was sent before it.
+func (c *client) answered(opened *opening) {
+	for _, q := range c.socket.queries {
+		if q.closed.opens < opened.number && c.now.Before(q.closed.heard) {
+			q.closed.heard = c.now
+		}
+	}
+}
+
 // checkGrace blames a node only for time in which it was making frames, since a fault may delay anything. At the end
 // there are no faults, and the client has read all that was sent.
 func (c *client) checkGrace(atEnd bool) {
-	now := c.socket.clock.reached
-	if atEnd || now.After(c.now) {
-		now = c.now
+	if !c.socket.patched { // nothing is synced yet
+		return
+	}
+	now := c.now
+	if _, met := c.hindered(now.Add(-linkBlur), now); (met || c.throttled) && !atEnd {
+		now = slices.MinFunc([]time.Time{now, c.socket.clock.reached}, time.Time.Compare)
 	}
 	for id, q := range c.socket.queries {
-		due := q.closed.Add(c.socket.grace)
-		if q.closed.IsZero() || now.Before(due) || c.current.complete[id] == nil {
+		due := q.closed.heard.Add(c.socket.grace)
+		if q.closed.sent.IsZero() || now.Before(due) || c.current.complete[id] == nil {
 			continue
 		}
 		if atEnd {
-			q.overdue = due
-		} else if q.overdue.IsZero() {
-			q.overdue = now
+			q.closed.overdue = due
+		} else if q.closed.overdue.IsZero() {
+			q.closed.overdue = now
 		}
-		if now.Sub(q.overdue) > graceLate {
-			c.violate(GraceEnds, "", "query %d is still synced %v after it was closed", id, now.Sub(q.closed))
+		if now.Sub(q.closed.overdue) > graceLate {
+			c.violate(GraceEnds, "", "query %d is still synced %v after it was closed", id, now.Sub(q.closed.heard))
 			delete(c.socket.queries, id)
 		}
 	}

@@ -29,6 +29,10 @@ const (
 	WriteRulesHold    Promise = 21
 	Converges         Promise = 22
 	QueriesAnswered   Promise = 23
+
+	// Only the load can see these two broken.
+	OwnClientID    Promise = 25
+	OnlyGoodTokens Promise = 51
 )
 
 var promiseNames = map[Promise]string{

@@ -35,6 +35,8 @@ type Stage struct {
 	start  measure.Time
 	length time.Duration
 	random *rand.Rand // belongs to the goroutine that injects
+
+	hinders string // see part.Fault
 }
 
 // ledger is what has been done to the cluster.
@@ -123,7 +125,7 @@ func (s *Stage) Injure(ctx context.Context, at float64, name string, proof proof
 		return err
 	}
 	slog.Info("fault", "name", name)
-	done := &injury{part.Fault{Name: name, From: s.clock.Now()}, proof}
+	done := &injury{part.Fault{Name: name, From: s.clock.Now(), Hinders: s.hinders}, proof}
 	if err := do(); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}

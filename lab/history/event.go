@@ -33,6 +33,10 @@ const (
 	Watched  Kind = "watched"  // Watch, Query, Params: the app asked a query
 	Showed   Kind = "showed"   // Watch, Step, Write, Complete, Rows: the app was given an answer
 	Ended    Kind = "ended"    // Stayed: the last event
+
+	// These two only excuse a late end of a grace period, so a history may leave them out.
+	Dialed    Kind = "dialed"    // Addr: the next hello goes there
+	Throttled Kind = "throttled" // from here on, the client reads slowly on purpose
 )
 
 // Outcome is what the app was told about a write.
@@ -53,6 +57,7 @@ type Event struct {
 	Socket  int             `json:"socket,omitempty"`  // any number that tells this client's sockets apart
 	Message json.RawMessage `json:"message,omitempty"` // a text frame
 	Patch   []byte          `json:"patch,omitempty"`   // a binary frame, in base64
+	Addr    string          `json:"addr,omitempty"`
 
 	// Write counts the app's writes from 1. It equals the protocol's write id until the client becomes a new group.
 	// In Showed it is the last write that had been made when the answer was computed.

@@ -39,6 +39,12 @@ func NewRecorder(dir, name string, now func() time.Time) (*Recorder, error) {
 	return &Recorder{path: path, now: now}, file.Close()
 }
 
+// Dialed records where the client is about to connect.
+func (r *Recorder) Dialed(addr string) { r.record(&Event{Kind: Dialed, Addr: addr}) }
+
+// Throttled records that frames will be received long after they were sent, through no fault of the node.
+func (r *Recorder) Throttled() { r.record(&Event{Kind: Throttled}) }
+
 // Sent records a frame that is about to be sent.
 func (r *Recorder) Sent(socket int, frame []byte) {
 	r.record(&Event{Kind: Sent, Socket: socket, Message: frame})

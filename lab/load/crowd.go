@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/part"
 )
@@ -230,9 +231,10 @@ func (c *crowd) miss(kind measure.Count, at measure.Time, why any) {
 	c.lastMiss.Store(text)
 }
 
-func (c *crowd) violation(u *user, promise string, detail any) {
+func (c *crowd) violation(u *user, promise check.Promise, what string, detail any) {
+	text := fmt.Sprintf("promise %d (%s)", int(promise), what)
 	if c.violations.Add(1) <= loggedViolations {
-		slog.Error(promise, "client", u.name, "claims", string(u.who.Claims), "detail", detail)
+		slog.Error(text, "client", u.name, "claims", string(u.who.Claims), "detail", detail)
 	}
-	c.tally.Violation("%s", promise)
+	c.tally.Violation("%s", text)
 }

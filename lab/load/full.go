@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"time"
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/history"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/protocol"
@@ -50,14 +52,22 @@ func newFull(u *user) (f *full, err error) {
 	if f.recorder, err = history.NewRecorder(u.crowd.histories, u.name, now); err != nil {
 		return nil, err
 	}
+	if u.scenario != nil && u.scenario.throttled {
+		f.recorder.Throttled()
+	}
 	f.client, err = client.New(client.Options{
-		Addrs: u.crowd.plan.Nodes, Dial: u.line.dial, Token: f.token,
+		Addrs: u.crowd.plan.Nodes, Dial: f.dial, Token: f.token,
 		Observer: client.Observer{
 			Sent:     func(frame []byte) { f.recorder.Sent(f.socket, frame) },
 			Received: f.received, Applied: f.applied, Shown: f.shown, Settled: f.settled, Disconnected: f.disconnected,
 		},
 	})
 	return f, err
+}
+
+func (f *full) dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	f.recorder.Dialed(addr)
+	return f.user.line.dial(ctx, network, addr)
 }
 
 // token holds the hello back until the first queries are open.
@@ -78,7 +88,7 @@ func (f *full) stop(stayed bool) {
 	f.client.Close()
 	f.tellers.Wait()
 	if err := f.recorder.End(stayed); err != nil {
-		f.user.crowd.violation(f.user, "a history could not be recorded, so it is unchecked", err)
+		f.user.crowd.violation(f.user, check.Converges, "a history could not be recorded, so it is unchecked", err)
 	}
 }
 
@@ -164,7 +174,7 @@ func (f *full) received(frame []byte, binary bool) {
 func (f *full) applied(p *protocol.Patch, _ protocol.Position) {
 	f.tell(func(at measure.Time) {
 		if err := f.user.patched(p, f.node, at); err != nil {
-			f.user.crowd.violation(f.user, "the Go client applied a patch that did not fit", err)
+			f.user.crowd.violation(f.user, check.RightPatches, "the Go client applied a patch that did not fit", err)
 		}
 	})
 }

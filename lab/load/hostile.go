@@ -15,6 +15,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -93,7 +94,7 @@ func (a *attacker) greet(ctx context.Context, hello *protocol.Hello, read bool) 
 }
 
 // mustBeRefused counts anything but an error or a beat as a violation.
-func (a *attacker) mustBeRefused(ctx context.Context, what string, hello *protocol.Hello) {
+func (a *attacker) mustBeRefused(ctx context.Context, promise check.Promise, what string, hello *protocol.Hello) {
 	s := a.greet(ctx, hello, false)
 	for s != nil && s.receive(func(frame []byte, _ bool) error {
 		switch message, _ := protocol.Unmarshal(frame); message.(type) {
@@ -102,7 +103,7 @@ func (a *attacker) mustBeRefused(ctx context.Context, what string, hello *protoc
 		case *protocol.Error:
 			a.user.crowd.tally.Event("a hostile hello was refused")
 		default:
-			a.user.crowd.violation(a.user, "a node took "+what, fmt.Sprintf("%.100q", frame))
+			a.user.crowd.violation(a.user, promise, "a node took "+what, fmt.Sprintf("%.100q", frame))
 		}
 		return errors.New("done")
 	}) == nil {
@@ -124,7 +125,7 @@ func (a *attacker) forgeTokens(ctx context.Context) {
 		"an expired token":            sign(jwt.SigningMethodHS256, secret, -time.Hour),
 		"a token with other's claims": strings.Join(spliced, "."),
 	} {
-		a.mustBeRefused(ctx, what, &protocol.Hello{Protocol: protocol.Version, Token: token})
+		a.mustBeRefused(ctx, check.OnlyGoodTokens, what, &protocol.Hello{Protocol: protocol.Version, Token: token})
 	}
 }
 
@@ -139,7 +140,7 @@ func (a *attacker) stealGroup(ctx context.Context) {
 		}
 		victim.mu.Unlock()
 		if hello.Client != "" {
-			a.mustBeRefused(ctx, "another user's client id", hello)
+			a.mustBeRefused(ctx, check.OwnClientID, "another user's client id", hello)
 		}
 	}
 }

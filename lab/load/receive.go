@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/levada-sync/levada/client/core"
+	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -119,7 +120,7 @@ func (u *user) settled(code protocol.Code, at measure.Time) {
 	u.writing = u.writing[1:]
 	u.waited(measure.Settle, w.due, at)
 	if code == "" && w.kind.Expect != "" {
-		u.crowd.violation(u, "a write that the rules must refuse was saved", w.kind.Name)
+		u.crowd.violation(u, check.WriteRulesHold, "a write that the rules must refuse was saved", w.kind.Name)
 	} else if code != "" {
 		u.crowd.tally.Event("write %s was rejected: %s", w.kind.Name, code)
 	}
@@ -128,7 +129,7 @@ func (u *user) settled(code protocol.Code, at measure.Time) {
 // lost takes the end of a socket, or of a try for one.
 func (u *user) lost(reason error, at measure.Time) {
 	if errors.Is(reason, core.ErrBadPatch) {
-		u.crowd.violation(u, "a patch did not fit the replica", reason)
+		u.crowd.violation(u, check.RightPatches, "a patch did not fit the replica", reason)
 		u.crowd.miss(measure.Resynced, at, "after a wrong patch")
 	}
 	if !u.live {

@@ -26,6 +26,7 @@ type scenario struct {
 	tokenLife    time.Duration
 	mayBeRefused bool
 	thinOnly     bool
+	throttled    bool
 }
 
 const (
@@ -43,7 +44,7 @@ const (
 
 var scenarios = map[string]*scenario{
 	"absence":         {play: absence, proof: returned, resumed: returned},
-	SlowReaders:       {play: readSlowly, proof: trickled},
+	SlowReaders:       {play: readSlowly, proof: trickled, throttled: true},
 	"expiring-tokens": {play: expireTokens, proof: renewed, resumed: renewed, tokenLife: 3 * time.Second},
 	"over-budget":     {play: askTooMuch, proof: overBudget, mayBeRefused: true, thinOnly: true},
 	Hostile:           {play: attack, proof: attacked, mayBeRefused: true},

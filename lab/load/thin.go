@@ -11,6 +11,7 @@ import (
 
 	"github.com/levada-sync/levada/client/core"
 	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -186,7 +187,7 @@ func (t *thin) takePatch(frame []byte) error {
 
 func (t *thin) settle(ledger *protocol.Ledger) {
 	if ledger.Last < t.settled || ledger.Last > t.settled+uint64(t.risked) {
-		t.user.crowd.violation(t.user, "a ledger lost a settled write, or settled one that was never sent",
+		t.user.crowd.violation(t.user, check.SettledByLedger, "a ledger lost a write, or settled one never sent",
 			fmt.Sprintf("it is at %d, with %d settled and %d more sent", ledger.Last, t.settled, t.risked))
 		return
 	}

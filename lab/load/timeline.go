@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/part"
 )
@@ -268,7 +269,7 @@ func (t *timeline) audit(u *user, stayed bool) {
 	}
 	for _, m := range missed {
 		if stayed || m.version <= u.replica.position.Version {
-			c.violation(u, "a row is not as Postgres has it",
+			c.violation(u, check.OneVersion, "a row is not as Postgres has it",
 				fmt.Sprintf("it was last changed at version %d, and the replica is at %+v", m.version,
 					u.replica.position))
 		}

@@ -81,6 +81,7 @@ func (o *observer) take(m *member, news *part.News) bool {
 		}
 	case news.Fault != nil:
 		slog.Info("a fault was marked", "name", news.Fault.Name)
+		news.Fault.Hinders = part.AnyNode
 		o.seen.Faults = append(o.seen.Faults, *news.Fault)
 		return false
 	case news.Tally != nil:

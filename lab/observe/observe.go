@@ -108,7 +108,7 @@ func Run(ctx context.Context, config Config) (*Observation, error) {
 	defer o.mu.Unlock()
 	seen := o.seen
 	seen.Tally = seen.Tally.Snapshot()
-	return &seen, err
+	return &seen, errors.Join(err, saveHindrances(o.Dir, seen.Faults))
 }
 
 func (o *observer) prepare(ctx context.Context) (err error) {
@@ -209,25 +209,4 @@ func (o *observer) measure(ctx context.Context, schedule part.Schedule) error {
 	}
 	measure.Sleep(ctx, o.clock.Until(schedule.To.Start()))
 	return context.Cause(ctx)
-}
-
-// The contents of a run's folder.
-const (
-	captureDir   = "capture"
-	historiesDir = "histories"
-	rulesFile    = "rules.json"
-)
-
-// Check runs the checker on a run's folder. The database at replay must hold the app's rows as they were when the run
-// began, and is left with those of its end.
-func Check(ctx context.Context, dir, replay string, states int, seed uint64) (*check.Result, error) {
-	rules, err := os.ReadFile(filepath.Join(dir, rulesFile))
-	if err != nil {
-		return nil, fmt.Errorf("%s is not the folder of a run: %w", dir, err)
-	}
-	slog.Info("checking the full clients' histories against SQL")
-	return check.Run(ctx, check.Config{
-		Capture: filepath.Join(dir, captureDir), Histories: filepath.Join(dir, historiesDir),
-		Rules: rules, Replay: replay, MaxStates: states, Seed: seed,
-	})
 }

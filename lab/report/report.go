@@ -61,6 +61,7 @@ type Report struct {
 
 	CheckedStates    int              `json:"checked_states"`
 	Violations       int64            `json:"violations"`
+	Broken           string           `json:"broken,omitempty"`   // how many of which promise, in one line
 	ViolationsInLoad map[string]int64 `json:"violations_in_load"` // that the clients saw for themselves
 	Check            *check.Result    `json:"check"`
 
@@ -154,12 +155,20 @@ type Moment struct {
 
 // Checked takes the checker's result, which is nil if it has not run, and gives the verdict.
 func (r *Report) Checked(result *check.Result) {
-	r.Check, r.Violations = result, 0
-	for _, n := range r.ViolationsInLoad {
+	r.Check, r.Violations, r.Broken = result, 0, ""
+	kinds := map[string]int64{}
+	maps.Copy(kinds, r.ViolationsInLoad)
+	for _, n := range kinds {
 		r.Violations += n
 	}
 	if result != nil {
 		r.CheckedStates, r.Violations = result.CheckedStates, r.Violations+int64(result.ViolationCount)
+		for promise, n := range result.ByPromise {
+			kinds[promise.String()] += int64(n)
+		}
+	}
+	if r.Violations > 0 {
+		r.Broken = fmt.Sprintf("%d violations: %s", r.Violations, strings.Join(counted(kinds), ", "))
 	}
 	r.Passed = len(r.Problems) == 0 && r.Violations == 0 && result != nil && result.Passed()
 }
@@ -170,7 +179,7 @@ func (r *Report) Err() error {
 	case r.Passed:
 		return nil
 	case r.Violations > 0:
-		return errors.New(strings.Join(append([]string{fmt.Sprint(r.Violations, " violations")}, r.Problems...), "; "))
+		return errors.New(strings.Join(append([]string{r.Broken}, r.Problems...), "; "))
 	case len(r.Problems) > 0:
 		return errors.New("the run is not valid: " + strings.Join(r.Problems, "; "))
 	}

@@ -1,0 +1,54 @@
+package check
+
+import (
+	"testing"
+	"time"
+)
+
+// The query is closed at second 0, with a grace of 15 s. Until it is dropped, a frame comes each second.
+func TestALateDropIsExcusedOnlyByTheLabsOwnHindrance(t *testing.T) {
+	t.Parallel()
+	at := func(second float64) time.Time { return time.UnixMilli(1e6 + int64(second*1000)) }
+	cut := func(addr string, from, to float64) []Hindrance { return []Hindrance{{addr, at(from), at(to)}} }
+	for name, c := range map[string]struct {
+		hindrances []Hindrance
+		throttled  bool
+		behind     float64 // how old the commit of each frame is
+		answered   float64 // when a later opening is answered, if it is
+		last       float64 // the last frame in which the drop may still be missing
+	}{
+		"a healthy link":                  {last: 20},
+		"a node that is behind":           {behind: 30, last: 20},
+		"a slow reader":                   {throttled: true, behind: 30, last: 50},
+		"a close that is held up":         {hindrances: cut("a", -1, 6), last: 26},
+		"a close on its way into a cut":   {hindrances: cut("a", 0.5, 6), last: 26},
+		"a close that got through first":  {hindrances: cut("a", 0.5, 6), answered: 1, last: 21},
+		"a close held up by two cuts":     {hindrances: append(cut("a", 6.5, 9), cut("a", -1, 6)...), last: 29},
+		"a cut of every node":             {hindrances: cut("", -1, 6), last: 26},
+		"a cut of another node":           {hindrances: cut("b", -1, 6), last: 20},
+		"a cut that was over":             {hindrances: cut("a", -6, 0), last: 20},
+		"a cut that came later":           {hindrances: cut("a", 2, 8), last: 20},
+		"frames that may have been stale": {hindrances: cut("a", 17, 23), behind: 30, last: 23},
+	} {
+		k := &checker{config: Config{Hindrances: c.hindrances}, findings: findings{result: Result{ByPromise: map[Promise]int{}}}}
+		later := &opening{number: 2}
+		client := &client{
+			checker: k, throttled: c.throttled, now: at(0), current: &state{complete: map[uint32]*asked{1: {}}},
+			socket: &socket{addr: "a", patched: true, grace: 15 * time.Second, opens: 1,
+				queries: map[uint32]*opening{1: {number: 1}, 2: later}},
+		}
+		client.close([]uint32{1})
+		second := 0.0
+		for k.findings.result.ViolationCount == 0 && second < 100 {
+			second++
+			if client.now = at(second); second == c.answered {
+				client.answered(later)
+			}
+			client.socket.clock.patch(at(second - c.behind))
+			client.checkGrace(false)
+		}
+		if second != c.last+1 {
+			t.Errorf("%s: the first violation is at second %v, want %v", name, second, c.last+1)
+		}
+	}
+}
