@@ -104,14 +104,18 @@ func copyFile(from, to string) error {
 
 // Promote turns a standby into a primary on a new timeline, and returns once it takes writes.
 func (s *Server) Promote(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
 	// Waiting inside pg_promote holds a snapshot, which the replay that comes before the promotion may have to cancel.
 	if err := s.Exec(ctx, "postgres", "select pg_promote(false)"); err != nil {
 		return err
 	}
 	for {
 		err := s.Exec(ctx, "postgres", "do $$ begin assert not pg_is_in_recovery(), 'still a standby'; end $$")
-		if err == nil || ctx.Err() != nil {
-			return err
+		if err == nil {
+			return nil
+		} else if ctx.Err() != nil {
+			return fmt.Errorf("the promotion timed out: %w", err)
 		}
 		time.Sleep(20 * time.Millisecond)
 	}
