@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -57,24 +58,38 @@ func passing(t *testing.T, line string) *report.Report {
 	}
 	if r.Violations != 0 || r.CheckedStates == 0 || r.CommitsPerS == 0 || r.DeliveriesPerS == 0 ||
 		r.DistinctViews == 0 || r.BusyCores == 0 || r.RSSBytes == 0 ||
-		r.UpstreamReads == nil || readsForQueries(r) != 0 || r.UpstreamForWrites == 0 {
-		t.Error("the report lacks a figure, or has reads of Postgres")
+		r.UpstreamReads == nil || r.UpstreamForWrites == 0 {
+		t.Error("the report lacks a figure")
 	}
+	checkReads(t, r)
 	if _, err := os.Stat(strings.TrimSuffix(file, "json") + "html"); err != nil {
 		t.Error(err)
 	}
 	return r
 }
 
-// readsForQueries leaves out the copy with which a new epoch begins, if the run had one.
-func readsForQueries(r *report.Report) int64 {
-	reads := *r.UpstreamReads
-	for sql, n := range r.UpstreamReadsBySQL {
-		if r.MissesByKind["full resync"] > 0 && strings.HasPrefix(sql, "copy (select ") {
-			reads -= n
+var copyOfPages = regexp.MustCompile(
+	`^copy \(select [^()]+ from only (\S+) where ctid >= \S+ and ctid < \S+\) to stdout \(format binary\)$`)
+
+// checkReads allows only one thing: that each node copies each table once, for each epoch that a fault ended.
+// The tests' tables are so small that one statement copies each.
+func checkReads(t *testing.T, r *report.Report) {
+	t.Helper()
+	var allowed int64
+	for i := 0; r.Failure != nil && i < len(r.Failure.Windows); i++ {
+		if name := r.Failure.Windows[i].Name; name == "drop the slot" || name == "fail over" {
+			allowed += int64(r.Nodes)
 		}
 	}
-	return reads
+	copies := map[string]int64{}
+	for sql, n := range r.UpstreamReadsBySQL {
+		match := copyOfPages.FindStringSubmatch(sql)
+		if match == nil {
+			t.Errorf("Postgres was read %d times by %s", n, sql)
+		} else if copies[match[1]] += n; copies[match[1]] > allowed {
+			t.Errorf("%s was copied %d times, and may be %d times", match[1], copies[match[1]], allowed)
+		}
+	}
 }
 
 func short(t *testing.T, flags string) *report.Report {

@@ -132,7 +132,7 @@ func (o *observer) conduct(ctx context.Context) error {
 	if err := o.awaitAll(ctx, func(*member) bool { return true }); err != nil {
 		return err
 	}
-	before, idleHeap := o.statements(ctx), o.idleHeap(ctx)
+	endReads, idleHeap := o.watchReads(ctx), o.idleHeap(ctx)
 	o.gather(func(seen *Observation) { seen.IdleHeap = idleHeap })
 	feed := o.assign(ctx)
 	defer feed.stop()
@@ -156,7 +156,7 @@ func (o *observer) conduct(ctx context.Context) error {
 	if err := o.awaitAll(ctx, func(m *member) bool { return m.done }); err != nil {
 		return err
 	}
-	reads := countReads(before, o.statements(ctx), o.workload.Tables())
+	reads := endReads()
 	o.gather(func(seen *Observation) { seen.Reads = reads })
 	return nil
 }
