@@ -22,7 +22,7 @@ run() {
 for workload in tallyboard quaydesk; do
 	for fault in kill-node pause-node cut-node wipe-node stale-disk corrupt-disk full-disk kill-tailer pause-tailer \
 		kill-log wipe-log kill-records wipe-records restart-postgres failover-postgres lose-slot slow-clients \
-		overload rolling-restart; do
+		overload rolling-restart kill-records+restart-postgres kill-records+lose-slot wipe-records+failover-postgres; do
 		run $fault --fault $fault --scenario all "$@"
 	done
 	run mixed --fault mixed --scenario all --seconds 300 "$@"

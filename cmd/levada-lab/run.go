@@ -52,7 +52,7 @@ func runCommand() *cobra.Command {
 	shape.add(flags)
 	flags.IntVar(&options.Nodes, "nodes", 1, "how many nodes")
 	flags.IntVar(&options.NodeCores, "node-cores", 0, "pin each node to so many cores, and all else off them")
-	flags.StringVar(&options.Fault, "fault", "", "one, or several with commas, of "+strings.Join(fault.Names(), ", "))
+	flags.StringVar(&options.Fault, "fault", "", "one, or several with , (in turn) or + (at once), of "+strings.Join(fault.Names(), ", "))
 	output.add(flags)
 	flags.BoolVar(&options.Embedded, "embedded", false,
 		"the small install: one process, with the log and the tailer in it")

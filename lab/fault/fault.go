@@ -35,8 +35,8 @@ var faults = map[string]fault{
 	"pause-tailer":      {inject: pauseTailer, touches: tailers, needs: apart | spareTailer, least: 8},
 	"kill-log":          {inject: killLog, touches: log, needs: apart | threeLogs, least: 20},
 	"wipe-log":          {inject: wipeLog, touches: log, needs: apart, least: 10},
-	"kill-records":      {inject: killRecords, touches: records | nodes | postgres, needs: apart, least: 14},
-	"wipe-records":      {inject: wipeRecords, touches: records | nodes | postgres, needs: apart, least: 14},
+	"kill-records":      {inject: killRecords, touches: records | nodes, needs: apart, least: 14},
+	"wipe-records":      {inject: wipeRecords, touches: records | nodes, needs: apart, least: 14},
 	"restart-postgres":  {inject: restartPostgres, touches: postgres, least: 12},
 	"failover-postgres": {inject: failOverPostgres, touches: postgres, needs: standby, least: 12},
 	"lose-slot":         {inject: loseSlot, touches: postgres, least: 8},
@@ -74,21 +74,23 @@ func Names() []string { return append(slices.Sorted(maps.Keys(faults)), mixedNam
 type Script struct {
 	faults []fault
 	mixed  bool
+	laps   bool // some of its faults overlap
 	rig    rig
 	ledger ledger
 }
 
-// New takes the name of a fault, or several with commas, which then share the measured seconds in turn.
+// New takes the name of a fault, or several with commas, which then share the measured seconds in turn. Faults
+// that are joined by a plus have their turn together.
 func New(names string) (*Script, error) {
-	s := &Script{mixed: names == mixedName}
+	s := &Script{mixed: names == mixedName, laps: names == mixedName || strings.Contains(names, "+")}
 	list := strings.Split(names, ",")
 	if s.mixed {
 		list = mixable()
 	}
 	for _, name := range list {
-		f, ok := faults[name]
-		if !ok {
-			return nil, fmt.Errorf("there is no fault %q; there are %s", name, strings.Join(Names(), ", "))
+		f, err := together(strings.Split(name, "+"))
+		if err != nil {
+			return nil, err
 		}
 		s.faults, s.rig.needs = append(s.faults, f), s.rig.needs|f.needs
 	}
@@ -129,7 +131,7 @@ func (s *Script) Judge(r *report.Report) []string {
 	problems := s.ledger.problems
 	for i, injury := range s.ledger.sorted() {
 		w := r.Failure.Windows[i]
-		if s.mixed {
+		if s.laps {
 			w = widen(w, r.Failure.Windows)
 		}
 		if injury.proof != nil {

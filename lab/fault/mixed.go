@@ -2,9 +2,11 @@ package fault
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -28,8 +30,43 @@ func mixable() []string {
 	})
 }
 
+// together makes one fault of several that act on different parts, and so may run at once.
+func together(names []string) (all fault, err error) {
+	var parts []fault
+	for _, name := range names {
+		f, ok := faults[name]
+		switch {
+		case !ok:
+			return all, fmt.Errorf("there is no fault %q; there are %s", name, strings.Join(Names(), ", "))
+		case len(names) == 1:
+			return f, nil
+		case f.touches&all.touches != 0 || f.proof != nil:
+			return all, fmt.Errorf("%s cannot run at the same time as the others; part them with a comma", name)
+		}
+		parts = append(parts, f)
+		all.touches, all.needs, all.least = all.touches|f.touches, all.needs|f.needs, max(all.least, f.least)
+	}
+	all.inject = func(ctx context.Context, s *Stage) error {
+		var running errgroup.Group
+		for _, f := range parts {
+			lane := s.lane()
+			running.Go(func() error { return f.inject(ctx, lane) })
+		}
+		return running.Wait()
+	}
+	return all, nil
+}
+
+// lane returns the stage for another goroutine.
+func (s *Stage) lane() *Stage {
+	lane := *s
+	lane.random = rand.New(rand.NewPCG(s.random.Uint64(), 0))
+	return &lane
+}
+
 // mix runs several sequences of faults at once. The seed gives each sequence; how they overlap depends on the clock.
 func (s *Script) mix(ctx context.Context, stage *Stage) error {
+	stage.lastChance = stage.start.Add(stage.length - mixedMargin)
 	var locks [tierCount]sync.Mutex
 	lock := func(touches tier, do func(*sync.Mutex)) {
 		for i := range locks {
@@ -41,8 +78,7 @@ func (s *Script) mix(ctx context.Context, stage *Stage) error {
 	left := func() time.Duration { return stage.clock.Until(stage.start.Add(stage.length)) }
 	all, failed := errgroup.WithContext(ctx)
 	for i := range mixedAtOnce {
-		lane := *stage
-		lane.random = rand.New(rand.NewPCG(stage.random.Uint64(), 0))
+		lane := stage.lane()
 		draws := rand.New(rand.NewPCG(stage.random.Uint64(), 0))
 		all.Go(func() (err error) {
 			for err == nil && failed.Err() == nil && left() > mixedMargin {

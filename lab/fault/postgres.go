@@ -66,16 +66,21 @@ func loseSlot(ctx context.Context, s *Stage) error {
 		SELECT * INTO STRICT s FROM pg_replication_slots WHERE slot_name LIKE 'levada\_%';
 		PERFORM pg_terminate_backend(s.active_pid, 200), pg_drop_replication_slot(s.slot_name);
 	END $$`
+	return s.endEpoch(ctx, "drop the slot", func() error {
+		return until(ctx, "the slot was dropped", func() bool { return query(ctx, s.url, drop) == nil })
+	})
+}
+
+// endEpoch does a harm after which there must be a new epoch.
+func (s *Stage) endEpoch(ctx context.Context, name string, harm func() error) error {
 	before, err := s.epoch(ctx, "")
 	if err != nil {
 		return err
 	}
-	err = s.Injure(ctx, 0.2, "drop the slot", droppedClients, func() error {
-		return until(ctx, "the slot was dropped", func() bool { return query(ctx, s.url, drop) == nil })
-	})
+	err = s.Injure(ctx, 0.2, name, droppedClients, func() error { s.epochTurns.Add(1); return harm() })
 	if err == nil {
-		s.resynced = true
 		_, err = s.epoch(ctx, before)
+		s.epochTurns.Add(1)
 	}
 	return err
 }
@@ -86,11 +91,7 @@ func failOverPostgres(ctx context.Context, s *Stage) error {
 	if s.failedOver.Swap(true) {
 		return nil
 	}
-	before, err := s.epoch(ctx, "")
-	if err != nil {
-		return err
-	}
-	err = s.Injure(ctx, 0.2, "fail over", droppedClients, func() error {
+	return s.endEpoch(ctx, "fail over", func() error {
 		s.standby.Kill()
 		err := until(ctx, "a commit had waited a second for the standby", func() (waited bool) {
 			return query(ctx, s.url, `SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'
@@ -101,9 +102,4 @@ func failOverPostgres(ctx context.Context, s *Stage) error {
 		s.primary, s.standby = s.standby, s.primary
 		return errors.Join(err, s.primary.TakeOver(ctx, s.standby, check.SlotPrefix+"*"))
 	})
-	if err == nil {
-		s.resynced = true
-		_, err = s.epoch(ctx, before)
-	}
-	return err
 }

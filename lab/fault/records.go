@@ -17,13 +17,26 @@ func wipeRecords(ctx context.Context, s *Stage) error {
 	return s.resumeWithout(ctx, "wipe", wipe, func() error { return nil })
 }
 
-func (s *Stage) resumeWithout(ctx context.Context, verb string, harm, undo func() error) error {
-	if s.resynced { // the records so far are of no use to anyone, and the next come within this time of a load
-		s.resynced = false
-		if err := s.awaitCurrent(ctx); err != nil {
+// awaitRecords gives clients the time to get new records, if an epoch has ended since they got theirs.
+func (s *Stage) awaitRecords(ctx context.Context) error {
+	const afterLoad = 15 // seconds within which a record comes
+	for s.epochTurns.Load() != s.recordedTurn {
+		err := until(ctx, "the new epoch had begun", func() bool {
+			s.recordedTurn = s.epochTurns.Load()
+			return s.recordedTurn%2 == 0
+		})
+		if err := errors.Join(err, s.awaitCurrent(ctx)); err != nil {
 			return err
 		}
-		s.Hold(ctx, 0, 15)
+		s.Hold(ctx, 0, afterLoad)
+	}
+	return nil
+}
+
+// resumeWithout asks for a client that resumed by its keys, unless another fault meanwhile makes all clients resync.
+func (s *Stage) resumeWithout(ctx context.Context, verb string, harm, undo func() error) error {
+	if err := s.awaitRecords(ctx); err != nil || s.lastChance != 0 && s.clock.Now() > s.lastChance {
+		return err
 	}
 	node := s.PickNode(ctx)
 	if err := until(ctx, "a node's clients had records", func() bool {
@@ -40,7 +53,7 @@ func (s *Stage) resumeWithout(ctx context.Context, verb string, harm, undo func(
 		err := harm()
 		node.Kill()
 		err = errors.Join(err, revive(ctx, node), until(ctx, "a client had resumed by its keys", func() bool {
-			return stat(ctx, "resumed_by_keys", s.Nodes...) > asked
+			return stat(ctx, "resumed_by_keys", s.Nodes...) > asked || s.epochTurns.Load() != s.recordedTurn
 		}))
 		s.Hold(ctx, 0.1, 1)
 		before = written()

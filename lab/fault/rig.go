@@ -37,8 +37,9 @@ type rig struct {
 	url   string // of the app's database, before and after a failover
 
 	primary, standby *localpg.Server // they swap at a failover; only a fault that touches Postgres may use them
-	resynced         bool            // an epoch has ended; likewise
 	failedOver       atomic.Bool
+	epochTurns       atomic.Int64 // counts the starts and the ends of the faults that end an epoch
+	recordedTurn     int64        // when clients were last given the time to get records; only for faults of those
 
 	clientWires, logWires map[*devcluster.Process][]*wire
 	disks                 map[*devcluster.Process]*disk

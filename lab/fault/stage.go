@@ -36,7 +36,8 @@ type Stage struct {
 	length time.Duration
 	random *rand.Rand // belongs to the goroutine that injects
 
-	hinders string // see part.Fault
+	lastChance measure.Time // if set, a fault that has had to wait until then is left out
+	hinders    string       // see part.Fault
 }
 
 // ledger is what has been done to the cluster.
