@@ -16,9 +16,10 @@ import (
 type Block uint32
 
 const (
-	unit = 8
+	// Unit is the bytes from one Block to the next.
+	Unit = 8
 	// Capacity is reserved at once, but takes memory only as it is used.
-	Capacity = unit << 32
+	Capacity = Unit << 32
 
 	classes = 512
 	// A freed block of this size gives its memory back to the system.
@@ -44,10 +45,10 @@ func (a *Arena) Used() int { return a.used }
 
 // sizeClass rounds up to a unit, or by at most a sixteenth.
 func sizeClass(size int) (class, rounded int) {
-	units := (size + unit - 1) / unit
+	units := (size + Unit - 1) / Unit
 	shift := max(bits.Len(uint(units-1))-5, 0)
 	steps := (units-1)>>shift + 1
-	return shift*16 + steps, steps << shift * unit
+	return shift*16 + steps, steps << shift * Unit
 }
 
 // Allocate returns a block that is not cleared. It panics, as make would, if there is no memory.
@@ -65,7 +66,7 @@ func (a *Arena) Allocate(size int) Block {
 	if a.top += size; a.top > len(a.memory) {
 		panic("arena: full")
 	}
-	return Block((a.top - size) / unit)
+	return Block((a.top - size) / Unit)
 }
 
 func (a *Arena) reserve() {
@@ -74,7 +75,7 @@ func (a *Arena) reserve() {
 		panic(err)
 	}
 	mapped.AdviseHuge(memory[mapped.HugePage:], true) // so that a small arena stays small
-	a.memory, a.top = memory, unit
+	a.memory, a.top = memory, Unit
 }
 
 // Free takes back a block, given the size that was asked for.
@@ -88,12 +89,12 @@ func (a *Arena) Free(b Block, size int) {
 
 // Bytes returns the start of a block.
 func (a *Arena) Bytes(b Block, size int) []byte {
-	start := int(b) * unit
+	start := int(b) * Unit
 	return a.memory[start : start+size : start+size]
 }
 
 // At returns the start of a block as a value.
-func At[T any](a *Arena, b Block) *T { return (*T)(unsafe.Pointer(&a.memory[int(b)*unit])) }
+func At[T any](a *Arena, b Block) *T { return (*T)(unsafe.Pointer(&a.memory[int(b)*Unit])) }
 
 // Make returns an empty slice with room for at least n values.
 func Make[T any](a *Arena, n int) []T {
@@ -106,6 +107,6 @@ func Make[T any](a *Arena, n int) []T {
 func Release[T any](a *Arena, s []T) {
 	if cap(s) > 0 {
 		offset := uintptr(unsafe.Pointer(unsafe.SliceData(s))) - uintptr(unsafe.Pointer(&a.memory[0]))
-		a.Free(Block(offset/unit), cap(s)*int(unsafe.Sizeof(s[0])))
+		a.Free(Block(offset/Unit), cap(s)*int(unsafe.Sizeof(s[0])))
 	}
 }

@@ -4,29 +4,52 @@ import (
 	"bytes"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
-func TestATableAgreesWithAMapAsItGrowsAndShrinks(t *testing.T) {
+func TestCountsAgreeWithAMapAsTheyGrowAndShrink(t *testing.T) {
 	var a Arena
 	defer a.Close()
-	random, table, model := rand.New(rand.NewPCG(1, 2)), Table[uint32, uint32]{}, map[uint32]uint32{}
+	random, counts, model := rand.New(rand.NewPCG(1, 2)), Counts[uint32]{}, map[uint32]uint32{}
 	for step := range 400_000 {
-		key, value := random.Uint32N(3000), 1+random.Uint32N(9)
-		if model[key] = value; random.IntN(20) < 1+18*(step/20_000%2) {
-			value = 0
+		key, count := 1+random.Uint32N(3000), 1+random.Uint32N(300)
+		if model[key] = count; random.IntN(20) < 1+18*(step/20_000%2) {
+			count = 0
 			delete(model, key)
 		}
-		table.Set(&a, key, value)
-		if other := random.Uint32N(3000); table.Get(other) != model[other] || table.Len() != len(model) {
-			t.Fatalf("step %d: key %d has %d, not %d", step, other, table.Get(other), model[other])
+		_, at := counts.Find(key)
+		counts.Set(&a, at, key, count)
+		other := 1 + random.Uint32N(3000)
+		if got, _ := counts.Find(other); got != model[other] || counts.Len() != len(model) {
+			t.Fatalf("step %d: key %d has %d, not %d", step, other, got, model[other])
 		}
 	}
-	if !maps.Equal(maps.Collect(table.All()), model) {
+	if !maps.Equal(maps.Collect(counts.All()), model) {
 		t.Error("the contents differ")
 	}
-	if table.Clear(&a); a.Used() != 0 {
+	if counts.Clear(&a); a.Used() != 0 {
 		t.Errorf("%d bytes are left", a.Used())
+	}
+}
+
+func TestAnIndexKeepsEveryValueOfAHash(t *testing.T) {
+	var a Arena
+	defer a.Close()
+	random, index, model := rand.New(rand.NewPCG(5, 6)), new(Index[uint32]), map[uint32][]uint32{}
+	anyHash := func() uint32 { return random.Uint32N(1000) * uint32(len(index.parts)) } // all of one part
+	for step := range 200_000 {
+		hash, old, value := anyHash(), uint32(0), uint32(step+1)
+		if values := model[hash]; len(values) > 0 && random.IntN(20) < 6+13*(step/20_000%2) {
+			old, model[hash] = values[0], values[1:]
+			value *= uint32(random.IntN(4) / 3)
+		}
+		if index.Replace(&a, hash, old, value); value != 0 {
+			model[hash] = append(model[hash], value)
+		}
+		if other := anyHash(); !slices.Equal(slices.Sorted(index.All(other)), model[other]) {
+			t.Fatalf("step %d: hash %d has %v, not %v", step, other, slices.Sorted(index.All(other)), model[other])
+		}
 	}
 }
 

@@ -162,11 +162,11 @@ type arriving struct {
 }
 
 // has reports whether the client, which holds the key of a row, holds it as it is now.
-func (a *arriving) has(header *view.Header, r row.Row, version uint64) bool {
-	if a.moved != nil {
-		return a.moved.claim(a.moved.alike(header.Sum), uint32(header.Table), r)
+func (a *arriving) has(rows *view.Rows, id view.RowID, version uint64) bool {
+	if header := rows.Header(id); a.moved != nil {
+		return a.moved.claim(a.moved.alike(header.Sum), uint32(header.Table), rows.Bytes(id))
 	}
-	return header.Version <= version // a replica at a version holds each row as of that version
+	return rows.Version(id) <= version // a replica at a version holds each row as of that version
 }
 
 // news is what the next patch has to say besides rows.

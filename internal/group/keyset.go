@@ -26,7 +26,7 @@ func NewKeySet(items protocol.Items) *KeySet {
 	n, _ := items.Count()
 	s := sizedKeySet(n, len(items))
 	for table, key := range items.All() {
-		s.add(table, key, protocol.Hash(table, key))
+		s.addKey(table, key)
 	}
 	s.sort()
 	return s
@@ -37,6 +37,8 @@ func sizedKeySet(keys, bytes int) *KeySet {
 }
 
 func (s *KeySet) reset() { s.keys, s.bytes = s.keys[:0], s.bytes[:0] }
+
+func (s *KeySet) addKey(table uint32, key []byte) { s.add(table, key, protocol.Hash(table, key)) }
 
 func (s *KeySet) add(table uint32, key []byte, sum uint32) {
 	start := len(s.bytes)
@@ -67,6 +69,10 @@ func (s *KeySet) alike(sum uint32) []heldKey {
 		rest = rest[:min(len(rest), 1)]
 	}
 	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].sum > sum })]
+}
+
+func (s *KeySet) claimKey(table uint32, key []byte) bool {
+	return s.claim(s.alike(protocol.Hash(table, key)), table, key)
 }
 
 // claim reports whether the key is among some that are alike, and keeps it from being deleted.

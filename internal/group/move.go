@@ -43,7 +43,7 @@ func (h *Hub) MoveOut(g *Group) *Move {
 	m.arrival.Held, m.rows = sizedKeySet(g.replica.rows.Len(), size/8), sizedKeySet(g.replica.rows.Len(), size)
 	for id := range g.replica.held() {
 		header := h.views.Rows.Header(id)
-		m.arrival.Held.add(uint32(header.Table), h.keyOf(id), header.KeySum)
+		m.arrival.Held.addKey(uint32(header.Table), h.keyOf(id))
 		m.rows.add(uint32(header.Table), h.views.Rows.Bytes(id), header.Sum)
 	}
 	g.replica.churn = 0 // its record is for the next hub to write

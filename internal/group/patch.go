@@ -88,7 +88,7 @@ func (h *Hub) addRows(g *Group, p *protocol.Patch) {
 	} else {
 		held.reset()
 		for _, id := range s.lost {
-			held.add(uint32(rows.Header(id).Table), h.keyOf(id), rows.Header(id).KeySum)
+			held.addKey(uint32(rows.Header(id).Table), h.keyOf(id))
 		}
 		held.sort()
 	}
@@ -96,9 +96,8 @@ func (h *Hub) addRows(g *Group, p *protocol.Patch) {
 	s.puts = s.puts[:0]
 	for _, id := range s.gained {
 		header := rows.Header(id)
-		alike := held.alike(header.KeySum)
-		had := len(alike) > 0 && held.claim(alike, uint32(header.Table), h.keyOf(id))
-		if g.replica.churn += count(!had); had && resuming && g.arriving.has(header, rows.Bytes(id), p.FromVersion) {
+		had := len(held.keys) > 0 && held.claimKey(uint32(header.Table), h.keyOf(id))
+		if g.replica.churn += count(!had); had && resuming && g.arriving.has(rows, id, p.FromVersion) {
 			continue
 		}
 		s.puts = s.puts.Append(uint32(header.Table), rows.Bytes(id))

@@ -13,10 +13,10 @@ import (
 // replica is the node's account of one client's rows: how many times its views need each, and which of them the client
 // has yet to hear about. However long it goes unsent, it is no larger than the rows held plus the rows needed.
 type replica struct {
-	rows    arena.Table[view.RowID, tally]
-	pending []view.RowID // has every unsent row; the others in it mean nothing
-	digest  uint32       // of what the client holds
-	churn   int          // keys gained and lost since the last record
+	rows    arena.Counts[view.RowID] // of tallies
+	pending []view.RowID             // in the arena; has every unsent row, and the others in it mean nothing
+	digest  uint32                   // of what the client holds
+	churn   int                      // keys gained and lost since the last record
 }
 
 // tally is a count, shifted past the unsent bit. Without the bit, the client holds the row if the count is above 0.
@@ -29,9 +29,14 @@ func (t tally) needed() bool { return t > unsent }
 
 func (t tally) held() bool { return t.needed() != (t&unsent != 0) }
 
+func (r *replica) find(id view.RowID) (tally, arena.Place) {
+	t, at := r.rows.Find(id)
+	return tally(t), at
+}
+
 // count changes how many times a row is needed. The replica itself holds a row that only the client still has.
 func (r *replica) count(rows *view.Rows, id view.RowID, n int32) {
-	before := r.rows.Get(id)
+	before, at := r.find(id)
 	after := before + tally(n<<1)
 	if before.needed() != after.needed() {
 		switch after ^= unsent; {
@@ -41,10 +46,10 @@ func (r *replica) count(rows *view.Rows, id view.RowID, n int32) {
 			rows.Release(id)
 		}
 		if after&unsent != 0 {
-			r.addPending(id)
+			r.addPending(&rows.Arena, id)
 		}
 	}
-	r.rows.Set(&rows.Arena, id, after)
+	r.rows.Set(&rows.Arena, at, id, uint32(after))
 }
 
 // expect starts to fetch what counting some deltas will touch.
@@ -55,16 +60,23 @@ func (r *replica) expect(deltas []view.Delta) {
 	}
 }
 
-func (r *replica) addPending(id view.RowID) {
+func (r *replica) addPending(memory *arena.Arena, id view.RowID) {
 	if len(r.pending) > 2*r.rows.Len()+16 {
 		slices.Sort(r.pending)
-		r.pending = slices.DeleteFunc(slices.Compact(r.pending), func(id view.RowID) bool { return r.rows.Get(id)&unsent == 0 })
+		r.pending = slices.DeleteFunc(slices.Compact(r.pending), func(id view.RowID) bool {
+			t, _ := r.find(id)
+			return t&unsent == 0
+		})
+	}
+	if old := r.pending; len(old) == cap(old) {
+		r.pending = append(arena.Make[view.RowID](memory, max(4*len(old), keptPending)), old...)
+		arena.Release(memory, old)
 	}
 	r.pending = append(r.pending, id)
 }
 
 // keptPending is the room for pending rows that is worth keeping between patches.
-const keptPending = 32
+const keptPending = 16
 
 // take appends the rows that the client must gain and lose, and counts them as sent. They can be read until the next
 // sweep.
@@ -73,20 +85,21 @@ func (r *replica) take(rows *view.Rows, gained, lost []view.RowID) (_, _ []view.
 		rows.Expect(id)
 	}
 	for _, id := range r.pending {
-		switch t := r.rows.Get(id); {
+		switch t, at := r.find(id); {
 		case t&unsent == 0:
 		case t.needed():
 			gained = append(gained, id)
-			r.rows.Set(&rows.Arena, id, t&^unsent)
+			r.rows.Set(&rows.Arena, at, id, uint32(t&^unsent))
 			r.digest += rows.Header(id).Sum
 		default:
 			lost = append(lost, id)
-			r.rows.Set(&rows.Arena, id, 0)
+			r.rows.Set(&rows.Arena, at, id, 0)
 			r.digest -= rows.Header(id).Sum
 			rows.Release(id)
 		}
 	}
 	if r.pending = r.pending[:0]; cap(r.pending) > keptPending {
+		arena.Release(&rows.Arena, r.pending)
 		r.pending = nil
 	}
 	return gained, lost
@@ -96,7 +109,7 @@ func (r *replica) take(rows *view.Rows, gained, lost []view.RowID) (_, _ []view.
 func (r *replica) held() iter.Seq2[view.RowID, uint32] {
 	return func(yield func(view.RowID, uint32) bool) {
 		for id, t := range r.rows.All() {
-			if t.held() && !yield(id, uint32(t>>1)) {
+			if tally(t).held() && !yield(id, t>>1) {
 				return
 			}
 		}
@@ -106,4 +119,6 @@ func (r *replica) held() iter.Seq2[view.RowID, uint32] {
 func (r *replica) discard(rows *view.Rows) {
 	r.take(rows, nil, nil)
 	r.rows.Clear(&rows.Arena)
+	arena.Release(&rows.Arena, r.pending)
+	r.pending = nil
 }

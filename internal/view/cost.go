@@ -87,7 +87,7 @@ func Try(budget Budget, snapshot store.Snapshot, form query.Form) Trial {
 			t.Operators[o.windows[w].op].Windows++
 		}
 		if e.row != 0 {
-			tally := &t.Operators[o.windows[e.window].op]
+			tally := &t.Operators[o.windows[e.window()].op]
 			if tally.Held++; e.flags.has(delivered) {
 				tally.Sent++
 			}

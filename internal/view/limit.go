@@ -63,9 +63,7 @@ func (r *run) register(w windowID) {
 		return
 	}
 	r.set.router.remove(r.View, w)
-	for _, hash := range r.routeHashes(w) {
-		r.set.router.add(r.View, w, hash)
-	}
+	r.set.router.add(r.View, w, r.routeHashes(w))
 	r.checkRoutes(r.routes)
 }
 

@@ -40,12 +40,13 @@ type parcel struct {
 	entries []entry
 	rows    []draftRow // of the live entries, in turn
 	bytes   row.Row
-	routes  []draftRoute
+	routes  []draftRoutes
+	hashes  []uint32 // of those, in turn
 }
 
-type draftRoute struct {
+type draftRoutes struct {
 	window windowID
-	hash   uint32
+	count  int
 }
 
 var parcels = sync.Pool{New: func() any { return new(parcel) }}
@@ -172,7 +173,7 @@ func (o *Opener) attempt(form query.Form, root *query.Operator, allowed int) err
 // pack copies the draft out of the reader's memory and the opener's buffers.
 func (o *Opener) pack(opening *Opening) {
 	p := parcels.Get().(*parcel)
-	p.rows, p.routes, p.bytes = p.rows[:0], p.routes[:0], slices.Grow(p.bytes[:0], o.bytes)
+	p.rows, p.routes, p.hashes, p.bytes = p.rows[:0], p.routes[:0], p.hashes[:0], slices.Grow(p.bytes[:0], o.bytes)
 	o.guard(func() {
 		for _, e := range o.entries {
 			if e.row != 0 {
@@ -182,10 +183,9 @@ func (o *Opener) pack(opening *Opening) {
 				p.rows = append(p.rows, r)
 			}
 			for w := e.children; w != 0 && o.err == nil; w = o.windows[w].sibling {
-				for _, hash := range o.routeHashes(w) {
-					p.routes = append(p.routes, draftRoute{w, hash})
-				}
-				o.checkRoutes(len(p.routes))
+				hashes := o.routeHashes(w)
+				p.routes, p.hashes = append(p.routes, draftRoutes{w, len(hashes)}), append(p.hashes, hashes...)
+				o.checkRoutes(len(p.hashes))
 			}
 		}
 	})

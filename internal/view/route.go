@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"unsafe"
 
 	"github.com/levada-sync/levada/internal/arena"
 	"github.com/levada-sync/levada/internal/mapped"
@@ -37,19 +36,6 @@ type routeUse struct {
 	uses int
 }
 
-// node registers one window under one hash.
-type node struct {
-	hash       uint32
-	view       uint32
-	window     windowID
-	prev, next nodeID // with the same hash
-	sibling    nodeID // of the same window
-}
-
-type nodeID arena.Block
-
-const nodeSize = int(unsafe.Sizeof(node{}))
-
 // routed is a change as it looks under one hash: a row that leaves, one that arrives, or both.
 type routed struct {
 	hash            uint32
@@ -71,56 +57,6 @@ type hit struct {
 
 func newRouter(memory *arena.Arena, hashes Hashes) router {
 	return router{routes: map[*row.Table][]routeUse{}, roots: map[*query.Operator]int{}, memory: memory, hashes: hashes}
-}
-
-func (t *router) node(id nodeID) *node { return arena.At[node](t.memory, arena.Block(id)) }
-
-func (t *router) head(hash uint32) nodeID { return t.heads.Of(hash).Get(hash) }
-
-func (t *router) add(v *View, w windowID, hash uint32) {
-	id, head := nodeID(t.memory.Allocate(nodeSize)), t.head(hash)
-	*t.node(id) = node{hash: hash, view: v.id, window: w, next: head, sibling: v.windows[w].routes}
-	if head != 0 {
-		t.node(head).prev = id
-	}
-	t.heads.Of(hash).Set(t.memory, hash, id)
-	v.windows[w].routes = id
-	v.routes++
-}
-
-func (t *router) remove(v *View, w windowID) {
-	for id := v.windows[w].routes; id != 0; {
-		n := *t.node(id)
-		if n.prev != 0 {
-			t.node(n.prev).next = n.next
-		} else {
-			t.heads.Of(n.hash).Set(t.memory, n.hash, n.next)
-		}
-		if n.next != 0 {
-			t.node(n.next).prev = n.prev
-		}
-		t.memory.Free(arena.Block(id), nodeSize)
-		id = n.sibling
-		v.routes--
-	}
-	v.windows[w].routes = 0
-}
-
-// The two functions below only warm the cache.
-
-func (t *router) expectHead(hash uint32) { mapped.Prefetch(t.node(t.head(hash)), 1) }
-
-func (t *router) expectRemoval(v *View) {
-	for _, w := range v.windows {
-		mapped.Prefetch(t.node(w.routes), 1)
-	}
-	for _, w := range v.windows {
-		n := t.node(w.routes)
-		mapped.Prefetch(t.node(n.next), 1)
-		if mapped.Prefetch(t.node(n.prev), 1); n.prev == 0 {
-			t.heads.Of(n.hash).Expect(n.hash)
-		}
-	}
 }
 
 // use counts one more view that runs a root, or one fewer.
@@ -200,7 +136,7 @@ func (t *router) route(changes []store.Change, rows *Rows, reader store.Reader, 
 		for _, w := range t.walks {
 			at := t.node(w.at)
 			if wanted(at.view) {
-				t.hits = append(t.hits, hit{at.view, at.window, w.changes})
+				t.hits = append(t.hits, hit{at.view, at.window.id(), w.changes})
 			}
 			if at.next != 0 {
 				mapped.Prefetch(t.node(at.next), 1)
@@ -265,7 +201,7 @@ func (t *router) hash(route *query.Route, r row.Row) uint32 {
 }
 
 func (t *router) offer(c routed) {
-	t.heads.Of(c.hash).Expect(c.hash)
+	t.heads.Expect(c.hash)
 	t.changes = append(t.changes, c)
 	t.lookups++
 }

@@ -2,6 +2,7 @@ package view
 
 import (
 	"bytes"
+	"math"
 	"unsafe"
 
 	"github.com/levada-sync/levada/internal/arena"
@@ -20,32 +21,47 @@ type Rows struct {
 	// Arena has the rows, and is also for whatever else holds RowIDs in bulk.
 	Arena arena.Arena
 
-	index   arena.Index[RowID] // by content; rows with the same hash are chained
-	hash    Hashes
-	dying   []RowID
-	hashes  []uint32
-	scratch row.Row
+	index  arena.Index[RowID] // by content
+	hash   Hashes
+	dying  []RowID
+	hashes []uint32
+	floor  uint64 // the version that the rows' own are counted from
 
 	count, stored, copies int64
 }
 
 // Header is what is known of a held row. Its bytes follow it in memory.
 type Header struct {
-	Version uint64 // that last changed the row, or a later one
-	Sum     uint32 // protocol.Hash of the row
-	KeySum  uint32 // and of its key
-	Table   uint16
+	Sum   uint32 // protocol.Hash of the row
+	Table uint16
 
-	dying bool
-	size  uint32
-	holds uint32
-	next  RowID
+	versionHigh uint16
+	versionLow  uint32
+	size        uint32
+	holds       uint32 // twice the holders, and the dying bit
 }
+
+const (
+	dying = 1
+
+	// Versions are kept in 48 bits, around the one at which the node began. One outside is taken for a later one.
+	versionSpan = 1<<48 - 1
+)
 
 const headerSize = int(unsafe.Sizeof(Header{}))
 
 // Header returns the header of a held row.
 func (s *Rows) Header(id RowID) *Header { return arena.At[Header](&s.Arena, arena.Block(id)) }
+
+// Version returns the version that last changed a held row, or a later one.
+func (s *Rows) Version(id RowID) uint64 {
+	if since := s.Header(id).since(); since < versionSpan {
+		return s.floor + since
+	}
+	return math.MaxUint64
+}
+
+func (h *Header) since() uint64 { return uint64(h.versionHigh)<<32 | uint64(h.versionLow) }
 
 // Bytes returns a held row. It stays valid until the Sweep after its last Release.
 func (s *Rows) Bytes(id RowID) row.Row {
@@ -56,13 +72,13 @@ func (s *Rows) Bytes(id RowID) row.Row {
 func (s *Rows) Expect(id RowID) { mapped.Prefetch(s.Header(id), 2) }
 
 // Retain adds a holder to a row that has not been swept.
-func (s *Rows) Retain(id RowID) { s.Header(id).holds++ }
+func (s *Rows) Retain(id RowID) { s.Header(id).holds += 2 }
 
 // Release removes a holder.
 func (s *Rows) Release(id RowID) {
 	h := s.Header(id)
-	if h.holds--; h.holds == 0 && !h.dying {
-		h.dying = true
+	if h.holds -= 2; h.holds == 0 {
+		h.holds = dying
 		s.dying = append(s.dying, id)
 	}
 }
@@ -73,13 +89,13 @@ func (s *Rows) Sweep() {
 	for _, id := range s.dying {
 		hash := s.hash.content(uint32(s.Header(id).Table), s.Bytes(id))
 		s.hashes = append(s.hashes, hash)
-		s.index.Of(hash).Expect(hash)
+		s.index.Expect(hash)
 	}
 	for i, id := range s.dying {
 		h := s.Header(id)
-		if h.dying = false; h.holds == 0 {
+		if h.holds &^= dying; h.holds == 0 {
 			s.count, s.stored = s.count-1, s.stored-int64(h.size)
-			s.unlink(id, s.hashes[i])
+			s.index.Replace(&s.Arena, s.hashes[i], id, 0)
 			s.Arena.Free(arena.Block(id), headerSize+int(h.size))
 		}
 	}
@@ -93,52 +109,38 @@ func (s *Rows) Len() (rows, bytes int64) { return s.count, s.stored }
 func (s *Rows) Copies() int64 { return s.copies }
 
 func (s *Rows) find(table uint32, r row.Row, hash uint32) RowID {
-	id := s.index.Of(hash).Get(hash)
-	for id != 0 && (uint32(s.Header(id).Table) != table || !bytes.Equal(s.Bytes(id), r)) {
-		id = s.Header(id).next
+	for id := range s.index.All(hash) {
+		if uint32(s.Header(id).Table) == table && bytes.Equal(s.Bytes(id), r) {
+			return id
+		}
 	}
-	return id
+	return 0
 }
 
 // hold adds a holder to a row, which it copies if it is new.
 func (s *Rows) hold(t *row.Table, r store.Stored, hash uint32) RowID {
 	id := s.find(t.ID, r.Row, hash)
 	if id == 0 {
-		id, s.scratch = RowID(s.Arena.Allocate(headerSize+len(r.Row))), t.AppendKey(s.scratch[:0], r.Row)
-		*s.Header(id) = Header{
-			Sum: protocol.Hash(t.ID, r.Row), KeySum: protocol.Hash(t.ID, s.scratch), Table: uint16(t.ID),
-			size: uint32(len(r.Row)), next: s.index.Of(hash).Get(hash),
-		}
+		id = RowID(s.Arena.Allocate(headerSize + len(r.Row)))
+		*s.Header(id) = Header{Sum: protocol.Hash(t.ID, r.Row), Table: uint16(t.ID), size: uint32(len(r.Row))}
 		copy(s.Bytes(id), r.Row)
-		s.index.Of(hash).Set(&s.Arena, hash, id)
+		s.index.Replace(&s.Arena, hash, 0, id)
 		s.count, s.stored, s.copies = s.count+1, s.stored+int64(len(r.Row)), s.copies+1
 	}
 	h := s.Header(id)
-	h.holds++
-	h.Version = max(h.Version, r.Version)
+	since := max(h.since(), min(r.Version-min(r.Version, s.floor), versionSpan))
+	h.holds, h.versionHigh, h.versionLow = h.holds+2, uint16(since>>32), uint32(since)
 	return id
 }
 
 // expectAll fetches what holding some rows will look at.
 func (s *Rows) expectAll(rows []draftRow) {
 	for i := range rows {
-		s.index.Of(rows[i].hash).Expect(rows[i].hash)
+		s.index.Expect(rows[i].hash)
 	}
 	for i := range rows {
-		if id := s.index.Of(rows[i].hash).Get(rows[i].hash); id != 0 {
+		if id := s.index.First(rows[i].hash); id != 0 {
 			s.Expect(id)
 		}
 	}
-}
-
-func (s *Rows) unlink(id RowID, hash uint32) {
-	next, before := s.Header(id).next, s.index.Of(hash).Get(hash)
-	if before == id {
-		s.index.Of(hash).Set(&s.Arena, hash, next)
-		return
-	}
-	for s.Header(before).next != id {
-		before = s.Header(before).next
-	}
-	s.Header(before).next = next
 }

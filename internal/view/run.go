@@ -151,8 +151,8 @@ func (r *run) row(e entryID) row.Row {
 func (r *run) hold(t *row.Table, s store.Stored) RowID {
 	switch r.bytes += len(s.Row); {
 	case r.err != nil:
-	case r.size > 2*r.budget.Rows: // a row and a window for each
-		r.err = r.overBudget("the query holds over %d rows; give it a limit", r.budget.Rows)
+	case r.size > min(2*r.budget.Rows, maxSize/2): // a row and a window for each
+		r.err = r.overBudget("the query holds over %d rows; give it a limit", min(r.budget.Rows, maxSize/4))
 	case r.bytes > r.budget.Bytes:
 		r.err = r.overBudget("the query holds over %d bytes; give it a limit", r.budget.Bytes)
 	}

@@ -67,6 +67,7 @@ type Changed func(v *View, deltas []Delta)
 func NewSet(budget Budget, first store.Tick) *Set {
 	s := &Set{history: []pastTick{{Tick: first}}, costs: map[*query.Plan]*Cost{}}
 	s.router, s.Rows.hash = newRouter(&s.Rows.Arena, budget.Hashes), budget.Hashes
+	s.Rows.floor = first.Version - min(first.Version, versionSpan/2)
 	s.run = run{budget: budget, set: s}
 	return s
 }
@@ -279,8 +280,8 @@ func (s *Set) adopt(o *Opening) {
 }
 
 func (s *Set) unpack(v *View, p *parcel) {
-	for _, route := range p.routes {
-		s.router.heads.Of(route.hash).Expect(route.hash)
+	for _, hash := range p.hashes {
+		s.router.heads.Expect(hash)
 	}
 	s.Rows.expectAll(p.rows)
 	if n := len(s.vacant); n > 0 {
@@ -297,11 +298,13 @@ func (s *Set) unpack(v *View, p *parcel) {
 			e.row, rows = s.Rows.hold(rows[0].table, rows[0].Stored, rows[0].hash), rows[1:]
 		}
 	}
-	for _, route := range p.routes {
-		s.router.expectHead(route.hash)
+	for _, hash := range p.hashes {
+		s.router.expectHead(hash)
 	}
-	for _, route := range p.routes {
-		s.router.add(v, route.window, route.hash)
+	hashes := p.hashes
+	for _, routes := range p.routes {
+		s.router.add(v, routes.window, hashes[:routes.count])
+		hashes = hashes[routes.count:]
 	}
 }
 

@@ -89,10 +89,17 @@ type window struct {
 type entry struct {
 	row      RowID // 0 if the entry is free
 	next     entryID
-	window   windowID
 	children windowID
 	flags    flags
+
+	// A view has under maxSize windows, so the entry's own takes three bytes.
+	windowHigh uint8
+	windowLow  uint16
 }
+
+const maxSize = 1 << 24
+
+func (e *entry) window() windowID { return windowID(e.windowHigh)<<16 | windowID(e.windowLow) }
 
 const entrySize = int(unsafe.Sizeof(entry{}))
 
@@ -196,7 +203,7 @@ func (v *View) addEntry(w windowID, id RowID) entryID {
 	} else {
 		e, v.entries = entryID(len(v.entries)), append(grown(v.memory, v.entries), entry{})
 	}
-	v.entries[e] = entry{row: id, window: w}
+	v.entries[e] = entry{row: id, windowHigh: uint8(w >> 16), windowLow: uint16(w)}
 	v.size++
 	return e
 }
@@ -217,6 +224,6 @@ func (v *View) touch(w windowID) {
 		v.windows[w].flags |= touched
 		parent := &v.entries[v.windows[w].parent]
 		parent.flags |= touched
-		w = parent.window
+		w = parent.window()
 	}
 }
