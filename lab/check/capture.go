@@ -38,11 +38,13 @@ type CaptureConfig struct {
 
 // Capture reads Postgres's history through a slot and a publication of its own. It rides out a restart or a crash of
 // Postgres, and a failover to the configured standby. After any other, the loss of its slot, a restore or a change of a
-// table's columns, it ends at the last commit that it is sure of, and Run counts the rest as unchecked.
+// table's columns other than by Migrate, it ends at the last commit that it is sure of, and Run counts the rest as
+// unchecked.
 type Capture struct {
 	config   CaptureConfig
 	name     string // of both the slot and the publication
 	manifest manifest
+	catalog  catalog // as of the last commit captured
 	system   pglogrepl.IdentifySystemResult
 	standby  *standby // nil if there is none, or it has taken over
 
@@ -94,6 +96,7 @@ func (c *Capture) publish(ctx context.Context) error {
 	if _, err := c.manifest.Catalog.table(ledgerName); err != nil {
 		return fmt.Errorf("start a node first, so that Levada is installed: %w", err)
 	}
+	c.catalog = c.manifest.Catalog
 	var names []string
 	for _, t := range c.manifest.Catalog {
 		names = append(names, t.SQL)

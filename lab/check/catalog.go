@@ -38,11 +38,12 @@ type table struct {
 	Columns  []*column
 	Key      []int
 	Own      bool // Levada's, not the app's
+	First    int  // how many of the columns it had when it was first seen
 	Rewrites bool // a trigger may change what a statement stores
 }
 
 func (t *table) position(name string) int {
-	return slices.IndexFunc(t.Columns, func(c *column) bool { return c.Name == name })
+	return slices.IndexFunc(t.Columns, func(c *column) bool { return c.Name == name && name != "" })
 }
 
 func (t *table) column(name string) (*column, error) {
@@ -60,7 +61,7 @@ type catalog []*table
 
 func (c catalog) table(name string) (*table, error) {
 	for _, t := range c {
-		if t.Name == name {
+		if t.Name == name && name != "" {
 			return t, nil
 		}
 	}
@@ -110,7 +111,7 @@ func loadCatalog(ctx context.Context, conn *pgx.Conn) (catalog, error) {
 			t.Key[keyPlace-1] = len(t.Columns)
 		}
 		added.Type = types.resolve(oid)
-		t.Columns = append(t.Columns, &added)
+		t.Columns, t.First = append(t.Columns, &added), t.First+1
 		return nil
 	})
 	return tables, err

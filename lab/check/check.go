@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"log/slog"
@@ -53,11 +54,11 @@ type Config struct {
 type checker struct {
 	config    Config
 	manifest  *manifest
-	rules     map[string]*condition
+	eras      []*era
 	byteOrder bool
 	commits   []uint64
-	micros    []int64 // the time of each commit
-	changes   []int   // for each table
+	micros    []int64     // the time of each commit
+	changes   map[int]int // for each table
 	ledger    ledger
 	applied   map[uint64]uint64 // how many client writes each commit applied
 
@@ -72,10 +73,6 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	config.Workers = cmp.Or(config.Workers, min(runtime.GOMAXPROCS(0), maxWorkers))
 	k := &checker{config: config, ledger: ledger{}, applied: map[uint64]uint64{}}
 	k.findings.result.ByPromise = map[Promise]int{}
-	var err error
-	if k.rules, err = parseRules(config.Rules); err != nil {
-		return nil, err
-	}
 	if err := k.readCapture(); err != nil {
 		return nil, err
 	}
@@ -96,13 +93,16 @@ func (k *checker) readCapture() (err error) {
 	if k.manifest, err = readManifest(k.config.Capture); err != nil {
 		return err
 	}
-	k.changes = make([]int, len(k.manifest.Catalog))
+	k.eras, k.changes = []*era{{catalog: k.manifest.Catalog}}, map[int]int{}
+	if k.eras[0].rules, err = parseRules(k.config.Rules); err != nil {
+		return err
+	}
 	return readTransactions(k.config.Capture, func(tx *transaction) error {
 		k.commits, k.micros = append(k.commits, tx.End), append(k.micros, tx.Micros)
 		for _, c := range tx.Changes {
 			k.changes[c.Table]++
 		}
-		return k.readLedger(tx)
+		return errors.Join(k.readEra(tx), k.readLedger(tx))
 	})
 }
 
@@ -236,7 +236,7 @@ func (k *checker) compare(ctx context.Context, states []*state, writes []*write)
 		if err := hearUpTo(tx.End - 1); err != nil {
 			return err
 		}
-		if err := court.replay.add(ctx, tx); err != nil {
+		if err := court.add(ctx, tx); err != nil {
 			return err
 		}
 		for _, idle := range effects.audit(tx) {

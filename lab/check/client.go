@@ -3,6 +3,7 @@ package check
 import (
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -22,7 +23,7 @@ type client struct {
 	states  []*state
 	current *state
 	socket  *socket
-	schemas map[string]schema
+	schemas map[string]*description
 	now     time.Time
 
 	dialed    string
@@ -41,7 +42,7 @@ type socket struct {
 	number  int
 	addr    string
 	epoch   string
-	schema  schema
+	schema  *description
 	grace   time.Duration
 	clock   nodeClock
 	patched bool
@@ -64,7 +65,7 @@ func (c *client) violate(promise Promise, row, format string, args ...any) {
 
 func (k *checker) readClient(path string) (*client, error) {
 	c := &client{checker: k, name: strings.TrimSuffix(filepath.Base(path), history.Extension),
-		schemas: map[string]schema{}, watches: map[int]*asked{}}
+		schemas: map[string]*description{}, watches: map[int]*asked{}}
 	c.current = c.emptyState()
 	ended := false
 	for event, err := range history.Read(path) {
@@ -124,11 +125,14 @@ func (c *client) frame(event *history.Event) error {
 	if c.socket == nil || c.socket.number != event.Socket {
 		return nil // a client ignores a socket that it has left
 	}
+	if event.Kind == history.Received && message != nil {
+		c.describe(event.Message)
+	}
 	switch m := message.(type) {
 	case nil:
 		c.patch(event.Patch)
 	case *protocol.Welcome:
-		return c.welcome(m)
+		c.welcome(m)
 	case *protocol.Open:
 		c.socket.open(m.Queries, &c.queries)
 	case *protocol.Close:
@@ -185,14 +189,8 @@ func (c *client) hello(number int, hello *protocol.Hello) {
 	c.socket = nil
 }
 
-func (c *client) welcome(welcome *protocol.Welcome) error {
-	if welcome.Schema != nil {
-		var err error
-		if c.schemas[welcome.SchemaID], err = parseSchema(welcome.Schema, c.manifest.Catalog); err != nil {
-			return fmt.Errorf("the welcome's schema: %w", err)
-		}
-	}
-	c.socket.epoch, c.socket.schema = welcome.Epoch, c.schemas[welcome.SchemaID]
+func (c *client) welcome(welcome *protocol.Welcome) {
+	c.socket.epoch = welcome.Epoch
 	c.socket.grace = time.Duration(welcome.GraceMS) * time.Millisecond
 	c.socket.clock.interval = time.Duration(welcome.BeatMS) * time.Millisecond
 	if c.group != "" && c.group != welcome.Client {
@@ -202,7 +200,6 @@ func (c *client) welcome(welcome *protocol.Welcome) error {
 		}
 	}
 	c.group = welcome.Client
-	return nil
 }
 
 func (c *client) patch(frame []byte) {
@@ -246,14 +243,18 @@ func (c *client) nextState(frame []byte) (*state, *protocol.Patch, error) {
 	case patch.FromVersion != at.Version || patch.FromStep != at.Step:
 		return nil, nil, fmt.Errorf("it starts from version %d, step %d, and the replica is at step %d",
 			patch.FromVersion, patch.FromStep, at.Step)
+	case c.socket.schema == nil:
+		return nil, nil, errors.New("no welcome has come")
 	case patch.First == c.socket.patched:
 		return nil, nil, fmt.Errorf("its flag first is %v", patch.First)
 	case at.Epoch != c.socket.epoch && !patch.Reset && c.current.rows.Len() > 0:
 		return nil, nil, fmt.Errorf("it goes from epoch %q to %q with no reset", at.Epoch, c.socket.epoch)
 	}
-	before := *c.current
-	before.schema = c.socket.schema
-	next, err := before.apply(patch)
+	under, err := c.socket.schema.in(c.eraAt(patch.Version))
+	if err != nil {
+		return nil, nil, err
+	}
+	next, err := c.current.apply(patch, under)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -265,6 +266,9 @@ func (c *client) nextState(frame []byte) (*state, *protocol.Patch, error) {
 	next.checkAt = patch.Version
 	return next, patch, nil
 }
+
+// migrating is the one refusal after which the node keeps the query, and answers it later.
+const migrating protocol.Code = "migrating"
 
 func (c *client) takeQueries(patch *protocol.Patch) {
 	if patch.First {
@@ -286,6 +290,9 @@ func (c *client) takeQueries(patch *protocol.Patch) {
 			continue
 		case told.State == protocol.Complete:
 			c.current.complete[told.ID] = q.asked
+			continue
+		case told.State == protocol.Refused && told.Code == migrating:
+			delete(c.current.complete, told.ID)
 			continue
 		case told.State == protocol.Refused || q == nil:
 		case q.closed.sent.IsZero():
@@ -314,6 +321,10 @@ func (c *client) converged() {
 		if q.closed.sent.IsZero() && c.current.complete[id] == nil {
 			c.violate(Converges, "", "query %d was never complete or refused: %s", id, q.text)
 		}
+	}
+	if _, err := c.socket.schema.in(c.eraAt(c.manifest.End)); err != nil {
+		c.violate(Converges, "", "by the last commit, %v", err)
+		return
 	}
 	last := *c.current
 	last.final, last.checkAt, last.shows, last.rows = true, c.manifest.End, nil, last.rows.Copy()

@@ -21,7 +21,7 @@ const (
 
 // manifest describes a finished capture.
 type manifest struct {
-	Catalog  catalog
+	Catalog  catalog // at the start
 	Start    uint64  // every commit that ends after this, up to End, was captured
 	End      uint64  // the end of the last commit, or Start
 	Gap      string  // why the capture ended before it was asked to, if it did
@@ -43,6 +43,8 @@ type transaction struct {
 	Micros  int64
 	Changes []change
 	Marks   []string
+
+	Migration *migration // with its catalog in the order of the earlier ones
 }
 
 // The operations of a change, and the marks of its values, as pgoutput spells them.
@@ -128,7 +130,7 @@ type Touch struct {
 	Table string // as the protocol names it
 	Op    byte   // 'I', 'U' or 'D'
 	Key   []byte // as the protocol encodes it
-	Row   []byte // likewise, with every column; nil after a delete, or if Postgres left a value out
+	Row   []byte // likewise, with the columns that the table first had; nil after a delete, or if a value is unknown
 }
 
 func (c *change) touches(t *table) (touches []Touch, err error) {
@@ -146,11 +148,11 @@ func (c *change) touches(t *table) (touches []Touch, err error) {
 	if len(touches) == 2 {
 		touches[0].Op, touches[1].Op = opDelete, opInsert
 	}
-	if c.Values == nil || slices.Contains(c.Marks, markUnchanged) {
+	if c.Values == nil || slices.Contains(c.Marks[:t.First], markUnchanged) {
 		return touches, nil
 	}
 	last := &touches[len(touches)-1]
-	for i, text := range c.Values {
+	for i, text := range c.Values[:t.First] {
 		var value cell
 		if c.Marks[i] == markText {
 			if value, err = t.Columns[i].Type.parse(text); err != nil {
@@ -189,6 +191,9 @@ func ReadCommits(dir string, visit func(Commit)) error {
 		return err
 	}
 	return readTransactions(dir, func(tx *transaction) error {
+		if tx.Migration != nil {
+			m.Catalog = tx.Migration.Catalog
+		}
 		commit, err := m.Catalog.commit(tx)
 		if err == nil {
 			visit(commit)

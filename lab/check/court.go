@@ -1,41 +1,68 @@
 package check
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"sync"
 )
 
 // court is the second database: the replay that moves it, and the judges that read it. One goroutine drives it.
 type court struct {
-	findings *findings
-	replay   *replay
-	judges   []*judge
-	idle     chan *judge
+	*checker
+	replay *replay
+	judges []*judge
+	idle   chan *judge
 
 	busy  sync.WaitGroup
 	mu    sync.Mutex
 	first error
 }
 
-func (k *checker) openCourt(ctx context.Context) (_ *court, err error) {
-	c := &court{findings: &k.findings, idle: make(chan *judge, k.config.Workers)}
-	if c.replay, err = startReplay(ctx, k.config.Replay, k.manifest.Catalog, k.changes); err != nil {
-		return nil, err
-	}
-	err = c.replay.lanes[0].conn.QueryRow(ctx, `SELECT datlocprovider = 'c' AND datcollate IN ('C', 'POSIX')
-		FROM pg_database WHERE datname = current_database()`).Scan(&k.byteOrder)
-	for err == nil && len(c.judges) < k.config.Workers {
-		var j *judge
-		if j, err = k.newJudge(ctx); err == nil {
-			c.judges = append(c.judges, j)
-			c.idle <- j
-		}
-	}
-	if err != nil {
+func (k *checker) openCourt(ctx context.Context) (*court, error) {
+	c := &court{checker: k}
+	if err := c.sit(ctx, k.eras[0]); err != nil {
 		c.close(ctx)
 		return nil, err
 	}
 	return c, nil
+}
+
+// sit connects the replay and the judges, for one era.
+func (c *court) sit(ctx context.Context, e *era) (err error) {
+	c.judges, c.idle = nil, make(chan *judge, c.config.Workers)
+	if c.replay, err = startReplay(ctx, c.config.Replay, e.catalog, c.changes); err != nil {
+		return err
+	}
+	err = c.replay.lanes[0].conn.QueryRow(ctx, `SELECT datlocprovider = 'c' AND datcollate IN ('C', 'POSIX')
+		FROM pg_database WHERE datname = current_database()`).Scan(&c.byteOrder)
+	for err == nil && len(c.judges) < c.config.Workers {
+		var j *judge
+		if j, err = c.newJudge(ctx, e); err == nil {
+			c.judges = append(c.judges, j)
+			c.idle <- j
+		}
+	}
+	return err
+}
+
+// add takes the next commit. A new era waits for every judge, since no snapshot hides DDL.
+func (c *court) add(ctx context.Context, tx *transaction) error {
+	if e := c.eraAt(tx.End); e.from == tx.End {
+		if err := cmp.Or(c.replay.flush(ctx), c.wait()); err != nil {
+			return err
+		}
+		if tx.Migration != nil {
+			if _, err := c.replay.lanes[0].conn.Exec(ctx, tx.Migration.Replay); err != nil {
+				return fmt.Errorf("replaying %.200s: %w", tx.Migration.Replay, err)
+			}
+		}
+		c.close(ctx)
+		if err := c.sit(ctx, e); err != nil {
+			return err
+		}
+	}
+	return c.replay.add(ctx, tx)
 }
 
 // hear gives a case to a judge, who sees the database with all that has been added to the replay and nothing later.
@@ -75,7 +102,9 @@ func (c *court) wait() error {
 
 func (c *court) close(ctx context.Context) {
 	c.busy.Wait()
-	c.replay.close(ctx)
+	if c.replay != nil {
+		c.replay.close(ctx)
+	}
 	for _, j := range c.judges {
 		j.conn.Close(ctx)
 	}

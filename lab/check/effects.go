@@ -72,7 +72,7 @@ func (w *write) applied() bool { return w.version != 0 && !w.rejected }
 // planEffect leaves the key nil for an insert that lets Postgres choose it.
 func (k *checker) planEffect(ctx context.Context, conn *pgx.Conn, w *write, op protocol.Op) (*effect, error) {
 	verb, name := opTarget(op)
-	t, err := k.manifest.Catalog.table(name)
+	t, err := k.eraAt(w.version).catalog.table(name)
 	if err != nil {
 		return nil, err
 	}
@@ -131,6 +131,9 @@ func (e *effect) shownBy(c *change) bool {
 		return e.verb == "delete" && c.Op == opDelete
 	}
 	for position, want := range e.values {
+		if position >= len(c.Marks) { // the column is yet to be added
+			return false
+		}
 		switch mark := c.Marks[position]; {
 		case mark == markUnchanged || e.table.Rewrites:
 		case (want == nil) != (mark == markNull),
@@ -151,7 +154,7 @@ func (e *effects) audit(tx *transaction) (idle []*effect) {
 	seen := map[*effect]int{}
 	for i := range tx.Changes {
 		c := &tx.Changes[i]
-		t := e.manifest.Catalog[c.Table]
+		t := e.eraAt(tx.End).catalog[c.Table]
 		for _, planned := range e.byRow[nameRow(t, c.Key)] {
 			shown, w := planned.shownBy(c), planned.write
 			if _, ok := seen[planned]; shown && !ok && w.version == tx.End {

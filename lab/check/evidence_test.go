@@ -66,9 +66,9 @@ func TestResultsAndEvidence(t *testing.T) {
 	t.Parallel()
 	conn := must(connect(t.Context(), pgtest.Database(t, familySQL)))
 	defer conn.Close(t.Context())
-	k := &checker{manifest: &manifest{Catalog: must(loadCatalog(t.Context(), conn))}, byteOrder: true,
-		rules: must(parseRules([]byte(familyRules)))}
-	trial := &trial{judge: &judge{k, conn},
+	k := &checker{byteOrder: true}
+	only := &era{catalog: must(loadCatalog(t.Context(), conn)), rules: must(parseRules([]byte(familyRules)))}
+	trial := &trial{judge: &judge{k, only, conn},
 		claims: map[string]json.RawMessage{"hidden": []byte(`"20"`), "list": []byte("[1, 7]")}}
 	for _, test := range familyCases {
 		a := k.queries.ask([]byte(`{"from": "p", `+test.query+"}"), nil)

@@ -76,17 +76,22 @@ func token(claims string) string {
 	return "e30." + base64.RawURLEncoding.EncodeToString([]byte(claims)) + ".c2ln"
 }
 
-func (f *forger) connect(claims string, queries ...protocol.Query) {
-	f.send(&protocol.Hello{Token: token(claims), Queries: queries})
+func (f *forger) describe(all catalog, revision uint64) json.RawMessage {
 	var tables []any
-	for _, t := range f.capture.manifest.Catalog {
+	for _, t := range all {
 		if !t.Own {
-			tables = append(tables,
-				map[string]any{"id": t.Index + 1, "name": t.Name, "key": t.Key, "columns": t.Columns})
+			tables = append(tables, map[string]any{
+				"id": t.Index + 1, "revision": revision, "name": t.Name, "key": t.Key, "columns": t.Columns})
 		}
 	}
 	described := must(json.Marshal(map[string]any{"tables": tables}))
-	f.schema = must(parseSchema(described, f.capture.manifest.Catalog))
+	f.schema = must(parseSchema(described, all))
+	return described
+}
+
+func (f *forger) connect(claims string, queries ...protocol.Query) {
+	f.send(&protocol.Hello{Token: token(claims), Queries: queries})
+	described := f.describe(f.capture.manifest.Catalog, 0)
 	welcome := &protocol.Welcome{Client: "g", Epoch: "e", SchemaID: "s", Schema: described,
 		BeatMS: 3000, GraceMS: 30_000}
 	f.recorder.Received(1, false, must(protocol.Marshal(welcome)))
@@ -176,8 +181,10 @@ func (f *forger) finish() *Result {
 	if err := f.capture.Finish(f.t.Context()); err != nil {
 		f.t.Fatal(err)
 	}
-	if err := Rewind(f.t.Context(), f.url, f.config.Capture); err != nil {
-		f.t.Fatal(err)
+	if f.config.Replay == f.url {
+		if err := Rewind(f.t.Context(), f.url, f.config.Capture); err != nil {
+			f.t.Fatal(err)
+		}
 	}
 	return must(Run(f.t.Context(), f.config))
 }

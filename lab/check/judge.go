@@ -18,6 +18,7 @@ import (
 // state's version, and the replica is in temporary tables.
 type judge struct {
 	*checker
+	era  *era
 	conn *pgx.Conn
 }
 
@@ -26,15 +27,17 @@ type judge struct {
 const planSQL = `SELECT set_config('plan_cache_mode', 'force_custom_plan', false)
 	FROM pg_class WHERE reltuples > 100000`
 
-func (k *checker) newJudge(ctx context.Context) (*judge, error) {
+func (k *checker) newJudge(ctx context.Context, e *era) (*judge, error) {
 	statements := []string{
 		"SET max_parallel_workers_per_gather = 0", "SET synchronous_commit = off", "SET random_page_cost = 1.1",
 		planSQL,
 	}
-	for _, t := range k.manifest.Catalog {
+	for _, t := range e.catalog {
 		columns := []string{"lab_place int8"}
 		for _, c := range t.Columns {
-			columns = append(columns, c.sql()+" "+c.Type.SQL)
+			if c.Name != "" {
+				columns = append(columns, c.sql()+" "+c.Type.SQL)
+			}
 		}
 		if !t.Own {
 			statements = append(statements, fmt.Sprintf("CREATE TEMP TABLE %s (%s) ON COMMIT DELETE ROWS",
@@ -42,11 +45,11 @@ func (k *checker) newJudge(ctx context.Context) (*judge, error) {
 		}
 	}
 	conn, err := connect(ctx, k.config.Replay, statements...)
-	return &judge{k, conn}, err
+	return &judge{k, e, conn}, err
 }
 
 func (j *judge) translation(a *asked, claims map[string]json.RawMessage, onReplica bool) *translation {
-	return &translation{catalog: j.manifest.Catalog, rules: j.rules, byteOrder: j.byteOrder, onReplica: onReplica,
+	return &translation{catalog: j.era.catalog, rules: j.era.rules, byteOrder: j.byteOrder, onReplica: onReplica,
 		params: a.params, claims: claims, slots: map[string]string{}}
 }
 

@@ -44,7 +44,7 @@ func (k *checker) readLedger(tx *transaction) error {
 	var group, appRow string
 	var applied, rejected uint64
 	for _, c := range tx.Changes {
-		t := k.manifest.Catalog[c.Table]
+		t := k.eraAt(tx.End).catalog[c.Table]
 		if !t.Own {
 			appRow = t.describe(c.Key)
 		}

@@ -33,7 +33,7 @@ type lane struct {
 }
 
 // startReplay spreads the tables by how many changes each has.
-func startReplay(ctx context.Context, url string, tables catalog, changes []int) (*replay, error) {
+func startReplay(ctx context.Context, url string, tables catalog, changes map[int]int) (*replay, error) {
 	r := &replay{catalog: tables, laneOf: map[int]*lane{}}
 	for range replayLanes {
 		conn, err := connect(ctx, url, asReplica)

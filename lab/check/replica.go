@@ -12,63 +12,6 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// synced is a table as a welcome describes it: some of the columns of the catalog's, in some order.
-type synced struct {
-	*table
-	id      uint32
-	columns []*column
-	key     []int // positions in columns
-}
-
-type schema map[uint32]*synced
-
-func parseSchema(data json.RawMessage, tables catalog) (schema, error) {
-	var described struct {
-		Tables []struct {
-			ID      uint32
-			Name    string
-			Key     []int
-			Columns []struct{ Name string }
-		}
-	}
-	if err := json.Unmarshal(data, &described); err != nil {
-		return nil, err
-	}
-	s := schema{}
-	for _, d := range described.Tables {
-		if d.ID == 0 {
-			continue // the ledger, whose rows are never sent as rows
-		}
-		t, err := tables.table(d.Name)
-		if err != nil {
-			return nil, err
-		}
-		s[d.ID] = &synced{table: t, id: d.ID, key: d.Key}
-		for _, c := range d.Columns {
-			column, err := t.column(c.Name)
-			if err != nil {
-				return nil, err
-			}
-			s[d.ID].columns = append(s[d.ID].columns, column)
-		}
-		if !slices.EqualFunc(d.Key, t.Key, func(got, want int) bool {
-			return got >= 0 && got < len(d.Columns) && d.Columns[got].Name == t.Columns[want].Name
-		}) {
-			return nil, fmt.Errorf("the key of %s is not its primary key", d.Name)
-		}
-	}
-	return s, nil
-}
-
-func (s schema) named(name string) (*synced, error) {
-	for _, t := range s {
-		if t.Name == name {
-			return t, nil
-		}
-	}
-	return nil, fmt.Errorf("the table %q is not synced", name)
-}
-
 // heldRow is a row on a client. It never changes, so states share it.
 type heldRow struct {
 	table *synced
@@ -143,12 +86,30 @@ type state struct {
 	final   bool
 }
 
-// apply returns the state with a patch's rows and nothing else of it.
-func (s state) apply(patch *protocol.Patch) (*state, error) {
+// adopt empties the tables that a new schema has revised or lost.
+func (s *state) adopt(next schema) {
+	for _, old := range s.schema {
+		if next.keeps(old) {
+			continue
+		}
+		places, rows := s.rows.KeyValues()
+		for i, row := range rows {
+			if row.table.id == old.id {
+				s.rows.Delete(places[i])
+				s.digest -= protocol.Hash(old.id, row.data)
+			}
+		}
+	}
+	s.schema = next
+}
+
+// apply returns the state with a patch's rows and schema, and nothing else of it.
+func (s state) apply(patch *protocol.Patch, under schema) (*state, error) {
 	s.rows, s.complete, s.shows = s.rows.Copy(), maps.Clone(s.complete), nil
 	if patch.Reset {
 		s.rows, s.digest = newRowSet(), 0
 	}
+	s.adopt(under)
 	deleted := map[string]bool{}
 	for id, key := range patch.Deletes.All() {
 		place := string(protocol.Items{}.Append(id, key))

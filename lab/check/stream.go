@@ -2,8 +2,10 @@ package check
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -29,7 +31,7 @@ func (c *Capture) stream(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	decoder := &decoder{catalog: c.manifest.Catalog, relations: map[uint32]relation{}}
+	decoder := &decoder{catalog: c.catalog, relations: map[uint32]relation{}}
 	for ctx.Err() == nil {
 		target := c.target.Load()
 		if target != 0 && c.safe >= target {
@@ -126,8 +128,11 @@ func (c *Capture) take(data []byte, decoder *decoder) error {
 		return err
 	}
 	c.manifest.End, c.safe = tx.End, max(c.safe, tx.End)
+	if tx.Migration != nil {
+		c.catalog, decoder.catalog = tx.Migration.Catalog, tx.Migration.Catalog
+	}
 	if c.config.OnCommit != nil {
-		commit, err := c.manifest.Catalog.commit(tx)
+		commit, err := c.catalog.commit(tx)
 		if err != nil {
 			return err
 		}
@@ -175,13 +180,17 @@ func (d *decoder) decode(data []byte) (*transaction, error) {
 	case *pglogrepl.LogicalDecodingMessage:
 		if m.Transactional && m.Prefix == MarkPrefix {
 			d.open.Marks = append(d.open.Marks, string(m.Content))
+		} else if m.Transactional && m.Prefix == migrationPrefix {
+			d.open.Migration = new(migration)
+			err = json.Unmarshal(m.Content, d.open.Migration)
+			d.open.Migration.Catalog = d.catalog.followedBy(d.open.Migration.Catalog)
 		}
 	case *pglogrepl.CommitMessage:
 		tx := d.open
 		tx.End, tx.Micros, d.open = uint64(m.TransactionEndLSN), m.CommitTime.UnixMicro(), nil
 		return tx, nil
 	}
-	return nil, nil
+	return nil, err
 }
 
 func (d *decoder) describe(m *pglogrepl.RelationMessage) error {
@@ -194,16 +203,11 @@ func (d *decoder) describe(m *pglogrepl.RelationMessage) error {
 		return nil // a partition is described too, but its rows come as its root's
 	}
 	r := relation{table: t}
-	for position, c := range t.Columns {
-		if !c.Generated {
-			r.positions = append(r.positions, position)
-		}
+	for _, c := range m.Columns {
+		r.positions = append(r.positions, t.position(c.Name))
 	}
-	same := len(r.positions) == len(m.Columns)
-	for i := 0; same && i < len(m.Columns); i++ {
-		same = m.Columns[i].Name == t.Columns[r.positions[i]].Name
-	}
-	if !same {
+	stored := slices.DeleteFunc(slices.Clone(t.Columns), func(c *column) bool { return c.Generated })
+	if len(stored) != len(r.positions) || slices.Contains(r.positions, -1) {
 		return fmt.Errorf("the columns of %s changed", name)
 	}
 	d.relations[m.RelationID] = r

@@ -1,0 +1,83 @@
+package check
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/protocol"
+)
+
+const settingsSQL = `CREATE TABLE levada.synced (name text PRIMARY KEY, note jsonb)`
+
+// migrate runs DDL. Unless the story has this flaw, the client is then told of it, and its tables are emptied.
+func (s story) migrate(sql, untoldIn string) {
+	if err := Migrate(s.t.Context(), s.url, sql); err != nil {
+		s.t.Fatal(err)
+	}
+	if s.version = (<-s.commits).End; s.flaw == untoldIn {
+		return
+	}
+	described := s.describe(must(loadCatalog(s.t.Context(), s.conn)), s.version)
+	s.recorder.Received(1, false, must(json.Marshal(
+		map[string]any{"type": "schema", "schema_id": sql, "schema": described})))
+	s.held = nil
+}
+
+func tellOfMigrations(t *testing.T, flaw string) *Result {
+	s := story{newForger(t, pgtest.Database(t, ledgerSQL, settingsSQL, notesSQL), notesRules), flaw}
+	s.config.Replay = pgtest.Database(t, notesSQL)
+	s.connect(`{"sub": "ann"}`, topNotes, oneNote)
+	s.patch(states(protocol.Complete, 1, 2), s.notes("1, 2, 5", nil))
+
+	s.migrate(`ALTER TABLE "Note" ADD luck float8 DEFAULT random(), ADD n int DEFAULT 7`, "-")
+	if flaw == "default left out" {
+		must(s.schema.named("Note")).columns[6] = &column{Name: "none", Type: &valueType{Kind: "int"}}
+	}
+	s.patch(protocol.Patch{}, s.notes("1, 2, 5", nil))
+	touched := s.commit(`UPDATE "Note" SET n = 8, luck = 0.5 WHERE id = 1`).Rows[0]
+	if cells := must(splitCells(touched.Row)); len(cells) != 5 {
+		t.Errorf("a touch has %d cells, and not those of the start", len(cells))
+	}
+	s.patch(protocol.Patch{}, s.notes("1, 2, 5", nil))
+
+	before := s.held
+	s.migrate(`ALTER TABLE "Note" ALTER n TYPE text USING n + id; ALTER TABLE "Note" RENAME title TO heading;
+		CREATE TABLE "Zone" (id int PRIMARY KEY)`, "renamed column kept")
+	if flaw == "renamed column kept" {
+		s.patch(protocol.Patch{}, before)
+		return s.finish()
+	}
+	s.patch(protocol.Patch{Queries: []protocol.QueryState{{ID: 2, State: protocol.Refused, Code: migrating}}},
+		s.notes("1, 2", nil))
+	s.commit(`INSERT INTO "Zone" VALUES (1); UPDATE "Note" SET heading = 'h', n = 'x' WHERE id = 2`)
+	if flaw != "never answered again" {
+		s.patch(states(protocol.Complete, 2), s.notes("1, 2, 5", nil))
+	}
+
+	s.commit(`INSERT INTO levada.synced VALUES ('', '{"wanted": {"rules": {"Note": {"read": ["id", ">", 1]}}}}')`)
+	ids := map[string]string{"old rule followed": "1, 2, 5", "never answered again": "9, 2"}
+	s.patch(protocol.Patch{}, s.notes("9, 2, 5", ids))
+	return s.finish()
+}
+
+func TestMigrationsAndNewRulesAreFollowed(t *testing.T) {
+	t.Parallel()
+	for flaw, want := range map[string][]Promise{
+		"":                     nil,
+		"default left out":     {OneVersion},
+		"renamed column kept":  {RightPatches, Converges},
+		"never answered again": {Converges},
+		"old rule followed":    {OneVersion, RightAnswers, OnlyReadable, Converges},
+	} {
+		t.Run(flaw, func(t *testing.T) {
+			t.Parallel()
+			r := tellOfMigrations(t, flaw)
+			if !slices.Equal(slices.Sorted(maps.Keys(r.ByPromise)), want) || flaw == "" && !r.Passed() {
+				t.Error(r)
+			}
+		})
+	}
+}
