@@ -286,6 +286,7 @@ func TestRecordsOfAbsentClientsAreCollected(t *testing.T) {
 	w := start(t, bank.with("records_s", "1"), devcluster.Options{})
 	u := w.connect(1, client.Options{})
 	u.complete(teamNotes, u.team())
+	w.until("it has a record", func() bool { return w.stat("records_written") > 0 })
 	u.Close()
 	w.until("its record is collected", func() bool { return w.stat("records_collected") == 1 })
 	if left := w.value("SELECT count(*) FROM levada.record"); left != "0" {

@@ -81,5 +81,8 @@ func TestResumeOnAnotherNodeWhateverBecameOfTheRecord(t *testing.T) {
 		if times := w.stat(c.way, next); puts != 1 || deletes != 0 || times != 1 {
 			t.Errorf("with a record that is %s: %d puts, %d deletes, %s = %d", c.record, puts, deletes, c.way, times)
 		}
+		if c.record == "missing" {
+			w.until("it is made again", func() bool { return w.stat("records_written", next) > 0 })
+		}
 	}
 }

@@ -22,24 +22,30 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/upstream"
+	"github.com/levada-sync/levada/internal/write"
 )
 
 const (
 	defaultGraceS   = 30
 	longestGraceS   = 24 * 60 * 60
 	longestRecordsS = 365 * 24 * 60 * 60
+	shortestLedgerS = 10 * 60 // far longer than any write takes
+	leastRecordsMiB = 16
+	mostRecordsMiB  = 1 << 20
 )
 
 // Config is what all the processes of one installation share.
 type Config struct {
-	Auth     auth.Config      `json:"auth"`
-	Tables   map[string]Table `json:"tables"`
-	Rules    json.RawMessage  `json:"rules"`
-	GraceS   float64          `json:"grace_s"`
-	RecordsS float64          `json:"records_s"` // how long a record outlives its last change; zero for the default
-	Budget   engine.Budget    `json:"budget"`
-	Limits   gateway.Limits   `json:"limits"`
-	Mutators Mutators         `json:"mutators"`
+	Auth       auth.Config      `json:"auth"`
+	Tables     map[string]Table `json:"tables"`
+	Rules      json.RawMessage  `json:"rules"`
+	GraceS     float64          `json:"grace_s"`
+	RecordsS   float64          `json:"records_s"`   // how long a record outlives its last change; zero for the default
+	RecordsMiB int64            `json:"records_mib"` // the most that their table takes; zero for the default
+	LedgerS    float64          `json:"ledger_s"`    // how long a ledger row outlives its last write; zero for the default
+	Budget     engine.Budget    `json:"budget"`
+	Limits     gateway.Limits   `json:"limits"`
+	Mutators   Mutators         `json:"mutators"`
 
 	file *file
 }
@@ -89,7 +95,7 @@ func Parse(name string, text []byte, lookupEnv func(string) (string, bool)) (*Co
 	if err := errors.Join(mistakes...); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(c.checkAuth(), c.checkTables(), c.checkMutators(), c.checkTimes()); err != nil {
+	if err := errors.Join(c.checkAuth(), c.checkTables(), c.checkMutators(), c.checkBounds()); err != nil {
 		return nil, err
 	}
 	return c, nil
@@ -132,9 +138,15 @@ func (c *Config) checkURL(path, text string) error {
 	return nil
 }
 
-func (c *Config) checkTimes() error {
+func (c *Config) checkBounds() error {
 	if c.RecordsS != 0 && (c.RecordsS < 1 || c.RecordsS > longestRecordsS) {
 		return c.file.mistake("records_s", "give from 1 to %d seconds", longestRecordsS)
+	}
+	if c.RecordsMiB != 0 && (c.RecordsMiB < leastRecordsMiB || c.RecordsMiB > mostRecordsMiB) {
+		return c.file.mistake("records_mib", "give from %d to %d", leastRecordsMiB, mostRecordsMiB)
+	}
+	if longest := write.LongestRetention.Seconds(); c.LedgerS != 0 && (c.LedgerS < shortestLedgerS || c.LedgerS > longest) {
+		return c.file.mistake("ledger_s", "give from %d to %.0f seconds", shortestLedgerS, longest)
 	}
 	if c.GraceS > longestGraceS {
 		return c.file.mistake("grace_s", "give at most %d seconds", longestGraceS)

@@ -55,7 +55,7 @@ func (e *Engine) Join(a gateway.Arrival) (gateway.Group, *protocol.Error) {
 		Queries: queries, Socket: a.Socket, Record: a.Record, Loaded: c.stalled,
 	}
 	if a.Resume {
-		arrival.Held = group.NewKeySet(a.Held)
+		arrival.Held, arrival.Churn = group.NewKeySet(a.Held), a.Churn
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -41,12 +41,12 @@ type Arrival struct {
 	Position protocol.Position
 	Resume   bool           // the replica holds exactly Held at Position; otherwise it is reset
 	Held     protocol.Items // keys
+	Churn    int            // how many of them its record does not account for
 	Settled  uint64
 	Queries  []protocol.Query
 
 	Socket group.Socket
-	// Record takes a record to store behind the patches, and must not block. It is called when enough has changed,
-	// and after Leave.
+	// Record takes a record to store behind the patches, and must not block. It is called when enough has changed.
 	Record func(*group.Record)
 	// Loaded is called once: when the first patch has been queued, the group has ended without one, or it waits for
 	// something that other arrivals do not. It must not block.

@@ -218,7 +218,8 @@ func (c *session) join(hello *protocol.Hello, epoch string, r resumption) error 
 	defer c.input.overhear(c.server.cfg.patience.overhear)()
 	joined, refusal := c.server.cfg.Engine.Join(Arrival{
 		Epoch: epoch, Client: c.client, User: c.who.User, Claims: c.who.Claims,
-		Position: hello.Position, Resume: r.resumes, Held: r.held, Settled: hello.Settled, Queries: hello.Queries,
+		Position: hello.Position, Resume: r.resumes, Held: r.held, Churn: r.churn(),
+		Settled: hello.Settled, Queries: hello.Queries,
 		Socket: &c.socket, Record: c.recorder(record.NextFence(r.fence, time.Now())), Loaded: loaded,
 		Gone: c.socket.ctx.Done(),
 	})

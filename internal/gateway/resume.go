@@ -13,8 +13,9 @@ import (
 type resumption struct {
 	resumes bool
 	held    protocol.Items
-	fence   record.Fence // of the record, if one was read
-	early   []message    // that crossed need_keys on the way
+	amended *protocol.Held // if held came from the record, by these lists
+	fence   record.Fence   // of the record, if one was read
+	early   []message      // that crossed need_keys on the way
 }
 
 type message struct {
@@ -40,6 +41,7 @@ func (c *session) resume(hello *protocol.Hello, epoch string) (resumption, error
 		if r.fence = fence; stored != nil && stored.Position.Epoch == epoch {
 			if r.held = amend(stored.Keys, held); checkKeys(r.held, held.Digest) == nil {
 				counters.fromRecord.Add(1)
+				r.amended = held
 				return r, nil
 			}
 		}
@@ -49,6 +51,17 @@ func (c *session) resume(hello *protocol.Hello, epoch string) (resumption, error
 		return r, err
 	}
 	return r, checkKeys(r.held, held.Digest)
+}
+
+// churn returns how many keys the client would have to send, were it to resume again at once.
+func (r *resumption) churn() int {
+	if r.amended == nil {
+		all, _ := r.held.Count()
+		return all
+	}
+	gained, _ := r.amended.Gained.Count()
+	lost, _ := r.amended.Lost.Count()
+	return gained + lost
 }
 
 // amend applies what a client has gained and lost to a record's keys. The record may be newer than the client knows,

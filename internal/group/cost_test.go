@@ -175,5 +175,5 @@ func TestAGroupWhoseKeysKeepChangingGetsARecordAMinute(t *testing.T) {
 	n.expect("records after 30 s", recordsAfter(30), 2)
 	n.expect("records after 10 minutes more", recordsAfter(600), 12)
 	n.Leave(d.group)
-	n.expect("records after leaving", d.records, 13)
+	n.expect("records after leaving", d.records, 12)
 }

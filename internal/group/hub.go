@@ -94,6 +94,7 @@ type Arrival struct {
 	Claims   query.Values
 	Position protocol.Position
 	Held     *KeySet // what the replica holds at Position; nil if it is to be reset
+	Churn    int     // how many of those keys its record does not account for
 	Settled  uint64  // the last write that the client has seen settled
 	Queries  []Query
 
@@ -242,6 +243,7 @@ func (h *Hub) join(now time.Duration, a Arrival, moved *KeySet) (*Group, error) 
 	if a.Position.Epoch != h.config.Epoch.ID {
 		g.arriving.held = nil
 	}
+	g.replica.churn = a.Churn
 	u.groups++
 	h.groups[a.Client] = g
 	h.Stats.Groups++
@@ -328,12 +330,10 @@ func (h *Hub) Refresh(g *Group, claims query.Values, queries []Query) {
 }
 
 // Leave ends a group whose socket has closed. It does nothing if the hub has ended the group itself.
+// It writes no record: the client would never hear of it, and so would resume from the one before.
 func (h *Hub) Leave(g *Group) {
 	if g.ended {
 		return
-	}
-	if g.arriving == nil && g.replica.churn > 0 {
-		h.writeRecord(g)
 	}
 	g.finish()
 	for _, s := range g.sorted() {

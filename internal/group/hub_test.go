@@ -110,7 +110,7 @@ func TestLeavingFreesEverything(t *testing.T) {
 	n.wait(0)
 	rows, bytes := n.views.Rows.Len()
 	n.expect("rows, bytes, views, size, users and records",
-		[]any{rows, bytes, len(n.shared), n.size, len(n.users), d.records}, []int{0, 0, 0, 0, 0, 1})
+		[]any{rows, bytes, len(n.shared), n.size, len(n.users), d.records}, []int{0, 0, 0, 0, 0, 0})
 }
 
 func TestARuleThatDiffersByRowHoldsWithFewMembershipsAndWithMany(t *testing.T) {

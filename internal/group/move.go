@@ -46,7 +46,6 @@ func (h *Hub) MoveOut(g *Group) *Move {
 		m.arrival.Held.addKey(uint32(header.Table), h.keyOf(id))
 		m.rows.add(uint32(header.Table), h.views.Rows.Bytes(id), header.Sum)
 	}
-	g.replica.churn = 0 // its record is for the next hub to write
 	h.Leave(g)
 	return m
 }

@@ -31,7 +31,7 @@ import (
 )
 
 const (
-	flushPatience = 5 * time.Second // for the last records
+	flushPatience = 5 * time.Second // for the records that are queued
 )
 
 // Shared is what a node and a tailer both need.
@@ -169,7 +169,7 @@ func (n *Node) openStores() (err error) {
 	o := n.options
 	n.records, err = record.Open(record.Config{
 		URL: cmp.Or(o.Records, o.Upstream), Log: o.Logger,
-		Retention: time.Duration(o.Config.RecordsS * float64(time.Second)),
+		Retention: time.Duration(o.Config.RecordsS * float64(time.Second)), MostBytes: o.Config.RecordsMiB << 20,
 	})
 	if err != nil {
 		return fmt.Errorf("--records: %w", err)
@@ -182,6 +182,7 @@ func (n *Node) openStores() (err error) {
 	n.writer, err = write.New(write.Config{
 		URL: o.Upstream, Connections: o.WriteConnections, Rules: o.Config.Rules, Log: o.Logger,
 		MutatorURL: o.Config.Mutators.URL, MutatorSecret: o.Config.Mutators.Secret,
+		Retention: time.Duration(o.Config.LedgerS * float64(time.Second)),
 	})
 	if err != nil {
 		return err

@@ -22,7 +22,7 @@ import (
 const installRetry = time.Second
 
 // Run serves until the context ends or something fails that only the operator can mend, and then closes the node.
-// Clients leave first, so that the engine makes their last records; and the engine outlasts the ticks that feed it.
+// Clients leave first, and the engine outlasts the ticks that feed it.
 func (n *Node) Run(ctx context.Context) error {
 	defer n.close()
 	failure := make(chan error, 1)

@@ -21,6 +21,7 @@ import (
 type Config struct {
 	URL       string
 	Retention time.Duration // of a record that is not rewritten; 7 days by default
+	MostBytes int64         // of the table; 4 GiB by default
 	Log       *slog.Logger
 }
 
@@ -39,6 +40,7 @@ type Store struct {
 	reads chan *read
 
 	failing atomic.Bool // the latest statement failed
+	full    atomic.Bool // the table is over its bound
 	closing chan struct{}
 	flushed chan struct{}
 	stop    context.CancelFunc
@@ -69,7 +71,7 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s.running.Go(func() { s.writeBehind(ctx) })
 	s.running.Go(func() { s.answerReads(ctx) })
-	s.running.Go(func() { s.collect(ctx, cmp.Or(cfg.Retention, 7*24*time.Hour)) })
+	s.running.Go(func() { s.collect(ctx, cmp.Or(cfg.Retention, 7*24*time.Hour), cmp.Or(cfg.MostBytes, 4<<30)) })
 	return s, nil
 }
 

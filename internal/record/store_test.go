@@ -2,6 +2,7 @@ package record
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"strconv"
 	"sync"
@@ -155,6 +156,48 @@ func TestOldRecordsAreCollected(t *testing.T) {
 	expect(t, s, typical("new", 1), 1)
 }
 
+// fill stores records of a kilobyte, each a second newer than the one before.
+func fill(t *testing.T, url string, records int) {
+	put(t, open(t, Config{URL: url}), typical("first", 1), 1)
+	pgtest.Exec(t, url, fmt.Sprintf(`TRUNCATE levada.record; INSERT INTO levada.record
+		SELECT n, 1, 1, now() + (3600 + n) * interval '1 s', repeat('x', 900)::bytea
+		FROM generate_series(1, %d) n ORDER BY random()`, records))
+}
+
+func TestTheOldestRecordsMakeRoom(t *testing.T) {
+	url := pgtest.Database(t)
+	fill(t, url, 14_000)
+	s := open(t, Config{URL: url, Retention: 50 * time.Millisecond, MostBytes: 25e6})
+	until(t, "records were collected", func() bool { return s.collected.Load() > 0 })
+	var left, oldest int
+	err := pgtest.Connect(t, url).QueryRow(t.Context(), "SELECT count(*), min(client::int) FROM levada.record").
+		Scan(&left, &oldest)
+	if err != nil || left < 5000 || left > 11_000 || oldest != 14_001-left {
+		t.Errorf("%d are left, from number %d on; want about the newest 8,000 (%v)", left, oldest, err)
+	}
+}
+
+func TestATableOverItsBoundTakesNoRecordUntilItIsEmptied(t *testing.T) {
+	url := pgtest.Database(t)
+	fill(t, url, 2000)
+	dump := pgtest.Connect(t, url)
+	if _, err := dump.Exec(t.Context(), "BEGIN; LOCK levada.record IN ACCESS SHARE MODE"); err != nil {
+		t.Fatal(err)
+	}
+	s := open(t, Config{URL: url, Retention: 50 * time.Millisecond, MostBytes: 1 << 20})
+	until(t, "the table was found too large", s.full.Load)
+	if put(t, s, typical("c", 1), 1) {
+		t.Error("a record was added")
+	}
+	dump.Close(t.Context())
+	until(t, "a record was stored", func() bool { return put(t, s, typical("c", 1), 1) })
+	var size int
+	err := pgtest.Connect(t, url).QueryRow(t.Context(), "SELECT pg_total_relation_size('levada.record')").Scan(&size)
+	if err != nil || size > 1<<20 {
+		t.Errorf("the table has %d bytes (%v)", size, err)
+	}
+}
+
 // BenchmarkStorm rewrites the records of one node's clients, then reads those of a quarter of them at once.
 // Run it with -benchtime 1x.
 func BenchmarkStorm(b *testing.B) {
@@ -177,6 +220,7 @@ func BenchmarkStorm(b *testing.B) {
 			s.Put(&own, 1, func() {})
 		}
 		until(b, "the queue emptied", func() bool { return s.queue.length() == 0 })
+		pgtest.Exec(b, url, "VACUUM levada.record") // as autovacuum would: real rounds are a minute or more apart
 	}
 	b.ReportMetric(rounds*clients/time.Since(start).Seconds(), "writes/s")
 	b.ReportMetric((number(wal)-walBefore)/(rounds*clients), "WAL-B/write")

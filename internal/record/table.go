@@ -3,15 +3,14 @@ package record
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// The table is made for rewriting. Only the client is indexed and pages are left half empty, so a new value goes on the
-// page of the old one, with no index entry and nothing for vacuum to do. Values stay inline, and are not compressed
-// again. The schema is tested for first because CREATE SCHEMA IF NOT EXISTS needs a privilege even when it exists.
+// Pages are filled: a record takes a quarter of one, so room for rewriting it in place would triple the table. Values
+// stay inline, and are not compressed again. The schema is tested for first because CREATE SCHEMA IF NOT EXISTS needs a
+// privilege even when it exists.
 const installSQL = `
 DO $$ BEGIN
 	PERFORM pg_advisory_xact_lock(hashtext('levada.record'));
@@ -25,21 +24,14 @@ DO $$ BEGIN
 			step    bigint NOT NULL,
 			touched timestamptz NOT NULL DEFAULT now(),
 			value   bytea NOT NULL
-		) WITH (fillfactor = 50, toast_tuple_target = 8160,
+		) WITH (toast_tuple_target = 8160, vacuum_truncate = false,
 			autovacuum_vacuum_scale_factor = 0.05, toast.autovacuum_vacuum_scale_factor = 0.05);
 		ALTER TABLE levada.record ALTER value SET STORAGE EXTERNAL;
 	END IF;
 END $$`
 
-const collectSQL = `
-DELETE FROM levada.record WHERE client IN (
-	SELECT client FROM levada.record WHERE touched < now() - $1::interval LIMIT $2 FOR UPDATE SKIP LOCKED)`
-
 const (
 	statementTimeout = 5 * time.Second
-	collectTimeout   = time.Minute
-	collectBatch     = 5000
-	collectGap       = 4 * time.Hour // at most
 
 	undefinedTable        = "42P01"
 	insufficientPrivilege = "42501"
@@ -68,28 +60,4 @@ func (s *Store) attempt(parent context.Context, timeout time.Duration, statement
 		s.log.Info("the record database works again")
 	}
 	return err
-}
-
-// collect deletes old records. Every node does so, seldom and at random times, so none has to be chosen.
-func (s *Store) collect(ctx context.Context, retention time.Duration) {
-	for pause(ctx, rand.N(min(retention, collectGap))) {
-		for deleted := int64(collectBatch); deleted == collectBatch; s.collected.Add(deleted) {
-			// The next round makes up for a failure.
-			_ = s.attempt(ctx, collectTimeout, func(ctx context.Context) error {
-				tag, err := s.pool.Exec(ctx, collectSQL, retention, collectBatch)
-				deleted = tag.RowsAffected()
-				return err
-			})
-		}
-	}
-}
-
-// pause waits, and reports whether ctx is still alive.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

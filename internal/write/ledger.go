@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	_ "embed"
@@ -16,17 +17,19 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// A row is touched after its id was issued, so a collected row belongs to an id that is over collectDays old, and
-// such an id may not start a new row. The gaps allow for clocks that differ, and let a client learn that it has
-// expired when it connects rather than in the middle of a write.
+// A ledger row is kept for the retention after it was last touched. An id that has no row is turned away when it connects
+// from a little before then, so that its client learns of that at once rather than in the middle of a write.
 const (
-	admitDays   = 90
-	claimDays   = 93
-	collectDays = 97
+	// LongestRetention is also the default.
+	LongestRetention = longestDays * 24 * time.Hour
+	longestDays      = 97
 
-	collectEvery = 24 * time.Hour
-	collectBatch = 1000
+	collectsInRetention = 25
+	collectBatch        = 1000
 )
+
+func (w *Writer) retention() time.Duration { return cmp.Or(w.config.Retention, LongestRetention) }
+func (w *Writer) admitAge() time.Duration  { return w.retention() / longestDays * 90 }
 
 const (
 	maxRejections     = 2 * protocol.MaxPendingWrites // in one ledger row, not yet acknowledged
@@ -44,7 +47,7 @@ var ledgerSQL string
 func Install(ctx context.Context, url string) error {
 	sql := strings.NewReplacer(
 		"{{most_rejections}}", strconv.Itoa(maxRejections),
-		"{{claim_days}}", strconv.Itoa(claimDays),
+		"{{longest_days}}", strconv.Itoa(longestDays),
 		"{{verdict_state}}", verdictState,
 	).Replace(ledgerSQL)
 	stamp := fmt.Sprintf("%x", sha256.Sum256([]byte(sql)))
@@ -129,20 +132,20 @@ func (t ticket) refusal(verdict string) *protocol.Error {
 }
 
 func expired() *protocol.Error {
-	return protocol.Errorf(protocol.ClientExpired, "this client has not written for over %d days", admitDays)
+	return protocol.Errorf(protocol.ClientExpired, "this client has not written for so long that the ledger forgot it")
 }
 
 // Admit says whether a client may connect. It asks Postgres only about an id so old that its ledger row may have been
 // collected: the copy cannot tell that from a restore, after which a client sends its pending writes again.
 func (w *Writer) Admit(ctx context.Context, client string, issued time.Time) *protocol.Error {
-	if time.Since(issued) < admitDays*24*time.Hour {
+	if time.Since(issued) < w.admitAge() {
 		return nil
 	}
 	result := w.pool.run(ctx, attempt{user: client, statements: []statement{{
 		sql: `WITH kept AS (
-			UPDATE levada.ledger SET touched = now() WHERE client = $1 AND touched < now() - interval '1 day'
+			UPDATE levada.ledger SET touched = now() WHERE client = $1 AND touched < now() - $2::interval
 		) SELECT 'ok' FROM levada.ledger WHERE client = $1 FOR KEY SHARE`,
-		args: [][]byte{[]byte(client)},
+		args: [][]byte{[]byte(client), interval(w.retention() / longestDays)},
 	}}})
 	switch {
 	case result.err != nil:
@@ -157,6 +160,7 @@ func (w *Writer) Admit(ctx context.Context, client string, issued time.Time) *pr
 func (w *Writer) Run(ctx context.Context) {
 	idle := time.NewTicker(idleTime)
 	defer idle.Stop()
+	collectEvery := min(w.retention()/collectsInRetention, 24*time.Hour)
 	collect := time.NewTimer(rand.N(collectEvery))
 	defer collect.Stop()
 	for {
@@ -167,17 +171,25 @@ func (w *Writer) Run(ctx context.Context) {
 			w.pool.closeIdle(now.Add(-idleTime))
 		case <-collect.C:
 			if err := w.collect(ctx); err != nil && ctx.Err() == nil {
-				w.log.Warn("could not collect old ledger rows; will try again tomorrow", "error", err)
+				w.log.Warn("could not collect old ledger rows; will try again later", "error", err)
 			}
 			collect.Reset(collectEvery)
 		}
 	}
 }
 
+func interval(d time.Duration) []byte { return fmt.Appendf(nil, "%d microseconds", d.Microseconds()) }
+
 func (w *Writer) collect(ctx context.Context) error {
+	moved := w.pool.run(ctx, attempt{patient: true, statements: []statement{{
+		sql: "UPDATE levada.horizon SET at = greatest(at, now() - $1::interval)", args: [][]byte{interval(w.retention())},
+	}}})
+	if moved.err != nil {
+		return moved.err
+	}
 	sql := fmt.Sprintf(`WITH gone AS (DELETE FROM levada.ledger WHERE client IN (
-		SELECT client FROM levada.ledger WHERE touched < now() - interval '%d days' LIMIT %d FOR UPDATE SKIP LOCKED
-	) RETURNING 1) SELECT count(*) FROM gone`, collectDays, collectBatch)
+		SELECT client FROM levada.ledger WHERE touched < (SELECT at FROM levada.horizon) LIMIT %d FOR UPDATE SKIP LOCKED
+	) RETURNING 1) SELECT count(*) FROM gone`, collectBatch)
 	for {
 		result := w.pool.run(ctx, attempt{statements: []statement{{sql: sql}}, patient: true})
 		if result.err != nil || result.verdict != strconv.Itoa(collectBatch) {

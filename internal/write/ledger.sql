@@ -1,4 +1,10 @@
+-- A client id that was issued before the horizon may have had a row that was collected, so it may not start one. The
+-- horizon only moves forward, and before any row is deleted; so nodes need not agree on how long rows are kept.
+CREATE TABLE IF NOT EXISTS levada.horizon (one boolean PRIMARY KEY DEFAULT true CHECK (one), at timestamptz NOT NULL);
+INSERT INTO levada.horizon (at) VALUES (now() - interval '{{longest_days}} days') ON CONFLICT DO NOTHING;
+
 -- advance claims a write id, for a success or, given a rejection, for that. It returns 'ok' or the reason why not.
+-- A row is never touched before its id's time of issue, whatever the clocks say.
 -- The UPDATE waits for the row's lock and then tests "last" again, so of all who race for one id exactly one wins.
 CREATE OR REPLACE FUNCTION levada.advance(who text, id bigint, settled bigint, issued bigint, rejection jsonb)
 RETURNS text LANGUAGE plpgsql AS $$
@@ -12,7 +18,7 @@ BEGIN
   END IF;
 
   UPDATE levada.ledger
-  SET last = id, touched = now(),
+  SET last = id, touched = greatest(touched, now()),
       rejected = jsonb_path_query_array(rejected, unseen, jsonb_build_object('settled', settled))
                  || coalesce(rejection, '[]')
   WHERE client = who AND last = id - 1 AND (rejection IS NULL OR {{most_rejections}} >
@@ -21,16 +27,19 @@ BEGIN
     RETURN 'ok';
   END IF;
 
-  expired := to_timestamp(issued) < now() - interval '{{claim_days}} days';
-  IF id = 1 AND NOT expired THEN
-    INSERT INTO levada.ledger (client, last, rejected) VALUES (who, 1, '[]' || coalesce(rejection, '[]'::jsonb))
+  -- One statement, so that whoever misses a collected row sees the horizon that went before its deletion.
+  SELECT to_timestamp(issued) < at, (SELECT last FROM levada.ledger WHERE client = who) INTO STRICT expired, reached
+  FROM levada.horizon;
+  IF id = 1 AND reached IS NULL AND NOT expired THEN
+    INSERT INTO levada.ledger (client, last, rejected, touched)
+    VALUES (who, 1, '[]' || coalesce(rejection, '[]'::jsonb), greatest(to_timestamp(issued), now()))
     ON CONFLICT DO NOTHING;
     IF FOUND THEN
       RETURN 'ok';
     END IF;
+    SELECT last INTO reached FROM levada.ledger WHERE client = who;
   END IF;
 
-  SELECT last INTO reached FROM levada.ledger WHERE client = who;
   RETURN CASE
     WHEN reached IS NULL AND expired THEN 'client_expired'
     WHEN id <= reached THEN 'repeat'

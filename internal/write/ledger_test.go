@@ -150,9 +150,9 @@ func TestWritesOutOfStepCloseTheSocket(t *testing.T) {
 
 func TestCollectedClientIsRefused(t *testing.T) {
 	f := newFixture(t)
-	w, longAgo := f.node(Config{}), time.Now().AddDate(0, 0, -collectDays-2)
+	w, longAgo := f.node(Config{}), time.Now().AddDate(0, 0, -longestDays-2)
 	f.exec(fmt.Sprintf(`INSERT INTO levada.ledger (client, last, touched)
-		SELECT 'c' || n, 1, now() - interval '%d days' FROM generate_series(1, 2500) n`, collectDays+1))
+		SELECT 'c' || n, 1, now() - interval '%d days' FROM generate_series(1, 2500) n`, longestDays+1))
 	if refusal := w.Admit(t.Context(), "c2", longAgo); refusal != nil {
 		t.Fatal(refusal)
 	}
@@ -169,4 +169,23 @@ func TestCollectedClientIsRefused(t *testing.T) {
 	}
 	f.settle(w, "c2", longAgo, event(2))
 	f.want(events, "2")
+}
+
+func TestNodesNeedNotAgreeOnTheRetention(t *testing.T) {
+	f := newFixture(t)
+	brief, long := f.node(Config{Retention: time.Hour}), f.node(Config{})
+	issued, ahead := time.Now().Add(-3*time.Hour), time.Now().Add(3*time.Hour)
+	f.settle(long, "c1", issued, event(1))
+	f.settle(long, "of a node whose clock is ahead", ahead, event(1))
+	f.exec("UPDATE levada.ledger SET touched = touched - interval '2 hours'")
+	for _, w := range []*Writer{brief, long} {
+		if err := w.collect(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	f.want("SELECT string_agg(client, ' ') FROM levada.ledger", "of a node whose clock is ahead")
+	if code := f.settle(long, "c1", issued, event(1)); code != protocol.ClientExpired {
+		t.Errorf("a write whose row another node collected was answered %q", code)
+	}
+	f.want(events, "1 1")
 }

@@ -34,6 +34,7 @@ type Config struct {
 	URL         string          // of the app's database
 	Connections int             // the most that it opens; by default 16
 	Rules       json.RawMessage // as in the configuration
+	Retention   time.Duration   // of a ledger row that is not touched; at most LongestRetention
 
 	MutatorURL, MutatorSecret string // without them, named mutators are rejected
 
