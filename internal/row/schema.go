@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"sync"
 )
 
 // Kind is a family of Postgres types that share an encoding and an order.
@@ -63,6 +64,10 @@ type Column struct {
 	Name     string `json:"name"`
 	Type     Type   `json:"type"`
 	Nullable bool   `json:"nullable"`
+
+	// ID stays with the column for as long as its stored cells are good, whatever its name and place become.
+	ID      uint32 `json:"id,omitempty"`
+	Missing Cell   `json:"missing,omitzero"` // its value in the rows that were stored before it was added
 }
 
 // Sort is one column of an order. NULL is the largest value, as it is by default in Postgres.
@@ -77,6 +82,10 @@ type Index struct {
 	Order []Sort `json:"order"`
 	// Only makes the index partial: it need have only the rows that meet all of these.
 	Only []Restriction `json:"only,omitempty"`
+	// Retired says that Postgres has dropped it. The copy keeps it until the next schema, for the plans of the last.
+	Retired bool `json:"retired,omitempty"`
+	// Unbuilt says that this node has yet to put its older rows in it.
+	Unbuilt bool `json:"-"`
 
 	Table  *Table `json:"-"`
 	Number int    `json:"-"` // its place in Table.Indexes
@@ -89,6 +98,14 @@ type Table struct {
 	Columns []Column `json:"columns"`
 	Key     []int    `json:"key"`
 	Indexes []*Index `json:"indexes,omitempty"` // the first is the primary key's
+
+	Revision uint32 `json:"revision,omitempty"` // the number of the schema that last changed what clients know of it
+	Birth    uint32 `json:"birth,omitempty"`    // names its stored rows, which last until it is filled anew
+	// Hidden is set while it is being filled, and then another table of its name may be the one that is served.
+	Hidden bool               `json:"hidden,omitempty"`
+	Lacks  map[string]Absence `json:"lacks,omitempty"` // columns, by name
+
+	casts *sync.Map // by source
 }
 
 // The ledger is table 0 of every schema that a node has. Clients never see it as a table.
@@ -100,49 +117,78 @@ const (
 	LedgerRejected = 2 // jsonb, a list of protocol.Rejection
 )
 
-// Schema is every synced table of one epoch.
+// Schema is every synced table, and the rules, from one commit until a later one changes them.
 type Schema struct {
-	Tables []*Table `json:"tables"`
+	Tables []*Table           `json:"tables"`
+	Rules  json.RawMessage    `json:"rules,omitempty"`  // as in the configuration
+	Lacks  map[string]Absence `json:"lacks,omitempty"`  // tables, by name
+	Number uint32             `json:"number,omitempty"` // counts the schemas of an epoch
 
 	byName map[string]*Table
 }
 
-// NewSchema takes over tables, the ledger first. It numbers them, and completes their indexes: the primary key's is
-// put first, ties are broken by the key, and repeats are dropped.
+// NewSchema takes over tables, the ledger first. It numbers them, and completes each.
 func NewSchema(tables []*Table) *Schema {
-	s := &Schema{Tables: tables, byName: make(map[string]*Table, len(tables))}
-	for id, t := range tables {
-		t.ID = uint32(id)
-		if id != LedgerTable {
-			s.byName[t.Name] = t
-		}
-		given := append([]*Index{{}}, t.Indexes...)
-		t.Indexes = nil
-		for _, index := range given {
-			order := t.TotalOrder(index.Order)
-			if !slices.ContainsFunc(t.Indexes, func(had *Index) bool { return had.Only == nil && slices.Equal(had.Order, order) }) {
-				t.Indexes = append(t.Indexes, &Index{Order: order, Only: index.Only, Table: t, Number: len(t.Indexes)})
-			}
-		}
-	}
+	s := &Schema{Tables: tables}
+	s.complete()
 	return s
 }
 
-// ParseSchema reads what json.Marshal made of a Schema, or what Public returned.
+func (s *Schema) complete() {
+	s.byName = make(map[string]*Table, len(s.Tables))
+	for id, t := range s.Tables {
+		t.ID = uint32(id)
+		if t.Complete(); id != LedgerTable && !t.Hidden {
+			s.byName[t.Name] = t
+		}
+	}
+}
+
+// Complete readies a table that nobody uses yet. Columns without an id get one by their place. Among the indexes, the
+// primary key's is put first, ties are broken by the key, and repeats are dropped.
+func (t *Table) Complete() {
+	for i := range t.Columns {
+		if t.Columns[i].ID == 0 {
+			t.Columns[i].ID = uint32(i + 1)
+		}
+	}
+	given := append([]*Index{{}}, t.Indexes...)
+	t.Indexes, t.casts = nil, new(sync.Map)
+	for _, index := range given {
+		x := &Index{Order: t.TotalOrder(index.Order), Only: index.Only, Retired: index.Retired, Table: t}
+		covers := func(had *Index) bool {
+			return had.Same(x) || had.Only == nil && !had.Retired && !x.Retired && slices.Equal(had.Order, x.Order)
+		}
+		if x.Number = len(t.Indexes); !slices.ContainsFunc(t.Indexes, covers) {
+			t.Indexes = append(t.Indexes, x)
+		}
+	}
+}
+
+// maxTables is as many as the header of a held row can name.
+const maxTables = 1 << 16
+
+// ParseSchema reads what Text or Public returned. The ids that the latter skips become vacancies.
 func ParseSchema(text []byte) (*Schema, error) {
 	var s Schema
 	if err := json.Unmarshal(text, &s); err != nil {
 		return nil, fmt.Errorf("schema: %w", err)
 	}
-	if len(s.Tables) == 0 || s.Tables[0] != nil && s.Tables[0].ID != LedgerTable {
-		s.Tables = slices.Insert(s.Tables, 0, Ledger())
+	given := s.Tables
+	if s.Tables = nil; len(given) == 0 || given[0] != nil && given[0].ID != LedgerTable {
+		s.Tables = append(s.Tables, Ledger())
 	}
-	for id, t := range s.Tables {
-		if t == nil || t.ID != uint32(id) || !t.wellFormed() {
-			return nil, fmt.Errorf("schema: table %d is malformed", id)
+	for _, t := range given {
+		if t == nil || int(t.ID) < len(s.Tables) || t.ID >= maxTables || !t.wellFormed() {
+			return nil, fmt.Errorf("schema: table %d is malformed", len(s.Tables))
 		}
+		for len(s.Tables) < int(t.ID) {
+			s.Tables = append(s.Tables, Vacancy())
+		}
+		s.Tables = append(s.Tables, t)
 	}
-	return NewSchema(s.Tables), nil
+	s.complete()
+	return &s, nil
 }
 
 func (t *Table) wellFormed() bool {
@@ -162,15 +208,30 @@ func Ledger() *Table {
 	}}
 }
 
-// Public returns the schema as clients get it, without the ledger and the indexes, and an id for that text.
+// Public returns the schema as clients get it, with only the app's served tables and their columns, and an id for that
+// text.
 func (s *Schema) Public() (text json.RawMessage, id string) {
-	public := Schema{Tables: []*Table{}}
+	public, latest := Schema{Tables: []*Table{}}, uint32(0)
 	for _, t := range s.Tables[LedgerTable+1:] {
-		public.Tables = append(public.Tables, &Table{ID: t.ID, Name: t.Name, Columns: t.Columns, Key: t.Key})
+		if !t.Hidden {
+			public.Tables, latest = append(public.Tables, t.Public()), max(latest, t.Revision)
+		}
 	}
-	text, _ = json.Marshal(public) // nothing in a Schema can fail to marshal
+	text = public.Text()
 	sum := sha256.Sum256(text)
-	return text, hex.EncodeToString(sum[:8])
+	if id = hex.EncodeToString(sum[:8]); latest > 0 {
+		id = fmt.Sprint(latest, "-", id)
+	}
+	return text, id
+}
+
+// Public returns what clients know of a table.
+func (t *Table) Public() *Table {
+	public := &Table{ID: t.ID, Name: t.Name, Key: t.Key, Revision: t.Revision}
+	for _, c := range t.Columns {
+		public.Columns = append(public.Columns, Column{Name: c.Name, Type: c.Type, Nullable: c.Nullable})
+	}
+	return public
 }
 
 // Table returns the app's table of that name, or nil.

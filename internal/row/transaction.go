@@ -2,7 +2,7 @@ package row
 
 import "time"
 
-// Epoch is one unbroken history of one database, under one schema.
+// Epoch is one unbroken history of one database. Its schema is that of some version.
 type Epoch struct {
 	ID     string
 	Schema *Schema
@@ -25,6 +25,8 @@ const (
 	Update
 	Delete
 	Truncate
+	Fill    // puts Row in a hidden table, whether or not that has its key
+	Migrate // Row is the text of the schema that holds from here on
 )
 
 // Op is one change as Postgres reports it: without the old row, and perhaps without large values that stayed the same.

@@ -76,7 +76,7 @@ func (e *engine) openSaved() (head []byte, m manifest, files []*os.File, err err
 	if err := e.failed(); err != nil { // once closed, the folder may hold another copy
 		return nil, m, nil, err
 	}
-	content, m, err := readManifest(e.dir, e.schema)
+	content, m, err := readManifest(e.dir)
 	if err != nil {
 		return nil, m, nil, err
 	}
@@ -148,7 +148,8 @@ func readCheckpointHead(r io.Reader) (origin Origin, content []byte, m manifest,
 		content, err = readSection(r)
 	}
 	if err == nil {
-		m, err = decodeManifest(content, origin.Epoch.Schema)
+		m, err = decodeManifest(content, nil)
+		origin.Epoch.Schema = m.schema
 	}
 	return origin, content, m, err
 }

@@ -44,7 +44,6 @@ type engine struct {
 	tuning
 	dir                    string
 	origin                 Origin
-	schema                 *row.Schema
 	version                atomic.Uint64 // the last whole one
 	failure                atomic.Pointer[error]
 	flushes, merges, waits atomic.Int64
@@ -57,6 +56,7 @@ type engine struct {
 	netter   netter
 	key      []byte
 	inside   bool                // a transaction is half applied
+	building bool                // some index is unbuilt
 	watching []*snapshot         // those that may still be reading the active arena, oldest first
 	doomed   map[layer]*[]uint64 // layers whose rows are being copied to a new run, and the rows that died meanwhile
 	flush    *flush              // in progress
@@ -72,17 +72,19 @@ type engine struct {
 }
 
 // start runs the engine on the runs of a manifest.
-func (e *engine) start(version uint64, runs []*runFile) error {
-	e.changed.L, e.netter.schema = &e.mu, e.schema
+func (e *engine) start(version uint64, schema *row.Schema, runs []*runFile) error {
+	e.changed.L = &e.mu
 	e.doomed, e.manifest, e.saved = map[layer]*[]uint64{}, map[runID]bool{}, version
 	e.version.Store(version)
-	l := &layout{tables: make([]layers, len(e.schema.Tables))}
+	l := &layout{schema: schema, tables: make([]layers, len(schema.Tables))}
 	if err := e.renewArena(l, 0); err != nil {
 		return err
 	}
 	for _, r := range runs {
-		l.tables[r.Table.ID].runs, e.manifest[r.id] = append(l.tables[r.Table.ID].runs, r), true
+		t := &l.tables[schema.Heir(r.Table).ID]
+		t.runs, e.manifest[r.id] = append(t.runs, r), true
 	}
+	l.schema, e.building = l.markUnbuilt()
 	e.publish(l, 0)
 	var ctx context.Context
 	ctx, e.stop = context.WithCancel(context.Background())
@@ -91,6 +93,7 @@ func (e *engine) start(version uint64, runs []*runFile) error {
 	e.workers.Go(func() { every(ctx, adaptEvery, e.adapt) })
 	e.workers.Go(func() { e.mergeLoop(ctx, false) })
 	e.workers.Go(func() { e.mergeLoop(ctx, true) })
+	e.workers.Go(func() { e.rewriteLoop(ctx) })
 	return nil
 }
 
@@ -121,7 +124,7 @@ func (e *engine) adapt() {
 
 // renewArena gives a layout empty recent tables, with room for a tick of some size.
 func (e *engine) renewArena(l *layout, need int) error {
-	for _, t := range e.schema.Tables {
+	for _, t := range l.schema.Tables {
 		need += recent.Need(t, nil)
 	}
 	a, err := recent.NewArena(4*e.recentLimit + need)
@@ -129,7 +132,7 @@ func (e *engine) renewArena(l *layout, need int) error {
 		return err
 	}
 	l.active = &arena{a, holders{free: a.Close}}
-	for id, t := range e.schema.Tables {
+	for id, t := range l.schema.Tables {
 		l.tables[id].active = a.NewTable(t)
 	}
 	e.watching = nil
@@ -179,7 +182,7 @@ func (e *engine) close() {
 	e.changed.Broadcast()
 	e.mu.Unlock()
 	e.workers.Wait()
-	if _, m, err := readManifest(e.dir, e.schema); err == nil && errors.Is(e.failed(), errClosed) {
+	if _, m, err := readManifest(e.dir); err == nil && errors.Is(e.failed(), errClosed) {
 		removeStrays(e.dir, m)
 	}
 
@@ -197,21 +200,26 @@ func (e *engine) apply(transactions []row.Transaction) (Tick, error) {
 	if err := e.failed(); err != nil {
 		return Tick{}, err
 	}
+	transactions, schema, err := e.migrate(transactions)
+	if err != nil {
+		return Tick{}, err
+	}
 	before := &reader{snapshot: e.current}
+	e.netter.schema = e.current.layout.schema
 	var tick Tick
-	err := run.Guard(func() (err error) {
+	err = run.Guard(func() (err error) {
 		tick, err = e.netter.net(before, e.version.Load(), transactions)
 		return err
 	})
 	err = cmp.Or(before.Close(), err)
 	if err == nil {
-		err = e.makeRoom(tick)
+		err = e.makeRoom(tick.More)
 	}
 	if err == nil {
-		err = run.Guard(func() error { e.write(tick.Truncated, e.netter.edits); return nil })
+		err = run.Guard(func() error { e.write(e.netter.truncated, e.netter.edits); return nil })
 	}
 	if err != nil {
-		if errors.Is(err, ErrDamaged) {
+		if errors.Is(err, ErrDamaged) || schema != nil {
 			e.fail(err)
 		}
 		return Tick{}, err
@@ -221,20 +229,20 @@ func (e *engine) apply(transactions []row.Transaction) (Tick, error) {
 			e.version.Store(t.Version)
 		}
 	}
-	tick.Snapshot = e.snapshot()
+	tick.Snapshot, tick.Schema = e.snapshot(), schema
 	return tick, nil
 }
 
 // makeRoom starts a flush when one is due. It waits only if changes come faster than the disk takes them.
-func (e *engine) makeRoom(tick Tick) error {
+func (e *engine) makeRoom(more bool) error {
 	need := 0
-	for _, t := range tick.Truncated {
+	for _, t := range e.netter.truncated {
 		need += recent.Need(t, nil)
 	}
 	for _, edit := range e.netter.edits {
 		need += recent.Need(edit.Table, edit.New.Row)
 	}
-	entering := tick.More && !e.inside // nothing can be saved until the transaction ends, so save now
+	entering := more && !e.inside // nothing can be saved until the transaction ends, so save now
 	for e.failed() == nil {
 		a := e.current.layout.active
 		fits := need <= a.Room() && a.Used() < e.recentLimit

@@ -120,17 +120,17 @@ func (e *engine) runFlush(ctx context.Context, f *flush) (kept []runID, err erro
 			r.release()
 		}
 	}()
-	for id, t := range f.at.layout.tables {
+	for _, t := range f.at.layout.tables {
 		if t.frozen == nil {
 			continue
 		}
-		spec, name := e.newRun(e.schema.Tables[id], func() error { runtime.Gosched(); return ctx.Err() })
+		spec, name := e.newRun(t.frozen.Table(), func() error { runtime.Gosched(); return ctx.Err() })
 		spec.FilterFor = t.frozen.Rows()
 		r, err := run.Write(spec, func(w *run.Writer) error { return t.frozen.Fill(w, f.at.tick) })
 		if err != nil {
 			return nil, err
 		}
-		made = append(made, newReplacement(spec.Table, []layer{t.frozen}, f.at.tick, name, r))
+		made = append(made, newReplacement([]layer{t.frozen}, f.at.tick, name, r))
 	}
 	if kept, err = e.save(f, made); err != nil {
 		return nil, err
@@ -162,7 +162,7 @@ func (e *engine) save(f *flush, made []*replacement) (kept []runID, err error) {
 				runs = append(runs, r.run)
 			}
 		}
-		e.encoded = appendManifest(e.encoded[:0], f.version, runs, f.at.tick)
+		e.encoded = appendManifest(e.encoded[:0], f.version, f.at.layout.schema, runs, f.at.tick)
 		if err := writeManifest(e.dir, e.encoded, e.durable); err != nil {
 			return nil, err
 		}

@@ -97,7 +97,7 @@ func (l *Loader) Commit(ctx context.Context) error {
 	defer l.Abort()
 	runs, err := l.buildAll(ctx)
 	if err == nil {
-		manifest := appendManifest(nil, l.version, runs, 0)
+		manifest := appendManifest(nil, l.version, l.origin.Epoch.Schema, runs, 0)
 		closeRuns(runs)
 		err = l.store.adopt(l.origin, manifest)
 	}
@@ -123,7 +123,9 @@ func (l *Loader) buildAll(ctx context.Context) ([]*runFile, error) {
 			spec := run.Spec{
 				Path: id.path(l.store.dir), Table: t, Durable: l.store.durable, Floor: l.version, Pace: ctx.Err,
 			}
-			r, err := run.Write(spec, func(w *run.Writer) error { return l.build(w, t) })
+			r, err := l.store.build(l.store.dir, spec, func(add addRow) error {
+				return l.tables[t.ID].Merge(func(primary, cells []byte) error { return add(primary, cells, l.version) })
+			})
 			if err == nil {
 				runs[i] = newRunFile(id, r)
 			}
@@ -137,18 +139,25 @@ func (l *Loader) buildAll(ctx context.Context) ([]*runFile, error) {
 	return runs, nil
 }
 
-// build writes a table's rows in order, and sorts the entries of its other indexes, each led by the index's number.
-func (l *Loader) build(w *run.Writer, t *row.Table) error {
-	entries := extsort.New(l.store.dir)
+type addRow func(primary []byte, cells row.Row, version uint64) error
+
+// build makes a run of rows that come in the order of the primary index.
+func (tune *tuning) build(dir string, spec run.Spec, rows func(addRow) error) (*run.Run, error) {
+	return run.Write(spec, func(w *run.Writer) error { return tune.fill(w, dir, spec.Table, rows) })
+}
+
+// fill writes the rows, and sorts the entries of the other indexes, each led by the index's number.
+func (tune *tuning) fill(w *run.Writer, dir string, t *row.Table, rows func(addRow) error) error {
+	entries := extsort.New(dir)
 	defer entries.Close()
 	var batch extsort.Batch
 	var previous, key, ref []byte
 	held := 0
-	err := l.tables[t.ID].Merge(func(primary, cells []byte) error {
+	err := rows(func(primary []byte, cells row.Row, version uint64) error {
 		if bytes.Equal(primary, previous) {
 			return fmt.Errorf("two rows of %s have the same key", t.Name)
 		}
-		at, err := w.AddRow(primary, cells, l.version)
+		at, err := w.AddRow(primary, cells, version)
 		previous, ref = append(previous[:0], primary...), binary.AppendUvarint(ref[:0], at)
 		for _, x := range t.Indexes[1:] {
 			if x.Has(cells) {
@@ -156,7 +165,7 @@ func (l *Loader) build(w *run.Writer, t *row.Table) error {
 				held += batch.Add(key, ref)
 			}
 		}
-		if held >= l.store.spillBytes && err == nil {
+		if held >= tune.spillBytes && err == nil {
 			held, err = 0, entries.Spill(&batch)
 		}
 		return err

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -17,11 +18,11 @@ import (
 	"github.com/levada-sync/levada/internal/store/run"
 )
 
-// The manifest is the copy at one whole version: which runs it has, and which of their rows are dead. It is replaced
+// The manifest is the copy at one whole version: its schema, its runs, and which of their rows are dead. It is replaced
 // all at once, after the runs that it names are on the disk. The log is the copy's only write-ahead log.
 const (
 	manifestFile  = "manifest"
-	manifestMagic = "levada copy 2\n"
+	manifestMagic = "levada copy 3\n"
 	runSuffix     = ".run"
 )
 
@@ -31,11 +32,13 @@ func (id runID) path(dir string) string {
 
 type manifest struct {
 	version uint64
+	schema  *row.Schema
 	runs    []manifestRun
 }
 
 type manifestRun struct {
 	runHeader
+	table *row.Table // whose cells and indexes it has
 	marks []byte
 }
 
@@ -43,34 +46,56 @@ type runHeader struct {
 	ID    runID
 	Table uint32
 	Seal  run.Seal
+	Older uint32 // the length of the table's text, if the run was written for another revision of it
 	Marks uint64 // their length
 }
 
-func appendManifest(dst []byte, version uint64, runs []*runFile, tick uint64) []byte {
+func appendManifest(dst []byte, version uint64, schema *row.Schema, runs []*runFile, tick uint64) []byte {
 	dst = binary.LittleEndian.AppendUint64(append(dst, manifestMagic...), version)
+	text := schema.Text()
+	dst = append(binary.LittleEndian.AppendUint32(dst, uint32(len(text))), text...)
 	for _, r := range runs {
-		header := runHeader{ID: r.id, Table: r.Table.ID, Seal: r.Seal}
+		t, older := schema.Heir(r.Table), []byte(nil)
+		if outdated(t)(r.Run) {
+			older, _ = json.Marshal(r.Table) // cannot fail
+		}
+		header := runHeader{ID: r.id, Table: t.ID, Seal: r.Seal, Older: uint32(len(older))}
 		dst, _ = binary.Append(dst, binary.LittleEndian, header) // fails only for a type of no fixed size
 		start := len(dst)
 		dst = r.AppendMarks(dst, tick)
 		binary.LittleEndian.PutUint64(dst[start-8:], uint64(len(dst)-start))
+		dst = append(dst, older...)
 	}
 	return dst
 }
 
-func decodeManifest(b []byte, schema *row.Schema) (manifest, error) {
+// decodeManifest parses the schema too, unless it is given.
+func decodeManifest(b []byte, schema *row.Schema) (m manifest, err error) {
+	const head = 8 + 4
 	b, ok := bytes.CutPrefix(b, []byte(manifestMagic))
-	if !ok || len(b) < 8 {
+	if !ok || len(b) < head || int64(binary.LittleEndian.Uint32(b[8:])) > int64(len(b)-head) {
 		return manifest{}, damaged("its manifest is not of this release's format")
 	}
-	m := manifest{version: binary.LittleEndian.Uint64(b)}
-	for b = b[8:]; len(b) > 0; {
+	end := head + int(binary.LittleEndian.Uint32(b[8:]))
+	if m = (manifest{version: binary.LittleEndian.Uint64(b), schema: schema}); schema == nil {
+		if m.schema, err = row.ParseSchema(b[head:end]); err != nil {
+			return manifest{}, damaged("its manifest: %v", err)
+		}
+	}
+	for b = b[end:]; len(b) > 0; {
 		var h runHeader
 		n, err := binary.Decode(b, binary.LittleEndian, &h)
-		if err != nil || int(h.Table) >= len(schema.Tables) || h.Seal.Size < 0 || h.Marks > uint64(len(b)-n) {
+		if err != nil || int(h.Table) >= len(m.schema.Tables) || h.Seal.Size < 0 || h.Marks > uint64(len(b)-n) ||
+			uint64(h.Older) > uint64(len(b)-n)-h.Marks {
 			return manifest{}, damaged("its manifest is malformed")
 		}
-		m.runs, b = append(m.runs, manifestRun{h, b[n:][:h.Marks]}), b[n:][h.Marks:]
+		r := manifestRun{h, m.schema.Tables[h.Table], b[n:][:h.Marks]}
+		if b = b[n:][h.Marks:]; h.Older > 0 {
+			if r.table, err = row.ParseTable(b[:h.Older]); err != nil || m.schema.Heir(r.table) == nil {
+				return manifest{}, damaged("its manifest is malformed")
+			}
+		}
+		m.runs, b = append(m.runs, r), b[h.Older:]
 	}
 	return m, nil
 }
@@ -84,21 +109,23 @@ func writeManifest(dir string, content []byte, durable bool) error {
 	return writeSealed(filepath.Join(dir, manifestFile), content, durable)
 }
 
-func readManifest(dir string, schema *row.Schema) (content []byte, m manifest, err error) {
+func readManifest(dir string) (content []byte, m manifest, err error) {
 	content, err = readSealed(filepath.Join(dir, manifestFile))
 	if errors.Is(err, os.ErrNotExist) {
 		err = damaged("its manifest is missing")
 	}
 	if err == nil {
-		m, err = decodeManifest(content, schema)
+		m, err = decodeManifest(content, nil)
 	}
 	return content, m, err
 }
 
 // openEngine checks every byte of the copy in a folder, and starts it.
 func openEngine(dir string, origin Origin, tune tuning) (*engine, error) {
-	schema := origin.Epoch.Schema
-	_, m, err := readManifest(dir, schema)
+	content, m, err := readManifest(dir)
+	if given := origin.Epoch.Schema; err == nil && given != nil && bytes.Equal(given.Text(), m.schema.Text()) {
+		m, err = decodeManifest(content, given) // so that the caller's tables are the copy's
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +134,7 @@ func openEngine(dir string, origin Origin, tune tuning) (*engine, error) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, named := range m.runs {
 		group.Go(func() error {
-			r, err := run.Open(named.ID.path(dir), schema.Tables[named.Table], named.Seal)
+			r, err := run.Open(named.ID.path(dir), named.table, named.Seal)
 			if err != nil {
 				return err
 			}
@@ -115,10 +142,10 @@ func openEngine(dir string, origin Origin, tune tuning) (*engine, error) {
 			return r.SetMarks(named.marks)
 		})
 	}
-	e := &engine{tuning: tune, dir: dir, origin: origin, schema: schema}
+	e := &engine{tuning: tune, dir: dir, origin: origin}
 	if err = group.Wait(); err == nil {
 		removeStrays(dir, m)
-		err = e.start(m.version, runs)
+		err = e.start(m.version, m.schema, runs)
 	}
 	if err != nil {
 		closeRuns(runs)

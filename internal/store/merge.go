@@ -58,6 +58,9 @@ func (e *engine) awaitMerge(ctx context.Context, large bool) (inputs []*runFile,
 	defer e.mu.Unlock()
 	for ; ctx.Err() == nil && e.failed() == nil; e.changed.Wait() {
 		for _, t := range e.current.layout.tables {
+			if t.direct == nil { // runs of different layouts cannot be merged
+				t.runs = e.current.layout.upToDate(t.runs)
+			}
 			if picked := e.pick(t.runs, large); picked != nil && (inputs == nil || len(picked) > len(inputs)) {
 				inputs = picked
 			}
@@ -103,7 +106,7 @@ func (e *engine) merge(ctx context.Context, inputs []*runFile, tick uint64) erro
 		runs, sources = append(runs, r.Run), append(sources, r.Run)
 		rows, size = rows+r.Rows(), size+liveBytes(r)
 	}
-	if all := e.current.layout.tables[t.ID].runs; len(all) > 0 && slices.Contains(inputs, all[len(all)-1]) {
+	if e.current.layout.hasLargest(inputs) {
 		rows = 0
 	}
 	e.mu.Unlock()
@@ -111,13 +114,13 @@ func (e *engine) merge(ctx context.Context, inputs []*runFile, tick uint64) erro
 	if err := e.checkRoom(size + reserve); err != nil {
 		return err
 	}
-	spec, id := e.newRun(t, e.pacer(ctx, t.ID, reserve))
+	spec, id := e.newRun(t, e.pacer(ctx, inputs[0], reserve))
 	spec.FilterFor = rows
 	made, err := run.Merge(spec, runs, tick)
 	if err != nil {
 		return err
 	}
-	r := newReplacement(t, sources, tick, id, made)
+	r := newReplacement(sources, tick, id, made)
 	defer r.release()
 	e.merges.Add(1)
 	return e.install(r)
@@ -137,7 +140,7 @@ func (e *engine) checkRoom(need int64) error {
 
 // pacer keeps a long merge to about a third of a core, in slices too short for a tick to notice, unless runs pile up.
 // It gives up before the disk is full, as other nodes may be merging on it too.
-func (e *engine) pacer(ctx context.Context, table uint32, reserve int64) func() error {
+func (e *engine) pacer(ctx context.Context, input *runFile, reserve int64) func() error {
 	const slice = 2 * time.Millisecond
 	rested := time.Now()
 	return func() error {
@@ -145,8 +148,8 @@ func (e *engine) pacer(ctx context.Context, table uint32, reserve int64) func() 
 			return ctx.Err()
 		}
 		s := e.snapshot()
-		runs := len(s.layout.tables[table].runs)
-		if s.Release(); runs < crowded {
+		t := s.layout.holding(input.Run)
+		if s.Release(); t == nil || len(t.runs) < crowded {
 			time.Sleep(2 * slice)
 		}
 		rested = time.Now()

@@ -53,7 +53,7 @@ func (n *netter) net(before Reader, version uint64, transactions []row.Transacti
 	last := transactions[len(transactions)-1]
 	return Tick{
 		Version: last.Version, Time: last.Time, Oldest: transactions[0].Time, More: last.More,
-		Changes: n.changes(), Truncated: n.truncated,
+		Changes: n.changes(), Truncated: slices.DeleteFunc(slices.Clone(n.truncated), hidden),
 	}, nil
 }
 
@@ -67,6 +67,10 @@ func (n *netter) add(op *row.Op, version uint64) error {
 	}
 	if op.Kind == row.Truncate {
 		n.truncate(t)
+		return nil
+	}
+	if t.Hidden {
+		n.addHidden(t, op, version)
 		return nil
 	}
 	next := op.Row
@@ -92,6 +96,8 @@ func (n *netter) add(op *row.Op, version uint64) error {
 
 func wellFormed(t *row.Table, op *row.Op) bool {
 	switch op.Kind {
+	case row.Fill:
+		return t.Hidden && hasCells(op.Row, len(t.Columns))
 	case row.Insert:
 		return hasCells(op.Row, len(t.Columns))
 	case row.Update:
@@ -162,7 +168,7 @@ func (n *netter) changes() []Change {
 	changes := make([]Change, 0, len(n.edits))
 	for _, e := range n.edits {
 		switch {
-		case e.Old.Row == nil && e.New.Row == nil, slices.Contains(n.truncated, e.Table):
+		case e.Old.Row == nil && e.New.Row == nil, e.Table.Hidden, slices.Contains(n.truncated, e.Table):
 		case e.Old.Row == nil || e.New.Row == nil || sameKeyBytes(e.Table, e.Old.Row, e.New.Row):
 			changes = append(changes, e)
 		default: // 1.0 became 1.00, and clients know a row by its key's bytes

@@ -157,7 +157,13 @@ func (s *Store) Err() error {
 func (s *Store) Origin() Origin {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.origin
+	origin := s.origin
+	if s.engine != nil {
+		now := s.engine.snapshot()
+		defer now.Release()
+		origin.Epoch.Schema = now.layout.schema
+	}
+	return origin
 }
 
 // Version returns the version of the last whole transaction applied, or 0 if the copy is not Whole.
@@ -195,6 +201,9 @@ func (s *Store) Stats() map[string]int64 {
 	for _, t := range now.layout.tables {
 		for _, r := range t.runs {
 			stats["copy_runs"]++
+			if outdated(now.layout.schema.Heir(r.Table))(r.Run) {
+				stats["copy_outdated_bytes"] += r.Seal.Size
+			}
 			stats["copy_bytes"] += r.Seal.Size
 		}
 	}
@@ -202,6 +211,7 @@ func (s *Store) Stats() map[string]int64 {
 }
 
 // Apply makes one tick of transactions that follow the copy's version, all or nothing. The tick shares their rows.
+// A Migrate may only be the very first op; Cut makes it so.
 // It does not wait for the disk: after a crash the copy opens at an earlier version, which is always a whole one.
 //
 // If the disk refuses to take the copy, every Apply fails until a Rollback or a restart.

@@ -14,22 +14,20 @@ import (
 
 // Origin says whose rows a copy holds.
 type Origin struct {
-	Database string // opaque to the store
-	Epoch    row.Epoch
+	Database string    // opaque to the store
+	Epoch    row.Epoch // its schema is in the manifest, since it changes with the version
 }
 
 // The origin's file is written last and removed first, so a folder without it is empty whatever else it holds.
 const originFile = "origin"
 
 type originJSON struct {
-	Database string          `json:"database"`
-	Epoch    string          `json:"epoch"`
-	Schema   json.RawMessage `json:"schema"`
+	Database string `json:"database"`
+	Epoch    string `json:"epoch"`
 }
 
 func (o Origin) encode() []byte {
-	schema, _ := json.Marshal(o.Epoch.Schema) // nothing in either can fail to marshal
-	text, _ := json.Marshal(originJSON{o.Database, o.Epoch.ID, schema})
+	text, _ := json.Marshal(originJSON{o.Database, o.Epoch.ID}) // cannot fail
 	return text
 }
 
@@ -38,11 +36,7 @@ func decodeOrigin(text []byte) (Origin, error) {
 	if err := json.Unmarshal(text, &o); err != nil {
 		return Origin{}, damaged("origin: %v", err)
 	}
-	schema, err := row.ParseSchema(o.Schema)
-	if err != nil {
-		return Origin{}, damaged("origin: %v", err)
-	}
-	return Origin{o.Database, row.Epoch{ID: o.Epoch, Schema: schema}}, nil
+	return Origin{o.Database, row.Epoch{ID: o.Epoch}}, nil
 }
 
 func readOrigin(dir string) (Origin, error) {

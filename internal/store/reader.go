@@ -25,7 +25,11 @@ func (r *reader) Get(t *row.Table, sortKey []byte) (Stored, bool) {
 	layers.expect(0, hash)
 	for _, l := range layers.all {
 		if ref, ok := l.Find(sortKey, hash, r.snapshot.tick); ok {
-			return r.lend(l.Row(ref)), true
+			found := r.lend(l.Row(ref))
+			if layers.direct != t {
+				found.Row = t.From(tableOf(l)).Row(found.Row)
+			}
+			return found, true
 		}
 	}
 	return Stored{}, false
@@ -99,6 +103,10 @@ func (c *cursor) start(x *row.Index, low, high []byte, reverse bool) {
 	defer run.Recover(debug.SetPanicOnFault(true), &c.reader.err)
 	t, tick := &c.reader.snapshot.layout.tables[x.Table.ID], c.reader.snapshot.tick
 	hash := filter.OfRange(x, low, high)
+	if t.direct != x.Table {
+		c.startCasting(t, x, low, high, hash, reverse)
+		return
+	}
 	t.expect(x.Number, hash)
 	if len(c.runs) < len(t.runs) {
 		c.runs = make([]run.Scan, 2*len(t.runs))

@@ -10,7 +10,6 @@ import (
 
 // replacement is a new run with the rows that some layers had alive at a tick. Flushes and merges both end in one.
 type replacement struct {
-	table   *row.Table
 	sources []layer
 	tick    uint64
 	run     *runFile // nil if no row was alive
@@ -21,8 +20,8 @@ func (e *engine) newRun(t *row.Table, pace func() error) (run.Spec, runID) {
 	return run.Spec{Path: id.path(e.dir), Table: t, Durable: e.durable, Pace: pace}, id
 }
 
-func newReplacement(t *row.Table, sources []layer, tick uint64, id runID, made *run.Run) *replacement {
-	r := &replacement{table: t, sources: sources, tick: tick}
+func newReplacement(sources []layer, tick uint64, id runID, made *run.Run) *replacement {
+	r := &replacement{sources: sources, tick: tick}
 	if made != nil {
 		r.run = newRunFile(id, made)
 		r.run.retain()
@@ -71,7 +70,7 @@ func (r *replacement) catchUp(died [][]uint64) {
 	for i, refs := range died {
 		for _, ref := range refs {
 			cells, _ := r.sources[i].Row(ref)
-			key = r.table.Indexes[0].AppendSortKey(key[:0], cells)
+			key = tableOf(r.sources[i]).Indexes[0].AppendSortKey(key[:0], cells)
 			// Every snapshot that will have the run is later than the true death, and only its manifest is earlier.
 			if _, ok := r.run.Kill(key, filter.Of(key), r.tick+1); !ok {
 				panic("a new run lacks a row")
@@ -85,8 +84,8 @@ func (e *engine) swap(r *replacement) {
 		delete(e.doomed, source)
 	}
 	l := e.current.layout.clone()
-	t := &l.tables[r.table.ID]
-	if !slices.Contains(t.all, r.sources[0]) { // truncated meanwhile
+	t := l.holding(r.sources[0])
+	if t == nil || r.overtaken(l) { // truncated, dropped or migrated meanwhile
 		if r.run != nil {
 			e.retire(r.run)
 		}

@@ -60,6 +60,7 @@ type layers struct {
 	frozen *recent.Table // being written to a run, or nil
 	runs   []*runFile    // smallest first
 	all    []layer       // the largest run first: it has most rows, and no filter to wait for
+	direct *row.Table    // the table, if every layer has its cells and indexes; a reader of any other must cast
 }
 
 // expect starts to fetch what the filters know of a hash, so that it is there when the largest run has been searched.
@@ -71,13 +72,14 @@ func (t *layers) expect(index int, hash filter.Hash) {
 
 // layout is the layers of every table. It never changes once a snapshot has it.
 type layout struct {
+	schema         *row.Schema
 	tables         []layers
 	active, frozen *arena
 	snapshots      atomic.Int32
 }
 
 func (l *layout) clone() *layout {
-	c := &layout{tables: slices.Clone(l.tables), active: l.active, frozen: l.frozen}
+	c := &layout{schema: l.schema, tables: slices.Clone(l.tables), active: l.active, frozen: l.frozen}
 	for i := range c.tables {
 		c.tables[i].runs = slices.Clone(c.tables[i].runs)
 	}
@@ -95,6 +97,9 @@ func (l *layout) complete() {
 		}
 		if t.all = append(t.all, t.active); t.frozen != nil {
 			t.all = append(t.all, t.frozen)
+		}
+		if t.direct = l.schema.Tables[i]; slices.ContainsFunc(t.all, outdated(t.direct)) {
+			t.direct = nil
 		}
 	}
 	l.each((*holders).retain)

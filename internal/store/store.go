@@ -3,6 +3,7 @@
 // Each table is a few runs, which are mapped files that never change (package run), and the rows of the latest ticks
 // (package recent). A tick marks old rows dead where they lie and adds new ones to the recent. In the background the
 // recent rows become runs, runs are merged, and a manifest names those of one whole version; a crash goes back to it.
+// After a migration, runs of an older layout are cast as they are read, until they have been rewritten (migrate.go).
 // No read gives bytes that fail their checksum.
 //
 // One goroutine applies transactions. Any number read snapshots, each through a Reader of its own.
@@ -60,6 +61,10 @@ type Tick struct {
 	Time    time.Time // when that committed
 	Oldest  time.Time // when its first transaction did
 	More    bool      // it ends inside that transaction, so nobody may be shown its state
+
+	// Schema is set if this tick is the first under another schema, or with a further index built. The snapshot can
+	// still be read by the tables of an older schema that this one extends.
+	Schema *row.Schema
 
 	Changes   []Change     // at most one for each key; none for a table in Truncated
 	Truncated []*row.Table // anything in these may have changed

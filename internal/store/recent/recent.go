@@ -135,6 +135,9 @@ func (a *Arena) NewTable(t *row.Table) *Table {
 	return &Table{arena: a, table: t, lists: lists}
 }
 
+// Table returns the table whose cells and indexes its rows have.
+func (t *Table) Table() *row.Table { return t.table }
+
 // Rows returns how many rows were ever inserted.
 func (t *Table) Rows() int { return int(t.rows.Load()) }
 

@@ -140,6 +140,9 @@ func (r *Run) Adapt() {
 // Rows returns how many rows the file has, dead or not.
 func (r *Run) Rows() int { return r.indexes[0].entries }
 
+// Floor returns a version that no row's is below.
+func (r *Run) Floor() uint64 { return r.floor }
+
 // Dead returns how many of them are dead. It must not be called during a Kill.
 func (r *Run) Dead() int { return r.dead }
 

@@ -1,0 +1,178 @@
+package row
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// ErrMigrating marks the absence of a table or column that is expected back under a later schema.
+var ErrMigrating = errors.New("for now")
+
+// Absence says why a name that clients may know is not in the schema.
+type Absence struct {
+	Reason  string `json:"reason"`
+	Passing bool   `json:"passing,omitempty"`
+}
+
+// Explain adds the reason, if there is one, to the error for a missing name.
+func (a Absence) Explain(err error) error {
+	switch {
+	case a.Passing:
+		return fmt.Errorf("%w %w: %s", err, ErrMigrating, a.Reason)
+	case a.Reason != "":
+		return fmt.Errorf("%w: %s", err, a.Reason)
+	}
+	return err
+}
+
+// Vacancy returns a table that only takes up an id.
+func Vacancy() *Table { return &Table{Hidden: true, Columns: []Column{{}}, Key: []int{0}} }
+
+// Heir returns the table that has the stored rows of one from another schema of the epoch, or nil.
+func (s *Schema) Heir(old *Table) *Table {
+	for _, t := range s.Tables {
+		if t.Birth == old.Birth && t.Name == old.Name {
+			return t
+		}
+	}
+	return nil
+}
+
+// Clone returns a schema that shares nothing with s.
+func (s *Schema) Clone() *Schema {
+	clone, _ := ParseSchema(s.Text()) // it is well formed
+	return clone
+}
+
+// Text returns what ParseSchema reads.
+func (s *Schema) Text() []byte {
+	text, _ := json.Marshal(s) // nothing in a Schema can fail to marshal
+	return text
+}
+
+// Kept returns which tables a replica with the schema of that id keeps on coming to this one, as the protocol says.
+// The id carries the latest revision of any of its tables, so no schema need be remembered.
+func (s *Schema) Kept(id string) func(table uint32) bool {
+	var latest uint64
+	if number, _, ok := strings.Cut(id, "-"); ok {
+		latest, _ = strconv.ParseUint(number, 10, 32) // a client that lies here harms only itself
+	}
+	return func(table uint32) bool {
+		return int(table) < len(s.Tables) && !s.Tables[table].Hidden && uint64(s.Tables[table].Revision) <= latest
+	}
+}
+
+// Extends reports whether s only adds to an older schema, so that whoever goes on under the older one, with its rules
+// and its plans, still gives answers that are true.
+func (s *Schema) Extends(old *Schema) bool {
+	var oldRules, rules map[string]json.RawMessage
+	_, _ = json.Unmarshal(old.Rules, &oldRules), json.Unmarshal(s.Rules, &rules) // there may be none
+	for id, was := range old.Tables {
+		if was.Hidden {
+			continue
+		}
+		if id >= len(s.Tables) || !s.Tables[id].extends(was) || !bytes.Equal(oldRules[was.Name], rules[was.Name]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (t *Table) extends(old *Table) bool {
+	if t.Hidden || t.Name != old.Name || !old.Indexes[0].Same(t.Indexes[0]) {
+		return false
+	}
+	for _, was := range old.Columns {
+		i := t.Column(was.Name)
+		if i < 0 || t.Columns[i].ID != was.ID || !reflect.DeepEqual(t.Columns[i].Type, was.Type) ||
+			t.Columns[i].Nullable && !was.Nullable {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(old.Indexes, func(was *Index) bool {
+		i := slices.IndexFunc(t.Indexes, was.Same)
+		return was.Usable() && (i < 0 || t.Indexes[i].Unbuilt)
+	})
+}
+
+// Usable reports whether a plan may use the index.
+func (x *Index) Usable() bool { return !x.Retired && !x.Unbuilt }
+
+// Same reports whether an index of another revision of the table has the same entries under the same keys.
+func (x *Index) Same(y *Index) bool {
+	sameColumn := func(a, b int) bool {
+		p, q := &x.Table.Columns[a], &y.Table.Columns[b]
+		shared := min(len(p.Type.Labels), len(q.Type.Labels)) // a label sorts by its place
+		return p.ID == q.ID && slices.Equal(p.Type.Labels[:shared], q.Type.Labels[:shared])
+	}
+	return slices.EqualFunc(x.Order, y.Order, func(a, b Sort) bool {
+		return a.Desc == b.Desc && sameColumn(a.Column, b.Column)
+	}) && slices.EqualFunc(x.Only, y.Only, func(a, b Restriction) bool {
+		return sameColumn(a.Column, b.Column) && reflect.DeepEqual(a.Ranges, b.Ranges)
+	})
+}
+
+// Cast turns the rows of one revision of a table into those of another.
+type Cast struct {
+	Indexes []int // for each index of the target, its number in the source, or -1
+	Idle    bool  // both have the same cells and the same indexes
+
+	to        *Table
+	places    []int // for each column of the target, its place in the source, or -1
+	sameCells bool
+}
+
+// From returns the cast from another revision of the table.
+func (t *Table) From(source *Table) *Cast {
+	if known, ok := t.casts.Load(source); ok {
+		return known.(*Cast)
+	}
+	c := &Cast{to: t, sameCells: len(t.Columns) == len(source.Columns)}
+	for i, column := range t.Columns {
+		place := slices.IndexFunc(source.Columns, func(other Column) bool { return other.ID == column.ID })
+		c.places, c.sameCells = append(c.places, place), c.sameCells && place == i
+	}
+	c.Idle = c.sameCells && len(t.Indexes) == len(source.Indexes)
+	for i, x := range t.Indexes {
+		number := slices.IndexFunc(source.Indexes, x.Same)
+		c.Indexes, c.Idle = append(c.Indexes, number), c.Idle && number == i
+	}
+	t.casts.Store(source, c)
+	return c
+}
+
+// Row returns a row as the target has it, which is r itself if the cells are the same. No row stays no row.
+func (c *Cast) Row(r Row) Row {
+	if c.sameCells || r == nil {
+		return r
+	}
+	out, rest, at := make(Row, 0, len(r)+16), r, 0
+	for i, place := range c.places {
+		cell := c.to.Columns[i].Missing
+		if place >= 0 && place < at {
+			rest, at = r, 0
+		}
+		for ; at <= place; at++ {
+			cell, rest = rest.Next()
+		}
+		out = out.Append(cell)
+	}
+	return out
+}
+
+// ParseTable reads what json.Marshal made of one table of a schema.
+func ParseTable(text []byte) (*Table, error) {
+	var t *Table
+	if err := json.Unmarshal(text, &t); err != nil || t == nil || !t.wellFormed() {
+		return nil, cmp.Or(err, errors.New("a table is malformed"))
+	}
+	t.Complete()
+	return t, nil
+}

@@ -1,0 +1,162 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Cut splits transactions into those for the next Apply and the rest. A migration's commit is kept apart from earlier
+// ones, so that the version before it is whole in some tick.
+func Cut(all []row.Transaction) (next, rest []row.Transaction) {
+	for i, t := range all {
+		for j := range t.Ops {
+			switch {
+			case t.Ops[j].Kind != row.Migrate || i+j == 0:
+			case i > 0:
+				return all[:i], all[i:]
+			default:
+				head, rest := t, slices.Clone(all)
+				head.Ops, head.More, rest[0].Ops = t.Ops[:j], true, t.Ops[j:]
+				return []row.Transaction{head}, rest
+			}
+		}
+	}
+	return all, nil
+}
+
+// migrate takes a Migrate off the front of the transactions and makes it, or else brings built indexes into use. It
+// returns the schema if that changed. No stored row is touched, so it takes as long for any size of table.
+func (e *engine) migrate(transactions []row.Transaction) ([]row.Transaction, *row.Schema, error) {
+	if len(transactions) > 0 && len(transactions[0].Ops) > 0 && transactions[0].Ops[0].Kind == row.Migrate {
+		if err := e.enter(transactions[0].Ops[0].Row); err != nil {
+			e.fail(err)
+			return nil, nil, err
+		}
+		transactions = slices.Clone(transactions)
+		transactions[0].Ops = transactions[0].Ops[1:]
+		return transactions, e.current.layout.schema, nil
+	}
+	if !e.building {
+		return transactions, nil, nil
+	}
+	schema, building := e.current.layout.markUnbuilt()
+	if schema == e.current.layout.schema {
+		return transactions, nil, nil
+	}
+	l := e.current.layout.clone()
+	l.schema, e.building = schema, building
+	e.publish(l, e.current.tick)
+	return transactions, schema, nil
+}
+
+// enter first freezes the recent rows, since an arena's table has one layout. Until the transaction ends nothing more
+// may be saved, or a manifest would have the new schema at the old version.
+func (e *engine) enter(text []byte) error {
+	schema, err := row.ParseSchema(text)
+	if err != nil {
+		return damaged("%v", err)
+	}
+	if was := e.current.layout.schema; schema.Number != was.Number+1 {
+		return damaged("schema %d does not follow its own, %d", schema.Number, was.Number)
+	}
+	for e.flush != nil && e.failed() == nil {
+		e.changed.Wait()
+	}
+	if err := e.failed(); err != nil {
+		return err
+	}
+	if err := e.startFlush(0); err != nil {
+		return err
+	}
+	e.inside = true
+	old := e.current.layout
+	l := &layout{schema: schema, tables: make([]layers, len(schema.Tables)), frozen: old.frozen}
+	for id, t := range old.tables {
+		if heir := schema.Heir(old.schema.Tables[id]); heir != nil {
+			l.tables[heir.ID] = layers{frozen: t.frozen, runs: slices.Clone(t.runs)}
+		} else {
+			e.retire(t.runs...)
+		}
+	}
+	if err := e.renewArena(l, 0); err != nil {
+		return err
+	}
+	l.schema, e.building = l.markUnbuilt()
+	e.publish(l, e.current.tick)
+	return nil
+}
+
+// markUnbuilt returns a schema that says which indexes some layer lacks: the layout's own, if that says so rightly.
+func (l *layout) markUnbuilt() (schema *row.Schema, some bool) {
+	schema = l.schema
+	for id, t := range l.schema.Tables {
+		for _, x := range t.Indexes {
+			unbuilt := l.tables[id].lack(x)
+			if unbuilt != x.Unbuilt && schema == l.schema {
+				schema = l.schema.Clone()
+			}
+			some = some || unbuilt
+		}
+	}
+	if schema != l.schema {
+		for id, t := range schema.Tables {
+			for _, x := range t.Indexes {
+				x.Unbuilt = l.tables[id].lack(x)
+			}
+		}
+	}
+	return schema, some
+}
+
+func (t *layers) lack(x *row.Index) bool {
+	lacks := func(source *row.Table) bool { return x.Table.From(source).Indexes[x.Number] < 0 }
+	return t.frozen != nil && lacks(t.frozen.Table()) ||
+		slices.ContainsFunc(t.runs, func(r *runFile) bool { return lacks(r.Table) })
+}
+
+func hidden(t *row.Table) bool { return t.Hidden }
+
+// addHidden changes a table that is being filled, and so may lack any row. An update that does not carry all of such a
+// row is passed over: the fill has yet to bring it.
+func (n *netter) addHidden(t *row.Table, op *row.Op, version uint64) {
+	next := op.Row
+	if op.Kind == row.Update || op.Kind == row.Delete {
+		edit := n.find(t, op.Key, op.Row)
+		if len(op.Kept) > 0 && op.Kind == row.Update {
+			if edit.New.Row == nil {
+				return
+			}
+			next = fillKept(next, edit.New.Row, op.Kept)
+		}
+		edit.New = Stored{}
+	}
+	if op.Kind != row.Delete {
+		n.find(t, nil, next).New = Stored{next, version}
+	}
+}
+
+// Under returns the tick as it is under an older schema, which the tick's own extends.
+func (t Tick) Under(old *row.Schema) Tick {
+	known := func(now *row.Table) *row.Table {
+		if int(now.ID) >= len(old.Tables) || old.Tables[now.ID].Hidden {
+			return nil
+		}
+		return old.Tables[now.ID]
+	}
+	changes, truncated := t.Changes, t.Truncated
+	t.Schema, t.Changes, t.Truncated = nil, make([]Change, 0, len(changes)), nil
+	for _, c := range changes {
+		if was := known(c.Table); was != nil {
+			cast := was.From(c.Table)
+			c.Table, c.Old.Row, c.New.Row = was, cast.Row(c.Old.Row), cast.Row(c.New.Row)
+			t.Changes = append(t.Changes, c)
+		}
+	}
+	for _, table := range truncated {
+		if was := known(table); was != nil {
+			t.Truncated = append(t.Truncated, was)
+		}
+	}
+	return t
+}

@@ -1,0 +1,183 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// alter returns the next schema, in which a table has gained or lost a column or an index, and has the model follow.
+func (w *world) alter() row.Op {
+	was := w.origin.Epoch.Schema
+	draft := was.Clone()
+	draft.Number++
+	t := draft.Tables[1+w.IntN(2)]
+	last := len(t.Columns) - 1
+	switch choice := w.IntN(4); {
+	case choice == 0:
+		t.Columns = append(t.Columns, row.Column{
+			Name: fmt.Sprint("c", draft.Number), ID: 100 + draft.Number, Type: row.Type{Kind: row.Text},
+			Missing: []row.Cell{nil, {}, row.Cell("old")}[w.IntN(3)],
+		})
+	case choice == 1 && last > 2:
+		t.Columns = t.Columns[:last]
+		t.Indexes = slices.DeleteFunc(t.Indexes, func(x *row.Index) bool { return x.Order[0].Column == last })
+	case choice == 2 && len(t.Indexes) > 1:
+		t.Indexes = slices.Delete(t.Indexes, 1, 2)
+	default:
+		t.Indexes = append(t.Indexes, &row.Index{Order: []row.Sort{{Column: w.IntN(last + 1), Desc: w.IntN(2) == 0}}})
+	}
+	w.origin.Epoch.Schema = draft.Clone()
+	w.rows[t.ID] = recast(w.rows[t.ID], was.Tables[t.ID], t)
+	return row.Op{Kind: row.Migrate, Row: draft.Text()}
+}
+
+func recast(rows map[string]Stored, from, to *row.Table) map[string]Stored {
+	out := map[string]Stored{}
+	for key, stored := range rows {
+		var cells row.Row
+		for _, c := range to.Columns {
+			if i := from.Column(c.Name); i >= 0 {
+				c.Missing = stored.Row.Cell(i)
+			}
+			cells = cells.Append(c.Missing)
+		}
+		out[key] = Stored{cells, stored.Version}
+	}
+	return out
+}
+
+func applyAll(t *testing.T, s *Store, transactions []row.Transaction, see func(Tick)) {
+	t.Helper()
+	for rest := transactions; len(rest) > 0; {
+		var next []row.Transaction
+		next, rest = Cut(rest)
+		tick, err := s.Apply(next)
+		must(t, err)
+		see(tick)
+		tick.Snapshot.Release()
+	}
+}
+
+// checkUnder reads the copy by the tables of a schema, and by those of their indexes that it says are built.
+func (w *world) checkUnder(t *testing.T, s *Store, schema *row.Schema) {
+	t.Helper()
+	snapshot := s.Snapshot()
+	defer snapshot.Release()
+	r := snapshot.Reader()
+	for _, table := range schema.Tables[1:] {
+		want := recast(w.rows[table.ID], w.origin.Epoch.Schema.Tables[table.ID], table)
+		for key, stored := range want {
+			if got, _ := r.Get(table, []byte(key)); !sameStored(got, stored) {
+				t.Fatalf("%s under schema %d: got %.40x, want %.40x", table.Name, schema.Number, got, stored)
+			}
+		}
+		for _, x := range table.Indexes {
+			if x.Usable() {
+				must(t, w.compareScans(r, x, want))
+			}
+		}
+	}
+	must(t, r.Close())
+}
+
+func TestMigrationsInTheMiddleOfTransactionsMatchTheModel(t *testing.T) {
+	for seed := range *seeds / 3 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w, dir := newWorld(seed), t.TempDir()
+			w.long = false
+			s, err := open(dir, w.tuning())
+			must(t, err)
+			w.load(t, s, 1000)
+			for range 12 {
+				runMigration(t, w, s)
+				switch w.IntN(4) {
+				case 0:
+					var checkpoint bytes.Buffer
+					must(t, s.Checkpoint(t.Context(), &checkpoint))
+					must(t, s.Restore(&checkpoint, func(Origin, uint64) error { return nil }))
+				case 1:
+					must(t, s.Close())
+					s, err = open(dir, w.tuning())
+					must(t, err)
+				}
+				w.checkUnder(t, s, s.Origin().Epoch.Schema)
+			}
+			for unbuilt := true; unbuilt || s.Stats()["copy_outdated_bytes"] > 0; {
+				applyAll(t, s, w.transaction(), func(Tick) {})
+				unbuilt = slices.ContainsFunc(s.Origin().Epoch.Schema.Tables, func(t *row.Table) bool {
+					return slices.ContainsFunc(t.Indexes, func(x *row.Index) bool { return x.Unbuilt })
+				})
+			}
+			w.checkStore(t, s)
+			must(t, s.Close())
+		})
+	}
+}
+
+// runMigration also checks that the schema before it can still be read, if the store says that it can.
+func runMigration(t *testing.T, w *world, s *Store) {
+	before, transactions := s.Origin().Epoch.Schema, append(w.transaction(), w.transaction()...)
+	last := &transactions[len(transactions)-1]
+	for range 1 + w.IntN(2) {
+		last.Ops = append(last.Ops, w.alter(), w.op())
+	}
+	lingers := true
+	applyAll(t, s, append(transactions, w.transaction()...), func(tick Tick) {
+		lingers = lingers && (tick.Schema == nil || tick.Schema.Extends(before))
+	})
+	if lingers {
+		w.checkUnder(t, s, before)
+	}
+}
+
+func TestAHiddenTableIsFilledAndThenTakesTheOthersPlace(t *testing.T) {
+	w := newWorld(1)
+	s, err := open(t.TempDir(), w.tuning())
+	must(t, err)
+	defer s.Close()
+	w.load(t, s, 0)
+	next := func(change func(*row.Schema)) row.Op {
+		draft := s.Origin().Epoch.Schema.Clone()
+		draft.Number++
+		change(draft)
+		return row.Op{Kind: row.Migrate, Row: draft.Text()}
+	}
+	commit := func(ops ...row.Op) {
+		w.version++
+		applyAll(t, s, []row.Transaction{{Version: w.version, Ops: ops}}, func(tick Tick) {
+			if len(tick.Changes) > 0 {
+				t.Fatalf("a change of a hidden table was shown: %v", tick.Changes)
+			}
+		})
+	}
+	cells := func(id int64, body row.Cell) row.Row {
+		return row.Row{}.Append(row.AppendInt(nil, id)).Append(nil).Append(body)
+	}
+	commit(next(func(s *row.Schema) {
+		twin := *s.Tables[1]
+		twin.ID, twin.Birth, twin.Hidden = 3, 7, true
+		s.Tables = append(s.Tables, &twin)
+	}),
+		row.Op{Kind: row.Update, Table: 3, Row: cells(1, nil), Kept: []int{2}},
+		row.Op{Kind: row.Update, Table: 3, Row: cells(2, row.Cell("whole"))},
+		row.Op{Kind: row.Delete, Table: 3, Key: row.Row{}.Append(row.AppendInt(nil, 9))})
+	commit(row.Op{Kind: row.Fill, Table: 3, Row: cells(2, row.Cell("whole"))},
+		row.Op{Kind: row.Fill, Table: 3, Row: cells(3, row.Cell("large"))},
+		row.Op{Kind: row.Update, Table: 3, Row: cells(3, nil), Kept: []int{2}})
+	plain := w.origin.Epoch.Schema.Tables[1]
+	for _, r := range []row.Row{cells(2, row.Cell("whole")), cells(3, row.Cell("large"))} {
+		w.rows[1][primaryKey(plain, r)] = Stored{r, w.version}
+	}
+	commit(next(func(s *row.Schema) {
+		s.Tables[3].ID, s.Tables[3].Hidden = 1, false
+		s.Tables[1], s.Tables = s.Tables[3], s.Tables[:3]
+	}))
+	w.checkStore(t, s)
+	must(t, s.Rollback())
+	w.checkStore(t, s)
+}
