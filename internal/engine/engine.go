@@ -127,6 +127,8 @@ func (l *loop) stats() map[string]int64 {
 		"views": views.Views, "views_unrouted": views.Unrouted, "views_opening": hub.Opening,
 		"views_opened": views.Opened, "views_reopened": hub.Reopenings, "open_reads": views.OpenReads,
 		"view_updates": views.Updates, "tick_work": views.TickWork, "rows_held": rows, "row_bytes_held": bytes,
+		"seats_taken": hub.SeatsTaken, "seats_left": hub.SeatsLeft, "seats_regained": hub.SeatsRegained,
+		"user_lookups": views.UserLookups,
 		"engine_loops": 1, "groups_moved": l.moves.Load(),
 		"arena_bytes": int64(l.hub.Views().Rows.Arena.Used()),
 	}

@@ -13,6 +13,7 @@
 package group
 
 import (
+	"cmp"
 	"errors"
 	"time"
 	"unsafe"
@@ -33,6 +34,8 @@ type Config struct {
 
 	Grace time.Duration // for which a closed query stays synced
 	Gap   time.Duration // the least between one group's patches
+
+	ReviewSeats time.Duration // in place of reviewSeats
 
 	Unshared bool // no two groups share a view, which lets a test show that sharing changes no answer
 }
@@ -68,8 +71,12 @@ type Hub struct {
 	debtors   []*user              // who have parked views
 	absent    []*user              // who have no group, but a debt
 	overspent []*subscription
-	unsettled []*shared // whose subscriptions have to be looked at again
-	ready     []*Group  // that may have something to send
+	unsettled []*shared       // whose subscriptions have to be looked at again
+	reseated  []*subscription // and so have these
+	reviews   []*shared       // common views that may no longer mention some of their users
+	accounts  map[*query.Plan]*account
+	damage    error    // of the copy, met while settling
+	ready     []*Group // that may have something to send
 	alarms    alarms
 	scratch   scratch
 	refusals  []protocol.QueryState
@@ -85,6 +92,8 @@ type Stats struct {
 	Resumes, Resets, Refusals int64
 	OverBudget, BadQueries    int64 // of the refusals
 	Reopenings, Records       int64
+	SeatsTaken                int64 // queries that a common view answered at once
+	SeatsLeft, SeatsRegained  int64 // moves from a common view to a personal one, and back
 }
 
 // Arrival is a client whose socket is to be served.
@@ -179,6 +188,7 @@ type news struct {
 
 // NewHub starts at a whole version, and takes over the tick's snapshot.
 func NewHub(config Config, first store.Tick) *Hub {
+	config.ReviewSeats = cmp.Or(config.ReviewSeats, reviewSeats)
 	return &Hub{
 		config: config, views: view.NewSet(config.Budget.View, first), version: first.Version,
 		shared: map[string]*shared{}, groups: map[string]*Group{}, users: map[string]*user{},
@@ -216,7 +226,7 @@ func (h *Hub) Advance(t store.Tick) error {
 		}
 	}
 	h.settle()
-	return nil
+	return h.damage
 }
 
 // Join starts serving a group, in place of any older socket of the same.

@@ -25,6 +25,8 @@ type shared struct {
 	firstUse   [1]*use
 	firstGroup [1]*Group
 
+	common *common // if it is a common view
+
 	fact     query.Fact // of a gate
 	revision uint32     // counts its changes
 
@@ -75,6 +77,10 @@ func (h *Hub) acquire(u *use, s *subscription, form query.Form, gate bool) {
 		h.unpark(sh)
 		h.enqueue(sh, connectedLane)
 	}
+	sh.add(u, s)
+}
+
+func (sh *shared) add(u *use, s *subscription) {
 	*u = use{shared: sh, by: s, place: len(sh.uses)}
 	if sh.uses, sh.groups = append(sh.uses, u), append(sh.groups, nil); len(sh.uses) == 2 {
 		sh.firstUse[0], sh.firstGroup[0] = nil, nil // the slices have moved out
@@ -131,7 +137,7 @@ func (h *Hub) Opened(openings []*view.Opening) error {
 		h.unsettle(sh)
 	}
 	h.settle()
-	return nil
+	return h.damage
 }
 
 func (h *Hub) setView(sh *shared, v *view.View) {
@@ -167,6 +173,8 @@ func (h *Hub) stopped(sh *shared, err error) {
 		}
 	}
 	switch {
+	case errors.Is(err, view.ErrCostly) && sh.common != nil:
+		sh.err = errNotCommon
 	case errors.Is(err, view.ErrCostly):
 		sh.costly = true
 		h.park(sh)
@@ -210,6 +218,9 @@ func (h *Hub) viewChanged(v *view.View, deltas []view.Delta) {
 	if len(deltas) > 0 {
 		h.fanOut(sh.groups, deltas)
 	}
+	if sh.common != nil && v.Err() == nil {
+		h.commonChanged(sh, len(deltas) == 0)
+	}
 	if work := v.TakeWork(len(deltas) * len(sh.groups) / countsPerWork); work > 0 && !h.partway {
 		sh.billed++
 		h.bill(sh.uses[sh.billed%len(sh.uses)].by, work)
@@ -235,7 +246,10 @@ func (h *Hub) unsettle(sh *shared) {
 
 // settle resolves the subscriptions whose views started, stopped, flipped or grew.
 func (h *Hub) settle() {
-	subscriptions := h.scratch.subscriptions[:0]
+	h.review()
+	subscriptions := append(h.scratch.subscriptions[:0], h.reseated...)
+	clear(h.reseated)
+	h.reseated = h.reseated[:0]
 	for _, sh := range h.unsettled {
 		sh.unsettled = false
 		for _, u := range sh.uses {

@@ -20,6 +20,7 @@ type subscription struct {
 	compiled *query.Compiled // only while it may be needed soon: it is large, and can be made again
 
 	gates   []use
+	seat    *seat // if it has a common view
 	content use
 	chosen  uint32 // the sum of the gates' revisions when content was
 	size    int    // as charged to the user
@@ -74,7 +75,7 @@ func (h *Hub) resolve(s *subscription) {
 			return
 		}
 	}
-	if !h.usable(s, s.content.shared) {
+	if s.seat != nil && !h.place(s) || !h.usable(s, s.content.shared) {
 		return
 	}
 	if err := h.charge(s); err != nil {
@@ -102,25 +103,48 @@ func (h *Hub) usable(s *subscription, sh *shared) bool {
 	return sh.view != nil && sh.err == nil
 }
 
-func (h *Hub) choose(s *subscription) (err error) {
-	compiled := s.compiled
-	if compiled == nil {
-		h.bill(s, s.request.Weight()/weightPerWork)
-		if compiled, err = h.config.Compiler.For(s.group.claims).Compile(s.request); err != nil {
-			return err
-		}
+// choose seats a subscription, or else gives it its content.
+func (h *Hub) choose(s *subscription) error {
+	compiled, err := h.compiled(s, s.compiled)
+	if err != nil {
+		return err
 	}
+	facts := s.facts()
+	seat := h.takeSeat(s, compiled, facts)
+	h.leaveSeat(s)
+	if s.compiled, s.seat = nil, seat; seat == nil {
+		h.setContent(s, compiled.Form(facts))
+	}
+	return nil
+}
+
+// compiled compiles a subscription's query again, unless that has been kept.
+func (h *Hub) compiled(s *subscription, kept *query.Compiled) (*query.Compiled, error) {
+	if kept != nil {
+		return kept, nil
+	}
+	h.bill(s, s.request.Weight()/weightPerWork)
+	return h.config.Compiler.For(s.group.claims).Compile(s.request)
+}
+
+func (s *subscription) facts() []query.Fact {
 	facts := make([]query.Fact, 0, query.MaxGates)
 	for i := range s.gates {
 		facts = append(facts, s.gates[i].shared.fact)
 	}
-	s.compiled = nil
-	if form := compiled.Form(facts); s.content.shared == nil || s.content.shared.form.Key != h.keyFor(s.group, form) {
-		h.setAttached(s, false)
-		h.release(&s.content)
+	return facts
+}
+
+func (h *Hub) setContent(s *subscription, form query.Form) {
+	if s.content.shared == nil || s.content.shared.form.Key != h.keyFor(s.group, form) {
+		h.dropContent(s)
 		h.acquire(&s.content, s, form, false)
 	}
-	return nil
+}
+
+func (h *Hub) dropContent(s *subscription) {
+	h.setAttached(s, false)
+	h.release(&s.content)
 }
 
 // attached reports whether the rows of the subscription's view are counted in the replica.
@@ -168,6 +192,9 @@ func (h *Hub) charge(s *subscription) error {
 	for i := range s.gates {
 		size += h.price(&s.gates[i])
 	}
+	if s.seat != nil && s.seat.state == apart {
+		size += s.seat.shared.size
+	}
 	grew := size > s.size
 	if u.size, s.size = u.size+size-s.size, size; grew && u.size > 2*limit {
 		return fmt.Errorf("%w: this user's queries together hold over %d rows, or too many have no = test", view.ErrOverBudget, limit)
@@ -208,9 +235,9 @@ func (h *Hub) expire(g *Group) {
 
 func (h *Hub) unsubscribe(s *subscription) {
 	g := s.group
-	h.setAttached(s, false)
+	h.dropContent(s)
 	h.setWaiting(s, false)
-	h.release(&s.content)
+	h.leaveSeat(s)
 	for i := range s.gates {
 		h.release(&s.gates[i])
 	}

@@ -41,8 +41,9 @@ type Knobs struct {
 	GapMS int   `json:"gap_ms,omitempty"`
 
 	Strain   view.Strain `json:"strain,omitzero"`
-	Gathered int         `json:"gathered,omitempty"` // the most rows that a gate makes a list of
-	Unshared bool        `json:"unshared,omitempty"` // each client has views of its own
+	Gathered int         `json:"gathered,omitempty"`  // the most rows that a gate makes a list of
+	Unshared bool        `json:"unshared,omitempty"`  // each client has views of its own
+	ReviewMS int         `json:"review_ms,omitempty"` // how soon those who left a common view may come back
 
 	// Budgets. With any, a query may be refused as over budget.
 	TickWork  int `json:"tick_work,omitempty"`

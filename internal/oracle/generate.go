@@ -19,9 +19,10 @@ type generator struct {
 	members *Table
 	// A narrow case has only short lists that hang on a subquery, whose rows come and go. Drivers and nudges go wrong
 	// there, and the other cases seldom get there.
-	narrow bool
-	large  bool                    // its tables have up to ten times the rows
-	params []map[string]func() any // for each query, how to draw each of its params
+	narrow   bool
+	personal bool                    // see gencommon.go
+	large    bool                    // its tables have up to ten times the rows
+	params   []map[string]func() any // for each query, how to draw each of its params
 
 	model *model
 	db    database
@@ -31,11 +32,15 @@ type generator struct {
 func Generate(seed uint64) *Case {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 1)), c: &Case{Seed: seed}, domains: map[*palette][]any{}}
 	g.narrow, g.large = g.chance(20), g.chance(4)
+	g.personal = !g.narrow && g.chance(25)
 	g.tables()
 	g.rules()
 	g.populate()
 	for range 1 + g.IntN(4) {
 		g.c.Users = append(g.c.Users, g.claims(cmp.Or(g.existing(g.members)["u"], g.valueOf(integers))))
+		if g.personal {
+			g.c.Users = append(g.c.Users, g.claims(g.stranger()))
+		}
 	}
 	for range 1 + g.IntN(5) {
 		if g.addQuery(); g.chance(30) {
@@ -61,8 +66,9 @@ func (g *generator) knobs() {
 	}
 	g.c.Knobs.Strain = view.Strain{
 		Hashes: pick[view.Hashes](g, 0, 0, 0, 0, 1, 2, 3, 7, 20), History: pick(g, 0, 0, 0, 1, 4),
-		FirstAttempt: pick(g, 0, 0, 0, 1, 4),
+		FirstAttempt: pick(g, 0, 0, 0, 1, 4), Listed: pick(g, 0, 1, 2),
 	}
+	g.c.Knobs.ReviewMS = pick(g, -1, -1, 0)
 	g.c.Knobs.Gathered, g.c.Knobs.Unshared = pick(g, 0, 1, 2), g.chance(15)
 	if g.c.Knobs.Strain.FirstAttempt == 1 {
 		g.c.Knobs.Root = 0 // the roots race
@@ -267,6 +273,9 @@ func (g *generator) fill(step Step) Step {
 		step.Values = drawParams(g.params[step.N])
 		for try := 0; try < 2 && !g.finds(g.c.Queries[step.N], step.Values, g.c.Users[step.Client]); try++ {
 			step.Values = drawParams(g.params[step.N])
+		}
+		if g.personal && g.chance(60) {
+			return g.imitate(step)
 		}
 	case doClaims:
 		step.Values = g.claims(g.c.Users[step.Client]["sub"])

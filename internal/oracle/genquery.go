@@ -26,12 +26,14 @@ func (g *generator) isMember() any {
 func (g *generator) rules() {
 	g.c.Rules = object{}
 	open := pick(g, 100, 50, 30, 10)
-	if g.narrow {
+	if g.narrow || g.personal {
 		open = 85
 	}
 	for i, t := range g.c.Tables {
 		a := &author{generator: g, subqueries: 3}
 		switch {
+		case g.personal && g.chance(40):
+			g.c.Rules[t.Name] = a.personalRule(t)
 		case g.chance(open):
 			g.c.Rules[t.Name] = true
 		case g.chance(97):
@@ -73,8 +75,11 @@ func (g *generator) addQuery() {
 		if g.narrow {
 			a.hang(q)
 			tries = 1
+		} else if g.personal {
+			a.personalize(q)
 		}
-		if tries == 1 || a.subqueries <= subqueries/2 && g.finds(q, drawParams(a.drawn), pick(g, g.c.Users...)) {
+		if tries == 1 || (g.personal || a.subqueries <= subqueries/2) &&
+			g.finds(q, drawParams(a.drawn), pick(g, g.c.Users...)) {
 			g.c.Queries, g.params = append(g.c.Queries, q), append(g.params, a.drawn)
 			return
 		}

@@ -125,6 +125,7 @@ func checkReach(t *testing.T, total Counts) {
 		"resumes from the hello", "resumes from a record", "resumes from need_keys", "resumes on a node that is behind",
 		"writes", "repeated writes", "reloads", "moves", "gates that gather", "views with weak hashes",
 		"views that are not shared", "views that are costly", "views of over 40 rows",
+		"common views", "common views that are blind", "seats taken", "seats left", "seats regained",
 	} {
 		if total[name] == 0 {
 			t.Errorf("no case had %s", name)

@@ -76,6 +76,7 @@ func (n *simNode) start(from *version) {
 		Epoch: origin.Epoch, Compiler: n.compiler,
 		Budget: group.Budget{View: n.budget, Queries: plenty, UserRows: cmp.Or(n.Knobs.UserRows, plenty), NodeRows: plenty},
 		Grace:  grace, Gap: time.Duration(n.Knobs.GapMS) * time.Millisecond, Unshared: n.Knobs.Unshared,
+		ReviewSeats: time.Duration(n.Knobs.ReviewMS) * time.Millisecond,
 	}, store.Tick{Version: from.number, Snapshot: n.store.Snapshot()})
 	n.loaded, n.log, n.openings = from.number, nil, nil
 	for _, v := range n.versions[from.commits+1:] {
@@ -197,6 +198,8 @@ func (n *simNode) runOpening(o *view.Opening) {
 	root.Walk(func(op *query.Operator) {
 		features["views with an anchor"] = features["views with an anchor"] || op.Anchor != nil
 		features["views with several paths"] = features["views with several paths"] || len(op.Paths) > 1
+		features["common views"] = features["common views"] || op.Mentions != nil
+		features["common views that are blind"] = features["common views that are blind"] || op.Blind
 		for _, p := range op.Paths {
 			features["views with a driver"] = features["views with a driver"] || p.Driver != nil
 			features["views with a partial index"] = features["views with a partial index"] || p.Index.Only != nil
@@ -218,4 +221,7 @@ func (n *simNode) checkEmpty() {
 		fail("leak", "idle node %d has views, unrouted views, queries, openings, rows and bytes: %s", n.number, left)
 	}
 	n.counts["reopenings"] += int(n.hub.Stats.Reopenings)
+	n.counts["seats taken"] += int(n.hub.Stats.SeatsTaken)
+	n.counts["seats left"] += int(n.hub.Stats.SeatsLeft)
+	n.counts["seats regained"] += int(n.hub.Stats.SeatsRegained)
 }

@@ -77,9 +77,9 @@ func (c *Cond) conjuncts() []*Cond {
 	return []*Cond{c}
 }
 
-// Local reports whether c has no subquery, so that the row alone decides it.
+// Local reports whether c has no subquery, and does not ask for the user, so that the row alone decides it.
 func (c *Cond) Local() bool {
-	return c.Query == nil && !slices.ContainsFunc(c.Parts, func(p *Cond) bool { return !p.Local() })
+	return c.Query == nil && !c.asksUser() && !slices.ContainsFunc(c.Parts, func(p *Cond) bool { return !p.Local() })
 }
 
 func sameCond(a, b *Cond) bool { return compareConds(a, b) == 0 }

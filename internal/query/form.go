@@ -35,7 +35,10 @@ type Compiled struct {
 
 	compiler *Compiler
 	secured  *Secured
-	likely   Form // when every gate simply holds; none if some gather values
+
+	// When every gate simply holds; none if some gather values. Of the two forms, only the first to be asked for is made.
+	likely, likelyCommon Form
+	user                 row.Cell
 }
 
 // Compiler turns the queries of one epoch into forms.
@@ -106,23 +109,31 @@ func (u *User) Compile(r Request) (*Compiled, error) {
 		return nil, fmt.Errorf("%w: its values are over %d bytes", ErrShape, 4*MaxBytes)
 	}
 	if !slices.ContainsFunc(out.Gates, func(gate Form) bool { return gate.gathers >= 0 }) {
-		out.likely = out.Form(slices.Repeat([]Fact{holds}, len(out.Gates)))
+		q := out.secured.given(slices.Repeat([]Fact{holds}, len(out.Gates)))
+		if out.likelyCommon, out.user = c.common(q); out.user == nil {
+			out.likely = c.form(q, notAGate)
+		}
 	}
 	return out, nil
 }
 
 // Form returns the view for a user whose gates have these facts.
 func (c *Compiled) Form(facts []Fact) Form {
-	if c.likely.Plan != nil && !slices.ContainsFunc(facts, func(f Fact) bool { return f != holds }) {
+	if c.likely.Plan != nil && c.isLikely(facts) {
 		return c.likely
 	}
 	return c.compiler.form(c.secured.given(facts), notAGate)
+}
+
+func (c *Compiled) isLikely(facts []Fact) bool {
+	return (c.likely.Plan != nil || c.user != nil) && !slices.ContainsFunc(facts, func(f Fact) bool { return f != holds })
 }
 
 // What a form gathers, other than a column.
 const (
 	nothing  = -1
 	notAGate = -2
+	common   = -3 // no gate either, and never the same as a form that is not common
 )
 
 func (c *Compiler) gateForm(gate *Query) Form {
@@ -142,7 +153,7 @@ func (c *Compiler) form(q *Query, gathers int) Form {
 	e.query(q)
 	plan, ok := c.plans.get(e.shape)
 	if !ok {
-		plan = newPlan(q, gathers != notAGate)
+		plan = newPlan(q, gathers >= nothing)
 		c.rules.putFirst(plan)
 		c.plans.put(e.shape, plan)
 	}

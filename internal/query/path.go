@@ -43,6 +43,7 @@ type Source uint8
 const (
 	FromDriver Source = iota
 	FromParent
+	FromUser
 	FromValue
 	FromNull
 	FromList

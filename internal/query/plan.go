@@ -13,6 +13,8 @@ type Plan struct {
 	Roots []*Operator
 	// Operators holds every operator at its ID.
 	Operators []*Operator
+
+	unrouted bool // every root is
 }
 
 // Operator keeps one query or subquery. It runs once for each parent row, and each such run is called a window.
@@ -40,6 +42,12 @@ type Operator struct {
 	// Anchor is a child that must have a row for Where to hold, and whose rows each name one parent by its key. A window
 	// need not remember the rows for which it is empty, since a new child finds its parent by Path.Nudge.
 	Anchor *Operator
+
+	// Mentions are the columns that Where compares with the user, in a common form. If no row passes without that,
+	// Own finds one user's rows, and Blind says that no index lists everyone's as well.
+	Mentions []int
+	Own      *Path
+	Blind    bool
 
 	partial indexSet
 }
@@ -79,6 +87,7 @@ func newPlan(q *Query, gate bool) *Plan {
 		root := *base
 		p.Roots = append(p.Roots, p.finish(&root, paths, true))
 	}
+	p.unrouted = !slices.ContainsFunc(p.Roots, func(root *Operator) bool { return !root.Unrouted() })
 	return p
 }
 
@@ -146,6 +155,7 @@ func (p *Plan) finish(o *Operator, paths []*Path, mayAnchor bool) *Operator {
 		!slices.ContainsFunc(paths, func(path *Path) bool { return path.Driver != nil || path.Unique }) {
 		o.Anchor = o.Children[0]
 	}
+	o.planUser()
 	o.Routed = o.narrowed()
 	for _, path := range o.Routed {
 		path.setRoutes(o)

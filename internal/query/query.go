@@ -57,6 +57,8 @@ const (
 	IsNull
 	NotNull
 	After
+	IsUser  // only in a common form: the column has the value that the form leaves out
+	NotUser // or another
 	Exists
 	NotExists
 	And

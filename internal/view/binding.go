@@ -38,6 +38,8 @@ func (r *run) bind(p *query.Path, parent, driver row.Row) (n int) {
 			c = parent.Cell(t.Other)
 		case query.FromDriver:
 			c = driver.Cell(t.Other)
+		case query.FromUser:
+			c = r.user
 		case query.FromValue:
 			c = t.Cond.Args(&r.values).Cell(0)
 		case query.FromList:

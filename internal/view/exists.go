@@ -12,6 +12,7 @@ func (r *run) judge(e entryID, op *query.Operator) {
 			r.update(w)
 		}
 	}
+	r.entries[e].flags &^= mentions
 	truth, needs := r.decide(op.Where, e, op)
 	f := &r.entries[e].flags
 	*f = *f&^touched | stale
@@ -28,6 +29,8 @@ func (r *run) decide(c *query.Cond, e entryID, op *query.Operator) (bool, eviden
 	switch c.Op {
 	case query.And, query.Or:
 		return r.decideParts(c, e, op)
+	case query.IsUser, query.NotUser:
+		return r.askUser(c, e, op), 0
 	case query.Exists, query.NotExists:
 		child := op.Children[c.Child()]
 		w := r.child(e, child)

@@ -14,7 +14,8 @@ type list struct {
 	window  windowID
 	op      *query.Operator
 	passing int
-	flags   flags // passes and disputed, gathered from the entries; complete
+	listed  int   // counted only where no row can pass
+	flags   flags // passes and disputed, gathered from the entries; complete and blind
 }
 
 // arrival is a row that is to enter a window.
@@ -53,7 +54,12 @@ func (r *run) open(parent entryID, op *query.Operator) windowID {
 	}
 	l := list{window: r.addWindow(parent, op), op: op}
 	r.register(l.window)
-	r.fill(&l, r.filter(l.window), nil, limitOf(op))
+	if !op.Blind {
+		r.fill(&l, r.filter(l.window), nil, limitOf(op))
+	}
+	if op.Blind || l.flags.has(blind) {
+		r.leaveUnread(&l)
+	}
 	r.windows[l.window].flags |= l.flags
 	return l.window
 }
@@ -73,7 +79,7 @@ func (r *run) fill(l *list, f filter, edge row.Row, enough int) {
 	for _, p := range l.op.Paths {
 		r.addScans(s, l.window, p, nil)
 	}
-	for l.passing < enough {
+	for l.passing < enough && !l.flags.has(blind) {
 		found, ok := r.next(s)
 		if !ok {
 			l.flags |= complete
@@ -88,7 +94,7 @@ func (r *run) fill(l *list, f filter, edge row.Row, enough int) {
 
 // push adds a judged entry to the end of the list, unless a nudge will tell when it matters.
 func (r *run) push(l *list, e entryID) {
-	if l.op.Anchor != nil && r.windows[r.child(e, l.op.Anchor)].first == 0 {
+	if l.op.Anchor != nil && r.windows[r.child(e, l.op.Anchor)].empty() || l.op.Own != nil && !r.lists(l) {
 		r.dropEntry(e)
 		return
 	}
@@ -120,7 +126,7 @@ func (r *run) update(w windowID) {
 	listed, arrivals := len(r.listed), len(r.arrivals)
 	op := r.operator(w)
 	drivers := r.updateDrivers(w, op)
-	d := edit{list: list{window: w, op: op, flags: r.windows[w].flags & complete}, filter: r.filter(w)}
+	d := edit{list: list{window: w, op: op, flags: r.windows[w].flags & (complete | blind)}, filter: r.filter(w)}
 	d.rerouted = drivers != nil
 	if r.takeHits(&d); d.rerouted {
 		r.followDrivers(&d, drivers)

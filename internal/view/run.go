@@ -36,6 +36,10 @@ type run struct {
 	updated bool  // some hit mattered
 	deltas  []Delta
 
+	mentioned []mention  // in this tick
+	blinded   []windowID // that were opened blind in it
+	user      row.Cell   // who is being looked up
+
 	work, maxWork int
 	workBy        []int // for each operator
 	steps         int   // of tests, that have not been counted as work
@@ -64,6 +68,7 @@ func (r *run) begin(v *View, maxWork int) {
 	r.values.Reset(v.args)
 	r.workBy = append(r.workBy[:0], make([]int, len(v.plan.Operators))...)
 	r.deltas, r.listed, r.left, r.arrivals = r.deltas[:0], r.listed[:0], r.left[:0], r.arrivals[:0]
+	r.mentioned, r.blinded = r.mentioned[:0], r.blinded[:0]
 }
 
 // guard runs f so that a bug in it stops this view and no other.

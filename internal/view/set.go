@@ -52,6 +52,8 @@ type Stats struct {
 	Lookups   int64 // of a changed row under a route
 	Updates   int64 // times that a tick may have changed a view
 	TickWork  int64 // changes looked at and rows read in those
+
+	UserLookups int64 // in blind windows
 }
 
 type pastTick struct {
@@ -60,7 +62,7 @@ type pastTick struct {
 }
 
 // Changed receives what a tick did to a view: its net deltas, valid during the call, and possibly none. If the view
-// has stopped, they take back all its rows. It must not call the Set.
+// has stopped, they take back all its rows. It must not call the Set, but for News.
 type Changed func(v *View, deltas []Delta)
 
 // NewSet starts at a tick, and takes over its snapshot.

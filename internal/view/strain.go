@@ -14,6 +14,7 @@ type Strain struct {
 	Hashes       Hashes `json:"hashes,omitempty"`
 	History      int    `json:"history,omitempty"`       // in place of maxHistory
 	FirstAttempt int    `json:"first_attempt,omitempty"` // in place of firstAttempt
+	Listed       int    `json:"listed,omitempty"`        // in place of maxListed
 }
 
 // Hashes is how many different hashes there are, the same in every process. With 0 they have 32 bits and are keyed,

@@ -86,6 +86,8 @@ type window struct {
 	flags       flags
 }
 
+func (w *window) empty() bool { return w.first == 0 && !w.flags.has(blind) }
+
 type entry struct {
 	row      RowID // 0 if the entry is free
 	next     entryID
@@ -114,6 +116,9 @@ const (
 	disputed  // an entry: it fails, but only evidence proves that. A window: it has such an entry.
 	delivered // an entry: clients are sent its row
 	complete  // a window
+
+	mentions            // an entry: a test of the user has looked at its row
+	blind    = mentions // a window: it lacks rows that could only mention a user
 )
 
 func (f flags) has(bit flags) bool { return f&bit != 0 }

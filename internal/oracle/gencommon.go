@@ -1,0 +1,71 @@
+package oracle
+
+// A personal case has several users open the same queries, whose rules and subqueries name the user. They share a
+// common view, and leave it and come back as rows begin and cease to mention them.
+
+var isMe = []any{"id", "=", object{"auth": "sub"}}
+
+// aboutMe draws a condition such as "I have a row for it", or "it is mine".
+func (a *author) aboutMe(t *Table, depth int) any {
+	switch n := a.IntN(100); {
+	case n < 20 || a.subqueries <= 0:
+		return pick[any](a.generator, isMine, isMine, object{"not": isMine}, isMe, object{"or": []any{isMine, isMe}})
+	case n < 35 && depth > 0:
+		return object{pick(a.generator, "and", "or"): []any{a.aboutMe(t, depth-1), a.cond(t, 1)}}
+	}
+	exists := object{"exists": a.myRows(t, depth)}
+	return pick[any](a.generator, exists, object{"not": exists})
+}
+
+// myRows draws a subquery for the user's own rows, which an index may or may not list for everyone.
+func (a *author) myRows(parent *Table, depth int) object {
+	a.subqueries--
+	t := pick(a.generator, a.c.Tables...)
+	on := pick(a.generator, object{"id": "id"}, object{"p": "p"}, object{"p": "p", "id": "id"}, a.on(t, parent))
+	if a.chance(50) {
+		a.addIndex(t, names(on), nil)
+	}
+	where := pick[any](a.generator, isMine, isMine, object{"and": []any{isMine, a.cond(t, depth)}})
+	if depth > 0 && a.chance(25) {
+		where = a.aboutMe(t, depth-1)
+	}
+	return object{"from": t.Name, "on": on, "where": where}
+}
+
+// personalRule lets some rows be read whoever asks, or there would be nothing in common.
+func (a *author) personalRule(t *Table) any {
+	return pick[any](a.generator,
+		object{"or": []any{a.cond(t, 0), a.aboutMe(t, 1)}}, object{"not": object{"exists": a.myRows(t, 0)}})
+}
+
+// personalize makes a query a list of one project's rows that names the user.
+func (a *author) personalize(q object) {
+	t := a.c.table(q["from"])
+	a.subqueries += 3
+	terms := []any{[]any{"p", "=", a.operand(t.column("p"))}}
+	if a.chance(70) {
+		terms = append(terms, a.aboutMe(t, 1))
+	}
+	if q["where"] != nil && a.chance(30) {
+		terms = append(terms, q["where"])
+	}
+	if q["where"] = (object{"and": terms}); a.chance(50) {
+		q["related"] = object{"x": a.myRows(t, 0)}
+	}
+}
+
+// stranger returns a sub that few rows have, or none yet.
+func (g *generator) stranger() any {
+	domain := g.domain(integers)
+	return domain[len(domain)-1-g.IntN(min(len(domain), 3))]
+}
+
+// imitate has a client open what another has.
+func (g *generator) imitate(step Step) Step {
+	for _, earlier := range some(g, len(g.c.Steps), g.c.Steps) {
+		if earlier.Do == doOpen && earlier.Client != step.Client {
+			step.N, step.Values = earlier.N, earlier.Values
+		}
+	}
+	return step
+}

@@ -1,0 +1,131 @@
+package query
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// A query that compares columns with the token's sub is different for each user, and yet most users get the same rows:
+// those of somebody whom no row mentions. Its common form is the query for that somebody, with IsUser and NotUser in
+// place of the comparisons. Its view takes note of the values that those tests meet, and is right for every other user.
+
+// Common returns the common form for a user whose gates have these facts, and the value that it leaves out. It has
+// no Plan if there is no such value, or if all that the query finds is the user's own.
+func (c *Compiled) Common(facts []Fact) (Form, row.Cell) {
+	if c.isLikely(facts) {
+		return c.likelyCommon, c.user
+	}
+	return c.compiler.common(c.secured.given(facts))
+}
+
+func (c *Compiler) common(q *Query) (Form, row.Cell) {
+	if !q.has((*Cond).namesSub) || q.Where.needsUser() {
+		return Form{}, nil
+	}
+	var a anonymizer
+	if form := c.form(a.query(q), common); !form.Plan.unrouted {
+		return form, a.user
+	}
+	return Form{}, nil
+}
+
+func (c *Cond) namesSub() bool { return c.personal && (c.Op == Equal || c.Op == NotEqual) }
+
+func (c *Cond) asksUser() bool { return c.Op == IsUser || c.Op == NotUser }
+
+func (q *Query) has(match func(*Cond) bool) bool {
+	return q.Where.has(match) || slices.ContainsFunc(q.Related, func(r Related) bool { return r.Query.has(match) })
+}
+
+func (c *Cond) has(match func(*Cond) bool) bool {
+	for _, p := range c.Parts {
+		if p.has(match) {
+			return true
+		}
+	}
+	return match(c) || c.Query != nil && c.Query.Where.has(match)
+}
+
+// needsUser reports whether a condition can hold only by a row that mentions the user.
+func (c *Cond) needsUser() bool {
+	switch c.Op {
+	case And:
+		return slices.ContainsFunc(c.Parts, (*Cond).needsUser)
+	case Or:
+		return !slices.ContainsFunc(c.Parts, func(p *Cond) bool { return !p.needsUser() })
+	case Exists:
+		return c.Query.Where.needsUser()
+	}
+	return c.Op == Equal && c.personal
+}
+
+// anonymizer takes the user out of a query. A claim can be read as several types, and only the first is taken out.
+type anonymizer struct{ user row.Cell }
+
+func (a *anonymizer) query(q *Query) *Query {
+	out := *q
+	out.Where, out.Related = a.cond(q.Where), nil
+	conjuncts := out.Where.conjuncts()
+	if i := slices.IndexFunc(conjuncts, func(c *Cond) bool { return c.Op == IsUser }); i >= 0 {
+		// No row passes, so no subquery matters. Without them a row can be judged once, and need not be kept.
+		parts := []*Cond{conjuncts[i]}
+		for _, c := range conjuncts {
+			if c.Local() {
+				parts = append(parts, c)
+			}
+		}
+		out.Where = combine(And, parts...)
+		return &out
+	}
+	for _, r := range q.Related {
+		out.Related = append(out.Related, Related{r.Name, a.query(r.Query)})
+	}
+	return &out
+}
+
+func (a *anonymizer) cond(c *Cond) *Cond {
+	switch {
+	case c.namesSub() && (a.user == nil || bytes.Equal(a.user, c.Values[0])):
+		a.user = c.Values[0]
+		return &Cond{Op: choose(c.Op == NotEqual, IsUser, NotUser), Column: c.Column}
+	case c.Query != nil && c.has((*Cond).namesSub):
+		return &Cond{Op: c.Op, Rule: c.Rule, Query: a.query(c.Query)}
+	case c.Parts == nil:
+		return c
+	}
+	out := c.mapParts(a.cond)
+	if out != c && out.Parts != nil {
+		// A row mentions nobody if the other parts decide.
+		slices.SortStableFunc(out.Parts, func(x, y *Cond) int {
+			return compareBools(x.has((*Cond).asksUser), y.has((*Cond).asksUser))
+		})
+	}
+	return out
+}
+
+// planUser finds the columns by which a row can mention a user. If no row passes without, it also finds how to look
+// up one user's rows.
+func (o *Operator) planUser() {
+	var visit func(c *Cond)
+	visit = func(c *Cond) {
+		for _, p := range c.Parts {
+			visit(p)
+		}
+		if c.asksUser() && !slices.Contains(o.Mentions, c.Column) {
+			o.Mentions = append(o.Mentions, c.Column)
+		}
+	}
+	if o.Where == nil {
+		return
+	}
+	if visit(o.Where); o.Where.Parts[0].Op != IsUser || len(o.Where.Parts) > 1 {
+		return
+	}
+	everyones := o.Paths[0]
+	o.Own = o.scans(append(o.terms(nil), Term{Column: o.Mentions[0], From: FromUser}))[0]
+	o.Blind = len(everyones.Prefix) == 0 || o.Own.seeksBy(func(t Term) bool {
+		return t.From != FromUser && !everyones.seeksBy(func(u Term) bool { return u.Column == t.Column })
+	})
+}
