@@ -59,6 +59,7 @@ var metrics = []metric{
 	one("views_opening", "views_opening", "Views that are being opened, or wait for that."),
 	one("views_opened_total", "views_opened", "Views opened."),
 	one("views_reopened_total", "views_reopened", "Views opened afresh, after too much work or a truncation."),
+	one("views_set_aside_total", "views_set_aside", "Those of them whose users had had their share of a long tick."),
 	one("open_reads_total", "open_reads", "Rows read from the copy to open views."),
 	one("rows_held", "rows_held", "Distinct rows that views and groups hold."),
 	one("view_memory_bytes", "arena_bytes", "Memory of views, groups and their rows, which is outside Go's heap."),

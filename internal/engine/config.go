@@ -77,7 +77,7 @@ func (b Budget) filled() group.Budget {
 			Spare:     cmp.Or(b.SpareRows, 4),
 		},
 		Queries:  cmp.Or(b.Queries, 1000),
-		UserRows: cmp.Or(b.UserRows, 2_000_000),
+		UserRows: cmp.Or(b.UserRows, 500_000),
 		NodeRows: cmp.Or(b.NodeRows, 100_000_000),
 	}
 }

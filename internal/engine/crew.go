@@ -43,6 +43,7 @@ type crew struct {
 	loops       atomic.Pointer[[]*loop] // only grows
 	shortHanded atomic.Bool
 	moves       atomic.Int64
+	latest      atomic.Int64 // when the last tick that was handed on was committed, in Unix nanoseconds
 	ending      chan struct{}
 
 	mu      sync.Mutex
@@ -69,6 +70,9 @@ func (c *crew) all() []*loop { return *c.loops.Load() }
 func (c *crew) tick(t store.Tick) {
 	defer t.Snapshot.Release()
 	loops := c.all()
+	if !t.More {
+		c.latest.Store(t.Time.UnixNano())
+	}
 	for _, l := range loops {
 		t.Snapshot.Retain()
 		l.ticks <- t
@@ -146,7 +150,7 @@ func (c *crew) supervise() {
 		case heaviest.load() < c.config.heavyLoad:
 		case lightest.load() < (1-evenWithin)*heaviest.load():
 			c.move(heaviest, lightest)
-		case heaviest.busyShare < saturated*c.config.heavyLoad:
+		case heaviest.busyShare.get() < saturated*c.config.heavyLoad:
 		case len(c.all()) < min(runtime.GOMAXPROCS(0)-1, cmp.Or(c.config.Loops, maxLoops)):
 			// A core is left to the copy and the sockets.
 			c.shortHanded.Store(true)

@@ -80,6 +80,13 @@ func (e *Engine) End(error) {
 	}
 }
 
+// A node is overloaded if it is this far behind, and that is its own doing: ticks queue up, or every loop is busy for
+// this share of its time.
+const (
+	overloadedBehind = 2 * time.Second
+	overloadedShare  = 0.4
+)
+
 // State implements gateway.Engine.
 func (e *Engine) State() gateway.State {
 	c := e.crew.Load()
@@ -88,12 +95,17 @@ func (e *Engine) State() gateway.State {
 	}
 	state := c.state
 	state.Version, state.Behind = math.MaxUint64, e.config.Behind()
+	var queued time.Duration
+	busy := true
 	for _, l := range c.all() {
 		if l.stopped() {
 			return gateway.State{}
 		}
+		queued, busy = max(queued, l.backlog()), busy && l.busyShare.get() > overloadedShare
 		state.Version, state.Opening = min(state.Version, l.version.Load()), state.Opening+int(l.opening.Load())
 	}
+	state.Behind += queued
+	state.Overloaded = queued > overloadedBehind || busy && state.Behind > overloadedBehind
 	return state
 }
 
@@ -125,7 +137,8 @@ func (l *loop) stats() map[string]int64 {
 		"patches":          hub.Patches, "patch_bytes": hub.PatchBytes, "puts": hub.Puts, "deletes": hub.Deletes,
 		"resumes": hub.Resumes, "resets": hub.Resets, "records_made": hub.Records,
 		"views": views.Views, "views_unrouted": views.Unrouted, "views_opening": hub.Opening,
-		"views_opened": views.Opened, "views_reopened": hub.Reopenings, "open_reads": views.OpenReads,
+		"views_opened": views.Opened, "views_reopened": hub.Reopenings,
+		"views_set_aside": hub.SetAside, "open_reads": views.OpenReads,
 		"view_updates": views.Updates, "tick_work": views.TickWork, "rows_held": rows, "row_bytes_held": bytes,
 		"seats_taken": hub.SeatsTaken, "seats_left": hub.SeatsLeft, "seats_regained": hub.SeatsRegained,
 		"user_lookups": views.UserLookups,

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"math"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -15,10 +14,6 @@ import (
 const (
 	tickQueue  = 16
 	eventQueue = 1024
-
-	// openingsAhead is how many openings each worker may have at once. More would keep it busy through a long tick,
-	// but have more to catch up with, and keep ticks waiting while they join.
-	openingsAhead = 64
 
 	// turn is the least time for which the loop takes clients' events before it looks for ticks and sends patches.
 	turn = 2 * time.Millisecond
@@ -39,31 +34,24 @@ type loop struct {
 	finished chan struct{}     // closed when every snapshot is released
 
 	version atomic.Uint64
-	opening atomic.Int64  // without the parked, which hold up no arrival
-	loaded  atomic.Int64  // time that counts towards its load, since the last review
-	busy    atomic.Int64  // all its time at work
-	share   atomic.Uint64 // its load, as the bits of a float
+	opening atomic.Int64 // without the parked, which hold up no arrival
+	loaded  atomic.Int64 // time that counts towards its load, since the last review
+	busy    atomic.Int64 // all its time at work
+	reached atomic.Int64 // like crew.latest, of the last tick that it took; 0 before the first
 
-	// Only the supervisor touches these.
-	busyBefore int64
-	busyShare  float64
+	loadShare, busyShare share
+	busyBefore           int64 // only the supervisor touches it
 
 	hub       *group.Hub
-	pools     [2]pool
+	pools     [group.Workers]pool
 	opened    chan *view.Opening
 	batch     []*view.Opening
 	workers   sync.WaitGroup
 	tickCount int64
 	gapSet    time.Duration // when the hub was last given its gap
 
-	costlyAt, restUntil time.Duration // when the latest costly opening began, and when the rest after it ends
-}
-
-// pool is the workers for the costly openings, or for the others.
-type pool struct {
-	costly bool
-	work   chan *view.Opening
-	out    int
+	indebted              *view.Opening // that the worker for users in debt has
+	indebtedAt, restUntil time.Duration // when that began, and when the worker's rest ends
 }
 
 func startLoop(c *crew, first store.Tick) *loop {
@@ -72,35 +60,14 @@ func startLoop(c *crew, first store.Tick) *loop {
 		ticks: make(chan store.Tick, tickQueue), events: make(chan func() error, eventQueue),
 		requests: requests{posted: make(chan struct{}, 1)},
 		stopping: make(chan struct{}), finished: make(chan struct{}),
-		pools: [2]pool{
-			{work: make(chan *view.Opening, openers()*openingsAhead)},
-			{work: make(chan *view.Opening, costlyOpeners()), costly: true},
-		},
 	}
 	l.version.Store(first.Version)
 	l.hub = group.NewHub(group.Config{
 		Epoch: c.state.Epoch, Compiler: c.compiler, Budget: c.budget, Grace: c.config.Grace, Gap: c.config.Gap,
 	}, first)
-	l.opened = make(chan *view.Opening, cap(l.pools[0].work)+cap(l.pools[1].work))
-	for range openers() {
-		l.workers.Go(func() { l.open(l.pools[0].work) })
-	}
-	for range costlyOpeners() {
-		l.workers.Go(func() { l.open(l.pools[1].work) })
-	}
+	l.startWorkers()
 	go l.run()
 	return l
-}
-
-func (l *loop) load() float64 { return math.Float64frombits(l.share.Load()) }
-
-// measure averages over about two seconds, so that one slow tick moves nobody.
-func (l *loop) measure(elapsed time.Duration) {
-	latest := min(float64(l.loaded.Swap(0))/float64(elapsed), 1)
-	l.share.Store(math.Float64bits(l.load() + (latest-l.load())/6))
-	busy := l.busy.Load()
-	l.busyShare += (min(float64(busy-l.busyBefore)/float64(elapsed), 1) - l.busyShare) / 6
-	l.busyBefore = busy
 }
 
 func (l *loop) stopped() bool { return closed(l.stopping) }
@@ -137,19 +104,6 @@ func (l *loop) call(event func(*group.Hub) error) bool {
 	case <-l.stopping:
 	}
 	return closed(done)
-}
-
-func (l *loop) open(work <-chan *view.Opening) {
-	debug.SetPanicOnFault(true)
-	opener := view.NewOpener(l.budget.View)
-	for o := range work {
-		if l.stopped() {
-			o.Abandon()
-			continue
-		}
-		opener.Open(o)
-		l.opened <- o
-	}
 }
 
 func (l *loop) run() {
@@ -197,13 +151,13 @@ func (l *loop) serve() (err error) {
 		for n := len(l.ticks); n > 0 && err == nil && l.now()-start < longestRun; n-- {
 			err = l.advance(<-l.ticks)
 		}
-		if err == nil && len(l.opened)+len(l.events) > 0 {
+		if behind := len(l.ticks) > 0 && l.now()-start >= longestRun; err == nil && (behind || l.clientsWait()) {
 			l.flush()
-			err = l.serveClients(l.now() + max(turn, l.now()-start))
+			err = l.serveClients(l.now()+max(turn, l.now()-start), behind)
 		}
 		if err == nil {
 			l.reviewGap(l.now())
-			alarm.Reset(max(l.flush(), leastSleep))
+			alarm.Reset(max(min(l.flush(), l.restLeft()), leastSleep))
 			l.busy.Add(int64(l.now() - start))
 		}
 	}
@@ -226,9 +180,20 @@ func (l *loop) reviewGap(now time.Duration) {
 	}
 }
 
-func (l *loop) serveClients(until time.Duration) (err error) {
-	for err == nil && len(l.opened)+len(l.events) > 0 && l.now() < until {
+func (l *loop) clientsWait() bool { return len(l.opened)+len(l.events) > 0 }
+
+// serveClients waits for the openings that are under way, if the loop is behind. A tick is then always ready, and only
+// a few views would open between two, each with a long way to catch up.
+func (l *loop) serveClients(until time.Duration, behind bool) (err error) {
+	var over <-chan time.Time
+	if behind {
+		over = time.After(until - l.now())
+	}
+	underWay := func() bool { return behind && l.pools[group.Quick].out+l.pools[group.Costly].out > 0 }
+	for err == nil && (l.clientsWait() || underWay()) && l.now() < until {
 		select {
+		case <-over:
+			return nil
 		case o := <-l.opened:
 			err = l.join(o)
 		case event := <-l.events:
@@ -263,43 +228,9 @@ func (l *loop) advance(t store.Tick) error {
 	}
 	if l.tickCount++; !t.More {
 		l.version.Store(t.Version)
+		l.reached.Store(t.Time.UnixNano())
 		l.config.Applied(t.Oldest)
 		l.loaded.Add(int64(l.now() - start))
 	}
 	return nil
-}
-
-func (l *loop) join(first *view.Opening) error {
-	l.batch = append(l.batch[:0], first)
-	for range len(l.opened) {
-		l.batch = append(l.batch, <-l.opened)
-	}
-	for _, o := range l.batch {
-		if o.Thorough {
-			l.pools[1].out--
-			l.restUntil = l.now() + restFactor*min(l.now()-l.costlyAt, time.Second)
-		} else {
-			l.pools[0].out--
-		}
-	}
-	defer clear(l.batch)
-	return l.hub.Opened(l.batch)
-}
-
-func (l *loop) dispatch() {
-	if l.hub.Stats.Opening > 0 {
-		l.hub.Resting = l.now() < l.restUntil
-	}
-	for i := range l.pools {
-		for p := &l.pools[i]; p.out < cap(p.work); p.out++ {
-			o := l.hub.NextOpening(p.costly)
-			if o == nil {
-				break
-			}
-			if p.work <- o; p.costly {
-				l.costlyAt = l.now()
-			}
-		}
-	}
-	l.opening.Store(l.hub.Stats.Opening - l.hub.Stats.Parked)
 }

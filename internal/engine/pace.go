@@ -24,9 +24,6 @@ const (
 	largeWeight = 16 << 10
 	// An arrival that has been compiling large ones for this long lets the next in line go ahead.
 	turnForLarge = 20 * time.Millisecond
-
-	// After a costly opening, users who are in debt get no other for so many times as long.
-	restFactor = 3
 )
 
 // pacer knows when each user that compiles much will have paid for it.

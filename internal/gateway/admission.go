@@ -14,6 +14,9 @@ import (
 const (
 	leastRetry = 250 * time.Millisecond
 	mostRetry  = 15 * time.Second
+
+	overloadReview = 100 * time.Millisecond
+	overloadRetry  = 2 * time.Second
 )
 
 // admission lets only a few arriving clients load at once, in the order that they ask. However many arrive, a connected
@@ -60,6 +63,12 @@ func (a *admission) takeTurn(ctx context.Context) (loaded func(), refusal *proto
 	defer cancel()
 	if a.turns.Acquire(ctx, 1) != nil {
 		return nil, a.refusal()
+	}
+	for a.engine.State().Overloaded { // those who are here come first
+		if !pause(ctx, overloadReview) {
+			a.turns.Release(1)
+			return nil, overloaded(overloadRetry, "this node is too far behind to take more clients")
+		}
 	}
 	a.loading.Add(1)
 	t := &turn{admission: a, start: time.Now()}

@@ -122,3 +122,16 @@ func TestSheddingHandsAwayThatMany(t *testing.T) {
 		t.Errorf("got %+v and %v", answer, r.Stats())
 	}
 }
+
+func TestAnOverloadedNodeKeepsItsClientsAndTakesNoMore(t *testing.T) {
+	r := newRig(t, func(cfg *Config) { cfg.patience.line = 50 * time.Millisecond })
+	p, g := r.connect(helloOf(1))
+	r.change(func(s *State) { s.Overloaded = true })
+	if refusal := r.greet(helloOf(2)).expectError(protocol.Overloaded); refusal.RetryMS == 0 || len(r.joins) > 0 {
+		t.Errorf("an arrival was told %+v, and %d joined", refusal, len(r.joins))
+	}
+	p.send(&protocol.Close{IDs: []uint32{1}})
+	g.awaitCalls(t, 1)
+	r.change(func(s *State) { s.Overloaded = false })
+	r.connect(helloOf(2))
+}

@@ -82,6 +82,7 @@ const joiningForUser = 4
 type userRates struct {
 	mu    sync.Mutex
 	rates [flowCount]rate
+	bytes rate
 
 	joining chan struct{} // has a place for each socket that is in line, or joining the engine
 }
@@ -106,4 +107,37 @@ func (c *session) throttle(f flow, n int) bool {
 		c.server.counters.throttled.Add(1)
 	}
 	return pause(c.socket.ctx, wait)
+}
+
+// Decoding takes a core at some tens of megabytes a second. A user has a small rate of bytes to itself, and all who
+// want more share one that is about a tenth of a core.
+const (
+	ownByteTime    = time.Second / (32 << 10)
+	ownBytesBurst  = ownByteTime << 20
+	sharedByteTime = time.Second / (4 << 20)
+	// sharedBytesBurst is short, since a hello is refused for as long as it is used up.
+	sharedBytesBurst = time.Second
+)
+
+type sharedRate struct {
+	mu   sync.Mutex
+	rate rate
+}
+
+// chargeBytes returns how long the user must wait. One that will not wait is not charged then.
+func (c *session) chargeBytes(n int, willWait bool) time.Duration {
+	u, all := c.userRates, &c.server.sharedBytes
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if cost := time.Duration(n) * ownByteTime; u.bytes.owed()+cost <= ownBytesBurst {
+		u.bytes.charge(cost)
+		return 0
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	wait := all.rate.owed() - sharedBytesBurst
+	if wait <= 0 || willWait {
+		all.rate.charge(time.Duration(n) * sharedByteTime)
+	}
+	return wait
 }

@@ -29,7 +29,9 @@ type State struct {
 	SchemaID string
 	Version  uint64
 	Behind   time.Duration
-	Opening  int // views that are waiting to be opened, but for the costly ones
+	// Overloaded says that it is far behind for want of time, and not because Postgres or the log has stalled.
+	Overloaded bool
+	Opening    int // views that are waiting to be opened, but for the costly ones
 }
 
 // Arrival is a client whose token and id were checked, and whose version the engine has reached.

@@ -270,3 +270,43 @@ func TestMoreSocketsGiveAUserOnlySoMuchMoreRate(t *testing.T) {
 	p.send(burst)
 	g.awaitCalls(t, 1)
 }
+
+func TestUsersWhoSendMuchShareOneRateOfBytes(t *testing.T) {
+	r := newRig(t)
+	large := func(user, bytes int) *protocol.Hello {
+		hello := helloOf(user)
+		hello.Queries = []protocol.Query{{Query: []byte(`"` + strings.Repeat("x", bytes) + `"`)}}
+		return hello
+	}
+	r.connect(large(1, 2<<20))
+	r.sharedBytes.mu.Lock()
+	if r.sharedBytes.rate == 0 {
+		t.Error("a hello beyond its user's own rate was not charged to the shared one")
+	}
+	r.sharedBytes.rate.charge(time.Hour)
+	r.sharedBytes.mu.Unlock()
+	r.greet(large(1, 2<<20)).expectError(protocol.Overloaded)
+	p, g := r.connect(large(2, 700<<10))
+	p.send(&protocol.Open{Queries: large(2, 700<<10).Queries})
+	p.send(&protocol.Close{IDs: []uint32{0}})
+	g.awaitCalls(t, 1)
+	r.connect(helloOf(3))
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(g.calls) > 1 {
+		t.Error("a socket was read on beyond both rates")
+	}
+}
+
+func TestOnlyATokenNearTheStartIsFoundEarly(t *testing.T) {
+	padding := `"queries": "` + strings.Repeat("x", smallMessageBytes) + `"`
+	for text, want := range map[string]string{
+		`{"type": "hello", "protocol": 1, "token": "t", ` + padding + `}`: "t",
+		`{"held": {"token": "t"}, ` + padding + `}`:                       "",
+		`{` + padding + `, "token": "t"}`:                                 "",
+	} {
+		if got := earlyToken([]byte(text)); got != want {
+			t.Errorf("%.50s: %q", text, got)
+		}
+	}
+}

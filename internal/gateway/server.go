@@ -38,6 +38,7 @@ type Server struct {
 	toShed    atomic.Int64
 	elsewhere atomic.Pointer[func() string]
 
+	sharedBytes                          sharedRate
 	strangerBytes, clientBytes           budget
 	smallHello, largeHello, largeMessage sync.Mutex
 

@@ -107,7 +107,9 @@ func (c *session) receive() error {
 		return err
 	}
 	c.share.release()
-	c.throttle(messages, len(text)/messageUnit)
+	n := len(text) // so that the text is not kept while the socket waits
+	c.throttle(messages, n/messageUnit)
+	pause(c.socket.ctx, c.chargeBytes(n, true))
 	return nil
 }
 

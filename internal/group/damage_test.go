@@ -41,7 +41,7 @@ func TestARowWhoseFileIsCutShortIsDamage(t *testing.T) {
 	n.Shutdown(nil)
 	n.Hub = NewHub(n.config, store.Tick{Version: 1, Snapshot: cutShort{n.store.Snapshot(), lost}})
 	n.connect(1).open(notice, 1)
-	o := n.NextOpening(false)
+	o := n.NextOpening(Quick)
 	n.opener.Open(o)
 	if err := n.Opened([]*view.Opening{o}); !errors.Is(err, store.ErrDamaged) {
 		t.Errorf("the opening gave %v, and its view %v", err, o.Err)

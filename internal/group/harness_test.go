@@ -110,11 +110,16 @@ func (n *node) op(kind row.OpKind, table string, values ...int) row.Op {
 }
 
 func (n *node) insert(table string, count int, values func(i int) []int) {
+	n.advanceInserts(table, count, values)
+	n.wait(0)
+}
+
+func (n *node) advanceInserts(table string, count int, values func(i int) []int) {
 	var ops []row.Op
 	for i := range count {
 		ops = append(ops, n.op(row.Insert, table, values(i)...))
 	}
-	n.commit(ops...)
+	n.advance(ops...)
 }
 
 // project makes project 1, whose task i has rank i and one tag.
@@ -139,8 +144,8 @@ func (n *node) commit(ops ...row.Op) {
 // wait finishes every opening, and lets time pass.
 func (n *node) wait(d time.Duration) {
 	for n.Stats.Opening > 0 {
-		for _, costly := range []bool{false, true} {
-			if o := n.NextOpening(costly); o != nil {
+		for worker := range Workers {
+			if o := n.NextOpening(worker); o != nil {
 				n.opener.Open(o)
 				n.must(n.Opened([]*view.Opening{o}))
 			}

@@ -53,8 +53,6 @@ type Hub struct {
 	Stats Stats
 	// Strained says that the node has little time to spare, so that users who take much of it are refused.
 	Strained bool
-	// Resting keeps the costly worker from the views of users who are in debt.
-	Resting bool
 
 	config Config
 	views  *view.Set
@@ -66,6 +64,10 @@ type Hub struct {
 	partway bool // through a transaction
 	now     time.Duration
 	size    int // of all views
+
+	sizes, weights commons // of users
+	meter          meter
+	attachments    attachments
 
 	lanes     [laneCount][]*shared // waiting to be opened
 	debtors   []*user              // who have parked views
@@ -94,6 +96,7 @@ type Stats struct {
 	Reopenings, Records       int64
 	SeatsTaken                int64 // queries that a common view answered at once
 	SeatsLeft, SeatsRegained  int64 // moves from a common view to a personal one, and back
+	SetAside                  int64 // of the reopenings
 }
 
 // Arrival is a client whose socket is to be served.
@@ -189,10 +192,13 @@ type news struct {
 // NewHub starts at a whole version, and takes over the tick's snapshot.
 func NewHub(config Config, first store.Tick) *Hub {
 	config.ReviewSeats = cmp.Or(config.ReviewSeats, reviewSeats)
-	return &Hub{
+	h := &Hub{
 		config: config, views: view.NewSet(config.Budget.View, first), version: first.Version,
 		shared: map[string]*shared{}, groups: map[string]*Group{}, users: map[string]*user{},
+		sizes: newCommons(2 * config.Budget.UserRows), weights: newCommons(MaxWeight),
 	}
+	h.meter.hub, h.views.Meter = h, &h.meter
+	return h
 }
 
 // Shutdown ends every group with a reason, and releases the snapshots of all but unfinished openings.
@@ -288,11 +294,12 @@ func (h *Hub) open(g *Group, queries []Query, complete bool) {
 			h.fail(g, protocol.Errorf(protocol.Slow, "queries are opened faster than their answers are read"))
 		case q.err != nil:
 			h.report(g, refusal(q.id, q.err))
-		case len(g.queries) >= h.config.Budget.Queries || g.user.weight+q.Weight() > MaxWeight:
+		case len(g.queries) >= h.config.Budget.Queries || !h.weights.allows(g.user.weight, q.Weight(), len(h.users)):
 			h.report(g, refusal(q.id, errTooMany))
 		default:
 			s := &subscription{group: g, id: q.id, request: q.request, complete: complete}
-			g.queries[q.id], g.user.weight = s, g.user.weight+q.Weight()
+			g.queries[q.id] = s
+			h.weights.add(&g.user.weight, q.Weight())
 			h.Stats.Queries++
 			h.bind(s, q.compiled)
 		}
@@ -302,7 +309,11 @@ func (h *Hub) open(g *Group, queries []Query, complete bool) {
 // Close starts the grace period of queries. It ignores ids that were refused or closed before.
 func (h *Hub) Close(now time.Duration, g *Group, ids []uint32) {
 	for _, id := range ids {
-		h.close(g, id, now+h.config.Grace)
+		if s := g.queries[id]; h.Strained && s != nil && !s.complete && g.arriving == nil {
+			h.drop(s) // it was never synced, and a busy node has better things to open
+		} else {
+			h.close(g, id, now+h.config.Grace)
+		}
 	}
 }
 

@@ -6,38 +6,45 @@ import (
 	"github.com/levada-sync/levada/internal/view"
 )
 
-// Views wait to be opened in two lanes, so that connected clients come before arriving ones. Those that turn out to be
-// costly, or whose user has read too much, are parked with that user for a worker apart, which serves whoever owes
-// least. So a user's costly queries delay only its own.
+// Views wait to be opened in lanes: first those for which a group is held, then those of connected clients, then those
+// of arriving ones. Those that turn out to be costly, or whose user has read too much, are parked with that user for
+// workers apart, which serve whoever owes least. So a user's costly queries delay only its own.
 type lane uint8
 
 const (
-	connectedLane lane = iota
+	heldLane lane = iota
+	connectedLane
 	arrivingLane
 	laneCount
 )
 
+// Worker is a kind of goroutine that opens views.
+type Worker uint8
+
+// The workers. The caller lets the last rest, since all users who are in debt share it.
 const (
-	sponsors   = 8 // the latest uses of a view, among whose users one is chosen to answer for it
-	sweepEvery = 1024
+	Quick Worker = iota
+	Costly
+	Indebted
+	Workers
 )
+
+const sweepEvery = 1024
 
 func (h *Hub) enqueue(sh *shared, l lane) {
 	h.lanes[l] = append(h.lanes[l], sh)
 	h.Stats.Opening++
 }
 
-// sponsor returns the user that a view is opened for.
-func (h *Hub) sponsor(sh *shared) (least *user) {
-	for _, u := range sh.uses[max(0, len(sh.uses)-sponsors):] {
-		if other := u.by.group.user; least == nil || other.owesReads(h.now) < least.owesReads(h.now) {
-			least = other
-		}
+// sponsor returns the user that a view is opened for. It is in debt only if all the view's users are, so nobody can
+// hold up another's view by asking for it too.
+func (h *Hub) sponsor(sh *shared) (u *user) {
+	for i := len(sh.uses) - 1; i >= 0 && (u == nil || h.indebted(u)); i-- {
+		u = sh.uses[i].by.group.user
 	}
-	return least
+	return u
 }
 
-// park also ends the turn of an arriving group, since the others in line are not waiting for the same worker.
 func (h *Hub) park(sh *shared) {
 	u := h.sponsor(sh)
 	if len(u.parked) == 0 {
@@ -49,10 +56,15 @@ func (h *Hub) park(sh *shared) {
 	h.Stats.Opening++
 	h.Stats.Parked++
 	for _, use := range sh.uses {
-		if a := use.by.group.arriving; a != nil {
-			a.loaded()
-			a.loaded = func() {}
-		}
+		use.by.group.giveUpTurn()
+	}
+}
+
+// giveUpTurn is for an arriving group that waits for something that the others in line do not.
+func (g *Group) giveUpTurn() {
+	if a := g.arriving; a != nil {
+		a.loaded()
+		a.loaded = func() {}
 	}
 }
 
@@ -65,20 +77,23 @@ func (h *Hub) unpark(sh *shared) {
 	}
 }
 
-// NextOpening begins to open the next view, among the costly ones or the others. It returns nil if there is none.
+// NextOpening begins to open a worker's next view. It returns nil if there is none.
 // The opening must be run and given to Opened.
-func (h *Hub) NextOpening(costly bool) *view.Opening {
-	next := h.nextInLane
-	if costly {
-		next = h.nextParked
+func (h *Hub) NextOpening(w Worker) *view.Opening {
+	var sh *shared
+	if w == Quick {
+		sh = h.nextInLane()
+	} else {
+		sh = h.nextParked(w == Indebted)
 	}
-	sh := next()
 	if sh == nil {
 		return nil
 	}
 	h.Stats.Opening++
 	o := h.views.Begin(sh.form)
-	o.Owner, o.Thorough = sh, costly
+	if o.Owner, o.Thorough = sh, w != Quick; w == Costly {
+		o.MostReads = h.readBurst() // or the others who are not in debt would wait for one user's whole budget
+	}
 	return o
 }
 
@@ -89,7 +104,7 @@ func (h *Hub) nextInLane() *shared {
 			h.lanes[l][0], h.lanes[l] = nil, h.lanes[l][1:]
 			switch h.Stats.Opening--; {
 			case len(sh.uses) == 0:
-			case sh.costly || h.sponsor(sh).owesReads(h.now) > readBurst:
+			case sh.costly || h.indebted(h.sponsor(sh)):
 				h.park(sh)
 			default:
 				return sh
@@ -99,10 +114,15 @@ func (h *Hub) nextInLane() *shared {
 	return nil
 }
 
-func (h *Hub) nextParked() *shared {
-	for len(h.debtors) > 0 {
-		u := slices.MinFunc(h.debtors, func(a, b *user) int { return a.owesReads(h.now) - b.owesReads(h.now) })
-		if h.Resting && u.owesReads(h.now) > readBurst {
+func (h *Hub) nextParked(indebted bool) *shared {
+	for {
+		var u *user
+		for _, other := range h.debtors {
+			if h.indebted(other) == indebted && (u == nil || other.owesReads(h.now) < u.owesReads(h.now)) {
+				u = other
+			}
+		}
+		if u == nil {
 			return nil
 		}
 		var found *shared
@@ -121,5 +141,4 @@ func (h *Hub) nextParked() *shared {
 			return found
 		}
 	}
-	return nil
 }

@@ -60,6 +60,7 @@ func (h *Hub) Flush(now time.Duration) (next time.Duration) {
 			h.wake(a.group)
 		}
 	}
+	h.attachDeferred()
 	for i := 0; i < len(h.ready); i++ {
 		g := h.ready[i]
 		h.expect(h.ready[i:])

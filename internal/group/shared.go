@@ -67,13 +67,17 @@ func (h *Hub) acquire(u *use, s *subscription, form query.Form, gate bool) {
 		h.shared[form.Key] = sh
 		switch {
 		case h.size > 2*h.config.Budget.NodeRows || h.views.Rows.Arena.Used() > arena.Capacity/2:
-			sh.err = fmt.Errorf("%w: the node's views hold as much as they may", view.ErrOverBudget)
-		case s.group.arriving != nil && !s.complete:
+			sh.err = errNodeFull
+		case s.complete:
+			h.enqueue(sh, heldLane)
+		case s.group.arriving != nil:
 			h.enqueue(sh, arrivingLane)
 		default:
 			h.enqueue(sh, connectedLane)
 		}
-	} else if sh.parked { // this user may owe less than the one that it waits with
+	} else if sh.parked && h.indebted(s.group.user) {
+		s.group.giveUpTurn()
+	} else if sh.parked { // the user that it waits with may be in debt
 		h.unpark(sh)
 		h.enqueue(sh, connectedLane)
 	}
@@ -129,7 +133,12 @@ func (h *Hub) Opened(openings []*view.Opening) error {
 			}
 			continue
 		}
-		h.sponsor(sh).addReads(h.now, o.Reads)
+		if o.Thorough && errors.Is(o.Err, view.ErrCostly) { // only the worker for debtors can tell more
+			o.Reads = max(o.Reads, 2*o.MostReads)
+		} else if errors.Is(o.Err, view.ErrSetAside) { // it cannot even catch up
+			o.Err = view.ErrOverworked
+		}
+		h.addReads(h.sponsor(sh), o.Reads)
 		sh.costly = false
 		if h.setView(sh, o.View); o.Err != nil {
 			h.stopped(sh, o.Err)
@@ -179,8 +188,9 @@ func (h *Hub) stopped(sh *shared, err error) {
 		sh.costly = true
 		h.park(sh)
 	case errors.Is(err, view.ErrReopen):
-		h.enqueue(sh, connectedLane)
+		h.enqueue(sh, heldLane)
 		h.Stats.Reopenings++
+		h.Stats.SetAside += int64(count(errors.Is(err, view.ErrSetAside)))
 	case errors.Is(err, view.ErrOverBudget):
 		sh.err = err
 	default:

@@ -3,7 +3,6 @@ package group
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -27,15 +26,15 @@ type subscription struct {
 	expires time.Duration
 	id      uint32
 
+	unrouted uint8 // of its views, likewise
+
 	complete bool // the client has been told so, or is about to be
 	waiting  bool
 	blocking bool
+	deferred bool // it is among the attachments
 	closed   bool
 	ended    bool
 }
-
-// unroutedShare is how many views that look at every change of a table use up a user's whole budget.
-const unroutedShare = 64
 
 var errInternal = errors.New("the node failed to run this query")
 
@@ -80,6 +79,10 @@ func (h *Hub) resolve(s *subscription) {
 	}
 	if err := h.charge(s); err != nil {
 		h.refuse(s, err)
+		return
+	}
+	if !h.mayAttach(s) {
+		h.setWaiting(s, true)
 		return
 	}
 	h.setAttached(s, true)
@@ -186,30 +189,6 @@ func count(set bool) int {
 	return 0
 }
 
-// charge bills the user for a subscription's views. Only one that grew can be the one that is refused.
-func (h *Hub) charge(s *subscription) error {
-	size, u, limit := h.price(&s.content), s.group.user, h.userRows()
-	for i := range s.gates {
-		size += h.price(&s.gates[i])
-	}
-	if s.seat != nil && s.seat.state == apart {
-		size += s.seat.shared.size
-	}
-	grew := size > s.size
-	if u.size, s.size = u.size+size-s.size, size; grew && u.size > 2*limit {
-		return fmt.Errorf("%w: this user's queries together hold over %d rows, or too many have no = test", view.ErrOverBudget, limit)
-	}
-	return nil
-}
-
-// price charges for looking at every change only once, since that work does not grow with the view's users.
-func (h *Hub) price(u *use) int {
-	if u.shared.unrouted && u.place == 0 {
-		return u.shared.size + 2*h.config.Budget.UserRows/unroutedShare
-	}
-	return u.shared.size
-}
-
 func (h *Hub) refuse(s *subscription, err error) {
 	h.unsubscribe(s)
 	h.report(s.group, refusal(s.id, err))
@@ -227,10 +206,11 @@ func refusal(id uint32, err error) protocol.QueryState {
 }
 
 // expire drops the query that has been closed longest.
-func (h *Hub) expire(g *Group) {
-	s := g.closed[0]
+func (h *Hub) expire(g *Group) { h.drop(g.closed[0]) }
+
+func (h *Hub) drop(s *subscription) {
 	h.unsubscribe(s)
-	h.report(g, protocol.QueryState{ID: s.id, State: protocol.Dropped})
+	h.report(s.group, protocol.QueryState{ID: s.id, State: protocol.Dropped})
 }
 
 func (h *Hub) unsubscribe(s *subscription) {
@@ -245,7 +225,9 @@ func (h *Hub) unsubscribe(s *subscription) {
 		g.closed = slices.Delete(g.closed, i, i+1)
 	}
 	delete(g.queries, s.id)
-	g.user.size, g.user.weight = g.user.size-s.size, g.user.weight-s.request.Weight()
+	h.sizes.add(&g.user.size, -s.size)
+	h.weights.add(&g.user.weight, -s.request.Weight())
+	g.user.unrouted -= int(s.unrouted)
 	s.ended = true
 	h.Stats.Queries--
 }

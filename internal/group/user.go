@@ -11,23 +11,28 @@ import (
 
 // user is what all groups of one user share: the account of what it takes from the node.
 type user struct {
-	name   string
-	groups int
-	size   int // of their views
-	weight int // of their queries
+	name     string
+	groups   int
+	size     int // of their views
+	weight   int // of their queries
+	unrouted int // views that look at every change of a table
 
 	reads, work debt
 	overSince   time.Duration // since when it has owed too much work, or 0
 	parked      []*shared
+
+	tick, tickWork int // the latest long tick that it was metered in, and what it took of that
 }
 
 const (
 	// MaxWeight bounds the bytes that one user's queries take, apart from their rows.
 	MaxWeight = 16 << 20
 
-	// A user whose openings read more than this, beyond so many a second, waits for the costly worker.
-	readBurst      = 200_000
-	readsPerSecond = 20_000
+	maxUnrouted = 64
+
+	// A user whose openings read more than this, beyond so many a second, is in debt.
+	readBurst      = 100_000
+	readsPerSecond = 5_000
 
 	// While the node is strained, a user whose views have for some time taken more work than this loses the queries
 	// that take it. A view's work is billed to each of its subscriptions in turn. That for a large transaction is
@@ -39,9 +44,6 @@ const (
 	// In about the time of reading a row, so many counts are changed in groups, or so much weight is compiled.
 	countsPerWork = 16
 	weightPerWork = 64
-
-	// On a node that is filling up, a user may hold only this much less, so that a few cannot fill it for the rest.
-	crowdedShare = 32
 )
 
 var errOverspent = fmt.Errorf("%w: the node is busy, and keeping this user's queries current takes too much of it; "+
@@ -59,8 +61,15 @@ func (d *debt) after(now time.Duration, perSecond float64) int {
 
 func (u *user) owesReads(now time.Duration) int { return u.reads.after(now, readsPerSecond) }
 
-func (u *user) addReads(now time.Duration, reads int) {
-	u.reads = debt{min(u.owesReads(now)+reads, 10*readBurst), now}
+func (h *Hub) addReads(u *user, reads int) {
+	u.reads = debt{min(u.owesReads(h.now)+reads, 10*h.readBurst()), h.now}
+}
+
+// readBurst is larger where ordinary users hold so much that loading it would put them in debt.
+func (h *Hub) readBurst() int { return max(readBurst, peers*h.sizes.total/max(len(h.users), 100)) }
+
+func (h *Hub) indebted(u *user) bool {
+	return u.reads.owed > readBurst && u.owesReads(h.now) > h.readBurst()
 }
 
 // addWork reports whether the user has owed too much for too long. One large transaction is never enough for that.
@@ -89,12 +98,39 @@ func (h *Hub) refuseOverspent() {
 	h.overspent = h.overspent[:0]
 }
 
-// userRows returns how many rows one user's views may hold now.
-func (h *Hub) userRows() int {
-	if b := h.config.Budget; h.size > b.NodeRows || h.views.Rows.Arena.Used() > arena.Capacity/4 {
-		return b.UserRows / crowdedShare
+// charge bills the user for a subscription's views. Only one that grew can be the one that is refused.
+func (h *Hub) charge(s *subscription) error {
+	u, size, unrouted := s.group.user, s.content.shared.size, s.content.paysUnrouted()
+	for i := range s.gates {
+		size, unrouted = size+s.gates[i].shared.size, unrouted+s.gates[i].paysUnrouted()
 	}
-	return h.config.Budget.UserRows
+	if s.seat != nil && s.seat.state == apart {
+		size += s.seat.shared.size
+	}
+	switch more := size - s.size; {
+	case unrouted > int(s.unrouted) && u.unrouted+unrouted-int(s.unrouted) > maxUnrouted:
+		return fmt.Errorf("%w: over %d of this user's queries have no = test", view.ErrOverBudget, maxUnrouted)
+	case more <= 0:
+	case h.crowded() && u.size+more > h.sizes.own:
+		return errNodeFull
+	case !h.sizes.allows(u.size, more, len(h.users)):
+		return fmt.Errorf("%w: this user's queries together hold too much; user_rows is %d, and those who hold far "+
+			"more than most share twice that", view.ErrOverBudget, h.config.Budget.UserRows)
+	}
+	h.sizes.add(&u.size, size-s.size)
+	u.unrouted += unrouted - int(s.unrouted)
+	s.size, s.unrouted = size, uint8(unrouted)
+	return nil
+}
+
+// paysUnrouted charges for looking at every change only once, since that work does not grow with the view's users.
+func (u *use) paysUnrouted() int { return count(u.shared.unrouted && u.place == 0) }
+
+var errNodeFull = fmt.Errorf("%w: the node's views hold as much as they may", view.ErrOverBudget)
+
+// crowded reports whether the node is half full. Nobody may then hold much, so that a few cannot fill it for the rest.
+func (h *Hub) crowded() bool {
+	return h.size > h.config.Budget.NodeRows || h.views.Rows.Arena.Used() > arena.Capacity/4
 }
 
 // forget drops a user that has no group, unless it could escape a debt by coming back.
@@ -103,7 +139,7 @@ func (h *Hub) forget(leaving *user) {
 		h.absent = append(h.absent, leaving)
 	}
 	h.absent = slices.DeleteFunc(h.absent, func(u *user) bool {
-		paid := u.owesReads(h.now) < readBurst/4 && u.work.after(h.now, workPerSecond) < workBurst/4
+		paid := u.owesReads(h.now) < readsPerSecond/2 && u.work.after(h.now, workPerSecond) < workPerSecond/2
 		if paid && u.groups == 0 {
 			delete(h.users, u.name)
 		}

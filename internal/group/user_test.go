@@ -22,8 +22,8 @@ func numbers(n int) string {
 }
 
 // openOne runs the next opening of a worker, and reports whether there was one.
-func (n *node) openOne(costly bool) bool {
-	o := n.NextOpening(costly)
+func (n *node) openOne(w Worker) bool {
+	o := n.NextOpening(w)
 	if o != nil {
 		n.opener.Open(o)
 		n.must(n.Opened([]*view.Opening{o}))
@@ -40,15 +40,15 @@ func TestAUsersCostlyQueriesDelayOnlyItsOwn(t *testing.T) {
 	for i := range 500 {
 		greedy.open(scanAll, -i)
 	}
-	for n.openOne(false) {
+	for n.openOne(Quick) {
 	}
 	if reads := n.views.Stats.OpenReads; reads > readBurst+10_000 {
 		t.Errorf("the quick workers read %d rows for one user", reads)
 	}
 	own, parkedByOther := modest.open(scanAll, -1000), modest.open(scanAll, -499)
-	for n.openOne(false) {
+	for n.openOne(Quick) {
 	}
-	for n.Resting = true; n.openOne(true); {
+	for n.openOne(Costly) {
 	}
 	n.expect("views that wait out the rest", n.Stats.Parked > 400, true)
 	n.Flush(n.now + time.Second)
@@ -60,7 +60,7 @@ func TestAUsersCostlyQueriesDelayOnlyItsOwn(t *testing.T) {
 	n.expect("views that still wait", []int64{n.Stats.Opening, n.Stats.Parked}, []int{0, 0})
 	again := n.connect(1)
 	again.open(notice, 1)
-	n.expect("quick openings for a user that came back to escape its debt", n.openOne(false), false)
+	n.expect("quick openings for a user that came back to escape its debt", n.openOne(Quick), false)
 }
 
 func TestAnArrivalWithACostlyQueryGivesUpItsTurn(t *testing.T) {
@@ -69,7 +69,7 @@ func TestAnArrivalWithACostlyQueryGivesUpItsTurn(t *testing.T) {
 	d, loaded := n.connect(1), 0
 	d.group.arriving.loaded = func() { loaded++ }
 	d.open(scanAll, 0)
-	n.openOne(false)
+	n.openOne(Quick)
 	n.expect("turns ended, and patches, while it is parked", []int{loaded, d.patches}, []int{1, 0})
 	n.wait(time.Second)
 	n.expect("and in the end", []int{loaded, d.patches}, []int{1, 1})

@@ -152,9 +152,9 @@ func (n *simNode) tick(most int) bool {
 }
 
 func (n *simNode) beginOpening() bool {
-	o := n.hub.NextOpening(false)
-	if o == nil {
-		o = n.hub.NextOpening(true)
+	var o *view.Opening
+	for w := group.Quick; o == nil && w < group.Workers; w++ {
+		o = n.hub.NextOpening(w)
 	}
 	if o != nil {
 		n.world.log("node %d: begins an opening", n.number)

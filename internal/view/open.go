@@ -17,6 +17,8 @@ type Opening struct {
 	Owner any
 	// Thorough lets the Opener use the whole budget. Otherwise it gives up early, with ErrCostly.
 	Thorough bool
+	// MostReads, if set, is where even a thorough one gives up.
+	MostReads int
 
 	// After Join, the view, or why there is none.
 	View *View
@@ -96,6 +98,8 @@ func (o *Opener) race(opening *Opening) error {
 	least, most := cmp.Or(o.budget.FirstAttempt, firstAttempt), o.budget.OpenReads
 	if !opening.Thorough {
 		most = min(most, quickReads*least)
+	} else if opening.MostReads > 0 {
+		most = min(most, opening.MostReads)
 	}
 	roots := o.ranked(opening.form.Plan)
 	first := max(least, 2*roots[0].reads)

@@ -29,6 +29,7 @@ const (
 type Set struct {
 	Rows  Rows
 	Stats Stats
+	Meter Meter
 
 	views  []*View  // by id
 	since  []uint64 // by id: while the view catches up, the last tick that it has; otherwise live
@@ -125,6 +126,7 @@ func (s *Set) apply(t store.Tick, wanted func(view uint32) bool, changed Changed
 	}
 	r := &s.run
 	r.reader = t.Snapshot.Reader()
+	long, metered := s.Stats.TickWork+int64(r.budget.TickWork/2), false
 	for hits := s.router.route(t.Changes, &s.Rows, r.reader, wanted); len(hits) > 0; hits = hits[len(r.hits):] {
 		n := 1
 		for n < len(hits) && hits[n].view == hits[0].view {
@@ -134,8 +136,13 @@ func (s *Set) apply(t store.Tick, wanted func(view uint32) bool, changed Changed
 		r.hits = hits[:n]
 		s.expect(hits[n:])
 		size := v.size
-		r.begin(v, r.budget.TickWork)
-		r.guard(r.tick)
+		if s.Stats.TickWork > long {
+			s.meteredTick(v, !metered)
+			metered = true
+		} else {
+			r.begin(v, r.budget.TickWork)
+			r.guard(r.tick)
+		}
 		s.Stats.TickWork += int64(r.work)
 		v.cost.TickWork += int64(r.work)
 		v.work += int32(1 + r.work + r.visited/visitsPerWork)

@@ -41,6 +41,8 @@ var (
 	ErrReopen = errors.New("view must be opened again")
 	// ErrOverworked is an ErrReopen: one tick gave the view more work than opening it afresh should be.
 	ErrOverworked = fmt.Errorf("%w: too much work", ErrReopen)
+	// ErrSetAside is an ErrReopen: the view's users have had their share of a long tick.
+	ErrSetAside = fmt.Errorf("%w: set aside", ErrReopen)
 	// ErrCostly says that a quick attempt to open was not enough.
 	ErrCostly = errors.New("view is costly to open")
 )

@@ -1,0 +1,34 @@
+package engine
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+// share is a part of a loop's time. It is averaged over about two seconds, so that one slow tick moves nobody.
+type share struct{ bits atomic.Uint64 }
+
+func (s *share) get() float64 { return math.Float64frombits(s.bits.Load()) }
+
+func (s *share) add(used int64, elapsed time.Duration) {
+	latest := min(float64(used)/float64(elapsed), 1)
+	s.bits.Store(math.Float64bits(s.get() + (latest-s.get())/6))
+}
+
+func (l *loop) load() float64 { return l.loadShare.get() }
+
+func (l *loop) measure(elapsed time.Duration) {
+	busy := l.busy.Load()
+	l.loadShare.add(l.loaded.Swap(0), elapsed)
+	l.busyShare.add(busy-l.busyBefore, elapsed)
+	l.busyBefore = busy
+}
+
+// backlog returns how far the loop is behind the copy.
+func (l *loop) backlog() time.Duration {
+	if reached := l.reached.Load(); reached != 0 && len(l.ticks) > 0 {
+		return max(time.Duration(l.latest.Load()-reached), 0)
+	}
+	return 0
+}
