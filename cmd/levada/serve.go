@@ -76,7 +76,7 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&options.Records, "records", "", "the `URL` of a database for records (default: the app's)")
 	flags.IntVar(&options.WriteConnections, "write-connections", 16, "the most that clients' writes use in Postgres")
 	flags.DurationVar(&options.Beat, "beat", 0,
-		"the longest that a client hears nothing (default 2.5s); after 1.6 times that, it takes the node for dead")
+		"the longest that a client hears nothing (default 3s); after 1.6 times that, it takes the node for dead")
 	flags.IntVar(&options.Loops, "loops", 0, "the most cores for views and groups (default: all but one, as needed)")
 	flags.DurationVar(&options.PatchGap, "patch-gap", 0, "the least time between two patches to one client")
 	flags.DurationVar(&options.LeastTick, "least-tick", 0, "the least time between two steps of the copy")

@@ -69,7 +69,8 @@ var metrics = []metric{
 		stats: map[string]string{"put": "puts", "delete": "deletes"}},
 	one("sent_bytes_total", "sent_bytes", "Bytes sent to clients."),
 	one("received_bytes_total", "received_bytes", "Bytes received from clients."),
-	one("link_overflows_total", "link_overflows", "Times that sending slowed, as the machine dropped packets."),
+	one("link_waits_total", "link_waits", "Times that sending stopped for a moment, as the link was backed up."),
+	one("link_pace", "link_pace", "The writes a second that the link is taken to carry for this node."),
 	one("sockets_queued", "sockets_queued", "Sockets with frames that wait to be sent."),
 
 	by("writes_total", "outcome", "writes_", "saved rejected repeated", "Clients' writes, by their outcome."),

@@ -23,7 +23,7 @@ type Config struct {
 	Loops int // the most goroutines that run views and groups; by default as the cores allow
 
 	Behind       func() time.Duration
-	Crowding     func() float64 // if set, how much of its share of frames the node uses, from 0 to 1
+	Hold         func() time.Duration // if set, how long a change should now wait for others to share its patch
 	ConfirmEpoch func(ctx context.Context, id string) error
 	Damaged      func(error)            // is told when a read of the copy fails
 	Applied      func(commit time.Time) // is told of each whole tick's oldest commit, once the views have it
@@ -44,28 +44,7 @@ type Budget struct {
 	NodeRows   int `json:"node_rows,omitempty"`   // that all queries hold
 }
 
-const (
-	defaultGap = 25 * time.Millisecond
-
-	// Between these shares of the network, the gap grows by up to crowdedGap, which leaves room for bursts.
-	roomy, crowded = 0.3, 0.6
-	crowdedGap     = 100 * time.Millisecond
-	// From there until the share is nearly used up, it grows by shortGap more.
-	short, shortGap = 0.9, 250 * time.Millisecond
-	gapReview       = 250 * time.Millisecond
-)
-
-// gap trades delay for fewer frames, but only as they get scarce.
-func (c *Config) gap() time.Duration {
-	if c.Crowding == nil {
-		return c.Gap
-	}
-	used := c.Crowding()
-	part := func(of time.Duration, from, to float64) time.Duration {
-		return time.Duration(min(max((used-from)/(to-from), 0), 1) * float64(of))
-	}
-	return c.Gap + part(crowdedGap, roomy, crowded) + part(shortGap, crowded, short)
-}
+const defaultGap = 25 * time.Millisecond
 
 func (b Budget) filled() group.Budget {
 	return group.Budget{

@@ -32,7 +32,7 @@ func (w *watcher) Send(protocol.Message) {
 	w.closed = true
 }
 
-func (w *watcher) SendPatch(frame []byte) {
+func (w *watcher) SendPatch(frame []byte, _ bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	var p protocol.Patch

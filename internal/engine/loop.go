@@ -48,7 +48,6 @@ type loop struct {
 	batch     []*view.Opening
 	workers   sync.WaitGroup
 	tickCount int64
-	gapSet    time.Duration // when the hub was last given its gap
 
 	indebted              *view.Opening // that the worker for users in debt has
 	indebtedAt, restUntil time.Duration // when that began, and when the worker's rest ends
@@ -156,7 +155,6 @@ func (l *loop) serve() (err error) {
 			err = l.serveClients(l.now()+max(turn, l.now()-start), behind)
 		}
 		if err == nil {
-			l.reviewGap(l.now())
 			alarm.Reset(max(min(l.flush(), l.restLeft()), leastSleep))
 			l.busy.Add(int64(l.now() - start))
 		}
@@ -170,13 +168,6 @@ func recoverFault(err *error) {
 		if *err = view.Fault(cause); *err == nil {
 			panic(cause)
 		}
-	}
-}
-
-func (l *loop) reviewGap(now time.Duration) {
-	if now-l.gapSet >= gapReview {
-		l.gapSet = now
-		l.hub.SetGap(l.config.gap())
 	}
 }
 
@@ -215,6 +206,9 @@ func (l *loop) flush() time.Duration {
 	l.requests.hear()
 	l.dispatch()
 	start := l.now()
+	if l.config.Hold != nil {
+		l.hub.Hold = l.config.Hold()
+	}
 	next := l.hub.Flush(start)
 	l.loaded.Add(int64(l.now() - start))
 	return next - start

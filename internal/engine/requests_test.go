@@ -21,7 +21,7 @@ type listener struct {
 func (listener) Busy() bool            { return false }
 func (listener) Send(protocol.Message) {}
 
-func (l listener) SendPatch(frame []byte) {
+func (l listener) SendPatch(frame []byte, _ bool) {
 	var p protocol.Patch
 	if p.Decode(frame) == nil {
 		l.patches <- p.Queries

@@ -21,7 +21,7 @@ const (
 // taken only after its client had given up. One goroutine calls Accept.
 type pacedListener struct {
 	net.Listener
-	outbox *outbox
+	pace *pace
 
 	paidTo    time.Time
 	shortened bool
@@ -33,16 +33,17 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 	if err != nil || isLoopback(conn) { // which crosses no link
 		return conn, err
 	}
+	rate, _ := l.pace.state()
 	if !l.shortened {
 		l.shortened = true
-		l.setBacklog(max(int(leastFreeShare*float64(time.Second/l.outbox.gap))/framesForArrival, 128))
+		l.setBacklog(max(int(leastFreeShare*rate)/framesForArrival, 128))
 	}
 	now := time.Now()
 	if earliest := now.Add(-arrivalSlack); l.paidTo.Before(earliest) {
 		l.paidTo = earliest
 	}
-	free := max(1-l.outbox.crowding(now), leastFreeShare)
-	l.paidTo = l.paidTo.Add(time.Duration(float64(framesForArrival*l.outbox.gap) / free))
+	free := max(1-l.pace.crowding(now), leastFreeShare)
+	l.paidTo = l.paidTo.Add(time.Duration(float64(framesForArrival*time.Second) / (rate * free)))
 	return conn, nil
 }
 

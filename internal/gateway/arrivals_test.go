@@ -17,8 +17,8 @@ func (endless) Accept() (net.Conn, error) {
 func TestArrivalsGetWhatTheLinkHasFree(t *testing.T) {
 	const gap = time.Microsecond
 	cost := func(used float64) time.Duration {
-		o := &outbox{gap: gap, used: used, averaged: time.Now().Add(time.Hour)}
-		l := &pacedListener{Listener: endless{}, outbox: o}
+		p := &pace{rate: float64(time.Second / gap), used: used, averaged: time.Now().Add(time.Hour)}
+		l := &pacedListener{Listener: endless{}, pace: p}
 		for {
 			before := time.Now()
 			l.paidTo = before

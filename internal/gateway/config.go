@@ -21,7 +21,7 @@ type Config struct {
 	Secret   func() []byte           // the installation's, which signs client ids; nil until the node knows it
 	Records  *record.Store           // without one, every resuming client sends its keys
 	Writes   func(Writer) WriteQueue // called at a socket's first write
-	Beat     time.Duration           // the longest that a socket hears nothing; 2.5 s by default
+	Beat     time.Duration           // the longest that a socket hears nothing; 3 s by default
 	Grace    time.Duration           // the engine's
 	TLS      *tls.Config             // optional
 	Limits   Limits
@@ -52,8 +52,8 @@ type WriteQueue interface {
 
 // Limits are those that an operator may set. Zero stands for the default.
 type Limits struct {
-	// FramesPerSecond is this node's share of what the machine's network carries without loss. By default it is 8,000
-	// for each core that the node may use, and does not count frames to loopback addresses, which cross no network.
+	// FramesPerSecond is the most writes that the node's pace may rise to. By default it is 8,000 for each core, and
+	// does not count frames to loopback addresses, which cross no network.
 	FramesPerSecond int `json:"frames_per_second,omitempty"`
 	// Connections bounds the open files that go to clients. By default it is all but a tenth of the process's limit.
 	Connections int `json:"connections,omitempty"`
@@ -74,7 +74,7 @@ type Limits struct {
 func (l Limits) withDefaults() Limits {
 	files := openFileLimit()
 	return Limits{
-		FramesPerSecond:   cmp.Or(l.FramesPerSecond, 8000*max(2, runtime.GOMAXPROCS(0))),
+		FramesPerSecond:   cmp.Or(l.FramesPerSecond, 8000*max(3, runtime.NumCPU())),
 		Connections:       min(cmp.Or(l.Connections, files), files-max(files/10, min(files/2, 1024))),
 		SocketsPerUser:    cmp.Or(l.SocketsPerUser, 256),
 		Loading:           cmp.Or(l.Loading, 32),

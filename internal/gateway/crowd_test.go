@@ -142,13 +142,13 @@ func measureSending(b *testing.B, r *rig, sockets []*socket) {
 	const frames, perSecond, tick = 75_000, 25_000, 5 * time.Millisecond
 	patch := make([]byte, 200)
 	b.ReportMetric(cpuFor(frames, func() {
-		atRate(frames, perSecond, tick, func() { sockets[rand.N(len(sockets))].SendPatch(patch) })
+		atRate(frames, perSecond, tick, func() { sockets[rand.N(len(sockets))].SendPatch(patch, false) })
 	}), "µs/frame")
 	var start time.Time
 	b.ReportMetric(cpuFor(len(sockets), func() {
 		start = time.Now()
 		for _, s := range sockets {
-			s.SendPatch(patch)
+			s.SendPatch(patch, false)
 		}
 		b.ReportMetric(float64(time.Since(start).Nanoseconds())/float64(len(sockets)), "ns/queued")
 		r.await("sockets_queued", 0)
@@ -180,7 +180,7 @@ func BenchmarkBurst(b *testing.B) {
 	send := func(g *joined, kind byte) {
 		patch := [200]byte{kind}
 		binary.BigEndian.PutUint64(patch[1:], uint64(time.Since(processStart)))
-		g.Socket.SendPatch(patch[:])
+		g.Socket.SendPatch(patch[:], kind == hot)
 	}
 	unread.Add(sockets + ordinaryPerSecond)
 	runtime.GC()

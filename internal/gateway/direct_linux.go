@@ -3,6 +3,7 @@ package gateway
 import (
 	"net"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,6 +14,9 @@ const (
 	maxUnsentBytes = 128 << 10
 	// deadPeerMS ends a connection whose beats go unacknowledged, which otherwise takes a quarter of an hour.
 	deadPeerMS = 30_000
+	// promptWithin is how far above its least a connection's usual round trip may be, if it is to tell about the link.
+	// Many clients delay their acknowledgements by 40 ms or more.
+	promptWithin = 20 * time.Millisecond
 )
 
 // prepare tunes a connection, and returns the way to read and write it without blocking.
@@ -63,4 +67,30 @@ func readNow(fd uintptr, buffer []byte) (n int, ready bool) {
 		n, err = unix.Read(int(fd), buffer)
 	}
 	return max(n, 0), err != unix.EAGAIN
+}
+
+func (s *socket) roundTrip() (least time.Duration, ok bool) {
+	s.control(func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			least = time.Duration(info.Min_rtt) * time.Microsecond
+			usual := time.Duration(info.Rtt) * time.Microsecond
+			ok = info.Unacked <= 1 && info.Retransmits == 0 && least <= usual && usual-least <= promptWithin
+		}
+	})
+	return least, ok
+}
+
+func (s *socket) acknowledged() (ok bool) {
+	s.control(func(fd int) {
+		unacknowledged, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+		ok = err == nil && unacknowledged == 0
+	})
+	return ok
+}
+
+// control does nothing if the connection has been closed.
+func (s *socket) control(f func(fd int)) {
+	if raw, err := tcpOf(s.conn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { f(int(fd)) })
+	}
 }

@@ -5,7 +5,12 @@ package gateway
 import (
 	"net"
 	"syscall"
+	"time"
 )
+
+// Without probes, a node keeps to its first rate.
+func (*socket) roundTrip() (time.Duration, bool) { return 0, false }
+func (*socket) acknowledged() bool               { return false }
 
 // prepare returns nil, so that every connection is read and written as those under TLS are, and the rest of this file
 // is never called.

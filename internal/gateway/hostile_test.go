@@ -200,7 +200,7 @@ func TestASocketThatNeverReadsDelaysOnlyItself(t *testing.T) {
 	bothWays(t, func(t *testing.T, r *rig) {
 		_, deaf := r.connect(helloOf(1))
 		bystander, g := r.connect(helloOf(2))
-		deaf.Socket.SendPatch(make([]byte, 32<<20))
+		deaf.Socket.SendPatch(make([]byte, 32<<20), false)
 		if !deaf.Socket.Busy() {
 			t.Error("it is not busy")
 		}
@@ -215,7 +215,7 @@ func TestASocketThatNeverReadsDelaysOnlyItself(t *testing.T) {
 func TestWhatWaitsForABlockedSocketIsBounded(t *testing.T) {
 	r := newRig(t, func(cfg *Config) { cfg.patience.write, cfg.patience.linger = time.Hour, 10*time.Millisecond })
 	p, g := r.connect(helloOf(1))
-	g.Socket.SendPatch(make([]byte, 32<<20))
+	g.Socket.SendPatch(make([]byte, 32<<20), false)
 	r.await("blocked_writes", 1)
 	for range maxQueuedFrames + 1 {
 		g.Socket.Send(&protocol.Beat{})

@@ -88,7 +88,7 @@ func (c *session) answerControl(header ws.Header) error {
 		return errGone
 	case ws.OpPing:
 		ws.Cipher(payload, header.Mask, 0)
-		c.socket.send(ws.OpPong, payload)
+		c.socket.send(ws.OpPong, payload, prompt)
 	}
 	return nil
 }

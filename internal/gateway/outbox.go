@@ -3,69 +3,63 @@ package gateway
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	sendBatch = 32
-	// frontLaneLength is how many sockets may wait in the front lane. Those that come on top of them are a burst.
-	// It holds the audience of an ordinary commit, and takes about a tenth of a second to send.
-	frontLaneLength = 2048
-	// burstPatience is how long later frames may pass a burst. After that nothing does, so that a node which is short
-	// of frames still reaches every socket in one round, and none is taken for dead.
-	burstPatience = 400 * time.Millisecond
 	// wakeEvery is how many waiting sockets are worth another sender; waking costs as much as a write.
-	wakeEvery = 256
-	// burstShare of each batch is kept for a burst, so that the front lane cannot starve it.
-	burstShare = sendBatch / 4
-	// paceSlack is how much of the node's share of frames may be saved up and spent at once.
-	paceSlack  = 10 * time.Millisecond
+	wakeEvery  = 256
 	maxSenders = 4
-	// crowdingSpan is the time over which the use of that share is averaged: long enough to span bursts.
-	crowdingSpan = 5 * time.Second
+	// burstLength is how many waiting sockets show that the link is what holds them back.
+	burstLength = 512
+	// longestPassing is how long later frames may pass one that is not urgent. After that it goes first, so that a
+	// node which is short of frames still reaches every socket in one round, and none is taken for dead.
+	longestPassing = 600 * time.Millisecond
+	// maxProbeBytes fit one packet. A longer write may take several round trips.
+	maxProbeBytes = 1200
 )
 
+// urgency picks a lane of the outbox.
+type urgency uint8
+
 const (
-	frontLane = iota
-	burstLane
+	prompt  urgency = iota
+	inBurst         // a patch that thousands of others get at the same time
+	idle            // a frame that no user waits for
+	urgencies
 )
 
 // outbox is the sockets that have frames to write, and the senders that write them at the node's pace.
 //
-// A frame goes to the front lane unless that is full, as it is only while the engine queues a burst. So frames that
-// come later pass the burst. One for a socket that is waiting in the burst brings that socket to the front, and both
-// frames leave in one write. A socket is in each lane at most once, which bounds the lanes.
+// Senders take the socket that is due first. A prompt frame is due at once, and so passes the others. One for a socket
+// that waits in another lane takes that socket's earlier frames along, in the same write. A socket is in each lane at
+// most once, which bounds the lanes.
 type outbox struct {
-	gap          time.Duration // between two writes
+	pace         *pace
 	paceLoopback bool
-	patience     time.Duration
+	patience     time.Duration // for a client to read
+	passing      time.Duration
 	counters     *counters
 	running      sync.WaitGroup
-	drops        *dropCounters
+	started      time.Time
+	bursting     atomic.Bool
 
-	mu       sync.Mutex
-	work     sync.Cond
-	lanes    [2]lane
-	awake    int       // senders that are not waiting for work
-	paidTo   time.Time // when the writes made so far will have used up their share
-	stopped  bool
-	overflow overflow
-
-	burstFrom time.Time // since when the burst lane has not been empty; zero if it is
-	overdue   bool      // that is longer than burstPatience
-
-	used      float64 // of the share, as a running mean
-	averaged  time.Time
-	paidSince time.Duration // for the writes since then
+	mu      sync.Mutex
+	work    sync.Cond
+	lanes   [urgencies]lane
+	awake   int // senders that are not waiting for work
+	stopped bool
 }
 
 func newOutbox(cfg Config, paceLoopback bool, c *counters) *outbox {
 	o := &outbox{
-		gap: time.Second / time.Duration(cfg.Limits.FramesPerSecond), paceLoopback: paceLoopback,
-		patience: cfg.patience.write, counters: c, awake: min(runtime.GOMAXPROCS(0), maxSenders),
+		pace: newPace(cfg.Limits.FramesPerSecond), paceLoopback: paceLoopback, patience: cfg.patience.write,
+		passing: min(longestPassing, cfg.Beat/4), counters: c, started: time.Now(),
+		awake: min(runtime.GOMAXPROCS(0), maxSenders),
 	}
-	o.drops = openDropCounters()
-	o.work.L, o.overflow.drops = &o.mu, o.drops.sum
+	o.work.L = &o.mu
 	for range o.awake {
 		o.running.Go(o.runSender)
 	}
@@ -78,22 +72,21 @@ func (o *outbox) stop() {
 	o.mu.Unlock()
 	o.work.Broadcast()
 	o.running.Wait()
-	o.drops.close()
 }
 
-func (o *outbox) push(s *socket) {
+func (o *outbox) push(s *socket, u urgency) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	to := frontLane
-	if s.lanes&(1<<frontLane) == 0 && (o.overdue || o.lanes[frontLane].length() >= frontLaneLength) {
-		to = burstLane
-	}
-	if s.lanes&(1<<to) != 0 {
+	if s.lanes&(1<<u) != 0 {
 		return
 	}
-	s.lanes |= 1 << to
-	o.lanes[to].push(s)
-	if o.awake == 0 || o.lanes[to].length()%wakeEvery == 0 {
+	due := time.Since(o.started)
+	if u != prompt {
+		due += o.passing
+	}
+	s.lanes |= 1 << u
+	o.lanes[u].push(waiter{s, due})
+	if o.awake == 0 || o.lanes[u].length()%wakeEvery == 0 {
 		o.work.Signal()
 	}
 }
@@ -101,86 +94,59 @@ func (o *outbox) push(s *socket) {
 func (o *outbox) length() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.lanes[frontLane].length() + o.lanes[burstLane].length()
+	return o.waiting()
 }
 
-// next charges for a sender's last batch, waits for work and for the pace, and fills the batch again.
-func (o *outbox) next(batch []*socket, pacedWrites int) (_ []*socket, ok bool) {
+func (o *outbox) waiting() int {
+	return o.lanes[prompt].length() + o.lanes[inBurst].length() + o.lanes[idle].length()
+}
+
+// next waits for work and fills the batch. It returns how many sockets are left, or -1 when the outbox has stopped.
+func (o *outbox) next(batch []*socket) (_ []*socket, left int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if pacedWrites > 0 {
-		wait := o.charge(pacedWrites, time.Now())
-		o.mu.Unlock()
-		time.Sleep(wait)
-		o.mu.Lock()
-	}
-	for o.lanes[frontLane].length()+o.lanes[burstLane].length() == 0 && !o.stopped {
+	for o.waiting() == 0 && !o.stopped {
 		o.awake--
 		o.work.Wait()
 		o.awake++
 	}
-	batch = o.drawFrom(frontLane, batch[:0], sendBatch-min(o.lanes[burstLane].length(), burstShare))
-	batch = o.drawFrom(burstLane, batch, sendBatch)
-	o.timeBurst()
-	return batch, !o.stopped
-}
-
-// charge returns how long the sender must wait.
-func (o *outbox) charge(writes int, now time.Time) time.Duration {
-	earliest := now.Add(-paceSlack)
-	if pause := o.overflow.look(now); pause > 0 {
-		earliest = now.Add(pause)
+	if o.stopped {
+		return nil, -1
 	}
-	if o.paidTo.Before(earliest) {
-		o.paidTo = earliest
-	}
-	cost := time.Duration(float64(writes) * float64(o.gap) * (1 + o.overflow.slowing))
-	o.paidTo, o.paidSince = o.paidTo.Add(cost), o.paidSince+cost
-	return o.paidTo.Sub(now)
-}
-
-func (o *outbox) overflows() int64 {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.overflow.count
-}
-
-func (o *outbox) timeBurst() {
-	switch {
-	case o.lanes[burstLane].length() == 0:
-		o.burstFrom, o.overdue = time.Time{}, false
-	case o.burstFrom.IsZero():
-		o.burstFrom = time.Now()
-	default:
-		o.overdue = time.Since(o.burstFrom) > burstPatience
-	}
-}
-
-// crowding returns how much of its share of frames the node has used lately, from 0 to 1.
-func (o *outbox) crowding(now time.Time) float64 {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if passed := now.Sub(o.averaged); passed > 0 {
-		o.used += (float64(o.paidSince) - o.used*float64(passed)) / float64(max(passed, crowdingSpan))
-		o.averaged, o.paidSince = now, 0
-	}
-	return o.used
-}
-
-func (o *outbox) drawFrom(from int, batch []*socket, upTo int) []*socket {
-	for len(batch) < upTo && o.lanes[from].length() > 0 {
-		s := o.lanes[from].pop()
-		s.lanes &^= 1 << from
+	for batch = batch[:0]; len(batch) < sendBatch && o.waiting() > 0; {
+		u := o.dueFirst()
+		s := o.lanes[u].pop()
+		s.lanes &^= 1 << u
 		batch = append(batch, s)
 	}
-	return batch
+	o.bursting.Store(o.lanes[inBurst].length() >= burstLength)
+	return batch, o.waiting()
+}
+
+// dueFirst lets a burst pass the idle frames that came just before it, most of which it will then take along.
+func (o *outbox) dueFirst() urgency {
+	first, bursting := urgencies, o.lanes[inBurst].length() > 0
+	for u := range urgencies {
+		switch l := &o.lanes[u]; {
+		case l.length() == 0:
+		case u == idle && bursting && l.due() > time.Since(o.started):
+		case first == urgencies || l.due() < o.lanes[first].due():
+			first = u
+		}
+	}
+	return first
 }
 
 func (o *outbox) runSender() {
 	w := newDirectWriter()
-	batch, ok := o.next(make([]*socket, 0, sendBatch), 0)
-	for yieldAt := time.Now(); ok; {
-		pacedWrites := o.write(w, batch)
+	batch, left := o.next(make([]*socket, 0, sendBatch))
+	for yieldAt := time.Now(); left >= 0; batch, left = o.next(batch) {
+		if pacedWrites, sample := o.write(w, batch); pacedWrites > 0 {
+			time.Sleep(o.pace.charge(time.Now(), pacedWrites, sample, left >= burstLength))
+			for o.pace.mustWait(time.Now()) {
+				time.Sleep(time.Millisecond)
+			}
+		}
 		// A burst may have every core, and ticks must not wait for it to be preempted. But on a busy node a yield takes
 		// far longer than a batch, so the sender then goes on for as long again, or not even beats would get out.
 		if clear(batch); len(batch) == sendBatch && time.Now().After(yieldAt) {
@@ -188,21 +154,22 @@ func (o *outbox) runSender() {
 			runtime.Gosched()
 			yieldAt = time.Now().Add(time.Since(yielded))
 		}
-		batch, ok = o.next(batch, pacedWrites)
 	}
 }
 
 // write never blocks: what a connection does not take at once is left to a goroutine.
-func (o *outbox) write(w *directWriter, batch []*socket) (pacedWrites int) {
-	var count, bytes int
+func (o *outbox) write(w *directWriter, batch []*socket) (pacedWrites int, sample flight) {
+	var writes, count, bytes int
 	for _, s := range batch {
 		f := s.take()
 		if f == nil {
 			continue
 		}
-		count, bytes = count+f.count, bytes+len(f.bytes)
+		writes, count, bytes = writes+1, count+f.count, bytes+len(f.bytes)
 		if s.paced {
-			pacedWrites++
+			if pacedWrites++; len(f.bytes) <= maxProbeBytes {
+				sample = s
+			}
 		}
 		if s.raw == nil {
 			go s.writeRest(f, 0)
@@ -213,27 +180,35 @@ func (o *outbox) write(w *directWriter, batch []*socket) (pacedWrites int) {
 			s.finish(f, nil)
 		}
 	}
+	o.counters.sentWrites.Add(int64(writes))
 	o.counters.sentFrames.Add(int64(count))
 	o.counters.sentBytes.Add(int64(bytes))
-	return pacedWrites
+	return pacedWrites, sample
 }
 
 // lane is a first-in, first-out queue that reuses its memory.
 type lane struct {
-	sockets []*socket
+	waiters []waiter
 	head    int
 }
 
-func (l *lane) length() int { return len(l.sockets) - l.head }
+type waiter struct {
+	socket *socket
+	due    time.Duration // since the outbox started
+}
 
-func (l *lane) push(s *socket) { l.sockets = append(l.sockets, s) }
+func (l *lane) length() int { return len(l.waiters) - l.head }
+
+func (l *lane) due() time.Duration { return l.waiters[l.head].due }
+
+func (l *lane) push(w waiter) { l.waiters = append(l.waiters, w) }
 
 func (l *lane) pop() *socket {
-	s := l.sockets[l.head]
-	if l.head++; l.head*2 >= len(l.sockets) {
-		left := copy(l.sockets, l.sockets[l.head:])
-		clear(l.sockets[left:])
-		l.sockets, l.head = l.sockets[:left], 0
+	s := l.waiters[l.head].socket
+	if l.head++; l.head*2 >= len(l.waiters) {
+		left := copy(l.waiters, l.waiters[l.head:])
+		clear(l.waiters[left:])
+		l.waiters, l.head = l.waiters[:left], 0
 	}
 	return s
 }

@@ -18,7 +18,7 @@ func TestFramesOfEverySizeLeaveWholeAndInOrder(t *testing.T) {
 		for round := range 3 {
 			for i := range sizes {
 				frame := patch(round*len(sizes) + i)
-				g.Socket.SendPatch(frame)
+				g.Socket.SendPatch(frame, false)
 				clear(frame)
 			}
 			for i := range sizes {
@@ -30,7 +30,7 @@ func TestFramesOfEverySizeLeaveWholeAndInOrder(t *testing.T) {
 		}
 		g.Socket.Send(&protocol.Stored{Step: 1})
 		g.Socket.Send(protocol.Errorf(protocol.Replaced, "by another socket"))
-		g.Socket.SendPatch([]byte("too late"))
+		g.Socket.SendPatch([]byte("too late"), false)
 		expect[*protocol.Stored](p)
 		p.expectError(protocol.Replaced)
 		receive(t, g.left)
@@ -43,77 +43,48 @@ func TestABurstIsPaced(t *testing.T) {
 	peers, groups := r.connectMany(n)
 	start := time.Now()
 	for _, g := range groups {
-		g.Socket.SendPatch([]byte("hot"))
+		g.Socket.SendPatch([]byte("hot"), false)
 	}
 	for _, p := range peers {
 		p.frame()
 	}
-	least := (n-maxSenders*sendBatch)*time.Second/perSecond - paceSlack
+	least := (n - maxSenders*sendBatch - savedWrites) * time.Second / perSecond
 	if took := time.Since(start); took < least {
 		t.Errorf("the burst left in %v, and should have taken %v", took, least)
 	}
 }
 
-func TestLaterFramesPassABurstWithoutStarvingIt(t *testing.T) {
-	o := &outbox{awake: 1}
-	burst := make([]socket, 10_000)
-	for i := range burst {
-		o.push(&burst[i])
+// queueOf returns an outbox with no senders, in which so many sockets wait in a lane.
+func queueOf(n int, u urgency) (*outbox, []socket) {
+	o, sockets := &outbox{awake: 1, passing: time.Hour, started: time.Now()}, make([]socket, n)
+	for i := range sockets {
+		o.push(&sockets[i], u)
 	}
-	var batch []*socket
-	for o.lanes[frontLane].length() > 0 {
-		batch, _ = o.next(batch, 0)
-	}
-	outside, last := new(socket), &burst[len(burst)-1]
-	o.push(outside)
-	o.push(last)
-	if batch, _ = o.next(batch, 0); batch[0] != outside || batch[1] != last {
-		t.Error("ordinary frames wait behind the burst")
-	}
-	for rounds := 0; o.lanes[burstLane].length() > 0; rounds++ {
-		for range sendBatch - burstShare {
-			o.push(new(socket))
-		}
-		if batch, _ = o.next(batch, 0); rounds > len(burst)/burstShare {
-			t.Fatal("the burst starves")
-		}
+	return o, sockets
+}
+
+func TestPromptFramesPassABurstWhichPassesIdleOnes(t *testing.T) {
+	o, _ := queueOf(1000, idle)
+	hot, ordinary := new(socket), new(socket)
+	o.push(hot, inBurst)
+	o.push(ordinary, prompt)
+	if batch, _ := o.next(nil); batch[0] != ordinary || batch[1] != hot {
+		t.Error("they left in another order")
 	}
 }
 
-func TestNothingPassesABurstThatIsOverdue(t *testing.T) {
-	o := &outbox{awake: 1}
-	burst := make([]socket, 3*frontLaneLength)
-	for i := range burst {
-		o.push(&burst[i])
-	}
-	o.burstFrom = time.Now().Add(-2 * burstPatience)
-	batch, _ := o.next(nil, 0)
-	for sent := len(batch); burst[len(burst)-1].lanes != 0; sent += len(batch) {
-		for range sendBatch {
-			o.push(new(socket))
-		}
-		if batch, _ = o.next(batch, 0); sent > len(burst) {
-			t.Fatal("later frames hold the burst back")
-		}
-	}
-	for o.length() > 0 {
-		batch, _ = o.next(batch, 0)
-	}
-	if o.push(new(socket)); o.lanes[frontLane].length() != 1 {
-		t.Error("the front lane stays shut after the burst")
-	}
-}
-
-func TestCrowdingFollowsTheUseOfTheShare(t *testing.T) {
-	o, now := new(outbox), time.Now()
-	for _, want := range []float64{0.8, 0} {
-		var got float64
-		for range 30 {
-			now, o.paidSince = now.Add(time.Second), time.Duration(want*float64(time.Second))
-			got = o.crowding(now)
-		}
-		if got < want-0.01 || got > want+0.01 {
-			t.Errorf("it is %.2f, and should be %.2f", got, want)
+func TestNothingPassesFramesThatAreOverdue(t *testing.T) {
+	for _, u := range []urgency{inBurst, idle} {
+		o, overdue := queueOf(1000, u)
+		o.started = o.started.Add(-2 * o.passing)
+		for sent := 0; overdue[len(overdue)-1].lanes != 0; sent += sendBatch {
+			for range sendBatch {
+				o.push(new(socket), prompt)
+				o.push(new(socket), inBurst)
+			}
+			if o.next(nil); sent > len(overdue) {
+				t.Fatalf("later frames hold lane %d back", u)
+			}
 		}
 	}
 }
@@ -124,7 +95,7 @@ func TestSendingAllocatesNothing(t *testing.T) {
 	patch, beat := make([]byte, 100), &protocol.Beat{}
 	received := make([]byte, 2+100+2+len(`{"type":"beat","behind_ms":0}`))
 	perRound := testing.AllocsPerRun(2000, func() {
-		g.Socket.SendPatch(patch)
+		g.Socket.SendPatch(patch, false)
 		g.Socket.Send(beat)
 		_, _ = io.ReadFull(p.Conn, received)
 	})

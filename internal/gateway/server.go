@@ -52,7 +52,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	paceLoopback := cfg.Limits.FramesPerSecond != 0
 	cfg.Limits = cfg.Limits.withDefaults()
-	cfg.Beat = cmp.Or(cfg.Beat, 2500*time.Millisecond)
+	cfg.Beat = cmp.Or(cfg.Beat, 3*time.Second)
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	cfg.patience = cmp.Or(cfg.patience, defaultPatience)
 	s := &Server{
@@ -85,7 +85,7 @@ func New(cfg Config) *Server {
 
 // Serve takes connections from a TCP listener until Close, after which it returns nil.
 func (s *Server) Serve(l net.Listener) error {
-	l = &listener{Listener: &pacedListener{Listener: l, outbox: s.outbox}, door: s.door, closed: s.ctx.Done()}
+	l = &listener{Listener: &pacedListener{Listener: l, pace: s.outbox.pace}, door: s.door, closed: s.ctx.Done()}
 	if s.cfg.TLS != nil {
 		settings := s.cfg.TLS.Clone()
 		settings.NextProtos = []string{"http/1.1"} // an HTTP/2 connection cannot be taken over

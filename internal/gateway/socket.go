@@ -37,7 +37,7 @@ type socket struct {
 	ctx     context.Context // ends when the socket closes
 	cancel  context.CancelFunc
 	busy    atomic.Bool
-	silence atomic.Int32 // rounds of the patrol since a frame was queued
+	silence atomic.Int32 // rounds of the patrol since a frame was queued or written
 	lanes   uint8        // those of the outbox that it is in; guarded by outbox.mu
 
 	descriptor int32 // guarded by poller.mu
@@ -45,6 +45,7 @@ type socket struct {
 	mu      sync.Mutex
 	parked  func() // what to run when there is input or the socket closes; nil while a goroutine runs the session
 	queued  *frames
+	urgency urgency // of the most urgent of those
 	writing bool
 	blocked bool
 	flushed chan struct{} // nil while it is open; then closed when the last frame has been written or given up
@@ -61,7 +62,13 @@ func (s *socket) init(conn net.Conn, o *outbox) {
 
 func (s *socket) Busy() bool { return s.busy.Load() }
 
-func (s *socket) SendPatch(frame []byte) { s.send(ws.OpBinary, frame) }
+func (s *socket) SendPatch(frame []byte, burst bool) {
+	if burst {
+		s.send(ws.OpBinary, frame, inBurst)
+	} else {
+		s.send(ws.OpBinary, frame, prompt)
+	}
+}
 
 func (s *socket) Send(m protocol.Message) {
 	switch m := m.(type) {
@@ -69,17 +76,19 @@ func (s *socket) Send(m protocol.Message) {
 		s.close(m)
 	case *protocol.Beat:
 		var buffer [64]byte
-		s.send(ws.OpText, appendBeat(buffer[:0], m))
+		s.send(ws.OpText, appendBeat(buffer[:0], m), idle)
 	default:
 		if text, err := protocol.Marshal(m); err != nil {
 			s.close(protocol.Errorf(protocol.Internal, "cannot encode a message: %v", err))
+		} else if _, stored := m.(*protocol.Stored); stored {
+			s.send(ws.OpText, text, idle)
 		} else {
-			s.send(ws.OpText, text)
+			s.send(ws.OpText, text, prompt)
 		}
 	}
 }
 
-func (s *socket) send(op ws.OpCode, payload []byte) {
+func (s *socket) send(op ws.OpCode, payload []byte, u urgency) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
@@ -87,15 +96,16 @@ func (s *socket) send(op ws.OpCode, payload []byte) {
 	case s.queued != nil && s.queued.count >= maxQueuedFrames:
 		s.closeLocked(errSlow)
 	default:
-		s.queue(op, payload)
+		s.queue(op, payload, u)
 	}
 }
 
-func (s *socket) queue(op ws.OpCode, payload []byte) {
+func (s *socket) queue(op ws.OpCode, payload []byte, u urgency) {
 	if s.queued == nil {
-		s.queued = newFrames(len(payload))
+		s.queued, s.urgency = newFrames(len(payload)), u
 	}
 	s.queued.add(op, payload)
+	s.urgency = min(s.urgency, u)
 	s.silence.Store(0)
 	s.settle()
 }
@@ -108,7 +118,7 @@ func (s *socket) settle() {
 	switch {
 	case s.writing:
 	case s.queued != nil:
-		s.outbox.push(s)
+		s.outbox.push(s, s.urgency)
 	case s.flushed != nil:
 		close(s.flushed) // once: a closed socket queues nothing more, and so is not written again
 	}
@@ -123,6 +133,7 @@ func (s *socket) take() *frames {
 		return nil
 	}
 	s.queued, s.writing = nil, true
+	s.silence.Store(0)
 	return f
 }
 
@@ -171,9 +182,9 @@ func (s *socket) closeLocked(reason *protocol.Error) {
 	if reason != nil {
 		s.outbox.counters.countClose(reason.Code)
 		text, _ := protocol.Marshal(reason) // it holds no raw JSON
-		s.queue(ws.OpText, text)
+		s.queue(ws.OpText, text, prompt)
 	}
-	s.queue(ws.OpClose, ws.NewCloseFrameBody(ws.StatusNormalClosure, ""))
+	s.queue(ws.OpClose, ws.NewCloseFrameBody(ws.StatusNormalClosure, ""), prompt)
 	s.flushed = make(chan struct{})
 	_ = s.conn.SetReadDeadline(time.Unix(1, 0))
 	s.cancel()

@@ -4,13 +4,13 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/levada-sync/levada/protocol"
 )
 
 type counters struct {
-	sentFrames, sentBytes, blockedWrites       atomic.Int64
+	sentFrames, sentBytes                      atomic.Int64
+	sentWrites, blockedWrites                  atomic.Int64
 	receivedMessages, receivedBytes, throttled atomic.Int64
 	resets, fromRecord, fromHello, fromKeys    atomic.Int64 // how each arrival's keys were learned
 
@@ -31,6 +31,7 @@ func (c *counters) countClose(code protocol.Code) {
 func (s *Server) Stats() map[string]int64 {
 	c := &s.counters
 	connections, strangers, evicted := s.door.counts()
+	rate, stops := s.outbox.pace.state()
 	stats := map[string]int64{
 		"connections":         connections,
 		"strangers":           strangers,
@@ -40,7 +41,9 @@ func (s *Server) Stats() map[string]int64 {
 		"clients_loading":     s.admission.loading.Load(),
 		"large_message_bytes": s.strangerBytes.used.Load() + s.clientBytes.used.Load(),
 		"sockets_queued":      int64(s.outbox.length()),
-		"link_overflows":      s.outbox.overflows(),
+		"link_pace":           int64(rate),
+		"link_waits":          stops,
+		"sent_writes":         c.sentWrites.Load(),
 		"sent_frames":         c.sentFrames.Load(),
 		"sent_bytes":          c.sentBytes.Load(),
 		"blocked_writes":      c.blockedWrites.Load(),
@@ -57,6 +60,3 @@ func (s *Server) Stats() map[string]int64 {
 	maps.Copy(stats, c.closed)
 	return stats
 }
-
-// Crowding returns how much of its share of frames the node has used in the last few seconds, from 0 to 1.
-func (s *Server) Crowding() float64 { return s.outbox.crowding(time.Now()) }

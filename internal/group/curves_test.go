@@ -91,9 +91,9 @@ func loadedNode(b *testing.B, projects int) *node {
 // drain is a socket that takes everything at no cost.
 type drain struct{}
 
-func (drain) Busy() bool            { return false }
-func (drain) Send(protocol.Message) {}
-func (drain) SendPatch([]byte)      {}
+func (drain) Busy() bool             { return false }
+func (drain) Send(protocol.Message)  {}
+func (drain) SendPatch([]byte, bool) {}
 
 // watch connects a person who has the boards of some consecutive projects open.
 func (n *node) watch(person, first, projects int) {

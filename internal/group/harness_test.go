@@ -216,7 +216,7 @@ func (d *device) open(text string, param int) uint32 {
 func (d *device) Busy() bool            { return d.busy }
 func (d *device) Send(protocol.Message) {}
 
-func (d *device) SendPatch(frame []byte) {
+func (d *device) SendPatch(frame []byte, _ bool) {
 	p := &d.last
 	if d.must(p.Decode(frame)); p.FromVersion != d.position.Version || p.FromStep != d.position.Step {
 		d.Fatalf("a patch from %d/%d for a replica at %+v", p.FromVersion, p.FromStep, d.position)

@@ -53,6 +53,8 @@ type Hub struct {
 	Stats Stats
 	// Strained says that the node has little time to spare, so that users who take much of it are refused.
 	Strained bool
+	// Hold is how long a change that no client has asked for waits for others to share its patch.
+	Hold time.Duration
 
 	config Config
 	views  *view.Set
@@ -80,6 +82,7 @@ type Hub struct {
 	damage    error    // of the copy, met while settling
 	ready     []*Group // that may have something to send
 	alarms    alarms
+	held      []alarm // groups that wait out the Hold, with when they began, in that order
 	scratch   scratch
 	refusals  []protocol.QueryState
 }

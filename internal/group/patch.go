@@ -26,7 +26,7 @@ func (g *Group) hasNews() bool {
 }
 
 // patch sends a group all that it has not heard, as of the hub's version.
-func (h *Hub) patch(g *Group) {
+func (h *Hub) patch(g *Group, burst bool) {
 	p := protocol.Patch{
 		FromVersion: g.position.Version, FromStep: g.position.Step, Version: h.version,
 		Queries: g.news.states, Claims: g.news.claims, First: g.arriving != nil && g.arriving.moved == nil,
@@ -40,7 +40,7 @@ func (h *Hub) patch(g *Group) {
 		return // all that changed has changed back
 	}
 	h.scratch.frame = p.Append(h.scratch.frame[:0])
-	g.socket.SendPatch(h.scratch.frame)
+	g.socket.SendPatch(h.scratch.frame, burst)
 	g.position = protocol.Position{Epoch: h.config.Epoch.ID, Version: h.version, Step: p.FromStep + 1}
 	g.news, g.clock.patched = news{}, h.now
 

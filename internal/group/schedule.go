@@ -30,11 +30,9 @@ type clock struct {
 	patched time.Duration
 	record  time.Duration // 0 if none is due
 	alarm   time.Duration // the earliest that is set, or 0
+	held    time.Duration // since when its news has been held; 0 if it has not, or released
 	ready   bool
 }
-
-// SetGap changes the least time between one group's patches.
-func (h *Hub) SetGap(gap time.Duration) { h.config.Gap = gap }
 
 // wake has the next Flush look at a group.
 func (h *Hub) wake(g *Group) {
@@ -61,20 +59,28 @@ func (h *Hub) Flush(now time.Duration) (next time.Duration) {
 		}
 	}
 	h.attachDeferred()
+	burst := len(h.ready) >= burstGroups
+	if burst {
+		h.quietFirst()
+	}
+	h.endHolds()
 	for i := 0; i < len(h.ready); i++ {
 		g := h.ready[i]
 		h.expect(h.ready[i:])
 		if !g.ended {
-			h.serve(g)
+			h.serve(g, burst)
 		}
 		g.clock.ready, h.ready[i] = false, nil
 	}
 	h.ready = h.ready[:0]
 	h.views.Rows.Sweep()
-	if len(h.alarms) == 0 {
-		return now + time.Hour
+	if next = now + time.Hour; len(h.alarms) > 0 {
+		next = h.alarms[0].at
 	}
-	return h.alarms[0].at
+	if len(h.held) > 0 {
+		next = min(next, h.held[0].at+h.Hold)
+	}
+	return next
 }
 
 // expect starts to fetch what will be needed to serve the groups a few places on.
@@ -93,19 +99,24 @@ func (h *Hub) expect(ready []*Group) {
 	}
 }
 
-func (h *Hub) serve(g *Group) {
+func (h *Hub) serve(g *Group, burst bool) {
 	c, now := &g.clock, h.now
 	for len(g.closed) > 0 && g.closed[0].expires <= now {
 		h.expire(g)
 	}
 	switch {
-	case !g.hasNews() || g.blocked > 0:
+	case !g.hasNews():
+		c.held = 0
+	case g.blocked > 0:
+	case h.holds(g, burst):
 	case now < c.patched+h.config.Gap:
 		h.alarm(g, c.patched+h.config.Gap)
 	case h.partway || g.socket.Busy() || g.position.Epoch == h.config.Epoch.ID && g.position.Version > h.version:
 		h.alarm(g, now+retry)
 	default:
-		if h.patch(g); g.ended {
+		burst = burst && c.held == 0 && !g.awaited()
+		c.held = 0
+		if h.patch(g, burst); g.ended {
 			return
 		}
 	}

@@ -7,8 +7,9 @@ import "github.com/levada-sync/levada/protocol"
 type Socket interface {
 	// Busy reports that earlier frames have not left yet. The group then merges its changes into a later patch.
 	Busy() bool
-	// SendPatch queues a binary frame, which is valid only during the call.
-	SendPatch(frame []byte)
+	// SendPatch queues a binary frame, which is valid only during the call. One of a burst may be passed by later
+	// patches to other clients.
+	SendPatch(frame []byte, burst bool)
 	// Send queues a text frame. A *protocol.Error is the last: the socket closes after it.
 	Send(m protocol.Message)
 }

@@ -202,7 +202,7 @@ func (n *Node) openGateway() error {
 	n.engine = engine.New(engine.Config{
 		Rules: o.Config.Rules, Budget: o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
 		Gap: o.PatchGap, Loops: o.Loops, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage,
-		Crowding:     func() float64 { return n.gateway.Crowding() },
+		Hold:         func() time.Duration { return n.gateway.Hold() },
 		Applied:      func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },
 		ConfirmEpoch: func(ctx context.Context, id string) error { return n.db.CheckVersion(ctx, id, 0) },
 	})

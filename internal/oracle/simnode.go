@@ -78,6 +78,7 @@ func (n *simNode) start(from *version) {
 		Grace:  grace, Gap: time.Duration(n.Knobs.GapMS) * time.Millisecond, Unshared: n.Knobs.Unshared,
 		ReviewSeats: time.Duration(n.Knobs.ReviewMS) * time.Millisecond,
 	}, store.Tick{Version: from.number, Snapshot: n.store.Snapshot()})
+	n.hub.Hold = time.Duration(n.Knobs.GapMS*(n.Knobs.Root%2)) * time.Millisecond
 	n.loaded, n.log, n.openings = from.number, nil, nil
 	for _, v := range n.versions[from.commits+1:] {
 		n.queue(v)

@@ -77,7 +77,7 @@ func (s *socket) Send(m protocol.Message) {
 }
 
 // SendPatch implements group.Socket.
-func (s *socket) SendPatch(patch []byte) {
+func (s *socket) SendPatch(patch []byte, _ bool) {
 	var p protocol.Patch
 	must(p.Decode(patch))
 	s.down, s.step = append(s.down, frame{bytes.Clone(patch), true}), p.FromStep+1

@@ -181,7 +181,8 @@ func (b *builder) timeline() {
 			CommitP50: round(all.Quantile(0.5)), CommitP99: round(all.Quantile(0.99)), CommitMax: round(all.Max),
 			HotMax: b.hotRow(now).Max, OpenP99: p99(measure.Open), SettleP99: p99(measure.Settle),
 			LoadP99: p99(measure.FirstLoad), DirectP99: p99(measure.DirectWrite),
-			BusyCores: round(cores[measure.Node][s]), LoadCores: round(cores[measure.Clients][s]),
+			WithoutHotP99: round(b.Tally.Sum(now, measure.Commit, measure.ResumeCommit).Quantile(0.99)),
+			BusyCores:     round(cores[measure.Node][s]), LoadCores: round(cores[measure.Clients][s]),
 		}
 		for miss := range measure.Misses {
 			m.Misses += b.Tally.Total(now, miss)

@@ -137,20 +137,21 @@ type Bound struct {
 
 // Moment is one second of the run, counted from the first measured one.
 type Moment struct {
-	Second     int64   `json:"second"`
-	Commits    int64   `json:"commits"`
-	Deliveries uint64  `json:"deliveries"`
-	CommitP50  float64 `json:"commit_p50"`
-	CommitP99  float64 `json:"commit_p99"`
-	CommitMax  float64 `json:"commit_max"`
-	HotMax     float64 `json:"hot_max"`
-	OpenP99    float64 `json:"open_p99"`
-	SettleP99  float64 `json:"settle_p99"`
-	LoadP99    float64 `json:"first_load_p99"`
-	DirectP99  float64 `json:"direct_write_p99"`
-	BusyCores  float64 `json:"busy_cores"`
-	LoadCores  float64 `json:"clients_cores"`
-	Misses     int64   `json:"misses"`
+	Second        int64   `json:"second"`
+	Commits       int64   `json:"commits"`
+	Deliveries    uint64  `json:"deliveries"`
+	CommitP50     float64 `json:"commit_p50"`
+	CommitP99     float64 `json:"commit_p99"`
+	CommitMax     float64 `json:"commit_max"`
+	WithoutHotP99 float64 `json:"without_hot_p99"`
+	HotMax        float64 `json:"hot_max"`
+	OpenP99       float64 `json:"open_p99"`
+	SettleP99     float64 `json:"settle_p99"`
+	LoadP99       float64 `json:"first_load_p99"`
+	DirectP99     float64 `json:"direct_write_p99"`
+	BusyCores     float64 `json:"busy_cores"`
+	LoadCores     float64 `json:"clients_cores"`
+	Misses        int64   `json:"misses"`
 }
 
 // Checked takes the checker's result, which is nil if it has not run, and gives the verdict.

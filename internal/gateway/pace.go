@@ -1,0 +1,175 @@
+package gateway
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// firstRate is the writes a second that a node starts with, and leastRate what it never goes below.
+	firstRate, leastRate = 24_000, 4_000
+	// savedWrites is how many may be saved up and spent at once.
+	savedWrites = 3 * sendBatch
+
+	// The link is backed up while the latest lateProbes that should have been acknowledged are all late: by
+	// queueTarget, or at a high rate by the time of queuedWrites, since a link's queue is so many packets long.
+	queueTarget  = 8 * time.Millisecond
+	queuedWrites = 200
+	lateProbes   = 3
+	probeEvery   = time.Millisecond / 2
+	probeLife    = 500 * time.Millisecond
+	// While it is, a batch still leaves this often, since only a new probe can show that the old ones were just lost.
+	trickleEvery = 16 * time.Millisecond
+
+	// In each round that a burst lasts, the rate takes a step up, or down if the link backed up.
+	paceRound = 20 * time.Millisecond
+	rateStep  = 1.05
+	// rateDrift is how much of itself the rate gains in a second with no burst, so that a bad minute is forgotten.
+	rateDrift = 0.01
+
+	// crowdingSpan is the time over which the use of the link is averaged: long enough to span bursts.
+	crowdingSpan = 5 * time.Second
+)
+
+// flight is a connection that has just been written to.
+type flight interface {
+	// roundTrip returns how soon the write is acknowledged if it meets no queue, or false if that cannot be told.
+	roundTrip() (time.Duration, bool)
+	acknowledged() bool
+}
+
+type probe struct {
+	flight
+	due time.Time
+}
+
+// pace is congestion control for all of a node's sockets together. Any goroutine may use it.
+//
+// TCP cannot do that: each socket has only a frame in flight, so there is no window to shrink, and all that lost theirs
+// retransmit together. So a few writes are watched until they are acknowledged. One that is late says little, as its
+// client may be on a train. But if all the latest are, they wait in a queue that they share, and the senders wait too.
+// That comes before any loss, and nodes that share a link need not know of each other.
+type pace struct {
+	most float64
+
+	mu      sync.Mutex
+	rate    float64   // writes a second
+	paidTo  time.Time // when the writes made so far will have used up their time
+	probes  []probe   // written since the latest that is known to be acknowledged, oldest first
+	probed  time.Time
+	stopped time.Time // since when nothing has left for a link that is backed up; zero if it is not
+	stops   int64
+
+	roundFrom   time.Time
+	heard, late bool // in this round: a probe was acknowledged; the link was backed up
+
+	used      float64 // of the link's time, as a running mean
+	averaged  time.Time
+	paidSince time.Duration
+}
+
+func newPace(most int) *pace { return &pace{most: float64(most), rate: min(firstRate, float64(most))} }
+
+// charge pays for a batch, of which sample may be the last, and returns how long its sender must wait.
+func (p *pace) charge(now time.Time, writes int, sample flight, burst bool) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if sample != nil && now.Sub(p.probed) >= probeEvery {
+		if trip, ok := sample.roundTrip(); ok {
+			due := now.Add(trip + min(queueTarget, p.timeOf(queuedWrites)))
+			p.probes, p.probed = append(p.probes, probe{sample, due}), now
+		}
+	}
+	if passed := now.Sub(p.roundFrom); passed >= paceRound {
+		p.adapt(min(passed, time.Second), burst)
+		p.roundFrom, p.heard, p.late = now, false, false
+	}
+	if earliest := now.Add(-p.timeOf(savedWrites)); p.paidTo.Before(earliest) {
+		p.paidTo = earliest
+	}
+	cost := p.timeOf(writes)
+	p.paidTo, p.paidSince = p.paidTo.Add(cost), p.paidSince+cost
+	return p.paidTo.Sub(now)
+}
+
+func (p *pace) timeOf(writes int) time.Duration {
+	return time.Duration(float64(writes) * float64(time.Second) / p.rate)
+}
+
+// adapt raises the rate only on evidence, which a node has none of if its clients all delay their acknowledgements.
+func (p *pace) adapt(passed time.Duration, burst bool) {
+	switch {
+	case p.late && burst:
+		p.rate = max(p.rate/rateStep, min(leastRate, p.most))
+	case p.late || !p.heard:
+	case burst:
+		p.rate = min(p.rate*rateStep, p.most)
+	default:
+		p.rate = min(p.rate*(1+rateDrift*passed.Seconds()), p.most)
+	}
+}
+
+// mustWait reports whether a sender should ask again in a moment, instead of writing.
+func (p *pace) mustWait(now time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	backedUp := p.backedUp(now)
+	if p.late = p.late || backedUp; p.stopped.IsZero() {
+		if backedUp {
+			p.stopped = now
+			p.stops++
+		}
+		return backedUp
+	}
+	waited := now.Sub(p.stopped)
+	if backedUp && waited < trickleEvery {
+		return true
+	}
+	p.stopped, p.paidSince = time.Time{}, p.paidSince+min(waited, trickleEvery)
+	return false
+}
+
+// backedUp asks the kernel only when enough probes are due to matter.
+func (p *pace) backedUp(now time.Time) bool {
+	if p.overdue(now) < lateProbes {
+		return false
+	}
+	for i, probe := range slices.Backward(p.probes) {
+		if now.Sub(probe.due) > probeLife {
+			p.probes = slices.Delete(p.probes, 0, i+1)
+			break
+		} else if probe.acknowledged() { // so the link has carried all that was written before it
+			p.probes, p.heard = slices.Delete(p.probes, 0, i+1), true
+			break
+		}
+	}
+	return p.overdue(now) >= lateProbes
+}
+
+func (p *pace) overdue(now time.Time) (n int) {
+	for _, probe := range p.probes {
+		if now.After(probe.due) {
+			n++
+		}
+	}
+	return n
+}
+
+// crowding returns how much of the link's time the node has used or waited for lately, from 0 to 1.
+func (p *pace) crowding(now time.Time) float64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if passed := now.Sub(p.averaged); passed > 0 {
+		p.used += (float64(p.paidSince) - p.used*float64(passed)) / float64(max(passed, crowdingSpan))
+		p.averaged, p.paidSince = now, 0
+	}
+	return min(p.used, 1)
+}
+
+// state returns the present rate, and how often the senders have stopped.
+func (p *pace) state() (rate float64, stops int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.rate, p.stops
+}

@@ -1,0 +1,136 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+)
+
+// wire is a link in simulated time, which three nodes fill as fast as their paces let them.
+type wire struct {
+	now       time.Time
+	perSecond int
+	stalls    bool    // for 80 ms in each second
+	deaf      float64 // the share of clients that never acknowledge
+	random    *rand.Rand
+
+	emptyAt       time.Time
+	carried, lost int
+}
+
+const wireQueue = 2000
+
+type packet struct {
+	*wire
+	trip    time.Duration
+	arrives time.Time // zero if never
+}
+
+func (p packet) roundTrip() (time.Duration, bool) { return p.trip, true }
+func (p packet) acknowledged() bool               { return !p.arrives.IsZero() && !p.now.Before(p.arrives) }
+
+func (w *wire) send(queued *[]time.Time, longestTrip time.Duration) packet {
+	for len(*queued) > 0 && !(*queued)[0].After(w.now) {
+		*queued = (*queued)[1:]
+	}
+	p := packet{wire: w, trip: time.Duration(w.random.Int64N(int64(longestTrip)))}
+	if len(*queued) >= wireQueue {
+		w.lost++
+		return p
+	}
+	if w.emptyAt.Before(w.now) {
+		w.emptyAt = w.now
+	}
+	w.emptyAt = w.emptyAt.Add(time.Second / time.Duration(w.perSecond))
+	if stallEnds := w.emptyAt.Truncate(time.Second).Add(80 * time.Millisecond); w.stalls && w.emptyAt.Before(stallEnds) {
+		w.emptyAt = stallEnds
+	}
+	if *queued, w.carried = append(*queued, w.emptyAt), w.carried+1; w.random.Float64() >= w.deaf {
+		p.arrives = w.emptyAt.Add(p.trip)
+	}
+	return p
+}
+
+func (w *wire) flood(length, longestTrip time.Duration) {
+	w.now, w.random = time.Unix(1000, 0), rand.New(rand.NewPCG(1, 2))
+	paces, wakes := []*pace{newPace(64_000), newPace(64_000), newPace(64_000)}, make([]time.Time, 3)
+	var queued []time.Time
+	for end := w.now.Add(length); w.now.Before(end); w.now = w.now.Add(time.Millisecond) {
+		for i, p := range paces {
+			for !w.now.Before(wakes[i]) && !p.mustWait(w.now) {
+				var last packet
+				for range sendBatch {
+					last = w.send(&queued, longestTrip)
+				}
+				wakes[i] = w.now.Add(p.charge(w.now, sendBatch, last, true))
+			}
+		}
+	}
+}
+
+func TestNodesFillALinkThatTheyShareAndLoseNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		wire
+		longestTrip time.Duration
+	}{
+		"slower than the first rate": {wire{perSecond: 30_000}, 2 * time.Millisecond},
+		"faster":                     {wire{perSecond: 100_000}, 2 * time.Millisecond},
+		"that stalls":                {wire{perSecond: 60_000, stalls: true}, 2 * time.Millisecond},
+		"with distant clients":       {wire{perSecond: 50_000}, 40 * time.Millisecond},
+		"with clients that are deaf": {wire{perSecond: 100_000, deaf: 0.2}, 2 * time.Millisecond},
+	} {
+		const seconds = 5
+		c.flood(seconds*time.Second, c.longestTrip)
+		if share := float64(c.carried) / float64(seconds*c.perSecond); share < 0.8 || c.lost > 0 {
+			t.Errorf("a link %s was used to %.2f, and lost %d packets", name, share, c.lost)
+		}
+	}
+}
+
+func TestClientsThatAllFallSilentDoNotStopANode(t *testing.T) {
+	w := wire{perSecond: 100_000, deaf: 1}
+	if w.flood(5*time.Second, time.Millisecond); w.carried < 3*sendBatch*int(4*time.Second/trickleEvery) {
+		t.Errorf("only %d writes left", w.carried)
+	}
+}
+
+func TestTheRateDoesNotRiseWithoutProbes(t *testing.T) {
+	p, now := newPace(64_000), time.Now()
+	for range 10_000 {
+		now = now.Add(max(p.charge(now, sendBatch, nil, true), 0))
+	}
+	if rate, _ := p.state(); rate != firstRate {
+		t.Errorf("it is %.0f", rate)
+	}
+}
+
+func TestTheKernelTellsWhetherAWriteWasAcknowledged(t *testing.T) {
+	r := newRig(t)
+	p, g := r.connect(helloOf(1))
+	s, told := g.Socket.(*socket), runtime.GOOS == "linux"
+	eventually(t, func() bool { return s.acknowledged() == told }, func() any { return "the welcome is in flight" })
+	s.SendPatch(make([]byte, 32<<20), false)
+	eventually(t, func() bool { return !s.acknowledged() }, func() any { return "the client has not read that" })
+	p.frame()
+	eventually(t, func() bool { return s.acknowledged() == told }, func() any { return "the patch is in flight" })
+}
+
+func TestTheHoldGrowsOnlyAsTheLinkFills(t *testing.T) {
+	p, now := newPace(firstRate), time.Now()
+	holds := func(used float64) (calm, bursting time.Duration) {
+		var got float64
+		for range 30 {
+			now = now.Add(time.Second)
+			p.charge(now, int(used*firstRate), nil, false)
+			got = p.crowding(now)
+		}
+		return holdFor(got, false), holdFor(got, true)
+	}
+	if calm, bursting := holds(0.5); calm != crowdedHold || bursting <= calm {
+		t.Errorf("on a crowded link it is %v, and %v in a burst", calm, bursting)
+	}
+	if calm, bursting := holds(0.1); calm+bursting != 0 {
+		t.Errorf("on a roomy link it is %v, and %v in a burst", calm, bursting)
+	}
+}
