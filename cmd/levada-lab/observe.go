@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -14,9 +13,6 @@ import (
 	"github.com/levada-sync/levada/lab/part"
 	"github.com/levada-sync/levada/lab/report"
 )
-
-// uncheckedReport is kept in a run's folder, for the check command.
-const uncheckedReport = "unchecked.json"
 
 // observeFlags describe a running cluster, and the parts that will load it.
 type observeFlags struct {
@@ -73,7 +69,7 @@ func (f *observeFlags) observe(ctx context.Context) error {
 	}
 	plan.Upstream, plan.Nodes, plan.Spares, plan.Secret = f.upstream, f.nodes, f.spares, f.secret
 	plan.Draws = rand.Uint64() // an earlier run may have left its new keys in this database
-	f.config.Plan = plan
+	f.config.Name, f.config.Plan = f.name(), plan
 	if f.config.Listener, err = net.Listen("tcp", f.listen); err != nil {
 		return err
 	}
@@ -81,21 +77,19 @@ func (f *observeFlags) observe(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r := report.New(f.name(), seen)
-	if err := r.Save(filepath.Join(f.config.Dir, uncheckedReport), ""); err != nil {
-		return err
-	}
+	r := report.New(seen)
 	if f.replay == "" {
 		return f.output.publish(r)
 	}
 	fmt.Print(r.Summary())
-	return f.output.check(ctx, r, f.config.Dir, f.replay)
+	return f.output.check(ctx, seen, f.config.Dir, f.replay)
 }
 
-func (f *reportFlags) check(ctx context.Context, r *report.Report, dir, replay string) error {
-	result, err := observe.Check(ctx, dir, replay, f.states, uint64(r.Seed))
+func (f *reportFlags) check(ctx context.Context, seen *observe.Observation, dir, replay string) error {
+	result, err := seen.Check(ctx, dir, replay, f.states)
+	r := report.New(seen)
 	if err != nil {
-		r.Problems = append(r.Problems, "the checker could not finish: "+err.Error())
+		r.Problems = append(r.Problems, err.Error())
 	}
 	r.Checked(result)
 	return f.publish(r)
@@ -109,11 +103,11 @@ func checkCommand() *cobra.Command {
 		Short: "Check an observed run, and give its report",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			r, err := report.Read(filepath.Join(dir, uncheckedReport))
+			seen, err := observe.Read(dir)
 			if err != nil {
 				return err
 			}
-			return output.check(command.Context(), r, dir, replay)
+			return output.check(command.Context(), seen, dir, replay)
 		},
 	}
 	command.Flags().StringVar(&dir, "dir", "", "the `folder` that observe filled")

@@ -40,6 +40,7 @@ type Config struct {
 	Rules     json.RawMessage // "rules" of workload.json
 
 	Hindrances []Hindrance
+	Doubts     []Doubt
 
 	// Replay is a superuser's URL for a database that holds the app's rows as they were when the capture started:
 	// a copy of the seeded one, or the run's own after Rewind. Run changes it, and leaves it at the last commit.
@@ -60,7 +61,8 @@ type checker struct {
 	micros    []int64     // the time of each commit
 	changes   map[int]int // for each table
 	ledger    ledger
-	applied   map[uint64]uint64 // how many client writes each commit applied
+	applied   map[uint64]uint64     // how many client writes each commit applied
+	inquiries map[uint64][]*inquiry // by commit
 
 	queries  queries
 	findings findings
@@ -73,6 +75,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	config.Workers = cmp.Or(config.Workers, min(runtime.GOMAXPROCS(0), maxWorkers))
 	k := &checker{config: config, ledger: ledger{}, applied: map[uint64]uint64{}}
 	k.findings.result.ByPromise = map[Promise]int{}
+	k.openInquiries()
 	if err := k.readCapture(); err != nil {
 		return nil, err
 	}
@@ -102,6 +105,9 @@ func (k *checker) readCapture() (err error) {
 		for _, c := range tx.Changes {
 			k.changes[c.Table]++
 		}
+		for _, q := range k.inquiries[tx.End] {
+			q.changes = tx.Changes
+		}
 		return errors.Join(k.readEra(tx), k.readLedger(tx))
 	})
 }
@@ -112,7 +118,7 @@ func (k *checker) beyondGap(version uint64) bool {
 	return k.manifest.Gap != "" && version > k.manifest.End
 }
 
-// readClients returns the states to compare with SQL, by version, and all recorded writes.
+// readClients returns the states to compare with SQL, and all recorded writes.
 func (k *checker) readClients(ctx context.Context) ([]*state, []*write, error) {
 	paths, err := filepath.Glob(filepath.Join(k.config.Histories, "*"+history.Extension))
 	if err != nil {
@@ -141,7 +147,7 @@ func (k *checker) readClients(ctx context.Context) ([]*state, []*write, error) {
 		})
 	}
 	err = group.Wait()
-	return drawn.byVersion(), writes, err
+	return drawn.all(), writes, err
 }
 
 // conclude counts what the client did, and hands over the states that can be judged, each with its lot for the sample.
@@ -199,11 +205,24 @@ func (s *sample) trim() {
 	s.drawn = slices.Clone(s.drawn[:min(len(s.drawn), s.size)])
 }
 
-func (s *sample) byVersion() []*state {
+func (s *sample) all() []*state {
 	s.trim()
-	states := slices.Concat(s.drawn, s.final)
-	slices.SortFunc(states, func(a, b *state) int { return cmp.Compare(a.checkAt, b.checkAt) })
-	return states
+	return slices.Concat(s.drawn, s.final)
+}
+
+// hearing is a question for a judge at one version.
+type hearing struct {
+	version uint64
+	decide  func(*judge) ([]Violation, error)
+}
+
+func (k *checker) hearings(ctx context.Context, states []*state) []hearing {
+	all := k.probes(ctx)
+	for _, s := range states {
+		all = append(all, hearing{s.checkAt, func(j *judge) ([]Violation, error) { return j.state(ctx, s) }})
+	}
+	slices.SortFunc(all, func(a, b hearing) int { return cmp.Compare(a.version, b.version) })
+	return all
 }
 
 // compare goes through the history once. It stops at each version that is wanted just long enough for a judge to take a
@@ -218,15 +237,15 @@ func (k *checker) compare(ctx context.Context, states []*state, writes []*write)
 	if err != nil {
 		return err
 	}
-	total, told := len(states), time.Now()
+	left := k.hearings(ctx, states)
+	total, told := len(left), time.Now()
 	hearUpTo := func(version uint64) error {
-		for ; len(states) > 0 && states[0].checkAt <= version; states = states[1:] {
-			s := states[0]
-			if err := court.hear(ctx, func(j *judge) ([]Violation, error) { return j.state(ctx, s) }); err != nil {
+		for ; len(left) > 0 && left[0].version <= version; left = left[1:] {
+			if err := court.hear(ctx, left[0].decide); err != nil {
 				return err
 			}
 			if time.Since(told) > 10*time.Second {
-				slog.Info("checking", "states", fmt.Sprintf("%d of %d", total-len(states), total))
+				slog.Info("checking", "questions", fmt.Sprintf("%d of %d", total-len(left), total))
 				told = time.Now()
 			}
 		}

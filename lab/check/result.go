@@ -96,6 +96,9 @@ type Result struct {
 	Gap             string `json:"gap,omitempty"`
 	StatesBeyondGap int    `json:"states_beyond_gap,omitempty"`
 
+	// LetIn has, for each Doubt, a time in microseconds before which its row was not owed, or 0.
+	LetIn []int64 `json:"-"`
+
 	ViolationCount int             `json:"violation_count"`
 	ByPromise      map[Promise]int `json:"by_promise,omitempty"`
 	Violations     []Violation     `json:"violations,omitempty"` // the first few of each promise

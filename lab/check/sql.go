@@ -64,7 +64,11 @@ func (s source) tag() string {
 	for _, position := range s.table.Key {
 		key = append(key, s.alias+"."+s.table.Columns[position].sql())
 	}
-	return fmt.Sprintf("(%s || ROW(%s)::text)", quote(s.table.Name), strings.Join(key, ", "))
+	return tagOf(s.table, key)
+}
+
+func tagOf(t *table, key []string) string {
+	return fmt.Sprintf("(%s || ROW(%s)::text)", quote(t.Name), strings.Join(key, ", "))
 }
 
 // operand is a column made ready for comparing.

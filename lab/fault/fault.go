@@ -70,7 +70,7 @@ const (
 func Names() []string { return append(slices.Sorted(maps.Keys(faults)), mixedName) }
 
 // Script is the faults of one run, with what they need of the cluster. Its methods are called in the order Prepare,
-// Play, Judge and Close, from one goroutine at a time.
+// Play, Close and Judge, from one goroutine at a time.
 type Script struct {
 	faults []fault
 	mixed  bool

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"syscall"
 
 	"github.com/levada-sync/levada/client/core"
@@ -33,9 +34,11 @@ func (u *user) patched(p *protocol.Patch, from *node, at measure.Time) error {
 		u.crowd.timeline.deliver(delivery{
 			from: p.FromVersion, to: p.Version, at: at, changes: changes,
 			wait: u.commitWait(p), onlyCommits: len(p.Queries) == 0 && !p.First && !p.Claims,
+			claims: u.who.Claims, queries: u.queries,
 		})
 	}
 	u.answered(p, at)
+	u.forgetEnded(p)
 	if p.First {
 		u.connected(at)
 	}
@@ -82,6 +85,18 @@ func (u *user) answered(p *protocol.Patch, at measure.Time) {
 			delete(u.opening, id)
 			u.waited(measure.Open, o.due, at)
 		}
+	}
+}
+
+// forgetEnded keeps a query that an earlier socket had closed, which only makes a Doubt harder to lift.
+func (u *user) forgetEnded(p *protocol.Patch) {
+	ended := func(q protocol.Query) bool {
+		return slices.ContainsFunc(p.Queries, func(s protocol.QueryState) bool {
+			return s.ID == q.ID && s.State == protocol.Dropped
+		})
+	}
+	if len(p.Queries) > 0 && slices.ContainsFunc(u.queries, ended) {
+		u.queries = slices.DeleteFunc(slices.Clone(u.queries), ended)
 	}
 }
 

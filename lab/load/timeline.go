@@ -3,6 +3,7 @@ package load
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"sort"
@@ -12,6 +13,7 @@ import (
 	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/part"
+	"github.com/levada-sync/levada/protocol"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 	overdue = 5 * time.Second
 	// The share of the delivered commits, by audience, that counts as the smallest.
 	smallestShare = 0.1
+	// A row that enters this long after its last change may have been let in by a later commit.
+	doubtfulAge = 100 * time.Millisecond
 )
 
 // timeline joins the patches that users applied with the commits in the lab's slot. Each patch waits here until the
@@ -37,6 +41,7 @@ type timeline struct {
 	latest  map[part.RowID]int32 // in touches
 	owed    []int32              // scratch, in commits
 	doubted []int32              // likewise
+	certain []int32              // those of owed that changed a row that the client held
 }
 
 type commit struct {
@@ -61,6 +66,8 @@ type delivery struct {
 	wait        measure.Wait
 	changes     []change
 	onlyCommits bool // nothing but commits can have caused it
+	claims      json.RawMessage
+	queries     []protocol.Query // that the client had open or in their grace period
 }
 
 func newTimeline(tally *measure.Tally) *timeline {
@@ -143,17 +150,18 @@ func (t *timeline) join(all bool) {
 // A commit that changed a row that the client held, or created one that it now gets, was owed to it. An older row that
 // enters may have been let in by its own last change, or by a later commit, such as the deletion of the row above it.
 // Its last change counts if the patch was owed by then, or if no later commit shows what else let it in. The changes
-// that this leaves out are kept as StrictCommit, so the report shows what the choice is worth.
+// that this leaves out are kept as StrictCommit, so the report shows what the choice is worth. Where the choice
+// makes a long wait, the checker asks SQL whether the row was in sight.
 func (t *timeline) sample(d delivery) {
-	t.owed, t.doubted = t.owed[:0], t.doubted[:0]
+	t.owed, t.doubted, t.certain = t.owed[:0], t.doubted[:0], t.certain[:0]
 	for _, c := range d.changes {
 		t.collect(c, d.from, d.to)
 	}
+	last := sort.Search(len(t.commits), func(i int) bool { return t.commits[i].version > d.to }) - 1
 	if len(t.owed) == 0 && len(t.doubted) > 0 {
 		t.owed = append(t.owed, slices.Max(t.doubted))
 	} else if len(t.owed) == 0 {
 		// Only a row that the client never sees, such as one that a rule reads, has changed.
-		last := sort.Search(len(t.commits), func(i int) bool { return t.commits[i].version > d.to }) - 1
 		if !d.onlyCommits || last < 0 || t.commits[last].version <= d.from {
 			return
 		}
@@ -176,7 +184,13 @@ func (t *timeline) sample(d delivery) {
 				wait = measure.HotCommit
 			}
 		}
-		t.tally.Waited(wait, c.time, d.at)
+		if wait == measure.Commit && c.time.Add(doubtfulAge) < t.commits[last].time && !slices.Contains(t.certain, index) {
+			t.tally.Doubt(measure.Doubt{
+				Commit: c.version, Patch: d.to, From: c.time, Until: d.at, Claims: d.claims, Queries: d.queries,
+			})
+		} else {
+			t.tally.Waited(wait, c.time, d.at)
+		}
 	}
 }
 
@@ -221,7 +235,7 @@ func (t *timeline) collect(c change, from, to uint64) {
 			was = t.touches[touched.before].content
 		}
 		if touched.content != was || was == part.Unknown {
-			t.owed = append(t.owed, touched.commit)
+			t.owed, t.certain = append(t.owed, touched.commit), append(t.certain, touched.commit)
 		}
 	}
 }

@@ -42,6 +42,7 @@ func sampled(t *measure.Tally, wait measure.Wait) (seconds []int) {
 
 func TestSamples(t *testing.T) {
 	type rows = map[string]string
+	doubts := map[string]int{"new rows": 2, "moves in": 1, "while owed": 1}
 	for name, c := range map[string]struct {
 		commits      string // the client has a=0 and b=0 at version 1
 		patch        rows   // to version 4
@@ -77,6 +78,10 @@ func TestSamples(t *testing.T) {
 		}
 		line.add(commits[3:])
 		line.join(false)
+		if got := len(tally.Doubts); got != doubts[name] {
+			t.Errorf("%s: %d samples are in doubt", name, got)
+		}
+		tally.Settle(nil)
 		got, strict := sampled(tally, measure.Commit), sampled(tally, measure.StrictCommit)
 		if !slices.Equal(got, c.want) || !slices.Equal(strict, c.strict) {
 			t.Errorf("%s: sampled the commits %v, and strictly also %v", name, got, strict)

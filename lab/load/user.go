@@ -42,7 +42,8 @@ type user struct {
 	replica replica
 	arrival arrival
 	opening map[uint32]opening
-	writing []writing // oldest first
+	queries []protocol.Query // of its panes, until they are dropped; the timeline shares it, so it is only appended to
+	writing []writing        // oldest first
 	outage  *measure.Outage
 	live    bool // its socket has had the first patch
 	retired bool
@@ -120,8 +121,9 @@ func (u *user) openPane(p *pane, due measure.Time) {
 		queries[i] = u.crowd.workload.Queries[name]
 	}
 	p.ids = u.device.open(queries, p.params)
-	for _, id := range p.ids {
+	for i, id := range p.ids {
 		u.opening[id] = opening{due: due}
+		u.queries = append(u.queries, protocol.Query{ID: id, Query: queries[i], Params: p.params})
 	}
 	u.crowd.tally.Add(measure.Opens, due, int64(len(p.ids)))
 }

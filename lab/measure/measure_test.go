@@ -52,3 +52,21 @@ func TestMeterCountsOnlyWhatIsSpentBetweenReadings(t *testing.T) {
 		t.Errorf("read %+v and %+v", first, second)
 	}
 }
+
+func TestOnlyTheLongestDoubtsAreHeldBackAndNoneIsLost(t *testing.T) {
+	tally, all := NewTally(), func(Second) bool { return true }
+	for ms := range Time(maxDoubts + 50) {
+		tally.Doubt(Doubt{From: 1, Until: 1 + ms*1000})
+	}
+	tally = tally.Snapshot()
+	if h := tally.Sum(all, Commit); h.Count != 50 || h.Max != 49 {
+		t.Errorf("%d samples of up to %v ms are counted at once", h.Count, h.Max)
+	}
+	tally.Settle([]int64{100_001})
+	if h := tally.Sum(all, Commit); h.Count != maxDoubts+50 || h.Max != maxDoubts+48 {
+		t.Errorf("%d samples of up to %v ms are counted in the end", h.Count, h.Max)
+	}
+	if strict := tally.Sum(all, StrictCommit).Max; strict != maxDoubts+49 {
+		t.Errorf("counted strictly, the longest is %v ms", strict)
+	}
+}

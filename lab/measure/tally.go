@@ -80,6 +80,7 @@ type Tally struct {
 	Counts  map[Count]map[Second]int64
 	Outages []Outage
 	Hot     map[uint64]Reach // by version
+	Doubts  []Doubt          // the longest first
 
 	Events     map[string]int64 // how often each remarkable thing happened
 	Violations map[string]int64 // how often each promise was seen broken
@@ -202,6 +203,9 @@ func (t *Tally) Merge(other *Tally) {
 	}
 	for text, n := range other.Violations {
 		t.Violations[text] += n
+	}
+	for _, d := range other.Doubts {
+		t.doubt(d)
 	}
 	t.Outages = append(t.Outages, other.Outages...)
 }

@@ -1,8 +1,9 @@
 package observe
 
 import (
+	"bytes"
 	"context"
-	"encoding/json"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,20 +12,39 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/part"
 )
 
 // The contents of a run's folder.
 const (
-	captureDir     = "capture"
-	historiesDir   = "histories"
-	rulesFile      = "rules.json"
-	hindrancesFile = "hindrances.json"
+	captureDir      = "capture"
+	historiesDir    = "histories"
+	rulesFile       = "rules.json"
+	observationFile = "observation.gob"
 )
 
-func saveHindrances(dir string, faults []part.Fault) error {
-	var all []check.Hindrance
-	for _, f := range faults {
+// save leaves out the secret.
+func (o Observation) save(dir string) error {
+	plan := *o.Plan
+	plan.Secret, o.Plan = "", &plan
+	var data bytes.Buffer
+	err := gob.NewEncoder(&data).Encode(o)
+	return errors.Join(err, os.WriteFile(filepath.Join(dir, observationFile), data.Bytes(), 0o600))
+}
+
+// Read returns what Run observed, from its folder.
+func Read(dir string) (*Observation, error) {
+	data, err := os.ReadFile(filepath.Join(dir, observationFile))
+	if err != nil {
+		return nil, fmt.Errorf("%s is not the folder of a finished run: %w", dir, err)
+	}
+	seen := &Observation{Tally: measure.NewTally()}
+	return seen, gob.NewDecoder(bytes.NewReader(data)).Decode(seen)
+}
+
+func (o *Observation) hindrances() (all []check.Hindrance) {
+	for _, f := range o.Faults {
 		h := check.Hindrance{From: time.UnixMicro(int64(f.From)), To: time.UnixMicro(int64(f.To))}
 		if f.Hinders != part.AnyNode {
 			h.Addr = f.Hinders
@@ -33,27 +53,29 @@ func saveHindrances(dir string, faults []part.Fault) error {
 			all = append(all, h)
 		}
 	}
-	text, err := json.Marshal(all)
-	return errors.Join(err, os.WriteFile(filepath.Join(dir, hindrancesFile), text, 0o644))
+	return all
 }
 
-// Check runs the checker on a run's folder. The database at replay must hold the app's rows as they were when the run
-// began, and is left with those of its end.
-func Check(ctx context.Context, dir, replay string, states int, seed uint64) (*check.Result, error) {
+// Check runs the checker on the run's folder, and settles the samples that were in doubt. The database at replay must
+// hold the app's rows as they were when the run began, and is left with those of its end.
+func (o *Observation) Check(ctx context.Context, dir, replay string, states int) (*check.Result, error) {
+	rules, err := os.ReadFile(filepath.Join(dir, rulesFile))
+	if err != nil {
+		return nil, err
+	}
 	config := check.Config{
-		Capture: filepath.Join(dir, captureDir), Histories: filepath.Join(dir, historiesDir),
-		Replay: replay, MaxStates: states, Seed: seed,
+		Capture: filepath.Join(dir, captureDir), Histories: filepath.Join(dir, historiesDir), Rules: rules,
+		Hindrances: o.hindrances(), Replay: replay, MaxStates: states, Seed: uint64(o.Plan.Seed),
 	}
-	read := func(name string, into any) error {
-		text, err := os.ReadFile(filepath.Join(dir, name))
-		if err != nil {
-			return err
-		}
-		return json.Unmarshal(text, into)
-	}
-	if err := errors.Join(read(rulesFile, &config.Rules), read(hindrancesFile, &config.Hindrances)); err != nil {
-		return nil, fmt.Errorf("%s is not the folder of a finished run: %w", dir, err)
+	for _, d := range o.Tally.Doubts {
+		config.Doubts = append(config.Doubts,
+			check.Doubt{Commit: d.Commit, Patch: d.Patch, Claims: d.Claims, Queries: d.Queries})
 	}
 	slog.Info("checking the full clients' histories against SQL")
-	return check.Run(ctx, config)
+	result, err := check.Run(ctx, config)
+	if err != nil {
+		return nil, fmt.Errorf("the checker could not finish: %w", err)
+	}
+	o.Tally.Settle(result.LetIn)
+	return result, nil
 }

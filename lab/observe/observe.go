@@ -30,6 +30,7 @@ const (
 
 // Config describes a run.
 type Config struct {
+	Name     string // of the workload
 	Plan     *part.Plan
 	Listener net.Listener // where the parts join; Run closes it
 	Loaders  int
@@ -48,6 +49,7 @@ type Config struct {
 
 // Observation is all that was measured.
 type Observation struct {
+	Name       string // of the workload
 	Plan       *part.Plan
 	Loaders    int
 	Arrival    measure.Time // when the first client was let in
@@ -82,7 +84,7 @@ func Run(ctx context.Context, config Config) (*Observation, error) {
 	defer fail(nil)
 	o := &observer{
 		Config: config, clock: measure.NewClock(), fail: fail, fenced: make(chan struct{}, 1),
-		seen: Observation{Plan: config.Plan, Loaders: config.Loaders, Tally: measure.NewTally()},
+		seen: Observation{Name: config.Name, Plan: config.Plan, Loaders: config.Loaders, Tally: measure.NewTally()},
 	}
 	defer o.Listener.Close()
 	if err := o.prepare(ctx); err != nil {
@@ -108,7 +110,7 @@ func Run(ctx context.Context, config Config) (*Observation, error) {
 	defer o.mu.Unlock()
 	seen := o.seen
 	seen.Tally = seen.Tally.Snapshot()
-	return &seen, errors.Join(err, saveHindrances(o.Dir, seen.Faults))
+	return &seen, errors.Join(err, seen.save(o.Dir))
 }
 
 func (o *observer) prepare(ctx context.Context) (err error) {

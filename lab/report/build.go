@@ -25,11 +25,14 @@ type builder struct {
 	windows []window
 }
 
-// New works out the figures. The report has not passed until it is Checked.
-func New(workload string, seen *observe.Observation) *Report {
-	plan := seen.Plan
+// New works out the figures. The report has not passed until it is Checked. Samples that are still in doubt count
+// in full.
+func New(observed *observe.Observation) *Report {
+	seen, plan := new(*observed), observed.Plan
+	seen.Tally = seen.Tally.Snapshot()
+	seen.Tally.Settle(nil)
 	r := &Report{
-		Problems: []string{}, Warnings: []string{}, Workload: workload, Scale: plan.Scale, Seed: plan.Seed,
+		Problems: []string{}, Warnings: []string{}, Workload: seen.Name, Scale: plan.Scale, Seed: plan.Seed,
 		Nodes: len(plan.Nodes), Seconds: plan.Seconds, WarmupS: plan.WarmupSeconds, Churn: plan.Churn,
 		Clients: plan.Clients, FullClients: plan.FullClients,
 		Events: seen.Tally.Events, ViolationsInLoad: seen.Tally.Violations,

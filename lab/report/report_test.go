@@ -35,7 +35,7 @@ func steady(writesPerS int64) *observe.Observation {
 }
 
 func judge(seen *observe.Observation, result *check.Result) *Report {
-	r := New("test", seen)
+	r := New(seen)
 	r.Checked(result)
 	return r
 }

@@ -59,6 +59,7 @@ type runner struct {
 	source   database.Source
 	nodeCPUs [][]int
 	warnings []string
+	crashes  error
 }
 
 // Run returns an error if there is no report to give.
@@ -74,7 +75,8 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 	if err := r.pin(); err != nil {
 		return nil, err
 	}
-	if result, err = r.load(ctx); err != nil {
+	seen, err := r.load(ctx)
+	if err != nil {
 		return nil, err
 	}
 	replay, err := r.source.Start(ctx, localpg.Options{Dir: filepath.Join(r.dir, "replay"),
@@ -83,9 +85,16 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 		return nil, err
 	}
 	defer replay.Remove()
-	checked, err := observe.Check(ctx, r.observed(), replay.URL(database.Name), r.CheckedStates, uint64(r.plan.Seed))
-	if err != nil {
-		result.Problems = append(result.Problems, "the checker could not finish: "+err.Error())
+	checked, checkErr := seen.Check(ctx, r.observed(), replay.URL(database.Name), r.CheckedStates)
+	result = report.New(seen)
+	result.Warnings = append(result.Warnings, r.warnings...)
+	for _, problem := range []error{r.crashes, checkErr} {
+		if problem != nil {
+			result.Problems = append(result.Problems, problem.Error())
+		}
+	}
+	if r.fault != nil {
+		result.Problems = append(result.Problems, r.fault.Judge(result)...)
 	}
 	result.Checked(checked)
 	return result, context.Cause(ctx)
@@ -123,8 +132,8 @@ func (r *runner) prepare() (err error) {
 	return os.Chmod(r.dir, 0o755) // for Postgres, which may run as another user
 }
 
-// load is the part of the run that needs the cluster. Its report has not been checked.
-func (r *runner) load(ctx context.Context) (*report.Report, error) {
+// load is the part of the run that needs the cluster.
+func (r *runner) load(ctx context.Context) (*observe.Observation, error) {
 	postgres, err := r.source.Start(ctx, localpg.Options{Dir: filepath.Join(r.dir, "postgres")})
 	if err != nil {
 		return nil, err
@@ -143,19 +152,10 @@ func (r *runner) load(ctx context.Context) (*report.Report, error) {
 	}
 	defer r.stopCluster(cluster)
 	seen, err := r.observe(ctx, cluster)
-	crashes := crashed(cluster)
-	if err != nil {
-		return nil, errors.Join(err, crashes)
+	if r.crashes = crashed(cluster); err != nil {
+		return nil, errors.Join(err, r.crashes)
 	}
-	result := report.New(r.Name, seen)
-	result.Warnings = append(result.Warnings, r.warnings...)
-	if crashes != nil {
-		result.Problems = append(result.Problems, crashes.Error())
-	}
-	if r.fault != nil {
-		result.Problems = append(result.Problems, r.fault.Judge(result)...)
-	}
-	return result, nil
+	return seen, nil
 }
 
 func (r *runner) observe(ctx context.Context, cluster *devcluster.Cluster) (*observe.Observation, error) {
@@ -164,8 +164,9 @@ func (r *runner) observe(ctx context.Context, cluster *devcluster.Cluster) (*obs
 		return nil, err
 	}
 	config := observe.Config{
-		Plan: r.plan, Listener: listener, Dir: r.observed(), ProfileDir: r.ProfileDir, EngineRole: database.EngineRole,
-		Loaders: min(r.plan.Clients, cmp.Or(r.LoadProcesses, (r.plan.Clients-1)/clientsForProcess+1)), Writers: 1,
+		Name: r.Name, Plan: r.plan, Listener: listener, Dir: r.observed(), ProfileDir: r.ProfileDir,
+		EngineRole: database.EngineRole,
+		Loaders:    min(r.plan.Clients, cmp.Or(r.LoadProcesses, (r.plan.Clients-1)/clientsForProcess+1)), Writers: 1,
 		Processes: func() []measure.Process { return processes(cluster) },
 	}
 	for _, node := range cluster.Nodes {

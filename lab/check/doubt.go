@@ -1,0 +1,146 @@
+package check
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Doubt is a row that reached a client long after the commit that last changed it. Either the patch was late, or the
+// row was out of sight until a later commit let it in. Only the client's queries can tell.
+type Doubt struct {
+	Commit, Patch uint64 // their versions
+	Claims        json.RawMessage
+	Queries       []protocol.Query // all that the client may have had meanwhile
+}
+
+// probeAges are the times before a patch's version at which SQL is asked whether the client needed the row.
+var probeAges = []time.Duration{
+	30 * time.Second, 8 * time.Second, 2 * time.Second, 500 * time.Millisecond, 120 * time.Millisecond,
+	30 * time.Millisecond, 0,
+}
+
+// maxDoubtedRows bounds the cost of one doubt. That of a larger commit stands.
+const maxDoubtedRows = 1000
+
+// inquiry is the work on one Doubt. It takes every row of the commit for the one in doubt, which errs towards blame.
+type inquiry struct {
+	Doubt
+	changes []change
+	needed  atomic.Bool // at some probe, so later ones can excuse nothing
+	letIn   *int64      // in the Result
+}
+
+func (k *checker) openInquiries() {
+	k.inquiries, k.findings.result.LetIn = map[uint64][]*inquiry{}, make([]int64, len(k.config.Doubts))
+	for i, d := range k.config.Doubts {
+		k.inquiries[d.Commit] = append(k.inquiries[d.Commit], &inquiry{Doubt: d, letIn: &k.findings.result.LetIn[i]})
+	}
+}
+
+// probes returns the hearings of all inquiries.
+func (k *checker) probes(ctx context.Context) (all []hearing) {
+	for _, q := range slices.Concat(slices.Collect(maps.Values(k.inquiries))...) {
+		first, known := slices.BinarySearch(k.commits, q.Commit)
+		last, reached := slices.BinarySearch(k.commits, q.Patch)
+		if !known || !reached || len(q.changes) > maxDoubtedRows {
+			continue
+		}
+		places := []int{first}
+		for _, age := range probeAges {
+			after, _ := slices.BinarySearch(k.micros[:last], k.micros[last]-age.Microseconds())
+			if after-1 > places[len(places)-1] {
+				places = append(places, after-1)
+			}
+		}
+		for i := 0; i < len(places) && places[i] < last; i++ {
+			next := k.micros[places[i]+1]
+			all = append(all, hearing{k.commits[places[i]], func(j *judge) ([]Violation, error) {
+				return nil, q.probe(ctx, j, next)
+			}})
+		}
+	}
+	return all
+}
+
+// probe takes the time of the commit after the judge's version, which is the earliest that can have let in a row that
+// is not needed yet.
+func (q *inquiry) probe(ctx context.Context, j *judge, next int64) error {
+	if q.needed.Load() {
+		return nil
+	}
+	needed, err := q.isNeeded(ctx, j)
+	if err != nil && (ctx.Err() != nil || j.conn.IsClosed()) {
+		return err
+	}
+	if needed || err != nil { // a query may be one that was refused
+		q.needed.Store(true)
+		return nil
+	}
+	j.findings.count(func(*Result) { *q.letIn = max(*q.letIn, next) })
+	return nil
+}
+
+func (q *inquiry) isNeeded(ctx context.Context, j *judge) (bool, error) {
+	t := &trial{judge: j}
+	if err := json.Unmarshal(q.Claims, &t.claims); err != nil {
+		return false, err
+	}
+	tables, tags, err := q.rows(ctx, j)
+	if err != nil {
+		return false, err
+	}
+	needed := map[string]*asked{}
+	for _, opened := range q.Queries {
+		a := j.queries.ask(opened.Query, opened.Params)
+		if a.err != nil || !a.query.reads(tables) {
+			continue
+		}
+		answer, err := t.ask(ctx, a, false)
+		if err != nil {
+			return false, err
+		}
+		answer.needs(needed, a)
+	}
+	return slices.ContainsFunc(tags, func(tag string) bool { return needed[tag] != nil }), nil
+}
+
+// rows names the tables and the rows that the commit inserted or updated.
+func (q *inquiry) rows(ctx context.Context, j *judge) (tables, tags []string, err error) {
+	var names []string
+	for _, c := range q.changes {
+		t := j.eraAt(q.Commit).catalog[c.Table]
+		if t.Own || c.Values == nil {
+			continue
+		}
+		key := c.newKey(t)
+		for i, position := range t.Key {
+			key[i] = quote(key[i]) + "::" + t.Columns[position].Type.SQL
+		}
+		tables, names = append(tables, t.Name), append(names, tagOf(t, key))
+	}
+	err = j.conn.QueryRow(ctx, fmt.Sprintf("SELECT ARRAY[%s]::text[]", strings.Join(names, ", "))).Scan(&tags)
+	return tables, tags, err
+}
+
+// reads says whether a query can need a row of one of these tables.
+func (q *query) reads(tables []string) bool {
+	for _, related := range q.Related {
+		if related.reads(tables) {
+			return true
+		}
+	}
+	return slices.Contains(tables, q.From) || q.Where != nil && q.Where.reads(tables)
+}
+
+func (c *condition) reads(tables []string) bool {
+	return c.form == formExists && c.query.reads(tables) ||
+		slices.ContainsFunc(c.branches, func(branch *condition) bool { return branch.reads(tables) })
+}

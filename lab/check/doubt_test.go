@@ -1,0 +1,29 @@
+package check
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/protocol"
+)
+
+func TestADoubtIsLiftedOnlyWhileTheRowWasOutOfSight(t *testing.T) {
+	t.Parallel()
+	f := newForger(t, pgtest.Database(t, ledgerSQL, notesSQL), notesRules)
+	hidden := f.commit(`INSERT INTO "Note" VALUES (6, 2, 1)`)
+	inSight := f.commit(`INSERT INTO "Note" VALUES (7, 1, 2)`)
+	f.commit(`UPDATE "Note" SET title = 'x' WHERE id = 5`)
+	joined := f.commit(`INSERT INTO "Team Member" VALUES (2, 'ann')`)
+	doubt := func(c Commit, who string, queries ...protocol.Query) Doubt {
+		return Doubt{Commit: c.End, Patch: joined.End, Claims: []byte(`{"sub": "` + who + `"}`), Queries: queries}
+	}
+	broken := protocol.Query{Query: []byte(`{"from": "Note", "where": ["none", "=", 1]}`)}
+	f.config.Doubts = []Doubt{
+		doubt(hidden, "ann", oneNote, topNotes), doubt(inSight, "ann", oneNote, topNotes),
+		doubt(hidden, "bob", topNotes), doubt(hidden, "ann", broken),
+	}
+	if got, want := f.finish().LetIn, []int64{joined.Time.UnixMicro(), 0, 0, 0}; !slices.Equal(got, want) {
+		t.Errorf("the rows were let in at %v, want %v", got, want)
+	}
+}
