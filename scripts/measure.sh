@@ -46,6 +46,7 @@ jq -r --arg name "$name" '
 	  "anon \(.anon_bytes / 1e6 | round) MB", "\(.bytes_per_client / 1e3 | round) KB a client",
 	  "misses \(.misses)", "reads \(.upstream_reads)", "states \(.checked_states)", (.broken // "violations \(.violations)"),
 	  (.recovery // empty | "\(.clients) resumed in \(.seconds) s, share \(.resent_share)"),
-	  (.failure // empty | "meanwhile others \(.others_commit_ms | waits), open \(.open_ms | waits), misses \(.misses)")
+	  (.failure // empty | "meanwhile others \(.others_commit_ms | waits), open \(.open_ms | waits), misses \(.misses)"),
+	  (.took // empty | "took \(map("\(.name) \(.seconds)") | join("/")) s")
 	] | join(", ")' "$out.json"
 exit $status

@@ -203,8 +203,12 @@ func (t *timeline) explainLate(d delivery, first int32) {
 	cause := "a row that entered was last changed"
 	for _, c := range d.changes {
 		i, known := t.latest[c.row]
-		for ; known && i >= 0 && t.touches[i].commit >= first; i = t.touches[i].before {
-			if t.touches[i].commit == first && c.was != part.Deleted {
+		for undone := false; known && i >= 0 && t.touches[i].commit >= first; i = t.touches[i].before {
+			if t.touches[i].commit > first && t.touches[i].content == c.was && c.was != part.Deleted {
+				undone = true
+			} else if t.touches[i].commit == first && undone {
+				cause = "a held row, later changed back, was changed"
+			} else if t.touches[i].commit == first && c.was != part.Deleted {
 				cause = "a row that the client held was changed"
 			} else if t.touches[i].commit == first && t.touches[i].created {
 				cause = "a row that entered was created"

@@ -75,6 +75,13 @@ type Report struct {
 	NodeCounters []map[string]float64 `json:"node_counters"` // of each node, at the end of the measured seconds
 	NodeRates    map[string]float64   `json:"node_rates"`    // how fast each counter rose in them, over all nodes
 	Timeline     []Moment             `json:"timeline"`
+	Took         []Phase              `json:"took,omitempty"`
+}
+
+// Phase is where some of the time of a whole run went.
+type Phase struct {
+	Name    string `json:"name"`
+	Seconds int    `json:"seconds"`
 }
 
 // Waits sums up a histogram, in milliseconds.

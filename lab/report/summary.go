@@ -58,6 +58,13 @@ func (r *Report) facts() []string {
 		facts = append(facts, fmt.Sprintf("recovery: %d clients, %.2f s, %.1f%% resent",
 			r.Recovery.Clients, r.Recovery.Seconds, 100*r.Recovery.ResentShare))
 	}
+	var phases []string
+	for _, p := range r.Took {
+		phases = append(phases, fmt.Sprint(p.Name, " ", p.Seconds))
+	}
+	if phases != nil {
+		facts = append(facts, "seconds taken: "+strings.Join(phases, ", "))
+	}
 	return facts
 }
 

@@ -9,14 +9,15 @@ import (
 )
 
 // pin sets aside the highest of this process's CPUs for the nodes, and moves this process, and so all else that it
-// starts, to the rest.
-func (r *runner) pin() error {
-	if r.NodeCores <= 0 {
-		return nil
+// starts, to the rest, until unpin is called.
+func (r *runner) pin() (unpin func() error, err error) {
+	var all unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &all); err != nil {
+		return nil, err
 	}
-	var rest unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &rest); err != nil {
-		return err
+	rest, unpin := all, func() error { return moveTo(all) }
+	if r.NodeCores <= 0 {
+		return unpin, nil
 	}
 	var cpus []int
 	for cpu := 0; len(cpus) < rest.Count(); cpu++ {
@@ -33,8 +34,12 @@ func (r *runner) pin() error {
 	if rest.Count() == 0 {
 		r.warnings = append(r.warnings, fmt.Sprintf("this machine has %d CPUs, so the nodes had to share theirs",
 			len(cpus)))
-		return nil
+		return unpin, nil
 	}
+	return unpin, moveTo(rest)
+}
+
+func moveTo(cpus unix.CPUSet) error {
 	// Twice, since a thread that starts meanwhile takes the CPUs of the one that starts it.
 	for range 2 {
 		threads, err := os.ReadDir("/proc/self/task")
@@ -43,8 +48,8 @@ func (r *runner) pin() error {
 		}
 		for _, thread := range threads {
 			id, _ := strconv.Atoi(thread.Name())
-			if err := unix.SchedSetaffinity(id, &rest); err != nil && err != unix.ESRCH {
-				return fmt.Errorf("moving off the nodes' CPUs: %w", err)
+			if err := unix.SchedSetaffinity(id, &cpus); err != nil && err != unix.ESRCH {
+				return fmt.Errorf("moving to other CPUs: %w", err)
 			}
 		}
 	}

@@ -4,9 +4,9 @@ package run
 
 import "errors"
 
-func (r *runner) pin() error {
+func (r *runner) pin() (unpin func() error, err error) {
 	if r.NodeCores > 0 {
 		return errors.New("--node-cores needs Linux")
 	}
-	return nil
+	return func() error { return nil }, nil
 }

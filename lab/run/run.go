@@ -14,6 +14,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/levada-sync/levada/internal/devcluster"
 	"github.com/levada-sync/levada/internal/localpg"
@@ -60,11 +61,19 @@ type runner struct {
 	nodeCPUs [][]int
 	warnings []string
 	crashes  error
+	took     []report.Phase
+	began    time.Time // the present phase
+}
+
+func (r *runner) done(phase string) { r.doneAt(phase, time.Now()) }
+
+func (r *runner) doneAt(phase string, end time.Time) {
+	r.took, r.began = append(r.took, report.Phase{Name: phase, Seconds: int(end.Sub(r.began).Round(time.Second).Seconds())}), end
 }
 
 // Run returns an error if there is no report to give.
 func Run(ctx context.Context, options Options) (result *report.Report, err error) {
-	r := &runner{Options: options}
+	r := &runner{Options: options, began: time.Now()}
 	if err := r.prepare(); err != nil {
 		return nil, err
 	}
@@ -72,11 +81,13 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 	if _, err := r.source.Stock(ctx); err != nil {
 		return nil, err
 	}
-	if err := r.pin(); err != nil {
+	r.done("seeding")
+	unpin, err := r.pin()
+	if err != nil {
 		return nil, err
 	}
 	seen, err := r.load(ctx)
-	if err != nil {
+	if err := errors.Join(err, unpin()); err != nil {
 		return nil, err
 	}
 	replay, err := r.source.Start(ctx, localpg.Options{Dir: filepath.Join(r.dir, "replay"),
@@ -86,7 +97,9 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 	}
 	defer replay.Remove()
 	checked, checkErr := seen.Check(ctx, r.observed(), replay.URL(database.Name), r.CheckedStates)
+	r.done("checking")
 	result = report.New(seen)
+	result.Took = r.took
 	result.Warnings = append(result.Warnings, r.warnings...)
 	for _, problem := range []error{r.crashes, checkErr} {
 		if problem != nil {
@@ -146,15 +159,20 @@ func (r *runner) load(ctx context.Context) (*observe.Observation, error) {
 	if r.fault != nil {
 		defer r.fault.Close()
 	}
+	r.done("starting Postgres")
 	cluster, err := r.startCluster(ctx, postgres)
 	if err != nil {
 		return nil, err
 	}
 	defer r.stopCluster(cluster)
+	r.done("first copy")
 	seen, err := r.observe(ctx, cluster)
 	if r.crashes = crashed(cluster); err != nil {
 		return nil, errors.Join(err, r.crashes)
 	}
+	r.doneAt("first loads", time.Unix(int64(seen.Schedule.Start), 0))
+	r.doneAt("load", time.Unix(int64(seen.Schedule.To), 0))
+	r.done("converging")
 	return seen, nil
 }
 
