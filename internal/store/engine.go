@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,7 @@ type tuning struct {
 	flushEvery  time.Duration // bounds the log that a restart must replay
 	flushBytes  int           // of recent rows
 	recentLimit int           // bytes of recent rows at which ticks wait for the disk
+	forgetEvery uint64        // ticks
 	mergeRatio  int64         // a run is merged with the smaller ones when it is at most so many times their size
 	smallRun    int64         // runs below this size count as this size
 	smallMerge  int64         // merges up to this size never queue behind larger ones
@@ -31,7 +33,7 @@ type tuning struct {
 var defaultTuning = tuning{
 	durable: true, spillBytes: 48 << 20,
 	flushEvery: 20 * time.Second, flushBytes: 32 << 20, recentLimit: 128 << 20,
-	mergeRatio: 4, smallRun: 256 << 10, smallMerge: 64 << 20,
+	forgetEvery: 128, mergeRatio: 4, smallRun: 256 << 10, smallMerge: 64 << 20,
 }
 
 const adaptEvery = time.Second
@@ -54,10 +56,12 @@ type engine struct {
 	mu       sync.Mutex
 	changed  sync.Cond // a flush began or ended, or the engine stopped
 	netter   netter
+	reaper   run.Reaper
 	key      []byte
 	inside   bool                // a transaction is half applied
 	building bool                // some index is unbuilt
 	watching []*snapshot         // those that may still be reading the active arena, oldest first
+	living   []*snapshot         // all that may still be held, in the order of their ticks
 	doomed   map[layer]*[]uint64 // layers whose rows are being copied to a new run, and the rows that died meanwhile
 	flush    *flush              // in progress
 	saved    uint64              // the manifest's version
@@ -148,6 +152,7 @@ func (e *engine) publish(l *layout, tick uint64) {
 	e.currentMu.Lock()
 	e.current = next
 	e.currentMu.Unlock()
+	e.living = append(e.living, next)
 	if e.watching = append(e.watching, next); previous != nil {
 		previous.Release()
 	}
@@ -204,7 +209,7 @@ func (e *engine) apply(transactions []row.Transaction) (Tick, error) {
 	if err != nil {
 		return Tick{}, err
 	}
-	before := &reader{snapshot: e.current}
+	before := &reader{snapshot: e.current, lately: true}
 	e.netter.schema = e.current.layout.schema
 	var tick Tick
 	err = run.Guard(func() (err error) {
@@ -283,13 +288,35 @@ func (e *engine) write(truncated []*row.Table, edits []Change) {
 		}
 	}
 	l.active.Settle()
-	e.publish(l, tick)
+	e.reaper.Settle()
+	if e.publish(l, tick); tick%e.forgetEvery == 0 {
+		e.forget()
+	}
+}
+
+// forget lets the runs drop what only a snapshot older than any now held would need. A merge reads without one.
+func (e *engine) forget() {
+	e.living = slices.DeleteFunc(e.living, func(s *snapshot) bool { return s.holders.Load() == 0 })
+	for _, t := range e.current.layout.tables {
+		for _, r := range t.runs {
+			if e.doomed[r.Run] == nil {
+				r.Forget(e.living[0].tick)
+			}
+		}
+	}
 }
 
 func (e *engine) kill(t *layers, key []byte, tick uint64) {
 	hash := filter.Of(key)
-	for _, l := range t.all {
-		if ref, ok := l.Kill(key, hash, tick); ok {
+	for _, l := range slices.Backward(t.all) {
+		var ref uint64
+		var ok bool
+		if r, isRun := l.(*run.Run); isRun {
+			ref, ok = e.reaper.Kill(r, key, hash, tick)
+		} else {
+			ref, ok = l.(*recent.Table).Kill(key, hash, tick)
+		}
+		if ok {
 			if died := e.doomed[l]; died != nil {
 				*died = append(*died, ref)
 			}

@@ -39,6 +39,7 @@ func (e *engine) startFlush(need int) error {
 	at := &snapshot{engine: e, layout: l, tick: e.current.tick}
 	l.snapshots.Add(1)
 	at.Retain()
+	e.living = append(e.living, at)
 	e.flush = &flush{at: at, version: e.version.Load(), whole: !e.inside, retired: e.retired}
 	e.retired = nil
 	e.changed.Broadcast()
@@ -125,7 +126,7 @@ func (e *engine) runFlush(ctx context.Context, f *flush) (kept []runID, err erro
 			continue
 		}
 		spec, name := e.newRun(t.frozen.Table(), func() error { runtime.Gosched(); return ctx.Err() })
-		spec.FilterFor = t.frozen.Rows()
+		spec.Rows = t.frozen.Rows()
 		r, err := run.Write(spec, func(w *run.Writer) error { return t.frozen.Fill(w, f.at.tick) })
 		if err != nil {
 			return nil, err

@@ -122,6 +122,7 @@ func (l *Loader) buildAll(ctx context.Context) ([]*runFile, error) {
 			id := newRunID()
 			spec := run.Spec{
 				Path: id.path(l.store.dir), Table: t, Durable: l.store.durable, Floor: l.version, Pace: ctx.Err,
+				Rows: l.tables[t.ID].Pairs(), Largest: true,
 			}
 			r, err := l.store.build(l.store.dir, spec, func(add addRow) error {
 				return l.tables[t.ID].Merge(func(primary, cells []byte) error { return add(primary, cells, l.version) })

@@ -106,16 +106,14 @@ func (e *engine) merge(ctx context.Context, inputs []*runFile, tick uint64) erro
 		runs, sources = append(runs, r.Run), append(sources, r.Run)
 		rows, size = rows+r.Rows(), size+liveBytes(r)
 	}
-	if e.current.layout.hasLargest(inputs) {
-		rows = 0
-	}
+	largest := e.current.layout.hasLargest(inputs)
 	e.mu.Unlock()
 	reserve := min(size, 2*int64(e.recentLimit))
 	if err := e.checkRoom(size + reserve); err != nil {
 		return err
 	}
 	spec, id := e.newRun(t, e.pacer(ctx, inputs[0], reserve))
-	spec.FilterFor = rows
+	spec.Rows, spec.Largest = rows, largest
 	made, err := run.Merge(spec, runs, tick)
 	if err != nil {
 		return err

@@ -80,6 +80,7 @@ func (w *world) tuning() tuning {
 		spillBytes: 1 << (14 + w.IntN(8)), flushEvery: time.Hour,
 		flushBytes: flushBytes, recentLimit: flushBytes << w.IntN(8),
 		mergeRatio: int64(w.IntN(5)), smallRun: 1 << w.IntN(14), smallMerge: 1 << (10 + w.IntN(12)),
+		forgetEvery: 1 + uint64(flushBytes%3),
 	}
 }
 

@@ -14,7 +14,8 @@ import (
 // so a tick that fails leaves no trace.
 type netter struct {
 	schema *row.Schema
-	before Reader
+	before *reader
+	scout  scout
 
 	edits     []Change       // Old and New share a sort key, though perhaps not their key's bytes; both may be no row
 	places    map[string]int // a table's id and a sort key, to a place in edits
@@ -23,7 +24,7 @@ type netter struct {
 }
 
 // net returns the tick without its snapshot. The last whole version before it is given.
-func (n *netter) net(before Reader, version uint64, transactions []row.Transaction) (Tick, error) {
+func (n *netter) net(before *reader, version uint64, transactions []row.Transaction) (Tick, error) {
 	const reusable = 1 << 10 // clearing a map takes as long as it ever was large
 	if n.places == nil || len(n.edits) > reusable {
 		n.places, n.edits = map[string]int{}, nil
@@ -35,13 +36,17 @@ func (n *netter) net(before Reader, version uint64, transactions []row.Transacti
 	if len(transactions) == 0 {
 		return Tick{}, errors.New("a tick needs a transaction")
 	}
-	for _, t := range transactions {
+	scouted := 0
+	for number, t := range transactions {
 		if !t.More && t.Version <= version {
 			return Tick{}, fmt.Errorf("version %d does not follow the copy's %d", t.Version, version)
 		}
 		// A piece may not know where its commit ends. No version lies between, so any stamp past the last will do.
 		stamp := max(t.Version, version+1)
 		for i := range t.Ops {
+			if scouted--; scouted <= 0 {
+				scouted = n.scout.look(before.snapshot.layout, transactions[number:], i)
+			}
 			if err := n.add(&t.Ops[i], stamp); err != nil {
 				return Tick{}, fmt.Errorf("at version %d: %w", t.Version, err)
 			}

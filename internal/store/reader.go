@@ -14,6 +14,7 @@ import (
 
 type reader struct {
 	snapshot *snapshot
+	lately   bool    // the rows that it gets have mostly changed lately, so it tries the largest run last
 	spare    *cursor // closed ones, chained
 	lent     []row.Row
 	err      error
@@ -22,8 +23,11 @@ type reader struct {
 func (r *reader) Get(t *row.Table, sortKey []byte) (Stored, bool) {
 	defer run.Recover(debug.SetPanicOnFault(true), &r.err)
 	layers, hash := &r.snapshot.layout.tables[t.ID], filter.Of(sortKey)
-	layers.expect(0, hash)
-	for _, l := range layers.all {
+	layers.expect(0, 0, hash)
+	for i, l := range layers.all {
+		if r.lately {
+			l = layers.all[len(layers.all)-1-i]
+		}
 		if ref, ok := l.Find(sortKey, hash, r.snapshot.tick); ok {
 			found := r.lend(l.Row(ref))
 			if layers.direct != t {
@@ -107,7 +111,7 @@ func (c *cursor) start(x *row.Index, low, high []byte, reverse bool) {
 		c.startCasting(t, x, low, high, hash, reverse)
 		return
 	}
-	t.expect(x.Number, hash)
+	t.expect(1, x.Number, hash)
 	if len(c.runs) < len(t.runs) {
 		c.runs = make([]run.Scan, 2*len(t.runs))
 	}

@@ -67,16 +67,18 @@ func (e *engine) install(r *replacement) error {
 
 func (r *replacement) catchUp(died [][]uint64) {
 	var key []byte
+	var reaper run.Reaper
 	for i, refs := range died {
 		for _, ref := range refs {
 			cells, _ := r.sources[i].Row(ref)
 			key = tableOf(r.sources[i]).Indexes[0].AppendSortKey(key[:0], cells)
 			// Every snapshot that will have the run is later than the true death, and only its manifest is earlier.
-			if _, ok := r.run.Kill(key, filter.Of(key), r.tick+1); !ok {
+			if _, ok := reaper.Kill(r.run.Run, key, filter.Of(key), r.tick+1); !ok {
 				panic("a new run lacks a row")
 			}
 		}
 	}
+	reaper.Settle()
 }
 
 func (e *engine) swap(r *replacement) {

@@ -82,9 +82,7 @@ func (e *engine) rewrite(ctx context.Context, input *runFile, t *row.Table, tick
 		}
 		return pace()
 	})
-	if spec.Floor = input.Floor(); !largest {
-		spec.FilterFor = input.Rows()
-	}
+	spec.Floor, spec.Rows, spec.Largest = input.Floor(), input.Rows(), largest
 	made, err := e.build(e.dir, spec, func(add addRow) (err error) {
 		var scan run.Scan
 		cast := t.From(input.Table)

@@ -16,7 +16,6 @@ import (
 type layer interface {
 	Expect(index int, hash filter.Hash)
 	Find(key []byte, hash filter.Hash, tick uint64) (ref uint64, ok bool)
-	Kill(key []byte, hash filter.Hash, tick uint64) (ref uint64, ok bool)
 	Row(ref uint64) (row.Row, uint64)
 }
 
@@ -59,13 +58,13 @@ type layers struct {
 	active *recent.Table
 	frozen *recent.Table // being written to a run, or nil
 	runs   []*runFile    // smallest first
-	all    []layer       // the largest run first: it has most rows, and no filter to wait for
+	all    []layer       // the largest run first: it has most rows
 	direct *row.Table    // the table, if every layer has its cells and indexes; a reader of any other must cast
 }
 
-// expect starts to fetch what the filters know of a hash, so that it is there when the largest run has been searched.
-func (t *layers) expect(index int, hash filter.Hash) {
-	for _, l := range t.all[1:] {
+// expect starts to fetch what the filters know of a hash, from one layer on.
+func (t *layers) expect(from, index int, hash filter.Hash) {
+	for _, l := range t.all[from:] {
 		l.Expect(index, hash)
 	}
 }

@@ -93,6 +93,16 @@ type spill struct {
 // New returns a sorter that spills into a folder.
 func New(dir string) *Sorter { return &Sorter{dir: dir} }
 
+// Pairs returns how many have been spilled.
+func (s *Sorter) Pairs() (n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, spill := range s.spills {
+		n += spill.pairs
+	}
+	return n
+}
+
 // Spill moves the pairs of a batch to disk.
 func (s *Sorter) Spill(b *Batch) error {
 	if len(b.items) == 0 {

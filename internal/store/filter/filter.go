@@ -63,12 +63,17 @@ func AppendAll(dst []Hash, x *row.Index, key []byte) []Hash {
 // Filter is a Bloom filter that keeps each hash within one word. Its length is a power of two, or 0 for no filter.
 type Filter []uint64
 
+// leastWords lets the number of words be told from that of the stored lines.
+const leastWords = 8
+
 // New returns a filter with room for a number of hashes.
-func New(hashes int) Filter { return make(Filter, 1<<bits.Len(uint(hashes/5))) }
+func New(hashes int) Filter { return make(Filter, max(leastWords, 1<<bits.Len(uint(hashes/5)))) }
 
 func (f Filter) place(h Hash) (word *uint64, mask uint64) {
-	return &f[int(h>>24)&(len(f)-1)], 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63) | 1<<(h>>18&63)
+	return &f[int(h>>24)&(len(f)-1)], h.mask()
 }
+
+func (h Hash) mask() uint64 { return 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63) | 1<<(h>>18&63) }
 
 // Add adds a hash.
 func (f Filter) Add(h Hash) {
@@ -97,7 +102,7 @@ func (f Filter) MayHave(h Hash) bool {
 // Shrink folds a filter that got fewer distinct hashes than it has room for.
 func (f Filter) Shrink() Filter {
 	const sparse = 10 // bits set in a word, on average
-	for len(f) > 1 {
+	for len(f) > leastWords {
 		set := 0
 		for _, word := range f {
 			set += bits.OnesCount64(word)

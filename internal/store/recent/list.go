@@ -22,6 +22,9 @@ type list struct {
 	salt  filter.Hash // all lists share one filter
 }
 
+// path is the last node, at each level, that comes before some place in a list.
+type path [levels]place
+
 const newest = math.MaxUint32
 
 func (a *Arena) next(node place, level int) place {
@@ -43,8 +46,8 @@ func (a *Arena) before(node place, key []byte, record place) bool {
 	return order < 0 || order == 0 && a.recordOf(node) > record
 }
 
-// search fills path with the last node, at each level, that comes before a key and record. It returns the node after.
-func (l *list) search(path *[levels]place, key []byte, record place) (after place) {
+// search finds the path to a key and record, and returns the node after it.
+func (l *list) search(p *path, key []byte, record place) (after place) {
 	a, node := l.arena, l.head
 	for level := levels - 1; level >= 0; level-- {
 		known := after // not before the key, as the level above found
@@ -54,16 +57,16 @@ func (l *list) search(path *[levels]place, key []byte, record place) (after plac
 			}
 			node = after
 		}
-		path[level] = node
+		p[level] = node
 	}
 	return after
 }
 
 // find returns the node with a key that is alive at a tick, or 0.
 func (l *list) find(key []byte, tick uint64) place {
-	var path [levels]place
+	var p path
 	a := l.arena
-	for node := l.search(&path, key, newest); node != 0 && bytes.Equal(a.keyOf(node), key); node = a.next(node, 0) {
+	for node := l.search(&p, key, newest); node != 0 && bytes.Equal(a.keyOf(node), key); node = a.next(node, 0) {
 		if at := a.recordOf(node); a.aliveAt(at, tick) {
 			return node
 		} else if a.record(at).born <= tick {
@@ -82,23 +85,29 @@ func (a *Arena) newNode(key []byte, record place) (node place, height int) {
 	return node, height
 }
 
-func (l *list) insert(node place, height int) {
-	var path [levels]place
-	a := l.arena
-	l.search(&path, a.keyOf(node), a.recordOf(node))
-	for level := range place(height) {
-		a.words[node+level] = a.words[path[level]+level]
-	}
-	for level := range place(height) {
-		atomic.StoreUint32(&a.words[path[level]+level], node)
+// advance moves one level of a node's path past those that were linked before it since the path was found.
+func (a *Arena) advance(p *path, level int, node place) {
+	key, record := a.keyOf(node), a.recordOf(node)
+	for next := a.next(p[level], level); next != 0 && a.before(next, key, record); next = a.next(next, level) {
+		p[level] = next
 	}
 }
 
-func (l *list) remove(node place) {
-	var path [levels]place
-	a := l.arena
-	l.search(&path, a.keyOf(node), a.recordOf(node))
-	for level := place(0); level < levels && a.words[path[level]+level] == node; level++ {
-		atomic.StoreUint32(&a.words[path[level]+level], a.words[node+level])
+func (a *Arena) link(p *path, node place, height int) {
+	for level := range height {
+		a.advance(p, level, node)
+		a.words[node+place(level)] = a.next(p[level], level)
+	}
+	for level := range height {
+		atomic.StoreUint32(&a.words[p[level]+place(level)], node)
+	}
+}
+
+func (a *Arena) unlink(p *path, node place) {
+	for level := range levels {
+		if a.advance(p, level, node); a.next(p[level], level) != node {
+			return
+		}
+		atomic.StoreUint32(&a.words[p[level]+place(level)], a.next(node, level))
 	}
 }

@@ -59,6 +59,7 @@ func NewArena(room int) (*Arena, error) {
 	if err != nil {
 		return nil, err
 	}
+	mapped.AdviseHuge(b[min(len(b), mapped.HugePage):], true) // so that a quiet arena stays small
 	shared := mapped.As[uint64](b[:filterBytes])
 	return &Arena{bytes: b, words: mapped.As[uint32](b), filter: shared, used: filterBytes}, nil
 }

@@ -27,8 +27,8 @@ func (s *Scan) Start(t *Table, number int, low, high []byte, hash filter.Hash, r
 	if reverse {
 		return s.backFrom(high)
 	}
-	var path [levels]place
-	return s.onFrom(s.list.search(&path, low, newest))
+	var p path
+	return s.onFrom(s.list.search(&p, low, newest))
 }
 
 // Next moves on, and reports whether there is an entry.
@@ -53,9 +53,9 @@ func (s *Scan) onFrom(node place) bool {
 func (s *Scan) backFrom(key []byte) bool {
 	a := s.table.arena
 	for {
-		var path [levels]place
-		s.list.search(&path, key, newest)
-		if s.node = path[0]; s.node == s.list.head || bytes.Compare(s.Key(), s.low) < 0 {
+		var p path
+		s.list.search(&p, key, newest)
+		if s.node = p[0]; s.node == s.list.head || bytes.Compare(s.Key(), s.low) < 0 {
 			return false
 		}
 		if key = s.Key(); a.aliveAt(a.recordOf(s.node), s.tick) {

@@ -3,107 +3,124 @@ package run
 import (
 	"fmt"
 	"math"
+	"unsafe"
 
 	"github.com/levada-sync/levada/internal/mapped"
+	"github.com/levada-sync/levada/internal/store/filter"
 )
 
-// The directory is, in 8-byte words, the number of rows and their bytes; and then for each index the number of its
-// entries, the lengths of its filter and of its fences, its places, the ends of its fences, its filter, and the fences.
+// Each index's leaves are followed by its directory, which starts at a cache line and is read in place: its filter, its
+// nodes, the ends of its fences after a leading 0, and its fences. The contents are, in 8-byte words, the bytes of all
+// rows, 1 if the filters know only whole keys, and then a summary of each index.
 
-// indexBuilder collects an index's part of the directory.
-type indexBuilder struct {
-	entries           int
-	places, fenceEnds []uint64
-	fences            []byte
-	lastKey           []byte
+// summary says where an index's directory is.
+type summary struct{ start, entries, filterLines, fenceBytes uint64 }
+
+// directoryBuilder collects the directory of one index.
+type directoryBuilder struct {
+	entries, leaves int
+	nodes           []node
+	fenceEnds       []uint64
+	fences          []byte
+	lastKey         []byte
 }
 
-func (b *indexBuilder) addLeaf(place uint64, first, last []byte) {
-	if len(b.places) > 0 {
-		b.fences = append(b.fences, first[:sharedLen(b.lastKey, first)+1]...)
+func (b *directoryBuilder) addLeaf(place uint64, first, last []byte) {
+	var fence []byte
+	if b.leaves > 0 {
+		fence = first[:sharedLen(b.lastKey, first)+1]
 	}
-	b.places, b.fenceEnds = append(b.places, place), append(b.fenceEnds, uint64(len(b.fences)))
-	b.lastKey = append(b.lastKey[:0], last...)
+	if b.leaves%fanOut == 0 {
+		b.nodes = append(b.nodes, node{heads: padding()})
+	}
+	n := &b.nodes[b.leaves/fanOut]
+	n.heads[b.leaves%fanOut], n.places[b.leaves%fanOut] = headOf(fence), place
+	b.leaves, b.fences = b.leaves+1, append(b.fences, fence...)
+	b.fenceEnds, b.lastKey = append(b.fenceEnds, uint64(len(b.fences))), append(b.lastKey[:0], last...)
 }
 
-func (b *indexBuilder) encode(filter []uint64) []byte {
-	dst := make([]byte, 0, 8*(3+2*len(b.places)+len(filter))+len(b.fences))
-	sizes := []uint64{uint64(b.entries), uint64(len(filter)), uint64(len(b.fences))}
-	for _, words := range [][]uint64{sizes, b.places, b.fenceEnds, filter} {
-		for _, word := range words {
-			dst = le.AppendUint64(dst, word)
+func padding() (heads [fanOut]uint64) {
+	for i := range heads {
+		heads[i] = math.MaxUint64
+	}
+	return heads
+}
+
+// writeTo leaves errors for the file to report.
+func (b *directoryBuilder) writeTo(f *File, hashes filter.Filter) summary {
+	_, _ = f.Write(make([]byte, -f.offset()%mapped.Line))
+	s := summary{f.offset(), uint64(b.entries), uint64(hashes.Lines()), uint64(len(b.fences))}
+	line := make([]filter.Line, 1)
+	for number := range hashes.Lines() {
+		line[0] = hashes.Line(number)
+		_, _ = f.Write(bytesOf(line))
+	}
+	for _, part := range [][]byte{bytesOf(b.nodes), make([]byte, 8), bytesOf(b.fenceEnds), b.fences} {
+		_, _ = f.Write(part)
+	}
+	return s
+}
+
+func bytesOf[T any](values []T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), len(values)*int(unsafe.Sizeof(values[0])))
+}
+
+// cut takes n values off the front of a region.
+func cut[T any](region *[]byte, n int) []T {
+	var one T
+	size := n * int(unsafe.Sizeof(one))
+	piece := (*region)[:size:size]
+	*region = (*region)[size:]
+	return mapped.As[T](piece)
+}
+
+func groups(n, size int) int { return (n + size - 1) / size }
+
+func (r *Run) loadContents(contents []byte) (err error) {
+	rowBytes := cut[uint64](&contents, 1)[0]
+	r.wholeKeys = cut[uint64](&contents, 1)[0] == 1
+	summaries := cut[summary](&contents, len(r.Table.Indexes))
+	rows, room := summaries[0].entries, 0
+	for _, s := range summaries {
+		size := uint64(len(r.data))
+		if rows == 0 || rows > min(mostRows, size) || s.entries > rows || s.filterLines > size || s.start%mapped.Line != 0 {
+			return fmt.Errorf("%w: the file's contents are malformed", ErrDamaged)
 		}
-	}
-	return append(dst, b.fences...)
-}
-
-// carver hands out aligned pieces of a region.
-type carver []byte
-
-func (c *carver) bytes(n int) []byte {
-	piece := (*c)[:n:n]
-	*c = (*c)[(n+mapped.Line-1)&^(mapped.Line-1):]
-	clear(piece) // faults it in now, and not during a tick
-	return piece
-}
-
-func (c *carver) words(n int) []uint64 { return mapped.As[uint64](c.bytes(8 * n)) }
-
-func readWords(dst []uint64, src []byte) (rest []byte) {
-	for i := range dst {
-		dst[i] = le.Uint64(src[8*i:])
-	}
-	return src[8*len(dst):]
-}
-
-func (r *Run) loadDirectory(src []byte) (err error) {
-	rows, rowBytes, src := le.Uint64(src), le.Uint64(src[8:]), src[16:]
-	leaves, indexes := int(rows+leafEntries-1)/leafEntries, len(r.Table.Indexes)
-	if rows == 0 || rows > mostRows || 16*leaves > len(src) {
-		return fmt.Errorf("%w: the file claims %d rows", ErrDamaged, rows)
+		const forEachLeaf, forEachIndex = 5, 2 << 10 // marks and levels
+		room += forEachLeaf*groups(int(s.entries), leafEntries) + forEachIndex
 	}
 	r.rowLines = int(min(rowBytes/rows/mapped.Line+2, 8))
-
-	const forEachLeaf, padding = 9 + 4 + 4, 4 << 10 // levels, marks
-	if r.directory, err = mapped.Zeroes(len(src) + indexes*(leaves*forEachLeaf+padding)); err != nil {
+	if r.memory, err = mapped.Zeroes(room); err != nil {
 		return err
 	}
-	if r.deaths, err = mapped.Zeroes(indexes * int(rows+1) * deathSize); err != nil {
+	if r.deaths, err = mapped.Zeroes(len(summaries) * int(rows+1) * int(unsafe.Sizeof(death{}))); err != nil {
 		return err
 	}
-	mapped.AdviseHuge(r.directory, true)
-	memory, deaths := carver(r.directory), mapped.As[death](r.deaths)
-	r.indexes = make([]index, indexes)
-	for i := range r.indexes {
+	mapped.AdviseHuge(r.memory, true)
+	clear(r.memory) // faults it in now, and not during a tick
+	memory, deaths := r.memory, r.deaths
+	r.indexes = make([]index, len(summaries))
+	for i, s := range summaries {
 		x := &r.indexes[i]
-		x.run, x.entries = r, int(min(le.Uint64(src), rows))
-		leaves := (x.entries + leafEntries - 1) / leafEntries
-		x.filter, x.fences = memory.words(int(le.Uint64(src[8:]))), memory.bytes(int(le.Uint64(src[16:])))
-		x.places, x.fenceEnds = memory.words(leaves), memory.words(leaves+1)
-		src = readWords(x.filter, readWords(x.fenceEnds[1:], readWords(x.places, src[24:])))
-		src = src[copy(x.fences, src[:len(x.fences)]):]
-		x.buildLevels(&memory)
-		x.marks = marks{
-			words: mapped.As[uint32](memory.bytes(4 * leaves)), latest: mapped.As[uint32](memory.bytes(4 * leaves)),
-			deaths: deaths[i*int(rows+1):][:rows+1],
-		}
-	}
-	if r.Rows() != int(rows) {
-		return fmt.Errorf("%w: the file's primary index lacks rows", ErrDamaged)
+		x.run, x.primary, x.marks.deaths = r, i == 0, cut[death](&deaths, int(rows+1))
+		x.load(s, &memory)
 	}
 	return nil
 }
 
-func (x *index) buildLevels(memory *carver) {
-	for n, stride := len(x.places), 1; ; n, stride = (n+fanOut-1)/fanOut, stride*fanOut {
-		level := memory.words((n + fanOut - 1) / fanOut * fanOut)
-		for i := range level {
-			if level[i] = math.MaxUint64; i < n {
-				level[i] = headOf(x.fence(i * stride))
-			}
+func (x *index) load(s summary, memory *[]byte) {
+	x.entries, x.leaves = int(s.entries), groups(int(s.entries), leafEntries)
+	file := x.run.data[s.start:]
+	x.filter = cut[filter.Line](&file, int(s.filterLines))
+	x.nodes, x.fenceEnds = cut[node](&file, groups(x.leaves, fanOut)), cut[uint64](&file, x.leaves+1)
+	x.fences = file[:s.fenceBytes]
+	x.marks.lines = cut[markLine](memory, groups(x.leaves, leavesInLine))
+	for n, stride := len(x.nodes), 1; n > 1; n, stride = groups(n, fanOut), stride*fanOut {
+		level := cut[[fanOut]uint64](memory, groups(n, fanOut))
+		level[len(level)-1] = padding()
+		for i := range n {
+			level[i/fanOut][i%fanOut] = x.nodes[i*stride].heads[0]
 		}
-		if x.levels = append(x.levels, level); n <= fanOut {
-			return
-		}
+		x.levels = append(x.levels, level)
 	}
 }

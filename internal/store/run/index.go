@@ -2,8 +2,10 @@ package run
 
 import (
 	"bytes"
+	"fmt"
 	"math/bits"
 	"sort"
+	"unsafe"
 
 	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/store/filter"
@@ -11,23 +13,25 @@ import (
 
 const fanOut = 16
 
-// index finds leaves without touching the file. Each leaf has a fence: the shortest bytes that are greater than all
-// keys before the leaf, and not greater than its first.
+// index finds leaves by their fences. A leaf's fence is the shortest bytes that are greater than all keys before the
+// leaf, and not greater than its first.
+//
+// Nodes and fences lie in the file, and have no checksums. So they only suggest a leaf, and the leaves confirm it.
 type index struct {
-	run     *Run
-	entries int
+	run             *Run
+	primary         bool
+	entries, leaves int
 
-	// levels[0] has the heads of the fences, and each further level every 16th of the one below, padded with ones.
-	levels    [][]uint64
-	places    []uint64 // of the leaves
+	levels    [][][fanOut]uint64 // the first has the first head of each node, and each further one of the level below
+	nodes     []node
 	fenceEnds []uint64 // in fences, after a leading 0
 	fences    []byte
-	filter    filter.Filter
+	filter    filter.Stored
 	marks     marks
-
-	dying     []byte // Kill's own: the key that it looks for
-	dyingLeaf int
 }
+
+// node has the heads of some leaves' fences, padded with ones, and their places.
+type node struct{ heads, places [fanOut]uint64 }
 
 // A place is a leaf's offset, and how many cache lines of it to prefetch.
 func placeOf(offset uint64, size int) uint64 {
@@ -35,17 +39,22 @@ func placeOf(offset uint64, size int) uint64 {
 	return offset<<16 | uint64(min((int(offset%mapped.Line)+size+mapped.Line-1)/mapped.Line, mostLines))
 }
 
-func (x *index) fence(number int) []byte { return x.fences[x.fenceEnds[number]:x.fenceEnds[number+1]] }
+func (x *index) place(number int) uint64 {
+	return x.nodes[uint(number)/fanOut].places[uint(number)%fanOut]
+}
+func (x *index) head(number int) uint64 {
+	return x.nodes[uint(number)/fanOut].heads[uint(number)%fanOut]
+}
 
 // compareFence orders a leaf's fence and a key, whose head is given.
 func (x *index) compareFence(number int, key []byte, head uint64) int {
-	switch own := x.levels[0][number]; {
+	switch own := x.head(number); {
 	case own < head:
 		return -1
 	case own > head:
 		return 1
 	}
-	return bytes.Compare(x.fence(number), key)
+	return bytes.Compare(x.fences[x.fenceEnds[number]:x.fenceEnds[number+1]], key)
 }
 
 // countLess looks at all heads, so that their cache lines load together and no branch is guessed.
@@ -61,70 +70,98 @@ func countLess(heads *[fanOut]uint64, head uint64) int {
 	return int(n)
 }
 
-// leafOf returns the last leaf whose fence is not greater than key.
-func (x *index) leafOf(key []byte) int {
-	head, start := headOf(key), 0
-	for level := len(x.levels) - 1; level > 0; level-- {
-		less := countLess((*[fanOut]uint64)(x.levels[level][start:]), head)
-		start = (start + max(less-1, 0)) * fanOut
+// A search has three steps: nodeOf, leafOf and seek. Each starts to fetch what the next will read, so whoever has
+// several searches to make gains by taking them all through one step before the next.
+
+func (x *index) nodeOf(key []byte) (at int) {
+	head := headOf(key)
+	for level := len(x.levels) - 1; level >= 0; level-- {
+		at = at*fanOut + max(countLess(&x.levels[level][at], head)-1, 0)
 	}
-	mapped.Prefetch(&x.places[start], fanOut*8/mapped.Line)
-	next := start + countLess((*[fanOut]uint64)(x.levels[0][start:]), head)
-	if next == len(x.places) || x.levels[0][next] != head {
-		return next - 1
-	}
-	past := func(i int) bool { return next+i >= len(x.places) || x.compareFence(next+i, key, head) > 0 }
-	span := 1
-	for !past(span - 1) {
-		next, span = next+span, span*2
-	}
-	return next + sort.Search(span-1, past) - 1
+	mapped.Prefetch(&x.nodes[at], int(unsafe.Sizeof(node{}))/mapped.Line)
+	return at
 }
 
+// leafOf returns the last leaf whose fence is not greater than key.
+func (x *index) leafOf(at int, key []byte) int {
+	head := headOf(key)
+	next := at*fanOut + countLess(&x.nodes[at].heads, head)
+	if next < x.leaves && x.head(next) == head {
+		past := func(i int) bool { return next+i >= x.leaves || x.compareFence(next+i, key, head) > 0 }
+		span := 1
+		for !past(span - 1) {
+			next, span = next+span, span*2
+		}
+		next += sort.Search(span-1, past)
+	}
+	if x.prefetch(next - 1); x.primary {
+		x.prefetchRow(next-1, head)
+	}
+	return next - 1
+}
+
+func (x *index) locate(key []byte) int { return x.leafOf(x.nodeOf(key), key) }
+
 func (x *index) prefetch(number int) {
-	place := x.places[number]
+	place := x.place(number)
+	mapped.Prefetch(&x.marks.lines[number/leavesInLine], 1)
 	mapped.Prefetch(&x.run.data[place>>16], int(place&0xff))
-	mapped.Prefetch(&x.marks.words[number], 1)
 }
 
 // prefetchRow guesses where a key's row lies among those before a primary leaf, by where the key lies between the
 // fences. Where keys are about evenly spread, the row then arrives with the leaf, and not one cache miss after it.
-func (x *index) prefetchRow(number int, key []byte) {
-	if number == 0 || number == len(x.places)-1 {
+func (x *index) prefetchRow(number int, head uint64) {
+	if number == 0 || number == x.leaves-1 {
 		return
 	}
-	low, high := x.levels[0][number], x.levels[0][number+1]
+	low, high := x.head(number), x.head(number+1)
 	if low == high {
 		return
 	}
-	previous, end := x.places[number-1], x.places[number]>>16
+	previous, end := x.place(number-1), x.place(number)>>16
 	start := min(previous>>16+(previous&0xff-1)*mapped.Line, end)
-	share := float64(headOf(key)-low) / float64(high-low)
+	share := float64(head-low) / float64(high-low)
 	guess := int(start) + int(share*float64(end-start))
 	mapped.Prefetch(&x.run.data[max(guess-mapped.Line, 0)], x.run.rowLines+1)
 }
 
-// locate returns the leaf where a key belongs, and starts to fetch what will be read there.
-func (x *index) locate(key []byte) int {
-	number := x.leafOf(key)
-	if x.prefetch(number); x == &x.run.indexes[0] {
-		x.prefetchRow(number, key)
+// seek reads a key's leaf, and returns the first entry that is not less than the key, and whether it is equal.
+func (x *index) seek(l *leaf, number int, key []byte) (int, bool) {
+	x.read(l, number)
+	i, equal := l.search(key)
+	if equal {
+		return i, true
 	}
-	return number
+	var beside leaf
+	if i == 0 && number > 0 {
+		x.read(&beside, number-1)
+		j, _ := beside.search(key)
+		x.insist(j == beside.entries)
+	} else if i == l.entries && number < x.leaves-1 {
+		x.read(&beside, number+1)
+		j, equal := beside.search(key)
+		x.insist(j == 0 && !equal)
+	}
+	return i, false
+}
+
+func (x *index) insist(rightLeaf bool) {
+	if !rightLeaf {
+		panic(fmt.Sprintf("a directory of table %s leads to the wrong leaf", x.run.Table.Name))
+	}
 }
 
 func (x *index) read(l *leaf, number int) {
-	offset := x.places[number] >> 16
+	offset := x.place(number) >> 16
 	data := x.run.data[offset:]
-	x.run.check(offset, data[:le.Uint32(data[4:])])
+	x.run.check(offset, uint32(number), data[:le.Uint32(data[4:])])
 	l.parse(data, min(leafEntries, x.entries-number*leafEntries))
 }
 
 // find returns the position and the row of the entry with a key in a leaf, dead or not.
 func (x *index) find(number int, key []byte) (position int, at Ref, ok bool) {
 	var l leaf
-	x.read(&l, number)
-	i, ok := l.search(key)
+	i, ok := x.seek(&l, number, key)
 	if !ok {
 		return 0, 0, false
 	}

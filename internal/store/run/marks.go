@@ -3,62 +3,95 @@ package run
 import (
 	"encoding/binary"
 	"math/bits"
+	"sort"
 	"sync/atomic"
+
+	"github.com/levada-sync/levada/internal/mapped"
 )
 
 // marks says which entries of an index are dead. The words show the present. A reader of an earlier tick takes back
-// the deaths since then, which are chained for each leaf, newest first; so a snapshot copies nothing.
+// the deaths since then, which are chained for each line, newest first; so a snapshot copies nothing.
 type marks struct {
-	words  []uint32 // for each leaf
-	latest []uint32 // for each leaf, a place in deaths, or 0
-	deaths []death  // an entry dies once, so they cannot outnumber the entries
-	used   uint32
-	last   atomic.Uint64 // the tick of the latest death
+	lines     []markLine
+	deaths    []death       // an entry dies once, so they cannot outnumber the entries; the first is unused
+	forgotten atomic.Uint32 // deaths up to this one may have given back their memory
+	used      uint32
+	last      atomic.Uint64 // the tick of the latest death
+}
+
+const leavesInLine = 15
+
+// markLine fills a cache line.
+type markLine struct {
+	words  [leavesInLine]uint32
+	latest uint32 // a place in deaths, or 0
 }
 
 type death struct {
-	low, high uint32 // of the tick times leafEntries, plus the entry
-	earlier   uint32
+	tick              uint64
+	position, earlier uint32
 }
 
-const deathSize = 12
+func (m *marks) word(number int) (*markLine, *uint32) {
+	line := &m.lines[uint(number)/leavesInLine]
+	return line, &line.words[uint(number)%leavesInLine]
+}
 
 // kill reports whether the entry was alive. The bit is set last: whoever sees it also finds the death.
 func (m *marks) kill(position int, tick uint64) bool {
-	number, entry := position/leafEntries, position%leafEntries
-	if m.words[number]>>entry&1 != 0 {
+	line, word := m.word(position / leafEntries)
+	bit := uint32(1) << (position % leafEntries)
+	if *word&bit != 0 {
 		return false
 	}
 	m.used++
-	when := tick*leafEntries + uint64(entry)
-	m.deaths[m.used] = death{uint32(when), uint32(when >> 32), m.latest[number]}
-	atomic.StoreUint32(&m.latest[number], m.used)
-	m.last.Store(tick)
-	atomic.OrUint32(&m.words[number], 1<<entry)
+	m.deaths[m.used] = death{tick, uint32(position), line.latest}
+	atomic.StoreUint32(&line.latest, m.used)
+	if m.last.Load() != tick {
+		m.last.Store(tick)
+	}
+	atomic.OrUint32(word, bit)
 	return true
 }
 
 // deadAt returns the entries of a leaf that were dead at a tick.
 func (m *marks) deadAt(number int, tick uint64) uint32 {
-	dead := atomic.LoadUint32(&m.words[number])
+	line, word := m.word(number)
+	dead := atomic.LoadUint32(word)
 	if dead == 0 || m.last.Load() <= tick {
 		return dead
 	}
-	for i := atomic.LoadUint32(&m.latest[number]); i != 0; i = m.deaths[i].earlier {
-		when := uint64(m.deaths[i].high)<<32 | uint64(m.deaths[i].low)
-		if when/leafEntries <= tick {
-			break
+	// A death that is forgotten just now reads as it was, or as of tick 0. Either ends the walk.
+	for i := atomic.LoadUint32(&line.latest); i > m.forgotten.Load() && m.deaths[i].tick > tick; i = m.deaths[i].earlier {
+		if position := m.deaths[i].position; int(position/leafEntries) == number {
+			dead &^= 1 << (position % leafEntries)
 		}
-		dead &^= 1 << (when % leafEntries)
 	}
 	return dead
+}
+
+// Forget gives back the memory of the deaths up to a tick, and returns how many are still kept. No earlier tick may be
+// read from now on. It must not be called during a Kill.
+func (r *Run) Forget(tick uint64) (kept int) {
+	const atOnce = 4096 // the largest page
+	for i := range r.indexes {
+		m := &r.indexes[i].marks
+		from := m.forgotten.Load()
+		known := m.deaths[from+1 : m.used+1]
+		to := from + uint32(sort.Search(len(known), func(i int) bool { return known[i].tick > tick }))
+		if m.forgotten.Store(to); from/atOnce < to/atOnce {
+			mapped.Discard(bytesOf(m.deaths[max(from/atOnce, 1)*atOnce-atOnce : to+1])) // only whole pages go
+		}
+		kept += int(m.used - to)
+	}
+	return kept
 }
 
 // AppendMarks adds to dst which rows are dead at a tick: for each index, the leaves that have any, and then a 0.
 func (r *Run) AppendMarks(dst []byte, tick uint64) []byte {
 	for i := range r.indexes {
 		m, previous := &r.indexes[i].marks, -1
-		for number := range m.words {
+		for number := range r.indexes[i].leaves {
 			if dead := m.deadAt(number, tick); dead != 0 {
 				dst, previous = le.AppendUint32(binary.AppendUvarint(dst, uint64(number-previous)), dead), number
 			}
@@ -79,11 +112,11 @@ func (r *Run) SetMarks(src []byte) error {
 					break
 				}
 				number += int(gap)
-				r.indexes[i].marks.words[number] = le.Uint32(src[at:])
+				_, word := r.indexes[i].marks.word(number)
+				if *word = le.Uint32(src[at:]); i == 0 {
+					r.dead += bits.OnesCount32(*word)
+				}
 			}
-		}
-		for _, dead := range r.indexes[0].marks.words {
-			r.dead += bits.OnesCount32(dead)
 		}
 		return nil
 	})

@@ -56,7 +56,7 @@ func interleave(inputs []*Run, number int, tick uint64, visit func(input int, s 
 	ahead := make([]int, len(inputs))
 	for len(order) > 0 {
 		if r, s := inputs[order[0]], &scans[order[0]]; r.scarce.Load() {
-			ahead[order[0]] = r.readAhead(int(s.x.places[s.number]>>16), ahead[order[0]])
+			ahead[order[0]] = r.readAhead(int(s.x.place(s.number)>>16), ahead[order[0]])
 		}
 		if err := visit(order[0], &scans[order[0]]); err != nil {
 			return err

@@ -3,14 +3,15 @@
 // The file is mapped, and rows are read in place. Every entry of every index points straight at its row. A row that is
 // replaced or deleted is marked dead, in memory, as of a tick; so there are no tombstones, and runs have no order.
 //
-//	file       the primary index's leaves, each after its rows; the other indexes' leaves; the directory; the footer
+//	file       the primary index's leaves, each after its rows, and its directory; the other indexes likewise;
+//	           the contents; the footer
 //	row        checksum (4), length and version less the floor (varints), cells
-//	footer     the floor (8), where the directory starts (8)
+//	footer     the floor (8), where the contents start (8)
 //
-// Open checks the whole file and keeps the directory in memory. A row or leaf is checked again each time it is read,
+// Open checks the whole file. A row or leaf is checked again each time it is read,
 // as its page may have come from the disk since. Reads panic on damage; call them under Guard or Recover.
 //
-// One goroutine at a time may call Kill. Any number may read meanwhile.
+// One goroutine at a time may mark rows dead. Any number may read meanwhile.
 package run
 
 import (
@@ -57,9 +58,10 @@ type Run struct {
 	data      []byte
 	floor     uint64 // no row's version is lower
 	indexes   []index
-	directory []byte // holds the indexes' fences, filters and marks
+	memory    []byte // holds the indexes' levels and marks
 	deaths    []byte
-	rowLines  int // cache lines that a typical row touches
+	rowLines  int  // cache lines that a typical row touches
+	wholeKeys bool // its filters cannot be asked for the start of a key
 	dead      int
 	scarce    atomic.Bool // it does not fit in memory
 }
@@ -117,13 +119,13 @@ func (r *Run) load() error {
 	}
 	end := len(r.data) - footerSize
 	r.floor = le.Uint64(r.data[end:])
-	return r.loadDirectory(r.data[le.Uint64(r.data[end+8:]):end:end])
+	return r.loadContents(r.data[le.Uint64(r.data[end+8:]):end:end])
 }
 
 // Close frees the run's memory. No row that was read from it may be touched afterwards.
 func (r *Run) Close() {
 	mapped.Free(r.data)
-	mapped.Free(r.directory)
+	mapped.Free(r.memory)
 	mapped.Free(r.deaths)
 }
 
@@ -152,13 +154,13 @@ func (r *Run) Row(at Ref) (row.Row, uint64) {
 	length, start := uvarint(b, crc32.Size)
 	version, start := uvarint(b, start)
 	end := start + int(length)
-	r.check(at, b[:end])
+	r.check(at, 0, b[:end])
 	return b[start:end:end], r.floor + version
 }
 
-// check tests a row or leaf. Its place seeds its checksum, so good bytes in the wrong place fail too.
-func (r *Run) check(at uint64, b []byte) {
-	if Checksum(uint32(at), b[crc32.Size:]) != le.Uint32(b) {
+// check tests a row or leaf. Its place and a leaf's number seed its checksum, so the wrong good bytes fail too.
+func (r *Run) check(at uint64, number uint32, b []byte) {
+	if Checksum(uint32(at)+number, b[crc32.Size:]) != le.Uint32(b) {
 		panic(fmt.Sprintf("a file of table %s fails its checksum at byte %d", r.Table.Name, at))
 	}
 }
@@ -189,39 +191,3 @@ func (r *Run) Find(key []byte, hash filter.Hash, tick uint64) (Ref, bool) {
 
 // Expect starts to fetch what an index's filter knows of a hash.
 func (r *Run) Expect(number int, hash filter.Hash) { r.indexes[number].filter.Expect(hash) }
-
-// Kill marks a row dead from a tick onwards, if the run has it alive. Ticks must not decrease.
-func (r *Run) Kill(key []byte, hash filter.Hash, tick uint64) (Ref, bool) {
-	x := &r.indexes[0]
-	if !x.filter.MayHave(hash) {
-		return 0, false
-	}
-	position, at, ok := x.find(x.leafOf(key), key)
-	if !ok || !x.marks.kill(position, tick) {
-		return 0, false
-	}
-	r.dead++
-	if len(r.indexes) == 1 {
-		return at, true
-	}
-	cells, _ := r.Row(at)
-	others := r.indexes[1:]
-	for i := range others { // apart from the searches, so that the leaves load together
-		x, order := &others[i], r.Table.Indexes[1+i]
-		if x.dying = x.dying[:0]; order.Has(cells) {
-			x.dying = order.AppendSortKey(x.dying, cells)
-			x.dyingLeaf = x.locate(x.dying)
-			mapped.Prefetch(&x.marks.latest[x.dyingLeaf], 1)
-		}
-	}
-	for i := range others {
-		x := &others[i]
-		if len(x.dying) == 0 {
-			continue
-		}
-		if position, same, ok := x.find(x.dyingLeaf, x.dying); !ok || same != at || !x.marks.kill(position, tick) {
-			panic(fmt.Sprintf("index %d of table %s lacks a row", 1+i, r.Table.Name))
-		}
-	}
-	return at, true
-}

@@ -19,7 +19,7 @@ func rowOf(id int) row.Row        { return row.Row(nil).Append(row.AppendInt(nil
 func keyOf(number, id int) []byte { return table.Indexes[number].AppendSortKey(nil, rowOf(id)) }
 
 func specIn(dir string) Spec {
-	return Spec{Path: filepath.Join(dir, "run"), Table: table, FilterFor: 100, Pace: func() error { return nil }}
+	return Spec{Path: filepath.Join(dir, "run"), Table: table, Rows: 100, Pace: func() error { return nil }}
 }
 
 func must(t testing.TB, err error) {
@@ -47,6 +47,79 @@ func write(t testing.TB, spec Spec, rows int) *Run {
 	return r
 }
 
+func kill(r *Run, key []byte, tick uint64) (Ref, bool) {
+	var p Reaper
+	defer p.Settle()
+	return p.Kill(r, key, filter.Any, tick)
+}
+
+func TestForgottenDeathsStayDeadAndLaterOnesCanBeTakenBack(t *testing.T) {
+	const rows, oldest = 10_000, 7000
+	r := write(t, specIn(t.TempDir()), rows)
+	diesAt := func(id int) uint64 { return uint64(id*7%rows + 1) }
+	order := make([]int, rows)
+	for id := range rows {
+		order[diesAt(id)-1] = id
+	}
+	for _, id := range order {
+		kill(r, keyOf(0, id), diesAt(id))
+	}
+	if kept := r.Forget(oldest); kept != 2*(rows-oldest) {
+		t.Errorf("%d deaths are kept", kept)
+	}
+	for _, tick := range []uint64{oldest, oldest + 1, rows - 1} {
+		for id := range rows {
+			if _, alive := r.Find(keyOf(0, id), filter.Any, tick); alive != (diesAt(id) > tick) {
+				t.Fatalf("at tick %d, row %d is alive: %v", tick, id, alive)
+			}
+		}
+	}
+}
+
+// Each word of a directory is in turn made a little or much larger or smaller, or a copy of the one before.
+func TestADamagedDirectoryNeverGivesAWrongAnswer(t *testing.T) {
+	const rows = 20 * leafEntries
+	spec := specIn(t.TempDir())
+	r := write(t, spec, rows)
+	f, err := os.OpenFile(spec.Path, os.O_WRONLY, 0)
+	must(t, err)
+	defer f.Close()
+	x, noticed := &r.indexes[0], 0
+	fences := len(r.data) - cap(x.fences)
+	start := fences - 8*(x.leaves+1) - len(bytesOf(x.nodes)) - len(bytesOf(x.filter))
+	for at := start; at < fences+len(x.fences)-8; at += 8 {
+		was := le.Uint64(r.data[at:])
+		for _, word := range []uint64{was + 5<<40, was - 5<<40, was + 1, 0, ^was, le.Uint64(r.data[at-8:]), was} {
+			_, err = f.WriteAt(le.AppendUint64(nil, word), int64(at))
+			must(t, err)
+			for id := 0; id < rows; id += 5 {
+				if Guard(func() error { expectAround(t, r, id, rows); return nil }) != nil {
+					noticed++
+				}
+			}
+		}
+	}
+	if noticed == 0 {
+		t.Fatal("no damage was noticed")
+	}
+}
+
+func expectAround(t *testing.T, r *Run, id, rows int) {
+	if _, ok := r.Find(keyOf(0, id), filter.Of(keyOf(0, id)), 0); !ok {
+		t.Fatalf("row %d is missing", id)
+	}
+	for _, reverse := range []bool{false, true} {
+		var s Scan
+		n := 0
+		for ok := s.Start(r, 0, keyOf(0, id), keyOf(0, id+40), filter.Any, reverse, 0); ok; ok = s.Next() {
+			n++
+		}
+		if n != min(40, rows-id) {
+			t.Fatalf("a scan from row %d has %d rows", id, n)
+		}
+	}
+}
+
 func TestEveryKeyIsFoundThroughSeveralLevels(t *testing.T) {
 	const rows = leafEntries*fanOut*fanOut*fanOut + 1
 	r := write(t, specIn(t.TempDir()), rows)
@@ -61,24 +134,27 @@ func TestEveryKeyIsFoundThroughSeveralLevels(t *testing.T) {
 	}
 }
 
-// The dead leaves are overwritten, so a scan that read one would fail.
+// The dead leaves after the first are overwritten, so a scan that read one would fail.
 func TestAScanDoesNotReadLeavesThatAreAllDead(t *testing.T) {
 	const rows, alive = 100 * leafEntries, leafEntries
 	spec := specIn(t.TempDir())
 	r := write(t, spec, rows)
 	for id := alive; id < rows; id++ {
-		r.Kill(keyOf(0, id), filter.Any, 2)
+		kill(r, keyOf(0, id), 2)
 	}
 	f, err := os.OpenFile(spec.Path, os.O_WRONLY, 0)
 	must(t, err)
-	places := r.indexes[1].places
-	_, err = f.WriteAt(make([]byte, places[99]>>16-places[0]>>16), int64(places[0]>>16))
+	from, to := r.indexes[1].place(1)>>16, r.indexes[1].place(99)>>16
+	_, err = f.WriteAt(make([]byte, to-from), int64(from))
 	must(t, errors.Join(err, f.Close()))
 	first := func(tick uint64) error {
 		return Guard(func() error {
-			if s := new(Scan); s.Start(r, 1, nil, []byte{0xff}, filter.Any, false, tick) {
+			s := new(Scan)
+			for ok := s.Start(r, 1, nil, []byte{0xff}, filter.Any, false, tick); ok; ok = s.Next() {
 				if cells, _ := s.Row(); string(cells) == string(rowOf(alive-1)) {
 					return nil
+				} else if tick == 2 {
+					break
 				}
 			}
 			return errors.New("wrong first row")
@@ -94,7 +170,7 @@ func TestAScanDoesNotReadLeavesThatAreAllDead(t *testing.T) {
 func FuzzOpen(f *testing.F) {
 	spec := specIn(f.TempDir())
 	r := write(f, spec, leafEntries+3)
-	r.Kill(keyOf(0, 4), filter.Any, 1)
+	kill(r, keyOf(0, 4), 1)
 	content, err := os.ReadFile(spec.Path)
 	must(f, err)
 	f.Add(content, r.AppendMarks(nil, 1))
@@ -114,7 +190,7 @@ func FuzzOpen(f *testing.F) {
 
 func use(r *Run, spec Spec) error {
 	r.Find(keyOf(0, 33), filter.Of(keyOf(0, 33)), 1)
-	r.Kill(keyOf(0, 9), filter.Any, 2)
+	kill(r, keyOf(0, 9), 2)
 	var s Scan
 	for ok := s.Start(r, 1, keyOf(1, 34), keyOf(1, 2), filter.Any, true, 1); ok; ok = s.Next() {
 		s.Row()
@@ -133,11 +209,11 @@ func TestARunThatIsOutOfMemoryStillMerges(t *testing.T) {
 		t.Fatal("a run that was just written is said not to be in memory")
 	}
 	r.scarce.Store(true)
-	r.Kill(keyOf(0, 0), filter.Any, 1)
+	kill(r, keyOf(0, 0), 1)
 	merged, err := Merge(specIn(t.TempDir()), []*Run{r}, 1)
 	must(t, err)
 	defer merged.Close()
-	if _, ok := merged.Kill(keyOf(0, rows-1), filter.Any, 2); !ok || merged.Rows() != rows-1 {
+	if _, ok := kill(merged, keyOf(0, rows-1), 2); !ok || merged.Rows() != rows-1 {
 		t.Fatalf("%d rows, the last found: %v", merged.Rows(), ok)
 	}
 }

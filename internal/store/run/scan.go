@@ -1,6 +1,7 @@
 package run
 
 import (
+	"math"
 	"math/bits"
 
 	"github.com/levada-sync/levada/internal/mapped"
@@ -10,11 +11,10 @@ import (
 
 // Scan walks the live entries of an index between two bounds. It can be started again and again.
 type Scan struct {
-	x         *index
-	tick      uint64
-	low, high []byte
-	farHead   uint64 // of the bound at which it ends
-	reverse   bool
+	x       *index
+	tick    uint64
+	far     []byte // the bound at which it ends
+	reverse bool
 
 	leaf    leaf
 	number  int
@@ -29,42 +29,50 @@ type Scan struct {
 // Start goes to the first entry in [low, high), or the last, and reports whether there is one. It keeps the bounds.
 func (s *Scan) Start(r *Run, number int, low, high []byte, hash filter.Hash, reverse bool, tick uint64) bool {
 	x := &r.indexes[number]
-	if x.entries == 0 || !x.filter.MayHave(hash) {
+	if x.entries == 0 || !r.wholeKeys && !x.filter.MayHave(hash) {
 		return false
 	}
 	near, far := low, high
 	if reverse {
 		near, far = high, low
 	}
-	s.number = x.locate(near)
-	s.x, s.tick, s.low, s.high, s.farHead, s.reverse = x, tick, low, high, headOf(far), reverse
-	s.enter(true)
+	s.x, s.tick, s.far, s.reverse, s.number = x, tick, far, reverse, x.locate(near)
+	i, _ := x.seek(&s.leaf, s.number, near)
+	before := uint32(1)<<i - 1
+	if reverse {
+		s.enter(before)
+	} else {
+		s.enter(^before)
+	}
 	return s.Next()
 }
 
-// enter finds the entries to visit in the current leaf. One that is all dead is not even read.
-func (s *Scan) enter(first bool) {
+// skip passes a leaf that is all dead without reading it, unless the scan seems to end there.
+func (s *Scan) skip() bool {
 	x := s.x
-	if s.reverse {
-		s.last = s.number == 0 || x.compareFence(s.number, s.low, s.farHead) <= 0
+	switch {
+	case ^x.marks.deadAt(s.number, s.tick) != 0:
+		return false
+	case s.reverse && (s.number == 0 || x.compareFence(s.number, s.far, headOf(s.far)) <= 0):
+		return false
+	case !s.reverse && (s.number == x.leaves-1 || x.compareFence(s.number+1, s.far, headOf(s.far)) >= 0):
+		return false
+	}
+	s.left, s.last = 0, false
+	return true
+}
+
+// enter finds which of some entries of the leaf that was just read are to be visited.
+func (s *Scan) enter(entries uint32) {
+	i, _ := s.leaf.search(s.far)
+	if before := uint32(1)<<i - 1; s.reverse {
+		entries, s.last = entries&^before&(1<<s.leaf.entries-1), i > 0 || s.number == 0
 	} else {
-		s.last = s.number == len(x.places)-1 || x.compareFence(s.number+1, s.high, s.farHead) >= 0
+		entries, s.last = entries&before, i < s.leaf.entries || s.number == s.x.leaves-1
 	}
-	if s.left = ^x.marks.deadAt(s.number, s.tick); s.left == 0 {
-		return
-	}
-	x.read(&s.leaf, s.number)
-	from, to := 0, s.leaf.entries
-	if first && !s.reverse || s.last && s.reverse {
-		from, _ = s.leaf.search(s.low)
-	}
-	if first && s.reverse || s.last && !s.reverse {
-		to, _ = s.leaf.search(s.high)
-	}
-	s.left &= (1<<to - 1) &^ (1<<from - 1)
-	s.cold = s.left
-	if !s.last {
-		x.prefetch(s.following())
+	s.left = entries &^ s.x.marks.deadAt(s.number, s.tick)
+	if s.cold = s.left; !s.last {
+		s.x.prefetch(s.following())
 	}
 }
 
@@ -91,8 +99,10 @@ func (s *Scan) Next() bool {
 		if s.last {
 			return false
 		}
-		s.number = s.following()
-		s.enter(false)
+		if s.number = s.following(); !s.skip() {
+			s.x.read(&s.leaf, s.number)
+			s.enter(math.MaxUint32)
+		}
 	}
 	s.entry, s.keyRead = s.take(&s.left), false
 	return true

@@ -22,8 +22,10 @@ type Spec struct {
 	Table   *row.Table
 	Durable bool
 	Floor   uint64 // no row's version is lower; the closer it is, the less room versions take
-	// FilterFor is the most rows that will come, or 0 for no filters: a table's largest run has most of what is sought.
-	FilterFor int
+	Rows    int    // the most that will come
+	// Largest says that the run has most of its table's rows, and so of what is sought. It gets a filter only for a
+	// primary key of several columns: such a row mostly links two others, and is sought to learn whether they are linked.
+	Largest bool
 	// Pace is called every few thousand entries. It may wait, and its error ends the writing.
 	Pace func() error
 }
@@ -36,9 +38,9 @@ type Writer struct {
 	number int // of the index being written
 
 	leaf      leafBuilder
-	index     indexBuilder
+	index     directoryBuilder
 	filter    filter.Filter
-	directory [][]byte
+	summaries []summary
 	translate func([]Ref) // for a merge: turns a leaf's refs into this file's, all at once so that misses overlap
 
 	rows     int
@@ -63,9 +65,13 @@ func Write(spec Spec, fill func(*Writer) error) (*Run, error) {
 	if err := w.StartIndex(len(spec.Table.Indexes)); err != nil {
 		return nil, err
 	}
-	start := file.offset()
-	_, _ = file.Write(le.AppendUint64(le.AppendUint64(nil, uint64(w.rows)), w.rowBytes)) // Finish reports errors
-	for _, part := range append(w.directory, le.AppendUint64(le.AppendUint64(nil, spec.Floor), start)) {
+	_, _ = file.Write(make([]byte, -file.offset()%8)) // Finish reports errors
+	footer := le.AppendUint64(le.AppendUint64(nil, spec.Floor), file.offset())
+	totals := []uint64{w.rowBytes, 0}
+	if spec.Largest {
+		totals[1] = 1
+	}
+	for _, part := range [][]byte{bytesOf(totals), bytesOf(w.summaries), footer} {
 		_, _ = file.Write(part)
 	}
 	seal, err := file.Finish()
@@ -80,10 +86,14 @@ func Write(spec Spec, fill func(*Writer) error) (*Run, error) {
 }
 
 func (w *Writer) reset() {
-	w.index, w.filter = indexBuilder{}, nil
-	if t := w.spec.Table; w.spec.FilterFor > 0 && w.number == 0 {
-		w.filter = filter.New(w.spec.FilterFor * len(t.Key))
-	} else if w.spec.FilterFor > 0 && w.number < len(t.Indexes) {
+	w.index, w.filter = directoryBuilder{}, nil
+	switch t := w.spec.Table; {
+	case w.spec.Largest && w.number == 0 && len(t.Key) > 1:
+		w.filter = filter.New(w.spec.Rows)
+	case w.spec.Largest:
+	case w.number == 0:
+		w.filter = filter.New(w.spec.Rows * len(t.Key))
+	case w.number < len(t.Indexes):
 		w.filter = filter.New(w.rows)
 	}
 }
@@ -96,21 +106,23 @@ func (w *Writer) AddRow(key []byte, cells row.Row, version uint64) (Ref, error) 
 	w.scratch = binary.AppendUvarint(le.AppendUint32(w.scratch[:0], 0), uint64(len(cells)))
 	w.scratch = append(binary.AppendUvarint(w.scratch, version-w.spec.Floor), cells...)
 	w.rowBytes += uint64(len(w.scratch))
-	at := w.put(w.scratch)
+	at := w.put(w.scratch, 0)
 	return at, w.AddEntry(key, at)
 }
 
 // put fills in the checksum of a row or leaf, and writes it.
-func (w *Writer) put(b []byte) uint64 {
+func (w *Writer) put(b []byte, number int) uint64 {
 	at := w.file.offset()
-	le.PutUint32(b, Checksum(uint32(at), b[crc32.Size:]))
+	le.PutUint32(b, Checksum(uint32(at)+uint32(number), b[crc32.Size:]))
 	_, _ = w.file.Write(b) // endLeaf reports errors
 	return at
 }
 
 // AddEntry adds an entry to the current index.
 func (w *Writer) AddEntry(key []byte, at Ref) error {
-	if w.filter != nil {
+	if w.filter != nil && w.spec.Largest {
+		w.hashes = append(w.hashes, filter.Of(key))
+	} else if w.filter != nil {
 		w.hashes = filter.AppendAll(w.hashes, w.spec.Table.Indexes[w.number], key)
 	}
 	w.leaf.add(key, at)
@@ -131,14 +143,14 @@ func (w *Writer) endLeaf() error {
 		return fmt.Errorf("an index of table %s has keys of many megabytes; remove that index", w.spec.Table.Name)
 	}
 	w.scratch = w.leaf.encode(w.scratch)
-	at := w.put(w.scratch)
+	at := w.put(w.scratch, w.index.leaves)
 	w.index.addLeaf(placeOf(at, len(w.scratch)), w.leaf.key(0), w.leaf.key(len(w.leaf.refs)-1))
 	w.leaf.reset()
 	for _, h := range w.hashes {
 		w.filter.Add(h)
 	}
 	w.hashes = w.hashes[:0]
-	if w.file.err == nil && len(w.index.places)%paceEvery == 0 {
+	if w.file.err == nil && w.index.leaves%paceEvery == 0 {
 		return w.spec.Pace()
 	}
 	return w.file.err
@@ -163,7 +175,7 @@ func (w *Writer) endIndex() error {
 			return err
 		}
 	}
-	w.directory = append(w.directory, w.index.encode(w.filter.Shrink()))
+	w.summaries = append(w.summaries, w.index.writeTo(w.file, w.filter.Shrink()))
 	w.number++
 	w.reset()
 	return nil

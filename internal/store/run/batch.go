@@ -1,0 +1,104 @@
+package run
+
+import (
+	"fmt"
+
+	"github.com/levada-sync/levada/internal/store/filter"
+)
+
+// abreast is how many searches go side by side, so that their cache misses overlap.
+const abreast = 32
+
+// searches is some that have taken their first step.
+type searches struct {
+	all  []search
+	keys []byte
+}
+
+type search struct {
+	x          *index
+	start, end int // in keys
+	at         int // the node, and then the leaf
+	row        Ref
+}
+
+// add starts a search for what has been appended to keys since start, and reports whether there are enough.
+func (s *searches) add(x *index, start int, row Ref) bool {
+	s.all = append(s.all, search{x, start, len(s.keys), x.nodeOf(s.keys[start:]), row})
+	return len(s.all) >= abreast
+}
+
+func (s *searches) findLeaves() {
+	for i := range s.all {
+		one := &s.all[i]
+		one.at = one.x.leafOf(one.at, s.keys[one.start:one.end])
+	}
+}
+
+func (s *searches) reset() {
+	clear(s.all)
+	s.all, s.keys = s.all[:0], s.keys[:0]
+}
+
+// Scout brings into the cache what some calls of Find are about to read.
+type Scout struct{ searches }
+
+// Add notes a primary sort key, and reports whether the run may have it.
+func (s *Scout) Add(r *Run, key []byte, hash filter.Hash) bool {
+	x, start := &r.indexes[0], len(s.keys)
+	if !x.filter.MayHave(hash) {
+		return false
+	}
+	s.keys = append(s.keys, key...)
+	s.add(x, start, 0)
+	return true
+}
+
+// Go starts to fetch the leaves and rows of the keys so far.
+func (s *Scout) Go() {
+	defer s.reset()
+	s.findLeaves()
+}
+
+// Reaper marks rows dead. For each run, one goroutine at a time may do so, and ticks must not decrease.
+type Reaper struct {
+	searches
+	tick uint64
+}
+
+// Kill marks a row dead from a tick onwards, if the run has it alive. Settle must follow before that tick is read, and
+// before another is given.
+func (p *Reaper) Kill(r *Run, key []byte, hash filter.Hash, tick uint64) (Ref, bool) {
+	x := &r.indexes[0]
+	if !x.filter.MayHave(hash) {
+		return 0, false
+	}
+	position, at, ok := x.find(x.locate(key), key)
+	if !ok || !x.marks.kill(position, tick) {
+		return 0, false
+	}
+	r.dead, p.tick = r.dead+1, tick
+	if len(r.indexes) == 1 {
+		return at, true
+	}
+	cells, _ := r.Row(at)
+	for _, order := range r.Table.Indexes[1:] {
+		if start := len(p.keys); order.Has(cells) {
+			if p.keys = order.AppendSortKey(p.keys, cells); p.add(&r.indexes[order.Number], start, at) {
+				p.Settle()
+			}
+		}
+	}
+	return at, true
+}
+
+// Settle marks the rows in their other indexes.
+func (p *Reaper) Settle() {
+	defer p.reset()
+	p.findLeaves()
+	for _, s := range p.all {
+		if position, row, ok := s.x.find(s.at, p.keys[s.start:s.end]); !ok || row != s.row || !s.x.marks.kill(position, p.tick) {
+			panic(fmt.Sprintf("an index of table %s lacks a row", s.x.run.Table.Name))
+		}
+	}
+}
