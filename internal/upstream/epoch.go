@@ -15,6 +15,8 @@ const (
 	systemIDSQL = `(select system_identifier::text from pg_control_system())`
 	timelineSQL = `('x' || left(pg_walfile_name(pg_current_wal_insert_lsn()), 8))::bit(32)::int`
 	slotNameSQL = `(select 'levada_' || oid from pg_database where datname = current_database())`
+
+	secondNameSQL = `(` + slotNameSQL + ` || '_second')`
 )
 
 // epochRow is the last epoch minted, and how it stands now.

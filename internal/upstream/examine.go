@@ -11,6 +11,7 @@ import (
 type Slot struct {
 	Name        string `json:"name"`
 	Ours        bool   `json:"ours"`
+	Second      string `json:"second,omitempty"`  // the address of the second tailer, if the slot has one
 	Holder      string `json:"holder"`            // the address of whoever reads it; empty if nobody does
 	Lost        bool   `json:"lost"`              // Postgres has removed WAL that it needs
 	Kept        int64  `json:"kept_bytes"`        // of WAL that Postgres cannot remove because of it
@@ -28,10 +29,13 @@ func (db *DB) Slots(ctx context.Context) (slots []Slot, err error) {
 	err = conn.QueryRow(ctx, `select jsonb_agg(s order by name) from (
 		select slot_name as name, slot_name = `+slotNameSQL+` as ours, wal_status = 'lost' as lost,
 			case when active then coalesce(host(client_addr), 'an unknown address') end as holder,
+			(select coalesce(host(client_addr), 'an unknown address') from pg_replication_slots twin
+				join pg_stat_activity on pid = twin.active_pid
+				where twin.slot_name = slot.slot_name || '_second') as second,
 			pg_current_wal_lsn() - restart_lsn as kept_bytes,
 			greatest(0, pg_current_wal_lsn() - confirmed_flush_lsn) as unconfirmed_bytes,
 			pg_size_bytes(current_setting('max_slot_wal_keep_size')) as limit_bytes
-		from pg_replication_slots left join pg_stat_activity on pid = active_pid) s`).Scan(&slots)
+		from pg_replication_slots slot left join pg_stat_activity on pid = active_pid) s`).Scan(&slots)
 	return slots, err
 }
 

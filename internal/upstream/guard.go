@@ -20,6 +20,7 @@ const (
 // another server than the stream's.
 type guard struct {
 	epoch       *epochRow
+	second      bool // so it records nothing
 	synchronous atomic.Bool
 
 	beats   *committer // only beat uses it
@@ -33,14 +34,18 @@ type guard struct {
 	conns []*pgx.Conn // all of the above
 }
 
-func (db *DB) openGuard(ctx context.Context, epoch *epochRow) (g *guard, err error) {
-	g = &guard{epoch: epoch}
+func (db *DB) openGuard(ctx context.Context, epoch *epochRow, second bool) (g *guard, err error) {
+	g = &guard{epoch: epoch, second: second}
 	g.synchronous.Store(true) // until watch has found out
 	if g.watcher, err = db.connect(ctx, "control", settings{"synchronous_commit": "local"}); err != nil {
 		return nil, err
 	}
 	g.conns = append(g.conns, g.watcher)
-	for _, c := range []**committer{&g.beats, &g.barriers} {
+	committers := []**committer{&g.barriers}
+	if !second {
+		committers = append(committers, &g.beats)
+	}
+	for _, c := range committers {
 		if *c, err = db.connectCommitter(ctx, "control"); err != nil {
 			g.close()
 			return nil, err
@@ -87,7 +92,7 @@ func (g *guard) watch(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if g.synchronous.Store(synchronous); synchronous != recorded {
+		if g.synchronous.Store(synchronous); synchronous != recorded && !g.second {
 			recorded = synchronous
 			_, err = g.watcher.Exec(ctx,
 				"update levada.epoch set synchronous = $1 where id = $2", synchronous, g.epoch.ID)
@@ -96,7 +101,7 @@ func (g *guard) watch(ctx context.Context) error {
 			return err
 		}
 		compared = time.Now()
-		return g.compareCatalog(ctx, g.watcher, true)
+		return g.compareCatalog(ctx, g.watcher, !g.second)
 	})
 }
 
@@ -128,8 +133,12 @@ func (g *guard) relationSeen(ctx context.Context) error {
 
 // awaitStandbys returns once a failover could not take the version back. A barrier covers every commit made before it.
 func (g *guard) awaitStandbys(ctx context.Context, version uint64) (err error) {
+	gap := barrierGap
+	if g.second {
+		gap = secondPause
+	}
 	for version > g.safe && g.synchronous.Load() && err == nil {
-		time.Sleep(time.Until(g.lastBarrier.Add(barrierGap)))
+		time.Sleep(time.Until(g.lastBarrier.Add(gap)))
 		g.lastBarrier = time.Now()
 		g.safe, err = g.barriers.commit(ctx, barrierPrefix)
 	}

@@ -21,9 +21,9 @@ type slot struct {
 }
 
 // readSlot returns the zero slot if there is none.
-func readSlot(ctx context.Context, conn *pgx.Conn) (s slot, err error) {
+func readSlot(ctx context.Context, conn *pgx.Conn, nameSQL string) (s slot, err error) {
 	err = conn.QueryRow(ctx, `select coalesce(
-		(select to_jsonb(s) from pg_replication_slots s where slot_name = `+slotNameSQL+`), '{}')`).Scan(&s)
+		(select to_jsonb(s) from pg_replication_slots s where slot_name = `+nameSQL+`), '{}')`).Scan(&s)
 	return s, err
 }
 
@@ -38,7 +38,7 @@ func (db *DB) lockSlot(ctx context.Context) (*pgx.Conn, error) {
 	var locked bool
 	var s slot
 	if err = conn.QueryRow(ctx, "select pg_try_advisory_lock($1)", slotLock).Scan(&locked); locked {
-		s, err = readSlot(ctx, conn)
+		s, err = readSlot(ctx, conn, slotNameSQL)
 	}
 	if err == nil && (!locked || s.Holder != 0) {
 		err = ErrSlotBusy
@@ -66,7 +66,7 @@ func dropSlot(ctx context.Context, conn *pgx.Conn) error {
 
 func explainSlot(err error) error {
 	switch sqlState(err) {
-	case objectInUse:
+	case objectInUse, duplicateObject:
 		return ErrSlotBusy
 	case limitExceeded:
 		return fmt.Errorf("%w: drop slots that are no longer used, or raise max_replication_slots", err)
@@ -102,7 +102,7 @@ func (c *claim) epoch(ctx context.Context) (*epochRow, error) {
 }
 
 func (c *claim) whyOver(ctx context.Context, e *epochRow) (string, error) {
-	s, err := readSlot(ctx, c.conn)
+	s, err := readSlot(ctx, c.conn, slotNameSQL)
 	switch {
 	case err != nil:
 		return "", err
@@ -158,7 +158,9 @@ func branchPoint(history string, timeline int32) (position uint64, found bool) {
 // mint gives each epoch a new slot, made after its publication and its shape are committed. Making a slot waits for
 // open transactions, so every commit in the stream saw both. A crash at any step leaves no epoch and at most one slot.
 func (c *claim) mint(ctx context.Context, id string) error {
-	if _, err := c.conn.Exec(ctx, "delete from levada.epoch"); err != nil {
+	// The mark stops a second Tail, which must not read the next publication as the last epoch's.
+	const end = "delete from levada.epoch; insert into levada.ended (reason) values ('a tailer has replaced it')"
+	if _, err := c.conn.Exec(ctx, end); err != nil {
 		return err
 	}
 	if err := dropSlot(ctx, c.conn); err != nil {

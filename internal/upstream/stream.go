@@ -37,11 +37,14 @@ type stream struct {
 	source  io.Reader // conn, by way of pgconn
 	drained bool      // the last read emptied the socket
 	bulk    bool
+	second  bool
 }
 
-func (db *DB) openStream(ctx context.Context, slot string) (*stream, error) {
-	s := &stream{silence: db.silence}
-	config := db.configureReplication("tailer", settings{"wal_sender_timeout": senderTimeout})
+// openStream takes the slot, or for a second Tail a copy of it.
+func (db *DB) openStream(ctx context.Context, slot string, second bool) (*stream, error) {
+	s := &stream{silence: db.silence, second: second}
+	config := db.configureReplication("tailer",
+		settings{"wal_sender_timeout": senderTimeout, "idle_session_timeout": holderTimeout})
 	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
 		s.source = r
 		return pgproto3.NewFrontend(s, w)
@@ -50,9 +53,14 @@ func (db *DB) openStream(ctx context.Context, slot string) (*stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Position 0 means the slot's confirmed position, which the caller reads once the slot is ours.
-	err = pglogrepl.StartReplication(ctx, conn, slot, 0, pglogrepl.StartReplicationOptions{PluginArgs: []string{
-		"proto_version '1'", "publication_names 'levada'", "binary 'true'", "messages 'true'"}})
+	if second {
+		slot, err = copySlot(ctx, conn)
+	}
+	if err == nil {
+		// Position 0 means the slot's confirmed position, which the caller reads once the slot is ours.
+		err = pglogrepl.StartReplication(ctx, conn, slot, 0, pglogrepl.StartReplicationOptions{PluginArgs: []string{
+			"proto_version '1'", "publication_names 'levada'", "binary 'true'", "messages 'true'"}})
+	}
 	if err != nil {
 		hangUp(conn)
 		return nil, explainSlot(err)
@@ -65,6 +73,8 @@ func (db *DB) openStream(ctx context.Context, slot string) (*stream, error) {
 func (s *stream) Read(p []byte) (int, error) {
 	if s.bulk && s.drained {
 		time.Sleep(bulkPause)
+	} else if s.second && s.drained && s.conn != nil {
+		time.Sleep(secondPause)
 	}
 	if s.conn != nil {
 		_ = s.conn.SetReadDeadline(time.Now().Add(s.silence))

@@ -43,6 +43,7 @@ type Tail struct {
 	epoch   *epochRow
 	start   uint64
 	options TailOptions
+	second  bool
 	stream  *stream
 	guard   *guard
 
@@ -66,39 +67,47 @@ func (db *DB) Tail(ctx context.Context, options TailOptions) (*Tail, error) {
 	if _, err := hasStandbys(ctx, conn); err != nil { // before a commit that could wait for a tailer
 		return nil, err
 	}
-	t := &Tail{db: db, options: options, queue: make(chan row.Transaction, maxQueued), done: make(chan struct{})}
+	t := &Tail{db: db, options: options}
 	if t.epoch, err = (&claim{db, conn, options}).epoch(ctx); err != nil {
 		return nil, err
 	}
 	if err := t.takeSlot(ctx, conn); err != nil {
 		return nil, err
 	}
+	return t.begin(ctx), nil
+}
+
+func (t *Tail) begin(ctx context.Context) *Tail {
+	t.queue, t.done = make(chan row.Transaction, maxQueued), make(chan struct{})
 	t.confirmed.Store(t.start)
 	t.running, t.fail = context.WithCancelCause(context.WithoutCancel(ctx))
 	go t.run()
-	return t, nil
+	return t
 }
 
 func (t *Tail) takeSlot(ctx context.Context, conn *pgx.Conn) error {
-	s, err := readSlot(ctx, conn)
+	s, err := readSlot(ctx, conn, slotNameSQL)
 	if err != nil {
 		return err
 	}
-	if t.guard, err = t.db.openGuard(ctx, t.epoch); err != nil {
+	if t.guard, err = t.db.openGuard(ctx, t.epoch, t.second); err != nil {
 		return err
 	}
-	if t.stream, err = t.db.openStream(ctx, s.Name); err != nil {
+	if t.stream, err = t.db.openStream(ctx, s.Name, t.second); err != nil {
 		t.guard.close()
 		return err
 	}
+	nameSQL := slotNameSQL
+	if t.second {
+		nameSQL = secondNameSQL
+	}
 	// That each connection sees our stream as the holder also shows that all of them reached one server.
 	for _, conn := range append([]*pgx.Conn{conn}, t.guard.conns...) {
-		if s, err = readSlot(ctx, conn); err == nil && s.Holder != t.stream.pid {
+		if s, err = readSlot(ctx, conn, nameSQL); err == nil && s.Holder != t.stream.pid {
 			err = ErrSlotBusy
 		}
 		if err != nil {
-			t.guard.close()
-			_ = t.stream.conn.Close()
+			t.abandon()
 			return err
 		}
 	}
@@ -107,11 +116,19 @@ func (t *Tail) takeSlot(ctx context.Context, conn *pgx.Conn) error {
 	return err
 }
 
+// abandon undoes takeSlot.
+func (t *Tail) abandon() {
+	t.guard.close()
+	_ = t.stream.conn.Close()
+}
+
 // run owns the Tail's goroutines. The first to fail stops the others.
 func (t *Tail) run() {
 	defer close(t.done)
 	var group sync.WaitGroup
-	group.Go(func() { t.fail(t.guard.beat(t.running)) })
+	if !t.second {
+		group.Go(func() { t.fail(t.guard.beat(t.running)) })
+	}
 	group.Go(func() { t.fail(t.guard.watch(t.running)) })
 	group.Go(func() {
 		t.fail(t.report())
@@ -143,7 +160,7 @@ func (t *Tail) read() error {
 		if err == nil && previous < seen && seen < c.version {
 			err = ended(reasonForked)
 		}
-		if errors.Is(err, ErrEpochEnded) {
+		if errors.Is(err, ErrEpochEnded) && !t.second {
 			return t.endEpoch(err)
 		}
 		if err == nil && c.version != 0 {

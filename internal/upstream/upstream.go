@@ -157,6 +157,7 @@ func hangUp(conn interface{ Close(context.Context) error }) {
 const (
 	insufficientPrivilege = "42501"
 	undefinedTable        = "42P01"
+	duplicateObject       = "42710"
 	objectInUse           = "55006"
 	limitExceeded         = "53400"
 )

@@ -1,0 +1,87 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// secondPause lets a second Tail's messages and barriers gather: nobody waits for it while the first is well.
+const secondPause = 20 * time.Millisecond
+
+var (
+	// ErrNoRoomForSecond says that a second slot would leave none for a node's first copy.
+	ErrNoRoomForSecond = errors.New("no room for a second slot: raise max_replication_slots and max_wal_senders, " +
+		"or the tailer's death will stall clients for some seconds")
+	errNoFirst = errors.New("no tailer holds the slot")
+)
+
+// SecondTail gives the same commits as the Tail that holds the slot, and goes on if that dies. There is at most one;
+// for another the error is ErrSlotBusy.
+//
+// It reads a temporary copy of the slot, which Postgres drops with the connection, so however its holder ends it keeps
+// no WAL. It decides nothing: it mints and ends no epoch, and commits no heartbeat.
+func (db *DB) SecondTail(ctx context.Context, options TailOptions) (_ *Tail, err error) {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return nil, err
+	}
+	defer hangUp(conn)
+	t := &Tail{db: db, options: options, second: true}
+	if t.epoch, err = db.readEpoch(ctx, conn); err != nil {
+		return nil, err
+	}
+	if options.seen(t.epoch.ID) > t.epoch.walEnd {
+		return nil, ended(reasonForked)
+	}
+	if err := roomForSecond(ctx, conn); err != nil {
+		return nil, err
+	}
+	if err := t.takeSlot(ctx, conn); err != nil {
+		return nil, err
+	}
+	// An epoch's row goes before its slot and comes after it, so this shows whose slot was copied.
+	if _, err := db.checkEpoch(ctx, conn, t.epoch.ID); err != nil {
+		t.abandon()
+		return nil, err
+	}
+	return t.begin(ctx), nil
+}
+
+func roomForSecond(ctx context.Context, conn *pgx.Conn) error {
+	var first, second bool
+	var free int
+	err := conn.QueryRow(ctx, `select
+		count(*) filter (where slot_name = `+slotNameSQL+` and active) > 0,
+		count(*) filter (where slot_name = `+secondNameSQL+`) > 0,
+		least(current_setting('max_replication_slots')::int - count(*),
+			current_setting('max_wal_senders')::int - (select count(*) from pg_stat_replication))
+		from pg_replication_slots`).Scan(&first, &second, &free)
+	switch {
+	case err != nil:
+		return err
+	case second:
+		return ErrSlotBusy
+	case !first:
+		return errNoFirst
+	case free < 2:
+		return ErrNoRoomForSecond
+	}
+	return nil
+}
+
+// copySlot makes the second slot and returns its name. Unlike a new slot, a copy does not wait for open transactions,
+// and starts where a new first Tail would.
+func copySlot(ctx context.Context, conn *pgconn.PgConn) (string, error) {
+	results, err := conn.Exec(ctx, fmt.Sprintf(
+		"select slot_name from pg_copy_logical_replication_slot(%s::name, %s::name, true)",
+		slotNameSQL, secondNameSQL)).ReadAll()
+	if err != nil {
+		return "", err
+	}
+	return string(results[0].Rows[0][0]), nil
+}
