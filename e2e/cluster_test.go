@@ -16,6 +16,9 @@ import (
 	"github.com/levada-sync/levada/internal/devcluster"
 )
 
+// leakableSlots leaves out only the second tailer's, and only if it goes with its connection.
+const leakableSlots = `FROM pg_replication_slots WHERE NOT (temporary AND slot_name LIKE 'levada\_%\_second')`
+
 // untilConfirmed waits until the slot has let go of every commit so far, so that only the log has them.
 func (w *world) untilConfirmed() {
 	w.Helper()
@@ -69,7 +72,7 @@ func TestTailerFailsOverWithinFiveSeconds(t *testing.T) {
 	if c.sockets() != sockets {
 		t.Errorf("%d clients reconnected", c.sockets()-sockets)
 	}
-	if slots := w.value("SELECT count(*) FROM pg_replication_slots"); slots != "1" {
+	if slots := w.value("SELECT count(*) " + leakableSlots); slots != "1" {
 		t.Errorf("Postgres has %s slots", slots)
 	}
 	w.exec("CREATE TABLE unsynced AS SELECT generate_series(1, 100000)")
@@ -222,7 +225,7 @@ func TestManyNodesFollowOneLog(t *testing.T) {
 	}
 	t.Logf("a commit reached the last client in %s", strings.Join(times, ", "))
 	c.finish(0)
-	slots, copies := w.value("SELECT count(*) FROM pg_replication_slots"), w.stat("postgres_copies")
+	slots, copies := w.value("SELECT count(*) "+leakableSlots), w.stat("postgres_copies")
 	if slots != "1" || copies != 1 {
 		t.Errorf("Postgres has %s slots, and gave %d copies", slots, copies)
 	}

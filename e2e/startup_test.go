@@ -92,7 +92,7 @@ func TestNodeRefusesTheWrongDatabaseLogOrFolder(t *testing.T) {
 	if w.stat("postgres_copies", stopped)+w.stat("checkpoints_taken", stopped) > 0 {
 		t.Error("the folder lost its copy")
 	}
-	if slots := w.value("SELECT count(*) FROM pg_replication_slots"); slots != "1" {
+	if slots := w.value("SELECT count(*) " + leakableSlots); slots != "1" {
 		t.Errorf("Postgres has %s slots", slots)
 	}
 	w.gather(4, nil).finish(0)

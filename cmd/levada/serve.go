@@ -30,7 +30,9 @@ func (f *sharedFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.configFile, "config", "levada.json", "the configuration `file`")
 	cmd.Flags().Int64Var(&f.logMiB, "log-mib", 2048, "how much the log keeps; it must outlast a copy from Postgres")
 	cmd.Flags().DurationVar(&f.batchGap, "batch-gap", 5*time.Millisecond,
-		"the least time between two batches of commits; each costs the log a packet for every node")
+		"the least time between two batches of commits; it grows by itself beyond 100 nodes")
+	cmd.Flags().BoolVar(&f.shared.NoSecondTailer, "no-second-tailer", false,
+		"never read a second slot: Postgres then decodes once, and the tailer's death stalls clients for 1 to 4 s")
 }
 
 func (f *sharedFlags) addAddresses(cmd *cobra.Command) {

@@ -197,7 +197,7 @@ func FuzzBatch(f *testing.F) {
 	f.Add(pack(1, 1, []row.Transaction{commit(10, 20), commit(20, 0)}, never)[0].encoded)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		parseBatch(data)
-		parsePlace(data)
+		parseQuestion(data)
 		(&batch{compressed: true, body: data}).contents()
 	})
 }

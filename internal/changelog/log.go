@@ -5,6 +5,10 @@
 // three are caches: a Reader checks every batch against its checksum, its epoch and the version before it, so it hands
 // on exactly the commits of one epoch, whole and in order, or says that it cannot.
 //
+// No single death holds live batches up for long. A second tailer sends what the first is late with, and each process
+// keeps connections to several servers. No number of readers overloads the servers: batches grow with the audience, and
+// gaps are filled in turns that the tailer gives.
+//
 // A Log may be shared by any number of goroutines. A Reader belongs to one.
 package changelog
 
@@ -27,8 +31,9 @@ import (
 const (
 	streamName    = "LEVADA"
 	storedSubject = "levada.stored." // and the epoch
-	recentSubject = "levada.recent." // and the epoch
+	recentSubject = "levada.recent." // and the epoch, or a tailer's address
 	liveSubject   = "levada.live"
+	rollSubject   = "levada.roll"
 
 	// NATS's default of two minutes would wait out a frozen server.
 	pingInterval = 500 * time.Millisecond
@@ -63,12 +68,12 @@ type Config struct {
 
 // Log is a connection to the log.
 type Log struct {
-	config Config
-	logger *slog.Logger
-	// Live batches have a connection to themselves, so they never queue behind the filling of a gap.
-	live, bulk *nats.Conn
-	jetStream  jetstream.JetStream
-	patience   atomic.Int64 // of the next fetch
+	config    Config
+	logger    *slog.Logger
+	lanes     *lanes     // for live batches and the filling of gaps
+	bulk      *nats.Conn // to any server, for storing and for all else
+	jetStream jetstream.JetStream
+	patience  atomic.Int64 // of the next fetch
 }
 
 // Connect returns at once if no server is up, and keeps trying; from then on it reconnects for ever.
@@ -83,12 +88,12 @@ func Connect(config Config) (*Log, error) {
 	config.MaxAge = cmp.Or(config.MaxAge, defaultMaxAge)
 	l := &Log{config: config, logger: cmp.Or(config.Logger, slog.Default())}
 	var err error
-	if l.live, err = l.dial("levada-live"); err != nil {
+	if l.bulk, err = l.dial(); err != nil {
 		return nil, err
 	}
-	if l.bulk, err = l.dial("levada-bulk"); err != nil {
-		l.live.Close()
-		return nil, err
+	if l.lanes, err = l.dialLanes(); err != nil {
+		l.bulk.Close()
+		return nil, fmt.Errorf("log: %w", err)
 	}
 	if l.jetStream, err = jetstream.New(l.bulk); err != nil {
 		l.Close()
@@ -97,7 +102,13 @@ func Connect(config Config) (*Log, error) {
 	return l, nil
 }
 
-func (l *Log) dial(name string) (*nats.Conn, error) {
+func (l *Log) lost(connection string, err error) {
+	if err != nil {
+		l.logger.Warn("lost a connection to the log; reconnecting", "connection", connection, "error", err)
+	}
+}
+
+func (l *Log) options(name string) []nats.Option {
 	options := []nats.Option{
 		nats.Name(name), nats.Timeout(2 * time.Second),
 		nats.MaxReconnects(-1), nats.ReconnectWait(100 * time.Millisecond), nats.IgnoreAuthErrorAbort(),
@@ -108,11 +119,7 @@ func (l *Log) dial(name string) (*nats.Conn, error) {
 				l.logger.Warn("the log's server reported an error", "connection", name, "error", err)
 			}
 		}),
-		nats.DisconnectErrHandler(func(_ *nats.Conn, err error) {
-			if err != nil {
-				l.logger.Warn("lost a connection to the log; reconnecting", "connection", name, "error", err)
-			}
-		}),
+		nats.DisconnectErrHandler(func(_ *nats.Conn, err error) { l.lost(name, err) }),
 	}
 	if l.config.Creds != "" {
 		options = append(options, nats.UserCredentials(l.config.Creds))
@@ -128,6 +135,11 @@ func (l *Log) dial(name string) (*nats.Conn, error) {
 			options = append(options, nats.Secure(insistOnCertificate(l.config.TLS)))
 		}
 	}
+	return options
+}
+
+func (l *Log) dial() (*nats.Conn, error) {
+	options := l.options("levada-bulk")
 	// The first attempt is made without retries, to tell a refusal from an absence.
 	conn, err := nats.Connect(l.config.URLs, options...)
 	switch {
@@ -163,7 +175,11 @@ func (l *Log) fetch(ctx context.Context, subject string, question []byte) (*nats
 	began, patience := time.Now(), min(max(time.Duration(l.patience.Load()), leastPatience), mostPatience)
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	reply, err := l.bulk.RequestWithContext(ctx, subject, question)
+	n, _ := l.lanes.best()
+	if !n.up.Load() {
+		return nil, errCutOff
+	}
+	reply, err := n.conn.RequestWithContext(ctx, subject, question)
 	if err == nil {
 		l.patience.Store(int64(max(4*time.Since(began), patience/2)))
 	} else if errors.Is(err, context.DeadlineExceeded) {
@@ -194,7 +210,7 @@ func (l *Log) Shared() bool { return l.config.Server == nil || l.config.Server.c
 
 // Close ends the connection.
 func (l *Log) Close() {
-	l.live.Close()
+	l.lanes.close()
 	l.bulk.Close()
 }
 

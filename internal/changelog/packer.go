@@ -41,9 +41,11 @@ func (p *packer) add(t *row.Transaction) {
 	p.body = append(p.body[:0], rest...)
 }
 
+func (p *packer) waiting() bool { return !p.large && len(p.body) > 0 }
+
 // flush emits the whole commits that wait, and reports whether there were any.
 func (p *packer) flush() bool {
-	if p.large || len(p.body) == 0 {
+	if !p.waiting() {
 		return false
 	}
 	p.emitWhole(len(p.body))

@@ -5,54 +5,83 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/nats-io/nats.go"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// After a batch of this many commits the publisher does not pause: the slot's queue might fill meanwhile.
-const backlog = 128
+// The slot's queue must not fill while commits gather, so the publisher empties it this often, and does not pause at
+// all after finding this many there.
+const (
+	drainGap = 10 * time.Millisecond
+	backlog  = 128
+)
 
-// run is one hold on the slot.
+// run is one hold on a slot.
 type run struct {
 	database, epoch string
+	second          bool   // it only stands in for the first, and stores nothing
+	covers          uint64 // the run of the first that a second began with
 	start           uint64 // the slot's confirmed version
+	seen            uint64 // the latest version known to have been published already
 	next            func(context.Context) (row.Transaction, error)
 	buffered        func() bool // next would not wait
 	confirm         func(version uint64)
 }
 
 type publisher struct {
-	log    *Log
-	window *window
-	packer packer
+	log       *Log
+	epoch     string
+	run       uint64
+	second    bool
+	covers    uint64
+	addresses []string // for each lane
+
+	window         *window
+	audience       audience
+	recent, stored turns
 }
 
 // publish carries a run's commits to the log until either fails.
 func (l *Log) publish(ctx context.Context, r run, gap time.Duration) error {
-	p := &publisher{log: l, window: newWindow()}
-	p.packer = packer{epoch: r.epoch, run: rand.Uint64(), emit: p.emit, after: r.start, last: r.start}
-	recent, err := l.bulk.Subscribe(recentSubject+r.epoch, p.serveRecent)
-	if err != nil {
-		return err
+	p := &publisher{log: l, epoch: r.epoch, run: rand.Uint64(), second: r.second, covers: r.covers}
+	p.window, p.recent.rate, p.stored.rate = newWindow(), recentRate, storedRate
+	for _, n := range l.lanes.all {
+		p.addresses = append(p.addresses, address(r.second, p.run, n))
 	}
-	defer recent.Unsubscribe()
-
-	s := &storer{log: l, database: r.database, epoch: r.epoch, window: p.window, confirm: r.confirm, confirmed: r.start}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.run(ctx) })
+	l.lanes.serve(ctx, func(n *lane) string { return p.addresses[n.index] }, p.answer)
+	if !r.second {
+		group.Go(func() error {
+			// For readers that have heard no address yet.
+			if subscription, err := l.bulk.Subscribe(recentSubject+r.epoch, p.answer); err == nil {
+				defer subscription.Unsubscribe()
+			}
+			s := storer{log: l, database: r.database, epoch: r.epoch, window: p.window, confirm: r.confirm}
+			s.confirmed = r.start
+			return s.run(ctx)
+		})
+	}
+	group.Go(func() error { return p.announce(ctx, r.seen) })
+	group.Go(func() error { return p.audience.count(ctx, l) })
 	group.Go(func() error { return l.awaitCutOff(ctx) })
 	group.Go(func() error { return p.pump(ctx, r, gap) })
 	return group.Wait()
 }
 
-// pump sends what has come, and then sleeps for the gap. So a commit in a quiet time goes at once, and in a busy one
-// the commits gather without waking anybody.
-func (p *publisher) pump(ctx context.Context, r run, gap time.Duration) error {
-	for {
+// pump packs what has come, and then sleeps. So a commit in a quiet time goes at once, and in a busy one the commits
+// gather without waking anybody.
+func (p *publisher) pump(ctx context.Context, r run, leastGap time.Duration) error {
+	packer := packer{epoch: r.epoch, run: p.run, after: r.start, last: r.start}
+	packer.emit = func(b batch) {
+		if p.window.add(b, time.Now()); r.second { // nobody will go on from its slot
+			p.window.markStored(placeAfter(&b))
+			r.confirm(b.last)
+		}
+	}
+	for due := time.Now(); ; {
 		taken := 0
-		for ; taken == 0 || r.buffered(); taken++ {
+		for ; r.buffered() || taken == 0 && !packer.waiting(); taken++ {
 			if err := p.window.waitForRoom(ctx); err != nil {
 				return err
 			}
@@ -60,41 +89,14 @@ func (p *publisher) pump(ctx context.Context, r run, gap time.Duration) error {
 			if err != nil {
 				return err
 			}
-			p.packer.add(&t)
+			packer.add(&t)
 		}
-		if p.packer.flush() && taken < backlog && !sleep(ctx, gap) {
+		now := time.Now()
+		if !now.Before(due) && packer.flush() {
+			due = now.Add(max(leastGap, p.audience.gap()))
+		}
+		if taken < backlog && !packer.large && !sleep(ctx, min(due.Sub(now), drainGap)) {
 			return ctx.Err()
 		}
 	}
-}
-
-// emit sends a batch beside the stream, not through it: its commits are already safe in Postgres.
-func (p *publisher) emit(b batch) {
-	p.window.add(b, time.Now())
-	p.log.announce(&b)
-}
-
-// announce sends a batch to every reader. Parts would flood them, so for a large commit it sends only an empty batch
-// that shows a gap, which each fills at its own pace.
-func (l *Log) announce(b *batch) {
-	if b.more {
-		return
-	}
-	if b.part > 0 {
-		b = &batch{epoch: b.epoch, run: b.run, after: b.last, last: b.last}
-		b.seal(nil)
-	}
-	_ = l.live.Publish(liveSubject, b.encoded) // readers fetch what they miss
-}
-
-func (p *publisher) serveRecent(request *nats.Msg) {
-	from, err := parsePlace(request.Data)
-	if err != nil {
-		return
-	}
-	reply := &nats.Msg{}
-	if reply.Data, _, err = p.window.following(from); err != nil {
-		reply.Header = nats.Header{forgottenHeader: {"true"}}
-	}
-	_ = request.RespondMsg(reply) // the reader asks again
 }

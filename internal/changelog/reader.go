@@ -4,24 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
-
-	"github.com/nats-io/nats.go"
 
 	"github.com/levada-sync/levada/internal/row"
 )
 
 const (
-	// maxLive bounds the live batches that wait for a reader. Further ones are dropped, and fetched later.
-	maxLive = 512
+	// maxLive bounds the live batches that wait for a reader, and maxAhead the bytes of those that wait beyond a gap.
+	// Others are dropped, and fetched later.
+	maxLive  = 512
+	maxAhead = 8 << 20
 
-	silence     = 1500 * time.Millisecond // after which a reader asks whether it has missed something
-	fillPause   = 50 * time.Millisecond   // between fruitless attempts to fill a gap
-	maxFill     = 20 * time.Millisecond   // of reading the stream, before a look at the live batches
-	gapPatience = 3 * time.Second         // a tailer may be about to restore what the stream lost
-	epochPause  = time.Second
-
-	forgottenHeader = "Levada-Forgotten"
+	silence    = 1500 * time.Millisecond // after which a reader asks whether it has missed something
+	epochPause = time.Second
 )
 
 var (
@@ -33,39 +29,43 @@ var (
 
 // Reader gives the commits of one epoch in order.
 type Reader struct {
-	log          *Log
-	epoch        string
-	live         chan *nats.Msg
-	subscription *nats.Subscription
-	timer        *time.Timer
-	chain        chain
+	log     *Log
+	epoch   string
+	live    chan *live
+	dropped atomic.Int64
+	stop    func()
+	timer   *time.Timer
+	chain   chain
 
-	heard  uint64    // the latest version known to exist
-	cursor uint64    // the next sequence to read, while the stream is what the reader reads
-	fillAt time.Time // when to ask for what follows
-	missed time.Time // when that last brought nothing
-	gapAt  time.Time // since when the stream has shown a gap
+	heard uint64 // the latest version known to exist
+	// Keeping what comes beyond a gap means that the gap does not grow while the reader waits for its turn.
+	ahead     []*live
+	aheadSize int
+	filling
 
 	otherEpoch     bool
 	otherEpochTold time.Time
 }
 
 // Read starts a reader of the commits after version. It keeps large transactions in dir.
-func (l *Log) Read(epoch string, version uint64, dir string) (*Reader, error) {
+func (l *Log) Read(epoch string, version uint64, dir string) *Reader {
 	r := &Reader{
-		log: l, epoch: epoch, live: make(chan *nats.Msg, maxLive), timer: time.NewTimer(0),
+		log: l, epoch: epoch, live: make(chan *live, maxLive), timer: time.NewTimer(0),
 		chain: chain{dir: dir, version: version},
 	}
-	var err error
-	if r.subscription, err = l.live.ChanSubscribe(liveSubject, r.live); err != nil {
-		return nil, fmt.Errorf("log: %w", err)
-	}
-	return r, nil
+	r.stop = l.lanes.listen(func(b *live) {
+		select {
+		case r.live <- b:
+		default:
+			r.dropped.Add(1)
+		}
+	})
+	return r
 }
 
 // Close releases the reader.
 func (r *Reader) Close() {
-	r.subscription.Unsubscribe() // it fails only on a closed connection
+	r.stop()
 	r.chain.dropSpool()
 }
 
@@ -74,6 +74,7 @@ func (r *Reader) Close() {
 // After any error but ErrOtherEpoch and the context's, the reader is of no more use.
 func (r *Reader) Next(ctx context.Context) ([]row.Transaction, error) {
 	for ctx.Err() == nil {
+		r.joinAhead()
 		for n := len(r.live); n > 0 && !r.chain.full(); n-- {
 			r.receive(<-r.live)
 		}
@@ -99,8 +100,8 @@ func (r *Reader) Next(ctx context.Context) ([]row.Transaction, error) {
 		}
 		r.timer.Reset(r.fillAt.Sub(now))
 		select {
-		case message := <-r.live:
-			r.receive(message)
+		case b := <-r.live:
+			r.receive(b)
 		case <-r.timer.C:
 		case <-ctx.Done():
 		}
@@ -108,26 +109,54 @@ func (r *Reader) Next(ctx context.Context) ([]row.Transaction, error) {
 	return nil, context.Cause(ctx)
 }
 
-// receive takes a live batch. One that is of no use now is dropped: the tailer still has it.
-func (r *Reader) receive(message *nats.Msg) {
-	b, _, err := parseBatch(message.Data)
-	if err == nil && b.epoch != r.epoch {
+// receive takes a live batch. One that the reader already has is not decoded.
+func (r *Reader) receive(b *live) {
+	if b.epoch != r.epoch {
 		r.otherEpoch = true
 		return
 	}
-	var f fit
-	if err == nil && b.whole() {
-		r.heard = max(r.heard, b.last)
-		f, err = r.chain.offer(&b)
+	if !b.whole() || b.last <= r.chain.version {
+		return
 	}
-	switch {
-	case err != nil:
+	latest := b.last >= r.heard
+	r.heard = max(r.heard, b.last)
+	if r.offer(b) == beyond {
+		r.keepAhead(b)
+		r.noteGap(b, latest)
+	}
+	if r.joinAhead(); r.chain.version >= r.heard {
+		r.endFilling()
+	}
+}
+
+func (r *Reader) offer(b *live) fit {
+	f, err := r.chain.offer(&b.batch)
+	if err != nil {
 		r.log.logger.Warn("dropped a live batch", "error", err)
-	case r.chain.version >= r.heard:
-		r.cursor, r.gapAt, r.fillAt = 0, time.Time{}, time.Now().Add(silence)
-	case f == beyond:
-		r.fillAt = r.missed.Add(fillPause)
 	}
+	return f
+}
+
+func (r *Reader) keepAhead(b *live) {
+	if n := len(r.ahead); b.pulse() || n > 0 && b.last <= r.ahead[n-1].last {
+		return
+	}
+	r.ahead, r.aheadSize = append(r.ahead, b), r.aheadSize+len(b.encoded)
+	for r.aheadSize > maxAhead {
+		r.shiftAhead()
+	}
+}
+
+func (r *Reader) joinAhead() {
+	for len(r.ahead) > 0 && r.ahead[0].after <= r.chain.version && !r.chain.full() {
+		r.offer(r.shiftAhead())
+	}
+}
+
+func (r *Reader) shiftAhead() *live {
+	b := r.ahead[0]
+	r.ahead[0], r.ahead, r.aheadSize = nil, r.ahead[1:], r.aheadSize-len(b.encoded)
+	return b
 }
 
 // fillUntilLive is for when nothing is known to be missing. Silence often means that whoever is asked is frozen, and
@@ -135,110 +164,22 @@ func (r *Reader) receive(message *nats.Msg) {
 func (r *Reader) fillUntilLive(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	filled := make(chan error)
+	filled, version := make(chan error), r.chain.version
 	go func() { filled <- r.fill(ctx) }()
-	select {
-	case err := <-filled:
-		return err
-	case message := <-r.live:
-		cancel()
-		err := <-filled
-		if !r.chain.full() {
-			r.receive(message)
-		}
-		return err
-	}
-}
-
-// fill fetches a little of what follows, so that it never keeps a live batch waiting for long.
-func (r *Reader) fill(ctx context.Context) error {
-	var progress bool
-	var err error
-	if r.cursor == 0 {
-		progress, err = r.fillFromTailer(ctx)
-	}
-	if r.cursor != 0 || err != nil {
-		progress, err = r.fillFromStream(ctx)
-	}
-	now := time.Now()
-	switch {
-	case progress:
-		if err != nil {
-			r.cursor = 0
-		}
-		return nil
-	case errors.Is(err, ErrGap) && r.gapAt.IsZero():
-		r.gapAt = now
-	case errors.Is(err, ErrGap) && now.Sub(r.gapAt) > gapPatience:
-		return err
-	case err != nil:
-		r.log.logger.Debug("cannot read the stream", "error", err)
-	}
-	if r.cursor, r.missed, r.fillAt = 0, now, now.Add(silence); err != nil || r.heard > r.chain.version {
-		r.fillAt = now.Add(retryPause)
-	}
-	return nil
-}
-
-func (r *Reader) fillFromTailer(ctx context.Context) (progress bool, err error) {
-	reply, err := r.log.fetch(ctx, recentSubject+r.epoch, r.chain.place().encode())
-	if err != nil {
-		return false, err
-	}
-	if reply.Header.Get(forgottenHeader) != "" {
-		return false, errForgotten
-	}
-	if progress, err = r.join(reply.Data); !progress && len(reply.Data) > 0 {
-		r.chain.dropSpool() // it is of some other commit than the tailer takes it for
-	}
-	return progress, err
-}
-
-func (r *Reader) fillFromStream(ctx context.Context) (progress bool, err error) {
-	if r.cursor == 0 {
-		if r.cursor, err = r.log.locate(ctx, r.epoch, r.chain.version); err != nil || r.cursor == 0 {
-			r.cursor = 0
-			return false, err
-		}
-	}
-	// Were each small message a tick of its own, a node would gain on the tailer slowly or never.
-	for began := time.Now(); !progress || !r.chain.full() && time.Since(began) < maxFill; {
-		m, err := r.log.from(ctx, r.epoch, r.cursor)
-		if err != nil {
-			return progress, err
-		}
-		if m.sequence == 0 { // the tailer has the rest
-			if r.cursor = 0; progress {
-				return true, nil
+	for {
+		select {
+		case err := <-filled:
+			return err
+		case b := <-r.live:
+			if b.epoch == r.epoch && b.last <= version {
+				continue
 			}
-			return r.fillFromTailer(ctx)
-		}
-		r.cursor = m.sequence + 1
-		more, err := r.join(m.data)
-		if progress = progress || more; err != nil {
-			return progress, err
+			cancel()
+			err := <-filled
+			if !r.chain.full() {
+				r.receive(b)
+			}
+			return err
 		}
 	}
-	return true, nil
-}
-
-// join offers every batch of a fetched message. It returns ErrGap if they are damaged, or leave something out.
-func (r *Reader) join(message []byte) (progress bool, _ error) {
-	for len(message) > 0 && !r.chain.spool.complete() {
-		b, rest, err := parseBatch(message)
-		if err != nil || b.epoch != r.epoch {
-			return progress, errors.Join(ErrGap, err)
-		}
-		switch f, err := r.chain.offer(&b); {
-		case errors.Is(err, errDamaged), err == nil && f == beyond:
-			return progress, errors.Join(ErrGap, err)
-		case err != nil:
-			r.log.logger.Error("cannot take a batch", "error", err)
-			return progress, err
-		case f == joined:
-			progress, r.gapAt = true, time.Time{}
-		}
-		message = rest
-	}
-	return progress, nil
 }

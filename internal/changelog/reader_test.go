@@ -51,7 +51,7 @@ type script struct {
 	stop      func()
 }
 
-func startScript(t *testing.T, l *Log, epoch string, start uint64, gap time.Duration) *script {
+func startScript(t *testing.T, l *Log, epoch string, start uint64, gap time.Duration, tune ...func(*run)) *script {
 	s := &script{commits: make(chan row.Transaction, 16)}
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -66,6 +66,9 @@ func startScript(t *testing.T, l *Log, epoch string, start uint64, gap time.Dura
 	running.Go(func() {
 		r := run{database: "db", epoch: epoch, start: start, next: next, confirm: s.confirmed.Store}
 		r.buffered = func() bool { return len(s.commits) > 0 }
+		for _, change := range tune {
+			change(&r)
+		}
 		if err := l.publish(ctx, r, gap); ctx.Err() == nil {
 			t.Errorf("the run ended: %v", err)
 		}
@@ -99,10 +102,7 @@ func awaitStored(t *testing.T, l *Log, version uint64) {
 }
 
 func newReader(t *testing.T, l *Log, version uint64) *Reader {
-	r, err := l.Read("e", version, t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
+	r := l.Read("e", version, t.TempDir())
 	t.Cleanup(r.Close)
 	return r
 }
@@ -173,7 +173,7 @@ func TestReaderThatOverflowsFetchesWhatItDropped(t *testing.T) {
 			runtime.Gosched()
 		}
 	}
-	await(t, "dropped batches", func() bool { n, _ := r.subscription.Dropped(); return n > 0 })
+	await(t, "dropped batches", func() bool { return r.dropped.Load() > 0 })
 	wantRead(t, r, history...)
 }
 
@@ -298,7 +298,7 @@ func TestLiveBatchDoesNotWaitForAFrozenTailersAnswer(t *testing.T) {
 	r := newReader(t, l, 1)
 	go func() {
 		if _, err := asked.NextMsg(time.Minute); err == nil {
-			l.announce(&pack(1, 1, []row.Transaction{commit(10, 1)}, never)[0])
+			l.bulk.Publish(liveSubject, pack(1, 1, []row.Transaction{commit(10, 1)}, never)[0].encoded)
 		}
 	}()
 	// Had the reader waited out its question, it would have gone on to ask the stream.

@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/nats-io/nats.go"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/upstream"
@@ -39,23 +39,40 @@ type TailerConfig struct {
 	Log      *Log
 	Upstream *upstream.DB
 	BatchGap time.Duration // the least time between two batches that are not full; 5 ms by default
+	NoSecond bool          // never be the second tailer
 	SpoolDir string        // where a large transaction waits for its commit; by default the temporary folder
 }
 
 type tailer struct {
 	TailerConfig
+	hearing hearing
+	holding atomic.Bool
+
+	// Only the goroutine that stands by for the slot uses these.
 	database string
-	options  upstream.TailOptions // with the latest commit known to have been published
-	busyFrom time.Time            // since when the slot has been taken, and the log silent
-	worked   bool                 // so Postgres was once set up properly
-	held     bool                 // the slot, at some time
+	busyFrom time.Time // since when the slot has been taken, and the log silent
+	worked   bool      // so Postgres was once set up properly
+	held     bool      // the slot, at some time
 }
 
-// RunTailer stands by for the slot, and publishes its commits whenever it holds it, until the context ends. It returns
-// an error only if the log is not this database's, or if Postgres is set up wrongly from the start.
+// RunTailer stands by for the slot, and publishes its commits whenever it holds it, until the context ends. Meanwhile
+// it may be the second tailer. It returns an error only if the log is not this database's, or if Postgres is set up
+// wrongly from the start.
 func RunTailer(ctx context.Context, config TailerConfig) error {
 	config.BatchGap = cmp.Or(config.BatchGap, defaultBatchGap)
-	t := &tailer{TailerConfig: config, options: upstream.TailOptions{SpoolDir: config.SpoolDir}}
+	t := &tailer{TailerConfig: config}
+	defer t.Log.lanes.listen(t.hearing.hear)()
+	ctx, cancel := context.WithCancel(ctx)
+	var second sync.WaitGroup
+	defer second.Wait()
+	defer cancel()
+	if !config.NoSecond && config.Log.Shared() {
+		second.Go(func() { t.runSecond(ctx) })
+	}
+	return t.runFirst(ctx)
+}
+
+func (t *tailer) runFirst(ctx context.Context) error {
 	var checked bool
 	var warned time.Time
 	for {
@@ -109,7 +126,7 @@ func (t *tailer) checkLog(ctx context.Context) error {
 	}
 	if head, err := t.Log.head(ctx, "*"); err == nil {
 		if b, _, err := parseBatch(head.data); err == nil {
-			t.saw(b.epoch, head.last)
+			t.hearing.saw(b.epoch, head.last)
 		}
 	}
 	return nil
@@ -123,60 +140,52 @@ func (t *tailer) identify(ctx context.Context) error {
 	return err
 }
 
-func (t *tailer) saw(epoch string, version uint64) {
-	if epoch != t.options.SeenEpoch || version > t.options.SeenVersion {
-		t.options.SeenEpoch, t.options.SeenVersion = epoch, version
-	}
+func (t *tailer) options() upstream.TailOptions {
+	h := t.hearing.get()
+	return upstream.TailOptions{SpoolDir: t.SpoolDir, SeenEpoch: h.epoch, SeenVersion: h.version}
 }
 
-// standBy returns when no tailer has published for a while.
+// standBy returns when no holder of the slot has come any further for a while.
 func (t *tailer) standBy(ctx context.Context) {
-	live := make(chan *nats.Msg, 16)
-	if subscription, err := t.Log.live.ChanSubscribe(liveSubject, live); err == nil {
-		defer subscription.Unsubscribe()
-	}
-	patience := standbySilence + rand.N(standbySilence/5)
-	timer := time.NewTimer(patience)
+	began, patience := time.Now(), standbySilence+rand.N(standbySilence/5)
+	wait := patience
 	if time.Since(t.busyFrom) < eagerFor {
-		timer.Reset(eagerPause)
+		wait = eagerPause
 	}
-	for ; ; timer.Reset(patience) {
-		select {
-		case message := <-live:
-			if b, _, err := parseBatch(message.Data); err == nil {
-				t.saw(b.epoch, b.last)
-				t.busyFrom = time.Time{}
-			}
-		case <-timer.C:
-			return
-		case <-ctx.Done():
-			return
+	for wait > 0 && sleep(ctx, wait) {
+		first := t.hearing.get().first
+		if first.spoke.After(began) {
+			t.busyFrom = time.Time{}
 		}
+		wait = patience - time.Since(first.advanced)
 	}
 }
 
 // hold makes one run, if the slot is free.
 func (t *tailer) hold(ctx context.Context) error {
-	if !t.Log.live.IsConnected() {
+	if !t.Log.lanes.anyUp() {
 		return errCutOff
 	}
-	tail, err := t.Upstream.Tail(ctx, t.options)
+	options := t.options()
+	tail, err := t.Upstream.Tail(ctx, options)
 	if err != nil {
 		return err
 	}
 	defer tail.Close()
-	if tail.Epoch().ID != t.options.SeenEpoch { // a known epoch is of the known database
+	if tail.Epoch().ID != options.SeenEpoch { // a known epoch is of the known database
 		if err := t.identify(ctx); err != nil {
 			return err
 		}
 	}
 	t.worked, t.held = true, true
-	r := run{database: t.database, epoch: tail.Epoch().ID, start: tail.Start()}
-	r.buffered, r.confirm = tail.Buffered, tail.Confirm
+	t.holding.Store(true)
+	defer t.holding.Store(false)
+	r := t.newRun(tail)
+	r.database = t.database
 	r.next = func(ctx context.Context) (row.Transaction, error) {
 		next, err := tail.Next(ctx)
-		if err == nil && !next.More {
-			t.saw(r.epoch, next.Version)
+		if err == nil && !next.More { // the log may deliver it without our hearing that
+			t.hearing.saw(r.epoch, next.Version)
 		}
 		return next, err
 	}
@@ -184,14 +193,23 @@ func (t *tailer) hold(ctx context.Context) error {
 	return t.Log.publish(ctx, r, t.BatchGap)
 }
 
-// awaitCutOff returns when live batches have had no way out for too long.
+func (t *tailer) newRun(tail *upstream.Tail) run {
+	r := run{epoch: tail.Epoch().ID, start: tail.Start()}
+	r.next, r.buffered, r.confirm = tail.Next, tail.Buffered, tail.Confirm
+	if h := t.hearing.get(); h.epoch == r.epoch {
+		r.seen = h.version
+	}
+	return r
+}
+
+// awaitCutOff returns when a tailer has not heard even its own pulses for too long.
 func (l *Log) awaitCutOff(ctx context.Context) error {
-	for connected := time.Now(); time.Since(connected) < cutOffPatience; {
+	for quiet := time.Duration(0); quiet < cutOffPatience; quiet += retryPause {
 		if !sleep(ctx, retryPause) {
 			return ctx.Err()
 		}
-		if l.live.IsConnected() {
-			connected = time.Now()
+		if _, heard := l.lanes.best(); heard {
+			quiet = 0
 		}
 	}
 	return errCutOff

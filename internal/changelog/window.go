@@ -2,7 +2,6 @@ package changelog
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"sort"
@@ -31,22 +30,11 @@ func placeAfter(b *batch) place {
 	return place{version: b.last}
 }
 
-func (p place) encode() []byte {
-	encoded, _ := binary.Append(nil, binary.BigEndian, [3]uint64{p.version, p.run, uint64(p.parts)})
-	return encoded
-}
-
-func parsePlace(encoded []byte) (place, error) {
-	var n [3]uint64
-	_, err := binary.Decode(encoded, binary.BigEndian, &n)
-	return place{n[0], n[1], uint32(n[2])}, err
-}
-
 var errForgotten = errors.New("the tailer no longer holds what follows")
 
 // window is the batches of one run that are recent or not yet stored. Any goroutine may use it.
 type window struct {
-	grew, shrank chan struct{} // each has one waiter
+	grew, unsent, shrank chan struct{} // each has one waiter
 
 	mu      sync.Mutex
 	batches []heldBatch
@@ -61,7 +49,7 @@ type heldBatch struct {
 }
 
 func newWindow() *window {
-	return &window{grew: make(chan struct{}, 1), shrank: make(chan struct{}, 1)}
+	return &window{grew: make(chan struct{}, 1), unsent: make(chan struct{}, 1), shrank: make(chan struct{}, 1)}
 }
 
 func signal(c chan struct{}) {
@@ -83,6 +71,7 @@ func (w *window) add(b batch, now time.Time) {
 	}
 	w.mu.Unlock()
 	signal(w.grew)
+	signal(w.unsent)
 }
 
 // waitForRoom returns when the stream is near enough for more to be added.
@@ -116,26 +105,54 @@ func (w *window) markStored(p place) {
 
 // following returns one message of the batches that continue from p, if there are any yet, and where it ends.
 func (w *window) following(p place) (message []byte, end place, err error) {
+	bundle, _, end, err := w.bundle(p, 0)
+	return slices.Concat(bundle...), end, err
+}
+
+// bundle returns the batches for such a message, stopping at a version unless that is 0.
+func (w *window) bundle(p place, through uint64) (bundle [][]byte, size int, end place, err error) {
 	w.mu.Lock()
+	defer w.mu.Unlock()
 	i, err := w.find(p)
-	var bundle [][]byte
-	for size := 0; err == nil && i < len(w.batches); i++ {
+	for ; err == nil && i < len(w.batches); i++ {
 		b := &w.batches[i]
-		if size += len(b.encoded); len(bundle) > 0 && (size > maxBundle || !b.whole()) {
+		if len(bundle) > 0 && (size+len(b.encoded) > maxBundle || !b.whole() || through != 0 && b.after >= through) {
 			break
 		}
-		if bundle, end = append(bundle, b.encoded), placeAfter(&b.batch); !b.whole() {
+		if bundle, size, end = append(bundle, b.encoded), size+len(b.encoded), placeAfter(&b.batch); !b.whole() {
 			break
 		}
 	}
-	w.mu.Unlock()
-	return slices.Concat(bundle...), end, err
+	return bundle, size, end, err
+}
+
+// next returns the first batch that ends after a version.
+func (w *window) next(version uint64) (_ heldBatch, ok bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if i := w.search(version); i < len(w.batches) {
+		return w.batches[i], true
+	}
+	return heldBatch{}, false
+}
+
+// last returns the latest whole version, or 0 before the first batch.
+func (w *window) last() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.batches) == 0 {
+		return 0
+	}
+	return w.batches[len(w.batches)-1].last
+}
+
+func (w *window) search(version uint64) int {
+	return sort.Search(len(w.batches), func(i int) bool { return w.batches[i].last > version })
 }
 
 // find returns the index of the batch that continues from p, or the number of batches if that is yet to come.
 func (w *window) find(p place) (int, error) {
-	n := len(w.batches)
-	i := sort.Search(n, func(i int) bool { return w.batches[i].last > p.version })
+	n, i := len(w.batches), w.search(p.version)
 	if i == n {
 		// Whether a commit that has not ended lies past p shows only in the version before it.
 		if n == 0 || !w.batches[n-1].more || w.batches[n-1].after < p.version {

@@ -166,6 +166,39 @@ func TestGapThatNoNodeCanFillIsFilledFromPostgres(t *testing.T) {
 	n.want(0, 1, 0)
 }
 
+const (
+	holder = `select coalesce(max(active_pid), 0) from pg_replication_slots
+		where database = current_database() and not temporary`
+	secondHolder = `select coalesce(max(active_pid), 0) from pg_replication_slots
+		where database = current_database() and slot_name like '%\_second'`
+)
+
+// Postgres leaves the slot with a frozen holder for 2 s, and for good here, since its sender is frozen too.
+func TestSecondTailerDeliversWhileTheSlotIsStuck(t *testing.T) {
+	w := newWorld(t, 1)
+	n := w.current()
+	w.addTailer()
+	await(t, "a second tailer", func() bool { return w.number(secondHolder) != 0 })
+	sender := int(w.number(holder))
+	must(t, syscall.Kill(sender, syscall.SIGSTOP))
+	defer syscall.Kill(sender, syscall.SIGCONT)
+	w.tailers[0].signal(syscall.SIGSTOP)
+	n.awaitCount(w.grow(1))
+	n.awaitCount(w.grow(50_000))
+	if w.number(holder) != int64(sender) {
+		t.Fatal("the slot changed hands")
+	}
+
+	must(t, syscall.Kill(sender, syscall.SIGCONT))
+	await(t, "the second to hold the slot, and only that", func() bool {
+		return w.number(secondHolder) == 0 && w.number(holder) != 0 && w.number(holder) != int64(sender)
+	})
+	w.tailers[0].signal(syscall.SIGCONT)
+	await(t, "the former holder to be the second", func() bool { return w.number(secondHolder) != 0 })
+	w.awaitConfirmed(n.awaitCount(w.grow(1)).version)
+	n.want(0, 1, 0)
+}
+
 func TestTailerFailsOver(t *testing.T) {
 	w := newWorld(t, 1)
 	w.write(5 * time.Millisecond)
@@ -173,8 +206,6 @@ func TestTailerFailsOver(t *testing.T) {
 	first, second := w.tailers[0], w.addTailer()
 	// What the former holder had already sent can still make a tick, so each step waits for the slot to change hands.
 	step := func(fault func()) {
-		const holder = `select coalesce(max(active_pid), 0) from pg_replication_slots
-			where database = current_database()`
 		before := w.number(holder)
 		measure(n)
 		fault()
@@ -186,7 +217,10 @@ func TestTailerFailsOver(t *testing.T) {
 	w.awaitConfirmed(n.awaitCount(w.grow(1)).version)
 	step(second.kill)
 	n.want(0, 1, 0)
-	if slots := w.number("select count(*) from pg_replication_slots where database = current_database()"); slots != 1 {
+	// The one tailer that is left holds the slot, so it must give up the second.
+	const count = "select count(*) from pg_replication_slots where database = current_database()"
+	await(t, "the second slot to go", func() bool { return w.number(count+" and temporary") == 0 })
+	if slots := w.number(count); slots != 1 {
 		t.Errorf("%d slots", slots)
 	}
 }

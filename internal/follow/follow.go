@@ -173,10 +173,7 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, unfit *er
 
 	ctx, interrupt := context.WithCancelCause(ctx)
 	defer interrupt(nil)
-	t, err := f.startTicker(current)
-	if err != nil {
-		return 0, err
-	}
+	t := f.startTicker(current)
 	defer t.close()
 	first, err := t.catchUp(ctx)
 	if err != nil {

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"flag"
+	"fmt"
 	"slices"
 	"syscall"
 	"testing"
@@ -13,32 +14,48 @@ var (
 	nodeCount = flag.Int("nodes", 5, "in BenchmarkDelivery")
 )
 
-// BenchmarkDelivery times commit to tick with three log servers: for 15 s in peace, and for 15 s from
-// when the stream's leader is killed. Run it with -benchtime 1x.
+// BenchmarkDelivery times commit to tick with three log servers and two tailers: in peace, and while each is dead.
+// A stall is the longest time that any node went without a tick. Run it with -benchtime 1x.
 func BenchmarkDelivery(b *testing.B) {
 	w := startWorld(b, 3)
 	var nodes []*node
 	for range *nodeCount {
 		nodes = append(nodes, w.current())
 	}
+	w.addTailer()
 	w.write(*commitGap)
-	leader := w.leader()
-	phase := func(name string, fault func()) {
+	phase := func(name string, signal syscall.Signal, victims ...*process) {
+		time.Sleep(6 * time.Second) // for the last victim to be back at work
 		measure(nodes...)
-		fault()
-		time.Sleep(15 * time.Second)
-		var waits []time.Duration
-		var stall time.Duration
-		count := w.grow(1)
-		for _, n := range nodes {
-			s := n.awaitCount(count)
-			waits, stall = append(waits, s.waits...), max(stall, s.longestStall)
+		for _, p := range victims {
+			p.signal(signal)
 		}
-		slices.Sort(waits)
-		b.ReportMetric(waits[len(waits)/2].Seconds()*1000, name+"-p50-ms")
-		b.ReportMetric(waits[len(waits)*99/100].Seconds()*1000, name+"-p99-ms")
-		b.ReportMetric(stall.Seconds()*1000, name+"-stall-ms")
+		time.Sleep(6 * time.Second)
+		waits, stall := timings(nodes, w.grow(1))
+		fmt.Printf("%-32s p50 %5.1f ms, p99 %5.1f ms, stall %4d ms\n", name,
+			waits[len(waits)/2].Seconds()*1000, waits[len(waits)*99/100].Seconds()*1000, stall.Milliseconds())
+		for _, p := range victims {
+			p.kill()
+			p.start()
+		}
 	}
-	phase("steady", func() {})
-	phase("killed", func() { leader.signal(syscall.SIGKILL) })
+	deposed := 0
+	holder := func() *process { deposed++; return w.tailers[(deposed+1)%2] }
+	phase("peace", 0)
+	phase("tailer killed", syscall.SIGKILL, holder())
+	phase("tailer frozen", syscall.SIGSTOP, holder())
+	phase("leader killed", syscall.SIGKILL, w.leader())
+	for _, server := range w.servers {
+		phase(server.role.Name+" frozen", syscall.SIGSTOP, server)
+		phase(server.role.Name+" and tailer frozen", syscall.SIGSTOP, server, holder())
+	}
+}
+
+func timings(nodes []*node, count int64) (waits []time.Duration, stall time.Duration) {
+	for _, n := range nodes {
+		s := n.awaitCount(count)
+		waits, stall = append(waits, s.waits...), max(stall, s.longestStall)
+	}
+	slices.Sort(waits)
+	return waits, stall
 }

@@ -27,10 +27,10 @@ type ticker struct {
 	compared time.Time
 }
 
-func (f *Follower) startTicker(current *postgresState) (*ticker, error) {
+func (f *Follower) startTicker(current *postgresState) *ticker {
 	epoch := current.origin.Epoch.ID
-	reader, err := f.config.Log.Read(epoch, f.copy.Version(), f.config.Dir)
-	return &ticker{Follower: f, epoch: epoch, reader: reader, compared: time.Now()}, err
+	reader := f.config.Log.Read(epoch, f.copy.Version(), f.config.Dir)
+	return &ticker{Follower: f, epoch: epoch, reader: reader, compared: time.Now()}
 }
 
 // close needs every snapshot to have been released.

@@ -40,12 +40,13 @@ type Shared struct {
 	Config   *config.Config
 	Admin    string // none if empty
 
-	Log           string // the URLs of the log's servers, separated by commas
-	LogCreds      string // a file of NATS credentials
-	LogMaxBytes   int64
-	BatchGap      time.Duration // zero for the default
-	ClusterSecret string
-	ClusterTLS    *tls.Config
+	Log            string // the URLs of the log's servers, separated by commas
+	LogCreds       string // a file of NATS credentials
+	LogMaxBytes    int64
+	BatchGap       time.Duration // zero for the default
+	NoSecondTailer bool
+	ClusterSecret  string
+	ClusterTLS     *tls.Config
 
 	Logger *slog.Logger
 }

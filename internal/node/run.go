@@ -56,7 +56,8 @@ func (n *Node) follow(ctx context.Context, feed *stage) error {
 	}
 	n.secret.Store(&identity.Secret)
 	if !o.NoTailer {
-		tailer := changelog.TailerConfig{Log: n.log, Upstream: n.db, SpoolDir: o.Data, BatchGap: o.BatchGap}
+		tailer := o.tailerConfig(n.log, n.db)
+		tailer.SpoolDir = o.Data
 		feed.start(func(ctx context.Context) error { return changelog.RunTailer(ctx, tailer) })
 	}
 	if o.Log != "" {
@@ -87,7 +88,7 @@ func RunTailer(ctx context.Context, s Shared) error {
 	}
 	defer log.Close()
 	if _, err = s.install(ctx, db); err == nil {
-		err = changelog.RunTailer(ctx, changelog.TailerConfig{Log: log, Upstream: db, BatchGap: s.BatchGap})
+		err = changelog.RunTailer(ctx, s.tailerConfig(log, db))
 	}
 	if ctx.Err() != nil {
 		return nil
@@ -97,6 +98,10 @@ func RunTailer(ctx context.Context, s Shared) error {
 
 func (s Shared) database() (*upstream.DB, error) {
 	return upstream.New(s.Upstream, s.Config.UpstreamTables(), s.Logger)
+}
+
+func (s Shared) tailerConfig(log *changelog.Log, db *upstream.DB) changelog.TailerConfig {
+	return changelog.TailerConfig{Log: log, Upstream: db, BatchGap: s.BatchGap, NoSecond: s.NoSecondTailer}
 }
 
 // LogConfig says how to reach the log.

@@ -51,6 +51,42 @@ func killLog(ctx context.Context, s *Stage) error {
 	return s.killAll(ctx, 0.6, "kill the whole log", s.Logs, nil)
 }
 
+// pauseLog freezes each of the log's servers in turn, as if its machine had died without a word.
+func pauseLog(ctx context.Context, s *Stage) error {
+	for i, server := range s.Logs {
+		err := s.Injure(ctx, 0.3*float64(i), "pause "+server.Name, nil, func() error {
+			server.Pause()
+			s.Hold(ctx, 0.1, 4)
+			server.Resume()
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pauseLogMachine does so to a machine that has the tailer too, whichever server that uses.
+func pauseLogMachine(ctx context.Context, s *Stage) error {
+	for i, server := range s.Logs {
+		err := s.Injure(ctx, 0.1+0.3*float64(i), "pause the tailer and "+server.Name, nil, func() error {
+			holder := s.Holder()
+			holder.Pause()
+			defer holder.Resume()
+			server.Pause()
+			defer server.Resume()
+			err := until(ctx, "the other tailer had the slot", func() bool { return s.Holder() != holder })
+			s.Hold(ctx, 0.02, 1)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // wipeLog loses all that the log has acknowledged.
 func wipeLog(ctx context.Context, s *Stage) error {
 	return s.killAll(ctx, 0.2, "wipe the whole log", s.Logs, func(server *devcluster.Process) error {

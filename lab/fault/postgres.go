@@ -63,7 +63,7 @@ func restartPostgres(ctx context.Context, s *Stage) error {
 // loseSlot drops Levada's slot, so that the commits of that moment never reach the log.
 func loseSlot(ctx context.Context, s *Stage) error {
 	const drop = `DO $$ DECLARE s record; BEGIN
-		SELECT * INTO STRICT s FROM pg_replication_slots WHERE slot_name LIKE 'levada\_%';
+		SELECT * INTO STRICT s FROM pg_replication_slots WHERE slot_name LIKE 'levada\_%' AND NOT temporary;
 		PERFORM pg_terminate_backend(s.active_pid, 200), pg_drop_replication_slot(s.slot_name);
 	END $$`
 	return s.endEpoch(ctx, "drop the slot", func() error {

@@ -166,7 +166,7 @@ func (s *Stage) awaitConfirmed(ctx context.Context) error {
 		return err
 	}
 	return until(ctx, "the slot was confirmed after the faults", func() (confirmed bool) {
-		return query(ctx, s.url, "SELECT confirmed_flush_lsn >= '"+now+"' FROM pg_replication_slots "+
+		return query(ctx, s.url, "SELECT bool_and(confirmed_flush_lsn >= '"+now+"') FROM pg_replication_slots "+
 			`WHERE slot_name LIKE 'levada\_%'`, &confirmed) == nil && confirmed
 	})
 }

@@ -112,10 +112,7 @@ func (r *run) read(ctx context.Context, s *seen) error {
 		return err
 	}
 	defer os.RemoveAll(spool)
-	reader, err := log.Read(r.epoch, r.version, spool)
-	if err != nil {
-		return err
-	}
+	reader := log.Read(r.epoch, r.version, spool)
 	defer reader.Close()
 	for {
 		pieces, err := reader.Next(ctx)

@@ -1,0 +1,48 @@
+package changelog
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/nats-io/nats.go"
+)
+
+const (
+	rollGap  = time.Second // each listener answers the roll about this often
+	countGap = rollGap / 4
+
+	// What live batches may cost the log's servers in a second, for all listeners together. Each message is a packet.
+	liveMessages = 20_000
+	liveBytes    = 500 << 20
+	mostBatchGap = 100 * time.Millisecond
+)
+
+// audience estimates how many hear each live batch. It rises at once and falls slowly. Any goroutine may use it.
+type audience struct{ answers, size atomic.Int64 }
+
+func (a *audience) count(ctx context.Context, l *Log) error {
+	subscription, err := l.bulk.Subscribe(rollSubject, func(*nats.Msg) { a.answers.Add(1) })
+	if err != nil {
+		return err
+	}
+	defer subscription.Unsubscribe()
+	for began := time.Now(); sleep(ctx, countGap); began = time.Now() {
+		a.estimate(time.Since(began))
+	}
+	return ctx.Err()
+}
+
+func (a *audience) estimate(took time.Duration) {
+	a.size.Store(max(a.answers.Swap(0)*int64(rollGap)/int64(took), a.size.Load()*7/8))
+}
+
+// gap returns the least time between two batches that are not full.
+func (a *audience) gap() time.Duration {
+	return min(time.Duration(a.size.Load())*time.Second/liveMessages, mostBatchGap)
+}
+
+// price returns how long the servers are given to deliver so many bytes.
+func (a *audience) price(bytes int) time.Duration {
+	return time.Duration(float64(a.size.Load()) * float64(bytes) / liveBytes * float64(time.Second))
+}

@@ -1,0 +1,105 @@
+package changelog
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+)
+
+func startCluster(t *testing.T) (servers []*Server, urls []string) {
+	var routes []string
+	for range 3 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		routes = append(routes, listener.Addr().String())
+		listener.Close()
+	}
+	for i, route := range routes {
+		config := ServerConfig{Name: fmt.Sprint("log", i), Listen: "127.0.0.1:0", RouteListen: route, Routes: routes}
+		servers = append(servers, startServer(t, config))
+		urls = append(urls, servers[i].URL())
+	}
+	return servers, urls
+}
+
+// wire leads to a server. While it is locked it holds all bytes, as a machine that has died does.
+type wire struct {
+	sync.RWMutex
+	url string
+}
+
+func layWire(t *testing.T, to string) *wire {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	w := &wire{url: "nats://" + listener.Addr().String()}
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			if far, err := net.Dial("tcp", strings.TrimPrefix(to, "nats://")); err == nil {
+				go w.carry(near, far)
+				go w.carry(far, near)
+			}
+		}
+	}()
+	return w
+}
+
+func (w *wire) carry(to io.WriteCloser, from io.Reader) {
+	defer to.Close()
+	for buffer := make([]byte, 32<<10); ; {
+		n, err := from.Read(buffer)
+		w.RLock()
+		_, writeErr := to.Write(buffer[:n])
+		w.RUnlock()
+		if err != nil || writeErr != nil {
+			return
+		}
+	}
+}
+
+// connectByWires returns the wire of the first lane too.
+func connectByWires(t *testing.T, urls []string) (*Log, *wire) {
+	wires, through := map[string]*wire{}, ""
+	for _, url := range urls {
+		w := layWire(t, url)
+		wires[w.url], through = w, through+w.url+","
+	}
+	l := connect(t, Config{URLs: through})
+	for _, n := range l.lanes.all {
+		await(t, "a lane", n.up.Load)
+	}
+	return l, wires[l.lanes.all[0].conn.ConnectedUrl()]
+}
+
+func TestSilentServerIsLeftBeforeItsPingsFailAndTakenBackAfter(t *testing.T) {
+	t.Parallel()
+	_, urls := startCluster(t)
+	tailer, tailers := connectByWires(t, urls)
+	reader, readers := connectByWires(t, urls)
+	s, r, version := startScript(t, tailer, "e", 1, 0), newReader(t, reader, 1), uint64(1)
+	deliver := func() {
+		version++
+		s.send(commit(version, 1))
+		wantRead(t, r, commit(version, 1))
+	}
+	for l, w := range map[*Log]*wire{tailer: tailers, reader: readers} {
+		home := l.lanes.all[0]
+		atHome := func() bool { deliver(); return l.lanes.way.Load().lane == home }
+		await(t, "the first lane", atHome)
+		w.Lock()
+		deliver()
+		deliver()
+		if !home.up.Load() {
+			t.Error("the commits waited for the pings")
+		}
+		w.Unlock()
+		await(t, "the first lane again", atHome)
+	}
+}

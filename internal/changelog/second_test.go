@@ -1,0 +1,88 @@
+package changelog
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+func TestSecondSpeaksOnlyForAFirstThatIsLate(t *testing.T) {
+	now, w := time.Now(), newWindow()
+	w.add(pack(1, 1, []row.Transaction{commit(10, 1)}, never)[0], now.Add(-2*lateness))
+	w.add(pack(1, 10, []row.Transaction{commit(20, 1)}, never)[0], now)
+	a, long := &announcer{publisher: &publisher{window: w}}, now.Add(-2*lateness)
+	for name, c := range map[string]struct {
+		version          uint64
+		spoke, delivered time.Time
+		late             bool
+	}{
+		"idle":                         {20, now, long, false},
+		"about to send":                {10, now, long, false},
+		"dead":                         {20, long, long, true},
+		"cut off from Postgres":        {1, now, long, true},
+		"heard through a crowded link": {1, now, now, false},
+	} {
+		var h heard
+		h.first.version, h.first.spoke, h.first.delivered = c.version, c.spoke, c.delivered
+		if late := a.firstIsLate(&h, now); late != c.late {
+			t.Errorf("a first that is %s: late is %v", name, late)
+		}
+	}
+}
+
+func TestSecondCarriesOnAndTheNextFirstRepeatsNothing(t *testing.T) {
+	l := embedded(t)
+	var repeated atomic.Int64
+	defer l.lanes.listen(func(b *live) {
+		if strings.HasPrefix(b.address, firstPrefix) && !b.pulse() && b.after < 30 && b.last > 10 {
+			repeated.Add(1)
+		}
+	})()
+	var first hearing
+	defer l.lanes.listen(first.hear)()
+	r, one := newReader(t, l, 1), startScript(t, l, "e", 1, 0)
+	await(t, "a pulse", func() bool { return first.get().first.run != 0 })
+	two := startScript(t, l, "e", 1, 0, func(r *run) { r.second, r.covers = true, first.get().first.run })
+	history := append([]row.Transaction{commit(10, 1), commit(20, 1)}, pieces(30, 3, maxBody)...)
+	one.send(history[0])
+	wantRead(t, r, history[0])
+	one.send(pieces(20, 5, maxBody)[:4]...) // it dies inside a commit
+	one.stop()
+	two.send(history...)
+	wantRead(t, r, history[1:]...)
+	if head, _ := l.head(t.Context(), "e"); head.last > 10 {
+		t.Errorf("the second stored through %d", head.last)
+	}
+	await(t, "the second to confirm its slot", func() bool { return two.confirmed.Load() == 30 })
+	two.stop()
+
+	next := startScript(t, l, "e", 1, 0, func(r *run) { r.seen = 30 })
+	next.send(history...)
+	next.send(commit(40, 1))
+	wantRead(t, r, commit(40, 1))
+	if repeated.Load() > 0 {
+		t.Errorf("%d batches were sent again", repeated.Load())
+	}
+	awaitStored(t, l, 40)
+	next.stop()
+	wantRead(t, newReader(t, l, 1), append(history, commit(40, 1))...)
+}
+
+func TestReaderTakesAllPartsFromOneTailer(t *testing.T) {
+	r := &Reader{epoch: "e", chain: chain{dir: t.TempDir(), version: 1}}
+	defer r.chain.dropSpool()
+	show := func(run uint64, address string) { r.receive(&live{*pulse("e", run, 20), address}) }
+	show(1, "one")
+	if _, err := r.join(pack(1, 1, pieces(20, 3, maxBody), never)[0].encoded); err != nil {
+		t.Fatal(err)
+	}
+	if show(2, "two"); r.address != "one" {
+		t.Errorf("it holds parts from one, and asks %q", r.address)
+	}
+	if show(1, "one, by another server"); r.address == "one" {
+		t.Error("it asks by the server that its tailer has left")
+	}
+}

@@ -1,0 +1,100 @@
+package changelog
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/nats-io/nats.go"
+)
+
+// A live batch's reply subject says where to ask its tailer for earlier ones, and so who that is:
+//
+//	levada.recent.first|second.MACHINE.RUN.LANE
+const (
+	firstPrefix  = recentSubject + "first."
+	secondPrefix = recentSubject + "second."
+)
+
+// machine tells whether two tailers would die together.
+var machine = sync.OnceValue(func() string {
+	name, _ := os.Hostname()
+	return fmt.Sprintf("%06x", xxhash.Sum64String(name)>>40)
+})
+
+func address(second bool, run uint64, n *lane) string {
+	prefix := firstPrefix
+	if second {
+		prefix = secondPrefix
+	}
+	return fmt.Sprintf("%s%s.%x.%d", prefix, machine(), uint32(run), n.index)
+}
+
+// live is a batch as a tailer sent it to everyone. One with no commits is a pulse: it says only how far they go.
+type live struct {
+	batch
+	address string
+}
+
+func parseLive(message *nats.Msg) (*live, error) {
+	b, _, err := parseBatch(message.Data)
+	return &live{b, message.Reply}, err
+}
+
+func (b *live) pulse() bool { return b.after == b.last }
+
+// hearing keeps what the tailers have said. Any goroutine may use it.
+type hearing struct {
+	mu sync.Mutex
+	heard
+}
+
+type heard struct {
+	epoch   string
+	version uint64 // the latest of that epoch that is known to have been published
+
+	second time.Time // when a second tailer last sent anything
+	first  struct {
+		epoch   string
+		version uint64
+		run     uint64
+		near    bool // it is on this machine
+
+		spoke, advanced, delivered time.Time // when it last sent anything, a later version, and commits
+	}
+}
+
+func (h *hearing) hear(b *live) {
+	h.saw(b.epoch, b.last)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now, first := time.Now(), &h.first
+	if strings.HasPrefix(b.address, secondPrefix) {
+		h.second = now
+		return
+	}
+	first.spoke, first.run, first.near = now, b.run, strings.HasPrefix(b.address, firstPrefix+machine())
+	if b.epoch != first.epoch || b.last > first.version {
+		first.epoch, first.version, first.advanced = b.epoch, b.last, now
+	}
+	if !b.pulse() {
+		first.delivered = now
+	}
+}
+
+func (h *hearing) saw(epoch string, version uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if version > 0 && (epoch != h.epoch || version > h.version) {
+		h.epoch, h.version = epoch, version
+	}
+}
+
+func (h *hearing) get() heard {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.heard
+}
