@@ -6,6 +6,7 @@
 package arena
 
 import (
+	"cmp"
 	"math/bits"
 	"unsafe"
 
@@ -22,16 +23,19 @@ const (
 	Capacity = Unit << 32
 
 	classes = 512
-	// A freed block of this size gives its memory back to the system.
-	largeBlock = 512 << 10
 )
 
 // Arena hands out blocks by size class. The zero value is ready for use.
 type Arena struct {
+	// Limit, if set, stands in for Capacity in Fuller.
+	Limit int
+
 	memory []byte
-	top    int
-	free   [classes]Block // each free block starts with the next
-	used   int
+	taken  []byte // for each chunk, 1 if a slab has it
+	slabs  []slab
+	roomy  [classes]slabID // the first that has room
+
+	used, footprint int
 }
 
 // Close frees everything. Nothing that came from the arena may be touched afterwards.
@@ -43,6 +47,12 @@ func (a *Arena) Close() {
 // Used returns the bytes in blocks that have not been freed.
 func (a *Arena) Used() int { return a.used }
 
+// Footprint returns the bytes in slabs.
+func (a *Arena) Footprint() int { return a.footprint }
+
+// Fuller reports whether slabs take more than so many quarters of the arena. Its owner must stop growing at three.
+func (a *Arena) Fuller(quarters int) bool { return a.footprint > cmp.Or(a.Limit, Capacity)/4*quarters }
+
 // sizeClass rounds up to a unit, or by at most a sixteenth.
 func sizeClass(size int) (class, rounded int) {
 	units := (size + Unit - 1) / Unit
@@ -51,40 +61,43 @@ func sizeClass(size int) (class, rounded int) {
 	return shift*16 + steps, steps << shift * Unit
 }
 
-// Allocate returns a block that is not cleared. It panics, as make would, if there is no memory.
+// Allocate returns a block that is not cleared. It panics, as make would, if there is no memory; see Fuller.
 func (a *Arena) Allocate(size int) Block {
 	class, size := sizeClass(size)
 	a.used += size
-	if b := a.free[class]; b != 0 {
-		a.free[class] = *At[Block](a, b)
-		mapped.Prefetch(At[byte](a, a.free[class]), 1)
-		return b
+	id := a.roomy[class]
+	if id == 0 {
+		id = a.addSlab(class, size)
 	}
-	if a.memory == nil {
-		a.reserve()
+	s := &a.slabs[id]
+	b := s.free
+	if b != 0 {
+		s.free = *At[Block](a, b)
+		mapped.Prefetch(At[byte](a, s.free), 1)
+	} else {
+		b = Block(id*chunkUnits) + Block(s.cut*uint32(size/Unit))
+		s.cut++
 	}
-	if a.top += size; a.top > len(a.memory) {
-		panic("arena: full")
+	if s.live++; s.live == s.room {
+		a.unlink(class, id)
 	}
-	return Block((a.top - size) / Unit)
-}
-
-func (a *Arena) reserve() {
-	memory, err := mapped.Zeroes(Capacity)
-	if err != nil {
-		panic(err)
-	}
-	mapped.AdviseHuge(memory[mapped.HugePage:], true) // so that a small arena stays small
-	a.memory, a.top = memory, Unit
+	return b
 }
 
 // Free takes back a block, given the size that was asked for.
 func (a *Arena) Free(b Block, size int) {
 	class, size := sizeClass(size)
-	if a.used -= size; size >= largeBlock {
-		mapped.Discard(a.Bytes(b, size))
+	a.used -= size
+	id := a.slabs[b/chunkUnits].first
+	s := &a.slabs[id]
+	if s.live == s.room {
+		a.link(class, id)
 	}
-	*At[Block](a, b), a.free[class] = a.free[class], b
+	*At[Block](a, b), s.free = s.free, b
+	// A class keeps its last slab if that is small, or a block that comes and goes would make one each time.
+	if s.live--; s.live == 0 && (s.prev != 0 || s.next != 0 || s.chunks > 1) {
+		a.dropSlab(class, id)
+	}
 }
 
 // Bytes returns the start of a block.

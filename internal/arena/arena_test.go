@@ -78,3 +78,22 @@ func TestBlocksNeverOverlapAndAreAllGivenBack(t *testing.T) {
 		t.Errorf("%d bytes are left", a.Used())
 	}
 }
+
+func TestOneSizeAfterAnotherDoesNotMakeTheArenaGrow(t *testing.T) {
+	const held = 4 << 20
+	var a Arena
+	defer a.Close()
+	for size := 16; size < held; size += size/16 + Unit {
+		var blocks []Block
+		for range held / size {
+			blocks = append(blocks, a.Allocate(size))
+		}
+		a.Allocate(24) // somebody else's, which stays
+		for _, b := range blocks {
+			a.Free(b, size)
+		}
+	}
+	if reached := len(a.taken) * chunkBytes; reached > 5*held {
+		t.Errorf("holding %d bytes at a time took %d", held, reached)
+	}
+}

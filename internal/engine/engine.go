@@ -143,6 +143,6 @@ func (l *loop) stats() map[string]int64 {
 		"seats_taken": hub.SeatsTaken, "seats_left": hub.SeatsLeft, "seats_regained": hub.SeatsRegained,
 		"user_lookups": views.UserLookups,
 		"engine_loops": 1, "groups_moved": l.moves.Load(),
-		"arena_bytes": int64(l.hub.Views().Rows.Arena.Used()),
+		"arena_bytes": int64(l.hub.Views().Rows.Arena.Footprint()),
 	}
 }

@@ -142,3 +142,36 @@ func TestABusyNodeOpensFirstWhatGroupsAreHeldForAndNothingThatWasClosed(t *testi
 		fmt.Sprint(n.views.Stats.Opened-before, browsing.states[0].State, browsing.states[1].State),
 		fmt.Sprint(int64(1), protocol.Complete, protocol.Dropped))
 }
+
+func TestAFullNodeRefusesAndShedsAndThenRecovers(t *testing.T) {
+	const limit = 16 << 20
+	n := newNode(t, func(c *Config) {
+		c.Budget.View.Arena, c.Budget.View.Rows, c.Budget.View.TickWork = limit, 50_000, 1<<20
+	})
+	var devices []*device
+	for user := range 200 {
+		devices = append(devices, n.connect(user))
+		devices[user].open(`{"from": "notice"}`, 0)
+	}
+	n.wait(time.Second)
+	n.advanceInserts("notice", 20_000, func(i int) []int { return []int{i, i} })
+	n.wait(time.Second)
+	shed := 0
+	for _, d := range devices {
+		switch refused := d.states[0].Code == protocol.OverBudget; {
+		case d.ended != nil && d.ended.Code == protocol.Overloaded:
+			shed++
+		case d.position.Version != n.version || refused != (len(d.rows) == 0) || !refused && len(d.rows) != 20_000:
+			t.Fatalf("a client that stayed has %d rows at version %d: %+v", len(d.rows), d.position.Version, d.states)
+		}
+		n.Leave(d.group)
+	}
+	if shed < 100 {
+		t.Errorf("%d clients were shed, though their rows take several times the arena", shed)
+	}
+	n.wait(time.Second)
+	d := n.connect(0)
+	d.open(notice, 1)
+	n.wait(time.Second)
+	n.expect("rows of a client that comes afterwards", len(d.rows), 1)
+}

@@ -172,6 +172,7 @@ type device struct {
 	patches  int
 	records  int
 	busy     bool
+	ended    *protocol.Error
 	queries  []protocol.Query
 }
 
@@ -213,8 +214,8 @@ func (d *device) open(text string, param int) uint32 {
 	return q.ID
 }
 
-func (d *device) Busy() bool            { return d.busy }
-func (d *device) Send(protocol.Message) {}
+func (d *device) Busy() bool              { return d.busy }
+func (d *device) Send(m protocol.Message) { d.ended, _ = m.(*protocol.Error) }
 
 func (d *device) SendPatch(frame []byte, _ bool) {
 	p := &d.last

@@ -75,6 +75,7 @@ type Hub struct {
 	debtors   []*user              // who have parked views
 	absent    []*user              // who have no group, but a debt
 	overspent []*subscription
+	shed      []*Group
 	unsettled []*shared       // whose subscriptions have to be looked at again
 	reseated  []*subscription // and so have these
 	reviews   []*shared       // common views that may no longer mention some of their users

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/levada-sync/levada/internal/arena"
 	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/view"
@@ -66,8 +65,8 @@ func (h *Hub) acquire(u *use, s *subscription, form query.Form, gate bool) {
 		sh.uses, sh.groups = sh.firstUse[:0], sh.firstGroup[:0]
 		h.shared[form.Key] = sh
 		switch {
-		case h.size > 2*h.config.Budget.NodeRows || h.views.Rows.Arena.Used() > arena.Capacity/2:
-			sh.err = errNodeFull
+		case h.size > 2*h.config.Budget.NodeRows || h.views.Rows.Arena.Fuller(2):
+			sh.err = view.ErrFull
 		case s.complete:
 			h.enqueue(sh, heldLane)
 		case s.group.arriving != nil:
@@ -122,6 +121,11 @@ func (h *Hub) release(u *use) {
 
 // Opened takes back openings that have been run, in any order.
 func (h *Hub) Opened(openings []*view.Opening) error {
+	for _, o := range openings {
+		if u := h.sponsor(o.Owner.(*shared)); u != nil {
+			o.Routes = &u.routes
+		}
+	}
 	if err := h.views.Join(openings); err != nil {
 		return err
 	}
@@ -203,6 +207,10 @@ func (h *Hub) stopped(sh *shared, err error) {
 // fetched a block at a time.
 func (h *Hub) fanOut(groups []*Group, deltas []view.Delta) {
 	for block := range slices.Chunk(groups, max(64/len(deltas), 4)) {
+		if h.views.Rows.Arena.Fuller(3) {
+			h.shed = append(h.shed, block...)
+			clear(block)
+		}
 		for _, g := range block {
 			mapped.Prefetch(g, hotLines)
 		}
@@ -256,6 +264,7 @@ func (h *Hub) unsettle(sh *shared) {
 
 // settle resolves the subscriptions whose views started, stopped, flipped or grew.
 func (h *Hub) settle() {
+	h.shedGroups()
 	h.review()
 	subscriptions := append(h.scratch.subscriptions[:0], h.reseated...)
 	clear(h.reseated)

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/levada-sync/levada/internal/arena"
 	"github.com/levada-sync/levada/internal/view"
+	"github.com/levada-sync/levada/protocol"
 )
 
 // user is what all groups of one user share: the account of what it takes from the node.
@@ -15,6 +15,7 @@ type user struct {
 	groups   int
 	size     int // of their views
 	weight   int // of their queries
+	routes   int // that it has added to crowded tables, and that are still in use
 	unrouted int // views that look at every change of a table
 
 	reads, work debt
@@ -111,8 +112,8 @@ func (h *Hub) charge(s *subscription) error {
 	case unrouted > int(s.unrouted) && u.unrouted+unrouted-int(s.unrouted) > maxUnrouted:
 		return fmt.Errorf("%w: over %d of this user's queries have no = test", view.ErrOverBudget, maxUnrouted)
 	case more <= 0:
-	case h.crowded() && u.size+more > h.sizes.own:
-		return errNodeFull
+	case h.views.Rows.Arena.Fuller(2), h.crowded() && u.size+more > h.sizes.own:
+		return view.ErrFull
 	case !h.sizes.allows(u.size, more, len(h.users)):
 		return fmt.Errorf("%w: this user's queries together hold too much; user_rows is %d, and those who hold far "+
 			"more than most share twice that", view.ErrOverBudget, h.config.Budget.UserRows)
@@ -126,11 +127,9 @@ func (h *Hub) charge(s *subscription) error {
 // paysUnrouted charges for looking at every change only once, since that work does not grow with the view's users.
 func (u *use) paysUnrouted() int { return count(u.shared.unrouted && u.place == 0) }
 
-var errNodeFull = fmt.Errorf("%w: the node's views hold as much as they may", view.ErrOverBudget)
-
 // crowded reports whether the node is half full. Nobody may then hold much, so that a few cannot fill it for the rest.
 func (h *Hub) crowded() bool {
-	return h.size > h.config.Budget.NodeRows || h.views.Rows.Arena.Used() > arena.Capacity/4
+	return h.size > h.config.Budget.NodeRows || h.views.Rows.Arena.Fuller(1)
 }
 
 // forget drops a user that has no group, unless it could escape a debt by coming back.
@@ -140,9 +139,20 @@ func (h *Hub) forget(leaving *user) {
 	}
 	h.absent = slices.DeleteFunc(h.absent, func(u *user) bool {
 		paid := u.owesReads(h.now) < readsPerSecond/2 && u.work.after(h.now, workPerSecond) < workPerSecond/2
+		paid = paid && u.routes == 0
 		if paid && u.groups == 0 {
 			delete(h.users, u.name)
 		}
 		return paid || u.groups > 0
 	})
+}
+
+// shedGroups ends the groups whose rows there was no room to count.
+func (h *Hub) shedGroups() {
+	for _, g := range h.shed {
+		if g != nil && !g.ended {
+			h.fail(g, protocol.Errorf(protocol.Overloaded, "the node has no room for this client's rows"))
+		}
+	}
+	h.shed = nil
 }

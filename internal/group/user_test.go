@@ -2,6 +2,7 @@ package group
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -161,7 +162,16 @@ func TestClientsCannotMakeAChangeCostAnyNumberOfLookups(t *testing.T) {
 	before := n.views.Stats.Lookups
 	n.insert("task", 1, func(int) []int { return []int{1, 1, 1} })
 	lookups := n.views.Stats.Lookups - before
-	if lookups > 270 || !strings.Contains(fmt.Sprint(n.Refusals()), "sets of") {
+	if lookups > 150 || !strings.Contains(fmt.Sprint(n.Refusals()), "sets of") {
 		t.Errorf("one change took %d lookups; the refusals were %v", lookups, n.Refusals())
 	}
+
+	other := n.connect(0)
+	i := slices.IndexFunc(d.queries, func(q protocol.Query) bool { return strings.Contains(d.states[q.ID].Message, "sets of") })
+	id := other.open(string(d.queries[i].Query), 0)
+	n.wait(time.Second)
+	n.expect("another user's query that needs a further route", other.states[id].State, protocol.Complete)
+	u := d.group.user
+	n.Leave(d.group)
+	n.expect("routes of the user who has left", u.routes, 0)
 }

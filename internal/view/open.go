@@ -19,6 +19,8 @@ type Opening struct {
 	Thorough bool
 	// MostReads, if set, is where even a thorough one gives up.
 	MostReads int
+	// Routes counts those that the view's user has added to crowded tables. Join and later calls keep it current.
+	Routes *int
 
 	// After Join, the view, or why there is none.
 	View *View

@@ -33,7 +33,8 @@ type router struct {
 
 type routeUse struct {
 	*query.Route
-	uses int
+	uses  int
+	adder *int // Opening.Routes, if the table was crowded
 }
 
 // routed is a change as it looks under one hash: a row that leaves, one that arrives, or both.
@@ -76,37 +77,63 @@ func (t *router) use(root *query.Operator, n int) {
 	})
 }
 
-// maxRoutes bounds those of one table. Each costs every change a lookup, which no view is billed for, and clients can
-// invent any number. Those by one or two columns are few, and are always let in.
-const maxRoutes = 256
+// Each route costs every change of its table a lookup, which no view is billed for, and clients can invent any number.
+// So once a table is crowded, each user may add only a few. Those by one or two columns are not many, and always pass.
+const (
+	crowdedRoutes = 128
+	routesForUser = 8
+	maxRoutes     = 2048
+)
 
 var errRoutes = fmt.Errorf("%w: the node's queries watch too many different sets of columns", ErrOverBudget)
 
-// overfilledBy reports whether a root would add a route to a table that has enough.
-func (t *router) overfilledBy(root *query.Operator) (overfilled bool) {
+// admit reports whether a user may add the routes of a root, and if so counts them as that user's while they last.
+func (t *router) admit(root *query.Operator, added *int) bool {
 	if t.roots[root] > 0 {
-		return false
+		return true
 	}
-	excess := func(from *row.Table, route *query.Route) bool {
-		uses := t.routes[from]
-		return len(uses) >= maxRoutes && !slices.ContainsFunc(uses, func(u routeUse) bool { return u.ID == route.ID })
+	var crowding []*query.Route
+	full := false
+	consider := func(from *row.Table, route *query.Route) {
+		if uses := t.routes[from]; len(uses) >= crowdedRoutes && t.find(from, route) < 0 &&
+			!slices.ContainsFunc(crowding, func(other *query.Route) bool { return other.ID == route.ID }) {
+			crowding, full = append(crowding, route), full || len(uses) >= maxRoutes
+		}
 	}
 	root.Walk(func(op *query.Operator) {
 		for _, p := range op.Routed {
-			overfilled = overfilled || len(p.Route.Columns) > 2 && excess(op.Table, p.Route) ||
-				p.Nudge != nil && excess(p.Nudge.Child, p.Nudge)
+			if len(p.Route.Columns) > 2 {
+				consider(op.Table, p.Route)
+			}
+			if p.Nudge != nil {
+				consider(p.Nudge.Child, p.Nudge)
+			}
 		}
 	})
-	return overfilled
+	if len(crowding) > 0 && (full || added == nil || *added+len(crowding) > routesForUser) {
+		return false
+	}
+	for _, route := range crowding {
+		from := cmp.Or(route.Child, route.Table)
+		t.routes[from] = append(t.routes[from], routeUse{Route: route, adder: added})
+		*added++
+	}
+	return true
+}
+
+func (t *router) find(from *row.Table, route *query.Route) int {
+	return slices.IndexFunc(t.routes[from], func(u routeUse) bool { return u.ID == route.ID })
 }
 
 func (t *router) useRoute(from *row.Table, route *query.Route, n int) {
-	uses := t.routes[from]
-	i := slices.IndexFunc(uses, func(u routeUse) bool { return u.ID == route.ID })
+	uses, i := t.routes[from], t.find(from, route)
 	if i < 0 {
 		i, uses = len(uses), append(uses, routeUse{Route: route})
 	}
 	if uses[i].uses += n; uses[i].uses == 0 {
+		if uses[i].adder != nil {
+			*uses[i].adder--
+		}
 		uses = slices.Delete(uses, i, i+1)
 	}
 	t.routes[from] = uses

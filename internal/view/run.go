@@ -158,6 +158,8 @@ func (r *run) hold(t *row.Table, s store.Stored) RowID {
 	case r.err != nil:
 	case r.size > min(2*r.budget.Rows, maxSize/2): // a row and a window for each
 		r.err = r.overBudget("the query holds over %d rows; give it a limit", min(r.budget.Rows, maxSize/4))
+	case r.set != nil && r.set.Rows.Arena.Fuller(3):
+		r.err = ErrFull
 	case r.bytes > r.budget.Bytes:
 		r.err = r.overBudget("the query holds over %d bytes; give it a limit", r.budget.Bytes)
 	}

@@ -71,6 +71,7 @@ func NewSet(budget Budget, first store.Tick) *Set {
 	s := &Set{history: []pastTick{{Tick: first}}, costs: map[*query.Plan]*Cost{}}
 	s.router, s.Rows.hash = newRouter(&s.Rows.Arena, budget.Hashes), budget.Hashes
 	s.Rows.floor = first.Version - min(first.Version, versionSpan/2)
+	s.Rows.Arena.Limit = budget.Arena
 	s.run = run{budget: budget, set: s}
 	return s
 }
@@ -274,7 +275,9 @@ func (s *Set) adopt(o *Opening) {
 	if o.Err == nil && slices.ContainsFunc(missed, func(t pastTick) bool { return o.View.readsTruncated(t.Tick) }) {
 		o.Err = ErrReopen
 	}
-	if o.Err == nil && s.router.overfilledBy(o.View.root) {
+	if o.Err == nil && s.Rows.Arena.Fuller(2) {
+		o.Err = ErrFull
+	} else if o.Err == nil && !s.router.admit(o.View.root, o.Routes) {
 		o.Err = errRoutes
 	}
 	if o.Err != nil {

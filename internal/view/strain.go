@@ -13,6 +13,7 @@ import (
 type Strain struct {
 	Hashes       Hashes `json:"hashes,omitempty"`
 	History      int    `json:"history,omitempty"`       // in place of maxHistory
+	Arena        int    `json:"arena,omitempty"`         // in place of its capacity
 	FirstAttempt int    `json:"first_attempt,omitempty"` // in place of firstAttempt
 	Listed       int    `json:"listed,omitempty"`        // in place of maxListed
 }

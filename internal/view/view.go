@@ -37,6 +37,8 @@ type Budget struct {
 var (
 	// ErrOverBudget is wrapped, with the reason and the index that would help.
 	ErrOverBudget = errors.New("over budget")
+	// ErrFull is an ErrOverBudget that is not the query's fault.
+	ErrFull = fmt.Errorf("%w: the node's views hold as much as they may", ErrOverBudget)
 	// ErrReopen says that nothing is wrong with the query, but its view must be opened afresh.
 	ErrReopen = errors.New("view must be opened again")
 	// ErrOverworked is an ErrReopen: one tick gave the view more work than opening it afresh should be.
