@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"encoding/json"
 	"time"
 
@@ -39,7 +38,7 @@ func (c *session) resume(hello *protocol.Hello, epoch string) (resumption, error
 	if records := c.server.cfg.Records; records != nil && hello.Client != "" {
 		stored, fence := records.Get(c.socket.ctx, c.client)
 		if r.fence = fence; stored != nil && stored.Position.Epoch == epoch {
-			if r.held = amend(stored.Keys, held); checkKeys(r.held, held.Digest) == nil {
+			if r.held = record.Amend(stored.Keys, held); checkKeys(r.held, held.Digest) == nil {
 				counters.fromRecord.Add(1)
 				r.amended = held
 				return r, nil
@@ -62,34 +61,6 @@ func (r *resumption) churn() int {
 	gained, _ := r.amended.Gained.Count()
 	lost, _ := r.amended.Lost.Count()
 	return gained + lost
-}
-
-// amend applies what a client has gained and lost to a record's keys. The record may be newer than the client knows,
-// and so may already have some of those changes.
-func amend(recorded protocol.Items, held *protocol.Held) protocol.Items {
-	if len(held.Gained)+len(held.Lost) == 0 {
-		return bytes.Clone(recorded)
-	}
-	// The set is of the record's keys, whose number the node chose, and not of the client's lists.
-	type name struct {
-		table uint32
-		key   string
-	}
-	n, _ := recorded.Count()
-	unchanged := make(map[name]struct{}, n)
-	for table, key := range recorded.All() {
-		unchanged[name{table, string(key)}] = struct{}{}
-	}
-	for _, changed := range []protocol.Items{held.Gained, held.Lost} {
-		for table, key := range changed.All() {
-			delete(unchanged, name{table, string(key)})
-		}
-	}
-	keys := make(protocol.Items, 0, len(recorded)+len(held.Gained))
-	for k := range unchanged {
-		keys = keys.Append(k.table, []byte(k.key))
-	}
-	return append(keys, held.Gained...)
 }
 
 func checkKeys(keys protocol.Items, digest uint32) error {

@@ -36,6 +36,7 @@ type Config struct {
 	Gap   time.Duration // the least between one group's patches
 
 	ReviewSeats time.Duration // in place of reviewSeats
+	RecordSoon  time.Duration // if set, any change of keys is recorded within twice this, so that tiny tests have records
 
 	Unshared bool // no two groups share a view, which lets a test show that sharing changes no answer
 }

@@ -125,15 +125,26 @@ func (h *Hub) serve(g *Group, burst bool) {
 		h.alarm(g, g.closed[0].expires)
 	}
 
-	if c.record == 0 && g.replica.churn >= max(recordChurn, g.replica.rows.Len()/2) {
-		spread := time.Duration(xxhash.Sum64String(g.client) % uint64(recordDelay))
-		c.record = max(now, g.recordsPaid-recordEvery) + recordDelay + spread
-	} else if c.record != 0 && now >= c.record && g.arriving == nil {
+	if c.record == 0 {
+		c.record = h.nextRecord(g)
+	} else if now >= c.record && g.arriving == nil {
 		h.writeRecord(g)
 	}
 	if c.record > now {
 		h.alarm(g, c.record)
 	}
+}
+
+// nextRecord returns when a group's record is to be written, or 0 if it does not need one.
+func (h *Hub) nextRecord(g *Group) time.Duration {
+	churn, from, delay := max(recordChurn, g.replica.rows.Len()/2), max(h.now, g.recordsPaid-recordEvery), recordDelay
+	if h.config.RecordSoon > 0 {
+		churn, from, delay = 1, h.now, h.config.RecordSoon
+	}
+	if g.replica.churn < churn {
+		return 0
+	}
+	return from + delay + time.Duration(xxhash.Sum64String(g.client)%uint64(delay))
 }
 
 // alarms is a heap. An alarm that an earlier one of its group has replaced stays in it, and is ignored.

@@ -39,6 +39,10 @@ type Knobs struct {
 	Lag   bool  `json:"lag,omitempty"`   // the last node is slow to apply the log
 	Moves bool  `json:"moves,omitempty"` // groups move between the nodes, as between the hubs of one
 	GapMS int   `json:"gap_ms,omitempty"`
+	Tick  int   `json:"tick,omitempty"` // a tick takes so many times more of the log
+
+	RecordMS int     `json:"record_ms,omitempty"` // how soon a record is written; without it, hardly ever
+	Crashes  []Crash `json:"crashes,omitempty"`
 
 	Strain   view.Strain `json:"strain,omitzero"`
 	Gathered int         `json:"gathered,omitempty"`  // the most rows that a gate makes a list of
@@ -50,6 +54,14 @@ type Knobs struct {
 	Rows      int `json:"rows,omitempty"`
 	OpenReads int `json:"open_reads,omitempty"`
 	UserRows  int `json:"user_rows,omitempty"`
+}
+
+// Crash comes in the middle of a step's work, after so many events of the whole run. An event is a message, a tick, the
+// start or the end of an opening, a flush or a record's write.
+type Crash struct {
+	After  int `json:"after"`
+	Victim int `json:"victim,omitempty"` // if even, it picks a node; if odd, a client
+	Back   int `json:"back,omitempty"`   // as in a Step
 }
 
 // Table is a table in Postgres's terms.

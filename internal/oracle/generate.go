@@ -49,6 +49,11 @@ func Generate(seed uint64) *Case {
 	}
 	g.knobs()
 	g.steps()
+	g.c.Knobs.Tick, g.c.Knobs.RecordMS = pick(g, 0, 0, 2, 100), pick(g, 0, 1, 10, 10, 200)
+	for after, n := 0, pick(g, 0, 0, 1, 3, 10); n > 0; n-- {
+		after += 1 + g.IntN(1<<g.IntN(11)) // so that some fall in the recovery from the last
+		g.c.Knobs.Crashes = append(g.c.Knobs.Crashes, Crash{after, g.IntN(8), g.IntN(4)})
+	}
 	return g.c
 }
 

@@ -21,6 +21,8 @@ var (
 	firstSeed     = flag.Uint64("first", 1, "the first seed")
 	seedCount     = flag.Uint64("seeds", 600, "how many seeds to run")
 	postgresEvery = flag.Uint64("postgres-every", 1, "ask Postgres about every Nth seed only")
+	crashSeeds    = flag.Int("crash-seeds", 1, "how many cases to crash at every event")
+	crashEvents   = flag.Int("crash-events", 90, "the most events that such a case has")
 	keepDir       = flag.String("keep", "testdata", "the folder to which a failing case is written, shrunk")
 	dumpFile      = flag.String("dump", "", "a file for each seed's questions and answers, as a line of JSON")
 )
@@ -123,6 +125,7 @@ func checkReach(t *testing.T, total Counts) {
 		"views with a partial index", "pieces", "ticks during an opening", "reopenings",
 		"queries refused", "queries dropped", "frames lost", "crashes",
 		"resumes from the hello", "resumes from a record", "resumes from need_keys", "resumes on a node that is behind",
+		"records", "crashes within a step", "ticks of over three commits or pieces",
 		"writes", "repeated writes", "reloads", "moves", "gates that gather", "views with weak hashes",
 		"views that are not shared", "views that are costly", "views of over 40 rows",
 		"common views", "common views that are blind", "seats taken", "seats left", "seats regained",
@@ -172,6 +175,30 @@ func TestSeedReplaysExactly(t *testing.T) {
 		second, again := Run(written, t.TempDir(), nil)
 		if failure != nil || again != nil || first.Digest != second.Digest || !maps.Equal(first.Counts, second.Counts) {
 			t.Fatalf("seed %d ran differently from its file: %v, %v", seed, failure, again)
+		}
+	}
+}
+
+// TestACrashAfterEveryEvent runs a case once for each of its events and each kind of victim.
+func TestACrashAfterEveryEvent(t *testing.T) {
+	fewEvents, mostEvents := *crashEvents/2, *crashEvents
+	j := judge{t: t, dir: t.TempDir()}
+	for seed, cases := *firstSeed, 0; cases < *crashSeeds && !t.Failed(); seed++ {
+		c := Generate(seed)
+		c.Knobs.Crashes = nil
+		report, _ := j.run(c, false) // a failure is TestRandomCases's to tell
+		if report == nil || report.Counts["events"] < fewEvents || report.Counts["events"] > mostEvents {
+			continue
+		}
+		cases++
+		t.Logf("seed %d has %d events", seed, report.Counts["events"])
+		for i := 0; i < 2*report.Counts["events"] && !t.Failed(); i++ {
+			c.Knobs.Crashes = []Crash{{After: 1 + i/2, Victim: i, Back: i % 3}}
+			if crashed, failure := j.run(c, false); failure != nil {
+				j.keep(c, failure)
+			} else if crashed.Counts["crashes within a step"] != 1 {
+				t.Errorf("seed %d had no crash after event %d", seed, 1+i/2)
+			}
 		}
 	}
 }

@@ -51,7 +51,8 @@ func (c *simClient) start(state *core.Core) {
 // act carries out the core's effects, and checks them.
 func (c *simClient) act() {
 	e := c.core.Take()
-	if e.Save && slices.ContainsFunc(c.Steps, func(s Step) bool { return s.Do == doReload }) {
+	reloads := func(s Step) bool { return s.Do == doReload }
+	if e.Save && (len(c.Knobs.Crashes) > 0 || slices.ContainsFunc(c.Steps, reloads)) {
 		c.disk = c.core.Save()
 	}
 	if e.Hangup != nil {

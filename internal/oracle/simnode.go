@@ -76,6 +76,7 @@ func (n *simNode) start(from *version) {
 		Epoch: origin.Epoch, Compiler: n.compiler,
 		Budget: group.Budget{View: n.budget, Queries: plenty, UserRows: cmp.Or(n.Knobs.UserRows, plenty), NodeRows: plenty},
 		Grace:  grace, Gap: time.Duration(n.Knobs.GapMS) * time.Millisecond, Unshared: n.Knobs.Unshared,
+		RecordSoon:  time.Duration(n.Knobs.RecordMS) * time.Millisecond,
 		ReviewSeats: time.Duration(n.Knobs.ReviewMS) * time.Millisecond,
 	}, store.Tick{Version: from.number, Snapshot: n.store.Snapshot()})
 	n.hub.Hold = time.Duration(n.Knobs.GapMS*(n.Knobs.Root%2)) * time.Millisecond
@@ -136,7 +137,7 @@ func (n *simNode) flush() { n.hub.Flush(n.now) }
 
 // tick applies up to so many transactions or pieces at once.
 func (n *simNode) tick(most int) bool {
-	count := min(most, len(n.log))
+	count := min(most*(1+n.Knobs.Tick), len(n.log))
 	if count == 0 {
 		return false
 	}
@@ -145,7 +146,9 @@ func (n *simNode) tick(most int) bool {
 	n.log = n.log[count:]
 	n.world.log("node %d: tick to %d, more %v", n.number, tick.Version, tick.More)
 	must(n.hub.Advance(tick))
-	n.counts["ticks"]++
+	if n.counts["ticks"]++; count > 3 {
+		n.counts["ticks of over three commits or pieces"]++
+	}
 	if len(n.openings) > 0 {
 		n.counts["ticks during an opening"]++
 	}

@@ -164,11 +164,11 @@ func (s *socket) greet(hello *protocol.Hello) {
 		s.join(nil, "first loads")
 		return
 	}
-	has := keys{}
+	has := keys{}.set(held.Gained, true)
 	if !held.All {
-		has, source = has.set(s.records[s.clientID], true), "resumes from a record"
+		has, source = s.recordedKeys(held), "resumes from a record"
 	}
-	if _, digest := has.set(held.Lost, false).set(held.Gained, true).items(); digest == held.Digest {
+	if _, digest := has.items(); has != nil && digest == held.Digest {
 		s.join(has, source)
 	} else {
 		s.Send(&protocol.NeedKeys{})
@@ -184,7 +184,7 @@ func (s *socket) join(held keys, source string) {
 	}
 	if s.sent = (keys{}); held != nil {
 		list, _ := held.items()
-		a.Held, s.sent = group.NewKeySet(list), held
+		a.Held, a.Churn, s.sent = group.NewKeySet(list), len(held)%2, held
 	}
 	if s.counts[source]++; a.Position.Version > s.node.store.Version() {
 		s.counts["resumes on a node that is behind"]++
@@ -208,24 +208,6 @@ func (s *socket) move(to *simNode) {
 		s.group, err = to.hub.MoveIn(s.now, m)
 		must(err)
 		s.counts["moves"]++
-	}
-}
-
-func (s *socket) takeRecord(r *group.Record) {
-	if !maps.Equal(keys{}.set(r.Keys, true), s.sent) || r.Position.Step != s.step {
-		fail("record", "the record of client %d is not what it was sent", s.client.number)
-	}
-	s.counts["records"]++
-	if s.noisy() { // otherwise it is lost, and an older one stays
-		s.records[s.clientID] = r.Keys
-	}
-}
-
-// storeRecord stands in for the hub, which writes a record for a live socket only after more churn than a case has.
-func (s *socket) storeRecord() {
-	if s.step > 0 {
-		s.records[s.clientID], _ = s.sent.items()
-		s.Send(&protocol.Stored{Step: s.step})
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/protocol"
 )
 
 const (
@@ -55,14 +54,15 @@ type world struct {
 	nodes   []*simNode
 	clients []*simClient
 	sockets []*socket
-	records map[string]protocol.Items // by client id
+	records recordTable
+	events  int
 	digest  hash.Hash64
 	trace   io.Writer
 }
 
 // Run runs a case, with its nodes' copies under dir. It tells trace, if not nil, what happens.
 func Run(c *Case, dir string, trace io.Writer) (report *Report, failure *Failure) {
-	w := &world{records: map[string]protocol.Items{}, digest: fnv.New64a(), trace: trace}
+	w := &world{records: recordTable{values: map[string][]byte{}}, digest: fnv.New64a(), trace: trace}
 	defer func() {
 		switch p := recover().(type) {
 		case nil:
@@ -93,6 +93,7 @@ func Run(c *Case, dir string, trace io.Writer) (report *Report, failure *Failure
 	}
 	w.calm()
 	w.finish()
+	w.counts["events"] = w.events
 	return &Report{Counts: w.counts, Digest: w.digest.Sum64(), history: w.history}, nil
 }
 
@@ -120,9 +121,29 @@ func (w *world) do(step Step) {
 	case doReload:
 		c.reload(w.nodes[step.N%len(w.nodes)])
 	case doCrash:
-		w.nodes[step.N%len(w.nodes)].crash(w.versions[max(len(w.versions)-1-step.Back, 0)])
+		w.crashNode(step.N, step.Back)
 	case doWrite, doReject:
 		c.write(step)
+	}
+}
+
+func (w *world) crashNode(n, back int) {
+	w.nodes[n%len(w.nodes)].crash(w.versions[max(len(w.versions)-1-back, 0)])
+}
+
+// happened counts an event, and makes the crashes that are to follow it.
+func (w *world) happened() {
+	w.events++
+	for _, crash := range w.Knobs.Crashes {
+		if crash.After != w.events {
+			continue
+		}
+		w.log("crash %s", encode(crash))
+		if w.counts["crashes within a step"]++; crash.Victim%2 == 0 {
+			w.crashNode(crash.Victim/2, crash.Back)
+		} else {
+			w.clients[crash.Victim/2%len(w.clients)].reload(w.nodes[crash.Back%len(w.nodes)])
+		}
 	}
 }
 
@@ -165,8 +186,9 @@ func (w *world) stir() {
 		case len(w.sockets) > 0:
 			w.stirSocket(w.sockets[w.rand.IntN(len(w.sockets))])
 		}
-		if w.noisy() {
+		if w.happened(); w.noisy() {
 			n.flush()
+			w.happened()
 		}
 	}
 }
@@ -182,9 +204,9 @@ func (w *world) stirSocket(s *socket) {
 	case draw < 92:
 		s.busy = !s.busy
 	case draw < 97:
-		s.storeRecord()
+		w.landRecord()
 	case draw < 98:
-		delete(w.records, s.clientID)
+		s.spoilRecord()
 	case s.cut:
 		s.end()
 	default:
@@ -200,20 +222,23 @@ func (w *world) calm() {
 			fail("stuck", "the clients never became current")
 		}
 		away := func(c *simClient) bool { return !c.core.Status().Live }
-		if still++; w.work() || slices.ContainsFunc(w.clients, away) {
+		if still++; w.work(w.happened) || slices.ContainsFunc(w.clients, away) {
 			still = 0
 		}
 		w.pass(step)
 	}
-	w.work()
+	w.work(func() {})
 	for _, c := range w.clients {
 		c.checkCurrent(w.latest())
 	}
 }
 
-func (w *world) work() (worked bool) {
+func (w *world) work(happened func()) (worked bool) {
+	for ; w.landRecord(); happened() {
+		worked = true
+	}
 	for _, s := range slices.Clone(w.sockets) {
-		for s.busy = false; s.deliverUp() || s.deliverDown(); {
+		for s.busy = false; s.deliverUp() || s.deliverDown(); happened() {
 			worked = true
 		}
 		if s.cut {
@@ -223,6 +248,7 @@ func (w *world) work() (worked bool) {
 	for _, n := range w.nodes {
 		for n.tick(1) || n.beginOpening() || n.finishOpenings(1) {
 			worked = true
+			happened()
 		}
 		n.flush()
 	}

@@ -31,7 +31,8 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
-func encode(r *group.Record) []byte {
+// Encode returns the value that is stored for a record.
+func Encode(r *group.Record) []byte {
 	dst := appendNumbers(make([]byte, 0, 256+3*len(r.Counts)), format, uint64(len(r.Position.Epoch)))
 	dst = append(dst, r.Position.Epoch...)
 	dst = appendNumbers(dst, r.Position.Version, r.Position.Step, uint64(len(r.Queries)))
@@ -86,7 +87,8 @@ func checksum(client string, body []byte) uint32 {
 	return crc32.Update(crc32.Checksum([]byte(client), castagnoli), castagnoli, body)
 }
 
-func decode(client string, value []byte) (*group.Record, error) {
+// Decode fails unless the value is whole, and is this client's.
+func Decode(client string, value []byte) (*group.Record, error) {
 	end := len(value) - crc32.Size
 	if end < 0 || binary.LittleEndian.Uint32(value[end:]) != checksum(client, value[:end]) {
 		return nil, errDamaged

@@ -54,7 +54,7 @@ func TestKeysOfEveryShapeComeBack(t *testing.T) {
 			}
 			r.Keys, r.Counts = r.Keys.Append(random.Uint32N(3)<<30, key), append(r.Counts, random.Uint32N(3))
 		}
-		if got, err := decode("c", encode(r)); !sameRecord(got, r) {
+		if got, err := Decode("c", Encode(r)); !sameRecord(got, r) {
 			t.Fatalf("%v: got %v, want %v", err, got, r)
 		}
 	}
@@ -62,21 +62,21 @@ func TestKeysOfEveryShapeComeBack(t *testing.T) {
 
 func TestATypicalRecordIsSmall(t *testing.T) {
 	r := typical("c", 1)
-	if size := len(encode(r)); size > 2000 {
+	if size := len(Encode(r)); size > 2000 {
 		t.Errorf("%d bytes of keys took %d", len(r.Keys), size)
 	}
 }
 
 func TestDamageIsNoticed(t *testing.T) {
-	value := encode(typical("c", 1))
-	if _, err := decode("d", value); err == nil {
+	value := Encode(typical("c", 1))
+	if _, err := Decode("d", value); err == nil {
 		t.Error("one client's record passed for another's")
 	}
 	for i := range value {
 		changed := slices.Clone(value)
 		changed[i] ^= 1 << (i % 8)
 		for _, damaged := range [][]byte{changed, value[:i]} {
-			if _, err := decode("c", damaged); err == nil {
+			if _, err := Decode("c", damaged); err == nil {
 				t.Fatalf("damage at byte %d passed", i)
 			}
 		}
@@ -87,18 +87,18 @@ func TestDamageIsNoticed(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	small := &group.Record{Keys: protocol.Items{}.Append(1, []byte("a key of some length")), Counts: []uint32{2}}
 	for _, r := range []*group.Record{typical("", 1), small} {
-		value := encode(r)
+		value := Encode(r)
 		f.Add(value[:len(value)-4])
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		r, err := decode("", binary.LittleEndian.AppendUint32(slices.Clone(body), checksum("", body)))
+		r, err := Decode("", binary.LittleEndian.AppendUint32(slices.Clone(body), checksum("", body)))
 		if err != nil {
 			return
 		}
 		if len(r.Keys) > 16*len(body) {
 			t.Fatalf("%d bytes became %d", len(body), len(r.Keys))
 		}
-		if again, err := decode("", encode(r)); !sameRecord(again, r) {
+		if again, err := Decode("", Encode(r)); !sameRecord(again, r) {
 			t.Fatalf("%v: got %v, want %v", err, again, r)
 		}
 	})
@@ -107,7 +107,7 @@ func FuzzDecode(f *testing.F) {
 func BenchmarkEncode(b *testing.B) {
 	r := typical("c", 1)
 	for b.Loop() {
-		b.ReportMetric(float64(len(encode(r))), "B/record")
+		b.ReportMetric(float64(len(Encode(r))), "B/record")
 	}
 	b.ReportMetric(float64(len(r.Keys)+4*len(r.Counts)+12*len(r.Queries)), "B/plain")
 }

@@ -40,7 +40,7 @@ func (s *Store) Get(ctx context.Context, client string) (*group.Record, Fence) {
 		s.missing.Add(1)
 		return nil, 0
 	}
-	r, err := decode(client, stored.value)
+	r, err := Decode(client, stored.value)
 	if err != nil {
 		s.damaged.Add(1)
 		return nil, stored.fence

@@ -72,7 +72,7 @@ func (s *Store) write(ctx context.Context, batch []*entry) error {
 	index := make(map[string]int, n)
 	for i, e := range batch {
 		clients[i], fences[i], steps[i] = e.record.Client, int64(e.fence), int64(e.record.Position.Step)
-		values[i], index[e.record.Client] = encode(e.record), i
+		values[i], index[e.record.Client] = Encode(e.record), i
 	}
 	var accepted []string
 	err := s.attempt(ctx, statementTimeout, func(ctx context.Context) error {
