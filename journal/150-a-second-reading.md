@@ -28,4 +28,4 @@ Seen, and left:
 
 - The arena never hands a block to another size class, and budgets count blocks in use. A user who cycles through sizes
   can hold more memory than any budget says. A full arena ends the process.
-- If `levada.ledger` is truncated, a write in that same tick is settled only by the client's next write or socket.
+- If `levada.ledger` is truncated, a write in that same tick is settled only by the client's next write or socket. [Mended since](231-stricter-again.md).

@@ -227,14 +227,8 @@ func (h *Hub) Advance(t store.Tick) error {
 	if err := h.views.Advance(t, h.viewChanged); err != nil {
 		return err
 	}
-	for i := range t.Changes {
-		// A ledger row is deleted only to collect it, which settles nothing.
-		if c := &t.Changes[i]; c.Table.ID == row.LedgerTable && c.New.Row != nil {
-			if g := h.groups[string(c.New.Row.Cell(row.LedgerClient))]; g != nil {
-				g.news.ledger = c.New.Row
-				h.wake(g)
-			}
-		}
+	if err := h.followLedger(t); err != nil {
+		return err
 	}
 	h.settle()
 	return h.damage
@@ -271,14 +265,6 @@ func (h *Hub) join(now time.Duration, a Arrival, moved *KeySet) (*Group, error) 
 	h.open(g, a.Queries, moved != nil)
 	h.wake(g)
 	return g, h.readLedger(g)
-}
-
-func (h *Hub) readLedger(g *Group) error {
-	ledger, reader := h.config.Epoch.Schema.Tables[row.LedgerTable], h.views.Snapshot().Reader()
-	if found, ok := reader.Get(ledger, ledger.AppendKeySortKey(nil, row.Row{}.Append(row.Cell(g.client)))); ok {
-		g.news.ledger = append(row.Row{}, found.Row...)
-	}
-	return reader.Close()
 }
 
 var errTooMany = errors.New("too many open queries, or too large ones")
