@@ -24,6 +24,7 @@ var errTerminated = errors.New("terminated")
 var errReported = errors.New("reported")
 
 func main() {
+	spaceCollections()
 	var level, format string
 	root := &cobra.Command{
 		Use:   "levada",
