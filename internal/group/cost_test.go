@@ -177,3 +177,25 @@ func TestAGroupWhoseKeysKeepChangingGetsARecordAMinute(t *testing.T) {
 	n.Leave(d.group)
 	n.expect("records after leaving", d.records, 12)
 }
+
+func TestARangeDoesNotReadThroughNulls(t *testing.T) {
+	n := newNode(t)
+	n.project(1, 10)
+	var unranked []row.Op
+	for i := range 500 {
+		op := n.op(row.Insert, "task", 100+i, 1)
+		op.Row = op.Row.Append(nil)
+		unranked = append(unranked, op)
+	}
+	n.commit(unranked...)
+	d := n.connect(0)
+	for _, direction := range []string{"asc", "desc"} {
+		d.open(`{"from": "task", "where": {"and": [["project", "=", 1], ["rank", ">=", {"param": "p"}]]},
+			"order": [["rank", "`+direction+`"]], "limit": 50}`, 5)
+	}
+	n.wait(0)
+	n.expect("rows", len(d.rows), 5)
+	if reads := n.views.Stats.OpenReads; reads > 20 {
+		t.Errorf("%d rows were read", reads)
+	}
+}

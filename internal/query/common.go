@@ -17,7 +17,7 @@ func (c *Compiled) Common(facts []Fact) (Form, row.Cell) {
 	if c.isLikely(facts) {
 		return c.likelyCommon, c.user
 	}
-	return c.compiler.common(c.secured.given(facts))
+	return c.compiler.common(c.secured.given(facts, true))
 }
 
 func (c *Compiler) common(q *Query) (Form, row.Cell) {

@@ -109,7 +109,7 @@ func (u *User) Compile(r Request) (*Compiled, error) {
 		return nil, fmt.Errorf("%w: its values are over %d bytes", ErrShape, 4*MaxBytes)
 	}
 	if !slices.ContainsFunc(out.Gates, func(gate Form) bool { return gate.gathers >= 0 }) {
-		q := out.secured.given(slices.Repeat([]Fact{holds}, len(out.Gates)))
+		q := out.secured.given(slices.Repeat([]Fact{holds}, len(out.Gates)), false)
 		if out.likelyCommon, out.user = c.common(q); out.user == nil {
 			out.likely = c.form(q, notAGate)
 		}
@@ -122,7 +122,7 @@ func (c *Compiled) Form(facts []Fact) Form {
 	if c.likely.Plan != nil && c.isLikely(facts) {
 		return c.likely
 	}
-	return c.compiler.form(c.secured.given(facts), notAGate)
+	return c.compiler.form(c.secured.given(facts, false), notAGate)
 }
 
 func (c *Compiled) isLikely(facts []Fact) bool {

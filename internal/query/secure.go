@@ -22,13 +22,14 @@ func (u *User) secure(q *Query) *Secured {
 	return s
 }
 
-// given returns the query that is left once the gates' facts are known.
-func (s *Secured) given(facts []Fact) *Query {
+// given returns the query that is left once the gates' facts are known. For a common form it keeps the subqueries that
+// name single rows, such as "it is shared with me": no two users would have the same list of those.
+func (s *Secured) given(facts []Fact, common bool) *Query {
 	if len(s.gates) == 0 {
 		return s.query
 	}
-	return s.query.rewrite(func(c *Cond) *Cond {
-		if i := slices.IndexFunc(s.gates, c.asks); i >= 0 {
+	return s.query.rewrite(func(c *Cond, of *row.Table) *Cond {
+		if i := slices.IndexFunc(s.gates, c.asks); i >= 0 && !(common && namesKey(c.Query.On, of)) {
 			return facts[i].decide(c)
 		}
 		return c
@@ -37,8 +38,8 @@ func (s *Secured) given(facts []Fact) *Query {
 
 // rewrite replaces each subquery condition by what f makes of it, outermost first. It does not look inside a rule's
 // subquery that has no join.
-func (q *Query) rewrite(f func(*Cond) *Cond) *Query {
-	where, related := q.Where.rewrite(f), q.Related
+func (q *Query) rewrite(f func(c *Cond, of *row.Table) *Cond) *Query {
+	where, related := q.Where.rewrite(q.Table, f), q.Related
 	for i, r := range q.Related {
 		if child := r.Query.rewrite(f); child != r.Query {
 			related = slices.Clone(related)
@@ -53,17 +54,17 @@ func (q *Query) rewrite(f func(*Cond) *Cond) *Query {
 	return &out
 }
 
-func (c *Cond) rewrite(f func(*Cond) *Cond) *Cond {
+func (c *Cond) rewrite(of *row.Table, f func(*Cond, *row.Table) *Cond) *Cond {
 	switch {
 	case c.Local():
 		return c
 	case c.Query == nil:
-		return c.mapParts(func(p *Cond) *Cond { return p.rewrite(f) })
+		return c.mapParts(func(p *Cond) *Cond { return p.rewrite(of, f) })
 	}
-	if replaced := f(c); replaced != c || c.isClosed() {
+	if replaced := f(c, of); replaced != c || c.isClosed() {
 		return replaced
 	}
-	return c.withWhere(c.Query.On, c.Query.Where.rewrite(f))
+	return c.withWhere(c.Query.On, c.Query.Where.rewrite(c.Query.Table, f))
 }
 
 func (c *Cond) withWhere(on []Join, where *Cond) *Cond {

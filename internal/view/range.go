@@ -32,10 +32,18 @@ func (r *run) setRange(s *source, p *query.Path, binding []row.Cell) {
 			r.low = append(r.low, past)
 		}
 	}
-	if last != nil {
-		r.high = appendColumn(r.high, p.Index, len(p.Prefix), last.Args(&r.values).Cell(0))
+	// No NULL is within a bound, and they are at the end of an ascending column and the start of a descending one.
+	if first == nil && last != nil && p.Index.Order[len(p.Prefix)].Desc {
+		r.low = append(appendColumn(r.low, p.Index, len(p.Prefix), nil), past)
 	}
-	if last == nil || !isStrict(last) {
+	switch {
+	case last != nil:
+		if r.high = appendColumn(r.high, p.Index, len(p.Prefix), last.Args(&r.values).Cell(0)); !isStrict(last) {
+			r.high = append(r.high, past)
+		}
+	case first != nil && !p.Index.Order[len(p.Prefix)].Desc:
+		r.high = appendColumn(r.high, p.Index, len(p.Prefix), nil)
+	default:
 		r.high = append(r.high, past)
 	}
 	if s.last != nil || s.op.Cursor != nil {
