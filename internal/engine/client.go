@@ -112,13 +112,13 @@ func (c *client) paced(large bool, compile func() (weight int)) bool {
 
 func (c *client) compile(queries []protocol.Query) (compiled []group.Query, ok bool) {
 	compiled = make([]group.Query, len(queries))
-	user, weight := c.crew.compiler.For(c.claims), 0
+	user, weight, room := c.crew.compiler.For(c.claims), 0, c.crew.weightRoom()
 	for i, q := range queries {
 		one := func() int { // one that is refused has no weight, but was parsed
 			compiled[i] = group.Compile(user, q)
 			return compiled[i].Weight() + len(q.Query)
 		}
-		if weight > group.MaxWeight {
+		if weight > room {
 			compiled[i] = group.TooHeavy(q.ID)
 		} else if !c.paced(size(q) > largeBytes, one) {
 			return nil, false

@@ -32,3 +32,11 @@ func (l *loop) backlog() time.Duration {
 	}
 	return 0
 }
+
+// weightRoom spares the compiling of queries that would only be refused.
+func (c *crew) weightRoom() (most int) {
+	for _, l := range c.all() {
+		most = max(most, int(l.weightRoom.Load()))
+	}
+	return most
+}

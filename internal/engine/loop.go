@@ -33,11 +33,12 @@ type loop struct {
 	stopping chan struct{}     // closed when no event will be run any more
 	finished chan struct{}     // closed when every snapshot is released
 
-	version atomic.Uint64
-	opening atomic.Int64 // without the parked, which hold up no arrival
-	loaded  atomic.Int64 // time that counts towards its load, since the last review
-	busy    atomic.Int64 // all its time at work
-	reached atomic.Int64 // like crew.latest, of the last tick that it took; 0 before the first
+	version    atomic.Uint64
+	opening    atomic.Int64 // without the parked, which hold up no arrival
+	loaded     atomic.Int64 // time that counts towards its load, since the last review
+	busy       atomic.Int64 // all its time at work
+	weightRoom atomic.Int64 // the hub's
+	reached    atomic.Int64 // like crew.latest, of the last tick that it took; 0 before the first
 
 	loadShare, busyShare share
 	busyBefore           int64 // only the supervisor touches it
@@ -64,6 +65,7 @@ func startLoop(c *crew, first store.Tick) *loop {
 	l.hub = group.NewHub(group.Config{
 		Epoch: c.state.Epoch, Compiler: c.compiler, Budget: c.budget, Grace: c.config.Grace, Gap: c.config.Gap,
 	}, first)
+	l.weightRoom.Store(group.MaxWeight)
 	l.startWorkers()
 	go l.run()
 	return l
@@ -204,6 +206,7 @@ func (l *loop) runEvent(event func() error) error {
 // flush returns how long it is until the next is due.
 func (l *loop) flush() time.Duration {
 	l.requests.hear()
+	l.weightRoom.Store(int64(l.hub.WeightRoom()))
 	l.dispatch()
 	start := l.now()
 	if l.config.Hold != nil {

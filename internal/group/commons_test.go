@@ -175,3 +175,21 @@ func TestAFullNodeRefusesAndShedsAndThenRecovers(t *testing.T) {
 	n.wait(time.Second)
 	n.expect("rows of a client that comes afterwards", len(d.rows), 1)
 }
+
+func TestADebtorsGroupIsHeldOnlyForAWhile(t *testing.T) {
+	n := newNode(t)
+	n.project(1, 10)
+	d := n.connect(1)
+	list, closed := d.open(board, 1), d.open(notice, 1)
+	n.wait(time.Second)
+	n.Close(n.now, d.group, []uint32{closed})
+	n.wait(n.config.Grace - time.Second)
+	n.addReads(d.group.user, 10*readBurst)
+	n.advanceInserts("member", 1, func(int) []int { return []int{1, 1} })
+	n.openOne(Quick)
+	for end := n.now + time.Second + longestWait; n.now <= end; { // and the worker for debtors never comes to it
+		n.now = n.Flush(n.now)
+	}
+	n.expect("the states of the list and of the closed query",
+		[]any{d.states[list].Code, d.states[closed].State}, []any{protocol.OverBudget, protocol.Dropped})
+}

@@ -143,7 +143,7 @@ func (q *Query) Compile(u *query.User) { q.compiled, q.err = u.Compile(q.request
 // Weight is what the query counts against MaxWeight.
 func (q *Query) Weight() int { return q.request.Weight() }
 
-// TooHeavy stands for a query that was not compiled, because those before it already weigh more than MaxWeight.
+// TooHeavy stands for a query that was not compiled, because those before it already weigh more than there is room for.
 func TooHeavy(id uint32) Query { return Query{id: id, err: errTooMany} }
 
 // Group is one client group on one socket.
@@ -166,6 +166,7 @@ type Group struct {
 	claims  query.Values
 	record  func(*Record)
 
+	waitEnds    time.Duration // if it is blocked and its user is in debt
 	recordsPaid time.Duration // when it will have earned all the records that it has had
 }
 

@@ -1,7 +1,10 @@
 package group
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/levada-sync/levada/internal/view"
 )
@@ -139,6 +142,29 @@ func (h *Hub) nextParked(indebted bool) *shared {
 		if found != nil {
 			h.unpark(found)
 			return found
+		}
+	}
+}
+
+// longestWait is for how long a debtor's group is held for its views. Meanwhile its other queries stand still, and
+// the closed ones cannot be dropped.
+const longestWait = 3 * time.Second
+
+var errHeldTooLong = fmt.Errorf("%w: the query had to be opened again, and this user's queries have read too much "+
+	"lately; narrow them with = tests and limits", view.ErrOverBudget)
+
+// limitWait refuses the queries that have held a debtor's group for too long.
+func (h *Hub) limitWait(g *Group) {
+	if !h.indebted(g.user) || g.arriving != nil && g.arriving.moved == nil {
+		return
+	}
+	if g.waitEnds = cmp.Or(g.waitEnds, h.now+longestWait); h.now < g.waitEnds {
+		h.alarm(g, g.waitEnds)
+		return
+	}
+	for _, s := range g.sorted() {
+		if s.blocking {
+			h.refuse(s, errHeldTooLong)
 		}
 	}
 }

@@ -104,6 +104,9 @@ func (h *Hub) serve(g *Group, burst bool) {
 	for len(g.closed) > 0 && g.closed[0].expires <= now {
 		h.expire(g)
 	}
+	if g.blocked > 0 {
+		h.limitWait(g)
+	}
 	switch {
 	case !g.hasNews():
 		c.held = 0

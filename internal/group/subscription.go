@@ -179,7 +179,9 @@ func (h *Hub) setWaiting(s *subscription, waiting bool) {
 	blocking := waiting && (s.complete || g.arriving != nil)
 	g.waiting += count(waiting) - count(s.waiting)
 	g.blocked += count(blocking) - count(s.blocking)
-	s.waiting, s.blocking = waiting, blocking
+	if s.waiting, s.blocking = waiting, blocking; g.blocked == 0 {
+		g.waitEnds = 0
+	}
 }
 
 func count(set bool) int {

@@ -156,3 +156,6 @@ func (h *Hub) shedGroups() {
 	}
 	h.shed = nil
 }
+
+// WeightRoom returns the most weight that any user could add now.
+func (h *Hub) WeightRoom() int { return h.weights.room(0, len(h.users)) }
