@@ -70,7 +70,25 @@ func As[T any](b []byte) []T {
 }
 
 // Prefetch starts to bring cache lines in, from at onwards. It never faults, wherever they lie.
-func Prefetch[T any](at *T, lines int) { prefetch(unsafe.Pointer(at), lines) }
+func Prefetch[T any](at *T, lines int) { prefetch(uintptr(unsafe.Pointer(at)), lines) }
+
+// Span is some cache lines to be fetched. The zero value is none.
+type Span uintptr
+
+// SpanOf returns the lines from at onwards, which must be fewer than Line.
+func SpanOf[T any](at *T, lines int) Span {
+	return Span(uintptr(unsafe.Pointer(at))&^(Line-1)) | Span(lines)
+}
+
+// Fetch prefetches many places. A prefetch holds the processor up until its page has been looked up, so those of
+// different pages overlap only if next to nothing is done between them.
+func Fetch(spans ...Span) {
+	for _, s := range spans {
+		if s != 0 {
+			prefetch(uintptr(s), int(s%Line))
+		}
+	}
+}
 
 // Discard gives back the memory of the whole pages within part of a region. What they hold afterwards is undefined.
 func Discard(b []byte) {

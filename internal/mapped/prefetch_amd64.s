@@ -1,6 +1,6 @@
 #include "textflag.h"
 
-// func prefetch(at unsafe.Pointer, lines int)
+// func prefetch(at uintptr, lines int)
 TEXT ·prefetch(SB), NOSPLIT, $0-16
 	MOVQ at+0(FP), AX
 	MOVQ lines+8(FP), CX

@@ -2,7 +2,4 @@
 
 package mapped
 
-import "unsafe"
-
-//go:noescape
-func prefetch(at unsafe.Pointer, lines int)
+func prefetch(at uintptr, lines int)

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/run"
@@ -16,6 +17,7 @@ type scout struct {
 	runs   run.Scout
 	keys   []byte
 	sought []sought
+	spans  []mapped.Span
 }
 
 type sought struct {
@@ -26,12 +28,13 @@ type sought struct {
 
 // look scouts from an operation of the first transaction onwards, and returns how many it has passed.
 func (s *scout) look(l *layout, transactions []row.Transaction, from int) (passed int) {
-	s.keys = s.keys[:0]
+	s.keys, s.spans = s.keys[:0], s.spans[:0]
 	for i := 0; i < len(transactions) && passed < scoutAhead; i, from = i+1, 0 {
 		for ops := transactions[i].Ops[from:]; len(ops) > 0 && passed < scoutAhead; ops, passed = ops[1:], passed+1 {
 			s.add(l, &ops[0])
 		}
 	}
+	mapped.Fetch(s.spans...)
 	for _, one := range s.sought {
 		for _, r := range one.layers.runs {
 			if s.runs.Add(r.Run, one.key, one.hash) {
@@ -55,6 +58,6 @@ func (s *scout) add(l *layout, op *row.Op) {
 		s.keys = t.Indexes[0].AppendSortKey(s.keys, op.Row)
 	}
 	one := sought{&l.tables[t.ID], s.keys[start:], filter.Of(s.keys[start:])}
-	one.layers.expect(0, 0, one.hash)
+	s.spans = one.layers.filterSpans(s.spans, 0, 0, one.hash)
 	s.sought = append(s.sought, one)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/recent"
@@ -14,7 +15,7 @@ import (
 
 // layer is where a row can be: among the recent ones, or in a run. At any tick a key is alive in at most one layer.
 type layer interface {
-	Expect(index int, hash filter.Hash)
+	FilterSpan(index int, hash filter.Hash) mapped.Span
 	Find(key []byte, hash filter.Hash, tick uint64) (ref uint64, ok bool)
 	Row(ref uint64) (row.Row, uint64)
 }
@@ -62,11 +63,17 @@ type layers struct {
 	direct *row.Table    // the table, if every layer has its cells and indexes; a reader of any other must cast
 }
 
-// expect starts to fetch what the filters know of a hash, from one layer on.
-func (t *layers) expect(from, index int, hash filter.Hash) {
+// filterSpans adds to dst where the filters know of a hash, from one layer on.
+func (t *layers) filterSpans(dst []mapped.Span, from, index int, hash filter.Hash) []mapped.Span {
 	for _, l := range t.all[from:] {
-		l.Expect(index, hash)
+		dst = append(dst, l.FilterSpan(index, hash))
 	}
+	return dst
+}
+
+// expect starts to fetch those, so that they are there when the largest run has been searched.
+func (t *layers) expect(from, index int, hash filter.Hash) {
+	mapped.Fetch(t.filterSpans(make([]mapped.Span, 0, crowded), from, index, hash)...)
 }
 
 // layout is the layers of every table. It never changes once a snapshot has it.

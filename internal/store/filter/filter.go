@@ -82,12 +82,13 @@ func (f Filter) Add(h Hash) {
 	}
 }
 
-// Expect starts to fetch what Add or MayHave will need.
-func (f Filter) Expect(h Hash) {
-	if len(f) > 0 {
-		word, _ := f.place(h)
-		mapped.Prefetch(word, 1)
+// Span returns what Add or MayHave will read.
+func (f Filter) Span(h Hash) mapped.Span {
+	if h == Any || len(f) == 0 {
+		return 0
 	}
+	word, _ := f.place(h)
+	return mapped.SpanOf(word, 1)
 }
 
 // MayHave is false only if the hash was never added.

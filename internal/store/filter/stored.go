@@ -42,12 +42,13 @@ func (s Stored) place(h Hash) (line, word uint) {
 	return at / wordsInLine, at % wordsInLine
 }
 
-// Expect starts to fetch what MayHave will need.
-func (s Stored) Expect(h Hash) {
-	if len(s) > 0 {
-		line, _ := s.place(h)
-		mapped.Prefetch(&s[line], 1)
+// Span returns what MayHave will read.
+func (s Stored) Span(h Hash) mapped.Span {
+	if h == Any || len(s) == 0 {
+		return 0
 	}
+	line, _ := s.place(h)
+	return mapped.SpanOf(&s[line], 1)
 }
 
 // MayHave is false only if the hash was never added. It panics rather than say so from a damaged line.

@@ -25,6 +25,9 @@ func (a *Arena) queue(e errand) {
 
 // Settle completes the inserts and burials so far.
 func (a *Arena) Settle() {
+	for _, h := range a.hashes {
+		mapped.Fetch(a.filter.Span(h))
+	}
 	var paths [abreast]path
 	a.scout(&paths)
 	for _, h := range a.hashes {
@@ -61,6 +64,7 @@ func (a *Arena) scout(paths *[abreast]path) {
 	}
 	var all [abreast]walk
 	var order [abreast]uint8
+	var spans [abreast]mapped.Span
 	going := order[:len(a.errands)]
 	for i, e := range a.errands {
 		all[i], going[i] = walk{&paths[i], a.keyOf(e.node), a.recordOf(e.node), e.list.head, 0, levels}, uint8(i)
@@ -80,10 +84,11 @@ func (a *Arena) scout(paths *[abreast]path) {
 			}
 			if next != 0 && next != w.after {
 				const usualKey = 8 // words, with its length and its record
+				spans[len(still)] = mapped.SpanOf(&a.words[next-usualKey], 2)
 				w.after, still = next, append(still, i)
-				mapped.Prefetch(&a.words[next-usualKey], 2)
 			}
 		}
 		going = still
+		mapped.Fetch(spans[:len(going)]...)
 	}
 }

@@ -159,7 +159,6 @@ func (t *Table) Insert(cells row.Row, version, tick uint64) {
 		a.hashes = filter.AppendAll(a.hashes, x, a.key)
 		for j := first; j < len(a.hashes); j++ {
 			a.hashes[j] ^= l.salt
-			a.filter.Expect(a.hashes[j])
 		}
 		node, height := a.newNode(a.key, at)
 		a.words[at+recordWords+place(i)] = node
@@ -186,11 +185,12 @@ func (t *Table) Find(key []byte, hash filter.Hash, tick uint64) (uint64, bool) {
 	return uint64(t.arena.recordOf(node)), true
 }
 
-// Expect starts to fetch what the filter knows of a hash in an index.
-func (t *Table) Expect(number int, hash filter.Hash) {
-	if t.Rows() > 0 {
-		t.arena.filter.Expect(hash ^ t.lists[number].salt)
+// FilterSpan returns where the filter knows of a hash in an index.
+func (t *Table) FilterSpan(number int, hash filter.Hash) mapped.Span {
+	if t.Rows() == 0 || hash == filter.Any {
+		return 0
 	}
+	return t.arena.filter.Span(hash ^ t.lists[number].salt)
 }
 
 // Kill marks a row dead from a tick onwards, if the table has it alive.

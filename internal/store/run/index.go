@@ -70,16 +70,19 @@ func countLess(heads *[fanOut]uint64, head uint64) int {
 	return int(n)
 }
 
-// A search has three steps: nodeOf, leafOf and seek. Each starts to fetch what the next will read, so whoever has
-// several searches to make gains by taking them all through one step before the next.
+// A search has three steps: nodeOf, leafOf and seek. Whoever has several searches to make gains by taking them all
+// through one step, and fetching what the next will read, before the next.
 
 func (x *index) nodeOf(key []byte) (at int) {
 	head := headOf(key)
 	for level := len(x.levels) - 1; level >= 0; level-- {
 		at = at*fanOut + max(countLess(&x.levels[level][at], head)-1, 0)
 	}
-	mapped.Prefetch(&x.nodes[at], int(unsafe.Sizeof(node{}))/mapped.Line)
 	return at
+}
+
+func (x *index) nodeSpan(at int) mapped.Span {
+	return mapped.SpanOf(&x.nodes[at], int(unsafe.Sizeof(node{}))/mapped.Line)
 }
 
 // leafOf returns the last leaf whose fence is not greater than key.
@@ -94,35 +97,38 @@ func (x *index) leafOf(at int, key []byte) int {
 		}
 		next += sort.Search(span-1, past)
 	}
-	if x.prefetch(next - 1); x.primary {
-		x.prefetchRow(next-1, head)
-	}
 	return next - 1
 }
 
-func (x *index) locate(key []byte) int { return x.leafOf(x.nodeOf(key), key) }
-
-func (x *index) prefetch(number int) {
-	place := x.place(number)
-	mapped.Prefetch(&x.marks.lines[number/leavesInLine], 1)
-	mapped.Prefetch(&x.run.data[place>>16], int(place&0xff))
+// locate takes the first two steps of one search.
+func (x *index) locate(key []byte) int {
+	at := x.nodeOf(key)
+	mapped.Fetch(x.nodeSpan(at))
+	number := x.leafOf(at, key)
+	mapped.Fetch(x.leafSpan(number), x.rowSpan(number, key), x.marks.span(number))
+	return number
 }
 
-// prefetchRow guesses where a key's row lies among those before a primary leaf, by where the key lies between the
+func (x *index) leafSpan(number int) mapped.Span {
+	place := x.place(number)
+	return mapped.SpanOf(&x.run.data[place>>16], int(place%mapped.Line))
+}
+
+// rowSpan guesses where a key's row lies among those before a primary leaf, by where the key lies between the
 // fences. Where keys are about evenly spread, the row then arrives with the leaf, and not one cache miss after it.
-func (x *index) prefetchRow(number int, head uint64) {
-	if number == 0 || number == x.leaves-1 {
-		return
+func (x *index) rowSpan(number int, key []byte) mapped.Span {
+	if !x.primary || number == 0 || number == x.leaves-1 {
+		return 0
 	}
 	low, high := x.head(number), x.head(number+1)
 	if low == high {
-		return
+		return 0
 	}
 	previous, end := x.place(number-1), x.place(number)>>16
 	start := min(previous>>16+(previous&0xff-1)*mapped.Line, end)
-	share := float64(head-low) / float64(high-low)
+	share := float64(headOf(key)-low) / float64(high-low)
 	guess := int(start) + int(share*float64(end-start))
-	mapped.Prefetch(&x.run.data[max(guess-mapped.Line, 0)], x.run.rowLines+1)
+	return mapped.SpanOf(&x.run.data[max(guess-mapped.Line, 0)], x.run.rowLines+1)
 }
 
 // seek reads a key's leaf, and returns the first entry that is not less than the key, and whether it is equal.

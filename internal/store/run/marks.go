@@ -37,6 +37,10 @@ func (m *marks) word(number int) (*markLine, *uint32) {
 	return line, &line.words[uint(number)%leavesInLine]
 }
 
+func (m *marks) span(number int) mapped.Span {
+	return mapped.SpanOf(&m.lines[uint(number)/leavesInLine], 1)
+}
+
 // kill reports whether the entry was alive. The bit is set last: whoever sees it also finds the death.
 func (m *marks) kill(position int, tick uint64) bool {
 	line, word := m.word(position / leafEntries)

@@ -189,5 +189,7 @@ func (r *Run) Find(key []byte, hash filter.Hash, tick uint64) (Ref, bool) {
 	return at, true
 }
 
-// Expect starts to fetch what an index's filter knows of a hash.
-func (r *Run) Expect(number int, hash filter.Hash) { r.indexes[number].filter.Expect(hash) }
+// FilterSpan returns where an index's filter knows of a hash.
+func (r *Run) FilterSpan(number int, hash filter.Hash) mapped.Span {
+	return r.indexes[number].filter.Span(hash)
+}

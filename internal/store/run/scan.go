@@ -72,7 +72,7 @@ func (s *Scan) enter(entries uint32) {
 	}
 	s.left = entries &^ s.x.marks.deadAt(s.number, s.tick)
 	if s.cold = s.left; !s.last {
-		s.x.prefetch(s.following())
+		mapped.Fetch(s.x.leafSpan(s.following()), s.x.marks.span(s.following()))
 	}
 }
 
@@ -118,10 +118,15 @@ func (s *Scan) Key() []byte {
 
 // Row returns the entry's row and its version. It starts to fetch the next rows, so that their misses overlap.
 func (s *Scan) Row() (row.Row, uint64) {
-	const ahead = 8
+	const least, atOnce = 3, 12
 	r := s.x.run
-	for s.cold != 0 && bits.OnesCount32(s.left&^s.cold) < ahead {
-		mapped.Prefetch(&r.data[s.leaf.ref(s.take(&s.cold))], r.rowLines)
+	if s.cold != 0 && bits.OnesCount32(s.left&^s.cold) < least {
+		var spans [atOnce]mapped.Span
+		n := 0
+		for ; s.cold != 0 && n < atOnce; n++ {
+			spans[n] = mapped.SpanOf(&r.data[s.leaf.ref(s.take(&s.cold))], r.rowLines)
+		}
+		mapped.Fetch(spans[:n]...)
 	}
 	return r.Row(s.leaf.ref(s.entry))
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
 )
@@ -134,7 +135,7 @@ func (w *Writer) AddEntry(key []byte, at Ref) error {
 
 func (w *Writer) endLeaf() error {
 	for _, h := range w.hashes {
-		w.filter.Expect(h)
+		mapped.Fetch(w.filter.Span(h))
 	}
 	if w.translate != nil {
 		w.translate(w.leaf.refs)
