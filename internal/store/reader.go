@@ -13,18 +13,15 @@ import (
 )
 
 type reader struct {
-	snapshot  *snapshot
-	lately    bool       // the rows that it gets have mostly changed lately, so it tries the largest run last
-	spare     *cursor    // closed ones, chained
-	scout     *run.Scout // nil until something is expected
-	expecting bool
-	lent      []row.Row
-	err       error
+	snapshot *snapshot
+	lately   bool    // the rows that it gets have mostly changed lately, so it tries the largest run last
+	spare    *cursor // closed ones, chained
+	lent     []row.Row
+	err      error
 }
 
 func (r *reader) Get(t *row.Table, sortKey []byte) (Stored, bool) {
 	defer run.Recover(debug.SetPanicOnFault(true), &r.err)
-	r.fetchExpected()
 	layers, hash := &r.snapshot.layout.tables[t.ID], filter.Of(sortKey)
 	layers.expect(0, 0, hash)
 	for i, l := range layers.all {
@@ -40,32 +37,6 @@ func (r *reader) Get(t *row.Table, sortKey []byte) (Stored, bool) {
 		}
 	}
 	return Stored{}, false
-}
-
-var scouts = sync.Pool{New: func() any { return new(run.Scout) }}
-
-// Expect looks only in the largest run, and at the filters of the other layers.
-func (r *reader) Expect(x *row.Index, key []byte, get bool) {
-	defer run.Recover(debug.SetPanicOnFault(true), &r.err)
-	t := &r.snapshot.layout.tables[x.Table.ID]
-	if t.direct != x.Table || len(t.runs) == 0 {
-		return
-	}
-	if r.expecting = true; r.scout == nil {
-		r.scout = scouts.Get().(*run.Scout)
-	}
-	hash := filter.OfRange(x, key, key)
-	if r.scout.Spans = t.filterSpans(r.scout.Spans, 1, x.Number, hash); !get {
-		hash = filter.Any
-	}
-	r.scout.Expect(t.runs[len(t.runs)-1].Run, x.Number, key, hash)
-}
-
-func (r *reader) fetchExpected() {
-	if r.expecting {
-		r.expecting = false
-		r.scout.Go()
-	}
 }
 
 // lend returns a row in place. With scrubbing it returns a copy for Close to spoil: a row that is kept too long
@@ -87,10 +58,7 @@ func (r *reader) Close() error {
 		r.spare, c.spare, c.reader = c.spare, nil, nil
 		cursors.Put(c)
 	}
-	if r.scout != nil && !r.expecting { // otherwise it still names runs, which may soon be closed
-		scouts.Put(r.scout)
-	}
-	if r.scout, r.expecting = nil, false; r.err != nil {
+	if r.err != nil {
 		r.snapshot.engine.fail(r.err)
 	}
 	return r.err
@@ -137,7 +105,6 @@ func (r *reader) Scan(x *row.Index, low, high []byte, reverse bool) Cursor {
 
 func (c *cursor) start(x *row.Index, low, high []byte, reverse bool) {
 	defer run.Recover(debug.SetPanicOnFault(true), &c.reader.err)
-	c.reader.fetchExpected()
 	t, tick := &c.reader.snapshot.layout.tables[x.Table.ID], c.reader.snapshot.tick
 	hash := filter.OfRange(x, low, high)
 	if t.direct != x.Table {

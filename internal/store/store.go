@@ -38,9 +38,6 @@ type Reader interface {
 	Get(t *row.Table, sortKey []byte) (Stored, bool)
 	// Scan returns the rows whose sort keys in the index are in [low, high). Any number of cursors may be open.
 	Scan(index *row.Index, low, high []byte, reverse bool) Cursor
-	// Expect says that a Scan will soon start at a key, or with get a Get will ask for it. The memory of all that are
-	// expected between two reads is fetched side by side.
-	Expect(index *row.Index, key []byte, get bool)
 	// Close reports the first failed read. A read that fails finds nothing, so no answer counts until Close returns nil.
 	Close() error
 }

@@ -80,7 +80,7 @@ func (r *run) fill(l *list, f filter, edge row.Row, enough int) {
 		r.addScans(s, l.window, p, nil)
 	}
 	for l.passing < enough && !l.flags.has(blind) {
-		found, ok := r.nextExpecting(s, enough-l.passing)
+		found, ok := r.next(s)
 		if !ok {
 			l.flags |= complete
 			break

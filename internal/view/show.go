@@ -13,11 +13,8 @@ func (r *run) show(w windowID, on bool) {
 
 	// A client that wrongly lets an earlier row pass would push a result out of a list, but leave a true exists true.
 	showFailing := !op.Witness || !f.has(passes)
-	left, unexpected := limitOf(op), r.windows[w].first
+	left := limitOf(op)
 	for e := r.windows[w].first; e != 0 && r.err == nil; e = r.entries[e].next {
-		if e == unexpected && on && op.FirstRelated < len(op.Children) {
-			unexpected = r.expectRelated(e, op, left)
-		}
 		passing := r.entries[e].flags.has(passes)
 		if r.showEntry(e, op, on && left > 0 && (passing || showFailing)); passing {
 			left--

@@ -16,8 +16,6 @@ type source struct {
 	scans []scan  // a heap by head
 	last  row.Row // only rows after it are wanted
 	taken bool    // the first scan's head has been returned; it is replaced only if more is asked for
-
-	ahead, buffer []store.Stored // rows that were taken early, and room for them
 }
 
 type scan struct {
@@ -32,11 +30,11 @@ type scan struct {
 
 func (r *run) openSource(f filter, after row.Row) *source {
 	if len(r.sources) == 0 {
-		r.sources = append(r.sources, &source{buffer: make([]store.Stored, expectedRows)})
+		r.sources = append(r.sources, new(source))
 	}
 	s := r.sources[len(r.sources)-1]
 	r.sources = r.sources[:len(r.sources)-1]
-	*s = source{filter: f, scans: s.scans[:0], last: after, buffer: s.buffer}
+	*s = source{filter: f, scans: s.scans[:0], last: after}
 	return s
 }
 

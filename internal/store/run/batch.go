@@ -14,7 +14,7 @@ const abreast = 32
 type searches struct {
 	all   []search
 	keys  []byte
-	Spans []mapped.Span // to be fetched before the next step
+	spans []mapped.Span // to be fetched before the next step
 }
 
 type search struct {
@@ -27,13 +27,13 @@ type search struct {
 // add starts a search for what has been appended to keys since start, and reports whether there are enough.
 func (s *searches) add(x *index, start int, row Ref) bool {
 	at := x.nodeOf(s.keys[start:])
-	s.all, s.Spans = append(s.all, search{x, start, len(s.keys), at, row}), append(s.Spans, x.nodeSpan(at))
+	s.all, s.spans = append(s.all, search{x, start, len(s.keys), at, row}), append(s.spans, x.nodeSpan(at))
 	return len(s.all) >= abreast
 }
 
 func (s *searches) fetch() {
-	mapped.Fetch(s.Spans...)
-	s.Spans = s.Spans[:0]
+	mapped.Fetch(s.spans...)
+	s.spans = s.spans[:0]
 }
 
 func (s *searches) findLeaves() {
@@ -42,7 +42,7 @@ func (s *searches) findLeaves() {
 		one := &s.all[i]
 		x, key := one.x, s.keys[one.start:one.end]
 		one.at = x.leafOf(one.at, key)
-		s.Spans = append(s.Spans, x.leafSpan(one.at), x.rowSpan(one.at, key), x.marks.span(one.at))
+		s.spans = append(s.spans, x.leafSpan(one.at), x.rowSpan(one.at, key), x.marks.span(one.at))
 	}
 	s.fetch()
 }
@@ -52,17 +52,8 @@ func (s *searches) reset() {
 	s.all, s.keys = s.all[:0], s.keys[:0]
 }
 
-// Scout brings into the cache what some searches are about to read.
-type Scout struct {
-	searches
-	filtered []filtered
-}
-
-// filtered is a search that waits for its filter.
-type filtered struct {
-	search
-	hash filter.Hash
-}
+// Scout brings into the cache what some calls of Find are about to read.
+type Scout struct{ searches }
 
 // Add notes a primary sort key whose filter has been fetched, and reports whether the run may have it.
 func (s *Scout) Add(r *Run, key []byte, hash filter.Hash) bool {
@@ -75,31 +66,9 @@ func (s *Scout) Add(r *Run, key []byte, hash filter.Hash) bool {
 	return true
 }
 
-// Expect notes a key of any index.
-func (s *Scout) Expect(r *Run, number int, key []byte, hash filter.Hash) {
-	x, start := &r.indexes[number], len(s.keys)
-	switch s.keys = append(s.keys, key...); {
-	case x.entries == 0:
-	case hash == filter.Any || len(x.filter) == 0:
-		s.add(x, start, 0)
-	default:
-		s.Spans = append(s.Spans, x.filter.Span(hash))
-		s.filtered = append(s.filtered, filtered{search{x: x, start: start, end: len(s.keys)}, hash})
-	}
-}
-
 // Go starts to fetch the leaves and rows of the keys so far.
 func (s *Scout) Go() {
 	defer s.reset()
-	s.fetch()
-	waiting := s.filtered
-	s.filtered = waiting[:0]
-	for _, f := range waiting {
-		if f.x.filter.MayHave(f.hash) {
-			f.at = f.x.nodeOf(s.keys[f.start:f.end])
-			s.all, s.Spans = append(s.all, f.search), append(s.Spans, f.x.nodeSpan(f.at))
-		}
-	}
 	s.findLeaves()
 }
 
