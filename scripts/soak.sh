@@ -1,31 +1,47 @@
 #!/bin/sh
-# Runs every fault, and hostile clients, on both example workloads. Each report goes to bin/soak, and arguments go to
-# each run. The fault full-disk mounts a tmpfs, and so fails unless this runs as root.
+# Runs every fault, and hostile clients, on both example workloads, and prints the table of docs/faults.md. Arguments go
+# to each run. The fault full-disk mounts a tmpfs, and so fails unless this runs as root.
+#
+#   FAULTS     which to run, if not all          JOBS   how many runs at once; each wants about three cores
+#   WORKLOADS  likewise                          OUT    the folder for the reports; the table counts all that are in it
 set -u
 cd "$(dirname "$0")/.."
-out=bin/soak failed=""
-mkdir -p $out
+: "${OUT:=bin/soak}" "${JOBS:=1}" "${WORKLOADS:=tallyboard quaydesk}"
+: "${FAULTS=kill-node pause-node cut-node wipe-node stale-disk corrupt-disk full-disk kill-tailer pause-tailer
+	kill-log pause-log pause-log-machine wipe-log kill-records wipe-records restart-postgres failover-postgres lose-slot
+	slow-clients overload rolling-restart bad-links power-cut replace-machine
+	kill-records+restart-postgres kill-records+lose-slot wipe-records+failover-postgres mixed hostile}"
 
-run() {
-	name=$workload-$1
-	shift
-	if bin/levada-lab run --workload "examples/$workload/workload" --db-dir "${LEVADA_LAB_DB_DIR:-$out/seeded}" \
-		--scale 0.002 --commits 100 --nodes 3 --full-clients 100 --warmup 5 --seconds 30 --states 2000 \
-		--json "$out/$name.json" "$@" >"$out/$name.txt" 2>&1; then
-		echo "ok    $name"
-	else
-		echo "FAIL  $name: see $out/$name.txt"
-		failed=yes
+if [ "${1:-}" = one ]; then
+	fault=$2 workload=$3 report=$OUT/$2.$3.$STARTED
+	shift 3
+	case $fault in
+	hostile) flags="--scenario hostile --seconds 120" ;;
+	mixed) flags="--fault mixed --scenario all --seconds 300" ;;
+	*) flags="--fault $fault --scenario all --seconds 30" ;;
+	esac
+	if bin/levada-lab run --workload "examples/$workload/workload" --db-dir "${LEVADA_LAB_DB_DIR:-$OUT/seeded}" \
+		--scale 0.002 --commits 100 --nodes 3 --full-clients 100 --warmup 5 --states 2000 $flags \
+		--json "$report.json" "$@" >"$report.txt" 2>&1; then
+		echo "ok    $fault on $workload"
+		exit 0
 	fi
-}
+	echo "FAIL  $fault on $workload: $(grep -m 1 '^FAILED' "$report.txt" || tail -n 1 "$report.txt"); see $report.txt"
+	exit 1
+fi
 
-for workload in tallyboard quaydesk; do
-	for fault in kill-node pause-node cut-node wipe-node stale-disk corrupt-disk full-disk kill-tailer pause-tailer \
-		kill-log wipe-log kill-records wipe-records restart-postgres failover-postgres lose-slot slow-clients \
-		overload rolling-restart kill-records+restart-postgres kill-records+lose-slot wipe-records+failover-postgres; do
-		run $fault --fault $fault --scenario all "$@"
-	done
-	run mixed --fault mixed --scenario all --seconds 300 "$@"
-	run hostile --scenario hostile --seconds 120 "$@"
+mkdir -p "$OUT"
+export OUT STARTED="$(date +%Y%m%d-%H%M%S)"
+for fault in $FAULTS; do
+	for workload in $WORKLOADS; do echo one "$fault" "$workload" "$@"; done
+done | xargs -r -L 1 -P "$JOBS" scripts/soak.sh
+status=$?
+
+echo "| fault | runs | passed | states checked | longest stall, s | recovery, s | violations |"
+for fault in $(ls "$OUT" | sed -n 's/\..*\.txt$//p' | sort -u); do
+	cat "$OUT/$fault".*.json | jq -rs --arg fault "$fault" --arg runs "$(ls "$OUT/$fault".*.txt | wc -l)" '
+		def longest(f): [.[].failure.windows[]? | f] | max // 0 | . * 10 | round / 10;
+		"| `\($fault)` | \($runs) | \(map(select(.passed)) | length) | \(map(.checked_states) | add) | " +
+		"\(longest(.stall_s)) | \(longest(.recovered_s - .undone_s)) | \(map(.violations) | add) |"'
 done
-test -z "$failed"
+exit $status

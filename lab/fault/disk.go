@@ -40,15 +40,19 @@ func fingerprint(dir string) (sum uint64, err error) {
 	return sum, err
 }
 
+func imageOf(p *devcluster.Process) string { return p.Data + "-image" }
+
+func takeImage(p *devcluster.Process) error {
+	p.Pause()
+	defer p.Resume()
+	return os.CopyFS(imageOf(p), os.DirFS(p.Data))
+}
+
 // staleDisk starts a node on an earlier image of its disk, as after a restore of its machine.
 func staleDisk(ctx context.Context, s *Stage) error {
 	node := s.PickNode(ctx)
-	image := node.Data + "-image"
-	err := s.Injure(ctx, 0, "take an image of "+node.Name, nil, func() error {
-		node.Pause()
-		defer node.Resume()
-		return os.CopyFS(image, os.DirFS(node.Data))
-	})
+	image := imageOf(node)
+	err := s.Injure(ctx, 0, "take an image of "+node.Name, nil, func() error { return takeImage(node) })
 	if err != nil {
 		return err
 	}

@@ -45,7 +45,12 @@ var faults = map[string]fault{
 	"failover-postgres": {inject: failOverPostgres, touches: postgres, needs: standby, least: 12},
 	"lose-slot":         {inject: loseSlot, touches: postgres, least: 8},
 	"slow-clients":      {inject: slowClients, needs: slowReaders, least: 20, proof: onlyTheSlowWaited},
-	"overload":          {inject: overload, touches: nodes, least: 32},
+	"bad-links":         {inject: badLinks, touches: nodes, needs: apart | wires, least: 16},
+	"power-cut":         {inject: powerCut, touches: nodes | log | tailers, needs: apart | threeLogs, least: 20},
+	"replace-machine": {
+		inject: replaceMachine, touches: nodes | log | tailers, needs: apart | threeLogs | spareTailer, least: 20,
+	},
+	"overload": {inject: overload, touches: nodes, least: 32},
 }
 
 // fault is one way to injure a cluster.

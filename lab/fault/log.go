@@ -3,7 +3,9 @@ package fault
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
+	"time"
 
 	"github.com/levada-sync/levada/internal/devcluster"
 )
@@ -56,13 +58,27 @@ func pauseLog(ctx context.Context, s *Stage) error {
 	for i, server := range s.Logs {
 		err := s.Injure(ctx, 0.3*float64(i), "pause "+server.Name, nil, func() error {
 			server.Pause()
+			defer server.Resume()
 			s.Hold(ctx, 0.1, 4)
-			server.Resume()
-			return nil
+			return stillGreets(server)
 		})
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// stillGreets is an error if a server of the log speaks, as each does to whoever connects.
+func stillGreets(server *devcluster.Process) error {
+	conn, err := net.Dial("tcp", server.Addr)
+	if err != nil {
+		return nil
+	}
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(pollGap)) // the read fails if this did
+	if _, err := conn.Read(make([]byte, 1)); err == nil {
+		return errors.New("it still answers")
 	}
 	return nil
 }

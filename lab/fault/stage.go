@@ -166,8 +166,8 @@ func (s *Stage) awaitConfirmed(ctx context.Context) error {
 		return err
 	}
 	return until(ctx, "the slot was confirmed after the faults", func() (confirmed bool) {
-		return query(ctx, s.url, "SELECT bool_and(confirmed_flush_lsn >= '"+now+"') FROM pg_replication_slots "+
-			`WHERE slot_name LIKE 'levada\_%'`, &confirmed) == nil && confirmed
+		return query(ctx, s.url, "SELECT bool_and(confirmed_flush_lsn >= '"+now+"') AND bool_or(NOT temporary) "+
+			`FROM pg_replication_slots WHERE slot_name LIKE 'levada\_%'`, &confirmed) == nil && confirmed
 	})
 }
 

@@ -1,10 +1,11 @@
 package fault
 
 import (
-	"io"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // direction is a set of the ways in which bytes cross a wire.
@@ -19,6 +20,7 @@ const (
 type wire struct {
 	listener net.Listener
 	held     atomic.Int64 // times that bytes had to wait
+	bad      atomic.Bool  // it delays bytes, and breaks connections
 
 	mu     sync.Mutex
 	mended sync.Cond
@@ -78,13 +80,25 @@ func (w *wire) connect(caller net.Conn, to string) {
 }
 
 // carry also holds back the end of the stream. If it cannot write, the other way ends by itself.
-func (w *wire) carry(to net.Conn, from io.Reader, way direction) {
+func (w *wire) carry(to, from net.Conn, way direction) {
 	for buffer := make([]byte, 8<<10); ; {
 		n, readErr := from.Read(buffer)
+		if w.bad.Load() && !survivesDelay() {
+			_, _ = to.Close(), from.Close()
+		}
 		w.pass(way)
 		if _, err := to.Write(buffer[:n]); err != nil || readErr != nil {
 			_ = to.(*net.TCPConn).CloseWrite()
 			return
 		}
 	}
+}
+
+// survivesDelay holds up what one read gave, as a bad link would. To TCP's user a lost packet is a longer delay.
+func survivesDelay() bool {
+	const delay, resend, lostOneIn, resetOneIn = 40 * time.Millisecond, 300 * time.Millisecond, 50, 200
+	if time.Sleep(rand.N(delay)); rand.N(lostOneIn) == 0 {
+		time.Sleep(resend)
+	}
+	return rand.N(resetOneIn) > 0
 }
