@@ -19,3 +19,4 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 140–144 | trade-offs: records, spare rows, ticks and gaps |
 | 150–154 | a second reading |
 | 160 | the last check |
+| 230–239 | the checker and the faults, again |
