@@ -27,7 +27,7 @@ const (
 
 var (
 	errDamaged = errors.New("the record is damaged, or of another format")
-	sorters    = sync.Pool{New: func() any { return new(sorter) }}
+	sorters    = sync.Pool{New: func() any { return &sorter{places: map[uint64]int{}} }}
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
@@ -42,35 +42,31 @@ func Encode(r *group.Record) []byte {
 	s := sorters.Get().(*sorter)
 	defer sorters.Put(s)
 	s.sort(r)
-	dst = appendCounts(s.appendRuns(dst), s.keys)
+	dst = s.appendCounts(s.appendRuns(dst))
 	return binary.LittleEndian.AppendUint32(dst, checksum(r.Client, dst))
 }
 
 func (s *sorter) appendRuns(dst []byte) []byte {
-	keys := s.keys
-	var runs [][]heldKey
-	for start, end := 0, 1; end <= len(keys); end++ {
-		if end == len(keys) || keys[end].run != keys[start].run {
-			runs, start = append(runs, keys[start:end]), end
-		}
-	}
-	dst = appendNumbers(dst, uint64(len(runs)))
-	for _, run := range runs {
-		dst = appendNumbers(dst, run[0].run>>32, run[0].run&math.MaxUint32, uint64(len(run)))
-		previous := uint64(0)
-		for _, k := range run {
-			dst, previous = append(binary.AppendUvarint(dst, k.head-previous), s.tailOf(k)...), k.head
+	dst = appendNumbers(dst, uint64(len(s.runs)))
+	for i := range s.runs {
+		run, previous := &s.runs[i], uint64(0)
+		dst = appendNumbers(dst, uint64(run.table), uint64(run.length), uint64(len(run.keys)))
+		for _, k := range run.keys {
+			dst, previous = append(binary.AppendUvarint(dst, k.head-previous), s.tailOf(run, k)...), k.head
 		}
 	}
 	return dst
 }
 
-func appendCounts(dst []byte, keys []heldKey) []byte {
-	var counts []byte
-	n, previous := uint64(0), 0
-	for i, k := range keys {
-		if k.count != 1 {
-			counts, n, previous = appendNumbers(counts, uint64(i-previous), uint64(k.count)), n+1, i
+func (s *sorter) appendCounts(dst []byte) []byte {
+	counts := make([]byte, 0, 1024)
+	var n, further uint64
+	for _, run := range s.runs {
+		for _, k := range run.keys {
+			if k.count != 1 {
+				counts, n, further = appendNumbers(counts, further, uint64(k.count)), n+1, 0
+			}
+			further++
 		}
 	}
 	return append(appendNumbers(dst, n), counts...)
@@ -97,7 +93,8 @@ func Decode(client string, value []byte) (*group.Record, error) {
 	if d.number() != format {
 		return nil, errDamaged
 	}
-	r := &group.Record{Client: client}
+	// Room for keys of two or three stored bytes each, which is usual.
+	r := &group.Record{Client: client, Keys: make([]byte, 0, 3*end), Counts: make([]uint32, 0, end/2)}
 	r.Position.Epoch = string(d.take(d.number()))
 	r.Position.Version, r.Position.Step = d.number(), d.number()
 	for n := d.number(); n > 0 && !d.bad; n-- {

@@ -104,10 +104,45 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
+// BenchmarkEncode adds 250 keys of two columns, and gives the keys in no order, as a group does.
 func BenchmarkEncode(b *testing.B) {
-	r := typical("c", 1)
+	r, random := typical("c", 1), rand.New(rand.NewPCG(1, 2))
+	type key struct {
+		table uint32
+		cells []byte
+	}
+	var keys []key
+	for table, cells := range r.Keys.All() {
+		keys = append(keys, key{table, cells})
+	}
+	for range 250 {
+		pair := random.Uint64()&0x00ffffff_0003ffff | 0x04000000_04000000
+		keys, r.Counts = append(keys, key{5, binary.BigEndian.AppendUint64(nil, pair)}), append(r.Counts, 1)
+	}
+	r.Keys = nil
+	for _, i := range random.Perm(len(keys)) {
+		r.Keys = r.Keys.Append(keys[i].table, keys[i].cells)
+	}
 	for b.Loop() {
 		b.ReportMetric(float64(len(Encode(r))), "B/record")
 	}
 	b.ReportMetric(float64(len(r.Keys)+4*len(r.Counts)+12*len(r.Queries)), "B/plain")
+}
+
+// BenchmarkResume reads a record, and amends it by a fifth of its keys.
+func BenchmarkResume(b *testing.B) {
+	r, held := typical("c", 1), new(protocol.Held)
+	for table, key := range r.Keys.All() {
+		if table == 0 {
+			held.Lost, held.Gained = held.Lost.Append(table, key), held.Gained.Append(9, key)
+		}
+	}
+	value := Encode(r)
+	b.ReportAllocs()
+	for b.Loop() {
+		stored, _ := Decode("c", value)
+		if n, _ := Amend(stored.Keys, held).Count(); n != len(r.Counts) {
+			b.Fatalf("%d keys", n)
+		}
+	}
 }

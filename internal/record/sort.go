@@ -2,6 +2,9 @@ package record
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/group"
@@ -9,74 +12,103 @@ import (
 
 // heldKey is a key as it is sorted. Its bytes past the head stay in the sorter's tails.
 type heldKey struct {
-	run   uint64 // the table, then the length
 	head  uint64
 	tail  uint32
 	count uint32
 }
 
+// keyRun is the keys that share a table and a length.
+type keyRun struct {
+	table, length uint32
+	keys          []heldKey
+}
+
 // sorter puts a record's keys in order. It is kept for its buffers.
 type sorter struct {
-	keys, spare []heldKey
-	tails       []byte
+	runs   []keyRun
+	places map[uint64]int // in runs, by table and length
+	spare  []heldKey
+	tails  []byte
 }
 
-func (s *sorter) tailOf(k heldKey) []byte {
-	return s.tails[k.tail:][:max(uint32(k.run), headBytes)-headBytes]
+func (s *sorter) tailOf(r *keyRun, k heldKey) []byte {
+	return s.tails[k.tail:][:max(r.length, headBytes)-headBytes]
 }
 
-// sort is by radix: comparing keys took nine tenths of the time to encode a record.
 func (s *sorter) sort(r *group.Record) {
-	s.keys, s.tails = s.keys[:0], s.tails[:0]
-	var varies heldKey // the bits in which some key differs from the first
+	s.runs, s.tails = s.runs[:0], s.tails[:0]
+	clear(s.places)
+	counts := r.Counts
 	for table, key := range r.Keys.All() {
-		k := heldKey{run: uint64(table)<<32 | uint64(len(key)), tail: uint32(len(s.tails)), count: r.Counts[len(s.keys)]}
-		split := min(len(key), headBytes)
-		for _, b := range key[:split] {
-			k.head = k.head<<8 | uint64(b)
+		k := heldKey{tail: uint32(len(s.tails)), count: counts[0]}
+		if counts = counts[1:]; len(key) >= headBytes {
+			k.head, s.tails = binary.BigEndian.Uint64(key), append(s.tails, key[headBytes:]...)
+		} else {
+			for _, b := range key {
+				k.head = k.head<<8 | uint64(b)
+			}
 		}
-		s.keys, s.tails = append(s.keys, k), append(s.tails, key[split:]...)
-		varies.head, varies.run = varies.head|(k.head^s.keys[0].head), varies.run|(k.run^s.keys[0].run)
+		run := s.runOf(table, uint32(len(key)))
+		run.keys = append(run.keys, k)
 	}
-	for place := range 16 {
-		if varies.digit(place) != 0 {
-			s.distribute(place)
+	for i := range s.runs {
+		s.sortRun(&s.runs[i])
+	}
+}
+
+func (s *sorter) runOf(table, length uint32) *keyRun {
+	name := uint64(table)<<32 | uint64(length)
+	place, ok := s.places[name]
+	if !ok {
+		place = len(s.runs)
+		s.places[name], s.runs = place, slices.Grow(s.runs, 1)[:place+1]
+		s.runs[place] = keyRun{table, length, s.runs[place].keys[:0]}
+	}
+	return &s.runs[place]
+}
+
+// sortRun sorts by radix on the highest bits in which the heads differ, and compares only the keys that tie in those.
+// Comparing them all took nine tenths of the time to encode a record.
+func (s *sorter) sortRun(r *keyRun) {
+	const worthRadix, radixBits = 16, 24
+	var varies uint64
+	for _, k := range r.keys {
+		varies |= k.head ^ r.keys[0].head
+	}
+	unsorted := 64
+	if top := bits.Len64(varies); len(r.keys) >= worthRadix {
+		unsorted = max(top-radixBits, 0)
+		for shift := unsorted; shift < top; shift += 8 {
+			s.distribute(r, shift)
 		}
 	}
-	for rest := s.keys; len(rest) > 0; {
+	for rest := r.keys; len(rest) > 0; {
 		n := 1
-		for n < len(rest) && rest[n].head == rest[0].head && rest[n].run == rest[0].run {
+		for n < len(rest) && rest[n].head>>unsorted == rest[0].head>>unsorted {
 			n++
 		}
 		if n > 1 {
-			slices.SortFunc(rest[:n], func(a, b heldKey) int { return bytes.Compare(s.tailOf(a), s.tailOf(b)) })
+			slices.SortFunc(rest[:n], func(a, b heldKey) int {
+				return cmp.Or(cmp.Compare(a.head, b.head), bytes.Compare(s.tailOf(r, a), s.tailOf(r, b)))
+			})
 		}
 		rest = rest[n:]
 	}
 }
 
-// digit returns a byte of the head, or from place 8 on of the run, counting from the least significant.
-func (k *heldKey) digit(place int) byte {
-	if place < 8 {
-		return byte(k.head >> (8 * place))
-	}
-	return byte(k.run >> (8 * (place - 8)))
-}
-
-func (s *sorter) distribute(place int) {
+func (s *sorter) distribute(r *keyRun, shift int) {
 	var starts [256]uint32
-	for i := range s.keys {
-		starts[s.keys[i].digit(place)]++
+	for _, k := range r.keys {
+		starts[byte(k.head>>(shift&63))]++
 	}
 	var total uint32
-	for digit, n := range starts {
+	for digit, n := range &starts {
 		starts[digit], total = total, total+n
 	}
-	s.spare = slices.Grow(s.spare[:0], len(s.keys))[:len(s.keys)]
-	for i := range s.keys {
-		digit := s.keys[i].digit(place)
-		s.spare[starts[digit]] = s.keys[i]
+	s.spare = append(s.spare[:0], r.keys...)
+	for _, k := range s.spare {
+		digit := byte(k.head >> (shift & 63))
+		r.keys[starts[digit]] = k
 		starts[digit]++
 	}
-	s.keys, s.spare = s.spare, s.keys
 }
