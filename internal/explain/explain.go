@@ -36,7 +36,8 @@ type Report struct {
 	Refused string        `json:"refused,omitempty"` // what a client would be told
 
 	Personal    []string `json:"personal"` // why no other user can have the same view; empty if they can
-	Key         string   `json:"-"`        // of its form
+	Common      bool     `json:"common"`   // but those whom its rows do not mention share one all the same
+	Key         string   `json:"-"`        // of its form, or of its common form
 	Subscribers int      `json:"subscribers"`
 
 	Unrouted []string `json:"unrouted"` // tables whose every change the view must look at
@@ -107,5 +108,8 @@ func Run(compiler *query.Compiler, snapshot store.Snapshot, budget view.Budget, 
 	r.Denied = len(trial.Root.Paths) == 0
 	r.addSteps(words{form.Args}, trial, trial.Root, nil, 0)
 	r.Personal = personal(compiler, request, q.Claims, facts)
+	if common, user := compiled.Common(facts); user != nil {
+		r.Common, r.Key = true, common.Key
+	}
 	return r, err
 }

@@ -39,6 +39,9 @@ func (r *Report) String() string {
 		return b.String()
 	}
 	switch reasons := strings.Join(r.Personal, "\n  - "); {
+	case r.Common:
+		say("Partly shared: users whom none of its rows mentions can have one view. The others have their own, because"+
+			"\n  - %s", reasons)
 	case strings.Contains(reasons, `the claim "sub"`):
 		say("Personal: each user has a view of their own, because\n  - %s", reasons)
 	case reasons != "":

@@ -19,6 +19,7 @@ type scratch struct {
 	key           row.Row
 	frame         []byte
 	subscriptions []*subscription
+	hashes        []uint32
 }
 
 func (g *Group) hasNews() bool {

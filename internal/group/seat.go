@@ -2,8 +2,12 @@ package group
 
 import (
 	"errors"
+	"hash/maphash"
+	"slices"
 	"time"
+	"unsafe"
 
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -16,6 +20,7 @@ type seat struct {
 	use
 	user     row.Cell
 	compiled *query.Compiled // until it is first placed
+	number   int32           // in common.seats
 	state    seating
 }
 
@@ -30,6 +35,9 @@ const (
 
 // common is what only a common view has.
 type common struct {
+	seats  []*seat
+	hashes []uint32 // of their users
+
 	reviewed time.Duration // when those who sit apart were last looked at
 	waste    debt          // updates that changed nobody's rows
 }
@@ -38,9 +46,9 @@ const (
 	reviewSeats = 4 * time.Second
 
 	// A common view hears of everyone's rows, where a personal one may be routed by its user. It is given up if it is
-	// updated in vain this many times, beyond so many a second for each use.
-	wasteBurst  = 200
-	wastePerUse = 2
+	// updated in vain this many times, beyond so many a second for each seat.
+	wasteBurst   = 200
+	wastePerSeat = 4
 
 	// Common views pay only where users meet, and few are mentioned. So each plan has an account, and while that is
 	// overdrawn only one chance in so many to open another is taken. A view that one user has alone is a small loss.
@@ -85,14 +93,22 @@ func (h *Hub) takeSeat(s *subscription, compiled *query.Compiled, facts []query.
 	if h.acquire(&t.use, s, form, false); t.shared.common == nil {
 		t.shared.common = &common{reviewed: h.now}
 	}
+	c := t.shared.common
+	t.number, c.seats, c.hashes = int32(len(c.seats)), append(c.seats, t), append(c.hashes, userHash(user))
 	return t
 }
 
 func (h *Hub) leaveSeat(s *subscription) {
-	if s.seat != nil {
-		h.release(&s.seat.use)
-		s.seat = nil
+	t := s.seat
+	if t == nil {
+		return
 	}
+	c := t.shared.common
+	last := len(c.seats) - 1
+	c.seats[t.number], c.hashes[t.number], c.seats[last].number = c.seats[last], c.hashes[last], t.number
+	c.seats[last], c.seats, c.hashes = nil, c.seats[:last], c.hashes[:last]
+	h.release(&t.use)
+	s.seat = nil
 }
 
 // place gives a seated subscription its content. It reports false if that has to wait, or the query is refused.
@@ -144,20 +160,30 @@ func (h *Hub) mentions(t *seat) bool {
 // commonChanged finds the users that a tick has mentioned. They have been given its deltas, which are taken back
 // before any patch is made.
 func (h *Hub) commonChanged(sh *shared, inVain bool) {
-	if mentions := h.views.News(); mentions != nil {
-		for i, g := range sh.groups {
-			if g == nil {
-				continue
-			}
-			if s := sh.uses[i].by; s.seat != nil && s.seat.shared == sh && s.seat.state == together && mentions(s.seat.user) {
-				s.seat.state = mentioned
-				h.reseated = append(h.reseated, s)
+	c := sh.common
+	users, blinded := h.views.News()
+	if len(users) > 0 {
+		hashes := h.scratch.hashes[:0]
+		for _, user := range users {
+			hashes = append(hashes, userHash(user))
+		}
+		slices.Sort(hashes)
+		for i, hash := range c.hashes {
+			if _, found := slices.BinarySearch(hashes, hash); found {
+				h.unseat(c.seats[i])
 			}
 		}
+		h.scratch.hashes = hashes
 	}
-	c := sh.common
+	for i := 0; blinded && i < len(c.seats); i++ {
+		mapped.Prefetch(c.seats[min(i+4, len(c.seats)-1)], 1)
+		mapped.Prefetch(unsafe.SliceData(c.seats[min(i+2, len(c.seats)-1)].user), 1)
+		if t := c.seats[i]; t.state == together && h.views.LookUp(t.user) {
+			h.unseat(t)
+		}
+	}
 	if inVain {
-		c.waste = debt{c.waste.after(h.now, float64(wastePerUse*len(sh.uses))) + 1, h.now}
+		c.waste = debt{c.waste.after(h.now, float64(wastePerSeat*len(c.seats))) + 1, h.now}
 	}
 	switch {
 	case c.waste.owed > wasteBurst && sh.err == nil:
@@ -170,14 +196,26 @@ func (h *Hub) commonChanged(sh *shared, inVain bool) {
 	}
 }
 
+func (h *Hub) unseat(t *seat) {
+	if t.state == together {
+		t.state = mentioned
+		h.reseated = append(h.reseated, t.by)
+	}
+}
+
+var userSeed = maphash.MakeSeed()
+
+// userHash may collide, which costs someone a personal view until the next review.
+func userHash(user row.Cell) uint32 { return uint32(maphash.Bytes(userSeed, user)) }
+
 // review brings back those who sit apart, and are no longer mentioned.
 func (h *Hub) review() {
 	for _, sh := range h.reviews {
-		for _, u := range sh.uses {
-			if t := u.by.seat; t != nil && u == &t.use && t.state == apart && sh.view != nil && !h.mentions(t) {
+		for _, t := range sh.common.seats {
+			if t.state == apart && sh.view != nil && !h.mentions(t) {
 				t.state = unplaced
 				h.Stats.SeatsRegained++
-				h.reseated = append(h.reseated, u.by)
+				h.reseated = append(h.reseated, t.by)
 			}
 		}
 	}

@@ -1,9 +1,11 @@
 package group
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -82,4 +84,25 @@ func TestACommonViewThatStrangersKeepBusyIsGivenUp(t *testing.T) {
 	updates := n.views.Stats.Updates
 	n.commit(n.op(row.Insert, "tag", 19, 5000))
 	n.expect("views updated", n.views.Stats.Updates-updates, 0)
+}
+
+func TestACommonViewCostsTheSameWhateverAnUnreadableRowHolds(t *testing.T) {
+	cost := func(guess int) []int64 {
+		n := newNode(t, func(c *Config) {
+			parsed, err := query.ParseRules(c.Epoch.Schema,
+				[]byte(`{"notice": {"read": {"or": [["id", "=", 0], ["id", "=", {"auth": "sub"}]]}}}`))
+			if err != nil {
+				t.Fatal(err)
+			}
+			c.Compiler = query.NewCompiler(c.Epoch.Schema, parsed)
+		})
+		n.insert("notice", 2, func(i int) []int { return []int{i, 42 * i} })
+		n.connect(7).open(`{"from": "notice", "where": {"and": [["id", "in", [0, 1]], ["value", "=", {"param": "p"}]]}}`, guess)
+		n.wait(0)
+		n.expect("seats", n.Stats.SeatsTaken, 1)
+		return []int64{n.views.Stats.OpenReads, int64(n.size)}
+	}
+	if right, wrong := cost(42), cost(43); !slices.Equal(right, wrong) {
+		t.Errorf("reads and size: %v for the right guess, %v for a wrong one", right, wrong)
+	}
 }

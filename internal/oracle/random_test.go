@@ -128,7 +128,8 @@ func checkReach(t *testing.T, total Counts) {
 		"records", "crashes within a step", "ticks of over three commits or pieces",
 		"writes", "repeated writes", "reloads", "moves", "gates that gather", "views with weak hashes",
 		"views that are not shared", "views that are costly", "views of over 40 rows",
-		"common views", "common views that are blind", "seats taken", "seats left", "seats regained",
+		"common views", "common views that are blind", "common views with a guard",
+		"seats taken", "seats left", "seats regained",
 	} {
 		if total[name] == 0 {
 			t.Errorf("no case had %s", name)

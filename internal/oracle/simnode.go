@@ -203,6 +203,7 @@ func (n *simNode) runOpening(o *view.Opening) {
 		features["views with an anchor"] = features["views with an anchor"] || op.Anchor != nil
 		features["views with several paths"] = features["views with several paths"] || len(op.Paths) > 1
 		features["common views"] = features["common views"] || op.Mentions != nil
+		features["common views with a guard"] = features["common views with a guard"] || op.Guarded != nil
 		features["common views that are blind"] = features["common views that are blind"] || op.Blind
 		for _, p := range op.Paths {
 			features["views with a driver"] = features["views with a driver"] || p.Driver != nil

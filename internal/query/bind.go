@@ -22,6 +22,7 @@ func (t *Template) Bind(params, claims Values) (*Query, error) {
 // binder keeps the first mistake, and carries on with NULL.
 type binder struct {
 	params, claims Values
+	rule           bool
 	err            error
 }
 
@@ -85,6 +86,9 @@ func (b *binder) comparison(t *condTemplate) *Cond {
 	}
 	c := &Cond{Op: t.op, Column: t.column, Values: []row.Cell{value}}
 	c.personal = t.operands[0].source == fromClaim && t.operands[0].name == "sub"
+	if b.rule && t.op != Equal {
+		c.personal = false // a common view would look at rows that the rule hides from this very user
+	}
 	if t.is && t.op == NotEqual {
 		return combine(Or, c, &Cond{Op: IsNull, Column: t.column})
 	}

@@ -25,7 +25,7 @@ func (c *Compiler) common(q *Query) (Form, row.Cell) {
 		return Form{}, nil
 	}
 	var a anonymizer
-	if form := c.form(a.query(q), common); !form.Plan.unrouted {
+	if form := c.form(a.query(q), common); a.user != nil && !form.Plan.unrouted {
 		return form, a.user
 	}
 	return Form{}, nil
@@ -61,12 +61,13 @@ func (c *Cond) needsUser() bool {
 	return c.Op == Equal && c.personal
 }
 
-// anonymizer takes the user out of a query. A claim can be read as several types, and only the first is taken out.
+// anonymizer takes the user out of a query. A claim can be read as several types, and only the first is taken out,
+// unless equal values of it can differ in their bytes.
 type anonymizer struct{ user row.Cell }
 
 func (a *anonymizer) query(q *Query) *Query {
 	out := *q
-	out.Where, out.Related = a.cond(q.Where), nil
+	out.Where, out.Related = a.cond(q.Table, q.Where), nil
 	conjuncts := out.Where.conjuncts()
 	if i := slices.IndexFunc(conjuncts, func(c *Cond) bool { return c.Op == IsUser }); i >= 0 {
 		// No row passes, so no subquery matters. Without them a row can be judged once, and need not be kept.
@@ -85,9 +86,10 @@ func (a *anonymizer) query(q *Query) *Query {
 	return &out
 }
 
-func (a *anonymizer) cond(c *Cond) *Cond {
+func (a *anonymizer) cond(t *row.Table, c *Cond) *Cond {
 	switch {
-	case c.namesSub() && (a.user == nil || bytes.Equal(a.user, c.Values[0])):
+	case c.namesSub() && t.Type(c.Column).Kind != row.Float && t.Type(c.Column).Kind != row.Numeric &&
+		(a.user == nil || bytes.Equal(a.user, c.Values[0])):
 		a.user = c.Values[0]
 		return &Cond{Op: choose(c.Op == NotEqual, IsUser, NotUser), Column: c.Column}
 	case c.Query != nil && c.has((*Cond).namesSub):
@@ -95,7 +97,7 @@ func (a *anonymizer) cond(c *Cond) *Cond {
 	case c.Parts == nil:
 		return c
 	}
-	out := c.mapParts(a.cond)
+	out := c.mapParts(func(p *Cond) *Cond { return a.cond(t, p) })
 	if out != c && out.Parts != nil {
 		// A row mentions nobody if the other parts decide.
 		slices.SortStableFunc(out.Parts, func(x, y *Cond) int {

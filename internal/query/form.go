@@ -153,8 +153,7 @@ func (c *Compiler) form(q *Query, gathers int) Form {
 	e.query(q)
 	plan, ok := c.plans.get(e.shape)
 	if !ok {
-		plan = newPlan(q, gathers >= nothing)
-		c.rules.putFirst(plan)
+		plan = newPlan(q, c.rules, gathers >= nothing)
 		c.plans.put(e.shape, plan)
 	}
 	// A node keeps a form for each view, so Args is the end of Key and no object of its own. Nothing writes to it.

@@ -14,6 +14,7 @@ type Plan struct {
 	// Operators holds every operator at its ID.
 	Operators []*Operator
 
+	rules    *Rules
 	unrouted bool // every root is
 }
 
@@ -48,6 +49,10 @@ type Operator struct {
 	Mentions []int
 	Own      *Path
 	Blind    bool
+	// Guarded are further conjuncts that the row alone decides. They are tested only if Guard holds, which it does for
+	// every row that can pass Where.
+	Guard   *Cond
+	Guarded []*Cond
 
 	partial indexSet
 }
@@ -78,16 +83,19 @@ func (o *Operator) Unrouted() (unrouted bool) {
 
 const maxRoots = 6
 
-func newPlan(q *Query, gate bool) *Plan {
-	p := new(Plan)
+func newPlan(q *Query, rules *Rules, gate bool) *Plan {
+	p := &Plan{rules: rules}
 	q = new(numberer).query(q)
 	base := p.operator(q, gate, gate && q.Limit == 1)
-	ways := p.ways(base, q.Where.conjuncts())
+	ways := p.ways(base, slices.DeleteFunc(slices.Clone(q.Where.conjuncts()), func(c *Cond) bool {
+		return base.Guard != nil && c.Op == Or && !slices.Contains(base.Filter, c) // its terms would come before the guard
+	}))
 	for _, paths := range ways[:min(len(ways), maxRoots)] {
 		root := *base
 		p.Roots = append(p.Roots, p.finish(&root, paths, true))
 	}
 	p.unrouted = !slices.ContainsFunc(p.Roots, func(root *Operator) bool { return !root.Unrouted() })
+	rules.putFirst(p)
 	return p
 }
 
@@ -111,6 +119,7 @@ func (p *Plan) operator(q *Query, hidden, witness bool) *Operator {
 	if len(rest) > 0 {
 		o.Where = &Cond{Op: And, Parts: rest}
 		p.subqueries(o, o.Where)
+		p.rules.guard(o)
 	}
 	o.FirstRelated = len(o.Children)
 	for _, r := range q.Related {

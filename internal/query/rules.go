@@ -2,7 +2,6 @@ package query
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -61,48 +60,9 @@ func bindRule(rule *condTemplate, claims Values) *Cond {
 	if rule == nil {
 		return never
 	}
-	b := binder{claims: claims}
+	b := binder{claims: claims, rule: true}
 	if c := b.cond(rule); b.err == nil {
 		return c
 	}
 	return never // a claim that is too long, or a broken pattern
-}
-
-// putFirst has each filter begin with its tests of the columns that the table's read rule looks at. Where those decide
-// the rule, the query's other tests then never run on a row that the user cannot read, so that neither the time nor
-// the budget that they take tells anything of its contents.
-func (r *Rules) putFirst(p *Plan) {
-	for _, o := range p.Operators {
-		ruled := make([]bool, len(o.Table.Columns))
-		r.read[o.Table.ID].markColumns(o.Table, o.Table, ruled)
-		slices.SortStableFunc(o.Filter, func(a, b *Cond) int { return compareBools(b.within(ruled), a.within(ruled)) })
-	}
-}
-
-// markColumns marks the columns of a table that a condition on the rows of another, or the same, reads at any depth.
-func (t *condTemplate) markColumns(of, here *row.Table, marked []bool) {
-	if t == nil {
-		return
-	}
-	for _, part := range t.parts {
-		part.markColumns(of, here, marked)
-	}
-	if t.query != nil {
-		for _, j := range t.query.On {
-			if here == of {
-				marked[j.Parent] = true
-			}
-		}
-		t.query.where.markColumns(of, t.query.Table, marked)
-	} else if t.table == of && t.op != After {
-		marked[t.column] = true
-	}
-}
-
-// within reports whether a Local condition tests only the marked columns.
-func (c *Cond) within(marked []bool) bool {
-	if c.Op == And || c.Op == Or {
-		return !slices.ContainsFunc(c.Parts, func(p *Cond) bool { return !p.within(marked) })
-	}
-	return c.Op != After && marked[c.Column]
 }

@@ -23,13 +23,13 @@ func (u *User) secure(q *Query) *Secured {
 }
 
 // given returns the query that is left once the gates' facts are known. For a common form it keeps the subqueries that
-// name single rows, such as "it is shared with me": no two users would have the same list of those.
+// grant single rows, such as "it is shared with me": no two users would have the same list of those.
 func (s *Secured) given(facts []Fact, common bool) *Query {
 	if len(s.gates) == 0 {
 		return s.query
 	}
 	return s.query.rewrite(func(c *Cond, of *row.Table) *Cond {
-		if i := slices.IndexFunc(s.gates, c.asks); i >= 0 && !(common && namesKey(c.Query.On, of)) {
+		if i := slices.IndexFunc(s.gates, c.asks); i >= 0 && !(common && c.Op == Exists && namesKey(c.Query.On, of)) {
 			return facts[i].decide(c)
 		}
 		return c

@@ -122,7 +122,12 @@ func (r *run) matches(op *query.Operator, parent row.Row, candidate *row.Split) 
 			return false
 		}
 	}
-	for _, c := range op.Filter {
+	return r.testAll(op, op.Filter, candidate) &&
+		(op.Guarded == nil || !r.test(op, op.Guard, candidate) || r.testAll(op, op.Guarded, candidate))
+}
+
+func (r *run) testAll(op *query.Operator, conds []*query.Cond, candidate *row.Split) bool {
+	for _, c := range conds {
 		if !r.test(op, c, candidate) {
 			return false
 		}

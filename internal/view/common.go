@@ -1,6 +1,7 @@
 package view
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -20,20 +21,14 @@ const (
 	maxLookupWork = 256 // for each blind window; a user whose rows take more to find counts as mentioned
 )
 
-// mention is a value that a test of the user has met.
-type mention struct {
-	*row.Type
-	cell row.Cell
-}
-
 // askUser decides IsUser or NotUser.
-func (r *run) askUser(c *query.Cond, e entryID, op *query.Operator) bool {
+func (r *run) askUser(c *query.Cond, e entryID) bool {
 	cell := r.row(e).Cell(c.Column)
 	if cell == nil {
 		return false
 	}
 	if r.entries[e].flags |= mentions; r.set != nil {
-		r.mentioned = append(r.mentioned, mention{op.Table.Type(c.Column), cell})
+		r.mentioned = append(r.mentioned, cell)
 	}
 	return c.Op == query.NotUser
 }
@@ -82,25 +77,23 @@ func (s *Set) Mentions(v *View, user row.Cell) (bool, error) {
 
 func names(op *query.Operator, r row.Row, user row.Cell) bool {
 	for _, column := range op.Mentions {
-		if op.Table.Type(column).Equal(r.Cell(column), user) {
+		if cell := r.Cell(column); cell != nil && bytes.Equal(cell, user) {
 			return true
 		}
 	}
 	return false
 }
 
-// News is for a Changed to call. It returns nil if the tick has made the view mention nobody, and otherwise a test of
-// whether it may have begun to mention a user, which is valid during the same call.
-func (s *Set) News() func(user row.Cell) bool {
+// News returns the users whom a tick may have made a common view mention, and whether it opened a blind window, so
+// that the others must be looked up. It and LookUp are only for a Changed to call.
+func (s *Set) News() (users []row.Cell, blinded bool) {
 	r := &s.run
 	r.blinded = slices.DeleteFunc(r.blinded, func(w windowID) bool { return !r.windows[w].flags.has(blind) })
-	if len(r.mentioned)+len(r.blinded) == 0 {
-		return nil
-	}
-	return func(user row.Cell) bool {
-		return slices.ContainsFunc(r.mentioned, func(m mention) bool { return m.Equal(m.cell, user) }) || r.looksUp(user)
-	}
+	return r.mentioned, len(r.blinded) > 0
 }
+
+// LookUp reports whether a user has a row in a blind window that the tick opened.
+func (s *Set) LookUp(user row.Cell) bool { return s.run.looksUp(user) }
 
 // looksUp reports whether a user has a row in one of the blinded windows. It changes nothing in the view, so the view
 // outlives whatever goes wrong.

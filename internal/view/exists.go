@@ -30,7 +30,7 @@ func (r *run) decide(c *query.Cond, e entryID, op *query.Operator) (bool, eviden
 	case query.And, query.Or:
 		return r.decideParts(c, e, op)
 	case query.IsUser, query.NotUser:
-		return r.askUser(c, e, op), 0
+		return r.askUser(c, e), 0
 	case query.Exists, query.NotExists:
 		child := op.Children[c.Child()]
 		w := r.child(e, child)

@@ -94,7 +94,7 @@ func (r *run) fill(l *list, f filter, edge row.Row, enough int) {
 
 // push adds a judged entry to the end of the list, unless a nudge will tell when it matters.
 func (r *run) push(l *list, e entryID) {
-	if l.op.Anchor != nil && r.windows[r.child(e, l.op.Anchor)].empty() || l.op.Own != nil && !r.lists(l) {
+	if l.op.Anchor != nil && r.empty(r.child(e, l.op.Anchor)) || l.op.Own != nil && !r.lists(l) {
 		r.dropEntry(e)
 		return
 	}
@@ -150,8 +150,8 @@ func (r *run) edge(w windowID) row.Row {
 // belongs reports whether a window would have a row as an entry, leaving aside its routes and its anchor.
 func (r *run) belongs(w windowID, edge row.Row, t *row.Table, candidate *row.Split) bool {
 	op := r.operator(w)
-	return t == op.Table && r.matches(op, r.row(r.windows[w].parent), candidate) &&
-		(edge == nil || t.Compare(op.Order, candidate.Row, edge) <= 0)
+	return t == op.Table && (edge == nil || t.Compare(op.Order, candidate.Row, edge) <= 0) &&
+		r.matches(op, r.row(r.windows[w].parent), candidate)
 }
 
 // matters reports whether a hit can change its window. Most cannot, when many lists are cut from the same rows, and

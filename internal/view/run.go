@@ -36,7 +36,7 @@ type run struct {
 	updated bool  // some hit mattered
 	deltas  []Delta
 
-	mentioned []mention  // in this tick
+	mentioned []row.Cell // in this tick
 	blinded   []windowID // that were opened blind in it
 	user      row.Cell   // who is being looked up
 

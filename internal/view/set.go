@@ -63,7 +63,7 @@ type pastTick struct {
 }
 
 // Changed receives what a tick did to a view: its net deltas, valid during the call, and possibly none. If the view
-// has stopped, they take back all its rows. It must not call the Set, but for News.
+// has stopped, they take back all its rows. It must not call the Set, but for News and LookUp.
 type Changed func(v *View, deltas []Delta)
 
 // NewSet starts at a tick, and takes over its snapshot.

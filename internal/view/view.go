@@ -90,8 +90,6 @@ type window struct {
 	flags       flags
 }
 
-func (w *window) empty() bool { return w.first == 0 && !w.flags.has(blind) }
-
 type entry struct {
 	row      RowID // 0 if the entry is free
 	next     entryID
@@ -188,6 +186,11 @@ func (v *View) child(e entryID, op *query.Operator) windowID {
 		w = v.windows[w].sibling
 	}
 	return w
+}
+
+// empty reports whether a window is open, and is known to have no rows.
+func (v *View) empty(w windowID) bool {
+	return w != 0 && v.windows[w].first == 0 && !v.windows[w].flags.has(blind)
 }
 
 // The two functions below may move the slices, so no pointer to a window or an entry is kept across them.
