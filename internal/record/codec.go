@@ -32,8 +32,11 @@ var (
 )
 
 // Encode returns the value that is stored for a record.
-func Encode(r *group.Record) []byte {
-	dst := appendNumbers(make([]byte, 0, 256+3*len(r.Counts)), format, uint64(len(r.Position.Epoch)))
+func Encode(r *group.Record) []byte { return appendRecord(nil, r) }
+
+func appendRecord(dst []byte, r *group.Record) []byte {
+	start := len(dst)
+	dst = appendNumbers(dst, format, uint64(len(r.Position.Epoch)))
 	dst = append(dst, r.Position.Epoch...)
 	dst = appendNumbers(dst, r.Position.Version, r.Position.Step, uint64(len(r.Queries)))
 	for _, q := range r.Queries {
@@ -43,7 +46,7 @@ func Encode(r *group.Record) []byte {
 	defer sorters.Put(s)
 	s.sort(r)
 	dst = s.appendCounts(s.appendRuns(dst))
-	return binary.LittleEndian.AppendUint32(dst, checksum(r.Client, dst))
+	return binary.LittleEndian.AppendUint32(dst, checksum(r.Client, dst[start:]))
 }
 
 func (s *sorter) appendRuns(dst []byte) []byte {

@@ -34,10 +34,11 @@ func NextFence(seen Fence, now time.Time) Fence { return max(seen+1, Fence(now.U
 
 // Store is the table of records, and the queues in front of it.
 type Store struct {
-	pool  *pgxpool.Pool
-	log   *slog.Logger
-	queue queue
-	reads chan *read
+	pool   *pgxpool.Pool
+	log    *slog.Logger
+	queue  queue
+	reads  chan *read
+	values []byte // of the batch being written
 
 	failing atomic.Bool // the latest statement failed
 	full    atomic.Bool // the table is over its bound

@@ -15,10 +15,12 @@ const (
 )
 
 // Rows are locked in the order of their clients, so two nodes' batches cannot deadlock. An equal fence and step pass,
-// so that a batch whose answer was lost is reported as stored when it is written again.
+// so that a batch whose answer was lost is reported as stored when it is written again. The values come as one string,
+// as the driver makes five times their size in garbage from an array of them.
 const writeSQL = `
 INSERT INTO levada.record AS old (client, fence, step, value)
-SELECT * FROM unnest($1::text[], $2::bigint[], $3::bigint[], $4::bytea[]) ORDER BY 1
+SELECT client, fence, step, substr($6::bytea, start + 1, size)
+FROM unnest($1::text[], $2::bigint[], $3::bigint[], $4::int[], $5::int[]) new (client, fence, step, start, size) ORDER BY 1
 ON CONFLICT (client) DO UPDATE
 SET fence = excluded.fence, step = excluded.step, value = excluded.value, touched = now()
 WHERE (old.fence, old.step) <= (excluded.fence, excluded.step)
@@ -68,15 +70,19 @@ func (s *Store) flush(ctx context.Context) bool {
 
 func (s *Store) write(ctx context.Context, batch []*entry) error {
 	n := len(batch)
-	clients, fences, steps, values := make([]string, n), make([]int64, n), make([]int64, n), make([][]byte, n)
+	clients, fences, steps := make([]string, n), make([]int64, n), make([]int64, n)
+	starts, sizes := make([]int32, n), make([]int32, n)
+	s.values = s.values[:0]
 	index := make(map[string]int, n)
 	for i, e := range batch {
 		clients[i], fences[i], steps[i] = e.record.Client, int64(e.fence), int64(e.record.Position.Step)
-		values[i], index[e.record.Client] = Encode(e.record), i
+		starts[i], index[e.record.Client] = int32(len(s.values)), i
+		s.values = appendRecord(s.values, e.record)
+		sizes[i] = int32(len(s.values)) - starts[i]
 	}
 	var accepted []string
 	err := s.attempt(ctx, statementTimeout, func(ctx context.Context) error {
-		rows, err := s.pool.Query(ctx, writeSQL, clients, fences, steps, values)
+		rows, err := s.pool.Query(ctx, writeSQL, clients, fences, steps, starts, sizes, s.values)
 		if err == nil {
 			accepted, err = pgx.CollectRows(rows, pgx.RowTo[string])
 		}
@@ -88,7 +94,7 @@ func (s *Store) write(ctx context.Context, batch []*entry) error {
 	s.written.Add(int64(len(accepted)))
 	s.fenced.Add(int64(n - len(accepted)))
 	for _, client := range accepted {
-		s.writtenBytes.Add(int64(len(values[index[client]])))
+		s.writtenBytes.Add(int64(sizes[index[client]]))
 		batch[index[client]].stored()
 	}
 	return nil

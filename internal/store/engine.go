@@ -72,7 +72,6 @@ type engine struct {
 
 	files    sync.Mutex     // held while the manifest is replaced and runs are deleted
 	manifest map[runID]bool // the runs that it names
-	encoded  []byte         // reused for each manifest
 }
 
 // start runs the engine on the runs of a manifest.

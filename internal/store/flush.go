@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/store/run"
 )
 
@@ -149,6 +150,21 @@ func (e *engine) runFlush(ctx context.Context, f *flush) (kept []runID, err erro
 	return kept, nil
 }
 
+// name writes the manifest of some runs. Their marks come to many megabytes, so it is put together outside the heap.
+func (e *engine) name(f *flush, runs []*runFile) error {
+	const forEachLeaf, leastRoom = 8, 1 << 20
+	room := leastRoom
+	for _, r := range runs {
+		room += forEachLeaf * r.Leaves()
+	}
+	memory, err := mapped.Zeroes(room)
+	if err != nil {
+		return err
+	}
+	defer mapped.Free(memory)
+	return writeManifest(e.dir, appendManifest(memory[:0], f.version, f.at.layout.schema, runs, f.at.tick), e.durable)
+}
+
 // save replaces the manifest, and deletes the retired runs that it does not name.
 func (e *engine) save(f *flush, made []*replacement) (kept []runID, err error) {
 	e.files.Lock()
@@ -163,8 +179,7 @@ func (e *engine) save(f *flush, made []*replacement) (kept []runID, err error) {
 				runs = append(runs, r.run)
 			}
 		}
-		e.encoded = appendManifest(e.encoded[:0], f.version, f.at.layout.schema, runs, f.at.tick)
-		if err := writeManifest(e.dir, e.encoded, e.durable); err != nil {
+		if err := e.name(f, runs); err != nil {
 			return nil, err
 		}
 		clear(e.manifest)

@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"sync"
@@ -19,7 +20,8 @@ type File struct {
 	durable bool
 	buffer  *[mapped.HugePage]byte
 	held    int
-	seal    Seal // of what has left the buffer
+	seal    Seal       // of what has left the buffer
+	synced  chan error // of the sync under way, beside which writing goes on
 	err     error
 }
 
@@ -51,13 +53,23 @@ func (f *File) flush() {
 		_, f.err = f.file.Write(b)
 	}
 	if f.err == nil && f.durable && (len(b) < len(f.buffer) || f.seal.Size%syncEvery == 0) {
-		f.err = f.file.Sync()
+		f.awaitSync()
+		synced := make(chan error, 1)
+		f.synced = synced
+		go func() { synced <- f.file.Sync() }()
+	}
+}
+
+func (f *File) awaitSync() {
+	if f.synced != nil {
+		f.err, f.synced = cmp.Or(f.err, <-f.synced), nil
 	}
 }
 
 // Finish closes the file, or removes it if it could not be written.
 func (f *File) Finish() (Seal, error) {
-	if f.flush(); f.err != nil {
+	f.flush()
+	if f.awaitSync(); f.err != nil {
 		f.Abort()
 		return Seal{}, f.err
 	}
@@ -75,6 +87,7 @@ func (f *File) Abort() {
 }
 
 func (f *File) close() error {
+	f.awaitSync()
 	buffers.Put(f.buffer)
 	f.buffer = nil
 	return f.file.Close()

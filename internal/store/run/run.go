@@ -145,7 +145,15 @@ func (r *Run) Rows() int { return r.indexes[0].entries }
 // Floor returns a version that no row's is below.
 func (r *Run) Floor() uint64 { return r.floor }
 
-// Dead returns how many of them are dead. It must not be called during a Kill.
+// Leaves returns how many its indexes have.
+func (r *Run) Leaves() (n int) {
+	for i := range r.indexes {
+		n += r.indexes[i].leaves
+	}
+	return n
+}
+
+// Dead returns how many rows are dead. It must not be called during a Kill.
 func (r *Run) Dead() int { return r.dead }
 
 // Row returns a row and its version.
