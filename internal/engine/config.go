@@ -18,7 +18,7 @@ type Config struct {
 	Budget Budget
 
 	Grace time.Duration // for which a closed query stays synced; zero is none
-	Gap   time.Duration // the least between one client's patches
+	Gap   time.Duration // the least between one client's patches; by default as the load asks
 
 	Loops int // the most goroutines that run views and groups; by default as the cores allow
 
@@ -43,8 +43,6 @@ type Budget struct {
 	UserRows   int `json:"user_rows,omitempty"`   // that all queries of one user hold
 	NodeRows   int `json:"node_rows,omitempty"`   // that all queries hold
 }
-
-const defaultGap = 25 * time.Millisecond
 
 func (b Budget) filled() group.Budget {
 	return group.Budget{

@@ -29,7 +29,7 @@ type Engine struct {
 
 // New returns an engine that is not ready until its first Begin.
 func New(config Config) *Engine {
-	config.Gap, config.heavyLoad = cmp.Or(config.Gap, defaultGap), cmp.Or(config.heavyLoad, heavyLoad)
+	config.heavyLoad = cmp.Or(config.heavyLoad, heavyLoad)
 	config.Log = cmp.Or(config.Log, slog.Default())
 	if config.Behind == nil {
 		config.Behind = func() time.Duration { return 0 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/levada-sync/levada/internal/mapped"
 )
 
 const (
@@ -160,6 +162,12 @@ func (o *outbox) runSender() {
 // write never blocks: what a connection does not take at once is left to a goroutine.
 func (o *outbox) write(w *directWriter, batch []*socket) (pacedWrites int, sample flight) {
 	var writes, count, bytes int
+	for _, s := range batch {
+		mapped.Prefetch(s, 2)
+	}
+	for _, s := range batch {
+		mapped.PrefetchBehind(s.raw, 1)
+	}
 	for _, s := range batch {
 		f := s.take()
 		if f == nil {

@@ -30,25 +30,26 @@ var errSlow = protocol.Errorf(protocol.Slow, "the client does not read what it i
 // socket is the sending side of one WebSocket, and a group.Socket. Any goroutine may queue frames or close it, without
 // blocking. Whoever set writing owns the connection's writes: a sender, or the goroutine of a write that blocked.
 type socket struct {
-	conn    net.Conn
-	raw     syscall.RawConn // nil if every read and write must go through conn
-	outbox  *outbox
+	// What sending a frame touches comes first.
+	mu      sync.Mutex
+	queued  *frames
+	flushed chan struct{} // nil while it is open; then closed when the last frame has been written or given up
+	urgency urgency       // of the most urgent that is queued
+	writing bool
+	blocked bool
+
 	paced   bool
-	ctx     context.Context // ends when the socket closes
-	cancel  context.CancelFunc
 	busy    atomic.Bool
 	silence atomic.Int32 // rounds of the patrol since a frame was queued or written
 	lanes   uint8        // those of the outbox that it is in; guarded by outbox.mu
+	outbox  *outbox
+	raw     syscall.RawConn // nil if every read and write must go through conn
 
-	descriptor int32 // guarded by poller.mu
-
-	mu      sync.Mutex
-	parked  func() // what to run when there is input or the socket closes; nil while a goroutine runs the session
-	queued  *frames
-	urgency urgency // of the most urgent of those
-	writing bool
-	blocked bool
-	flushed chan struct{} // nil while it is open; then closed when the last frame has been written or given up
+	conn       net.Conn
+	ctx        context.Context // ends when the socket closes
+	cancel     context.CancelFunc
+	parked     func() // under mu: what to run when there is input or the socket closes; nil while a goroutine runs the session
+	descriptor int32  // guarded by poller.mu
 }
 
 func (s *socket) init(conn net.Conn, o *outbox) {

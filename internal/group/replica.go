@@ -81,7 +81,7 @@ const keptPending = 16
 // take appends the rows that the client must gain and lose, and counts them as sent. They can be read until the next
 // sweep.
 func (r *replica) take(rows *view.Rows, gained, lost []view.RowID) (_, _ []view.RowID) {
-	for _, id := range r.pending {
+	for _, id := range r.pending[min(len(r.pending), keptPending):] { // the hub has fetched the first
 		rows.Expect(id)
 	}
 	for _, id := range r.pending {

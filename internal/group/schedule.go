@@ -16,6 +16,9 @@ const (
 	// retry is how soon a group is looked at again when it could not be sent a patch.
 	retry = 20 * time.Millisecond
 
+	serveBlock  = 32 // groups that are fetched together
+	socketLines = 2  // that sending a patch touches
+
 	// A record is written once half a replica's keys have changed, and then only after this long and up to as long
 	// again, which spreads out the records of clients that arrive together. Until then the client tracks the difference.
 	recordDelay = 5 * time.Second
@@ -33,6 +36,9 @@ type clock struct {
 	held    time.Duration // since when its news has been held; 0 if it has not, or released
 	ready   bool
 }
+
+// SetGap changes the least time between one group's patches.
+func (h *Hub) SetGap(gap time.Duration) { h.config.Gap = gap }
 
 // wake has the next Flush look at a group.
 func (h *Hub) wake(g *Group) {
@@ -66,7 +72,9 @@ func (h *Hub) Flush(now time.Duration) (next time.Duration) {
 	h.endHolds()
 	for i := 0; i < len(h.ready); i++ {
 		g := h.ready[i]
-		h.expect(h.ready[i:])
+		if i%serveBlock == 0 {
+			h.expect(h.ready[i:min(i+serveBlock, len(h.ready))])
+		}
 		if !g.ended {
 			h.serve(g, burst)
 		}
@@ -83,17 +91,19 @@ func (h *Hub) Flush(now time.Duration) (next time.Duration) {
 	return next
 }
 
-// expect starts to fetch what will be needed to serve the groups a few places on.
-func (h *Hub) expect(ready []*Group) {
-	if len(ready) > 4 {
-		mapped.Prefetch(ready[4], hotLines)
+// expect fetches what serving some groups will touch, in the stages by which each leads to the next. Within a stage the
+// waits overlap.
+func (h *Hub) expect(groups []*Group) {
+	for _, g := range groups {
+		mapped.Prefetch(g, hotLines)
 	}
-	if len(ready) > 2 {
-		mapped.Prefetch(unsafe.SliceData(ready[2].replica.pending), 1)
+	for _, g := range groups {
+		mapped.Prefetch(unsafe.SliceData(g.replica.pending), 1)
+		mapped.PrefetchBehind(g.socket, socketLines)
 	}
-	if len(ready) > 1 {
-		for _, id := range ready[1].replica.pending[:min(len(ready[1].replica.pending), 8)] {
-			ready[1].replica.rows.Expect(id)
+	for _, g := range groups {
+		for _, id := range g.replica.pending[:min(len(g.replica.pending), keptPending)] {
+			g.replica.rows.Expect(id)
 			h.views.Rows.Expect(id)
 		}
 	}

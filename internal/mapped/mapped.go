@@ -72,6 +72,9 @@ func As[T any](b []byte) []T {
 // Prefetch starts to bring cache lines in, from at onwards. It never faults, wherever they lie.
 func Prefetch[T any](at *T, lines int) { prefetch(uintptr(unsafe.Pointer(at)), lines) }
 
+// PrefetchBehind is Prefetch for what an interface value points to.
+func PrefetchBehind(value any, lines int) { prefetch((*[2]uintptr)(unsafe.Pointer(&value))[1], lines) }
+
 // Span is some cache lines to be fetched. The zero value is none.
 type Span uintptr
 

@@ -222,7 +222,7 @@ func (d *edit) beyondEdge(candidate row.Row) bool {
 func (r *run) merge(d *edit) {
 	slices.SortStableFunc(d.arrivals, func(a, b arrival) int { return d.compare(a.Row, b.Row) })
 	for _, a := range slices.CompactFunc(d.arrivals, func(a, b arrival) bool { return d.compare(a.Row, b.Row) == 0 }) {
-		i, present := slices.BinarySearchFunc(d.kept, a.Row, func(e entryID, x row.Row) int { return d.compare(r.row(e), x) })
+		i, present := r.placeOf(d, a.Row)
 		if r.keep(d, i); present {
 			continue
 		}
@@ -236,6 +236,15 @@ func (r *run) merge(d *edit) {
 	for _, e := range d.gone {
 		r.dropEntry(e)
 	}
+}
+
+// placeOf finds a row among the kept entries. It tries the top first, where most lists have their news, since each row
+// that a search looks at is a cache miss.
+func (r *run) placeOf(d *edit, arriving row.Row) (i int, present bool) {
+	if len(d.kept) == 0 || d.compare(arriving, r.row(d.kept[0])) < 0 {
+		return 0, false
+	}
+	return slices.BinarySearchFunc(d.kept, arriving, func(e entryID, x row.Row) int { return d.compare(r.row(e), x) })
 }
 
 // keep lists the next n kept entries, as far as there is room.

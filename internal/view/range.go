@@ -46,7 +46,7 @@ func (r *run) setRange(s *source, p *query.Path, binding []row.Cell) {
 	default:
 		r.high = append(r.high, past)
 	}
-	if s.last != nil || s.op.Cursor != nil {
+	if s.after != nil || s.op.Cursor != nil {
 		r.seek(s, p, binding, prefix)
 	}
 }
@@ -61,15 +61,15 @@ func appendColumn(dst []byte, index *row.Index, place int, c row.Cell) []byte {
 // seek narrows the range to what follows the window's edge, or else its cursor, as far as the index can tell.
 func (r *run) seek(s *source, p *query.Path, binding []row.Cell, prefix int) {
 	order, cursor := s.op.Order, row.Row(nil)
-	if s.last == nil {
+	if s.after == nil {
 		order, cursor = s.op.Cursor.Order, s.op.Cursor.Args(&r.values)
 	}
 	key := append(make([]byte, 0, 64), r.low[:prefix]...)
 	place, matched := len(p.Prefix), 0
 	for _, sort := range order[:min(len(order), p.Sorted)] {
 		var c row.Cell
-		if s.last != nil {
-			c = s.last.Cell(sort.Column)
+		if s.after != nil {
+			c = s.after.Cell(sort.Column)
 		} else {
 			c, cursor = cursor.Next()
 		}

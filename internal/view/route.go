@@ -22,6 +22,7 @@ type router struct {
 	hashes Hashes
 	heads  arena.Index[nodeID] // by hash
 
+	olds    []draftRow // only their hashes
 	changes []routed
 	sides   []*sides // the first used are in use
 	used    int
@@ -142,8 +143,18 @@ func (t *router) useRoute(from *row.Table, route *query.Route, n int) {
 // route returns the hits of a tick on the wanted views, by view and window. They are valid until the next call.
 func (t *router) route(changes []store.Change, rows *Rows, reader store.Reader, wanted func(view uint32) bool) []hit {
 	t.changes, t.hits, t.used = t.changes[:0], t.hits[:0], 0
-	for i := range changes {
-		t.routeChange(&changes[i], rows, reader)
+	for block := range slices.Chunk(changes, hitBlock) {
+		t.olds = t.olds[:0]
+		for _, c := range block {
+			t.olds = append(t.olds, draftRow{hash: t.hashes.content(c.Table.ID, c.Old.Row)})
+		}
+		rows.expectAll(t.olds)
+		for i := range block {
+			t.routeChange(&block[i], t.olds[i].hash, rows, reader)
+		}
+	}
+	for i := range t.changes {
+		t.heads.Expect(t.changes[i].hash)
 	}
 	t.changes = slices.DeleteFunc(t.changes, func(c routed) bool { return t.head(c.hash) == 0 })
 
@@ -161,12 +172,14 @@ func (t *router) route(changes []store.Change, rows *Rows, reader store.Reader, 
 	for len(t.walks) > 0 {
 		left := t.walks[:0]
 		for _, w := range t.walks {
+			mapped.Prefetch(t.node(w.at), 1)
+		}
+		for _, w := range t.walks {
 			at := t.node(w.at)
 			if wanted(at.view) {
 				t.hits = append(t.hits, hit{at.view, at.window.id(), w.changes})
 			}
 			if at.next != 0 {
-				mapped.Prefetch(t.node(at.next), 1)
 				left = append(left, walk{at.next, w.changes})
 			}
 		}
@@ -183,11 +196,11 @@ type walk struct {
 	changes []routed
 }
 
-func (t *router) routeChange(c *store.Change, rows *Rows, reader store.Reader) {
+func (t *router) routeChange(c *store.Change, oldHash uint32, rows *Rows, reader store.Reader) {
 	routes := t.routes[c.Table]
 	var was RowID // stays 0 if no window has the old row, so that none needs to hear that it left
 	if c.Old.Row != nil && len(routes) > 0 {
-		was = rows.find(c.Table.ID, c.Old.Row, t.hashes.content(c.Table.ID, c.Old.Row))
+		was = rows.find(c.Table.ID, c.Old.Row, oldHash)
 	}
 	both := t.split(c.Old.Row, c.New.Row)
 	for _, route := range routes {
@@ -228,7 +241,6 @@ func (t *router) hash(route *query.Route, r row.Row) uint32 {
 }
 
 func (t *router) offer(c routed) {
-	t.heads.Expect(c.hash)
 	t.changes = append(t.changes, c)
 	t.lookups++
 }

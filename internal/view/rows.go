@@ -89,6 +89,8 @@ func (s *Rows) Sweep() {
 	for _, id := range s.dying {
 		hash := s.hash.content(uint32(s.Header(id).Table), s.Bytes(id))
 		s.hashes = append(s.hashes, hash)
+	}
+	for _, hash := range s.hashes {
 		s.index.Expect(hash)
 	}
 	for i, id := range s.dying {

@@ -19,6 +19,8 @@ const (
 	// maxHistory bounds the changes kept for openings to catch up with. One that is further behind starts again.
 	maxHistory = 200_000
 
+	hitBlock = 32 // that are fetched together
+
 	visitsPerWork    = 8 // entries that a tick passes over in about the time of reading a row
 	visitsPerBinding = 4
 	// A view tells of its work in lots, which keeps the billing off the path of most commits.
@@ -127,6 +129,7 @@ func (s *Set) apply(t store.Tick, wanted func(view uint32) bool, changed Changed
 	}
 	r := &s.run
 	r.reader = t.Snapshot.Reader()
+	fetched := 0 // of the coming hits
 	long, metered := s.Stats.TickWork+int64(r.budget.TickWork/2), false
 	for hits := s.router.route(t.Changes, &s.Rows, r.reader, wanted); len(hits) > 0; hits = hits[len(r.hits):] {
 		n := 1
@@ -135,7 +138,10 @@ func (s *Set) apply(t store.Tick, wanted func(view uint32) bool, changed Changed
 		}
 		v := s.views[hits[0].view]
 		r.hits = hits[:n]
-		s.expect(hits[n:])
+		if fetched -= n; fetched < 0 {
+			s.expect(hits[:min(hitBlock, len(hits))])
+			fetched = hitBlock - n
+		}
 		size := v.size
 		if s.Stats.TickWork > long {
 			s.meteredTick(v, !metered)
@@ -158,25 +164,28 @@ func (s *Set) apply(t store.Tick, wanted func(view uint32) bool, changed Changed
 	return r.closeReader()
 }
 
-// expect fetches, in the stages by which each leads to the next, what the coming hits will be tested against.
+// expect fetches, in the stages by which each leads to the next, what some hits will be tested against.
 func (s *Set) expect(hits []hit) {
-	if len(hits) > 3 {
-		mapped.Prefetch(s.views[hits[3].view], 3)
+	for _, h := range hits {
+		mapped.Prefetch(s.views[h.view], 3)
 	}
-	if len(hits) > 2 {
-		v := s.views[hits[2].view]
-		mapped.Prefetch(&v.windows[hits[2].window], 1)
+	for _, h := range hits {
+		v := s.views[h.view]
+		mapped.Prefetch(&v.windows[h.window], 1)
 		mapped.Prefetch(unsafe.SliceData(v.args), 2)
+		mapped.PrefetchBehind(v.Owner, 2)
 	}
-	if len(hits) > 1 {
-		v := s.views[hits[1].view]
-		w := &v.windows[hits[1].window]
+	for _, h := range hits {
+		v := s.views[h.view]
+		w := &v.windows[h.window]
+		mapped.Prefetch(&v.entries[w.first], 1)
 		mapped.Prefetch(&v.entries[w.last], 1)
 		mapped.Prefetch(&v.entries[w.parent], 1)
 	}
-	if len(hits) > 0 {
-		v := s.views[hits[0].view]
-		w := &v.windows[hits[0].window]
+	for _, h := range hits {
+		v := s.views[h.view]
+		w := &v.windows[h.window]
+		s.Rows.Expect(v.entries[w.first].row)
 		s.Rows.Expect(v.entries[w.last].row)
 		s.Rows.Expect(v.entries[w.parent].row)
 	}
@@ -194,6 +203,7 @@ func (r *run) tick() {
 		return
 	}
 	mapped.Prefetch(&r.entries[0], min(len(r.entries)*entrySize/mapped.Line+1, 64))
+	mapped.Prefetch(&r.windows[0], min(len(r.windows)*windowSize/mapped.Line+1, 48))
 	root := r.child(0, r.root)
 	r.update(root)
 	r.show(root, true)

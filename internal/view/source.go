@@ -13,9 +13,11 @@ import (
 // admits, in the operator's order, each once.
 type source struct {
 	filter
-	scans []scan  // a heap by head
-	last  row.Row // only rows after it are wanted
-	taken bool    // the first scan's head has been returned; it is replaced only if more is asked for
+	scans   []scan  // a heap by head
+	after   row.Row // only rows after it are wanted
+	last    row.Row // that was returned, which another scan may find again
+	merging bool
+	taken   bool // the first scan's head has been returned; it is replaced only if more is asked for
 }
 
 type scan struct {
@@ -34,7 +36,7 @@ func (r *run) openSource(f filter, after row.Row) *source {
 	}
 	s := r.sources[len(r.sources)-1]
 	r.sources = r.sources[:len(r.sources)-1]
-	*s = source{filter: f, scans: s.scans[:0], last: after}
+	*s = source{filter: f, scans: s.scans[:0], after: after}
 	return s
 }
 
@@ -70,7 +72,7 @@ func (r *run) addScans(s *source, w windowID, p *query.Path, drivers []entryID) 
 			s.scans = s.scans[:len(s.scans)-1]
 		}
 	}
-	if len(s.scans) > 1 {
+	if s.merging = len(s.scans) > 1; s.merging {
 		heap.Init(s)
 	}
 }
@@ -81,14 +83,14 @@ func (s *source) needsRoute(p *query.Path) bool { return s.loose && len(p.Prefix
 func (r *run) wants(s *source, p *query.Path, candidate row.Row) bool {
 	r.candidate.Reset(candidate)
 	return r.matches(s.op, s.parent, &r.candidate) && (!s.needsRoute(p) || r.reaches(&s.filter, candidate)) &&
-		(s.last == nil || s.op.Table.Compare(s.op.Order, candidate, s.last) > 0)
+		(s.after == nil || s.op.Table.Compare(s.op.Order, candidate, s.after) > 0)
 }
 
 func (r *run) next(s *source) (store.Stored, bool) {
 	for len(s.scans) > 0 && r.err == nil {
 		if !s.taken {
 			head := s.scans[0].head
-			if s.taken = true; s.last == nil || s.op.Table.Compare(s.op.Order, head.Row, s.last) > 0 {
+			if s.taken = true; !s.merging || s.last == nil || s.op.Table.Compare(s.op.Order, head.Row, s.last) > 0 {
 				s.last = head.Row
 				return head, true
 			}

@@ -105,7 +105,7 @@ const maxSize = 1 << 24
 
 func (e *entry) window() windowID { return windowID(e.windowHigh)<<16 | windowID(e.windowLow) }
 
-const entrySize = int(unsafe.Sizeof(entry{}))
+const entrySize, windowSize = int(unsafe.Sizeof(entry{})), int(unsafe.Sizeof(window{}))
 
 type flags uint8
 
