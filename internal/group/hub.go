@@ -84,6 +84,7 @@ type Hub struct {
 	damage    error    // of the copy, met while settling
 	ready     []*Group // that may have something to send
 	alarms    alarms
+	chores    alarms
 	held      []alarm // groups that wait out the Hold, with when they began, in that order
 	scratch   scratch
 	refusals  []protocol.QueryState
@@ -155,11 +156,11 @@ type Group struct {
 	arriving *arriving // until the first patch
 	news     news
 	socket   Socket
-	closed   []*subscription // in their grace period, the oldest first
-	blocked  int             // waiting subscriptions that the client counts on, which hold the group at its version
+	blocked  int // waiting subscriptions that the client counts on, which hold the group at its version
 	ended    bool
 
-	waiting int // subscriptions without their view
+	closed  []*subscription // in their grace period, the oldest first
+	waiting int             // subscriptions without their view
 	queries map[uint32]*subscription
 	client  string
 	user    *user
@@ -313,7 +314,7 @@ func (h *Hub) close(g *Group, id uint32, expires time.Duration) {
 	if s := g.queries[id]; s != nil && !s.closed {
 		s.closed, s.expires = true, expires
 		g.closed = append(g.closed, s)
-		h.alarm(g, expires)
+		h.plan(g, expires)
 	}
 }
 

@@ -1,7 +1,6 @@
 package group
 
 import (
-	"container/heap"
 	"time"
 	"unsafe"
 
@@ -32,7 +31,8 @@ const (
 type clock struct {
 	patched time.Duration
 	record  time.Duration // 0 if none is due
-	alarm   time.Duration // the earliest that is set, or 0
+	alarm   time.Duration // the earliest that is set for a patch, or 0
+	chores  time.Duration // the earliest that is set for the end of a grace period or for a record, or 0
 	held    time.Duration // since when its news has been held; 0 if it has not, or released
 	ready   bool
 }
@@ -48,19 +48,22 @@ func (h *Hub) wake(g *Group) {
 	}
 }
 
-func (h *Hub) alarm(g *Group, at time.Duration) {
-	if at = max(at, 1); g.clock.alarm == 0 || at < g.clock.alarm {
-		g.clock.alarm = at
-		heap.Push(&h.alarms, alarm{at, g})
-	}
-}
+func (h *Hub) alarm(g *Group, at time.Duration) { h.alarms.set(g, &g.clock.alarm, at) }
+
+// plan is an alarm for chores. They are many and far off, and would make the heap of a patch's alarms deep and cold.
+func (h *Hub) plan(g *Group, at time.Duration) { h.chores.set(g, &g.clock.chores, at) }
 
 // Flush sends every patch and record that is due, and returns when the next may be.
 func (h *Hub) Flush(now time.Duration) (next time.Duration) {
 	h.now = now
-	for len(h.alarms) > 0 && h.alarms[0].at <= now {
-		if a := heap.Pop(&h.alarms).(alarm); a.at == a.group.clock.alarm {
+	for a := range h.alarms.due(now) {
+		if a.at == a.group.clock.alarm {
 			a.group.clock.alarm = 0
+			h.wake(a.group)
+		}
+	}
+	for a := range h.chores.due(now) {
+		if a.at == a.group.clock.chores {
 			h.wake(a.group)
 		}
 	}
@@ -82,9 +85,7 @@ func (h *Hub) Flush(now time.Duration) (next time.Duration) {
 	}
 	h.ready = h.ready[:0]
 	h.views.Rows.Sweep()
-	if next = now + time.Hour; len(h.alarms) > 0 {
-		next = h.alarms[0].at
-	}
+	next = h.chores.next(h.alarms.next(now + time.Hour))
 	if len(h.held) > 0 {
 		next = min(next, h.held[0].at+h.Hold)
 	}
@@ -111,8 +112,8 @@ func (h *Hub) expect(groups []*Group) {
 
 func (h *Hub) serve(g *Group, burst bool) {
 	c, now := &g.clock, h.now
-	for len(g.closed) > 0 && g.closed[0].expires <= now {
-		h.expire(g)
+	if c.chores != 0 && c.chores <= now {
+		h.endGraces(g)
 	}
 	if g.blocked > 0 {
 		h.limitWait(g)
@@ -134,17 +135,22 @@ func (h *Hub) serve(g *Group, burst bool) {
 		}
 	}
 
-	if len(g.closed) > 0 {
-		h.alarm(g, g.closed[0].expires)
-	}
-
 	if c.record == 0 {
 		c.record = h.nextRecord(g)
 	} else if now >= c.record && g.arriving == nil {
 		h.writeRecord(g)
 	}
 	if c.record > now {
-		h.alarm(g, c.record)
+		h.plan(g, c.record)
+	}
+}
+
+func (h *Hub) endGraces(g *Group) {
+	for len(g.closed) > 0 && g.closed[0].expires <= h.now {
+		h.expire(g)
+	}
+	if g.clock.chores = 0; len(g.closed) > 0 {
+		h.plan(g, g.closed[0].expires)
 	}
 }
 
@@ -158,24 +164,4 @@ func (h *Hub) nextRecord(g *Group) time.Duration {
 		return 0
 	}
 	return from + delay + time.Duration(xxhash.Sum64String(g.client)%uint64(delay))
-}
-
-// alarms is a heap. An alarm that an earlier one of its group has replaced stays in it, and is ignored.
-type alarms []alarm
-
-type alarm struct {
-	at    time.Duration
-	group *Group
-}
-
-func (a alarms) Len() int           { return len(a) }
-func (a alarms) Less(i, j int) bool { return a[i].at < a[j].at }
-func (a alarms) Swap(i, j int)      { a[i], a[j] = a[j], a[i] }
-func (a *alarms) Push(x any)        { *a = append(*a, x.(alarm)) }
-
-func (a *alarms) Pop() any {
-	last := len(*a) - 1
-	x := (*a)[last]
-	(*a)[last], *a = alarm{}, (*a)[:last]
-	return x
 }

@@ -90,7 +90,8 @@ func (u *User) Compile(r Request) (*Compiled, error) {
 	if r.template == nil {
 		return nil, errors.New("no query")
 	}
-	params, rest := make(Values, len(r.template.Params)), r.params
+	params, rest := u.params, r.params
+	clear(params)
 	for _, name := range r.template.Params {
 		var text row.Cell
 		if text, rest = rest.Next(); text != nil {
@@ -189,6 +190,9 @@ func (c *Cond) weight() (n int) {
 
 // essential leaves out what cannot change which rows a query needs.
 func essential(q *Query) *Query {
+	if q.isEssential() {
+		return q
+	}
 	out := Query{Table: q.Table, On: q.On, Where: q.Where, Order: q.Order, Limit: q.Limit}
 	if q.Limit == NoLimit && q.cursor() == nil {
 		out.Order = q.Table.Indexes[0].Order
@@ -199,6 +203,16 @@ func essential(q *Query) *Query {
 		}
 	}
 	return &out
+}
+
+// isEssential spares most queries a copy. Names may stay, since no form has them.
+func (q *Query) isEssential() bool {
+	if q.Limit == NoLimit && q.cursor() == nil && !slices.Equal(q.Order, q.Table.Indexes[0].Order) {
+		return false
+	}
+	return !slices.ContainsFunc(q.Related, func(r Related) bool {
+		return q.Where.Op == False || r.Query.Where.Op == False || !r.Query.isEssential()
+	})
 }
 
 // cursor returns the After that a scan in the query's order can seek to. That of an exists is in another order.

@@ -80,11 +80,12 @@ type User struct {
 	*Compiler
 	claims Values
 	bound  map[*row.Table]*Cond
+	params Values // of the query that is being compiled
 }
 
 // For returns a User with these claims.
 func (c *Compiler) For(claims Values) *User {
-	return &User{Compiler: c, claims: claims, bound: map[*row.Table]*Cond{}}
+	return &User{Compiler: c, claims: claims, bound: map[*row.Table]*Cond{}, params: Values{}}
 }
 
 // query applies the read rules to every table that q names.
