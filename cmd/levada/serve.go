@@ -79,9 +79,8 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	flags.IntVar(&options.WriteConnections, "write-connections", 16, "the most that clients' writes use in Postgres")
 	flags.DurationVar(&options.Beat, "beat", 0,
 		"the longest that a client hears nothing (default 3s); after 1.6 times that, it takes the node for dead")
-	flags.IntVar(&options.Loops, "loops", 0, "the most cores for views and groups (default: all but one, as needed)")
-	flags.DurationVar(&options.PatchGap, "patch-gap", 0, "the least time between two patches to one client (default 10 to 40 ms, by the load)")
-	flags.DurationVar(&options.LeastTick, "least-tick", 0, "the least time between two steps of the copy")
+	flags.DurationVar(&options.PatchGap, "patch-gap", 0,
+		"the least time between two patches to one client (default 10 to 40 ms, by the load)")
 	flags.BoolVar(&options.NoTailer, "no-tailer", false, "never stand by for the slot")
 	flags.BoolVar(&options.NoBalance, "no-balance", false, "neither hand clients to emptier nodes nor ask for theirs")
 	flags.StringVar(&options.PeerListen, "peer-listen", "",

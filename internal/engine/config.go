@@ -20,8 +20,6 @@ type Config struct {
 	Grace time.Duration // for which a closed query stays synced; zero is none
 	Gap   time.Duration // the least between one client's patches; by default as the load asks
 
-	Loops int // the most goroutines that run views and groups; by default as the cores allow
-
 	Behind       func() time.Duration
 	Hold         func() time.Duration // if set, how long a change should now wait for others to share its patch
 	ConfirmEpoch func(ctx context.Context, id string) error

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"runtime"
 	"slices"
 	"sync"
@@ -22,8 +21,7 @@ const (
 	strainedLoad = 0.30 // beyond this, a loop refuses the queries of users who take much of it
 	fullLoad     = 0.40 // a loop takes no arrivals beyond this, if another has room
 	heavyLoad    = 0.50 // and beyond this it hands groups on
-	// Time is by the clock, so on a machine that is short of cores a loop looks heavy, and a further one would only add
-	// work. None starts until the heaviest is busy for this many times heavyLoad in all.
+	// No further loop starts until the heaviest is busy for this many times heavyLoad in all, and has a core meanwhile.
 	saturated  = 1.7
 	evenWithin = 0.4 // of the heaviest load; a move costs a first load, and arrivals even out the rest
 	moveShare  = 50  // a review moves at most one in so many of the clients
@@ -134,6 +132,7 @@ func (c *crew) dismiss(leaver *client) {
 func (c *crew) supervise() {
 	clock := time.NewTicker(reviewEvery)
 	defer clock.Stop()
+	cores := coreWait{times: threadTimes}
 	for last := c.now(); ; {
 		select {
 		case <-clock.C:
@@ -151,8 +150,8 @@ func (c *crew) supervise() {
 		case lightest.load() < (1-evenWithin)*heaviest.load():
 			c.move(heaviest, lightest)
 		case heaviest.busyShare.get() < saturated*c.config.heavyLoad:
-		case len(c.all()) < min(runtime.GOMAXPROCS(0)-1, cmp.Or(c.config.Loops, maxLoops)):
-			// A core is left to the copy and the sockets.
+		case len(c.all()) >= min(runtime.GOMAXPROCS(0)-1, maxLoops): // a core is left to the copy and the sockets
+		case heaviest.busyShare.get()*cores.ranShare(now) >= saturated*c.config.heavyLoad:
 			c.shortHanded.Store(true)
 		}
 	}

@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	defaultLeastTick      = 5 * time.Millisecond
+	leastTick             = 5 * time.Millisecond // between the starts of two ticks
 	defaultCheckpointRate = 100 << 20
 
 	// The pause after a failure doubles between these, so that one which repeats cannot swamp Postgres with copies.
@@ -44,8 +44,6 @@ type Config struct {
 	TLS            *tls.Config // for both ends of a transfer; nil for none
 	CheckpointRate int         // bytes a second given to another node, 100 MiB by default
 	Idle           func() bool // if set, reports that the node has no clients for that rate to protect
-
-	LeastTick time.Duration // between the starts of two ticks; 5 ms by default
 
 	Logger *slog.Logger
 }
@@ -75,7 +73,6 @@ type Follower struct {
 // Open locks the data folder and listens for other nodes.
 func Open(config Config) (*Follower, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	config.LeastTick = cmp.Or(config.LeastTick, defaultLeastTick)
 	config.CheckpointRate = cmp.Or(config.CheckpointRate, defaultCheckpointRate)
 	f := &Follower{config: config, logger: config.Logger, clock: clock{start: time.Now()}}
 	var err error

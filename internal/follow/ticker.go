@@ -119,7 +119,7 @@ func (t *ticker) feed(ctx context.Context, sink Sink) error {
 			go t.present(ctx)
 		}
 		if !tick.More {
-			time.Sleep(t.config.LeastTick - time.Since(began))
+			time.Sleep(leastTick - time.Since(began))
 		}
 	}
 }

@@ -17,24 +17,30 @@ const (
 
 	overloadReview = 100 * time.Millisecond
 	overloadRetry  = 2 * time.Second
+
+	crowd            = 64                     // of waiting clients
+	slightlyBehind   = 300 * time.Millisecond // more than between two heartbeats
+	backlogReview    = 10 * time.Millisecond
+	longestGivingWay = 500 * time.Millisecond // for each turn, so that a full link still lets some in
 )
 
 // admission lets only a few arriving clients load at once, in the order that they ask. However many arrive, a connected
 // client's new query then waits behind the views of those few, and the engine sets the pace by finishing them.
 type admission struct {
-	engine   Engine
-	limits   Limits
-	patience patience
-	turns    *semaphore.Weighted
+	engine     Engine
+	limits     Limits
+	patience   patience
+	turns      *semaphore.Weighted
+	backlogged func() bool // connected clients' patches are queuing for the link, or for a core to send them
 
 	waiting  atomic.Int64
 	loading  atomic.Int64
 	loadTime atomic.Int64 // a running mean of how long a turn lasts
 }
 
-func newAdmission(cfg Config) *admission {
+func newAdmission(cfg Config, backlogged func() bool) *admission {
 	return &admission{
-		engine: cfg.Engine, limits: cfg.Limits, patience: cfg.patience,
+		engine: cfg.Engine, limits: cfg.Limits, patience: cfg.patience, backlogged: backlogged,
 		turns: semaphore.NewWeighted(int64(cfg.Limits.Loading)),
 	}
 }
@@ -70,12 +76,24 @@ func (a *admission) takeTurn(ctx context.Context) (loaded func(), refusal *proto
 			return nil, overloaded(overloadRetry, "this node is too far behind to take more clients")
 		}
 	}
+	a.giveWay(ctx)
 	a.loading.Add(1)
 	t := &turn{admission: a, start: time.Now()}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.overdue = time.AfterFunc(a.patience.turn, t.review)
 	return t.end, nil
+}
+
+// giveWay keeps a crowd of arrivals, which takes every core, from the moments in which connected clients are kept
+// waiting. The few who come at ordinary times are not worth delaying.
+func (a *admission) giveWay(ctx context.Context) {
+	needed := func() bool {
+		behind := a.engine.State().Behind
+		return a.waiting.Load() > crowd && (a.backlogged() || behind > slightlyBehind && behind < farBehind)
+	}
+	for end := time.Now().Add(longestGivingWay); needed() && time.Now().Before(end) && pause(ctx, backlogReview); {
+	}
 }
 
 type turn struct {

@@ -135,3 +135,17 @@ func TestAnOverloadedNodeKeepsItsClientsAndTakesNoMore(t *testing.T) {
 	r.change(func(s *State) { s.Overloaded = false })
 	r.connect(helloOf(2))
 }
+
+func TestACrowdGivesWayToABurst(t *testing.T) {
+	r, looks := newRig(t), 0
+	a := newAdmission(r.cfg, func() bool { looks++; return looks < 3 })
+	if a.giveWay(context.Background()); looks > 0 {
+		t.Error("a lone arrival gave way")
+	}
+	a.waiting.Store(crowd + 1)
+	if a.giveWay(context.Background()); looks < 2 {
+		t.Error("a crowd did not")
+	}
+	a.backlogged = func() bool { return true }
+	a.giveWay(context.Background()) // and even a link that stays full lets it in at last
+}

@@ -99,6 +99,12 @@ func (o *outbox) length() int {
 	return o.waiting()
 }
 
+func (o *outbox) backlogged() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.lanes[prompt].length()+o.lanes[inBurst].length() >= burstLength
+}
+
 func (o *outbox) waiting() int {
 	return o.lanes[prompt].length() + o.lanes[inBurst].length() + o.lanes[idle].length()
 }

@@ -14,8 +14,8 @@ const (
 
 	// The link is backed up while the latest lateProbes that should have been acknowledged are all late: by
 	// queueTarget, or at a high rate by the time of queuedWrites, since a link's queue is so many packets long.
-	queueTarget  = 8 * time.Millisecond
-	queuedWrites = 200
+	queueTarget  = 12 * time.Millisecond
+	queuedWrites = 300
 	lateProbes   = 3
 	probeEvery   = time.Millisecond / 2
 	probeLife    = 500 * time.Millisecond

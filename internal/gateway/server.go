@@ -56,14 +56,14 @@ func New(cfg Config) *Server {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	cfg.patience = cmp.Or(cfg.patience, defaultPatience)
 	s := &Server{
-		cfg:       cfg,
-		door:      newDoor(cfg.Limits.Connections, cfg.patience.stranger),
-		roster:    newRoster(cfg.Limits),
-		admission: newAdmission(cfg),
-		epochs:    newEpochCheck(cfg),
+		cfg:    cfg,
+		door:   newDoor(cfg.Limits.Connections, cfg.patience.stranger),
+		roster: newRoster(cfg.Limits),
+		epochs: newEpochCheck(cfg),
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.outbox = newOutbox(cfg, paceLoopback, &s.counters)
+	s.admission = newAdmission(cfg, s.outbox.backlogged)
 	var err error
 	if s.poller, err = newPoller(); err != nil {
 		cfg.Log.Warn("cannot make an epoll instance, so each idle socket takes more memory", "error", err)

@@ -59,9 +59,8 @@ type Options struct {
 	ListenTLS *tls.Config
 	Records   string // the URL of their database; by default Upstream
 
-	WriteConnections          int
-	Loops                     int
-	PatchGap, LeastTick, Beat time.Duration // zero for the defaults
+	WriteConnections int
+	PatchGap, Beat   time.Duration // zero for the defaults
 
 	NoTailer, NoBalance       bool
 	PeerListen, PeerAdvertise string
@@ -151,7 +150,7 @@ func (n *Node) openCopy() (err error) {
 	}
 	n.onClose(n.log.Close)
 	n.follower, err = follow.Open(follow.Config{
-		Dir: filepath.Join(o.Data, "copy"), Upstream: n.db, Log: n.log, LeastTick: o.LeastTick, Logger: o.Logger,
+		Dir: filepath.Join(o.Data, "copy"), Upstream: n.db, Log: n.log, Logger: o.Logger,
 		PeerListen: o.PeerListen, PeerAdvertise: o.PeerAdvertise, Secret: o.ClusterSecret, TLS: o.ClusterTLS,
 		Idle: func() bool { return n.gateway.Stats()["sockets"] == 0 },
 	})
@@ -202,7 +201,7 @@ func (n *Node) openGateway() error {
 	}
 	n.engine = engine.New(engine.Config{
 		Rules: o.Config.Rules, Budget: o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
-		Gap: o.PatchGap, Loops: o.Loops, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage,
+		Gap: o.PatchGap, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage,
 		Hold:         func() time.Duration { return n.gateway.Hold() },
 		Applied:      func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },
 		ConfirmEpoch: func(ctx context.Context, id string) error { return n.db.CheckVersion(ctx, id, 0) },
