@@ -46,6 +46,9 @@ func readersCommand() *cobra.Command {
 			"ms: p50 %.1f, p99 %.1f, max %.1f; clock error %v\n",
 			config.Readers, result.Commits, float64(result.Commits)/config.Measured.Seconds(),
 			waits.Quantile(0.5), waits.Quantile(0.99), waits.Max, result.ClockDoubt.Round(100*time.Microsecond))
+		stats := result.Stats
+		fmt.Printf("with the warm-up: %d fetches of %.1f MB, %d timeouts, %d moves to another server\n",
+			stats["log_fetches"], float64(stats["log_fetched_bytes"])/1e6, stats["log_fetch_timeouts"], stats["log_moves"])
 		return nil
 	}
 	return command

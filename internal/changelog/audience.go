@@ -34,7 +34,7 @@ func (a *audience) count(ctx context.Context, l *Log) error {
 }
 
 func (a *audience) estimate(took time.Duration) {
-	a.size.Store(max(a.answers.Swap(0)*int64(rollGap)/int64(took), a.size.Load()*7/8))
+	a.size.Store(max(a.answers.Swap(0)*int64(rollGap)/int64(took), a.size.Load()*31/32))
 }
 
 // gap returns the least time between two batches that are not full.

@@ -16,6 +16,8 @@ const (
 	maxLanes = 3
 	// A tailer sends something in each pulseGap, so this much silence means that it, or the way to it, is dead.
 	laneSilence = 3 * pulseGap
+	mostDoubt   = 4 // doublings of that
+	doubtLife   = 20 * time.Second
 )
 
 // lane is a connection that stays with one server. While it tries to reach that server again its methods can block
@@ -145,6 +147,7 @@ func (s *lanes) subscribe(n *lane) *nats.Subscription {
 // steer alone changes the way.
 func (s *lanes) steer() {
 	timer, home := time.NewTimer(laneSilence), s.all[0]
+	var doubt doubt
 	for {
 		select {
 		case <-timer.C:
@@ -152,20 +155,44 @@ func (s *lanes) steer() {
 		case <-s.running.Done():
 			return
 		}
-		w := s.way.Load()
-		quiet := s.now() - max(w.since, time.Duration(w.heard.Load()))
+		w, now := s.way.Load(), s.now()
+		quiet, patience := now-max(w.since, time.Duration(w.heard.Load())), doubt.patience(now)
 		switch {
 		case w.lane != home && home.up.Load() && time.Duration(home.heard.Load()) > w.since:
+			doubt.cameBack(now)
 			s.take(home)
-		case !w.up.Load() || quiet >= laneSilence:
+		case !w.up.Load() || quiet >= patience:
+			if w.lane == home {
+				doubt.left = now
+			}
 			s.take(s.after(w.lane))
 		case w.connect != w.connects.Load():
 			s.take(w.lane)
 		default:
-			timer.Reset(laneSilence - quiet)
+			timer.Reset(patience - quiet)
 			continue
 		}
-		timer.Reset(laneSilence)
+		timer.Reset(patience)
+	}
+}
+
+// doubt makes a process slower to leave a server that has turned out to be merely slow. A move costs the servers a
+// second copy of each batch, so under overload moves would cause more moves.
+type doubt struct {
+	left, mistaken time.Duration // when the first lane was last left, and last for nothing
+	mistakes       int
+}
+
+func (d *doubt) patience(now time.Duration) time.Duration {
+	if now-d.mistaken > doubtLife {
+		d.mistakes = 0
+	}
+	return laneSilence << min(max(d.mistakes-1, 0), mostDoubt) // a tailer's death looks like one mistake
+}
+
+func (d *doubt) cameBack(now time.Duration) {
+	if now-d.left < 4*d.patience(now) {
+		d.mistaken, d.mistakes = now, d.mistakes+1
 	}
 }
 
@@ -188,6 +215,7 @@ func (s *lanes) take(n *lane) {
 	case n == old.lane:
 		next.away = old.away
 	case n.index > 0:
+		s.log.moves.Add(1)
 		next.away = s.subscribe(n)
 	}
 	if s.way.Store(next); old.away != nil && old.away != next.away {
@@ -211,7 +239,7 @@ func (s *lanes) anyUp() bool { return s.after(s.way.Load().lane).up.Load() }
 // answerRoll lets tailers count those who listen.
 func (s *lanes) answerRoll() {
 	for sleep(s.running, rollGap/2+rand.N(rollGap)) {
-		if n, heard := s.best(); heard {
+		if n, _ := s.best(); n.up.Load() {
 			_ = n.conn.Publish(rollSubject, nil) // the count is only an estimate
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 )
 
 func startCluster(t *testing.T) (servers []*Server, urls []string) {
@@ -101,5 +102,22 @@ func TestSilentServerIsLeftBeforeItsPingsFailAndTakenBackAfter(t *testing.T) {
 		}
 		w.Unlock()
 		await(t, "the first lane again", atHome)
+	}
+}
+
+func TestNeedlessMovesMakeTheNextSlowerForAWhile(t *testing.T) {
+	var d doubt
+	move := func(at, away time.Duration) time.Duration {
+		d.left = at
+		d.cameBack(at + away)
+		return d.patience(at + away)
+	}
+	for i, want := range []time.Duration{laneSilence, 2 * laneSilence, 4 * laneSilence} {
+		if got := move(time.Duration(i)*time.Second, pulseGap); got != want {
+			t.Errorf("after %d needless moves: %v", i+1, got)
+		}
+	}
+	if got := move(time.Minute, 5*time.Second); got != laneSilence {
+		t.Errorf("much later, after a real outage: %v", got)
 	}
 }

@@ -74,6 +74,8 @@ type Log struct {
 	bulk      *nats.Conn // to any server, for storing and for all else
 	jetStream jetstream.JetStream
 	patience  atomic.Int64 // of the next fetch
+
+	fetches, fetchedBytes, failedFetches, moves atomic.Int64
 }
 
 // Connect returns at once if no server is up, and keeps trying; from then on it reconnects for ever.
@@ -180,9 +182,11 @@ func (l *Log) fetch(ctx context.Context, subject string, question []byte) (*nats
 		return nil, errCutOff
 	}
 	reply, err := n.conn.RequestWithContext(ctx, subject, question)
-	if err == nil {
+	if l.fetches.Add(1); err == nil {
+		l.fetchedBytes.Add(int64(len(reply.Data)))
 		l.patience.Store(int64(max(4*time.Since(began), patience/2)))
 	} else if errors.Is(err, context.DeadlineExceeded) {
+		l.failedFetches.Add(1)
 		l.patience.Store(int64(2 * patience))
 	}
 	return reply, err
@@ -207,6 +211,14 @@ func (l *Log) Bus() *nats.Conn { return l.bulk }
 
 // Shared reports whether other processes can reach this log.
 func (l *Log) Shared() bool { return l.config.Server == nil || l.config.Server.config.Listen != "" }
+
+// Stats returns counters for the operator.
+func (l *Log) Stats() map[string]int64 {
+	return map[string]int64{
+		"log_fetches": l.fetches.Load(), "log_fetched_bytes": l.fetchedBytes.Load(),
+		"log_fetch_timeouts": l.failedFetches.Load(), "log_moves": l.moves.Load(),
+	}
+}
 
 // Close ends the connection.
 func (l *Log) Close() {

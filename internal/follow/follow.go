@@ -116,6 +116,7 @@ func (f *Follower) ReportDamage(err error) {
 // Stats returns counters for the operator.
 func (f *Follower) Stats() map[string]int64 {
 	stats := f.copy.Stats()
+	maps.Copy(stats, f.config.Log.Stats())
 	maps.Copy(stats, map[string]int64{
 		"copy_version": f.version.Load(), "copy_ticks": f.applied.Load(), "behind_ms": f.Behind().Milliseconds(),
 		"log_gaps":        f.gaps.Load(),

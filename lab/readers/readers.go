@@ -37,6 +37,7 @@ type Config struct {
 type Result struct {
 	Commits    int               // that each reader got, heartbeats included
 	Waits      measure.Histogram // from each commit to each reader
+	Stats      map[string]int64  // of their logs, added up, with the warm-up
 	ClockDoubt time.Duration
 }
 
@@ -45,6 +46,7 @@ type seen struct {
 	commits int
 	digest  uint64 // of their versions and sizes, in order
 	waits   measure.Histogram
+	stats   map[string]int64
 }
 
 type run struct {
@@ -72,12 +74,15 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	result := &Result{Commits: all[0].commits, ClockDoubt: r.clock.Doubt()}
+	result := &Result{Commits: all[0].commits, Stats: map[string]int64{}, ClockDoubt: r.clock.Doubt()}
 	for i, s := range all {
 		if s.commits != result.Commits || s.digest != all[0].digest {
 			return nil, fmt.Errorf("reader %d got %d commits, which are not reader 0's %d", i, s.commits, result.Commits)
 		}
 		result.Waits.Merge(&s.waits)
+		for name, count := range s.stats {
+			result.Stats[name] += count
+		}
 	}
 	return result, nil
 }
@@ -117,11 +122,12 @@ func (r *run) read(ctx context.Context, s *seen) error {
 	for {
 		pieces, err := reader.Next(ctx)
 		if err != nil {
-			return err
+			return fmt.Errorf("%w, with %d commits and %v", err, s.commits, log.Stats())
 		}
 		now := r.clock.Now()
 		for _, t := range pieces {
 			if t.Time.After(r.to.Add(overlap)) {
+				s.stats = log.Stats()
 				return nil
 			} else if !t.More && !t.Time.Before(r.from) && t.Time.Before(r.to) {
 				s.commits, s.digest = s.commits+1, (s.digest*31+t.Version)*31+uint64(len(t.Ops))
