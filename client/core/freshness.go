@@ -55,6 +55,9 @@ func (c *Core) news(behindMS int64) time.Time {
 // probe asks another address, or the only one, which may be a load balancer.
 func (c *Core) probe() {
 	l := &c.link
+	if l.doubts() {
+		c.out.Probe = l.nextAddr()
+	}
 	if l.freshness.behindMS <= staleMS || !c.recent() {
 		l.freshness.probeAt = time.Time{}
 		return
@@ -67,7 +70,9 @@ func (c *Core) probe() {
 func (c *Core) Probed(now time.Time, addr string, answer protocol.Readiness) {
 	c.now = now
 	f := &c.link.freshness
-	if answer.Ready && slices.Contains(c.link.addrs, addr) && f.rival == "" {
+	if answer.Ready && c.link.doubts() && addr == c.link.nextAddr() {
+		c.hangUp(ErrSilent, elsewhere, 0)
+	} else if answer.Ready && !f.beatAt.IsZero() && slices.Contains(c.link.addrs, addr) && f.rival == "" {
 		f.rival, f.answeredAt, f.rivalNews = addr, c.now, c.news(answer.BehindMS)
 	}
 }

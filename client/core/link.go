@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	dialTimeout  = 3 * time.Second
-	defaultBeat  = 3 * time.Second // until a welcome says otherwise
+	dialTimeout = 3 * time.Second
+	defaultBeat = 3 * time.Second // until a welcome says otherwise
+	// DoubtAfter is how long a client's first dial may take before it asks whether the next node would be quicker.
+	DoubtAfter   = 500 * time.Millisecond
 	firstBackoff = 100 * time.Millisecond
 	maxBackoff   = 5 * time.Second
 	provenAfter  = time.Second // a socket that was live for this long starts the back-off anew
@@ -53,6 +55,12 @@ func newLink(config Config, now time.Time) link {
 
 func (l *link) addr() string { return l.addrs[l.at] }
 
+func (l *link) nextAddr() string { return l.addrs[(l.at+1)%len(l.addrs)] }
+
+// doubts reports whether the dial is given up for a node that answers first. On a slow network none does, so a user who
+// opens the app waits out neither a dead machine nor a short timeout. Later dials come in crowds, and are patient.
+func (l *link) doubts() bool { return l.phase == dialing && l.failures == 0 && len(l.addrs) > 1 }
+
 func (l *link) patience() time.Duration { return l.beat * 16 / 10 }
 
 func (c *Core) linkDeadline() time.Time {
@@ -67,6 +75,9 @@ func (c *Core) dial() {
 	c.link.socket++
 	c.link.phase, c.link.deadline = dialing, c.now.Add(dialTimeout)
 	c.out.Dial = c.link.addr()
+	if c.link.doubts() {
+		c.link.freshness.probeAt = c.now.Add(DoubtAfter)
+	}
 }
 
 // current reports whether news of a socket still matters; that of a replaced one can come late.

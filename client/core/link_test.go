@@ -179,3 +179,23 @@ func TestClaimsChangeWithThePatchThatFollowsThem(t *testing.T) {
 	h.patch(protocol.Patch{Claims: true}, nil)
 	h.shows(id, "complete 2:b")
 }
+
+func TestAFirstDialIsGivenUpForANodeThatAnswersSooner(t *testing.T) {
+	for _, connected := range []bool{false, true} {
+		h := newHarness(t, "b")
+		h.until(dials)
+		socket := h.last.Socket
+		if wait := h.until(func(e Effects) bool { return e.Probe != "" }); wait != DoubtAfter {
+			t.Fatalf("it asked after %v", wait)
+		}
+		other := h.last.Probe
+		if connected {
+			h.Connected(h.now, socket)
+		}
+		if h.Probed(h.now, other, protocol.Readiness{Ready: true}); hangsUp(h.take()) == connected {
+			t.Fatalf("connected %v: %v", connected, h.last.Hangup)
+		} else if !connected && (h.until(dials) > firstBackoff || h.last.Dial != other) {
+			t.Fatalf("it went to %s", h.last.Dial)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -59,7 +60,7 @@ func (t *thin) run(ctx context.Context) {
 }
 
 func (t *thin) serve(ctx context.Context) error {
-	s, err := dialSocket(ctx, &t.user.line, t.route.addrs[0], t.route.patience)
+	s, err := t.route.dial(ctx)
 	if err != nil {
 		return err
 	}
@@ -70,6 +71,25 @@ func (t *thin) serve(ctx context.Context) error {
 		err = s.receive(take)
 	}
 	return err
+}
+
+// dial gives up a device's first try if the next node says sooner that it is ready.
+func (r *route) dial(ctx context.Context) (*socket, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if r.failures == 0 && len(r.addrs) > 1 {
+		next := r.addrs[1]
+		defer time.AfterFunc(core.DoubtAfter, func() {
+			if r.ask(next).Ready {
+				cancel(core.ErrSilent)
+			}
+		}).Stop()
+	}
+	s, err := dialSocket(ctx, &r.user.line, r.addrs[0], r.patience)
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	return s, err
 }
 
 // hangUp does what the end of a socket calls for, and says how long to wait.
@@ -129,14 +149,17 @@ func (r *route) beat(behindMS int64) error {
 	return nil
 }
 
-func (r *route) probe(addr string) {
-	response, err := r.user.crowd.prober.Get("http://" + addr + "/ready")
-	if err != nil {
-		return
+func (r *route) ask(addr string) (answer protocol.Readiness) {
+	if response, err := r.user.crowd.prober.Get("http://" + addr + "/ready"); err == nil {
+		defer response.Body.Close()
+		_ = json.NewDecoder(response.Body).Decode(&answer) // a node that cannot say so is not ready
 	}
-	defer response.Body.Close()
-	var answer protocol.Readiness
-	if json.NewDecoder(response.Body).Decode(&answer) != nil || !answer.Ready {
+	return answer
+}
+
+func (r *route) probe(addr string) {
+	answer := r.ask(addr)
+	if !answer.Ready {
 		return
 	}
 	r.user.mu.Lock()

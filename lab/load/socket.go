@@ -47,6 +47,7 @@ func dialSocket(ctx context.Context, l *line, addr string, patience time.Duratio
 	}
 	s := &socket{conn: conn, patience: dialTimeout}
 	s.reader = bufio.NewReaderSize(s, readBytes)
+	defer context.AfterFunc(ctx, s.close)()
 	// One byte at a time from the buffer, so that the handshake takes none of the first frame.
 	_, _, err = ws.Dialer{}.Upgrade(handshake{s.reader, conn}, &url.URL{Scheme: "ws", Host: addr, Path: "/sync"})
 	if err != nil {

@@ -54,12 +54,8 @@ export class Freshness {
     if (!this.#timer) return;
     const { urls, at: own } = this.#link;
     const at = (own + 1 + Math.floor(between(0, urls.length - 1))) % urls.length;
-    try {
-      const answer = await (await fetch(`${urls[at]}/ready`, { signal: AbortSignal.timeout(STALE_MS) })).json();
-      const now = performance.now();
-      if (answer.ready && this.#timer) this.#rival ??= { at, answeredAt: now, news: now - answer.behind_ms };
-    } catch {
-      // A node that does not answer is no rival.
-    }
+    const answer = await this.#link.ask(at);
+    const now = performance.now();
+    if (answer && this.#timer) this.#rival ??= { at, answeredAt: now, news: now - answer.behind_ms };
   }
 }

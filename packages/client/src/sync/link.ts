@@ -2,6 +2,9 @@
 import type { Problem } from "../api.ts";
 
 const DIAL_MS = 3000;
+// After this long, a client's first dial asks whether the next node would be quicker.
+const DOUBT_MS = 500;
+const ASK_MS = 2000;
 const DEFAULT_BEAT_MS = 3000;
 const FIRST_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 5000;
@@ -100,7 +103,29 @@ export class Link {
     socket.onerror = () => {}; // a close follows
     // A node that was live may still have the group's views open, so it is tried once more.
     socket.onclose = () => this.hangUp({ code: "unavailable", message: "the connection broke" }, !this.live);
-    this.#after(DIAL_MS * this.#stretch, () => this.hangUp(silent, true));
+    if (this.#failures === 0 && this.urls.length > 1) this.#after(DOUBT_MS, () => void this.#doubt());
+    else this.#after(DIAL_MS * this.#stretch, () => this.hangUp(silent, true));
+  }
+
+  /**
+   * Gives up the dial for a node that answers first. On a slow network none does, so a user who opens the app waits out
+   * neither a dead machine nor a short timeout. Later dials come in crowds, and are patient.
+   */
+  async #doubt(): Promise<void> {
+    this.#after(DIAL_MS - DOUBT_MS, () => this.hangUp(silent, true));
+    const dialing = this.#timer;
+    const answer = await this.ask((this.at + 1) % this.urls.length);
+    if (answer && this.#timer === dialing) this.hangUp(silent, true);
+  }
+
+  /** Returns nothing if the node at that address does not answer, or is not ready. */
+  async ask(at: number): Promise<{ behind_ms: number } | undefined> {
+    try {
+      const answer = await (await fetch(`${this.urls[at]}/ready`, { signal: AbortSignal.timeout(ASK_MS) })).json();
+      return answer.ready ? answer : undefined;
+    } catch {
+      return undefined;
+    }
   }
 
   #watchSilence(lastCall: boolean): void {
