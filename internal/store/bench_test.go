@@ -1,0 +1,127 @@
+package store
+
+import (
+	"flag"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Caches hide most of the cost of a small copy, so try -items 10000000 too.
+var items = flag.Int64("items", 200_000, "rows in the largest table of the benchmarks")
+
+const itemsInList = 500
+
+// bench is a copy of items in lists, each with an owner and a tag, and with changes that go to the tops of the lists.
+type bench struct {
+	*Store
+	random           *rand.Rand
+	item, owner, tag *row.Table
+	clock            int64
+}
+
+func numbers(values ...int64) (r row.Row) {
+	var cell [8]byte
+	for _, v := range values {
+		r = r.Append(row.AppendInt(cell[:0], v))
+	}
+	return r
+}
+
+func numberKey(dst []byte, v int64) []byte {
+	var cell [8]byte
+	return (&row.Type{Kind: row.Int}).AppendSortKey(dst, row.AppendInt(cell[:0], v), false)
+}
+
+func newBench(b *testing.B) *bench {
+	table := func(name string, columns int, key ...int) *row.Table {
+		t := &row.Table{Name: name, Key: key}
+		for i := range columns {
+			t.Columns = append(t.Columns, row.Column{Name: string(rune('a' + i)), Type: row.Type{Kind: row.Int}})
+		}
+		return t
+	}
+	s, err := Open(b.TempDir())
+	must(b, err)
+	b.Cleanup(func() { must(b, s.Close()) })
+	c := &bench{Store: s, random: rand.New(rand.NewPCG(1, 2)), clock: 1 << 50}
+	c.item, c.owner, c.tag = table("item", 12, 0), table("owner", 6, 0), table("tag", 2, 0, 1)
+	for _, column := range []int{1, 2} {
+		c.item.Indexes = append(c.item.Indexes, &row.Index{Order: []row.Sort{{Column: column}, {Column: 3, Desc: true}}})
+	}
+	schema := row.NewSchema([]*row.Table{row.Ledger(), c.item, c.owner, c.tag})
+	loader, err := s.Load(Origin{Epoch: row.Epoch{ID: "bench", Schema: schema}}, 1)
+	must(b, err)
+	sink := loader.Sink()
+	for id := range *items {
+		must(b, sink.Add(c.item, c.itemRow(id)))
+		must(b, sink.Add(c.tag, numbers(id, id%10)))
+		if id < c.owners() {
+			must(b, sink.Add(c.owner, numbers(id, c.clock, c.clock, c.clock, c.clock, c.clock)))
+		}
+	}
+	must(b, sink.Close())
+	must(b, loader.Commit(b.Context()))
+	return c
+}
+
+func (c *bench) lists() int64  { return *items/itemsInList + 1 }
+func (c *bench) owners() int64 { return *items/25 + 1 }
+
+func (c *bench) itemRow(id int64) row.Row {
+	c.clock += 333
+	n := c.clock
+	return numbers(id, id*7919%c.lists(), c.random.Int64N(c.owners()), n, n, n, n, n, n, n, n, n)
+}
+
+// tick moves 25 of the latest fifth of the items to the tops of their lists.
+func (c *bench) tick(b *testing.B) {
+	ops := make([]row.Op, 25)
+	for i := range ops {
+		ops[i] = row.Op{Kind: row.Update, Table: c.item.ID, Row: c.itemRow(*items - 1 - c.random.Int64N(*items/5))}
+	}
+	tick, err := c.Apply([]row.Transaction{{Version: c.Version() + 1, Ops: ops}})
+	must(b, err)
+	tick.Snapshot.Release()
+}
+
+// board reads the top 50 of a list, and for each its owner and whether it has a certain tag.
+func (c *bench) board(r Reader) {
+	var buffers [2][32]byte
+	low := numberKey(buffers[0][:0], c.random.Int64N(c.lists()))
+	cursor := r.Scan(c.item.Indexes[1], low, append(low, 0xff), false)
+	defer cursor.Close()
+	for range 50 {
+		if found, ok := cursor.Next(); ok {
+			r.Get(c.owner, numberKey(buffers[1][:0], found.Row.Cell(2).Int()))
+			r.Get(c.tag, numberKey(numberKey(buffers[1][:0], found.Row.Cell(0).Int()), 3))
+		}
+	}
+}
+
+// BenchmarkTick times the ticks alone. Flushes and merges run beside them, and show in a profile.
+func BenchmarkTick(b *testing.B) {
+	c := newBench(b)
+	for b.Loop() {
+		c.tick(b)
+	}
+}
+
+func BenchmarkBoard(b *testing.B) {
+	c := newBench(b)
+	for _, name := range []string{"fresh", "changed"} {
+		b.Run(name, func(b *testing.B) {
+			snapshot := c.Snapshot()
+			defer snapshot.Release()
+			for b.Loop() {
+				r := snapshot.Reader()
+				c.board(r)
+				must(b, r.Close())
+			}
+		})
+		for range *items / 250 {
+			c.tick(b)
+		}
+	}
+}
