@@ -1,6 +1,7 @@
 package load
 
 import (
+	"context"
 	"encoding/json"
 	"math/rand/v2"
 	"slices"
@@ -89,4 +90,30 @@ func bomb(t, other *row.Table) object {
 		return object{"from": t.Name, "limit": limit, "order": [][]string{{column(t, row.Int), "desc"}}}
 	}
 	return object{"from": t.Name, "where": object{"or": tests}, "limit": limit}
+}
+
+// lurk never runs up a debt by opening. It keeps queries that read one row to open, and then try a hundred patterns on
+// every row that changes. Every few seconds it replaces them, in case they were refused.
+func lurk(ctx context.Context, u *user) {
+	u.mu.Lock()
+	schema := u.replica.schema
+	u.mu.Unlock()
+	for schema != nil && ctx.Err() == nil {
+		a := &attacker{user: u, addr: pick(u.crowd.plan.Nodes)}
+		var queries []protocol.Query
+		for i := range 20 {
+			t, never := pick(schema.Tables[1:]), []any{}
+			for range 100 {
+				never = append(never, []any{column(t, row.Text), "ilike", "%" + strings.Repeat("_", 1+rand.N(20)) + "~%"})
+			}
+			queries = append(queries, protocol.Query{ID: uint32(i), Query: encode(object{
+				"from": t.Name, "where": object{"not": object{"or": never}}, "limit": 1,
+			})})
+		}
+		brief, cancel := context.WithTimeout(ctx, 2*attackLength+rand.N(2*attackLength))
+		a.greet(brief, a.hello(queries), true)
+		u.crowd.tally.Event(lurked)
+		<-brief.Done()
+		cancel()
+	}
 }

@@ -33,6 +33,7 @@ const (
 	returned   = "a client came back after an absence"
 	trickled   = "a client read slowly"
 	renewed    = "a client came back after its token had expired"
+	lurked     = "a hostile client opened queries that are costly only to keep"
 	overBudget = "a query over the budget was refused"
 )
 
@@ -40,6 +41,7 @@ const (
 const (
 	SlowReaders = "slow-readers"
 	Hostile     = "hostile"
+	Lurking     = "lurking"
 )
 
 var scenarios = map[string]*scenario{
@@ -47,6 +49,7 @@ var scenarios = map[string]*scenario{
 	SlowReaders:       {play: readSlowly, proof: trickled, throttled: true},
 	"expiring-tokens": {play: expireTokens, proof: renewed, resumed: renewed, tokenLife: 3 * time.Second},
 	"over-budget":     {play: askTooMuch, proof: overBudget, mayBeRefused: true, thinOnly: true},
+	Lurking:           {play: lurk, proof: lurked, mayBeRefused: true, thinOnly: true},
 	Hostile:           {play: attack, proof: attacked, mayBeRefused: true},
 }
 
