@@ -59,7 +59,7 @@ var metrics = []metric{
 	one("views_opening", "views_opening", "Views that are being opened, or wait for that."),
 	one("views_opened_total", "views_opened", "Views opened."),
 	one("views_reopened_total", "views_reopened", "Views opened afresh, after too much work or a truncation."),
-	one("views_set_aside_total", "views_set_aside", "Those of them whose users had had their share of a long tick."),
+	one("views_set_aside_total", "views_set_aside", "Those of them whose users had had their share of the ticks."),
 	one("seats_taken_total", "seats_taken", "Queries that name their user, and that a common view answered."),
 	one("seats_left_total", "seats_left", "Times that such a query needed a personal view instead."),
 	one("open_reads_total", "open_reads", "Rows read from the copy to open views."),

@@ -39,6 +39,7 @@ type Budget struct {
 	SpareRows  int `json:"spare_rows,omitempty"`  // that a list keeps past its limit
 	Queries    int `json:"queries,omitempty"`     // of one client
 	UserRows   int `json:"user_rows,omitempty"`   // that all queries of one user hold
+	UserWork   int `json:"user_work,omitempty"`   // like TickWork, for all queries of one user in a second
 	NodeRows   int `json:"node_rows,omitempty"`   // that all queries hold
 }
 
@@ -53,6 +54,7 @@ func (b Budget) filled() group.Budget {
 		},
 		Queries:  cmp.Or(b.Queries, 1000),
 		UserRows: cmp.Or(b.UserRows, 500_000),
+		UserWork: cmp.Or(b.UserWork, 200_000),
 		NodeRows: cmp.Or(b.NodeRows, 100_000_000),
 	}
 }

@@ -20,7 +20,7 @@ func (n *node) crowd(users int) (devices []*device) {
 }
 
 func TestCostlyViewsOfALongTickHoldOnlyTheirOwnUsers(t *testing.T) {
-	n := newNode(t)
+	n := newNode(t, func(c *Config) { c.Budget.UserWork = 10_000 })
 	modest := n.crowd(500)
 	var greedy []*device
 	for user := range 5 {
@@ -192,4 +192,25 @@ func TestADebtorsGroupIsHeldOnlyForAWhile(t *testing.T) {
 	}
 	n.expect("the states of the list and of the closed query",
 		[]any{d.states[list].Code, d.states[closed].State}, []any{protocol.OverBudget, protocol.Dropped})
+}
+
+func TestNoUserTakesMuchOfManyShortTicks(t *testing.T) {
+	n := newNode(t, func(c *Config) { c.Budget.View.TickWork, c.Budget.UserWork = 100_000, 200_000 })
+	n.crowd(500)
+	for user := range 5 {
+		d := n.connect(user)
+		for i := range 10 {
+			d.open(fmt.Sprintf(`{"from": "notice", "where": {"or": [["value", "in", %s], ["value", "<", %d]]}}`,
+				numbers(2000), -10*user-i), 0)
+		}
+	}
+	n.wait(time.Second)
+	for tick := range 50 { // each would take 40,000, which is not yet a long tick
+		n.advanceInserts("notice", 50, func(i int) []int { return []int{1000 + 50*tick + i, 1} })
+		n.now += 10 * time.Millisecond
+		n.Flush(n.now)
+	}
+	if work := n.views.Stats.TickWork; work > 500_000 || n.Stats.SetAside == 0 {
+		t.Errorf("half a second of ticks took %d, and %d views were set aside", work, n.Stats.SetAside)
+	}
 }

@@ -73,7 +73,7 @@ func newNode(t testing.TB, tune ...func(*Config)) *node {
 		Grace: 30 * time.Second,
 		Budget: Budget{
 			View:    view.Budget{Rows: 1000, Bytes: 1 << 20, OpenReads: 20_000, TickWork: 5000, Spare: 4},
-			Queries: 1000, UserRows: 100_000, NodeRows: 10_000_000,
+			Queries: 1000, UserRows: 100_000, UserWork: 1 << 30, NodeRows: 10_000_000,
 		},
 	}
 	for _, f := range tune {

@@ -46,6 +46,7 @@ type Budget struct {
 	View     view.Budget
 	Queries  int // of one group, with those in their grace period
 	UserRows int // held by all of one user's views
+	UserWork int // that ticks do for one user in a second
 	NodeRows int // held by all views
 }
 

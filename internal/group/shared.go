@@ -123,7 +123,9 @@ func (h *Hub) release(u *use) {
 func (h *Hub) Opened(openings []*view.Opening) error {
 	for _, o := range openings {
 		if u := h.sponsor(o.Owner.(*shared)); u != nil {
-			o.Routes = &u.routes
+			if o.Routes = &u.routes; o.View != nil {
+				o.View.Metered = u.owesWork(h.now) > workBurst/2
+			}
 		}
 	}
 	if err := h.views.Join(openings); err != nil {
@@ -194,7 +196,10 @@ func (h *Hub) stopped(sh *shared, err error) {
 	case errors.Is(err, view.ErrReopen):
 		h.enqueue(sh, heldLane)
 		h.Stats.Reopenings++
-		h.Stats.SetAside += int64(count(errors.Is(err, view.ErrSetAside)))
+		if errors.Is(err, view.ErrSetAside) {
+			h.Stats.SetAside++
+			h.addReads(h.sponsor(sh), setAsideReads)
+		}
 	case errors.Is(err, view.ErrOverBudget):
 		sh.err = err
 	default:
@@ -239,9 +244,12 @@ func (h *Hub) viewChanged(v *view.View, deltas []view.Delta) {
 	if sh.common != nil && v.Err() == nil {
 		h.commonChanged(sh, len(deltas) == 0)
 	}
-	if work := v.TakeWork(len(deltas) * len(sh.groups) / countsPerWork); work > 0 && !h.partway {
+	if work := v.TakeWork(len(deltas) * len(sh.groups) / countsPerWork); work > 0 {
 		sh.billed++
-		h.bill(sh.uses[sh.billed%len(sh.uses)].by, work)
+		s := sh.uses[sh.billed%len(sh.uses)].by
+		if h.meter.note(v, s.group.user, work); !h.partway {
+			h.bill(s, work)
+		}
 	}
 	switch {
 	case v.Err() != nil:

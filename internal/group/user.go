@@ -22,7 +22,7 @@ type user struct {
 	overSince   time.Duration // since when it has owed too much work, or 0
 	parked      []*shared
 
-	tick, tickWork int // the latest long tick that it was metered in, and what it took of that
+	period, taken int // the meter's, when it last took work, and how much
 }
 
 const (
@@ -62,6 +62,8 @@ func (d *debt) after(now time.Duration, perSecond float64) int {
 
 func (u *user) owesReads(now time.Duration) int { return u.reads.after(now, readsPerSecond) }
 
+func (u *user) owesWork(now time.Duration) int { return u.work.after(now, workPerSecond) }
+
 func (h *Hub) addReads(u *user, reads int) {
 	u.reads = debt{min(u.owesReads(h.now)+reads, 10*h.readBurst()), h.now}
 }
@@ -75,7 +77,7 @@ func (h *Hub) indebted(u *user) bool {
 
 // addWork reports whether the user has owed too much for too long. One large transaction is never enough for that.
 func (u *user) addWork(now time.Duration, work int) bool {
-	before := u.work.after(now, workPerSecond)
+	before := u.owesWork(now)
 	u.work = debt{min(before+work, workBurst+workPerSecond), now}
 	if before < workBurst {
 		u.overSince = now
@@ -138,7 +140,7 @@ func (h *Hub) forget(leaving *user) {
 		h.absent = append(h.absent, leaving)
 	}
 	h.absent = slices.DeleteFunc(h.absent, func(u *user) bool {
-		paid := u.owesReads(h.now) < readsPerSecond/2 && u.work.after(h.now, workPerSecond) < workPerSecond/2
+		paid := u.owesReads(h.now) < readsPerSecond/2 && u.owesWork(h.now) < workPerSecond/2
 		paid = paid && u.routes == 0
 		if paid && u.groups == 0 {
 			delete(h.users, u.name)

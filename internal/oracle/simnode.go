@@ -74,8 +74,11 @@ func (n *simNode) start(from *version) {
 	n.compiler.Gathered = cmp.Or(n.Knobs.Gathered, n.compiler.Gathered)
 	n.hub = group.NewHub(group.Config{
 		Epoch: origin.Epoch, Compiler: n.compiler,
-		Budget: group.Budget{View: n.budget, Queries: plenty, UserRows: cmp.Or(n.Knobs.UserRows, plenty), NodeRows: plenty},
-		Grace:  grace, Gap: time.Duration(n.Knobs.GapMS) * time.Millisecond, Unshared: n.Knobs.Unshared,
+		Budget: group.Budget{
+			View: n.budget, Queries: plenty, UserRows: cmp.Or(n.Knobs.UserRows, plenty), NodeRows: plenty,
+			UserWork: cmp.Or(4*n.Knobs.TickWork, plenty),
+		},
+		Grace: grace, Gap: time.Duration(n.Knobs.GapMS) * time.Millisecond, Unshared: n.Knobs.Unshared,
 		RecordSoon:  time.Duration(n.Knobs.RecordMS) * time.Millisecond,
 		ReviewSeats: time.Duration(n.Knobs.ReviewMS) * time.Millisecond,
 	}, store.Tick{Version: from.number, Snapshot: n.store.Snapshot()})

@@ -101,11 +101,14 @@ func follows(t *row.Table, order []row.Sort, r, cursor row.Row) bool {
 	return false
 }
 
+// A step is the time of comparing one value of a list.
+const runeSteps, skipsPerStep = 4, 4
+
 // like matches a pattern that does not end in an escape. On a mismatch only the latest % takes more text, which is
 // enough, and bounds the work by the product of the lengths.
 func like(text, pattern []byte, fold bool, steps *int) bool {
 	var retryText, retryPattern []byte
-	for ; len(text) > 0 && *steps > 0; *steps-- {
+	for ; len(text) > 0 && *steps > 0; *steps -= runeSteps {
 		if len(pattern) > 0 && pattern[0] == '%' {
 			if pattern = pattern[1:]; len(pattern) == 0 {
 				return true
@@ -114,7 +117,8 @@ func like(text, pattern []byte, fold bool, steps *int) bool {
 			continue
 		}
 		if retryPattern != nil && len(pattern) == len(retryPattern) {
-			text = skipTo(text, pattern, fold)
+			rest := skipTo(text, pattern, fold)
+			text, *steps = rest, *steps-(len(text)-len(rest))/skipsPerStep
 			if retryText = text; len(text) == 0 {
 				break
 			}

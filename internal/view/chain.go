@@ -39,7 +39,7 @@ func (t *router) add(v *View, w windowID, hashes []uint32) {
 		return
 	}
 	id := nodeID(t.memory.Allocate(len(hashes) * nodeSize))
-	v.windows[w].routes, v.routes = id, v.routes+len(hashes)
+	v.windows[w].routes, v.routes = id, v.routes+int32(len(hashes))
 	for i, hash := range hashes {
 		n := t.node(id)
 		*n = node{view: v.id, window: markedWindow(w) | leads, prev: nodeID(hash), next: t.head(hash)}
@@ -73,7 +73,7 @@ func (t *router) remove(v *View, w windowID) {
 		}
 	}
 	t.memory.Free(arena.Block(first), count*nodeSize)
-	v.windows[w].routes, v.routes = 0, v.routes-count
+	v.windows[w].routes, v.routes = 0, v.routes-int32(count)
 }
 
 // The two functions below only warm the cache.

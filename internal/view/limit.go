@@ -70,7 +70,7 @@ func (r *run) register(w windowID) {
 	}
 	r.set.router.remove(r.View, w)
 	r.set.router.add(r.View, w, r.routeHashes(w))
-	r.checkRoutes(r.routes)
+	r.checkRoutes(int(r.routes))
 }
 
 // fill reads on from the edge until enough entries pass.

@@ -1,18 +1,14 @@
 package view
 
-// Meter shares out the rest of a tick that has already taken half of Budget.TickWork. Other ticks never ask it.
+// Meter shares out the work of ticks. It is asked only about the views that are Metered, and about all in a tick that
+// has already taken half of Budget.TickWork.
 type Meter interface {
-	// Start comes before the first view of each such tick.
-	Start()
 	// Allow returns how much work a view may take, and Charge then tells what it took.
 	Allow(v *View) int
 	Charge(work int)
 }
 
-func (s *Set) meteredTick(v *View, first bool) {
-	if first {
-		s.Meter.Start()
-	}
+func (s *Set) meteredTick(v *View) {
 	r := &s.run
 	r.begin(v, min(s.Meter.Allow(v), r.budget.TickWork))
 	if r.guard(r.tick); v.err == ErrOverworked && r.maxWork < r.budget.TickWork {

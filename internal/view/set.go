@@ -130,7 +130,7 @@ func (s *Set) apply(t store.Tick, wanted func(view uint32) bool, changed Changed
 	r := &s.run
 	r.reader = t.Snapshot.Reader()
 	fetched := 0 // of the coming hits
-	long, metered := s.Stats.TickWork+int64(r.budget.TickWork/2), false
+	long := s.Stats.TickWork + int64(r.budget.TickWork/2)
 	for hits := s.router.route(t.Changes, &s.Rows, r.reader, wanted); len(hits) > 0; hits = hits[len(r.hits):] {
 		n := 1
 		for n < len(hits) && hits[n].view == hits[0].view {
@@ -143,9 +143,8 @@ func (s *Set) apply(t store.Tick, wanted func(view uint32) bool, changed Changed
 			fetched = hitBlock - n
 		}
 		size := v.size
-		if s.Stats.TickWork > long {
-			s.meteredTick(v, !metered)
-			metered = true
+		if v.Metered || s.Stats.TickWork > long {
+			s.meteredTick(v)
 		} else {
 			r.begin(v, r.budget.TickWork)
 			r.guard(r.tick)

@@ -43,7 +43,7 @@ var (
 	ErrReopen = errors.New("view must be opened again")
 	// ErrOverworked is an ErrReopen: one tick gave the view more work than opening it afresh should be.
 	ErrOverworked = fmt.Errorf("%w: too much work", ErrReopen)
-	// ErrSetAside is an ErrReopen: the view's users have had their share of a long tick.
+	// ErrSetAside is an ErrReopen: the view's users have had their share of the ticks' time.
 	ErrSetAside = fmt.Errorf("%w: set aside", ErrReopen)
 	// ErrCostly says that a quick attempt to open was not enough.
 	ErrCostly = errors.New("view is costly to open")
@@ -68,7 +68,10 @@ type View struct {
 	freeEntry  entryID
 	size       int // live windows and entries
 	bytes      int
-	routes     int
+	routes     int32
+
+	// Metered has the Set's Meter asked before each tick of the view.
+	Metered bool
 
 	id   uint32
 	work int32
@@ -135,7 +138,7 @@ func (f *flags) set(bit flags, on bool) {
 func (v *View) Err() error { return v.err }
 
 // Size is what the view costs in memory, in rows and windows, or in their worth of bytes or routes.
-func (v *View) Size() int { return max(v.size, v.bytes/bytesPerSize, v.routes*2/routesPerRow) }
+func (v *View) Size() int { return max(v.size, v.bytes/bytesPerSize, int(v.routes)*2/routesPerRow) }
 
 const (
 	bytesPerSize = 512
