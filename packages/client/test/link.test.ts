@@ -102,12 +102,12 @@ test.each([
 });
 
 test.each([false, true])("a first dial is given up for a node that answers sooner (opened: %s)", async (opened) => {
-  let reply = (_: unknown) => {};
+  let reply: ((response: unknown) => void) | undefined;
   vi.stubGlobal("fetch", () => new Promise((resolve) => (reply = resolve)));
   const { sockets, answer } = dial();
   vi.advanceTimersByTime(500);
   if (opened) answer();
-  reply({ json: () => ({ ready: true }) });
+  reply!({ json: () => ({ ready: true }) });
   await vi.advanceTimersByTimeAsync(100);
   expect(sockets.map((socket) => socket.closed)).toEqual(opened ? [false] : [true, false]);
 });
