@@ -135,3 +135,20 @@ func TestLedgerBehindItsClientIsReported(t *testing.T) {
 		t.Errorf("its sockets ended with %s", u.closed())
 	}
 }
+
+// The row is collected as by a node with a far shorter ledger_s than this one has.
+func TestACollectedLedgerRowIsNotTakenForARestore(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	u.complete(myTally, nil)
+	u.save(client.Upsert("tally", client.Values{"person": 1, "n": 1}))
+	w.Nodes[0].Kill()
+	w.exec("UPDATE levada.horizon SET at = now() + interval '1 s'; DELETE FROM levada.ledger")
+	w.restart(w.Nodes[0])
+	ended := func(code protocol.Code) bool { return strings.Contains(u.closed(), string(code)) }
+	w.until("it is told", func() bool { return ended(protocol.ClientExpired) || ended(protocol.LedgerBehind) })
+	if ended(protocol.LedgerBehind) {
+		t.Errorf("its sockets ended with %s", u.closed())
+	}
+}

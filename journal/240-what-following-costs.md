@@ -10,7 +10,7 @@ The memory was real, 310 MB, and it was growing.
 | | before | now | what changed |
 |---|---|---|---|
 | directories of the runs, 38 bytes for each leaf | 160 MB | 21 MB | all but the marks and the top levels stay in the file |
-| the undo of deaths, 12 bytes for each dead entry | grew until a merge | under 1 MB | dropped once no snapshot is older |
+| the undo of deaths, 12 bytes for each dead entry | grew until a merge | a few seconds' worth | dropped once no snapshot is older |
 | filters of the smaller runs | grew with them | 0 | stay in the file |
 | the last manifest | 10 MB of heap | 0 | made outside the heap, and freed |
 

@@ -29,4 +29,4 @@ in a tight loop (`mapped.Fetch`). A scan fetches twelve rows at once, and no lon
 | and telling the reader ahead (`8585958`) | 4.47; 4.64 |
 
 **Choice.** The tight prefetches, for 5%. Telling ahead gained a fifteenth to a tenth on lists with cold children, lost as much where
-the children are in the cache, and 2% in all; `84dc17a` removes it. The copy is now about two fifths of an opening.
+the children are in the cache, and 2% in all; `84dc17a` removes it. The copy is now about half of an opening.

@@ -40,3 +40,6 @@ Its rows were kept for 97 days, and that could not be a setting: a node that col
 twice. Yet every node holds every ledger row, so an app with many passing writers needs a shorter time. Now Postgres keeps a **horizon**. A collector moves it forward,
 commits, and then deletes the rows last touched before it; an id issued before it cannot start a row. A row is never touched earlier than its id was issued, so no
 clocks need agree, and nor need the nodes' `ledger_s`.
+
+The first version had a hole, found by rereading. A node with a longer `ledger_s` admitted a collected client without asking, missed its row in the
+copy, and said `ledger_behind`; on which a client sends its pending writes again. A node now asks Postgres before it says that.

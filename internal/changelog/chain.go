@@ -58,6 +58,7 @@ func (c *chain) offer(b *batch) (fit, error) {
 	if c.commit && b.after < c.version && !slices.ContainsFunc(all, ours) {
 		return beyond, nil
 	}
+	c.ready = slices.Grow(c.ready, len(all))
 	for _, t := range all {
 		if t.Version > c.version {
 			size := len(body) / len(all)

@@ -40,7 +40,8 @@ func appendTransaction(dst []byte, t *row.Transaction) []byte {
 
 // parseTransactions reads the body of a whole batch. The rows point into it.
 func parseTransactions(body []byte) ([]row.Transaction, error) {
-	var all []row.Transaction
+	const usualSize = 100
+	all := make([]row.Transaction, 0, len(body)/usualSize)
 	for len(body) > 0 {
 		if len(body) < sizeBytes || int64(binary.BigEndian.Uint32(body)) > int64(len(body)-sizeBytes) {
 			return nil, errDamaged

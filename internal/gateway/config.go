@@ -29,6 +29,8 @@ type Config struct {
 
 	// Admit, if set, may turn away a client that brings an id, given when that was issued.
 	Admit func(ctx context.Context, client string, issued time.Time) *protocol.Error
+	// Expired, if set, is asked before a client is told that the ledger is behind it, and may give another reason.
+	Expired func(ctx context.Context, client string, issued time.Time) *protocol.Error
 
 	patience patience
 }

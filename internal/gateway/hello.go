@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"time"
@@ -248,6 +249,9 @@ func (c *session) join(hello *protocol.Hello, epoch string, r resumption) error 
 		return errGone
 	}
 	defer c.input.overhear(c.server.cfg.patience.overhear)()
+	if c.server.cfg.Expired != nil && hello.Settled > 0 {
+		c.socket.confirm = c.confirmLedgerBehind
+	}
 	joined, refusal := c.server.cfg.Engine.Join(Arrival{
 		Epoch: epoch, Client: c.client, User: c.who.User, Claims: c.who.Claims,
 		Position: hello.Position, Resume: r.resumes, Held: r.held, Churn: r.churn(),
@@ -261,6 +265,12 @@ func (c *session) join(hello *protocol.Hello, epoch string, r resumption) error 
 	c.group = joined
 	c.server.roster.countJoin(c.who.User)
 	return nil
+}
+
+// confirmLedgerBehind keeps a collected ledger row from passing for a restore, after which the client would send its
+// pending writes again. The copy cannot tell the two apart.
+func (c *session) confirmLedgerBehind(behind *protocol.Error) {
+	c.socket.close(cmp.Or(c.server.cfg.Expired(c.socket.ctx, c.client, c.issued), behind))
 }
 
 func (c *session) recorder(fence record.Fence) func(*group.Record) {

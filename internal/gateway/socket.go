@@ -48,8 +48,9 @@ type socket struct {
 	conn       net.Conn
 	ctx        context.Context // ends when the socket closes
 	cancel     context.CancelFunc
-	parked     func() // under mu: what to run when there is input or the socket closes; nil while a goroutine runs the session
-	descriptor int32  // guarded by poller.mu
+	parked     func()                // under mu: what to run when there is input or the socket closes; nil while a goroutine runs the session
+	confirm    func(*protocol.Error) // if set, closes the socket of a client that the ledger seems to be behind
+	descriptor int32                 // guarded by poller.mu
 }
 
 func (s *socket) init(conn net.Conn, o *outbox) {
@@ -74,7 +75,11 @@ func (s *socket) SendPatch(frame []byte, burst bool) {
 func (s *socket) Send(m protocol.Message) {
 	switch m := m.(type) {
 	case *protocol.Error:
-		s.close(m)
+		if m.Code == protocol.LedgerBehind && s.confirm != nil {
+			go s.confirm(m)
+		} else {
+			s.close(m)
+		}
 	case *protocol.Beat:
 		var buffer [64]byte
 		s.send(ws.OpText, appendBeat(buffer[:0], m), idle)

@@ -135,8 +135,8 @@ func expired() *protocol.Error {
 	return protocol.Errorf(protocol.ClientExpired, "this client has not written for so long that the ledger forgot it")
 }
 
-// Admit says whether a client may connect. It asks Postgres only about an id so old that its ledger row may have been
-// collected: the copy cannot tell that from a restore, after which a client sends its pending writes again.
+// Admit says whether a client may connect. It asks Postgres only about an id so old that this node may soon collect
+// its ledger row, and then keeps the row.
 func (w *Writer) Admit(ctx context.Context, client string, issued time.Time) *protocol.Error {
 	if time.Since(issued) < w.admitAge() {
 		return nil
@@ -147,13 +147,27 @@ func (w *Writer) Admit(ctx context.Context, client string, issued time.Time) *pr
 		) SELECT 'ok' FROM levada.ledger WHERE client = $1 FOR KEY SHARE`,
 		args: [][]byte{[]byte(client), interval(w.retention() / longestDays)},
 	}}})
+	return result.admission()
+}
+
+func (r result) admission() *protocol.Error {
 	switch {
-	case result.err != nil:
+	case r.err != nil:
 		return protocol.Errorf(protocol.Unavailable, "the database cannot be reached")
-	case result.verdict != verdictOK:
+	case r.verdict != verdictOK:
 		return expired()
 	}
 	return nil
+}
+
+// Expired returns nil if a client's ledger row is sure not to have been collected, by any node.
+func (w *Writer) Expired(ctx context.Context, client string, issued time.Time) *protocol.Error {
+	result := w.pool.run(ctx, attempt{user: client, statements: []statement{{
+		sql: `SELECT 'ok' FROM levada.horizon
+			WHERE to_timestamp($2) >= at OR EXISTS (SELECT FROM levada.ledger WHERE client = $1)`,
+		args: [][]byte{[]byte(client), strconv.AppendInt(nil, issued.Unix(), 10)},
+	}}})
+	return result.admission()
 }
 
 // Run collects old ledger rows now and then, and closes idle connections, until the context ends.
