@@ -13,7 +13,7 @@ slice="$tallyboard --clients 13333 --node-cores 3"
 case $case in
 slice) flags=$slice ;;
 deletes) flags="$slice --only-rates --rate delete=3000" ;;
-crash) flags="$tallyboard --nodes 5 --clients 66665 --node-cores 3 --fault kill-node" ;;
+crash) flags="$tallyboard --nodes 2 --clients 16666 --first-share 0.2 --node-cores 3 --fault kill-node" ;;
 small) flags="$tallyboard --scale 0.025 --embedded --node-cores 2" ;;
 peer) flags="$tallyboard --scale 0.1 --commits 100 --clients 10000 --embedded --node-cores 4" ;;
 awkward) flags="--workload $root/examples/quaydesk/workload --clients 6667 --node-cores 3" ;;

@@ -18,6 +18,8 @@ func runCommand() *cobra.Command {
 		output  reportFlags
 		options run.Options
 		config  string
+
+		firstShare float64
 	)
 	command := &cobra.Command{
 		Use:   "run",
@@ -37,6 +39,9 @@ func runCommand() *cobra.Command {
 			if options.Levada, err = filepath.Abs(cmp.Or(options.Levada, beside)); err != nil {
 				return err
 			}
+			if options.Shape.FirstShare = firstShare; firstShare > 0 {
+				options.NodeArgs = append(options.NodeArgs, "--no-balance")
+			}
 			if config != "" {
 				options.Config = []byte(config)
 			}
@@ -53,6 +58,7 @@ func runCommand() *cobra.Command {
 	flags.IntVar(&options.Nodes, "nodes", 1, "how many nodes")
 	flags.IntVar(&options.NodeCores, "node-cores", 0, "pin each node to so many cores, and all else off them")
 	flags.StringVar(&options.Fault, "fault", "", "one, or several with , (in turn) or + (at once), of "+strings.Join(fault.Names(), ", "))
+	flags.Float64Var(&firstShare, "first-share", 0, "give the first node this share of the clients, and every fault")
 	output.add(flags)
 	flags.BoolVar(&options.Embedded, "embedded", false,
 		"the small install: one process, with the log and the tailer in it")

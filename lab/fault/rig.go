@@ -36,6 +36,8 @@ type rig struct {
 	needs need
 	url   string // of the app's database, before and after a failover
 
+	firstOnly bool // the first node has a share of the clients of its own, and takes every fault
+
 	primary, standby *localpg.Server // they swap at a failover; only a fault that touches Postgres may use them
 	failedOver       atomic.Bool
 	epochTurns       atomic.Int64 // counts the starts and the ends of the faults that end an epoch
@@ -50,6 +52,7 @@ type rig struct {
 func (s *Script) Prepare(ctx context.Context, plan *part.Plan, o *devcluster.Options, primary *localpg.Server) error {
 	r := &s.rig
 	r.url, r.primary, plan.Seconds = plan.Upstream, primary, max(plan.Seconds, s.leastSeconds())
+	r.firstOnly = plan.FirstShare > 0
 	if r.needs&apart != 0 && o.LogServers == 0 {
 		return errors.New("this fault needs the log, the tailer and the records apart: leave out --embedded")
 	}

@@ -111,6 +111,9 @@ func (s *Stage) Hold(ctx context.Context, share, seconds float64) {
 
 // PickNode draws a node by the run's seed, among those that have clients.
 func (s *Stage) PickNode(ctx context.Context) *devcluster.Process {
+	if s.firstOnly {
+		return s.Nodes[0]
+	}
 	idle := func(p *devcluster.Process) bool { return stat(ctx, "clients", p) < leastClients }
 	busy := slices.DeleteFunc(slices.Clone(s.Nodes), idle)
 	if len(busy) == 0 {

@@ -39,7 +39,16 @@ type route struct {
 }
 
 func newRoute(u *user) route {
-	return route{user: u, addrs: core.Order(u.crowd.plan.Nodes, u.random), patience: firstPatience}
+	plan := u.crowd.plan
+	r := route{user: u, addrs: core.Order(plan.Nodes, u.random), patience: firstPatience}
+	if plan.FirstShare > 0 {
+		at := slices.Index(r.addrs, plan.Nodes[0])
+		if u.random.Float64() >= plan.FirstShare {
+			at++
+		}
+		r.turnTo(at)
+	}
+	return r
 }
 
 func (r *route) turnTo(i int) { r.addrs = slices.Concat(r.addrs[i:], r.addrs[:i]) }

@@ -32,6 +32,7 @@ type Shape struct {
 	FullClients   int
 	Scenarios     []string
 	ScenarioShare float64 // of the clients, for each scenario
+	FirstShare    float64 // of the clients, that try the first node first; if zero, every node has an equal share
 }
 
 // Plan is a Shape made definite, and where to send it.
