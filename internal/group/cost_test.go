@@ -199,3 +199,24 @@ func TestARangeDoesNotReadThroughNulls(t *testing.T) {
 		t.Errorf("%d rows were read", reads)
 	}
 }
+
+func TestViewsThatDifferOnlyInARangeAreNotAllVisited(t *testing.T) {
+	n := newNode(t)
+	n.project(10, 1000)
+	for person := range 10 {
+		d := n.connect(person)
+		for i := range 100 {
+			d.open(`{"from": "task", "where": ["project", "=", 1], "order": [["rank", "asc"]],
+				"after": {"rank": {"param": "p"}}, "limit": 2}`, person*100+i)
+		}
+	}
+	n.wait(0)
+	var work int64
+	for i := range 20 {
+		work = n.views.Stats.TickWork
+		n.commit(n.op(row.Update, "task", 50*i+5, 1, 50*i+20))
+	}
+	if work = n.views.Stats.TickWork - work; work > 30 {
+		t.Errorf("a change among 1,000 pages took %d work", work)
+	}
+}

@@ -208,7 +208,7 @@ var userSeed = maphash.MakeSeed()
 // userHash may collide, which costs someone a personal view until the next review.
 func userHash(user row.Cell) uint32 { return uint32(maphash.Bytes(userSeed, user)) }
 
-// review brings back those who sit apart, and are no longer mentioned.
+// review brings back those who sit apart, and are no longer mentioned. A view that then serves nobody is given up.
 func (h *Hub) review() {
 	for _, sh := range h.reviews {
 		for _, t := range sh.common.seats {
@@ -217,6 +217,10 @@ func (h *Hub) review() {
 				h.Stats.SeatsRegained++
 				h.reseated = append(h.reseated, t.by)
 			}
+		}
+		if !slices.ContainsFunc(sh.common.seats, func(t *seat) bool { return t.state < mentioned }) && sh.err == nil {
+			sh.err = errNotCommon
+			h.unsettle(sh)
 		}
 	}
 	clear(h.reviews)

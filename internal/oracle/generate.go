@@ -71,7 +71,7 @@ func (g *generator) knobs() {
 	}
 	g.c.Knobs.Strain = view.Strain{
 		Hashes: pick[view.Hashes](g, 0, 0, 0, 0, 1, 2, 3, 7, 20), History: pick(g, 0, 0, 0, 1, 4),
-		FirstAttempt: pick(g, 0, 0, 0, 1, 4), Listed: pick(g, 0, 1, 2),
+		FirstAttempt: pick(g, 0, 0, 0, 1, 4), Listed: pick(g, 0, 1, 2), FutileHits: pick(g, 0, 1, 1),
 	}
 	g.c.Knobs.ReviewMS = pick(g, -1, -1, 0)
 	g.c.Knobs.Gathered, g.c.Knobs.Unshared = pick(g, 0, 1, 2), g.chance(15)

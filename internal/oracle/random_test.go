@@ -129,7 +129,7 @@ func checkReach(t *testing.T, total Counts) {
 		"writes", "repeated writes", "reloads", "moves", "gates that gather", "views with weak hashes",
 		"views that are not shared", "views that are costly", "views of over 40 rows",
 		"common views", "common views that are blind", "common views with a guard",
-		"seats taken", "seats left", "seats regained",
+		"seats taken", "seats left", "seats regained", "views in crowds",
 	} {
 		if total[name] == 0 {
 			t.Errorf("no case had %s", name)

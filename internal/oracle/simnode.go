@@ -229,6 +229,7 @@ func (n *simNode) checkEmpty() {
 		fail("leak", "idle node %d has views, unrouted views, queries, openings, rows and bytes: %s", n.number, left)
 	}
 	n.counts["reopenings"] += int(n.hub.Stats.Reopenings)
+	n.counts["views in crowds"] += int(views.Stats.Crowded)
 	n.counts["seats taken"] += int(n.hub.Stats.SeatsTaken)
 	n.counts["seats left"] += int(n.hub.Stats.SeatsLeft)
 	n.counts["seats regained"] += int(n.hub.Stats.SeatsRegained)

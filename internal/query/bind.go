@@ -92,7 +92,26 @@ func (b *binder) comparison(t *condTemplate) *Cond {
 	if t.is && t.op == NotEqual {
 		return combine(Or, c, &Cond{Op: IsNull, Column: t.column})
 	}
+	if t.op == Like && !b.rule {
+		return withPrefix(c)
+	}
 	return c
+}
+
+// withPrefix adds to a pattern the range of texts that start as it does, which an index can seek to.
+func withPrefix(like *Cond) *Cond {
+	pattern := like.Values[0]
+	n := bytes.IndexAny(pattern, `%_\`)
+	if n < 0 {
+		return equalTo(like.Column, pattern)
+	} else if n == 0 {
+		return like
+	}
+	end := slices.Clone(pattern[:n])
+	end[n-1]++ // no byte of UTF-8 is 0xff
+	return combine(And, like,
+		&Cond{Op: GreaterEqual, Column: like.Column, Values: []row.Cell{pattern[:n]}},
+		&Cond{Op: Less, Column: like.Column, Values: []row.Cell{end}})
 }
 
 func (b *binder) membership(t *condTemplate) *Cond {

@@ -21,6 +21,8 @@ type router struct {
 	memory *arena.Arena
 	hashes Hashes
 	heads  arena.Index[nodeID] // by hash
+	crowds map[uint32][]*crowd // likewise
+	places map[uint32][]place  // by view
 
 	olds    []draftRow // only their hashes
 	changes []routed
@@ -28,6 +30,7 @@ type router struct {
 	used    int
 	walks   []walk
 	hits    []hit
+	marked  []marked
 	key     []byte
 	lookups int64
 }
@@ -58,7 +61,10 @@ type hit struct {
 }
 
 func newRouter(memory *arena.Arena, hashes Hashes) router {
-	return router{routes: map[*row.Table][]routeUse{}, roots: map[*query.Operator]int{}, memory: memory, hashes: hashes}
+	return router{
+		routes: map[*row.Table][]routeUse{}, roots: map[*query.Operator]int{}, memory: memory, hashes: hashes,
+		crowds: map[uint32][]*crowd{}, places: map[uint32][]place{},
+	}
 }
 
 // use counts one more view that runs a root, or one fewer.
@@ -156,7 +162,7 @@ func (t *router) route(changes []store.Change, rows *Rows, reader store.Reader, 
 	for i := range t.changes {
 		t.heads.Expect(t.changes[i].hash)
 	}
-	t.changes = slices.DeleteFunc(t.changes, func(c routed) bool { return t.head(c.hash) == 0 })
+	t.changes = slices.DeleteFunc(t.changes, func(c routed) bool { return t.head(c.hash) == 0 && t.crowds[c.hash] == nil })
 
 	// Changes are gathered by hash first, so that there are never more hits than nodes.
 	slices.SortFunc(t.changes, func(a, b routed) int { return cmp.Compare(a.hash, b.hash) })
@@ -166,7 +172,13 @@ func (t *router) route(changes []store.Change, rows *Rows, reader store.Reader, 
 		for n < len(rest) && rest[n].hash == rest[0].hash {
 			n++
 		}
-		t.walks, rest = append(t.walks, walk{t.head(rest[0].hash), rest[:n]}), rest[n:]
+		for _, c := range t.crowds[rest[0].hash] {
+			t.hitCrowd(c, rest[:n], wanted)
+		}
+		if head := t.head(rest[0].hash); head != 0 {
+			t.walks = append(t.walks, walk{head, rest[:n]})
+		}
+		rest = rest[n:]
 	}
 	// Each step along a chain is a cache miss, so all the chains are walked together.
 	for len(t.walks) > 0 {

@@ -57,6 +57,7 @@ type Stats struct {
 	TickWork  int64 // changes looked at and rows read in those
 
 	UserLookups int64 // in blind windows
+	Crowded     int64 // views that have joined crowds
 }
 
 type pastTick struct {
@@ -198,9 +199,15 @@ func (r *run) tick() {
 			r.updated = true
 		}
 	}
-	if !r.updated || r.err != nil {
-		return
+	if r.updated && r.err == nil {
+		r.repair()
 	}
+	if r.err == nil {
+		r.mindCrowds()
+	}
+}
+
+func (r *run) repair() {
 	mapped.Prefetch(&r.entries[0], min(len(r.entries)*entrySize/mapped.Line+1, 64))
 	mapped.Prefetch(&r.windows[0], min(len(r.windows)*windowSize/mapped.Line+1, 48))
 	root := r.child(0, r.root)
@@ -364,6 +371,9 @@ func (s *Set) remove(v *View) {
 	}
 	for w := range v.windows {
 		s.router.remove(v, windowID(w))
+	}
+	if v.futile == crowded {
+		s.router.leaveCrowds(v)
 	}
 	s.count(v, -1)
 	s.views[v.id], s.vacant = nil, append(s.vacant, v.id)

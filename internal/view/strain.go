@@ -16,6 +16,7 @@ type Strain struct {
 	Arena        int    `json:"arena,omitempty"`         // in place of its capacity
 	FirstAttempt int    `json:"first_attempt,omitempty"` // in place of firstAttempt
 	Listed       int    `json:"listed,omitempty"`        // in place of maxListed
+	FutileHits   int    `json:"futile_hits,omitempty"`   // in place of futileHits
 }
 
 // Hashes is how many different hashes there are, the same in every process. With 0 they have 32 bits and are keyed,

@@ -72,6 +72,7 @@ type View struct {
 
 	// Metered has the Set's Meter asked before each tick of the view.
 	Metered bool
+	futile  uint8 // see mindCrowds
 
 	id   uint32
 	work int32
