@@ -36,6 +36,7 @@ type Arena struct {
 	roomy  [classes]slabID // the first that has room
 
 	used, footprint int
+	prepared        int // the last page that was asked for ahead
 }
 
 // Close frees everything. Nothing that came from the arena may be touched afterwards.

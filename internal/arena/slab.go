@@ -14,6 +14,8 @@ const (
 	chunkUnits = chunkBytes / Unit
 	// An empty slab of this size gives its memory back to the system.
 	largeSlab = 512 << 10
+	// An arena up to this size takes no memory before it needs it.
+	smallArena = 32 << 20
 )
 
 type slabID uint32 // its first chunk, which is never 0
@@ -45,6 +47,7 @@ func (a *Arena) addSlab(class, size int) slabID {
 		}
 		more := at + n - len(a.taken)
 		a.taken, a.slabs = append(a.taken, make([]byte, more)...), append(a.slabs, make([]slab, more)...)
+		a.prepare(len(a.taken) * chunkBytes)
 	}
 	id := slabID(at)
 	for chunk := at; chunk < at+n; chunk++ {
@@ -54,6 +57,16 @@ func (a *Arena) addSlab(class, size int) slabID {
 	a.footprint += n * chunkBytes
 	a.link(class, id)
 	return id
+}
+
+// prepare has another goroutine take the fault for a page that will soon be needed. On a virtual machine that can last
+// 5 ms, and a node that takes over a dead one's clients needs a hundred pages.
+func (a *Arena) prepare(top int) {
+	const ahead = 2 * mapped.HugePage
+	if page := top/mapped.HugePage*mapped.HugePage + ahead; top > smallArena && page > a.prepared && page < Capacity {
+		a.prepared = page
+		go mapped.Populate(a.memory[page:][:mapped.HugePage])
+	}
 }
 
 func (a *Arena) dropSlab(class int, id slabID) {

@@ -18,6 +18,11 @@ func AdviseHuge(b []byte, huge bool) {
 	}
 }
 
+// Populate brings in the pages of a region without changing them. It does no harm if the region has been freed.
+func Populate(b []byte) {
+	_ = unix.Madvise(b, unix.MADV_POPULATE_WRITE) // without it they come when they are first touched
+}
+
 // MostlyCached reports whether nearly all of a mapped file is in memory, judging by a sample of its pages.
 func MostlyCached(b []byte) bool {
 	const samples, tolerated = 32, 2

@@ -7,3 +7,6 @@ func AdviseHuge([]byte, bool) {}
 
 // MostlyCached assumes so: only Linux is asked.
 func MostlyCached([]byte) bool { return true }
+
+// Populate does nothing here.
+func Populate([]byte) {}
