@@ -36,6 +36,7 @@ Nothing is large, and nearly all of it is waiting for memory: the hottest functi
 | A gap that follows the patches a second, from 10 to 40 ms ([171](171-a-gap-that-follows-the-load.md)) | 4bd4690 | 19,300 patches a second | 18,100 |
 | At least 48 MB between collections | 3ed6bcd | the tailer stopped 5 times a second | |
 | Far-off alarms in a heap of their own | 82e951d | 2.8% of the node | |
+| Another goroutine takes the fault for the arena's next page, which costs 1.5 to 4.4 ms on these VMs | f7e01d8 | the loop took 6.5 and 6.2 s to join 13,333 clients' views | 6.0 and 4.7 s |
 
 Fetching in stages for each hit, as before, had looked right. But a prefetch holds the processor until its page is looked
 up ([241](241-prefetches-that-did-not-overlap.md)), so four of them with work between cost four waits, and thirty in a row little more.
