@@ -16,7 +16,7 @@ if [ "${1:-}" = one ]; then
 	fault=$2 workload=$3 report=$OUT/$2.$3.$STARTED
 	shift 3
 	case $fault in
-	hostile) flags="--scenario hostile --seconds 120" ;;
+	hostile) flags="--scenario hostile,lurking --seconds 120" ;;
 	mixed) flags="--fault mixed --scenario all --seconds 300" ;;
 	*) flags="--fault $fault --scenario all --seconds 30" ;;
 	esac

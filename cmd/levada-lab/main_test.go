@@ -3,12 +3,14 @@ package main
 import (
 	"bufio"
 	"context"
+	"flag"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -31,6 +33,10 @@ func TestMain(m *testing.M) {
 	if os.Getenv(asLab) != "" {
 		main()
 		return
+	}
+	// A run mostly waits, so even two cores have room for three.
+	if err := flag.Set("test.parallel", fmt.Sprint(max(3, runtime.GOMAXPROCS(0)))); err != nil {
+		panic(err)
 	}
 	os.Exit(m.Run())
 }
@@ -188,7 +194,7 @@ func TestAMistakeIsRefusedBeforeTheLoad(t *testing.T) {
 	}
 }
 
-// The two tours below leave out the faults that take long or need root; `make soak` has them all.
+// The tours below leave out the faults that take long, time the machine or need root; `make soak` has them all.
 
 func TestTallyboardThroughFaultsOfNodesAndPostgres(t *testing.T) {
 	r := short(t, "--workload "+tallyboard+" --scale 0.001 --clients 60 --commits 20 --seconds 1 "+
@@ -204,5 +210,13 @@ func TestQuaydeskThroughFaultsOfTheLogBesideHostileClients(t *testing.T) {
 	if len(r.Failure.Windows) != 6 || r.MissesByKind["refused query"] != 0 ||
 		r.Events["a hostile hello was refused"] == 0 || r.Events["a prying query was answered"] == 0 {
 		t.Error("want six injuries, both kinds of hostile client, and no healthy client's query refused")
+	}
+}
+
+func TestTallyboardThroughFaultsThatOverlap(t *testing.T) {
+	r := short(t, "--workload "+tallyboard+" --scale 0.001 --clients 60 --commits 20 --seconds 1 "+
+		"--fault cut-node+kill-log,wipe-records+restart-postgres")
+	if len(r.Failure.Windows) != 11 || r.MissesByKind["full resync"] != 0 {
+		t.Error("want eleven injuries, and no resync")
 	}
 }

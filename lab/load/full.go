@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -66,8 +67,25 @@ func newFull(u *user) (f *full, err error) {
 }
 
 func (f *full) dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	f.recorder.Dialed(addr)
-	return f.user.line.dial(ctx, network, addr)
+	conn, err := f.user.line.dial(ctx, network, addr)
+	if err != nil {
+		return nil, err
+	}
+	return dialed{conn, addr, f.recorder}, nil
+}
+
+// dialed records its address if it turns out to be for a socket, and not for asking whether a node is ready.
+type dialed struct {
+	net.Conn
+	addr     string
+	recorder *history.Recorder
+}
+
+func (d dialed) Write(data []byte) (int, error) {
+	if bytes.HasPrefix(data, []byte("GET /sync")) {
+		d.recorder.Dialed(d.addr)
+	}
+	return d.Conn.Write(data)
 }
 
 // token holds the hello back until the first queries are open.
