@@ -36,3 +36,11 @@ was a list of keys that the simulation kept itself, as no case was large enough 
 steps. Now the hub's own policy writes records, at a faster pace; they are encoded, land in any order, get lost or damaged, and are
 amended by the gateway's code. A node or a client can crash after any message, tick or opening, and one test tries every such place
 in turn. Only the table in Postgres and the queue before it are still stood in for.
+
+## One check was then made less strict
+
+`overload` on Quaydesk (`3a5ede3`, seed 2301) failed with four late drops. The machine's load was 85. The fault lets a node run for a
+millisecond and then freezes it in proportion, but there the histories show frames only every 2.5 to 4.5 s. Two closes were sent into such a
+freeze and heard at least 6 s later; the other two drops came in the second patch after they were due. Promise 12 counts from when the node
+hears, and nothing in a frozen process can hear sooner. So a single freeze of over a second now counts as a cut of that node's links. On a
+quiet machine they last about a tenth of that, and nothing is excused. That run is not counted as passed.

@@ -37,6 +37,9 @@ const (
 	searchStep     = 2 * time.Second
 	dutyPeriod     = 100 * time.Millisecond
 	leastRun       = time.Millisecond
+	// On a busy machine a short sleep is long, and the freeze that pays for it can last seconds. That is no slow
+	// processor any more, but a pause, in which the node can hear nothing.
+	deafFreeze = time.Second
 )
 
 // overload pins every node to one core, and lets it run for less and less of the time until it is a second behind. That
@@ -52,9 +55,9 @@ func overload(ctx context.Context, s *Stage) error {
 					return err
 				}
 				share := 0.8
-				for ; starve(ctx, node, share, searchStep) < bearableMS && ctx.Err() == nil; share /= 2 {
+				for ; s.starve(ctx, node, share, searchStep) < bearableMS && ctx.Err() == nil; share /= 2 {
 				}
-				behind := starve(ctx, node, share/overloadFactor, max(s.length*3/10, 10*time.Second))
+				behind := s.starve(ctx, node, share/overloadFactor, max(s.length*3/10, 10*time.Second))
 				slog.Info("overloaded", "node", node.Name, "cores", share/overloadFactor, "behind_ms", behind)
 				return unpin()
 			})
@@ -65,7 +68,9 @@ func overload(ctx context.Context, s *Stage) error {
 
 // starve lets a node run for a share of some time. It returns how far behind the node then was, counting how long its
 // engine took to say so.
-func starve(ctx context.Context, node *devcluster.Process, share float64, length time.Duration) (behindMS int64) {
+func (s *Stage) starve(
+	ctx context.Context, node *devcluster.Process, share float64, length time.Duration,
+) (behindMS int64) {
 	answer := make(chan int64, 1)
 	go func() {
 		measure.Sleep(ctx, length)
@@ -78,8 +83,12 @@ func starve(ctx context.Context, node *devcluster.Process, share float64, length
 		resumed := time.Now()
 		time.Sleep(on)
 		node.Pause()
-		measure.Sleep(ctx, min(length, time.Duration(float64(time.Since(resumed))*(1/share-1))))
+		paused, off := s.clock.Now(), min(length, time.Duration(float64(time.Since(resumed))*(1/share-1)))
+		measure.Sleep(ctx, off)
 		node.Resume()
+		if off > deafFreeze {
+			s.hindered(node, paused)
+		}
 	}
 	return <-answer
 }

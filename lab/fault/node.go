@@ -67,11 +67,10 @@ func cutNode(ctx context.Context, s *Stage) error {
 			}
 			return held
 		}
-		stage := *s
-		if cut.clients != 0 {
-			stage.hinders = s.clientWires[node][0].listener.Addr().String()
-		}
-		err := stage.Injure(ctx, at, "cut "+node.Name+cut.name, cut.proof, func() error {
+		err := s.Injure(ctx, at, "cut "+node.Name+cut.name, cut.proof, func() error {
+			if cut.clients != 0 {
+				defer s.hindered(node, s.clock.Now())
+			}
 			before := set(cut.clients, cut.log)
 			if s.Hold(ctx, 0.15, noticed); set(0, 0) == before {
 				return errors.New("no byte met the cut")

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/part"
 )
@@ -37,16 +38,16 @@ type Stage struct {
 	random *rand.Rand // belongs to the goroutine that injects
 
 	lastChance measure.Time // if set, a fault that has had to wait until then is left out
-	hinders    string       // see part.Fault
 }
 
 // ledger is what has been done to the cluster.
 type ledger struct {
 	watchers sync.WaitGroup
 
-	mu       sync.Mutex
-	injuries []*injury
-	problems []string
+	mu         sync.Mutex
+	injuries   []*injury
+	problems   []string
+	hindrances []check.Hindrance
 }
 
 type injury struct {
@@ -63,7 +64,7 @@ func (l *ledger) sorted() []*injury {
 // Play injects the faults now, and returns the injuries once the nodes have recovered from them all.
 func (s *Script) Play(
 	ctx context.Context, cluster *devcluster.Cluster, plan *part.Plan, clock *measure.Clock,
-) (marks []part.Fault, err error) {
+) (marks []part.Fault, _ []check.Hindrance, err error) {
 	stage := &Stage{
 		Cluster: cluster, rig: &s.rig, ledger: &s.ledger,
 		clock: clock, start: clock.Now(), length: time.Duration(plan.Seconds) * time.Second,
@@ -88,7 +89,7 @@ func (s *Script) Play(
 	for _, injury := range s.ledger.sorted() {
 		marks = append(marks, injury.Fault)
 	}
-	return marks, err
+	return marks, s.ledger.hindrances, err
 }
 
 // next returns the stage for a span that starts now.
@@ -129,7 +130,7 @@ func (s *Stage) Injure(ctx context.Context, at float64, name string, proof proof
 		return err
 	}
 	slog.Info("fault", "name", name)
-	done := &injury{part.Fault{Name: name, From: s.clock.Now(), Hinders: s.hinders}, proof}
+	done := &injury{part.Fault{Name: name, From: s.clock.Now()}, proof}
 	if err := do(); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
@@ -144,6 +145,17 @@ func (s *Stage) Injure(ctx context.Context, at float64, name string, proof proof
 		}
 	})
 	return nil
+}
+
+// hindered tells the checker that a node could not hear its clients, or they it, from then until now.
+func (s *Stage) hindered(node *devcluster.Process, from measure.Time) {
+	h := check.Hindrance{Addr: node.Addr, From: from.Wall(), To: s.clock.Now().Wall()}
+	for _, w := range s.clientWires[node] {
+		h.Addr = w.listener.Addr().String()
+	}
+	s.ledger.mu.Lock()
+	defer s.ledger.mu.Unlock()
+	s.ledger.hindrances = append(s.ledger.hindrances, h)
 }
 
 // awaitCurrent returns when each running node has been seen serving a version from after the call.

@@ -91,3 +91,6 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 		return false
 	}
 }
+
+// Wall returns the same moment as a time.Time.
+func (t Time) Wall() time.Time { return time.UnixMicro(int64(t)) }

@@ -9,11 +9,9 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/measure"
-	"github.com/levada-sync/levada/lab/part"
 )
 
 // The contents of a run's folder.
@@ -43,19 +41,6 @@ func Read(dir string) (*Observation, error) {
 	return seen, gob.NewDecoder(bytes.NewReader(data)).Decode(seen)
 }
 
-func (o *Observation) hindrances() (all []check.Hindrance) {
-	for _, f := range o.Faults {
-		h := check.Hindrance{From: time.UnixMicro(int64(f.From)), To: time.UnixMicro(int64(f.To))}
-		if f.Hinders != part.AnyNode {
-			h.Addr = f.Hinders
-		}
-		if f.Hinders != "" {
-			all = append(all, h)
-		}
-	}
-	return all
-}
-
 // Check runs the checker on the run's folder, and settles the samples that were in doubt. The database at replay must
 // hold the app's rows as they were when the run began, and is left with those of its end.
 func (o *Observation) Check(ctx context.Context, dir, replay string, states int) (*check.Result, error) {
@@ -65,7 +50,7 @@ func (o *Observation) Check(ctx context.Context, dir, replay string, states int)
 	}
 	config := check.Config{
 		Capture: filepath.Join(dir, captureDir), Histories: filepath.Join(dir, historiesDir), Rules: rules,
-		Hindrances: o.hindrances(), Replay: replay, MaxStates: states, Seed: uint64(o.Plan.Seed),
+		Hindrances: o.Hindrances, Replay: replay, MaxStates: states, Seed: uint64(o.Plan.Seed),
 	}
 	for _, d := range o.Tally.Doubts {
 		config.Doubts = append(config.Doubts,

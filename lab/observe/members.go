@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/part"
 )
@@ -81,7 +82,8 @@ func (o *observer) take(m *member, news *part.News) bool {
 		}
 	case news.Fault != nil:
 		slog.Info("a fault was marked", "name", news.Fault.Name)
-		news.Fault.Hinders = part.AnyNode
+		o.seen.Hindrances = append(o.seen.Hindrances, // the lab cannot know which links it touches
+			check.Hindrance{From: news.Fault.From.Wall(), To: news.Fault.To.Wall()})
 		o.seen.Faults = append(o.seen.Faults, *news.Fault)
 		return false
 	case news.Tally != nil:

@@ -44,7 +44,7 @@ type Config struct {
 	// Processes lists those on this machine that no monitor reports. It may be nil.
 	Processes func() []measure.Process
 	// Injure, if set, is called when the measured seconds begin. The run does not end before it has returned.
-	Injure func(ctx context.Context, clock *measure.Clock) ([]part.Fault, error)
+	Injure func(ctx context.Context, clock *measure.Clock) ([]part.Fault, []check.Hindrance, error)
 }
 
 // Observation is all that was measured.
@@ -57,6 +57,7 @@ type Observation struct {
 	Tally      *measure.Tally
 	Usage      []measure.Usage
 	Faults     []part.Fault
+	Hindrances []check.Hindrance
 	ClockDoubt time.Duration
 	Stats      []NodeStats
 	IdleHeap   int64  // live bytes in all nodes, before the first client
@@ -203,11 +204,13 @@ func (o *observer) measure(ctx context.Context, schedule part.Schedule) error {
 		}
 	}
 	if o.Injure != nil && ctx.Err() == nil {
-		faults, err := o.Injure(ctx, o.clock)
+		faults, hindrances, err := o.Injure(ctx, o.clock)
 		if err != nil {
 			o.fail(fmt.Errorf("the fault went wrong: %w", err))
 		}
-		o.gather(func(seen *Observation) { seen.Faults = slices.Concat(seen.Faults, faults) })
+		o.gather(func(seen *Observation) {
+			seen.Faults, seen.Hindrances = slices.Concat(seen.Faults, faults), slices.Concat(seen.Hindrances, hindrances)
+		})
 	}
 	measure.Sleep(ctx, o.clock.Until(schedule.To.Start()))
 	return context.Cause(ctx)

@@ -86,11 +86,7 @@ type Fault struct {
 	Name     string
 	From, To measure.Time
 	Current  measure.Time // when the nodes were current again, if that is known
-	Hinders  string       // the address, or AnyNode, of a node that it parts from its clients
 }
-
-// AnyNode is for a fault that the lab did not make itself.
-const AnyNode = "any"
 
 // Commit is one commit as the lab's slot saw it.
 type Commit struct {

@@ -19,6 +19,7 @@ import (
 	"github.com/levada-sync/levada/internal/devcluster"
 	"github.com/levada-sync/levada/internal/localpg"
 	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/database"
 	"github.com/levada-sync/levada/lab/fault"
 	"github.com/levada-sync/levada/lab/measure"
@@ -192,7 +193,7 @@ func (r *runner) observe(ctx context.Context, cluster *devcluster.Cluster) (*obs
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	if r.fault != nil {
-		config.Injure = func(ctx context.Context, clock *measure.Clock) ([]part.Fault, error) {
+		config.Injure = func(ctx context.Context, clock *measure.Clock) ([]part.Fault, []check.Hindrance, error) {
 			return r.fault.Play(ctx, cluster, r.plan, clock)
 		}
 	} else {
