@@ -118,16 +118,3 @@ func TestMillionRowTransactionArrivesWhole(t *testing.T) {
 		t.Errorf("the latest note was, in turn, %s; the sockets ended with %s", got, u.closed())
 	}
 }
-
-func TestSchemaChangeStartsANewEpochAndKeepsPendingWrites(t *testing.T) {
-	t.Parallel()
-	w := start(t, bank, devcluster.Options{})
-	c := w.gather(8, nil)
-	before := c.people[0].Snapshot().Position.Epoch
-	w.exec("ALTER TABLE note ADD stars int4 NOT NULL DEFAULT 5") // changes every row, with no row in the stream
-	c.finish(1)
-	if c.people[0].Snapshot().Position.Epoch == before {
-		t.Error("the epoch is the same")
-	}
-	c.people[0].save(client.Update("note", client.Values{"id": 1, "stars": 1}))
-}

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -271,7 +272,15 @@ func (u *user) await(what string, holds func(*client.Snapshot) bool) {
 func (u *user) agree(q *client.Query, sql string, args ...any) {
 	u.world.Helper()
 	want := canonical([]byte(u.world.value("SELECT coalesce(json_agg(r), '[]') FROM ("+sql+") r", args...)))
-	_, err := q.Wait(u.world.ctx(), func(r client.Result) bool { return r.State == client.Complete && show(r) == want })
+	var err error
+	_, ended := u.Wait(u.world.ctx(), func(s *client.Snapshot) bool {
+		r := s.Results[q.ID()]
+		if r.State == client.Refused && r.Reason.Code != protocol.Migrating {
+			err = r.Reason
+		}
+		return err != nil || r.State == client.Complete && show(r) == want
+	})
+	err = cmp.Or(err, ended)
 	if err != nil {
 		u.world.Fatalf("person %d: %v\nhas  %.2000s\nwant %.2000s\nits sockets ended with %s",
 			u.person, err, show(q.Result()), want, u.closed())

@@ -37,6 +37,7 @@ var SocketCodes = []Code{
 const (
 	BadQuery   Code = "bad_query"
 	OverBudget Code = "over_budget"
+	Migrating  Code = "migrating" // the one that is not final: the node keeps the query, and completes it when it can
 )
 
 // Codes that reject a write.

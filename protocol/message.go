@@ -103,6 +103,12 @@ type Welcome struct {
 	GraceMS  int64           `json:"grace_ms"`
 }
 
+// Schema takes the place of the welcome's, from the next patch on.
+type Schema struct {
+	ID     string          `json:"schema_id"`
+	Schema json.RawMessage `json:"schema"`
+}
+
 // NeedKeys asks a resuming client for all its keys.
 type NeedKeys struct{}
 
@@ -135,6 +141,7 @@ func (*Close) messageType() string     { return "close" }
 func (*Write) messageType() string     { return "write" }
 func (*Token) messageType() string     { return "token" }
 func (*Welcome) messageType() string   { return "welcome" }
+func (*Schema) messageType() string    { return "schema" }
 func (*NeedKeys) messageType() string  { return "need_keys" }
 func (*Stored) messageType() string    { return "stored" }
 func (*Beat) messageType() string      { return "beat" }
@@ -157,6 +164,8 @@ func newMessage(name string) Message {
 		return new(Token)
 	case "welcome":
 		return new(Welcome)
+	case "schema":
+		return new(Schema)
 	case "need_keys":
 		return new(NeedKeys)
 	case "stored":

@@ -19,7 +19,7 @@ const (
 	Partial State = iota
 	// Complete rows are Postgres's answer at the replica's version, with pending writes on top.
 	Complete
-	// Refused is final, and has no rows. To try again, open the query again.
+	// Refused has no rows. It is final unless its reason is protocol.Migrating; to try again, open the query again.
 	Refused
 )
 
@@ -89,7 +89,7 @@ func (c *Core) Close(id uint32) {
 	delete(qs.open, id)
 	if i := slices.Index(qs.unsent, id); i >= 0 {
 		qs.unsent = slices.Delete(qs.unsent, i, i+1)
-	} else if q.result.State != Refused {
+	} else if q.alive() {
 		qs.closing = append(qs.closing, id)
 	}
 }
@@ -98,7 +98,7 @@ func (c *Core) Close(id uint32) {
 func (qs *queries) greet() (list []protocol.Query) {
 	qs.unsent, qs.closing = nil, nil
 	for _, id := range slices.Sorted(maps.Keys(qs.open)) {
-		if q := qs.open[id]; q.result.State != Refused {
+		if q := qs.open[id]; q.alive() {
 			list = append(list, q.Query)
 		}
 	}
@@ -152,9 +152,15 @@ func (qs *queries) receive(p *protocol.Patch) {
 }
 
 func (q *openQuery) enter(state State, reason *protocol.Error) {
-	if q.result.State != state && q.result.State != Refused {
+	if q.alive() && (q.result.State != state || reason != nil && *reason != *q.result.Reason) {
+		q.stale = q.stale || q.result.State == Refused
 		q.result.State, q.result.Reason, q.changed = state, reason, true
 	}
+}
+
+// alive reports whether the node keeps the query.
+func (q *openQuery) alive() bool {
+	return q.result.State != Refused || q.result.Reason.Code == protocol.Migrating
 }
 
 // refreshAnswers runs again the queries that a changed row could concern, and reports those whose result differs.

@@ -46,6 +46,10 @@ func (c *Core) receiveMessage(frame []byte) error {
 	switch m := message.(type) {
 	case *protocol.Welcome:
 		return c.receiveWelcome(m)
+	case *protocol.Schema:
+		if c.link.welcome != nil {
+			c.link.welcome.SchemaID, c.link.welcome.Schema = m.ID, m.Schema
+		}
 	case *protocol.NeedKeys:
 		c.send(&protocol.Keys{Keys: c.keys()})
 	case *protocol.Stored:
@@ -81,6 +85,7 @@ func (c *Core) receivePatch(frame []byte) error {
 	if err := c.checkStart(p); err != nil {
 		return err
 	}
+	rows := c.replica
 	if err := c.applyRows(p); err != nil {
 		c.replayWrites()
 		return err
@@ -92,7 +97,7 @@ func (c *Core) receivePatch(frame []byte) error {
 	if p.First || p.Claims {
 		c.claims, c.token.unanswered = claimsOf(c.token.offered), false
 	}
-	if p.First || p.Claims || p.Reset {
+	if p.First || p.Claims || c.replica != rows {
 		c.queries.recompile()
 	}
 	c.queries.receive(p)
@@ -115,14 +120,14 @@ func (c *Core) checkStart(p *protocol.Patch) error {
 			p.FromVersion, p.FromStep, at.Version, at.Step)
 	case welcome.Epoch == at.Epoch && p.Version < at.Version:
 		return fmt.Errorf("it goes back from version %d to %d", at.Version, p.Version)
-	case !p.Reset && (c.replica == nil || welcome.Epoch != at.Epoch || welcome.SchemaID != c.schema.id):
-		return errors.New("it keeps rows of another epoch or schema")
+	case !p.Reset && (c.replica == nil || welcome.Epoch != at.Epoch):
+		return errors.New("it keeps rows of another epoch")
 	}
 	return nil
 }
 
 func (c *Core) applyRows(p *protocol.Patch) error {
-	if !p.Reset {
+	if !p.Reset && c.link.welcome.SchemaID == c.schema.id {
 		moved, err := c.replica.Apply(p)
 		if err == nil {
 			c.tracker.add(moved, p.FromStep+1, c.replica.Len())
@@ -137,10 +142,13 @@ func (c *Core) applyRows(p *protocol.Patch) error {
 	if err != nil {
 		return err
 	}
+	if !p.Reset {
+		fresh.Inherit(c.replica)
+	}
 	if _, err := fresh.Apply(p); err != nil {
 		return err
 	}
-	if c.replica != nil {
+	if c.replica != nil && p.Reset {
 		c.stats.Resets++
 	}
 	c.replica, c.schema, c.distrust, c.tracker = fresh, next, false, tracker{since: p.FromStep + 1}

@@ -64,6 +64,20 @@ func New(schemaText []byte) (*Replica, error) {
 	return &Replica{schema: schema, tables: make([]table, len(schema.Tables))}, nil
 }
 
+// Inherit fills a new replica with the confirmed rows of one under an earlier schema, in the tables that have not
+// changed since.
+func (r *Replica) Inherit(old *Replica) {
+	for item, data := range old.Confirmed() {
+		if !r.hasTable(item.Table) {
+			continue
+		}
+		t := r.schema.Tables[item.Table]
+		if t.Revision == old.schema.Tables[item.Table].Revision && validRow(t, data) {
+			r.set(item.Table, item.Key, data)
+		}
+	}
+}
+
 func (r *Replica) set(id uint32, key string, to row.Row) (old row.Row) {
 	t := &r.tables[id]
 	old = t.rows[key]
@@ -143,7 +157,9 @@ func (r *Replica) editAll(p *protocol.Patch) error {
 	return nil
 }
 
-func (r *Replica) hasTable(id uint32) bool { return id != row.LedgerTable && int(id) < len(r.tables) }
+func (r *Replica) hasTable(id uint32) bool {
+	return id != row.LedgerTable && int(id) < len(r.tables) && !r.schema.Tables[id].Hidden
+}
 
 // Confirmed yields the rows that patches put there, without pending writes, in the order of their tables and key bytes.
 func (r *Replica) Confirmed() iter.Seq2[Item, []byte] {

@@ -163,6 +163,9 @@ func appendName(dst []byte, name string) []byte {
 
 // Equal reports whether two answers to one query are the same.
 func Equal(a, b []Row) bool {
+	if len(a) > 0 && len(b) > 0 && a[0].query.Table.Revision != b[0].query.Table.Revision {
+		return false // the same bytes may have other names
+	}
 	return slices.EqualFunc(a, b, func(x, y Row) bool {
 		return bytes.Equal(x.data, y.data) && slices.EqualFunc(x.related, y.related, Equal)
 	})

@@ -42,7 +42,7 @@ func main() {
 	}
 	root.PersistentFlags().StringVar(&level, "verbosity", "info", "debug, info, warn or error")
 	root.PersistentFlags().StringVar(&format, "output", "text", "of messages: text or json")
-	root.AddCommand(serveCommand(), tailerCommand(), logCommand(), uninstallCommand())
+	root.AddCommand(serveCommand(), tailerCommand(), logCommand(), applyCommand(), uninstallCommand())
 	root.AddCommand(statusCommand(), doctorCommand(), explainCommand())
 	root.AddCommand(devCommand(), generateCommand(), watchCommand(), tokenCommand())
 	if err := root.ExecuteContext(untilSignal()); err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/config"
 	"github.com/levada-sync/levada/internal/node"
+	"github.com/levada-sync/levada/internal/upstream"
 )
 
 // sharedFlags are those of a node and of a tailer.
@@ -29,6 +30,8 @@ func (f *sharedFlags) add(cmd *cobra.Command) {
 	f.addAddresses(cmd)
 	cmd.Flags().StringVar(&f.configFile, "config", "levada.json", "the configuration `file`")
 	cmd.Flags().Int64Var(&f.logMiB, "log-mib", 2048, "how much the log keeps; it must outlast a copy from Postgres")
+	cmd.Flags().IntVar(&f.shared.FillRate, "fill-rate", upstream.DefaultFillRate,
+		"the most `rows` a second that the tailer sends of a table that a migration has to fill")
 	cmd.Flags().DurationVar(&f.batchGap, "batch-gap", 5*time.Millisecond,
 		"the least time between two batches of commits; it grows by itself beyond 100 nodes")
 	cmd.Flags().BoolVar(&f.shared.NoSecondTailer, "no-second-tailer", false,

@@ -39,6 +39,8 @@ var metrics = []metric{
 		"Time at work of the goroutines that run views and groups. At a rate near engine_loops, the node is full."),
 	one("engine_loops", "engine_loops", "Goroutines that run views and groups. A busy node starts more."),
 	one("groups_moved_total", "groups_moved", "Groups handed from one of those to another."),
+	one("schema", "schema", "Migrations that the node has followed in this epoch."),
+	one("groups_migrating", "groups_migrating", "Groups that have yet to move on to the latest schema."),
 	one("ticks_total", "ticks", "Steps of the views to a later version."),
 	one("tick_work_total", "tick_work", "Changes looked at and rows read to keep views current."),
 
@@ -85,6 +87,7 @@ var metrics = []metric{
 	one("records_queued", "records_queued", "Records that wait to be written."),
 
 	one("copy_bytes", "copy_bytes", "Size of the copy's files."),
+	one("copy_outdated_bytes", "copy_outdated_bytes", "Of those, the ones to be rewritten after a migration."),
 	one("copy_waits_total", "copy_waits", "Ticks that waited for the disk."),
 	{name: "copy_replacements_total", help: "Times that the node took a new copy.", label: "source",
 		stats: map[string]string{"postgres": "postgres_copies", "node": "checkpoints_taken"}},

@@ -153,6 +153,6 @@ func (s *Status) judgeNodes() {
 		}
 	}
 	if slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.Settings != s.Nodes[0].Settings }) {
-		s.problem("the nodes run with different configuration files, so their rules may differ")
+		s.problem("the nodes run with different configuration files, so their budgets and limits may differ")
 	}
 }

@@ -199,11 +199,13 @@ func (c *Config) Grace() time.Duration {
 	return max(time.Duration(c.GraceS*float64(time.Second)), time.Millisecond)
 }
 
-// UpstreamTables returns the tables to sync.
+// UpstreamTables returns the tables to sync, with their rules.
 func (c *Config) UpstreamTables() []upstream.Table {
 	var tables []upstream.Table
+	var rules map[string]json.RawMessage
+	_ = json.Unmarshal(c.Rules, &rules) // CheckRules judges their form
 	for name, t := range c.Tables {
-		table := upstream.Table{Name: name, Columns: t.Columns}
+		table := upstream.Table{Name: name, Columns: t.Columns, Rules: rules[name]}
 		for _, index := range t.Indexes {
 			var sorts []upstream.Sort
 			for _, sort := range index {

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -171,6 +172,18 @@ func (c *Cluster) startFollowers(context.Context) error {
 		if _, err := c.AddNode(); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// Apply replaces the configuration's file, and puts its tables and rules in force as an operator would.
+func (c *Cluster) Apply(ctx context.Context, config []byte) error {
+	if err := os.WriteFile(c.ConfigFile, config, 0o600); err != nil {
+		return err
+	}
+	apply := exec.CommandContext(ctx, c.options.Binary, "apply", "--upstream", c.Upstream, "--config", c.ConfigFile)
+	if said, err := apply.CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, said)
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	otherConnections = 3 + 4 + 8 // of one node, at most: for records, its tailer, and a first copy
+	otherConnections = 3 + 5 + 8 // of one node, at most: for records, its tailer, and a first copy
 	longTransaction  = time.Minute
 )
 

@@ -34,7 +34,7 @@ var errStopped = protocol.Errorf(protocol.Unavailable, "the node is replacing it
 // Join implements gateway.Engine.
 func (e *Engine) Join(a gateway.Arrival) (gateway.Group, *protocol.Error) {
 	crew := e.crew.Load()
-	if crew == nil || crew.state.Epoch.ID != a.Epoch {
+	if crew == nil || crew.current().state.Epoch.ID != a.Epoch {
 		return nil, errStopped
 	}
 	if most := 4 * crew.budget.Queries; len(a.Queries) > most {
@@ -43,23 +43,27 @@ func (e *Engine) Join(a gateway.Arrival) (gateway.Group, *protocol.Error) {
 	c := &client{
 		crew: crew, id: a.Client, user: a.User, claims: a.Claims, gone: a.Gone, stalled: sync.OnceFunc(a.Loaded),
 	}
-	queries, ok := c.compile(a.Queries)
-	if c.impatience != nil {
-		c.impatience.Stop()
-	}
-	if !ok {
-		return nil, errStopped
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var queries []group.Query
+	for enlisted, ok := false, true; !enlisted; {
+		s := crew.current()
+		if queries, ok = c.compile(s.compiler, a.Queries); c.impatience != nil {
+			c.impatience.Stop()
+		}
+		if !ok {
+			return nil, errStopped
+		}
+		enlisted = crew.enlist(c, s)
 	}
 	arrival := group.Arrival{
 		Client: a.Client, User: a.User, Claims: a.Claims, Position: a.Position, Settled: a.Settled,
 		Queries: queries, Socket: a.Socket, Record: a.Record, Loaded: c.stalled,
+		Schema: a.Schema, Announced: a.Announced,
 	}
 	if a.Resume {
 		arrival.Held, arrival.Churn = group.NewKeySet(a.Held), a.Churn
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	crew.enlist(c)
 	// Waiting tells whether the hub took the socket, and so will close it when the run ends.
 	if !c.loop.Load().call(func(hub *group.Hub) (err error) { c.group, err = hub.Join(crew.now(), arrival); return err }) {
 		crew.dismiss(c)
@@ -71,20 +75,28 @@ func (e *Engine) Join(a gateway.Arrival) (gateway.Group, *protocol.Error) {
 func (c *client) moveTo(to *loop) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.loop.Load().stage == to.stage {
+		c.transfer(to, (*group.Hub).MoveOut)
+	}
+}
+
+// transfer needs the client's lock. It reports whether the group is now in the other loop.
+func (c *client) transfer(to *loop, out func(*group.Hub, *group.Group) *group.Move) bool {
 	var move *group.Move
 	if c.group != nil {
-		c.loop.Load().call(func(hub *group.Hub) error { move = hub.MoveOut(c.group); return nil })
+		c.loop.Load().call(func(hub *group.Hub) error { move = out(hub, c.group); return nil })
 	}
 	if move == nil {
-		return
+		return false
 	}
-	move.Prepare(c.crew.compiler)
+	move.Prepare(to.compiler)
 	if !to.call(func(hub *group.Hub) (err error) { c.group, err = hub.MoveIn(c.crew.now(), move); return err }) {
 		move.Abandon(errStopped)
-		return
+		return false
 	}
 	c.loop.Store(to)
 	c.crew.moves.Add(1)
+	return true
 }
 
 // paced runs a compilation, and then waits if the user has spent too long on them. Meanwhile its socket is not read.
@@ -110,9 +122,9 @@ func (c *client) paced(large bool, compile func() (weight int)) bool {
 	return false
 }
 
-func (c *client) compile(queries []protocol.Query) (compiled []group.Query, ok bool) {
+func (c *client) compile(compiler *query.Compiler, queries []protocol.Query) (compiled []group.Query, ok bool) {
 	compiled = make([]group.Query, len(queries))
-	user, weight, room := c.crew.compiler.For(c.claims), 0, c.crew.weightRoom()
+	user, weight, room := compiler.For(c.claims), 0, c.crew.weightRoom()
 	for i, q := range queries {
 		one := func() int { // one that is refused has no weight, but was parsed
 			compiled[i] = group.Compile(user, q)
@@ -143,9 +155,26 @@ func weightOf(queries []group.Query) (weight int) {
 	return weight
 }
 
+// Open first moves a group that is under a former schema, since the queries may need the current one.
 func (c *client) Open(queries []protocol.Query) {
-	if compiled, ok := c.compile(queries); ok {
-		c.request(weightOf(compiled), func(hub *group.Hub, g *group.Group) { hub.Open(g, compiled) })
+	c.moveOn()
+	compiler, claims := c.loop.Load().compiler, c.claims
+	compiled, ok := c.compile(compiler, queries)
+	if !ok {
+		return
+	}
+	c.request(weightOf(compiled), func(hub *group.Hub, g *group.Group) {
+		if hub.Compiler() != compiler { // it has moved on meanwhile
+			recompile(hub, claims, compiled)
+		}
+		hub.Open(g, compiled)
+	})
+}
+
+func recompile(hub *group.Hub, claims query.Values, queries []group.Query) {
+	user := hub.Compiler().For(claims)
+	for i := range queries {
+		queries[i].Compile(user)
 	}
 }
 
@@ -155,14 +184,24 @@ func (c *client) Close(ids []uint32, heard time.Time) {
 
 func (c *client) Refresh(claims query.Values) {
 	var queries []group.Query
-	ok := c.request(maxUnheard, func(hub *group.Hub, g *group.Group) { queries = hub.Queries(g) }) // which waits
-	user := c.crew.compiler.For(claims)
+	var compiler *query.Compiler
+	c.moveOn()
+	ok := c.request(maxUnheard, func(hub *group.Hub, g *group.Group) { // which waits
+		queries, compiler = hub.Queries(g), hub.Compiler()
+	})
+	user := compiler.For(claims)
 	for i := 0; ok && i < len(queries); i++ {
 		q := &queries[i]
 		ok = c.paced(q.Weight() > largeWeight, func() int { q.Compile(user); return q.Weight() })
 	}
 	if c.claims = claims; ok { // otherwise the socket is closing
-		c.request(weightOf(queries), func(hub *group.Hub, g *group.Group) { hub.Refresh(g, claims, queries) })
+		c.request(weightOf(queries), func(hub *group.Hub, g *group.Group) {
+			if hub.Compiler() != compiler { // it has moved on meanwhile, which may have woken queries too
+				queries = hub.Queries(g)
+				recompile(hub, claims, queries)
+			}
+			hub.Refresh(g, claims, queries)
+		})
 	}
 }
 

@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"log/slog"
 	"runtime"
 	"time"
@@ -14,7 +13,6 @@ import (
 
 // Config is what an Engine needs. Durations that are zero take their defaults.
 type Config struct {
-	Rules  json.RawMessage
 	Budget Budget
 
 	Grace time.Duration // for which a closed query stays synced; zero is none

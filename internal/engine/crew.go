@@ -7,9 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/levada-sync/levada/internal/gateway"
 	"github.com/levada-sync/levada/internal/group"
-	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -31,32 +29,33 @@ const (
 //
 // Views are shared only within a hub, so one loop is cheapest, and there is only one until it is too busy.
 type crew struct {
-	config   Config
-	state    gateway.State // the part that never changes
-	budget   group.Budget
-	compiler *query.Compiler
-	pacer    pacer
-	started  time.Time
+	config  Config
+	budget  group.Budget
+	pacer   pacer
+	started time.Time
 
-	loops       atomic.Pointer[[]*loop] // only grows
+	loops       atomic.Pointer[[]*loop] // of the current stage, within which it only grows
 	shortHanded atomic.Bool
 	moves       atomic.Int64
 	latest      atomic.Int64 // when the last tick that was handed on was committed, in Unix nanoseconds
 	ending      chan struct{}
 
+	migrations
+
 	mu      sync.Mutex
 	clients map[string]*client
 }
 
-func startCrew(config Config, epoch row.Epoch, rules *query.Rules, first store.Tick) *crew {
+func startCrew(config Config, epoch row.Epoch, first store.Tick) *crew {
 	c := &crew{
-		config: config, state: gateway.State{Ready: true, Epoch: epoch}, budget: config.Budget.filled(),
-		compiler: query.NewCompiler(epoch.Schema, rules), started: time.Now(),
-		ending: make(chan struct{}), clients: map[string]*client{},
+		config: config, budget: config.Budget.filled(),
+		started: time.Now(),
+		ending:  make(chan struct{}), clients: map[string]*client{},
 	}
-	c.state.Schema, c.state.SchemaID = epoch.Schema.Public()
-	c.loops.Store(&[]*loop{startLoop(c, first)})
+	c.schema, c.begun, c.counts = epoch.Schema, make(chan struct{}, 1), map[string]int64{}
+	c.loops.Store(&[]*loop{startLoop(c, c.newStage(epoch), first)})
 	go c.supervise()
+	go c.usher()
 	return c
 }
 
@@ -71,13 +70,18 @@ func (c *crew) tick(t store.Tick) {
 	if !t.More {
 		c.latest.Store(t.Time.UnixNano())
 	}
+	if c.migrating(t) {
+		c.tickAll(t)
+		return
+	}
 	for _, l := range loops {
 		t.Snapshot.Retain()
 		l.ticks <- t
 	}
 	if !t.More && c.shortHanded.Swap(false) {
 		t.Snapshot.Retain()
-		loops = append(slices.Clip(loops), startLoop(c, store.Tick{Version: t.Version, Snapshot: t.Snapshot}))
+		first := store.Tick{Version: t.Version, Snapshot: t.Snapshot}
+		loops = append(slices.Clip(loops), startLoop(c, c.current(), first))
 		c.loops.Store(&loops)
 		c.config.Log.Info("views and groups now run on more cores", "loops", len(loops))
 	}
@@ -85,12 +89,13 @@ func (c *crew) tick(t store.Tick) {
 
 func (c *crew) end() {
 	close(c.ending)
-	for _, l := range c.all() {
+	for _, l := range c.everyLoop() {
 		close(l.ticks)
 	}
-	for _, l := range c.all() {
+	for _, l := range c.everyLoop() {
 		<-l.finished
 	}
+	c.closing.Wait()
 }
 
 // extremes returns the least and the most loaded loop.
@@ -108,17 +113,27 @@ func (c *crew) extremes() (lightest, heaviest *loop) {
 }
 
 // enlist gives a client its loop: that of an older socket, which it replaces, or else the first with room.
-func (c *crew) enlist(newcomer *client) {
+// It reports false if the stage that the client's queries were compiled for is over.
+func (c *crew) enlist(newcomer *client, s *stage) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if s != c.current() {
+		return false
+	}
 	l, _ := c.extremes()
-	if older := c.clients[newcomer.id]; older != nil {
+	older := c.clients[newcomer.id]
+	if older != nil && older.loop.Load().stage != s {
+		go older.loop.Load().call(func(hub *group.Hub) error { hub.Replace(newcomer.id); return nil })
+		older = nil
+	}
+	if older != nil {
 		l = older.loop.Load()
 	} else if i := slices.IndexFunc(c.all(), func(l *loop) bool { return l.load() < fullLoad }); i >= 0 {
 		l = c.all()[i]
 	}
 	newcomer.loop.Store(l)
 	c.clients[newcomer.id] = newcomer
+	return true
 }
 
 func (c *crew) dismiss(leaver *client) {
@@ -140,7 +155,7 @@ func (c *crew) supervise() {
 			return
 		}
 		now := c.now()
-		for _, l := range c.all() {
+		for _, l := range c.everyLoop() {
 			l.measure(now - last)
 		}
 		last = now

@@ -8,14 +8,13 @@ package engine
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
+	"maps"
 	"math"
 	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/gateway"
-	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -24,7 +23,6 @@ import (
 type Engine struct {
 	config Config
 	crew   atomic.Pointer[crew]
-	fatal  chan error
 }
 
 // New returns an engine that is not ready until its first Begin.
@@ -37,31 +35,12 @@ func New(config Config) *Engine {
 	if config.Applied == nil {
 		config.Applied = func(time.Time) {}
 	}
-	return &Engine{config: config, fatal: make(chan error, 1)}
-}
-
-// Run returns when ctx ends, or with the reason why the node cannot go on.
-func (e *Engine) Run(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-		return nil
-	case err := <-e.fatal:
-		return err
-	}
+	return &Engine{config: config}
 }
 
 // Begin implements follow.Sink.
 func (e *Engine) Begin(epoch row.Epoch, first store.Tick) {
-	rules, err := query.ParseRules(epoch.Schema, e.config.Rules)
-	if err != nil { // the schema has changed under them
-		first.Snapshot.Release()
-		select {
-		case e.fatal <- errors.Join(errors.New("the rules do not fit the database's schema; correct them and start again"), err):
-		default:
-		}
-		return
-	}
-	e.crew.Store(startCrew(e.config, epoch, rules, first))
+	e.crew.Store(startCrew(e.config, epoch, first))
 }
 
 // Tick implements follow.Sink.
@@ -93,11 +72,12 @@ func (e *Engine) State() gateway.State {
 	if c == nil {
 		return gateway.State{}
 	}
-	state := c.state
+	loops := c.all()
+	state := loops[0].state
 	state.Version, state.Behind = math.MaxUint64, e.config.Behind()
 	var queued time.Duration
 	busy := true
-	for _, l := range c.all() {
+	for _, l := range loops {
 		if l.stopped() {
 			return gateway.State{}
 		}
@@ -116,7 +96,14 @@ func (e *Engine) ConfirmEpoch(ctx context.Context, id string) error {
 
 // Stats returns counters for the present run. It waits for the engine's goroutines, and has none if there is no run.
 func (e *Engine) Stats() map[string]int64 {
-	total := map[string]int64{}
+	c := e.crew.Load()
+	if c == nil {
+		return map[string]int64{}
+	}
+	c.counted.Lock()
+	total := maps.Clone(c.counts)
+	c.counted.Unlock()
+	total["groups_migrating"], total["schema"] = c.waiting.Load(), int64(c.current().state.Epoch.Schema.Number)
 	for _, stats := range ask(e, (*loop).stats) {
 		for name, n := range stats {
 			total[name] += n
@@ -124,6 +111,12 @@ func (e *Engine) Stats() map[string]int64 {
 		total["version"], total["ticks"], total["groups_moved"] = stats["version"], stats["ticks"], stats["groups_moved"]
 	}
 	return total
+}
+
+// gauges are those of a loop's stats that mean nothing once it has ended.
+var gauges = []string{
+	"version", "ticks", "groups_moved", "groups", "queries", "views", "views_unrouted", "views_opening", "rows_held",
+	"row_bytes_held", "engine_loops", "arena_bytes",
 }
 
 func (l *loop) stats() map[string]int64 {

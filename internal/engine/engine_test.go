@@ -59,6 +59,7 @@ func newCounter(t *testing.T) (row.Epoch, func() store.Tick) {
 	schema := row.NewSchema([]*row.Table{row.Ledger(),
 		{Name: "counter", Key: []int{0}, Columns: []row.Column{{Name: "id", Type: number}, {Name: "value", Type: number}}}})
 	copied, version, kind := storetest.Open(t, schema), uint64(1), row.Insert
+	schema.Rules = []byte(`{"counter": {"read": true}}`)
 	return row.Epoch{ID: "test", Schema: schema}, func() store.Tick {
 		version++
 		op := row.Op{Kind: kind, Table: 1, Row: counter(version)}
@@ -73,7 +74,7 @@ func newCounter(t *testing.T) (row.Epoch, func() store.Tick) {
 func TestABusyEngineSpreadsItsGroupsWithoutTheirNoticing(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	epoch, commit := newCounter(t)
-	e := New(Config{Rules: []byte(`{"counter": {"read": true}}`), Gap: time.Nanosecond, heavyLoad: 1e-6})
+	e := New(Config{Gap: time.Nanosecond, heavyLoad: 1e-6})
 	first := commit()
 	version := first.Version
 	e.Begin(epoch, store.Tick{Version: version, Snapshot: first.Snapshot})

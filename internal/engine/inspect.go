@@ -15,7 +15,7 @@ import (
 // ask runs f on each loop's goroutine. There are no answers if there is no run, and none from a loop that has stopped.
 func ask[T any](e *Engine, f func(*loop) T) (answers []T) {
 	if c := e.crew.Load(); c != nil {
-		for _, l := range c.all() {
+		for _, l := range c.everyLoop() {
 			l.call(func(*group.Hub) error { answers = append(answers, f(l)); return nil })
 		}
 	}
@@ -59,7 +59,7 @@ func (e *Engine) Borrow(f func(*query.Compiler, store.Snapshot, group.Budget)) b
 			defer close(done)
 			debug.SetPanicOnFault(true)
 			defer snapshot.Release()
-			f(c.compiler, snapshot, c.budget)
+			f(l.compiler, snapshot, c.budget)
 		})
 		return nil
 	})

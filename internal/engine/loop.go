@@ -26,6 +26,7 @@ const (
 // loop is the goroutine that owns one hub.
 type loop struct {
 	*crew
+	*stage
 
 	ticks    chan store.Tick // closed to end the run
 	requests requests
@@ -55,16 +56,16 @@ type loop struct {
 	indebtedAt, restUntil time.Duration // when that began, and when the worker's rest ends
 }
 
-func startLoop(c *crew, first store.Tick) *loop {
+func startLoop(c *crew, s *stage, first store.Tick) *loop {
 	l := &loop{
-		crew:  c,
+		crew: c, stage: s,
 		ticks: make(chan store.Tick, tickQueue), events: make(chan func() error, eventQueue),
 		requests: requests{posted: make(chan struct{}, 1)},
 		stopping: make(chan struct{}), finished: make(chan struct{}),
 	}
 	l.version.Store(first.Version)
 	l.hub = group.NewHub(group.Config{
-		Epoch: c.state.Epoch, Compiler: c.compiler, Budget: c.budget, Grace: c.config.Grace, Gap: c.config.Gap,
+		Epoch: s.state.Epoch, Compiler: s.compiler, Budget: c.budget, Grace: c.config.Grace, Gap: c.config.Gap,
 	}, first)
 	l.weightRoom.Store(group.MaxWeight)
 	l.startWorkers()

@@ -34,7 +34,7 @@ func TestACloseWaitsBehindNoOpenAndNoTick(t *testing.T) {
 	var stall atomic.Bool
 	stalled, resume := make(chan struct{}), make(chan struct{})
 	e := New(Config{
-		Rules: []byte(`{"counter": {"read": true}}`), Gap: time.Nanosecond, Grace: grace,
+		Gap: time.Nanosecond, Grace: grace,
 		Applied: func(time.Time) {
 			if stall.Swap(false) {
 				close(stalled)

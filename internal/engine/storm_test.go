@@ -118,7 +118,7 @@ func TestARunEndsOrBreaksWhileClientsComeGoAndMove(t *testing.T) {
 		var frail frailCopy
 		var damaged, over atomic.Bool
 		e := New(Config{
-			Rules: []byte(`{"counter": {"read": true}}`), Gap: time.Nanosecond, Grace: 10 * time.Millisecond,
+			Gap: time.Nanosecond, Grace: 10 * time.Millisecond,
 			Damaged: func(err error) { damaged.Store(errors.Is(err, errBroken)) },
 			Log:     slog.New(slog.DiscardHandler), heavyLoad: 1e-6,
 		})

@@ -105,7 +105,7 @@ func TestStaleTailerCannotEndAnEpoch(t *testing.T) {
 	must(t, err)
 	must(t, live.Unsubscribe())
 	n := w.current()
-	pgtest.Exec(t, w.url, "alter table item add column extra int")
+	pgtest.Exec(t, w.url, "insert into levada.ended (reason) values ('a test')")
 	await(t, "the new epoch", func() bool { s := n.state(); return s.running && len(s.ends) == 1 })
 	for began := time.Now(); time.Since(began) < 2500*time.Millisecond; {
 		must(t, bus.Publish(stale.Subject, stale.Data))

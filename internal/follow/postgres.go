@@ -100,10 +100,12 @@ func (f *Follower) copyPostgres(ctx context.Context, current *postgresState) err
 	sinks := make([]*store.Sink, min(runtime.GOMAXPROCS(0), maxCopyWorkers))
 	began, logged, rows := time.Now(), time.Now(), int64(0)
 	f.logger.Info("copying from Postgres, once the transactions now open there have ended")
-	_, err := f.config.Upstream.Copy(ctx, current.origin.Epoch, upstream.CopyOptions{
+	_, err := f.config.Upstream.Copy(ctx, current.origin.Epoch.ID, upstream.CopyOptions{
 		Workers: len(sinks),
-		Begin: func(version uint64) (err error) {
-			loader, err = f.copy.Load(current.origin, version)
+		Begin: func(version uint64, schema *row.Schema) (err error) {
+			origin := current.origin
+			origin.Epoch.Schema = schema
+			loader, err = f.copy.Load(origin, version)
 			for i := 0; i < len(sinks) && err == nil; i++ {
 				sinks[i] = loader.Sink()
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
 
@@ -23,7 +24,8 @@ type ticker struct {
 	*Follower
 	epoch    string
 	reader   *changelog.Reader
-	unsound  bool // the copy is inside a transaction, or failed to apply one
+	rest     []row.Transaction // read, and kept from the last tick because of a migration
+	unsound  bool              // the copy is inside a transaction, or failed to apply one
 	compared time.Time
 }
 
@@ -43,20 +45,30 @@ func (t *ticker) close() {
 	}
 }
 
-// next waits for transactions and applies them. It also returns when it began to apply them.
-func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
+// read waits for transactions.
+func (t *ticker) read(ctx context.Context) ([]row.Transaction, error) {
+	if len(t.rest) > 0 {
+		return t.rest, nil
+	}
 	transactions, err := t.reader.Next(ctx)
 	for errors.Is(err, changelog.ErrOtherEpoch) {
 		// Only Postgres knows which epoch is current: the other may be a stale tailer's.
 		if t.superseded(ctx, t.epoch) {
-			return store.Tick{}, time.Time{}, ErrNewEpoch
+			return nil, ErrNewEpoch
 		}
 		transactions, err = t.reader.Next(ctx)
 	}
+	return transactions, err
+}
+
+// next waits for transactions and applies them. It also returns when it began to apply them.
+func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
+	transactions, err := t.read(ctx)
 	began := time.Now()
 	if err != nil {
 		return store.Tick{}, began, err
 	}
+	transactions, t.rest = store.Cut(transactions)
 	tick, err := t.copy.Apply(transactions)
 	t.applied.Add(1)
 	t.unsound = err != nil || tick.More

@@ -38,8 +38,8 @@ type Config struct {
 // Writer is the client of one socket, as its writes need to know it.
 type Writer struct {
 	Client string
-	Issued time.Time // when the client id was
-	Schema *row.Schema
+	Issued time.Time          // when the client id was
+	Schema func() *row.Schema // the node's latest; nil while it has none
 	// Fail closes the socket. Any goroutine may call it at any time, and it never blocks.
 	Fail func(*protocol.Error)
 }

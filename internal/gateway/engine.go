@@ -46,6 +46,8 @@ type Arrival struct {
 	Churn    int            // how many of them its record does not account for
 	Settled  uint64
 	Queries  []protocol.Query
+	// The ids of the replica's schema, and of the welcome's.
+	Schema, Announced string
 
 	Socket group.Socket
 	// Record takes a record to store behind the patches, and must not block. It is called when enough has changed.

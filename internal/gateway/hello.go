@@ -221,7 +221,7 @@ func (c *session) welcome(hello *protocol.Hello, state State) {
 	if hello.Schema != state.SchemaID {
 		w.Schema = state.Schema
 	}
-	c.schema = state.Epoch.Schema
+	c.announced = state.SchemaID
 	c.socket.Send(w)
 }
 
@@ -256,6 +256,7 @@ func (c *session) join(hello *protocol.Hello, epoch string, r resumption) error 
 		Epoch: epoch, Client: c.client, User: c.who.User, Claims: c.who.Claims,
 		Position: hello.Position, Resume: r.resumes, Held: r.held, Churn: r.churn(),
 		Settled: hello.Settled, Queries: hello.Queries,
+		Schema: hello.Schema, Announced: c.announced,
 		Socket: &c.socket, Record: c.recorder(record.NextFence(r.fence, time.Now())), Loaded: loaded,
 		Gone: c.socket.ctx.Done(),
 	})

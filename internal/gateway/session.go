@@ -27,14 +27,14 @@ type session struct {
 	rates     [flowCount]rate
 	userRates *userRates // from the hello on
 
-	host    unique.Handle[string] // that its request named
-	who     auth.Identity
-	expires atomic.Int64 // when the token does, in Unix milliseconds
-	client  string
-	issued  time.Time
-	schema  *row.Schema
-	group   Group
-	writes  WriteQueue
+	host      unique.Handle[string] // that its request named
+	who       auth.Identity
+	expires   atomic.Int64 // when the token does, in Unix milliseconds
+	client    string
+	issued    time.Time
+	announced string // the id of the welcome's schema
+	group     Group
+	writes    WriteQueue
 }
 
 func newSession(s *Server, conn net.Conn, host string) *session {
@@ -147,11 +147,14 @@ func (c *session) handle(text []byte, heard time.Time) error {
 func (c *session) write(w *protocol.Write) {
 	if c.writes == nil {
 		c.writes = c.server.cfg.Writes(Writer{
-			Client: c.client, Issued: c.issued, Schema: c.schema, Fail: c.socket.close,
+			Client: c.client, Issued: c.issued, Schema: c.server.schema, Fail: c.socket.close,
 		})
 	}
 	c.writes.Submit(w, c.who)
 }
+
+// schema returns the node's latest, whose rules hold for every write whatever its client has heard; or nil.
+func (s *Server) schema() *row.Schema { return s.cfg.Engine.State().Epoch.Schema }
 
 func (c *session) refresh(token string) error {
 	who, err := c.verify(token)

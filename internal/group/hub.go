@@ -50,7 +50,7 @@ type Budget struct {
 	NodeRows int // held by all views
 }
 
-// Hub is every group and view of one node, in one epoch.
+// Hub is every group and view of one node, under one schema.
 type Hub struct {
 	Stats Stats
 	// Strained says that the node has little time to spare, so that users who take much of it are refused.
@@ -59,6 +59,7 @@ type Hub struct {
 	Hold time.Duration
 
 	config Config
+	schema protocol.Schema
 	views  *view.Set
 	shared map[string]*shared // by form
 	groups map[string]*Group  // by client id
@@ -116,6 +117,9 @@ type Arrival struct {
 	Churn    int     // how many of those keys its record does not account for
 	Settled  uint64  // the last write that the client has seen settled
 	Queries  []Query
+	// The ids of the replica's schema, and of the one that the client expects the next patch under.
+	Schema, Announced string
+	news              news // that another hub had yet to send
 
 	Socket Socket
 	Record func(*Record) // takes a record to store
@@ -128,6 +132,7 @@ type Query struct {
 	request  query.Request
 	compiled *query.Compiled
 	err      error
+	complete bool // another hub has called it so
 }
 
 // Compile does the part of opening a query that needs no Hub, and so may run on any goroutine.
@@ -139,8 +144,15 @@ func Compile(u *query.User, q protocol.Query) Query {
 	return out
 }
 
-// Compile compiles a query again.
-func (q *Query) Compile(u *query.User) { q.compiled, q.err = u.Compile(q.request) }
+// Compile compiles a query again, for other claims or another schema.
+func (q *Query) Compile(u *query.User) {
+	if q.err != nil && q.Weight() == 0 { // there is no request
+		return
+	}
+	if q.request, q.err = u.Renew(q.request); q.err == nil {
+		q.compiled, q.err = u.Compile(q.request)
+	}
+}
 
 // Weight is what the query counts against MaxWeight.
 func (q *Query) Weight() int { return q.request.Weight() }
@@ -163,6 +175,7 @@ type Group struct {
 	closed  []*subscription // in their grace period, the oldest first
 	waiting int             // subscriptions without their view
 	queries map[uint32]*subscription
+	dormant map[uint32]query.Request // refused until a later schema
 	client  string
 	user    *user
 	claims  query.Values
@@ -180,6 +193,8 @@ type arriving struct {
 	settled uint64
 	loaded  func()
 	moved   *KeySet // its rows, if it comes from another hub; to the client this patch is then one like any other
+
+	schema, announced string
 }
 
 // has reports whether the client, which holds the key of a row, holds it as it is now.
@@ -205,6 +220,7 @@ func NewHub(config Config, first store.Tick) *Hub {
 		shared: map[string]*shared{}, groups: map[string]*Group{}, users: map[string]*user{},
 		sizes: newCommons(2 * config.Budget.UserRows), weights: newCommons(MaxWeight),
 	}
+	h.schema.Schema, h.schema.ID = config.Epoch.Schema.Public()
 	h.meter.hub, h.views.Meter = h, &h.meter
 	return h
 }
@@ -239,9 +255,7 @@ func (h *Hub) Advance(t store.Tick) error {
 
 // Join starts serving a group, in place of any older socket of the same.
 func (h *Hub) Join(now time.Duration, a Arrival) (*Group, error) {
-	if older := h.groups[a.Client]; older != nil {
-		h.fail(older, protocol.Errorf(protocol.Replaced, "this group has connected again"))
-	}
+	h.Replace(a.Client)
 	return h.join(now, a, nil)
 }
 
@@ -261,11 +275,13 @@ func (h *Hub) join(now time.Duration, a Arrival, moved *KeySet) (*Group, error) 
 	if a.Position.Epoch != h.config.Epoch.ID {
 		g.arriving.held = nil
 	}
+	g.arriving.schema, g.arriving.announced, g.news = a.Schema, a.Announced, a.news
+	h.dropEmptied(g.arriving)
 	g.replica.churn = a.Churn
 	u.groups++
 	h.groups[a.Client] = g
 	h.Stats.Groups++
-	h.open(g, a.Queries, moved != nil)
+	h.Open(g, a.Queries)
 	h.wake(g)
 	return g, h.readLedger(g)
 }
@@ -273,9 +289,7 @@ func (h *Hub) join(now time.Duration, a Arrival, moved *KeySet) (*Group, error) 
 var errTooMany = errors.New("too many open queries, or too large ones")
 
 // Open subscribes a group to queries.
-func (h *Hub) Open(g *Group, queries []Query) { h.open(g, queries, false) }
-
-func (h *Hub) open(g *Group, queries []Query, complete bool) {
+func (h *Hub) Open(g *Group, queries []Query) {
 	for _, q := range queries {
 		if len(g.closed) > 0 && len(g.queries) >= h.config.Budget.Queries {
 			h.expire(g) // its grace is cut short, which is better than refusing an open query
@@ -287,11 +301,11 @@ func (h *Hub) open(g *Group, queries []Query, complete bool) {
 		case len(g.news.states) > 4*h.config.Budget.Queries:
 			h.fail(g, protocol.Errorf(protocol.Slow, "queries are opened faster than their answers are read"))
 		case q.err != nil:
-			h.report(g, refusal(q.id, q.err))
+			h.turnDown(g, q)
 		case len(g.queries) >= h.config.Budget.Queries || !h.weights.allows(g.user.weight, q.Weight(), len(h.users)):
 			h.report(g, refusal(q.id, errTooMany))
 		default:
-			s := &subscription{group: g, id: q.id, request: q.request, complete: complete}
+			s := &subscription{group: g, id: q.id, request: q.request, complete: q.complete}
 			g.queries[q.id] = s
 			h.weights.add(&g.user.weight, q.Weight())
 			h.Stats.Queries++
@@ -312,6 +326,7 @@ func (h *Hub) Close(now time.Duration, g *Group, ids []uint32) {
 }
 
 func (h *Hub) close(g *Group, id uint32, expires time.Duration) {
+	h.forgetDormant(g, id)
 	if s := g.queries[id]; s != nil && !s.closed {
 		s.closed, s.expires = true, expires
 		g.closed = append(g.closed, s)
@@ -322,7 +337,7 @@ func (h *Hub) close(g *Group, id uint32, expires time.Duration) {
 // Queries returns a group's queries, to be compiled again for new claims.
 func (h *Hub) Queries(g *Group) (queries []Query) {
 	for _, s := range g.sorted() {
-		queries = append(queries, Query{id: s.id, request: s.request})
+		queries = append(queries, Query{id: s.id, request: s.request, complete: s.complete})
 	}
 	return queries
 }
@@ -353,6 +368,9 @@ func (h *Hub) Leave(g *Group) {
 	g.finish()
 	for _, s := range g.sorted() {
 		h.unsubscribe(s)
+	}
+	for id := range g.dormant {
+		h.forgetDormant(g, id)
 	}
 	g.replica.discard(&h.views.Rows)
 	delete(h.groups, g.client)

@@ -12,7 +12,7 @@ const keptRefusals = 8
 func (h *Hub) noteRefusal(state protocol.QueryState) {
 	h.Stats.Refusals++
 	h.Stats.OverBudget += int64(count(state.Code == protocol.OverBudget))
-	h.Stats.BadQueries += int64(count(state.Code == protocol.BadQuery))
+	h.Stats.BadQueries += int64(count(state.Code == protocol.BadQuery || state.Code == protocol.Migrating))
 	h.refusals = slices.DeleteFunc(h.refusals, func(s protocol.QueryState) bool { return s.Message == state.Message })
 	h.refusals = append(h.refusals[max(0, len(h.refusals)+1-keptRefusals):], state)
 }

@@ -28,11 +28,16 @@ func (h *Hub) MoveOut(g *Group) *Move {
 	if g.ended || g.hasNews() || g.waiting > 0 || h.partway {
 		return nil
 	}
+	defer h.Leave(g)
+	return h.pack(g)
+}
+
+func (h *Hub) pack(g *Group) *Move {
 	m := &Move{churn: g.replica.churn, record: g.clock.record, recordsPaid: g.recordsPaid, arrival: Arrival{
 		Client: g.client, User: g.user.name, Claims: g.claims, Position: g.position,
-		Socket: g.socket, Record: g.record, Loaded: func() {},
+		Socket: g.socket, Record: g.record, Loaded: func() {}, Schema: h.schema.ID, Announced: h.schema.ID,
 	}}
-	m.arrival.Queries = h.Queries(g)
+	m.arrival.Queries = append(h.Queries(g), g.dormantQueries()...)
 	for _, s := range g.closed {
 		m.closed = append(m.closed, closing{s.id, s.expires})
 	}
@@ -46,14 +51,16 @@ func (h *Hub) MoveOut(g *Group) *Move {
 		m.arrival.Held.addKey(uint32(header.Table), h.keyOf(id))
 		m.rows.add(uint32(header.Table), h.views.Rows.Bytes(id), header.Sum)
 	}
-	h.Leave(g)
 	return m
 }
 
 // Prepare does the part of moving in that needs no Hub. It must be called once, on any goroutine.
 func (m *Move) Prepare(c *query.Compiler) {
-	m.arrival.Held.sort()
-	m.rows.sort()
+	for _, keys := range []*KeySet{m.arrival.Held, m.rows} {
+		if keys != nil {
+			keys.sort()
+		}
+	}
 	user := c.For(m.arrival.Claims)
 	for i := range m.arrival.Queries {
 		m.arrival.Queries[i].Compile(user)
@@ -63,8 +70,8 @@ func (m *Move) Prepare(c *query.Compiler) {
 // MoveIn serves a group from where the other hub left it. It is held there until its views are open.
 func (h *Hub) MoveIn(now time.Duration, m *Move) (*Group, error) {
 	if h.groups[m.arrival.Client] != nil { // it has connected again meanwhile
-		m.arrival.Socket.Send(protocol.Errorf(protocol.Unavailable, "this group has two sockets"))
-		return &Group{ended: true}, nil
+		m.Abandon(protocol.Errorf(protocol.Unavailable, "this group has two sockets"))
+		return Ended(), nil
 	}
 	g, err := h.join(now, m.arrival, m.rows)
 	g.replica.churn, g.clock.record, g.recordsPaid = m.churn, m.record, m.recordsPaid
@@ -75,4 +82,10 @@ func (h *Hub) MoveIn(now time.Duration, m *Move) (*Group, error) {
 }
 
 // Abandon closes the socket of a group that no hub will take.
-func (m *Move) Abandon(reason *protocol.Error) { m.arrival.Socket.Send(reason) }
+func (m *Move) Abandon(reason *protocol.Error) {
+	m.arrival.Socket.Send(reason)
+	m.arrival.Loaded()
+}
+
+// Ended returns a group that every hub ignores.
+func Ended() *Group { return &Group{ended: true} }

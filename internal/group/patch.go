@@ -40,6 +40,7 @@ func (h *Hub) patch(g *Group, burst bool) {
 	if g.arriving == nil && !p.Claims && p.Ledger == nil && len(p.Queries)+p.PutCount+p.DeleteCount == 0 {
 		return // all that changed has changed back
 	}
+	h.announce(g)
 	h.scratch.frame = p.Append(h.scratch.frame[:0])
 	g.socket.SendPatch(h.scratch.frame, burst)
 	g.position = protocol.Position{Epoch: h.config.Epoch.ID, Version: h.version, Step: p.FromStep + 1}

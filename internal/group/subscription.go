@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/view"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -201,6 +202,8 @@ func refusal(id uint32, err error) protocol.QueryState {
 	switch {
 	case errors.Is(err, view.ErrOverBudget), errors.Is(err, query.ErrShape), errors.Is(err, errTooMany):
 		state.Code = protocol.OverBudget
+	case errors.Is(err, row.ErrMigrating):
+		state.Code = protocol.Migrating
 	case errors.Is(err, errInternal):
 		state.Code = protocol.Internal
 	}

@@ -45,6 +45,7 @@ type Shared struct {
 	LogMaxBytes    int64
 	BatchGap       time.Duration // zero for the default
 	NoSecondTailer bool
+	FillRate       int // zero for the default
 	ClusterSecret  string
 	ClusterTLS     *tls.Config
 
@@ -180,7 +181,7 @@ func (n *Node) openStores() (err error) {
 		n.records.Close(ctx)
 	})
 	n.writer, err = write.New(write.Config{
-		URL: o.Upstream, Connections: o.WriteConnections, Rules: o.Config.Rules, Log: o.Logger,
+		URL: o.Upstream, Connections: o.WriteConnections, Log: o.Logger,
 		MutatorURL: o.Config.Mutators.URL, MutatorSecret: o.Config.Mutators.Secret,
 		Retention: time.Duration(o.Config.LedgerS * float64(time.Second)),
 	})
@@ -200,7 +201,7 @@ func (n *Node) openGateway() error {
 		return err
 	}
 	n.engine = engine.New(engine.Config{
-		Rules: o.Config.Rules, Budget: o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
+		Budget: o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
 		Gap: o.PatchGap, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage,
 		Hold:         func() time.Duration { return n.gateway.Hold() },
 		Applied:      func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },

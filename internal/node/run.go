@@ -15,6 +15,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/admin"
 	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/upstream"
 	"github.com/levada-sync/levada/internal/write"
 )
@@ -26,8 +27,7 @@ const installRetry = time.Second
 func (n *Node) Run(ctx context.Context) error {
 	defer n.close()
 	failure := make(chan error, 1)
-	views, feed := newStage(failure), newStage(failure)
-	views.start(n.engine.Run)
+	feed := newStage(failure)
 	feed.start(func(context.Context) error { return n.gateway.Serve(n.listener) })
 	n.startAdmin(feed)
 	n.options.Logger.Info("listening for clients", "addr", n.Addr())
@@ -40,7 +40,6 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.gateway.Close()
 	feed.stop()
-	views.stop()
 	return err
 }
 
@@ -97,7 +96,11 @@ func RunTailer(ctx context.Context, s Shared) error {
 }
 
 func (s Shared) database() (*upstream.DB, error) {
-	return upstream.New(s.Upstream, s.Config.UpstreamTables(), s.Logger)
+	db, err := upstream.New(s.Upstream, s.Config.UpstreamTables(), s.Logger)
+	if err == nil && s.FillRate > 0 {
+		db.FillRate = s.FillRate
+	}
+	return db, err
 }
 
 func (s Shared) tailerConfig(log *changelog.Log, db *upstream.DB) changelog.TailerConfig {
@@ -117,12 +120,12 @@ func (s Shared) install(ctx context.Context, db *upstream.DB) (upstream.Identity
 	for warned := ""; ; {
 		identity, err := db.Install(ctx)
 		if err == nil {
-			if err := s.Config.CheckRules(identity.Schema); err != nil {
-				return identity, err
-			}
+			err = s.configure(ctx, db, identity)
+		}
+		if err == nil {
 			err = write.Install(ctx, s.Upstream)
 		}
-		if err == nil || errors.Is(err, upstream.ErrSetup) {
+		if err == nil || errors.Is(err, upstream.ErrSetup) || errors.As(err, new(misfit)) {
 			return identity, err
 		}
 		if err.Error() != warned && ctx.Err() == nil {
@@ -135,6 +138,35 @@ func (s Shared) install(ctx context.Context, db *upstream.DB) (upstream.Identity
 		case <-time.After(installRetry):
 		}
 	}
+}
+
+// misfit is a mistake in the configuration's rules.
+type misfit struct{ error }
+
+// configure settles whose tables and rules hold. A node with its own log is the only process, so its file is the truth.
+// In a cluster the stored ones stay, or nodes with old and new files would take turns.
+func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstream.Identity) error {
+	check := func(schema *row.Schema) error {
+		if err := s.Config.CheckRules(schema); err != nil {
+			return misfit{err}
+		}
+		return nil
+	}
+	switch {
+	case identity.Schema != nil:
+		return check(identity.Schema)
+	case !identity.Differs:
+	case s.Log == "":
+		changed, err := db.Apply(ctx, check)
+		if err == nil {
+			s.Logger.Info("applied the configuration's tables and rules", "changed", changed)
+		}
+		return err
+	default:
+		s.Logger.Warn("this process's tables or rules are NOT in force, since Postgres has others; " +
+			"if these are the right ones, run levada apply")
+	}
+	return nil
 }
 
 // lockFolder comes before anything in the folder is opened, because the embedded log has no lock of its own.

@@ -2,7 +2,6 @@ package query
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -41,7 +40,7 @@ type Compiled struct {
 	user                 row.Cell
 }
 
-// Compiler turns the queries of one epoch into forms.
+// Compiler turns the queries of one schema into forms.
 type Compiler struct {
 	// Gathered is the most rows that a gate turns into a list. It changes no answer, and is set only before any use.
 	Gathered int
@@ -62,8 +61,11 @@ func (c *Compiler) Request(text []byte, params Values) (Request, error) {
 	template, ok := c.templates.get(text)
 	if !ok {
 		var err error
-		if template, err = Parse(c.schema, text); err != nil {
-			return Request{}, err
+		if template, err = Parse(c.schema, text); err == nil {
+			err = c.rules.allow(template)
+		}
+		if err != nil {
+			return unparsed(text, params, err)
 		}
 		c.templates.put(text, template)
 	}
@@ -87,18 +89,11 @@ func (r Request) Weight() int { return r.weight }
 // Compile binds a request and applies the user's read rules.
 func (u *User) Compile(r Request) (*Compiled, error) {
 	c := u.Compiler
-	if r.template == nil {
+	if r.template == nil || r.template.root == nil {
 		return nil, errors.New("no query")
 	}
-	params, rest := u.params, r.params
-	clear(params)
-	for _, name := range r.template.Params {
-		var text row.Cell
-		if text, rest = rest.Next(); text != nil {
-			params[name] = json.RawMessage(text)
-		}
-	}
-	q, err := r.template.Bind(params, u.claims)
+	clear(u.params)
+	q, err := r.template.Bind(r.values(u.params), u.claims)
 	if err != nil {
 		return nil, err
 	}

@@ -37,6 +37,9 @@ type Template struct {
 
 	root   *queryTemplate
 	uses   []int // of each param
+	text   []byte
+	schema *row.Schema
+	tables []*row.Table // that it names
 	weight int
 }
 
@@ -55,6 +58,7 @@ type relatedTemplate struct {
 type parser struct {
 	schema     *row.Schema
 	rule       bool
+	tables     []*row.Table
 	params     []string
 	uses       []int
 	operands   int
@@ -77,7 +81,10 @@ func Parse(schema *row.Schema, text []byte) (*Template, error) {
 		return nil, err
 	}
 	weight := baseWeight + len(text) + partWeight*(p.tests+p.operands)
-	return &Template{Params: p.params, root: root, uses: p.uses, weight: weight}, nil
+	return &Template{
+		Params: p.params, root: root, uses: p.uses, weight: weight,
+		text: bytes.Clone(text), schema: schema, tables: p.tables,
+	}, nil
 }
 
 func decode(text []byte) (tree any, err error) {
@@ -116,8 +123,9 @@ func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, 
 	name, _ := fields["from"].(string)
 	q := &queryTemplate{Query: Query{Table: p.schema.Table(name)}}
 	if q.Table == nil {
-		return nil, fmt.Errorf("from: no synced table is called %.60q", name)
+		return nil, p.schema.Lacks[name].Explain(fmt.Errorf("from: no synced table is called %.60q", name))
 	}
+	p.tables = append(p.tables, q.Table)
 	if q.On, err = parseOn(fields["on"], q.Table, parent); err != nil {
 		return nil, fmt.Errorf("on: %w", err)
 	}
@@ -197,7 +205,7 @@ func findColumn(t *row.Table, name any, ordered bool) (int, error) {
 	text, _ := name.(string)
 	column := t.Column(text)
 	if column < 0 {
-		return 0, fmt.Errorf("%s has no synced column %.60q", t.Name, text)
+		return 0, t.Lacks[text].Explain(fmt.Errorf("%s has no synced column %.60q", t.Name, text))
 	}
 	if ordered && !t.Type(column).Ordered() {
 		return 0, fmt.Errorf("%s.%s is of type %s, which cannot be compared", t.Name, text, t.Type(column).Name)

@@ -9,6 +9,7 @@ import (
 // Rules says who may read and write each table. What has no rule is denied.
 type Rules struct {
 	read, write map[uint32]*condTemplate
+	broken      map[ruleName]bool
 }
 
 // ParseRules checks {"TABLE": {"read": COND, "write": COND}} against the schema.
@@ -35,19 +36,26 @@ func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
 			return nil, err
 		}
 		for _, kind := range sortedNames(fields) {
-			p := parser{schema: schema, rule: true}
-			c, err := p.cond(fields[kind], t, false, 0)
-			if err != nil {
-				return nil, fmt.Errorf("rules.%s.%s: %w", name, kind, err)
-			}
-			if kind == "read" {
-				r.read[t.ID] = c
-			} else {
-				r.write[t.ID] = c
+			if err := r.add(schema, t, kind, fields[kind]); err != nil {
+				return nil, err
 			}
 		}
 	}
 	return r, nil
+}
+
+func (r *Rules) add(schema *row.Schema, t *row.Table, kind string, tree any) error {
+	p := parser{schema: schema, rule: true}
+	c, err := p.cond(tree, t, false, 0)
+	if err != nil {
+		return fmt.Errorf("rules.%s.%s: %w", t.Name, kind, err)
+	}
+	if kind == "read" {
+		r.read[t.ID] = c
+	} else {
+		r.write[t.ID] = c
+	}
+	return nil
 }
 
 // Read returns the condition on which a user may read a row of the table.

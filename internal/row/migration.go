@@ -51,6 +51,17 @@ func (s *Schema) Clone() *Schema {
 	return clone
 }
 
+// Filled returns the schema as it will be once every hidden table is served, but for the tables' ids.
+func (s *Schema) Filled() *Schema {
+	filled := s.Clone()
+	for _, t := range filled.Tables {
+		if t.Hidden && t.Name != "" {
+			filled.byName[t.Name] = t
+		}
+	}
+	return filled
+}
+
 // Text returns what ParseSchema reads.
 func (s *Schema) Text() []byte {
 	text, _ := json.Marshal(s) // nothing in a Schema can fail to marshal

@@ -37,7 +37,7 @@ func BenchmarkCopy(b *testing.B) {
 			var rows, last int64
 			cpu := cpuTime()
 			for b.Loop() {
-				_, err := f.db.Copy(b.Context(), f.tail.Epoch(), CopyOptions{Workers: workers,
+				_, err := f.db.Copy(b.Context(), f.tail.Epoch().ID, CopyOptions{Workers: workers,
 					Sink:     func(int, *row.Table, row.Row) error { return nil },
 					Progress: func(p Progress) { last = p.Rows }})
 				f.must(err)

@@ -2,8 +2,6 @@ package upstream
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -12,19 +10,38 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// shape is what the SQL function levada.shape returns. Its tables are in the order of the schema's.
-type shape struct {
-	Triggered bool // an event trigger ends the epoch in the very commit that changes the shape
-	Tables    []tableShape
+// tableShape is what the SQL function levada.table_shape returns.
+type tableShape struct {
+	OID       uint32 // 0 if there is no such table
+	Kind      string // pg_class.relkind
+	Published uint32 // the OID of its membership of the publication, or 0
+	Columns   []columnShape
+	Key       []string
+	Indexes   []indexShape
+	Leaves    []leafShape
 }
 
-type tableShape struct {
-	OID     uint32 // 0 if there is no such table
-	Kind    string // pg_class.relkind
-	Columns []columnShape
-	Key     []string
-	Indexes []indexShape
-	Leaves  []leafShape
+func (t *tableShape) column(match func(columnShape) bool) (columnShape, bool) {
+	if i := slices.IndexFunc(t.Columns, match); i >= 0 {
+		return t.Columns[i], true
+	}
+	return columnShape{}, false
+}
+
+func (t *tableShape) named(name string) columnShape {
+	c, _ := t.column(func(c columnShape) bool { return c.Name == name })
+	return c
+}
+
+func (t *tableShape) numbered(number int) (columnShape, bool) {
+	return t.column(func(c columnShape) bool { return c.Number == number })
+}
+
+func (t *tableShape) leaf(oid uint32) *leafShape {
+	if i := slices.IndexFunc(t.Leaves, func(l leafShape) bool { return l.OID == oid }); i >= 0 {
+		return &t.Leaves[i]
+	}
+	return nil
 }
 
 type indexShape struct {
@@ -34,6 +51,7 @@ type indexShape struct {
 
 type columnShape struct {
 	Name                string
+	Number              int    // never used again in its table
 	OID                 uint32 // of its type
 	Type                typeShape
 	Nullable, Generated bool
@@ -53,66 +71,74 @@ type leafShape struct {
 	Logged   bool
 	Full     bool     // the stream has the whole old row
 	Identity []string // or else these columns of it
+	File     uint32
+	Cells    map[string]cellShape // by column
 }
 
-// description is a shape and the schema that it gives.
+type cellShape struct {
+	Stamp   string
+	Missing []byte `json:",omitzero"` // an array of the one value; empty if that cannot be had; nil for NULL
+}
+
+// description is this process's tables as the catalog has them.
 type description struct {
-	shape   shape
-	text    json.RawMessage // of the shape
-	schema  *row.Schema
-	leftOut problems // columns that cannot be synced, of tables that list none
+	tables    []tableShape
+	schema    *row.Schema
+	triggered bool
 }
 
-// describe reads the catalog, and fails if the tables cannot be synced.
+// describe reads the catalog, and fails unless all that the configuration asks for can be synced.
 func (db *DB) describe(ctx context.Context, conn *pgx.Conn) (*description, error) {
 	d := &description{}
-	var predicates map[string]string
-	err := conn.QueryRow(ctx, `select s, s, (
-			select jsonb_object_agg(indrelid || levada.predicate_hash(indpred::text), pg_get_expr(indpred, indrelid))
-			from jsonb_array_elements(s->'tables') t join pg_index on indrelid = (t->>'oid')::oid
-			where indpred is not null)
-		from levada.shape($1) s`, db.sources).Scan(&d.shape, &d.text, &predicates)
-	if err == nil {
-		err = d.interpret(db.sources, predicates)
-	}
+	var notes []note
+	err := conn.QueryRow(ctx, `select (levada.footing()->'triggered')::bool, jsonb_agg(jsonb_build_object(
+			'wanted', wanted, 'shape', shape, 'predicates', levada.predicates((shape->>'oid')::oid)) order by place)
+		from jsonb_array_elements($1) with ordinality t(wanted, place), levada.table_shape(wanted) shape`,
+		db.sources).Scan(&d.triggered, &notes)
 	if err != nil {
 		return nil, err
 	}
-	return d, checkRelations(ctx, conn, d.shape)
-}
-
-func (d *description) interpret(sources []source, predicates map[string]string) error {
 	var tables []*row.Table
-	var fatal problems
+	var all problems
 	owners := map[uint32]string{}
-	for i, t := range d.shape.Tables {
-		reader := tableReader{source: sources[i], shape: t, predicates: predicates, fatal: &fatal, leftOut: &d.leftOut}
-		tables = append(tables, reader.read())
-		for _, leaf := range t.Leaves {
+	for _, n := range notes {
+		r := n.read(nil)
+		d.tables, tables = append(d.tables, n.Shape), append(tables, r.table)
+		all = slices.Concat(all, r.fatal, r.leftOut)
+		for _, leaf := range n.Shape.Leaves {
 			if other, taken := owners[leaf.OID]; taken {
-				fatal.add("%q and %q have rows in common: sync only one of them", other, sources[i].Name)
+				all.add("%q and %q have rows in common: sync only one of them", other, n.Wanted.Name)
 				break
 			}
-			owners[leaf.OID] = sources[i].Name
+			owners[leaf.OID] = n.Wanted.Name
 		}
 	}
-	if len(fatal) > 0 {
-		return setupError(append(fatal, d.leftOut...)...)
+	if len(all) > 0 {
+		return nil, setupError(all...)
 	}
 	d.schema = row.NewSchema(tables)
-	return nil
+	return d, checkRelations(ctx, conn, d.tables...)
 }
 
 // tableReader turns the shape of one table into its part of the schema.
 type tableReader struct {
-	source         source
-	shape          tableShape
-	predicates     map[string]string // by table OID and hash
-	table          *row.Table
-	fatal, leftOut *problems
+	source     source
+	shape      tableShape
+	predicates map[string]string // by hash
+	without    []int             // the numbers of columns to pass over
+
+	table   *row.Table
+	fatal   problems // with any of these the table is of no use
+	leftOut problems
 }
 
-func (r *tableReader) read() *row.Table {
+func (n *note) read(without []int) *tableReader {
+	r := &tableReader{source: *n.Wanted, shape: n.Shape, predicates: n.Predicates, without: without}
+	r.read()
+	return r
+}
+
+func (r *tableReader) read() {
 	r.table = &row.Table{Name: r.source.Name}
 	switch name := r.source.quoted(); {
 	case r.shape.OID == 0:
@@ -129,28 +155,24 @@ func (r *tableReader) read() *row.Table {
 		r.readIndexes()
 		r.checkLeaves()
 	}
-	return r.table
 }
 
 func (r *tableReader) readColumns() {
-	unusable := r.leftOut
-	if len(r.source.Columns) > 0 {
-		unusable = r.fatal
-	}
 	const fix = `list the table's other columns under "columns" in the configuration`
 	for _, c := range r.shape.Columns {
 		switch t, supported := c.Type.resolve(); {
+		case !r.source.lists(c.Name) || slices.Contains(r.without, c.Number):
 		case c.Generated:
-			unusable.add("column %q of %q is generated, so it is not in the stream: "+fix, c.Name, r.source.Name)
+			r.leftOut.add("column %q of %q is generated, so it is not in the stream: "+fix, c.Name, r.source.Name)
 		case !supported:
-			unusable.add("column %q of %q has the unsupported type %s: "+fix, c.Name, r.source.Name, c.Type.Name)
+			r.leftOut.add("column %q of %q has the unsupported type %s: "+fix, c.Name, r.source.Name, c.Type.Name)
 		default:
 			r.table.Columns = append(r.table.Columns, row.Column{Name: c.Name, Type: t, Nullable: c.Nullable})
 		}
 	}
 	for _, name := range r.source.Columns {
-		if !slices.ContainsFunc(r.shape.Columns, func(c columnShape) bool { return c.Name == name }) {
-			r.fatal.add(`%q has no column %q: take it out of "columns" in the configuration`, r.source.Name, name)
+		if r.shape.named(name).Number == 0 {
+			r.leftOut.add(`%q has no column %q: take it out of "columns" in the configuration`, r.source.Name, name)
 		}
 	}
 }
@@ -168,11 +190,11 @@ func (r *tableReader) readKey() {
 
 func (r *tableReader) readIndexes() {
 	for _, index := range r.shape.Indexes {
-		r.addIndex(index.Order, restrictions(r.table, r.predicates[fmt.Sprint(r.shape.OID, index.Predicate)]))
+		r.addIndex(index.Order, restrictions(r.table, r.predicates[index.Predicate]))
 	}
 	for _, sorts := range r.source.Indexes {
 		if n := r.addIndex(sorts, nil); n < len(sorts) {
-			r.fatal.add("an index of %q in the configuration names %q: use only synced columns, and no JSON or arrays",
+			r.leftOut.add("an index of %q in the configuration names %q: use only synced columns, and no JSON or arrays",
 				r.source.Name, sorts[n].Column)
 		}
 	}

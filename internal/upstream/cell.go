@@ -4,13 +4,17 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
 )
 
-var errMalformed = errors.New("malformed message from Postgres")
+var (
+	errMalformed = errors.New("malformed message from Postgres")
+	errNewLabel  = errors.New("an enum has a new label")
+)
 
 // wire reads Postgres's binary formats. Reading past the end gives zeros and sets short.
 type wire struct {
@@ -75,7 +79,7 @@ func appendValue(dst row.Row, t *row.Type, value []byte) (row.Row, error) {
 		return appendArray(dst, t.Elem, value)
 	case row.Enum:
 		if !slices.ContainsFunc(t.Labels, func(label string) bool { return label == string(value) }) {
-			return dst, ended("the enum %s has the new label %q", t.Name, value)
+			return dst, fmt.Errorf("%w: %q of %s", errNewLabel, value, t.Name)
 		}
 	case row.Text:
 		if t.Name == "bpchar" {

@@ -108,7 +108,7 @@ func TestEveryTypeIsExactAndOrderedAsInPostgres(t *testing.T) {
 		table := f.tail.Epoch().Schema.Table("of." + c.name)
 		cells := map[int64]row.Cell{}
 		for id, r := range f.copy {
-			if id.table == table.ID {
+			if id.table == storage(table) {
 				cells[r.Cell(0).Int()] = r.Cell(1)
 			}
 		}
@@ -171,7 +171,7 @@ func TestCellsHaveTheProtocolsBytes(t *testing.T) {
 	want := "\x03\xff\x7f" + "\x02\x01" + "\x09\x3f\xf8\x00\x00\x00\x00\x00\x00" + "\x02\xff" +
 		"\x09\x7f\xff\xff\xff\xff\xff\xff\xff" + "\x03\x00\x80" + "\x02\x01" + "\x07\x01\x02\x00\x02\x05\x00" +
 		"\x01" + "\x00"
-	if got := f.copy[rowID{1, "\x03\xff\x7f"}]; string(got) != want {
+	if got := f.copy[rowID{"t 0", "\x03\xff\x7f"}]; string(got) != want {
 		t.Fatalf("got  %q\nwant %q", got, want)
 	}
 }

@@ -19,8 +19,8 @@ import (
 type CopyOptions struct {
 	Workers int // connections, each with its own goroutine; by default 1
 
-	// Begin, if set, is told the copy's version before any row is given.
-	Begin func(version uint64) error
+	// Begin, if set, is told the copy's version, and the schema at that version, before any row is given.
+	Begin func(version uint64, schema *row.Schema) error
 	// Sink takes each row, in no order, on the goroutine of the worker with that number. It must copy what it keeps.
 	Sink func(worker int, t *row.Table, r row.Row) error
 	// Progress, if set, is called as each part of a table is finished, by one goroutine at a time.
@@ -38,15 +38,17 @@ var copySettings = settings{
 
 // Copy gives every synced row as of one position, which it returns: the rows show exactly the commits whose versions
 // are not above it. The position is not itself a commit, so the rows may be served only once a later version has been
-// applied. Copy first waits for the transactions then open in Postgres. After an error the rows are worthless.
-func (db *DB) Copy(ctx context.Context, epoch row.Epoch, options CopyOptions) (version uint64, err error) {
+// applied. Hidden tables are copied whole too.
+//
+// Copy first waits for the transactions then open in Postgres. After an error the rows are worthless.
+func (db *DB) Copy(ctx context.Context, epoch string, options CopyOptions) (version uint64, err error) {
 	c := &copier{db: db, epoch: epoch, options: options}
 	defer c.close()
 	if version, err = c.takeSnapshot(ctx); err != nil {
 		return 0, err
 	}
 	if options.Begin != nil {
-		if err := options.Begin(version); err != nil {
+		if err := options.Begin(version, c.state.schema); err != nil {
 			return 0, err
 		}
 	}
@@ -57,13 +59,13 @@ func (db *DB) Copy(ctx context.Context, epoch row.Epoch, options CopyOptions) (v
 	if err := group.Wait(); err != nil {
 		return 0, err
 	}
-	// COPY names columns and prints enum labels by the latest catalog, not by the snapshot's.
-	return version, db.CheckVersion(ctx, epoch.ID, version)
+	return version, db.CheckVersion(ctx, epoch, version)
 }
 
 type copier struct {
 	db      *DB
-	epoch   row.Epoch
+	epoch   string
+	state   *state
 	options CopyOptions
 	workers []*pgx.Conn // each in a transaction with the snapshot
 
@@ -86,7 +88,7 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	defer hangUp(control.conn)
-	e, err := c.db.checkEpoch(ctx, control.conn, c.epoch.ID)
+	e, err := c.db.checkEpoch(ctx, control.conn, c.epoch)
 	if err != nil {
 		return 0, err
 	}
@@ -108,20 +110,27 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	if _, err := control.commit(ctx, barrierPrefix); err != nil {
 		return 0, err
 	}
+	c.state = e.state
 	for range cmp.Or(c.options.Workers, 1) {
-		if err := c.addWorker(ctx, slot.SnapshotName, e.shape); err != nil {
+		if err := c.addWorker(ctx, slot.SnapshotName); err != nil {
+			return 0, cmp.Or(c.state.check(ctx, control.conn), err) // a table may be gone
+		}
+	}
+	if _, err := c.db.checkEpoch(ctx, c.workers[0], c.epoch); err != nil {
+		return 0, err
+	}
+	// The state must be the snapshot's. And COPY names columns by the latest catalog, which the locks now keep still.
+	for _, conn := range []*pgx.Conn{c.workers[0], control.conn} {
+		if err := c.state.check(ctx, conn); err != nil {
 			return 0, err
 		}
 	}
-	if _, err := c.db.checkEpoch(ctx, c.workers[0], c.epoch.ID); err != nil {
-		return 0, err
-	}
-	return uint64(position), c.plan(ctx, e.shape)
+	return uint64(position), c.plan(ctx)
 }
 
 // addWorker takes all its locks at once, and does not wait long: DDL that is queued behind an earlier worker's lock
 // would otherwise stop this one, and with it the app, for ever.
-func (c *copier) addWorker(ctx context.Context, snapshot string, s shape) error {
+func (c *copier) addWorker(ctx context.Context, snapshot string) error {
 	conn, err := c.db.connect(ctx, "copy", copySettings)
 	if err != nil {
 		return err
@@ -133,8 +142,8 @@ func (c *copier) addWorker(ctx context.Context, snapshot string, s shape) error 
 		}
 	}
 	var names []string
-	for _, t := range s.Tables {
-		for _, leaf := range t.Leaves {
+	for _, t := range c.state.schema.Tables {
+		for _, leaf := range c.state.leaves(t) {
 			names = append(names, leaf.Name)
 		}
 	}

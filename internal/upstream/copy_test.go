@@ -55,7 +55,7 @@ func TestCopySplitsATableAmongWorkers(t *testing.T) {
 	both.Add(2)
 	var rows [2]int
 	var reports []Progress
-	_, err := f.db.Copy(f.ctx, f.tail.Epoch(), CopyOptions{Workers: 2,
+	_, err := f.db.Copy(f.ctx, f.tail.Epoch().ID, CopyOptions{Workers: 2,
 		Sink: func(worker int, _ *row.Table, _ row.Row) error {
 			if rows[worker]++; rows[worker] == 1 {
 				both.Done()
@@ -88,7 +88,7 @@ func TestRowWriterMakesNoGarbage(t *testing.T) {
 func TestFailedCopyLeavesNoSlot(t *testing.T) {
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
 	full := errors.New("disk full")
-	_, err := f.db.Copy(f.ctx, f.tail.Epoch(), CopyOptions{Sink: func(int, *row.Table, row.Row) error { return full }})
+	_, err := f.db.Copy(f.ctx, f.tail.Epoch().ID, CopyOptions{Sink: func(int, *row.Table, row.Row) error { return full }})
 	f.wantError(err, full)
 	f.awaitSQL(noCopySlot)
 
@@ -97,7 +97,7 @@ func TestFailedCopyLeavesNoSlot(t *testing.T) {
 	ctx, cancel := context.WithCancel(f.ctx)
 	result := make(chan error)
 	go func() {
-		_, err := f.db.Copy(ctx, f.tail.Epoch(), CopyOptions{})
+		_, err := f.db.Copy(ctx, f.tail.Epoch().ID, CopyOptions{})
 		result <- err
 	}()
 	f.awaitSQL("not (select " + noCopySlot + ")")
@@ -106,12 +106,12 @@ func TestFailedCopyLeavesNoSlot(t *testing.T) {
 	f.awaitSQL(noCopySlot) // while the transaction that it waited for is still open
 }
 
-func TestCopyFailsIfTheCatalogChangesUnderIt(t *testing.T) {
+func TestCopyFailsIfAnEnumChangesUnderIt(t *testing.T) {
 	f := follow(t, pgtest.Database(t, migrated), migratedTables)
-	_, err := f.db.Copy(f.ctx, f.tail.Epoch(), CopyOptions{
-		Begin: func(uint64) error { f.exec("alter type mood rename value 'glad' to 'happy'"); return nil },
+	_, err := f.db.Copy(f.ctx, f.tail.Epoch().ID, CopyOptions{
+		Begin: func(uint64, *row.Schema) error { f.exec("alter type mood rename value 'sad' to 'blue'"); return nil },
 		Sink:  func(int, *row.Table, row.Row) error { return nil }})
-	f.wantError(err, ErrEpochEnded)
+	f.wantError(err, errNewLabel)
 }
 
 // A table that is truncated after a snapshot looks empty in it.
@@ -122,10 +122,10 @@ func TestCopyNoticesATruncateBetweenSnapshotAndLock(t *testing.T) {
 	var snapshot string
 	f.must(exporter.QueryRow(f.ctx, "select pg_export_snapshot()").Scan(&snapshot))
 	f.exec("truncate t")
-	c := &copier{db: f.db, epoch: f.tail.Epoch()}
+	c := &copier{db: f.db, state: f.tail.state.Load()}
 	defer c.close()
-	f.must(c.addWorker(f.ctx, snapshot, f.tail.epoch.shape))
-	if err := c.plan(f.ctx, f.tail.epoch.shape); err == nil {
+	f.must(c.addWorker(f.ctx, snapshot))
+	if err := c.plan(f.ctx); err == nil {
 		t.Fatal("the copy would have missed two rows")
 	}
 }

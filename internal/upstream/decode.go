@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
@@ -10,25 +11,41 @@ import (
 
 // decoder turns pgoutput's messages, of protocol version 1 in binary, into the ops of one commit after another.
 type decoder struct {
-	leaves    map[uint32]*leaf // by OID
-	ended     uint32           // the OID of levada.ended, once the stream has named it
+	epoch     string
+	state     *state
+	draft     *state               // has notes that no op has needed yet, so that one schema covers them all
+	relations map[uint32]*relation // by OID
 	spool     *spool
-	heartbeat bool // the open transaction is one
+	// missed is told of a row that has come to a key of a hidden table without all its values.
+	missed func(t *row.Table, key row.Row) error
 
-	// relationSeen is called when Postgres describes a table, which it does again after any DDL on it.
-	relationSeen func() error
+	// Of the open transaction.
+	heartbeat, migrated bool
+	filling             bool // it is ours, so its chunk is no forgery
 
 	old, new tuple
-	key, row row.Row
-	kept     []int
 }
 
-// leaf is a relation whose rows belong to a synced table.
-type leaf struct {
+// relation is a table as the stream last described it.
+type relation struct {
+	own     string // its name, if it is in the schema levada
+	columns []streamColumn
+	targets []*target
+	mapped  *state // for which the targets were made
+}
+
+type streamColumn struct {
+	name       string
+	oid        uint32
+	inIdentity bool
+}
+
+// target is a table of the schema that has a relation's rows.
+type target struct {
 	table  *row.Table
-	shape  *tableShape
-	places []int // for each of the table's columns, its place in the stream's tuples
-	width  int   // of those tuples, or 0 until the stream has described them
+	places []int  // for each of its columns, the place in the stream's tuples
+	op     row.Op // the latest, whose memory serves again
+	key    row.Row
 }
 
 // tuple holds values in Postgres's binary format, and nil for NULL.
@@ -41,38 +58,28 @@ type tuple struct {
 type commit struct {
 	version uint64
 	time    time.Time
+	state   *state // if the transaction changed it
 }
 
 var postgresEpoch = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 
-func newDecoder(schema *row.Schema, s shape, spool *spool, relationSeen func() error) *decoder {
-	d := &decoder{leaves: map[uint32]*leaf{}, spool: spool, relationSeen: relationSeen}
-	for i, t := range schema.Tables {
-		for _, l := range s.Tables[i].Leaves {
-			d.leaves[l.OID] = &leaf{table: t, shape: &s.Tables[i]}
-		}
-	}
-	return d
+func newDecoder(epoch string, s *state, spool *spool, missed func(*row.Table, row.Row) error) *decoder {
+	return &decoder{epoch: epoch, state: s, relations: map[uint32]*relation{}, spool: spool, missed: missed}
 }
 
-// decode takes one message. It returns a commit if that ends a transaction with ops, or a heartbeat, so which commits
-// are versions is the same for every tailer.
+// decode takes one message. It returns a commit if that ends a transaction with ops or notes, or a heartbeat, so which
+// commits are versions is the same for every tailer.
 func (d *decoder) decode(message []byte) (c commit, err error) {
 	w := &wire{rest: message}
 	switch kind := w.byte(); kind {
 	case 'B':
-		d.heartbeat = false
+		d.heartbeat, d.migrated, d.filling = false, false, false
 	case 'C':
-		w.take(1 + 8) // flags, and where the commit's record starts
-		if version, micros := w.uint64(), w.uint64(); d.heartbeat || !d.spool.empty() {
-			c = commit{version, postgresEpoch.Add(time.Duration(micros) * time.Microsecond)}
-		}
+		c, err = d.commit(w)
 	case 'M':
-		transactional := w.byte() == 1
-		w.take(8) // its position
-		d.heartbeat = d.heartbeat || transactional && string(w.text()) == heartbeatPrefix
+		err = d.message(w)
 	case 'R':
-		err = d.relation(w)
+		d.relation(w)
 	case 'I', 'U', 'D':
 		err = d.change(kind, w)
 	case 'T':
@@ -87,137 +94,148 @@ func (d *decoder) decode(message []byte) (c commit, err error) {
 	return c, err
 }
 
-func (d *decoder) relation(w *wire) error {
+func (d *decoder) commit(w *wire) (c commit, err error) {
+	if err := d.settle(); err != nil {
+		return c, err
+	}
+	w.take(1 + 8) // flags, and where the commit's record starts
+	if version, micros := w.uint64(), w.uint64(); d.heartbeat || d.migrated || !d.spool.empty() {
+		c = commit{version: version, time: postgresEpoch.Add(time.Duration(micros) * time.Microsecond)}
+	}
+	if d.migrated {
+		c.state = d.state
+	}
+	return c, nil
+}
+
+func (d *decoder) message(w *wire) error {
+	transactional := w.byte() == 1
+	w.take(8) // its position
+	switch prefix := w.text(); {
+	case !transactional:
+	case string(prefix) == heartbeatPrefix:
+		d.heartbeat = true
+	case d.filling:
+		return d.chunk(string(prefix), &wire{rest: w.value()})
+	}
+	return nil
+}
+
+func (d *decoder) relation(w *wire) {
 	oid, namespace, name, identity := w.uint32(), string(w.text()), string(w.text()), w.byte()
-	if namespace == "levada" && name == "ended" {
-		d.ended = oid
-		return nil
+	r := &relation{}
+	if namespace == "levada" && name != "ledger" {
+		r.own = name
 	}
-	l := d.leaves[oid]
-	if l == nil {
-		return ended("%s.%s is a new partition, or was added to the publication", namespace, name)
+	for width := w.int16(); len(r.columns) < width && !w.short; w.take(4) { // the type's modifier
+		inIdentity := w.byte() == 1 || identity == 'f'
+		r.columns = append(r.columns, streamColumn{string(w.text()), w.uint32(), inIdentity})
 	}
-	l.width, l.places = 0, slices.Repeat([]int{-1}, len(l.table.Columns))
-	width := w.int16()
-	for place := 0; place < width && !w.short; place++ {
-		inIdentity, name, typeOID := w.byte() == 1 || identity == 'f', string(w.text()), w.uint32()
-		w.take(4) // the type's modifier
-		same := func(c columnShape) bool { return c.Name == name && c.OID == typeOID }
-		column := l.table.Column(name)
-		keyMissing := !inIdentity && slices.Contains(l.table.Key, column)
-		if column >= 0 && slices.ContainsFunc(l.shape.Columns, same) && !keyMissing {
-			l.places[column] = place
-		}
-	}
-	if slices.Contains(l.places, -1) {
-		return ended("the definition of %s changed", l.table.Name)
-	}
-	l.width = width
-	return d.relationSeen()
+	d.relations[oid] = r
 }
 
 func (d *decoder) change(kind byte, w *wire) error {
 	oid := w.uint32()
-	if oid == d.ended {
-		return d.endMark(kind, w)
-	}
-	l := d.leaves[oid]
-	if l == nil || l.width == 0 {
+	r := d.relations[oid]
+	if r == nil {
 		return errMalformed
 	}
-	hasOld := len(w.rest) > 0 && w.rest[0] != 'N'
-	if hasOld && !d.old.read(w, l.width) || kind != 'D' && !d.new.read(w, l.width) || kind == 'D' && !hasOld {
+	hasOld, width := len(w.rest) > 0 && w.rest[0] != 'N', len(r.columns)
+	if hasOld && !d.old.read(w, width) || kind != 'D' && !d.new.read(w, width) || kind == 'D' && !hasOld {
 		return errMalformed
 	}
-	op := row.Op{Kind: row.Delete, Table: l.table.ID}
-	if hasOld {
-		if err := d.readKey(l); err != nil {
+	if r.own != "" {
+		return d.ownChange(r.own, kind)
+	}
+	// Every op is made before any is added, since a value that fits no longer changes the schema for all of them.
+	for made := false; !made; made = d.draft == nil {
+		if r.mapped != d.state || d.draft != nil {
+			if err := d.remap(oid, r); err != nil {
+				return err
+			}
+		}
+		for _, t := range r.targets {
+			if err := d.makeOp(t, kind, hasOld); err != nil {
+				return err
+			}
+		}
+	}
+	for _, t := range r.targets {
+		if err := d.addOp(t); err != nil {
 			return err
 		}
-		op.Key = d.key
+	}
+	return nil
+}
+
+func (d *decoder) makeOp(t *target, kind byte, hasOld bool) (err error) {
+	op := &t.op
+	*op = row.Op{Kind: row.Delete, Table: t.table.ID, Row: op.Row[:0], Kept: op.Kept[:0]}
+	if hasOld {
+		if err := d.readKey(t); err != nil {
+			return err
+		}
+		op.Key = t.key
 	}
 	if kind == 'D' {
-		return d.spool.add(op)
+		return nil
 	}
-	if err := d.readRow(l, hasOld); err != nil {
-		return err
-	}
-	op.Kind, op.Row, op.Kept = row.Update, d.row, d.kept
-	if kind == 'I' {
+	if op.Kind = row.Update; kind == 'I' {
 		op.Kind = row.Insert
 	}
-	if hasOld && bytes.Equal(op.Key, l.table.AppendKey(op.Key[len(op.Key):], op.Row)) {
+	if err := d.readRow(t, hasOld); err != nil || d.draft != nil {
+		return err
+	}
+	if hasOld && bytes.Equal(op.Key, t.table.AppendKey(op.Key[len(op.Key):], op.Row)) {
 		op.Key = nil
+	}
+	return nil
+}
+
+func (d *decoder) addOp(t *target) error {
+	op := t.op
+	if op.Kind == row.Delete {
+		op.Row = nil
+	} else if t.table.Hidden && op.Key != nil && len(op.Kept) > 0 {
+		if err := d.missed(t.table, t.table.AppendKey(nil, op.Row)); err != nil {
+			return err
+		}
 	}
 	return d.spool.add(op)
 }
 
-// endMark reads a change of levada.ended.
-func (d *decoder) endMark(kind byte, w *wire) error {
-	const width, reason = 2, 1
-	if kind != 'I' {
-		return nil
-	}
-	if !d.new.read(w, width) {
-		return errMalformed
-	}
-	return ended("%s", d.new.values[reason])
-}
-
-func (d *decoder) readKey(l *leaf) (err error) {
-	d.key = d.key[:0]
-	for _, column := range l.table.Key {
-		value := d.old.values[l.places[column]]
+func (d *decoder) readKey(t *target) (err error) {
+	t.key = t.key[:0]
+	for _, column := range t.table.Key {
+		value := d.old.values[t.places[column]]
 		if value == nil {
-			return ended("a change of %s came without its key", l.table.Name)
+			return d.misfit(t.table, column, errNoKey)
 		}
-		if d.key, err = appendValue(d.key, l.table.Type(column), value); err != nil {
-			return err
+		if t.key, err = appendValue(t.key, t.table.Type(column), value); err != nil {
+			return d.misfit(t.table, column, err)
 		}
 	}
 	return nil
 }
 
+var errNoKey = errors.New("a change came without its key")
+
 // readRow takes an unchanged key cell from the old tuple, which Postgres sends whenever a key is TOASTed.
-func (d *decoder) readRow(l *leaf, hasOld bool) (err error) {
-	d.row, d.kept = d.row[:0], d.kept[:0]
-	for column, place := range l.places {
+func (d *decoder) readRow(t *target, hasOld bool) (err error) {
+	op := &t.op
+	for column, place := range t.places {
 		value := d.new.values[place]
 		switch {
 		case !d.new.unchanged[place]:
-		case !slices.Contains(l.table.Key, column):
-			d.kept = append(d.kept, column)
+		case !slices.Contains(t.table.Key, column):
+			op.Kept = append(op.Kept, column)
 		case hasOld:
 			value = d.old.values[place]
 		default:
-			return ended("a change of %s came without its key", l.table.Name)
+			return d.misfit(t.table, column, errNoKey)
 		}
-		if d.row, err = appendValue(d.row, l.table.Type(column), value); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// truncate cannot follow a TRUNCATE of only some partitions, since the copy does not know which rows they had.
-func (d *decoder) truncate(w *wire) error {
-	n := w.int32()
-	w.take(1) // options
-	var truncated []*leaf
-	counts := map[*row.Table]int{}
-	for ; n > 0 && !w.short; n-- {
-		if l := d.leaves[w.uint32()]; l != nil {
-			if counts[l.table]++; counts[l.table] == 1 {
-				truncated = append(truncated, l)
-			}
-		}
-	}
-	for _, l := range truncated {
-		if counts[l.table] != len(l.shape.Leaves) {
-			return ended("a partition of %s was truncated", l.table.Name)
-		}
-		if err := d.spool.add(row.Op{Kind: row.Truncate, Table: l.table.ID}); err != nil {
-			return err
+		if op.Row, err = appendValue(op.Row, t.table.Type(column), value); err != nil {
+			return d.misfit(t.table, column, err)
 		}
 	}
 	return nil

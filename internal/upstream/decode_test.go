@@ -6,17 +6,22 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-func fuzzSchema() (*row.Schema, shape) {
-	table, described := &row.Table{Name: "t", Key: []int{0}}, tableShape{Leaves: []leafShape{{OID: 1}}}
-	for i, t := range []row.Type{
-		{Kind: row.Int}, {Kind: row.Numeric}, {Kind: row.Float}, {Kind: row.JSON, Name: "jsonb"},
-		{Kind: row.Array, Elem: &row.Type{Kind: row.Enum, Labels: []string{"a"}}},
-	} {
-		name := string(rune('a' + i))
-		table.Columns = append(table.Columns, row.Column{Name: name, Type: t})
-		described.Columns = append(described.Columns, columnShape{Name: name})
+func fuzzSchema() (*row.Schema, *state) {
+	base := func(name string) typeShape { return typeShape{Name: name, Base: true} }
+	describe := func(name string, oid uint32, columns []string, types ...typeShape) note {
+		shape := tableShape{OID: oid, Kind: "r", Published: 1, Key: columns[:1]}
+		shape.Leaves = []leafShape{{OID: oid, Logged: true, Full: true}}
+		for i, t := range types {
+			shape.Columns = append(shape.Columns, columnShape{Name: columns[i], Number: i + 1, Type: t})
+		}
+		return note{Wanted: &source{Table: Table{Name: name}}, Shape: shape}
 	}
-	return row.NewSchema([]*row.Table{row.Ledger(), table}), shape{Tables: []tableShape{{}, described}}
+	s := firstState([]note{
+		describe("levada.ledger", 2, []string{"client", "last", "rejected"}, base("text"), base("int8"), base("jsonb")),
+		describe("t", 1, []string{"a", "b", "c", "d", "e"}, base("int2"), base("numeric"), base("float4"), base("jsonb"),
+			typeShape{Elem: &typeShape{Enum: true, Labels: []string{"a"}}}),
+	})
+	return s.schema, s
 }
 
 // fuzzValues are values of the columns of fuzzSchema, each after its length.
@@ -35,7 +40,7 @@ func wellFormed(t *testing.T, r row.Row, cells int) {
 }
 
 func FuzzDecoder(f *testing.F) {
-	schema, shape := fuzzSchema()
+	_, state := fuzzSchema()
 	relation, tuple := "R\x00\x00\x00\x01public\x00t\x00d\x00\x05", "\x00\x05"
 	for i, value := range fuzzValues {
 		relation, tuple = relation+"\x01"+string(rune('a'+i))+"\x00\x00\x00\x00\x00\x00\x00\x00\x00", tuple+"b"+value
@@ -44,7 +49,7 @@ func FuzzDecoder(f *testing.F) {
 		"I\x00\x00\x00\x01N" + tuple, "U\x00\x00\x00\x01K" + tuple + "N\x00\x05uunnn", "D\x00\x00\x00\x01O" + tuple,
 		"T\x00\x00\x00\x01\x00\x00\x00\x00\x01",
 	} {
-		d := newDecoder(schema, shape, &spool{}, func() error { return nil })
+		d := newDecoder("", state, &spool{}, nil)
 		for _, message := range []string{relation, change} {
 			if _, err := d.decode([]byte(message)); err != nil {
 				f.Fatalf("the seed %q is malformed: %v", message, err)
@@ -54,11 +59,14 @@ func FuzzDecoder(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		s := &spool{}
-		d := newDecoder(schema, shape, s, func() error { return nil })
+		d := newDecoder("", state, s, nil)
 		_, _ = d.decode(first)
 		_, _ = d.decode(second)
 		_ = s.drain(func(ops []row.Op, _ bool) error {
 			for _, op := range ops {
+				if op.Kind == row.Migrate {
+					return nil
+				}
 				wellFormed(t, op.Row, len(fuzzValues))
 				wellFormed(t, op.Key, 1)
 			}

@@ -50,16 +50,12 @@ func (db *DB) describeUninstalled(ctx context.Context, conn *pgx.Conn) (*descrip
 	if err != nil {
 		return nil, explainOwnership(err)
 	}
-	described, err := db.describe(ctx, conn)
-	if err == nil {
-		err = setupError(described.leftOut...)
-	}
-	return described, err
+	return db.describe(ctx, conn)
 }
 
 func readCatalog(ctx context.Context, conn *pgx.Conn, described *description) (*Catalog, error) {
 	var oids []uint32
-	for _, t := range described.shape.Tables {
+	for _, t := range described.tables {
 		oids = append(oids, t.OID)
 	}
 	c := &Catalog{Schema: described.schema}

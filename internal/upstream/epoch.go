@@ -22,35 +22,39 @@ const (
 // epochRow is the last epoch minted, and how it stands now.
 type epochRow struct {
 	row.Epoch
-	shape       shape
+	state       *state // the latest that a tailer has recorded
+	triggered   bool   // the event trigger notes a migration in its own transaction
 	timeline    int32
 	synchronous bool
 
 	ended       string // why it is over, whatever the timeline, or ""
 	nowTimeline int32
 	walEnd      uint64
-	sameTables  bool // as this process is configured with
 }
 
 // readEpoch returns ErrNoEpoch if there is no row, or one still being minted.
 func (db *DB) readEpoch(ctx context.Context, conn *pgx.Conn) (*epochRow, error) {
 	var e epochRow
-	var schema []byte
+	var latest []byte
 	err := conn.QueryRow(ctx, `
-		select id, schema, shape, timeline, synchronous, coalesce(
+		select id, (select state from levada.revision order by version desc limit 1),
+			(footing->'triggered')::bool, timeline, synchronous, coalesce(
 			case when (system_id, slot) <> (`+systemIDSQL+`, `+slotNameSQL+`)
 				then 'the database was restored or copied' end,
 			(select min(reason) from levada.ended), levada.drift(e), ''),
-			`+timelineSQL+`, pg_current_wal_insert_lsn() - '0/0', tables = $1
-		from levada.epoch e where id is not null`, db.sources).
-		Scan(&e.ID, &schema, &e.shape, &e.timeline, &e.synchronous, &e.ended, &e.nowTimeline, &e.walEnd, &e.sameTables)
+			`+timelineSQL+`, pg_current_wal_insert_lsn() - '0/0'
+		from levada.epoch e where id is not null`).
+		Scan(&e.ID, &latest, &e.triggered, &e.timeline, &e.synchronous, &e.ended, &e.nowTimeline, &e.walEnd)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, ErrNoEpoch
 	} else if err != nil {
 		return nil, explainMissing(err)
 	}
-	e.Schema, err = row.ParseSchema(schema)
-	return &e, err
+	if e.state, err = parseState(latest); err != nil {
+		return nil, err
+	}
+	e.Schema = e.state.schema
+	return &e, nil
 }
 
 // CurrentEpoch returns the epoch that Postgres is in, or ErrNoEpoch. Each call makes a connection.

@@ -26,7 +26,7 @@ func eachRole(t *testing.T, test func(f *fixture, triggered bool)) {
 			}
 			pgtest.Exec(t, url, migrated)
 			f := follow(t, url, migratedTables)
-			if f.tail.epoch.shape.Triggered != triggered {
+			if f.tail.epoch.triggered != triggered {
 				t.Fatal("the event trigger is not as the test needs")
 			}
 			test(f, triggered)
@@ -34,70 +34,7 @@ func eachRole(t *testing.T, test func(f *fixture, triggered bool)) {
 	}
 }
 
-func TestMigrationEndsTheEpochBeforeAnyLaterChange(t *testing.T) {
-	t.Parallel()
-	eachRole(t, func(f *fixture, triggered bool) {
-		for _, migration := range []string{
-			"alter table m add added int default 7",
-			"alter table m alter n type int using n + 1",
-			"alter table m alter n type bigint",
-			"alter table m drop added, add added int",
-			"alter table m rename added to renamed",
-			"alter table m alter n set not null",
-			"alter table m add address inet",
-			"alter table m drop constraint m_pkey, add primary key (id, n)",
-			"create index concurrently on m (v)",
-			"alter type mood rename value 'sad' to 'blue'",
-			"alter type mood add value 'calm' before 'glad'",
-			"alter table m rename to old; create table m (like old including all); insert into m table old",
-			"alter publication levada drop table m; update m set n = n + 1; alter publication levada add table m",
-			"alter table t alter v type text using v || '!'",
-			"truncate t2a",
-			`create table t3 (like t); insert into t3 values (99, 3);
-				alter table t attach partition t3 for values in (3)`,
-			"alter table t detach partition t1",
-			"drop table t3",
-		} {
-			f.Log(migration)
-			f.exec(migration)
-			after := ask[uint64](f, "select pg_current_wal_insert_lsn() - '0/0'")
-			if triggered {
-				f.exec("update m set v = 'x'; update t set v = 'x'")
-			}
-			ops, err := f.untilFailure()
-			if f.wantError(err, ErrEpochEnded); len(ops) > 0 || triggered && f.version > after {
-				f.Fatalf("went on to %+v", ops)
-			}
-			_, err = f.db.CurrentEpoch(f.ctx)
-			f.wantError(err, ErrNoEpoch)
-			f.wantNewEpoch(TailOptions{})
-		}
-	})
-}
-
-func TestNoChangeOfAMigratedTableIsDelivered(t *testing.T) {
-	t.Parallel()
-	eachRole(t, func(f *fixture, _ bool) {
-		for _, migration := range [][]string{
-			{"alter table m alter n type int using n + 1", "update m set v = 'x'"},
-			{"alter table m add added int default 1; update m set v = 'y'"},
-			{"alter type mood add value 'calm'", "update m set mood = 'calm'"},
-			{"create table t3 partition of t for values in (3); insert into t values (1, 3)"},
-			{"alter table m rename v to w; update m set w = 'z'; alter table m rename w to v"},
-		} {
-			f.exec("update m set n = n + 1")
-			f.catchUp()
-			f.exec(migration...)
-			ops, err := f.untilFailure()
-			if f.wantError(err, ErrEpochEnded); len(ops) > 0 {
-				f.Fatalf("after %q went on to %+v", migration, ops)
-			}
-			f.wantNewEpoch(TailOptions{})
-		}
-	})
-}
-
-func TestHarmlessDDLKeepsTheEpoch(t *testing.T) {
+func TestHarmlessDDLChangesNoSchema(t *testing.T) {
 	t.Parallel()
 	eachRole(t, func(f *fixture, _ bool) {
 		for _, ddl := range []string{
@@ -108,51 +45,27 @@ func TestHarmlessDDLKeepsTheEpoch(t *testing.T) {
 			"cluster m using m_pkey", "reindex table concurrently m", "analyze", "alter table m add check (n > 0)",
 			"begin; alter table m add rolled_back int; rollback",
 		} {
-			f.Log(ddl)
-			f.exec(ddl, "update m set n = n + 1; update t set v = v || 'x'")
-			f.catchUp()
-			f.compareCatalog()
+			f.exec(ddl, "update m set n = n + 1; update t set v = v || 'x'", "select levada.note(false)")
+			if f.catchUp(); f.schema.Number != 0 {
+				f.Fatalf("%q led to the schema %s", ddl, f.schema.Text())
+			}
 		}
 		f.wantSameEpoch()
 	})
 }
 
-// compareCatalog does at once what the Tail does at an interval.
-func (f *fixture) compareCatalog() {
-	conn, err := f.db.connect(f.ctx, "control", nil)
-	f.must(err)
-	defer hangUp(conn)
-	f.must(f.tail.guard.compareCatalog(f.ctx, conn, true))
-}
-
-func TestMigrationWhileNoTailerRuns(t *testing.T) {
-	t.Parallel()
-	eachRole(t, func(f *fixture, _ bool) {
-		f.tail.Close()
-		f.exec("alter table m alter n type int using n + 1")
-		_, _, err := f.snapshot()
-		f.wantError(err, ErrEpochEnded, "public.m was rewritten")
+func TestLosingTheFootingStartsAnEpoch(t *testing.T) {
+	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
+	for _, loss := range []string{
+		"alter publication levada set (publish = 'insert')", "alter publication levada drop table levada.synced",
+		"alter table levada.ledger alter rejected drop not null", "alter event trigger levada_ddl disable",
+	} {
+		f.exec(loss)
+		_, err := f.untilFailure()
+		f.wantError(err, ErrEpochEnded)
+		f.exec("alter table levada.ledger alter rejected set not null")
 		f.wantNewEpoch(TailOptions{})
-	})
-}
-
-func TestOtherTablesStartAnEpochOnlyOnceTheSlotIsFree(t *testing.T) {
-	f := follow(t, pgtest.Database(t, simpleTable, "create table u (id int primary key)"), tables("t"))
-	before, err := f.db.Identity(f.ctx)
-	f.must(err)
-	wider := newFixture(t, f.url, tables("u", "t")).db
-	after, err := wider.Install(f.ctx)
-	f.must(err)
-	_, err = wider.Tail(f.ctx, TailOptions{})
-	f.wantError(err, ErrSlotBusy)
-	f.verify()
-
-	f.db = wider
-	if f.wantNewEpoch(TailOptions{}); f.tail.Epoch().Schema.Table("u") == nil || after.Database != before.Database {
-		t.Fatal("want the new table, and the old identity")
 	}
-	f.db = newFixture(t, f.url, tables("t", "u")).db
-	f.wantSameEpoch()
 }
 
 func TestLostSlotOrPublicationStartsAnEpoch(t *testing.T) {
@@ -167,12 +80,15 @@ func TestLostSlotOrPublicationStartsAnEpoch(t *testing.T) {
 func TestTableThatLosesItsKeyIsNoLongerPublished(t *testing.T) {
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
 	f.exec("alter table t drop constraint t_pkey")
-	_, err := f.untilFailure()
-	f.wantError(err, ErrEpochEnded, "the definition of t changed")
-	_, err = f.db.Tail(f.ctx, TailOptions{})
-	f.wantError(err, ErrSetup, "ADD PRIMARY KEY")
-	f.exec("update t set v = 'x'", "alter table t add primary key (id)")
-	f.wantNewEpoch(TailOptions{})
+	f.awaitSQL("not exists (select from pg_publication_rel where prrelid = 't'::regclass)")
+	f.exec("update t set v = 'x'")
+	if f.verify(); f.schema.Table("t") != nil || !f.schema.Lacks["t"].Passing {
+		t.Fatalf("the schema is %s", f.schema.Text())
+	}
+	f.exec("alter table t add primary key (id)")
+	if f.wantSameEpoch(); len(f.copy) != 2 {
+		t.Fatalf("%d rows came back", len(f.copy))
+	}
 }
 
 // Postgres 18 refuses to update a published table whose replica identity has a column that is not in the stream.
@@ -191,7 +107,7 @@ func TestPublishingNeverBreaksTheAppsUpdates(t *testing.T) {
 	f.exec("alter table t alter v type varchar(9)", "alter table t drop v")
 }
 
-// Minting waits for open transactions, and the event trigger of one that began before it had no epoch to compare with.
+// Minting waits for open transactions, and the stream will not have the notes that they make.
 func TestMintingCanBeAbandonedAndMissesNothingInFlight(t *testing.T) {
 	f := newFixture(t, pgtest.Database(t, migrated), migratedTables)
 	_, err := f.db.Install(f.ctx)
@@ -217,8 +133,8 @@ func TestMintingCanBeAbandonedAndMissesNothingInFlight(t *testing.T) {
 	f.wantError(tailAround("begin; update m set n = 2", func(cancel func()) { cancel() }), context.Canceled)
 	f.awaitSQL("not (select " + waiting + ") and not exists (select from pg_locks where locktype = 'advisory' " +
 		"and database = (select oid from pg_database where datname = current_database()))")
-	f.wantError(tailAround("alter type mood add value 'calm'", func(func()) {
-		_, err := open.Exec(f.ctx, "commit")
+	f.wantError(tailAround("select", func(func()) {
+		_, err := open.Exec(f.ctx, "alter type mood add value 'calm'; commit")
 		f.must(err)
 	}), ErrEpochEnded)
 	f.retail(TailOptions{})

@@ -74,9 +74,9 @@ func (db *DB) Examine(ctx context.Context) (*Examination, error) {
 	if err != nil {
 		return nil, err
 	}
-	e.Schema, e.Triggered = described.schema, described.shape.Triggered
+	e.Schema, e.Triggered = described.schema, described.triggered
 	var leaves []uint32
-	for _, t := range described.shape.Tables {
+	for _, t := range described.tables {
 		for _, leaf := range t.Leaves {
 			leaves = append(leaves, leaf.OID)
 		}

@@ -244,7 +244,7 @@ func TestNothingIsShownBeforeTheStandbyHasIt(t *testing.T) {
 
 	copied := make(chan error, 1)
 	go func() {
-		_, _, err := f.snapshot()
+		_, _, _, err := f.snapshot()
 		copied <- err
 	}()
 	f.awaitSQL("count(*) > 0 from pg_stat_activity where wait_event = 'SyncRep' and application_name = 'levada-copy'")

@@ -11,11 +11,10 @@ import (
 const (
 	heartbeatInterval = 250 * time.Millisecond
 	watchInterval     = 250 * time.Millisecond
-	catalogInterval   = 5 * time.Second      // with the event trigger; without it, watchInterval
 	barrierGap        = 2 * time.Millisecond // at least, so that barriers add at most 500 commits a second
 )
 
-// guard does for a Tail what the stream cannot: it commits heartbeats, compares the catalog with the epoch's, and holds
+// guard does for a Tail what the stream cannot: it commits heartbeats, checks the epoch's footing, and holds
 // commits back until the synchronous standbys have them. Its connections are never renewed, so they cannot end up on
 // another server than the stream's.
 type guard struct {
@@ -84,9 +83,9 @@ func (g *guard) beat(ctx context.Context) error {
 	})
 }
 
-// watch follows the setting for synchronous standbys, and the catalog.
+// watch follows the setting for synchronous standbys, and the epoch's footing.
 func (g *guard) watch(ctx context.Context) error {
-	recorded, compared := g.epoch.synchronous, time.Now()
+	recorded := g.epoch.synchronous
 	return repeat(ctx, watchInterval, func() error {
 		synchronous, err := hasStandbys(ctx, g.watcher)
 		if err != nil {
@@ -97,38 +96,17 @@ func (g *guard) watch(ctx context.Context) error {
 			_, err = g.watcher.Exec(ctx,
 				"update levada.epoch set synchronous = $1 where id = $2", synchronous, g.epoch.ID)
 		}
-		if err != nil || g.epoch.shape.Triggered && time.Since(compared) < catalogInterval {
+		if err != nil {
 			return err
 		}
-		compared = time.Now()
-		return g.compareCatalog(ctx, g.watcher, !g.second)
+		var reason string
+		err = g.watcher.QueryRow(ctx, `select coalesce((select coalesce(levada.drift(e), '') from levada.epoch e
+			where id = $1), 'its row in levada.epoch is gone')`, g.epoch.ID).Scan(&reason)
+		if err == nil && reason != "" {
+			return ended("%s", reason)
+		}
+		return err
 	})
-}
-
-// compareCatalog can also renew the epoch's record of storage, so that a TRUNCATE today and a SET DEFAULT tomorrow do
-// not add up to a rewrite. One statement does both, so both see one state of the catalog.
-func (g *guard) compareCatalog(ctx context.Context, conn *pgx.Conn, renew bool) error {
-	var reason string
-	err := conn.QueryRow(ctx, `
-		with now as materialized (
-			select coalesce(levada.drift(e), '') as reason, levada.storage(shape) as storage
-			from levada.epoch e where id = $1),
-		renewed as (
-			update levada.epoch e set storage = now.storage from now
-			where $2 and id = $1 and reason = '' and e.storage <> now.storage)
-		select coalesce((select reason from now), 'its row in levada.epoch is gone')`, g.epoch.ID, renew).Scan(&reason)
-	if err == nil && reason != "" {
-		return ended("%s", reason)
-	}
-	return err
-}
-
-// relationSeen stands in for the event trigger: no change of a table is delivered after DDL that ended the epoch.
-func (g *guard) relationSeen(ctx context.Context) error {
-	if g.epoch.shape.Triggered {
-		return nil
-	}
-	return g.compareCatalog(ctx, g.barriers.conn, false)
 }
 
 // awaitStandbys returns once a failover could not take the version back. A barrier covers every commit made before it.

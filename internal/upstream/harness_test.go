@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +38,7 @@ type fixture struct {
 	db   *DB
 	tail *Tail
 
+	schema  *row.Schema
 	copy    rows
 	version uint64
 }
@@ -45,9 +47,11 @@ type fixture struct {
 type rows map[rowID]row.Row
 
 type rowID struct {
-	table uint32
+	table string // its name and its birth
 	key   string
 }
+
+func storage(t *row.Table) string { return fmt.Sprint(t.Name, " ", t.Birth) }
 
 func tables(names ...string) (list []Table) {
 	for _, name := range names {
@@ -149,22 +153,23 @@ func (f *fixture) retail(options TailOptions) {
 	f.Cleanup(f.tail.Close)
 }
 
-func (f *fixture) snapshot() (rows, uint64, error) {
+func (f *fixture) snapshot() (_ rows, schema *row.Schema, _ uint64, _ error) {
 	var mu sync.Mutex
 	got := rows{}
-	version, err := f.db.Copy(f.ctx, f.tail.Epoch(), CopyOptions{Workers: 2,
+	version, err := f.db.Copy(f.ctx, f.tail.Epoch().ID, CopyOptions{Workers: 2,
+		Begin: func(_ uint64, s *row.Schema) error { schema = s; return nil },
 		Sink: func(_ int, t *row.Table, r row.Row) error {
 			mu.Lock()
 			defer mu.Unlock()
 			return got.insert(t, slices.Clone(r))
 		}})
-	return got, version, err
+	return got, schema, version, err
 }
 
 func (f *fixture) recopy() {
 	f.Helper()
 	var err error
-	f.copy, f.version, err = f.snapshot()
+	f.copy, f.schema, f.version, err = f.snapshot()
 	f.must(err)
 	if f.tail.Start() > f.version {
 		f.Fatalf("the tail starts at %d, after the copy at %d", f.tail.Start(), f.version)
@@ -172,8 +177,8 @@ func (f *fixture) recopy() {
 }
 
 func (c rows) insert(t *row.Table, r row.Row) error {
-	id := rowID{t.ID, string(t.AppendKey(nil, r))}
-	if c[id] != nil {
+	id := rowID{storage(t), string(t.AppendKey(nil, r))}
+	if c[id] != nil && !t.Hidden {
 		return fmt.Errorf("%s already has the key %q", t.Name, id.key)
 	}
 	c[id] = r
@@ -184,19 +189,21 @@ func (c rows) insert(t *row.Table, r row.Row) error {
 func (c rows) apply(t *row.Table, op row.Op) error {
 	switch op.Kind {
 	case row.Truncate:
-		maps.DeleteFunc(c, func(id rowID, _ row.Row) bool { return id.table == t.ID })
+		maps.DeleteFunc(c, func(id rowID, _ row.Row) bool { return id.table == storage(t) })
 		return nil
-	case row.Insert:
+	case row.Insert, row.Fill:
 		return c.insert(t, op.Row)
 	}
 	if op.Key == nil {
 		op.Key = t.AppendKey(nil, op.Row)
 	}
-	old := c[rowID{t.ID, string(op.Key)}]
-	if old == nil {
+	old := c[rowID{storage(t), string(op.Key)}]
+	if old == nil && t.Hidden && len(op.Kept) > 0 {
+		return nil
+	} else if old == nil && !t.Hidden {
 		return fmt.Errorf("%s lacks the key %q", t.Name, op.Key)
 	}
-	delete(c, rowID{t.ID, string(op.Key)})
+	delete(c, rowID{storage(t), string(op.Key)})
 	if op.Kind == row.Delete {
 		return nil
 	}
@@ -219,12 +226,35 @@ func (f *fixture) step() (row.Transaction, error) {
 		return row.Transaction{}, err
 	}
 	for _, op := range tx.Ops {
-		f.must(f.copy.apply(f.tail.Epoch().Schema.Tables[op.Table], op))
+		if op.Kind == row.Migrate {
+			f.migrate(op.Row)
+		} else {
+			f.must(f.copy.apply(f.schema.Tables[op.Table], op))
+		}
 	}
 	if !tx.More {
 		f.version = tx.Version
 	}
 	return tx, nil
+}
+
+func (f *fixture) migrate(text []byte) {
+	f.Helper()
+	next, err := row.ParseSchema(text)
+	if f.must(err); next.Number != f.schema.Number+1 {
+		f.Fatalf("schema %d follows %d", next.Number, f.schema.Number)
+	}
+	for _, t := range f.schema.Tables {
+		heir := next.Heir(t)
+		for id, r := range f.copy {
+			if id.table == storage(t) && heir == nil {
+				delete(f.copy, id)
+			} else if id.table == storage(t) {
+				f.copy[id] = heir.From(t).Row(r)
+			}
+		}
+	}
+	f.schema = next
 }
 
 // catchUp applies everything committed so far, and returns its ops. It commits a heartbeat so as not to wait for one.
@@ -249,15 +279,27 @@ func (f *fixture) untilFailure() (ops []row.Op, err error) {
 	return ops, err
 }
 
-// verify catches up, and compares the copy with a new one.
+// verify catches up, with any migration and its fill too, and compares the copy with a new one.
 func (f *fixture) verify() {
 	f.Helper()
-	f.catchUp()
-	want, _, err := f.snapshot()
-	f.must(err)
+	var want rows
+	f.await("every migration has been followed", func() bool {
+		f.catchUp()
+		unready := func(a row.Absence) bool { return a.Reason == "it is not yet published" }
+		if slices.ContainsFunc(f.schema.Tables, func(t *row.Table) bool {
+			return t.Hidden && t.Name != "" || len(f.tail.state.Load().Entries[cmp.Or(t.Name, "levada.ledger")].Doubted) > 0
+		}) || slices.ContainsFunc(slices.Collect(maps.Values(f.schema.Lacks)), unready) {
+			return false
+		}
+		copied, schema, _, err := f.snapshot()
+		if want = copied; !errors.Is(err, errMigrating) {
+			f.must(err)
+		}
+		return err == nil && string(schema.Text()) == string(f.schema.Text())
+	})
 	for id, r := range want {
 		if string(f.copy[id]) != string(r) {
-			f.Fatalf("table %d: followed to %.200q, but a new copy has %.200q", id.table, f.copy[id], r)
+			f.Fatalf("table %s: followed to %.200q, but a new copy has %.200q", id.table, f.copy[id], r)
 		}
 	}
 	if len(f.copy) != len(want) {

@@ -17,18 +17,21 @@ import (
 var installSQL string
 
 // installVersion rises with each release that changes install.sql.
-const installVersion = 2
+const installVersion = 3
 
 // Identity is made once for a database, and outlives epochs, failovers and restores.
 type Identity struct {
 	Database string // a log or a data folder made under another name belongs to another database
 	Secret   []byte // 32 random bytes, which sign client ids
 
-	Schema *row.Schema // only from Install: the tables as it found them, to check rules against before any epoch
+	// Only Install sets these. If Postgres has no configuration yet, this process's will do, and Schema is its tables,
+	// to check its rules against. Otherwise Differs says whether the stored configuration is another.
+	Schema  *row.Schema
+	Differs bool
 }
 
-// Install checks that the tables can be synced, and makes the schema levada if it is missing. Any number of processes
-// may run it at once. It publishes nothing, so a process with another list of tables cannot disturb a running tailer.
+// Install makes the schema levada if it is missing. Any number of processes may run it at once. It stores and publishes
+// nothing, so a process with another configuration cannot disturb a running tailer.
 func (db *DB) Install(ctx context.Context) (Identity, error) {
 	conn, err := db.connect(ctx, "control", nil)
 	if err != nil {
@@ -41,20 +44,54 @@ func (db *DB) Install(ctx context.Context) (Identity, error) {
 	if err := install(ctx, conn); err != nil {
 		return Identity{}, err
 	}
-	described, err := db.describe(ctx, conn)
-	if err == nil {
-		err = setupError(described.leftOut...)
-	}
+	identity, err := readIdentity(ctx, conn)
 	if err != nil {
 		return Identity{}, err
 	}
-	if !described.shape.Triggered {
-		db.log.Warn("this role may not create event triggers, so a migration that changes rows without writing them " +
-			"is noticed a moment late; to notice it at its commit, run as a superuser: " + createTriggerSQL)
+	var stored, triggered bool
+	err = conn.QueryRow(ctx, `select count(*) > 0, (levada.footing()->'triggered')::bool,
+		count(*) > 0 and jsonb_object_agg(name, note->'wanted') <>
+			(select jsonb_object_agg(t->>'name', t) from jsonb_array_elements($1) t)
+		from levada.synced where note->'wanted' <> 'null'`, db.sources).Scan(&stored, &triggered, &identity.Differs)
+	if err != nil {
+		return Identity{}, err
 	}
-	identity, err := readIdentity(ctx, conn)
+	if !triggered {
+		db.log.Warn("this role may not create event triggers, so migrations are noticed a moment late; " +
+			"to notice them at their commits, run as a superuser: " + createTriggerSQL)
+	}
+	if stored { // whatever migrations have done to its tables since must not keep a node from starting
+		return identity, nil
+	}
+	described, err := db.describe(ctx, conn)
+	if err != nil {
+		return Identity{}, err
+	}
 	identity.Schema = described.schema
-	return identity, err
+	return identity, nil
+}
+
+// Apply stores this process's tables and rules in Postgres, if they fit the catalog and check accepts their schema.
+// Every node takes them up at that commit. It returns the names of the tables for which anything changed.
+func (db *DB) Apply(ctx context.Context, check func(*row.Schema) error) (changed []string, err error) {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return nil, explainConnect(err)
+	}
+	defer hangUp(conn)
+	if err := install(ctx, conn); err != nil {
+		return nil, err
+	}
+	described, err := db.describe(ctx, conn)
+	if err == nil {
+		err = check(described.schema)
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = conn.QueryRow(ctx, "select array(select name from levada.want($1) name where name <> $2)",
+		db.sources, row.Ledger().Name).Scan(&changed)
+	return changed, err
 }
 
 const createTriggerSQL = "CREATE EVENT TRIGGER levada_ddl ON ddl_command_end EXECUTE FUNCTION levada.after_ddl(); " +

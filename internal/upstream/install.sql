@@ -17,20 +17,50 @@ create table if not exists levada.ledger (
   touched  timestamptz not null default now()
 );
 
-create table if not exists levada.epoch (
+-- An epoch was made by the functions that this file replaces.
+drop table if exists levada.epoch cascade;
+drop function if exists levada.shape, levada.storage, levada.indexes;
+
+create table levada.epoch (
   one         boolean primary key default true check (one),
   id          text, -- null while its slot is being made
   system_id   text not null,
   timeline    int not null,
   slot        text not null,
   synchronous boolean not null default false, -- commits are held back until a standby has them
-  tables      jsonb not null, -- as configured
-  shape       jsonb not null, -- levada.shape(tables)
-  storage     jsonb not null, -- levada.storage(shape)
-  schema      jsonb not null
+  footing     jsonb not null -- levada.footing()
 );
 
-delete from levada.epoch; -- its shape was made by the functions that this file replaces
+-- For each table, what the configuration wants of it and what the catalog says. It is published, so every tailer
+-- learns of a change at exactly its commit. A note is one value, since the stream leaves out large ones that stay.
+create table if not exists levada.synced (
+  name text primary key,
+  note jsonb not null
+);
+
+-- What a tailer has made of the notes up to each version, for the next tailer and for first copies.
+create table if not exists levada.revision (
+  version bigint primary key,
+  state   text not null
+);
+
+-- How far each hidden table has been filled. It is published: a chunk counts only in a transaction that changes it.
+create table if not exists levada.fill (
+  epoch text,
+  birth bigint,
+  name  text not null,
+  rows  bigint not null default 0,
+  after text[], -- the last key
+  ended boolean not null default false,
+  primary key (epoch, birth)
+);
+
+-- Keys to which a row has moved without all its values, perhaps behind a fill's back.
+create table if not exists levada.missed (
+  id    uuid primary key default gen_random_uuid(),
+  birth bigint not null,
+  key   text[] not null
+);
 
 -- A row here ends the epoch. The table is published, so the stream stops at exactly the commit that adds one.
 create table if not exists levada.ended (
@@ -58,6 +88,31 @@ begin
   return jsonb_build_object('name', t.typname, 'base', t.typtype = 'b');
 end $$;
 
+create or replace function levada.sendable(type oid) returns boolean
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return (
+    select case when typtype = 'd' then levada.sendable(typbasetype)
+                when typsend = 'array_send'::regproc then levada.sendable(typelem)
+                else typtype in ('b', 'e') and typsend <> 0 end
+    from pg_type where oid = type);
+end $$;
+
+-- For each column of a leaf, a stamp that ALTER COLUMN ... TYPE changes, and the value of rows that are older than the
+-- column. USING can change every value and leave the type alone, but it changes both the stamp and the leaf's file.
+-- TRUNCATE, VACUUM FULL and SET DEFAULT change only one of them.
+create or replace function levada.cells(leaf oid) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp set client_encoding = 'UTF8' as $$
+begin
+  return (
+    select jsonb_object_agg(attname, jsonb_strip_nulls(jsonb_build_object(
+      'stamp', coalesce(d.oid::text, a.xmin::text || a.ctid::text),
+      'missing', case when atthasmissing then
+        case when levada.sendable(atttypid) then encode(array_send(attmissingval), 'base64') else '' end end)))
+    from pg_attribute a left join pg_attrdef d on (adrelid, adnum) = (attrelid, attnum)
+    where attrelid = leaf and attnum > 0 and not attisdropped);
+end $$;
+
 -- The relations that hold a table's rows: itself, or its partitions.
 create or replace function levada.leaves(root oid) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
@@ -69,6 +124,8 @@ begin
       'oid', c.oid::bigint,
       'name', format('%I.%I', n.nspname, c.relname),
       'logged', c.relkind = 'r' and c.relpersistence = 'p',
+      'file', c.relfilenode::bigint,
+      'cells', levada.cells(c.oid),
       'full', c.relreplident = 'f',
       'identity', (
         select jsonb_agg(attname order by attname) from pg_index
@@ -85,8 +142,8 @@ create or replace function levada.predicate_hash(predicate text) returns text
 language sql immutable set search_path = pg_catalog, pg_temp
 return encode(sha256(convert_to(regexp_replace(predicate, ' :location -?[0-9]+', '', 'g'), 'UTF8')), 'hex');
 
--- A table's distinct b-tree indexes, each cut before its first expression or unsynced column.
-create or replace function levada.indexes(root oid, synced smallint[]) returns jsonb
+-- A table's distinct b-tree indexes, each cut before its first expression.
+create or replace function levada.indexes(root oid) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
 begin
   return (
@@ -97,79 +154,106 @@ begin
     cross join lateral (
       select jsonb_agg(jsonb_build_object('column', attname, 'desc', indoption[i] & 1 = 1) order by i) as sorts
       from generate_series(0, indnkeyatts - 1) i join pg_attribute on attrelid = root and attnum = indkey[i]
-      where indkey[0:i] <@ synced) s
+      where 0 <> all (indkey[0:i])) s
     where indrelid = root and indisvalid and sorts is not null);
 end $$;
 
--- All that an epoch assumes about the catalog, and nothing else: an epoch ends when this changes.
-create or replace function levada.shape(tables jsonb) returns jsonb
+-- All that syncing a table assumes about the catalog.
+create or replace function levada.table_shape(wanted jsonb) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
 begin
-  return jsonb_build_object(
-    'triggered', exists (select from pg_event_trigger where evtname = 'levada_ddl' and evtenabled = 'A'),
-    'publication', (
-      select jsonb_build_array(p.oid, p.xmin::text,
-        (select jsonb_agg(r.oid order by r.oid) from pg_publication_rel r where prpubid = p.oid))
-      from pg_publication p where pubname = 'levada'),
-    'tables', (
-      select jsonb_agg(jsonb_build_object(
-        'oid', c.oid::bigint,
-        'kind', c.relkind,
-        'columns', a.columns,
-        'key', (
-          select (select jsonb_agg(attname order by i) from generate_series(0, indnkeyatts - 1) i
-                  join pg_attribute on attrelid = c.oid and attnum = indkey[i])
-          from pg_index where indrelid = c.oid and indimmediate and (indisprimary or indisreplident)
-          order by indisprimary desc limit 1),
-        'indexes', levada.indexes(c.oid, a.numbers),
-        'leaves', levada.leaves(c.oid)
-      ) order by place)
-      from jsonb_array_elements(tables) with ordinality t(wanted, place)
-      left join pg_namespace n on n.nspname = (wanted->>'namespace')::name
-      left join pg_class c on c.relnamespace = n.oid and c.relname = (wanted->>'relation')::name
-      cross join lateral (
-        select array_agg(attnum) as numbers, jsonb_agg(jsonb_build_object(
+  return coalesce((
+    select jsonb_build_object(
+      'oid', c.oid::bigint,
+      'kind', c.relkind,
+      'published', (
+        select r.oid::bigint from pg_publication_rel r join pg_publication p on p.oid = prpubid
+        where pubname = 'levada' and prrelid = c.oid and prqual is null and prattrs is null),
+      'columns', (
+        select jsonb_agg(jsonb_build_object(
           'name', attname, 'number', attnum, 'oid', atttypid::bigint, 'type', levada.type_shape(atttypid),
-          'nullable', not attnotnull, 'generated', attgenerated <> '') order by attnum) as columns
-        from pg_attribute
-        where attrelid = c.oid and attnum > 0 and not attisdropped
-          and coalesce(wanted->'columns' ? attname::text, true)) a));
+          'nullable', not attnotnull, 'generated', attgenerated <> '') order by attnum)
+        from pg_attribute where attrelid = c.oid and attnum > 0 and not attisdropped),
+      'key', (
+        select (select jsonb_agg(attname order by i) from generate_series(0, indnkeyatts - 1) i
+                join pg_attribute on attrelid = c.oid and attnum = indkey[i])
+        from pg_index where indrelid = c.oid and indimmediate and (indisprimary or indisreplident)
+        order by indisprimary desc limit 1),
+      'indexes', levada.indexes(c.oid),
+      'leaves', levada.leaves(c.oid))
+    from pg_namespace n join pg_class c on c.relnamespace = n.oid
+    where n.nspname = (wanted->>'namespace')::name and c.relname = (wanted->>'relation')::name), '{}');
 end $$;
 
--- For each leaf, its file, and the transactions that last altered its synced columns. ALTER COLUMN ... USING can
--- change every value and leave the shape alone, but it changes both of these. TRUNCATE, VACUUM FULL and SET DEFAULT
--- change only one.
-create or replace function levada.storage(shape jsonb) returns jsonb
-language plpgsql stable set search_path = pg_catalog, pg_temp as $$
-begin
-  return (
-    select jsonb_object_agg(leaf->>'name', jsonb_build_object(
-      'file', (select relfilenode from pg_class where oid = (leaf->>'oid')::oid),
-      'altered', (
-        select jsonb_agg(a.xmin::text order by attnum) from pg_attribute a
-        where attrelid = (leaf->>'oid')::oid
-          and t->'columns' @> jsonb_build_array(jsonb_build_object('name', attname)))))
-    from jsonb_array_elements(shape->'tables') t, jsonb_array_elements(t->'leaves') leaf);
-end $$;
+-- By hash. Unlike the functions above, this locks the table.
+create or replace function levada.predicates(root oid) returns jsonb
+language sql stable set search_path = pg_catalog, pg_temp set datestyle = 'ISO' set timezone = 'UTC'
+  set standard_conforming_strings = on set extra_float_digits = 1
+return (select jsonb_object_agg(levada.predicate_hash(indpred::text), pg_get_expr(indpred, indrelid))
+        from pg_index where indrelid = root and indpred is not null);
 
--- Why the catalog no longer fits the epoch, or null.
-create or replace function levada.drift(e levada.epoch) returns text
-language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
+-- Writes a table's next note. It is exact if whatever changed in the catalog did so in this very transaction.
+create or replace function levada.renote(of_name text, changes jsonb, exact boolean) returns void
+language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
-  shape jsonb := levada.shape(e.tables);
+  was jsonb;
+  shape jsonb;
 begin
-  if shape <> e.shape then
-    return coalesce((
-      select format('the definition of %s changed', string_agg(e.tables->i->>'name', ', '))
-      from generate_series(0, jsonb_array_length(e.tables) - 1) i
-      where shape->'tables'->i <> e.shape->'tables'->i having count(*) > 0),
-      'the publication or the event trigger changed');
-  end if;
-  return (
-    select format('%s was rewritten', min(key)) from jsonb_each(levada.storage(shape))
-    where value->'file' <> e.storage->key->'file' and value->'altered' <> e.storage->key->'altered'
-    having count(*) > 0);
+  select note || changes into strict was from levada.synced where name = of_name for no key update;
+  shape := levada.table_shape(was->'wanted'); -- only now, since whoever had the lock may have changed it
+  update levada.synced set note = was || jsonb_build_object(
+    'number', coalesce((was->>'number')::bigint, 0) + 1, 'at', extract(epoch from clock_timestamp())::bigint,
+    'shape', shape, 'exact', exact, 'predicates', levada.predicates((shape->>'oid')::oid),
+    'empty', (
+      select jsonb_agg(leaf->'oid') from jsonb_array_elements(shape->'leaves') leaf
+      where case when exact and not was->'shape'->'leaves' @> jsonb_build_array(jsonb_build_object('oid', leaf->'oid'))
+            then pg_relation_size((leaf->>'oid')::oid) = 0 end))
+  where name = of_name;
 end $$;
+
+-- Notes every table whose catalog has changed.
+create or replace function levada.note(exact boolean) returns void
+language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
+begin
+  perform levada.renote(name, '{}', exact) from (
+    select name from levada.synced where levada.table_shape(note->'wanted') <> note->'shape'
+    order by name offset 0) changed;
+end $$;
+
+-- Stores a configuration, and returns the names of the tables for which it is another.
+create or replace function levada.want(tables jsonb) returns setof text
+language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
+declare
+  t record;
+begin
+  perform from levada.meta for no key update; -- or two at once could leave a mixture
+  insert into levada.synced select wanted->>'name', '{"wanted": null}' from jsonb_array_elements(tables) wanted
+  on conflict do nothing;
+  for t in
+    select name, wanted from levada.synced left join jsonb_array_elements(tables) wanted on wanted->>'name' = name
+    where note->'wanted' <> coalesce(wanted, 'null') order by name
+  loop
+    perform levada.renote(t.name, jsonb_build_object('wanted', t.wanted), false);
+    return next t.name;
+  end loop;
+end $$;
+
+-- What every note rests on: an epoch ends when this changes.
+create or replace function levada.footing() returns jsonb
+language sql stable set search_path = pg_catalog, pg_temp
+return jsonb_build_object(
+  'triggered', exists (select from pg_event_trigger where evtname = 'levada_ddl' and evtenabled = 'A'),
+  'publication', (
+    select jsonb_build_array(p.oid, p.xmin::text, (
+      select jsonb_agg(r.oid order by r.oid) from pg_publication_rel r
+      join pg_class c on c.oid = prrelid join pg_namespace n on n.oid = relnamespace
+      where prpubid = p.oid and nspname = 'levada'))
+    from pg_publication p where pubname = 'levada'));
+
+-- Why the epoch is over, or null.
+create or replace function levada.drift(e levada.epoch) returns text
+language sql stable set search_path = pg_catalog, pg_temp
+return case when levada.footing() <> e.footing then 'the publication or the event trigger changed' end;
 
 create or replace function levada.after_ddl() returns event_trigger
 language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
@@ -180,9 +264,72 @@ begin
   insert into levada.ended (reason)
   select reason from levada.epoch e, levada.drift(e) reason
   where reason is not null and not exists (select from levada.ended);
+  begin
+    perform levada.note(true);
+  exception when others then
+    insert into levada.ended (reason) values ('a migration could not be noted: ' || sqlerrm);
+  end;
 exception when others then
   -- The app's migration must not fail for our sake. The tailer also compares the catalog at an interval.
   raise warning 'levada could not check this schema change: %', sqlerrm;
+end $$;
+
+-- Puts the next rows of a table in the WAL, and those that were missed. They stay locked until the commit, so the
+-- stream has them as they are at exactly that version. It is all one statement: a caller that freezes holds no lock.
+-- The bound is chosen before locking, because a row that we wait for may come back under another key.
+create or replace function levada.fill_next(
+  of_epoch text, of_birth bigint, of_name text, root oid, columns text[], key_columns text[], most int,
+  out taken int, out bytes int, out at_end boolean, out wal numeric)
+language plpgsql set search_path = pg_catalog, pg_temp set jit = off set extra_float_digits = 1 as $$
+declare
+  progress levada.fill;
+  own text; -- SQL for a row's key
+  texts text; -- for the same as text
+  low text; -- for the key in $1
+  high text; -- and in $2
+  source text;
+  bound text[];
+  chunk bytea;
+  straggler text[];
+  its_row bytea;
+begin
+  insert into levada.fill as f (epoch, birth, name) values (of_epoch, of_birth, of_name)
+  on conflict (epoch, birth) do update set rows = f.rows returning * into progress;
+  -- A domain may lack the operators of its base type, and those of citext are in its own schema.
+  with recursive typed(place, name, type) as (
+    select place, attname, atttypid from unnest(key_columns) with ordinality k(name, place)
+    join pg_attribute on (attrelid, attname) = (root, k.name::name)
+    union all select place, name, typbasetype from typed join pg_type on oid = type and typtype = 'd')
+  select string_agg(format('t.%I::%I.%I', name, nspname, typname), ', ' order by place),
+         string_agg(format('t.%I::text', name), ', ' order by place),
+         string_agg(format('$1[%s]::%I.%I', place, nspname, typname), ', ' order by place),
+         string_agg(format('$2[%s]::%I.%I', place, nspname, typname), ', ' order by place),
+         set_config('search_path', concat_ws(', ', 'pg_catalog',
+           min(quote_ident(nspname)) filter (where typname = 'citext'), 'pg_temp'), true)
+  into own, texts, low, high, source
+  from typed join pg_type on pg_type.oid = type and typtype <> 'd' join pg_namespace n on n.oid = typnamespace;
+  select format('select string_agg(r, %L), count(*) from (select record_send(row(%s)) r from %s t where ',
+    '', string_agg(format('t.%I', name), ', ' order by place), root::regclass)
+  into source from unnest(columns) with ordinality c(name, place);
+  taken := 0;
+  if not progress.ended then
+    execute format('select array[%s] from %s t where $1 is null or (%s) > (%s) order by %3$s offset $2 limit 1',
+      texts, root::regclass, own, low) into bound using progress.after, most - 1;
+    execute source || format('($1 is null or (%s) > (%s)) and ($2 is null or (%1$s) <= (%3$s)) for share) s',
+      own, low, high) into chunk, taken using progress.after, bound;
+    update levada.fill set after = bound, ended = bound is null, rows = rows + taken
+    where (epoch, birth) = (of_epoch, of_birth) returning * into progress;
+  end if;
+  chunk := coalesce(chunk, '');
+  for straggler in
+    delete from levada.missed where id in (select id from levada.missed where birth = of_birth limit most) returning key
+  loop
+    execute source || format('(%s) = (%s) for share) s', own, low) into its_row using straggler;
+    chunk := chunk || coalesce(its_row, '');
+  end loop;
+  bytes := length(chunk);
+  at_end := progress.ended;
+  wal := pg_logical_emit_message(true, format('levada.fill %s %s', of_epoch, of_birth), chunk) - '0/0';
 end $$;
 
 do $$

@@ -114,7 +114,7 @@ func TestManyInstallAndTailAtOnce(t *testing.T) {
 	}
 	group.Wait()
 	for i, identity := range identities {
-		if len(identity.Secret) != 32 || !reflect.DeepEqual(identity, identities[0]) {
+		if len(identity.Secret) != 32 || identity.Database != identities[0].Database {
 			t.Fatalf("got %v and %v: %v", identity, identities[0], errs[i])
 		}
 		if tails[i] == nil || f.tail != nil {
@@ -125,7 +125,7 @@ func TestManyInstallAndTailAtOnce(t *testing.T) {
 		defer f.tail.Close()
 	}
 	current, err := f.db.CurrentEpoch(f.ctx)
-	if f.must(err); !reflect.DeepEqual(current, f.tail.Epoch()) {
+	if f.must(err); current.ID != f.tail.Epoch().ID {
 		t.Fatalf("the current epoch is %+v, and the tail's %+v", current, f.tail.Epoch())
 	}
 	if other := follow(t, pgtest.Database(t), nil); ask[string](other, "select database from levada.meta") ==
@@ -157,7 +157,7 @@ func TestSchemaHasTheIndexesThatWeCanUse(t *testing.T) {
 	}
 	columns := schema.Table("t").Columns
 	if len(columns) != 4 || columns[0].Nullable || !columns[2].Nullable ||
-		!reflect.DeepEqual(schema.Tables[row.LedgerTable].Columns, row.Ledger().Columns) {
+		!reflect.DeepEqual(schema.Tables[row.LedgerTable].Public().Columns, row.Ledger().Columns) {
 		t.Errorf("got the columns %+v, and the ledger %+v", columns, schema.Tables[row.LedgerTable])
 	}
 }

@@ -22,9 +22,9 @@ type part struct {
 
 // plan runs once the tables are locked. TRUNCATE and rewrites give a table a new file, in which an older snapshot sees
 // no rows, so the file that the snapshot knows must still be the table's.
-func (c *copier) plan(ctx context.Context, s shape) error {
-	for i, t := range c.epoch.Schema.Tables {
-		for _, leaf := range s.Tables[i].Leaves {
+func (c *copier) plan(ctx context.Context) error {
+	for _, t := range c.state.schema.Tables {
+		for _, leaf := range c.state.leaves(t) {
 			var size, pageBytes int64
 			var sameFile bool
 			err := c.workers[0].QueryRow(ctx, `select pg_relation_size(oid), current_setting('block_size')::int,

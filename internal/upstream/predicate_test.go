@@ -44,7 +44,7 @@ func TestPartialIndexHasTheRowsThatPostgresWouldPick(t *testing.T) {
 	for i, p := range predicates {
 		table, got := f.tail.Epoch().Schema.Table(synced[i].Name), []int64{}
 		for id, r := range f.copy {
-			if id.table == table.ID && table.Indexes[1].Has(r) {
+			if id.table == storage(table) && table.Indexes[1].Has(r) {
 				got = append(got, r.Cell(0).Int())
 			}
 		}
@@ -57,7 +57,10 @@ func TestPartialIndexHasTheRowsThatPostgresWouldPick(t *testing.T) {
 	f.exec("reindex table concurrently t12", "reindex table concurrently t20", "create table unrelated ()")
 	f.wantSameEpoch()
 	f.exec("drop index t0_d_idx; create index on t0 (d) where not b")
-	f.wantNewEpoch(TailOptions{})
+	f.wantSameEpoch()
+	if indexes := f.schema.Table("t0").Indexes; len(indexes) != 3 || !indexes[1].Retired || indexes[2].Retired {
+		t.Fatalf("the indexes are %+v", indexes)
+	}
 }
 
 func FuzzRestrictions(f *testing.F) {

@@ -68,9 +68,9 @@ func standbyProblem(names string) string {
 }
 
 // checkRelations reports the relations that this role could not safely publish, or not read whole.
-func checkRelations(ctx context.Context, conn *pgx.Conn, s shape) error {
+func checkRelations(ctx context.Context, conn *pgx.Conn, tables ...tableShape) error {
 	var roots, leaves []uint32
-	for _, t := range s.Tables {
+	for _, t := range tables {
 		roots = append(roots, t.OID)
 		for _, leaf := range t.Leaves {
 			leaves = append(leaves, leaf.OID)

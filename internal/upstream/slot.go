@@ -8,6 +8,8 @@ import (
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/row"
 )
 
 // slot is a row of pg_replication_slots. Some of its columns exist only from Postgres 17.
@@ -108,8 +110,6 @@ func (c *claim) whyOver(ctx context.Context, e *epochRow) (string, error) {
 		return "", err
 	case e.ended != "":
 		return e.ended, nil
-	case !e.sameTables:
-		return "the configuration's tables changed", nil
 	case s.Name == "":
 		return "the slot is gone", nil
 	case s.WALStatus == "lost" || s.Invalidated != "":
@@ -155,7 +155,7 @@ func branchPoint(history string, timeline int32) (position uint64, found bool) {
 	return 0, false
 }
 
-// mint gives each epoch a new slot, made after its publication and its shape are committed. Making a slot waits for
+// mint gives each epoch a new slot, made after its publication and its state are committed. Making a slot waits for
 // open transactions, so every commit in the stream saw both. A crash at any step leaves no epoch and at most one slot.
 func (c *claim) mint(ctx context.Context, id string) error {
 	// The mark stops a second Tail, which must not read the next publication as the last epoch's.
@@ -170,16 +170,23 @@ func (c *claim) mint(ctx context.Context, id string) error {
 	if _, err := c.conn.Exec(ctx, "drop publication if exists levada; delete from levada.ended"); err != nil {
 		return err
 	}
-	if err := pgx.BeginFunc(ctx, c.conn, func(pgx.Tx) error { return c.publish(ctx) }); err != nil {
+	var first *state
+	err := pgx.BeginFunc(ctx, c.conn, func(pgx.Tx) (err error) { first, err = c.publish(ctx); return err })
+	if err != nil {
 		return err
 	}
 	failover := ""
 	if majorVersion(c.conn) >= 17 {
 		failover = ", failover => true"
 	}
-	_, err := c.conn.Exec(ctx, "select pg_create_logical_replication_slot("+slotNameSQL+", 'pgoutput'"+failover+")")
+	_, err = c.conn.Exec(ctx, "select pg_create_logical_replication_slot("+slotNameSQL+", 'pgoutput'"+failover+")")
 	if err != nil {
 		return explainSlot(err)
+	}
+	if err := first.check(ctx, c.conn); errors.Is(err, errMigrating) { // the stream may lack its note
+		return ended("a migration came while it was being minted")
+	} else if err != nil {
+		return err
 	}
 	_, err = c.conn.Exec(ctx, "update levada.epoch set id = $1", id)
 	return err
@@ -189,26 +196,50 @@ func (c *claim) mint(ctx context.Context, id string) error {
 //
 // Whole tables are published, and partitions under their own names. A column list would make Postgres refuse some of
 // the app's migrations and updates, and publishing through the root would hide the TRUNCATE of one partition.
-func (c *claim) publish(ctx context.Context) error {
-	if _, err := c.db.describe(ctx, c.conn); err != nil {
-		return err
+func (c *claim) publish(ctx context.Context) (*state, error) {
+	notes, err := c.freshNotes(ctx)
+	if err != nil {
+		return nil, err
 	}
-	names := []string{"levada.ended"}
-	for _, s := range c.db.sources {
-		names = append(names, s.quoted())
+	names := []string{"levada.ended", "levada.synced", "levada.fill"}
+	for _, n := range notes {
+		switch err := n.check(ctx, c.conn); {
+		case err == nil:
+			names = append(names, n.Wanted.quoted())
+		case !errors.Is(err, ErrSetup) || n.Wanted.Name == row.Ledger().Name:
+			return nil, err
+		}
 	}
 	if _, err := c.conn.Exec(ctx, "create publication levada for table "+strings.Join(names, ", ")); err != nil {
-		return err
+		return nil, err
 	}
-	d, err := c.db.describe(ctx, c.conn) // again, since the shape covers the publication
+	if notes, err = c.freshNotes(ctx); err != nil { // again, since a shape covers the publication
+		return nil, err
+	}
+	first := firstState(notes)
+	_, err = c.conn.Exec(ctx, `with revision as (insert into levada.revision values (0, $1))
+		insert into levada.epoch (system_id, timeline, slot, footing)
+		values (`+systemIDSQL+`, `+timelineSQL+`, `+slotNameSQL+`, levada.footing())`, first.text())
+	return first, err
+}
+
+// freshNotes clears away the last epoch, and stores this process's configuration if Postgres has none.
+func (c *claim) freshNotes(ctx context.Context) ([]note, error) {
+	_, err := c.conn.Exec(ctx, `delete from levada.revision; delete from levada.fill; delete from levada.missed;
+		delete from levada.synced where note->'wanted' = 'null';
+		update levada.synced set note = note - 'filled' where note ? 'filled'; select levada.note(false)`)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, problem := range d.leftOut {
-		c.db.log.Warn("a column is left out of this epoch; settle this before the next start: " + problem)
+	notes, err := readNotes(ctx, c.conn)
+	if err != nil || len(notes) > 0 {
+		return notes, err
 	}
-	_, err = c.conn.Exec(ctx, `insert into levada.epoch (system_id, timeline, slot, tables, shape, storage, schema)
-		values (`+systemIDSQL+`, `+timelineSQL+`, `+slotNameSQL+`, $1, $2, levada.storage($2), $3)`,
-		c.db.sources, d.text, d.schema)
-	return err
+	if _, err := c.db.describe(ctx, c.conn); err != nil {
+		return nil, err
+	}
+	if _, err := c.conn.Exec(ctx, "select levada.want($1)", c.db.sources); err != nil {
+		return nil, err
+	}
+	return readNotes(ctx, c.conn)
 }

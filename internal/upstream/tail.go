@@ -47,6 +47,10 @@ type Tail struct {
 	stream  *stream
 	guard   *guard
 
+	// As far as the stream has been decoded, which is ahead of what has been delivered.
+	state   atomic.Pointer[state]
+	decoded atomic.Uint64
+
 	queue     chan row.Transaction // closed once the Tail has failed
 	delivered atomic.Uint64
 	confirmed atomic.Uint64
@@ -112,7 +116,12 @@ func (t *Tail) takeSlot(ctx context.Context, conn *pgx.Conn) error {
 		}
 	}
 	start, err := pglogrepl.ParseLSN(s.Confirmed)
-	t.start = uint64(start)
+	if t.start = uint64(start); err == nil {
+		err = t.recallState(ctx, conn)
+	}
+	if err != nil {
+		t.abandon()
+	}
 	return err
 }
 
@@ -128,6 +137,7 @@ func (t *Tail) run() {
 	var group sync.WaitGroup
 	if !t.second {
 		group.Go(func() { t.fail(t.guard.beat(t.running)) })
+		group.Go(func() { t.fail(t.keep()) })
 	}
 	group.Go(func() { t.fail(t.guard.watch(t.running)) })
 	group.Go(func() {
@@ -149,7 +159,7 @@ func (t *Tail) report() error {
 func (t *Tail) read() error {
 	spool := &spool{dir: t.options.SpoolDir}
 	defer spool.reset()
-	decoder := newDecoder(t.epoch.Schema, t.epoch.shape, spool, func() error { return t.guard.relationSeen(t.running) })
+	decoder := newDecoder(t.epoch.ID, t.state.Load(), spool, t.missed)
 	previous, seen := t.start, t.options.seen(t.epoch.ID)
 	for t.running.Err() == nil {
 		message, err := t.stream.next(spool.large())
@@ -163,8 +173,12 @@ func (t *Tail) read() error {
 		if errors.Is(err, ErrEpochEnded) && !t.second {
 			return t.endEpoch(err)
 		}
+		if err == nil && c.state != nil {
+			err = t.recordState(c)
+		}
 		if err == nil && c.version != 0 {
 			previous, err = c.version, t.deliver(c, spool)
+			t.decoded.Store(c.version)
 		}
 		if err != nil {
 			return err
@@ -193,7 +207,7 @@ func (t *Tail) deliver(c commit, spool *spool) error {
 	})
 }
 
-// Epoch returns the epoch of every commit that the Tail gives.
+// Epoch returns the epoch of every commit that the Tail gives, with the schema at Start.
 func (t *Tail) Epoch() row.Epoch { return t.epoch.Epoch }
 
 // Start returns a position such that the Tail gives every version after it. It is the version last confirmed, or for

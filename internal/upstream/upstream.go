@@ -1,7 +1,9 @@
-// Package upstream owns Levada's reading of Postgres: what is installed there, epochs, the slot and the first copy.
+// Package upstream owns Levada's reading of Postgres: what is installed there, epochs, the slot, the first copy,
+// and migrations.
 //
 // It promises that within an epoch, a Copy and the commits after its version, as any Tail gives them, add up to exactly
-// the rows that Postgres has. Whatever would break that ends the epoch, and the next Tail mints another.
+// the rows that Postgres has, under the schema of each version. Whatever would break that ends the epoch, and the next
+// Tail mints another.
 //
 // Any goroutine may use a DB. It holds no connection between calls, so a thousand idle nodes cost Postgres nothing.
 package upstream
@@ -9,6 +11,7 @@ package upstream
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -42,6 +45,8 @@ type Table struct {
 	Name    string   `json:"name"`              // "issue" is public.issue; "other.t" names a schema
 	Columns []string `json:"columns,omitempty"` // all, if empty
 	Indexes [][]Sort `json:"indexes,omitempty"` // beside those that Postgres has
+
+	Rules json.RawMessage `json:"rules,omitempty"`
 }
 
 // Sort is one column of an index.
@@ -50,17 +55,24 @@ type Sort struct {
 	Desc   bool   `json:"desc"`
 }
 
-// source is a Table as levada.shape takes it.
+// source is a Table as it is stored.
 type source struct {
 	Table
 	Namespace string `json:"namespace"`
 	Relation  string `json:"relation"`
 }
 
+func (s source) lists(column string) bool {
+	return len(s.Columns) == 0 || slices.Contains(s.Columns, column)
+}
+
 func (s source) quoted() string { return pgx.Identifier{s.Namespace, s.Relation}.Sanitize() }
 
 // DB is the app's database.
 type DB struct {
+	// FillRate is the most rows a second that a Tail fills hidden tables with. It is set only before any use.
+	FillRate int
+
 	config  *pgx.ConnConfig
 	sources []source // in the order of the schema's tables
 	log     *slog.Logger
@@ -90,7 +102,7 @@ func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
 		ledger.Columns = append(ledger.Columns, column.Name)
 	}
 	byName := slices.SortedFunc(slices.Values(tables), func(a, b Table) int { return cmp.Compare(a.Name, b.Name) })
-	db := &DB{config: config, log: cmp.Or(log, slog.Default()), silence: silenceTimeout}
+	db := &DB{config: config, log: cmp.Or(log, slog.Default()), silence: silenceTimeout, FillRate: DefaultFillRate}
 	for _, t := range slices.Insert(byName, row.LedgerTable, ledger) {
 		namespace, relation, qualified := strings.Cut(t.Name, ".")
 		if !qualified {

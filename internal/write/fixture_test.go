@@ -65,6 +65,10 @@ func table(name string, keys int, columns ...string) *row.Table {
 	return t
 }
 
+func init() { testSchema.Rules = json.RawMessage(testRules) }
+
+func ruled() *row.Schema { return testSchema }
+
 var testSchema = row.NewSchema([]*row.Table{
 	row.Ledger(),
 	table("member", 2, "team int8", "person int8"),
@@ -96,7 +100,7 @@ func newFixture(t *testing.T, ddl ...string) *fixture {
 
 // node returns a Writer that shares nothing with the others but the database.
 func (f *fixture) node(config Config) *Writer {
-	config.URL, config.Rules, config.Log = f.url, json.RawMessage(testRules), slog.New(slog.DiscardHandler)
+	config.URL, config.Log = f.url, slog.New(slog.DiscardHandler)
 	w, err := New(config)
 	if err != nil {
 		f.Fatal(err)
@@ -108,7 +112,7 @@ func (f *fixture) node(config Config) *Writer {
 func (f *fixture) open(w *Writer, client string) (*Queue, chan *protocol.Error) {
 	failed := make(chan *protocol.Error, 1)
 	q := w.Open(Socket{
-		Client: client, Issued: time.Now(), Schema: testSchema, Fail: func(e *protocol.Error) { failed <- e },
+		Client: client, Issued: time.Now(), Schema: ruled, Fail: func(e *protocol.Error) { failed <- e },
 	})
 	f.Cleanup(q.Close)
 	return q, failed
@@ -125,7 +129,7 @@ func ops(id uint64, text string) *protocol.Write {
 // settle runs one write to its end, and returns the code that would close the socket.
 func (f *fixture) settle(w *Writer, client string, issued time.Time, write *protocol.Write) protocol.Code {
 	t := ticket{client: client, issued: issued, id: write.ID, settled: write.Settled}
-	if refusal := w.settle(f.Context(), t, pending{write: write, claims: personOne, schema: testSchema}); refusal != nil {
+	if refusal := w.settle(f.Context(), t, pending{write: write, claims: personOne, schema: ruled}); refusal != nil {
 		return refusal.Code
 	}
 	return ""

@@ -2,6 +2,7 @@ package write
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/query"
@@ -29,12 +30,6 @@ const (
 	upsert
 	remove
 )
-
-// policy is the schema of one epoch, and the rules as they apply to it.
-type policy struct {
-	schema *row.Schema
-	rules  *query.Rules
-}
 
 // operation is a row operation that names only what exists.
 type operation struct {
@@ -77,11 +72,11 @@ func (p *policy) parse(number int, op protocol.Op, claims query.Values) (*operat
 		return bad("give exactly one of insert, update, upsert and delete")
 	}
 	if o.table = p.schema.Table(name); o.table == nil {
-		return bad("no table %q is synced", name)
+		return bad("%v", p.schema.Lacks[name].Explain(fmt.Errorf("no table %q is synced", name)))
 	}
 	for column := range op.Row {
 		if o.table.Column(column) < 0 {
-			return bad("table %q has no synced column %q", name, column)
+			return bad("%v", o.table.Lacks[column].Explain(fmt.Errorf("table %q has no synced column %q", name, column)))
 		}
 	}
 	for i := range o.table.Columns {

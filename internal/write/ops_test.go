@@ -150,7 +150,7 @@ func FuzzCompile(f *testing.F) {
 	for _, c := range opCases {
 		f.Add("[" + c.ops + "]")
 	}
-	p, err := (&Writer{config: Config{Rules: json.RawMessage(testRules)}}).policyFor(testSchema)
+	p, err := new(Writer).policyFor(testSchema)
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -169,7 +169,7 @@ func FuzzCompile(f *testing.F) {
 }
 
 func BenchmarkCompile(b *testing.B) {
-	p, _ := (&Writer{config: Config{Rules: json.RawMessage(testRules)}}).policyFor(testSchema)
+	p, _ := new(Writer).policyFor(testSchema)
 	write := ops(1, `{"update": "doc", "row": {"id": 1, "title": "x", "parent": 7}}`)
 	b.ReportAllocs()
 	for b.Loop() {
@@ -180,7 +180,7 @@ func BenchmarkCompile(b *testing.B) {
 // BenchmarkWrite reports this process's CPU for a write, which is what a node pays.
 func BenchmarkWrite(b *testing.B) {
 	url := pgtest.Database(b, testDDL)
-	w, err := New(Config{URL: url, Rules: json.RawMessage(testRules)})
+	w, err := New(Config{URL: url})
 	if err = cmp.Or(err, Install(b.Context(), url)); err != nil {
 		b.Fatal(err)
 	}
@@ -190,7 +190,7 @@ func BenchmarkWrite(b *testing.B) {
 		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 		return usage.Utime.Nano() + usage.Stime.Nano()
 	}
-	p := pending{write: ops(1, retitle), claims: personOne, schema: testSchema}
+	p := pending{write: ops(1, retitle), claims: personOne, schema: ruled}
 	t, before := ticket{client: "c", issued: time.Now()}, cpu()
 	for b.Loop() {
 		t.id++

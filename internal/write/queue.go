@@ -40,7 +40,7 @@ type Queue struct {
 type pending struct {
 	write  *protocol.Write
 	claims query.Values
-	schema *row.Schema
+	schema func() *row.Schema
 	bytes  int
 }
 
@@ -50,7 +50,7 @@ func (p pending) user() string { return string(p.claims["sub"]) }
 type Socket struct {
 	Client string
 	Issued time.Time             // when that id was
-	Schema *row.Schema           // of the epoch that the client was welcomed to
+	Schema func() *row.Schema    // the node's latest; nil while it has none
 	Fail   func(*protocol.Error) // closes the socket; called at most once, with no lock held
 }
 

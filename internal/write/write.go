@@ -8,8 +8,6 @@ package write
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -17,8 +15,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/levada-sync/levada/internal/query"
-	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -31,10 +27,9 @@ const (
 
 // Config is what a Writer needs.
 type Config struct {
-	URL         string          // of the app's database
-	Connections int             // the most that it opens; by default 16
-	Rules       json.RawMessage // as in the configuration
-	Retention   time.Duration   // of a ledger row that is not touched; at most LongestRetention
+	URL         string        // of the app's database
+	Connections int           // the most that it opens; by default 16
+	Retention   time.Duration // of a ledger row that is not touched; at most LongestRetention
 
 	MutatorURL, MutatorSecret string // without them, named mutators are rejected
 
@@ -116,7 +111,10 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, patient bool) out
 	case p.write.Mutator != "":
 		return w.backend.run(ctx, t, p, patient)
 	}
-	policy, err := w.policyFor(p.schema)
+	policy, err := w.policyFor(p.schema())
+	if err == nil {
+		err = policy.awaits(p.write.Ops)
+	}
 	if err != nil {
 		return outcome{retry: err}
 	}
@@ -146,17 +144,4 @@ func (w *Writer) reject(ctx context.Context, t ticket, why *protocol.Error, a at
 		w.repeated.Add(1)
 	}
 	return outcome{ledger: r.verdict}
-}
-
-func (w *Writer) policyFor(schema *row.Schema) (*policy, error) {
-	if p := w.policy.Load(); p != nil && p.schema == schema {
-		return p, nil
-	}
-	rules, err := query.ParseRules(schema, w.config.Rules)
-	if err != nil {
-		return nil, fmt.Errorf("the rules no longer fit the schema: %w", err)
-	}
-	p := &policy{schema: schema, rules: rules}
-	w.policy.Store(p)
-	return p, nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -153,14 +154,18 @@ func (k *checker) readEra(tx *transaction) (err error) {
 		next.catalog = tx.Migration.Catalog
 	}
 	if rules != nil {
-		next.rules, err = parseRules(rules)
+		var stored map[string]*condition
+		text, _ := json.Marshal(rules) // they came out of JSON
+		stored, err = parseRules(text)
+		next.rules = maps.Clone(next.rules)
+		maps.Copy(next.rules, stored)
 	}
 	k.eras = append(k.eras, &next)
 	return err
 }
 
-// rulesIn returns the rules that a commit stores, if any.
-func rulesIn(tx *transaction, tables catalog) (rules json.RawMessage) {
+// rulesIn returns the rules that a commit stores, by table; null for one that has none.
+func rulesIn(tx *transaction, tables catalog) (rules map[string]json.RawMessage) {
 	for _, c := range tx.Changes {
 		if c.Table >= len(tables) || tables[c.Table].Name != settingsName || c.Values == nil {
 			continue
@@ -168,9 +173,12 @@ func rulesIn(tx *transaction, tables catalog) (rules json.RawMessage) {
 		var note struct {
 			Wanted struct{ Rules json.RawMessage }
 		}
-		i := tables[c.Table].position("note")
-		if i >= 0 && json.Unmarshal([]byte(c.Values[i]), &note) == nil && !isNull(note.Wanted.Rules) {
-			rules = note.Wanted.Rules
+		name, i := tables[c.Table].position("name"), tables[c.Table].position("note")
+		if min(name, i) >= 0 && json.Unmarshal([]byte(c.Values[i]), &note) == nil {
+			if rules == nil {
+				rules = map[string]json.RawMessage{}
+			}
+			rules[c.Values[name]] = note.Wanted.Rules
 		}
 	}
 	return rules

@@ -57,7 +57,7 @@ func tellOfMigrations(t *testing.T, flaw string) *Result {
 		s.patch(states(protocol.Complete, 2), s.notes("1, 2, 5", nil))
 	}
 
-	s.commit(`INSERT INTO levada.synced VALUES ('', '{"wanted": {"rules": {"Note": {"read": ["id", ">", 1]}}}}')`)
+	s.commit(`INSERT INTO levada.synced VALUES ('Note', '{"wanted": {"rules": {"read": ["id", ">", 1]}}}')`)
 	ids := map[string]string{"old rule followed": "1, 2, 5", "never answered again": "9, 2"}
 	s.patch(protocol.Patch{}, s.notes("9, 2, 5", ids))
 	return s.finish()

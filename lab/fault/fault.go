@@ -20,7 +20,10 @@ import (
 // recovery is how soon after an injury is undone every node and every client must be current again.
 const recovery = 30 * time.Second
 
-const mixedName = "mixed"
+const (
+	mixedName   = "mixed"
+	migrateName = "migrate"
+)
 
 var faults = map[string]fault{
 	"kill-node":       {inject: killNode, touches: nodes},
@@ -44,6 +47,7 @@ var faults = map[string]fault{
 	"restart-postgres":  {inject: restartPostgres, touches: postgres, least: 12},
 	"failover-postgres": {inject: failOverPostgres, touches: postgres, needs: standby, least: 12},
 	"lose-slot":         {inject: loseSlot, touches: postgres, least: 8},
+	migrateName:         {inject: migrate, touches: postgres, least: 40},
 	"slow-clients":      {inject: slowClients, needs: slowReaders, least: 20, proof: onlyTheSlowWaited},
 	"bad-links":         {inject: badLinks, touches: nodes, needs: apart | wires, least: 16},
 	"power-cut":         {inject: powerCut, touches: nodes | log | tailers, needs: apart | threeLogs, least: 20},

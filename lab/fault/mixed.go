@@ -23,10 +23,10 @@ const (
 	mixedMargin = 15 * time.Second
 )
 
-// mixable leaves out the faults that need root, or that last for the whole run.
+// mixable leaves out the faults that need root or that last for the whole run, and the one that is no injury.
 func mixable() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool {
-		return faults[name].needs&(smallDisks|slowReaders) != 0
+		return faults[name].needs&(smallDisks|slowReaders) != 0 || name == migrateName
 	})
 }
 

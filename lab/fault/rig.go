@@ -34,6 +34,7 @@ const slowShare = 0.2
 // rig is what has been built around the cluster for its faults.
 type rig struct {
 	needs need
+	alone bool   // no faults overlap
 	url   string // of the app's database, before and after a failover
 
 	firstOnly bool // the first node has a share of the clients of its own, and takes every fault
@@ -51,6 +52,7 @@ type rig struct {
 // Prepare changes the plan and the cluster's options to what the faults need. Close must follow, whatever it returns.
 func (s *Script) Prepare(ctx context.Context, plan *part.Plan, o *devcluster.Options, primary *localpg.Server) error {
 	r := &s.rig
+	r.alone = !s.laps
 	r.url, r.primary, plan.Seconds = plan.Upstream, primary, max(plan.Seconds, s.leastSeconds())
 	r.firstOnly = plan.FirstShare > 0
 	if r.needs&apart != 0 && o.LogServers == 0 {

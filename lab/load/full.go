@@ -184,8 +184,11 @@ func (f *full) received(frame []byte, binary bool) {
 		return
 	}
 	message, _ := protocol.Unmarshal(frame) // the client hangs up on a malformed one
-	if welcome, ok := message.(*protocol.Welcome); ok {
-		f.tell(func(measure.Time) { f.node, _ = f.user.crowd.welcomed(welcome) })
+	switch m := message.(type) {
+	case *protocol.Welcome:
+		f.tell(func(measure.Time) { f.node, _ = f.user.crowd.welcomed(m) })
+	case *protocol.Schema:
+		f.tell(func(measure.Time) { f.node, _ = f.user.crowd.told(f.node, m) })
 	}
 }
 

@@ -15,6 +15,7 @@ type schema struct {
 	*row.Schema
 	id       string
 	tableIDs []uint64
+	widths   []int // how many columns each table had at first, which are those that the lab's slot reports
 }
 
 // node is what a socket's welcome said.
@@ -34,10 +35,19 @@ func (c *crowd) welcomed(w *protocol.Welcome) (*node, error) {
 	}
 	s := &schema{Schema: parsed, id: w.SchemaID}
 	for _, t := range parsed.Tables {
-		s.tableIDs = append(s.tableIDs, part.TableID(t.Name))
+		width, _ := c.widths.LoadOrStore(t.Name, len(t.Columns))
+		s.tableIDs, s.widths = append(s.tableIDs, part.TableID(t.Name)), append(s.widths, width.(int))
 	}
 	c.schemas.Store(w.SchemaID, s)
 	return &node{w.Epoch, s}, nil
+}
+
+// told takes a schema message.
+func (c *crowd) told(n *node, m *protocol.Schema) (*node, error) {
+	if n == nil {
+		return nil, errors.New("the node sent a schema before its welcome")
+	}
+	return c.welcomed(&protocol.Welcome{Epoch: n.epoch, SchemaID: m.ID, Schema: m.Schema})
 }
 
 // replica is a client's rows without their values. It has no pointer for each row, so the collector passes over it.
@@ -80,6 +90,10 @@ func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err er
 			rows: make(map[part.RowID]held, p.PutCount),
 		}
 	}
+	var emptied map[part.RowID]part.Content
+	if r.schema.id != from.schema.id {
+		emptied = r.migrate(from.schema)
+	}
 	for table, key := range p.Deletes.All() {
 		if table == row.LedgerTable || int(table) >= len(r.schema.Tables) {
 			return nil, fmt.Errorf("it deletes from table %d", table)
@@ -96,7 +110,13 @@ func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err er
 			cells != len(r.schema.Tables[table].Columns) {
 			return nil, fmt.Errorf("it puts a malformed row in table %d", table)
 		}
-		if c := r.put(table, data); c.was != part.Deleted || !opens {
+		c := r.put(table, data)
+		if was, had := emptied[c.row]; had && was == r.rows[c.row].content {
+			continue
+		} else if had {
+			c.was = was
+		}
+		if c.was != part.Deleted || !opens {
 			changes = append(changes, c)
 		}
 	}
@@ -114,10 +134,36 @@ func (r *replica) checkStart(p *protocol.Patch, from *node) error {
 			at)
 	case from.epoch == at.Epoch && p.Version < at.Version:
 		return fmt.Errorf("it goes back from version %d to %d", at.Version, p.Version)
-	case !p.Reset && (r.schema == nil || r.schema.id != from.schema.id || from.epoch != at.Epoch):
+	case !p.Reset && (r.schema == nil || from.epoch != at.Epoch):
 		return errors.New("it keeps rows that were not offered, or of another epoch")
 	}
 	return nil
+}
+
+// migrate empties the tables that another schema has changed, and returns what their rows were.
+func (r *replica) migrate(to *schema) map[part.RowID]part.Content {
+	emptied := map[part.RowID]part.Content{}
+	for id, h := range r.rows {
+		table, _, _ := firstItem(r.keys[h.key:])
+		if int(table) >= len(to.Tables) || to.Tables[table].Hidden ||
+			to.Tables[table].Revision != r.schema.Tables[table].Revision {
+			emptied[id], r.digest, r.deadKeys = h.content, r.digest-h.term, r.deadKeys+1
+			delete(r.rows, id)
+		}
+	}
+	r.schema, r.moves, r.since = to, nil, r.position.Step
+	return emptied
+}
+
+func (s *schema) content(table uint32, data row.Row) part.Content {
+	if int(table) >= len(s.widths) || s.widths[table] >= len(s.Tables[table].Columns) {
+		return part.ContentOf(data)
+	}
+	rest := data
+	for range s.widths[table] {
+		_, rest = rest.Next()
+	}
+	return part.ContentOf(data[:len(data)-len(rest)])
 }
 
 func (r *replica) delete(table uint32, key []byte, changes []change) []change {
@@ -142,7 +188,7 @@ func (r *replica) put(table uint32, data row.Row) change {
 		r.keys = r.keys.Append(table, key)
 		r.moved(table, key)
 	}
-	now := held{term: protocol.Hash(table, data), content: part.ContentOf(data), key: old.key}
+	now := held{term: protocol.Hash(table, data), content: r.schema.content(table, data), key: old.key}
 	r.rows[id] = now
 	r.digest += now.term - old.term
 	return change{id, old.content}

@@ -128,6 +128,8 @@ func (t *thin) take(frame []byte, binary bool) error {
 	switch m := message.(type) {
 	case *protocol.Welcome:
 		return t.takeWelcome(m)
+	case *protocol.Schema:
+		t.node, err = t.user.crowd.told(t.node, m)
 	case *protocol.NeedKeys:
 		keys, _ := t.user.replica.allKeys()
 		t.socket.send(&protocol.Keys{Keys: keys})
@@ -174,7 +176,7 @@ func (t *thin) takePatch(frame []byte) error {
 		t.live, t.sent, t.route.liveSince = true, 0, time.Now()
 	}
 	for _, q := range p.Queries {
-		if q.State == protocol.Refused {
+		if q.State == protocol.Refused && q.Code != protocol.Migrating {
 			delete(t.queries, q.ID)
 		}
 	}

@@ -38,7 +38,7 @@ export interface Result<Data> {
   readonly data: Data;
   /**
    * `partial`: the answer on whatever rows the replica holds. `complete`: Postgres's answer at the replica's version.
-   * `refused`: the node will not run the query, and there are no rows.
+   * `refused`: the node will not run the query, and there are no rows. That is final unless the code is `migrating`.
    */
   readonly status: "partial" | "complete" | "refused";
   /** Of a refusal. */

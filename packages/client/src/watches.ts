@@ -72,7 +72,9 @@ class Watch implements Live<Result<unknown>> {
     const reason = typeof verdict === "object" ? verdict : undefined;
     const status = reason ? "refused" : verdict ? "complete" : "partial";
     const data = this.#view && !reason ? this.#view.answer : noAnswer(this.ast.one);
-    if (data !== was.data || status !== was.status) this.#result = reason ? { data, status, reason } : { data, status };
+    if (data !== was.data || status !== was.status || reason?.message !== was.reason?.message) {
+      this.#result = reason ? { data, status, reason } : { data, status };
+    }
     return this.#result !== was;
   }
 

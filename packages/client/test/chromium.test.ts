@@ -22,6 +22,23 @@ describe("a reload", () => {
     expect(await page.evaluate(() => tab.patchBytes)).toBeLessThan(firstLoad / 10);
   });
 
+  test("brings stored rows up to a migration that it missed, and a second tab follows one that it sees", async () => {
+    const added = (page: Page) =>
+      page.evaluate(() => (tab.client.watch(tab.view(1)).current.data[0] as { added?: number } | undefined)?.added);
+    const page = await open();
+    await load(page, { cutOff: true });
+    await rig().sql("ALTER TABLE issue ADD added int DEFAULT 5");
+    await load(page);
+    await expect.poll(() => added(page)).toBe(5);
+    const second = await open();
+    await rig().sql("ALTER TABLE issue ALTER added TYPE int USING added + 1");
+    await expect.poll(() => Promise.all([added(page), added(second)])).toEqual([6, 6]);
+    await second.close();
+    await load(page, { cutOff: true });
+    expect([await added(page), await status(page)]).toEqual([6, expect.not.objectContaining({ storageError: {} })]);
+    await rig().sql("ALTER TABLE issue DROP added");
+  });
+
   test("keeps offline writes, which apply once and in order; one that is rejected never shows again", async () => {
     const page = await open();
     await setOffline(page, true);

@@ -63,6 +63,12 @@ export async function startRig(options: { sql: string; nodes?: number; more?: st
   return {
     addresses: await ask<string[]>({ do: "start", binary, sql: tables + sql, nodes, config }),
     ask,
+    /** Puts the first configuration in force, with further tables and other rules. */
+    apply: (tables: object, rules: object) =>
+      ask({
+        do: "apply",
+        config: { ...config, tables: { ...config.tables, ...tables }, rules: { ...config.rules, ...rules } },
+      }),
     sql: (sql: string) => ask<string[]>({ do: "sql", sql }),
     async stop() {
       child.stdin.end();

@@ -367,7 +367,7 @@ test("a new epoch resets the replica and keeps pending writes", async () => {
   const write = client.update("issue", { id: 703, title: "across" });
   const titles = new Set<string | undefined>();
   live.subscribe(({ data }) => titles.add(data?.title));
-  await rig.sql("ALTER TABLE issue ADD COLUMN added int DEFAULT 5");
+  await rig.sql("ALTER TABLE issue ADD added int DEFAULT 5; INSERT INTO levada.ended (reason) VALUES ('a test')");
   client.setOffline(false);
   await expect.poll(() => live.current).toMatchObject({ data: { added: 5 }, status: "complete" });
   expect(await write.outcome).toEqual({ status: "saved" });

@@ -45,6 +45,7 @@ const view = (project: number) => q.issue.where("project_id", "=", project).rela
 const tab = Object.assign(state, {
   DeviceStorage,
   firstState,
+  view,
   /** Without a token, it is cut off from the network. */
   async start(options: { url: string[]; user: number; token?: string; project?: number }) {
     const { url, user, token = () => new Promise<string>(() => {}), project } = options;

@@ -4,6 +4,8 @@ import type { Bytes } from "./bytes.ts";
 
 export interface TableLayout {
   readonly id: number;
+  /** Rises with each migration that changes the table. */
+  readonly revision?: number;
   readonly name: string;
   readonly key: readonly number[];
   readonly columns: readonly { readonly name: string; readonly type: ColumnType; readonly nullable?: boolean }[];

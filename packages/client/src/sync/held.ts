@@ -48,6 +48,18 @@ export class Held {
     this.bytes += row.length;
   }
 
+  /** Returns the rows that are kept under another layout: those of the tables that have not changed. */
+  migrate(layout: string, step: number): Held {
+    const next = new Held(layout, step);
+    const revisions = (text: string) => new Map(parseLayout(text).map((table) => [table.id, table.revision ?? 0]));
+    const [before, after] = [revisions(this.layout), revisions(layout)];
+    for (const [key, row] of this.#rows) {
+      const table = new Reader(key).varint();
+      if (before.get(table) === after.get(table)) next.put(table, row);
+    }
+    return next;
+  }
+
   #remove(table: number, key: Bytes): boolean {
     const row = this.#rows.get(key);
     if (row === undefined) return false;

@@ -108,8 +108,8 @@ export class SyncedQueries {
   }
 }
 
-/** A node forgets a query that it has refused. */
-const isAlive = (opening: Opening) => typeof opening.verdict !== "object";
+/** A node forgets a query that it has refused, unless that is only until a migration is done. */
+const isAlive = ({ verdict }: Opening) => typeof verdict !== "object" || verdict.code === "migrating";
 
 function offer(opening: Opening): string {
   opening.sent = true;

@@ -58,6 +58,7 @@ interface NodeError extends Problem {
 
 type NodeMessage =
   | ({ type: "welcome" } & Welcome)
+  | ({ type: "schema" } & Pick<Welcome, "schema_id" | "schema">)
   | { type: "need_keys" }
   | { type: "stored"; step: number }
   | { type: "beat"; behind_ms: number }
@@ -290,6 +291,9 @@ export class Session {
     switch (message.type) {
       case "welcome":
         return this.#receiveWelcome(message);
+      case "schema":
+        this.#welcome &&= { ...this.#welcome, schema_id: message.schema_id, schema: message.schema };
+        return;
       case "need_keys":
         return this.#send({ type: "keys", keys: this.#held?.keys() });
       case "stored":
@@ -349,7 +353,7 @@ export class Session {
     state.schemaId = welcome!.schema_id;
     state.digest = patch.digest;
     const bytes = change.puts.length + change.deletes.length;
-    if (patch.reset) {
+    if (change.layout) {
       this.#changes = [change];
       state.logCost = 0;
     } else if (bytes > 0) {
@@ -382,8 +386,13 @@ export class Session {
     if (!welcome || first === this.#link.live) throw new Error("a patch out of turn");
     if (fromVersion !== at.version || fromStep !== at.step) throw new Error("a patch from another position");
     if (welcome.epoch === at.epoch && version < at.version) throw new Error("a patch that goes back");
-    if (!reset && (!this.#held || welcome.epoch !== at.epoch || welcome.schema_id !== schemaId)) {
-      throw new Error("a patch that keeps rows of another epoch or schema");
+    if (!reset && (!this.#held || welcome.epoch !== at.epoch))
+      throw new Error("a patch that keeps another epoch's rows");
+    if (!reset && welcome.schema_id !== schemaId) {
+      // What is stored and shown is all the rows, as after a reset, so that no tab needs the old layout to read them.
+      const held = (this.#held = this.#held!.migrate(JSON.stringify(welcome.schema), fromStep + 1));
+      held.apply({ deletes, puts }, fromStep + 1, digest);
+      return held.snapshot();
     }
     const layout = !reset ? undefined : welcome.schema ? JSON.stringify(welcome.schema) : this.#held!.layout;
     if (layout) this.#held = new Held(layout, fromStep + 1);

@@ -74,6 +74,8 @@ func (r *rig) do(ctx context.Context, q request) (value any, err error) {
 		return r.start(ctx, q)
 	case "sql":
 		return sql(ctx, r.cluster.Upstream, q.SQL)
+	case "apply":
+		err = r.cluster.Apply(ctx, q.Config)
 	case "kill":
 		r.cluster.Nodes[q.Node].Kill()
 	case "pause":

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/levada-sync/levada/internal/config"
+	"github.com/levada-sync/levada/internal/upstream"
+)
+
+func applyCommand() *cobra.Command {
+	var url, configFile string
+	cmd := &cobra.Command{
+		Use:   "apply --upstream URL",
+		Short: "Put the configuration's tables and rules in force, on every node and without a restart",
+		Long: "Check the configuration's tables and rules against Postgres, and store them there. Every node takes\n" +
+			"them up at that commit. The rest of the file is read by each node when it starts.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := config.LoadWithoutSecrets(configFile)
+			if err != nil {
+				return err
+			}
+			db, err := upstream.New(url, c.UpstreamTables(), nil)
+			if err != nil {
+				return err
+			}
+			changed, err := db.Apply(cmd.Context(), c.CheckRules)
+			switch {
+			case err != nil:
+			case len(changed) == 0:
+				fmt.Println("These tables and rules were in force already.")
+			default:
+				fmt.Printf("Applied the changes to %s. New tables and columns appear once they are filled.\n",
+					strings.Join(changed, ", "))
+			}
+			return err
+		},
+	}
+	cmd.Flags().StringVar(&url, "upstream", "", "the `URL` of the app's Postgres")
+	cmd.Flags().StringVar(&configFile, "config", "levada.json", "the configuration `file`")
+	require(cmd, "upstream")
+	return cmd
+}

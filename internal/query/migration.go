@@ -1,0 +1,94 @@
+package query
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+type ruleName struct {
+	table uint32
+	kind  string
+}
+
+// RulesOf returns a schema's own rules, and what is wrong with those that a migration has left behind. Such a rule
+// denies. Its table's queries are refused too, since under a negation no rows would be a wrong answer.
+func RulesOf(schema *row.Schema) (*Rules, error) {
+	r := &Rules{read: map[uint32]*condTemplate{}, write: map[uint32]*condTemplate{}, broken: map[ruleName]bool{}}
+	var tables map[string]map[string]json.RawMessage
+	_ = json.Unmarshal(schema.Rules, &tables) // their form was checked before they were stored
+	var problems []error
+	for _, name := range slices.Sorted(maps.Keys(tables)) {
+		t := schema.Table(name)
+		if t == nil {
+			continue
+		}
+		for _, kind := range slices.Sorted(maps.Keys(tables[name])) {
+			tree, err := decode(tables[name][kind])
+			if err == nil {
+				err = r.add(schema, t, kind, tree)
+			}
+			if err != nil {
+				r.broken[ruleName{t.ID, kind}], problems = true, append(problems, err)
+			}
+		}
+	}
+	return r, errors.Join(problems...)
+}
+
+// Broken returns an error that wraps row.ErrMigrating if a table's "read" or "write" rule does not fit the schema.
+// It is for clients, so it does not quote the rule.
+func (r *Rules) Broken(t *row.Table, kind string) error {
+	if !r.broken[ruleName{t.ID, kind}] {
+		return nil
+	}
+	return fmt.Errorf("%s is closed %w: its %s rule does not fit the schema since a migration",
+		t.Name, row.ErrMigrating, kind)
+}
+
+func (r *Rules) allow(t *Template) error {
+	for _, table := range t.tables {
+		if err := r.Broken(table, "read"); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unparsed returns, with the reason why it fails for now, a request that only Renew can use.
+func unparsed(text []byte, params Values, reason error) (Request, error) {
+	if !errors.Is(reason, row.ErrMigrating) {
+		return Request{}, reason
+	}
+	r := Request{template: &Template{text: bytes.Clone(text), Params: slices.Sorted(maps.Keys(params))}}
+	r.weight = baseWeight + len(text)
+	for _, name := range r.template.Params {
+		r.params, r.weight = r.params.Append(row.Cell(params[name])), r.weight+partWeight+len(name)+len(params[name])
+	}
+	return r, reason
+}
+
+// Renew returns a request that was made under any schema as one under the compiler's.
+func (c *Compiler) Renew(r Request) (Request, error) {
+	if r.template == nil || r.template.schema == c.schema {
+		return r, nil
+	}
+	return c.Request(r.template.text, r.values(Values{}))
+}
+
+// values adds the request's params to a map, and returns that.
+func (r Request) values(params Values) Values {
+	rest := r.params
+	for _, name := range r.template.Params {
+		var text row.Cell
+		if text, rest = rest.Next(); text != nil {
+			params[name] = json.RawMessage(text)
+		}
+	}
+	return params
+}

@@ -1,0 +1,314 @@
+package upstream
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+const (
+	// retiredFor is how long, in seconds, the copy keeps a dropped index: until no group is left under the last schema.
+	retiredFor = 300
+	maxLacks   = 32 // of a table's former columns, whose absence is explained
+)
+
+// migration takes one entry from its note to the next. What the nodes already have of the table goes on being served,
+// and if that is not all that is wanted, a twin is filled.
+type migration struct {
+	*state
+	e         *entry
+	was, next *note
+	sameRows  bool // the table has the rows that the stream has led the nodes to believe
+}
+
+// take applies a note to a draft.
+func (s *state) take(name string, next note) {
+	e := s.Entries[name]
+	if e == nil {
+		e = &entry{}
+		s.Entries[name] = e
+	}
+	e.Doubted = nil
+	s.migrate(e, next, sameRows(&e.Note, &next))
+	if e.Twin != nil && e.Twin.Birth == next.Filled {
+		e.promote()
+	}
+}
+
+// doubt gives up columns that are not in the stream as the note says, until the next note.
+func (s *state) doubt(name string, columns []string) {
+	e := s.Entries[name]
+	for _, column := range columns {
+		e.Doubted = append(e.Doubted, e.Note.Shape.named(column).Number)
+	}
+	s.migrate(e, e.Note, true)
+}
+
+// refill gives up a table's rows.
+func (s *state) refill(name string) { s.migrate(s.Entries[name], s.Entries[name].Note, false) }
+
+func sameRows(was, next *note) bool {
+	a, b := &was.Shape, &next.Shape
+	sameKey := slices.EqualFunc(a.Key, b.Key, func(x, y string) bool { return a.named(x).Number == b.named(y).Number })
+	gone := func(l leafShape) bool { return b.leaf(l.OID) == nil }
+	brought := func(l leafShape) bool { return a.leaf(l.OID) == nil && !slices.Contains(next.Empty, l.OID) }
+	return a.OID == b.OID && a.Published == b.Published && sameKey &&
+		!slices.ContainsFunc(a.Leaves, gone) && !slices.ContainsFunc(b.Leaves, brought)
+}
+
+func (s *state) migrate(e *entry, next note, sameRows bool) {
+	was := e.Note
+	m := migration{state: s, e: e, was: &was, next: &next, sameRows: sameRows}
+	e.Note = next
+	if absence, absent := m.absence(); absent {
+		*e = entry{Note: next, Doubted: e.Doubted, Absence: absence}
+		return
+	}
+	whole := next.read(e.Doubted).table
+	former := slices.Concat(slices.Collect(maps.Keys(e.IDs)), e.Doubted)
+	unfilled := m.identify(whole)
+	served := m.served(whole, unfilled)
+	twin := m.twin(whole, served)
+	e.Served, e.Twin, e.Absence = served, twin, row.Absence{Reason: "it is being filled", Passing: true}
+	m.place()
+	m.explain(whole, former)
+}
+
+// absence says why nothing of the table can be synced, if so. Clients read it; the keeper tells the operator more.
+func (m *migration) absence() (_ row.Absence, absent bool) {
+	switch {
+	case m.next.Wanted == nil:
+		return row.Absence{Reason: "it was taken out of the configuration"}, true
+	case m.next.Shape.OID == 0:
+		return row.Absence{Reason: "it was dropped or renamed"}, true
+	case len(m.next.read(m.e.Doubted).fatal) > 0:
+		return row.Absence{Reason: "a migration has left it without a key that can be followed", Passing: true}, true
+	case m.next.Shape.Published == 0:
+		return row.Absence{Reason: "it is not yet published", Passing: true}, true
+	}
+	return row.Absence{}, false
+}
+
+// identify gives each column its id, which is a new one unless its cells are still good. It returns the numbers of the
+// columns whose cells the nodes neither have nor can work out.
+func (m *migration) identify(whole *row.Table) (unfilled []int) {
+	ids := map[int]uint32{}
+	for i := range whole.Columns {
+		c := &whole.Columns[i]
+		shape, known := m.next.Shape.named(c.Name), false
+		if c.ID = m.e.IDs[shape.Number]; c.ID == 0 || !m.survives(shape) {
+			m.Serial++
+			c.ID = m.Serial
+			c.Missing, known = m.missing(shape, &c.Type)
+		} else if served := m.e.Served; served != nil {
+			place := slices.IndexFunc(served.Columns, func(had row.Column) bool { return had.ID == c.ID })
+			if known = place >= 0; known {
+				c.Missing = served.Columns[place].Missing
+			}
+		}
+		if ids[shape.Number] = c.ID; !known {
+			unfilled = append(unfilled, shape.Number)
+		}
+	}
+	m.e.IDs = ids
+	return unfilled
+}
+
+// survives reports whether a column has kept its values, and their bytes. Without the event trigger a renamed one has
+// not: the stream names columns, so its changes since may have gone to another.
+func (m *migration) survives(c columnShape) bool {
+	old, _ := m.was.Shape.numbered(c.Number)
+	if old.Name != c.Name && !m.next.Exact || !sameCells(old.Type, c.Type) {
+		return false
+	}
+	return !slices.ContainsFunc(m.next.Shape.Leaves, func(l leafShape) bool {
+		was := m.was.Shape.leaf(l.OID)
+		return was != nil && was.File != l.File && was.Cells[old.Name].Stamp != l.Cells[c.Name].Stamp
+	})
+}
+
+// sameCells reports whether values that Postgres leaves alone as their type changes are the same cells afterwards.
+func sameCells(was, now typeShape) bool {
+	a, _ := was.resolve()
+	b, _ := now.resolve()
+	if a.Kind == row.Array && b.Kind == row.Array {
+		return sameCells(*was.Elem, *now.Elem)
+	}
+	kept := slices.DeleteFunc(slices.Clone(b.Labels), func(label string) bool { return !slices.Contains(a.Labels, label) })
+	return a.Kind == b.Kind && (a.Name == "bpchar") == (b.Name == "bpchar") && slices.Equal(kept, a.Labels)
+}
+
+// missing returns the one value that a column has in every row, if it was added just now and without a rewrite.
+func (m *migration) missing(c columnShape, t *row.Type) (_ row.Cell, known bool) {
+	if _, old := m.was.Shape.numbered(c.Number); old || !m.next.Exact {
+		return nil, false
+	}
+	var array []byte
+	for i, l := range m.next.Shape.Leaves {
+		was, own := m.was.Shape.leaf(l.OID), l.Cells[c.Name].Missing
+		if was == nil || was.File != l.File || own != nil && len(own) == 0 || i > 0 && string(own) != string(array) {
+			return nil, false
+		}
+		array = own
+	}
+	if array == nil {
+		return nil, true
+	}
+	const header = 5 * 4 // of an array with one dimension
+	w := wire{rest: array}
+	w.take(header)
+	cells, err := appendValue(nil, t, w.value())
+	if err != nil || w.short {
+		return nil, false
+	}
+	return cells.Cell(0), true
+}
+
+// served returns the table as far as the nodes have it, or nil.
+func (m *migration) served(whole *row.Table, unfilled []int) *row.Table {
+	old := m.e.Served
+	r := m.next.read(slices.Concat(m.e.Doubted, unfilled))
+	if old == nil || !m.sameRows || len(r.fatal) > 0 {
+		return nil
+	}
+	t := r.table
+	for i := range t.Columns {
+		t.Columns[i] = whole.Columns[whole.Column(t.Columns[i].Name)]
+	}
+	if t.Birth = old.Birth; !m.index(t, old) {
+		return nil
+	}
+	return t
+}
+
+// twin returns the table to be filled, or nil if the served one is whole. A fill goes on if its columns are the same.
+func (m *migration) twin(whole, served *row.Table) *row.Table {
+	if served != nil && len(served.Columns) == len(whole.Columns) {
+		return nil
+	}
+	old := m.e.Twin
+	goesOn := old != nil && m.sameRows && slices.EqualFunc(old.Columns, whole.Columns, sameColumn)
+	if whole.Hidden = true; goesOn && m.index(whole, old, served) {
+		whole.Birth = old.Birth
+		return whole
+	}
+	m.Serial++
+	whole.Birth = m.Serial
+	m.index(whole, served)
+	return whole
+}
+
+// index completes a table with its indexes in the order that earlier ones had them, which spares the copy a rewrite,
+// and with those that are retired. It reports whether its key sorts as the first earlier one's does.
+func (m *migration) index(t *row.Table, earlier ...*row.Table) (sameKey bool) {
+	t.Complete()
+	var kept []*row.Index
+	for _, old := range earlier {
+		for i := 1; old != nil && i < len(old.Indexes); i++ {
+			was := old.Indexes[i]
+			if place := slices.IndexFunc(t.Indexes, was.Same); place >= 0 {
+				kept = append(kept, t.Indexes[place])
+			} else if x := carry(was, t); x != nil && (!was.Retired || m.next.At < m.e.RetiredAt+retiredFor) {
+				if kept = append(kept, x); !was.Retired {
+					m.e.RetiredAt = m.next.At
+				}
+			}
+		}
+	}
+	t.Indexes = append(kept, t.Indexes...)
+	t.Complete()
+	return earlier[0] != nil && earlier[0].Indexes[0].Same(t.Indexes[0])
+}
+
+// carry returns an index as a retired one of another revision of its table, or nil if that cannot have it.
+func carry(was *row.Index, t *row.Table) *row.Index {
+	x := &row.Index{Order: slices.Clone(was.Order), Only: slices.Clone(was.Only), Retired: true, Table: t}
+	fits := true
+	move := func(column *int) {
+		id := was.Table.Columns[*column].ID
+		*column = slices.IndexFunc(t.Columns, func(c row.Column) bool { return c.ID == id })
+		fits = fits && *column >= 0
+	}
+	for i := range x.Order {
+		move(&x.Order[i].Column)
+	}
+	for i := range x.Only {
+		move(&x.Only[i].Column)
+	}
+	if !fits || !x.Same(was) {
+		return nil
+	}
+	return x
+}
+
+// place gives the tables their ids. The served one's stays the same while another is filled to take its place.
+func (m *migration) place() {
+	e, need := m.e, 1
+	if e.Twin != nil {
+		need = 2
+	}
+	e.Slots = e.Slots[:min(len(e.Slots), need)]
+	for id := uint32(0); len(e.Slots) < need; id++ {
+		taken := func(other *entry) bool { return slices.Contains(other.Slots, id) }
+		if !slices.ContainsFunc(slices.Collect(maps.Values(m.Entries)), taken) {
+			e.Slots = append(e.Slots, id)
+		}
+	}
+	if e.Served != nil {
+		e.Served.ID = e.Slots[0]
+	}
+	if e.Twin != nil {
+		e.Twin.ID = e.Slots[1]
+	}
+}
+
+// promote has the twin take the served table's place.
+func (e *entry) promote() {
+	e.Served, e.Twin, e.Slots = e.Twin, nil, e.Slots[:1]
+	e.Served.ID, e.Served.Hidden = e.Slots[0], false
+	for _, c := range e.Served.Columns {
+		delete(e.Lacks, c.Name)
+	}
+}
+
+// explain keeps the reasons for which columns are not served. Former are the numbers of those that were wanted before.
+func (m *migration) explain(whole *row.Table, former []int) {
+	lacks := map[string]row.Absence{}
+	for _, name := range slices.Sorted(maps.Keys(m.e.Lacks)) {
+		if absence := m.e.Lacks[name]; len(lacks) < maxLacks {
+			if absence.Passing {
+				absence = row.Absence{Reason: "a migration has removed it"}
+			}
+			lacks[name] = absence
+		}
+	}
+	for _, number := range former {
+		old, _ := m.was.Shape.numbered(number)
+		lacks[old.Name] = m.whyGone(old, whole)
+	}
+	for _, c := range whole.Columns {
+		if delete(lacks, c.Name); m.e.Served == nil || m.e.Served.Column(c.Name) < 0 {
+			lacks[c.Name] = row.Absence{Reason: "it is being filled, being new or of a new type", Passing: true}
+		}
+	}
+	m.e.Lacks = lacks
+}
+
+func (m *migration) whyGone(old columnShape, whole *row.Table) row.Absence {
+	now, exists := m.next.Shape.numbered(old.Number)
+	switch {
+	case slices.Contains(m.e.Doubted, old.Number):
+		return row.Absence{Reason: "a migration has changed it", Passing: true}
+	case !exists:
+		return row.Absence{Reason: "it was dropped"}
+	case now.Name != old.Name && whole.Column(now.Name) >= 0:
+		return row.Absence{Reason: fmt.Sprintf("it was renamed to %q", now.Name)}
+	case now.Name != old.Name:
+		return row.Absence{Reason: "it was renamed"}
+	case !m.next.Wanted.lists(now.Name):
+		return row.Absence{Reason: "it was taken out of the configuration"}
+	}
+	return row.Absence{Reason: "it was changed to a type that cannot be synced"}
+}

@@ -1,0 +1,167 @@
+package upstream
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+func (d *decoder) drafted() *state {
+	if d.draft == nil {
+		d.draft = d.state.draft()
+	}
+	return d.draft
+}
+
+// settle makes the draft the state, and puts its schema in the transaction if that is another.
+func (d *decoder) settle() error {
+	if d.draft == nil {
+		return nil
+	}
+	changed, err := d.draft.seal()
+	if err != nil {
+		return err
+	}
+	if d.state, d.draft, d.migrated = d.draft, nil, true; !changed {
+		return nil
+	}
+	return d.spool.add(row.Op{Kind: row.Migrate, Row: d.state.schema.Text()})
+}
+
+// ownChange reads a change of one of our tables. Those that are read have two columns.
+func (d *decoder) ownChange(table string, kind byte) error {
+	switch values := d.new.values; {
+	case table == "fill":
+		d.filling = true
+	case table == "synced" && kind == 'D':
+		return ended("a row of levada.synced was deleted")
+	case kind == 'D':
+	case len(values) != 2 || len(values[1]) == 0:
+		return errMalformed
+	case table == "ended" && kind == 'I':
+		return ended("%s", values[1])
+	case table == "synced":
+		var n note
+		if err := json.Unmarshal(values[1][1:], &n); err != nil { // after the format's version
+			return ended("a row of levada.synced is malformed: %v", err)
+		}
+		if n.Number > 0 {
+			d.drafted().take(string(values[0]), n)
+		}
+	}
+	return nil
+}
+
+// remap finds a relation's targets. If it is not as the note says, a migration has yet to be noted, and the columns
+// that differ are given up until then.
+func (d *decoder) remap(oid uint32, r *relation) error {
+	for r.mapped != d.state || d.draft != nil {
+		if err := d.settle(); err != nil {
+			return err
+		}
+		r.mapped, r.targets = d.state, nil
+		for _, t := range d.state.schema.Tables {
+			e := d.state.Entries[t.Name]
+			if e == nil || e.Note.Shape.leaf(oid) == nil {
+				continue
+			}
+			places, misfits := r.places(t, &e.Note.Shape)
+			if r.targets = append(r.targets, &target{table: t, places: places}); len(misfits) > 0 {
+				d.drafted().doubt(t.Name, misfits)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *relation) places(t *row.Table, shape *tableShape) (places []int, misfits []string) {
+	for i, c := range t.Columns {
+		oid, isKey := shape.named(c.Name).OID, slices.Contains(t.Key, i)
+		place := slices.IndexFunc(r.columns, func(s streamColumn) bool {
+			return s.name == c.Name && s.oid == oid && (s.inIdentity || !isKey)
+		})
+		if places = append(places, place); place < 0 {
+			misfits = append(misfits, c.Name)
+		}
+	}
+	return places, misfits
+}
+
+// misfit gives up a column for a value that a migration explains. The caller must then begin again.
+func (d *decoder) misfit(t *row.Table, column int, err error) error {
+	if !errors.Is(err, errNewLabel) && !errors.Is(err, errNoKey) {
+		return err
+	}
+	d.drafted().doubt(t.Name, []string{t.Columns[column].Name})
+	return nil
+}
+
+// truncate has a table filled anew if only some of its partitions were truncated: the copy does not know their rows.
+func (d *decoder) truncate(w *wire) error {
+	if err := d.settle(); err != nil {
+		return err
+	}
+	n, truncated := w.int32(), map[uint32]bool{}
+	for w.take(1); n > 0 && !w.short; n-- { // after the options
+		truncated[w.uint32()] = true
+	}
+	for _, name := range slices.Sorted(maps.Keys(d.state.Entries)) {
+		e := d.state.Entries[name]
+		spared := slices.DeleteFunc(slices.Clone(e.Note.Shape.Leaves), func(l leafShape) bool { return truncated[l.OID] })
+		switch {
+		case len(spared) == len(e.Note.Shape.Leaves):
+		case len(spared) > 0:
+			d.drafted().refill(name)
+		default:
+			for _, t := range e.tables() {
+				if err := d.spool.add(row.Op{Kind: row.Truncate, Table: t.ID}); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// chunk reads the records that levada.fill_next made. It passes over those of a fill that has since begun again.
+func (d *decoder) chunk(prefix string, w *wire) (err error) {
+	if err := d.settle(); err != nil {
+		return err
+	}
+	i := slices.IndexFunc(d.state.schema.Tables, func(t *row.Table) bool {
+		return t.Hidden && t.Name != "" && prefix == fmt.Sprintf("levada.fill %s %d", d.epoch, t.Birth)
+	})
+	if i < 0 {
+		return nil
+	}
+	t := d.state.schema.Tables[i]
+	var oids []uint32
+	for _, c := range t.Columns {
+		oids = append(oids, d.state.Entries[t.Name].Note.Shape.named(c.Name).OID)
+	}
+	for cells := (row.Row{}); len(w.rest) > 0; cells = cells[:0] {
+		if w.int32() != len(oids) {
+			return errMalformed
+		}
+		for column, oid := range oids {
+			if w.uint32() != oid {
+				d.drafted().doubt(t.Name, []string{t.Columns[column].Name})
+				return nil
+			}
+			if cells, err = appendValue(cells, t.Type(column), w.value()); err != nil {
+				return d.misfit(t, column, err)
+			}
+		}
+		if w.short {
+			return errMalformed
+		}
+		if err := d.spool.add(row.Op{Kind: row.Fill, Table: t.ID, Row: cells}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

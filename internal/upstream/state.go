@@ -1,0 +1,242 @@
+package upstream
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// note is a row of levada.synced.
+type note struct {
+	Number     uint64
+	At         int64   // in Unix seconds
+	Wanted     *source // nil if the configuration no longer has the table
+	Shape      tableShape
+	Predicates map[string]string
+	Exact      bool     // whatever changed in the catalog since the last note did so in this note's transaction
+	Empty      []uint32 // those of its new leaves that have no rows
+	Filled     uint32   // the birth of a hidden table that has all its rows
+}
+
+// readNotes returns the notes of the tables that are wanted: the ledger's first, and then by name.
+func readNotes(ctx context.Context, conn *pgx.Conn) ([]note, error) {
+	rows, _ := conn.Query(ctx, `select note from levada.synced where note->'wanted' <> 'null'
+		order by name <> $1, name collate "C"`, row.Ledger().Name)
+	return pgx.CollectRows(rows, pgx.RowTo[note])
+}
+
+// check says why a table may not be published.
+func (n *note) check(ctx context.Context, conn *pgx.Conn) error {
+	if err := setupError(n.read(nil).fatal...); err != nil {
+		return err
+	}
+	return checkRelations(ctx, conn, n.Shape)
+}
+
+// state is what the stream up to some commit makes of an epoch's tables. It follows from the stream alone, so every
+// tailer comes to the same. Once it is sealed it never changes.
+type state struct {
+	Number  uint32 // of its schema
+	Serial  uint32 // the last id given to a column or a birth
+	Entries map[string]*entry
+
+	schema *row.Schema
+}
+
+// entry is one table of the configuration, or one that it had.
+type entry struct {
+	Note    note
+	IDs     map[int]uint32 // of the columns that are served or being filled, by their numbers in Postgres
+	Doubted []int          // columns that the stream has shown to differ from the note
+
+	Slots  []uint32   // the ids that it has taken: the served table's, and the twin's
+	Served *row.Table // with those columns whose cells the nodes have; nil if they lack the rows
+	Twin   *row.Table // hidden, with all the columns, while it is filled to take the other's place
+
+	Absence   row.Absence            // while none is served
+	Lacks     map[string]row.Absence // columns
+	RetiredAt int64                  // when an index last was
+}
+
+// firstState has every table served at once, since every node begins an epoch with a whole copy.
+func firstState(notes []note) *state {
+	s := &state{Entries: map[string]*entry{}}
+	for _, n := range notes {
+		s.take(n.Wanted.Name, n)
+		e := s.Entries[n.Wanted.Name]
+		if e.Twin != nil {
+			e.promote()
+			e.Served.Birth = 0
+		}
+	}
+	s.schema = s.assemble()
+	return s
+}
+
+func (s *state) text() string {
+	text, _ := json.Marshal(s) // nothing in it can fail to marshal
+	return string(text)
+}
+
+func parseState(text []byte) (*state, error) {
+	s := new(state)
+	if err := json.Unmarshal(text, s); err != nil || s.Entries[row.Ledger().Name] == nil {
+		return nil, setupError("levada.revision is damaged: run DELETE FROM levada.epoch, which starts a new epoch")
+	}
+	for _, e := range s.Entries {
+		for _, t := range e.tables() {
+			t.Complete()
+		}
+	}
+	s.schema = s.assemble()
+	return s, nil
+}
+
+// draft returns a copy that may be changed.
+func (s *state) draft() *state {
+	draft, _ := parseState([]byte(s.text())) // it is well formed
+	return draft
+}
+
+func (e *entry) tables() []*row.Table {
+	return slices.DeleteFunc([]*row.Table{e.Served, e.Twin}, func(t *row.Table) bool { return t == nil })
+}
+
+// leaves returns the relations that hold the rows of one of the schema's tables.
+func (s *state) leaves(t *row.Table) []leafShape {
+	if e := s.Entries[t.Name]; e != nil {
+		return e.Note.Shape.Leaves
+	}
+	return nil
+}
+
+func (s *state) assemble() *row.Schema {
+	schema := &row.Schema{Number: s.Number, Lacks: map[string]row.Absence{}}
+	rules := map[string]json.RawMessage{}
+	for name, e := range s.Entries {
+		for _, t := range e.tables() {
+			for len(schema.Tables) <= int(t.ID) {
+				vacancy := row.Vacancy()
+				vacancy.ID, schema.Tables = uint32(len(schema.Tables)), append(schema.Tables, vacancy)
+			}
+			schema.Tables[t.ID] = t
+		}
+		if e.Served == nil {
+			schema.Lacks[name] = e.Absence
+		} else {
+			e.Served.Lacks = e.Lacks
+		}
+		if len(e.tables()) > 0 && e.Note.Wanted.Rules != nil {
+			rules[name] = e.Note.Wanted.Rules
+		}
+	}
+	schema.Rules, _ = json.Marshal(rules) // they came out of JSON
+	return schema.Clone()
+}
+
+// seal ends a draft, and reports whether its schema is another than the one that it began with.
+func (s *state) seal() (changed bool, err error) {
+	if ledger := s.Entries[row.Ledger().Name]; ledger.Served == nil || ledger.Twin != nil ||
+		!reflect.DeepEqual(ledger.Served.Public().Columns, row.Ledger().Public().Columns) {
+		return false, ended("the definition of levada.ledger changed")
+	}
+	was := s.schema
+	for name, e := range s.Entries {
+		if e.Served == nil || name == row.Ledger().Name {
+			continue
+		}
+		old := was.Table(name)
+		if e.Served.Revision = s.Number + 1; old != nil && sameToClients(old, e.Served) {
+			e.Served.Revision = old.Revision
+		}
+	}
+	if bytes.Equal(s.assemble().Text(), was.Text()) {
+		return false, nil
+	}
+	s.Number++
+	s.schema = s.assemble()
+	return true, nil
+}
+
+// sameToClients reports whether a client that has rows of one table has them as the other does.
+func sameToClients(a, b *row.Table) bool {
+	return a.ID == b.ID && a.Birth == b.Birth && slices.EqualFunc(a.Columns, b.Columns, func(x, y row.Column) bool {
+		return sameColumn(x, y) && x.Nullable == y.Nullable
+	})
+}
+
+func sameColumn(a, b row.Column) bool {
+	return a.ID == b.ID && a.Name == b.Name && reflect.DeepEqual(a.Type, b.Type)
+}
+
+var errMigrating = errors.New("the tailer has yet to follow a migration")
+
+// check returns errMigrating unless the state has taken every note that a connection sees, and fits its catalog.
+func (s *state) check(ctx context.Context, conn *pgx.Conn) error {
+	var notes map[string]note
+	err := conn.QueryRow(ctx, `select jsonb_object_agg(name,
+		note || jsonb_build_object('shape', levada.table_shape(note->'wanted'), 'exact', false)) from levada.synced`).
+		Scan(&notes)
+	if err != nil {
+		return err
+	}
+	draft := s.draft()
+	for _, name := range slices.Sorted(maps.Keys(notes)) {
+		if e := s.Entries[name]; e == nil || e.Note.Number != notes[name].Number {
+			return fmt.Errorf("%w of %s", errMigrating, name)
+		}
+		draft.take(name, notes[name])
+	}
+	if changed, err := draft.seal(); changed || err != nil {
+		return errMigrating
+	}
+	return nil
+}
+
+// recallState finds the state at the Tail's start. The tailer that confirmed that version had recorded it first.
+func (t *Tail) recallState(ctx context.Context, conn *pgx.Conn) error {
+	var text []byte
+	err := conn.QueryRow(ctx, "select state from levada.revision where version <= $1 order by version desc limit 1",
+		t.start).Scan(&text)
+	if errors.Is(err, pgx.ErrNoRows) {
+		const reason = "the slot is older than any schema on record"
+		return errors.Join(ended(reason), endEpoch(ctx, conn, t.epoch.ID, reason))
+	} else if err != nil {
+		return err
+	}
+	s, err := parseState(text)
+	if err == nil {
+		t.state.Store(s)
+		t.epoch.Schema = s.schema
+	}
+	return err
+}
+
+// recordState comes before the commit is delivered. It keeps a few states from before the slot's oldest WAL, for a
+// standby's slot that lags.
+func (t *Tail) recordState(c commit) error {
+	was := t.state.Swap(c.state)
+	if t.second {
+		return nil
+	}
+	if c.state.Number != was.Number {
+		t.db.log.Info("following a migration", "schema", c.state.Number, "version", c.version)
+	}
+	_, err := t.guard.barriers.conn.Exec(t.running, `
+		with forgotten as (
+			delete from levada.revision where version in (
+				select version from levada.revision, pg_replication_slots
+				where slot_name = `+slotNameSQL+` and version <= restart_lsn - '0/0' order by version desc offset 32))
+		insert into levada.revision select $1, $2 from levada.epoch where id = $3 for share on conflict do nothing`,
+		c.version, c.state.text(), t.epoch.ID)
+	return err
+}

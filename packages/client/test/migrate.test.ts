@@ -1,0 +1,96 @@
+/** Migrations, against a real node and a real Postgres. */
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { WebSocket } from "ws";
+import { createClient, defineSchema, queries } from "../src/index.ts";
+import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
+import { schema as tracker } from "./tracker.ts";
+
+let rig: Rig;
+beforeAll(async () => {
+  rig = await startRig({ sql: someIssues });
+});
+afterAll(() => rig.stop());
+
+const int = { kind: "int", name: "int4" } as const;
+/** That of an app which is ahead of its database. */
+const schema = defineSchema({
+  ...tracker,
+  issue: { ...tracker.issue, columns: { ...tracker.issue.columns, stars: int, luck: int } },
+  tag: { columns: { id: int }, key: ["id"] },
+});
+const q = queries(schema);
+
+function connect() {
+  const seen = { sockets: 0, resets: 0, patches: "" };
+  class Watched extends WebSocket {
+    constructor(url: string) {
+      super(url);
+      seen.sockets++;
+      this.on("message", (data: ArrayBuffer, binary) => {
+        if (!binary) return;
+        seen.resets += Number((new Uint8Array(data)[1]! & 2) !== 0);
+        seen.patches += Buffer.from(data).toString("latin1");
+      });
+    }
+  }
+  const client = createClient({ url: rig.addresses, schema, user: 1, token: tokenFor(1), WebSocket: Watched });
+  onTestFinished(() => client.close());
+  const watch: typeof client.watch = (query) => {
+    const live = client.watch(query);
+    live.subscribe(() => {});
+    return live;
+  };
+  return { client, seen, watch };
+}
+
+test("columns come and go on one socket, and only the queries that name them fail", async () => {
+  const { client, seen, watch } = connect();
+  const [issue, people] = [watch(q.issue.where("id", "=", 100).one()), watch(q.person)];
+  await expect.poll(() => [issue.current.status, people.current.status]).toEqual(["complete", "complete"]);
+  seen.patches = "";
+
+  await rig.sql("ALTER TABLE issue ADD stars int NOT NULL DEFAULT 5, ADD luck int DEFAULT random() * 0 + 7");
+  await expect.poll(() => issue.current).toMatchObject({ data: { stars: 5, luck: 7 }, status: "complete" });
+  expect(await client.update("issue", { id: 100, stars: 1 }).outcome).toEqual({ status: "saved" });
+
+  const starred = watch(q.issue.where("stars", "<", 2));
+  await expect.poll(() => starred.current).toMatchObject({ data: [{ id: 100n }], status: "complete" });
+  const states: string[] = [];
+  starred.subscribe(({ status, reason }) => states.push(reason?.code ?? status));
+  await rig.sql("ALTER TABLE issue ALTER stars TYPE int USING stars - 1");
+  await expect.poll(() => starred.current).toMatchObject({ data: [{ stars: 0 }], status: "complete" });
+  expect(states).toEqual(["migrating", "complete"]);
+
+  await rig.sql("ALTER TABLE issue RENAME stars TO points; ALTER TABLE issue DROP luck");
+  await expect.poll(() => starred.current.reason?.message).toMatch(/"stars": it was renamed to "points"/);
+  expect(issue.current).toMatchObject({ data: { points: 0 }, status: "complete" });
+  expect([people.current.status, people.current.data.length]).toEqual(["complete", 100]);
+  expect([seen.sockets, seen.resets, seen.patches.includes("person ")]).toEqual([1, 1, false]);
+});
+
+test("new rules and a new table reach a connected client", async () => {
+  const { seen, watch } = connect();
+  const people = watch(q.person);
+  await expect.poll(() => people.current.data.length).toBe(100);
+  await rig.sql("CREATE TABLE tag (id int PRIMARY KEY); INSERT INTO tag VALUES (1), (2)");
+  await rig.apply({ tag: {} }, { tag: { read: true }, person: { read: ["id", "<=", 3] } });
+  await expect.poll(() => people.current.data.length).toBe(3);
+  const tags = watch(q.tag);
+  await expect.poll(() => tags.current).toEqual({ data: [{ id: 1 }, { id: 2 }], status: "complete" });
+  expect([seen.sockets, seen.resets]).toEqual([1, 1]);
+  await rig.apply({}, {});
+});
+
+test("a client that was offline keeps its other tables, and its pending write", async () => {
+  const { client, seen, watch } = connect();
+  const [issue, people] = [watch(q.issue.where("id", "=", 200).one()), watch(q.person)];
+  await expect.poll(() => [issue.current.status, people.current.data.length]).toEqual(["complete", 100]);
+  client.setOffline(true);
+  const write = client.update("issue", { id: 200, title: "across" });
+  await rig.sql("ALTER TABLE issue ADD later text DEFAULT 'yes'; ALTER TABLE issue DROP status");
+  seen.patches = "";
+  client.setOffline(false);
+  expect(await write.outcome).toEqual({ status: "saved" });
+  await expect.poll(() => issue.current.data).toMatchObject({ title: "across", later: "yes" });
+  expect([people.current.data.length, seen.resets, seen.patches.includes("person ")]).toEqual([100, 1, false]);
+});
