@@ -80,7 +80,7 @@ func (l Limits) withDefaults() Limits {
 		Connections:       min(cmp.Or(l.Connections, files), files-max(files/10, min(files/2, 1024))),
 		SocketsPerUser:    cmp.Or(l.SocketsPerUser, 256),
 		Loading:           cmp.Or(l.Loading, 32),
-		Waiting:           cmp.Or(l.Waiting, 8192),
+		Waiting:           cmp.Or(l.Waiting, 16384),
 		OpensPerSecond:    cmp.Or(l.OpensPerSecond, 50),
 		WritesPerSecond:   cmp.Or(l.WritesPerSecond, 100),
 		TokensPerSecond:   cmp.Or(l.TokensPerSecond, 2),
@@ -105,7 +105,7 @@ type patience struct {
 
 var defaultPatience = patience{
 	hello: 10 * time.Second, stranger: time.Second, message: 30 * time.Second, version: 3 * time.Second,
-	epoch: 5 * time.Second, line: 20 * time.Second, turn: 500 * time.Millisecond, write: 20 * time.Second,
+	epoch: 5 * time.Second, line: 45 * time.Second, turn: 500 * time.Millisecond, write: 20 * time.Second,
 	linger: 2 * time.Second, drain: 20 * time.Second, overhear: time.Second,
 }
 

@@ -9,12 +9,18 @@ const (
 	// From busy until the link is nearly used up, it grows by shortHold more.
 	busy, short = 0.65, 0.95
 	shortHold   = 300 * time.Millisecond
+	// While so many clients wait to be loaded, the cores that frames would take are better spent on them.
+	stormLength, stormHold = 512, 200 * time.Millisecond
 )
 
 // Hold returns how long a change should wait for others to share its frame. That trades delay for fewer frames, but
 // only as they get scarce, and most while a burst needs them.
 func (s *Server) Hold() time.Duration {
-	return holdFor(s.outbox.pace.crowding(time.Now()), s.outbox.bursting.Load())
+	hold := holdFor(s.outbox.pace.crowding(time.Now()), s.outbox.bursting.Load())
+	if s.admission.waiting.Load() > stormLength {
+		return max(hold, stormHold)
+	}
+	return hold
 }
 
 func holdFor(used float64, bursting bool) time.Duration {

@@ -3,6 +3,7 @@ package group
 import (
 	"bytes"
 	"cmp"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -54,8 +55,39 @@ func (s *KeySet) sort() {
 		}
 		return s.compare(a, b.table, s.bytes[b.start:b.end])
 	}
-	slices.SortFunc(s.keys, compare)
+	if len(s.keys) < manyKeys {
+		slices.SortFunc(s.keys, compare)
+	} else {
+		s.sortByBuckets(compare)
+	}
 	s.keys = slices.CompactFunc(s.keys, func(a, b heldKey) bool { return compare(a, b) == 0 })
+}
+
+const manyKeys = 128
+
+// sortByBuckets uses that hashes are spread evenly. It is a resume's keys that are many, and resumes come in storms.
+func (s *KeySet) sortByBuckets(compare func(a, b heldKey) int) {
+	width := bits.Len(uint(len(s.keys)))
+	places, sorted := make([]uint32, 1<<width+1), make([]heldKey, len(s.keys))
+	for _, k := range s.keys {
+		places[k.sum>>(32-width)+1]++
+	}
+	for i := range places[1:] {
+		places[i+1] += places[i]
+	}
+	for _, k := range s.keys {
+		place := &places[k.sum>>(32-width)]
+		sorted[*place] = k
+		*place++
+	}
+	start := uint32(0)
+	for _, end := range places {
+		if end > start+1 {
+			slices.SortFunc(sorted[start:end], compare)
+		}
+		start = end
+	}
+	copy(s.keys, sorted)
 }
 
 func (s *KeySet) compare(k heldKey, table uint32, key []byte) int {
