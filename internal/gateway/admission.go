@@ -16,13 +16,15 @@ const (
 	mostRetry  = 15 * time.Second
 
 	overloadReview = 100 * time.Millisecond
-	overloadRetry  = 2 * time.Second
+	overloadRetry  = 5 * time.Second
 
 	crowd            = 64                     // of waiting clients
 	slightlyBehind   = 300 * time.Millisecond // more than between two heartbeats
 	backlogReview    = 10 * time.Millisecond
 	longestGivingWay = 500 * time.Millisecond // for each turn, so that a full link still lets some in
 )
+
+var errOverloaded = overloaded(overloadRetry, "this node is too far behind to take more clients")
 
 // admission lets only a few arriving clients load at once, in the order that they ask. However many arrive, a connected
 // client's new query then waits behind the views of those few, and the engine sets the pace by finishing them.
@@ -73,7 +75,7 @@ func (a *admission) takeTurn(ctx context.Context) (loaded func(), refusal *proto
 	for a.engine.State().Overloaded { // those who are here come first
 		if !pause(ctx, overloadReview) {
 			a.turns.Release(1)
-			return nil, overloaded(overloadRetry, "this node is too far behind to take more clients")
+			return nil, errOverloaded
 		}
 	}
 	a.giveWay(ctx)

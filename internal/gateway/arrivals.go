@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net"
+	"runtime"
 	"syscall"
 	"time"
 )
@@ -12,6 +13,12 @@ const (
 	// leastFreeShare of the link goes to arrivals even when the clients that are there use it all.
 	leastFreeShare = 0.25
 	arrivalSlack   = 100 * time.Millisecond
+
+	// Go shares its cores equally among the goroutines that can run, so thousands at once would keep beats and ticks
+	// waiting for seconds. Whatever starts them does so in batches, and then goes to the back of the queue. The rest
+	// wait in the kernel.
+	acceptBatch = 32
+	readBatch   = 128
 )
 
 // pacedListener takes connections no faster than the link has room for them. Otherwise the clients of a dead machine
@@ -25,10 +32,14 @@ type pacedListener struct {
 
 	paidTo    time.Time
 	shortened bool
+	accepted  int
 }
 
 func (l *pacedListener) Accept() (net.Conn, error) {
 	time.Sleep(time.Until(l.paidTo))
+	if l.accepted++; l.accepted%acceptBatch == 0 {
+		runtime.Gosched()
+	}
 	conn, err := l.Listener.Accept()
 	if err != nil || isLoopback(conn) { // which crosses no link
 		return conn, err

@@ -18,6 +18,9 @@ var errTooManyQueries = protocol.Errorf(protocol.TooLarge, "a message may have %
 // arrive takes a client from its upgrade into the engine. Whatever waits on the client, the log or a database comes
 // before the client's turn to load, so that a turn is spent on the engine alone.
 func (c *session) arrive() error {
+	if c.server.cfg.Engine.State().Overloaded { // before its hello costs anything
+		return errOverloaded
+	}
 	hello, err := c.readHello()
 	if err != nil {
 		return err

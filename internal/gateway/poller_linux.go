@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"os"
+	"runtime"
 	"sync"
 	"syscall"
 
@@ -39,7 +40,7 @@ func newPoller() (*poller, error) {
 func (p *poller) close() { _ = p.file.Close() }
 
 func (p *poller) run() {
-	events := make([]unix.EpollEvent, 256)
+	events := make([]unix.EpollEvent, readBatch)
 	_ = p.raw.Read(func(epoll uintptr) (done bool) { // until the file is closed
 		for {
 			n, err := unix.EpollWait(int(epoll), events, 0)
@@ -54,6 +55,7 @@ func (p *poller) run() {
 			if n < len(events) && err != unix.EINTR {
 				return false
 			}
+			runtime.Gosched()
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"encoding/json"
 	"time"
 
 	"github.com/levada-sync/levada/internal/record"
@@ -88,7 +87,9 @@ func (c *session) askForKeys(r *resumption) error {
 			Type string
 			protocol.Keys
 		}
-		switch err := json.Unmarshal(text, &m); {
+		switch err := c.decode(text, &m); {
+		case err == errGone:
+			return err
 		case err != nil:
 			return protocol.Errorf(protocol.BadMessage, "%.200s", err)
 		case m.Type == "keys":

@@ -286,10 +286,11 @@ func (t *timeline) audit(u *user, stayed bool) {
 		}
 	}
 	for _, m := range missed {
-		if stayed || m.version <= u.replica.position.Version {
-			c.violation(u, check.OneVersion, "a row is not as Postgres has it",
-				fmt.Sprintf("it was last changed at version %d, and the replica is at %+v", m.version,
-					u.replica.position))
+		detail := fmt.Sprintf("it was last changed at version %d, and the replica is at %+v", m.version, u.replica.position)
+		if m.version <= u.replica.position.Version {
+			c.violation(u, check.OneVersion, "a row is not as Postgres has it", detail)
+		} else if stayed {
+			c.violation(u, check.Converges, "a row's last change never arrived", detail)
 		}
 		c.miss(measure.NeverArrived, m.time, "before the client stopped")
 	}
