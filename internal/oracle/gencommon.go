@@ -46,6 +46,15 @@ func (a *author) personalize(q object) {
 	if a.chance(70) {
 		terms = append(terms, a.aboutMe(t, 1))
 	}
+	if a.chance(40) {
+		terms = append(terms, a.test(&t.Columns[a.IntN(len(t.Columns))]))
+	}
+	if on := (object{}); a.chance(25) { // an anchor
+		for _, name := range t.Key {
+			on[name] = name
+		}
+		terms = append(terms, object{"exists": object{"from": t.Name, "on": on, "where": a.cond(t, 0)}})
+	}
 	if q["where"] != nil && a.chance(30) {
 		terms = append(terms, q["where"])
 	}

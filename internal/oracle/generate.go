@@ -30,6 +30,19 @@ type generator struct {
 
 // Generate returns the same case for the same seed.
 func Generate(seed uint64) *Case {
+	g := newGenerator(seed)
+	g.knobs()
+	g.steps()
+	g.c.Knobs.Tick, g.c.Knobs.RecordMS = pick(g, 0, 0, 2, 100), pick(g, 0, 1, 10, 10, 200)
+	for after, n := 0, pick(g, 0, 0, 1, 3, 10); n > 0; n-- {
+		after += 1 + g.IntN(1<<g.IntN(11)) // so that some fall in the recovery from the last
+		g.c.Knobs.Crashes = append(g.c.Knobs.Crashes, Crash{after, g.IntN(8), g.IntN(4)})
+	}
+	return g.c
+}
+
+// newGenerator draws the tables, rules, users and queries.
+func newGenerator(seed uint64) *generator {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 1)), c: &Case{Seed: seed}, domains: map[*palette][]any{}}
 	g.narrow, g.large = g.chance(20), g.chance(4)
 	g.personal = !g.narrow && g.chance(25)
@@ -47,14 +60,7 @@ func Generate(seed uint64) *Case {
 			g.addTwin()
 		}
 	}
-	g.knobs()
-	g.steps()
-	g.c.Knobs.Tick, g.c.Knobs.RecordMS = pick(g, 0, 0, 2, 100), pick(g, 0, 1, 10, 10, 200)
-	for after, n := 0, pick(g, 0, 0, 1, 3, 10); n > 0; n-- {
-		after += 1 + g.IntN(1<<g.IntN(11)) // so that some fall in the recovery from the last
-		g.c.Knobs.Crashes = append(g.c.Knobs.Crashes, Crash{after, g.IntN(8), g.IntN(4)})
-	}
-	return g.c
+	return g
 }
 
 func (g *generator) knobs() {
@@ -154,6 +160,9 @@ func (g *generator) tables() {
 			t.column(name).Nullable = false
 		}
 		for range pick(g, 0, 1, 2, 4) {
+			if g.personal && g.chance(70) {
+				continue // a guard is for the columns that no index has
+			}
 			g.addIndex(t, some(g, 1+g.IntN(3), ordered), nil)
 		}
 		g.c.Tables = append(g.c.Tables, t)

@@ -22,6 +22,7 @@ func (t *Template) Bind(params, claims Values) (*Query, error) {
 // binder keeps the first mistake, and carries on with NULL.
 type binder struct {
 	params, claims Values
+	read           *valuesRead // if set, in place of those
 	rule           bool
 	err            error
 }
@@ -157,6 +158,8 @@ func (b *binder) text(v operand) json.RawMessage {
 func (b *binder) value(v operand, t *row.Type) row.Cell {
 	if v.source == fromLiteral {
 		return v.literal
+	} else if b.read != nil {
+		return b.read.cellsOf(v, t, false)[0]
 	}
 	return b.parse(v, b.text(v), t)
 }
@@ -171,6 +174,9 @@ func (b *binder) parse(v operand, text []byte, t *row.Type) row.Cell {
 
 // list reads a param or claim for "in". A single value is a list of one.
 func (b *binder) list(v operand, t *row.Type) []row.Cell {
+	if b.read != nil && v.source != fromLiteral {
+		return slices.Clone(b.read.cellsOf(v, t, true))
+	}
 	var items []json.RawMessage
 	if v.source == fromLiteral || !bytes.HasPrefix(bytes.TrimSpace(b.text(v)), []byte("[")) ||
 		json.Unmarshal(b.text(v), &items) != nil {

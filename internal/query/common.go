@@ -11,24 +11,25 @@ import (
 // those of somebody whom no row mentions. Its common form is the query for that somebody, with IsUser and NotUser in
 // place of the comparisons. Its view takes note of the values that those tests meet, and is right for every other user.
 
-// Common returns the common form for a user whose gates have these facts, and the value that it leaves out. It has
-// no Plan if there is no such value, or if all that the query finds is the user's own.
-func (c *Compiled) Common(facts []Fact) (Form, row.Cell) {
-	if c.isLikely(facts) {
-		return c.likelyCommon, c.user
-	}
-	return c.compiler.common(c.secured.given(facts, true))
-}
-
 func (c *Compiler) common(q *Query) (Form, row.Cell) {
-	if !q.has((*Cond).namesSub) || q.Where.needsUser() {
-		return Form{}, nil
-	}
-	var a anonymizer
-	if form := c.form(a.query(q), common); a.user != nil && !form.Plan.unrouted {
-		return form, a.user
+	if q, user := anonymous(q); q != nil {
+		if form := c.form(q, common); !form.Plan.unrouted {
+			return form, user
+		}
 	}
 	return Form{}, nil
+}
+
+// anonymous returns a query without its user, or nil if it names none or would find nothing.
+func anonymous(q *Query) (*Query, row.Cell) {
+	if !q.has((*Cond).namesSub) || q.Where.needsUser() {
+		return nil, nil
+	}
+	var a anonymizer
+	if q = a.query(q); a.user == nil {
+		return nil, nil
+	}
+	return q, a.user
 }
 
 func (c *Cond) namesSub() bool { return c.personal && (c.Op == Equal || c.Op == NotEqual) }

@@ -2,10 +2,10 @@ package query
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -27,28 +27,19 @@ type Request struct {
 	weight   int
 }
 
-// Compiled is a Request for one user's claims.
-type Compiled struct {
-	// Gates are the views whose facts decide which view the user gets.
-	Gates []Form
-
-	compiler *Compiler
-	secured  *Secured
-
-	// When every gate simply holds; none if some gather values. Of the two forms, only the first to be asked for is made.
-	likely, likelyCommon Form
-	user                 row.Cell
-}
-
 // Compiler turns the queries of one schema into forms.
 type Compiler struct {
 	// Gathered is the most rows that a gate turns into a list. It changes no answer, and is set only before any use.
 	Gathered int
+	// InFull has every request compiled without a recipe, which lets a test show that they change no form.
+	InFull bool
 
 	schema    *row.Schema
 	rules     *Rules
 	templates cache[*Template]
 	plans     cache[*Plan]
+	recipes   cache[*recipe]
+	parsed    atomic.Uint64
 }
 
 // NewCompiler returns a compiler with empty caches.
@@ -67,7 +58,8 @@ func (c *Compiler) Request(text []byte, params Values) (Request, error) {
 		if err != nil {
 			return unparsed(text, params, err)
 		}
-		c.templates.put(text, template)
+		template.compiler, template.number, template.inputs = c, c.parsed.Add(1), c.rules.inputsOf(template)
+		c.templates.put(text, template, len(text), cacheBytes)
 	}
 	r := Request{template: template}
 	used := 0 // a param is read again at each use
@@ -86,45 +78,6 @@ func (c *Compiler) Request(text []byte, params Values) (Request, error) {
 // Weight is about the bytes that the query takes while it is open, apart from its rows.
 func (r Request) Weight() int { return r.weight }
 
-// Compile binds a request and applies the user's read rules.
-func (u *User) Compile(r Request) (*Compiled, error) {
-	c := u.Compiler
-	if r.template == nil || r.template.root == nil {
-		return nil, errors.New("no query")
-	}
-	clear(u.params)
-	q, err := r.template.Bind(r.values(u.params), u.claims)
-	if err != nil {
-		return nil, err
-	}
-	out := &Compiled{compiler: c, secured: u.secure(q)}
-	for _, gate := range out.secured.gates {
-		out.Gates = append(out.Gates, c.gateForm(gate))
-	}
-	if out.secured.query.weight() > 4*MaxBytes {
-		return nil, fmt.Errorf("%w: its values are over %d bytes", ErrShape, 4*MaxBytes)
-	}
-	if !slices.ContainsFunc(out.Gates, func(gate Form) bool { return gate.gathers >= 0 }) {
-		q := out.secured.given(slices.Repeat([]Fact{holds}, len(out.Gates)), false)
-		if out.likelyCommon, out.user = c.common(q); out.user == nil {
-			out.likely = c.form(q, notAGate)
-		}
-	}
-	return out, nil
-}
-
-// Form returns the view for a user whose gates have these facts.
-func (c *Compiled) Form(facts []Fact) Form {
-	if c.likely.Plan != nil && c.isLikely(facts) {
-		return c.likely
-	}
-	return c.compiler.form(c.secured.given(facts, false), notAGate)
-}
-
-func (c *Compiled) isLikely(facts []Fact) bool {
-	return (c.likely.Plan != nil || c.user != nil) && !slices.ContainsFunc(facts, func(f Fact) bool { return f != holds })
-}
-
 // What a form gathers, other than a column.
 const (
 	nothing  = -1
@@ -132,26 +85,33 @@ const (
 	common   = -3 // no gate either, and never the same as a form that is not common
 )
 
-func (c *Compiler) gateForm(gate *Query) Form {
+func (c *Compiler) gateQuery(gate *Query) (_ *Query, gathers int) {
 	q, gathers := *gate, nothing
 	if len(q.On) > 0 {
 		q.On, q.Limit, gathers = nil, c.Gathered+1, q.On[0].Child
 	}
-	return c.form(&q, gathers)
+	return &q, gathers
 }
 
-func (c *Compiler) form(q *Query, gathers int) Form {
+func (c *Compiler) form(q *Query, gathers int) Form { return c.encode(q, gathers, nil) }
+
+// encode makes a form, and shows the values of each test to a function, if there is one.
+func (c *Compiler) encode(q *Query, gathers int, show func([]row.Cell)) Form {
 	q = essential(q)
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
-	e.shape, e.args = e.shape[:0], e.args[:0]
+	e.shape, e.args, e.show = e.shape[:0], e.args[:0], show
 	e.ints(gathers)
 	e.query(q)
 	plan, ok := c.plans.get(e.shape)
 	if !ok {
 		plan = newPlan(q, c.rules, gathers >= nothing)
-		c.plans.put(e.shape, plan)
+		c.plans.put(e.shape, plan, len(e.shape), cacheBytes)
 	}
+	return e.form(plan, gathers)
+}
+
+func (e *encoder) form(plan *Plan, gathers int) Form {
 	// A node keeps a form for each view, so Args is the end of Key and no object of its own. Nothing writes to it.
 	shape := len(e.shape)
 	e.shape = append(e.shape, e.args...)
@@ -226,6 +186,7 @@ type encoder struct {
 	shape  []byte
 	args   row.Row
 	values row.Row
+	show   func([]row.Cell)
 }
 
 func (e *encoder) ints(values ...int) {
@@ -259,6 +220,9 @@ func (e *encoder) cond(c *Cond) {
 		e.order(c.Order)
 	}
 	if len(c.Values) > 0 {
+		if e.show != nil {
+			e.show(c.Values)
+		}
 		e.values = c.appendValues(e.values[:0])
 		e.args = e.args.Append(row.Cell(e.values))
 	}
@@ -314,11 +278,11 @@ func (c *cache[T]) get(key []byte) (T, bool) {
 	return value, ok
 }
 
-func (c *cache[T]) put(key []byte, value T) {
+func (c *cache[T]) put(key []byte, value T, weight, most int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.bytes += len(key); c.entries == nil || c.bytes > cacheBytes {
-		c.entries, c.bytes = map[string]T{}, len(key)
+	if c.bytes += weight; c.entries == nil || c.bytes > most {
+		c.entries, c.bytes = map[string]T{}, weight
 	}
 	c.entries[string(key)] = value
 }

@@ -3,6 +3,7 @@ package query
 import (
 	"iter"
 	"slices"
+	"unsafe"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -47,6 +48,9 @@ func (f Form) Fact(results iter.Seq[row.Row]) Fact {
 	return Fact(values)
 }
 
+// cells does not copy them. Nothing writes to a value.
+func (f Fact) cells() row.Row { return unsafe.Slice(unsafe.StringData(string(f)), len(f)) }
+
 // decide returns what is left of a gate's condition.
 func (f Fact) decide(c *Cond) *Cond {
 	switch {
@@ -56,7 +60,7 @@ func (f Fact) decide(c *Cond) *Cond {
 		return c
 	}
 	test := &Cond{Op: choose(c.Op == NotExists, In, NotIn), Column: c.Query.On[0].Parent}
-	for rest := row.Row(f); len(rest) > 0; {
+	for rest := f.cells(); len(rest) > 0; {
 		var value row.Cell
 		value, rest = rest.Next()
 		test.Values = append(test.Values, value)

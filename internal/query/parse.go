@@ -41,6 +41,11 @@ type Template struct {
 	schema *row.Schema
 	tables []*row.Table // that it names
 	weight int
+
+	// Only the Compiler that parsed it, if any, may go by these.
+	compiler *Compiler
+	number   uint64
+	inputs   *inputs
 }
 
 type queryTemplate struct {

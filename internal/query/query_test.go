@@ -90,7 +90,7 @@ func TestQueriesThatNeedTheSameRowsHaveOneForm(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		keys[c.likely.Key] = true
+		keys[c.Form(slices.Repeat([]Fact{holds}, len(c.Gates))).Key] = true
 	}
 	if len(keys) != 1 {
 		t.Errorf("%d forms", len(keys))

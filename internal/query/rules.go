@@ -59,16 +59,20 @@ func (r *Rules) add(schema *row.Schema, t *row.Table, kind string, tree any) err
 }
 
 // Read returns the condition on which a user may read a row of the table.
-func (r *Rules) Read(t *row.Table, claims Values) *Cond { return bindRule(r.read[t.ID], claims) }
+func (r *Rules) Read(t *row.Table, claims Values) *Cond {
+	return binder{claims: claims}.bindRule(r.read[t.ID])
+}
 
 // Write returns the condition that a row must meet, before and after, for a user to change it.
-func (r *Rules) Write(t *row.Table, claims Values) *Cond { return bindRule(r.write[t.ID], claims) }
+func (r *Rules) Write(t *row.Table, claims Values) *Cond {
+	return binder{claims: claims}.bindRule(r.write[t.ID])
+}
 
-func bindRule(rule *condTemplate, claims Values) *Cond {
+func (b binder) bindRule(rule *condTemplate) *Cond {
 	if rule == nil {
 		return never
 	}
-	b := binder{claims: claims, rule: true}
+	b.rule = true
 	if c := b.cond(rule); b.err == nil {
 		return c
 	}

@@ -81,6 +81,9 @@ type User struct {
 	claims Values
 	bound  map[*row.Table]*Cond
 	params Values // of the query that is being compiled
+
+	signature []byte
+	read      *valuesRead // in place of the claims, while it writes a recipe
 }
 
 // For returns a User with these claims.
@@ -92,7 +95,7 @@ func (c *Compiler) For(claims Values) *User {
 func (u *User) query(q *Query, parent *scope) *Query {
 	rule := u.bound[q.Table]
 	if rule == nil {
-		rule = u.rules.Read(q.Table, u.claims)
+		rule = binder{claims: u.claims, read: u.read}.bindRule(u.rules.read[q.Table.ID])
 		u.bound[q.Table] = rule
 	}
 	here := newScope(q.Table, q.On, parent, q.Where, rule)
