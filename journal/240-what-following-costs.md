@@ -35,9 +35,18 @@ A scan ends where a leaf says so, not a fence. Nothing confirms a filter's "no",
 is tested only then. A test spoils each word of a directory in six ways, and no answer may be wrong.
 
 **This moves about 130 MB into the page cache; it does not abolish them.** The gain is that the kernel may drop the parts that
-nobody reads, and that what it cannot drop is 5 bytes for 32 entries, not 38. The costs: a copy that is far larger than memory can take
-a disk read for the directory too, and where files get no huge pages the directory has lost them. We measured neither. Opening
-is quicker, 0.5 to 1.9 s against 1.1 to 2.9.
+nobody reads, and that what it cannot drop is 5 bytes for 32 entries, not 38.
+Opening is quicker, 0.5 to 1.9 s against 1.1 to 2.9.
+
+**It costs reads a little.** These are 030's reads, of keys that exist, at scale 0.2, with old and new side by side:
+
+| | before | now |
+|---|---|---|
+| cold read; busy board | 103 to 107; 60 to 65 µs | 108 to 111; 66 to 68 µs |
+| the same, from files without huge pages | 138 to 141; 75 µs | 137 to 143; 74 µs |
+| cold read with nothing in the page cache, not even the directory | 15 ms, 1.0 MB read | 24 to 26 ms, 1.7 MB read |
+
+Ending a short scan by looking at the next three entries, and not by a search, won back 2% for 40 lines, and was not kept. Real openings got quicker even so (241).
 
 ## Time
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -132,6 +133,7 @@ func (f *Follower) copyPostgres(ctx context.Context, current *postgresState) err
 	if err != nil {
 		return fmt.Errorf("copying from Postgres: %w", err)
 	}
+	debug.FreeOSMemory() // sorting leaves half a gigabyte of garbage, which would linger while the first clients come
 	f.postgresCopies.Add(1)
 	f.logger.Info("copied from Postgres", "rows", rows, "took", time.Since(began).Round(time.Millisecond))
 	return nil
