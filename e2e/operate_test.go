@@ -101,7 +101,8 @@ func TestAnOperatorSeesWhatClientsDo(t *testing.T) {
 
 	text, _ := w.get(node.Admin, "/metrics")
 	outcome{T: t, text: text}.want(0, "\nlevada_clients 1\n", `levada_queries_refused_total{code="bad_query"} 1`,
-		`levada_writes_total{outcome="saved"} 1`, "# TYPE levada_lag_seconds histogram", "\nlevada_slot_held 1\n")
+		`levada_writes_total{outcome="saved"} 1`, "# TYPE levada_lag_seconds histogram", "\nlevada_slot_held 1\n",
+		"\nlevada_log_storing 1\n")
 	if problems, err := promlint.New(strings.NewReader(text)).Lint(); err != nil || len(problems) > 0 {
 		t.Errorf("the metrics are unconventional: %v %v", problems, err)
 	}

@@ -55,6 +55,7 @@ type Server struct {
 	started time.Time
 	history history
 	slot    *cached[*upstream.Slot]
+	stream  *cached[*changelog.Stream]
 	status  *cached[*Status]
 
 	explaining sync.Mutex // one at a time, since each may use a query's whole budget
@@ -62,7 +63,7 @@ type Server struct {
 
 // New returns a Server. Watch must run for it to have a past, and for other nodes to know of it.
 func New(config Config) *Server {
-	s := &Server{config: config, started: time.Now(), slot: cachedSlot(config.Upstream)}
+	s := &Server{config: config, started: time.Now(), slot: cachedSlot(config.Upstream), stream: cachedStream(config.Log)}
 	s.status = &cached[*Status]{life: time.Second, fetch: s.gather}
 	return s
 }
@@ -70,7 +71,8 @@ func New(config Config) *Server {
 // Serve answers until the context ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	files, _ := fs.Sub(page, "page") // cannot fail
-	mux := processMux(s.slot, statsCollector(s.config.Stats), s.config.Lag.histogram, s.readiness())
+	mux := processMux(s.slot, statsCollector(s.config.Stats), s.config.Lag.histogram, s.readiness(),
+		streamCollector{s.stream})
 	mux.Handle("GET /{$}", http.FileServerFS(files))
 	mux.Handle("GET /page/", http.FileServerFS(page))
 	mux.HandleFunc("GET /stats", func(w http.ResponseWriter, _ *http.Request) { answer(w, s.config.Stats()) })

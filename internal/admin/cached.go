@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/upstream"
 )
 
@@ -50,6 +51,10 @@ func (c *cached[T]) peek(within time.Duration) (value T) {
 		return last.value
 	}
 	return value
+}
+
+func cachedStream(log *changelog.Log) *cached[*changelog.Stream] {
+	return &cached[*changelog.Stream]{life: slotLife, fetch: log.Stream}
 }
 
 // cachedSlot gives nil if Levada has no slot.

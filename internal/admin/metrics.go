@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/upstream"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -172,6 +173,7 @@ func (read statsCollector) Collect(out chan<- prometheus.Metric) {
 var (
 	postgresUp = one("postgres_up", "", "1 if Postgres answered; the slot's metrics are missing otherwise.").desc()
 	slotHeld   = one("slot_held", "", "1 while a tailer reads the slot.").desc()
+	secondHeld = one("second_tailer", "", "1 while a second tailer stands ready to hide the first's death.").desc()
 	slotKept   = one("slot_wal_bytes", "", "WAL that Postgres keeps because of the slot.").desc()
 	slotBehind = one("slot_unconfirmed_bytes", "", "WAL that the tailer has not confirmed.").desc()
 )
@@ -179,7 +181,7 @@ var (
 type slotCollector struct{ slot *cached[*upstream.Slot] }
 
 func (slotCollector) Describe(descs chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{postgresUp, slotHeld, slotKept, slotBehind} {
+	for _, desc := range []*prometheus.Desc{postgresUp, slotHeld, secondHeld, slotKept, slotBehind} {
 		descs <- desc
 	}
 }
@@ -196,8 +198,20 @@ func (c slotCollector) Collect(out chan<- prometheus.Metric) {
 		slot = new(upstream.Slot)
 	}
 	gauge(slotHeld, truth(slot.Holder != ""))
+	gauge(secondHeld, truth(slot.Second != ""))
 	gauge(slotKept, float64(slot.Kept))
 	gauge(slotBehind, float64(slot.Unconfirmed))
+}
+
+var logStoring = one("log_storing", "", "1 if the log answers, and has stored a batch in the last 3 s.").desc()
+
+type streamCollector struct{ stream *cached[*changelog.Stream] }
+
+func (streamCollector) Describe(descs chan<- *prometheus.Desc) { descs <- logStoring }
+
+func (c streamCollector) Collect(out chan<- prometheus.Metric) {
+	stream, _ := c.stream.get()
+	out <- prometheus.MustNewConstMetric(logStoring, prometheus.GaugeValue, truth(stream != nil && !stream.Stalled()))
 }
 
 // Sources lists the counters of /stats that metrics show.

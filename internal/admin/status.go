@@ -106,7 +106,7 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 	var postgresErr, logErr error
 	var asking sync.WaitGroup
 	asking.Go(func() { status.Slot, postgresErr = s.slot.get() })
-	asking.Go(func() { status.Stream, logErr = s.config.Log.Stream(ctx) })
+	asking.Go(func() { status.Stream, logErr = s.stream.get() })
 	if s.config.Log.Shared() {
 		status.Nodes = s.askPeers(ctx)
 	}
@@ -138,6 +138,9 @@ func (s *Status) judgeSources(postgresErr, logErr error) {
 		s.problem("%v", logErr)
 	case s.Stream == nil:
 		s.problem("the log has no stream yet; if that lasts, the tailer's output says why")
+	case s.Stream.Stalled() && s.Slot != nil && s.Slot.Holder != "":
+		s.problem("the log has stored nothing for %v, so WAL piles up; the tailer's output says why",
+			s.Stream.Idle.Round(time.Second))
 	case len(s.Stream.Lagging) > 0:
 		s.problem("log servers are down or behind: %v", s.Stream.Lagging)
 	}

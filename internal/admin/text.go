@@ -28,6 +28,9 @@ func (s *Status) String() string {
 		if slot.Holder != "" {
 			holder = "read from " + slot.Holder
 		}
+		if slot.Second != "" {
+			holder += ", and a copy of it from " + slot.Second
+		}
 		fmt.Fprintf(&b, "slot  %s, %s; keeps %s of WAL, %s of it unconfirmed\n",
 			slot.Name, holder, Bytes(slot.Kept), Bytes(slot.Unconfirmed))
 	}

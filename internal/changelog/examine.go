@@ -16,10 +16,14 @@ type Stream struct {
 	Bytes    int64         `json:"bytes"`
 	MaxBytes int64         `json:"max_bytes"`
 	Span     time.Duration `json:"span_ns"` // from its oldest batch to its newest
+	Idle     time.Duration `json:"idle_ns"` // since it last stored one
 	Replicas int           `json:"replicas"`
 	Leader   string        `json:"leader"`
 	Lagging  []string      `json:"lagging"` // replicas that are down or behind
 }
+
+// Stalled reports whether the stream lacks many heartbeats.
+func (s *Stream) Stalled() bool { return s.Idle > 3*time.Second }
 
 // Stream returns nil if no tailer has made it yet.
 func (l *Log) Stream(ctx context.Context) (*Stream, error) {
@@ -37,6 +41,7 @@ func (l *Log) Stream(ctx context.Context) (*Stream, error) {
 	s := &Stream{
 		Database: info.Config.Metadata[databaseKey], Bytes: int64(info.State.Bytes), MaxBytes: info.Config.MaxBytes,
 		Span: info.State.LastTime.Sub(info.State.FirstTime), Replicas: info.Config.Replicas,
+		Idle: info.TimeStamp.Sub(later(info.Created, info.State.LastTime)),
 	}
 	if info.Cluster != nil {
 		s.Leader = info.Cluster.Leader

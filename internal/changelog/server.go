@@ -22,9 +22,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// syncInterval is how long our own servers may hold a stored batch without syncing it to disk.
-const syncInterval = time.Second
-
 // ServerConfig describes one JetStream server. With only Dir it serves its own process and nobody else.
 type ServerConfig struct {
 	Dir    string
@@ -60,14 +57,15 @@ func StartServer(config ServerConfig) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("log server: %w", err)
 	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Server{config: config, lock: lock, done: make(chan struct{})}
-	if err := s.launch(); err != nil {
+	if err := s.start(); err != nil {
 		lock.Close()
 		return nil, fmt.Errorf("log server: %w", err)
 	}
 	var ctx context.Context
 	ctx, s.cancel = context.WithCancel(context.Background())
-	go s.outlastFullDisk(ctx)
+	go s.tend(ctx)
 	return s, nil
 }
 
@@ -96,9 +94,7 @@ func (s *Server) launch() error {
 	if err != nil {
 		return err
 	}
-	logger := &serverLogger{
-		to: cmp.Or(s.config.Logger, slog.Default()), fatal: make(chan error, 1), full: make(chan struct{}, 1),
-	}
+	logger := &serverLogger{to: s.config.Logger, fatal: make(chan error, 1), full: make(chan struct{}, 1)}
 	next.SetLogger(logger, false, false)
 	next.Start()
 	for deadline := time.Now().Add(time.Minute); err == nil; {
@@ -117,6 +113,7 @@ func (s *Server) launch() error {
 		}
 	}
 	next.Shutdown()
+	next.WaitForShutdown()
 	return err
 }
 
@@ -142,7 +139,9 @@ func (c ServerConfig) options() (*server.Options, error) {
 	}
 	o := &server.Options{
 		ServerName: cmp.Or(c.Name, "levada"), NoSigs: true, DontListen: c.Listen == "", Authorization: c.Secret,
-		JetStream: true, StoreDir: c.Dir, SyncInterval: syncInterval, DisableJetStreamBanner: true,
+		JetStream: true, StoreDir: c.Dir, DisableJetStreamBanner: true,
+		// Raft breaks if a power cut takes back what it has acknowledged. No client waits for these syncs.
+		SyncAlways: true,
 		// The stream has its own bound. The default here, a share of the free disk, could refuse it after a restart.
 		JetStreamMaxStore: 1 << 50,
 		// A reader that cannot keep up loses live batches, which it can fetch later. It must not slow the tailer.

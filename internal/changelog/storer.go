@@ -10,8 +10,8 @@ const (
 	// The stream serves only those who are far behind, so it is written in few, large messages.
 	storeGap   = 50 * time.Millisecond
 	retryPause = 200 * time.Millisecond
-	// The slot is confirmed only up to what has been in the stream for long enough to be on its disks.
-	confirmDelay = 2 * syncInterval
+	// The slot is confirmed only up to what has been in the stream for a while, for a NATS that syncs at intervals.
+	confirmDelay = 2 * time.Second
 )
 
 // storer copies a window to the stream, one message at a time, and confirms the slot behind it.
@@ -28,6 +28,7 @@ type storer struct {
 	confirmed  uint64
 	ripening   uint64 // stored, and to be confirmed
 	ripeningAt time.Time
+	stuck      stuck
 }
 
 // run returns when the context ends, or when the stream needs what only the slot still has.
@@ -43,6 +44,9 @@ func (s *storer) run(ctx context.Context) error {
 		}
 		if errors.Is(err, errForgotten) || errors.Is(err, ErrWrongLog) {
 			return err
+		}
+		if s.stuck.fail(err, s.log.jetStreamUp(ctx), time.Now()) {
+			s.log.replaceStream(ctx, s.database, err)
 		}
 		if !sleep(ctx, retryPause) {
 			return ctx.Err()
@@ -71,6 +75,7 @@ func (s *storer) resume(ctx context.Context) error {
 		s.place = placeAfter(&b)
 	}
 	s.ripening = min(s.ripening, head.last)
+	s.stuck.found(head.sequence)
 	return nil
 }
 
@@ -95,7 +100,7 @@ func (s *storer) storeNext(ctx context.Context) error {
 	s.place = end
 	if now := time.Now(); now.Sub(s.ripeningAt) >= confirmDelay {
 		if s.ripening > s.confirmed {
-			s.confirmed = s.ripening
+			s.confirmed, s.stuck = s.ripening, stuck{}
 			s.confirm(s.confirmed)
 		}
 		s.ripening, s.ripeningAt = end.version, now

@@ -74,15 +74,18 @@ func (l *Log) ensureStream(ctx context.Context, database string) error {
 		return err
 	}
 	replicas := l.replicas()
-	_, err = l.jetStream.CreateStream(ctx, jetstream.StreamConfig{
-		Name: streamName, Subjects: []string{storedSubject + "*"}, Metadata: map[string]string{databaseKey: database},
-		Storage: jetstream.FileStorage, Replicas: replicas, AllowDirect: true,
-		MaxBytes: l.config.MaxBytes, MaxAge: l.config.MaxAge,
-	})
-	if err == nil {
+	if _, err = l.jetStream.CreateStream(ctx, l.newStream(database, replicas, nil)); err == nil {
 		l.logger.Info("created the log's stream", "replicas", max(replicas, 1))
 	}
 	return err
+}
+
+func (l *Log) newStream(database string, replicas int, placement *jetstream.Placement) jetstream.StreamConfig {
+	return jetstream.StreamConfig{
+		Name: streamName, Subjects: []string{storedSubject + "*"}, Metadata: map[string]string{databaseKey: database},
+		Storage: jetstream.FileStorage, Replicas: replicas, Placement: placement, AllowDirect: true,
+		MaxBytes: l.config.MaxBytes, MaxAge: l.config.MaxAge,
+	}
 }
 
 func (l *Log) replicas() int {

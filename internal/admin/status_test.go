@@ -1,0 +1,19 @@
+package admin
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/upstream"
+)
+
+func TestStatusSaysWhenTheLogStoresNothing(t *testing.T) {
+	for idle, want := range map[time.Duration]string{time.Second: "All is well", time.Minute: "stored nothing for 1m0s"} {
+		s := &Status{Slot: &upstream.Slot{Holder: "a"}, Stream: &changelog.Stream{Idle: idle}}
+		if s.judgeSources(nil, nil); !strings.Contains(s.String(), want) {
+			t.Errorf("idle for %v:\n%s", idle, s)
+		}
+	}
+}

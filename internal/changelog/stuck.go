@@ -1,0 +1,76 @@
+package changelog
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/nats-io/nats.go/jetstream"
+)
+
+const (
+	// A stream that takes nothing for longer than any election, though JetStream itself answers, will not recover.
+	stuckPatience = 15 * time.Second
+	// A leader that refuses is no election, so such time counts this many times.
+	refusalWeight = 3
+)
+
+// stuck tells a stream that is damaged, as by a power cut of all its servers, from one that is only changing leaders.
+type stuck struct {
+	failed   time.Time     // when a store last failed
+	lost     time.Duration // by such failures since the stream last grew
+	sequence uint64        // the highest at which it was found to end meanwhile
+	replaced int           // times, to no avail
+}
+
+// found notes where the stream ends. A damaged one can acknowledge batches, and lose them again.
+func (s *stuck) found(sequence uint64) {
+	if sequence > s.sequence {
+		s.sequence, s.lost, s.failed = sequence, 0, time.Time{}
+	}
+}
+
+// fail reports whether it is time to replace the stream. While JetStream is down as a whole, the stream is not to blame.
+func (s *stuck) fail(err error, jetStreamUp bool, now time.Time) bool {
+	if !jetStreamUp {
+		s.lost, s.failed = 0, time.Time{}
+		return false
+	}
+	if took := now.Sub(s.failed); !s.failed.IsZero() {
+		if refusal, ok := errors.AsType[*jetstream.APIError](err); ok && refusal.Code == 400 {
+			took *= refusalWeight
+		}
+		s.lost += took
+	}
+	if s.failed = now; s.lost < stuckPatience<<min(s.replaced, 6) {
+		return false
+	}
+	*s = stuck{replaced: s.replaced + 1}
+	return true
+}
+
+func (l *Log) jetStreamUp(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, streamTimeout)
+	defer cancel()
+	_, err := l.jetStream.AccountInfo(ctx)
+	return err == nil
+}
+
+// replaceStream gives up what the stream holds: a node that lacks it can take another's copy, while a stream that
+// stays stuck fills Postgres's disk.
+func (l *Log) replaceStream(ctx context.Context, database string, cause error) {
+	config, configErr := l.streamConfig(ctx, database)
+	if errors.Is(configErr, ErrWrongLog) || errors.Is(configErr, jetstream.ErrStreamNotFound) {
+		return
+	}
+	l.logger.Warn("the stream is stuck, so it is replaced by an empty one", "error", cause)
+	ctx, cancel := context.WithTimeout(ctx, streamTimeout)
+	defer cancel()
+	err := l.jetStream.DeleteStream(ctx, streamName)
+	if err == nil && configErr == nil { // an operator may have placed it
+		_, err = l.jetStream.CreateStream(ctx, l.newStream(database, config.Replicas, config.Placement))
+	}
+	if err != nil {
+		l.logger.Warn("replacing the stream is not known to have worked", "error", err)
+	}
+}
