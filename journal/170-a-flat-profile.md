@@ -25,7 +25,8 @@ Nothing is large, and nearly all of it is waiting for memory: the hottest functi
 - *Rows that point into the copy's files.* It saves 500 MB and the copying. But the loop would then wait for the disk
   whenever the copy is larger than memory, and every merge would have to find and move those pointers.
 - *Compiling a query once for all values.* What the rules leave of a query depends on which of its values are equal, in many
-  places. A mistake would show one user another's rows, and the gain is 3%.
+  places. A mistake would show one user another's rows, and I put the gain at 3%. It was built all the same (2ecd644), with a
+  test that compares every such form with a full compilation.
 
 **What was kept.**
 
@@ -41,6 +42,9 @@ Nothing is large, and nearly all of it is waiting for memory: the hottest functi
 Fetching in stages for each hit, as before, had looked right. But a prefetch holds the processor until its page is looked
 up ([241](241-prefetches-that-did-not-overlap.md)), so four of them with work between cost four waits, and thirty in a row little more.
 
+I first passed over a faster JSON decoder, as 1% of the slice. But on a spare machine that takes 40,000 clients, hellos were
+6%, and their key lists are what the standard decoder is slowest at. The one that Go 1.27 adopts reads such a hello in 48 µs, not 108.
+
 **What did not help.**
 
 - *Fewer wake-ups.* The node slept and woke 6,000 times a second, and `perf` put 12% of it there. To see through the noise I
@@ -49,6 +53,5 @@ up ([241](241-prefetches-that-did-not-overlap.md)), so four of them with work be
   and single phases of one setting ran from 800 to 1,330. A third of the wake-ups are the runtime's own monitor. None was kept,
   since each adds delay for certain.
 - *The same fetching for groups that are due a patch.* No change: what missed there was something else, the alarms.
-- *Another JSON decoder.* A hello took 78 µs with the standard one, and 33 to 62 with three others. That is 1% of the node.
 - *Huge pages for Go's heap.* A collection took 195 ms instead of 265, which is 2% of the node. Only the runtime can ask for them
   in time, so that is left to the machine's setting.

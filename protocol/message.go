@@ -6,6 +6,9 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // Version is the protocol version that this package speaks.
@@ -202,11 +205,18 @@ func Unmarshal(frame []byte) (Message, error) {
 	if m == nil {
 		return &Unknown{Type: name}, nil
 	}
-	if err := json.Unmarshal(frame, m); err != nil {
+	if err := Decode(frame, m); err != nil {
 		return nil, fmt.Errorf("%s message: %w", name, err)
 	}
 	return m, nil
 }
+
+// Decode reads JSON as leniently as encoding/json, but in one pass. Hellos are most of what a node reads when it takes
+// over another's clients.
+func Decode(text []byte, into any) error { return jsonv2.Unmarshal(text, into, lenient) }
+
+var lenient = jsonv2.JoinOptions(
+	jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true), jsonv2.MatchCaseInsensitiveNames(true))
 
 // typeOf spares a pass over the frame when the type comes first, as our clients send it.
 func typeOf(frame []byte) (string, error) {
@@ -218,6 +228,6 @@ func typeOf(frame []byte) (string, error) {
 	var head struct {
 		Type string `json:"type"`
 	}
-	err := json.Unmarshal(frame, &head)
+	err := Decode(frame, &head)
 	return head.Type, err
 }

@@ -129,7 +129,7 @@ func (c *session) decode(text []byte, into any) error {
 	if c.input.hungUp() {
 		return errGone
 	}
-	return json.Unmarshal(text, into)
+	return protocol.Decode(text, into)
 }
 
 // earlyToken returns the token of a large hello if it comes near the start, so that a user who sends too many can be
