@@ -19,7 +19,8 @@ type ruleName struct {
 // RulesOf returns a schema's own rules, and what is wrong with those that a migration has left behind. Such a rule
 // denies. Its table's queries are refused too, since under a negation no rows would be a wrong answer.
 func RulesOf(schema *row.Schema) (*Rules, error) {
-	r := &Rules{read: map[uint32]*condTemplate{}, write: map[uint32]*condTemplate{}, broken: map[ruleName]bool{}}
+	r, _ := ParseRules(schema, nil)
+	r.broken = map[ruleName]bool{}
 	var tables map[string]map[string]json.RawMessage
 	_ = json.Unmarshal(schema.Rules, &tables) // their form was checked before they were stored
 	var problems []error
@@ -32,6 +33,10 @@ func RulesOf(schema *row.Schema) (*Rules, error) {
 			tree, err := decode(tables[name][kind])
 			if err == nil {
 				err = r.add(schema, t, kind, tree)
+			}
+			if err != nil && kind == "secret" { // the column may only have another name
+				kind = "read"
+				delete(r.read, t.ID)
 			}
 			if err != nil {
 				r.broken[ruleName{t.ID, kind}], problems = true, append(problems, err)
@@ -57,7 +62,7 @@ func (r *Rules) allow(t *Template) error {
 			return err
 		}
 	}
-	return nil
+	return r.secret.checkQuery(t.root, nil)
 }
 
 // unparsed returns, with the reason why it fails for now, a request that only Renew can use.

@@ -141,7 +141,7 @@ func (o *Operator) scans(terms []Term) []*Path {
 	terms = slices.CompactFunc(terms, func(a, b Term) bool { return a.Column == b.Column })
 	var all, kept []*Path
 	for _, index := range o.Table.Indexes {
-		if index.Usable() && (index.Only == nil || o.partial>>index.Number&1 == 1) {
+		if index.Usable() && !o.reveals(index) && (index.Only == nil || o.partial>>index.Number&1 == 1) {
 			all = append(all, o.scan(index, terms))
 		}
 	}

@@ -55,6 +55,7 @@ type Operator struct {
 	Guarded []*Cond
 
 	partial indexSet
+	secret  []int // columns
 }
 
 // Child returns the place in Operator.Children of the operator that runs this Exists or NotExists.
@@ -103,7 +104,7 @@ func newPlan(q *Query, rules *Rules, gate bool) *Plan {
 func (p *Plan) operator(q *Query, hidden, witness bool) *Operator {
 	o := &Operator{
 		Table: q.Table, On: q.On, Cursor: q.cursor(), Order: q.Order, Limit: q.Limit, Hidden: hidden, Witness: witness,
-		partial: q.partial,
+		partial: q.partial, secret: p.rules.secret[q.Table.ID],
 	}
 	var rest []*Cond
 	for _, c := range q.Where.conjuncts() {
@@ -244,7 +245,10 @@ func (p *Plan) driven(o *Operator, sub *Query) []*Path {
 	if !path.seeksBy(func(t Term) bool { return t.From == FromDriver }) {
 		return nil
 	}
-	driver := &Operator{Table: sub.Table, Order: sub.Order, Limit: NoLimit, Hidden: true, partial: sub.partial}
+	driver := &Operator{
+		Table: sub.Table, Order: sub.Order, Limit: NoLimit, Hidden: true,
+		partial: sub.partial, secret: p.rules.secret[sub.Table.ID],
+	}
 	for _, c := range sub.Where.conjuncts() {
 		if c.Local() {
 			driver.Filter = append(driver.Filter, c)

@@ -10,11 +10,12 @@ import (
 type Rules struct {
 	read, write map[uint32]*condTemplate
 	broken      map[ruleName]bool
+	secret      secrets
 }
 
-// ParseRules checks {"TABLE": {"read": COND, "write": COND}} against the schema.
+// ParseRules checks {"TABLE": {"read": COND, "write": COND, "secret": [COLUMN]}} against the schema.
 func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
-	r := &Rules{read: map[uint32]*condTemplate{}, write: map[uint32]*condTemplate{}}
+	r := &Rules{read: map[uint32]*condTemplate{}, write: map[uint32]*condTemplate{}, secret: secrets{}}
 	if len(text) == 0 || string(text) == "null" {
 		return r, nil
 	}
@@ -31,7 +32,7 @@ func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
 		if t == nil {
 			return nil, fmt.Errorf("rules: no synced table is called %q; add it to the configuration's tables", name)
 		}
-		fields, err := object(tables[name], "rules."+name, "read", "write")
+		fields, err := object(tables[name], "rules."+name, "read", "write", "secret")
 		if err != nil {
 			return nil, err
 		}
@@ -45,6 +46,9 @@ func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
 }
 
 func (r *Rules) add(schema *row.Schema, t *row.Table, kind string, tree any) error {
+	if kind == "secret" {
+		return r.secret.parse(t, tree)
+	}
 	p := parser{schema: schema, rule: true}
 	c, err := p.cond(tree, t, false, 0)
 	if err != nil {
