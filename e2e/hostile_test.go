@@ -90,6 +90,9 @@ var pryingQueries = []string{
 	`{"from": "account", "where": {"exists": {"from": "member", "on": {"team": "team"}, "where": ["person", "=", 5]}}}`,
 	`{"from": "note", "where": ["team", "in", {"auth": "guest"}]}`,
 	`{"from": "account", "order": [["pin", "asc"]]}`,
+	`{"from": "account", "order": [["id", "asc"]], "after": {"pin": "c"}}`,
+	`{"from": "note", "where": {"exists": {"from": "account", "where": ["pin", "like", "c%"]}}}`,
+	`{"from": "note", "where": {"not": {"exists": {"from": "account", "on": {"pin": "body"}}}}}`,
 	`{"from": "note", "related": {"r": {"from": "account", "on": {"pin": "body"}}}}`,
 	`{"from": "note", "related": {"r": {"from": "note", "related": {"r": {"from": "note"}}}}}`, // over budget
 	guess("classified", ""), guess("classified", `["team", "=", 1],`), guess("other", ""),
@@ -177,5 +180,18 @@ func TestHiddenRowsChangeNothingThatAHostileClientHears(t *testing.T) {
 		if !strings.Contains(with, string(code)) {
 			t.Errorf("no attempt ended in %s", code)
 		}
+	}
+}
+
+func TestASecretColumnIsSentButCannotBeAskedAbout(t *testing.T) {
+	t.Parallel()
+	discreet := bank
+	discreet.config = strings.Replace(bank.config, `"note": {"read"`, `"note": {"secret": ["body"], "read"`, 1)
+	s := start(t, discreet, devcluster.Options{}).spy(`, "queries": [
+		{"id": 1, "query": {"from": "note", "where": ["id", "=", 1]}},
+		{"id": 2, "query": {"from": "note", "where": ["body", "<", "m"]}}]`)
+	if heard := s.heard.String(); !strings.Contains(heard, fmt.Sprintf("%x", "note 1")) ||
+		!strings.Contains(heard, "note.body is secret") {
+		t.Errorf("the spy heard %s", heard)
 	}
 }

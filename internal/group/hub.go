@@ -150,7 +150,7 @@ func (q *Query) Compile(u *query.User) {
 		return
 	}
 	if q.request, q.err = u.Renew(q.request); q.err == nil {
-		q.compiled, q.err = u.Compile(q.request)
+		q.compiled, q.err = guarded(func() (*query.Compiled, error) { return u.Compile(q.request) })
 	}
 }
 

@@ -77,7 +77,8 @@ func (h *Hub) account(plan *query.Plan) *account {
 
 // takeSeat returns nil if the query has no common view that is worth having.
 func (h *Hub) takeSeat(s *subscription, compiled *query.Compiled, facts []query.Fact) *seat {
-	form, user := compiled.Common(facts)
+	var user row.Cell
+	form, _ := guarded(func() (form query.Form, _ error) { form, user = compiled.Common(facts); return form, nil })
 	if form.Plan == nil {
 		return nil
 	}
@@ -139,13 +140,15 @@ func (h *Hub) place(s *subscription) bool {
 		return true
 	}
 	compiled, err := h.compiled(s, compiled)
+	if err == nil {
+		err = h.setContent(s, compiled, s.facts())
+	}
 	if err != nil {
 		h.refuse(s, err)
 		return false
 	}
 	t.state = apart
 	h.Stats.SeatsLeft++
-	h.setContent(s, compiled.Form(s.facts()))
 	return true
 }
 

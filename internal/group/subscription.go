@@ -3,6 +3,7 @@ package group
 import (
 	"cmp"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -117,7 +118,7 @@ func (h *Hub) choose(s *subscription) error {
 	seat := h.takeSeat(s, compiled, facts)
 	h.leaveSeat(s)
 	if s.compiled, s.seat = nil, seat; seat == nil {
-		h.setContent(s, compiled.Form(facts))
+		return h.setContent(s, compiled, facts)
 	}
 	return nil
 }
@@ -128,7 +129,18 @@ func (h *Hub) compiled(s *subscription, kept *query.Compiled) (*query.Compiled, 
 		return kept, nil
 	}
 	h.bill(s, s.request.Weight()/weightPerWork)
-	return h.config.Compiler.For(s.group.claims).Compile(s.request)
+	return guarded(func() (*query.Compiled, error) { return h.config.Compiler.For(s.group.claims).Compile(s.request) })
+}
+
+// guarded keeps a bug of the compiler, which a client's query may reach, from ending the process.
+func guarded[T any](compile func() (T, error)) (_ T, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("a query could not be compiled, which is a bug; it is refused", "panic", cause)
+			err = errInternal
+		}
+	}()
+	return compile()
 }
 
 func (s *subscription) facts() []query.Fact {
@@ -139,11 +151,13 @@ func (s *subscription) facts() []query.Fact {
 	return facts
 }
 
-func (h *Hub) setContent(s *subscription, form query.Form) {
-	if s.content.shared == nil || s.content.shared.form.Key != h.keyFor(s.group, form) {
+func (h *Hub) setContent(s *subscription, compiled *query.Compiled, facts []query.Fact) error {
+	form, err := guarded(func() (query.Form, error) { return compiled.Form(facts), nil })
+	if err == nil && (s.content.shared == nil || s.content.shared.form.Key != h.keyFor(s.group, form)) {
 		h.dropContent(s)
 		h.acquire(&s.content, s, form, false)
 	}
+	return err
 }
 
 func (h *Hub) dropContent(s *subscription) {
