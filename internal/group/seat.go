@@ -39,16 +39,17 @@ type common struct {
 	hashes []uint32 // of their users
 
 	reviewed time.Duration // when those who sit apart were last looked at
-	waste    debt          // updates that changed nobody's rows
+	waste    debt          // work of updates that changed nobody's rows
 }
 
 const (
 	reviewSeats = 4 * time.Second
 
-	// A common view hears of everyone's rows, where a personal one may be routed by its user. It is given up if it is
-	// updated in vain this many times, beyond so many a second for each seat.
-	wasteBurst   = 200
-	wastePerSeat = 4
+	// A common view hears of everyone's rows, where a personal one may be routed by its user. It is given up once it
+	// has taken this much work in vain, beyond so much a second for each seat.
+	wasteBurst   = 4000
+	wastePerSeat = 20
+	mostWaste = wasteBurst/16 // in one tick, since a large transaction costs personal views as much
 
 	// Common views pay only where users meet, and few are mentioned. So each plan has an account, and while that is
 	// overdrawn only one chance in so many to open another is taken. A view that one user has alone is a small loss.
@@ -163,7 +164,7 @@ func (h *Hub) mentions(t *seat) bool {
 // commonChanged finds the users that a tick has mentioned. They have been given its deltas, which are taken back
 // before any patch is made.
 func (h *Hub) commonChanged(sh *shared, inVain bool) {
-	c := sh.common
+	c, effort := sh.common, h.views.Effort()
 	users, blinded := h.views.News()
 	if len(users) > 0 {
 		hashes := h.scratch.hashes[:0]
@@ -186,7 +187,7 @@ func (h *Hub) commonChanged(sh *shared, inVain bool) {
 		}
 	}
 	if inVain {
-		c.waste = debt{c.waste.after(h.now, float64(wastePerSeat*len(c.seats))) + 1, h.now}
+		c.waste = debt{c.waste.after(h.now, float64(wastePerSeat*len(c.seats))) + min(effort, mostWaste), h.now}
 	}
 	switch {
 	case c.waste.owed > wasteBurst && sh.err == nil:

@@ -77,12 +77,12 @@ func TestACommonViewThatStrangersKeepBusyIsGivenUp(t *testing.T) {
 	n, devices := team(t)
 	for i := range 2 * wasteBurst {
 		n.commit(n.op(row.Insert, "tag", 19, 1000+i))
-		n.wait(time.Millisecond)
+		n.wait(time.Microsecond)
 	}
 	n.expect("lists", n.lists(), 100)
 	n.expect("rows", len(devices[0].rows), 10)
 	updates := n.views.Stats.Updates
-	n.commit(n.op(row.Insert, "tag", 19, 5000))
+	n.commit(n.op(row.Insert, "tag", 19, 50_000))
 	n.expect("views updated", n.views.Stats.Updates-updates, 0)
 }
 

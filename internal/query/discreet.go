@@ -37,6 +37,9 @@ func (r *Rules) guard(o *Operator) {
 		for _, s := range index.Order {
 			known[s.Column] = true
 		}
+		for _, only := range index.Only {
+			known[only.Column] = true
+		}
 	}
 	o.Guard = o.Where.forAnyone()
 	o.Filter = slices.DeleteFunc(o.Filter, func(c *Cond) bool {

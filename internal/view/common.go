@@ -92,6 +92,9 @@ func (s *Set) News() (users []row.Cell, blinded bool) {
 	return r.mentioned, len(r.blinded) > 0
 }
 
+// Effort returns the work that the tick took for the view. It too is for a Changed.
+func (s *Set) Effort() int { return s.run.work + s.run.visited/visitsPerWork }
+
 // LookUp reports whether a user has a row in a blind window that the tick opened.
 func (s *Set) LookUp(user row.Cell) bool { return s.run.looksUp(user) }
 
