@@ -124,18 +124,22 @@ func (c *client) paced(large bool, compile func() (weight int)) bool {
 
 func (c *client) compile(compiler *query.Compiler, queries []protocol.Query) (compiled []group.Query, ok bool) {
 	compiled = make([]group.Query, len(queries))
-	user, weight, room := compiler.For(c.claims), 0, c.crew.weightRoom()
+	user, weight, beyond := compiler.For(c.claims), 0, 0
+	defer func() { c.crew.compiling.Add(-int64(beyond)) }()
 	for i, q := range queries {
 		one := func() int { // one that is refused has no weight, but was parsed
 			compiled[i] = group.Compile(user, q)
 			return compiled[i].Weight() + len(q.Query)
 		}
-		if weight > room {
+		if weight > group.OwnWeight && !c.crew.mayCompile(weight) {
 			compiled[i] = group.TooHeavy(q.ID)
 		} else if !c.paced(size(q) > largeBytes, one) {
 			return nil, false
 		}
-		weight += compiled[i].Weight()
+		if weight += compiled[i].Weight(); weight > group.OwnWeight {
+			beyond += compiled[i].Weight()
+			c.crew.compiling.Add(int64(compiled[i].Weight()))
+		}
 	}
 	return compiled, true
 }

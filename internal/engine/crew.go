@@ -37,6 +37,7 @@ type crew struct {
 	loops       atomic.Pointer[[]*loop] // of the current stage, within which it only grows
 	shortHanded atomic.Bool
 	moves       atomic.Int64
+	compiling   atomic.Int64 // the weight of messages that are being compiled, beyond their users' own
 	latest      atomic.Int64 // when the last tick that was handed on was committed, in Unix nanoseconds
 	ending      chan struct{}
 

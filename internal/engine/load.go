@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"github.com/levada-sync/levada/internal/group"
 )
 
 // share is a part of a loop's time. It is averaged over about two seconds, so that one slow tick moves nobody.
@@ -33,10 +35,12 @@ func (l *loop) backlog() time.Duration {
 	return 0
 }
 
-// weightRoom spares the compiling of queries that would only be refused.
-func (c *crew) weightRoom() (most int) {
+// mayCompile reports whether a message that has this weight so far may go on. It spares the compiling of queries that
+// would only be refused, and bounds what messages hold while their users wait for their share of a core.
+func (c *crew) mayCompile(weight int) bool {
+	most := 0
 	for _, l := range c.all() {
 		most = max(most, int(l.weightRoom.Load()))
 	}
-	return most
+	return weight <= most && c.compiling.Load() <= group.MaxWeight
 }

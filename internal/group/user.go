@@ -28,6 +28,8 @@ type user struct {
 const (
 	// MaxWeight bounds the bytes that one user's queries take, apart from their rows.
 	MaxWeight = 16 << 20
+	// OwnWeight is the part of that which it has whatever others do.
+	OwnWeight = MaxWeight / ownShare
 
 	maxUnrouted = 64
 

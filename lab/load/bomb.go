@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
@@ -92,22 +93,30 @@ func bomb(t, other *row.Table) object {
 	return object{"from": t.Name, "where": object{"or": tests}, "limit": limit}
 }
 
-// lurk never runs up a debt by opening. It keeps queries that read one row to open, and then try a hundred patterns on
-// every row that changes. Every few seconds it replaces them, in case they were refused.
+// lurk runs up little debt by opening. It keeps queries that no old row gets far in, and that try a hundred patterns on
+// every row with a later time. Every few seconds it replaces them, in case they were refused.
 func lurk(ctx context.Context, u *user) {
 	u.mu.Lock()
 	schema := u.replica.schema
 	u.mu.Unlock()
-	for schema != nil && ctx.Err() == nil {
+	if schema == nil {
+		return
+	}
+	has := func(t *row.Table, kind row.Kind) bool { return t.Type(t.Column(column(t, kind))).Kind == kind }
+	tables := slices.DeleteFunc(slices.Clone(schema.Tables[1:]), func(t *row.Table) bool {
+		return len(t.Key) == 0 || !has(t, row.Timestamp) || !has(t, row.Text)
+	})
+	for len(tables) > 0 && ctx.Err() == nil {
 		a := &attacker{user: u, addr: pick(u.crowd.plan.Nodes)}
 		var queries []protocol.Query
 		for i := range 20 {
-			t, never := pick(schema.Tables[1:]), []any{}
+			t, never := pick(tables), []any{}
 			for range 100 {
 				never = append(never, []any{column(t, row.Text), "ilike", "%" + strings.Repeat("_", 1+rand.N(20)) + "~%"})
 			}
+			later := []any{column(t, row.Timestamp), ">", time.Now().UTC().Format(time.RFC3339)}
 			queries = append(queries, protocol.Query{ID: uint32(i), Query: encode(object{
-				"from": t.Name, "where": object{"not": object{"or": never}}, "limit": 1,
+				"from": t.Name, "where": object{"and": []any{later, object{"or": never}}},
 			})})
 		}
 		brief, cancel := context.WithTimeout(ctx, 2*attackLength+rand.N(2*attackLength))
