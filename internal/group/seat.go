@@ -49,7 +49,7 @@ const (
 	// has taken this much work in vain, beyond so much a second for each seat.
 	wasteBurst   = 4000
 	wastePerSeat = 20
-	mostWaste = wasteBurst/16 // in one tick, since a large transaction costs personal views as much
+	mostWaste    = wasteBurst / 16 // in one tick, since a large transaction costs personal views as much
 
 	// Common views pay only where users meet, and few are mentioned. So each plan has an account, and while that is
 	// overdrawn only one chance in so many to open another is taken. A view that one user has alone is a small loss.

@@ -55,6 +55,14 @@ type draftRoutes struct {
 
 var parcels = sync.Pool{New: func() any { return new(parcel) }}
 
+// recycle lets a large parcel go. The pool is never idle, so in time all of its parcels would be as large.
+func (p *parcel) recycle() {
+	const keptBytes, keptItems = 256 << 10, 4096
+	if cap(p.bytes) <= keptBytes && cap(p.windows)+cap(p.entries)+cap(p.hashes) <= keptItems {
+		parcels.Put(p)
+	}
+}
+
 const (
 	firstAttempt = 1 << 10 // rows that a root may read before the next is tried
 	quickReads   = 4       // times that, in an opening that is not thorough

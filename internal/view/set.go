@@ -302,7 +302,7 @@ func (s *Set) adopt(o *Opening) {
 	o.View.Owner, o.View.cost = o.Owner, cost
 	s.unpack(o.View, o.parcel)
 	s.since[o.View.id] = o.tick
-	parcels.Put(o.parcel)
+	o.parcel.recycle()
 	s.count(o.View, 1)
 	s.Stats.Opened++
 }
