@@ -92,3 +92,21 @@ func FuzzRow(f *testing.F) {
 		_, _ = got.MarshalJSON()
 	})
 }
+
+func TestAColumnThatIsGoneKeepsItsCellsAndIsNeverShown(t *testing.T) {
+	const schema = `{"tables": [{"id": 2, "name": "t", "key": [0], "columns": [
+		{"name": "id", "type": {"kind": "int"}}, {"name": "%s", "type": {"kind": "text"}}]}]}`
+	old, _ := New(fmt.Appendf(nil, schema, "secret"))
+	narrowed, _ := New(fmt.Appendf(nil, schema, ""))
+	cells := []byte("\x02\x01\x02x")
+	patch := &protocol.Patch{Puts: protocol.Items{}.Append(2, cells), Digest: protocol.Hash(2, cells)}
+	if _, err := old.Apply(patch); err != nil {
+		t.Fatal(err)
+	}
+	narrowed.Inherit(old)
+	q, _ := narrowed.Compile([]byte(`{"from": "t"}`), nil, nil)
+	r := narrowed.Answer(q)[0]
+	if text, _ := r.MarshalJSON(); string(text) != `{"id":1}` || len(r.Columns()) != 1 || r.Get("") != nil {
+		t.Fatalf("it shows %s, with the columns %q", text, r.Columns())
+	}
+}

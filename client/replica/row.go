@@ -26,9 +26,11 @@ func (r Row) Bytes() []byte { return r.data }
 
 // Columns returns the names of the row's columns, in the table's order.
 func (r Row) Columns() []string {
-	names := make([]string, len(r.query.Table.Columns))
-	for i, c := range r.query.Table.Columns {
-		names[i] = c.Name
+	names := make([]string, 0, len(r.query.Table.Columns))
+	for _, c := range r.query.Table.Columns {
+		if c.Name != "" {
+			names = append(names, c.Name)
+		}
 	}
 	return names
 }
@@ -139,7 +141,9 @@ func (r Row) appendJSON(dst []byte) []byte {
 	separator, rest := byte('{'), r.data
 	for i, column := range r.query.Table.Columns {
 		var c row.Cell
-		c, rest = rest.Next()
+		if c, rest = rest.Next(); column.Name == "" {
+			continue
+		}
 		dst = r.query.Table.Type(i).AppendJSON(appendName(append(dst, separator), column.Name), c)
 		separator = ','
 	}
@@ -163,7 +167,7 @@ func appendName(dst []byte, name string) []byte {
 
 // Equal reports whether two answers to one query are the same.
 func Equal(a, b []Row) bool {
-	if len(a) > 0 && len(b) > 0 && a[0].query.Table.Revision != b[0].query.Table.Revision {
+	if len(a) > 0 && len(b) > 0 && a[0].query.Table != b[0].query.Table && !slices.Equal(a[0].Columns(), b[0].Columns()) {
 		return false // the same bytes may have other names
 	}
 	return slices.EqualFunc(a, b, func(x, y Row) bool {

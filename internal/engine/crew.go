@@ -53,7 +53,7 @@ func startCrew(config Config, epoch row.Epoch, first store.Tick) *crew {
 		started: time.Now(),
 		ending:  make(chan struct{}), clients: map[string]*client{},
 	}
-	c.schema, c.begun, c.counts = epoch.Schema, make(chan struct{}, 1), map[string]int64{}
+	c.schema, c.called, c.counts = epoch.Schema, make(chan struct{}, 1), map[string]int64{}
 	c.loops.Store(&[]*loop{startLoop(c, c.newStage(epoch), first)})
 	go c.supervise()
 	go c.usher()

@@ -27,6 +27,7 @@ const (
 type loop struct {
 	*crew
 	*stage
+	lingering
 
 	ticks    chan store.Tick // closed to end the run
 	requests requests
@@ -117,6 +118,9 @@ func (l *loop) run() {
 		close(p.work)
 	}
 	l.workers.Wait()
+	if l.former != nil {
+		l.former.Close()
+	}
 	if err != nil {
 		l.config.Log.Error("a read of the copy failed; clients are sent away until it is replaced", "error", err)
 		l.config.Damaged(err)
@@ -223,6 +227,13 @@ func (l *loop) flush() time.Duration {
 }
 
 func (l *loop) advance(t store.Tick) error {
+	if t.Schema != nil || l.former != nil {
+		return l.outlast(t)
+	}
+	return l.take(t)
+}
+
+func (l *loop) take(t store.Tick) error {
 	start := l.now()
 	l.hub.Strained = l.load() > strainedLoad
 	if err := l.hub.Advance(t); err != nil {

@@ -54,6 +54,7 @@ type node struct {
 	now     time.Duration
 	version uint64
 	clients int
+	first   *row.Schema
 }
 
 func newNode(t testing.TB, tune ...func(*Config)) *node {
@@ -64,6 +65,7 @@ func newNode(t testing.TB, tune ...func(*Config)) *node {
 		intTable("task", 1, []string{"id", "project", "rank"}, []row.Sort{{Column: 1}, {Column: 2, Desc: true}}),
 		intTable("tag", 2, []string{"task", "label"}, []row.Sort{{Column: 1}}),
 	})
+	schema.Rules = []byte(rules)
 	parsed, err := query.ParseRules(schema, []byte(rules))
 	if err != nil {
 		t.Fatal(err)
@@ -80,6 +82,7 @@ func newNode(t testing.TB, tune ...func(*Config)) *node {
 		f(&config)
 	}
 	n := &node{TB: t, store: storetest.Open(t, schema), opener: view.NewOpener(config.Budget.View), version: 1}
+	n.first = schema
 	n.Hub = NewHub(config, store.Tick{Version: 1, Snapshot: n.store.Snapshot()})
 	return n
 }
@@ -174,6 +177,7 @@ type device struct {
 	busy     bool
 	ended    *protocol.Error
 	queries  []protocol.Query
+	schema   *row.Schema // the latest that it was told of
 }
 
 func (n *node) connect(person int) *device {
@@ -214,8 +218,13 @@ func (d *device) open(text string, param int) uint32 {
 	return q.ID
 }
 
-func (d *device) Busy() bool              { return d.busy }
-func (d *device) Send(m protocol.Message) { d.ended, _ = m.(*protocol.Error) }
+func (d *device) Busy() bool { return d.busy }
+func (d *device) Send(m protocol.Message) {
+	d.ended, _ = m.(*protocol.Error)
+	if schema, ok := m.(*protocol.Schema); ok {
+		d.adopt(schema)
+	}
+}
 
 func (d *device) SendPatch(frame []byte, _ bool) {
 	p := &d.last

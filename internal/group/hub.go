@@ -58,12 +58,13 @@ type Hub struct {
 	// Hold is how long a change that no client has asked for waits for others to share its patch.
 	Hold time.Duration
 
-	config Config
-	schema protocol.Schema
-	views  *view.Set
-	shared map[string]*shared // by form
-	groups map[string]*Group  // by client id
-	users  map[string]*user
+	config    Config
+	schema    protocol.Schema
+	narrowing *narrowing // nil before the first migration
+	views     *view.Set
+	shared    map[string]*shared // by form
+	groups    map[string]*Group  // by client id
+	users     map[string]*user
 
 	version uint64
 	partway bool // through a transaction
@@ -132,7 +133,8 @@ type Query struct {
 	request  query.Request
 	compiled *query.Compiled
 	err      error
-	complete bool // another hub has called it so
+	complete bool          // another hub has called it so
+	expires  time.Duration // if it was closed while dormant
 }
 
 // Compile does the part of opening a query that needs no Hub, and so may run on any goroutine.
@@ -175,7 +177,7 @@ type Group struct {
 	closed  []*subscription // in their grace period, the oldest first
 	waiting int             // subscriptions without their view
 	queries map[uint32]*subscription
-	dormant map[uint32]query.Request // refused until a later schema
+	dormant map[uint32]Query // refused until a later schema
 	client  string
 	user    *user
 	claims  query.Values
@@ -199,7 +201,7 @@ type arriving struct {
 
 // has reports whether the client, which holds the key of a row, holds it as it is now.
 func (a *arriving) has(rows *view.Rows, id view.RowID, version uint64) bool {
-	if header := rows.Header(id); a.moved != nil {
+	if header := rows.Header(id); a.moved != nil && len(a.moved.keys) > 0 {
 		return a.moved.claim(a.moved.alike(header.Sum), uint32(header.Table), rows.Bytes(id))
 	}
 	return rows.Version(id) <= version // a replica at a version holds each row as of that version
@@ -304,6 +306,7 @@ func (h *Hub) Open(g *Group, queries []Query) {
 			h.turnDown(g, q)
 		case len(g.queries) >= h.config.Budget.Queries || !h.weights.allows(g.user.weight, q.Weight(), len(h.users)):
 			h.report(g, refusal(q.id, errTooMany))
+		case h.narrowing != nil && h.sifts(g, q):
 		default:
 			s := &subscription{group: g, id: q.id, request: q.request, complete: q.complete}
 			g.queries[q.id] = s
@@ -326,7 +329,7 @@ func (h *Hub) Close(now time.Duration, g *Group, ids []uint32) {
 }
 
 func (h *Hub) close(g *Group, id uint32, expires time.Duration) {
-	h.forgetDormant(g, id)
+	h.closeDormant(g, id, expires)
 	if s := g.queries[id]; s != nil && !s.closed {
 		s.closed, s.expires = true, expires
 		g.closed = append(g.closed, s)

@@ -1,9 +1,11 @@
 package group
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -16,12 +18,20 @@ import (
 // Compiler returns that of the hub's schema. The queries given to a hub must have been compiled by it.
 func (h *Hub) Compiler() *query.Compiler { return h.config.Compiler }
 
-// MoveOn takes a group out of the hub, whatever it is in the middle of. It returns nil only if the group has ended.
-func (h *Hub) MoveOn(g *Group) *Move {
+// MoveOn takes a group out of the hub, whatever it is in the middle of, for one under a later schema. It returns nil
+// only if the group has ended. As in a resume, rows are known by their keys and versions.
+func (h *Hub) MoveOn(g *Group, later *row.Schema) *Move {
 	if g.ended {
 		return nil
 	}
+	kept := later.Kept(h.schema.ID)
 	m := h.pack(g)
+	m.arrival.Held, m.rows = sizedKeySet(g.replica.rows.Len(), 0), new(KeySet)
+	for id := range g.replica.held() {
+		if table := uint32(h.views.Rows.Header(id).Table); kept(table) {
+			m.arrival.Held.addKey(table, h.keyOf(id))
+		}
+	}
 	m.arrival.news = news{states: g.news.states, claims: g.news.claims} // its ledger may be ahead of the next hub
 	if a := g.arriving; a != nil {                                      // this hub has sent it nothing
 		m.arrival.Held, m.arrival.Settled, m.arrival.Loaded, m.rows = a.held, a.settled, a.loaded, a.moved
@@ -47,12 +57,6 @@ func (h *Hub) dropEmptied(a *arriving) {
 	}
 }
 
-func (h *Hub) announce(g *Group) {
-	if a := g.arriving; a != nil && a.announced != "" && a.announced != h.schema.ID {
-		g.socket.Send(&h.schema)
-	}
-}
-
 // turnDown refuses a query that did not compile. If a later schema may cure that, the group keeps it for the next hub.
 func (h *Hub) turnDown(g *Group, q Query) {
 	h.forgetDormant(g, q.id)
@@ -62,27 +66,45 @@ func (h *Hub) turnDown(g *Group, q Query) {
 		!h.weights.allows(g.user.weight, q.Weight(), len(h.users)):
 		q.err = errTooMany
 	default:
-		if g.dormant == nil {
-			g.dormant = map[uint32]query.Request{}
-		}
-		g.dormant[q.id] = q.request
-		h.weights.add(&g.user.weight, q.Weight())
+		h.keepDormant(g, Query{id: q.id, request: q.request})
 	}
 	h.report(g, refusal(q.id, q.err))
 }
 
-func (h *Hub) forgetDormant(g *Group, id uint32) {
-	if request, ok := g.dormant[id]; ok {
-		delete(g.dormant, id)
-		h.weights.add(&g.user.weight, -request.Weight())
+func (h *Hub) keepDormant(g *Group, q Query) {
+	if h.forgetDormant(g, q.id); g.dormant == nil {
+		g.dormant = map[uint32]Query{}
+	}
+	g.dormant[q.id] = Query{id: q.id, request: q.request, complete: q.complete}
+	h.weights.add(&g.user.weight, q.Weight())
+}
+
+// closeDormant leaves it to the next hub to run out the grace period of a query that the client takes for complete.
+func (h *Hub) closeDormant(g *Group, id uint32, expires time.Duration) {
+	if q := g.dormant[id]; q.complete && q.expires == 0 {
+		q.expires = expires
+		g.dormant[id] = q
+	} else if !q.complete {
+		h.forgetDormant(g, id)
 	}
 }
 
-func (g *Group) dormantQueries() (queries []Query) {
+func (h *Hub) forgetDormant(g *Group, id uint32) {
+	if q, ok := g.dormant[id]; ok {
+		delete(g.dormant, id)
+		h.weights.add(&g.user.weight, -q.Weight())
+	}
+}
+
+func (g *Group) packDormant(m *Move) {
 	for _, id := range slices.Sorted(maps.Keys(g.dormant)) {
-		if g.queries[id] == nil {
-			queries = append(queries, Query{id: id, request: g.dormant[id]})
+		q := g.dormant[id]
+		if g.queries[id] != nil { // the client has used the id again
+			continue
+		}
+		if m.arrival.Queries = append(m.arrival.Queries, q); q.expires != 0 {
+			m.closed = append(m.closed, closing{id, q.expires})
 		}
 	}
-	return queries
+	slices.SortStableFunc(m.closed, func(a, b closing) int { return cmp.Compare(a.expires, b.expires) })
 }

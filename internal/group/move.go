@@ -28,19 +28,7 @@ func (h *Hub) MoveOut(g *Group) *Move {
 	if g.ended || g.hasNews() || g.waiting > 0 || h.partway {
 		return nil
 	}
-	defer h.Leave(g)
-	return h.pack(g)
-}
-
-func (h *Hub) pack(g *Group) *Move {
-	m := &Move{churn: g.replica.churn, record: g.clock.record, recordsPaid: g.recordsPaid, arrival: Arrival{
-		Client: g.client, User: g.user.name, Claims: g.claims, Position: g.position,
-		Socket: g.socket, Record: g.record, Loaded: func() {}, Schema: h.schema.ID, Announced: h.schema.ID,
-	}}
-	m.arrival.Queries = append(h.Queries(g), g.dormantQueries()...)
-	for _, s := range g.closed {
-		m.closed = append(m.closed, closing{s.id, s.expires})
-	}
+	m := h.pack(g)
 	size := 0
 	for id := range g.replica.held() {
 		size += len(h.views.Rows.Bytes(id))
@@ -51,6 +39,21 @@ func (h *Hub) pack(g *Group) *Move {
 		m.arrival.Held.addKey(uint32(header.Table), h.keyOf(id))
 		m.rows.add(uint32(header.Table), h.views.Rows.Bytes(id), header.Sum)
 	}
+	h.Leave(g)
+	return m
+}
+
+// pack returns all of a move but the rows.
+func (h *Hub) pack(g *Group) *Move {
+	m := &Move{churn: g.replica.churn, record: g.clock.record, recordsPaid: g.recordsPaid, arrival: Arrival{
+		Client: g.client, User: g.user.name, Claims: g.claims, Position: g.position,
+		Socket: g.socket, Record: g.record, Loaded: func() {}, Schema: h.schema.ID, Announced: h.schema.ID,
+	}}
+	m.arrival.Queries = h.Queries(g)
+	for _, s := range g.closed {
+		m.closed = append(m.closed, closing{s.id, s.expires})
+	}
+	g.packDormant(m)
 	return m
 }
 

@@ -122,7 +122,9 @@ func (h *Hub) release(u *use) {
 // Opened takes back openings that have been run, in any order.
 func (h *Hub) Opened(openings []*view.Opening) error {
 	for _, o := range openings {
-		if u := h.sponsor(o.Owner.(*shared)); u != nil {
+		if u := h.sponsor(o.Owner.(*shared)); u == nil && o.Err == nil {
+			o.Err = view.ErrReopen // nobody wants it, and after a migration it may be unable to catch up
+		} else if u != nil {
 			if o.Routes = &u.routes; o.View != nil {
 				o.View.Metered = u.owesWork(h.now) > workBurst/2
 			}

@@ -1,7 +1,6 @@
 package row
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -78,39 +77,6 @@ func (s *Schema) Kept(id string) func(table uint32) bool {
 	return func(table uint32) bool {
 		return int(table) < len(s.Tables) && !s.Tables[table].Hidden && uint64(s.Tables[table].Revision) <= latest
 	}
-}
-
-// Extends reports whether s only adds to an older schema, so that whoever goes on under the older one, with its rules
-// and its plans, still gives answers that are true.
-func (s *Schema) Extends(old *Schema) bool {
-	var oldRules, rules map[string]json.RawMessage
-	_, _ = json.Unmarshal(old.Rules, &oldRules), json.Unmarshal(s.Rules, &rules) // there may be none
-	for id, was := range old.Tables {
-		if was.Hidden {
-			continue
-		}
-		if id >= len(s.Tables) || !s.Tables[id].extends(was) || !bytes.Equal(oldRules[was.Name], rules[was.Name]) {
-			return false
-		}
-	}
-	return true
-}
-
-func (t *Table) extends(old *Table) bool {
-	if t.Hidden || t.Name != old.Name || !old.Indexes[0].Same(t.Indexes[0]) {
-		return false
-	}
-	for _, was := range old.Columns {
-		i := t.Column(was.Name)
-		if i < 0 || t.Columns[i].ID != was.ID || !reflect.DeepEqual(t.Columns[i].Type, was.Type) ||
-			t.Columns[i].Nullable && !was.Nullable {
-			return false
-		}
-	}
-	return !slices.ContainsFunc(old.Indexes, func(was *Index) bool {
-		i := slices.IndexFunc(t.Indexes, was.Same)
-		return was.Usable() && (i < 0 || t.Indexes[i].Unbuilt)
-	})
 }
 
 // Usable reports whether a plan may use the index.

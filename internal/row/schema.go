@@ -61,7 +61,7 @@ func (t *Type) Ordered() bool { return t.Kind != JSON && t.Kind != Array }
 
 // Column is a synced column.
 type Column struct {
-	Name     string `json:"name"`
+	Name     string `json:"name"` // empty if the column is gone, and only its cells are left
 	Type     Type   `json:"type"`
 	Nullable bool   `json:"nullable"`
 
@@ -239,7 +239,7 @@ func (s *Schema) Table(name string) *Table { return s.byName[name] }
 
 // Column returns the place of the column of that name, or -1.
 func (t *Table) Column(name string) int {
-	return slices.IndexFunc(t.Columns, func(c Column) bool { return c.Name == name })
+	return slices.IndexFunc(t.Columns, func(c Column) bool { return c.Name == name && name != "" })
 }
 
 // Type returns the type of a column.

@@ -18,7 +18,7 @@ func FuzzSchema(f *testing.F) {
 		_, _ = ParseTable(text)
 		if s, err := ParseSchema(text); err == nil {
 			s.Public()
-			s.Extends(s)
+			s.Narrow(s)
 			if _, err := ParseSchema(s.Text()); err != nil {
 				t.Fatal(err)
 			}

@@ -135,28 +135,3 @@ func (n *netter) addHidden(t *row.Table, op *row.Op, version uint64) {
 		n.find(t, nil, next).New = Stored{next, version}
 	}
 }
-
-// Under returns the tick as it is under an older schema, which the tick's own extends.
-func (t Tick) Under(old *row.Schema) Tick {
-	known := func(now *row.Table) *row.Table {
-		if int(now.ID) >= len(old.Tables) || old.Tables[now.ID].Hidden {
-			return nil
-		}
-		return old.Tables[now.ID]
-	}
-	changes, truncated := t.Changes, t.Truncated
-	t.Schema, t.Changes, t.Truncated = nil, make([]Change, 0, len(changes)), nil
-	for _, c := range changes {
-		if was := known(c.Table); was != nil {
-			cast := was.From(c.Table)
-			c.Table, c.Old.Row, c.New.Row = was, cast.Row(c.Old.Row), cast.Row(c.New.Row)
-			t.Changes = append(t.Changes, c)
-		}
-	}
-	for _, table := range truncated {
-		if was := known(table); was != nil {
-			t.Truncated = append(t.Truncated, was)
-		}
-	}
-	return t
-}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -20,7 +21,7 @@ func (w *world) alter() row.Op {
 	case choice == 0:
 		t.Columns = append(t.Columns, row.Column{
 			Name: fmt.Sprint("c", draft.Number), ID: 100 + draft.Number, Type: row.Type{Kind: row.Text},
-			Missing: []row.Cell{nil, {}, row.Cell("old")}[w.IntN(3)],
+			Nullable: true, Missing: []row.Cell{nil, {}, row.Cell("old")}[w.IntN(3)],
 		})
 	case choice == 1 && last > 2:
 		t.Columns = t.Columns[:last]
@@ -119,20 +120,46 @@ func TestMigrationsInTheMiddleOfTransactionsMatchTheModel(t *testing.T) {
 	}
 }
 
-// runMigration also checks that the schema before it can still be read, if the store says that it can.
+// runMigration also follows it under the schema before, for as long as a Former can. The changes must then add up to
+// what the last snapshot has, to the byte, and that to the model in the columns that are left.
 func runMigration(t *testing.T, w *world, s *Store) {
-	before, transactions := s.Origin().Epoch.Schema, append(w.transaction(), w.transaction()...)
-	last := &transactions[len(transactions)-1]
-	for range 1 + w.IntN(2) {
+	own, snapshot, replica := s.Origin().Epoch.Schema, s.Snapshot(), w.replica()
+	transactions := append(w.transaction(), w.transaction()...)
+	for range 1 + w.IntN(3) {
+		last := &transactions[len(transactions)-1]
 		last.Ops = append(last.Ops, w.alter(), w.op())
+		transactions = append(transactions, w.transaction()...)
 	}
-	lingers := true
-	applyAll(t, s, append(transactions, w.transaction()...), func(tick Tick) {
-		lingers = lingers && (tick.Schema == nil || tick.Schema.Extends(before))
+	former, lingers, left := NewFormer(own), true, own
+	defer former.Close()
+	applyAll(t, s, transactions, func(tick Tick) {
+		var err error
+		if tick.Snapshot.Retain(); !lingers {
+			tick.Snapshot.Release()
+		} else if tick, lingers, err = former.Translate(tick, snapshot); lingers {
+			follow(t, replica, tick)
+			snapshot.Release()
+			snapshot, left = tick.Snapshot, cmp.Or(tick.Schema, left)
+		}
+		must(t, err)
 	})
-	if lingers {
-		w.checkUnder(t, s, before)
+	defer snapshot.Release()
+	r := snapshot.Reader()
+	for id := 1; id < len(own.Tables) && lingers; id++ {
+		table, now := own.Tables[id], w.origin.Epoch.Schema.Tables[id]
+		for key, want := range w.rows[id] {
+			got, _ := r.Get(table, []byte(key))
+			if !sameStored(got, replica[id][string(table.AppendKey(nil, got.Row))]) {
+				t.Fatalf("the snapshot has %.40x, which the changes did not lead to", got)
+			}
+			for i, c := range left.Tables[id].Columns {
+				if c.Name != "" && !bytes.Equal(got.Row.Cell(i), want.Row.Cell(now.Column(c.Name))) {
+					t.Fatalf("%s is %.40x in %.40x", c.Name, got.Row.Cell(i), want)
+				}
+			}
+		}
 	}
+	must(t, r.Close())
 }
 
 func TestAHiddenTableIsFilledAndThenTakesTheOthersPlace(t *testing.T) {

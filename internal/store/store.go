@@ -62,8 +62,7 @@ type Tick struct {
 	Oldest  time.Time // when its first transaction did
 	More    bool      // it ends inside that transaction, so nobody may be shown its state
 
-	// Schema is set if this tick is the first under another schema, or with a further index built. The snapshot can
-	// still be read by the tables of an older schema that this one extends.
+	// Schema is set if this tick is the first under another schema, or with a further index built. See Former.
 	Schema *row.Schema
 
 	Changes   []Change     // at most one for each key; none for a table in Truncated

@@ -20,8 +20,13 @@ type heldRow struct {
 
 func (t *synced) cells(data []byte) ([]cell, error) {
 	cells, err := splitCells(data)
-	if err == nil && len(cells) != len(t.columns) {
-		err = fmt.Errorf("a row of %s has %d cells, not %d", t.Name, len(cells), len(t.columns))
+	if want := len(t.columns) + len(t.nameless); err != nil {
+		return cells, err
+	} else if len(cells) != want {
+		return cells, fmt.Errorf("a row of %s has %d cells, not %d", t.Name, len(cells), want)
+	}
+	for _, place := range slices.Backward(t.nameless) {
+		cells = slices.Delete(cells, place, place+1)
 	}
 	return cells, err
 }
@@ -89,12 +94,15 @@ type state struct {
 // adopt empties the tables that a new schema has revised or lost.
 func (s *state) adopt(next schema) {
 	for _, old := range s.schema {
-		if next.keeps(old) {
+		kept := next.keeps(old)
+		if kept && slices.Equal(old.nameless, next[old.id].nameless) {
 			continue
 		}
 		places, rows := s.rows.KeyValues()
 		for i, row := range rows {
-			if row.table.id == old.id {
+			if row.table.id == old.id && kept {
+				s.rows.Set(places[i], &heldRow{next[old.id], row.data})
+			} else if row.table.id == old.id {
 				s.rows.Delete(places[i])
 				s.digest -= protocol.Hash(old.id, row.data)
 			}
@@ -203,6 +211,9 @@ func (s schema) run(ops []protocol.Op, rows *rowSet) error {
 			continue
 		case verb != "insert":
 			cells, _ = t.literals(op.Row, older)
+		}
+		for _, place := range t.nameless {
+			cells = slices.Insert(cells, place, nil)
 		}
 		var data []byte
 		for _, c := range cells {

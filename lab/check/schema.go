@@ -13,6 +13,7 @@ type synced struct {
 	revision uint64
 	columns  []*column
 	key      []int // positions in columns
+	nameless []int // the places in a row of cells that the schema says are no column's, and that no app is shown
 }
 
 type schema map[uint32]*synced
@@ -50,8 +51,12 @@ func (d describedTable) match(tables catalog) (*synced, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &synced{table: t, id: d.ID, revision: d.Revision, key: d.Key}
-	for _, c := range d.Columns {
+	s := &synced{table: t, id: d.ID, revision: d.Revision}
+	for place, c := range d.Columns {
+		if c.Name == "" {
+			s.nameless = append(s.nameless, place)
+			continue
+		}
 		column, err := t.column(c.Name)
 		if err != nil {
 			return nil, err
@@ -65,6 +70,9 @@ func (d describedTable) match(tables catalog) (*synced, error) {
 		return got >= 0 && got < len(d.Columns) && d.Columns[got].Name == t.Columns[want].Name
 	}) {
 		return nil, fmt.Errorf("the key of %s is not its primary key", d.Name)
+	}
+	for _, place := range d.Key {
+		s.key = append(s.key, slices.IndexFunc(s.columns, func(c *column) bool { return c.Name == d.Columns[place].Name }))
 	}
 	return s, nil
 }

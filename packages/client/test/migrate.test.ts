@@ -61,7 +61,13 @@ test("columns come and go on one socket, and only the queries that name them fai
   await expect.poll(() => starred.current).toMatchObject({ data: [{ stars: 0 }], status: "complete" });
   expect(states).toEqual(["migrating", "complete"]);
 
-  await rig.sql("ALTER TABLE issue RENAME stars TO points; ALTER TABLE issue DROP luck");
+  const shown = new Set<string>();
+  issue.subscribe(({ data }) => shown.add(Object.keys(data!).slice(6).join()));
+  await rig.sql("ALTER TABLE issue DROP luck; UPDATE issue SET title = 'after' WHERE id = 100");
+  await expect.poll(() => issue.current.data?.title).toBe("after");
+  expect([...shown]).toEqual(["stars"]);
+
+  await rig.sql("ALTER TABLE issue RENAME stars TO points");
   await expect.poll(() => starred.current.reason?.message).toMatch(/"stars": it was renamed to "points"/);
   expect(issue.current).toMatchObject({ data: { points: 0 }, status: "complete" });
   expect([people.current.status, people.current.data.length]).toEqual(["complete", 100]);

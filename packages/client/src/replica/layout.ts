@@ -8,6 +8,7 @@ export interface TableLayout {
   readonly revision?: number;
   readonly name: string;
   readonly key: readonly number[];
+  /** One whose name is empty is gone, and its cells mean nothing. */
   readonly columns: readonly { readonly name: string; readonly type: ColumnType; readonly nullable?: boolean }[];
 }
 

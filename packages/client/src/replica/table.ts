@@ -86,7 +86,10 @@ export class Table {
 
   valueOf(row: Row): object {
     return (row.value ??= Object.fromEntries(
-      splitCells(row.bytes).map((bytes, i) => [this.layout.columns[i]!.name, appValue(this.types[i]!, bytes)]),
+      splitCells(row.bytes).flatMap((bytes, i) => {
+        const { name } = this.layout.columns[i]!;
+        return name ? [[name, appValue(this.types[i]!, bytes)]] : [];
+      }),
     ));
   }
 
