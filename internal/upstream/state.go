@@ -209,6 +209,9 @@ func (t *Tail) recallState(ctx context.Context, conn *pgx.Conn) error {
 		t.start).Scan(&text)
 	if errors.Is(err, pgx.ErrNoRows) {
 		const reason = "the slot is older than any schema on record"
+		if t.second {
+			return ended(reason)
+		}
 		return errors.Join(ended(reason), endEpoch(ctx, conn, t.epoch.ID, reason))
 	} else if err != nil {
 		return err
