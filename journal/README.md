@@ -21,6 +21,7 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 160 | the last check |
 | 170–179 | the slice, again |
 | 190–199 | hostile clients and overload |
+| 200–209 | the log, again: deaths, a thousand readers, power cuts |
 | 220–229 | migrations |
 | 230–239 | the checker and the faults, again |
 | 240–249 | what the copy and the records cost, and the second hour of churn |

@@ -15,9 +15,12 @@ import (
 const (
 	maxLanes = 3
 	// A tailer sends something in each pulseGap, so this much silence means that it, or the way to it, is dead.
-	laneSilence = 3 * pulseGap
-	mostDoubt   = 4 // doublings of that
-	doubtLife   = 20 * time.Second
+	laneSilence      = 3 * pulseGap
+	mostDoubt        = 2 // doublings of that, one for so many needless moves with no pause of doubtLife between them
+	mistakesPerDoubt = 3
+	doubtLife        = 10 * time.Second
+	// A process that wakes this late was not running, and needs as long to read what has come.
+	overslept = 50 * time.Millisecond
 )
 
 // lane is a connection that stays with one server. While it tries to reach that server again its methods can block
@@ -150,7 +153,10 @@ func (s *lanes) steer() {
 	var doubt doubt
 	for {
 		select {
-		case <-timer.C:
+		case due := <-timer.C:
+			if time.Since(due) > overslept {
+				time.Sleep(overslept)
+			}
 		case <-s.changed:
 		case <-s.running.Done():
 			return
@@ -187,7 +193,7 @@ func (d *doubt) patience(now time.Duration) time.Duration {
 	if now-d.mistaken > doubtLife {
 		d.mistakes = 0
 	}
-	return laneSilence << min(max(d.mistakes-1, 0), mostDoubt) // a tailer's death looks like one mistake
+	return laneSilence << min(d.mistakes/mistakesPerDoubt, mostDoubt)
 }
 
 func (d *doubt) cameBack(now time.Duration) {

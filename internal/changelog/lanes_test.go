@@ -112,8 +112,8 @@ func TestNeedlessMovesMakeTheNextSlowerForAWhile(t *testing.T) {
 		d.cameBack(at + away)
 		return d.patience(at + away)
 	}
-	for i, want := range []time.Duration{laneSilence, 2 * laneSilence, 4 * laneSilence} {
-		if got := move(time.Duration(i)*time.Second, pulseGap); got != want {
+	for i, want := range []time.Duration{1, 1, 2, 2, 2, 4, 4, 4, 4} {
+		if got := move(time.Duration(i)*time.Second, pulseGap); got != want*laneSilence {
 			t.Errorf("after %d needless moves: %v", i+1, got)
 		}
 	}
