@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/levada-sync/levada/internal/localpg"
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
 )
@@ -59,5 +61,38 @@ func TestPromotedStandbyHasEverySynchronousCommit(t *testing.T) {
 	pgtest.Exec(t, standby.URL("postgres"), "insert into t values (2)")
 	if n := count(t, standby.URL("postgres")); n != 2 {
 		t.Fatalf("%d rows, want 2", n)
+	}
+}
+
+// A slot that starts again from a moment with open transactions skips commits, unless it has its saved snapshot.
+func TestASlotThatIsTakenOverMissesNoCommit(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Server(t, localpg.Options{Settings: map[string]string{"synchronous_standby_names": "second"}})
+	standby := pgtest.Standby(t, primary, "second", localpg.Options{Settings: map[string]string{"wal_keep_size": "1GB"}})
+	url := primary.URL("postgres")
+	const inserts = `select count(*) from pg_logical_slot_get_binary_changes('kept', null, null,
+		'proto_version', '1', 'publication_names', 'p') where get_byte(data, 0) = ascii('I')`
+	pgtest.Exec(t, url, "create table t (n int)", "create publication p for table t",
+		"select pg_create_logical_replication_slot('kept', 'pgoutput')")
+	a, b := pgtest.Connect(t, url), pgtest.Connect(t, url)
+	for _, step := range []struct {
+		conn *pgx.Conn
+		sql  string
+	}{
+		{a, "begin; insert into t values (1)"}, {b, "checkpoint"}, {b, inserts}, {b, "begin; insert into t values (2)"},
+		{a, "commit"}, {a, "checkpoint"}, {b, "commit"}, {a, inserts}, {a, "insert into t values (3)"},
+	} {
+		if _, err := step.conn.Exec(t.Context(), step.sql); err != nil {
+			t.Fatal(err)
+		}
+	}
+	standby.Kill()
+	primary.Kill()
+	if err := standby.TakeOver(t.Context(), primary, "kept"); err != nil {
+		t.Fatal(err)
+	}
+	var n int
+	if err := pgtest.Connect(t, url).QueryRow(t.Context(), inserts).Scan(&n); err != nil || n == 0 {
+		t.Fatalf("the slot gave %d inserts: %v", n, err)
 	}
 }

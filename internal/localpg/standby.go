@@ -132,6 +132,12 @@ func (s *Server) TakeOver(ctx context.Context, primary *Server, slots string) er
 		err = errors.Join(err, os.Mkdir(to, 0o700), s.own(to),
 			copyFile(filepath.Join(from, "state"), state), s.own(state))
 	}
+	// Without these a slot must wait for a quiet moment in the WAL, and silently skips every commit until then.
+	snapshots, _ := filepath.Glob(filepath.Join(primary.DataDir(), "pg_logical", "snapshots", "*.snap"))
+	for _, from := range snapshots {
+		to := filepath.Join(s.DataDir(), "pg_logical", "snapshots", filepath.Base(from))
+		err = errors.Join(err, os.RemoveAll(to), copyFile(from, to), s.own(to))
+	}
 	for _, step := range []func(context.Context) error{s.Restart, s.Promote} {
 		if err == nil {
 			err = step(ctx)
