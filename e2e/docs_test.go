@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -190,6 +191,18 @@ func TestDocumentsNameOnlyWhatExists(t *testing.T) {
 	for _, flag := range find(w.file("docs/operating.md"), "`(--[a-z-]+)") {
 		if !strings.Contains(help["serve"]+help["explain"], flag+" ") {
 			t.Errorf("the guide names %s, which is no flag", flag)
+		}
+	}
+	var tests []string
+	for _, pattern := range []string{"../*/*_test.go", "../*/*/*_test.go", "../*/*/*/*_test.go"} {
+		paths, _ := filepath.Glob(pattern)
+		for _, path := range paths {
+			tests = append(tests, find(w.file(path[len("../"):]), `(?m)^func (\w+)\(`)...)
+		}
+	}
+	for _, name := range find(w.file("docs/promises.md"), "`((?:Test|Fuzz)\\w+)`") {
+		if !slices.Contains(tests, name) {
+			t.Errorf("a promise is said to be noticed by %s, which is no test", name)
 		}
 	}
 	for _, code := range find(w.file("protocol/error.go"), `Code = "(\w+)"`) {

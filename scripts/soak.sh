@@ -10,7 +10,8 @@ cd "$(dirname "$0")/.."
 : "${FAULTS=kill-node pause-node cut-node wipe-node stale-disk corrupt-disk full-disk kill-tailer pause-tailer
 	kill-log pause-log pause-log-machine wipe-log kill-records wipe-records restart-postgres failover-postgres lose-slot
 	slow-clients overload rolling-restart bad-links power-cut replace-machine
-	kill-records+restart-postgres kill-records+lose-slot wipe-records+failover-postgres mixed hostile}"
+	kill-records+restart-postgres kill-records+lose-slot wipe-records+failover-postgres mixed hostile
+	migrate migrate+cut-node+kill-tailer migrate+power-cut}"
 
 if [ "${1:-}" = one ]; then
 	fault=$2 workload=$3 report=$OUT/$2.$3.$STARTED
