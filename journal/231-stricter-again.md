@@ -37,10 +37,12 @@ steps. Now the hub's own policy writes records, at a faster pace; they are encod
 amended by the gateway's code. A node or a client can crash after any message, tick or opening, and one test tries every such place
 in turn. Only the table in Postgres and the queue before it are still stood in for.
 
-## One check was then made less strict
+## The same mistake, once more
 
-`overload` on Quaydesk (`3a5ede3`, seed 2301) failed with four late drops. The machine's load was 85. The fault lets a node run for a
-millisecond and then freezes it in proportion, but there the histories show frames only every 2.5 to 4.5 s. Two closes were sent into such a
-freeze and heard at least 6 s later; the other two drops came in the second patch after they were due. Promise 12 counts from when the node
-hears, and nothing in a frozen process can hear sooner. So a single freeze of over a second now counts as a cut of that node's links. On a
-quiet machine they last about a tenth of that, and nothing is excused. That run is not counted as passed.
+`overload` on Quaydesk (`3a5ede3`, seed 2301) failed with four late drops, with the machine's load at 85. The fault lets a node run for a
+millisecond and then freezes it in proportion, and there the histories show frames only every 2.5 to 4.5 s. Two closes were sent into such
+freezes and heard at least 6 s later; the other two drops came in the second patch after they were due.
+
+`6d8504c` counted a freeze of over a second as a cut of that node's links. Its reviewer showed that this excused too much: the freezes follow each other
+within milliseconds, so they chained into one, and promise 12 was hardly tested in a run that then said "passed". It is undone. The check is as before,
+and a run that breaks it after such freezes also says that the machine was too busy. So `overload` can still fail on a busy machine.

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/report"
 )
 
@@ -142,6 +143,9 @@ func (s *Script) Judge(r *report.Report) []string {
 		return []string{"the fault did not happen"}
 	}
 	problems := s.ledger.problems
+	if s.rig.frozeLong.Load() && r.Check != nil && r.Check.ByPromise[check.GraceEnds] > 0 {
+		problems = append(problems, "the machine is too busy for this fault: it froze a node for over a second at a time")
+	}
 	for i, injury := range s.ledger.sorted() {
 		w := r.Failure.Windows[i]
 		if s.laps {

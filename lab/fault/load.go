@@ -83,11 +83,11 @@ func (s *Stage) starve(
 		resumed := time.Now()
 		time.Sleep(on)
 		node.Pause()
-		paused, off := s.clock.Now(), min(length, time.Duration(float64(time.Since(resumed))*(1/share-1)))
+		off := min(length, time.Duration(float64(time.Since(resumed))*(1/share-1)))
 		measure.Sleep(ctx, off)
 		node.Resume()
 		if off > deafFreeze {
-			s.hindered(node, paused)
+			s.frozeLong.Store(true)
 		}
 	}
 	return <-answer

@@ -40,6 +40,7 @@ type rig struct {
 	firstOnly bool // the first node has a share of the clients of its own, and takes every fault
 
 	primary, standby *localpg.Server // they swap at a failover; only a fault that touches Postgres may use them
+	frozeLong        atomic.Bool     // see deafFreeze
 	failedOver       atomic.Bool
 	epochTurns       atomic.Int64 // counts the starts and the ends of the faults that end an epoch
 	recordedTurn     int64        // when clients were last given the time to get records; only for faults of those

@@ -107,7 +107,7 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 			result.Problems = append(result.Problems, problem.Error())
 		}
 	}
-	if r.fault != nil {
+	if result.Check = checked; r.fault != nil {
 		result.Problems = append(result.Problems, r.fault.Judge(result)...)
 	}
 	result.Checked(checked)
