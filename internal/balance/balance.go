@@ -28,11 +28,12 @@ const (
 
 // Load is what a node tells the others.
 type Load struct {
-	Node    string `json:"node"`
-	Host    string `json:"host,omitempty"` // as its clients name it
-	Clients int    `json:"clients"`
-	Waiting int    `json:"waiting,omitempty"` // of those, to be loaded
-	Open    bool   `json:"open"`              // it is ready, fresh and not draining
+	Node     string `json:"node"`
+	Host     string `json:"host,omitempty"` // as its clients name it
+	Clients  int    `json:"clients"`
+	Waiting  int    `json:"waiting,omitempty"`  // of those, to be loaded
+	Strained bool   `json:"strained,omitempty"` // it can hardly serve the clients that it has
+	Open     bool   `json:"open"`               // it is ready, fresh and not draining
 }
 
 // Peers is one node's knowledge of the others.

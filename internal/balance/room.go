@@ -23,7 +23,7 @@ func (p *Peers) Room(mine Load) Room {
 	}
 	var room Room
 	for _, r := range p.heard {
-		if !r.Open || r.Waiting > longLine {
+		if !r.Open || r.Strained || r.Waiting > longLine {
 			continue
 		}
 		places := total/nodes - r.Clients

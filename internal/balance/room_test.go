@@ -11,6 +11,7 @@ func TestClientsAreSentWhereThereIsRoomAndNoLine(t *testing.T) {
 	for _, load := range []Load{
 		{Host: "empty", Open: true}, {Host: "half", Clients: 300, Open: true}, {Host: "full", Clients: 600, Open: true},
 		{Host: "swamped", Clients: 300, Waiting: 300, Open: true}, {Host: "closed"},
+		{Host: "strained", Clients: 600, Strained: true, Open: true},
 	} {
 		load.Node = load.Host
 		peers.Hear(load, time.Now())

@@ -69,28 +69,28 @@ func readNow(fd uintptr, buffer []byte) (n int, ready bool) {
 	return max(n, 0), err != unix.EAGAIN
 }
 
-func (s *socket) roundTrip() (least time.Duration, ok bool) {
-	s.control(func(fd int) {
-		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			least = time.Duration(info.Min_rtt) * time.Microsecond
-			usual := time.Duration(info.Rtt) * time.Microsecond
-			ok = info.Unacked <= 1 && info.Retransmits == 0 && least <= usual && usual-least <= promptWithin
-		}
-	})
-	return least, ok
-}
-
-func (s *socket) acknowledged() (ok bool) {
-	s.control(func(fd int) {
-		unacknowledged, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
-		ok = err == nil && unacknowledged == 0
-	})
-	return ok
-}
-
-// control does nothing if the connection has been closed.
-func (s *socket) control(f func(fd int)) {
-	if raw, err := tcpOf(s.conn).SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { f(int(fd)) })
+func (s *socket) roundTrip() (time.Duration, bool) {
+	info := s.established()
+	if info == nil {
+		return 0, false
 	}
+	least, usual := time.Duration(info.Min_rtt)*time.Microsecond, time.Duration(info.Rtt)*time.Microsecond
+	return least, info.Unacked <= 1 && info.Retransmits == 0 && least <= usual && usual-least <= promptWithin
+}
+
+// acknowledged counts a connection that has ended too. When many clients leave at once, the link is not to blame.
+func (s *socket) acknowledged() bool {
+	info := s.established()
+	return info == nil || info.Unacked+info.Notsent_bytes == 0
+}
+
+// established returns what the kernel knows of the connection, or nil if either side has closed it.
+func (s *socket) established() (info *unix.TCPInfo) {
+	if raw, err := tcpOf(s.conn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { info, _ = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
+	}
+	if info == nil || info.State != unix.BPF_TCP_ESTABLISHED {
+		return nil
+	}
+	return info
 }

@@ -23,6 +23,9 @@ func (s *Server) Hold() time.Duration {
 	return hold
 }
 
+// Crowded reports whether the node has little of its link to spare.
+func (s *Server) Crowded() bool { return s.outbox.pace.crowding(time.Now()) > busy }
+
 func holdFor(used float64, bursting bool) time.Duration {
 	part := func(of time.Duration, from, to float64) time.Duration {
 		return time.Duration(min(max((used-from)/(to-from), 0), 1) * float64(of))

@@ -114,6 +114,13 @@ func TestTheKernelTellsWhetherAWriteWasAcknowledged(t *testing.T) {
 	eventually(t, func() bool { return !s.acknowledged() }, func() any { return "the client has not read that" })
 	p.frame()
 	eventually(t, func() bool { return s.acknowledged() == told }, func() any { return "the patch is in flight" })
+
+	s.SendPatch(make([]byte, 32<<20), false)
+	p.Close()
+	receive(t, g.left)
+	if _, isProbe := s.roundTrip(); isProbe || s.acknowledged() != told {
+		t.Error("a client that has gone is taken for a link that is backed up")
+	}
 }
 
 func TestTheHoldGrowsOnlyAsTheLinkFills(t *testing.T) {

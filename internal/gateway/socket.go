@@ -185,12 +185,14 @@ func (s *socket) closeLocked(reason *protocol.Error) {
 	if s.flushed != nil {
 		return
 	}
+	farewell := idle // to a client that has gone, or may have, as thousands can at once
 	if reason != nil {
+		farewell = prompt
 		s.outbox.counters.countClose(reason.Code)
 		text, _ := protocol.Marshal(reason) // it holds no raw JSON
 		s.queue(ws.OpText, text, prompt)
 	}
-	s.queue(ws.OpClose, ws.NewCloseFrameBody(ws.StatusNormalClosure, ""), prompt)
+	s.queue(ws.OpClose, ws.NewCloseFrameBody(ws.StatusNormalClosure, ""), farewell)
 	s.flushed = make(chan struct{})
 	_ = s.conn.SetReadDeadline(time.Unix(1, 0))
 	s.cancel()

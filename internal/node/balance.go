@@ -17,6 +17,8 @@ const (
 	loadSubject = "levada.peer.load"
 	loadBacklog = 256 // of reports not yet read; further ones are lost, and come again
 	freshEnough = 2 * time.Second
+	// A node that is found so far behind, or short of its link, asks for no clients for a while. Machines differ.
+	strainedBehind, strainLasts = 400 * time.Millisecond, 10 * time.Second
 )
 
 // balance tells the other nodes this one's load, and sheds clients as theirs suggests.
@@ -29,6 +31,7 @@ func (n *Node) balance(ctx context.Context) error {
 	defer subscription.Unsubscribe()
 
 	name, peers := rand.Text(), balance.New()
+	var strainedUntil time.Time
 	round := time.NewTimer(peers.Gap())
 	defer round.Stop()
 	for {
@@ -42,9 +45,13 @@ func (n *Node) balance(ctx context.Context) error {
 			}
 		case now := <-round.C:
 			state, stats := n.engine.State(), n.gateway.Stats()
+			if state.Ready && state.Behind > strainedBehind || n.gateway.Crowded() {
+				strainedUntil = now.Add(strainLasts)
+			}
 			mine := balance.Load{
 				Node: name, Host: n.gateway.Host(), Clients: int(stats["sockets"]), Waiting: int(stats["clients_waiting"]),
-				Open: state.Ready && state.Behind < freshEnough && !n.draining.Load() && !n.options.NoBalance,
+				Open:     state.Ready && state.Behind < freshEnough && !n.draining.Load() && !n.options.NoBalance,
+				Strained: now.Before(strainedUntil),
 			}
 			text, _ := json.Marshal(mine)              // cannot fail
 			_ = n.log.Bus().Publish(loadSubject, text) // without the log, nobody is fresh enough to balance

@@ -2,8 +2,8 @@ package load
 
 import (
 	"bufio"
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -51,7 +51,8 @@ func dialSocket(ctx context.Context, l *line, addr string, patience time.Duratio
 	// One byte at a time from the buffer, so that the handshake takes none of the first frame.
 	_, _, err = ws.Dialer{}.Upgrade(handshake{s.reader, conn}, &url.URL{Scheme: "ws", Host: addr, Path: "/sync"})
 	if err != nil {
-		return nil, errors.Join(err, conn.Close())
+		s.close()
+		return nil, cmp.Or(ctx.Err(), err)
 	}
 	s.patience = patience
 	return s, nil
