@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"slices"
 	"syscall"
@@ -175,6 +176,8 @@ func describe(reason error) string {
 	switch {
 	case errors.Is(reason, io.EOF), errors.Is(reason, io.ErrUnexpectedEOF):
 		return "the node closed the socket"
+	case errors.Is(reason, net.ErrClosed):
+		return net.ErrClosed.Error()
 	case errors.Is(reason, os.ErrDeadlineExceeded), os.IsTimeout(reason):
 		return core.ErrSilent.Error()
 	}
