@@ -23,3 +23,17 @@ func TestTimeSpentWaitingForACoreIsNotWork(t *testing.T) {
 		}
 	}
 }
+
+func TestALoopWhoseRoundsSpanReviewsIsSeenToBeBusy(t *testing.T) {
+	var busy share
+	for review := range 100 {
+		used := time.Duration(0)
+		if review%3 == 0 {
+			used = 3 * reviewEvery
+		}
+		busy.add(int64(used), reviewEvery)
+	}
+	if got := busy.get(); got < 0.99 {
+		t.Errorf("it seems busy for %.2f of the time", got)
+	}
+}

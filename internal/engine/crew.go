@@ -21,6 +21,7 @@ const (
 	heavyLoad    = 0.50 // and beyond this it hands groups on
 	// No further loop starts until the heaviest is busy for this many times heavyLoad in all, and has a core meanwhile.
 	saturated  = 1.7
+	farBehind  = 3 * time.Second
 	evenWithin = 0.4 // of the heaviest load; a move costs a first load, and arrivals even out the rest
 	moveShare  = 50  // a review moves at most one in so many of the clients
 )
@@ -167,13 +168,22 @@ func (c *crew) supervise() {
 			c.move(heaviest, lightest)
 		case heaviest.busyShare.get() < saturated*c.config.heavyLoad:
 		case len(c.all()) >= min(runtime.GOMAXPROCS(0)-1, maxLoops): // a core is left to the copy and the sockets
-		case heaviest.busyShare.get()*cores.ranShare(now) >= saturated*c.config.heavyLoad:
+		case heaviest.busyShare.get()*cores.ranShare(now) >= c.leastRunning(heaviest):
 			c.shortHanded.Store(true)
 		}
 	}
 }
 
 const maxLoops = 8
+
+// leastRunning is for how much of the time a loop must really run, to be given another. One that has fallen far behind
+// has less to lose by it.
+func (c *crew) leastRunning(l *loop) float64 {
+	if l.backlog()+c.config.Behind() > farBehind {
+		return c.config.heavyLoad
+	}
+	return saturated * c.config.heavyLoad
+}
 
 func (c *crew) move(from, to *loop) {
 	var movers []*client

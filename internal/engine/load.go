@@ -8,13 +8,21 @@ import (
 	"github.com/levada-sync/levada/internal/group"
 )
 
+const mostCarried = 2 * time.Second
+
 // share is a part of a loop's time. It is averaged over about two seconds, so that one slow tick moves nobody.
-type share struct{ bits atomic.Uint64 }
+type share struct {
+	bits    atomic.Uint64
+	carried time.Duration // work is reported when it ends, so what is longer than a review is spread over the next
+}
 
 func (s *share) get() float64 { return math.Float64frombits(s.bits.Load()) }
 
 func (s *share) add(used int64, elapsed time.Duration) {
-	latest := min(float64(used)/float64(elapsed), 1)
+	s.carried += time.Duration(used)
+	counted := min(s.carried, elapsed)
+	s.carried = min(s.carried-counted, mostCarried)
+	latest := float64(counted) / float64(elapsed)
 	s.bits.Store(math.Float64bits(s.get() + (latest-s.get())/6))
 }
 
