@@ -20,6 +20,7 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 150–154 | a second reading |
 | 160 | the last check |
 | 170–179 | the slice, again |
+| 180–189 | personal queries, a third workload, and compiling |
 | 190–199 | hostile clients and overload |
 | 200–209 | the log, again: deaths, a thousand readers, power cuts |
 | 220–229 | migrations |
