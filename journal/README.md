@@ -23,6 +23,7 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 180–189 | personal queries, a third workload, and compiling |
 | 190–199 | hostile clients and overload |
 | 200–209 | the log, again: deaths, a thousand readers, power cuts |
+| 210–219 | the target, again: the pace, the hold, storms |
 | 220–229 | migrations |
 | 230–239 | the checker and the faults, again |
 | 240–249 | what the copy and the records cost, and the second hour of churn |
