@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -159,19 +160,27 @@ func weightOf(queries []group.Query) (weight int) {
 	return weight
 }
 
-// Open first moves a group that is under a former schema, since the queries may need the current one.
+// Open leaves a group under a former schema to wait for its turn, unless the queries need the current one.
 func (c *client) Open(queries []protocol.Query) {
-	c.moveOn()
-	compiler, claims := c.loop.Load().compiler, c.claims
-	compiled, ok := c.compile(compiler, queries)
+	c.leaveFrozen()
+	l, claims := c.loop.Load(), c.claims
+	compiled, ok := c.compile(l.compiler, queries)
+	if ok && l.stage != c.crew.current() && slices.ContainsFunc(compiled, group.Query.Refused) {
+		c.moveOn()
+		l = c.loop.Load()
+		compiled, ok = c.compile(l.compiler, queries)
+	}
 	if !ok {
 		return
 	}
 	c.request(weightOf(compiled), func(hub *group.Hub, g *group.Group) {
-		if hub.Compiler() != compiler { // it has moved on meanwhile
+		if hub.Compiler() != l.compiler { // it has moved on meanwhile
 			recompile(hub, claims, compiled)
 		}
-		hub.Open(g, compiled)
+		held := hub.Holds(g)
+		if hub.Open(g, compiled); !held && hub.Holds(g) {
+			go c.moveOn()
+		}
 	})
 }
 
@@ -189,7 +198,7 @@ func (c *client) Close(ids []uint32, heard time.Time) {
 func (c *client) Refresh(claims query.Values) {
 	var queries []group.Query
 	var compiler *query.Compiler
-	c.moveOn()
+	c.leaveFrozen()
 	ok := c.request(maxUnheard, func(hub *group.Hub, g *group.Group) { // which waits
 		queries, compiler = hub.Queries(g), hub.Compiler()
 	})

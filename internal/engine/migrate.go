@@ -127,11 +127,13 @@ func (l *loop) outlast(t store.Tick) error {
 	}
 	t, ok, err := l.former.Translate(t, l.hub.Views().Snapshot())
 	if ok && t.Schema != nil {
-		waiting, most := l.hub.Narrow(t.Schema)
-		if l.urgent.Store(&waiting); most { // their views would only take time from the move
-			l.frozen.Store(true)
+		var waiting []string
+		if waiting, ok = l.hub.Narrow(t.Schema); ok {
+			l.urgent.Store(&waiting)
+			l.callUsher()
+		} else {
+			t.Snapshot.Release()
 		}
-		l.callUsher()
 	}
 	if !ok {
 		l.stuck = true

@@ -94,6 +94,13 @@ func (c *crew) stragglers() (held, served []*client) {
 	return held, served
 }
 
+// leaveFrozen comes before a request for more rows, which must not be read at a version that falls ever further behind.
+func (c *client) leaveFrozen() {
+	if c.loop.Load().frozen.Load() {
+		c.moveOn()
+	}
+}
+
 // moveOn takes the client's group to the current stage, if it is in another.
 func (c *client) moveOn() {
 	if c.loop.Load().stage == c.crew.current() {

@@ -18,6 +18,9 @@ import (
 // Compiler returns that of the hub's schema. The queries given to a hub must have been compiled by it.
 func (h *Hub) Compiler() *query.Compiler { return h.config.Compiler }
 
+// Refused reports whether the query did not compile.
+func (q Query) Refused() bool { return q.err != nil }
+
 // MoveOn takes a group out of the hub, whatever it is in the middle of, for one under a later schema. It returns nil
 // only if the group has ended. As in a resume, rows are known by their keys and versions.
 func (h *Hub) MoveOn(g *Group, later *row.Schema) *Move {

@@ -53,7 +53,10 @@ func (l *lingerer) commit(ops ...row.Op) {
 		l.Fatal("the hub cannot go on")
 	}
 	if tick.Schema != nil {
-		l.waiting, _ = l.Narrow(tick.Schema)
+		if l.waiting, ok = l.Narrow(tick.Schema); !ok {
+			tick.Snapshot.Release()
+			return
+		}
 		slices.Sort(l.waiting)
 	}
 	l.must(l.Advance(tick))
@@ -121,7 +124,8 @@ func TestANewRuleHoldsOnlyTheGroupsThatItReachesAndKeepsTheirGracePeriods(t *tes
 	l := n.migrate(func(s *row.Schema) { // the old rules lose their table, and the new ones do without it
 		s.Tables[2] = row.Vacancy()
 		s.Tables[2].ID = 2
-		s.Rules = []byte(`{"notice": {"read": true, "write": true}, "task": {"read": ["id", "<", 2]}, "tag": {"read": true}}`)
+		s.Rules = []byte(`{"notice": {"read": true, "write": true},
+			"task": {"read": ["id", "<", 2]}, "tag": {"read": true}}`)
 	})
 	l.commit(n.op(row.Update, "notice", 1, 8), n.op(row.Update, "task", 3, 1, 99))
 	n.expect("the clients that wait", l.waiting, []string{"2"})
@@ -134,4 +138,31 @@ func TestANewRuleHoldsOnlyTheGroupsThatItReachesAndKeepsTheirGracePeriods(t *tes
 	n.expect("the closed query within its grace period", ruled.states[closed].State, protocol.Complete)
 	n.wait(2 * time.Second)
 	n.expect("and after it", ruled.states[closed].State, protocol.Dropped)
+}
+
+func TestANewSecretHoldsAGroupThatOpensAQueryOnItsTable(t *testing.T) {
+	n := newNode(t)
+	n.insert("notice", 3, func(i int) []int { return []int{i, 7} })
+	d := n.connect(1)
+	l := n.migrate(func(s *row.Schema) {
+		s.Rules = []byte(strings.Replace(string(s.Rules), `"notice":{`, `"notice":{"secret":["value"],`, 1))
+	})
+	n.expect("held before it opens", l.Holds(d.group), false)
+	probe := d.open(valued, 7)
+	n.wait(time.Second)
+	n.expect("held, and sent nothing", []any{l.Holds(d.group), len(d.rows)}, []any{true, 0})
+	l.moveOn(d)
+	n.expect("the query that tests the secret", d.states[probe].Code, protocol.BadQuery)
+}
+
+func TestAHubThatWouldHoldMostGroupsStaysAsItIs(t *testing.T) {
+	n := newNode(t)
+	n.project(3, 5)
+	d := n.connect(1)
+	closed := d.open(board, 1)
+	n.wait(time.Second)
+	n.Close(n.now, d.group, []uint32{closed})
+	n.migrate(func(s *row.Schema) { s.Rules = []byte(`{}`) })
+	n.wait(31 * time.Second)
+	n.expect("the closed query, on time", d.states[closed].State, protocol.Dropped)
 }

@@ -16,17 +16,22 @@ type narrowing struct {
 
 // Narrow comes before the first tick after a migration, with what is left of the hub's schema. The groups that it does
 // not touch go on being served. The others get no further patch from this hub, which closes the views that cannot run.
-// It returns the clients that have something to wait for, and whether most groups are held.
-func (h *Hub) Narrow(left *row.Schema) (waiting []string, most bool) {
+// It returns the clients that have something to wait for.
+//
+// If most groups would be held it changes nothing and reports false: ticks would only take time from their move.
+func (h *Hub) Narrow(left *row.Schema) (waiting []string, ok bool) {
+	sieve := h.config.Compiler.Sieve(left)
+	if h.touched(sieve) > len(h.groups)/2 {
+		return nil, false
+	}
 	if h.narrowing == nil {
 		h.narrowing = &narrowing{schema: h.schema, held: map[*Group]bool{}}
 	}
 	n := h.narrowing
-	n.sieve = h.config.Compiler.Sieve(left)
+	n.sieve = sieve
 	if text, id := left.Public(); id != n.schema.ID {
 		n.schema, n.told = protocol.Schema{ID: id, Schema: text}, map[*Group]bool{}
 	}
-	held := 0
 	for client, g := range h.groups {
 		for _, s := range g.queries {
 			if q := (Query{id: s.id, request: s.request, complete: s.complete}); h.sifts(g, q) {
@@ -35,12 +40,27 @@ func (h *Hub) Narrow(left *row.Schema) (waiting []string, most bool) {
 				}
 			}
 		}
-		if held += count(n.held[g]); n.held[g] || len(g.dormant) > 0 {
+		if n.held[g] || len(g.dormant) > 0 {
 			waiting = append(waiting, client)
 		}
 	}
-	return waiting, held > len(h.groups)/2
+	return waiting, true
 }
+
+func (h *Hub) touched(sieve *query.Sieve) (groups int) {
+	for _, g := range h.groups {
+		for _, s := range g.queries {
+			if sieve.Fate(s.request) != query.Untouched {
+				groups++
+				break
+			}
+		}
+	}
+	return groups
+}
+
+// Holds reports whether a group gets no patch until it has moved on.
+func (h *Hub) Holds(g *Group) bool { return h.narrowing != nil && h.narrowing.held[g] }
 
 // sifts holds a group if the migration touches a query of it, and reports whether that must not run here. The next hub
 // then finds it among the dormant ones, and says what has become of it.

@@ -14,7 +14,7 @@ type Fate uint8
 // The fates.
 const (
 	Untouched Fate = iota
-	Reruled        // it still runs, but a read rule of one of its tables is another
+	Reruled        // it still runs, but one of its tables has another read rule, or other secrets
 	Lost           // it, or a rule of one of its tables, names what is gone
 )
 
@@ -27,14 +27,15 @@ type Sieve struct {
 
 // Sieve takes what Schema.Narrow has left of the compiler's schema.
 func (c *Compiler) Sieve(left *row.Schema) *Sieve {
-	var own, later map[string]struct{ Read json.RawMessage }
+	var own, later map[string]struct{ Read, Secret json.RawMessage }
 	left = left.Clone() // a clone's rules are spelt without spaces
 	_, _ = json.Unmarshal(c.schema.Clone().Rules, &own), json.Unmarshal(left.Rules, &later) // there may be none
 	left.Rules = c.schema.Rules
 	rules, _ := RulesOf(left)
 	s := &Sieve{left: NewCompiler(left, rules), reruled: map[string]bool{}, known: map[*Template]Fate{}}
 	for _, t := range c.schema.Tables {
-		s.reruled[t.Name] = !bytes.Equal(own[t.Name].Read, later[t.Name].Read)
+		was, now := own[t.Name], later[t.Name]
+		s.reruled[t.Name] = !bytes.Equal(was.Read, now.Read) || !bytes.Equal(was.Secret, now.Secret)
 	}
 	return s
 }
