@@ -41,5 +41,10 @@ its socket only every 20 ms; 0.16 cores more in Postgres; and two more connectio
 Three windows had a longest sample of 1.8 to 3.9 s, with the p99 of those seconds at 41 to 311 ms. We looked for a stuck reader and found none; one such sample, of 1.1 s,
 was outside any fault. We take them for rows that came into a client's view, which the lab counts from an earlier commit ([123](123-what-the-target-runs-left.md)), but did not trace them.
 
+A third run, of `pause-log-machine` and then the faults of Postgres, power and disks, had no violation either; its three stalls were 0.30 to 0.33 s.
+
+**At 200,000 clients on separate machines,** the worst p99 of a second was 773 ms when the slot's holder was killed (1.5 s before), and 412 and 378 ms when a machine
+with a log server and a tailer was cut off (2.9 and 3.7 s before). In most seconds it is 200 to 300.
+
 **Left open.** After a takeover there is no second tailer for 2 to 4 s, and a death then costs what it did. A tailer that is cut off
 from Postgres still sends pulses, so standbys go by whether its version advances.

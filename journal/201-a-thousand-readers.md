@@ -34,3 +34,13 @@ In each of these five runs every reader got the same commits. Their waits say mo
 | a log server frozen for 8 s, with 40 to 170 threads waiting for 23 cores; twice | 1.1 to 8.4 s | 10 to 28 s | up to 2.0 s |
 
 Two earlier runs, of 1,000 and 400 readers that got only one or two cores, did not finish.
+
+**On separate machines it works,** with no flag: eight machines of 125 readers, and the same three 2-core log servers that had failed. Once each:
+
+| | p50 | p99 | longest | the nodes' clients |
+|---|---|---|---|---|
+| in peace | 46 to 52 ms | 81 to 87 ms | 431 ms | p50 from 60 to 92 ms; p99 unchanged, at about 300 |
+| one log machine cut off for 15 s | | 120 to 140 ms | 661 ms | worst p99 of a second, 490 ms |
+
+All readers got the same commits. The log's machines were busy on 0.85 to 1.2 of their 2 cores, with their tailers and the network's tunnel.
+We do not know which of the four causes had mattered most. A thousand readers that are all far behind at once have only been simulated, in `turns_test.go`.

@@ -63,7 +63,8 @@ type Server struct {
 
 // New returns a Server. Watch must run for it to have a past, and for other nodes to know of it.
 func New(config Config) *Server {
-	s := &Server{config: config, started: time.Now(), slot: cachedSlot(config.Upstream), stream: cachedStream(config.Log)}
+	s := &Server{config: config, started: time.Now(), slot: cachedSlot(config.Upstream)}
+	s.stream = cachedStream(config.Log)
 	s.status = &cached[*Status]{life: time.Second, fetch: s.gather}
 	return s
 }

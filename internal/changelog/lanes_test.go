@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -10,7 +11,7 @@ import (
 	"time"
 )
 
-func startCluster(t *testing.T) (servers []*Server, urls []string) {
+func startCluster(t *testing.T, secure *tls.Config) (servers []*Server, urls []string) {
 	var routes []string
 	for range 3 {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -22,6 +23,7 @@ func startCluster(t *testing.T) (servers []*Server, urls []string) {
 	}
 	for i, route := range routes {
 		config := ServerConfig{Name: fmt.Sprint("log", i), Listen: "127.0.0.1:0", RouteListen: route, Routes: routes}
+		config.TLS = secure
 		servers = append(servers, startServer(t, config))
 		urls = append(urls, servers[i].URL())
 	}
@@ -81,7 +83,7 @@ func connectByWires(t *testing.T, urls []string) (*Log, *wire) {
 
 func TestSilentServerIsLeftBeforeItsPingsFailAndTakenBackAfter(t *testing.T) {
 	t.Parallel()
-	_, urls := startCluster(t)
+	_, urls := startCluster(t, nil)
 	tailer, tailers := connectByWires(t, urls)
 	reader, readers := connectByWires(t, urls)
 	s, r, version := startScript(t, tailer, "e", 1, 0), newReader(t, reader, 1), uint64(1)

@@ -103,7 +103,7 @@ func TestLogHealsAfterItsDisksLoseWrites(t *testing.T) {
 }
 
 func cutPower(t *testing.T, seed uint64) {
-	servers, urls := startCluster(t)
+	servers, urls := startCluster(t, nil)
 	l, slot := connect(t, Config{URLs: strings.Join(urls, ",")}), &endless{began: time.Now()}
 	l.logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	stop := slot.tail(t, l)

@@ -69,20 +69,7 @@ func selfSigned(t *testing.T) *tls.Config {
 func TestClusterOverMutualTLS(t *testing.T) {
 	t.Parallel()
 	config := selfSigned(t)
-	var routes, urls []string
-	for range 3 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		routes = append(routes, listener.Addr().String())
-		listener.Close()
-	}
-	for _, route := range routes {
-		urls = append(urls, startServer(t, ServerConfig{
-			Name: route[len("127.0.0.1:"):], Listen: "127.0.0.1:0", RouteListen: route, Routes: routes, TLS: config,
-		}).URL())
-	}
+	_, urls := startCluster(t, config)
 	if _, err := Connect(Config{URLs: urls[0], TLS: selfSigned(t), Logger: quiet}); err == nil {
 		t.Error("trusted an unknown certificate")
 	}

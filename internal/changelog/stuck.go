@@ -30,7 +30,7 @@ func (s *stuck) found(sequence uint64) {
 	}
 }
 
-// fail reports whether it is time to replace the stream. While JetStream is down as a whole, the stream is not to blame.
+// fail reports whether it is time to replace the stream. While all JetStream is down, the stream is not to blame.
 func (s *stuck) fail(err error, jetStreamUp bool, now time.Time) bool {
 	if !jetStreamUp {
 		s.lost, s.failed = 0, time.Time{}

@@ -10,7 +10,7 @@ import (
 	"github.com/nats-io/nats.go"
 )
 
-// What all readers together may fetch in a second. A reader that lacks a little never waits behind those that lack much.
+// What all readers together may fetch in a second. One that lacks a little never waits behind those that lack much.
 const (
 	recentRate = 64 << 20 // from the tailer's memory
 	storedRate = 32 << 20 // from the stream

@@ -46,7 +46,8 @@ func TestTurnsBoundAllReadersAndLetThoseWhoBeganFinish(t *testing.T) {
 }
 
 func TestBatchesGrowOnlyForALargeAudience(t *testing.T) {
-	for size, want := range map[int64]time.Duration{100: defaultBatchGap, 1000: 50 * time.Millisecond, 1e5: mostBatchGap} {
+	gaps := map[int64]time.Duration{100: defaultBatchGap, 1000: 50 * time.Millisecond, 1e5: mostBatchGap}
+	for size, want := range gaps {
 		var a audience
 		a.answers.Store(size / 4)
 		if a.estimate(countGap); a.gap() != want {
