@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/levada-sync/levada/internal/admin"
+	"github.com/levada-sync/levada/internal/cores"
 )
 
 // errTerminated is the cause of the main context's end on SIGTERM, after which a node drains.
@@ -24,7 +25,7 @@ var errTerminated = errors.New("terminated")
 var errReported = errors.New("reported")
 
 func main() {
-	spaceCollections()
+	cores.SpaceCollections()
 	var level, format string
 	root := &cobra.Command{
 		Use:   "levada",

@@ -13,6 +13,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/config"
+	"github.com/levada-sync/levada/internal/cores"
 	"github.com/levada-sync/levada/internal/node"
 	"github.com/levada-sync/levada/internal/upstream"
 )
@@ -119,6 +120,7 @@ func serveCommand() *cobra.Command {
 			if options.Log != "" && !cmd.Flags().Changed("peer-listen") {
 				options.PeerListen = net.JoinHostPort(host, "0")
 			}
+			go cores.Govern(cmd.Context())
 			return serve(cmd.Context(), options, f.drain)
 		},
 	}

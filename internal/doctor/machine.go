@@ -6,13 +6,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/levada-sync/levada/internal/admin"
+	"github.com/levada-sync/levada/internal/cores"
 )
 
 const (
@@ -21,7 +21,7 @@ const (
 )
 
 func (d *doctor) checkMachine(context.Context) {
-	if cores := runtime.GOMAXPROCS(0); cores < 2 {
+	if cores := cores.Most(); cores < 2 {
 		d.warn("with one core, opening a query delays commits: give a node two or more")
 	} else {
 		d.ok("%d cores", cores)

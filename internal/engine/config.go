@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"runtime"
 	"time"
 
+	"github.com/levada-sync/levada/internal/cores"
 	"github.com/levada-sync/levada/internal/group"
 	"github.com/levada-sync/levada/internal/view"
 )
@@ -58,6 +58,6 @@ func (b Budget) filled() group.Budget {
 }
 
 // openers leaves a core to the ticks.
-func openers() int { return min(max(runtime.GOMAXPROCS(0)-1, 1), 8) }
+func openers() int { return min(max(cores.Most()-1, 1), 8) }
 
 func costlyOpeners() int { return max(openers()/2, 1) }

@@ -1,12 +1,12 @@
 package engine
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/levada-sync/levada/internal/cores"
 	"github.com/levada-sync/levada/internal/group"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
@@ -149,7 +149,7 @@ func (c *crew) dismiss(leaver *client) {
 func (c *crew) supervise() {
 	clock := time.NewTicker(reviewEvery)
 	defer clock.Stop()
-	cores := coreWait{times: threadTimes}
+	waits := coreWait{times: threadTimes}
 	for last := c.now(); ; {
 		select {
 		case <-clock.C:
@@ -167,8 +167,8 @@ func (c *crew) supervise() {
 		case lightest.load() < (1-evenWithin)*heaviest.load():
 			c.move(heaviest, lightest)
 		case heaviest.busyShare.get() < saturated*c.config.heavyLoad:
-		case len(c.all()) >= min(runtime.GOMAXPROCS(0)-1, maxLoops): // a core is left to the copy and the sockets
-		case heaviest.busyShare.get()*cores.ranShare(now) >= c.leastRunning(heaviest):
+		case len(c.all()) >= min(cores.Most()-1, maxLoops): // a core is left to the copy and the sockets
+		case heaviest.busyShare.get()*waits.ranShare(now) >= c.leastRunning(heaviest):
 			c.shortHanded.Store(true)
 		}
 	}

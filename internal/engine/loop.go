@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/levada-sync/levada/internal/cores"
 	"github.com/levada-sync/levada/internal/group"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/view"
@@ -19,6 +20,8 @@ const (
 	turn = 2 * time.Millisecond
 	// longestRun is the time after which it takes no further tick before it has done both.
 	longestRun = 250 * time.Millisecond
+	// rushGroups is how many patches would keep one core for longer than they should wait.
+	rushGroups = 1000
 	// leastSleep lets alarms that are close together share a wake-up.
 	leastSleep = 4 * time.Millisecond
 )
@@ -220,6 +223,9 @@ func (l *loop) flush() time.Duration {
 	}
 	if l.config.Hold != nil {
 		l.hub.Hold = l.config.Hold()
+	}
+	if l.hub.Due() >= rushGroups {
+		cores.Rush()
 	}
 	next := l.hub.Flush(start)
 	l.loaded.Add(int64(l.now() - start))

@@ -3,10 +3,10 @@ package follow
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"runtime/debug"
 	"time"
 
+	"github.com/levada-sync/levada/internal/cores"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/upstream"
@@ -98,7 +98,7 @@ func (f *Follower) present(ctx context.Context) (uint64, error) {
 // copyPostgres replaces the copy by a snapshot, whose version is not a commit.
 func (f *Follower) copyPostgres(ctx context.Context, current *postgresState) error {
 	var loader *store.Loader
-	sinks := make([]*store.Sink, min(runtime.GOMAXPROCS(0), maxCopyWorkers))
+	sinks := make([]*store.Sink, min(cores.Most(), maxCopyWorkers))
 	began, logged, rows := time.Now(), time.Now(), int64(0)
 	f.logger.Info("copying from Postgres, once the transactions now open there have ended")
 	_, err := f.config.Upstream.Copy(ctx, current.origin.Epoch.ID, upstream.CopyOptions{

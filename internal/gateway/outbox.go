@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/levada-sync/levada/internal/cores"
 	"github.com/levada-sync/levada/internal/mapped"
 )
 
@@ -59,7 +60,7 @@ func newOutbox(cfg Config, paceLoopback bool, c *counters) *outbox {
 	o := &outbox{
 		pace: newPace(cfg.Limits.FramesPerSecond), paceLoopback: paceLoopback, patience: cfg.patience.write,
 		passing: min(longestPassing, cfg.Beat/4), counters: c, started: time.Now(),
-		awake: min(runtime.GOMAXPROCS(0), maxSenders),
+		awake: min(cores.Most(), maxSenders),
 	}
 	o.work.L = &o.mu
 	for range o.awake {

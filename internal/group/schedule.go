@@ -53,6 +53,9 @@ func (h *Hub) alarm(g *Group, at time.Duration) { h.alarms.set(g, &g.clock.alarm
 // plan is an alarm for chores. They are many and far off, and would make the heap of a patch's alarms deep and cold.
 func (h *Hub) plan(g *Group, at time.Duration) { h.chores.set(g, &g.clock.chores, at) }
 
+// Due returns how many groups have been given news since the last Flush.
+func (h *Hub) Due() int { return len(h.ready) }
+
 // Flush sends every patch and record that is due, and returns when the next may be.
 func (h *Hub) Flush(now time.Duration) (next time.Duration) {
 	h.now = now

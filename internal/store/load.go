@@ -6,11 +6,11 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/levada-sync/levada/internal/cores"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/extsort"
 	"github.com/levada-sync/levada/internal/store/run"
@@ -116,7 +116,7 @@ func (l *Loader) buildAll(ctx context.Context) ([]*runFile, error) {
 	slices.SortFunc(tables, func(a, b *row.Table) int { return cmp.Compare(size(b), size(a)) })
 	runs := make([]*runFile, len(tables))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(parallelTables, runtime.GOMAXPROCS(0)))
+	group.SetLimit(min(parallelTables, cores.Most()))
 	for i, t := range tables {
 		group.Go(func() error {
 			id := newRunID()

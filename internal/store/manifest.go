@@ -8,12 +8,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/levada-sync/levada/internal/cores"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/run"
 )
@@ -131,7 +131,7 @@ func openEngine(dir string, origin Origin, tune tuning) (*engine, error) {
 	}
 	runs := make([]*runFile, len(m.runs))
 	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(cores.Most())
 	for i, named := range m.runs {
 		group.Go(func() error {
 			r, err := run.Open(named.ID.path(dir), named.table, named.Seal)

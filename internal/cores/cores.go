@@ -1,0 +1,92 @@
+// Package cores fits the Go runtime to a node's work: how many cores it runs on, and when it collects garbage.
+//
+// A node's work comes in thousands of small pieces a second, each handed from goroutine to goroutine. With an idle core
+// at hand, every hand-over wakes it, and the piece starts on cold caches. That is a third of all the time. So the node
+// runs on as few cores as keep its work from waiting, and on all of them the moment that it does wait.
+//
+// All of this concerns the whole process. Any goroutine may call anything here.
+package cores
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	lookEvery = 10 * time.Millisecond
+	idleLook  = 100 * time.Millisecond
+	idleUse   = 0.03
+)
+
+var (
+	most   = runtime.GOMAXPROCS(0)
+	narrow atomic.Bool // the process runs on fewer than the most
+	rushes = make(chan struct{}, 1)
+)
+
+// Most returns how many cores the process may use. Size work by this, since runtime.GOMAXPROCS comes and goes.
+func Most() int { return most }
+
+// Rush says that work for every core is about to start.
+func Rush() {
+	select {
+	case rushes <- struct{}{}:
+	default:
+	}
+	if narrow.Load() {
+		runtime.Gosched() // the caller may have the only core
+	}
+}
+
+// Govern sets the number of cores until the context ends, unless the operator has set it.
+func Govern(ctx context.Context) {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return
+	}
+	defer use(most)
+	started, plan, heap := time.Now(), newPlan(most), newHeap()
+	alarm := time.NewTimer(lookEvery)
+	defer alarm.Stop()
+	for due := lookEvery; most > 1; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-rushes:
+			use(plan.rush(time.Since(started)))
+		case <-alarm.C:
+			runtime.Gosched() // to the back of the line, to see how long that is
+			now := time.Since(started)
+			use(plan.look(now, now-due, timeUsed()))
+		}
+		// The number cannot change during a collection, so each is started here, with all of them.
+		if heap.due(time.Since(started)) {
+			use(most)
+			runtime.GC()
+			plan.rush(time.Since(started))
+		}
+		pause := lookEvery
+		if plan.busy < idleUse {
+			pause = idleLook
+		}
+		due = time.Since(started) + pause
+		alarm.Reset(pause)
+	}
+}
+
+// use stops the world for a moment, unless nothing changes.
+func use(n int) {
+	narrow.Store(n < most)
+	if n != runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(n)
+	}
+}
+
+func timeUsed() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for bad arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
