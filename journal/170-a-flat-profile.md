@@ -51,7 +51,7 @@ I first passed over a faster JSON decoder, as 1% of the slice. But on a spare ma
   switched settings every 5 s within one run. Reading sockets only every 10 ms, ticks of 14 ms, and a loop that wakes only for
   ticks each cut at most a quarter of the wake-ups. The medians were 990 to 1,144 ms of CPU a second, against 1,092 and 1,117,
   and single phases of one setting ran from 800 to 1,330. A third of the wake-ups are the runtime's own monitor. None was kept,
-  since each adds delay for certain.
+  since each adds delay for certain. I was wrong to stop there: see [172](172-fewer-cores.md).
 - *The same fetching for groups that are due a patch.* No change: what missed there was something else, the alarms.
 - *Huge pages for Go's heap.* A collection took 195 ms instead of 265, which is 2% of the node. Only the runtime can ask for them
   in time, so that is left to the machine's setting.
