@@ -44,6 +44,7 @@ type common struct {
 
 const (
 	reviewSeats = 4 * time.Second
+	leastBilled = 16
 
 	// A common view hears of everyone's rows, where a personal one may be routed by its user. It is given up once it
 	// has taken this much work in vain, beyond so much a second for each seat.
@@ -158,7 +159,15 @@ func (h *Hub) mentions(t *seat) bool {
 	if err != nil {
 		h.damage = err
 	}
+	h.billSeat(t)
 	return found || err != nil
+}
+
+// billSeat is for the work of finding out whether its user is mentioned. A little is part of any patch.
+func (h *Hub) billSeat(t *seat) {
+	if work := h.views.Effort(); work >= leastBilled {
+		h.bill(t.by, work)
+	}
 }
 
 // commonChanged finds the users that a tick has mentioned. They have been given its deltas, which are taken back
@@ -182,8 +191,11 @@ func (h *Hub) commonChanged(sh *shared, inVain bool) {
 	for i := 0; blinded && i < len(c.seats); i++ {
 		mapped.Prefetch(c.seats[min(i+4, len(c.seats)-1)], 1)
 		mapped.Prefetch(unsafe.SliceData(c.seats[min(i+2, len(c.seats)-1)].user), 1)
-		if t := c.seats[i]; t.state == together && h.views.LookUp(t.user) {
-			h.unseat(t)
+		if t := c.seats[i]; t.state == together {
+			if h.views.LookUp(t.user) {
+				h.unseat(t)
+			}
+			h.billSeat(t)
 		}
 	}
 	if inVain {

@@ -106,3 +106,20 @@ func TestACommonViewCostsTheSameWhateverAnUnreadableRowHolds(t *testing.T) {
 		t.Errorf("reads and size: %v for the right guess, %v for a wrong one", right, wrong)
 	}
 }
+
+func TestAListWithNoEqualityIsCommonToo(t *testing.T) {
+	n := newNode(t, func(c *Config) {
+		parsed, err := query.ParseRules(c.Epoch.Schema, []byte(`{"task": {"read": true}, "tag": {"read": true}}`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Compiler = query.NewCompiler(c.Epoch.Schema, parsed)
+	})
+	n.insert("task", 20, func(i int) []int { return []int{i, 1, i} })
+	for person := range 50 {
+		n.connect(person).open(`{"from": "task", "limit": 10,
+			"related": {"mine": {"from": "tag", "on": {"task": "id"}, "where": ["label", "=", {"auth": "sub"}]}}}`, 0)
+	}
+	n.wait(0)
+	n.expect("views", n.views.Stats.Views, 1)
+}

@@ -12,24 +12,24 @@ import (
 // place of the comparisons. Its view takes note of the values that those tests meet, and is right for every other user.
 
 func (c *Compiler) common(q *Query) (Form, row.Cell) {
-	if q, user := anonymous(q); q != nil {
-		if form := c.form(q, common); !form.Plan.unrouted {
-			return form, user
-		}
+	if q, user := c.anonymous(q); q != nil {
+		return c.form(q, common), user
 	}
 	return Form{}, nil
 }
 
-// anonymous returns a query without its user, or nil if it names none or would find nothing.
-func anonymous(q *Query) (*Query, row.Cell) {
+// anonymous returns a query without its user. It returns nil if the query names none, or if without the user it would
+// find nothing, or lose its last route.
+func (c *Compiler) anonymous(q *Query) (*Query, row.Cell) {
 	if !q.has((*Cond).namesSub) || q.Where.needsUser() {
 		return nil, nil
 	}
 	var a anonymizer
-	if q = a.query(q); a.user == nil {
+	out := a.query(q)
+	if a.user == nil || c.form(out, common).Plan.unrouted && !c.form(q, notAGate).Plan.unrouted {
 		return nil, nil
 	}
-	return q, a.user
+	return out, a.user
 }
 
 func (c *Cond) namesSub() bool { return c.personal && (c.Op == Equal || c.Op == NotEqual) }

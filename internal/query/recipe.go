@@ -161,10 +161,9 @@ func (r *recipe) find(c *Compiler, facts []Fact, wantCommon bool) *stencil {
 	}
 	if q := r.secured.given(facts, wantCommon); !wantCommon {
 		*s = r.stencil(c, q, notAGate, lists)
-	} else if q, user := anonymous(q); q != nil {
-		if made := r.stencil(c, q, common, lists); !made.plan.unrouted {
-			*s, s.user = made, r.piece(user, nil)
-		}
+	} else if q, user := c.anonymous(q); q != nil {
+		*s = r.stencil(c, q, common, lists)
+		s.user = r.piece(user, nil)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -17,8 +17,8 @@ import (
 // every change. For the rows that were there before, each user is looked up.
 
 const (
-	maxListed     = 32  // entries that a window keeps only for whom they mention
-	maxLookupWork = 256 // for each blind window; a user whose rows take more to find counts as mentioned
+	maxListed     = 32   // entries that a window keeps only for whom they mention
+	maxLookupWork = 1024 // a user whose rows take more to look up counts as mentioned
 )
 
 // askUser decides IsUser or NotUser.
@@ -52,6 +52,7 @@ func (r *run) leaveUnread(l *list) {
 func (s *Set) Mentions(v *View, user row.Cell) (bool, error) {
 	r := &s.run
 	r.begin(v, 0)
+	r.visited = len(v.entries)
 	for i := range v.entries {
 		if e := &v.entries[i]; e.flags.has(mentions) {
 			s.Rows.Expect(e.row)
@@ -92,20 +93,22 @@ func (s *Set) News() (users []row.Cell, blinded bool) {
 	return r.mentioned, len(r.blinded) > 0
 }
 
-// Effort returns the work that the tick took for the view. It too is for a Changed.
+// Effort returns the work of the latest of these: a view's part of a tick, Mentions, or LookUp.
 func (s *Set) Effort() int { return s.run.work + s.run.visited/visitsPerWork }
 
 // LookUp reports whether a user has a row in a blind window that the tick opened.
-func (s *Set) LookUp(user row.Cell) bool { return s.run.looksUp(user) }
+func (s *Set) LookUp(user row.Cell) bool {
+	s.run.visited = 0
+	return s.run.looksUp(user)
+}
 
 // looksUp reports whether a user has a row in one of the blinded windows. It changes nothing in the view, so the view
 // outlives whatever goes wrong.
 func (r *run) looksUp(user row.Cell) (found bool) {
-	r.user = user
+	r.user, r.work, r.maxWork = user, 0, maxLookupWork
 	r.guard(func() {
 		for i := 0; i < len(r.blinded) && !found && r.err == nil; i++ {
 			w := r.blinded[i]
-			r.work, r.maxWork = 0, maxLookupWork
 			s := r.openSource(r.filter(w), nil)
 			r.addScans(s, w, s.op.Own, nil)
 			for own, ok := r.next(s); ok && !found; own, ok = r.next(s) {
