@@ -35,6 +35,9 @@ to 860 ms at p99, so the counts and the cores say more than the waits.
 In a replay of the same commits without sockets, one in ten of the subscriptions to `inbox` has a personal view, and one
 in forty of those to `at_stake`. A hundred a second leave a common view, and three quarters as many come back.
 
+Tallyboard has no common view, so it pays nothing. The lab's checker found no violation in 5,000 states of Quaydesk at scale 0.01,
+with 1,000 clients on two nodes.
+
 **Wrong guesses.**
 
 - The first version gained nothing. A gate turned "it is shared with me" into a list of ticket ids, which went into the
@@ -53,6 +56,7 @@ purpose, 12 were caught within 5,000 seeds, and three more once the generator ha
 cases are kept. The other two change no answer.
 
 **Still weak.** Only the claim `sub` is left out. One personal related row, such as "seen by me", gives its user the whole list
-again. Loops do not share views, so a second loop has its own common ones. And the workload is harder than it says: its stride
+again. Loops do not share views, so a second loop has its own common ones,
+and evening out the two still takes half a minute. And the workload is harder than it says: its stride
 through the agents is 3, so the first 20,000 clients are all of the giant tenant, 83 to a team. We left that as it is. With
 clients spread over many nodes fewer meet, and common views save less; so do they have less to save.

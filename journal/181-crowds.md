@@ -29,6 +29,10 @@ nothing. One test in 512 is still made the slow way, or a user could fill a crow
 
 Seven of eight breakages made on purpose were caught within 300 seeds. The other changes no answer.
 
+With all that, the whole lab ran it with 4,000 clients on 2 cores (f88f0ff, one run of 30 s): 0.60 cores, 43 ms from commit to
+client at p99, and no violation in 60 states compared with SQL. Ten queries were refused, for a user whose views held over
+`user_rows`. On Tallyboard, 339 of 292,000 views joined a crowd in a replay, and the time of its ticks changed by less than the noise.
+
 **Not mended.** A change to a driver costs as much as the driver has rows. "The followers of this person, by name" for someone
 with tens of thousands reads them all to open, and walks them all for each new one. Searches by `ilike '%…%'` in a list ordered by time are not helped by crowds,
 since every new row is within every edge. Only top-level windows join a crowd.

@@ -20,6 +20,9 @@ tell where each request's go.
 | queue (6) | 95 µs, 52 KB | 15 µs, 6 KB |
 | shell (8) | 65 µs, 36 KB | 10 µs, 5 KB |
 
+In a replay of Tallyboard's slice without sockets, compiling fell from 17 to 20 ms in each second to 7 or 8, and the hub's garbage
+from 14 MB a second to 7 (two runs of each, alternating).
+
 **The risk** is that it decides who may read what. So whatever is unusual is compiled in full: long or empty values, long lists,
 patterns with a prefix or in a rule, and gathered lists that an index or another list would look at. A recipe is also
 turned down if it has a value that is neither a variable nor a literal. `TestRecipesChangeNoForm` compares every key, gate and

@@ -1,8 +1,8 @@
 // Package group keeps each client group's replica equal to what its queries need.
 //
-// A Hub subscribes groups to shared views (subscription.go, shared.go), counts for each group how many times it needs
-// each row (replica.go), and turns what changed into patches (patch.go) when they are due (schedule.go). A patch is
-// only ever made at a whole version, and for a group all of whose complete queries are at that version.
+// A Hub subscribes groups to shared views (subscription.go, shared.go, seat.go), counts for each group how many times it
+// needs each row (replica.go), and turns what changed into patches (patch.go) when they are due (schedule.go). A patch
+// is only ever made at a whole version, and for a group all of whose complete queries are at that version.
 //
 // The package has no clock, socket or goroutine: events go in, and frames and records come out through the callbacks
 // of an Arrival. One goroutine calls a Hub in a loop like this, with time as any duration that only grows:

@@ -97,7 +97,8 @@ func TestACommonViewCostsTheSameWhateverAnUnreadableRowHolds(t *testing.T) {
 			c.Compiler = query.NewCompiler(c.Epoch.Schema, parsed)
 		})
 		n.insert("notice", 2, func(i int) []int { return []int{i, 42 * i} })
-		n.connect(7).open(`{"from": "notice", "where": {"and": [["id", "in", [0, 1]], ["value", "=", {"param": "p"}]]}}`, guess)
+		n.connect(7).open(`{"from": "notice",
+			"where": {"and": [["id", "in", [0, 1]], ["value", "=", {"param": "p"}]]}}`, guess)
 		n.wait(0)
 		n.expect("seats", n.Stats.SeatsTaken, 1)
 		return []int64{n.views.Stats.OpenReads, int64(n.size)}

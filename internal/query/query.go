@@ -1,5 +1,6 @@
 // Package query owns the query language of docs/workloads.md: it parses and checks a query, joins it with the user's
-// read rules, puts it in canonical form and plans it.
+// read rules, puts it in canonical form and plans it. Most requests are not compiled in full, but by a recipe from an
+// earlier one (signature.go, recipe.go).
 //
 // Trees are never changed once returned, and any goroutine may use anything here.
 package query

@@ -83,7 +83,9 @@ func (s *Secured) listsAreOpaque() bool {
 		if c.Query != nil && len(c.Query.On) == 1 && slices.ContainsFunc(s.gates, c.asks) {
 			at.number, gate = c.Query.On[0].Parent, slices.IndexFunc(s.gates, c.asks)
 			for _, index := range of.Indexes {
-				opaque = opaque && !slices.ContainsFunc(index.Only, func(r row.Restriction) bool { return r.Column == at.number })
+				for _, only := range index.Only {
+					opaque = opaque && only.Column != at.number
+				}
 			}
 		} else if c.Op != In && c.Op != NotIn {
 			return

@@ -28,7 +28,8 @@ type Sieve struct {
 // Sieve takes what Schema.Narrow has left of the compiler's schema.
 func (c *Compiler) Sieve(left *row.Schema) *Sieve {
 	var own, later map[string]struct{ Read, Secret json.RawMessage }
-	left = left.Clone()                                                                     // a clone's rules are spelt without spaces
+	// A clone's rules are spelt without spaces.
+	left = left.Clone()
 	_, _ = json.Unmarshal(c.schema.Clone().Rules, &own), json.Unmarshal(left.Rules, &later) // there may be none
 	left.Rules = c.schema.Rules
 	rules, _ := RulesOf(left)

@@ -126,8 +126,9 @@ func (r *run) joinCrowds() {
 		return
 	}
 	t.remove(r.View, w)
+	alike := func(c *crowd) bool { return c.table == r.root.Table && c.columns == columns }
 	for _, hash := range r.routeHashes(w) {
-		i := slices.IndexFunc(t.crowds[hash], func(c *crowd) bool { return c.table == r.root.Table && c.columns == columns })
+		i := slices.IndexFunc(t.crowds[hash], alike)
 		if i < 0 {
 			i = len(t.crowds[hash])
 			t.crowds[hash] = append(t.crowds[hash], &crowd{hash: hash, table: r.root.Table, columns: columns})

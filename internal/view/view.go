@@ -4,6 +4,8 @@
 // entries, each a row with the windows of its subqueries. A changed row finds its windows by a route (route.go). A
 // window takes it in or out, and refills from the copy (limit.go, source.go); the entries above it are judged again
 // (exists.go); and what has become needed or unneeded goes out as deltas (show.go). Only that path is visited.
+// Views that differ only in a range are told apart in crowds (crowd.go), and one view can stand for many
+// users (common.go).
 //
 // A node has millions of windows and entries, so they are kept in an arena and refer to each other by number.
 //
