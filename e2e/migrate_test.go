@@ -37,7 +37,7 @@ func (u *user) refused(q *client.Query, code protocol.Code, says string) {
 	})
 }
 
-// settled waits until these nodes, by default all, have the tailer's latest schema, with no group left under an earlier one.
+// settled waits until these nodes, by default all, have all their groups under the tailer's latest schema.
 func (w *world) settled(nodes ...*devcluster.Process) {
 	w.Helper()
 	if nodes == nil {
@@ -67,7 +67,8 @@ func TestMigrationsReachConnectedClientsAndFailOnlyTheQueriesThatTheyBreak(t *te
 	all("ALTER TABLE note ADD stars int4 NOT NULL DEFAULT 5")
 	u.save(client.Update("note", client.Values{"id": 1, "stars": 1}))
 	starred := u.complete(`{"from": "note", "where": ["stars", "<", 5]}`, nil)
-	all("UPDATE note SET stars = 2 WHERE id = 5; ALTER TABLE note ADD luck int4 DEFAULT random() * 1000; UPDATE note SET stars = 3 WHERE id = 9")
+	all("UPDATE note SET stars = 2 WHERE id = 5; ALTER TABLE note ADD luck int4 DEFAULT random() * 1000;" +
+		"UPDATE note SET stars = 3 WHERE id = 9")
 	u.agree(starred, "SELECT * FROM note WHERE stars < 5 ORDER BY id")
 
 	lucky := u.complete(`{"from": "note", "order": [["luck", "desc"]], "limit": 3}`, nil)
@@ -77,10 +78,12 @@ func TestMigrationsReachConnectedClientsAndFailOnlyTheQueriesThatTheyBreak(t *te
 	u.refused(starred, protocol.BadQuery, `no synced column "stars": it was renamed to "points"`)
 	all("ALTER TABLE note DROP luck")
 	u.refused(lucky, protocol.BadQuery, `no synced column "luck": it was dropped`)
-	if err := u.write(client.Update("note", client.Values{"id": 1, "luck": 1})).Wait(w.ctx()); codeOf(err) != protocol.BadWrite {
+	err := u.write(client.Update("note", client.Values{"id": 1, "luck": 1})).Wait(w.ctx())
+	if codeOf(err) != protocol.BadWrite {
 		t.Errorf("a write to the dropped column ended with %v", err)
 	}
-	all("CREATE TYPE mood AS ENUM ('sad', 'glad'); ALTER TABLE note ADD mood mood DEFAULT 'glad'; CREATE INDEX ON note (mood)")
+	all("CREATE TYPE mood AS ENUM ('sad', 'glad'); ALTER TABLE note ADD mood mood DEFAULT 'glad';" +
+		"CREATE INDEX ON note (mood)")
 	w.exec("ALTER TYPE mood ADD VALUE 'calm' BEFORE 'glad'")
 	all("UPDATE note SET mood = 'calm' WHERE id % 3 = 0")
 	u.agree(u.open(`{"from": "note", "order": [["mood", "asc"]], "limit": 40}`, nil),
@@ -119,14 +122,16 @@ func TestRulesColumnsAndTablesAreAppliedWithoutARestart(t *testing.T) {
 	notes, accounts := u.complete(teamNotes, u.team()), u.complete(teamAccounts, u.team())
 	u.received()
 
-	strict := bank.but(`"note": {"read": {"or": [["team", "in", {"auth": "guest"}], `, `"note": {"read": {"and": [["id", "<", 10], `,
+	strict := bank.but(`"note": {"read": {"or": [["team", "in", {"auth": "guest"}], `,
+		`"note": {"read": {"and": [["id", "<", 10], `,
 		`"write": `+inTeam, `"write": false`)
 	w.apply(strict)
 	u.agree(notes, "SELECT * FROM note WHERE team = 1 AND id < 10 ORDER BY id")
 	if puts, deletes := u.received(); puts != 0 || deletes != 97 {
 		t.Errorf("a tighter rule cost %d puts and %d deletes", puts, deletes)
 	}
-	if err := u.write(client.Update("note", client.Values{"id": 1, "body": "x"})).Wait(w.ctx()); codeOf(err) != protocol.Forbidden {
+	err := u.write(client.Update("note", client.Values{"id": 1, "body": "x"})).Wait(w.ctx())
+	if codeOf(err) != protocol.Forbidden {
 		t.Errorf("a write against the new rule ended with %v", err)
 	}
 
@@ -135,13 +140,15 @@ func TestRulesColumnsAndTablesAreAppliedWithoutARestart(t *testing.T) {
 	w.restart(w.Nodes[1])
 	other := w.connect(1, client.Options{Addrs: w.Addrs()[1:]})
 	other.agree(other.open(teamNotes, other.team()), "SELECT * FROM note WHERE team = 1 AND id < 10 ORDER BY id")
-	if err := w.Apply(w.ctx(), bank.but(`"person", "=", {"auth": "sub"}], "write"`, `"typo", "=", 1], "write"`).configText()); err == nil ||
+	mistyped := bank.but(`"person", "=", {"auth": "sub"}], "write"`, `"typo", "=", 1], "write"`)
+	if err := w.Apply(w.ctx(), mistyped.configText()); err == nil ||
 		!strings.Contains(err.Error(), `no synced column "typo"`) {
 		t.Errorf("applying a wrong rule ended with %v", err)
 	}
 
 	w.exec("CREATE TABLE tag (id int8 PRIMARY KEY); INSERT INTO tag SELECT generate_series(1, 50)")
-	w.apply(bank.but(`"team", "balance"]`, `"team", "pin"]`, `"sealed": {}`, `"tag": {}`, `"rules": {`, `"rules": {"tag": {"read": true},`))
+	w.apply(bank.but(`"team", "balance"]`, `"team", "pin"]`, `"sealed": {}`, `"tag": {}`,
+		`"rules": {`, `"rules": {"tag": {"read": true},`))
 	u.agree(accounts, "SELECT id, team, pin FROM account WHERE team = 1 ORDER BY id")
 	u.agree(notes, teamNotesSQL, 1)
 	u.agree(u.open(`{"from": "tag"}`, nil), "SELECT * FROM tag ORDER BY id")
@@ -256,7 +263,8 @@ func TestARunOfMigrationsWhileClientsOpenCloseAndChangeTokens(t *testing.T) {
 	visible := u.complete(`{"from": "note"}`, nil)
 	for i := range 40 {
 		w.exec(fmt.Sprintf([]string{
-			"ALTER TABLE note ADD c%d int4 DEFAULT 1", "CREATE INDEX ON note (c%[2]d)", "ALTER TABLE tally ADD t%d text",
+			"ALTER TABLE note ADD c%d int4 DEFAULT 1", "CREATE INDEX ON note (c%[2]d)",
+			"ALTER TABLE tally ADD t%d text",
 			"ALTER TABLE note RENAME c%[3]d TO d%[3]d", "ALTER TABLE note ADD r%d float4 DEFAULT random()::int",
 		}[i%5]+" -- %[1]d %[3]d", i, i-1, i-3))
 		for _, p := range c.people[i%3*4:][:4] {

@@ -105,7 +105,8 @@ func TestADroppedColumnHoldsOnlyTheGroupsThatNameIt(t *testing.T) {
 	l.moveOn(bystander, namer)
 	n.expect("rows sent to the bystander on moving", bystander.last.PutCount, 1)
 	n.expect("the other's rows, and those sent", []int{len(namer.rows), namer.last.PutCount}, []int{11, 1})
-	if state := namer.states[named]; state.Code != protocol.BadQuery || !strings.HasSuffix(state.Message, "was dropped") {
+	state := namer.states[named]
+	if state.Code != protocol.BadQuery || !strings.HasSuffix(state.Message, "was dropped") {
 		t.Errorf("the query that names it is %+v", state)
 	}
 }

@@ -60,7 +60,8 @@ func (t *Table) Fits(r Row) bool {
 		cell, r = r.Next()
 		switch c := &t.Columns[i]; {
 		case c.Name == "":
-		case cell == nil && !c.Nullable, cell != nil && c.Type.Kind == Enum && !slices.Contains(c.Type.Labels, string(cell)):
+		case cell == nil && !c.Nullable,
+			cell != nil && c.Type.Kind == Enum && !slices.Contains(c.Type.Labels, string(cell)):
 			return false
 		}
 	}

@@ -136,7 +136,7 @@ func sameCells(was, now typeShape) bool {
 	if a.Kind == row.Array && b.Kind == row.Array {
 		return sameCells(*was.Elem, *now.Elem)
 	}
-	kept := slices.DeleteFunc(slices.Clone(b.Labels), func(label string) bool { return !slices.Contains(a.Labels, label) })
+	kept := slices.DeleteFunc(slices.Clone(b.Labels), func(l string) bool { return !slices.Contains(a.Labels, l) })
 	return a.Kind == b.Kind && (a.Name == "bpchar") == (b.Name == "bpchar") && slices.Equal(kept, a.Labels)
 }
 

@@ -28,13 +28,16 @@ func columnsOf(t *row.Table) string {
 // event trigger, and as they are in the end if those are others.
 var migrations = []struct{ sql, table, atOnce, inTheEnd string }{
 	{"alter table m add a int default 7", "m", "id n v mood a", ""},
-	{"alter table m add b text default '', add c text[] default '{é,NULL}', add d mood", "m", "id n v mood a b c d", ""},
-	{"update m set a = 8; alter table m drop b, drop c; update m set a = a + 1; alter table m drop d", "m", "id n v mood a", ""},
+	{"alter table m add b text default '', add c text[] default '{é,NULL}', add d mood",
+		"m", "id n v mood a b c d", ""},
+	{"update m set a = 8; alter table m drop b, drop c; update m set a = a + 1; alter table m drop d",
+		"m", "id n v mood a", ""},
 	{"vacuum full m", "m", "id n v mood a", ""},
 	{"alter table m add r float8 default random()", "m", "id n v mood a", "id n v mood a r"},
 	{"alter table m alter n type int using n + 1", "m", "id v mood a r", "id n v mood a r"},
 	{"alter table m alter a type int using a + 1", "m", "id n v mood r", "id n v mood a r"},
-	{"alter table m add s int default 1; alter table m alter s type int using id", "m", "id n v mood a r", "id n v mood a r s"},
+	{"alter table m add s int default 1; alter table m alter s type int using id",
+		"m", "id n v mood a r", "id n v mood a r s"},
 	{"alter table m alter v type text, drop r, drop s", "m", "id n v mood a", ""},
 	{"alter table m drop a, add a int", "m", "id n v mood a", ""},
 	{"alter table m rename a to z; alter table m rename n to a; alter table m rename z to n", "m", "id a v mood n", ""},
@@ -44,8 +47,10 @@ var migrations = []struct{ sql, table, atOnce, inTheEnd string }{
 	{"alter type mood rename value 'sad' to 'blue'", "m", "id a v n", "id a v mood n"},
 	{"alter table m alter id type bigint", "m", "", "id a v mood n"},
 	{"alter table m drop constraint m_pkey, add primary key (a, id)", "m", "", "id a v mood n"},
-	{"alter table m rename to old; create table m (like old including all); insert into m table old", "m", "", "id a v mood n"},
-	{"alter publication levada drop table m; update m set v = 'q'; alter publication levada add table m", "m", "", "id a v mood n"},
+	{"alter table m rename to old; create table m (like old including all); insert into m table old",
+		"m", "", "id a v mood n"},
+	{"alter publication levada drop table m; update m set v = 'q'; alter publication levada add table m",
+		"m", "", "id a v mood n"},
 	{"create table t4 partition of t for values in (4); insert into t values (1, 4)", "t", "id part v", ""},
 	{"alter table t alter v type text using v || '!'", "t", "id part", "id part v"},
 	{"truncate t2a", "t", "", "id part v"},
@@ -85,7 +90,8 @@ func TestEveryMigrationIsFollowedWithinTheEpoch(t *testing.T) {
 
 func TestAbsencesAreExplained(t *testing.T) {
 	f := follow(t, pgtest.Database(t, migrated), migratedTables)
-	f.exec("alter table m drop n; alter table m rename v to w; alter table m alter mood type inet using null; drop table t")
+	f.exec("alter table m drop n; alter table m rename v to w;" +
+		"alter table m alter mood type inet using null; drop table t")
 	f.verify()
 	got := fmt.Sprint(f.schema.Table("m").Lacks, f.schema.Lacks)
 	want := `map[mood:{it was changed to a type that cannot be synced false} n:{it was dropped false} ` +

@@ -111,7 +111,8 @@ func (d *decoder) truncate(w *wire) error {
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.state.Entries)) {
 		e := d.state.Entries[name]
-		spared := slices.DeleteFunc(slices.Clone(e.Note.Shape.Leaves), func(l leafShape) bool { return truncated[l.OID] })
+		spared := slices.Clone(e.Note.Shape.Leaves)
+		spared = slices.DeleteFunc(spared, func(l leafShape) bool { return truncated[l.OID] })
 		switch {
 		case len(spared) == len(e.Note.Shape.Leaves):
 		case len(spared) > 0:

@@ -82,7 +82,8 @@ func (m *migration) steps(ctx context.Context) []step {
 		{"tighten a rule", []func() error{apply(true, true, "lab_a", "lab_b"), update}, "lab_a lab_b"},
 		{"restore the rule", []func() error{apply(false, false, "lab_a", "lab_b")}, "lab_a lab_b"},
 		{"rename and retype columns", []func() error{
-			ddl("ALTER TABLE %s RENAME lab_a TO lab_c; ALTER TABLE %[1]s ALTER lab_b TYPE int8 USING floor(lab_b * 1000)"),
+			ddl("ALTER TABLE %s RENAME lab_a TO lab_c; " +
+				"ALTER TABLE %[1]s ALTER lab_b TYPE int8 USING floor(lab_b * 1000)"),
 			apply(false, false, "lab_c", "lab_b"),
 		}, "lab_c lab_b"},
 		{"drop the columns and the table", []func() error{
@@ -98,7 +99,8 @@ func chooseTable(ctx context.Context, s *Stage) (_ *migration, err error) {
 		return nil, err
 	}
 	err = query(ctx, s.url, fmt.Sprintf(`SELECT name, relid::regclass::text
-		FROM levada.synced JOIN pg_stat_user_tables ON relid = (note->'shape'->>'oid')::oid JOIN pg_class c ON c.oid = relid
+		FROM levada.synced JOIN pg_stat_user_tables ON relid = (note->'shape'->>'oid')::oid
+		JOIN pg_class c ON c.oid = relid
 		WHERE note->'wanted'->'rules' ? 'read' AND relkind = 'r' AND reltuples <= %d
 		ORDER BY n_tup_upd DESC, n_tup_ins DESC LIMIT 1`, mostMigrated), &m.name, &m.table)
 	if errors.Is(err, pgx.ErrNoRows) {
@@ -147,9 +149,11 @@ func (m *migration) insist(do func() error) error {
 
 // take does a step, and waits until nothing is left to fill, and every group has moved on to a later schema.
 func (m *migration) take(ctx context.Context, s step) error {
-	const latest = `SELECT (state::json->>'Number')::int8, NOT jsonb_path_exists(state::jsonb, '$.Entries.*.Twin ? (@ != null)')
+	const latest = `SELECT (state::json->>'Number')::int8,
+		NOT jsonb_path_exists(state::jsonb, '$.Entries.*.Twin ? (@ != null)')
 		AND NOT jsonb_path_exists(state::jsonb, '$.Entries.* ? (@.Served == null && @.Note.Wanted != null)'),
-		array_to_string(ARRAY(SELECT c->>'name' FROM json_array_elements(state::json->'Entries'->%s->'Served'->'columns') c
+		array_to_string(ARRAY(SELECT c->>'name'
+			FROM json_array_elements(state::json->'Entries'->%s->'Served'->'columns') c
 			WHERE starts_with(c->>'name', 'lab_')), ' ')
 		FROM levada.revision ORDER BY version DESC LIMIT 1`
 	var before, number int64
