@@ -155,7 +155,7 @@ var errHeldTooLong = fmt.Errorf("%w: the query had to be opened again, and this 
 
 // limitWait refuses the queries that have held a debtor's group for too long.
 func (h *Hub) limitWait(g *Group) {
-	if !h.indebted(g.user) || g.arriving != nil && g.arriving.moved == nil {
+	if !h.indebted(g.user) || g.loading() {
 		return
 	}
 	if g.waitEnds = cmp.Or(g.waitEnds, h.now+longestWait); h.now < g.waitEnds {

@@ -90,5 +90,9 @@ func (m *Move) Abandon(reason *protocol.Error) {
 	m.arrival.Loaded()
 }
 
+// loading reports whether the client waits for its socket's first patch, which has all its queries. A group that has
+// only moved waits for those that it had complete.
+func (g *Group) loading() bool { return g.arriving != nil && g.arriving.moved == nil }
+
 // Ended returns a group that every hub ignores.
 func Ended() *Group { return &Group{ended: true} }

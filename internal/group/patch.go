@@ -30,7 +30,7 @@ func (g *Group) hasNews() bool {
 func (h *Hub) patch(g *Group, burst bool) {
 	p := protocol.Patch{
 		FromVersion: g.position.Version, FromStep: g.position.Step, Version: h.version,
-		Queries: g.news.states, Claims: g.news.claims, First: g.arriving != nil && g.arriving.moved == nil,
+		Queries: g.news.states, Claims: g.news.claims, First: g.loading(),
 	}
 	if reason := g.settleWrites(&p); reason != nil {
 		h.fail(g, reason)

@@ -69,7 +69,7 @@ func (h *Hub) acquire(u *use, s *subscription, form query.Form, gate bool) {
 			sh.err = view.ErrFull
 		case s.complete:
 			h.enqueue(sh, heldLane)
-		case s.group.arriving != nil:
+		case s.group.loading():
 			h.enqueue(sh, arrivingLane)
 		default:
 			h.enqueue(sh, connectedLane)

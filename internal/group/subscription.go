@@ -191,7 +191,7 @@ func (h *Hub) setAttached(s *subscription, attached bool) {
 
 func (h *Hub) setWaiting(s *subscription, waiting bool) {
 	g := s.group
-	blocking := waiting && (s.complete || g.arriving != nil)
+	blocking := waiting && (s.complete || g.loading())
 	g.waiting += count(waiting) - count(s.waiting)
 	g.blocked += count(blocking) - count(s.blocking)
 	if s.waiting, s.blocking = waiting, blocking; g.blocked == 0 {

@@ -6,7 +6,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// DefaultFillRate takes about a fifth of a core on each node.
+// DefaultFillRate takes about a tenth of a core on each node, for narrow rows.
 const DefaultFillRate = 20_000
 
 const (
