@@ -184,6 +184,7 @@ func (n *Node) openStores() (err error) {
 		URL: o.Upstream, Connections: o.WriteConnections, Log: o.Logger,
 		MutatorURL: o.Config.Mutators.URL, MutatorSecret: o.Config.Mutators.Secret,
 		Retention: time.Duration(o.Config.LedgerS * float64(time.Second)),
+		Version:   func() uint64 { return n.engine.State().Version },
 	})
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package write
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -67,6 +68,12 @@ func transient(failure *pgconn.PgError) bool {
 		return true
 	}
 	return failure.Code == "55P03" || failure.Code == "55006" || failure.SeverityUnlocalized != "ERROR"
+}
+
+// misfits reports whether Postgres could not run a statement at all, as after a migration.
+func misfits(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && slices.Contains([]string{"0A", "3F", "42"}, class(failure)) && failure.Code != "42501"
 }
 
 func class(failure *pgconn.PgError) string { return failure.Code[:min(2, len(failure.Code))] }

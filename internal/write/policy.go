@@ -2,8 +2,11 @@ package write
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"strconv"
+	"time"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -27,6 +30,34 @@ func (w *Writer) policyFor(schema *row.Schema) (*policy, error) {
 	p.rules, _ = query.RulesOf(p.schema) // the engine tells the operator of any that do not fit
 	w.policy.Store(p)
 	return p, nil
+}
+
+// confirm returns nil if the policy is still the node's once that has passed every commit made so far. Until then, what
+// Postgres could not run may only be behind a migration.
+func (w *Writer) confirm(ctx context.Context, p pending, used *policy) error {
+	if w.config.Version == nil {
+		return nil
+	}
+	r := w.pool.run(ctx, attempt{user: p.user(), statements: []statement{{
+		sql: "SELECT pg_current_wal_insert_lsn() - '0/0'",
+	}}})
+	now, err := strconv.ParseUint(r.verdict, 10, 64)
+	if err = cmp.Or(r.err, err); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	for w.config.Version() <= now && p.schema() == used.of {
+		select {
+		case <-time.After(firstRetry):
+		case <-ctx.Done():
+			return errors.New("the node is behind, and may have missed a migration")
+		}
+	}
+	if p.schema() != used.of {
+		return errors.New("it met a migration")
+	}
+	return nil
 }
 
 // awaits returns why a write must wait for a later schema, if it must. A rejection would lose it for good.

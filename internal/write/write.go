@@ -33,6 +33,9 @@ type Config struct {
 
 	MutatorURL, MutatorSecret string // without them, named mutators are rejected
 
+	// Version returns how far the node has come, if it follows the log. Its sockets' schemas are at least as new.
+	Version func() uint64
+
 	Log *slog.Logger
 }
 
@@ -123,7 +126,14 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, patient bool) out
 		return outcome{rejection: rejection}
 	}
 	a := attempt{statements: statements, schema: policy.schema, patient: patient, user: p.user()}
-	return judge(statements, w.pool.run(ctx, a))
+	r := w.pool.run(ctx, a)
+	o := judge(statements, r)
+	if o.rejection != nil && misfits(r.err) {
+		if err := w.confirm(ctx, p, policy); err != nil {
+			return outcome{retry: err}
+		}
+	}
+	return o
 }
 
 // reject records a rejection, unless another node's attempt has used the id since ours was rolled back.
