@@ -44,6 +44,8 @@ type Knobs struct {
 	RecordMS int     `json:"record_ms,omitempty"` // how soon a record is written; without it, hardly ever
 	Crashes  []Crash `json:"crashes,omitempty"`
 
+	Extra []string `json:"extra,omitempty"` // the tables that begin with an extra column
+
 	Strain   view.Strain `json:"strain,omitzero"`
 	Gathered int         `json:"gathered,omitempty"`  // the most rows that a gate makes a list of
 	Unshared bool        `json:"unshared,omitempty"`  // each client has views of its own
@@ -94,6 +96,8 @@ type Step struct {
 	Back   int    `json:"back,omitempty"`
 	Values object `json:"values,omitempty"`
 	Ops    []Op   `json:"ops,omitempty"`
+
+	Migration *Migration `json:"migration,omitempty"` // of a commit
 	// Noise seeds the delays, reorderings and losses that follow the step. Without it, all work is then finished.
 	Noise uint32 `json:"noise,omitempty"`
 }

@@ -38,6 +38,9 @@ func Generate(seed uint64) *Case {
 		after += 1 + g.IntN(1<<g.IntN(11)) // so that some fall in the recovery from the last
 		g.c.Knobs.Crashes = append(g.c.Knobs.Crashes, Crash{after, g.IntN(8), g.IntN(4)})
 	}
+	if g.chance(25) {
+		g.migrations()
+	}
 	return g.c
 }
 

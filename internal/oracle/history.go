@@ -22,6 +22,9 @@ type history struct {
 }
 
 type version struct {
+	*era
+	migration *Migration
+
 	commits int // that led to it
 	number  uint64
 	db      database
@@ -60,7 +63,7 @@ type expectation struct {
 
 func newHistory(c *Case) *history {
 	return &history{
-		model: newModel(c), versions: []*version{{number: 1, ledger: map[string]protocol.Ledger{}}},
+		model: newModel(c), versions: []*version{{era: firstEra(c), number: 1, ledger: map[string]protocol.Ledger{}}},
 		born: map[*record]uint64{}, known: map[questionKey]*expectation{}, counts: Counts{},
 	}
 }
@@ -69,7 +72,7 @@ func (h *history) latest() *version { return h.versions[len(h.versions)-1] }
 
 func (h *history) add(ops []Op) *version {
 	last := h.latest()
-	v := &version{commits: last.commits + 1, number: last.number + 10, ledger: maps.Clone(last.ledger)}
+	v := &version{era: last.era, commits: last.commits + 1, number: last.number + 10, ledger: maps.Clone(last.ledger)}
 	v.db, v.changes = h.apply(last.db, ops)
 	for _, c := range v.changes {
 		h.born[c.new] = v.number
@@ -91,9 +94,9 @@ func (h *history) expect(v *version, o *opening, who identity) *expectation {
 	key := questionKey{v.commits, o.text, who.text}
 	if h.known[key] == nil {
 		b := binding{o.params, who.claims}
-		r := newReference(h.Case, v.db, b)
+		r := newReference(v.Case, v.db, b)
 		h.known[key] = &expectation{
-			question: question{v.commits, o.query, b}, answer: r.answer(o.query, nil), needs: r.needs(o.query, nil),
+			question: question{v.Case, v.commits, o.query, b}, answer: r.answer(o.query, nil), needs: r.needs(o.query, nil),
 		}
 	}
 	return h.known[key]
@@ -110,7 +113,10 @@ func (h *history) needed(v *version, openings []*opening, who identity) map[stri
 	return rows
 }
 
-func (h *history) labelOf(r replica.Row) string { return label(h.engine.Table(r.Table()), r.Bytes()) }
+func (h *history) labelOf(r replica.Row) string {
+	t := h.engine.Table(r.Table())
+	return label(t, withoutExtra(t, r.Bytes()))
+}
 
 // checkAnswer compares a client's answer with the reference's, which Verify will compare with Postgres's.
 func (h *history) checkAnswer(v *version, o *opening, who identity, rows []replica.Row) {
@@ -159,7 +165,7 @@ func (r *Report) Verify(ctx context.Context, pg *Postgres) *Failure {
 	}
 	for i, e := range h.asked {
 		if answers[i] != e.answer {
-			sql := pg.selectSQL(h.Case, e.question)
+			sql := pg.selectSQL(e.question)
 			return &Failure{"postgres", sql + "\n got " + e.answer + "\nwant " + answers[i]}
 		}
 	}
@@ -179,7 +185,7 @@ func (r *Report) Dump() []byte {
 			}
 			return slices.Compact(slices.Sorted(slices.Values(append(labels, ""))))[1:]
 		}
-		reference := newReference(h.Case, h.versions[e.commits].db, e.binding)
+		reference := newReference(e.of, h.versions[e.commits].db, e.binding)
 		var readable []*record
 		for _, t := range h.Tables {
 			readable = append(readable, reference.readable(t.Name)...)

@@ -30,13 +30,14 @@ func NewPostgres(ctx context.Context, conn *pgx.Conn) (*Postgres, error) {
 
 // question is a query put after some of a case's commits.
 type question struct {
+	of      *Case // with the rules at that time
 	commits int
 	query   object
 	binding
 }
 
-func (p *Postgres) selectSQL(c *Case, q question) string {
-	t := translator{Case: c, binding: q.binding, folding: p.folding}
+func (p *Postgres) selectSQL(q question) string {
+	t := translator{Case: q.of, binding: q.binding, folding: p.folding}
 	return "SELECT " + t.answer(q.query, scope{})
 }
 
@@ -52,7 +53,7 @@ func (p *Postgres) answers(ctx context.Context, c *Case, commits [][]change, que
 		}
 		for i, q := range questions {
 			if q.commits == done {
-				places[i], statements = len(statements), append(statements, p.selectSQL(c, q))
+				places[i], statements = len(statements), append(statements, p.selectSQL(q))
 			}
 		}
 	}

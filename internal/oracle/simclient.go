@@ -10,6 +10,7 @@ import (
 
 	"github.com/levada-sync/levada/client/core"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -23,6 +24,8 @@ type simClient struct {
 	socket *socket
 	token  string
 	disk   []byte
+
+	schema, announced *row.Schema // of its rows, and of the next patch
 
 	open     []uint32
 	closedAt map[uint32]time.Duration
@@ -87,6 +90,14 @@ func (c *simClient) tick() {
 }
 
 func (c *simClient) receive(from *socket, f frame) {
+	if !f.binary && from == c.socket {
+		switch m, _ := protocol.Unmarshal(f.bytes); m := m.(type) {
+		case *protocol.Welcome:
+			c.announced = c.schemas[m.SchemaID]
+		case *protocol.Schema:
+			c.announced = c.schemas[m.ID]
+		}
+	}
 	c.core.Receive(c.time(), from.number, f.bytes, f.binary)
 	c.act()
 }
@@ -103,6 +114,8 @@ func (c *simClient) checkPatch(p *protocol.Patch, outcomes []core.Outcome) {
 		switch {
 		case state.State == protocol.Dropped && (!closed || c.now < closedAt+grace):
 			fail("grace", "client %d: query %d was dropped early", c.number, state.ID)
+		case state.Code == protocol.Migrating && c.migrates:
+			c.counts["queries that wait for a migration"]++
 		case state.State == protocol.Refused && (state.Code != protocol.OverBudget || !tight):
 			fail("refused: "+string(state.Code), "%s: %s", c.openings[state.ID].text, state.Message)
 		}
@@ -115,7 +128,7 @@ func (c *simClient) checkPatch(p *protocol.Patch, outcomes []core.Outcome) {
 		c.counts["writes"]++
 	}
 	c.applied(p)
-	if !p.First || c.socket.loaded <= p.FromVersion {
+	if c.schema = c.announced; !c.migrates && (!p.First || c.socket.loaded <= p.FromVersion) {
 		c.checkPuts(p, v)
 	}
 	c.checkVersion(v)
@@ -127,7 +140,13 @@ func (c *simClient) checkVersion(v *version) {
 	}
 	var held []string
 	for item, cells := range c.core.Confirmed() {
-		held = append(held, label(c.engine.Tables[item.Table], cells))
+		t := c.engine.Tables[item.Table]
+		name := label(t, withoutExtra(t, cells))
+		if held = append(held, name); c.migrates {
+			if i := slices.IndexFunc(v.db[t.Name], func(r *record) bool { return r.label == name }); i >= 0 {
+				c.checkExtra(v, item.Table, cells, v.db[t.Name][i])
+			}
+		}
 	}
 	c.checkRows(v, held)
 	if c.core.Status().Pending == 0 {
@@ -140,6 +159,14 @@ func (c *simClient) checkCurrent(v *version) {
 	partial := slices.ContainsFunc(c.open, func(id uint32) bool { return c.results[id].State == core.Partial })
 	if partial || c.core.Status().Pending > 0 || c.who.text != identify(c.token).text {
 		fail("stuck", "client %d still waits for a query, a write or its claims", c.number)
+	}
+	for _, id := range c.open {
+		if reason := c.results[id].Reason; reason != nil && reason.Code == protocol.Migrating {
+			rules, _ := query.RulesOf(v.engine)
+			if _, err := query.NewCompiler(v.engine, rules).Request(encode(c.openings[id].query), nil); err == nil {
+				fail("stuck", "client %d: query %d still waits for a migration", c.number, id)
+			}
+		}
 	}
 	c.checkVersion(v)
 }

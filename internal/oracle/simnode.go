@@ -6,30 +6,33 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/levada-sync/levada/internal/group"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/view"
-	"github.com/levada-sync/levada/protocol"
 )
 
 // simNode is a real store and a real hub, with the goroutines between them replaced by the world's choices.
 type simNode struct {
 	*world
-	number   int
-	dir      string
-	store    *store.Store
-	compiler *query.Compiler
-	budget   view.Budget
-	opener   *view.Opener
-	hub      *group.Hub
+	number int
+	dir    string
+	store  *store.Store
+	budget view.Budget
+	opener *view.Opener
+	schema *row.Schema // of its latest tick
+	stages []*stage    // the last is the current one
 
 	loaded   uint64            // the version of its first copy, which all rows of that copy claim
 	log      []row.Transaction // yet to be applied
-	openings []*view.Opening   // begun, and not yet run
+	openings []begun           // begun, and not yet run
+}
+
+type begun struct {
+	*view.Opening
+	by *stage
 }
 
 const plenty = 1 << 24
@@ -53,36 +56,25 @@ func (w *world) addNode(number int, dir string) {
 
 // start loads a copy of one version, and has the later ones still to apply.
 func (n *simNode) start(from *version) {
-	origin := store.Origin{Database: epoch, Epoch: row.Epoch{ID: epoch, Schema: n.engine}}
+	origin := store.Origin{Database: epoch, Epoch: row.Epoch{ID: epoch, Schema: from.engine.Clone()}}
 	loader, err := n.store.Load(origin, from.number)
 	must(err)
 	sink := loader.Sink()
 	for _, t := range n.Tables {
 		for _, r := range from.db[t.Name] {
-			must(sink.Add(n.engine.Table(t.Name), r.cells))
+			if l := from.layouts[t.Name]; !l.hidden {
+				must(sink.Add(origin.Epoch.Schema.Table(t.Name), l.widen(n.engine.Table(t.Name), r.cells, n.born[r])))
+			}
 		}
 	}
 	for client, ledger := range from.ledger {
-		must(sink.Add(n.engine.Tables[row.LedgerTable], ledgerRow(client, ledger)))
+		must(sink.Add(origin.Epoch.Schema.Tables[row.LedgerTable], ledgerRow(client, ledger)))
 	}
 	must(sink.Close())
 	must(loader.Commit(context.Background()))
 
-	rules, err := query.ParseRules(n.engine, n.rulesJSON())
-	must(err)
-	n.compiler, n.opener = query.NewCompiler(n.engine, rules), view.NewOpener(n.budget)
-	n.compiler.Gathered = cmp.Or(n.Knobs.Gathered, n.compiler.Gathered)
-	n.hub = group.NewHub(group.Config{
-		Epoch: origin.Epoch, Compiler: n.compiler,
-		Budget: group.Budget{
-			View: n.budget, Queries: plenty, UserRows: cmp.Or(n.Knobs.UserRows, plenty), NodeRows: plenty,
-			UserWork: cmp.Or(4*n.Knobs.TickWork, plenty),
-		},
-		Grace: grace, Gap: time.Duration(n.Knobs.GapMS) * time.Millisecond, Unshared: n.Knobs.Unshared,
-		RecordSoon:  time.Duration(n.Knobs.RecordMS) * time.Millisecond,
-		ReviewSeats: time.Duration(n.Knobs.ReviewMS) * time.Millisecond,
-	}, store.Tick{Version: from.number, Snapshot: n.store.Snapshot()})
-	n.hub.Hold = time.Duration(n.Knobs.GapMS*(n.Knobs.Root%2)) * time.Millisecond
+	n.schema, n.stages, n.opener = origin.Epoch.Schema, nil, view.NewOpener(n.budget)
+	n.begin(from.number)
 	n.loaded, n.log, n.openings = from.number, nil, nil
 	for _, v := range n.versions[from.commits+1:] {
 		n.queue(v)
@@ -104,7 +96,9 @@ func (n *simNode) crash(from *version) {
 }
 
 func (n *simNode) stop() {
-	n.hub.Shutdown(protocol.Errorf(protocol.Draining, "the node is gone"))
+	for _, s := range n.stages {
+		s.end()
+	}
 	for _, o := range n.openings {
 		o.Abandon()
 	}
@@ -123,8 +117,8 @@ func (n *simNode) close(sound bool) {
 func (n *simNode) queue(v *version) {
 	piece := row.Transaction{Version: v.number}
 	split, toast := n.rand.IntN(6) == 0, n.noisy()
-	for _, change := range v.changes {
-		if piece.Ops = append(piece.Ops, n.engineOp(change, toast)); split && n.noisy() {
+	for _, op := range n.engineOps(v, toast) {
+		if piece.Ops = append(piece.Ops, op); split && n.noisy() {
 			piece.More = true
 			n.log, piece = append(n.log, piece), row.Transaction{Version: v.number}
 			n.counts["pieces"]++
@@ -136,7 +130,11 @@ func (n *simNode) queue(v *version) {
 	n.log = append(n.log, piece)
 }
 
-func (n *simNode) flush() { n.hub.Flush(n.now) }
+func (n *simNode) flush() {
+	for _, s := range n.stages {
+		s.hub.Flush(n.now)
+	}
+}
 
 // tick applies up to so many transactions or pieces at once.
 func (n *simNode) tick(most int) bool {
@@ -144,11 +142,12 @@ func (n *simNode) tick(most int) bool {
 	if count == 0 {
 		return false
 	}
-	tick, err := n.store.Apply(n.log[:count])
+	next, rest := store.Cut(n.log[:count])
+	tick, err := n.store.Apply(next)
 	must(err)
-	n.log = n.log[count:]
+	n.log = slices.Concat(rest, n.log[count:])
 	n.world.log("node %d: tick to %d, more %v", n.number, tick.Version, tick.More)
-	must(n.hub.Advance(tick))
+	n.advance(tick)
 	if n.counts["ticks"]++; count > 3 {
 		n.counts["ticks of over three commits or pieces"]++
 	}
@@ -159,30 +158,34 @@ func (n *simNode) tick(most int) bool {
 }
 
 func (n *simNode) beginOpening() bool {
-	var o *view.Opening
-	for w := group.Quick; o == nil && w < group.Workers; w++ {
-		o = n.hub.NextOpening(w)
+	for _, s := range n.stages {
+		for w := group.Quick; w < group.Workers; w++ {
+			if o := s.hub.NextOpening(w); o != nil {
+				n.world.log("node %d: begins an opening", n.number)
+				n.openings = append(n.openings, begun{o, s})
+				return true
+			}
+		}
 	}
-	if o != nil {
-		n.world.log("node %d: begins an opening", n.number)
-		n.openings = append(n.openings, o)
-	}
-	return o != nil
+	return false
 }
 
 // finishOpenings runs up to so many openings, drawn from all that have begun.
 func (n *simNode) finishOpenings(most int) bool {
-	var done []*view.Opening
-	for len(done) < most && len(n.openings) > 0 {
+	done := map[*stage][]*view.Opening{}
+	for range min(most, len(n.openings)) {
 		i := n.rand.IntN(len(n.openings))
-		done = append(done, n.openings[i])
-		n.runOpening(n.openings[i])
+		o := n.openings[i]
+		done[o.by] = append(done[o.by], o.Opening)
+		n.runOpening(o.Opening)
 		n.openings = slices.Delete(n.openings, i, i+1)
 	}
-	if done != nil {
-		must(n.hub.Opened(done))
+	for _, s := range n.stages {
+		if done[s] != nil {
+			must(s.hub.Opened(done[s]))
+		}
 	}
-	return done != nil
+	return len(done) > 0
 }
 
 // runOpening mostly forces one of the plan's roots. On tables this small, the opener would always take the first.
@@ -221,16 +224,16 @@ func (n *simNode) runOpening(o *view.Opening) {
 	}
 }
 
-func (n *simNode) checkEmpty() {
-	views := n.hub.Views()
+func (n *simNode) checkEmpty(hub *group.Hub) {
+	views := hub.Views()
 	rows, bytes := views.Rows.Len()
-	left := fmt.Sprint(views.Stats.Views, views.Stats.Unrouted, n.hub.Stats.Queries, n.hub.Stats.Opening, rows, bytes)
+	left := fmt.Sprint(views.Stats.Views, views.Stats.Unrouted, hub.Stats.Queries, hub.Stats.Opening, rows, bytes)
 	if left != "0 0 0 0 0 0" {
 		fail("leak", "idle node %d has views, unrouted views, queries, openings, rows and bytes: %s", n.number, left)
 	}
-	n.counts["reopenings"] += int(n.hub.Stats.Reopenings)
+	n.counts["reopenings"] += int(hub.Stats.Reopenings)
 	n.counts["views in crowds"] += int(views.Stats.Crowded)
-	n.counts["seats taken"] += int(n.hub.Stats.SeatsTaken)
-	n.counts["seats left"] += int(n.hub.Stats.SeatsLeft)
-	n.counts["seats regained"] += int(n.hub.Stats.SeatsRegained)
+	n.counts["seats taken"] += int(hub.Stats.SeatsTaken)
+	n.counts["seats left"] += int(hub.Stats.SeatsLeft)
+	n.counts["seats regained"] += int(hub.Stats.SeatsRegained)
 }

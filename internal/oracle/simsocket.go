@@ -31,10 +31,13 @@ type socket struct {
 	hello    *protocol.Hello // until it is joined
 	clientID string
 	claims   query.Values
+	stage    *stage // that has its group
 	group    *group.Group
 	sent     keys // that the client holds once it has every patch
 	step     uint64
 	loaded   uint64 // of the node that it joined, and may since have moved from
+
+	schemaID, announced string // of the last patch, and of the next
 }
 
 type frame struct {
@@ -71,6 +74,9 @@ func (s *socket) Busy() bool { return s.busy }
 func (s *socket) Send(m protocol.Message) {
 	text, err := protocol.Marshal(m)
 	must(err)
+	if schema, ok := m.(*protocol.Schema); ok {
+		s.announce(schema.ID, schema.Schema)
+	}
 	if _, isBeat := m.(*protocol.Beat); !isBeat {
 		s.down = append(s.down, frame{text, false})
 	}
@@ -81,9 +87,10 @@ func (s *socket) SendPatch(patch []byte, _ bool) {
 	var p protocol.Patch
 	must(p.Decode(patch))
 	s.down, s.step = append(s.down, frame{bytes.Clone(patch), true}), p.FromStep+1
+	schema := s.takeUpSchema()
 	s.sent.set(p.Deletes, false)
 	for table, cells := range p.Puts.All() {
-		s.sent[replica.Item{Table: table, Key: string(s.engine.Tables[table].AppendKey(nil, cells))}] = true
+		s.sent[replica.Item{Table: table, Key: string(schema.Tables[table].AppendKey(nil, cells))}] = true
 	}
 }
 
@@ -100,7 +107,7 @@ func (s *socket) deliverDown() bool {
 // end tells the node that the socket has closed.
 func (s *socket) end() {
 	if s.group != nil {
-		s.node.hub.Leave(s.group)
+		s.stage.hub.Leave(s.group)
 	}
 	s.counts["frames lost"] += len(s.down)
 	s.sockets = slices.DeleteFunc(s.sockets, func(other *socket) bool { return other == s })
@@ -111,7 +118,12 @@ func (s *socket) deliverUp() bool {
 	if len(s.up) == 0 || s.cut && s.group == nil {
 		return false
 	}
-	message, hub := s.up[0], s.node.hub
+	// A gateway has a client wait for its version. Here the hub is left to do that, unless a migration lies between.
+	message := s.up[0]
+	if hello, ok := message.(*protocol.Hello); ok && hello.Position.Version > 0 &&
+		s.at(hello.Position.Version).engine.Number > s.node.current().schema.Number {
+		return false
+	}
 	s.up = s.up[1:]
 	s.log("node %d reads from client %d: %T %s", s.node.number, s.client.number, message, encode(message))
 	switch m := message.(type) {
@@ -120,20 +132,27 @@ func (s *socket) deliverUp() bool {
 	case *protocol.Keys:
 		s.join(keys{}.set(m.Keys, true), "resumes from need_keys")
 	case *protocol.Open:
-		hub.Open(s.group, s.compile(m.Queries))
+		s.open(m.Queries)
 	case *protocol.Close:
-		hub.Close(s.now, s.group, m.IDs)
+		s.stage.hub.Close(s.now, s.group, m.IDs)
 	case *protocol.Token:
 		s.claims = rawValues(identify(m.Token).claims)
-		queries := hub.Queries(s.group)
+		queries := s.stage.hub.Queries(s.group)
 		for i := range queries {
-			queries[i].Compile(s.node.compiler.For(s.claims))
+			queries[i].Compile(s.stage.compiler.For(s.claims))
 		}
-		hub.Refresh(s.group, s.claims, queries)
+		s.stage.hub.Refresh(s.group, s.claims, queries)
 	case *protocol.Write:
 		s.write(m)
 	}
 	return true
+}
+
+func (s *socket) open(queries []protocol.Query) {
+	if slices.ContainsFunc(s.compile(queries), group.Query.Refused) {
+		s.moveOn()
+	}
+	s.stage.hub.Open(s.group, s.compile(queries))
 }
 
 func sign(claims object) string {
@@ -150,14 +169,15 @@ func identify(token string) (who identity) {
 
 func (s *socket) compile(queries []protocol.Query) (compiled []group.Query) {
 	for _, q := range queries {
-		compiled = append(compiled, group.Compile(s.node.compiler.For(s.claims), q))
+		compiled = append(compiled, group.Compile(s.stage.compiler.For(s.claims), q))
 	}
 	return compiled
 }
 
 func (s *socket) greet(hello *protocol.Hello) {
 	s.hello, s.claims = hello, rawValues(identify(hello.Token).claims)
-	schema, id := s.engine.Public()
+	schema, id := s.node.current().schema.Public()
+	s.announce(id, schema)
 	s.Send(&protocol.Welcome{Client: s.clientID, Epoch: epoch, SchemaID: id, Schema: schema})
 	held, source := hello.Held, "resumes from the hello"
 	if held == nil {
@@ -177,10 +197,12 @@ func (s *socket) greet(hello *protocol.Hello) {
 
 // join does not wait for the node to reach the client's version, which leaves that to the hub.
 func (s *socket) join(held keys, source string) {
+	s.stage, s.schemaID = s.node.current(), s.hello.Schema
+	s.node.replace(s.clientID)
 	a := group.Arrival{
 		Client: s.clientID, User: string(s.claims["sub"]), Claims: s.claims, Position: s.hello.Position,
 		Settled: s.hello.Settled, Queries: s.compile(s.hello.Queries),
-		Socket: s, Record: s.takeRecord, Loaded: func() {},
+		Socket: s, Record: s.takeRecord, Loaded: func() {}, Schema: s.hello.Schema, Announced: s.announced,
 	}
 	if s.sent = (keys{}); held != nil {
 		list, _ := held.items()
@@ -191,21 +213,21 @@ func (s *socket) join(held keys, source string) {
 	}
 	var err error
 	s.loaded = s.node.loaded
-	s.group, err = s.node.hub.Join(s.now, a)
+	s.group, err = s.stage.hub.Join(s.now, a)
 	must(err)
 }
 
 // move hands the group to another hub behind the client's back.
 func (s *socket) move(to *simNode) {
 	taken := func(other *socket) bool { return other != s && other.client == s.client && other.node == to }
-	if s.group == nil || slices.ContainsFunc(s.sockets, taken) {
+	if s.group == nil || slices.ContainsFunc(s.sockets, taken) || s.stage.schema.Number != to.current().schema.Number {
 		return
 	}
-	if m := s.node.hub.MoveOut(s.group); m != nil {
-		m.Prepare(to.compiler)
+	if m := s.stage.hub.MoveOut(s.group); m != nil {
+		s.node, s.stage = to, to.current()
+		m.Prepare(s.stage.compiler)
 		var err error
-		s.node = to
-		s.group, err = to.hub.MoveIn(s.now, m)
+		s.group, err = s.stage.hub.MoveIn(s.now, m)
 		must(err)
 		s.counts["moves"]++
 	}
@@ -232,7 +254,7 @@ func (s *socket) write(m *protocol.Write) {
 	if known {
 		op.Kind = row.Update
 	}
-	s.commit(step.Ops, &op).ledger[s.clientID] = ledger
+	s.commit(step, &op).ledger[s.clientID] = ledger
 }
 
 func ledgerRow(client string, l protocol.Ledger) row.Row {

@@ -58,6 +58,9 @@ type world struct {
 	events  int
 	digest  hash.Hash64
 	trace   io.Writer
+
+	migrates bool
+	schemas  map[string]*row.Schema // that clients were told, by id
 }
 
 // Run runs a case, with its nodes' copies under dir. It tells trace, if not nil, what happens.
@@ -76,6 +79,8 @@ func Run(c *Case, dir string, trace io.Writer) (report *Report, failure *Failure
 		}
 	}()
 	w.history, w.rand = newHistory(c), rand.New(rand.NewPCG(0, 0))
+	w.schemas = map[string]*row.Schema{}
+	w.migrates = len(c.Knobs.Extra) > 0 || slices.ContainsFunc(c.Steps, func(s Step) bool { return s.Migration != nil })
 	for i := range 1 + c.Knobs.Nodes {
 		w.addNode(i, dir)
 	}
@@ -107,7 +112,7 @@ func (w *world) do(step Step) {
 	c := w.clients[step.Client%len(w.clients)]
 	switch step.Do {
 	case doCommit:
-		w.commit(step.Ops, nil)
+		w.commit(step, nil)
 	case doWait:
 		w.pass(time.Duration(step.N) * time.Millisecond)
 	case doOpen:
@@ -147,9 +152,11 @@ func (w *world) happened() {
 	}
 }
 
-func (w *world) commit(ops []Op, settles *row.Op) *version {
-	v := w.add(ops)
-	v.settles = settles
+func (w *world) commit(step Step, settles *row.Op) *version {
+	v := w.add(step.Ops)
+	if v.settles, v.migration = settles, step.Migration; v.migration != nil {
+		v.era = v.next(v.migration, v.number)
+	}
 	for _, n := range w.nodes {
 		n.queue(v)
 	}
@@ -197,6 +204,7 @@ func (w *world) stirSocket(s *socket) {
 	switch draw := w.rand.IntN(100); {
 	case draw < 10 && w.Knobs.Moves:
 		s.move(w.nodes[w.rand.IntN(len(w.nodes))])
+	case draw < 13 && s.moveOn():
 	case draw < 42:
 		s.deliverUp()
 	case draw < 86:
@@ -238,7 +246,7 @@ func (w *world) work(happened func()) (worked bool) {
 		worked = true
 	}
 	for _, s := range slices.Clone(w.sockets) {
-		for s.busy = false; s.deliverUp() || s.deliverDown(); happened() {
+		for s.busy = false; s.deliverUp() || s.deliverDown() || s.moveOn(); happened() {
 			worked = true
 		}
 		if s.cut {
@@ -271,6 +279,8 @@ func (w *world) finish() {
 		}
 	}
 	for _, n := range w.nodes {
-		n.checkEmpty()
+		for _, s := range n.stages {
+			n.checkEmpty(s.hub)
+		}
 	}
 }
