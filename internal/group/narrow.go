@@ -1,6 +1,8 @@
 package group
 
 import (
+	"slices"
+
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
@@ -9,6 +11,7 @@ import (
 // narrowing is a hub's account of the migrations that it has outlasted.
 type narrowing struct {
 	sieve  *query.Sieve
+	left   *row.Schema
 	schema protocol.Schema // what is left of the hub's
 	told   map[*Group]bool // of that schema
 	held   map[*Group]bool // at a version before the migration, until they move on
@@ -28,7 +31,7 @@ func (h *Hub) Narrow(left *row.Schema) (waiting []string, ok bool) {
 		h.narrowing = &narrowing{schema: h.schema, held: map[*Group]bool{}}
 	}
 	n := h.narrowing
-	n.sieve = sieve
+	n.sieve, n.left = sieve, left
 	if text, id := left.Public(); id != n.schema.ID {
 		n.schema, n.told = protocol.Schema{ID: id, Schema: text}, map[*Group]bool{}
 	}
@@ -75,6 +78,16 @@ func (h *Hub) sifts(g *Group, q Query) bool {
 		h.keepDormant(g, q)
 	}
 	return fate == query.Lost
+}
+
+// dropHidden forgets the keys of tables that are gone. A group that no longer needed them has not been held, and its
+// client, which empties them by itself, would not know a delete's table.
+func (h *Hub) dropHidden(held *KeySet) {
+	if n := h.narrowing; n != nil {
+		held.keys = slices.DeleteFunc(held.keys, func(k heldKey) bool {
+			return int(k.table) < len(n.left.Tables) && n.left.Tables[k.table].Hidden
+		})
+	}
 }
 
 // announce comes before each patch.

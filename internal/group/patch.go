@@ -105,6 +105,7 @@ func (h *Hub) addRows(g *Group, p *protocol.Patch) {
 		s.puts = s.puts.Append(uint32(header.Table), rows.Bytes(id))
 		p.PutCount++
 	}
+	h.dropHidden(held)
 	s.deletes, p.DeleteCount = held.appendUnclaimed(s.deletes[:0])
 	p.Puts, p.Deletes, p.Digest, p.Reset = s.puts, s.deletes, g.replica.digest, p.First && !resuming
 	g.replica.churn += p.DeleteCount
