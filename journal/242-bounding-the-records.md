@@ -27,6 +27,9 @@ A long transaction can keep Postgres from reusing any of that. So a table that o
 impossible, as during a dump, records are dropped. Either costs each resuming client one round trip. The table can pass its bound by what is
 written between two samples.
 
+We gave one store the target's rate for seven minutes, 1,000 new records and 700 rewrites a second, of 2.6 KB each, with a bound of 768 MiB. Of 1.9 GB written, the
+table stood at 554 MiB from the fifth minute on, with 95,000 to 135,000 records. None was dropped, and it was never emptied.
+
 **On the node,** keys are now sorted one table at a time and on their top 24 bits only, which about halved encoding (103 and 146 µs against
 175 and 302, on a very busy machine). Amending a record makes 14 allocations, not 736. A batch goes to the driver as one string, since an array
 made five times its size in garbage.
