@@ -20,7 +20,7 @@ at every second, and a close counts from then. This is the likely cause on the c
 
 **Third cause.** I took the 27 for more of the same. Their histories showed no patch at all for half a minute: the group was
 held for a view that had to be opened again, and a held group cannot be told of a drop, since a state travels with its rows.
-The view starved (193). The same happened later to a hostile user, who waited for the debtors' worker.
+The view starved: see [193](193-overload.md). The same happened later to a hostile user, who waited for the debtors' worker.
 I proposed that the checker judge only patches. That would miss an idle group whose drop is never sent, so the checker stayed, and
 a debtor's query that holds its group for 3 s is refused (d621278).
 
