@@ -86,6 +86,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if err := k.compare(ctx, states, writes); err != nil {
 		return nil, err
 	}
+	k.closeInquiries()
 	result := &k.findings.result
 	result.Commits, result.Gap, result.Seconds = len(k.commits), k.manifest.Gap, time.Since(started).Seconds()
 	slices.SortStableFunc(result.Violations, func(a, b Violation) int { return cmp.Compare(a.Version, b.Version) })

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/protocol"
@@ -34,8 +33,14 @@ const maxDoubtedRows = 1000
 type inquiry struct {
 	Doubt
 	changes []change
-	needed  atomic.Bool // at some probe, so later ones can excuse nothing
-	letIn   *int64      // in the Result
+	probes  []probe // in order; the last is at the patch's version
+	letIn   *int64  // in the Result
+}
+
+// probe is what SQL says of the row at one version. With an error it says neither: a query may be one that was refused.
+type probe struct {
+	needed, unneeded bool
+	next             int64 // the time of the following commit, which is the earliest that can have let it in
 }
 
 func (k *checker) openInquiries() {
@@ -60,32 +65,31 @@ func (k *checker) probes(ctx context.Context) (all []hearing) {
 				places = append(places, after-1)
 			}
 		}
-		for i := 0; i < len(places) && places[i] < last; i++ {
-			next := k.micros[places[i]+1]
-			all = append(all, hearing{k.commits[places[i]], func(j *judge) ([]Violation, error) {
-				return nil, q.probe(ctx, j, next)
+		q.probes = make([]probe, len(places)+1)
+		for i, place := range append(places, last) {
+			p := &q.probes[i]
+			p.next = k.micros[min(place+1, last)]
+			all = append(all, hearing{k.commits[place], func(j *judge) ([]Violation, error) {
+				needed, err := q.isNeeded(ctx, j)
+				if err != nil && (ctx.Err() != nil || j.conn.IsClosed()) {
+					return nil, err
+				}
+				p.needed, p.unneeded = needed, !needed && err == nil
+				return nil, nil
 			}})
 		}
 	}
 	return all
 }
 
-// probe takes the time of the commit after the judge's version, which is the earliest that can have let in a row that
-// is not needed yet.
-func (q *inquiry) probe(ctx context.Context, j *judge, next int64) error {
-	if q.needed.Load() {
-		return nil
+// closeInquiries excuses the time until a row was first needed. If SQL does not find it needed even at the patch, the
+// question was the wrong one, and nothing is excused.
+func (k *checker) closeInquiries() {
+	for _, q := range slices.Concat(slices.Collect(maps.Values(k.inquiries))...) {
+		for i := 0; i < len(q.probes) && q.probes[i].unneeded && q.probes[len(q.probes)-1].needed; i++ {
+			*q.letIn = q.probes[i].next
+		}
 	}
-	needed, err := q.isNeeded(ctx, j)
-	if err != nil && (ctx.Err() != nil || j.conn.IsClosed()) {
-		return err
-	}
-	if needed || err != nil { // a query may be one that was refused
-		q.needed.Store(true)
-		return nil
-	}
-	j.findings.count(func(*Result) { *q.letIn = max(*q.letIn, next) })
-	return nil
 }
 
 func (q *inquiry) isNeeded(ctx context.Context, j *judge) (bool, error) {

@@ -22,8 +22,9 @@ func TestADoubtIsLiftedOnlyWhileTheRowWasOutOfSight(t *testing.T) {
 	f.config.Doubts = []Doubt{
 		doubt(hidden, "ann", oneNote, topNotes), doubt(inSight, "ann", oneNote, topNotes),
 		doubt(hidden, "bob", topNotes), doubt(hidden, "ann", broken),
+		doubt(hidden, "ann"), // whatever needed the row is not among its queries
 	}
-	if got, want := f.finish().LetIn, []int64{joined.Time.UnixMicro(), 0, 0, 0}; !slices.Equal(got, want) {
+	if got, want := f.finish().LetIn, []int64{joined.Time.UnixMicro(), 0, 0, 0, 0}; !slices.Equal(got, want) {
 		t.Errorf("the rows were let in at %v, want %v", got, want)
 	}
 }
