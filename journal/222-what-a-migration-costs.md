@@ -44,6 +44,11 @@ The same full node after that, once, with no violation. The machine's load was a
 The drop came after the load had ended. Outside the two rule changes, the p99 of the seconds sampled was 48 to 459 ms. 421 updates never arrived, all around the
 rule changes, because their clients left while they waited.
 
+**Late drops.** Under `migrate+overload` a group was held for 10 s after its move, and its closed queries were dropped late. One cause: a moved group
+counted as arriving, so it also waited for the queries that it had only just opened, which stand in the last lane. Since 7a354b8 it waits only for those that it had
+complete. One run on each workload then passed; in both, only the filled column fell within the overload. A drop travels in a patch, so a long enough wait still makes it late.
+The table above is from before this change.
+
 **Left as it is.** A rule takes effect at one version, so whoever depends on it waits for new views. Opening again only the views that it reaches,
 in the same hub, would shorten that; I have not tried it.
 

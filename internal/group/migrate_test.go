@@ -11,6 +11,7 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/view"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -65,6 +66,11 @@ func (l *lingerer) commit(ops ...row.Op) {
 
 // moveOn replaces the node's hub by one under the copy's schema.
 func (l *lingerer) moveOn(devices ...*device) {
+	l.beginMove(devices...)
+	l.wait(0)
+}
+
+func (l *lingerer) beginMove(devices ...*device) {
 	old, config := l.Hub, l.config
 	config.Epoch.Schema = l.store.Origin().Epoch.Schema
 	rules, _ := query.RulesOf(config.Epoch.Schema)
@@ -77,7 +83,6 @@ func (l *lingerer) moveOn(devices ...*device) {
 		d.group, err = l.MoveIn(l.now, m)
 		l.must(err)
 	}
-	l.wait(0)
 }
 
 func TestADroppedColumnHoldsOnlyTheGroupsThatNameIt(t *testing.T) {
@@ -166,4 +171,24 @@ func TestAHubThatWouldHoldMostGroupsStaysAsItIs(t *testing.T) {
 	n.migrate(func(s *row.Schema) { s.Rules = []byte(`{}`) })
 	n.wait(31 * time.Second)
 	n.expect("the closed query, on time", d.states[closed].State, protocol.Dropped)
+}
+
+func TestAMovedGroupWaitsOnlyForTheQueriesThatItHadComplete(t *testing.T) {
+	n := newNode(t)
+	n.project(3, 5)
+	d := n.connect(1)
+	d.open(notice, 1)
+	n.wait(time.Second)
+	l := n.migrate(func(*row.Schema) {})
+	fresh, before := d.open(board, 1), d.position
+	l.beginMove(d)
+	for d.position == before {
+		o := n.NextOpening(Quick)
+		n.opener.Open(o)
+		n.must(n.Opened([]*view.Opening{o}))
+		n.Flush(n.now)
+	}
+	n.expect("the new query is complete at the first patch", d.states[fresh].State == protocol.Complete, false)
+	n.wait(time.Second)
+	n.expect("later it is", d.states[fresh].State, protocol.Complete)
 }
