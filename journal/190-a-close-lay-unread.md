@@ -1,7 +1,7 @@
 # A close lay unread
 
 **Problem.** An overloaded node dropped closed queries late: after 23 s with a grace of 15, and on the cluster after 37 with 30.
-One core shows it in three minutes: Quaydesk at scale 0.02, 3,000 clients, 2,000 commits a second, seed 7. That is about ten
+One core shows it in three minutes: Quaydesk at scale 0.02, 3,000 clients, 2,000 commits a second, seed 7. That is several
 times what the node could bear on the half core that a shared machine gave it.
 
 | | violations of promise 12 |

@@ -16,7 +16,7 @@ of [113](113-a-starved-node-fell-silent.md): Go shares a core equally among the 
 could. Each was welcomed, asked for its keys and decoded, only to wait for a turn that an overloaded node never gave.
 
 Now (911c5ce) such a node refuses an arrival before it reads the hello, keys are decoded one at a time, and whatever starts goroutines
-yields after a batch. The same run then lost no socket, but it also had its core to itself, so that proves little. I therefore froze the node
+yields after a batch. The same run then lost two sockets, but it also had its core to itself, so that proves little. I therefore froze the node
 for 8 s in the middle of an overload. All 7,197 clients left, the run queue stayed under 300 when sampled, and all were back about 20 s after the load
 stopped, none having been dropped twice. [The document](../docs/faults.md#overload) has the later runs.
 

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -28,6 +29,19 @@ func (l listener) SendPatch(frame []byte, _ bool) {
 	}
 }
 
+func joinCrowd(e *Engine, crowd int) ([]gateway.Group, []listener) {
+	groups, sockets := make([]gateway.Group, crowd), make([]listener, crowd)
+	for i := range crowd {
+		sockets[i].patches = make(chan []protocol.QueryState, 8)
+		groups[i], _ = e.Join(gateway.Arrival{
+			Epoch: "test", Client: fmt.Sprint(i), User: fmt.Sprint(i), Queries: counterQuery(0, 0),
+			Socket: sockets[i], Record: func(*group.Record) {}, Loaded: func() {},
+		})
+		<-sockets[i].patches
+	}
+	return groups, sockets
+}
+
 func TestACloseWaitsBehindNoOpenAndNoTick(t *testing.T) {
 	const crowd, grace = 2 * eventQueue, time.Hour
 	epoch, commit := newCounter(t)
@@ -45,15 +59,7 @@ func TestACloseWaitsBehindNoOpenAndNoTick(t *testing.T) {
 	first := commit()
 	e.Begin(epoch, store.Tick{Version: first.Version, Snapshot: first.Snapshot})
 	defer e.End(nil)
-	groups, sockets := make([]gateway.Group, crowd), make([]listener, crowd)
-	for i := range crowd {
-		sockets[i].patches = make(chan []protocol.QueryState, 8)
-		groups[i], _ = e.Join(gateway.Arrival{
-			Epoch: "test", Client: fmt.Sprint(i), User: fmt.Sprint(i), Queries: counterQuery(0, 0),
-			Socket: sockets[i], Record: func(*group.Record) {}, Loaded: func() {},
-		})
-		<-sockets[i].patches
-	}
+	groups, sockets := joinCrowd(e, crowd)
 
 	stall.Store(true)
 	e.Tick(commit())
@@ -77,5 +83,40 @@ func TestACloseWaitsBehindNoOpenAndNoTick(t *testing.T) {
 		if states := <-socket.patches; !slices.Contains(states, protocol.QueryState{ID: 0, State: protocol.Dropped}) {
 			t.Fatalf("client %d was sent a patch for a query whose grace was over, with the states %v", i, states)
 		}
+	}
+}
+
+func TestALoopThatIsBehindSaysSoAndStillOpensViews(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	epoch, commit := newCounter(t)
+	var slow atomic.Bool
+	e := New(Config{Gap: time.Hour, Applied: func(time.Time) {
+		if slow.Load() {
+			time.Sleep(longestRun) // which is the tick's work
+		}
+	}})
+	first := commit()
+	e.Begin(epoch, store.Tick{Version: first.Version, Snapshot: first.Snapshot})
+	defer e.End(nil)
+	defer slow.Store(false)
+	groups, _ := joinCrowd(e, 4*tickQueue*openingsAhead)
+
+	slow.Store(true)
+	for i := range tickQueue {
+		tick := commit()
+		tick.Time = time.Unix(int64(1+i), 0)
+		e.Tick(tick)
+	}
+	for i, g := range groups {
+		g.Open(counterQuery(1, 1+i))
+	}
+	opened, overloaded := false, false
+	for state := e.State(); !opened && state.Version < first.Version+tickQueue-1; state = e.State() {
+		opened = state.Opening == 0 && e.Stats()["views"] > int64(len(groups))
+		overloaded = overloaded || state.Overloaded
+		runtime.Gosched()
+	}
+	if !opened || !overloaded {
+		t.Errorf("all views opened while ticks waited: %v; it said that it was overloaded: %v", opened, overloaded)
 	}
 }

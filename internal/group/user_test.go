@@ -167,7 +167,9 @@ func TestClientsCannotMakeAChangeCostAnyNumberOfLookups(t *testing.T) {
 	}
 
 	other := n.connect(0)
-	i := slices.IndexFunc(d.queries, func(q protocol.Query) bool { return strings.Contains(d.states[q.ID].Message, "sets of") })
+	i := slices.IndexFunc(d.queries, func(q protocol.Query) bool {
+		return strings.Contains(d.states[q.ID].Message, "sets of")
+	})
 	id := other.open(string(d.queries[i].Query), 0)
 	n.wait(time.Second)
 	n.expect("another user's query that needs a further route", other.states[id].State, protocol.Complete)

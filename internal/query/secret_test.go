@@ -27,7 +27,8 @@ func TestASecretColumnSteersNoQuery(t *testing.T) {
 		`{"from": "task", "order": [["rank", "asc"]], "after": {"rank": "1"}}`,
 		`{"from": "task", "related": {"r": {"from": "tag", "on": {"label": "rank"}}}}`,
 		`{"from": "tag", "where": {"exists": {"from": "task", "on": {"rank": "label"}}}}`,
-		`{"from": "tag", "related": {"r": {"from": "tag", "where": {"exists": {"from": "task", "where": ["rank", "<", "1"]}}}}}`,
+		`{"from": "tag", "related": {"r": {"from": "tag",
+			"where": {"exists": {"from": "task", "where": ["rank", "<", "1"]}}}}}`,
 	} {
 		if _, err := compile(c, text, "ann"); err == nil || !strings.Contains(err.Error(), "task.rank is secret") {
 			t.Errorf("%s: %v", text, err)
