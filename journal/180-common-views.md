@@ -32,6 +32,10 @@ to 860 ms at p99, so the counts and the cores say more than the waits.
 | the same with 13,333 clients | 230,000 | 17,000 | 1.57 |
 | with 17,000, when a second loop starts and groups move throughout | 311,000 | 25,100 | 2.26 |
 
+At d7b27d8, with Postgres kept off the load's cores, 6,667 clients took 1.01 cores and waited 431 ms at p99 from commit to client,
+108 for an open and 159 for a first load. 13,333 took 1.66 cores, and waited 636, 404 and 960 ms. Postgres was then short of cores,
+and the second run is not valid: it made 2,809 of 2,933 direct writes a second. Neither run had a miss, or was checked against SQL.
+
 In a replay of the same commits without sockets, one in ten of the subscriptions to `inbox` has a personal view, and one
 in forty of those to `at_stake`. A hundred a second leave a common view, and three quarters as many come back.
 
