@@ -15,8 +15,9 @@ const (
 	// deadPeerMS ends a connection whose beats go unacknowledged, which otherwise takes a quarter of an hour.
 	deadPeerMS = 30_000
 	// promptWithin is how far above its least a connection's usual round trip may be, if it is to tell about the link.
-	// Many clients delay their acknowledgements by 40 ms or more.
-	promptWithin = 20 * time.Millisecond
+	// Many clients delay their acknowledgements by 40 ms or more. It must stay well above queueTarget, or the queue
+	// that probes are to find would itself rule them out.
+	promptWithin = 30 * time.Millisecond
 )
 
 // prepare tunes a connection, and returns the way to read and write it without blocking.
