@@ -53,5 +53,7 @@ I first passed over a faster JSON decoder, as 1% of the slice. But on a spare ma
   and single phases of one setting ran from 800 to 1,330. A third of the wake-ups are the runtime's own monitor. None was kept,
   since each adds delay for certain. I was wrong to stop there: see [172](172-fewer-cores.md).
 - *The same fetching for groups that are due a patch.* No change: what missed there was something else, the alarms.
+- *Building with a profile.* Opening views without sockets was 8% faster in two pairs of runs. The whole node showed nothing (0.77
+  cores against 0.72), and a fresh build took two more minutes of processor time.
 - *Huge pages for Go's heap.* A collection took 195 ms instead of 265, which is 2% of the node. Only the runtime can ask for them
   in time, so that is left to the machine's setting.
