@@ -8,6 +8,7 @@ times what the node could bear on the half core that a shared machine gave it.
 |---|--:|
 | before | 299 |
 | requests are heard before each patch (0bb5b49) | 27 |
+| with all that follows (7116a45; the node had 0.9 of a core, and fell only 8 s behind) | 0 |
 
 **First cause.** A close was stamped when it was read, which seemed enough. But opens and closes shared one queue of 1,024
 with everything else, and a loop that was behind took all 16 waiting ticks before it looked there. So sessions blocked on an
@@ -24,6 +25,6 @@ The view starved: see [193](193-overload.md). The same happened later to a hosti
 I proposed that the checker judge only patches. That would miss an idle group whose drop is never sent, so the checker stayed, and
 a debtor's query that holds its group for 3 s is refused (d621278).
 
-It got in because every queue had a bound, and "the sender waits" looked like a harmless outcome.
+The run that first showed it (scale 0.1, 6,667 clients) then fell 37 s behind with no violation. It got in because every queue had a bound, and "the sender waits" looked like a harmless outcome.
 
 **Left.** A node that takes over 5 s for one tick, or to open the views of all its held groups, still beats while it drops nothing.

@@ -34,4 +34,5 @@ is about what opening all of its views costs, so little is lost. An ordinary tic
   those bounded too it was 1.0 GB. Another 190 MB were buffers in a pool that is never idle, and so never shrinks.
 
 **The price.** `user_rows` fell from 2 million to 500,000, since one patch of a whole replica is made on the loop. An honest user
-far above its peers shares the pools with the attackers.
+far above its peers shares the pools with the attackers. One honest user of a third workload reached the new limit, and then had small
+queries refused; those now have a share of their own.

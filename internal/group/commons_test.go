@@ -214,3 +214,16 @@ func TestNoUserTakesMuchOfManyShortTicks(t *testing.T) {
 		t.Errorf("half a second of ticks took %d, and %d views were set aside", work, n.Stats.SetAside)
 	}
 }
+
+func TestAUserAtItsLimitCanStillOpenSmallQueries(t *testing.T) {
+	n := newNode(t, func(c *Config) { c.Budget.UserRows, c.Budget.View.Rows = 3002, 5000 })
+	n.insert("notice", 3000, func(i int) []int { return []int{i, i} })
+	d := n.connect(1)
+	for i := range 3 {
+		d.open(`{"from": "notice", "where": ["id", ">", {"param": "p"}]}`, -1-i)
+	}
+	n.wait(time.Second)
+	id := d.open(`{"from": "notice", "limit": 50}`, 0)
+	n.wait(time.Second)
+	n.expect("refusals, and the small query", []any{n.Stats.Refusals, d.states[id].State}, []any{1, protocol.Complete})
+}

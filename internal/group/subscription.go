@@ -244,7 +244,7 @@ func (h *Hub) unsubscribe(s *subscription) {
 		g.closed = slices.Delete(g.closed, i, i+1)
 	}
 	delete(g.queries, s.id)
-	h.sizes.add(&g.user.size, -s.size)
+	h.setSize(s, 0)
 	h.weights.add(&g.user.weight, -s.request.Weight())
 	g.user.unrouted -= int(s.unrouted)
 	s.ended = true

@@ -14,6 +14,7 @@ type user struct {
 	name     string
 	groups   int
 	size     int // of their views
+	small    int // of those that are not large
 	weight   int // of their queries
 	routes   int // that it has added to crowded tables, and that are still in use
 	unrouted int // views that look at every change of a table
@@ -118,14 +119,22 @@ func (h *Hub) charge(s *subscription) error {
 	case more <= 0:
 	case h.views.Rows.Arena.Fuller(2), h.crowded() && u.size+more > h.sizes.own:
 		return view.ErrFull
+	case size < largeView && u.small+more <= h.sizes.own: // its large queries do not cost it its small ones
 	case !h.sizes.allows(u.size, more, len(h.users)):
 		return fmt.Errorf("%w: this user's queries together hold too much; user_rows is %d, and those who hold far "+
 			"more than most share twice that", view.ErrOverBudget, h.config.Budget.UserRows)
 	}
-	h.sizes.add(&u.size, size-s.size)
+	h.setSize(s, size)
 	u.unrouted += unrouted - int(s.unrouted)
-	s.size, s.unrouted = size, uint8(unrouted)
+	s.unrouted = uint8(unrouted)
 	return nil
+}
+
+func (h *Hub) setSize(s *subscription, size int) {
+	u := s.group.user
+	h.sizes.add(&u.size, size-s.size)
+	u.small += size*count(size < largeView) - s.size*count(s.size < largeView)
+	s.size = size
 }
 
 // paysUnrouted charges for looking at every change only once, since that work does not grow with the view's users.
