@@ -150,6 +150,7 @@ func TestCorpus(t *testing.T) {
 			if c.expected[i] == "error" {
 				continue
 			}
+			q.of = &c.Case
 			got, err := pg.answers(t.Context(), &c.Case, [][]change{c.rows}, []question{q})
 			if err != nil || got[0] != c.expected[i] {
 				t.Errorf("%s:%d: Postgres says %q, %v", path, c.lines[i], got, err)
