@@ -144,6 +144,9 @@ func (e *engine) runFlush(ctx context.Context, f *flush) (kept []runID, err erro
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	for _, r := range made {
+		delete(e.doomed, r.sources[0])
+	}
 	l := e.current.layout.clone()
 	l.frozen = nil
 	e.publish(l, e.current.tick)

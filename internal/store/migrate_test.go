@@ -208,3 +208,29 @@ func TestAHiddenTableIsFilledAndThenTakesTheOthersPlace(t *testing.T) {
 	must(t, s.Rollback())
 	w.checkStore(t, s)
 }
+
+// Its run stays in the layout. Were it free before the rewriter said so, a merge could claim it and have that claim
+// given up under it, and with it the account of the rows that die meanwhile.
+func TestARewriteThatIsOvertakenKeepsItsClaim(t *testing.T) {
+	w := newWorld(1)
+	s, err := open(t.TempDir(), defaultTuning)
+	must(t, err)
+	defer s.Close()
+	w.load(t, s, 20)
+	e, err := s.whole()
+	must(t, err)
+	e.mu.Lock()
+	input, tick := e.current.layout.tables[1].runs[0], e.current.tick
+	e.doomed[input.Run] = new([]uint64)
+	e.mu.Unlock()
+
+	passed := s.Origin().Epoch.Schema.Clone().Tables[1]
+	passed.Indexes = append(passed.Indexes, &row.Index{Order: []row.Sort{{Column: 2, Desc: true}, {Column: 1}}})
+	passed.Complete()
+	must(t, e.rewrite(t.Context(), input, passed, tick))
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.current.layout.holding(input.Run) == nil || e.doomed[input.Run] == nil {
+		t.Error("the run was replaced, or anybody can claim it")
+	}
+}

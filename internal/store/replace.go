@@ -81,10 +81,8 @@ func (r *replacement) catchUp(died [][]uint64) {
 	reaper.Settle()
 }
 
+// swap leaves the sources doomed. Only whoever claimed them gives that up, since they may stay and be claimed again.
 func (e *engine) swap(r *replacement) {
-	for _, source := range r.sources {
-		delete(e.doomed, source)
-	}
 	l := e.current.layout.clone()
 	t := l.holding(r.sources[0])
 	if t == nil || r.overtaken(l) { // truncated, dropped or migrated meanwhile
