@@ -144,12 +144,19 @@ func (s *Script) Judge(r *report.Report) []string {
 	}
 	problems := s.ledger.problems
 	if s.rig.frozeLong.Load() && r.Check != nil && r.Check.ByPromise[check.GraceEnds] > 0 {
-		problems = append(problems, "the machine is too busy for this fault: it froze a node for over a second at a time")
+		problems = append(problems, "a node was frozen for over a second at a time, as happens on a busy machine")
+	}
+	windows := slices.Clone(r.Failure.Windows)
+	for i, injury := range s.ledger.sorted() {
+		if w := &windows[i]; s.laps && slices.Contains(epochEnders, injury.Name) {
+			// Commits meanwhile reach clients only with their resync, which gives no sample.
+			w.StallS = max(w.StallS, w.RecoveredS-w.FromS)
+		}
 	}
 	for i, injury := range s.ledger.sorted() {
-		w := r.Failure.Windows[i]
+		w := windows[i]
 		if s.laps {
-			w = widen(w, r.Failure.Windows)
+			w = widen(w, windows)
 		}
 		if injury.proof != nil {
 			if err := injury.proof(w); err != nil {

@@ -11,6 +11,11 @@ import (
 	"github.com/levada-sync/levada/lab/check"
 )
 
+const slotDropped, failover = "drop the slot", "fail over"
+
+// epochEnders names the injuries after which every client resyncs.
+var epochEnders = []string{slotDropped, failover}
+
 // query runs a statement on a connection of its own, and scans its row if it is given where to.
 func query(ctx context.Context, url, sql string, into ...any) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
@@ -66,7 +71,7 @@ func loseSlot(ctx context.Context, s *Stage) error {
 		SELECT * INTO STRICT s FROM pg_replication_slots WHERE slot_name LIKE 'levada\_%' AND NOT temporary;
 		PERFORM pg_terminate_backend(s.active_pid, 200), pg_drop_replication_slot(s.slot_name);
 	END $$`
-	return s.endEpoch(ctx, "drop the slot", func() error {
+	return s.endEpoch(ctx, slotDropped, func() error {
 		return until(ctx, "the slot was dropped", func() bool { return query(ctx, s.url, drop) == nil })
 	})
 }
@@ -91,7 +96,7 @@ func failOverPostgres(ctx context.Context, s *Stage) error {
 	if s.failedOver.Swap(true) {
 		return nil
 	}
-	return s.endEpoch(ctx, "fail over", func() error {
+	return s.endEpoch(ctx, failover, func() error {
 		s.standby.Kill()
 		err := until(ctx, "a commit had waited a second for the standby", func() (waited bool) {
 			return query(ctx, s.url, `SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'
