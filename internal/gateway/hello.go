@@ -91,7 +91,7 @@ func (c *session) readHello() (*protocol.Hello, error) {
 	switch {
 	case err == errGone:
 		return nil, err
-	case head.Type == "hello" && head.Protocol != protocol.Version:
+	case head.Type == "hello" && head.Protocol != protocol.Version && (err == nil || head.Protocol != 0):
 		return nil, protocol.Errorf(protocol.OldProtocol, "this node speaks protocol %d", protocol.Version)
 	case err != nil:
 		return nil, protocol.Errorf(protocol.BadMessage, "the first message must be a hello: %.200s", err)
