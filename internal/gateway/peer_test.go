@@ -25,9 +25,20 @@ func dialSync(address string, secure *tls.Config) (net.Conn, error) {
 	if secure != nil {
 		url = "wss://" + address + "/sync"
 	}
-	conn, _, _, err := ws.Dialer{Timeout: longWait, TLSConfig: secure}.Dial(context.Background(), url)
+	conn, early, _, err := ws.Dialer{Timeout: longWait, TLSConfig: secure}.Dial(context.Background(), url)
+	if early != nil {
+		return spokeFirst{conn, early}, err
+	}
 	return conn, err
 }
+
+// spokeFirst is a connection whose first frames came with the handshake.
+type spokeFirst struct {
+	net.Conn
+	reader io.Reader
+}
+
+func (c spokeFirst) Read(p []byte) (int, error) { return c.reader.Read(p) }
 
 func (r *rig) dial() *peer {
 	r.t.Helper()

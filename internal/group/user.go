@@ -88,8 +88,9 @@ func (u *user) addWork(now time.Duration, work int) bool {
 	return now-u.overSince >= workPatience
 }
 
+// bill refuses nothing to a user who is alone, and so slows nobody.
 func (h *Hub) bill(s *subscription, work int) {
-	if s.group.user.addWork(h.now, work) && h.Strained {
+	if s.group.user.addWork(h.now, work) && h.Strained && len(h.users) > 1 {
 		h.overspent = append(h.overspent, s)
 	}
 }

@@ -99,6 +99,24 @@ func TestOnAStrainedNodeAUserThatTakesMuchLosesItsCostlyQueries(t *testing.T) {
 	}
 }
 
+func TestAUserWhoSlowsNobodyElseKeepsItsCostlyQueries(t *testing.T) {
+	n := newNode(t)
+	alone := n.connect(1)
+	for i := range 50 {
+		alone.open(fmt.Sprintf(`{"from": "notice", "where": {"or": [["value", "in", %s], ["value", "<", %d]]}}`,
+			numbers(2000), -i), 0)
+	}
+	n.wait(0)
+	n.Strained = true
+	for tick := range 100 {
+		n.insert("notice", 10, func(i int) []int { return []int{10*tick + i, 1} })
+		n.wait(50 * time.Millisecond)
+	}
+	if left := len(alone.group.queries); left != 50 {
+		t.Errorf("%d queries are left", left)
+	}
+}
+
 func TestWhatAQueryCostsBesidesRowsIsBudgeted(t *testing.T) {
 	n := newNode(t)
 	n.insert("notice", 5000, func(i int) []int { return []int{i, i} })
