@@ -44,7 +44,9 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 	if err != nil || isLoopback(conn) { // which crosses no link
 		return conn, err
 	}
+	// A rate that has sunk in a bad minute rises quickly only in a burst, and a node with few clients has none.
 	rate, _ := l.pace.state()
+	rate = max(rate, min(firstRate, l.pace.most))
 	if !l.shortened {
 		l.shortened = true
 		l.setBacklog(max(int(leastFreeShare*rate)/framesForArrival, 128))

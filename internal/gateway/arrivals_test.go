@@ -33,3 +33,14 @@ func TestArrivalsGetWhatTheLinkHasFree(t *testing.T) {
 		}
 	}
 }
+
+func TestArrivalsAreNotHeldToARateThatHasSunk(t *testing.T) {
+	p := newPace(firstRate)
+	p.rate = leastRate
+	l := &pacedListener{Listener: endless{}, pace: p, paidTo: time.Now().Add(time.Millisecond)}
+	before := l.paidTo
+	_, _ = l.Accept()
+	if took := l.paidTo.Sub(before); took > framesForArrival*time.Second/firstRate && time.Since(before) < arrivalSlack {
+		t.Errorf("an arrival on an idle link takes %v", took)
+	}
+}
