@@ -28,6 +28,9 @@ longer than the test's patience. They pass with a shorter one.) That build is no
 **Breaking it on purpose.** Of 14 changes to signatures, recipes, seats, the sieve, the former's cells, moves, holds and the arena's counts, 13 failed within
 1,100 seeds. The other removed one of two filters that do the same. Three of the 13 needed over 850, which is more than `make test` runs.
 
+**The long run.** At `33a21ad`, 100,000 fresh seeds (from 7,000,000) passed: 2.3 million patches, 48,000 of them from former hubs, and
+128,593 answers that Postgres confirmed, from one seed in 20.
+
 ## What is still not covered
 
 - The random test has its own small copy of `engine/migrate.go`, and no fill. Those have only scripted tests and the fault `migrate`.
