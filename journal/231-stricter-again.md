@@ -45,4 +45,11 @@ freezes and heard at least 6 s later; the other two drops came in the second pat
 
 `6d8504c` counted a freeze of over a second as a cut of that node's links. Its reviewer showed that this excused too much: the freezes follow each other
 within milliseconds, so they chained into one, and promise 12 was hardly tested in a run that then said "passed". It is undone. The check is as before,
-and a run that breaks it after such freezes also says that the machine was too busy. So `overload` can still fail on a busy machine.
+and a run that breaks it after such freezes also says so.
+
+It then failed in all five later runs of Quaydesk that had `overload`, one of them with no long freeze. In the one that was traced, a node with about a hundredth of
+a core sent a client beats but no patch for 14 s, and the drops came with the next patch. The check's 5 s are then some 50 ms of the node's time.
+Either the promise must allow that overload delays a drop as it does any patch, or such runs fail. We left both as they are.
+
+One proof was widened (`d435720`, reviewed). In `mixed`, a wiped log "had no effect", because a new epoch had every client resyncing, and a resync gives no
+samples. Its length now counts as the stall, for that proof only.
