@@ -68,7 +68,8 @@ func TestPromotedStandbyHasEverySynchronousCommit(t *testing.T) {
 func TestASlotThatIsTakenOverMissesNoCommit(t *testing.T) {
 	t.Parallel()
 	primary := pgtest.Server(t, localpg.Options{Settings: map[string]string{"synchronous_standby_names": "second"}})
-	standby := pgtest.Standby(t, primary, "second", localpg.Options{Settings: map[string]string{"wal_keep_size": "1GB"}})
+	standby := pgtest.Standby(t, primary, "second",
+		localpg.Options{Settings: map[string]string{"wal_keep_size": "1GB"}})
 	url := primary.URL("postgres")
 	const inserts = `select count(*) from pg_logical_slot_get_binary_changes('kept', null, null,
 		'proto_version', '1', 'publication_names', 'p') where get_byte(data, 0) = ascii('I')`

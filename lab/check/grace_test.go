@@ -30,7 +30,8 @@ func TestALateDropIsExcusedOnlyByTheLabsOwnHindrance(t *testing.T) {
 		"a cut that came later":           {hindrances: cut("a", 2, 8), last: 20},
 		"frames that may have been stale": {hindrances: cut("a", 17, 23), behind: 30, last: 23},
 	} {
-		k := &checker{config: Config{Hindrances: c.hindrances}, findings: findings{result: Result{ByPromise: map[Promise]int{}}}}
+		k := &checker{config: Config{Hindrances: c.hindrances},
+			findings: findings{result: Result{ByPromise: map[Promise]int{}}}}
 		later := &opening{number: 2}
 		client := &client{
 			checker: k, throttled: c.throttled, now: at(0), current: &state{complete: map[uint32]*asked{1: {}}},

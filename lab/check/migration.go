@@ -55,7 +55,8 @@ func Migrate(ctx context.Context, url, sql string) error {
 		}
 	}
 	text, _ := json.Marshal(m) // it has only strings, numbers and lists
-	if _, err := conn.Exec(ctx, "SELECT pg_logical_emit_message(true, $1, $2::text)", migrationPrefix, text); err != nil {
+	const emit = "SELECT pg_logical_emit_message(true, $1, $2::text)"
+	if _, err := conn.Exec(ctx, emit, migrationPrefix, text); err != nil {
 		return err
 	}
 	_, err = conn.Exec(ctx, "COMMIT")

@@ -184,7 +184,8 @@ func (t *timeline) sample(d delivery) {
 				wait = measure.HotCommit
 			}
 		}
-		if wait == measure.Commit && c.time.Add(doubtfulAge) < t.commits[last].time && !slices.Contains(t.certain, index) {
+		if wait == measure.Commit && c.time.Add(doubtfulAge) < t.commits[last].time &&
+			!slices.Contains(t.certain, index) {
 			t.tally.Doubt(measure.Doubt{
 				Commit: c.version, Patch: d.to, From: c.time, Until: d.at, Claims: d.claims, Queries: d.queries,
 			})

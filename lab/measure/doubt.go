@@ -28,7 +28,8 @@ func (t *Tally) Doubt(d Doubt) {
 }
 
 func (t *Tally) doubt(d Doubt) {
-	i, _ := slices.BinarySearchFunc(t.Doubts, d, func(a, b Doubt) int { return cmp.Compare(b.Until-b.From, a.Until-a.From) })
+	longer := func(a, b Doubt) int { return cmp.Compare(b.Until-b.From, a.Until-a.From) }
+	i, _ := slices.BinarySearchFunc(t.Doubts, d, longer)
 	if t.Doubts = slices.Insert(t.Doubts, i, d); len(t.Doubts) > maxDoubts {
 		t.count(t.Doubts[maxDoubts], 0)
 		t.Doubts = t.Doubts[:maxDoubts]

@@ -209,7 +209,8 @@ func (o *observer) measure(ctx context.Context, schedule part.Schedule) error {
 			o.fail(fmt.Errorf("the fault went wrong: %w", err))
 		}
 		o.gather(func(seen *Observation) {
-			seen.Faults, seen.Hindrances = slices.Concat(seen.Faults, faults), slices.Concat(seen.Hindrances, hindrances)
+			seen.Faults = slices.Concat(seen.Faults, faults)
+			seen.Hindrances = slices.Concat(seen.Hindrances, hindrances)
 		})
 	}
 	measure.Sleep(ctx, o.clock.Until(schedule.To.Start()))

@@ -55,9 +55,10 @@ func TestWhatFailsARun(t *testing.T) {
 	broken.Tally.Violation("a wrong digest")
 	idle.Plan.Scenarios = []string{"absence"}
 	for want, r := range map[string]*Report{
-		"fell short":         judge(steady(950), clean),
-		"1 violations":       judge(broken, clean),
-		"2 × promise 12":     judge(steady(1000), &check.Result{ViolationCount: 2, ByPromise: map[check.Promise]int{12: 2}}),
+		"fell short":   judge(steady(950), clean),
+		"1 violations": judge(broken, clean),
+		"2 × promise 12": judge(steady(1000),
+			&check.Result{ViolationCount: 2, ByPromise: map[check.Promise]int{12: 2}}),
 		"did not take place": judge(idle, clean),
 		"not checked":        judge(steady(1000), nil),
 		"checked in full":    judge(steady(1000), &check.Result{}),

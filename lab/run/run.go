@@ -69,7 +69,8 @@ type runner struct {
 func (r *runner) done(phase string) { r.doneAt(phase, time.Now()) }
 
 func (r *runner) doneAt(phase string, end time.Time) {
-	r.took, r.began = append(r.took, report.Phase{Name: phase, Seconds: int(end.Sub(r.began).Round(time.Second).Seconds())}), end
+	seconds := int(end.Sub(r.began).Round(time.Second).Seconds())
+	r.took, r.began = append(r.took, report.Phase{Name: phase, Seconds: seconds}), end
 }
 
 // Run returns an error if there is no report to give.
