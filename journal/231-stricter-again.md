@@ -53,3 +53,8 @@ Either the promise must allow that overload delays a drop as it does any patch, 
 
 One proof was widened (`d435720`, reviewed). In `mixed`, a wiped log "had no effect", because a new epoch had every client resyncing, and a resync gives no
 samples. Its length now counts as the stall, for that proof only.
+
+## Last tours
+
+At `714e16c`, eighteen faults in two tours on each workload had no violation in 12,000 states. Two of the four runs were not valid. They had `migrate` straight after
+`rolling-restart`, and `migrate` allows no lost socket, while the nodes were still handing clients over to even out. Leave time between those two. They were not made again.
