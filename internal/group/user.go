@@ -88,9 +88,11 @@ func (u *user) addWork(now time.Duration, work int) bool {
 	return now-u.overSince >= workPatience
 }
 
-// bill refuses nothing to a user who is alone, and so slows nobody.
+// hasOneUser says that there is nobody whom a costly query could slow, but its own user.
+func (h *Hub) hasOneUser() bool { return len(h.users) == 1 }
+
 func (h *Hub) bill(s *subscription, work int) {
-	if s.group.user.addWork(h.now, work) && h.Strained && len(h.users) > 1 {
+	if s.group.user.addWork(h.now, work) && h.Strained && !h.hasOneUser() {
 		h.overspent = append(h.overspent, s)
 	}
 }

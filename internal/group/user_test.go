@@ -101,6 +101,7 @@ func TestOnAStrainedNodeAUserThatTakesMuchLosesItsCostlyQueries(t *testing.T) {
 
 func TestAUserWhoSlowsNobodyElseKeepsItsCostlyQueries(t *testing.T) {
 	n := newNode(t)
+	n.config.Budget.UserWork = 1000
 	alone := n.connect(1)
 	for i := range 50 {
 		alone.open(fmt.Sprintf(`{"from": "notice", "where": {"or": [["value", "in", %s], ["value", "<", %d]]}}`,
@@ -112,8 +113,8 @@ func TestAUserWhoSlowsNobodyElseKeepsItsCostlyQueries(t *testing.T) {
 		n.insert("notice", 10, func(i int) []int { return []int{10*tick + i, 1} })
 		n.wait(50 * time.Millisecond)
 	}
-	if left := len(alone.group.queries); left != 50 {
-		t.Errorf("%d queries are left", left)
+	if left := len(alone.group.queries); left != 50 || n.Stats.SetAside > 0 {
+		t.Errorf("%d queries are left, and %d were set aside", left, n.Stats.SetAside)
 	}
 }
 
