@@ -26,6 +26,7 @@ type Config struct {
 	Log          *slog.Logger
 
 	heavyLoad float64
+	mostLoops int
 }
 
 // Budget bounds what clients can ask of a node. A field that is zero takes its default.

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/levada-sync/levada/internal/cores"
 	"github.com/levada-sync/levada/internal/group"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
@@ -167,7 +166,7 @@ func (c *crew) supervise() {
 		case lightest.load() < (1-evenWithin)*heaviest.load():
 			c.move(heaviest, lightest)
 		case heaviest.busyShare.get() < saturated*c.config.heavyLoad:
-		case len(c.all()) >= min(cores.Most()-1, maxLoops): // a core is left to the copy and the sockets
+		case len(c.all()) >= c.config.mostLoops:
 		case heaviest.busyShare.get()*waits.ranShare(now) >= c.leastRunning(heaviest):
 			c.shortHanded.Store(true)
 		}

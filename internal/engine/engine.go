@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/levada-sync/levada/internal/cores"
 	"github.com/levada-sync/levada/internal/gateway"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
@@ -28,6 +29,8 @@ type Engine struct {
 // New returns an engine that is not ready until its first Begin.
 func New(config Config) *Engine {
 	config.heavyLoad = cmp.Or(config.heavyLoad, heavyLoad)
+	// A core is left to the copy and the sockets.
+	config.mostLoops = cmp.Or(config.mostLoops, min(cores.Most()-1, maxLoops))
 	config.Log = cmp.Or(config.Log, slog.Default())
 	if config.Behind == nil {
 		config.Behind = func() time.Duration { return 0 }
