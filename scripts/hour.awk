@@ -6,7 +6,7 @@ NR > 1 {
 	if (!(($2, $3) in samples)) whose[$2, ++lines[$2]] = $3
 	samples[$2, $3] = samples[$2, $3] " " $1 " " $4
 	if ($4 > most[$2]) most[$2] = $4
-	minutes = $1
+	minutes = int(($1 + 9) / 10) * 10
 }
 
 # ceiling returns a round number above v.
