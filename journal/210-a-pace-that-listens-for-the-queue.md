@@ -29,7 +29,7 @@ the write has been acknowledged. One late probe means nothing. But when the late
 a queue that they share, so the senders stop until one is acknowledged. While a burst lasts, the rate goes up by 5% in each
 20 ms without a stop, and down by 5% in each with one. Nodes on one link need not know of each other.
 
-It must hold for real clients too. Each is measured against its own round trip. One that usually answers 20 ms
+It must hold for real clients too. Each is measured against its own round trip. One that usually answers 20 ms (now 30)
 later than its best, as those with delayed acknowledgements do, is never a probe. With no probes the rate stays at 24,000, and
 if all fall silent a trickle goes on. That is tested on a simulated link, and **not with real browsers on real networks**.
 A network that drops without queuing gives no signal; `frames_per_second` is still the ceiling.
