@@ -48,7 +48,7 @@ type socket struct {
 	conn       net.Conn
 	ctx        context.Context // ends when the socket closes
 	cancel     context.CancelFunc
-	parked     func()                // under mu: what to run when there is input or the socket closes; nil while a goroutine runs the session
+	parked     func()                // under mu: what to run at input or a close; nil while the session runs
 	confirm    func(*protocol.Error) // if set, closes the socket of a client that the ledger seems to be behind
 	descriptor int32                 // guarded by poller.mu
 }
