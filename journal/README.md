@@ -29,3 +29,4 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 240–249 | what the copy and the records cost, and the second hour of churn |
 | 250 | measuring one node on an idle machine |
 | 260 | a third reading: where the new parts meet |
+| 270 | the last check, again |
