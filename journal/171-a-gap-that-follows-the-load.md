@@ -14,3 +14,7 @@ saves a tenth of its cores with 60 and keeps its p99, which the hot row sets.
 settles by itself. The slice settles near 36 ms. I did not go to 100 ms, though the aim for the wait would allow it and it
 saves a fifth of the cores: the wait is the first number, and a workload with no hot row would pay all of it.
 `--patch-gap` still fixes the gap. [performance.md](../docs/performance.md) has it measured on an idle machine.
+
+**Afterwards.** On an idle machine, one run each of the slice at 0b2d6c1: a fixed 10 ms used 1.13 cores, this gap 1.16, and 100 ms 1.11,
+for a p99 without the hot row of 34, 56 and 115 ms. So the saving that this rests on did not show, and a fixed 10 ms may simply be better.
+One run each cannot settle it, and they were made before [172](172-fewer-cores.md), which changed what a wake-up costs. It needs alternating runs.
