@@ -63,6 +63,17 @@ func queueOf(n int, u urgency) (*outbox, []socket) {
 	return o, sockets
 }
 
+func TestAPromptFrameBringsItsSocketOutOfABurst(t *testing.T) {
+	o, _ := queueOf(10_000, inBurst)
+	outside, last := new(socket), new(socket)
+	o.push(last, inBurst)
+	o.push(outside, prompt)
+	o.push(last, prompt)
+	if batch, _ := o.next(nil); batch[0] != outside || batch[1] != last {
+		t.Error("ordinary frames wait behind the burst")
+	}
+}
+
 func TestPromptFramesPassABurstWhichPassesIdleOnes(t *testing.T) {
 	o, _ := queueOf(1000, idle)
 	hot, ordinary := new(socket), new(socket)

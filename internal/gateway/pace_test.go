@@ -123,6 +123,21 @@ func TestTheKernelTellsWhetherAWriteWasAcknowledged(t *testing.T) {
 	}
 }
 
+func TestCrowdingFollowsTheUseOfTheLink(t *testing.T) {
+	p, now := newPace(firstRate), time.Now()
+	for _, used := range []float64{0.8, 0} {
+		var got float64
+		for range 60 {
+			now = now.Add(time.Second)
+			p.charge(now, int(used*firstRate), nil, false)
+			got = p.crowding(now)
+		}
+		if got < used-0.01 || got > used+0.01 {
+			t.Errorf("%v of the link reads as %v", used, got)
+		}
+	}
+}
+
 func TestTheHoldGrowsOnlyAsTheLinkFills(t *testing.T) {
 	p, now := newPace(firstRate), time.Now()
 	holds := func(used float64) (calm, bursting time.Duration) {

@@ -88,6 +88,50 @@ func TestEveryMigrationIsFollowedWithinTheEpoch(t *testing.T) {
 	})
 }
 
+// Only the event trigger gives this order. Without it the rows are put right afterwards, as docs/postgres.md says.
+func TestNoChangeOfAMigratedTableComesBeforeItsSchema(t *testing.T) {
+	t.Parallel()
+	eachRole(t, func(f *fixture, triggered bool) {
+		for _, migration := range [][]string{
+			{"alter table m alter n type int using n + 1", "update m set v = 'x'"},
+			{"alter table m add added int default 1; update m set v = 'y'"},
+			{"alter type mood add value 'calm'", "update m set mood = 'calm'"},
+		} {
+			f.exec("update m set n = n + 1")
+			f.verify()
+			f.exec(migration...)
+			for before := f.schema; triggered && f.schema == before; {
+				tx, err := f.step()
+				f.must(err)
+				for _, op := range tx.Ops {
+					if op.Kind == row.Migrate {
+						break
+					} else if op.Table == before.Table("m").ID {
+						f.Fatalf("after %q, %+v came under the former schema", migration, op)
+					}
+				}
+			}
+			f.verify()
+		}
+	})
+}
+
+func TestChangesBesideAMigrationInItsTransactionAreKept(t *testing.T) {
+	t.Parallel()
+	eachRole(t, func(f *fixture, _ bool) {
+		for _, migration := range []string{
+			"create table t3 partition of t for values in (3); insert into t values (1, 3)",
+			"alter table m rename v to w; update m set w = 'z'; alter table m rename w to v",
+		} {
+			f.exec(migration)
+			f.verify()
+		}
+		if got := columnsOf(f.schema.Table("m")); got != "id n v mood" {
+			f.Fatalf("%q are served", got)
+		}
+	})
+}
+
 func TestAbsencesAreExplained(t *testing.T) {
 	f := follow(t, pgtest.Database(t, migrated), migratedTables)
 	f.exec("alter table m drop n; alter table m rename v to w;" +
