@@ -52,9 +52,10 @@ node -e '
 '
 chmod -R a+rX package/native
 chmod a+x package/native/bin/*
-rm -rf "$target"
-mv package/native "$target"
+
+# Several tests may install at once. The first one's rename succeeds, and the others must leave its files alone.
+node -e 'require("fs").renameSync("package/native", process.argv[1])' "$target" 2>/dev/null || true
 
 use_if_found "$target/bin"
-echo "$target/bin/postgres does not run here: install Postgres 15 or later, and set LEVADA_PG_BIN to its bin folder" >&2
+echo "$target/bin/postgres does not run here: remove that folder and try again, or install Postgres 15 or later, and set LEVADA_PG_BIN to its bin folder" >&2
 exit 1

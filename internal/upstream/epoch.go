@@ -76,6 +76,9 @@ func (db *DB) CurrentEpoch(ctx context.Context) (row.Epoch, error) {
 	return e.Epoch, nil
 }
 
+// replaced is why an epoch ended whose row is gone, whoever is the first to notice.
+const replaced = "a tailer has replaced it"
+
 // errUndecided holds from a promotion until a tailer has found whether the epoch goes on.
 var errUndecided = fmt.Errorf("%w, or to carry the last one over a failover", ErrNoEpoch)
 
@@ -84,7 +87,7 @@ func (db *DB) checkEpoch(ctx context.Context, conn *pgx.Conn, id string) (*epoch
 	e, err := db.readEpoch(ctx, conn)
 	switch {
 	case errors.Is(err, ErrNoEpoch) || err == nil && e.ID != id:
-		return nil, ended("a tailer has replaced it")
+		return nil, ended(replaced)
 	case err != nil:
 		return nil, err
 	case e.ended != "":

@@ -101,7 +101,7 @@ func (g *guard) watch(ctx context.Context) error {
 		}
 		var reason string
 		err = g.watcher.QueryRow(ctx, `select coalesce((select coalesce(levada.drift(e), '') from levada.epoch e
-			where id = $1), 'its row in levada.epoch is gone')`, g.epoch.ID).Scan(&reason)
+			where id = $1), $2)`, g.epoch.ID, replaced).Scan(&reason)
 		if err == nil && reason != "" {
 			return ended("%s", reason)
 		}
