@@ -26,10 +26,10 @@ func BenchmarkCommitAgainstOtherViews(b *testing.B) {
 			n := loadedNode(b, 100_001)
 			n.insert("member", boards, func(i int) []int { return []int{1 + i, 1 + i/boardsOfPerson} })
 			for person := range boards / boardsOfPerson {
-				n.watch(1+person, 1+person*boardsOfPerson, boardsOfPerson)
+				n.watch(1+person, board, 1+person*boardsOfPerson, boardsOfPerson)
 			}
 			n.commit(n.op(row.Insert, "member", 0, 0))
-			n.watch(0, 0, 1)
+			n.watch(0, board, 0, 1)
 			n.timeCommits(b, 1, 1, 1)
 		})
 	}
@@ -41,7 +41,7 @@ func BenchmarkCommitAgainstAudience(b *testing.B) {
 			n := loadedNode(b, 1)
 			n.insert("member", audience, func(i int) []int { return []int{0, i} })
 			for person := range audience {
-				n.watch(person, 0, 1)
+				n.watch(person, board, 0, 1)
 			}
 			n.timeCommits(b, 1, 1, audience)
 		})
@@ -56,9 +56,23 @@ func BenchmarkCommitAgainstDatabase(b *testing.B) {
 			n, stride := loadedNode(b, projects), projects/watched
 			n.insert("member", watched, func(i int) []int { return []int{i * stride, i} })
 			for person := range watched {
-				n.watch(person, person*stride, 1)
+				n.watch(person, board, person*stride, 1)
 			}
 			n.timeCommits(b, watched, stride, 1)
+		})
+	}
+}
+
+func BenchmarkCommitAgainstList(b *testing.B) {
+	for _, tasks := range []int{100, 1000, 10_000} {
+		b.Run(fmt.Sprint("tasks=", tasks), func(b *testing.B) {
+			n := newNode(b, roomForLongLists)
+			n.project(1, tasks)
+			n.watch(0, preload, 1, 1)
+			n.expect("refusals", n.Stats.Refusals, 0)
+			for i := 0; b.Loop(); i++ {
+				n.commit(n.op(row.Update, "task", rand.IntN(tasks), 1, tasks+i))
+			}
 		})
 	}
 }
@@ -95,15 +109,15 @@ func (drain) Busy() bool             { return false }
 func (drain) Send(protocol.Message)  {}
 func (drain) SendPatch([]byte, bool) {}
 
-// watch connects a person who has the boards of some consecutive projects open.
-func (n *node) watch(person, first, projects int) {
+// watch connects a person who has a query open for each of some consecutive projects.
+func (n *node) watch(person int, text string, first, projects int) {
 	name := strconv.Itoa(person)
 	a := Arrival{
 		Client: name, User: name, Claims: query.Values{"sub": json.RawMessage(name)},
 		Socket: drain{}, Record: func(*Record) {}, Loaded: func() {},
 	}
 	for i := range projects {
-		q := protocol.Query{ID: uint32(i), Query: []byte(board), Params: query.Values{"p": fmt.Append(nil, first+i)}}
+		q := protocol.Query{ID: uint32(i), Query: []byte(text), Params: query.Values{"p": fmt.Append(nil, first+i)}}
 		a.Queries = append(a.Queries, Compile(n.config.Compiler.For(a.Claims), q))
 	}
 	_, err := n.Join(n.now, a)

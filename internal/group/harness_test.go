@@ -28,6 +28,8 @@ const (
 	notice = `{"from": "notice", "where": ["id", "=", {"param": "p"}]}`
 	board  = `{"from": "task", "where": ["project", "=", {"param": "p"}], "order": [["rank", "desc"]], "limit": 50,
 		"related": {"tags": {"from": "tag", "on": {"task": "id"}}}}`
+	preload = `{"from": "task", "where": ["project", "=", {"param": "p"}], "order": [["rank", "desc"]],
+		"related": {"tags": {"from": "tag", "on": {"task": "id"}}}}`
 	tagged = `{"from": "task", "where": {"exists": {"from": "tag", "on": {"task": "id"}, "where": ["label", "=", {"param": "p"}]}},
 		"order": [["rank", "desc"]], "limit": 50}`
 )
@@ -88,6 +90,8 @@ func newNode(t testing.TB, tune ...func(*Config)) *node {
 }
 
 // restart replaces the hub, as if the clients had moved to another node.
+func roomForLongLists(c *Config) { c.Budget.View.Rows, c.Budget.View.OpenReads = 50_000, 100_000 }
+
 func (n *node) restart() {
 	n.Shutdown(protocol.Errorf(protocol.Draining, "test"))
 	n.Hub = NewHub(n.config, store.Tick{Version: n.version, Snapshot: n.store.Snapshot()})

@@ -59,9 +59,6 @@ func (m *meter) Allow(v *view.View) int {
 		return 0
 	}
 	v.Metered = m.takesMuch(m.payer) || m.payer.owesWork(m.hub.now) > workBurst/2
-	if m.hub.hasOneUser() {
-		return m.hub.config.Budget.View.TickWork
-	}
 	return max(m.work.room(m.payer.taken, len(m.hub.users)), 0)
 }
 

@@ -88,11 +88,8 @@ func (u *user) addWork(now time.Duration, work int) bool {
 	return now-u.overSince >= workPatience
 }
 
-// hasOneUser says that there is nobody whom a costly query could slow, but its own user.
-func (h *Hub) hasOneUser() bool { return len(h.users) == 1 }
-
 func (h *Hub) bill(s *subscription, work int) {
-	if s.group.user.addWork(h.now, work) && h.Strained && !h.hasOneUser() {
+	if s.group.user.addWork(h.now, work) && h.Strained {
 		h.overspent = append(h.overspent, s)
 	}
 }

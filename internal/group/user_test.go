@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/view"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -99,23 +100,25 @@ func TestOnAStrainedNodeAUserThatTakesMuchLosesItsCostlyQueries(t *testing.T) {
 	}
 }
 
-func TestAUserWhoSlowsNobodyElseKeepsItsCostlyQueries(t *testing.T) {
-	n := newNode(t)
-	n.config.Budget.UserWork = 1000
-	alone := n.connect(1)
-	for i := range 50 {
-		alone.open(fmt.Sprintf(`{"from": "notice", "where": {"or": [["value", "in", %s], ["value", "<", %d]]}}`,
-			numbers(2000), -i), 0)
-	}
-	n.wait(0)
+func TestALongListThatChangesInEveryTickTakesLittleWork(t *testing.T) {
+	const tasks = 15_000
+	n := newNode(t, roomForLongLists)
+	n.project(2, tasks)
+	d := n.connect(0)
+	d.open(preload, 1)
+	n.connect(1).open(notice, 0)
+	n.commit(n.op(row.Update, "task", 0, 1, tasks))
+	n.commit(n.op(row.Update, "task", 1, 1, tasks))
 	n.Strained = true
-	for tick := range 100 {
-		n.insert("notice", 10, func(i int) []int { return []int{10*tick + i, 1} })
-		n.wait(50 * time.Millisecond)
+	for i := 2; i < 1000; i++ {
+		n.commit(n.op(row.Update, "task", i, 1, -i), n.op(row.Insert, "tag", 2*i, -1), n.op(row.Delete, "task", tasks-i))
+		n.expect("puts and deletes", []int{d.last.PutCount, d.last.DeleteCount}, []int{2, 2})
+		if work := n.views.Effort(); work > 20 {
+			t.Fatalf("a tick of three changes took the work of %d rows", work)
+		}
+		n.wait(5 * time.Millisecond)
 	}
-	if left := len(alone.group.queries); left != 50 || n.Stats.SetAside > 0 {
-		t.Errorf("%d queries are left, and %d were set aside", left, n.Stats.SetAside)
-	}
+	n.expect("refusals and reopenings", n.Stats.Refusals+n.Stats.Reopenings, 0)
 }
 
 func TestWhatAQueryCostsBesidesRowsIsBudgeted(t *testing.T) {

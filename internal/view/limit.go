@@ -175,11 +175,14 @@ func (r *run) stillRouted(d *edit, c *routed) bool {
 
 // takeHits sorts the window's entries into kept and gone, and collects the changed rows that belong in it.
 func (r *run) takeHits(d *edit) {
-	start := len(r.listed)
+	start, unordered := len(r.listed), r.takeDownFor(d)
 	for e := r.windows[d.window].first; e != 0; e = r.entries[e].next {
 		r.listed = append(r.listed, e)
 	}
 	all := r.listed[start:]
+	if unordered {
+		slices.SortFunc(all, func(a, b entryID) int { return d.compare(r.row(a), r.row(b)) })
+	}
 	r.visited += len(all)
 	d.edge = r.edge(d.window)
 	r.windows[d.window].first, r.windows[d.window].last = 0, 0

@@ -210,6 +210,7 @@ func (r *run) closeChildren(e entryID, unwanted func(windowID) bool) {
 			link = &r.windows[w].sibling
 			continue
 		}
+		r.clearShelf(w)
 		for child := r.windows[w].first; child != 0; {
 			next := r.entries[child].next
 			r.dropEntry(child)

@@ -379,5 +379,5 @@ func (s *Set) remove(v *View) {
 	s.views[v.id], s.vacant = nil, append(s.vacant, v.id)
 	arena.Release(v.memory, v.windows)
 	arena.Release(v.memory, v.entries)
-	v.windows, v.entries, v.size, v.bytes = nil, nil, 0, 0
+	v.windows, v.entries, v.shelves, v.size, v.bytes = nil, nil, nil, 0, 0
 }

@@ -13,13 +13,15 @@ func (r *run) show(w windowID, on bool) {
 
 	// A client that wrongly lets an earlier row pass would push a result out of a list, but leave a true exists true.
 	showFailing := !op.Witness || !f.has(passes)
-	left := limitOf(op)
+	left, listed := limitOf(op), 0
 	for e := r.windows[w].first; e != 0 && r.err == nil; e = r.entries[e].next {
 		passing := r.entries[e].flags.has(passes)
 		if r.showEntry(e, op, on && left > 0 && (passing || showFailing)); passing {
 			left--
 		}
+		listed++
 	}
+	r.shelve(w, listed)
 }
 
 // showEntry delivers a shown entry's evidence, and if it passes, its row and its related rows. Related windows are

@@ -3,7 +3,8 @@
 // A view runs the operators of a query.Plan. One run of an operator, for one parent row, is a window: a sorted list of
 // entries, each a row with the windows of its subqueries. A changed row finds its windows by a route (route.go). A
 // window takes it in or out, and refills from the copy (limit.go, source.go); the entries above it are judged again
-// (exists.go); and what has become needed or unneeded goes out as deltas (show.go). Only that path is visited.
+// (exists.go); and what has become needed or unneeded goes out as deltas (show.go). Only that path is visited,
+// also in a long list (shelf.go).
 // Views that differ only in a range are told apart in crowds (crowd.go), and one view can stand for many
 // users (common.go).
 //
@@ -66,6 +67,7 @@ type View struct {
 	// Number 0 is never a window. Entry 0 has no row; it is the parent of the root's window and of the drivers'.
 	windows    []window
 	entries    []entry
+	shelves    map[windowID]shelf
 	freeWindow windowID
 	freeEntry  entryID
 	size       int // live windows and entries
@@ -243,5 +245,6 @@ func (v *View) touch(w windowID) {
 		parent := &v.entries[v.windows[w].parent]
 		parent.flags |= touched
 		w = parent.window()
+		v.takeDown(w, parent.row)
 	}
 }
