@@ -84,7 +84,7 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	flags.DurationVar(&options.Beat, "beat", 0,
 		"the longest that a client hears nothing (default 3s); after 1.6 times that, it takes the node for dead")
 	flags.DurationVar(&options.PatchGap, "patch-gap", 0,
-		"the least time between two patches to one client (default 10 to 40 ms, by the load)")
+		"the least time between two patches to one client (default 10ms)")
 	flags.BoolVar(&options.NoTailer, "no-tailer", false, "never stand by for the slot")
 	flags.BoolVar(&options.NoBalance, "no-balance", false, "neither hand clients to emptier nodes nor ask for theirs")
 	flags.StringVar(&options.PeerListen, "peer-listen", "",

@@ -11,12 +11,15 @@ import (
 	"github.com/levada-sync/levada/internal/view"
 )
 
+// defaultGap spares a busy client a patch for every tick. To save frames on a busy node is the business of Config.Hold.
+const defaultGap = 10 * time.Millisecond
+
 // Config is what an Engine needs. Durations that are zero take their defaults.
 type Config struct {
 	Budget Budget
 
 	Grace time.Duration // for which a closed query stays synced; zero is none
-	Gap   time.Duration // the least between one client's patches; by default as the load asks
+	Gap   time.Duration // the least between one client's patches
 
 	Behind       func() time.Duration
 	Hold         func() time.Duration // if set, how long a change should now wait for others to share its patch

@@ -28,6 +28,7 @@ type Engine struct {
 
 // New returns an engine that is not ready until its first Begin.
 func New(config Config) *Engine {
+	config.Gap = cmp.Or(config.Gap, defaultGap)
 	config.heavyLoad = cmp.Or(config.heavyLoad, heavyLoad)
 	// A core is left to the copy and the sockets.
 	config.mostLoops = cmp.Or(config.mostLoops, min(cores.Most()-1, maxLoops))

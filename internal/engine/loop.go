@@ -54,7 +54,6 @@ type loop struct {
 	batch     []*view.Opening
 	workers   sync.WaitGroup
 	tickCount int64
-	gap       gap
 
 	indebted              *view.Opening // that the worker for users in debt has
 	indebtedAt, restUntil time.Duration // when that began, and when the worker's rest ends
@@ -218,9 +217,6 @@ func (l *loop) flush() time.Duration {
 	l.weightRoom.Store(int64(l.hub.WeightRoom()))
 	l.dispatch()
 	start := l.now()
-	if l.config.Gap == 0 {
-		l.hub.SetGap(l.gap.after(start, l.hub.Stats.Patches))
-	}
 	if l.config.Hold != nil {
 		l.hub.Hold = l.config.Hold()
 	}

@@ -17,7 +17,7 @@ func (endless) Accept() (net.Conn, error) {
 func TestArrivalsGetWhatTheLinkHasFree(t *testing.T) {
 	const gap = time.Microsecond
 	cost := func(used float64) time.Duration {
-		p := &pace{rate: float64(time.Second / gap), used: used, averaged: time.Now().Add(time.Hour)}
+		p := &pace{rate: float64(time.Second / gap), used: duty{mean: used, averaged: time.Now().Add(time.Hour)}}
 		l := &pacedListener{Listener: endless{}, pace: p}
 		for {
 			before := time.Now()

@@ -45,6 +45,8 @@ type outbox struct {
 	patience     time.Duration // for a client to read
 	passing      time.Duration
 	counters     *counters
+	senders      int
+	used         duty // of each sender, as frames are counted
 	running      sync.WaitGroup
 	started      time.Time
 	bursting     atomic.Bool
@@ -60,10 +62,10 @@ func newOutbox(cfg Config, paceLoopback bool, c *counters) *outbox {
 	o := &outbox{
 		pace: newPace(cfg.Limits.FramesPerSecond), paceLoopback: paceLoopback, patience: cfg.patience.write,
 		passing: min(longestPassing, cfg.Beat/4), counters: c, started: time.Now(),
-		awake: min(cores.Most(), maxSenders),
+		senders: min(cores.Most(), maxSenders),
 	}
-	o.work.L = &o.mu
-	for range o.awake {
+	o.work.L, o.awake = &o.mu, o.senders
+	for range o.senders {
 		o.running.Go(o.runSender)
 	}
 	return o
@@ -195,6 +197,7 @@ func (o *outbox) write(w *directWriter, batch []*socket) (pacedWrites int, sampl
 			s.finish(f, nil)
 		}
 	}
+	o.used.add(time.Duration(count) * frameCost / time.Duration(o.senders))
 	o.counters.sentWrites.Add(int64(writes))
 	o.counters.sentFrames.Add(int64(count))
 	o.counters.sentBytes.Add(int64(bytes))

@@ -126,3 +126,19 @@ func TestAnIdleSocketIsSmall(t *testing.T) {
 		t.Errorf("each takes %.0f bytes", each)
 	}
 }
+
+func TestFramesThatCrowdTheSendersAreHeldOnAnyLink(t *testing.T) {
+	r := newRig(t)
+	p, g := r.connect(helloOf(1))
+	if hold := r.Hold(); hold != 0 {
+		t.Fatalf("an idle node holds changes for %v", hold)
+	}
+	g.Socket.SendPatch([]byte("one"), false)
+	p.frame()
+	used := &r.outbox.used
+	eventually(t, func() bool { return used.share(time.Now()) > 0 }, func() any { return "the frame was not counted" })
+	used.add(crowdingSpan / 2)
+	if hold := r.Hold(); hold < crowdedHold/2 {
+		t.Errorf("with its senders half used, a node holds changes for %v", hold)
+	}
+}

@@ -27,9 +27,6 @@ const (
 	rateStep  = 1.05
 	// rateDrift is how much of itself the rate gains in a second with no burst, so that a bad minute is forgotten.
 	rateDrift = 0.01
-
-	// crowdingSpan is the time over which the use of the link is averaged: long enough to span bursts.
-	crowdingSpan = 5 * time.Second
 )
 
 // flight is a connection that has just been written to.
@@ -64,9 +61,7 @@ type pace struct {
 	roundFrom   time.Time
 	heard, late bool // in this round: a probe was acknowledged; the link was backed up
 
-	used      float64 // of the link's time, as a running mean
-	averaged  time.Time
-	paidSince time.Duration
+	used duty // of the link
 }
 
 func newPace(most int) *pace { return &pace{most: float64(most), rate: min(firstRate, float64(most))} }
@@ -89,7 +84,8 @@ func (p *pace) charge(now time.Time, writes int, sample flight, burst bool) time
 		p.paidTo = earliest
 	}
 	cost := p.timeOf(writes)
-	p.paidTo, p.paidSince = p.paidTo.Add(cost), p.paidSince+cost
+	p.paidTo = p.paidTo.Add(cost)
+	p.used.add(cost)
 	return p.paidTo.Sub(now)
 }
 
@@ -126,7 +122,8 @@ func (p *pace) mustWait(now time.Time) bool {
 	if backedUp && waited < trickleEvery {
 		return true
 	}
-	p.stopped, p.paidSince = time.Time{}, p.paidSince+min(waited, trickleEvery)
+	p.stopped = time.Time{}
+	p.used.add(min(waited, trickleEvery))
 	return false
 }
 
@@ -157,15 +154,7 @@ func (p *pace) overdue(now time.Time) (n int) {
 }
 
 // crowding returns how much of the link's time the node has used or waited for lately, from 0 to 1.
-func (p *pace) crowding(now time.Time) float64 {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if passed := now.Sub(p.averaged); passed > 0 {
-		p.used += (float64(p.paidSince) - p.used*float64(passed)) / float64(max(passed, crowdingSpan))
-		p.averaged, p.paidSince = now, 0
-	}
-	return min(p.used, 1)
-}
+func (p *pace) crowding(now time.Time) float64 { return p.used.share(now) }
 
 // state returns the present rate, and how often the senders have stopped.
 func (p *pace) state() (rate float64, stops int64) {

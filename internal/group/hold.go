@@ -17,6 +17,17 @@ const (
 	released time.Duration = -1
 )
 
+// bursting reports whether the groups that are ready make a burst. One that comes within a hold of the last is no
+// burst but the usual load, and is held like any other news.
+func (h *Hub) bursting() bool {
+	if len(h.ready) < burstGroups {
+		return false
+	}
+	before := h.crowdedAt
+	h.crowdedAt = h.now
+	return h.now-before >= h.Hold
+}
+
 // holds reports whether a group's news waits for more. Counting from the first change, and not from the last patch,
 // gives the fewest patches for the longest wait.
 func (h *Hub) holds(g *Group, burst bool) bool {

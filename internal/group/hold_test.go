@@ -46,3 +46,19 @@ func TestABurstIsNotHeld(t *testing.T) {
 	n.commit(n.op(row.Update, "notice", 0, 1))
 	n.expect("patches", n.Stats.Patches, 2*burstGroups)
 }
+
+func TestBurstsThatFollowEachOtherAreHeldTogether(t *testing.T) {
+	n := newNode(t)
+	n.Hold = time.Second
+	n.commit(n.op(row.Insert, "notice", 0, 0))
+	for i := range burstGroups {
+		n.connect(i).open(notice, 0)
+	}
+	n.wait(time.Second)
+	for i := range 20 {
+		n.commit(n.op(row.Update, "notice", 0, 1+i))
+		n.wait(n.Hold / 10)
+	}
+	n.wait(n.Hold)
+	n.expect("patches for each: its load, the first change, and two holds", n.Stats.Patches, 4*burstGroups)
+}

@@ -88,7 +88,8 @@ type Hub struct {
 	ready     []*Group // that may have something to send
 	alarms    alarms
 	chores    alarms
-	held      []alarm // groups that wait out the Hold, with when they began, in that order
+	held      []alarm       // groups that wait out the Hold, with when they began, in that order
+	crowdedAt time.Duration // when enough groups for a burst last had news
 	scratch   scratch
 	refusals  []protocol.QueryState
 }

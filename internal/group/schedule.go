@@ -37,9 +37,6 @@ type clock struct {
 	ready   bool
 }
 
-// SetGap changes the least time between one group's patches.
-func (h *Hub) SetGap(gap time.Duration) { h.config.Gap = gap }
-
 // wake has the next Flush look at a group.
 func (h *Hub) wake(g *Group) {
 	if !g.clock.ready {
@@ -71,7 +68,7 @@ func (h *Hub) Flush(now time.Duration) (next time.Duration) {
 		}
 	}
 	h.attachDeferred()
-	burst := len(h.ready) >= burstGroups
+	burst := h.bursting()
 	if burst {
 		h.quietFirst()
 	}
