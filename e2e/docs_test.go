@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +16,7 @@ import (
 	"github.com/levada-sync/levada/internal/devcluster/clustertest"
 	"github.com/levada-sync/levada/internal/localpg"
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/ports/porttest"
 )
 
 func (w *world) file(name string) string {
@@ -38,13 +38,6 @@ func (w *world) example(name, words string) []string {
 	return nil
 }
 
-func (w *world) freeAddr() string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	w.must(err)
-	defer listener.Close()
-	return listener.Addr().String()
-}
-
 // shell is a reader's terminal, in which the default ports are replaced by free ones.
 type shell struct {
 	*world
@@ -53,7 +46,7 @@ type shell struct {
 }
 
 func (w *world) shell(env ...string) *shell {
-	s := &shell{world: w, dir: w.TempDir(), listen: w.freeAddr(), admin: w.freeAddr()}
+	s := &shell{world: w, dir: w.TempDir(), listen: porttest.Addr(w), admin: porttest.Addr(w)}
 	s.env = append(os.Environ(), "PATH="+filepath.Dir(clustertest.Binary(w))+":"+os.Getenv("PATH"),
 		"LEVADA_LISTEN="+s.listen, "LEVADA_ADDRS="+s.listen, "LEVADA_ADMIN="+s.admin)
 	s.env = append(s.env, env...)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/ports/porttest"
 )
 
 // plainNATS starts a server from a configuration file alone, with none of Levada's settings.
@@ -45,7 +46,7 @@ func TestClusterOnTheUsersOwnNATS(t *testing.T) {
 	t.Parallel()
 	w := &world{T: t}
 	accounts := strings.Join(w.example("docs/operating.md", "accounts {"), "\n")
-	routes := []string{w.freeAddr(), w.freeAddr(), w.freeAddr()}
+	routes := []string{porttest.Addr(t), porttest.Addr(t), porttest.Addr(t)}
 	var servers []*server.Server
 	var urls []string
 	for i, route := range routes {

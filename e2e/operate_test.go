@@ -22,6 +22,7 @@ import (
 	"github.com/levada-sync/levada/internal/devcluster/clustertest"
 	"github.com/levada-sync/levada/internal/localpg"
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/ports/porttest"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -72,7 +73,7 @@ func (w *world) untilStatus(node *devcluster.Process, words string) (o outcome) 
 
 func TestAnOperatorSeesWhatClientsDo(t *testing.T) {
 	t.Parallel()
-	tailerAdmin := (&world{T: t}).freeAddr()
+	tailerAdmin := porttest.Addr(t)
 	w := start(t, bank.with("budget", `{"query_rows": 150}`), devcluster.Options{
 		LogServers: 1, Tailers: 1, Nodes: 2, Tune: func(p *devcluster.Process) {
 			if p.Role == devcluster.Tailer {

@@ -9,18 +9,12 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/levada-sync/levada/internal/ports/porttest"
 )
 
 func startCluster(t *testing.T, secure *tls.Config) (servers []*Server, urls []string) {
-	var routes []string
-	for range 3 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		routes = append(routes, listener.Addr().String())
-		listener.Close()
-	}
+	routes := []string{porttest.Addr(t), porttest.Addr(t), porttest.Addr(t)}
 	for i, route := range routes {
 		config := ServerConfig{Name: fmt.Sprint("log", i), Listen: "127.0.0.1:0", RouteListen: route, Routes: routes}
 		config.TLS = secure

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/levada-sync/levada/internal/localpg"
+	"github.com/levada-sync/levada/internal/ports"
 )
 
 // Options describe a cluster. With only Binary and Config, it is the small install: a Postgres, and one node that
@@ -64,7 +65,7 @@ type Cluster struct {
 	Nodes          []*Process
 
 	options Options
-	ports   ports
+	ports   ports.Reservation
 }
 
 // Start returns when every node is ready. The context bounds only the wait.
@@ -141,7 +142,7 @@ func startPostgres(ctx context.Context, options localpg.Options, database string
 
 func (c *Cluster) startLog(ctx context.Context) error {
 	n := c.options.LogServers
-	addrs, err := c.ports.take(3 * n)
+	addrs, err := c.ports.Addrs(3 * n)
 	if err != nil {
 		return err
 	}
@@ -190,7 +191,7 @@ func (c *Cluster) Apply(ctx context.Context, config []byte) error {
 
 // AddNode starts one more node, with an empty disk, and does not wait for it.
 func (c *Cluster) AddNode() (*Process, error) {
-	addrs, err := c.ports.take(3)
+	addrs, err := c.ports.Addrs(3)
 	if err != nil {
 		return nil, err
 	}
@@ -279,7 +280,7 @@ func (c *Cluster) Stop() error {
 			errs = append(errs, server.Stop())
 		}
 	}
-	c.ports.release()
+	c.ports.Release()
 	if c.options.Dir == "" && c.Dir != "" {
 		errs = append(errs, os.RemoveAll(c.Dir))
 	}

@@ -36,22 +36,3 @@ func TestProcessGetsItsCPUsAndEnvironment(t *testing.T) {
 		t.Errorf("process %d printed %q, want %q", p.PID(), p.Output(), want)
 	}
 }
-
-func TestClustersNeverShareAPort(t *testing.T) {
-	var a, b ports
-	defer a.release()
-	defer b.release()
-	seen := map[string]bool{}
-	for _, p := range []*ports{&a, &b} {
-		addrs, err := p.take(500)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, addr := range addrs {
-			seen[addr] = true
-		}
-	}
-	if len(seen) != 1000 {
-		t.Errorf("%d distinct ports of 1000", len(seen))
-	}
-}

@@ -6,8 +6,6 @@ import (
 	"flag"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"strings"
@@ -16,6 +14,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/ports/porttest"
 )
 
 // Log servers and tailers are this test program run again, so that they can really be killed and frozen.
@@ -89,21 +88,11 @@ func (p *process) kill() {
 	p.cmd.Wait()
 }
 
-// freeAddress picks a port below those that the kernel gives out, so that none takes it while its server is down.
-func freeAddress() string {
-	for {
-		if l, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", 10000+rand.IntN(5000))); err == nil {
-			defer l.Close()
-			return l.Addr().String()
-		}
-	}
-}
-
 // startLogServers starts one server or a cluster, and returns their URLs too.
 func startLogServers(t testing.TB, n int) (servers []*process, urls string) {
 	var routes, addresses []string
 	for range n {
-		routes, addresses = append(routes, freeAddress()), append(addresses, freeAddress())
+		routes, addresses = append(routes, porttest.Addr(t)), append(addresses, porttest.Addr(t))
 	}
 	for i := range n {
 		r := role{Dir: t.TempDir(), Listen: addresses[i]}

@@ -21,6 +21,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/ports"
 )
 
 // Options are the choices for a Server. The zero value is a throwaway server on a free loopback port.
@@ -38,6 +40,7 @@ type Server struct {
 	owner   *syscall.Credential // nil unless we are root, as whom Postgres refuses to run
 	dir     string              // options.Dir, or a stand-in for it that the owner can reach
 	lock    *os.File            // on dir, if that is temporary
+	ports   ports.Reservation
 	process *process
 }
 
@@ -64,7 +67,7 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 		err = s.initialize(ctx)
 	}
 	if err == nil {
-		err = s.launchFirst(ctx)
+		err = s.launch(ctx)
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Stop())
@@ -81,23 +84,12 @@ func (s *Server) initialize(ctx context.Context) error {
 	return nil
 }
 
-// launchFirst picks a port if none was given. Another process can take a free port before Postgres binds it.
-func (s *Server) launchFirst(ctx context.Context) (err error) {
-	if s.options.Port != 0 {
-		return s.launch(ctx)
-	}
-	for range 5 {
-		if s.options.Port, err = freePort(); err != nil {
+func (s *Server) launch(ctx context.Context) (err error) {
+	if s.options.Port == 0 {
+		if s.options.Port, err = s.ports.Port(); err != nil {
 			return err
 		}
-		if err = s.launch(ctx); err == nil || !strings.Contains(err.Error(), "could not bind") {
-			break
-		}
 	}
-	return err
-}
-
-func (s *Server) launch(ctx context.Context) error {
 	settings := maps.Clone(defaultSettings)
 	maps.Copy(settings, s.options.Settings)
 	settings["listen_addresses"], settings["port"] = s.options.Listen, strconv.Itoa(s.options.Port)
@@ -105,7 +97,7 @@ func (s *Server) launch(ctx context.Context) error {
 	for name, value := range settings {
 		fmt.Fprintf(&conf, "%s = '%s'\n", name, strings.ReplaceAll(value, "'", "''"))
 	}
-	err := errors.Join(
+	err = errors.Join(
 		s.writeFile("postgresql.conf", conf.String()),
 		s.writeFile("pg_hba.conf", "host all all all trust\nhost replication all all trust\n"))
 	if err != nil {
@@ -138,15 +130,6 @@ func (s *Server) accepting(ctx context.Context) bool {
 	defer conn.Close(ctx)
 	var dir string
 	return conn.QueryRow(ctx, "show data_directory").Scan(&dir) == nil && dir == s.DataDir()
-}
-
-func freePort() (int, error) {
-	listener, err := net.Listen("tcp", loopback+":0")
-	if err != nil {
-		return 0, err
-	}
-	defer listener.Close()
-	return listener.Addr().(*net.TCPAddr).Port, nil
 }
 
 // URL returns the superuser's address for a database. The database "postgres" always exists.
@@ -200,12 +183,14 @@ func (s *Server) Stop() error {
 		return s.Remove()
 	}
 	s.Shutdown()
+	s.ports.Release()
 	return nil
 }
 
 // Remove ends the server and deletes its data, also from Options.Dir.
 func (s *Server) Remove() error {
 	s.Kill()
+	s.ports.Release()
 	defer s.lock.Close()
 	return errors.Join(os.RemoveAll(s.dir), os.RemoveAll(cmp.Or(s.options.Dir, s.dir)))
 }

@@ -34,7 +34,7 @@ func (s *Server) Standby(ctx context.Context, name string, options Options) (*Se
 		return nil, err
 	}
 	if err = s.backUp(ctx, name, standby); err == nil {
-		err = standby.launchFirst(ctx)
+		err = standby.launch(ctx)
 	}
 	if err != nil {
 		return nil, errors.Join(err, standby.Stop())

@@ -1,7 +1,9 @@
 /** Real servers and a real browser, for the tests of every package. `make test` builds the binary first. */
 import { execFileSync, spawn, type SpawnOptions } from "node:child_process";
+import { randomInt } from "node:crypto";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { createServer, type AddressInfo } from "node:net";
+import { createServer } from "node:net";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 
@@ -9,12 +11,22 @@ export const root = fileURLToPath(new URL("../..", import.meta.url));
 export const binary = process.env.LEVADA_TEST_BINARY ?? `${root}bin/levada`;
 export const secret = "levada-dev-secret-for-loopback-only";
 
+/** Reserves a port for as long as this process lives, by the same rule as internal/ports, which gives the reasons. */
 export async function freePort(): Promise<number> {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address() as AddressInfo;
-  await once(server.close(), "close");
-  return port;
+  for (let tries = 0; tries < 1000; tries++) {
+    const port = randomInt(11_000, 32_000);
+    const hold = createSocket("udp4").unref();
+    try {
+      await once(hold.bind(port, "127.0.0.1"), "listening");
+      const probe = createServer().listen(port, "127.0.0.1");
+      await once(probe, "listening");
+      await once(probe.close(), "close");
+      return port;
+    } catch {
+      hold.close();
+    }
+  }
+  throw new Error("found no free port on 127.0.0.1");
 }
 
 /** Runs its arguments, and presses Ctrl-C for them when its input ends, as it does even if this process is killed. */
