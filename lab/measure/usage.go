@@ -6,6 +6,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -46,7 +47,7 @@ type Meter struct{ spent map[int]time.Duration }
 
 // Read returns the usage of those processes that are running. The first call gives no CPU time.
 func (m *Meter) Read(now Time, processes []Process) (usages []Usage) {
-	spent := map[int]time.Duration{}
+	spent, children := map[int]time.Duration{}, sync.OnceValue(cpuByParent)
 	for _, p := range processes {
 		own := readStat(p.PID)
 		if own == nil {
@@ -54,12 +55,7 @@ func (m *Meter) Read(now Time, processes []Process) (usages []Usage) {
 		}
 		cpu := own.cpu
 		if p.Role == Postgres || p.Role == Records {
-			cpu += own.endedChildrenCPU
-			for _, pid := range PIDs() {
-				if other := readStat(pid); other != nil && other.parent == p.PID {
-					cpu += other.cpu
-				}
-			}
+			cpu += own.endedChildrenCPU + children()[p.PID]
 		}
 		memory := readStatus(p.PID)
 		usage := Usage{
@@ -73,6 +69,17 @@ func (m *Meter) Read(now Time, processes []Process) (usages []Usage) {
 	}
 	m.spent = spent
 	return usages
+}
+
+// cpuByParent adds up what each process's living children have used.
+func cpuByParent() map[int]time.Duration {
+	sums := map[int]time.Duration{}
+	for _, pid := range PIDs() {
+		if child := readStat(pid); child != nil {
+			sums[child.parent] += child.cpu
+		}
+	}
+	return sums
 }
 
 // PIDs lists this machine's processes.
