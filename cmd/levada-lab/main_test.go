@@ -5,7 +5,6 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/devcluster"
 	"github.com/levada-sync/levada/internal/devcluster/clustertest"
+	"github.com/levada-sync/levada/internal/ports/porttest"
 	"github.com/levada-sync/levada/lab/report"
 )
 
@@ -146,7 +146,7 @@ func background(t *testing.T, line string, lines int) (words []string) {
 	return words
 }
 
-// Two runs, one after the other, share a cluster and a replay database.
+// Two runs, one after the other, share a cluster and a replay database. Nobody leaves, so all are owed the hot row.
 func TestPartsApart(t *testing.T) {
 	t.Parallel()
 	const secret = "a-secret-that-is-long-enough-to-sign-with"
@@ -159,20 +159,16 @@ func TestPartsApart(t *testing.T) {
 		t.Fatal(err)
 	}
 	node := clustertest.Start(t, devcluster.Options{Config: config, Upstream: urls[1]}).Nodes[0]
-	listener, err := net.Listen("tcp", "127.0.0.2:0") // an address that no other test draws ports from
-	if err != nil {
-		t.Fatal(err)
-	}
-	listener.Close()
-	observer := " --observer " + listener.Addr().String()
+	addr := porttest.Addr(t)
+	observer := " --observer " + addr
 	background(t, "monitor"+observer, 0)
 	for range 2 {
 		for _, part := range []string{"clients", "clients", "writers", "mark nothing"} {
 			background(t, part+observer, 0)
 		}
 		r := passing(t, fmt.Sprintf("observe --workload %s --seconds 2 --warmup 0 --load-processes 2 --full-clients 6 "+
-			"--states 100 --listen %s --upstream %s --replay %s --addrs %s --admins %s --secret %s --dir %s",
-			odd, listener.Addr(), urls[0], replay, node.Addr, node.Admin, secret, t.TempDir()))
+			"--churn 0 --states 100 --listen %s --upstream %s --replay %s --addrs %s --admins %s --secret %s --dir %s",
+			odd, addr, urls[0], replay, node.Addr, node.Admin, secret, t.TempDir()))
 		if r.Misses != 0 || r.HotRowClients != 60 || r.Failure == nil || r.Failure.Windows[0].Name != "nothing" {
 			t.Error("want no miss, the mark, and the hot row to reach the clients of both load processes")
 		}
