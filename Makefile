@@ -15,10 +15,13 @@ dev: build postgres node_modules
 	@bin/levada dev --mutators http://127.0.0.1:$(PORT)/api/mutate $(DEV) -- \
 		node_modules/.bin/vite examples/tallyboard/app --port $(PORT)
 
-# The end-to-end tests run alone, as they assert some times, and uncached, as they build the binary themselves.
+# The end-to-end tests run alone, as they assert some times. No result is cached, as Go cannot see what the binary is.
+# Vetting is left to make lint.
+test: export LEVADA_TEST_BINARY = $(CURDIR)/bin/levada
+test: export LEVADA_PG_TEMPLATES = $(CURDIR)/.tools/postgres-templates
 test: build postgres node_modules
-	go test -timeout 9m $$(go list ./... | grep -v /e2e)
-	go test -timeout 9m -count 1 -parallel 6 ./e2e
+	go test -vet off -timeout 9m -count 1 $$(go list ./... | grep -v /e2e)
+	go test -vet off -timeout 9m -count 1 -parallel 6 ./e2e
 	@scripts/chromium.sh >/dev/null
 	npm test
 

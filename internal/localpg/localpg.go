@@ -75,15 +75,6 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 	return s, nil
 }
 
-func (s *Server) initialize(ctx context.Context) error {
-	initdb := s.command(ctx, "initdb", "--pgdata", s.DataDir(), "--username=postgres", "--auth=trust",
-		"--encoding=UTF8", "--locale=C", "--no-sync")
-	if output, err := initdb.CombinedOutput(); err != nil {
-		return fmt.Errorf("initdb: %w\n%s", err, output)
-	}
-	return nil
-}
-
 func (s *Server) launch(ctx context.Context) (err error) {
 	if s.options.Port == 0 {
 		if s.options.Port, err = s.ports.Port(); err != nil {

@@ -3,6 +3,8 @@ package localpg_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -95,5 +97,28 @@ func TestASlotThatIsTakenOverMissesNoCommit(t *testing.T) {
 	var n int
 	if err := pgtest.Connect(t, url).QueryRow(t.Context(), inserts).Scan(&n); err != nil || n == 0 {
 		t.Fatalf("the slot gave %d inserts: %v", n, err)
+	}
+}
+
+func TestServersThatStartAtOnceLeaveOneTemplateForTheNext(t *testing.T) {
+	templates := t.TempDir()
+	t.Setenv("LEVADA_PG_TEMPLATES", templates)
+	start := func(t *testing.T) (system int) {
+		url := pgtest.Server(t, localpg.Options{}).URL("postgres")
+		pgtest.Exec(t, url, "create table t as select from generate_series(1, 2)")
+		const sql = "select system_identifier from pg_control_system()"
+		if err := pgtest.Connect(t, url).QueryRow(t.Context(), sql).Scan(&system); err != nil {
+			t.Fatal(err)
+		}
+		return system
+	}
+	var systems [2]int
+	var both sync.WaitGroup
+	for i := range systems {
+		both.Go(func() { t.Run("first", func(t *testing.T) { systems[i] = start(t) }) })
+	}
+	both.Wait()
+	if left, _ := os.ReadDir(templates); len(left) != 1 || !slices.Contains(systems[:], start(t)) {
+		t.Fatalf("the next server is no copy of either, and the templates are %v", left)
 	}
 }

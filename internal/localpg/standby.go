@@ -54,7 +54,9 @@ func (s *Server) backUp(ctx context.Context, slot string, to *Server) error {
 	if err != nil {
 		return err
 	}
-	if err := to.copyData(s.DataDir()); err != nil {
+	leftEmpty := []string{"pg_wal", "pg_replslot", "pg_dynshmem"}
+	leftOut := []string{"postmaster.pid", "postgresql.auto.conf"}
+	if err := to.copyTree(s.DataDir(), to.DataDir(), leftEmpty, leftOut); err != nil {
 		return fmt.Errorf("copying the data for a standby: %w", err)
 	}
 	var label string
@@ -64,15 +66,14 @@ func (s *Server) backUp(ctx context.Context, slot string, to *Server) error {
 	return errors.Join(to.writeFile("backup_label", label), to.writeFile("standby.signal", ""))
 }
 
-func (s *Server) copyData(from string) error {
-	leftEmpty := []string{"pg_wal", "pg_replslot", "pg_dynshmem"}
-	leftOut := []string{"postmaster.pid", "postgresql.auto.conf"}
+// copyTree makes a copy that belongs to the server's owner.
+func (s *Server) copyTree(from, to string, leftEmpty, leftOut []string) error {
 	return fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
-		path := filepath.Join(s.DataDir(), name)
+		path := filepath.Join(to, name)
 		switch {
 		case err != nil || slices.Contains(leftOut, name):
 		case entry.IsDir():
-			err = errors.Join(os.Mkdir(path, 0o700), s.own(path))
+			err = errors.Join(os.MkdirAll(path, 0o700), s.own(path))
 		default:
 			if err = copyFile(filepath.Join(from, name), path); err == nil {
 				err = s.own(path)

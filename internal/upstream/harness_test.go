@@ -120,16 +120,16 @@ func ask[T any](f *fixture, sql string, args ...any) (answer T) {
 	return answer
 }
 
-// await polls for a state of Postgres, of which nothing tells us.
+// await polls for a state of Postgres, of which nothing tells us. Each look costs Postgres a process, so they thin out.
 func (f *fixture) await(what string, done func() bool) {
 	f.Helper()
-	deadline, poll := time.After(patience), time.Tick(10*time.Millisecond)
+	began := time.Now()
 	for !done() {
-		select {
-		case <-poll:
-		case <-deadline:
+		waited := time.Since(began)
+		if waited > patience {
 			f.Fatalf("gave up waiting until %s", what)
 		}
+		<-time.After(min(10*time.Millisecond+waited/4, 100*time.Millisecond))
 	}
 }
 

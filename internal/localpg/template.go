@@ -1,0 +1,61 @@
+package localpg
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// templatesVariable names a folder that keeps what initdb makes, since a copy costs a tenth as much. It is for tests:
+// the servers that start from one template have the same system identifier.
+const templatesVariable = "LEVADA_PG_TEMPLATES"
+
+func (s *Server) initialize(ctx context.Context) error {
+	templates := os.Getenv(templatesVariable)
+	if templates == "" {
+		return s.initdb(ctx)
+	}
+	version, err := s.command(ctx, "postgres", "--version").Output()
+	if err != nil {
+		return fmt.Errorf("postgres --version: %w", err)
+	}
+	template := filepath.Join(templates, fmt.Sprintf("%.8x", sha256.Sum256(version)))
+	if _, err := os.Stat(template); err == nil {
+		return s.copyTree(template, s.DataDir(), nil, nil)
+	}
+	if err := s.initdb(ctx); err != nil {
+		return err
+	}
+	return s.saveAs(template)
+}
+
+func (s *Server) initdb(ctx context.Context) error {
+	initdb := s.command(ctx, "initdb", "--pgdata", s.DataDir(), "--username=postgres", "--auth=trust",
+		"--encoding=UTF8", "--locale=C", "--no-sync")
+	if output, err := initdb.CombinedOutput(); err != nil {
+		return fmt.Errorf("initdb: %w\n%s", err, output)
+	}
+	return nil
+}
+
+// saveAs makes a template appear whole. Of several processes that try at once, the first one's stays.
+func (s *Server) saveAs(template string) error {
+	if err := os.MkdirAll(filepath.Dir(template), 0o755); err != nil {
+		return err
+	}
+	staging, err := os.MkdirTemp(filepath.Dir(template), "staging-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(staging)
+	if err := s.copyTree(s.DataDir(), staging, nil, nil); err != nil {
+		return err
+	}
+	if err := os.Rename(staging, template); !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return nil
+}
