@@ -158,6 +158,24 @@ func TestRulesColumnsAndTablesAreAppliedWithoutARestart(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsCutOffFromTheLogLetsNoWritePassByTheOldRules(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{Nodes: 1, LogServers: 1, Tailers: 1})
+	u := w.connect(1, client.Options{})
+	u.save(client.Update("note", client.Values{"id": 1, "body": "before"}))
+	w.Logs[0].Pause()
+	w.apply(bank.but(`"write": `+inTeam, `"write": false`))
+	retries := w.stat("write_retries")
+	write := u.write(client.Update("note", client.Values{"id": 1, "body": "after"}))
+	w.until("the write has been tried", func() bool {
+		return w.stat("write_retries") > retries || w.stat("writes_saved") > 1
+	})
+	w.Logs[0].Resume()
+	if err := write.Wait(w.ctx()); codeOf(err) != protocol.Forbidden {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
 func TestARuleThatAMigrationBreaksFailsClosedUntilItIsMended(t *testing.T) {
 	t.Parallel()
 	w := start(t, bank, devcluster.Options{})

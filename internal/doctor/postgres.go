@@ -57,7 +57,7 @@ func (d *doctor) judge(e *upstream.Examination) {
 		}
 	}
 	if !e.Triggered {
-		d.warn("this role may not create an event trigger, so migrations are noticed a moment late: " +
+		d.warn("this role may not create an event trigger, so each commit waits for a look at the catalog: " +
 			"accept that (docs/postgres.md), or run the statement that a node logs at start as a superuser")
 	}
 	if !e.WALBounded {

@@ -52,11 +52,15 @@ func BenchmarkCopy(b *testing.B) {
 // BenchmarkTail measures from a commit's timestamp to Next, at 3,000 commits a second.
 func BenchmarkTail(b *testing.B) {
 	const writers, perSecond, seconds = 30, 3000, 10
-	for _, standby := range []bool{false, true} {
-		b.Run(fmt.Sprint("standby=", standby), func(b *testing.B) {
+	for _, kind := range []string{"plain", "standby", "no-trigger"} {
+		b.Run(kind, func(b *testing.B) {
 			f, primary := followServer(b, localpg.Options{})
-			if standby {
+			switch kind {
+			case "standby":
 				f.withStandby(primary, nil)
+			case "no-trigger":
+				f.exec("drop event trigger levada_ddl")
+				f.retail(TailOptions{})
 			}
 			var group sync.WaitGroup
 			defer group.Wait()

@@ -120,10 +120,15 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	// The state must be the snapshot's. And COPY names columns by the latest catalog, which the locks now keep still.
-	for _, conn := range []*pgx.Conn{c.workers[0], control.conn} {
-		if err := c.state.check(ctx, conn); err != nil {
-			return 0, err
-		}
+	err = c.state.check(ctx, c.workers[0])
+	if err == nil && !e.triggered { // or a late note could join commits from both sides of the copy into one version
+		err = (&lookout{conn: control.conn}).vouch(ctx, &stretch{position: uint64(position) - 1}, new([]lateNote))
+	}
+	if err == nil {
+		err = c.state.check(ctx, control.conn)
+	}
+	if err != nil {
+		return 0, err
 	}
 	return uint64(position), c.plan(ctx)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -112,6 +113,28 @@ func TestCopyFailsIfAnEnumChangesUnderIt(t *testing.T) {
 		Begin: func(uint64, *row.Schema) error { f.exec("alter type mood rename value 'sad' to 'blue'"); return nil },
 		Sink:  func(int, *row.Table, row.Row) error { return nil }})
 	f.wantError(err, errNewLabel)
+}
+
+// No row has the label, so the copy is right at its version, and the stream has the rest.
+func TestCopyOutlastsTheRenamingOfAnUnusedLabel(t *testing.T) {
+	t.Parallel()
+	eachRole(t, func(f *fixture, _ bool) {
+		var err error
+		f.copy = rows{}
+		f.version, err = f.db.Copy(f.ctx, f.tail.Epoch().ID, CopyOptions{
+			Begin: func(_ uint64, s *row.Schema) error {
+				f.schema = s
+				f.exec("alter type mood rename value 'glad' to 'happy'", "insert into m values (2, 2, 'b', 'happy')")
+				return nil
+			},
+			Sink: func(_ int, t *row.Table, r row.Row) error { return f.copy.insert(t, slices.Clone(r)) }})
+		f.must(err)
+		labels := func() string { return fmt.Sprint(f.schema.Table("m").Type(3).Labels) }
+		copied := labels()
+		if f.verify(); copied != "[sad glad]" || labels() != "[sad happy]" {
+			f.Fatalf("the copy had the labels %s, and now they are %s", copied, labels())
+		}
+	})
 }
 
 // A table that is truncated after a snapshot looks empty in it.

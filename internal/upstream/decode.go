@@ -19,6 +19,11 @@ type decoder struct {
 	// missed is told of a row that has come to a key of a hidden table without all its values.
 	missed func(t *row.Table, key row.Row) error
 
+	// Without the event trigger.
+	late     []lateNote        // that have yet to be looked at, in order
+	awaited  map[string]uint64 // the numbers of notes that were taken before their place in the stream, by table
+	lastSure uint32            // the state's Serial before the first of them
+
 	// Of the open transaction.
 	heartbeat, migrated bool
 	filling             bool // it is ours, so its chunk is no forgery
@@ -73,7 +78,9 @@ func (d *decoder) decode(message []byte) (c commit, err error) {
 	w := &wire{rest: message}
 	switch kind := w.byte(); kind {
 	case 'B':
-		d.heartbeat, d.migrated, d.filling = false, false, false
+		d.heartbeat, d.filling = false, false
+		d.migrated = len(d.awaited) > 0
+		d.anticipate(w.uint64())
 	case 'C':
 		c, err = d.commit(w)
 	case 'M':
@@ -95,7 +102,7 @@ func (d *decoder) decode(message []byte) (c commit, err error) {
 }
 
 func (d *decoder) commit(w *wire) (c commit, err error) {
-	if err := d.settle(); err != nil {
+	if err := d.settle(); err != nil || len(d.awaited) > 0 {
 		return c, err
 	}
 	w.take(1 + 8) // flags, and where the commit's record starts

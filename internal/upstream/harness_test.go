@@ -260,13 +260,16 @@ func (f *fixture) migrate(text []byte) {
 // catchUp applies everything committed so far, and returns its ops. It commits a heartbeat so as not to wait for one.
 func (f *fixture) catchUp() (ops []row.Op) {
 	f.Helper()
-	end := ask[uint64](f, "select pg_logical_emit_message(true, $1, '') - '0/0'", heartbeatPrefix)
-	for f.version < end {
+	for end := f.heartbeat(); f.version < end; {
 		tx, err := f.step()
 		f.must(err)
 		ops = append(ops, tx.Ops...)
 	}
 	return ops
+}
+
+func (f *fixture) heartbeat() uint64 {
+	return ask[uint64](f, "select pg_logical_emit_message(true, $1, '') - '0/0'", heartbeatPrefix)
 }
 
 // untilFailure applies commits until the Tail fails, and returns their ops.

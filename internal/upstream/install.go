@@ -17,7 +17,7 @@ import (
 var installSQL string
 
 // installVersion rises with each release that changes install.sql.
-const installVersion = 3
+const installVersion = 4
 
 // Identity is made once for a database, and outlives epochs, failovers and restores.
 type Identity struct {
@@ -57,8 +57,8 @@ func (db *DB) Install(ctx context.Context) (Identity, error) {
 		return Identity{}, err
 	}
 	if !triggered {
-		db.log.Warn("this role may not create event triggers, so migrations are noticed a moment late; " +
-			"to notice them at their commits, run as a superuser: " + createTriggerSQL)
+		db.log.Warn("this role may not create event triggers, so every commit waits for a look at the catalog; " +
+			"to spare that, run as a superuser: " + createTriggerSQL)
 	}
 	if stored { // whatever migrations have done to its tables since must not keep a node from starting
 		return identity, nil

@@ -9,6 +9,8 @@ create table if not exists levada.meta (
   database text not null, -- names this database through restores and failovers
   secret   bytea not null
 );
+-- Names the stored configuration. So does the ledger's note, by which a node knows the one that it has heard of.
+alter table levada.meta add if not exists applied text not null default '';
 
 create table if not exists levada.ledger (
   client   text primary key,
@@ -36,6 +38,19 @@ create table levada.epoch (
 create table if not exists levada.synced (
   name text primary key,
   note jsonb not null
+);
+
+-- Without the event trigger: no commit past this position has been delivered, and every migration before it is noted.
+-- A sequence leaves no dead rows, and an unlogged one needs no flush. A crash puts it back to 0.
+create unlogged sequence if not exists levada.vouched minvalue 0;
+
+-- Without the event trigger: the notes that came after their migrations, each of which was made after since.
+create table if not exists levada.late (
+  noted bigint not null, -- a position in the note's transaction
+  since bigint not null,
+  name  text not null,
+  note  jsonb not null,
+  primary key (noted, name)
 );
 
 -- What a tailer has made of the notes up to each version, for the next tailer and for first copies.
@@ -192,23 +207,54 @@ language sql stable set search_path = pg_catalog, pg_temp set datestyle = 'ISO' 
 return (select jsonb_object_agg(levada.predicate_hash(indpred::text), pg_get_expr(indpred, indrelid))
         from pg_index where indrelid = root and indpred is not null);
 
+-- Null if the table is locked, as it is by the next migration of a run.
+create or replace function levada.predicates_at_once(root oid) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp set lock_timeout = '20ms' as $$
+begin
+  return coalesce(levada.predicates(root), '{}');
+exception when lock_not_available then
+  return null;
+end $$;
+
+-- Keeps levada.vouched still until the commit, and returns it. Every delivery waits meanwhile.
+create or replace function levada.lock_vouched() returns bigint
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  perform pg_advisory_xact_lock(x'6c65766164610004'::bigint);
+  return (select last_value from levada.vouched);
+end $$;
+
 -- Writes a table's next note. It is exact if whatever changed in the catalog did so in this very transaction.
 create or replace function levada.renote(of_name text, changes jsonb, exact boolean) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
+  since bigint; -- null with the event trigger
+  last jsonb;
   was jsonb;
   shape jsonb;
+  predicates jsonb;
+  late boolean;
 begin
-  select note || changes into strict was from levada.synced where name = of_name for no key update;
-  shape := levada.table_shape(was->'wanted'); -- only now, since whoever had the lock may have changed it
+  select levada.lock_vouched() into since from levada.epoch where not (footing->'triggered')::bool and not exact;
+  select note, note || changes into strict last, was from levada.synced where name = of_name for no key update;
+  -- Only now, since whoever had the lock may have changed it; and both in one snapshot.
+  select levada.table_shape(was->'wanted'), since is not null and levada.table_shape(last->'wanted') <> last->'shape'
+  into shape, late;
+  predicates := case when since is null then coalesce(levada.predicates((shape->>'oid')::oid), '{}')
+                     else levada.predicates_at_once((shape->>'oid')::oid) end;
   update levada.synced set note = was || jsonb_build_object(
     'number', coalesce((was->>'number')::bigint, 0) + 1, 'at', extract(epoch from clock_timestamp())::bigint,
-    'shape', shape, 'exact', exact, 'predicates', levada.predicates((shape->>'oid')::oid),
+    'shape', shape, 'exact', exact,
+    'predicates', coalesce(predicates, was->'predicates'), 'hurried', predicates is null,
     'empty', (
       select jsonb_agg(leaf->'oid') from jsonb_array_elements(shape->'leaves') leaf
       where case when exact and not was->'shape'->'leaves' @> jsonb_build_array(jsonb_build_object('oid', leaf->'oid'))
             then pg_relation_size((leaf->>'oid')::oid) = 0 end))
   where name = of_name;
+  insert into levada.late
+  select pg_current_wal_insert_lsn() - '0/0', since, name, note from levada.synced where name = of_name and late;
+  insert into levada.ended (reason)
+  select 'Postgres crashed or failed over around a migration, and there is no event trigger' where late and since = 0;
 end $$;
 
 -- Notes every table whose catalog has changed.
@@ -218,6 +264,50 @@ begin
   perform levada.renote(name, '{}', exact) from (
     select name from levada.synced where levada.table_shape(note->'wanted') <> note->'shape'
     order by name offset 0) changed;
+end $$;
+
+-- Changes whenever a note does, or a catalog row that bears on the rows of these relations.
+create or replace function levada.stamp(watched oid[]) returns bigint
+language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off
+  set plan_cache_mode = force_generic_plan set enable_seqscan = off as $$
+begin
+  return (select sum(made::text::bigint) from (
+    select xmin from levada.synced
+    union all select xmin from pg_class where oid = any (watched)
+    union all select xmin from pg_attribute where attrelid = any (watched) and attnum > 0
+    union all select xmin from pg_index where indrelid = any (watched)
+    union all select xmin from pg_inherits where inhparent = any (watched)
+    union all select xmin from pg_publication_rel where prrelid = any (watched)
+    union all select xmin from pg_enum) catalog(made));
+end $$;
+
+-- Notes every migration that these transactions may have followed, and then lets commits up to a position be delivered.
+-- If the stamp has changed it returns all late notes, and the stamp and the relations for the next call.
+create or replace function levada.vouch(upto bigint, xids oid[], inout stamp bigint, inout watched oid[], out late jsonb)
+language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
+declare
+  reached bigint;
+begin
+  -- A commit can be streamed before a snapshot shows it, and it may be the migration's own. Its id lacks the high bits.
+  while exists (
+    select from pg_current_snapshot() now, cast(pg_snapshot_xmax(now)::text as bigint) next, unnest(xids) xid
+    where not pg_visible_in_snapshot((next + ((xid::bigint - next) << 32 >> 32))::text::xid8, now))
+  loop
+    perform pg_sleep(0.001);
+  end loop;
+  reached := levada.lock_vouched();
+  if levada.stamp(watched) is distinct from stamp then
+    with recursive tree(oid) as (
+      select (note->'shape'->>'oid')::oid from levada.synced where note->'shape' ? 'oid'
+      union select inhrelid from pg_inherits join tree on inhparent = tree.oid)
+    select oids, levada.stamp(oids) into watched, stamp from (select array_agg(oid) from tree) t(oids);
+    perform levada.note(false);
+    select coalesce(jsonb_agg(l order by noted), '[]') into late from levada.late l;
+  end if;
+  if reached = 0 then -- anything so far may have been delivered before the crash
+    upto := pg_current_wal_insert_lsn() - '0/0';
+  end if;
+  perform setval('levada.vouched', greatest(reached, upto));
 end $$;
 
 -- Stores a configuration, and returns the names of the tables for which it is another.
@@ -236,6 +326,10 @@ begin
     perform levada.renote(t.name, jsonb_build_object('wanted', t.wanted), false);
     return next t.name;
   end loop;
+  if found then
+    update levada.meta set applied = left(encode(sha256(convert_to(tables::text, 'UTF8')), 'hex'), 20);
+    perform levada.renote('levada.ledger', jsonb_build_object('applied', applied), false) from levada.meta;
+  end if;
 end $$;
 
 -- What every note rests on: an epoch ends when this changes.
@@ -339,5 +433,5 @@ begin
     alter event trigger levada_ddl enable always;
   end if;
 exception when insufficient_privilege then
-  null; -- the shape says so, and the tailer then compares the catalog more often
+  null; -- the shape says so, and the tailers then call levada.vouch
 end $$;

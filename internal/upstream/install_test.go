@@ -134,6 +134,38 @@ func TestManyInstallAndTailAtOnce(t *testing.T) {
 	}
 }
 
+func TestIdentityOutlivesTheTablesAndTheirOrderIsNoChange(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, simpleTable, "create table u (id int primary key, a int)"), tables("t"))
+	first, err := f.db.Identity(f.ctx)
+	f.must(err)
+	install := func(differs bool, tables ...Table) {
+		t.Helper()
+		f.db = newFixture(t, f.url, tables).db
+		got, err := f.db.Install(f.ctx)
+		if f.must(err); got.Database != first.Database || string(got.Secret) != string(first.Secret) {
+			t.Fatalf("the identity was %+v, and is %+v", first, got)
+		}
+		changed, err := f.db.Apply(f.ctx, func(*row.Schema) error { return nil })
+		before := f.schema
+		f.must(err)
+		if f.verify(); got.Differs != differs || len(changed) > 0 != differs || f.schema != before != differs {
+			t.Fatalf("with %+v: differs is %v, %v changed, and the schema is %d", tables, got.Differs, changed, f.schema.Number)
+		}
+	}
+	u := Table{Name: "u", Columns: []string{"id", "a"}, Rules: []byte(`{"read": true, "write": false}`)}
+	install(true, u, Table{Name: "t"})
+	u.Columns, u.Rules = []string{"a", "id"}, []byte(`{"write":false,"read":true}`)
+	install(false, Table{Name: "t"}, u)
+	f.exec("alter table t add r int", "alter table u add unlisted int")
+	f.verify()
+	install(false, u, Table{Name: "t"})
+	install(true, u)
+	f.exec("insert into levada.ended (reason) values ('a test')")
+	f.wantNewEpoch(TailOptions{})
+	install(false, u)
+}
+
 func TestSchemaHasTheIndexesThatWeCanUse(t *testing.T) {
 	f := follow(t, pgtest.Database(t, `
 		create table t (a int not null, id int primary key, b text, j jsonb, hidden int);

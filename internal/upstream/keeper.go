@@ -81,12 +81,10 @@ func (k *keeper) pause(d time.Duration) {
 // compare also asks for a note of each table that is waiting for one, whether or not its catalog has changed.
 func (k *keeper) compare(s *state) error {
 	for name, e := range s.Entries {
-		retired := e.Served != nil && slices.ContainsFunc(e.Served.Indexes, func(x *row.Index) bool { return x.Retired })
-		if len(e.Doubted) > 0 || retired && time.Now().Unix() > e.RetiredAt+retiredFor {
+		if due, waits := e.nextNote(); waits && time.Now().Unix() > due {
 			_, err := k.conn.Exec(k.running, `select levada.renote(name, '{}', false) from levada.synced
-				where name = $1 and (note->>'number')::bigint = $2
-					and ($3 or extract(epoch from clock_timestamp()) >= $4)`,
-				name, e.Note.Number, len(e.Doubted) > 0, e.RetiredAt+retiredFor)
+				where name = $1 and (note->>'number')::bigint = $2 and extract(epoch from clock_timestamp()) >= $3`,
+				name, e.Note.Number, due)
 			if err != nil {
 				return err
 			}
@@ -98,6 +96,18 @@ func (k *keeper) compare(s *state) error {
 	k.compared = time.Now()
 	_, err := k.conn.Exec(k.running, "select levada.note(false)")
 	return err
+}
+
+// nextNote returns from when an entry needs another note, in Unix seconds.
+func (e *entry) nextNote() (due int64, waits bool) {
+	switch {
+	case len(e.Doubted) > 0:
+		return 0, true
+	case e.Note.Hurried:
+		return e.Note.At + 1, true
+	}
+	retired := e.Served != nil && slices.ContainsFunc(e.Served.Indexes, func(x *row.Index) bool { return x.Retired })
+	return e.RetiredAt + retiredFor, retired
 }
 
 // publish goes by the latest notes, since the state may be an old one that is being replayed. A table that has lost its

@@ -88,10 +88,9 @@ func TestEveryMigrationIsFollowedWithinTheEpoch(t *testing.T) {
 	})
 }
 
-// Only the event trigger gives this order. Without it the rows are put right afterwards, as docs/postgres.md says.
 func TestNoChangeOfAMigratedTableComesBeforeItsSchema(t *testing.T) {
 	t.Parallel()
-	eachRole(t, func(f *fixture, triggered bool) {
+	eachRole(t, func(f *fixture, _ bool) {
 		for _, migration := range [][]string{
 			{"alter table m alter n type int using n + 1", "update m set v = 'x'"},
 			{"alter table m add added int default 1; update m set v = 'y'"},
@@ -100,7 +99,7 @@ func TestNoChangeOfAMigratedTableComesBeforeItsSchema(t *testing.T) {
 			f.exec("update m set n = n + 1")
 			f.verify()
 			f.exec(migration...)
-			for before := f.schema; triggered && f.schema == before; {
+			for before := f.schema; f.schema == before; {
 				tx, err := f.step()
 				f.must(err)
 				for _, op := range tx.Ops {

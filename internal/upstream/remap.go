@@ -50,7 +50,7 @@ func (d *decoder) ownChange(table string, kind byte) error {
 			return ended("a row of levada.synced is malformed: %v", err)
 		}
 		if n.Number > 0 {
-			d.drafted().take(string(values[0]), n)
+			d.takeNote(string(values[0]), n)
 		}
 	}
 	return nil

@@ -24,7 +24,7 @@ var (
 // for another the error is ErrSlotBusy.
 //
 // It reads a temporary copy of the slot, which Postgres drops with the connection, so however its holder ends it keeps
-// no WAL. It decides nothing: it mints and ends no epoch, and commits no heartbeat.
+// no WAL. It mints and ends no epoch, and commits no heartbeat.
 func (db *DB) SecondTail(ctx context.Context, options TailOptions) (_ *Tail, err error) {
 	conn, err := db.connect(ctx, "control", nil)
 	if err != nil {

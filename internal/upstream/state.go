@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -20,9 +21,11 @@ type note struct {
 	Number     uint64
 	At         int64   // in Unix seconds
 	Wanted     *source // nil if the configuration no longer has the table
+	Applied    string  // in the ledger's note, levada.meta.applied
 	Shape      tableShape
 	Predicates map[string]string
 	Exact      bool     // whatever changed in the catalog since the last note did so in this note's transaction
+	Hurried    bool     // the table was locked, so Predicates are those of the note before
 	Empty      []uint32 // those of its new leaves that have no rows
 	Filled     uint32   // the birth of a hidden table that has all its rows
 }
@@ -123,6 +126,7 @@ func (s *state) assemble() *row.Schema {
 	schema := &row.Schema{Number: s.Number, Lacks: map[string]row.Absence{}}
 	rules := map[string]json.RawMessage{}
 	for name, e := range s.Entries {
+		schema.Applied = cmp.Or(schema.Applied, e.Note.Applied)
 		for _, t := range e.tables() {
 			for len(schema.Tables) <= int(t.ID) {
 				vacancy := row.Vacancy()
@@ -238,7 +242,8 @@ func (t *Tail) recordState(c commit) error {
 		with forgotten as (
 			delete from levada.revision where version in (
 				select version from levada.revision, pg_replication_slots
-				where slot_name = `+slotNameSQL+` and version <= restart_lsn - '0/0' order by version desc offset 32))
+				where slot_name = `+slotNameSQL+` and version <= restart_lsn - '0/0' order by version desc offset 32)),
+		passed as (delete from levada.late where noted < (select min(version) from levada.revision))
 		insert into levada.revision select $1, $2 from levada.epoch where id = $3 for share on conflict do nothing`,
 		c.version, c.state.text(), t.epoch.ID)
 	return err

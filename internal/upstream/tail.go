@@ -46,6 +46,7 @@ type Tail struct {
 	second  bool
 	stream  *stream
 	guard   *guard
+	lookout *lookout // nil if there is an event trigger
 
 	// As far as the stream has been decoded, which is ahead of what has been delivered.
 	state   atomic.Pointer[state]
@@ -139,6 +140,10 @@ func (t *Tail) run() {
 		group.Go(func() { t.fail(t.guard.beat(t.running)) })
 		group.Go(func() { t.fail(t.keep()) })
 	}
+	if !t.epoch.triggered {
+		t.lookout = &lookout{conn: t.guard.barriers.conn, gathered: make(chan *stretch, 1)}
+		group.Go(func() { t.fail(t.lookout.gather(t.running, t.stream)) })
+	}
 	group.Go(func() { t.fail(t.guard.watch(t.running)) })
 	group.Go(func() {
 		t.fail(t.report())
@@ -162,7 +167,7 @@ func (t *Tail) read() error {
 	decoder := newDecoder(t.epoch.ID, t.state.Load(), spool, t.missed)
 	previous, seen := t.start, t.options.seen(t.epoch.ID)
 	for t.running.Err() == nil {
-		message, err := t.stream.next(spool.large())
+		message, err := t.nextMessage(decoder)
 		if err != nil {
 			return err
 		}
@@ -185,6 +190,13 @@ func (t *Tail) read() error {
 		}
 	}
 	return nil
+}
+
+func (t *Tail) nextMessage(d *decoder) ([]byte, error) {
+	if t.lookout != nil {
+		return t.lookout.next(t.running, d)
+	}
+	return t.stream.next(d.spool.large())
 }
 
 // endEpoch writes down an end that perhaps only the stream shows, before the slot is let go.

@@ -79,7 +79,7 @@ type DB struct {
 	silence time.Duration
 }
 
-// Keys of advisory locks. Their high bytes spell "levada".
+// Keys of advisory locks. Their high bytes spell "levada". The next is levada.lock_vouched's.
 const (
 	installLock int64 = 0x6c6576616461_0001 + iota
 	slotLock

@@ -43,7 +43,7 @@ const (
 var ledgerSQL string
 
 // Install makes the ledger's functions, unless they are already as this version wants them.
-// The schema levada and its ledger must exist.
+// The schema levada, its ledger and levada.meta must exist.
 func Install(ctx context.Context, url string) error {
 	sql := strings.NewReplacer(
 		"{{most_rejections}}", strconv.Itoa(maxRejections),
@@ -85,7 +85,12 @@ type ticket struct {
 	client      string
 	issued      time.Time
 	id, settled uint64
+	applied     []byte // names the configuration by which the write is judged; nil for a mutator
 }
+
+// advanceSQL uses up no id under a configuration that levada apply has replaced.
+const advanceSQL = `CASE WHEN (SELECT applied FROM levada.meta) <> $6 THEN '` + verdictStale + `'
+	ELSE levada.advance($1, $2, $3, $4, $5) END`
 
 // String is the form that levada.claim reads.
 func (t ticket) String() string {
@@ -95,13 +100,13 @@ func (t ticket) String() string {
 func (t ticket) arguments(rejection []byte) [][]byte {
 	return [][]byte{
 		[]byte(t.client), strconv.AppendUint(nil, t.id, 10), strconv.AppendUint(nil, t.settled, 10),
-		strconv.AppendInt(nil, t.issued.Unix(), 10), rejection,
+		strconv.AppendInt(nil, t.issued.Unix(), 10), rejection, t.applied,
 	}
 }
 
 // claim opens the transaction of a write, and ends it if the id is not the client's next.
 func (t ticket) claim() statement {
-	return statement{sql: "SELECT levada.expect(levada.advance($1, $2, $3, $4, $5))", args: t.arguments(nil)}
+	return statement{sql: "SELECT levada.expect(" + advanceSQL + ")", args: t.arguments(nil)}
 }
 
 // reject uses up the id for a rejection, unless the write was settled in the meantime.
@@ -111,7 +116,7 @@ func (t ticket) reject(why *protocol.Error) statement {
 	rejection, _ := json.Marshal([]protocol.Rejection{{ // cannot fail
 		ID: t.id, Code: why.Code, Message: string(message[:min(len(message), maxRejectionRunes)]),
 	}})
-	return statement{sql: "SELECT levada.advance($1, $2, $3, $4, $5)", args: t.arguments(rejection)}
+	return statement{sql: "SELECT " + advanceSQL, args: t.arguments(rejection)}
 }
 
 // refusal turns a verdict of levada.advance into the error that closes the socket, or nil if the id has been used.

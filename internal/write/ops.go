@@ -14,6 +14,7 @@ import (
 const (
 	verdictOK     = "ok"
 	verdictRepeat = "repeat"
+	verdictStale  = "stale"
 	// The rule needs a default, so the new row can be checked only after Postgres has accepted it. Until then the user
 	// may be anybody, and no error may say more than a failed rule would.
 	verdictUnchecked = "unchecked"

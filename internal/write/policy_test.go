@@ -2,6 +2,7 @@ package write
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"sync/atomic"
 	"testing"
@@ -35,4 +36,30 @@ func TestAMigrationThatTheNodeHasNotHeardOfRejectsNoWrite(t *testing.T) {
 	f.exec("DROP TABLE event") // and the node's schema stays as it is
 	settle(2, `{"insert": "event", "row": {"id": 1}}`)
 	f.want("SELECT rejected->0->>'code' FROM levada.ledger", "bad_write")
+}
+
+// The node hears of each configuration only once the write has been turned back twice.
+func TestAWriteWaitsForTheRulesThatAreInForce(t *testing.T) {
+	f := newFixture(t)
+	w, known := f.node(Config{}), testSchema
+	for i, step := range []struct{ rules, op, events, rejected string }{
+		{`{"event": {"write": false}}`, `{"insert": "event", "row": {"id": 1}}`, "0", "1"},
+		{`{"event": {"write": ["n", "=", 1]}}`, `{"insert": "event", "row": {"id": 1, "n": 1}}`, "1", "1"},
+		{`{"event": {"write": true}}`, `{"insert": "event", "row": {"id": 2, "n": 2}}`, "2", "1"},
+	} {
+		next, retried := testSchema.Clone(), w.retried.Load()
+		next.Rules, next.Applied = []byte(step.rules), fmt.Sprint(i)
+		f.exec(fmt.Sprintf("UPDATE levada.meta SET applied = '%d'", i))
+		p := pending{write: ops(uint64(i+1), step.op), claims: personOne, schema: func() *row.Schema {
+			if w.retried.Load() == retried+2 {
+				known = next
+			}
+			return known
+		}}
+		if refusal := w.settle(t.Context(), ticket{client: "a", issued: time.Now(), id: p.write.ID}, p); refusal != nil {
+			t.Fatal(refusal)
+		}
+		f.want("SELECT count(*) FROM event", step.events)
+		f.want("SELECT jsonb_array_length(rejected) FROM levada.ledger", step.rejected)
+	}
 }

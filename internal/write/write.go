@@ -8,6 +8,7 @@ package write
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -79,8 +81,11 @@ func (w *Writer) Stats() map[string]int64 {
 // settle returns nil once the ledger has the write's id or the context has ended, or why the socket must close.
 func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Error {
 	for wait := firstRetry; ; wait = min(2*wait, slowestRetry) {
-		patient := wait > firstRetry
-		o := w.try(ctx, t, p, patient)
+		patient, schema := wait > firstRetry, p.schema()
+		if schema != nil && p.write.Mutator == "" {
+			t.applied = []byte(schema.Applied)
+		}
+		o := w.try(ctx, t, p, schema, patient)
 		if o.rejection != nil {
 			o = w.reject(ctx, t, o.rejection, attempt{patient: patient, user: p.user()})
 		} else if o == (outcome{}) {
@@ -88,6 +93,9 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 			return nil
 		} else if o.ledger == verdictRepeat {
 			w.repeated.Add(1)
+		}
+		if o.ledger == verdictStale {
+			o = outcome{retry: errors.New("levada apply has changed the tables or rules, and this node has yet to hear how")}
 		}
 		if o.retry == nil {
 			return t.refusal(o.ledger)
@@ -105,7 +113,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 	}
 }
 
-func (w *Writer) try(ctx context.Context, t ticket, p pending, patient bool) outcome {
+func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schema, patient bool) outcome {
 	switch {
 	case p.write.Mutator != "" && len(p.write.Ops) > 0:
 		return outcome{rejection: protocol.Errorf(protocol.BadWrite, "a write has ops or a mutator, not both")}
@@ -114,7 +122,7 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, patient bool) out
 	case p.write.Mutator != "":
 		return w.backend.run(ctx, t, p, patient)
 	}
-	policy, err := w.policyFor(p.schema())
+	policy, err := w.policyFor(schema)
 	if err == nil {
 		err = policy.awaits(p.write.Ops)
 	}
