@@ -60,7 +60,7 @@ func Govern(ctx context.Context) {
 		case <-alarm.C:
 			runtime.Gosched() // to the back of the line, to see how long that is
 			now := time.Since(started)
-			use(plan.look(now, now-due, timeUsed()))
+			use(plan.look(now, now-due, TimeUsed()))
 		}
 		// The number cannot change during a collection, so each is started here, with all of them.
 		if heap.due(time.Since(started)) {
@@ -85,7 +85,8 @@ func use(n int) {
 	}
 }
 
-func timeUsed() time.Duration {
+// TimeUsed returns all the processor time that the process has had.
+func TimeUsed() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for bad arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

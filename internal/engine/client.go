@@ -24,6 +24,7 @@ type client struct {
 	unbilled   time.Duration
 	impatience *time.Timer
 	unheard    atomic.Int64 // the weight of its requests
+	drops      group.Drops
 
 	mu    sync.Mutex // keeps the group's events in order across a move
 	loop  atomic.Pointer[loop]
@@ -60,7 +61,7 @@ func (e *Engine) Join(a gateway.Arrival) (gateway.Group, *protocol.Error) {
 	arrival := group.Arrival{
 		Client: a.Client, User: a.User, Claims: a.Claims, Position: a.Position, Settled: a.Settled,
 		Queries: queries, Socket: a.Socket, Record: a.Record, Loaded: c.stalled,
-		Schema: a.Schema, Announced: a.Announced,
+		Schema: a.Schema, Announced: a.Announced, Drops: &c.drops,
 	}
 	if a.Resume {
 		arrival.Held, arrival.Churn = group.NewKeySet(a.Held), a.Churn
@@ -192,8 +193,15 @@ func recompile(hub *group.Hub, claims query.Values, queries []group.Query) {
 }
 
 func (c *client) Close(ids []uint32, heard time.Time) {
-	c.request(4*len(ids), func(hub *group.Hub, g *group.Group) { hub.Close(heard.Sub(c.crew.started), g, ids) })
+	at := heard.Sub(c.crew.started)
+	c.drops.Posted(at + c.crew.config.Grace)
+	c.request(4*len(ids), func(hub *group.Hub, g *group.Group) {
+		hub.Close(at, g, ids)
+		c.drops.Heard()
+	})
 }
+
+func (c *client) Overdue() bool { return c.drops.Overdue(c.crew.now()) }
 
 func (c *client) Refresh(claims query.Values) {
 	var queries []group.Query

@@ -77,12 +77,18 @@ func TestACloseWaitsBehindNoOpenAndNoTick(t *testing.T) {
 	case <-time.After(30 * time.Second):
 		t.Error("sockets were not read while the loop was in a tick")
 	}
+	if !groups[0].Overdue() {
+		t.Error("a drop that the loop has not even heard of is not overdue")
+	}
 	close(resume)
 	<-read
 	for i, socket := range sockets {
 		if states := <-socket.patches; !slices.Contains(states, protocol.QueryState{ID: 0, State: protocol.Dropped}) {
 			t.Fatalf("client %d was sent a patch for a query whose grace was over, with the states %v", i, states)
 		}
+	}
+	if e.Stats(); groups[0].Overdue() { // which waits for the loop
+		t.Error("a drop that was sent is overdue")
 	}
 }
 

@@ -33,6 +33,7 @@ type Config struct {
 	Expired func(ctx context.Context, client string, issued time.Time) *protocol.Error
 
 	patience patience
+	timeUsed func() time.Duration // of the processor, by the whole process
 }
 
 // Writer is the client of one socket, as its writes need to know it.

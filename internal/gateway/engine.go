@@ -64,6 +64,8 @@ type Group interface {
 	Open(queries []protocol.Query)
 	Close(ids []uint32, heard time.Time) // from when their grace period counts
 	Refresh(claims query.Values)
+	// Overdue reports whether the drop of a closed query is due and has not been sent. Any goroutine may call it.
+	Overdue() bool
 	// Leave is called once, when the socket has closed for any reason.
 	Leave()
 }

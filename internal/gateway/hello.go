@@ -267,6 +267,7 @@ func (c *session) join(hello *protocol.Hello, epoch string, r resumption) error 
 		return refusal
 	}
 	c.group = joined
+	c.joined.Store(true)
 	c.server.roster.countJoin(c.who.User)
 	return nil
 }
@@ -283,6 +284,10 @@ func (c *session) recorder(fence record.Fence) func(*group.Record) {
 		return func(*group.Record) {}
 	}
 	return func(r *group.Record) {
-		records.Put(r, fence, func() { c.socket.Send(&protocol.Stored{Step: r.Position.Step}) })
+		records.Put(r, fence, func() {
+			if !c.neglected() { // any frame counts as a beat
+				c.socket.Send(&protocol.Stored{Step: r.Position.Step})
+			}
+		})
 	}
 }

@@ -66,6 +66,7 @@ type rig struct {
 type joined struct {
 	Arrival
 	left       chan struct{}
+	overdue    atomic.Bool
 	closeHeard atomic.Pointer[time.Time]
 
 	mu     sync.Mutex
@@ -165,6 +166,7 @@ func (g *joined) note(call any) {
 }
 
 func (g *joined) Open(queries []protocol.Query) { g.note(queries) }
+func (g *joined) Overdue() bool                 { return g.overdue.Load() }
 func (g *joined) Leave()                        { close(g.left) }
 
 func (g *joined) Close(ids []uint32, heard time.Time) {

@@ -21,6 +21,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/levada-sync/levada/internal/cores"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -35,6 +36,7 @@ type Server struct {
 	outbox    *outbox
 	poller    *poller // nil where there is none
 	counters  counters
+	effort    effort
 	toShed    atomic.Int64
 	elsewhere atomic.Pointer[func() string]
 
@@ -55,6 +57,9 @@ func New(cfg Config) *Server {
 	cfg.Beat = cmp.Or(cfg.Beat, 3*time.Second)
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	cfg.patience = cmp.Or(cfg.patience, defaultPatience)
+	if cfg.timeUsed == nil {
+		cfg.timeUsed = cores.TimeUsed
+	}
 	s := &Server{
 		cfg:    cfg,
 		door:   newDoor(cfg.Limits.Connections, cfg.patience.stranger),

@@ -34,6 +34,7 @@ type session struct {
 	issued    time.Time
 	announced string // the id of the welcome's schema
 	group     Group
+	joined    atomic.Bool // from then on any goroutine may read group
 	writes    WriteQueue
 }
 

@@ -12,6 +12,7 @@ type counters struct {
 	sentFrames, sentBytes                      atomic.Int64
 	sentWrites, blockedWrites                  atomic.Int64
 	receivedMessages, receivedBytes, throttled atomic.Int64
+	withheld                                   atomic.Int64
 	resets, fromRecord, fromHello, fromKeys    atomic.Int64 // how each arrival's keys were learned
 
 	mu     sync.Mutex
@@ -50,6 +51,7 @@ func (s *Server) Stats() map[string]int64 {
 		"received_messages":   c.receivedMessages.Load(),
 		"received_bytes":      c.receivedBytes.Load(),
 		"throttled_messages":  c.throttled.Load(),
+		"beats_withheld":      c.withheld.Load(),
 		"joined_by_reset":     c.resets.Load(),
 		"resumed_by_record":   c.fromRecord.Load(),
 		"resumed_by_hello":    c.fromHello.Load(),

@@ -179,6 +179,7 @@ type device struct {
 	patches  int
 	records  int
 	busy     bool
+	drops    Drops
 	ended    *protocol.Error
 	queries  []protocol.Query
 	schema   *row.Schema // the latest that it was told of
@@ -197,7 +198,7 @@ func (d *device) join(held *KeySet) {
 	d.clients++
 	a := Arrival{
 		Client: fmt.Sprint(d.clients), User: string(d.claims["sub"]), Claims: d.claims, Position: d.position, Held: held,
-		Socket: d, Record: func(*Record) { d.records++ }, Loaded: func() {},
+		Socket: d, Record: func(*Record) { d.records++ }, Loaded: func() {}, Drops: &d.drops,
 	}
 	for _, q := range d.queries {
 		a.Queries = append(a.Queries, Compile(d.config.Compiler.For(d.claims), q))

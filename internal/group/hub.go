@@ -126,6 +126,7 @@ type Arrival struct {
 	Socket Socket
 	Record func(*Record) // takes a record to store
 	Loaded func()        // is called once: at the first patch, when the group ends, or when a view of it is parked
+	Drops  *Drops        // optional
 }
 
 // Query is one opening of a query, compiled for the group's latest claims.
@@ -183,6 +184,7 @@ type Group struct {
 	user    *user
 	claims  query.Values
 	record  func(*Record)
+	drops   *Drops
 
 	waitEnds    time.Duration // if it is blocked and its user is in debt
 	recordsPaid time.Duration // when it will have earned all the records that it has had
@@ -280,7 +282,7 @@ func (h *Hub) join(now time.Duration, a Arrival, moved *KeySet) (*Group, error) 
 	}
 	g.arriving.schema, g.arriving.announced, g.news = a.Schema, a.Announced, a.news
 	h.dropEmptied(g.arriving)
-	g.replica.churn = a.Churn
+	g.replica.churn, g.drops = a.Churn, a.Drops
 	u.groups++
 	h.groups[a.Client] = g
 	h.Stats.Groups++
@@ -334,6 +336,7 @@ func (h *Hub) close(g *Group, id uint32, expires time.Duration) {
 	if s := g.queries[id]; s != nil && !s.closed {
 		s.closed, s.expires = true, expires
 		g.closed = append(g.closed, s)
+		g.drops.add(expires)
 		h.plan(g, expires)
 	}
 }

@@ -87,6 +87,7 @@ func (h *Hub) closeDormant(g *Group, id uint32, expires time.Duration) {
 	if q := g.dormant[id]; q.complete && q.expires == 0 {
 		q.expires = expires
 		g.dormant[id] = q
+		g.drops.add(expires)
 	} else if !q.complete {
 		h.forgetDormant(g, id)
 	}

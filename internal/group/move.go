@@ -48,6 +48,7 @@ func (h *Hub) pack(g *Group) *Move {
 	m := &Move{churn: g.replica.churn, record: g.clock.record, recordsPaid: g.recordsPaid, arrival: Arrival{
 		Client: g.client, User: g.user.name, Claims: g.claims, Position: g.position,
 		Socket: g.socket, Record: g.record, Loaded: func() {}, Schema: h.schema.ID, Announced: h.schema.ID,
+		Drops: g.drops,
 	}}
 	m.arrival.Queries = h.Queries(g)
 	for _, s := range g.closed {

@@ -45,6 +45,9 @@ func (h *Hub) patch(g *Group, burst bool) {
 	g.socket.SendPatch(h.scratch.frame, burst)
 	g.position = protocol.Position{Epoch: h.config.Epoch.ID, Version: h.version, Step: p.FromStep + 1}
 	g.news, g.clock.patched = news{}, h.now
+	if len(p.Queries) > 0 || g.arriving != nil {
+		g.drops.sentAllBut(g.closed)
+	}
 
 	h.Stats.Patches++
 	h.Stats.PatchBytes += int64(len(h.scratch.frame))
