@@ -74,7 +74,7 @@ func (f *shapeFlags) add(flags *pflag.FlagSet) {
 	flags.IntVar(&f.FullClients, "full-clients", 0,
 		"Go clients among them, for the checker; by default 0.1%, and at least 50")
 	flags.StringSliceVar(&f.Scenarios, "scenario", nil,
-		"any of "+strings.Join(load.Scenarios(), ", ")+"; all is all but hostile and lurking")
+		"any of "+strings.Join(load.Scenarios(), ", ")+"; all is all but hostile, lurking and strangers")
 	flags.Float64Var(&f.ScenarioShare, "scenario-share", 0.01, "the share of the clients in each scenario")
 }
 
@@ -91,7 +91,7 @@ func (f *shapeFlags) shape() (part.Shape, error) {
 	if slices.Contains(shape.Scenarios, "all") {
 		named := shape.Scenarios
 		shape.Scenarios = slices.DeleteFunc(load.Scenarios(), func(name string) bool {
-			return (name == load.Hostile || name == load.Lurking) && !slices.Contains(named, name)
+			return (name == load.Hostile || name == load.Lurking || name == load.Strangers) && !slices.Contains(named, name)
 		})
 	}
 	for _, name := range shape.Scenarios {

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/levada-sync/levada/protocol"
 )
 
 // budget is the memory that large messages share.
@@ -80,9 +82,9 @@ const joiningForUser = 4
 
 // userRates is shared by all of a user's sockets.
 type userRates struct {
-	mu    sync.Mutex
-	rates [flowCount]rate
-	bytes rate
+	mu            sync.Mutex
+	rates         [flowCount]rate
+	bytes, writes rate // its own parts of the pools
 
 	joining chan struct{} // has a place for each socket that is in line, or joining the engine
 }
@@ -109,35 +111,74 @@ func (c *session) throttle(f flow, n int) bool {
 	return pause(c.socket.ctx, wait)
 }
 
-// Decoding takes a core at some tens of megabytes a second. A user has a small rate of bytes to itself, and all who
-// want more share one that is about a tenth of a core.
-const (
-	ownByteTime    = time.Second / (32 << 10)
-	ownBytesBurst  = ownByteTime << 20
-	sharedByteTime = time.Second / (4 << 20)
-	// sharedBytesBurst is short, since a hello is refused for as long as it is used up.
-	sharedBytesBurst = time.Second
-)
+// pool is a rate for all users together. Each has a small one to itself, and draws on the pool only beyond that.
+type pool struct {
+	ownCost, ownBurst time.Duration // of one thing, and how far a user may be ahead
+	cost              time.Duration
 
-type sharedRate struct {
 	mu   sync.Mutex
 	rate rate
 }
 
-// chargeBytes returns how long the user must wait. One that will not wait is not charged then.
-func (c *session) chargeBytes(n int, willWait bool) time.Duration {
-	u, all := c.userRates, &c.server.sharedBytes
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if cost := time.Duration(n) * ownByteTime; u.bytes.owed()+cost <= ownBytesBurst {
-		u.bytes.charge(cost)
-		return 0
+// poolBurst is short, since a hello is refused for as long as it is used up.
+const poolBurst = time.Second
+
+// Decoding takes a core at some tens of megabytes a second, so a pool of bytes is about a tenth of a core.
+func newBytePool() *pool {
+	const ownCost = time.Second / (32 << 10)
+	return &pool{ownCost: ownCost, ownBurst: ownCost << 20, cost: time.Second / (4 << 20)}
+}
+
+// Each write is a commit that every node must follow, even if it is rejected. So users who write much have together
+// what one of them may have alone. A client that has been offline can send all that it has without the pool.
+func newWritePool(l Limits) *pool {
+	const ownShare = 20 // of a socket's rate
+	each := time.Second / time.Duration(l.WritesPerSecond)
+	return &pool{
+		ownCost: each * ownShare, ownBurst: each * ownShare * protocol.MaxPendingWrites, cost: each / socketsAtFullRate,
 	}
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	wait := all.rate.owed() - sharedBytesBurst
+}
+
+// charge returns how long the sender must wait. One that will not wait is not charged then.
+func (p *pool) charge(n int, willWait bool) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	wait := p.rate.owed() - poolBurst
 	if wait <= 0 || willWait {
-		all.rate.charge(time.Duration(n) * sharedByteTime)
+		p.rate.charge(time.Duration(n) * p.cost)
 	}
 	return wait
+}
+
+func (p *pool) refund(n int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.rate -= rate(time.Duration(n) * p.cost)
+}
+
+// draw charges one of the user's own rates if that has room, and otherwise the pool.
+func (u *userRates) draw(own *rate, p *pool, n int, willWait bool) time.Duration {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if cost := time.Duration(n) * p.ownCost; own.owed()+cost <= p.ownBurst {
+		own.charge(cost)
+		return 0
+	}
+	return p.charge(n, willWait)
+}
+
+func (c *session) chargeBytes(n int, willWait bool) time.Duration {
+	return c.userRates.draw(&c.userRates.bytes, c.server.sharedBytes, n, willWait)
+}
+
+// throttleWrites is throttle, and then holds the user to what is left for all.
+func (c *session) throttleWrites(n int) bool {
+	if !c.throttle(writes, n) {
+		return false
+	}
+	wait := c.userRates.draw(&c.userRates.writes, c.server.sharedWrites, n, true)
+	if wait > 0 {
+		c.server.counters.throttled.Add(1)
+	}
+	return pause(c.socket.ctx, wait)
 }

@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"time"
 
@@ -76,10 +74,8 @@ func (c *session) readHello() (*protocol.Hello, error) {
 		Queries     []struct{}
 	}
 	large := len(text) > smallMessageBytes
-	if token := earlyToken(text); token != "" {
-		if err := c.authenticate(token, len(text)); err != nil {
-			return nil, err
-		}
+	if err := c.payForHello(text); err != nil {
+		return nil, err
 	}
 	if large {
 		err = c.decode(text, &head)
@@ -104,6 +100,7 @@ func (c *session) readHello() (*protocol.Hello, error) {
 		if err := c.authenticate(head.Token, len(text)); err != nil {
 			return nil, err
 		}
+		c.server.skimmed.refund(int(c.greeting.skimmed))
 	}
 	if large {
 		if !c.throttle(messages, len(text)/messageUnit) {
@@ -132,27 +129,6 @@ func (c *session) decode(text []byte, into any) error {
 	return protocol.Decode(text, into)
 }
 
-// earlyToken returns the token of a large hello if it comes near the start, so that a user who sends too many can be
-// refused before they are even skimmed.
-func earlyToken(text []byte) string {
-	if len(text) <= smallMessageBytes {
-		return ""
-	}
-	d := json.NewDecoder(bytes.NewReader(text[:messageUnit]))
-	for _, err := d.Token(); err == nil; {
-		var name, value any
-		if name, err = d.Token(); err == nil {
-			value, err = d.Token()
-		}
-		if _, nested := value.(json.Delim); nested {
-			break
-		} else if token, ok := value.(string); ok && name == "token" {
-			return token
-		}
-	}
-	return ""
-}
-
 func (c *session) authenticate(token string, helloBytes int) (err error) {
 	if c.who, err = c.verify(token); err != nil {
 		return err
@@ -162,8 +138,8 @@ func (c *session) authenticate(token string, helloBytes int) (err error) {
 		return err
 	}
 	c.server.door.know(tcpOf(c.socket.conn))
-	if wait := c.chargeBytes(helloBytes, false); wait > 0 {
-		return overloaded(max(wait, fullRetry), "this user has sent more than its share of what the node can read")
+	if err := c.chargeHello(helloBytes); err != nil {
+		return err
 	}
 	if !c.share.moveTo(&c.server.clientBytes) {
 		return errNoMemory()

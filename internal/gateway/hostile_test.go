@@ -94,7 +94,7 @@ func TestStrangersShareABoundedMemory(t *testing.T) {
 	last.sendBytes(nearlyAll[:1<<20])
 	last.expectError(protocol.Overloaded)
 
-	r.connect(helloOf(3))
+	r.connect(helloOfSize(3, 1<<19))
 	client.send(&protocol.Close{IDs: make([]uint32, 100_000)})
 	g.awaitCalls(t, 1)
 }
@@ -273,21 +273,16 @@ func TestMoreSocketsGiveAUserOnlySoMuchMoreRate(t *testing.T) {
 
 func TestUsersWhoSendMuchShareOneRateOfBytes(t *testing.T) {
 	r := newRig(t)
-	large := func(user, bytes int) *protocol.Hello {
-		hello := helloOf(user)
-		hello.Queries = []protocol.Query{{Query: []byte(`"` + strings.Repeat("x", bytes) + `"`)}}
-		return hello
-	}
-	r.connect(large(1, 2<<20))
+	r.connect(helloOfSize(1, 2<<20))
 	r.sharedBytes.mu.Lock()
 	if r.sharedBytes.rate == 0 {
 		t.Error("a hello beyond its user's own rate was not charged to the shared one")
 	}
 	r.sharedBytes.rate.charge(time.Hour)
 	r.sharedBytes.mu.Unlock()
-	r.greet(large(1, 2<<20)).expectError(protocol.Overloaded)
-	p, g := r.connect(large(2, 700<<10))
-	p.send(&protocol.Open{Queries: large(2, 700<<10).Queries})
+	r.greet(helloOfSize(1, 2<<20)).expectError(protocol.Overloaded)
+	p, g := r.connect(helloOfSize(2, 700<<10))
+	p.send(&protocol.Open{Queries: helloOfSize(2, 700<<10).Queries})
 	p.send(&protocol.Close{IDs: []uint32{0}})
 	g.awaitCalls(t, 1)
 	r.connect(helloOf(3))
@@ -298,15 +293,21 @@ func TestUsersWhoSendMuchShareOneRateOfBytes(t *testing.T) {
 	}
 }
 
-func TestOnlyATokenNearTheStartIsFoundEarly(t *testing.T) {
-	padding := `"queries": "` + strings.Repeat("x", smallMessageBytes) + `"`
-	for text, want := range map[string]string{
-		`{"type": "hello", "protocol": 1, "token": "t", ` + padding + `}`: "t",
-		`{"held": {"token": "t"}, ` + padding + `}`:                       "",
-		`{` + padding + `, "token": "t"}`:                                 "",
-	} {
-		if got := earlyToken([]byte(text)); got != want {
-			t.Errorf("%.50s: %q", text, got)
+func TestUsersWhoWriteMuchShareOneRate(t *testing.T) {
+	writes := make(notedWrites, 2*protocol.MaxPendingWrites)
+	r := newRig(t, func(cfg *Config) { cfg.Writes = writes.open })
+	r.sharedWrites.charge(1<<30, true)
+	for user := range 2 {
+		p, g := r.connect(helloOf(user))
+		p.sendBytes(bytes.Repeat(frameOf(&protocol.Write{}), 3*protocol.MaxPendingWrites))
+		r.await("throttled_messages", int64(1+user))
+		g.Socket.Send(errDraining)
+		receive(t, g.left)
+		if passed := len(writes) - 2; passed < protocol.MaxPendingWrites || passed >= 2*protocol.MaxPendingWrites-2 {
+			t.Errorf("with the pool used up, %d writes of user %d passed", passed, user)
+		}
+		for len(writes) > 0 {
+			<-writes
 		}
 	}
 }

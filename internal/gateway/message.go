@@ -34,6 +34,8 @@ func (c *session) readText(limit int) ([]byte, error) {
 			return nil, protocol.Errorf(protocol.BadMessage, "a client's messages are text frames")
 		case header.OpCode.IsData() && header.Length > int64(limit-len(text)):
 			return nil, protocol.Errorf(protocol.TooLarge, "this message may be %d bytes long", limit)
+		case c.userRates == nil && !c.greeting.allows(header):
+			return nil, protocol.Errorf(protocol.BadMessage, "too many short frames came before the token")
 		case !c.throttle(messages, 1):
 			return nil, errGone
 		case header.OpCode.IsControl():
@@ -73,8 +75,13 @@ func (c *session) readPayload(text []byte, header ws.Header) ([]byte, error) {
 		if _, err := io.ReadFull(&c.input, text[len(text)-n:]); err != nil {
 			return nil, c.explain(err)
 		}
+		ws.Cipher(text[len(text)-n:], header.Mask, len(text)-n-start)
+		if len(text) >= smallMessageBytes && !c.greeting.looked {
+			if err := c.lookForToken(text); err != nil {
+				return nil, err
+			}
+		}
 	}
-	ws.Cipher(text[start:], header.Mask, 0)
 	return text, nil
 }
 

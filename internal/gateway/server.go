@@ -40,7 +40,8 @@ type Server struct {
 	toShed    atomic.Int64
 	elsewhere atomic.Pointer[func() string]
 
-	sharedBytes                          sharedRate
+	sharedBytes, sharedWrites            *pool
+	skimmed                              *pool // of hellos that had to be decoded to find their token, and had no good one
 	strangerBytes, clientBytes           budget
 	smallHello, largeHello, largeMessage sync.Mutex
 
@@ -65,6 +66,8 @@ func New(cfg Config) *Server {
 		door:   newDoor(cfg.Limits.Connections, cfg.patience.stranger),
 		roster: newRoster(cfg.Limits),
 		epochs: newEpochCheck(cfg),
+
+		sharedBytes: newBytePool(), sharedWrites: newWritePool(cfg.Limits), skimmed: newBytePool(),
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.outbox = newOutbox(cfg, paceLoopback, &s.counters)

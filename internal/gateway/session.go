@@ -27,6 +27,7 @@ type session struct {
 	rates     [flowCount]rate
 	userRates *userRates // from the hello on
 
+	greeting  greeting
 	host      unique.Handle[string] // that its request named
 	who       auth.Identity
 	expires   atomic.Int64 // when the token does, in Unix milliseconds
@@ -132,7 +133,7 @@ func (c *session) handle(text []byte, heard time.Time) error {
 			c.group.Close(m.IDs, heard)
 		}
 	case *protocol.Write:
-		if c.throttle(writes, 1+len(m.Ops)/opsPerWrite) {
+		if c.throttleWrites(1 + len(m.Ops)/opsPerWrite) {
 			c.write(m)
 		}
 	case *protocol.Token:

@@ -24,6 +24,7 @@ type backend struct {
 	url, secret  string
 	client       *http.Client
 	all, patient semaphore // as in pool
+	users        turns
 }
 
 type mutatorRequest struct {
@@ -56,12 +57,15 @@ func newBackend(url, secret string) *backend {
 // run never reports a write as saved. A backend that says "done" has used the id, so that the rejection returned here
 // finds it taken; and one that forgot to would otherwise run the same write again at every reconnect.
 func (b *backend) run(ctx context.Context, t ticket, p pending, patient bool) outcome {
-	if patient {
-		if err := b.patient.acquire(ctx); err != nil {
-			return outcome{retry: err}
-		}
-		defer b.patient.release()
+	first := b.patient
+	if !patient {
+		first = b.users.enter(p.user())
+		defer b.users.leave(p.user())
 	}
+	if err := first.acquire(ctx); err != nil {
+		return outcome{retry: err}
+	}
+	defer first.release()
 	if err := b.all.acquire(ctx); err != nil {
 		return outcome{retry: err}
 	}

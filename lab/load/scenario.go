@@ -34,6 +34,7 @@ const (
 	trickled   = "a client read slowly"
 	renewed    = "a client came back after its token had expired"
 	lurked     = "a hostile client opened queries that are costly only to keep"
+	knocked    = "a stranger was turned away"
 	overBudget = "a query over the budget was refused"
 )
 
@@ -42,6 +43,7 @@ const (
 	SlowReaders = "slow-readers"
 	Hostile     = "hostile"
 	Lurking     = "lurking"
+	Strangers   = "strangers"
 )
 
 var scenarios = map[string]*scenario{
@@ -50,6 +52,7 @@ var scenarios = map[string]*scenario{
 	"expiring-tokens": {play: expireTokens, proof: renewed, resumed: renewed, tokenLife: 3 * time.Second},
 	"over-budget":     {play: askTooMuch, proof: overBudget, mayBeRefused: true, thinOnly: true},
 	Lurking:           {play: lurk, proof: lurked, mayBeRefused: true, thinOnly: true},
+	Strangers:         {play: knock, proof: knocked, thinOnly: true},
 	Hostile:           {play: attack, proof: attacked, mayBeRefused: true},
 }
 

@@ -1,0 +1,44 @@
+package write
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/protocol"
+)
+
+func TestAUserWithManySocketsTakesOnlyAFewRequestsToTheBackend(t *testing.T) {
+	stuck := make(chan struct{}, 2*backendRequests)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var request mutatorRequest
+		if _ = json.NewDecoder(r.Body).Decode(&request); request.Mutator == "greedy" {
+			stuck <- struct{}{}
+			<-r.Context().Done()
+		}
+		_ = json.NewEncoder(w).Encode(mutatorAnswer{Outcome: "done"})
+	}))
+	defer server.Close()
+	b := newBackend(server.URL, "s")
+	ctx, cancel := context.WithCancel(t.Context())
+	run := func(user string) outcome {
+		claims := query.Values{"sub": json.RawMessage(`"` + user + `"`)}
+		return b.run(ctx, ticket{}, pending{write: &protocol.Write{Mutator: user}, claims: claims}, false)
+	}
+	var greedy sync.WaitGroup
+	for range cap(stuck) {
+		greedy.Go(func() { run("greedy") })
+	}
+	for range writesForUser {
+		<-stuck
+	}
+	if o := run("modest"); o.retry != nil || len(stuck) > 0 {
+		t.Errorf("another user's write gave %v, beside %d of the greedy one", o.retry, writesForUser+len(stuck))
+	}
+	cancel()
+	greedy.Wait()
+}
