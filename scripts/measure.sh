@@ -35,7 +35,8 @@ fi
 jq -r --arg name "$name" '
 	def waits: "\(.p50 | round)/\(.p99 | round)/\(.max | round)";
 	def cores: . * 100 | round / 100;
-	[ "\($name): \(if .passed then "passed" else "FAILED \(.problems | join("; ") | .[:200])" end)",
+	[ "\($name): \(if .passed and (.missed | length) > 0 then "MISSED \(.missed | join("; "))"
+	    elif .passed then "passed" else "FAILED \(.problems | join("; ") | .[:200])" end)",
 	  "\(.clients) clients", "\(.commits_per_s | round) commits/s", "\(.deliveries_per_s | round) deliveries/s",
 	  "\(.opens_per_s | round) opens/s", "\(.distinct_views) views",
 	  "p50/p99/max ms: commit \(.commit_ms | waits)", "without hot \(.commit_without_hot_ms | waits)",

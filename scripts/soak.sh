@@ -24,7 +24,7 @@ if [ "${1:-}" = one ]; then
 	if bin/levada-lab run --workload "examples/$workload/workload" --db-dir "${LEVADA_LAB_DB_DIR:-$OUT/seeded}" \
 		--scale 0.002 --commits 100 --nodes 3 --full-clients 100 --warmup 5 --states 2000 $flags \
 		--json "$report.json" "$@" >"$report.txt" 2>&1; then
-		echo "ok    $fault on $workload"
+		echo "right $fault on $workload: $(grep -m 1 -E '^(PASSED|MISSED)' "$report.txt")"
 		exit 0
 	fi
 	echo "FAIL  $fault on $workload: $(grep -m 1 '^FAILED' "$report.txt" || tail -n 1 "$report.txt"); see $report.txt"

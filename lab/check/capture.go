@@ -34,6 +34,9 @@ type CaptureConfig struct {
 	Dir      string
 	KeepBase bool         // also keep the rows as they are at the start, compressed, for Rewind
 	OnCommit func(Commit) // optional; called in commit order from one goroutine, which it must not hold up
+
+	// Convert, if set, gives each commit's timestamp by the histories' clock. It is called as OnCommit is.
+	Convert func(time.Time) time.Time
 }
 
 // Capture reads Postgres's history through a slot and a publication of its own. It rides out a restart or a crash of
@@ -46,7 +49,8 @@ type Capture struct {
 	manifest manifest
 	catalog  catalog // as of the last commit captured
 	system   pglogrepl.IdentifySystemResult
-	standby  *standby // nil if there is none, or it has taken over
+	standby  *standby   // nil if there is none, or it has taken over
+	unheard  *migration // see postpone
 
 	file    *os.File
 	buffer  *bufio.Writer
@@ -145,6 +149,9 @@ func (c *Capture) follow(ctx context.Context) {
 	defer func() { c.standby.close() }()
 	for {
 		err := c.stream(ctx)
+		if err == nil && c.unheard != nil {
+			err = gap{errors.New("a migration was never followed")}
+		}
 		if err == nil {
 			return
 		}

@@ -21,6 +21,7 @@ type valueType struct {
 
 type column struct {
 	Name             string
+	Number           int // its attnum, which outlasts a rename and a new type
 	Type             *valueType
 	Declared         string // the type as declared, which rounds as an insert does
 	NotNull          bool
@@ -38,7 +39,6 @@ type table struct {
 	Columns  []*column
 	Key      []int
 	Own      bool // Levada's, not the app's
-	First    int  // how many of the columns it had when it was first seen
 	Rewrites bool // a trigger may change what a statement stores
 }
 
@@ -51,6 +51,11 @@ func (t *table) column(name string) (*column, error) {
 		return t.Columns[i], nil
 	}
 	return nil, fmt.Errorf("table %s has no column %q", t.Name, name)
+}
+
+// stored returns the columns that Postgres's stream has.
+func (t *table) stored() []*column {
+	return slices.DeleteFunc(slices.Clone(t.Columns), func(c *column) bool { return c.Generated })
 }
 
 // describe names a row for a person.
@@ -70,7 +75,7 @@ func (c catalog) table(name string) (*table, error) {
 
 // Records are left out: they are bulky, and are never in the log that nodes follow.
 const columnsSQL = `
-SELECT n.nspname, c.relname, a.attname, a.atttypid, format_type(a.atttypid, a.atttypmod), a.attnotnull,
+SELECT n.nspname, c.relname, a.attname, a.attnum, a.atttypid, format_type(a.atttypid, a.atttypmod), a.attnotnull,
        a.attgenerated <> '', a.attidentity <> '', a.attcollation = 100,
        coalesce(array_position(k.conkey, a.attnum), 0), cardinality(k.conkey),
        EXISTS (SELECT FROM pg_trigger g WHERE g.tgrelid = c.oid AND NOT g.tgisinternal AND g.tgtype & 3 = 3)
@@ -96,7 +101,7 @@ func loadCatalog(ctx context.Context, conn *pgx.Conn) (catalog, error) {
 		rewrites         bool
 	)
 	rows, _ := conn.Query(ctx, columnsSQL)
-	_, err = pgx.ForEachRow(rows, []any{&schema, &name, &c.Name, &oid, &c.Declared, &c.NotNull,
+	_, err = pgx.ForEachRow(rows, []any{&schema, &name, &c.Name, &c.Number, &oid, &c.Declared, &c.NotNull,
 		&c.Generated, &c.Identity, &c.DefaultCollation, &keyPlace, &keyLen, &rewrites}, func() error {
 		quoted := pgx.Identifier{schema, name}.Sanitize()
 		if len(tables) == 0 || tables[len(tables)-1].SQL != quoted {
@@ -111,7 +116,7 @@ func loadCatalog(ctx context.Context, conn *pgx.Conn) (catalog, error) {
 			t.Key[keyPlace-1] = len(t.Columns)
 		}
 		added.Type = types.resolve(oid)
-		t.Columns, t.First = append(t.Columns, &added), t.First+1
+		t.Columns = append(t.Columns, &added)
 		return nil
 	})
 	return tables, err

@@ -238,7 +238,7 @@ func (k *checker) compare(ctx context.Context, states []*state, writes []*write)
 	if err != nil {
 		return err
 	}
-	left := k.hearings(ctx, states)
+	left, appeals := k.hearings(ctx, states), effects.planAppeals(writes)
 	total, told := len(left), time.Now()
 	hearUpTo := func(version uint64) error {
 		for ; len(left) > 0 && left[0].version <= version; left = left[1:] {
@@ -256,16 +256,7 @@ func (k *checker) compare(ctx context.Context, states []*state, writes []*write)
 		if err := hearUpTo(tx.End - 1); err != nil {
 			return err
 		}
-		if err := court.add(ctx, tx); err != nil {
-			return err
-		}
-		for _, idle := range effects.audit(tx) {
-			err := court.hear(ctx, func(j *judge) ([]Violation, error) { return idle.checkIdle(ctx, j.conn) })
-			if err != nil {
-				return err
-			}
-		}
-		return nil
+		return court.pass(ctx, tx, effects, appeals)
 	})
 	if err == nil {
 		err = hearUpTo(1<<64 - 1)
@@ -273,5 +264,7 @@ func (k *checker) compare(ctx context.Context, states []*state, writes []*write)
 	if err == nil {
 		err = court.replay.flush(ctx)
 	}
-	return cmp.Or(err, court.wait())
+	err = cmp.Or(err, court.wait())
+	appeals.close()
+	return err
 }

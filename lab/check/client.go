@@ -46,6 +46,7 @@ type socket struct {
 	grace   time.Duration
 	clock   nodeClock
 	patched bool
+	offer   *protocol.Hello
 	hello   []uint32
 	opens   int
 	queries map[uint32]*opening
@@ -144,6 +145,7 @@ func (c *client) frame(event *history.Event) error {
 	case *protocol.Write:
 		c.sentWrite(m)
 	case *protocol.Error:
+		c.checkError(m)
 		c.expired, c.socket = c.expired || m.Code == protocol.ClientExpired, nil
 	}
 	if event.Kind == history.Received && c.socket != nil {
@@ -171,7 +173,8 @@ func (s *socket) open(opened []protocol.Query, parser *queries) {
 // hello also goes back to the state that the client says it has, since it may not have kept the last patches.
 func (c *client) hello(number int, hello *protocol.Hello) {
 	claims := claimsOf(hello.Token)
-	c.socket = &socket{number: number, addr: c.dialed, queries: map[uint32]*opening{}, claims: claims, latest: claims}
+	c.socket = &socket{number: number, addr: c.dialed, offer: hello, queries: map[uint32]*opening{},
+		claims: claims, latest: claims}
 	c.socket.open(hello.Queries, &c.queries)
 	c.socket.hello = slices.Collect(maps.Keys(c.socket.queries))
 	if hello.Position == (protocol.Position{}) {
@@ -210,6 +213,7 @@ func (c *client) patch(frame []byte) {
 		c.socket = nil
 		return
 	}
+	c.checkReset(patch)
 	before := c.current
 	c.current, c.states = next, append(c.states, next)
 	if next.position.Epoch == before.position.Epoch && patch.Version < before.position.Version {

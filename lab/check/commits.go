@@ -53,6 +53,7 @@ const (
 	opUpdate   = 'U'
 	opDelete   = 'D'
 	opTruncate = 'T'
+	opMigrate  = 'M' // the lab's own
 
 	markText      = 't'
 	markNull      = 'n'
@@ -118,6 +119,7 @@ type Commit struct {
 	Rows []Touch   // of the app's tables; none for a heartbeat or a rejection
 
 	Truncated []string // tables
+	Migrated  []string // likewise; Rows then starts with every row of theirs
 	Ledger    bool     // it changed the ledger, as a client's write does
 	Marks     []string // its transactional messages with the prefix MarkPrefix
 }
@@ -125,12 +127,14 @@ type Commit struct {
 // MarkPrefix is what a writer gives pg_logical_emit_message to mark its commit.
 const MarkPrefix = "levada-lab"
 
-// Touch is a row that a commit inserted, updated or deleted. A change of key is a delete and an insert.
+// Touch is a row that a commit inserted, updated, deleted or migrated. A change of key is a delete and an insert.
 type Touch struct {
 	Table string // as the protocol names it
-	Op    byte   // 'I', 'U' or 'D'
+	Op    byte   // 'I', 'U', 'D' or 'M'
 	Key   []byte // as the protocol encodes it
-	Row   []byte // likewise, with the columns that the table first had; nil after a delete, or if a value is unknown
+	Row   []byte // likewise; nil after a delete, or if a value is unknown
+
+	Columns []string // of Row
 }
 
 func (c *change) touches(t *table) (touches []Touch, err error) {
@@ -148,34 +152,44 @@ func (c *change) touches(t *table) (touches []Touch, err error) {
 	if len(touches) == 2 {
 		touches[0].Op, touches[1].Op = opDelete, opInsert
 	}
-	if c.Values == nil || slices.Contains(c.Marks[:t.First], markUnchanged) {
+	if c.Values == nil {
 		return touches, nil
 	}
 	last := &touches[len(touches)-1]
-	for i, text := range c.Values[:t.First] {
+	for i, text := range c.Values {
 		var value cell
-		if c.Marks[i] == markText {
+		switch {
+		case t.Columns[i].Generated:
+			continue
+		case c.Marks[i] == markUnchanged:
+			last.Row, last.Columns = nil, nil
+			return touches, nil
+		case c.Marks[i] == markText:
 			if value, err = t.Columns[i].Type.parse(text); err != nil {
 				return nil, fmt.Errorf("%s of %s: %w", t.Columns[i].Name, t.describe(c.Key), err)
 			}
 		}
-		last.Row = appendCell(last.Row, value)
+		last.Row, last.Columns = appendCell(last.Row, value), append(last.Columns, t.Columns[i].Name)
 	}
 	return touches, nil
 }
 
 func (c catalog) commit(tx *transaction) (Commit, error) {
 	commit := Commit{End: tx.End, Time: time.UnixMicro(tx.Micros), Marks: tx.Marks}
-	for i := range tx.Changes {
-		t := c[tx.Changes[i].Table]
+	changes := tx.Changes
+	if m := tx.Migration; m != nil {
+		c, commit.Migrated, changes = m.Catalog, m.Tables, slices.Concat(m.Rows, changes)
+	}
+	for i := range changes {
+		t := c[changes[i].Table]
 		if t.Own {
 			commit.Ledger = commit.Ledger || t.Name == ledgerName
 			continue
 		}
-		if tx.Changes[i].Op == opTruncate {
+		if changes[i].Op == opTruncate {
 			commit.Truncated = append(commit.Truncated, t.Name)
 		}
-		touches, err := tx.Changes[i].touches(t)
+		touches, err := changes[i].touches(t)
 		if err != nil {
 			return commit, err
 		}

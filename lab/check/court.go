@@ -46,7 +46,29 @@ func (c *court) sit(ctx context.Context, e *era) (err error) {
 	return err
 }
 
-// add takes the next commit. A new era waits for every judge, since no snapshot hides DDL.
+// pass takes the next commit, and hears what it raises about writes.
+func (c *court) pass(ctx context.Context, tx *transaction, effects *effects, appeals *appeals) error {
+	hearAll := func(due []*appeal) (err error) {
+		for _, a := range due {
+			err = cmp.Or(err, c.hear(ctx, func(j *judge) ([]Violation, error) { return a.hear(ctx, j) }))
+		}
+		return err
+	}
+	if err := hearAll(appeals.begin(tx.End)); err != nil {
+		return err
+	}
+	if err := c.add(ctx, tx); err != nil {
+		return err
+	}
+	for _, idle := range effects.audit(tx) {
+		if err := c.hear(ctx, func(j *judge) ([]Violation, error) { return idle.checkIdle(ctx, j.conn) }); err != nil {
+			return err
+		}
+	}
+	return hearAll(appeals.touchedBy(tx))
+}
+
+// add replays a commit. A new era waits for every judge, since no snapshot hides DDL.
 func (c *court) add(ctx context.Context, tx *transaction) error {
 	if e := c.eraAt(tx.End); e.from == tx.End {
 		if err := cmp.Or(c.replay.flush(ctx), c.wait()); err != nil {

@@ -126,12 +126,12 @@ func isNewID(t *valueType, value cell) bool {
 }
 
 // shownBy says whether a change leaves the row as the effect would.
-func (e *effect) shownBy(c *change) bool {
+func (e *effect) shownBy(c *change, t *table) bool {
 	if e.verb == "delete" || c.Op == opDelete {
 		return e.verb == "delete" && c.Op == opDelete
 	}
 	for position, want := range e.values {
-		if position >= len(c.Marks) { // the column is yet to be added
+		if position >= len(c.Marks) || t.Columns[position].Name == "" { // the column is yet to be added, or is gone
 			return false
 		}
 		switch mark := c.Marks[position]; {
@@ -152,11 +152,12 @@ func (t *valueType) sameText(a, b string) bool {
 // audit checks one commit. It returns the effects that changed nothing, which is right if the row was as they leave it.
 func (e *effects) audit(tx *transaction) (idle []*effect) {
 	seen := map[*effect]int{}
+	e.migrated(tx)
 	for i := range tx.Changes {
 		c := &tx.Changes[i]
 		t := e.eraAt(tx.End).catalog[c.Table]
 		for _, planned := range e.byRow[nameRow(t, c.Key)] {
-			shown, w := planned.shownBy(c), planned.write
+			shown, w := planned.shownBy(c, t), planned.write
 			if _, ok := seen[planned]; shown && !ok && w.version == tx.End {
 				seen[planned] = i
 			}
@@ -180,6 +181,17 @@ func (e *effects) audit(tx *transaction) (idle []*effect) {
 		}
 	}
 	return idle
+}
+
+// migrated takes note of what a migration left, since it may bring back a write's values without repeating it.
+func (e *effects) migrated(tx *transaction) {
+	for i := 0; tx.Migration != nil && i < len(tx.Migration.Rows); i++ {
+		c := &tx.Migration.Rows[i]
+		t := tx.Migration.Catalog[c.Table]
+		for _, planned := range e.byRow[nameRow(t, c.Key)] {
+			planned.present = planned.shownBy(c, t)
+		}
+	}
 }
 
 func (e *effect) sameRow(other *effect) bool {

@@ -15,7 +15,7 @@ import (
 type claim struct {
 	version     uint64
 	after, last uint64
-	rejected    []uint64
+	rejected    []protocol.Rejection
 }
 
 // ledger is every client's claims in commit order, as Postgres's history has them.
@@ -31,12 +31,17 @@ func (l ledger) last(group string, version uint64) uint64 {
 }
 
 // fate returns the version at which a write was applied or rejected, or 0 if it never was.
-func (l ledger) fate(group string, id uint64) (version uint64, rejected bool) {
+func (l ledger) fate(group string, id uint64) (version uint64, rejected bool, code protocol.Code) {
 	claims := l[group]
 	if i := sort.Search(len(claims), func(i int) bool { return claims[i].last >= id }); i < len(claims) {
-		return claims[i].version, slices.Contains(claims[i].rejected, id)
+		for _, r := range claims[i].rejected {
+			if r.ID == id {
+				return claims[i].version, true, r.Code
+			}
+		}
+		return claims[i].version, false, ""
 	}
-	return 0, false
+	return 0, false, ""
 }
 
 // readLedger notes a commit's claims, and checks them for all clients, whether or not they have a history.
@@ -88,7 +93,7 @@ func parseClaim(t *table, c *change, after uint64) (claim, error) {
 	}
 	for _, r := range rejections {
 		if r.ID > after && r.ID <= last {
-			next.rejected = append(next.rejected, r.ID)
+			next.rejected = append(next.rejected, r)
 		}
 	}
 	return next, err
@@ -106,6 +111,8 @@ type write struct {
 
 	version  uint64 // of the commit that claimed it, if one did
 	rejected bool   // by that commit
+	code     protocol.Code
+	sent     *sending
 }
 
 func (c *client) wrote(event *history.Event) error {
@@ -124,14 +131,17 @@ func (c *client) sentWrite(sent *protocol.Write) {
 		return
 	}
 	w := c.writes[number-1]
-	version, rejected := c.ledger.fate(c.group, sent.ID)
+	for _, claims := range []map[string]json.RawMessage{c.socket.claims, c.socket.latest} {
+		w.sentUnder(sending{version: c.current.position.Version, micros: c.now.UnixMicro(), claims: claims})
+	}
+	version, rejected, code := c.ledger.fate(c.group, sent.ID)
 	if version == 0 || version == w.version {
 		return
 	}
 	if w.version != 0 && !w.rejected && !rejected {
 		c.violate(AtMostOnce, "", "write %d was applied at %d, and as a new group at %d", number, w.version, version)
 	}
-	w.version, w.rejected = version, rejected
+	w.version, w.rejected, w.code = version, rejected, code
 	if w.expectRejected && !rejected {
 		c.findings.add(Violation{WriteRulesHold, c.name, version, w.firstRow(),
 			fmt.Sprintf("write %d was applied", number)})
@@ -170,7 +180,7 @@ func (c *client) checkLedger(patch *protocol.Patch) {
 	for id := before + 1; id <= told; id++ {
 		listed := slices.ContainsFunc(patch.Ledger.Rejected, func(r protocol.Rejection) bool { return r.ID == id })
 		known := c.base+id <= uint64(len(c.writes)) && c.writes[c.base+id-1].outcome != ""
-		if _, rejected := c.ledger.fate(c.group, id); rejected != listed && !known {
+		if _, rejected, _ := c.ledger.fate(c.group, id); rejected != listed && !known {
 			c.violate(SettledByLedger, "",
 				"write id %d is rejected: %v by the patch, %v by the ledger", id, listed, rejected)
 		}

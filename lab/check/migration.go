@@ -1,7 +1,7 @@
 package check
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -18,10 +18,19 @@ const (
 	settingsName    = "levada.synced"
 )
 
-// migration is what Migrate puts in its commit for the capture. DDL itself is not in Postgres's stream.
+// migration is a change of tables that Migrate made. Neither DDL nor the values that it gives are in Postgres's stream.
 type migration struct {
-	Replay  string  // SQL that makes the same change in another database
-	Catalog catalog // afterwards
+	Replay  string   // SQL that makes the same change in another database
+	Catalog catalog  // afterwards
+	Tables  []string // that it made or dropped, or whose columns it changed
+	Rows    []change // all that those have afterwards
+	Unheard bool     // Levada has no event trigger
+}
+
+// announcement is what Migrate puts in its commit for the capture.
+type announcement struct {
+	migration
+	Texts map[string][][]*string // Rows by table, each with its stored columns
 }
 
 // Migrate runs DDL in one transaction, in such a way that every capture of the database can follow it. The SQL must not
@@ -39,7 +48,7 @@ func Migrate(ctx context.Context, url, sql string) error {
 	if _, err := conn.Exec(ctx, sql); err != nil {
 		return fmt.Errorf("%s: %w", sql, err)
 	}
-	m := migration{Replay: sql}
+	m := announcement{migration{Replay: sql}, map[string][][]*string{}}
 	if m.Catalog, err = loadCatalog(ctx, conn); err != nil {
 		return err
 	}
@@ -54,6 +63,9 @@ func Migrate(ctx context.Context, url, sql string) error {
 			return err
 		}
 	}
+	if err := m.survey(ctx, conn, before); err != nil {
+		return err
+	}
 	text, _ := json.Marshal(m) // it has only strings, numbers and lists
 	const emit = "SELECT pg_logical_emit_message(true, $1, $2::text)"
 	if _, err := conn.Exec(ctx, emit, migrationPrefix, text); err != nil {
@@ -61,6 +73,101 @@ func Migrate(ctx context.Context, url, sql string) error {
 	}
 	_, err = conn.Exec(ctx, "COMMIT")
 	return err
+}
+
+// survey reads the tables that the open transaction has altered, and so has locked.
+func (a *announcement) survey(ctx context.Context, conn *pgx.Conn, before catalog) error {
+	for _, t := range before {
+		if kept, _ := a.Catalog.table(t.Name); kept == nil {
+			a.Tables = append(a.Tables, t.Name)
+		}
+	}
+	for _, t := range a.Catalog {
+		var altered bool
+		err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_attribute
+			WHERE attrelid = $1::text::regclass AND attnum > 0 AND xmin = pg_current_xact_id()::xid)`,
+			t.SQL).Scan(&altered)
+		if err == nil && altered && !t.Own {
+			a.Tables = append(a.Tables, t.Name)
+			a.Texts[t.Name], err = allRows(ctx, conn, t)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return conn.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'levada_ddl')").
+		Scan(&a.Unheard)
+}
+
+// allRows has Postgres print values as it does in its stream, which a cast to text does not.
+func allRows(ctx context.Context, conn *pgx.Conn, t *table) (rows [][]*string, err error) {
+	var names []string
+	for _, c := range t.stored() {
+		names = append(names, c.sql())
+	}
+	results, err := conn.PgConn().Exec(ctx, "SELECT "+strings.Join(names, ", ")+" FROM "+t.SQL).ReadAll()
+	if err != nil {
+		return nil, err
+	}
+	for _, values := range results[0].Rows {
+		texts := make([]*string, len(values))
+		for i, value := range values {
+			if value != nil {
+				texts[i] = new(string(value))
+			}
+		}
+		rows = append(rows, texts)
+	}
+	return rows, nil
+}
+
+// readMigration takes an announcement, and puts it in the order of the catalog before it.
+func readMigration(text []byte, before catalog) (*migration, error) {
+	var a announcement
+	if err := json.Unmarshal(text, &a); err != nil {
+		return nil, err
+	}
+	m := a.migration
+	m.Catalog = before.followedBy(a.Catalog)
+	for _, announced := range a.Catalog {
+		t, _ := m.Catalog.table(announced.Name) // followedBy keeps every table
+		stored := announced.stored()
+		for _, texts := range a.Texts[t.Name] {
+			c := change{Table: t.Index, Op: opMigrate, Values: make([]string, len(t.Columns)),
+				Marks: bytes.Repeat([]byte{markUnchanged}, len(t.Columns))}
+			for i, text := range texts {
+				position := t.position(stored[i].Name)
+				if c.Marks[position] = markNull; text != nil {
+					c.Values[position], c.Marks[position] = *text, markText
+				}
+			}
+			for _, position := range t.Key {
+				c.Key = append(c.Key, c.Values[position])
+			}
+			m.Rows = append(m.Rows, c)
+		}
+	}
+	return &m, nil
+}
+
+// postpone moves a migration that no event trigger told of to the commit from which clients must follow it: the one in
+// which the tailer notes it, or the next change of one of its tables if that is sooner. Until then its tables have not
+// changed, so every state in between can be judged exactly, as if the migration were yet to come.
+func (c *Capture) postpone(tx *transaction) {
+	next := tx.Migration
+	if next != nil && !next.Unheard {
+		return
+	}
+	due := c.unheard != nil && slices.ContainsFunc(tx.Changes, func(change change) bool {
+		name := c.catalog[change.Table].Name
+		if name == settingsName && len(change.Key) > 0 {
+			name = change.Key[0]
+		}
+		return slices.Contains(c.unheard.Tables, name)
+	})
+	if next != nil && (len(next.Tables) > 0 || c.unheard != nil) || due {
+		tx.Migration, c.unheard = c.unheard, next
+	}
 }
 
 const publishSQL = `DO $$ DECLARE name text; BEGIN
@@ -95,7 +202,7 @@ func fillSQL(ctx context.Context, conn *pgx.Conn, before, t *table) (string, err
 }
 
 // followedBy returns a later catalog in the order of this one, so that a table's index and a column's position mean the
-// same all through a history. What is gone keeps its place, without a name. A rename or a new type makes a new column.
+// same all through a history. What is gone keeps its place, without a name.
 func (c catalog) followedBy(later catalog) catalog {
 	next := make(catalog, len(c))
 	for i, old := range c {
@@ -114,11 +221,11 @@ func (c catalog) followedBy(later catalog) catalog {
 
 func (t *table) followedBy(later *table) *table {
 	next := *later
-	next.Index, next.Columns, next.Key, next.First = t.Index, nil, nil, cmp.Or(t.First, len(later.Columns))
+	next.Index, next.Columns, next.Key = t.Index, nil, nil
 	for _, old := range t.Columns {
-		c, _ := later.column(old.Name)
-		if c == nil || c.Declared != old.Declared {
-			c = &column{Generated: true} // and so never in the stream
+		c := &column{Generated: true} // and so never in the stream
+		if i := slices.IndexFunc(later.Columns, func(c *column) bool { return c.Number == old.Number }); i >= 0 {
+			c = later.Columns[i]
 		}
 		next.Columns = append(next.Columns, c)
 	}
@@ -137,7 +244,7 @@ func (t *table) followedBy(later *table) *table {
 type era struct {
 	from    uint64 // its first version
 	catalog catalog
-	rules   map[string]*condition
+	rules   map[string]rule
 }
 
 func (k *checker) eraAt(version uint64) *era {
@@ -155,7 +262,7 @@ func (k *checker) readEra(tx *transaction) (err error) {
 		next.catalog = tx.Migration.Catalog
 	}
 	if rules != nil {
-		var stored map[string]*condition
+		var stored map[string]rule
 		text, _ := json.Marshal(rules) // they came out of JSON
 		stored, err = parseRules(text)
 		next.rules = maps.Clone(next.rules)

@@ -2,6 +2,8 @@ package check
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -12,22 +14,28 @@ import (
 
 const settingsSQL = `CREATE TABLE levada.synced (name text PRIMARY KEY, note jsonb)`
 
+const triggerSQL = `CREATE FUNCTION nothing() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END';
+	CREATE EVENT TRIGGER levada_ddl ON ddl_command_end EXECUTE FUNCTION nothing()`
+
 // migrate runs DDL. Unless the story has this flaw, the client is then told of it, and its tables are emptied.
 func (s story) migrate(sql, untoldIn string) {
 	if err := Migrate(s.t.Context(), s.url, sql); err != nil {
 		s.t.Fatal(err)
 	}
-	if s.version = (<-s.commits).End; s.flaw == untoldIn {
-		return
+	if s.version = (<-s.commits).End; s.flaw != untoldIn {
+		s.tellSchema(sql)
 	}
+}
+
+func (s story) tellSchema(id string) {
 	described := s.describe(must(loadCatalog(s.t.Context(), s.conn)), s.version)
 	s.recorder.Received(1, false, must(json.Marshal(
-		map[string]any{"type": "schema", "schema_id": sql, "schema": described})))
+		map[string]any{"type": "schema", "schema_id": id, "schema": described})))
 	s.held = nil
 }
 
 func tellOfMigrations(t *testing.T, flaw string) *Result {
-	s := story{newForger(t, pgtest.Database(t, ledgerSQL, settingsSQL, notesSQL), notesRules), flaw}
+	s := story{newForger(t, pgtest.Database(t, ledgerSQL, settingsSQL, triggerSQL, notesSQL), notesRules), flaw}
 	s.config.Replay = pgtest.Database(t, notesSQL)
 	s.connect(`{"sub": "ann"}`, topNotes, oneNote)
 	s.patch(states(protocol.Complete, 1, 2), s.notes("1, 2, 5", nil))
@@ -38,8 +46,8 @@ func tellOfMigrations(t *testing.T, flaw string) *Result {
 	}
 	s.patch(protocol.Patch{}, s.notes("1, 2, 5", nil))
 	touched := s.commit(`UPDATE "Note" SET n = 8, luck = 0.5 WHERE id = 1`).Rows[0]
-	if cells := must(splitCells(touched.Row)); len(cells) != 5 {
-		t.Errorf("a touch has %d cells, and not those of the start", len(cells))
+	if cells := must(splitCells(touched.Row)); len(cells) != 7 || touched.Columns[6] != "n" || cells[6][0] != 8 {
+		t.Errorf("a touch has the cells %v of %v", cells, touched.Columns)
 	}
 	s.patch(protocol.Patch{}, s.notes("1, 2, 5", nil))
 
@@ -76,6 +84,58 @@ func TestMigrationsAndNewRulesAreFollowed(t *testing.T) {
 			t.Parallel()
 			r := tellOfMigrations(t, flaw)
 			if !slices.Equal(slices.Sorted(maps.Keys(r.ByPromise)), want) || flaw == "" && !r.Passed() {
+				t.Error(r)
+			}
+		})
+	}
+}
+
+func TestAMigrationGivesEveryRowThatItLeaves(t *testing.T) {
+	t.Parallel()
+	f := newForger(t, pgtest.Database(t, ledgerSQL, triggerSQL, notesSQL), notesRules)
+	const rewrite = `ALTER TABLE "Note" DROP edited, ALTER "order" TYPE numeric(12,2); ALTER TABLE "Note" RENAME title TO t`
+	if err := errors.Join(Migrate(t.Context(), f.url, rewrite), f.capture.Finish(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	c := <-f.commits
+	got := fmt.Sprintf("%v %d %c %v %q", c.Migrated, len(c.Rows), c.Rows[0].Op, c.Rows[0].Columns, c.Rows[0].Row)
+	if want := `[Note] 6 M [id team order t] "\x02\x01\x02\x01\x0610.00\x02a"`; got != want {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestWithoutTheTriggerOldValuesMayStayOnlyUntilTheirTableChanges(t *testing.T) {
+	t.Parallel()
+	const noted = `INSERT INTO levada.synced VALUES ('Note', NULL)`
+	for name, c := range map[string]struct {
+		next         string
+		stale, wrong bool
+	}{
+		"followed when noted":       {next: noted},
+		"stale after it is noted":   {next: noted, stale: true, wrong: true},
+		"followed with a change":    {next: `UPDATE "Note" SET title = 'x' WHERE id = 5`},
+		"mixed with a later change": {next: `UPDATE "Note" SET title = 'x' WHERE id = 5`, stale: true, wrong: true},
+		"never noted":               {next: `INSERT INTO "Team Member" VALUES (4, 'di')`, stale: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := story{newForger(t, pgtest.Database(t, ledgerSQL, settingsSQL, notesSQL), notesRules), ""}
+			s.config.Replay = pgtest.Database(t, notesSQL)
+			s.connect(`{"sub": "ann"}`, topNotes, oneNote)
+			s.patch(states(protocol.Complete, 1, 2), s.notes("1, 2, 5", nil))
+			s.migrate(`ALTER TABLE "Note" ALTER "order" TYPE int USING "order" + 1`, "")
+			s.commit(`INSERT INTO "Team Member" VALUES (3, 'cy')`)
+			s.patch(protocol.Patch{}, s.held)
+			s.commit(c.next)
+			rows := s.notes("1, 2, 5", nil)
+			if c.stale {
+				maps.Copy(rows, s.held)
+			}
+			if c.wrong {
+				maps.Copy(rows, s.notes("5", nil))
+			}
+			s.patch(protocol.Patch{}, rows)
+			if r := s.finish(); r.Passed() == c.stale || (r.ByPromise[OneVersion] == 2) != c.wrong {
 				t.Error(r)
 			}
 		})

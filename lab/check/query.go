@@ -118,14 +118,13 @@ func (c *condition) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
-func parseRules(data json.RawMessage) (map[string]*condition, error) {
-	var tables map[string]struct{ Read *condition }
-	if err := json.Unmarshal(data, &tables); err != nil {
+// rule is a table's. A missing condition denies.
+type rule struct{ Read, Write *condition }
+
+func parseRules(data json.RawMessage) (map[string]rule, error) {
+	rules := map[string]rule{}
+	if err := json.Unmarshal(data, &rules); err != nil {
 		return nil, fmt.Errorf("the rules: %w", err)
-	}
-	rules := map[string]*condition{}
-	for name, t := range tables {
-		rules[name] = t.Read
 	}
 	return rules, nil
 }

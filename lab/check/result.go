@@ -29,6 +29,7 @@ const (
 	WriteRulesHold    Promise = 21
 	Converges         Promise = 22
 	QueriesAnswered   Promise = 23
+	NoNeedlessNo      Promise = 69
 
 	// Only the load can see these two broken.
 	OwnClientID    Promise = 25
@@ -54,6 +55,7 @@ var promiseNames = map[Promise]string{
 	WriteRulesHold:    "a write that the rules forbid is rejected",
 	Converges:         "every client converges",
 	QueriesAnswered:   "a query's state is told, and told truly",
+	NoNeedlessNo:      "no rejection or resync is needless",
 }
 
 func (p Promise) String() string { return fmt.Sprintf("promise %d (%s)", int(p), promiseNames[p]) }
@@ -92,6 +94,9 @@ type Result struct {
 	RejectedWrites int `json:"rejected_writes"`
 	FinalStates    int `json:"final_states"`
 
+	// CheckedRejections counts those for which SQL could decide whether the write's rule had allowed it throughout.
+	CheckedRejections int `json:"checked_rejections"`
+
 	// Gap says why Postgres's history ended early. Of the states beyond it, only position and digest were checked.
 	Gap             string `json:"gap,omitempty"`
 	StatesBeyondGap int    `json:"states_beyond_gap,omitempty"`
@@ -124,9 +129,10 @@ func (r *Result) shortcoming() string {
 func (r *Result) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%d violations. %d clients, %d commits; compared with SQL: %d of %d states (%d queries, %d rows), "+
-		"%d of %d shown answers, %d final states; %d writes (%d rejected); %.1f s",
+		"%d of %d shown answers, %d final states; %d writes (%d rejected, %d of those judged); %.1f s",
 		r.ViolationCount, r.Clients, r.Commits, r.CheckedStates, r.RecordedStates, r.CheckedQueries, r.CheckedRows,
-		r.CheckedShows, r.RecordedShows, r.FinalStates, r.CheckedWrites, r.RejectedWrites, r.Seconds)
+		r.CheckedShows, r.RecordedShows, r.FinalStates, r.CheckedWrites, r.RejectedWrites,
+		r.CheckedRejections, r.Seconds)
 	if reason := r.shortcoming(); reason != "" {
 		b.WriteString("\nnot a valid check: " + reason)
 	}

@@ -14,7 +14,7 @@ import (
 // each query text once. It keeps the first mistake in err and goes on, which spares every caller a test.
 type translation struct {
 	catalog   catalog
-	rules     map[string]*condition
+	rules     map[string]rule
 	onReplica bool // read the temporary tables that hold a replica, which need no rules
 	byteOrder bool // the database's default collation is C
 	params    map[string]json.RawMessage
@@ -264,11 +264,11 @@ func (x *translation) readable(s source) string {
 	if s.raw || x.onReplica {
 		return "true"
 	}
-	if x.rules[s.table.Name] == nil {
+	if x.rules[s.table.Name].Read == nil {
 		return "false"
 	}
 	s.raw = true
-	return x.condition(x.rules[s.table.Name], s)
+	return x.condition(x.rules[s.table.Name].Read, s)
 }
 
 // joined says that a row is readable and belongs to its parent, if it has one.

@@ -2,7 +2,6 @@ package check
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -124,13 +123,16 @@ func (c *Capture) take(data []byte, decoder *decoder) error {
 	if err := c.standby.await(tx.End); err != nil {
 		return err
 	}
+	if tx.Migration != nil {
+		c.catalog, decoder.catalog = tx.Migration.Catalog, tx.Migration.Catalog
+	}
+	if c.postpone(tx); c.config.Convert != nil {
+		tx.Micros = c.config.Convert(time.UnixMicro(tx.Micros)).UnixMicro()
+	}
 	if err := c.encoder.Encode(tx); err != nil {
 		return err
 	}
 	c.manifest.End, c.safe = tx.End, max(c.safe, tx.End)
-	if tx.Migration != nil {
-		c.catalog, decoder.catalog = tx.Migration.Catalog, tx.Migration.Catalog
-	}
 	if c.config.OnCommit != nil {
 		commit, err := c.catalog.commit(tx)
 		if err != nil {
@@ -181,9 +183,7 @@ func (d *decoder) decode(data []byte) (*transaction, error) {
 		if m.Transactional && m.Prefix == MarkPrefix {
 			d.open.Marks = append(d.open.Marks, string(m.Content))
 		} else if m.Transactional && m.Prefix == migrationPrefix {
-			d.open.Migration = new(migration)
-			err = json.Unmarshal(m.Content, d.open.Migration)
-			d.open.Migration.Catalog = d.catalog.followedBy(d.open.Migration.Catalog)
+			d.open.Migration, err = readMigration(m.Content, d.catalog)
 		}
 	case *pglogrepl.CommitMessage:
 		tx := d.open
@@ -206,8 +206,7 @@ func (d *decoder) describe(m *pglogrepl.RelationMessage) error {
 	for _, c := range m.Columns {
 		r.positions = append(r.positions, t.position(c.Name))
 	}
-	stored := slices.DeleteFunc(slices.Clone(t.Columns), func(c *column) bool { return c.Generated })
-	if len(stored) != len(r.positions) || slices.Contains(r.positions, -1) {
+	if len(t.stored()) != len(r.positions) || slices.Contains(r.positions, -1) {
 		return fmt.Errorf("the columns of %s changed", name)
 	}
 	d.relations[m.RelationID] = r

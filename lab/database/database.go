@@ -31,6 +31,9 @@ const Name = "app"
 // after Levada's schema, which would put that schema first on its search path.
 const EngineRole = "levada_engine"
 
+// DemoteSQL leaves EngineRole only what docs/postgres.md asks for, with which it cannot create the event trigger.
+const DemoteSQL = "ALTER ROLE " + EngineRole + " NOSUPERUSER REPLICATION BYPASSRLS; GRANT postgres TO " + EngineRole
+
 // Disposable has the settings for a server that the checker replays into.
 var Disposable = map[string]string{
 	"fsync": "off", "full_page_writes": "off", "wal_level": "replica", "max_wal_size": "1GB",

@@ -48,14 +48,15 @@ var faults = map[string]fault{
 	"restart-postgres":  {inject: restartPostgres, touches: postgres, least: 12},
 	"failover-postgres": {inject: failOverPostgres, touches: postgres, needs: standby, least: 12},
 	"lose-slot":         {inject: loseSlot, touches: postgres, least: 8},
-	migrateName:         {inject: migrate, touches: postgres, least: 40},
+	migrateName:         {inject: migrate, touches: postgres, least: 60},
 	"slow-clients":      {inject: slowClients, needs: slowReaders, least: 20, proof: onlyTheSlowWaited},
 	"bad-links":         {inject: badLinks, touches: nodes, needs: apart | wires, least: 16},
 	"power-cut":         {inject: powerCut, touches: nodes | log | tailers, needs: apart | threeLogs, least: 20},
 	"replace-machine": {
 		inject: replaceMachine, touches: nodes | log | tailers, needs: apart | threeLogs | spareTailer, least: 20,
 	},
-	"overload": {inject: overload, touches: nodes, least: 32},
+	migrateName + "-no-trigger": {inject: migrate, touches: postgres, needs: noTrigger, least: 60},
+	"overload":                  {inject: overload, touches: nodes, least: 32},
 }
 
 // fault is one way to injure a cluster.
@@ -146,17 +147,10 @@ func (s *Script) Judge(r *report.Report) []string {
 	if s.rig.frozeLong.Load() && r.Check != nil && r.Check.ByPromise[check.GraceEnds] > 0 {
 		problems = append(problems, "a node was frozen for over a second at a time, as happens on a busy machine")
 	}
-	windows := slices.Clone(r.Failure.Windows)
 	for i, injury := range s.ledger.sorted() {
-		if w := &windows[i]; s.laps && slices.Contains(epochEnders, injury.Name) {
-			// Commits meanwhile reach clients only with their resync, which gives no sample.
-			w.StallS = max(w.StallS, w.RecoveredS-w.FromS)
-		}
-	}
-	for i, injury := range s.ledger.sorted() {
-		w := windows[i]
+		w := r.Failure.Windows[i]
 		if s.laps {
-			w = widen(w, windows)
+			w = widen(withResyncs(w, r.Failure.Windows), r.Failure.Windows)
 		}
 		if injury.proof != nil {
 			if err := injury.proof(w); err != nil {

@@ -19,16 +19,16 @@ import (
 // mostMigrated bounds the rows of the table that is migrated, since Postgres stops its writers while it rewrites it.
 const mostMigrated = 100_000
 
-// migration is a run of changes to one table and to the configuration, which leaves both as they were.
+// migration is a run of changes to tables and to the configuration, which leaves them much as they were.
 type migration struct {
 	*Stage
-	name, table string // the second is quoted
+	name, table string // that gets further columns; the second is quoted
 	first       []byte // the configuration
 	columns     []any  // that it lists for the table, if any
 }
 
-// migrate takes the most written table that is small enough through every kind of migration. The clients' queries name
-// no new column, so none may be refused; but every row carries them, and for a while a rule reads one.
+// migrate takes the most written table that is small enough through every kind of migration, on columns that no query
+// names; but every row carries them, and for a while a rule reads one. It then changes columns of the workload's own.
 func migrate(ctx context.Context, s *Stage) error {
 	if err := s.At(ctx, 0.05); err != nil { // so that there are writes to choose by
 		return err
@@ -38,9 +38,14 @@ func migrate(ctx context.Context, s *Stage) error {
 		return err
 	}
 	epoch, err := s.epoch(ctx, "")
-	steps := m.steps(ctx)
+	var steps []step
+	err = errors.Join(err, s.Injure(ctx, 0.05, "try migrations, and roll them back", m.unnoticed, func() error {
+		own, err := m.ownSteps(ctx)
+		steps = append(m.addedSteps(ctx), own...)
+		return err
+	}))
 	for i := 0; i < len(steps) && err == nil; i++ {
-		err = s.Injure(ctx, 0.05+0.85*float64(i)/float64(len(steps)), steps[i].name+" ("+m.name+")", m.unnoticed,
+		err = s.Injure(ctx, 0.05+0.85*float64(i)/float64(len(steps)), steps[i].name, m.unnoticed,
 			func() error { return m.take(ctx, steps[i]) })
 	}
 	if after, _ := s.epoch(ctx, ""); err == nil && after != epoch {
@@ -49,47 +54,54 @@ func migrate(ctx context.Context, s *Stage) error {
 	return err
 }
 
+// step is one injury.
 type step struct {
-	name    string
-	do      []func() error
-	columns string // the added ones that the table is then served with
+	name  string
+	moves []move
 }
 
-func (m *migration) steps(ctx context.Context) []step {
-	ddl := func(format string) func() error {
-		return func() error {
-			return m.insist(func() error { return check.Migrate(ctx, m.url, fmt.Sprintf(format, m.table)) })
-		}
-	}
+// move is what is done before waiting for the nodes to follow.
+type move struct {
+	do      func() error
+	columns string // those that addedSteps has added, and the table is then served with
+}
+
+func (m *migration) ddl(ctx context.Context, sql string) func() error {
+	return func() error { return m.insist(func() error { return check.Migrate(ctx, m.url, sql) }) }
+}
+
+func (m *migration) addedSteps(ctx context.Context) []step {
+	ddl := func(format string) func() error { return m.ddl(ctx, fmt.Sprintf(format, m.table)) }
 	sql := func(text string) func() error {
 		return func() error { return m.insist(func() error { return query(ctx, m.url, text) }) }
 	}
 	apply := func(rule, table bool, columns ...any) func() error {
 		return func() error { return m.Apply(ctx, m.config(rule, table, columns)) }
 	}
+	one := func(name, columns string, parts ...func() error) step {
+		return step{name + " (" + m.name + ")", []move{{columns: columns, do: func() (err error) {
+			for i := 0; i < len(parts) && err == nil; i++ {
+				err = parts[i]()
+			}
+			return err
+		}}}}
+	}
 	update := sql(fmt.Sprintf("UPDATE %s SET lab_a = lab_a + 1 WHERE lab_b < 0.02", m.table))
 	return []step{
-		{"add a column with a default", []func() error{
-			ddl("ALTER TABLE %s ADD lab_a int NOT NULL DEFAULT 7"), apply(false, false, "lab_a")}, "lab_a"},
-		{"add a column that must be filled", []func() error{
-			ddl("ALTER TABLE %s ADD lab_b float8 DEFAULT random()"), apply(false, false, "lab_a", "lab_b"), update,
-		}, "lab_a lab_b"},
-		{"add an index and a table", []func() error{
+		one("add a column with a default", "lab_a",
+			ddl("ALTER TABLE %s ADD lab_a int NOT NULL DEFAULT 7"), apply(false, false, "lab_a")),
+		one("add a column that must be filled", "lab_a lab_b",
+			ddl("ALTER TABLE %s ADD lab_b float8 DEFAULT random()"), apply(false, false, "lab_a", "lab_b"), update),
+		one("add an index and a table", "lab_a lab_b",
 			sql(fmt.Sprintf("CREATE INDEX CONCURRENTLY lab_index ON %s (lab_b)", m.table)),
 			ddl("CREATE TABLE lab_table (id int PRIMARY KEY) /* beside %s */"),
-			sql("INSERT INTO lab_table SELECT generate_series(0, 999)"), apply(false, true, "lab_a", "lab_b"),
-		}, "lab_a lab_b"},
-		{"tighten a rule", []func() error{apply(true, true, "lab_a", "lab_b"), update}, "lab_a lab_b"},
-		{"restore the rule", []func() error{apply(false, false, "lab_a", "lab_b")}, "lab_a lab_b"},
-		{"rename and retype columns", []func() error{
-			ddl("ALTER TABLE %s RENAME lab_a TO lab_c; " +
-				"ALTER TABLE %[1]s ALTER lab_b TYPE int8 USING floor(lab_b * 1000)"),
-			apply(false, false, "lab_c", "lab_b"),
-		}, "lab_c lab_b"},
-		{"drop the columns and the table", []func() error{
-			ddl("ALTER TABLE %s DROP lab_b, DROP lab_c; DROP TABLE lab_table"),
-			func() error { return m.Apply(ctx, m.first) },
-		}, ""},
+			sql("INSERT INTO lab_table SELECT generate_series(0, 999)"), apply(false, true, "lab_a", "lab_b")),
+		one("tighten a rule", "lab_a lab_b", apply(true, true, "lab_a", "lab_b"), update),
+		one("restore the rule", "lab_a lab_b", apply(false, false, "lab_a", "lab_b")),
+		one("rename and retype columns", "lab_c lab_b", ddl("ALTER TABLE %s RENAME lab_a TO lab_c; "+
+			"ALTER TABLE %[1]s ALTER lab_b TYPE int8 USING floor(lab_b * 1000)"), apply(false, false, "lab_c", "lab_b")),
+		one("drop the columns and the table", "", ddl("ALTER TABLE %s DROP lab_b, DROP lab_c; DROP TABLE lab_table"),
+			func() error { return m.Apply(ctx, m.first) }),
 	}
 }
 
@@ -147,14 +159,27 @@ func (m *migration) insist(do func() error) error {
 	}
 }
 
-// take does a step, and waits until nothing is left to fill, and every group has moved on to a later schema.
+// take pauses between a step's moves, for so long that clients come and go while each is in force.
 func (m *migration) take(ctx context.Context, s step) error {
+	for i, next := range s.moves {
+		if i > 0 {
+			m.Hold(ctx, 0, 1.5*m.random.Float64())
+		}
+		if err := m.make(ctx, next); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// make does a move, and waits until nothing is left to fill, and every group has moved on to a later schema.
+func (m *migration) make(ctx context.Context, next move) error {
 	const latest = `SELECT (state::json->>'Number')::int8,
 		NOT jsonb_path_exists(state::jsonb, '$.Entries.*.Twin ? (@ != null)')
 		AND NOT jsonb_path_exists(state::jsonb, '$.Entries.* ? (@.Served == null && @.Note.Wanted != null)'),
 		array_to_string(ARRAY(SELECT c->>'name'
 			FROM json_array_elements(state::json->'Entries'->%s->'Served'->'columns') c
-			WHERE starts_with(c->>'name', 'lab_')), ' ')
+			WHERE c->>'name' ~ '^lab_.$'), ' ')
 		FROM levada.revision ORDER BY version DESC LIMIT 1`
 	var before, number int64
 	var filled bool
@@ -166,16 +191,14 @@ func (m *migration) take(ctx context.Context, s step) error {
 		return err
 	}
 	before = number
-	for _, do := range s.do {
-		if err := do(); err != nil {
-			return err
-		}
+	if err := next.do(); err != nil {
+		return err
 	}
 	if err := m.awaitCurrent(ctx); err != nil {
 		return err
 	}
 	err := until(ctx, "the tailer had followed it", func() bool {
-		return ask() == nil && number > before && filled && columns == s.columns
+		return ask() == nil && number > before && filled && columns == next.columns
 	})
 	for _, node := range m.Nodes {
 		err = errors.Join(err, until(ctx, node.Name+" had moved every group on", func() bool {

@@ -23,10 +23,10 @@ const (
 	mixedMargin = 15 * time.Second
 )
 
-// mixable leaves out the faults that need root or that last for the whole run, and the one that is no injury.
+// mixable leaves out the faults that need root or that last for the whole run, and those that are no injury.
 func mixable() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool {
-		return faults[name].needs&(smallDisks|slowReaders) != 0 || name == migrateName
+		return faults[name].needs&(smallDisks|slowReaders) != 0 || strings.HasPrefix(name, migrateName)
 	})
 }
 
@@ -99,12 +99,24 @@ func (s *Script) mix(ctx context.Context, stage *Stage) error {
 	return all.Wait()
 }
 
+// withResyncs takes an injury to have stalled clients for as long as it lasted, if an epoch ended before it was over:
+// its commits then reach them only with their resync, which gives no sample.
+func withResyncs(w report.Window, all []report.Window) report.Window {
+	for _, other := range all {
+		if slices.Contains(epochEnders, other.Name) && other.FromS <= w.RecoveredS && other.RecoveredS >= w.UndoneS {
+			w.StallS = max(w.StallS, w.UndoneS-w.FromS)
+		}
+	}
+	return w
+}
+
 // widen adds to a window those that overlap it: their effects cannot be told apart, and its recovery cannot be asked
 // for until the last of them is undone.
 func widen(w report.Window, all []report.Window) report.Window {
 	wide := w
 	for _, other := range all {
-		if other != w && other.FromS <= w.RecoveredS+1 && max(other.UndoneS, other.RecoveredS)+1 >= w.FromS {
+		if (other.Name != w.Name || other.FromS != w.FromS) &&
+			other.FromS <= w.RecoveredS+1 && max(other.UndoneS, other.RecoveredS)+1 >= w.FromS {
 			wide.Clients, wide.StallS = wide.Clients+other.Clients, max(wide.StallS, other.StallS)
 			wide.UndoneS = max(wide.UndoneS, other.UndoneS)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -15,6 +16,11 @@ const slotDropped, failover = "drop the slot", "fail over"
 
 // epochEnders names the injuries after which every client resyncs.
 var epochEnders = []string{slotDropped, failover}
+
+// EndedEpoch says that one of the injuries gave cause for a new epoch.
+func (s *Script) EndedEpoch() bool {
+	return slices.ContainsFunc(s.ledger.injuries, func(i *injury) bool { return slices.Contains(epochEnders, i.Name) })
+}
 
 // query runs a statement on a connection of its own, and scans its row if it is given where to.
 func query(ctx context.Context, url, sql string, into ...any) error {

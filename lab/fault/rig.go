@@ -11,13 +11,14 @@ import (
 
 	"github.com/levada-sync/levada/internal/devcluster"
 	"github.com/levada-sync/levada/internal/localpg"
+	"github.com/levada-sync/levada/internal/workload"
 	"github.com/levada-sync/levada/lab/database"
 	"github.com/levada-sync/levada/lab/load"
 	"github.com/levada-sync/levada/lab/part"
 )
 
 // need is what a fault asks of the cluster or the load before they start.
-type need uint8
+type need uint16
 
 const (
 	apart need = 1 << iota // the log, the tailer and the records are not in the node
@@ -27,6 +28,7 @@ const (
 	threeLogs
 	standby
 	slowReaders
+	noTrigger
 )
 
 const slowShare = 0.2
@@ -36,6 +38,8 @@ type rig struct {
 	needs need
 	alone bool   // no faults overlap
 	url   string // of the app's database, before and after a failover
+
+	workload *workload.Workload
 
 	firstOnly bool // the first node has a share of the clients of its own, and takes every fault
 
@@ -70,8 +74,14 @@ func (s *Script) Prepare(ctx context.Context, plan *part.Plan, o *devcluster.Opt
 		plan.ScenarioShare = max(plan.ScenarioShare, slowShare/float64(len(plan.Scenarios)))
 	}
 	var err error
+	if r.workload, err = plan.Workload(); err != nil {
+		return err
+	}
+	if r.needs&noTrigger != 0 {
+		err = primary.Exec(ctx, database.Name, database.DemoteSQL)
+	}
 	if r.needs&wires != 0 {
-		err = r.layWires(plan, o)
+		err = errors.Join(err, r.layWires(plan, o))
 	}
 	if r.needs&smallDisks != 0 {
 		err = errors.Join(err, r.mountDisks(o))

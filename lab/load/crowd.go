@@ -47,7 +47,6 @@ type crowd struct {
 	prober    *http.Client
 	histories string // a folder
 	schemas   sync.Map
-	widths    sync.Map // by table
 
 	seats   []atomic.Pointer[user]
 	resting []workload.Client // belongs to whoever seats users: first the ramp, then the churn

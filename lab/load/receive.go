@@ -15,10 +15,13 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
+// NewEpoch is the event of a client that is reset for that reason.
+const NewEpoch = "a client was reset for a new epoch"
+
 // patched applies a patch that came after this welcome, and ends the waits that it ends. If the patch is wrong, the
 // replica is left empty, and the device must resync. It takes the time when it is done, unless the device has.
 func (u *user) patched(p *protocol.Patch, from *node, at measure.Time) error {
-	hadRows := u.replica.schema != nil
+	had, epoch := u.replica.schema, u.replica.position.Epoch
 	changes, err := u.replica.apply(p, from)
 	if err != nil {
 		u.replica.forget()
@@ -28,14 +31,19 @@ func (u *user) patched(p *protocol.Patch, from *node, at measure.Time) error {
 		at = u.crowd.clock.Now()
 	}
 	u.crowd.patches.Add(1)
-	if p.Reset && hadRows {
+	if p.Reset && had != nil {
 		u.crowd.miss(measure.Resynced, at, "the node reset the replica")
+		if epoch != from.epoch {
+			u.crowd.tally.Event("%s", NewEpoch)
+		} else if had.id == from.schema.id {
+			u.crowd.violation(u, check.NoNeedlessNo, "a replica was reset within its epoch", u.replica.position)
+		}
 	}
 	if len(changes) > 0 && p.Version > p.FromVersion {
 		u.crowd.timeline.deliver(delivery{
 			from: p.FromVersion, to: p.Version, at: at, changes: changes,
-			wait: u.commitWait(p), onlyCommits: len(p.Queries) == 0 && !p.First && !p.Claims,
-			claims: u.who.Claims, queries: u.queries,
+			wait: u.commitWait(p), claims: u.who.Claims, queries: u.queries,
+			onlyCommits: len(p.Queries) == 0 && !p.First && !p.Claims && had != nil && had.id == from.schema.id,
 		})
 	}
 	u.answered(p, at)

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,12 +11,12 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// schema is a node's, with what RowID needs of each table.
+// schema is a node's, with what RowID and Content need of each table.
 type schema struct {
 	*row.Schema
 	id       string
 	tableIDs []uint64
-	widths   []int // how many columns each table had at first, which are those that the lab's slot reports
+	columns  []*columns
 }
 
 // node is what a socket's welcome said.
@@ -35,8 +36,7 @@ func (c *crowd) welcomed(w *protocol.Welcome) (*node, error) {
 	}
 	s := &schema{Schema: parsed, id: w.SchemaID}
 	for _, t := range parsed.Tables {
-		width, _ := c.widths.LoadOrStore(t.Name, len(t.Columns))
-		s.tableIDs, s.widths = append(s.tableIDs, part.TableID(t.Name)), append(s.widths, width.(int))
+		s.tableIDs, s.columns = append(s.tableIDs, part.TableID(t.Name)), append(s.columns, columnsOf(t))
 	}
 	c.schemas.Store(w.SchemaID, s)
 	return &node{w.Epoch, s}, nil
@@ -58,6 +58,7 @@ type replica struct {
 	digest   uint32
 	keys     protocol.Items // of the rows, and of some that have left
 	deadKeys int
+	older    map[part.RowID]older // the rows that have lost a column since they were put
 
 	moves  []byte // for each key that entered or left after the step since: a varint step, and an item
 	since  uint64
@@ -70,10 +71,17 @@ type held struct {
 	key     uint32 // where its item starts in keys
 }
 
+// older says what a row's content stands for: these columns, as they were at this version.
+type older struct {
+	columns *columns
+	version uint64
+}
+
 // change is a row of a patch.
 type change struct {
-	row part.RowID
-	was part.Content // Deleted if the replica did not hold it
+	row     part.RowID
+	was     part.Content
+	columns *columns // that was stands for; nil if the replica did not hold the row
 }
 
 func (r *replica) forget() { *r = replica{position: r.position} }
@@ -90,9 +98,9 @@ func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err er
 			rows: make(map[part.RowID]held, p.PutCount),
 		}
 	}
-	var emptied map[part.RowID]part.Content
+	var emptied map[part.RowID]change
 	if r.schema.id != from.schema.id {
-		emptied = r.migrate(from.schema)
+		emptied = r.migrate(from.schema, p.FromVersion)
 	}
 	for table, key := range p.Deletes.All() {
 		if table == row.LedgerTable || int(table) >= len(r.schema.Tables) {
@@ -111,12 +119,12 @@ func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err er
 			return nil, fmt.Errorf("it puts a malformed row in table %d", table)
 		}
 		c := r.put(table, data)
-		if was, had := emptied[c.row]; had && was == r.rows[c.row].content {
+		if was, had := emptied[c.row]; had && was.was == r.rows[c.row].content {
 			continue
 		} else if had {
-			c.was = was
+			c = was
 		}
-		if c.was != part.Deleted || !opens {
+		if c.columns != nil || !opens {
 			changes = append(changes, c)
 		}
 	}
@@ -141,29 +149,30 @@ func (r *replica) checkStart(p *protocol.Patch, from *node) error {
 }
 
 // migrate empties the tables that another schema has changed, and returns what their rows were.
-func (r *replica) migrate(to *schema) map[part.RowID]part.Content {
-	emptied := map[part.RowID]part.Content{}
+func (r *replica) migrate(to *schema, version uint64) map[part.RowID]change {
+	emptied := map[part.RowID]change{}
+	if r.older == nil {
+		r.older = map[part.RowID]older{}
+	}
 	for id, h := range r.rows {
 		table, _, _ := firstItem(r.keys[h.key:])
 		if int(table) >= len(to.Tables) || to.Tables[table].Hidden ||
 			to.Tables[table].Revision != r.schema.Tables[table].Revision {
-			emptied[id], r.digest, r.deadKeys = h.content, r.digest-h.term, r.deadKeys+1
+			emptied[id], r.digest, r.deadKeys = r.replace(id, table, h), r.digest-h.term, r.deadKeys+1
 			delete(r.rows, id)
+		} else if had := r.schema.columns[table]; r.older[id].columns == nil && !had.equal(to.columns[table]) {
+			r.older[id] = older{had, version}
 		}
 	}
 	r.schema, r.moves, r.since = to, nil, r.position.Step
 	return emptied
 }
 
-func (s *schema) content(table uint32, data row.Row) part.Content {
-	if int(table) >= len(s.widths) || s.widths[table] >= len(s.Tables[table].Columns) {
-		return part.ContentOf(data)
-	}
-	rest := data
-	for range s.widths[table] {
-		_, rest = rest.Next()
-	}
-	return part.ContentOf(data[:len(data)-len(rest)])
+// replace returns the change of a held row that is about to be put again or deleted.
+func (r *replica) replace(id part.RowID, table uint32, h held) change {
+	c := change{id, h.content, cmp.Or(r.older[id].columns, r.schema.columns[table])}
+	delete(r.older, id)
+	return c
 }
 
 func (r *replica) delete(table uint32, key []byte, changes []change) []change {
@@ -172,26 +181,30 @@ func (r *replica) delete(table uint32, key []byte, changes []change) []change {
 	if !had {
 		return changes
 	}
+	changes = append(changes, r.replace(id, table, old))
 	delete(r.rows, id)
 	r.digest -= old.term
 	r.deadKeys++
 	r.moved(table, key)
-	return append(changes, change{id, old.content})
+	return changes
 }
 
 func (r *replica) put(table uint32, data row.Row) change {
 	key := r.schema.Tables[table].AppendKey(make([]byte, 0, 64), data)
 	id := part.NewRowID(r.schema.tableIDs[table], key)
 	old, had := r.rows[id]
-	if !had {
-		old = held{content: part.Deleted, key: uint32(len(r.keys))}
+	c := change{row: id}
+	if had {
+		c = r.replace(id, table, old)
+	} else {
+		old = held{key: uint32(len(r.keys))}
 		r.keys = r.keys.Append(table, key)
 		r.moved(table, key)
 	}
-	now := held{term: protocol.Hash(table, data), content: r.schema.content(table, data), key: old.key}
+	now := held{term: protocol.Hash(table, data), content: r.schema.columns[table].content(data), key: old.key}
 	r.rows[id] = now
 	r.digest += now.term - old.term
-	return change{id, old.content}
+	return c
 }
 
 func (r *replica) moved(table uint32, key []byte) {

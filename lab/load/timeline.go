@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 	"slices"
 	"sort"
 	"sync"
 	"time"
 
-	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/part"
 	"github.com/levada-sync/levada/protocol"
@@ -38,6 +36,8 @@ type timeline struct {
 	waiting []delivery
 	commits []commit
 	touches []touch
+	layouts []part.Layout
+	cells   []part.Content       // of the touches
 	latest  map[part.RowID]int32 // in touches
 	owed    []int32              // scratch, in commits
 	doubted []int32              // likewise
@@ -49,13 +49,15 @@ type commit struct {
 	time    measure.Time
 	hot     bool
 	clients int32
-	lastMS  float32
+	lastMS  float32 // of the deliveries that are not in doubt
 }
 
 type touch struct {
 	commit  int32
 	before  int32 // the row's previous touch, or -1
-	content part.Content
+	cells   int   // where they start, or -1 if there are none
+	layout  int32
+	op      part.Op // the commit's last on the row
 	created bool
 }
 
@@ -111,18 +113,29 @@ func (t *timeline) add(batch []part.Commit) {
 	for _, c := range batch {
 		index := int32(len(t.commits))
 		t.commits = append(t.commits, commit{version: c.Version, time: c.Time, hot: c.Hot})
+		t.layouts = append(t.layouts, c.Layouts...)
 		for _, touched := range c.Touches {
-			before, known := t.latest[touched.Row]
-			if !known {
-				before = -1
-			} else if t.touches[before].commit == index {
-				t.touches[before].content = touched.Content
+			next := touch{commit: index, before: t.last(touched.Row), cells: -1, layout: touched.Layout, op: touched.Op}
+			if touched.Cells != nil {
+				next.cells, t.cells = len(t.cells), append(t.cells, touched.Cells...)
+			}
+			if i := next.before; i >= 0 && t.touches[i].commit == index && t.touches[i].op != part.Migrate {
+				next.before, next.created = t.touches[i].before, t.touches[i].created
+				t.touches[i] = next
 				continue
 			}
-			t.latest[touched.Row] = int32(len(t.touches))
-			t.touches = append(t.touches, touch{index, before, touched.Content, touched.Created})
+			next.created, t.latest[touched.Row] = touched.Op == part.Insert, int32(len(t.touches))
+			t.touches = append(t.touches, next)
 		}
 	}
+}
+
+// last returns a row's latest touch, or -1.
+func (t *timeline) last(row part.RowID) int32 {
+	if i, known := t.latest[row]; known {
+		return i
+	}
+	return -1
 }
 
 func (t *timeline) reached(version uint64) bool {
@@ -179,19 +192,29 @@ func (t *timeline) sample(d delivery) {
 		case index < first:
 			wait = measure.StrictCommit
 		case wait != measure.OddCommit:
-			c.clients, c.lastMS = c.clients+1, max(c.lastMS, float32(d.at.MS(c.time)))
-			if c.hot && wait == measure.Commit {
+			if c.clients++; c.hot && wait == measure.Commit {
 				wait = measure.HotCommit
 			}
 		}
 		if wait == measure.Commit && c.time.Add(doubtfulAge) < t.commits[last].time &&
 			!slices.Contains(t.certain, index) {
-			t.tally.Doubt(measure.Doubt{
+			t.doubt(measure.Doubt{
 				Commit: c.version, Patch: d.to, From: c.time, Until: d.at, Claims: d.claims, Queries: d.queries,
 			})
-		} else {
-			t.tally.Waited(wait, c.time, d.at)
+			continue
 		}
+		if t.tally.Waited(wait, c.time, d.at); wait != measure.StrictCommit && wait != measure.OddCommit {
+			c.delivered(d.at)
+		}
+	}
+}
+
+func (c *commit) delivered(at measure.Time) { c.lastMS = max(c.lastMS, float32(at.MS(c.time))) }
+
+func (t *timeline) doubt(d measure.Doubt) {
+	if counted, ok := t.tally.Doubt(d); ok {
+		i := sort.Search(len(t.commits), func(i int) bool { return t.commits[i].version >= counted.Commit })
+		t.commits[i].delivered(counted.Until)
 	}
 }
 
@@ -203,13 +226,12 @@ func (t *timeline) explainLate(d delivery, first int32) {
 	}
 	cause := "a row that entered was last changed"
 	for _, c := range d.changes {
-		i, known := t.latest[c.row]
-		for undone := false; known && i >= 0 && t.touches[i].commit >= first; i = t.touches[i].before {
-			if t.touches[i].commit > first && t.touches[i].content == c.was && c.was != part.Deleted {
+		for i, undone := t.last(c.row), false; i >= 0 && t.touches[i].commit >= first; i = t.touches[i].before {
+			if t.touches[i].commit > first && c.columns != nil && t.content(i, c.columns) == (content{sum: c.was}) {
 				undone = true
 			} else if t.touches[i].commit == first && undone {
 				cause = "a held row, later changed back, was changed"
-			} else if t.touches[i].commit == first && c.was != part.Deleted {
+			} else if t.touches[i].commit == first && c.columns != nil {
 				cause = "a row that the client held was changed"
 			} else if t.touches[i].commit == first && t.touches[i].created {
 				cause = "a row that entered was created"
@@ -222,78 +244,25 @@ func (t *timeline) explainLate(d delivery, first int32) {
 // collect finds the commits in a span that touched a row. One that left its values as they were owes nothing.
 func (t *timeline) collect(c change, from, to uint64) {
 	inSpan := func(i int32) bool { return i >= 0 && t.commits[t.touches[i].commit].version > from }
-	i, known := t.latest[c.row]
-	for ; known && inSpan(i); i = t.touches[i].before {
+	for i := t.last(c.row); inSpan(i); i = t.touches[i].before {
 		touched := t.touches[i]
-		if t.commits[touched.commit].version > to {
+		if t.commits[touched.commit].version > to || touched.op == part.Migrate {
 			continue
 		}
-		if c.was == part.Deleted && touched.created {
+		if c.columns == nil && touched.created {
 			t.owed = append(t.owed, touched.commit)
 			return
-		} else if c.was == part.Deleted {
+		} else if c.columns == nil {
 			t.doubted = append(t.doubted, touched.commit)
 			return
 		}
-		was := c.was
+		was := content{sum: c.was}
 		if inSpan(touched.before) {
-			was = t.touches[touched.before].content
+			was = t.content(touched.before, c.columns)
 		}
-		if touched.content != was || was == part.Unknown {
+		if t.content(i, c.columns) != was || was.unknown {
 			t.owed, t.certain = append(t.owed, touched.commit), append(t.certain, touched.commit)
 		}
-	}
-}
-
-// stale returns the commits up to a time that left a row otherwise than the replica has it.
-func (t *timeline) stale(r *replica, until measure.Time) (commits []commit) {
-	for id, h := range r.rows {
-		i, known := t.latest[id]
-		if !known {
-			continue
-		}
-		touched := t.touches[i]
-		c := t.commits[touched.commit]
-		if touched.content != part.Unknown && touched.content != h.content && c.time <= until {
-			commits = append(commits, c)
-		}
-	}
-	return commits
-}
-
-// isCurrent reports whether each row that the user holds is as the last commit left it.
-func (t *timeline) isCurrent(ctx context.Context, u *user) (current bool) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	t.call(ctx, func() { current = len(t.stale(&u.replica, u.crowd.clock.Now())) == 0 })
-	return current
-}
-
-// audit counts the updates that never reached a user that has stopped. The caller holds its lock.
-func (t *timeline) audit(u *user, stayed bool) {
-	c := u.crowd
-	until := c.clock.Now()
-	if !stayed {
-		until = until.Add(-overdue)
-	}
-	var missed []commit
-	for known := stayed; ; measure.Sleep(c.ctx, 100*time.Millisecond) {
-		t.call(c.ctx, func() {
-			known = known || len(t.commits) == 0 || t.reached(u.replica.position.Version)
-			missed = t.stale(&u.replica, until)
-		})
-		if known || len(missed) == 0 || c.ctx.Err() != nil {
-			break
-		}
-	}
-	for _, m := range missed {
-		detail := fmt.Sprintf("it was last changed at version %d, and the replica is at %+v", m.version, u.replica.position)
-		if m.version <= u.replica.position.Version {
-			c.violation(u, check.OneVersion, "a row is not as Postgres has it", detail)
-		} else if stayed {
-			c.violation(u, check.Converges, "a row's last change never arrived", detail)
-		}
-		c.miss(measure.NeverArrived, m.time, "before the client stopped")
 	}
 }
 
@@ -313,8 +282,11 @@ func (t *timeline) close(ctx context.Context, schedule part.Schedule) {
 		}
 		slices.SortFunc(delivered, func(a, b commit) int { return cmp.Compare(a.clients, b.clients) })
 		for _, c := range delivered {
-			if c.clients <= delivered[int(smallestShare*float64(len(delivered)))].clients {
-				summary.Waited(measure.Smallest, c.time, c.time+measure.Time(c.lastMS*1000))
+			if c.clients > delivered[int(smallestShare*float64(len(delivered)))].clients {
+				break
+			}
+			if last := c.time + measure.Time(c.lastMS*1000); !t.tally.DoubtSmallest(c.version, last) {
+				summary.Waited(measure.Smallest, c.time, last)
 			}
 		}
 		t.tally.Merge(summary)

@@ -15,19 +15,28 @@ import (
 func commitsOf(texts ...string) (commits []part.Commit) {
 	for i, text := range texts {
 		c := part.Commit{Version: uint64(i + 1), Time: measure.Second(i + 1).Start()}
+		if names := []string{"value", "key"}; i == 0 {
+			c.Layouts = []part.Layout{{Columns: names, Synced: names}}
+		}
 		for change := range strings.FieldsSeq(text) {
 			change, created := strings.CutPrefix(change, "+")
 			key, value, _ := strings.Cut(change, "=")
-			touch := part.Touch{Row: part.NewRowID(part.TableID("t"), keyOf(key)), Content: part.Deleted,
-				Created: created}
+			touch := part.Touch{Row: part.NewRowID(part.TableID("t"), keyOf(key)), Op: part.Delete}
 			if value != "" {
-				touch.Content = part.ContentOf(rowOf(key, value))
+				touch.Op, touch.Cells = part.Update, []part.Content{cellOf("value", value), cellOf("key", key)}
+			}
+			if created {
+				touch.Op = part.Insert
 			}
 			c.Touches = append(c.Touches, touch)
 		}
 		commits = append(commits, c)
 	}
 	return commits
+}
+
+func cellOf(column, value string) part.Content {
+	return part.CellContent(part.ColumnID(column), keyOf(value))
 }
 
 func sampled(t *measure.Tally, wait measure.Wait) (seconds []int) {
@@ -96,8 +105,24 @@ func TestUpdatesThatNeverArriveAreFound(t *testing.T) {
 	_, _ = r.apply(s.patch(1, map[string]string{"a": "0", "b": "0", "c": "0", "d": "0"}), s.node)
 	line.add(commitsOf("a=0", "b=1 c=1", "c=0 x=1", "d="))
 	for until, want := range map[measure.Second]int{1: 0, 3: 1, 4: 2} {
-		if got := line.stale(r, until.Start()); len(got) != want {
+		if got := line.stale(r, until.Start(), true); len(got) != want {
 			t.Errorf("by second %d, these are missed: %v", until, got)
+		}
+	}
+}
+
+func TestTheSmallestAudiencesWaitOnlyFromWhenARowWasLetIn(t *testing.T) {
+	for letIn, want := range map[int64]float64{0: 3500, 4e6: 1500} {
+		s, r, line := newSource(t), new(replica), newTimeline(measure.NewTally())
+		go line.run(t.Context(), nil)
+		_, _ = r.apply(s.patch(1, nil), s.node)
+		changes, _ := r.apply(s.patch(4, map[string]string{"x": "1"}), s.node)
+		line.deliver(delivery{from: 1, to: 4, at: 5.5e6, wait: measure.Commit, changes: changes})
+		line.call(t.Context(), func() { line.add(commitsOf("", "+x=1", "", "acl=1")) })
+		line.close(t.Context(), part.Schedule{To: 9})
+		line.tally.Settle([]int64{letIn})
+		if h := line.tally.Sum(func(measure.Second) bool { return true }, measure.Smallest); h.Count != 1 || h.Max != want {
+			t.Errorf("let in at %d: %d samples of up to %v ms", letIn, h.Count, h.Max)
 		}
 	}
 }

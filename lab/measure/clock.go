@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// Time is microseconds since 1970 by Postgres's clock, which stamps the commits.
+// Time is microseconds since 1970 by Postgres's clock, which stamps the commits, less any steps of it during the run.
 type Time int64
 
 // Second is a whole second of that clock.

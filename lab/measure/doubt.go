@@ -18,22 +18,39 @@ type Doubt struct {
 	From, Until   Time
 	Claims        json.RawMessage
 	Queries       []protocol.Query
+
+	Smallest bool // it is also a sample of that wait,
+	Others   Time // which is no shorter than the commit's other deliveries, up to this time
 }
 
-// Doubt holds a sample back until Settle.
-func (t *Tally) Doubt(d Doubt) {
+// Doubt holds a sample back until Settle. To make room, it may count one in full, and returns that.
+func (t *Tally) Doubt(d Doubt) (counted Doubt, ok bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.doubt(d)
+	return t.doubt(d)
 }
 
-func (t *Tally) doubt(d Doubt) {
+// DoubtSmallest takes a commit with one of the smallest audiences, and its last delivery that is not in doubt. It
+// reports whether others are, which then stand for the commit.
+func (t *Tally) DoubtSmallest(commit uint64, others Time) (doubted bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i := range t.Doubts {
+		if d := &t.Doubts[i]; d.Commit == commit {
+			d.Smallest, d.Others, doubted = true, others, true
+		}
+	}
+	return doubted
+}
+
+func (t *Tally) doubt(d Doubt) (counted Doubt, ok bool) {
 	longer := func(a, b Doubt) int { return cmp.Compare(b.Until-b.From, a.Until-a.From) }
 	i, _ := slices.BinarySearchFunc(t.Doubts, d, longer)
 	if t.Doubts = slices.Insert(t.Doubts, i, d); len(t.Doubts) > maxDoubts {
-		t.count(t.Doubts[maxDoubts], 0)
-		t.Doubts = t.Doubts[:maxDoubts]
+		counted, ok, t.Doubts = t.Doubts[maxDoubts], true, t.Doubts[:maxDoubts]
+		t.count(counted, 0)
 	}
+	return counted, ok
 }
 
 // Settle counts each of Doubts from the time at which its rows were let in, or in full if that is 0 or not given.
@@ -48,6 +65,9 @@ func (t *Tally) Settle(letIn []int64) {
 }
 
 func (t *Tally) count(d Doubt, letIn Time) {
+	if d.Smallest {
+		t.histogram(Smallest, d.From.Second()).Add(max(d.Until.MS(max(d.From, letIn)), d.Others.MS(d.From)), 1)
+	}
 	if letIn > d.From {
 		t.histogram(StrictCommit, d.From.Second()).Add(d.Until.MS(d.From), 1)
 		t.Events["a row that entered was out of sight when it last changed, by SQL"]++

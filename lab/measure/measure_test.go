@@ -70,3 +70,30 @@ func TestOnlyTheLongestDoubtsAreHeldBackAndNoneIsLost(t *testing.T) {
 		t.Errorf("counted strictly, the longest is %v ms", strict)
 	}
 }
+
+func TestAStepMovesNeitherTheClockNorACommit(t *testing.T) {
+	s := Steady{Clock: NewClock()}
+	start := s.Clock.origin
+	at := func(ms Time) time.Time { return start.Add(time.Duration(ms) * time.Millisecond) }
+	const hour = 3_600_000
+	for _, c := range []struct {
+		now, committed, ahead, stampedAhead Time // in ms
+		steps                               bool
+	}{
+		{1000, 990, 0, 0, false}, {1500, 1400, 20_000, 20_000, true}, {1510, 1390, 20_000, 0, false},
+		{9000, 2000, 20_000, 20_000, false}, {30_000, 29_000, 20_000, 20_000, false},
+		{30_100, 30_090, 0, 0, true}, {30_110, 30_080, 0, 20_000, false}, {31_000, 31_000, 0, 0, false},
+		{32_000, 28_000, 0, 0, false}, // stamped long before it was written
+		{33_000, 33_000, -20_000, -20_000, true},
+	} {
+		stamp, step := (hour+c.committed+c.stampedAhead)*1000, time.Duration(0)
+		got, fits := s.Convert(stamp, at(c.now))
+		if !fits {
+			step = s.Adjust(at(c.now), at(c.now), (hour+c.now+c.ahead)*1000)
+			got, _ = s.Convert(stamp, at(c.now))
+		}
+		if got != (hour+c.committed)*1000 || s.Clock.At(at(c.now)) != (hour+c.now)*1000 || (step != 0) != c.steps {
+			t.Errorf("%+v: committed at %d, the clock at %d, a step of %v", c, got, s.Clock.At(at(c.now)), step)
+		}
+	}
+}

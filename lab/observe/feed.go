@@ -9,7 +9,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/load"
 	"github.com/levada-sync/levada/lab/measure"
@@ -26,17 +25,7 @@ func (o *observer) committed(c check.Commit) {
 	commit := part.Commit{
 		Version: c.End, Time: measure.Time(c.Time.UnixMicro()), Hot: slices.Contains(c.Marks, load.HotMark),
 	}
-	for _, touch := range c.Rows {
-		content := part.Unknown
-		if touch.Op == 'D' {
-			content = part.Deleted
-		} else if touch.Row != nil {
-			content = part.ContentOf(project(touch.Row, o.workload.Synced(touch.Table)))
-		}
-		commit.Touches = append(commit.Touches, part.Touch{
-			Row: part.NewRowID(part.TableID(touch.Table), touch.Key), Content: content, Created: touch.Op == 'I',
-		})
-	}
+	commit.Touches, commit.Layouts = o.layouts.touches(c)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.unsent = append(o.unsent, commit)
@@ -49,19 +38,6 @@ func (o *observer) committed(c check.Commit) {
 		default:
 		}
 	}
-}
-
-// project leaves out the columns that are not synced, if there are any.
-func project(whole row.Row, synced []bool) (projected row.Row) {
-	if synced == nil {
-		return whole
-	}
-	for i, keep := range synced {
-		if keep {
-			projected = projected.Append(whole.Cell(i))
-		}
-	}
-	return projected
 }
 
 // feed passes the commits on to the load processes. One that stops reading is given up within a minute, which bounds

@@ -68,6 +68,7 @@ type Observation struct {
 type observer struct {
 	Config
 	workload *workload.Workload
+	layouts  *layouts // belongs to the capture's goroutine
 	clock    *measure.Clock
 	fail     context.CancelCauseFunc
 	fenced   chan struct{}
@@ -91,9 +92,13 @@ func Run(ctx context.Context, config Config) (*Observation, error) {
 	if err := o.prepare(ctx); err != nil {
 		return nil, err
 	}
+	keeper, err := o.followClock(ctx)
+	if err != nil {
+		return nil, err
+	}
 	capture, err := check.StartCapture(ctx, check.CaptureConfig{
 		Upstream: o.Plan.Upstream, Standby: o.Plan.Standby, Dir: filepath.Join(o.Dir, captureDir),
-		OnCommit: o.committed,
+		OnCommit: o.committed, Convert: func(stamp time.Time) time.Time { return keeper.convert(ctx, stamp) },
 	})
 	if err != nil {
 		return nil, err
@@ -121,13 +126,10 @@ func (o *observer) prepare(ctx context.Context) (err error) {
 	if err := o.workload.Check(ctx, o.Plan.Upstream); err != nil {
 		return err
 	}
+	o.layouts = newLayouts(o.workload.Config(""))
 	histories := filepath.Join(o.Dir, historiesDir)
-	err = errors.Join(os.RemoveAll(histories), os.MkdirAll(histories, 0o755),
+	return errors.Join(os.RemoveAll(histories), os.MkdirAll(histories, 0o755),
 		os.WriteFile(filepath.Join(o.Dir, rulesFile), o.workload.RulesJSON(), 0o644))
-	if err != nil {
-		return err
-	}
-	return o.followClock(ctx)
 }
 
 func (o *observer) conduct(ctx context.Context) error {

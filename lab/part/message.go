@@ -93,15 +93,35 @@ type Commit struct {
 	Version uint64
 	Time    measure.Time
 	Hot     bool
+	Layouts []Layout // that no earlier commit had; they are numbered from 0 through the whole run
 	Touches []Touch
+}
+
+// Layout is a table's columns at some time.
+type Layout struct {
+	Columns  []string
+	Synced   []string // those of them that a client must have
+	Migrated bool     // the table has been, so a client may lack some for a while
 }
 
 // Touch is what a commit did to one row.
 type Touch struct {
-	Row     RowID
-	Content Content
-	Created bool
+	Row    RowID
+	Op     Op
+	Layout int32
+	Cells  []Content // by the layout's columns; nil after a delete, or if the slot left out a value
 }
+
+// Op is a kind of Touch.
+type Op byte
+
+// The kinds.
+const (
+	Insert  Op = 'I'
+	Update  Op = 'U'
+	Delete  Op = 'D'
+	Migrate Op = 'M' // the row is as a migration of its table left it, changed or not
+)
 
 // RowID stands for a table and a key.
 type RowID uint64
@@ -112,17 +132,15 @@ func TableID(name string) uint64 { return xxhash.Sum64String(name) }
 // NewRowID takes a key as the protocol encodes it.
 func NewRowID(table uint64, key []byte) RowID { return RowID(table ^ xxhash.Sum64(key)) }
 
-// Content stands for a row's values.
+// Content stands for some of a row's values. It is the sum of the contents of their cells, so a client's row can be
+// compared with Postgres's whichever columns its schema has, and in whatever order.
 type Content uint32
 
-// Contents that are not a row's.
-const (
-	Unknown Content = iota // the slot left out a value
-	Deleted
-)
+// ColumnID returns what CellContent needs of a column.
+func ColumnID(name string) uint32 { return uint32(xxhash.Sum64String(name)) }
 
-// ContentOf takes a row as the protocol encodes it.
-func ContentOf(row []byte) Content { return max(Deleted+1, Content(protocol.Hash(0, row))) }
+// CellContent takes one cell as the protocol encodes it, with its length.
+func CellContent(column uint32, cell []byte) Content { return Content(protocol.Hash(column, cell)) }
 
 const sendPatience = time.Minute
 

@@ -32,7 +32,8 @@ func New(observed *observe.Observation) *Report {
 	seen.Tally = seen.Tally.Snapshot()
 	seen.Tally.Settle(nil)
 	r := &Report{
-		Problems: []string{}, Warnings: []string{}, Workload: seen.Name, Scale: plan.Scale, Seed: plan.Seed,
+		Missed: []string{}, Problems: []string{}, Warnings: []string{},
+		Workload: seen.Name, Scale: plan.Scale, Seed: plan.Seed,
 		Nodes: len(plan.Nodes), Seconds: plan.Seconds, WarmupS: plan.WarmupSeconds, Churn: plan.Churn,
 		Clients: plan.Clients, FullClients: plan.FullClients,
 		Events: seen.Tally.Events, ViolationsInLoad: seen.Tally.Violations,
@@ -48,6 +49,7 @@ func New(observed *observe.Observation) *Report {
 	b.generators()
 	b.timeline()
 	b.bounds()
+	b.missed()
 	r.Checked(nil)
 	return r
 }
@@ -217,5 +219,22 @@ func (b *builder) bounds() {
 		atMost("node memory for each client, KB", round(float64(r.BytesPerClient)/1000), 200, 50)
 		r.Bounds = append(r.Bounds, Bound{"clients for each core", r.ClientsPerCore, least, aim,
 			r.ClientsPerCore >= least})
+	}
+}
+
+// missed excuses, in a failure window, only what a fault is meant to cause. Waits for ever are never excused.
+func (b *builder) missed() {
+	r, counts := b.report, map[string]int64{}
+	for miss := range measure.Misses {
+		excusable := miss == measure.Dropped || miss == measure.Resynced || miss == measure.Refused
+		if n := b.Tally.Total(func(s measure.Second) bool { return !excusable || !b.failing(s) }, miss); n > 0 {
+			counts[string(miss)] = n
+		}
+	}
+	r.Missed = append(r.Missed, counted(counts)...)
+	for _, bound := range r.Bounds {
+		if !bound.Holds {
+			r.Missed = append(r.Missed, fmt.Sprintf("%s: %v against %v", bound.Name, bound.Value, bound.Bound))
+		}
 	}
 }

@@ -18,7 +18,9 @@ import (
 
 // Report is one run. Waits leave out the failure windows, which Failure has.
 type Report struct {
-	Passed   bool     `json:"passed"`
+	Verdict  string   `json:"verdict"`
+	Passed   bool     `json:"passed"`   // the run is valid and broke no promise, whatever it missed
+	Missed   []string `json:"missed"`   // the misses that no fault explains, and the bounds that do not hold
 	Problems []string `json:"problems"` // why the run is not valid
 	Warnings []string `json:"warnings"`
 
@@ -179,6 +181,7 @@ func (r *Report) Checked(result *check.Result) {
 		r.Broken = fmt.Sprintf("%d violations: %s", r.Violations, strings.Join(counted(kinds), ", "))
 	}
 	r.Passed = len(r.Problems) == 0 && r.Violations == 0 && result != nil && result.Passed()
+	r.Verdict = r.verdict()
 }
 
 // Err says why the run did not pass, or is nil.

@@ -124,3 +124,23 @@ func TestStallWithoutOutages(t *testing.T) {
 		t.Error(r.Summary())
 	}
 }
+
+func TestARunThatMissesIsNoPlainPass(t *testing.T) {
+	for want, spoil := range map[string]func(*observe.Observation){
+		"PASSED":                          func(seen *observe.Observation) { seen.Tally.Add(measure.Dropped, 120e6, 1) },
+		"MISSED: 1 × dropped connection.": func(seen *observe.Observation) { seen.Tally.Add(measure.Dropped, 140e6, 1) },
+		"MISSED: 1 × update never arrived.": func(seen *observe.Observation) {
+			seen.Tally.Add(measure.NeverArrived, 120e6, 1)
+		},
+		"MISSED: query opened to complete, p99 ms: 2000 against 1000.": func(seen *observe.Observation) {
+			seen.Tally.Waited(measure.Open, 140e6, 142e6)
+		},
+	} {
+		seen := steady(1000)
+		seen.Plan.Clients, seen.Faults = 10_000, []part.Fault{{Name: "kill", From: 120e6, To: 120e6}}
+		spoil(seen)
+		if r := judge(seen, clean); !r.Passed || !strings.HasPrefix(r.Verdict, want) {
+			t.Errorf("want %q, got %q", want, r.Verdict)
+		}
+	}
+}

@@ -77,19 +77,13 @@ func (r *Report) checkLines() []string {
 }
 
 func (r *Report) verdict() string {
-	var missed []string
-	for _, bound := range r.Bounds {
-		if !bound.Holds {
-			missed = append(missed, bound.Name)
-		}
-	}
 	switch {
 	case r.Check == nil && r.Violations == 0 && len(r.Problems) == 0:
 		return "NOT CHECKED YET"
 	case !r.Passed:
 		return "FAILED: " + r.Err().Error()
-	case len(missed) > 0:
-		return "PASSED, but outside the target's bounds for: " + strings.Join(missed, "; ")
+	case len(r.Missed) > 0:
+		return "MISSED: " + strings.Join(r.Missed, "; ") + ". No answer was wrong."
 	}
 	return "PASSED, within the target's bounds"
 }

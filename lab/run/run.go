@@ -22,6 +22,7 @@ import (
 	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/database"
 	"github.com/levada-sync/levada/lab/fault"
+	"github.com/levada-sync/levada/lab/load"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/observe"
 	"github.com/levada-sync/levada/lab/part"
@@ -100,6 +101,9 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 	defer replay.Remove()
 	checked, checkErr := seen.Check(ctx, r.observed(), replay.URL(database.Name), r.CheckedStates)
 	r.done("checking")
+	if seen.Tally.Events[load.NewEpoch] > 0 && (r.fault == nil || !r.fault.EndedEpoch()) {
+		seen.Tally.Violation("%v: an epoch ended with no fault to end it", check.NoNeedlessNo)
+	}
 	result = report.New(seen)
 	result.Took = r.took
 	result.Warnings = append(result.Warnings, r.warnings...)

@@ -1,0 +1,223 @@
+package check
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	// visibleAfter is how long a commit that a client has seen may yet be hidden from Postgres's other sessions.
+	visibleAfter = 2 * time.Second
+	// maxSittings bounds the cost of one appeal, which is left undecided beyond it.
+	maxSittings = 300
+)
+
+// appeal asks whether a write was rejected needlessly. The node checked its rule at some time between its sending and
+// its rejection, so it wins only if SQL allows it at every version between. Whatever is not certain dismisses it.
+type appeal struct {
+	write     *write
+	from      uint64
+	rows      []rowName
+	tables    []string // in which any change concerns it
+	sittings  int
+	dismissed atomic.Bool
+	doubted   atomic.Bool // it was dismissed for a doubt, and not for the rule
+}
+
+// sending is what the checker knows of the first time that a write was sent.
+type sending struct {
+	version uint64 // of the replica
+	micros  int64
+	claims  map[string]json.RawMessage
+	varied  bool // it was sent again under other claims
+}
+
+func (w *write) sentUnder(s sending) {
+	s.claims = maps.Clone(s.claims)
+	delete(s.claims, "exp")
+	if w.sent == nil {
+		w.sent = &s
+	}
+	w.sent.varied = w.sent.varied ||
+		!maps.EqualFunc(w.sent.claims, s.claims, func(a, b json.RawMessage) bool { return sameJSON(a, b) })
+}
+
+// appeals has those that wait, by their first version, and those that are being heard.
+type appeals struct {
+	*checker
+	all, waiting, open []*appeal
+}
+
+func (e *effects) planAppeals(writes []*write) *appeals {
+	all := &appeals{checker: e.checker}
+	for _, w := range writes {
+		if !w.rejected || w.code != protocol.Forbidden && w.code != protocol.NotFound || w.mutator || w.sent.varied ||
+			len(w.ops) == 0 || len(e.ofWrite[w]) != len(w.ops) {
+			continue
+		}
+		a := &appeal{write: w}
+		visible := sort.Search(len(e.micros), func(i int) bool {
+			return e.micros[i] > w.sent.micros-visibleAfter.Microseconds() || e.commits[i] > w.sent.version
+		})
+		if visible > 0 {
+			a.from = e.commits[visible-1]
+		}
+		if era := e.eraAt(w.version); era == e.eraAt(a.from) && a.plan(era, e.ofWrite[w]) {
+			all.all = append(all.all, a)
+		}
+	}
+	sort.Slice(all.all, func(i, j int) bool { return all.all[i].from < all.all[j].from })
+	all.waiting = all.all
+	return all
+}
+
+// plan reports whether each op can be judged by the database as it was before the write.
+func (a *appeal) plan(e *era, planned []*effect) bool {
+	for _, op := range planned {
+		name := nameRow(op.table, op.key)
+		if slices.Contains(a.rows, name) || op.verb == "delete" && op != planned[len(planned)-1] {
+			return false
+		}
+		a.rows = append(a.rows, name)
+		for _, t := range e.catalog {
+			if rule := e.rules[op.table.Name].Write; rule != nil && rule.reads([]string{t.Name}) {
+				a.tables = append(a.tables, t.Name)
+			}
+		}
+	}
+	if slices.ContainsFunc(planned, func(op *effect) bool { return slices.Contains(a.tables, op.table.Name) }) {
+		return false
+	}
+	for _, op := range planned {
+		if slices.ContainsFunc(op.table.Key, func(i int) bool { return !op.table.Columns[i].Type.spelledOneWay() }) {
+			a.tables = append(a.tables, op.table.Name)
+		}
+	}
+	return true
+}
+
+// spelledOneWay says that equal values have equal text, as 1.5 and 1.50 have not.
+func (t *valueType) spelledOneWay() bool {
+	return slices.Contains([]string{"int", "uuid", "enum", "bool", "date", "time", "timestamp", "bytes"}, t.Kind) ||
+		t.Name == "text" || t.Name == "varchar"
+}
+
+// begin returns the appeals whose first version is before this one.
+func (as *appeals) begin(version uint64) (due []*appeal) {
+	for ; len(as.waiting) > 0 && as.waiting[0].from < version; as.waiting = as.waiting[1:] {
+		due = append(due, as.waiting[0])
+	}
+	as.open = append(as.open, due...)
+	return due
+}
+
+// touchedBy returns the appeals whose answer a commit may have changed.
+func (as *appeals) touchedBy(tx *transaction) (due []*appeal) {
+	as.open = slices.DeleteFunc(as.open, func(a *appeal) bool { return a.dismissed.Load() || a.write.version <= tx.End })
+	tables := as.eraAt(tx.End).catalog
+	for _, a := range as.open {
+		if !slices.ContainsFunc(tx.Changes, func(c change) bool { return a.concerns(&c, tables[c.Table]) }) {
+			continue
+		}
+		if a.sittings++; a.sittings > maxSittings {
+			a.dismiss(true)
+		} else {
+			due = append(due, a)
+		}
+	}
+	return due
+}
+
+func (a *appeal) concerns(c *change, t *table) bool {
+	return c.Op == opTruncate || slices.Contains(a.tables, t.Name) ||
+		slices.ContainsFunc(c.keys(t), func(key []string) bool { return slices.Contains(a.rows, nameRow(t, key)) })
+}
+
+func (a *appeal) dismiss(doubted bool) {
+	if !a.dismissed.Swap(true) {
+		a.doubted.Store(doubted)
+	}
+}
+
+func (a *appeal) hear(ctx context.Context, j *judge) ([]Violation, error) {
+	for _, op := range a.write.ops {
+		x := j.translation(&asked{}, a.write.sent.claims, false)
+		var allowed, plain bool
+		sql := x.allowed(op)
+		err := x.err
+		if err == nil {
+			err = j.conn.QueryRow(ctx, sql, x.args...).Scan(&allowed, &plain)
+		}
+		if err != nil && (ctx.Err() != nil || j.conn.IsClosed()) {
+			return nil, err
+		}
+		if err != nil || !allowed || !plain {
+			a.dismiss(err != nil || allowed)
+			break
+		}
+	}
+	return nil, nil
+}
+
+// A trigger may change the row, or what the rule reads, before the rule is checked.
+const noTriggerSQL = `NOT EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal
+	AND (tgrelid = %s::regclass OR tgrelid IN (SELECT relid FROM pg_partition_tree(%[1]s))))`
+
+// allowed selects whether an op's rule holds for its row before and after, and whether that is the whole story.
+func (x *translation) allowed(op protocol.Op) string {
+	verb, name := opTarget(op)
+	s, rule := x.source(name, true), x.rules[name].Write
+	if rule == nil || x.err != nil {
+		return "SELECT false, true"
+	}
+	var sameKey, after []string
+	for position, c := range s.table.Columns {
+		value, given := op.Row[c.Name]
+		text := "lab_old." + c.sql()
+		if given {
+			text = x.bind(x.text(c.Type, value), "", c.Declared)
+		}
+		if slices.Contains(s.table.Key, position) {
+			sameKey = append(sameKey, fmt.Sprintf("%s.%s = %s", s.alias, c.sql(), text))
+		}
+		if !slices.Contains(rule.columns(nil, name), Column{name, c.Name}) {
+			continue
+		}
+		if after = append(after, text+" AS "+c.sql()); !given && (c.Generated || verb == "insert" || verb == "upsert") {
+			x.fail(errors.New("the rule reads a value that Postgres makes"))
+		}
+	}
+	holds := x.condition(rule, s)
+	old := fmt.Sprintf("SELECT %s.*, %s AS lab_holds FROM %s WHERE %s", s.alias, holds, x.from(s),
+		strings.Join(sameKey, " AND "))
+	holdsAfter := fmt.Sprintf("(SELECT %s FROM (SELECT %s) %s)", holds, strings.Join(after, ", "), s.alias)
+	verdict := map[string]string{
+		"insert": "lab_found IS NULL AND " + holdsAfter, "upsert": "(lab_found IS NULL OR lab_holds) AND " + holdsAfter,
+		"update": "lab_holds AND " + holdsAfter, "delete": "lab_holds",
+	}[verb]
+	return fmt.Sprintf("SELECT (%s) IS TRUE, %s FROM (SELECT) lab_one LEFT JOIN (SELECT *, true AS lab_found FROM (%s) o) "+
+		"lab_old ON true", verdict, fmt.Sprintf(noTriggerSQL, quote(s.table.SQL)), old)
+}
+
+// close gives the verdicts, once every hearing is over.
+func (as *appeals) close() {
+	for _, a := range as.all {
+		if w := a.write; !a.dismissed.Load() {
+			as.findings.add(Violation{NoNeedlessNo, w.client, w.version, w.firstRow(), fmt.Sprintf(
+				"write %d was rejected as %s, though its rule allowed it ever since version %d", w.number, w.code, a.from)})
+		}
+		if !a.doubted.Load() {
+			as.findings.count(func(r *Result) { r.CheckedRejections++ })
+		}
+	}
+}

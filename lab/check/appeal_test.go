@@ -1,0 +1,84 @@
+package check
+
+import (
+	"testing"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/protocol"
+)
+
+const writtenRules = `{"Note": {"read": true, "write":
+	{"exists": {"from": "Team Member", "on": {"team": "team"}, "where": ["who", "=", {"auth": "sub"}]}}}}`
+
+func TestARejectionIsNeedlessOnlyIfTheRuleHeldThroughout(t *testing.T) {
+	t.Parallel()
+	const (
+		edit    = `{"update": "Note", "row": {"id": 1, "title": "x"}}`
+		trigger = `CREATE TRIGGER same BEFORE UPDATE ON "Note" FOR EACH ROW
+			EXECUTE FUNCTION suppress_redundant_updates_trigger()`
+	)
+	leaveAndJoin := []string{`DELETE FROM "Team Member"`, `INSERT INTO "Team Member" VALUES (1, 'ann')`}
+	for name, c := range map[string]struct {
+		ops, schema      string
+		meanwhile        []string
+		needless, judged int
+	}{
+		"an update":  {ops: edit, meanwhile: []string{`UPDATE "Note" SET title = 'y'`}, needless: 1, judged: 1},
+		"two ops":    {ops: edit + `, {"delete": "Note", "row": {"id": 2}}`, needless: 1, judged: 1},
+		"an insert":  {ops: `{"insert": "Note", "row": {"id": 7, "team": 1}}`, needless: 1, judged: 1},
+		"an upsert":  {ops: `{"upsert": "Note", "row": {"id": 7, "team": 1}}`, needless: 1, judged: 1},
+		"a takeover": {ops: `{"upsert": "Note", "row": {"id": 9, "team": 1}}`, judged: 1},
+		"a gift":     {ops: `{"update": "Note", "row": {"id": 1, "team": 2}}`, judged: 1},
+		"no row":     {ops: edit + `, {"delete": "Note", "row": {"id": 8}}`, judged: 1},
+		"no rule":    {ops: `{"delete": "Team Member", "row": {"team": 1, "who": "ann"}}`, judged: 1},
+		"a default":  {ops: `{"insert": "Note", "row": {"id": 7}}`},
+		"a trigger":  {ops: edit, schema: trigger},
+
+		"a right that went and came back": {ops: edit, meanwhile: leaveAndJoin, judged: 1},
+		"a row that went and came back": {ops: edit, judged: 1,
+			meanwhile: []string{`UPDATE "Note" SET id = 11 WHERE id = 1`, `UPDATE "Note" SET id = 1 WHERE id = 11`}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newForger(t, pgtest.Database(t, ledgerSQL, notesSQL+";"+c.schema), writtenRules)
+			f.connect(`{"sub": "ann"}`)
+			f.commit(`UPDATE "Note" SET title = 'z'`)
+			f.patch(protocol.Patch{}, nil)
+			f.write(false, "["+c.ops+"]")
+			for _, sql := range c.meanwhile {
+				f.commit(sql)
+			}
+			f.commit(f.claim(true))
+			f.settle(true, nil)
+			if r := f.finish(); r.ViolationCount != c.needless || r.ByPromise[NoNeedlessNo] != c.needless ||
+				r.CheckedRejections != c.judged {
+				t.Error(r)
+			}
+		})
+	}
+}
+
+func TestAResyncNeedsACause(t *testing.T) {
+	t.Parallel()
+	right := &protocol.Held{Digest: protocol.Hash(1, []byte("k"))}
+	for name, c := range map[string]struct {
+		held          *protocol.Held
+		epoch, schema string
+		needless      int
+	}{
+		"no cause": {right, "e", "s", 2}, "no keys": {nil, "e", "s", 0}, "wrong keys": {new(protocol.Held), "e", "s", 0},
+		"another epoch": {right, "d", "s", 0}, "another schema": {right, "e", "r", 0},
+	} {
+		k := &checker{findings: findings{result: Result{ByPromise: map[Promise]int{}}}}
+		client := &client{checker: k, schemas: map[string]*description{"r": {}, "s": {}}}
+		client.current = client.emptyState()
+		client.current.rows.Set(string(protocol.Items{}.Append(1, []byte("k"))), nil)
+		client.socket = &socket{epoch: "e", schema: client.schemas["s"],
+			offer: &protocol.Hello{Held: c.held, Schema: c.schema, Position: protocol.Position{Epoch: c.epoch}}}
+		client.checkReset(&protocol.Patch{First: true, Reset: true})
+		client.checkError(&protocol.Error{Code: protocol.BadResume})
+		if got := k.findings.result.ByPromise[NoNeedlessNo]; got != c.needless {
+			t.Errorf("%s: %d are needless", name, got)
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package load
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/lab/part"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// tableOf reads "a=1 b=2" as a table with a key and those columns, and its one row.
+func tableOf(text string) (names []string, data row.Row, cells []part.Content) {
+	for field := range strings.FieldsSeq("key=k " + text) {
+		name, value, _ := strings.Cut(field, "=")
+		names, data, cells = append(names, name), data.Append([]byte(value)), append(cells, cellOf(name, value))
+	}
+	return names, data, cells
+}
+
+// served is a patch to a version. A new revision, or a put, sends the row.
+type served struct {
+	version  uint64
+	revision int
+	row      string
+	put      bool
+}
+
+func serve(t *testing.T, patches []served) *replica {
+	r, revision := new(replica), -1
+	for _, s := range patches {
+		names, data, _ := tableOf(s.row)
+		var columns []any
+		for _, name := range names {
+			columns = append(columns, map[string]any{"name": name, "type": map[string]any{"kind": "text"}})
+		}
+		text, _ := json.Marshal(map[string]any{"tables": []any{
+			map[string]any{"id": 1, "name": "t", "key": []int{0}, "revision": s.revision, "columns": columns}}})
+		n, err := new(crowd).welcomed(&protocol.Welcome{Epoch: "e", SchemaID: string(text), Schema: text})
+		if err != nil {
+			t.Fatal(err)
+		}
+		p := &protocol.Patch{Reset: revision < 0, FromVersion: r.position.Version, FromStep: r.position.Step,
+			Version: s.version, Digest: r.digest}
+		if s.put || s.revision != revision {
+			p.Puts, p.Digest, revision = p.Puts.Append(1, data), protocol.Hash(1, data), s.revision
+		}
+		if _, err := r.apply(p, n); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return r
+}
+
+func TestRowsAreFollowedThroughMigrations(t *testing.T) {
+	line := newTimeline(measure.NewTally())
+	for i, text := range []string{"a=12 b=x", "a=12.00 b=x", "a=12.00 b=y", "b=y c=12.00"} {
+		names, _, cells := tableOf(text)
+		op := []part.Op{part.Update, part.Migrate}[i%2]
+		line.add([]part.Commit{{
+			Version: uint64(i + 1), Time: measure.Second(i + 1).Start(),
+			Layouts: []part.Layout{{Columns: names, Synced: names, Migrated: i > 0}},
+			Touches: []part.Touch{
+				{Row: part.NewRowID(part.TableID("t"), keyOf("k")), Op: op, Layout: int32(i), Cells: cells}},
+		}})
+	}
+	first := served{version: 1, row: "a=12 b=x"}
+	for name, c := range map[string]struct {
+		patches []served
+		stayed  bool
+		blamed  uint64 // the version
+	}{
+		"before":                       {patches: []served{first}},
+		"a column missing before":      {patches: []served{{version: 1, row: "b=x"}}, blamed: 1},
+		"rewritten":                    {patches: []served{first, {2, 1, "a=12.00 b=x", false}}},
+		"not rewritten":                {patches: []served{first, {2, 0, "a=12 b=x", false}}, blamed: 2},
+		"hidden":                       {patches: []served{first, {2, 1, "b=x", false}}},
+		"wrong while hidden":           {patches: []served{first, {3, 1, "b=x", false}}, blamed: 3},
+		"nameless":                     {patches: []served{first, {2, 0, "=12 b=x", false}}},
+		"put while nameless":           {patches: []served{first, {2, 0, "=1 b=x", false}, {3, 0, "=7 b=y", true}}},
+		"not put while nameless":       {patches: []served{first, {3, 0, "=12 b=x", false}}, blamed: 3},
+		"wrong before it was nameless": {patches: []served{{1, 0, "a=1 b=x", false}, {2, 0, "=1 b=x", false}}, blamed: 1},
+		"renamed, in another order":    {patches: []served{first, {4, 1, "c=12.00 b=y", false}}, stayed: true},
+		"values under swapped names":   {patches: []served{first, {4, 1, "b=12.00 c=y", false}}, blamed: 4},
+		"an old name kept":             {patches: []served{first, {4, 1, "a=12.00 b=y c=12.00", false}}, blamed: 4},
+		"hidden for ever":              {patches: []served{first, {4, 1, "b=y", false}}, stayed: true, blamed: 4},
+		"never migrated":               {patches: []served{{3, 0, "a=12.00 b=y", false}}, stayed: true, blamed: 4},
+	} {
+		until, blamed := measure.Time(0), uint64(0)
+		if c.stayed {
+			until = measure.Second(9).Start()
+		}
+		for _, commit := range line.stale(serve(t, c.patches), until, c.stayed) {
+			blamed = commit.version
+		}
+		if blamed != c.blamed {
+			t.Errorf("%s: version %d is blamed, want %d", name, blamed, c.blamed)
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package observe
+
+import (
+	"encoding/json"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/part"
+)
+
+// layouts turns the rows of commits into hashes of their cells, and numbers the sets of columns that those have.
+type layouts struct {
+	listed   map[string]struct{ Columns []string } // by the configuration; none stands for all
+	migrated map[string]bool
+	latest   map[string]*layout
+	count    int32
+}
+
+type layout struct {
+	number  int32
+	columns []string
+	ids     []uint32
+}
+
+func newLayouts(config []byte) *layouts {
+	var parsed struct {
+		Tables map[string]struct{ Columns []string }
+	}
+	_ = json.Unmarshal(config, &parsed) // the workload made it
+	return &layouts{listed: parsed.Tables, migrated: map[string]bool{}, latest: map[string]*layout{}}
+}
+
+func (s *layouts) touches(c check.Commit) (touches []part.Touch, fresh []part.Layout) {
+	for _, table := range c.Migrated {
+		s.migrated[table], s.latest[table] = true, nil
+	}
+	for _, t := range c.Rows {
+		touch := part.Touch{Row: part.NewRowID(part.TableID(t.Table), t.Key), Op: part.Op(t.Op)}
+		if t.Row != nil {
+			if known := s.latest[t.Table]; known == nil || !slices.Equal(known.columns, t.Columns) {
+				fresh = append(fresh, s.add(t.Table, t.Columns))
+			}
+			touch.Layout, touch.Cells = s.latest[t.Table].number, s.latest[t.Table].cells(t.Row)
+		}
+		touches = append(touches, touch)
+	}
+	return touches, fresh
+}
+
+func (s *layouts) add(table string, columns []string) part.Layout {
+	next, told := &layout{number: s.count, columns: columns}, part.Layout{Columns: columns, Migrated: s.migrated[table]}
+	for _, name := range columns {
+		next.ids = append(next.ids, part.ColumnID(name))
+		if listed := s.listed[table].Columns; listed == nil || slices.Contains(listed, name) {
+			told.Synced = append(told.Synced, name)
+		}
+	}
+	s.latest[table], s.count = next, s.count+1
+	return told
+}
+
+func (s *layout) cells(data row.Row) []part.Content {
+	cells := make([]part.Content, len(s.ids))
+	for i, id := range s.ids {
+		_, rest := data.Next()
+		cells[i], data = part.CellContent(id, data[:len(data)-len(rest)]), rest
+	}
+	return cells
+}
