@@ -2,7 +2,9 @@ package query
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
+	"math/bits"
 	"unicode"
 	"unicode/utf8"
 
@@ -139,15 +141,32 @@ func like(text, pattern []byte, fold bool, steps *int) bool {
 }
 
 // skipTo passes over ASCII that cannot start a match of what follows a %, which is nearly all the work of a search.
+// It looks for two characters, eight places at a time.
 func skipTo(text, pattern []byte, fold bool) []byte {
-	if len(pattern) == 0 || pattern[0] >= utf8.RuneSelf || pattern[0] == '_' || pattern[0] == '\\' {
+	if !plainAt(pattern, 0) {
 		return text
 	}
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
 	caseBit := bit(fold) << 5 // ignoring it on other than letters only skips less
+	if plainAt(pattern, 1) {
+		cases, first, second := ones*uint64(caseBit), ones*uint64(pattern[0]|caseBit), ones*uint64(pattern[1]|caseBit)
+		for ; len(text) > 8; text = text[8:] {
+			here, next := binary.LittleEndian.Uint64(text), binary.LittleEndian.Uint64(text[1:])
+			unlike := (here | cases ^ first) | (next | cases ^ second)
+			if stops := ((unlike-ones)&^unlike | here | next) & highs; stops != 0 {
+				return text[bits.TrailingZeros64(stops)/8:]
+			}
+		}
+	}
 	for len(text) > 0 && text[0] < utf8.RuneSelf && text[0]|caseBit != pattern[0]|caseBit {
 		text = text[1:]
 	}
 	return text
+}
+
+// plainAt reports whether a pattern has, at a place that no escape precedes, ASCII that stands for itself.
+func plainAt(pattern []byte, i int) bool {
+	return i < len(pattern) && pattern[i] < utf8.RuneSelf && pattern[i] != '_' && pattern[i] != '%' && pattern[i] != '\\'
 }
 
 func matchRune(pattern []byte, got rune, fold bool) (rest []byte, ok bool) {
@@ -158,6 +177,10 @@ func matchRune(pattern []byte, got rune, fold bool) (rest []byte, ok bool) {
 		return pattern[1:], true
 	case pattern[0] == '\\':
 		pattern = pattern[1:]
+	}
+	if want := rune(pattern[0]); want|got < utf8.RuneSelf {
+		const caseBit = 'a' - 'A'
+		return pattern[1:], got == want || fold && got^want == caseBit && 'a' <= got|caseBit && got|caseBit <= 'z'
 	}
 	want, size := utf8.DecodeRune(pattern)
 	return pattern[size:], got == want || fold && unicode.ToLower(got) == unicode.ToLower(want)
