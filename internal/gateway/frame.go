@@ -3,6 +3,7 @@ package gateway
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"strconv"
 	"sync"
 
@@ -17,32 +18,43 @@ type frames struct {
 	count int
 }
 
-// Large buffers are pooled apart, so that a burst of small frames does not pin one for each socket.
-const (
-	smallFrameBytes  = 2 << 10
-	pooledFrameBytes = 256 << 10
-)
+// Buffers are pooled by size, each twice the last, so that none has to grow, and a small frame does not pin a large one.
+const leastFrameBytes = 512
 
-var framePools [2]sync.Pool
+var framePools [10]sync.Pool
 
-func poolFor(size int) *sync.Pool {
-	if size <= smallFrameBytes {
-		return &framePools[0]
+// sizeClass returns the first pool whose buffers have so much room.
+func sizeClass(room int) int { return bits.Len(uint(room-1) / leastFrameBytes) }
+
+// withRoom returns the frames, which may be nil, in a buffer that also has room for a further payload.
+func (f *frames) withRoom(payload int) *frames {
+	room := payload + ws.MaxHeaderSize
+	if f == nil {
+		return newFrames(room)
 	}
-	return &framePools[1]
-}
-
-func newFrames(size int) *frames {
-	if f, ok := poolFor(size).Get().(*frames); ok {
+	if room += len(f.bytes); room <= cap(f.bytes) || sizeClass(room) >= len(framePools) {
 		return f
 	}
-	return &frames{bytes: make([]byte, 0, max(size+ws.MaxHeaderSize, 256))}
+	larger := newFrames(room)
+	larger.bytes, larger.count = append(larger.bytes, f.bytes...), f.count
+	f.release()
+	return larger
+}
+
+func newFrames(room int) *frames {
+	if class := sizeClass(room); class < len(framePools) {
+		if f, ok := framePools[class].Get().(*frames); ok {
+			return f
+		}
+		room = leastFrameBytes << class
+	}
+	return &frames{bytes: make([]byte, 0, room)}
 }
 
 func (f *frames) release() {
-	if cap(f.bytes) <= pooledFrameBytes {
+	if class := sizeClass(cap(f.bytes)); class < len(framePools) {
 		f.bytes, f.count = f.bytes[:0], 0
-		poolFor(cap(f.bytes)).Put(f)
+		framePools[class].Put(f)
 	}
 }
 

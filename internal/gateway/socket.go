@@ -108,8 +108,9 @@ func (s *socket) send(op ws.OpCode, payload []byte, u urgency) {
 
 func (s *socket) queue(op ws.OpCode, payload []byte, u urgency) {
 	if s.queued == nil {
-		s.queued, s.urgency = newFrames(len(payload)), u
+		s.urgency = u
 	}
+	s.queued = s.queued.withRoom(len(payload))
 	s.queued.add(op, payload)
 	s.urgency = min(s.urgency, u)
 	s.silence.Store(0)
@@ -217,7 +218,7 @@ func (s *socket) wake() {
 
 func (s *socket) wakeLocked() {
 	if s.parked != nil {
-		go s.parked()
+		runWarm(s.parked)
 		s.parked = nil
 	}
 }
