@@ -3,7 +3,7 @@
 .PHONY: build pack dev test soak lint postgres
 
 build:
-	go build -o bin/ ./cmd/...
+	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 pack: build node_modules
 	npm run pack -- --pack-destination bin

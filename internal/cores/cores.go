@@ -44,6 +44,8 @@ func Rush() {
 
 // Govern sets the number of cores until the context ends, unless the operator has set it.
 func Govern(ctx context.Context) {
+	slacken()
+	go keepHeapGathered(ctx)
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
@@ -74,6 +76,19 @@ func Govern(ctx context.Context) {
 		}
 		due = time.Since(started) + pause
 		alarm.Reset(pause)
+	}
+}
+
+// keepHeapGathered follows the heap as it grows.
+func keepHeapGathered(ctx context.Context) {
+	const gatherEvery = 5 * time.Second
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(gatherEvery):
+			gatherHeap()
+		}
 	}
 }
 
