@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// frameCost is what a frame counts against a sender's time. It is three times what making and writing one takes,
+	// frameCost is what a frame counts against a sender's time. It is twice what making and writing one takes,
 	// since the sender's core has other work.
-	frameCost = 25 * time.Microsecond
+	frameCost = 20 * time.Microsecond
 	// crowdingSpan is the time over which the use of the link and the senders is averaged: long enough to span bursts.
 	crowdingSpan = 5 * time.Second
 
