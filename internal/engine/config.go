@@ -28,8 +28,9 @@ type Config struct {
 	Applied      func(commit time.Time) // is told of each whole tick's oldest commit, once the views have it
 	Log          *slog.Logger
 
-	heavyLoad float64
-	mostLoops int
+	heavyLoad    float64
+	mostLoops    int
+	saturatedFor time.Duration
 }
 
 // Budget bounds what clients can ask of a node. A field that is zero takes its default.

@@ -19,10 +19,13 @@ const (
 	fullLoad     = 0.40 // a loop takes no arrivals beyond this, if another has room
 	heavyLoad    = 0.50 // and beyond this it hands groups on
 	// No further loop starts until the heaviest is busy for this many times heavyLoad in all, and has a core meanwhile.
-	saturated  = 1.7
-	farBehind  = 3 * time.Second
-	evenWithin = 0.4 // of the heaviest load; a move costs a first load, and arrivals even out the rest
-	moveShare  = 50  // a review moves at most one in so many of the clients
+	saturated = 1.7
+	// It must also have been so for this long, or be behind: a collection or a crowd of arrivals passes, but a loop stays.
+	saturatedFor  = 8 * time.Second
+	fallingBehind = time.Second
+	farBehind     = 3 * time.Second
+	evenWithin    = 0.4 // of the heaviest load; a move costs a first load, and arrivals even out the rest
+	moveShare     = 50  // a review moves at most one in so many of the clients
 )
 
 // crew is the loops of one run of ticks. Each has every tick, and its own hub with a part of the groups.
@@ -149,6 +152,7 @@ func (c *crew) supervise() {
 	clock := time.NewTicker(reviewEvery)
 	defer clock.Stop()
 	waits := coreWait{times: threadTimes}
+	var pressed time.Duration // the time for which the heaviest loop was saturated, less that for which it was not
 	for last := c.now(); ; {
 		select {
 		case <-clock.C:
@@ -159,13 +163,20 @@ func (c *crew) supervise() {
 		for _, l := range c.everyLoop() {
 			l.measure(now - last)
 		}
-		last = now
 		lightest, heaviest := c.extremes()
+		isSaturated := heaviest.busyShare.get() >= saturated*c.config.heavyLoad
+		if isSaturated {
+			pressed = min(pressed+now-last, 2*c.config.saturatedFor)
+		} else {
+			pressed = max(pressed-(now-last), 0)
+		}
+		last = now
 		switch {
 		case heaviest.load() < c.config.heavyLoad:
 		case lightest.load() < (1-evenWithin)*heaviest.load():
 			c.move(heaviest, lightest)
-		case heaviest.busyShare.get() < saturated*c.config.heavyLoad:
+		case !isSaturated:
+		case pressed < c.config.saturatedFor && heaviest.backlog()+c.config.Behind() < fallingBehind:
 		case len(c.all()) >= c.config.mostLoops:
 		case heaviest.busyShare.get()*waits.ranShare(now) >= c.leastRunning(heaviest):
 			c.shortHanded.Store(true)

@@ -30,6 +30,7 @@ type Engine struct {
 func New(config Config) *Engine {
 	config.Gap = cmp.Or(config.Gap, defaultGap)
 	config.heavyLoad = cmp.Or(config.heavyLoad, heavyLoad)
+	config.saturatedFor = cmp.Or(config.saturatedFor, saturatedFor)
 	// A core is left to the copy and the sockets.
 	config.mostLoops = cmp.Or(config.mostLoops, min(cores.Most()-1, maxLoops))
 	config.Log = cmp.Or(config.Log, slog.Default())

@@ -74,7 +74,7 @@ func newCounter(t *testing.T) (row.Epoch, func() store.Tick) {
 func TestABusyEngineSpreadsItsGroupsWithoutTheirNoticing(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	epoch, commit := newCounter(t)
-	e := New(Config{Gap: time.Nanosecond, heavyLoad: 1e-6, mostLoops: 3})
+	e := New(Config{Gap: time.Nanosecond, heavyLoad: 1e-6, mostLoops: 3, saturatedFor: 1})
 	first := commit()
 	version := first.Version
 	e.Begin(epoch, store.Tick{Version: version, Snapshot: first.Snapshot})

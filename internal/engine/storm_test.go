@@ -120,7 +120,7 @@ func TestARunEndsOrBreaksWhileClientsComeGoAndMove(t *testing.T) {
 		e := New(Config{
 			Gap: time.Nanosecond, Grace: 10 * time.Millisecond,
 			Damaged: func(err error) { damaged.Store(errors.Is(err, errBroken)) },
-			Log:     slog.New(slog.DiscardHandler), heavyLoad: 1e-6, mostLoops: 3,
+			Log:     slog.New(slog.DiscardHandler), heavyLoad: 1e-6, mostLoops: 3, saturatedFor: 1,
 		})
 		first := frail.lend(commit())
 		e.Begin(epoch, store.Tick{Version: first.Version, Snapshot: first.Snapshot})
