@@ -40,12 +40,15 @@ func appendTransaction(dst []byte, t *row.Transaction) []byte {
 
 // parseTransactions reads the body of a whole batch. The rows point into it.
 func parseTransactions(body []byte) ([]row.Transaction, error) {
-	const usualSize = 100
-	all := make([]row.Transaction, 0, len(body)/usualSize)
-	for len(body) > 0 {
-		if len(body) < sizeBytes || int64(binary.BigEndian.Uint32(body)) > int64(len(body)-sizeBytes) {
+	count := 0
+	for rest := body; len(rest) > 0; count++ {
+		if len(rest) < sizeBytes || int64(binary.BigEndian.Uint32(rest)) > int64(len(rest)-sizeBytes) {
 			return nil, errDamaged
 		}
+		rest = rest[sizeBytes+int(binary.BigEndian.Uint32(rest)):]
+	}
+	all := make([]row.Transaction, 0, count)
+	for len(body) > 0 {
 		end := sizeBytes + int(binary.BigEndian.Uint32(body))
 		t, err := parseTransaction(body[sizeBytes:end])
 		if err != nil {

@@ -91,11 +91,7 @@ func (h *Hub) addRows(g *Group, p *protocol.Patch) {
 	if resuming {
 		held = g.arriving.held
 	} else {
-		held.reset()
-		for _, id := range s.lost {
-			held.addKey(uint32(rows.Header(id).Table), h.keyOf(id))
-		}
-		held.sort()
+		h.holdLost()
 	}
 
 	s.puts = s.puts[:0]
@@ -112,6 +108,18 @@ func (h *Hub) addRows(g *Group, p *protocol.Patch) {
 	s.deletes, p.DeleteCount = held.appendUnclaimed(s.deletes[:0])
 	p.Puts, p.Deletes, p.Digest, p.Reset = s.puts, s.deletes, g.replica.digest, p.First && !resuming
 	g.replica.churn += p.DeleteCount
+}
+
+// holdLost puts the keys of the lost rows in scratch.replaced. They need no order unless a gained row may claim one.
+func (h *Hub) holdLost() {
+	s := &h.scratch
+	s.replaced.reset()
+	for _, id := range s.lost {
+		s.replaced.addKey(uint32(h.views.Rows.Header(id).Table), h.keyOf(id))
+	}
+	if len(s.gained) > 0 && len(s.lost) > 1 {
+		s.replaced.sort()
+	}
 }
 
 // keyOf returns a row's key, until the next call.

@@ -131,6 +131,7 @@ func (r *run) joinCrowds() {
 		i := slices.IndexFunc(t.crowds[hash], alike)
 		if i < 0 {
 			i = len(t.crowds[hash])
+			t.noteCrowd(hash)
 			t.crowds[hash] = append(t.crowds[hash], &crowd{hash: hash, table: r.root.Table, columns: columns})
 		}
 		c := t.crowds[hash][i]
@@ -160,9 +161,23 @@ func (t *router) leaveCrowds(v *View) {
 		t.crowds[p.hash] = slices.DeleteFunc(t.crowds[p.hash], func(c *crowd) bool { return c == p.crowd })
 		if len(t.crowds[p.hash]) == 0 {
 			delete(t.crowds, p.hash)
+			t.crowdsGone++
 		}
 	}
-	delete(t.places, v.id)
+	if delete(t.places, v.id); t.crowdsGone > len(t.crowds) {
+		t.crowdBits, t.crowdsGone = [len(t.crowdBits)]uint64{}, 0
+		for hash := range t.crowds {
+			t.noteCrowd(hash)
+		}
+	}
+}
+
+func (t *router) noteCrowd(hash uint32) {
+	t.crowdBits[int(hash/64)%len(t.crowdBits)] |= 1 << (hash % 64)
+}
+
+func (t *router) mayHaveCrowd(hash uint32) bool {
+	return t.crowdBits[int(hash/64)%len(t.crowdBits)]>>(hash%64)&1 != 0
 }
 
 // marked is the marks of one side of a change.

@@ -23,6 +23,9 @@ type router struct {
 	heads  arena.Index[nodeID] // by hash
 	crowds map[uint32][]*crowd // likewise
 	places map[uint32][]place  // by view
+	// crowdBits has a bit for each of the crowds' hashes, and for some that have gone. It spares most lookups in the map.
+	crowdBits  [1 << 9]uint64
+	crowdsGone int
 
 	olds    []draftRow // only their hashes
 	changes []routed
@@ -162,7 +165,14 @@ func (t *router) route(changes []store.Change, rows *Rows, reader store.Reader, 
 	for i := range t.changes {
 		t.heads.Expect(t.changes[i].hash)
 	}
-	t.changes = slices.DeleteFunc(t.changes, func(c routed) bool { return t.head(c.hash) == 0 && t.crowds[c.hash] == nil })
+	heard := t.changes[:0]
+	for i := range t.changes {
+		if c := &t.changes[i]; t.head(c.hash) != 0 || t.mayHaveCrowd(c.hash) && t.crowds[c.hash] != nil {
+			heard = append(heard, *c)
+		}
+	}
+	clear(t.changes[len(heard):])
+	t.changes = heard
 
 	// Changes are gathered by hash first, so that there are never more hits than nodes.
 	slices.SortFunc(t.changes, func(a, b routed) int { return cmp.Compare(a.hash, b.hash) })
