@@ -57,7 +57,7 @@ func (w words) how(op, parent *query.Operator) (lines []string) {
 		}
 	}
 	tested := slices.DeleteFunc(slices.Clone(op.Filter), func(c *query.Cond) bool {
-		return !slices.ContainsFunc(op.Paths, func(p *query.Path) bool { return !seeks(p, c) })
+		return !slices.ContainsFunc(op.Paths, func(p *query.Path) bool { return slices.Contains(p.Rest, c) })
 	})
 	if op.Where != nil {
 		tested = append(tested, op.Where.Parts...)
@@ -73,12 +73,6 @@ func (w words) how(op, parent *query.Operator) (lines []string) {
 		return append(lines, fmt.Sprintf("sort them by %s, and keep the first %d", order, op.Limit))
 	}
 	return append(lines, fmt.Sprintf("stop after %d, as they come in order of %s", op.Limit, order))
-}
-
-// seeks reports whether the path's index range has only rows that meet a test.
-func seeks(p *query.Path, c *query.Cond) bool {
-	return c == p.Lower || c == p.Upper ||
-		slices.ContainsFunc(p.Prefix, func(i int) bool { return p.Terms[i].Cond == c })
 }
 
 func (w words) path(op, parent *query.Operator, p *query.Path) string {

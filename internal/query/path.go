@@ -21,6 +21,7 @@ type Path struct {
 	Lower, Upper *Cond // tests of the column after the prefix
 	Sorted       int   // how many leading columns of the operator's order a scan follows
 	Reverse      bool
+	Rest         []*Cond // of the operator's Filter, the tests that a row can fail though the scan found it
 
 	Route *Route
 	Nudge *Route // if the operator has an Anchor
@@ -211,6 +212,20 @@ func (o *Operator) scan(index *row.Index, terms []Term) *Path {
 		p.follows = 0
 	}
 	return p
+}
+
+// ensures reports whether every row that the path's scans find passes a test.
+func (p *Path) ensures(c *Cond) bool {
+	return c == p.Lower || c == p.Upper || p.seeksBy(func(t Term) bool { return t.Cond == c })
+}
+
+// setRest must follow the last change of the operator's filter.
+func (o *Operator) setRest() {
+	for _, p := range append([]*Path{o.Own}, o.Paths...) {
+		if p != nil {
+			p.Rest = slices.DeleteFunc(slices.Clone(o.Filter), p.ensures)
+		}
+	}
 }
 
 func (p *Path) fitOrder(order, rest []row.Sort) {

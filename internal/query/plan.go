@@ -97,6 +97,9 @@ func newPlan(q *Query, rules *Rules, gate bool) *Plan {
 	}
 	p.unrouted = !slices.ContainsFunc(p.Roots, func(root *Operator) bool { return !root.Unrouted() })
 	rules.putFirst(p)
+	for _, o := range p.Operators {
+		o.setRest()
+	}
 	return p
 }
 

@@ -21,7 +21,9 @@ func (t *Type) Compare(a, b Cell) int {
 	switch t.Kind {
 	case Int, Date, Time, Timestamp:
 		return cmp.Compare(a.Int(), b.Int())
-	case Float, Numeric, Enum:
+	case Float: // NaN is last in Postgres, and first for cmp
+		return cmp.Compare(-b.Float(), -a.Float())
+	case Numeric, Enum:
 		var x, y [32]byte
 		return bytes.Compare(t.appendAscending(x[:0], a), t.appendAscending(y[:0], b))
 	}

@@ -130,9 +130,13 @@ func (s *Split) Reset(r Row) { s.Row, s.starts = r, append(s.starts[:0], 0) }
 
 // Cell is Row.Cell.
 func (s *Split) Cell(column int) Cell {
-	for len(s.starts) <= column {
-		_, rest := s.Row[s.starts[len(s.starts)-1]:].Next()
-		s.starts = append(s.starts, uint32(len(s.Row)-len(rest)))
+	for at := s.starts[len(s.starts)-1]; len(s.starts) <= column; s.starts = append(s.starts, at) {
+		if size := s.Row[at]; size < 0x80 {
+			at += uint32(max(size, 1))
+		} else {
+			_, rest := s.Row[at:].Next()
+			at = uint32(len(s.Row) - len(rest))
+		}
 	}
 	c, _ := s.Row[s.starts[column]:].Next()
 	return c

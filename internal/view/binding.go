@@ -114,15 +114,15 @@ func (r *run) listRoutes(f *filter) {
 	}
 }
 
-// matches tests the operator's join and filter.
-func (r *run) matches(op *query.Operator, parent row.Row, candidate *row.Split) bool {
+// matches tests the operator's join, and as much of its filter as is in doubt.
+func (r *run) matches(op *query.Operator, doubts []*query.Cond, parent row.Row, candidate *row.Split) bool {
 	r.steps = 0 // a few are part of reading any row
 	for _, j := range op.On {
 		if c := parent.Cell(j.Parent); c == nil || !op.Table.Type(j.Child).Equal(candidate.Cell(j.Child), c) {
 			return false
 		}
 	}
-	return r.testAll(op, op.Filter, candidate) &&
+	return r.testAll(op, doubts, candidate) &&
 		(op.Guarded == nil || !r.test(op, op.Guard, candidate) || r.testAll(op, op.Guarded, candidate))
 }
 

@@ -20,10 +20,11 @@ const (
 	crowdHashes = 8 // the most that such a window may have
 	crowdRuns   = 8 // hits of one member in a tick; the last takes all further changes
 
-	// More changes than this go to every member, where their work is bounded. Otherwise one test in so many is
-	// made the slow way, so that members are billed for about what they cost.
+	// More changes than this go to every member, where their work is bounded. Otherwise members take turns to be
+	// billed for what the crowd's tests cost, by a hit with no changes.
 	crowdChanges = 4096
-	billEvery    = 512
+	testsPerWork = 256
+	crowdBill    = 64 // in work
 	crowdWeight  = 64 // the cost of a crowd itself, in members
 )
 
@@ -217,11 +218,12 @@ func (t *router) hitCrowd(c *crowd, changes []routed, wanted func(view uint32) b
 		}
 	}
 	c.unbilled += (len(c.members) + crowdWeight) * len(changes)
-	for range min(c.unbilled/billEvery, len(c.members)) {
+	const tests = crowdBill * testsPerWork
+	for range min(c.unbilled/tests, len(c.members)) {
 		c.billed = (c.billed + 1) % len(c.members)
-		add(&c.members[c.billed], changes[:1])
+		add(&c.members[c.billed], nil)
 	}
-	c.unbilled %= billEvery
+	c.unbilled %= tests
 }
 
 func (t *router) markAll(c *crowd, changes []routed) []marked {

@@ -151,7 +151,7 @@ func (r *run) edge(w windowID) row.Row {
 func (r *run) belongs(w windowID, edge row.Row, t *row.Table, candidate *row.Split) bool {
 	op := r.operator(w)
 	return t == op.Table && (edge == nil || t.Compare(op.Order, candidate.Row, edge) <= 0) &&
-		r.matches(op, r.row(r.windows[w].parent), candidate)
+		r.matches(op, op.Filter, r.row(r.windows[w].parent), candidate)
 }
 
 // matters reports whether a hit can change its window. Most cannot, when many lists are cut from the same rows, and

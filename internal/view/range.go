@@ -10,8 +10,8 @@ import (
 // past, after a prefix of a sort key, sorts after every key that has the prefix.
 const past = 0xff
 
-// setRange sets r.low and r.high to the part of the index that a binding has to scan. It may be too wide, since
-// every row is filtered, and never too narrow. For a unique path, r.low is the key.
+// setRange sets r.low and r.high to the part of the index that a binding has to scan. It is exact for the path's
+// prefix and bounds, but may start before the edge or the cursor. For a unique path, r.low is the key.
 func (r *run) setRange(s *source, p *query.Path, binding []row.Cell) {
 	r.low = r.low[:0]
 	for i, term := range p.Prefix {

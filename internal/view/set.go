@@ -194,7 +194,9 @@ func (s *Set) expect(hits []hit) {
 func (r *run) tick() {
 	r.updated = false
 	for _, h := range r.hits {
-		if r.spend(r.operator(h.window), len(h.changes)) && r.matters(h) {
+		if h.changes == nil {
+			r.visited += crowdBill * visitsPerWork
+		} else if r.spend(r.operator(h.window), len(h.changes)) && r.matters(h) {
 			r.touch(h.window)
 			r.updated = true
 		}

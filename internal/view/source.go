@@ -82,7 +82,7 @@ func (s *source) needsRoute(p *query.Path) bool { return s.loose && len(p.Prefix
 
 func (r *run) wants(s *source, p *query.Path, candidate row.Row) bool {
 	r.candidate.Reset(candidate)
-	return r.matches(s.op, s.parent, &r.candidate) && (!s.needsRoute(p) || r.reaches(&s.filter, candidate)) &&
+	return r.matches(s.op, p.Rest, s.parent, &r.candidate) && (!s.needsRoute(p) || r.reaches(&s.filter, candidate)) &&
 		(s.after == nil || s.op.Table.Compare(s.op.Order, candidate, s.after) > 0)
 }
 
