@@ -16,8 +16,8 @@ import (
 func startCluster(t *testing.T, secure *tls.Config) (servers []*Server, urls []string) {
 	routes := []string{porttest.Addr(t), porttest.Addr(t), porttest.Addr(t)}
 	for i, route := range routes {
-		config := ServerConfig{Name: fmt.Sprint("log", i), Listen: "127.0.0.1:0", RouteListen: route, Routes: routes}
-		config.TLS = secure
+		config := ServerConfig{Name: fmt.Sprint("log", i), RouteListen: route, Routes: routes, TLS: secure}
+		config.Listen = porttest.Addr(t) // for it to come back on
 		servers = append(servers, startServer(t, config))
 		urls = append(urls, servers[i].URL())
 	}

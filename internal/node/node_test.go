@@ -11,6 +11,7 @@ import (
 	"github.com/levada-sync/levada/internal/auth"
 	"github.com/levada-sync/levada/internal/config"
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/ports/porttest"
 	"github.com/levada-sync/levada/internal/query"
 )
 
@@ -29,7 +30,7 @@ func TestNodeRunsInProcessAndLetsGoOfEverything(t *testing.T) {
 	must(err)
 	token, err := auth.Sign(settings.Auth, query.Values{"sub": []byte("1")}, time.Now().Add(time.Hour))
 	must(err)
-	options := Options{Data: t.TempDir(), Listen: "127.0.0.1:0", Shared: Shared{
+	options := Options{Data: t.TempDir(), Listen: porttest.Addr(t), Shared: Shared{
 		Upstream: pgtest.Database(t, "CREATE TABLE t (id int PRIMARY KEY)"), Config: settings,
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}}
@@ -38,7 +39,6 @@ func TestNodeRunsInProcessAndLetsGoOfEverything(t *testing.T) {
 		defer stop()
 		n, err := Open(options)
 		must(err)
-		options.Listen = n.Addr()
 		ended := make(chan error, 1)
 		go func() { ended <- n.Run(ctx) }()
 

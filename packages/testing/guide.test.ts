@@ -128,8 +128,13 @@ test("the guide leads to a live list and a mutator", { timeout: 300_000 }, async
   await expect.poll(() => alerts).toEqual([expect.stringContaining("todo_title_check")]);
   await expect.poll(shown).toEqual(["Typed here (Ada)", "Changed in psql (Ada)"]);
 
-  // With the backend down, the write shows and waits.
+  // Vite can miss an edit that comes while a page is loading the one before, as no person's does.
+  await page.goto("about:blank");
   await reader.follow(steps[6]!);
+  await page.goto(address);
+  await expect.poll(shown).toEqual(["Typed here (Ada)", "Changed in psql (Ada)"]);
+
+  // With the backend down, the write shows and waits.
   await reader.running.pop()!.stop();
   await page.getByText("Hand the rest to Ben").click();
   await expect.poll(shown).toEqual(["Changed in psql (Ada)"]);
