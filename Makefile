@@ -15,14 +15,15 @@ dev: build postgres node_modules
 	@bin/levada dev --mutators http://127.0.0.1:$(PORT)/api/mutate $(DEV) -- \
 		node_modules/.bin/vite examples/tallyboard/app --port $(PORT)
 
-# The end-to-end tests run alone, as they assert some times. No result is cached, as Go cannot see what the binary is.
-# Vetting is left to make lint.
+# Many tests mostly wait, so as many run at once on two cores as on thirty. The end-to-end tests run alone, as they
+# assert some times. No result is cached, as Go cannot see what the binary is. Vetting is left to make lint.
 test: export LEVADA_TEST_BINARY = $(CURDIR)/bin/levada
 test: export LEVADA_PG_TEMPLATES = $(CURDIR)/.tools/postgres-templates
 test: build postgres node_modules
-	go test -vet off -timeout 9m -count 1 $$(go list ./... | grep -v /e2e)
-	go test -vet off -timeout 9m -count 1 -parallel 6 ./e2e
+	@scripts/postgres.sh 17 >/dev/null
 	@scripts/chromium.sh >/dev/null
+	go test -vet off -timeout 9m -count 1 -p 3 $$(go list ./... | grep -v /e2e)
+	go test -vet off -timeout 9m -count 1 -parallel 12 ./e2e
 	npm test
 
 # Every fault on both example workloads, for about an hour. SOAK adds flags, such as --seed 2 or a larger --scale.
@@ -40,5 +41,5 @@ postgres:
 	@scripts/postgres.sh >/dev/null
 
 node_modules: package-lock.json
-	npm ci
+	npm ci --no-audit --no-fund
 	@touch $@

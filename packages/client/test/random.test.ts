@@ -60,6 +60,7 @@ test("random cases, answered afresh and incrementally", { timeout: 240_000 + see
   const args = [
     "test",
     "./internal/oracle",
+    "-vet=off",
     "-timeout=0",
     "-run=RandomCases",
     `-seeds=${seeds}`,
