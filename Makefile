@@ -2,8 +2,11 @@
 
 .PHONY: build pack dev test soak lint postgres
 
+# Tests are built as the binary is, so that nothing is compiled twice.
+export CGO_ENABLED = 0
+
 build:
-	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+	go build -o bin/ ./cmd/...
 
 pack: build node_modules
 	npm run pack -- --pack-destination bin
