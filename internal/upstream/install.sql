@@ -221,7 +221,18 @@ create or replace function levada.lock_vouched() returns bigint
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
   perform pg_advisory_xact_lock(x'6c65766164610004'::bigint);
-  return (select last_value from levada.vouched);
+  return coalesce((select last_value from levada.vouched), 0);
+end $$;
+
+-- Needs that lock. On a promoted standby an unlogged sequence can be a page of zeros, which Postgres will not set.
+create or replace function levada.set_vouched(upto bigint) returns void
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  if not exists (select from levada.vouched) then
+    drop sequence levada.vouched;
+    create unlogged sequence levada.vouched minvalue 0;
+  end if;
+  perform setval('levada.vouched', upto);
 end $$;
 
 -- Writes a table's next note. It is exact if whatever changed in the catalog did so in this very transaction.
@@ -307,7 +318,7 @@ begin
   if reached = 0 then -- anything so far may have been delivered before the crash
     upto := pg_current_wal_insert_lsn() - '0/0';
   end if;
-  perform setval('levada.vouched', greatest(reached, upto));
+  perform levada.set_vouched(greatest(reached, upto));
 end $$;
 
 -- Stores a configuration, and returns the names of the tables for which it is another.

@@ -1,8 +1,10 @@
 package upstream
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -192,5 +194,26 @@ func TestNothingIsVouchedForUntilASnapshotShowsIt(t *testing.T) {
 	migrator.Wait()
 	if f.must(<-vouched); len(late) != 1 {
 		t.Fatalf("the late notes are %+v", late)
+	}
+}
+
+// The standby is older than what is installed, so it has levada.vouched only from the WAL.
+func TestAPromotedStandbyCanMintAndVouch(t *testing.T) {
+	t.Parallel()
+	for _, first := range []string{"select", "select levada.vouch(1, '{}', 0, '{}')"} {
+		primary := pgtest.Server(t, localpg.Options{})
+		pgtest.Exec(t, primary.URL("postgres"), "create database app")
+		standby := pgtest.Standby(t, primary, "second", localpg.Options{})
+		f := followUntriggered(t, primary.URL("app"))
+		end := f.heartbeat()
+		newFixture(t, standby.URL("app"), nil).awaitSQL(fmt.Sprintf("pg_last_wal_replay_lsn() - '0/0' > %d", end))
+		primary.Kill()
+		f.must(standby.Promote(f.ctx))
+		f.url = strings.Replace(f.url, fmt.Sprint(":", primary.Port()), fmt.Sprint(":", standby.Port()), 1)
+		f.db = newFixture(t, f.url, tables("m", "step")).db
+		f.exec(first)
+		f.wantNewEpoch(TailOptions{})
+		f.exec(nextStep)
+		f.stepsUpTo(0, f.heartbeat())
 	}
 }

@@ -226,7 +226,8 @@ func (c *claim) publish(ctx context.Context) (*state, error) {
 // freshNotes clears away the last epoch, and stores this process's configuration if Postgres has none.
 func (c *claim) freshNotes(ctx context.Context) ([]note, error) {
 	_, err := c.conn.Exec(ctx, `delete from levada.revision; delete from levada.fill; delete from levada.missed;
-		delete from levada.late; select setval('levada.vouched', (pg_current_wal_insert_lsn() - '0/0')::bigint);
+		delete from levada.late; select levada.lock_vouched();
+		select levada.set_vouched((pg_current_wal_insert_lsn() - '0/0')::bigint);
 		delete from levada.synced where note->'wanted' = 'null';
 		update levada.synced set note = note - 'filled' where note ? 'filled'; select levada.note(false)`)
 	if err != nil {
