@@ -67,6 +67,7 @@ const (
 	firstAttempt = 1 << 10 // rows that a root may read before the next is tried
 	quickReads   = 4       // times that, in an opening that is not thorough
 	unroutedCost = 1 << 14 // of testing every change of a table, in rows read at opening
+	lastChance   = 4       // where such a root has been cheapest all the same, the others first get this part of an attempt
 	retryEvery   = 256     // openings, a root that has been losing gets another chance
 	maxPlans     = 1 << 12
 )
@@ -115,11 +116,13 @@ func (o *Opener) race(opening *Opening) error {
 	first := max(least, 2*roots[0].reads)
 	if len(roots) == 1 {
 		first = most
+	} else if roots[0].penalty > 0 {
+		first = max(least/lastChance, 1)
 	}
 	for allowed := min(first, most); ; allowed = min(4*allowed, most) {
 		for i := range roots {
 			root := &roots[i]
-			if root.penalty > allowed && allowed < o.budget.OpenReads {
+			if root.penalty > allowed && allowed < o.budget.OpenReads && (i > 0 || allowed == first) {
 				continue
 			}
 			err := o.attempt(opening.form, root.Operator, allowed)
@@ -127,7 +130,7 @@ func (o *Opener) race(opening *Opening) error {
 				root.learn(o.work)
 				return nil
 			}
-			root.learn(4 * allowed)
+			root.fail(allowed, allowed == most)
 			if !errors.Is(err, ErrReopen) && (len(roots) == 1 || !errors.Is(err, ErrOverBudget)) {
 				return err
 			}
@@ -149,6 +152,16 @@ func (c *rootCost) learn(reads int) {
 		c.reads = reads + 1
 	}
 	c.reads += (reads + 1 - c.reads) / 8
+}
+
+// fail learns that a root needs more than some reads. If that was all that this opener gives, it may need any number.
+func (c *rootCost) fail(allowed int, all bool) {
+	const hopeless = 1 << 24
+	if all {
+		c.learn(min(max(4*allowed, 2*c.reads), hopeless))
+	} else {
+		c.learn(max(4*allowed, c.reads))
+	}
 }
 
 func (o *Opener) ranked(plan *query.Plan) []rootCost {
