@@ -83,6 +83,7 @@ func (g *generator) knobs() {
 		FirstAttempt: pick(g, 0, 0, 0, 1, 4), Listed: pick(g, 0, 1, 2), FutileHits: pick(g, 0, 1, 1),
 	}
 	g.c.Knobs.Strain.LongList = int(g.c.Seed % 3)
+	g.c.Knobs.Strain.ViaReads = [...]int{0, 0, 0, 4, 5}[g.c.Seed%5]
 	g.c.Knobs.ReviewMS = pick(g, -1, -1, 0)
 	g.c.Knobs.Gathered, g.c.Knobs.Unshared = pick(g, 0, 1, 2), g.chance(15)
 	if g.c.Knobs.Strain.FirstAttempt == 1 {

@@ -61,6 +61,14 @@ type Route struct {
 	Child      *row.Table
 	On         []Join
 	ChildTerms []Term
+
+	Via *Via // if a changed row need only reach the windows that one of its children would nudge
+}
+
+// Via finds the anchor's rows for a parent, whatever their values in the nudge's terms.
+type Via struct {
+	Path  *Path // its terms are all from the parent's key
+	Nudge *Route
 }
 
 var routeSeed = maphash.MakeSeed()
@@ -75,6 +83,25 @@ func (p *Path) setRoutes(o *Operator) {
 	p.Nudge = &Route{Table: o.Table, Columns: p.Route.Columns, Child: o.Anchor.Table, On: o.Anchor.On}
 	p.Nudge.ChildTerms = slices.DeleteFunc(o.Anchor.terms(nil), func(t Term) bool { return t.From != FromValue })
 	p.Nudge.ID = maphash.String(routeSeed, fmt.Sprint(name, o.Anchor.Table.ID, o.Anchor.On, columnsOf(p.Nudge.ChildTerms)))
+	if children := o.childrenByKey(); children != nil && len(p.Nudge.ChildTerms) > 0 {
+		p.Route.Via = &Via{Path: children, Nudge: p.Nudge}
+		p.Route.ID = maphash.String(routeSeed, fmt.Sprint(p.Nudge.ID, children.Index.Order))
+	}
+}
+
+// childrenByKey returns the path of a Via, or nil if no whole index serves it or the anchor's windows may lack rows.
+func (o *Operator) childrenByKey() *Path {
+	var terms []Term
+	for _, j := range o.Anchor.On {
+		if slices.Contains(o.Table.Key, j.Parent) {
+			terms = append(terms, Term{Column: j.Child, From: FromParent, Other: j.Parent})
+		}
+	}
+	unfiltered := Operator{Table: o.Anchor.Table, Limit: NoLimit, secret: o.Anchor.secret}
+	if p := unfiltered.scans(terms)[0]; len(p.Prefix) == len(p.Terms) && o.Anchor.Own == nil {
+		return p
+	}
+	return nil
 }
 
 // narrowed routes by the branches of an Or in the filter, if each has an equality. A thousand users' lists of one

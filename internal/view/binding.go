@@ -63,22 +63,30 @@ func (r *run) bind(p *query.Path, parent, driver row.Row) (n int) {
 func (r *run) routeHashes(w windowID) []uint32 {
 	r.hashes = r.hashes[:0]
 	for _, p := range r.operator(w).Routed {
-		cells, n := r.bindings(w, p, nil)
-		for i := range n {
-			key := r.low[:0]
-			for j, t := range p.Terms {
-				key = p.Route.Table.Type(t.Column).AppendSortKey(key, cells[i*len(p.Terms)+j], false)
-			}
-			r.hashes = append(r.hashes, r.budget.Hashes.route(p.Route, key))
-			if p.Nudge != nil {
-				for _, t := range p.Nudge.ChildTerms {
-					key = p.Nudge.Child.Type(t.Column).AppendSortKey(key, t.Cond.Args(&r.values).Cell(0), false)
-				}
-				r.hashes = append(r.hashes, r.budget.Hashes.route(p.Nudge, key))
-			}
-			r.low = key
-		}
+		r.addHashes(w, p, nil)
 	}
+	return r.sortedHashes()
+}
+
+func (r *run) addHashes(w windowID, p *query.Path, drivers []entryID) {
+	cells, n := r.bindings(w, p, drivers)
+	for i := range n {
+		key := r.low[:0]
+		for j, t := range p.Terms {
+			key = p.Route.Table.Type(t.Column).AppendSortKey(key, cells[i*len(p.Terms)+j], false)
+		}
+		r.hashes = append(r.hashes, r.budget.Hashes.route(p.Route, key))
+		if p.Nudge != nil {
+			for _, t := range p.Nudge.ChildTerms {
+				key = p.Nudge.Child.Type(t.Column).AppendSortKey(key, t.Cond.Args(&r.values).Cell(0), false)
+			}
+			r.hashes = append(r.hashes, r.budget.Hashes.route(p.Nudge, key))
+		}
+		r.low = key
+	}
+}
+
+func (r *run) sortedHashes() []uint32 {
 	slices.Sort(r.hashes)
 	return slices.Compact(r.hashes)
 }

@@ -22,6 +22,8 @@ type (
 const (
 	leads    markedWindow = 1 << 31 // the node is the first of its chain
 	followed markedWindow = 1 << 30 // by another of its window
+	// Such a node is in no chain. It starts a later row, has the one before as its next, and the drift as its view.
+	extends markedWindow = 1 << 29
 
 	nodeSize = int(unsafe.Sizeof(node{}))
 	nodeStep = nodeID(nodeSize / arena.Unit)
@@ -35,11 +37,33 @@ func (t *router) head(hash uint32) nodeID { return t.heads.First(hash) }
 
 // add registers a window that has no routes.
 func (t *router) add(v *View, w windowID, hashes []uint32) {
-	if len(hashes) == 0 {
-		return
+	if len(hashes) > 0 {
+		v.windows[w].routes = nodeID(t.memory.Allocate(len(hashes) * nodeSize))
+		t.link(v, w, v.windows[w].routes, hashes)
 	}
-	id := nodeID(t.memory.Allocate(len(hashes) * nodeSize))
-	v.windows[w].routes, v.routes = id, v.routes+int32(len(hashes))
+}
+
+// extend registers a window under further hashes, in a row of their own. It adds to the window's drift.
+func (t *router) extend(v *View, w windowID, hashes []uint32, drift int) {
+	first := node{view: uint32(t.drift(v, w) + drift), window: extends, next: v.windows[w].routes}
+	if len(hashes) > 0 {
+		first.window |= followed
+	}
+	id := nodeID(t.memory.Allocate((1 + len(hashes)) * nodeSize))
+	*t.node(id), v.windows[w].routes, v.routes = first, id, v.routes+1
+	t.link(v, w, id+nodeStep, hashes)
+}
+
+// drift returns by how many rows a window's drivers have changed since all its routes were made.
+func (t *router) drift(v *View, w windowID) int {
+	if id := v.windows[w].routes; id != 0 && t.node(id).window&extends != 0 {
+		return int(t.node(id).view)
+	}
+	return 0
+}
+
+func (t *router) link(v *View, w windowID, id nodeID, hashes []uint32) {
+	v.routes += int32(len(hashes))
 	for i, hash := range hashes {
 		n := t.node(id)
 		*n = node{view: v.id, window: markedWindow(w) | leads, prev: nodeID(hash), next: t.head(hash)}
@@ -56,24 +80,32 @@ func (t *router) add(v *View, w windowID, hashes []uint32) {
 }
 
 func (t *router) remove(v *View, w windowID) {
-	first, count := v.windows[w].routes, 0
-	if first == 0 {
-		return
-	}
-	for id, more := first, true; more; id, count = id+nodeStep, count+1 {
-		n := t.node(id)
-		if more = n.window&followed != 0; n.window&leads != 0 {
-			t.heads.Replace(t.memory, uint32(n.prev), id, n.next)
-		} else {
-			t.node(n.prev).next = n.next
+	for v.windows[w].routes != 0 {
+		first, count := v.windows[w].routes, 0
+		v.windows[w].routes = 0
+		for id, more := first, true; more; id, count = id+nodeStep, count+1 {
+			n := t.node(id)
+			if more = n.window&followed != 0; n.window&extends != 0 {
+				v.windows[w].routes = n.next
+			} else {
+				t.unlink(id, n)
+			}
 		}
-		if n.next != 0 {
-			next := t.node(n.next)
-			next.window, next.prev = next.window|n.window&leads, n.prev
-		}
+		t.memory.Free(arena.Block(first), count*nodeSize)
+		v.routes -= int32(count)
 	}
-	t.memory.Free(arena.Block(first), count*nodeSize)
-	v.windows[w].routes, v.routes = 0, v.routes-int32(count)
+}
+
+func (t *router) unlink(id nodeID, n *node) {
+	if n.window&leads != 0 {
+		t.heads.Replace(t.memory, uint32(n.prev), id, n.next)
+	} else {
+		t.node(n.prev).next = n.next
+	}
+	if n.next != 0 {
+		next := t.node(n.next)
+		next.window, next.prev = next.window|n.window&leads, n.prev
+	}
 }
 
 // The two functions below only warm the cache.

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/query"
@@ -9,32 +10,61 @@ import (
 // A driver is the selective side of an exists, such as "my watcher rows" in "issues that I watch". Its window holds
 // those rows, and the driven window is registered under each parent that they name, and reads nothing else.
 
+// Making all the routes again for each change of a long driver would cost as much as opening the view. So new ones are
+// added, and those of lost rows stay for a while: a route too many only brings rows that fail. Once the drivers have
+// drifted by a part of their length, the routes are made afresh.
+const (
+	driftShare = 4
+	leastDrift = 4
+	longDriver = longList / 8
+)
+
 // updateDrivers takes a window's drivers through the tick. If any changed, it returns for each path the entries that
-// its driver gained.
-func (r *run) updateDrivers(w windowID, op *query.Operator) (gained [][]entryID) {
+// its driver gained, and whether the window may have lost routes.
+func (r *run) updateDrivers(w windowID, op *query.Operator) (gained [][]entryID, rerouted bool) {
+	length, drift := 0, 0
 	for i, p := range op.Paths {
 		if p.Driver == nil || !r.driverTouched(p.Driver) {
 			continue
 		}
 		driver := r.child(0, p.Driver)
-		var had []RowID
 		for e := r.windows[driver].first; e != 0; e = r.entries[e].next {
-			had = append(had, r.entries[e].row)
+			r.entries[e].flags &^= stale // nothing shows them, so only new ones will have it
+			drift++
 		}
-		slices.Sort(had)
 		if r.update(driver); gained == nil {
 			gained = make([][]entryID, len(op.Paths))
 		}
 		for e := r.windows[driver].first; e != 0; e = r.entries[e].next {
-			if _, ok := slices.BinarySearch(had, r.entries[e].row); !ok {
-				gained[i] = append(gained[i], e)
+			if length++; r.entries[e].flags.has(stale) {
+				gained[i], drift = append(gained[i], e), drift+1
+			} else {
+				drift--
 			}
 		}
 	}
-	if gained != nil {
-		r.register(w)
+	if gained == nil {
+		return nil, false
 	}
-	return gained
+	if length < cmp.Or(r.budget.LongList, longDriver) || r.set.router.drift(r.View, w)+drift > leastDrift+length/driftShare {
+		r.register(w)
+		return gained, true
+	}
+	r.extendRoutes(w, gained, drift)
+	return gained, false
+}
+
+func (r *run) extendRoutes(w windowID, gained [][]entryID, drift int) {
+	r.hashes = r.hashes[:0]
+	for i, entries := range gained {
+		if entries != nil {
+			r.addHashes(w, r.operator(w).Paths[i], entries)
+		}
+	}
+	if r.err == nil && drift > 0 {
+		r.set.router.extend(r.View, w, r.sortedHashes(), drift)
+		r.checkRoutes(int(r.routes))
+	}
 }
 
 func (r *run) driverTouched(op *query.Operator) bool {
@@ -67,7 +97,7 @@ func (r *run) followDrivers(d *edit, gained [][]entryID) {
 
 	d.arrivals = slices.DeleteFunc(d.arrivals, func(a arrival) bool { return d.beyondEdge(a.Row) })
 	d.kept = slices.DeleteFunc(d.kept, func(e entryID) bool {
-		if r.reaches(&d.filter, r.row(e)) && !d.beyondEdge(r.row(e)) {
+		if (!d.rerouted || r.reaches(&d.filter, r.row(e))) && !d.beyondEdge(r.row(e)) {
 			return false
 		}
 		r.dropEntry(e)

@@ -118,17 +118,18 @@ type edit struct {
 	kept     []entryID // in order
 	gone     []entryID // whose rows changed or were deleted, by RowID
 	arrivals []arrival
-	rerouted bool // its drivers have changed
+	driven   bool // its drivers have changed
+	rerouted bool // and it may have lost routes
 }
 
 // update takes a touched window through the tick.
 func (r *run) update(w windowID) {
 	listed, arrivals := len(r.listed), len(r.arrivals)
 	op := r.operator(w)
-	drivers := r.updateDrivers(w, op)
+	drivers, rerouted := r.updateDrivers(w, op)
 	d := edit{list: list{window: w, op: op, flags: r.windows[w].flags & (complete | blind)}, filter: r.filter(w)}
-	d.rerouted = drivers != nil
-	if r.takeHits(&d); d.rerouted {
+	d.driven, d.rerouted = drivers != nil, rerouted
+	if r.takeHits(&d); d.driven {
 		r.followDrivers(&d, drivers)
 	}
 	r.merge(&d)

@@ -36,6 +36,8 @@ type router struct {
 	marked  []marked
 	key     []byte
 	lookups int64
+
+	viaReads, viaLeft int // for each change, and what is left for this one
 }
 
 type routeUse struct {
@@ -167,7 +169,7 @@ func (t *router) route(changes []store.Change, rows *Rows, reader store.Reader, 
 	}
 	heard := t.changes[:0]
 	for i := range t.changes {
-		if c := &t.changes[i]; t.head(c.hash) != 0 || t.mayHaveCrowd(c.hash) && t.crowds[c.hash] != nil {
+		if c := &t.changes[i]; t.heard(c.hash) {
 			heard = append(heard, *c)
 		}
 	}
@@ -211,6 +213,11 @@ func (t *router) route(changes []store.Change, rows *Rows, reader store.Reader, 
 	return t.hits
 }
 
+// heard reports whether any window is registered under a hash.
+func (t *router) heard(hash uint32) bool {
+	return t.head(hash) != 0 || t.mayHaveCrowd(hash) && t.crowds[hash] != nil
+}
+
 func (h *hit) place() uint64 { return uint64(h.view)<<32 | uint64(h.window) }
 
 type walk struct {
@@ -225,12 +232,16 @@ func (t *router) routeChange(c *store.Change, oldHash uint32, rows *Rows, reader
 		was = rows.find(c.Table.ID, c.Old.Row, oldHash)
 	}
 	both := t.split(c.Old.Row, c.New.Row)
+	t.viaLeft = t.viaReads
 	for _, route := range routes {
 		if route.Child != nil {
 			t.nudge(route.Route, c.New.Row, reader)
 			continue
 		}
 		leaving := routed{leaves: was != 0, table: c.Table, sides: both, arrival: arrival{c.New, was}}
+		if route.Via != nil && t.offerVia(route.Route, leaving, reader) {
+			continue
+		}
 		arriving := leaving
 		if was != 0 {
 			leaving.hash = t.hash(route.Route, c.Old.Row)
@@ -281,12 +292,8 @@ func (t *router) nudge(route *query.Route, child row.Row, reader store.Reader) {
 	if !ok {
 		return
 	}
-	t.key = appendRouteKey(t.key[:0], route, parent.Row)
-	for _, term := range route.ChildTerms {
-		t.key = route.Child.Type(term.Column).AppendSortKey(t.key, child.Cell(term.Column), false)
-	}
 	t.offer(routed{
-		hash: t.hashes.route(route, t.key), arrives: true, table: route.Table,
+		hash: t.nudgeHash(route, parent.Row, child), arrives: true, table: route.Table,
 		sides: t.split(nil, parent.Row), arrival: arrival{Stored: parent},
 	})
 }

@@ -73,6 +73,7 @@ type Changed func(v *View, deltas []Delta)
 func NewSet(budget Budget, first store.Tick) *Set {
 	s := &Set{history: []pastTick{{Tick: first}}, costs: map[*query.Plan]*Cost{}}
 	s.router, s.Rows.hash = newRouter(&s.Rows.Arena, budget.Hashes), budget.Hashes
+	s.router.viaReads = cmp.Or(budget.ViaReads, viaReads)
 	s.Rows.floor = first.Version - min(first.Version, versionSpan/2)
 	s.Rows.Arena.Limit = budget.Arena
 	s.run = run{budget: budget, set: s}

@@ -75,7 +75,7 @@ func (r *run) takeDownFor(d *edit) bool {
 			}
 		}
 	}
-	if d.rerouted || most > limitOf(d.op) {
+	if d.driven || most > limitOf(d.op) {
 		r.visited += len(s) * visitsPerWork
 		r.clearShelf(d.window)
 	}

@@ -1,0 +1,74 @@
+package group
+
+import (
+	"testing"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+func withRules(t *testing.T, rules string) func(*Config) {
+	return func(c *Config) {
+		parsed, err := query.ParseRules(c.Epoch.Schema, []byte(rules))
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Compiler = query.NewCompiler(c.Epoch.Schema, parsed)
+	}
+}
+
+func TestAChangedRowReachesOnlyTheListsThatItsChildrenPutItIn(t *testing.T) {
+	for reads, want := range map[int]int64{0: 1, 1: 100} { // with too few reads it reaches them all
+		n := newNode(t, func(c *Config) { c.Budget.View.ViaReads = reads })
+		n.project(1, 100)
+		n.insert("notice", 100, func(i int) []int { return []int{i, i} })
+		d := n.connect(0)
+		for value := range 100 {
+			d.open(`{"from": "task", "order": [["rank", "desc"]], "limit": 1, "where": {"and": [["project", "=", 1],
+				{"exists": {"from": "notice", "on": {"id": "id"}, "where": ["value", "=", {"param": "p"}]}}]}}`, value)
+		}
+		n.wait(0)
+		before := n.views.Stats.Updates
+		n.commit(n.op(row.Update, "task", 50, 1, 2000))
+		n.expect("updates", n.views.Stats.Updates-before, want)
+		n.expect("rows", len(d.rows), 200)
+	}
+}
+
+func TestAnOpenerLearnsThatARouteIsNotWorthItsReads(t *testing.T) {
+	n := newNode(t, withRules(t, `{"task": {"read": true}, "tag": {"read": true}}`), roomForLongLists)
+	n.project(0, 30_000)
+	d := n.connect(0)
+	open := func(from int) {
+		for i := range 20 {
+			d.open(`{"from": "task", "order": [["id", "asc"]], "limit": 1,
+				"where": {"or": [["project", "=", 1], ["id", "=", {"param": "p"}]]}}`, from+i)
+			n.wait(0)
+		}
+	}
+	open(100)
+	before := n.views.Stats.OpenReads
+	open(200)
+	n.expect("rows", len(d.rows), 1)
+	if reads := (n.views.Stats.OpenReads - before) / 20; reads > 300 {
+		t.Errorf("an opening read %d rows", reads)
+	}
+}
+
+func TestALongDriverGainsARowWithoutMakingAllItsRoutesAgain(t *testing.T) {
+	n := newNode(t, withRules(t, `{"task": {"read": true}, "tag": {"read": true}}`), roomForLongLists,
+		func(c *Config) { c.Budget.View.TickWork = 100_000 })
+	n.project(0, 3000)
+	n.insert("tag", 2000, func(i int) []int { return []int{i, -1} })
+	d := n.connect(0)
+	d.open(tagged, -1)
+	n.wait(0)
+	var work int
+	for i := range 100 {
+		n.commit(n.op(row.Insert, "tag", 2000+i, -1), n.op(row.Delete, "tag", i, -1))
+		work += n.views.Effort()
+	}
+	if n.expect("rows", len(d.rows), 100); work/100 > 400 {
+		t.Errorf("a change among 2,000 tags took %d work", work/100)
+	}
+}
