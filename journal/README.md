@@ -30,4 +30,5 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 250 | measuring one node on an idle machine |
 | 260 | a third reading: where the new parts meet |
 | 270 | the last check, again |
+| 280–289 | long lists, the gap, two more workloads, and memory |
 | 320–329 | migrations, again |
