@@ -41,6 +41,7 @@ type Hello struct {
 	Position Position `json:"position,omitzero"`
 	Held     *Held    `json:"held,omitempty"`
 	Settled  uint64   `json:"settled,omitempty"`
+	Movable  bool     `json:"movable,omitempty"` // it knows other nodes, and none has just sent it here
 }
 
 // Held tells a node which keys a resuming replica has, relative to the group's record unless All is set.

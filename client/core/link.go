@@ -41,6 +41,7 @@ type link struct {
 	socket   uint64
 	deadline time.Time // of the back-off, the dial, or the node's silence
 	failures int
+	directed bool // a node has named another since the client was last live
 	stopped  *protocol.Error
 
 	beat      time.Duration
@@ -95,6 +96,7 @@ func (c *Core) Connected(now time.Time, socket uint64) {
 	c.send(&protocol.Hello{
 		Protocol: protocol.Version, Token: c.token.offer(), Queries: c.queries.greet(), Client: c.client,
 		Schema: c.schema.id, Position: c.position, Held: c.held(), Settled: c.writes.settled,
+		Movable: len(c.link.addrs) > 1 && !c.link.directed,
 	})
 }
 
@@ -146,7 +148,7 @@ func (c *Core) receiveError(e *protocol.Error) {
 	case e.Action == protocol.Stop:
 		c.link.stopped = e
 	case e.Code != protocol.Slow && e.Code != protocol.WriteGap:
-		next = elsewhere
+		next, c.link.directed = elsewhere, c.link.directed || e.Try != ""
 		if i := Named(c.link.addrs, e.Try); i >= 0 && i != c.link.at {
 			next = destination(i - c.link.at + len(c.link.addrs))
 		}

@@ -199,3 +199,21 @@ func TestAFirstDialIsGivenUpForANodeThatAnswersSooner(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientCanBeSteeredOnlyOnceOnItsWay(t *testing.T) {
+	if newHarness(t).connect().Movable {
+		t.Error("a client with one address may be sent on")
+	}
+	h := newHarness(t, "b")
+	if !h.connect().Movable {
+		t.Error("a client with two may not")
+	}
+	reason := protocol.Errorf(protocol.Draining, "go on")
+	reason.Try = "not listed"
+	if h.say(reason); h.connect().Movable {
+		t.Error("it may be sent on again")
+	}
+	if h.patch(protocol.Patch{First: true, Reset: true}, nil); !h.reconnect().Movable {
+		t.Error("having been live, it may not")
+	}
+}

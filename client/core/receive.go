@@ -92,7 +92,7 @@ func (c *Core) receivePatch(frame []byte) error {
 	}
 	c.position = protocol.Position{Epoch: c.link.welcome.Epoch, Version: p.Version, Step: p.FromStep + 1}
 	if p.First {
-		c.link.phase, c.link.liveSince, c.writes.sentHere = live, c.now, 0
+		c.link.phase, c.link.liveSince, c.link.directed, c.writes.sentHere = live, c.now, false, 0
 	}
 	if p.First || p.Claims {
 		c.claims, c.token.unanswered = claimsOf(c.token.offered), false

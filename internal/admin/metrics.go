@@ -52,6 +52,7 @@ var metrics = []metric{
 	one("resyncs_total", "resets", "Clients that had a replica, and were sent everything again."),
 	by("resumes_total", "by", "resumed_by_", "record hello keys",
 		"Clients that kept their replica, by how the node learned its keys."),
+	one("clients_steered_total", "clients_steered", "Arrivals that were sent on to a node with less than its share."),
 	by("sockets_closed_total", "code", "closed_", socketCodes(), "Sockets that the node closed, by the error's code."),
 	one("beats_withheld_total", "beats_withheld", "Beats not sent, as the node was late with a drop and hardly running."),
 	one("throttled_messages_total", "throttled_messages", "Messages read late, as their socket sent too many."),

@@ -26,7 +26,7 @@ func play(clients []int, reachable int, open bool, span time.Duration) (moved in
 					peers[j].Hear(mine, now)
 				}
 			}
-			for range peers[i].ToShed(mine, now) {
+			for range peers[i].Plan(mine, 0, now).Shed {
 				clients[i]--
 				clients[(i+1+random.IntN(max(1, reachable-1)))%reachable]++
 				moved++
@@ -82,7 +82,7 @@ func TestSilentNodeIsForgotten(t *testing.T) {
 	peers := New()
 	peers.Hear(Load{Node: "b", Open: true}, start)
 	for now := start; now.Sub(start) < time.Minute; now = now.Add(peers.Gap()) {
-		if n := peers.ToShed(Load{Node: "a", Clients: 1000, Open: true}, now); n > 0 {
+		if n := peers.Plan(Load{Node: "a", Clients: 1000, Open: true}, 0, now).Shed; n > 0 {
 			t.Fatalf("%d clients were shed", n)
 		}
 	}
@@ -91,8 +91,8 @@ func TestSilentNodeIsForgotten(t *testing.T) {
 func TestNodesThatFillAlikeMoveNobody(t *testing.T) {
 	peers := New()
 	for now, clients := start, 100; clients < 20_000; now, clients = now.Add(peers.Gap()), clients*13/10 {
-		if n := peers.ToShed(Load{Node: "a", Clients: clients, Open: true}, now); n > 0 {
-			t.Fatalf("%d of %d clients were shed", n, clients)
+		if plan := peers.Plan(Load{Node: "a", Clients: clients, Open: true}, 0, now); plan != (Plan{}) {
+			t.Fatalf("with %d clients: %+v", clients, plan)
 		}
 		peers.Hear(Load{Node: "b", Clients: clients, Open: true}, now)
 	}

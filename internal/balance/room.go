@@ -9,29 +9,40 @@ type Room struct {
 	upTo  []int // the places of this node and of all before it
 }
 
-// Room returns where this node's clients should go: to those that have less than their share. If it is not open, they
-// leave faster than a few nodes could load them, so every other takes some.
+// Room returns where this node's clients should go. As a rule that is to those that have less than their share. But
+// when a dead machine's clients come, every node has a line, and a full one can only say who has sockets left.
 func (p *Peers) Room(mine Load) Room {
-	total, nodes := mine.Clients, 0
-	if mine.Open {
-		nodes++
-	}
-	for _, r := range p.heard {
-		if r.Open {
-			total, nodes = total+r.Clients, nodes+1
+	if mine.Limit == 0 || float64(mine.Clients) < nearlyFull*float64(mine.Limit) {
+		if room := p.belowShare(mine); room.places() > 0 {
+			return room
 		}
 	}
-	var room Room
+	return p.room(mine, func(l Load) int { return l.Limit - l.Clients })
+}
+
+// belowShare gives every other node some places if this one is not open. Its clients then leave faster than a few could
+// load them.
+func (p *Peers) belowShare(mine Load) Room {
+	shares := p.shares(mine)
+	return p.room(mine, func(l Load) int {
+		switch {
+		case l.Strained || l.Waiting > longLine:
+			return 0
+		case mine.Open:
+			return shares.lack(l)
+		}
+		return shares.lack(l) + shares.of(l)/(drainBias-1)
+	})
+}
+
+func (p *Peers) room(mine Load, placesOf func(Load) int) (room Room) {
 	for _, r := range p.heard {
-		if !r.Open || r.Strained || r.Waiting > longLine {
-			continue
-		}
-		places := total/nodes - r.Clients
-		if !mine.Open {
-			places += total / nodes / (drainBias - 1)
-		}
-		if places > 0 {
-			room.hosts, room.upTo = append(room.hosts, r.Host), append(room.upTo, room.places()+places)
+		if places := placesOf(r.Load); r.Open && places > 0 {
+			host := r.Host
+			if host == mine.Host { // a load balancer's
+				host = ""
+			}
+			room.hosts, room.upTo = append(room.hosts, host), append(room.upTo, room.places()+places)
 		}
 	}
 	return room

@@ -32,3 +32,25 @@ func TestClientsAreSentWhereThereIsRoomAndNoLine(t *testing.T) {
 		t.Errorf("a node that is alone picked %q", host)
 	}
 }
+
+func TestAFullNodeNamesThoseWithSocketsWhateverTheirLines(t *testing.T) {
+	peers := New()
+	for host, clients := range map[string]int{"roomy": 700, "tight": 900, "full": 1000} {
+		peers.Hear(Load{Node: host, Host: host, Clients: clients, Limit: 1000, Waiting: 500, Open: true}, time.Now())
+	}
+	room, got := peers.Room(Load{Clients: 1000, Limit: 1000, Open: true}), map[string]int{}
+	for i := range 400 {
+		got[room.Pick((float64(i)+0.5)/400)]++
+	}
+	if want := map[string]int{"roomy": 300, "tight": 100}; !maps.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestALoadBalancerIsNotNamed(t *testing.T) {
+	peers := New()
+	peers.Hear(Load{Node: "b", Host: "front", Open: true}, time.Now())
+	if host := peers.Room(Load{Node: "a", Host: "front", Clients: 1000, Open: true}).Pick(0.5); host != "" {
+		t.Errorf("clients are sent to %q", host)
+	}
+}

@@ -149,3 +149,21 @@ func TestACrowdGivesWayToABurst(t *testing.T) {
 	a.backlogged = func() bool { return true }
 	a.giveWay(context.Background()) // and even a link that stays full lets it in at last
 }
+
+func TestOnlyArrivalsThatHaveAChoiceAreSteered(t *testing.T) {
+	r := newRig(t)
+	movable := helloOf(1)
+	movable.Movable = true
+	r.Steer(1)
+	r.connect(movable) // there is nowhere to go
+
+	r.SendTo(func() string { return "other" })
+	r.Steer(1)
+	r.connect(helloOf(2))
+	if reason := r.greet(movable).expectError(protocol.Draining); reason.Try != "other" || reason.RetryMS != 0 {
+		t.Errorf("it was told %+v", reason)
+	}
+	if r.connect(movable); r.Stats()["clients_steered"] != 1 {
+		t.Errorf("got %v", r.Stats())
+	}
+}

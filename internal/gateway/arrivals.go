@@ -13,6 +13,8 @@ const (
 	// leastFreeShare of the link goes to arrivals even when the clients that are there use it all.
 	leastFreeShare = 0.25
 	arrivalSlack   = 100 * time.Millisecond
+	// backlogTime is half of the time that a client gives a dial. One that is ignored asks again only after a second.
+	backlogTime = 1500 * time.Millisecond
 
 	// Go shares its cores equally among the goroutines that can run, so thousands at once would keep beats and ticks
 	// waiting for seconds. Whatever starts them does so in batches, and then goes to the back of the queue. The rest
@@ -30,9 +32,9 @@ type pacedListener struct {
 	net.Listener
 	pace *pace
 
-	paidTo    time.Time
-	shortened bool
-	accepted  int
+	paidTo   time.Time
+	sized    time.Time // when the backlog was
+	accepted int
 }
 
 func (l *pacedListener) Accept() (net.Conn, error) {
@@ -47,16 +49,16 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 	// A rate that has sunk in a bad minute rises quickly only in a burst, and a node with few clients has none.
 	rate, _ := l.pace.state()
 	rate = max(rate, min(firstRate, l.pace.most))
-	if !l.shortened {
-		l.shortened = true
-		l.setBacklog(max(int(leastFreeShare*rate)/framesForArrival, 128))
-	}
 	now := time.Now()
 	if earliest := now.Add(-arrivalSlack); l.paidTo.Before(earliest) {
 		l.paidTo = earliest
 	}
 	free := max(1-l.pace.crowding(now), leastFreeShare)
-	l.paidTo = l.paidTo.Add(time.Duration(float64(framesForArrival*time.Second) / (rate * free)))
+	each := time.Duration(float64(framesForArrival*time.Second) / (rate * free))
+	if l.paidTo = l.paidTo.Add(each); now.Sub(l.sized) >= backlogTime/4 {
+		l.sized = now
+		l.setBacklog(max(int(backlogTime/each), 128))
+	}
 	return conn, nil
 }
 

@@ -36,6 +36,22 @@ func (s *Server) Drain(ctx context.Context) {
 // Shed hands n clients to other nodes, fifty a second. It returns at once, and replaces any earlier call.
 func (s *Server) Shed(n int) { s.toShed.Store(int64(n)) }
 
+// Steer sends the next n arrivals that have a choice of nodes to others. It replaces any earlier call.
+func (s *Server) Steer(n int) { s.toSteer.Store(int64(n)) }
+
+// steer returns nil for a client that is to stay.
+func (s *Server) steer(hello *protocol.Hello) *protocol.Error {
+	if !hello.Movable || s.toSteer.Add(-1) < 0 {
+		return nil
+	}
+	reason := s.redirect(errDraining)
+	if reason.Try == "" {
+		return nil
+	}
+	s.counters.steered.Add(1)
+	return reason
+}
+
 func (s *Server) shedSlowly() {
 	for pause(s.ctx, time.Second/4) {
 		for s.toShed.Load() > 0 && pause(s.ctx, shedGap) {
@@ -65,6 +81,9 @@ func (s *Server) Host() string {
 	defer s.roster.mu.Unlock()
 	return s.roster.host
 }
+
+// Limit returns how many clients the node may have.
+func (s *Server) Limit() int { return s.roster.limit }
 
 // SendTo sets what picks a Host for each client that is sent away. Any goroutine must be able to call it.
 func (s *Server) SendTo(pick func() string) { s.elsewhere.Store(&pick) }

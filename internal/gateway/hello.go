@@ -23,6 +23,9 @@ func (c *session) arrive() error {
 	if err != nil {
 		return err
 	}
+	if err := c.server.steer(hello); err != nil {
+		return err
+	}
 	if err := c.server.admission.enter(); err != nil {
 		return err
 	}

@@ -90,7 +90,7 @@ func (o *outbox) push(s *socket, u urgency) {
 		due += o.passing
 	}
 	s.lanes |= 1 << u
-	o.lanes[u].push(waiter{s, due})
+	o.lanes[u].push(waiter{s, due, s.peer})
 	if o.awake == 0 || o.lanes[u].length()%wakeEvery == 0 {
 		o.work.Signal()
 	}
@@ -202,31 +202,4 @@ func (o *outbox) write(w *directWriter, batch []*socket) (pacedWrites int, sampl
 	o.counters.sentFrames.Add(int64(count))
 	o.counters.sentBytes.Add(int64(bytes))
 	return pacedWrites, sample
-}
-
-// lane is a first-in, first-out queue that reuses its memory.
-type lane struct {
-	waiters []waiter
-	head    int
-}
-
-type waiter struct {
-	socket *socket
-	due    time.Duration // since the outbox started
-}
-
-func (l *lane) length() int { return len(l.waiters) - l.head }
-
-func (l *lane) due() time.Duration { return l.waiters[l.head].due }
-
-func (l *lane) push(w waiter) { l.waiters = append(l.waiters, w) }
-
-func (l *lane) pop() *socket {
-	s := l.waiters[l.head].socket
-	if l.head++; l.head*2 >= len(l.waiters) {
-		left := copy(l.waiters, l.waiters[l.head:])
-		clear(l.waiters[left:])
-		l.waiters, l.head = l.waiters[:left], 0
-	}
-	return s
 }

@@ -142,3 +142,26 @@ func TestFramesThatCrowdTheSendersAreHeldOnAnyLink(t *testing.T) {
 		t.Errorf("with its senders half used, a node holds changes for %v", hold)
 	}
 }
+
+func TestALongLaneGathersAddressesAndKeepsItsTimes(t *testing.T) {
+	const n, peers = 3*gathered + 100, 8
+	var l lane
+	sockets, places := make([]socket, n), map[*socket]int{}
+	for i := range sockets {
+		sockets[i].peer, places[&sockets[i]] = uint32(i%peers), i
+		l.push(waiter{&sockets[i], time.Duration(i), sockets[i].peer})
+	}
+	changes, last := 0, uint32(0)
+	for i := range n {
+		due, s := l.due(), l.pop()
+		if place, waited := places[s]; due != time.Duration(i) || !waited || place/gathered != i/gathered {
+			t.Fatalf("socket %d left as number %d, due at %d", place, i, due)
+		}
+		if delete(places, s); s.peer != last {
+			changes, last = changes+1, s.peer
+		}
+	}
+	if changes > 4*peers {
+		t.Errorf("the address changed %d times", changes)
+	}
+}

@@ -37,6 +37,7 @@ type Server struct {
 	poller    *poller // nil where there is none
 	counters  counters
 	effort    effort
+	toSteer   atomic.Int64
 	toShed    atomic.Int64
 	elsewhere atomic.Pointer[func() string]
 

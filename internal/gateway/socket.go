@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"io"
 	"net"
 	"os"
@@ -25,6 +26,9 @@ const (
 	maxLingerBytes  = 1 << 20 // that a client may still send after the last message
 )
 
+// peerSeed differs between nodes, so that they do not all write to the same address first.
+var peerSeed = maphash.MakeSeed()
+
 var errSlow = protocol.Errorf(protocol.Slow, "the client does not read what it is sent")
 
 // socket is the sending side of one WebSocket, and a group.Socket. Any goroutine may queue frames or close it, without
@@ -42,6 +46,7 @@ type socket struct {
 	busy    atomic.Bool
 	silence atomic.Int32 // rounds of the patrol since a frame was queued or written
 	lanes   uint8        // those of the outbox that it is in; guarded by outbox.mu
+	peer    uint32       // a hash of the address at its other end
 	outbox  *outbox
 	raw     syscall.RawConn // nil if every read and write must go through conn
 
@@ -56,6 +61,9 @@ type socket struct {
 func (s *socket) init(conn net.Conn, o *outbox) {
 	tcp := tcpOf(conn)
 	s.conn, s.outbox, s.paced = conn, o, o.paceLoopback || !isLoopback(tcp)
+	if peer, ok := tcp.RemoteAddr().(*net.TCPAddr); ok {
+		s.peer = uint32(maphash.Bytes(peerSeed, peer.IP))
+	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if raw := prepare(tcp.TCPConn); conn == net.Conn(tcp) {
 		s.raw = raw

@@ -13,6 +13,7 @@ type counters struct {
 	sentWrites, blockedWrites                  atomic.Int64
 	receivedMessages, receivedBytes, throttled atomic.Int64
 	withheld                                   atomic.Int64
+	steered                                    atomic.Int64
 	resets, fromRecord, fromHello, fromKeys    atomic.Int64 // how each arrival's keys were learned
 
 	mu     sync.Mutex
@@ -40,6 +41,7 @@ func (s *Server) Stats() map[string]int64 {
 		"sockets":             int64(s.roster.size()),
 		"clients_waiting":     s.admission.waiting.Load(),
 		"clients_loading":     s.admission.loading.Load(),
+		"clients_steered":     c.steered.Load(),
 		"large_message_bytes": s.strangerBytes.used.Load() + s.clientBytes.used.Load(),
 		"sockets_queued":      int64(s.outbox.length()),
 		"link_pace":           int64(rate),

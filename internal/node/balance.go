@@ -17,11 +17,26 @@ const (
 	loadSubject = "levada.peer.load"
 	loadBacklog = 256 // of reports not yet read; further ones are lost, and come again
 	freshEnough = 2 * time.Second
+	// looksInRound is how often a node may have news of its load. A dead machine's clients fill one within a round.
+	looksInRound = 8
 	// A node that is found so far behind, or short of its link, asks for no clients for a while. Machines differ.
 	strainedBehind, strainLasts = 400 * time.Millisecond, 10 * time.Second
+	paceRounds                  = 15 // over which the pace is averaged
 )
 
-// balance tells the other nodes this one's load, and sheds clients as theirs suggests.
+// balancer belongs to the goroutine of Node.balance.
+type balancer struct {
+	*Node
+	name  string
+	peers *balance.Peers
+
+	told          balance.Load
+	pace          int64
+	steered       int64 // up to the last round
+	strainedUntil time.Time
+}
+
+// balance tells the other nodes this one's load, and sends clients away as theirs suggests.
 func (n *Node) balance(ctx context.Context) error {
 	heard := make(chan *nats.Msg, loadBacklog)
 	subscription, err := n.log.Bus().ChanSubscribe(loadSubject, heard)
@@ -30,35 +45,50 @@ func (n *Node) balance(ctx context.Context) error {
 	}
 	defer subscription.Unsubscribe()
 
-	name, peers := rand.Text(), balance.New()
-	var strainedUntil time.Time
-	round := time.NewTimer(peers.Gap())
-	defer round.Stop()
-	for {
+	b := &balancer{Node: n, name: rand.Text(), peers: balance.New(), pace: n.gateway.Stats()["link_pace"]}
+	alarm := time.NewTimer(b.peers.Gap() / looksInRound)
+	defer alarm.Stop()
+	for looks := 0; ; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case message := <-heard:
 			var load balance.Load
-			if json.Unmarshal(message.Data, &load) == nil && load.Node != name {
-				peers.Hear(load, time.Now())
+			if json.Unmarshal(message.Data, &load) == nil && load.Node != b.name {
+				b.peers.Hear(load, time.Now())
 			}
-		case now := <-round.C:
-			state, stats := n.engine.State(), n.gateway.Stats()
-			if state.Ready && state.Behind > strainedBehind || n.gateway.Crowded() {
-				strainedUntil = now.Add(strainLasts)
-			}
-			mine := balance.Load{
-				Node: name, Host: n.gateway.Host(), Clients: int(stats["sockets"]), Waiting: int(stats["clients_waiting"]),
-				Open:     state.Ready && state.Behind < freshEnough && !n.draining.Load() && !n.options.NoBalance,
-				Strained: now.Before(strainedUntil),
-			}
-			text, _ := json.Marshal(mine)              // cannot fail
-			_ = n.log.Bus().Publish(loadSubject, text) // without the log, nobody is fresh enough to balance
-			n.gateway.Shed(peers.ToShed(mine, now))
-			room := peers.Room(mine)
-			n.gateway.SendTo(func() string { return room.Pick(mathrand.Float64()) })
-			round.Reset(peers.Gap())
+		case now := <-alarm.C:
+			looks++
+			b.look(now, looks%looksInRound == 0)
+			alarm.Reset(b.peers.Gap() / looksInRound)
 		}
 	}
+}
+
+func (b *balancer) look(now time.Time, round bool) {
+	state, stats := b.engine.State(), b.gateway.Stats()
+	if round {
+		b.pace += (stats["link_pace"] - b.pace) / paceRounds
+		if state.Ready && state.Behind > strainedBehind || b.gateway.Crowded() {
+			b.strainedUntil = now.Add(strainLasts)
+		}
+	}
+	mine := balance.Load{
+		Node: b.name, Host: b.gateway.Host(), Clients: int(stats["sockets"]), Waiting: int(stats["clients_waiting"]),
+		Limit: b.gateway.Limit(), Pace: int(b.pace), Strained: now.Before(b.strainedUntil),
+		Open: state.Ready && state.Behind < freshEnough && !b.draining.Load() && !b.options.NoBalance,
+	}
+	if round || mine.IsNews(b.told) {
+		text, _ := json.Marshal(mine)              // cannot fail
+		_ = b.log.Bus().Publish(loadSubject, text) // without the log, nobody is fresh enough to balance
+		b.told = mine
+	}
+	if round {
+		plan := b.peers.Plan(mine, int(stats["clients_steered"]-b.steered), now)
+		b.steered = stats["clients_steered"]
+		b.gateway.Steer(plan.Steer)
+		b.gateway.Shed(plan.Shed)
+	}
+	room := b.peers.Room(mine)
+	b.gateway.SendTo(func() string { return room.Pick(mathrand.Float64()) })
 }

@@ -24,7 +24,7 @@ type line struct {
 	crowd     *crowd
 	received  atomic.Int64
 	trickling atomic.Bool
-	used      atomic.Bool // it has had a connection
+	orphaned  atomic.Bool // it has lost a node that did not hand it over
 
 	mu      sync.Mutex
 	offline bool
@@ -40,14 +40,13 @@ func (l *line) dial(ctx context.Context, network, addr string) (net.Conn, error)
 	if l.isOffline() {
 		return nil, errOffline
 	}
-	if spares := l.crowd.plan.Spares; len(spares) > 0 && l.used.Load() {
+	if spares := l.crowd.plan.Spares; len(spares) > 0 && l.orphaned.Load() {
 		addr = spares[rand.N(len(spares))] // as a load balancer would that fails over to them
 	}
 	raw, err := l.crowd.dialer.DialContext(ctx, network, addr)
 	if err != nil {
 		return nil, err
 	}
-	l.used.Store(true)
 	conn := &lineConn{raw, l}
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -166,6 +166,9 @@ func (u *user) lost(reason error, at measure.Time) {
 	u.crowd.live.Add(-1)
 	u.outage = &measure.Outage{Lost: at, ResumeBytes: u.line.received.Load(), FirstLoadBytes: u.arrival.bytes}
 	u.outage.HandedOver = describe(reason) == string(protocol.Draining)
+	if !u.outage.HandedOver {
+		u.line.orphaned.Store(true)
+	}
 	if u.scenario == nil {
 		u.crowd.miss(measure.Dropped, at, describe(reason))
 	}

@@ -29,6 +29,7 @@ type route struct {
 	user      *user
 	addrs     []string // shuffled; the first is the present one
 	failures  int
+	directed  bool
 	patience  time.Duration
 	liveSince time.Time
 
@@ -123,6 +124,7 @@ func (t *thin) hangUp(reason error) (pause time.Duration, again bool) {
 		if e.Code == protocol.LedgerBehind || e.Code == protocol.ClientExpired {
 			t.newGroup(e.Code)
 		}
+		r.directed = r.directed || e.Try != ""
 		again, next = e.Action != protocol.Stop, max(next, core.Named(r.addrs, e.Try))
 	}
 	if errors.Is(reason, core.ErrMoved) {

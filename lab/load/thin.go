@@ -105,7 +105,7 @@ func (t *thin) greet(s *socket) {
 	r := &t.user.replica
 	hello := &protocol.Hello{
 		Protocol: protocol.Version, Token: t.user.token(), Client: t.client, Position: r.position, Held: r.offer(),
-		Settled: t.settled,
+		Settled: t.settled, Movable: len(t.route.addrs) > 1 && !t.route.directed,
 	}
 	if r.schema != nil {
 		hello.Schema = r.schema.id
@@ -173,7 +173,7 @@ func (t *thin) takePatch(frame []byte) error {
 		return err
 	}
 	if p.First {
-		t.live, t.sent, t.route.liveSince = true, 0, time.Now()
+		t.live, t.sent, t.route.liveSince, t.route.directed = true, 0, time.Now(), false
 	}
 	for _, q := range p.Queries {
 		if q.State == protocol.Refused && q.Code != protocol.Migrating {

@@ -46,7 +46,7 @@ type Plan struct {
 	Upstream string
 	Standby  string // the URL of a synchronous standby that may take over at Upstream's address, if there is one
 	Nodes    []string
-	Spares   []string // if any, they get every connection of a client but its first
+	Spares   []string // if any, they get every connection of a client that has lost its node
 	Secret   string   // signs the clients' tokens
 }
 

@@ -84,6 +84,15 @@ test("a node can suggest only an address that the app has listed", () => {
   expect([link.turnTo("a"), link.turnTo("c:2"), link.urls[link.at]]).toEqual([false, true, "https://c:2/levada"]);
 });
 
+test("a client can be steered only once on its way, and only if it has a choice", () => {
+  const { link } = dial();
+  expect([dial(["a:1"]).link.movable, link.movable]).toEqual([false, true]);
+  link.turnTo("not listed");
+  expect(link.movable).toBe(false);
+  link.markLive();
+  expect(link.movable).toBe(true);
+});
+
 test.each([
   ["moves when only its own node is behind", () => 0, true],
   ["stays when all nodes are", (stalled: number) => stalled, false],

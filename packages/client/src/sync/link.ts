@@ -59,6 +59,8 @@ export class Link {
   #heardAt = 0;
   #answered = false;
   #failures = 0;
+  /** A node has named another since the client was last live. */
+  #directed = false;
   /**
    * A browser shows nothing of a frame until all has come, so a long patch on a slow network looks like silence.
    * Each socket that falls silent while loading doubles the patience of the next.
@@ -73,6 +75,11 @@ export class Link {
 
   get live(): boolean {
     return this.#liveSince !== undefined;
+  }
+
+  /** Whether a node may send the client on to another, only to even out the load. */
+  get movable(): boolean {
+    return this.urls.length > 1 && !this.#directed;
   }
 
   get patienceMs(): number {
@@ -137,6 +144,7 @@ export class Link {
 
   /** Has the next dial go to a host that a node suggests, but only if it is another of the app's own addresses. */
   turnTo(host: string | undefined): boolean {
+    if (host) this.#directed = true;
     const at = this.urls.findIndex((url) => url.split("/")[2] === host);
     if (at < 0 || at === this.at) return false;
     this.at = at;
@@ -151,6 +159,7 @@ export class Link {
   markLive(): void {
     this.#liveSince = performance.now();
     this.#stretch = 1;
+    this.#directed = false;
     this.#heardAt = this.#liveSince;
     this.#watchSilence(false);
   }

@@ -256,6 +256,7 @@ export class Session {
       position,
       held: this.#held?.describe(),
       settled: this.#outbox.acknowledged(this.#stored),
+      movable: this.#link.movable || undefined,
     });
     this.#link.send(`${hello.slice(0, -1)},"queries":${this.#queries.greet()}}`);
   }

@@ -1,0 +1,56 @@
+package balance
+
+import "time"
+
+const (
+	// A node that can write to an equal share of the clients within sweep is as good as any. A slower one should have
+	// fewer in proportion, since a change that all must get has reached them only when the slowest node is through.
+	sweep       = time.Second / 3
+	leastWeight = 0.5
+	// nearlyFull is the part of its limit beyond which a node is sent no clients to even out the load.
+	nearlyFull = 0.95
+)
+
+// shares is how the clients should be divided among the nodes that are open.
+type shares struct {
+	equal     float64
+	perWeight float64
+}
+
+func (p *Peers) shares(mine Load) shares {
+	total, open := mine.Clients, make([]Load, 0, len(p.heard)+1)
+	if mine.Open {
+		open = append(open, mine)
+	}
+	for _, r := range p.heard {
+		if r.Open {
+			total, open = total+r.Clients, append(open, r.Load)
+		}
+	}
+	if len(open) == 0 {
+		return shares{}
+	}
+	s, weights := shares{equal: float64(total) / float64(len(open))}, 0.0
+	for _, l := range open {
+		weights += s.weight(l)
+	}
+	s.perWeight = float64(total) / weights
+	return s
+}
+
+func (s shares) weight(l Load) float64 {
+	if reach := float64(l.Pace) * sweep.Seconds(); l.Pace > 0 && reach < s.equal {
+		return max(reach/s.equal, leastWeight)
+	}
+	return 1
+}
+
+func (s shares) of(l Load) int {
+	share := s.perWeight * s.weight(l)
+	if l.Limit > 0 {
+		share = min(share, nearlyFull*float64(l.Limit))
+	}
+	return int(share)
+}
+
+func (s shares) lack(l Load) int { return s.of(l) - l.Clients }

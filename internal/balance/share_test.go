@@ -1,0 +1,121 @@
+package balance
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+)
+
+// fleet is nodes whose clients come and go, and follow every hint.
+type fleet struct {
+	loads         []Load
+	peers         []*Peers
+	random        *rand.Rand
+	now           time.Time
+	lately        []int // steered by each in the last round
+	steered, shed int
+}
+
+func newFleet(nodes, clients int) *fleet {
+	f := &fleet{random: rand.New(rand.NewPCG(1, 3)), now: start, lately: make([]int, nodes)}
+	for i := range nodes {
+		name := strconv.Itoa(i)
+		f.loads = append(f.loads, Load{Node: name, Host: name, Clients: clients, Limit: 17_700, Pace: 50_000, Open: true})
+		f.peers = append(f.peers, New())
+	}
+	return f
+}
+
+// run replaces one client in a hundred in each round.
+func (f *fleet) run(span time.Duration) {
+	for end := f.now.Add(span); f.now.Before(end); f.now = f.now.Add(shortestGap) {
+		arriving := make([]int, len(f.loads))
+		for i := range f.loads {
+			for range f.loads[i].Clients / 100 {
+				f.loads[i].Clients--
+				arriving[f.random.IntN(len(arriving))]++
+			}
+		}
+		for i, n := range arriving {
+			f.round(i, n)
+		}
+	}
+}
+
+func (f *fleet) round(i, arriving int) {
+	mine := &f.loads[i]
+	plan, room := f.peers[i].Plan(*mine, f.lately[i], f.now), f.peers[i].Room(*mine)
+	f.lately[i] = min(plan.Steer, arriving)
+	f.steered, f.shed = f.steered+f.lately[i], f.shed+plan.Shed
+	mine.Clients += arriving
+	for range f.lately[i] + plan.Shed {
+		to, _ := strconv.Atoi(room.Pick(f.random.Float64()))
+		mine.Clients--
+		f.loads[to].Clients++
+	}
+	for j, p := range f.peers {
+		if j != i {
+			p.Hear(*mine, f.now)
+		}
+	}
+}
+
+func (f *fleet) clients() (counts []int) {
+	for _, l := range f.loads {
+		counts = append(counts, l.Clients)
+	}
+	return counts
+}
+
+func TestASlowMachineComesToHaveFewerAndDropsNobody(t *testing.T) {
+	f := newFleet(15, 13_333)
+	for i := range 3 {
+		f.loads[i].Pace = 24_000
+	}
+	f.run(3 * time.Minute)
+	if counts := f.clients(); slices.Max(counts[:3]) > 10_000 || slices.Min(counts[:3]) < 8000 || f.shed > 0 {
+		t.Errorf("%d were shed, to end with %v", f.shed, counts)
+	}
+}
+
+func TestNodesThatAreQuickEnoughAreAlike(t *testing.T) {
+	f := newFleet(15, 13_333)
+	f.loads[0].Pace, f.loads[1].Pace = 41_000, 200_000
+	if f.run(5 * time.Minute); f.steered+f.shed > 0 {
+		t.Errorf("%d were steered and %d shed", f.steered, f.shed)
+	}
+}
+
+func TestQuickNodesAreNotFilledToTheirLimit(t *testing.T) {
+	f := newFleet(3, 16_000)
+	f.loads[0].Pace = 4000
+	if f.run(5 * time.Minute); slices.Max(f.clients()) > 17_200 || f.loads[0].Clients > 15_000 {
+		t.Errorf("they ended with %v", f.clients())
+	}
+}
+
+func TestArrivalsFillAMachineThatHasComeBack(t *testing.T) {
+	f := newFleet(15, 16_667)
+	for i := range 3 {
+		f.loads[i].Clients = 0
+	}
+	f.run(2 * time.Minute)
+	if counts := f.clients(); slices.Min(counts) < 12_500 || f.shed > 2000 {
+		t.Errorf("%d were shed, to end with %v", f.shed, counts)
+	}
+}
+
+func TestSteeringThatDoesNotHelpDiesDown(t *testing.T) {
+	peers, steered, rounds := New(), 0, 0
+	for now := start; now.Sub(start) < time.Hour; now = now.Add(peers.Gap()) {
+		peers.Hear(Load{Node: "b", Host: "unknown to clients", Open: true}, now)
+		if steered = peers.Plan(Load{Node: "a", Clients: 1000, Open: true}, steered, now).Steer; steered > 0 {
+			rounds++
+		}
+	}
+	if rounds == 0 || rounds > 20 {
+		t.Errorf("arrivals were steered in %d rounds", rounds)
+	}
+}
