@@ -65,10 +65,10 @@ func TestALongDriverGainsARowWithoutMakingAllItsRoutesAgain(t *testing.T) {
 	n.wait(0)
 	var work int
 	for i := range 100 {
-		n.commit(n.op(row.Insert, "tag", 2000+i, -1), n.op(row.Delete, "tag", i, -1))
+		n.commit(n.op(row.Insert, "tag", 2000+i, -1))
 		work += n.views.Effort()
 	}
-	if n.expect("rows", len(d.rows), 100); work/100 > 400 {
+	if n.expect("rows", len(d.rows), 100); work/100 > 40 {
 		t.Errorf("a change among 2,000 tags took %d work", work/100)
 	}
 }

@@ -74,6 +74,11 @@ func (o *Operator) Walk(visit func(*Operator)) {
 	}
 }
 
+// Driven reports whether one of the operator's paths has a driver.
+func (o *Operator) Driven() bool {
+	return slices.ContainsFunc(o.Paths, func(p *Path) bool { return p.Driver != nil })
+}
+
 // Unrouted reports whether the operator, or one below it, has to look at every change of its table.
 func (o *Operator) Unrouted() (unrouted bool) {
 	o.Walk(func(o *Operator) {

@@ -70,7 +70,7 @@ func spanColumns(op *query.Operator) (columns [2]int, ok bool) {
 			found = append(found, c.Column)
 		}
 	}
-	if found == nil || slices.ContainsFunc(op.Paths, func(p *query.Path) bool { return p.Driver != nil }) {
+	if found == nil || op.Driven() {
 		return columns, false
 	}
 	return [2]int{found[0], found[min(1, len(found)-1)]}, true

@@ -12,46 +12,85 @@ import (
 
 // Making all the routes again for each change of a long driver would cost as much as opening the view. So new ones are
 // added, and those of lost rows stay for a while: a route too many only brings rows that fail. Once the drivers have
-// drifted by a part of their length, the routes are made afresh.
+// drifted by a part of the view's routes, they are made afresh.
 const (
 	driftShare = 4
 	leastDrift = 4
-	longDriver = longList / 8
 )
 
 // updateDrivers takes a window's drivers through the tick. If any changed, it returns for each path the entries that
 // its driver gained, and whether the window may have lost routes.
 func (r *run) updateDrivers(w windowID, op *query.Operator) (gained [][]entryID, rerouted bool) {
-	length, drift := 0, 0
+	drift := 0
 	for i, p := range op.Paths {
 		if p.Driver == nil || !r.driverTouched(p.Driver) {
 			continue
 		}
-		driver := r.child(0, p.Driver)
-		for e := r.windows[driver].first; e != 0; e = r.entries[e].next {
-			r.entries[e].flags &^= stale // nothing shows them, so only new ones will have it
-			drift++
-		}
-		if r.update(driver); gained == nil {
+		if gained == nil {
 			gained = make([][]entryID, len(op.Paths))
 		}
-		for e := r.windows[driver].first; e != 0; e = r.entries[e].next {
-			if length++; r.entries[e].flags.has(stale) {
-				gained[i], drift = append(gained[i], e), drift+1
-			} else {
-				drift--
-			}
+		lost := 0
+		if driver := r.child(0, p.Driver); p.Driver.Driven() {
+			gained[i], lost = r.updateDrivenDriver(driver)
+		} else {
+			gained[i], lost = r.updateDriver(driver)
 		}
+		drift += len(gained[i]) + lost
 	}
 	if gained == nil {
 		return nil, false
 	}
-	if length < cmp.Or(r.budget.LongList, longDriver) || r.set.router.drift(r.View, w)+drift > leastDrift+length/driftShare {
+	if r.set.router.drift(r.View, w)+drift >= cmp.Or(r.budget.LongList, leastDrift)+int(r.routes)/driftShare {
 		r.register(w)
 		return gained, true
 	}
 	r.extendRoutes(w, gained, drift)
 	return gained, false
+}
+
+// updateDriver keeps no order, so that a new row costs the same however many there are.
+func (r *run) updateDriver(w windowID) (gained []entryID, lost int) {
+	d := edit{list: list{window: w, op: r.operator(w)}, filter: r.filter(w)}
+	arrivals := len(r.arrivals)
+	if r.sortHits(&d); len(r.left) > 0 {
+		e := r.windows[w].first
+		for r.windows[w].first, r.windows[w].last = 0, 0; e != 0; r.visited++ {
+			next := r.entries[e].next
+			if _, left := slices.BinarySearch(r.left, r.entries[e].row); left {
+				r.dropEntry(e)
+				lost++
+			} else {
+				r.push(&d.list, e)
+			}
+			e = next
+		}
+	}
+	for _, a := range d.distinctArrivals() {
+		if r.err == nil {
+			gained = append(gained, r.addEntry(w, r.hold(d.op.Table, a.Stored)))
+			r.push(&d.list, gained[len(gained)-1])
+		}
+	}
+	r.windows[w].flags &^= touched
+	r.arrivals = r.arrivals[:arrivals]
+	return gained, lost
+}
+
+// updateDrivenDriver needs the order, by which a window knows the rows that its own driver brings again.
+func (r *run) updateDrivenDriver(w windowID) (gained []entryID, lost int) {
+	for e := r.windows[w].first; e != 0; e = r.entries[e].next {
+		r.entries[e].flags &^= stale // nothing shows them, so only new ones will have it
+		lost++
+	}
+	r.update(w)
+	for e := r.windows[w].first; e != 0; e = r.entries[e].next {
+		if r.entries[e].flags.has(stale) {
+			gained = append(gained, e)
+		} else {
+			lost--
+		}
+	}
+	return gained, lost
 }
 
 func (r *run) extendRoutes(w windowID, gained [][]entryID, drift int) {

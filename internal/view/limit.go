@@ -188,21 +188,7 @@ func (r *run) takeHits(d *edit) {
 	d.edge = r.edge(d.window)
 	r.windows[d.window].first, r.windows[d.window].last = 0, 0
 
-	start, r.left = len(r.arrivals), r.left[:0]
-	for _, h := range r.hitsOf(d.window) {
-		for i := range h.changes {
-			c := &h.changes[i]
-			if c.leaves {
-				r.left = append(r.left, c.was)
-			}
-			if c.arrives && r.belongs(d.window, d.edge, c.table, &c.sides.new) && r.stillRouted(d, c) {
-				r.arrivals = append(r.arrivals, c.arrival)
-			}
-		}
-	}
-	d.arrivals = r.arrivals[start:]
-
-	slices.Sort(r.left)
+	r.sortHits(d)
 	start, d.kept = len(r.listed), all[:0]
 	for _, e := range all {
 		if _, left := slices.BinarySearch(r.left, r.entries[e].row); left {
@@ -215,6 +201,25 @@ func (r *run) takeHits(d *edit) {
 	slices.SortFunc(d.gone, func(a, b entryID) int { return int(r.entries[a].row) - int(r.entries[b].row) })
 }
 
+// sortHits finds the arrivals, and leaves in r.left, in order, the rows that may have left.
+func (r *run) sortHits(d *edit) {
+	start := len(r.arrivals)
+	r.left = r.left[:0]
+	for _, h := range r.hitsOf(d.window) {
+		for i := range h.changes {
+			c := &h.changes[i]
+			if c.leaves {
+				r.left = append(r.left, c.was)
+			}
+			if c.arrives && r.belongs(d.window, d.edge, c.table, &c.sides.new) && r.stillRouted(d, c) {
+				r.arrivals = append(r.arrivals, c.arrival)
+			}
+		}
+	}
+	d.arrivals = r.arrivals[start:]
+	slices.Sort(r.left)
+}
+
 func (d *edit) compare(a, b row.Row) int { return d.op.Table.Compare(d.op.Order, a, b) }
 
 func (d *edit) beyondEdge(candidate row.Row) bool {
@@ -224,8 +229,7 @@ func (d *edit) beyondEdge(candidate row.Row) bool {
 // merge lists the kept entries and the arrivals in order. It stops judging once the window is full, so a transaction
 // that puts a million rows at the top of a list opens the subqueries of only a windowful.
 func (r *run) merge(d *edit) {
-	slices.SortStableFunc(d.arrivals, func(a, b arrival) int { return d.compare(a.Row, b.Row) })
-	for _, a := range slices.CompactFunc(d.arrivals, func(a, b arrival) bool { return d.compare(a.Row, b.Row) == 0 }) {
+	for _, a := range d.distinctArrivals() {
 		i, present := r.placeOf(d, a.Row)
 		if r.keep(d, i); present {
 			continue
@@ -240,6 +244,11 @@ func (r *run) merge(d *edit) {
 	for _, e := range d.gone {
 		r.dropEntry(e)
 	}
+}
+
+func (d *edit) distinctArrivals() []arrival {
+	slices.SortStableFunc(d.arrivals, func(a, b arrival) int { return d.compare(a.Row, b.Row) })
+	return slices.CompactFunc(d.arrivals, func(a, b arrival) bool { return d.compare(a.Row, b.Row) == 0 })
 }
 
 // placeOf finds a row among the kept entries. It tries the top first, where most lists have their news, since each row
