@@ -188,12 +188,8 @@ type marked struct {
 }
 
 // hitCrowd adds the hits of some changes that have the crowd's hash.
-func (t *router) hitCrowd(c *crowd, changes []routed, wanted func(view uint32) bool) {
-	add := func(m *member, changes []routed) {
-		if wanted(m.view) {
-			t.hits = append(t.hits, hit{m.view, m.window, changes})
-		}
-	}
+func (t *router) hitCrowd(c *crowd, changes []routed) {
+	add := func(m *member, changes []routed) { t.hits = append(t.hits, hit{m.view, m.window, changes}) }
 	if len(changes) > crowdChanges {
 		for i := range c.members {
 			add(&c.members[i], changes)

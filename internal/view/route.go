@@ -151,8 +151,20 @@ func (t *router) useRoute(from *row.Table, route *query.Route, n int) {
 	t.routes[from] = uses
 }
 
-// route returns the hits of a tick on the wanted views, by view and window. They are valid until the next call.
-func (t *router) route(changes []store.Change, rows *Rows, reader store.Reader, wanted func(view uint32) bool) []hit {
+// replay says that a past tick is only for the joining views that have missed it. The zero value is a new tick.
+//
+// Those views are in no crowd, and were the last to register, so they are at the front of their chains. What a replay
+// costs therefore does not grow with the other views.
+type replay struct {
+	since []uint64
+	tick  uint64
+}
+
+func (r replay) passes(view uint32) bool { return r.since != nil && r.since[view] == live }
+func (r replay) wants(view uint32) bool  { return r.since == nil || r.since[view] < r.tick }
+
+// route returns the hits of a tick, by view and window. They are valid until the next call.
+func (t *router) route(changes []store.Change, rows *Rows, reader store.Reader, again replay) []hit {
 	t.changes, t.hits, t.used = t.changes[:0], t.hits[:0], 0
 	for block := range slices.Chunk(changes, hitBlock) {
 		t.olds = t.olds[:0]
@@ -184,8 +196,10 @@ func (t *router) route(changes []store.Change, rows *Rows, reader store.Reader, 
 		for n < len(rest) && rest[n].hash == rest[0].hash {
 			n++
 		}
-		for _, c := range t.crowds[rest[0].hash] {
-			t.hitCrowd(c, rest[:n], wanted)
+		if again.since == nil {
+			for _, c := range t.crowds[rest[0].hash] {
+				t.hitCrowd(c, rest[:n])
+			}
 		}
 		if head := t.head(rest[0].hash); head != 0 {
 			t.walks = append(t.walks, walk{head, rest[:n]})
@@ -200,10 +214,10 @@ func (t *router) route(changes []store.Change, rows *Rows, reader store.Reader, 
 		}
 		for _, w := range t.walks {
 			at := t.node(w.at)
-			if wanted(at.view) {
+			if again.wants(at.view) {
 				t.hits = append(t.hits, hit{at.view, at.window.id(), w.changes})
 			}
-			if at.next != 0 {
+			if at.next != 0 && !again.passes(at.view) {
 				left = append(left, walk{at.next, w.changes})
 			}
 		}

@@ -106,7 +106,7 @@ func (s *Set) Advance(t store.Tick, changed Changed) error {
 			}
 		}
 	}
-	return s.apply(t, func(uint32) bool { return true }, changed)
+	return s.apply(t, replay{}, changed)
 }
 
 func (v *View) readsTruncated(t store.Tick) (reads bool) {
@@ -125,7 +125,7 @@ func (s *Set) forget() {
 	s.history, s.oldest = slices.Delete(s.history, 0, n), s.oldest+uint64(n)
 }
 
-func (s *Set) apply(t store.Tick, wanted func(view uint32) bool, changed Changed) error {
+func (s *Set) apply(t store.Tick, again replay, changed Changed) error {
 	if len(t.Changes) == 0 {
 		return nil
 	}
@@ -133,7 +133,7 @@ func (s *Set) apply(t store.Tick, wanted func(view uint32) bool, changed Changed
 	r.reader = t.Snapshot.Reader()
 	fetched := 0 // of the coming hits
 	long := s.Stats.TickWork + int64(r.budget.TickWork/2)
-	for hits := s.router.route(t.Changes, &s.Rows, r.reader, wanted); len(hits) > 0; hits = hits[len(r.hits):] {
+	for hits := s.router.route(t.Changes, &s.Rows, r.reader, again); len(hits) > 0; hits = hits[len(r.hits):] {
 		n := 1
 		for n < len(hits) && hits[n].view == hits[0].view {
 			n++
@@ -205,7 +205,7 @@ func (r *run) tick() {
 	if r.updated && r.err == nil {
 		r.repair()
 	}
-	if r.err == nil {
+	if r.err == nil && r.set.since[r.id] == live {
 		r.mindCrowds()
 	}
 }
@@ -263,8 +263,7 @@ func (s *Set) Join(openings []*Opening) error {
 	}
 	for i, t := range s.history {
 		if number := s.oldest + uint64(i); number > from {
-			behind := func(view uint32) bool { return s.since[view] < number }
-			if err := s.apply(t.Tick, behind, func(*View, []Delta) {}); err != nil {
+			if err := s.apply(t.Tick, replay{s.since, number}, func(*View, []Delta) {}); err != nil {
 				return err
 			}
 		}
