@@ -42,7 +42,8 @@ func Rush() {
 	}
 }
 
-// Govern sets the number of cores until the context ends, unless the operator has set it.
+// Govern sets the number of cores until the context ends, unless the operator has set it. It also tunes how the kernel
+// treats the process.
 func Govern(ctx context.Context) {
 	slacken()
 	go keepHeapGathered(ctx)

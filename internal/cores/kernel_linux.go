@@ -28,22 +28,19 @@ func slacken() {
 //
 // It leaves alone the parts that are not nearly full, so memory that the runtime has given back stays so. It does
 // nothing before Linux 6.1, or if the operator has turned huge pages off.
-func gatherHeap() (gathered int) {
-	if setting, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); !bytes.Contains(setting, []byte("[madvise]")) {
-		return 0 // with "always" there is nothing to do
+func gatherHeap() {
+	setting, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
+	if !bytes.Contains(setting, []byte("[madvise]")) {
+		return // with "always" there is nothing to do
 	}
 	start, end := heapMapping()
 	resident := make([]byte, mapped.HugePage/os.Getpagesize())
 	for at := (start + mapped.HugePage - 1) &^ (mapped.HugePage - 1); at+mapped.HugePage <= end; at += mapped.HugePage {
 		_, _, errno := unix.Syscall(unix.SYS_MINCORE, at, mapped.HugePage, uintptr(unsafe.Pointer(&resident[0])))
-		if errno != 0 || bytes.Count(resident, []byte{0}) > len(resident)/16 {
-			continue
-		}
-		if _, _, errno = unix.Syscall(unix.SYS_MADVISE, at, mapped.HugePage, unix.MADV_COLLAPSE); errno == 0 {
-			gathered++
+		if errno == 0 && bytes.Count(resident, []byte{0}) <= len(resident)/16 {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, mapped.HugePage, unix.MADV_COLLAPSE) // without it, only slower
 		}
 	}
-	return gathered
 }
 
 // heapMapping returns the mapping that holds the heap, or nothing.

@@ -4,4 +4,4 @@ package cores
 
 func slacken() {}
 
-func gatherHeap() (gathered int) { return 0 }
+func gatherHeap() {}
