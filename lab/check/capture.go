@@ -150,7 +150,7 @@ func (c *Capture) follow(ctx context.Context) {
 	for {
 		err := c.stream(ctx)
 		if err == nil && c.unheard != nil {
-			err = gap{errors.New("a migration was never followed")}
+			err = gap{errors.New("a migration was cut short")}
 		}
 		if err == nil {
 			return

@@ -15,6 +15,7 @@ import (
 
 const (
 	migrationPrefix = "levada-lab-migration"
+	visibleMark     = "migrated"
 	settingsName    = "levada.synced"
 )
 
@@ -71,7 +72,9 @@ func Migrate(ctx context.Context, url, sql string) error {
 	if _, err := conn.Exec(ctx, emit, migrationPrefix, text); err != nil {
 		return err
 	}
-	_, err = conn.Exec(ctx, "COMMIT")
+	if _, err = conn.Exec(ctx, "COMMIT"); err == nil && m.Unheard {
+		_, err = conn.Exec(ctx, emit, MarkPrefix, visibleMark)
+	}
 	return err
 }
 
@@ -150,23 +153,23 @@ func readMigration(text []byte, before catalog) (*migration, error) {
 	return &m, nil
 }
 
-// postpone moves a migration that no event trigger told of to the commit from which clients must follow it: the one in
-// which the tailer notes it, or the next change of one of its tables if that is sooner. Until then its tables have not
-// changed, so every state in between can be judged exactly, as if the migration were yet to come.
+// postpone moves a migration that no event trigger told of to the first commit that certainly came after a SELECT could
+// see it: one that changes its tables, the tailer's note of them, or else Migrate's mark. Until then its tables have
+// not changed, so every state in between can be judged exactly, as if the migration were yet to come.
 func (c *Capture) postpone(tx *transaction) {
-	next := tx.Migration
-	if next != nil && !next.Unheard {
+	if tx.Migration != nil && tx.Migration.Unheard {
+		tx.Migration, c.unheard = c.unheard, tx.Migration
 		return
 	}
-	due := c.unheard != nil && slices.ContainsFunc(tx.Changes, func(change change) bool {
+	follows := func(change change) bool {
 		name := c.catalog[change.Table].Name
 		if name == settingsName && len(change.Key) > 0 {
 			name = change.Key[0]
 		}
 		return slices.Contains(c.unheard.Tables, name)
-	})
-	if next != nil && (len(next.Tables) > 0 || c.unheard != nil) || due {
-		tx.Migration, c.unheard = c.unheard, next
+	}
+	if c.unheard != nil && (slices.Contains(tx.Marks, visibleMark) || slices.ContainsFunc(tx.Changes, follows)) {
+		tx.Migration, c.unheard = c.unheard, nil
 	}
 }
 

@@ -104,40 +104,38 @@ func TestAMigrationGivesEveryRowThatItLeaves(t *testing.T) {
 	}
 }
 
-func TestWithoutTheTriggerOldValuesMayStayOnlyUntilTheirTableChanges(t *testing.T) {
+func TestWithoutTheTriggerOldValuesMayStayOnlyUntilASelectSeesTheNew(t *testing.T) {
 	t.Parallel()
-	const noted = `INSERT INTO levada.synced VALUES ('Note', NULL)`
-	for name, c := range map[string]struct {
-		next         string
-		stale, wrong bool
-	}{
-		"followed when noted":       {next: noted},
-		"stale after it is noted":   {next: noted, stale: true, wrong: true},
-		"followed with a change":    {next: `UPDATE "Note" SET title = 'x' WHERE id = 5`},
-		"mixed with a later change": {next: `UPDATE "Note" SET title = 'x' WHERE id = 5`, stale: true, wrong: true},
-		"never noted":               {next: `INSERT INTO "Team Member" VALUES (4, 'di')`, stale: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := story{newForger(t, pgtest.Database(t, ledgerSQL, settingsSQL, notesSQL), notesRules), ""}
-			s.config.Replay = pgtest.Database(t, notesSQL)
-			s.connect(`{"sub": "ann"}`, topNotes, oneNote)
-			s.patch(states(protocol.Complete, 1, 2), s.notes("1, 2, 5", nil))
-			s.migrate(`ALTER TABLE "Note" ALTER "order" TYPE int USING "order" + 1`, "")
-			s.commit(`INSERT INTO "Team Member" VALUES (3, 'cy')`)
+	for _, stale := range []bool{false, true} {
+		s := story{newForger(t, pgtest.Database(t, ledgerSQL, settingsSQL, notesSQL), notesRules), ""}
+		s.config.Replay = pgtest.Database(t, notesSQL)
+		s.connect(`{"sub": "ann"}`, topNotes, oneNote)
+		s.patch(states(protocol.Complete, 1, 2), s.notes("1, 2, 5", nil))
+		s.migrate(`ALTER TABLE "Note" ALTER "order" TYPE int USING "order" + 1`, "")
+		s.patch(protocol.Patch{}, s.held)
+		if s.version = (<-s.commits).End; stale {
 			s.patch(protocol.Patch{}, s.held)
-			s.commit(c.next)
-			rows := s.notes("1, 2, 5", nil)
-			if c.stale {
-				maps.Copy(rows, s.held)
+		}
+		s.patch(protocol.Patch{}, s.notes("1, 2, 5", nil))
+		if r := s.finish(); r.Passed() == stale || stale && r.ByPromise[OneVersion] != 3 {
+			t.Error(r)
+		}
+	}
+}
+
+func TestAChangeOfItsTableMakesAMigrationCountAtOnce(t *testing.T) {
+	t.Parallel()
+	c := &Capture{catalog: catalog{{Name: "migrated"}, {Name: "other"}, {Name: settingsName}}}
+	for _, next := range []change{{Table: 0}, {Table: 2, Key: []string{"migrated"}}} {
+		m := &migration{Tables: []string{"migrated"}, Unheard: true}
+		all := []*transaction{
+			{Migration: m}, {Changes: []change{{Table: 1}, {Table: 2, Key: []string{"other"}}}}, {Changes: []change{next}},
+			{Marks: []string{visibleMark}},
+		}
+		for i, tx := range all {
+			if c.postpone(tx); (tx.Migration == m) != (i == 2) {
+				t.Errorf("%+v: commit %d has the migration %v", next, i, tx.Migration)
 			}
-			if c.wrong {
-				maps.Copy(rows, s.notes("5", nil))
-			}
-			s.patch(protocol.Patch{}, rows)
-			if r := s.finish(); r.Passed() == c.stale || (r.ByPromise[OneVersion] == 2) != c.wrong {
-				t.Error(r)
-			}
-		})
+		}
 	}
 }
