@@ -41,7 +41,7 @@ func (u *user) patched(p *protocol.Patch, from *node, at measure.Time) error {
 	}
 	if len(changes) > 0 && p.Version > p.FromVersion {
 		u.crowd.timeline.deliver(delivery{
-			from: p.FromVersion, to: p.Version, at: at, changes: changes,
+			from: p.FromVersion, to: p.Version, at: at, arrived: u.arrival.due, changes: changes,
 			wait: u.commitWait(p), claims: u.who.Claims, queries: u.queries,
 			onlyCommits: len(p.Queries) == 0 && !p.First && !p.Claims && had != nil && had.id == from.schema.id,
 		})

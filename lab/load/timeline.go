@@ -65,6 +65,7 @@ type touch struct {
 type delivery struct {
 	from, to    uint64
 	at          measure.Time
+	arrived     measure.Time // when the client was due to start
 	wait        measure.Wait
 	changes     []change
 	onlyCommits bool // nothing but commits can have caused it
@@ -222,6 +223,10 @@ func (t *timeline) doubt(d measure.Doubt) {
 // been created long ago, and only now have come into view.
 func (t *timeline) explainLate(d delivery, first int32) {
 	if d.wait != measure.Commit || d.at.MS(t.commits[first].time) < float64(overdue.Milliseconds()) {
+		return
+	}
+	if t.commits[first].time < d.arrived && d.at.MS(d.arrived) < float64(overdue.Milliseconds()) {
+		t.tally.Event("a client that had just arrived was first given a version over %v old", overdue)
 		return
 	}
 	cause := "a row that entered was last changed"
