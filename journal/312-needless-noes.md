@@ -18,7 +18,11 @@ its defaults, in a database that is being replayed. Nor are refusals, as a budge
 **Resyncs.** The protocol gives two reasons for a reset, no `held` and another epoch, and one for `bad_resume`. Any other is now a violation, for every
 simulated client's resets too, unless the schema changed meanwhile. So is a new epoch in a run with no fault that ends one.
 
-CONTROL
+**A control.** Nodes were given a write rule stricter than the one that the checker was told. Of 68 rejections it judged all, and found 39 needless.
+In a calm run of Gavel it judged 68 of 74, and found none.
+
+**A late drop to a client that lags.** A saturated load process broke promise 12 36 times, with frames lying in its own sockets. A full client now records when its own work may have kept
+a frame waiting for over a second. A late drop after that, in frames whose commits do not show the node late, fails the run as not valid. No run passes that failed before.
 
 ## The smallest audiences' long samples
 
@@ -26,4 +30,13 @@ Nine runs of the slice had a longest sample of 1.4 to 20 s there, while no `comm
 could not both be right. **The lab miscounted.** When SQL showed that a row had come into view later ([232](232-what-let-a-row-in.md)), only `commit_ms` was corrected. Earlier small runs
 show it too: 2,290 ms against 190, with 130 such rows. Both figures now take the same answer.
 
-SMALL
+| Gavel, 40 clients, seed 31008; longest sample | `commit_ms` | smallest audiences | counted strictly |
+|---|--:|--:|--:|
+| before | 92 | 2,832 | 2,832 |
+| after | 88 | 15 | 880 |
+
+Only the 200 longest samples in doubt are put to SQL. At the full target all 200 were lifted, so `max` there is still the 201st, and may be too high.
+
+**"A wait as long as a cut"** ([213](213-what-the-final-runs-showed.md)) has a real cause, as guessed. A node that is cut off from the log stays ready, so a new client is first
+given its old version, and then all the commits since. They count from their own times, as the target asks, though that client has waited only moments. The count stays, and the report's events now name the case:
+38 times in one run of `cut-node` with a churn of 15% a second. We cannot show that the two earlier waits were of this kind.

@@ -28,6 +28,7 @@ type client struct {
 
 	dialed    string
 	throttled bool
+	lagged    time.Time // when it last did
 
 	group     string // the protocol's client id
 	base      uint64 // the app's writes that came before this group's first
@@ -96,6 +97,8 @@ func (c *client) take(event *history.Event) error {
 		c.dialed = event.Addr
 	case history.Throttled:
 		c.throttled = true
+	case history.Lagged:
+		c.lagged = c.now
 	case history.Wrote:
 		return c.wrote(event)
 	case history.Reported:

@@ -100,9 +100,14 @@ func (c *client) checkGrace(atEnd bool) {
 		} else if q.closed.overdue.IsZero() {
 			q.closed.overdue = now
 		}
-		if now.Sub(q.closed.overdue) > graceLate {
-			c.violate(GraceEnds, "", "query %d is still synced %v after it was closed", id, now.Sub(q.closed.heard))
-			delete(c.socket.queries, id)
+		if now.Sub(q.closed.overdue) <= graceLate {
+			continue
 		}
+		if c.lagged.After(due) && c.socket.clock.reached.Sub(due) <= graceLate && !atEnd {
+			c.findings.count(func(r *Result) { r.UntimedDrops++ })
+		} else {
+			c.violate(GraceEnds, "", "query %d is still synced %v after it was closed", id, now.Sub(q.closed.heard))
+		}
+		delete(c.socket.queries, id)
 	}
 }

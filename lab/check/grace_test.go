@@ -53,3 +53,30 @@ func TestALateDropIsExcusedOnlyByTheLabsOwnHindrance(t *testing.T) {
 		}
 	}
 }
+
+func TestALateDropToAClientThatLagsMakesTheCheckInvalid(t *testing.T) {
+	t.Parallel()
+	at := func(second int) time.Time { return time.Unix(int64(1000+second), 0) }
+	for name, c := range map[string]struct{ lagged, committed, untimed int }{
+		"it lagged":                       {lagged: 21, committed: 10, untimed: 1},
+		"it lagged only before":           {lagged: 14, committed: 10},
+		"the frame was made late as well": {lagged: 21, committed: 21},
+	} {
+		k := &checker{findings: findings{result: Result{ByPromise: map[Promise]int{}}}}
+		client := &client{
+			checker: k, now: at(0), lagged: at(c.lagged), current: &state{complete: map[uint32]*asked{1: {}}},
+			socket: &socket{patched: true, grace: 15 * time.Second, queries: map[uint32]*opening{1: {}}},
+		}
+		client.close([]uint32{1})
+		client.socket.clock.patch(at(c.committed))
+		for _, second := range []int{15, 21} {
+			client.now = at(second)
+			client.checkGrace(false)
+		}
+		r := &k.findings.result
+		r.CheckedStates, r.CheckedQueries, r.CheckedRows, r.FinalStates = 1, 1, 1, 1
+		if r.Passed() || r.UntimedDrops != c.untimed || r.ViolationCount != 1-c.untimed {
+			t.Errorf("%s: %v", name, r)
+		}
+	}
+}

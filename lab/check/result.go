@@ -101,6 +101,9 @@ type Result struct {
 	Gap             string `json:"gap,omitempty"`
 	StatesBeyondGap int    `json:"states_beyond_gap,omitempty"`
 
+	// UntimedDrops came late to a client that had fallen behind its own socket. Nobody can say whose fault that was.
+	UntimedDrops int `json:"untimed_drops,omitempty"`
+
 	// LetIn has, for each Doubt, a time in microseconds before which its row was not owed, or 0.
 	LetIn []int64 `json:"-"`
 
@@ -111,13 +114,17 @@ type Result struct {
 }
 
 // Passed says that no promise was broken, and that there was something to check and all the history to check it with.
-func (r *Result) Passed() bool { return r.ViolationCount == 0 && r.shortcoming() == "" }
+func (r *Result) Passed() bool { return r.ViolationCount == 0 && r.Shortcoming() == "" }
 
-func (r *Result) shortcoming() string {
+// Shortcoming says why the check is not valid, or is empty.
+func (r *Result) Shortcoming() string {
 	switch {
 	case r.Gap != "":
 		return fmt.Sprintf("%d states and convergence are unchecked, as the capture ended early: %s",
 			r.StatesBeyondGap, r.Gap)
+	case r.UntimedDrops > 0:
+		return fmt.Sprintf("%d drops came late to clients that had left frames unread; give the load more cores",
+			r.UntimedDrops)
 	case r.CheckedStates == 0 || r.CheckedQueries == 0 || r.CheckedRows == 0:
 		return "no state with a complete query and a row was recorded"
 	case r.FinalStates == 0:
@@ -133,7 +140,7 @@ func (r *Result) String() string {
 		r.ViolationCount, r.Clients, r.Commits, r.CheckedStates, r.RecordedStates, r.CheckedQueries, r.CheckedRows,
 		r.CheckedShows, r.RecordedShows, r.FinalStates, r.CheckedWrites, r.RejectedWrites,
 		r.CheckedRejections, r.Seconds)
-	if reason := r.shortcoming(); reason != "" {
+	if reason := r.Shortcoming(); reason != "" {
 		b.WriteString("\nnot a valid check: " + reason)
 	}
 	for _, v := range r.Violations {

@@ -34,9 +34,10 @@ const (
 	Showed   Kind = "showed"   // Watch, Step, Write, Complete, Rows: the app was given an answer
 	Ended    Kind = "ended"    // Stayed: the last event
 
-	// These two only excuse a late end of a grace period, so a history may leave them out.
+	// These only explain a late end of a grace period, so a history may leave them out.
 	Dialed    Kind = "dialed"    // Addr: the next hello goes there
 	Throttled Kind = "throttled" // from here on, the client reads slowly on purpose
+	Lagged    Kind = "lagged"    // the next frame may have lain unread for over a second, as the client was busy
 )
 
 // Outcome is what the app was told about a write.

@@ -45,6 +45,9 @@ func (r *Recorder) Dialed(addr string) { r.record(&Event{Kind: Dialed, Addr: add
 // Throttled records that frames will be received long after they were sent, through no fault of the node.
 func (r *Recorder) Throttled() { r.record(&Event{Kind: Throttled}) }
 
+// Lagged records that the client itself may have kept the next frame waiting.
+func (r *Recorder) Lagged() { r.record(&Event{Kind: Lagged}) }
+
 // Sent records a frame that is about to be sent.
 func (r *Recorder) Sent(socket int, frame []byte) {
 	r.record(&Event{Kind: Sent, Socket: socket, Message: frame})

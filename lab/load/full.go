@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/client"
@@ -30,6 +31,7 @@ type full struct {
 	client   *client.Client
 	recorder *history.Recorder
 	started  chan struct{}
+	conn     atomic.Pointer[dialed] // of the latest socket
 
 	// Under the user's lock.
 	queries map[uint32]*client.Query
@@ -71,21 +73,49 @@ func (f *full) dial(ctx context.Context, network, addr string) (net.Conn, error)
 	if err != nil {
 		return nil, err
 	}
-	return dialed{conn, addr, f.recorder}, nil
+	return &dialed{Conn: conn, addr: addr, full: f}, nil
 }
 
 // dialed records its address if it turns out to be for a socket, and not for asking whether a node is ready.
 type dialed struct {
 	net.Conn
-	addr     string
-	recorder *history.Recorder
+	addr string
+	full *full
+
+	mu      sync.Mutex
+	readAt  time.Time     // when the last read returned
+	drained bool          // by that read
+	away    time.Duration // between reads, from the one before it that drained the socket
 }
 
-func (d dialed) Write(data []byte) (int, error) {
+func (d *dialed) Write(data []byte) (int, error) {
 	if bytes.HasPrefix(data, []byte("GET /sync")) {
-		d.recorder.Dialed(d.addr)
+		d.full.recorder.Dialed(d.addr)
+		d.full.conn.Store(d)
 	}
 	return d.Conn.Write(data)
+}
+
+func (d *dialed) Read(into []byte) (int, error) {
+	began := time.Now()
+	n, err := d.Conn.Read(into)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.drained {
+		d.away = 0
+	}
+	if !d.readAt.IsZero() {
+		d.away += began.Sub(d.readAt)
+	}
+	d.readAt, d.drained = time.Now(), n < len(into)
+	return n, err
+}
+
+// lag is the longest that the client's own work can have kept waiting what it has just read.
+func (d *dialed) lag() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.away + time.Since(d.readAt)
 }
 
 // token holds the hello back until the first queries are open.
@@ -179,6 +209,9 @@ func (f *full) tellAll() {
 }
 
 func (f *full) received(frame []byte, binary bool) {
+	if conn := f.conn.Load(); conn != nil && conn.lag() > time.Second {
+		f.recorder.Lagged()
+	}
 	f.recorder.Received(f.socket, binary, frame)
 	if binary {
 		return

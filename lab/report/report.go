@@ -193,6 +193,8 @@ func (r *Report) Err() error {
 		return errors.New(strings.Join(append([]string{r.Broken}, r.Problems...), "; "))
 	case len(r.Problems) > 0:
 		return errors.New("the run is not valid: " + strings.Join(r.Problems, "; "))
+	case r.Check != nil:
+		return errors.New("the run is not valid: its answers were not checked in full: " + r.Check.Shortcoming())
 	}
 	return errors.New("the run is not valid: its answers were not checked in full")
 }
