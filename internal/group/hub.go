@@ -72,6 +72,7 @@ type Hub struct {
 	size    int // of all views
 
 	sizes, weights commons // of users
+	reading        reading
 	meter          meter
 	attachments    attachments
 

@@ -121,7 +121,7 @@ func (h *Hub) nextParked(indebted bool) *shared {
 	for {
 		var u *user
 		for _, other := range h.debtors {
-			if h.indebted(other) == indebted && (u == nil || other.owesReads(h.now) < u.owesReads(h.now)) {
+			if h.indebted(other) == indebted && (u == nil || h.owesReads(other) < h.owesReads(u)) {
 				u = other
 			}
 		}

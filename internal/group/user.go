@@ -33,10 +33,13 @@ const (
 	OwnWeight = MaxWeight / ownShare
 
 	maxUnrouted = 64
+	// fewestPeers is how many users an average is taken over, at least, so that a few cannot make it their own.
+	fewestPeers = 100
 
-	// A user whose openings read more than this, beyond so many a second, is in debt.
+	// A user whose openings read more than this, beyond so many a second, is in debt. Both grow with what is ordinary.
 	readBurst      = 100_000
 	readsPerSecond = 5_000
+	readingSpan    = 10 * time.Second // over which that is averaged
 
 	// While the node is strained, a user whose views have for some time taken more work than this loses the queries
 	// that take it. A view's work is billed to each of its subscriptions in turn. That for a large transaction is
@@ -63,19 +66,42 @@ func (d *debt) after(now time.Duration, perSecond float64) int {
 	return max(0, d.owed-int((now-d.at).Seconds()*perSecond))
 }
 
-func (u *user) owesReads(now time.Duration) int { return u.reads.after(now, readsPerSecond) }
+// reading is how many rows a second all users' openings read, as a running mean.
+type reading struct {
+	perSecond float64
+	at        time.Duration
+}
+
+func (r *reading) add(now time.Duration, reads int) {
+	*r = reading{r.after(now) + float64(reads)/readingSpan.Seconds(), now}
+}
+
+func (r *reading) after(now time.Duration) float64 {
+	return r.perSecond * max(1-float64(now-r.at)/float64(readingSpan), 0)
+}
+
+// readRate is what each user may read in a second. If an app's own queries are costly, then none of its users stands
+// out, and they must not all be left to the worker for debtors.
+func (h *Hub) readRate() float64 {
+	return max(readsPerSecond, peers*h.reading.after(h.now)/float64(max(len(h.users), fewestPeers)))
+}
+
+func (h *Hub) owesReads(u *user) int { return u.reads.after(h.now, h.readRate()) }
 
 func (u *user) owesWork(now time.Duration) int { return u.work.after(now, workPerSecond) }
 
 func (h *Hub) addReads(u *user, reads int) {
-	u.reads = debt{min(u.owesReads(h.now)+reads, 10*h.readBurst()), h.now}
+	h.reading.add(h.now, reads)
+	u.reads = debt{min(h.owesReads(u)+reads, 10*h.readBurst()), h.now}
 }
 
 // readBurst is larger where ordinary users hold so much that loading it would put them in debt.
-func (h *Hub) readBurst() int { return max(readBurst, peers*h.sizes.total/max(len(h.users), 100)) }
+func (h *Hub) readBurst() int {
+	return max(int(h.readRate()*readBurst/readsPerSecond), peers*h.sizes.total/max(len(h.users), fewestPeers))
+}
 
 func (h *Hub) indebted(u *user) bool {
-	return u.reads.owed > readBurst && u.owesReads(h.now) > h.readBurst()
+	return u.reads.owed > readBurst && h.owesReads(u) > h.readBurst()
 }
 
 // addWork reports whether the user has owed too much for too long. One large transaction is never enough for that.
@@ -151,7 +177,7 @@ func (h *Hub) forget(leaving *user) {
 		h.absent = append(h.absent, leaving)
 	}
 	h.absent = slices.DeleteFunc(h.absent, func(u *user) bool {
-		paid := u.owesReads(h.now) < readsPerSecond/2 && u.owesWork(h.now) < workPerSecond/2
+		paid := h.owesReads(u) < readsPerSecond/2 && u.owesWork(h.now) < workPerSecond/2
 		paid = paid && u.routes == 0
 		if paid && u.groups == 0 {
 			delete(h.users, u.name)

@@ -65,6 +65,24 @@ func TestAUsersCostlyQueriesDelayOnlyItsOwn(t *testing.T) {
 	n.expect("quick openings for a user that came back to escape its debt", n.openOne(Quick), false)
 }
 
+func TestWhereEveryUsersQueryIsCostlyNoneIsInDebt(t *testing.T) {
+	n := newNode(t, func(c *Config) { c.Budget.View.OpenReads = 2 * readBurst })
+	n.insert("notice", readBurst+1000, func(i int) []int { return []int{i, i} })
+	leftToDebtors := 0
+	for person := range 30 {
+		d := n.connect(person)
+		id := d.open(scanAll, -person)
+		for n.openOne(Quick) || n.openOne(Costly) {
+		}
+		leftToDebtors += count(n.Stats.Parked > 0)
+		n.wait(50 * time.Millisecond)
+		n.expect("its query", d.states[id].State, protocol.Complete)
+	}
+	if leftToDebtors == 0 || leftToDebtors > 2 {
+		t.Errorf("%d of 30 users waited for the worker that rests; only the first should stand out", leftToDebtors)
+	}
+}
+
 func TestAnArrivalWithACostlyQueryGivesUpItsTurn(t *testing.T) {
 	n := newNode(t)
 	n.insert("notice", 10_000, func(i int) []int { return []int{i, i} })
