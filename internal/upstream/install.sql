@@ -157,7 +157,7 @@ create or replace function levada.predicate_hash(predicate text) returns text
 language sql immutable set search_path = pg_catalog, pg_temp
 return encode(sha256(convert_to(regexp_replace(predicate, ' :location -?[0-9]+', '', 'g'), 'UTF8')), 'hex');
 
--- A table's distinct b-tree indexes, each cut before its first expression.
+-- A table's distinct b-tree and hash indexes, each cut before its first expression.
 create or replace function levada.indexes(root oid) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
 begin
@@ -165,7 +165,7 @@ begin
     select jsonb_agg(distinct jsonb_build_object('order', sorts, 'predicate', levada.predicate_hash(indpred::text)))
     from pg_index
     join pg_class c on c.oid = indexrelid
-    join pg_am on pg_am.oid = c.relam and amname = 'btree'
+    join pg_am on pg_am.oid = c.relam and amname in ('btree', 'hash')
     cross join lateral (
       select jsonb_agg(jsonb_build_object('column', attname, 'desc', indoption[i] & 1 = 1) order by i) as sorts
       from generate_series(0, indnkeyatts - 1) i join pg_attribute on attrelid = root and attnum = indkey[i]

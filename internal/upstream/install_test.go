@@ -172,7 +172,7 @@ func TestSchemaHasTheIndexesThatWeCanUse(t *testing.T) {
 		create index on t (a desc, b) include (j); create index on t (a desc, b nulls first);
 		create index on t (b) where hidden > 0; create index on t (b desc, lower(b), a); create index on t (lower(b));
 		create index on t (a, hidden, b); create index on t (b, a, j); create index on t using hash (a);
-		create table u (x int not null, y int not null, unique (y, x));
+		create table u (x int not null, y int not null, unique (y, x)); create index on u using hash (x);
 		alter table u replica identity using index u_y_x_key`),
 		[]Table{{Name: "u"}, {Name: "t", Columns: []string{"id", "a", "b", "j"}, Indexes: [][]Sort{{{"id", true}}}}})
 	schema := f.tail.Epoch().Schema
@@ -186,6 +186,9 @@ func TestSchemaHasTheIndexesThatWeCanUse(t *testing.T) {
 	}
 	if !reflect.DeepEqual(got, want) || !reflect.DeepEqual(schema.Table("u").Key, []int{1, 0}) {
 		t.Errorf("got the indexes %v, and the key %v", got, schema.Table("u").Key)
+	}
+	if indexes := schema.Table("u").Indexes; len(indexes) != 2 || indexes[1].Order[0].Column != 0 {
+		t.Errorf("the hash index is not among %v", indexes)
 	}
 	columns := schema.Table("t").Columns
 	if len(columns) != 4 || columns[0].Nullable || !columns[2].Nullable ||
