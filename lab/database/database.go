@@ -34,6 +34,8 @@ const EngineRole = "levada_engine"
 // DemoteSQL leaves EngineRole only what docs/postgres.md asks for, with which it cannot create the event trigger.
 const DemoteSQL = "ALTER ROLE " + EngineRole + " NOSUPERUSER REPLICATION BYPASSRLS; GRANT postgres TO " + EngineRole
 
+const library = "pg_stat_statements"
+
 // Disposable has the settings for a server that the checker replays into.
 var Disposable = map[string]string{
 	"fsync": "off", "full_page_writes": "off", "wal_level": "replica", "max_wal_size": "1GB",
@@ -73,13 +75,8 @@ func (s Source) Start(ctx context.Context, options localpg.Options) (server *loc
 	if err != nil {
 		return nil, err
 	}
-	const library = "pg_stat_statements"
 	settings["shared_preload_libraries"], settings[library+".track"] = library, "none"
-	if server, err = localpg.Start(ctx, options); err != nil && strings.Contains(err.Error(), library) {
-		delete(settings, "shared_preload_libraries")
-		server, err = localpg.Start(ctx, options)
-	}
-	if err != nil {
+	if server, err = start(ctx, options); err != nil {
 		return nil, err
 	}
 	err = server.Exec(ctx, "postgres",
@@ -95,7 +92,20 @@ func StartRecords(ctx context.Context, options localpg.Options) (*localpg.Server
 	settings := maps.Clone(serving)
 	maps.Copy(settings, options.Settings)
 	options.Settings = settings
-	return localpg.Start(ctx, options)
+	return start(ctx, options)
+}
+
+// start does without a setting that the installation refuses, if it is one that not every build of Postgres has.
+func start(ctx context.Context, options localpg.Options) (*localpg.Server, error) {
+	server, err := localpg.Start(ctx, options)
+	for _, name := range []string{"wal_compression", "shared_preload_libraries"} {
+		if value, set := options.Settings[name]; set && err != nil && strings.Contains(err.Error(), `"`+value+`"`) {
+			slog.Warn("this build of Postgres lacks a feature, so the run is without it", name, value)
+			delete(options.Settings, name)
+			server, err = localpg.Start(ctx, options)
+		}
+	}
+	return server, err
 }
 
 // EngineURL turns the URL of a server's own superuser into the one for Levada.
