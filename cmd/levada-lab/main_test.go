@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -31,6 +32,7 @@ const (
 // TestMain lets the test binary stand in for levada-lab, also when that starts itself.
 func TestMain(m *testing.M) {
 	if os.Getenv(asLab) != "" {
+		go endWithParent()
 		main()
 		return
 	}
@@ -41,11 +43,21 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
+func endWithParent() {
+	for parent, poll := os.Getppid(), time.Tick(time.Second); os.Getppid() == parent; {
+		<-poll
+	}
+	_ = syscall.Kill(os.Getpid(), syscall.SIGINT)
+}
+
+// lab gives each command a session of its own. Linux may share the cores out by session, and each Postgres backend has
+// one, so a few busy backends would leave little for all tests together.
 func lab(t *testing.T, line string) *exec.Cmd {
 	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute)
 	t.Cleanup(cancel)
 	command := exec.CommandContext(ctx, os.Args[0], strings.Fields(line)...)
 	command.Env, command.WaitDelay = append(os.Environ(), asLab+"=1"), time.Minute
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	return command
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/nats-io/nats.go/jetstream"
 
+	"github.com/levada-sync/levada/internal/localpg"
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
 )
 
@@ -252,8 +253,10 @@ func TestCutCheckpointFallsBackToPostgres(t *testing.T) {
 	n.want(0, 1, 0)
 }
 
+// It has a server of its own, or every other test's slot would read through its rows too.
 func TestMillionRowTransactionCutByATailersDeath(t *testing.T) {
-	w := newWorld(t, 1)
+	t.Parallel()
+	w := startWorld(t, pgtest.Server(t, localpg.Options{}).URL("postgres"), 1)
 	n := w.current()
 	before := w.stream(n.state().version).State.Bytes
 	count := w.grow(1_000_000)

@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
 )
 
 var (
@@ -17,7 +19,7 @@ var (
 // BenchmarkDelivery times commit to tick with three log servers and two tailers: in peace, and while each is dead.
 // A stall is the longest time that any node went without a tick. Run it with -benchtime 1x.
 func BenchmarkDelivery(b *testing.B) {
-	w := startWorld(b, 3)
+	w := startWorld(b, pgtest.Database(b), 3)
 	var nodes []*node
 	for range *nodeCount {
 		nodes = append(nodes, w.current())

@@ -51,12 +51,12 @@ func install(t testing.TB, url string) *world {
 
 func newWorld(t *testing.T, servers int) *world {
 	t.Parallel()
-	return startWorld(t, servers)
+	return startWorld(t, pgtest.Database(t), servers)
 }
 
 // startWorld starts so many log servers, and a tailer.
-func startWorld(t testing.TB, servers int) *world {
-	w := install(t, pgtest.Database(t))
+func startWorld(t testing.TB, url string, servers int) *world {
+	w := install(t, url)
 	w.servers, w.urls = startLogServers(t, servers)
 	w.addTailer()
 	return w
