@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,7 +35,11 @@ var errStopped = protocol.Errorf(protocol.Unavailable, "the node is replacing it
 // Join implements gateway.Engine.
 func (e *Engine) Join(a gateway.Arrival) (gateway.Group, *protocol.Error) {
 	crew := e.crew.Load()
-	if crew == nil || crew.current().state.Epoch.ID != a.Epoch {
+	if crew == nil {
+		return nil, errStopped
+	}
+	_, s := crew.oldest()
+	if s.state.Epoch.ID != a.Epoch {
 		return nil, errStopped
 	}
 	if most := 4 * crew.budget.Queries; len(a.Queries) > most {
@@ -47,17 +50,14 @@ func (e *Engine) Join(a gateway.Arrival) (gateway.Group, *protocol.Error) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var queries []group.Query
-	for enlisted, ok := false, true; !enlisted; {
-		s := crew.current()
-		if queries, ok = c.compile(s.compiler, a.Queries); c.impatience != nil {
-			c.impatience.Stop()
-		}
-		if !ok {
-			return nil, errStopped
-		}
-		enlisted = crew.enlist(c, s)
+	queries, ok := c.compile(s.compiler, a.Queries)
+	if c.impatience != nil {
+		c.impatience.Stop()
 	}
+	if !ok {
+		return nil, errStopped
+	}
+	crew.enlist(c)
 	arrival := group.Arrival{
 		Client: a.Client, User: a.User, Claims: a.Claims, Position: a.Position, Settled: a.Settled,
 		Queries: queries, Socket: a.Socket, Record: a.Record, Loaded: c.stalled,
@@ -77,28 +77,25 @@ func (e *Engine) Join(a gateway.Arrival) (gateway.Group, *protocol.Error) {
 func (c *client) moveTo(to *loop) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.loop.Load().stage == to.stage {
-		c.transfer(to, (*group.Hub).MoveOut)
-	}
-}
-
-// transfer needs the client's lock. It reports whether the group is now in the other loop.
-func (c *client) transfer(to *loop, out func(*group.Hub, *group.Group) *group.Move) bool {
 	var move *group.Move
-	if c.group != nil {
-		c.loop.Load().call(func(hub *group.Hub) error { move = out(hub, c.group); return nil })
+	if from := c.loop.Load(); c.group != nil {
+		from.call(func(hub *group.Hub) error {
+			if from.stage.Load() == to.stage.Load() {
+				move = hub.MoveOut(c.group)
+			}
+			return nil
+		})
 	}
 	if move == nil {
-		return false
+		return
 	}
-	move.Prepare(to.compiler)
+	move.Prepare(to.stage.Load().compiler)
 	if !to.call(func(hub *group.Hub) (err error) { c.group, err = hub.MoveIn(c.crew.now(), move); return err }) {
 		move.Abandon(errStopped)
-		return false
+		return
 	}
 	c.loop.Store(to)
 	c.crew.moves.Add(1)
-	return true
 }
 
 // paced runs a compilation, and then waits if the user has spent too long on them. Meanwhile its socket is not read.
@@ -161,34 +158,9 @@ func weightOf(queries []group.Query) (weight int) {
 	return weight
 }
 
-// Open leaves a group under a former schema to wait for its turn, unless the queries need the current one.
 func (c *client) Open(queries []protocol.Query) {
-	c.leaveFrozen()
-	l, claims := c.loop.Load(), c.claims
-	compiled, ok := c.compile(l.compiler, queries)
-	if ok && l.stage != c.crew.current() && slices.ContainsFunc(compiled, group.Query.Refused) {
-		c.moveOn()
-		l = c.loop.Load()
-		compiled, ok = c.compile(l.compiler, queries)
-	}
-	if !ok {
-		return
-	}
-	c.request(weightOf(compiled), func(hub *group.Hub, g *group.Group) {
-		if hub.Compiler() != l.compiler { // it has moved on meanwhile
-			recompile(hub, claims, compiled)
-		}
-		held := hub.Holds(g)
-		if hub.Open(g, compiled); !held && hub.Holds(g) {
-			go c.moveOn()
-		}
-	})
-}
-
-func recompile(hub *group.Hub, claims query.Values, queries []group.Query) {
-	user := hub.Compiler().For(claims)
-	for i := range queries {
-		queries[i].Compile(user)
+	if compiled, ok := c.compile(c.loop.Load().stage.Load().compiler, queries); ok {
+		c.request(weightOf(compiled), func(hub *group.Hub, g *group.Group) { hub.Open(g, compiled) })
 	}
 }
 
@@ -206,9 +178,8 @@ func (c *client) Overdue() bool { return c.drops.Overdue(c.crew.now()) }
 func (c *client) Refresh(claims query.Values) {
 	var queries []group.Query
 	var compiler *query.Compiler
-	c.leaveFrozen()
 	ok := c.request(maxUnheard, func(hub *group.Hub, g *group.Group) { // which waits
-		queries, compiler = hub.Queries(g), hub.Compiler()
+		queries, compiler = hub.Queries(g), hub.CompilerOf(g)
 	})
 	user := compiler.For(claims)
 	for i := 0; ok && i < len(queries); i++ {
@@ -216,13 +187,7 @@ func (c *client) Refresh(claims query.Values) {
 		ok = c.paced(q.Weight() > largeWeight, func() int { q.Compile(user); return q.Weight() })
 	}
 	if c.claims = claims; ok { // otherwise the socket is closing
-		c.request(weightOf(queries), func(hub *group.Hub, g *group.Group) {
-			if hub.Compiler() != compiler { // it has moved on meanwhile, which may have woken queries too
-				queries = hub.Queries(g)
-				recompile(hub, claims, queries)
-			}
-			hub.Refresh(g, claims, queries)
-		})
+		c.request(weightOf(queries), func(hub *group.Hub, g *group.Group) { hub.Refresh(g, claims, queries) })
 	}
 }
 

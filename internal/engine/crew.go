@@ -37,14 +37,16 @@ type crew struct {
 	pacer   pacer
 	started time.Time
 
-	loops       atomic.Pointer[[]*loop] // of the current stage, within which it only grows
+	loops       atomic.Pointer[[]*loop] // it only grows
 	shortHanded atomic.Bool
 	moves       atomic.Int64
 	compiling   atomic.Int64 // the weight of messages that are being compiled, beyond their users' own
 	latest      atomic.Int64 // when the last tick that was handed on was committed, in Unix nanoseconds
 	ending      chan struct{}
 
-	migrations
+	// Of the latest tick, and of the latest whole one. Only the ticks' goroutine touches them.
+	schema *row.Schema
+	next   *stage
 
 	mu      sync.Mutex
 	clients map[string]*client
@@ -56,10 +58,9 @@ func startCrew(config Config, epoch row.Epoch, first store.Tick) *crew {
 		started: time.Now(),
 		ending:  make(chan struct{}), clients: map[string]*client{},
 	}
-	c.schema, c.called, c.counts = epoch.Schema, make(chan struct{}, 1), map[string]int64{}
-	c.loops.Store(&[]*loop{startLoop(c, c.newStage(epoch), first)})
+	c.schema, c.next = epoch.Schema, c.newStage(epoch)
+	c.loops.Store(&[]*loop{startLoop(c, c.next, first)})
 	go c.supervise()
-	go c.usher()
 	return c
 }
 
@@ -74,18 +75,15 @@ func (c *crew) tick(t store.Tick) {
 	if !t.More {
 		c.latest.Store(t.Time.UnixNano())
 	}
-	if c.migrating(t) {
-		c.tickAll(t)
-		return
-	}
+	staged := c.staged(t)
 	for _, l := range loops {
 		t.Snapshot.Retain()
-		l.ticks <- t
+		l.ticks <- staged
 	}
 	if !t.More && c.shortHanded.Swap(false) {
 		t.Snapshot.Retain()
 		first := store.Tick{Version: t.Version, Snapshot: t.Snapshot}
-		loops = append(slices.Clip(loops), startLoop(c, c.current(), first))
+		loops = append(slices.Clip(loops), startLoop(c, c.next, first))
 		c.loops.Store(&loops)
 		c.config.Log.Info("views and groups now run on more cores", "loops", len(loops))
 	}
@@ -93,13 +91,12 @@ func (c *crew) tick(t store.Tick) {
 
 func (c *crew) end() {
 	close(c.ending)
-	for _, l := range c.everyLoop() {
+	for _, l := range c.all() {
 		close(l.ticks)
 	}
-	for _, l := range c.everyLoop() {
+	for _, l := range c.all() {
 		<-l.finished
 	}
-	c.closing.Wait()
 }
 
 // extremes returns the least and the most loaded loop.
@@ -117,27 +114,17 @@ func (c *crew) extremes() (lightest, heaviest *loop) {
 }
 
 // enlist gives a client its loop: that of an older socket, which it replaces, or else the first with room.
-// It reports false if the stage that the client's queries were compiled for is over.
-func (c *crew) enlist(newcomer *client, s *stage) bool {
+func (c *crew) enlist(newcomer *client) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s != c.current() {
-		return false
-	}
 	l, _ := c.extremes()
-	older := c.clients[newcomer.id]
-	if older != nil && older.loop.Load().stage != s {
-		go older.loop.Load().call(func(hub *group.Hub) error { hub.Replace(newcomer.id); return nil })
-		older = nil
-	}
-	if older != nil {
+	if older := c.clients[newcomer.id]; older != nil {
 		l = older.loop.Load()
 	} else if i := slices.IndexFunc(c.all(), func(l *loop) bool { return l.load() < fullLoad }); i >= 0 {
 		l = c.all()[i]
 	}
 	newcomer.loop.Store(l)
 	c.clients[newcomer.id] = newcomer
-	return true
 }
 
 func (c *crew) dismiss(leaver *client) {
@@ -160,7 +147,7 @@ func (c *crew) supervise() {
 			return
 		}
 		now := c.now()
-		for _, l := range c.everyLoop() {
+		for _, l := range c.all() {
 			l.measure(now - last)
 		}
 		lightest, heaviest := c.extremes()

@@ -9,8 +9,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"maps"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -77,17 +75,17 @@ func (e *Engine) State() gateway.State {
 	if c == nil {
 		return gateway.State{}
 	}
-	loops := c.all()
-	state := loops[0].state
-	state.Version, state.Behind = math.MaxUint64, e.config.Behind()
+	version, stage := c.oldest()
+	state := stage.state
+	state.Version, state.Behind = version, e.config.Behind()
 	var queued time.Duration
 	busy := true
-	for _, l := range loops {
+	for _, l := range c.all() {
 		if l.stopped() {
 			return gateway.State{}
 		}
 		queued, busy = max(queued, l.backlog()), busy && l.busyShare.get() > overloadedShare
-		state.Version, state.Opening = min(state.Version, l.version.Load()), state.Opening+int(l.opening.Load())
+		state.Opening += int(l.opening.Load())
 	}
 	state.Behind += queued
 	state.Overloaded = queued > overloadedBehind || busy && state.Behind > overloadedBehind
@@ -105,10 +103,8 @@ func (e *Engine) Stats() map[string]int64 {
 	if c == nil {
 		return map[string]int64{}
 	}
-	c.counted.Lock()
-	total := maps.Clone(c.counts)
-	c.counted.Unlock()
-	total["groups_migrating"], total["schema"] = c.waiting.Load(), int64(c.current().state.Epoch.Schema.Number)
+	_, stage := c.oldest()
+	total := map[string]int64{"schema": int64(stage.state.Epoch.Schema.Number)}
 	for _, stats := range ask(e, (*loop).stats) {
 		for name, n := range stats {
 			total[name] += n
@@ -116,12 +112,6 @@ func (e *Engine) Stats() map[string]int64 {
 		total["version"], total["ticks"], total["groups_moved"] = stats["version"], stats["ticks"], stats["groups_moved"]
 	}
 	return total
-}
-
-// gauges are those of a loop's stats that mean nothing once it has ended.
-var gauges = []string{
-	"version", "ticks", "groups_moved", "groups", "queries", "views", "views_unrouted", "views_opening", "rows_held",
-	"row_bytes_held", "engine_loops", "arena_bytes",
 }
 
 func (l *loop) stats() map[string]int64 {
@@ -139,8 +129,8 @@ func (l *loop) stats() map[string]int64 {
 		"views_set_aside": hub.SetAside, "open_reads": views.OpenReads,
 		"view_updates": views.Updates, "tick_work": views.TickWork, "rows_held": rows, "row_bytes_held": bytes,
 		"seats_taken": hub.SeatsTaken, "seats_left": hub.SeatsLeft, "seats_regained": hub.SeatsRegained,
-		"user_lookups": views.UserLookups,
-		"engine_loops": 1, "groups_moved": l.moves.Load(),
+		"user_lookups":     views.UserLookups,
+		"groups_migrating": int64(l.hub.Lingering()), "engine_loops": 1, "groups_moved": l.moves.Load(),
 		"arena_bytes": int64(l.hub.Views().Rows.Arena.Footprint()),
 	}
 }

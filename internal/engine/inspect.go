@@ -15,7 +15,7 @@ import (
 // ask runs f on each loop's goroutine. There are no answers if there is no run, and none from a loop that has stopped.
 func ask[T any](e *Engine, f func(*loop) T) (answers []T) {
 	if c := e.crew.Load(); c != nil {
-		for _, l := range c.everyLoop() {
+		for _, l := range c.all() {
 			l.call(func(*group.Hub) error { answers = append(answers, f(l)); return nil })
 		}
 	}
@@ -53,13 +53,13 @@ func (e *Engine) Borrow(f func(*query.Compiler, store.Snapshot, group.Budget)) b
 	}
 	l, done := c.all()[0], make(chan struct{})
 	ok := l.call(func(hub *group.Hub) error {
-		snapshot := hub.Views().Snapshot()
+		snapshot, compiler := hub.Views().Snapshot(), hub.Compiler()
 		snapshot.Retain()
 		l.workers.Go(func() {
 			defer close(done)
 			debug.SetPanicOnFault(true)
 			defer snapshot.Release()
-			f(l.compiler, snapshot, c.budget)
+			f(compiler, snapshot, c.budget)
 		})
 		return nil
 	})

@@ -29,15 +29,14 @@ const (
 // loop is the goroutine that owns one hub.
 type loop struct {
 	*crew
-	*stage
-	lingering
 
-	ticks    chan store.Tick // closed to end the run
+	ticks    chan tick // closed to end the run
 	requests requests
 	events   chan func() error // arrivals, departures and questions, which take their turn
 	stopping chan struct{}     // closed when no event will be run any more
 	finished chan struct{}     // closed when every snapshot is released
 
+	stage      atomic.Pointer[stage] // of the version or a later one
 	version    atomic.Uint64
 	opening    atomic.Int64 // without the parked, which hold up no arrival
 	loaded     atomic.Int64 // time that counts towards its load, since the last review
@@ -54,6 +53,7 @@ type loop struct {
 	batch     []*view.Opening
 	workers   sync.WaitGroup
 	tickCount int64
+	scoutAt   time.Duration
 
 	indebted              *view.Opening // that the worker for users in debt has
 	indebtedAt, restUntil time.Duration // when that began, and when the worker's rest ends
@@ -61,11 +61,12 @@ type loop struct {
 
 func startLoop(c *crew, s *stage, first store.Tick) *loop {
 	l := &loop{
-		crew: c, stage: s,
-		ticks: make(chan store.Tick, tickQueue), events: make(chan func() error, eventQueue),
+		crew:  c,
+		ticks: make(chan tick, tickQueue), events: make(chan func() error, eventQueue),
 		requests: requests{posted: make(chan struct{}, 1)},
 		stopping: make(chan struct{}), finished: make(chan struct{}),
 	}
+	l.stage.Store(s)
 	l.version.Store(first.Version)
 	l.hub = group.NewHub(group.Config{
 		Epoch: s.state.Epoch, Compiler: s.compiler, Budget: c.budget, Grace: c.config.Grace, Gap: c.config.Gap,
@@ -120,9 +121,6 @@ func (l *loop) run() {
 		close(p.work)
 	}
 	l.workers.Wait()
-	if l.former != nil {
-		l.former.Close()
-	}
 	if err != nil {
 		l.config.Log.Error("a read of the copy failed; clients are sent away until it is replaced", "error", err)
 		l.config.Damaged(err)
@@ -214,6 +212,7 @@ func (l *loop) runEvent(event func() error) error {
 // flush returns how long it is until the next is due.
 func (l *loop) flush() time.Duration {
 	l.requests.hear()
+	lingering := l.usher()
 	l.weightRoom.Store(int64(l.hub.WeightRoom()))
 	l.dispatch()
 	start := l.now()
@@ -225,21 +224,22 @@ func (l *loop) flush() time.Duration {
 	}
 	next := l.hub.Flush(start)
 	l.loaded.Add(int64(l.now() - start))
+	if lingering {
+		return 0
+	}
 	return next - start
 }
 
-func (l *loop) advance(t store.Tick) error {
-	if t.Schema != nil || l.former != nil {
-		return l.outlast(t)
-	}
-	return l.take(t)
-}
-
-func (l *loop) take(t store.Tick) error {
+func (l *loop) advance(t tick) error {
 	start := l.now()
 	l.hub.Strained = l.load() > strainedLoad
-	if err := l.hub.Advance(t); err != nil {
+	if err := l.hub.Advance(t.Tick); err != nil {
 		return err
+	}
+	if t.stage != l.stage.Load() {
+		l.hub.Adopt(t.stage.compiler)
+		l.stage.Store(t.stage)
+		l.scoutAt = start + quietAfter
 	}
 	if l.tickCount++; !t.More {
 		l.version.Store(t.Version)

@@ -1,49 +1,32 @@
 package engine
 
 import (
-	"slices"
-	"sync"
-	"sync/atomic"
+	"time"
 
 	"github.com/levada-sync/levada/internal/gateway"
-	"github.com/levada-sync/levada/internal/group"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
 
-// mostLingering bounds the former stages. Beyond it the latest, which has the fewest groups, is frozen and so emptied.
-const mostLingering = 4
+const (
+	// Migrations come in runs, so groups that are still being served wait until there has been none for this long.
+	quietAfter = time.Second
+	// Nobody waits for them, so only so many are scouted in each leastSleep, and only while few views are being opened.
+	scoutsAtOnce  = 4
+	quietOpenings = openingsAhead / 4
+)
 
-// stage is the loops that run under one schema. A migration starts another, and the groups move on to that.
-//
-// Meanwhile the former stage lingers: it has every tick, under its own schema, and serves the groups that the migration
-// does not touch. If it cannot, it is frozen, and all its groups wait for their turn at the version before.
+// stage is what all loops share of one schema.
 type stage struct {
 	state    gateway.State // the part that never changes
 	compiler *query.Compiler
-	frozen   atomic.Bool
-	vacated  atomic.Bool // no group is in it, or can come
 }
 
-// migrations is what a crew needs only after one.
-type migrations struct {
-	schema      *row.Schema             // of the latest tick; only the ticks' goroutine touches it
-	formerLoops atomic.Pointer[[]*loop] // nil if there are none; only the ticks' goroutine changes it
-	called      chan struct{}           // the usher is: a stage has begun, or some groups have come to be held
-	moving      sync.RWMutex            // read-locked while a group is between stages
-	closing     sync.WaitGroup          // former loops that are ending
-	waiting     atomic.Int64            // groups in former stages
-
-	counted sync.Mutex
-	counts  map[string]int64 // of the loops that have ended
-}
-
-// lingering is what a loop needs only after one.
-type lingering struct {
-	former *store.Former
-	stuck  bool                     // it takes no more ticks
-	urgent atomic.Pointer[[]string] // the clients that wait for the next stage
+// tick comes with the stage of the latest whole version.
+type tick struct {
+	store.Tick
+	stage *stage
 }
 
 func (c *crew) newStage(epoch row.Epoch) *stage {
@@ -57,122 +40,40 @@ func (c *crew) newStage(epoch row.Epoch) *stage {
 	return s
 }
 
-func (c *crew) current() *stage { return c.all()[0].stage }
-
-// everyLoop returns the former loops, and then the current ones.
-func (c *crew) everyLoop() []*loop {
-	if former := c.formerLoops.Load(); former != nil {
-		return slices.Concat(*former, c.all())
-	}
-	return c.all()
-}
-
-// migrating reports whether a tick concerns more than one schema.
-func (c *crew) migrating(t store.Tick) bool {
-	return t.Schema != nil || c.formerLoops.Load() != nil || c.current().state.Epoch.Schema != c.schema
-}
-
-// tickAll hands a tick to the former loops too. The next stage begins at the first whole version.
-func (c *crew) tickAll(t store.Tick) {
+func (c *crew) staged(t store.Tick) tick {
 	if t.Schema != nil {
 		c.schema = t.Schema
 	}
-	for _, l := range c.everyLoop() {
-		if !l.frozen.Load() {
-			t.Snapshot.Retain()
-			l.ticks <- t
+	if epoch := c.next.state.Epoch; !t.More && epoch.Schema != c.schema {
+		c.next = c.newStage(row.Epoch{ID: epoch.ID, Schema: c.schema})
+		c.config.Log.Info("the schema has changed, or an index is built", "schema", c.schema.Number, "version", t.Version)
+	}
+	return tick{t, c.next}
+}
+
+// oldest returns the least version of any loop, and a stage that every loop has reached and that is at least as new.
+func (c *crew) oldest() (version uint64, s *stage) {
+	loops := c.all()
+	last := loops[0]
+	version = last.version.Load()
+	for _, l := range loops[1:] {
+		if v := l.version.Load(); v < version {
+			version, last = v, l
 		}
 	}
-	c.closeVacated()
-	if !t.More && c.current().state.Epoch.Schema != c.schema {
-		c.begin(t)
-	}
+	return version, last.stage.Load()
 }
 
-func (c *crew) begin(t store.Tick) {
-	was, former := c.current(), c.everyLoop()
-	if len(former) > mostLingering*len(c.all()) {
-		was.frozen.Store(true)
+// usher moves groups on after a migration: those that wait, as fast as views can be opened. It reports whether any is left.
+func (l *loop) usher() bool {
+	hub, start := l.hub, l.now()
+	opening := func() int { return int(hub.Stats.Opening - hub.Stats.Parked) }
+	for l.now()-start < turn && opening() < 2*openingsAhead*openers() && hub.MoveOn() {
 	}
-	next := c.newStage(row.Epoch{ID: was.state.Epoch.ID, Schema: c.schema})
-	var loops []*loop
-	for range c.all() {
-		t.Snapshot.Retain()
-		loops = append(loops, startLoop(c, next, store.Tick{Version: t.Version, Snapshot: t.Snapshot}))
-	}
-	c.mu.Lock()
-	c.loops.Store(&loops)
-	c.formerLoops.Store(&former)
-	c.mu.Unlock()
-	c.config.Log.Info("the schema has changed, or an index is built; moving the clients on",
-		"schema", c.schema.Number, "version", t.Version)
-	c.callUsher()
-}
-
-func (c *crew) callUsher() {
-	select {
-	case c.called <- struct{}{}:
-	default:
-	}
-}
-
-// outlast gives the hub a tick from after a migration, unless the hub cannot go on.
-func (l *loop) outlast(t store.Tick) error {
-	if l.stuck {
-		t.Snapshot.Release()
-		return nil
-	}
-	if l.former == nil {
-		l.former = store.NewFormer(l.state.Epoch.Schema)
-	}
-	t, ok, err := l.former.Translate(t, l.hub.Views().Snapshot())
-	if ok && t.Schema != nil {
-		var waiting []string
-		if waiting, ok = l.hub.Narrow(t.Schema); ok {
-			l.urgent.Store(&waiting)
-			l.callUsher()
-		} else {
-			t.Snapshot.Release()
+	if start >= l.scoutAt && hub.Lingering() > 0 {
+		for n := 0; n < scoutsAtOnce && opening() <= quietOpenings && hub.Scout(); n++ {
 		}
+		l.scoutAt = start + leastSleep
 	}
-	if !ok {
-		l.stuck = true
-		l.frozen.Store(true)
-		l.callUsher()
-		return err
-	}
-	return l.take(t)
-}
-
-func (c *crew) closeVacated() {
-	former := c.formerLoops.Load()
-	if former == nil {
-		return
-	}
-	left := slices.DeleteFunc(slices.Clone(*former), func(l *loop) bool {
-		vacated := l.vacated.Load()
-		if vacated {
-			c.closing.Go(l.retire)
-		}
-		return vacated
-	})
-	if c.formerLoops.Store(&left); len(left) == 0 {
-		c.formerLoops.Store(nil)
-	}
-}
-
-// retire ends a loop that has no groups, and keeps its counters so that the node's do not fall.
-func (l *loop) retire() {
-	l.call(func(*group.Hub) error {
-		l.counted.Lock()
-		defer l.counted.Unlock()
-		for name, n := range l.stats() {
-			if !slices.Contains(gauges, name) {
-				l.counts[name] += n
-			}
-		}
-		return nil
-	})
-	close(l.ticks)
-	<-l.finished
+	return hub.Lingering() > 0
 }

@@ -201,7 +201,7 @@ func (d *device) join(held *KeySet) {
 		Socket: d, Record: func(*Record) { d.records++ }, Loaded: func() {}, Drops: &d.drops,
 	}
 	for _, q := range d.queries {
-		a.Queries = append(a.Queries, Compile(d.config.Compiler.For(d.claims), q))
+		a.Queries = append(a.Queries, Compile(d.Compiler().For(d.claims), q))
 	}
 	var err error
 	d.group, err = d.Join(d.now, a)
@@ -219,7 +219,7 @@ func (d *device) resume() {
 func (d *device) open(text string, param int) uint32 {
 	q := protocol.Query{ID: uint32(len(d.queries)), Query: []byte(text), Params: query.Values{"p": []byte(strconv.Itoa(param))}}
 	d.queries = append(d.queries, q)
-	d.Open(d.group, []Query{Compile(d.config.Compiler.For(d.claims), q)})
+	d.Open(d.group, []Query{Compile(d.Compiler().For(d.claims), q)})
 	return q.ID
 }
 

@@ -9,12 +9,14 @@
 //
 //	Advance, Join, Open, Close, Refresh, Leave    as they happen
 //	NextOpening → view.Opener.Open → Opened       the middle step on any goroutine, however late
+//	Adopt, and then Scout and MoveOn              after a migration (migrate.go), the last two at any pace
 //	Flush                                         after any of those, and at the time that it returns
 package group
 
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -28,8 +30,8 @@ import (
 
 // Config is what a Hub needs to know.
 type Config struct {
-	Epoch    row.Epoch
-	Compiler *query.Compiler
+	Epoch    row.Epoch       // with the schema of the first tick
+	Compiler *query.Compiler // for that
 	Budget   Budget
 
 	Grace time.Duration // for which a closed query stays synced
@@ -50,7 +52,7 @@ type Budget struct {
 	NodeRows int // held by all views
 }
 
-// Hub is every group and view of one node, under one schema.
+// Hub is every group and view of one node.
 type Hub struct {
 	Stats Stats
 	// Strained says that the node has little time to spare, so that users who take much of it are refused.
@@ -58,13 +60,18 @@ type Hub struct {
 	// Hold is how long a change that no client has asked for waits for others to share its patch.
 	Hold time.Duration
 
-	config    Config
-	schema    protocol.Schema
-	narrowing *narrowing // nil before the first migration
-	views     *view.Set
-	shared    map[string]*shared // by form
-	groups    map[string]*Group  // by client id
-	users     map[string]*user
+	config Config
+	views  *view.Set
+	shared map[string]*shared // by form
+	groups map[string]*Group  // by client id
+	users  map[string]*user
+
+	era       *era   // the latest at a whole version
+	eras      []*era // that one, and those that have groups
+	former    *store.Former
+	urgent    []*Group // that wait to move on
+	lingering []*Group // that have yet to be scouted for
+	scouts    []*scout
 
 	version uint64
 	partway bool // through a transaction
@@ -107,6 +114,7 @@ type Stats struct {
 	Reopenings, Records       int64
 	SeatsTaken                int64 // queries that a common view answered at once
 	SeatsLeft, SeatsRegained  int64 // moves from a common view to a personal one, and back
+	Detained                  int64 // groups that a migration has held
 	SetAside                  int64 // of the reopenings
 }
 
@@ -122,7 +130,6 @@ type Arrival struct {
 	Queries  []Query
 	// The ids of the replica's schema, and of the one that the client expects the next patch under.
 	Schema, Announced string
-	news              news // that another hub had yet to send
 
 	Socket Socket
 	Record func(*Record) // takes a record to store
@@ -135,14 +142,15 @@ type Query struct {
 	id       uint32
 	request  query.Request
 	compiled *query.Compiled
+	by       *query.Compiler
 	err      error
-	complete bool          // another hub has called it so
+	complete bool          // the client has been told so
 	expires  time.Duration // if it was closed while dormant
 }
 
 // Compile does the part of opening a query that needs no Hub, and so may run on any goroutine.
 func Compile(u *query.User, q protocol.Query) Query {
-	out := Query{id: q.ID}
+	out := Query{id: q.ID, by: u.Compiler}
 	if out.request, out.err = u.Request(q.Query, q.Params); out.err == nil {
 		out.Compile(u)
 	}
@@ -154,6 +162,7 @@ func (q *Query) Compile(u *query.User) {
 	if q.err != nil && q.Weight() == 0 { // there is no request
 		return
 	}
+	q.by = u.Compiler
 	if q.request, q.err = u.Renew(q.request); q.err == nil {
 		q.compiled, q.err = guarded(func() (*query.Compiled, error) { return u.Compile(q.request) })
 	}
@@ -174,18 +183,23 @@ type Group struct {
 	arriving *arriving // until the first patch
 	news     news
 	socket   Socket
+	era      *era
 	blocked  int // waiting subscriptions that the client counts on, which hold the group at its version
 	ended    bool
 
 	closed  []*subscription // in their grace period, the oldest first
 	waiting int             // subscriptions without their view
 	queries map[uint32]*subscription
-	dormant map[uint32]Query // refused until a later schema
+	dormant map[uint32]Query // until it moves on
 	client  string
 	user    *user
 	claims  query.Values
 	record  func(*Record)
 	drops   *Drops
+
+	schema, announced string // as in an Arrival
+	detained          bool   // it is blocked until it moves on
+	scouting          bool
 
 	waitEnds    time.Duration // if it is blocked and its user is in debt
 	recordsPaid time.Duration // when it will have earned all the records that it has had
@@ -199,8 +213,6 @@ type arriving struct {
 	settled uint64
 	loaded  func()
 	moved   *KeySet // its rows, if it comes from another hub; to the client this patch is then one like any other
-
-	schema, announced string
 }
 
 // has reports whether the client, which holds the key of a row, holds it as it is now.
@@ -216,6 +228,7 @@ type news struct {
 	states []protocol.QueryState
 	ledger row.Row
 	claims bool
+	schema bool // it may be another than at the last patch
 }
 
 // NewHub starts at a whole version, and takes over the tick's snapshot.
@@ -226,7 +239,8 @@ func NewHub(config Config, first store.Tick) *Hub {
 		shared: map[string]*shared{}, groups: map[string]*Group{}, users: map[string]*user{},
 		sizes: newCommons(2 * config.Budget.UserRows), weights: newCommons(MaxWeight),
 	}
-	h.schema.Schema, h.schema.ID = config.Epoch.Schema.Public()
+	h.era, h.former = newEra(config.Compiler), store.NewFormer(config.Epoch.Schema)
+	h.eras = []*era{h.era}
 	h.meter.hub, h.views.Meter = h, &h.meter
 	return h
 }
@@ -238,6 +252,7 @@ func (h *Hub) Shutdown(reason *protocol.Error) {
 		g.finish()
 	}
 	h.views.Close()
+	h.former.Close()
 }
 
 // Views returns the hub's views, for their statistics.
@@ -249,7 +264,11 @@ func (h *Hub) Advance(t store.Tick) error {
 	if h.partway = t.More; !t.More {
 		h.version = t.Version
 	}
-	if err := h.views.Advance(t, h.viewChanged); err != nil {
+	t, narrowed, err := h.former.Translate(t, h.views.Snapshot())
+	if narrowed {
+		h.narrow(t.Schema != nil)
+	}
+	if err := cmp.Or(err, h.views.Advance(t, h.viewChanged)); err != nil {
 		return err
 	}
 	if err := h.followLedger(t); err != nil {
@@ -261,7 +280,9 @@ func (h *Hub) Advance(t store.Tick) error {
 
 // Join starts serving a group, in place of any older socket of the same.
 func (h *Hub) Join(now time.Duration, a Arrival) (*Group, error) {
-	h.Replace(a.Client)
+	if older := h.groups[a.Client]; older != nil {
+		h.fail(older, protocol.Errorf(protocol.Replaced, "this group has connected again"))
+	}
 	return h.join(now, a, nil)
 }
 
@@ -281,8 +302,8 @@ func (h *Hub) join(now time.Duration, a Arrival, moved *KeySet) (*Group, error) 
 	if a.Position.Epoch != h.config.Epoch.ID {
 		g.arriving.held = nil
 	}
-	g.arriving.schema, g.arriving.announced, g.news = a.Schema, a.Announced, a.news
-	h.dropEmptied(g.arriving)
+	g.era, g.schema, g.announced, g.news.schema = h.era, a.Schema, a.Announced, true
+	h.era.groups++
 	g.replica.churn, g.drops = a.Churn, a.Drops
 	u.groups++
 	h.groups[a.Client] = g
@@ -297,6 +318,9 @@ var errTooMany = errors.New("too many open queries, or too large ones")
 // Open subscribes a group to queries.
 func (h *Hub) Open(g *Group, queries []Query) {
 	for _, q := range queries {
+		if q.by != nil && q.by != h.era.compiler {
+			q.Compile(h.era.compiler.For(g.claims))
+		}
 		if len(g.closed) > 0 && len(g.queries) >= h.config.Budget.Queries {
 			h.expire(g) // its grace is cut short, which is better than refusing an open query
 		}
@@ -310,13 +334,10 @@ func (h *Hub) Open(g *Group, queries []Query) {
 			h.turnDown(g, q)
 		case len(g.queries) >= h.config.Budget.Queries || !h.weights.allows(g.user.weight, q.Weight(), len(h.users)):
 			h.report(g, refusal(q.id, errTooMany))
-		case h.narrowing != nil && h.sifts(g, q):
+		case g.era.sieve != nil && h.siftsNew(g, &q):
 		default:
-			s := &subscription{group: g, id: q.id, request: q.request, complete: q.complete}
-			g.queries[q.id] = s
-			h.weights.add(&g.user.weight, q.Weight())
-			h.Stats.Queries++
-			h.bind(s, q.compiled)
+			h.forgetDormant(g, q.id) // the client has used the id again
+			h.subscribe(g, q)
 		}
 	}
 }
@@ -345,10 +366,13 @@ func (h *Hub) close(g *Group, id uint32, expires time.Duration) {
 // Queries returns a group's queries, to be compiled again for new claims.
 func (h *Hub) Queries(g *Group) (queries []Query) {
 	for _, s := range g.sorted() {
-		queries = append(queries, Query{id: s.id, request: s.request, complete: s.complete})
+		queries = append(queries, s.query())
 	}
 	return queries
 }
+
+// CompilerOf returns the one that a group's queries are for.
+func (h *Hub) CompilerOf(g *Group) *query.Compiler { return cmp.Or(g.era, h.era).compiler }
 
 // Refresh applies new claims to all of a group's queries, in one patch. It takes what Queries returned, each compiled
 // for those claims; no query may have been opened since.
@@ -357,12 +381,15 @@ func (h *Hub) Refresh(g *Group, claims query.Values, queries []Query) {
 		return
 	}
 	g.claims, g.news.claims = claims, true
-	for _, q := range queries {
-		if s := g.queries[q.id]; s != nil && q.err != nil {
-			h.refuse(s, q.err)
-		} else if s != nil {
-			h.bind(s, q.compiled)
+	for _, s := range g.sorted() {
+		q := s.query()
+		i, ok := slices.BinarySearchFunc(queries, s.id, func(q Query, id uint32) int { return cmp.Compare(q.id, id) })
+		if ok && queries[i].by == g.era.compiler {
+			q = queries[i]
+		} else { // the group has moved on meanwhile
+			q.Compile(g.era.compiler.For(claims))
 		}
+		h.rebind(s, q)
 	}
 	h.wake(g)
 }
@@ -382,6 +409,7 @@ func (h *Hub) Leave(g *Group) {
 	}
 	g.replica.discard(&h.views.Rows)
 	delete(h.groups, g.client)
+	h.leaveEra(g.era)
 	if g.user.groups--; g.user.groups == 0 {
 		h.forget(g.user)
 	}

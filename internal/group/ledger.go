@@ -1,7 +1,6 @@
 package group
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -23,11 +22,11 @@ func (h *Hub) followLedger(t store.Tick) error {
 		return nil
 	}
 	// A tick lists no change of a truncated table, not even those that came afterwards.
-	for _, client := range slices.Sorted(maps.Keys(h.groups)) {
-		if err := h.readLedger(h.groups[client]); err != nil {
+	for _, g := range h.sortedGroups() {
+		if err := h.readLedger(g); err != nil {
 			return err
 		}
-		h.wake(h.groups[client])
+		h.wake(g)
 	}
 	return nil
 }

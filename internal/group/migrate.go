@@ -2,113 +2,159 @@ package group
 
 import (
 	"cmp"
-	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
-// A hub has one schema for life. After a migration each group moves on to a hub that has the next, which sends it what
-// differs, and first tells its client of the schema.
+// A migration replaces some tables, and leaves the others as they are, with their views. Each group lingers under what
+// is left of its schema until it is moved on, which only compiles its queries again: a form that names no replaced table
+// is the same as before, and finds its view open. A group that cannot linger is held at the version before.
 
-// Compiler returns that of the hub's schema. The queries given to a hub must have been compiled by it.
-func (h *Hub) Compiler() *query.Compiler { return h.config.Compiler }
+// mostEras bounds the former tables that each change is cast to. Beyond it the latest era, which has the fewest groups,
+// is held and so emptied.
+const mostEras = 5
 
-// Refused reports whether the query did not compile.
-func (q Query) Refused() bool { return q.err != nil }
+// era is one schema, and what is left of it.
+type era struct {
+	compiler *query.Compiler
+	schema   *row.Schema
+	groups   int
 
-// MoveOn takes a group out of the hub, whatever it is in the middle of, for one under a later schema. It returns nil
-// only if the group has ended. As in a resume, rows are known by their keys and versions.
-func (h *Hub) MoveOn(g *Group, later *row.Schema) *Move {
-	if g.ended {
-		return nil
+	left   *row.Schema
+	public protocol.Schema // of left
+	sieve  *query.Sieve    // nil before the next migration
+}
+
+func newEra(c *query.Compiler) *era {
+	e := &era{compiler: c, schema: c.Schema(), left: c.Schema()}
+	e.public.Schema, e.public.ID = e.left.Public()
+	return e
+}
+
+// Compiler returns the one that new queries are best compiled by. It must not be a later one.
+func (h *Hub) Compiler() *query.Compiler { return h.era.compiler }
+
+// narrow comes before a tick that leaves less of the former schemas. It closes the views that cannot run.
+func (h *Hub) narrow(migration bool) {
+	if migration {
+		for _, s := range h.scouts {
+			h.dismiss(s)
+		}
+		h.scouts = nil
 	}
-	kept := later.Kept(h.schema.ID)
-	m := h.pack(g)
-	m.arrival.Held, m.rows = sizedKeySet(g.replica.rows.Len(), 0), new(KeySet)
-	for id := range g.replica.held() {
-		if table := uint32(h.views.Rows.Header(id).Table); kept(table) {
-			m.arrival.Held.addKey(table, h.keyOf(id))
+	for _, e := range h.eras {
+		if migration || e.sieve != nil {
+			e.left = h.former.Left(e.schema)
+			e.sieve = e.compiler.Sieve(e.left)
+			e.public.Schema, e.public.ID = e.left.Public()
 		}
 	}
-	m.arrival.news = news{states: g.news.states, claims: g.news.claims} // its ledger may be ahead of the next hub
-	if a := g.arriving; a != nil {                                      // this hub has sent it nothing
-		m.arrival.Held, m.arrival.Settled, m.arrival.Loaded, m.rows = a.held, a.settled, a.loaded, a.moved
-		m.arrival.Schema, m.arrival.Announced = a.schema, a.announced
-		a.loaded = func() {}
-	}
-	h.Leave(g)
-	return m
-}
-
-// Replace ends the group of a client that has connected again, to another hub.
-func (h *Hub) Replace(client string) {
-	if older := h.groups[client]; older != nil {
-		h.fail(older, protocol.Errorf(protocol.Replaced, "this group has connected again"))
-	}
-}
-
-// dropEmptied forgets the keys of the tables that the client empties when it takes up the hub's schema.
-func (h *Hub) dropEmptied(a *arriving) {
-	if a.held != nil && a.schema != "" && a.schema != h.schema.ID {
-		kept := h.config.Epoch.Schema.Kept(a.schema)
-		a.held.keys = slices.DeleteFunc(a.held.keys, func(k heldKey) bool { return !kept(k.table) })
-	}
-}
-
-// turnDown refuses a query that did not compile. If a later schema may cure that, the group keeps it for the next hub.
-func (h *Hub) turnDown(g *Group, q Query) {
-	h.forgetDormant(g, q.id)
-	switch {
-	case !errors.Is(q.err, row.ErrMigrating):
-	case len(g.queries)+len(g.dormant) >= h.config.Budget.Queries,
-		!h.weights.allows(g.user.weight, q.Weight(), len(h.users)):
-		q.err = errTooMany
-	default:
-		h.keepDormant(g, Query{id: q.id, request: q.request})
-	}
-	h.report(g, refusal(q.id, q.err))
-}
-
-func (h *Hub) keepDormant(g *Group, q Query) {
-	if h.forgetDormant(g, q.id); g.dormant == nil {
-		g.dormant = map[uint32]Query{}
-	}
-	g.dormant[q.id] = Query{id: q.id, request: q.request, complete: q.complete}
-	h.weights.add(&g.user.weight, q.Weight())
-}
-
-// closeDormant leaves it to the next hub to run out the grace period of a query that the client takes for complete.
-func (h *Hub) closeDormant(g *Group, id uint32, expires time.Duration) {
-	if q := g.dormant[id]; q.complete && q.expires == 0 {
-		q.expires = expires
-		g.dormant[id] = q
-		g.drops.add(expires)
-	} else if !q.complete {
-		h.forgetDormant(g, id)
-	}
-}
-
-func (h *Hub) forgetDormant(g *Group, id uint32) {
-	if q, ok := g.dormant[id]; ok {
-		delete(g.dormant, id)
-		h.weights.add(&g.user.weight, -q.Weight())
-	}
-}
-
-func (g *Group) packDormant(m *Move) {
-	for _, id := range slices.Sorted(maps.Keys(g.dormant)) {
-		q := g.dormant[id]
-		if g.queries[id] != nil { // the client has used the id again
+	for _, g := range h.sortedGroups() {
+		if g.era.sieve == nil {
 			continue
 		}
-		if m.arrival.Queries = append(m.arrival.Queries, q); q.expires != 0 {
-			m.closed = append(m.closed, closing{id, q.expires})
+		g.news.schema = g.news.schema || g.schema != g.era.public.ID
+		for _, s := range g.sorted() {
+			if h.sifts(g, s.query(), g.era.sieve.Fate(s.request)) {
+				if h.unsubscribe(s); s.closed {
+					h.closeDormant(g, s.id, s.expires)
+				}
+			}
 		}
 	}
-	slices.SortStableFunc(m.closed, func(a, b closing) int { return cmp.Compare(a.expires, b.expires) })
+}
+
+// sortedGroups returns them in an order that a simulation can repeat.
+func (h *Hub) sortedGroups() []*Group {
+	return slices.SortedFunc(maps.Values(h.groups), func(a, b *Group) int { return cmp.Compare(a.client, b.client) })
+}
+
+// sifts holds a group if a migration touches a query of it, and reports whether that must not run until it moves on.
+func (h *Hub) sifts(g *Group, q Query, fate query.Fate) bool {
+	if fate != query.Untouched {
+		h.detain(g)
+	}
+	if fate == query.Lost {
+		h.keepDormant(g, q)
+	}
+	return fate == query.Lost
+}
+
+// siftsNew is for a query that a lingering group opens. Unless it reports true, the query is then for that group's era.
+func (h *Hub) siftsNew(g *Group, q *Query) bool {
+	former := *q
+	if former.by != g.era.compiler {
+		former.Compile(g.era.compiler.For(g.claims))
+	}
+	if former.err != nil {
+		return h.sifts(g, *q, query.Lost)
+	}
+	*q = former
+	return h.sifts(g, former, g.era.sieve.Fate(former.request))
+}
+
+func (h *Hub) detain(g *Group) {
+	if !g.detained {
+		g.detained, h.urgent = true, append(h.urgent, g)
+		g.blocked++
+		h.Stats.Detained++
+	}
+}
+
+// Adopt follows the Advance that ends a migration's transaction, with a compiler of the schema that then holds.
+func (h *Hub) Adopt(c *query.Compiler) {
+	last := h.era
+	h.era = newEra(c)
+	h.eras, h.lingering = append(h.eras, h.era), h.sortedGroups()
+	h.endEras()
+	for _, g := range h.lingering {
+		if g.era == last && len(h.eras) > mostEras {
+			h.detain(g)
+		} else if len(g.dormant) > 0 && !g.detained {
+			h.urgent = append(h.urgent, g)
+		}
+	}
+}
+
+// Lingering returns how many groups have yet to move on.
+func (h *Hub) Lingering() int { return len(h.groups) - h.era.groups }
+
+// leaveEra must come after the group has let go of its views under that schema.
+func (h *Hub) leaveEra(e *era) {
+	if e.groups--; e.groups == 0 && e != h.era {
+		h.endEras()
+	}
+}
+
+func (h *Hub) endEras() {
+	h.eras = slices.DeleteFunc(h.eras, func(e *era) bool { return e.groups == 0 && e != h.era })
+	h.former.Keep(func(t *row.Table) bool {
+		return slices.ContainsFunc(h.eras, func(e *era) bool { return e.schema.Has(t) })
+	})
+	if len(h.eras) == 1 && h.era.sieve == nil {
+		h.urgent, h.lingering = nil, nil
+	}
+}
+
+// announce comes before a patch that may be under another schema than the last. It forgets the rows of the tables that
+// the client then empties, and reports whether the replica's schema changes.
+func (h *Hub) announce(g *Group) (changes bool) {
+	e := g.era
+	if g.announced != "" && g.announced != e.public.ID {
+		schema := e.public
+		g.socket.Send(&schema)
+	}
+	if changes = g.schema != "" && g.schema != e.public.ID; changes {
+		kept := e.left.Kept(g.schema)
+		if g.replica.forget(&h.views.Rows, kept); g.arriving != nil && g.arriving.held != nil {
+			held := g.arriving.held
+			held.keys = slices.DeleteFunc(held.keys, func(k heldKey) bool { return !kept(k.table) })
+		}
+	}
+	g.schema, g.announced, g.news.schema = e.public.ID, e.public.ID, false
+	return changes
 }

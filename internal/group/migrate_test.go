@@ -2,15 +2,14 @@ package group
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/view"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -28,61 +27,93 @@ func (d *device) adopt(m *protocol.Schema) {
 	d.schema = next
 }
 
-// lingerer takes a node's hub through a migration, and on.
-type lingerer struct {
-	*node
-	former  *store.Former
-	waiting []string
-}
-
-func (n *node) migrate(change func(*row.Schema)) *lingerer {
-	next := n.config.Epoch.Schema.Clone()
+func (n *node) migrate(change func(*row.Schema)) {
+	next := n.Compiler().Schema().Clone()
 	next.Number++
 	change(next)
-	l := &lingerer{node: n, former: store.NewFormer(n.config.Epoch.Schema)}
-	n.Cleanup(l.former.Close)
-	l.commit(row.Op{Kind: row.Migrate, Row: next.Text()})
-	return l
+	n.advance(row.Op{Kind: row.Migrate, Row: next.Text()})
+	schema := n.store.Origin().Epoch.Schema
+	rules, _ := query.RulesOf(schema)
+	n.Adopt(query.NewCompiler(schema, rules))
+	n.wait(0)
 }
 
-func (l *lingerer) commit(ops ...row.Op) {
-	l.version++
-	tick, err := l.store.Apply([]row.Transaction{{Version: l.version, Ops: ops}})
-	l.must(err)
-	tick, ok, err := l.former.Translate(tick, l.Views().Snapshot())
-	if l.must(err); !ok {
-		l.Fatal("the hub cannot go on")
+// moveAll returns how many views that opened.
+func (n *node) moveAll() int64 {
+	before := n.Views().Stats.Opened
+	for n.MoveOn() || n.Scout() {
+		n.wait(0)
 	}
-	if tick.Schema != nil {
-		if l.waiting, ok = l.Narrow(tick.Schema); !ok {
-			tick.Snapshot.Release()
-			return
-		}
-		slices.Sort(l.waiting)
-	}
-	l.must(l.Advance(tick))
-	l.wait(0)
+	n.expect("groups and eras left", []int{n.Lingering(), len(n.eras)}, []int{0, 1})
+	return n.Views().Stats.Opened - before
 }
 
-// moveOn replaces the node's hub by one under the copy's schema.
-func (l *lingerer) moveOn(devices ...*device) {
-	l.beginMove(devices...)
-	l.wait(0)
+func addColumn(t *row.Table, revision uint32) {
+	t.Columns = append(t.Columns, row.Column{
+		Name: fmt.Sprint("more", revision), ID: 100 + revision, Type: t.Columns[0].Type, Nullable: true,
+	})
+	t.Revision = revision
 }
 
-func (l *lingerer) beginMove(devices ...*device) {
-	old, config := l.Hub, l.config
-	config.Epoch.Schema = l.store.Origin().Epoch.Schema
-	rules, _ := query.RulesOf(config.Epoch.Schema)
-	config.Compiler = query.NewCompiler(config.Epoch.Schema, rules)
-	l.Hub = NewHub(config, store.Tick{Version: l.version, Snapshot: l.store.Snapshot()})
+func detained(devices ...*device) (list []bool) {
 	for _, d := range devices {
-		m := old.MoveOn(d.group, config.Epoch.Schema)
-		m.Prepare(config.Compiler)
-		var err error
-		d.group, err = l.MoveIn(l.now, m)
-		l.must(err)
+		list = append(list, d.group.detained)
 	}
+	return list
+}
+
+func TestAMigrationOpensOnlyTheViewsOfItsOwnTables(t *testing.T) {
+	n := newNode(t)
+	n.insert("notice", 3, func(i int) []int { return []int{i, 7} })
+	n.project(3, 5)
+	d := n.connect(1)
+	d.open(notice, 1)
+	d.open(board, 1)
+	n.wait(time.Second)
+	for _, m := range []struct {
+		name         string
+		change       func(*row.Schema)
+		opened, sent int
+	}{
+		{"a table", func(s *row.Schema) {
+			s.Tables = append(s.Tables, intTable("new", 1, []string{"id"}))
+			s.Tables[5].ID, s.Tables[5].Revision = 5, 1
+		}, 0, 0},
+		{"a write rule", func(s *row.Schema) {
+			s.Rules = []byte(strings.Replace(string(s.Rules), `"task":{`, `"task":{"write":true,`, 1))
+		}, 0, 0},
+		{"a column", func(s *row.Schema) { addColumn(s.Tables[1], 3) }, 1, 1},
+		{"a column of the rule's table", func(s *row.Schema) { addColumn(s.Tables[2], 4) }, 1, 0},
+		{"a read rule", func(s *row.Schema) {
+			s.Rules = []byte(strings.Replace(string(s.Rules), `"notice":{"read":true`, `"notice":{"read":["id","<",2]`, 1))
+		}, 1, 0},
+	} {
+		puts, views := n.Stats.Puts, n.Views().Stats.Views
+		n.migrate(m.change)
+		n.expect("views opened for "+m.name, n.moveAll(), m.opened)
+		n.expect("rows sent for it", n.Stats.Puts-puts, m.sent)
+		n.expect("views after it", n.Views().Stats.Views, views)
+		n.expect("the client's tables", len(d.schema.Tables), 6)
+	}
+}
+
+func TestAGroupIsServedWhileItsNextViewsAreOpened(t *testing.T) {
+	n := newNode(t)
+	n.project(3, 5)
+	n.insert("notice", 3, func(i int) []int { return []int{i, 7} })
+	d := n.connect(1)
+	d.open(notice, 1)
+	d.open(board, 1)
+	n.wait(time.Second)
+	n.migrate(func(s *row.Schema) { addColumn(s.Tables[4], 1) })
+	n.expect("scouted, and moved before its views are open", []bool{n.Scout(), n.MoveOn()}, []bool{true, false})
+	n.advance(n.op(row.Update, "task", 3, 1, 99))
+	n.Flush(n.now)
+	n.expect("its version meanwhile", d.position.Version, n.version)
+	n.wait(0)
+	n.expect("moved, and views that it then waits for", []any{n.MoveOn(), n.Stats.Opening}, []any{true, 0})
+	n.Flush(n.now)
+	n.expect("rows, and those sent", []int{len(d.rows), d.last.PutCount}, []int{11, 5})
 }
 
 func TestADroppedColumnHoldsOnlyTheGroupsThatNameIt(t *testing.T) {
@@ -97,17 +128,17 @@ func TestADroppedColumnHoldsOnlyTheGroupsThatNameIt(t *testing.T) {
 	n.wait(time.Second)
 	before := namer.position
 
-	l := n.migrate(func(s *row.Schema) {
+	n.migrate(func(s *row.Schema) {
 		s.Tables[1].Columns, s.Tables[1].Revision = s.Tables[1].Columns[:1], 1
 		s.Tables[1].Lacks = map[string]row.Absence{"value": {Reason: "it was dropped"}}
 	})
-	l.commit(n.op(row.Update, "notice", 1), n.op(row.Insert, "task", 9, 1, 9))
-	n.expect("the clients that wait", l.waiting, []string{"2"})
-	n.expect("the bystander's version", bystander.position.Version, l.version)
+	n.commit(n.op(row.Update, "notice", 1), n.op(row.Insert, "task", 9, 1, 9))
+	n.expect("the clients that wait", detained(bystander, namer), []bool{false, true})
+	n.expect("the bystander's version", bystander.position.Version, n.version)
 	n.expect("the dropped column's name", bystander.schema.Tables[1].Columns[1].Name, "")
 	n.expect("the other's position", namer.position, before)
 
-	l.moveOn(bystander, namer)
+	n.moveAll()
 	n.expect("rows sent to the bystander on moving", bystander.last.PutCount, 1)
 	n.expect("the other's rows, and those sent", []int{len(namer.rows), namer.last.PutCount}, []int{11, 1})
 	state := namer.states[named]
@@ -127,18 +158,18 @@ func TestANewRuleHoldsOnlyTheGroupsThatItReachesAndKeepsTheirGracePeriods(t *tes
 	n.Close(n.now, ruled.group, []uint32{closed})
 	before := ruled.position
 
-	l := n.migrate(func(s *row.Schema) { // the old rules lose their table, and the new ones do without it
+	n.migrate(func(s *row.Schema) { // the old rules lose their table, and the new ones do without it
 		s.Tables[2] = row.Vacancy()
 		s.Tables[2].ID = 2
 		s.Rules = []byte(`{"notice": {"read": true, "write": true},
 			"task": {"read": ["id", "<", 2]}, "tag": {"read": true}}`)
 	})
-	l.commit(n.op(row.Update, "notice", 1, 8), n.op(row.Update, "task", 3, 1, 99))
-	n.expect("the clients that wait", l.waiting, []string{"2"})
-	n.expect("the bystander's version", bystander.position.Version, l.version)
+	n.commit(n.op(row.Update, "notice", 1, 8), n.op(row.Update, "task", 3, 1, 99))
+	n.expect("the clients that wait", detained(bystander, ruled), []bool{false, true})
+	n.expect("the bystander's version", bystander.position.Version, n.version)
 	n.expect("the other's position", ruled.position, before)
 
-	l.moveOn(bystander, ruled)
+	n.moveAll()
 	n.expect("rows under the new rule, and those sent", []int{len(ruled.rows), ruled.last.PutCount}, []int{4, 0})
 	n.wait(29 * time.Second)
 	n.expect("the closed query within its grace period", ruled.states[closed].State, protocol.Complete)
@@ -150,27 +181,31 @@ func TestANewSecretHoldsAGroupThatOpensAQueryOnItsTable(t *testing.T) {
 	n := newNode(t)
 	n.insert("notice", 3, func(i int) []int { return []int{i, 7} })
 	d := n.connect(1)
-	l := n.migrate(func(s *row.Schema) {
+	n.migrate(func(s *row.Schema) {
 		s.Rules = []byte(strings.Replace(string(s.Rules), `"notice":{`, `"notice":{"secret":["value"],`, 1))
 	})
-	n.expect("held before it opens", l.Holds(d.group), false)
+	n.expect("held before it opens", d.group.detained, false)
 	probe := d.open(valued, 7)
 	n.wait(time.Second)
-	n.expect("held, and sent nothing", []any{l.Holds(d.group), len(d.rows)}, []any{true, 0})
-	l.moveOn(d)
 	n.expect("the query that tests the secret", d.states[probe].Code, protocol.BadQuery)
+	d.open(notice, 1)
+	n.wait(time.Second)
+	n.expect("held, and sent nothing", []any{d.group.detained, len(d.rows)}, []any{true, 0})
+	n.moveAll()
+	n.expect("rows once it has moved on", len(d.rows), 1)
 }
 
-func TestAHubThatWouldHoldMostGroupsStaysAsItIs(t *testing.T) {
+func TestARunOfMigrationsLeavesFewEras(t *testing.T) {
 	n := newNode(t)
 	n.project(3, 5)
-	d := n.connect(1)
-	closed := d.open(board, 1)
-	n.wait(time.Second)
-	n.Close(n.now, d.group, []uint32{closed})
-	n.migrate(func(s *row.Schema) { s.Rules = []byte(`{}`) })
-	n.wait(31 * time.Second)
-	n.expect("the closed query, on time", d.states[closed].State, protocol.Dropped)
+	for i := range 3 * mostEras {
+		n.connect(1).open(board, 1)
+		n.migrate(func(s *row.Schema) { addColumn(s.Tables[3], uint32(i+1)) })
+		for n.MoveOn() {
+		}
+	}
+	n.expect("eras", len(n.eras), mostEras)
+	n.moveAll()
 }
 
 func TestAMovedGroupWaitsOnlyForTheQueriesThatItHadComplete(t *testing.T) {
@@ -179,9 +214,12 @@ func TestAMovedGroupWaitsOnlyForTheQueriesThatItHadComplete(t *testing.T) {
 	d := n.connect(1)
 	d.open(notice, 1)
 	n.wait(time.Second)
-	l := n.migrate(func(*row.Schema) {})
+	n.migrate(func(s *row.Schema) {
+		s.Rules = []byte(strings.Replace(string(s.Rules), `"notice":{"read":true`, `"notice":{"read":["id","<",2]`, 1))
+		addColumn(s.Tables[3], 1)
+	})
 	fresh, before := d.open(board, 1), d.position
-	l.beginMove(d)
+	n.MoveOn()
 	for d.position == before {
 		o := n.NextOpening(Quick)
 		n.opener.Open(o)

@@ -23,9 +23,9 @@ type closing struct {
 }
 
 // MoveOut takes a group out of the hub and leaves its socket open. It returns nil unless the client has heard all that
-// there is to say, and all its queries are complete.
+// there is to say, and all its queries are complete under the latest schema. The other hub must have that too.
 func (h *Hub) MoveOut(g *Group) *Move {
-	if g.ended || g.hasNews() || g.waiting > 0 || h.partway {
+	if g.ended || g.hasNews() || g.waiting > 0 || h.partway || h.lingers(g) {
 		return nil
 	}
 	m := h.pack(g)
@@ -36,7 +36,7 @@ func (h *Hub) MoveOut(g *Group) *Move {
 	m.arrival.Held, m.rows = sizedKeySet(g.replica.rows.Len(), size/8), sizedKeySet(g.replica.rows.Len(), size)
 	for id := range g.replica.held() {
 		header := h.views.Rows.Header(id)
-		m.arrival.Held.addKey(uint32(header.Table), h.keyOf(id))
+		m.arrival.Held.addKey(uint32(header.Table), h.keyOf(g, id))
 		m.rows.add(uint32(header.Table), h.views.Rows.Bytes(id), header.Sum)
 	}
 	h.Leave(g)
@@ -47,14 +47,14 @@ func (h *Hub) MoveOut(g *Group) *Move {
 func (h *Hub) pack(g *Group) *Move {
 	m := &Move{churn: g.replica.churn, record: g.clock.record, recordsPaid: g.recordsPaid, arrival: Arrival{
 		Client: g.client, User: g.user.name, Claims: g.claims, Position: g.position,
-		Socket: g.socket, Record: g.record, Loaded: func() {}, Schema: h.schema.ID, Announced: h.schema.ID,
+		Socket: g.socket, Record: g.record, Loaded: func() {}, Schema: g.schema, Announced: g.announced,
 		Drops: g.drops,
 	}}
-	m.arrival.Queries = h.Queries(g)
+	refused, _ := g.sleepers()
+	m.arrival.Queries = append(h.Queries(g), refused...)
 	for _, s := range g.closed {
 		m.closed = append(m.closed, closing{s.id, s.expires})
 	}
-	g.packDormant(m)
 	return m
 }
 

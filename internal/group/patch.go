@@ -23,7 +23,8 @@ type scratch struct {
 }
 
 func (g *Group) hasNews() bool {
-	return len(g.replica.pending) > 0 || len(g.news.states) > 0 || g.news.ledger != nil || g.news.claims || g.arriving != nil
+	return len(g.replica.pending) > 0 || len(g.news.states) > 0 || g.news.ledger != nil || g.news.claims ||
+		g.news.schema || g.arriving != nil
 }
 
 // patch sends a group all that it has not heard, as of the hub's version.
@@ -36,11 +37,11 @@ func (h *Hub) patch(g *Group, burst bool) {
 		h.fail(g, reason)
 		return
 	}
+	migrated := g.news.schema && h.announce(g)
 	h.addRows(g, &p)
-	if g.arriving == nil && !p.Claims && p.Ledger == nil && len(p.Queries)+p.PutCount+p.DeleteCount == 0 {
+	if g.arriving == nil && !migrated && !p.Claims && p.Ledger == nil && len(p.Queries)+p.PutCount+p.DeleteCount == 0 {
 		return // all that changed has changed back
 	}
-	h.announce(g)
 	h.scratch.frame = p.Append(h.scratch.frame[:0])
 	g.socket.SendPatch(h.scratch.frame, burst)
 	g.position = protocol.Position{Epoch: h.config.Epoch.ID, Version: h.version, Step: p.FromStep + 1}
@@ -91,31 +92,30 @@ func (h *Hub) addRows(g *Group, p *protocol.Patch) {
 	if resuming {
 		held = g.arriving.held
 	} else {
-		h.holdLost()
+		h.holdLost(g)
 	}
 
 	s.puts = s.puts[:0]
 	for _, id := range s.gained {
 		header := rows.Header(id)
-		had := len(held.keys) > 0 && held.claimKey(uint32(header.Table), h.keyOf(id))
+		had := len(held.keys) > 0 && held.claimKey(uint32(header.Table), h.keyOf(g, id))
 		if g.replica.churn += count(!had); had && resuming && g.arriving.has(rows, id, p.FromVersion) {
 			continue
 		}
 		s.puts = s.puts.Append(uint32(header.Table), rows.Bytes(id))
 		p.PutCount++
 	}
-	h.dropHidden(held)
 	s.deletes, p.DeleteCount = held.appendUnclaimed(s.deletes[:0])
 	p.Puts, p.Deletes, p.Digest, p.Reset = s.puts, s.deletes, g.replica.digest, p.First && !resuming
 	g.replica.churn += p.DeleteCount
 }
 
 // holdLost puts the keys of the lost rows in scratch.replaced. They need no order unless a gained row may claim one.
-func (h *Hub) holdLost() {
+func (h *Hub) holdLost(g *Group) {
 	s := &h.scratch
 	s.replaced.reset()
 	for _, id := range s.lost {
-		s.replaced.addKey(uint32(h.views.Rows.Header(id).Table), h.keyOf(id))
+		s.replaced.addKey(uint32(h.views.Rows.Header(id).Table), h.keyOf(g, id))
 	}
 	if len(s.gained) > 0 && len(s.lost) > 1 {
 		s.replaced.sort()
@@ -123,9 +123,9 @@ func (h *Hub) holdLost() {
 }
 
 // keyOf returns a row's key, until the next call.
-func (h *Hub) keyOf(id view.RowID) row.Row {
+func (h *Hub) keyOf(g *Group, id view.RowID) row.Row {
 	rows := &h.views.Rows
-	h.scratch.key = h.config.Epoch.Schema.Tables[rows.Header(id).Table].AppendKey(h.scratch.key[:0], rows.Bytes(id))
+	h.scratch.key = g.era.schema.Tables[rows.Header(id).Table].AppendKey(h.scratch.key[:0], rows.Bytes(id))
 	return h.scratch.key
 }
 
@@ -149,7 +149,7 @@ func (h *Hub) heldKeys(g *Group) (keys protocol.Items, counts []uint32) {
 	}
 	h.scratch.puts, counts = h.scratch.puts[:0], make([]uint32, 0, g.replica.rows.Len())
 	for id, times := range g.replica.held() {
-		h.scratch.puts, counts = h.scratch.puts.Append(uint32(h.views.Rows.Header(id).Table), h.keyOf(id)), append(counts, times)
+		h.scratch.puts, counts = h.scratch.puts.Append(uint32(h.views.Rows.Header(id).Table), h.keyOf(g, id)), append(counts, times)
 	}
 	return slices.Clone(h.scratch.puts), counts
 }

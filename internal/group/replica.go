@@ -116,6 +116,28 @@ func (r *replica) held() iter.Seq2[view.RowID, uint32] {
 	}
 }
 
+// forget takes it that the client has emptied all other tables than those that are kept.
+func (r *replica) forget(rows *view.Rows, kept func(table uint32) bool) {
+	var emptied []view.RowID
+	for id := range r.held() {
+		rows.Expect(id)
+	}
+	for id := range r.held() {
+		if !kept(uint32(rows.Header(id).Table)) {
+			emptied = append(emptied, id)
+		}
+	}
+	for _, id := range emptied {
+		t, at := r.find(id)
+		r.rows.Set(&rows.Arena, at, id, uint32(t^unsent))
+		if r.digest -= rows.Header(id).Sum; t.needed() {
+			r.addPending(&rows.Arena, id)
+		} else {
+			rows.Release(id)
+		}
+	}
+}
+
 func (r *replica) discard(rows *view.Rows) {
 	r.take(rows, nil, nil)
 	r.rows.Clear(&rows.Arena)

@@ -137,7 +137,7 @@ func (h *Hub) serve(g *Group, burst bool) {
 
 	if c.record == 0 {
 		c.record = h.nextRecord(g)
-	} else if now >= c.record && g.arriving == nil {
+	} else if now >= c.record && g.arriving == nil && !g.news.schema {
 		h.writeRecord(g)
 	}
 	if c.record > now {

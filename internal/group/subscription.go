@@ -45,6 +45,32 @@ func (g *Group) sorted() []*subscription {
 	return slices.SortedFunc(maps.Values(g.queries), func(a, b *subscription) int { return cmp.Compare(a.id, b.id) })
 }
 
+func (s *subscription) query() Query {
+	return Query{id: s.id, request: s.request, complete: s.complete}
+}
+
+func (h *Hub) subscribe(g *Group, q Query) {
+	s := &subscription{group: g, id: q.id, request: q.request, complete: q.complete}
+	g.queries[q.id] = s
+	h.weights.add(&g.user.weight, q.Weight())
+	h.Stats.Queries++
+	h.bind(s, q.compiled)
+}
+
+// rebind takes a subscription's query as it has been compiled again.
+func (h *Hub) rebind(s *subscription, q Query) {
+	if g := s.group; q.err != nil {
+		h.unsubscribe(s)
+		if h.turnDown(g, q); s.closed {
+			h.forgetDormant(g, s.id)
+		}
+		return
+	}
+	h.weights.add(&s.group.user.weight, q.Weight()-s.request.Weight())
+	s.request = q.request
+	h.bind(s, q.compiled)
+}
+
 // bind gives a subscription a new compilation. Views that it has already are kept, since they are taken before the
 // old uses are given up.
 func (h *Hub) bind(s *subscription, compiled *query.Compiled) {
@@ -77,6 +103,10 @@ func (h *Hub) resolve(s *subscription) {
 		}
 	}
 	if s.seat != nil && !h.place(s) || !h.usable(s, s.content.shared) {
+		return
+	}
+	if s.group.scouting {
+		h.setWaiting(s, false)
 		return
 	}
 	if err := h.charge(s); err != nil {
@@ -129,7 +159,7 @@ func (h *Hub) compiled(s *subscription, kept *query.Compiled) (*query.Compiled, 
 		return kept, nil
 	}
 	h.bill(s, s.request.Weight()/weightPerWork)
-	return guarded(func() (*query.Compiled, error) { return h.config.Compiler.For(s.group.claims).Compile(s.request) })
+	return guarded(func() (*query.Compiled, error) { return s.group.era.compiler.For(s.group.claims).Compile(s.request) })
 }
 
 // guarded keeps a bug of the compiler, which a client's query may reach, from ending the process.
@@ -207,8 +237,9 @@ func count(set bool) int {
 }
 
 func (h *Hub) refuse(s *subscription, err error) {
-	h.unsubscribe(s)
-	h.report(s.group, refusal(s.id, err))
+	if h.unsubscribe(s); !s.group.scouting {
+		h.report(s.group, refusal(s.id, err))
+	}
 }
 
 func refusal(id uint32, err error) protocol.QueryState {

@@ -130,7 +130,7 @@ func checkReach(t *testing.T, total Counts) {
 		"views that are not shared", "views that are costly", "views of over 40 rows",
 		"common views", "common views that are blind", "common views with a guard",
 		"seats taken", "seats left", "seats regained", "views in crowds",
-		"frozen hubs", "groups that a migration held", "patches from a former hub", "queries that wait for a migration",
+		"scouts", "groups that a migration held", "patches under a former schema", "queries that wait for a migration",
 	} {
 		if total[name] == 0 {
 			t.Errorf("no case had %s", name)

@@ -12,6 +12,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/view"
+	"github.com/levada-sync/levada/protocol"
 )
 
 // simNode is a real store and a real hub, with the goroutines between them replaced by the world's choices.
@@ -23,16 +24,11 @@ type simNode struct {
 	budget view.Budget
 	opener *view.Opener
 	schema *row.Schema // of its latest tick
-	stages []*stage    // the last is the current one
+	hub    *group.Hub
 
 	loaded   uint64            // the version of its first copy, which all rows of that copy claim
 	log      []row.Transaction // yet to be applied
-	openings []begun           // begun, and not yet run
-}
-
-type begun struct {
-	*view.Opening
-	by *stage
+	openings []*view.Opening   // begun, and not yet run
 }
 
 const plenty = 1 << 24
@@ -73,7 +69,7 @@ func (n *simNode) start(from *version) {
 	must(sink.Close())
 	must(loader.Commit(context.Background()))
 
-	n.schema, n.stages, n.opener = origin.Epoch.Schema, nil, view.NewOpener(n.budget)
+	n.schema, n.opener = origin.Epoch.Schema, view.NewOpener(n.budget)
 	n.begin(from.number)
 	n.loaded, n.log, n.openings = from.number, nil, nil
 	for _, v := range n.versions[from.commits+1:] {
@@ -96,9 +92,7 @@ func (n *simNode) crash(from *version) {
 }
 
 func (n *simNode) stop() {
-	for _, s := range n.stages {
-		s.end()
-	}
+	n.hub.Shutdown(protocol.Errorf(protocol.Draining, "the node is gone"))
 	for _, o := range n.openings {
 		o.Abandon()
 	}
@@ -130,11 +124,7 @@ func (n *simNode) queue(v *version) {
 	n.log = append(n.log, piece)
 }
 
-func (n *simNode) flush() {
-	for _, s := range n.stages {
-		s.hub.Flush(n.now)
-	}
-}
+func (n *simNode) flush() { n.hub.Flush(n.now) }
 
 // tick applies up to so many transactions or pieces at once.
 func (n *simNode) tick(most int) bool {
@@ -158,13 +148,11 @@ func (n *simNode) tick(most int) bool {
 }
 
 func (n *simNode) beginOpening() bool {
-	for _, s := range n.stages {
-		for w := group.Quick; w < group.Workers; w++ {
-			if o := s.hub.NextOpening(w); o != nil {
-				n.world.log("node %d: begins an opening", n.number)
-				n.openings = append(n.openings, begun{o, s})
-				return true
-			}
+	for w := group.Quick; w < group.Workers; w++ {
+		if o := n.hub.NextOpening(w); o != nil {
+			n.world.log("node %d: begins an opening", n.number)
+			n.openings = append(n.openings, o)
+			return true
 		}
 	}
 	return false
@@ -172,20 +160,17 @@ func (n *simNode) beginOpening() bool {
 
 // finishOpenings runs up to so many openings, drawn from all that have begun.
 func (n *simNode) finishOpenings(most int) bool {
-	done := map[*stage][]*view.Opening{}
+	var done []*view.Opening
 	for range min(most, len(n.openings)) {
 		i := n.rand.IntN(len(n.openings))
-		o := n.openings[i]
-		done[o.by] = append(done[o.by], o.Opening)
-		n.runOpening(o.Opening)
+		done = append(done, n.openings[i])
+		n.runOpening(n.openings[i])
 		n.openings = slices.Delete(n.openings, i, i+1)
 	}
-	for _, s := range n.stages {
-		if done[s] != nil {
-			must(s.hub.Opened(done[s]))
-		}
+	if done != nil {
+		must(n.hub.Opened(done))
 	}
-	return len(done) > 0
+	return done != nil
 }
 
 // runOpening mostly forces one of the plan's roots. On tables this small, the opener would always take the first.
@@ -224,13 +209,14 @@ func (n *simNode) runOpening(o *view.Opening) {
 	}
 }
 
-func (n *simNode) checkEmpty(hub *group.Hub) {
-	views := hub.Views()
+func (n *simNode) checkEmpty() {
+	hub, views := n.hub, n.hub.Views()
 	rows, bytes := views.Rows.Len()
 	left := fmt.Sprint(views.Stats.Views, views.Stats.Unrouted, hub.Stats.Queries, hub.Stats.Opening, rows, bytes)
 	if left != "0 0 0 0 0 0" {
 		fail("leak", "idle node %d has views, unrouted views, queries, openings, rows and bytes: %s", n.number, left)
 	}
+	n.counts["groups that a migration held"] += int(hub.Stats.Detained)
 	n.counts["reopenings"] += int(hub.Stats.Reopenings)
 	n.counts["views in crowds"] += int(views.Stats.Crowded)
 	n.counts["seats taken"] += int(hub.Stats.SeatsTaken)

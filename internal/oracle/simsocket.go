@@ -31,7 +31,6 @@ type socket struct {
 	hello    *protocol.Hello // until it is joined
 	clientID string
 	claims   query.Values
-	stage    *stage // that has its group
 	group    *group.Group
 	sent     keys // that the client holds once it has every patch
 	step     uint64
@@ -107,7 +106,7 @@ func (s *socket) deliverDown() bool {
 // end tells the node that the socket has closed.
 func (s *socket) end() {
 	if s.group != nil {
-		s.stage.hub.Leave(s.group)
+		s.node.hub.Leave(s.group)
 	}
 	s.counts["frames lost"] += len(s.down)
 	s.sockets = slices.DeleteFunc(s.sockets, func(other *socket) bool { return other == s })
@@ -121,7 +120,7 @@ func (s *socket) deliverUp() bool {
 	// A gateway has a client wait for its version. Here the hub is left to do that, unless a migration lies between.
 	message := s.up[0]
 	if hello, ok := message.(*protocol.Hello); ok && hello.Position.Version > 0 &&
-		s.at(hello.Position.Version).engine.Number > s.node.current().schema.Number {
+		s.at(hello.Position.Version).engine.Number > s.node.adopted().Number {
 		return false
 	}
 	s.up = s.up[1:]
@@ -132,27 +131,20 @@ func (s *socket) deliverUp() bool {
 	case *protocol.Keys:
 		s.join(keys{}.set(m.Keys, true), "resumes from need_keys")
 	case *protocol.Open:
-		s.open(m.Queries)
+		s.node.hub.Open(s.group, s.compile(m.Queries))
 	case *protocol.Close:
-		s.stage.hub.Close(s.now, s.group, m.IDs)
+		s.node.hub.Close(s.now, s.group, m.IDs)
 	case *protocol.Token:
 		s.claims = rawValues(identify(m.Token).claims)
-		queries := s.stage.hub.Queries(s.group)
+		queries := s.node.hub.Queries(s.group)
 		for i := range queries {
-			queries[i].Compile(s.stage.compiler.For(s.claims))
+			queries[i].Compile(s.node.hub.CompilerOf(s.group).For(s.claims))
 		}
-		s.stage.hub.Refresh(s.group, s.claims, queries)
+		s.node.hub.Refresh(s.group, s.claims, queries)
 	case *protocol.Write:
 		s.write(m)
 	}
 	return true
-}
-
-func (s *socket) open(queries []protocol.Query) {
-	if slices.ContainsFunc(s.compile(queries), group.Query.Refused) {
-		s.moveOn()
-	}
-	s.stage.hub.Open(s.group, s.compile(queries))
 }
 
 func sign(claims object) string {
@@ -169,14 +161,14 @@ func identify(token string) (who identity) {
 
 func (s *socket) compile(queries []protocol.Query) (compiled []group.Query) {
 	for _, q := range queries {
-		compiled = append(compiled, group.Compile(s.stage.compiler.For(s.claims), q))
+		compiled = append(compiled, group.Compile(s.node.hub.Compiler().For(s.claims), q))
 	}
 	return compiled
 }
 
 func (s *socket) greet(hello *protocol.Hello) {
 	s.hello, s.claims = hello, rawValues(identify(hello.Token).claims)
-	schema, id := s.node.current().schema.Public()
+	schema, id := s.node.adopted().Public()
 	s.announce(id, schema)
 	s.Send(&protocol.Welcome{Client: s.clientID, Epoch: epoch, SchemaID: id, Schema: schema})
 	held, source := hello.Held, "resumes from the hello"
@@ -197,8 +189,7 @@ func (s *socket) greet(hello *protocol.Hello) {
 
 // join does not wait for the node to reach the client's version, which leaves that to the hub.
 func (s *socket) join(held keys, source string) {
-	s.stage, s.schemaID = s.node.current(), s.hello.Schema
-	s.node.replace(s.clientID)
+	s.schemaID = s.hello.Schema
 	a := group.Arrival{
 		Client: s.clientID, User: string(s.claims["sub"]), Claims: s.claims, Position: s.hello.Position,
 		Settled: s.hello.Settled, Queries: s.compile(s.hello.Queries),
@@ -213,21 +204,21 @@ func (s *socket) join(held keys, source string) {
 	}
 	var err error
 	s.loaded = s.node.loaded
-	s.group, err = s.stage.hub.Join(s.now, a)
+	s.group, err = s.node.hub.Join(s.now, a)
 	must(err)
 }
 
 // move hands the group to another hub behind the client's back.
 func (s *socket) move(to *simNode) {
 	taken := func(other *socket) bool { return other != s && other.client == s.client && other.node == to }
-	if s.group == nil || slices.ContainsFunc(s.sockets, taken) || s.stage.schema.Number != to.current().schema.Number {
+	if s.group == nil || slices.ContainsFunc(s.sockets, taken) || s.node.adopted().Number != to.adopted().Number {
 		return
 	}
-	if m := s.stage.hub.MoveOut(s.group); m != nil {
-		s.node, s.stage = to, to.current()
-		m.Prepare(s.stage.compiler)
+	if m := s.node.hub.MoveOut(s.group); m != nil {
+		s.node = to
+		m.Prepare(s.node.hub.Compiler())
 		var err error
-		s.group, err = s.stage.hub.MoveIn(s.now, m)
+		s.group, err = s.node.hub.MoveIn(s.now, m)
 		must(err)
 		s.counts["moves"]++
 	}

@@ -47,6 +47,9 @@ func NewCompiler(schema *row.Schema, rules *Rules) *Compiler {
 	return &Compiler{Gathered: maxGathered, schema: schema, rules: rules}
 }
 
+// Schema returns the one that it compiles for.
+func (c *Compiler) Schema() *row.Schema { return c.schema }
+
 // Request parses a query, or finds it parsed.
 func (c *Compiler) Request(text []byte, params Values) (Request, error) {
 	template, ok := c.templates.get(text)
@@ -203,7 +206,7 @@ func (e *encoder) order(order []row.Sort) {
 }
 
 func (e *encoder) query(q *Query) {
-	e.ints(int(q.Table.ID), q.Limit, len(q.On), len(q.Related), int(q.partialIndexes()))
+	e.ints(int(q.Table.ID)|q.Table.Generation<<16, q.Limit, len(q.On), len(q.Related), int(q.partialIndexes()))
 	for _, j := range q.On {
 		e.ints(j.Child, j.Parent)
 	}

@@ -1,8 +1,6 @@
 package query
 
 import (
-	"bytes"
-	"encoding/json"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -25,18 +23,15 @@ type Sieve struct {
 	known   map[*Template]Fate
 }
 
-// Sieve takes what Schema.Narrow has left of the compiler's schema.
+// Sieve takes what migrations have left of the compiler's schema, with the latest rules.
 func (c *Compiler) Sieve(left *row.Schema) *Sieve {
-	var own, later map[string]struct{ Read, Secret json.RawMessage }
-	// A clone's rules are spelt without spaces.
+	own, later := c.schema.ReadRules(), left.ReadRules()
 	left = left.Clone()
-	_, _ = json.Unmarshal(c.schema.Clone().Rules, &own), json.Unmarshal(left.Rules, &later) // there may be none
 	left.Rules = c.schema.Rules
 	rules, _ := RulesOf(left)
 	s := &Sieve{left: NewCompiler(left, rules), reruled: map[string]bool{}, known: map[*Template]Fate{}}
 	for _, t := range c.schema.Tables {
-		was, now := own[t.Name], later[t.Name]
-		s.reruled[t.Name] = !bytes.Equal(was.Read, now.Read) || !bytes.Equal(was.Secret, now.Secret)
+		s.reruled[t.Name] = own[t.Name] != later[t.Name]
 	}
 	return s
 }

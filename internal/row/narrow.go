@@ -1,48 +1,81 @@
 package row
 
-import "slices"
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+)
 
-// Narrow returns what is left of a schema under a later one: a table that is not the same any more is hidden, such a
-// column has lost its name but kept its place, and the rules are the later ones. Whoever goes on under s, and uses only
-// what is left, still gives true answers, for as long as every changed row Fits.
-//
-// It returns nil if nobody can go on, because a plan may need an index that is gone, or a key has been renamed.
-// It may be called again on its own result.
-func (s *Schema) Narrow(later *Schema) *Schema {
-	left := s.Clone()
-	left.Rules = later.Rules
-	for id, t := range left.Tables {
-		for i, x := range t.Indexes {
-			x.Unbuilt = s.Tables[id].Indexes[i].Unbuilt
-		}
-		switch now := later.Table(t.Name); {
-		case t.Hidden || id == LedgerTable:
-		case now == nil || now.ID != t.ID || !t.Indexes[0].Same(now.Indexes[0]):
-			t.Hidden = true
-			delete(left.byName, t.Name)
-		case !t.narrow(now):
-			return nil
-		}
+// Has reports whether this very table is one of the schema's.
+func (s *Schema) Has(t *Table) bool { return int(t.ID) < len(s.Tables) && s.Tables[t.ID] == t }
+
+// ReadRules returns, for each table, a text that changes with its read rule and its secrets.
+func (s *Schema) ReadRules() map[string]string {
+	var tables map[string]struct{ Read, Secret json.RawMessage }
+	_ = json.Unmarshal(s.Rules, &tables) // there may be none
+	texts := map[string]string{}
+	for name, rules := range tables {
+		text, _ := json.Marshal(rules) // they came out of JSON
+		texts[name] = string(text)
 	}
-	return left
+	return texts
 }
 
-func (t *Table) narrow(now *Table) (ok bool) {
-	for i := range t.Columns {
-		c := &t.Columns[i]
+// Inherit readies a schema that nobody uses yet to follow another. It takes over the very tables that are the same to a
+// plan, so that their views go on, and gives the others the next generation.
+func (s *Schema) Inherit(old *Schema) {
+	s.generation = old.generation + 1
+	was, now := old.ReadRules(), s.ReadRules()
+	for id, t := range s.Tables {
+		if t.Generation = s.generation; id >= len(old.Tables) || was[t.Name] != now[t.Name] || !t.same(old.Tables[id]) {
+			continue
+		}
+		if s.Tables[id] = old.Tables[id]; s.byName[t.Name] == t {
+			s.byName[t.Name] = old.Tables[id]
+		}
+	}
+}
+
+func (t *Table) same(other *Table) bool {
+	a, _ := json.Marshal(t) // nothing in a Table can fail to marshal
+	b, _ := json.Marshal(other)
+	return bytes.Equal(a, b) && slices.EqualFunc(t.Indexes, other.Indexes, func(x, y *Index) bool {
+		return x.Unbuilt == y.Unbuilt
+	})
+}
+
+// Narrow returns what is left of a table under a later schema: a column that is not the same any more has lost its name
+// but kept its place. Whoever goes on with the table, and uses only what is left, still gives true answers, for as long
+// as every changed row Fits.
+//
+// It returns nil if nobody can go on, because the table or its key is gone, or a plan may need an index that is.
+// It may be called again on its own result.
+func (t *Table) Narrow(later *Schema) *Table {
+	now := later.Table(t.Name)
+	if now == nil || now.ID != t.ID || !t.Indexes[0].Same(now.Indexes[0]) {
+		return nil
+	}
+	left := *t
+	left.Columns = slices.Clone(t.Columns)
+	for i := range left.Columns {
+		c := &left.Columns[i]
 		place := now.Column(c.Name)
 		if place < 0 || now.Columns[place].ID != c.ID || !c.Type.admits(now.Type(place)) {
 			c.Name, c.Nullable = "", true
 		}
 	}
-	lost := func(column int) bool { return t.Columns[column].Name == "" }
-	return !slices.ContainsFunc(t.Key, lost) && !slices.ContainsFunc(t.Indexes, func(x *Index) bool {
+	lost := func(column int) bool { return left.Columns[column].Name == "" }
+	missed := func(x *Index) bool {
 		// No plan chooses an index that begins with a column that it cannot name, unless for its being partial.
 		unused := lost(x.Order[0].Column) &&
 			(x.Only == nil || slices.ContainsFunc(x.Only, func(r Restriction) bool { return lost(r.Column) }))
 		i := slices.IndexFunc(now.Indexes, x.Same)
 		return x.Usable() && !unused && (i < 0 || now.Indexes[i].Unbuilt)
-	})
+	}
+	if slices.ContainsFunc(t.Key, lost) || slices.ContainsFunc(t.Indexes, missed) {
+		return nil
+	}
+	return &left
 }
 
 // admits reports whether a later type of the same column is this one, but for further labels, which Fits looks out for.

@@ -104,6 +104,8 @@ type Table struct {
 	// Hidden is set while it is being filled, and then another table of its name may be the one that is served.
 	Hidden bool               `json:"hidden,omitempty"`
 	Lacks  map[string]Absence `json:"lacks,omitempty"` // columns, by name
+	// Generation tells it from the other tables that have had its id on this node.
+	Generation int `json:"-"`
 
 	casts *sync.Map // by source
 }
@@ -126,7 +128,8 @@ type Schema struct {
 	// Applied names the configuration that it was made from, as Postgres does the one in force.
 	Applied string `json:"applied,omitempty"`
 
-	byName map[string]*Table
+	byName     map[string]*Table
+	generation int
 }
 
 // NewSchema takes over tables, the ledger first. It numbers them, and completes each.

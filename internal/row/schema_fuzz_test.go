@@ -18,7 +18,9 @@ func FuzzSchema(f *testing.F) {
 		_, _ = ParseTable(text)
 		if s, err := ParseSchema(text); err == nil {
 			s.Public()
-			s.Narrow(s)
+			for _, t := range s.Tables {
+				t.Narrow(s)
+			}
 			if _, err := ParseSchema(s.Text()); err != nil {
 				t.Fatal(err)
 			}

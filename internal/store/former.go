@@ -7,109 +7,154 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// Former gives the ticks after a migration to a reader that goes on under the schema before it.
+// Former keeps the tables that migrations have replaced going, for a reader that still has views of them.
 //
 // Such a reader knows a row by all its bytes, so a column that is gone must not seem to change. Its cells are taken
 // from the last snapshot that had it, and are NULL in newer rows. One goroutine may use a Former.
 type Former struct {
-	own  *row.Schema
-	left *row.Schema // what Narrow has left of it
-	last Snapshot    // nil until a column is lost
-	lost [][]int     // columns, by table
+	latest *row.Schema
+	tables []*formerTable
 }
 
-// NewFormer returns a Former for a reader's schema, to be closed.
-func NewFormer(own *row.Schema) *Former { return &Former{own: own, left: own} }
+type formerTable struct {
+	left *row.Table // what Narrow has left of it; nil once it cannot go on
+	loss
+}
+
+// loss is the columns that a table no longer has.
+type loss struct {
+	table   *row.Table
+	columns []int
+	last    Snapshot // nil if there are none
+}
+
+// NewFormer starts at a schema. The Former is to be closed.
+func NewFormer(first *row.Schema) *Former { return &Former{latest: first} }
+
+// Keep forgets the tables that are no longer wanted.
+func (f *Former) Keep(wanted func(*row.Table) bool) {
+	f.tables = slices.DeleteFunc(f.tables, func(t *formerTable) bool {
+		if !wanted(t.table) {
+			t.release()
+		}
+		return !wanted(t.table)
+	})
+}
 
 // Close releases what the Former holds.
-func (f *Former) Close() {
-	if f.last != nil {
-		f.last.Release()
-		f.last = nil
-	}
-}
+func (f *Former) Close() { f.Keep(func(*row.Table) bool { return false }) }
 
-// Translate takes over a tick, and returns it under the reader's schema; if it has a Schema, that is what is now left
-// of the reader's. Before is the reader's snapshot of the tick before. It reports false if the reader cannot go on.
-func (f *Former) Translate(t Tick, before Snapshot) (_ Tick, ok bool, err error) {
-	if t.Schema != nil {
-		if t.Schema = f.left.Narrow(t.Schema); t.Schema == nil {
-			t.Snapshot.Release()
-			return Tick{}, false, nil
-		}
-		f.narrow(t.Schema, before)
-	}
-	if f.last != nil {
-		f.last.Retain()
-		t.Snapshot = &patchedSnapshot{t.Snapshot, f.last, f.lost}
-	}
-	if ok, err = f.cast(&t); !ok || err != nil {
-		t.Snapshot.Release()
-		return Tick{}, false, err
-	}
-	return t, true, nil
-}
-
-func (f *Former) narrow(left *row.Schema, before Snapshot) {
-	lost := make([][]int, len(left.Tables))
-	for id, t := range left.Tables {
-		for i, c := range t.Columns {
-			if c.Name == "" && !t.Hidden {
-				lost[id] = append(lost[id], i)
-			}
+// Left returns what is left of an earlier schema: a table that cannot go on is hidden, a column that is gone has no
+// name, and the rules are the latest.
+func (f *Former) Left(s *row.Schema) *row.Schema {
+	left := row.Schema{Tables: slices.Clone(s.Tables), Rules: f.latest.Rules, Lacks: s.Lacks, Number: s.Number}
+	for _, t := range f.tables {
+		if hidden := *t.table; s.Has(t.table) {
+			hidden.Hidden = true
+			left.Tables[hidden.ID] = cmp.Or(t.left, &hidden)
 		}
 	}
-	some := slices.ContainsFunc(lost, func(columns []int) bool { return columns != nil })
-	if f.left = left; some && !slices.EqualFunc(lost, f.lost, slices.Equal) {
-		before.Retain() // which has the columns that were lost earlier too
-		f.Close()
-		f.last, f.lost = before, lost
-	}
+	return left.Clone()
 }
 
-func (f *Former) cast(t *Tick) (fits bool, err error) {
-	served := func(now *row.Table) bool { return int(now.ID) < len(f.left.Tables) && !f.left.Tables[now.ID].Hidden }
-	if slices.ContainsFunc(t.Truncated, served) { // its new rows are not among the changes, where a misfit would show
-		return false, nil
+// Translate takes over a tick, and returns it with each change once more for every former table that has the row.
+// Before is what it returned for the tick before. It reports whether Left may now give less. A table that Left hides
+// must not be read any more.
+func (f *Former) Translate(t Tick, before Snapshot) (_ Tick, narrowed bool, err error) {
+	if narrowed = t.Schema != nil; narrowed {
+		f.migrate(t.Schema, before)
 	}
-	var patch patcher
-	if f.last != nil {
-		patch = patcher{last: f.last.Reader(), lost: f.lost}
-		defer func() { err = patch.last.Close() }()
-	}
+	var losses []loss
 	changes := t.Changes
-	t.Changes, t.Truncated = make([]Change, 0, len(changes)), nil
-	for _, c := range changes {
-		if !served(c.Table) {
+	t.Changes = slices.Clip(changes) // other readers have them too
+	for _, former := range f.tables {
+		if former.left == nil {
 			continue
 		}
-		own := f.own.Tables[c.Table.ID]
-		cast := own.From(c.Table)
-		c.Table, c.Old.Row, c.New.Row = own, patch.row(own, cast.Row(c.Old.Row)), patch.row(own, cast.Row(c.New.Row))
-		if t.Changes = append(t.Changes, c); !f.left.Tables[own.ID].Fits(c.New.Row) {
-			return false, nil
+		cast, fits, failure := former.cast(changes)
+		// The new rows of a truncated table are not among the changes, where a misfit would show.
+		if err = cmp.Or(err, failure); !fits || slices.Contains(t.Truncated, f.latest.Tables[former.table.ID]) {
+			former.left, narrowed = nil, true
+			continue
+		}
+		if t.Changes = append(t.Changes, cast...); former.last != nil {
+			former.last.Retain()
+			losses = append(losses, former.loss)
 		}
 	}
-	return true, nil
+	if losses != nil {
+		t.Snapshot = &patchedSnapshot{t.Snapshot, losses}
+	}
+	return t, narrowed, err
 }
 
-// patcher gives rows their lost cells.
+func (f *Former) migrate(later *row.Schema, before Snapshot) {
+	for _, t := range f.latest.Tables[row.LedgerTable+1:] {
+		if !t.Hidden && !later.Has(t) {
+			f.tables = append(f.tables, &formerTable{t, loss{table: t}})
+		}
+	}
+	f.latest = later
+	for _, t := range f.tables {
+		if t.left != nil {
+			t.left = t.left.Narrow(later)
+		}
+		var lost []int
+		for i := 0; t.left != nil && i < len(t.left.Columns); i++ {
+			if t.left.Columns[i].Name == "" {
+				lost = append(lost, i)
+			}
+		}
+		if len(lost) > len(t.columns) {
+			before.Retain() // which has the columns that were lost earlier too
+			t.release()
+			t.columns, t.last = lost, before
+		}
+	}
+}
+
+func (l *loss) release() {
+	if l.last != nil {
+		l.last.Release()
+	}
+}
+
+func (t *formerTable) cast(changes []Change) (out []Change, fits bool, err error) {
+	patch := patcher{loss: t.loss}
+	defer func() { err = patch.close() }()
+	for _, c := range changes {
+		if c.Table.ID != t.table.ID {
+			continue
+		}
+		cast := t.table.From(c.Table)
+		c.Table, c.Old.Row, c.New.Row = t.table, patch.row(cast.Row(c.Old.Row)), patch.row(cast.Row(c.New.Row))
+		if out = append(out, c); !t.left.Fits(c.New.Row) {
+			return nil, false, nil
+		}
+	}
+	return out, true, nil
+}
+
+// patcher gives one table's rows their lost cells.
 type patcher struct {
-	last Reader
-	lost [][]int
-	key  []byte
+	loss
+	reader Reader // of the last snapshot, once it is needed
+	key    []byte
 }
 
-func (p *patcher) row(t *row.Table, r row.Row) row.Row {
-	if r == nil || p.lost == nil || p.lost[t.ID] == nil {
+func (p *patcher) row(r row.Row) row.Row {
+	if r == nil || p.last == nil {
 		return r
 	}
-	p.key = t.Indexes[0].AppendSortKey(p.key[:0], r)
-	was, had := p.last.Get(t, p.key)
+	if p.reader == nil {
+		p.reader = p.last.Reader()
+	}
+	p.key = p.table.Indexes[0].AppendSortKey(p.key[:0], r)
+	was, had := p.reader.Get(p.table, p.key)
 	patched := make(row.Row, 0, len(r)+len(was.Row))
-	for column := range t.Columns {
+	for column := range p.table.Columns {
 		var cell row.Cell
-		if cell, r = r.Next(); slices.Contains(p.lost[t.ID], column) {
+		if cell, r = r.Next(); slices.Contains(p.columns, column) {
 			if cell = nil; had {
 				cell = was.Row.Cell(column)
 			}
@@ -119,43 +164,76 @@ func (p *patcher) row(t *row.Table, r row.Row) row.Row {
 	return patched
 }
 
-type patchedSnapshot struct {
-	now, last Snapshot
-	lost      [][]int
+func (p *patcher) close() error {
+	if p.reader == nil {
+		return nil
+	}
+	return p.reader.Close()
 }
 
-func (s *patchedSnapshot) Retain()  { s.now.Retain(); s.last.Retain() }
-func (s *patchedSnapshot) Release() { s.now.Release(); s.last.Release() }
+type patchedSnapshot struct {
+	now    Snapshot
+	losses []loss
+}
+
+func (s *patchedSnapshot) Retain() {
+	s.now.Retain()
+	for _, l := range s.losses {
+		l.last.Retain()
+	}
+}
+
+func (s *patchedSnapshot) Release() {
+	s.now.Release()
+	for _, l := range s.losses {
+		l.last.Release()
+	}
+}
 
 func (s *patchedSnapshot) Reader() Reader {
-	return &patchedReader{s.now.Reader(), patcher{last: s.last.Reader(), lost: s.lost}}
+	r := &patchedReader{s.now.Reader(), map[*row.Table]*patcher{}}
+	for _, l := range s.losses {
+		r.patchers[l.table] = &patcher{loss: l}
+	}
+	return r
 }
 
 type patchedReader struct {
 	Reader
-	patcher
+	patchers map[*row.Table]*patcher
 }
 
 func (r *patchedReader) Get(t *row.Table, sortKey []byte) (Stored, bool) {
 	found, ok := r.Reader.Get(t, sortKey)
-	found.Row = r.row(t, found.Row)
+	if p := r.patchers[t]; p != nil {
+		found.Row = p.row(found.Row)
+	}
 	return found, ok
 }
 
 func (r *patchedReader) Scan(x *row.Index, low, high []byte, reverse bool) Cursor {
-	return &patchedCursor{r.Reader.Scan(x, low, high, reverse), &r.patcher, x.Table}
+	c := r.Reader.Scan(x, low, high, reverse)
+	if p := r.patchers[x.Table]; p != nil {
+		return &patchedCursor{c, p}
+	}
+	return c
 }
 
-func (r *patchedReader) Close() error { return cmp.Or(r.Reader.Close(), r.last.Close()) }
+func (r *patchedReader) Close() error {
+	err := r.Reader.Close()
+	for _, p := range r.patchers {
+		err = cmp.Or(err, p.close())
+	}
+	return err
+}
 
 type patchedCursor struct {
 	Cursor
 	patcher *patcher
-	table   *row.Table
 }
 
 func (c *patchedCursor) Next() (Stored, bool) {
 	found, ok := c.Cursor.Next()
-	found.Row = c.patcher.row(c.table, found.Row)
+	found.Row = c.patcher.row(found.Row)
 	return found, ok
 }

@@ -44,6 +44,7 @@ func (e *engine) migrate(transactions []row.Transaction) ([]row.Transaction, *ro
 	if schema == e.current.layout.schema {
 		return transactions, nil, nil
 	}
+	schema.Inherit(e.current.layout.schema)
 	l := e.current.layout.clone()
 	l.schema, e.building = schema, building
 	e.publish(l, e.current.tick)
@@ -83,6 +84,7 @@ func (e *engine) enter(text []byte) error {
 		return err
 	}
 	l.schema, e.building = l.markUnbuilt()
+	l.schema.Inherit(old.schema)
 	e.publish(l, e.current.tick)
 	return nil
 }

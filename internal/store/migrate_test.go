@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -130,23 +129,25 @@ func runMigration(t *testing.T, w *world, s *Store) {
 		last.Ops = append(last.Ops, w.alter(), w.op())
 		transactions = append(transactions, w.transaction()...)
 	}
-	former, lingers, left := NewFormer(own), true, own
+	former := NewFormer(own)
 	defer former.Close()
 	applyAll(t, s, transactions, func(tick Tick) {
-		var err error
-		if tick.Snapshot.Retain(); !lingers {
-			tick.Snapshot.Release()
-		} else if tick, lingers, err = former.Translate(tick, snapshot); lingers {
-			follow(t, replica, tick)
-			snapshot.Release()
-			snapshot, left = tick.Snapshot, cmp.Or(tick.Schema, left)
-		}
+		tick.Snapshot.Retain()
+		tick, _, err := former.Translate(tick, snapshot)
 		must(t, err)
+		tick.Changes = slices.DeleteFunc(slices.Clone(tick.Changes), func(c Change) bool { return !own.Has(c.Table) })
+		tick.Truncated = slices.DeleteFunc(slices.Clone(tick.Truncated), func(t *row.Table) bool { return !own.Has(t) })
+		follow(t, replica, tick)
+		snapshot.Release()
+		snapshot = tick.Snapshot
 	})
 	defer snapshot.Release()
-	r := snapshot.Reader()
-	for id := 1; id < len(own.Tables) && lingers; id++ {
+	r, left := snapshot.Reader(), former.Left(own)
+	for id := 1; id < len(own.Tables); id++ {
 		table, now := own.Tables[id], w.origin.Epoch.Schema.Tables[id]
+		if left.Tables[id].Hidden {
+			continue
+		}
 		for key, want := range w.rows[id] {
 			got, _ := r.Get(table, []byte(key))
 			if !sameStored(got, replica[id][string(table.AppendKey(nil, got.Row))]) {

@@ -62,7 +62,8 @@ type Tick struct {
 	Oldest  time.Time // when its first transaction did
 	More    bool      // it ends inside that transaction, so nobody may be shown its state
 
-	// Schema is set if this tick is the first under another schema, or with a further index built. See Former.
+	// Schema is set if this tick is the first under another schema, or with a further index built. The tables
+	// that it leaves alone are the very ones of the schema before; for the others, see Former.
 	Schema *row.Schema
 
 	Changes   []Change     // at most one for each key; none for a table in Truncated

@@ -208,7 +208,7 @@ func (r *run) sortHits(d *edit) {
 	for _, h := range r.hitsOf(d.window) {
 		for i := range h.changes {
 			c := &h.changes[i]
-			if c.leaves {
+			if c.leaves && c.table == d.op.Table { // another generation of it may have another row with these bytes
 				r.left = append(r.left, c.was)
 			}
 			if c.arrives && r.belongs(d.window, d.edge, c.table, &c.sides.new) && r.stillRouted(d, c) {

@@ -1,0 +1,99 @@
+package group
+
+import (
+	"cmp"
+	"slices"
+)
+
+// maxScouts bounds the groups that have their views twice.
+const maxScouts = 256
+
+// scout opens the views that a lingering group will need, while that is still being served. It is a group that is
+// given no rows and has no client. Its user is its own, so that the real one is not charged twice.
+type scout struct {
+	Group
+	of *Group
+}
+
+func (h *Hub) lingers(g *Group) bool { return !g.ended && g.era != h.era }
+
+// Scout begins to open the views of one more lingering group. It reports false if there is none, or no room.
+func (h *Hub) Scout() bool {
+	for len(h.lingering) > 0 && len(h.scouts) < maxScouts && !h.partway {
+		g := h.lingering[0]
+		if h.lingering[0], h.lingering = nil, h.lingering[1:]; !h.lingers(g) || g.detained {
+			continue
+		}
+		s := &scout{of: g, Group: Group{
+			client: g.client, user: &user{name: g.user.name}, claims: g.claims, era: h.era, scouting: true,
+			queries: make(map[uint32]*subscription, len(g.queries)),
+		}}
+		user := h.era.compiler.For(g.claims)
+		for _, q := range h.Queries(g) {
+			if q.Compile(user); q.err == nil {
+				h.subscribe(&s.Group, Query{id: q.id, request: q.request, compiled: q.compiled})
+			}
+		}
+		h.scouts = append(h.scouts, s)
+		return true
+	}
+	return false
+}
+
+func (h *Hub) dismiss(s *scout) {
+	for _, sub := range s.sorted() {
+		h.unsubscribe(sub)
+	}
+}
+
+// MoveOn brings one group to the latest schema: one that waits for that, or else one whose scout is done. It reports
+// false if there is none.
+func (h *Hub) MoveOn() bool {
+	for len(h.urgent) > 0 && !h.partway {
+		g := h.urgent[0]
+		if h.urgent[0], h.urgent = nil, h.urgent[1:]; h.lingers(g) {
+			h.moveOn(g)
+			return true
+		}
+	}
+	i := slices.IndexFunc(h.scouts, func(s *scout) bool { return s.waiting == 0 || !h.lingers(s.of) })
+	if i < 0 || h.partway {
+		return false
+	}
+	s := h.scouts[i]
+	if h.scouts = slices.Delete(h.scouts, i, i+1); h.lingers(s.of) {
+		h.moveOn(s.of)
+	}
+	h.dismiss(s)
+	return true
+}
+
+func (h *Hub) moveOn(g *Group) {
+	defer h.leaveEra(g.era)
+	h.era.groups++
+	g.era, g.blocked, g.detained = h.era, g.blocked-count(g.detained), false
+	g.news.schema = g.news.schema || g.schema != h.era.public.ID
+	woken, closed := g.sleepers()
+	user := h.era.compiler.For(g.claims)
+	for _, s := range g.sorted() {
+		q := s.query()
+		q.Compile(user)
+		h.rebind(s, q)
+		// A view that it would keep until it can choose the next may read a table that will not go on.
+		if !s.ended && (s.compiled != nil || s.seat != nil && s.seat.state == unplaced) {
+			if h.dropContent(s); s.compiled != nil {
+				h.leaveSeat(s)
+			}
+		}
+	}
+	for i := range woken {
+		h.forgetDormant(g, woken[i].id)
+		woken[i].Compile(user)
+	}
+	h.Open(g, woken)
+	for _, c := range closed {
+		h.close(g, c.id, c.expires)
+	}
+	slices.SortStableFunc(g.closed, func(a, b *subscription) int { return cmp.Compare(a.expires, b.expires) })
+	h.wake(g)
+}
