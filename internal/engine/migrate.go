@@ -12,9 +12,9 @@ import (
 const (
 	// Migrations come in runs, so groups that are still being served wait until there has been none for this long.
 	quietAfter = time.Second
-	// Nobody waits for them, so only so many are scouted in each leastSleep, and only while few views are being opened.
-	scoutsAtOnce  = 4
-	quietOpenings = openingsAhead / 4
+	// Nobody waits for them, so they are scouted for only so long in each leastSleep, and while few views are being opened.
+	scoutTime     = leastSleep / 8
+	quietOpenings = openingsAhead
 )
 
 // stage is what all loops share of one schema.
@@ -71,7 +71,7 @@ func (l *loop) usher() bool {
 	for l.now()-start < turn && opening() < 2*openingsAhead*openers() && hub.MoveOn() {
 	}
 	if start >= l.scoutAt && hub.Lingering() > 0 {
-		for n := 0; n < scoutsAtOnce && opening() <= quietOpenings && hub.Scout(); n++ {
+		for until := l.now() + scoutTime; l.now() < until && opening() <= quietOpenings && hub.Scout(); {
 		}
 		l.scoutAt = start + leastSleep
 	}

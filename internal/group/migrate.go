@@ -57,7 +57,10 @@ func (h *Hub) narrow(migration bool) {
 		if g.era.sieve == nil {
 			continue
 		}
-		g.news.schema = g.news.schema || g.schema != g.era.public.ID
+		if g.schema != g.era.public.ID { // even an idle client must stop showing what is gone
+			g.news.schema = true
+			h.wake(g)
+		}
 		for _, s := range g.sorted() {
 			if h.sifts(g, s.query(), g.era.sieve.Fate(s.request)) {
 				if h.unsubscribe(s); s.closed {
