@@ -204,7 +204,7 @@ func (w *world) stirSocket(s *socket) {
 	switch draw := w.rand.IntN(100); {
 	case draw < 10 && w.Knobs.Moves:
 		s.move(w.nodes[w.rand.IntN(len(w.nodes))])
-	case draw < 13 && s.moveOn():
+	case draw < 13 && s.node.usher():
 	case draw < 42:
 		s.deliverUp()
 	case draw < 86:
@@ -242,11 +242,12 @@ func (w *world) calm() {
 }
 
 func (w *world) work(happened func()) (worked bool) {
+	const endless = 20_000
 	for ; w.landRecord(); happened() {
 		worked = true
 	}
 	for _, s := range slices.Clone(w.sockets) {
-		for s.busy = false; s.deliverUp() || s.deliverDown() || s.moveOn(); happened() {
+		for s.busy = false; s.deliverUp() || s.deliverDown(); happened() {
 			worked = true
 		}
 		if s.cut {
@@ -254,8 +255,10 @@ func (w *world) work(happened func()) (worked bool) {
 		}
 	}
 	for _, n := range w.nodes {
-		for n.tick(1) || n.beginOpening() || n.finishOpenings(1) {
-			worked = true
+		for steps := 0; n.tick(1) || n.usher() || n.beginOpening() || n.finishOpenings(1); steps++ {
+			if worked = true; steps == endless {
+				fail("stuck", "node %d never runs out of work", n.number)
+			}
 			happened()
 		}
 		n.flush()
@@ -279,8 +282,6 @@ func (w *world) finish() {
 		}
 	}
 	for _, n := range w.nodes {
-		for _, s := range n.stages {
-			n.checkEmpty(s.hub)
-		}
+		n.checkEmpty()
 	}
 }

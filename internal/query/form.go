@@ -205,8 +205,11 @@ func (e *encoder) order(order []row.Sort) {
 	}
 }
 
+// identity tells a table from all others that a node's views may have at once, in forms and in routes.
+func identity(t *row.Table) int { return int(t.ID) | t.Generation<<16 }
+
 func (e *encoder) query(q *Query) {
-	e.ints(int(q.Table.ID)|q.Table.Generation<<16, q.Limit, len(q.On), len(q.Related), int(q.partialIndexes()))
+	e.ints(identity(q.Table), q.Limit, len(q.On), len(q.Related), int(q.partialIndexes()))
 	for _, j := range q.On {
 		e.ints(j.Child, j.Parent)
 	}

@@ -75,14 +75,15 @@ var routeSeed = maphash.MakeSeed()
 
 func (p *Path) setRoutes(o *Operator) {
 	p.Route = &Route{Table: o.Table, Columns: columnsOf(p.Terms)}
-	name := fmt.Sprint(o.Table.ID, p.Route.Columns)
+	name := fmt.Sprint(identity(o.Table), p.Route.Columns)
 	p.Route.ID = maphash.String(routeSeed, name)
 	if o.Anchor == nil {
 		return
 	}
 	p.Nudge = &Route{Table: o.Table, Columns: p.Route.Columns, Child: o.Anchor.Table, On: o.Anchor.On}
 	p.Nudge.ChildTerms = slices.DeleteFunc(o.Anchor.terms(nil), func(t Term) bool { return t.From != FromValue })
-	p.Nudge.ID = maphash.String(routeSeed, fmt.Sprint(name, o.Anchor.Table.ID, o.Anchor.On, columnsOf(p.Nudge.ChildTerms)))
+	name = fmt.Sprint(name, identity(o.Anchor.Table), o.Anchor.On, columnsOf(p.Nudge.ChildTerms))
+	p.Nudge.ID = maphash.String(routeSeed, name)
 	if children := o.childrenByKey(); children != nil && len(p.Nudge.ChildTerms) > 0 {
 		p.Route.Via = &Via{Path: children, Nudge: p.Nudge}
 		p.Route.ID = maphash.String(routeSeed, fmt.Sprint(p.Nudge.ID, children.Index.Order))
