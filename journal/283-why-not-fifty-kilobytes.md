@@ -26,4 +26,4 @@ A client has 430 rows that no other on its node has, and 22 views. Sharing canno
 
 1 to 3 together come to about 85 KB. Only 4 with 1 and 2 comes near the aim, and it would spend a quarter more of the cores, before any view is woken by a change.
 Cores come before memory, and a machine of the target uses 5 of its 32 GiB for its 40,000 clients. So the aim is missed by choice.
-A workload whose clients hold less, [Plaza](282-two-more-workloads.md), takes 55 KB.
+A workload whose clients hold less, [Plaza](282-three-more-workloads.md), takes 55 KB.
