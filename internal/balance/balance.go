@@ -32,7 +32,7 @@ type Load struct {
 	Host     string `json:"host,omitempty"` // as its clients name it
 	Clients  int    `json:"clients"`
 	Limit    int    `json:"limit,omitempty"`    // the most that it may have
-	Pace     int    `json:"pace,omitempty"`     // the writes a second that its link has carried lately, in bursts
+	Pace     int    `json:"pace,omitempty"`     // the writes a second that it has made in bursts lately, if it has had any
 	Waiting  int    `json:"waiting,omitempty"`  // of its clients, to be loaded
 	Strained bool   `json:"strained,omitempty"` // it can hardly serve the clients that it has
 	Open     bool   `json:"open"`               // it is ready, fresh and not draining
@@ -40,7 +40,8 @@ type Load struct {
 
 // IsNews reports whether the others should hear of a load before the next round, given the one that they know.
 func (l Load) IsNews(told Load) bool {
-	return l.Open != told.Open || max(l.Clients-told.Clients, told.Clients-l.Clients) > longLine
+	differ := func(a, b int) bool { return max(a-b, b-a) > longLine }
+	return l.Open != told.Open || differ(l.Clients, told.Clients) || differ(l.Waiting, told.Waiting)
 }
 
 // Peers is one node's knowledge of the others.

@@ -1,7 +1,15 @@
 package balance
 
-// drainBias is how many times as many of a draining node's clients go to an empty node as to a full one.
-const drainBias = 3
+const (
+	// drainBias is how many times as many of a draining node's clients go to an empty node as to a full one.
+	drainBias = 3
+	// A client is spared a line that takes shorterBy times as long as another node's would, with longLine more in it.
+	shorterBy = 1.25
+	// nearlyFull is the part of its limit from which a node may soon have to turn clients away.
+	nearlyFull = 0.95
+	// full is the part of its limit beyond which a node is sent no clients for its short line.
+	full = 0.99
+)
 
 // Room is the other nodes that can take clients. It does not change once it is made.
 type Room struct {
@@ -12,12 +20,32 @@ type Room struct {
 // Room returns where this node's clients should go. As a rule that is to those that have less than their share. But
 // when a dead machine's clients come, every node has a line, and a full one can only say who has sockets left.
 func (p *Peers) Room(mine Load) Room {
+	if room := p.shorterLines(mine); room.places() > 0 {
+		return room
+	}
 	if mine.Limit == 0 || float64(mine.Clients) < nearlyFull*float64(mine.Limit) {
 		if room := p.belowShare(mine); room.places() > 0 {
 			return room
 		}
 	}
 	return p.room(mine, func(l Load) int { return l.Limit - l.Clients })
+}
+
+// Detour returns how many arrivals should go on to a shorter line before the next news. A crowd divides itself equally,
+// but is served only when the slowest node is through.
+func (p *Peers) Detour(mine Load) int { return p.shorterLines(mine).places() / (len(p.heard) + 1) }
+
+func (p *Peers) shorterLines(mine Load) Room {
+	return p.room(mine, func(l Load) int {
+		theirs := shorterBy * float64(l.Waiting+longLine)
+		if mine.Pace > 0 && l.Pace > 0 { // which stands for the machine's speed; a mean of load times swings tenfold
+			theirs *= float64(mine.Pace) / float64(l.Pace)
+		}
+		if float64(mine.Waiting) < max(theirs, longLine) {
+			return 0
+		}
+		return min(int(full*float64(l.Limit))-l.Clients, mine.Waiting)
+	})
 }
 
 // belowShare gives every other node some places if this one is not open. Its clients then leave faster than a few could

@@ -54,3 +54,18 @@ func TestALoadBalancerIsNotNamed(t *testing.T) {
 		t.Errorf("clients are sent to %q", host)
 	}
 }
+
+func TestACrowdIsSentOnFromASlowNodeOnly(t *testing.T) {
+	peers := New()
+	for host, clients := range map[string]int{"quick": 15_000, "full": 17_700} {
+		peers.Hear(Load{Node: host, Host: host, Clients: clients, Limit: 17_700, Waiting: 2000, Pace: 45_000, Open: true}, start)
+	}
+	mine := Load{Clients: 15_000, Limit: 17_700, Waiting: 2400, Pace: 45_000}
+	if n := peers.Detour(mine); n > 0 {
+		t.Errorf("a node like the others sends %d on", n)
+	}
+	mine.Pace = 18_000
+	if room := peers.Room(mine); peers.Detour(mine) == 0 || room.Pick(0) != "quick" || room.Pick(0.999) != "quick" {
+		t.Errorf("a slow one sends %d to %+v", peers.Detour(mine), room)
+	}
+}

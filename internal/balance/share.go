@@ -7,8 +7,9 @@ const (
 	// fewer in proportion, since a change that all must get has reached them only when the slowest node is through.
 	sweep       = time.Second / 3
 	leastWeight = 0.5
-	// nearlyFull is the part of its limit beyond which a node is sent no clients to even out the load.
-	nearlyFull = 0.95
+	// fullest is the part of its limit up to which a node is given more than an equal share. The rest is for when one
+	// machine in five dies. Were the quick nodes full then, the slow ones would have to load all of its clients.
+	fullest = 0.78
 )
 
 // shares is how the clients should be divided among the nodes that are open.
@@ -48,7 +49,7 @@ func (s shares) weight(l Load) float64 {
 func (s shares) of(l Load) int {
 	share := s.perWeight * s.weight(l)
 	if l.Limit > 0 {
-		share = min(share, nearlyFull*float64(l.Limit))
+		share = min(share, max(s.equal, fullest*float64(l.Limit)), nearlyFull*float64(l.Limit))
 	}
 	return int(share)
 }

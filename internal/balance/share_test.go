@@ -22,7 +22,7 @@ func newFleet(nodes, clients int) *fleet {
 	f := &fleet{random: rand.New(rand.NewPCG(1, 3)), now: start, lately: make([]int, nodes)}
 	for i := range nodes {
 		name := strconv.Itoa(i)
-		f.loads = append(f.loads, Load{Node: name, Host: name, Clients: clients, Limit: 17_700, Pace: 50_000, Open: true})
+		f.loads = append(f.loads, Load{Node: name, Host: name, Clients: clients, Limit: 100_000, Pace: 50_000, Open: true})
 		f.peers = append(f.peers, New())
 	}
 	return f
@@ -88,10 +88,14 @@ func TestNodesThatAreQuickEnoughAreAlike(t *testing.T) {
 	}
 }
 
-func TestQuickNodesAreNotFilledToTheirLimit(t *testing.T) {
-	f := newFleet(3, 16_000)
-	f.loads[0].Pace = 4000
-	if f.run(5 * time.Minute); slices.Max(f.clients()) > 17_200 || f.loads[0].Clients > 15_000 {
+func TestQuickNodesKeepSocketsForADeath(t *testing.T) {
+	f := newFleet(15, 13_333)
+	for i := range f.loads {
+		if f.loads[i].Limit = 17_700; i < 3 {
+			f.loads[i].Pace = 4000
+		}
+	}
+	if f.run(5 * time.Minute); slices.Max(f.clients()) > 17_700*4/5 || f.loads[0].Clients > 12_000 {
 		t.Errorf("they ended with %v", f.clients())
 	}
 }

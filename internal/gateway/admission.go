@@ -15,6 +15,10 @@ const (
 	leastRetry = 250 * time.Millisecond
 	mostRetry  = 15 * time.Second
 
+	// frontTurns is how near its turn a client must be for its record to be read. That is a sixth of what it costs, and
+	// most of its memory, so doing it for a whole crowd at once would hold up the ticks and all who could be loading.
+	frontTurns = 8
+
 	overloadReview = 100 * time.Millisecond
 	overloadRetry  = 5 * time.Second
 
@@ -32,6 +36,7 @@ type admission struct {
 	engine     Engine
 	limits     Limits
 	patience   patience
+	front      *semaphore.Weighted // places of those whose turn is near
 	turns      *semaphore.Weighted
 	backlogged func() bool // connected clients' patches are queuing for the link, or for a core to send them
 
@@ -43,6 +48,7 @@ type admission struct {
 func newAdmission(cfg Config, backlogged func() bool) *admission {
 	return &admission{
 		engine: cfg.Engine, limits: cfg.Limits, patience: cfg.patience, backlogged: backlogged,
+		front: semaphore.NewWeighted(int64(frontTurns * cfg.Limits.Loading)),
 		turns: semaphore.NewWeighted(int64(cfg.Limits.Loading)),
 	}
 }
@@ -67,8 +73,6 @@ func (a *admission) refusal() *protocol.Error {
 
 // takeTurn waits for a turn to load, and returns the function that ends it.
 func (a *admission) takeTurn(ctx context.Context) (loaded func(), refusal *protocol.Error) {
-	ctx, cancel := context.WithTimeout(ctx, a.patience.line)
-	defer cancel()
 	if a.turns.Acquire(ctx, 1) != nil {
 		return nil, a.refusal()
 	}

@@ -88,6 +88,15 @@ func (s *Server) Limit() int { return s.roster.limit }
 // SendTo sets what picks a Host for each client that is sent away. Any goroutine must be able to call it.
 func (s *Server) SendTo(pick func() string) { s.elsewhere.Store(&pick) }
 
+// refuseOverloaded keeps a client waiting only if no node is known to be better off.
+func (s *Server) refuseOverloaded() *protocol.Error {
+	reason := s.redirect(errOverloaded)
+	if reason.Try != "" {
+		reason.RetryMS = leastRetry.Milliseconds()
+	}
+	return reason
+}
+
 func (s *Server) redirect(reason *protocol.Error) *protocol.Error {
 	hinted := *reason
 	if pick := s.elsewhere.Load(); pick != nil {

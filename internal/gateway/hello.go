@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/levada-sync/levada/internal/auth"
@@ -17,7 +19,7 @@ var errTooManyQueries = protocol.Errorf(protocol.TooLarge, "a message may have %
 // before the client's turn to load, so that a turn is spent on the engine alone.
 func (c *session) arrive() error {
 	if c.server.cfg.Engine.State().Overloaded { // before its hello costs anything
-		return errOverloaded
+		return c.server.refuseOverloaded()
 	}
 	hello, err := c.readHello()
 	if err != nil {
@@ -53,11 +55,35 @@ func (c *session) waitInLine(hello *protocol.Hello) (resumption, error) {
 		}
 	}
 	c.welcome(hello, state)
-	r, err := c.resume(hello, state.Epoch.ID)
+	line, cancel := context.WithTimeout(c.socket.ctx, c.server.cfg.patience.line)
+	defer cancel()
+	stepAside, refusal := c.approach(line)
+	if refusal != nil {
+		return resumption{}, refusal
+	}
+	defer func() { <-c.userRates.joining }()
+	defer stepAside()
+	r, err := c.resume(hello, state.Epoch.ID, stepAside)
 	if err != nil {
 		return r, err
 	}
-	return r, c.join(hello, state.Epoch.ID, r)
+	return r, c.join(line, hello, state.Epoch.ID, r, stepAside)
+}
+
+// approach takes one of the user's places for joining, and then one at the front of the line, which stepAside gives back.
+func (c *session) approach(line context.Context) (stepAside func(), refusal *protocol.Error) {
+	defer c.input.overhear(c.server.cfg.patience.overhear)()
+	a := c.server.admission
+	select {
+	case c.userRates.joining <- struct{}{}:
+	case <-line.Done():
+		return nil, a.refusal()
+	}
+	if a.front.Acquire(line, 1) != nil {
+		<-c.userRates.joining
+		return nil, a.refusal()
+	}
+	return sync.OnceFunc(func() { a.front.Release(1) }), nil
 }
 
 func (c *session) readHello() (*protocol.Hello, error) {
@@ -207,19 +233,11 @@ func (c *session) welcome(hello *protocol.Hello, state State) {
 	c.socket.Send(w)
 }
 
-func (c *session) join(hello *protocol.Hello, epoch string, r resumption) error {
+func (c *session) join(line context.Context, hello *protocol.Hello, epoch string, r resumption, stepAside func()) error {
 	stopOverhearing := c.input.overhear(c.server.cfg.patience.overhear)
 	defer stopOverhearing()
-	select {
-	case c.userRates.joining <- struct{}{}:
-		defer func() { <-c.userRates.joining }()
-	case <-time.After(c.server.cfg.patience.line):
-		return c.server.admission.refusal()
-	case <-c.socket.ctx.Done():
-		return errGone
-	}
-	loaded, refusal := c.server.admission.takeTurn(c.socket.ctx)
-	if refusal != nil {
+	loaded, refusal := c.server.admission.takeTurn(line)
+	if stepAside(); refusal != nil {
 		return refusal
 	}
 	defer func() {

@@ -23,7 +23,7 @@ type message struct {
 
 // resume finds out which keys the client holds: from its hello, from its record, or else by asking. They are only what
 // the client claims. A lie can cost that client rows, but brings it none.
-func (c *session) resume(hello *protocol.Hello, epoch string) (resumption, error) {
+func (c *session) resume(hello *protocol.Hello, epoch string, stepAside func()) (resumption, error) {
 	held, counters := hello.Held, &c.server.counters
 	if held == nil || hello.Position.Epoch != epoch {
 		counters.resets.Add(1)
@@ -45,6 +45,7 @@ func (c *session) resume(hello *protocol.Hello, epoch string) (resumption, error
 		}
 	}
 	counters.fromKeys.Add(1)
+	stepAside() // nobody is to wait for a client
 	if err := c.askForKeys(&r); err != nil {
 		return r, err
 	}
@@ -98,7 +99,7 @@ func (c *session) askForKeys(r *resumption) error {
 		case len(text) > protocol.MaxMessageBytes:
 			return protocol.Errorf(protocol.TooLarge, "this message may be %d bytes long", protocol.MaxMessageBytes)
 		}
-		r.early = append(r.early, message{text, time.Now()})
+		r.early = append(r.early, message{text, c.input.heardAt()})
 	}
 	return protocol.Errorf(protocol.BadResume, "the client did not answer need_keys")
 }

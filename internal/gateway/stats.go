@@ -4,6 +4,7 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/levada-sync/levada/protocol"
 )
@@ -41,6 +42,7 @@ func (s *Server) Stats() map[string]int64 {
 		"sockets":             int64(s.roster.size()),
 		"clients_waiting":     s.admission.waiting.Load(),
 		"clients_loading":     s.admission.loading.Load(),
+		"burst_pace":          int64(s.outbox.pace.bursts.rate(time.Now())),
 		"clients_steered":     c.steered.Load(),
 		"large_message_bytes": s.strangerBytes.used.Load() + s.clientBytes.used.Load(),
 		"sockets_queued":      int64(s.outbox.length()),

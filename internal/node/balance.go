@@ -21,7 +21,6 @@ const (
 	looksInRound = 8
 	// A node that is found so far behind, or short of its link, asks for no clients for a while. Machines differ.
 	strainedBehind, strainLasts = 400 * time.Millisecond, 10 * time.Second
-	paceRounds                  = 15 // over which the pace is averaged
 )
 
 // balancer belongs to the goroutine of Node.balance.
@@ -31,7 +30,8 @@ type balancer struct {
 	peers *balance.Peers
 
 	told          balance.Load
-	pace          int64
+	waiting       int // at the last look
+	detouring     bool
 	steered       int64 // up to the last round
 	strainedUntil time.Time
 }
@@ -45,7 +45,7 @@ func (n *Node) balance(ctx context.Context) error {
 	}
 	defer subscription.Unsubscribe()
 
-	b := &balancer{Node: n, name: rand.Text(), peers: balance.New(), pace: n.gateway.Stats()["link_pace"]}
+	b := &balancer{Node: n, name: rand.Text(), peers: balance.New()}
 	alarm := time.NewTimer(b.peers.Gap() / looksInRound)
 	defer alarm.Stop()
 	for looks := 0; ; {
@@ -67,17 +67,18 @@ func (n *Node) balance(ctx context.Context) error {
 
 func (b *balancer) look(now time.Time, round bool) {
 	state, stats := b.engine.State(), b.gateway.Stats()
-	if round {
-		b.pace += (stats["link_pace"] - b.pace) / paceRounds
-		if state.Ready && state.Behind > strainedBehind || b.gateway.Crowded() {
-			b.strainedUntil = now.Add(strainLasts)
-		}
+	if round && (state.Ready && state.Behind > strainedBehind || b.gateway.Crowded()) {
+		b.strainedUntil = now.Add(strainLasts)
 	}
 	mine := balance.Load{
 		Node: b.name, Host: b.gateway.Host(), Clients: int(stats["sockets"]), Waiting: int(stats["clients_waiting"]),
-		Limit: b.gateway.Limit(), Pace: int(b.pace), Strained: now.Before(b.strainedUntil),
-		Open: state.Ready && state.Behind < freshEnough && !b.draining.Load() && !b.options.NoBalance,
+		Limit: b.gateway.Limit(), Pace: int(stats["burst_pace"]),
+		Strained: now.Before(b.strainedUntil),
+		Open:     state.Ready && state.Behind < freshEnough && !b.draining.Load() && !b.options.NoBalance,
 	}
+	// The others' lines are as they stood a look ago, and in a storm all grow by hundreds in that time.
+	past := mine
+	past.Waiting, b.waiting = min(mine.Waiting, b.waiting), mine.Waiting
 	if round || mine.IsNews(b.told) {
 		text, _ := json.Marshal(mine)              // cannot fail
 		_ = b.log.Bus().Publish(loadSubject, text) // without the log, nobody is fresh enough to balance
@@ -89,6 +90,10 @@ func (b *balancer) look(now time.Time, round bool) {
 		b.gateway.Steer(plan.Steer)
 		b.gateway.Shed(plan.Shed)
 	}
-	room := b.peers.Room(mine)
+	if detour := b.peers.Detour(past); !b.options.NoBalance && (detour > 0 || b.detouring) {
+		b.gateway.Steer(detour)
+		b.detouring = detour > 0
+	}
+	room := b.peers.Room(past)
 	b.gateway.SendTo(func() string { return room.Pick(mathrand.Float64()) })
 }
