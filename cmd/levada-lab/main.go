@@ -23,7 +23,7 @@ func main() {
 	cobra.EnableCommandSorting = false
 	root.AddCommand(runCommand(), seedCommand(), postgresCommand(), configCommand(),
 		observeCommand(), clientsCommand(), writersCommand(), monitorCommand(), markCommand(), checkCommand(),
-		readersCommand())
+		readersCommand(), migrateCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {
