@@ -16,6 +16,6 @@ func migrateCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&upstream, "upstream", "", "the `URL` of the app's database, for a superuser")
-	_ = command.MarkFlagRequired("upstream") // it exists
+	require(command, "upstream")
 	return command
 }

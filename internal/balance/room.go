@@ -3,8 +3,8 @@ package balance
 const (
 	// drainBias is how many times as many of a draining node's clients go to an empty node as to a full one.
 	drainBias = 3
-	// A client is spared a line that takes shorterBy times as long as another node's would, with longLine more in it.
-	shorterBy = 1.25
+	// A client is spared a line that takes shorterBy times as long as another node's would, with lineDoubt more in it.
+	shorterBy, lineDoubt = 1.5, 400
 	// nearlyFull is the part of its limit from which a node may soon have to turn clients away.
 	nearlyFull = 0.95
 	// full is the part of its limit beyond which a node is sent no clients for its short line.
@@ -37,7 +37,7 @@ func (p *Peers) Detour(mine Load) int { return p.shorterLines(mine).places() / (
 
 func (p *Peers) shorterLines(mine Load) Room {
 	return p.room(mine, func(l Load) int {
-		theirs := shorterBy * float64(l.Waiting+longLine)
+		theirs := shorterBy * float64(l.Waiting+lineDoubt)
 		if mine.Pace > 0 && l.Pace > 0 { // which stands for the machine's speed; a mean of load times swings tenfold
 			theirs *= float64(mine.Pace) / float64(l.Pace)
 		}
