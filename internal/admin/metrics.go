@@ -78,6 +78,7 @@ var metrics = []metric{
 	one("received_bytes_total", "received_bytes", "Bytes received from clients."),
 	one("link_waits_total", "link_waits", "Times that sending stopped for a moment, as the link was backed up."),
 	one("link_pace", "link_pace", "The writes a second that the link is taken to carry for this node."),
+	one("burst_pace", "burst_pace", "The writes a second that the node has really made in bursts; 0 if it has had none."),
 	one("sockets_queued", "sockets_queued", "Sockets with frames that wait to be sent."),
 
 	by("writes_total", "outcome", "writes_", "saved rejected repeated", "Clients' writes, by their outcome."),

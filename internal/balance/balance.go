@@ -15,7 +15,7 @@ const (
 	gapPerPeer   = 50 * time.Millisecond // so that a node hears at most twenty reports a second, but for news
 	forgetAfter  = 3                     // gaps
 	longestPause = 10 * time.Minute
-	// An imbalance must last this long before anyone is shed. One that a restart or a wave of arrivals makes is gone by then.
+	// An imbalance must last this long before anyone is shed. One from a restart or a wave of arrivals is gone by then.
 	lasting = 20 * time.Second
 
 	// A node loads only a few hundred clients a second, and each that waits is without news. So in a round it is sent

@@ -58,7 +58,8 @@ func TestALoadBalancerIsNotNamed(t *testing.T) {
 func TestACrowdIsSentOnFromASlowNodeOnly(t *testing.T) {
 	peers := New()
 	for host, clients := range map[string]int{"quick": 15_000, "full": 17_700} {
-		peers.Hear(Load{Node: host, Host: host, Clients: clients, Limit: 17_700, Waiting: 2000, Pace: 45_000, Open: true}, start)
+		load := Load{Node: host, Host: host, Clients: clients, Limit: 17_700, Waiting: 2000, Pace: 45_000, Open: true}
+		peers.Hear(load, start)
 	}
 	mine := Load{Clients: 15_000, Limit: 17_700, Waiting: 2400, Pace: 45_000}
 	if n := peers.Detour(mine); n > 0 {

@@ -167,3 +167,50 @@ func TestOnlyArrivalsThatHaveAChoiceAreSteered(t *testing.T) {
 		t.Errorf("got %v", r.Stats())
 	}
 }
+
+func resumerOf(user int) *protocol.Hello {
+	hello := helloOf(user)
+	hello.Position, hello.Held = protocol.Position{Epoch: testEpoch}, &protocol.Held{}
+	return hello
+}
+
+func TestKeysAreLookedForOnlyAtTheFrontOfTheLine(t *testing.T) {
+	r := newRig(t, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.turn = 1, time.Hour })
+	r.greet(helloOf(0))
+	loading := receive(t, r.joins)
+	for user := range frontTurns {
+		r.greet(helloOf(1 + user))
+	}
+	eventually(t, func() bool {
+		free := r.admission.front.TryAcquire(1)
+		if free {
+			r.admission.front.Release(1)
+		}
+		return !free
+	}, func() any { return r.Stats() })
+	last := r.greet(resumerOf(100))
+	if expect[*protocol.Welcome](last); r.Stats()["resumed_by_keys"] > 0 {
+		t.Error("its keys were looked for at the back")
+	}
+	loading.Loaded()
+	expect[*protocol.NeedKeys](last)
+}
+
+func TestClientsThatOweTheirKeysHoldUpNobody(t *testing.T) {
+	r := newRig(t, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.message = 1, time.Hour })
+	for user := range 2 * frontTurns {
+		p := r.greet(resumerOf(user))
+		expect[*protocol.Welcome](p)
+		expect[*protocol.NeedKeys](p)
+	}
+	r.connect(helloOf(100))
+}
+
+func TestAnOverloadedNodeSendsArrivalsOnAtOnceIfItKnowsWhere(t *testing.T) {
+	r := newRig(t)
+	r.change(func(s *State) { s.Overloaded = true })
+	r.SendTo(func() string { return "other" })
+	if refusal := r.greet(helloOf(1)).expectError(protocol.Overloaded); refusal.Try != "other" || refusal.RetryMS >= 1000 {
+		t.Errorf("it was told %+v", refusal)
+	}
+}
