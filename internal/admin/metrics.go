@@ -54,7 +54,7 @@ var metrics = []metric{
 		"Clients that kept their replica, by how the node learned its keys."),
 	one("clients_steered_total", "clients_steered", "Arrivals that were sent on to a node with less than its share."),
 	by("sockets_closed_total", "code", "closed_", socketCodes(), "Sockets that the node closed, by the error's code."),
-	one("beats_withheld_total", "beats_withheld", "Beats not sent, as the node was late with a drop and hardly running."),
+	one("beats_withheld_total", "beats_withheld", "Beats put off, as the node was late for a socket and hardly running."),
 	one("throttled_messages_total", "throttled_messages", "Messages read late, as their socket sent too many."),
 
 	one("queries", "queries", "Open queries, with those in their grace period."),

@@ -108,7 +108,7 @@ func (c *session) throttle(f flow, n int) bool {
 	if wait > 0 {
 		c.server.counters.throttled.Add(1)
 	}
-	return pause(c.socket.ctx, wait)
+	return c.input.rest(wait)
 }
 
 // pool is a rate for all users together. Each has a small one to itself, and draws on the pool only beyond that.
@@ -180,5 +180,5 @@ func (c *session) throttleWrites(n int) bool {
 	if wait > 0 {
 		c.server.counters.throttled.Add(1)
 	}
-	return pause(c.socket.ctx, wait)
+	return c.input.rest(wait)
 }

@@ -100,6 +100,7 @@ type patience struct {
 	overhear time.Duration // between looks at the input of a client that is in line
 	turn     time.Duration // for a load, after which an idle engine is given another client
 	write    time.Duration // for a client to take writeChunk bytes
+	held     time.Duration // for frames to leave a starved node, after which their client is sent elsewhere
 	linger   time.Duration // for a client to read the last message and hang up
 	drain    time.Duration // over which a draining node closes its sockets, at most
 }
@@ -107,7 +108,7 @@ type patience struct {
 var defaultPatience = patience{
 	hello: 10 * time.Second, stranger: time.Second, message: 30 * time.Second, version: 3 * time.Second,
 	epoch: 5 * time.Second, line: 45 * time.Second, turn: 500 * time.Millisecond, write: 20 * time.Second,
-	linger: 2 * time.Second, drain: 20 * time.Second, overhear: time.Second,
+	linger: 2 * time.Second, drain: 20 * time.Second, overhear: time.Second, held: 2 * time.Second,
 }
 
 const (

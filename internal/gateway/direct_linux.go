@@ -70,6 +70,15 @@ func readNow(fd uintptr, buffer []byte) (n int, ready bool) {
 	return max(n, 0), err != unix.EAGAIN
 }
 
+// inputWaits reports whether the kernel has bytes that nobody has read.
+func (s *socket) inputWaits() bool {
+	unread := 0
+	if raw, err := tcpOf(s.conn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { unread, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
+	}
+	return unread > 0
+}
+
 func (s *socket) roundTrip() (time.Duration, bool) {
 	info := s.established()
 	if info == nil {

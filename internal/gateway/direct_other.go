@@ -12,6 +12,8 @@ import (
 func (*socket) roundTrip() (time.Duration, bool) { return 0, false }
 func (*socket) acknowledged() bool               { return false }
 
+func (*socket) inputWaits() bool { return false }
+
 // prepare returns nil, so that every connection is read and written as those under TLS are, and the rest of this file
 // is never called.
 func prepare(*net.TCPConn) syscall.RawConn { return nil }

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/gobwas/ws"
 
@@ -16,6 +17,7 @@ import (
 type frames struct {
 	bytes []byte
 	count int
+	since time.Duration // when a starved node first had them waiting, or 0
 }
 
 // Buffers are pooled by size, each twice the last, so that none has to grow, and a small frame does not pin a large one.
@@ -36,7 +38,7 @@ func (f *frames) withRoom(payload int) *frames {
 		return f
 	}
 	larger := newFrames(room)
-	larger.bytes, larger.count = append(larger.bytes, f.bytes...), f.count
+	larger.bytes, larger.count, larger.since = append(larger.bytes, f.bytes...), f.count, f.since
 	f.release()
 	return larger
 }
@@ -53,7 +55,7 @@ func newFrames(room int) *frames {
 
 func (f *frames) release() {
 	if class := sizeClass(cap(f.bytes)); class < len(framePools) {
-		f.bytes, f.count = f.bytes[:0], 0
+		*f = frames{bytes: f.bytes[:0]}
 		framePools[class].Put(f)
 	}
 }

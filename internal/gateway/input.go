@@ -3,12 +3,20 @@ package gateway
 import (
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const inputBytes = 4 << 10
 
 var inputPool = sync.Pool{New: func() any { return new([inputBytes]byte) }}
+
+// What a session is doing about its input.
+const (
+	listening = iota
+	handling
+	resting // on purpose, since the client is ahead of its rates
+)
 
 // input buffers what a socket receives. It holds a buffer only while there are bytes in it, unless the connection
 // cannot be read without blocking.
@@ -21,6 +29,7 @@ type input struct {
 	applied  time.Time
 	taken    int       // bytes so far
 	heard    []heardBy // while the session was in line
+	doing    atomic.Int32
 }
 
 func (in *input) Read(p []byte) (int, error) {
@@ -39,13 +48,37 @@ func (in *input) wait() bool {
 			in.socket.readUntil(in.deadline)
 			in.applied = in.deadline
 		}
+		in.doing.Store(listening)
 		if raw := in.socket.raw; raw == nil {
 			in.readConn()
 		} else if err := raw.Read(in.readDirect); err != nil {
 			in.err = err
 		}
+		in.doing.Store(handling)
 	}
 	return len(in.unread) > 0
+}
+
+// rest leaves the input unread for a while. It reports false if the socket has closed.
+func (in *input) rest(length time.Duration) bool {
+	if length > 0 {
+		in.doing.Store(resting)
+		defer in.doing.Store(handling)
+	}
+	return pause(in.socket.ctx, length)
+}
+
+// unheard reports whether the client has sent something that has yet to be handled, through no fault of its own. Any
+// goroutine may call it. A starved runtime looks at its timers long before its sockets, so this also wakes the session.
+func (in *input) unheard() bool {
+	if doing := in.doing.Load(); doing != listening {
+		return doing == handling
+	}
+	waits := in.socket.inputWaits()
+	if waits {
+		in.socket.wake()
+	}
+	return waits
 }
 
 // buffered reports whether wait would return at once.

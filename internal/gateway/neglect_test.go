@@ -1,16 +1,19 @@
 package gateway
 
 import (
+	"bytes"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws"
+
 	"github.com/levada-sync/levada/protocol"
 )
 
-func TestAStarvedNodeVouchesForNoSocketThatItOwesADrop(t *testing.T) {
-	var atWork atomic.Bool
-	r := newRig(t, func(cfg *Config) {
+// quickBeats gives a node that is at work only while it is told to be.
+func quickBeats(atWork *atomic.Bool) func(*Config) {
+	return func(cfg *Config) {
 		cfg.Beat = 20 * time.Millisecond
 		cfg.timeUsed = func() time.Duration {
 			if atWork.Load() {
@@ -18,43 +21,116 @@ func TestAStarvedNodeVouchesForNoSocketThatItOwesADrop(t *testing.T) {
 			}
 			return 0
 		}
-	})
-	connect := func(user int) (*peer, *joined) { // a beat may come before the welcome
-		p := r.greet(helloOf(user))
-		g := receive(t, r.joins)
-		g.Loaded()
-		return p, g
 	}
-	// beatsBefore marks the present moment on a socket, and reads up to there.
-	beatsBefore := func(p *peer, g *joined) (beats int) {
-		for g.Socket.Send(&protocol.NeedKeys{}); ; {
-			switch p.message().(type) {
-			case *protocol.Beat:
-				beats++
-			case *protocol.NeedKeys:
-				return beats
-			}
+}
+
+// hearer is a client that has joined, perhaps with beats before its welcome.
+type hearer struct {
+	*peer
+	*joined
+}
+
+func (r *rig) hearer(user int) hearer {
+	h := hearer{r.greet(helloOf(user)), receive(r.t, r.joins)}
+	h.Loaded()
+	return h
+}
+
+// beatsSoFar marks the present moment on the socket, and reads up to there.
+func (h hearer) beatsSoFar() (beats int) {
+	for h.Socket.Send(&protocol.NeedKeys{}); ; {
+		switch h.message().(type) {
+		case *protocol.Beat:
+			beats++
+		case *protocol.NeedKeys:
+			return beats
 		}
 	}
-	owed, owedGroup := connect(1)
-	other, otherGroup := connect(2)
-	owedGroup.overdue.Store(true)
-	eventually(t, func() bool { return r.Stats()["beats_withheld"] > 0 }, func() any { return r.Stats() })
-	beatsBefore(owed, owedGroup)
-	beatsBefore(other, otherGroup)
-	for range 5 {
-		expect[*protocol.Beat](other)
-	}
-	if n := beatsBefore(owed, owedGroup); n > 0 {
-		t.Errorf("a socket that was owed a drop had %d beats", n)
-	}
+}
 
-	owedGroup.overdue.Store(false)
-	expect[*protocol.Beat](owed)
-	owedGroup.overdue.Store(true)
-	atWork.Store(true)
+func (h hearer) expectBeats() {
+	h.beatsSoFar()
 	for range 5 {
-		expect[*protocol.Beat](owed)
+		expect[*protocol.Beat](h.peer)
+	}
+}
+
+// expectSilence tells the time by another client's beats.
+func (h hearer) expectSilence(other hearer) {
+	other.expectBeats()
+	h.beatsSoFar()
+	if other.expectBeats(); h.beatsSoFar() > 0 {
+		h.t.Error("a socket that the node neglects had a beat")
+	}
+}
+
+func TestAStarvedNodeVouchesForNoSocketThatItOwesADrop(t *testing.T) {
+	var atWork atomic.Bool
+	r := newRig(t, quickBeats(&atWork))
+	owed, other := r.hearer(1), r.hearer(2)
+	owed.expectBeats()
+	owed.overdue.Store(true)
+	owed.expectSilence(other)
+	owed.overdue.Store(false)
+	owed.expectBeats()
+	owed.overdue.Store(true)
+	atWork.Store(true)
+	owed.expectBeats()
+}
+
+func TestAStarvedNodeVouchesForNoSocketThatItHasYetToHear(t *testing.T) {
+	bothWays(t, func(t *testing.T, r *rig) {
+		unheard, flooder := r.hearer(1), r.hearer(2)
+		flooder.sendBytes(bytes.Repeat(frameOf(&protocol.Open{Queries: make([]protocol.Query, 100)}), 50))
+		r.await("throttled_messages", 1)
+		unheard.mu.Lock()
+		unheard.stuck = true
+		unheard.mu.Unlock()
+		unheard.send(&protocol.Token{Token: helloOf(1).Token})
+		unheard.awaitCalls(t, 1)
+		unheard.expectSilence(flooder)
+	}, quickBeats(new(atomic.Bool)), func(cfg *Config) { cfg.Limits.OpensPerSecond = 1 })
+}
+
+func TestAStarvedNodeHoldsPatchesTooAndThenLetsTheClientGo(t *testing.T) {
+	r := newRig(t, func(cfg *Config) { // a patrol that comes so late is a stall each time
+		cfg.timeUsed = func() time.Duration { <-time.After(2 * stall); return 0 }
+		cfg.Beat = time.Second
+	})
+	eventually(t, r.outbox.effort.starved.Load, func() any { return "not starved" })
+	h := r.hearer(1)
+	s := h.Socket.(*socket)
+	holdPatch := func() {
+		h.beatsSoFar()
+		h.overdue.Store(true)
+		s.SendPatch([]byte("patch"), false)
+		eventually(t, s.held.Load, func() any { return "not held" })
+	}
+	holdPatch()
+	for h.overdue.Store(false); h.frame().Header.OpCode != ws.OpBinary; {
+	}
+	holdPatch()
+	s.mu.Lock()
+	s.queued.since -= 2 * r.cfg.patience.held
+	s.mu.Unlock()
+	h.expectError(protocol.Overloaded) // which fails at a patch
+}
+
+func TestOnlyStallsThatRecurShowANodeToBeStarved(t *testing.T) {
+	var e effort
+	now := time.Now()
+	after := func(steps int, step time.Duration) bool {
+		for range steps {
+			now = now.Add(step)
+			e.wake(now)
+		}
+		return e.starved.Load()
+	}
+	if after(100, stall/4) || after(1, time.Minute) || !after(4, time.Second) || after(1000, stall/4) {
+		t.Errorf("starved is %v", e.starved.Load())
+	}
+	if e.atWork.Store(true); after(10, time.Second) {
+		t.Error("a node that is at work is starved")
 	}
 }
 

@@ -43,6 +43,7 @@ type outbox struct {
 	pace         *pace
 	paceLoopback bool
 	patience     time.Duration // for a client to read
+	mostHeld     time.Duration
 	passing      time.Duration
 	counters     *counters
 	senders      int
@@ -50,6 +51,7 @@ type outbox struct {
 	running      sync.WaitGroup
 	started      time.Time
 	bursting     atomic.Bool
+	effort       effort
 
 	mu      sync.Mutex
 	work    sync.Cond
@@ -61,7 +63,8 @@ type outbox struct {
 func newOutbox(cfg Config, paceLoopback bool, c *counters) *outbox {
 	o := &outbox{
 		pace: newPace(cfg.Limits.FramesPerSecond), paceLoopback: paceLoopback, patience: cfg.patience.write,
-		passing: min(longestPassing, cfg.Beat/4), counters: c, started: time.Now(),
+		mostHeld: cfg.patience.held,
+		passing:  min(longestPassing, cfg.Beat/4), counters: c, started: time.Now(),
 		senders: min(cores.Most(), maxSenders),
 	}
 	o.work.L, o.awake = &o.mu, o.senders
@@ -178,6 +181,9 @@ func (o *outbox) write(w *directWriter, batch []*socket) (pacedWrites int, sampl
 		mapped.PrefetchBehind(s.raw, 1)
 	}
 	for _, s := range batch {
+		if o.effort.starved.Load() && !s.mayWrite() {
+			continue
+		}
 		f := s.take()
 		if f == nil {
 			continue

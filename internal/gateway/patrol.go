@@ -39,12 +39,13 @@ func (s *Server) patrol() {
 			}
 			now, behind := time.Now().UnixMilli(), s.cfg.Engine.State().Behind
 			if slice == 0 {
-				s.effort.look(time.Now(), s.cfg.timeUsed())
+				s.outbox.effort.look(time.Now(), s.cfg.timeUsed())
 			}
+			s.outbox.effort.wake(time.Now())
 			beat := &protocol.Beat{BehindMS: behind.Milliseconds()}
 			toAll := behind > farBehind && round%roundsPerBeat == slice
 			for _, c := range all[len(all)*slice/roundSlices : len(all)*(slice+1)/roundSlices] {
-				if now >= c.expires.Load() {
+				if c.socket.offerAgain(); now >= c.expires.Load() {
 					c.socket.close(errTokenExpired)
 				} else if (int(c.socket.silence.Add(1)) >= roundsPerBeat || toAll) && !c.socket.Busy() && !c.neglected() {
 					c.socket.Send(beat)

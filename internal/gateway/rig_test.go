@@ -87,6 +87,7 @@ func newRig(t testing.TB, tune ...func(*Config)) *rig {
 		Engine: r, Verifier: verifier, Secret: func() []byte { return testSecret },
 		Beat: time.Hour, Grace: 30 * time.Second, Log: slog.New(slog.DiscardHandler), patience: defaultPatience,
 	}
+	cfg.patience.held = time.Hour // a busy machine must not end a socket
 	for _, change := range tune {
 		change(&cfg)
 	}

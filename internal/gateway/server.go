@@ -36,7 +36,6 @@ type Server struct {
 	outbox    *outbox
 	poller    *poller // nil where there is none
 	counters  counters
-	effort    effort
 	toSteer   atomic.Int64
 	toShed    atomic.Int64
 	elsewhere atomic.Pointer[func() string]

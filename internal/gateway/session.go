@@ -43,7 +43,7 @@ func newSession(s *Server, conn net.Conn, host string) *session {
 	host = host[:min(len(host), maxHostBytes)]
 	c := &session{server: s, host: unique.Make(host), share: share{budget: &s.strangerBytes}}
 	c.socket.init(conn, s.outbox)
-	c.input.socket = &c.socket
+	c.input.socket, c.socket.neglected = &c.socket, c.neglected
 	return c
 }
 
@@ -59,7 +59,10 @@ func (c *session) start() {
 
 // run handles messages until the socket closes, or until it has to wait and the poller can do that instead.
 func (c *session) run() {
-	switch err := c.guard(c.serve); {
+	c.input.doing.Store(handling)
+	err := c.guard(c.serve)
+	c.input.doing.Store(listening)
+	switch {
 	case err != nil:
 		c.end(err)
 	case c.socket.park(c.run):
@@ -111,7 +114,7 @@ func (c *session) receive() error {
 	c.share.release()
 	n := len(text) // so that the text is not kept while the socket waits
 	c.throttle(messages, n/messageUnit)
-	pause(c.socket.ctx, c.chargeBytes(n, true))
+	c.input.rest(c.chargeBytes(n, true))
 	return nil
 }
 

@@ -44,6 +44,7 @@ type socket struct {
 
 	paced   bool
 	busy    atomic.Bool
+	held    atomic.Bool  // its frames are in no lane
 	silence atomic.Int32 // rounds of the patrol since a frame was queued or written
 	lanes   uint8        // those of the outbox that it is in; guarded by outbox.mu
 	peer    uint32       // a hash of the address at its other end
@@ -55,7 +56,8 @@ type socket struct {
 	cancel     context.CancelFunc
 	parked     func()                // under mu: what to run at input or a close; nil while the session runs
 	confirm    func(*protocol.Error) // if set, closes the socket of a client that the ledger seems to be behind
-	descriptor int32                 // guarded by poller.mu
+	neglected  func() bool
+	descriptor int32 // guarded by poller.mu
 }
 
 func (s *socket) init(conn net.Conn, o *outbox) {
@@ -120,6 +122,9 @@ func (s *socket) queue(op ws.OpCode, payload []byte, u urgency) {
 	}
 	s.queued = s.queued.withRoom(len(payload))
 	s.queued.add(op, payload)
+	if s.outbox.effort.starved.Load() && s.queued.since == 0 {
+		s.queued.since = time.Since(processStart)
+	}
 	s.urgency = min(s.urgency, u)
 	s.silence.Store(0)
 	s.settle()
