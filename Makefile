@@ -28,6 +28,8 @@ test: build postgres node_modules
 	go test -vet off -timeout 9m -count 1 -p 3 $$(go list ./... | grep -v /e2e)
 	go test -vet off -timeout 9m -count 1 -parallel 12 ./e2e
 	npm test
+	@unshare --mount true 2>/dev/null || unshare --map-current-user --mount true 2>/dev/null || \
+		echo "NOT TESTED: the fault full-disk, which needs Linux, and root or user namespaces"
 
 # Every fault on both example workloads, for about an hour. SOAK adds flags, such as --seed 2 or a larger --scale.
 soak: build postgres

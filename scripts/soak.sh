@@ -1,6 +1,6 @@
 #!/bin/sh
 # Runs every fault, and hostile clients, on both example workloads, and prints the table of docs/faults.md. Arguments go
-# to each run. The fault full-disk mounts a tmpfs, and so fails unless this runs as root.
+# to each run. The fault full-disk mounts a tmpfs, and so needs root or user namespaces.
 #
 #   FAULTS     which to run, if not all          JOBS   how many runs at once; each wants about three cores
 #   WORKLOADS  likewise                          OUT    the folder for the reports; the table counts all that are in it

@@ -36,8 +36,8 @@ func TestMain(m *testing.M) {
 		main()
 		return
 	}
-	// A run mostly waits, so even two cores have room for three.
-	if err := flag.Set("test.parallel", fmt.Sprint(max(3, runtime.GOMAXPROCS(0)))); err != nil {
+	// A run mostly waits, so even two cores have room for five.
+	if err := flag.Set("test.parallel", fmt.Sprint(max(5, runtime.GOMAXPROCS(0)))); err != nil {
 		panic(err)
 	}
 	os.Exit(m.Run())
@@ -87,7 +87,7 @@ func passing(t *testing.T, line string) *report.Report {
 }
 
 var copyOfPages = regexp.MustCompile(
-	`^copy \(select [^()]+ from only (\S+) where ctid >= \S+ and ctid < \S+\) to stdout \(format binary\)$`)
+	`^copy \(select [^()]+ from only (\S+|\w+\."[^"]+") where ctid >= \S+ and ctid < \S+\) to stdout \(format binary\)$`)
 
 // checkReads allows only one thing: that each node copies each table once, for each epoch that a fault ended.
 // The tests' tables are so small that one statement copies each.
@@ -202,7 +202,7 @@ func TestAMistakeIsRefusedBeforeTheLoad(t *testing.T) {
 	}
 }
 
-// The tours below leave out the faults that take long, time the machine or need root; `make soak` has them all.
+// The tours below leave out some faults that take long; `make soak` has them all.
 
 func TestTallyboardThroughFaultsOfNodesAndPostgres(t *testing.T) {
 	r := short(t, "--workload "+tallyboard+" --scale 0.001 --clients 60 --commits 20 --seconds 1 "+

@@ -95,7 +95,8 @@ type Script struct {
 }
 
 // New takes the name of a fault, or several with commas, which then share the measured seconds in turn. Faults
-// that are joined by a plus have their turn together.
+// that are joined by a plus have their turn together. For a fault that mounts disks it may start the whole program
+// again, so nothing may have been begun before it.
 func New(names string) (*Script, error) {
 	s := &Script{mixed: names == mixedName, laps: names == mixedName || strings.Contains(names, "+")}
 	list := strings.Split(names, ",")
@@ -108,6 +109,9 @@ func New(names string) (*Script, error) {
 			return nil, err
 		}
 		s.faults, s.rig.needs = append(s.faults, f), s.rig.needs|f.needs
+	}
+	if s.rig.needs&smallDisks != 0 {
+		getToMount()
 	}
 	return s, nil
 }

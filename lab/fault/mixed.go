@@ -23,7 +23,7 @@ const (
 	mixedMargin = 15 * time.Second
 )
 
-// mixable leaves out the faults that need root or that last for the whole run, and those that are no injury.
+// mixable leaves out the faults that mount disks or that last for the whole run, and those that are no injury.
 func mixable() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool {
 		return faults[name].needs&(smallDisks|slowReaders) != 0 || strings.HasPrefix(name, migrateName)

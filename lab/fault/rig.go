@@ -142,7 +142,7 @@ func (r *rig) mountDisks(o *devcluster.Options) error {
 	for _, role := range []devcluster.Role{devcluster.Node, devcluster.Log} {
 		d := &disk{dir: filepath.Join(o.Dir, string(role)+"-disk")}
 		if err := errors.Join(os.Mkdir(d.dir, 0o755), d.mount()); err != nil {
-			return fmt.Errorf("this fault mounts a tmpfs, so run it as root, on Linux: %w", err)
+			return fmt.Errorf("this fault mounts a tmpfs, which needs Linux, and root or unshare: %w", err)
 		}
 		disks[role], r.closers = d, append(r.closers, d.unmount)
 	}
