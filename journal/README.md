@@ -31,6 +31,6 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 260 | a third reading: where the new parts meet |
 | 270 | the last check, again |
 | 280–289 | long lists, the gap, three more workloads, and memory |
-| 310–319 | the checker: migrations, clocks, needless noes and the verdict |
 | 300–309 | starved nodes, strangers, and guessing |
+| 310–319 | the checker: migrations, clocks, needless noes and the verdict |
 | 320–329 | migrations, again |

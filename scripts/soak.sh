@@ -11,7 +11,7 @@ cd "$(dirname "$0")/.."
 	kill-log pause-log pause-log-machine wipe-log kill-records wipe-records restart-postgres failover-postgres lose-slot
 	slow-clients overload rolling-restart bad-links power-cut replace-machine
 	kill-records+restart-postgres kill-records+lose-slot wipe-records+failover-postgres mixed hostile
-	migrate migrate-no-trigger migrate+cut-node+kill-tailer migrate+power-cut}"
+	migrate migrate-no-trigger migrate+cut-node+kill-tailer migrate+power-cut migrate+overload}"
 
 if [ "${1:-}" = one ]; then
 	fault=$2 workload=$3 report=$OUT/$2.$3.$STARTED
