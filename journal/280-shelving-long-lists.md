@@ -27,5 +27,5 @@ refused and nothing was measured, and once because the test's client sums all it
 three rows in two thirds of its seeds, and reaches every line. The exemption is gone.
 
 **What is left.** A shelf takes a map entry for each row, on Go's heap. A list that is *at* its limit is still walked. Shelving all but its tail would
-have to sort the rest each time that the tail ran out, and by calculation gains only about four times at a limit of 1,000. And a change of a driver
-("the projects that I am in") takes the whole shelf down and sorts it, which is dearer than the walk was.
+have to sort the rest each time that the tail ran out, and by calculation gains only about four times at a limit of 1,000. And when a list's routes
+are made afresh for its driver ("the projects that I am in"), the whole shelf is taken down and sorted, which is dearer than the walk was.

@@ -82,7 +82,7 @@ func (g *generator) knobs() {
 		Hashes: pick[view.Hashes](g, 0, 0, 0, 0, 1, 2, 3, 7, 20), History: pick(g, 0, 0, 0, 1, 4),
 		FirstAttempt: pick(g, 0, 0, 0, 1, 4), Listed: pick(g, 0, 1, 2), FutileHits: pick(g, 0, 1, 1),
 	}
-	g.c.Knobs.Strain.LongList = int(g.c.Seed % 3)
+	g.c.Knobs.Strain.LongList, g.c.Knobs.Strain.Drift = int(g.c.Seed%3), int(g.c.Seed/3%3)
 	g.c.Knobs.Strain.ViaReads = [...]int{0, 0, 0, 4, 5}[g.c.Seed%5]
 	g.c.Knobs.ReviewMS = pick(g, -1, -1, 0)
 	g.c.Knobs.Gathered, g.c.Knobs.Unshared = pick(g, 0, 1, 2), g.chance(15)

@@ -40,7 +40,7 @@ func (r *run) updateDrivers(w windowID, op *query.Operator) (gained [][]entryID,
 	if gained == nil {
 		return nil, false
 	}
-	if r.set.router.drift(r.View, w)+drift >= cmp.Or(r.budget.LongList, leastDrift)+int(r.routes)/driftShare {
+	if r.set.router.drift(r.View, w)+drift >= cmp.Or(r.budget.Drift, leastDrift)+int(r.routes)/driftShare {
 		r.register(w)
 		return gained, true
 	}
@@ -134,7 +134,7 @@ func (r *run) followDrivers(d *edit, gained [][]entryID) {
 	}
 	r.closeSource(s)
 
-	d.arrivals = slices.DeleteFunc(d.arrivals, func(a arrival) bool { return d.beyondEdge(a.Row) })
+	d.arrivals = slices.DeleteFunc(d.arrivals, func(a arrival) bool { return d.beyondEdge(a.Row) || r.onShelf(d, a.Row) })
 	d.kept = slices.DeleteFunc(d.kept, func(e entryID) bool {
 		if (!d.rerouted || r.reaches(&d.filter, r.row(e))) && !d.beyondEdge(r.row(e)) {
 			return false

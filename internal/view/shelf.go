@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
 )
 
 // A tick walks the list of each window that it changes. But a long window that is well within its limit shows all that
@@ -70,14 +73,25 @@ func (r *run) takeDownFor(d *edit) bool {
 			c := &h.changes[i]
 			if r.takeDown(d.window, c.was); c.arrives && c.table == d.op.Table {
 				// A nudge may offer a row that the window has.
-				r.takeDown(d.window, r.set.Rows.find(c.table.ID, c.Row, r.budget.Hashes.content(c.table.ID, c.Row)))
+				r.takeDown(d.window, r.idOf(c.table, c.Row))
 				most++
 			}
 		}
 	}
-	if d.driven || most > limitOf(d.op) {
+	if d.rerouted || most > limitOf(d.op) || d.driven && d.op.Limit != query.NoLimit { // a driver may bring any number
 		r.visited += len(s) * visitsPerWork
 		r.clearShelf(d.window)
 	}
 	return true
+}
+
+// onShelf reports whether a window has a row that the tick has not concerned so far.
+func (r *run) onShelf(d *edit, found row.Row) bool {
+	s := r.shelves[d.window]
+	return s != nil && s[r.idOf(d.op.Table, found)] != 0
+}
+
+// idOf returns 0 if nothing holds the row.
+func (r *run) idOf(t *row.Table, content row.Row) RowID {
+	return r.set.Rows.find(t.ID, content, r.budget.Hashes.content(t.ID, content))
 }

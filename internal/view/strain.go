@@ -18,6 +18,7 @@ type Strain struct {
 	Listed       int    `json:"listed,omitempty"`        // in place of maxListed
 	LongList     int    `json:"long_list,omitempty"`     // in place of longList
 	FutileHits   int    `json:"futile_hits,omitempty"`   // in place of futileHits
+	Drift        int    `json:"drift,omitempty"`         // in place of leastDrift
 	ViaReads     int    `json:"via_reads,omitempty"`     // in place of viaReads
 }
 
