@@ -231,3 +231,21 @@ func TestAMovedGroupWaitsOnlyForTheQueriesThatItHadComplete(t *testing.T) {
 	n.wait(time.Second)
 	n.expect("later it is", d.states[fresh].State, protocol.Complete)
 }
+
+// Both lists are nudged by the same table, which the migration leaves alone.
+func TestAChildNudgesTheViewsOfEachGenerationOfItsParent(t *testing.T) {
+	n := newNode(t)
+	n.project(3, 5)
+	n.insert("notice", 1, func(int) []int { return []int{0, 7} })
+	const noticed = `{"from": "task", "order": [["rank", "desc"]], "limit": 5, "where": {"and": [["project", "=", 1],
+		{"exists": {"from": "notice", "on": {"id": "id"}, "where": ["value", "!=", {"param": "p"}]}}]}}`
+	early := n.connect(1)
+	early.open(noticed, 0)
+	n.wait(time.Second)
+	n.migrate(func(s *row.Schema) { addColumn(s.Tables[3], 1) })
+	late := n.connect(2)
+	late.open(noticed, 0)
+	n.wait(time.Second)
+	n.commit(n.op(row.Insert, "notice", 3, 7))
+	n.expect("rows under each schema", []int{len(early.rows), len(late.rows)}, []int{4, 4})
+}

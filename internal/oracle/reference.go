@@ -1,11 +1,13 @@
 package oracle
 
 import (
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"unicode"
+	"unsafe"
 )
 
 // reference answers queries by brute force, over one whole database, for one user.
@@ -15,10 +17,17 @@ type reference struct {
 	db    database
 	rule  bool // it sees every row
 	shown map[string][]*record
+	found map[subquery][]*record // or deep subqueries of a large table would take hours
+}
+
+// subquery is a query, by its address, and a parent.
+type subquery struct {
+	query  unsafe.Pointer
+	parent *record
 }
 
 func newReference(c *Case, db database, b binding) *reference {
-	return &reference{Case: c, binding: b, db: db, shown: map[string][]*record{}}
+	return &reference{Case: c, binding: b, db: db, shown: map[string][]*record{}, found: map[subquery][]*record{}}
 }
 
 // truth is SQL's.
@@ -43,7 +52,8 @@ func (r *reference) readable(table string) []*record {
 	}
 	rows, ok := r.shown[table]
 	if rule := r.Rules[table]; !ok && rule != nil {
-		whole := &reference{Case: r.Case, binding: r.binding, db: r.db, rule: true}
+		whole := newReference(r.Case, r.db, r.binding)
+		whole.rule = true
 		for _, candidate := range r.db[table] {
 			if whole.eval(rule, candidate) == yes {
 				rows = append(rows, candidate)
@@ -107,12 +117,18 @@ func (r *reference) matches(q object, candidate *record) bool {
 }
 
 // results returns a query's rows for one parent.
-func (r *reference) results(q object, parent *record) (rows []*record) {
+func (r *reference) results(q object, parent *record) []*record {
+	asked := subquery{reflect.ValueOf(q).UnsafePointer(), parent}
+	rows, ok := r.found[asked]
+	if ok {
+		return rows
+	}
 	for _, candidate := range r.joined(q, parent, r.table(q["from"]).order(q)) {
 		if len(rows) != limit(q) && r.matches(q, candidate) {
 			rows = append(rows, candidate)
 		}
 	}
+	r.found[asked] = rows
 	return rows
 }
 
