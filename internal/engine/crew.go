@@ -25,6 +25,7 @@ const (
 	fallingBehind = time.Second
 	farBehind     = 3 * time.Second
 	evenWithin    = 0.4 // of the heaviest load; a move costs a first load, and arrivals even out the rest
+	movingAtOnce  = 16  // each lot waits for a round of the busy loop
 	moveShare     = 50  // a review moves at most one in so many of the clients
 )
 
@@ -140,7 +141,7 @@ func (c *crew) supervise() {
 	defer clock.Stop()
 	waits := coreWait{times: threadTimes}
 	var pressed time.Duration // the time for which the heaviest loop was saturated, less that for which it was not
-	for last := c.now(); ; {
+	for last, evening := c.now(), false; ; {
 		select {
 		case <-clock.C:
 		case <-c.ending:
@@ -158,10 +159,13 @@ func (c *crew) supervise() {
 			pressed = max(pressed-(now-last), 0)
 		}
 		last = now
+		// Moves go on until the loads are even. Stopping at heavyLoad would start them again at every burst.
+		uneven := lightest.load() < (1-evenWithin)*heaviest.load()
+		evening = uneven && (heaviest.load() >= c.config.heavyLoad || evening && heaviest.load() >= c.config.heavyLoad/2)
 		switch {
-		case heaviest.load() < c.config.heavyLoad:
-		case lightest.load() < (1-evenWithin)*heaviest.load():
+		case evening:
 			c.move(heaviest, lightest)
+		case heaviest.load() < c.config.heavyLoad:
 		case !isSaturated:
 		case pressed < c.config.saturatedFor && heaviest.backlog()+c.config.Behind() < fallingBehind:
 		case len(c.all()) >= c.config.mostLoops:
@@ -193,7 +197,7 @@ func (c *crew) move(from, to *loop) {
 	c.mu.Unlock()
 	// A group gets no patches until its views are open again, so only a few are on their way at once.
 	deadline := c.now() + reviewEvery
-	for few := range slices.Chunk(movers, 4) {
+	for few := range slices.Chunk(movers, movingAtOnce) {
 		for to.opening.Load() > openingsAhead/4 && c.now() < deadline {
 			time.Sleep(time.Millisecond)
 		}
