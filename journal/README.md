@@ -33,4 +33,5 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 280–289 | long lists, the gap, three more workloads, and memory |
 | 300–309 | starved nodes, strangers, and guessing |
 | 310–319 | the checker: migrations, clocks, needless noes and the verdict |
+| 290–299 | the awkward workload again, and a social network |
 | 320–329 | migrations, again |

@@ -19,8 +19,9 @@ const (
 	fullLoad     = 0.40 // a loop takes no arrivals beyond this, if another has room
 	heavyLoad    = 0.50 // and beyond this it hands groups on
 	// No further loop starts until the heaviest is busy for this many times heavyLoad in all, and has a core meanwhile.
-	saturated = 1.7
-	// It must also have been so for this long, or be behind: a collection or a crowd of arrivals passes, but a loop stays.
+	// From there on, it is slow to catch up after a burst.
+	saturated = 1.4
+	// It must also have been so for this long, or be behind: a collection passes, but a loop stays.
 	saturatedFor  = 8 * time.Second
 	fallingBehind = time.Second
 	farBehind     = 3 * time.Second
