@@ -249,3 +249,24 @@ func TestAChildNudgesTheViewsOfEachGenerationOfItsParent(t *testing.T) {
 	n.commit(n.op(row.Insert, "notice", 3, 7))
 	n.expect("rows under each schema", []int{len(early.rows), len(late.rows)}, []int{4, 4})
 }
+
+// A rule's witness follows the order of its index, also in the columns that no query names.
+func TestARenamedColumnInAnIndexMisleadsNoRefill(t *testing.T) {
+	n := newNode(t)
+	n.insert("notice", 1, func(int) []int { return []int{1, 7} })
+	n.insert("task", 2, func(i int) []int { return []int{i, 1, 5 - i} })
+	n.migrate(func(s *row.Schema) {
+		s.Rules = []byte(`{"task": {"read": true},
+			"notice": {"read": {"not": {"exists": {"from": "task", "on": {"project": "id"}}}}}}`)
+	})
+	d := n.connect(1)
+	d.open(notice, 1)
+	n.wait(time.Second)
+
+	n.migrate(func(s *row.Schema) { s.Tables[3].Columns[2].Name, s.Tables[3].Revision = "place", 2 })
+	n.commit(n.op(row.Update, "task", 1, 1, 9))
+	n.commit(n.op(row.Delete, "task", 0))
+	n.expect("forbidden rows while it lingers", len(d.rows), 0)
+	n.moveAll()
+	n.expect("and afterwards", len(d.rows), 0)
+}

@@ -69,8 +69,10 @@ func (t *Table) Narrow(later *Schema) *Table {
 		// No plan chooses an index that begins with a column that it cannot name, unless for its being partial.
 		unused := lost(x.Order[0].Column) &&
 			(x.Only == nil || slices.ContainsFunc(x.Only, func(r Restriction) bool { return lost(r.Column) }))
+		// A plan may keep its rows in the index's order, which a lost column's cells no longer follow.
+		disordered := slices.ContainsFunc(x.Order, func(s Sort) bool { return lost(s.Column) })
 		i := slices.IndexFunc(now.Indexes, x.Same)
-		return x.Usable() && !unused && (i < 0 || now.Indexes[i].Unbuilt)
+		return x.Usable() && !unused && (disordered || i < 0 || now.Indexes[i].Unbuilt)
 	}
 	if slices.ContainsFunc(t.Key, lost) || slices.ContainsFunc(t.Indexes, missed) {
 		return nil
