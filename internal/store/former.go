@@ -106,11 +106,21 @@ func (f *Former) migrate(later *row.Schema, before Snapshot) {
 			}
 		}
 		if len(lost) > len(t.columns) {
-			before.Retain() // which has the columns that were lost earlier too
-			t.release()
-			t.columns, t.last = lost, before
+			t.lose(lost, before)
 		}
 	}
+}
+
+// lose keeps only this table's losses with the snapshot. With all tables', each migration would double the cost of
+// holding one.
+func (l *loss) lose(columns []int, before Snapshot) {
+	if patched, ok := before.(*patchedSnapshot); ok {
+		before = patched.now
+	}
+	if before.Retain(); l.last != nil {
+		before = &patchedSnapshot{before, []loss{*l}} // which takes over the hold of the last
+	}
+	l.columns, l.last = columns, before
 }
 
 func (l *loss) release() {
