@@ -5,6 +5,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
 )
 
 func withRules(t *testing.T, rules string) func(*Config) {
@@ -71,4 +72,19 @@ func TestALongDriverGainsARowWithoutMakingAllItsRoutesAgain(t *testing.T) {
 	if n.expect("rows", len(d.rows), 100); work/100 > 40 {
 		t.Errorf("a change among 2,000 tags took %d work", work/100)
 	}
+}
+
+func TestADriverWhoseRowsEachMakeManyRoutesDoesNotPileThemUp(t *testing.T) {
+	n := newNode(t, withRules(t, `{"task": {"read": true}, "notice": {"read": true}}`))
+	n.project(0, 3000)
+	n.insert("notice", 1, func(int) []int { return []int{1, 1} })
+	d := n.connect(0)
+	id := d.open(`{"from": "task", "where": {"and": [["rank", "in", [1, 2, 3, 4, 5, 6, 7, 8, 9, 10]],
+		{"exists": {"from": "notice", "on": {"value": "project"}, "where": ["id", "=", 1]}}]}}`, 0)
+	n.wait(0)
+	for i := range 1000 {
+		n.commit(n.op(row.Update, "notice", 1, i%2))
+	}
+	n.expect("the query", d.states[id], protocol.QueryState{ID: id, State: protocol.Complete})
+	n.expect("rows", len(d.rows), 11)
 }

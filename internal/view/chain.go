@@ -54,7 +54,7 @@ func (t *router) extend(v *View, w windowID, hashes []uint32, drift int) {
 	t.link(v, w, id+nodeStep, hashes)
 }
 
-// drift returns by how many rows a window's drivers have changed since all its routes were made.
+// drift returns by how many rows or routes a window's drivers have changed since all its routes were made.
 func (t *router) drift(v *View, w windowID) int {
 	if id := v.windows[w].routes; id != 0 && t.node(id).window&extends != 0 {
 		return int(t.node(id).view)

@@ -100,8 +100,9 @@ func (r *run) extendRoutes(w windowID, gained [][]entryID, drift int) {
 			r.addHashes(w, r.operator(w).Paths[i], entries)
 		}
 	}
-	if r.err == nil && drift > 0 {
-		r.set.router.extend(r.View, w, r.sortedHashes(), drift)
+	if hashes := r.sortedHashes(); r.err == nil && drift > 0 {
+		// With a list, one row makes many routes, and these must not outgrow the drift.
+		r.set.router.extend(r.View, w, hashes, max(drift, len(hashes)))
 		r.checkRoutes(int(r.routes))
 	}
 }
