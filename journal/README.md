@@ -35,3 +35,4 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 310–319 | the checker: migrations, clocks, needless noes and the verdict |
 | 290–299 | the awkward workload again, and a social network |
 | 320–329 | migrations, again |
+| 340–349 | the target, a third time: slow machines, steering, growth |
