@@ -5,7 +5,7 @@ I wrote one that is not, to throw away: 200,000 people and 2 million posts, with
 be read if it is mine, in one of my circles, or public and by someone who is open or whom I follow. That rule leaves most lists
 personal. It has 16 queries and 3,000 commits a second.
 
-With only 3,000 clients the node took 1.05 cores. I timed and counted each plan. Two queries were nine tenths of it.
+With only 3,000 clients the node took 1.05 cores. I timed and counted each plan. Two queries were nine tenths of the views' time.
 All runs are single, of 30 s, on 3 cores of a busy machine, so the counts say more than the times.
 
 | | was | cause | is |
@@ -13,7 +13,7 @@ All runs are single, of 30 s, on 3 cores of a busy machine, so the counts say mo
 | the 20 most liked posts | 7,000 reads to open | the opener kept trying a root that never wins | 500 |
 | the latest posts with a common tag | 37,000 updates a second, 98% in vain | each view looked up the tags of each new post | 1,500 |
 | the same with a tag of 1,000 to 5,000 posts | 80 µs an update, and refusals | each new tag made all the view's routes again | 13 µs |
-| opening those | a tenth of the loop | catching up walked every other view's chain and crowd | |
+| opening those | 8% of the loop | catching up walked every other view's chain and crowd | not timed |
 
 **The opener** (ed9f4af). A root that must see every change of its table carries a penalty, and was not tried until the others had failed with
 that many reads. But `circle is null` counts as a route, though it is most of the table. Failures now add up, and once the root with the

@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-// The texts are long enough to be searched a word at a time, and some of their characters only become ASCII when folded.
+// The texts are long enough to be searched a word at a time, and one character becomes ASCII only when folded.
 func TestLikeAgreesWithARegularExpression(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	characters := strings.Split("aabbAkK@`%_\\é\u212a", "")

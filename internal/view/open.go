@@ -67,7 +67,7 @@ const (
 	firstAttempt = 1 << 10 // rows that a root may read before the next is tried
 	quickReads   = 4       // times that, in an opening that is not thorough
 	unroutedCost = 1 << 14 // of testing every change of a table, in rows read at opening
-	lastChance   = 4       // where such a root has been cheapest all the same, the others first get this part of an attempt
+	lastChance   = 4       // if such a root has been cheapest anyway, the others first get this part of an attempt
 	retryEvery   = 256     // openings, a root that has been losing gets another chance
 	maxPlans     = 1 << 12
 )
