@@ -104,6 +104,8 @@ func (m *migration) ownSteps(ctx context.Context) (steps []step, err error) {
 	}
 	free := func(c *column) bool { return !c.key && !slices.Contains(readers.WriteRules, c.Column) }
 	all := func(*column) bool { return true }
+	// A table whose listed key is gone stays hidden until another list is applied.
+	renamable := func(c *column) bool { return !c.key || m.listed[c.Table].Columns == nil }
 	for _, s := range []struct {
 		name   string
 		among  []check.Column
@@ -115,8 +117,8 @@ func (m *migration) ownSteps(ctx context.Context) (steps []step, err error) {
 		{"rewrite any column that is read", slices.Concat(readers.Queries, readers.ReadRules), free,
 			(*column).newValues},
 		{"retype a rule's column", readers.ReadRules, all, (*column).newType},
-		{"rename a rule's column", readers.ReadRules, all, (*column).newName},
-		{"rename a query's column", readers.Queries, all, (*column).newName},
+		{"rename a rule's column", readers.ReadRules, renamable, (*column).newName},
+		{"rename a query's column", readers.Queries, renamable, (*column).newName},
 		{"drop a query's column", readers.Queries, func(c *column) bool { return free(c) && !m.inOrder(c.Table) },
 			(*column).drop},
 	} {

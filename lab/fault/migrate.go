@@ -22,9 +22,9 @@ const mostMigrated = 100_000
 // migration is a run of changes to tables and to the configuration, which leaves them much as they were.
 type migration struct {
 	*Stage
-	name, table string // that gets further columns; the second is quoted
-	first       []byte // the configuration
-	columns     []any  // that it lists for the table, if any
+	name, table string                             // that gets further columns; the second is quoted
+	first       []byte                             // the configuration
+	listed      map[string]struct{ Columns []any } // by it, for each table
 }
 
 // migrate takes the most written table that is small enough through every kind of migration, on columns that no query
@@ -122,7 +122,7 @@ func chooseTable(ctx context.Context, s *Stage) (_ *migration, err error) {
 		Tables map[string]struct{ Columns []any }
 	}
 	err = errors.Join(err, json.Unmarshal(m.first, &config))
-	m.columns = config.Tables[m.name].Columns
+	m.listed = config.Tables
 	return m, err
 }
 
@@ -132,8 +132,8 @@ func (m *migration) config(rule, table bool, columns []any) []byte {
 	var config map[string]any
 	_ = json.Unmarshal(m.first, &config) // chooseTable has read it
 	tables, rules := config["tables"].(map[string]any), config["rules"].(map[string]any)
-	if m.columns != nil {
-		tables[m.name].(map[string]any)["columns"] = slices.Concat(m.columns, columns)
+	if listed := m.listed[m.name].Columns; listed != nil {
+		tables[m.name].(map[string]any)["columns"] = slices.Concat(listed, columns)
 	}
 	if table {
 		tables["lab_table"] = map[string]any{}
