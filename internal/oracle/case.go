@@ -44,7 +44,9 @@ type Knobs struct {
 	RecordMS int     `json:"record_ms,omitempty"` // how soon a record is written; without it, hardly ever
 	Crashes  []Crash `json:"crashes,omitempty"`
 
-	Extra []string `json:"extra,omitempty"` // the tables that begin with an extra column
+	Extra   []string `json:"extra,omitempty"`   // the tables that begin with an extra column
+	Indexed bool     `json:"indexed,omitempty"` // it is second in their first indexes, which plans prefer
+	Linger  bool     `json:"linger,omitempty"`  // groups that no migration holds move on only after the last step
 
 	Strain   view.Strain `json:"strain,omitzero"`
 	Gathered int         `json:"gathered,omitempty"`  // the most rows that a gate makes a list of

@@ -36,6 +36,7 @@ const extraName = "extra"
 type layout struct {
 	extra    string // the name of the extra column, if there is one
 	added    uint64 // the version that added it
+	indexed  bool   // see Knobs
 	tied     bool
 	hidden   bool
 	retired  int    // of its last indexes
@@ -53,7 +54,7 @@ type era struct {
 func firstEra(c *Case) *era {
 	e := &era{Case: c, layouts: map[string]layout{}}
 	for _, name := range c.Knobs.Extra {
-		e.layouts[name] = layout{extra: extraName}
+		e.layouts[name] = layout{extra: extraName, indexed: c.Knobs.Indexed}
 	}
 	e.engine = e.build(0)
 	return e
@@ -145,11 +146,17 @@ func (l layout) addExtra(t *row.Table) {
 	if order := []row.Sort{{Column: t.Column("p")}, {Column: place}}; l.added == 0 && t.ID%3 > 0 {
 		t.Indexes = append(t.Indexes, &row.Index{Order: order[t.ID%3-1:]})
 	}
+	if l.added == 0 && l.indexed {
+		for _, name := range []string{"p", "u"} {
+			order := []row.Sort{{Column: t.Column(name)}, {Column: place}}
+			t.Indexes = slices.Insert(t.Indexes, 1, &row.Index{Order: order})
+		}
+	}
 }
 
-// cell is the extra value of a row that was last written at a version.
+// cell is the extra value of a row that was last written at a version. It falls as often as it rises.
 func (l layout) cell(written uint64) row.Cell {
-	return row.AppendInt(nil, int64(max(written, l.added)%30))
+	return row.AppendInt(nil, int64(max(written, l.added)*19%30))
 }
 
 // widen gives a row its extra cell, if it has one.
@@ -231,6 +238,10 @@ func (g *generator) migrations() {
 			g.c.Knobs.Extra = append(g.c.Knobs.Extra, t.Name)
 		}
 	}
+	g.c.Knobs.Indexed, g.c.Knobs.Linger = g.chance(30), g.chance(50)
+	if g.c.Knobs.Linger && g.chance(50) {
+		g.migrateEarly()
+	}
 	for range pick(g, 1, 2, 4, 8) {
 		m := &Migration{Table: pick(g, g.c.Tables...).Name, After: pick(g, 0, 0, 1, 3)}
 		m.Does = pick(g, addColumn, dropColumn, dropColumn, renameColumn, setRule, setRule, tieRule, retireIndex, hideTable)
@@ -244,5 +255,14 @@ func (g *generator) migrations() {
 			}
 			g.c.Steps[at].Migration = m
 		}
+	}
+}
+
+// migrateEarly changes each table once the first queries are open, so that most of the case runs on former tables.
+func (g *generator) migrateEarly() {
+	at := 1 + slices.IndexFunc(g.c.Steps[1:], func(s Step) bool { return s.Do != doOpen })
+	for _, t := range g.c.Tables {
+		m := &Migration{Table: t.Name, Does: pick(g, addColumn, renameColumn, renameColumn, retireIndex)}
+		g.c.Steps = slices.Insert(g.c.Steps, max(at, 1), Step{Do: doCommit, Migration: m})
 	}
 }

@@ -52,7 +52,7 @@ func (n *simNode) usher() bool {
 	switch {
 	case !scoutFirst && n.hub.MoveOn():
 		n.world.log("node %d: moves a group on", n.number)
-	case n.hub.Scout():
+	case !n.lingers && n.hub.Scout():
 		n.world.log("node %d: scouts for a group", n.number)
 		n.counts["scouts"]++
 	default:

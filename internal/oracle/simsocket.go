@@ -140,6 +140,9 @@ func (s *socket) deliverUp() bool {
 		for i := range queries {
 			queries[i].Compile(s.node.hub.CompilerOf(s.group).For(s.claims))
 		}
+		if s.node.hub.Lingering() > 0 && s.noisy() { // an engine compiles them on another goroutine
+			s.node.usher()
+		}
 		s.node.hub.Refresh(s.group, s.claims, queries)
 	case *protocol.Write:
 		s.write(m)

@@ -60,6 +60,7 @@ type world struct {
 	trace   io.Writer
 
 	migrates bool
+	lingers  bool                   // no node scouts
 	schemas  map[string]*row.Schema // that clients were told, by id
 }
 
@@ -79,7 +80,7 @@ func Run(c *Case, dir string, trace io.Writer) (report *Report, failure *Failure
 		}
 	}()
 	w.history, w.rand = newHistory(c), rand.New(rand.NewPCG(0, 0))
-	w.schemas = map[string]*row.Schema{}
+	w.schemas, w.lingers = map[string]*row.Schema{}, c.Knobs.Linger
 	w.migrates = len(c.Knobs.Extra) > 0 || slices.ContainsFunc(c.Steps, func(s Step) bool { return s.Migration != nil })
 	for i := range 1 + c.Knobs.Nodes {
 		w.addNode(i, dir)
@@ -96,7 +97,10 @@ func Run(c *Case, dir string, trace io.Writer) (report *Report, failure *Failure
 			w.stir()
 		}
 	}
-	w.calm()
+	if w.calm(); w.lingers {
+		w.lingers = false
+		w.calm()
+	}
 	w.finish()
 	w.counts["events"] = w.events
 	return &Report{Counts: w.counts, Digest: w.digest.Sum64(), history: w.history}, nil
