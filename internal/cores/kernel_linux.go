@@ -45,8 +45,9 @@ func gatherHeap() {
 
 // heapMapping returns the mapping that holds the heap, or nothing.
 func heapMapping() (start, end uintptr) {
+	// Stacks lie in the heap. The address is older than the list, which the heap may outgrow while it is read.
+	inside := uintptr(unsafe.Pointer(&start))
 	mappings, _ := os.ReadFile("/proc/self/maps")
-	inside := uintptr(unsafe.Pointer(unsafe.SliceData(mappings)))
 	for line := range bytes.Lines(mappings) {
 		if _, err := fmt.Sscanf(string(line), "%x-%x", &start, &end); err == nil && start <= inside && inside < end {
 			return start, end
