@@ -20,10 +20,11 @@ No query was over a third of the views' time, and the views were a quarter of th
 ## The second loop cost less than starting it
 
 I had expected the views that two loops both run to be the cost, and planned to place groups by what they share. But in ticks
-two loops took only a tenth more. What doubled was opening, joining and collecting: groups were still *moving*, a minute after the start.
+two loops took only a tenth more. What doubled was opening, joining and collecting: the second loop started in the
+measured seconds, and 3,300 to 3,700 groups *moved* during them.
 
-A two-second mean was enough to start a loop, so one collection could. Moves then stopped whenever the first loop was just under half
-loaded, and began again at every burst. And they went four at a time, each lot waiting for a round of the busy loop.
+A two-second mean was enough to start a loop, so one collection could. Moves would then stop whenever the first loop was just under half
+loaded, and begin again at every burst. And they went four at a time, each lot waiting for a round of the busy loop.
 
 Now a loop must have been 70% busy for eight seconds, or be a second behind (2de59fb, 7362714). Moves go sixteen at a time,
 until the loads are even (e866c38): 3,100 groups in about ten seconds.

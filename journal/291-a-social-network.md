@@ -42,7 +42,8 @@ new routes go in a further block, lost ones stay, and all are made afresh when a
 The refusals came from the drivers, on a day that made the node count as strained.
 
 **Tested** by counts in `internal/group`, and by the random test, which now also runs out of reads for children. Each of four breakages made on purpose failed it
-within 1,500 seeds, but one only after I had made running out more common. Two of the shrunk cases are kept.
+within 1,500 seeds, but one only after I had made running out more common. Two of the shrunk cases are kept. The lab ran the workload at a twentieth of its
+size on two nodes, and found no violation in 1,500 states.
 
 **Still weak.** A rule that gathers a list for each user, such as "my circles", keeps public lists from being shared. So each user opens
 the popular tags for itself, at 2,500 to 5,000 reads, and that is a fifth of the node. Compiling such a list runs on the loop, without a recipe.
