@@ -270,3 +270,29 @@ func TestARenamedColumnInAnIndexMisleadsNoRefill(t *testing.T) {
 	n.moveAll()
 	n.expect("and afterwards", len(d.rows), 0)
 }
+
+// The ticks that an opening has missed are routed again, and their snapshots lack what later views are routed by.
+func TestAnOpeningFromBeforeANewTableDoesNotLookForItInThePast(t *testing.T) {
+	n := newNode(t)
+	n.insert("notice", 3, func(i int) []int { return []int{i, 7} })
+	early := n.connect(1)
+	early.open(valued, 7)
+	slow := n.NextOpening(Quick)
+	n.opener.Open(slow)
+	n.Stats.Opening-- // so that wait does not wait for it
+	n.advance(n.op(row.Insert, "notice", 3, 7))
+
+	n.migrate(func(s *row.Schema) {
+		s.Tables = append(s.Tables, intTable("new", 1, []string{"id"}))
+		s.Tables[5].ID, s.Tables[5].Revision = 5, 1
+		s.Rules = []byte(`{"notice": {"read": true}, "new": {"read": true}}`)
+	})
+	late := n.connect(2)
+	late.open(`{"from": "new", "limit": 5, "where": {"exists": {"from": "notice", "on": {"id": "id"}}}}`, 0)
+	n.wait(time.Second)
+
+	n.Stats.Opening++
+	n.must(n.Opened([]*view.Opening{slow}))
+	n.wait(time.Second)
+	n.expect("rows", len(early.rows), 4)
+}

@@ -289,8 +289,9 @@ func (s *Set) adopt(o *Opening) {
 		return
 	}
 	s.history[o.tick-s.oldest].openings--
-	missed := s.history[o.tick-s.oldest+1:]
-	if o.Err == nil && slices.ContainsFunc(missed, func(t pastTick) bool { return o.View.readsTruncated(t.Tick) }) {
+	// A replay follows every view's routes, and a snapshot from before a migration may lack their tables and indexes.
+	impassable := func(t pastTick) bool { return t.Schema != nil || o.View.readsTruncated(t.Tick) }
+	if o.Err == nil && slices.ContainsFunc(s.history[o.tick-s.oldest+1:], impassable) {
 		o.Err = ErrReopen
 	}
 	if o.Err == nil && s.Rows.Arena.Fuller(2) {
