@@ -72,6 +72,14 @@ func TestALongDriverGainsARowWithoutMakingAllItsRoutesAgain(t *testing.T) {
 	if n.expect("rows", len(d.rows), 100); work/100 > 40 {
 		t.Errorf("a change among 2,000 tags took %d work", work/100)
 	}
+	work = 0
+	for i := range 100 {
+		n.commit(n.op(row.Insert, "tag", 2100+i, -1), n.op(row.Delete, "tag", i, -1))
+		work += n.views.Effort()
+	}
+	if n.expect("rows", len(d.rows), 100); work/100 > 400 {
+		t.Errorf("with a delete too, it took %d work", work/100)
+	}
 }
 
 func TestADriverWhoseRowsEachMakeManyRoutesDoesNotPileThemUp(t *testing.T) {

@@ -205,8 +205,9 @@ func (x *translation) allowed(op protocol.Op) string {
 		"insert": "lab_found IS NULL AND " + holdsAfter, "upsert": "(lab_found IS NULL OR lab_holds) AND " + holdsAfter,
 		"update": "lab_holds AND " + holdsAfter, "delete": "lab_holds",
 	}[verb]
-	return fmt.Sprintf("SELECT (%s) IS TRUE, %s FROM (SELECT) lab_one LEFT JOIN (SELECT *, true AS lab_found FROM (%s) o) "+
-		"lab_old ON true", verdict, fmt.Sprintf(noTriggerSQL, quote(s.table.SQL)), old)
+	return fmt.Sprintf("SELECT (%s) IS TRUE, %s FROM (SELECT) lab_one "+
+		"LEFT JOIN (SELECT *, true AS lab_found FROM (%s) o) lab_old ON true",
+		verdict, fmt.Sprintf(noTriggerSQL, quote(s.table.SQL)), old)
 }
 
 // close gives the verdicts, once every hearing is over.

@@ -93,7 +93,8 @@ func TestMigrationsAndNewRulesAreFollowed(t *testing.T) {
 func TestAMigrationGivesEveryRowThatItLeaves(t *testing.T) {
 	t.Parallel()
 	f := newForger(t, pgtest.Database(t, ledgerSQL, triggerSQL, notesSQL), notesRules)
-	const rewrite = `ALTER TABLE "Note" DROP edited, ALTER "order" TYPE numeric(12,2); ALTER TABLE "Note" RENAME title TO t`
+	const rewrite = `ALTER TABLE "Note" DROP edited, ALTER "order" TYPE numeric(12,2);
+		ALTER TABLE "Note" RENAME title TO t`
 	if err := errors.Join(Migrate(t.Context(), f.url, rewrite), f.capture.Finish(t.Context())); err != nil {
 		t.Fatal(err)
 	}
