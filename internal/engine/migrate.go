@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math"
 	"time"
 
 	"github.com/levada-sync/levada/internal/gateway"
@@ -12,7 +13,7 @@ import (
 const (
 	// Migrations come in runs, so groups that are still being served wait until there has been none for this long.
 	quietAfter = time.Second
-	// Nobody waits for them, so they are scouted for only so long in each leastSleep, and while few views are being opened.
+	// Nobody waits for them, so scouting gets only this much of each leastSleep, while few views are being opened.
 	scoutTime     = leastSleep / 8
 	quietOpenings = openingsAhead
 )
@@ -21,6 +22,7 @@ const (
 type stage struct {
 	state    gateway.State // the part that never changes
 	compiler *query.Compiler
+	since    uint64 // the version that it began at; 0 for the first
 }
 
 // tick comes with the stage of the latest whole version.
@@ -46,7 +48,9 @@ func (c *crew) staged(t store.Tick) tick {
 	}
 	if epoch := c.next.state.Epoch; !t.More && epoch.Schema != c.schema {
 		c.next = c.newStage(row.Epoch{ID: epoch.ID, Schema: c.schema})
-		c.config.Log.Info("the schema has changed, or an index is built", "schema", c.schema.Number, "version", t.Version)
+		c.next.since = t.Version
+		c.config.Log.Info("the schema has changed, or an index is built",
+			"schema", c.schema.Number, "version", t.Version)
 	}
 	return tick{t, c.next}
 }
@@ -54,17 +58,19 @@ func (c *crew) staged(t store.Tick) tick {
 // oldest returns the least version of any loop, and a stage that every loop has reached and that is at least as new.
 func (c *crew) oldest() (version uint64, s *stage) {
 	loops := c.all()
-	last := loops[0]
-	version = last.version.Load()
-	for _, l := range loops[1:] {
-		if v := l.version.Load(); v < version {
-			version, last = v, l
+	version = math.MaxUint64
+	for _, l := range loops {
+		version = min(version, l.version.Load())
+	}
+	for _, l := range loops { // only now, since a loop stores its stage first
+		if own := l.stage.Load(); s == nil || own.since < s.since {
+			s = own
 		}
 	}
-	return version, last.stage.Load()
+	return version, s
 }
 
-// usher moves groups on after a migration: those that wait, as fast as views can be opened. It reports whether any is left.
+// usher moves groups on after a migration, those that wait as fast as views open. It reports whether any is left.
 func (l *loop) usher() bool {
 	hub, start := l.hub, l.now()
 	opening := func() int { return int(hub.Stats.Opening - hub.Stats.Parked) }

@@ -11,8 +11,8 @@ import (
 )
 
 // A migration replaces some tables, and leaves the others as they are, with their views. Each group lingers under what
-// is left of its schema until it is moved on, which only compiles its queries again: a form that names no replaced table
-// is the same as before, and finds its view open. A group that cannot linger is held at the version before.
+// is left of its schema until it is moved on, which only compiles its queries again: a form that names no replaced
+// table is the same as before, and finds its view open. A group that cannot linger is held at the version before.
 
 // mostEras bounds the former tables that each change is cast to. Beyond it the latest era, which has the fewest groups,
 // is held and so emptied.

@@ -55,6 +55,10 @@ func addColumn(t *row.Table, revision uint32) {
 	t.Revision = revision
 }
 
+func tighten(s *row.Schema) {
+	s.Rules = []byte(strings.Replace(string(s.Rules), `"notice":{"read":true`, `"notice":{"read":["id","<",2]`, 1))
+}
+
 func detained(devices ...*device) (list []bool) {
 	for _, d := range devices {
 		list = append(list, d.group.detained)
@@ -84,9 +88,7 @@ func TestAMigrationOpensOnlyTheViewsOfItsOwnTables(t *testing.T) {
 		}, 0, 0},
 		{"a column", func(s *row.Schema) { addColumn(s.Tables[1], 3) }, 1, 1},
 		{"a column of the rule's table", func(s *row.Schema) { addColumn(s.Tables[2], 4) }, 1, 0},
-		{"a read rule", func(s *row.Schema) {
-			s.Rules = []byte(strings.Replace(string(s.Rules), `"notice":{"read":true`, `"notice":{"read":["id","<",2]`, 1))
-		}, 1, 0},
+		{"a read rule", tighten, 1, 0},
 	} {
 		puts, views := n.Stats.Puts, n.Views().Stats.Views
 		n.migrate(m.change)
@@ -216,7 +218,7 @@ func TestAMovedGroupWaitsOnlyForTheQueriesThatItHadComplete(t *testing.T) {
 	d.open(notice, 1)
 	n.wait(time.Second)
 	n.migrate(func(s *row.Schema) {
-		s.Rules = []byte(strings.Replace(string(s.Rules), `"notice":{"read":true`, `"notice":{"read":["id","<",2]`, 1))
+		tighten(s)
 		addColumn(s.Tables[3], 1)
 	})
 	fresh, before := d.open(board, 1), d.position

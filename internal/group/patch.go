@@ -149,7 +149,8 @@ func (h *Hub) heldKeys(g *Group) (keys protocol.Items, counts []uint32) {
 	}
 	h.scratch.puts, counts = h.scratch.puts[:0], make([]uint32, 0, g.replica.rows.Len())
 	for id, times := range g.replica.held() {
-		h.scratch.puts, counts = h.scratch.puts.Append(uint32(h.views.Rows.Header(id).Table), h.keyOf(g, id)), append(counts, times)
+		h.scratch.puts = h.scratch.puts.Append(uint32(h.views.Rows.Header(id).Table), h.keyOf(g, id))
+		counts = append(counts, times)
 	}
 	return slices.Clone(h.scratch.puts), counts
 }

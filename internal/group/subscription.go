@@ -159,7 +159,8 @@ func (h *Hub) compiled(s *subscription, kept *query.Compiled) (*query.Compiled, 
 		return kept, nil
 	}
 	h.bill(s, s.request.Weight()/weightPerWork)
-	return guarded(func() (*query.Compiled, error) { return s.group.era.compiler.For(s.group.claims).Compile(s.request) })
+	user := s.group.era.compiler.For(s.group.claims)
+	return guarded(func() (*query.Compiled, error) { return user.Compile(s.request) })
 }
 
 // guarded keeps a bug of the compiler, which a client's query may reach, from ending the process.
