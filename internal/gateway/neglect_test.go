@@ -92,12 +92,25 @@ func TestAStarvedNodeVouchesForNoSocketThatItHasYetToHear(t *testing.T) {
 	}, quickBeats(new(atomic.Bool)), func(cfg *Config) { cfg.Limits.OpensPerSecond = 1 })
 }
 
-func TestAStarvedNodeHoldsPatchesTooAndThenLetsTheClientGo(t *testing.T) {
+func starvedRig(t *testing.T) *rig {
 	r := newRig(t, func(cfg *Config) { // a patrol that comes so late is a stall each time
 		cfg.timeUsed = func() time.Duration { <-time.After(2 * stall); return 0 }
 		cfg.Beat = time.Second
 	})
 	eventually(t, r.outbox.effort.starved.Load, func() any { return "not starved" })
+	return r
+}
+
+// A group sends nothing to a busy socket, so the drop could never come, and the hold would end in a close.
+func TestAHeldSocketTakesTheDropThatItIsHeldFor(t *testing.T) {
+	h := starvedRig(t).hearer(1)
+	h.overdue.Store(true)
+	h.Socket.SendPatch(make([]byte, 2*busyBytes), false)
+	eventually(t, func() bool { return !h.Socket.Busy() }, func() any { return "busy" })
+}
+
+func TestAStarvedNodeHoldsPatchesTooAndThenLetsTheClientGo(t *testing.T) {
+	r := starvedRig(t)
 	h := r.hearer(1)
 	s := h.Socket.(*socket)
 	holdPatch := func() {

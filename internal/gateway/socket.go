@@ -72,7 +72,8 @@ func (s *socket) init(conn net.Conn, o *outbox) {
 	}
 }
 
-func (s *socket) Busy() bool { return s.busy.Load() }
+// Busy is false while frames are held, since the hold may wait for the very patch that a busy socket is not sent.
+func (s *socket) Busy() bool { return s.busy.Load() && !s.held.Load() }
 
 func (s *socket) SendPatch(frame []byte, burst bool) {
 	if burst {
