@@ -136,7 +136,9 @@ func (s *Stage) Injure(ctx context.Context, at float64, name string, proof proof
 	}
 	done.To = s.clock.Now()
 	s.ledger.watchers.Go(func() {
-		err := s.awaitCurrent(ctx)
+		// Until the next epoch has begun, a node can be current in the one that the injury has ended.
+		begun := func() bool { return !slices.Contains(epochEnders, name) || s.epochTurns.Load()%2 == 0 }
+		err := errors.Join(until(ctx, "the new epoch had begun", begun), s.awaitCurrent(ctx))
 		done.Current = s.clock.Now()
 		s.ledger.mu.Lock()
 		defer s.ledger.mu.Unlock()
