@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -18,7 +19,10 @@ import (
 	"github.com/levada-sync/levada/internal/node"
 )
 
-var nodeSeeds = flag.Uint64("node-seeds", 24, "how many seeds to run through a whole node")
+var (
+	nodeSeeds    = flag.Uint64("node-seeds", 24, "how many seeds to run through a whole node")
+	reindexEvery = flag.Duration("reindex-every", 0, "how often an index is made or dropped under such a node")
+)
 
 const casesForEachNode = 24
 
@@ -66,10 +70,13 @@ func runOnNode(t *testing.T, cases []*Case, total Counts) {
 			c.Steps = c.Steps[1:]
 		}
 	}
-	addr := startNode(t, url, all)
+	n := startNode(t, url, all)
 	var running sync.WaitGroup
 	for _, r := range runs {
-		running.Go(func() { r.run(addr) })
+		running.Go(func() { r.run(n.Addr()) })
+	}
+	if *reindexEvery > 0 {
+		defer reindex(t, n, url, all.Tables, total)()
 	}
 	running.Wait()
 	pg := openPostgres(t, pgtest.Database(t))
@@ -79,6 +86,35 @@ func runOnNode(t *testing.T, cases []*Case, total Counts) {
 		}
 		total.add(r.counts)
 	}
+}
+
+// reindex makes and drops indexes until it is stopped. That changes no answer, but each is a migration, and a simulated
+// node cannot have one built.
+func reindex(t *testing.T, n *node.Node, url string, tables []*Table, total Counts) (stop func()) {
+	conn, g := pgtest.Connect(t, url), &generator{Rand: rand.New(rand.NewPCG(*firstSeed, 2))}
+	stopping, made := make(chan struct{}), 0
+	var running sync.WaitGroup
+	running.Go(func() {
+		for clock := time.Tick(*reindexEvery); ; {
+			select {
+			case <-stopping:
+				return
+			case <-clock:
+			}
+			if n.Stats()["groups"] == 0 { // each migration would start the first epoch again
+				continue
+			}
+			made++
+			table, name := pick(g, tables...), fmt.Sprint("passing", g.IntN(len(tables)))
+			column, other := pick(g, table.Columns...).Name, pick(g, table.Columns...).Name
+			on := pick(g, "USING hash ("+column+")", "("+column+" DESC)", "("+other+", "+column+")")
+			sql := fmt.Sprintf("DROP INDEX IF EXISTS %s; CREATE INDEX %[1]s ON %s %s", name, table.Name, on)
+			if _, err := conn.Exec(t.Context(), sql); err != nil {
+				t.Log(err) // it may lose a deadlock
+			}
+		}
+	})
+	return func() { close(stopping); running.Wait(); total["indexes made"] += made }
 }
 
 func indexSQL(tables []*Table) (statements []string) {
@@ -97,7 +133,7 @@ func indexSQL(tables []*Table) (statements []string) {
 	return statements
 }
 
-func startNode(t *testing.T, url string, c *Case) (addr string) {
+func startNode(t *testing.T, url string, c *Case) *node.Node {
 	tables := object{}
 	for _, table := range c.Tables {
 		var columns []string
@@ -128,5 +164,5 @@ func startNode(t *testing.T, url string, c *Case) (addr string) {
 		}
 	})
 	t.Cleanup(func() { stop(); running.Wait() })
-	return n.Addr()
+	return n
 }

@@ -47,6 +47,7 @@ func (j judge) run(c *Case, askPostgres bool) (*Report, *Failure) {
 // keep shrinks a failing case, and writes it where TestKeptCases will find it.
 func (j judge) keep(c *Case, failure *Failure) {
 	path, askPostgres := filepath.Join(*keepDir, fmt.Sprintf("seed-%d.json", c.Seed)), failure.Kind == "postgres"
+	j.t.Logf("shrinking seed %d, which can take minutes: %.2000v", c.Seed, failure)
 	c = Shrink(c, func(smaller *Case) bool {
 		_, again := j.run(smaller, askPostgres)
 		if again != nil && again.Kind == failure.Kind {
