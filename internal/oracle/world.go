@@ -234,7 +234,8 @@ func (w *world) calm() {
 			fail("stuck", "the clients never became current")
 		}
 		away := func(c *simClient) bool { return !c.core.Status().Live }
-		if still++; w.work(w.happened) || slices.ContainsFunc(w.clients, away) {
+		pacing := func(n *simNode) bool { return n.hub.Deferred() > 0 }
+		if still++; w.work(w.happened) || slices.ContainsFunc(w.clients, away) || slices.ContainsFunc(w.nodes, pacing) {
 			still = 0
 		}
 		w.pass(step)
