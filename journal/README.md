@@ -36,3 +36,4 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 290–299 | the awkward workload again, and a social network |
 | 320–329 | migrations, again |
 | 340–349 | the target, a third time: slow machines, steering, growth |
+| 360 | a fourth reading: where one hub, catch-up and drivers meet |
