@@ -35,7 +35,7 @@ func TestChangesWaitOutTheHoldTogetherButAnswersDoNot(t *testing.T) {
 	n.expect("patches when the hold is lifted", d.patches, 4)
 }
 
-func TestABurstIsNotHeld(t *testing.T) {
+func nodeWithAHotRow(t *testing.T) *node {
 	n := newNode(t)
 	n.Hold = time.Second
 	n.commit(n.op(row.Insert, "notice", 0, 0))
@@ -43,18 +43,17 @@ func TestABurstIsNotHeld(t *testing.T) {
 		n.connect(i).open(notice, 0)
 	}
 	n.wait(time.Second)
+	return n
+}
+
+func TestABurstIsNotHeld(t *testing.T) {
+	n := nodeWithAHotRow(t)
 	n.commit(n.op(row.Update, "notice", 0, 1))
 	n.expect("patches", n.Stats.Patches, 2*burstGroups)
 }
 
 func TestBurstsThatFollowEachOtherAreHeldTogether(t *testing.T) {
-	n := newNode(t)
-	n.Hold = time.Second
-	n.commit(n.op(row.Insert, "notice", 0, 0))
-	for i := range burstGroups {
-		n.connect(i).open(notice, 0)
-	}
-	n.wait(time.Second)
+	n := nodeWithAHotRow(t)
 	for i := range 20 {
 		n.commit(n.op(row.Update, "notice", 0, 1+i))
 		n.wait(n.Hold / 10)
