@@ -70,6 +70,7 @@ type Hub struct {
 	eras      []*era // that one, and those that have groups
 	former    *store.Former
 	urgent    []*Group // that wait to move on
+	asking    []*Group // those of them that have opened a query meanwhile
 	lingering []*Group // that have yet to be scouted for
 	scouts    []*scout
 
@@ -199,6 +200,7 @@ type Group struct {
 
 	schema, announced string // as in an Arrival
 	detained          bool   // it is blocked until it moves on
+	hurried           bool
 	scouting          bool
 
 	waitEnds    time.Duration // if it is blocked and its user is in debt
@@ -340,6 +342,7 @@ func (h *Hub) Open(g *Group, queries []Query) {
 			h.subscribe(g, q)
 		}
 	}
+	h.hurry(g)
 }
 
 // Close starts the grace period of queries. It ignores ids that were refused or closed before.

@@ -139,7 +139,7 @@ func (h *Hub) endEras() {
 		return slices.ContainsFunc(h.eras, func(e *era) bool { return e.schema.Has(t) })
 	})
 	if len(h.eras) == 1 && h.era.sieve == nil {
-		h.urgent, h.lingering = nil, nil
+		h.asking, h.urgent, h.lingering = nil, nil, nil
 	}
 }
 

@@ -298,3 +298,15 @@ func TestAnOpeningFromBeforeANewTableDoesNotLookForItInThePast(t *testing.T) {
 	n.wait(time.Second)
 	n.expect("rows", len(early.rows), 4)
 }
+
+func TestAHeldGroupThatOpensAQueryGoesFirst(t *testing.T) {
+	n := newNode(t)
+	idle, asker := n.connect(1), n.connect(2)
+	idle.open(notice, 1)
+	asker.open(notice, 1)
+	n.wait(time.Second)
+	n.migrate(tighten)
+	asker.open(board, 1)
+	n.MoveOn()
+	n.expect("the clients that still wait", detained(idle, asker), []bool{true, false})
+}

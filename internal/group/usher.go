@@ -46,14 +46,23 @@ func (h *Hub) dismiss(s *scout) {
 	}
 }
 
+// hurry puts a held group before the others, since its user is now looking at a query that has no answer.
+func (h *Hub) hurry(g *Group) {
+	if g.detained && !g.hurried {
+		g.hurried, h.asking = true, append(h.asking, g)
+	}
+}
+
 // MoveOn brings one group to the latest schema: one that waits for that, or else one whose scout is done. It reports
 // false if there is none.
 func (h *Hub) MoveOn() bool {
-	for len(h.urgent) > 0 && !h.partway {
-		g := h.urgent[0]
-		if h.urgent[0], h.urgent = nil, h.urgent[1:]; h.lingers(g) {
-			h.moveOn(g)
-			return true
+	for _, line := range []*[]*Group{&h.asking, &h.urgent} {
+		for len(*line) > 0 && !h.partway {
+			g := (*line)[0]
+			if (*line)[0], *line = nil, (*line)[1:]; h.lingers(g) {
+				h.moveOn(g)
+				return true
+			}
 		}
 	}
 	i := slices.IndexFunc(h.scouts, func(s *scout) bool { return s.waiting == 0 || !h.lingers(s.of) })
@@ -71,7 +80,7 @@ func (h *Hub) MoveOn() bool {
 func (h *Hub) moveOn(g *Group) {
 	defer h.leaveEra(g.era)
 	h.era.groups++
-	g.era, g.blocked, g.detained = h.era, g.blocked-count(g.detained), false
+	g.era, g.blocked, g.detained, g.hurried = h.era, g.blocked-count(g.detained), false, false
 	g.news.schema = g.news.schema || g.schema != h.era.public.ID
 	woken, closed := g.sleepers()
 	user := h.era.compiler.For(g.claims)
