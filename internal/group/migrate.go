@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -17,6 +18,9 @@ import (
 // mostEras bounds the former tables that each change is cast to. Beyond it the latest era, which has the fewest groups,
 // is held and so emptied.
 const mostEras = 5
+
+// A schema is far larger than a patch, so idle groups are told of one in turn. All at once would delay commits.
+const tellEvery, tellWithin = time.Millisecond, 3 * time.Second
 
 // era is one schema, and what is left of it.
 type era struct {
@@ -53,13 +57,14 @@ func (h *Hub) narrow(migration bool) {
 			e.public.Schema, e.public.ID = e.left.Public()
 		}
 	}
-	for _, g := range h.sortedGroups() {
+	apart := min(tellEvery, tellWithin/time.Duration(len(h.groups)+1))
+	for i, g := range h.sortedGroups() {
 		if g.era.sieve == nil {
 			continue
 		}
 		if g.schema != g.era.public.ID { // even an idle client must stop showing what is gone
 			g.news.schema = true
-			h.wake(g)
+			h.plan(g, h.now+time.Duration(i+1)*apart)
 		}
 		for _, s := range g.sorted() {
 			if h.sifts(g, s.query(), g.era.sieve.Fate(s.request)) {

@@ -134,6 +134,7 @@ func TestADroppedColumnHoldsOnlyTheGroupsThatNameIt(t *testing.T) {
 		s.Tables[1].Columns, s.Tables[1].Revision = s.Tables[1].Columns[:1], 1
 		s.Tables[1].Lacks = map[string]row.Absence{"value": {Reason: "it was dropped"}}
 	})
+	n.wait(tellWithin)
 	n.expect("the idle bystander's version", bystander.position.Version, n.version)
 	n.commit(n.op(row.Update, "notice", 1), n.op(row.Insert, "task", 9, 1, 9))
 	n.expect("the clients that wait", detained(bystander, namer), []bool{false, true})
