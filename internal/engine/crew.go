@@ -45,6 +45,7 @@ type crew struct {
 	compiling   atomic.Int64 // the weight of messages that are being compiled, beyond their users' own
 	latest      atomic.Int64 // when the last tick that was handed on was committed, in Unix nanoseconds
 	ending      chan struct{}
+	supervisor  sync.WaitGroup
 
 	// Of the latest tick, and of the latest whole one. Only the ticks' goroutine touches them.
 	schema *row.Schema
@@ -62,7 +63,7 @@ func startCrew(config Config, epoch row.Epoch, first store.Tick) *crew {
 	}
 	c.schema, c.next = epoch.Schema, c.newStage(epoch)
 	c.loops.Store(&[]*loop{startLoop(c, c.next, first)})
-	go c.supervise()
+	c.supervisor.Go(c.supervise)
 	return c
 }
 
@@ -99,6 +100,7 @@ func (c *crew) end() {
 	for _, l := range c.all() {
 		<-l.finished
 	}
+	c.supervisor.Wait() // it closes the sockets of groups that were between two loops
 }
 
 // extremes returns the least and the most loaded loop.
