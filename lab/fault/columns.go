@@ -22,7 +22,8 @@ type column struct {
 	kind        string // in pg_type
 	key         bool
 	indexed     bool
-	rebuild     []string // SQL that gives it its default, constraints and indexes again
+	settings    []string // for ALTER COLUMN: its default, and NOT NULL
+	rebuild     []string // SQL that gives it its constraints and indexes again
 }
 
 // columnSQL finds a plain column of a small table.
@@ -30,10 +31,9 @@ const columnSQL = `
 SELECT c.oid::regclass::text, quote_ident(attname), format_type(atttypid, atttypmod), typname,
 	EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p' AND attnum = ANY (conkey)),
 	EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND attnum = ANY (indkey)),
-	ARRAY(SELECT format('ALTER TABLE %s ALTER %I SET DEFAULT %s', c.oid::regclass, attname, pg_get_expr(adbin, adrelid))
-			FROM pg_attrdef WHERE adrelid = c.oid AND adnum = attnum
-		UNION ALL SELECT format('ALTER TABLE %s ALTER %I SET NOT NULL', c.oid::regclass, attname) WHERE attnotnull
-		UNION ALL SELECT format('ALTER TABLE %s ADD CONSTRAINT %I %s', c.oid::regclass, conname, pg_get_constraintdef(oid))
+	ARRAY(SELECT 'SET DEFAULT ' || pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = c.oid AND adnum = attnum
+		UNION ALL SELECT 'SET NOT NULL' WHERE attnotnull),
+	ARRAY(SELECT format('ALTER TABLE %s ADD CONSTRAINT %I %s', c.oid::regclass, conname, pg_get_constraintdef(oid))
 			FROM pg_constraint WHERE conrelid = c.oid AND attnum = ANY (conkey) AND contype <> 'n'
 		UNION ALL SELECT DISTINCT pg_get_indexdef(objid) FROM pg_depend JOIN pg_index ON indexrelid = objid
 			WHERE classid = 'pg_class'::regclass AND refobjid = c.oid AND refobjsubid = attnum)
@@ -88,8 +88,11 @@ func (c *column) newName() change {
 // drop keeps the values in another column meanwhile. The column comes back as the last of its table.
 func (c *column) drop() change {
 	move := func(from, to string) []string {
-		return []string{c.alter("ADD %s %s", to, c.declared), c.alter("ALTER %s TYPE %s USING %s", to, c.declared, from),
-			c.alter("DROP %s", from)}
+		all := []string{c.alter("ADD %s %s", to, c.declared), c.alter("ALTER %s TYPE %s USING %s", to, c.declared, from)}
+		for _, setting := range c.settings {
+			all = append(all, c.alter("ALTER %s %s", to, setting))
+		}
+		return append(all, c.alter("DROP %s", from))
 	}
 	return change{strings.Join(move(c.name, "lab_kept"), "; "),
 		strings.Join(append(move("lab_kept", c.name), c.rebuild...), "; ")}
@@ -160,7 +163,7 @@ func (m *migration) draw(ctx context.Context, among []check.Column, plan func(*c
 	for _, i := range m.random.Perm(len(among)) {
 		c := &column{Column: among[i]}
 		err := conn.QueryRow(ctx, columnSQL, c.Table, c.Name, mostMigrated).
-			Scan(&c.table, &c.name, &c.declared, &c.kind, &c.key, &c.indexed, &c.rebuild)
+			Scan(&c.table, &c.name, &c.declared, &c.kind, &c.key, &c.indexed, &c.settings, &c.rebuild)
 		if errors.Is(err, pgx.ErrNoRows) {
 			continue
 		} else if err != nil {
