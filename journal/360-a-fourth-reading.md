@@ -11,7 +11,7 @@ that its rows do not seem to change. But a rule's subquery needs no order, and s
 of that. After the rename the index followed the true cells and the window the stale ones. A refill sought past a row
 that was there, `not exists` turned true, and a forbidden row was sent until the group moved on. Such a table now ends
 at the migration, and its groups wait. Why it got in: the comment said that no plan uses what no query can name, which
-is true of seeks and false of orders. The former hubs had the same bug.
+is true of seeks and false of orders. From their code, the former hubs had the same bug.
 
 **An opening that spanned a migration made the node throw its copy away** (4058b90). A view that joins replays the ticks
 that it missed, and a replay follows the routes of all views. Two kinds of route read the snapshot: a nudge looks up a
@@ -40,8 +40,9 @@ Coverage of lines said little: all four ran only lines that it reached.
 - The extra column's values rose with the version, and then a stale seek finds too much, never too little. We saw that only
   when the first two changes still let the bug pass 5,000 cases. With values that also fall, it fails one in 5,000, and
   that case is kept.
-- A simulated node never gets a new table or a built index. `TestWholeNode` can now run while indexes come and go
-  (`-reindex-every`). New tables, and growth over many commits or migrations, are still left to tests written by hand.
+- A simulated node never got a new table or a built index. A hidden last table now leaves the schema, and comes back as a new
+  one, and `TestWholeNode` can run while indexes come and go (`-reindex-every`). But with the second bug put back, 9,000 cases
+  with migrations still pass. That one, and the two that need long runs, are held only by the tests written for them.
 
 Two things that looked like hangs were the test's own. Seeds 10458 and 11410 were slow in the reference, which answered a
 nested subquery afresh for every row above it (67db41e). And in a case with a view of 179,057 rows and windows, the node

@@ -116,6 +116,9 @@ func (e *era) build(number uint32) *row.Schema {
 			t.Lacks = map[string]row.Absence{extraName: {Reason: "it is gone"}}
 		}
 	}
+	for s.Tables[len(s.Tables)-1].Hidden { // as a tailer leaves no vacancy at the end
+		s.Tables = s.Tables[:len(s.Tables)-1]
+	}
 	s.Rules = rules.rulesJSON()
 	return s.Clone()
 }
