@@ -198,6 +198,11 @@ func (s schema) run(ops []protocol.Op, rows *rowSet) error {
 		if err != nil {
 			return err
 		}
+		for name := range op.Row {
+			if !slices.ContainsFunc(t.columns, func(c *column) bool { return c.Name == name }) {
+				return fmt.Errorf("%s has no column %s", t.Name, name)
+			}
+		}
 		cells, err := t.literals(op.Row, nil)
 		if err != nil {
 			return err

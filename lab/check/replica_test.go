@@ -43,3 +43,19 @@ func TestAPendingWriteFindsItsRowByTheValueOfANumericKey(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingIsShownOfAPendingWriteThatNamesAHiddenColumn(t *testing.T) {
+	s := &state{rows: newRowSet(), schema: schema{1: {
+		table: &table{Name: "a"}, id: 1, key: []int{0}, columns: []*column{{Name: "id", Type: &valueType{Kind: "text"}}},
+	}}}
+	for more, want := range map[string]int{``: 2, `, "hidden": 1`: 0} {
+		w := new(write)
+		ops := `[{"insert": "a", "row": {"id": "x"}}, {"insert": "a", "row": {"id": "y"` + more + `}}]`
+		if err := json.Unmarshal([]byte(ops), &w.ops); err != nil {
+			t.Fatal(err)
+		}
+		if got := s.withWrites([]*write{w}).Len(); got != want {
+			t.Errorf("%s shows %d rows, not %d", ops, got, want)
+		}
+	}
+}
