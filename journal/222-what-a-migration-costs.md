@@ -49,7 +49,7 @@ counted as arriving, so it also waited for the queries that it had only just ope
 complete. One run on each workload then passed; in both, only the filled column fell within the overload. A drop travels in a patch, so a long enough wait still makes it late.
 The table above is from before this change.
 
-**Left as it is.** A rule takes effect at one version, so whoever depends on it waits for new views. Opening again only the views that it reaches,
+**Left as it is** (until [321](321-one-hub-for-life.md)). A rule takes effect at one version, so whoever depends on it waits for new views. Opening again only the views that it reaches,
 in the same hub, would shorten that; I have not tried it.
 
 **A large fill.** 10 million narrow rows, one node, one client that writes 40 times a second, `--fill-rate 100000`, a shared machine. It took
