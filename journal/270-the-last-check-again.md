@@ -77,7 +77,7 @@ That is 693 injuries, and 153,000 states and 4,320 last states compared with SQL
 **Promise 12 is broken under `overload`,** 92 times in seed 27124. With a grace of 4 s, the ten queries that the report lists were still synced
 9 to 14 s after their close. This is the [known failure](../docs/faults.md), on a third workload. The machine's load was about 50.
 
-**The lab's row hashes cannot follow a retype of a table's original columns. This is not mended.** When a client stops, a hash of each of its rows is
+**The lab's row hashes cannot follow a retype of a table's original columns.** [310](310-hashes-that-follow-a-migration.md) mends this. When a client stops, a hash of each of its rows is
 compared with the row's last bytes in the lab's slot.
 
 - Seeds 27123 and 27204 had 13 and 1 such mismatches, from six clients. Each stopped within about a second of a retype, when the column is hidden

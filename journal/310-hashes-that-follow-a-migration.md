@@ -21,7 +21,7 @@ If its very first change fell between that patch and the one before, it is unche
 |---|---|---|
 | 27123 and 27204: 14 rows of six clients | By the saved captures, each client stopped 0.10 to 0.43 s after a retype with a rewrite, and before its fill ended or within 0.2 s of that. Every commit that was blamed wrote to that very table. | the lab's |
 | 27005: 1,083 rows | The same script and one seed, with more churn: the lab and Levada of `a2803e6` gave 839 violations, and those of this change none. | the lab's |
-| [193](193-overload.md): 32 rows | Its rows were not logged. | unproven |
+| [193](193-overload.md): 32 rows | Nothing of that run was kept. We made that build collapse again, with 2,000 clients on a thirteenth of a core. It gave 7,459 reports that its lab would have named so. Each was a change later than the replica's version, and none a wrong row. | very likely the lab's |
 
 The thin clients' rows of those runs were never saved, so they cannot be compared again one by one.
 
@@ -40,3 +40,15 @@ The lab's announcement does make the migration's transaction visible in the stre
 **A control.** Before [320](320-vouching-for-commits.md), Levada really did mix rows from both sides of a rewrite in that mode. On that build the simulated clients found 1,876 wrong rows and SQL 307; on the
 next, with the same seed, neither found any. `TestRowsAreFollowedThroughMigrations` has eight wrong replicas beside seven right ones.
 
+## The runs
+
+Eighteen runs of the two faults came to a verdict, each with a seed of its own, on Tallyboard, Quaydesk, Gavel and the odd workload, besides the control. They had up to 150 clients, of which 4 or 5% were replaced each
+second so that many stop in the middle of a migration. Seven had other faults at the same time. The machine was shared.
+
+**None had a wrong row.** Seventeen passed, with 92 changes of the workload's own columns, and 6,700 states and 850 last states compared with SQL.
+
+- The other (seed 31025) broke promise 13 twice, and that was the checker's mistake. A pending write named a hidden column. The client shows nothing of such a write, which the documents did not say, and the checker
+  applied the rest of it. Since `55eb9d6` it expects nothing, and that history is clean.
+- Three more runs ended with no verdict, for two mistakes in the fault itself, and passed once those were mended. It had renamed a listed key, and had left a dropped column's stand-in without its default.
+- **Beside hostile clients** (seed 31027), one group had not moved on from the first migration until the attack stopped, 56 s later. The others were served meanwhile. We did not trace it. The fault waits for every group, so that run's
+  later steps had no load, and it passed all the same.
