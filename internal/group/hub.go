@@ -18,9 +18,7 @@ import (
 	"errors"
 	"slices"
 	"time"
-	"unsafe"
 
-	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
@@ -66,41 +64,23 @@ type Hub struct {
 	groups map[string]*Group  // by client id
 	users  map[string]*user
 
-	era       *era   // the latest at a whole version
-	eras      []*era // that one, and those that have groups
-	former    *store.Former
-	urgent    []*Group // that wait to move on
-	asking    []*Group // those of them that have opened a query meanwhile
-	lingering []*Group // that have yet to be scouted for
-	scouts    []*scout
-
 	version uint64
 	partway bool // through a transaction
 	now     time.Duration
 	size    int // of all views
 
-	sizes, weights commons // of users
-	reading        reading
-	meter          meter
-	attachments    attachments
-
-	lanes     [laneCount][]*shared // waiting to be opened
-	debtors   []*user              // who have parked views
-	absent    []*user              // who have no group, but a debt
-	overspent []*subscription
-	shed      []*Group
 	unsettled []*shared       // whose subscriptions have to be looked at again
 	reseated  []*subscription // and so have these
 	reviews   []*shared       // common views that may no longer mention some of their users
 	accounts  map[*query.Plan]*account
-	damage    error    // of the copy, met while settling
-	ready     []*Group // that may have something to send
-	alarms    alarms
-	chores    alarms
-	held      []alarm       // groups that wait out the Hold, with when they began, in that order
-	crowdedAt time.Duration // when enough groups for a burst last had news
-	scratch   scratch
-	refusals  []protocol.QueryState
+	damage    error // of the copy, met while settling
+
+	migration
+	allowances
+	openings
+	schedule
+	scratch  scratch
+	refusals []protocol.QueryState
 }
 
 // Stats counts what a Hub has done.
@@ -138,108 +118,13 @@ type Arrival struct {
 	Drops  *Drops        // optional
 }
 
-// Query is one opening of a query, compiled for the group's latest claims.
-type Query struct {
-	id       uint32
-	request  query.Request
-	compiled *query.Compiled
-	by       *query.Compiler
-	err      error
-	complete bool          // the client has been told so
-	expires  time.Duration // if it was closed while dormant
-}
-
-// Compile does the part of opening a query that needs no Hub, and so may run on any goroutine.
-func Compile(u *query.User, q protocol.Query) Query {
-	out := Query{id: q.ID, by: u.Compiler}
-	if out.request, out.err = u.Request(q.Query, q.Params); out.err == nil {
-		out.Compile(u)
-	}
-	return out
-}
-
-// Compile compiles a query again, for other claims or another schema.
-func (q *Query) Compile(u *query.User) {
-	if q.err != nil && q.Weight() == 0 { // there is no request
-		return
-	}
-	q.by = u.Compiler
-	if q.request, q.err = u.Renew(q.request); q.err == nil {
-		q.compiled, q.err = guarded(func() (*query.Compiled, error) { return u.Compile(q.request) })
-	}
-}
-
-// Weight is what the query counts against MaxWeight.
-func (q *Query) Weight() int { return q.request.Weight() }
-
-// TooHeavy stands for a query that was not compiled, because those before it already weigh more than there is room for.
-func TooHeavy(id uint32) Query { return Query{id: id, err: errTooMany} }
-
-// Group is one client group on one socket.
-type Group struct {
-	// What every change and every patch touches comes first, within hotLines.
-	replica  replica
-	clock    clock
-	position protocol.Position
-	arriving *arriving // until the first patch
-	news     news
-	socket   Socket
-	era      *era
-	blocked  int // waiting subscriptions that the client counts on, which hold the group at its version
-	ended    bool
-
-	closed  []*subscription // in their grace period, the oldest first
-	waiting int             // subscriptions without their view
-	queries map[uint32]*subscription
-	dormant map[uint32]Query // until it moves on
-	client  string
-	user    *user
-	claims  query.Values
-	record  func(*Record)
-	drops   *Drops
-
-	schema, announced string // as in an Arrival
-	detained          bool   // it is blocked until it moves on
-	hurried           bool
-	scouting          bool
-
-	waitEnds    time.Duration // if it is blocked and its user is in debt
-	recordsPaid time.Duration // when it will have earned all the records that it has had
-}
-
-const hotLines = int(unsafe.Offsetof(Group{}.ended))/mapped.Line + 1
-
-// arriving is what only the first patch needs.
-type arriving struct {
-	held    *KeySet
-	settled uint64
-	loaded  func()
-	moved   *KeySet // its rows, if it comes from another hub; to the client this patch is then one like any other
-}
-
-// has reports whether the client, which holds the key of a row, holds it as it is now.
-func (a *arriving) has(rows *view.Rows, id view.RowID, version uint64) bool {
-	if header := rows.Header(id); a.moved != nil && len(a.moved.keys) > 0 {
-		return a.moved.claim(a.moved.alike(header.Sum), uint32(header.Table), rows.Bytes(id))
-	}
-	return rows.Version(id) <= version // a replica at a version holds each row as of that version
-}
-
-// news is what the next patch has to say besides rows.
-type news struct {
-	states []protocol.QueryState
-	ledger row.Row
-	claims bool
-	schema bool // it may be another than at the last patch
-}
-
 // NewHub starts at a whole version, and takes over the tick's snapshot.
 func NewHub(config Config, first store.Tick) *Hub {
 	config.ReviewSeats = cmp.Or(config.ReviewSeats, reviewSeats)
 	h := &Hub{
 		config: config, views: view.NewSet(config.Budget.View, first), version: first.Version,
 		shared: map[string]*shared{}, groups: map[string]*Group{}, users: map[string]*user{},
-		sizes: newCommons(2 * config.Budget.UserRows), weights: newCommons(MaxWeight),
+		allowances: allowances{sizes: newCommons(2 * config.Budget.UserRows), weights: newCommons(MaxWeight)},
 	}
 	h.era, h.former = newEra(config.Compiler), store.NewFormer(config.Epoch.Schema)
 	h.eras = []*era{h.era}

@@ -21,6 +21,12 @@ const (
 	laneCount
 )
 
+// openings is the part of a Hub where views wait.
+type openings struct {
+	lanes   [laneCount][]*shared
+	debtors []*user // who have parked views
+}
+
 // Worker is a kind of goroutine that opens views.
 type Worker uint8
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -21,6 +22,17 @@ const mostEras = 5
 
 // A schema is far larger than a patch, so idle groups are told of one in turn. All at once would delay commits.
 const tellEvery, tellWithin = time.Millisecond, 3 * time.Second
+
+// migration is the part of a Hub that has groups under several schemas.
+type migration struct {
+	era       *era   // the latest at a whole version
+	eras      []*era // that one, and those that have groups
+	former    *store.Former
+	urgent    []*Group // that wait to move on
+	asking    []*Group // those of them that have opened a query meanwhile
+	lingering []*Group // that have yet to be scouted for
+	scouts    []*scout
+}
 
 // era is one schema, and what is left of it.
 type era struct {

@@ -27,6 +27,14 @@ const (
 	recordEvery = time.Minute
 )
 
+// schedule is the part of a Hub that knows which groups are due.
+type schedule struct {
+	ready          []*Group // that may have something to send
+	alarms, chores alarms
+	held           []alarm       // groups that wait out the Hold, with when they began, in that order
+	crowdedAt      time.Duration // when enough groups for a burst last had news
+}
+
 // clock is when a group was last sent a patch, and when it is next due for something.
 type clock struct {
 	patched time.Duration

@@ -9,6 +9,18 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
+// allowances is the part of a Hub that shares the node out among users.
+type allowances struct {
+	sizes, weights commons // of users
+	reading        reading
+	meter          meter
+	attachments    attachments
+
+	absent    []*user // who have no group, but a debt
+	overspent []*subscription
+	shed      []*Group
+}
+
 // user is what all groups of one user share: the account of what it takes from the node.
 type user struct {
 	name     string

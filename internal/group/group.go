@@ -1,0 +1,70 @@
+package group
+
+import (
+	"time"
+	"unsafe"
+
+	"github.com/levada-sync/levada/internal/mapped"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/view"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Group is one client group on one socket.
+type Group struct {
+	// What every change and every patch touches comes first, within hotLines.
+	replica  replica
+	clock    clock
+	position protocol.Position
+	arriving *arriving // until the first patch
+	news     news
+	socket   Socket
+	era      *era
+	blocked  int // waiting subscriptions that the client counts on, which hold the group at its version
+	ended    bool
+
+	closed  []*subscription // in their grace period, the oldest first
+	waiting int             // subscriptions without their view
+	queries map[uint32]*subscription
+	dormant map[uint32]Query // until it moves on
+	client  string
+	user    *user
+	claims  query.Values
+	record  func(*Record)
+	drops   *Drops
+
+	schema, announced string // as in an Arrival
+	detained          bool   // it is blocked until it moves on
+	hurried           bool
+	scouting          bool
+
+	waitEnds    time.Duration // if it is blocked and its user is in debt
+	recordsPaid time.Duration // when it will have earned all the records that it has had
+}
+
+const hotLines = int(unsafe.Offsetof(Group{}.ended))/mapped.Line + 1
+
+// arriving is what only the first patch needs.
+type arriving struct {
+	held    *KeySet
+	settled uint64
+	loaded  func()
+	moved   *KeySet // its rows, if it comes from another hub; to the client this patch is then one like any other
+}
+
+// has reports whether the client, which holds the key of a row, holds it as it is now.
+func (a *arriving) has(rows *view.Rows, id view.RowID, version uint64) bool {
+	if header := rows.Header(id); a.moved != nil && len(a.moved.keys) > 0 {
+		return a.moved.claim(a.moved.alike(header.Sum), uint32(header.Table), rows.Bytes(id))
+	}
+	return rows.Version(id) <= version // a replica at a version holds each row as of that version
+}
+
+// news is what the next patch has to say besides rows.
+type news struct {
+	states []protocol.QueryState
+	ledger row.Row
+	claims bool
+	schema bool // it may be another than at the last patch
+}
