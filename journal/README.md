@@ -35,5 +35,6 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 310–319 | the checker: migrations, clocks, needless noes and the verdict |
 | 290–299 | the awkward workload again, and a social network |
 | 320–329 | migrations, again |
+| 330 | tests that failed by chance, and the time of `make test` |
 | 340–349 | the target, a third time: slow machines, steering, growth |
 | 360 | a fourth reading: where one hub, catch-up and drivers meet |
