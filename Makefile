@@ -18,14 +18,17 @@ dev: build postgres node_modules
 	@bin/levada dev --mutators http://127.0.0.1:$(PORT)/api/mutate $(DEV) -- \
 		node_modules/.bin/vite examples/tallyboard/app --port $(PORT)
 
-# Many tests mostly wait, so as many run at once on two cores as on thirty. The end-to-end tests run alone, as they
-# assert some times. No result is cached, as Go cannot see what the binary is. Vetting is left to make lint.
+# Many tests mostly wait, so as many run at once on two cores as on thirty. Those whose servers give up on a silent peer
+# within seconds run apart from the lab's, which can take nearly all of two cores, and the end-to-end tests run alone.
+# No result is cached, as Go cannot see what the binary is. Vetting is left to make lint.
+TIMED = /internal/(changelog|engine|follow|gateway|node|record|upstream|write)$$
 test: export LEVADA_TEST_BINARY = $(CURDIR)/bin/levada
 test: export LEVADA_PG_TEMPLATES = $(CURDIR)/.tools/postgres-templates
 test: build postgres node_modules
 	@scripts/postgres.sh 17 >/dev/null
 	@scripts/chromium.sh >/dev/null
-	go test -vet off -timeout 9m -count 1 -p 3 $$(go list ./... | grep -v /e2e)
+	go test -vet off -timeout 9m -count 1 -p 3 $$(go list ./... | grep -Ev '/e2e|$(TIMED)')
+	go test -vet off -timeout 9m -count 1 -p 3 $$(go list ./... | grep -E '$(TIMED)')
 	go test -vet off -timeout 9m -count 1 -parallel 12 ./e2e
 	npm test
 	@unshare --mount true 2>/dev/null || unshare --map-current-user --mount true 2>/dev/null || \
