@@ -216,7 +216,10 @@ func TestFillIsExactUnderWritesAndAcrossTailers(t *testing.T) {
 	}
 	forged := fmt.Sprintf("levada.fill %s %d", f.tail.Epoch().ID, f.schema.Tables[2].Birth)
 	f.exec(fmt.Sprintf("select pg_logical_emit_message(true, '%s', 'junk')", forged))
-	f.awaitSQL("count(*) = 0 from levada.fill where not ended and rows < 900")
+	f.await("most of the fill is done", func() bool {
+		f.catchUp() // a fill goes no faster than the stream is read
+		return ask[bool](f, "select count(*) = 0 from levada.fill where not ended and rows < 900")
+	})
 	stop.Store(true)
 	writer.Wait()
 	if f.verify(); !slices.ContainsFunc(f.schema.Table("t").Columns, func(c row.Column) bool { return c.Name == "r" }) {

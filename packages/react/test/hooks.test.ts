@@ -32,7 +32,8 @@ afterEach(async () => {
 
 const connect = () => page.evaluate((token) => hooks.giveToken(token), tokenFor(1));
 const text = (id: string) => expect.poll(() => page.locator(`#${id}`).allTextContents().then(String));
-const click = (name: string) => page.getByRole("button", { name }).click();
+// Suspense moves the buttons when it reveals a list, and a mouse's click is lost if that comes between down and up.
+const click = (name: string) => page.getByRole("button", { name }).dispatchEvent("click");
 
 test("Suspense waits for rows, throws a refusal, and after a reload needs no network", async () => {
   await text("list").toBe("loading");
