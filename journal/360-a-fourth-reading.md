@@ -57,3 +57,12 @@ or in steering. That is reading and random cases, not proof.
 One gap is left, from reading only. Without the event trigger, `levada.vouch` moves a sequence, which no rollback undoes,
 as the last step of the transaction that writes a late note. If its backend were ended in between, the note would be made
 again with too late a position, and the few commits before that would be shown with the old rows.
+
+A migration is also dearer than it need be where there are many tables. For each era the loop clones the schema twice,
+through JSON. With 24 cases' tables in one database and several migrations a second, that was 26 ms of the loop for each, on
+two busy cores. Under the race detector, ten a second were more than the node could follow, and clients timed out.
+
+## Afterwards
+
+Seeds 10,000,000 to 10,099,999 pass at 1123980, in 12 minutes on 6 cores: 6,056,770 replicas checked, 91,303 patches under a
+former schema, and 132,535 answers confirmed by Postgres, which was asked about every twentieth seed.
