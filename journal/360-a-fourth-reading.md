@@ -54,9 +54,10 @@ A scan's range is exact for every type, since NULL operands are folded away when
 refused. We found nothing in shelves against drivers and nudges, in routing by children against crowds, in pooled frames,
 or in steering. That is reading and random cases, not proof.
 
-One gap is left, from reading only. Without the event trigger, `levada.vouch` moves a sequence, which no rollback undoes,
+One more gap came from reading. Without the event trigger, `levada.vouch` moves a sequence, which no rollback undoes,
 as the last step of the transaction that writes a late note. If its backend were ended in between, the note would be made
-again with too late a position, and the few commits before that would be shown with the old rows.
+again with too late a position, and the few commits before that would be shown with the old rows. A test that rolls such a look back showed it.
+A look that makes a note now vouches for nothing, and is repeated once that has committed.
 
 A migration is also dearer than it need be where there are many tables. For each era the loop clones the schema twice,
 through JSON. With 24 cases' tables in one database and several migrations a second, that was 26 ms of the loop for each, on

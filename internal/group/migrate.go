@@ -55,15 +55,15 @@ func newEra(c *query.Compiler) *era {
 func (h *Hub) Compiler() *query.Compiler { return h.era.compiler }
 
 // narrow comes before a tick that leaves less of the former schemas. It closes the views that cannot run.
-func (h *Hub) narrow(migration bool) {
-	if migration {
+func (h *Hub) narrow(migrated bool) {
+	if migrated {
 		for _, s := range h.scouts {
 			h.dismiss(s)
 		}
 		h.scouts = nil
 	}
 	for _, e := range h.eras {
-		if migration || e.sieve != nil {
+		if migrated || e.sieve != nil {
 			e.left = h.former.Left(e.schema)
 			e.sieve = e.compiler.Sieve(e.left)
 			e.public.Schema, e.public.ID = e.left.Public()

@@ -294,6 +294,7 @@ end $$;
 
 -- Notes every migration that these transactions may have followed, and then lets commits up to a position be delivered.
 -- If the stamp has changed it returns all late notes, and the stamp and the relations for the next call.
+-- If it had to make a note it vouches for nothing, and returns a stamp of 0 to be called again.
 create or replace function levada.vouch(upto bigint, xids oid[], inout stamp bigint, inout watched oid[], out late jsonb)
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
@@ -313,6 +314,10 @@ begin
       union select inhrelid from pg_inherits join tree on inhparent = tree.oid)
     select oids, levada.stamp(oids) into watched, stamp from (select array_agg(oid) from tree) t(oids);
     perform levada.note(false);
+    if pg_current_xact_id_if_assigned() is not null then -- a rollback would undo the note, but not the sequence's move
+      stamp := 0;
+      return;
+    end if;
     select coalesce(jsonb_agg(l order by noted), '[]') into late from levada.late l;
   end if;
   if reached = 0 then -- anything so far may have been delivered before the crash

@@ -104,13 +104,18 @@ func (l *lookout) next(ctx context.Context, d *decoder) (message []byte, err err
 func (l *lookout) vouch(ctx context.Context, s *stretch, late *[]lateNote) error {
 	var all []lateNote
 	began := time.Now()
-	err := l.conn.QueryRow(ctx, "select * from levada.vouch($1, $2, $3, $4)", s.position, s.xids, l.stamp, l.watched).
-		Scan(&l.stamp, &l.watched, &all)
+	for again := true; again; again = l.stamp == 0 {
+		err := l.conn.QueryRow(ctx, "select * from levada.vouch($1, $2, $3, $4)", s.position, s.xids, l.stamp, l.watched).
+			Scan(&l.stamp, &l.watched, &all)
+		if err != nil {
+			return err
+		}
+	}
 	if all != nil {
 		*late = all
 	}
 	l.restEnds = time.Now().Add(min(max(restFactor*time.Since(began), leastRest), longestRest))
-	return err
+	return nil
 }
 
 // anticipate takes each late note before the first commit that may follow its migration. All commits from there to the

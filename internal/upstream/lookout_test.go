@@ -198,6 +198,19 @@ func TestNothingIsVouchedForUntilASnapshotShowsIt(t *testing.T) {
 }
 
 // The standby is older than what is installed, so it has levada.vouched only from the WAL.
+// No rollback undoes the move of a sequence.
+func TestALookThatIsCutOffVouchesForNoCommitAfterAMigration(t *testing.T) {
+	t.Parallel()
+	f := followUntriggered(t, pgtest.Database(t))
+	f.exec("update step set n = n")
+	f.verify()
+	f.tail.Close()
+	f.exec(nextStep, "update m set v = 1 where id = 1")
+	f.exec("begin; select levada.vouch((pg_current_wal_insert_lsn() - '0/0')::bigint, '{}', 0, null); rollback")
+	f.retail(TailOptions{})
+	f.stepsUpTo(0, f.heartbeat())
+}
+
 func TestAPromotedStandbyCanMintAndVouch(t *testing.T) {
 	t.Parallel()
 	for _, first := range []string{"select", "select levada.vouch(1, '{}', 0, '{}')"} {
