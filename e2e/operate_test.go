@@ -170,13 +170,15 @@ func TestAdminPortIsClosedToWebPages(t *testing.T) {
 
 func TestNodeRestartedWhilePostgresIsDownWaitsAndSaysWhy(t *testing.T) {
 	t.Parallel()
-	w := start(t, bank, devcluster.Options{})
+	w := start(t, bank.with("records_s", "1"), devcluster.Options{})
 	node, u := w.Nodes[0], w.connect(1, client.Options{})
 	notes := u.complete(teamNotes, u.team())
 	w.Postgres.Kill()
 	w.must(node.Stop())
+	before := len(node.Output())
 	w.must(node.Start())
 	write := u.write(client.Upsert("tally", client.Values{"person": 1, "n": 1}))
+	w.until("the records fail too", func() bool { return strings.Contains(node.Output()[before:], "--records") })
 
 	w.untilStatus(node, "It last said: waiting for Postgres").want(1, "connection refused", "Postgres does not answer")
 	w.levada("explain", "--admin", node.Admin, myTally).want(1, "the node is waiting for Postgres")

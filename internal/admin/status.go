@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -66,6 +67,11 @@ func (s *Server) own() NodeStatus {
 	}
 	if said := s.config.Messages.list(); !state.Ready && len(said) > 0 {
 		n.Said = said[len(said)-1].Text
+		for _, message := range said { // whatever else has failed since is only a consequence
+			if n.Phase == AwaitingPostgres && strings.HasPrefix(message.Text, string(AwaitingPostgres)) {
+				n.Said = message.Text
+			}
+		}
 	}
 	return n
 }
