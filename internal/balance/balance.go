@@ -100,7 +100,7 @@ func (p *Peers) Plan(mine Load, steered int, now time.Time) Plan {
 	} else if p.uneven.IsZero() {
 		p.uneven = now
 	}
-	places, shedding := p.belowShare(mine).places(), !p.uneven.IsZero() && now.Sub(p.uneven) >= lasting
+	places, shedding := p.belowShare(mine, now).places(), !p.uneven.IsZero() && now.Sub(p.uneven) >= lasting
 	if !mine.Open || excess <= 0 || excess+lack <= clients/50+chance(clients) || places == 0 {
 		return Plan{}
 	}

@@ -1,5 +1,7 @@
 package balance
 
+import "time"
+
 const (
 	// drainBias is how many times as many of a draining node's clients go to an empty node as to a full one.
 	drainBias = 3
@@ -19,24 +21,26 @@ type Room struct {
 
 // Room returns where this node's clients should go. As a rule that is to those that have less than their share. But
 // when a dead machine's clients come, every node has a line, and a full one can only say who has sockets left.
-func (p *Peers) Room(mine Load) Room {
-	if room := p.shorterLines(mine); room.places() > 0 {
+func (p *Peers) Room(mine Load, now time.Time) Room {
+	if room := p.shorterLines(mine, now); room.places() > 0 {
 		return room
 	}
 	if mine.Limit == 0 || float64(mine.Clients) < nearlyFull*float64(mine.Limit) {
-		if room := p.belowShare(mine); room.places() > 0 {
+		if room := p.belowShare(mine, now); room.places() > 0 {
 			return room
 		}
 	}
-	return p.room(mine, func(l Load) int { return l.Limit - l.Clients })
+	return p.room(mine, now, func(l Load) int { return l.Limit - l.Clients })
 }
 
 // Detour returns how many arrivals should go on to a shorter line before the next news. A crowd divides itself equally,
 // but is served only when the slowest node is through.
-func (p *Peers) Detour(mine Load) int { return p.shorterLines(mine).places() / (len(p.heard) + 1) }
+func (p *Peers) Detour(mine Load, now time.Time) int {
+	return p.shorterLines(mine, now).places() / (len(p.heard) + 1)
+}
 
-func (p *Peers) shorterLines(mine Load) Room {
-	return p.room(mine, func(l Load) int {
+func (p *Peers) shorterLines(mine Load, now time.Time) Room {
+	return p.room(mine, now, func(l Load) int {
 		theirs := shorterBy * float64(l.Waiting+lineDoubt)
 		if mine.Pace > 0 && l.Pace > 0 { // which stands for the machine's speed; a mean of load times swings tenfold
 			theirs *= float64(mine.Pace) / float64(l.Pace)
@@ -50,9 +54,9 @@ func (p *Peers) shorterLines(mine Load) Room {
 
 // belowShare gives every other node some places if this one is not open. Its clients then leave faster than a few could
 // load them.
-func (p *Peers) belowShare(mine Load) Room {
+func (p *Peers) belowShare(mine Load, now time.Time) Room {
 	shares := p.shares(mine)
-	return p.room(mine, func(l Load) int {
+	return p.room(mine, now, func(l Load) int {
 		switch {
 		case l.Strained || l.Waiting > longLine:
 			return 0
@@ -63,9 +67,11 @@ func (p *Peers) belowShare(mine Load) Room {
 	})
 }
 
-func (p *Peers) room(mine Load, placesOf func(Load) int) (room Room) {
+// room leaves out a node whose report is overdue. It may be the dead one, whose last line was the shortest of all.
+func (p *Peers) room(mine Load, now time.Time, placesOf func(Load) int) (room Room) {
+	oldest := now.Add(-p.Gap() * 5 / 4)
 	for _, r := range p.heard {
-		if places := placesOf(r.Load); r.Open && places > 0 {
+		if places := placesOf(r.Load); r.Open && places > 0 && r.at.After(oldest) {
 			host := r.Host
 			if host == mine.Host { // a load balancer's
 				host = ""

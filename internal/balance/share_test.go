@@ -46,7 +46,7 @@ func (f *fleet) run(span time.Duration) {
 
 func (f *fleet) round(i, arriving int) {
 	mine := &f.loads[i]
-	plan, room := f.peers[i].Plan(*mine, f.lately[i], f.now), f.peers[i].Room(*mine)
+	plan, room := f.peers[i].Plan(*mine, f.lately[i], f.now), f.peers[i].Room(*mine, f.now)
 	f.lately[i] = min(plan.Steer, arriving)
 	f.steered, f.shed = f.steered+f.lately[i], f.shed+plan.Shed
 	mine.Clients += arriving

@@ -90,10 +90,10 @@ func (b *balancer) look(now time.Time, round bool) {
 		b.gateway.Steer(plan.Steer)
 		b.gateway.Shed(plan.Shed)
 	}
-	if detour := b.peers.Detour(past); !b.options.NoBalance && (detour > 0 || b.detouring) {
+	if detour := b.peers.Detour(past, now); !b.options.NoBalance && (detour > 0 || b.detouring) {
 		b.gateway.Steer(detour)
 		b.detouring = detour > 0
 	}
-	room := b.peers.Room(past)
+	room := b.peers.Room(past, now)
 	b.gateway.SendTo(func() string { return room.Pick(mathrand.Float64()) })
 }
