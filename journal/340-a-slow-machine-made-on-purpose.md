@@ -37,3 +37,4 @@ nearly doubled the p99 of other commits in a burst's second on quiet machines, f
 
 **Choice** (`8752f2f`). A long lane is put in order of addresses, 1,024 sockets at a time. That should also help behind proxies and load
 balancers, which we have not tried. **Clients that each have their own address gain nothing,** so a part of our figures is owed to having only 14 machines of clients.
+On the quiet machines at `09d3abe`, the p99 was 251 ms with it, and 273 in a shorter run without.
