@@ -32,8 +32,8 @@ func (w *Writer) policyFor(schema *row.Schema) (*policy, error) {
 	return p, nil
 }
 
-// confirm returns nil if the policy is still the node's once that has passed every commit made so far. Until then, what
-// Postgres could not run may only be behind a migration.
+// confirm returns nil if the policy is still the node's once that has passed every commit made so far. Until then, a
+// write that does not fit the node's schema, or Postgres's, may only be on the other side of a migration.
 func (w *Writer) confirm(ctx context.Context, p pending, used *policy) error {
 	if w.config.Version == nil {
 		return nil

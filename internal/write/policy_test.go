@@ -38,6 +38,26 @@ func TestAMigrationThatTheNodeHasNotHeardOfRejectsNoWrite(t *testing.T) {
 	f.want("SELECT rejected->0->>'code' FROM levada.ledger", "bad_write")
 }
 
+func TestAWriteMayNameAColumnThatTheNodeHasNotHeardOf(t *testing.T) {
+	f := newFixture(t)
+	earlier, err := row.ParseSchema(bytes.ReplaceAll(testSchema.Text(), []byte(`"title"`), []byte(`"name"`)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var schema atomic.Pointer[row.Schema]
+	schema.Store(earlier)
+	w := f.node(Config{Version: func() uint64 { schema.Store(testSchema); return math.MaxUint64 }})
+	for i, column := range []string{"title", "absent"} {
+		write := ops(uint64(i+1), `{"update": "doc", "row": {"id": 1, "`+column+`": "kept"}}`)
+		p := pending{write: write, claims: personOne, schema: schema.Load}
+		if refusal := w.settle(t.Context(), ticket{client: "a", issued: time.Now(), id: write.ID}, p); refusal != nil {
+			t.Fatal(refusal)
+		}
+	}
+	f.want("SELECT title FROM doc WHERE id = 1", "kept")
+	f.want("SELECT jsonb_array_length(rejected) FROM levada.ledger", "1")
+}
+
 // The node hears of each configuration only once the write has been turned back twice.
 func TestAWriteWaitsForTheRulesThatAreInForce(t *testing.T) {
 	f := newFixture(t)

@@ -130,13 +130,13 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 		return outcome{retry: err}
 	}
 	statements, rejection := policy.compile(t, p.write.Ops, p.claims)
-	if rejection != nil {
-		return outcome{rejection: rejection}
+	o, misfit := outcome{rejection: rejection}, rejection != nil && rejection.Code == protocol.BadWrite
+	if rejection == nil {
+		r := w.pool.run(ctx, attempt{statements: statements, schema: policy.schema, patient: patient, user: p.user()})
+		o = judge(statements, r)
+		misfit = o.rejection != nil && misfits(r.err)
 	}
-	a := attempt{statements: statements, schema: policy.schema, patient: patient, user: p.user()}
-	r := w.pool.run(ctx, a)
-	o := judge(statements, r)
-	if o.rejection != nil && misfits(r.err) {
+	if misfit {
 		if err := w.confirm(ctx, p, policy); err != nil {
 			return outcome{retry: err}
 		}
