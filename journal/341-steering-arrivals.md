@@ -43,7 +43,7 @@ We did not measure these apart.
 machine, which hid that. A dead node's last report is kept for 6 s, and shows no line at all. So it got the clients that were sent on, and each waited out a dial of 3 s.
 That, and not only the swinging mean, is probably why equal nodes had been sending thousands away.
 
-The fix is to name no node whose report is overdue by a quarter of a round. With it, three deaths took 10.3, 11.8 and 10.7 s, and one with the slow machine 19.1 s, with the others' p99 at 583 ms.
-The steady p99 of that run was 378 ms, and its longest hot row 1,298. The fix has not landed. For quick machines, then, all this is worth a second at most, and a spare took 20.5 s against 20.7.
+The fix (`20492c8`) is to name no node whose report is overdue by a quarter of a round. With it, three deaths took 10.3, 11.8 and 10.7 s, and one with the slow machine 19.1 s, with the others' p99 at 583 ms.
+The steady p99 of that run was 378 ms, and its longest hot row 1,298. For quick machines, then, all this is worth a second at most, and a spare took 20.5 s against 20.7.
 
 **Not tried:** noticing a death sooner. Clients that are busy could be promised quicker beats, but the last to notice would still take 4.8 s.
