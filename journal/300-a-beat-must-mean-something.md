@@ -30,12 +30,17 @@ a close every second; 14 to 20 of them shared four cores.
 The last step costs a system call for each write and can delay a patch, so it is only for a node that has also been stopped for 100 ms
 three times in a row or so. One pause does not count.
 
+With all three, 21 long runs of Quaydesk and a third workload passed, on new seeds; 12 of them four at a time, as when 9 of 12 had failed. In none did frames go on for over 1.4 s
+after a drop was due.
+
 **Wrong guesses.**
 
 - *That a second of patience would do no harm.* The first four runs with it all failed. But I had eight runs on four cores just then, and
   in the two of Quaydesk old patches arrived in a steady stream, at other times for each client: the lab's own clients were seconds behind. Of five later
   ones, four passed and one fell short of its rates. I took the patience out all the same, since a client waits 4.8 s by itself.
 - *That twelve passes in a row showed it mended.* They were of the first step, three at a time, and two came within 0.3 s of the limit.
+- *That taking a node for starved by mistake would be harmless.* On a busy machine a small healthy node is. A socket with 4 KiB held counted as busy, so its group
+  never sent the drop that it was held for, and it was closed. The suite found that (64e9726).
 
 **Left.** This is no proof: a process can be frozen between looking at a socket and writing to it. And a node that is at work can still be late with a drop,
 by one long tick, or while it holds a group for a huge transaction or a migration. We chose that over disconnecting.

@@ -43,3 +43,7 @@ With `hostile` and `lurking`, the same way:
 | after | 95 | 128 | 149 | 100 | 1.04 |
 
 The profile of the second has nothing large left but the shares that are meant: 0.29 of a core opening views, and 0.15 compiling.
+
+**Beside a larger load,** 10,000 clients on the same two cores, twice the attackers took the node from 0.39 cores to 1.53. Commits, opens, writes and the hot row
+kept within 620 ms, but first loads took 3.3 s at p99, against a median of 36 ms. About a hundred clients were waiting in the first seconds, when all attackers begin at once,
+each with its own allowance unspent. That is my reading; I did not trace it, and it is not mended.
