@@ -11,6 +11,7 @@ cores, beside busy loops, shuffled, with 32 threads and with the race detector. 
 | No epoch could start after a failover | An unlogged sequence is a page of zeros on a promoted standby, in Postgres 15.18 and 17.10, unless the standby happened to flush it. | the tailer | 2bbeaaa |
 | The heap was not in its mapping, 1 in 400 | Reading the list of mappings grew the heap, and the list's own address was looked up in it. None in 2,000 afterwards. | the node, harmlessly | 6a84a17 |
 | The status did not say why a node waited | The collector of records wakes at a random time, and its warning displaced the one about Postgres. | the node | 4a9acd5 |
+| A folder was still locked after its server had closed | Another test was starting a process, which holds every open file until its exec. The log and the copy now unlock before they close. Seen once; the cause is from reading. | the node, harmlessly | |
 | A run had no figure for cores | The monitor read every process once for each Postgres server on the machine. | the lab | 231ba52 |
 | "Wiping the log had no effect" | A dropped slot counted as recovered once the nodes were current, which they could be in the old epoch. Seen once; the cause is from its logs. | the lab | 42fdc27 |
 | The hot row reached 59 of 60 | A client was being replaced. | the test | 0f9fa91 |

@@ -125,6 +125,8 @@ func (s *Server) Close() {
 	s.cancel()
 	<-s.done
 	s.stop()
+	// A child that is between its fork and its exec would keep the lock of a file that is merely closed.
+	_ = unix.Flock(int(s.lock.Fd()), unix.LOCK_UN)
 	s.lock.Close()
 }
 

@@ -98,3 +98,17 @@ func TestServerStartsAgainOnceAFullDiskHasRoom(t *testing.T) {
 		}
 	}
 }
+
+// A child has its parent's open files from its fork until its exec, and their locks with them.
+func TestClosedServerLeavesNoLockWithAChild(t *testing.T) {
+	config := ServerConfig{Dir: t.TempDir(), Logger: quiet}
+	for range 2 {
+		server, err := StartServer(config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		inherited, _ := syscall.Dup(int(server.lock.Fd()))
+		defer syscall.Close(inherited)
+		server.Close()
+	}
+}

@@ -287,5 +287,7 @@ func (s *Store) Close() (err error) {
 		}
 	}
 	s.set(Origin{}, nil, nil)
+	// A child that is between its fork and its exec would keep the lock of a file that is merely closed.
+	_ = unix.Flock(int(s.lock.Fd()), unix.LOCK_UN)
 	return errors.Join(err, s.lock.Close())
 }
