@@ -37,4 +37,5 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 320–329 | migrations, again |
 | 330 | tests that failed by chance, and the time of `make test` |
 | 340–349 | the target, a third time: slow machines, steering, growth |
+| 350 | every case against the baseline |
 | 360 | a fourth reading: where one hub, catch-up and drivers meet |
