@@ -39,3 +39,4 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 340–349 | the target, a third time: slow machines, steering, growth |
 | 350 | every case against the baseline |
 | 360 | a fourth reading: where one hub, catch-up and drivers meet |
+| 370 | the third last check |
