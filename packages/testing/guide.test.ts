@@ -124,6 +124,8 @@ test("the guide leads to a live list and a mutator", { timeout: 300_000 }, async
   for (const title of ["Typed here", "x".repeat(61)]) {
     await page.getByRole("textbox").fill(title);
     await page.keyboard.press("Enter");
+    // React empties the form in a later task, and with it whatever has been typed by then.
+    await expect.poll(() => page.getByRole("textbox").inputValue()).toBe("");
   }
   await expect.poll(() => alerts).toEqual([expect.stringContaining("todo_title_check")]);
   await expect.poll(shown).toEqual(["Typed here (Ada)", "Changed in psql (Ada)"]);
