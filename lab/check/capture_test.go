@@ -55,6 +55,18 @@ func TestEveryTypeAndKindOfChangeIsReplayed(t *testing.T) {
 	}
 }
 
+func TestAKeyWithPaddingNamesTheSameRowEverywhere(t *testing.T) {
+	t.Parallel()
+	const codes = `CREATE TABLE code (id char(5) PRIMARY KEY, v int); INSERT INTO code VALUES ('a', 1), ('a b', 2)`
+	f := newForger(t, pgtest.Database(t, ledgerSQL, codes), `{"code": {"read": true}}`)
+	f.connect(`{}`, protocol.Query{ID: 1, Query: []byte(`{"from": "code"}`)})
+	f.commit(`UPDATE code SET v = v + 1`)
+	f.patch(states(protocol.Complete, 1), f.rows("code: true"))
+	if r := f.finish(); !r.Passed() || r.CheckedRows == 0 {
+		t.Fatal(r)
+	}
+}
+
 // These bytes were worked out by hand from docs/protocol.md; the other tests only go there and back.
 func TestCellsAreAsDocumented(t *testing.T) {
 	for _, test := range []struct{ kind, literal, cell, text string }{

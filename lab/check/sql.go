@@ -67,7 +67,13 @@ func (s source) tag() string {
 	return tagOf(s.table, key)
 }
 
+// tagOf leaves out the padding of a char(n), which Postgres's rows have and a replica's lack.
 func tagOf(t *table, key []string) string {
+	for i, position := range t.Key {
+		if t.Columns[position].Type.Name == "bpchar" {
+			key[i] += "::text"
+		}
+	}
 	return fmt.Sprintf("(%s || ROW(%s)::text)", quote(t.Name), strings.Join(key, ", "))
 }
 
