@@ -3,6 +3,7 @@ package devcluster
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -213,6 +214,9 @@ func (p *Process) ready(ctx context.Context) bool {
 	switch p.Role {
 	case Node:
 		var body json.RawMessage
+		if slices.Contains(p.Args, "--listen-cert") {
+			return getJSON(ctx, "https://"+p.Addr+"/ready", &body) == nil
+		}
 		return getJSON(ctx, "http://"+p.Addr+"/ready", &body) == nil
 	case Log:
 		conn, err := net.DialTimeout("tcp", p.Addr, time.Second)
@@ -228,7 +232,10 @@ func (p *Process) Stats(ctx context.Context) (map[string]int64, error) {
 	return stats, err
 }
 
-var httpClient = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+// httpClient trusts any certificate: it only asks our own children how they are.
+var httpClient = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{
+	DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true},
+}}
 
 func getJSON(ctx context.Context, url string, body any) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)

@@ -43,7 +43,7 @@ type crowd struct {
 	clock     *measure.Clock
 	tally     *measure.Tally
 	timeline  *timeline
-	dialer    net.Dialer
+	dialer    *dialer
 	prober    *http.Client
 	histories string // a folder
 	schemas   sync.Map
@@ -67,9 +67,9 @@ func Clients(ctx context.Context, link *part.Link, share *part.Assignment, sourc
 	defer cancel()
 	c := &crowd{
 		ctx: ctx, share: share, plan: share.Plan, clock: link.Clock, tally: measure.NewTally(),
-		dialer: newDialer(source),
-		prober: &http.Client{Timeout: time.Second, Transport: &http.Transport{MaxConnsPerHost: 8}},
+		dialer: newDialer(source, share.Plan.Authority),
 	}
+	c.prober = c.dialer.prober()
 	var err error
 	if c.histories, err = os.MkdirTemp("", "levada-histories-"); err != nil {
 		return nil, err

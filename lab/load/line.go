@@ -2,9 +2,12 @@ package load
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,7 +57,7 @@ func (l *line) dial(ctx context.Context, network, addr string) (net.Conn, error)
 		return nil, errors.Join(errOffline, raw.Close())
 	}
 	l.conns = append(l.conns, conn)
-	return conn, nil
+	return l.crowd.dialer.secure(conn, addr), nil
 }
 
 func (l *line) isOffline() bool {
@@ -105,11 +108,47 @@ func (c *lineConn) Close() error {
 	return c.Conn.Close()
 }
 
-// newDialer sends no keep-alives: the node's beats do that job.
-func newDialer(source net.IP) net.Dialer {
-	dialer := net.Dialer{KeepAlive: -1}
-	if source != nil {
-		dialer.LocalAddr, dialer.Control = &net.TCPAddr{IP: source}, pickPortLate
-	}
-	return dialer
+// dialer opens the connections of one load process.
+type dialer struct {
+	net.Dialer
+	trusted *x509.CertPool // nil without TLS
 }
+
+// newDialer sends no keep-alives: the node's beats do that job.
+func newDialer(source net.IP, authority []byte) *dialer {
+	d := &dialer{Dialer: net.Dialer{KeepAlive: -1}}
+	if source != nil {
+		d.LocalAddr, d.Control = &net.TCPAddr{IP: source}, pickPortLate
+	}
+	if authority != nil {
+		d.trusted = x509.NewCertPool()
+		d.trusted.AppendCertsFromPEM(authority)
+	}
+	return d
+}
+
+// secure puts TLS over a connection, if the nodes ask for that. Its records are as long as a browser's.
+func (d *dialer) secure(conn net.Conn, addr string) net.Conn {
+	if d.trusted == nil {
+		return conn
+	}
+	host, _, _ := net.SplitHostPort(addr)
+	return secured{tls.Client(conn, &tls.Config{RootCAs: d.trusted, ServerName: host, DynamicRecordSizingDisabled: true})}
+}
+
+// prober asks nodes whether they are ready.
+func (d *dialer) prober() *http.Client {
+	dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+		if err != nil {
+			return nil, err
+		}
+		return d.secure(conn, addr), nil
+	}
+	return &http.Client{Timeout: time.Second, Transport: &http.Transport{MaxConnsPerHost: 8, DialContext: dial}}
+}
+
+type secured struct{ *tls.Conn }
+
+// Close does not wait to say goodbye to a node that may not be reading.
+func (s secured) Close() error { return s.NetConn().Close() }

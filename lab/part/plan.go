@@ -48,6 +48,8 @@ type Plan struct {
 	Nodes    []string
 	Spares   []string // if any, they get every connection of a client that has lost its node
 	Secret   string   // signs the clients' tokens
+
+	Authority []byte // if the nodes take clients over TLS, the certificate to trust, in PEM form
 }
 
 // NewPlan works out the sizes and rates. The caller fills in the addresses.

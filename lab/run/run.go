@@ -41,6 +41,7 @@ type Options struct {
 	NodeCores   int
 	LogServers  int
 	Embedded    bool     // the one node holds the log and tails, and records go in the app's database
+	TLS         bool     // between clients and nodes
 	NodeArgs    []string // further flags of each node
 	Env         []string // for every process of Levada
 	Config      []byte   // a JSON object whose fields are added to the configuration
@@ -148,7 +149,10 @@ func (r *runner) prepare() (err error) {
 		Workload: r.Workload, Data: r.Shape.Data, Shelf: cmp.Or(r.Shelf, filepath.Join(r.dir, "shelf")),
 		Log: slog.Default(),
 	}
-	return os.Chmod(r.dir, 0o755) // for Postgres, which may run as another user
+	if r.TLS {
+		err = r.certify()
+	}
+	return errors.Join(err, os.Chmod(r.dir, 0o755)) // for Postgres, which may run as another user
 }
 
 // load is the part of the run that needs the cluster.
