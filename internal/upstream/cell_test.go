@@ -3,6 +3,7 @@ package upstream
 import (
 	"bytes"
 	"cmp"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -80,6 +81,8 @@ const (
 	randomTimestamp = "timestamp '2000-01-01' + (random() - 0.5) * 2 ^ (random() * 57) * interval '1 us'"
 )
 
+var valueSeed = flag.Uint64("value-seed", 1, "for the random values of each type")
+
 func TestEveryTypeIsExactAndOrderedAsInPostgres(t *testing.T) {
 	url := pgtest.Database(t, customTypes)
 	conn := pgtest.Connect(t, url)
@@ -89,9 +92,7 @@ func TestEveryTypeIsExactAndOrderedAsInPostgres(t *testing.T) {
 		pgtest.Exec(t, url, fmt.Sprintf("create table of.%q (id serial primary key, v %s)", c.name, c.name))
 	}
 	f := follow(t, url, tables(names...))
-	seed := rand.Float64()
-	t.Log("seed", seed)
-	_, err := conn.Exec(f.ctx, "select setseed($1)", seed)
+	_, err := conn.Exec(f.ctx, "select setseed($1)", rand.New(rand.NewPCG(*valueSeed, 0)).Float64())
 	f.must(err)
 	for _, c := range typeCases {
 		_, err := conn.Exec(f.ctx,
@@ -151,8 +152,9 @@ func (f *fixture) checkOrder(conn *pgx.Conn, table *row.Table, cells map[int64]r
 	rows, _ := conn.Query(f.ctx, fmt.Sprintf("select id, rank() over (order by %s) from of.%q", order, sqlType(table)))
 	ranked, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct{ ID, Rank int64 }])
 	f.must(err)
+	random := rand.New(rand.NewPCG(*valueSeed, 1))
 	for i, a := range ranked {
-		for _, b := range append(slices.Clone(ranked[max(i-2, 0):i+1]), ranked[rand.N(len(ranked))]) {
+		for _, b := range append(slices.Clone(ranked[max(i-2, 0):i+1]), ranked[random.IntN(len(ranked))]) {
 			x, y, want := cells[a.ID], cells[b.ID], cmp.Compare(a.Rank, b.Rank)
 			if t.Compare(x, y) != want || t.Equal(x, y) != (want == 0) ||
 				bytes.Compare(t.AppendSortKey(nil, x, false), t.AppendSortKey(nil, y, false)) != want ||
