@@ -152,6 +152,7 @@ func (c *crowd) finish(resets int) {
 				c.Fatalf("person %d, write %d: %v; its sockets ended with %s", p.person, i+1, err, p.closed())
 			}
 		}
+		p.untilVisible()
 		total += len(p.writes)
 		applied := c.value("SELECT array_agg(n ORDER BY id) FROM audit WHERE person = $1", p.person)
 		if want := c.value("SELECT array_agg(n) FROM generate_series(1, $1) n", len(p.writes)); applied != want {

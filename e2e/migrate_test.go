@@ -193,6 +193,7 @@ func TestARuleThatAMigrationBreaksFailsClosedUntilItIsMended(t *testing.T) {
 	}
 	w.apply(bank.but(`"where": ["person"`, `"where": ["who"`))
 	w.must(write.Wait(w.ctx()))
+	u.untilVisible()
 	u.agree(notes, teamNotesSQL, 1)
 }
 

@@ -259,6 +259,18 @@ func (u *user) write(ops ...client.Op) *client.Write {
 func (u *user) save(ops ...client.Op) {
 	u.world.Helper()
 	u.world.must(u.write(ops...).Wait(u.world.ctx()))
+	u.untilVisible()
+}
+
+// untilVisible must come between a write's being settled and a look at Postgres, which streams a commit a moment
+// before its queries see it.
+func (u *user) untilVisible() {
+	u.world.Helper()
+	const sql = "SELECT coalesce(max(last), 0) >= $2 FROM levada.ledger WHERE client = $1"
+	s := u.Snapshot()
+	u.world.until("Postgres shows the settled writes", func() bool {
+		return u.world.value(sql, s.Client, s.LastWrite-uint64(s.Pending)) == "true"
+	})
 }
 
 func (u *user) await(what string, holds func(*client.Snapshot) bool) {

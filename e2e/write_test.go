@@ -45,6 +45,7 @@ func TestWritesAreSettledThroughTheLog(t *testing.T) {
 			t.Errorf("write %d gave %q, want %q", i+1, got, cases[i].want)
 		}
 	}
+	u.untilVisible()
 	got := w.value("SELECT string_agg(id || body, ' ' ORDER BY id) FROM note WHERE id > 400 OR id = 1")
 	if got != "1001newer 1004last" {
 		t.Errorf("Postgres has %q", got)
@@ -73,6 +74,7 @@ func TestWritesMadeOfflineSurviveTheClientAndApplyOnce(t *testing.T) {
 	w.restart(w.Nodes[0])
 	u = w.connect(1, options)
 	u.await("its writes are settled", func(s *client.Snapshot) bool { return s.Live && s.Pending == 0 })
+	u.untilVisible()
 	if got := w.value("SELECT count(*) = 50 AND bool_and(n = place) FROM " +
 		"(SELECT n, rank() OVER (ORDER BY id) AS place FROM audit) a"); got != "true" {
 		t.Errorf("these were applied: %s", w.value("SELECT array_agg(n ORDER BY id) FROM audit"))

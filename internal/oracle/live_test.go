@@ -141,6 +141,11 @@ func (r *liveRun) commit(ops []Op, by *liveClient) {
 	w, err := by.client.Write(write...)
 	must(err)
 	must(w.Wait(r.ctx))
+	// Postgres streams a commit a moment before its queries see it, and the next commit may change these rows.
+	const sql = "SELECT coalesce(max(last), 0) >= $2 FROM levada.ledger WHERE client = $1"
+	for s, visible := by.client.Snapshot(), false; !visible; {
+		must(r.conn.QueryRow(r.ctx, sql, s.Client, s.LastWrite).Scan(&visible))
+	}
 	r.locked(func() { r.counts["writes"]++ })
 }
 
