@@ -1,8 +1,11 @@
 import { defineConfig } from "vitest/config";
+import { LastWords } from "./packages/testing/reporter.ts";
 
 export default defineConfig({
   test: {
     include: ["{packages,examples}/**/*.test.{ts,tsx}"],
+    setupFiles: ["packages/testing/setup.ts"],
+    reporters: ["default", new LastWords()],
     // The files mostly wait for servers and browsers, so several run at once even on two cores.
     maxWorkers: 3,
     testTimeout: 120_000,

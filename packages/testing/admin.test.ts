@@ -26,7 +26,7 @@ test("the admin page follows its node, and shows what clients sent as text", asy
   await shown("#refusals").toContain("<b>bold</b>");
   await shown(".plot:has-text('WAL') p").toMatch(/iB\s*kept/);
   await shown("#nodes").toContain(addr.split(":")[1]);
-  expect(await page.locator(".plot:has(path.line)").count()).toBe(8);
+  await expect.poll(() => page.locator(".plot:has(path.line)").count()).toBe(8);
   expect(await page.locator("body").innerText()).not.toMatch(/undefined|NaN/);
   expect(trouble).toEqual([]);
 

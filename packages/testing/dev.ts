@@ -3,18 +3,29 @@ import { execFileSync, spawn, type SpawnOptions } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
+import { existsSync, readFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
+import { keepLogs, keepOutput, keepPages } from "./clues.ts";
+import { shakePages } from "./shake.ts";
 
 export const root = fileURLToPath(new URL("../..", import.meta.url));
 export const binary = process.env.LEVADA_TEST_BINARY ?? `${root}bin/levada`;
 export const secret = "levada-dev-secret-for-loopback-only";
 
+/** Ports that the kernel does not give out by itself. */
+function portSpan(): [from: number, to: number] {
+  const file = "/proc/sys/net/ipv4/ip_local_port_range";
+  const [first = 32_000, last = 0] = existsSync(file) ? readFileSync(file, "utf8").split(/\s+/).map(Number) : [];
+  if (first >= 13_000) return [11_000, Math.min(first, 32_000)];
+  return last < 63_536 ? [Math.max(last + 1, 11_000), 65_536] : [11_000, 32_000];
+}
+
 /** Reserves a port for as long as this process lives, by the same rule as internal/ports, which gives the reasons. */
 export async function freePort(): Promise<number> {
   for (let tries = 0; tries < 1000; tries++) {
-    const port = randomInt(11_000, 32_000);
+    const port = randomInt(...portSpan());
     const hold = createSocket("udp4").unref();
     try {
       await once(hold.bind(port, "127.0.0.1"), "listening");
@@ -37,6 +48,7 @@ export async function start(command: string, args: string[], ready: RegExp, opti
   const child = spawn("sh", ["-c", leash, "sh", command, ...args], { ...options, detached: true, stdio: "pipe" });
   const ended = once(child, "close");
   let output = "";
+  keepOutput(args.at(-1)!.trim().slice(0, 30), () => output);
   await new Promise<void>((resolve, reject) => {
     const hear = (chunk: Buffer) => ready.test((output += chunk.toString())) && resolve();
     child.stdout.on("data", hear);
@@ -67,10 +79,12 @@ export async function startDev({ nodes = 0, scale = 0.0005, traffic = false, mut
   const flags = [`--nodes=${nodes}`, `--scale=${scale}`, `--no-traffic=${!traffic}`, `--mutators=${mutators}`];
   const dev = await start(binary, ["dev", "--port=0", ...flags], /Ctrl-C/);
   const greeting = dev.output();
+  const files = /files +(\S+)/.exec(greeting)![1]!;
+  keepLogs(files);
   return {
     ...dev,
     upstream: /postgres +(\S+)/.exec(greeting)![1]!,
-    files: /files +(\S+)/.exec(greeting)![1]!,
+    files,
     nodes: [...greeting.matchAll(/ws:\/\/(\S+)\/sync .* pid (\d+)/g)].map(([, addr, pid]) => ({
       addr: addr!,
       pid: Number(pid),
@@ -80,6 +94,9 @@ export async function startDev({ nodes = 0, scale = 0.0005, traffic = false, mut
 
 export const chromiumPath = () => execFileSync(`${root}scripts/chromium.sh`, { encoding: "utf8" }).trim();
 
-export function launchChromium() {
-  return chromium.launch({ executablePath: chromiumPath() });
+export async function launchChromium() {
+  const browser = await chromium.launch({ executablePath: chromiumPath() });
+  keepPages(browser);
+  shakePages(browser);
+  return browser;
 }

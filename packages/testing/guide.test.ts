@@ -8,6 +8,9 @@ import pg from "pg";
 import { expect, onTestFinished, test } from "vitest";
 import { binary, freePort, launchChromium, root, start, startDev } from "./dev.ts";
 
+/** The guide names few versions. With this, a release of any package that it installs cannot change the outcome. */
+const PACKAGES_AS_OF = "2027-01-01";
+
 interface Block {
   readonly language: string;
   /** A file's name, or `keep-running`. */
@@ -47,6 +50,8 @@ class Reader {
       ([name]) => !/^(npm_(?!config_registry)|NODE_ENV|VITEST)/.test(name),
     );
     this.#env = { ...Object.fromEntries(own), LEVADA: folder, DATABASE_URL: url, npm_config_prefer_offline: "true" };
+    this.#env.npm_config_before = PACKAGES_AS_OF;
+    this.#env.npm_config_audit = this.#env.npm_config_update_notifier = "false";
     this.#env.LEVADA_ADMIN = "127.0.0.1:0";
     this.#cwd = folder;
     this.#db = db;

@@ -35,7 +35,7 @@ describe("a reload", () => {
     await expect.poll(() => Promise.all([added(page), added(second)])).toEqual([6, 6]);
     await second.close();
     await load(page, { cutOff: true });
-    expect([await added(page), await status(page)]).toEqual([6, expect.not.objectContaining({ storageError: {} })]);
+    expect([await added(page), (await status(page)).storageError]).toEqual([6, undefined]);
     await rig().sql("ALTER TABLE issue DROP added");
   });
 
@@ -89,6 +89,7 @@ describe("tabs", () => {
     expect([await a.evaluate(() => tab.openSockets), await b.evaluate(() => tab.openSockets)]).toEqual([1, 0]);
     expect((await shown(a, 2)).issues).toBe(30);
     await setOffline(b, true);
+    await expect.poll(() => status(a)).toMatchObject({ connection: "offline" });
     await b.evaluate(() => Promise.all([tab.comment(1, 100, "from b"), tab.comment(2, 100, "forged", 2)]));
     await expect.poll(() => texts(a)).toContain("forged");
     await setOffline(b, false);
@@ -104,6 +105,7 @@ describe("tabs", () => {
     const [a, b] = [await open(), await open({ project: 2 })];
     await setOffline(a, true);
     await a.evaluate(() => tab.comment(1, 200, "orphan"));
+    await expect.poll(() => status(b)).toMatchObject({ connection: "offline" });
     const crashed = a.waitForEvent("crash");
     (await a.context().newCDPSession(a)).send("Page.crash").catch(() => {});
     await crashed;
@@ -153,7 +155,7 @@ describe("tabs", () => {
     const ids = await applied();
     expect(new Set(ids).size).toBe(ids.length);
     expect(ids).toEqual(expect.arrayContaining(queued));
-    for (const page of pages) expect(await texts(page)).toHaveLength(30 + ids.length);
+    for (const page of pages) await expect.poll(() => texts(page)).toHaveLength(30 + ids.length);
   });
 
   test("of two users share nothing, and logging out wipes just that user, in every tab", async () => {
@@ -161,6 +163,7 @@ describe("tabs", () => {
     expect(await other.evaluate(() => tab.client.inspect())).toMatchObject({ rows: 30, leader: true });
     await setOffline(a, true);
     await a.evaluate(() => tab.comment(1, 100, "unsent"));
+    await expect.poll(() => status(b)).toMatchObject({ connection: "offline" });
     await b.evaluate(() => tab.client.logout());
     for (const page of [a, b]) {
       await expect.poll(() => status(page)).toMatchObject({ connection: "stopped", error: { code: "logged_out" } });
@@ -298,10 +301,8 @@ describe("storage", () => {
       storage: "device",
       storageError: { message: expect.stringMatching(/damaged/) },
     });
-    expect(await page.evaluate(() => [tab.everShown.has("ISSUE 7"), tab.everShown.has("issue 7")])).toEqual([
-      false,
-      true,
-    ]);
+    await expect.poll(() => texts(page)).toContain("issue 7");
+    expect(await page.evaluate(() => tab.everShown.has("ISSUE 7"))).toBe(false);
     expect(await applied()).toEqual(["1", "2"]);
   });
 

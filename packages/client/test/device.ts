@@ -32,6 +32,7 @@ export function setUpDevice() {
   afterAll(() => Promise.all([browser.close(), rig.stop(), site.close()]));
   beforeEach(async () => {
     await rig.sql("DELETE FROM comment; DELETE FROM audit");
+    await rig.caughtUp();
     errors = [];
     device = await browser.newContext();
     device.on("weberror", (error) => errors.push(error.error()));

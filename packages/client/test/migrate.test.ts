@@ -1,4 +1,5 @@
 /** Migrations, against a real node and a real Postgres. */
+import pg from "pg";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
 import { createClient, defineSchema, queries } from "../src/index.ts";
@@ -43,6 +44,18 @@ function connect() {
   return { client, seen, watch };
 }
 
+/** Runs a statement that rewrites the issues, and keeps them from being read again until the returned function is called. */
+async function rewriteAndHold(statement: string) {
+  const [writer, holder] = [new pg.Client(rig.upstream), new pg.Client(rig.upstream)];
+  await Promise.all([writer.connect(), holder.connect()]);
+  await writer.query(`BEGIN; ${statement}`);
+  const held = holder.query("BEGIN; LOCK issue");
+  await expect.poll(() => rig.sql("SELECT mode FROM pg_locks WHERE NOT granted")).toContain("AccessExclusiveLock");
+  await writer.query("COMMIT");
+  await Promise.all([held, writer.end()]);
+  return () => holder.end();
+}
+
 test("columns come and go on one socket, and only the queries that name them fail", async () => {
   const { client, seen, watch } = connect();
   const [issue, people] = [watch(q.issue.where("id", "=", 100).one()), watch(q.person)];
@@ -57,7 +70,9 @@ test("columns come and go on one socket, and only the queries that name them fai
   await expect.poll(() => starred.current).toMatchObject({ data: [{ id: 100n }], status: "complete" });
   const states: string[] = [];
   starred.subscribe(({ status, reason }) => states.push(reason?.code ?? status));
-  await rig.sql("ALTER TABLE issue ALTER stars TYPE int USING stars - 1");
+  const release = await rewriteAndHold("ALTER TABLE issue ALTER stars TYPE int USING stars - 1");
+  await expect.poll(() => states).toEqual(["migrating"]);
+  await release();
   await expect.poll(() => starred.current).toMatchObject({ data: [{ stars: 0 }], status: "complete" });
   expect(states).toEqual(["migrating", "complete"]);
 

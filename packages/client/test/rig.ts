@@ -3,6 +3,8 @@ import { spawn } from "node:child_process";
 import { createHmac } from "node:crypto";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
+import { expect } from "vitest";
+import { keepLogs } from "../../testing/clues.ts";
 import { binary, root } from "../../testing/dev.ts";
 import { claim, defineRules } from "../src/index.ts";
 import { schema } from "./tracker.ts";
@@ -38,6 +40,12 @@ const rules = defineRules(schema, {
   comment: { read: true, write: (c) => c.test("author_id", "=", claim("sub")) },
 });
 
+interface Started {
+  readonly addresses: string[];
+  readonly upstream: string;
+  readonly files: string;
+}
+
 export type Rig = Awaited<ReturnType<typeof startRig>>;
 
 /** Tables that `sql` makes must be named in `more`, and are open to all. */
@@ -60,8 +68,11 @@ export async function startRig(options: { sql: string; nodes?: number; more?: st
     tables: Object.fromEntries([...Object.keys(schema), ...more].map((name) => [name, {}])),
     rules: { ...rules, ...Object.fromEntries(more.map((name) => [name, { read: true, write: true }])) },
   };
+  const { addresses, upstream, files } = await ask<Started>({ do: "start", binary, sql: tables + sql, nodes, config });
+  keepLogs(files);
   return {
-    addresses: await ask<string[]>({ do: "start", binary, sql: tables + sql, nodes, config }),
+    addresses,
+    upstream,
     ask,
     /** Puts the first configuration in force, with further tables and other rules. */
     apply: (tables: object, rules: object) =>
@@ -70,6 +81,15 @@ export async function startRig(options: { sql: string; nodes?: number; more?: st
         config: { ...config, tables: { ...config.tables, ...tables }, rules: { ...config.rules, ...rules } },
       }),
     sql: (sql: string) => ask<string[]>({ do: "sql", sql }),
+    /** Waits until every node has all that is committed. A new client may otherwise be shown an earlier version. */
+    async caughtUp() {
+      const touch = "UPDATE person SET name = name WHERE id = 100 RETURNING pg_current_wal_insert_lsn() - '0/0'";
+      const [position] = await ask<string[]>({ do: "sql", sql: touch });
+      for (const address of addresses) {
+        const version = async () => (await (await fetch(`http://${address}/ready`)).json()).version;
+        await expect.poll(version).toBeGreaterThan(Number(position));
+      }
+    },
     async stop() {
       child.stdin.end();
       await once(child, "exit");

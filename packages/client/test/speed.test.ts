@@ -36,6 +36,8 @@ async function measurePatches(page: Page, rig: Rig, patches: number, gapMs: numb
   const before = await busy();
   await rig.sql(`DO $$ BEGIN FOR i IN 1..${patches} LOOP
     UPDATE issue SET updated_at = now() WHERE id = i * 37 % 10000; COMMIT; PERFORM pg_sleep(${gapMs / 1000}); END LOOP; END $$`);
+  await rig.caughtUp();
+  await expect.poll(() => page.evaluate(() => bench.delays.length)).toBeGreaterThan(0);
   const busyMs = ((await busy()) - before) * 1000;
   // On a busy machine a node merges some commits, which makes each patch dearer.
   const [delays, work] = await page.evaluate(() => [bench.delays.splice(0), bench.work.splice(0)] as const);
@@ -57,7 +59,8 @@ test("with 50,000 rows: opening, patching and reloading", async ({ annotate }) =
   const browser = await chromium.launchPersistentContext(profile, { executablePath: chromiumPath() });
   onTestFinished(async () => {
     await Promise.all([browser.close(), rig.stop(), site.close()]);
-    await rm(profile, { recursive: true });
+    // Chromium's helpers can outlive it, and write there for a moment more.
+    await rm(profile, { recursive: true, maxRetries: 20 });
   });
   const page = await browser.newPage();
   await page.goto(`${site.url}script.js`);

@@ -53,6 +53,9 @@ test("Suspense does not wait for a network that is not there", async () => {
 test("a change renders only the row that changed", async () => {
   await connect();
   await text("list").toContain("issue 4");
+  // StrictMode repeats the effects of a mount in a later task, but before it renders any change.
+  await rig.sql("UPDATE issue SET title = 'mounted' WHERE id = 101");
+  await text("list").toContain("mounted");
   await page.evaluate(() => (hooks.notes.rendered = []));
   await rig.sql("UPDATE issue SET title = 'renamed' WHERE id = 102");
   await text("list").toContain("renamed");
@@ -61,6 +64,7 @@ test("a change renders only the row that changed", async () => {
 
 test("a transition does not tear when the replica changes during it", async () => {
   await connect();
+  await text("list").toContain("issue 4");
   await page.evaluate(async () => {
     await hooks.client.fetch({ ast: { from: "issue", where: ["id", "=", 200] } });
     hooks.client.setOffline(true);

@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { encodeArgs, queries, type Mutator } from "@levada/client";
 import pg from "pg";
-import { afterAll, beforeAll, beforeEach, expect, test } from "vitest";
+import { afterAll, beforeAll, beforeEach, expect, test, vi } from "vitest";
 import { schema } from "../../../internal/typescript/testdata/shop.ts";
 import { freePort, root, secret, startDev, type Dev } from "../../testing/dev.ts";
 import { createMutatorHandler, RetryLater, sql, toNodeHandler, type HandlerOptions } from "../src/index.ts";
@@ -26,11 +26,12 @@ beforeAll(async () => {
 
 beforeEach(async () => {
   await pool.query("TRUNCATE users, levada.ledger CASCADE; INSERT INTO users (id, large) VALUES (1, 0), (2, 0)");
-  return () => expect(pool.idleCount).toBe(pool.totalCount);
+  return () => vi.waitFor(() => expect(pool.idleCount).toBe(pool.totalCount), 60_000);
 });
 
 afterAll(async () => {
-  await pool?.end();
+  // A pool has ended before its sockets have, and Postgres may yet tell those that it is stopping.
+  await pool?.on("error", () => {}).end();
   await dev?.stop();
 });
 
@@ -166,6 +167,7 @@ test.each<[string, Mutator<Shop, unknown>]>([
 
 test("an error that reaches a discarded connection late does not end the process", async () => {
   const own = new pg.Pool({ connectionString: dev.upstream });
+  await own.query("SELECT"); // so that the second is not spent on connecting
   let connection!: pg.PoolClient;
   own.on("acquire", (client) => (connection = client));
   expect(

@@ -45,6 +45,7 @@ test("two users see each other's work", async () => {
   const his = await Tab.open(await newDevice(), ben, "/project/2/board");
   const column = (tab: Tab, name: string) => tab.page.getByRole("region", { name });
 
+  for (const tab of [hers, his]) await column(tab, "In review").locator("ul[aria-busy=false]").waitFor();
   await hers.page.keyboard.press("c");
   await hers.page.getByPlaceholder("Issue title").fill("Water the plants");
   await hers.page.keyboard.press("Enter");
@@ -88,7 +89,8 @@ test("two tabs share one socket and their pending writes, and either may die", a
   const device = await newDevice();
   const first = await Tab.open(device, ada, path);
   const second = await Tab.open(device, ada, path);
-  expect([first.sockets.size, second.sockets.size]).toEqual([1, 0]);
+  for (const tab of [first, second]) await tab.page.getByText("No comments yet").waitFor();
+  await expect.poll(() => [first.sockets.size, second.sockets.size]).toEqual([1, 0]);
 
   await second.button("Go offline").click();
   await expect.poll(first.panel).toMatch(/^Offline/);
@@ -120,6 +122,7 @@ test("offline writes survive a reload that reaches no node, and apply once", asy
   await tab.pick(/^Status/, "Done");
   await world.sql("UPDATE issue SET title = 'Renamed meanwhile' WHERE id = $1", id);
   await expect.poll(tab.panel).toMatch(/Pending\s+2\s/);
+  await expect.poll(tab.storedWrites).toBe(2);
 
   await tab.page.reload();
   await expect.poll(tab.comments).toEqual(["On a train"]);
@@ -154,9 +157,9 @@ test("a rejected write is taken back, and never shows again", async () => {
   await expect.poll(headlines(sibling)).toEqual(["Everyone gets Friday off", "Ben is in charge"]);
 
   await tab.button("Go online").click();
-  await expect
-    .poll(tab.toasts)
-    .toEqual([expect.stringContaining("Only an admin"), expect.stringContaining("not allowed")]);
+  await expect.poll(tab.toasts).toHaveLength(2);
+  const toasts = await tab.toasts();
+  for (const text of ["Only an admin", "not allowed"]) expect(toasts).toContainEqual(expect.stringContaining(text));
   for (const each of [tab, sibling]) await expect.poll(headlines(each)).toEqual(before);
 
   await sibling.page.close();
@@ -186,7 +189,7 @@ test("users on one device share nothing, and a wipe leaves nothing", async () =>
   await tab.page.getByLabel("Title").waitFor();
 
   await device.routeWebSocket(/\/sync/, (socket) => socket.close());
-  await tab.pick("Switch user", "Wipe");
+  await Promise.all([tab.page.waitForEvent("load"), tab.pick("Switch user", "Wipe")]);
   await tab.page.getByText("Not on this device yet").waitFor();
   await expect.poll(tab.panel).toMatch(/Rows held\s+0\s/);
 });
@@ -196,6 +199,7 @@ test("when its node dies, a tab moves to another, and what it had sent applies o
   const tab = await Tab.open(await newDevice(), ada, path);
   await tab.comment("Before");
   await expect.poll(() => savedComments(id)).toEqual(["Before"]);
+  await expect.poll(() => tab.sockets.size).toBe(1);
   const [socket] = tab.sockets;
   const doomed = world.dev.nodes.find(({ addr }) => addr === socket!.host)!;
 
@@ -209,7 +213,7 @@ test("when its node dies, a tab moves to another, and what it had sent applies o
   await tab.comment("After");
 
   await tab.settled();
-  expect([...tab.sockets].map(({ host }) => host === doomed.addr)).toEqual([false]);
+  await expect.poll(() => [...tab.sockets].map(({ host }) => host === doomed.addr)).toEqual([false]);
   expect(await savedComments(id)).toEqual(["After", "During", "Before"]);
   expect(await tab.comments()).toEqual(["After", "During", "Before"]);
   expect(await tab.toasts()).toEqual([]);

@@ -46,6 +46,14 @@ export async function startWorld(options: DevOptions) {
   };
 }
 
+/** A toast goes away after a few seconds, so each is noted when it comes. */
+function noteToasts() {
+  const toasts = new Set<Element>();
+  Object.assign(globalThis, { toasts });
+  const note = () => document.querySelectorAll("[data-sonner-toast]").forEach((toast) => toasts.add(toast));
+  new MutationObserver(note).observe(document, { subtree: true, childList: true });
+}
+
 export class Tab {
   readonly page: Page;
   /** The nodes to which this tab has a socket. */
@@ -67,6 +75,7 @@ export class Tab {
 
   static async open(device: BrowserContext, user: number, path: string) {
     const tab = new Tab(await device.newPage());
+    await tab.page.addInitScript(noteToasts);
     await tab.page.goto(`${path}?user=${user}`);
     await tab.settled();
     return tab;
@@ -89,13 +98,23 @@ export class Tab {
 
   readonly comments = () => this.page.locator(".comment p").allTextContents();
   readonly panel = () => this.page.getByRole("region", { name: "Sync" }).innerText();
-  readonly toasts = () => this.page.locator("[data-sonner-toast]").allTextContents();
+  /** All since the page was loaded, in no order. */
+  readonly toasts = () => this.page.evaluate<string[]>("[...toasts].map((toast) => toast.textContent)");
   readonly headline = () => this.page.locator(".company p").textContent();
 
   /** The ids of the issues that are listed, in order. */
   issues(within: Page | Locator = this.page) {
     return within.locator("a.cover").evaluateAll((links) => links.map((a) => a.getAttribute("href")!.split("/")[2]));
   }
+
+  /** The panel counts a write as pending from when it is made, which is a moment before it would survive a reload. */
+  readonly storedWrites = () =>
+    this.page.evaluate(async () => {
+      const result = <T>(request: IDBRequest<T>) =>
+        new Promise<T>((done) => (request.onsuccess = () => done(request.result)));
+      const db = await result(indexedDB.open((await indexedDB.databases())[0]!.name!));
+      return result(db.transaction("writes").objectStore("writes").count()).finally(() => db.close());
+    });
 
   async settled() {
     await expect.poll(this.panel).toMatch(/^Live.*Pending\s+0\s/s);

@@ -98,7 +98,7 @@ func (r *rig) do(ctx context.Context, q request) (value any, err error) {
 
 func (r *rig) captureDir() string { return filepath.Join(r.cluster.Dir, "capture") }
 
-func (r *rig) start(ctx context.Context, q request) (addrs []string, err error) {
+func (r *rig) start(ctx context.Context, q request) (started map[string]any, err error) {
 	var config struct{ Rules json.RawMessage }
 	if err := json.Unmarshal(q.Config, &config); err != nil {
 		return nil, err
@@ -114,7 +114,7 @@ func (r *rig) start(ctx context.Context, q request) (addrs []string, err error) 
 	if err != nil {
 		return nil, err
 	}
-	return r.cluster.Addrs(), nil
+	return map[string]any{"addresses": r.cluster.Addrs(), "upstream": r.cluster.Upstream, "files": r.cluster.Dir}, nil
 }
 
 // sql runs statements, and returns the first column of the last one's rows, as text.
