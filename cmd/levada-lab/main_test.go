@@ -178,7 +178,7 @@ func TestPartsApart(t *testing.T) {
 		for _, part := range []string{"clients", "clients", "writers", "mark nothing"} {
 			background(t, part+observer, 0)
 		}
-		r := passing(t, fmt.Sprintf("observe --workload %s --seconds 2 --warmup 0 --load-processes 2 --full-clients 6 "+
+		r := passing(t, fmt.Sprintf("observe --workload %s --seconds 5 --warmup 0 --load-processes 2 --full-clients 6 "+
 			"--churn 0 --states 100 --listen %s --upstream %s --replay %s --addrs %s --admins %s --secret %s --dir %s",
 			odd, addr, urls[0], replay, node.Addr, node.Admin, secret, t.TempDir()))
 		if r.Misses != 0 || r.HotRowClients != 60 || r.Failure == nil || r.Failure.Windows[0].Name != "nothing" {

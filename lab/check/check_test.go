@@ -95,8 +95,13 @@ func (s story) beat(count int, receivedEvery time.Duration) {
 // closeOne makes the client a slow reader, which must not be blamed on the node.
 func (s story) closeOne() {
 	s.recorder.Throttled()
-	if s.flaw != "open query dropped" {
-		s.send(&protocol.Close{IDs: []uint32{2}})
+	switch frame := must(protocol.Marshal(&protocol.Close{IDs: []uint32{2}})); s.flaw {
+	case "open query dropped":
+	case "close never leaves":
+		s.recorder.Queued(1, frame)
+	default:
+		s.recorder.Queued(1, frame)
+		s.recorder.Left(frame)
 	}
 	switch s.flaw {
 	case "grace cut short":
@@ -105,7 +110,7 @@ func (s story) closeOne() {
 	default:
 		s.beat(10, 10*time.Second)
 	}
-	if s.flaw != "endless grace" {
+	if s.flaw != "endless grace" && s.flaw != "close never leaves" {
 		s.patch(states(protocol.Dropped, 2), s.notes("2, 3", nil))
 	}
 }
@@ -117,7 +122,7 @@ const (
 )
 
 func (s story) window() map[string]*heldRow {
-	return s.notes("2, 3", map[string]string{"endless grace": "2, 3, 5"})
+	return s.notes("2, 3", map[string]string{"endless grace": "2, 3, 5", "close never leaves": "2, 3, 5"})
 }
 
 func (s story) beRejected() {
@@ -219,6 +224,7 @@ func TestEachMistakeIsNamed(t *testing.T) {
 		{"leaked row", OnlyReadable, "Note(9)", []Promise{RightAnswers}},
 		{"unneeded row", OnlyNeeded, "Note(3)", nil},
 		{"endless grace", GraceEnds, "", nil},
+		{"close never leaves", GraceEnds, "", nil},
 		{"late drop", GraceEnds, "", nil},
 		{"grace cut short", GraceEnds, "", nil},
 		{"open query dropped", QueriesAnswered, "", nil},

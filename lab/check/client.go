@@ -93,6 +93,8 @@ func (c *client) take(event *history.Event) error {
 	switch event.Kind {
 	case history.Sent, history.Received:
 		return c.frame(event)
+	case history.Left:
+		return c.left(event.Message)
 	case history.Dialed:
 		c.dialed = event.Addr
 	case history.Throttled:
@@ -140,7 +142,7 @@ func (c *client) frame(event *history.Event) error {
 	case *protocol.Open:
 		c.socket.open(m.Queries, &c.queries)
 	case *protocol.Close:
-		c.close(m.IDs)
+		c.close(m.IDs, event.Queued)
 	case *protocol.Beat:
 		c.socket.clock.beat()
 	case *protocol.Token:

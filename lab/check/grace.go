@@ -1,8 +1,11 @@
 package check
 
 import (
+	"encoding/json"
 	"slices"
 	"time"
+
+	"github.com/levada-sync/levada/protocol"
 )
 
 // Clocks and queues blur the ends of a grace period, and of a hindrance, by this much.
@@ -21,7 +24,8 @@ type Hindrance struct {
 // closing is a query's grace period.
 type closing struct {
 	sent    time.Time // zero while the query is open
-	heard   time.Time // when the node read the close; on a healthy link, that is when it was sent
+	heard   time.Time // when the node read the close; on a healthy link, that is when it left
+	queued  bool      // it has not left the client yet
 	opens   int       // how many queries the socket had opened by then
 	overdue time.Time // when the node made its first frame after the grace period
 }
@@ -59,29 +63,48 @@ func (c *client) hindered(from, to time.Time) (Hindrance, bool) {
 	return c.config.Hindrances[i], true
 }
 
-func (c *client) close(ids []uint32) {
+// heard returns when the node gets what leaves the client now.
+func (c *client) heard() time.Time {
 	heard := c.now
 	for h, met := c.hindered(heard, heard.Add(linkBlur)); met; h, met = c.hindered(heard, heard.Add(linkBlur)) {
 		heard = h.To
 	}
+	return heard
+}
+
+func (c *client) close(ids []uint32, queued bool) {
 	for _, id := range ids {
 		if q := c.socket.queries[id]; q != nil && q.closed.sent.IsZero() {
-			q.closed = closing{sent: c.now, heard: heard, opens: c.socket.opens}
+			q.closed = closing{sent: c.now, heard: c.heard(), queued: queued, opens: c.socket.opens}
 		}
 	}
+}
+
+// left needs no socket's number: an id is used once, and a later socket has none that was closed.
+func (c *client) left(message json.RawMessage) error {
+	var m protocol.Close
+	if err := json.Unmarshal(message, &m); err != nil || c.socket == nil {
+		return err
+	}
+	for _, id := range m.IDs {
+		if q := c.socket.queries[id]; q != nil && q.closed.queued {
+			q.closed.heard, q.closed.queued = c.heard(), false
+		}
+	}
+	return nil
 }
 
 // answered notes that the node has read an opening, and so every close that was sent before it.
 func (c *client) answered(opened *opening) {
 	for _, q := range c.socket.queries {
-		if q.closed.opens < opened.number && c.now.Before(q.closed.heard) {
-			q.closed.heard = c.now
+		if q.closed.opens < opened.number && (q.closed.queued || c.now.Before(q.closed.heard)) {
+			q.closed.heard, q.closed.queued = c.now, false
 		}
 	}
 }
 
 // checkGrace blames a node only for time in which it was making frames, since a fault may delay anything. At the end
-// there are no faults, and the client has read all that was sent.
+// there are no faults, and the client has read all that was sent, and must have sent all that it had queued.
 func (c *client) checkGrace(atEnd bool) {
 	if !c.socket.patched { // nothing is synced yet
 		return
@@ -92,7 +115,7 @@ func (c *client) checkGrace(atEnd bool) {
 	}
 	for id, q := range c.socket.queries {
 		due := q.closed.heard.Add(c.socket.grace)
-		if q.closed.sent.IsZero() || now.Before(due) || c.current.complete[id] == nil {
+		if q.closed.sent.IsZero() || q.closed.queued && !atEnd || now.Before(due) || c.current.complete[id] == nil {
 			continue
 		}
 		if atEnd {

@@ -15,9 +15,13 @@ func TestALateDropIsExcusedOnlyByTheLabsOwnHindrance(t *testing.T) {
 		throttled  bool
 		behind     float64 // how old the commit of each frame is
 		answered   float64 // when a later opening is answered, if it is
+		left       float64 // when the close leaves the client, if that is recorded
 		last       float64 // the last frame in which the drop may still be missing
 	}{
 		"a healthy link":                  {last: 20},
+		"a close that leaves late":        {left: 6, last: 26},
+		"one that leaves into a cut":      {left: 6, hindrances: cut("a", 5, 9), last: 29},
+		"one that was heard sooner":       {left: 6, answered: 2, last: 22},
 		"a node that is behind":           {behind: 30, last: 20},
 		"a slow reader":                   {throttled: true, behind: 30, last: 50},
 		"a close that is held up":         {hindrances: cut("a", -1, 6), last: 26},
@@ -38,12 +42,15 @@ func TestALateDropIsExcusedOnlyByTheLabsOwnHindrance(t *testing.T) {
 			socket: &socket{addr: "a", patched: true, grace: 15 * time.Second, opens: 1,
 				queries: map[uint32]*opening{1: {number: 1}, 2: later}},
 		}
-		client.close([]uint32{1})
+		client.close([]uint32{1}, c.left > 0)
 		second := 0.0
 		for k.findings.result.ViolationCount == 0 && second < 100 {
 			second++
 			if client.now = at(second); second == c.answered {
 				client.answered(later)
+			}
+			if second == c.left && client.left([]byte(`{"type": "close", "ids": [1]}`)) != nil {
+				t.Fatal("a close could not be read")
 			}
 			client.socket.clock.patch(at(second - c.behind))
 			client.checkGrace(false)
@@ -67,7 +74,7 @@ func TestALateDropToAClientThatLagsMakesTheCheckInvalid(t *testing.T) {
 			checker: k, now: at(0), lagged: at(c.lagged), current: &state{complete: map[uint32]*asked{1: {}}},
 			socket: &socket{patched: true, grace: 15 * time.Second, queries: map[uint32]*opening{1: {}}},
 		}
-		client.close([]uint32{1})
+		client.close([]uint32{1}, false)
 		client.socket.clock.patch(at(c.committed))
 		for _, second := range []int{15, 21} {
 			client.now = at(second)

@@ -130,8 +130,9 @@ func (s *Script) leastSeconds() (seconds int) {
 // inTurn gives each fault the time that it needs, and an equal part of what is left over.
 func (s *Script) inTurn(ctx context.Context, stage *Stage) error {
 	spare := (stage.length - time.Duration(s.leastSeconds())*time.Second) / time.Duration(len(s.faults))
-	for _, f := range s.faults {
+	for i, f := range s.faults {
 		turn := stage.next(time.Duration(f.least)*time.Second + spare)
+		turn.last = i == len(s.faults)-1
 		if err := f.inject(ctx, turn); err != nil {
 			return err
 		}
@@ -149,7 +150,7 @@ func (s *Script) Judge(r *report.Report) []string {
 	}
 	problems := s.ledger.problems
 	if s.rig.frozeLong.Load() && r.Check != nil && r.Check.ByPromise[check.GraceEnds] > 0 {
-		problems = append(problems, "a node was frozen for over a second at a time, as happens on a busy machine")
+		problems = append(problems, "a node was frozen for over a second at a time, as so light a load calls for")
 	}
 	for i, injury := range s.ledger.sorted() {
 		w := r.Failure.Windows[i]

@@ -22,11 +22,13 @@ func slowClients(ctx context.Context, s *Stage) error {
 
 func onlyTheSlowWaited(r *report.Report) error {
 	const boundMS = 1000
-	switch {
+	switch others := r.Generators.SteadyCommitMS; {
 	case r.UnhealthyCommitMS.Max < boundMS:
 		return errors.New("the fault had no effect: no slow client was a second late")
-	case r.CommitMS.Samples == 0 || r.CommitMS.P99 > boundMS:
-		return fmt.Errorf("beside the slow clients, the others waited %.0f ms at p99", r.CommitMS.P99)
+	case 2*r.Generators.StoodStillS > r.Seconds:
+		return errors.New("the lab or Postgres stood still in most seconds, so the others' waits show nothing")
+	case others.Samples == 0 || others.P99 > boundMS:
+		return fmt.Errorf("beside the slow clients, the others waited %.0f ms at p99", others.P99)
 	}
 	return nil
 }
@@ -37,8 +39,8 @@ const (
 	searchStep     = 2 * time.Second
 	dutyPeriod     = 100 * time.Millisecond
 	leastRun       = time.Millisecond
-	// On a busy machine a short sleep is long, and the freeze that pays for it can last seconds. That is no slow
-	// processor any more, but a pause, in which the node can hear nothing.
+	// A longer freeze is no slow processor any more, but a pause, in which the node can hear nothing. So a run that
+	// the lab was late to end is paid for over several.
 	deafFreeze = time.Second
 )
 
@@ -79,11 +81,15 @@ func (s *Stage) starve(
 		answer <- max(behind, time.Since(asked).Milliseconds())
 	}()
 	on := max(leastRun, time.Duration(share*float64(dutyPeriod)))
-	for len(answer) == 0 {
+	payFor := func(run time.Duration) time.Duration { return time.Duration(float64(run) * (1/share - 1)) }
+	longest := min(length, max(deafFreeze, payFor(on)))
+	for owed := time.Duration(0); len(answer) == 0; {
 		resumed := time.Now()
 		time.Sleep(on)
 		node.Pause()
-		off := min(length, time.Duration(float64(time.Since(resumed))*(1/share-1)))
+		owed += payFor(time.Since(resumed))
+		off := min(owed, longest)
+		owed -= off
 		measure.Sleep(ctx, off)
 		node.Resume()
 		if off > deafFreeze {

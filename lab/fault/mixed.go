@@ -60,7 +60,7 @@ func together(names []string) (all fault, err error) {
 // lane returns the stage for another goroutine.
 func (s *Stage) lane() *Stage {
 	lane := *s
-	lane.random = rand.New(rand.NewPCG(s.random.Uint64(), 0))
+	lane.random, lane.last = rand.New(rand.NewPCG(s.random.Uint64(), 0)), false
 	return &lane
 }
 

@@ -99,7 +99,7 @@ func wipeNode(ctx context.Context, s *Stage) error {
 func rollingRestart(ctx context.Context, s *Stage) error {
 	for i, node := range s.Nodes {
 		var drained proof
-		if stat(ctx, "clients", node) >= leastClients {
+		if s.served(ctx, node) >= leastClients {
 			drained = droppedClients
 		}
 		at := 0.2 + 0.6*float64(i)/float64(len(s.Nodes))

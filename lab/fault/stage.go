@@ -14,6 +14,7 @@ import (
 	"github.com/levada-sync/levada/internal/devcluster"
 	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/lab/observe"
 	"github.com/levada-sync/levada/lab/part"
 )
 
@@ -22,7 +23,7 @@ const (
 	proofPatience = 2 * time.Minute  // for an injury to show, whatever others overlap it
 	pollGap       = 100 * time.Millisecond
 
-	// leastClients is how many a node must have for some to be healthy, and so to be counted when they are dropped.
+	// leastClients is how many a node must have for some to be there still when it is injured.
 	leastClients = 5
 )
 
@@ -32,11 +33,13 @@ type Stage struct {
 	*rig
 	ledger *ledger
 
+	load   observe.Load
 	clock  *measure.Clock
 	start  measure.Time
 	length time.Duration
 	random *rand.Rand // belongs to the goroutine that injects
 
+	last       bool         // the load is needed only until the end of this span
 	lastChance measure.Time // if set, a fault that has had to wait until then is left out
 }
 
@@ -63,11 +66,11 @@ func (l *ledger) sorted() []*injury {
 
 // Play injects the faults now, and returns the injuries once the nodes have recovered from them all.
 func (s *Script) Play(
-	ctx context.Context, cluster *devcluster.Cluster, plan *part.Plan, clock *measure.Clock,
+	ctx context.Context, cluster *devcluster.Cluster, plan *part.Plan, load observe.Load,
 ) (marks []part.Fault, _ []check.Hindrance, err error) {
 	stage := &Stage{
 		Cluster: cluster, rig: &s.rig, ledger: &s.ledger,
-		clock: clock, start: clock.Now(), length: time.Duration(plan.Seconds) * time.Second,
+		load: load, clock: load.Clock, start: load.Clock.Now(), length: time.Duration(plan.Seconds) * time.Second,
 		random: rand.New(rand.NewPCG(uint64(plan.Seed), 0)),
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -77,7 +80,7 @@ func (s *Script) Play(
 	} else {
 		err = s.inTurn(ctx, stage)
 	}
-	if err != nil {
+	if load.Release(); err != nil {
 		cancel()
 	}
 	s.ledger.watchers.Wait()
@@ -102,6 +105,9 @@ func (s *Stage) next(length time.Duration) *Stage {
 // At waits until this share of the span has passed.
 func (s *Stage) At(ctx context.Context, share float64) error {
 	measure.Sleep(ctx, s.clock.Until(s.start.Add(time.Duration(share*float64(s.length)))))
+	if share == 1 && s.last {
+		s.load.Release()
+	}
 	return context.Cause(ctx)
 }
 
@@ -115,12 +121,26 @@ func (s *Stage) PickNode(ctx context.Context) *devcluster.Process {
 	if s.firstOnly {
 		return s.Nodes[0]
 	}
-	idle := func(p *devcluster.Process) bool { return stat(ctx, "clients", p) < leastClients }
+	idle := func(p *devcluster.Process) bool { return s.served(ctx, p) < leastClients }
 	busy := slices.DeleteFunc(slices.Clone(s.Nodes), idle)
 	if len(busy) == 0 {
 		busy = s.Nodes
 	}
 	return busy[s.random.IntN(len(busy))]
+}
+
+// served returns how many healthy clients a node has. Its own count has attackers, and after a pause or a cut those
+// that have left it. The load's may be a second old.
+func (s *Stage) served(ctx context.Context, node *devcluster.Process) int {
+	return min(int(stat(ctx, "clients", node)), s.load.Healthy(s.dialedAs(node)))
+}
+
+// dialedAs returns the address that clients have for a node.
+func (s *Stage) dialedAs(node *devcluster.Process) string {
+	if wires := s.clientWires[node]; wires != nil {
+		return wires[0].listener.Addr().String()
+	}
+	return node.Addr
 }
 
 // Injure waits for a share of the span, and then marks a failure window. That stays open until do has returned, every
@@ -151,10 +171,7 @@ func (s *Stage) Injure(ctx context.Context, at float64, name string, proof proof
 
 // hindered tells the checker that a node could not hear its clients, or they it, from then until now.
 func (s *Stage) hindered(node *devcluster.Process, from measure.Time) {
-	h := check.Hindrance{Addr: node.Addr, From: from.Wall(), To: s.clock.Now().Wall()}
-	for _, w := range s.clientWires[node] {
-		h.Addr = w.listener.Addr().String()
-	}
+	h := check.Hindrance{Addr: s.dialedAs(node), From: from.Wall(), To: s.clock.Now().Wall()}
 	s.ledger.mu.Lock()
 	defer s.ledger.mu.Unlock()
 	s.ledger.hindrances = append(s.ledger.hindrances, h)

@@ -35,6 +35,7 @@ const (
 	Ended    Kind = "ended"    // Stayed: the last event
 
 	// These only explain a late end of a grace period, so a history may leave them out.
+	Left      Kind = "left"      // Message: a close that was Sent with Queued has now been written to the socket
 	Dialed    Kind = "dialed"    // Addr: the next hello goes there
 	Throttled Kind = "throttled" // from here on, the client reads slowly on purpose
 	Lagged    Kind = "lagged"    // the next frame may have lain unread for over a second, as the client was busy
@@ -59,6 +60,7 @@ type Event struct {
 	Message json.RawMessage `json:"message,omitempty"` // a text frame
 	Patch   []byte          `json:"patch,omitempty"`   // a binary frame, in base64
 	Addr    string          `json:"addr,omitempty"`
+	Queued  bool            `json:"queued,omitempty"` // a close is on its way only from its Left on
 
 	// Write counts the app's writes from 1. It equals the protocol's write id until the client becomes a new group.
 	// In Showed it is the last write that had been made when the answer was computed.

@@ -53,6 +53,14 @@ func (r *Recorder) Sent(socket int, frame []byte) {
 	r.record(&Event{Kind: Sent, Socket: socket, Message: frame})
 }
 
+// Queued is Sent for a client that will call Left for each close.
+func (r *Recorder) Queued(socket int, frame []byte) {
+	r.record(&Event{Kind: Sent, Socket: socket, Message: frame, Queued: true})
+}
+
+// Left records that a close has been written to the socket.
+func (r *Recorder) Left(frame []byte) { r.record(&Event{Kind: Left, Message: frame}) }
+
 // Received records a frame that is about to be applied.
 func (r *Recorder) Received(socket int, binary bool, frame []byte) {
 	if binary {

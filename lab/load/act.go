@@ -23,11 +23,8 @@ const (
 	actStreams     = 1 << 39 // sets the generators' draws apart from the users'
 )
 
-// act makes the writes, the churn and the scenarios from the schedule's start to its end.
-func (c *crowd) act(ctx context.Context, schedule part.Schedule) {
-	measure.Sleep(ctx, c.clock.Until(schedule.Start.Start()))
-	ctx, cancel := context.WithTimeout(ctx, c.clock.Until(schedule.To.Start()))
-	defer cancel()
+// act makes the writes, the churn and the scenarios until ctx ends.
+func (c *crowd) act(ctx context.Context) {
 	share := float64(len(c.seats)) / float64(c.plan.Clients)
 	var actors sync.WaitGroup
 	for i, write := range c.workload.ClientWrites {
@@ -71,7 +68,7 @@ func (c *crowd) write(ctx context.Context, write *workload.ClientWrite, rate flo
 	workload.Arrivals(ctx, func() float64 { return random.ExpFloat64() / rate }, func(due time.Time) {
 		for range drawsForWriter {
 			if c.seats[random.IntN(len(c.seats))].Load().write(write, c.clock.At(due)) {
-				c.tally.Add(measure.ClientWrites, c.clock.Now(), 1)
+				c.tally.Add(measure.ClientWrites, c.clock.At(due), 1)
 				return
 			}
 		}
@@ -93,11 +90,11 @@ func (c *crowd) churn(ctx context.Context, rate float64) {
 			if err := c.seat(seat, c.clock.At(due), measure.FirstLoad, func() {}); err != nil {
 				c.miss(measure.NeverLoaded, c.clock.At(due), err)
 			}
-			c.tally.Add(measure.Arrivals, c.clock.Now(), 1)
+			c.tally.Add(measure.Arrivals, c.clock.At(due), 1)
 			return
 		}
 		c.miss(measure.NeverLoaded, c.clock.At(due), "no client was idle enough to give up its place")
-		c.tally.Add(measure.Arrivals, c.clock.Now(), 1)
+		c.tally.Add(measure.Arrivals, c.clock.At(due), 1)
 	})
 }
 

@@ -59,6 +59,7 @@ type crowd struct {
 	bytes      atomic.Int64
 	patches    atomic.Int64
 	lastMiss   atomic.Value // a string
+	healthy    sync.Map     // for each node's address, an *atomic.Int64 of the live users that have no scenario
 }
 
 // Clients is the work of a load process. Its sockets come from the source address, if that is not nil.
@@ -90,7 +91,7 @@ func Clients(ctx context.Context, link *part.Link, share *part.Assignment, sourc
 	if err != nil {
 		return nil, err
 	}
-	c.act(ctx, schedule)
+	c.act(link.Load(ctx, schedule))
 	c.await(ctx, (*user).isQuiet)
 	link.Tell(part.News{Quiet: true})
 	if _, err := part.Await(ctx, link.Finish); err != nil {
@@ -213,7 +214,18 @@ func (c *crowd) finish(ctx context.Context, schedule part.Schedule) {
 	c.timeline.close(ctx, schedule)
 }
 
+func (c *crowd) countLive(u *user, change int64) {
+	if c.live.Add(change); u.scenario == nil {
+		count, _ := c.healthy.LoadOrStore(u.addr, new(atomic.Int64))
+		count.(*atomic.Int64).Add(change)
+	}
+}
+
 func (c *crowd) status(status *part.Status) {
+	status.Healthy = map[string]int{}
+	for addr, count := range c.healthy.Range {
+		status.Healthy[addr.(string)] = int(count.(*atomic.Int64).Load())
+	}
 	recent := c.clock.Now().Second() - 2
 	status.Live = int(c.live.Load())
 	status.LastMiss, _ = c.lastMiss.Swap("").(string)

@@ -44,6 +44,7 @@ type full struct {
 	hadPending bool
 
 	mu      sync.Mutex
+	served  bool // as far as the history says, its socket has had the first patch and has not ended
 	news    []func()
 	telling bool
 	tellers sync.WaitGroup
@@ -61,8 +62,8 @@ func newFull(u *user) (f *full, err error) {
 	f.client, err = client.New(client.Options{
 		Addrs: u.crowd.plan.Nodes, Dial: f.dial, Token: f.token,
 		Observer: client.Observer{
-			Sent:     func(frame []byte) { f.recorder.Sent(f.socket, frame) },
-			Received: f.received, Applied: f.applied, Shown: f.shown, Settled: f.settled, Disconnected: f.disconnected,
+			Sent: f.sent, Received: f.received, Applied: f.applied, Shown: f.shown, Settled: f.settled,
+			Disconnected: f.disconnected,
 		},
 	})
 	return f, err
@@ -81,6 +82,7 @@ type dialed struct {
 	net.Conn
 	addr string
 	full *full
+	sent *departures // of a socket; the client writes from one goroutine at a time
 
 	mu      sync.Mutex
 	readAt  time.Time     // when the last read returned
@@ -88,12 +90,29 @@ type dialed struct {
 	away    time.Duration // between reads, from the one before it that drained the socket
 }
 
+// Write records when each close has left. A node that does not read cannot put that off: the kernel takes more than a
+// client sends in a run.
 func (d *dialed) Write(data []byte) (int, error) {
-	if bytes.HasPrefix(data, []byte("GET /sync")) {
+	if d.sent == nil && bytes.HasPrefix(data, []byte("GET /sync")) {
 		d.full.recorder.Dialed(d.addr)
 		d.full.conn.Store(d)
+		d.sent = new(departures)
 	}
-	return d.Conn.Write(data)
+	n, err := d.Conn.Write(data)
+	if d.sent != nil {
+		for _, message := range d.sent.take(data[:n]) {
+			if is[*protocol.Close](message) {
+				d.full.recorder.Left(message)
+			}
+		}
+	}
+	return n, err
+}
+
+func is[M protocol.Message](frame []byte) bool {
+	message, _ := protocol.Unmarshal(frame)
+	_, ok := message.(M)
+	return ok
 }
 
 func (d *dialed) Read(into []byte) (int, error) {
@@ -208,7 +227,36 @@ func (f *full) tellAll() {
 	}
 }
 
+func (f *full) sent(frame []byte) {
+	if is[*protocol.Close](frame) {
+		f.recorder.Queued(f.socket, frame)
+	} else {
+		f.recorder.Sent(f.socket, frame)
+	}
+}
+
+func (f *full) setServed(served bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.served = served
+}
+
+// end closes the history at once, since the user hears of a lost socket only after it has been recorded.
+func (f *full) end() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.served {
+		_ = f.recorder.End(true) // stop gets the same error
+	}
+	return f.served
+}
+
+func (f *full) addr() string { return f.conn.Load().addr }
+
 func (f *full) received(frame []byte, binary bool) {
+	if !binary && is[*protocol.Error](frame) {
+		f.setServed(false)
+	}
 	if conn := f.conn.Load(); conn != nil && conn.lag() > time.Second {
 		f.recorder.Lagged()
 	}
@@ -226,6 +274,7 @@ func (f *full) received(frame []byte, binary bool) {
 }
 
 func (f *full) applied(p *protocol.Patch, _ protocol.Position) {
+	f.setServed(true)
 	f.tell(func(at measure.Time) {
 		if err := f.user.patched(p, f.node, at); err != nil {
 			f.user.crowd.violation(f.user, check.RightPatches, "the Go client applied a patch that did not fit", err)
@@ -246,6 +295,7 @@ func (f *full) settled(outcome client.Outcome) {
 
 func (f *full) disconnected(_ string, reason error) {
 	f.socket++
+	f.setServed(false)
 	f.tell(func(at measure.Time) { f.user.lost(reason, at) })
 }
 

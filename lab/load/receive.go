@@ -110,8 +110,8 @@ func (u *user) forgetEnded(p *protocol.Patch) {
 }
 
 func (u *user) connected(at measure.Time) {
-	u.live = true
-	u.crowd.live.Add(1)
+	u.live, u.addr = true, u.device.addr()
+	u.crowd.countLive(u, 1)
 	if u.outage == nil {
 		return
 	}
@@ -163,7 +163,7 @@ func (u *user) lost(reason error, at measure.Time) {
 		return
 	}
 	u.live = false
-	u.crowd.live.Add(-1)
+	u.crowd.countLive(u, -1)
 	u.outage = &measure.Outage{Lost: at, ResumeBytes: u.line.received.Load(), FirstLoadBytes: u.arrival.bytes}
 	u.outage.HandedOver = describe(reason) == string(protocol.Draining)
 	if !u.outage.HandedOver {

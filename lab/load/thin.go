@@ -46,6 +46,10 @@ func (t *thin) start() {
 	go t.run(ctx)
 }
 
+func (t *thin) addr() string { return t.route.addrs[0] }
+
+func (t *thin) end() bool { return t.live }
+
 func (t *thin) stop(bool) {
 	t.cancel()
 	<-t.done

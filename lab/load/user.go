@@ -23,6 +23,8 @@ type device interface {
 	close(ids []uint32)
 	write(ops []protocol.Op, expectRejected bool) error
 	refreshToken()
+	addr() string // of its latest socket
+	end() bool    // reports whether it has a node; if so, what befalls it from now on does not count
 	stop(stayed bool)
 }
 
@@ -45,7 +47,8 @@ type user struct {
 	queries []protocol.Query // of its panes, until they are dropped; the timeline shares it, so it is only appended to
 	writing []writing        // oldest first
 	outage  *measure.Outage
-	live    bool // its socket has had the first patch
+	live    bool   // its socket has had the first patch
+	addr    string // of that socket
 	retired bool
 
 	endedLive bool // it had a node when the run came to stop it
@@ -200,8 +203,8 @@ func (u *user) retire() bool {
 func (u *user) endLive() bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.endedLive = u.live
-	return u.live
+	u.endedLive = u.live && u.device.end()
+	return u.endedLive
 }
 
 // leave ends the user, and counts all that it never got. If it stayed, the writes have stopped.
@@ -219,7 +222,7 @@ func (u *user) leave(stayed bool) {
 	defer u.mu.Unlock()
 	u.countUnanswered()
 	if u.live {
-		u.crowd.live.Add(-1)
+		u.crowd.countLive(u, -1)
 	}
 	// A user is only replaced while it is connected. If its node died just after, that is a dropped connection, but no
 	// outage that could have ended: it never tried to come back.

@@ -45,11 +45,8 @@ func Writers(ctx context.Context, link *part.Link, share *part.Assignment) (*mea
 	if err != nil {
 		return nil, err
 	}
-	measure.Sleep(ctx, link.Clock.Until(schedule.Start.Start()))
-	writing, cancel := context.WithTimeout(ctx, link.Clock.Until(schedule.To.Start()))
-	defer cancel()
 	connections := int(math.Ceil(plan.DirectPerS() / float64(share.Of) / writesForConnection))
-	w.RunDirect(writing, plan.Upstream, workload.Traffic{
+	w.RunDirect(link.Load(ctx, schedule), plan.Upstream, workload.Traffic{
 		PerS: rates, Connections: min(mostConnections, max(leastConnections, connections)),
 		Seed: plan.Draws + uint64(share.Index)<<32, Mark: MarkSQL(HotMark),
 		Done: func(o workload.Outcome) {
@@ -58,7 +55,7 @@ func Writers(ctx context.Context, link *part.Link, share *part.Assignment) (*mea
 			} else if o.Err != nil {
 				tally.Event("%s failed: %s", o.Write.Script, describe(o.Err))
 			} else {
-				tally.Add(measure.DirectWrites, link.Clock.Now(), 1)
+				tally.Add(measure.DirectWrites, link.Clock.At(o.Due), 1)
 				tally.Waited(measure.DirectWrite, link.Clock.At(o.Due), link.Clock.Now())
 			}
 		},

@@ -23,13 +23,14 @@ const (
 	FirstLoad   Wait = "first load"
 	RampLoad    Wait = "ramp load" // the first load of a client that was there from the start
 	LoadLag     Wait = "load lag"  // of a frame inside a load process
+	SlotLag     Wait = "slot lag"  // of a commit, until Postgres gave it to the lab's own slot
 	DirectWrite Wait = "direct write"
 )
 
 // Count is a kind of thing that is counted.
 type Count string
 
-// The things counted.
+// The things counted. Writes and arrivals are counted once they are made, under the second in which they were due.
 const (
 	Commits      Count = "commits"
 	Bytes        Count = "bytes"

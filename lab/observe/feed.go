@@ -29,12 +29,13 @@ func (o *observer) committed(c check.Commit) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.unsent = append(o.unsent, commit)
+	o.seen.Tally.Waited(measure.SlotLag, commit.Time, o.clock.Now())
 	if len(c.Rows)+len(c.Truncated) > 0 {
 		o.seen.Tally.Add(measure.Commits, commit.Time, 1)
 	}
 	if slices.Contains(c.Marks, fenceMark) {
 		select {
-		case o.fenced <- struct{}{}:
+		case o.fenced <- c.End:
 		default:
 		}
 	}
@@ -72,19 +73,18 @@ func (f *feed) flush() {
 	}
 }
 
-// fence returns when the slot has passed all that has committed so far.
-func (o *observer) fence(ctx context.Context) error {
+// fence returns a version after all that has committed so far, once the slot has reached it.
+func (o *observer) fence(ctx context.Context) (uint64, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, slotPatience,
 		errors.New("the lab's slot never caught up with Postgres"))
 	defer cancel()
 	conn, err := pgx.Connect(ctx, o.Plan.Upstream)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer conn.Close(ctx)
 	if _, err := conn.Exec(ctx, load.MarkSQL(fenceMark)); err != nil {
-		return err
+		return 0, err
 	}
-	_, err = part.Await(ctx, o.fenced)
-	return err
+	return part.Await(ctx, o.fenced)
 }

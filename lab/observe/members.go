@@ -94,6 +94,15 @@ func (o *observer) take(m *member, news *part.News) bool {
 	return !m.done
 }
 
+func (o *observer) healthy(addr string) (clients int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, m := range o.members {
+		clients += m.status.Healthy[addr]
+	}
+	return clients
+}
+
 // lacking needs the lock.
 func (o *observer) lacking(kind part.Kind) int {
 	wanted := map[part.Kind]int{part.Clients: o.Loaders, part.Writers: o.Writers}[kind]

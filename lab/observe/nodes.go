@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/levada-sync/levada/lab/measure"
@@ -38,6 +39,24 @@ func (o *observer) watchNodes(ctx context.Context) {
 			}
 		}()
 	}
+}
+
+// awaitNodes returns when every node that answers has reached a version. A client cannot tell that a row is yet to
+// enter its replica, so its time to converge counts from here. A node that stays behind shows in its clients' rows.
+func (o *observer) awaitNodes(ctx context.Context, version uint64) {
+	ctx, cancel := context.WithTimeout(ctx, nodePatience)
+	defer cancel()
+	var all sync.WaitGroup
+	for _, admin := range o.Admins {
+		all.Go(func() {
+			var stats struct{ Version uint64 }
+			read := func(body io.Reader) error { return json.NewDecoder(body).Decode(&stats) }
+			for get(ctx, admin, "/stats", 10*time.Second, read) == nil && stats.Version < version &&
+				measure.Sleep(ctx, 50*time.Millisecond) {
+			}
+		})
+	}
+	all.Wait()
 }
 
 var liveHeap = regexp.MustCompile(`# HeapAlloc = (\d+)`)

@@ -24,6 +24,7 @@ import (
 
 const (
 	idleTime     = time.Second // in which monitors can join
+	nodePatience = time.Minute // to reach the last commit
 	slotPatience = 2 * time.Minute
 	partPatience = 5 * time.Minute // for a part to wind down, which it bounds itself unless its machine is gone
 )
@@ -44,7 +45,16 @@ type Config struct {
 	// Processes lists those on this machine that no monitor reports. It may be nil.
 	Processes func() []measure.Process
 	// Injure, if set, is called when the measured seconds begin. The run does not end before it has returned.
-	Injure func(ctx context.Context, clock *measure.Clock) ([]part.Fault, []check.Hindrance, error)
+	Injure func(ctx context.Context, load Load) ([]part.Fault, []check.Hindrance, error)
+}
+
+// Load is what a fault can know and ask of the load. Any goroutine may use it.
+type Load struct {
+	Clock *measure.Clock
+	// Healthy returns how many healthy clients were served at an address, as of a second ago at most.
+	Healthy func(addr string) int
+	// Release lets the load stop once the measured seconds are over. Until then, or until Injure returns, it goes on.
+	Release func()
 }
 
 // Observation is all that was measured.
@@ -71,7 +81,7 @@ type observer struct {
 	layouts  *layouts // belongs to the capture's goroutine
 	clock    *measure.Clock
 	fail     context.CancelCauseFunc
-	fenced   chan struct{}
+	fenced   chan uint64
 
 	mu       sync.Mutex
 	seen     Observation
@@ -85,7 +95,7 @@ func Run(ctx context.Context, config Config) (*Observation, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	o := &observer{
-		Config: config, clock: measure.NewClock(), fail: fail, fenced: make(chan struct{}, 1),
+		Config: config, clock: measure.NewClock(), fail: fail, fenced: make(chan uint64, 1),
 		seen: Observation{Name: config.Name, Plan: config.Plan, Loaders: config.Loaders, Tally: measure.NewTally()},
 	}
 	defer o.Listener.Close()
@@ -153,9 +163,11 @@ func (o *observer) conduct(ctx context.Context) error {
 	if err := o.awaitAll(ctx, func(m *member) bool { return m.quiet }); err != nil {
 		return err
 	}
-	if err := o.fence(ctx); err != nil {
+	last, err := o.fence(ctx)
+	if err != nil {
 		return err
 	}
+	o.awaitNodes(ctx, last)
 	feed.flush()
 	o.tell(part.Clients, part.Order{Finish: true})
 	if err := o.awaitAll(ctx, func(m *member) bool { return m.done }); err != nil {
@@ -205,8 +217,12 @@ func (o *observer) measure(ctx context.Context, schedule part.Schedule) error {
 			profiles.Go(func() { o.profile(ctx, admin, fmt.Sprint("node", i)) })
 		}
 	}
+	release := sync.OnceFunc(func() {
+		o.tell(part.Clients, part.Order{Stop: true})
+		o.tell(part.Writers, part.Order{Stop: true})
+	})
 	if o.Injure != nil && ctx.Err() == nil {
-		faults, hindrances, err := o.Injure(ctx, o.clock)
+		faults, hindrances, err := o.Injure(ctx, Load{Clock: o.clock, Healthy: o.healthy, Release: release})
 		if err != nil {
 			o.fail(fmt.Errorf("the fault went wrong: %w", err))
 		}
@@ -215,6 +231,7 @@ func (o *observer) measure(ctx context.Context, schedule part.Schedule) error {
 			seen.Hindrances = slices.Concat(seen.Hindrances, hindrances)
 		})
 	}
+	release()
 	measure.Sleep(ctx, o.clock.Until(schedule.To.Start()))
 	return context.Cause(ctx)
 }

@@ -26,6 +26,7 @@ type Link struct {
 	Finish     chan struct{} // closed once the run's last commit is in Commits
 
 	pongs chan *Pong
+	stop  chan struct{}
 }
 
 // Join waits for the observer to listen, and then sets the clock by it. The context that it returns ends with the
@@ -45,7 +46,7 @@ func Join(ctx context.Context, observer string, kind Kind) (context.Context, *Li
 	l := &Link{
 		Conn: NewConn(conn), Clock: measure.NewClock(), pongs: make(chan *Pong, 1), Finish: make(chan struct{}),
 		Assignment: make(chan *Assignment, 1), Schedule: make(chan Schedule, 1),
-		Commits: make(chan []Commit, commitBacklog),
+		Commits: make(chan []Commit, commitBacklog), stop: make(chan struct{}),
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, l.Close)
@@ -77,6 +78,8 @@ func (l *Link) receive(ctx context.Context) error {
 			l.Assignment <- order.Assignment
 		case order.Schedule != nil:
 			l.Schedule <- *order.Schedule
+		case order.Stop:
+			close(l.stop)
 		case order.Finish:
 			close(l.Finish)
 		default:
@@ -94,6 +97,18 @@ func (l *Link) ping(ctx context.Context) {
 	if pong, err := Await(ctx, l.pongs); err == nil {
 		l.Clock.Adjust(asked, time.Now(), pong.Now, pong.Doubt)
 	}
+}
+
+// Load waits until the load begins, and returns a context that ends with it.
+func (l *Link) Load(ctx context.Context, schedule Schedule) context.Context {
+	measure.Sleep(ctx, l.Clock.Until(schedule.Start.Start()))
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		measure.Sleep(ctx, l.Clock.Until(schedule.To.Start()))
+		_, _ = Await(ctx, l.stop)
+	}()
+	return ctx
 }
 
 // Await receives from a channel, unless ctx ends first.

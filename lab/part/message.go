@@ -31,6 +31,7 @@ type Order struct {
 	Commits    []Commit
 	Assignment *Assignment
 	Schedule   *Schedule
+	Stop       bool // no fault needs the load any longer
 	Finish     bool // every commit of the run has been sent
 }
 
@@ -62,14 +63,16 @@ type Assignment struct {
 // Share returns the part's stretch of n things, counted from 0.
 func (a *Assignment) Share(n int) (from, to int) { return n * a.Index / a.Of, n * (a.Index + 1) / a.Of }
 
-// Schedule says when writes begin, and which seconds are measured. The load stops at the start of To.
+// Schedule says when writes begin, and which seconds are measured. The load stops at the start of To,
+// unless a fault that has taken longer than planned still needs it.
 type Schedule struct{ Start, From, To measure.Second }
 
 // Status is sent every second.
 type Status struct {
 	Usage      []measure.Usage
 	ClockDoubt time.Duration
-	Live       int // clients that have a socket and its first patch
+	Live       int            // clients that have a socket and its first patch
+	Healthy    map[string]int // those of them that have no scenario, by the address that they dialed
 	Misses     int64
 	LastMiss   string             // and why, if there was one since the last Status
 	Recent     *measure.Histogram // commit to client

@@ -16,6 +16,7 @@ const (
 	shortfall    = 0.02
 	loadLagMS    = 50 // at p99; more is worth a warning, though it only makes the figures worse
 	leastSeconds = 60
+	standstillMS = 500
 )
 
 // builder is the state of New.
@@ -93,9 +94,11 @@ func (b *builder) traffic() {
 	}
 }
 
-// calmWaits has the waits of the calm seconds, and every miss outside a failure window, from the first client on.
-func (b *builder) calmWaits(waits ...measure.Wait) Waits {
-	h := b.Tally.Sum(b.calm, waits...)
+func (b *builder) calmWaits(waits ...measure.Wait) Waits { return b.waitsIn(b.calm, waits...) }
+
+// waitsIn has the waits of some seconds, and every miss outside a failure window, from the first client on.
+func (b *builder) waitsIn(seconds func(measure.Second) bool, waits ...measure.Wait) Waits {
+	h := b.Tally.Sum(seconds, waits...)
 	for miss, wait := range measure.Misses {
 		if wait == waits[0] {
 			h.Add(missMS, uint64(b.Tally.Total(func(s measure.Second) bool { return !b.failing(s) }, miss)))
@@ -148,10 +151,28 @@ func (b *builder) generators() {
 	if g.LoadLagMS.P99 > loadLagMS {
 		b.warn("the load processes added %.0f ms to a wait at p99; give them more cores", g.LoadLagMS.P99)
 	}
+	b.standstills()
 	for _, scenario := range b.Plan.Scenarios {
 		if b.Tally.Events[load.Proof(scenario)] == 0 {
 			b.problem("the scenario %s did not take place: there is no event %q", scenario, load.Proof(scenario))
 		}
+	}
+}
+
+// standstills finds the seconds in which Postgres or the lab itself kept commits waiting, which no node can help.
+func (b *builder) standstills() {
+	g, still := &b.report.Generators, map[measure.Second]bool{}
+	for s := b.Schedule.From; s < b.Schedule.To; s++ {
+		lags := b.Tally.Sum(func(other measure.Second) bool { return other == s }, measure.SlotLag, measure.LoadLag)
+		if still[s] = lags.Max > standstillMS; still[s] {
+			g.StoodStillS++
+		}
+	}
+	g.SteadyCommitMS = b.waitsIn(func(s measure.Second) bool { return b.calm(s) && !still[s] }, deliveries...)
+	g.SteadyCommitMS.Tail = nil
+	if g.StoodStillS > 0 {
+		b.warn("Postgres or the lab stood still in %d of the seconds; in the others, commits took %.0f ms at p99",
+			g.StoodStillS, g.SteadyCommitMS.P99)
 	}
 }
 

@@ -144,3 +144,16 @@ func TestARunThatMissesIsNoPlainPass(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAStandstillOfPostgresOrTheLabExplainsALongWait(t *testing.T) {
+	for lag, want := range map[measure.Wait]float64{measure.SlotLag: 10, measure.LoadLag: 10, measure.Open: 2000} {
+		seen := steady(1000)
+		seen.Tally.Waited(lag, 120e6, 122e6)
+		for range 100 {
+			seen.Tally.Waited(measure.Commit, 120e6, 122e6)
+		}
+		if r := judge(seen, clean); r.CommitMS.P99 != 2000 || r.Generators.SteadyCommitMS.P99 != want {
+			t.Errorf("%s: %+v", lag, r.Generators)
+		}
+	}
+}

@@ -202,8 +202,8 @@ func (r *runner) observe(ctx context.Context, cluster *devcluster.Cluster) (*obs
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	if r.fault != nil {
-		config.Injure = func(ctx context.Context, clock *measure.Clock) ([]part.Fault, []check.Hindrance, error) {
-			return r.fault.Play(ctx, cluster, r.plan, clock)
+		config.Injure = func(ctx context.Context, load observe.Load) ([]part.Fault, []check.Hindrance, error) {
+			return r.fault.Play(ctx, cluster, r.plan, load)
 		}
 	} else {
 		endOnExit(ctx, cluster, cancel)

@@ -1,0 +1,43 @@
+package load
+
+import (
+	"bytes"
+	"io"
+
+	"github.com/gobwas/ws"
+)
+
+// departures finds the messages in what a client writes to a WebSocket, however its writes divide them.
+type departures struct {
+	upgraded bool
+	pending  []byte // of the request, or of a frame
+	message  []byte // its earlier frames
+}
+
+// take returns the messages that these bytes complete.
+func (d *departures) take(written []byte) (messages [][]byte) {
+	if d.pending = append(d.pending, written...); !d.upgraded {
+		var rest []byte
+		if _, rest, d.upgraded = bytes.Cut(d.pending, []byte("\r\n\r\n")); !d.upgraded {
+			return nil
+		}
+		d.pending = rest
+	}
+	for {
+		reader := bytes.NewReader(d.pending)
+		header, err := ws.ReadHeader(reader)
+		if err != nil || int64(reader.Len()) < header.Length {
+			return messages
+		}
+		payload := make([]byte, header.Length)
+		_, _ = io.ReadFull(reader, payload) // it has that many
+		d.pending = d.pending[len(d.pending)-reader.Len():]
+		if header.OpCode.IsControl() {
+			continue
+		}
+		ws.Cipher(payload, header.Mask, 0)
+		if d.message = append(d.message, payload...); header.Fin {
+			messages, d.message = append(messages, d.message), nil
+		}
+	}
+}
