@@ -5,8 +5,10 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"net"
 	"os"
 	"os/exec"
@@ -117,6 +119,36 @@ func certificate(t *testing.T) []string {
 		t.Fatal(err)
 	}
 	return []string{"--tls-cert", file, "--tls-key", file, "--tls-ca", file}
+}
+
+func TestARenewedCertificateNeedsNoRestart(t *testing.T) {
+	t.Parallel()
+	file := certificate(t)[1]
+	w := start(t, bank, devcluster.Options{Tune: func(p *devcluster.Process) {
+		p.Args = append(p.Args, "--listen-cert", file, "--listen-key", file)
+	}})
+	expectServed := func(text []byte) {
+		t.Helper()
+		trusted := x509.NewCertPool()
+		trusted.AppendCertsFromPEM(text)
+		conn, err := tls.Dial("tcp", w.Addrs()[0], &tls.Config{RootCAs: trusted})
+		if err != nil {
+			t.Fatal(err)
+		}
+		conn.Close()
+	}
+	replace := func(text []byte, at int64) {
+		if err := errors.Join(os.WriteFile(file, text, 0o600), os.Chtimes(file, time.Time{}, time.Unix(at, 0))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	first, _ := os.ReadFile(file)
+	second, _ := os.ReadFile(certificate(t)[1])
+	expectServed(first)
+	replace(second[:len(second)/2], 1)
+	expectServed(first)
+	replace(second, 2)
+	expectServed(second)
 }
 
 func TestClusterOverTLS(t *testing.T) {

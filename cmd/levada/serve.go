@@ -97,6 +97,9 @@ func (f *nodeFlags) listenTLS() (*tls.Config, error) {
 	config, err := loadTLS(f.cert, f.key, "")
 	if err != nil {
 		return nil, fmt.Errorf("--listen-cert and --listen-key: %w", err)
+	} else if config != nil {
+		renewed := &renewable{cert: f.cert, key: f.key, pair: &config.Certificates[0]}
+		config.Certificates, config.GetCertificate = nil, renewed.latest
 	}
 	return config, nil
 }

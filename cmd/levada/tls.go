@@ -5,7 +5,10 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -57,4 +60,34 @@ func loadTLS(cert, key, ca string) (*tls.Config, error) {
 		config.ClientCAs = config.RootCAs
 	}
 	return config, nil
+}
+
+// renewable is a certificate that follows its files, so that renewing it moves no client.
+type renewable struct {
+	cert, key string
+
+	mu       sync.Mutex
+	pair     *tls.Certificate
+	modified [2]time.Time // the files, when they were last read
+}
+
+func (r *renewable) latest(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	var modified [2]time.Time
+	for i, name := range []string{r.cert, r.key} {
+		if info, err := os.Stat(name); err == nil {
+			modified[i] = info.ModTime()
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if modified == r.modified {
+		return r.pair, nil
+	}
+	r.modified = modified
+	if pair, err := tls.LoadX509KeyPair(r.cert, r.key); err != nil {
+		slog.Warn("keeping the old certificate until --listen-cert and --listen-key hold a pair", "error", err)
+	} else {
+		r.pair = &pair
+	}
+	return r.pair, nil
 }

@@ -33,6 +33,7 @@ type Config struct {
 	Expired func(ctx context.Context, client string, issued time.Time) *protocol.Error
 
 	patience patience
+	portable bool                 // read and write as on systems other than Linux
 	timeUsed func() time.Duration // of the processor, by the whole process
 }
 

@@ -14,8 +14,7 @@ func (*socket) acknowledged() bool               { return false }
 
 func (*socket) inputWaits() bool { return false }
 
-// prepare returns nil, so that every connection is read and written as those under TLS are, and the rest of this file
-// is never called.
+// prepare returns nil, so that goroutines read and write every connection, and the rest of this file is never called.
 func prepare(*net.TCPConn) syscall.RawConn { return nil }
 
 type directWriter struct{}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"container/list"
-	"crypto/tls"
 	"fmt"
 	"maps"
 	"net"
@@ -108,8 +107,8 @@ func (c *tcpConn) Close() error {
 
 // tcpOf returns what is under a connection that a listener accepted.
 func tcpOf(conn net.Conn) *tcpConn {
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
+	if c := carrierOf(conn); c != nil {
+		conn = c.Conn
 	}
 	return conn.(*tcpConn)
 }

@@ -41,7 +41,7 @@ var malformed = map[string][]byte{
 }
 
 func TestBadInputClosesThatSocketOnly(t *testing.T) {
-	bothWays(t, func(t *testing.T, r *rig) {
+	everyWay(t, func(t *testing.T, r *rig) {
 		bystander, watched := r.connect(helloOf(1))
 		for name, input := range malformed {
 			t.Log(name)
@@ -100,7 +100,7 @@ func TestStrangersShareABoundedMemory(t *testing.T) {
 }
 
 func TestSilenceHasADeadline(t *testing.T) {
-	bothWays(t, func(t *testing.T, r *rig) {
+	everyWay(t, func(t *testing.T, r *rig) {
 		idle, g := r.connect(helloOf(1))
 		mute, err := net.Dial("tcp", r.address)
 		must(t, err)
@@ -197,7 +197,7 @@ func TestFloodsAreSlowedToTheirRates(t *testing.T) {
 }
 
 func TestASocketThatNeverReadsDelaysOnlyItself(t *testing.T) {
-	bothWays(t, func(t *testing.T, r *rig) {
+	everyWay(t, func(t *testing.T, r *rig) {
 		_, deaf := r.connect(helloOf(1))
 		bystander, g := r.connect(helloOf(2))
 		deaf.Socket.SendPatch(make([]byte, 32<<20), false)

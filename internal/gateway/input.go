@@ -118,7 +118,12 @@ func (in *input) readDirect(fd uintptr) (ready bool) {
 	if in.buffer == nil {
 		in.buffer = inputPool.Get().(*[inputBytes]byte)
 	}
-	n, ready := readNow(fd, in.buffer[:])
+	var n int
+	if c := in.socket.carrier; c != nil {
+		n, ready = c.open(fd, in.buffer[:])
+	} else {
+		n, ready = readNow(fd, in.buffer[:])
+	}
 	in.unread = in.buffer[:n]
 	if !ready {
 		in.release()

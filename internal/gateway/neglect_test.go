@@ -79,7 +79,7 @@ func TestAStarvedNodeVouchesForNoSocketThatItOwesADrop(t *testing.T) {
 }
 
 func TestAStarvedNodeVouchesForNoSocketThatItHasYetToHear(t *testing.T) {
-	bothWays(t, func(t *testing.T, r *rig) {
+	everyWay(t, func(t *testing.T, r *rig) {
 		unheard, flooder := r.hearer(1), r.hearer(2)
 		flooder.sendBytes(bytes.Repeat(frameOf(&protocol.Open{Queries: make([]protocol.Query, 100)}), 50))
 		r.await("throttled_messages", 1)

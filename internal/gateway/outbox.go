@@ -171,7 +171,6 @@ func (o *outbox) runSender() {
 	}
 }
 
-// write never blocks: what a connection does not take at once is left to a goroutine.
 func (o *outbox) write(w *directWriter, batch []*socket) (pacedWrites int, sample flight) {
 	var writes, count, bytes int
 	for _, s := range batch {
@@ -194,14 +193,7 @@ func (o *outbox) write(w *directWriter, batch []*socket) (pacedWrites int, sampl
 				sample = s
 			}
 		}
-		if s.raw == nil {
-			go s.writeRest(f, 0)
-		} else if written := w.write(s.raw, f.bytes); written < len(f.bytes) {
-			o.counters.blockedWrites.Add(1)
-			go s.writeRest(f, written)
-		} else {
-			s.finish(f, nil)
-		}
+		s.write(w, f)
 	}
 	o.used.add(time.Duration(count) * frameCost / time.Duration(o.senders))
 	o.counters.sentWrites.Add(int64(writes))

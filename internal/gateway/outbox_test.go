@@ -11,7 +11,7 @@ import (
 )
 
 func TestFramesOfEverySizeLeaveWholeAndInOrder(t *testing.T) {
-	bothWays(t, func(t *testing.T, r *rig) {
+	everyWay(t, func(t *testing.T, r *rig) {
 		p, g := r.connect(helloOf(1))
 		sizes := []int{1, 125, 126, 65_535, 65_536, 200, 8 << 20, 3, 300_000, 0}
 		patch := func(i int) []byte { return bytes.Repeat([]byte{byte(i)}, sizes[i%len(sizes)]) }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestAQueryClosedInTheLineHasItsGraceFromThen(t *testing.T) {
-	bothWays(t, func(t *testing.T, r *rig) {
+	everyWay(t, func(t *testing.T, r *rig) {
 		r.change(func(s *State) { s.Opening = 40 })
 		r.greet(helloOf(1))
 		ahead := receive(t, r.joins)

@@ -9,7 +9,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"log/slog"
@@ -95,9 +94,7 @@ func New(cfg Config) *Server {
 func (s *Server) Serve(l net.Listener) error {
 	l = &listener{Listener: &pacedListener{Listener: l, pace: s.outbox.pace}, door: s.door, closed: s.ctx.Done()}
 	if s.cfg.TLS != nil {
-		settings := s.cfg.TLS.Clone()
-		settings.NextProtos = []string{"http/1.1"} // an HTTP/2 connection cannot be taken over
-		l = tls.NewListener(l, settings)
+		l = newTLSListener(l, s.cfg.TLS)
 	}
 	if err := s.http.Serve(l); !errors.Is(err, http.ErrServerClosed) && s.ctx.Err() == nil {
 		return err

@@ -42,7 +42,7 @@ type session struct {
 func newSession(s *Server, conn net.Conn, host string) *session {
 	host = host[:min(len(host), maxHostBytes)]
 	c := &session{server: s, host: unique.Make(host), share: share{budget: &s.strangerBytes}}
-	c.socket.init(conn, s.outbox)
+	c.socket.init(conn, s.outbox, !s.cfg.portable)
 	c.input.socket, c.socket.neglected = &c.socket, c.neglected
 	return c
 }
@@ -86,10 +86,7 @@ func (c *session) guard(step func() error) (err error) {
 
 // serve returns nil when the session is to be parked.
 func (c *session) serve() error {
-	if c.polled && !c.input.poll() {
-		return nil
-	}
-	for !c.polled || c.input.buffered() {
+	for !c.polled || c.input.poll() {
 		if c.input.deadline = (time.Time{}); !c.input.wait() {
 			return errGone
 		}
@@ -97,7 +94,6 @@ func (c *session) serve() error {
 			return err
 		}
 	}
-	c.input.release()
 	return nil
 }
 

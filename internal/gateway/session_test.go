@@ -26,10 +26,12 @@ func withTLS(cfg *Config) {
 	cfg.TLS.RootCAs.AddCert(donor.Certificate())
 }
 
-// bothWays runs a test on the direct path, and on the one that TLS and other systems take.
-func bothWays(t *testing.T, test func(*testing.T, *rig), tune ...func(*Config)) {
+// everyWay runs a test with and without TLS, and as other systems than Linux would.
+func everyWay(t *testing.T, test func(*testing.T, *rig), tune ...func(*Config)) {
 	t.Run("plain", func(t *testing.T) { test(t, newRig(t, tune...)) })
 	t.Run("tls", func(t *testing.T) { test(t, newRig(t, append(tune, withTLS)...)) })
+	portable := func(cfg *Config) { cfg.portable = true }
+	t.Run("portable", func(t *testing.T) { test(t, newRig(t, append(tune, withTLS, portable)...)) })
 }
 
 // notedWrites is a write queue that tells what happens to it.
@@ -44,7 +46,7 @@ func (n notedWrites) Submit(w *protocol.Write, who auth.Identity) { n <- fmt.Spr
 func (n notedWrites) Close()                                      { n <- "closed" }
 
 func TestMessagesArriveInOrderHoweverTheyAreCut(t *testing.T) {
-	bothWays(t, func(t *testing.T, r *rig) {
+	everyWay(t, func(t *testing.T, r *rig) {
 		p, g := r.connect(helloOf(1))
 		var stream []byte
 		for id := range uint32(300) {

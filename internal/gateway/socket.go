@@ -50,8 +50,9 @@ type socket struct {
 	peer    uint32       // a hash of the address at its other end
 	outbox  *outbox
 	raw     syscall.RawConn // nil if every read and write must go through conn
+	carrier *carrier        // if there is TLS as well as raw
 
-	conn       net.Conn
+	conn       net.Conn        // below the carrier
 	ctx        context.Context // ends when the socket closes
 	cancel     context.CancelFunc
 	parked     func()                // under mu: what to run at input or a close; nil while the session runs
@@ -60,15 +61,18 @@ type socket struct {
 	descriptor int32 // guarded by poller.mu
 }
 
-func (s *socket) init(conn net.Conn, o *outbox) {
+func (s *socket) init(conn net.Conn, o *outbox, direct bool) {
 	tcp := tcpOf(conn)
 	s.conn, s.outbox, s.paced = conn, o, o.paceLoopback || !isLoopback(tcp)
 	if peer, ok := tcp.RemoteAddr().(*net.TCPAddr); ok {
 		s.peer = uint32(maphash.Bytes(peerSeed, peer.IP))
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	if raw := prepare(tcp.TCPConn); conn == net.Conn(tcp) {
-		s.raw = raw
+	if direct {
+		s.raw = prepare(tcp.TCPConn)
+	}
+	if c := carrierOf(conn); c != nil && s.raw != nil {
+		s.conn, s.carrier, c.detached = tcp, c, true
 	}
 }
 
@@ -158,9 +162,27 @@ func (s *socket) take() *frames {
 	return f
 }
 
+// write never blocks: what the connection does not take at once is left to a goroutine.
+func (s *socket) write(w *directWriter, f *frames) {
+	if s.carrier != nil {
+		if f = s.carrier.seal(f); f == nil {
+			s.finish(errGone)
+			return
+		}
+	}
+	if s.raw == nil {
+		go s.writeRest(f, 0)
+	} else if written := w.write(s.raw, f.bytes); written < len(f.bytes) {
+		s.outbox.counters.blockedWrites.Add(1)
+		go s.writeRest(f, written)
+	} else {
+		f.release()
+		s.finish(nil)
+	}
+}
+
 // finish ends the write that take began.
-func (s *socket) finish(f *frames, err error) {
-	f.release()
+func (s *socket) finish(err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil {
@@ -186,7 +208,8 @@ func (s *socket) writeRest(f *frames, written int) {
 		written, err = s.conn.Write(rest[:min(len(rest), writeChunk)])
 	}
 	_ = s.conn.SetWriteDeadline(time.Time{})
-	s.finish(f, err)
+	f.release()
+	s.finish(err)
 }
 
 // close queues the reason, if there is one, as the last message and interrupts the session. The first call wins.

@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+)
+
+// maxReplyBytes bounds what TLS may write by itself between two of our writes, such as answers to key updates.
+const maxReplyBytes = 4 << 10
+
+var errTooManyReplies = errors.New("the client asks TLS for more answers than it is sent frames")
+
+// tlsListener puts TLS over each connection, with a carrier between the two.
+type tlsListener struct {
+	net.Listener
+	config *tls.Config
+}
+
+func newTLSListener(l net.Listener, config *tls.Config) net.Listener {
+	config = config.Clone()
+	config.NextProtos = []string{"http/1.1"}  // an HTTP/2 connection cannot be taken over
+	config.DynamicRecordSizingDisabled = true // a part of a frame is of no use to a client
+	return &tlsListener{l, config}
+}
+
+func (l *tlsListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &carrier{Conn: conn}
+	c.tls = tls.Server(c, l.config)
+	return c.tls, nil
+}
+
+// carrier is what TLS takes for its connection. Until the upgrade it is just that. From then on it never blocks, so
+// TLS only transforms bytes, and its socket is polled and written by the senders like any other.
+type carrier struct {
+	net.Conn
+	tls *tls.Conn
+
+	detached   bool
+	descriptor uintptr // during a call of open
+
+	mu      sync.Mutex // reading can make TLS write
+	sealed  *frames
+	sealing bool
+}
+
+// carrierOf returns nil if the connection has no TLS.
+func carrierOf(conn net.Conn) *carrier {
+	if secure, ok := conn.(*tls.Conn); ok {
+		return secure.NetConn().(*carrier)
+	}
+	return nil
+}
+
+// open is like readNow. TLS reads ahead, so only a false result shows that nothing more has come.
+func (c *carrier) open(fd uintptr, buffer []byte) (n int, ready bool) {
+	c.descriptor = fd
+	n, err := c.tls.Read(buffer)
+	return n, n > 0 || err != syscall.EAGAIN
+}
+
+// Read fails with EAGAIN if nothing has come. TLS takes that for a timeout, and can go on later.
+func (c *carrier) Read(into []byte) (int, error) {
+	if !c.detached {
+		return c.Conn.Read(into)
+	}
+	switch n, ready := readNow(c.descriptor, into); {
+	case !ready:
+		return 0, syscall.EAGAIN
+	case n == 0:
+		return 0, net.ErrClosed
+	default:
+		return n, nil
+	}
+}
+
+// seal exchanges frames for their records, or for nil if TLS has failed. Only the socket's writer may call it.
+func (c *carrier) seal(plain *frames) *frames {
+	defer plain.release()
+	c.mu.Lock()
+	c.sealed, c.sealing = c.sealed.withRoom(len(plain.bytes)+len(plain.bytes)/512+32), true
+	c.mu.Unlock()
+
+	_, err := c.tls.Write(plain.bytes)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	sealed := c.sealed
+	c.sealed, c.sealing = nil, false
+	if err != nil {
+		return nil
+	}
+	return sealed
+}
+
+func (c *carrier) Write(record []byte) (int, error) {
+	if !c.detached {
+		return c.Conn.Write(record)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sealed = c.sealed.withRoom(len(record))
+	if !c.sealing && len(c.sealed.bytes) > maxReplyBytes {
+		return 0, errTooManyReplies
+	}
+	c.sealed.bytes = append(c.sealed.bytes, record...)
+	return len(record), nil
+}

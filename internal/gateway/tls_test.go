@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"net"
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+// corked keeps what TLS writes, once it is corked, so that a test decides how records meet the node.
+type corked struct {
+	net.Conn
+	corked bool
+	kept   []byte
+}
+
+func (c *corked) Write(record []byte) (int, error) {
+	if !c.corked {
+		return c.Conn.Write(record)
+	}
+	c.kept = append(c.kept, record...)
+	return len(record), nil
+}
+
+// The poller sees only the kernel's bytes, so a session that parked while TLS had read ahead would miss messages.
+func TestRecordsThatComeTogetherOrInPartsAreAllHeard(t *testing.T) {
+	r := newRig(t, withTLS)
+	tcp, err := net.Dial("tcp", r.address)
+	must(t, err)
+	defer tcp.Close()
+	must(t, tcp.SetDeadline(time.Now().Add(longWait)))
+	wire := &corked{Conn: tcp}
+	p := &peer{t: t, Conn: tls.Client(wire, &tls.Config{RootCAs: r.cfg.TLS.RootCAs, ServerName: "127.0.0.1"})}
+	_, _, err = ws.Dialer{}.Upgrade(p, &url.URL{Host: r.address, Path: "/sync"})
+	must(t, err)
+	p.send(helloOf(1))
+	g := receive(t, r.joins)
+
+	wire.corked = true
+	for round := range uint32(3) {
+		for id := range uint32(10) {
+			p.send(&protocol.Close{IDs: []uint32{10*round + id}})
+		}
+		cut := len(wire.kept) - 5
+		_, err := tcp.Write(wire.kept[:cut])
+		must(t, err)
+		wire.kept = wire.kept[cut:]
+		for id, call := range g.awaitCalls(t, int(10*round+9)) {
+			if call.([]uint32)[0] != uint32(id) {
+				t.Fatalf("message %d became %v", id, call)
+			}
+		}
+	}
+}
+
+func TestWhatTLSWritesByItselfIsBounded(t *testing.T) {
+	c, reply := &carrier{detached: true}, make([]byte, 27)
+	for range 2 * maxReplyBytes / len(reply) {
+		if _, err := c.Write(reply); err != nil {
+			return
+		}
+	}
+	t.Errorf("%d bytes wait for a write that may never come", len(c.sealed.bytes))
+}
