@@ -58,6 +58,7 @@ var metrics = []metric{
 	one("throttled_messages_total", "throttled_messages", "Messages read late, as their socket sent too many."),
 
 	one("queries", "queries", "Open queries, with those in their grace period."),
+	one("queries_waiting", "queries_waiting", "Queries that wait for their view."),
 	by("queries_refused_total", "code", "refused_", "over_budget bad_query internal", "Refused queries."),
 	one("views", "views", "Running views, each shared by equal queries."),
 	one("views_unrouted", "views_unrouted", "Views that look at every change of some table."),

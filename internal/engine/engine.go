@@ -129,7 +129,7 @@ func (l *loop) stats() map[string]int64 {
 		"views_set_aside": hub.SetAside, "open_reads": views.OpenReads,
 		"view_updates": views.Updates, "tick_work": views.TickWork, "rows_held": rows, "row_bytes_held": bytes,
 		"seats_taken": hub.SeatsTaken, "seats_left": hub.SeatsLeft, "seats_regained": hub.SeatsRegained,
-		"user_lookups":     views.UserLookups,
+		"user_lookups": views.UserLookups, "queries_waiting": hub.Waiting,
 		"groups_migrating": int64(l.hub.Lingering()), "engine_loops": 1, "groups_moved": l.moves.Load(),
 		"arena_bytes": int64(l.hub.Views().Rows.Arena.Footprint()),
 	}

@@ -53,7 +53,8 @@ type loop struct {
 	batch     []*view.Opening
 	workers   sync.WaitGroup
 	tickCount int64
-	scoutAt   time.Duration
+
+	scoutAt, moveAt time.Duration
 
 	indebted              *view.Opening // that the worker for users in debt has
 	indebtedAt, restUntil time.Duration // when that began, and when the worker's rest ends

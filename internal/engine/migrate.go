@@ -70,11 +70,19 @@ func (c *crew) oldest() (version uint64, s *stage) {
 	return version, s
 }
 
-// usher moves groups on after a migration, those that wait as fast as views open. It reports whether any is left.
+// usher moves groups on after a migration, the urgent ones as fast as views open. It reports whether any is left.
 func (l *loop) usher() bool {
 	hub, start := l.hub, l.now()
 	opening := func() int { return int(hub.Stats.Opening - hub.Stats.Parked) }
-	for l.now()-start < turn && opening() < 2*openingsAhead*openers() && hub.MoveOn() {
+	if start >= l.moveAt { // so that no flood of openings keeps a group on its schema
+		hub.MoveOn()
+		l.moveAt = start + leastSleep
+	}
+	for opening() < 2*openingsAhead*openers() && hub.MoveOn() {
+		if l.now()-start >= turn {
+			l.requests.signal() // it goes on after the ticks and patches, with no sleep
+			break
+		}
 	}
 	if start >= l.scoutAt && hub.Lingering() > 0 {
 		for until := l.now() + scoutTime; l.now() < until && opening() <= quietOpenings && hub.Scout(); {

@@ -27,6 +27,11 @@ func (r *requests) add(request func()) {
 	r.mu.Lock()
 	r.waiting = append(r.waiting, request)
 	r.mu.Unlock()
+	r.signal()
+}
+
+// signal wakes the loop.
+func (r *requests) signal() {
 	select {
 	case r.posted <- struct{}{}:
 	default:

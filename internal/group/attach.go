@@ -17,9 +17,6 @@ type attachments struct {
 	serving *subscription
 }
 
-// Deferred returns how many subscriptions wait only for time to pass.
-func (h *Hub) Deferred() int { return len(h.attachments.waiting) }
-
 // mayAttach bills for a large view, or else has the subscription wait.
 func (h *Hub) mayAttach(s *subscription) bool {
 	a, size := &h.attachments, s.content.shared.size

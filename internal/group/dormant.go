@@ -4,12 +4,11 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// A dormant query waits for its group to move on. It has been refused for now, or else the group is held.
+// A dormant query has been refused for now, and is tried again when its group moves on.
 
 // turnDown refuses a query that did not compile. If a later schema may cure that, the group keeps it.
 func (h *Hub) turnDown(g *Group, q Query) {
@@ -20,28 +19,13 @@ func (h *Hub) turnDown(g *Group, q Query) {
 		!h.weights.allows(g.user.weight, q.Weight(), len(h.users)):
 		q.err = errTooMany
 	default:
-		h.keepDormant(g, Query{id: q.id, request: q.request, err: q.err})
+		if g.dormant == nil {
+			g.dormant = map[uint32]Query{}
+		}
+		g.dormant[q.id] = Query{id: q.id, request: q.request, err: q.err}
+		h.weights.add(&g.user.weight, q.Weight())
 	}
 	h.report(g, refusal(q.id, q.err))
-}
-
-func (h *Hub) keepDormant(g *Group, q Query) {
-	if h.forgetDormant(g, q.id); g.dormant == nil {
-		g.dormant = map[uint32]Query{}
-	}
-	g.dormant[q.id] = Query{id: q.id, request: q.request, complete: q.complete, err: q.err}
-	h.weights.add(&g.user.weight, q.Weight())
-}
-
-// closeDormant leaves the grace period of a query that has not been refused to run out once it has woken.
-func (h *Hub) closeDormant(g *Group, id uint32, expires time.Duration) {
-	if q, ok := g.dormant[id]; ok && q.err != nil {
-		h.forgetDormant(g, id)
-	} else if ok && q.expires == 0 {
-		q.expires = expires
-		g.dormant[id] = q
-		g.drops.add(expires)
-	}
 }
 
 func (h *Hub) forgetDormant(g *Group, id uint32) {
@@ -51,13 +35,10 @@ func (h *Hub) forgetDormant(g *Group, id uint32) {
 	}
 }
 
-// sleepers returns the dormant queries, and the closings among them.
-func (g *Group) sleepers() (queries []Query, closed []closing) {
+// sleepers returns the dormant queries.
+func (g *Group) sleepers() (queries []Query) {
 	for _, id := range slices.Sorted(maps.Keys(g.dormant)) {
-		q := g.dormant[id]
-		if queries = append(queries, q); q.expires != 0 {
-			closed = append(closed, closing{id, q.expires})
-		}
+		queries = append(queries, g.dormant[id])
 	}
-	return queries, closed
+	return queries
 }

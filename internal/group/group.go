@@ -21,13 +21,14 @@ type Group struct {
 	news     news
 	socket   Socket
 	era      *era
-	blocked  int // waiting subscriptions that the client counts on, which hold the group at its version
+	frozen   *frozen
+	blocked  int // reasons for which it is held at its version: subscriptions that the client counts on, or mustMove
 	ended    bool
 
 	closed  []*subscription // in their grace period, the oldest first
 	waiting int             // subscriptions without their view
 	queries map[uint32]*subscription
-	dormant map[uint32]Query // until it moves on
+	dormant map[uint32]Query // refused until a later schema
 	client  string
 	user    *user
 	claims  query.Values
@@ -35,11 +36,11 @@ type Group struct {
 	drops   *Drops
 
 	schema, announced string // as in an Arrival
-	detained          bool   // it is blocked until it moves on
+	mustMove          bool   // it is held until it has moved on
 	hurried           bool
 	scouting          bool
 
-	waitEnds    time.Duration // if it is blocked and its user is in debt
+	waitEnds    time.Duration // if it is held and its user is in debt
 	recordsPaid time.Duration // when it will have earned all the records that it has had
 }
 

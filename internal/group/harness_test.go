@@ -148,14 +148,20 @@ func (n *node) commit(ops ...row.Op) {
 	n.wait(0)
 }
 
+func (n *node) openNext(worker Worker) bool {
+	o := n.NextOpening(worker)
+	if o != nil {
+		n.opener.Open(o)
+		n.must(n.Opened([]*view.Opening{o}))
+	}
+	return o != nil
+}
+
 // wait finishes every opening, and lets time pass.
 func (n *node) wait(d time.Duration) {
 	for n.Stats.Opening > 0 {
 		for worker := range Workers {
-			if o := n.NextOpening(worker); o != nil {
-				n.opener.Open(o)
-				n.must(n.Opened([]*view.Opening{o}))
-			}
+			n.openNext(worker)
 		}
 	}
 	for end := n.now + d; ; {

@@ -2,7 +2,8 @@
 //
 // A Hub subscribes groups to shared views (subscription.go, shared.go, seat.go), counts for each group how many times it
 // needs each row (replica.go), and turns what changed into patches (patch.go) when they are due (schedule.go). A patch
-// is only ever made at a whole version, and for a group all of whose complete queries are at that version.
+// is only ever made at a whole version, and for a group all of whose complete queries are at that version. A
+// subscription waits for its view; a group is held while one that its client counts on does, or until it has moved on.
 //
 // The package has no clock, socket or goroutine: events go in, and frames and records come out through the callbacks
 // of an Arrival. One goroutine calls a Hub in a loop like this, with time as any duration that only grows:
@@ -65,7 +66,7 @@ type Hub struct {
 	users  map[string]*user
 
 	version uint64
-	partway bool // through a transaction
+	partway bool // through a transaction of several ticks, until the last has been taken
 	now     time.Duration
 	size    int // of all views
 
@@ -86,6 +87,7 @@ type Hub struct {
 // Stats counts what a Hub has done.
 type Stats struct {
 	Groups, Queries           int64 // now
+	Waiting                   int64 // queries without their view, now
 	Opening                   int64 // views waiting or being opened, now
 	Parked                    int64 // those of them that wait for the costly worker
 	Patches, PatchBytes       int64
@@ -95,7 +97,8 @@ type Stats struct {
 	Reopenings, Records       int64
 	SeatsTaken                int64 // queries that a common view answered at once
 	SeatsLeft, SeatsRegained  int64 // moves from a common view to a personal one, and back
-	Detained                  int64 // groups that a migration has held
+	MadeToMove                int64 // groups that a migration has held
+	FrozenPatches             int64
 	SetAside                  int64 // of the reopenings
 }
 
@@ -148,9 +151,7 @@ func (h *Hub) Views() *view.Set { return h.views }
 // Advance takes every view and group through a tick, and takes over its snapshot.
 // After an error from this or any other method the copy is damaged, and only Shutdown may be called.
 func (h *Hub) Advance(t store.Tick) error {
-	if h.partway = t.More; !t.More {
-		h.version = t.Version
-	}
+	h.partway = h.partway || t.More
 	t, narrowed, err := h.former.Translate(t, h.views.Snapshot())
 	if narrowed {
 		h.narrow(t.Schema != nil)
@@ -162,6 +163,10 @@ func (h *Hub) Advance(t store.Tick) error {
 		return err
 	}
 	h.settle()
+	if h.partway = t.More; !t.More {
+		h.version = t.Version
+		h.tell()
+	}
 	return h.damage
 }
 
@@ -215,16 +220,15 @@ func (h *Hub) Open(g *Group, queries []Query) {
 		case g.ended:
 		case g.queries[q.id] != nil:
 			h.fail(g, protocol.Errorf(protocol.BadMessage, "query id %d is in use", q.id))
-		case len(g.news.states) > 4*h.config.Budget.Queries:
+		case max(len(g.news.states), len(g.latest().states)) > 4*h.config.Budget.Queries:
 			h.fail(g, protocol.Errorf(protocol.Slow, "queries are opened faster than their answers are read"))
 		case q.err != nil:
 			h.turnDown(g, q)
 		case len(g.queries) >= h.config.Budget.Queries || !h.weights.allows(g.user.weight, q.Weight(), len(h.users)):
 			h.report(g, refusal(q.id, errTooMany))
-		case g.era.sieve != nil && h.siftsNew(g, &q):
 		default:
 			h.forgetDormant(g, q.id) // the client has used the id again
-			h.subscribe(g, q)
+			h.subscribe(g, h.siftNew(g, q))
 		}
 	}
 	h.hurry(g)
@@ -242,7 +246,7 @@ func (h *Hub) Close(now time.Duration, g *Group, ids []uint32) {
 }
 
 func (h *Hub) close(g *Group, id uint32, expires time.Duration) {
-	h.closeDormant(g, id, expires)
+	h.forgetDormant(g, id)
 	if s := g.queries[id]; s != nil && !s.closed {
 		s.closed, s.expires = true, expires
 		g.closed = append(g.closed, s)
@@ -268,8 +272,12 @@ func (h *Hub) Refresh(g *Group, claims query.Values, queries []Query) {
 	if g.ended {
 		return
 	}
-	g.claims, g.news.claims = claims, true
+	h.touch(g)
+	g.claims, g.latest().claims = claims, true
 	for _, s := range g.sorted() {
+		if s.lost {
+			continue
+		}
 		q := s.query()
 		i, ok := slices.BinarySearchFunc(queries, s.id, func(q Query, id uint32) int { return cmp.Compare(q.id, id) })
 		if ok && queries[i].by == g.era.compiler {
@@ -288,7 +296,12 @@ func (h *Hub) Leave(g *Group) {
 	if g.ended {
 		return
 	}
-	g.finish()
+	if g.finish(); g.frozen != nil {
+		for _, p := range g.frozen.parts {
+			h.releaseStill(p.rows)
+		}
+		g.frozen = nil
+	}
 	for _, s := range g.sorted() {
 		h.unsubscribe(s)
 	}

@@ -13,7 +13,8 @@ func (h *Hub) followLedger(t store.Tick) error {
 		// A ledger row is deleted only to collect it, which settles nothing.
 		if c := &t.Changes[i]; c.Table.ID == row.LedgerTable && c.New.Row != nil {
 			if g := h.groups[string(c.New.Row.Cell(row.LedgerClient))]; g != nil {
-				g.news.ledger = c.New.Row
+				h.touch(g)
+				g.latest().ledger = c.New.Row
 				h.wake(g)
 			}
 		}
@@ -34,7 +35,8 @@ func (h *Hub) followLedger(t store.Tick) error {
 func (h *Hub) readLedger(g *Group) error {
 	ledger, reader := h.config.Epoch.Schema.Tables[row.LedgerTable], h.views.Snapshot().Reader()
 	if found, ok := reader.Get(ledger, ledger.AppendKeySortKey(nil, row.Row{}.Append(row.Cell(g.client)))); ok {
-		g.news.ledger = append(row.Row{}, found.Row...)
+		h.touch(g)
+		g.latest().ledger = append(row.Row{}, found.Row...)
 	}
 	return reader.Close()
 }

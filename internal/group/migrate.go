@@ -16,20 +16,24 @@ import (
 // is left of its schema until it is moved on, which only compiles its queries again: a form that names no replaced
 // table is the same as before, and finds its view open. A group that cannot linger is held at the version before.
 
-// mostEras bounds the former tables that each change is cast to. Beyond it the latest era, which has the fewest groups,
-// is held and so emptied.
-const mostEras = 5
+const (
+	// mostEras bounds the former tables that each change is cast to. Beyond it the latest era, which has the fewest
+	// groups, is held and so emptied.
+	mostEras = 5
+	// longestEra is for how long after a migration groups may wait for their scouts, however many are ahead of them.
+	longestEra = time.Minute
 
-// A schema is far larger than a patch, so idle groups are told of one in turn. All at once would delay commits.
-const tellEvery, tellWithin = time.Millisecond, 3 * time.Second
+	// A schema is far larger than a patch, so idle groups are told of one in turn. All at once would delay commits.
+	tellEvery, tellWithin = time.Millisecond, 3 * time.Second
+)
 
 // migration is the part of a Hub that has groups under several schemas.
 type migration struct {
 	era       *era   // the latest at a whole version
 	eras      []*era // that one, and those that have groups
 	former    *store.Former
-	urgent    []*Group // that wait to move on
-	asking    []*Group // those of them that have opened a query meanwhile
+	urgent    []*Group // that are to move on with no scout
+	asking    []*Group // those of them that are held, and have opened a query meanwhile
 	lingering []*Group // that have yet to be scouted for
 	scouts    []*scout
 }
@@ -37,18 +41,36 @@ type migration struct {
 // era is one schema, and what is left of it.
 type era struct {
 	compiler *query.Compiler
-	schema   *row.Schema
 	groups   int
+	ends     time.Duration // when its groups become urgent; 0 for the latest, and once they have
 
-	left   *row.Schema
-	public protocol.Schema // of left
-	sieve  *query.Sieve    // nil before the next migration
+	left  *row.Schema  // at the latest tick
+	sieve *query.Sieve // of that; nil before the next migration
+	face  *face        // at the latest whole version
+}
+
+// face is a schema as patches are made under it.
+type face struct {
+	schema, left *row.Schema
+	public       protocol.Schema // of left
+}
+
+func newFace(schema, left *row.Schema) *face {
+	f := &face{schema: schema, left: left}
+	f.public.Schema, f.public.ID = left.Public()
+	return f
 }
 
 func newEra(c *query.Compiler) *era {
-	e := &era{compiler: c, schema: c.Schema(), left: c.Schema()}
-	e.public.Schema, e.public.ID = e.left.Public()
-	return e
+	return &era{compiler: c, left: c.Schema(), face: newFace(c.Schema(), c.Schema())}
+}
+
+// face returns that of the group's next patch.
+func (g *Group) face() *face {
+	if g.frozen != nil {
+		return g.frozen.face
+	}
+	return g.era.face
 }
 
 // Compiler returns the one that new queries are best compiled by. It must not be a later one.
@@ -64,26 +86,39 @@ func (h *Hub) narrow(migrated bool) {
 	}
 	for _, e := range h.eras {
 		if migrated || e.sieve != nil {
-			e.left = h.former.Left(e.schema)
+			e.left = h.former.Left(e.compiler.Schema())
 			e.sieve = e.compiler.Sieve(e.left)
-			e.public.Schema, e.public.ID = e.left.Public()
 		}
 	}
-	apart := min(tellEvery, tellWithin/time.Duration(len(h.groups)+1))
-	for i, g := range h.sortedGroups() {
+	for _, g := range h.sortedGroups() {
 		if g.era.sieve == nil {
 			continue
 		}
-		if g.schema != g.era.public.ID { // even an idle client must stop showing what is gone
+		for _, s := range g.sorted() {
+			if !s.lost && h.sift(g, g.era.sieve.Fate(s.request)) {
+				h.strip(s)
+				s.gates, s.compiled, s.lost = nil, nil, true
+			}
+		}
+	}
+}
+
+// tell follows each whole version. Even an idle client must stop showing what is gone.
+func (h *Hub) tell() {
+	narrowed := false
+	for _, e := range h.eras {
+		if e.left != e.face.left {
+			e.face, narrowed = newFace(e.face.schema, e.left), true
+		}
+	}
+	if !narrowed {
+		return
+	}
+	apart := min(tellEvery, tellWithin/time.Duration(len(h.groups)+1))
+	for i, g := range h.sortedGroups() {
+		if g.frozen == nil && g.schema != g.era.face.public.ID {
 			g.news.schema = true
 			h.plan(g, h.now+time.Duration(i+1)*apart)
-		}
-		for _, s := range g.sorted() {
-			if h.sifts(g, s.query(), g.era.sieve.Fate(s.request)) {
-				if h.unsubscribe(s); s.closed {
-					h.closeDormant(g, s.id, s.expires)
-				}
-			}
 		}
 	}
 }
@@ -93,48 +128,51 @@ func (h *Hub) sortedGroups() []*Group {
 	return slices.SortedFunc(maps.Values(h.groups), func(a, b *Group) int { return cmp.Compare(a.client, b.client) })
 }
 
-// sifts holds a group if a migration touches a query of it, and reports whether that must not run until it moves on.
-func (h *Hub) sifts(g *Group, q Query, fate query.Fate) bool {
+// sift holds a group if a migration touches a query of it, and reports whether that is lost.
+func (h *Hub) sift(g *Group, fate query.Fate) (lost bool) {
 	if fate != query.Untouched {
-		h.detain(g)
-	}
-	if fate == query.Lost {
-		h.keepDormant(g, q)
+		h.makeMove(g)
 	}
 	return fate == query.Lost
 }
 
-// siftsNew is for a query that a lingering group opens. Unless it reports true, the query is then for that group's era.
-func (h *Hub) siftsNew(g *Group, q *Query) bool {
-	former := *q
+// siftNew takes a query that a group opens, and returns it as lost or else for that group's era.
+func (h *Hub) siftNew(g *Group, q Query) Query {
+	if g.era.sieve == nil {
+		return q
+	}
+	former := q
 	if former.by != g.era.compiler {
 		former.Compile(g.era.compiler.For(g.claims))
 	}
 	if former.err != nil {
-		return h.sifts(g, *q, query.Lost)
+		q.lost = h.sift(g, query.Lost)
+		return q
 	}
-	*q = former
-	return h.sifts(g, former, g.era.sieve.Fate(former.request))
+	former.lost = h.sift(g, g.era.sieve.Fate(former.request))
+	return former
 }
 
-func (h *Hub) detain(g *Group) {
-	if !g.detained {
-		g.detained, h.urgent = true, append(h.urgent, g)
+// makeMove holds a group until it has moved on.
+func (h *Hub) makeMove(g *Group) {
+	if !g.mustMove {
+		h.freeze(g)
+		g.mustMove, h.urgent = true, append(h.urgent, g)
 		g.blocked++
-		h.Stats.Detained++
+		h.Stats.MadeToMove++
 	}
 }
 
 // Adopt follows the Advance that ends a migration's transaction, with a compiler of the schema that then holds.
 func (h *Hub) Adopt(c *query.Compiler) {
 	last := h.era
-	h.era = newEra(c)
+	h.era, last.ends = newEra(c), h.now+longestEra
 	h.eras, h.lingering = append(h.eras, h.era), h.sortedGroups()
 	h.endEras()
 	for _, g := range h.lingering {
 		if g.era == last && len(h.eras) > mostEras {
-			h.detain(g)
-		} else if len(g.dormant) > 0 && !g.detained {
+			h.makeMove(g)
+		} else if len(g.dormant) > 0 && !g.mustMove {
 			h.urgent = append(h.urgent, g)
 		}
 	}
@@ -153,7 +191,7 @@ func (h *Hub) leaveEra(e *era) {
 func (h *Hub) endEras() {
 	h.eras = slices.DeleteFunc(h.eras, func(e *era) bool { return e.groups == 0 && e != h.era })
 	h.former.Keep(func(t *row.Table) bool {
-		return slices.ContainsFunc(h.eras, func(e *era) bool { return e.schema.Has(t) })
+		return slices.ContainsFunc(h.eras, func(e *era) bool { return e.compiler.Schema().Has(t) })
 	})
 	if len(h.eras) == 1 && h.era.sieve == nil {
 		h.asking, h.urgent, h.lingering = nil, nil, nil
@@ -163,7 +201,7 @@ func (h *Hub) endEras() {
 // announce comes before a patch that may be under another schema than the last. It forgets the rows of the tables that
 // the client then empties, and reports whether the replica's schema changes.
 func (h *Hub) announce(g *Group) (changes bool) {
-	e := g.era
+	e := g.face()
 	if g.announced != "" && g.announced != e.public.ID {
 		schema := e.public
 		g.socket.Send(&schema)

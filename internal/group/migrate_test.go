@@ -28,6 +28,11 @@ func (d *device) adopt(m *protocol.Schema) {
 }
 
 func (n *node) migrate(change func(*row.Schema)) {
+	n.migrateOnly(change)
+	n.wait(0)
+}
+
+func (n *node) migrateOnly(change func(*row.Schema)) {
 	next := n.Compiler().Schema().Clone()
 	next.Number++
 	change(next)
@@ -35,7 +40,6 @@ func (n *node) migrate(change func(*row.Schema)) {
 	schema := n.store.Origin().Epoch.Schema
 	rules, _ := query.RulesOf(schema)
 	n.Adopt(query.NewCompiler(schema, rules))
-	n.wait(0)
 }
 
 // moveAll returns how many views that opened.
@@ -59,9 +63,9 @@ func tighten(s *row.Schema) {
 	s.Rules = []byte(strings.Replace(string(s.Rules), `"notice":{"read":true`, `"notice":{"read":["id","<",2]`, 1))
 }
 
-func detained(devices ...*device) (list []bool) {
+func mustMove(devices ...*device) (list []bool) {
 	for _, d := range devices {
-		list = append(list, d.group.detained)
+		list = append(list, d.group.mustMove)
 	}
 	return list
 }
@@ -137,7 +141,7 @@ func TestADroppedColumnHoldsOnlyTheGroupsThatNameIt(t *testing.T) {
 	n.wait(tellWithin)
 	n.expect("the idle bystander's version", bystander.position.Version, n.version)
 	n.commit(n.op(row.Update, "notice", 1), n.op(row.Insert, "task", 9, 1, 9))
-	n.expect("the clients that wait", detained(bystander, namer), []bool{false, true})
+	n.expect("the clients that wait", mustMove(bystander, namer), []bool{false, true})
 	n.expect("the bystander's version", bystander.position.Version, n.version)
 	n.expect("the dropped column's name", bystander.schema.Tables[1].Columns[1].Name, "")
 	n.expect("the other's position", namer.position, before)
@@ -169,7 +173,7 @@ func TestANewRuleHoldsOnlyTheGroupsThatItReachesAndKeepsTheirGracePeriods(t *tes
 			"task": {"read": ["id", "<", 2]}, "tag": {"read": true}}`)
 	})
 	n.commit(n.op(row.Update, "notice", 1, 8), n.op(row.Update, "task", 3, 1, 99))
-	n.expect("the clients that wait", detained(bystander, ruled), []bool{false, true})
+	n.expect("the clients that wait", mustMove(bystander, ruled), []bool{false, true})
 	n.expect("the bystander's version", bystander.position.Version, n.version)
 	n.expect("the other's position", ruled.position, before)
 
@@ -188,13 +192,13 @@ func TestANewSecretHoldsAGroupThatOpensAQueryOnItsTable(t *testing.T) {
 	n.migrate(func(s *row.Schema) {
 		s.Rules = []byte(strings.Replace(string(s.Rules), `"notice":{`, `"notice":{"secret":["value"],`, 1))
 	})
-	n.expect("held before it opens", d.group.detained, false)
+	n.expect("held before it opens", d.group.mustMove, false)
 	probe := d.open(valued, 7)
 	n.wait(time.Second)
 	n.expect("the query that tests the secret", d.states[probe].Code, protocol.BadQuery)
 	d.open(notice, 1)
 	n.wait(time.Second)
-	n.expect("held, and sent nothing", []any{d.group.detained, len(d.rows)}, []any{true, 0})
+	n.expect("held, and sent nothing", []any{d.group.mustMove, len(d.rows)}, []any{true, 0})
 	n.moveAll()
 	n.expect("rows once it has moved on", len(d.rows), 1)
 }
@@ -225,9 +229,7 @@ func TestAMovedGroupWaitsOnlyForTheQueriesThatItHadComplete(t *testing.T) {
 	fresh, before := d.open(board, 1), d.position
 	n.MoveOn()
 	for d.position == before {
-		o := n.NextOpening(Quick)
-		n.opener.Open(o)
-		n.must(n.Opened([]*view.Opening{o}))
+		n.openNext(Quick)
 		n.Flush(n.now)
 	}
 	n.expect("the new query is complete at the first patch", d.states[fresh].State == protocol.Complete, false)
@@ -309,5 +311,5 @@ func TestAHeldGroupThatOpensAQueryGoesFirst(t *testing.T) {
 	n.migrate(tighten)
 	asker.open(board, 1)
 	n.MoveOn()
-	n.expect("the clients that still wait", detained(idle, asker), []bool{true, false})
+	n.expect("the clients that still wait", mustMove(idle, asker), []bool{true, false})
 }

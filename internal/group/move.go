@@ -25,7 +25,7 @@ type closing struct {
 // MoveOut takes a group out of the hub and leaves its socket open. It returns nil unless the client has heard all that
 // there is to say, and all its queries are complete under the latest schema. The other hub must have that too.
 func (h *Hub) MoveOut(g *Group) *Move {
-	if g.ended || g.hasNews() || g.waiting > 0 || h.partway || h.lingers(g) {
+	if g.ended || g.hasNews() || g.frozen != nil || g.waiting > 0 || h.partway || h.lingers(g) {
 		return nil
 	}
 	m := h.pack(g)
@@ -50,8 +50,7 @@ func (h *Hub) pack(g *Group) *Move {
 		Socket: g.socket, Record: g.record, Loaded: func() {}, Schema: g.schema, Announced: g.announced,
 		Drops: g.drops,
 	}}
-	refused, _ := g.sleepers()
-	m.arrival.Queries = append(h.Queries(g), refused...)
+	m.arrival.Queries = append(h.Queries(g), g.sleepers()...)
 	for _, s := range g.closed {
 		m.closed = append(m.closed, closing{s.id, s.expires})
 	}

@@ -20,6 +20,7 @@ type scratch struct {
 	frame         []byte
 	subscriptions []*subscription
 	hashes        []uint32
+	deltas        []view.Delta
 }
 
 func (g *Group) hasNews() bool {
@@ -27,11 +28,14 @@ func (g *Group) hasNews() bool {
 		g.news.schema || g.arriving != nil
 }
 
-// patch sends a group all that it has not heard, as of the hub's version.
+// patch sends a group all that it has not heard, as of the hub's version, or of that where it is frozen.
 func (h *Hub) patch(g *Group, burst bool) {
 	p := protocol.Patch{
 		FromVersion: g.position.Version, FromStep: g.position.Step, Version: h.version,
 		Queries: g.news.states, Claims: g.news.claims, First: g.loading(),
+	}
+	if g.frozen != nil {
+		p.Version = g.frozen.version
 	}
 	if reason := g.settleWrites(&p); reason != nil {
 		h.fail(g, reason)
@@ -44,13 +48,14 @@ func (h *Hub) patch(g *Group, burst bool) {
 	}
 	h.scratch.frame = p.Append(h.scratch.frame[:0])
 	g.socket.SendPatch(h.scratch.frame, burst)
-	g.position = protocol.Position{Epoch: h.config.Epoch.ID, Version: h.version, Step: p.FromStep + 1}
+	g.position = protocol.Position{Epoch: h.config.Epoch.ID, Version: p.Version, Step: p.FromStep + 1}
 	g.news, g.clock.patched = news{}, h.now
 	if len(p.Queries) > 0 || g.arriving != nil {
 		g.drops.sentAllBut(g.closed)
 	}
 
 	h.Stats.Patches++
+	h.Stats.FrozenPatches += int64(count(g.frozen != nil))
 	h.Stats.PatchBytes += int64(len(h.scratch.frame))
 	h.Stats.Puts += int64(p.PutCount)
 	h.Stats.Deletes += int64(p.DeleteCount)
@@ -125,7 +130,7 @@ func (h *Hub) holdLost(g *Group) {
 // keyOf returns a row's key, until the next call.
 func (h *Hub) keyOf(g *Group, id view.RowID) row.Row {
 	rows := &h.views.Rows
-	h.scratch.key = g.era.schema.Tables[rows.Header(id).Table].AppendKey(h.scratch.key[:0], rows.Bytes(id))
+	h.scratch.key = g.face().schema.Tables[rows.Header(id).Table].AppendKey(h.scratch.key[:0], rows.Bytes(id))
 	return h.scratch.key
 }
 

@@ -1,8 +1,6 @@
 package group
 
 import (
-	"time"
-
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -14,8 +12,8 @@ type Query struct {
 	compiled *query.Compiled
 	by       *query.Compiler
 	err      error
-	complete bool          // the client has been told so
-	expires  time.Duration // if it was closed while dormant
+	complete bool // the client has been told so
+	lost     bool // as for a subscription
 }
 
 // Compile does the part of opening a query that needs no Hub, and so may run on any goroutine.

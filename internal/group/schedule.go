@@ -126,14 +126,21 @@ func (h *Hub) serve(g *Group, burst bool) {
 	if g.blocked > 0 {
 		h.limitWait(g)
 	}
+	if g.frozen != nil && g.blocked == 0 {
+		if h.partway {
+			h.alarm(g, now+retry)
+		} else if h.thaw(g); g.ended {
+			return
+		}
+	}
 	switch {
 	case !g.hasNews():
 		c.held = 0
-	case g.blocked > 0:
+	case g.blocked > 0 && !g.stays():
 	case h.holds(g, burst):
 	case now < c.patched+h.config.Gap:
 		h.alarm(g, c.patched+h.config.Gap)
-	case h.partway || g.socket.Busy() || g.position.Epoch == h.config.Epoch.ID && g.position.Version > h.version:
+	case h.partway && !g.stays(), g.socket.Busy(), g.position.Epoch == h.config.Epoch.ID && g.position.Version > h.version:
 		h.alarm(g, now+retry)
 	default:
 		burst = burst && c.held == 0 && !g.awaited()
@@ -145,7 +152,7 @@ func (h *Hub) serve(g *Group, burst bool) {
 
 	if c.record == 0 {
 		c.record = h.nextRecord(g)
-	} else if now >= c.record && g.arriving == nil && !g.news.schema {
+	} else if now >= c.record && g.arriving == nil && g.frozen == nil && !g.news.schema {
 		h.writeRecord(g)
 	}
 	if c.record > now {

@@ -25,6 +25,7 @@ type shared struct {
 	firstGroup [1]*Group
 
 	common *common // if it is a common view
+	still  *still  // if a frozen group counts its rows as they are now
 
 	fact     query.Fact // of a gate
 	revision uint32     // counts its changes
@@ -113,6 +114,9 @@ func (h *Hub) release(u *use) {
 	delete(h.shared, sh.form.Key)
 	h.unpark(sh)
 	sh.form = query.Form{} // a queue may hold on to the rest for a while
+	if sh.still != nil {
+		h.keepStill(sh, nil)
+	}
 	if sh.view != nil {
 		h.views.Drop(sh.view)
 		h.setView(sh, nil)
@@ -227,7 +231,7 @@ func (h *Hub) fanOut(groups []*Group, deltas []view.Delta) {
 			}
 		}
 		for _, g := range block {
-			if g == nil {
+			if g == nil || g.frozen != nil {
 				continue
 			}
 			for _, d := range deltas {
@@ -240,6 +244,9 @@ func (h *Hub) fanOut(groups []*Group, deltas []view.Delta) {
 
 func (h *Hub) viewChanged(v *view.View, deltas []view.Delta) {
 	sh := v.Owner.(*shared)
+	if len(deltas) > 0 || v.Err() != nil {
+		h.leaveBehind(sh, deltas)
+	}
 	if len(deltas) > 0 {
 		h.fanOut(sh.groups, deltas)
 	}

@@ -34,6 +34,7 @@ type subscription struct {
 	waiting  bool
 	blocking bool
 	deferred bool // it is among the attachments
+	lost     bool // it names what is gone, and has no views until its group moves on
 	closed   bool
 	ended    bool
 }
@@ -50,11 +51,12 @@ func (s *subscription) query() Query {
 }
 
 func (h *Hub) subscribe(g *Group, q Query) {
-	s := &subscription{group: g, id: q.id, request: q.request, complete: q.complete}
+	s := &subscription{group: g, id: q.id, request: q.request, complete: q.complete, lost: q.lost}
 	g.queries[q.id] = s
 	h.weights.add(&g.user.weight, q.Weight())
-	h.Stats.Queries++
-	h.bind(s, q.compiled)
+	if h.Stats.Queries++; !s.lost {
+		h.bind(s, q.compiled)
+	}
 }
 
 // rebind takes a subscription's query as it has been compiled again.
@@ -67,7 +69,7 @@ func (h *Hub) rebind(s *subscription, q Query) {
 		return
 	}
 	h.weights.add(&s.group.user.weight, q.Weight()-s.request.Weight())
-	s.request = q.request
+	s.request, s.lost = q.request, false
 	h.bind(s, q.compiled)
 }
 
@@ -87,6 +89,9 @@ func (h *Hub) bind(s *subscription, compiled *query.Compiled) {
 
 // resolve moves a subscription as far as the state of its gates and its view allows.
 func (h *Hub) resolve(s *subscription) {
+	if s.lost {
+		return
+	}
 	var revisions uint32
 	for i := range s.gates {
 		gate := s.gates[i].shared
@@ -196,7 +201,7 @@ func (h *Hub) dropContent(s *subscription) {
 	h.release(&s.content)
 }
 
-// attached reports whether the rows of the subscription's view are counted in the replica.
+// attached reports whether the rows of the subscription's view are counted in the replica, or will be when it thaws.
 func (s *subscription) attached() bool {
 	return s.content.shared != nil && s.content.shared.groups[s.content.place] != nil
 }
@@ -209,20 +214,27 @@ func (h *Hub) setAttached(s *subscription, attached bool) {
 	if !attached {
 		g, n = nil, -1
 	}
+	h.touch(s.group)
 	s.content.shared.groups[s.content.place] = g
-	if !s.group.ended {
-		for id := range s.content.shared.view.Rows() {
-			s.group.replica.rows.Expect(id)
-		}
-		for id := range s.content.shared.view.Rows() {
-			s.group.replica.count(&h.views.Rows, id, n)
-		}
+	if !s.group.ended && s.group.frozen == nil {
+		h.countView(s.group, s.content.shared, n)
+	}
+}
+
+func (h *Hub) countView(g *Group, sh *shared, n int32) {
+	for id := range sh.view.Rows() {
+		g.replica.rows.Expect(id)
+	}
+	for id := range sh.view.Rows() {
+		g.replica.count(&h.views.Rows, id, n)
 	}
 }
 
 func (h *Hub) setWaiting(s *subscription, waiting bool) {
 	g := s.group
 	blocking := waiting && (s.complete || g.loading())
+	h.touch(g)
+	h.Stats.Waiting += int64(count(waiting) - count(s.waiting))
 	g.waiting += count(waiting) - count(s.waiting)
 	g.blocked += count(blocking) - count(s.blocking)
 	if s.waiting, s.blocking = waiting, blocking; g.blocked == 0 {
@@ -260,20 +272,38 @@ func refusal(id uint32, err error) protocol.QueryState {
 func (h *Hub) expire(g *Group) { h.drop(g.closed[0]) }
 
 func (h *Hub) drop(s *subscription) {
-	h.unsubscribe(s)
-	h.report(s.group, protocol.QueryState{ID: s.id, State: protocol.Dropped})
+	g := s.group
+	if !s.ended {
+		h.unsubscribe(s)
+	}
+	if g.frozen != nil {
+		h.dropFrozen(s)
+		g.endGrace(s)
+	}
+	g.news.addState(protocol.QueryState{ID: s.id, State: protocol.Dropped})
+	h.wake(g)
 }
 
-func (h *Hub) unsubscribe(s *subscription) {
-	g := s.group
+func (g *Group) endGrace(s *subscription) {
+	if i := slices.Index(g.closed, s); i >= 0 {
+		g.closed = slices.Delete(g.closed, i, i+1)
+	}
+}
+
+// strip lets go of all of a subscription's views.
+func (h *Hub) strip(s *subscription) {
 	h.dropContent(s)
 	h.setWaiting(s, false)
 	h.leaveSeat(s)
 	for i := range s.gates {
 		h.release(&s.gates[i])
 	}
-	if i := slices.Index(g.closed, s); i >= 0 {
-		g.closed = slices.Delete(g.closed, i, i+1)
+}
+
+func (h *Hub) unsubscribe(s *subscription) {
+	g := s.group
+	if h.strip(s); g.frozen == nil { // or else its drop may be due before the client can be told of its end
+		g.endGrace(s)
 	}
 	delete(g.queries, s.id)
 	h.setSize(s, 0)
@@ -283,12 +313,10 @@ func (h *Hub) unsubscribe(s *subscription) {
 	h.Stats.Queries--
 }
 
-// report puts a query's state in the next patch, in place of any other.
+// report says that a query is complete or refused, in the next patch at the hub's version.
 func (h *Hub) report(g *Group, state protocol.QueryState) {
-	if state.State != protocol.Complete {
-		g.news.states = slices.DeleteFunc(g.news.states, func(s protocol.QueryState) bool { return s.ID == state.ID })
-	}
-	if g.news.states = append(g.news.states, state); state.State == protocol.Refused {
+	h.touch(g)
+	if g.latest().addState(state); state.State == protocol.Refused {
 		h.noteRefusal(state)
 	}
 	if g.waiting > 0 && state.State == protocol.Complete {

@@ -198,11 +198,13 @@ func (h *Hub) forget(leaving *user) {
 	})
 }
 
+var errNoRoom = protocol.Errorf(protocol.Overloaded, "the node has no room for this client's rows")
+
 // shedGroups ends the groups whose rows there was no room to count.
 func (h *Hub) shedGroups() {
 	for _, g := range h.shed {
 		if g != nil && !g.ended {
-			h.fail(g, protocol.Errorf(protocol.Overloaded, "the node has no room for this client's rows"))
+			h.fail(g, errNoRoom)
 		}
 	}
 	h.shed = nil

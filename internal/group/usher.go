@@ -1,18 +1,23 @@
 package group
 
 import (
-	"cmp"
 	"slices"
+	"time"
 )
 
-// maxScouts bounds the groups that have their views twice.
-const maxScouts = 256
+const (
+	// maxScouts bounds the groups that have their views twice.
+	maxScouts = 256
+	// longestScouting is when a group is moved on without all its next views. Those of a user in debt may take any time.
+	longestScouting = 3 * time.Second
+)
 
 // scout opens the views that a lingering group will need, while that is still being served. It is a group that is
 // given no rows and has no client. Its user is its own, so that the real one is not charged twice.
 type scout struct {
 	Group
-	of *Group
+	of    *Group
+	until time.Duration
 }
 
 func (h *Hub) lingers(g *Group) bool { return !g.ended && g.era != h.era }
@@ -21,10 +26,10 @@ func (h *Hub) lingers(g *Group) bool { return !g.ended && g.era != h.era }
 func (h *Hub) Scout() bool {
 	for len(h.lingering) > 0 && len(h.scouts) < maxScouts && !h.partway {
 		g := h.lingering[0]
-		if h.lingering[0], h.lingering = nil, h.lingering[1:]; !h.lingers(g) || g.detained {
+		if h.lingering[0], h.lingering = nil, h.lingering[1:]; !h.lingers(g) || g.mustMove {
 			continue
 		}
-		s := &scout{of: g, Group: Group{
+		s := &scout{of: g, until: h.now + longestScouting, Group: Group{
 			client: g.client, user: &user{name: g.user.name}, claims: g.claims, era: h.era, scouting: true,
 			queries: make(map[uint32]*subscription, len(g.queries)),
 		}}
@@ -48,14 +53,26 @@ func (h *Hub) dismiss(s *scout) {
 
 // hurry puts a held group before the others, since its user is now looking at a query that has no answer.
 func (h *Hub) hurry(g *Group) {
-	if g.detained && !g.hurried {
+	if g.mustMove && !g.hurried {
 		g.hurried, h.asking = true, append(h.asking, g)
 	}
 }
 
-// MoveOn brings one group to the latest schema: one that waits for that, or else one whose scout is done. It reports
-// false if there is none.
+// endLingering makes the groups of an era urgent once its time is up.
+func (h *Hub) endLingering(e *era) {
+	if e.ends == 0 || h.now < e.ends {
+		return
+	}
+	e.ends = 0
+	h.urgent = append(h.urgent, slices.DeleteFunc(h.sortedGroups(), func(g *Group) bool { return g.era != e })...)
+}
+
+// MoveOn brings one group to the latest schema: one that is urgent, or else one whose scout is done. It reports false
+// if there is none.
 func (h *Hub) MoveOn() bool {
+	for _, e := range h.eras {
+		h.endLingering(e)
+	}
 	for _, line := range []*[]*Group{&h.asking, &h.urgent} {
 		for len(*line) > 0 && !h.partway {
 			g := (*line)[0]
@@ -65,7 +82,7 @@ func (h *Hub) MoveOn() bool {
 			}
 		}
 	}
-	i := slices.IndexFunc(h.scouts, func(s *scout) bool { return s.waiting == 0 || !h.lingers(s.of) })
+	i := slices.IndexFunc(h.scouts, func(s *scout) bool { return s.waiting == 0 || h.now >= s.until || !h.lingers(s.of) })
 	if i < 0 || h.partway {
 		return false
 	}
@@ -79,10 +96,11 @@ func (h *Hub) MoveOn() bool {
 
 func (h *Hub) moveOn(g *Group) {
 	defer h.leaveEra(g.era)
+	h.freeze(g)
 	h.era.groups++
-	g.era, g.blocked, g.detained, g.hurried = h.era, g.blocked-count(g.detained), false, false
-	g.news.schema = g.news.schema || g.schema != h.era.public.ID
-	woken, closed := g.sleepers()
+	g.era, g.blocked, g.mustMove, g.hurried = h.era, g.blocked-count(g.mustMove), false, false
+	g.news.schema = g.news.schema || g.schema != h.era.face.public.ID
+	woken := g.sleepers()
 	user := h.era.compiler.For(g.claims)
 	for _, s := range g.sorted() {
 		q := s.query()
@@ -100,9 +118,5 @@ func (h *Hub) moveOn(g *Group) {
 		woken[i].Compile(user)
 	}
 	h.Open(g, woken)
-	for _, c := range closed {
-		h.close(g, c.id, c.expires)
-	}
-	slices.SortStableFunc(g.closed, func(a, b *subscription) int { return cmp.Compare(a.expires, b.expires) })
 	h.wake(g)
 }

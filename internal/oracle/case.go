@@ -100,6 +100,7 @@ type Step struct {
 	Ops    []Op   `json:"ops,omitempty"`
 
 	Migration *Migration `json:"migration,omitempty"` // of a commit
+	Stall     *Stall     `json:"stall,omitempty"`     // likewise
 	// Noise seeds the delays, reorderings and losses that follow the step. Without it, all work is then finished.
 	Noise uint32 `json:"noise,omitempty"`
 }

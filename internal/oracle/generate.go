@@ -41,6 +41,7 @@ func Generate(seed uint64) *Case {
 	if g.chance(25) {
 		g.migrations()
 	}
+	g.stalls()
 	return g.c
 }
 

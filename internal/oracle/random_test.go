@@ -132,6 +132,7 @@ func checkReach(t *testing.T, total Counts) {
 		"common views", "common views that are blind", "common views with a guard",
 		"seats taken", "seats left", "seats regained", "views in crowds",
 		"scouts", "groups that a migration held", "patches under a former schema", "queries that wait for a migration",
+		"stalls", "patches to frozen groups",
 	} {
 		if total[name] == 0 {
 			t.Errorf("no case had %s", name)

@@ -118,6 +118,10 @@ func (n *simNode) queue(v *version) {
 			n.counts["pieces"]++
 		}
 	}
+	if n.stalled != nil && n.stalled.Partway {
+		piece.More = true
+		n.log, piece = append(n.log, piece), row.Transaction{Version: v.number}
+	}
 	if v.settles != nil {
 		piece.Ops = append(piece.Ops, *v.settles)
 	}
@@ -128,7 +132,7 @@ func (n *simNode) flush() { n.hub.Flush(n.now) }
 
 // tick applies up to so many transactions or pieces at once.
 func (n *simNode) tick(most int) bool {
-	count := min(most*(1+n.Knobs.Tick), len(n.log))
+	count := min(most*(1+n.Knobs.Tick), n.available())
 	if count == 0 {
 		return false
 	}
@@ -216,7 +220,8 @@ func (n *simNode) checkEmpty() {
 	if left != "0 0 0 0 0 0" {
 		fail("leak", "idle node %d has views, unrouted views, queries, openings, rows and bytes: %s", n.number, left)
 	}
-	n.counts["groups that a migration held"] += int(hub.Stats.Detained)
+	n.counts["groups that a migration held"] += int(hub.Stats.MadeToMove)
+	n.counts["patches to frozen groups"] += int(hub.Stats.FrozenPatches)
 	n.counts["reopenings"] += int(hub.Stats.Reopenings)
 	n.counts["views in crowds"] += int(views.Stats.Crowded)
 	n.counts["seats taken"] += int(hub.Stats.SeatsTaken)

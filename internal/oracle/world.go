@@ -60,6 +60,7 @@ type world struct {
 	trace   io.Writer
 
 	migrates bool
+	stalled  *Stall
 	lingers  bool                   // no node scouts
 	schemas  map[string]*row.Schema // that clients were told, by id
 }
@@ -116,7 +117,11 @@ func (w *world) do(step Step) {
 	c := w.clients[step.Client%len(w.clients)]
 	switch step.Do {
 	case doCommit:
-		w.commit(step, nil)
+		if step.Stall != nil {
+			w.stall(step)
+		} else {
+			w.commit(step, nil)
+		}
 	case doWait:
 		w.pass(time.Duration(step.N) * time.Millisecond)
 	case doOpen:
@@ -234,7 +239,7 @@ func (w *world) calm() {
 			fail("stuck", "the clients never became current")
 		}
 		away := func(c *simClient) bool { return !c.core.Status().Live }
-		pacing := func(n *simNode) bool { return n.hub.Deferred() > 0 }
+		pacing := func(n *simNode) bool { return n.hub.Stats.Waiting > 0 }
 		if still++; w.work(w.happened) || slices.ContainsFunc(w.clients, away) || slices.ContainsFunc(w.nodes, pacing) {
 			still = 0
 		}

@@ -226,16 +226,21 @@ func (s *Set) finish(v *View, changed Changed) {
 		}
 		s.remove(v)
 	}
-	slices.SortFunc(r.deltas, func(a, b Delta) int { return cmp.Compare(a.Row, b.Row) })
-	net := r.deltas[:0]
-	for _, d := range r.deltas {
+	changed(v, Net(r.deltas))
+}
+
+// Net sums deltas in place, so that one is left for each row that they change.
+func Net(deltas []Delta) []Delta {
+	slices.SortFunc(deltas, func(a, b Delta) int { return cmp.Compare(a.Row, b.Row) })
+	net := deltas[:0]
+	for _, d := range deltas {
 		if last := len(net) - 1; last < 0 || net[last].Row != d.Row {
 			net = append(net, d)
 		} else if net[last].N += d.N; net[last].N == 0 {
 			net = net[:last]
 		}
 	}
-	changed(v, net)
+	return net
 }
 
 // Begin starts opening a view at the latest tick.
