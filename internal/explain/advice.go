@@ -77,7 +77,7 @@ func columnsFrom(p *query.Path, source query.Source) (columns []row.Sort) {
 }
 
 func required(op, child *query.Operator) bool {
-	return slices.ContainsFunc(op.Where.Parts, func(c *query.Cond) bool {
+	return slices.ContainsFunc(op.Conjuncts(), func(c *query.Cond) bool {
 		return c.Op == query.Exists && op.Children[c.Child()] == child
 	})
 }

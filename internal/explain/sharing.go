@@ -86,9 +86,7 @@ func tests(form query.Form) (all []test) {
 				}
 			}
 		}
-		if add(op.Filter...); op.Where != nil {
-			add(op.Where)
-		}
+		add(op.Conjuncts()...)
 		for _, child := range op.Children {
 			if child.Hidden && within.rule == nil {
 				walk(child, test{rule: child, owner: op})

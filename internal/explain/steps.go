@@ -56,20 +56,19 @@ func (w words) how(op, parent *query.Operator) (lines []string) {
 			lines[i] = "and " + lines[i]
 		}
 	}
-	tested := slices.DeleteFunc(slices.Clone(op.Filter), func(c *query.Cond) bool {
-		return !slices.ContainsFunc(op.Paths, func(p *query.Path) bool { return slices.Contains(p.Rest, c) })
+	tested := slices.DeleteFunc(op.Conjuncts(), func(c *query.Cond) bool {
+		return slices.Contains(op.Filter, c) &&
+			!slices.ContainsFunc(op.Paths, func(p *query.Path) bool { return slices.Contains(p.Rest, c) })
 	})
-	if op.Where != nil {
-		tested = append(tested, op.Where.Parts...)
-	}
 	if len(tested) > 0 {
 		lines = append(lines, "keep those where "+w.join(op.Table, tested, " and "))
 	}
 	if op.Limit == query.NoLimit || op.Witness {
 		return lines
 	}
-	order := sorts(op.Table, op.Order)
-	if slices.ContainsFunc(op.Paths, func(p *query.Path) bool { return p.Driver != nil || p.Sorted < len(op.Order) }) {
+	order := sorts(op.Table, op.Sorting())
+	if op.Ranking != nil ||
+		slices.ContainsFunc(op.Paths, func(p *query.Path) bool { return p.Driver != nil || p.Sorted < len(op.Order) }) {
 		return append(lines, fmt.Sprintf("sort them by %s, and keep the first %d", order, op.Limit))
 	}
 	return append(lines, fmt.Sprintf("stop after %d, as they come in order of %s", op.Limit, order))

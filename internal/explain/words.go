@@ -2,7 +2,6 @@ package explain
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/levada-sync/levada/internal/query"
@@ -22,7 +21,7 @@ func Shape(plan *query.Plan) string {
 		return "gate: " + text
 	}
 	if root.Limit != query.NoLimit {
-		text += fmt.Sprintf(" order by %s limit %d", sorts(root.Table, root.Order), root.Limit)
+		text += fmt.Sprintf(" order by %s limit %d", sorts(root.Table, root.Sorting()), root.Limit)
 	}
 	return text + related(root)
 }
@@ -39,10 +38,7 @@ func related(op *query.Operator) string {
 }
 
 func (w words) operator(op *query.Operator) string {
-	conds := op.Filter
-	if op.Where != nil {
-		conds = slices.Concat(conds, op.Where.Parts)
-	}
+	conds := op.Conjuncts()
 	if len(conds) == 0 {
 		return op.Table.Name
 	}

@@ -27,3 +27,6 @@ func (h *Hub) Subscribers(key string) int {
 	}
 	return 0
 }
+
+// Size returns what all views hold, as their users are charged for it.
+func (h *Hub) Size() int { return h.size }

@@ -56,6 +56,7 @@ type Knobs struct {
 	// Budgets. With any, a query may be refused as over budget.
 	TickWork  int `json:"tick_work,omitempty"`
 	Rows      int `json:"rows,omitempty"`
+	Bytes     int `json:"bytes,omitempty"`
 	OpenReads int `json:"open_reads,omitempty"`
 	UserRows  int `json:"user_rows,omitempty"`
 }

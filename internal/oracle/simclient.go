@@ -108,7 +108,7 @@ func (c *simClient) checkPatch(p *protocol.Patch, outcomes []core.Outcome) {
 		p.PutCount, p.DeleteCount)
 	c.log("%s", summary)
 	fmt.Fprint(c.digest, c.now, summary)
-	tight := c.Knobs.Rows+c.Knobs.TickWork+c.Knobs.OpenReads+c.Knobs.UserRows > 0
+	tight := c.Knobs.Rows+c.Knobs.Bytes+c.Knobs.TickWork+c.Knobs.OpenReads+c.Knobs.UserRows > 0
 	for _, state := range p.Queries {
 		closedAt, closed := c.closedAt[state.ID]
 		switch {

@@ -36,7 +36,7 @@ const plenty = 1 << 24
 func (w *world) addNode(number int, dir string) {
 	n := &simNode{world: w, number: number, budget: view.Budget{
 		Rows: cmp.Or(w.Knobs.Rows, plenty), TickWork: cmp.Or(w.Knobs.TickWork, plenty),
-		Bytes: plenty, OpenReads: cmp.Or(w.Knobs.OpenReads, plenty), Strain: w.Knobs.Strain,
+		Bytes: cmp.Or(w.Knobs.Bytes, plenty), OpenReads: cmp.Or(w.Knobs.OpenReads, plenty), Strain: w.Knobs.Strain,
 	}}
 	if number < len(w.Knobs.Spare) {
 		n.budget.Spare = w.Knobs.Spare[number]
@@ -128,7 +128,10 @@ func (n *simNode) queue(v *version) {
 	n.log = append(n.log, piece)
 }
 
-func (n *simNode) flush() { n.hub.Flush(n.now) }
+func (n *simNode) flush() {
+	n.hub.Flush(n.now)
+	n.counts["sizes, summed over flushes"] += n.hub.Size()
+}
 
 // tick applies up to so many transactions or pieces at once.
 func (n *simNode) tick(most int) bool {
@@ -198,7 +201,10 @@ func (n *simNode) runOpening(o *view.Opening) {
 		features["views with an anchor"] = features["views with an anchor"] || op.Anchor != nil
 		features["views with several paths"] = features["views with several paths"] || len(op.Paths) > 1
 		features["common views"] = features["common views"] || op.Mentions != nil
-		features["common views with a guard"] = features["common views with a guard"] || op.Guarded != nil
+		features["common views with a guard"] = features["common views with a guard"] || op.Sure != nil && op.Mentions != nil
+		features["views with a guard"] = features["views with a guard"] || op.Guard != nil
+		features["views that rank"] = features["views that rank"] || op.Ranking != nil
+		features["views with a private join"] = features["views with a private join"] || op.GuardedOn != nil
 		features["common views that are blind"] = features["common views that are blind"] || op.Blind
 		for _, p := range op.Paths {
 			features["views with a driver"] = features["views with a driver"] || p.Driver != nil
@@ -222,6 +228,9 @@ func (n *simNode) checkEmpty() {
 	}
 	n.counts["groups that a migration held"] += int(hub.Stats.MadeToMove)
 	n.counts["patches to frozen groups"] += int(hub.Stats.FrozenPatches)
+	n.counts["rows read to open"] += int(views.Stats.OpenReads)
+	n.counts["work of ticks"] += int(views.Stats.TickWork)
+	n.counts["updates of views"] += int(views.Stats.Updates)
 	n.counts["reopenings"] += int(hub.Stats.Reopenings)
 	n.counts["views in crowds"] += int(views.Stats.Crowded)
 	n.counts["seats taken"] += int(hub.Stats.SeatsTaken)

@@ -10,7 +10,7 @@ import (
 
 // Equalities returns the columns that the operator's own filter fixes.
 func (o *Operator) Equalities() (columns []row.Sort) {
-	for _, c := range o.Filter {
+	for _, c := range o.Conjuncts() {
 		if c.Op == Equal || c.Op == IsNull {
 			columns = append(columns, row.Sort{Column: c.Column})
 		}
@@ -25,13 +25,15 @@ func (o *Operator) Ideal() (columns []row.Sort) {
 		columns = append(columns, row.Sort{Column: j.Child})
 	}
 	first := func(ops ...Op) []row.Sort {
-		if i := slices.IndexFunc(o.Filter, func(c *Cond) bool { return slices.Contains(ops, c.Op) }); i >= 0 {
-			return []row.Sort{{Column: o.Filter[i].Column}}
+		for _, c := range o.Conjuncts() {
+			if slices.Contains(ops, c.Op) {
+				return []row.Sort{{Column: c.Column}}
+			}
 		}
 		return nil
 	}
 	if columns = slices.Concat(columns, o.Equalities(), first(In)); !o.anyOrder() && !o.Witness {
-		return append(columns, o.Order...)
+		return append(columns, o.Sorting()...)
 	}
 	return append(columns, first(Less, LessEqual, Greater, GreaterEqual)...)
 }

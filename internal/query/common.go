@@ -19,14 +19,15 @@ func (c *Compiler) common(q *Query) (Form, row.Cell) {
 }
 
 // anonymous returns a query without its user. It returns nil if the query names none, or if without the user it would
-// find nothing, or lose its last route.
+// find nothing, lose its last route, or go by the private columns of rows that are hidden from the user.
 func (c *Compiler) anonymous(q *Query) (*Query, row.Cell) {
 	if !q.has((*Cond).namesSub) || q.Where.needsUser() {
 		return nil, nil
 	}
-	var a anonymizer
-	out := a.query(q)
-	if a.user == nil || c.form(out, common).Plan.unrouted && !c.form(q, notAGate).Plan.unrouted {
+	a := anonymizer{rules: c.rules}
+	out := a.query(q, false)
+	if a.user == nil || a.indiscreet || out.overreaches() && c.rules.priesAnywhere(out) ||
+		c.form(out, common).Plan.unrouted && !c.form(q, notAGate).Plan.unrouted {
 		return nil, nil
 	}
 	return out, a.user
@@ -64,25 +65,36 @@ func (c *Cond) needsUser() bool {
 
 // anonymizer takes the user out of a query. A claim can be read as several types, and only the first is taken out,
 // unless equal values of it can differ in their bytes.
-type anonymizer struct{ user row.Cell }
+type anonymizer struct {
+	rules      *Rules
+	user       row.Cell
+	indiscreet bool // whom a row mentions would depend on a private column
+}
 
-func (a *anonymizer) query(q *Query) *Query {
-	out := *q
+func (a *anonymizer) query(q *Query, rule bool) *Query {
+	out, v := *q, a.rules.privacy(q.Table, rule)
 	out.Where, out.Related = a.cond(q.Table, q.Where), nil
 	conjuncts := out.Where.conjuncts()
+	a.indiscreet = a.indiscreet || slices.ContainsFunc(conjuncts, func(c *Cond) bool {
+		return !c.Local() && !c.has((*Cond).isQuerys) && c.reads(v.isPrivate)
+	})
 	if i := slices.IndexFunc(conjuncts, func(c *Cond) bool { return c.Op == IsUser }); i >= 0 {
 		// No row passes, so no subquery matters. Without them a row can be judged once, and need not be kept.
 		parts := []*Cond{conjuncts[i]}
 		for _, c := range conjuncts {
-			if c.Local() {
+			if c.Local() && !c.reads(v.isPrivate) {
 				parts = append(parts, c)
 			}
 		}
+		if slices.ContainsFunc(q.Order, v.sortsBy) {
+			out.Order = q.Table.Indexes[0].Order
+		}
+		a.indiscreet = a.indiscreet || slices.ContainsFunc(q.On, v.joinsBy)
 		out.Where = combine(And, parts...)
 		return &out
 	}
 	for _, r := range q.Related {
-		out.Related = append(out.Related, Related{r.Name, a.query(r.Query)})
+		out.Related = append(out.Related, Related{r.Name, a.query(r.Query, false)})
 	}
 	return &out
 }
@@ -94,7 +106,7 @@ func (a *anonymizer) cond(t *row.Table, c *Cond) *Cond {
 		a.user = c.Values[0]
 		return &Cond{Op: choose(c.Op == NotEqual, IsUser, NotUser), Column: c.Column}
 	case c.Query != nil && c.has((*Cond).namesSub):
-		return &Cond{Op: c.Op, Rule: c.Rule, Query: a.query(c.Query)}
+		return &Cond{Op: c.Op, Rule: c.Rule, Query: a.query(c.Query, c.Rule)}
 	case c.Parts == nil:
 		return c
 	}
@@ -120,10 +132,10 @@ func (o *Operator) planUser() {
 			o.Mentions = append(o.Mentions, c.Column)
 		}
 	}
-	if o.Where == nil {
-		return
+	for _, c := range o.Conjuncts() {
+		visit(c)
 	}
-	if visit(o.Where); o.Where.Parts[0].Op != IsUser || len(o.Where.Parts) > 1 {
+	if o.Guard != nil || o.Where == nil || o.Where.Parts[0].Op != IsUser || len(o.Where.Parts) > 1 {
 		return
 	}
 	everyones := o.Paths[0]

@@ -52,7 +52,8 @@ const (
 
 // Route is a set of columns by whose values a changed row finds the windows that it may belong in.
 type Route struct {
-	ID      uint64 // equal for equal routes
+	Name    string // equal for equal routes
+	ID      uint64 // a keyed hash of that
 	Table   *row.Table
 	Columns []int
 
@@ -73,20 +74,26 @@ type Via struct {
 
 var routeSeed = maphash.MakeSeed()
 
+func (r *Route) setName(parts ...any) {
+	r.Name = fmt.Sprint(parts...)
+	r.ID = maphash.String(routeSeed, r.Name)
+}
+
 func (p *Path) setRoutes(o *Operator) {
 	p.Route = &Route{Table: o.Table, Columns: columnsOf(p.Terms)}
-	name := fmt.Sprint(identity(o.Table), p.Route.Columns)
-	p.Route.ID = maphash.String(routeSeed, name)
+	p.Route.setName(identity(o.Table), p.Route.Columns)
 	if o.Anchor == nil {
 		return
 	}
 	p.Nudge = &Route{Table: o.Table, Columns: p.Route.Columns, Child: o.Anchor.Table, On: o.Anchor.On}
 	p.Nudge.ChildTerms = slices.DeleteFunc(o.Anchor.terms(nil), func(t Term) bool { return t.From != FromValue })
-	name = fmt.Sprint(name, identity(o.Anchor.Table), o.Anchor.On, columnsOf(p.Nudge.ChildTerms))
-	p.Nudge.ID = maphash.String(routeSeed, name)
+	if !o.Anchor.openNudges {
+		p.Nudge.ChildTerms = o.Anchor.privacy.withoutPrivate(p.Nudge.ChildTerms)
+	}
+	p.Nudge.setName(p.Route.Name, identity(o.Anchor.Table), o.Anchor.On, columnsOf(p.Nudge.ChildTerms))
 	if children := o.childrenByKey(); children != nil && len(p.Nudge.ChildTerms) > 0 {
 		p.Route.Via = &Via{Path: children, Nudge: p.Nudge}
-		p.Route.ID = maphash.String(routeSeed, fmt.Sprint(p.Nudge.ID, children.Index.Order))
+		p.Route.setName(p.Nudge.Name, children.Index.Order)
 	}
 }
 
@@ -115,7 +122,7 @@ func (o *Operator) narrowed() []*Path {
 	for _, c := range o.Filter {
 		var routed []*Path
 		for _, branch := range c.Parts {
-			if terms := withTerms(base, branch.conjuncts()); c.Op == Or && len(terms) > len(base) {
+			if terms := o.discreet(withTerms(base, branch.conjuncts())); c.Op == Or && len(terms) > len(base) {
 				routed = append(routed, &Path{Terms: terms})
 			}
 		}
@@ -170,7 +177,7 @@ func (o *Operator) scans(terms []Term) []*Path {
 	terms = slices.CompactFunc(terms, func(a, b Term) bool { return a.Column == b.Column })
 	var all, kept []*Path
 	for _, index := range o.Table.Indexes {
-		if index.Usable() && !o.reveals(index) && (index.Only == nil || o.partial>>index.Number&1 == 1) {
+		if index.Usable() && !o.secret.reveals(index) && (index.Only == nil || o.partial>>index.Number&1 == 1) {
 			all = append(all, o.scan(index, terms))
 		}
 	}
@@ -220,8 +227,9 @@ func (o *Operator) scan(index *row.Index, terms []Term) *Path {
 	}
 	p := &Path{Index: index, Unique: index.Number == 0 && depth == len(index.Order)}
 	p.Terms = slices.DeleteFunc(slices.Clone(terms), func(t Term) bool { return t.From == FromList && t.Column != list })
-	if len(p.Terms) == 0 && len(terms) > 0 {
-		p.Terms = terms[:1] // a list that helps no scan still narrows the route
+	p.Terms = o.discreet(p.Terms)
+	for i := 0; len(p.Terms) == 0 && i < len(terms); i++ {
+		p.Terms = o.discreet(terms[i : i+1]) // a list that helps no scan still narrows the route
 	}
 	for _, s := range index.Order[:depth] {
 		p.Prefix = append(p.Prefix, slices.IndexFunc(p.Terms, func(t Term) bool { return t.Column == s.Column }))

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -13,6 +14,8 @@ type Plan struct {
 	Roots []*Operator
 	// Operators holds every operator at its ID.
 	Operators []*Operator
+	// Overreaches marks a common form whose rows may be hidden from some of those who take a seat at its view.
+	Overreaches bool
 
 	rules    *Rules
 	unrouted bool // every root is
@@ -28,19 +31,20 @@ type Operator struct {
 	Routed []*Path
 
 	Filter []*Cond // the conjuncts that the row alone decides
-	Cursor *Cond   // the one of them that is an After, if any
+	Cursor *Cond   // the conjunct that is an After, if any
 	Where  *Cond   // the other conjuncts; nil if there are none
 	Order  []row.Sort
 	Limit  int
 
-	// Children has an operator for each subquery of Where, at its Cond.Child, and from FirstRelated on the related ones.
+	// Children has an operator for each subquery of Guard and Where, at its Cond.Child, and from FirstRelated on the
+	// related ones.
 	Children     []*Operator
 	FirstRelated int
 
 	Hidden  bool // its rows are never sent: it serves a rule, or is a driver
 	Witness bool // it serves an exists, so its first row makes the others irrelevant
 
-	// Anchor is a child that must have a row for Where to hold, and whose rows each name one parent by its key. A window
+	// Anchor is a child that must have a row for a row to pass, and whose rows each name one parent by its key. A window
 	// need not remember the rows for which it is empty, since a new child finds its parent by Path.Nudge.
 	Anchor *Operator
 
@@ -49,13 +53,38 @@ type Operator struct {
 	Mentions []int
 	Own      *Path
 	Blind    bool
-	// Guarded are further conjuncts that the row alone decides. They are tested only if Guard holds, which it does for
-	// every row that can pass Where.
-	Guard   *Cond
-	Guarded []*Cond
 
-	partial indexSet
-	secret  []int // columns
+	// These keep private columns out of use until a row is known to be readable (discreet.go). A window has every row
+	// that meets Joins and Filter and fails Guard, whatever else it has. The rest is asked only once Guard holds.
+	Joins, GuardedOn []Join  // together they are On
+	Guard            *Cond   // conjuncts of the rule that the row alone does not decide; nil if none has to come first
+	Guarded          []*Cond // conjuncts that the row alone decides, and that are not in Filter
+	Sure             *Cond   // if this Local condition holds, so does Guard; nil if nothing is gained by that
+	TestsFirst       bool    // Order has a private column, so no row is compared by it before it has met Filter
+	// Ranking, if there is one, is the query's order. Order then has only its first Tied columns, and the key.
+	Ranking []row.Sort
+	Tied    int
+
+	anchor     *Cond // that runs the Anchor, if the paths allow one
+	partial    indexSet
+	secret     secrets
+	privacy    privacy
+	exposed    bool // a row that meets its join and its filter may be hidden
+	openNudges bool // it is not, if it meets the filter's equalities
+}
+
+// Conjuncts returns all that a row must meet besides its join, in the order of testing.
+func (o *Operator) Conjuncts() []*Cond {
+	parts := func(c *Cond) []*Cond { return cmp.Or(c, always).Parts }
+	return slices.Concat(o.Filter, parts(o.Guard), o.Guarded, parts(o.Where))
+}
+
+// Sorting returns the order of the query's rows.
+func (o *Operator) Sorting() []row.Sort {
+	if o.Ranking != nil {
+		return o.Ranking
+	}
+	return o.Order
 }
 
 // Child returns the place in Operator.Children of the operator that runs this Exists or NotExists.
@@ -90,19 +119,17 @@ func (o *Operator) Unrouted() (unrouted bool) {
 const maxRoots = 6
 
 func newPlan(q *Query, rules *Rules, gate bool) *Plan {
-	p := &Plan{rules: rules}
+	p := &Plan{rules: rules, Overreaches: q.overreaches()}
 	q = new(numberer).query(q)
 	base := p.operator(q, gate, gate && q.Limit == 1)
-	ways := p.ways(base, slices.DeleteFunc(slices.Clone(q.Where.conjuncts()), func(c *Cond) bool {
-		return base.Guard != nil && c.Op == Or && !slices.Contains(base.Filter, c) // its terms would come before the guard
-	}))
+	ways := p.ways(base, q.Where.conjuncts())
 	for _, paths := range ways[:min(len(ways), maxRoots)] {
 		root := *base
 		p.Roots = append(p.Roots, p.finish(&root, paths, true))
 	}
 	p.unrouted = !slices.ContainsFunc(p.Roots, func(root *Operator) bool { return !root.Unrouted() })
-	rules.putFirst(p)
 	for _, o := range p.Operators {
+		o.testRuleFirst()
 		o.setRest()
 	}
 	return p
@@ -112,24 +139,21 @@ func newPlan(q *Query, rules *Rules, gate bool) *Plan {
 func (p *Plan) operator(q *Query, hidden, witness bool) *Operator {
 	o := &Operator{
 		Table: q.Table, On: q.On, Cursor: q.cursor(), Order: q.Order, Limit: q.Limit, Hidden: hidden, Witness: witness,
-		partial: q.partial, secret: p.rules.secret[q.Table.ID],
+		partial: q.partial, secret: p.rules.secret, privacy: p.rules.privacy(q.Table, hidden),
 	}
 	var rest []*Cond
-	for _, c := range q.Where.conjuncts() {
-		switch {
-		case c.Local():
-			o.Filter = append(o.Filter, c)
-		case c.Op == Exists && namesKey(c.Query.On, q.Table) && (len(rest) == 0 || !o.anchors(rest[0])):
-			rest = slices.Insert(rest, 0, c) // first, so that it is always evaluated
-		default:
-			rest = append(rest, c)
-		}
+	o.Filter, rest = split(q.Where.conjuncts(), (*Cond).Local)
+	if i := slices.IndexFunc(rest, func(c *Cond) bool { return p.anchors(c, o) }); i >= 0 {
+		o.anchor = rest[i]
+		rest = slices.Insert(slices.Delete(rest, i, i+1), 0, o.anchor) // first, so that it is always evaluated
 	}
-	if len(rest) > 0 {
+	if rest = o.holdBack(q, rest); len(rest) > 0 {
 		o.Where = &Cond{Op: And, Parts: rest}
-		p.subqueries(o, o.Where)
-		p.rules.guard(o)
 	}
+	for _, c := range o.Conjuncts() {
+		p.subqueries(o, c)
+	}
+	o.openNudges = o.privacy.nudgesOpenly(q)
 	o.FirstRelated = len(o.Children)
 	for _, r := range q.Related {
 		o.Children = append(o.Children, p.child(r.Query, false, false, true))
@@ -137,7 +161,13 @@ func (p *Plan) operator(q *Query, hidden, witness bool) *Operator {
 	return o
 }
 
-func (o *Operator) anchors(c *Cond) bool { return c.Op == Exists && namesKey(c.Query.On, o.Table) }
+func (p *Plan) anchors(c *Cond, o *Operator) bool {
+	if c.Op != Exists || !namesKey(c.Query.On, o.Table) {
+		return false
+	}
+	child := p.rules.privacy(c.Query.Table, c.Rule)
+	return !slices.ContainsFunc(c.Query.On, child.joinsBy) || child.nudgesOpenly(c.Query)
+}
 
 func namesKey(on []Join, parent *row.Table) bool {
 	return !slices.ContainsFunc(parent.Key, func(column int) bool {
@@ -151,9 +181,8 @@ func (p *Plan) subqueries(o *Operator, c *Cond) {
 	}
 	if c.Query != nil {
 		// An anchor's window is not kept when it is empty, so it cannot itself wait for a nudge.
-		isAnchor := c == o.Where.Parts[0] && o.anchors(c)
 		c.slot = len(o.Children)
-		o.Children = append(o.Children, p.child(c.Query, o.Hidden || c.Rule, true, !isAnchor))
+		o.Children = append(o.Children, p.child(c.Query, o.Hidden || c.Rule, true, c != o.anchor))
 	}
 }
 
@@ -169,9 +198,9 @@ func (p *Plan) finish(o *Operator, paths []*Path, mayAnchor bool) *Operator {
 	if len(paths) == 1 && o.anyOrder() {
 		o.Order, paths[0].Sorted, paths[0].Reverse = paths[0].Index.Order, len(paths[0].Index.Order), false
 	}
-	if mayAnchor && o.Where != nil && o.anchors(o.Where.Parts[0]) &&
+	if mayAnchor && o.anchor != nil &&
 		!slices.ContainsFunc(paths, func(path *Path) bool { return path.Driver != nil || path.Unique }) {
-		o.Anchor = o.Children[0]
+		o.Anchor = o.Children[o.anchor.slot]
 	}
 	o.planUser()
 	o.Routed = o.narrowed()
@@ -212,7 +241,7 @@ func (p *Plan) ways(o *Operator, conjuncts []*Cond) (ways [][]*Path) {
 func (p *Plan) pathsFrom(o *Operator, c *Cond) (paths []*Path) {
 	switch c.Op {
 	case Exists:
-		return p.driven(o, c.Query)
+		return p.driven(o, c.Query, c.Rule)
 	case Or:
 		for _, branch := range c.Parts {
 			found := p.branchPaths(o, branch.conjuncts())
@@ -243,10 +272,15 @@ func (p *Plan) branchPaths(o *Operator, conjuncts []*Cond) []*Path {
 }
 
 // driven returns a path that finds the rows of a subquery first, and looks up their parents.
-func (p *Plan) driven(o *Operator, sub *Query) []*Path {
+// A driver looks up no rule and has no parent, so unless its tests have the whole rule it uses no private column.
+func (p *Plan) driven(o *Operator, sub *Query, rule bool) []*Path {
+	v := p.rules.privacy(sub.Table, rule)
+	exposed := !v.standsAlone(sub)
 	var terms []Term
 	for _, j := range sub.On {
-		terms = append(terms, Term{Column: j.Parent, From: FromDriver, Other: j.Child})
+		if !exposed || !v.joinsBy(j) {
+			terms = append(terms, Term{Column: j.Parent, From: FromDriver, Other: j.Child})
+		}
 	}
 	scans := o.scans(append(terms, o.terms(nil)...))
 	path := scans[0]
@@ -255,10 +289,10 @@ func (p *Plan) driven(o *Operator, sub *Query) []*Path {
 	}
 	driver := &Operator{
 		Table: sub.Table, Order: sub.Order, Limit: NoLimit, Hidden: true,
-		partial: sub.partial, secret: p.rules.secret[sub.Table.ID],
+		partial: sub.partial, secret: p.rules.secret, privacy: v, exposed: exposed,
 	}
 	for _, c := range sub.Where.conjuncts() {
-		if c.Local() {
+		if c.Local() && !(exposed && c.reads(v.isPrivate)) {
 			driver.Filter = append(driver.Filter, c)
 		}
 	}

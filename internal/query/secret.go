@@ -67,8 +67,8 @@ func (s secrets) checkCond(c *condTemplate, of *queryTemplate) (err error) {
 }
 
 // reveals reports whether the place of a row in an index, or its being there, depends on a secret.
-func (o *Operator) reveals(index *row.Index) bool {
-	return slices.ContainsFunc(o.secret, func(column int) bool {
+func (s secrets) reveals(index *row.Index) bool {
+	return slices.ContainsFunc(s[index.Table.ID], func(column int) bool {
 		return slices.ContainsFunc(index.Order, func(s row.Sort) bool { return s.Column == column }) ||
 			slices.ContainsFunc(index.Only, func(r row.Restriction) bool { return r.Column == column })
 	})

@@ -125,13 +125,22 @@ func (r *run) listRoutes(f *filter) {
 // matches tests the operator's join, and as much of its filter as is in doubt.
 func (r *run) matches(op *query.Operator, doubts []*query.Cond, parent row.Row, candidate *row.Split) bool {
 	r.steps = 0 // a few are part of reading any row
-	for _, j := range op.On {
+	return joins(op, op.Joins, parent, candidate) && r.testAll(op, doubts, candidate) &&
+		(op.Sure == nil || !r.test(op, op.Sure, candidate) || r.meetsGuarded(op, parent, candidate))
+}
+
+// meetsGuarded is only for a row that is known to be readable.
+func (r *run) meetsGuarded(op *query.Operator, parent row.Row, candidate *row.Split) bool {
+	return joins(op, op.GuardedOn, parent, candidate) && r.testAll(op, op.Guarded, candidate)
+}
+
+func joins(op *query.Operator, on []query.Join, parent row.Row, candidate *row.Split) bool {
+	for _, j := range on {
 		if c := parent.Cell(j.Parent); c == nil || !op.Table.Type(j.Child).Equal(candidate.Cell(j.Child), c) {
 			return false
 		}
 	}
-	return r.testAll(op, doubts, candidate) &&
-		(op.Guarded == nil || !r.test(op, op.Guard, candidate) || r.testAll(op, op.Guarded, candidate))
+	return true
 }
 
 func (r *run) testAll(op *query.Operator, conds []*query.Cond, candidate *row.Split) bool {

@@ -70,7 +70,8 @@ func spanColumns(op *query.Operator) (columns [2]int, ok bool) {
 			found = append(found, c.Column)
 		}
 	}
-	if found == nil || op.Driven() {
+	found = slices.DeleteFunc(found, func(column int) bool { return !op.MaySteer(column) })
+	if len(found) == 0 || op.Driven() {
 		return columns, false
 	}
 	return [2]int{found[0], found[min(1, len(found)-1)]}, true

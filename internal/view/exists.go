@@ -13,11 +13,27 @@ func (r *run) judge(e entryID, op *query.Operator) {
 		}
 	}
 	r.entries[e].flags &^= mentions
-	truth, needs := r.decide(op.Where, e, op)
+	truth, needs := false, evidence(0)
+	if op.Guard == nil || r.getsPastGuard(e, op) {
+		truth, needs = r.decide(op.Where, e, op)
+	}
 	f := &r.entries[e].flags
 	*f = *f&^touched | stale
 	f.set(passes, truth)
 	f.set(disputed, !truth && needs != 0)
+}
+
+// getsPastGuard looks up an entry's rule, and only then at its private columns. A hidden row is kept whatever those
+// have, and with no windows but its rule's. A readable one that fails by them cannot pass until it changes.
+func (r *run) getsPastGuard(e entryID, op *query.Operator) bool {
+	if readable, _ := r.decide(op.Guard, e, op); !readable {
+		r.closeChildren(e, func(w windowID) bool { return !r.operator(w).Hidden })
+		return false
+	}
+	r.candidate.Reset(r.row(e))
+	met := r.meetsGuarded(op, r.row(r.windows[r.entries[e].window()].parent), &r.candidate)
+	r.entries[e].flags.set(spurned, !met)
+	return met
 }
 
 // decide evaluates a condition, opening the subqueries that it has to. It follows "Which rows a replica holds" in

@@ -14,6 +14,7 @@ type list struct {
 	window  windowID
 	op      *query.Operator
 	passing int
+	tied    int   // under a ranking, those of the last tie, which count as passing only once that has ended
 	listed  int   // counted only where no row can pass
 	flags   flags // passes and disputed, gathered from the entries; complete and blind
 }
@@ -94,11 +95,17 @@ func (r *run) fill(l *list, f filter, edge row.Row, enough int) {
 
 // push adds a judged entry to the end of the list, unless a nudge will tell when it matters.
 func (r *run) push(l *list, e entryID) {
-	if l.op.Anchor != nil && r.empty(r.child(e, l.op.Anchor)) || l.op.Own != nil && !r.lists(l) {
+	if r.entries[e].flags.has(spurned) || l.op.Anchor != nil && r.empty(r.child(e, l.op.Anchor)) ||
+		l.op.Own != nil && !r.lists(l) {
 		r.dropEntry(e)
 		return
 	}
-	w := &r.windows[l.window]
+	w, count := &r.windows[l.window], &l.passing
+	if op := l.op; op.Ranking != nil {
+		if count = &l.tied; w.last != 0 && op.Table.Compare(op.Order[:op.Tied], r.row(w.last), r.row(e)) != 0 {
+			l.passing, l.tied = l.passing+l.tied, 0
+		}
+	}
 	if r.entries[e].next = 0; w.last == 0 {
 		w.first = e
 	} else {
@@ -106,7 +113,7 @@ func (r *run) push(l *list, e entryID) {
 	}
 	w.last = e
 	if l.flags |= r.entries[e].flags & (passes | disputed); r.entries[e].flags.has(passes) {
-		l.passing++
+		*count++
 	}
 }
 
@@ -151,8 +158,9 @@ func (r *run) edge(w windowID) row.Row {
 // belongs reports whether a window would have a row as an entry, leaving aside its routes and its anchor.
 func (r *run) belongs(w windowID, edge row.Row, t *row.Table, candidate *row.Split) bool {
 	op := r.operator(w)
-	return t == op.Table && (edge == nil || t.Compare(op.Order, candidate.Row, edge) <= 0) &&
-		r.matches(op, op.Filter, r.row(r.windows[w].parent), candidate)
+	within := func() bool { return edge == nil || t.Compare(op.Order, candidate.Row, edge) <= 0 }
+	return t == op.Table && (op.TestsFirst || within()) &&
+		r.matches(op, op.Filter, r.row(r.windows[w].parent), candidate) && (!op.TestsFirst || within())
 }
 
 // matters reports whether a hit can change its window. Most cannot, when many lists are cut from the same rows, and

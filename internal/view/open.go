@@ -197,10 +197,17 @@ func (o *Opener) attempt(form query.Form, root *query.Operator, allowed int) err
 	return o.err
 }
 
+func (o *Opener) draftBytes() (n int) {
+	for e := range o.entries {
+		n += len(o.row(entryID(e)))
+	}
+	return n
+}
+
 // pack copies the draft out of the reader's memory and the opener's buffers.
 func (o *Opener) pack(opening *Opening) {
 	p := parcels.Get().(*parcel)
-	p.rows, p.routes, p.hashes, p.bytes = p.rows[:0], p.routes[:0], p.hashes[:0], slices.Grow(p.bytes[:0], o.bytes)
+	p.rows, p.routes, p.hashes, p.bytes = p.rows[:0], p.routes[:0], p.hashes[:0], slices.Grow(p.bytes[:0], o.draftBytes())
 	o.guard(func() {
 		for _, e := range o.entries {
 			if e.row != 0 {

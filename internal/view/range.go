@@ -66,7 +66,10 @@ func (r *run) seek(s *source, p *query.Path, binding []row.Cell, prefix int) {
 	}
 	key := append(make([]byte, 0, 64), r.low[:prefix]...)
 	place, matched := len(p.Prefix), 0
-	for _, sort := range order[:min(len(order), p.Sorted)] {
+	for i, sort := range order[:min(len(order), p.Sorted)] {
+		if sort != s.op.Order[i] { // the cursor is of a ranking
+			break
+		}
 		var c row.Cell
 		if s.after != nil {
 			c = s.after.Cell(sort.Column)

@@ -3,6 +3,7 @@ package view
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/query"
@@ -153,15 +154,28 @@ func (r *run) row(e entryID) row.Row {
 	return r.set.Rows.Bytes(id)
 }
 
+// roughly is what a row counts for while it is not delivered, and so may be hidden. Its length would tell of its
+// values. A short row is paid for by its entry, and a longer one for at least half.
+func roughly(length int) int {
+	if length < 2*bytesPerSize {
+		return 0
+	}
+	return 1 << (bits.Len(uint(length)) - 1)
+}
+
+func (r *run) addBytes(n int) {
+	if r.bytes += n; r.bytes > r.budget.Bytes && r.err == nil {
+		r.err = r.overBudget("the query holds over %d bytes; give it a limit", r.budget.Bytes)
+	}
+}
+
 func (r *run) hold(t *row.Table, s store.Stored) RowID {
-	switch r.bytes += len(s.Row); {
+	switch r.addBytes(roughly(len(s.Row))); {
 	case r.err != nil:
 	case r.size > min(2*r.budget.Rows, maxSize/2): // a row and a window for each
 		r.err = r.overBudget("the query holds over %d rows; give it a limit", min(r.budget.Rows, maxSize/4))
 	case r.set != nil && r.set.Rows.Arena.Fuller(3):
 		r.err = ErrFull
-	case r.bytes > r.budget.Bytes:
-		r.err = r.overBudget("the query holds over %d bytes; give it a limit", r.budget.Bytes)
 	}
 	if r.set != nil {
 		return r.set.Rows.hold(t, s, r.budget.Hashes.content(t.ID, s.Row))
@@ -173,7 +187,7 @@ func (r *run) hold(t *row.Table, s store.Stored) RowID {
 // release lets go of an entry's row.
 func (r *run) release(e entryID) {
 	r.deliver(e, false)
-	r.bytes -= len(r.row(e))
+	r.bytes -= roughly(len(r.row(e)))
 	if id := r.entries[e].row; r.set != nil {
 		r.set.Rows.Release(id)
 	} else if int(id) == len(r.draft) {
@@ -187,11 +201,15 @@ func (r *run) deliver(e entryID, on bool) {
 	if at.flags.has(delivered) == on {
 		return
 	}
-	at.flags.set(delivered, on)
-	if r.set != nil && on {
-		r.deltas = append(r.deltas, Delta{at.row, 1})
-	} else if r.set != nil {
-		r.deltas = append(r.deltas, Delta{at.row, -1})
+	n := -1
+	if at.flags.set(delivered, on); on {
+		n = 1
+	}
+	if length := len(r.row(e)); !r.plan.Overreaches {
+		r.addBytes(n * (length - roughly(length)))
+	}
+	if r.set != nil {
+		r.deltas = append(r.deltas, Delta{at.row, int32(n)})
 	}
 }
 

@@ -1,6 +1,11 @@
 package view
 
-import "github.com/levada-sync/levada/internal/query"
+import (
+	"slices"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+)
 
 // show makes what a window delivers agree with its entries. It descends only where something changed.
 func (r *run) show(w windowID, on bool) {
@@ -14,14 +19,37 @@ func (r *run) show(w windowID, on bool) {
 	// A client that wrongly lets an earlier row pass would push a result out of a list, but leave a true exists true.
 	showFailing := !op.Witness || !f.has(passes)
 	left, listed := limitOf(op), 0
+	var cutoff row.Row
+	if op.Ranking != nil && on {
+		cutoff = r.lastResult(w, op)
+	}
 	for e := r.windows[w].first; e != 0 && r.err == nil; e = r.entries[e].next {
-		passing := r.entries[e].flags.has(passes)
-		if r.showEntry(e, op, on && left > 0 && (passing || showFailing)); passing {
+		passing, within := r.entries[e].flags.has(passes), left > 0
+		if cutoff != nil {
+			within = r.entries[e].flags.has(passes|disputed) && op.Table.Compare(op.Ranking, r.row(e), cutoff) <= 0
+		}
+		if r.showEntry(e, op, on && within && (passing || showFailing)); passing {
 			left--
 		}
 		listed++
 	}
 	r.shelve(w, listed)
+}
+
+// lastResult returns the row at which a window with a ranking reaches its limit, or nil if it does not.
+func (r *run) lastResult(w windowID, op *query.Operator) (last row.Row) {
+	start := len(r.listed)
+	for e := r.windows[w].first; e != 0; e = r.entries[e].next {
+		if r.entries[e].flags.has(passes) {
+			r.listed = append(r.listed, e)
+		}
+	}
+	if passing := r.listed[start:]; len(passing) >= limitOf(op) {
+		slices.SortFunc(passing, func(a, b entryID) int { return op.Table.Compare(op.Ranking, r.row(a), r.row(b)) })
+		last, r.visited = r.row(passing[op.Limit-1]), r.visited+len(passing)*visitsPerWork
+	}
+	r.listed = r.listed[:start]
+	return last
 }
 
 // showEntry delivers a shown entry's evidence, and if it passes, its row and its related rows. Related windows are
@@ -39,7 +67,7 @@ func (r *run) showEntry(e entryID, op *query.Operator, on bool) {
 	}
 
 	var needs evidence
-	if on {
+	if on && f.has(passes|disputed) {
 		_, needs = r.decide(op.Where, e, op)
 	}
 	for i, child := range op.Children {

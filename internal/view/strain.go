@@ -3,6 +3,7 @@ package view
 import (
 	"hash/crc32"
 	"hash/maphash"
+	"math"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -26,6 +27,9 @@ type Strain struct {
 // unlike the protocol's, so that no client can write rows that collide.
 type Hashes uint32
 
+// AllHashes hardly ever collide, and then in every process alike.
+const AllHashes Hashes = math.MaxUint32
+
 var hashSeed = maphash.MakeSeed()
 
 func (n Hashes) of(key []byte, salt uint32) uint32 {
@@ -36,6 +40,11 @@ func (n Hashes) of(key []byte, salt uint32) uint32 {
 }
 
 // route may collide, which only shows a window a row that it then turns down.
-func (n Hashes) route(route *query.Route, key []byte) uint32 { return n.of(key, uint32(route.ID)) }
+func (n Hashes) route(route *query.Route, key []byte) uint32 {
+	if n == AllHashes {
+		return n.of(append([]byte(route.Name), key...), 0)
+	}
+	return n.of(key, uint32(route.ID))
+}
 
 func (n Hashes) content(table uint32, r row.Row) uint32 { return n.of(r, table) }

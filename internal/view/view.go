@@ -71,7 +71,7 @@ type View struct {
 	freeWindow windowID
 	freeEntry  entryID
 	size       int // live windows and entries
-	bytes      int
+	bytes      int // exact only for the rows that it delivers; see roughly
 	routes     int32
 
 	// Metered has the Set's Meter asked before each tick of the view.
@@ -88,7 +88,8 @@ type (
 )
 
 // window holds every row that passes its operator's filter, up to its last entry or, if it is complete, to the end.
-// The exception is a row whose anchor is empty. An incomplete window has at least its limit of passing entries.
+// The exceptions are a spurned row and one whose anchor is empty.
+// An incomplete window has at least its limit of passing entries.
 type window struct {
 	parent      entryID
 	first, last entryID
@@ -129,6 +130,7 @@ const (
 
 	mentions            // an entry: a test of the user has looked at its row
 	blind    = mentions // a window: it lacks rows that could only mention a user
+	spurned  = complete // an entry: its row is readable, and fails by its own columns
 )
 
 func (f flags) has(bit flags) bool { return f&bit != 0 }
