@@ -116,16 +116,20 @@ func (s *lanes) listen(hear func(*live)) (stop func()) {
 	s.mu.Lock()
 	s.listeners[&hear] = true
 	s.mu.Unlock()
-	s.start.Do(func() {
-		s.subscribe(s.all[0])
-		go s.steer()
-		go s.answerRoll()
-	})
+	s.begin()
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.listeners, &hear)
 	}
+}
+
+func (s *lanes) begin() {
+	s.start.Do(func() {
+		s.subscribe(s.all[0])
+		go s.steer()
+		go s.answerRoll()
+	})
 }
 
 func (s *lanes) subscribe(n *lane) *nats.Subscription {

@@ -209,6 +209,13 @@ var errNoCertificate = errors.New("the server asks for a certificate, and there 
 // Bus returns a connection on which nodes may find each other, under subjects that begin "levada.peer.".
 func (l *Log) Bus() *nats.Conn { return l.bulk }
 
+// HearsTailer reports whether some tailer has spoken just now. After the first call that may take a moment to show.
+func (l *Log) HearsTailer() bool {
+	l.lanes.begin()
+	_, heard := l.lanes.best()
+	return heard
+}
+
 // Shared reports whether other processes can reach this log.
 func (l *Log) Shared() bool { return l.config.Server == nil || l.config.Server.config.Listen != "" }
 

@@ -63,6 +63,7 @@ type Follower struct {
 	copy   *store.Store
 	source *source // nil without PeerListen
 	clock  clock
+	logOf  string // the database against which the log has been checked
 
 	mu        sync.Mutex
 	interrupt context.CancelCauseFunc // ends the run of ticks, if there is one
@@ -158,16 +159,16 @@ func (f *Follower) Run(ctx context.Context, sink Sink) error {
 
 // follow makes one run of ticks, if it gets so far, and says how long that lasted and why it ended.
 func (f *Follower) follow(ctx context.Context, current *postgresState, unfit *error, sink Sink) (time.Duration, error) {
-	unlock := func() {}
+	endTurn := func() {}
 	if why := f.whyReplace(current, *unfit); why != nil {
 		f.logger.Info("this node needs a new copy", "reason", why)
 		var err error
-		if unlock, err = f.replace(ctx, current, why); err != nil {
+		if endTurn, err = f.replace(ctx, current, why); err != nil {
 			return 0, err
 		}
 		*unfit = nil
 	}
-	defer unlock()
+	defer endTurn()
 
 	ctx, interrupt := context.WithCancelCause(ctx)
 	defer interrupt(nil)
@@ -179,8 +180,10 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, unfit *er
 	}
 	if f.source != nil {
 		defer f.source.open(current.origin.Epoch.ID, current.secret, f.config.Secret)()
+		defer time.AfterFunc(lingering, endTurn).Stop()
+	} else {
+		endTurn()
 	}
-	unlock() // those who waited for this copy can have it now
 
 	f.mu.Lock()
 	f.interrupt = interrupt

@@ -73,7 +73,14 @@ func (f *Follower) Check(ctx context.Context, database string) error {
 	if ours := f.copy.Origin().Database; ours != "" && ours != database {
 		return fmt.Errorf("%s: %w", f.config.Dir, ErrWrongDatabase)
 	}
-	return f.config.Log.Check(ctx, database)
+	if f.logOf == database { // asking again would wait for JetStream, which no copy needs
+		return nil
+	}
+	err := f.config.Log.Check(ctx, database)
+	if err == nil {
+		f.logOf = database
+	}
+	return err
 }
 
 // superseded reports whether Postgres says that another epoch is now the current one.

@@ -11,20 +11,18 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/nats-io/nats.go"
 
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/store"
-	"github.com/levada-sync/levada/internal/upstream"
 )
 
 const (
 	answerTime = 150 * time.Millisecond
 	askPause   = 400 * time.Millisecond
-	// So many questions go unanswered before a node turns to Postgres: about 1 s, or 10 s if a source is expected.
+	// So many questions go unanswered before a node turns to Postgres: about 1 s, or 10 s if it has had an offer.
 	lastQuestions      = 7
 	expectantQuestions = 70
 
@@ -34,7 +32,10 @@ const (
 	maxTries  = 2 // for each source
 )
 
-var errBusy = errors.New("the source is busy")
+var (
+	errBusy = errors.New("the source is busy")
+	errDeaf = errors.New("no tailer is heard; is one running, and with the same --log?")
+)
 
 // replacement is one search for a new copy.
 type replacement struct {
@@ -42,56 +43,82 @@ type replacement struct {
 	current  *postgresState
 	useless  uint64 // the log does not continue from this version, or any before
 	failures map[string]int
-	expected bool // some node has, or was making, a copy: it may only be slow to answer
 
-	// unanswered counts questions since the last offer, across turns, or a log that keeps failing would never let the
-	// wait end.
-	unanswered int
-	checked    time.Time // when the epoch was last known to be current
-	ended      bool
+	// questions is how many more must go unanswered. Only an offer raises it, so no failure makes the wait begin again.
+	questions int
+	checked   time.Time // when the epoch was last known to be current
+	ended     bool
 
-	inbox   string
+	inbox   *nats.Subscription
 	answers chan *nats.Msg
 }
 
 // replace gets a new copy: from another node if one has it, and otherwise from Postgres, but only one node at a time.
-// That node holds the others back until unlock, which may be called more than once.
-func (f *Follower) replace(ctx context.Context, current *postgresState, why error) (unlock func(), _ error) {
+// That node holds the others back until endTurn.
+func (f *Follower) replace(ctx context.Context, current *postgresState, why error) (endTurn func(), _ error) {
 	if !f.config.Log.Shared() {
 		return func() {}, f.copyPostgres(ctx, current)
 	}
-	r := &replacement{Follower: f, current: current, failures: map[string]int{}, checked: time.Now()}
-	r.inbox, r.answers = nats.NewInbox(), make(chan *nats.Msg, maxOffers)
-	subscription, err := f.config.Log.Bus().ChanSubscribe(r.inbox, r.answers)
+	r, err := f.newReplacement(current, why)
 	if err != nil {
 		return nil, err
 	}
-	defer subscription.Unsubscribe()
-	if errors.Is(why, changelog.ErrGap) && f.copy.Origin().Epoch.ID == current.origin.Epoch.ID {
-		r.useless = f.copy.Version()
-	}
+	defer r.inbox.Unsubscribe()
 	for logged := time.Now(); ; {
-		offers, err := r.ask(ctx)
-		switch {
-		case err != nil:
-		case len(offers) == 0:
-			if unlock, err := r.copyInTurn(ctx); unlock != nil || err != nil {
-				return unlock, err
-			}
-		case r.fetchAny(ctx, offers):
-			return func() {}, nil
-		}
-		if r.outdated(ctx) {
-			return nil, ErrNewEpoch
+		endTurn, hindrance, err := r.step(ctx)
+		if endTurn != nil || err != nil {
+			return endTurn, err
+		} else if hindrance == nil {
+			continue
 		}
 		if time.Since(logged) > 2*progressEvery {
-			f.logger.Info("waiting for another node's copy", "busy", len(offers), "log_reachable", err == nil)
+			f.logger.Info("waiting for a copy", "reason", hindrance)
 			logged = time.Now()
 		}
 		if !sleep(ctx, askPause) {
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// step asks once, and gets the copy if it can. A hindrance calls for a pause, and an error ends the search.
+func (r *replacement) step(ctx context.Context) (endTurn func(), hindrance, err error) {
+	offers, hindrance := r.ask(ctx)
+	switch {
+	case r.fetchAny(ctx, offers):
+		return func() {}, nil, nil
+	case r.outdated(ctx):
+		return nil, nil, ErrNewEpoch
+	case len(offers) > 0:
+		return nil, errBusy, nil
+	case hindrance != nil || r.questions > 0:
+		return nil, hindrance, nil
+	}
+	// The lock is only for copying. A node that held it while it asked would look to the others like a source to come.
+	unlock, hindrance := r.config.Upstream.TryLockCopy(ctx)
+	if hindrance != nil {
+		return nil, hindrance, nil
+	}
+	if err := r.copyPostgres(ctx, r.current); err != nil {
+		unlock()
+		return nil, nil, err
+	}
+	return keepTurn(unlock, r.config.Log.HearsTailer), nil, nil
+}
+
+func (f *Follower) newReplacement(current *postgresState, why error) (_ *replacement, err error) {
+	r := &replacement{
+		Follower: f, current: current, failures: map[string]int{}, questions: lastQuestions, checked: time.Now(),
+		answers: make(chan *nats.Msg, maxOffers),
+	}
+	switch sameEpoch := f.copy.Origin().Epoch.ID == current.origin.Epoch.ID; {
+	case sameEpoch && errors.Is(why, changelog.ErrGap):
+		r.useless = f.copy.Version()
+	case !sameEpoch && f.version.Load() != 0 && f.Behind() < lingering/2:
+		r.questions = 0 // the epoch is so young that whoever has copied it still has the turn
+	}
+	r.inbox, err = f.config.Log.Bus().ChanSubscribe(nats.NewInbox(), r.answers)
+	return r, err
 }
 
 // outdated reports whether the epoch that is sought has ended. It asks Postgres only now and then.
@@ -102,33 +129,10 @@ func (r *replacement) outdated(ctx context.Context) bool {
 	return r.ended
 }
 
-// copyInTurn returns a nil function and no error if it is not this node's turn, or another has the copy by now.
-func (r *replacement) copyInTurn(ctx context.Context) (unlock func(), _ error) {
-	unlock, err := r.config.Upstream.TryLockCopy(ctx)
-	if err != nil {
-		if errors.Is(err, upstream.ErrCopyBusy) { // its holder may be a source soon
-			r.expected, r.unanswered = true, 0
-		}
-		r.logger.Debug("no turn to copy from Postgres", "reason", err)
-		return nil, nil
-	}
-	for asked := 0; asked < lastQuestions || r.expected && r.unanswered < expectantQuestions; asked++ {
-		if offers, err := r.ask(ctx); err != nil || len(offers) > 0 || r.outdated(ctx) {
-			unlock()
-			return nil, nil
-		}
-	}
-	if err := r.copyPostgres(ctx, r.current); err != nil {
-		unlock()
-		return nil, err
-	}
-	return sync.OnceFunc(unlock), nil
-}
-
 // ask returns the offers that could help, the best first. Late answers to earlier questions count too.
 func (r *replacement) ask(ctx context.Context) ([]offer, error) {
 	bus := r.config.Log.Bus()
-	if err := bus.PublishRequest(offersSubject, r.inbox, []byte(r.current.origin.Epoch.ID)); err != nil {
+	if err := bus.PublishRequest(offersSubject, r.inbox.Subject, []byte(r.current.origin.Epoch.ID)); err != nil {
 		return nil, err
 	}
 	if !sleep(ctx, answerTime) {
@@ -138,18 +142,20 @@ func (r *replacement) ask(ctx context.Context) ([]offer, error) {
 	for range len(r.answers) {
 		var o offer
 		if json.Unmarshal((<-r.answers).Data, &o) == nil && o.Version > r.useless && r.failures[o.URL] < maxTries {
-			latest[o.URL], r.expected = o, true
+			latest[o.URL] = o
 		}
 	}
 	if len(latest) == 0 {
-		// Silence means nothing unless the server is answering us.
+		// Silence means nothing unless the server answers us. And no copy can catch up, or be offered, without a tailer.
 		err := bus.FlushTimeout(time.Second)
-		if err == nil {
-			r.unanswered++
+		if err == nil && !r.config.Log.HearsTailer() {
+			err = errDeaf
+		} else if err == nil {
+			r.questions--
 		}
 		return nil, err
 	}
-	r.unanswered = 0
+	r.questions = expectantQuestions // the source may only be slow to answer again
 	offers := slices.Collect(maps.Values(latest))
 	rand.Shuffle(len(offers), func(i, j int) { offers[i], offers[j] = offers[j], offers[i] })
 	slices.SortStableFunc(offers, func(a, b offer) int { return r.burden(a) - r.burden(b) })
@@ -180,7 +186,7 @@ func (r *replacement) fetchAny(ctx context.Context, offers []offer) bool {
 		}
 		if !errors.Is(err, errBusy) && ctx.Err() == nil {
 			r.failures[o.URL]++
-			r.expected = false
+			r.questions = lastQuestions
 			r.logger.Warn("no checkpoint; check that node's --peer-advertise", "from", o.URL, "error", err)
 		}
 	}
