@@ -140,7 +140,8 @@ func cutPower(t *testing.T, seed uint64) {
 		head, err := l.head(t.Context(), "e")
 		healed := err == nil && head.last+100 > slot.version()
 		for _, s := range servers {
-			healed = healed && lastSequence(s.nats.Load()) >= head.sequence
+			last, _ := lastSequence(s.nats.Load())
+			healed = healed && last >= head.sequence
 		}
 		return healed
 	})

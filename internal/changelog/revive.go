@@ -29,26 +29,27 @@ func (s *Server) tend(ctx context.Context) {
 	defer close(s.done)
 	var replica replica
 	var check <-chan time.Time
+	var l *Log
 	if s.config.RouteListen != "" {
-		l, err := Connect(Config{Server: s, Secret: s.config.Secret, Logger: slog.New(slog.DiscardHandler)})
+		var err error
+		l, err = Connect(Config{Server: s, Secret: s.config.Secret, Logger: slog.New(slog.DiscardHandler)})
 		if err != nil {
 			s.logger.to.Warn("this server cannot watch its own replica", "error", err)
 		} else {
 			defer l.Close()
-			replica.log, check = l, time.Tick(checkGap)
+			check = time.Tick(checkGap)
 		}
 	}
 	for {
 		select {
-		case <-s.logger.failed:
+		case <-s.logger.full:
 			// JetStream remembers a failed write for good.
-			s.logger.to.Error("the log could not write: if its disk is full, make room, and it will go on by itself",
-				"dir", s.config.Dir)
+			s.logger.to.Error("the log's disk is full: make room, and it will go on by itself", "dir", s.config.Dir)
 			if s.restart(ctx, func() bool { return hasRoom(s.config.Dir) }, false) {
-				s.logger.to.Info("the log's server runs again")
+				s.logger.to.Info("the log's disk has room again")
 			}
 		case <-check:
-			if replica.stuck(ctx, s.nats.Load()) {
+			if ours, theirs, ok := l.compare(ctx, s.nats.Load()); ok && replica.stuck(ours, theirs) {
 				s.logger.to.Warn("this server's replica is stuck, so it starts again empty and copies the others'")
 				s.restart(ctx, func() bool { return true }, true)
 			}
@@ -105,44 +106,56 @@ func hasRoom(dir string) bool {
 
 // replica watches one server's copy of the stream.
 type replica struct {
-	log          *Log
-	ours, theirs uint64 // the last sequences, here and on the leader
-	checks       int    // in a row, in which only the leader's grew
+	ours, theirs uint64 // the highest sequence that it has had, and another's last
+	checks       int    // in which the other's grew, since this one's last did
 }
 
-// stuck is true only while the others store batches, which shows that they are a majority without this one.
-func (r *replica) stuck(ctx context.Context, local *server.Server) bool {
-	ctx, cancel := context.WithTimeout(ctx, checkGap)
-	defer cancel()
-	var ours, theirs uint64
-	stream, err := r.log.jetStream.Stream(ctx, streamName)
-	if err == nil && stream.CachedInfo().Cluster != nil {
-		info := stream.CachedInfo()
-		here := func(p *jetstream.PeerInfo) bool { return p.Name == local.Name() }
-		if info.Cluster.Leader != "" && slices.ContainsFunc(info.Cluster.Replicas, here) {
-			ours, theirs = lastSequence(local), info.State.LastSeq
-		}
+// stuck is true only once the others have stored batches for a while, which shows that they are a majority without
+// this one.
+func (r *replica) stuck(ours, theirs uint64) bool {
+	switch {
+	case ours > r.ours, theirs < r.theirs: // it gains, or the stream is another
+		r.ours, r.checks = ours, 0
+	case theirs > r.theirs:
+		r.checks++
 	}
-	if r.checks++; theirs <= r.theirs || ours != r.ours {
-		r.checks = 0
-	}
-	r.ours, r.theirs = ours, theirs
-	if r.checks < stuckChecks {
+	if r.theirs = theirs; r.checks < stuckChecks {
 		return false
 	}
-	r.checks = 0
+	*r = replica{}
 	return true
 }
 
-func lastSequence(local *server.Server) (last uint64) {
+// compare returns the last sequences of a server's own replica and of another, if it should have one.
+//
+// The leader cannot be asked for its sequence: a replica that has lost sight of it answers in its place, and only the
+// first answer is passed on. So this asks any replica, and drops an answer that may be the server's own.
+func (l *Log) compare(ctx context.Context, local *server.Server) (ours, theirs uint64, ok bool) {
+	ctx, cancel := context.WithTimeout(ctx, checkGap)
+	defer cancel()
+	head, err := l.head(ctx, "*")
+	ours, has := lastSequence(local)
+	if err != nil || head.sequence == 0 || head.sequence == ours {
+		return 0, 0, false
+	}
+	if !has { // so it does not answer either
+		stream, err := l.jetStream.Stream(ctx, streamName)
+		here := func(p *jetstream.PeerInfo) bool { return p.Name == local.Name() }
+		has = err == nil && stream.CachedInfo().Cluster != nil &&
+			slices.ContainsFunc(stream.CachedInfo().Cluster.Replicas, here)
+	}
+	return ours, head.sequence, has
+}
+
+func lastSequence(local *server.Server) (last uint64, hasStream bool) {
 	if report, err := local.Jsz(&server.JSzOptions{Accounts: true, Streams: true}); err == nil {
 		for _, account := range report.AccountDetails {
 			for _, stream := range account.Streams {
 				if stream.Name == streamName {
-					last = stream.State.LastSeq
+					return stream.State.LastSeq, true
 				}
 			}
 		}
 	}
-	return last
+	return 0, false
 }

@@ -1,0 +1,71 @@
+package changelog
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nats-io/nats-server/v2/server"
+)
+
+// JetStream can remove a new stream's folder with the last one's. A leader that then fails to write never hears of
+// the next, and so answers questions about the stream itself, sooner than that does.
+func TestAReplicaThatCannotWriteIsReplaced(t *testing.T) {
+	t.Parallel()
+	servers, urls := startCluster(t, nil)
+	l := connect(t, Config{URLs: strings.Join(urls, ","), MaxBytes: 100 << 10}) // so that its files are small
+	var leader string
+	await(t, "a stream", func() bool {
+		if l.ensureStream(t.Context(), "db") == nil {
+			if stream, _ := l.Stream(t.Context()); stream != nil {
+				leader = stream.Leader
+			}
+		}
+		return leader != ""
+	})
+	broken := servers[slices.IndexFunc(servers, func(s *Server) bool { return s.config.Name == leader })]
+	folder := filepath.Join(broken.config.Dir, server.JetStreamStoreDir, "$G", "streams", streamName)
+	if err := os.RemoveAll(folder); err != nil {
+		t.Fatal(err)
+	}
+	first := broken.nats.Load()
+	await(t, "the replica to store again", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), streamTimeout)
+		defer cancel()
+		ack, err := l.jetStream.Publish(ctx, storedSubject+"e", make([]byte, 10<<10))
+		time.Sleep(storeGap)
+		last, _ := lastSequence(broken.nats.Load())
+		return err == nil && broken.nats.Load() != first && last >= ack.Sequence
+	})
+}
+
+func TestOnlyAReplicaThatGainsNothingBesideOthersIsStuck(t *testing.T) {
+	for name, c := range map[string]struct {
+		at   func(check uint64) (ours, theirs uint64)
+		want uint64 // the check at which it is given up, or 0
+	}{
+		"in step":              {func(n uint64) (_, _ uint64) { return n, n }, 0},
+		"catching up":          {func(n uint64) (_, _ uint64) { return n / 5, 1000 + n }, 0},
+		"nobody stores":        {func(n uint64) (_, _ uint64) { return 5, 9 }, 0},
+		"a new stream":         {func(n uint64) (_, _ uint64) { return n % 50, n % 50 }, 0},
+		"empty":                {func(n uint64) (_, _ uint64) { return 0, n }, 10},
+		"resetting itself":     {func(n uint64) (_, _ uint64) { return n % 2, n }, 11},
+		"of the former stream": {func(n uint64) (_, _ uint64) { return 1000, n }, 11},
+		"the others falter":    {func(n uint64) (_, _ uint64) { return 0, n / 3 }, 30},
+	} {
+		var r replica
+		var got uint64
+		for n := uint64(1); n < 100 && got == 0; n++ {
+			if r.stuck(c.at(n)) {
+				got = n
+			}
+		}
+		if got != c.want {
+			t.Errorf("%s: given up at check %d, not %d", name, got, c.want)
+		}
+	}
+}
