@@ -22,14 +22,15 @@ dev: build postgres node_modules
 # within seconds run apart from the lab's, which can take nearly all of two cores, and the end-to-end tests run alone.
 # No result is cached, as Go cannot see what the binary is. Vetting is left to make lint.
 TIMED = /internal/(changelog|engine|follow|gateway|node|record|upstream|write)$$
+GO_TEST = TMPDIR="$$(scripts/scratch.sh)" go test -vet off -timeout 9m -count 1
 test: export LEVADA_TEST_BINARY = $(CURDIR)/bin/levada
 test: export LEVADA_PG_TEMPLATES = $(CURDIR)/.tools/postgres-templates
 test: build postgres node_modules
 	@scripts/postgres.sh 17 >/dev/null
 	@scripts/chromium.sh >/dev/null
-	go test -vet off -timeout 9m -count 1 -p 3 $$(go list ./... | grep -Ev '/e2e|$(TIMED)')
-	go test -vet off -timeout 9m -count 1 -p 3 $$(go list ./... | grep -E '$(TIMED)')
-	go test -vet off -timeout 9m -count 1 -parallel 12 ./e2e
+	$(GO_TEST) -p 3 $$(go list ./... | grep -Ev '/e2e|$(TIMED)')
+	$(GO_TEST) -p 3 $$(go list ./... | grep -E '$(TIMED)')
+	$(GO_TEST) -parallel 12 ./e2e
 	npm test
 	@unshare --mount true 2>/dev/null || unshare --map-current-user --mount true 2>/dev/null || \
 		echo "NOT TESTED: the fault full-disk, which needs Linux, and root or user namespaces"

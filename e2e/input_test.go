@@ -158,6 +158,7 @@ func badWrites(w *world) {
 			if len(ledger.Rejected) != 3 || strings.Count(string(text), string(protocol.BadWrite)) != 3 {
 				w.Errorf("the rejections are %s", text)
 			}
+			w.until("Postgres shows the good one", func() bool { return w.value("SELECT max(id) FROM note") == "5000" })
 			return
 		}
 	}
