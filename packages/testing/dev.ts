@@ -14,6 +14,9 @@ export const root = fileURLToPath(new URL("../..", import.meta.url));
 export const binary = process.env.LEVADA_TEST_BINARY ?? `${root}bin/levada`;
 export const secret = "levada-dev-secret-for-loopback-only";
 
+/** Postgres streams a commit a moment before its queries see it. This waits that out, for each write that is settled. */
+export const untilWritesAreVisible = "DO 'BEGIN LOCK levada.ledger IN SHARE MODE; END'";
+
 /** Ports that the kernel does not give out by itself. */
 function portSpan(): [from: number, to: number] {
   const file = "/proc/sys/net/ipv4/ip_local_port_range";

@@ -63,7 +63,7 @@ describe("a reload", () => {
     await load(page, { cutOff: true, project: 9 });
     expect(await texts(page, 9)).toEqual(["early"]);
     await drained(await load(page));
-    expect(await rig().sql("SELECT title FROM issue WHERE id = 950")).toEqual(["early"]);
+    expect(await rig().saved("SELECT title FROM issue WHERE id = 950")).toEqual(["early"]);
   });
 
   test("after the log has been compacted has the same rows, as has a tab that slept through it", async () => {

@@ -54,7 +54,7 @@ export function setUpDevice() {
     blank: () => device.newPage(),
     origin: () => site.url.slice(0, -1),
     rig: () => rig,
-    applied: () => rig.sql("SELECT id FROM audit ORDER BY at"),
+    applied: () => rig.saved("SELECT id FROM audit ORDER BY at"),
     /** Opens a tab, and waits until it has its project. */
     async open(options: TabOptions = {}) {
       const page = await load(await device.newPage(), options);

@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { expect } from "vitest";
 import { keepLogs } from "../../testing/clues.ts";
-import { binary, root } from "../../testing/dev.ts";
+import { binary, root, untilWritesAreVisible } from "../../testing/dev.ts";
 import { claim, defineRules } from "../src/index.ts";
 import { schema } from "./tracker.ts";
 
@@ -81,6 +81,8 @@ export async function startRig(options: { sql: string; nodes?: number; more?: st
         config: { ...config, tables: { ...config.tables, ...tables }, rules: { ...config.rules, ...rules } },
       }),
     sql: (sql: string) => ask<string[]>({ do: "sql", sql }),
+    /** For a query about what clients' writes have done. */
+    saved: (query: string) => ask<string[]>({ do: "sql", sql: `${untilWritesAreVisible}; ${query}` }),
     /** Waits until every node has all that is committed. A new client may otherwise be shown an earlier version. */
     async caughtUp() {
       const touch = "UPDATE person SET name = name WHERE id = 100 RETURNING pg_current_wal_insert_lsn() - '0/0'";

@@ -153,7 +153,7 @@ test("more writes than may be in flight are all saved, in order", async () => {
   const client = connect();
   const writes = Array.from({ length: 300 }, (_, i) => client.update("issue", { id: 304, status: i }));
   for (const write of writes) expect(await write.outcome).toEqual({ status: "saved" });
-  expect(await rig.sql("SELECT status FROM issue WHERE id = 304")).toEqual(["299"]);
+  expect(await rig.saved("SELECT status FROM issue WHERE id = 304")).toEqual(["299"]);
 });
 
 test("a write that no node would take is refused here", async () => {
@@ -206,7 +206,7 @@ test("every kind of value is exact, as a guess and from Postgres", async () => {
   expect(client.watch(query).current.data.map(Object.entries)).toEqual([Object.entries(row)]);
   expect(await write.outcome).toEqual({ status: "saved" });
   expect((await connectTo(exact).fetch(query)).map(Object.entries)).toEqual([Object.entries(row)]);
-  expect(await rig.sql("SELECT concat_ws(' ', id, day, list) FROM exact")).toEqual([
+  expect(await rig.saved("SELECT concat_ws(' ', id, day, list) FROM exact")).toEqual([
     "-9223372036854775807 0044-03-15 BC {9007199254740993,NULL,-1}",
   ]);
   expect(client.status.current.outdated).toBeUndefined();
@@ -322,7 +322,7 @@ test("after a restore that loses the ledger, pending writes go to a new group", 
   await client.update("issue", { id: 700, status: 1 }).outcome;
   client.setOffline(true);
   const write = client.update("issue", { id: 700, status: 2 });
-  await rig.sql(`UPDATE levada.ledger SET last = 0 WHERE touched = (SELECT max(touched) FROM levada.ledger);
+  await rig.sql(`LOCK levada.ledger; UPDATE levada.ledger SET last = 0 WHERE touched = (SELECT max(touched) FROM levada.ledger);
     UPDATE issue SET title = 'restored' WHERE id = 700`);
   await expect.poll(() => witness.fetch(q.issue.where("id", "=", 700))).toMatchObject([{ title: "restored" }]);
   const errors = new Set<string | undefined>();
@@ -330,7 +330,7 @@ test("after a restore that loses the ledger, pending writes go to a new group", 
   client.setOffline(false);
   expect(await write.outcome).toEqual({ status: "saved" });
   expect(errors).toContain("ledger_behind");
-  expect(await rig.sql("SELECT status FROM issue WHERE id = 700")).toEqual(["2"]);
+  expect(await rig.saved("SELECT status FROM issue WHERE id = 700")).toEqual(["2"]);
 });
 
 test("when the group has expired, a write that may have been sent is unknown, and one that was not is saved", async () => {
@@ -354,7 +354,7 @@ test("when the group has expired, a write that may have been sent is unknown, an
   });
   expect(await sent.outcome).toMatchObject({ status: "unknown", code: "client_expired" });
   expect(await unsent!.outcome).toEqual({ status: "saved" });
-  expect(await rig.sql("SELECT title FROM issue WHERE id IN (701, 702) ORDER BY id")).toEqual(["issue 1", "unsent"]);
+  expect(await rig.saved("SELECT title FROM issue WHERE id IN (701, 702) ORDER BY id")).toEqual(["issue 1", "unsent"]);
 });
 
 test("a new epoch resets the replica and keeps pending writes", async () => {

@@ -1,7 +1,7 @@
 /** The app in Chromium, against real nodes and Postgres. Each browser context is one device. */
 import { execFileSync } from "node:child_process";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
-import { binary, root } from "../../../../packages/testing/dev.ts";
+import { binary, root, untilWritesAreVisible } from "../../../../packages/testing/dev.ts";
 import { ada, ben, startWorld, Tab, type World } from "./world.ts";
 
 let world: World;
@@ -29,6 +29,7 @@ async function newIssue(title: string) {
 }
 
 async function savedComments(issue: string) {
+  await world.sql(untilWritesAreVisible);
   const rows = await world.sql("SELECT body FROM comment WHERE issue_id = $1 ORDER BY created_at DESC", issue);
   return rows.map(({ body }) => body);
 }
