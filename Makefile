@@ -36,7 +36,7 @@ test: build postgres node_modules
 		echo "NOT TESTED: the fault full-disk, which needs Linux, and root or user namespaces"
 
 # Every fault on both example workloads, for about an hour. SOAK adds flags, such as --seed 2 or a larger --scale.
-soak: build postgres
+soak: build postgres node_modules
 	scripts/soak.sh $(SOAK)
 
 lint: node_modules

@@ -1,6 +1,7 @@
 #!/bin/sh
 # Runs every fault, and hostile clients, on both example workloads, and prints the table of docs/faults.md. Arguments go
-# to each run. The fault full-disk mounts a tmpfs, and so needs root or user namespaces.
+# to each run. The fault full-disk mounts a tmpfs, and so needs root or user namespaces. guests:NAME is that fault
+# with the TypeScript client.
 #
 #   FAULTS     which to run, if not all          JOBS   how many runs at once; each wants about three cores
 #   WORKLOADS  likewise                          OUT    the folder for the reports; the table counts all that are in it
@@ -11,12 +12,17 @@ cd "$(dirname "$0")/.."
 	kill-log pause-log pause-log-machine wipe-log kill-records wipe-records restart-postgres failover-postgres lose-slot
 	slow-clients overload rolling-restart bad-links power-cut replace-machine
 	kill-records+restart-postgres kill-records+lose-slot wipe-records+failover-postgres mixed hostile
-	migrate migrate-no-trigger migrate+cut-node+kill-tailer migrate+power-cut migrate+overload}"
+	migrate migrate-no-trigger migrate+cut-node+kill-tailer migrate+power-cut migrate+overload
+	guests:kill-node guests:cut-node guests:pause-node guests:wipe-records guests:lose-slot guests:failover-postgres
+	guests:migrate guests:bad-links guests:mixed}"
 
 if [ "${1:-}" = one ]; then
 	fault=$2 workload=$3 report=$OUT/$2.$3.$STARTED
 	shift 3
+	guests="--guests scripts/guests.sh --clients 24 --full-clients 1"
 	case $fault in
+	guests:mixed) flags="--fault mixed $guests --seconds 120" ;;
+	guests:*) flags="--fault ${fault#guests:} $guests --seconds 30" ;;
 	hostile) flags="--scenario hostile,lurking --seconds 120" ;;
 	mixed) flags="--fault mixed --scenario all --seconds 300" ;;
 	*) flags="--fault $fault --scenario all --seconds 30" ;;

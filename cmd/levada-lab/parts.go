@@ -28,9 +28,11 @@ func partCommand(
 	return command
 }
 
+const guestsUsage = "a `command` that runs a dozen more clients, such as scripts/guests.sh for the TypeScript one"
+
 func clientsCommand() *cobra.Command {
 	var source net.IP
-	var profile string
+	var profile, guests string
 	work := func(ctx context.Context, link *part.Link, share *part.Assignment) (*measure.Tally, error) {
 		if profile != "" {
 			_ = os.MkdirAll(filepath.Dir(profile), 0o755) // if it fails, so does the next
@@ -45,7 +47,7 @@ func clientsCommand() *cobra.Command {
 			defer pprof.StopCPUProfile()
 		}
 		collectRarely()
-		return load.Clients(ctx, link, share, source)
+		return load.Clients(ctx, link, share, source, guests)
 	}
 	command := partCommand("clients", "Be one load process of an observed run, with up to about 15,000 clients",
 		func(ctx context.Context, observer string, _ []string) error {
@@ -53,6 +55,7 @@ func clientsCommand() *cobra.Command {
 		})
 	command.Flags().IPVar(&source, "source", nil, "the address to connect from")
 	command.Flags().StringVar(&profile, "cpu-profile", "", "a `file` for this process's own profile")
+	command.Flags().StringVar(&guests, "guests", "", guestsUsage)
 	return command
 }
 

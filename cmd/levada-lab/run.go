@@ -60,6 +60,7 @@ func runCommand() *cobra.Command {
 	flags.StringVar(&options.Fault, "fault", "",
 		"one, or several with , (in turn) or + (at once), of "+strings.Join(fault.Names(), ", "))
 	flags.Float64Var(&firstShare, "first-share", 0, "give the first node this share of the clients, and every fault")
+	flags.StringVar(&options.Guests, "guests", "", guestsUsage)
 	output.add(flags)
 	flags.BoolVar(&options.Embedded, "embedded", false,
 		"the small install: one process, with the log and the tailer in it")

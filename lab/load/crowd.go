@@ -62,8 +62,11 @@ type crowd struct {
 	healthy    sync.Map     // for each node's address, an *atomic.Int64 of the live users that have no scenario
 }
 
-// Clients is the work of a load process. Its sockets come from the source address, if that is not nil.
-func Clients(ctx context.Context, link *part.Link, share *part.Assignment, source net.IP) (*measure.Tally, error) {
+// Clients is the work of a load process. Its sockets come from the source address, if that is not nil. The command, if
+// there is one, starts a program that runs guests.
+func Clients(
+	ctx context.Context, link *part.Link, share *part.Assignment, source net.IP, guestCommand string,
+) (*measure.Tally, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c := &crowd{
@@ -86,18 +89,29 @@ func Clients(ctx context.Context, link *part.Link, share *part.Assignment, sourc
 	if err := c.ramp(ctx); err != nil {
 		return nil, err
 	}
+	guests, err := c.inviteGuests(ctx, guestCommand)
+	if err != nil {
+		return nil, err
+	}
 	link.Tell(part.News{Loaded: true})
 	schedule, err := part.Await(ctx, link.Schedule)
 	if err != nil {
 		return nil, err
 	}
-	c.act(link.Load(ctx, schedule))
+	var acting sync.WaitGroup
+	loading := link.Load(ctx, schedule)
+	acting.Go(func() { guests.act(loading) })
+	c.act(loading)
+	acting.Wait()
 	c.await(ctx, (*user).isQuiet)
 	link.Tell(part.News{Quiet: true})
 	if _, err := part.Await(ctx, link.Finish); err != nil {
 		return nil, err
 	}
 	c.finish(ctx, schedule)
+	if err := guests.leave(); err != nil {
+		return nil, err
+	}
 	return c.tally.Snapshot(), errors.Join(sendHistories(link, c.histories), context.Cause(ctx))
 }
 

@@ -139,6 +139,9 @@ func (r *runner) startParts(ctx context.Context, config observe.Config, end cont
 		} else if r.ProfileDir != "" {
 			command = append(command, "--cpu-profile", filepath.Join(r.ProfileDir, "clients.cpu.pprof"))
 		}
+		if i == 0 && r.Guests != "" {
+			command = append(command, "--guests", r.Guests)
+		}
 		commands = append(commands, command)
 	}
 	var running sync.WaitGroup

@@ -46,7 +46,8 @@ type Options struct {
 	Env         []string // for every process of Levada
 	Config      []byte   // a JSON object whose fields are added to the configuration
 
-	LoadProcesses int // by default as few as will do
+	LoadProcesses int    // by default as few as will do
+	Guests        string // a command for the first of them
 	CheckedStates int
 	Shelf         string // keeps seeded databases
 	WorkDir       string // where the run's folder is made

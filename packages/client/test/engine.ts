@@ -25,6 +25,13 @@ export function withParams(query: QueryAst, params: Values): QueryAst {
   return mapQuery(query, fill);
 }
 
+/** Quotes the numbers that a double would round, as the client does when it sends them. */
+export function parseExactly<T>(line: string): T {
+  return JSON.parse(
+    line.replace(/"(?:\\.|[^"\\])*"|-?\d[\d.eE+-]*/g, (t) => (t[0] === '"' || t.length < 16 ? t : `"${t}"`)),
+  );
+}
+
 export class Bench {
   readonly replica: Replica;
   readonly #views: View[] = [];

@@ -8,7 +8,7 @@ import { promisify } from "node:util";
 import { expect, onTestFinished, test } from "vitest";
 import { root } from "../../testing/dev.ts";
 import type { QueryAst } from "../src/ast.ts";
-import { Bench, withParams, type Labelled, type Values } from "./engine.ts";
+import { Bench, parseExactly, withParams, type Labelled, type Values } from "./engine.ts";
 
 const seeds = Number(process.env["LEVADA_SEEDS"] ?? 100);
 
@@ -17,13 +17,6 @@ interface Case {
   schema: object;
   rows: Record<string, { table: string; cells: string }>;
   checks: { query: QueryAst; params: Values; claims: Values; answer: string; needed: string[]; readable: string[] }[];
-}
-
-/** Quotes the numbers that a double would round, as the client does when it sends them. */
-function parseExactly(line: string): Case {
-  return JSON.parse(
-    line.replace(/"(?:\\.|[^"\\])*"|-?\d[\d.eE+-]*/g, (t) => (t[0] === '"' || t.length < 16 ? t : `"${t}"`)),
-  );
 }
 
 /** Every query is open from the start, so each answer is also reached by changes from all the replicas before it. */
@@ -69,7 +62,7 @@ test("random cases, answered afresh and incrementally", { timeout: 240_000 + see
   await promisify(execFile)("go", args, { cwd: root });
   let [cases, checks] = [0, 0];
   for await (const line of createInterface(createReadStream(`${folder}/cases`))) {
-    const next = parseExactly(line);
+    const next = parseExactly<Case>(line);
     run(next);
     cases++;
     checks += next.checks.length;

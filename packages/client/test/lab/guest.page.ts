@@ -1,0 +1,34 @@
+/** What each tab of a guest runs. */
+import { DeviceStorage } from "../../src/storage/device.ts";
+import { recordedClient, type Line, type Recorded, type RecordedOptions } from "./recorded.ts";
+
+const guest = {
+  app: undefined as unknown as Recorded,
+
+  /** Each line waits for its answer, so the lines of all tabs have one order, and a crash loses none. */
+  start({ options, recorder, first }: { options: RecordedOptions; recorder: string; first: number }) {
+    const record = (line: Line) => {
+      const request = new XMLHttpRequest();
+      request.open("POST", recorder, false);
+      request.send(JSON.stringify(line));
+    };
+    guest.app = recordedClient(options, WebSocket, record, first);
+  },
+
+  /** What a tab would be told that had slept through every write. */
+  async storedOutcomes(): Promise<Line[]> {
+    const storage = await DeviceStorage.open((await indexedDB.databases())[0]!.name!, () => {});
+    const seen = { commits: 0, settled: 0, last: 0 };
+    const news = await storage.exchange({ seen, adds: [], commit: undefined, look: true, wantQueries: false });
+    return Array.from({ length: news.state.settled }, (_, i) => {
+      const { status = "saved", code } = news.failures.get(i + 1) ?? {};
+      return { kind: "reported", write: i + 1, outcome: status, code };
+    });
+  },
+};
+
+declare global {
+  var guest: Guest;
+}
+type Guest = typeof guest;
+globalThis.guest = guest;

@@ -1,0 +1,101 @@
+/** A client that tells all that lab/history records, through nothing but its public face. It runs in Node and in a tab. */
+import { mapValues, toWire, type QueryAst } from "../../src/ast.ts";
+import { createClient, toLiteral, type ClientOptions, type Result, type Schema } from "../../src/index.ts";
+import type { Op } from "../../src/guess.ts";
+import { fromArray } from "../../src/replica/bytes.ts";
+
+/** A line of a history, without its time. The kinds `event` and `problem` are for the run's report instead. */
+export type Line = { kind: string } & Record<string, unknown>;
+
+export type RecordedOptions = Pick<ClientOptions<Schema>, "url" | "schema" | "user" | "token">;
+
+const VERBS = ["insert", "update", "upsert", "delete"] as const;
+/** None of these is what a fault may cost. */
+const NEVER = ["bad_patch", "bad_message", "bad_resume", "write_gap"];
+
+function historyRows({ related = {} }: QueryAst, answer: unknown): object[] {
+  return ([answer ?? []].flat() as Record<string, unknown>[]).map((row) => ({
+    values: Object.fromEntries(
+      Object.entries(row).flatMap(([name, value]) => (name in related ? [] : [[name, toLiteral(value)]])),
+    ),
+    related: mapValues(related, (child, name) => historyRows(child, row[name])),
+  }));
+}
+
+function recordedSocket(Base: typeof WebSocket, nextNumber: () => number, record: (line: Line) => void) {
+  return class extends Base {
+    readonly #socket = nextNumber();
+
+    constructor(url: string) {
+      super(url);
+      this.addEventListener("open", () => this.onopen && record({ kind: "dialed", addr: new URL(url).host }));
+      this.addEventListener("message", ({ data }) => {
+        if (!this.onmessage) return;
+        const text = typeof data === "string";
+        const body = text ? { message: JSON.parse(data) } : { patch: btoa(fromArray(new Uint8Array(data))) };
+        record({ kind: "received", socket: this.#socket, ...body });
+      });
+    }
+
+    override send(frame: string) {
+      record({ kind: "sent", socket: this.#socket, message: JSON.parse(frame) });
+      super.send(frame);
+    }
+  };
+}
+
+/** Sockets and watches are numbered from after `first`, so that a tab's several lives can share a history. */
+export function recordedClient(options: RecordedOptions, Base: unknown, record: (line: Line) => void, first = 0) {
+  let numbered = first;
+  const WebSocket = recordedSocket(Base as never, () => ++numbered, record);
+  const client = createClient({ ...options, WebSocket });
+  const panes = new Map<string, (() => void)[]>();
+  const place = () => ({ step: client.inspect().position.step, pending: client.status.current.pendingWrites });
+
+  let before = client.status.current;
+  client.status.subscribe((status) => {
+    const { connection, error, storageError } = status;
+    if (storageError || NEVER.includes(error?.code ?? "") || (connection === "stopped" && error?.code !== "closed"))
+      record({ kind: "problem", text: JSON.stringify(status) });
+    if (before.connection === "online" && connection === "connecting" && error && client.inspect().leader)
+      record({ kind: "event", text: `lost its node: ${error.code}` });
+    before = status;
+  });
+
+  function watch(ast: QueryAst) {
+    const [watch, { text, params }, live] = [++numbered, toWire(ast), client.watch({ ast })];
+    record({ kind: "watched", watch, query: JSON.parse(text), params: JSON.parse(params) });
+    const show = ({ data, status }: Result<unknown>) =>
+      record({ kind: "showed", watch, ...place(), complete: status === "complete", rows: historyRows(ast, data) });
+    show(live.current);
+    return live.subscribe(show);
+  }
+
+  return {
+    client,
+    place,
+    /** Replaces the queries of a pane. */
+    open(pane: string, queries: readonly QueryAst[]) {
+      for (const stop of panes.get(pane) ?? []) stop();
+      panes.set(pane, queries.map(watch));
+    },
+    write(write: number, ops: readonly Op[], expect_rejected: boolean) {
+      record({ kind: "wrote", write, ops, expect_rejected });
+      const made = client.write((rows) => {
+        for (const op of ops) for (const verb of VERBS) if (op[verb]) rows[verb](op[verb], op.row as never);
+      });
+      const reported = made.outcome.then(({ status, ...problem }) =>
+        record({ kind: "reported", write, outcome: status, ...problem, message: undefined }),
+      );
+      return { queued: made.queued, reported };
+    },
+    /** It has a node, and waits for nothing. */
+    isQuiet() {
+      const { connection, pendingWrites } = client.status.current;
+      const answered = client.inspect().queries.every(({ status }) => status !== "partial");
+      return connection === "online" && pendingWrites === 0 && answered;
+    },
+  };
+}
+
+export type Recorded = ReturnType<typeof recordedClient>;
