@@ -32,7 +32,7 @@ for each. It was faster. The likely reason is that a parked goroutine's stack is
 each collection shrinks it; we did not check that.
 
 The other way is not gone. Under TLS, and on systems other than Linux, a session simply never parks. The tests of
-framing, bad input and deadlines run both ways. What a TLS socket costs has not been measured.
+framing, bad input and deadlines run both ways. (Since [380](380-tls-as-a-transformer.md), TLS is polled too.)
 
 A received message is still dear. In a profile, about a third of it was `encoding/json`, and another third the read
 and its buffer. That is where to look if it ever shows in a whole node's profile.

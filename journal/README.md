@@ -40,3 +40,4 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 350 | every case against the baseline |
 | 360 | a fourth reading: where one hub, catch-up and drivers meet |
 | 370 | the third last check |
+| 380 | TLS |
