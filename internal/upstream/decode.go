@@ -17,7 +17,7 @@ type decoder struct {
 	relations map[uint32]*relation // by OID
 	spool     *spool
 	// missed is told of a row that has come to a key of a hidden table without all its values.
-	missed func(t *row.Table, key row.Row) error
+	missed func(xid uint32, t *row.Table, key row.Row) error
 
 	// Without the event trigger.
 	late     []lateNote        // that have yet to be looked at, in order
@@ -25,6 +25,7 @@ type decoder struct {
 	lastSure uint32            // the state's Serial before the first of them
 
 	// Of the open transaction.
+	xid                 uint32
 	heartbeat, migrated bool
 	filling             bool // it is ours, so its chunk is no forgery
 
@@ -68,7 +69,7 @@ type commit struct {
 
 var postgresEpoch = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 
-func newDecoder(epoch string, s *state, spool *spool, missed func(*row.Table, row.Row) error) *decoder {
+func newDecoder(epoch string, s *state, spool *spool, missed func(uint32, *row.Table, row.Row) error) *decoder {
 	return &decoder{epoch: epoch, state: s, relations: map[uint32]*relation{}, spool: spool, missed: missed}
 }
 
@@ -81,6 +82,8 @@ func (d *decoder) decode(message []byte) (c commit, err error) {
 		d.heartbeat, d.filling = false, false
 		d.migrated = len(d.awaited) > 0
 		d.anticipate(w.uint64())
+		w.take(8) // its time
+		d.xid = w.uint32()
 	case 'C':
 		c, err = d.commit(w)
 	case 'M':
@@ -204,7 +207,7 @@ func (d *decoder) addOp(t *target) error {
 	if op.Kind == row.Delete {
 		op.Row = nil
 	} else if t.table.Hidden && op.Key != nil && len(op.Kept) > 0 {
-		if err := d.missed(t.table, t.table.AppendKey(nil, op.Row)); err != nil {
+		if err := d.missed(d.xid, t.table, t.table.AppendKey(nil, op.Row)); err != nil {
 			return err
 		}
 	}

@@ -226,3 +226,24 @@ func TestFillIsExactUnderWritesAndAcrossTailers(t *testing.T) {
 		t.Fatal("the column never came")
 	}
 }
+
+// To other sessions, a commit that only the stream shows so far is a transaction that is still open.
+func TestAMovedRowIsLookedForOnlyOnceItCanBeSeen(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
+	mover, err := pgtest.Connect(t, f.url).Begin(f.ctx)
+	f.must(err)
+	var xid uint32
+	f.must(mover.QueryRow(f.ctx, "update t set id = 0 where id = 2 returning xmin::text::oid").Scan(&xid))
+	conn := pgtest.Connect(t, f.url)
+	want := func(rows int) {
+		t.Helper()
+		noted, err := noteMissed(f.ctx, conn, xid, 1, []string{"0"})
+		if f.must(err); noted != (rows > 0) || ask[int](f, "select count(*) from levada.missed") != rows {
+			t.Fatalf("noted is %v, where %d notes are due", noted, rows)
+		}
+	}
+	want(0)
+	f.must(mover.Commit(f.ctx))
+	want(1)
+}
