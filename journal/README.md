@@ -41,3 +41,4 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 360 | a fourth reading: where one hub, catch-up and drivers meet |
 | 370 | the third last check |
 | 380 | TLS |
+| 440–449 | the checker: runs that failed by chance, the other noes, and columns |

@@ -24,8 +24,8 @@ if [ "${1:-}" = one ]; then
 	guests:mixed) flags="--fault mixed $guests --seconds 120" ;;
 	guests:*) flags="--fault ${fault#guests:} $guests --seconds 30" ;;
 	hostile) flags="--scenario hostile,lurking --seconds 120" ;;
-	mixed) flags="--fault mixed --scenario all --seconds 300" ;;
-	*) flags="--fault $fault --scenario all --seconds 30" ;;
+	mixed) flags="--fault mixed --scenario all --mutators --seconds 300" ;;
+	*) flags="--fault $fault --scenario all --mutators --seconds 30" ;;
 	esac
 	if bin/levada-lab run --workload "examples/$workload/workload" --db-dir "${LEVADA_LAB_DB_DIR:-$OUT/seeded}" \
 		--scale 0.002 --commits 100 --nodes 3 --full-clients 100 --warmup 5 --states 2000 $flags \

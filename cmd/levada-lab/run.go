@@ -20,6 +20,7 @@ func runCommand() *cobra.Command {
 		config  string
 
 		firstShare float64
+		mutators   bool
 	)
 	command := &cobra.Command{
 		Use:   "run",
@@ -42,6 +43,7 @@ func runCommand() *cobra.Command {
 			if options.Shape.FirstShare = firstShare; firstShare > 0 {
 				options.NodeArgs = append(options.NodeArgs, "--no-balance")
 			}
+			options.Shape.Mutators = mutators
 			if config != "" {
 				options.Config = []byte(config)
 			}
@@ -61,6 +63,7 @@ func runCommand() *cobra.Command {
 		"one, or several with , (in turn) or + (at once), of "+strings.Join(fault.Names(), ", "))
 	flags.Float64Var(&firstShare, "first-share", 0, "give the first node this share of the clients, and every fault")
 	flags.StringVar(&options.Guests, "guests", "", guestsUsage)
+	flags.BoolVar(&mutators, "mutators", false, "send half of the full clients' writes through an unreliable backend")
 	output.add(flags)
 	flags.BoolVar(&options.Embedded, "embedded", false,
 		"the small install: one process, with the log and the tailer in it")

@@ -18,20 +18,23 @@ import (
 const (
 	// visibleAfter is how long a commit that a client has seen may yet be hidden from Postgres's other sessions.
 	visibleAfter = 2 * time.Second
+	// clockBlur is how far apart the times of a history and of the commits may be.
+	clockBlur = 10 * time.Millisecond
 	// maxSittings bounds the cost of one appeal, which is left undecided beyond it.
 	maxSittings = 300
 )
 
-// appeal asks whether a write was rejected needlessly. The node checked its rule at some time between its sending and
-// its rejection, so it wins only if SQL allows it at every version between. Whatever is not certain dismisses it.
+// appeal asks whether a write had the wrong outcome. The node tried it at some time between its sending and its
+// commit, so the appeal wins only if SQL disagrees at every version between. Whatever is not certain dismisses it.
 type appeal struct {
 	write     *write
 	from      uint64
 	rows      []rowName
 	tables    []string // in which any change concerns it
 	sittings  int
+	cleared   []atomic.Bool // for each op of a saved write, that its rule may have allowed it
 	dismissed atomic.Bool
-	doubted   atomic.Bool // it was dismissed for a doubt, and not for the rule
+	doubted   atomic.Bool // it was dismissed for a doubt, and not for a cause of the outcome
 }
 
 // sending is what the checker knows of the first time that a write was sent.
@@ -39,6 +42,7 @@ type sending struct {
 	version uint64 // of the replica
 	micros  int64
 	claims  map[string]json.RawMessage
+	schema  *description
 	varied  bool // it was sent again under other claims
 }
 
@@ -61,18 +65,14 @@ type appeals struct {
 func (e *effects) planAppeals(writes []*write) *appeals {
 	all := &appeals{checker: e.checker}
 	for _, w := range writes {
-		if !w.rejected || w.code != protocol.Forbidden && w.code != protocol.NotFound || w.mutator || w.sent.varied ||
-			len(w.ops) == 0 || len(e.ofWrite[w]) != len(w.ops) {
+		if w.version == 0 || w.mutator != "" || len(w.ops) == 0 || e.unheardAt(w.version) {
 			continue
 		}
-		a := &appeal{write: w}
-		visible := sort.Search(len(e.micros), func(i int) bool {
-			return e.micros[i] > w.sent.micros-visibleAfter.Microseconds() || e.commits[i] > w.sent.version
-		})
-		if visible > 0 {
-			a.from = e.commits[visible-1]
-		}
-		if era := e.eraAt(w.version); era == e.eraAt(a.from) && a.plan(era, e.ofWrite[w]) {
+		a := &appeal{write: w, from: e.visibleTo(w), cleared: make([]atomic.Bool, len(w.ops))}
+		eras := e.eras[slices.Index(e.eras, e.eraAt(a.from)) : slices.Index(e.eras, e.eraAt(w.version))+1]
+		byRule := (w.code == protocol.Forbidden || w.code == protocol.NotFound || !w.rejected && !w.expectRejected) &&
+			!w.sent.varied && len(e.ofWrite[w]) == len(w.ops)
+		if isRehearsed(w.code) || byRule && a.plan(eras, e.ofWrite[w]) {
 			all.all = append(all.all, a)
 		}
 	}
@@ -81,25 +81,42 @@ func (e *effects) planAppeals(writes []*write) *appeals {
 	return all
 }
 
+// visibleTo returns a version that Postgres certainly showed when a write was sent. For bad_write only the catalog
+// matters, and of that it is known more closely.
+func (k *checker) visibleTo(w *write) (version uint64) {
+	visible := sort.Search(len(k.micros), func(i int) bool {
+		return k.micros[i] > w.sent.micros-visibleAfter.Microseconds() || k.commits[i] > w.sent.version
+	})
+	if visible > 0 {
+		version = k.commits[visible-1]
+	}
+	for _, e := range k.eras {
+		if w.code == protocol.BadWrite && e.visible != 0 && e.visible <= w.sent.micros-clockBlur.Microseconds() &&
+			e.from < w.version {
+			version = max(version, e.from)
+		}
+	}
+	return version
+}
+
 // plan reports whether each op can be judged by the database as it was before the write.
-func (a *appeal) plan(e *era, planned []*effect) bool {
+func (a *appeal) plan(eras []*era, planned []*effect) bool {
 	for _, op := range planned {
 		name := nameRow(op.table, op.key)
 		if slices.Contains(a.rows, name) || op.verb == "delete" && op != planned[len(planned)-1] {
 			return false
 		}
 		a.rows = append(a.rows, name)
-		for _, t := range e.catalog {
-			if rule := e.rules[op.table.Name].Write; rule != nil && rule.reads([]string{t.Name}) {
-				a.tables = append(a.tables, t.Name)
-			}
+		for _, e := range eras {
+			a.tables = e.rules[op.table.Name].Write.tables(a.tables)
 		}
 	}
 	if slices.ContainsFunc(planned, func(op *effect) bool { return slices.Contains(a.tables, op.table.Name) }) {
 		return false
 	}
 	for _, op := range planned {
-		if slices.ContainsFunc(op.table.Key, func(i int) bool { return !op.table.Columns[i].Type.spelledOneWay() }) {
+		if len(eras) > 1 ||
+			slices.ContainsFunc(op.table.Key, func(i int) bool { return !op.table.Columns[i].Type.spelledOneWay() }) {
 			a.tables = append(a.tables, op.table.Name)
 		}
 	}
@@ -124,9 +141,10 @@ func (as *appeals) begin(version uint64) (due []*appeal) {
 // touchedBy returns the appeals whose answer a commit may have changed.
 func (as *appeals) touchedBy(tx *transaction) (due []*appeal) {
 	as.open = slices.DeleteFunc(as.open, func(a *appeal) bool { return a.dismissed.Load() || a.write.version <= tx.End })
-	tables := as.eraAt(tx.End).catalog
+	e := as.eraAt(tx.End)
 	for _, a := range as.open {
-		if !slices.ContainsFunc(tx.Changes, func(c change) bool { return a.concerns(&c, tables[c.Table]) }) {
+		concerns := func(c change) bool { return a.concerns(&c, e.catalog[c.Table]) }
+		if e.from != tx.End && !slices.ContainsFunc(tx.Changes, concerns) {
 			continue
 		}
 		if a.sittings++; a.sittings > maxSittings {
@@ -149,22 +167,36 @@ func (a *appeal) dismiss(doubted bool) {
 	}
 }
 
+// hear dismisses the appeal of a rejection once any op is forbidden, and that of a saved write once each was allowed.
 func (a *appeal) hear(ctx context.Context, j *judge) ([]Violation, error) {
-	for _, op := range a.write.ops {
+	cleared := 0
+	for i, op := range a.write.ops {
 		x := j.translation(&asked{}, a.write.sent.claims, false)
-		var allowed, plain bool
+		var allowed, found, plain bool
 		sql := x.allowed(op)
 		err := x.err
 		if err == nil {
-			err = j.conn.QueryRow(ctx, sql, x.args...).Scan(&allowed, &plain)
+			err = j.conn.QueryRow(ctx, sql, x.args...).Scan(&allowed, &found, &plain)
 		}
 		if err != nil && (ctx.Err() != nil || j.conn.IsClosed()) {
 			return nil, err
 		}
-		if err != nil || !allowed || !plain {
+		if a.write.rejected && (err != nil || !allowed || !plain) {
 			a.dismiss(err != nil || allowed)
-			break
+			return nil, nil
+		} else if err != nil || !allowed && !plain {
+			a.dismiss(true)
+			return nil, nil
 		}
+		if allowed || op.Delete != "" && !found {
+			a.cleared[i].Store(true)
+		}
+		if a.cleared[i].Load() {
+			cleared++
+		}
+	}
+	if !a.write.rejected && cleared == len(a.cleared) {
+		a.dismiss(false)
 	}
 	return nil, nil
 }
@@ -173,12 +205,16 @@ func (a *appeal) hear(ctx context.Context, j *judge) ([]Violation, error) {
 const noTriggerSQL = `NOT EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal
 	AND (tgrelid = %s::regclass OR tgrelid IN (SELECT relid FROM pg_partition_tree(%[1]s))))`
 
-// allowed selects whether an op's rule holds for its row before and after, and whether that is the whole story.
+// allowed selects whether an op's rule holds for its row before and after, whether the row is there, and whether that
+// is the whole story.
 func (x *translation) allowed(op protocol.Op) string {
 	verb, name := opTarget(op)
 	s, rule := x.source(name, true), x.rules[name].Write
 	if rule == nil || x.err != nil {
-		return "SELECT false, true"
+		return "SELECT false, true, true"
+	}
+	for name := range op.Row {
+		x.operand(s, name) // which fails if a migration has taken it
 	}
 	var sameKey, after []string
 	for position, c := range s.table.Columns {
@@ -205,7 +241,7 @@ func (x *translation) allowed(op protocol.Op) string {
 		"insert": "lab_found IS NULL AND " + holdsAfter, "upsert": "(lab_found IS NULL OR lab_holds) AND " + holdsAfter,
 		"update": "lab_holds AND " + holdsAfter, "delete": "lab_holds",
 	}[verb]
-	return fmt.Sprintf("SELECT (%s) IS TRUE, %s FROM (SELECT) lab_one "+
+	return fmt.Sprintf("SELECT (%s) IS TRUE, lab_found IS TRUE, %s FROM (SELECT) lab_one "+
 		"LEFT JOIN (SELECT *, true AS lab_found FROM (%s) o) lab_old ON true",
 		verdict, fmt.Sprintf(noTriggerSQL, quote(s.table.SQL)), old)
 }
@@ -213,12 +249,27 @@ func (x *translation) allowed(op protocol.Op) string {
 // close gives the verdicts, once every hearing is over.
 func (as *appeals) close() {
 	for _, a := range as.all {
-		if w := a.write; !a.dismissed.Load() {
+		w, uncleared := a.write, -1
+		for i := range a.cleared {
+			if !a.cleared[i].Load() {
+				uncleared = i
+			}
+		}
+		switch {
+		case a.dismissed.Load():
+		case w.rejected:
 			as.findings.add(Violation{NoNeedlessNo, w.client, w.version, w.firstRow(), fmt.Sprintf(
-				"write %d was rejected as %s, though its rule allowed it ever since version %d", w.number, w.code, a.from)})
+				"write %d was rejected as %s, though nothing called for that since version %d", w.number, w.code, a.from)})
+		case uncleared >= 0:
+			as.findings.add(Violation{WriteRulesHold, w.client, w.version, w.firstRow(), fmt.Sprintf(
+				"write %d was saved, though op %d was not allowed since version %d", w.number, uncleared+1, a.from)})
 		}
-		if !a.doubted.Load() {
-			as.findings.count(func(r *Result) { r.CheckedRejections++ })
-		}
+		as.findings.count(func(r *Result) {
+			if !a.doubted.Load() && w.rejected {
+				r.CheckedRejections++
+			} else if !a.doubted.Load() {
+				r.CheckedSaves++
+			}
+		})
 	}
 }

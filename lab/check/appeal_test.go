@@ -58,6 +58,41 @@ func TestARejectionIsNeedlessOnlyIfTheRuleHeldThroughout(t *testing.T) {
 	}
 }
 
+func TestASavedWriteIsWrongOnlyIfItsRuleNeverHeld(t *testing.T) {
+	t.Parallel()
+	const (
+		own, ownSQL     = `{"update": "Note", "row": {"id": 1, "title": "x"}}`, `UPDATE "Note" SET title = 'x' WHERE id = 1;`
+		other, otherSQL = `{"delete": "Note", "row": {"id": 9}}`, `DELETE FROM "Note" WHERE id = 9;`
+	)
+	for name, c := range map[string]struct {
+		ops, sql  string
+		meanwhile []string
+		wrong     int
+	}{
+		"its own":              {ops: own, sql: ownSQL},
+		"and another's":        {ops: own + "," + other, sql: ownSQL + otherSQL, wrong: 1},
+		"a row that is absent": {ops: `{"delete": "Note", "row": {"id": 8}}`},
+		"each right in its turn": {ops: own + "," + other, sql: ownSQL + otherSQL,
+			meanwhile: []string{`UPDATE "Team Member" SET team = 2`, `DELETE FROM "Team Member"`}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newForger(t, pgtest.Database(t, ledgerSQL, notesSQL), writtenRules)
+			f.connect(`{"sub": "ann"}`)
+			f.patch(protocol.Patch{}, nil)
+			f.write(false, "["+c.ops+"]")
+			for _, sql := range c.meanwhile {
+				f.commit(sql)
+			}
+			f.commit(f.claim(false) + c.sql)
+			f.settle(false, nil)
+			if r := f.finish(); r.ViolationCount != c.wrong || r.ByPromise[WriteRulesHold] != c.wrong || r.CheckedSaves != 1 {
+				t.Error(r)
+			}
+		})
+	}
+}
+
 func TestAResyncNeedsACause(t *testing.T) {
 	t.Parallel()
 	right := &protocol.Held{Digest: protocol.Hash(1, []byte("k"))}
@@ -67,7 +102,7 @@ func TestAResyncNeedsACause(t *testing.T) {
 		needless      int
 	}{
 		"no cause": {right, "e", "s", 2}, "no keys": {nil, "e", "s", 0}, "wrong keys": {new(protocol.Held), "e", "s", 0},
-		"another epoch": {right, "d", "s", 0}, "another schema": {right, "e", "r", 0},
+		"another epoch": {right, "d", "s", 0}, "another schema": {right, "e", "r", 2},
 	} {
 		k := &checker{findings: findings{result: Result{ByPromise: map[Promise]int{}}}}
 		client := &client{checker: k, schemas: map[string]*description{"r": {}, "s": {}}}

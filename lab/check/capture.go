@@ -32,8 +32,9 @@ type CaptureConfig struct {
 	Upstream string // the app's database, with Levada installed; the role must be a superuser
 	Standby  string // optional: a synchronous standby that may take over, with the capture's slot
 	Dir      string
-	KeepBase bool         // also keep the rows as they are at the start, compressed, for Rewind
-	OnCommit func(Commit) // optional; called in commit order from one goroutine, which it must not hold up
+	KeepBase bool          // also keep the rows as they are at the start, compressed, for Rewind
+	OnStart  func([]Table) // optional; called before any commit, with the app's tables
+	OnCommit func(Commit)  // optional; called in commit order from one goroutine, which it must not hold up
 
 	// Convert, if set, gives each commit's timestamp by the histories' clock. It is called as OnCommit is.
 	Convert func(time.Time) time.Time
@@ -82,6 +83,9 @@ func StartCapture(ctx context.Context, config CaptureConfig) (_ *Capture, err er
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("starting the checker's capture: %w", err), c.file.Close(), c.drop(ctx))
+	}
+	if config.OnStart != nil {
+		config.OnStart(c.catalog.tables(nil))
 	}
 	ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	go c.follow(ctx)

@@ -51,7 +51,7 @@ type Config struct {
 	Workers   int    // connections that ask SQL; by default one for each core, up to 16
 }
 
-// checker is what is known of a run. All but findings and queries is fixed before clients are read.
+// checker is what is known of a run. All but findings, queries and answers is fixed before clients are read.
 type checker struct {
 	config    Config
 	manifest  *manifest
@@ -65,6 +65,7 @@ type checker struct {
 	inquiries map[uint64][]*inquiry // by commit
 
 	queries  queries
+	answers  sync.Map // a client for the identity of each query that was complete
 	findings findings
 }
 
@@ -87,6 +88,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		return nil, err
 	}
 	k.closeInquiries()
+	k.closeSuspicions()
 	result := &k.findings.result
 	result.Commits, result.Gap, result.Seconds = len(k.commits), k.manifest.Gap, time.Since(started).Seconds()
 	slices.SortStableFunc(result.Violations, func(a, b Violation) int { return cmp.Compare(a.Version, b.Version) })

@@ -21,7 +21,7 @@ INSERT INTO "Team Member" VALUES (1, 'ann'), (2, 'bob');
 INSERT INTO "Note" VALUES (1, 1, 10, 'a'), (2, 1, 20, 'b'), (3, 1, 30, 'c'), (4, 1, 40, 'd'), (5, 1, 50, 'e'),
 	(9, 2, 0, 'secret')`
 
-const notesRules = `{"Team Member": {"read": true}, "Note": {"read":
+const notesRules = `{"Team Member": {"read": true, "write": true}, "Note": {"write": ["team", "=", 1], "read":
 	{"exists": {"from": "Team Member", "on": {"team": "team"}, "where": ["who", "=", {"auth": "sub"}]}}}}`
 
 var (
@@ -135,7 +135,9 @@ func (s story) beRejected() {
 	if s.flaw == "rejected write has effect" || s.flaw == "forbidden write applied" {
 		sql += `INSERT INTO "Note" VALUES (7, 2, 1)`
 	}
-	s.commit(sql)
+	if s.commit(sql); s.flaw == "rejection under another code" {
+		s.code = protocol.NotFound
+	}
 	s.settle(s.flaw != "forbidden write applied" && s.flaw != "rejection reported saved", s.window())
 	if s.flaw == "revived rejection" {
 		s.show(note7, note2)
@@ -168,6 +170,8 @@ func (s story) beSaved() {
 	switch s.flaw {
 	case "doubled write":
 		s.commit(update)
+	case "mutator run again":
+		s.commit(`SELECT pg_logical_emit_message(true, '` + MarkPrefix + `', '` + MutatorMark("g", s.last) + `')`)
 	case "ledger forgotten":
 		s.commit(`DELETE FROM levada.ledger; INSERT INTO levada.ledger VALUES ('g', 1)`)
 	case "last update never sent":
@@ -229,12 +233,14 @@ func TestEachMistakeIsNamed(t *testing.T) {
 		{"grace cut short", GraceEnds, "", nil},
 		{"open query dropped", QueriesAnswered, "", nil},
 		{"doubled write", AtMostOnce, "Note(2)", nil},
+		{"mutator run again", AtMostOnce, "", nil},
 		{"ledger forgotten", AtMostOnce, "", nil},
 		{"lost write", NoneLost, "Note(2)", nil},
 		{"lost delete", NoneLost, "Note(4)", nil},
 		{"saved with no commit", SavedIsCommitted, "Note{", nil},
 		{"rejection reported saved", SavedIsCommitted, "Note{", []Promise{SettledByLedger}},
 		{"effects before the ledger", SettledByLedger, "", nil},
+		{"rejection under another code", SettledByLedger, "", nil},
 		{"revived rejection", NeverShownAgain, "Note(7)", nil},
 		{"pending write not shown", ShowsReplica, "Note(7)", nil},
 		{"rejected write has effect", RejectedIsNothing, "Note(7)", nil},

@@ -40,25 +40,28 @@ type client struct {
 
 // socket is what has been said on the client's latest socket.
 type socket struct {
-	number  int
-	addr    string
-	epoch   string
-	schema  *description
-	grace   time.Duration
-	clock   nodeClock
-	patched bool
-	offer   *protocol.Hello
-	hello   []uint32
-	opens   int
-	queries map[uint32]*opening
-	claims  map[string]json.RawMessage // that patches follow
-	latest  map[string]json.RawMessage // of the last token sent
+	number                 int
+	addr                   string
+	epoch                  string
+	schema                 *description
+	welcomed, patchedUnder *description // the first of those, and that of the last patch
+	grace                  time.Duration
+	clock                  nodeClock
+	patched                bool
+	offer                  *protocol.Hello
+	hello                  []uint32
+	opens                  int
+	queries                map[uint32]*opening
+	claims                 map[string]json.RawMessage // that patches follow
+	latest                 map[string]json.RawMessage // of the last token sent
 }
 
 type opening struct {
 	*asked
 	number int // among the socket's, from 1
 	closed closing
+	since  uint64       // the replica's version when it was opened
+	under  *description // its schema then; nil for the welcome's
 }
 
 func (c *client) violate(promise Promise, row, format string, args ...any) {
@@ -140,7 +143,7 @@ func (c *client) frame(event *history.Event) error {
 	case *protocol.Welcome:
 		c.welcome(m)
 	case *protocol.Open:
-		c.socket.open(m.Queries, &c.queries)
+		c.socket.open(m.Queries, &c.queries, c.current.position.Version)
 	case *protocol.Close:
 		c.close(m.IDs, event.Queued)
 	case *protocol.Beat:
@@ -168,10 +171,10 @@ func claimsOf(token string) map[string]json.RawMessage {
 	return claims
 }
 
-func (s *socket) open(opened []protocol.Query, parser *queries) {
+func (s *socket) open(opened []protocol.Query, parser *queries, version uint64) {
 	for _, q := range opened {
 		s.opens++
-		s.queries[q.ID] = &opening{asked: parser.ask(q.Query, q.Params), number: s.opens}
+		s.queries[q.ID] = &opening{asked: parser.ask(q.Query, q.Params), number: s.opens, since: version, under: s.patchedUnder}
 	}
 }
 
@@ -180,7 +183,7 @@ func (c *client) hello(number int, hello *protocol.Hello) {
 	claims := claimsOf(hello.Token)
 	c.socket = &socket{number: number, addr: c.dialed, offer: hello, queries: map[uint32]*opening{},
 		claims: claims, latest: claims}
-	c.socket.open(hello.Queries, &c.queries)
+	c.socket.open(hello.Queries, &c.queries, hello.Position.Version)
 	c.socket.hello = slices.Collect(maps.Keys(c.socket.queries))
 	if hello.Position == (protocol.Position{}) {
 		c.current = c.emptyState()
@@ -198,7 +201,7 @@ func (c *client) hello(number int, hello *protocol.Hello) {
 }
 
 func (c *client) welcome(welcome *protocol.Welcome) {
-	c.socket.epoch = welcome.Epoch
+	c.socket.epoch, c.socket.welcomed = welcome.Epoch, c.socket.schema
 	c.socket.grace = time.Duration(welcome.GraceMS) * time.Millisecond
 	c.socket.clock.interval = time.Duration(welcome.BeatMS) * time.Millisecond
 	if c.group != "" && c.group != welcome.Client {
@@ -228,7 +231,7 @@ func (c *client) patch(frame []byte) {
 		c.socket.claims = c.socket.latest
 	}
 	next.claims = c.socket.claims
-	c.takeQueries(patch)
+	c.takeQueries(patch, before)
 	if !c.beyondGap(patch.Version) {
 		if i, real := slices.BinarySearch(c.commits, patch.Version); real {
 			c.socket.clock.patch(time.UnixMicro(c.micros[i]))
@@ -240,7 +243,7 @@ func (c *client) patch(frame []byte) {
 	if patch.Ledger != nil {
 		next.settled = c.base + patch.Ledger.Last
 	}
-	c.socket.patched = true
+	c.socket.patched, c.socket.patchedUnder = true, c.socket.schema
 }
 
 func (c *client) nextState(frame []byte) (*state, *protocol.Patch, error) {
@@ -276,10 +279,7 @@ func (c *client) nextState(frame []byte) (*state, *protocol.Patch, error) {
 	return next, patch, nil
 }
 
-// migrating is the one refusal after which the node keeps the query, and answers it later.
-const migrating protocol.Code = "migrating"
-
-func (c *client) takeQueries(patch *protocol.Patch) {
+func (c *client) takeQueries(patch *protocol.Patch, before *state) {
 	if patch.First {
 		clear(c.current.complete)
 		for _, id := range c.socket.hello {
@@ -293,14 +293,18 @@ func (c *client) takeQueries(patch *protocol.Patch) {
 		if q != nil {
 			c.answered(q)
 		}
+		if q != nil && told.State == protocol.Refused {
+			c.refused(q, told, before)
+		}
 		switch {
 		case told.State == protocol.Complete && (q == nil || q.err != nil):
 			c.violate(QueriesAnswered, "", "query %d is called complete, but is not open or not well formed", told.ID)
 			continue
 		case told.State == protocol.Complete:
 			c.current.complete[told.ID] = q.asked
+			c.answers.LoadOrStore(c.identity(q.asked), c.name)
 			continue
-		case told.State == protocol.Refused && told.Code == migrating:
+		case told.State == protocol.Refused && told.Code == protocol.Migrating: // the node keeps it
 			delete(c.current.complete, told.ID)
 			continue
 		case told.State == protocol.Refused || q == nil:

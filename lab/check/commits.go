@@ -119,9 +119,34 @@ type Commit struct {
 	Rows []Touch   // of the app's tables; none for a heartbeat or a rejection
 
 	Truncated []string // tables
-	Migrated  []string // likewise; Rows then starts with every row of theirs
+	Migrated  []Table  // Rows then starts with every row of theirs
 	Ledger    bool     // it changed the ledger, as a client's write does
 	Marks     []string // its transactional messages with the prefix MarkPrefix
+}
+
+// Table is one of the app's, with the columns that Postgres streams.
+type Table struct {
+	Name    string
+	Columns []string
+	Altered []string // by a migration, which may hide those from clients for a while
+}
+
+// tables lists those that a migration left changed, or all if there is none.
+func (c catalog) tables(m *migration) (all []Table) {
+	for _, t := range c {
+		if t.Own || m != nil && !slices.Contains(m.Tables, t.Name) {
+			continue
+		}
+		next := Table{Name: t.Name}
+		for _, column := range t.stored() {
+			next.Columns = append(next.Columns, column.Name)
+			if m != nil && slices.Contains(m.Altered, Column{t.Name, column.Name}) {
+				next.Altered = append(next.Altered, column.Name)
+			}
+		}
+		all = append(all, next)
+	}
+	return all
 }
 
 // MarkPrefix is what a writer gives pg_logical_emit_message to mark its commit.
@@ -178,7 +203,7 @@ func (c catalog) commit(tx *transaction) (Commit, error) {
 	commit := Commit{End: tx.End, Time: time.UnixMicro(tx.Micros), Marks: tx.Marks}
 	changes := tx.Changes
 	if m := tx.Migration; m != nil {
-		c, commit.Migrated, changes = m.Catalog, m.Tables, slices.Concat(m.Rows, changes)
+		c, commit.Migrated, changes = m.Catalog, m.Catalog.tables(m), slices.Concat(m.Rows, changes)
 	}
 	for i := range changes {
 		t := c[changes[i].Table]

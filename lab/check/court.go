@@ -5,12 +5,16 @@ import (
 	"context"
 	"fmt"
 	"sync"
+
+	"github.com/jackc/pgx/v5"
 )
 
 // court is the second database: the replay that moves it, and the judges that read it. One goroutine drives it.
 type court struct {
 	*checker
 	replay *replay
+	era    *era
+	stage  *pgx.Conn // for rehearsals
 	judges []*judge
 	idle   chan *judge
 
@@ -30,7 +34,10 @@ func (k *checker) openCourt(ctx context.Context) (*court, error) {
 
 // sit connects the replay and the judges, for one era.
 func (c *court) sit(ctx context.Context, e *era) (err error) {
-	c.judges, c.idle = nil, make(chan *judge, c.config.Workers)
+	c.era, c.judges, c.idle = e, nil, make(chan *judge, c.config.Workers)
+	if c.stage, err = connect(ctx, c.config.Replay); err != nil {
+		return err
+	}
 	if c.replay, err = startReplay(ctx, c.config.Replay, e.catalog, c.changes); err != nil {
 		return err
 	}
@@ -50,7 +57,11 @@ func (c *court) sit(ctx context.Context, e *era) (err error) {
 func (c *court) pass(ctx context.Context, tx *transaction, effects *effects, appeals *appeals) error {
 	hearAll := func(due []*appeal) (err error) {
 		for _, a := range due {
-			err = cmp.Or(err, c.hear(ctx, func(j *judge) ([]Violation, error) { return a.hear(ctx, j) }))
+			if isRehearsed(a.write.code) {
+				err = cmp.Or(err, c.replay.flush(ctx), a.rehearse(ctx, c.stage, c.era))
+			} else {
+				err = cmp.Or(err, c.hear(ctx, func(j *judge) ([]Violation, error) { return a.hear(ctx, j) }))
+			}
 		}
 		return err
 	}
@@ -124,6 +135,9 @@ func (c *court) wait() error {
 
 func (c *court) close(ctx context.Context) {
 	c.busy.Wait()
+	if c.stage != nil {
+		c.stage.Close(ctx)
+	}
 	if c.replay != nil {
 		c.replay.close(ctx)
 	}

@@ -104,7 +104,9 @@ func (q *inquiry) isNeeded(ctx context.Context, j *judge) (bool, error) {
 	needed := map[string]*asked{}
 	for _, opened := range q.Queries {
 		a := j.queries.ask(opened.Query, opened.Params)
-		if a.err != nil || !a.query.reads(tables) {
+		if a.err != nil || !slices.ContainsFunc(a.query.tables(nil), func(name string) bool {
+			return slices.Contains(tables, name)
+		}) {
 			continue
 		}
 		answer, err := t.ask(ctx, a, false)
@@ -132,19 +134,4 @@ func (q *inquiry) rows(ctx context.Context, j *judge) (tables, tags []string, er
 	}
 	err = j.conn.QueryRow(ctx, fmt.Sprintf("SELECT ARRAY[%s]::text[]", strings.Join(names, ", "))).Scan(&tags)
 	return tables, tags, err
-}
-
-// reads says whether a query can need a row of one of these tables.
-func (q *query) reads(tables []string) bool {
-	for _, related := range q.Related {
-		if related.reads(tables) {
-			return true
-		}
-	}
-	return slices.Contains(tables, q.From) || q.Where != nil && q.Where.reads(tables)
-}
-
-func (c *condition) reads(tables []string) bool {
-	return c.form == formExists && c.query.reads(tables) ||
-		slices.ContainsFunc(c.branches, func(branch *condition) bool { return branch.reads(tables) })
 }

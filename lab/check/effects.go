@@ -209,7 +209,7 @@ func (e *effects) appeared(planned *effect, version uint64) {
 		return
 	}
 	for _, other := range e.byCommit[version] {
-		if other.mutator || slices.ContainsFunc(e.ofWrite[other], planned.sameRow) {
+		if other.isOpaque() || slices.ContainsFunc(e.ofWrite[other], planned.sameRow) {
 			return
 		}
 	}

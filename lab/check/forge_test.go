@@ -46,10 +46,13 @@ type forger struct {
 	position protocol.Position
 	held     map[string]*heldRow
 	last     uint64
+	code     protocol.Code // of its rejections
+	marked   Commit        // that followed the last migration
 }
 
 func newForger(t *testing.T, url, rules string) *forger {
 	f := &forger{t: t, url: url, conn: pgtest.Connect(t, url), commits: make(chan Commit, 100), now: time.Now(),
+		code:   protocol.Forbidden,
 		config: Config{Capture: t.TempDir(), Histories: t.TempDir(), Replay: url, Rules: []byte(rules), Workers: 2}}
 	f.capture = must(StartCapture(t.Context(), CaptureConfig{Upstream: url, Dir: f.config.Capture, KeepBase: true,
 		OnCommit: func(c Commit) { f.commits <- c }}))
@@ -150,7 +153,7 @@ func (f *forger) write(expectRejected bool, ops string) {
 		f.t.Fatal(err)
 	}
 	f.last++
-	f.recorder.Wrote(f.last, parsed, expectRejected)
+	f.recorder.Wrote(f.last, "", parsed, expectRejected)
 	f.send(&protocol.Write{ID: f.last, Ops: parsed})
 }
 
@@ -158,7 +161,7 @@ func (f *forger) write(expectRejected bool, ops string) {
 func (f *forger) claim(rejected bool) string {
 	rejections := "[]"
 	if rejected {
-		rejections = fmt.Sprintf(`[{"id": %d, "code": "forbidden"}]`, f.last)
+		rejections = fmt.Sprintf(`[{"id": %d, "code": %q}]`, f.last, f.code)
 	}
 	return fmt.Sprintf("INSERT INTO levada.ledger VALUES ('g', %d, '%s') ON CONFLICT (client) "+
 		"DO UPDATE SET last = excluded.last, rejected = excluded.rejected;", f.last, rejections)
@@ -167,7 +170,7 @@ func (f *forger) claim(rejected bool) string {
 func (f *forger) settle(rejected bool, rows map[string]*heldRow) {
 	ledger, outcome := &protocol.Ledger{Last: f.last}, history.Saved
 	if rejected {
-		ledger.Rejected, outcome = []protocol.Rejection{{ID: f.last, Code: protocol.Forbidden}}, history.Rejected
+		ledger.Rejected, outcome = []protocol.Rejection{{ID: f.last, Code: f.code}}, history.Rejected
 	}
 	f.patch(protocol.Patch{Ledger: ledger}, rows)
 	f.recorder.Reported(f.last, outcome, "")

@@ -1,9 +1,9 @@
 package check
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"sort"
 	"strconv"
 
@@ -71,6 +71,7 @@ func (k *checker) readLedger(tx *transaction) error {
 				fmt.Sprintf("its ledger had reached write %d, and starts again from %d", next.after, next.last)})
 		}
 	}
+	k.checkMutators(tx)
 	if applied > 0 {
 		k.applied[tx.End] = applied
 	}
@@ -82,6 +83,26 @@ func (k *checker) readLedger(tx *transaction) error {
 		k.findings.add(Violation{AtMostOnce, group, tx.End, appRow, "a commit that claimed no new write id changed it"})
 	}
 	return nil
+}
+
+// MutatorMark is what a backend may give to MarkPrefix in each transaction that runs a mutator. A repeat is then seen
+// even if it changes no value.
+func MutatorMark(client string, id uint64) string { return fmt.Sprintf(mutatorMark, client, id) }
+
+const mutatorMark = "mutator %s %d"
+
+func (k *checker) checkMutators(tx *transaction) {
+	for _, mark := range tx.Marks {
+		var group string
+		var id uint64
+		if _, err := fmt.Sscanf(mark, mutatorMark, &group, &id); err != nil {
+			continue
+		}
+		if version, rejected, _ := k.ledger.fate(group, id); version != tx.End || rejected {
+			k.findings.add(Violation{AtMostOnce, group, tx.End, "",
+				fmt.Sprintf("the mutator of write id %d ran in a commit that did not claim it", id)})
+		}
+	}
 }
 
 func parseClaim(t *table, c *change, after uint64) (claim, error) {
@@ -104,7 +125,7 @@ type write struct {
 	client         string
 	number         uint64
 	ops            []protocol.Op
-	mutator        bool
+	mutator        string
 	expectRejected bool
 	micros         int64
 	outcome        history.Outcome
@@ -120,19 +141,20 @@ func (c *client) wrote(event *history.Event) error {
 		return fmt.Errorf("write %d follows write %d", event.Write, len(c.writes))
 	}
 	c.writes = append(c.writes, &write{client: c.name, number: event.Write, ops: event.Ops,
-		mutator: event.Mutator != "", expectRejected: event.ExpectRejected, micros: event.Time})
+		mutator: event.Mutator, expectRejected: event.ExpectRejected, micros: event.Time})
 	return nil
 }
 
 func (c *client) sentWrite(sent *protocol.Write) {
 	number := c.base + sent.ID
-	if sent.ID == 0 || number > uint64(len(c.writes)) || !sameOps(c.writes[number-1].ops, sent.Ops) {
+	if sent.ID == 0 || number > uint64(len(c.writes)) || !c.writes[number-1].is(sent) {
 		c.violate(InOrder, "", "what it sent as write id %d is not the app's write %d", sent.ID, number)
 		return
 	}
 	w := c.writes[number-1]
 	for _, claims := range []map[string]json.RawMessage{c.socket.claims, c.socket.latest} {
-		w.sentUnder(sending{version: c.current.position.Version, micros: c.now.UnixMicro(), claims: claims})
+		w.sentUnder(sending{version: c.current.position.Version, micros: c.now.UnixMicro(), claims: claims,
+			schema: c.socket.schema})
 	}
 	version, rejected, code := c.ledger.fate(c.group, sent.ID)
 	if version == 0 || version == w.version {
@@ -148,11 +170,14 @@ func (c *client) sentWrite(sent *protocol.Write) {
 	}
 }
 
-func sameOps(a, b []protocol.Op) bool {
-	x, _ := json.Marshal(a)
-	y, _ := json.Marshal(b)
-	return sameJSON(x, y)
+func (w *write) is(sent *protocol.Write) bool {
+	made, _ := json.Marshal(w.ops)
+	ops, _ := json.Marshal(sent.Ops)
+	return w.mutator == sent.Mutator && (w.mutator != "" || sameJSON(made, ops))
 }
+
+// isOpaque says that only the app knows what the write does.
+func (w *write) isOpaque() bool { return w.mutator != "" && w.ops == nil }
 
 // firstRow describes a write by its first op.
 func (w *write) firstRow() string {
@@ -178,11 +203,16 @@ func (c *client) checkLedger(patch *protocol.Patch) {
 		return
 	}
 	for id := before + 1; id <= told; id++ {
-		listed := slices.ContainsFunc(patch.Ledger.Rejected, func(r protocol.Rejection) bool { return r.ID == id })
+		var listed protocol.Code
+		for _, r := range patch.Ledger.Rejected {
+			if r.ID == id {
+				listed = cmp.Or(r.Code, "no code")
+			}
+		}
 		known := c.base+id <= uint64(len(c.writes)) && c.writes[c.base+id-1].outcome != ""
-		if _, rejected, _ := c.ledger.fate(c.group, id); rejected != listed && !known {
+		if _, _, code := c.ledger.fate(c.group, id); code != listed && !known {
 			c.violate(SettledByLedger, "",
-				"write id %d is rejected: %v by the patch, %v by the ledger", id, listed, rejected)
+				"write id %d is rejected as %q by the patch, and as %q by the ledger", id, listed, code)
 		}
 	}
 }

@@ -5,9 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
-	"sort"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -24,6 +22,8 @@ type migration struct {
 	Replay  string   // SQL that makes the same change in another database
 	Catalog catalog  // afterwards
 	Tables  []string // that it made or dropped, or whose columns it changed
+	Altered []Column // by their names before and after
+	Began   stamp    // its own commit
 	Rows    []change // all that those have afterwards
 	Unheard bool     // Levada has no event trigger
 }
@@ -72,7 +72,7 @@ func Migrate(ctx context.Context, url, sql string) error {
 	if _, err := conn.Exec(ctx, emit, migrationPrefix, text); err != nil {
 		return err
 	}
-	if _, err = conn.Exec(ctx, "COMMIT"); err == nil && m.Unheard {
+	if _, err = conn.Exec(ctx, "COMMIT"); err == nil {
 		_, err = conn.Exec(ctx, emit, MarkPrefix, visibleMark)
 	}
 	return err
@@ -82,15 +82,20 @@ func Migrate(ctx context.Context, url, sql string) error {
 func (a *announcement) survey(ctx context.Context, conn *pgx.Conn, before catalog) error {
 	for _, t := range before {
 		if kept, _ := a.Catalog.table(t.Name); kept == nil {
+			a.alter(t, nil)
 			a.Tables = append(a.Tables, t.Name)
 		}
 	}
 	for _, t := range a.Catalog {
-		var altered bool
-		err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_attribute
+		var altered []int
+		err := conn.QueryRow(ctx, `SELECT ARRAY(SELECT attnum FROM pg_attribute
 			WHERE attrelid = $1::text::regclass AND attnum > 0 AND xmin = pg_current_xact_id()::xid)`,
 			t.SQL).Scan(&altered)
-		if err == nil && altered && !t.Own {
+		if err == nil && len(altered) > 0 && !t.Own {
+			if old, _ := before.table(t.Name); old != nil {
+				a.alter(old, altered)
+			}
+			a.alter(t, altered)
 			a.Tables = append(a.Tables, t.Name)
 			a.Texts[t.Name], err = allRows(ctx, conn, t)
 		}
@@ -100,6 +105,16 @@ func (a *announcement) survey(ctx context.Context, conn *pgx.Conn, before catalo
 	}
 	return conn.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'levada_ddl')").
 		Scan(&a.Unheard)
+}
+
+// alter notes the columns with these numbers, or all.
+func (a *announcement) alter(t *table, numbers []int) {
+	for _, c := range t.Columns {
+		named := Column{t.Name, c.Name}
+		if (numbers == nil || slices.Contains(numbers, c.Number)) && !slices.Contains(a.Altered, named) {
+			a.Altered = append(a.Altered, named)
+		}
+	}
 }
 
 // allRows has Postgres print values as it does in its stream, which a cast to text does not.
@@ -241,56 +256,4 @@ func (t *table) followedBy(later *table) *table {
 		next.Key = append(next.Key, next.position(later.Columns[position].Name))
 	}
 	return &next
-}
-
-// era is a stretch of the history with one catalog and one set of read rules.
-type era struct {
-	from    uint64 // its first version
-	catalog catalog
-	rules   map[string]rule
-}
-
-func (k *checker) eraAt(version uint64) *era {
-	return k.eras[sort.Search(len(k.eras), func(i int) bool { return k.eras[i].from > version })-1]
-}
-
-// readEra starts an era at a commit that migrates, or that stores rules.
-func (k *checker) readEra(tx *transaction) (err error) {
-	next := *k.eras[len(k.eras)-1]
-	rules := rulesIn(tx, next.catalog)
-	if rules == nil && tx.Migration == nil {
-		return nil
-	}
-	if next.from = tx.End; tx.Migration != nil {
-		next.catalog = tx.Migration.Catalog
-	}
-	if rules != nil {
-		var stored map[string]rule
-		text, _ := json.Marshal(rules) // they came out of JSON
-		stored, err = parseRules(text)
-		next.rules = maps.Clone(next.rules)
-		maps.Copy(next.rules, stored)
-	}
-	k.eras = append(k.eras, &next)
-	return err
-}
-
-// rulesIn returns the rules that a commit stores, by table; null for one that has none.
-func rulesIn(tx *transaction, tables catalog) (rules map[string]json.RawMessage) {
-	for _, c := range tx.Changes {
-		if c.Table >= len(tables) || tables[c.Table].Name != settingsName || c.Values == nil {
-			continue
-		}
-		var note struct {
-			Wanted struct{ Rules json.RawMessage }
-		}
-		name, i := tables[c.Table].position("name"), tables[c.Table].position("note")
-		if min(name, i) >= 0 && json.Unmarshal([]byte(c.Values[i]), &note) == nil {
-			if rules == nil {
-				rules = map[string]json.RawMessage{}
-			}
-			rules[c.Values[name]] = note.Wanted.Rules
-		}
-	}
-	return rules
 }

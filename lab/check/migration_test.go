@@ -22,7 +22,7 @@ func (s story) migrate(sql, untoldIn string) {
 	if err := Migrate(s.t.Context(), s.url, sql); err != nil {
 		s.t.Fatal(err)
 	}
-	if s.version = (<-s.commits).End; s.flaw != untoldIn {
+	if s.version, s.marked = (<-s.commits).End, <-s.commits; s.flaw != untoldIn {
 		s.tellSchema(sql)
 	}
 }
@@ -53,12 +53,12 @@ func tellOfMigrations(t *testing.T, flaw string) *Result {
 
 	before := s.held
 	s.migrate(`ALTER TABLE "Note" ALTER n TYPE text USING n + id; ALTER TABLE "Note" RENAME title TO heading;
-		CREATE TABLE "Zone" (id int PRIMARY KEY)`, "renamed column kept")
+		ALTER TABLE "Note" ALTER team TYPE int8; CREATE TABLE "Zone" (id int PRIMARY KEY)`, "renamed column kept")
 	if flaw == "renamed column kept" {
 		s.patch(protocol.Patch{}, before)
 		return s.finish()
 	}
-	s.patch(protocol.Patch{Queries: []protocol.QueryState{{ID: 2, State: protocol.Refused, Code: migrating}}},
+	s.patch(protocol.Patch{Queries: []protocol.QueryState{{ID: 2, State: protocol.Refused, Code: protocol.Migrating}}},
 		s.notes("1, 2", nil))
 	s.commit(`INSERT INTO "Zone" VALUES (1); UPDATE "Note" SET heading = 'h', n = 'x' WHERE id = 2`)
 	if flaw != "never answered again" {
@@ -100,7 +100,7 @@ func TestAMigrationGivesEveryRowThatItLeaves(t *testing.T) {
 	}
 	c := <-f.commits
 	got := fmt.Sprintf("%v %d %c %v %q", c.Migrated, len(c.Rows), c.Rows[0].Op, c.Rows[0].Columns, c.Rows[0].Row)
-	if want := `[Note] 6 M [id team order t] "\x02\x01\x02\x01\x0610.00\x02a"`; got != want {
+	if want := `[{Note [id team order t] [order t]}] 6 M [id team order t] "\x02\x01\x02\x01\x0610.00\x02a"`; got != want {
 		t.Errorf("got %s", got)
 	}
 }
@@ -114,7 +114,7 @@ func TestWithoutTheTriggerOldValuesMayStayOnlyUntilASelectSeesTheNew(t *testing.
 		s.patch(states(protocol.Complete, 1, 2), s.notes("1, 2, 5", nil))
 		s.migrate(`ALTER TABLE "Note" ALTER "order" TYPE int USING "order" + 1`, "")
 		s.patch(protocol.Patch{}, s.held)
-		if s.version = (<-s.commits).End; stale {
+		if s.version = s.marked.End; stale {
 			s.patch(protocol.Patch{}, s.held)
 		}
 		s.patch(protocol.Patch{}, s.notes("1, 2, 5", nil))

@@ -119,7 +119,10 @@ func (c *condition) UnmarshalJSON(data []byte) error {
 }
 
 // rule is a table's. A missing condition denies.
-type rule struct{ Read, Write *condition }
+type rule struct {
+	Read, Write *condition
+	Secret      []string
+}
 
 func parseRules(data json.RawMessage) (map[string]rule, error) {
 	rules := map[string]rule{}

@@ -60,3 +60,23 @@ func (c *condition) columns(all []Column, table string) []Column {
 	}
 	return all
 }
+
+func (q *query) tables(all []string) []string {
+	all = append(all, q.From)
+	for _, related := range q.Related {
+		all = related.tables(all)
+	}
+	return q.Where.tables(all)
+}
+
+func (c *condition) tables(all []string) []string {
+	if c == nil {
+		return all
+	} else if c.form == formExists {
+		return c.query.tables(all)
+	}
+	for _, branch := range c.branches {
+		all = branch.tables(all)
+	}
+	return all
+}

@@ -55,7 +55,7 @@ var promiseNames = map[Promise]string{
 	WriteRulesHold:    "a write that the rules forbid is rejected",
 	Converges:         "every client converges",
 	QueriesAnswered:   "a query's state is told, and told truly",
-	NoNeedlessNo:      "no rejection or resync is needless",
+	NoNeedlessNo:      "no rejection, refusal or resync is needless",
 }
 
 func (p Promise) String() string { return fmt.Sprintf("promise %d (%s)", int(p), promiseNames[p]) }
@@ -94,8 +94,11 @@ type Result struct {
 	RejectedWrites int `json:"rejected_writes"`
 	FinalStates    int `json:"final_states"`
 
-	// CheckedRejections counts those for which SQL could decide whether the write's rule had allowed it throughout.
+	// The checked saves, rejections and refusals are those of which it could be decided whether they had a cause.
+	CheckedSaves      int `json:"checked_saves"`
 	CheckedRejections int `json:"checked_rejections"`
+	Refusals          int `json:"refusals"`
+	CheckedRefusals   int `json:"checked_refusals"`
 
 	// Gap says why Postgres's history ended early. Of the states beyond it, only position and digest were checked.
 	Gap             string `json:"gap,omitempty"`
@@ -136,10 +139,11 @@ func (r *Result) Shortcoming() string {
 func (r *Result) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%d violations. %d clients, %d commits; compared with SQL: %d of %d states (%d queries, %d rows), "+
-		"%d of %d shown answers, %d final states; %d writes (%d rejected, %d of those judged); %.1f s",
+		"%d of %d shown answers, %d final states; %d writes; judged: "+
+		"%d of %d saved, %d of %d rejected, %d of %d refusals; %.1f s",
 		r.ViolationCount, r.Clients, r.Commits, r.CheckedStates, r.RecordedStates, r.CheckedQueries, r.CheckedRows,
-		r.CheckedShows, r.RecordedShows, r.FinalStates, r.CheckedWrites, r.RejectedWrites,
-		r.CheckedRejections, r.Seconds)
+		r.CheckedShows, r.RecordedShows, r.FinalStates, r.CheckedWrites, r.CheckedSaves, r.CheckedWrites-r.RejectedWrites,
+		r.CheckedRejections, r.RejectedWrites, r.CheckedRefusals, r.Refusals, r.Seconds)
 	if reason := r.Shortcoming(); reason != "" {
 		b.WriteString("\nnot a valid check: " + reason)
 	}
@@ -153,8 +157,9 @@ const keptForPromise = 10
 
 // findings gathers a Result from many goroutines.
 type findings struct {
-	mu     sync.Mutex
-	result Result
+	mu         sync.Mutex
+	result     Result
+	suspicions []suspicion
 }
 
 func (f *findings) count(update func(*Result)) {

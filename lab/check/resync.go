@@ -2,11 +2,11 @@ package check
 
 import "github.com/levada-sync/levada/protocol"
 
-// mayKeepRows says that the hello offered the keys that the replica has, in the epoch and the schema of the welcome.
-// Nothing then calls for a resync.
+// mayKeepRows says that the hello offered the keys that the replica has, in the epoch of the welcome.
+// Nothing then calls for a resync, not even a migration.
 func (c *client) mayKeepRows() bool {
 	s := c.socket
-	if s.offer.Held == nil || s.offer.Position.Epoch != s.epoch || s.schema != c.schemas[s.offer.Schema] {
+	if s.offer.Held == nil || s.offer.Position.Epoch != s.epoch {
 		return false
 	}
 	var digest uint32

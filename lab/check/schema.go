@@ -96,7 +96,22 @@ type description struct {
 	text   json.RawMessage
 	era    *era
 	schema schema
+	named  map[Column]bool
 }
+
+func newDescription(text json.RawMessage) *description {
+	var described struct{ Tables []describedTable }
+	_ = json.Unmarshal(text, &described) // in finds it malformed
+	d := &description{text: text, named: map[Column]bool{}}
+	for _, t := range described.Tables {
+		for _, c := range t.Columns {
+			d.named[Column{t.Name, c.Name}] = c.Name != ""
+		}
+	}
+	return d
+}
+
+func (d *description) has(c Column) bool { return d != nil && d.named[c] }
 
 // in returns what the description means in an era. It is an error if Postgres then lacks something that it names.
 func (d *description) in(e *era) (_ schema, err error) {
@@ -120,7 +135,7 @@ func (c *client) describe(message json.RawMessage) {
 		return
 	}
 	if c.schemas[m.ID] == nil || !isNull(m.Schema) {
-		c.schemas[m.ID] = &description{text: m.Schema}
+		c.schemas[m.ID] = newDescription(m.Schema)
 	}
 	c.socket.schema = c.schemas[m.ID]
 }

@@ -53,8 +53,8 @@ func (c *client) showed(event *history.Event) error {
 		case w.outcome == history.Rejected || w.rejected && w.number <= s.settled:
 			shown.rejected = append(shown.rejected, w)
 		case w.number <= s.settled || w.outcome == history.Unknown:
-		case w.mutator:
-			return nil // only the app knows what it does
+		case w.isOpaque():
+			return nil
 		default:
 			shown.pending = append(shown.pending, w)
 		}

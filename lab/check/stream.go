@@ -123,12 +123,13 @@ func (c *Capture) take(data []byte, decoder *decoder) error {
 	if err := c.standby.await(tx.End); err != nil {
 		return err
 	}
-	if tx.Migration != nil {
-		c.catalog, decoder.catalog = tx.Migration.Catalog, tx.Migration.Catalog
-	}
-	if c.postpone(tx); c.config.Convert != nil {
+	if c.config.Convert != nil {
 		tx.Micros = c.config.Convert(time.UnixMicro(tx.Micros)).UnixMicro()
 	}
+	if m := tx.Migration; m != nil {
+		c.catalog, decoder.catalog, m.Began = m.Catalog, m.Catalog, stamp{tx.End, tx.Micros}
+	}
+	c.postpone(tx)
 	if err := c.encoder.Encode(tx); err != nil {
 		return err
 	}

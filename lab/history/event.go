@@ -28,7 +28,7 @@ type Kind string
 const (
 	Sent     Kind = "sent"     // Socket, Message
 	Received Kind = "received" // Socket, and Message or Patch
-	Wrote    Kind = "wrote"    // Write, Ops or Mutator, ExpectRejected: the app made a write
+	Wrote    Kind = "wrote"    // Write, Ops, Mutator, ExpectRejected: the app made a write
 	Reported Kind = "reported" // Write, Outcome, Code: the app was told what became of it
 	Watched  Kind = "watched"  // Watch, Query, Params: the app asked a query
 	Showed   Kind = "showed"   // Watch, Step, Write, Complete, Rows: the app was given an answer
@@ -64,6 +64,7 @@ type Event struct {
 
 	// Write counts the app's writes from 1. It equals the protocol's write id until the client becomes a new group.
 	// In Showed it is the last write that had been made when the answer was computed.
+	// With a Mutator, Ops may say all that it does, on the client and in Postgres. Its effects are then checked.
 	Write          uint64        `json:"write,omitempty"`
 	Ops            []protocol.Op `json:"ops,omitempty"`
 	Mutator        string        `json:"mutator,omitempty"`

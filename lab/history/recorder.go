@@ -71,8 +71,8 @@ func (r *Recorder) Received(socket int, binary bool, frame []byte) {
 }
 
 // Wrote records the app's next write, counted from 1, before the client is given it.
-func (r *Recorder) Wrote(write uint64, ops []protocol.Op, expectRejected bool) {
-	r.record(&Event{Kind: Wrote, Write: write, Ops: ops, ExpectRejected: expectRejected})
+func (r *Recorder) Wrote(write uint64, mutator string, ops []protocol.Op, expectRejected bool) {
+	r.record(&Event{Kind: Wrote, Write: write, Mutator: mutator, Ops: ops, ExpectRejected: expectRejected})
 }
 
 // Reported records what the app was told about a write.

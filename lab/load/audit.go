@@ -82,14 +82,14 @@ func (t *timeline) content(i int32, c *columns) (left content) {
 	return left
 }
 
-// differs says that a touch certainly left a row otherwise than a client has it. A migration may hide a column for a
-// while, but not from a client that must be current.
+// differs says that a touch certainly left a row otherwise than a client has it. A client that must be current may
+// lack no column; what another may lack is for wronglyLacked to say.
 func (t *timeline) differs(i int32, c *columns, has content, current bool) bool {
 	if i < 0 {
 		return false
 	}
 	if touched := t.touches[i]; touched.cells >= 0 {
-		if f := t.fit(c, touched.layout); f.extra || f.short && (current || !t.layouts[touched.layout].Migrated) {
+		if f := t.fit(c, touched.layout); f.extra || f.short && current {
 			return true
 		}
 	}
@@ -157,15 +157,20 @@ func (t *timeline) audit(u *user, stayed bool) {
 		until = until.Add(-overdue)
 	}
 	var missed []commit
+	var lacked []string
 	for known := stayed; ; measure.Sleep(c.ctx, 100*time.Millisecond) {
 		t.call(c.ctx, func() {
 			known = known || len(t.commits) == 0 || t.reached(u.replica.position.Version)
-			missed = t.stale(&u.replica, until, stayed)
+			missed, lacked = t.stale(&u.replica, until, stayed), t.wronglyLacked(u.terms)
 		})
-		if known || len(missed) == 0 || c.ctx.Err() != nil {
+		if known || len(missed)+len(lacked) == 0 || c.ctx.Err() != nil {
 			break
 		}
 	}
+	for _, column := range lacked {
+		c.violation(u, check.OneVersion, "a schema lacked a column that no migration was hiding", column)
+	}
+	t.auditLastSchema(u, until)
 	for _, m := range missed {
 		detail := fmt.Sprintf("it was changed at version %d, and the replica is at %+v", m.version, u.replica.position)
 		if m.version <= u.replica.position.Version {
@@ -175,4 +180,20 @@ func (t *timeline) audit(u *user, stayed bool) {
 		}
 		c.miss(measure.NeverArrived, m.time, "before the client stopped")
 	}
+}
+
+// auditLastSchema finds a column that never came back, also of a table of which the user holds no row.
+func (t *timeline) auditLastSchema(u *user, until measure.Time) {
+	if len(u.terms) == 0 {
+		return
+	}
+	var all []*schema
+	for _, s := range u.crowd.schemas.Range {
+		all = append(all, s.(*schema))
+	}
+	t.call(u.crowd.ctx, func() {
+		if owed := t.overdueColumn(u.terms[len(u.terms)-1], all, until); owed != nil {
+			u.crowd.miss(measure.NeverArrived, owed.time, "a column that other clients had")
+		}
+	})
 }

@@ -2,6 +2,8 @@ package load
 
 import (
 	"encoding/json"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -20,15 +22,15 @@ func tableOf(text string) (names []string, data row.Row, cells []part.Content) {
 	return names, data, cells
 }
 
-// served is a patch to a version. A new revision, or a put, sends the row.
-type served struct {
+// sent is a patch to a version. A new revision, or a put, sends the row.
+type sent struct {
 	version  uint64
 	revision int
 	row      string
 	put      bool
 }
 
-func serve(t *testing.T, patches []served) *replica {
+func serve(t *testing.T, patches []sent) *replica {
 	r, revision := new(replica), -1
 	for _, s := range patches {
 		names, data, _ := tableOf(s.row)
@@ -61,32 +63,31 @@ func TestRowsAreFollowedThroughMigrations(t *testing.T) {
 		op := []part.Op{part.Update, part.Migrate}[i%2]
 		line.add([]part.Commit{{
 			Version: uint64(i + 1), Time: measure.Second(i + 1).Start(),
-			Layouts: []part.Layout{{Columns: names, Synced: names, Migrated: i > 0}},
+			Layouts: []part.Layout{{Columns: names, Synced: names}},
 			Touches: []part.Touch{
 				{Row: part.NewRowID(part.TableID("t"), keyOf("k")), Op: op, Layout: int32(i), Cells: cells}},
 		}})
 	}
-	first := served{version: 1, row: "a=12 b=x"}
+	first := sent{version: 1, row: "a=12 b=x"}
 	for name, c := range map[string]struct {
-		patches []served
+		patches []sent
 		stayed  bool
 		blamed  uint64 // the version
 	}{
-		"before":                       {patches: []served{first}},
-		"a column missing before":      {patches: []served{{version: 1, row: "b=x"}}, blamed: 1},
-		"rewritten":                    {patches: []served{first, {2, 1, "a=12.00 b=x", false}}},
-		"not rewritten":                {patches: []served{first, {2, 0, "a=12 b=x", false}}, blamed: 2},
-		"hidden":                       {patches: []served{first, {2, 1, "b=x", false}}},
-		"wrong while hidden":           {patches: []served{first, {3, 1, "b=x", false}}, blamed: 3},
-		"nameless":                     {patches: []served{first, {2, 0, "=12 b=x", false}}},
-		"put while nameless":           {patches: []served{first, {2, 0, "=1 b=x", false}, {3, 0, "=7 b=y", true}}},
-		"not put while nameless":       {patches: []served{first, {3, 0, "=12 b=x", false}}, blamed: 3},
-		"wrong before it was nameless": {patches: []served{{1, 0, "a=1 b=x", false}, {2, 0, "=1 b=x", false}}, blamed: 1},
-		"renamed, in another order":    {patches: []served{first, {4, 1, "c=12.00 b=y", false}}, stayed: true},
-		"values under swapped names":   {patches: []served{first, {4, 1, "b=12.00 c=y", false}}, blamed: 4},
-		"an old name kept":             {patches: []served{first, {4, 1, "a=12.00 b=y c=12.00", false}}, blamed: 4},
-		"hidden for ever":              {patches: []served{first, {4, 1, "b=y", false}}, stayed: true, blamed: 4},
-		"never migrated":               {patches: []served{{3, 0, "a=12.00 b=y", false}}, stayed: true, blamed: 4},
+		"before":                       {patches: []sent{first}},
+		"rewritten":                    {patches: []sent{first, {2, 1, "a=12.00 b=x", false}}},
+		"not rewritten":                {patches: []sent{first, {2, 0, "a=12 b=x", false}}, blamed: 2},
+		"hidden":                       {patches: []sent{first, {2, 1, "b=x", false}}},
+		"wrong while hidden":           {patches: []sent{first, {3, 1, "b=x", false}}, blamed: 3},
+		"nameless":                     {patches: []sent{first, {2, 0, "=12 b=x", false}}},
+		"put while nameless":           {patches: []sent{first, {2, 0, "=1 b=x", false}, {3, 0, "=7 b=y", true}}},
+		"not put while nameless":       {patches: []sent{first, {3, 0, "=12 b=x", false}}, blamed: 3},
+		"wrong before it was nameless": {patches: []sent{{1, 0, "a=1 b=x", false}, {2, 0, "=1 b=x", false}}, blamed: 1},
+		"renamed, in another order":    {patches: []sent{first, {4, 1, "c=12.00 b=y", false}}, stayed: true},
+		"values under swapped names":   {patches: []sent{first, {4, 1, "b=12.00 c=y", false}}, blamed: 4},
+		"an old name kept":             {patches: []sent{first, {4, 1, "a=12.00 b=y c=12.00", false}}, blamed: 4},
+		"hidden for ever":              {patches: []sent{first, {4, 1, "b=y", false}}, stayed: true, blamed: 4},
+		"never migrated":               {patches: []sent{{3, 0, "a=12.00 b=y", false}}, stayed: true, blamed: 4},
 	} {
 		until, blamed := measure.Time(0), uint64(0)
 		if c.stayed {
@@ -97,6 +98,47 @@ func TestRowsAreFollowedThroughMigrations(t *testing.T) {
 		}
 		if blamed != c.blamed {
 			t.Errorf("%s: version %d is blamed, want %d", name, blamed, c.blamed)
+		}
+	}
+}
+
+// Column a is rewritten at version 2, and again at 6. Version n is committed in second n.
+func TestAReplicaMayLackOnlyWhatAMigrationIsHiding(t *testing.T) {
+	line := newTimeline(measure.NewTally())
+	for version := range uint64(9) {
+		c := part.Commit{Version: version, Time: measure.Second(version).Start()}
+		if version == 0 || version == 2 || version == 6 {
+			c.Tables = []part.Table{{Name: "t", Version: version, Synced: map[string]uint64{"a": version, "b": 0}}}
+		}
+		line.add([]part.Commit{c})
+	}
+	const both, hidden = "a=1 b=2", "=1 b=2"
+	live := func(rows map[uint64]string) (terms []term) {
+		for _, version := range slices.Sorted(maps.Keys(rows)) {
+			s := serve(t, []sent{{version: version, row: rows[version]}}).schema
+			terms = served(terms, s, protocol.Position{Version: version})
+		}
+		return terms
+	}
+	other := []*schema{live(map[uint64]string{3: both})[0].schema}
+	for name, c := range map[string]struct {
+		rows      map[uint64]string
+		until     measure.Second
+		wrong     string
+		isOverdue bool
+	}{
+		"hidden twice":           {rows: map[uint64]string{1: both, 2: hidden, 4: both, 6: hidden}, until: 9},
+		"missing before":         {rows: map[uint64]string{1: "b=2", 4: both}, wrong: "t.a, from version 1 on"},
+		"another column missing": {rows: map[uint64]string{2: "a=1"}, wrong: "t.b, from version 2 on"},
+		"lost again":             {rows: map[uint64]string{2: hidden, 4: both, 5: hidden}, wrong: "t.a, from version 5 on"},
+		"only just due":          {rows: map[uint64]string{4: hidden}, until: 2},
+		"overdue":                {rows: map[uint64]string{4: hidden}, until: 3, isOverdue: true},
+	} {
+		terms := live(c.rows)
+		wrong := strings.Join(line.wronglyLacked(terms), ";")
+		owed := line.overdueColumn(terms[len(terms)-1], other, c.until.Start())
+		if wrong != c.wrong || (owed != nil) != c.isOverdue {
+			t.Errorf("%s: wrong is %q, and overdue %v", name, wrong, owed)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/lab/backend"
 	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/history"
 	"github.com/levada-sync/levada/lab/measure"
@@ -61,6 +61,7 @@ func newFull(u *user) (f *full, err error) {
 	}
 	f.client, err = client.New(client.Options{
 		Addrs: u.crowd.plan.Nodes, Dial: f.dial, Token: f.token,
+		Mutators: map[string]client.Mutator{backend.Apply: guess, backend.Refuse: guess},
 		Observer: client.Observer{
 			Sent: f.sent, Received: f.received, Applied: f.applied, Shown: f.shown, Settled: f.settled,
 			Disconnected: f.disconnected,
@@ -75,66 +76,6 @@ func (f *full) dial(ctx context.Context, network, addr string) (net.Conn, error)
 		return nil, err
 	}
 	return &dialed{Conn: conn, addr: addr, full: f}, nil
-}
-
-// dialed records its address if it turns out to be for a socket, and not for asking whether a node is ready.
-type dialed struct {
-	net.Conn
-	addr string
-	full *full
-	sent *departures // of a socket; the client writes from one goroutine at a time
-
-	mu      sync.Mutex
-	readAt  time.Time     // when the last read returned
-	drained bool          // by that read
-	away    time.Duration // between reads, from the one before it that drained the socket
-}
-
-// Write records when each close has left. A node that does not read cannot put that off: the kernel takes more than a
-// client sends in a run.
-func (d *dialed) Write(data []byte) (int, error) {
-	if d.sent == nil && bytes.HasPrefix(data, []byte("GET /sync")) {
-		d.full.recorder.Dialed(d.addr)
-		d.full.conn.Store(d)
-		d.sent = new(departures)
-	}
-	n, err := d.Conn.Write(data)
-	if d.sent != nil {
-		for _, message := range d.sent.take(data[:n]) {
-			if is[*protocol.Close](message) {
-				d.full.recorder.Left(message)
-			}
-		}
-	}
-	return n, err
-}
-
-func is[M protocol.Message](frame []byte) bool {
-	message, _ := protocol.Unmarshal(frame)
-	_, ok := message.(M)
-	return ok
-}
-
-func (d *dialed) Read(into []byte) (int, error) {
-	began := time.Now()
-	n, err := d.Conn.Read(into)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.drained {
-		d.away = 0
-	}
-	if !d.readAt.IsZero() {
-		d.away += began.Sub(d.readAt)
-	}
-	d.readAt, d.drained = time.Now(), n < len(into)
-	return n, err
-}
-
-// lag is the longest that the client's own work can have kept waiting what it has just read.
-func (d *dialed) lag() time.Duration {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.away + time.Since(d.readAt)
 }
 
 // token holds the hello back until the first queries are open.
@@ -188,13 +129,34 @@ func (f *full) close(ids []uint32) {
 }
 
 func (f *full) write(ops []protocol.Op, expectRejected bool) error {
+	if f.writes++; f.user.crowd.plan.Mutators && f.user.random.IntN(2) == 0 {
+		return f.mutate(ops, expectRejected)
+	}
 	raw := make([]client.Op, len(ops))
 	for i, op := range ops {
 		raw[i] = client.RawOp(op)
 	}
-	f.writes++
-	f.recorder.Wrote(f.writes, ops, expectRejected)
+	f.recorder.Wrote(f.writes, "", ops, expectRejected)
 	_, err := f.client.Write(raw...)
+	return err
+}
+
+func (f *full) mutate(ops []protocol.Op, expectRejected bool) error {
+	name := backend.Apply
+	if expectRejected {
+		name = backend.Refuse
+	}
+	f.recorder.Wrote(f.writes, name, ops, expectRejected)
+	_, err := f.client.Mutate(name, ops)
+	return err
+}
+
+func guess(tx client.Tx, args json.RawMessage) error {
+	var ops []protocol.Op
+	err := json.Unmarshal(args, &ops)
+	for i := 0; i < len(ops) && err == nil; i++ {
+		err = tx.Apply(client.RawOp(ops[i]))
+	}
 	return err
 }
 

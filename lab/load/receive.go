@@ -31,11 +31,12 @@ func (u *user) patched(p *protocol.Patch, from *node, at measure.Time) error {
 		at = u.crowd.clock.Now()
 	}
 	u.crowd.patches.Add(1)
+	u.terms = served(u.terms, from.schema, u.replica.position)
 	if p.Reset && had != nil {
 		u.crowd.miss(measure.Resynced, at, "the node reset the replica")
 		if epoch != from.epoch {
 			u.crowd.tally.Event("%s", NewEpoch)
-		} else if had.id == from.schema.id {
+		} else {
 			u.crowd.violation(u, check.NoNeedlessNo, "a replica was reset within its epoch", u.replica.position)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/lab/part"
@@ -17,6 +18,7 @@ type schema struct {
 	id       string
 	tableIDs []uint64
 	columns  []*columns
+	first    atomic.Uint64 // the earliest version at which a client had it, or 0
 }
 
 // node is what a socket's welcome said.
@@ -38,8 +40,8 @@ func (c *crowd) welcomed(w *protocol.Welcome) (*node, error) {
 	for _, t := range parsed.Tables {
 		s.tableIDs, s.columns = append(s.tableIDs, part.TableID(t.Name)), append(s.columns, columnsOf(t))
 	}
-	c.schemas.Store(w.SchemaID, s)
-	return &node{w.Epoch, s}, nil
+	known, _ := c.schemas.LoadOrStore(w.SchemaID, s)
+	return &node{w.Epoch, known.(*schema)}, nil
 }
 
 // told takes a schema message.

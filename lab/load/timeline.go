@@ -37,11 +37,12 @@ type timeline struct {
 	commits []commit
 	touches []touch
 	layouts []part.Layout
-	cells   []part.Content       // of the touches
-	latest  map[part.RowID]int32 // in touches
-	owed    []int32              // scratch, in commits
-	doubted []int32              // likewise
-	certain []int32              // those of owed that changed a row that the client held
+	tables  map[string][]part.Table // in order
+	cells   []part.Content          // of the touches
+	latest  map[part.RowID]int32    // in touches
+	owed    []int32                 // scratch, in commits
+	doubted []int32                 // likewise
+	certain []int32                 // those of owed that changed a row that the client held
 }
 
 type commit struct {
@@ -74,7 +75,8 @@ type delivery struct {
 }
 
 func newTimeline(tally *measure.Tally) *timeline {
-	return &timeline{tally: tally, calls: make(chan func()), latest: map[part.RowID]int32{}}
+	return &timeline{tally: tally, calls: make(chan func()), latest: map[part.RowID]int32{},
+		tables: map[string][]part.Table{}}
 }
 
 func (t *timeline) deliver(d delivery) {
@@ -115,6 +117,9 @@ func (t *timeline) add(batch []part.Commit) {
 		index := int32(len(t.commits))
 		t.commits = append(t.commits, commit{version: c.Version, time: c.Time, hot: c.Hot})
 		t.layouts = append(t.layouts, c.Layouts...)
+		for _, table := range c.Tables {
+			t.tables[table.Name] = append(t.tables[table.Name], table)
+		}
 		for _, touched := range c.Touches {
 			next := touch{commit: index, before: t.last(touched.Row), cells: -1, layout: touched.Layout, op: touched.Op}
 			if touched.Cells != nil {

@@ -42,6 +42,7 @@ type user struct {
 	device  device
 	panes   map[string]*pane
 	replica replica
+	terms   []term
 	arrival arrival
 	opening map[uint32]opening
 	queries []protocol.Query // of its panes, until they are dropped; the timeline shares it, so it is only appended to

@@ -25,6 +25,7 @@ func (o *observer) committed(c check.Commit) {
 	commit := part.Commit{
 		Version: c.End, Time: measure.Time(c.Time.UnixMicro()), Hot: slices.Contains(c.Marks, load.HotMark),
 	}
+	commit.Tables = o.layouts.tables(c)
 	commit.Touches, commit.Layouts = o.layouts.touches(c)
 	o.mu.Lock()
 	defer o.mu.Unlock()

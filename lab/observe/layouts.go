@@ -11,10 +11,11 @@ import (
 
 // layouts turns the rows of commits into hashes of their cells, and numbers the sets of columns that those have.
 type layouts struct {
-	listed   map[string]struct{ Columns []string } // by the configuration; none stands for all
-	migrated map[string]bool
-	latest   map[string]*layout
-	count    int32
+	listed map[string]struct{ Columns []string } // by the configuration; none stands for all
+	synced map[string]map[string]uint64          // as last told
+	untold []part.Table
+	latest map[string]*layout
+	count  int32
 }
 
 type layout struct {
@@ -28,13 +29,37 @@ func newLayouts(config []byte) *layouts {
 		Tables map[string]struct{ Columns []string }
 	}
 	_ = json.Unmarshal(config, &parsed) // the workload made it
-	return &layouts{listed: parsed.Tables, migrated: map[string]bool{}, latest: map[string]*layout{}}
+	return &layouts{listed: parsed.Tables, synced: map[string]map[string]uint64{}, latest: map[string]*layout{}}
+}
+
+func (s *layouts) isSynced(table, column string) bool {
+	listed := s.listed[table].Columns
+	return listed == nil || slices.Contains(listed, column)
+}
+
+// take notes tables as they are from a version on.
+func (s *layouts) take(version uint64, tables []check.Table) {
+	for _, t := range tables {
+		synced := map[string]uint64{}
+		for _, name := range t.Columns {
+			if slices.Contains(t.Altered, name) && s.isSynced(t.Name, name) {
+				synced[name] = version
+			} else if s.isSynced(t.Name, name) {
+				synced[name] = s.synced[t.Name][name]
+			}
+		}
+		s.synced[t.Name], s.latest[t.Name] = synced, nil
+		s.untold = append(s.untold, part.Table{Name: t.Name, Version: version, Synced: synced})
+	}
+}
+
+func (s *layouts) tables(c check.Commit) (untold []part.Table) {
+	s.take(c.End, c.Migrated)
+	untold, s.untold = s.untold, nil
+	return untold
 }
 
 func (s *layouts) touches(c check.Commit) (touches []part.Touch, fresh []part.Layout) {
-	for _, table := range c.Migrated {
-		s.migrated[table], s.latest[table] = true, nil
-	}
 	for _, t := range c.Rows {
 		touch := part.Touch{Row: part.NewRowID(part.TableID(t.Table), t.Key), Op: part.Op(t.Op)}
 		if t.Row != nil {
@@ -49,10 +74,10 @@ func (s *layouts) touches(c check.Commit) (touches []part.Touch, fresh []part.La
 }
 
 func (s *layouts) add(table string, columns []string) part.Layout {
-	next, told := &layout{number: s.count, columns: columns}, part.Layout{Columns: columns, Migrated: s.migrated[table]}
+	next, told := &layout{number: s.count, columns: columns}, part.Layout{Columns: columns}
 	for _, name := range columns {
 		next.ids = append(next.ids, part.ColumnID(name))
-		if listed := s.listed[table].Columns; listed == nil || slices.Contains(listed, name) {
+		if s.isSynced(table, name) {
 			told.Synced = append(told.Synced, name)
 		}
 	}

@@ -108,6 +108,7 @@ func Run(ctx context.Context, config Config) (*Observation, error) {
 	}
 	capture, err := check.StartCapture(ctx, check.CaptureConfig{
 		Upstream: o.Plan.Upstream, Standby: o.Plan.Standby, Dir: filepath.Join(o.Dir, captureDir),
+		OnStart:  func(tables []check.Table) { o.layouts.take(0, tables) },
 		OnCommit: o.committed, Convert: func(stamp time.Time) time.Time { return keeper.convert(ctx, stamp) },
 	})
 	if err != nil {

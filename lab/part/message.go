@@ -98,13 +98,20 @@ type Commit struct {
 	Hot     bool
 	Layouts []Layout // that no earlier commit had; they are numbered from 0 through the whole run
 	Touches []Touch
+	Tables  []Table // that it migrated; the first commit also has all as they were at the start
+}
+
+// Table is one of the app's, from a version on.
+type Table struct {
+	Name    string
+	Version uint64
+	Synced  map[string]uint64 // for each column that is, the version at which a migration last altered it, or 0
 }
 
 // Layout is a table's columns at some time.
 type Layout struct {
-	Columns  []string
-	Synced   []string // those of them that a client must have
-	Migrated bool     // the table has been, so a client may lack some for a while
+	Columns []string
+	Synced  []string // those of them that a client must have in the end
 }
 
 // Touch is what a commit did to one row.

@@ -30,6 +30,7 @@ type Shape struct {
 	WarmupSeconds int     // negative for the default
 	Churn         float64 // the share of the clients that new ones replace each second
 	FullClients   int
+	Mutators      bool // every other write of a full client is a named mutator
 	Scenarios     []string
 	ScenarioShare float64 // of the clients, for each scenario
 	FirstShare    float64 // of the clients, that try the first node first; if zero, every node has an equal share

@@ -66,12 +66,16 @@ func (r *runner) startCluster(ctx context.Context, postgres *localpg.Server) (*d
 
 func (r *runner) configuration() ([]byte, error) {
 	config := r.Workload.Config(r.plan.Secret)
-	if r.Config == nil {
+	if r.Config == nil && r.backend == "" {
 		return config, nil
 	}
 	var fields, more map[string]json.RawMessage
-	if err := errors.Join(json.Unmarshal(config, &fields), json.Unmarshal(r.Config, &more)); err != nil {
+	_ = json.Unmarshal(config, &fields) // the workload made it
+	if err := json.Unmarshal(r.Config, &more); r.Config != nil && err != nil {
 		return nil, fmt.Errorf("--node-config must be a JSON object: %w", err)
+	}
+	if r.backend != "" {
+		fields["mutators"], _ = json.Marshal(map[string]string{"url": r.backend, "secret": r.plan.Secret})
 	}
 	maps.Copy(fields, more)
 	return json.MarshalIndent(fields, "", "  ")

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/levada-sync/levada/internal/devcluster"
 	"github.com/levada-sync/levada/internal/localpg"
 	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/lab/backend"
 	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/database"
 	"github.com/levada-sync/levada/lab/fault"
@@ -61,6 +63,7 @@ type runner struct {
 	plan     *part.Plan
 	fault    *fault.Script
 	dir      string
+	backend  string // its URL, if there are mutators
 	source   database.Source
 	nodeCPUs [][]int
 	warnings []string
@@ -169,6 +172,11 @@ func (r *runner) load(ctx context.Context) (*observe.Observation, error) {
 	}
 	if r.fault != nil {
 		defer r.fault.Close()
+	}
+	if r.plan.Mutators {
+		server := httptest.NewServer(backend.Backend{Upstream: r.plan.Upstream, Secret: r.plan.Secret})
+		defer server.Close()
+		r.backend = server.URL
 	}
 	r.done("starting Postgres")
 	cluster, err := r.startCluster(ctx, postgres)

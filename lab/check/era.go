@@ -1,0 +1,103 @@
+package check
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"sort"
+)
+
+// era is a stretch of the history with one catalog and one set of rules.
+type era struct {
+	from    uint64 // its first version
+	catalog catalog
+	rules   map[string]rule
+	wanted  map[string]*wanted // of the tables whose settings have been stored since the start
+
+	altered []Column // by what began it, or left unsynced by that
+	began   stamp    // that commit, which is before from if no event trigger told of it
+	visible int64    // a time by which every SELECT could see its migration, or 0
+}
+
+// stamp is a commit's version and time.
+type stamp struct {
+	Version uint64
+	Micros  int64
+}
+
+// wanted is what the configuration says of a table. It is nil for one that it does not list.
+type wanted struct {
+	Columns []string // none stands for all
+	Rules   json.RawMessage
+}
+
+func (w *wanted) lists(column string) bool {
+	return w != nil && (len(w.Columns) == 0 || slices.Contains(w.Columns, column))
+}
+
+func (k *checker) eraAt(version uint64) *era {
+	return k.eras[sort.Search(len(k.eras), func(i int) bool { return k.eras[i].from > version })-1]
+}
+
+// unheardAt says that Postgres had a migration by this version that the history places later.
+func (k *checker) unheardAt(version uint64) bool {
+	return slices.ContainsFunc(k.eras, func(e *era) bool { return e.began.Version <= version && version < e.from })
+}
+
+// readEra starts an era at a commit that migrates, or that stores rules.
+func (k *checker) readEra(tx *transaction) error {
+	last := k.eras[len(k.eras)-1]
+	if stored := settingsIn(tx, last.catalog); stored != nil || tx.Migration != nil {
+		next := &era{from: tx.End, catalog: last.catalog, began: stamp{tx.End, tx.Micros}}
+		if m := tx.Migration; m != nil {
+			next.catalog, next.altered, next.began = m.Catalog, slices.Clone(m.Altered), m.Began
+		}
+		if err := next.configure(last, stored); err != nil {
+			return err
+		}
+		k.eras = append(k.eras, next)
+	}
+	if slices.Contains(tx.Marks, visibleMark) {
+		k.eras[len(k.eras)-1].visible = tx.Micros
+	}
+	return nil
+}
+
+func (e *era) configure(before *era, stored map[string]*wanted) error {
+	e.rules, e.wanted = maps.Clone(before.rules), map[string]*wanted{}
+	maps.Copy(e.wanted, before.wanted)
+	for name, w := range stored {
+		var r rule
+		if w != nil && !isNull(w.Rules) {
+			if err := json.Unmarshal(w.Rules, &r); err != nil {
+				return err
+			}
+		}
+		e.rules[name], e.wanted[name] = r, w
+		t, _ := e.catalog.table(name)
+		for i := 0; t != nil && i < len(t.Columns); i++ {
+			if c := t.Columns[i].Name; !w.lists(c) || slices.Contains(r.Secret, c) {
+				e.altered = append(e.altered, Column{name, c})
+			}
+		}
+	}
+	return nil
+}
+
+// settingsIn returns what a commit stores of the configuration, by table.
+func settingsIn(tx *transaction, tables catalog) (stored map[string]*wanted) {
+	for _, c := range tx.Changes {
+		if c.Table >= len(tables) || tables[c.Table].Name != settingsName || c.Values == nil {
+			continue
+		}
+		var note struct{ Wanted *wanted }
+		name, i := tables[c.Table].position("name"), tables[c.Table].position("note")
+		if min(name, i) >= 0 && json.Unmarshal([]byte(c.Values[i]), &note) == nil {
+			if stored == nil {
+				stored = map[string]*wanted{}
+			}
+			stored[c.Values[name]] = note.Wanted
+		}
+	}
+	return stored
+}

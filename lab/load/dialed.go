@@ -1,0 +1,70 @@
+package load
+
+import (
+	"bytes"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+// dialed records its address if it turns out to be for a socket, and not for asking whether a node is ready.
+type dialed struct {
+	net.Conn
+	addr string
+	full *full
+	sent *departures // of a socket; the client writes from one goroutine at a time
+
+	mu      sync.Mutex
+	readAt  time.Time     // when the last read returned
+	drained bool          // by that read
+	away    time.Duration // between reads, from the one before it that drained the socket
+}
+
+// Write records when each close has left. A node that does not read cannot put that off: the kernel takes more than a
+// client sends in a run.
+func (d *dialed) Write(data []byte) (int, error) {
+	if d.sent == nil && bytes.HasPrefix(data, []byte("GET /sync")) {
+		d.full.recorder.Dialed(d.addr)
+		d.full.conn.Store(d)
+		d.sent = new(departures)
+	}
+	n, err := d.Conn.Write(data)
+	if d.sent != nil {
+		for _, message := range d.sent.take(data[:n]) {
+			if is[*protocol.Close](message) {
+				d.full.recorder.Left(message)
+			}
+		}
+	}
+	return n, err
+}
+
+func is[M protocol.Message](frame []byte) bool {
+	message, _ := protocol.Unmarshal(frame)
+	_, ok := message.(M)
+	return ok
+}
+
+func (d *dialed) Read(into []byte) (int, error) {
+	began := time.Now()
+	n, err := d.Conn.Read(into)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.drained {
+		d.away = 0
+	}
+	if !d.readAt.IsZero() {
+		d.away += began.Sub(d.readAt)
+	}
+	d.readAt, d.drained = time.Now(), n < len(into)
+	return n, err
+}
+
+// lag is the longest that the client's own work can have kept waiting what it has just read.
+func (d *dialed) lag() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.away + time.Since(d.readAt)
+}
