@@ -14,7 +14,9 @@ type dialed struct {
 	net.Conn
 	addr string
 	full *full
-	sent *departures // of a socket; the client writes from one goroutine at a time
+
+	writing sync.Mutex  // the answer to the request can come, and the hello be written, before the first Write is over
+	sent    *departures // of a socket
 
 	mu      sync.Mutex
 	readAt  time.Time     // when the last read returned
@@ -25,6 +27,8 @@ type dialed struct {
 // Write records when each close has left. A node that does not read cannot put that off: the kernel takes more than a
 // client sends in a run.
 func (d *dialed) Write(data []byte) (int, error) {
+	d.writing.Lock()
+	defer d.writing.Unlock()
 	if d.sent == nil && bytes.HasPrefix(data, []byte("GET /sync")) {
 		d.full.recorder.Dialed(d.addr)
 		d.full.conn.Store(d)

@@ -115,7 +115,9 @@ func Run(ctx context.Context, config Config) (*Observation, error) {
 		return nil, err
 	}
 	go o.accept(ctx)
-	go o.watch(ctx)
+	var watching sync.WaitGroup // it calls Processes, which may last no longer than Run
+	watching.Go(func() { o.watch(ctx) })
+	defer func() { fail(nil); watching.Wait() }()
 	o.watchNodes(ctx)
 	err = o.conduct(ctx)
 	finishing, cancel := context.WithTimeout(ctx, slotPatience)
