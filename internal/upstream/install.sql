@@ -308,6 +308,9 @@ begin
     perform pg_sleep(0.001);
   end loop;
   reached := levada.lock_vouched();
+  if reached = 0 then -- anything so far may have been delivered before the crash; what follows has yet to be looked at
+    upto := pg_current_wal_insert_lsn() - '0/0';
+  end if;
   if levada.stamp(watched) is distinct from stamp then
     with recursive tree(oid) as (
       select (note->'shape'->>'oid')::oid from levada.synced where note->'shape' ? 'oid'
@@ -319,9 +322,6 @@ begin
       return;
     end if;
     select coalesce(jsonb_agg(l order by noted), '[]') into late from levada.late l;
-  end if;
-  if reached = 0 then -- anything so far may have been delivered before the crash
-    upto := pg_current_wal_insert_lsn() - '0/0';
   end if;
   perform levada.set_vouched(greatest(reached, upto));
 end $$;

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -197,7 +198,6 @@ func TestNothingIsVouchedForUntilASnapshotShowsIt(t *testing.T) {
 	}
 }
 
-// The standby is older than what is installed, so it has levada.vouched only from the WAL.
 // No rollback undoes the move of a sequence.
 func TestALookThatIsCutOffVouchesForNoCommitAfterAMigration(t *testing.T) {
 	t.Parallel()
@@ -211,6 +211,31 @@ func TestALookThatIsCutOffVouchesForNoCommitAfterAMigration(t *testing.T) {
 	f.stepsUpTo(0, f.heartbeat())
 }
 
+// The lock holds the look up after it has seen the catalog, as a busy machine could.
+func TestTheFirstLookAfterACrashVouchesForNothingThatCameDuringIt(t *testing.T) {
+	t.Parallel()
+	f := followUntriggered(t, pgtest.Database(t))
+	f.exec("update step set n = n")
+	f.verify()
+	f.tail.Close()
+	f.awaitSQL("not exists (select from pg_stat_activity where datname = current_database() " +
+		"and application_name like 'levada-%')")
+	f.exec("select setval('levada.vouched', 0)")
+	locker := pgtest.Connect(t, f.url)
+	_, err := locker.Exec(f.ctx, "begin; lock table levada.late")
+	f.must(err)
+	l, vouched := &lookout{conn: pgtest.Connect(t, f.url)}, make(chan error, 1)
+	go func() { vouched <- l.vouch(f.ctx, &stretch{position: 1}, new([]lateNote)) }()
+	f.awaitSQL("exists (select from pg_locks where relation = 'levada.late'::regclass and not granted " +
+		"and database = (select oid from pg_database where datname = current_database()))")
+	f.exec(nextStep, "update m set v = 1 where id = 1")
+	_, err = locker.Exec(f.ctx, "commit")
+	f.must(errors.Join(err, <-vouched))
+	f.retail(TailOptions{})
+	f.stepsUpTo(0, f.heartbeat())
+}
+
+// The standby is older than what is installed, so it has levada.vouched only from the WAL.
 func TestAPromotedStandbyCanMintAndVouch(t *testing.T) {
 	t.Parallel()
 	for _, first := range []string{"select", "select levada.vouch(1, '{}', 0, '{}')"} {
