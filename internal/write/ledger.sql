@@ -5,7 +5,7 @@ INSERT INTO levada.horizon (at) VALUES (now() - interval '{{longest_days}} days'
 
 -- advance claims a write id, for a success or, given a rejection, for that. It returns 'ok' or the reason why not.
 -- A row is never touched before its id's time of issue, whatever the clocks say.
--- The UPDATE waits for the row's lock and then tests "last" again, so of all who race for one id exactly one wins.
+-- The UPDATE tests "last" under the row's lock, so of all who race for one id exactly one wins.
 CREATE OR REPLACE FUNCTION levada.advance(who text, id bigint, settled bigint, issued bigint, rejection jsonb)
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
@@ -16,6 +16,10 @@ BEGIN
   IF current_setting('synchronous_commit') NOT IN ('on', 'remote_apply') THEN
     PERFORM set_config('synchronous_commit', 'on', true);
   END IF;
+
+  -- A client can have seen its last write settled before a query here sees it, and nothing below would wait for that
+  -- commit. Its lock goes only once it is visible. The first key spells "leva".
+  PERFORM pg_advisory_xact_lock(x'6c657661'::int, hashtext(who));
 
   UPDATE levada.ledger
   SET last = id, touched = greatest(touched, now()),

@@ -71,6 +71,37 @@ func TestRejectionLosesToARetryThatSucceeds(t *testing.T) {
 	}
 }
 
+// Postgres streams a commit before its queries see it, so a client can know of one that is still open here.
+func TestAWriteWaitsForTheOneThatItsClientHasSeenSettled(t *testing.T) {
+	for _, id := range []uint64{1, 2} { // the ledger's row is made by the one and changed by the other
+		t.Run(fmt.Sprint(id), func(t *testing.T) {
+			f := newFixture(t)
+			w := f.node(Config{})
+			if id == 2 {
+				f.settle(w, "c", time.Now(), ops(1, denied))
+			}
+			other := pgtest.Connect(t, f.url)
+			claim := fmt.Sprintf("BEGIN; SELECT levada.claim('%s')", ticket{client: "c", issued: time.Now(), id: id})
+			if _, err := other.Exec(t.Context(), claim); err != nil {
+				t.Fatal(err)
+			}
+			next, retried := event(id+1), w.retried.Load()
+			next.Settled = id
+			q, failed := f.open(w, "c")
+			q.Submit(next, personOne)
+			f.until("it waits", func() bool { return w.retried.Load() > retried || len(failed) > 0 })
+			if len(failed) > 0 {
+				t.Fatal(<-failed)
+			}
+			if _, err := other.Exec(t.Context(), "COMMIT"); err != nil {
+				t.Fatal(err)
+			}
+			f.until("it is saved", func() bool { return w.saved.Load() == 1 })
+			f.want(ledgered, fmt.Sprint(id+1, " []"))
+		})
+	}
+}
+
 func TestTransientFailuresAreRetried(t *testing.T) {
 	f := newFixture(t, `CREATE SEQUENCE tries;
 		CREATE FUNCTION flaky() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
