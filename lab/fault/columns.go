@@ -169,12 +169,14 @@ func (m *migration) draw(ctx context.Context, among []check.Column, plan func(*c
 		} else if err != nil {
 			return nil, err
 		}
-		if tried := plan(c); tried.there != "" && m.insist(func() error {
+		if tried := plan(c); tried.there != "" && pastDeadlocks(func() error {
 			_, err := conn.Exec(ctx, "BEGIN; "+tried.there+"; "+tried.back)
 			_, ended := conn.Exec(ctx, "ROLLBACK")
 			return errors.Join(err, ended)
 		}) == nil {
 			return c, nil
+		} else if conn.IsClosed() {
+			return nil, errors.New("lost the connection to Postgres")
 		}
 	}
 	return nil, nil

@@ -48,14 +48,14 @@ var faults = map[string]fault{
 	"restart-postgres":  {inject: restartPostgres, touches: postgres, least: 12},
 	"failover-postgres": {inject: failOverPostgres, touches: postgres, needs: standby, least: 12},
 	"lose-slot":         {inject: loseSlot, touches: postgres, least: 8},
-	migrateName:         {inject: migrate, touches: postgres, least: 60},
+	migrateName:         {inject: migrate, touches: schema, least: 60},
 	"slow-clients":      {inject: slowClients, needs: slowReaders, least: 20, proof: onlyTheSlowWaited},
 	"bad-links":         {inject: badLinks, touches: nodes, needs: apart | wires, least: 16},
 	"power-cut":         {inject: powerCut, touches: nodes | log | tailers, needs: apart | threeLogs, least: 20},
 	"replace-machine": {
 		inject: replaceMachine, touches: nodes | log | tailers, needs: apart | threeLogs | spareTailer, least: 20,
 	},
-	migrateName + "-no-trigger": {inject: migrate, touches: postgres, needs: noTrigger, least: 60},
+	migrateName + "-no-trigger": {inject: migrate, touches: schema, needs: noTrigger, least: 60},
 	"overload":                  {inject: overload, touches: nodes, least: 32},
 }
 
@@ -78,6 +78,7 @@ const (
 	log
 	records
 	postgres
+	schema
 	tierCount = iota
 )
 

@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/report"
@@ -25,6 +24,7 @@ type migration struct {
 	name, table string                             // that gets further columns; the second is quoted
 	first       []byte                             // the configuration
 	listed      map[string]struct{ Columns []any } // by it, for each table
+	made        int                                // DDL so far
 }
 
 // migrate takes the most written table that is small enough through every kind of migration, on columns that no query
@@ -33,22 +33,25 @@ func migrate(ctx context.Context, s *Stage) error {
 	if err := s.At(ctx, 0.05); err != nil { // so that there are writes to choose by
 		return err
 	}
-	m, err := chooseTable(ctx, s)
+	var m *migration
+	err := s.insist(ctx, func() (err error) { m, err = chooseTable(ctx, s); return err })
 	if err != nil {
 		return err
 	}
 	epoch, err := s.epoch(ctx, "")
 	var steps []step
 	err = errors.Join(err, s.Injure(ctx, 0.05, "try migrations, and roll them back", m.unnoticed, func() error {
-		own, err := m.ownSteps(ctx)
-		steps = append(m.addedSteps(ctx), own...)
-		return err
+		return s.insist(ctx, func() error {
+			own, err := m.ownSteps(ctx)
+			steps = append(m.addedSteps(ctx), own...)
+			return err
+		})
 	}))
 	for i := 0; i < len(steps) && err == nil; i++ {
 		err = s.Injure(ctx, 0.05+0.85*float64(i)/float64(len(steps)), steps[i].name, m.unnoticed,
 			func() error { return m.take(ctx, steps[i]) })
 	}
-	if after, _ := s.epoch(ctx, ""); err == nil && after != epoch {
+	if after, _ := s.epoch(ctx, ""); err == nil && after != epoch && !s.mayEndEpoch() {
 		err = fmt.Errorf("a migration ended epoch %s", epoch)
 	}
 	return err
@@ -66,17 +69,41 @@ type move struct {
 	columns string // those that addedSteps has added, and the table is then served with
 }
 
+// ddl leaves its number in the catalog, which tells whether an attempt that was cut off has committed.
 func (m *migration) ddl(ctx context.Context, sql string) func() error {
-	return func() error { return m.insist(func() error { return check.Migrate(ctx, m.url, sql) }) }
+	return func() error {
+		m.made++
+		number := fmt.Sprintf("'lab migration %d'", m.made)
+		return m.insist(ctx, func() error {
+			var done bool
+			err := query(ctx, m.url,
+				"SELECT obj_description('public'::regnamespace, 'pg_namespace') IS NOT DISTINCT FROM "+number, &done)
+			if err != nil || done {
+				return err
+			}
+			return check.Migrate(ctx, m.url, sql+"; COMMENT ON SCHEMA public IS "+number)
+		})
+	}
+}
+
+func (m *migration) apply(ctx context.Context, config []byte) func() error {
+	return func() error { return m.insist(ctx, func() error { return m.Apply(ctx, config) }) }
 }
 
 func (m *migration) addedSteps(ctx context.Context) []step {
 	ddl := func(format string) func() error { return m.ddl(ctx, fmt.Sprintf(format, m.table)) }
-	sql := func(text string) func() error {
-		return func() error { return m.insist(func() error { return query(ctx, m.url, text) }) }
+	sql := func(statements ...string) func() error { // which may run twice
+		return func() error {
+			return m.insist(ctx, func() (err error) {
+				for i := 0; i < len(statements) && err == nil; i++ {
+					err = query(ctx, m.url, statements[i])
+				}
+				return err
+			})
+		}
 	}
 	apply := func(rule, table bool, columns ...any) func() error {
-		return func() error { return m.Apply(ctx, m.config(rule, table, columns)) }
+		return m.apply(ctx, m.config(rule, table, columns))
 	}
 	one := func(name, columns string, parts ...func() error) step {
 		return step{name + " (" + m.name + ")", []move{{columns: columns, do: func() (err error) {
@@ -93,15 +120,17 @@ func (m *migration) addedSteps(ctx context.Context) []step {
 		one("add a column that must be filled", "lab_a lab_b",
 			ddl("ALTER TABLE %s ADD lab_b float8 DEFAULT random()"), apply(false, false, "lab_a", "lab_b"), update),
 		one("add an index and a table", "lab_a lab_b",
-			sql(fmt.Sprintf("CREATE INDEX CONCURRENTLY lab_index ON %s (lab_b)", m.table)),
+			sql("DROP INDEX IF EXISTS lab_index",
+				fmt.Sprintf("CREATE INDEX CONCURRENTLY lab_index ON %s (lab_b)", m.table)),
 			ddl("CREATE TABLE lab_table (id int PRIMARY KEY) /* beside %s */"),
-			sql("INSERT INTO lab_table SELECT generate_series(0, 999)"), apply(false, true, "lab_a", "lab_b")),
+			sql("INSERT INTO lab_table SELECT generate_series(0, 999) ON CONFLICT DO NOTHING"),
+			apply(false, true, "lab_a", "lab_b")),
 		one("tighten a rule", "lab_a lab_b", apply(true, true, "lab_a", "lab_b"), update),
 		one("restore the rule", "lab_a lab_b", apply(false, false, "lab_a", "lab_b")),
 		one("rename and retype columns", "lab_c lab_b", ddl("ALTER TABLE %s RENAME lab_a TO lab_c; "+
 			"ALTER TABLE %[1]s ALTER lab_b TYPE int8 USING floor(lab_b * 1000)"), apply(false, false, "lab_c", "lab_b")),
 		one("drop the columns and the table", "", ddl("ALTER TABLE %s DROP lab_b, DROP lab_c; DROP TABLE lab_table"),
-			func() error { return m.Apply(ctx, m.first) }),
+			m.apply(ctx, m.first)),
 	}
 }
 
@@ -148,17 +177,6 @@ func (m *migration) config(rule, table bool, columns []any) []byte {
 	return text
 }
 
-// insist tries again what has lost a deadlock to the workload, as a migration tool would.
-func (m *migration) insist(do func() error) error {
-	for {
-		const deadlock = "40P01"
-		err := do()
-		if failure, ok := errors.AsType[*pgconn.PgError](err); !ok || failure.Code != deadlock {
-			return err
-		}
-	}
-}
-
 // take pauses between a step's moves, for so long that clients come and go while each is in force.
 func (m *migration) take(ctx context.Context, s step) error {
 	for i, next := range s.moves {
@@ -174,23 +192,24 @@ func (m *migration) take(ctx context.Context, s step) error {
 
 // make does a move, and waits until nothing is left to fill, and every group has moved on to a later schema.
 func (m *migration) make(ctx context.Context, next move) error {
-	const latest = `SELECT (state::json->>'Number')::int8,
+	const latest = `SELECT id, (state::json->>'Number')::int8,
 		NOT jsonb_path_exists(state::jsonb, '$.Entries.*.Twin ? (@ != null)')
 		AND NOT jsonb_path_exists(state::jsonb, '$.Entries.* ? (@.Served == null && @.Note.Wanted != null)'),
 		array_to_string(ARRAY(SELECT c->>'name'
 			FROM json_array_elements(state::json->'Entries'->%s->'Served'->'columns') c
 			WHERE c->>'name' ~ '^lab_.$'), ' ')
-		FROM levada.revision ORDER BY version DESC LIMIT 1`
-	var before, number int64
+		FROM levada.revision, levada.epoch WHERE id IS NOT NULL ORDER BY version DESC LIMIT 1`
+	var number int64
 	var filled bool
-	var columns string
+	var epoch, columns string
 	ask := func() error {
-		return query(ctx, m.url, fmt.Sprintf(latest, "'"+m.name+"'"), &number, &filled, &columns)
+		return query(ctx, m.url, fmt.Sprintf(latest, "'"+m.name+"'"), &epoch, &number, &filled, &columns)
 	}
-	if err := ask(); err != nil {
+	if err := until(ctx, "there was a schema", func() bool { return ask() == nil }); err != nil {
 		return err
 	}
-	before = number
+	before, first := number, epoch
+	m.cues.Add(1)
 	if err := next.do(); err != nil {
 		return err
 	}
@@ -198,12 +217,13 @@ func (m *migration) make(ctx context.Context, next move) error {
 		return err
 	}
 	err := until(ctx, "the tailer had followed it", func() bool {
-		return ask() == nil && number > before && filled && columns == next.columns
+		return ask() == nil && (number > before || epoch != first) && filled && columns == next.columns
 	})
 	for _, node := range m.Nodes {
 		err = errors.Join(err, until(ctx, node.Name+" had moved every group on", func() bool {
 			stats, _ := node.Stats(ctx)
-			return !node.Running() || stats["schema"] >= number && stats["groups_migrating"] == 0
+			moved := func() bool { return stats["schema"] >= number && stats["groups_migrating"] == 0 }
+			return !node.Running() || moved() || !m.alone && ask() == nil && moved() // a new epoch counts anew
 		}))
 	}
 	return err

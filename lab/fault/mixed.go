@@ -50,6 +50,9 @@ func together(names []string) (all fault, err error) {
 		var running errgroup.Group
 		for _, f := range parts {
 			lane := s.lane()
+			if f.touches&postgres != 0 && all.touches&schema != 0 {
+				f.inject = f.amidMigrations
+			}
 			running.Go(func() error { return f.inject(ctx, lane) })
 		}
 		return running.Wait()

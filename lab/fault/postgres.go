@@ -19,7 +19,8 @@ var epochEnders = []string{slotDropped, failover}
 
 // EndedEpoch says that one of the injuries gave cause for a new epoch.
 func (s *Script) EndedEpoch() bool {
-	return slices.ContainsFunc(s.ledger.injuries, func(i *injury) bool { return slices.Contains(epochEnders, i.Name) })
+	return s.rig.crashEndedEpoch.Load() ||
+		slices.ContainsFunc(s.ledger.injuries, func(i *injury) bool { return slices.Contains(epochEnders, i.Name) })
 }
 
 // query runs a statement on a connection of its own, and scans its row if it is given where to.
@@ -54,6 +55,7 @@ func restartPostgres(ctx context.Context, s *Stage) error {
 			return err
 		}
 		err = s.Injure(ctx, 0.1+0.4*float64(i), []string{"shut down", "crash"}[i]+" Postgres", nil, func() error {
+			defer s.upset()()
 			if stop(); query(ctx, s.url, "SELECT") == nil {
 				return errors.New("it still answers")
 			}
@@ -65,7 +67,7 @@ func restartPostgres(ctx context.Context, s *Stage) error {
 		return err
 	}
 	after, err := s.epoch(ctx, "")
-	if err == nil && after != before {
+	if err == nil && after != before && !s.excuseEpoch() {
 		err = fmt.Errorf("a restart of Postgres ended epoch %s", before)
 	}
 	return err
@@ -103,6 +105,7 @@ func failOverPostgres(ctx context.Context, s *Stage) error {
 		return nil
 	}
 	return s.endEpoch(ctx, failover, func() error {
+		defer s.upset()()
 		s.standby.Kill()
 		err := until(ctx, "a commit had waited a second for the standby", func() (waited bool) {
 			return query(ctx, s.url, `SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'

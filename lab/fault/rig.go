@@ -47,6 +47,9 @@ type rig struct {
 	frozeLong        atomic.Bool     // see deafFreeze
 	failedOver       atomic.Bool
 	epochTurns       atomic.Int64 // counts the starts and the ends of the faults that end an epoch
+	upsets           atomic.Int64 // likewise, of those that stop Postgres
+	cues             atomic.Int64 // counts the moves of a migration that have begun
+	crashEndedEpoch  atomic.Bool  // as it may amid a migration that no event trigger notes
 	recordedTurn     int64        // when clients were last given the time to get records; only for faults of those
 
 	clientWires, logWires map[*devcluster.Process][]*wire

@@ -39,6 +39,7 @@ type Stage struct {
 	length time.Duration
 	random *rand.Rand // belongs to the goroutine that injects
 
+	cued       bool         // each injury waits for a migration to begin
 	last       bool         // the load is needed only until the end of this span
 	lastChance measure.Time // if set, a fault that has had to wait until then is left out
 }
@@ -148,6 +149,9 @@ func (s *Stage) dialedAs(node *devcluster.Process) string {
 func (s *Stage) Injure(ctx context.Context, at float64, name string, proof proof, do func() error) error {
 	if err := s.At(ctx, at); err != nil {
 		return err
+	}
+	if s.cued {
+		s.awaitCue(ctx)
 	}
 	slog.Info("fault", "name", name)
 	done := &injury{part.Fault{Name: name, From: s.clock.Now()}, proof}
