@@ -14,7 +14,9 @@ cd "$(dirname "$0")/.."
 	kill-records+restart-postgres kill-records+lose-slot wipe-records+failover-postgres mixed hostile
 	migrate migrate-no-trigger migrate+cut-node+kill-tailer migrate+power-cut migrate+overload
 	guests:kill-node guests:cut-node guests:pause-node guests:wipe-records guests:lose-slot guests:failover-postgres
-	guests:migrate guests:bad-links guests:mixed}"
+	guests:migrate guests:bad-links guests:mixed
+	migrate+restart-postgres migrate+failover-postgres migrate+lose-slot
+	migrate-no-trigger+restart-postgres migrate-no-trigger+failover-postgres migrate-no-trigger+lose-slot}"
 
 if [ "${1:-}" = one ]; then
 	fault=$2 workload=$3 report=$OUT/$2.$3.$STARTED
