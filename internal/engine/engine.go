@@ -8,11 +8,13 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/cores"
+	"github.com/levada-sync/levada/internal/follow"
 	"github.com/levada-sync/levada/internal/gateway"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
@@ -22,6 +24,8 @@ import (
 type Engine struct {
 	config Config
 	crew   atomic.Pointer[crew]
+
+	epochEnded atomic.Pointer[time.Time] // nil unless that is why the last run of ticks ended
 }
 
 // New returns an engine that is not ready until its first Begin.
@@ -55,8 +59,16 @@ func (e *Engine) Tick(t store.Tick) {
 	}
 }
 
+// renewal is as long as a client's back-off can get. A copy that takes longer is waited for by trying again.
+const renewal = 5 * time.Second
+
 // End implements follow.Sink.
-func (e *Engine) End(error) {
+func (e *Engine) End(reason error) {
+	var ended *time.Time
+	if errors.Is(reason, follow.ErrNewEpoch) {
+		ended = new(time.Now())
+	}
+	e.epochEnded.Store(ended)
 	if c := e.crew.Swap(nil); c != nil {
 		c.end()
 	}
@@ -73,7 +85,8 @@ const (
 func (e *Engine) State() gateway.State {
 	c := e.crew.Load()
 	if c == nil {
-		return gateway.State{}
+		ended := e.epochEnded.Load()
+		return gateway.State{Renewing: ended != nil && time.Since(*ended) < renewal}
 	}
 	version, stage := c.oldest()
 	state := stage.state

@@ -23,6 +23,9 @@ type Engine interface {
 
 // State is how an Engine is doing.
 type State struct {
+	// Renewing says that an epoch has just ended. No other node is ready either, so clients may as well wait here.
+	Renewing bool
+
 	Ready    bool // it has a copy that has caught up; the fields below are set only then
 	Epoch    row.Epoch
 	Schema   json.RawMessage // Epoch.Schema.Public()

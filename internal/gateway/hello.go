@@ -202,6 +202,7 @@ func (c *session) reach(at protocol.Position) (State, error) {
 	for gap := 2 * time.Millisecond; ; gap = min(2*gap, 100*time.Millisecond) {
 		state := cfg.Engine.State()
 		switch {
+		case state.Renewing: // each refusal would double the client's back-off
 		case !state.Ready:
 			return state, errNotReady
 		case at.Epoch == "", at.Epoch == state.Epoch.ID && at.Version <= state.Version:
@@ -214,7 +215,8 @@ func (c *session) reach(at protocol.Position) (State, error) {
 			return state, nil
 		case time.Now().After(deadline):
 			return state, protocol.Errorf(protocol.Behind, "this node has not reached the client's version")
-		case !pause(c.socket.ctx, gap):
+		}
+		if !pause(c.socket.ctx, gap) {
 			return state, errGone
 		}
 	}

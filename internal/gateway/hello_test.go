@@ -114,6 +114,17 @@ func TestHellosThatAreTurnedAway(t *testing.T) {
 	}
 }
 
+func TestAClientWaitsAtANodeWhoseEpochHasJustEnded(t *testing.T) {
+	r := newRig(t, func(cfg *Config) { cfg.Beat = 10 * time.Millisecond })
+	var ready State
+	r.change(func(s *State) { ready, *s = *s, State{Renewing: true} })
+	p := r.greet(helloOf(1))
+	r.await("clients_waiting", 1)
+	expect[*protocol.Beat](p)
+	r.change(func(s *State) { *s = ready })
+	receive(t, r.joins)
+}
+
 func TestAClientAheadOfTheNodeHearsBeatsUntilItIsReached(t *testing.T) {
 	r := newRig(t, func(cfg *Config) { cfg.Beat, cfg.patience.version = 10*time.Millisecond, longWait })
 	hello := helloOf(1)
