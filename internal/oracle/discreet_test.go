@@ -218,7 +218,7 @@ func twinOf(c *Case) (twin *Case, differing int) {
 	var written, all []*record // since the last such time, and ever
 	states := []database{db}
 	for i, step := range twin.Steps {
-		for j := range step.Ops {
+		for j := 0; j < len(step.Ops) && step.Do == doCommit; j++ {
 			var changes []change
 			if db, changes = m.apply(db, step.Ops[j:j+1]); step.Ops[j].Put != nil {
 				r := changes[len(changes)-1].new
@@ -267,9 +267,12 @@ func mayBe(want truth, cond any, on *record, states []*reference) bool {
 	switch q := fields(c["exists"]); {
 	case c["not"] != nil:
 		return mayBe(-want, c["not"], on, states)
+	case q != nil && limit(q) == 0:
+		return want == no
 	case q != nil:
 		return slices.ContainsFunc(states, func(state *reference) bool {
-			return mayCombine(want == yes, state.joined(q, on, nil), func(child *record) bool {
+			early := func(child *record) bool { return !state.pastCursor(q, child) }
+			return mayCombine(want == yes, slices.DeleteFunc(state.joined(q, on, nil), early), func(child *record) bool {
 				return mayBe(want, where(q), child, states) || want == no && state.eval(where(q), child) == unknown
 			})
 		})

@@ -175,12 +175,15 @@ func (o *Operator) holdBack(q *Query, conjuncts []*Cond) []*Cond {
 	}
 	o.Guard = &Cond{Op: And, Parts: guards}
 	o.Guarded, o.Filter = split(o.Filter, v.pries)
-	if sure := o.Guard.forSure(); sure.Op != False && (o.Guarded != nil || o.GuardedOn != nil) {
+	if sure := o.Guard.forSure(); sure.Op != False && (o.Guarded != nil || o.GuardedOn != nil || o.TestsFirst) {
 		o.Sure = sure
 	}
 	if o.TestsFirst {
-		o.Tied = slices.IndexFunc(o.Order, v.sortsBy)
-		o.Ranking, o.Order, o.TestsFirst = o.Order, o.Table.TotalOrder(o.Order[:o.Tied]), false
+		if o.Limit != NoLimit {
+			o.Ranking = o.Order
+		}
+		o.Reach = o.Order[:slices.IndexFunc(o.Order, v.sortsBy)]
+		o.Order, o.TestsFirst = o.Table.TotalOrder(o.Reach), false
 	}
 	return rest
 }

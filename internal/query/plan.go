@@ -61,9 +61,9 @@ type Operator struct {
 	Guarded          []*Cond // conjuncts that the row alone decides, and that are not in Filter
 	Sure             *Cond   // if this Local condition holds, so does Guard; nil if nothing is gained by that
 	TestsFirst       bool    // Order has a private column, so no row is compared by it before it has met Filter
-	// Ranking, if there is one, is the query's order. Order then has only its first Tied columns, and the key.
-	Ranking []row.Sort
-	Tied    int
+	// Ranking, if there is one, is the query's order. Order then stops before the first private column, and goes on with
+	// the key. Reach is Order without that key: the columns by which any row may be compared with a window's edge.
+	Ranking, Reach []row.Sort
 
 	anchor     *Cond // that runs the Anchor, if the paths allow one
 	partial    indexSet
@@ -197,6 +197,9 @@ func (p *Plan) finish(o *Operator, paths []*Path, mayAnchor bool) *Operator {
 	p.Operators = append(p.Operators, o)
 	if len(paths) == 1 && o.anyOrder() {
 		o.Order, paths[0].Sorted, paths[0].Reverse = paths[0].Index.Order, len(paths[0].Index.Order), false
+	}
+	if o.Ranking == nil {
+		o.Reach = o.Order
 	}
 	if mayAnchor && o.anchor != nil &&
 		!slices.ContainsFunc(paths, func(path *Path) bool { return path.Driver != nil || path.Unique }) {

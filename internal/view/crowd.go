@@ -62,7 +62,7 @@ func (t *router) mark(of *row.Type, c row.Cell) uint64 {
 // spanColumns returns the first two columns that bound an operator's rows, or the first twice.
 func spanColumns(op *query.Operator) (columns [2]int, ok bool) {
 	var found []int
-	if op.Limit != query.NoLimit || op.Cursor != nil {
+	if (op.Limit != query.NoLimit || op.Cursor != nil) && len(op.Reach) > 0 {
 		found = append(found, op.Order[0].Column)
 	}
 	for _, c := range op.Filter {
@@ -94,7 +94,7 @@ func (r *run) span(w windowID, column int) span {
 			bound(c.Args(&r.values).Cell(0), c.Order[0].Desc)
 		}
 	}
-	if edge := r.edge(w); edge != nil && op.Order[0].Column == column {
+	if edge := r.edge(w); edge != nil && len(op.Reach) > 0 && op.Reach[0].Column == column {
 		bound(edge.Cell(column), !op.Order[0].Desc)
 	}
 	return s

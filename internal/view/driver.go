@@ -126,7 +126,7 @@ func (r *run) followDrivers(d *edit, gained [][]entryID) {
 		if !ok || d.beyondEdge(found.Row) {
 			break
 		}
-		if d.arrivals = append(d.arrivals, arrival{Stored: found}); n >= r.room(d.op) {
+		if d.arrivals = append(d.arrivals, arrival{Stored: found}); n >= r.room(d.op) && d.op.Ranking == nil {
 			// There may be many more. Pull the edge in, and leave the rest to a refill.
 			d.edge = found.Row
 			d.flags &^= complete

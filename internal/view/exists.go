@@ -5,8 +5,9 @@ import "github.com/levada-sync/levada/internal/query"
 // evidence is a set of an operator's children: those whose rows a client needs to reach the same verdict on a row.
 type evidence uint64
 
-// judge brings an entry's windows up to date, and decides whether it passes.
-func (r *run) judge(e entryID, op *query.Operator) {
+// judge brings an entry's windows up to date, and decides whether it passes. It reports false if the row cannot pass
+// until it changes.
+func (r *run) judge(e entryID, op *query.Operator) bool {
 	for w := r.entries[e].children; w != 0; w = r.windows[w].sibling {
 		if r.windows[w].flags.has(touched) {
 			r.update(w)
@@ -14,26 +15,32 @@ func (r *run) judge(e entryID, op *query.Operator) {
 	}
 	r.entries[e].flags &^= mentions
 	truth, needs := false, evidence(0)
-	if op.Guard == nil || r.getsPastGuard(e, op) {
+	readable := op.Guard == nil || r.isReadable(e, op)
+	switch {
+	case !readable: // it is kept whatever its private columns have, and with no windows but its rule's
+		r.closeChildren(e, func(w windowID) bool { return !r.operator(w).Hidden })
+	case op.Guard != nil && !r.entryMeetsGuarded(e, op):
+		return false
+	default:
 		truth, needs = r.decide(op.Where, e, op)
 	}
 	f := &r.entries[e].flags
 	*f = *f&^touched | stale
+	f.set(barred, !readable)
 	f.set(passes, truth)
 	f.set(disputed, !truth && needs != 0)
+	return true
 }
 
-// getsPastGuard looks up an entry's rule, and only then at its private columns. A hidden row is kept whatever those
-// have, and with no windows but its rule's. A readable one that fails by them cannot pass until it changes.
-func (r *run) getsPastGuard(e entryID, op *query.Operator) bool {
-	if readable, _ := r.decide(op.Guard, e, op); !readable {
-		r.closeChildren(e, func(w windowID) bool { return !r.operator(w).Hidden })
-		return false
-	}
+// isReadable takes no lookup that was cut short for an answer.
+func (r *run) isReadable(e entryID, op *query.Operator) bool {
+	truth, _ := r.decide(op.Guard, e, op)
+	return truth && r.err == nil
+}
+
+func (r *run) entryMeetsGuarded(e entryID, op *query.Operator) bool {
 	r.candidate.Reset(r.row(e))
-	met := r.meetsGuarded(op, r.row(r.windows[r.entries[e].window()].parent), &r.candidate)
-	r.entries[e].flags.set(spurned, !met)
-	return met
+	return r.meetsGuarded(op, r.row(r.windows[r.entries[e].window()].parent), &r.candidate)
 }
 
 // decide evaluates a condition, opening the subqueries that it has to. It follows "Which rows a replica holds" in

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -13,9 +14,10 @@ import (
 type list struct {
 	window  windowID
 	op      *query.Operator
+	edge    row.Row // the last row that the window accounts for; nil if it is complete
 	passing int
-	tied    int   // under a ranking, those of the last tie, which count as passing only once that has ended
-	listed  int   // counted only where no row can pass
+	listed  int   // counted only where no row can pass, or under a ranking
+	ranked  int   // how many of those were left when it was last ranked
 	flags   flags // passes and disputed, gathered from the entries; complete and blind
 }
 
@@ -40,7 +42,8 @@ func (r *run) room(op *query.Operator) int {
 	if op.Witness {
 		return 1
 	}
-	if slices.ContainsFunc(op.Paths, func(p *query.Path) bool { return p.Driver != nil || p.Sorted == 0 }) {
+	if op.Ranking != nil ||
+		slices.ContainsFunc(op.Paths, func(p *query.Path) bool { return p.Driver != nil || p.Sorted == 0 }) {
 		return limitOf(op) + dearSpare*r.budget.Spare
 	}
 	return limitOf(op) + r.budget.Spare
@@ -80,32 +83,44 @@ func (r *run) fill(l *list, f filter, edge row.Row, enough int) {
 	for _, p := range l.op.Paths {
 		r.addScans(s, l.window, p, nil)
 	}
-	for l.passing < enough && !l.flags.has(blind) {
+	if l.op.Ranking != nil {
+		r.fillRanked(l, s, enough)
+	}
+	for l.op.Ranking == nil && l.passing < enough && !l.flags.has(blind) {
 		found, ok := r.next(s)
 		if !ok {
 			l.flags |= complete
 			break
 		}
-		e := r.addEntry(l.window, r.hold(l.op.Table, found))
-		r.judge(e, l.op)
-		r.push(l, e)
+		r.offer(l, r.addEntry(l.window, r.hold(l.op.Table, found)))
 	}
 	r.closeSource(s)
 }
 
+// offer judges an entry, and pushes it if it may ever pass.
+func (r *run) offer(l *list, e entryID) {
+	if r.judge(e, l.op) {
+		r.push(l, e)
+	} else {
+		r.dropEntry(e)
+	}
+}
+
 // push adds a judged entry to the end of the list, unless a nudge will tell when it matters.
 func (r *run) push(l *list, e entryID) {
-	if r.entries[e].flags.has(spurned) || l.op.Anchor != nil && r.empty(r.child(e, l.op.Anchor)) ||
-		l.op.Own != nil && !r.lists(l) {
+	if l.op.Anchor != nil && r.empty(r.child(e, l.op.Anchor)) || l.op.Own != nil && !r.lists(l) {
 		r.dropEntry(e)
 		return
 	}
-	w, count := &r.windows[l.window], &l.passing
-	if op := l.op; op.Ranking != nil {
-		if count = &l.tied; w.last != 0 && op.Table.Compare(op.Order[:op.Tied], r.row(w.last), r.row(e)) != 0 {
-			l.passing, l.tied = l.passing+l.tied, 0
+	if r.link(l, e); l.op.Ranking != nil {
+		if l.listed++; l.listed > 2*l.ranked+cmp.Or(r.budget.Listed, leastRanked) {
+			r.rank(l, false)
 		}
 	}
+}
+
+func (r *run) link(l *list, e entryID) {
+	w := &r.windows[l.window]
 	if r.entries[e].next = 0; w.last == 0 {
 		w.first = e
 	} else {
@@ -113,7 +128,7 @@ func (r *run) push(l *list, e entryID) {
 	}
 	w.last = e
 	if l.flags |= r.entries[e].flags & (passes | disputed); r.entries[e].flags.has(passes) {
-		*count++
+		l.passing++
 	}
 }
 
@@ -121,7 +136,6 @@ func (r *run) push(l *list, e entryID) {
 type edit struct {
 	list
 	filter   filter
-	edge     row.Row   // the last row that the window accounts for; nil if it is complete
 	kept     []entryID // in order
 	gone     []entryID // whose rows changed or were deleted, by RowID
 	arrivals []arrival
@@ -139,8 +153,9 @@ func (r *run) update(w windowID) {
 	if r.takeHits(&d); d.driven {
 		r.followDrivers(&d, drivers)
 	}
-	r.merge(&d)
-	if !d.flags.has(complete) && d.passing < limitOf(op) {
+	if r.merge(&d); op.Ranking != nil {
+		r.rerank(&d)
+	} else if !d.flags.has(complete) && d.passing < limitOf(op) {
 		r.fill(&d.list, d.filter, d.edge, r.room(op))
 	}
 	r.windows[w].flags = r.windows[w].flags&shown | d.flags | stale
@@ -158,9 +173,10 @@ func (r *run) edge(w windowID) row.Row {
 // belongs reports whether a window would have a row as an entry, leaving aside its routes and its anchor.
 func (r *run) belongs(w windowID, edge row.Row, t *row.Table, candidate *row.Split) bool {
 	op := r.operator(w)
-	within := func() bool { return edge == nil || t.Compare(op.Order, candidate.Row, edge) <= 0 }
+	within := func() bool { return edge == nil || t.Compare(op.Reach, candidate.Row, edge) <= 0 }
 	return t == op.Table && (op.TestsFirst || within()) &&
-		r.matches(op, op.Filter, r.row(r.windows[w].parent), candidate) && (!op.TestsFirst || within())
+		r.matches(op, op.Filter, r.row(r.windows[w].parent), candidate) && (!op.TestsFirst || within()) &&
+		!r.outranked(op, edge, candidate)
 }
 
 // matters reports whether a hit can change its window. Most cannot, when many lists are cut from the same rows, and
@@ -189,7 +205,7 @@ func (r *run) takeHits(d *edit) {
 		r.listed = append(r.listed, e)
 	}
 	all := r.listed[start:]
-	if unordered {
+	if unordered || d.op.Ranking != nil {
 		slices.SortFunc(all, func(a, b entryID) int { return d.compare(r.row(a), r.row(b)) })
 	}
 	r.visited += len(all)
@@ -231,8 +247,11 @@ func (r *run) sortHits(d *edit) {
 func (d *edit) compare(a, b row.Row) int { return d.op.Table.Compare(d.op.Order, a, b) }
 
 func (d *edit) beyondEdge(candidate row.Row) bool {
-	return d.edge != nil && d.compare(candidate, d.edge) > 0
+	return d.edge != nil && d.op.Table.Compare(d.op.Reach, candidate, d.edge) > 0
 }
+
+// full reports whether a list takes no more rows. One with a ranking is cut only when it is ranked.
+func (l *list) full(room int) bool { return l.passing >= room && l.op.Ranking == nil }
 
 // merge lists the kept entries and the arrivals in order. It stops judging once the window is full, so a transaction
 // that puts a million rows at the top of a list opens the subqueries of only a windowful.
@@ -242,11 +261,11 @@ func (r *run) merge(d *edit) {
 		if r.keep(d, i); present {
 			continue
 		}
-		if d.passing >= r.room(d.op) {
+		if d.full(r.room(d.op)) {
 			d.flags &^= complete
 			break
 		}
-		r.push(&d.list, r.enter(d, a))
+		r.offer(&d.list, r.enter(d, a))
 	}
 	r.keep(d, len(d.kept))
 	for _, e := range d.gone {
@@ -272,15 +291,14 @@ func (r *run) placeOf(d *edit, arriving row.Row) (i int, present bool) {
 func (r *run) keep(d *edit, n int) {
 	room := r.room(d.op)
 	for _, e := range d.kept[:n] {
-		if d.passing >= room {
+		if d.full(room) {
 			d.flags &^= complete
 			r.dropEntry(e)
-			continue
+		} else if r.entries[e].flags.has(touched) {
+			r.offer(&d.list, e)
+		} else {
+			r.push(&d.list, e)
 		}
-		if r.entries[e].flags.has(touched) {
-			r.judge(e, d.op)
-		}
-		r.push(&d.list, e)
 	}
 	d.kept = d.kept[n:]
 }
@@ -302,6 +320,5 @@ func (r *run) enter(d *edit, a arrival) entryID {
 			r.windows[w].parent = e
 		}
 	}
-	r.judge(e, d.op)
 	return e
 }

@@ -113,7 +113,7 @@ func (r *run) test(op *query.Operator, c *query.Cond, candidate *row.Split) bool
 		r.spend(op, r.steps/stepsPerWork)
 		r.steps %= stepsPerWork
 	}
-	return truth
+	return truth && r.err == nil
 }
 
 // checkRoutes bounds what a list under many parents can register, and reports whether the run may go on.

@@ -1,11 +1,6 @@
 package view
 
-import (
-	"slices"
-
-	"github.com/levada-sync/levada/internal/query"
-	"github.com/levada-sync/levada/internal/row"
-)
+import "github.com/levada-sync/levada/internal/query"
 
 // show makes what a window delivers agree with its entries. It descends only where something changed.
 func (r *run) show(w windowID, on bool) {
@@ -19,37 +14,14 @@ func (r *run) show(w windowID, on bool) {
 	// A client that wrongly lets an earlier row pass would push a result out of a list, but leave a true exists true.
 	showFailing := !op.Witness || !f.has(passes)
 	left, listed := limitOf(op), 0
-	var cutoff row.Row
-	if op.Ranking != nil && on {
-		cutoff = r.lastResult(w, op)
-	}
 	for e := r.windows[w].first; e != 0 && r.err == nil; e = r.entries[e].next {
-		passing, within := r.entries[e].flags.has(passes), left > 0
-		if cutoff != nil {
-			within = r.entries[e].flags.has(passes|disputed) && op.Table.Compare(op.Ranking, r.row(e), cutoff) <= 0
-		}
-		if r.showEntry(e, op, on && within && (passing || showFailing)); passing {
+		passing := r.entries[e].flags.has(passes)
+		if r.showEntry(e, op, on && left > 0 && (passing || showFailing)); passing {
 			left--
 		}
 		listed++
 	}
 	r.shelve(w, listed)
-}
-
-// lastResult returns the row at which a window with a ranking reaches its limit, or nil if it does not.
-func (r *run) lastResult(w windowID, op *query.Operator) (last row.Row) {
-	start := len(r.listed)
-	for e := r.windows[w].first; e != 0; e = r.entries[e].next {
-		if r.entries[e].flags.has(passes) {
-			r.listed = append(r.listed, e)
-		}
-	}
-	if passing := r.listed[start:]; len(passing) >= limitOf(op) {
-		slices.SortFunc(passing, func(a, b entryID) int { return op.Table.Compare(op.Ranking, r.row(a), r.row(b)) })
-		last, r.visited = r.row(passing[op.Limit-1]), r.visited+len(passing)*visitsPerWork
-	}
-	r.listed = r.listed[:start]
-	return last
 }
 
 // showEntry delivers a shown entry's evidence, and if it passes, its row and its related rows. Related windows are

@@ -16,7 +16,7 @@ type Strain struct {
 	History      int    `json:"history,omitempty"`       // in place of maxHistory
 	Arena        int    `json:"arena,omitempty"`         // in place of its capacity
 	FirstAttempt int    `json:"first_attempt,omitempty"` // in place of firstAttempt
-	Listed       int    `json:"listed,omitempty"`        // in place of maxListed
+	Listed       int    `json:"listed,omitempty"`        // in place of maxListed and leastRanked
 	LongList     int    `json:"long_list,omitempty"`     // in place of longList
 	FutileHits   int    `json:"futile_hits,omitempty"`   // in place of futileHits
 	Drift        int    `json:"drift,omitempty"`         // in place of leastDrift

@@ -88,7 +88,7 @@ type (
 )
 
 // window holds every row that passes its operator's filter, up to its last entry or, if it is complete, to the end.
-// The exceptions are a spurned row and one whose anchor is empty.
+// The exceptions are a row whose anchor is empty, and a readable one that fails by its own columns.
 // An incomplete window has at least its limit of passing entries.
 type window struct {
 	parent      entryID
@@ -130,7 +130,7 @@ const (
 
 	mentions            // an entry: a test of the user has looked at its row
 	blind    = mentions // a window: it lacks rows that could only mention a user
-	spurned  = complete // an entry: its row is readable, and fails by its own columns
+	barred   = complete // an entry: its row fails the operator's guard, and so may be hidden
 )
 
 func (f flags) has(bit flags) bool { return f&bit != 0 }
