@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -79,4 +80,10 @@ func (f *frames) add(op ws.OpCode, payload []byte) {
 // appendBeat does without the JSON encoder, for the one text frame that is sent all the time.
 func appendBeat(dst []byte, beat *protocol.Beat) []byte {
 	return append(strconv.AppendInt(append(dst, `{"type":"beat","behind_ms":`...), beat.BehindMS, 10), '}')
+}
+
+// schemaFrame does without it too, since every client is sent the same large text at once, and the encoder would check
+// it for each. The id is digits, letters and a dash.
+func schemaFrame(m *protocol.Schema) []byte {
+	return slices.Concat([]byte(`{"type":"schema","schema_id":"`+m.ID+`","schema":`), m.Schema, []byte("}"))
 }

@@ -98,6 +98,8 @@ func (s *socket) Send(m protocol.Message) {
 	case *protocol.Beat:
 		var buffer [64]byte
 		s.send(ws.OpText, appendBeat(buffer[:0], m), idle)
+	case *protocol.Schema:
+		s.send(ws.OpText, schemaFrame(m), prompt)
 	default:
 		if text, err := protocol.Marshal(m); err != nil {
 			s.close(protocol.Errorf(protocol.Internal, "cannot encode a message: %v", err))

@@ -15,6 +15,7 @@ func (h *Hub) followLedger(t store.Tick) error {
 			if g := h.groups[string(c.New.Row.Cell(row.LedgerClient))]; g != nil {
 				h.touch(g)
 				g.latest().ledger = c.New.Row
+				h.hurry(g)
 				h.wake(g)
 			}
 		}

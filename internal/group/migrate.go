@@ -33,7 +33,7 @@ type migration struct {
 	eras      []*era // that one, and those that have groups
 	former    *store.Former
 	urgent    []*Group // that are to move on with no scout
-	asking    []*Group // those of them that are held, and have opened a query meanwhile
+	asking    []*Group // those of them that are held, and have something to hear
 	lingering []*Group // that have yet to be scouted for
 	scouts    []*scout
 }

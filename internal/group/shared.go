@@ -231,7 +231,11 @@ func (h *Hub) fanOut(groups []*Group, deltas []view.Delta) {
 			}
 		}
 		for _, g := range block {
-			if g == nil || g.frozen != nil {
+			if g == nil {
+				continue
+			}
+			if g.frozen != nil {
+				h.hurry(g)
 				continue
 			}
 			for _, d := range deltas {

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/view"
@@ -43,7 +43,13 @@ var errInternal = errors.New("the node failed to run this query")
 
 // sorted returns a group's subscriptions in an order that a simulation can repeat.
 func (g *Group) sorted() []*subscription {
-	return slices.SortedFunc(maps.Values(g.queries), func(a, b *subscription) int { return cmp.Compare(a.id, b.id) })
+	all := make([]*subscription, 0, len(g.queries))
+	for _, s := range g.queries {
+		mapped.Prefetch(s, 2)
+		all = append(all, s)
+	}
+	slices.SortFunc(all, func(a, b *subscription) int { return cmp.Compare(a.id, b.id) })
+	return all
 }
 
 func (s *subscription) query() Query {

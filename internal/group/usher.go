@@ -3,6 +3,8 @@ package group
 import (
 	"slices"
 	"time"
+
+	"github.com/levada-sync/levada/internal/query"
 )
 
 const (
@@ -35,6 +37,9 @@ func (h *Hub) Scout() bool {
 		}}
 		user := h.era.compiler.For(g.claims)
 		for _, q := range h.Queries(g) {
+			if h.era.compiler.Alike(q.request) {
+				continue
+			}
 			if q.Compile(user); q.err == nil {
 				h.subscribe(&s.Group, Query{id: q.id, request: q.request, compiled: q.compiled})
 			}
@@ -51,7 +56,7 @@ func (h *Hub) dismiss(s *scout) {
 	}
 }
 
-// hurry puts a held group before the others, since its user is now looking at a query that has no answer.
+// hurry puts a held group before the others, since its client now lacks a commit or an answer.
 func (h *Hub) hurry(g *Group) {
 	if g.mustMove && !g.hurried {
 		g.hurried, h.asking = true, append(h.asking, g)
@@ -103,15 +108,7 @@ func (h *Hub) moveOn(g *Group) {
 	woken := g.sleepers()
 	user := h.era.compiler.For(g.claims)
 	for _, s := range g.sorted() {
-		q := s.query()
-		q.Compile(user)
-		h.rebind(s, q)
-		// A view that it would keep until it can choose the next may read a table that will not go on.
-		if !s.ended && (s.compiled != nil || s.seat != nil && s.seat.state == unplaced) {
-			if h.dropContent(s); s.compiled != nil {
-				h.leaveSeat(s)
-			}
-		}
+		h.renew(s, user)
 	}
 	for i := range woken {
 		h.forgetDormant(g, woken[i].id)
@@ -119,4 +116,23 @@ func (h *Hub) moveOn(g *Group) {
 	}
 	h.Open(g, woken)
 	h.wake(g)
+}
+
+// renew brings a subscription to the latest schema.
+func (h *Hub) renew(s *subscription, user *query.User) {
+	if !s.lost && user.Alike(s.request) {
+		if request, err := user.Renew(s.request); err == nil {
+			s.request = request
+			return
+		}
+	}
+	q := s.query()
+	q.Compile(user)
+	h.rebind(s, q)
+	// A view that it would keep until it can choose the next may read a table that will not go on.
+	if !s.ended && (s.compiled != nil || s.seat != nil && s.seat.state == unplaced) {
+		if h.dropContent(s); s.compiled != nil {
+			h.leaveSeat(s)
+		}
+	}
 }

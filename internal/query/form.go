@@ -39,6 +39,7 @@ type Compiler struct {
 	templates cache[*Template]
 	plans     cache[*Plan]
 	recipes   cache[*recipe]
+	misfits   cache[error] // of templates from other schemas
 	parsed    atomic.Uint64
 }
 
@@ -103,7 +104,7 @@ func (c *Compiler) encode(q *Query, gathers int, show func([]row.Cell)) Form {
 	q = essential(q)
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
-	e.shape, e.args, e.show = e.shape[:0], e.args[:0], show
+	e.shape, e.args, e.show, e.rules = e.shape[:0], e.args[:0], show, c.rules
 	e.ints(gathers)
 	e.query(q)
 	plan, ok := c.plans.get(e.shape)
@@ -190,6 +191,7 @@ type encoder struct {
 	args   row.Row
 	values row.Row
 	show   func([]row.Cell)
+	rules  *Rules
 }
 
 func (e *encoder) ints(values ...int) {
@@ -209,7 +211,9 @@ func (e *encoder) order(order []row.Sort) {
 func identity(t *row.Table) int { return int(t.ID) | t.Generation<<16 }
 
 func (e *encoder) query(q *Query) {
-	e.ints(identity(q.Table), q.Limit, len(q.On), len(q.Related), int(q.partialIndexes()))
+	ruled := e.rules.sources[q.Table.ID].columns // so a view outlives a rule only if its plan would be the same
+	e.ints(identity(q.Table), q.Limit, len(q.On), len(q.Related), int(q.partialIndexes()), len(ruled))
+	e.shape = append(e.shape, ruled...)
 	for _, j := range q.On {
 		e.ints(j.Child, j.Parent)
 	}

@@ -83,7 +83,31 @@ func (c *Compiler) Renew(r Request) (Request, error) {
 	if r.template == nil || r.template.schema == c.schema {
 		return r, nil
 	}
-	return c.Request(r.template.text, r.values(Values{}))
+	text := r.template.text
+	if known, ok := c.templates.get(text); ok && r.template.root != nil {
+		r.template = known
+		return r, nil
+	}
+	if err, ok := c.misfits.get(text); ok {
+		return unparsed(text, r.values(Values{}), err)
+	}
+	renewed, err := c.Request(text, r.values(Values{}))
+	if err != nil && !errors.Is(err, ErrShape) { // which its params may have caused
+		c.misfits.put(text, err, len(text), cacheBytes)
+	}
+	return renewed, err
+}
+
+// Alike reports whether a request that an earlier compiler has compiled has the same forms under this one, for any
+// claims, since no migration has touched its tables or their rules.
+func (c *Compiler) Alike(r Request) bool {
+	earlier := r.template.compiler
+	changed := func(t *row.Table) bool {
+		return !c.schema.Has(t) || earlier.rules.sources[t.ID].text != c.rules.sources[t.ID].text
+	}
+	return earlier != nil && !slices.ContainsFunc(r.template.tables, func(t *row.Table) bool {
+		return changed(t) || slices.ContainsFunc(earlier.rules.sources[t.ID].tables, changed)
+	})
 }
 
 // values adds the request's params to a map, and returns that.

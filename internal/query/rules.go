@@ -1,6 +1,8 @@
 package query
 
 import (
+	"encoding/binary"
+	"encoding/json"
 	"fmt"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -11,11 +13,20 @@ type Rules struct {
 	read, write map[uint32]*condTemplate
 	broken      map[ruleName]bool
 	secret      secrets
+	sources     map[uint32]source // of the read rules
+}
+
+// source is what a read rule brings into the forms and plans of its table.
+type source struct {
+	text    string
+	tables  []*row.Table // of its subqueries
+	columns []byte       // the places of those that it reads of its own table, which is all that a plan takes from it
 }
 
 // ParseRules checks {"TABLE": {"read": COND, "write": COND, "secret": [COLUMN]}} against the schema.
 func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
 	r := &Rules{read: map[uint32]*condTemplate{}, write: map[uint32]*condTemplate{}, secret: secrets{}}
+	r.sources = map[uint32]source{}
 	if len(text) == 0 || string(text) == "null" {
 		return r, nil
 	}
@@ -56,10 +67,22 @@ func (r *Rules) add(schema *row.Schema, t *row.Table, kind string, tree any) err
 	}
 	if kind == "read" {
 		r.read[t.ID] = c
+		r.sources[t.ID] = newSource(tree, p.tables, r.columns(t))
 	} else {
 		r.write[t.ID] = c
 	}
 	return nil
+}
+
+func newSource(tree any, tables []*row.Table, ruled []bool) source {
+	text, _ := json.Marshal(tree) // it came out of JSON
+	s := source{text: string(text), tables: tables}
+	for column, isRuled := range ruled {
+		if isRuled {
+			s.columns = binary.AppendUvarint(s.columns, uint64(column))
+		}
+	}
+	return s
 }
 
 // Read returns the condition on which a user may read a row of the table.

@@ -26,8 +26,7 @@ type Sieve struct {
 // Sieve takes what migrations have left of the compiler's schema, with the latest rules.
 func (c *Compiler) Sieve(left *row.Schema) *Sieve {
 	own, later := c.schema.ReadRules(), left.ReadRules()
-	left = left.Clone()
-	left.Rules = c.schema.Rules
+	left = left.With(left.Tables, c.schema.Rules)
 	rules, _ := RulesOf(left)
 	s := &Sieve{left: NewCompiler(left, rules), reruled: map[string]bool{}, known: map[*Template]Fate{}}
 	for _, t := range c.schema.Tables {

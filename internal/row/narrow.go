@@ -9,25 +9,42 @@ import (
 // Has reports whether this very table is one of the schema's.
 func (s *Schema) Has(t *Table) bool { return int(t.ID) < len(s.Tables) && s.Tables[t.ID] == t }
 
-// ReadRules returns, for each table, a text that changes with its read rule and its secrets.
-func (s *Schema) ReadRules() map[string]string {
+// With returns a schema like this one, with other tables and rules. It shares the tables, and no plan may be made for it.
+func (s *Schema) With(tables []*Table, rules json.RawMessage) *Schema {
+	with := &Schema{Tables: tables, Rules: rules, Lacks: s.Lacks, Number: s.Number, byName: map[string]*Table{}}
+	for _, t := range tables[LedgerTable+1:] {
+		if !t.Hidden {
+			with.byName[t.Name] = t
+		}
+	}
+	return with
+}
+
+// ReadRule is texts that change with a table's read rule and its secrets.
+type ReadRule struct{ Read, Secret string }
+
+// ReadRules returns each table's.
+func (s *Schema) ReadRules() map[string]ReadRule {
 	var tables map[string]struct{ Read, Secret json.RawMessage }
 	_ = json.Unmarshal(s.Rules, &tables) // there may be none
-	texts := map[string]string{}
+	texts := map[string]ReadRule{}
 	for name, rules := range tables {
-		text, _ := json.Marshal(rules) // they came out of JSON
-		texts[name] = string(text)
+		read, _ := json.Marshal(rules.Read) // they came out of JSON
+		secret, _ := json.Marshal(rules.Secret)
+		texts[name] = ReadRule{string(read), string(secret)}
 	}
 	return texts
 }
 
 // Inherit readies a schema that nobody uses yet to follow another. It takes over the very tables that are the same to a
-// plan, so that their views go on, and gives the others the next generation.
+// plan, so that their views go on, and gives the others the next generation. A read rule is no part of that: forms
+// have what matters of it.
 func (s *Schema) Inherit(old *Schema) {
 	s.generation = old.generation + 1
 	was, now := old.ReadRules(), s.ReadRules()
 	for id, t := range s.Tables {
-		if t.Generation = s.generation; id >= len(old.Tables) || was[t.Name] != now[t.Name] || !t.same(old.Tables[id]) {
+		t.Generation = s.generation
+		if id >= len(old.Tables) || was[t.Name].Secret != now[t.Name].Secret || !t.same(old.Tables[id]) {
 			continue
 		}
 		if s.Tables[id] = old.Tables[id]; s.byName[t.Name] == t {

@@ -47,14 +47,14 @@ func (f *Former) Close() { f.Keep(func(*row.Table) bool { return false }) }
 // Left returns what is left of an earlier schema: a table that cannot go on is hidden, a column that is gone has no
 // name, and the rules are the latest.
 func (f *Former) Left(s *row.Schema) *row.Schema {
-	left := row.Schema{Tables: slices.Clone(s.Tables), Rules: f.latest.Rules, Lacks: s.Lacks, Number: s.Number}
+	tables := slices.Clone(s.Tables)
 	for _, t := range f.tables {
 		if hidden := *t.table; s.Has(t.table) {
 			hidden.Hidden = true
-			left.Tables[hidden.ID] = cmp.Or(t.left, &hidden)
+			tables[hidden.ID] = cmp.Or(t.left, &hidden)
 		}
 	}
-	return left.Clone()
+	return s.With(tables, f.latest.Rules)
 }
 
 // Translate takes over a tick, and returns it with each change once more for every former table that has the row.
