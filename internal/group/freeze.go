@@ -32,6 +32,11 @@ type still struct {
 	of    *shared      // until then
 	rows  []view.Delta // from then on, and retained
 	users int
+
+	// What leads from it to a view, after so many changes of that. Groups that share one view mostly share the next.
+	to      *shared
+	changes uint32
+	step    []view.Delta
 }
 
 // touch comes before anything changes a group. Partway through a transaction, the group is still as it was before that.
@@ -79,18 +84,14 @@ func (h *Hub) leaveBehind(sh *shared, deltas []view.Delta) {
 			h.touch(g)
 		}
 	}
-	if sh.still != nil {
+	if sh.changes++; sh.still != nil {
 		h.keepStill(sh, deltas)
 	}
 }
 
 // keepStill copies the rows that a view had before some deltas.
 func (h *Hub) keepStill(sh *shared, deltas []view.Delta) {
-	rows := h.scratch.deltas[:0]
-	for id := range sh.view.Rows() {
-		h.views.Rows.Expect(id)
-		rows = append(rows, view.Delta{Row: id, N: 1})
-	}
+	rows := appendRows(h.scratch.deltas[:0], sh, 1)
 	for _, d := range deltas {
 		rows = append(rows, view.Delta{Row: d.Row, N: -d.N})
 	}
@@ -98,9 +99,35 @@ func (h *Hub) keepStill(sh *shared, deltas []view.Delta) {
 		rows = view.Net(rows)
 	}
 	for _, d := range rows {
+		h.views.Rows.Expect(d.Row)
+	}
+	for _, d := range rows {
 		h.views.Rows.Retain(d.Row)
 	}
 	sh.still.of, sh.still.rows, sh.still = nil, slices.Clone(rows), nil
+}
+
+func appendRows(deltas []view.Delta, sh *shared, n int32) []view.Delta {
+	for id := range sh.view.Rows() {
+		deltas = append(deltas, view.Delta{Row: id, N: n})
+	}
+	return deltas
+}
+
+// stepTo returns what a running view has more and less than a still.
+func (h *Hub) stepTo(from *still, to *shared) []view.Delta {
+	if from.to != to || from.changes != to.changes {
+		deltas := appendRows(h.scratch.deltas[:0], to, 1)
+		if from.of != nil {
+			deltas = appendRows(deltas, from.of, -1)
+		}
+		for _, d := range from.rows {
+			deltas = append(deltas, view.Delta{Row: d.Row, N: -d.N})
+		}
+		h.scratch.deltas = deltas
+		from.to, from.changes, from.step = to, to.changes, append(from.step[:0], view.Net(deltas)...)
+	}
+	return from.step
 }
 
 func (h *Hub) releaseStill(s *still) {
@@ -146,15 +173,17 @@ func (h *Hub) thaw(g *Group) {
 	f := g.frozen
 	byID := func(p part, id uint32) int { return cmp.Compare(p.of.id, id) }
 	for _, s := range g.sorted() { // first, so that a row which stays is never lost in between
-		i, had := slices.BinarySearchFunc(f.parts, s.id, byID)
-		switch {
-		case !s.attached():
-		case had && f.parts[i].rows.of == s.content.shared:
-			h.releaseStill(f.parts[i].rows)
-			f.parts[i].rows = nil
-		default:
-			h.countView(g, s.content.shared, 1)
+		if !s.attached() {
+			continue
 		}
+		sh := s.content.shared
+		i, had := slices.BinarySearchFunc(f.parts, s.id, byID)
+		if !had || !h.catchUp(g, f.parts[i].rows, sh) {
+			h.countView(g, sh, 1)
+			continue
+		}
+		h.releaseStill(f.parts[i].rows)
+		f.parts[i].rows = nil
 	}
 	for _, p := range f.parts {
 		if p.rows != nil {
@@ -164,6 +193,20 @@ func (h *Hub) thaw(g *Group) {
 	g.frozen, g.clock.held = nil, released
 	g.closed = slices.DeleteFunc(g.closed, func(s *subscription) bool { return s.ended })
 	g.news.add(f.later)
+}
+
+// catchUp counts a view in place of a still. It reports false if finding their difference would pay for no other group.
+func (h *Hub) catchUp(g *Group, from *still, to *shared) bool {
+	switch {
+	case from.of == to:
+	case from.to != to && (from.users == 1 || len(to.uses) == 1 && from.to != nil):
+		return false
+	default:
+		for _, d := range h.stepTo(from, to) {
+			g.replica.count(&h.views.Rows, d.Row, d.N)
+		}
+	}
+	return true
 }
 
 // add takes what has happened since.

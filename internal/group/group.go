@@ -36,6 +36,7 @@ type Group struct {
 	drops   *Drops
 
 	schema, announced string // as in an Arrival
+	told              *face  // at its last patch from this hub
 	mustMove          bool   // it is held until it has moved on
 	hurried           bool
 	scouting          bool

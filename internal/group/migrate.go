@@ -208,11 +208,15 @@ func (h *Hub) announce(g *Group) (changes bool) {
 	}
 	if changes = g.schema != "" && g.schema != e.public.ID; changes {
 		kept := e.left.Kept(g.schema)
-		if g.replica.forget(&h.views.Rows, kept); g.arriving != nil && g.arriving.held != nil {
+		emptied := func(t *row.Table) bool { return !t.Hidden && !kept(t.ID) }
+		if g.told != nil && slices.ContainsFunc(g.told.left.Tables, emptied) {
+			g.replica.forget(&h.views.Rows, kept)
+		}
+		if g.arriving != nil && g.arriving.held != nil {
 			held := g.arriving.held
 			held.keys = slices.DeleteFunc(held.keys, func(k heldKey) bool { return !kept(k.table) })
 		}
 	}
-	g.schema, g.announced, g.news.schema = e.public.ID, e.public.ID, false
+	g.schema, g.announced, g.told, g.news.schema = e.public.ID, e.public.ID, e, false
 	return changes
 }

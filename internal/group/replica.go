@@ -118,15 +118,12 @@ func (r *replica) held() iter.Seq2[view.RowID, uint32] {
 
 // forget takes it that the client has emptied all other tables than those that are kept.
 func (r *replica) forget(rows *view.Rows, kept func(table uint32) bool) {
-	var emptied []view.RowID
+	emptied := make([]view.RowID, 0, r.rows.Len())
 	for id := range r.held() {
 		rows.Expect(id)
+		emptied = append(emptied, id)
 	}
-	for id := range r.held() {
-		if !kept(uint32(rows.Header(id).Table)) {
-			emptied = append(emptied, id)
-		}
-	}
+	emptied = slices.DeleteFunc(emptied, func(id view.RowID) bool { return kept(uint32(rows.Header(id).Table)) })
 	for _, id := range emptied {
 		t, at := r.find(id)
 		r.rows.Set(&rows.Arena, at, id, uint32(t^unsent))

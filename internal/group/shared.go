@@ -29,6 +29,7 @@ type shared struct {
 
 	fact     query.Fact // of a gate
 	revision uint32     // counts its changes
+	changes  uint32     // of its rows
 
 	size int // of the view, when it was last taken note of
 
