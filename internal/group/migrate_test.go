@@ -93,6 +93,13 @@ func TestAMigrationOpensOnlyTheViewsOfItsOwnTables(t *testing.T) {
 		{"a column", func(s *row.Schema) { addColumn(s.Tables[1], 3) }, 1, 1},
 		{"a column of the rule's table", func(s *row.Schema) { addColumn(s.Tables[2], 4) }, 1, 0},
 		{"a read rule", tighten, 1, 0},
+		{"a read rule that comes to the same for this user", func(s *row.Schema) {
+			s.Rules = []byte(strings.Replace(string(s.Rules), `["id","\u003c",2]`,
+				`{"or":[["id","<",2],["id","=",{"auth":"absent"}]]}`, 1))
+		}, 0, 0},
+		{"and one that does, but looks at another column", func(s *row.Schema) {
+			s.Rules = []byte(strings.Replace(string(s.Rules), `["id","=",{"auth"`, `["value","=",{"auth"`, 1))
+		}, 1, 0},
 	} {
 		puts, views := n.Stats.Puts, n.Views().Stats.Views
 		n.migrate(m.change)
@@ -141,7 +148,7 @@ func TestADroppedColumnHoldsOnlyTheGroupsThatNameIt(t *testing.T) {
 	n.wait(tellWithin)
 	n.expect("the idle bystander's version", bystander.position.Version, n.version)
 	n.commit(n.op(row.Update, "notice", 1), n.op(row.Insert, "task", 9, 1, 9))
-	n.expect("the clients that wait", mustMove(bystander, namer), []bool{false, true})
+	n.expect("the clients that are held", mustMove(bystander, namer), []bool{false, true})
 	n.expect("the bystander's version", bystander.position.Version, n.version)
 	n.expect("the dropped column's name", bystander.schema.Tables[1].Columns[1].Name, "")
 	n.expect("the other's position", namer.position, before)
@@ -173,7 +180,7 @@ func TestANewRuleHoldsOnlyTheGroupsThatItReachesAndKeepsTheirGracePeriods(t *tes
 			"task": {"read": ["id", "<", 2]}, "tag": {"read": true}}`)
 	})
 	n.commit(n.op(row.Update, "notice", 1, 8), n.op(row.Update, "task", 3, 1, 99))
-	n.expect("the clients that wait", mustMove(bystander, ruled), []bool{false, true})
+	n.expect("the clients that are held", mustMove(bystander, ruled), []bool{false, true})
 	n.expect("the bystander's version", bystander.position.Version, n.version)
 	n.expect("the other's position", ruled.position, before)
 
@@ -311,5 +318,19 @@ func TestAHeldGroupThatOpensAQueryGoesFirst(t *testing.T) {
 	n.migrate(tighten)
 	asker.open(board, 1)
 	n.MoveOn()
-	n.expect("the clients that still wait", mustMove(idle, asker), []bool{true, false})
+	n.expect("the clients that are still held", mustMove(idle, asker), []bool{true, false})
+}
+
+func TestAHeldGroupThatLacksACommitGoesFirst(t *testing.T) {
+	n := newNode(t)
+	idle, concerned := n.connect(1), n.connect(2)
+	idle.open(notice, 0)
+	concerned.open(notice, 1)
+	n.wait(time.Second)
+	n.migrate(tighten)
+	n.commit(n.op(row.Insert, "notice", 1, 7))
+	n.MoveOn()
+	n.wait(0)
+	n.expect("the clients that are still held", mustMove(idle, concerned), []bool{true, false})
+	n.expect("the other's rows", len(concerned.rows), 1)
 }

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -45,6 +46,18 @@ func (r *Rules) privacy(t *row.Table, readByRule bool) privacy {
 		}
 	}
 	return v
+}
+
+// key has all that a plan takes from the rule, beside the secrets. It is part of a form, so that a view outlives a
+// change of the rule only if its plan would be the same.
+func (v privacy) key() []byte {
+	key := []byte{bit(v.local)<<1 | bit(v.private == nil)}
+	for column, ruled := range v.ruled {
+		if ruled {
+			key = binary.AppendUvarint(key, uint64(column))
+		}
+	}
+	return key
 }
 
 // markColumns marks the columns of a table that a condition on the rows of another, or the same, reads at any depth.

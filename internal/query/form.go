@@ -211,9 +211,9 @@ func (e *encoder) order(order []row.Sort) {
 func identity(t *row.Table) int { return int(t.ID) | t.Generation<<16 }
 
 func (e *encoder) query(q *Query) {
-	ruled := e.rules.sources[q.Table.ID].columns // so a view outlives a rule only if its plan would be the same
-	e.ints(identity(q.Table), q.Limit, len(q.On), len(q.Related), int(q.partialIndexes()), len(ruled))
-	e.shape = append(e.shape, ruled...)
+	privacy := e.rules.sources[q.Table.ID].privacy
+	e.ints(identity(q.Table), q.Limit, len(q.On), len(q.Related), int(q.partialIndexes()), len(privacy))
+	e.shape = append(e.shape, privacy...)
 	for _, j := range q.On {
 		e.ints(j.Child, j.Parent)
 	}

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
 
@@ -20,7 +19,7 @@ type Rules struct {
 type source struct {
 	text    string
 	tables  []*row.Table // of its subqueries
-	columns []byte       // the places of those that it reads of its own table, which is all that a plan takes from it
+	privacy []byte       // its key
 }
 
 // ParseRules checks {"TABLE": {"read": COND, "write": COND, "secret": [COLUMN]}} against the schema.
@@ -67,22 +66,12 @@ func (r *Rules) add(schema *row.Schema, t *row.Table, kind string, tree any) err
 	}
 	if kind == "read" {
 		r.read[t.ID] = c
-		r.sources[t.ID] = newSource(tree, p.tables, r.columns(t))
+		text, _ := json.Marshal(tree) // it came out of JSON
+		r.sources[t.ID] = source{string(text), p.tables, r.privacy(t, false).key()}
 	} else {
 		r.write[t.ID] = c
 	}
 	return nil
-}
-
-func newSource(tree any, tables []*row.Table, ruled []bool) source {
-	text, _ := json.Marshal(tree) // it came out of JSON
-	s := source{text: string(text), tables: tables}
-	for column, isRuled := range ruled {
-		if isRuled {
-			s.columns = binary.AppendUvarint(s.columns, uint64(column))
-		}
-	}
-	return s
 }
 
 // Read returns the condition on which a user may read a row of the table.
