@@ -51,6 +51,7 @@ func TestHiddenValuesChangeNothing(t *testing.T) {
 	for _, name := range []string{
 		"rows that differ", "queries refused", "reopenings", "common views", "views with a guard", "views that rank",
 		"views with a private join", "views with a driver", "views with an anchor", "views in crowds",
+		"common views with a guard", "views sure of some rows",
 	} {
 		if total[name] == 0 && *twinSeeds >= 200 && !t.Failed() {
 			t.Errorf("no case had %s", name)
@@ -112,7 +113,13 @@ func spyCase(seed uint64) *Case {
 	g.c.Users = []object{g.claims(g.existing(g.members)["u"])}
 	for range 2 + g.IntN(4) {
 		g.addQuery()
-		g.pry(g.c.Queries[len(g.c.Queries)-1], nil)
+		q := g.c.Queries[len(g.c.Queries)-1]
+		if g.personal && g.chance(50) { // few that are drawn blindly may have a common view
+			t := g.c.table(q["from"])
+			q["where"] = []any{"p", "=", g.valueOf(t.column("p").palette())}
+			delete(q, "related")
+		}
+		g.pry(q, nil)
 	}
 	for _, t := range g.c.Tables {
 		t.Indexes = slices.DeleteFunc(t.Indexes, func(x Index) bool { return isPrivate(string(encode(x))) })
@@ -132,8 +139,8 @@ func (g *generator) hidingRules() {
 	g.c.Rules = object{}
 	for i, t := range g.c.Tables {
 		a := &author{generator: g, subqueries: 3}
-		if g.c.Rules[t.Name] = a.rule(t, g.c.Tables[:i]); g.personal && g.chance(60) {
-			g.c.Rules[t.Name] = a.personalRule(t)
+		if g.c.Rules[t.Name] = a.rule(t, g.c.Tables[:i]); g.personal && g.chance(80) {
+			g.c.Rules[t.Name] = pick[any](g, a.personalRule(t), object{"or": []any{a.cond(t, 0), isMine}})
 		} else if g.chance(10) {
 			g.c.Rules[t.Name] = true
 		}

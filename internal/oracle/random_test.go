@@ -129,7 +129,7 @@ func checkReach(t *testing.T, total Counts) {
 		"records", "crashes within a step", "ticks of over three commits or pieces",
 		"writes", "repeated writes", "reloads", "moves", "gates that gather", "views with weak hashes",
 		"views that are not shared", "views that are costly", "views of over 40 rows",
-		"common views", "common views that are blind", "common views with a guard",
+		"common views", "common views that are blind", "views with a guard",
 		"seats taken", "seats left", "seats regained", "views in crowds",
 		"scouts", "groups that a migration held", "patches under a former schema", "queries that wait for a migration",
 		"stalls", "patches to frozen groups",
