@@ -1,10 +1,7 @@
 package upstream
 
 import (
-	"context"
 	"time"
-
-	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -121,19 +118,11 @@ func (t *Tail) missed(xid uint32, table *row.Table, key row.Row) error {
 	for i, column := range table.Key {
 		texts[i] = table.Type(column).Text(key.Cell(i))
 	}
-	for {
-		if noted, err := noteMissed(t.running, t.guard.barriers.conn, xid, table.Birth, texts); noted || err != nil {
-			return err
-		}
-		time.Sleep(time.Millisecond)
+	// Any sooner, the fill would find no row under the key, and never look again.
+	if err := t.guard.awaitVisible(t.running, xid); err != nil {
+		return err
 	}
-}
-
-// noteMissed does nothing until snapshots show the transaction, which can be after the stream has. The fill would find
-// no row under the key, and never look again. The id lacks its high bits.
-func noteMissed(ctx context.Context, conn *pgx.Conn, xid, birth uint32, key []string) (noted bool, _ error) {
-	tag, err := conn.Exec(ctx, `insert into levada.missed (birth, key) select $2, $3
-		from pg_current_snapshot() now, cast(pg_snapshot_xmax(now)::text as bigint) next
-		where pg_visible_in_snapshot((next + (($1::int8 - next) << 32 >> 32))::text::xid8, now)`, xid, birth, key)
-	return tag.RowsAffected() > 0, err
+	_, err := t.guard.barriers.conn.Exec(t.running,
+		"insert into levada.missed (birth, key) values ($1, $2)", table.Birth, texts)
+	return err
 }

@@ -122,3 +122,20 @@ func (g *guard) awaitStandbys(ctx context.Context, version uint64) (err error) {
 	}
 	return err
 }
+
+// awaitVisible returns once snapshots show a transaction of the stream, which Postgres can send before they do.
+func (g *guard) awaitVisible(ctx context.Context, xid uint32) error {
+	for {
+		if shown, err := visible(ctx, g.barriers.conn, xid); shown || err != nil {
+			return err
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// visible takes an id without its high bits.
+func visible(ctx context.Context, conn *pgx.Conn, xid uint32) (shown bool, _ error) {
+	err := conn.QueryRow(ctx, `select pg_visible_in_snapshot((next + (($1::int8 - next) << 32 >> 32))::text::xid8, now)
+		from pg_current_snapshot() now, cast(pg_snapshot_xmax(now)::text as bigint) next`, xid).Scan(&shown)
+	return shown, err
+}

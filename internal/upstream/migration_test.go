@@ -228,22 +228,24 @@ func TestFillIsExactUnderWritesAndAcrossTailers(t *testing.T) {
 }
 
 // To other sessions, a commit that only the stream shows so far is a transaction that is still open.
-func TestAMovedRowIsLookedForOnlyOnceItCanBeSeen(t *testing.T) {
+func TestATransactionIsVisibleOnlyOnceItHasEnded(t *testing.T) {
 	t.Parallel()
-	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
+	f := newFixture(t, pgtest.Database(t, simpleTable), nil)
 	mover, err := pgtest.Connect(t, f.url).Begin(f.ctx)
 	f.must(err)
 	var xid uint32
 	f.must(mover.QueryRow(f.ctx, "update t set id = 0 where id = 2 returning xmin::text::oid").Scan(&xid))
 	conn := pgtest.Connect(t, f.url)
-	want := func(rows int) {
+	want := func(want bool) {
 		t.Helper()
-		noted, err := noteMissed(f.ctx, conn, xid, 1, []string{"0"})
-		if f.must(err); noted != (rows > 0) || ask[int](f, "select count(*) from levada.missed") != rows {
-			t.Fatalf("noted is %v, where %d notes are due", noted, rows)
+		shown, err := visible(f.ctx, conn, xid)
+		if f.must(err); shown != want {
+			t.Fatalf("visible is %v", shown)
 		}
 	}
-	want(0)
+	want(false)
+	f.exec("update t set v = 'later' where id = 1")
+	want(false)
 	f.must(mover.Commit(f.ctx))
-	want(1)
+	want(true)
 }

@@ -178,6 +178,9 @@ func (t *Tail) read() error {
 		if errors.Is(err, ErrEpochEnded) && !t.second {
 			return t.endEpoch(err)
 		}
+		if err == nil && c.state != nil { // whoever learns of it goes on to ask Postgres, and must find it there
+			err = t.guard.awaitVisible(t.running, decoder.xid)
+		}
 		if err == nil && c.state != nil {
 			err = t.recordState(c)
 		}
