@@ -2,7 +2,7 @@ package run
 
 import (
 	"fmt"
-	"slices"
+	"math"
 	"unsafe"
 
 	"github.com/levada-sync/levada/internal/mapped"
@@ -20,8 +20,9 @@ type summary struct{ start, entries, filterLines, fenceBytes uint64 }
 type directoryBuilder struct {
 	entries, leaves int
 	nodes           []node
-	fences
-	lastKey []byte
+	fenceEnds       []uint64
+	fences          []byte
+	lastKey         []byte
 }
 
 func (b *directoryBuilder) addLeaf(place uint64, first, last []byte) {
@@ -30,27 +31,31 @@ func (b *directoryBuilder) addLeaf(place uint64, first, last []byte) {
 		fence = first[:sharedLen(b.lastKey, first)+1]
 	}
 	if b.leaves%fanOut == 0 {
-		b.nodes = append(b.nodes, node{})
+		b.nodes = append(b.nodes, node{heads: padding()})
 	}
-	b.nodes[b.leaves/fanOut].places[b.leaves%fanOut] = place
-	b.leaves, b.text = b.leaves+1, append(b.text, fence...)
-	b.ends, b.lastKey = append(b.ends, uint64(len(b.text))), append(b.lastKey[:0], last...)
+	n := &b.nodes[b.leaves/fanOut]
+	n.heads[b.leaves%fanOut], n.places[b.leaves%fanOut] = headOf(fence), place
+	b.leaves, b.fences = b.leaves+1, append(b.fences, fence...)
+	b.fenceEnds, b.lastKey = append(b.fenceEnds, uint64(len(b.fences))), append(b.lastKey[:0], last...)
+}
+
+func padding() (heads [fanOut]uint64) {
+	for i := range heads {
+		heads[i] = math.MaxUint64
+	}
+	return heads
 }
 
 // writeTo leaves errors for the file to report.
 func (b *directoryBuilder) writeTo(f *File, hashes filter.Filter) summary {
 	_, _ = f.Write(make([]byte, -f.offset()%mapped.Line))
-	s := summary{f.offset(), uint64(b.entries), uint64(hashes.Lines()), uint64(len(b.text))}
+	s := summary{f.offset(), uint64(b.entries), uint64(hashes.Lines()), uint64(len(b.fences))}
 	line := make([]filter.Line, 1)
 	for number := range hashes.Lines() {
 		line[0] = hashes.Line(number)
 		_, _ = f.Write(bytesOf(line))
 	}
-	b.ends = slices.Insert(b.ends, 0, 0)
-	for i := range b.nodes {
-		b.nodes[i].heads = b.headsOf(i, 0)
-	}
-	for _, part := range [][]byte{bytesOf(b.nodes), bytesOf(b.ends), b.text} {
+	for _, part := range [][]byte{bytesOf(b.nodes), make([]byte, 8), bytesOf(b.fenceEnds), b.fences} {
 		_, _ = f.Write(part)
 	}
 	return s
@@ -107,13 +112,14 @@ func (x *index) load(s summary, memory *[]byte) {
 	x.entries, x.leaves = int(s.entries), groups(int(s.entries), leafEntries)
 	file := x.run.data[s.start:]
 	x.filter = cut[filter.Line](&file, int(s.filterLines))
-	x.nodes, x.ends = cut[node](&file, groups(x.leaves, fanOut)), cut[uint64](&file, x.leaves+1)
-	x.text = file[:s.fenceBytes]
+	x.nodes, x.fenceEnds = cut[node](&file, groups(x.leaves, fanOut)), cut[uint64](&file, x.leaves+1)
+	x.fences = file[:s.fenceBytes]
 	x.marks.lines = cut[markLine](memory, groups(x.leaves, leavesInLine))
-	for n := len(x.nodes); n > 1; n = groups(n, fanOut) {
-		level := cut[heads](memory, groups(n, fanOut))
-		for i := range level {
-			level[i] = x.headsOf(i, len(x.levels)+1)
+	for n, stride := len(x.nodes), 1; n > 1; n, stride = groups(n, fanOut), stride*fanOut {
+		level := cut[[fanOut]uint64](memory, groups(n, fanOut))
+		level[len(level)-1] = padding()
+		for i := range n {
+			level[i/fanOut][i%fanOut] = x.nodes[i*stride].heads[0]
 		}
 		x.levels = append(x.levels, level)
 	}

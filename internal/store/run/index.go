@@ -1,14 +1,20 @@
 package run
 
 import (
+	"bytes"
 	"fmt"
+	"math/bits"
+	"sort"
 	"unsafe"
 
 	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/store/filter"
 )
 
-// index finds leaves by their fences (fences.go).
+const fanOut = 16
+
+// index finds leaves by their fences. A leaf's fence is the shortest bytes that are greater than all keys before the
+// leaf, and not greater than its first.
 //
 // Nodes and fences lie in the file, and have no checksums. So they only suggest a leaf, and the leaves confirm it.
 type index struct {
@@ -16,18 +22,16 @@ type index struct {
 	primary         bool
 	entries, leaves int
 
-	fences
-	levels [][]heads // the first leads to the nodes, and each further one to the level below
-	nodes  []node
-	filter filter.Stored
-	marks  marks
+	levels    [][][fanOut]uint64 // the first has the first head of each node, and each further one of the level below
+	nodes     []node
+	fenceEnds []uint64 // in fences, after a leading 0
+	fences    []byte
+	filter    filter.Stored
+	marks     marks
 }
 
-// node leads to some leaves.
-type node struct {
-	heads  heads
-	places [fanOut]uint64
-}
+// node has the heads of some leaves' fences, padded with ones, and their places.
+type node struct{ heads, places [fanOut]uint64 }
 
 // A place is a leaf's offset, and how many cache lines of it to prefetch.
 func placeOf(offset uint64, size int) uint64 {
@@ -38,13 +42,41 @@ func placeOf(offset uint64, size int) uint64 {
 func (x *index) place(number int) uint64 {
 	return x.nodes[uint(number)/fanOut].places[uint(number)%fanOut]
 }
+func (x *index) head(number int) uint64 {
+	return x.nodes[uint(number)/fanOut].heads[uint(number)%fanOut]
+}
+
+// compareFence orders a leaf's fence and a key, whose head is given.
+func (x *index) compareFence(number int, key []byte, head uint64) int {
+	switch own := x.head(number); {
+	case own < head:
+		return -1
+	case own > head:
+		return 1
+	}
+	return bytes.Compare(x.fences[x.fenceEnds[number]:x.fenceEnds[number+1]], key)
+}
+
+// countLess looks at all heads, so that their cache lines load together and no branch is guessed.
+func countLess(heads *[fanOut]uint64, head uint64) int {
+	var n uint64
+	for i := 0; i < fanOut; i += 4 {
+		_, a := bits.Sub64(heads[i], head, 0)
+		_, b := bits.Sub64(heads[i+1], head, 0)
+		_, c := bits.Sub64(heads[i+2], head, 0)
+		_, d := bits.Sub64(heads[i+3], head, 0)
+		n += a + b + c + d
+	}
+	return int(n)
+}
 
 // A search has three steps: nodeOf, leafOf and seek. Whoever has several searches to make gains by taking them all
 // through one step, and fetching what the next will read, before the next.
 
 func (x *index) nodeOf(key []byte) (at int) {
+	head := headOf(key)
 	for level := len(x.levels) - 1; level >= 0; level-- {
-		at = x.descend(&x.levels[level][at], at, level+1, key)
+		at = at*fanOut + max(countLess(&x.levels[level][at], head)-1, 0)
 	}
 	return at
 }
@@ -54,7 +86,19 @@ func (x *index) nodeSpan(at int) mapped.Span {
 }
 
 // leafOf returns the last leaf whose fence is not greater than key.
-func (x *index) leafOf(at int, key []byte) int { return x.descend(&x.nodes[at].heads, at, 0, key) }
+func (x *index) leafOf(at int, key []byte) int {
+	head := headOf(key)
+	next := at*fanOut + countLess(&x.nodes[at].heads, head)
+	if next < x.leaves && x.head(next) == head {
+		past := func(i int) bool { return next+i >= x.leaves || x.compareFence(next+i, key, head) > 0 }
+		span := 1
+		for !past(span - 1) {
+			next, span = next+span, span*2
+		}
+		next += sort.Search(span-1, past)
+	}
+	return next - 1
+}
 
 // locate takes the first two steps of one search.
 func (x *index) locate(key []byte) int {
@@ -76,12 +120,13 @@ func (x *index) rowSpan(number int, key []byte) mapped.Span {
 	if !x.primary || number == 0 || number == x.leaves-1 {
 		return 0
 	}
-	share, ok := x.nodes[uint(number)/fanOut].heads.share(number%fanOut, key)
-	if !ok {
+	low, high := x.head(number), x.head(number+1)
+	if low == high {
 		return 0
 	}
 	previous, end := x.place(number-1), x.place(number)>>16
 	start := min(previous>>16+(previous&0xff-1)*mapped.Line, end)
+	share := float64(headOf(key)-low) / float64(high-low)
 	guess := int(start) + int(share*float64(end-start))
 	return mapped.SpanOf(&x.run.data[max(guess-mapped.Line, 0)], x.run.rowLines+1)
 }

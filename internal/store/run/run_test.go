@@ -85,9 +85,9 @@ func TestADamagedDirectoryNeverGivesAWrongAnswer(t *testing.T) {
 	must(t, err)
 	defer f.Close()
 	x, noticed := &r.indexes[0], 0
-	fences := len(r.data) - cap(x.text)
+	fences := len(r.data) - cap(x.fences)
 	start := fences - 8*(x.leaves+1) - len(bytesOf(x.nodes)) - len(bytesOf(x.filter))
-	for at := start; at < fences+len(x.text)-8; at += 8 {
+	for at := start; at < fences+len(x.fences)-8; at += 8 {
 		was := le.Uint64(r.data[at:])
 		for _, word := range []uint64{was + 5<<40, was - 5<<40, was + 1, 0, ^was, le.Uint64(r.data[at-8:]), was} {
 			_, err = f.WriteAt(le.AppendUint64(nil, word), int64(at))

@@ -1,7 +1,6 @@
 package run
 
 import (
-	"bytes"
 	"math"
 	"math/bits"
 
@@ -54,9 +53,9 @@ func (s *Scan) skip() bool {
 	switch {
 	case ^x.marks.deadAt(s.number, s.tick) != 0:
 		return false
-	case s.reverse && (s.number == 0 || bytes.Compare(x.fence(s.number), s.far) <= 0):
+	case s.reverse && (s.number == 0 || x.compareFence(s.number, s.far, headOf(s.far)) <= 0):
 		return false
-	case !s.reverse && (s.number == x.leaves-1 || bytes.Compare(x.fence(s.number+1), s.far) >= 0):
+	case !s.reverse && (s.number == x.leaves-1 || x.compareFence(s.number+1, s.far, headOf(s.far)) >= 0):
 		return false
 	}
 	s.left, s.last = 0, false
