@@ -96,3 +96,48 @@ func TestADriverWhoseRowsEachMakeManyRoutesDoesNotPileThemUp(t *testing.T) {
 	n.expect("the query", d.states[id], protocol.QueryState{ID: id, State: protocol.Complete})
 	n.expect("rows", len(d.rows), 11)
 }
+
+func TestADriversRowThatKeepsItsJoinMakesNoReads(t *testing.T) {
+	n := newNode(t, withRules(t, `{"task": {"read": true}, "tag": {"read": true}}`))
+	n.project(0, 3)
+	n.insert("tag", 300, func(i int) []int { return []int{1, 1000 + i} })
+	d := n.connect(0)
+	d.open(`{"from": "tag", "where": {"exists": {"from": "task", "on": {"id": "task"},
+		"where": ["project", "=", {"param": "p"}]}}}`, 1)
+	n.wait(0)
+	before := n.views.Stats.TickWork
+	n.commit(n.op(row.Update, "task", 1, 1, 77))
+	n.expect("rows", len(d.rows), 3+303)
+	n.expect("work: a look from the driver, and one from each tag", n.views.Stats.TickWork-before, 1+301)
+}
+
+func TestADrivenListJoinsACrowdAndStillFollowsItsDriver(t *testing.T) {
+	n := newNode(t, withRules(t, `{"task": {"read": true}, "notice": {"read": true}}`))
+	n.project(0, 3000)
+	n.insert("task", 1, func(int) []int { return []int{5000, 2, 1} })
+	n.insert("notice", 1, func(int) []int { return []int{1, 1} })
+	d := n.connect(0)
+	d.open(`{"from": "task", "order": [["rank", "desc"]], "limit": 2,
+		"where": {"exists": {"from": "notice", "on": {"value": "project"}, "where": ["id", "=", {"param": "p"}]}}}`, 1)
+	n.wait(0)
+	before := n.views.Stats.TickWork
+	for i := range 100 {
+		n.commit(n.op(row.Update, "task", i, 1, -i))
+	}
+	n.expect("work", n.views.Stats.TickWork-before, 8)
+	n.commit(n.op(row.Update, "notice", 1, 2))
+	n.commit(n.op(row.Insert, "task", 5001, 2, 0))
+	n.expect("rows: two tasks and the notice", len(d.rows), 3)
+}
+
+func TestAMergedScanStopsLookingOnceTheOthersHaveFilledTheList(t *testing.T) {
+	n := newNode(t, withRules(t, `{"task": {"read": true}}`))
+	n.insert("task", 2000, func(i int) []int { return []int{i, 1 + i%2, i} })
+	d := n.connect(0)
+	d.open(`{"from": "task", "order": [["rank", "desc"]], "limit": 10, "where": {"and": [["project", "in", [1, 2]],
+		{"or": [["project", "<", 2], ["id", "<", {"param": "p"}]]}]}}`, 5)
+	n.wait(0)
+	if n.expect("rows", len(d.rows), 10); n.views.Stats.OpenReads > 50 {
+		t.Errorf("it read %d rows", n.views.Stats.OpenReads)
+	}
+}

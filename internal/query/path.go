@@ -22,6 +22,7 @@ type Path struct {
 	Sorted       int   // how many leading columns of the operator's order a scan follows
 	Reverse      bool
 	Rest         []*Cond // of the operator's Filter, the tests that a row can fail though the scan found it
+	Strays       bool    // a row that the scan finds and Rest admits may have other values than those of any binding
 
 	Route *Route
 	Nudge *Route // if the operator has an Anchor
@@ -260,6 +261,9 @@ func (o *Operator) setRest() {
 	for _, p := range append([]*Path{o.Own}, o.Paths...) {
 		if p != nil {
 			p.Rest = slices.DeleteFunc(slices.Clone(o.Filter), p.ensures)
+			for i, t := range p.Terms {
+				p.Strays = p.Strays || !slices.Contains(p.Prefix, i) && !slices.Contains(o.Filter, t.Cond)
+			}
 		}
 	}
 }

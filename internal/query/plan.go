@@ -44,6 +44,9 @@ type Operator struct {
 	Hidden  bool // its rows are never sent: it serves a rule, or is a driver
 	Witness bool // it serves an exists, so its first row makes the others irrelevant
 
+	// Binds are the columns of a driver from which the driven path has its values.
+	Binds []int
+
 	// Anchor is a child that must have a row for a row to pass, and whose rows each name one parent by its key. A window
 	// need not remember the rows for which it is empty, since a new child finds its parent by Path.Nudge.
 	Anchor *Operator
@@ -302,6 +305,11 @@ func (p *Plan) driven(o *Operator, sub *Query, rule bool) []*Path {
 	paths := p.ways(driver, sub.Where.conjuncts())[0]
 	if slices.ContainsFunc(paths, func(path *Path) bool { return len(path.Prefix) == 0 }) {
 		return nil
+	}
+	for _, t := range path.Terms {
+		if t.From == FromDriver {
+			driver.Binds = append(driver.Binds, t.Other)
+		}
 	}
 	path.Driver = p.finish(driver, paths, false)
 	return []*Path{path}

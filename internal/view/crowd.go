@@ -71,7 +71,7 @@ func spanColumns(op *query.Operator) (columns [2]int, ok bool) {
 		}
 	}
 	found = slices.DeleteFunc(found, func(column int) bool { return !op.MaySteer(column) })
-	if len(found) == 0 || op.Driven() {
+	if len(found) == 0 {
 		return columns, false
 	}
 	return [2]int{found[0], found[min(1, len(found)-1)]}, true
@@ -125,6 +125,10 @@ func (r *run) joinCrowds() {
 	t, w := &r.set.router, r.child(0, r.root)
 	columns, ok := spanColumns(r.root)
 	if r.futile = chained; !ok || len(r.routeHashes(w)) > crowdHashes {
+		return
+	}
+	if t.drift(r.View, w) > 0 { // some entries may be reached only by the routes of rows that a driver has lost
+		r.futile = 0
 		return
 	}
 	t.remove(r.View, w)

@@ -1,10 +1,12 @@
 package view
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
 )
 
 // A driver is the selective side of an exists, such as "my watcher rows" in "issues that I watch". Its window holds
@@ -18,7 +20,7 @@ const (
 	leastDrift = 4
 )
 
-// updateDrivers takes a window's drivers through the tick. If any changed, it returns for each path the entries that
+// updateDrivers takes a window's drivers through the tick. If their bindings changed, it returns for each path the entries that
 // its driver gained, and whether the window may have lost routes.
 func (r *run) updateDrivers(w windowID, op *query.Operator) (gained [][]entryID, rerouted bool) {
 	drift := 0
@@ -37,10 +39,15 @@ func (r *run) updateDrivers(w windowID, op *query.Operator) (gained [][]entryID,
 		}
 		drift += len(gained[i]) + lost
 	}
-	if gained == nil {
+	if drift == 0 {
 		return nil, false
 	}
-	if r.set.router.drift(r.View, w)+drift >= cmp.Or(r.budget.Drift, leastDrift)+int(r.routes)/driftShare {
+	crowding := op == r.root && r.futile == crowded
+	if crowding {
+		r.set.router.leaveCrowds(r.View)
+		r.futile = 0
+	}
+	if crowding || r.set.router.drift(r.View, w)+drift >= cmp.Or(r.budget.Drift, leastDrift)+int(r.routes)/driftShare {
 		r.register(w)
 		return gained, true
 	}
@@ -48,46 +55,64 @@ func (r *run) updateDrivers(w windowID, op *query.Operator) (gained [][]entryID,
 	return gained, false
 }
 
+// bindsAlike reports whether a driver's row has changed only in ways that are nothing to the driven window.
+func bindsAlike(driver *query.Operator, old, changed row.Row) bool {
+	return !slices.ContainsFunc(driver.Binds, func(column int) bool {
+		a, b := old.Cell(column), changed.Cell(column)
+		return !bytes.Equal(a, b) || (a == nil) != (b == nil)
+	})
+}
+
 // updateDriver keeps no order, so that a new row costs the same however many there are.
 func (r *run) updateDriver(w windowID) (gained []entryID, lost int) {
 	d := edit{list: list{window: w, op: r.operator(w)}, filter: r.filter(w)}
-	arrivals := len(r.arrivals)
+	listed, arrivals := len(r.listed), len(r.arrivals)
 	if r.sortHits(&d); len(r.left) > 0 {
 		e := r.windows[w].first
 		for r.windows[w].first, r.windows[w].last = 0, 0; e != 0; r.visited++ {
 			next := r.entries[e].next
 			if _, left := slices.BinarySearch(r.left, r.entries[e].row); left {
-				r.dropEntry(e)
-				lost++
+				r.entries[e].flags |= bound
+				r.listed = append(r.listed, e)
 			} else {
 				r.push(&d.list, e)
 			}
 			e = next
 		}
 	}
+	r.setGone(&d, listed)
+	lost = len(d.gone)
 	for _, a := range d.distinctArrivals() {
-		if r.err == nil {
-			gained = append(gained, r.addEntry(w, r.hold(d.op.Table, a.Stored)))
-			r.push(&d.list, gained[len(gained)-1])
+		if r.err != nil {
+			break
+		}
+		e := r.enter(&d, a)
+		if r.push(&d.list, e); r.entries[e].flags.has(bound) {
+			lost--
+		} else {
+			gained = append(gained, e)
 		}
 	}
+	for _, e := range d.gone {
+		r.dropEntry(e)
+	}
 	r.windows[w].flags &^= touched
-	r.arrivals = r.arrivals[:arrivals]
+	r.listed, r.arrivals = r.listed[:listed], r.arrivals[:arrivals]
 	return gained, lost
 }
 
 // updateDrivenDriver needs the order, by which a window knows the rows that its own driver brings again.
 func (r *run) updateDrivenDriver(w windowID) (gained []entryID, lost int) {
 	for e := r.windows[w].first; e != 0; e = r.entries[e].next {
-		r.entries[e].flags &^= stale // nothing shows them, so only new ones will have it
+		r.entries[e].flags |= bound
 		lost++
 	}
 	r.update(w)
 	for e := r.windows[w].first; e != 0; e = r.entries[e].next {
-		if r.entries[e].flags.has(stale) {
-			gained = append(gained, e)
-		} else {
+		if r.entries[e].flags.has(bound) {
 			lost--
+		} else {
+			gained = append(gained, e)
 		}
 	}
 	return gained, lost
@@ -100,7 +125,7 @@ func (r *run) extendRoutes(w windowID, gained [][]entryID, drift int) {
 			r.addHashes(w, r.operator(w).Paths[i], entries)
 		}
 	}
-	if hashes := r.sortedHashes(); r.err == nil && drift > 0 {
+	if hashes := r.sortedHashes(); r.err == nil {
 		// With a list, one row makes many routes, and these must not outgrow the drift.
 		r.set.router.extend(r.View, w, hashes, max(drift, len(hashes)))
 		r.checkRoutes(int(r.routes))

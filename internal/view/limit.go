@@ -221,6 +221,11 @@ func (r *run) takeHits(d *edit) {
 			d.kept = append(d.kept, e)
 		}
 	}
+	r.setGone(d, start)
+}
+
+// setGone takes the end of r.listed.
+func (r *run) setGone(d *edit, start int) {
 	d.gone = r.listed[start:]
 	slices.SortFunc(d.gone, func(a, b entryID) int { return int(r.entries[a].row) - int(r.entries[b].row) })
 }
@@ -310,6 +315,9 @@ func (r *run) enter(d *edit, a arrival) entryID {
 	e := r.addEntry(d.window, r.hold(d.op.Table, a.Stored))
 	if updated {
 		former := d.gone[i]
+		if d.op.Binds != nil && bindsAlike(d.op, r.row(former), a.Row) {
+			r.entries[e].flags |= r.entries[former].flags & bound
+		}
 		r.closeChildren(former, func(w windowID) bool {
 			return slices.ContainsFunc(r.operator(w).On, func(j query.Join) bool {
 				return !d.op.Table.Type(j.Parent).Equal(r.row(former).Cell(j.Parent), a.Row.Cell(j.Parent))

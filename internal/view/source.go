@@ -25,6 +25,10 @@ type scan struct {
 	cursor store.Cursor // nil once it has run out
 	head   store.Stored
 
+	// One of several scans stops now and then at a row that is not wanted. If the others fill the window before that
+	// row's turn, it never has to find its next.
+	lazy, unwanted bool
+
 	// Where the index gives only the start of the order, rows that tie in it are gathered and sorted.
 	ties  []store.Stored // backwards
 	ahead store.Stored   // the row that ended them
@@ -60,7 +64,7 @@ func (r *run) addScans(s *source, w windowID, p *query.Path, drivers []entryID) 
 	for i := 0; i < n && r.spend(s.op, 1); i++ {
 		s.scans = slices.Grow(s.scans, 1)[:len(s.scans)+1]
 		sc := &s.scans[len(s.scans)-1]
-		*sc = scan{path: p, ties: sc.ties[:0]}
+		*sc = scan{path: p, ties: sc.ties[:0], lazy: (n > 1 || len(s.op.Paths) > 1) && p.Sorted == len(s.op.Order)}
 		if r.setRange(s, p, cells[i*len(p.Terms):]); !p.Unique {
 			sc.cursor = r.reader.Scan(p.Index, r.low, r.high, p.Reverse)
 			r.advance(s, sc)
@@ -78,7 +82,7 @@ func (r *run) addScans(s *source, w windowID, p *query.Path, drivers []entryID) 
 }
 
 // needsRoute reports whether a scan can find rows that have not all the values of its binding.
-func (s *source) needsRoute(p *query.Path) bool { return s.loose && len(p.Prefix) < len(p.Terms) }
+func (s *source) needsRoute(p *query.Path) bool { return s.loose && p.Strays }
 
 func (r *run) wants(s *source, p *query.Path, candidate row.Row) bool {
 	r.candidate.Reset(candidate)
@@ -88,7 +92,7 @@ func (r *run) wants(s *source, p *query.Path, candidate row.Row) bool {
 
 func (r *run) next(s *source) (store.Stored, bool) {
 	for len(s.scans) > 0 && r.err == nil {
-		if !s.taken {
+		if !s.taken && !s.scans[0].unwanted {
 			head := s.scans[0].head
 			if s.taken = true; !s.merging || s.last == nil || s.op.Table.Compare(s.op.Order, head.Row, s.last) > 0 {
 				s.last = head.Row
@@ -130,11 +134,13 @@ func (r *run) advance(s *source, sc *scan) {
 }
 
 func (r *run) read(s *source, sc *scan) store.Stored {
-	for sc.cursor != nil {
+	const lazyReads = 8
+	for reads := 1; sc.cursor != nil; reads++ {
 		found, ok := sc.cursor.Next()
 		if !ok || !r.spend(s.op, 1) {
 			sc.stop()
-		} else if r.wants(s, sc.path, found.Row) {
+		} else if wanted := r.wants(s, sc.path, found.Row); wanted || sc.lazy && reads == lazyReads {
+			sc.unwanted = !wanted
 			return found
 		}
 	}

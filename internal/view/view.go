@@ -129,6 +129,7 @@ const (
 	complete  // a window
 
 	mentions            // an entry: a test of the user has looked at its row
+	bound    = shown    // an entry of a driver: the driven window has its routes and its rows
 	blind    = mentions // a window: it lacks rows that could only mention a user
 	barred   = complete // an entry: its row fails the operator's guard, and so may be hidden
 )
