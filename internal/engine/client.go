@@ -61,7 +61,7 @@ func (e *Engine) Join(a gateway.Arrival) (gateway.Group, *protocol.Error) {
 	arrival := group.Arrival{
 		Client: a.Client, User: a.User, Claims: a.Claims, Position: a.Position, Settled: a.Settled,
 		Queries: queries, Socket: a.Socket, Record: a.Record, Loaded: c.stalled,
-		Schema: a.Schema, Announced: a.Announced, Drops: &c.drops,
+		Schema: a.Schema, Announced: a.Announced, Drops: &c.drops, Serial: a.Serial,
 	}
 	if a.Resume {
 		arrival.Held, arrival.Churn = group.NewKeySet(a.Held), a.Churn

@@ -53,6 +53,7 @@ type Arrival struct {
 	Schema, Announced string
 
 	Socket group.Socket
+	Serial uint64 // higher for a socket that was accepted later
 	// Record takes a record to store behind the patches, and must not block. It is called when enough has changed.
 	Record func(*group.Record)
 	// Loaded is called once: when the first patch has been queued, the group has ended without one, or it waits for

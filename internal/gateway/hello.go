@@ -260,7 +260,7 @@ func (c *session) join(line context.Context, hello *protocol.Hello, epoch string
 		Settled: hello.Settled, Queries: hello.Queries,
 		Schema: hello.Schema, Announced: c.announced,
 		Socket: &c.socket, Record: c.recorder(record.NextFence(r.fence, time.Now())), Loaded: loaded,
-		Gone: c.socket.ctx.Done(),
+		Gone: c.socket.ctx.Done(), Serial: c.serial,
 	})
 	if refusal != nil {
 		return refusal

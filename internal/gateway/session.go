@@ -18,6 +18,7 @@ var errTokenExpired = protocol.Errorf(protocol.TokenExpired, "the token has expi
 // session is the receiving side of one socket. One goroutine at a time runs it; others touch only its socket.
 type session struct {
 	server *Server
+	serial uint64 // rises with each socket that the node accepts
 	socket socket
 	input  input
 	polled bool
@@ -42,6 +43,7 @@ type session struct {
 func newSession(s *Server, conn net.Conn, host string) *session {
 	host = host[:min(len(host), maxHostBytes)]
 	c := &session{server: s, host: unique.Make(host), share: share{budget: &s.strangerBytes}}
+	c.serial = s.accepted.Add(1)
 	c.socket.init(conn, s.outbox, !s.cfg.portable)
 	c.input.socket, c.socket.neglected = &c.socket, c.neglected
 	return c

@@ -34,6 +34,7 @@ type Group struct {
 	claims  query.Values
 	record  func(*Record)
 	drops   *Drops
+	serial  uint64 // as in an Arrival
 
 	schema, announced string // as in an Arrival
 	told              *face  // at its last patch from this hub

@@ -116,6 +116,7 @@ type Arrival struct {
 	Schema, Announced string
 
 	Socket Socket
+	Serial uint64        // higher for a socket that was accepted later
 	Record func(*Record) // takes a record to store
 	Loaded func()        // is called once: at the first patch, when the group ends, or when a view of it is parked
 	Drops  *Drops        // optional
@@ -173,7 +174,12 @@ func (h *Hub) Advance(t store.Tick) error {
 // Join starts serving a group, in place of any older socket of the same.
 func (h *Hub) Join(now time.Duration, a Arrival) (*Group, error) {
 	if older := h.groups[a.Client]; older != nil {
-		h.fail(older, protocol.Errorf(protocol.Replaced, "this group has connected again"))
+		reason := protocol.Errorf(protocol.Replaced, "this group has connected again")
+		if older.serial > a.Serial {
+			// This hello is from a socket that the client has most likely given up, so the one in use must not stop it.
+			reason = protocol.Errorf(protocol.Unavailable, "a hello on an earlier socket of this group came late")
+		}
+		h.fail(older, reason)
 	}
 	return h.join(now, a, nil)
 }
@@ -196,7 +202,7 @@ func (h *Hub) join(now time.Duration, a Arrival, moved *KeySet) (*Group, error) 
 	}
 	g.era, g.schema, g.announced, g.news.schema = h.era, a.Schema, a.Announced, true
 	h.era.groups++
-	g.replica.churn, g.drops = a.Churn, a.Drops
+	g.replica.churn, g.drops, g.serial = a.Churn, a.Drops, a.Serial
 	u.groups++
 	h.groups[a.Client] = g
 	h.Stats.Groups++

@@ -48,7 +48,7 @@ func (h *Hub) pack(g *Group) *Move {
 	m := &Move{churn: g.replica.churn, record: g.clock.record, recordsPaid: g.recordsPaid, arrival: Arrival{
 		Client: g.client, User: g.user.name, Claims: g.claims, Position: g.position,
 		Socket: g.socket, Record: g.record, Loaded: func() {}, Schema: g.schema, Announced: g.announced,
-		Drops: g.drops,
+		Drops: g.drops, Serial: g.serial,
 	}}
 	m.arrival.Queries = append(h.Queries(g), g.sleepers()...)
 	for _, s := range g.closed {

@@ -316,6 +316,35 @@ test("a patch that was damaged on the way is not applied, and the client syncs a
   await expect.poll(() => [...seen]).toEqual(["bad_patch", "true"]);
 });
 
+test("a hello that the network held up until its client had connected again does not stop that client", async () => {
+  let holding = false;
+  let deliver: (() => void) | undefined;
+  class HeldUp extends WebSocket {
+    #held = false;
+    override send(frame: string) {
+      if (!holding) return super.send(frame);
+      [holding, this.#held] = [false, true];
+      deliver = () => super.send(frame);
+    }
+    override close() {
+      if (!this.#held) super.close();
+    }
+  }
+  const client = connect({ WebSocket: HeldUp });
+  const reconnect = () => [true, false].forEach(client.setOffline);
+  await client.fetch(q.person.limit(1));
+  holding = true;
+  reconnect();
+  await expect.poll(() => deliver).toBeDefined();
+  reconnect();
+  await expect.poll(() => client.status.current.connection).toBe("online");
+  const states: string[] = [];
+  client.status.subscribe(({ connection }) => connection !== states.at(-1) && states.push(connection));
+  deliver!();
+  await expect.poll(() => states).toContain("connecting");
+  expect(await client.update("issue", { id: 601, title: "after" }).outcome).toEqual({ status: "saved" });
+});
+
 test("after a restore that loses the ledger, pending writes go to a new group", async () => {
   const client = connect({ user: 77, token: tokenFor(77) });
   const witness = connect();
