@@ -2,12 +2,12 @@
 //
 //     node scripts/shake.mjs npm test
 //
-// It needs Linux. It also sets LEVADA_SHAKE, for packages/testing/shake.ts.
+// It needs Linux. LEVADA_SHAKE says how many are frozen at once. It is passed on, for packages/testing/shake.ts.
 import { spawn } from "node:child_process";
 import { readFileSync, readdirSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
-const AT_ONCE = 4;
+const AT_ONCE = Number(process.env.LEVADA_SHAKE ?? 12);
 
 function descendants(pid) {
   try {
@@ -28,18 +28,29 @@ function signal(pid, name) {
 }
 
 const [command, ...args] = process.argv.slice(2);
-const child = spawn(command, args, { stdio: "inherit", env: { ...process.env, LEVADA_SHAKE: "1" } });
+const child = spawn(command, args, { stdio: "inherit", env: { ...process.env, LEVADA_SHAKE: `${AT_ONCE}` } });
 let running = true;
 child.on("exit", (code) => ([running, process.exitCode] = [false, code ?? 1]));
 for (const name of ["SIGINT", "SIGTERM"]) process.on(name, () => child.kill(name));
 
+const frozen = new Set();
+
+/** Most of the processes run at any time, however few there are. */
 async function shake() {
   while (running) {
-    const all = descendants(child.pid);
-    const pid = all[Math.floor(Math.random() * all.length)];
-    if (pid) signal(pid, "SIGSTOP");
-    await sleep(Math.random() < 0.1 ? Math.random() * 1500 : Math.random() * 200);
-    if (pid) signal(pid, "SIGCONT");
+    const free = descendants(child.pid).filter((pid) => !frozen.has(pid));
+    const pause = sleep(Math.random() * (Math.random() < 0.1 ? 1500 : 200));
+    if (free.length > 3 * frozen.size) await freeze(free[Math.floor(Math.random() * free.length)], pause);
+    await pause;
   }
 }
+
+async function freeze(pid, until) {
+  frozen.add(pid);
+  signal(pid, "SIGSTOP");
+  await until;
+  signal(pid, "SIGCONT");
+  frozen.delete(pid);
+}
+
 await Promise.all(Array.from({ length: AT_ONCE }, shake));

@@ -28,7 +28,7 @@ function failuresOf(module: TestModule): Failure[] {
 function describe({ name, error, clues = [] }: Failure): string[] {
   const [first, ...more] = error.message.split("\n").filter((line) => line.trim());
   const places = error.stacks?.map(({ file, line }) => `${file.split("/").at(-1)}:${line}`) ?? [];
-  const compared = ["expected", "actual"].filter((side) => error["actual"] !== undefined && side in error);
+  const compared = ["expected", "actual"].filter((side) => String(error[side]) !== "undefined");
   return [
     name,
     `${first} (${places.slice(0, 4).join(" < ")})`,
