@@ -23,6 +23,8 @@ func slacken() {
 	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
 }
 
+const gatherRest = 4
+
 // gatherHeap has the kernel put Go's heap in huge pages. Each group, view and socket that a commit reaches lies in a
 // page of its own, and in a virtual machine finding a small page takes longer than reading from it.
 //
@@ -38,7 +40,11 @@ func gatherHeap() {
 	for at := (start + mapped.HugePage - 1) &^ (mapped.HugePage - 1); at+mapped.HugePage <= end; at += mapped.HugePage {
 		_, _, errno := unix.Syscall(unix.SYS_MINCORE, at, mapped.HugePage, uintptr(unsafe.Pointer(&resident[0])))
 		if errno == 0 && bytes.Count(resident, []byte{0}) <= len(resident)/16 {
+			began := time.Now()
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, mapped.HugePage, unix.MADV_COLLAPSE) // without it, only slower
+			if took := time.Since(began); took > time.Millisecond {
+				time.Sleep(gatherRest * took) // meanwhile it had a core, and page faults waited
+			}
 		}
 	}
 }

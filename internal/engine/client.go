@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ type client struct {
 	gone       <-chan struct{}
 	stalled    func() // gives up the turn to load
 	unbilled   time.Duration
+	heavy      bool // its user was beyond its own share when it was last billed
 	impatience *time.Timer
 	unheard    atomic.Int64 // the weight of its requests
 	drops      group.Drops
@@ -98,27 +100,33 @@ func (c *client) moveTo(to *loop) {
 	c.crew.moves.Add(1)
 }
 
-// paced runs a compilation, and then waits if the user has spent too long on them. Meanwhile its socket is not read.
-// It reports false if the socket closed or the run ended first.
+// paced runs a compilation. If that is large, or the user has spent too long on them, it first waits in line, and
+// meanwhile its socket is not read. It reports false if the socket closed or the run ended first.
 func (c *client) paced(large bool, compile func() (weight int)) bool {
-	if large && c.impatience == nil {
-		c.impatience = time.AfterFunc(turnForLarge, c.stalled)
+	pacer, inLine := &c.crew.pacer, large || c.heavy
+	if inLine {
+		if c.impatience == nil {
+			c.impatience = time.AfterFunc(turnInLine, c.stalled)
+		}
+		place := pacer.enter(c.user)
+		defer pacer.leave(place)
+		select {
+		case <-place.called:
+		case <-c.gone:
+			return false
+		case <-c.crew.ending:
+			return false
+		}
+		if c.heavy {
+			runtime.Gosched() // or the line would hand one core on, for as long as Go lets a goroutine keep it
+		}
 	}
-	if c.unbilled += c.crew.pacer.run(large, compile); c.unbilled < compileLot {
-		return true
+	began := time.Now()
+	most := time.Duration(compile()) * timeForWeight
+	if c.unbilled += min(time.Since(began), most); inLine || c.unbilled >= compileLot {
+		c.heavy, c.unbilled = pacer.bill(time.Now(), c.user, c.unbilled), 0
 	}
-	wait := c.crew.pacer.bill(time.Now(), c.user, c.unbilled)
-	if c.unbilled = 0; wait <= 0 {
-		return true
-	}
-	c.stalled()
-	select {
-	case <-time.After(wait):
-		return true
-	case <-c.gone:
-	case <-c.crew.ending:
-	}
-	return false
+	return true
 }
 
 func (c *client) compile(compiler *query.Compiler, queries []protocol.Query) (compiled []group.Query, ok bool) {

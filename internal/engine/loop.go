@@ -54,10 +54,7 @@ type loop struct {
 	workers   sync.WaitGroup
 	tickCount int64
 
-	scoutAt, moveAt time.Duration
-
-	indebted              *view.Opening // that the worker for users in debt has
-	indebtedAt, restUntil time.Duration // when that began, and when the worker's rest ends
+	dispatched, scoutAt, moveAt time.Duration
 }
 
 func startLoop(c *crew, s *stage, first store.Tick) *loop {
@@ -118,8 +115,8 @@ func (l *loop) run() {
 	err := l.serve()
 	close(l.stopping)
 	l.hub.Shutdown(errStopped)
-	for _, p := range l.pools {
-		close(p.work)
+	for kind := range l.pools {
+		close(l.pools[kind].work)
 	}
 	l.workers.Wait()
 	if err != nil {

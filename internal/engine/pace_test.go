@@ -7,28 +7,65 @@ import (
 	"time"
 )
 
-// sustain has users compile for a minute, each as soon as it may, and returns the share of a core that they got.
-func sustain(p *pacer, start time.Time, users int) float64 {
-	const length, piece = time.Minute, 5 * time.Millisecond
-	next, pieces := make([]time.Duration, users), 0
-	for ; slices.Min(next) < length; pieces++ {
-		i := slices.Index(next, slices.Min(next))
-		next[i] += piece + max(0, p.bill(start.Add(next[i]), fmt.Sprint(i), piece))
+// compileFor runs a pacer's line on a clock of its own, with each user asking again as soon as it has been served. It
+// returns the share of a core that they got.
+func compileFor(p *pacer, start time.Time, length time.Duration, users int) float64 {
+	const piece = 2 * time.Millisecond
+	for user := range users {
+		p.line = append(p.line, &place{fmt.Sprint(user), make(chan struct{})})
 	}
-	return float64(pieces) * float64(piece) / float64(length)
+	var spent time.Duration
+	for now := start; now.Before(start.Add(length)); p.running = nil {
+		if now = now.Add(p.call(now)); p.running != nil {
+			now, spent = now.Add(piece), spent+piece
+			p.bill(now, p.running.user, piece)
+			p.line = append(p.line, &place{p.running.user, make(chan struct{})})
+		}
+	}
+	return float64(spent) / float64(length)
 }
 
 func TestUsersWhoCompileMuchShareALittleOfACore(t *testing.T) {
-	for users, most := range map[int]float64{1: 0.14, 100: 0.7} {
-		p, start := new(pacer), time.Now()
-		if got := sustain(p, start, users); got > most || got < most/2 {
+	for users, most := range map[int]float64{1: 0.13, 200: 0.24} {
+		p, start := new(pacer), time.Unix(1, 0)
+		if got := compileFor(p, start, time.Minute, users); got > most || got < most/2 {
 			t.Errorf("%d users got %.3f cores", users, got)
-		}
-		if wait := p.bill(start.Add(time.Minute), "modest", 20*time.Millisecond); wait > 0 {
-			t.Errorf("beside %d of them, another waits %v", users, wait)
 		}
 		if p.bill(start.Add(time.Hour), "modest", 0); len(p.paid) != 1 {
 			t.Errorf("%d users are remembered", len(p.paid))
 		}
+	}
+}
+
+func TestWhoeverOwesLeastCompilesFirst(t *testing.T) {
+	p, now := new(pacer), time.Unix(1, 0)
+	for _, user := range []struct {
+		name  string
+		spent time.Duration
+	}{{"greedy", time.Second}, {"heavy", 2 * userBurst / userShare}, {"modest", time.Millisecond}} {
+		p.bill(now, user.name, user.spent)
+		p.line = append(p.line, &place{user.name, make(chan struct{})})
+	}
+	var order []string
+	for ; len(p.line) > 0; p.running = nil {
+		if rest := p.call(now); rest > 0 {
+			now, order = now.Add(rest), append(order, "rest")
+		} else {
+			order = append(order, p.running.user)
+		}
+	}
+	if want := []string{"modest", "rest", "heavy", "greedy"}; !slices.Equal(order, want) {
+		t.Errorf("the order was %v", order)
+	}
+}
+
+func TestOneCompilesAtATimeAndOneWhoLeavesHoldsUpNobody(t *testing.T) {
+	p := new(pacer)
+	first, gone, last := p.enter("a"), p.enter("b"), p.enter("c")
+	if p.leave(gone); !closed(first.called) || closed(last.called) {
+		t.Fatal("only the first should have been called")
+	}
+	if p.leave(first); !closed(last.called) || closed(gone.called) {
+		t.Error("the last should have been called next")
 	}
 }

@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"runtime"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/group"
@@ -13,42 +15,57 @@ const (
 	// tick, but have more to catch up with, and keep ticks waiting while they join.
 	openingsAhead = 64
 
-	// After each opening, the worker for users in debt rests for so many times as long. If it finds none, it takes a
-	// nap, since looking goes through all users who have parked views.
+	// The workers for users who stand out, and for those in debt, rest for so many times as long as they have worked.
+	// They may put off some of it, so that one heavy user now and then does not wait.
 	restFactor  = 4
+	restAhead   = time.Second
 	longestRest = 10 * time.Second
-	nap         = 10 * time.Millisecond
 )
 
 // pool is the workers of one kind.
 type pool struct {
-	work chan *view.Opening
-	out  int
+	work   chan *view.Opening
+	out    int
+	worked atomic.Int64  // since the loop last looked, without the pauses
+	rested time.Duration // when it will have had all the rest that it has earned
 }
 
+func (p *pool) restLeft(now time.Duration) time.Duration { return p.rested - restAhead - now }
+
 func (l *loop) startWorkers() {
-	workers := [...]int{group.Quick: openers(), group.Costly: costlyOpeners(), group.Indebted: 1}
-	places := workers
+	workers := [...]int{group.Quick: openers(), group.Costly: costlyOpeners(), group.Heavy: 1, group.Indebted: 1}
+	places, all := workers, 0
 	places[group.Quick] *= openingsAhead
-	l.opened = make(chan *view.Opening, places[group.Quick]+places[group.Costly]+places[group.Indebted])
+	for _, n := range places {
+		all += n
+	}
+	l.opened = make(chan *view.Opening, all)
 	for kind, n := range workers {
-		work := make(chan *view.Opening, places[kind])
-		l.pools[kind].work = work
+		l.pools[kind].work = make(chan *view.Opening, places[kind])
 		for range n {
-			l.workers.Go(func() { l.open(work) })
+			l.workers.Go(func() { l.open(group.Worker(kind)) })
 		}
 	}
 }
 
-func (l *loop) open(work <-chan *view.Opening) {
+// open is a worker. Go has no priorities, and lets a goroutine keep its core for 10 to 20 ms while others wait, so all
+// but the quick ones keep going to the back of the queue.
+func (l *loop) open(kind group.Worker) {
 	debug.SetPanicOnFault(true)
-	opener := view.NewOpener(l.budget.View)
-	for o := range work {
+	p, opener := &l.pools[kind], view.NewOpener(l.budget.View)
+	var began time.Duration
+	count := func() { p.worked.Add(int64(l.now() - began)) }
+	if kind != group.Quick {
+		opener.PauseWith(func() { count(); runtime.Gosched(); began = l.now() })
+	}
+	for o := range p.work {
 		if l.stopped() {
 			o.Abandon()
 			continue
 		}
+		began = l.now()
 		opener.Open(o)
+		count()
 		l.opened <- o
 	}
 }
@@ -61,45 +78,36 @@ func (l *loop) join(first *view.Opening) error {
 	defer clear(l.batch)
 	err := l.hub.Opened(l.batch)
 	for _, o := range l.batch {
-		switch {
-		case o == l.indebted:
-			l.pools[group.Indebted].out--
-			l.indebted, l.restUntil = nil, l.now()+min(restFactor*(l.now()-l.indebtedAt), longestRest)
-		case o.Thorough:
-			l.pools[group.Costly].out--
-		default:
-			l.pools[group.Quick].out--
+		p := &l.pools[o.Worker]
+		if p.out--; group.Worker(o.Worker) >= group.Heavy {
+			p.rested = max(p.rested, l.now()) + min(restFactor*time.Duration(p.worked.Swap(0)), longestRest)
 		}
 	}
 	return err
 }
 
 func (l *loop) dispatch() {
-	for kind := range group.Indebted {
-		for l.give(kind) != nil {
+	now := l.now()
+	l.dispatched = now
+	for kind := range group.Workers {
+		for p := &l.pools[kind]; p.out < cap(p.work) && p.restLeft(now) <= 0; p.out++ {
+			o := l.hub.NextOpening(kind)
+			if o == nil {
+				break
+			}
+			p.work <- o
 		}
-	}
-	if l.hub.Stats.Parked > 0 && l.indebted == nil && l.now() >= l.restUntil {
-		l.indebted, l.indebtedAt, l.restUntil = l.give(group.Indebted), l.now(), l.now()+nap
 	}
 	l.opening.Store(l.hub.Stats.Opening - l.hub.Stats.Parked)
 }
 
-// give hands a pool its next opening, if there is one and it has room.
-func (l *loop) give(kind group.Worker) (o *view.Opening) {
-	if p := &l.pools[kind]; p.out < cap(p.work) {
-		if o = l.hub.NextOpening(kind); o != nil {
-			p.out++
-			p.work <- o
-		}
-	}
-	return o
-}
-
 // restLeft returns how long the loop may sleep for the sake of parked views.
 func (l *loop) restLeft() time.Duration {
-	if l.hub.Stats.Parked == 0 || l.indebted != nil {
-		return time.Hour
+	least := time.Hour
+	for kind := range l.pools {
+		if p := &l.pools[kind]; l.hub.Stats.Parked > 0 && p.restLeft(l.dispatched) > 0 {
+			least = min(least, p.restLeft(l.now()))
+		}
 	}
-	return l.restUntil - l.now()
+	return least
 }

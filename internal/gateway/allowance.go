@@ -129,6 +129,9 @@ func newBytePool() *pool {
 	return &pool{ownCost: ownCost, ownBurst: ownCost << 20, cost: time.Second / (4 << 20)}
 }
 
+// Only bad hellos use this one up, so it can be smaller.
+func newSkimPool() *pool { return &pool{cost: time.Second / (1 << 20)} }
+
 // Each write is a commit that every node must follow, even if it is rejected. So users who write much have together
 // what one of them may have alone. A client that has been offline can send all that it has without the pool.
 func newWritePool(l Limits) *pool {

@@ -76,8 +76,8 @@ func (c *session) readPayload(text []byte, header ws.Header) ([]byte, error) {
 			return nil, c.explain(err)
 		}
 		ws.Cipher(text[len(text)-n:], header.Mask, len(text)-n-start)
-		if len(text) >= smallMessageBytes && !c.greeting.looked {
-			if err := c.lookForToken(text); err != nil {
+		if len(text) >= messageUnit && !c.greeting.looked {
+			if err := c.lookForToken(text, false); err != nil {
 				return nil, err
 			}
 		}

@@ -67,7 +67,7 @@ func New(cfg Config) *Server {
 		roster: newRoster(cfg.Limits),
 		epochs: newEpochCheck(cfg),
 
-		sharedBytes: newBytePool(), sharedWrites: newWritePool(cfg.Limits), skimmed: newBytePool(),
+		sharedBytes: newBytePool(), sharedWrites: newWritePool(cfg.Limits), skimmed: newSkimPool(),
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.outbox = newOutbox(cfg, paceLoopback, &s.counters)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"encoding/json"
+	"io"
 
 	"github.com/gobwas/ws"
 
@@ -37,15 +38,21 @@ func (g *greeting) allows(frame ws.Header) bool {
 	return g.frames <= shortFrames
 }
 
-// lookForToken takes the start of a hello.
-func (c *session) lookForToken(text []byte) error {
-	c.greeting.looked = true
-	if token := earlyToken(text); token != "" {
+// lookForToken takes the start of a hello, and is given more of it for as long as that may yet hold an early token.
+func (c *session) lookForToken(text []byte, whole bool) error {
+	token, cut := earlyToken(text)
+	if c.greeting.looked = whole || !cut; token != "" {
 		return c.authenticate(token, len(text))
-	} else if c.server.skimmed.charge(0, false) > 0 {
-		return errSkimmedEnough
+	} else if c.greeting.looked && c.server.skimmed.charge(0, false) > 0 {
+		return c.keepWaiting()
 	}
 	return nil
+}
+
+// keepWaiting is slow to say no, so that whoever would try again at once needs a further connection for that.
+func (c *session) keepWaiting() error {
+	c.input.rest(c.server.cfg.patience.stranger / 2)
+	return errSkimmedEnough
 }
 
 // payForHello comes before any of it is decoded. A short one costs less than its connection did.
@@ -55,7 +62,7 @@ func (c *session) payForHello(text []byte) error {
 		return nil
 	}
 	if !c.greeting.looked {
-		if err := c.lookForToken(text); err != nil {
+		if err := c.lookForToken(text, true); err != nil {
 			return err
 		}
 	}
@@ -63,7 +70,7 @@ func (c *session) payForHello(text []byte) error {
 		return c.chargeHello(len(text))
 	}
 	if c.server.skimmed.charge(len(text), false) > 0 {
-		return errSkimmedEnough
+		return c.keepWaiting()
 	}
 	c.greeting.skimmed = int32(len(text))
 	return nil
@@ -83,7 +90,8 @@ func (c *session) chargeHello(length int) error {
 }
 
 // earlyToken returns the token of a hello if it is among the first few fields, and none before it is nested.
-func earlyToken(text []byte) string {
+// Otherwise it reports whether the text was too short to tell.
+func earlyToken(text []byte) (token string, cut bool) {
 	const fields = 8
 	d := json.NewDecoder(bytes.NewReader(text[:min(len(text), earlyBytes)]))
 	_, err := d.Token()
@@ -95,8 +103,8 @@ func earlyToken(text []byte) string {
 		if _, nested := value.(json.Delim); nested {
 			break
 		} else if token, ok := value.(string); ok && name == "token" {
-			return token
+			return token, false
 		}
 	}
-	return ""
+	return "", len(text) < earlyBytes && (err == io.EOF || err == io.ErrUnexpectedEOF)
 }

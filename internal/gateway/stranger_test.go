@@ -42,8 +42,21 @@ func TestALongHelloWithABadTokenIsRefusedUnread(t *testing.T) {
 	hello := helloOfSize(1, 1<<20)
 	hello.Token = "forged"
 	p := newRig(t).dial()
-	p.sendBytes(frameOf(hello)[:2*smallMessageBytes])
+	p.sendBytes(frameOf(hello)[:messageUnit+ws.MaxHeaderSize])
 	p.expectError(protocol.Unauthorized)
+}
+
+func TestAHelloThatHidesItsTokenIsKnownByItsFirstBytes(t *testing.T) {
+	for start, want := range map[string]bool{
+		`{"type": "hello", "queries": [{"id": 1`: false,
+		`{"type": "hello", "token": "eyJhb`:      true,
+		`{"type": "hello", "protocol": 1`:        true,
+		`{"type": "hello", 7`:                    false,
+	} {
+		if token, cut := earlyToken([]byte(start)); token != "" || cut != want {
+			t.Errorf("%s: the token is %q, and more is needed: %v", start, token, cut)
+		}
+	}
 }
 
 func TestAStrangerCannotPingWithoutEnd(t *testing.T) {
@@ -66,7 +79,7 @@ func TestOnlyATokenNearTheStartIsFoundEarly(t *testing.T) {
 		`{` + padding + `, "token": "t"}`:                                 "",
 		`{` + strings.Repeat(`"a": 1, `, 100) + `"token": "t"}`:           "",
 	} {
-		if got := earlyToken([]byte(text)); got != want {
+		if got, _ := earlyToken([]byte(text)); got != want {
 			t.Errorf("%.50s: %q", text, got)
 		}
 	}

@@ -1,19 +1,24 @@
 package group
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 const (
 	largeView = 2048
 	// attachTime is about eight times what each row or window of a view costs the loop for one more group: to count it,
 	// send it, record it and let it go.
-	attachTime = 2 * time.Microsecond
+	attachTime  = 2 * time.Microsecond
+	attachAhead = 50 * time.Millisecond // so that one heavy user now and then does not wait
 )
 
-// attachments is the subscriptions of users in debt that wait to be given the rows of a large view. Nobody reads those
-// from the copy if the view is open already, so nothing else would slow a user who asks for them again and again.
+// attachments is the subscriptions that wait to be given the rows of a large view, since their users stand out. Nobody
+// reads those from the copy if the view is open already, so nothing else would slow a user who asks again and again.
 type attachments struct {
 	waiting []*subscription
-	next    time.Duration
+	paid    time.Duration
 	serving *subscription
 }
 
@@ -24,8 +29,8 @@ func (h *Hub) mayAttach(s *subscription) bool {
 	case size < largeView || s.attached():
 		return true
 	case s == a.serving:
-		a.next = h.now + time.Duration(size)*attachTime
-	case h.indebted(s.group.user):
+		a.paid = max(a.paid, h.now) + time.Duration(size)*attachTime
+	case h.standsOut(s.group.user):
 		if !s.deferred {
 			s.deferred, a.waiting = true, append(a.waiting, s)
 			s.group.giveUpTurn()
@@ -37,15 +42,22 @@ func (h *Hub) mayAttach(s *subscription) bool {
 	return true
 }
 
+// attachDeferred serves whoever owes least.
 func (h *Hub) attachDeferred() {
 	a := &h.attachments
-	for len(a.waiting) > 0 && (h.now >= a.next || a.waiting[0].ended) {
-		a.serving, a.waiting[0], a.waiting = a.waiting[0], nil, a.waiting[1:]
+	if h.now >= a.paid-attachAhead {
+		a.waiting = slices.DeleteFunc(a.waiting, func(s *subscription) bool { return s.ended })
+	}
+	for len(a.waiting) > 0 && h.now >= a.paid-attachAhead {
+		a.serving = slices.MinFunc(a.waiting, func(s, other *subscription) int {
+			return cmp.Compare(h.owesReads(s.group.user), h.owesReads(other.group.user))
+		})
+		a.waiting = slices.DeleteFunc(a.waiting, func(s *subscription) bool { return s == a.serving })
 		if a.serving.deferred = false; !a.serving.ended {
 			h.resolve(a.serving)
 		}
 	}
 	if a.serving = nil; len(a.waiting) > 0 {
-		h.alarm(a.waiting[0].group, a.next) // so that Flush is called then
+		h.alarm(a.waiting[0].group, a.paid-attachAhead) // so that Flush is called then
 	}
 }

@@ -3,6 +3,7 @@ package group
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -10,8 +11,8 @@ import (
 )
 
 // Views wait to be opened in lanes: first those for which a group is held, then those of connected clients, then those
-// of arriving ones. Those that turn out to be costly, or whose user has read too much, are parked with that user for
-// workers apart, which serve whoever owes least. So a user's costly queries delay only its own.
+// of arriving ones. Those that turn out to be costly, or whose user stands out by what it has read, are parked with
+// that user for workers apart, which serve whoever owes least. So a user's costly queries delay only its own.
 type lane uint8
 
 const (
@@ -30,38 +31,47 @@ type openings struct {
 // Worker is a kind of goroutine that opens views.
 type Worker uint8
 
-// The workers. The caller lets the last rest, since all users who are in debt share it.
+// The workers. All but the first open parked views: of ordinary users, of those who stand out, and of those in debt.
+// The caller lets the last two rest, so that such users together have only a part of a core, however many they are.
 const (
 	Quick Worker = iota
 	Costly
+	Heavy
 	Indebted
 	Workers
 )
 
-const sweepEvery = 1024
+const (
+	sweepEvery = 1024
+	// parkedReads is what a parked view is expected to read, so that one who asks for little goes first.
+	parkedReads = 4096
+)
 
 func (h *Hub) enqueue(sh *shared, l lane) {
 	h.lanes[l] = append(h.lanes[l], sh)
 	h.Stats.Opening++
 }
 
-// sponsor returns the user that a view is opened for. It is in debt only if all the view's users are, so nobody can
-// hold up another's view by asking for it too.
+// sponsor returns the user that a view is opened for. It stands out only if all the view's users do, and then owes
+// least of them, so nobody can hold up another's view by asking for it too.
 func (h *Hub) sponsor(sh *shared) (u *user) {
-	for i := len(sh.uses) - 1; i >= 0 && (u == nil || h.indebted(u)); i-- {
-		u = sh.uses[i].by.group.user
+	for i := len(sh.uses) - 1; i >= 0 && (u == nil || h.standsOut(u)); i-- {
+		if other := sh.uses[i].by.group.user; u == nil || h.owesReads(other) < h.owesReads(u) {
+			u = other
+		}
 	}
 	return u
 }
 
 func (h *Hub) park(sh *shared) {
 	u := h.sponsor(sh)
-	if len(u.parked) == 0 {
+	if u.waiting == 0 {
 		h.debtors = append(h.debtors, u)
 	} else if len(u.parked)%sweepEvery == 0 {
-		u.parked = slices.DeleteFunc(u.parked, func(sh *shared) bool { return !sh.parked })
+		u.parked = slices.DeleteFunc(u.parked, func(sh *shared) bool { return sh.parked != u })
 	}
-	u.parked, sh.parked = append(u.parked, sh), true
+	u.parked, sh.parked = append(u.parked, sh), u
+	h.addWaiting(u, 1)
 	h.Stats.Opening++
 	h.Stats.Parked++
 	for _, use := range sh.uses {
@@ -79,10 +89,15 @@ func (g *Group) giveUpTurn() {
 
 // unpark leaves the view in its user's list, where it is passed over.
 func (h *Hub) unpark(sh *shared) {
-	if sh.parked {
-		sh.parked = false
-		h.Stats.Opening--
-		h.Stats.Parked--
+	u := sh.parked
+	if u == nil {
+		return
+	}
+	sh.parked = nil
+	h.Stats.Opening--
+	h.Stats.Parked--
+	if h.addWaiting(u, -1); u.waiting == 0 {
+		u.parked, h.debtors = nil, slices.DeleteFunc(h.debtors, func(other *user) bool { return other == u })
 	}
 }
 
@@ -93,14 +108,18 @@ func (h *Hub) NextOpening(w Worker) *view.Opening {
 	if w == Quick {
 		sh = h.nextInLane()
 	} else {
-		sh = h.nextParked(w == Indebted)
+		sh = h.nextParked(w)
 	}
 	if sh == nil {
 		return nil
 	}
 	h.Stats.Opening++
-	o := h.views.Begin(sh.form)
-	if o.Owner, o.Thorough = sh, w != Quick; w == Costly {
+	o, u := h.views.Begin(sh.form), h.sponsor(sh)
+	o.Owner, o.Payer, o.Worker, o.Thorough = sh, u, uint8(w), w != Quick
+	if u.openings++; w == Quick { // many are handed out before the first is billed
+		u.readsLeft.Store(int64(h.quickBurst() - h.owesReads(u)))
+		o.ReadsLeft = &u.readsLeft
+	} else if w != Indebted {
 		o.MostReads = h.readBurst() // or the others who are not in debt would wait for one user's whole budget
 	}
 	return o
@@ -113,7 +132,7 @@ func (h *Hub) nextInLane() *shared {
 			h.lanes[l][0], h.lanes[l] = nil, h.lanes[l][1:]
 			switch h.Stats.Opening--; {
 			case len(sh.uses) == 0:
-			case sh.costly || h.indebted(h.sponsor(sh)):
+			case sh.costly || h.standsOut(h.sponsor(sh)):
 				h.park(sh)
 			default:
 				return sh
@@ -123,31 +142,29 @@ func (h *Hub) nextInLane() *shared {
 	return nil
 }
 
-func (h *Hub) nextParked(indebted bool) *shared {
+// nextParked serves whoever owes least, of the users that the worker is for.
+func (h *Hub) nextParked(w Worker) *shared {
+	if len(h.debtors) == 0 {
+		return nil
+	}
+	most := [Workers]int{Quick: -1, Costly: h.quickBurst(), Heavy: h.readBurst(), Indebted: math.MaxInt}
+	next, least := -1, math.MaxInt
+	for i, u := range h.debtors {
+		owed := u.reads.owed
+		if asked := owed + u.waiting*parkedReads; owed > most[w-1] && owed <= most[w] && asked < least {
+			next, least = i, asked
+		}
+	}
+	if next < 0 {
+		return nil
+	}
+	u := h.debtors[next]
+	h.debtors = append(slices.Delete(h.debtors, next, next+1), u) // behind those who owe the same
 	for {
-		var u *user
-		for _, other := range h.debtors {
-			if h.indebted(other) == indebted && (u == nil || h.owesReads(other) < h.owesReads(u)) {
-				u = other
-			}
-		}
-		if u == nil {
-			return nil
-		}
-		var found *shared
-		for found == nil && len(u.parked) > 0 {
-			if u.parked[0].parked {
-				found = u.parked[0]
-			}
-			u.parked[0], u.parked = nil, u.parked[1:]
-		}
-		// Among those who owe the same, it goes to the back.
-		if h.debtors = slices.DeleteFunc(h.debtors, func(other *user) bool { return other == u }); len(u.parked) > 0 {
-			h.debtors = append(h.debtors, u)
-		}
-		if found != nil {
-			h.unpark(found)
-			return found
+		sh := u.parked[0]
+		if u.parked[0], u.parked = nil, u.parked[1:]; sh.parked == u {
+			h.unpark(sh)
+			return sh
 		}
 	}
 }

@@ -26,6 +26,7 @@ type shared struct {
 
 	common *common // if it is a common view
 	still  *still  // if a frozen group counts its rows as they are now
+	parked *user   // with whom, if it is
 
 	fact     query.Fact // of a gate
 	revision uint32     // counts its changes
@@ -34,15 +35,13 @@ type shared struct {
 	size int // of the view, when it was last taken note of
 
 	overworkedAt time.Duration
-	overworked   int // times in a row
+	billed       int // lots of work
 
-	billed int // lots of work
-
-	gate      bool
-	unrouted  bool
-	costly    bool // a quick attempt to open it was not enough
-	parked    bool
-	unsettled bool
+	overworked uint8 // times in a row
+	gate       bool
+	unrouted   bool
+	costly     bool // a quick attempt to open it was not enough
+	unsettled  bool
 }
 
 // use ties a subscription to a shared view.
@@ -76,9 +75,9 @@ func (h *Hub) acquire(u *use, s *subscription, form query.Form, gate bool) {
 		default:
 			h.enqueue(sh, connectedLane)
 		}
-	} else if sh.parked && h.indebted(s.group.user) {
+	} else if sh.parked != nil && h.indebted(s.group.user) {
 		s.group.giveUpTurn()
-	} else if sh.parked { // the user that it waits with may be in debt
+	} else if sh.parked != nil { // the user that it waits with may be in debt
 		h.unpark(sh)
 		h.enqueue(sh, connectedLane)
 	}
@@ -140,18 +139,20 @@ func (h *Hub) Opened(openings []*view.Opening) error {
 	}
 	for _, o := range openings {
 		sh := o.Owner.(*shared)
+		if o.Thorough && errors.Is(o.Err, view.ErrCostly) { // only the worker for debtors can tell more
+			o.Reads = max(o.Reads, 2*o.MostReads)
+		} else if errors.Is(o.Err, view.ErrSetAside) { // it cannot even catch up
+			o.Err = view.ErrOverworked
+		}
+		payer := o.Payer.(*user) // even if it has left, or hanging up would be free
+		h.addReads(payer, o.Reads)
+		payer.openings--
 		if h.Stats.Opening--; len(sh.uses) == 0 {
 			if o.View != nil {
 				h.views.Drop(o.View)
 			}
 			continue
 		}
-		if o.Thorough && errors.Is(o.Err, view.ErrCostly) { // only the worker for debtors can tell more
-			o.Reads = max(o.Reads, 2*o.MostReads)
-		} else if errors.Is(o.Err, view.ErrSetAside) { // it cannot even catch up
-			o.Err = view.ErrOverworked
-		}
-		h.addReads(h.sponsor(sh), o.Reads)
 		sh.costly = false
 		if h.setView(sh, o.View); o.Err != nil {
 			h.stopped(sh, o.Err)
@@ -199,6 +200,8 @@ func (h *Hub) stopped(sh *shared, err error) {
 		sh.err = errNotCommon
 	case errors.Is(err, view.ErrCostly):
 		sh.costly = true
+		h.park(sh)
+	case errors.Is(err, view.ErrPutOff):
 		h.park(sh)
 	case errors.Is(err, view.ErrReopen):
 		h.enqueue(sh, heldLane)

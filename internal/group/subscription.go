@@ -60,6 +60,7 @@ func (h *Hub) subscribe(g *Group, q Query) {
 	s := &subscription{group: g, id: q.id, request: q.request, complete: q.complete, lost: q.lost}
 	g.queries[q.id] = s
 	h.weights.add(&g.user.weight, q.Weight())
+	h.owe(g.user, q.Weight()/weightPerRead)
 	if h.Stats.Queries++; !s.lost {
 		h.bind(s, q.compiled)
 	}

@@ -3,6 +3,7 @@ package group
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/view"
@@ -13,6 +14,7 @@ import (
 type allowances struct {
 	sizes, weights commons // of users
 	reading        reading
+	modestReading  reading // without what makes a user stand out, so that such users cannot raise the bar
 	meter          meter
 	attachments    attachments
 
@@ -33,7 +35,10 @@ type user struct {
 
 	reads, work debt
 	overSince   time.Duration // since when it has owed too much work, or 0
-	parked      []*shared
+	parked      []*shared     // and some that no longer are
+	waiting     int           // views that are parked with it
+	openings    int           // under way, that it pays for
+	readsLeft   atomic.Int64  // for the quick workers, who count it down
 
 	period, taken int // the meter's, when it last took work, and how much
 }
@@ -48,10 +53,16 @@ const (
 	// fewestPeers is how many users an average is taken over, at least, so that a few cannot make it their own.
 	fewestPeers = 100
 
-	// A user whose openings read more than this, beyond so many a second, is in debt. Both grow with what is ordinary.
+	// A user whose openings read more than the first of these, beyond so many a second, stands out. Beyond the second,
+	// it is in debt. All three grow with what is ordinary.
+	quickBurst     = 12_000
 	readBurst      = 100_000
-	readsPerSecond = 5_000
-	readingSpan    = 10 * time.Second // over which that is averaged
+	readsPerSecond = 1_000
+	readingSpan    = 10 * time.Second // over which the ordinary rate is averaged
+	burstSpan      = 20 * time.Second // of that rate, that make a burst
+	mostBursts     = 4                // that a user can owe
+	// So much of a query's weight counts as a read, so one who asks for very much stands out before any of it is tried.
+	weightPerRead = 32
 
 	// While the node is strained, a user whose views have for some time taken more work than this loses the queries
 	// that take it. A view's work is billed to each of its subscriptions in turn. That for a large transaction is
@@ -92,24 +103,48 @@ func (r *reading) after(now time.Duration) float64 {
 	return r.perSecond * max(1-float64(now-r.at)/float64(readingSpan), 0)
 }
 
-// readRate is what each user may read in a second. If an app's own queries are costly, then none of its users stands
-// out, and they must not all be left to the worker for debtors.
-func (h *Hub) readRate() float64 {
-	return max(readsPerSecond, peers*h.reading.after(h.now)/float64(max(len(h.users), fewestPeers)))
+// ordinary returns the most that is not far more than a user's peers have of a total. If an app's own queries are
+// costly, then none of its users stands out, and they must not all be left to the workers that rest.
+func (h *Hub) ordinary(total float64) float64 {
+	return peers * total / float64(max(len(h.users), fewestPeers))
 }
 
-func (h *Hub) owesReads(u *user) int { return u.reads.after(h.now, h.readRate()) }
+func (h *Hub) quickBurst() int { return h.burst(quickBurst, &h.modestReading, h.sizes.total/2) }
+
+func (h *Hub) readBurst() int { return h.burst(readBurst, &h.reading, h.sizes.total) }
+
+// burst also allows for loading what ordinary users hold.
+func (h *Hub) burst(least int, r *reading, held int) int {
+	return max(least, int(h.ordinary(max(r.after(h.now)*burstSpan.Seconds(), float64(held)))))
+}
+
+// owesReads forgives nothing while a user waits for more. So however many are insatiable, they stay in debt, and have
+// only what debtors share.
+func (h *Hub) owesReads(u *user) int {
+	if u.waiting > 0 {
+		return u.reads.owed
+	}
+	return u.reads.after(h.now, max(readsPerSecond, h.ordinary(h.reading.after(h.now))))
+}
+
+func (h *Hub) addWaiting(u *user, views int) {
+	u.reads, u.waiting = debt{h.owesReads(u), h.now}, u.waiting+views
+}
 
 func (u *user) owesWork(now time.Duration) int { return u.work.after(now, workPerSecond) }
 
 func (h *Hub) addReads(u *user, reads int) {
+	h.modestReading.add(h.now, min(reads, max(h.quickBurst()-h.owesReads(u), 0)))
 	h.reading.add(h.now, reads)
-	u.reads = debt{min(h.owesReads(u)+reads, 10*h.readBurst()), h.now}
+	h.owe(u, reads)
 }
 
-// readBurst is larger where ordinary users hold so much that loading it would put them in debt.
-func (h *Hub) readBurst() int {
-	return max(int(h.readRate()*readBurst/readsPerSecond), peers*h.sizes.total/max(len(h.users), fewestPeers))
+func (h *Hub) owe(u *user, reads int) {
+	u.reads = debt{min(h.owesReads(u)+reads, mostBursts*h.readBurst()), h.now}
+}
+
+func (h *Hub) standsOut(u *user) bool {
+	return u.reads.owed > quickBurst && h.owesReads(u) > h.quickBurst()
 }
 
 func (h *Hub) indebted(u *user) bool {
@@ -189,8 +224,8 @@ func (h *Hub) forget(leaving *user) {
 		h.absent = append(h.absent, leaving)
 	}
 	h.absent = slices.DeleteFunc(h.absent, func(u *user) bool {
-		paid := h.owesReads(u) < readsPerSecond/2 && u.owesWork(h.now) < workPerSecond/2
-		paid = paid && u.routes == 0
+		paid := h.owesReads(u) < quickBurst/4 && u.owesWork(h.now) < workPerSecond/2
+		paid = paid && u.routes == 0 && u.openings == 0
 		if paid && u.groups == 0 {
 			delete(h.users, u.name)
 		}

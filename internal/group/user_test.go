@@ -50,7 +50,7 @@ func TestAUsersCostlyQueriesDelayOnlyItsOwn(t *testing.T) {
 	own, parkedByOther := modest.open(scanAll, -1000), modest.open(scanAll, -499)
 	for n.openOne(Quick) {
 	}
-	for n.openOne(Costly) {
+	for n.openOne(Costly) || n.openOne(Heavy) {
 	}
 	n.expect("views that wait out the rest", n.Stats.Parked > 400, true)
 	n.Flush(n.now + time.Second)

@@ -121,6 +121,7 @@ func (b *binder) membership(t *condTemplate) *Cond {
 	if t.list {
 		values = b.list(t.operands[0], columnType)
 	} else {
+		values = make([]row.Cell, 0, len(t.operands))
 		for _, v := range t.operands {
 			values = append(values, b.value(v, columnType))
 		}

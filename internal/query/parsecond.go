@@ -121,6 +121,7 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 	} else {
 		c.list = name == "in"
 	}
+	c.operands = make([]operand, 0, len(values))
 	for _, value := range values {
 		v, err := p.operand(value, c.operandType())
 		if err != nil {
@@ -133,7 +134,9 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 	}
 	if !slices.ContainsFunc(c.operands, func(v operand) bool { return v.source != fromLiteral }) {
 		var b binder
-		c.fixed = b.cond(c)
+		if c.fixed = b.cond(c); len(c.operands) > maxLiterals {
+			c.operands = nil // they are most of what a long list would keep, and no recipe can have so many
+		}
 		return c, b.err
 	}
 	return c, nil

@@ -86,6 +86,7 @@ func (in *inputs) addCond(c *condTemplate, rules *Rules, ruled map[*row.Table]bo
 	if c.isPattern() && (rules == nil || c.fixed != nil && c.fixed.Op == And) {
 		in.unsigned = true // a rule's pattern is matched against pinned values, and a prefix makes values of its own
 	}
+	in.unsigned = in.unsigned || c.fixed != nil && c.operands == nil
 	for i, v := range c.operands {
 		of := c.operandType()
 		if c.op == After {

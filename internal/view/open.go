@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -13,12 +14,15 @@ import (
 
 // Opening is a view on its way into a Set. Set.Begin makes it, an Opener runs it, and Set.Join takes it back.
 type Opening struct {
-	// Owner becomes the view's.
-	Owner any
+	// Owner becomes the view's. Payer and Worker are only kept for the caller.
+	Owner, Payer any
+	Worker       uint8
 	// Thorough lets the Opener use the whole budget. Otherwise it gives up early, with ErrCostly.
 	Thorough bool
 	// MostReads, if set, is where even a thorough one gives up.
 	MostReads int
+	// ReadsLeft, if set, is shared by one user's openings. Each takes its reads from it, and is put off if there are none.
+	ReadsLeft *atomic.Int64
 	// Routes counts those that the view's user has added to crowded tables. Join and later calls keep it current.
 	Routes *int
 
@@ -70,6 +74,7 @@ const (
 	lastChance   = 4       // if such a root has been cheapest anyway, the others first get this part of an attempt
 	retryEvery   = 256     // openings, a root that has been losing gets another chance
 	maxPlans     = 1 << 12
+	pauseEvery   = 1 << 10 // reads, which take under a millisecond
 )
 
 // Opener opens views on one goroutine. It learns, for each plan, which root tends to read least.
@@ -93,6 +98,9 @@ type rootCost struct {
 // NewOpener returns an opener that has learned nothing yet.
 func NewOpener(budget Budget) *Opener { return &Opener{run: run{budget: budget}} }
 
+// PauseWith has the opener call a function between small pieces of its work.
+func (o *Opener) PauseWith(pause func()) { o.pause = pause }
+
 // Open reads the view's rows from the snapshot that the opening began with.
 func (o *Opener) Open(opening *Opening) {
 	o.reader = opening.snapshot.Reader()
@@ -106,6 +114,12 @@ func (o *Opener) Open(opening *Opening) {
 // race gives each root in turn a number of reads, which grows until one is enough. That costs a small multiple of the
 // best root, needs no statistics, and copes with constants for which the usual root is a bad one.
 func (o *Opener) race(opening *Opening) error {
+	if left := opening.ReadsLeft; left != nil {
+		if left.Load() < 0 {
+			return ErrPutOff
+		}
+		defer func() { left.Add(-int64(opening.Reads)) }()
+	}
 	least, most := cmp.Or(o.budget.FirstAttempt, firstAttempt), o.budget.OpenReads
 	if !opening.Thorough {
 		most = min(most, quickReads*least)

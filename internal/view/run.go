@@ -47,6 +47,9 @@ type run struct {
 	visited       int   // entries of the windows that a tick touched
 	damage        error // a row of the copy could not be read
 
+	pause    func() // if set, an opener calls it now and then
+	pausedAt int    // in lots of work, when it last did
+
 	// Buffers. Those that calls for nested windows share are used as stacks.
 	listed   []entryID
 	left     []RowID

@@ -136,6 +136,10 @@ func (r *run) advance(s *source, sc *scan) {
 func (r *run) read(s *source, sc *scan) store.Stored {
 	const lazyReads = 8
 	for reads := 1; sc.cursor != nil; reads++ {
+		if r.pause != nil && r.work/pauseEvery != r.pausedAt {
+			r.pausedAt = r.work / pauseEvery
+			r.pause()
+		}
 		found, ok := sc.cursor.Next()
 		if !ok || !r.spend(s.op, 1) {
 			sc.stop()

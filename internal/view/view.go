@@ -50,6 +50,8 @@ var (
 	ErrSetAside = fmt.Errorf("%w: set aside", ErrReopen)
 	// ErrCostly says that a quick attempt to open was not enough.
 	ErrCostly = errors.New("view is costly to open")
+	// ErrPutOff says that no attempt was made, since the user had no reads left.
+	ErrPutOff = errors.New("view was put off")
 )
 
 // View is one running query.
