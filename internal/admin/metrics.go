@@ -93,6 +93,7 @@ var metrics = []metric{
 
 	one("copy_bytes", "copy_bytes", "Size of the copy's files."),
 	one("copy_outdated_bytes", "copy_outdated_bytes", "Of those, the ones to be rewritten after a migration."),
+	one("copy_uncached_bytes", "copy_uncached_bytes", "Size of those that are not wholly in memory."),
 	one("copy_waits_total", "copy_waits", "Ticks that waited for the disk."),
 	{name: "copy_replacements_total", help: "Times that the node took a new copy.", label: "source",
 		stats: map[string]string{"postgres": "postgres_copies", "node": "checkpoints_taken"}},

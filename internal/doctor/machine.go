@@ -13,6 +13,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/admin"
 	"github.com/levada-sync/levada/internal/cores"
+	"github.com/levada-sync/levada/internal/mapped"
 )
 
 const (
@@ -33,7 +34,7 @@ func (d *doctor) checkMachine(context.Context) {
 	} else if err == nil {
 		d.ok("a process may open %d files, which allows %d clients on a node", files.Cur, files.Cur/10*9)
 	}
-	if backlog, ok := number("/proc/sys/net/core/somaxconn", ""); ok && backlog < shortBacklog {
+	if backlog, err := readNumber("/proc/sys/net/core/somaxconn"); err == nil && backlog < shortBacklog {
 		d.warn("only %d connections can wait to be accepted: run sysctl -w net.core.somaxconn=%d",
 			backlog, shortBacklog)
 	}
@@ -43,10 +44,10 @@ func (d *doctor) checkMachine(context.Context) {
 	if d.postgres != nil {
 		copyBytes = d.postgres.Bytes
 	}
-	if memory, ok := memory(); ok && memory < copyBytes {
+	if memory := mapped.Memory(); memory > 0 && memory < copyBytes {
 		d.warn("the tables take %s, and there is %s of memory, so opening queries may wait for the disk: "+
 			"add memory, or sync fewer columns", admin.Bytes(copyBytes), admin.Bytes(memory))
-	} else if ok {
+	} else if memory > 0 {
 		d.ok("%s of memory", admin.Bytes(memory))
 	}
 	if d.Log.URLs == "" {
@@ -89,20 +90,7 @@ func used(dir string) (bytes int64) {
 	return bytes
 }
 
-// memory is the machine's, or its container's if that is less. Only Linux tells.
-func memory() (bytes int64, ok bool) {
-	kib, ok := number("/proc/meminfo", "MemTotal:")
-	if limit, limited := number("/sys/fs/cgroup/memory.max", ""); limited {
-		return min(limit, kib<<10), ok
-	}
-	return kib << 10, ok
-}
-
-// number reads the one that follows a label in a file.
-func number(file, label string) (int64, bool) {
+func readNumber(file string) (int, error) {
 	text, _ := os.ReadFile(file) // then there is none
-	_, after, _ := strings.Cut(string(text), label)
-	word, _, _ := strings.Cut(strings.TrimSpace(after), " ")
-	n, err := strconv.ParseInt(word, 10, 64)
-	return n, err == nil
+	return strconv.Atoi(strings.TrimSpace(string(text)))
 }

@@ -10,3 +10,9 @@ func MostlyCached([]byte) bool { return true }
 
 // Populate does nothing here.
 func Populate([]byte) {}
+
+// Recall does nothing here.
+func Recall([]byte) {}
+
+// FetchFromDisk does nothing here.
+func FetchFromDisk(...Span) {}

@@ -36,8 +36,6 @@ var defaultTuning = tuning{
 	forgetEvery: 128, mergeRatio: 4, smallRun: 256 << 10, smallMerge: 64 << 20,
 }
 
-const adaptEvery = time.Second
-
 var errClosed = errors.New("the copy was closed")
 
 // engine is an open copy. Ticks add recent rows and mark old ones dead; goroutines of its own turn recent rows into
@@ -49,6 +47,7 @@ type engine struct {
 	version                atomic.Uint64 // the last whole one
 	failure                atomic.Pointer[error]
 	flushes, merges, waits atomic.Int64
+	uncached               atomic.Int64 // the bytes of the runs that are not wholly in memory
 	stop                   context.CancelFunc
 	workers                sync.WaitGroup
 
@@ -93,7 +92,7 @@ func (e *engine) start(version uint64, schema *row.Schema, runs []*runFile) erro
 	ctx, e.stop = context.WithCancel(context.Background())
 	e.workers.Go(func() { e.flushLoop(ctx) })
 	e.workers.Go(func() { every(ctx, e.flushEvery, e.flushIfUnsaved) })
-	e.workers.Go(func() { every(ctx, adaptEvery, e.adapt) })
+	e.workers.Go(func() { e.tendCache(ctx) })
 	e.workers.Go(func() { e.mergeLoop(ctx, false) })
 	e.workers.Go(func() { e.mergeLoop(ctx, true) })
 	e.workers.Go(func() { e.rewriteLoop(ctx) })
@@ -109,18 +108,6 @@ func every(ctx context.Context, gap time.Duration, do func()) {
 			return
 		case <-ticker.C:
 			do()
-		}
-	}
-}
-
-func (e *engine) adapt() {
-	s := e.snapshot()
-	defer s.Release()
-	for _, t := range s.layout.tables {
-		for _, r := range t.runs {
-			if r.Seal.Size > e.smallRun {
-				r.Adapt()
-			}
 		}
 	}
 }

@@ -195,7 +195,7 @@ func (s *Store) Stats() map[string]int64 {
 	}
 	stats := map[string]int64{
 		"copy_flushes": e.flushes.Load(), "copy_merges": e.merges.Load(), "copy_waits": e.waits.Load(),
-		"copy_outdated_bytes": 0,
+		"copy_uncached_bytes": e.uncached.Load(), "copy_outdated_bytes": 0,
 	}
 	now := e.snapshot()
 	defer now.Release()

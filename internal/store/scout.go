@@ -18,6 +18,7 @@ type scout struct {
 	keys   []byte
 	sought []sought
 	spans  []mapped.Span
+	scarce bool // some of the runs are
 }
 
 type sought struct {
@@ -28,11 +29,14 @@ type sought struct {
 
 // look scouts from an operation of the first transaction onwards, and returns how many it has passed.
 func (s *scout) look(l *layout, transactions []row.Transaction, from int) (passed int) {
-	s.keys, s.spans = s.keys[:0], s.spans[:0]
+	s.keys, s.spans, s.scarce = s.keys[:0], s.spans[:0], false
 	for i := 0; i < len(transactions) && passed < scoutAhead; i, from = i+1, 0 {
 		for ops := transactions[i].Ops[from:]; len(ops) > 0 && passed < scoutAhead; ops, passed = ops[1:], passed+1 {
 			s.add(l, &ops[0])
 		}
+	}
+	if s.scarce {
+		mapped.FetchFromDisk(s.spans...)
 	}
 	mapped.Fetch(s.spans...)
 	for _, one := range s.sought {
@@ -60,4 +64,5 @@ func (s *scout) add(l *layout, op *row.Op) {
 	one := sought{&l.tables[t.ID], s.keys[start:], filter.Of(s.keys[start:])}
 	s.spans = one.layers.filterSpans(s.spans, 0, 0, one.hash)
 	s.sought = append(s.sought, one)
+	s.scarce = s.scarce || slices.ContainsFunc(one.layers.runs, (*runFile).Scarce)
 }

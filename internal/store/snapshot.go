@@ -54,6 +54,8 @@ func newRunFile(id runID, r *run.Run) *runFile {
 	return &runFile{Run: r, holders: holders{free: r.Close}, id: id}
 }
 
+func bySize(a, b *runFile) int { return cmp.Compare(a.Seal.Size, b.Seal.Size) }
+
 // layers is all the rows of one table.
 type layers struct {
 	active *recent.Table
@@ -96,7 +98,7 @@ func (l *layout) clone() *layout {
 func (l *layout) complete() {
 	for i := range l.tables {
 		t := &l.tables[i]
-		slices.SortFunc(t.runs, func(a, b *runFile) int { return cmp.Compare(a.Seal.Size, b.Seal.Size) })
+		slices.SortFunc(t.runs, bySize)
 		t.all = nil
 		for _, r := range slices.Backward(t.runs) {
 			t.all = append(t.all, r.Run)

@@ -15,6 +15,8 @@ type searches struct {
 	all   []search
 	keys  []byte
 	spans []mapped.Span // to be fetched before the next step
+
+	scarce bool // some of their runs are
 }
 
 type search struct {
@@ -27,11 +29,15 @@ type search struct {
 // add starts a search for what has been appended to keys since start, and reports whether there are enough.
 func (s *searches) add(x *index, start int, row Ref) bool {
 	at := x.nodeOf(s.keys[start:])
+	s.scarce = s.scarce || x.run.Scarce()
 	s.all, s.spans = append(s.all, search{x, start, len(s.keys), at, row}), append(s.spans, x.nodeSpan(at))
 	return len(s.all) >= abreast
 }
 
 func (s *searches) fetch() {
+	if s.scarce {
+		mapped.FetchFromDisk(s.spans...)
+	}
 	mapped.Fetch(s.spans...)
 	s.spans = s.spans[:0]
 }
@@ -49,7 +55,7 @@ func (s *searches) findLeaves() {
 
 func (s *searches) reset() {
 	clear(s.all)
-	s.all, s.keys = s.all[:0], s.keys[:0]
+	s.all, s.keys, s.scarce = s.all[:0], s.keys[:0], false
 }
 
 // Scout brings into the cache what some calls of Find are about to read.

@@ -15,6 +15,7 @@
 package run
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -133,10 +134,28 @@ func (r *Run) Close() {
 //
 // While it fits, the kernel is left to its usual ways, which keep pages that are in use. Once it does not, a fault must
 // read one page only: reading megabytes around each would evict all the rest.
-func (r *Run) Adapt() {
-	if scarce := !mapped.MostlyCached(r.data); r.scarce.Swap(scarce) != scarce {
+func (r *Run) Adapt() (scarce bool) {
+	if scarce = !mapped.MostlyCached(r.data); r.scarce.Swap(scarce) != scarce {
 		mapped.AdviseRandom(r.data, scarce)
 	}
+	return scarce
+}
+
+// Scarce reports whether reading the run is likely to wait for the disk.
+func (r *Run) Scarce() bool { return r.scarce.Load() }
+
+// Recall reads a scarce run back into memory, in order. Only the goroutine that calls Adapt may call it.
+func (r *Run) Recall(ctx context.Context) {
+	const step = 16 * mapped.HugePage
+	if !r.Scarce() {
+		return
+	}
+	for rest := r.data; len(rest) > 0 && ctx.Err() == nil; {
+		part := rest[:min(len(rest), step)]
+		mapped.Recall(part)
+		rest = rest[len(part):]
+	}
+	r.Adapt()
 }
 
 // Rows returns how many rows the file has, dead or not.
