@@ -51,7 +51,7 @@ func TestHiddenValuesChangeNothing(t *testing.T) {
 	for _, name := range []string{
 		"rows that differ", "queries refused", "reopenings", "common views", "views with a guard", "views that rank",
 		"views with a private join", "views with a driver", "views with an anchor", "views in crowds",
-		"common views with a guard", "views sure of some rows",
+		"common views with a guard",
 	} {
 		if total[name] == 0 && *twinSeeds >= 200 && !t.Failed() {
 			t.Errorf("no case had %s", name)

@@ -203,7 +203,6 @@ func (n *simNode) runOpening(o *view.Opening) {
 		features["common views"] = features["common views"] || op.Mentions != nil
 		features["common views with a guard"] = features["common views with a guard"] || op.Guard != nil && op.Mentions != nil
 		features["views with a guard"] = features["views with a guard"] || op.Guard != nil
-		features["views sure of some rows"] = features["views sure of some rows"] || op.Guard != nil && op.Sure != nil
 		features["views that rank"] = features["views that rank"] || op.Ranking != nil
 		features["views with a private join"] = features["views with a private join"] || op.GuardedOn != nil
 		features["common views that are blind"] = features["common views that are blind"] || op.Blind

@@ -181,16 +181,12 @@ func (o *Operator) holdBack(q *Query, conjuncts []*Cond) []*Cond {
 	o.TestsFirst = slices.ContainsFunc(o.Order, v.sortsBy)
 	if guards == nil || !v.priesInto(q) {
 		if o.GuardedOn != nil {
-			o.Sure = always
 			o.Guarded, o.Filter = split(o.Filter, v.pries)
 		}
 		return conjuncts
 	}
 	o.Guard = &Cond{Op: And, Parts: guards}
 	o.Guarded, o.Filter = split(o.Filter, v.pries)
-	if sure := o.Guard.forSure(); sure.Op != False && (o.Guarded != nil || o.GuardedOn != nil || o.TestsFirst) {
-		o.Sure = sure
-	}
 	if o.TestsFirst {
 		if o.Limit != NoLimit {
 			o.Ranking = o.Order
@@ -210,27 +206,6 @@ func split[T any](all []T, match func(T) bool) (matching, others []T) {
 		}
 	}
 	return matching, others
-}
-
-// forSure returns a Local condition that holds only for rows that meet c.
-func (c *Cond) forSure() *Cond {
-	if c.Local() {
-		return c
-	} else if c.Parts == nil {
-		return never
-	}
-	out := &Cond{Op: c.Op} // not by combine, to which the tests of a plan all have the same values
-	for _, p := range c.Parts {
-		if p = p.forSure(); p.Op != False {
-			out.Parts = append(out.Parts, p)
-		} else if c.Op == And {
-			return never
-		}
-	}
-	if out.Parts == nil {
-		return never
-	}
-	return out
 }
 
 // testRuleFirst has the filter begin with the tests that can show a row to be unreadable.

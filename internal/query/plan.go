@@ -62,7 +62,6 @@ type Operator struct {
 	Joins, GuardedOn []Join  // together they are On
 	Guard            *Cond   // conjuncts of the rule that the row alone does not decide; nil if none has to come first
 	Guarded          []*Cond // conjuncts that the row alone decides, and that are not in Filter
-	Sure             *Cond   // if this Local condition holds, so does Guard; nil if nothing is gained by that
 	TestsFirst       bool    // Order has a private column, so no row is compared by it before it has met Filter
 	// Ranking, if there is one, is the query's order. Order then stops before the first private column, and goes on with
 	// the key. Reach is Order without that key: the columns by which any row may be compared with a window's edge.

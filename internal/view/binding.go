@@ -126,7 +126,7 @@ func (r *run) listRoutes(f *filter) {
 func (r *run) matches(op *query.Operator, doubts []*query.Cond, parent row.Row, candidate *row.Split) bool {
 	r.steps = 0 // a few are part of reading any row
 	return joins(op, op.Joins, parent, candidate) && r.testAll(op, doubts, candidate) &&
-		(op.Sure == nil || !r.test(op, op.Sure, candidate) || r.meetsGuarded(op, parent, candidate))
+		(op.Guarded == nil && op.GuardedOn == nil || !r.sure(op, candidate) || r.meetsGuarded(op, parent, candidate))
 }
 
 // meetsGuarded is only for a row that is known to be readable.

@@ -47,10 +47,9 @@ func (r *run) rerank(d *edit) {
 	r.fill(&d.list, d.filter, nil, r.room(d.op))
 }
 
-// outranked reports whether a row's own columns show it to be readable, and past an edge.
+// outranked reports whether a row is sure to be readable, and past an edge.
 func (r *run) outranked(op *query.Operator, edge row.Row, candidate *row.Split) bool {
-	return edge != nil && op.Ranking != nil && op.Sure != nil && r.test(op, op.Sure, candidate) &&
-		op.Table.Compare(op.Ranking, candidate.Row, edge) > 0
+	return edge != nil && op.Ranking != nil && r.sure(op, candidate) && op.Table.Compare(op.Ranking, candidate.Row, edge) > 0
 }
 
 // rank sorts a list, and cuts it after its last result if it is full, or if it is finished and incomplete.

@@ -59,6 +59,7 @@ type run struct {
 	low      []byte
 	high     []byte
 	sources  []*source
+	probes   []probe // by operator; empty until the first of a run
 }
 
 type draftRow struct {
@@ -72,7 +73,7 @@ func (r *run) begin(v *View, maxWork int) {
 	r.values.Reset(v.args)
 	r.workBy = append(r.workBy[:0], make([]int, len(v.plan.Operators))...)
 	r.deltas, r.listed, r.left, r.arrivals = r.deltas[:0], r.listed[:0], r.left[:0], r.arrivals[:0]
-	r.mentioned, r.blinded = r.mentioned[:0], r.blinded[:0]
+	r.mentioned, r.blinded, r.probes = r.mentioned[:0], r.blinded[:0], r.probes[:0]
 }
 
 // guard runs f so that a bug in it stops this view and no other.
