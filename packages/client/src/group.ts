@@ -264,6 +264,7 @@ export class Group {
     if (!leading) {
       this.#resign();
       this.#tabs?.post({ type: "ask" });
+      this.#announceInterests(); // it may have heard of the election while it still took itself for the leader
     }
     this.#wake();
   }

@@ -117,8 +117,8 @@ describe("tabs", () => {
     expect(await applied()).toEqual(["1"]);
   });
 
-  test("take over from a leader that hangs, which follows when it wakes", async () => {
-    const [a, b] = [await open(), await open()];
+  test("take over from a leader that hangs, which follows when it wakes, and has its queries synced", async () => {
+    const [a, b] = [await open(), await open({ project: 2 })];
     const wake = await hang(a);
     await b.evaluate(() => tab.comment(1, 100, "while it hung"));
     await expect.poll(() => outcomes(b)).toEqual(["saved"]);
@@ -127,8 +127,11 @@ describe("tabs", () => {
     await expect.poll(() => outcomes(a)).toEqual(["saved"]);
     await drained(a);
     expect([await leads(a), await leads(b)]).toEqual([false, true]);
-    expect(await texts(a)).toContain("while it hung");
     expect(await applied()).toEqual(["1", "2"]);
+    await expect
+      .poll(() => shown(a))
+      .toMatchObject({ status: "complete", texts: expect.arrayContaining(["while it hung"]) });
+    expect(await a.evaluate(() => tab.everStopped)).toBe(false);
   });
 
   test("that die at random while all write lose no queued write, and repeat none", async () => {

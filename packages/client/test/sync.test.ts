@@ -338,11 +338,32 @@ test("a hello that the network held up until its client had connected again does
   await expect.poll(() => deliver).toBeDefined();
   reconnect();
   await expect.poll(() => client.status.current.connection).toBe("online");
+  const errors: string[] = [];
+  client.status.subscribe(({ error }) => error && errors.push(error.code));
+  deliver!();
+  await expect.poll(() => errors[0]).toBe("unavailable");
+  expect(await client.update("issue", { id: 601, title: "after" }).outcome).toEqual({ status: "saved" });
+});
+
+test("a client that is replaced comes back once, and stops if it is replaced again", async () => {
+  let hello = "";
+  class Copied extends WebSocket {
+    override send(frame: string) {
+      if (frame.includes('"type":"hello"')) hello = frame;
+      super.send(frame);
+    }
+  }
+  const client = connect({ WebSocket: Copied });
+  await client.fetch(q.person.limit(1));
+  [true, false].forEach(client.setOffline); // so that a hello names the group
   const states: string[] = [];
   client.status.subscribe(({ connection }) => connection !== states.at(-1) && states.push(connection));
-  deliver!();
-  await expect.poll(() => states).toContain("connecting");
-  expect(await client.update("issue", { id: 601, title: "after" }).outcome).toEqual({ status: "saved" });
+  for (const before of [["online"], ["online", "connecting", "online"]]) {
+    await expect.poll(() => states).toEqual(before);
+    const copy = new WebSocket(`ws://${rig.addresses[0]}/sync`).on("open", () => copy.send(hello));
+    onTestFinished(() => copy.close());
+  }
+  await expect.poll(() => client.status.current).toMatchObject({ connection: "stopped", error: { code: "replaced" } });
 });
 
 test("after a restore that loses the ledger, pending writes go to a new group", async () => {

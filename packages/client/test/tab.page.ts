@@ -15,6 +15,7 @@ const state = {
   client: undefined as unknown as Client<typeof schema, typeof mutators>,
   /** Each title and comment that was ever shown. */
   everShown: new Set<string>(),
+  everStopped: false,
   failed: [] as FailedWrite[],
   outcomes: [] as Outcome[],
   openSockets: 0,
@@ -51,6 +52,7 @@ const tab = Object.assign(state, {
     const { url, user, token = () => new Promise<string>(() => {}), project } = options;
     tab.client = createClient({ url, user, token, schema, mutators, WebSocket: Counted });
     tab.client.onFailedWrite((write) => tab.failed.push(write));
+    tab.client.status.subscribe(({ connection }) => (tab.everStopped ||= connection === "stopped"));
     if (project) tab.watch(project);
     await tab.client.loaded;
   },

@@ -20,6 +20,10 @@ const LOG_ENTRY_COST = 1000;
 const LEAST_LOG_COST = 256 << 10;
 // A browser cannot stop reading a socket, so past this backlog for storage the session hangs up.
 const MAX_UNSTORED_BYTES = 64 << 20;
+// A leader that wakes may read that it was replaced before it learns that another tab leads, and may even replace that
+// one. So the first time, a session only waits. It stops if that happens again soon, as it does between two copies.
+const REPLACED_WAIT_MS = 1000;
+const REPLACED_AGAIN_MS = 60_000;
 
 export type Connection = Pick<Status, "connection" | "error" | "behindMs">;
 
@@ -91,6 +95,7 @@ export class Session {
   #offered = { token: "", answered: false };
   #offline: boolean;
   #stopped = false;
+  #replacedAt = -Infinity;
   #error: Problem | undefined;
 
   constructor(config: SessionConfig, start: SessionStart) {
@@ -322,6 +327,10 @@ export class Session {
   #receiveError({ code, message, action, retry_ms, try: suggested }: NodeError): void {
     const error = { code, message };
     let elsewhere = false;
+    if (code === "replaced" && performance.now() - this.#replacedAt > REPLACED_AGAIN_MS) {
+      this.#replacedAt = performance.now();
+      return this.#link.hangUp(error, false, REPLACED_WAIT_MS);
+    }
     if (error.code === "token_expired") this.#tokens.discard();
     else if (error.code === "ledger_behind") this.#newGroup(this.retiring ? error : undefined);
     else if (error.code === "client_expired") this.#newGroup(error);

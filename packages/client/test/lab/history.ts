@@ -10,6 +10,8 @@ export class History {
   writes = 0;
   readonly #lines: string[] = [];
   readonly #shared: boolean;
+  /** That of the last hello. A leader that was frozen may wake to frames on an earlier one. */
+  #socket: unknown;
   /** By step. */
   readonly #settled = [0];
 
@@ -19,11 +21,12 @@ export class History {
   }
 
   readonly add = (line: Line): void => {
-    const { kind, patch, text } = line;
+    const { kind, socket, message, patch, text } = line;
     if (kind === "event" || kind === "problem") return void this.notes[`${kind}s`].push(String(text));
     if (kind === "wrote") this.writes++;
     if (kind === "showed") line = { ...line, write: this.#shared ? this.knownAt(line as never) : this.writes };
-    if (patch) {
+    if (kind === "sent" && (message as { type: string }).type === "hello") this.#socket = socket;
+    if (patch && socket === this.#socket) {
       const { fromStep, ledger } = decodePatch(atob(String(patch)));
       this.#settled[fromStep + 1] = ledger?.last ?? this.#settled[fromStep]!;
     }

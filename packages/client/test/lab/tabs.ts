@@ -1,11 +1,12 @@
 /**
- * A guest in Chromium: one device with two tabs, which are reloaded, closed and crashed. Each tab has a history with its
+ * A guest in Chromium: one device with two tabs, which are reloaded, closed, crashed and frozen. Each tab has a history with its
  * own answers and outcomes, through all its lives, and with the frames and the writes of both.
  */
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { BrowserContext, Page } from "playwright-core";
 import type { QueryAst } from "../../src/ast.ts";
 import type { Op } from "../../src/guess.ts";
@@ -17,6 +18,9 @@ import type { Line, RecordedOptions } from "./recorded.ts";
 const OF_THE_GROUP = ["dialed", "sent", "received", "wrote"];
 const NUMBERS_OF_A_LIFE = 100_000;
 const UPSET_ONE_IN = 12;
+const UPSETS = ["reloaded", "reloaded", "closed", "crashed", "frozen"] as const;
+/** The other tab takes the lead after about 8 s. */
+const FROZEN_MS = [2000, 14_000];
 
 interface Tab {
   readonly history: History;
@@ -34,6 +38,7 @@ export class TabsGuest implements Guest {
   readonly #draw: Draw;
   readonly #tabs: Tab[] = [];
   #lives = 0;
+  #frozen: Tab | undefined;
   readonly #recorder = createServer((request, response) => {
     const take = (line: string) => this.#record(Number(request.url!.slice(1)), JSON.parse(line));
     void text(request)
@@ -77,7 +82,10 @@ export class TabsGuest implements Guest {
     ] as const);
   }
 
-  #anyTab = () => this.#tabs[this.#draw(2)]!;
+  #anyTab(): Tab {
+    const awake = this.#tabs.filter((tab) => tab !== this.#frozen);
+    return awake[this.#draw(awake.length)]!;
+  }
 
   /** Both tabs get a pane's first queries. Then they go their own ways. */
   async open(pane: string, queries: readonly QueryAst[]) {
@@ -102,9 +110,11 @@ export class TabsGuest implements Guest {
   async upset() {
     if (this.#draw(UPSET_ONE_IN) > 0) return;
     const tab = this.#anyTab();
-    const how = (["reloaded", "reloaded", "closed", "crashed"] as const)[this.#draw(4)];
+    const how = UPSETS[this.#draw(UPSETS.length)];
+    if (how === "frozen" && this.#frozen) return;
     const leads = await tab.page.evaluate(() => guest.app.client.inspect().leader);
     tab.history.add({ kind: "event", text: `had its ${leads ? "leading" : "other"} tab ${how}` });
+    if (how === "frozen") return this.#freeze(tab);
     if (how === "crashed") {
       const crashed = tab.page.waitForEvent("crash");
       (await this.#device.newCDPSession(tab.page)).send("Page.crash").catch(() => {});
@@ -114,7 +124,23 @@ export class TabsGuest implements Guest {
     await this.#load(tab);
   }
 
+  /** The other tab goes on meanwhile. */
+  async #freeze(tab: Tab) {
+    const cdp = await this.#device.newCDPSession(tab.page);
+    await cdp.send("Debugger.enable");
+    const paused = new Promise((resolve) => cdp.once("Debugger.paused", resolve));
+    void cdp.send("Runtime.evaluate", { expression: "debugger" });
+    await paused;
+    this.#frozen = tab;
+    void sleep(FROZEN_MS[this.#draw(FROZEN_MS.length)]).then(async () => {
+      await cdp.send("Debugger.resume");
+      await cdp.detach();
+      this.#frozen = undefined;
+    });
+  }
+
   async isQuiet() {
+    if (this.#frozen) return false;
     for (const { page, history } of this.#tabs) {
       const [quiet, place] = await page.evaluate(() => [guest.app.isQuiet(), guest.app.place()] as const);
       if (!quiet || history.knownAt(place) < history.writes) return false;
