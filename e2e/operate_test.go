@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -61,12 +62,13 @@ func (w *world) get(addr, path string) (text string, status int) {
 	return string(body), response.StatusCode
 }
 
-// untilStatus waits until levada status says something, and returns all that it then says.
-func (w *world) untilStatus(node *devcluster.Process, words string) (o outcome) {
+// untilStatus waits until levada status says these things at once, and returns all that it then says. Any one
+// status may lack a node, since it has only those that answered within a fraction of a second.
+func (w *world) untilStatus(node *devcluster.Process, words ...string) (o outcome) {
 	w.Helper()
-	w.until("the status says "+words, func() bool {
+	w.until(fmt.Sprintf("the status says %q", words), func() bool {
 		o = w.levada("status", "--admin", node.Admin)
-		return strings.Contains(o.text, words)
+		return !slices.ContainsFunc(words, func(s string) bool { return !strings.Contains(o.text, s) })
 	})
 	return o
 }
@@ -129,7 +131,7 @@ func TestAnOperatorSeesWhatClientsDo(t *testing.T) {
 	}
 
 	port := func(p *devcluster.Process) string { return p.Addr[strings.Index(p.Addr, ":"):] }
-	w.untilStatus(w.Nodes[1], "All is well").want(0, port(w.Nodes[0]), port(w.Nodes[1]), "read from 127.0.0.1")
+	w.untilStatus(w.Nodes[1], "All is well", port(w.Nodes[0])).want(0, port(w.Nodes[1]), "read from 127.0.0.1")
 	doctor := []string{"doctor", "--upstream", w.Upstream, "--log", "nats://" + w.Logs[0].Addr, "--data", node.Data}
 	w.levada(doctor...).want(0, "the slot is read from", "the stream has the last")
 

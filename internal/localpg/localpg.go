@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,6 +41,7 @@ type Server struct {
 	owner   *syscall.Credential // nil unless we are root, as whom Postgres refuses to run
 	dir     string              // options.Dir, or a stand-in for it that the owner can reach
 	lock    *os.File            // on dir, if that is temporary
+	pid     atomic.Int64
 	ports   ports.Reservation
 	process *process
 }
@@ -97,6 +99,7 @@ func (s *Server) launch(ctx context.Context) (err error) {
 	if s.process, err = spawn(s.command(context.Background(), "postgres", "-D", s.DataDir()), s.LogFile()); err != nil {
 		return err
 	}
+	s.pid.Store(int64(s.process.pid))
 	for !s.accepting(ctx) {
 		select {
 		case <-s.process.exited:
@@ -137,8 +140,8 @@ func (s *Server) URL(database string) string {
 // Port returns the port that the server listens on.
 func (s *Server) Port() int { return s.options.Port }
 
-// PID returns the id of the postmaster, the parent of the server's other processes.
-func (s *Server) PID() int { return s.process.pid }
+// PID returns the id of the postmaster, the parent of the server's other processes. Any goroutine may call it.
+func (s *Server) PID() int { return int(s.pid.Load()) }
 
 // DataDir returns the folder of the database cluster.
 func (s *Server) DataDir() string { return filepath.Join(s.dir, "data") }

@@ -199,6 +199,7 @@ func TestTailStopsRatherThanCountAsAStandby(t *testing.T) {
 func (f *fixture) withStandby(primary *localpg.Server, settings map[string]string) *localpg.Server {
 	standby := pgtest.Standby(f.TB, primary, "second", localpg.Options{Settings: settings})
 	f.set("synchronous_standby_names", "second")
+	f.exec("checkpoint") // commits begin to wait only once the checkpointer has read the setting
 	f.awaitSQL("synchronous from levada.epoch")
 	both := strings.Replace(f.url, "@", fmt.Sprintf("@127.0.0.1:%d,", standby.Port()), 1)
 	f.db = newFixture(f.TB, both, tables("t")).db
