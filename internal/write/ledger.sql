@@ -44,6 +44,17 @@ BEGIN
     SELECT last INTO reached FROM levada.ledger WHERE client = who;
   END IF;
 
+  -- Under REPEATABLE READ the snapshot is older than the lock. Postgres fails this insert, as one to be tried again,
+  -- if it meets a row that the snapshot does not show. Otherwise it is undone.
+  IF id > coalesce(reached, 0) + 1 THEN
+    BEGIN
+      INSERT INTO levada.ledger (client, last) VALUES (who, 0) ON CONFLICT DO NOTHING;
+      RAISE no_data_found;
+    EXCEPTION WHEN no_data_found THEN
+      NULL;
+    END;
+  END IF;
+
   RETURN CASE
     WHEN reached IS NULL AND expired THEN 'client_expired'
     WHEN id <= reached THEN 'repeat'

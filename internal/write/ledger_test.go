@@ -1,9 +1,12 @@
 package write
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
 	"github.com/levada-sync/levada/protocol"
@@ -100,6 +103,27 @@ func TestAWriteWaitsForTheOneThatItsClientHasSeenSettled(t *testing.T) {
 			f.want(ledgered, fmt.Sprint(id+1, " []"))
 		})
 	}
+}
+
+// Its snapshot is older than the lock that it waits for. Were it told no, its write would be rejected as unclaimed.
+func TestABackendThatCannotSeeTheLastWriteIsToldToTryAgain(t *testing.T) {
+	f := newFixture(t)
+	backend := pgtest.Connect(t, f.url)
+	claim := func(id uint64) string {
+		return fmt.Sprintf("SELECT levada.claim('%s')", ticket{client: "c", issued: time.Now(), id: id, settled: id - 1})
+	}
+	for id := uint64(1); id <= 2; id++ { // the ledger's row is made by the one and changed by the other
+		if _, err := backend.Exec(t.Context(), "ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT"); err != nil {
+			t.Fatal(err)
+		}
+		f.exec(claim(id))
+		_, err := backend.Exec(t.Context(), claim(id+1))
+		if failure, ok := errors.AsType[*pgconn.PgError](err); !ok || failure.Code != "40001" {
+			t.Fatalf("after write %d: %v", id, err)
+		}
+	}
+	f.exec(claim(9) + "; DELETE FROM levada.ledger; " + claim(9))
+	f.want("SELECT count(*)::text FROM levada.ledger", "0")
 }
 
 func TestTransientFailuresAreRetried(t *testing.T) {
