@@ -39,4 +39,4 @@ and the usual delay of a confirmation. Ten replaced the stream, and four emptied
 **Afterwards.** That test failed once, in a full run. Just after the stream was replaced, one server could not open the new stream's first file, probably because JetStream
 was still removing the old one's folder. It calls that a critical write error, and the replica then only looks on until a restart. Our watch for a stuck replica did not
 notice in 60 s; I do not know why. The other two went on storing. We had restarted a server for such an error only if it named a full disk, and now do for any. 24 further cuts did not meet
-the race, so the remedy is tested only by its message.
+the race, so the remedy is tested only by its message. [431](431-a-replica-that-answered-for-its-leader.md) has the reason, and another remedy.

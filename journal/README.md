@@ -41,4 +41,5 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 360 | a fourth reading: where one hub, catch-up and drivers meet |
 | 370 | the third last check |
 | 380 | TLS |
+| 430–439 | recovery: waits after faults, and migrations amid them |
 | 440–449 | the checker: runs that failed by chance, the other noes, and columns |
