@@ -18,5 +18,18 @@ a healthy system on a busy machine could do to it. Only the first row below had 
 **Not taken:** to time each frame by the earliest moment at which it can have arrived. It would end "not valid" for a client that lags, but would pass in silence
 a late drop that such lag hid. A grace period that starts at the answer to a later `open` was [turned down before](231-stricter-again.md).
 
-**What is left.** A machine that stands still for 4.8 s drops every socket, and tests that allow no miss then fail. The load of the overload test is so light that a node gets
+## Stopping the machine
+
+To test that reading, a script froze all of a test's processes, or just Postgres, for 0.8 to 2.5 s, every 2 to 7 s. The four shortest runs were each made six times, on three busy cores.
+
+| | failed, of 24 | for |
+|---|--:|---|
+| before | 4 | the generators, twice; the wait beside slow clients; and a test that wants no miss and the hot row |
+| `a545f83` | 2 | a standstill over the last seconds, whose writes were never made; sockets dropped by clients that had been frozen for 2.3 s between two beats |
+| now | 0 | |
+
+So a run of under a minute also leaves standstills out of the generators' rates, unless they are most of it. A run that measures is counted as before. And the tests that want no miss
+pass over sockets that were lost while the load's own probe shows it stopped. The report still counts those. So few runs show little but the causes; all eleven also passed once under such stops.
+
+**What is left.** A node that alone is stopped for 1.8 s between two beats loses its sockets, and those tests fail, as they should. The load of the overload test is so light that a node gets
 down to a 3,800th of a core, in freezes of 3.8 s, against the 5 s that a drop may be late. It passed 30 of 30 runs, six at a time on three cores.

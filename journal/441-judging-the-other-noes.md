@@ -18,6 +18,8 @@ Budgets stay unjudged. A reset is now needless across a migration too.
 
 **Mutators.** With `--mutators` the lab runs a backend whose one mutator takes row operations, so the checker knows the effects. It loses a fifth of its answers, also after a commit.
 
+**Stored rules.** The checker goes by the rules in Postgres, so the fault `migrate` now proves after each `levada apply` that those are the ones that it gave.
+
 **Columns.** Since `a22ef81` a client that left early could lack any column of a table that had ever been migrated. A migration now says which columns it altered, and every schema that a client had is
 judged at its own version, whether or not it held a row. We did not demand a column from the moment its fill ends, as the documents say only "some seconds later". That is a miss after 5 s.
 
@@ -34,7 +36,9 @@ A proxy between the clients and a real node spoiled one message in ten, or the b
 | a query names an unknown table | 29 | 69 |
 | … and its refusal reads `migrating` | 28 | 69, 22 |
 | the backend claims a write, and does nothing | 5 | 3 |
-| the backend runs every write twice | **0** | |
+| the node has a looser write rule than the workload, whose writes are not marked | 11 | 21 |
+| after a migration, a schema lacks a column that it never touched (Tallyboard, 60 s) | 49 | 4 |
+| the backend runs every write twice | **0**, then 62 | 2 |
 
-**The last was missed.** An update that is repeated at once leaves the same row, and a repeated insert fails. The backend now marks each commit with the write's id, and a mark
+**The last was missed at first.** An update that is repeated at once leaves the same row, and a repeated insert fails. The backend now marks each commit with the write's id, and a mark
 outside the commit that claimed it breaks promise 2.

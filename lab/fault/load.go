@@ -25,7 +25,7 @@ func onlyTheSlowWaited(r *report.Report) error {
 	switch others := r.Generators.SteadyCommitMS; {
 	case r.UnhealthyCommitMS.Max < boundMS:
 		return errors.New("the fault had no effect: no slow client was a second late")
-	case 2*r.Generators.StoodStillS > r.Seconds:
+	case r.MostlyStoodStill():
 		return errors.New("the lab or Postgres stood still in most seconds, so the others' waits show nothing")
 	case others.Samples == 0 || others.P99 > boundMS:
 		return fmt.Errorf("beside the slow clients, the others waited %.0f ms at p99", others.P99)

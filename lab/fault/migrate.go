@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -86,8 +88,25 @@ func (m *migration) ddl(ctx context.Context, sql string) func() error {
 	}
 }
 
+// unstoredSQL lists the tables whose stored rules or columns are not a configuration's.
+const unstoredSQL = `SELECT coalesce(string_agg(name, ', '), '') FROM (SELECT %s::jsonb AS file) f,
+	LATERAL (SELECT * FROM jsonb_each(file->'tables') t (name, listed) FULL JOIN levada.synced USING (name)) s
+	WHERE NOT starts_with(name, 'levada.') AND (
+		nullif(note->'wanted'->'rules', 'null') IS DISTINCT FROM file->'rules'->name OR
+		nullif(note->'wanted'->'columns', 'null') IS DISTINCT FROM listed->'columns')`
+
+// apply proves that the configuration was stored as it was given, since the checker goes by what is stored.
 func (m *migration) apply(ctx context.Context, config []byte) func() error {
-	return func() error { return m.insist(ctx, func() error { return m.Apply(ctx, config) }) }
+	sql := fmt.Sprintf(unstoredSQL, "'"+strings.ReplaceAll(string(config), "'", "''")+"'")
+	return func() error {
+		return m.insist(ctx, func() error {
+			var unstored string
+			if err := cmp.Or(m.Apply(ctx, config), query(ctx, m.url, sql, &unstored)); err != nil || unstored == "" {
+				return err
+			}
+			return fmt.Errorf("levada apply stored other rules or columns than it was given, for %s", unstored)
+		})
+	}
 }
 
 func (m *migration) addedSteps(ctx context.Context) []step {

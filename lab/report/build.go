@@ -16,7 +16,6 @@ const (
 	shortfall    = 0.02
 	loadLagMS    = 50 // at p99; more is worth a warning, though it only makes the figures worse
 	leastSeconds = 60
-	standstillMS = 500
 )
 
 // builder is the state of New.
@@ -24,6 +23,7 @@ type builder struct {
 	*observe.Observation
 	report  *Report
 	windows []window
+	still   map[measure.Second]bool // see standstills
 }
 
 // New works out the figures. The report has not passed until it is Checked. Samples that are still in doubt count
@@ -47,6 +47,7 @@ func New(observed *observe.Observation) *Report {
 	b.failure()
 	b.cost()
 	b.counters()
+	b.standstills()
 	b.generators()
 	b.timeline()
 	b.bounds()
@@ -151,7 +152,6 @@ func (b *builder) generators() {
 	if g.LoadLagMS.P99 > loadLagMS {
 		b.warn("the load processes added %.0f ms to a wait at p99; give them more cores", g.LoadLagMS.P99)
 	}
-	b.standstills()
 	for _, scenario := range b.Plan.Scenarios {
 		if b.Tally.Events[load.Proof(scenario)] == 0 {
 			b.problem("the scenario %s did not take place: there is no event %q", scenario, load.Proof(scenario))
@@ -159,32 +159,18 @@ func (b *builder) generators() {
 	}
 }
 
-// standstills finds the seconds in which Postgres or the lab itself kept commits waiting, which no node can help.
-func (b *builder) standstills() {
-	g, still := &b.report.Generators, map[measure.Second]bool{}
-	for s := b.Schedule.From; s < b.Schedule.To; s++ {
-		lags := b.Tally.Sum(func(other measure.Second) bool { return other == s }, measure.SlotLag, measure.LoadLag)
-		if still[s] = lags.Max > standstillMS; still[s] {
-			g.StoodStillS++
-		}
-	}
-	g.SteadyCommitMS = b.waitsIn(func(s measure.Second) bool { return b.calm(s) && !still[s] }, deliveries...)
-	g.SteadyCommitMS.Tail = nil
-	if g.StoodStillS > 0 {
-		b.warn("Postgres or the lab stood still in %d of the seconds; in the others, commits took %.0f ms at p99",
-			g.StoodStillS, g.SteadyCommitMS.P99)
-	}
-}
-
-// rate leaves out the failure windows, in which Postgres may be down.
+// rate leaves out the failure windows, in which Postgres may be down. In a run too short to measure anything, one
+// standstill is more than the shortfall allowed, so it leaves those out too, unless they are most of the run.
 func (b *builder) rate(count measure.Count, wantedPerS float64) Rate {
+	isTest := b.Plan.Seconds < leastSeconds && !b.report.MostlyStoodStill()
+	counts := func(s measure.Second) bool { return b.calm(s) && !(isTest && b.still[s]) }
 	var seconds float64
 	for s := b.Schedule.From; s < b.Schedule.To; s++ {
-		if b.calm(s) {
+		if counts(s) {
 			seconds++
 		}
 	}
-	made, wanted := float64(b.Tally.Total(b.calm, count)), wantedPerS*seconds
+	made, wanted := float64(b.Tally.Total(counts, count)), wantedPerS*seconds
 	if made < wanted*(1-shortfall)-4*math.Sqrt(wanted) {
 		b.problem("the generator fell short: %.1f %s a second instead of %.1f", made/seconds, count, wantedPerS)
 	}

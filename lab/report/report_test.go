@@ -157,3 +157,29 @@ func TestOnlyAStandstillOfPostgresOrTheLabExplainsALongWait(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandstillExplainsOnlyWhatItCovers(t *testing.T) {
+	for name, c := range map[string]struct {
+		seconds, idle, still measure.Second // the writers and the load stand still for so long before the end
+		passed               bool
+		deaf                 int64
+	}{
+		"a short run":         {seconds: 10, idle: 3, still: 3, passed: true, deaf: 1},
+		"no standstill":       {seconds: 10, idle: 3},
+		"a shorter one":       {seconds: 10, idle: 3, still: 2, deaf: 1},
+		"most of a run":       {seconds: 10, idle: 6, still: 6, deaf: 1},
+		"a run that measures": {seconds: 60, idle: 3, still: 3, deaf: 1},
+	} {
+		seen := steady(1000)
+		seen.Plan.Seconds, seen.Schedule.From = int(c.seconds), 160-c.seconds
+		for s := 160 - c.idle; s < 160; s++ {
+			seen.Tally.Add(measure.DirectWrites, s.Start(), -1000)
+		}
+		seen.Tally.Waited(measure.LoadLag, (160 - c.still).Start(), 160e6)
+		seen.Tally.Add(measure.Dropped, 160e6, 1)
+		seen.Tally.Add(measure.Dropped, 161e6, 1)
+		if r := judge(seen, clean); r.Passed != c.passed || r.Generators.DroppedWhileDeaf != c.deaf {
+			t.Errorf("%s: %+v, %v", name, r.Generators, r.Problems)
+		}
+	}
+}
