@@ -105,7 +105,7 @@ func (s *Set) LookUp(user row.Cell) bool {
 // looksUp reports whether a user has a row in one of the blinded windows. It changes nothing in the view, so the view
 // outlives whatever goes wrong.
 func (r *run) looksUp(user row.Cell) (found bool) {
-	r.user, r.work, r.turn, r.maxWork = user, 0, maxLookupWork, maxLookupWork
+	r.user, r.work, r.maxWork = user, 0, maxLookupWork
 	r.guard(func() {
 		for i := 0; i < len(r.blinded) && !found && r.err == nil; i++ {
 			w := r.blinded[i]

@@ -73,7 +73,7 @@ type Tally struct{ Windows, Reads, Held, Sent int }
 func Try(budget Budget, snapshot store.Snapshot, form query.Form) Trial {
 	o := NewOpener(budget)
 	o.reader = snapshot.Reader()
-	err := o.runRace(&Opening{form: form, Thorough: true})
+	err := o.race(&Opening{form: form, Thorough: true})
 	t := Trial{Root: o.root, Operators: make([]Tally, len(o.workBy)), Bytes: o.draftBytes()}
 	if err == nil {
 		t.Fact = form.Fact(o.results(o.row))

@@ -1,6 +1,8 @@
 package view
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -65,34 +67,148 @@ func (p *parcel) recycle() {
 	}
 }
 
-const pauseEvery = 1 << 10 // reads, which take under a millisecond
+const (
+	firstAttempt = 1 << 10 // rows that a root may read before the next is tried
+	quickReads   = 4       // times that, in an opening that is not thorough
+	unroutedCost = 1 << 14 // of testing every change of a table, in rows read at opening
+	lastChance   = 4       // if such a root has been cheapest anyway, the others first get this part of an attempt
+	retryEvery   = 256     // openings, a root that has been losing gets another chance
+	maxPlans     = 1 << 12
+	pauseEvery   = 1 << 10 // reads, which take under a millisecond
+)
 
 // Opener opens views on one goroutine. It learns, for each plan, which root tends to read least.
 type Opener struct {
 	run
-	rival run // tries the other roots while the likeliest waits
-	race  race
-	costs map[*query.Plan]*costs
+	scratch View
+	costs   map[*query.Plan]*costs
+}
+
+type costs struct {
+	openings int
+	roots    []rootCost
+}
+
+type rootCost struct {
+	*query.Operator
+	reads   int // a moving average; 0 until it has been tried
+	penalty int
 }
 
 // NewOpener returns an opener that has learned nothing yet.
-func NewOpener(budget Budget) *Opener {
-	o := &Opener{run: run{View: new(View), budget: budget}, rival: run{View: new(View), budget: budget}}
-	o.overtime, o.rival.overtime = o.challenge, o.challenge // the two runs may change places
-	return o
-}
+func NewOpener(budget Budget) *Opener { return &Opener{run: run{budget: budget}} }
 
 // PauseWith has the opener call a function between small pieces of its work.
-func (o *Opener) PauseWith(pause func()) { o.pause, o.rival.pause = pause, pause }
+func (o *Opener) PauseWith(pause func()) { o.pause = pause }
 
 // Open reads the view's rows from the snapshot that the opening began with.
 func (o *Opener) Open(opening *Opening) {
 	o.reader = opening.snapshot.Reader()
-	if opening.Err = o.runRace(opening); opening.Err == nil {
+	if opening.Err = o.race(opening); opening.Err == nil {
 		o.pack(opening)
 	}
 	opening.damage = o.closeReader()
 	opening.snapshot.Release()
+}
+
+// race gives each root in turn a number of reads, which grows until one is enough. That costs a small multiple of the
+// best root, needs no statistics, and copes with constants for which the usual root is a bad one.
+func (o *Opener) race(opening *Opening) error {
+	if left := opening.ReadsLeft; left != nil {
+		if left.Load() < 0 {
+			return ErrPutOff
+		}
+		defer func() { left.Add(-int64(opening.Reads)) }()
+	}
+	least, most := cmp.Or(o.budget.FirstAttempt, firstAttempt), o.budget.OpenReads
+	if !opening.Thorough {
+		most = min(most, quickReads*least)
+	} else if opening.MostReads > 0 {
+		most = min(most, opening.MostReads)
+	}
+	roots := o.ranked(opening.form.Plan)
+	first := max(least, 2*roots[0].reads)
+	if len(roots) == 1 {
+		first = most
+	} else if roots[0].penalty > 0 {
+		first = max(least/lastChance, 1)
+	}
+	for allowed := min(first, most); ; allowed = min(4*allowed, most) {
+		for i := range roots {
+			root := &roots[i]
+			if root.penalty > allowed && allowed < o.budget.OpenReads && (i > 0 || allowed == first) {
+				continue
+			}
+			err := o.attempt(opening.form, root.Operator, allowed)
+			if opening.Reads += o.work; err == nil {
+				root.learn(o.work)
+				return nil
+			}
+			root.fail(allowed, allowed == most)
+			if !errors.Is(err, ErrReopen) && (len(roots) == 1 || !errors.Is(err, ErrOverBudget)) {
+				return err
+			}
+		}
+		switch {
+		case allowed < most:
+		case most < o.budget.OpenReads:
+			return ErrCostly
+		case errors.Is(o.err, ErrOverBudget):
+			return o.err
+		default:
+			return o.overBudget("the query reads over %d rows", most)
+		}
+	}
+}
+
+func (c *rootCost) learn(reads int) {
+	if c.reads == 0 {
+		c.reads = reads + 1
+	}
+	c.reads += (reads + 1 - c.reads) / 8
+}
+
+// fail learns that a root needs more than some reads. If that was all that this opener gives, it may need any number.
+func (c *rootCost) fail(allowed int, all bool) {
+	const hopeless = 1 << 24
+	if all {
+		c.learn(min(max(4*allowed, 2*c.reads), hopeless))
+	} else {
+		c.learn(max(4*allowed, c.reads))
+	}
+}
+
+func (o *Opener) ranked(plan *query.Plan) []rootCost {
+	c := o.costs[plan]
+	if c == nil {
+		if o.costs == nil || len(o.costs) >= maxPlans {
+			o.costs = map[*query.Plan]*costs{}
+		}
+		c = new(costs)
+		anyRouted := slices.ContainsFunc(plan.Roots, func(root *query.Operator) bool { return !root.Unrouted() })
+		for _, root := range plan.Roots {
+			if c.roots = append(c.roots, rootCost{Operator: root}); anyRouted && root.Unrouted() {
+				c.roots[len(c.roots)-1].penalty = unroutedCost
+			}
+		}
+		o.costs[plan] = c
+	}
+	if c.openings++; c.openings%retryEvery == 0 && len(c.roots) > 1 {
+		c.roots[1+c.openings/retryEvery%(len(c.roots)-1)].reads = 0
+	}
+	slices.SortStableFunc(c.roots, func(a, b rootCost) int { return cmp.Compare(a.reads+a.penalty, b.reads+b.penalty) })
+	return c.roots
+}
+
+func (o *Opener) attempt(form query.Form, root *query.Operator, allowed int) error {
+	o.scratch = View{
+		plan: form.Plan, root: root, args: form.Args,
+		windows: append(o.scratch.windows[:0], window{}), entries: append(o.scratch.entries[:0], entry{}),
+	}
+	o.draft = o.draft[:0]
+	o.begin(&o.scratch, allowed)
+	o.guard(func() { o.show(o.open(0, root), true) })
+	return o.err
 }
 
 func (o *Opener) draftBytes() (n int) {
@@ -125,7 +241,7 @@ func (o *Opener) pack(opening *Opening) {
 		opening.Err = o.err
 		return
 	}
-	v := *o.View
+	v := o.scratch
 	p.windows, p.entries = append(p.windows[:0], v.windows...), append(p.entries[:0], v.entries...)
 	v.windows, v.entries = nil, nil
 	opening.View, opening.parcel = &v, p

@@ -47,10 +47,6 @@ type run struct {
 	visited       int   // entries of the windows that a tick touched
 	damage        error // a row of the copy could not be read
 
-	// Past its turn, which is not above maxWork, a run stops unless overtime gives it a longer one.
-	turn     int
-	overtime func() int
-
 	pause    func() // if set, an opener calls it now and then
 	pausedAt int    // in lots of work, when it last did
 
@@ -73,7 +69,7 @@ type draftRow struct {
 }
 
 func (r *run) begin(v *View, maxWork int) {
-	r.View, r.work, r.turn, r.maxWork, r.steps, r.visited = v, 0, maxWork, maxWork, 0, 0
+	r.View, r.work, r.maxWork, r.steps, r.visited = v, 0, maxWork, 0, 0
 	r.values.Reset(v.args)
 	r.workBy = append(r.workBy[:0], make([]int, len(v.plan.Operators))...)
 	r.deltas, r.listed, r.left, r.arrivals = r.deltas[:0], r.listed[:0], r.left[:0], r.arrivals[:0]
@@ -136,23 +132,10 @@ func (r *run) checkRoutes(routes int) bool {
 // spend counts work, and reports whether the run may go on.
 func (r *run) spend(op *query.Operator, work int) bool {
 	r.workBy[op.ID] += work
-	if r.work += work; r.work > r.turn {
-		r.endTurn()
+	if r.work += work; r.work > r.maxWork && r.err == nil {
+		r.err = ErrOverworked
 	}
 	return r.err == nil
-}
-
-func (r *run) endTurn() {
-	for r.err == nil && r.work > r.turn {
-		longer := 0
-		if r.turn < r.maxWork {
-			longer = r.overtime()
-		}
-		if longer == 0 {
-			r.err = ErrOverworked
-		}
-		r.turn = max(r.turn, longer)
-	}
 }
 
 // overBudget names the index that would help the operator that worked most.
