@@ -118,6 +118,13 @@ func (o *Operator) Unrouted() (unrouted bool) {
 	return unrouted
 }
 
+// ReadsAll reports whether the operator has to read the whole of an index before it has its first row.
+func (o *Operator) ReadsAll() bool {
+	return slices.ContainsFunc(o.Paths, func(p *Path) bool {
+		return len(p.Prefix) == 0 && p.Sorted == 0 && !p.bounded() && p.Index.Only == nil
+	})
+}
+
 const maxRoots = 6
 
 func newPlan(q *Query, rules *Rules, gate bool) *Plan {

@@ -68,13 +68,14 @@ func (p *parcel) recycle() {
 }
 
 const (
-	firstAttempt = 1 << 10 // rows that a root may read before the next is tried
-	quickReads   = 4       // times that, in an opening that is not thorough
-	unroutedCost = 1 << 14 // of testing every change of a table, in rows read at opening
-	lastChance   = 4       // if such a root has been cheapest anyway, the others first get this part of an attempt
-	retryEvery   = 256     // openings, a root that has been losing gets another chance
-	maxPlans     = 1 << 12
-	pauseEvery   = 1 << 10 // reads, which take under a millisecond
+	firstAttempt   = 1 << 10 // rows that a root may read before the next is tried
+	quickReads     = 4       // times that, in an opening that is not thorough
+	mostQuickReads = 12      // likewise, for a root without a rival
+	unroutedCost   = 1 << 14 // of testing every change of a table, in rows read at opening
+	lastChance     = 4       // if such a root has been cheapest anyway, the others first get this part of an attempt
+	retryEvery     = 256     // openings, a root that has been losing gets another chance
+	maxPlans       = 1 << 12
+	pauseEvery     = 1 << 10 // reads, which take under a millisecond
 )
 
 // Opener opens views on one goroutine. It learns, for each plan, which root tends to read least.
@@ -92,7 +93,7 @@ type costs struct {
 type rootCost struct {
 	*query.Operator
 	reads   int // a moving average; 0 until it has been tried
-	penalty int
+	penalty int // for being unrouted or reading a whole table, where another root is not
 }
 
 // NewOpener returns an opener that has learned nothing yet.
@@ -120,19 +121,8 @@ func (o *Opener) race(opening *Opening) error {
 		}
 		defer func() { left.Add(-int64(opening.Reads)) }()
 	}
-	least, most := cmp.Or(o.budget.FirstAttempt, firstAttempt), o.budget.OpenReads
-	if !opening.Thorough {
-		most = min(most, quickReads*least)
-	} else if opening.MostReads > 0 {
-		most = min(most, opening.MostReads)
-	}
 	roots := o.ranked(opening.form.Plan)
-	first := max(least, 2*roots[0].reads)
-	if len(roots) == 1 {
-		first = most
-	} else if roots[0].penalty > 0 {
-		first = max(least/lastChance, 1)
-	}
+	first, most := o.allowances(opening, roots)
 	for allowed := min(first, most); ; allowed = min(4*allowed, most) {
 		for i := range roots {
 			root := &roots[i]
@@ -161,6 +151,28 @@ func (o *Opener) race(opening *Opening) error {
 	}
 }
 
+// allowances returns the reads that each root gets in the first round, and in the last.
+func (o *Opener) allowances(opening *Opening, roots []rootCost) (first, most int) {
+	least := cmp.Or(o.budget.FirstAttempt, firstAttempt)
+	unrivalled := !slices.ContainsFunc(roots[1:], func(c rootCost) bool { return c.penalty <= roots[0].penalty })
+	switch most = quickReads * least; {
+	case opening.Thorough:
+		most = cmp.Or(opening.MostReads, o.budget.OpenReads)
+	case unrivalled && opening.ReadsLeft != nil:
+		// Another worker would only read the same rows again. Users have much left if the app's own queries are costly.
+		most = max(most, min(int(opening.ReadsLeft.Load()/3), mostQuickReads*least))
+	}
+	switch first = max(least, 2*roots[0].reads); {
+	case len(roots) == 1:
+		first = most
+	case unrivalled:
+		first = max(first, unroutedCost)
+	case roots[0].penalty > 0:
+		first = max(least/lastChance, 1)
+	}
+	return first, min(most, o.budget.OpenReads)
+}
+
 func (c *rootCost) learn(reads int) {
 	if c.reads == 0 {
 		c.reads = reads + 1
@@ -186,8 +198,11 @@ func (o *Opener) ranked(plan *query.Plan) []rootCost {
 		}
 		c = new(costs)
 		anyRouted := slices.ContainsFunc(plan.Roots, func(root *query.Operator) bool { return !root.Unrouted() })
+		anyGood := slices.ContainsFunc(plan.Roots, func(root *query.Operator) bool {
+			return !root.Unrouted() && !root.ReadsAll()
+		})
 		for _, root := range plan.Roots {
-			if c.roots = append(c.roots, rootCost{Operator: root}); anyRouted && root.Unrouted() {
+			if c.roots = append(c.roots, rootCost{Operator: root}); anyRouted && root.Unrouted() || anyGood && root.ReadsAll() {
 				c.roots[len(c.roots)-1].penalty = unroutedCost
 			}
 		}
