@@ -20,7 +20,8 @@ import (
 
 var twinSeeds = flag.Uint64("twin-seeds", 200, "how many cases to run beside a twin with other hidden values")
 
-// privateColumns are in no key, rule or index.
+// privateColumns are in no key, rule or index. But in a walled case every rule asks for one p, and they may be in an
+// index that begins with p. Then only that table's rows with another p differ.
 var privateColumns = []string{"x", "y", "z"}
 
 // TestHiddenValuesChangeNothing runs each case beside a twin that differs only in the private columns of rows that its
@@ -104,6 +105,7 @@ func spyCase(seed uint64) *Case {
 	g.personal = !g.narrow && g.chance(30)
 	g.tables()
 	g.hidingRules()
+	walled := g.chance(25)
 	for _, t := range g.c.Tables {
 		for i, p := range []*palette{integers, texts, t.column("p").palette()} {
 			t.Columns = append(t.Columns, g.column(privateColumns[i], p))
@@ -111,6 +113,12 @@ func spyCase(seed uint64) *Case {
 	}
 	g.populate()
 	g.c.Users = []object{g.claims(g.existing(g.members)["u"])}
+	if walled {
+		g.c.Users[0]["tenant"] = g.valueOf(g.members.column("p").palette())
+		for _, t := range g.c.Tables {
+			g.c.Rules[t.Name] = object{"and": []any{wall, pick(g, true, true, g.c.Rules[t.Name])}}
+		}
+	}
 	for range 2 + g.IntN(4) {
 		g.addQuery()
 		q := g.c.Queries[len(g.c.Queries)-1]
@@ -123,6 +131,10 @@ func spyCase(seed uint64) *Case {
 	}
 	for _, t := range g.c.Tables {
 		t.Indexes = slices.DeleteFunc(t.Indexes, func(x Index) bool { return isPrivate(string(encode(x))) })
+		readByRule := strings.Contains(string(encode(g.c.Rules)), `"from":"`+t.Name) // which may go along any index
+		for i := 0; walled && !readByRule && i < 2; i++ {
+			g.addIndex(t, append([]string{"p"}, some(g, 1+i, privateColumns)...), nil)
+		}
 	}
 	g.knobs()
 	g.smallBudgets()
@@ -130,6 +142,8 @@ func spyCase(seed uint64) *Case {
 	g.tame()
 	return g.c
 }
+
+var wall = []any{"p", "=", object{"auth": "tenant"}}
 
 func isPrivate(text string) bool {
 	return slices.ContainsFunc(privateColumns, func(name string) bool { return strings.Contains(text, `["`+name+`"`) })
@@ -181,7 +195,8 @@ func (g *generator) pry(q object, parent *Table) {
 		q["order"] = append(slices.Clone(items(q["order"])[:g.IntN(1+len(items(q["order"])))]), []any{private.Name, "asc"})
 	}
 	if parent != nil && g.chance(15) {
-		q["on"] = pick(g, object{"x": "id"}, object{"id": "x"}, object{"p": "z"}, object{"z": "p"}, object{"p": "p", "x": "u"})
+		q["on"] = pick(g, object{"x": "id"}, object{"id": "x"}, object{"p": "z"}, object{"z": "p"},
+			object{"p": "p", "x": "u"}, object{"p": "z", "x": "u"})
 	}
 }
 
@@ -262,6 +277,9 @@ func markReadable(c *Case, states []database, rows []*record, readable map[*reco
 	}
 	for _, r := range rows {
 		rule := c.Rules[r.table.Name]
+		if isPrivate(string(encode(r.table.Indexes))) {
+			rule = wall
+		}
 		readable[r] = readable[r] || rule != nil && mayBe(yes, rule, r, references)
 	}
 }

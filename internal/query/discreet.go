@@ -165,6 +165,13 @@ func (v privacy) withoutPrivate(terms []Term) []Term {
 	return slices.DeleteFunc(slices.Clone(terms), func(t Term) bool { return v.isPrivate(t.Column) })
 }
 
+func (o *Operator) walls(t Term) []*Cond {
+	walls, _ := split(o.Filter, func(c *Cond) bool {
+		return c.Op == Equal && c.Column == t.Column && c != t.Cond && o.privacy.isRuled(c)
+	})
+	return walls
+}
+
 // MaySteer reports whether a column's value may decide which of the changes on the operator's routes reach it.
 func (o *Operator) MaySteer(column int) bool {
 	return !o.privacy.isPrivate(column) ||

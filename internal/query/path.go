@@ -36,6 +36,11 @@ type Term struct {
 	From   Source
 	Cond   *Cond // for FromValue and FromList, the test that has the values
 	Other  int   // for FromParent and FromDriver, the column of that row
+
+	// Walls are other equalities for the column, if a rule looks at it. A value that fails one makes no binding, so
+	// that no query can seek among another tenant's rows, or hear of their changes.
+	Walls []*Cond
+	Type  *row.Type
 }
 
 // Source is where a term's value comes from. Of two terms for a column, the lesser source is used.
@@ -176,6 +181,9 @@ var termSources = map[Op]Source{Equal: FromValue, IsNull: FromNull, In: FromList
 func (o *Operator) scans(terms []Term) []*Path {
 	slices.SortStableFunc(terms, func(a, b Term) int { return cmp.Or(a.Column-b.Column, int(a.From)-int(b.From)) })
 	terms = slices.CompactFunc(terms, func(a, b Term) bool { return a.Column == b.Column })
+	for i := range terms {
+		terms[i].Walls, terms[i].Type = o.walls(terms[i]), o.Table.Type(terms[i].Column)
+	}
 	var all, kept []*Path
 	for _, index := range o.Table.Indexes {
 		if index.Usable() && !o.secret.reveals(index) && (index.Only == nil || o.partial>>index.Number&1 == 1) {

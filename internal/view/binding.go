@@ -46,7 +46,7 @@ func (r *run) bind(p *query.Path, parent, driver row.Row) (n int) {
 			list = i
 			c, values = t.Cond.Args(&r.values).Next()
 		}
-		if c == nil && t.From != query.FromNull {
+		if c == nil && t.From != query.FromNull || t.Walls != nil && r.walledOff(t, c) {
 			r.cells = r.cells[:start]
 			return 0
 		}
@@ -57,6 +57,12 @@ func (r *run) bind(p *query.Path, parent, driver row.Row) (n int) {
 		r.cells[start+n*len(p.Terms)+list], values = values.Next()
 	}
 	return n
+}
+
+func (r *run) walledOff(t query.Term, c row.Cell) bool {
+	return slices.ContainsFunc(t.Walls, func(wall *query.Cond) bool {
+		return !t.Type.Equal(c, wall.Args(&r.values).Cell(0))
+	})
 }
 
 // routeHashes returns, in order, the hashes under which a window must be registered. They are valid until the next call.
