@@ -10,7 +10,8 @@ import (
 const (
 	// maxScouts bounds the groups that have their views twice.
 	maxScouts = 256
-	// longestScouting is when a group is moved on without all its next views. Those of a user in debt may take any time.
+	// longestScouting is when a debtor's group is moved on without its next views, which may take any time. Others are
+	// better off being served until their era ends.
 	longestScouting = 3 * time.Second
 )
 
@@ -50,6 +51,10 @@ func (h *Hub) Scout() bool {
 	return false
 }
 
+func (h *Hub) isDone(s *scout) bool {
+	return s.waiting == 0 || !h.lingers(s.of) || h.now >= s.until && h.indebted(s.of.user)
+}
+
 func (h *Hub) dismiss(s *scout) {
 	for _, sub := range s.sorted() {
 		h.unsubscribe(sub)
@@ -87,7 +92,7 @@ func (h *Hub) MoveOn() bool {
 			}
 		}
 	}
-	i := slices.IndexFunc(h.scouts, func(s *scout) bool { return s.waiting == 0 || h.now >= s.until || !h.lingers(s.of) })
+	i := slices.IndexFunc(h.scouts, h.isDone)
 	if i < 0 || h.partway {
 		return false
 	}

@@ -48,6 +48,18 @@ func TestADebtorsGroupLeavesItsSchemaWithoutItsNextViews(t *testing.T) {
 	n.expect("its query, and rows", []any{d.states[0].Code, len(d.rows)}, []any{protocol.OverBudget, 0})
 }
 
+func TestAnyOtherGroupIsServedUntilItsEraEnds(t *testing.T) {
+	n := newNode(t)
+	d := n.scoutedDebtor()
+	d.group.user.reads = debt{}
+	n.stall(longestEra - time.Second)
+	n.advance(n.op(row.Insert, "notice", 3, 7, 0))
+	n.Flush(n.now)
+	n.expect("lingering, and its rows", []int{n.Lingering(), len(d.rows)}, []int{1, 4})
+	n.stall(time.Second)
+	n.expect("groups, eras and scouts left", []int{n.Lingering(), len(n.eras), len(n.scouts)}, []int{0, 1, 0})
+}
+
 func TestAGroupThatIsNeverScoutedForLeavesItsSchema(t *testing.T) {
 	n := newNode(t)
 	n.project(3, 5)
