@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/levada-sync/levada/internal/view"
 	"github.com/levada-sync/levada/protocol"
 )
 
-// A group may have to stay at one version for long: until it has moved on after a migration, or until a transaction of
-// several ticks is whole. It is then frozen. Its subscriptions and their views go on, but its replica counts what they
-// had at that version, so it can still be sent a patch there, and be told of a drop on time. It catches up in one step.
+// A group may have to stay at one version for long: until a view of it is open again, until it has moved on after a
+// migration, or until a transaction of several ticks is whole. It is then frozen. Its subscriptions and their views go
+// on, but its replica counts what they had at that version, so it can still be sent a patch there, and be told of a drop
+// on time. It catches up in one step.
 
 // frozen is a group as it was at a whole version.
 type frozen struct {
@@ -18,7 +18,7 @@ type frozen struct {
 	face    *face
 	parts   []part
 	later   news // which is true only of later versions
-	exact   bool // it was not held already, with some queries at that version and others not
+	exact   bool // it has had a patch from this hub, and all its complete queries were at that version
 }
 
 // part is what one subscription has counted in a frozen replica.
@@ -27,26 +27,15 @@ type part struct {
 	rows *still
 }
 
-// still is the rows that a view had at some time. They are copied only once the view changes or closes.
-type still struct {
-	of    *shared      // until then
-	rows  []view.Delta // from then on, and retained
-	users int
-
-	// What leads from it to a view, after so many changes of that. Groups that share one view mostly share the next.
-	to      *shared
-	changes uint32
-	step    []view.Delta
-}
-
-// touch comes before anything changes a group. Partway through a transaction, the group is still as it was before that.
+// touch comes before anything but a view's deltas changes a group. Within a transaction, that may be what holds it.
 func (h *Hub) touch(g *Group) {
-	if h.partway && g.frozen == nil && !g.ended && !g.scouting {
+	if (h.partway || h.ticking) && g.frozen == nil && !g.ended && !g.scouting {
 		h.freeze(g)
 		h.wake(g)
 	}
 }
 
+// freeze takes back what the present tick has counted, if any.
 func (h *Hub) freeze(g *Group) {
 	if g.frozen != nil {
 		return
@@ -56,12 +45,12 @@ func (h *Hub) freeze(g *Group) {
 		parts: make([]part, 0, len(g.queries)),
 	}
 	for _, s := range g.sorted() {
-		if sh := s.content.shared; s.attached() {
-			if sh.still == nil {
-				sh.still = &still{of: sh}
+		if s.attached() {
+			rows, since := h.stillOf(s.content.shared)
+			for _, d := range since {
+				g.replica.count(&h.views.Rows, d.Row, -d.N)
 			}
-			sh.still.users++
-			g.frozen.parts = append(g.frozen.parts, part{s, sh.still})
+			g.frozen.parts = append(g.frozen.parts, part{s, rows})
 		}
 	}
 }
@@ -75,71 +64,6 @@ func (g *Group) latest() *news {
 		return &g.frozen.later
 	}
 	return &g.news
-}
-
-// leaveBehind comes before a view's change is counted, which is not for the frozen groups.
-func (h *Hub) leaveBehind(sh *shared, deltas []view.Delta) {
-	for i := 0; h.partway && i < len(sh.groups); i++ {
-		if g := sh.groups[i]; g != nil {
-			h.touch(g)
-		}
-	}
-	if sh.changes++; sh.still != nil {
-		h.keepStill(sh, deltas)
-	}
-}
-
-// keepStill copies the rows that a view had before some deltas.
-func (h *Hub) keepStill(sh *shared, deltas []view.Delta) {
-	rows := appendRows(h.scratch.deltas[:0], sh, 1)
-	for _, d := range deltas {
-		rows = append(rows, view.Delta{Row: d.Row, N: -d.N})
-	}
-	if h.scratch.deltas = rows; len(deltas) > 0 {
-		rows = view.Net(rows)
-	}
-	for _, d := range rows {
-		h.views.Rows.Expect(d.Row)
-	}
-	for _, d := range rows {
-		h.views.Rows.Retain(d.Row)
-	}
-	sh.still.of, sh.still.rows, sh.still = nil, slices.Clone(rows), nil
-}
-
-func appendRows(deltas []view.Delta, sh *shared, n int32) []view.Delta {
-	for id := range sh.view.Rows() {
-		deltas = append(deltas, view.Delta{Row: id, N: n})
-	}
-	return deltas
-}
-
-// stepTo returns what a running view has more and less than a still.
-func (h *Hub) stepTo(from *still, to *shared) []view.Delta {
-	if from.to != to || from.changes != to.changes {
-		deltas := appendRows(h.scratch.deltas[:0], to, 1)
-		if from.of != nil {
-			deltas = appendRows(deltas, from.of, -1)
-		}
-		for _, d := range from.rows {
-			deltas = append(deltas, view.Delta{Row: d.Row, N: -d.N})
-		}
-		h.scratch.deltas = deltas
-		from.to, from.changes, from.step = to, to.changes, append(from.step[:0], view.Net(deltas)...)
-	}
-	return from.step
-}
-
-func (h *Hub) releaseStill(s *still) {
-	if s.users--; s.users > 0 {
-		return
-	}
-	if s.of != nil {
-		s.of.still = nil
-	}
-	for _, d := range s.rows {
-		h.views.Rows.Release(d.Row)
-	}
 }
 
 // takeOut no longer counts a part in its group's replica.
@@ -190,7 +114,7 @@ func (h *Hub) thaw(g *Group) {
 			h.takeOut(p)
 		}
 	}
-	g.frozen, g.clock.held = nil, released
+	g.frozen = nil
 	g.closed = slices.DeleteFunc(g.closed, func(s *subscription) bool { return s.ended })
 	g.news.add(f.later)
 }

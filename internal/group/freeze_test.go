@@ -69,6 +69,27 @@ func TestAClosedQueryIsDroppedOnTimePartwayThroughATransaction(t *testing.T) {
 	n.expect("once it is whole", []any{d.position.Version, len(d.rows)}, []any{n.version + 1, 4})
 }
 
+func TestAGroupThatWaitsForAViewDropsAClosedQueryOnTime(t *testing.T) {
+	n := newNode(t)
+	n.project(3, 5)
+	n.insert("notice", 3, func(i int) []int { return []int{i, 7} })
+	d := n.connect(5)
+	closed := d.open(notice, 1)
+	d.open(valued, 7)
+	d.open(board, 1)
+	n.wait(time.Second)
+	n.Close(n.now, d.group, []uint32{closed})
+	before := n.version
+
+	n.advance(n.op(row.Update, "notice", 1, 8), n.op(row.Insert, "member", 1, 5)) // which opens its gate
+	n.Flush(n.now + 30*time.Second)
+	n.expect("the closed query", d.states[closed].State, protocol.Dropped)
+	n.expect("the version, rows and puts", []any{d.position.Version, len(d.rows), d.last.PutCount}, []any{before, 3, 0})
+	n.now += 30 * time.Second
+	n.wait(0)
+	n.expect("once the view is open", []any{d.position.Version, len(d.rows)}, []any{n.version, 12})
+}
+
 func TestAHeldGroupIsSentWhatCameBeforeTheMigration(t *testing.T) {
 	n := newNode(t)
 	n.insert("notice", 3, func(i int) []int { return []int{i, 7} })

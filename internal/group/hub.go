@@ -67,6 +67,8 @@ type Hub struct {
 
 	version uint64
 	partway bool // through a transaction of several ticks, until the last has been taken
+	ticking bool // views and subscriptions are being taken through one
+	trail   trail
 	now     time.Duration
 	size    int // of all views
 
@@ -152,7 +154,7 @@ func (h *Hub) Views() *view.Set { return h.views }
 // Advance takes every view and group through a tick, and takes over its snapshot.
 // After an error from this or any other method the copy is damaged, and only Shutdown may be called.
 func (h *Hub) Advance(t store.Tick) error {
-	h.partway = h.partway || t.More
+	h.partway, h.ticking = h.partway || t.More, true
 	t, narrowed, err := h.former.Translate(t, h.views.Snapshot())
 	if narrowed {
 		h.narrow(t.Schema != nil)
@@ -160,10 +162,12 @@ func (h *Hub) Advance(t store.Tick) error {
 	if err := cmp.Or(err, h.views.Advance(t, h.viewChanged)); err != nil {
 		return err
 	}
+	h.settle()
+	h.trail.reset()
+	h.ticking = false
 	if err := h.followLedger(t); err != nil {
 		return err
 	}
-	h.settle()
 	if h.partway = t.More; !t.More {
 		h.version = t.Version
 		h.tell()
@@ -278,7 +282,7 @@ func (h *Hub) Refresh(g *Group, claims query.Values, queries []Query) {
 	if g.ended {
 		return
 	}
-	h.touch(g)
+	h.freeze(g)
 	g.claims, g.latest().claims = claims, true
 	for _, s := range g.sorted() {
 		if s.lost {

@@ -172,7 +172,7 @@ func (h *Hub) Adopt(c *query.Compiler) {
 	for _, g := range h.lingering {
 		if g.era == last && len(h.eras) > mostEras {
 			h.makeMove(g)
-		} else if len(g.dormant) > 0 && !g.mustMove {
+		} else if !g.mustMove && (len(g.dormant) > 0 || g.blocked > 0) { // one that is held would only open its views twice
 			h.urgent = append(h.urgent, g)
 		}
 	}

@@ -215,6 +215,7 @@ func TestARunOfMigrationsLeavesFewEras(t *testing.T) {
 	n.project(3, 5)
 	for i := range 3 * mostEras {
 		n.connect(1).open(board, 1)
+		n.wait(0)
 		n.migrate(func(s *row.Schema) { addColumn(s.Tables[3], uint32(i+1)) })
 		for n.MoveOn() {
 		}

@@ -31,6 +31,7 @@ type shared struct {
 	fact     query.Fact // of a gate
 	revision uint32     // counts its changes
 	changes  uint32     // of its rows
+	mark     int32      // in the trail, if the present tick has changed them
 
 	size int // of the view, when it was last taken note of
 

@@ -240,7 +240,9 @@ func (h *Hub) countView(g *Group, sh *shared, n int32) {
 func (h *Hub) setWaiting(s *subscription, waiting bool) {
 	g := s.group
 	blocking := waiting && (s.complete || g.loading())
-	h.touch(g)
+	if waiting != s.waiting {
+		h.touch(g)
+	}
 	h.Stats.Waiting += int64(count(waiting) - count(s.waiting))
 	g.waiting += count(waiting) - count(s.waiting)
 	g.blocked += count(blocking) - count(s.blocking)

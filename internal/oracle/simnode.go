@@ -155,6 +155,9 @@ func (n *simNode) tick(most int) bool {
 }
 
 func (n *simNode) beginOpening() bool {
+	if n.stalled != nil && n.stalled.Shut {
+		return false
+	}
 	for w := group.Quick; w < group.Workers; w++ {
 		if o := n.hub.NextOpening(w); o != nil {
 			n.world.log("node %d: begins an opening", n.number)

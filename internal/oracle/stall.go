@@ -1,19 +1,22 @@
 package oracle
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Stall is how the nodes stand still after a commit, for longer than a grace period. They move no group on.
 type Stall struct {
 	Partway bool `json:"partway,omitempty"` // nor do they get the last piece of the commit
-	// Rough has it begin in the midst of other work. A group may then be held already, and so be told of a drop late.
-	Rough bool `json:"rough,omitempty"`
+	Shut    bool `json:"shut,omitempty"`    // nor do they open any view
+	Rough   bool `json:"rough,omitempty"`   // it begins in the midst of other work
 }
 
 // stalls makes some commits of a case stall, and most of its migrations.
 func (g *generator) stalls() {
 	for i := range g.c.Steps {
-		if s := &g.c.Steps[i]; s.Do == doCommit && (g.chance(3) || s.Migration != nil && g.chance(40)) {
-			s.Stall = &Stall{Partway: s.Migration == nil || g.chance(30), Rough: g.chance(40)}
+		if s := &g.c.Steps[i]; s.Do == doCommit && (g.chance(5) || s.Migration != nil && g.chance(40)) {
+			s.Stall = &Stall{Partway: g.chance(30), Shut: g.chance(70), Rough: g.chance(50)}
 		}
 	}
 }
@@ -30,15 +33,19 @@ func (w *world) stall(step Step) {
 	w.work(func() {})
 	w.closeSome()
 	w.work(func() {})
+	// A client closes nothing before its first patch, and a group that comes from another hub has no version there.
+	owed := slices.DeleteFunc(slices.Clone(w.clients), func(c *simClient) bool {
+		return !c.core.Status().Live || step.Stall.Rough && w.Knobs.Moves
+	})
 	w.pass(grace)
 	for range 3 { // for the hold and the gap
 		w.work(func() {})
 		w.pass(time.Duration(w.Knobs.GapMS) * time.Millisecond)
 	}
 	w.work(func() {})
-	for _, c := range w.clients {
+	for _, c := range owed {
 		for id := range c.closedAt {
-			if c.synced[id] != nil && !step.Stall.Rough {
+			if c.synced[id] != nil {
 				fail("late drop", "client %d still has query %d after its grace period", c.number, id)
 			}
 		}
