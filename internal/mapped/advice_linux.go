@@ -23,10 +23,9 @@ func Populate(b []byte) {
 	_ = unix.Madvise(b, unix.MADV_POPULATE_WRITE) // without it they come when they are first touched
 }
 
-// Recall reads part of a mapped file, in huge pages if it can, and waits for that. The part must start at a page.
+// Recall reads part of a mapped file, and waits for that. The part must start at a page.
 func Recall(b []byte) {
-	AdviseHuge(b, true)
-	defer AdviseHuge(b, false)
+	ReadAhead(b)                                 // or the pages would be read one by one
 	_ = unix.Madvise(b, unix.MADV_POPULATE_READ) // without it they come when they are first touched
 }
 

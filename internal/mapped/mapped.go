@@ -5,6 +5,7 @@ package mapped
 import (
 	"fmt"
 	"os"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -61,7 +62,12 @@ func AdviseRandom(b []byte, random bool) {
 }
 
 // ReadAhead starts to read part of a mapped file from the disk. The part must start at a page.
-func ReadAhead(b []byte) { _ = unix.Madvise(b, unix.MADV_WILLNEED) } // ignoring it is only slower
+func ReadAhead(b []byte) {
+	const most = 128 << 10 // that the kernel is sure to take from one call
+	for piece := range slices.Chunk(b, most) {
+		_ = unix.Madvise(piece, unix.MADV_WILLNEED) // ignoring it is only slower
+	}
+}
 
 // As views aligned bytes as values, which must hold no pointers.
 func As[T any](b []byte) []T {

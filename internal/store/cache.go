@@ -10,13 +10,13 @@ import (
 
 const (
 	adaptEvery = time.Second
-	// After reading the copy back, the engine waits this long before it does so again. The wait doubles for as long as
-	// the copy keeps being evicted: then it only seems to fit, as when several nodes count on the same memory.
-	leastRecallGap, mostRecallGap = 5 * time.Second, time.Hour
+	// The disk is first left to the pages that are needed at once. That wait doubles for as long as the copy keeps being
+	// dropped: it then only seems to fit, as when several nodes count on the same memory.
+	leastRecallWait, mostRecallWait = 10 * time.Second, time.Hour
 )
 
 // tendCache follows how much of the copy the kernel keeps in memory, and reads back what it has dropped once there is
-// room. Left to their faults, the pages would take minutes to return, and every tick would wait for the disk meanwhile.
+// room. Left to their faults, the pages would take many minutes to return, and ticks would wait for the disk meanwhile.
 func (e *engine) tendCache(ctx context.Context) {
 	var gate recallGate
 	every(ctx, adaptEvery, func() {
@@ -30,13 +30,13 @@ func (e *engine) tendCache(ctx context.Context) {
 			}
 		}
 		e.uncached.Store(missing)
-		if missing == 0 || size > mapped.Room() || !gate.opens(time.Now()) {
+		if !gate.opens(time.Now(), missing > 0 && size <= mapped.Room()) {
 			return
 		}
 		for _, r := range runs {
 			r.Recall(ctx)
 		}
-		gate.last = time.Now()
+		gate.recalled(time.Now())
 	})
 }
 
@@ -56,20 +56,27 @@ func (e *engine) largeRuns() (runs []*runFile) {
 	return runs
 }
 
+// recallGate decides when the copy is read back.
 type recallGate struct {
-	last time.Time // when the latest recall ended
-	gap  time.Duration
+	due  time.Time // zero unless a recall is wanted
+	last time.Time // when the latest ended
+	wait time.Duration
 }
 
-// opens reports whether a recall may start now.
-func (g *recallGate) opens(now time.Time) bool {
-	switch since := now.Sub(g.last); {
-	case since < g.gap:
+func (g *recallGate) opens(now time.Time, wanted bool) bool {
+	if !wanted {
+		g.due = time.Time{}
 		return false
-	case since < 4*g.gap:
-		g.gap = min(2*g.gap, mostRecallGap)
-	default:
-		g.gap = leastRecallGap
 	}
-	return true
+	if g.due.IsZero() {
+		if now.Sub(g.last) > mostRecallWait {
+			g.wait = leastRecallWait
+		}
+		g.due = now.Add(g.wait)
+	}
+	return !now.Before(g.due)
+}
+
+func (g *recallGate) recalled(now time.Time) {
+	g.due, g.last, g.wait = time.Time{}, now, min(2*g.wait, mostRecallWait)
 }

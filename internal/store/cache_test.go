@@ -7,18 +7,23 @@ import (
 
 func TestACopyThatKeepsBeingEvictedIsSeldomRecalled(t *testing.T) {
 	var gate recallGate
-	now, recalls := time.Unix(0, 0), 0
-	for end := now.Add(24 * time.Hour); now.Before(end); now = now.Add(adaptEvery) {
-		if gate.opens(now) {
-			gate.last = now
-			recalls++
+	now := time.Unix(0, 0)
+	recallsIn := func(span time.Duration, wanted bool) (n int) {
+		for end := now.Add(span); now.Before(end); now = now.Add(adaptEvery) {
+			if gate.opens(now, wanted) {
+				gate.recalled(now)
+				n++
+			}
 		}
+		return n
 	}
-	if recalls < 24 || recalls > 35 {
-		t.Errorf("%d recalls in a day", recalls)
+	if n := recallsIn(leastRecallWait, true); n != 0 {
+		t.Errorf("%d recalls at once", n)
 	}
-	gate.last = now.Add(24 * time.Hour)
-	if !gate.opens(gate.last.Add(24*time.Hour)) || gate.gap != leastRecallGap {
-		t.Errorf("after a quiet day the gap is %v", gate.gap)
+	if n := recallsIn(24*time.Hour, true); n < 24 || n > 35 {
+		t.Errorf("%d recalls in a day", n)
+	}
+	if n := recallsIn(2*time.Hour, false) + recallsIn(2*leastRecallWait, true); n != 1 {
+		t.Errorf("%d recalls after a quiet time", n)
 	}
 }

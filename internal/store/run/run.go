@@ -22,6 +22,7 @@ import (
 	"hash/crc32"
 	"os"
 	"runtime/debug"
+	"slices"
 	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/mapped"
@@ -146,14 +147,15 @@ func (r *Run) Scarce() bool { return r.scarce.Load() }
 
 // Recall reads a scarce run back into memory, in order. Only the goroutine that calls Adapt may call it.
 func (r *Run) Recall(ctx context.Context) {
-	const step = 16 * mapped.HugePage
+	const step = 1 << 20 // which a tick's own reads may have to wait behind
 	if !r.Scarce() {
 		return
 	}
-	for rest := r.data; len(rest) > 0 && ctx.Err() == nil; {
-		part := rest[:min(len(rest), step)]
+	for part := range slices.Chunk(r.data, step) {
+		if ctx.Err() != nil {
+			return
+		}
 		mapped.Recall(part)
-		rest = rest[len(part):]
 	}
 	r.Adapt()
 }
