@@ -19,6 +19,7 @@ Budgets stay unjudged. A reset is now needless across a migration too.
 **Mutators.** With `--mutators` the lab runs a backend whose one mutator takes row operations, so the checker knows the effects. It loses a fifth of its answers, also after a commit.
 
 **Stored rules.** The checker goes by the rules in Postgres, so the fault `migrate` now proves after each `levada apply` that those are the ones that it gave.
+It also closes a write rule for a while, and marks each `apply`, so a write sent 10 ms later must go by the new rules.
 
 **Columns.** Since `a22ef81` a client that left early could lack any column of a table that had ever been migrated. A migration now says which columns it altered, and every schema that a client had is
 judged at its own version, whether or not it held a row. We did not demand a column from the moment its fill ends, as the documents say only "some seconds later". That is a miss after 5 s.

@@ -72,7 +72,8 @@ func (b Backend) run(ctx context.Context, write request) error {
 	defer conn.Close(ctx)
 	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 		var claimed bool
-		if err := tx.QueryRow(ctx, "SELECT levada.claim($1::text)", write.Ticket).Scan(&claimed); err != nil || !claimed {
+		err := tx.QueryRow(ctx, "SELECT levada.claim($1::text)", write.Ticket).Scan(&claimed)
+		if err != nil || !claimed {
 			return err
 		}
 		for _, op := range write.Args {
@@ -83,7 +84,7 @@ func (b Backend) run(ctx context.Context, write request) error {
 		if write.Mutator != Apply {
 			return errRefused
 		}
-		_, err := tx.Exec(ctx, "SELECT pg_logical_emit_message(true, $1, $2::text)", check.MarkPrefix,
+		_, err = tx.Exec(ctx, "SELECT pg_logical_emit_message(true, $1, $2::text)", check.MarkPrefix,
 			check.MutatorMark(write.Client, write.ID))
 		return err
 	})

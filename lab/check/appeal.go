@@ -81,8 +81,8 @@ func (e *effects) planAppeals(writes []*write) *appeals {
 	return all
 }
 
-// visibleTo returns a version that Postgres certainly showed when a write was sent. For bad_write only the catalog
-// matters, and of that it is known more closely.
+// visibleTo returns a version that Postgres certainly showed when a write was sent. Of a migration, that is known more
+// closely than of other commits.
 func (k *checker) visibleTo(w *write) (version uint64) {
 	visible := sort.Search(len(k.micros), func(i int) bool {
 		return k.micros[i] > w.sent.micros-visibleAfter.Microseconds() || k.commits[i] > w.sent.version
@@ -91,8 +91,7 @@ func (k *checker) visibleTo(w *write) (version uint64) {
 		version = k.commits[visible-1]
 	}
 	for _, e := range k.eras {
-		if w.code == protocol.BadWrite && e.visible != 0 && e.visible <= w.sent.micros-clockBlur.Microseconds() &&
-			e.from < w.version {
+		if e.visible != 0 && e.visible <= w.sent.micros-clockBlur.Microseconds() && e.from < w.version {
 			version = max(version, e.from)
 		}
 	}
@@ -259,7 +258,8 @@ func (as *appeals) close() {
 		case a.dismissed.Load():
 		case w.rejected:
 			as.findings.add(Violation{NoNeedlessNo, w.client, w.version, w.firstRow(), fmt.Sprintf(
-				"write %d was rejected as %s, though nothing called for that since version %d", w.number, w.code, a.from)})
+				"write %d was rejected as %s, though nothing called for that since version %d",
+				w.number, w.code, a.from)})
 		case uncleared >= 0:
 			as.findings.add(Violation{WriteRulesHold, w.client, w.version, w.firstRow(), fmt.Sprintf(
 				"write %d was saved, though op %d was not allowed since version %d", w.number, uncleared+1, a.from)})

@@ -61,7 +61,8 @@ func TestARejectionIsNeedlessOnlyIfTheRuleHeldThroughout(t *testing.T) {
 func TestASavedWriteIsWrongOnlyIfItsRuleNeverHeld(t *testing.T) {
 	t.Parallel()
 	const (
-		own, ownSQL     = `{"update": "Note", "row": {"id": 1, "title": "x"}}`, `UPDATE "Note" SET title = 'x' WHERE id = 1;`
+		own             = `{"update": "Note", "row": {"id": 1, "title": "x"}}`
+		ownSQL          = `UPDATE "Note" SET title = 'x' WHERE id = 1;`
 		other, otherSQL = `{"delete": "Note", "row": {"id": 9}}`, `DELETE FROM "Note" WHERE id = 9;`
 	)
 	for name, c := range map[string]struct {
@@ -86,7 +87,8 @@ func TestASavedWriteIsWrongOnlyIfItsRuleNeverHeld(t *testing.T) {
 			}
 			f.commit(f.claim(false) + c.sql)
 			f.settle(false, nil)
-			if r := f.finish(); r.ViolationCount != c.wrong || r.ByPromise[WriteRulesHold] != c.wrong || r.CheckedSaves != 1 {
+			r := f.finish()
+			if r.ViolationCount != c.wrong || r.ByPromise[WriteRulesHold] != c.wrong || r.CheckedSaves != 1 {
 				t.Error(r)
 			}
 		})

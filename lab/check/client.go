@@ -174,7 +174,8 @@ func claimsOf(token string) map[string]json.RawMessage {
 func (s *socket) open(opened []protocol.Query, parser *queries, version uint64) {
 	for _, q := range opened {
 		s.opens++
-		s.queries[q.ID] = &opening{asked: parser.ask(q.Query, q.Params), number: s.opens, since: version, under: s.patchedUnder}
+		s.queries[q.ID] = &opening{asked: parser.ask(q.Query, q.Params), number: s.opens,
+			since: version, under: s.patchedUnder}
 	}
 }
 

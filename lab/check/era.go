@@ -16,7 +16,7 @@ type era struct {
 
 	altered []Column // by what began it, or left unsynced by that
 	began   stamp    // that commit, which is before from if no event trigger told of it
-	visible int64    // a time by which every SELECT could see its migration, or 0
+	visible int64    // a time by which every SELECT could see that commit, or 0
 }
 
 // stamp is a commit's version and time.

@@ -17,6 +17,9 @@ const (
 	settingsName    = "levada.synced"
 )
 
+// VisibleSQL commits a mark which says that the migration or the configuration before it can now be seen.
+const VisibleSQL = "SELECT pg_logical_emit_message(true, '" + MarkPrefix + "', '" + visibleMark + "')"
+
 // migration is a change of tables that Migrate made. Neither DDL nor the values that it gives are in Postgres's stream.
 type migration struct {
 	Replay  string   // SQL that makes the same change in another database
@@ -73,7 +76,7 @@ func Migrate(ctx context.Context, url, sql string) error {
 		return err
 	}
 	if _, err = conn.Exec(ctx, "COMMIT"); err == nil {
-		_, err = conn.Exec(ctx, emit, MarkPrefix, visibleMark)
+		_, err = conn.Exec(ctx, VisibleSQL)
 	}
 	return err
 }

@@ -100,7 +100,7 @@ func TestAMigrationGivesEveryRowThatItLeaves(t *testing.T) {
 	}
 	c := <-f.commits
 	got := fmt.Sprintf("%v %d %c %v %q", c.Migrated, len(c.Rows), c.Rows[0].Op, c.Rows[0].Columns, c.Rows[0].Row)
-	if want := `[{Note [id team order t] [order t]}] 6 M [id team order t] "\x02\x01\x02\x01\x0610.00\x02a"`; got != want {
+	if got != `[{Note [id team order t] [order t]}] 6 M [id team order t] "\x02\x01\x02\x01\x0610.00\x02a"` {
 		t.Errorf("got %s", got)
 	}
 }

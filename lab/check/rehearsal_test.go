@@ -16,7 +16,8 @@ CREATE TABLE sale (id int PRIMARY KEY, n serial UNIQUE, at timestamptz);
 CREATE TABLE offer (id int PRIMARY KEY, ends timestamptz CHECK (ends < now()));
 INSERT INTO shop VALUES (1, 'a'), (2, 'b'); INSERT INTO item VALUES (1, 1)`
 
-const shopRules = `{"shop": {"write": true}, "item": {"write": true}, "sale": {"write": true}, "offer": {"write": true}}`
+const shopRules = `{"shop": {"write": true}, "item": {"write": true},
+	"sale": {"write": true}, "offer": {"write": true}}`
 
 type verdict int
 
@@ -116,8 +117,26 @@ func TestARejectionByARuleIsJudgedAcrossMigrations(t *testing.T) {
 		s.patch(protocol.Patch{}, nil)
 		s.migrate("ALTER TABLE shop ALTER name TYPE text USING "+using, s.flaw)
 		s.migrate("ALTER TABLE shop ALTER name TYPE text USING right(name, 1)", s.flaw)
+		s.now = s.marked.Time.Add(-time.Hour)
 		r := s.reject(protocol.Forbidden, `{"update": "shop", "row": {"id": 1, "price": 1}}`)
 		want.require(t, r, r.CheckedRejections)
+	}
+}
+
+func TestAWriteThatIsSentAfterNewRulesGoesByThem(t *testing.T) {
+	t.Parallel()
+	for sentAfter, wrong := range map[time.Duration]int{-time.Millisecond: 0, 25 * time.Millisecond: 1} {
+		f := newForger(t, pgtest.Database(t, ledgerSQL, settingsSQL, shopSQL), shopRules)
+		f.connect(`{}`)
+		f.patch(protocol.Patch{}, nil)
+		f.commit(`INSERT INTO levada.synced VALUES ('item', '{"wanted": {"rules": {"write": false}}}')`)
+		f.now = f.commit(VisibleSQL).Time.Add(sentAfter)
+		f.write(false, `[{"delete": "item", "row": {"id": 1}}]`)
+		f.commit(f.claim(false) + "DELETE FROM item")
+		f.settle(false, nil)
+		if r := f.finish(); r.ViolationCount != wrong || r.ByPromise[WriteRulesHold] != wrong {
+			t.Error(r)
+		}
 	}
 }
 
@@ -139,7 +158,7 @@ func TestARefusalNeedsACause(t *testing.T) {
 		"a good query":              {code: protocol.BadQuery, ddl: retypeTitle, want: needless},
 		"one that was answered":     {code: protocol.BadQuery, query: string(topNotes.Query), want: needless},
 		"one that never was":        {code: protocol.BadQuery, query: `{"from": "Note", "where": ["id", "like", 1]}`},
-		"no such column":            {code: protocol.BadQuery, query: `{"from": "Note", "where": ["x", "=", 1]}`, want: caused},
+		"no such table":             {code: protocol.BadQuery, query: `{"from": "Nought"}`, want: caused},
 		"a name that came back":     {code: protocol.BadQuery, ddl: thereBack, want: caused},
 		"a fill of its column":      {code: protocol.Migrating, ddl: retypeOrder, want: caused},
 		"a fill of a rule's column": {code: protocol.Migrating, ddl: retypeWho, want: caused},
@@ -158,7 +177,9 @@ func TestARefusalNeedsACause(t *testing.T) {
 			} else if c.ddl != "" {
 				s.migrate(c.ddl, "-")
 			}
-			s.patch(protocol.Patch{Queries: []protocol.QueryState{{ID: id, State: protocol.Refused, Code: c.code}}}, rows)
+			refusal := states(protocol.Refused, id)
+			refusal.Queries[0].Code = c.code
+			s.patch(refusal, rows)
 			s.send(&protocol.Close{IDs: []uint32{id}})
 			r := s.finish()
 			c.want.require(t, r, r.CheckedRefusals)
@@ -171,14 +192,16 @@ func TestAMutatorsEffectsAreCheckedIfTheyAreKnown(t *testing.T) {
 	f := newForger(t, pgtest.Database(t, ledgerSQL, shopSQL), shopRules)
 	f.connect(`{}`)
 	f.patch(protocol.Patch{}, nil)
-	for _, ops := range [][]protocol.Op{nil, {{Delete: "item", Row: oneNote.Params}}, {{Insert: "item", Row: oneNote.Params}}} {
+	five := oneNote.Params
+	for _, ops := range [][]protocol.Op{nil, {{Delete: "item", Row: five}}, {{Insert: "item", Row: five}}} {
 		f.last++
 		f.recorder.Wrote(f.last, "m", ops, false)
 		f.send(&protocol.Write{ID: f.last, Mutator: "m"})
 		f.commit(f.claim(false))
 		f.settle(false, nil)
 	}
-	if r := f.finish(); r.ViolationCount != 1 || r.Violations[0].Promise != NoneLost || r.Violations[0].Row != "item(5)" {
+	r := f.finish()
+	if r.ViolationCount != 1 || r.Violations[0].Promise != NoneLost || r.Violations[0].Row != "item(5)" {
 		t.Error(r)
 	}
 }

@@ -142,7 +142,8 @@ func (r *Result) String() string {
 		"%d of %d shown answers, %d final states; %d writes; judged: "+
 		"%d of %d saved, %d of %d rejected, %d of %d refusals; %.1f s",
 		r.ViolationCount, r.Clients, r.Commits, r.CheckedStates, r.RecordedStates, r.CheckedQueries, r.CheckedRows,
-		r.CheckedShows, r.RecordedShows, r.FinalStates, r.CheckedWrites, r.CheckedSaves, r.CheckedWrites-r.RejectedWrites,
+		r.CheckedShows, r.RecordedShows, r.FinalStates, r.CheckedWrites,
+		r.CheckedSaves, r.CheckedWrites-r.RejectedWrites,
 		r.CheckedRejections, r.RejectedWrites, r.CheckedRefusals, r.Refusals, r.Seconds)
 	if reason := r.Shortcoming(); reason != "" {
 		b.WriteString("\nnot a valid check: " + reason)

@@ -101,10 +101,12 @@ func (m *migration) apply(ctx context.Context, config []byte) func() error {
 	return func() error {
 		return m.insist(ctx, func() error {
 			var unstored string
-			if err := cmp.Or(m.Apply(ctx, config), query(ctx, m.url, sql, &unstored)); err != nil || unstored == "" {
+			if err := cmp.Or(m.Apply(ctx, config), query(ctx, m.url, sql, &unstored)); err != nil {
 				return err
+			} else if unstored != "" {
+				return fmt.Errorf("levada apply stored other rules or columns than it was given, for %s", unstored)
 			}
-			return fmt.Errorf("levada apply stored other rules or columns than it was given, for %s", unstored)
+			return query(ctx, m.url, check.VisibleSQL)
 		})
 	}
 }
@@ -144,8 +146,8 @@ func (m *migration) addedSteps(ctx context.Context) []step {
 			ddl("CREATE TABLE lab_table (id int PRIMARY KEY) /* beside %s */"),
 			sql("INSERT INTO lab_table SELECT generate_series(0, 999) ON CONFLICT DO NOTHING"),
 			apply(false, true, "lab_a", "lab_b")),
-		one("tighten a rule", "lab_a lab_b", apply(true, true, "lab_a", "lab_b"), update),
-		one("restore the rule", "lab_a lab_b", apply(false, false, "lab_a", "lab_b")),
+		one("tighten the rules", "lab_a lab_b", apply(true, true, "lab_a", "lab_b"), update),
+		one("restore the rules", "lab_a lab_b", apply(false, false, "lab_a", "lab_b")),
 		one("rename and retype columns", "lab_c lab_b", ddl("ALTER TABLE %s RENAME lab_a TO lab_c; "+
 			"ALTER TABLE %[1]s ALTER lab_b TYPE int8 USING floor(lab_b * 1000)"), apply(false, false, "lab_c", "lab_b")),
 		one("drop the columns and the table", "", ddl("ALTER TABLE %s DROP lab_b, DROP lab_c; DROP TABLE lab_table"),
@@ -175,7 +177,7 @@ func chooseTable(ctx context.Context, s *Stage) (_ *migration, err error) {
 }
 
 // config returns the first configuration with further columns, if it lists the table's; and perhaps with the new table,
-// and a rule that reads it and hides a tenth of the rows.
+// a read rule that reads it and hides a tenth of the rows, and a write rule that allows nothing.
 func (m *migration) config(rule, table bool, columns []any) []byte {
 	var config map[string]any
 	_ = json.Unmarshal(m.first, &config) // chooseTable has read it
@@ -190,7 +192,7 @@ func (m *migration) config(rule, table bool, columns []any) []byte {
 		own := maps.Clone(rules[m.name].(map[string]any))
 		listed := json.RawMessage(`{"exists": {"from": "lab_table", "on": {"id": "lab_a"}}}`)
 		own["read"] = map[string]any{"and": []any{own["read"], []any{"lab_b", "<", 0.9}, listed}}
-		rules[m.name] = own
+		own["write"], rules[m.name] = false, own
 	}
 	text, _ := json.Marshal(config) // it came out of JSON
 	return text

@@ -130,9 +130,10 @@ func TestAReplicaMayLackOnlyWhatAMigrationIsHiding(t *testing.T) {
 		"hidden twice":           {rows: map[uint64]string{1: both, 2: hidden, 4: both, 6: hidden}, until: 9},
 		"missing before":         {rows: map[uint64]string{1: "b=2", 4: both}, wrong: "t.a, from version 1 on"},
 		"another column missing": {rows: map[uint64]string{2: "a=1"}, wrong: "t.b, from version 2 on"},
-		"lost again":             {rows: map[uint64]string{2: hidden, 4: both, 5: hidden}, wrong: "t.a, from version 5 on"},
-		"only just due":          {rows: map[uint64]string{4: hidden}, until: 2},
-		"overdue":                {rows: map[uint64]string{4: hidden}, until: 3, isOverdue: true},
+		"lost again": {rows: map[uint64]string{2: hidden, 4: both, 5: hidden},
+			wrong: "t.a, from version 5 on"},
+		"only just due": {rows: map[uint64]string{4: hidden}, until: 2},
+		"overdue":       {rows: map[uint64]string{4: hidden}, until: 3, isOverdue: true},
 	} {
 		terms := live(c.rows)
 		wrong := strings.Join(line.wronglyLacked(terms), ";")

@@ -123,7 +123,7 @@ type Generators struct {
 	Arrivals         Rate    `json:"arrivals"`
 	DirectWriteMS    Waits   `json:"direct_write_ms"`    // from due to committed
 	LoadLagMS        Waits   `json:"load_lag_ms"`        // what a load process adds to a frame's wait
-	StoodStillS      int     `json:"stood_still_s"`      // seconds in which that, or Postgres's to the lab's slot, was over 0.5 s
+	StoodStillS      int     `json:"stood_still_s"`      // in which that, or the lab's slot, was 0.5 s late
 	SteadyCommitMS   Waits   `json:"steady_commit_ms"`   // commit_ms without those seconds
 	DroppedWhileDeaf int64   `json:"dropped_while_deaf"` // misses outside the windows, as a load process stood still
 	LoadProcesses    int     `json:"load_processes"`
