@@ -31,5 +31,8 @@ To test that reading, a script froze all of a test's processes, or just Postgres
 So a run of under a minute also leaves standstills out of the generators' rates, unless they are most of it. A run that measures is counted as before. And the tests that want no miss
 pass over sockets that were lost while the load's own probe shows it stopped. The report still counts those. So few runs show little but the causes; all eleven also passed once under such stops.
 
+**These are exemptions,** as their reviewer said, and not the same test measured better. In a short run, a bug of Levada's that stalled Postgres or starved the load would be excused for up to half
+of it. We accept that because each needs the lab's own probe as evidence, and none touches the check of an answer.
+
 **What is left.** A node that alone is stopped for 1.8 s between two beats loses its sockets, and those tests fail, as they should. The load of the overload test is so light that a node gets
 down to a 3,800th of a core, in freezes of 3.8 s, against the 5 s that a drop may be late. It passed 30 of 30 runs, six at a time on three cores.
