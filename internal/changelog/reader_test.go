@@ -306,6 +306,7 @@ func TestLiveBatchDoesNotWaitForAFrozenTailersAnswer(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	l.bulk.Flush() // the question goes by another connection, and could otherwise find nobody to ask
 	wantRead(t, r, commit(10, 1))
 	l.bulk.Flush()
 	if n, _, _ := stream.Pending(); n > 0 {
