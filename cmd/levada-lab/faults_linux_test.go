@@ -43,7 +43,7 @@ func TestOddWorkloadThroughMixedFaults(t *testing.T) {
 }
 
 func TestOddWorkloadBesideSlowClients(t *testing.T) {
-	if r := short(t, light+" --nodes 1 --fault slow-clients"); unexplained(r) != 0 {
+	if r := short(t, light+" --nodes 1 --fault slow-clients"); r.Misses != 0 {
 		t.Error("want no miss")
 	}
 }

@@ -110,9 +110,6 @@ func checkReads(t *testing.T, r *report.Report) {
 	}
 }
 
-// unexplained counts the misses but for sockets that were lost because the lab's own clients had been stopped.
-func unexplained(r *report.Report) int64 { return r.Misses - r.Generators.DroppedWhileDeaf }
-
 func short(t *testing.T, flags string) *report.Report {
 	t.Helper()
 	t.Parallel()
@@ -122,21 +119,20 @@ func short(t *testing.T, flags string) *report.Report {
 
 func TestTallyboardThroughACrash(t *testing.T) {
 	r := short(t, "--workload "+tallyboard+" --scale 0.001 --clients 120 --commits 30 --seconds 10 --fault kill-node")
-	if r.Recovery.Clients < 10 || r.Recovery.ResentShare > 0.5 || unexplained(r) != r.Failure.Misses ||
-		r.HotRowClients < 60 {
+	if r.Recovery.Clients < 10 || r.Recovery.ResentShare > 0.5 || r.Misses != r.Failure.Misses || r.HotRowClients < 60 {
 		t.Error("want many clients to resume cheaply, no miss outside the failure, and the hot row to reach most")
 	}
 }
 
 func TestQuaydeskInEveryScenario(t *testing.T) {
 	r := short(t, "--workload "+quaydesk+" --scale 0.001 --clients 100 --commits 20 --seconds 8 --scenario all")
-	if unexplained(r) != 0 || r.UnhealthyCommitMS.Samples == 0 || r.OpenMS.Samples == 0 || r.SettleMS.Samples == 0 {
+	if r.Misses != 0 || r.UnhealthyCommitMS.Samples == 0 || r.OpenMS.Samples == 0 || r.SettleMS.Samples == 0 {
 		t.Error("want no miss, and samples of every wait")
 	}
 }
 
 func TestOddWorkloadThroughARollingRestart(t *testing.T) {
-	r := short(t, "--workload "+odd+" --seconds 8 --load-processes 2 --fault rolling-restart")
+	r := short(t, "--workload "+odd+" --seconds 20 --load-processes 2 --fault rolling-restart")
 	if len(r.Failure.Windows) != 3 || r.MissesByKind["full resync"] != 0 {
 		t.Error("want three restarts, and no resync")
 	}
@@ -185,7 +181,7 @@ func TestPartsApart(t *testing.T) {
 		r := passing(t, fmt.Sprintf("observe --workload %s --seconds 5 --warmup 0 --load-processes 2 --full-clients 6 "+
 			"--churn 0 --states 100 --listen %s --upstream %s --replay %s --addrs %s --admins %s --secret %s --dir %s",
 			odd, addr, urls[0], replay, node.Addr, node.Admin, secret, t.TempDir()))
-		if unexplained(r) != 0 || r.HotRowClients != 60 || r.Failure == nil || r.Failure.Windows[0].Name != "nothing" {
+		if r.Misses != 0 || r.HotRowClients != 60 || r.Failure == nil || r.Failure.Windows[0].Name != "nothing" {
 			t.Error("want no miss, the mark, and the hot row to reach the clients of both load processes")
 		}
 	}

@@ -22,13 +22,11 @@ func slowClients(ctx context.Context, s *Stage) error {
 
 func onlyTheSlowWaited(r *report.Report) error {
 	const boundMS = 1000
-	switch others := r.Generators.SteadyCommitMS; {
+	switch {
 	case r.UnhealthyCommitMS.Max < boundMS:
 		return errors.New("the fault had no effect: no slow client was a second late")
-	case r.MostlyStoodStill():
-		return errors.New("the lab or Postgres stood still in most seconds, so the others' waits show nothing")
-	case others.Samples == 0 || others.P99 > boundMS:
-		return fmt.Errorf("beside the slow clients, the others waited %.0f ms at p99", others.P99)
+	case r.CommitMS.Samples == 0 || r.CommitMS.P99 > boundMS:
+		return fmt.Errorf("beside the slow clients, the others waited %.0f ms at p99", r.CommitMS.P99)
 	}
 	return nil
 }

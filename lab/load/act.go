@@ -68,7 +68,7 @@ func (c *crowd) write(ctx context.Context, write *workload.ClientWrite, rate flo
 	workload.Arrivals(ctx, func() float64 { return random.ExpFloat64() / rate }, func(due time.Time) {
 		for range drawsForWriter {
 			if c.seats[random.IntN(len(c.seats))].Load().write(write, c.clock.At(due)) {
-				c.tally.Add(measure.ClientWrites, c.clock.At(due), 1)
+				c.tally.Add(measure.ClientWrites, c.clock.Now(), 1)
 				return
 			}
 		}
@@ -90,11 +90,11 @@ func (c *crowd) churn(ctx context.Context, rate float64) {
 			if err := c.seat(seat, c.clock.At(due), measure.FirstLoad, func() {}); err != nil {
 				c.miss(measure.NeverLoaded, c.clock.At(due), err)
 			}
-			c.tally.Add(measure.Arrivals, c.clock.At(due), 1)
+			c.tally.Add(measure.Arrivals, c.clock.Now(), 1)
 			return
 		}
 		c.miss(measure.NeverLoaded, c.clock.At(due), "no client was idle enough to give up its place")
-		c.tally.Add(measure.Arrivals, c.clock.At(due), 1)
+		c.tally.Add(measure.Arrivals, c.clock.Now(), 1)
 	})
 }
 

@@ -55,7 +55,7 @@ func Writers(ctx context.Context, link *part.Link, share *part.Assignment) (*mea
 			} else if o.Err != nil {
 				tally.Event("%s failed: %s", o.Write.Script, describe(o.Err))
 			} else {
-				tally.Add(measure.DirectWrites, link.Clock.At(o.Due), 1)
+				tally.Add(measure.DirectWrites, link.Clock.Now(), 1)
 				tally.Waited(measure.DirectWrite, link.Clock.At(o.Due), link.Clock.Now())
 			}
 		},

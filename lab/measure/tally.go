@@ -30,7 +30,7 @@ const (
 // Count is a kind of thing that is counted.
 type Count string
 
-// The things counted. Writes and arrivals are counted once they are made, under the second in which they were due.
+// The things counted.
 const (
 	Commits      Count = "commits"
 	Bytes        Count = "bytes"

@@ -16,6 +16,7 @@ const (
 	shortfall    = 0.02
 	loadLagMS    = 50 // at p99; more is worth a warning, though it only makes the figures worse
 	leastSeconds = 60
+	standstillMS = 500
 )
 
 // builder is the state of New.
@@ -23,7 +24,6 @@ type builder struct {
 	*observe.Observation
 	report  *Report
 	windows []window
-	still   map[measure.Second]bool // see standstills
 }
 
 // New works out the figures. The report has not passed until it is Checked. Samples that are still in doubt count
@@ -47,7 +47,6 @@ func New(observed *observe.Observation) *Report {
 	b.failure()
 	b.cost()
 	b.counters()
-	b.standstills()
 	b.generators()
 	b.timeline()
 	b.bounds()
@@ -95,11 +94,9 @@ func (b *builder) traffic() {
 	}
 }
 
-func (b *builder) calmWaits(waits ...measure.Wait) Waits { return b.waitsIn(b.calm, waits...) }
-
-// waitsIn has the waits of some seconds, and every miss outside a failure window, from the first client on.
-func (b *builder) waitsIn(seconds func(measure.Second) bool, waits ...measure.Wait) Waits {
-	h := b.Tally.Sum(seconds, waits...)
+// calmWaits has the waits of the calm seconds, and every miss outside a failure window, from the first client on.
+func (b *builder) calmWaits(waits ...measure.Wait) Waits {
+	h := b.Tally.Sum(b.calm, waits...)
 	for miss, wait := range measure.Misses {
 		if wait == waits[0] {
 			h.Add(missMS, uint64(b.Tally.Total(func(s measure.Second) bool { return !b.failing(s) }, miss)))
@@ -152,6 +149,9 @@ func (b *builder) generators() {
 	if g.LoadLagMS.P99 > loadLagMS {
 		b.warn("the load processes added %.0f ms to a wait at p99; give them more cores", g.LoadLagMS.P99)
 	}
+	if g.StoodStillS = b.standstills(); g.StoodStillS > 0 {
+		b.warn("Postgres or the lab stood still in %d of the seconds", g.StoodStillS)
+	}
 	for _, scenario := range b.Plan.Scenarios {
 		if b.Tally.Events[load.Proof(scenario)] == 0 {
 			b.problem("the scenario %s did not take place: there is no event %q", scenario, load.Proof(scenario))
@@ -159,18 +159,30 @@ func (b *builder) generators() {
 	}
 }
 
-// rate leaves out the failure windows, in which Postgres may be down. In a run too short to measure anything, one
-// standstill is more than the shortfall allowed, so it leaves those out too, unless they are most of the run.
+// standstills counts the seconds that a long wait of the lab's own slot or probe took up. They excuse nothing.
+func (b *builder) standstills() int {
+	still := map[measure.Second]bool{}
+	for _, lag := range []measure.Wait{measure.SlotLag, measure.LoadLag} {
+		for s, waits := range b.Tally.Waits[lag] {
+			for later := range measure.Second((waits.Max + standstillMS) / 1000) {
+				if b.measured(s + later) {
+					still[s+later] = true
+				}
+			}
+		}
+	}
+	return len(still)
+}
+
+// rate leaves out the failure windows, in which Postgres may be down.
 func (b *builder) rate(count measure.Count, wantedPerS float64) Rate {
-	isTest := b.Plan.Seconds < leastSeconds && !b.report.MostlyStoodStill()
-	counts := func(s measure.Second) bool { return b.calm(s) && !(isTest && b.still[s]) }
 	var seconds float64
 	for s := b.Schedule.From; s < b.Schedule.To; s++ {
-		if counts(s) {
+		if b.calm(s) {
 			seconds++
 		}
 	}
-	made, wanted := float64(b.Tally.Total(counts, count)), wantedPerS*seconds
+	made, wanted := float64(b.Tally.Total(b.calm, count)), wantedPerS*seconds
 	if made < wanted*(1-shortfall)-4*math.Sqrt(wanted) {
 		b.problem("the generator fell short: %.1f %s a second instead of %.1f", made/seconds, count, wantedPerS)
 	}

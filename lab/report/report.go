@@ -118,18 +118,16 @@ func round(x float64) float64 {
 
 // Generators shows whether the load was what it should be, and that the lab was not the limit.
 type Generators struct {
-	DirectWrites     Rate    `json:"direct_writes"`
-	ClientWrites     Rate    `json:"client_writes"`
-	Arrivals         Rate    `json:"arrivals"`
-	DirectWriteMS    Waits   `json:"direct_write_ms"`    // from due to committed
-	LoadLagMS        Waits   `json:"load_lag_ms"`        // what a load process adds to a frame's wait
-	StoodStillS      int     `json:"stood_still_s"`      // in which that, or the lab's slot, was 0.5 s late
-	SteadyCommitMS   Waits   `json:"steady_commit_ms"`   // commit_ms without those seconds
-	DroppedWhileDeaf int64   `json:"dropped_while_deaf"` // misses outside the windows, as a load process stood still
-	LoadProcesses    int     `json:"load_processes"`
-	ClientsCores     float64 `json:"clients_cores"`
-	WritersCores     float64 `json:"writers_cores"`
-	ObserverCores    float64 `json:"observer_cores"`
+	DirectWrites  Rate    `json:"direct_writes"`
+	ClientWrites  Rate    `json:"client_writes"`
+	Arrivals      Rate    `json:"arrivals"`
+	DirectWriteMS Waits   `json:"direct_write_ms"` // from due to committed
+	LoadLagMS     Waits   `json:"load_lag_ms"`     // what a load process adds to a frame's wait
+	StoodStillS   int     `json:"stood_still_s"`   // in which that, or the lab's slot, was 0.5 s late
+	LoadProcesses int     `json:"load_processes"`
+	ClientsCores  float64 `json:"clients_cores"`
+	WritersCores  float64 `json:"writers_cores"`
+	ObserverCores float64 `json:"observer_cores"`
 }
 
 // Rate compares what was made with what was asked for.

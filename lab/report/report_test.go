@@ -145,41 +145,14 @@ func TestARunThatMissesIsNoPlainPass(t *testing.T) {
 	}
 }
 
-func TestOnlyAStandstillOfPostgresOrTheLabExplainsALongWait(t *testing.T) {
-	for lag, want := range map[measure.Wait]float64{measure.SlotLag: 10, measure.LoadLag: 10, measure.Open: 2000} {
+func TestAStandstillIsNamedAndExcusesNothing(t *testing.T) {
+	for lag, want := range map[measure.Wait]int{measure.SlotLag: 3, measure.LoadLag: 3, measure.Open: 0} {
 		seen := steady(1000)
-		seen.Tally.Waited(lag, 120e6, 122e6)
-		for range 100 {
-			seen.Tally.Waited(measure.Commit, 120e6, 122e6)
-		}
-		if r := judge(seen, clean); r.CommitMS.P99 != 2000 || r.Generators.SteadyCommitMS.P99 != want {
-			t.Errorf("%s: %+v", lag, r.Generators)
-		}
-	}
-}
-
-func TestAStandstillExplainsOnlyWhatItCovers(t *testing.T) {
-	for name, c := range map[string]struct {
-		seconds, idle, still measure.Second // the writers and the load stand still for so long before the end
-		passed               bool
-		deaf                 int64
-	}{
-		"a short run":         {seconds: 10, idle: 3, still: 3, passed: true, deaf: 1},
-		"no standstill":       {seconds: 10, idle: 3},
-		"a shorter one":       {seconds: 10, idle: 3, still: 2, deaf: 1},
-		"most of a run":       {seconds: 10, idle: 6, still: 6, deaf: 1},
-		"a run that measures": {seconds: 60, idle: 3, still: 3, deaf: 1},
-	} {
-		seen := steady(1000)
-		seen.Plan.Seconds, seen.Schedule.From = int(c.seconds), 160-c.seconds
-		for s := 160 - c.idle; s < 160; s++ {
-			seen.Tally.Add(measure.DirectWrites, s.Start(), -1000)
-		}
-		seen.Tally.Waited(measure.LoadLag, (160 - c.still).Start(), 160e6)
-		seen.Tally.Add(measure.Dropped, 160e6, 1)
-		seen.Tally.Add(measure.Dropped, 161e6, 1)
-		if r := judge(seen, clean); r.Passed != c.passed || r.Generators.DroppedWhileDeaf != c.deaf {
-			t.Errorf("%s: %+v, %v", name, r.Generators, r.Problems)
+		seen.Plan.Seconds, seen.Schedule.From = 10, 150
+		seen.Tally.Waited(lag, 157e6, 160e6)
+		seen.Tally.Add(measure.DirectWrites, 158e6, -1000)
+		if r := judge(seen, clean); r.Passed || r.Generators.StoodStillS != want {
+			t.Errorf("%s: %+v, %v", lag, r.Generators, r.Problems)
 		}
 	}
 }
