@@ -19,3 +19,5 @@ With 200 or 1,800 windows and no refusal, twelve timings of each did not tell re
 
 The first three would make the attack harder to write and no slower to run. The last is the one to build, with a way to record an app's queries.
 Until then `secret` is the remedy, and [the promises](../docs/promises.md#what-is-not-promised) now give the rate.
+
+The fourth option was [built after all](410-a-hidden-value-steers-nothing.md).

@@ -40,6 +40,7 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 350 | every case against the baseline |
 | 360 | a fourth reading: where one hub, catch-up and drivers meet |
 | 370 | the third last check |
+| 410–419 | hidden values that steer nothing |
 | 430–439 | recovery: waits after faults, and migrations amid them |
 | 380–389 | TLS, and a copy that is not in memory |
 | 440–449 | the checker: runs that failed by chance, the other noes, and columns |

@@ -147,6 +147,13 @@ func (r *run) overBudget(format string, limit int) error {
 	return fmt.Errorf("%w: %s", ErrOverBudget, reason)
 }
 
+func (r *run) remedy() string {
+	if slices.ContainsFunc(r.plan.Operators, func(op *query.Operator) bool { return op.Guard != nil }) {
+		return "give it a limit, and an = test that spares it the rows that are hidden"
+	}
+	return "give it a limit"
+}
+
 func (r *run) row(e entryID) row.Row {
 	id := r.entries[e].row
 	switch {
@@ -177,7 +184,7 @@ func (r *run) hold(t *row.Table, s store.Stored) RowID {
 	switch r.addBytes(roughly(len(s.Row))); {
 	case r.err != nil:
 	case r.size > min(2*r.budget.Rows, maxSize/2): // a row and a window for each
-		r.err = r.overBudget("the query holds over %d rows; give it a limit", min(r.budget.Rows, maxSize/4))
+		r.err = r.overBudget("the query holds over %d rows; "+r.remedy(), min(r.budget.Rows, maxSize/4))
 	case r.set != nil && r.set.Rows.Arena.Fuller(3):
 		r.err = ErrFull
 	}
