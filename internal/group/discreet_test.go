@@ -77,7 +77,8 @@ func TestSearchingAndSortingHoldNoReadableRowThatTheyPassOver(t *testing.T) {
 	search := d.open(`{"from": "note", "where": ["value", ">=", {"param": "p"}], "limit": 10}`, 4990)
 	sorted := d.open(`{"from": "note", "order": [["value", "desc"]], "limit": 10}`, 0)
 	n.wait(0)
-	n.expect("states", []any{d.states[search].State, d.states[sorted].State}, []any{protocol.Complete, protocol.Complete})
+	n.expect("the search", d.states[search].State, protocol.Complete)
+	n.expect("the sorted list", d.states[sorted].State, protocol.Complete)
 	n.expect("rows", len(d.rows), 10)
 	n.expect("what is held is small", n.Size() < 200, true)
 }

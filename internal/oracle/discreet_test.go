@@ -87,11 +87,11 @@ func runTwins(c *Case, dir string) (Counts, *Failure) {
 		return nil, &Failure{"twin " + failure.Kind, fmt.Sprintf("%s\nin\n%s", failure.Detail, twin.JSON())}
 	}
 	if first.Digest != second.Digest {
-		return nil, &Failure{"heard", fmt.Sprintf("the user heard something else with the steps %s", encode(twin.Steps))}
+		return nil, &Failure{"heard", fmt.Sprintf("something else with the steps %s", encode(twin.Steps))}
 	}
 	for _, name := range slices.Sorted(maps.Keys(first.Counts)) {
 		if a, b := first.Counts[name], second.Counts[name]; a != b {
-			return nil, &Failure{"counted", fmt.Sprintf("%s: %d, but %d with the steps %s", name, a, b, encode(twin.Steps))}
+			return nil, &Failure{"counted", fmt.Sprintf("%s: %d, but %d with %s", name, a, b, encode(twin.Steps))}
 		}
 	}
 	first.Counts["rows that differ"] = differing
@@ -192,7 +192,8 @@ func (g *generator) pry(q object, parent *Table) {
 		q["where"] = object{pick(g, "and", "and", "and", "or"): []any{where(q), test}}
 	}
 	if g.chance(20) && q["after"] == nil {
-		q["order"] = append(slices.Clone(items(q["order"])[:g.IntN(1+len(items(q["order"])))]), []any{private.Name, "asc"})
+		order := items(q["order"])
+		q["order"] = append(slices.Clone(order[:g.IntN(1+len(order))]), []any{private.Name, "asc"})
 	}
 	if parent != nil && g.chance(15) {
 		q["on"] = pick(g, object{"x": "id"}, object{"id": "x"}, object{"p": "z"}, object{"z": "p"},
@@ -297,7 +298,8 @@ func mayBe(want truth, cond any, on *record, states []*reference) bool {
 	case q != nil:
 		return slices.ContainsFunc(states, func(state *reference) bool {
 			early := func(child *record) bool { return !state.pastCursor(q, child) }
-			return mayCombine(want == yes, slices.DeleteFunc(state.joined(q, on, nil), early), func(child *record) bool {
+			children := slices.DeleteFunc(state.joined(q, on, nil), early)
+			return mayCombine(want == yes, children, func(child *record) bool {
 				return mayBe(want, where(q), child, states) || want == no && state.eval(where(q), child) == unknown
 			})
 		})

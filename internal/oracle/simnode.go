@@ -204,7 +204,8 @@ func (n *simNode) runOpening(o *view.Opening) {
 		features["views with an anchor"] = features["views with an anchor"] || op.Anchor != nil
 		features["views with several paths"] = features["views with several paths"] || len(op.Paths) > 1
 		features["common views"] = features["common views"] || op.Mentions != nil
-		features["common views with a guard"] = features["common views with a guard"] || op.Guard != nil && op.Mentions != nil
+		features["common views with a guard"] = features["common views with a guard"] ||
+			op.Guard != nil && op.Mentions != nil
 		features["views with a guard"] = features["views with a guard"] || op.Guard != nil
 		features["views that rank"] = features["views that rank"] || op.Ranking != nil
 		features["views with a private join"] = features["views with a private join"] || op.GuardedOn != nil

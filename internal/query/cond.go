@@ -36,7 +36,9 @@ func combine(op Op, parts ...*Cond) *Cond {
 		}
 	}
 	// Of equal tests, one that names the user must not stand in for a rule's, which a common form would then lack.
-	slices.SortFunc(flat, func(a, b *Cond) int { return cmp.Or(compareConds(a, b), compareBools(a.personal, b.personal)) })
+	slices.SortFunc(flat, func(a, b *Cond) int {
+		return cmp.Or(compareConds(a, b), compareBools(a.personal, b.personal))
+	})
 	switch flat = slices.CompactFunc(flat, sameCond); len(flat) {
 	case 0:
 		return neutral

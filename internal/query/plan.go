@@ -47,8 +47,8 @@ type Operator struct {
 	// Binds are the columns of a driver from which the driven path has its values.
 	Binds []int
 
-	// Anchor is a child that must have a row for a row to pass, and whose rows each name one parent by its key. A window
-	// need not remember the rows for which it is empty, since a new child finds its parent by Path.Nudge.
+	// Anchor is a child that must have a row for its parent to pass, and whose rows each name one parent by its key.
+	// A window need not remember the rows for which it is empty, since a new child finds its parent by Path.Nudge.
 	Anchor *Operator
 
 	// Mentions are the columns that Where compares with the user, in a common form. If no row passes without that,
@@ -60,7 +60,7 @@ type Operator struct {
 	// These keep private columns out of use until a row is known to be readable (discreet.go). A window has every row
 	// that meets Joins and Filter and fails Guard, whatever else it has. The rest is asked only once Guard holds.
 	Joins, GuardedOn []Join  // together they are On
-	Guard            *Cond   // conjuncts of the rule that the row alone does not decide; nil if none has to come first
+	Guard            *Cond   // the rule's conjuncts that the row alone does not decide, if they must come first
 	Guarded          []*Cond // conjuncts that the row alone decides, and that are not in Filter
 	TestsFirst       bool    // Order has a private column, so no row is compared by it before it has met Filter
 	// Ranking, if there is one, is the query's order. Order then stops before the first private column, and goes on with

@@ -49,7 +49,8 @@ func (r *run) rerank(d *edit) {
 
 // outranked reports whether a row is sure to be readable, and past an edge.
 func (r *run) outranked(op *query.Operator, edge row.Row, candidate *row.Split) bool {
-	return edge != nil && op.Ranking != nil && r.sure(op, candidate) && op.Table.Compare(op.Ranking, candidate.Row, edge) > 0
+	return edge != nil && op.Ranking != nil && r.sure(op, candidate) &&
+		op.Table.Compare(op.Ranking, candidate.Row, edge) > 0
 }
 
 // rank sorts a list, and cuts it after its last result if it is full, or if it is finished and incomplete.
