@@ -93,7 +93,8 @@ const unstoredSQL = `SELECT coalesce(string_agg(name, ', '), '') FROM (SELECT %s
 	LATERAL (SELECT * FROM jsonb_each(file->'tables') t (name, listed) FULL JOIN levada.synced USING (name)) s
 	WHERE NOT starts_with(name, 'levada.') AND (
 		nullif(note->'wanted'->'rules', 'null') IS DISTINCT FROM file->'rules'->name OR
-		nullif(note->'wanted'->'columns', 'null') IS DISTINCT FROM listed->'columns')`
+		ARRAY(SELECT jsonb_array_elements_text(nullif(note->'wanted'->'columns', 'null')) ORDER BY 1) <>
+		ARRAY(SELECT jsonb_array_elements_text(listed->'columns') ORDER BY 1))`
 
 // apply proves that the configuration was stored as it was given, since the checker goes by what is stored.
 func (m *migration) apply(ctx context.Context, config []byte) func() error {
