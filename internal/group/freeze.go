@@ -27,6 +27,17 @@ type part struct {
 	rows *still
 }
 
+// find returns the place of a query's part, or -1. Its subscription may have been refused since.
+func (f *frozen) find(id uint32) int {
+	if f == nil {
+		return -1
+	}
+	if i, ok := slices.BinarySearchFunc(f.parts, id, func(p part, id uint32) int { return cmp.Compare(p.of.id, id) }); ok {
+		return i
+	}
+	return -1
+}
+
 // touch comes before anything but a view's deltas changes a group. Within a transaction, that may be what holds it.
 func (h *Hub) touch(g *Group) {
 	if (h.partway || h.ticking) && g.frozen == nil && !g.ended && !g.scouting {
@@ -81,7 +92,7 @@ func (h *Hub) takeOut(p part) {
 // dropFrozen takes a subscription out of the version where its group is frozen.
 func (h *Hub) dropFrozen(s *subscription) {
 	f := s.group.frozen
-	if i := slices.IndexFunc(f.parts, func(p part) bool { return p.of == s }); i >= 0 {
+	if i := f.find(s.id); i >= 0 {
 		h.takeOut(f.parts[i])
 		f.parts = slices.Delete(f.parts, i, i+1)
 	}
@@ -95,14 +106,13 @@ func (h *Hub) thaw(g *Group) {
 		return
 	}
 	f := g.frozen
-	byID := func(p part, id uint32) int { return cmp.Compare(p.of.id, id) }
 	for _, s := range g.sorted() { // first, so that a row which stays is never lost in between
 		if !s.attached() {
 			continue
 		}
 		sh := s.content.shared
-		i, had := slices.BinarySearchFunc(f.parts, s.id, byID)
-		if !had || !h.catchUp(g, f.parts[i].rows, sh) {
+		i := f.find(s.id)
+		if i < 0 || !h.catchUp(g, f.parts[i].rows, sh) {
 			h.countView(g, sh, 1)
 			continue
 		}

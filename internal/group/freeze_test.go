@@ -45,6 +45,24 @@ func TestAHeldGroupDropsItsClosedQueriesOnTime(t *testing.T) {
 	}
 }
 
+func TestAQueryThatIsClosedBeforeItsRefusalIsHeardIsDroppedOnTime(t *testing.T) {
+	n := newNode(t)
+	n.project(3, 5)
+	n.insert("notice", 3, func(i int) []int { return []int{i, 7} })
+	d := n.connect(1)
+	refused := d.open(valued, 7)
+	d.open(notice, 1)
+	n.wait(time.Second)
+	n.migrate(func(s *row.Schema) { s.Tables[1].Columns[1].Name, s.Tables[1].Revision = "other", 1 })
+	n.MoveOn() // and the other query's view does not open
+	n.Close(n.now, d.group, []uint32{refused})
+	n.Flush(n.now + 30*time.Second)
+	n.expect("its state, and rows", []any{d.states[refused].State, len(d.rows)}, []any{protocol.Dropped, 1})
+	n.now += 30 * time.Second
+	n.wait(0)
+	n.expect("in the end", []any{d.states[refused].State, d.position.Version}, []any{protocol.Dropped, n.version})
+}
+
 func TestAClosedQueryIsDroppedOnTimePartwayThroughATransaction(t *testing.T) {
 	n := newNode(t)
 	n.project(3, 5)

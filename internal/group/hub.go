@@ -247,7 +247,7 @@ func (h *Hub) Open(g *Group, queries []Query) {
 // Close starts the grace period of queries. It ignores ids that were refused or closed before.
 func (h *Hub) Close(now time.Duration, g *Group, ids []uint32) {
 	for _, id := range ids {
-		if s := g.queries[id]; h.Strained && s != nil && !s.complete && g.arriving == nil {
+		if s := g.queries[id]; h.Strained && s != nil && !s.complete && g.arriving == nil && g.frozen.find(id) < 0 {
 			h.drop(s) // it was never synced, and a busy node has better things to open
 		} else {
 			h.close(g, id, now+h.config.Grace)
@@ -257,7 +257,11 @@ func (h *Hub) Close(now time.Duration, g *Group, ids []uint32) {
 
 func (h *Hub) close(g *Group, id uint32, expires time.Duration) {
 	h.forgetDormant(g, id)
-	if s := g.queries[id]; s != nil && !s.closed {
+	s := g.queries[id]
+	if i := g.frozen.find(id); s == nil && i >= 0 { // its client has yet to hear that it is refused
+		s = g.frozen.parts[i].of
+	}
+	if s != nil && !s.closed {
 		s.closed, s.expires = true, expires
 		g.closed = append(g.closed, s)
 		g.drops.add(expires)

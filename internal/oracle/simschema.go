@@ -50,7 +50,7 @@ func (n *simNode) advance(t store.Tick) {
 func (n *simNode) usher() bool {
 	scoutFirst := n.hub.Lingering() > 0 && n.noisy()
 	switch {
-	case n.stalled != nil:
+	case n.stalled != nil && !n.stalled.Ushers:
 		return false
 	case !scoutFirst && n.hub.MoveOn():
 		n.world.log("node %d: moves a group on", n.number)

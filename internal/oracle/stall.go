@@ -5,10 +5,11 @@ import (
 	"time"
 )
 
-// Stall is how the nodes stand still after a commit, for longer than a grace period. They move no group on.
+// Stall is how the nodes stand still after a commit, for longer than a grace period.
 type Stall struct {
-	Partway bool `json:"partway,omitempty"` // nor do they get the last piece of the commit
-	Shut    bool `json:"shut,omitempty"`    // nor do they open any view
+	Partway bool `json:"partway,omitempty"` // they do not get the last piece of the commit
+	Shut    bool `json:"shut,omitempty"`    // they open no view
+	Ushers  bool `json:"ushers,omitempty"`  // they do move groups on
 	Rough   bool `json:"rough,omitempty"`   // it begins in the midst of other work
 }
 
@@ -16,7 +17,7 @@ type Stall struct {
 func (g *generator) stalls() {
 	for i := range g.c.Steps {
 		if s := &g.c.Steps[i]; s.Do == doCommit && (g.chance(5) || s.Migration != nil && g.chance(40)) {
-			s.Stall = &Stall{Partway: g.chance(30), Shut: g.chance(70), Rough: g.chance(50)}
+			s.Stall = &Stall{Partway: g.chance(30), Shut: g.chance(70), Ushers: g.chance(50), Rough: g.chance(50)}
 		}
 	}
 }
