@@ -186,8 +186,10 @@ func (o *Operator) scans(terms []Term) []*Path {
 	}
 	var all, kept []*Path
 	for _, index := range o.Table.Indexes {
-		if index.Usable() && !o.secret.reveals(index) && (index.Only == nil || o.partial>>index.Number&1 == 1) {
-			all = append(all, o.scan(index, terms))
+		if index.Usable() && !o.secret.reveals(index) {
+			if p := o.scan(index, terms); o.covers(p) {
+				all = append(all, p)
+			}
 		}
 	}
 	slices.SortStableFunc(all, func(a, b *Path) int { return slices.Compare(o.merits(b), o.merits(a)) })

@@ -67,7 +67,8 @@ type Operator struct {
 	// the key. Reach is Order without that key: the columns by which any row may be compared with a window's edge.
 	Ranking, Reach []row.Sort
 
-	anchor     *Cond // that runs the Anchor, if the paths allow one
+	anchor     *Cond  // that runs the Anchor, if the paths allow one
+	drives     []Join // of the subquery that a driver stands for
 	partial    indexSet
 	secret     secrets
 	privacy    privacy
@@ -301,7 +302,7 @@ func (p *Plan) driven(o *Operator, sub *Query, rule bool) []*Path {
 	}
 	driver := &Operator{
 		Table: sub.Table, Order: sub.Order, Limit: NoLimit, Hidden: true,
-		partial: sub.partial, secret: p.rules.secret, privacy: v, exposed: exposed,
+		drives: sub.On, partial: sub.partial, secret: p.rules.secret, privacy: v, exposed: exposed,
 	}
 	for _, c := range sub.Where.conjuncts() {
 		if c.Local() && !(exposed && c.reads(v.isPrivate)) {
