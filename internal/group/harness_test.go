@@ -60,13 +60,16 @@ type node struct {
 }
 
 func newNode(t testing.TB, tune ...func(*Config)) *node {
-	schema := row.NewSchema([]*row.Table{
-		row.Ledger(),
+	return newNodeOf(t, rules, []*row.Table{
 		intTable("notice", 1, []string{"id", "value"}),
 		intTable("member", 2, []string{"project", "person"}, []row.Sort{{Column: 1}}),
 		intTable("task", 1, []string{"id", "project", "rank"}, []row.Sort{{Column: 1}, {Column: 2, Desc: true}}),
 		intTable("tag", 2, []string{"task", "label"}, []row.Sort{{Column: 1}}),
-	})
+	}, tune...)
+}
+
+func newNodeOf(t testing.TB, rules string, tables []*row.Table, tune ...func(*Config)) *node {
+	schema := row.NewSchema(append([]*row.Table{row.Ledger()}, tables...))
 	schema.Rules = []byte(rules)
 	parsed, err := query.ParseRules(schema, []byte(rules))
 	if err != nil {

@@ -202,6 +202,9 @@ func (a *author) query(t, parent *Table, depth int, shown bool) object {
 // predicate may draw the tests of a partial index, which the query implies or just fails to.
 func (a *author) predicate(t *Table, q object) (only [][]any) {
 	terms := slices.Concat([]any{q["where"]}, items(fields(q["where"])["and"]))
+	for _, term := range slices.Clone(terms) {
+		terms = append(terms, items(fields(term)["or"])...)
+	}
 	for _, name := range names(fields(q["on"])) {
 		terms = append(terms, []any{name, "is not", nil})
 	}

@@ -219,6 +219,7 @@ func (e *encoder) query(q *Query) {
 	}
 	e.order(q.Order)
 	e.cond(q.Where)
+	q.branchIndexes(func(_, _ int, usable indexSet) { e.ints(int(usable)) })
 	for _, r := range q.Related {
 		e.query(r.Query)
 	}
@@ -250,6 +251,7 @@ type numberer struct{ slots int }
 func (n *numberer) query(q *Query) *Query {
 	out := *q
 	out.Where, out.Related, out.partial = n.cond(q.Where), nil, q.partialIndexes()
+	q.branchIndexes(func(i, j int, usable indexSet) { out.Where.conjuncts()[i].Parts[j].partial = usable })
 	for _, r := range q.Related {
 		out.Related = append(out.Related, Related{Query: n.query(r.Query)})
 	}

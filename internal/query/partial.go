@@ -21,6 +21,19 @@ func (q *Query) partialIndexes() (usable indexSet) {
 	return usable
 }
 
+// branchIndexes gives the partialIndexes of each branch of the query's conjuncts, by its place in those and in the Or.
+func (q *Query) branchIndexes(yield func(conjunct, branch int, usable indexSet)) {
+	if !slices.ContainsFunc(q.Table.Indexes, func(x *row.Index) bool { return x.Only != nil }) {
+		return
+	}
+	for i, c := range q.Where.conjuncts() {
+		for j, branch := range c.Parts {
+			narrower := Query{Table: q.Table, Where: &Cond{Op: And, Parts: slices.Concat(q.Where.conjuncts(), branch.conjuncts())}}
+			yield(i, j, narrower.partialIndexes())
+		}
+	}
+}
+
 func barsOnlyNull(t *row.Table, only row.Restriction) bool {
 	return only.Allows(t.Type(only.Column), row.Ranges("is not null")[0])
 }

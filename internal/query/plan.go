@@ -41,8 +41,9 @@ type Operator struct {
 	Children     []*Operator
 	FirstRelated int
 
-	Hidden  bool // its rows are never sent: it serves a rule, or is a driver
-	Witness bool // it serves an exists, so its first row makes the others irrelevant
+	Hidden     bool // its rows are never sent: it serves a rule, or is a driver
+	Witness    bool // it serves an exists, so its first row makes the others irrelevant
+	LastResort bool // it is a root that is worth trying only if the others read much
 
 	// Binds are the columns of a driver from which the driven path has its values.
 	Binds []int
@@ -138,11 +139,29 @@ func newPlan(q *Query, rules *Rules, gate bool) *Plan {
 		p.Roots = append(p.Roots, p.finish(&root, paths, true))
 	}
 	p.unrouted = !slices.ContainsFunc(p.Roots, func(root *Operator) bool { return !root.Unrouted() })
+	p.addLastResorts(base, q.Where.conjuncts())
 	for _, o := range p.Operators {
 		o.testRuleFirst()
 		o.setRest()
 	}
 	return p
+}
+
+// addLastResorts adds roots whose drivers have no index to seek in. A small table, such as one of labels, needs none.
+func (p *Plan) addLastResorts(base *Operator, conjuncts []*Cond) {
+	if first := p.Roots[0].Paths; len(first) == 0 || first[0].Unique && first[0].Driver == nil {
+		return
+	}
+	for _, c := range conjuncts {
+		if c.Op != Exists || len(p.Roots) == maxRoots {
+			continue
+		}
+		if paths := p.driven(base, c, false); paths != nil {
+			root := *base
+			root.LastResort = true
+			p.Roots = append(p.Roots, p.finish(&root, paths, true))
+		}
+	}
 }
 
 // operator plans all but the paths.
@@ -254,10 +273,10 @@ func (p *Plan) ways(o *Operator, conjuncts []*Cond) (ways [][]*Path) {
 func (p *Plan) pathsFrom(o *Operator, c *Cond) (paths []*Path) {
 	switch c.Op {
 	case Exists:
-		return p.driven(o, c.Query, c.Rule)
+		return p.driven(o, c, true)
 	case Or:
 		for _, branch := range c.Parts {
-			found := p.branchPaths(o, branch.conjuncts())
+			found := p.branchPaths(o, branch)
 			if found == nil {
 				return nil
 			}
@@ -267,9 +286,12 @@ func (p *Plan) pathsFrom(o *Operator, c *Cond) (paths []*Path) {
 	return paths
 }
 
-func (p *Plan) branchPaths(o *Operator, conjuncts []*Cond) []*Path {
+func (p *Plan) branchPaths(o *Operator, branch *Cond) []*Path {
+	conjuncts, narrower := branch.conjuncts(), *o
+	tests, _ := split(conjuncts, (*Cond).Local)
+	narrower.Filter, narrower.partial = slices.Concat(tests, o.Filter), o.partial|branch.partial
 	own := func(t Term) bool { return slices.Contains(conjuncts, t.Cond) }
-	scans := o.scans(o.terms(conjuncts))
+	scans := narrower.scans(narrower.terms(nil))
 	if i := slices.IndexFunc(scans, func(scan *Path) bool { return scan.seeksBy(own) }); i >= 0 {
 		return scans[i : i+1]
 	}
@@ -278,16 +300,24 @@ func (p *Plan) branchPaths(o *Operator, conjuncts []*Cond) []*Path {
 			return paths
 		}
 	}
+	shorter := func(scan *Path) bool {
+		return !o.covers(scan) || slices.Contains(conjuncts, scan.Lower) || slices.Contains(conjuncts, scan.Upper)
+	}
+	if i := slices.IndexFunc(scans, shorter); i >= 0 {
+		return scans[i : i+1]
+	}
 	if slices.ContainsFunc(scans[0].Terms, own) {
 		return scans[:1] // no cheaper to open, but reached by fewer changes
 	}
 	return nil
 }
 
-// driven returns a path that finds the rows of a subquery first, and looks up their parents.
+// driven returns a path that finds the rows of a subquery first, and looks up their parents. It returns nil if those
+// have no index, or if the subquery's rows have one though it is not seeking, or the other way round.
 // A driver looks up no rule and has no parent, so unless its tests have the whole rule it uses no private column.
-func (p *Plan) driven(o *Operator, sub *Query, rule bool) []*Path {
-	v := p.rules.privacy(sub.Table, rule)
+func (p *Plan) driven(o *Operator, exists *Cond, seeking bool) []*Path {
+	sub := exists.Query
+	v := p.rules.privacy(sub.Table, exists.Rule)
 	exposed := !v.standsAlone(sub)
 	var terms []Term
 	for _, j := range sub.On {
@@ -310,7 +340,7 @@ func (p *Plan) driven(o *Operator, sub *Query, rule bool) []*Path {
 		}
 	}
 	paths := p.ways(driver, sub.Where.conjuncts())[0]
-	if slices.ContainsFunc(paths, func(path *Path) bool { return len(path.Prefix) == 0 }) {
+	if slices.ContainsFunc(paths, func(path *Path) bool { return len(path.Prefix) == 0 }) == seeking {
 		return nil
 	}
 	for _, t := range path.Terms {

@@ -81,6 +81,8 @@ type Cond struct {
 	personal bool // it tests for the token's sub
 
 	slot int // in a plan, which argument holds the Values, or which of the operator's children runs the Query
+
+	partial indexSet // in a plan, for a branch of a conjunct: the partial indexes that it may use
 }
 
 // Values are the params of a query or the claims of a token, by name.

@@ -93,7 +93,7 @@ type costs struct {
 type rootCost struct {
 	*query.Operator
 	reads   int // a moving average; 0 until it has been tried
-	penalty int // for being unrouted or reading a whole table, where another root is not
+	penalty int
 }
 
 // NewOpener returns an opener that has learned nothing yet.
@@ -196,16 +196,7 @@ func (o *Opener) ranked(plan *query.Plan) []rootCost {
 		if o.costs == nil || len(o.costs) >= maxPlans {
 			o.costs = map[*query.Plan]*costs{}
 		}
-		c = new(costs)
-		anyRouted := slices.ContainsFunc(plan.Roots, func(root *query.Operator) bool { return !root.Unrouted() })
-		anyGood := slices.ContainsFunc(plan.Roots, func(root *query.Operator) bool {
-			return !root.Unrouted() && !root.ReadsAll()
-		})
-		for _, root := range plan.Roots {
-			if c.roots = append(c.roots, rootCost{Operator: root}); anyRouted && root.Unrouted() || anyGood && root.ReadsAll() {
-				c.roots[len(c.roots)-1].penalty = unroutedCost
-			}
-		}
+		c = &costs{roots: penalized(plan.Roots)}
 		o.costs[plan] = c
 	}
 	if c.openings++; c.openings%retryEvery == 0 && len(c.roots) > 1 {
@@ -213,6 +204,21 @@ func (o *Opener) ranked(plan *query.Plan) []rootCost {
 	}
 	slices.SortStableFunc(c.roots, func(a, b rootCost) int { return cmp.Compare(a.reads+a.penalty, b.reads+b.penalty) })
 	return c.roots
+}
+
+// penalized holds back the roots that are unrouted or read a whole table, if another is better, and the last resorts.
+func penalized(roots []*query.Operator) (costs []rootCost) {
+	routed := func(root *query.Operator) bool { return !root.LastResort && !root.Unrouted() }
+	anyRouted := slices.ContainsFunc(roots, routed)
+	anyGood := slices.ContainsFunc(roots, func(root *query.Operator) bool { return routed(root) && !root.ReadsAll() })
+	for _, root := range roots {
+		c := rootCost{Operator: root}
+		if root.LastResort || anyRouted && root.Unrouted() || anyGood && root.ReadsAll() {
+			c.penalty = unroutedCost
+		}
+		costs = append(costs, c)
+	}
+	return costs
 }
 
 func (o *Opener) attempt(form query.Form, root *query.Operator, allowed int) error {
