@@ -43,4 +43,5 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 410–419 | hidden values that steer nothing |
 | 430–439 | recovery: waits after faults, and migrations amid them |
 | 380–389 | TLS, and a copy that is not in memory |
+| 390–399 | three workloads from the format alone, and what views waste |
 | 440–449 | the checker: runs that failed by chance, the other noes, and columns |
