@@ -132,7 +132,7 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 	statements, rejection := policy.compile(t, p.write.Ops, p.claims)
 	o, misfit := outcome{rejection: rejection}, rejection != nil && rejection.Code == protocol.BadWrite
 	if rejection == nil {
-		r := w.pool.run(ctx, attempt{statements: statements, schema: policy.schema, patient: patient, user: p.user()})
+		r := w.pool.run(ctx, attempt{statements: statements, schema: policy.of, patient: patient, user: p.user()})
 		o = judge(statements, r)
 		misfit = o.rejection != nil && misfits(r.err)
 	}
