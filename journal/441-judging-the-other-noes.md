@@ -43,3 +43,11 @@ A proxy between the clients and a real node spoiled one message in ten, or the b
 
 **The last was missed at first.** An update that is repeated at once leaves the same row, and a repeated insert fails. The backend now marks each commit with the write's id, and a mark
 outside the commit that claimed it breaks promise 2.
+
+## No false alarms
+
+Thirty-one runs with faults came to a verdict while this was built, each with a new seed (44001 to 44058), on Tallyboard, Quaydesk, Gavel, Orbit, Plaza and the odd workload. Most had migrations
+and mutators, and one the TypeScript client. They compared only 20 to 100 states each with SQL, as they were made for the new checks. **None had a violation.** One was not valid: three runs of 80
+full clients shared three cores, and drops came late to clients that lagged by seconds.
+
+Two more gave no verdict. In one, our proof of `levada apply` took the order of the listed columns for a difference (mended in `353f337`). In the other, a page in Chromium could not reach its recorder at the start; we did not trace that.
