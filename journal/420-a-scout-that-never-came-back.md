@@ -18,6 +18,6 @@ now shows that for a debtor who stops reading, opens a query and sends a token. 
 - A minute after a migration, all groups from before it are moved on with no scout.
 - Each loop moves at least one such group every 4 ms, or in each of its rounds if those take longer, however many views wait to be opened.
 
-The same run then took 4.3 and 4.5 s for those steps, and at most 6.5 s for any.
+With the first of those commits, the same run took 4.3 and 4.5 s for those steps, and at most 6.5 s for any. With both, no step of seed 37103 took over 5.7 s.
 
 **A wrong first try.** The 3 s were for everybody. But an honest group whose next views are slow is then held for them, where it could have been served meanwhile.

@@ -41,6 +41,7 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 360 | a fourth reading: where one hub, catch-up and drivers meet |
 | 370 | the third last check |
 | 410–419 | hidden values that steer nothing |
+| 420–429 | migrations a third time: stalled scouts, frozen groups, and shorter holds |
 | 430–439 | recovery: waits after faults, and migrations amid them |
 | 380–389 | TLS, and a copy that is not in memory |
 | 390–399 | three workloads from the format alone, and what views waste |

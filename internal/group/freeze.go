@@ -9,8 +9,8 @@ import (
 
 // A group may have to stay at one version for long: until a view of it is open again, until it has moved on after a
 // migration, or until a transaction of several ticks is whole. It is then frozen. Its subscriptions and their views go
-// on, but its replica counts what they had at that version, so it can still be sent a patch there, and be told of a drop
-// on time. It catches up in one step.
+// on, but its replica counts what they had at that version, so it can still be sent a patch there, and be told of a
+// drop on time. It catches up in one step.
 
 // frozen is a group as it was at a whole version.
 type frozen struct {
@@ -32,7 +32,8 @@ func (f *frozen) find(id uint32) int {
 	if f == nil {
 		return -1
 	}
-	if i, ok := slices.BinarySearchFunc(f.parts, id, func(p part, id uint32) int { return cmp.Compare(p.of.id, id) }); ok {
+	byID := func(p part, id uint32) int { return cmp.Compare(p.of.id, id) }
+	if i, ok := slices.BinarySearchFunc(f.parts, id, byID); ok {
 		return i
 	}
 	return -1

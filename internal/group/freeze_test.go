@@ -36,7 +36,7 @@ func TestAHeldGroupDropsItsClosedQueriesOnTime(t *testing.T) {
 			n.wait(time.Second)
 			n.expect("the other, on time", []any{d.states[closedAfter].State, len(d.rows)}, []any{protocol.Dropped, 0})
 			n.expect("the version, and a new schema", []any{d.position.Version, d.schema != nil}, []any{before, false})
-			n.expect("still held, and owed a drop", []bool{d.group.mustMove, d.drops.Overdue(n.now)}, []bool{true, false})
+			n.expect("held, and owed a drop", []bool{d.group.mustMove, d.drops.Overdue(n.now)}, []bool{true, false})
 
 			n.moveAll()
 			rows, _ := n.Views().Rows.Len()
@@ -80,7 +80,7 @@ func TestAClosedQueryIsDroppedOnTimePartwayThroughATransaction(t *testing.T) {
 	piece(true, n.op(row.Insert, "tag", 3, 2), n.op(row.Delete, "task", 2))
 	n.wait(30 * time.Second)
 	n.expect("the closed query", d.states[closed].State, protocol.Dropped)
-	n.expect("the version, rows and puts", []any{d.position.Version, len(d.rows), d.last.PutCount}, []any{n.version, 2, 0})
+	n.expect("version, rows, puts", []any{d.position.Version, len(d.rows), d.last.PutCount}, []any{n.version, 2, 0})
 
 	piece(false, n.op(row.Insert, "tag", 4, 2))
 	n.wait(time.Second)

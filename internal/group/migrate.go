@@ -172,8 +172,8 @@ func (h *Hub) Adopt(c *query.Compiler) {
 	for _, g := range h.lingering {
 		if g.era == last && len(h.eras) > mostEras {
 			h.makeMove(g)
-		} else if !g.mustMove && (len(g.dormant) > 0 || g.blocked > 0) { // one that is held would only open its views twice
-			h.urgent = append(h.urgent, g)
+		} else if !g.mustMove && (len(g.dormant) > 0 || g.blocked > 0) {
+			h.urgent = append(h.urgent, g) // with a scout, one that is held would open its views twice
 		}
 	}
 }

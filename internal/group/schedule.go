@@ -140,7 +140,8 @@ func (h *Hub) serve(g *Group, burst bool) {
 	case h.holds(g, burst):
 	case now < c.patched+h.config.Gap:
 		h.alarm(g, c.patched+h.config.Gap)
-	case h.partway && !g.stays(), g.socket.Busy(), g.position.Epoch == h.config.Epoch.ID && g.position.Version > h.version:
+	case h.partway && !g.stays(), g.socket.Busy(),
+		g.position.Epoch == h.config.Epoch.ID && g.position.Version > h.version:
 		h.alarm(g, now+retry)
 	default:
 		burst = burst && c.held == 0 && !g.awaited()

@@ -19,7 +19,7 @@ type still struct {
 	step    []view.Delta
 }
 
-// trail is what the present tick has counted in groups, so that it can be taken back from those that it turns out to hold.
+// trail is what the present tick has counted in groups, to be taken back from those that it turns out to hold.
 type trail struct {
 	marks  []mark
 	deltas []view.Delta

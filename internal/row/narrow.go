@@ -9,7 +9,7 @@ import (
 // Has reports whether this very table is one of the schema's.
 func (s *Schema) Has(t *Table) bool { return int(t.ID) < len(s.Tables) && s.Tables[t.ID] == t }
 
-// With returns a schema like this one, with other tables and rules. It shares the tables, and no plan may be made for it.
+// With returns a schema like this one, with other tables and rules. It shares the tables, and is not for plans.
 func (s *Schema) With(tables []*Table, rules json.RawMessage) *Schema {
 	with := &Schema{Tables: tables, Rules: rules, Lacks: s.Lacks, Number: s.Number, byName: map[string]*Table{}}
 	for _, t := range tables[LedgerTable+1:] {
