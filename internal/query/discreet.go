@@ -178,6 +178,20 @@ func (o *Operator) MaySteer(column int) bool {
 		!slices.ContainsFunc(o.Routed, func(p *Path) bool { return !o.vouches(p.Terms) })
 }
 
+// MayHide reports whether a column is private, and an update may have hidden its row without the filter's telling.
+// Whether the column has changed must then decide nothing.
+func (o *Operator) MayHide(column int, old, updated row.Row) bool {
+	if !o.exposed || !o.privacy.isPrivate(column) {
+		return false
+	}
+	for i, ruled := range o.privacy.ruled {
+		if ruled && !o.Table.Type(i).Equal(old.Cell(i), updated.Cell(i)) {
+			return true
+		}
+	}
+	return false
+}
+
 // holdBack sets aside what has to wait until a row is known to be readable. It takes the conjuncts that the row alone
 // does not decide, and returns those that are left for Where.
 func (o *Operator) holdBack(q *Query, conjuncts []*Cond) []*Cond {

@@ -64,8 +64,8 @@ type Operator struct {
 	Guard            *Cond   // the rule's conjuncts that the row alone does not decide, if they must come first
 	Guarded          []*Cond // conjuncts that the row alone decides, and that are not in Filter
 	TestsFirst       bool    // Order has a private column, so no row is compared by it before it has met Filter
-	// Ranking, if there is one, is the query's order. Order then stops before the first private column, and goes on with
-	// the key. Reach is Order without that key: the columns by which any row may be compared with a window's edge.
+	// Ranking, if there is one, is the query's order. Order then stops before the first private column, and goes on
+	// with the key. Reach is Order without that key: the columns by which any row may be compared with an edge.
 	Ranking, Reach []row.Sort
 
 	anchor     *Cond  // that runs the Anchor, if the paths allow one

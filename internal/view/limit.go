@@ -320,6 +320,9 @@ func (r *run) enter(d *edit, a arrival) entryID {
 		}
 		r.closeChildren(former, func(w windowID) bool {
 			return slices.ContainsFunc(r.operator(w).On, func(j query.Join) bool {
+				if d.op.MayHide(j.Parent, r.row(former), a.Row) {
+					return true
+				}
 				return !d.op.Table.Type(j.Parent).Equal(r.row(former).Cell(j.Parent), a.Row.Cell(j.Parent))
 			})
 		})
