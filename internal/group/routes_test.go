@@ -146,8 +146,8 @@ func TestALongScanWithoutARivalIsReadOnce(t *testing.T) {
 	n := newNode(t, withRules(t, `{"task": {"read": true}}`), roomForLongLists)
 	n.insert("task", 12_000, func(i int) []int { return []int{i, 1 + i%2, i} })
 	for person := range 200 {
-		n.connect(person).open(`{"from": "task", "order": [["rank", "desc"]], "limit": 1, "where": {"or": [["project", "=", 3],
-			{"and": [["project", "=", 1], ["id", "<", {"param": "p"}]]}]}}`, 2001+2*person)
+		n.connect(person).open(`{"from": "task", "order": [["rank", "desc"]], "limit": 1, "where": {"or": [
+			["project", "=", 3], {"and": [["project", "=", 1], ["id", "<", {"param": "p"}]]}]}}`, 2001+2*person)
 		n.views.Stats.OpenReads = 0
 		n.wait(0)
 	}

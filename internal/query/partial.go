@@ -28,7 +28,8 @@ func (q *Query) branchIndexes(yield func(conjunct, branch int, usable indexSet))
 	}
 	for i, c := range q.Where.conjuncts() {
 		for j, branch := range c.Parts {
-			narrower := Query{Table: q.Table, Where: &Cond{Op: And, Parts: slices.Concat(q.Where.conjuncts(), branch.conjuncts())}}
+			both := &Cond{Op: And, Parts: slices.Concat(q.Where.conjuncts(), branch.conjuncts())}
+			narrower := Query{Table: q.Table, Where: both}
 			yield(i, j, narrower.partialIndexes())
 		}
 	}

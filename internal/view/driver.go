@@ -20,8 +20,8 @@ const (
 	leastDrift = 4
 )
 
-// updateDrivers takes a window's drivers through the tick. If their bindings changed, it returns for each path the entries that
-// its driver gained, and whether the window may have lost routes.
+// updateDrivers takes a window's drivers through the tick. If their bindings changed, it returns for each path the
+// entries that its driver gained, and whether the window may have lost routes.
 func (r *run) updateDrivers(w windowID, op *query.Operator) (gained [][]entryID, rerouted bool) {
 	drift := 0
 	for i, p := range op.Paths {
