@@ -286,6 +286,13 @@ func (f *fixture) untilFailure() (ops []row.Op, err error) {
 func (f *fixture) verify() {
 	f.Helper()
 	var want rows
+	var refused error
+	failedBefore := f.Failed()
+	defer func() {
+		if f.Failed() && !failedBefore {
+			f.Logf("the last copy: %v\nthe schema: %s\nthe state: %s", refused, f.schema.Text(), f.tail.state.Load().text())
+		}
+	}()
 	f.await("every migration has been followed", func() bool {
 		f.catchUp()
 		unready := func(a row.Absence) bool { return a.Reason == "it is not yet published" }
@@ -295,7 +302,7 @@ func (f *fixture) verify() {
 			return false
 		}
 		copied, schema, _, err := f.snapshot()
-		if want = copied; !errors.Is(err, errMigrating) {
+		if want, refused = copied, err; !errors.Is(err, errMigrating) {
 			f.must(err)
 		}
 		return err == nil && string(schema.Text()) == string(f.schema.Text())
