@@ -37,8 +37,8 @@ const (
 	searchStep     = 2 * time.Second
 	dutyPeriod     = 100 * time.Millisecond
 	leastRun       = time.Millisecond
-	// A longer freeze is no slow processor any more, but a pause, in which the node can hear nothing. So a run that
-	// the lab was late to end is paid for over several.
+	// On a busy machine a short sleep is long, and the freeze that pays for it can last seconds. That is no slow
+	// processor any more, but a pause, in which the node can hear nothing.
 	deafFreeze = time.Second
 )
 
@@ -79,15 +79,11 @@ func (s *Stage) starve(
 		answer <- max(behind, time.Since(asked).Milliseconds())
 	}()
 	on := max(leastRun, time.Duration(share*float64(dutyPeriod)))
-	payFor := func(run time.Duration) time.Duration { return time.Duration(float64(run) * (1/share - 1)) }
-	longest := min(length, max(deafFreeze, payFor(on)))
-	for owed := time.Duration(0); len(answer) == 0; {
+	for len(answer) == 0 {
 		resumed := time.Now()
 		time.Sleep(on)
 		node.Pause()
-		owed += payFor(time.Since(resumed))
-		off := min(owed, longest)
-		owed -= off
+		off := min(length, time.Duration(float64(time.Since(resumed))*(1/share-1)))
 		measure.Sleep(ctx, off)
 		node.Resume()
 		if off > deafFreeze {
