@@ -14,3 +14,4 @@ it never hears of the next. A member that knows of no leader answers that questi
 last passed its highest sequence. A check without an answer no longer starts the count again, and nor does a replica that keeps resetting itself. The test takes about 20 s, and passed 30 times beside busy loops.
 
 Only a full disk is still told by its text, because that needs waiting for room and not emptying. If most servers fail to write for another reason, or the only one does, the tailer replaces the stream: by hand, with one server, that took 17 s.
+No test held that, so a lone server has since got back its restart by the text, and the old test with it.

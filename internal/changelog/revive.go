@@ -42,11 +42,12 @@ func (s *Server) tend(ctx context.Context) {
 	}
 	for {
 		select {
-		case <-s.logger.full:
+		case <-s.logger.failed:
 			// JetStream remembers a failed write for good.
-			s.logger.to.Error("the log's disk is full: make room, and it will go on by itself", "dir", s.config.Dir)
+			s.logger.to.Error("the log could not write: if its disk is full, make room, and it will go on by itself",
+				"dir", s.config.Dir)
 			if s.restart(ctx, func() bool { return hasRoom(s.config.Dir) }, false) {
-				s.logger.to.Info("the log's disk has room again")
+				s.logger.to.Info("the log's server runs again")
 			}
 		case <-check:
 			if ours, theirs, ok := l.compare(ctx, s.nats.Load()); ok && replica.stuck(ours, theirs) {

@@ -94,7 +94,9 @@ func (s *Server) launch() error {
 	if err != nil {
 		return err
 	}
-	logger := &serverLogger{to: s.config.Logger, fatal: make(chan error, 1), full: make(chan struct{}, 1)}
+	logger := &serverLogger{
+		to: s.config.Logger, fatal: make(chan error, 1), failed: make(chan struct{}, 1), lone: s.config.RouteListen == "",
+	}
 	next.SetLogger(logger, false, false)
 	next.Start()
 	for deadline := time.Now().Add(time.Minute); err == nil; {
@@ -208,9 +210,10 @@ func (c ServerConfig) serverTLS() *tls.Config {
 
 // serverLogger passes the server's messages to slog, and keeps its first fatal error from ending the process.
 type serverLogger struct {
-	to    *slog.Logger
-	fatal chan error
-	full  chan struct{} // signalled when a write finds no room
+	to     *slog.Logger
+	fatal  chan error
+	failed chan struct{} // signalled when a write finds no room, or any write of a lone server fails
+	lone   bool          // so it has no other replica, by which it could tell that its own is stuck
 }
 
 func (l *serverLogger) Tracef(string, ...any) {}
@@ -225,13 +228,13 @@ func (l *serverLogger) Errorf(format string, v ...any) {
 	l.to.Warn(l.watch(format, v...))
 }
 
-// watch looks for a full disk in the text of a message, as the server tells of it in no other way.
+// watch looks for a failed write in the text of a message, as the server tells of it in no other way.
 func (l *serverLogger) watch(format string, v ...any) string {
 	text := "nats: " + fmt.Sprintf(format, v...)
 	if strings.Contains(text, unix.ENOSPC.Error()) || strings.Contains(text, unix.EDQUOT.Error()) ||
-		strings.Contains(text, "JetStream out of") {
+		strings.Contains(text, "JetStream out of") || l.lone && strings.Contains(text, "critical write error") {
 		select {
-		case l.full <- struct{}{}:
+		case l.failed <- struct{}{}:
 		default:
 		}
 	}

@@ -86,10 +86,19 @@ func TestClusterOverMutualTLS(t *testing.T) {
 
 // The lab's fault full-disk does this with a real disk.
 func TestServerStartsAgainOnceAFullDiskHasRoom(t *testing.T) {
+	wantRestartAfter(t, "failed to store a msg: %v", syscall.ENOSPC)
+}
+
+// JetStream can lose a new stream's folder while it removes the last one's. A lone server has no other to compare with.
+func TestServerStartsAgainAfterAnyFailedWrite(t *testing.T) {
+	wantRestartAfter(t, "JetStream stream '$G > LEVADA' critical write error: %v", syscall.ENOENT)
+}
+
+func wantRestartAfter(t *testing.T, format string, cause error) {
 	server := startServer(t, ServerConfig{})
 	l := connect(t, Config{Server: server})
 	first := server.nats.Load()
-	first.Errorf("failed to store a msg: %v", syscall.ENOSPC)
+	first.Errorf(format, cause)
 	for deadline := time.Now().Add(time.Minute); ; {
 		if server.nats.Load() != first && l.ensureStream(t.Context(), "db") == nil {
 			return
