@@ -264,7 +264,6 @@ export class Group {
     if (!leading) {
       this.#resign();
       this.#tabs?.post({ type: "ask" });
-      this.#announceInterests(); // it may have heard of the election while it still took itself for the leader
     }
     this.#wake();
   }
@@ -336,11 +335,13 @@ export class Group {
       case "connection":
         if (this.#leading) return; // from a tab that has not yet learned that it lost the lead
         this.#look(); // a tab that was paused may have missed every hint
+        this.#announceInterests(); // likewise the leader
         return this.#showConnection(message.connection);
     }
   }
 
   #takeInterests(tab: string, interests: readonly Interest[]): void {
+    if (JSON.stringify(this.#interests.get(tab)) === JSON.stringify(interests)) return;
     if (!this.#interests.has(tab)) {
       this.#tabs!.onDeath(tab, () => {
         this.#interests.delete(tab);

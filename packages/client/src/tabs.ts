@@ -1,6 +1,7 @@
 /**
  * The tabs of one user. The one that holds a Web Lock leads, and the browser hands that on when it dies. The channel
  * between them carries nothing that must not be lost: rows and writes go through storage, and this only says to look.
+ * A paused tab misses what is posted, so each tab gives its interests again whenever the leader answers an ask.
  */
 import type { Interest } from "./sync/queries.ts";
 import type { Connection } from "./sync/session.ts";

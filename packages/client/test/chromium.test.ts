@@ -134,6 +134,19 @@ describe("tabs", () => {
     expect(await a.evaluate(() => tab.everStopped)).toBe(false);
   });
 
+  test("have their queries synced by a leader that did not hear of them at first", async () => {
+    const [a, b] = [await open(), await open()];
+    // A browser drops what is posted to a tab while that is paused.
+    await b.evaluate(() => {
+      const { postMessage } = BroadcastChannel.prototype;
+      BroadcastChannel.prototype.postMessage = () => {};
+      tab.watch(2);
+      queueMicrotask(() => (BroadcastChannel.prototype.postMessage = postMessage));
+    });
+    await expect.poll(() => shown(b, 2)).toMatchObject({ status: "complete", issues: 30 });
+    expect(await leads(a)).toBe(true);
+  });
+
   test("that die at random while all write lose no queued write, and repeat none", async () => {
     const draw = seeded(7);
     const pages = [await open(), await open(), await open()];

@@ -49,9 +49,13 @@ export class TabsGuest implements Guest {
   constructor(device: BrowserContext, site: string, options: RecordedOptions, draw: Draw) {
     [this.#device, this.#site, this.#options, this.#draw] = [device, site, options, draw];
     device.on("weberror", (error) => this.histories[0].add({ kind: "problem", text: error.error().stack }));
+    device.on("requestfailed", (request) => {
+      if (request.method() === "POST") console.error("a tab could not record a line:", request.failure()?.errorText);
+    });
   }
 
   async start(): Promise<this> {
+    this.#recorder.keepAliveTimeout = 0; // a line that meets a closing connection would fail the run
     await once(this.#recorder.listen(0, "127.0.0.1"), "listening");
     for (const history of this.histories) {
       this.#tabs.push({ history, panes: new Map(), page: await this.#device.newPage(), life: 0 });
