@@ -28,7 +28,8 @@ changes, so it is forgotten. Only hidden rows are held, whatever they have.
   Quaydesk, from 7,956. So the rule is first probed in the copy (58c5839): 7,780.
 
 The twins then found what I had not thought of: a `not exists` that ran out of budget counted as true, and the work after that depended on a hidden value.
-Seed 20,201 found that an update which hid a row kept its related windows if the new value of their join was the old. They also found that a view goes through the tick that changes its gate with the gate's former fact. That stays, and the test allows for it.
+Seed 20,201 found that an update which hid a row kept its related windows if the new value of their join was the old (d4ca13d).
+And a view goes through the tick that changes its gate with the gate's former fact. That stays, and the test allows for it.
 
 **The price.** Lab runs of 25 s, before and after, with 400 to 2,000 clients. No query was refused in any, and the checker found nothing.
 

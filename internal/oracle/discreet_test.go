@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"runtime"
 	"slices"
 	"strings"
@@ -271,44 +272,59 @@ func twinOf(c *Case) (twin *Case, differing int) {
 }
 
 func markReadable(c *Case, states []database, rows []*record, readable map[*record]bool) {
-	var references []*reference
+	m := &mixture{known: map[asking]bool{}}
 	for _, db := range states {
-		references = append(references, newReference(c, db, binding{claims: c.Users[0]}))
-		references[len(references)-1].rule = true
+		m.states = append(m.states, newReference(c, db, binding{claims: c.Users[0]}))
+		m.states[len(m.states)-1].rule = true
 	}
 	for _, r := range rows {
 		rule := c.Rules[r.table.Name]
 		if isPrivate(string(encode(r.table.Indexes))) {
 			rule = wall
 		}
-		readable[r] = readable[r] || rule != nil && mayBe(yes, rule, r, references)
+		readable[r] = readable[r] || rule != nil && m.mayBe(yes, rule, r)
 	}
+}
+
+type mixture struct {
+	states []*reference
+	known  map[asking]bool // or nested subqueries would take minutes
+}
+
+type asking struct {
+	subquery
+	want truth
 }
 
 // mayBe reports whether a rule can be true, or false, if each of its subqueries may be answered in any of some
 // states. A view goes through the tick that changes one of its gates with the gate's former fact.
-func mayBe(want truth, cond any, on *record, states []*reference) bool {
+func (m *mixture) mayBe(want truth, cond any, on *record) bool {
 	c := fields(cond)
 	parts := slices.Concat(items(c["and"]), items(c["or"]))
 	switch q := fields(c["exists"]); {
 	case c["not"] != nil:
-		return mayBe(-want, c["not"], on, states)
+		return m.mayBe(-want, c["not"], on)
 	case q != nil && limit(q) == 0:
 		return want == no
 	case q != nil:
-		return slices.ContainsFunc(states, func(state *reference) bool {
+		asked := asking{subquery{reflect.ValueOf(q).UnsafePointer(), on}, want}
+		if may, ok := m.known[asked]; ok {
+			return may
+		}
+		m.known[asked] = slices.ContainsFunc(m.states, func(state *reference) bool {
 			early := func(child *record) bool { return !state.pastCursor(q, child) }
 			children := slices.DeleteFunc(state.joined(q, on, nil), early)
 			return mayCombine(want == yes, children, func(child *record) bool {
-				return mayBe(want, where(q), child, states) || want == no && state.eval(where(q), child) == unknown
+				return m.mayBe(want, where(q), child) || want == no && state.eval(where(q), child) == unknown
 			})
 		})
+		return m.known[asked]
 	case c != nil:
 		return mayCombine((want == yes) == (c["or"] != nil), parts, func(part any) bool {
-			return mayBe(want, part, on, states)
+			return m.mayBe(want, part, on)
 		})
 	}
-	return states[0].eval(cond, on) == want
+	return m.states[0].eval(cond, on) == want
 }
 
 func mayCombine[T any](oneIsEnough bool, parts []T, may func(T) bool) bool {
