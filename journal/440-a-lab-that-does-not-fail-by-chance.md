@@ -11,7 +11,6 @@ a healthy system on a busy machine could do to it. Only the first row below had 
 | a node that had just woken was picked for the next fault, by its count of sockets that clients had long left | It is picked by the healthy clients that the load has there. |
 | a node was 2 s behind at the very end, with only a new row to send | The 2 s count from when every node has the last commit. |
 | a client was handed over between the lab's last look and its end | Its history ends in the same step as that look. |
-| the lab overslept while an overloaded node ran, and froze it for up to 10 s to make up | The debt is paid in freezes of at most a second, or of what the share itself calls for. That was less strict, and is undone too. |
 
 **Not taken:** to time each frame by the earliest moment at which it can have arrived. It would end "not valid" for a client that lags, but would pass in silence
 a late drop that such lag hid. A grace period that starts at the answer to a later `open` was [turned down before](231-stricter-again.md).
@@ -30,5 +29,8 @@ Each needed the lab's own slot or probe as evidence, but for the first. Their re
 would have been excused for up to half a short run. The target says that a generator which falls short fails a run, and that a dropped connection is a miss. **So all four are undone.** The report only warns of a standstill.
 Two runs are longer instead, which makes their rates count for more: that of the parts apart had two calm seconds and one hot row, and the rolling restart had one calm second.
 
-**What is left.** So a machine that stands still for a second or two at the wrong moment still fails a short run, with that warning. The load of the overload test is so light that a node gets
-down to a 3,800th of a core, in freezes of 3.8 s, against the 5 s that a drop may be late. It passed 30 of 30 runs, six at a time on three cores, while freezes were limited.
+`a545f83` also paid for an overloaded node's overlong run in freezes of at most a second, or of what its share called for, in place of one of up to 10 s. Below a thousandth of a core, where the short test
+runs, that never paid the debt, so the node got more than its share. A second reviewer saw that, and it is undone too.
+
+**What is left.** A machine that stands still for a second or two at the wrong moment still fails a short run, with that warning. The load of the overload test is so light that a node gets
+down to a 3,800th of a core, in freezes of 3.8 s or more, against the 5 s that a drop may be late. With the old freezes and the longer load, it passed 40 of 40 runs, ten at a time on three cores.
