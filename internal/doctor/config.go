@@ -10,8 +10,11 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/levada-sync/levada/internal/config"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
 )
 
 const leastSecret = 32 // bytes, as HS256 asks
@@ -79,4 +82,18 @@ func (d *doctor) checkBackend(ctx context.Context, text string) {
 	}
 	conn.Close()
 	d.ok("the mutators' backend takes connections")
+}
+
+// checkGuessable takes a schema that the rules fit.
+func (d *doctor) checkGuessable(schema *row.Schema) {
+	rules, err := query.ParseRules(schema, d.config.Rules)
+	if err != nil {
+		return
+	}
+	for _, t := range schema.Tables {
+		if names := rules.Guessable(t); names != nil {
+			d.warn("%s has an index on %s, through which a user may guess the values of hidden rows (docs/promises.md): "+
+				"if that matters, list them in rules.%[1]s.secret, or leave them unsynced", t.Name, strings.Join(names, ", "))
+		}
+	}
 }

@@ -54,6 +54,7 @@ func (d *doctor) judge(e *upstream.Examination) {
 			d.fail("%v", err)
 		} else {
 			d.ok("the tables can be synced (%s with their indexes), and the rules fit them", admin.Bytes(e.Bytes))
+			d.checkGuessable(e.Schema)
 		}
 	}
 	if !e.Triggered {
