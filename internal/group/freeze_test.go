@@ -123,3 +123,18 @@ func TestAHeldGroupIsSentWhatCameBeforeTheMigration(t *testing.T) {
 	n.wait(time.Second)
 	n.expect("its version and rows", []any{d.position.Version, len(d.rows)}, []any{before, 4})
 }
+
+func TestAFrozenGroupCutsAGracePeriodShortRatherThanRefuse(t *testing.T) {
+	n := newNode(t, func(c *Config) { c.Budget.Queries = 2 })
+	n.project(3, 5)
+	d := n.connect(1)
+	refused, closed := d.open(valued, 7), d.open(board, 1)
+	n.wait(time.Second)
+	n.Close(n.now, d.group, []uint32{refused, closed})
+	n.migrate(func(s *row.Schema) { s.Tables[1].Columns[1].Name, s.Tables[1].Revision = "other", 1 })
+	n.MoveOn() // which frees the first one's place, though its grace period goes on
+	first, second := d.open(notice, 1), d.open(notice, 2)
+	n.wait(time.Second)
+	n.expect("the new queries", []any{d.states[first].State, d.states[second].State},
+		[]any{protocol.Complete, protocol.Complete})
+}

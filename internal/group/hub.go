@@ -223,7 +223,7 @@ func (h *Hub) Open(g *Group, queries []Query) {
 		if q.by != nil && q.by != h.era.compiler {
 			q.Compile(h.era.compiler.For(g.claims))
 		}
-		if len(g.closed) > 0 && len(g.queries) >= h.config.Budget.Queries {
+		for len(g.closed) > 0 && len(g.queries) >= h.config.Budget.Queries {
 			h.expire(g) // its grace is cut short, which is better than refusing an open query
 		}
 		switch {
