@@ -61,18 +61,42 @@ func Database(t testing.TB, statements ...string) string {
 		t.Fatal(err)
 	}
 	name := fmt.Sprintf("test%d", databases.Add(1))
+	tenants.Lock()
+	tenants.active++
+	tenants.Unlock()
+	t.Cleanup(func() { release(server, name) })
 	url, err := server.CreateDatabase(t.Context(), name)
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() {
-		// A drop fails if something still holds a slot. The database then goes with the server.
-		_ = server.Exec(context.Background(), "postgres",
-			"select pg_terminate_backend(active_pid, 5000) from pg_replication_slots where database = '"+name+"'")
-		_ = server.Exec(context.Background(), "postgres", "drop database "+name+" with (force)")
-	})
 	Exec(t, url, statements...)
 	return url
+}
+
+// tenants are the databases of the shared server.
+var tenants struct {
+	sync.Mutex
+	active int
+	left   []string // whose tests are over
+}
+
+// release ends a database's sessions and slots, but drops it only once no other is in use. A drop waits for every
+// backend of the server to take a signal, which one that is just then giving up on a lock can miss for good; and until
+// the drop ends, no test can make a slot. Whatever fails here goes with the server.
+func release(server *localpg.Server, name string) {
+	exec := func(format, name string) { _ = server.Exec(context.Background(), "postgres", fmt.Sprintf(format, name)) }
+	exec("select pg_terminate_backend(pid) from pg_stat_activity where datname = '%s'", name)
+	exec("select pg_terminate_backend(active_pid, 5000) from pg_replication_slots where database = '%s'", name)
+	exec("select pg_drop_replication_slot(slot_name) from pg_replication_slots where database = '%s'", name)
+	tenants.Lock()
+	defer tenants.Unlock()
+	tenants.left = append(tenants.left, name)
+	if tenants.active--; tenants.active == 0 {
+		for _, name := range tenants.left {
+			exec("drop database %s with (force)", name)
+		}
+		tenants.left = nil
+	}
 }
 
 // Server starts a server for this test alone, which may stop it or need other settings.
