@@ -126,6 +126,9 @@ func (h *Hub) serve(g *Group, burst bool) {
 	if g.blocked > 0 {
 		h.limitWait(g)
 	}
+	if h.partway && g.hasNews() { // which is from before the transaction
+		h.touch(g)
+	}
 	if g.frozen != nil && g.blocked == 0 {
 		if h.partway {
 			h.alarm(g, now+retry)
