@@ -116,6 +116,8 @@ func (c *simClient) checkPatch(p *protocol.Patch, outcomes []core.Outcome) {
 			fail("grace", "client %d: query %d was dropped early", c.number, state.ID)
 		case state.Code == protocol.Migrating && c.migrates:
 			c.counts["queries that wait for a migration"]++
+		case c.heldTooLong(state):
+			c.counts["queries of debtors that a stall held too long"]++
 		case state.State == protocol.Refused && (state.Code != protocol.OverBudget || !tight):
 			fail("refused: "+string(state.Code), "%s: %s", c.openings[state.ID].text, state.Message)
 		}

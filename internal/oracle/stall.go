@@ -2,7 +2,10 @@ package oracle
 
 import (
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/levada-sync/levada/protocol"
 )
 
 // Stall is how the nodes stand still after a commit, for longer than a grace period.
@@ -52,6 +55,12 @@ func (w *world) stall(step Step) {
 		}
 	}
 	w.counts["stalls"]++
+}
+
+// heldTooLong reports whether a refusal is that of a debtor whose group was held for seconds, as a stall can do.
+func (w *world) heldTooLong(state protocol.QueryState) bool {
+	return (w.stalled != nil || w.counts["stalls"] > 0) && state.Code == protocol.OverBudget &&
+		strings.Contains(state.Message, "had to be opened again")
 }
 
 func (w *world) closeSome() {
