@@ -116,6 +116,8 @@ func TestAStarvedNodeHoldsPatchesTooAndThenLetsTheClientGo(t *testing.T) {
 	holdPatch := func() {
 		h.beatsSoFar()
 		h.overdue.Store(true)
+		// A sender that looked just before may still let a frame through.
+		eventually(t, func() bool { s.Send(&protocol.NeedKeys{}); return s.held.Load() }, func() any { return "no hold" })
 		s.SendPatch([]byte("patch"), false)
 		eventually(t, s.held.Load, func() any { return "not held" })
 	}
