@@ -29,7 +29,8 @@ func runWith(t *testing.T, env []string, args ...string) *command {
 	cmd := exec.CommandContext(ctx, clustertest.Binary(t), args...)
 	cmd.Env = append(os.Environ(), env...)
 	output, err := cmd.StdoutPipe()
-	if cmd.Stderr = cmd.Stdout; err == nil {
+	cmd.Stderr = cmd.Stdout
+	if err == nil {
 		err = cmd.Start()
 	}
 	if err != nil {
@@ -49,7 +50,8 @@ func runWith(t *testing.T, env []string, args ...string) *command {
 func (c *command) readUntil(words string) (text string) {
 	c.Helper()
 	for c.lines.Scan() {
-		if text += c.lines.Text() + "\n"; strings.Contains(c.lines.Text(), words) {
+		text += c.lines.Text() + "\n"
+		if strings.Contains(c.lines.Text(), words) {
 			return text
 		}
 	}

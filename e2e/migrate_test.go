@@ -90,7 +90,8 @@ func TestMigrationsReachConnectedClientsAndFailOnlyTheQueriesThatTheyBreak(t *te
 		"SELECT * FROM note WHERE team = 1 ORDER BY mood, id LIMIT 40")
 	all("ALTER TABLE note ALTER id TYPE int4, DROP mood")
 	w.settled()
-	if c.finish(0); c.sockets() != sockets || w.stat("postgres_copies")+w.stat("checkpoints_taken") != 2 {
+	c.finish(0)
+	if c.sockets() != sockets || w.stat("postgres_copies")+w.stat("checkpoints_taken") != 2 {
 		t.Errorf("%d sockets became %d, or a node copied again", sockets, c.sockets())
 	}
 }
@@ -295,7 +296,8 @@ func TestARunOfMigrationsWhileClientsOpenCloseAndChangeTokens(t *testing.T) {
 	}
 	u.agree(visible, "SELECT * FROM note WHERE team IN (0, 3) ORDER BY id")
 	w.settled()
-	if c.finish(0); c.sockets() != sockets {
+	c.finish(0)
+	if c.sockets() != sockets {
 		t.Errorf("%d sockets became %d", sockets, c.sockets())
 	}
 }

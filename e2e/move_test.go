@@ -169,7 +169,8 @@ func TestNewNodeGetsItsShareAndDrainsGradually(t *testing.T) {
 	var users []*user
 	for i := range people {
 		u := w.connect(i+1, client.Options{Observer: client.Observer{Received: func(frame []byte, binary bool) {
-			if mu.Lock(); !binary && strings.Contains(string(frame), `"draining"`) {
+			mu.Lock()
+			if !binary && strings.Contains(string(frame), `"draining"`) {
 				drained = append(drained, time.Now())
 			}
 			mu.Unlock()

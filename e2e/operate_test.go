@@ -161,7 +161,8 @@ func TestAdminPortIsClosedToWebPages(t *testing.T) {
 		tamper(request)
 		response, err := http.DefaultClient.Do(request)
 		w.must(err)
-		if response.Body.Close(); response.StatusCode != http.StatusForbidden {
+		response.Body.Close()
+		if response.StatusCode != http.StatusForbidden {
 			t.Errorf("%s was answered %s", name, response.Status)
 		}
 	}

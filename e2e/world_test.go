@@ -210,7 +210,8 @@ func (w *world) connect(person int, options client.Options) *user {
 	u.Client, err = client.New(options)
 	w.must(err)
 	w.Cleanup(func() {
-		if u.Close(); u.Stats().BadPatches > 0 {
+		u.Close()
+		if u.Stats().BadPatches > 0 {
 			w.Errorf("person %d got %d wrong patches: %v", person, u.Stats().BadPatches, u.closed())
 		}
 	})

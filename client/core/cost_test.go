@@ -26,7 +26,8 @@ func BenchmarkPatch(b *testing.B) {
 	for i := 0; b.Loop(); i++ {
 		p := patches[i%2]
 		p.FromVersion, p.FromStep, p.Version = h.position.Version, h.position.Step, h.position.Version+1
-		if h.Receive(h.now, h.last.Socket, p.Append(nil), true); len(h.Take().Changed) != 1 {
+		h.Receive(h.now, h.last.Socket, p.Append(nil), true)
+		if len(h.Take().Changed) != 1 {
 			b.Fatal("the patch did not change one query")
 		}
 	}

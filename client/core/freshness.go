@@ -34,7 +34,8 @@ func (c *Core) recent() bool { return c.now.Sub(c.link.freshness.beatAt) <= c.li
 func (c *Core) receiveBeat(b *protocol.Beat) {
 	f := &c.link.freshness
 	if rival := f.rival; rival != "" && c.now.Sub(f.answeredAt) >= headStart {
-		if f.rival = ""; f.rivalNews.Sub(c.news(b.BehindMS)).Milliseconds() >= staleMS {
+		f.rival = ""
+		if f.rivalNews.Sub(c.news(b.BehindMS)).Milliseconds() >= staleMS {
 			c.stats.Moves++
 			c.hangUp(ErrMoved, sameNode, 0)
 			c.link.at = slices.Index(c.link.addrs, rival)

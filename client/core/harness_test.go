@@ -140,7 +140,8 @@ func (h *harness) frame(p protocol.Patch, changes map[int64]string) *protocol.Pa
 		h.notes = map[int64]string{}
 	}
 	for id, text := range changes {
-		if h.notes[id] = text; text == "" {
+		h.notes[id] = text
+		if text == "" {
 			delete(h.notes, id)
 			p.Deletes, p.DeleteCount = p.Deletes.Append(1, key(id)), p.DeleteCount+1
 		} else {

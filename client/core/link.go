@@ -158,7 +158,8 @@ func (c *Core) receiveError(e *protocol.Error) {
 
 // Resume connects again, with a fresh token, after an error whose action is to stop.
 func (c *Core) Resume(now time.Time) {
-	if c.now = now; c.link.stopped != nil {
+	c.now = now
+	if c.link.stopped != nil {
 		c.link.stopped = nil
 		c.discardToken()
 	}

@@ -20,7 +20,8 @@ func TestReconnectTriesItsNodeFirstAndThenAllOthers(t *testing.T) {
 		if attempt == 0 && (h.last.Dial != had || wait > firstBackoff) {
 			t.Fatalf("after %v it tried %s, and it had %s", wait, h.last.Dial, had)
 		}
-		if tried[h.last.Dial], longest = true, max(longest, wait); attempt == 2 && len(tried) != 3 {
+		tried[h.last.Dial], longest = true, max(longest, wait)
+		if attempt == 2 && len(tried) != 3 {
 			t.Fatalf("three attempts went to %v", tried)
 		}
 	}
@@ -51,7 +52,8 @@ func TestSlowFrameIsNotSilence(t *testing.T) {
 	h := liveHarness(t)
 	for range 10 {
 		h.now = h.now.Add(beat)
-		if h.Receiving(h.now, h.last.Socket); h.take().Hangup != nil {
+		h.Receiving(h.now, h.last.Socket)
+		if h.take().Hangup != nil {
 			t.Fatal(h.last.Hangup)
 		}
 	}
@@ -192,7 +194,8 @@ func TestAFirstDialIsGivenUpForANodeThatAnswersSooner(t *testing.T) {
 		if connected {
 			h.Connected(h.now, socket)
 		}
-		if h.Probed(h.now, other, protocol.Readiness{Ready: true}); hangsUp(h.take()) == connected {
+		h.Probed(h.now, other, protocol.Readiness{Ready: true})
+		if hangsUp(h.take()) == connected {
 			t.Fatalf("connected %v: %v", connected, h.last.Hangup)
 		} else if !connected && (h.until(dials) > firstBackoff || h.last.Dial != other) {
 			t.Fatalf("it went to %s", h.last.Dial)
@@ -210,10 +213,12 @@ func TestAClientCanBeSteeredOnlyOnceOnItsWay(t *testing.T) {
 	}
 	reason := protocol.Errorf(protocol.Draining, "go on")
 	reason.Try = "not listed"
-	if h.say(reason); h.connect().Movable {
+	h.say(reason)
+	if h.connect().Movable {
 		t.Error("it may be sent on again")
 	}
-	if h.patch(protocol.Patch{First: true, Reset: true}, nil); !h.reconnect().Movable {
+	h.patch(protocol.Patch{First: true, Reset: true}, nil)
+	if !h.reconnect().Movable {
 		t.Error("having been live, it may not")
 	}
 }

@@ -141,7 +141,8 @@ func (r Row) appendJSON(dst []byte) []byte {
 	separator, rest := byte('{'), r.data
 	for i, column := range r.query.Table.Columns {
 		var c row.Cell
-		if c, rest = rest.Next(); column.Name == "" {
+		c, rest = rest.Next()
+		if column.Name == "" {
 			continue
 		}
 		dst = r.query.Table.Type(i).AppendJSON(appendName(append(dst, separator), column.Name), c)

@@ -67,7 +67,8 @@ func passing(t *testing.T, line string) *report.Report {
 	t.Helper()
 	file := filepath.Join(t.TempDir(), "report.json")
 	output, err := lab(t, line+" --json "+file).CombinedOutput()
-	if t.Logf("%s", output); err != nil {
+	t.Logf("%s", output)
+	if err != nil {
 		t.Fatal(err)
 	}
 	r, err := report.Read(file)
@@ -142,7 +143,8 @@ func TestOddWorkloadThroughARollingRestart(t *testing.T) {
 func background(t *testing.T, line string, lines int) (words []string) {
 	command := lab(t, line)
 	output, err := command.StdoutPipe()
-	if command.Stderr = t.Output(); err == nil {
+	command.Stderr = t.Output()
+	if err == nil {
 		err = command.Start()
 	}
 	if err != nil {

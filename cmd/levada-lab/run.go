@@ -40,7 +40,8 @@ func runCommand() *cobra.Command {
 			if options.Levada, err = filepath.Abs(cmp.Or(options.Levada, beside)); err != nil {
 				return err
 			}
-			if options.Shape.FirstShare = firstShare; firstShare > 0 {
+			options.Shape.FirstShare = firstShare
+			if firstShare > 0 {
 				options.NodeArgs = append(options.NodeArgs, "--no-balance")
 			}
 			options.Shape.Mutators = mutators

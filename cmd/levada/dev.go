@@ -132,7 +132,8 @@ func (d *dev) options(w *workload.Workload) (o devcluster.Options, err error) {
 			if p.Role != devcluster.Node {
 				return
 			}
-			if p.Args = append(p.Args, "--write-connections", "4"); d.port != 0 {
+			p.Args = append(p.Args, "--write-connections", "4")
+			if d.port != 0 {
 				p.Addr = d.addr(p.Index)
 			}
 		},

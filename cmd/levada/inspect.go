@@ -103,7 +103,8 @@ func explainCommand() *cobra.Command {
 				return err
 			}
 			var report explain.Report
-			if err = port.ask(cmd.Context(), http.MethodPost, "/explain", question, &report); report.Refused != "" {
+			err = port.ask(cmd.Context(), http.MethodPost, "/explain", question, &report)
+			if report.Refused != "" {
 				return errReported
 			}
 			return err

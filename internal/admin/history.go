@@ -157,7 +157,8 @@ func (s *Server) recent(after float64) Recent {
 	r.Shapes = r.Shapes[:min(len(r.Shapes), shownShapes)]
 	for i := range r.Shapes {
 		shape := &r.Shapes[i]
-		if shape.Name = "all others, of which there are too many to tell apart"; shape.cost.Plan != nil {
+		shape.Name = "all others, of which there are too many to tell apart"
+		if shape.cost.Plan != nil {
 			shape.Name = fmt.Sprintf("%.*s", longestName, explain.Shape(shape.cost.Plan))
 		}
 	}

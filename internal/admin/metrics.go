@@ -196,7 +196,8 @@ func (c slotCollector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value)
 	}
 	slot, err := c.slot.get()
-	if gauge(postgresUp, truth(err == nil)); err != nil {
+	gauge(postgresUp, truth(err == nil))
+	if err != nil {
 		return
 	}
 	if slot == nil {

@@ -13,7 +13,8 @@ func TestStatusSaysWhenTheLogStoresNothing(t *testing.T) {
 	wants := map[time.Duration]string{time.Second: "All is well", time.Minute: "stored nothing for 1m0s"}
 	for idle, want := range wants {
 		s := &Status{Slot: &upstream.Slot{Holder: "a"}, Stream: &changelog.Stream{Idle: idle}}
-		if s.judgeSources(nil, nil); !strings.Contains(s.String(), want) {
+		s.judgeSources(nil, nil)
+		if !strings.Contains(s.String(), want) {
 			t.Errorf("idle for %v:\n%s", idle, s)
 		}
 	}

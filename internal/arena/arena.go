@@ -79,7 +79,8 @@ func (a *Arena) Allocate(size int) Block {
 		b = Block(id*chunkUnits) + Block(s.cut*uint32(size/Unit))
 		s.cut++
 	}
-	if s.live++; s.live == s.room {
+	s.live++
+	if s.live == s.room {
 		a.unlink(class, id)
 	}
 	return b
@@ -96,7 +97,8 @@ func (a *Arena) Free(b Block, size int) {
 	}
 	*At[Block](a, b), s.free = s.free, b
 	// A class keeps its last slab if that is small, or a block that comes and goes would make one each time.
-	if s.live--; s.live == 0 && (s.prev != 0 || s.next != 0 || s.chunks > 1) {
+	s.live--
+	if s.live == 0 && (s.prev != 0 || s.next != 0 || s.chunks > 1) {
 		a.dropSlab(class, id)
 	}
 }

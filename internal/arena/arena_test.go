@@ -14,7 +14,8 @@ func TestCountsAgreeWithAMapAsTheyGrowAndShrink(t *testing.T) {
 	random, counts, model := rand.New(rand.NewPCG(1, 2)), Counts[uint32]{}, map[uint32]uint32{}
 	for step := range 400_000 {
 		key, count := 1+random.Uint32N(3000), 1+random.Uint32N(300)
-		if model[key] = count; random.IntN(20) < 1+18*(step/20_000%2) {
+		model[key] = count
+		if random.IntN(20) < 1+18*(step/20_000%2) {
 			count = 0
 			delete(model, key)
 		}
@@ -28,7 +29,8 @@ func TestCountsAgreeWithAMapAsTheyGrowAndShrink(t *testing.T) {
 	if !maps.Equal(maps.Collect(counts.All()), model) {
 		t.Error("the contents differ")
 	}
-	if counts.Clear(&a); a.Used() != 0 {
+	counts.Clear(&a)
+	if a.Used() != 0 {
 		t.Errorf("%d bytes are left", a.Used())
 	}
 }
@@ -44,7 +46,8 @@ func TestAnIndexKeepsEveryValueOfAHash(t *testing.T) {
 			old, model[hash] = values[0], values[1:]
 			value *= uint32(random.IntN(4) / 3)
 		}
-		if index.Replace(&a, hash, old, value); value != 0 {
+		index.Replace(&a, hash, old, value)
+		if value != 0 {
 			model[hash] = append(model[hash], value)
 		}
 		if other := anyHash(); !slices.Equal(slices.Sorted(index.All(other)), model[other]) {

@@ -90,14 +90,16 @@ func (t *Counts[K]) Set(a *Arena, at Place, key K, count uint32) {
 	} else if b.counts[at.slot] == seeLarge {
 		delete(t.large, key)
 	}
-	if b.counts[at.slot] = uint8(min(count, seeLarge)); count != 0 {
+	b.counts[at.slot] = uint8(min(count, seeLarge))
+	if count != 0 {
 		return
 	}
 	b.keys[at.slot] = 0
 	for full := t.home(key); full != at.bucket; full = t.after(full) {
 		t.buckets[full].passed--
 	}
-	if t.keys--; t.Len() < leastKeys*(len(t.buckets)-4) {
+	t.keys--
+	if t.Len() < leastKeys*(len(t.buckets)-4) {
 		t.resize(a)
 	}
 }

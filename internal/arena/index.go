@@ -73,11 +73,13 @@ func (x *Index[V]) Replace(a *Arena, hash uint32, old, value V) {
 	}
 	switch i := p.find(hash, old); {
 	case value != 0:
-		if p.slots[i] = (slot[V]{hash, value}); old == 0 {
+		p.slots[i] = (slot[V]{hash, value})
+		if old == 0 {
 			p.count++
 		}
 	case old != 0:
-		if p.remove(i); p.count < len(p.slots)/4-16 {
+		p.remove(i)
+		if p.count < len(p.slots)/4-16 {
 			p.resize(a)
 		}
 	}

@@ -73,7 +73,8 @@ func (a *Arena) dropSlab(class int, id slabID) {
 	a.unlink(class, id)
 	n := int(a.slabs[id].chunks)
 	clear(a.taken[id:][:n])
-	if a.footprint -= n * chunkBytes; n*chunkBytes >= largeSlab {
+	a.footprint -= n * chunkBytes
+	if n*chunkBytes >= largeSlab {
 		mapped.Discard(a.Bytes(Block(id*chunkUnits), n*chunkBytes))
 	}
 }
@@ -86,7 +87,8 @@ func (a *Arena) link(class int, id slabID) {
 
 func (a *Arena) unlink(class int, id slabID) {
 	s := &a.slabs[id]
-	if a.slabs[s.next].prev = s.prev; s.prev != 0 {
+	a.slabs[s.next].prev = s.prev
+	if s.prev != 0 {
 		a.slabs[s.prev].next = s.next
 	} else {
 		a.roomy[class] = s.next

@@ -33,7 +33,8 @@ func verifier(t testing.TB, cfg Config) *Verifier {
 func signed(t testing.TB, method jwt.SigningMethod, key any, keyID string, changes jwt.MapClaims) string {
 	all := jwt.MapClaims{"sub": 7, "exp": time.Now().Add(time.Hour).Unix(), "iss": "app", "aud": []string{"levada"}}
 	for name, value := range changes {
-		if all[name] = value; value == nil {
+		all[name] = value
+		if value == nil {
 			delete(all, name)
 		}
 	}

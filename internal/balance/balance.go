@@ -86,7 +86,8 @@ func (p *Peers) Plan(mine Load, steered int, now time.Time) Plan {
 		if !r.Open {
 			continue
 		}
-		if nodes++; shares.lack(r.Load) > shares.lack(emptiest) {
+		nodes++
+		if shares.lack(r.Load) > shares.lack(emptiest) {
 			emptiest = r.Load
 		}
 	}

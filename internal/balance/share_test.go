@@ -83,7 +83,8 @@ func TestASlowMachineComesToHaveFewerAndDropsNobody(t *testing.T) {
 func TestNodesThatAreQuickEnoughAreAlike(t *testing.T) {
 	f := newFleet(15, 13_333)
 	f.loads[0].Pace, f.loads[1].Pace = 41_000, 200_000
-	if f.run(5 * time.Minute); f.steered+f.shed > 0 {
+	f.run(5 * time.Minute)
+	if f.steered+f.shed > 0 {
 		t.Errorf("%d were steered and %d shed", f.steered, f.shed)
 	}
 }
@@ -91,11 +92,13 @@ func TestNodesThatAreQuickEnoughAreAlike(t *testing.T) {
 func TestQuickNodesKeepSocketsForADeath(t *testing.T) {
 	f := newFleet(15, 13_333)
 	for i := range f.loads {
-		if f.loads[i].Limit = 17_700; i < 3 {
+		f.loads[i].Limit = 17_700
+		if i < 3 {
 			f.loads[i].Pace = 4000
 		}
 	}
-	if f.run(5 * time.Minute); slices.Max(f.clients()) > 17_700*4/5 || f.loads[0].Clients > 12_000 {
+	f.run(5 * time.Minute)
+	if slices.Max(f.clients()) > 17_700*4/5 || f.loads[0].Clients > 12_000 {
 		t.Errorf("they ended with %v", f.clients())
 	}
 }

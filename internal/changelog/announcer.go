@@ -91,7 +91,8 @@ func (a *announcer) step(h *heard, speaking bool, now time.Time) (wait time.Dura
 	if speaking {
 		gap, version = pulseGap, min(a.sent, a.window.last())
 	}
-	if wait = a.spoke.Add(gap).Sub(now); waiting && speaking {
+	wait = a.spoke.Add(gap).Sub(now)
+	if waiting && speaking {
 		if !a.paid.After(now) {
 			a.send(&next.batch, now)
 			a.sent = next.last

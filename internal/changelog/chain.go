@@ -112,7 +112,8 @@ func (c *chain) take() ([]row.Transaction, error) {
 		size += c.sizes[n]
 	}
 	taken := c.ready[:n:n]
-	if c.ready, c.sizes, c.readySize = c.ready[n:], c.sizes[n:], c.readySize-size; len(c.ready) == 0 {
+	c.ready, c.sizes, c.readySize = c.ready[n:], c.sizes[n:], c.readySize-size
+	if len(c.ready) == 0 {
 		c.ready = nil
 	}
 	return taken, nil
@@ -124,7 +125,8 @@ func (c *chain) takePieces() (pieces []row.Transaction, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		if pieces, size = append(pieces, piece), size+n; !piece.More {
+		pieces, size = append(pieces, piece), size+n
+		if !piece.More {
 			c.dropSpool()
 		}
 	}

@@ -36,7 +36,8 @@ func pack(run, after uint64, history []row.Transaction, flush func() bool) (batc
 		batches = append(batches, parsed)
 	}}
 	for _, t := range history {
-		if p.add(&t); flush() {
+		p.add(&t)
+		if flush() {
 			p.flush()
 		}
 	}
@@ -145,7 +146,8 @@ func TestForkedHistoryIsAGap(t *testing.T) {
 		for _, b := range append(pack(1, 1, []row.Transaction{commit(20, 1)}, never), pack(2, 1, fork, never)...) {
 			last, _ = c.offer(&b)
 		}
-		if wantSame(t, drain(t, c), []row.Transaction{commit(20, 1)}); last != beyond {
+		wantSame(t, drain(t, c), []row.Transaction{commit(20, 1)})
+		if last != beyond {
 			t.Error("the fork did not show as a gap")
 		}
 	}

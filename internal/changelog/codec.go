@@ -21,7 +21,8 @@ func appendTransaction(dst []byte, t *row.Transaction) []byte {
 	dst = append(dst, make([]byte, sizeBytes)...)
 	dst = binary.AppendUvarint(dst, t.Version)
 	dst = binary.AppendUvarint(dst, uint64(t.Time.UnixMicro()))
-	if dst = append(dst, 0); t.More {
+	dst = append(dst, 0)
+	if t.More {
 		dst[len(dst)-1] = 1
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(t.Ops)))

@@ -38,7 +38,8 @@ type filling struct {
 // two in turn would start the commit again each time.
 func (r *Reader) noteGap(b *live, latest bool) {
 	if spool := r.chain.spool; latest && (spool == nil || spool.run == b.run || r.address == "") {
-		if r.address = b.address; r.failed != "" && r.failed != b.address {
+		r.address = b.address
+		if r.failed != "" && r.failed != b.address {
 			r.failed, r.notBefore, r.pause = "", time.Time{}, 0
 		}
 	}
@@ -55,7 +56,8 @@ func (r *Reader) fill(ctx context.Context) error {
 	now := time.Now()
 	switch {
 	case progress:
-		if r.pause, r.fillAt = 0, r.notBefore; err != nil {
+		r.pause, r.fillAt = 0, r.notBefore
+		if err != nil {
 			r.cursor, r.credit = 0, 0
 		}
 		if r.heard > 0 && r.chain.version >= r.heard && r.chain.spool == nil { // live batches bring the rest
@@ -79,7 +81,8 @@ func (r *Reader) fill(ctx context.Context) error {
 	}
 	r.credit, r.begun, r.pause = 0, false, min(max(2*r.pause, leastFillPause), mostFillPause)
 	r.notBefore = later(r.notBefore, now.Add(r.pause/2+rand.N(r.pause)))
-	if r.fillAt = r.notBefore; err == nil && r.heard <= r.chain.version {
+	r.fillAt = r.notBefore
+	if err == nil && r.heard <= r.chain.version {
 		r.fillAt = now.Add(silence)
 	}
 	return nil
@@ -146,7 +149,8 @@ func (r *Reader) fillFromStream(ctx context.Context) (progress bool, err error) 
 		}
 		r.cursor, r.credit = m.sequence+1, r.credit-len(m.data)
 		more, err := r.join(m.data)
-		if progress = progress || more; err != nil {
+		progress = progress || more
+		if err != nil {
 			return progress, err
 		}
 		if progress && len(r.ahead) > 0 && r.ahead[0].after <= r.chain.version {

@@ -134,7 +134,8 @@ func (s *lanes) begin() {
 
 func (s *lanes) subscribe(n *lane) *nats.Subscription {
 	subscription, _ := n.conn.Subscribe(liveSubject, func(message *nats.Msg) { // it fails only once closed
-		if n.heard.Store(int64(s.now())); n.index == 0 && s.way.Load().lane != n {
+		n.heard.Store(int64(s.now()))
+		if n.index == 0 && s.way.Load().lane != n {
 			signal(s.changed)
 		}
 		b, err := parseLive(message)
@@ -228,7 +229,8 @@ func (s *lanes) take(n *lane) {
 		s.log.moves.Add(1)
 		next.away = s.subscribe(n)
 	}
-	if s.way.Store(next); old.away != nil && old.away != next.away {
+	s.way.Store(next)
+	if old.away != nil && old.away != next.away {
 		go old.away.Unsubscribe()
 	}
 }

@@ -182,7 +182,8 @@ func (l *Log) fetch(ctx context.Context, subject string, question []byte) (*nats
 		return nil, errCutOff
 	}
 	reply, err := n.conn.RequestWithContext(ctx, subject, question)
-	if l.fetches.Add(1); err == nil {
+	l.fetches.Add(1)
+	if err == nil {
 		l.fetchedBytes.Add(int64(len(reply.Data)))
 		l.patience.Store(int64(max(4*time.Since(began), patience/2)))
 	} else if errors.Is(err, context.DeadlineExceeded) {

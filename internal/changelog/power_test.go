@@ -181,7 +181,8 @@ func TestStreamThatTakesNothingIsReportedAndReplaced(t *testing.T) {
 	defer slot.tail(t, l)()
 	awaitStored(t, l, 1)
 	config, err := l.streamConfig(t.Context(), "db")
-	if config.Subjects = []string{"elsewhere"}; err == nil {
+	config.Subjects = []string{"elsewhere"}
+	if err == nil {
 		_, err = l.jetStream.UpdateStream(t.Context(), config)
 	}
 	if err != nil {

@@ -74,7 +74,8 @@ func (l *Log) publish(ctx context.Context, r run, gap time.Duration) error {
 func (p *publisher) pump(ctx context.Context, r run, leastGap time.Duration) error {
 	packer := packer{epoch: r.epoch, run: p.run, after: r.start, last: r.start}
 	packer.emit = func(b batch) {
-		if p.window.add(b, time.Now()); r.second { // nobody will go on from its slot
+		p.window.add(b, time.Now())
+		if r.second { // nobody will go on from its slot
 			p.window.markStored(placeAfter(&b))
 			r.confirm(b.last)
 		}

@@ -124,7 +124,8 @@ func (r *Reader) receive(b *live) {
 		r.keepAhead(b)
 		r.noteGap(b, latest)
 	}
-	if r.joinAhead(); r.chain.version >= r.heard {
+	r.joinAhead()
+	if r.chain.version >= r.heard {
 		r.endFilling()
 	}
 }

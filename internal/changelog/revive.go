@@ -67,7 +67,8 @@ func (s *Server) restart(ctx context.Context, ready func() bool, empty bool) boo
 			continue
 		}
 		var err error
-		if s.stop(); empty {
+		s.stop()
+		if empty {
 			err = s.empty()
 		}
 		if err == nil {
@@ -120,7 +121,8 @@ func (r *replica) stuck(ours, theirs uint64) bool {
 	case theirs > r.theirs:
 		r.checks++
 	}
-	if r.theirs = theirs; r.checks < stuckChecks {
+	r.theirs = theirs
+	if r.checks < stuckChecks {
 		return false
 	}
 	*r = replica{}

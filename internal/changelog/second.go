@@ -22,7 +22,8 @@ func (t *tailer) runSecond(ctx context.Context) {
 	for pause := presenceGap; t.awaitVacancy(ctx); {
 		began := time.Now()
 		err := t.holdSecond(ctx)
-		if pause = min(2*pause, mostReapply); time.Since(began) > settled {
+		pause = min(2*pause, mostReapply)
+		if time.Since(began) > settled {
 			pause = presenceGap
 		}
 		switch {
@@ -41,7 +42,8 @@ func (t *tailer) awaitVacancy(ctx context.Context) bool {
 	patience := vacancy + rand.N(presenceGap)
 	for since := time.Now(); sleep(ctx, pulseGap); {
 		now, h := time.Now(), t.hearing.get()
-		if since = later(since, h.second); t.holding.Load() || now.Sub(h.first.advanced) > vacancy {
+		since = later(since, h.second)
+		if t.holding.Load() || now.Sub(h.first.advanced) > vacancy {
 			since = now
 		}
 		if waited := now.Sub(since); waited > patience+nearHandicap || waited > patience && !h.first.near {

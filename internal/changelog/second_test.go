@@ -79,10 +79,12 @@ func TestReaderTakesAllPartsFromOneTailer(t *testing.T) {
 	if _, err := r.join(pack(1, 1, pieces(20, 3, maxBody), never)[0].encoded); err != nil {
 		t.Fatal(err)
 	}
-	if show(2, "two"); r.address != "one" {
+	show(2, "two")
+	if r.address != "one" {
 		t.Errorf("it holds parts from one, and asks %q", r.address)
 	}
-	if show(1, "one, by another server"); r.address == "one" {
+	show(1, "one, by another server")
+	if r.address == "one" {
 		t.Error("it asks by the server that its tailer has left")
 	}
 }

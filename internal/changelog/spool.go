@@ -37,7 +37,8 @@ func (s *spool) add(b *batch) error {
 	if _, err := s.file.Write(b.encoded); err != nil {
 		return fmt.Errorf("keeping a large transaction: %w", err)
 	}
-	if s.parts++; b.more {
+	s.parts++
+	if b.more {
 		return nil
 	}
 	s.ended = true

@@ -42,7 +42,8 @@ func (s *stuck) fail(err error, jetStreamUp bool, now time.Time) bool {
 		}
 		s.lost += took
 	}
-	if s.failed = now; s.lost < stuckPatience<<min(s.replaced, 6) {
+	s.failed = now
+	if s.lost < stuckPatience<<min(s.replaced, 6) {
 		return false
 	}
 	*s = stuck{replaced: s.replaced + 1}

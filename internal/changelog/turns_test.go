@@ -29,13 +29,15 @@ func TestTurnsBoundAllReadersAndLetThoseWhoBeganFinish(t *testing.T) {
 		}
 		r, elapsed := &readers[i], readers[i].at.Sub(start)
 		granted, wait := turns.take(storedTurn, r.begun, r.at)
-		if r.at, r.begun, questions = r.at.Add(wait+time.Millisecond), granted, questions+1; !granted {
+		r.at, r.begun, questions = r.at.Add(wait+time.Millisecond), granted, questions+1
+		if !granted {
 			continue
 		}
 		if bytes += storedTurn; float64(bytes) > storedRate*(elapsed.Seconds()+0.1) {
 			t.Fatalf("%d bytes in %v", bytes, elapsed)
 		}
-		if r.left--; r.left == 0 {
+		r.left--
+		if r.left == 0 {
 			readers, done = slices.Delete(readers, i, i+1), append(done, elapsed)
 		}
 	}
@@ -50,7 +52,8 @@ func TestBatchesGrowOnlyForALargeAudience(t *testing.T) {
 	for size, want := range gaps {
 		var a audience
 		a.answers.Store(size / 4)
-		if a.estimate(countGap); a.gap() != want {
+		a.estimate(countGap)
+		if a.gap() != want {
 			t.Errorf("%d listeners: %v", size, a.gap())
 		}
 	}
@@ -73,7 +76,8 @@ func TestReaderFetchesOnlyItsGap(t *testing.T) {
 	for version := uint64(2); version < 10; version++ {
 		history = append(history, commit(version, 1))
 		b := pack(1, version-1, history[len(history)-1:], never)[0]
-		if w.add(b, time.Now()); version != 3 && version != 4 {
+		w.add(b, time.Now())
+		if version != 3 && version != 4 {
 			r.receive(&live{batch: b})
 		}
 	}

@@ -95,7 +95,8 @@ func (w *window) waitForRoom(ctx context.Context) error {
 func (w *window) markStored(p place) {
 	w.mu.Lock()
 	if i, err := w.find(p); err == nil {
-		if w.stored = w.total; i < len(w.batches) {
+		w.stored = w.total
+		if i < len(w.batches) {
 			w.stored = w.batches[i].end - int64(len(w.batches[i].encoded))
 		}
 	}
@@ -119,7 +120,8 @@ func (w *window) bundle(p place, through uint64) (bundle [][]byte, size int, end
 		if len(bundle) > 0 && (size+len(b.encoded) > maxBundle || !b.whole() || through != 0 && b.after >= through) {
 			break
 		}
-		if bundle, size, end = append(bundle, b.encoded), size+len(b.encoded), placeAfter(&b.batch); !b.whole() {
+		bundle, size, end = append(bundle, b.encoded), size+len(b.encoded), placeAfter(&b.batch)
+		if !b.whole() {
 			break
 		}
 	}
@@ -161,7 +163,8 @@ func (w *window) find(p place) (int, error) {
 		i--
 	}
 	b := &w.batches[i]
-	if i -= int(b.part); b.run == p.run {
+	i -= int(b.part)
+	if b.run == p.run {
 		i += int(p.parts)
 	}
 	if i < 0 || b.after > p.version {

@@ -13,7 +13,8 @@ func TestGatheringFindsTheHeapAndLeavesItsContents(t *testing.T) {
 	if start, end := heapMapping(); at < start || at+size > end {
 		t.Errorf("%#x is not in the mapping from %#x to %#x", at, start, end)
 	}
-	if gatherHeap(); bytes.Count(held, []byte{7}) != size {
+	gatherHeap()
+	if bytes.Count(held, []byte{7}) != size {
 		t.Error("the heap changed")
 	}
 }

@@ -46,7 +46,8 @@ func TestARushGetsEveryCoreAndThenGivesThemBack(t *testing.T) {
 	if _, share := m.run(calm-lookEvery, 4, 8); share[8] < 0.99 {
 		t.Errorf("during it the cores were %v", share)
 	}
-	if m.run(2*lookEvery, 0.5, 1); m.now != 1 {
+	m.run(2*lookEvery, 0.5, 1)
+	if m.now != 1 {
 		t.Errorf("after it there are %d", m.now)
 	}
 }
@@ -56,7 +57,8 @@ func TestGoverningEndsWithEveryCore(t *testing.T) {
 	use(1)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if Govern(ctx); runtime.GOMAXPROCS(0) != Most() {
+	Govern(ctx)
+	if runtime.GOMAXPROCS(0) != Most() {
 		t.Errorf("%d of %d are left", runtime.GOMAXPROCS(0), Most())
 	}
 }

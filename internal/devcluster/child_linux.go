@@ -35,7 +35,8 @@ func (p *Process) PinToOneCore() (unpin func() error, err error) {
 	}
 	for cpu, skip := 0, p.Index%all.Count(); one.Count() == 0; cpu++ {
 		if all.IsSet(cpu) {
-			if skip--; skip < 0 {
+			skip--
+			if skip < 0 {
 				one.Set(cpu)
 			}
 		}

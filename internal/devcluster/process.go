@@ -102,7 +102,8 @@ func (p *Process) Start() error {
 		// A child takes its CPUs from the thread that starts it, and is killed when that thread ends.
 		runtime.LockOSThread()
 		err := startChild(cmd, p.CPUs)
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			r.err = cmd.Wait()
 			close(r.exited)
 		}

@@ -194,7 +194,8 @@ func (c *client) Refresh(claims query.Values) {
 		q := &queries[i]
 		ok = c.paced(q.Weight() > largeWeight, func() int { q.Compile(user); return q.Weight() })
 	}
-	if c.claims = claims; ok { // otherwise the socket is closing
+	c.claims = claims
+	if ok { // otherwise the socket is closing
 		c.request(weightOf(queries), func(hub *group.Hub, g *group.Group) { hub.Refresh(g, claims, queries) })
 	}
 }

@@ -22,7 +22,8 @@ func (w *coreWait) ranShare(now time.Duration) float64 {
 	ran, waited := w.times()
 	before := *w
 	w.at, w.ran, w.waited = now, ran, waited
-	switch ran, waited = ran-before.ran, waited-before.waited; {
+	ran, waited = ran-before.ran, waited-before.waited
+	switch {
 	case before.at == 0 || now-before.at > 8*reviewEvery:
 		return 0
 	case ran <= 0 || waited <= 0: // the system does not tell

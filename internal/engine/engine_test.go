@@ -64,7 +64,8 @@ func newCounter(t *testing.T) (row.Epoch, func() store.Tick) {
 		version++
 		op := row.Op{Kind: kind, Table: 1, Row: counter(version)}
 		tick, err := copied.Apply([]row.Transaction{{Version: version, Ops: []row.Op{op}}})
-		if kind = row.Update; err != nil {
+		kind = row.Update
+		if err != nil {
 			t.Fatal(err)
 		}
 		return tick
@@ -96,7 +97,8 @@ func TestABusyEngineSpreadsItsGroupsWithoutTheirNoticing(t *testing.T) {
 	}
 	for _, w := range watchers {
 		for at, closed := w.state(); at != version; at, closed = w.state() {
-			if e.Stats(); closed || time.Now().After(deadline) {
+			e.Stats()
+			if closed || time.Now().After(deadline) {
 				t.Fatalf("a client is at version %d of %d; closed: %v; %v", at, version, closed, e.Stats())
 			}
 		}

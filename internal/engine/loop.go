@@ -239,7 +239,8 @@ func (l *loop) advance(t tick) error {
 		l.stage.Store(t.stage)
 		l.scoutAt = start + quietAfter
 	}
-	if l.tickCount++; !t.More {
+	l.tickCount++
+	if !t.More {
 		l.version.Store(t.Version)
 		l.reached.Store(t.Time.UnixNano())
 		l.config.Applied(t.Oldest)

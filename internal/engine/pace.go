@@ -111,7 +111,8 @@ func (p *pacer) bill(now time.Time, user string, spent time.Duration) bool {
 		maps.DeleteFunc(p.paid, func(_ string, paid time.Time) bool { return paid.Before(now) })
 	}
 	owed := min(p.owed(now, user)+spent*userShare, mostOwed)
-	if p.paid[user] = now.Add(owed); owed > userBurst {
+	p.paid[user] = now.Add(owed)
+	if owed > userBurst {
 		p.heavy = now.Add(max(p.heavy.Sub(now), 0) + spent*heavyShare)
 	}
 	return owed > userBurst

@@ -16,7 +16,8 @@ func compileFor(p *pacer, start time.Time, length time.Duration, users int) floa
 	}
 	var spent time.Duration
 	for now := start; now.Before(start.Add(length)); p.running = nil {
-		if now = now.Add(p.call(now)); p.running != nil {
+		now = now.Add(p.call(now))
+		if p.running != nil {
 			now, spent = now.Add(piece), spent+piece
 			p.bill(now, p.running.user, piece)
 			p.line = append(p.line, &place{p.running.user, make(chan struct{})})
@@ -31,7 +32,8 @@ func TestUsersWhoCompileMuchShareALittleOfACore(t *testing.T) {
 		if got := compileFor(p, start, time.Minute, users); got > most || got < most/2 {
 			t.Errorf("%d users got %.3f cores", users, got)
 		}
-		if p.bill(start.Add(time.Hour), "modest", 0); len(p.paid) != 1 {
+		p.bill(start.Add(time.Hour), "modest", 0)
+		if len(p.paid) != 1 {
 			t.Errorf("%d users are remembered", len(p.paid))
 		}
 	}
@@ -62,10 +64,12 @@ func TestWhoeverOwesLeastCompilesFirst(t *testing.T) {
 func TestOneCompilesAtATimeAndOneWhoLeavesHoldsUpNobody(t *testing.T) {
 	p := new(pacer)
 	first, gone, last := p.enter("a"), p.enter("b"), p.enter("c")
-	if p.leave(gone); !closed(first.called) || closed(last.called) {
+	p.leave(gone)
+	if !closed(first.called) || closed(last.called) {
 		t.Fatal("only the first should have been called")
 	}
-	if p.leave(first); !closed(last.called) || closed(gone.called) {
+	p.leave(first)
+	if !closed(last.called) || closed(gone.called) {
 		t.Error("the last should have been called next")
 	}
 }

@@ -12,13 +12,16 @@ import (
 func TestClientsAreKeptWaitingOnlyForANewEpochAndNotForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e := New(Config{})
-		if e.End(store.ErrDamaged); e.State().Renewing {
+		e.End(store.ErrDamaged)
+		if e.State().Renewing {
 			t.Error("for a copy that only this node lacks")
 		}
-		if e.End(follow.ErrNewEpoch); !e.State().Renewing {
+		e.End(follow.ErrNewEpoch)
+		if !e.State().Renewing {
 			t.Error("not for a new epoch")
 		}
-		if time.Sleep(renewal); e.State().Renewing {
+		time.Sleep(renewal)
+		if e.State().Renewing {
 			t.Error("for ever")
 		}
 	})

@@ -66,7 +66,8 @@ func (c *client) request(weight int, f func(*group.Hub, *group.Group)) bool {
 	l, g := c.loop.Load(), c.group
 	l.requests.add(func() {
 		f(l.hub, g)
-		if c.unheard.Add(-int64(weight)); heard != nil {
+		c.unheard.Add(-int64(weight))
+		if heard != nil {
 			close(heard)
 		}
 	})

@@ -87,7 +87,8 @@ func TestACloseWaitsBehindNoOpenAndNoTick(t *testing.T) {
 			t.Fatalf("client %d was sent a patch for a query whose grace was over, with the states %v", i, states)
 		}
 	}
-	if e.Stats(); groups[0].Overdue() { // which waits for the loop
+	e.Stats()
+	if groups[0].Overdue() { // which waits for the loop
 		t.Error("a drop that was sent is overdue")
 	}
 }

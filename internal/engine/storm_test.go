@@ -82,7 +82,8 @@ func visit(t *testing.T, e *Engine, over *atomic.Bool) {
 		if _, closed := w.state(); closed || over.Load() {
 			break
 		}
-		switch time.Sleep(rand.N(20 * time.Millisecond)); rand.N(8) {
+		time.Sleep(rand.N(20 * time.Millisecond))
+		switch rand.N(8) {
 		case 0:
 			g.Open(counterQuery(id, rand.N(50)))
 		case 1:
@@ -144,7 +145,8 @@ func TestARunEndsOrBreaksWhileClientsComeGoAndMove(t *testing.T) {
 			}
 		}
 		tickUntil("a move", func() bool { return e.Stats()["groups_moved"] > 4 })
-		if frail.broken.Store(breaks); breaks {
+		frail.broken.Store(breaks)
+		if breaks {
 			tickUntil("a report of the damage", damaged.Load)
 		}
 		e.End(nil)

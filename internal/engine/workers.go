@@ -79,7 +79,8 @@ func (l *loop) join(first *view.Opening) error {
 	err := l.hub.Opened(l.batch)
 	for _, o := range l.batch {
 		p := &l.pools[o.Worker]
-		if p.out--; group.Worker(o.Worker) >= group.Heavy {
+		p.out--
+		if group.Worker(o.Worker) >= group.Heavy {
 			p.rested = max(p.rested, l.now()) + min(restFactor*time.Duration(p.worked.Swap(0)), longestRest)
 		}
 	}

@@ -80,7 +80,8 @@ func tests(form query.Form) (all []test) {
 		var add func(conds ...*query.Cond)
 		add = func(conds ...*query.Cond) {
 			for _, c := range conds {
-				if add(c.Parts...); c.Parts == nil && c.Query == nil {
+				add(c.Parts...)
+				if c.Parts == nil && c.Query == nil {
 					within.text = op.Table.Name + "." + words{form.Args}.cond(op.Table, c)
 					all = append(all, within)
 				}

@@ -52,7 +52,8 @@ func what(op, parent *query.Operator) string {
 
 func (w words) how(op, parent *query.Operator) (lines []string) {
 	for i, path := range op.Paths {
-		if lines = append(lines, w.path(op, parent, path)); i > 0 {
+		lines = append(lines, w.path(op, parent, path))
+		if i > 0 {
 			lines[i] = "and " + lines[i]
 		}
 	}

@@ -48,7 +48,8 @@ func (w words) operator(op *query.Operator) string {
 func (w words) join(t *row.Table, conds []*query.Cond, by string) string {
 	texts := make([]string, len(conds))
 	for i, c := range conds {
-		if texts[i] = w.cond(t, c); len(c.Parts) > 0 && len(conds) > 1 {
+		texts[i] = w.cond(t, c)
+		if len(c.Parts) > 0 && len(conds) > 1 {
 			texts[i] = "(" + texts[i] + ")"
 		}
 	}
@@ -110,7 +111,8 @@ func (w words) values(t *row.Table, c *query.Cond) string {
 func sorts(t *row.Table, order []row.Sort) string {
 	var names []string
 	for _, s := range query.Untied(t, order) {
-		if names = append(names, t.Columns[s.Column].Name); s.Desc {
+		names = append(names, t.Columns[s.Column].Name)
+		if s.Desc {
 			names[len(names)-1] += " desc"
 		}
 	}

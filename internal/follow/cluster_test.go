@@ -66,7 +66,8 @@ func (w *world) wantNoStall(bound time.Duration, nodes ...*node) {
 	for _, n := range nodes {
 		longest = max(longest, n.awaitCount(count).longestStall)
 	}
-	if w.t.Logf("longest stall: %v", longest); longest > bound {
+	w.t.Logf("longest stall: %v", longest)
+	if longest > bound {
 		w.t.Errorf("no tick for %v; the bound is %v", longest, bound)
 	}
 }
@@ -328,7 +329,8 @@ func TestCheckpointNeedsBothSecrets(t *testing.T) {
 		request.Header.Set("Authorization", authorization)
 		response, err := http.DefaultClient.Do(request)
 		must(t, err)
-		if response.Body.Close(); response.StatusCode != want {
+		response.Body.Close()
+		if response.StatusCode != want {
 			t.Errorf("%q got %s", authorization, response.Status)
 		}
 	}

@@ -117,11 +117,13 @@ func (n *node) Tick(tick store.Tick) {
 	}
 	s.largestTick = max(s.largestTick, len(tick.Changes))
 	s.longestStall = max(s.longestStall, now.Sub(s.lastTick))
-	if s.lastTick, s.inside = now, tick.More; s.inside {
+	s.lastTick, s.inside = now, tick.More
+	if s.inside {
 		s.pieces++
 		return
 	}
-	if s.version, s.waits = tick.Version, append(s.waits, now.Sub(tick.Time)); s.rows != s.count {
+	s.version, s.waits = tick.Version, append(s.waits, now.Sub(tick.Time))
+	if s.rows != s.count {
 		n.t.Errorf("%d rows and a count of %d at version %d", s.rows, s.count, s.version)
 	}
 }

@@ -121,7 +121,8 @@ func (f *Follower) copyPostgres(ctx context.Context, current *postgresState) err
 		},
 		Sink: func(worker int, t *row.Table, r row.Row) error { return sinks[worker].Add(t, r) },
 		Progress: func(p upstream.Progress) {
-			if rows = p.Rows; time.Since(logged) > progressEvery {
+			rows = p.Rows
+			if time.Since(logged) > progressEvery {
 				f.logger.Info("copying from Postgres", "rows", rows, "percent", 100*p.Bytes/max(p.TotalBytes, 1))
 				logged = time.Now()
 			}

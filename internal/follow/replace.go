@@ -241,7 +241,8 @@ func (w *watchedReader) Read(p []byte) (int, error) {
 	w.stall.Reset(stallTimeout)
 	n, err := w.from.Read(p)
 	w.stall.Stop()
-	if w.bytes += int64(n); time.Since(w.logged) > progressEvery {
+	w.bytes += int64(n)
+	if time.Since(w.logged) > progressEvery {
 		w.progress(w.bytes)
 		w.logged = time.Now()
 	}

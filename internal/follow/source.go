@@ -204,7 +204,8 @@ func (w *pacedWriter) Write(p []byte) (written int, _ error) {
 			return written, err
 		}
 		n, err := w.to.Write(chunk)
-		if written += n; err != nil {
+		written += n
+		if err != nil {
 			return written, err
 		}
 	}

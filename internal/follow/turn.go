@@ -27,7 +27,8 @@ func keepTurn(unlock func(), hearsTailer func() bool) (end func()) {
 				return
 			case <-time.After(hearingGap):
 			}
-			if deaf++; hearsTailer() {
+			deaf++
+			if hearsTailer() {
 				deaf = 0
 			}
 		}

@@ -34,7 +34,8 @@ func TestNoCopyIsAwaitedFromANodeThatIsGone(t *testing.T) {
 	leave()
 	await(t, "the node to copy", func() bool {
 		endTurn, hindrance, err := r.step(ctx)
-		if must(t, err); endTurn != nil {
+		must(t, err)
+		if endTurn != nil {
 			endTurn()
 		} else if hindrance == nil {
 			t.Fatalf("it would ask %d times more", r.questions)
@@ -79,7 +80,8 @@ func TestATurnOutlastsAChangeOfTailersButNoCut(t *testing.T) {
 			t.Fatal("the turn ended while a tailer was heard")
 		}
 		deaf.Store(true)
-		if time.Sleep(6 * time.Second); !unlocked.Load() {
+		time.Sleep(6 * time.Second)
+		if !unlocked.Load() {
 			t.Fatal("the turn goes on")
 		}
 	})

@@ -139,11 +139,13 @@ func TestAnOverloadedNodeKeepsItsClientsAndTakesNoMore(t *testing.T) {
 func TestACrowdGivesWayToABurst(t *testing.T) {
 	r, looks := newRig(t), 0
 	a := newAdmission(r.cfg, func() bool { looks++; return looks < 3 })
-	if a.giveWay(context.Background()); looks > 0 {
+	a.giveWay(context.Background())
+	if looks > 0 {
 		t.Error("a lone arrival gave way")
 	}
 	a.waiting.Store(crowd + 1)
-	if a.giveWay(context.Background()); looks < 2 {
+	a.giveWay(context.Background())
+	if looks < 2 {
 		t.Error("a crowd did not")
 	}
 	a.backlogged = func() bool { return true }
@@ -163,7 +165,8 @@ func TestOnlyArrivalsThatHaveAChoiceAreSteered(t *testing.T) {
 	if reason := r.greet(movable).expectError(protocol.Draining); reason.Try != "other" || reason.RetryMS != 0 {
 		t.Errorf("it was told %+v", reason)
 	}
-	if r.connect(movable); r.Stats()["clients_steered"] != 1 {
+	r.connect(movable)
+	if r.Stats()["clients_steered"] != 1 {
 		t.Errorf("got %v", r.Stats())
 	}
 }
@@ -189,7 +192,8 @@ func TestKeysAreLookedForOnlyAtTheFrontOfTheLine(t *testing.T) {
 		return !free
 	}, func() any { return r.Stats() })
 	last := r.greet(resumerOf(100))
-	if expect[*protocol.Welcome](last); r.Stats()["resumed_by_keys"] > 0 {
+	expect[*protocol.Welcome](last)
+	if r.Stats()["resumed_by_keys"] > 0 {
 		t.Error("its keys were looked for at the back")
 	}
 	loading.Loaded()

@@ -39,7 +39,8 @@ type pacedListener struct {
 
 func (l *pacedListener) Accept() (net.Conn, error) {
 	time.Sleep(time.Until(l.paidTo))
-	if l.accepted++; l.accepted%acceptBatch == 0 {
+	l.accepted++
+	if l.accepted%acceptBatch == 0 {
 		runtime.Gosched()
 	}
 	conn, err := l.Listener.Accept()
@@ -55,7 +56,8 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 	}
 	free := max(1-l.pace.crowding(now), leastFreeShare)
 	each := time.Duration(float64(framesForArrival*time.Second) / (rate * free))
-	if l.paidTo = l.paidTo.Add(each); now.Sub(l.sized) >= backlogTime/4 {
+	l.paidTo = l.paidTo.Add(each)
+	if now.Sub(l.sized) >= backlogTime/4 {
 		l.sized = now
 		l.setBacklog(max(int(backlogTime/each), 128))
 	}

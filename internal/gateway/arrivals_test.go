@@ -22,7 +22,8 @@ func TestArrivalsGetWhatTheLinkHasFree(t *testing.T) {
 		for {
 			before := time.Now()
 			l.paidTo = before
-			if _, _ = l.Accept(); time.Since(before) < arrivalSlack { // or it has forgiven some of the past
+			_, _ = l.Accept()
+			if time.Since(before) < arrivalSlack { // or it has forgiven some of the past
 				return l.paidTo.Sub(before)
 			}
 		}

@@ -239,7 +239,8 @@ func (c *session) join(line context.Context, hello *protocol.Hello, epoch string
 	stopOverhearing := c.input.overhear(c.server.cfg.patience.overhear)
 	defer stopOverhearing()
 	loaded, refusal := c.server.admission.takeTurn(line)
-	if stepAside(); refusal != nil {
+	stepAside()
+	if refusal != nil {
 		return refusal
 	}
 	defer func() {
@@ -247,7 +248,8 @@ func (c *session) join(line context.Context, hello *protocol.Hello, epoch string
 			loaded()
 		}
 	}()
-	if stopOverhearing(); c.socket.isClosed() || c.input.hungUp() {
+	stopOverhearing()
+	if c.socket.isClosed() || c.input.hungUp() {
 		return errGone
 	}
 	defer c.input.overhear(c.server.cfg.patience.overhear)()

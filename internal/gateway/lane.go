@@ -34,7 +34,8 @@ func (l *lane) pop() *socket {
 	}
 	s := l.waiters[l.head].socket
 	l.inOrder = max(l.inOrder-1, 0)
-	if l.head++; l.head*2 >= len(l.waiters) {
+	l.head++
+	if l.head*2 >= len(l.waiters) {
 		left := copy(l.waiters, l.waiters[l.head:])
 		clear(l.waiters[left:])
 		l.waiters, l.head = l.waiters[:left], 0

@@ -59,7 +59,8 @@ func (h hearer) expectBeats() {
 func (h hearer) expectSilence(other hearer) {
 	other.expectBeats()
 	h.beatsSoFar()
-	if other.expectBeats(); h.beatsSoFar() > 0 {
+	other.expectBeats()
+	if h.beatsSoFar() > 0 {
 		h.t.Error("a socket that the node neglects had a beat")
 	}
 }
@@ -144,7 +145,8 @@ func TestOnlyStallsThatRecurShowANodeToBeStarved(t *testing.T) {
 	if after(100, stall/4) || after(1, time.Minute) || !after(4, time.Second) || after(1000, stall/4) {
 		t.Errorf("starved is %v", e.starved.Load())
 	}
-	if e.atWork.Store(true); after(10, time.Second) {
+	e.atWork.Store(true)
+	if after(10, time.Second) {
 		t.Error("a node that is at work is starved")
 	}
 }

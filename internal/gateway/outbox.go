@@ -163,7 +163,8 @@ func (o *outbox) runSender() {
 		}
 		// A burst may have every core, and ticks must not wait for it to be preempted. But on a busy node a yield takes
 		// far longer than a batch, so the sender then goes on for as long again, or not even beats would get out.
-		if clear(batch); len(batch) == sendBatch && time.Now().After(yieldAt) {
+		clear(batch)
+		if len(batch) == sendBatch && time.Now().After(yieldAt) {
 			yielded := time.Now()
 			runtime.Gosched()
 			yieldAt = time.Now().Add(time.Since(yielded))
@@ -189,7 +190,8 @@ func (o *outbox) write(w *directWriter, batch []*socket) (pacedWrites int, sampl
 		}
 		writes, count, bytes = writes+1, count+f.count, bytes+len(f.bytes)
 		if s.paced {
-			if pacedWrites++; len(f.bytes) <= maxProbeBytes {
+			pacedWrites++
+			if len(f.bytes) <= maxProbeBytes {
 				sample = s
 			}
 		}

@@ -93,7 +93,8 @@ func TestNothingPassesFramesThatAreOverdue(t *testing.T) {
 				o.push(new(socket), prompt)
 				o.push(new(socket), inBurst)
 			}
-			if o.next(nil); sent > len(overdue) {
+			o.next(nil)
+			if sent > len(overdue) {
 				t.Fatalf("later frames hold lane %d back", u)
 			}
 		}
@@ -157,7 +158,8 @@ func TestALongLaneGathersAddressesAndKeepsItsTimes(t *testing.T) {
 		if place, waited := places[s]; due != time.Duration(i) || !waited || place/gathered != i/gathered {
 			t.Fatalf("socket %d left as number %d, due at %d", place, i, due)
 		}
-		if delete(places, s); s.peer != last {
+		delete(places, s)
+		if s.peer != last {
 			changes, last = changes+1, s.peer
 		}
 	}

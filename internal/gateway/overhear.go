@@ -46,7 +46,8 @@ func (in *input) readAhead() {
 	if in.buffer != nil {
 		ahead = slices.Clone(ahead)
 	}
-	if in.release(); in.socket.raw != nil {
+	in.release()
+	if in.socket.raw != nil {
 		in.poll()
 	} else if in.deadline = time.Now().Add(time.Millisecond); !in.wait() && errors.Is(in.err, os.ErrDeadlineExceeded) {
 		in.err = nil

@@ -113,7 +113,8 @@ func (p *pace) mustWait(now time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	backedUp := p.backedUp(now)
-	if p.late = p.late || backedUp; p.stopped.IsZero() {
+	p.late = p.late || backedUp
+	if p.stopped.IsZero() {
 		if backedUp {
 			p.stopped = now
 			p.stops++

@@ -46,7 +46,8 @@ func (w *wire) send(queued *[]time.Time, longestTrip time.Duration) packet {
 	if stallEnds := w.emptyAt.Truncate(time.Second).Add(80 * time.Millisecond); w.stalls && w.emptyAt.Before(stallEnds) {
 		w.emptyAt = stallEnds
 	}
-	if *queued, w.carried = append(*queued, w.emptyAt), w.carried+1; w.random.Float64() >= w.deaf {
+	*queued, w.carried = append(*queued, w.emptyAt), w.carried+1
+	if w.random.Float64() >= w.deaf {
 		p.arrives = w.emptyAt.Add(p.trip)
 	}
 	return p
@@ -90,7 +91,8 @@ func TestNodesFillALinkThatTheyShareAndLoseNothing(t *testing.T) {
 
 func TestClientsThatAllFallSilentDoNotStopANode(t *testing.T) {
 	w := wire{perSecond: 100_000, deaf: 1}
-	if w.flood(5*time.Second, time.Millisecond); w.carried < 3*sendBatch*int(4*time.Second/trickleEvery) {
+	w.flood(5*time.Second, time.Millisecond)
+	if w.carried < 3*sendBatch*int(4*time.Second/trickleEvery) {
 		t.Errorf("only %d writes left", w.carried)
 	}
 }
@@ -166,7 +168,8 @@ func TestThroughputIsOfBurstsAlone(t *testing.T) {
 			seen.add(now, sendBatch, burst)
 		}
 	}
-	if write(100, time.Second, false); seen.rate(now) != 0 {
+	write(100, time.Second, false)
+	if seen.rate(now) != 0 {
 		t.Errorf("with no burst it is %.0f", seen.rate(now))
 	}
 	for _, gap := range []time.Duration{time.Millisecond, 4 * time.Millisecond} {

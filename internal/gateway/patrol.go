@@ -45,7 +45,8 @@ func (s *Server) patrol() {
 			beat := &protocol.Beat{BehindMS: behind.Milliseconds()}
 			toAll := behind > farBehind && round%roundsPerBeat == slice
 			for _, c := range all[len(all)*slice/roundSlices : len(all)*(slice+1)/roundSlices] {
-				if c.socket.offerAgain(); now >= c.expires.Load() {
+				c.socket.offerAgain()
+				if now >= c.expires.Load() {
 					c.socket.close(errTokenExpired)
 				} else if (int(c.socket.silence.Add(1)) >= roundsPerBeat || toAll) && !c.socket.Busy() && !c.neglected() {
 					c.socket.Send(beat)

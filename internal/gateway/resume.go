@@ -36,7 +36,8 @@ func (c *session) resume(hello *protocol.Hello, epoch string, stepAside func()) 
 	}
 	if records := c.server.cfg.Records; records != nil && hello.Client != "" {
 		stored, fence := records.Get(c.socket.ctx, c.client)
-		if r.fence = fence; stored != nil && stored.Position.Epoch == epoch {
+		r.fence = fence
+		if stored != nil && stored.Position.Epoch == epoch {
 			if r.held = record.Amend(stored.Keys, held); checkKeys(r.held, held.Digest) == nil {
 				counters.fromRecord.Add(1)
 				r.amended = held

@@ -176,7 +176,8 @@ func (g *joined) Close(ids []uint32, heard time.Time) {
 }
 
 func (g *joined) Refresh(claims query.Values) {
-	if g.note(claims); g.stuck {
+	g.note(claims)
+	if g.stuck {
 		<-g.Gone
 	}
 }

@@ -66,7 +66,8 @@ func (r *roster) add(c *session, user string) *protocol.Error {
 		return overloaded(u.joins.owed()-joinWindow+leastRetry, "this user connects too often")
 	}
 	r.vote(c.host.Value())
-	if u.sockets++; u.rates == nil {
+	u.sockets++
+	if u.rates == nil {
 		u.rates = &userRates{joining: make(chan struct{}, joiningForUser)}
 	}
 	r.sessions, r.users[user] = append(r.sessions, c), u

@@ -89,7 +89,8 @@ func (c *session) guard(step func() error) (err error) {
 // serve returns nil when the session is to be parked.
 func (c *session) serve() error {
 	for !c.polled || c.input.poll() {
-		if c.input.deadline = (time.Time{}); !c.input.wait() {
+		c.input.deadline = (time.Time{})
+		if !c.input.wait() {
 			return errGone
 		}
 		if err := c.receive(); err != nil {

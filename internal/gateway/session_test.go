@@ -160,7 +160,8 @@ func TestReadinessTellsTheTruth(t *testing.T) {
 	}
 	response, err := http.Get("http://" + r.address + "/live")
 	must(t, err)
-	if response.Body.Close(); response.StatusCode != http.StatusOK {
+	response.Body.Close()
+	if response.StatusCode != http.StatusOK {
 		t.Errorf("/live said %s", response.Status)
 	}
 }

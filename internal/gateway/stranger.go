@@ -41,7 +41,8 @@ func (g *greeting) allows(frame ws.Header) bool {
 // lookForToken takes the start of a hello, and is given more of it for as long as that may yet hold an early token.
 func (c *session) lookForToken(text []byte, whole bool) error {
 	token, cut := earlyToken(text)
-	if c.greeting.looked = whole || !cut; token != "" {
+	c.greeting.looked = whole || !cut
+	if token != "" {
 		return c.authenticate(token, len(text))
 	} else if c.greeting.looked && c.server.skimmed.charge(0, false) > 0 {
 		return c.keepWaiting()

@@ -27,7 +27,8 @@ func (t *throughput) add(now time.Time, writes int, burst bool) {
 	if t.goingOn {
 		t.writes, t.spent = t.writes+float64(writes), t.spent+now.Sub(t.at)
 	}
-	if t.goingOn = burst; burst {
+	t.goingOn = burst
+	if burst {
 		t.at = now
 	}
 	if t.spent > throughputSpan {

@@ -27,7 +27,8 @@ func (a *alarms) due(now time.Duration) iter.Seq[alarm] {
 	return func(yield func(alarm) bool) {
 		for len(*a) > 0 && (*a)[0].at <= now {
 			first := (*a)[0]
-			if heap.Pop(a); !yield(first) {
+			heap.Pop(a)
+			if !yield(first) {
 				return
 			}
 		}

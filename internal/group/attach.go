@@ -53,11 +53,13 @@ func (h *Hub) attachDeferred() {
 			return cmp.Compare(h.owesReads(s.group.user), h.owesReads(other.group.user))
 		})
 		a.waiting = slices.DeleteFunc(a.waiting, func(s *subscription) bool { return s == a.serving })
-		if a.serving.deferred = false; !a.serving.ended {
+		a.serving.deferred = false
+		if !a.serving.ended {
 			h.resolve(a.serving)
 		}
 	}
-	if a.serving = nil; len(a.waiting) > 0 {
+	a.serving = nil
+	if len(a.waiting) > 0 {
 		h.alarm(a.waiting[0].group, a.paid-attachAhead) // so that Flush is called then
 	}
 }

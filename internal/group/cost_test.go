@@ -98,7 +98,8 @@ func TestASubqueryIsDrivenFromItsSelectiveSide(t *testing.T) {
 	for label := range 20 {
 		d.open(tagged, label)
 		n.views.Stats.OpenReads = 0
-		if n.wait(0); label > 2 && n.views.Stats.OpenReads > 100 {
+		n.wait(0)
+		if label > 2 && n.views.Stats.OpenReads > 100 {
 			t.Errorf("finding the 10 tasks of label %d read %d rows", label, n.views.Stats.OpenReads)
 		}
 	}

@@ -51,14 +51,16 @@ func TestARefusalDoesNotTellAHiddenValue(t *testing.T) {
 				limit := (low + high) / 2
 				id := spy.open(fmt.Sprintf(`{"from": "notice", "limit": %d, "related": {"r": {"from": "note", %s}}}`,
 					limit, guess), 7)
-				if n.wait(0); spy.states[id].State == protocol.Refused {
+				n.wait(0)
+				if spy.states[id].State == protocol.Refused {
 					high = limit
 				} else {
 					low = limit
 				}
 				told += fmt.Sprintln(limit, spy.states[id])
 			}
-			if heard = append(heard, told); !strings.Contains(told, "holds over") {
+			heard = append(heard, told)
+			if !strings.Contains(told, "holds over") {
 				t.Errorf("%s was never refused: %s", name, told)
 			}
 		}

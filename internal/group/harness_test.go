@@ -37,7 +37,8 @@ const (
 func intTable(name string, keys int, columns []string, indexes ...[]row.Sort) *row.Table {
 	t := &row.Table{Name: name}
 	for i, column := range columns {
-		if t.Columns = append(t.Columns, row.Column{Name: column, Type: row.Type{Kind: row.Int, Name: "int8"}}); i < keys {
+		t.Columns = append(t.Columns, row.Column{Name: column, Type: row.Type{Kind: row.Int, Name: "int8"}})
+		if i < keys {
 			t.Key = append(t.Key, i)
 		}
 	}
@@ -242,7 +243,8 @@ func (d *device) Send(m protocol.Message) {
 
 func (d *device) SendPatch(frame []byte, _ bool) {
 	p := &d.last
-	if d.must(p.Decode(frame)); p.FromVersion != d.position.Version || p.FromStep != d.position.Step {
+	d.must(p.Decode(frame))
+	if p.FromVersion != d.position.Version || p.FromStep != d.position.Step {
 		d.Fatalf("a patch from %d/%d for a replica at %+v", p.FromVersion, p.FromStep, d.position)
 	}
 	for table, key := range p.Deletes.All() {

@@ -168,7 +168,8 @@ func (h *Hub) Advance(t store.Tick) error {
 	if err := h.followLedger(t); err != nil {
 		return err
 	}
-	if h.partway = t.More; !t.More {
+	h.partway = t.More
+	if !t.More {
 		h.version = t.Version
 		h.tell()
 	}
@@ -310,7 +311,8 @@ func (h *Hub) Leave(g *Group) {
 	if g.ended {
 		return
 	}
-	if g.finish(); g.frozen != nil {
+	g.finish()
+	if g.frozen != nil {
 		for _, p := range g.frozen.parts {
 			h.releaseStill(p.rows)
 		}
@@ -325,14 +327,16 @@ func (h *Hub) Leave(g *Group) {
 	g.replica.discard(&h.views.Rows)
 	delete(h.groups, g.client)
 	h.leaveEra(g.era)
-	if g.user.groups--; g.user.groups == 0 {
+	g.user.groups--
+	if g.user.groups == 0 {
 		h.forget(g.user)
 	}
 	h.Stats.Groups--
 }
 
 func (g *Group) finish() {
-	if g.ended = true; g.arriving != nil {
+	g.ended = true
+	if g.arriving != nil {
 		g.arriving.loaded()
 		g.arriving = nil
 	}

@@ -96,7 +96,8 @@ func (h *Hub) unpark(sh *shared) {
 	sh.parked = nil
 	h.Stats.Opening--
 	h.Stats.Parked--
-	if h.addWaiting(u, -1); u.waiting == 0 {
+	h.addWaiting(u, -1)
+	if u.waiting == 0 {
 		u.parked, h.debtors = nil, slices.DeleteFunc(h.debtors, func(other *user) bool { return other == u })
 	}
 }
@@ -116,7 +117,8 @@ func (h *Hub) NextOpening(w Worker) *view.Opening {
 	h.Stats.Opening++
 	o, u := h.views.Begin(sh.form), h.sponsor(sh)
 	o.Owner, o.Payer, o.Worker, o.Thorough = sh, u, uint8(w), w != Quick
-	if u.openings++; w == Quick { // many are handed out before the first is billed
+	u.openings++
+	if w == Quick { // many are handed out before the first is billed
 		u.readsLeft.Store(int64(h.quickBurst() - h.owesReads(u)))
 		o.ReadsLeft = &u.readsLeft
 	} else if w != Indebted {
@@ -130,7 +132,8 @@ func (h *Hub) nextInLane() *shared {
 		for len(h.lanes[l]) > 0 {
 			sh := h.lanes[l][0]
 			h.lanes[l][0], h.lanes[l] = nil, h.lanes[l][1:]
-			switch h.Stats.Opening--; {
+			h.Stats.Opening--
+			switch {
 			case len(sh.uses) == 0:
 			case sh.costly || h.standsOut(h.sponsor(sh)):
 				h.park(sh)
@@ -162,7 +165,8 @@ func (h *Hub) nextParked(w Worker) *shared {
 	h.debtors = append(slices.Delete(h.debtors, next, next+1), u) // behind those who owe the same
 	for {
 		sh := u.parked[0]
-		if u.parked[0], u.parked = nil, u.parked[1:]; sh.parked == u {
+		u.parked[0], u.parked = nil, u.parked[1:]
+		if sh.parked == u {
 			h.unpark(sh)
 			return sh
 		}

@@ -183,7 +183,8 @@ func (h *Hub) Lingering() int { return len(h.groups) - h.era.groups }
 
 // leaveEra must come after the group has let go of its views under that schema.
 func (h *Hub) leaveEra(e *era) {
-	if e.groups--; e.groups == 0 && e != h.era {
+	e.groups--
+	if e.groups == 0 && e != h.era {
 		h.endEras()
 	}
 }

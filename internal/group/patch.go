@@ -104,7 +104,8 @@ func (h *Hub) addRows(g *Group, p *protocol.Patch) {
 	for _, id := range s.gained {
 		header := rows.Header(id)
 		had := len(held.keys) > 0 && held.claimKey(uint32(header.Table), h.keyOf(g, id))
-		if g.replica.churn += count(!had); had && resuming && g.arriving.has(rows, id, p.FromVersion) {
+		g.replica.churn += count(!had)
+		if had && resuming && g.arriving.has(rows, id, p.FromVersion) {
 			continue
 		}
 		s.puts = s.puts.Append(uint32(header.Table), rows.Bytes(id))

@@ -39,7 +39,8 @@ func (r *replica) count(rows *view.Rows, id view.RowID, n int32) {
 	before, at := r.find(id)
 	after := before + tally(n<<1)
 	if before.needed() != after.needed() {
-		switch after ^= unsent; {
+		after ^= unsent
+		switch {
 		case after == unsent:
 			rows.Retain(id)
 		case before == unsent:
@@ -127,7 +128,8 @@ func (r *replica) forget(rows *view.Rows, kept func(table uint32) bool) {
 	for _, id := range emptied {
 		t, at := r.find(id)
 		r.rows.Set(&rows.Arena, at, id, uint32(t^unsent))
-		if r.digest -= rows.Header(id).Sum; t.needed() {
+		r.digest -= rows.Header(id).Sum
+		if t.needed() {
 			r.addPending(&rows.Arena, id)
 		} else {
 			rows.Release(id)

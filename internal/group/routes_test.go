@@ -69,7 +69,8 @@ func TestALongDriverGainsARowWithoutMakingAllItsRoutesAgain(t *testing.T) {
 		n.commit(n.op(row.Insert, "tag", 2000+i, -1))
 		work += n.views.Effort()
 	}
-	if n.expect("rows", len(d.rows), 100); work/100 > 40 {
+	n.expect("rows", len(d.rows), 100)
+	if work/100 > 40 {
 		t.Errorf("a change among 2,000 tags took %d work", work/100)
 	}
 	work = 0
@@ -77,7 +78,8 @@ func TestALongDriverGainsARowWithoutMakingAllItsRoutesAgain(t *testing.T) {
 		n.commit(n.op(row.Insert, "tag", 2100+i, -1), n.op(row.Delete, "tag", i, -1))
 		work += n.views.Effort()
 	}
-	if n.expect("rows", len(d.rows), 100); work/100 > 400 {
+	n.expect("rows", len(d.rows), 100)
+	if work/100 > 400 {
 		t.Errorf("with a delete too, it took %d work", work/100)
 	}
 }
@@ -137,7 +139,8 @@ func TestAMergedScanStopsLookingOnceTheOthersHaveFilledTheList(t *testing.T) {
 	d.open(`{"from": "task", "order": [["rank", "desc"]], "limit": 10, "where": {"and": [["project", "in", [1, 2]],
 		{"or": [["project", "<", 2], ["id", "<", {"param": "p"}]]}]}}`, 5)
 	n.wait(0)
-	if n.expect("rows", len(d.rows), 10); n.views.Stats.OpenReads > 50 {
+	n.expect("rows", len(d.rows), 10)
+	if n.views.Stats.OpenReads > 50 {
 		t.Errorf("it read %d rows", n.views.Stats.OpenReads)
 	}
 }

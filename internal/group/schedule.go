@@ -149,7 +149,8 @@ func (h *Hub) serve(g *Group, burst bool) {
 	default:
 		burst = burst && c.held == 0 && !g.awaited()
 		c.held = 0
-		if h.patch(g, burst); g.ended {
+		h.patch(g, burst)
+		if g.ended {
 			return
 		}
 	}
@@ -168,7 +169,8 @@ func (h *Hub) endGraces(g *Group) {
 	for len(g.closed) > 0 && g.closed[0].expires <= h.now {
 		h.expire(g)
 	}
-	if g.clock.chores = 0; len(g.closed) > 0 {
+	g.clock.chores = 0
+	if len(g.closed) > 0 {
 		h.plan(g, g.closed[0].expires)
 	}
 }

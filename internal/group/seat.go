@@ -86,14 +86,16 @@ func (h *Hub) takeSeat(s *subscription, compiled *query.Compiled, facts []query.
 	}
 	if h.shared[h.keyFor(s.group, form)] == nil {
 		a := h.account(form.Plan)
-		if a.declined++; a.credit < 0 && a.declined < tryEvery {
+		a.declined++
+		if a.credit < 0 && a.declined < tryEvery {
 			return nil
 		}
 		a.declined = 0
 		a.add(-openingCost)
 	}
 	t := &seat{user: user, compiled: compiled}
-	if h.acquire(&t.use, s, form, false); t.shared.common == nil {
+	h.acquire(&t.use, s, form, false)
+	if t.shared.common == nil {
 		t.shared.common = &common{reviewed: h.now}
 	}
 	c := t.shared.common
@@ -128,7 +130,8 @@ func (h *Hub) place(s *subscription) bool {
 	case h.mentions(t):
 		t.state = mentioned
 	default:
-		if t.state = together; t.compiled != nil {
+		t.state = together
+		if t.compiled != nil {
 			h.account(sh.form.Plan).add(seatGain)
 			h.Stats.SeatsTaken++
 		}
@@ -138,7 +141,8 @@ func (h *Hub) place(s *subscription) bool {
 		}
 	}
 	compiled := t.compiled
-	if t.compiled = nil; t.state != mentioned {
+	t.compiled = nil
+	if t.state != mentioned {
 		return true
 	}
 	compiled, err := h.compiled(s, compiled)

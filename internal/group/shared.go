@@ -87,7 +87,8 @@ func (h *Hub) acquire(u *use, s *subscription, form query.Form, gate bool) {
 
 func (sh *shared) add(u *use, s *subscription) {
 	*u = use{shared: sh, by: s, place: len(sh.uses)}
-	if sh.uses, sh.groups = append(sh.uses, u), append(sh.groups, nil); len(sh.uses) == 2 {
+	sh.uses, sh.groups = append(sh.uses, u), append(sh.groups, nil)
+	if len(sh.uses) == 2 {
 		sh.firstUse[0], sh.firstGroup[0] = nil, nil // the slices have moved out
 	}
 }
@@ -130,7 +131,8 @@ func (h *Hub) Opened(openings []*view.Opening) error {
 		if u := h.sponsor(o.Owner.(*shared)); u == nil && o.Err == nil {
 			o.Err = view.ErrReopen // nobody wants it, and after a migration it may be unable to catch up
 		} else if u != nil {
-			if o.Routes = &u.routes; o.View != nil {
+			o.Routes = &u.routes
+			if o.View != nil {
 				o.View.Metered = u.owesWork(h.now) > workBurst/2
 			}
 		}
@@ -148,14 +150,16 @@ func (h *Hub) Opened(openings []*view.Opening) error {
 		payer := o.Payer.(*user) // even if it has left, or hanging up would be free
 		h.addReads(payer, o.Reads)
 		payer.openings--
-		if h.Stats.Opening--; len(sh.uses) == 0 {
+		h.Stats.Opening--
+		if len(sh.uses) == 0 {
 			if o.View != nil {
 				h.views.Drop(o.View)
 			}
 			continue
 		}
 		sh.costly = false
-		if h.setView(sh, o.View); o.Err != nil {
+		h.setView(sh, o.View)
+		if o.Err != nil {
 			h.stopped(sh, o.Err)
 		}
 		h.unsettle(sh)
@@ -166,7 +170,8 @@ func (h *Hub) Opened(openings []*view.Opening) error {
 
 func (h *Hub) setView(sh *shared, v *view.View) {
 	h.size -= sh.size
-	if sh.view, sh.size = v, 0; v == nil {
+	sh.view, sh.size = v, 0
+	if v == nil {
 		return
 	}
 	h.readFact(sh)
@@ -192,7 +197,8 @@ func (h *Hub) stopped(sh *shared, err error) {
 		if h.now-sh.overworkedAt > overworkedSpan {
 			sh.overworked = 0
 		}
-		if sh.overworked, sh.overworkedAt = sh.overworked+1, h.now; sh.overworked > maxOverworked {
+		sh.overworked, sh.overworkedAt = sh.overworked+1, h.now
+		if sh.overworked > maxOverworked {
 			err = fmt.Errorf("%w: keeping the query current takes too much work; narrow it with an = test", view.ErrOverBudget)
 		}
 	}
@@ -265,7 +271,8 @@ func (h *Hub) viewChanged(v *view.View, deltas []view.Delta) {
 	if work := v.TakeWork(len(deltas) * len(sh.groups) / countsPerWork); work > 0 {
 		sh.billed++
 		s := sh.uses[sh.billed%len(sh.uses)].by
-		if h.meter.note(v, s.group.user, work); !h.partway {
+		h.meter.note(v, s.group.user, work)
+		if !h.partway {
 			h.bill(s, work)
 		}
 	}

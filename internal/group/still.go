@@ -50,7 +50,8 @@ func (h *Hub) leaveBehind(sh *shared, deltas []view.Delta) {
 		sh.mark, t.deltas = int32(len(t.marks)), append(t.deltas, deltas...)
 		t.marks = append(t.marks, mark{of: sh, from: int32(from), to: int32(len(t.deltas))})
 	}
-	if sh.changes++; sh.still != nil {
+	sh.changes++
+	if sh.still != nil {
 		h.keepStill(sh, deltas)
 	}
 }
@@ -59,7 +60,8 @@ func (h *Hub) leaveBehind(sh *shared, deltas []view.Delta) {
 func (h *Hub) stillOf(sh *shared) (_ *still, since []view.Delta) {
 	if t := &h.trail; int(sh.mark) < len(t.marks) && t.marks[sh.mark].of == sh {
 		m := &t.marks[sh.mark]
-		if since = t.deltas[m.from:m.to]; m.before == nil || m.before.users == 0 {
+		since = t.deltas[m.from:m.to]
+		if m.before == nil || m.before.users == 0 {
 			m.before = &still{rows: h.copyRows(sh, since)}
 		}
 		m.before.users++
@@ -80,7 +82,8 @@ func (h *Hub) keepStill(sh *shared, deltas []view.Delta) {
 // copyRows retains and returns the rows that a view had before some deltas.
 func (h *Hub) copyRows(sh *shared, deltas []view.Delta) []view.Delta {
 	rows := appendNegated(appendRows(h.scratch.deltas[:0], sh, 1), deltas)
-	if h.scratch.deltas = rows; len(deltas) > 0 {
+	h.scratch.deltas = rows
+	if len(deltas) > 0 {
 		rows = view.Net(rows)
 	}
 	for _, d := range rows {
@@ -120,7 +123,8 @@ func (h *Hub) stepTo(from *still, to *shared) []view.Delta {
 }
 
 func (h *Hub) releaseStill(s *still) {
-	if s.users--; s.users > 0 {
+	s.users--
+	if s.users > 0 {
 		return
 	}
 	if s.of != nil {

@@ -61,7 +61,8 @@ func (h *Hub) subscribe(g *Group, q Query) {
 	g.queries[q.id] = s
 	h.weights.add(&g.user.weight, q.Weight())
 	h.owe(g.user, q.Weight()/weightPerRead)
-	if h.Stats.Queries++; !s.lost {
+	h.Stats.Queries++
+	if !s.lost {
 		h.bind(s, q.compiled)
 	}
 }
@@ -70,7 +71,8 @@ func (h *Hub) subscribe(g *Group, q Query) {
 func (h *Hub) rebind(s *subscription, q Query) {
 	if g := s.group; q.err != nil {
 		h.unsubscribe(s)
-		if h.turnDown(g, q); s.closed {
+		h.turnDown(g, q)
+		if s.closed {
 			h.forgetDormant(g, s.id)
 		}
 		return
@@ -159,7 +161,8 @@ func (h *Hub) choose(s *subscription) error {
 	facts := s.facts()
 	seat := h.takeSeat(s, compiled, facts)
 	h.leaveSeat(s)
-	if s.compiled, s.seat = nil, seat; seat == nil {
+	s.compiled, s.seat = nil, seat
+	if seat == nil {
 		return h.setContent(s, compiled, facts)
 	}
 	return nil
@@ -246,7 +249,8 @@ func (h *Hub) setWaiting(s *subscription, waiting bool) {
 	h.Stats.Waiting += int64(count(waiting) - count(s.waiting))
 	g.waiting += count(waiting) - count(s.waiting)
 	g.blocked += count(blocking) - count(s.blocking)
-	if s.waiting, s.blocking = waiting, blocking; g.blocked == 0 {
+	s.waiting, s.blocking = waiting, blocking
+	if g.blocked == 0 {
 		g.waitEnds = 0
 	}
 }
@@ -259,7 +263,8 @@ func count(set bool) int {
 }
 
 func (h *Hub) refuse(s *subscription, err error) {
-	if h.unsubscribe(s); !s.group.scouting {
+	h.unsubscribe(s)
+	if !s.group.scouting {
 		h.report(s.group, refusal(s.id, err))
 	}
 }
@@ -311,7 +316,8 @@ func (h *Hub) strip(s *subscription) {
 
 func (h *Hub) unsubscribe(s *subscription) {
 	g := s.group
-	if h.strip(s); g.frozen == nil { // or else its drop may be due before the client can be told of its end
+	h.strip(s)
+	if g.frozen == nil { // or else its drop may be due before the client can be told of its end
 		g.endGrace(s)
 	}
 	delete(g.queries, s.id)
@@ -325,7 +331,8 @@ func (h *Hub) unsubscribe(s *subscription) {
 // report says that a query is complete or refused, in the next patch at the hub's version.
 func (h *Hub) report(g *Group, state protocol.QueryState) {
 	h.touch(g)
-	if g.latest().addState(state); state.State == protocol.Refused {
+	g.latest().addState(state)
+	if state.State == protocol.Refused {
 		h.noteRefusal(state)
 	}
 	if g.waiting > 0 && state.State == protocol.Complete {

@@ -29,7 +29,8 @@ func (h *Hub) lingers(g *Group) bool { return !g.ended && g.era != h.era }
 func (h *Hub) Scout() bool {
 	for len(h.lingering) > 0 && len(h.scouts) < maxScouts && !h.partway {
 		g := h.lingering[0]
-		if h.lingering[0], h.lingering = nil, h.lingering[1:]; !h.lingers(g) || g.mustMove {
+		h.lingering[0], h.lingering = nil, h.lingering[1:]
+		if !h.lingers(g) || g.mustMove {
 			continue
 		}
 		s := &scout{of: g, until: h.now + longestScouting, Group: Group{
@@ -41,7 +42,8 @@ func (h *Hub) Scout() bool {
 			if h.era.compiler.Alike(q.request) {
 				continue
 			}
-			if q.Compile(user); q.err == nil {
+			q.Compile(user)
+			if q.err == nil {
 				h.subscribe(&s.Group, Query{id: q.id, request: q.request, compiled: q.compiled})
 			}
 		}
@@ -86,7 +88,8 @@ func (h *Hub) MoveOn() bool {
 	for _, line := range []*[]*Group{&h.asking, &h.urgent} {
 		for len(*line) > 0 && !h.partway {
 			g := (*line)[0]
-			if (*line)[0], *line = nil, (*line)[1:]; h.lingers(g) {
+			(*line)[0], *line = nil, (*line)[1:]
+			if h.lingers(g) {
 				h.moveOn(g)
 				return true
 			}
@@ -97,7 +100,8 @@ func (h *Hub) MoveOn() bool {
 		return false
 	}
 	s := h.scouts[i]
-	if h.scouts = slices.Delete(h.scouts, i, i+1); h.lingers(s.of) {
+	h.scouts = slices.Delete(h.scouts, i, i+1)
+	if h.lingers(s.of) {
 		h.moveOn(s.of)
 	}
 	h.dismiss(s)
@@ -136,7 +140,8 @@ func (h *Hub) renew(s *subscription, user *query.User) {
 	h.rebind(s, q)
 	// A view that it would keep until it can choose the next may read a table that will not go on.
 	if !s.ended && (s.compiled != nil || s.seat != nil && s.seat.state == unplaced) {
-		if h.dropContent(s); s.compiled != nil {
+		h.dropContent(s)
+		if s.compiled != nil {
 			h.leaveSeat(s)
 		}
 	}

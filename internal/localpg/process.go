@@ -39,7 +39,8 @@ func spawn(cmd *exec.Cmd, logFile string) (*process, error) {
 		defer runtime.UnlockOSThread()
 		defer close(exited)
 		err := cmd.Start()
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			_ = cmd.Wait() // the log says why it stopped
 		}
 	}()

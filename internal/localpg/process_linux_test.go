@@ -32,7 +32,8 @@ func TestKilledParentLeavesNoServerAndNoFolder(t *testing.T) {
 		if err != nil {
 			break
 		}
-		if conn.Close(); time.Now().After(deadline) {
+		conn.Close()
+		if time.Now().After(deadline) {
 			t.Fatal("the server still listens")
 		}
 	}

@@ -154,7 +154,8 @@ func (g *generator) hidingRules() {
 	g.c.Rules = object{}
 	for i, t := range g.c.Tables {
 		a := &author{generator: g, subqueries: 3}
-		if g.c.Rules[t.Name] = a.rule(t, g.c.Tables[:i]); g.personal && g.chance(80) {
+		g.c.Rules[t.Name] = a.rule(t, g.c.Tables[:i])
+		if g.personal && g.chance(80) {
 			g.c.Rules[t.Name] = pick[any](g, a.personalRule(t), object{"or": []any{a.cond(t, 0), isMine}})
 		} else if g.chance(10) {
 			g.c.Rules[t.Name] = true
@@ -244,7 +245,8 @@ func twinOf(c *Case) (twin *Case, differing int) {
 	for i, step := range twin.Steps {
 		for j := 0; j < len(step.Ops) && step.Do == doCommit; j++ {
 			var changes []change
-			if db, changes = m.apply(db, step.Ops[j:j+1]); step.Ops[j].Put != nil {
+			db, changes = m.apply(db, step.Ops[j:j+1])
+			if step.Ops[j].Put != nil {
 				r := changes[len(changes)-1].new
 				puts[r], written, all = &step.Ops[j], append(written, r), append(all, r)
 			}
@@ -341,7 +343,8 @@ func (g *generator) redraw(values object, t *Table, queries []object) {
 		p := t.column(name).palette()
 		for range 4 {
 			if v := pick(g, append([]any{nil}, p.values...)...); !slices.Contains(p.wide, v) {
-				if values[name] = v; strings.Contains(text, ","+string(encode(v))+"]") {
+				values[name] = v
+				if strings.Contains(text, ","+string(encode(v))+"]") {
 					break
 				}
 			}

@@ -10,7 +10,8 @@ func (r *reference) needs(q object, parent *record) (rows []*record) {
 			break
 		}
 		match, evidence := r.judgeRow(q, candidate)
-		if rows = append(rows, evidence...); !match {
+		rows = append(rows, evidence...)
+		if !match {
 			continue
 		}
 		found++

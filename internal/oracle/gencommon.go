@@ -58,7 +58,8 @@ func (a *author) personalize(q object) {
 	if q["where"] != nil && a.chance(30) {
 		terms = append(terms, q["where"])
 	}
-	if q["where"] = (object{"and": terms}); a.chance(50) {
+	q["where"] = (object{"and": terms})
+	if a.chance(50) {
 		q["related"] = object{"x": a.myRows(t, 0)}
 	}
 }

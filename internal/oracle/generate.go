@@ -60,7 +60,8 @@ func newGenerator(seed uint64) *generator {
 		}
 	}
 	for range 1 + g.IntN(5) {
-		if g.addQuery(); g.chance(30) {
+		g.addQuery()
+		if g.chance(30) {
 			g.addTwin()
 		}
 	}
@@ -276,7 +277,8 @@ func (g *generator) action() string {
 }
 
 func (g *generator) add(step Step) {
-	if g.c.Steps = append(g.c.Steps, step); step.Do == doCommit {
+	g.c.Steps = append(g.c.Steps, step)
+	if step.Do == doCommit {
 		g.db, _ = g.model.apply(g.db, step.Ops)
 	}
 }

@@ -124,11 +124,13 @@ func (h *history) checkAnswer(v *version, o *opening, who identity, rows []repli
 	if got := render(rows, h.labelOf); got != want.answer {
 		fail("answer", "at version %d, %s for %s\n got %s\nwant %s", v.number, o.text, who.text, got, want.answer)
 	}
-	if h.counts["answers"]++; want.asked {
+	h.counts["answers"]++
+	if want.asked {
 		return
 	}
 	want.asked, h.asked = true, append(h.asked, want)
-	if h.counts["distinct answers"]++; want.answer != "" {
+	h.counts["distinct answers"]++
+	if want.answer != "" {
 		h.counts["distinct answers with rows"]++
 	}
 	if slices.ContainsFunc(want.needs, func(r *record) bool { return !strings.Contains(want.answer, r.label) }) {

@@ -80,7 +80,8 @@ func (r *liveRun) run(addr string) {
 			r.addClient(addr, claims)
 		}
 		for _, step := range r.Steps {
-			if r.do(step); step.Noise == 0 {
+			r.do(step)
+			if step.Noise == 0 {
 				r.calm()
 			}
 		}
@@ -218,7 +219,8 @@ func (c *liveClient) start() {
 	c.client, err = client.New(c.options)
 	must(err)
 	for i, o := range openings {
-		if c.open(o); i == 0 {
+		c.open(o)
+		if i == 0 {
 			_, err := c.queries[0].Complete(c.ctx)
 			must(err)
 		}
@@ -250,7 +252,8 @@ func (c *liveClient) observer() client.Observer {
 			if patch != nil {
 				c.locked(func() { c.check(patch, s) })
 			}
-			if patch = nil; len(c.checked) == 0 {
+			patch = nil
+			if len(c.checked) == 0 {
 				c.checked <- struct{}{}
 			}
 		},
@@ -271,7 +274,8 @@ func (c *liveClient) check(p *protocol.Patch, s *client.Snapshot) {
 	}
 	for table, cells := range p.Puts.All() {
 		t := c.tableIDs[table]
-		if c.rows[replica.Item{Table: table, Key: string(t.AppendKey(nil, cells))}] = cells; t.Name == c.clock().Name {
+		c.rows[replica.Item{Table: table, Key: string(t.AppendKey(nil, cells))}] = cells
+		if t.Name == c.clock().Name {
 			c.commits = int(row.Row(cells).Cell(1).Int())
 		}
 	}
@@ -287,7 +291,8 @@ func (c *liveClient) check(p *protocol.Patch, s *client.Snapshot) {
 	v := c.versions[c.commits]
 	c.applied(p)
 	c.checkRows(v, held)
-	if c.results = s.Results; s.Pending == 0 {
+	c.results = s.Results
+	if s.Pending == 0 {
 		c.checkAnswers(v, slices.Collect(maps.Keys(s.Results)))
 	}
 }

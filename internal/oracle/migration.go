@@ -112,7 +112,8 @@ func (e *era) build(number uint32) *row.Schema {
 			s.Tables[id], s.Lacks[t.Name] = row.Vacancy(), row.Absence{Reason: "it is hidden", Passing: true}
 			s.Tables[id].ID = t.ID
 		}
-		if t.Lacks = nil; l.extra != extraName {
+		t.Lacks = nil
+		if l.extra != extraName {
 			t.Lacks = map[string]row.Absence{extraName: {Reason: "it is gone"}}
 		}
 	}
@@ -248,7 +249,8 @@ func (g *generator) migrations() {
 	for range pick(g, 1, 2, 4, 8) {
 		m := &Migration{Table: pick(g, g.c.Tables...).Name, After: pick(g, 0, 0, 1, 3)}
 		m.Does = pick(g, addColumn, dropColumn, dropColumn, renameColumn, setRule, setRule, tieRule, retireIndex, hideTable)
-		if g.rules(); m.Does == setRule {
+		g.rules()
+		if m.Does == setRule {
 			m.Rule = g.c.Rules[m.Table]
 		}
 		for range pick(g, 1, 2) { // the second time undoes some

@@ -36,7 +36,8 @@ func TestRecipesChangeNoForm(t *testing.T) {
 			}
 		}
 	}
-	if t.Logf("%d requests had a recipe", followed); followed < 40*int(seeds) {
+	t.Logf("%d requests had a recipe", followed)
+	if followed < 40*int(seeds) {
 		t.Error("that is too few")
 	}
 }

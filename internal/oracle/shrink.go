@@ -16,7 +16,8 @@ func Shrink(c *Case, fails func(*Case) bool) *Case {
 	for skip, progress := 0, false; ; {
 		tried, found := 0, false
 		for candidate := range smaller(tree) {
-			if tried++; tried <= skip {
+			tried++
+			if tried <= skip {
 				continue
 			}
 			next, err := ParseCase(encode(candidate))
@@ -87,12 +88,14 @@ func smallerObjects(o object, yield func(any) bool) {
 	}
 	for _, name := range order {
 		next := maps.Clone(o)
-		if delete(next, name); !yield(next) {
+		delete(next, name)
+		if !yield(next) {
 			return
 		}
 		for cut := range smaller(o[name]) {
 			next := maps.Clone(o)
-			if next[name] = cut; !yield(next) {
+			next[name] = cut
+			if !yield(next) {
 				return
 			}
 		}

@@ -59,7 +59,8 @@ func (c *simClient) act() {
 		c.disk = c.core.Save()
 	}
 	if e.Hangup != nil {
-		if c.socket.cut = true; !errors.Is(e.Hangup, io.EOF) {
+		c.socket.cut = true
+		if !errors.Is(e.Hangup, io.EOF) {
 			fail(fmt.Sprintf("hangup: %.24s", e.Hangup), "client %d: %v", c.number, e.Hangup)
 		}
 	}
@@ -124,13 +125,15 @@ func (c *simClient) checkPatch(p *protocol.Patch, outcomes []core.Outcome) {
 	}
 	v := c.at(p.Version)
 	for _, outcome := range outcomes {
-		if c.settled++; outcome.ID != c.settled || (outcome.Err != nil) != (c.writes[outcome.ID-1].Do == doReject) {
+		c.settled++
+		if outcome.ID != c.settled || (outcome.Err != nil) != (c.writes[outcome.ID-1].Do == doReject) {
 			fail("write", "client %d: write %d was settled as %+v", c.number, c.settled, outcome)
 		}
 		c.counts["writes"]++
 	}
 	c.applied(p)
-	if c.schema = c.announced; !c.migrates && (!p.First || c.socket.loaded <= p.FromVersion) {
+	c.schema = c.announced
+	if !c.migrates && (!p.First || c.socket.loaded <= p.FromVersion) {
 		c.checkPuts(p, v)
 	}
 	c.checkVersion(v)
@@ -144,7 +147,8 @@ func (c *simClient) checkVersion(v *version) {
 	for item, cells := range c.core.Confirmed() {
 		t := c.engine.Tables[item.Table]
 		name := label(t, withoutExtra(t, cells))
-		if held = append(held, name); c.migrates {
+		held = append(held, name)
+		if c.migrates {
 			if i := slices.IndexFunc(v.db[t.Name], func(r *record) bool { return r.label == name }); i >= 0 {
 				c.checkExtra(v, item.Table, cells, v.db[t.Name][i])
 			}

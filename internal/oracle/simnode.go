@@ -83,7 +83,8 @@ func (n *simNode) crash(from *version) {
 	lost := slices.DeleteFunc(slices.Clone(n.sockets), func(s *socket) bool { return s.node != n })
 	n.start(from)
 	for _, s := range lost {
-		if s.group = nil; !s.cut {
+		s.group = nil
+		if !s.cut {
 			s.client.reconnect(n.nodes[n.rand.IntN(len(n.nodes))])
 		}
 		s.end()
@@ -112,7 +113,8 @@ func (n *simNode) queue(v *version) {
 	piece := row.Transaction{Version: v.number}
 	split, toast := n.rand.IntN(6) == 0, n.noisy()
 	for _, op := range n.engineOps(v, toast) {
-		if piece.Ops = append(piece.Ops, op); split && n.noisy() {
+		piece.Ops = append(piece.Ops, op)
+		if split && n.noisy() {
 			piece.More = true
 			n.log, piece = append(n.log, piece), row.Transaction{Version: v.number}
 			n.counts["pieces"]++
@@ -145,7 +147,8 @@ func (n *simNode) tick(most int) bool {
 	n.log = slices.Concat(rest, n.log[count:])
 	n.world.log("node %d: tick to %d, more %v", n.number, tick.Version, tick.More)
 	n.advance(tick)
-	if n.counts["ticks"]++; count > 3 {
+	n.counts["ticks"]++
+	if count > 3 {
 		n.counts["ticks of over three commits or pieces"]++
 	}
 	if len(n.openings) > 0 {

@@ -41,7 +41,8 @@ func (n *simNode) adopted() *row.Schema { return n.hub.Compiler().Schema() }
 // advance takes over a tick.
 func (n *simNode) advance(t store.Tick) {
 	n.schema = cmp.Or(t.Schema, n.schema)
-	if must(n.hub.Advance(t)); !t.More && n.adopted() != n.schema {
+	must(n.hub.Advance(t))
+	if !t.More && n.adopted() != n.schema {
 		n.hub.Adopt(n.newCompiler())
 	}
 }
@@ -81,7 +82,8 @@ func (s *socket) takeUpSchema() *row.Schema {
 			delete(s.sent, item)
 		}
 	}
-	if s.schemaID = s.announced; s.group != nil && s.node.hub.CompilerOf(s.group) != s.node.hub.Compiler() {
+	s.schemaID = s.announced
+	if s.group != nil && s.node.hub.CompilerOf(s.group) != s.node.hub.Compiler() {
 		s.counts["patches under a former schema"]++
 	}
 	return now

@@ -198,11 +198,13 @@ func (s *socket) join(held keys, source string) {
 		Settled: s.hello.Settled, Queries: s.compile(s.hello.Queries),
 		Socket: s, Record: s.takeRecord, Loaded: func() {}, Schema: s.hello.Schema, Announced: s.announced,
 	}
-	if s.sent = (keys{}); held != nil {
+	s.sent = (keys{})
+	if held != nil {
 		list, _ := held.items()
 		a.Held, a.Churn, s.sent = group.NewKeySet(list), len(held)%2, held
 	}
-	if s.counts[source]++; a.Position.Version > s.node.store.Version() {
+	s.counts[source]++
+	if a.Position.Version > s.node.store.Version() {
 		s.counts["resumes on a node that is behind"]++
 	}
 	var err error

@@ -36,14 +36,16 @@ func (w *witness) sent(message protocol.Message) {
 
 func (w *witness) applied(p *protocol.Patch) {
 	h := w.history
-	if h.counts["patches"]++; p.First {
+	h.counts["patches"]++
+	if p.First {
 		clear(w.synced)
 	}
 	if p.First || p.Claims {
 		w.who = w.offered
 	}
 	for _, state := range p.Queries {
-		if delete(w.synced, state.ID); state.State == protocol.Complete {
+		delete(w.synced, state.ID)
+		if state.State == protocol.Complete {
 			w.synced[state.ID] = w.openings[state.ID]
 		}
 		h.counts[[...]string{"", "queries completed", "queries refused", "queries dropped"}[state.State]]++
@@ -72,7 +74,8 @@ func (w *witness) checkRows(v *version, held []string) {
 		defer delete(needed, name)
 		return needed[name] != nil
 	})
-	if w.history.counts["replicas"]++; len(needed)+len(extra) == 0 {
+	w.history.counts["replicas"]++
+	if len(needed)+len(extra) == 0 {
 		return
 	}
 	kind, queries := "extra rows", ""

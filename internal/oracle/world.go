@@ -92,13 +92,15 @@ func Run(c *Case, dir string, trace io.Writer) (report *Report, failure *Failure
 	for _, step := range c.Steps {
 		w.rand = rand.New(rand.NewPCG(uint64(step.Noise), 0))
 		w.log("step %s", encode(step))
-		if w.do(step); step.Noise == 0 {
+		w.do(step)
+		if step.Noise == 0 {
 			w.calm()
 		} else {
 			w.stir()
 		}
 	}
-	if w.calm(); w.lingers {
+	w.calm()
+	if w.lingers {
 		w.lingers = false
 		w.calm()
 	}
@@ -153,7 +155,8 @@ func (w *world) happened() {
 			continue
 		}
 		w.log("crash %s", encode(crash))
-		if w.counts["crashes within a step"]++; crash.Victim%2 == 0 {
+		w.counts["crashes within a step"]++
+		if crash.Victim%2 == 0 {
 			w.crashNode(crash.Victim/2, crash.Back)
 		} else {
 			w.clients[crash.Victim/2%len(w.clients)].reload(w.nodes[crash.Back%len(w.nodes)])
@@ -163,7 +166,8 @@ func (w *world) happened() {
 
 func (w *world) commit(step Step, settles *row.Op) *version {
 	v := w.add(step.Ops)
-	if v.settles, v.migration = settles, step.Migration; v.migration != nil {
+	v.settles, v.migration = settles, step.Migration
+	if v.migration != nil {
 		v.era = v.next(v.migration, v.number)
 	}
 	for _, n := range w.nodes {
@@ -202,7 +206,8 @@ func (w *world) stir() {
 		case len(w.sockets) > 0:
 			w.stirSocket(w.sockets[w.rand.IntN(len(w.sockets))])
 		}
-		if w.happened(); w.noisy() {
+		w.happened()
+		if w.noisy() {
 			n.flush()
 			w.happened()
 		}
@@ -240,7 +245,8 @@ func (w *world) calm() {
 		}
 		away := func(c *simClient) bool { return !c.core.Status().Live }
 		pacing := func(n *simNode) bool { return n.hub.Stats.Waiting > 0 }
-		if still++; w.work(w.happened) || slices.ContainsFunc(w.clients, away) || slices.ContainsFunc(w.nodes, pacing) {
+		still++
+		if w.work(w.happened) || slices.ContainsFunc(w.clients, away) || slices.ContainsFunc(w.nodes, pacing) {
 			still = 0
 		}
 		w.pass(step)
@@ -266,7 +272,8 @@ func (w *world) work(happened func()) (worked bool) {
 	}
 	for _, n := range w.nodes {
 		for steps := 0; n.tick(1) || n.usher() || n.beginOpening() || n.finishOpenings(1); steps++ {
-			if worked = true; steps == endless {
+			worked = true
+			if steps == endless {
 				fail("stuck", "node %d never runs out of work", n.number)
 			}
 			happened()

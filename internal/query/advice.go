@@ -32,7 +32,8 @@ func (o *Operator) Ideal() (columns []row.Sort) {
 		}
 		return nil
 	}
-	if columns = slices.Concat(columns, o.Equalities(), first(In)); !o.anyOrder() && !o.Witness {
+	columns = slices.Concat(columns, o.Equalities(), first(In))
+	if !o.anyOrder() && !o.Witness {
 		return append(columns, o.Sorting()...)
 	}
 	return append(columns, first(Less, LessEqual, Greater, GreaterEqual)...)
@@ -62,7 +63,8 @@ func Untied(t *row.Table, order []row.Sort) []row.Sort {
 func (o *Operator) Advice() string {
 	var names []string
 	for i, s := range Missing(o.Table, o.Ideal()) {
-		if names = append(names, o.Table.Columns[s.Column].Name); s.Desc {
+		names = append(names, o.Table.Columns[s.Column].Name)
+		if s.Desc {
 			names[i] += " DESC"
 		}
 	}

@@ -132,7 +132,8 @@ func (b *binder) membership(t *condTemplate) *Cond {
 	slices.SortFunc(values, columnType.Compare)
 	values = slices.CompactFunc(values, columnType.Equal)
 	if n := len(values); n > 0 && values[n-1] == nil {
-		if values = values[:n-1]; t.op == NotIn {
+		values = values[:n-1]
+		if t.op == NotIn {
 			return never // nothing is known to differ from NULL
 		}
 	}

@@ -29,7 +29,8 @@ func (r *Rules) privacy(t *row.Table, readByRule bool) privacy {
 	}
 	rule := r.read[t.ID]
 	v := privacy{ruled: make([]bool, len(t.Columns)), local: !rule.hasSubquery(), rules: r}
-	if rule.markColumns(t, t, v.ruled); rule != nil && rule.op == True {
+	rule.markColumns(t, t, v.ruled)
+	if rule != nil && rule.op == True {
 		return v
 	}
 	for _, ruled := range v.ruled {

@@ -30,7 +30,8 @@ func (f Form) Fact(results iter.Seq[row.Row]) Fact {
 	var cells []row.Cell
 	n := 0
 	for r := range results {
-		if n++; f.gathers < 0 || n == f.Plan.Roots[0].Limit {
+		n++
+		if f.gathers < 0 || n == f.Plan.Roots[0].Limit {
 			return holds
 		}
 		if c := r.Cell(f.gathers); c != nil {

@@ -122,7 +122,8 @@ func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, 
 	if err != nil {
 		return nil, err
 	}
-	if p.subqueries++; p.subqueries > MaxSubqueries+1 {
+	p.subqueries++
+	if p.subqueries > MaxSubqueries+1 {
 		return nil, fmt.Errorf("%w: over %d subqueries", ErrShape, MaxSubqueries)
 	}
 	name, _ := fields["from"].(string)

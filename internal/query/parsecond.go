@@ -54,7 +54,8 @@ func choose(negated bool, plain, negation Op) Op {
 }
 
 func (p *parser) cond(tree any, t *row.Table, negated bool, depth int) (*condTemplate, error) {
-	if p.tests++; p.tests > MaxTests || depth > MaxDepth {
+	p.tests++
+	if p.tests > MaxTests || depth > MaxDepth {
 		return nil, fmt.Errorf("%w: over %d conditions, or nested over %d deep", ErrShape, MaxTests, MaxDepth)
 	}
 	switch tree := tree.(type) {
@@ -134,7 +135,8 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 	}
 	if !slices.ContainsFunc(c.operands, func(v operand) bool { return v.source != fromLiteral }) {
 		var b binder
-		if c.fixed = b.cond(c); len(c.operands) > maxLiterals {
+		c.fixed = b.cond(c)
+		if len(c.operands) > maxLiterals {
 			c.operands = nil // they are most of what a long list would keep, and no recipe can have so many
 		}
 		return c, b.err

@@ -232,7 +232,8 @@ func (o *Operator) scan(index *row.Index, terms []Term) *Path {
 		if i < 0 || terms[i].From == FromList && list >= 0 {
 			break
 		}
-		if depth++; terms[i].From == FromList {
+		depth++
+		if terms[i].From == FromList {
 			list = s.Column
 		}
 	}
@@ -255,7 +256,8 @@ func (o *Operator) scan(index *row.Index, terms []Term) *Path {
 			p.Upper = c
 		}
 	}
-	if p.fitOrder(o.Order, rest); o.anyOrder() {
+	p.fitOrder(o.Order, rest)
+	if o.anyOrder() {
 		p.follows = 0
 	}
 	return p

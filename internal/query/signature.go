@@ -165,7 +165,8 @@ func (in *inputs) appendSignature(dst []byte, v *values) []byte {
 	all := make([]value, 0, maxValues)
 	for i, variable := range in.variables {
 		for _, c := range v.of(i) {
-			if dst = append(dst, bit(c == nil)); c == nil {
+			dst = append(dst, bit(c == nil))
+			if c == nil {
 				continue
 			}
 			next := value{variable.of, c}

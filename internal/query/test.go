@@ -121,7 +121,8 @@ func like(text, pattern []byte, fold bool, steps *int) bool {
 		if retryPattern != nil && len(pattern) == len(retryPattern) {
 			rest := skipTo(text, pattern, fold)
 			text, *steps = rest, *steps-(len(text)-len(rest))/skipsPerStep
-			if retryText = text; len(text) == 0 {
+			retryText = text
+			if len(text) == 0 {
 				break
 			}
 		}

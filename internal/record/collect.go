@@ -57,7 +57,8 @@ func (s *Store) collect(ctx context.Context, retention time.Duration, most int64
 			if err := s.pool.QueryRow(ctx, sizeSQL).Scan(&size); err != nil {
 				return err
 			}
-			if s.full.Store(size > most); size > most {
+			s.full.Store(size > most)
+			if size > most {
 				return s.empty(ctx, size)
 			} else if size == 0 {
 				return nil

@@ -41,7 +41,8 @@ func (s *sorter) sort(r *group.Record) {
 	counts := r.Counts
 	for table, key := range r.Keys.All() {
 		k := heldKey{tail: uint32(len(s.tails)), count: counts[0]}
-		if counts = counts[1:]; len(key) >= headBytes {
+		counts = counts[1:]
+		if len(key) >= headBytes {
 			k.head, s.tails = binary.BigEndian.Uint64(key), append(s.tails, key[headBytes:]...)
 		} else {
 			for _, b := range key {

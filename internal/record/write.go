@@ -49,7 +49,8 @@ func (s *Store) writeBehind(ctx context.Context) {
 			s.flush(ctx)
 			return
 		}
-		if gap = writeGap; !s.flush(ctx) {
+		gap = writeGap
+		if !s.flush(ctx) {
 			gap = retryGap
 		}
 	}

@@ -33,7 +33,8 @@ func (t *Type) Text(c Cell) string {
 		var bounds []byte
 		dims, _ := c.Array()
 		for i, d := range dims {
-			if bounds = fmt.Appendf(bounds, "[%d:%d]", d.Lower, d.Lower+d.Length-1); i == len(dims)-1 {
+			bounds = fmt.Appendf(bounds, "[%d:%d]", d.Lower, d.Lower+d.Length-1)
+			if i == len(dims)-1 {
 				bounds = append(bounds, '=')
 			}
 		}

@@ -47,7 +47,8 @@ func (s *Schema) Inherit(old *Schema) {
 		if id >= len(old.Tables) || was[t.Name].Secret != now[t.Name].Secret || !t.same(old.Tables[id]) {
 			continue
 		}
-		if s.Tables[id] = old.Tables[id]; s.byName[t.Name] == t {
+		s.Tables[id] = old.Tables[id]
+		if s.byName[t.Name] == t {
 			s.byName[t.Name] = old.Tables[id]
 		}
 	}

@@ -109,7 +109,8 @@ func (t *Type) appendAscending(dst []byte, c Cell) []byte {
 	case Bytes:
 		dst = append(dst, tagValue)
 		for _, b := range c {
-			if dst = append(dst, b); b == 0 {
+			dst = append(dst, b)
+			if b == 0 {
 				dst = append(dst, 1)
 			}
 		}

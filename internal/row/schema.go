@@ -143,7 +143,8 @@ func (s *Schema) complete() {
 	s.byName = make(map[string]*Table, len(s.Tables))
 	for id, t := range s.Tables {
 		t.ID = uint32(id)
-		if t.Complete(); id != LedgerTable && !t.Hidden {
+		t.Complete()
+		if id != LedgerTable && !t.Hidden {
 			s.byName[t.Name] = t
 		}
 	}
@@ -164,7 +165,8 @@ func (t *Table) Complete() {
 		covers := func(had *Index) bool {
 			return had.Same(x) || had.Only == nil && !had.Retired && !x.Retired && slices.Equal(had.Order, x.Order)
 		}
-		if x.Number = len(t.Indexes); !slices.ContainsFunc(t.Indexes, covers) {
+		x.Number = len(t.Indexes)
+		if !slices.ContainsFunc(t.Indexes, covers) {
 			t.Indexes = append(t.Indexes, x)
 		}
 	}
@@ -180,7 +182,8 @@ func ParseSchema(text []byte) (*Schema, error) {
 		return nil, fmt.Errorf("schema: %w", err)
 	}
 	given := s.Tables
-	if s.Tables = nil; len(given) == 0 || given[0] != nil && given[0].ID != LedgerTable {
+	s.Tables = nil
+	if len(given) == 0 || given[0] != nil && given[0].ID != LedgerTable {
 		s.Tables = append(s.Tables, Ledger())
 	}
 	for _, t := range given {
@@ -224,7 +227,8 @@ func (s *Schema) Public() (text json.RawMessage, id string) {
 	}
 	text = public.Text()
 	sum := sha256.Sum256(text)
-	if id = hex.EncodeToString(sum[:8]); latest > 0 {
+	id = hex.EncodeToString(sum[:8])
+	if latest > 0 {
 		id = fmt.Sprint(latest, "-", id)
 	}
 	return text, id

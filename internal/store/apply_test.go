@@ -221,7 +221,8 @@ func TestAVolatileReaderSpoilsItsRows(t *testing.T) {
 		r := snapshot.Reader()
 		got, _ := r.Get(table, table.AppendKeySortKey(nil, plainKey(1)))
 		right := string(got.Row) == string(plainRow(1, 1, "body"))
-		if must(t, r.Close()); !right || got.Row[0] != 0 {
+		must(t, r.Close())
+		if !right || got.Row[0] != 0 {
 			t.Fatalf("right before Close: %v; after it: %x", right, got.Row)
 		}
 	}

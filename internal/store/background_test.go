@@ -44,7 +44,8 @@ func TestReadersAndCheckpointsRunBesideTicks(t *testing.T) {
 			others.Wait()
 			restored := reopened(t, t.TempDir())
 			must(t, restored.Restore(&checkpoint, acceptAny))
-			if w.version, w.rows = restored.Version(), history[restored.Version()]; w.version < 111 {
+			w.version, w.rows = restored.Version(), history[restored.Version()]
+			if w.version < 111 {
 				t.Fatalf("the checkpoint is of version %d, from before it was asked for", w.version)
 			}
 			w.checkStore(t, restored)
@@ -86,11 +87,13 @@ func TestRunsStayFewAndDeadRowsGiveTheirSpaceBack(t *testing.T) {
 	for id := range rows * 9 / 10 {
 		commit(t, s, remove(id))
 	}
-	if settle(t, s); s.Stats()["copy_bytes"] > full["copy_bytes"]/5 {
+	settle(t, s)
+	if s.Stats()["copy_bytes"] > full["copy_bytes"]/5 {
 		t.Fatalf("a tenth of the rows take %d bytes of %d", s.Stats()["copy_bytes"], full["copy_bytes"])
 	}
 	commit(t, s, row.Op{Kind: row.Truncate, Table: plainTable})
-	if settle(t, s); len(runFiles(t, dir)) > 0 {
+	settle(t, s)
+	if len(runFiles(t, dir)) > 0 {
 		t.Fatalf("a truncated table keeps %v", runFiles(t, dir))
 	}
 }
@@ -103,7 +106,8 @@ func TestTicksGoOnWhileTheDiskIsStuck(t *testing.T) {
 	w.advance(t, s, 300)
 	w.checkStore(t, s)
 	stats := s.Stats()
-	if s.engine.files.Unlock(); stats["copy_flushes"] > 0 || stats["copy_waits"] > 0 {
+	s.engine.files.Unlock()
+	if stats["copy_flushes"] > 0 || stats["copy_waits"] > 0 {
 		t.Fatal(stats)
 	}
 }

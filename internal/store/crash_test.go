@@ -42,7 +42,8 @@ func writeUntilKilled(t *testing.T) {
 	s, err := open(*childDir, newWorld(rand.Uint64()).tuning())
 	must(t, err)
 	w := newWorld(*seed)
-	if fmt.Println(0); s.State() == Empty {
+	fmt.Println(0)
+	if s.State() == Empty {
 		w.load(t, s, crashRows)
 	} else {
 		w = worldAt(t, *seed, s.Version())
@@ -82,7 +83,8 @@ func killAfter(t *testing.T, cmd *exec.Cmd, lines int) (promised uint64) {
 			must(t, cmd.Process.Kill())
 		}
 	}
-	if cmd.Wait(); cmd.ProcessState.Exited() {
+	cmd.Wait()
+	if cmd.ProcessState.Exited() {
 		t.Fatal("the child ended by itself")
 	}
 	return promised

@@ -139,7 +139,8 @@ func (e *engine) publish(l *layout, tick uint64) {
 	e.current = next
 	e.currentMu.Unlock()
 	e.living = append(e.living, next)
-	if e.watching = append(e.watching, next); previous != nil {
+	e.watching = append(e.watching, next)
+	if previous != nil {
 		previous.Release()
 	}
 }
@@ -216,7 +217,8 @@ func (e *engine) apply(transactions []row.Transaction) (Tick, error) {
 		return Tick{}, err
 	}
 	for _, t := range transactions {
-		if e.inside = t.More; !t.More {
+		e.inside = t.More
+		if !t.More {
 			e.version.Store(t.Version)
 		}
 	}
@@ -275,7 +277,8 @@ func (e *engine) write(truncated []*row.Table, edits []Change) {
 	}
 	l.active.Settle()
 	e.reaper.Settle()
-	if e.publish(l, tick); tick%e.forgetEvery == 0 {
+	e.publish(l, tick)
+	if tick%e.forgetEvery == 0 {
 		e.forget()
 	}
 }

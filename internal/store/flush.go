@@ -63,7 +63,8 @@ func (e *engine) sync() error {
 		}
 	}
 	if f := e.flush; f != nil { // ours, or one that a tick began meanwhile
-		if e.awaitFlush(); !f.whole {
+		e.awaitFlush()
+		if !f.whole {
 			return cmp.Or(e.failed(), errInside)
 		}
 	}

@@ -73,11 +73,13 @@ func (f *Former) Translate(t Tick, before Snapshot) (_ Tick, narrowed bool, err 
 		}
 		cast, fits, failure := former.cast(changes)
 		// The new rows of a truncated table are not among the changes, where a misfit would show.
-		if err = cmp.Or(err, failure); !fits || slices.Contains(t.Truncated, f.latest.Tables[former.table.ID]) {
+		err = cmp.Or(err, failure)
+		if !fits || slices.Contains(t.Truncated, f.latest.Tables[former.table.ID]) {
 			former.left, narrowed = nil, true
 			continue
 		}
-		if t.Changes = append(t.Changes, cast...); former.last != nil {
+		t.Changes = append(t.Changes, cast...)
+		if former.last != nil {
 			former.last.Retain()
 			losses = append(losses, former.loss)
 		}
@@ -117,7 +119,8 @@ func (l *loss) lose(columns []int, before Snapshot) {
 	if patched, ok := before.(*patchedSnapshot); ok {
 		before = patched.now
 	}
-	if before.Retain(); l.last != nil {
+	before.Retain()
+	if l.last != nil {
 		before = &patchedSnapshot{before, []loss{*l}} // which takes over the hold of the last
 	}
 	l.columns, l.last = columns, before
@@ -138,7 +141,8 @@ func (t *formerTable) cast(changes []Change) (out []Change, fits bool, err error
 		}
 		cast := t.table.From(c.Table)
 		c.Table, c.Old.Row, c.New.Row = t.table, patch.row(cast.Row(c.Old.Row)), patch.row(cast.Row(c.New.Row))
-		if out = append(out, c); !t.left.Fits(c.New.Row) {
+		out = append(out, c)
+		if !t.left.Fits(c.New.Row) {
 			return nil, false, nil
 		}
 	}
@@ -164,8 +168,10 @@ func (p *patcher) row(r row.Row) row.Row {
 	patched := make(row.Row, 0, len(r)+len(was.Row))
 	for column := range p.table.Columns {
 		var cell row.Cell
-		if cell, r = r.Next(); slices.Contains(p.columns, column) {
-			if cell = nil; had {
+		cell, r = r.Next()
+		if slices.Contains(p.columns, column) {
+			cell = nil
+			if had {
 				cell = was.Row.Cell(column)
 			}
 		}

@@ -49,7 +49,8 @@ func TestEachLostColumnAddsOnlyOneSnapshotToHold(t *testing.T) {
 	}
 	snapshot.Release()
 	snapshot.Release()
-	if former.Close(); holds != 0 {
+	former.Close()
+	if holds != 0 {
 		t.Errorf("%d holds are left", holds)
 	}
 }

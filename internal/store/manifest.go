@@ -77,7 +77,8 @@ func decodeManifest(b []byte, schema *row.Schema) (m manifest, err error) {
 		return manifest{}, damaged("its manifest is not of this release's format")
 	}
 	end := head + int(binary.LittleEndian.Uint32(b[8:]))
-	if m = (manifest{version: binary.LittleEndian.Uint64(b), schema: schema}); schema == nil {
+	m = (manifest{version: binary.LittleEndian.Uint64(b), schema: schema})
+	if schema == nil {
 		if m.schema, err = row.ParseSchema(b[head:end]); err != nil {
 			return manifest{}, damaged("its manifest: %v", err)
 		}
@@ -90,7 +91,8 @@ func decodeManifest(b []byte, schema *row.Schema) (m manifest, err error) {
 			return manifest{}, damaged("its manifest is malformed")
 		}
 		r := manifestRun{h, m.schema.Tables[h.Table], b[n:][:h.Marks]}
-		if b = b[n:][h.Marks:]; h.Older > 0 {
+		b = b[n:][h.Marks:]
+		if h.Older > 0 {
 			if r.table, err = row.ParseTable(b[:h.Older]); err != nil || m.schema.Heir(r.table) == nil {
 				return manifest{}, damaged("its manifest is malformed")
 			}

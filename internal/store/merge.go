@@ -142,12 +142,14 @@ func (e *engine) pacer(ctx context.Context, input *runFile, reserve int64) func(
 	const slice = 2 * time.Millisecond
 	rested := time.Now()
 	return func() error {
-		if runtime.Gosched(); time.Since(rested) < slice {
+		runtime.Gosched()
+		if time.Since(rested) < slice {
 			return ctx.Err()
 		}
 		s := e.snapshot()
 		t := s.layout.holding(input.Run)
-		if s.Release(); t == nil || len(t.runs) < crowded {
+		s.Release()
+		if t == nil || len(t.runs) < crowded {
 			time.Sleep(2 * slice)
 		}
 		rested = time.Now()

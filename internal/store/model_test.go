@@ -252,7 +252,8 @@ func (w *world) compareScans(r Reader, x *row.Index, rows map[string]Stored) err
 		}
 		cursor.Close()
 		near := w.row(x.Table)
-		if low = w.bound(x, near); w.IntN(3) == 0 {
+		low = w.bound(x, near)
+		if w.IntN(3) == 0 {
 			near = w.row(x.Table)
 		}
 		high = w.bound(x, near)
@@ -291,7 +292,8 @@ func follow(t *testing.T, replica model, tick Tick) {
 			t.Fatalf("version %d has a wrong change of %s %.40x", tick.Version, c.Table.Name, key)
 		}
 		seen[c.Table.Name+key] = true
-		if rows[key] = c.New; c.New.Row == nil {
+		rows[key] = c.New
+		if c.New.Row == nil {
 			delete(rows, key)
 		}
 	}

@@ -44,7 +44,8 @@ func (n *netter) net(before *reader, version uint64, transactions []row.Transact
 		// A piece may not know where its commit ends. No version lies between, so any stamp past the last will do.
 		stamp := max(t.Version, version+1)
 		for i := range t.Ops {
-			if scouted--; scouted <= 0 {
+			scouted--
+			if scouted <= 0 {
 				scouted = n.scout.look(before.snapshot.layout, transactions[number:], i)
 			}
 			if err := n.add(&t.Ops[i], stamp); err != nil {

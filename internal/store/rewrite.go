@@ -77,7 +77,8 @@ func (e *engine) rewrite(ctx context.Context, input *runFile, t *row.Table, tick
 	spec, id := e.newRun(t, func() error {
 		now := e.snapshot()
 		heir := now.layout.schema.Heir(t)
-		if now.Release(); heir == nil || !heir.From(t).Idle {
+		now.Release()
+		if heir == nil || !heir.From(t).Idle {
 			return errOvertaken
 		}
 		return pace()

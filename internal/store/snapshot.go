@@ -103,7 +103,8 @@ func (l *layout) complete() {
 		for _, r := range slices.Backward(t.runs) {
 			t.all = append(t.all, r.Run)
 		}
-		if t.all = append(t.all, t.active); t.frozen != nil {
+		t.all = append(t.all, t.active)
+		if t.frozen != nil {
 			t.all = append(t.all, t.frozen)
 		}
 		if t.direct = l.schema.Tables[i]; slices.ContainsFunc(t.all, outdated(t.direct)) {
@@ -114,7 +115,8 @@ func (l *layout) complete() {
 }
 
 func (l *layout) each(f func(*holders)) {
-	if f(&l.active.holders); l.frozen != nil {
+	f(&l.active.holders)
+	if l.frozen != nil {
 		f(&l.frozen.holders)
 	}
 	for _, t := range l.tables {

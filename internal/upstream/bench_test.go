@@ -81,7 +81,8 @@ func BenchmarkTail(b *testing.B) {
 			var waits []time.Duration
 			for began := time.Now(); len(waits) < perSecond*seconds; {
 				tx, err := f.tail.Next(f.ctx)
-				if f.must(err); len(tx.Ops) > 0 {
+				f.must(err)
+				if len(tx.Ops) > 0 {
 					waits = append(waits, time.Since(tx.Time))
 					b.ReportMetric(float64(len(waits))/time.Since(began).Seconds(), "commits/s")
 				}

@@ -128,7 +128,8 @@ func (f *fixture) checkValues(conn *pgx.Conn, table *row.Table, cells map[int64]
 	var ids []int64
 	var texts []*string
 	for id, cell := range cells {
-		if ids, texts = append(ids, id), append(texts, nil); cell != nil {
+		ids, texts = append(ids, id), append(texts, nil)
+		if cell != nil {
 			texts[len(texts)-1] = new(table.Type(1).Text(cell))
 		}
 	}

@@ -43,7 +43,8 @@ func TestCopyIsAtExactlyItsVersionUnderWrites(t *testing.T) {
 	}
 	stop.Store(true)
 	writers.Wait()
-	if f.verify(); applied == 0 {
+	f.verify()
+	if applied == 0 {
 		t.Fatal("no write overlapped a copy")
 	}
 }
@@ -58,7 +59,8 @@ func TestCopySplitsATableAmongWorkers(t *testing.T) {
 	var reports []Progress
 	_, err := f.db.Copy(f.ctx, f.tail.Epoch().ID, CopyOptions{Workers: 2,
 		Sink: func(worker int, _ *row.Table, _ row.Row) error {
-			if rows[worker]++; rows[worker] == 1 {
+			rows[worker]++
+			if rows[worker] == 1 {
 				both.Done()
 				both.Wait()
 			}
@@ -131,7 +133,8 @@ func TestCopyOutlastsTheRenamingOfAnUnusedLabel(t *testing.T) {
 		f.must(err)
 		labels := func() string { return fmt.Sprint(f.schema.Table("m").Type(3).Labels) }
 		copied := labels()
-		if f.verify(); copied != "[sad glad]" || labels() != "[sad happy]" {
+		f.verify()
+		if copied != "[sad glad]" || labels() != "[sad happy]" {
 			f.Fatalf("the copy had the labels %s, and now they are %s", copied, labels())
 		}
 	})

@@ -190,7 +190,8 @@ func (d *decoder) makeOp(t *target, kind byte, hasOld bool) (err error) {
 	if kind == 'D' {
 		return nil
 	}
-	if op.Kind = row.Update; kind == 'I' {
+	op.Kind = row.Update
+	if kind == 'I' {
 		op.Kind = row.Insert
 	}
 	if err := d.readRow(t, hasOld); err != nil || d.draft != nil {

@@ -46,7 +46,8 @@ func TestHarmlessDDLChangesNoSchema(t *testing.T) {
 			"begin; alter table m add rolled_back int; rollback",
 		} {
 			f.exec(ddl, "update m set n = n + 1; update t set v = v || 'x'", "select levada.note(false)")
-			if f.catchUp(); f.schema.Number != 0 {
+			f.catchUp()
+			if f.schema.Number != 0 {
 				f.Fatalf("%q led to the schema %s", ddl, f.schema.Text())
 			}
 		}
@@ -82,11 +83,13 @@ func TestTableThatLosesItsKeyIsNoLongerPublished(t *testing.T) {
 	f.exec("alter table t drop constraint t_pkey")
 	f.awaitSQL("not exists (select from pg_publication_rel where prrelid = 't'::regclass)")
 	f.exec("update t set v = 'x'")
-	if f.verify(); f.schema.Table("t") != nil || !f.schema.Lacks["t"].Passing {
+	f.verify()
+	if f.schema.Table("t") != nil || !f.schema.Lacks["t"].Passing {
 		t.Fatalf("the schema is %s", f.schema.Text())
 	}
 	f.exec("alter table t add primary key (id)")
-	if f.wantSameEpoch(); len(f.copy) != 2 {
+	f.wantSameEpoch()
+	if len(f.copy) != 2 {
 		t.Fatalf("%d rows came back", len(f.copy))
 	}
 }
@@ -139,7 +142,8 @@ func TestMintingCanBeAbandonedAndMissesNothingInFlight(t *testing.T) {
 	}), ErrEpochEnded)
 	f.retail(TailOptions{})
 	f.recopy()
-	if f.verify(); len(f.tail.Epoch().Schema.Table("m").Type(3).Labels) != 3 {
+	f.verify()
+	if len(f.tail.Epoch().Schema.Table("m").Type(3).Labels) != 3 {
 		t.Fatal("the epoch lacks the new label")
 	}
 }

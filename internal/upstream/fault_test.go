@@ -112,7 +112,8 @@ func TestEpochSurvivesRestartsAndCrashes(t *testing.T) {
 		f.tail.Confirm(f.version)
 		f.exec(fmt.Sprintf("insert into t values (%d)", 20+i))
 		start := time.Now()
-		if stop(); time.Since(start) > 20*time.Second {
+		stop()
+		if time.Since(start) > 20*time.Second {
 			t.Fatal("the tail held up the shutdown")
 		}
 		if _, err := f.untilFailure(); errors.Is(err, ErrEpochEnded) {
@@ -161,7 +162,8 @@ func TestDiskPutBackStartsAnEpoch(t *testing.T) {
 	f.exec("create table past_it as select generate_series(1, 20000)", "update t set v = 'new'")
 	f.retail(seen)
 	ops, err := f.untilFailure()
-	if f.wantError(err, ErrEpochEnded); len(ops) > 0 {
+	f.wantError(err, ErrEpochEnded)
+	if len(ops) > 0 {
 		t.Fatalf("went on to %+v", ops)
 	}
 	f.wantNewEpoch(TailOptions{})
@@ -261,7 +263,8 @@ func TestFailoverWithoutTheSlotStartsAnEpoch(t *testing.T) {
 	f.exec("insert into t values (3)")
 	f.catchUp()
 	f.failOver(primary, standby)
-	if f.wantNewEpoch(TailOptions{}); len(f.copy) != 4 {
+	f.wantNewEpoch(TailOptions{})
+	if len(f.copy) != 4 {
 		t.Fatalf("%d rows", len(f.copy))
 	}
 }
@@ -292,7 +295,8 @@ func TestFailoverSlotKeepsTheEpochUnlessCommitsWereLost(t *testing.T) {
 	f.exec("insert into t values (3)")
 	f.catchUp()
 	f.failOver(primary, standby)
-	if f.wantSameEpoch(); len(f.copy) != 4 {
+	f.wantSameEpoch()
+	if len(f.copy) != 4 {
 		t.Fatalf("%d rows", len(f.copy))
 	}
 

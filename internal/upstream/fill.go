@@ -50,7 +50,8 @@ func (k *keeper) fill(s *state, e *entry) (moved bool, err error) {
 		return false, err
 	}
 	f.most = max(1, min(2*f.most, f.most*chunkBytes/max(size, 1), mostInChunk, k.db.FillRate/10))
-	if f.rows += int64(count); time.Since(f.logged) > progressEvery {
+	f.rows += int64(count)
+	if time.Since(f.logged) > progressEvery {
 		k.db.log.Info("filling a table, which stays hidden until then", "table", f.name, "rows_by_this_tailer", f.rows)
 		f.logged = time.Now()
 	}

@@ -91,7 +91,8 @@ func (g *guard) watch(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if g.synchronous.Store(synchronous); synchronous != recorded && !g.second {
+		g.synchronous.Store(synchronous)
+		if synchronous != recorded && !g.second {
 			recorded = synchronous
 			_, err = g.watcher.Exec(ctx,
 				"update levada.epoch set synchronous = $1 where id = $2", synchronous, g.epoch.ID)

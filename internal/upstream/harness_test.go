@@ -241,7 +241,8 @@ func (f *fixture) step() (row.Transaction, error) {
 func (f *fixture) migrate(text []byte) {
 	f.Helper()
 	next, err := row.ParseSchema(text)
-	if f.must(err); next.Number != f.schema.Number+1 {
+	f.must(err)
+	if next.Number != f.schema.Number+1 {
 		f.Fatalf("schema %d follows %d", next.Number, f.schema.Number)
 	}
 	for _, t := range f.schema.Tables {
@@ -302,7 +303,8 @@ func (f *fixture) verify() {
 			return false
 		}
 		copied, schema, _, err := f.snapshot()
-		if want, refused = copied, err; !errors.Is(err, errMigrating) {
+		want, refused = copied, err
+		if !errors.Is(err, errMigrating) {
 			f.must(err)
 		}
 		return err == nil && string(schema.Text()) == string(f.schema.Text())
@@ -321,7 +323,8 @@ func (f *fixture) verify() {
 func (f *fixture) wantNewEpoch(options TailOptions) {
 	f.Helper()
 	old := f.tail.Epoch()
-	if f.retail(options); f.tail.Epoch().ID == old.ID {
+	f.retail(options)
+	if f.tail.Epoch().ID == old.ID {
 		f.Fatal("the epoch went on")
 	}
 	f.wantError(f.db.CheckVersion(f.ctx, old.ID, 0), ErrEpochEnded)
@@ -334,7 +337,8 @@ func (f *fixture) wantNewEpoch(options TailOptions) {
 func (f *fixture) wantSameEpoch() {
 	f.Helper()
 	old := f.tail.Epoch()
-	if f.retail(TailOptions{SeenEpoch: old.ID, SeenVersion: f.lastCommit()}); f.tail.Epoch().ID != old.ID {
+	f.retail(TailOptions{SeenEpoch: old.ID, SeenVersion: f.lastCommit()})
+	if f.tail.Epoch().ID != old.ID {
 		f.Fatal("the epoch ended")
 	}
 	if f.tail.Start() > f.version {

@@ -77,7 +77,8 @@ func TestEachFixForAPrivilegeWorks(t *testing.T) {
 	f := newFixture(t, powerless, tables("app.t"))
 	var fixes []string
 	for _, err := f.db.Install(f.ctx); err != nil; _, err = f.db.Install(f.ctx) {
-		if f.wantError(err, ErrSetup, ": run "); len(fixes) > 5 {
+		f.wantError(err, ErrSetup, ": run ")
+		if len(fixes) > 5 {
 			t.Fatalf("still failing after %q", fixes)
 		}
 		_, fix, _ := strings.Cut(strings.Split(err.Error(), "\n")[0], ": run ")
@@ -86,7 +87,8 @@ func TestEachFixForAPrivilegeWorks(t *testing.T) {
 		fixes = append(fixes, fix)
 	}
 	f = follow(t, f.url, tables("app.t"))
-	if f.verify(); len(f.copy) != 1 || len(fixes) < 4 {
+	f.verify()
+	if len(f.copy) != 1 || len(fixes) < 4 {
 		t.Fatalf("%d rows after %q", len(f.copy), fixes)
 	}
 }
@@ -125,7 +127,8 @@ func TestManyInstallAndTailAtOnce(t *testing.T) {
 		defer f.tail.Close()
 	}
 	current, err := f.db.CurrentEpoch(f.ctx)
-	if f.must(err); current.ID != f.tail.Epoch().ID {
+	f.must(err)
+	if current.ID != f.tail.Epoch().ID {
 		t.Fatalf("the current epoch is %+v, and the tail's %+v", current, f.tail.Epoch())
 	}
 	if other := follow(t, pgtest.Database(t), nil); ask[string](other, "select database from levada.meta") ==
@@ -143,13 +146,15 @@ func TestIdentityOutlivesTheTablesAndTheirOrderIsNoChange(t *testing.T) {
 		t.Helper()
 		f.db = newFixture(t, f.url, tables).db
 		got, err := f.db.Install(f.ctx)
-		if f.must(err); got.Database != first.Database || string(got.Secret) != string(first.Secret) {
+		f.must(err)
+		if got.Database != first.Database || string(got.Secret) != string(first.Secret) {
 			t.Fatalf("the identity was %+v, and is %+v", first, got)
 		}
 		changed, err := f.db.Apply(f.ctx, func(*row.Schema) error { return nil })
 		before := f.schema
 		f.must(err)
-		if f.verify(); got.Differs != differs || len(changed) > 0 != differs || f.schema != before != differs {
+		f.verify()
+		if got.Differs != differs || len(changed) > 0 != differs || f.schema != before != differs {
 			t.Fatalf("with %+v: differs is %v, %v changed, and the schema is %d", tables, got.Differs, changed, f.schema.Number)
 		}
 	}

@@ -34,7 +34,8 @@ func (f *fixture) stepsUpTo(after, end uint64) (commits []row.Transaction) {
 	f.Helper()
 	for f.version < end {
 		tx, err := f.step()
-		if f.must(err); tx.Version > after {
+		f.must(err)
+		if tx.Version > after {
 			commits = append(commits, tx)
 		}
 		values := map[string]bool{}
@@ -167,7 +168,8 @@ func TestWithoutTheTriggerOnlyAMigrationRightAfterACrashEndsTheEpoch(t *testing.
 	f.exec(nextStep)
 	f.retail(TailOptions{})
 	ops, err := f.untilFailure()
-	if f.wantError(err, ErrEpochEnded, "crashed"); len(ops) > 0 {
+	f.wantError(err, ErrEpochEnded, "crashed")
+	if len(ops) > 0 {
 		t.Fatalf("delivered %+v", ops)
 	}
 	f.wantNewEpoch(TailOptions{})
@@ -193,7 +195,8 @@ func TestNothingIsVouchedForUntilASnapshotShowsIt(t *testing.T) {
 	admin.awaitSQL("exists (select from pg_stat_activity where wait_event = 'PgSleep')")
 	admin.set("synchronous_standby_names", "")
 	migrator.Wait()
-	if f.must(<-vouched); len(late) != 1 {
+	f.must(<-vouched)
+	if len(late) != 1 {
 		t.Fatalf("the late notes are %+v", late)
 	}
 }

@@ -108,7 +108,8 @@ func (m *migration) identify(whole *row.Table) (unfilled []int) {
 				c.Missing = served.Columns[place].Missing
 			}
 		}
-		if ids[shape.Number] = c.ID; !known {
+		ids[shape.Number] = c.ID
+		if !known {
 			unfilled = append(unfilled, shape.Number)
 		}
 	}
@@ -177,7 +178,8 @@ func (m *migration) served(whole *row.Table, unfilled []int) *row.Table {
 	for i := range t.Columns {
 		t.Columns[i] = whole.Columns[whole.Column(t.Columns[i].Name)]
 	}
-	if t.Birth = old.Birth; !m.index(t, old) {
+	t.Birth = old.Birth
+	if !m.index(t, old) {
 		return nil
 	}
 	return t
@@ -190,7 +192,8 @@ func (m *migration) twin(whole, served *row.Table) *row.Table {
 	}
 	old := m.e.Twin
 	goesOn := old != nil && m.sameRows && slices.EqualFunc(old.Columns, whole.Columns, sameColumn)
-	if whole.Hidden = true; goesOn && m.index(whole, old, served) {
+	whole.Hidden = true
+	if goesOn && m.index(whole, old, served) {
 		whole.Birth = old.Birth
 		return whole
 	}
@@ -211,7 +214,8 @@ func (m *migration) index(t *row.Table, earlier ...*row.Table) (sameKey bool) {
 			if place := slices.IndexFunc(t.Indexes, was.Same); place >= 0 {
 				kept = append(kept, t.Indexes[place])
 			} else if x := carry(was, t); x != nil && (!was.Retired || m.next.At < m.e.RetiredAt+retiredFor) {
-				if kept = append(kept, x); !was.Retired {
+				kept = append(kept, x)
+				if !was.Retired {
 					m.e.RetiredAt = m.next.At
 				}
 			}
@@ -289,7 +293,8 @@ func (m *migration) explain(whole *row.Table, former []int) {
 		lacks[old.Name] = m.whyGone(old, whole)
 	}
 	for _, c := range whole.Columns {
-		if delete(lacks, c.Name); m.e.Served == nil || m.e.Served.Column(c.Name) < 0 {
+		delete(lacks, c.Name)
+		if m.e.Served == nil || m.e.Served.Column(c.Name) < 0 {
 			lacks[c.Name] = row.Absence{Reason: "it is being filled, being new or of a new type", Passing: true}
 		}
 	}

@@ -154,7 +154,8 @@ func TestStoredConfigurationHoldsUntilAnotherIsApplied(t *testing.T) {
 		identity, err := wider.Install(f.ctx)
 		f.must(err)
 		f.db = wider
-		if f.wantSameEpoch(); !identity.Differs || f.schema.Number != 0 {
+		f.wantSameEpoch()
+		if !identity.Differs || f.schema.Number != 0 {
 			f.Fatal("starting with another configuration should only be noticed")
 		}
 		changed, err := wider.Apply(f.ctx, func(*row.Schema) error { return nil })
@@ -222,7 +223,8 @@ func TestFillIsExactUnderWritesAndAcrossTailers(t *testing.T) {
 	})
 	stop.Store(true)
 	writer.Wait()
-	if f.verify(); !slices.ContainsFunc(f.schema.Table("t").Columns, func(c row.Column) bool { return c.Name == "r" }) {
+	f.verify()
+	if !slices.ContainsFunc(f.schema.Table("t").Columns, func(c row.Column) bool { return c.Name == "r" }) {
 		t.Fatal("the column never came")
 	}
 }
@@ -239,7 +241,8 @@ func TestATransactionIsVisibleOnlyOnceItHasEnded(t *testing.T) {
 	want := func(want bool) {
 		t.Helper()
 		shown, err := visible(f.ctx, conn, xid)
-		if f.must(err); shown != want {
+		f.must(err)
+		if shown != want {
 			t.Fatalf("visible is %v", shown)
 		}
 	}

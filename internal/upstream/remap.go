@@ -26,7 +26,8 @@ func (d *decoder) settle() error {
 	if err != nil {
 		return err
 	}
-	if d.state, d.draft, d.migrated = d.draft, nil, true; !changed {
+	d.state, d.draft, d.migrated = d.draft, nil, true
+	if !changed {
 		return nil
 	}
 	return d.spool.add(row.Op{Kind: row.Migrate, Row: d.state.schema.Text()})
@@ -70,7 +71,8 @@ func (d *decoder) remap(oid uint32, r *relation) error {
 				continue
 			}
 			places, misfits := r.places(t, &e.Note.Shape)
-			if r.targets = append(r.targets, &target{table: t, places: places}); len(misfits) > 0 {
+			r.targets = append(r.targets, &target{table: t, places: places})
+			if len(misfits) > 0 {
 				d.drafted().doubt(t.Name, misfits)
 			}
 		}
@@ -84,7 +86,8 @@ func (r *relation) places(t *row.Table, shape *tableShape) (places []int, misfit
 		place := slices.IndexFunc(r.columns, func(s streamColumn) bool {
 			return s.name == c.Name && s.oid == oid && (s.inIdentity || !isKey)
 		})
-		if places = append(places, place); place < 0 {
+		places = append(places, place)
+		if place < 0 {
 			misfits = append(misfits, c.Name)
 		}
 	}

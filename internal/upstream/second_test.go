@@ -41,7 +41,8 @@ func TestSecondTailGivesTheSameCommitsAndOutlivesTheFirst(t *testing.T) {
 		two, err := second.step()
 		for ; err == nil && two.Version == 0; two, err = second.step() {
 		}
-		if ops += len(one.Ops); err != nil || !reflect.DeepEqual(one, two) {
+		ops += len(one.Ops)
+		if err != nil || !reflect.DeepEqual(one, two) {
 			t.Fatalf("the first gave %+v, and the second %+v, %v", one, two, err)
 		}
 	}
@@ -74,7 +75,8 @@ func TestSecondTailStopsWhereItsEpochIsReplaced(t *testing.T) {
 	f.retail(TailOptions{})
 	f.exec("insert into t values (3)")
 	ops, err := second.untilFailure()
-	if f.wantError(err, ErrEpochEnded, "replaced"); len(ops) > 0 {
+	f.wantError(err, ErrEpochEnded, "replaced")
+	if len(ops) > 0 {
 		t.Fatalf("gave %+v of the next epoch", ops)
 	}
 	f.recopy()

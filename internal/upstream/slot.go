@@ -39,7 +39,8 @@ func (db *DB) lockSlot(ctx context.Context) (*pgx.Conn, error) {
 	}
 	var locked bool
 	var s slot
-	if err = conn.QueryRow(ctx, "select pg_try_advisory_lock($1)", slotLock).Scan(&locked); locked {
+	err = conn.QueryRow(ctx, "select pg_try_advisory_lock($1)", slotLock).Scan(&locked)
+	if locked {
 		s, err = readSlot(ctx, conn, slotNameSQL)
 	}
 	if err == nil && (!locked || s.Holder != 0) {

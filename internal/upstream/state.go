@@ -159,7 +159,8 @@ func (s *state) seal() (changed bool, err error) {
 			continue
 		}
 		old := was.Table(name)
-		if e.Served.Revision = s.Number + 1; old != nil && sameToClients(old, e.Served) {
+		e.Served.Revision = s.Number + 1
+		if old != nil && sameToClients(old, e.Served) {
 			e.Served.Revision = old.Revision
 		}
 	}

@@ -117,7 +117,8 @@ func (t *Tail) takeSlot(ctx context.Context, conn *pgx.Conn) error {
 		}
 	}
 	start, err := pglogrepl.ParseLSN(s.Confirmed)
-	if t.start = uint64(start); err == nil {
+	t.start = uint64(start)
+	if err == nil {
 		err = t.recallState(ctx, conn)
 	}
 	if err != nil {

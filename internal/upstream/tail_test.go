@@ -166,7 +166,8 @@ func TestSlotPushedForwardShowsInStart(t *testing.T) {
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
 	f.tail.Close()
 	f.exec("insert into t values (3)", "select pg_replication_slot_advance("+slotNameSQL+", pg_current_wal_lsn())")
-	if f.retail(TailOptions{}); f.tail.Start() <= f.version {
+	f.retail(TailOptions{})
+	if f.tail.Start() <= f.version {
 		t.Fatal("a commit was skipped, and Start hides it")
 	}
 }
@@ -209,7 +210,8 @@ func TestMillionRowTransactionComesInPiecesAndCanBeCut(t *testing.T) {
 	for tx := firstPiece(); ; tx = firstPiece() {
 		size := 0
 		for _, op := range tx.Ops {
-			if size += len(op.Row); op.Row.Cell(0).Int() != next {
+			size += len(op.Row)
+			if op.Row.Cell(0).Int() != next {
 				t.Fatalf("got row %d, want %d", op.Row.Cell(0).Int(), next)
 			}
 			next++

@@ -85,7 +85,8 @@ func (t *router) remove(v *View, w windowID) {
 		v.windows[w].routes = 0
 		for id, more := first, true; more; id, count = id+nodeStep, count+1 {
 			n := t.node(id)
-			if more = n.window&followed != 0; n.window&extends != 0 {
+			more = n.window&followed != 0
+			if n.window&extends != 0 {
 				v.windows[w].routes = n.next
 			} else {
 				t.unlink(id, n)
@@ -122,7 +123,8 @@ func (t *router) expectRemoval(v *View) {
 	}
 	for _, w := range v.windows {
 		n := t.node(w.routes)
-		if mapped.Prefetch(t.node(n.next), 1); n.window&leads != 0 {
+		mapped.Prefetch(t.node(n.next), 1)
+		if n.window&leads != 0 {
 			t.heads.Expect(uint32(n.prev))
 		} else {
 			mapped.Prefetch(t.node(n.prev), 1)

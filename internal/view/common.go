@@ -27,7 +27,8 @@ func (r *run) askUser(c *query.Cond, e entryID) bool {
 	if cell == nil {
 		return false
 	}
-	if r.entries[e].flags |= mentions; r.set != nil {
+	r.entries[e].flags |= mentions
+	if r.set != nil {
 		r.mentioned = append(r.mentioned, cell)
 	}
 	return c.Op == query.NotUser
@@ -35,7 +36,8 @@ func (r *run) askUser(c *query.Cond, e entryID) bool {
 
 // lists reports whether a window in which no row can pass keeps one more.
 func (r *run) lists(l *list) bool {
-	if l.listed++; l.op.Blind || l.listed > cmp.Or(r.budget.Listed, maxListed) {
+	l.listed++
+	if l.op.Blind || l.listed > cmp.Or(r.budget.Listed, maxListed) {
 		l.flags |= blind
 	}
 	return !l.flags.has(blind)
@@ -43,7 +45,8 @@ func (r *run) lists(l *list) bool {
 
 // leaveUnread ends the filling of a blind window.
 func (r *run) leaveUnread(l *list) {
-	if l.flags |= blind | complete; r.set != nil {
+	l.flags |= blind | complete
+	if r.set != nil {
 		r.blinded = append(r.blinded, l.window)
 	}
 }

@@ -40,7 +40,8 @@ func (s *Set) costOf(plan *query.Plan) *Cost {
 
 func (c *Cost) opened(o *Opening) {
 	c.Opened++
-	if c.OpenReads += int64(o.Reads); errors.Is(o.Err, ErrOverBudget) {
+	c.OpenReads += int64(o.Reads)
+	if errors.Is(o.Err, ErrOverBudget) {
 		c.Refused++
 	}
 }
@@ -50,7 +51,8 @@ func (s *Set) Costs() []Cost {
 	costs := make([]Cost, 0, len(s.costs))
 	crowded := len(s.costs) > maxCosts/2
 	for plan, c := range s.costs {
-		if costs = append(costs, *c); crowded && c.Views == 0 {
+		costs = append(costs, *c)
+		if crowded && c.Views == 0 {
 			delete(s.costs, plan)
 		}
 	}
@@ -88,7 +90,8 @@ func Try(budget Budget, snapshot store.Snapshot, form query.Form) Trial {
 		}
 		if e.row != 0 {
 			tally := &t.Operators[o.windows[e.window()].op]
-			if tally.Held++; e.flags.has(delivered) {
+			tally.Held++
+			if e.flags.has(delivered) {
 				tally.Sent++
 			}
 		}

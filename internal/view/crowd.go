@@ -109,7 +109,8 @@ func (r *run) mindCrowds() {
 	case r.updated:
 		r.futile -= min(r.futile, 1)
 	case r.windows[r.hits[0].window].parent == 0:
-		if r.futile++; int(r.futile) >= cmp.Or(r.budget.FutileHits, futileHits) {
+		r.futile++
+		if int(r.futile) >= cmp.Or(r.budget.FutileHits, futileHits) {
 			r.joinCrowds()
 		}
 	}
@@ -124,7 +125,8 @@ const (
 func (r *run) joinCrowds() {
 	t, w := &r.set.router, r.child(0, r.root)
 	columns, ok := spanColumns(r.root)
-	if r.futile = chained; !ok || len(r.routeHashes(w)) > crowdHashes {
+	r.futile = chained
+	if !ok || len(r.routeHashes(w)) > crowdHashes {
 		return
 	}
 	if t.drift(r.View, w) > 0 { // some entries may be reached only by the routes of rows that a driver has lost
@@ -161,7 +163,8 @@ func (t *router) leaveCrowds(v *View) {
 		last := p.members[len(p.members)-1]
 		places := t.places[last.view]
 		places[slices.IndexFunc(places, func(q place) bool { return q.crowd == p.crowd })].at = p.at
-		if p.members[p.at], p.members = last, p.members[:len(p.members)-1]; len(p.members) > 0 {
+		p.members[p.at], p.members = last, p.members[:len(p.members)-1]
+		if len(p.members) > 0 {
 			continue
 		}
 		t.crowds[p.hash] = slices.DeleteFunc(t.crowds[p.hash], func(c *crowd) bool { return c == p.crowd })
@@ -170,7 +173,8 @@ func (t *router) leaveCrowds(v *View) {
 			t.crowdsGone++
 		}
 	}
-	if delete(t.places, v.id); t.crowdsGone > len(t.crowds) {
+	delete(t.places, v.id)
+	if t.crowdsGone > len(t.crowds) {
 		t.crowdBits, t.crowdsGone = [len(t.crowdBits)]uint64{}, 0
 		for hash := range t.crowds {
 			t.noteCrowd(hash)
@@ -210,7 +214,8 @@ func (t *router) hitCrowd(c *crowd, changes []routed) {
 				s.marks[1] < m.spans[1].low || s.marks[1] > m.spans[1].high || s.change < done {
 				continue
 			}
-			if runs++; runs == crowdRuns {
+			runs++
+			if runs == crowdRuns {
 				add(m, changes[s.change:])
 				break
 			}

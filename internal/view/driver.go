@@ -67,7 +67,8 @@ func bindsAlike(driver *query.Operator, old, changed row.Row) bool {
 func (r *run) updateDriver(w windowID) (gained []entryID, lost int) {
 	d := edit{list: list{window: w, op: r.operator(w)}, filter: r.filter(w)}
 	listed, arrivals := len(r.listed), len(r.arrivals)
-	if r.sortHits(&d); len(r.left) > 0 {
+	r.sortHits(&d)
+	if len(r.left) > 0 {
 		e := r.windows[w].first
 		for r.windows[w].first, r.windows[w].last = 0, 0; e != 0; r.visited++ {
 			next := r.entries[e].next
@@ -87,7 +88,8 @@ func (r *run) updateDriver(w windowID) (gained []entryID, lost int) {
 			break
 		}
 		e := r.enter(&d, a)
-		if r.push(&d.list, e); r.entries[e].flags.has(bound) {
+		r.push(&d.list, e)
+		if r.entries[e].flags.has(bound) {
 			lost--
 		} else {
 			gained = append(gained, e)
@@ -151,7 +153,8 @@ func (r *run) followDrivers(d *edit, gained [][]entryID) {
 		if !ok || d.beyondEdge(found.Row) {
 			break
 		}
-		if d.arrivals = append(d.arrivals, arrival{Stored: found}); n >= r.room(d.op) && d.op.Ranking == nil {
+		d.arrivals = append(d.arrivals, arrival{Stored: found})
+		if n >= r.room(d.op) && d.op.Ranking == nil {
 			// There may be many more. Pull the edge in, and leave the rest to a refill.
 			d.edge = found.Row
 			d.flags &^= complete

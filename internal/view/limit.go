@@ -112,8 +112,10 @@ func (r *run) push(l *list, e entryID) {
 		r.dropEntry(e)
 		return
 	}
-	if r.link(l, e); l.op.Ranking != nil {
-		if l.listed++; l.listed > 2*l.ranked+cmp.Or(r.budget.Listed, leastRanked) {
+	r.link(l, e)
+	if l.op.Ranking != nil {
+		l.listed++
+		if l.listed > 2*l.ranked+cmp.Or(r.budget.Listed, leastRanked) {
 			r.rank(l, false)
 		}
 	}
@@ -121,13 +123,15 @@ func (r *run) push(l *list, e entryID) {
 
 func (r *run) link(l *list, e entryID) {
 	w := &r.windows[l.window]
-	if r.entries[e].next = 0; w.last == 0 {
+	r.entries[e].next = 0
+	if w.last == 0 {
 		w.first = e
 	} else {
 		r.entries[w.last].next = e
 	}
 	w.last = e
-	if l.flags |= r.entries[e].flags & (passes | disputed); r.entries[e].flags.has(passes) {
+	l.flags |= r.entries[e].flags & (passes | disputed)
+	if r.entries[e].flags.has(passes) {
 		l.passing++
 	}
 }
@@ -150,10 +154,12 @@ func (r *run) update(w windowID) {
 	drivers, rerouted := r.updateDrivers(w, op)
 	d := edit{list: list{window: w, op: op, flags: r.windows[w].flags & (complete | blind)}, filter: r.filter(w)}
 	d.driven, d.rerouted = drivers != nil, rerouted
-	if r.takeHits(&d); d.driven {
+	r.takeHits(&d)
+	if d.driven {
 		r.followDrivers(&d, drivers)
 	}
-	if r.merge(&d); op.Ranking != nil {
+	r.merge(&d)
+	if op.Ranking != nil {
 		r.rerank(&d)
 	} else if !d.flags.has(complete) && d.passing < limitOf(op) {
 		r.fill(&d.list, d.filter, d.edge, r.room(op))
@@ -263,7 +269,8 @@ func (l *list) full(room int) bool { return l.passing >= room && l.op.Ranking ==
 func (r *run) merge(d *edit) {
 	for _, a := range d.distinctArrivals() {
 		i, present := r.placeOf(d, a.Row)
-		if r.keep(d, i); present {
+		r.keep(d, i)
+		if present {
 			continue
 		}
 		if d.full(r.room(d.op)) {

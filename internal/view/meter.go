@@ -11,7 +11,8 @@ type Meter interface {
 func (s *Set) meteredTick(v *View) {
 	r := &s.run
 	r.begin(v, min(s.Meter.Allow(v), r.budget.TickWork))
-	if r.guard(r.tick); v.err == ErrOverworked && r.maxWork < r.budget.TickWork {
+	r.guard(r.tick)
+	if v.err == ErrOverworked && r.maxWork < r.budget.TickWork {
 		v.err, r.work = ErrSetAside, r.maxWork // work is counted before it is done
 	}
 	s.Meter.Charge(r.work + r.visited/visitsPerWork)

@@ -130,7 +130,8 @@ func (o *Opener) race(opening *Opening) error {
 				continue
 			}
 			err := o.attempt(opening.form, root.Operator, allowed)
-			if opening.Reads += o.work; err == nil {
+			opening.Reads += o.work
+			if err == nil {
 				root.learn(o.work)
 				return nil
 			}
@@ -155,14 +156,16 @@ func (o *Opener) race(opening *Opening) error {
 func (o *Opener) allowances(opening *Opening, roots []rootCost) (first, most int) {
 	least := cmp.Or(o.budget.FirstAttempt, firstAttempt)
 	unrivalled := !slices.ContainsFunc(roots[1:], func(c rootCost) bool { return c.penalty <= roots[0].penalty })
-	switch most = quickReads * least; {
+	most = quickReads * least
+	switch {
 	case opening.Thorough:
 		most = cmp.Or(opening.MostReads, o.budget.OpenReads)
 	case unrivalled && opening.ReadsLeft != nil:
 		// Another worker would only read the same rows again. Users have much left if the app's own queries are costly.
 		most = max(most, min(int(opening.ReadsLeft.Load()/3), mostQuickReads*least))
 	}
-	switch first = max(least, 2*roots[0].reads); {
+	first = max(least, 2*roots[0].reads)
+	switch {
 	case len(roots) == 1:
 		first = most
 	case unrivalled:
@@ -199,7 +202,8 @@ func (o *Opener) ranked(plan *query.Plan) []rootCost {
 		c = &costs{roots: penalized(plan.Roots)}
 		o.costs[plan] = c
 	}
-	if c.openings++; c.openings%retryEvery == 0 && len(c.roots) > 1 {
+	c.openings++
+	if c.openings%retryEvery == 0 && len(c.roots) > 1 {
 		c.roots[1+c.openings/retryEvery%(len(c.roots)-1)].reads = 0
 	}
 	slices.SortStableFunc(c.roots, func(a, b rootCost) int { return cmp.Compare(a.reads+a.penalty, b.reads+b.penalty) })

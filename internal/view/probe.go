@@ -95,7 +95,8 @@ func (r *run) lookUp(want bool, op *query.Operator, parent *row.Split, p *probe)
 		return joins(op, op.On, parent.Row, &p.found) && r.testAll(op, op.Filter, &p.found) &&
 			(op.Where == nil || r.surely(want, op.Where, op, &p.found) == want)
 	}
-	if r.spend(op, 1); path.Unique {
+	r.spend(op, 1)
+	if path.Unique {
 		found, ok := r.reader.Get(op.Table, p.key)
 		return (ok && decides(found.Row)) == want
 	}

@@ -38,7 +38,8 @@ func (r *run) setRange(s *source, p *query.Path, binding []row.Cell) {
 	}
 	switch {
 	case last != nil:
-		if r.high = appendColumn(r.high, p.Index, len(p.Prefix), last.Args(&r.values).Cell(0)); !isStrict(last) {
+		r.high = appendColumn(r.high, p.Index, len(p.Prefix), last.Args(&r.values).Cell(0))
+		if !isStrict(last) {
 			r.high = append(r.high, past)
 		}
 	case first != nil && !p.Index.Order[len(p.Prefix)].Desc:

@@ -28,7 +28,8 @@ func (r *run) fillRanked(l *list, s *source, enough int) {
 			break
 		}
 		last = found.Row
-		if r.candidate.Reset(last); !r.outranked(l.op, l.edge, &r.candidate) {
+		r.candidate.Reset(last)
+		if !r.outranked(l.op, l.edge, &r.candidate) {
 			r.offer(l, r.addEntry(l.window, r.hold(l.op.Table, found)))
 		}
 	}
@@ -37,7 +38,8 @@ func (r *run) fillRanked(l *list, s *source, enough int) {
 
 // rerank ends the edit of a window that has a ranking. One that has become short is filled afresh.
 func (r *run) rerank(d *edit) {
-	if r.rank(&d.list, true); d.flags.has(complete) || d.passing >= limitOf(d.op) {
+	r.rank(&d.list, true)
+	if d.flags.has(complete) || d.passing >= limitOf(d.op) {
 		return
 	}
 	for _, e := range r.unlist(&d.list) {

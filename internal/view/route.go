@@ -75,14 +75,16 @@ func newRouter(memory *arena.Arena, hashes Hashes) router {
 // use counts one more view that runs a root, or one fewer.
 func (t *router) use(root *query.Operator, n int) {
 	before := t.roots[root]
-	if t.roots[root] += n; before+n == 0 {
+	t.roots[root] += n
+	if before+n == 0 {
 		delete(t.roots, root)
 	} else if before > 0 {
 		return
 	}
 	root.Walk(func(op *query.Operator) {
 		for _, p := range op.Routed {
-			if t.useRoute(op.Table, p.Route, n); p.Nudge != nil {
+			t.useRoute(op.Table, p.Route, n)
+			if p.Nudge != nil {
 				t.useRoute(p.Nudge.Child, p.Nudge, n)
 			}
 		}
@@ -273,7 +275,8 @@ func (t *router) routeChange(c *store.Change, oldHash uint32, rows *Rows, reader
 }
 
 func (t *router) split(old, changed row.Row) *sides {
-	if t.used++; t.used > len(t.sides) {
+	t.used++
+	if t.used > len(t.sides) {
 		t.sides = append(t.sides, new(sides))
 	}
 	s := t.sides[t.used-1]

@@ -181,7 +181,8 @@ func (r *run) addBytes(n int) {
 }
 
 func (r *run) hold(t *row.Table, s store.Stored) RowID {
-	switch r.addBytes(roughly(len(s.Row))); {
+	r.addBytes(roughly(len(s.Row)))
+	switch {
 	case r.err != nil:
 	case r.size > min(2*r.budget.Rows, maxSize/2): // a row and a window for each
 		r.err = r.overBudget("the query holds over %d rows; "+r.remedy(), min(r.budget.Rows, maxSize/4))
@@ -213,7 +214,8 @@ func (r *run) deliver(e entryID, on bool) {
 		return
 	}
 	n := -1
-	if at.flags.set(delivered, on); on {
+	at.flags.set(delivered, on)
+	if on {
 		n = 1
 	}
 	if length := len(r.row(e)); !r.plan.Overreaches {

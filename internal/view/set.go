@@ -154,7 +154,8 @@ func (s *Set) apply(t store.Tick, again replay, changed Changed) error {
 		s.Stats.TickWork += int64(r.work)
 		v.cost.TickWork += int64(r.work)
 		v.work += int32(1 + r.work + r.visited/visitsPerWork)
-		if v.cost.Size += int64(v.size - size); r.updated || v.err != nil {
+		v.cost.Size += int64(v.size - size)
+		if r.updated || v.err != nil {
 			s.Stats.Updates++
 			s.finish(v, changed)
 		} else if v.work >= workLot {
@@ -262,7 +263,8 @@ func (s *Set) Join(openings []*Opening) error {
 		if o.damage != nil {
 			return fmt.Errorf("opening a view: %w", o.damage)
 		}
-		if s.adopt(o); o.Err == nil {
+		s.adopt(o)
+		if o.Err == nil {
 			from = min(from, o.tick)
 		}
 	}
@@ -348,7 +350,8 @@ func (s *Set) count(v *View, n int) {
 	s.router.use(v.root, n)
 	v.cost.Views += int64(n)
 	v.cost.Size += int64(n * v.size)
-	if s.Stats.Views += int64(n); v.Unrouted() {
+	s.Stats.Views += int64(n)
+	if v.Unrouted() {
 		s.Stats.Unrouted += int64(n)
 	}
 }

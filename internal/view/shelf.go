@@ -71,7 +71,8 @@ func (r *run) takeDownFor(d *edit) bool {
 	for _, h := range r.hitsOf(d.window) {
 		for i := range h.changes {
 			c := &h.changes[i]
-			if r.takeDown(d.window, c.was); c.arrives && c.table == d.op.Table {
+			r.takeDown(d.window, c.was)
+			if c.arrives && c.table == d.op.Table {
 				// A nudge may offer a row that the window has.
 				r.takeDown(d.window, r.idOf(c.table, c.Row))
 				most++

@@ -16,7 +16,8 @@ func (r *run) show(w windowID, on bool) {
 	left, listed := limitOf(op), 0
 	for e := r.windows[w].first; e != 0 && r.err == nil; e = r.entries[e].next {
 		passing := r.entries[e].flags.has(passes)
-		if r.showEntry(e, op, on && left > 0 && (passing || showFailing)); passing {
+		r.showEntry(e, op, on && left > 0 && (passing || showFailing))
+		if passing {
 			left--
 		}
 		listed++
@@ -34,7 +35,8 @@ func (r *run) showEntry(e entryID, op *query.Operator, on bool) {
 	r.entries[e].flags.set(shown, on)
 	r.entries[e].flags &^= stale
 	result := on && f.has(passes)
-	if r.deliver(e, result); len(op.Children) == 0 {
+	r.deliver(e, result)
+	if len(op.Children) == 0 {
 		return
 	}
 

@@ -65,7 +65,8 @@ func (r *run) addScans(s *source, w windowID, p *query.Path, drivers []entryID) 
 		s.scans = slices.Grow(s.scans, 1)[:len(s.scans)+1]
 		sc := &s.scans[len(s.scans)-1]
 		*sc = scan{path: p, ties: sc.ties[:0], lazy: (n > 1 || len(s.op.Paths) > 1) && p.Sorted == len(s.op.Order)}
-		if r.setRange(s, p, cells[i*len(p.Terms):]); !p.Unique {
+		r.setRange(s, p, cells[i*len(p.Terms):])
+		if !p.Unique {
 			sc.cursor = r.reader.Scan(p.Index, r.low, r.high, p.Reverse)
 			r.advance(s, sc)
 		} else if found, ok := r.reader.Get(s.op.Table, r.low); ok && r.wants(s, sc.path, found.Row) {
@@ -94,16 +95,19 @@ func (r *run) next(s *source) (store.Stored, bool) {
 	for len(s.scans) > 0 && r.err == nil {
 		if !s.taken && !s.scans[0].unwanted {
 			head := s.scans[0].head
-			if s.taken = true; !s.merging || s.last == nil || s.op.Table.Compare(s.op.Order, head.Row, s.last) > 0 {
+			s.taken = true
+			if !s.merging || s.last == nil || s.op.Table.Compare(s.op.Order, head.Row, s.last) > 0 {
 				s.last = head.Row
 				return head, true
 			}
 		}
-		if r.advance(s, &s.scans[0]); s.scans[0].head.Row == nil {
+		r.advance(s, &s.scans[0])
+		if s.scans[0].head.Row == nil {
 			s.Swap(0, len(s.scans)-1)
 			s.scans = s.scans[:len(s.scans)-1]
 		}
-		if s.taken = false; len(s.scans) > 1 {
+		s.taken = false
+		if len(s.scans) > 1 {
 			heap.Fix(s, 0)
 		}
 	}
@@ -126,7 +130,8 @@ func (r *run) advance(s *source, sc *scan) {
 		}
 		slices.SortFunc(sc.ties, func(a, b store.Stored) int { return t.Compare(order[sc.path.Sorted:], b.Row, a.Row) })
 	}
-	if sc.head = (store.Stored{}); len(sc.ties) > 0 {
+	sc.head = (store.Stored{})
+	if len(sc.ties) > 0 {
 		sc.head, sc.ties = sc.ties[len(sc.ties)-1], sc.ties[:len(sc.ties)-1]
 	} else {
 		sc.shrink()

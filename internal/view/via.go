@@ -34,7 +34,8 @@ func (t *router) offerVia(route *query.Route, c routed, reader store.Reader) boo
 	children := t.children(route, c.sides, reader)
 	defer children.Close()
 	for child, ok := children.Next(); ok; child, ok = children.Next() {
-		if t.viaLeft--; t.viaLeft < 0 {
+		t.viaLeft--
+		if t.viaLeft < 0 {
 			t.changes = t.changes[:offered]
 			return false
 		}

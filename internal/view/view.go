@@ -139,7 +139,8 @@ const (
 func (f flags) has(bit flags) bool { return f&bit != 0 }
 
 func (f *flags) set(bit flags, on bool) {
-	if *f &^= bit; on {
+	*f &^= bit
+	if on {
 		*f |= bit
 	}
 }

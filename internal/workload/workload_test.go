@@ -162,7 +162,8 @@ func TestDirectWritesKeepTheirTransactions(t *testing.T) {
 			if o.Err != nil {
 				t.Error(o.Err)
 			}
-			if done[o.Write.Script]++; len(done) == len(rates) && done["writes/move.sql"] >= 20 {
+			done[o.Write.Script]++
+			if len(done) == len(rates) && done["writes/move.sql"] >= 20 {
 				cancel()
 			}
 		},

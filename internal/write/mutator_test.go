@@ -16,7 +16,8 @@ func TestAUserWithManySocketsTakesOnlyAFewRequestsToTheBackend(t *testing.T) {
 	stuck := make(chan struct{}, 2*backendRequests)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var request mutatorRequest
-		if _ = json.NewDecoder(r.Body).Decode(&request); request.Mutator == "greedy" {
+		_ = json.NewDecoder(r.Body).Decode(&request)
+		if request.Mutator == "greedy" {
 			stuck <- struct{}{}
 			<-r.Context().Done()
 		}

@@ -127,7 +127,8 @@ func TestHiddenRowsChangeNoOutcome(t *testing.T) {
 		with := f.outcomeOf(w, id+1, probe)
 		f.exec("DELETE FROM doc WHERE team = 2; DELETE FROM member WHERE team = 2")
 		without := f.outcomeOf(w, id+2, probe)
-		if id += 2; with != without || with.Code == "" {
+		id += 2
+		if with != without || with.Code == "" {
 			t.Errorf("%s\nwith the hidden rows: %v\nwithout: %v", probe, with, without)
 		}
 	}

@@ -180,7 +180,8 @@ func TestAUserWithManySocketsTakesOnlyAFewConnections(t *testing.T) {
 		}
 	}
 	cancel()
-	if greedy.Wait(); len(p.users.users) != 0 {
+	greedy.Wait()
+	if len(p.users.users) != 0 {
 		t.Errorf("%d users are remembered", len(p.users.users))
 	}
 }

@@ -23,7 +23,8 @@ func (t *turns) enter(user string) semaphore {
 		t.users = map[string]turn{}
 	}
 	u := t.users[user]
-	if u.writes++; u.semaphore == nil {
+	u.writes++
+	if u.semaphore == nil {
 		u.semaphore = make(semaphore, writesForUser)
 	}
 	t.users[user] = u
@@ -34,7 +35,8 @@ func (t *turns) leave(user string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	u := t.users[user]
-	if u.writes--; u.writes == 0 {
+	u.writes--
+	if u.writes == 0 {
 		delete(t.users, user)
 	} else {
 		t.users[user] = u

@@ -146,7 +146,8 @@ func (as *appeals) touchedBy(tx *transaction) (due []*appeal) {
 		if e.from != tx.End && !slices.ContainsFunc(tx.Changes, concerns) {
 			continue
 		}
-		if a.sittings++; a.sittings > maxSittings {
+		a.sittings++
+		if a.sittings > maxSittings {
 			a.dismiss(true)
 		} else {
 			due = append(due, a)
@@ -228,7 +229,8 @@ func (x *translation) allowed(op protocol.Op) string {
 		if !slices.Contains(rule.columns(nil, name), Column{name, c.Name}) {
 			continue
 		}
-		if after = append(after, text+" AS "+c.sql()); !given && (c.Generated || verb == "insert" || verb == "upsert") {
+		after = append(after, text+" AS "+c.sql())
+		if !given && (c.Generated || verb == "insert" || verb == "upsert") {
 			x.fail(errors.New("the rule reads a value that Postgres makes"))
 		}
 	}

@@ -195,7 +195,8 @@ func (r rewind) filter(path string, out io.Writer) error {
 		line, end := lines.Bytes(), 0
 		for tabs := 0; end < len(line); end++ {
 			if line[end] == '\t' {
-				if tabs++; tabs == len(r.table.Key) {
+				tabs++
+				if tabs == len(r.table.Key) {
 					break
 				}
 			}

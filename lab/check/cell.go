@@ -37,7 +37,8 @@ func splitCells(data []byte) ([]cell, error) {
 		if n <= 0 || size > uint64(len(data)-n)+1 {
 			return nil, errBadCell
 		}
-		if data = data[n:]; size == 0 {
+		data = data[n:]
+		if size == 0 {
 			cells = append(cells, nil)
 		} else {
 			cells, data = append(cells, data[:size-1]), data[size-1:]
@@ -133,7 +134,8 @@ func (t *valueType) arrayText(c cell) (string, error) {
 	}
 	parts := make([]string, len(cells))
 	for i, element := range cells {
-		if parts[i] = "NULL"; element != nil {
+		parts[i] = "NULL"
+		if element != nil {
 			text, err := t.Elem.text(element)
 			if err != nil {
 				return "", err

@@ -175,7 +175,8 @@ func (c *client) conclude() (states []*state) {
 			states = append(states, s)
 		}
 		for _, w := range c.writes {
-			if r.CheckedWrites++; w.rejected {
+			r.CheckedWrites++
+			if w.rejected {
 				r.RejectedWrites++
 			}
 		}

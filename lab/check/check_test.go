@@ -135,7 +135,8 @@ func (s story) beRejected() {
 	if s.flaw == "rejected write has effect" || s.flaw == "forbidden write applied" {
 		sql += `INSERT INTO "Note" VALUES (7, 2, 1)`
 	}
-	if s.commit(sql); s.flaw == "rejection under another code" {
+	s.commit(sql)
+	if s.flaw == "rejection under another code" {
 		s.code = protocol.NotFound
 	}
 	s.settle(s.flaw != "forbidden write applied" && s.flaw != "rejection reported saved", s.window())

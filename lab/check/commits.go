@@ -72,7 +72,8 @@ type change struct {
 func (c *change) newKey(t *table) []string {
 	key := make([]string, len(t.Key))
 	for i, position := range t.Key {
-		if key[i] = c.Values[position]; c.Marks[position] == markUnchanged {
+		key[i] = c.Values[position]
+		if c.Marks[position] == markUnchanged {
 			key[i] = c.Key[i]
 		}
 	}

@@ -99,7 +99,8 @@ func (k *checker) planEffect(ctx context.Context, conn *pgx.Conn, w *write, op p
 		return nil, err
 	}
 	for i, stored := range results[0].Rows[0] {
-		if e.values[t.position(names[i])] = nil; stored != nil {
+		e.values[t.position(names[i])] = nil
+		if stored != nil {
 			e.values[t.position(names[i])] = new(string(stored))
 		}
 	}

@@ -123,7 +123,8 @@ func (a *answer) needs(needed map[string]*asked, reason *asked) {
 // difference returns the tags at the first place where two answers differ. One is empty if its list ends there.
 func (a *answer) difference(b *answer) (inA, inB string) {
 	for i := range max(len(a.Rows), len(b.Rows)) {
-		if inA, inB = "", ""; i < len(a.Rows) {
+		inA, inB = "", ""
+		if i < len(a.Rows) {
 			inA = a.Rows[i].Tag
 		}
 		if i < len(b.Rows) {

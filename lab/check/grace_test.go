@@ -46,7 +46,8 @@ func TestALateDropIsExcusedOnlyByTheLabsOwnHindrance(t *testing.T) {
 		second := 0.0
 		for k.findings.result.ViolationCount == 0 && second < 100 {
 			second++
-			if client.now = at(second); second == c.answered {
+			client.now = at(second)
+			if second == c.answered {
 				client.answered(later)
 			}
 			if second == c.left && client.left([]byte(`{"type": "close", "ids": [1]}`)) != nil {

@@ -236,7 +236,8 @@ func (t *trial) compareRows(ctx context.Context, tables []*synced) (map[string]b
 		rows, _ := t.conn.Query(ctx, sql, x.args...)
 		_, err := pgx.ForEachRow(rows, []any{&place, &got, &want, &readable}, func() error {
 			tag := t.tags[t.places[place]]
-			switch sound[tag] = false; {
+			sound[tag] = false
+			switch {
 			case want == nil:
 				t.violate(OneVersion, tag, "Postgres has no such row at this version")
 			case !readable:

@@ -61,7 +61,8 @@ func (k *checker) readLedger(tx *transaction) error {
 		if err != nil {
 			return fmt.Errorf("the ledger of %s: %w", group, err)
 		}
-		switch next.version = tx.End; {
+		next.version = tx.End
+		switch {
 		case next.last > next.after:
 			k.ledger[group] = append(k.ledger[group], next)
 			applied += next.last - next.after - uint64(len(next.rejected))

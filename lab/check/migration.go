@@ -63,7 +63,8 @@ func Migrate(ctx context.Context, url, sql string) error {
 		} else {
 			more, err = fillSQL(ctx, conn, old, t)
 		}
-		if m.Replay += more; err != nil {
+		m.Replay += more
+		if err != nil {
 			return err
 		}
 	}
@@ -158,7 +159,8 @@ func readMigration(text []byte, before catalog) (*migration, error) {
 				Marks: bytes.Repeat([]byte{markUnchanged}, len(t.Columns))}
 			for i, text := range texts {
 				position := t.position(stored[i].Name)
-				if c.Marks[position] = markNull; text != nil {
+				c.Marks[position] = markNull
+				if text != nil {
 					c.Values[position], c.Marks[position] = *text, markText
 				}
 			}

@@ -22,7 +22,8 @@ func (s story) migrate(sql, untoldIn string) {
 	if err := Migrate(s.t.Context(), s.url, sql); err != nil {
 		s.t.Fatal(err)
 	}
-	if s.version, s.marked = (<-s.commits).End, <-s.commits; s.flaw != untoldIn {
+	s.version, s.marked = (<-s.commits).End, <-s.commits
+	if s.flaw != untoldIn {
 		s.tellSchema(sql)
 	}
 }
@@ -114,7 +115,8 @@ func TestWithoutTheTriggerOldValuesMayStayOnlyUntilASelectSeesTheNew(t *testing.
 		s.patch(states(protocol.Complete, 1, 2), s.notes("1, 2, 5", nil))
 		s.migrate(`ALTER TABLE "Note" ALTER "order" TYPE int USING "order" + 1`, "")
 		s.patch(protocol.Patch{}, s.held)
-		if s.version = s.marked.End; stale {
+		s.version = s.marked.End
+		if stale {
 			s.patch(protocol.Patch{}, s.held)
 		}
 		s.patch(protocol.Patch{}, s.notes("1, 2, 5", nil))
@@ -134,7 +136,8 @@ func TestAChangeOfItsTableMakesAMigrationCountAtOnce(t *testing.T) {
 			{Marks: []string{visibleMark}},
 		}
 		for i, tx := range all {
-			if c.postpone(tx); (tx.Migration == m) != (i == 2) {
+			c.postpone(tx)
+			if (tx.Migration == m) != (i == 2) {
 				t.Errorf("%+v: commit %d has the migration %v", next, i, tx.Migration)
 			}
 		}

@@ -93,7 +93,8 @@ func (e *era) readOp(op protocol.Op, told *description) (*rowOp, error) {
 			return nil, fmt.Errorf("%s is not synced", name)
 		}
 		text, err := c.Type.literalText(literal)
-		if r.values[name] = "NULL"; err != nil {
+		r.values[name] = "NULL"
+		if err != nil {
 			return nil, err
 		} else if text != nil {
 			r.values[name] = quote(*text)

@@ -173,7 +173,8 @@ func (f *findings) add(violations ...Violation) {
 	f.count(func(r *Result) {
 		for _, v := range violations {
 			r.ViolationCount++
-			if r.ByPromise[v.Promise]++; r.ByPromise[v.Promise] <= keptForPromise {
+			r.ByPromise[v.Promise]++
+			if r.ByPromise[v.Promise] <= keptForPromise {
 				r.Violations = append(r.Violations, v)
 			}
 		}

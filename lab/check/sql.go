@@ -172,7 +172,8 @@ func (x *translation) list(t *valueType, value json.RawMessage) string {
 	parts := make([]string, len(elements))
 	for i, element := range elements {
 		element, _ = x.resolve(element)
-		if parts[i] = "NULL"; !isNull(element) && x.text(t, element) != nil {
+		parts[i] = "NULL"
+		if !isNull(element) && x.text(t, element) != nil {
 			parts[i] = quoteElement(*x.text(t, element))
 		}
 	}
@@ -319,7 +320,8 @@ func (x *translation) order(order [][2]string, s source) []term {
 func orderBy(terms []term) string {
 	parts := make([]string, len(terms))
 	for i, t := range terms {
-		if parts[i] = t.ordered; t.descending {
+		parts[i] = t.ordered
+		if t.descending {
 			parts[i] += " DESC"
 		}
 	}

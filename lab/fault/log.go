@@ -119,7 +119,8 @@ func (s *Stage) killAll(
 ) error {
 	return s.Injure(ctx, at, name, stalledClients, func() (err error) {
 		for _, p := range all {
-			if p.Kill(); harm != nil {
+			p.Kill()
+			if harm != nil {
 				err = errors.Join(err, harm(p))
 			}
 		}

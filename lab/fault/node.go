@@ -14,7 +14,8 @@ const noticed = 6
 func killNode(ctx context.Context, s *Stage) error {
 	node, alone := s.PickNode(ctx), len(s.Nodes) == 1
 	err := s.Injure(ctx, 0.3, "kill "+node.Name, droppedClients, func() error {
-		if node.Kill(); alone {
+		node.Kill()
+		if alone {
 			return revive(ctx, node)
 		}
 		return nil
@@ -72,7 +73,8 @@ func cutNode(ctx context.Context, s *Stage) error {
 				defer s.hindered(node, s.clock.Now())
 			}
 			before := set(cut.clients, cut.log)
-			if s.Hold(ctx, 0.15, noticed); set(0, 0) == before {
+			s.Hold(ctx, 0.15, noticed)
+			if set(0, 0) == before {
 				return errors.New("no byte met the cut")
 			}
 			return nil

@@ -56,7 +56,8 @@ func restartPostgres(ctx context.Context, s *Stage) error {
 		}
 		err = s.Injure(ctx, 0.1+0.4*float64(i), []string{"shut down", "crash"}[i]+" Postgres", nil, func() error {
 			defer s.upset()()
-			if stop(); query(ctx, s.url, "SELECT") == nil {
+			stop()
+			if query(ctx, s.url, "SELECT") == nil {
 				return errors.New("it still answers")
 			}
 			s.Hold(ctx, 0.05, 1)

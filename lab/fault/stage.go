@@ -81,7 +81,8 @@ func (s *Script) Play(
 	} else {
 		err = s.inTurn(ctx, stage)
 	}
-	if load.Release(); err != nil {
+	load.Release()
+	if err != nil {
 		cancel()
 	}
 	s.ledger.watchers.Wait()
@@ -166,7 +167,8 @@ func (s *Stage) Injure(ctx context.Context, at float64, name string, proof proof
 		done.Current = s.clock.Now()
 		s.ledger.mu.Lock()
 		defer s.ledger.mu.Unlock()
-		if s.ledger.injuries = append(s.ledger.injuries, done); err != nil {
+		s.ledger.injuries = append(s.ledger.injuries, done)
+		if err != nil {
 			s.ledger.problems = append(s.ledger.problems, fmt.Sprintf("after %q: %v", name, err))
 		}
 	})

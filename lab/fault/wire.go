@@ -97,7 +97,8 @@ func (w *wire) carry(to, from net.Conn, way direction) {
 // survivesDelay holds up what one read gave, as a bad link would. To TCP's user a lost packet is a longer delay.
 func survivesDelay() bool {
 	const delay, resend, lostOneIn, resetOneIn = 40 * time.Millisecond, 300 * time.Millisecond, 50, 200
-	if time.Sleep(rand.N(delay)); rand.N(lostOneIn) == 0 {
+	time.Sleep(rand.N(delay))
+	if rand.N(lostOneIn) == 0 {
 		time.Sleep(resend)
 	}
 	return rand.N(resetOneIn) > 0

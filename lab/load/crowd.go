@@ -229,7 +229,8 @@ func (c *crowd) finish(ctx context.Context, schedule part.Schedule) {
 }
 
 func (c *crowd) countLive(u *user, change int64) {
-	if c.live.Add(change); u.scenario == nil {
+	c.live.Add(change)
+	if u.scenario == nil {
 		count, _ := c.healthy.LoadOrStore(u.addr, new(atomic.Int64))
 		count.(*atomic.Int64).Add(change)
 	}

@@ -16,7 +16,8 @@ type departures struct {
 
 // take returns the messages that these bytes complete.
 func (d *departures) take(written []byte) (messages [][]byte) {
-	if d.pending = append(d.pending, written...); !d.upgraded {
+	d.pending = append(d.pending, written...)
+	if !d.upgraded {
 		var rest []byte
 		if _, rest, d.upgraded = bytes.Cut(d.pending, []byte("\r\n\r\n")); !d.upgraded {
 			return nil
@@ -36,7 +37,8 @@ func (d *departures) take(written []byte) (messages [][]byte) {
 			continue
 		}
 		ws.Cipher(payload, header.Mask, 0)
-		if d.message = append(d.message, payload...); header.Fin {
+		d.message = append(d.message, payload...)
+		if header.Fin {
 			messages, d.message = append(messages, d.message), nil
 		}
 	}

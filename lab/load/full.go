@@ -129,7 +129,8 @@ func (f *full) close(ids []uint32) {
 }
 
 func (f *full) write(ops []protocol.Op, expectRejected bool) error {
-	if f.writes++; f.user.crowd.plan.Mutators && f.user.random.IntN(2) == 0 {
+	f.writes++
+	if f.user.crowd.plan.Mutators && f.user.random.IntN(2) == 0 {
 		return f.mutate(ops, expectRejected)
 	}
 	raw := make([]client.Op, len(ops))

@@ -87,7 +87,8 @@ func (g *guests) ask(what string) {
 		return
 	}
 	var answer guestAnswer
-	if g.send(order{"do": what}); g.err == nil {
+	g.send(order{"do": what})
+	if g.err == nil {
 		g.err = g.answers.Decode(&answer)
 	}
 	if g.err != nil {
@@ -142,7 +143,8 @@ func (g *guests) act(ctx context.Context) {
 
 // leave is for when the writes have stopped. Afterwards the histories are whole.
 func (g *guests) leave() error {
-	if g.ask("end"); g.program == nil || g.err != nil {
+	g.ask("end")
+	if g.program == nil || g.err != nil {
 		return g.err
 	}
 	return g.program.Wait()

@@ -84,7 +84,8 @@ func (a *attacker) greet(ctx context.Context, hello *protocol.Hello, read bool) 
 	if s == nil {
 		return nil
 	}
-	if s.send(hello); read {
+	s.send(hello)
+	if read {
 		go func() {
 			for s.receive(func([]byte, bool) error { return nil }) == nil {
 			}

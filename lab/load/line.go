@@ -69,7 +69,8 @@ func (l *line) isOffline() bool {
 func (l *line) setOffline(offline bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.offline = offline; offline {
+	l.offline = offline
+	if offline {
 		for _, conn := range l.conns {
 			_ = conn.Conn.Close() // its reader reports the end
 		}

@@ -37,7 +37,8 @@ func (s *source) patch(version uint64, changes map[string]string) *protocol.Patc
 	p := &protocol.Patch{First: s.step == 0, Reset: s.step == 0, FromVersion: s.version, FromStep: s.step,
 		Version: version}
 	for key, value := range changes {
-		if s.rows[key] = value; value == "" {
+		s.rows[key] = value
+		if value == "" {
 			delete(s.rows, key)
 			p.Deletes = p.Deletes.Append(1, keyOf(key))
 		} else {
@@ -88,7 +89,8 @@ func TestOfferAndRecordGiveTheKeys(t *testing.T) {
 		if _, err := r.apply(s.patch(s.version+1, changes), s.node); err != nil {
 			t.Fatal(err)
 		}
-		if history = append(history, maps.Clone(s.rows)); random.IntN(200) == 0 {
+		history = append(history, maps.Clone(s.rows))
+		if random.IntN(200) == 0 {
 			record = max(record, s.step-random.Uint64N(min(s.step, 5)))
 			r.recorded(record)
 		}

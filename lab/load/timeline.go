@@ -198,7 +198,8 @@ func (t *timeline) sample(d delivery) {
 		case index < first:
 			wait = measure.StrictCommit
 		case wait != measure.OddCommit:
-			if c.clients++; c.hot && wait == measure.Commit {
+			c.clients++
+			if c.hot && wait == measure.Commit {
 				wait = measure.HotCommit
 			}
 		}
@@ -209,7 +210,8 @@ func (t *timeline) sample(d delivery) {
 			})
 			continue
 		}
-		if t.tally.Waited(wait, c.time, d.at); wait != measure.StrictCommit && wait != measure.OddCommit {
+		t.tally.Waited(wait, c.time, d.at)
+		if wait != measure.StrictCommit && wait != measure.OddCommit {
 			c.delivered(d.at)
 		}
 	}
@@ -286,7 +288,8 @@ func (t *timeline) close(ctx context.Context, schedule part.Schedule) {
 			if second := c.time.Second(); c.clients == 0 || second < schedule.From || second >= schedule.To {
 				continue
 			}
-			if delivered = append(delivered, c); c.hot {
+			delivered = append(delivered, c)
+			if c.hot {
 				summary.Hot[c.version] = measure.Reach{Time: c.time, Clients: int(c.clients), LastMS: float64(c.lastMS)}
 			}
 		}

@@ -82,7 +82,8 @@ func TestSamples(t *testing.T) {
 		line.deliver(delivery{from: 1, to: 4, at: 9e6, wait: measure.Commit, changes: changes, onlyCommits: !c.opens})
 		commits := commitsOf(strings.Split(c.commits, ",")...)
 		line.add(commits[:3])
-		if line.join(false); len(tally.Waits) > 0 {
+		line.join(false)
+		if len(tally.Waits) > 0 {
 			t.Errorf("%s: sampled before the slot had reached the patch", name)
 		}
 		line.add(commits[3:])

@@ -58,7 +58,8 @@ func (b *builder) cost() {
 	cores, nodes := map[measure.Role]float64{}, 0
 	for _, name := range slices.Sorted(maps.Keys(processes)) {
 		p := processes[name]
-		if cores[p.Role] += p.Cores; p.Role == measure.Node {
+		cores[p.Role] += p.Cores
+		if p.Role == measure.Node {
 			nodes++
 			c.AnonBytes, c.FileBytes = c.AnonBytes+p.AnonBytes, c.FileBytes+p.FileBytes
 		}

@@ -116,7 +116,8 @@ func (b *builder) failure() {
 			Window{w.Name, seconds(w.From), seconds(w.To), seconds(w.recovered), len(w.outages), stall})
 		recovery.Seconds = max(recovery.Seconds, round(w.recovered.MS(w.From)/1000))
 		for _, outage := range w.outages {
-			if recovery.Clients++; outage.Back != 0 {
+			recovery.Clients++
+			if outage.Back != 0 {
 				recovery.ResumeBytes += outage.ResumeBytes
 				firstLoads += outage.FirstLoadBytes
 			}

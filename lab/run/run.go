@@ -117,7 +117,8 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 			result.Problems = append(result.Problems, problem.Error())
 		}
 	}
-	if result.Check = checked; r.fault != nil {
+	result.Check = checked
+	if r.fault != nil {
 		result.Problems = append(result.Problems, r.fault.Judge(result)...)
 	}
 	result.Checked(checked)
@@ -186,7 +187,8 @@ func (r *runner) load(ctx context.Context) (*observe.Observation, error) {
 	defer r.stopCluster(cluster)
 	r.done("first copy")
 	seen, err := r.observe(ctx, cluster)
-	if r.crashes = crashed(cluster); err != nil {
+	r.crashes = crashed(cluster)
+	if err != nil {
 		return nil, errors.Join(err, r.crashes)
 	}
 	r.doneAt("first loads", time.Unix(int64(seen.Schedule.Start), 0))

@@ -84,14 +84,17 @@ var tenants struct {
 // backend of the server to take a signal, which one that is just then giving up on a lock can miss for good; and until
 // the drop ends, no test can make a slot. Whatever fails here goes with the server.
 func release(server *localpg.Server, name string) {
-	exec := func(format, name string) { _ = server.Exec(context.Background(), "postgres", fmt.Sprintf(format, name)) }
+	exec := func(format, name string) {
+		_ = server.Exec(context.Background(), "postgres", fmt.Sprintf(format, name))
+	}
 	exec("select pg_terminate_backend(pid) from pg_stat_activity where datname = '%s'", name)
 	exec("select pg_terminate_backend(active_pid, 5000) from pg_replication_slots where database = '%s'", name)
 	exec("select pg_drop_replication_slot(slot_name) from pg_replication_slots where database = '%s'", name)
 	tenants.Lock()
 	defer tenants.Unlock()
 	tenants.left = append(tenants.left, name)
-	if tenants.active--; tenants.active == 0 {
+	tenants.active--
+	if tenants.active == 0 {
 		for _, name := range tenants.left {
 			exec("drop database %s with (force)", name)
 		}

@@ -195,7 +195,8 @@ func (s *source) next() error {
 		_, err = io.ReadFull(s.in, s.pair)
 		s.key, s.head = s.pair[:key], headOf(s.pair[:key])
 	}
-	if s.left--; errors.Is(err, io.EOF) {
+	s.left--
+	if errors.Is(err, io.EOF) {
 		return io.ErrUnexpectedEOF
 	}
 	return err

@@ -105,7 +105,8 @@ func (a *Arena) link(p *path, node place, height int) {
 
 func (a *Arena) unlink(p *path, node place) {
 	for level := range levels {
-		if a.advance(p, level, node); a.next(p[level], level) != node {
+		a.advance(p, level, node)
+		if a.next(p[level], level) != node {
 			return
 		}
 		atomic.StoreUint32(&a.words[p[level]+place(level)], a.next(node, level))

@@ -78,7 +78,8 @@ func Need(t *row.Table, cells row.Row) int {
 	const small, forEachColumn, forEachNode = 1 << 10, 16, 4*levels + 32
 	need := 4*int(recordWords) + len(cells) + 16
 	for _, x := range t.Indexes {
-		if need += forEachNode + forEachColumn*len(x.Order); len(cells) <= small {
+		need += forEachNode + forEachColumn*len(x.Order)
+		if len(cells) <= small {
 			need += 2 * len(cells)
 			continue
 		}

@@ -46,7 +46,8 @@ func TestNeedIsNeverTooLittle(t *testing.T) {
 	for size := range 2000 {
 		cells := row.Row(nil).Append(row.AppendInt(nil, int64(size))).Append(row.Cell(strings.Repeat("\x00", size)))
 		before := a.Used()
-		if table.Insert(cells, 1, 1); a.Used()-before > Need(table.table, cells) {
+		table.Insert(cells, 1, 1)
+		if a.Used()-before > Need(table.table, cells) {
 			t.Fatalf("%d zeroes took %d bytes, not %d", size, a.Used()-before, Need(table.table, cells))
 		}
 	}

@@ -58,7 +58,8 @@ func (s *Scan) backFrom(key []byte) bool {
 		if s.node = p[0]; s.node == s.list.head || bytes.Compare(s.Key(), s.low) < 0 {
 			return false
 		}
-		if key = s.Key(); a.aliveAt(a.recordOf(s.node), s.tick) {
+		key = s.Key()
+		if a.aliveAt(a.recordOf(s.node), s.tick) {
 			return true
 		}
 		if s.node = s.list.find(key, s.tick); s.node != 0 {

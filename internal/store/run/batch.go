@@ -102,7 +102,8 @@ func (p *Reaper) Kill(r *Run, key []byte, hash filter.Hash, tick uint64) (Ref, b
 	cells, _ := r.Row(at)
 	for _, order := range r.Table.Indexes[1:] {
 		if start := len(p.keys); order.Has(cells) {
-			if p.keys = order.AppendSortKey(p.keys, cells); p.add(&r.indexes[order.Number], start, at) {
+			p.keys = order.AppendSortKey(p.keys, cells)
+			if p.add(&r.indexes[order.Number], start, at) {
 				p.Settle()
 			}
 		}

@@ -39,7 +39,8 @@ func (f *File) offset() uint64 { return uint64(f.seal.Size) + uint64(f.held) }
 func (f *File) Write(b []byte) (int, error) {
 	for rest := b; len(rest) > 0; {
 		n := copy(f.buffer[f.held:], rest)
-		if f.held, rest = f.held+n, rest[n:]; f.held == len(f.buffer) {
+		f.held, rest = f.held+n, rest[n:]
+		if f.held == len(f.buffer) {
 			f.flush()
 		}
 	}
@@ -69,7 +70,8 @@ func (f *File) awaitSync() {
 // Finish closes the file, or removes it if it could not be written.
 func (f *File) Finish() (Seal, error) {
 	f.flush()
-	if f.awaitSync(); f.err != nil {
+	f.awaitSync()
+	if f.err != nil {
 		f.Abort()
 		return Seal{}, f.err
 	}

@@ -83,7 +83,8 @@ func (r *Run) Forget(tick uint64) (kept int) {
 		from := m.forgotten.Load()
 		known := m.deaths[from+1 : m.used+1]
 		to := from + uint32(sort.Search(len(known), func(i int) bool { return known[i].tick > tick }))
-		if m.forgotten.Store(to); from/atOnce < to/atOnce {
+		m.forgotten.Store(to)
+		if from/atOnce < to/atOnce {
 			mapped.Discard(bytesOf(m.deaths[max(from/atOnce, 1)*atOnce-atOnce : to+1])) // only whole pages go
 		}
 		kept += int(m.used - to)
@@ -117,7 +118,8 @@ func (r *Run) SetMarks(src []byte) error {
 				}
 				number += int(gap)
 				_, word := r.indexes[i].marks.word(number)
-				if *word = le.Uint32(src[at:]); i == 0 {
+				*word = le.Uint32(src[at:])
+				if i == 0 {
 					r.dead += bits.OnesCount32(*word)
 				}
 			}

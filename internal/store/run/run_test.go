@@ -205,7 +205,8 @@ func use(r *Run, spec Spec) error {
 func TestARunThatIsOutOfMemoryStillMerges(t *testing.T) {
 	const rows = 300_000 // larger than the distance that a merge reads ahead
 	r := write(t, specIn(t.TempDir()), rows)
-	if r.Adapt(); r.scarce.Load() {
+	r.Adapt()
+	if r.scarce.Load() {
 		t.Fatal("a run that was just written is said not to be in memory")
 	}
 	r.scarce.Store(true)

@@ -71,7 +71,8 @@ func (s *Scan) enter(entries uint32) {
 		entries, s.last = entries&before, i < s.leaf.entries || s.number == s.x.leaves-1
 	}
 	s.left = entries &^ s.x.marks.deadAt(s.number, s.tick)
-	if s.cold = s.left; !s.last {
+	s.cold = s.left
+	if !s.last {
 		mapped.Fetch(s.x.leafSpan(s.following()), s.x.marks.span(s.following()))
 	}
 }
@@ -99,7 +100,8 @@ func (s *Scan) Next() bool {
 		if s.last {
 			return false
 		}
-		if s.number = s.following(); !s.skip() {
+		s.number = s.following()
+		if !s.skip() {
 			s.x.read(&s.leaf, s.number)
 			s.enter(math.MaxUint32)
 		}

@@ -101,7 +101,8 @@ func (w *Writer) reset() {
 
 // AddRow adds a row under its primary sort key, and returns what the other indexes must point at.
 func (w *Writer) AddRow(key []byte, cells row.Row, version uint64) (Ref, error) {
-	if w.rows++; uint64(w.rows) > mostRows {
+	w.rows++
+	if uint64(w.rows) > mostRows {
 		return 0, fmt.Errorf("table %s has over 4 billion rows; leave it out of the configuration", w.spec.Table.Name)
 	}
 	w.scratch = binary.AppendUvarint(le.AppendUint32(w.scratch[:0], 0), uint64(len(cells)))
@@ -127,7 +128,8 @@ func (w *Writer) AddEntry(key []byte, at Ref) error {
 		w.hashes = filter.AppendAll(w.hashes, w.spec.Table.Indexes[w.number], key)
 	}
 	w.leaf.add(key, at)
-	if w.index.entries++; w.index.entries%leafEntries == 0 {
+	w.index.entries++
+	if w.index.entries%leafEntries == 0 {
 		return w.endLeaf()
 	}
 	return nil
