@@ -40,6 +40,7 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 350 | every case against the baseline |
 | 360 | a fourth reading: where one hub, catch-up and drivers meet |
 | 370 | the third last check |
+| 400 | attackers wait behind the rest |
 | 410–419 | hidden values that steer nothing |
 | 420–429 | migrations a third time: stalled scouts, frozen groups, and shorter holds |
 | 430–439 | recovery: waits after faults, and migrations amid them |
