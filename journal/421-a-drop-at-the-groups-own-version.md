@@ -24,6 +24,6 @@ freezes each group that it touches, by the same path. A query that names what is
 and each such patch is compared with the reference like any other. With freezing turned off it fails at seed 7, and without the taking back at seed 24.
 
 Of 6,000 further seeds, two failed. In 21568 a drop was waiting for a busy socket when a long transaction began, which touched nothing of that group, so it was never frozen; it now is.
-In 24828 stalls held a debtor's group for over 3 s, and its query was refused, as it should be. The simulation now accepts that one refusal after a stall.
+In 24828 stalls held a debtor's group for over 3 s, and its query was refused, as it should be. The simulation now accepts that one refusal, from such a stall until the client is next current.
 
 **Left.** A group that a node hands from one of its loops to another has no version on the second until its views are open there. And one long tick still delays everything.

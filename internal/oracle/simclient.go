@@ -31,6 +31,8 @@ type simClient struct {
 	closedAt map[uint32]time.Duration
 	writes   []Step // by id, from 1
 	settled  uint64
+
+	heldInDebt bool // a stall may have done that since it was last current
 }
 
 func (w *world) addClient(number int, claims object) {

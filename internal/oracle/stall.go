@@ -41,6 +41,9 @@ func (w *world) stall(step Step) {
 	owed := slices.DeleteFunc(slices.Clone(w.clients), func(c *simClient) bool {
 		return !c.core.Status().Live || step.Stall.Rough && w.Knobs.Moves
 	})
+	for _, c := range w.clients {
+		c.heldInDebt = c.heldInDebt || c.socket != nil && c.socket.node.mayHoldDebtor()
+	}
 	w.pass(grace)
 	for range 3 { // for the hold and the gap
 		w.work(func() {})
@@ -57,10 +60,15 @@ func (w *world) stall(step Step) {
 	w.counts["stalls"]++
 }
 
-// heldTooLong reports whether a refusal is that of a debtor whose group was held for seconds, as a stall can do.
-func (w *world) heldTooLong(state protocol.QueryState) bool {
-	return (w.stalled != nil || w.counts["stalls"] > 0) && state.Code == protocol.OverBudget &&
-		strings.Contains(state.Message, "had to be opened again")
+// mayHoldDebtor reports whether a group waits for a view or to move on, at a node where a user may be in debt.
+func (n *simNode) mayHoldDebtor() bool {
+	const leastReads = 50_000 // half of the least debt, since a user also pays for the rows that it is given
+	return (n.hub.Stats.Waiting > 0 || n.hub.Lingering() > 0) && n.hub.Views().Stats.OpenReads > leastReads
+}
+
+// heldTooLong reports whether a refusal is that of a debtor whose group a stall has held for seconds.
+func (c *simClient) heldTooLong(state protocol.QueryState) bool {
+	return c.heldInDebt && state.Code == protocol.OverBudget && strings.Contains(state.Message, "had to be opened again")
 }
 
 func (w *world) closeSome() {

@@ -254,6 +254,7 @@ func (w *world) calm() {
 	w.work(func() {})
 	for _, c := range w.clients {
 		c.checkCurrent(w.latest())
+		c.heldInDebt = false
 	}
 }
 
