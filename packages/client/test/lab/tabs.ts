@@ -93,8 +93,9 @@ export class TabsGuest implements Guest {
 
   /** Both tabs get a pane's first queries. Then they go their own ways. */
   async open(pane: string, queries: readonly QueryAst[]) {
-    for (const tab of this.#tabs[0]!.panes.has(pane) ? [this.#anyTab()] : this.#tabs)
-      await this.#open(tab, pane, queries);
+    if (this.#tabs[0]!.panes.has(pane)) return this.#open(this.#anyTab(), pane, queries);
+    await until(() => !this.#frozen); // a frozen tab would run the order, and fail to record it
+    for (const tab of this.#tabs) await this.#open(tab, pane, queries);
   }
 
   /** A history has no words for a tab that knows a write but not the one before, so the tab first catches up. */
