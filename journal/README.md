@@ -47,4 +47,5 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 380–389 | TLS, and a copy that is not in memory |
 | 390–399 | three workloads from the format alone, and what views waste |
 | 440–449 | the checker: runs that failed by chance, the other noes, and columns |
+| 470 | a fifth reading: frozen groups, and tests that had become easier |
 | 450–451 | the TypeScript client: races in its tests, and faults |
