@@ -31,21 +31,21 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 260 | a third reading: where the new parts meet |
 | 270 | the last check, again |
 | 280–289 | long lists, the gap, three more workloads, and memory |
+| 290–299 | the awkward workload again, and a social network |
 | 300–309 | starved nodes, strangers, and guessing |
 | 310–319 | the checker: migrations, clocks, needless noes and the verdict |
-| 290–299 | the awkward workload again, and a social network |
 | 320–329 | migrations, again |
 | 330 | tests that failed by chance, and the time of `make test` |
 | 340–349 | the target, a third time: slow machines, steering, growth |
 | 350 | every case against the baseline |
 | 360 | a fourth reading: where one hub, catch-up and drivers meet |
 | 370 | the third last check |
+| 380–389 | TLS, and a copy that is not in memory |
+| 390–399 | three workloads from the format alone, and what views waste |
 | 400 | attackers wait behind the rest |
 | 410–419 | hidden values that steer nothing |
 | 420–429 | migrations a third time: stalled scouts, frozen groups, and shorter holds |
 | 430–439 | recovery: waits after faults, and migrations amid them |
-| 380–389 | TLS, and a copy that is not in memory |
-| 390–399 | three workloads from the format alone, and what views waste |
 | 440–449 | the checker: runs that failed by chance, the other noes, and columns |
-| 470 | a fifth reading: frozen groups, and tests that had become easier |
 | 450–451 | the TypeScript client: races in its tests, and faults |
+| 470 | a fifth reading: frozen groups, and tests that had become easier |
