@@ -49,3 +49,4 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 440–449 | the checker: runs that failed by chance, the other noes, and columns |
 | 450–451 | the TypeScript client: races in its tests, and faults |
 | 470 | a fifth reading: frozen groups, and tests that had become easier |
+| 480 | the fourth last check |
