@@ -48,5 +48,6 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 430–439 | recovery: waits after faults, and migrations amid them |
 | 440–449 | the checker: runs that failed by chance, the other noes, and columns |
 | 450–451 | the TypeScript client: races in its tests, and faults |
+| 460 | Go tests that failed by chance: a commit is streamed before it is seen |
 | 470 | a fifth reading: frozen groups, and tests that had become easier |
 | 480 | the fourth last check |
