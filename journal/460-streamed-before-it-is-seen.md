@@ -45,7 +45,7 @@ Neither of the first two has a test that fails every time without its fix; the o
 
 | | cause | whose fault | commit |
 |---|---|---|---|
-| Ports were taken, in 7 of the first 13 runs | We drew them from 11000 to 32000, and these kernels give out 16384 to 32767. We now read the range. | the lab | a91a50c |
+| Ports were taken, in 8 of the first 13 runs | We drew them from 11000 to 32000, and these kernels give out 16384 to 32767. We now read the range. | the lab | a91a50c |
 | Bounds were missed, in five runs on a disk capped at 200 MiB/s | Commits waited up to 4 s. The tests' files are now in memory where there is room; the same disk then cost no run. | the tests | 48b9a5c |
 | No test could make a slot for two minutes | `DROP DATABASE` waited for a backend that never took its signal, probably because a lock timed out just then. Databases are now dropped only while none is in use. | Postgres | 68377ef |
 | A pool of two had three backends | Writes that raced each made a copy of the schema, and closed each other's connections. | the node, harmlessly | df61609 |
