@@ -76,11 +76,16 @@ func (f *shapeFlags) add(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&f.Scenarios, "scenario", nil,
 		"any of "+strings.Join(load.Scenarios(), ", ")+"; all is all but hostile, lurking and strangers")
 	flags.Float64Var(&f.ScenarioShare, "scenario-share", 0.01, "the share of the clients in each scenario")
+	flags.StringVar(&f.Bounds, "bounds", report.DefaultBounds,
+		"the `set` of bounds to compare with: "+strings.Join(report.BoundSets(), " or "))
 }
 
 func (f *shapeFlags) shape() (part.Shape, error) {
 	shape := f.Shape
 	shape.Data, shape.Rates = f.data, map[string]float64{}
+	if !slices.Contains(report.BoundSets(), shape.Bounds) {
+		return shape, fmt.Errorf("--bounds %s: choose %s", shape.Bounds, strings.Join(report.BoundSets(), " or "))
+	}
 	for name, text := range f.rates {
 		rate, err := strconv.ParseFloat(text, 64)
 		if err != nil || rate < 0 {
@@ -107,15 +112,17 @@ func (f *shapeFlags) shape() (part.Shape, error) {
 type reportFlags struct {
 	json, html string
 	states     int
+	strict     bool
 }
 
 func (f *reportFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.json, "json", "", "a `file` for the report")
 	flags.StringVar(&f.html, "html", "", "a `file` for the report as a page; by default beside NAME.json")
 	flags.IntVar(&f.states, "states", 5000, "the most recorded states to compare with SQL; more are sampled at random")
+	flags.BoolVar(&f.strict, "strict", false, "also fail if a bound was missed, or there was a miss that no fault explains")
 }
 
-// publish returns an error if the run has not passed.
+// publish returns an error if the run has not passed, or if it is strict and has missed anything.
 func (f *reportFlags) publish(r *report.Report) error {
 	html := f.html
 	if name, ok := strings.CutSuffix(f.json, ".json"); ok && html == "" {
@@ -125,6 +132,9 @@ func (f *reportFlags) publish(r *report.Report) error {
 	fmt.Print(r.Summary())
 	if !r.Passed {
 		return errors.Join(err, errors.New("the run did not pass"))
+	}
+	if f.strict && len(r.Missed) > 0 {
+		return errors.Join(err, errors.New("the run missed a bound, and --strict was given"))
 	}
 	return err
 }

@@ -155,7 +155,7 @@ func (s *Stage) Injure(ctx context.Context, at float64, name string, proof proof
 		s.awaitCue(ctx)
 	}
 	slog.Info("fault", "name", name)
-	done := &injury{part.Fault{Name: name, From: s.clock.Now()}, proof}
+	done := &injury{part.Fault{Name: name, From: s.clock.Now(), CopiesAfresh: slices.Contains(epochEnders, name)}, proof}
 	if err := do(); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}

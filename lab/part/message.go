@@ -89,6 +89,8 @@ type Fault struct {
 	Name     string
 	From, To measure.Time
 	Current  measure.Time // when the nodes were current again, if that is known
+
+	CopiesAfresh bool // a node must copy the database anew, so versions no longer tell what a client holds
 }
 
 // Commit is one commit as the lab's slot saw it.

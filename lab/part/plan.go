@@ -34,6 +34,7 @@ type Shape struct {
 	Scenarios     []string
 	ScenarioShare float64 // of the clients, for each scenario
 	FirstShare    float64 // of the clients, that try the first node first; if zero, every node has an equal share
+	Bounds        string  // names the set of bounds that the report compares its figures with
 }
 
 // Plan is a Shape made definite, and where to send it.

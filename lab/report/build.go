@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -36,8 +37,9 @@ func New(observed *observe.Observation) *Report {
 		Missed: []string{}, Problems: []string{}, Warnings: []string{},
 		Workload: seen.Name, Scale: plan.Scale, Seed: plan.Seed,
 		Nodes: len(plan.Nodes), Seconds: plan.Seconds, WarmupS: plan.WarmupSeconds, Churn: plan.Churn,
-		Clients: plan.Clients, FullClients: plan.FullClients,
-		Events: seen.Tally.Events, ViolationsInLoad: seen.Tally.Violations,
+		Clients: plan.Clients, FullClients: plan.FullClients, TLS: plan.Authority != nil,
+		BoundSet: cmp.Or(plan.Bounds, DefaultBounds),
+		Events:   seen.Tally.Events, ViolationsInLoad: seen.Tally.Violations,
 		ClockErrorMS: round(seen.ClockDoubt.Seconds() * 1000),
 	}
 	b := &builder{Observation: seen, report: r}
@@ -212,32 +214,6 @@ func (b *builder) timeline() {
 			m.Misses += b.Tally.Total(now, miss)
 		}
 		b.report.Timeline = append(b.report.Timeline, m)
-	}
-}
-
-func (b *builder) bounds() {
-	r := b.report
-	atMost := func(name string, value, bound, aim float64) {
-		r.Bounds = append(r.Bounds, Bound{name, value, bound, aim, value <= bound})
-	}
-	atMost("commit to client, p99 ms", r.CommitMS.P99, 1000, 250)
-	atMost("query opened to complete, p99 ms", r.OpenMS.P99, 1000, 250)
-	atMost("write sent to settled, p99 ms", r.SettleMS.P99, 1000, 250)
-	atMost("first load, p99 ms", r.FirstLoadMS.P99, 2000, 500)
-	atMost("hot row to its last client, ms", r.HotRowMS.Max, 1000, 500)
-	if r.UpstreamReads != nil {
-		atMost("reads of the app's tables", float64(*r.UpstreamReads), 0, 0)
-	}
-	if r.Recovery != nil {
-		atMost("recovery, s", r.Recovery.Seconds, 30, 5)
-		atMost("bytes to resume, as a share of the first load", r.Recovery.ResentShare, 0.1, 0)
-		atMost("commit to the other clients meanwhile, p99 ms", r.Failure.OthersCommitMS.P99, 1000, 250)
-	}
-	if r.BusyCores > 0 {
-		const least, aim = 7000, 15000
-		atMost("node memory for each client, KB", round(float64(r.BytesPerClient)/1000), 200, 50)
-		r.Bounds = append(r.Bounds, Bound{"clients for each core", r.ClientsPerCore, least, aim,
-			r.ClientsPerCore >= least})
 	}
 }
 

@@ -31,6 +31,7 @@ type Report struct {
 	Seconds  int     `json:"seconds"`
 	WarmupS  int     `json:"warmup_s"`
 	Churn    float64 `json:"churn"`
+	TLS      bool    `json:"tls"`
 
 	Clients        int     `json:"clients"` // all of them are sampled
 	FullClients    int     `json:"full_clients"`
@@ -72,6 +73,7 @@ type Report struct {
 
 	Generators   Generators           `json:"generators"`
 	ClockErrorMS float64              `json:"clock_error_ms"`
+	BoundSet     string               `json:"bound_set"`
 	Bounds       []Bound              `json:"bounds"`
 	Events       map[string]int64     `json:"events"`
 	NodeCounters []map[string]float64 `json:"node_counters"` // of each node, at the end of the measured seconds
@@ -134,15 +136,6 @@ type Generators struct {
 type Rate struct {
 	WantedPerS float64 `json:"wanted_per_s"`
 	PerS       float64 `json:"per_s"`
-}
-
-// Bound compares a figure with the project's target. Missing one does not fail a run: it may be measuring just that.
-type Bound struct {
-	Name  string  `json:"name"`
-	Value float64 `json:"value"`
-	Bound float64 `json:"bound"`
-	Aim   float64 `json:"aim"`
-	Holds bool    `json:"holds"`
 }
 
 // Moment is one second of the run, counted from the first measured one.

@@ -132,7 +132,7 @@ func TestARunThatMissesIsNoPlainPass(t *testing.T) {
 		"MISSED: 1 × update never arrived.": func(seen *observe.Observation) {
 			seen.Tally.Add(measure.NeverArrived, 120e6, 1)
 		},
-		"MISSED: query opened to complete, p99 ms: 2000 against 1000.": func(seen *observe.Observation) {
+		"MISSED: query opened to complete, p99 ms: 2000 against 500.": func(seen *observe.Observation) {
 			seen.Tally.Waited(measure.Open, 140e6, 142e6)
 		},
 	} {
@@ -153,6 +153,20 @@ func TestAStandstillIsNamedAndExcusesNothing(t *testing.T) {
 		seen.Tally.Add(measure.DirectWrites, 158e6, -1000)
 		if r := judge(seen, clean); r.Passed || r.Generators.StoodStillS != want {
 			t.Errorf("%s: %+v, %v", lag, r.Generators, r.Problems)
+		}
+	}
+}
+
+func TestEachSetOfBoundsHasItsOwnVerdict(t *testing.T) {
+	for set, want := range map[string]string{
+		"":       "PASSED, within the bounds of any-app",
+		"target": "MISSED: query opened to complete, p99 ms: 300 against 250.",
+	} {
+		seen := steady(1000)
+		seen.Plan.Clients, seen.Plan.Bounds = 10_000, set
+		seen.Tally.Waited(measure.Open, 140e6, 140.3e6)
+		if r := judge(seen, clean); !strings.HasPrefix(r.Verdict, want) {
+			t.Errorf("want %q, got %q", want, r.Verdict)
 		}
 	}
 }

@@ -85,7 +85,7 @@ func (r *Report) verdict() string {
 	case len(r.Missed) > 0:
 		return "MISSED: " + strings.Join(r.Missed, "; ") + ". No answer was wrong."
 	}
-	return "PASSED, within the target's bounds"
+	return "PASSED, within the bounds of " + r.BoundSet
 }
 
 // Summary returns a screenful, with the verdict last.
