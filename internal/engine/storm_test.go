@@ -56,6 +56,9 @@ var errBroken = errors.New("the disk is broken")
 
 func (brokenReader) Get(*row.Table, []byte) (store.Stored, bool)        { return store.Stored{}, false }
 func (brokenReader) Scan(*row.Index, []byte, []byte, bool) store.Cursor { return emptyCursor{} }
+func (brokenReader) Count(*row.Index, []byte, []byte) int               { return 0 }
+func (brokenReader) Rows(*row.Table) int                                { return 0 }
+func (brokenReader) Indexes(t *row.Table) []*row.Index                  { return t.Indexes }
 func (brokenReader) Close() error                                       { return errBroken }
 func (emptyCursor) Next() (store.Stored, bool)                          { return store.Stored{}, false }
 func (emptyCursor) Close()                                              {}

@@ -30,7 +30,7 @@ func remove(id int) row.Op { return row.Op{Kind: row.Delete, Table: plainTable, 
 
 func testTuning() tuning {
 	tune := defaultTuning
-	tune.durable, tune.flushEvery = false, time.Hour
+	tune.durable, tune.flushEvery, tune.countSamples = false, time.Hour, exactCounts
 	return tune
 }
 
@@ -134,7 +134,7 @@ func TestPiecesWithoutAVersionCountAsNewerThanTheVersionBefore(t *testing.T) {
 func TestAnUnfinishedTransactionLeavesNothingBehind(t *testing.T) {
 	for _, reopen := range []bool{false, true} {
 		w, tune := newWorld(2), testTuning()
-		tune.flushBytes, tune.recentLimit = 4<<10, 8<<10
+		tune.flushBytes, tune.memtableLimit = 4<<10, 8<<10
 		s, dir := openLoaded(t, w, tune, 500)
 		must(t, s.Sync())
 		commit(t, s) // unsaved when the pieces begin

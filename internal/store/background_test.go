@@ -73,7 +73,7 @@ func settle(t *testing.T, s *Store) {
 
 func TestRunsStayFewAndDeadRowsGiveTheirSpaceBack(t *testing.T) {
 	tune := testTuning()
-	tune.flushBytes, tune.recentLimit, tune.smallRun, tune.smallMerge = 8<<10, 8<<10, 1, 64<<10
+	tune.flushBytes, tune.memtableLimit, tune.smallRun, tune.smallMerge = 8<<10, 8<<10, 1, 64<<10
 	s, dir := openLoaded(t, newWorld(0), tune, 0)
 	const rows = 8000
 	for id := range rows {

@@ -125,3 +125,24 @@ func BenchmarkBoard(b *testing.B) {
 		}
 	}
 }
+
+func BenchmarkCount(b *testing.B) {
+	c := newBench(b)
+	for range *items / 250 {
+		c.tick(b)
+	}
+	snapshot := c.Snapshot()
+	defer snapshot.Release()
+	r := snapshot.Reader()
+	for name, lists := range map[string]int64{"one list": 1, "half the table": c.lists() / 2} {
+		b.Run(name, func(b *testing.B) {
+			var low, high []byte
+			for b.Loop() {
+				first := c.random.Int64N(c.lists() / 2)
+				low, high = numberKey(low[:0], first), numberKey(high[:0], first+lists)
+				r.Count(c.item.Indexes[1], low, high)
+			}
+		})
+	}
+	must(b, r.Close())
+}

@@ -4,8 +4,7 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/internal/store/filter"
-	"github.com/levada-sync/levada/internal/store/recent"
+	"github.com/levada-sync/levada/internal/store/memtable"
 	"github.com/levada-sync/levada/internal/store/run"
 )
 
@@ -14,7 +13,7 @@ func tableOf(l layer) *row.Table {
 	if r, ok := l.(*run.Run); ok {
 		return r.Table
 	}
-	return l.(*recent.Table).Table()
+	return l.(*memtable.Table).Table()
 }
 
 // outdated returns a test of whether a layer has other cells or indexes than a table.
@@ -53,29 +52,10 @@ func (s castSource) Row() (row.Row, uint64) {
 	return s.cast.Row(cells), version
 }
 
-func (c *cursor) startCasting(t *layers, x *row.Index, low, high []byte, hash filter.Hash, reverse bool) {
-	if len(c.runs) < len(t.runs) {
-		c.runs = make([]run.Scan, 2*len(t.runs))
+// withCast returns the scan itself if there is nothing to cast.
+func withCast(scan source, cast *row.Cast) source {
+	if cast == nil {
+		return scan
 	}
-	tick, runs, recents := c.reader.snapshot.tick, c.runs, c.recent[:]
-	for _, l := range t.all {
-		cast := x.Table.From(tableOf(l))
-		number := cast.Indexes[x.Number]
-		if number < 0 {
-			panic("an index was read before it was built")
-		}
-		switch l := l.(type) {
-		case *run.Run:
-			if runs[0].Start(l, number, low, high, hash, reverse, tick) {
-				c.sources, runs = append(c.sources, castSource{&runs[0], cast}), runs[1:]
-			}
-		case *recent.Table:
-			if recents[0].Start(l, number, low, high, hash, reverse, tick) {
-				c.sources, recents = append(c.sources, castSource{&recents[0], cast}), recents[1:]
-			}
-		}
-	}
-	for i := len(c.sources) - 2; i >= 0; i-- {
-		c.settle(i)
-	}
+	return castSource{scan, cast}
 }

@@ -188,5 +188,3 @@ func countRows(r Reader, x *row.Index, low []byte) (n int) {
 	}
 	return n
 }
-
-var pastAll = []byte{0xff}

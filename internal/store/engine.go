@@ -11,7 +11,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
-	"github.com/levada-sync/levada/internal/store/recent"
+	"github.com/levada-sync/levada/internal/store/memtable"
 	"github.com/levada-sync/levada/internal/store/run"
 )
 
@@ -20,20 +20,21 @@ type tuning struct {
 	durable bool
 	scrub   bool
 
-	spillBytes  int           // what one sink, or one table being built, may hold unsorted
-	flushEvery  time.Duration // bounds the log that a restart must replay
-	flushBytes  int           // of recent rows
-	recentLimit int           // bytes of recent rows at which ticks wait for the disk
-	forgetEvery uint64        // ticks
-	mergeRatio  int64         // a run is merged with the smaller ones when it is at most so many times their size
-	smallRun    int64         // runs below this size count as this size
-	smallMerge  int64         // merges up to this size never queue behind larger ones
+	spillBytes    int           // what one sink, or one table being built, may hold unsorted
+	flushEvery    time.Duration // bounds the log that a restart must replay
+	flushBytes    int           // of recent rows
+	memtableLimit int           // bytes of recent rows at which ticks wait for the disk
+	forgetEvery   uint64        // ticks
+	mergeRatio    int64         // a run is merged with the smaller ones when it is at most so many times their size
+	smallRun      int64         // runs below this size count as this size
+	smallMerge    int64         // merges up to this size never queue behind larger ones
+	countSamples  int           // how many leaves of a run, or entries of a memtable, an estimate rests on
 }
 
 var defaultTuning = tuning{
 	durable: true, spillBytes: 48 << 20,
-	flushEvery: 20 * time.Second, flushBytes: 32 << 20, recentLimit: 128 << 20,
-	forgetEvery: 128, mergeRatio: 4, smallRun: 256 << 10, smallMerge: 64 << 20,
+	flushEvery: 20 * time.Second, flushBytes: 32 << 20, memtableLimit: 128 << 20,
+	forgetEvery: 128, mergeRatio: 4, smallRun: 256 << 10, smallMerge: 64 << 20, countSamples: 16,
 }
 
 var errClosed = errors.New("the copy was closed")
@@ -115,9 +116,9 @@ func every(ctx context.Context, gap time.Duration, do func()) {
 // renewArena gives a layout empty recent tables, with room for a tick of some size.
 func (e *engine) renewArena(l *layout, need int) error {
 	for _, t := range l.schema.Tables {
-		need += recent.Need(t, nil)
+		need += memtable.Need(t, nil)
 	}
-	a, err := recent.NewArena(4*e.recentLimit + need)
+	a, err := memtable.NewArena(4*e.memtableLimit + need)
 	if err != nil {
 		return err
 	}
@@ -230,15 +231,15 @@ func (e *engine) apply(transactions []row.Transaction) (Tick, error) {
 func (e *engine) makeRoom(more bool) error {
 	need := 0
 	for _, t := range e.netter.truncated {
-		need += recent.Need(t, nil)
+		need += memtable.Need(t, nil)
 	}
 	for _, edit := range e.netter.edits {
-		need += recent.Need(edit.Table, edit.New.Row)
+		need += memtable.Need(edit.Table, edit.New.Row)
 	}
 	entering := more && !e.inside // nothing can be saved until the transaction ends, so save now
 	for e.failed() == nil {
 		a := e.current.layout.active
-		fits := need <= a.Room() && a.Used() < e.recentLimit
+		fits := need <= a.Room() && a.Used() < e.memtableLimit
 		switch {
 		case e.flush == nil && (!fits || entering || a.Used() >= e.flushBytes):
 			return e.startFlush(need)
@@ -303,7 +304,7 @@ func (e *engine) kill(t *layers, key []byte, tick uint64) {
 		if r, isRun := l.(*run.Run); isRun {
 			ref, ok = e.reaper.Kill(r, key, hash, tick)
 		} else {
-			ref, ok = l.(*recent.Table).Kill(key, hash, tick)
+			ref, ok = l.(*memtable.Table).Kill(key, hash, tick)
 		}
 		if ok {
 			if died := e.doomed[l]; died != nil {

@@ -108,7 +108,7 @@ func (e *engine) merge(ctx context.Context, inputs []*runFile, tick uint64) erro
 	}
 	largest := e.current.layout.hasLargest(inputs)
 	e.mu.Unlock()
-	reserve := min(size, 2*int64(e.recentLimit))
+	reserve := min(size, 2*int64(e.memtableLimit))
 	if err := e.checkRoom(size + reserve); err != nil {
 		return err
 	}

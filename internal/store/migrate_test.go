@@ -75,10 +75,8 @@ func (w *world) checkUnder(t *testing.T, s *Store, schema *row.Schema) {
 				t.Fatalf("%s under schema %d: got %.40x, want %.40x", table.Name, schema.Number, got, stored)
 			}
 		}
-		for _, x := range table.Indexes {
-			if x.Usable() {
-				must(t, w.compareScans(r, x, want))
-			}
+		for _, x := range r.Indexes(table) {
+			must(t, w.compareScans(r, x, want))
 		}
 	}
 	must(t, r.Close())

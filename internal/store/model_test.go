@@ -73,14 +73,17 @@ func newWorld(seed uint64) *world {
 	return w
 }
 
+// exactCounts is more samples than any test has rows, which makes every count exact.
+const exactCounts = 1 << 20
+
 // tuning draws settings under which a few hundred rows are spilled, flushed and merged many times.
 func (w *world) tuning() tuning {
 	flushBytes := 1 << (8 + w.IntN(11))
 	return tuning{
 		spillBytes: 1 << (14 + w.IntN(8)), flushEvery: time.Hour,
-		flushBytes: flushBytes, recentLimit: flushBytes << w.IntN(8),
+		flushBytes: flushBytes, memtableLimit: flushBytes << w.IntN(8),
 		mergeRatio: int64(w.IntN(5)), smallRun: 1 << w.IntN(14), smallMerge: 1 << (10 + w.IntN(12)),
-		forgetEvery: 1 + uint64(flushBytes%3),
+		forgetEvery: 1 + uint64(flushBytes%3), countSamples: exactCounts,
 	}
 }
 
@@ -241,6 +244,10 @@ func (w *world) compareScans(r Reader, x *row.Index, rows map[string]Stored) err
 		want, reverse := slices.Clone(keys[from:max(from, to)]), w.IntN(2) == 0
 		if reverse {
 			slices.Reverse(want)
+		}
+		if got := r.Count(x, low, high); got != len(want) {
+			return fmt.Errorf("index %d of %s, [%.40x, %.40x): counted %d rows of %d",
+				x.Number, x.Table.Name, low, high, got, len(want))
 		}
 		cursor := r.Scan(x, low, high, reverse)
 		for i, key := range append(want, "") {

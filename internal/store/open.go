@@ -58,10 +58,11 @@ type Store struct {
 func Open(dir string) (*Store, error) { return open(dir, defaultTuning) }
 
 // OpenVolatile is Open for a copy that need not outlive a power cut, as in a test. It never waits for the disk,
-// and its readers spoil their rows when they are closed, which shows up whoever keeps one.
+// and its readers spoil their rows when they are closed, which shows up whoever keeps one. Its counts are exact up
+// to some thousands of rows, so that a simulation does not depend on when runs happen to be flushed and merged.
 func OpenVolatile(dir string) (*Store, error) {
 	tune := defaultTuning
-	tune.durable, tune.scrub = false, true
+	tune.durable, tune.scrub, tune.countSamples = false, true, 1024
 	return open(dir, tune)
 }
 

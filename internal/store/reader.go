@@ -8,9 +8,12 @@ import (
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
-	"github.com/levada-sync/levada/internal/store/recent"
+	"github.com/levada-sync/levada/internal/store/memtable"
 	"github.com/levada-sync/levada/internal/store/run"
 )
+
+// pastAll is greater than every sort key.
+var pastAll = []byte{0xff}
 
 type reader struct {
 	snapshot *snapshot
@@ -37,6 +40,30 @@ func (r *reader) Get(t *row.Table, sortKey []byte) (Stored, bool) {
 		}
 	}
 	return Stored{}, false
+}
+
+func (r *reader) Count(x *row.Index, low, high []byte) (rows int) {
+	defer run.Recover(debug.SetPanicOnFault(true), &r.err)
+	s := r.snapshot
+	parts, hash, samples := s.layout.tables[x.Table.ID].parts(x), filter.OfRange(x, low, high), s.engine.countSamples
+	parts.prefetchFilters(hash)
+	for _, part := range parts.runs {
+		rows += part.entries.Count(low, high, hash, s.tick, samples)
+	}
+	for _, part := range parts.lists {
+		rows += part.rows.Count(part.number, low, high, hash, s.tick, samples)
+	}
+	return rows
+}
+
+func (r *reader) Rows(t *row.Table) int { return r.Count(t.Indexes[0], nil, pastAll) }
+
+func (r *reader) Indexes(t *row.Table) []*row.Index {
+	layers := &r.snapshot.layout.tables[t.ID]
+	if r.snapshot.layout.schema.Has(t) {
+		return layers.usable
+	}
+	return layers.scannable(t)
 }
 
 // lend returns a row in place. With scrubbing it returns a copy for Close to spoil: a row that is kept too long
@@ -81,7 +108,7 @@ type cursor struct {
 	sources []source // those with entries left, the one whose turn it is first
 
 	bounds []byte
-	recent [2]recent.Scan
+	lists  [2]memtable.Scan
 	runs   []run.Scan
 }
 
@@ -105,24 +132,23 @@ func (r *reader) Scan(x *row.Index, low, high []byte, reverse bool) Cursor {
 
 func (c *cursor) start(x *row.Index, low, high []byte, reverse bool) {
 	defer run.Recover(debug.SetPanicOnFault(true), &c.reader.err)
-	t, tick := &c.reader.snapshot.layout.tables[x.Table.ID], c.reader.snapshot.tick
+	parts, tick := c.reader.snapshot.layout.tables[x.Table.ID].parts(x), c.reader.snapshot.tick
+	if parts.lacking != nil {
+		panic("an index was read before it was built")
+	}
 	hash := filter.OfRange(x, low, high)
-	if t.direct != x.Table {
-		c.startCasting(t, x, low, high, hash, reverse)
-		return
+	parts.prefetchFilters(hash)
+	if len(c.runs) < len(parts.runs) {
+		c.runs = make([]run.Scan, 2*len(parts.runs))
 	}
-	t.expect(1, x.Number, hash)
-	if len(c.runs) < len(t.runs) {
-		c.runs = make([]run.Scan, 2*len(t.runs))
-	}
-	for i, r := range slices.Backward(t.runs) {
-		if c.runs[i].Start(r.Run, x.Number, low, high, hash, reverse, tick) {
-			c.sources = append(c.sources, &c.runs[i])
+	for i, part := range parts.runs {
+		if c.runs[i].Start(part.entries, low, high, hash, reverse, tick) {
+			c.sources = append(c.sources, withCast(&c.runs[i], part.cast))
 		}
 	}
-	for i, rows := range [...]*recent.Table{t.active, t.frozen} {
-		if rows != nil && c.recent[i].Start(rows, x.Number, low, high, hash, reverse, tick) {
-			c.sources = append(c.sources, &c.recent[i])
+	for i, part := range parts.lists {
+		if c.lists[i].Start(part.rows, part.number, low, high, hash, reverse, tick) {
+			c.sources = append(c.sources, withCast(&c.lists[i], part.cast))
 		}
 	}
 	for i := len(c.sources) - 2; i >= 0; i-- {

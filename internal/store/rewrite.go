@@ -69,7 +69,7 @@ func (e *engine) rewrite(ctx context.Context, input *runFile, t *row.Table, tick
 	e.mu.Lock()
 	size, largest := liveBytes(input), e.current.layout.hasLargest([]*runFile{input})
 	e.mu.Unlock()
-	reserve := min(size, 2*int64(e.recentLimit))
+	reserve := min(size, 2*int64(e.memtableLimit))
 	if err := e.checkRoom(size + reserve); err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func (e *engine) rewrite(ctx context.Context, input *runFile, t *row.Table, tick
 	made, err := e.build(e.dir, spec, func(add addRow) (err error) {
 		var scan run.Scan
 		cast := t.From(input.Table)
-		more := scan.Start(input.Run, 0, nil, []byte{0xff}, filter.Any, false, tick)
+		more := scan.Start(input.Index(0), nil, []byte{0xff}, filter.Any, false, tick)
 		for ; more && err == nil; more = scan.Next() {
 			cells, version := scan.Row()
 			err = add(scan.Key(), cast.Row(cells), version)

@@ -9,7 +9,7 @@ import (
 	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
-	"github.com/levada-sync/levada/internal/store/recent"
+	"github.com/levada-sync/levada/internal/store/memtable"
 	"github.com/levada-sync/levada/internal/store/run"
 )
 
@@ -35,7 +35,7 @@ func (h *holders) release() {
 }
 
 type arena struct {
-	*recent.Arena
+	*memtable.Arena
 	holders
 }
 
@@ -58,11 +58,14 @@ func bySize(a, b *runFile) int { return cmp.Compare(a.Seal.Size, b.Seal.Size) }
 
 // layers is all the rows of one table.
 type layers struct {
-	active *recent.Table
-	frozen *recent.Table // being written to a run, or nil
-	runs   []*runFile    // smallest first
-	all    []layer       // the largest run first: it has most rows
-	direct *row.Table    // the table, if every layer has its cells and indexes; a reader of any other must cast
+	active *memtable.Table
+	frozen *memtable.Table // being written to a run, or nil
+	runs   []*runFile      // smallest first
+	all    []layer         // the largest run first: it has most rows
+	direct *row.Table      // the table, if every layer has its cells and indexes; a reader of any other must cast
+
+	indexes []indexParts // of the layout's own table, by number
+	usable  []*row.Index // what Reader.Indexes returns for that table
 }
 
 // filterSpans adds to dst where the filters know of a hash, from one layer on.
@@ -110,6 +113,12 @@ func (l *layout) complete() {
 		if t.direct = l.schema.Tables[i]; slices.ContainsFunc(t.all, outdated(t.direct)) {
 			t.direct = nil
 		}
+		table := l.schema.Tables[i]
+		t.indexes = make([]indexParts, len(table.Indexes))
+		for number, x := range table.Indexes {
+			t.indexes[number] = t.findParts(x)
+		}
+		t.usable = t.scannable(table)
 	}
 	l.each((*holders).retain)
 }

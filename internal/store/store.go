@@ -1,7 +1,7 @@
 // Package store is the node's copy: every synced row and its indexes, at one version.
 //
 // Each table is a few runs, which are mapped files that never change (package run), and the rows of the latest ticks
-// (package recent). A tick marks old rows dead where they lie and adds new ones to the recent. In the background the
+// (package memtable). A tick marks old rows dead where they lie and adds new ones to the recent. In the background the
 // recent rows become runs, runs are merged, and a manifest names those of one whole version; a crash goes back to it.
 // After a migration, runs of an older layout are cast as they are read, until they have been rewritten (migrate.go).
 // No read gives bytes that fail their checksum.
@@ -38,6 +38,15 @@ type Reader interface {
 	Get(t *row.Table, sortKey []byte) (Stored, bool)
 	// Scan returns the rows whose sort keys in the index are in [low, high). Any number of cursors may be open.
 	Scan(index *row.Index, low, high []byte, reverse bool) Cursor
+	// Count estimates how many rows Scan would return, in a few microseconds whatever the size of the range. It is
+	// nearly always exact up to 30 rows, and mostly within a third of the truth beyond that. The same history of ticks,
+	// flushes and merges gives the same estimate.
+	Count(index *row.Index, low, high []byte) int
+	// Rows estimates how many rows a table has, as Count does.
+	Rows(t *row.Table) int
+	// Indexes returns the indexes of a table that a plan may use in this snapshot, with the primary index first. An
+	// index has the same pointer in every snapshot. The slice must not be changed.
+	Indexes(t *row.Table) []*row.Index
 	// Close reports the first failed read. A read that fails finds nothing, so no answer counts until Close returns nil.
 	Close() error
 }

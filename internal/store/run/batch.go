@@ -20,14 +20,14 @@ type searches struct {
 }
 
 type search struct {
-	x          *index
+	x          *Index
 	start, end int // in keys
 	at         int // the node, and then the leaf
 	row        Ref
 }
 
 // add starts a search for what has been appended to keys since start, and reports whether there are enough.
-func (s *searches) add(x *index, start int, row Ref) bool {
+func (s *searches) add(x *Index, start int, row Ref) bool {
 	at := x.nodeOf(s.keys[start:])
 	s.scarce = s.scarce || x.run.Scarce()
 	s.all, s.spans = append(s.all, search{x, start, len(s.keys), at, row}), append(s.spans, x.nodeSpan(at))

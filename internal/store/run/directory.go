@@ -99,7 +99,7 @@ func (r *Run) loadContents(contents []byte) (err error) {
 	mapped.AdviseHuge(r.memory, true)
 	clear(r.memory) // faults it in now, and not during a tick
 	memory, deaths := r.memory, r.deaths
-	r.indexes = make([]index, len(summaries))
+	r.indexes = make([]Index, len(summaries))
 	for i, s := range summaries {
 		x := &r.indexes[i]
 		x.run, x.primary, x.marks.deaths = r, i == 0, cut[death](&deaths, int(rows+1))
@@ -108,7 +108,7 @@ func (r *Run) loadContents(contents []byte) (err error) {
 	return nil
 }
 
-func (x *index) load(s summary, memory *[]byte) {
+func (x *Index) load(s summary, memory *[]byte) {
 	x.entries, x.leaves = int(s.entries), groups(int(s.entries), leafEntries)
 	file := x.run.data[s.start:]
 	x.filter = cut[filter.Line](&file, int(s.filterLines))

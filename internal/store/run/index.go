@@ -13,11 +13,11 @@ import (
 
 const fanOut = 16
 
-// index finds leaves by their fences. A leaf's fence is the shortest bytes that are greater than all keys before the
+// Index finds leaves by their fences. A leaf's fence is the shortest bytes that are greater than all keys before the
 // leaf, and not greater than its first.
 //
 // Nodes and fences lie in the file, and have no checksums. So they only suggest a leaf, and the leaves confirm it.
-type index struct {
+type Index struct {
 	run             *Run
 	primary         bool
 	entries, leaves int
@@ -39,15 +39,15 @@ func placeOf(offset uint64, size int) uint64 {
 	return offset<<16 | uint64(min((int(offset%mapped.Line)+size+mapped.Line-1)/mapped.Line, mostLines))
 }
 
-func (x *index) place(number int) uint64 {
+func (x *Index) place(number int) uint64 {
 	return x.nodes[uint(number)/fanOut].places[uint(number)%fanOut]
 }
-func (x *index) head(number int) uint64 {
+func (x *Index) head(number int) uint64 {
 	return x.nodes[uint(number)/fanOut].heads[uint(number)%fanOut]
 }
 
 // compareFence orders a leaf's fence and a key, whose head is given.
-func (x *index) compareFence(number int, key []byte, head uint64) int {
+func (x *Index) compareFence(number int, key []byte, head uint64) int {
 	switch own := x.head(number); {
 	case own < head:
 		return -1
@@ -73,7 +73,7 @@ func countLess(heads *[fanOut]uint64, head uint64) int {
 // A search has three steps: nodeOf, leafOf and seek. Whoever has several searches to make gains by taking them all
 // through one step, and fetching what the next will read, before the next.
 
-func (x *index) nodeOf(key []byte) (at int) {
+func (x *Index) nodeOf(key []byte) (at int) {
 	head := headOf(key)
 	for level := len(x.levels) - 1; level >= 0; level-- {
 		at = at*fanOut + max(countLess(&x.levels[level][at], head)-1, 0)
@@ -81,12 +81,12 @@ func (x *index) nodeOf(key []byte) (at int) {
 	return at
 }
 
-func (x *index) nodeSpan(at int) mapped.Span {
+func (x *Index) nodeSpan(at int) mapped.Span {
 	return mapped.SpanOf(&x.nodes[at], int(unsafe.Sizeof(node{}))/mapped.Line)
 }
 
 // leafOf returns the last leaf whose fence is not greater than key.
-func (x *index) leafOf(at int, key []byte) int {
+func (x *Index) leafOf(at int, key []byte) int {
 	head := headOf(key)
 	next := at*fanOut + countLess(&x.nodes[at].heads, head)
 	if next < x.leaves && x.head(next) == head {
@@ -101,7 +101,7 @@ func (x *index) leafOf(at int, key []byte) int {
 }
 
 // locate takes the first two steps of one search.
-func (x *index) locate(key []byte) int {
+func (x *Index) locate(key []byte) int {
 	at := x.nodeOf(key)
 	mapped.Fetch(x.nodeSpan(at))
 	number := x.leafOf(at, key)
@@ -109,14 +109,14 @@ func (x *index) locate(key []byte) int {
 	return number
 }
 
-func (x *index) leafSpan(number int) mapped.Span {
+func (x *Index) leafSpan(number int) mapped.Span {
 	place := x.place(number)
 	return mapped.SpanOf(&x.run.data[place>>16], int(place%mapped.Line))
 }
 
 // rowSpan guesses where a key's row lies among those before a primary leaf, by where the key lies between the
 // fences. Where keys are about evenly spread, the row then arrives with the leaf, and not one cache miss after it.
-func (x *index) rowSpan(number int, key []byte) mapped.Span {
+func (x *Index) rowSpan(number int, key []byte) mapped.Span {
 	if !x.primary || number == 0 || number == x.leaves-1 {
 		return 0
 	}
@@ -132,7 +132,7 @@ func (x *index) rowSpan(number int, key []byte) mapped.Span {
 }
 
 // seek reads a key's leaf, and returns the first entry that is not less than the key, and whether it is equal.
-func (x *index) seek(l *leaf, number int, key []byte) (int, bool) {
+func (x *Index) seek(l *leaf, number int, key []byte) (int, bool) {
 	x.read(l, number)
 	i, equal := l.search(key)
 	if equal {
@@ -151,13 +151,13 @@ func (x *index) seek(l *leaf, number int, key []byte) (int, bool) {
 	return i, false
 }
 
-func (x *index) insist(rightLeaf bool) {
+func (x *Index) insist(rightLeaf bool) {
 	if !rightLeaf {
 		panic(fmt.Sprintf("a directory of table %s leads to the wrong leaf", x.run.Table.Name))
 	}
 }
 
-func (x *index) read(l *leaf, number int) {
+func (x *Index) read(l *leaf, number int) {
 	offset := x.place(number) >> 16
 	data := x.run.data[offset:]
 	x.run.check(offset, uint32(number), data[:le.Uint32(data[4:])])
@@ -165,7 +165,7 @@ func (x *index) read(l *leaf, number int) {
 }
 
 // find returns the position and the row of the entry with a key in a leaf, dead or not.
-func (x *index) find(number int, key []byte) (position int, at Ref, ok bool) {
+func (x *Index) find(number int, key []byte) (position int, at Ref, ok bool) {
 	var l leaf
 	i, ok := x.seek(&l, number, key)
 	if !ok {
@@ -173,3 +173,11 @@ func (x *index) find(number int, key []byte) (position int, at Ref, ok bool) {
 	}
 	return number*leafEntries + i, l.ref(i), true
 }
+
+// mayHave is false only if no entry starts with the columns that the hash stands for.
+func (x *Index) mayHave(hash filter.Hash) bool {
+	return x.entries > 0 && (x.run.wholeKeys || x.filter.MayHave(hash))
+}
+
+// FilterSpan returns the memory that a scan or a count with this hash reads first, for the caller to prefetch.
+func (x *Index) FilterSpan(hash filter.Hash) mapped.Span { return x.filter.Span(hash) }

@@ -47,7 +47,7 @@ func interleave(inputs []*Run, number int, tick uint64, visit func(input int, s 
 	scans := make([]Scan, len(inputs))
 	var order []int // inputs that have entries left, by their next keys
 	for i, r := range inputs {
-		if scans[i].Start(r, number, nil, []byte{0xff}, filter.Any, false, tick) {
+		if scans[i].Start(r.Index(number), nil, []byte{0xff}, filter.Any, false, tick) {
 			order = append(order, i)
 		}
 	}

@@ -59,7 +59,7 @@ type Run struct {
 
 	data      []byte
 	floor     uint64 // no row's version is lower
-	indexes   []index
+	indexes   []Index
 	memory    []byte // holds the indexes' levels and marks
 	deaths    []byte
 	rowLines  int  // cache lines that a typical row touches
@@ -162,6 +162,9 @@ func (r *Run) Recall(ctx context.Context) {
 
 // Rows returns how many rows the file has, dead or not.
 func (r *Run) Rows() int { return r.indexes[0].entries }
+
+// Index returns one of the table's indexes, by its number.
+func (r *Run) Index(number int) *Index { return &r.indexes[number] }
 
 // Floor returns a version that no row's is below.
 func (r *Run) Floor() uint64 { return r.floor }

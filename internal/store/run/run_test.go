@@ -111,7 +111,7 @@ func expectAround(t *testing.T, r *Run, id, rows int) {
 	for _, reverse := range []bool{false, true} {
 		var s Scan
 		n := 0
-		for ok := s.Start(r, 0, keyOf(0, id), keyOf(0, id+40), filter.Any, reverse, 0); ok; ok = s.Next() {
+		for ok := s.Start(r.Index(0), keyOf(0, id), keyOf(0, id+40), filter.Any, reverse, 0); ok; ok = s.Next() {
 			n++
 		}
 		if n != min(40, rows-id) {
@@ -150,7 +150,7 @@ func TestAScanDoesNotReadLeavesThatAreAllDead(t *testing.T) {
 	first := func(tick uint64) error {
 		return Guard(func() error {
 			s := new(Scan)
-			for ok := s.Start(r, 1, nil, []byte{0xff}, filter.Any, false, tick); ok; ok = s.Next() {
+			for ok := s.Start(r.Index(1), nil, []byte{0xff}, filter.Any, false, tick); ok; ok = s.Next() {
 				if cells, _ := s.Row(); string(cells) == string(rowOf(alive-1)) {
 					return nil
 				} else if tick == 2 {
@@ -192,7 +192,7 @@ func use(r *Run, spec Spec) error {
 	r.Find(keyOf(0, 33), filter.Of(keyOf(0, 33)), 1)
 	kill(r, keyOf(0, 9), 2)
 	var s Scan
-	for ok := s.Start(r, 1, keyOf(1, 34), keyOf(1, 2), filter.Any, true, 1); ok; ok = s.Next() {
+	for ok := s.Start(r.Index(1), keyOf(1, 34), keyOf(1, 2), filter.Any, true, 1); ok; ok = s.Next() {
 		s.Row()
 	}
 	merged, err := Merge(spec, []*Run{r}, 2)

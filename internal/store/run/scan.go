@@ -11,7 +11,7 @@ import (
 
 // Scan walks the live entries of an index between two bounds. It can be started again and again.
 type Scan struct {
-	x       *index
+	x       *Index
 	tick    uint64
 	far     []byte // the bound at which it ends
 	reverse bool
@@ -27,9 +27,8 @@ type Scan struct {
 }
 
 // Start goes to the first entry in [low, high), or the last, and reports whether there is one. It keeps the bounds.
-func (s *Scan) Start(r *Run, number int, low, high []byte, hash filter.Hash, reverse bool, tick uint64) bool {
-	x := &r.indexes[number]
-	if x.entries == 0 || !r.wholeKeys && !x.filter.MayHave(hash) {
+func (s *Scan) Start(x *Index, low, high []byte, hash filter.Hash, reverse bool, tick uint64) bool {
+	if !x.mayHave(hash) {
 		return false
 	}
 	near, far := low, high

@@ -1,10 +1,9 @@
-package recent
+package memtable
 
 import (
 	"bytes"
 	"math"
 	"math/bits"
-	"math/rand/v2"
 	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/store/filter"
@@ -77,7 +76,7 @@ func (l *list) find(key []byte, tick uint64) place {
 }
 
 func (a *Arena) newNode(key []byte, record place) (node place, height int) {
-	height = min(1+bits.TrailingZeros32(rand.Uint32())/2, levels)
+	height = min(1+bits.TrailingZeros32(uint32(a.random.Uint64()))/2, levels)
 	keyWords := (len(key) + 3) / 4
 	node = a.take(4*(keyWords+2+height)) + place(keyWords+2)
 	a.words[node-2], a.words[node-1] = uint32(len(key)), record

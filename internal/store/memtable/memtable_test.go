@@ -1,4 +1,4 @@
-package recent
+package memtable
 
 import (
 	"strings"

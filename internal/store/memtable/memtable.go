@@ -1,8 +1,8 @@
-// Package recent holds the rows of the latest ticks, until they are written to runs.
+// Package memtable holds the rows of the latest ticks, until they are written to runs.
 //
 // Each index is a skip list in one arena outside Go's heap. A row carries the ticks of its birth and its death, so a
 // snapshot is just a tick's number. One goroutine at a time may change an arena; any number may read it meanwhile.
-package recent
+package memtable
 
 import (
 	"fmt"
@@ -39,6 +39,7 @@ type Arena struct {
 
 	_       [mapped.Line]byte // keeps the writer off the readers' cache line
 	used    int
+	random  rand.PCG // always starts alike, so that the same history gives the same lists, and so the same counts
 	corpses []corpse // dead rows that are still in their lists, oldest first
 	errands []errand
 	key     []byte
@@ -132,7 +133,7 @@ type Table struct {
 func (a *Arena) NewTable(t *row.Table) *Table {
 	lists := make([]list, len(t.Indexes))
 	for i := range lists {
-		lists[i] = list{arena: a, head: a.take(4 * levels), salt: filter.Hash(rand.Uint64() >> 1)}
+		lists[i] = list{arena: a, head: a.take(4 * levels), salt: filter.Hash(a.random.Uint64() >> 1)}
 	}
 	return &Table{arena: a, table: t, lists: lists}
 }
