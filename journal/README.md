@@ -51,3 +51,4 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 460 | Go tests that failed by chance: a commit is streamed before it is seen |
 | 470 | a fifth reading: frozen groups, and tests that had become easier |
 | 480 | the fourth last check |
+| 500–509 | values: claims that cannot be used, and equality as in Postgres |

@@ -54,6 +54,8 @@ var metrics = []metric{
 		"Clients that kept their replica, by how the node learned its keys."),
 	one("clients_steered_total", "clients_steered", "Arrivals that were sent on to a node with less than its share."),
 	by("sockets_closed_total", "code", "closed_", socketCodes(), "Sockets that the node closed, by the error's code."),
+	by("unusable_claims_total", "reason", "claims_", "missing mistyped",
+		"Tokens that lack a claim which the rules read, or have it in another type. It grants them nothing."),
 	one("beats_withheld_total", "beats_withheld", "Beats put off, as the node was late for a socket and hardly running."),
 	one("throttled_messages_total", "throttled_messages", "Messages read late, as their socket sent too many."),
 

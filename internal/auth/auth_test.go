@@ -91,6 +91,7 @@ func TestOnlyGoodTokensPass(t *testing.T) {
 		"no sub":            with(jwt.MapClaims{"sub": nil}),
 		"empty sub":         with(jwt.MapClaims{"sub": ""}),
 		"null sub":          with(jwt.MapClaims{"sub": json.RawMessage("null")}),
+		"2.0 as sub":        with(jwt.MapClaims{"sub": json.RawMessage("2.0")}),
 		"list as sub":       with(jwt.MapClaims{"sub": []int{7}}),
 		"too long":          with(jwt.MapClaims{"pad": strings.Repeat("x", MaxTokenBytes)}),
 	} {

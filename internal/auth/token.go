@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"regexp"
 	"strconv"
 	"time"
 
@@ -96,7 +97,7 @@ func (v *Verifier) Verify(ctx context.Context, token string) (Identity, error) {
 	}
 	user, ok := userOf(c.all["sub"])
 	if !ok {
-		return Identity{}, errors.New("the token needs a sub claim that is a string or a number")
+		return Identity{}, errors.New("the token needs a sub claim that is a string or an integer")
 	}
 	return Identity{User: user, Claims: c.all, Token: token, Expires: c.ExpiresAt.Time}, nil
 }
@@ -127,10 +128,11 @@ func userOf(sub json.RawMessage) (user string, ok bool) {
 	if json.Unmarshal(sub, &user) == nil {
 		return user, user != ""
 	}
-	var number json.Number
-	err := json.Unmarshal(sub, &number)
-	return number.String(), err == nil
+	return string(sub), plainInteger.Match(sub)
 }
+
+// plainInteger has one spelling of each integer. JSON has more, such as 2.0 and 2e0, which would count as other users.
+var plainInteger = regexp.MustCompile(`^(0|-?[1-9][0-9]*)$`)
 
 // Sign makes a development token that a Verifier with the same Config accepts.
 func Sign(cfg Config, values query.Values, expires time.Time) (string, error) {

@@ -35,6 +35,7 @@ type Server struct {
 	outbox    *outbox
 	poller    *poller // nil where there is none
 	counters  counters
+	claims    claimMonitor
 	accepted  atomic.Uint64
 	toSteer   atomic.Int64
 	toShed    atomic.Int64

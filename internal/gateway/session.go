@@ -186,6 +186,7 @@ func (c *session) verify(token string) (auth.Identity, error) {
 	case err != nil:
 		return who, protocol.Errorf(protocol.Unauthorized, "%.200s", err)
 	}
+	c.server.claims.check(c.server.schema(), who, c.server.cfg.Log)
 	return who, nil
 }
 

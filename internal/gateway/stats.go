@@ -55,6 +55,8 @@ func (s *Server) Stats() map[string]int64 {
 		"received_messages":   c.receivedMessages.Load(),
 		"received_bytes":      c.receivedBytes.Load(),
 		"throttled_messages":  c.throttled.Load(),
+		"claims_missing":      s.claims.missing.Load(),
+		"claims_mistyped":     s.claims.mistyped.Load(),
 		"beats_withheld":      c.withheld.Load(),
 		"joined_by_reset":     c.resets.Load(),
 		"resumed_by_record":   c.fromRecord.Load(),

@@ -250,7 +250,58 @@ func (b binding) value(v any) any {
 	if name, ok := source["param"].(string); ok {
 		return b.params[name]
 	}
-	return b.claims[source["auth"].(string)]
+	return claimIn(b.claims, source["auth"].(string))
+}
+
+// claimIn follows a name such as "app.org" into nested claims, by the longest name at each level.
+func claimIn(claims object, name string) any {
+	if value, ok := claims[name]; ok {
+		return value
+	}
+	for dot := strings.LastIndex(name, "."); dot >= 0; dot = strings.LastIndex(name[:dot], ".") {
+		if inner, ok := claims[name[:dot]]; ok {
+			return claimIn(fields(inner), name[dot+1:])
+		}
+	}
+	return nil
+}
+
+// lacksClaim reports whether a part of a rule names, at any depth, a claim that is missing, NULL or has a NULL in it.
+func (b binding) lacksClaim(part any) bool {
+	if _, ok := fields(part)["auth"].(string); ok {
+		return slices.Contains(b.list(part), nil)
+	}
+	for _, inner := range fields(part) {
+		if b.lacksClaim(inner) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(items(part), b.lacksClaim)
+}
+
+// failClosed returns a rule in which each part that a lacking claim could make true is replaced by what denies. The
+// rest of the rule then means what it does in SQL.
+func (b binding) failClosed(rule any, negated bool) any {
+	c := fields(rule)
+	switch {
+	case !b.lacksClaim(rule):
+		return rule
+	case c["not"] != nil:
+		return object{"not": b.failClosed(c["not"], !negated)}
+	case c["and"] != nil || c["or"] != nil:
+		word, parts := names(c)[0], []any{}
+		for _, part := range items(c[word]) {
+			parts = append(parts, b.failClosed(part, negated))
+		}
+		return object{word: parts}
+	case c["exists"] != nil && !negated && !b.lacksClaim(fields(c["exists"])["after"]):
+		q := maps.Clone(fields(c["exists"]))
+		q["where"] = b.failClosed(where(q), false)
+		return object{"exists": q}
+	case c == nil && items(rule)[1] == "in":
+		return rule
+	}
+	return negated
 }
 
 // list returns the values of an "in". Anything but a list, NULL included, is a list of one.

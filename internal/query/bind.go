@@ -9,7 +9,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// Bind fills in the params and claims. A claim that is missing, or not of its column's type, is NULL.
+// Bind fills in the params and claims of a query. A claim that is missing, or not of its column's type, is NULL.
 func (t *Template) Bind(params, claims Values) (*Query, error) {
 	b := binder{params: params, claims: claims}
 	q := b.query(t.root)
@@ -25,6 +25,9 @@ type binder struct {
 	read           *valuesRead // if set, in place of those
 	rule           bool
 	err            error
+
+	unusable int               // how many times a claim has been read and found unusable (claim.go)
+	objects  map[string]Values // the claims that hold further claims, by their full names
 }
 
 func (b *binder) fail(format string, args ...any) {
@@ -46,6 +49,19 @@ func (b *binder) cond(t *condTemplate) *Cond {
 	if t.fixed != nil {
 		return t.fixed
 	}
+	if t.claim != nil {
+		return b.claimTest(t.claim)
+	}
+	before := b.unusable
+	c := b.bindCond(t)
+	// A list, an And, an Or and an Exists can only lose by a NULL inside them. The rest could gain.
+	if b.rule && b.unusable > before && t.op != In && t.op != And && t.op != Or && t.op != Exists {
+		return never
+	}
+	return c
+}
+
+func (b *binder) bindCond(t *condTemplate) *Cond {
 	switch t.op {
 	case True, False:
 		return constant(t.op == True)
@@ -86,7 +102,7 @@ func (b *binder) comparison(t *condTemplate) *Cond {
 		b.fail("a pattern must not end with a backslash")
 	}
 	c := &Cond{Op: t.op, Column: t.column, Values: []row.Cell{value}}
-	c.personal = t.operands[0].source == fromClaim && t.operands[0].name == "sub"
+	c.personal = t.operands[0].source == fromClaim && t.operands[0].name == subjectClaim
 	if b.rule && t.op != Equal {
 		c.personal = false // a common view would look at rows that the rule hides from this very user
 	}
@@ -148,7 +164,7 @@ func (b *binder) membership(t *condTemplate) *Cond {
 
 func (b *binder) text(v operand) json.RawMessage {
 	if v.source == fromClaim {
-		return b.claims[v.name]
+		return b.claim(v.name)
 	}
 	text, ok := b.params[v.name]
 	if !ok {
@@ -161,9 +177,17 @@ func (b *binder) value(v operand, t *row.Type) row.Cell {
 	if v.source == fromLiteral {
 		return v.literal
 	} else if b.read != nil {
-		return b.read.cellsOf(v, t, false)[0]
+		return b.counted(v, b.read.cellsOf(v, t, false)[0])
 	}
 	return b.parse(v, b.text(v), t)
+}
+
+// counted returns the value of an operand, having counted it if it is an unusable claim.
+func (b *binder) counted(v operand, value row.Cell) row.Cell {
+	if v.source == fromClaim && value == nil {
+		b.unusable++
+	}
+	return value
 }
 
 func (b *binder) parse(v operand, text []byte, t *row.Type) row.Cell {
@@ -171,13 +195,20 @@ func (b *binder) parse(v operand, text []byte, t *row.Type) row.Cell {
 	if err != nil && v.source == fromParam {
 		b.fail("the param %.60q: %w", v.name, err)
 	}
-	return c
+	if v.source == fromClaim && v.name == subjectClaim && c != nil && !spellsExactly(text, t, c) {
+		c = nil
+	}
+	return b.counted(v, c)
 }
 
 // list reads a param or claim for "in". A single value is a list of one.
 func (b *binder) list(v operand, t *row.Type) []row.Cell {
 	if b.read != nil && v.source != fromLiteral {
-		return slices.Clone(b.read.cellsOf(v, t, true))
+		values := slices.Clone(b.read.cellsOf(v, t, true))
+		for _, value := range values {
+			b.counted(v, value)
+		}
+		return values
 	}
 	var items []json.RawMessage
 	if v.source == fromLiteral || !bytes.HasPrefix(bytes.TrimSpace(b.text(v)), []byte("[")) ||

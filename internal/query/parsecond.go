@@ -22,6 +22,7 @@ type condTemplate struct {
 	query    *queryTemplate
 	rule     bool
 	fixed    *Cond // what a test with only literals always binds to
+	claim    *claimTest
 }
 
 // operand is a literal, a param or a claim.
@@ -103,6 +104,9 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 	if len(triple) != 3 {
 		return nil, errors.New("a test is [COLUMN, TEST, VALUE]")
 	}
+	if _, ok := triple[0].(map[string]any); ok {
+		return p.claimTest(triple, negated)
+	}
 	name, _ := triple[1].(string)
 	ops, ok := tests[name]
 	if !ok {
@@ -155,10 +159,21 @@ func (c *condTemplate) operandType() *row.Type {
 	return c.table.Type(c.column)
 }
 
+// typeOfOperand is operandType, but also for a cursor, whose operands each have their own.
+func (c *condTemplate) typeOfOperand(i int) *row.Type {
+	if c.op == After {
+		return c.table.Type(c.order[i].Column)
+	}
+	return c.operandType()
+}
+
 func (p *parser) operand(tree any, t *row.Type) (operand, error) {
 	p.operands++
 	if fields, ok := tree.(map[string]any); ok && len(fields) == 1 {
 		if name, ok := fields["auth"].(string); ok {
+			if name == "" || len(name) > maxClaimName {
+				return operand{}, fmt.Errorf("the name of a claim must have 1 to %d bytes", maxClaimName)
+			}
 			return operand{source: fromClaim, name: name}, nil
 		}
 		if name, ok := fields["param"].(string); ok {

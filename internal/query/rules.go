@@ -13,6 +13,7 @@ type Rules struct {
 	broken      map[ruleName]bool
 	secret      secrets
 	sources     map[uint32]source // of the read rules
+	claims      []ClaimUse
 }
 
 // source is what a read rule brings into the forms and plans of its table.
@@ -64,6 +65,7 @@ func (r *Rules) add(schema *row.Schema, t *row.Table, kind string, tree any) err
 	if err != nil {
 		return fmt.Errorf("rules.%s.%s: %w", t.Name, kind, err)
 	}
+	r.noteClaims(c)
 	if kind == "read" {
 		r.read[t.ID] = c
 		text, _ := json.Marshal(tree) // it came out of JSON

@@ -83,20 +83,24 @@ func (in *inputs) addCond(c *condTemplate, rules *Rules, ruled map[*row.Table]bo
 	if c.query != nil {
 		in.addQuery(c.query, rules, ruled)
 	}
+	if test := c.claim; test != nil {
+		in.addOperand(test.claim, test.operandType(), test.contains)
+		in.addCond(test.test, nil, nil)
+	}
 	if c.isPattern() && (rules == nil || c.fixed != nil && c.fixed.Op == And) {
 		in.unsigned = true // a rule's pattern is matched against pinned values, and a prefix makes values of its own
 	}
 	in.unsigned = in.unsigned || c.fixed != nil && c.operands == nil
 	for i, v := range c.operands {
-		of := c.operandType()
-		if c.op == After {
-			of = c.table.Type(c.order[i].Column)
-		}
-		if v.source == fromLiteral {
-			in.addLiteral(of, v.literal)
-		} else if len(in.variables) <= maxVariables && in.find(v, of, c.list) < 0 {
-			in.variables = append(in.variables, variable{v.source, v.name, of, c.list, c.isPattern()})
-		}
+		in.addOperand(v, c.typeOfOperand(i), c.list)
+	}
+}
+
+func (in *inputs) addOperand(v operand, of *row.Type, list bool) {
+	if v.source == fromLiteral {
+		in.addLiteral(of, v.literal)
+	} else if len(in.variables) <= maxVariables && in.find(v, of, list) < 0 {
+		in.variables = append(in.variables, variable{v.source, v.name, of, list, of == patternType})
 	}
 }
 

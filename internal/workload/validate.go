@@ -188,6 +188,10 @@ func (v *validator) cond(place, table string, value any) {
 }
 
 func (v *validator) test(place, table string, test []any) {
+	if _, ofClaim := test[0].(map[string]any); ofClaim {
+		v.value(place, test[0]) // the node checks what it is compared with
+		return
+	}
 	v.column(place, table, test[0])
 	operator, _ := test[1].(string)
 	_, isList := test[2].([]any)

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -41,6 +42,7 @@ const (
 	formAnd form = iota // with no branches, true
 	formOr              // with no branches, false
 	formTest
+	formClaim // a test of a claim against constants
 	formCursor
 	formExists
 )
@@ -53,7 +55,7 @@ type condition struct {
 	query    *query
 
 	column, operator string
-	value            json.RawMessage
+	value, claim     json.RawMessage
 }
 
 func (c *condition) add(branch *condition) {
@@ -88,6 +90,9 @@ func (c *condition) UnmarshalJSON(data []byte) error {
 	}
 	if test := [3]any{&c.column, &c.operator, &c.value}; data[0] == '[' {
 		c.form = formTest
+		if bytes.HasPrefix(bytes.TrimSpace(data[1:]), []byte("{")) {
+			c.form, test[0] = formClaim, &c.claim
+		}
 		return json.Unmarshal(data, &test)
 	}
 	var object struct {

@@ -24,6 +24,8 @@ type translation struct {
 	slots   map[string]string
 	aliases int
 	err     error
+
+	unusable int // how many times a claim was missing, null or not of its type
 }
 
 // source is one occurrence of a table in a statement.
@@ -113,7 +115,8 @@ func castType(t *valueType) string {
 }
 
 // resolve returns the literal that a VALUE stands for, and a name for it if it is not part of the query's text.
-func (x *translation) resolve(value json.RawMessage) (literal json.RawMessage, name string) {
+// A claim that is not of the type is NULL; with no type, the claim is returned as it is.
+func (x *translation) resolve(t *valueType, value json.RawMessage) (literal json.RawMessage, name string) {
 	var reference struct{ Param, Auth *string }
 	if len(value) == 0 || value[0] != '{' || json.Unmarshal(value, &reference) != nil {
 		return value, ""
@@ -126,7 +129,10 @@ func (x *translation) resolve(value json.RawMessage) (literal json.RawMessage, n
 		}
 		return literal, "param " + *reference.Param
 	case reference.Auth != nil:
-		return x.claims[*reference.Auth], "auth " + *reference.Auth
+		if literal = findClaim(x.claims, *reference.Auth); t != nil {
+			literal = x.usable(t, *reference.Auth, literal)
+		}
+		return literal, "auth " + *reference.Auth
 	}
 	return value, ""
 }
@@ -156,22 +162,27 @@ func (x *translation) bind(text *string, name, cast string) string {
 }
 
 func (x *translation) value(t *valueType, value json.RawMessage) (sql string, null bool) {
-	literal, name := x.resolve(value)
+	literal, name := x.resolve(t, value)
 	return x.bind(x.text(t, literal), name, castType(t)), isNull(literal)
 }
 
 func (x *translation) list(t *valueType, value json.RawMessage) string {
-	literal, name := x.resolve(value)
-	if isNull(literal) {
+	literal, name := x.resolve(nil, value)
+	claim, isClaim := strings.CutPrefix(name, "auth ")
+	if isNull(literal) && !isClaim {
 		return x.bind(nil, name, castType(t)+"[]")
 	}
 	var elements []json.RawMessage
-	if json.Unmarshal(literal, &elements) != nil {
+	if json.Unmarshal(literal, &elements) != nil || isNull(literal) {
 		elements = []json.RawMessage{literal}
 	}
 	parts := make([]string, len(elements))
 	for i, element := range elements {
-		element, _ = x.resolve(element)
+		if isClaim {
+			element = x.usable(t, claim, element)
+		} else {
+			element, _ = x.resolve(t, element)
+		}
 		parts[i] = "NULL"
 		if !isNull(element) && x.text(t, element) != nil {
 			parts[i] = quoteElement(*x.text(t, element))
@@ -195,7 +206,7 @@ var capitals = func() map[rune][]rune {
 
 // ilike depends on no locale: it lowercases just those characters that could then match one of the pattern's.
 func (x *translation) ilike(o operand, value json.RawMessage) string {
-	literal, name := x.resolve(value)
+	literal, name := x.resolve(o.Type, value)
 	text := x.text(o.Type, literal)
 	if text == nil {
 		return "NULL::bool"
@@ -213,15 +224,14 @@ func (x *translation) ilike(o operand, value json.RawMessage) string {
 		x.bind(&pattern, "pattern of "+name+string(value), "text"))
 }
 
-func (x *translation) test(c *condition, s source) string {
-	o := x.operand(s, c.column)
+func (x *translation) test(c *condition, o operand) string {
 	switch c.operator {
 	case "in":
 		return o.plain + " = ANY (" + x.list(o.Type, c.value) + ")"
 	case "ilike":
 		return x.ilike(o, c.value)
 	case "is", "is not":
-		if literal, _ := x.resolve(c.value); isNull(literal) {
+		if literal, _ := x.resolve(o.Type, c.value); isNull(literal) {
 			return o.plain + " " + c.operator + " NULL"
 		}
 	}
@@ -242,9 +252,12 @@ func (x *translation) test(c *condition, s source) string {
 
 func (x *translation) condition(c *condition, s source) string {
 	var sql string
+	before := x.unusable
 	switch c.form {
 	case formTest:
-		sql = x.test(c, s)
+		sql = x.test(c, x.operand(s, c.column))
+	case formClaim:
+		sql = x.claimTest(c)
 	case formCursor:
 		sql = x.cursor(c.query, s)
 	case formExists:
@@ -261,7 +274,11 @@ func (x *translation) condition(c *condition, s source) string {
 		sql = strings.Join(parts, joint)
 	}
 	if c.negated {
-		return "(NOT (" + sql + "))"
+		sql = "NOT (" + sql + ")"
+	}
+	// In a rule, nothing that would hold of NULL may hold of an unusable claim.
+	if s.raw && x.unusable > before && (c.negated || c.form == formCursor || strings.HasPrefix(c.operator, "is")) {
+		sql = "(" + sql + ") AND false"
 	}
 	return "(" + sql + ")"
 }

@@ -100,3 +100,16 @@ export function toLiteral(value: unknown): Json {
   if (value instanceof Uint8Array) return "\\x" + Array.from(value, (b) => b.toString(16).padStart(2, "0")).join("");
   return Array.isArray(value) ? value.map(toLiteral) : (value as Json);
 }
+
+/**
+ * The claim of that name, or null. A dot leads into an object, as in `app_metadata.org`. The names of claims can have
+ * dots of their own, so at each level the longest name that the object has is taken.
+ */
+export function findClaim(claims: Json, name: string): Json {
+  if (typeof claims !== "object" || claims === null || Array.isArray(claims)) return null;
+  for (let end = name.length; end > 0; end = name.lastIndexOf(".", end - 1)) {
+    const value = own(claims as Record<string, Json>, name.slice(0, end));
+    if (value !== undefined) return end === name.length ? value : findClaim(value, name.slice(end + 1));
+  }
+  return null;
+}

@@ -3,4 +3,5 @@ export { toLiteral, totalOrder, type ConditionAst, type Operand, type Order, typ
 export * from "./client.ts";
 export * from "./mutators.ts";
 export * from "./query.ts";
+export { claimLiterals } from "./replica/literal.ts";
 export * from "./schema.ts";

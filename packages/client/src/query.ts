@@ -17,9 +17,12 @@ export interface Claim {
   readonly auth: string;
 }
 
+/** Names a claim. A dot leads into an object: `claim("app_metadata.org")`. */
 export function claim(name: string): Claim {
   return { auth: name };
 }
+
+type ClaimConstant = string | number | boolean;
 
 /** Any query whose answer is `Data`. */
 export interface Query<Data = unknown> {
@@ -77,6 +80,16 @@ export class Conditions<S extends Schema, T extends TableName<S>> {
     value: Operands<S[T]["columns"][C], Op>,
   ): ConditionAst {
     return [column, test, toLiteral(value)];
+  }
+
+  /**
+   * Compares a claim with a constant, as in `c.claim("role", "=", "admin")`, or with `contains` looks for a constant in
+   * a claim that is a list. Only a rule may do this.
+   */
+  claim(name: string, test: "in", values: readonly string[] | readonly number[]): ConditionAst;
+  claim(name: string, test: Exclude<Test, "in" | "is" | "is not"> | "contains", value: ClaimConstant): ConditionAst;
+  claim(name: string, test: string, value: unknown): ConditionAst {
+    return [claim(name), test, value] as never; // no client evaluates a rule, so the type leaves this form out
   }
 
   and(...parts: ConditionAst[]): ConditionAst {

@@ -1,6 +1,6 @@
 /** A query as one SELECT, which gives the answer that a client with every row would. */
-import { totalOrder } from "@levada/client";
-import type { Claims, ConditionAst, Json, Operand, QueryAst, Schema, Test } from "@levada/client";
+import { claimLiterals, totalOrder } from "@levada/client";
+import type { Claims, ColumnType, ConditionAst, Json, Operand, QueryAst, Schema, Test } from "@levada/client";
 import { Parameters, Source, type Statement } from "./statement.ts";
 import { arrayText, fromJson, readingCast, toText } from "./values.ts";
 
@@ -76,7 +76,7 @@ class Compiler {
       throw new TypeError("a cursor names a leading part of the order");
     }
     return leading.reduceRight<ConditionAst>((rest, [column, direction]) => {
-      const value = this.#resolve(after[column]!);
+      const value = this.#resolve(rows.type(column), after[column]!);
       const larger: ConditionAst = value !== null && {
         or: [
           [column, ">", value],
@@ -99,14 +99,16 @@ class Compiler {
       const child = condition.exists;
       return `EXISTS (SELECT ${this.#from(child, this.#source(child), rows)}${this.#limit(child)})`;
     }
-    return `(${this.#test(rows, condition[0], condition[1], this.#resolve(condition[2]))})`;
+    const [column, test, operand] = condition;
+    return `(${this.#test(rows, column, test, this.#resolve(rows.type(column), operand, test === "in"))})`;
   }
 
-  #resolve(operand: Operand): Json {
-    if (Array.isArray(operand)) return operand.map((element) => this.#resolve(element));
+  #resolve(type: ColumnType, operand: Operand, list = false): Json {
+    if (Array.isArray(operand)) return operand.map((element) => this.#resolve(type, element));
     const name = (operand as { auth?: string } | null)?.auth;
     if (name === undefined) return operand;
-    return Object.hasOwn(this.#claims, name) ? this.#claims[name]! : null;
+    const literals = claimLiterals(type, this.#claims, name, list);
+    return list ? literals : literals[0]!;
   }
 
   #test(rows: Source, column: string, test: Test, literal: Json): string {

@@ -1,6 +1,8 @@
 /** From a JSON literal to a cell's bytes: exactly, or not at all. */
+import { findClaim } from "../ast.ts";
 import type { ColumnType, Json } from "../schema.ts";
 import { cell, fromArray, fromText, varint, type Bytes } from "./bytes.ts";
+import { appValue } from "./decode.ts";
 import { parseTime } from "./time.ts";
 
 const notFinite = /^(NaN|-?Infinity)$/;
@@ -94,4 +96,19 @@ export function parseLiteral(type: ColumnType, literal: Json): Bytes | null {
   const bytes = literal === null ? null : literalBytes(type, literal);
   if (bytes === undefined) throw new TypeError(`${JSON.stringify(literal).slice(0, 60)} is not a valid ${type.name}`);
   return bytes;
+}
+
+/**
+ * The value of a claim, or with `list` its values. One that is missing or not of the type is null. So is a `sub` that
+ * is not spelled as Postgres prints its value, because "02" and "2" are two users and must not own the same rows.
+ */
+export function claimLiterals(type: ColumnType, claims: Json, name: string, list: boolean): Json[] {
+  const claim = findClaim(claims, name);
+  return (list ? [claim].flat() : [claim]).map((literal) => {
+    const bytes = literal === null ? undefined : literalBytes(type, literal);
+    if (bytes === undefined) return null;
+    if (name !== "sub") return literal;
+    const spelling = String(appValue(type, bytes));
+    return spelling === String(literal) && !(type.kind === "numeric" && /\.\d*0$/.test(spelling)) ? literal : null;
+  });
 }

@@ -1,8 +1,8 @@
 /** Tests of a row's own columns. With negations pushed down to them, "unknown" can be treated as false. */
-import { own, reference, type Operand, type Test } from "../ast.ts";
+import { reference, type Operand, type Test } from "../ast.ts";
 import { toText } from "../replica/bytes.ts";
 import { sortable, type Sortable } from "../replica/decode.ts";
-import { parseLiteral } from "../replica/literal.ts";
+import { claimLiterals, parseLiteral } from "../replica/literal.ts";
 import type { Row, Table } from "../replica/table.ts";
 import type { ColumnType, Json } from "../schema.ts";
 import { like } from "./like.ts";
@@ -21,24 +21,15 @@ function literalValue(type: ColumnType, literal: Json): Sortable {
   return bytes === null ? null : sortable(type, bytes);
 }
 
-/** A claim that is missing, or not of the column's type, is NULL. */
-function claimValue(type: ColumnType, claim: Json | undefined): Sortable {
-  try {
-    return literalValue(type, claim ?? null);
-  } catch {
-    return null;
-  }
-}
-
 export function operandValue(type: ColumnType, operand: Operand, claims: ClaimValues): Sortable {
   const claim = reference(operand, "auth");
-  return claim === undefined ? literalValue(type, operand) : claimValue(type, own(claims, claim));
+  return literalValue(type, claim === undefined ? operand : claimLiterals(type, claims, claim, false)[0]!);
 }
 
 function listValues(type: ColumnType, operand: Operand, claims: ClaimValues): Sortable[] {
   const claim = reference(operand, "auth");
   if (claim === undefined) return [operand].flat().map((value) => operandValue(type, value, claims));
-  return [own(claims, claim)].flat().map((value) => claimValue(type, value));
+  return claimLiterals(type, claims, claim, true).map((value) => literalValue(type, value));
 }
 
 type Present = NonNullable<Sortable>;

@@ -1,0 +1,201 @@
+package query
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// A claim is unusable if the token lacks it, if it is null, or if it is not a value of the type that it is compared
+// with. In a query such a claim is NULL, as in SQL. In a rule that would not be safe: "not exists (a ban whose email =
+// NULL)" is true for everybody. So in a rule, a test of an unusable claim is false whether or not it is negated, and so
+// is a "not exists" that has such a test anywhere inside it. Negations have been pushed down to just those two places,
+// so a token with an unusable claim is granted no more than it would be with any value in that claim's place.
+
+const (
+	// subjectClaim names the user.
+	subjectClaim = "sub"
+	// maxClaimName bounds the work of following a name into nested claims.
+	maxClaimName = 256
+)
+
+// claim returns the JSON of the claim with a name, or nil if the token lacks it. A dot in the name leads into an
+// object, as in "app_metadata.org". The names of claims can have dots of their own, as in
+// "https://example.com/app.role", so at each level the longest name that the object has is taken.
+func (b *binder) claim(name string) json.RawMessage {
+	object, start := b.claims, 0
+	for end := len(name); end > start; {
+		text, ok := object[name[start:end]]
+		switch {
+		case !ok:
+			end = strings.LastIndexByte(name[:end], '.')
+		case end == len(name):
+			return text
+		default:
+			object, start, end = b.claimObject(name[:end], text), end+1, len(name)
+		}
+	}
+	return nil
+}
+
+// claimObject decodes a claim that holds further claims, once however often a query names them.
+func (b *binder) claimObject(name string, text json.RawMessage) Values {
+	object, ok := b.objects[name]
+	if !ok {
+		_ = json.Unmarshal(text, &object) // anything but an object holds no claims
+		if b.objects == nil {
+			b.objects = map[string]Values{}
+		}
+		b.objects[name] = object
+	}
+	return object
+}
+
+// spellsExactly reports whether a subject is the one spelling of the value that it was read as. Users are told apart by
+// the text of their subject, so if "02" and "2" both stood for the integer 2, two users would own the same rows.
+func spellsExactly(subject []byte, t *row.Type, value row.Cell) bool {
+	spelling := string(bytes.TrimSpace(subject))
+	if strings.HasPrefix(spelling, `"`) && json.Unmarshal(subject, &spelling) != nil {
+		return false
+	}
+	if t.Kind == row.Numeric && strings.Contains(spelling, ".") && strings.HasSuffix(spelling, "0") {
+		return false // a numeric keeps its trailing zeros, but they make no other value
+	}
+	return spelling == t.Text(value)
+}
+
+// claimTest compares a claim with constants, as in [{"auth": "role"}, "=", "admin"]. It does not depend on any row, so
+// it is true or false as soon as the claims are known.
+type claimTest struct {
+	claim operand
+	// test is on the only column of a table that stands for the claim, and has the type of the constants.
+	test *condTemplate
+	// contains says that the claim is a list, and that the test must hold for some element or, if negated, for none.
+	contains, negated bool
+}
+
+var (
+	numericType = &row.Type{Kind: row.Numeric, Name: "numeric"}
+	textType    = &row.Type{Kind: row.Text, Name: "text"}
+	boolType    = &row.Type{Kind: row.Bool, Name: "bool"}
+)
+
+// claimTest parses a test whose left side is not the name of a column. The result is an And with no parts, so that
+// code which looks through a template for columns and subqueries finds none.
+func (p *parser) claimTest(triple []any, negated bool) (*condTemplate, error) {
+	claim, err := p.operand(triple[0], textType)
+	if err != nil || claim.source != fromClaim || !p.rule {
+		return nil, errors.New(`a test starts with a column or, in a rule, with {"auth": CLAIM}`)
+	}
+	of := typeOfConstants(triple[2])
+	if of == nil || triple[1] == "is" || triple[1] == "is not" {
+		return nil, fmt.Errorf("the claim %q can only be compared with a string, a number or a boolean, "+
+			`or by "in" with a list of one of those`, claim.name)
+	}
+	c := &claimTest{claim: claim, contains: triple[1] == "contains", negated: negated}
+	name := triple[1]
+	if c.contains {
+		name, negated = "=", false
+	}
+	table := &row.Table{Columns: []row.Column{{Name: claim.name, Type: *of}}}
+	if c.test, err = p.test([]any{claim.name, name, triple[2]}, table, negated); err != nil {
+		return nil, err
+	}
+	return &condTemplate{op: And, claim: c}, nil
+}
+
+// typeOfConstants returns the type of a constant, or of all those in a list, or nil if there is no such type.
+func typeOfConstants(tree any) *row.Type {
+	switch tree := tree.(type) {
+	case string:
+		return textType
+	case json.Number:
+		return numericType
+	case bool:
+		return boolType
+	case []any:
+		if len(tree) > 0 {
+			of := typeOfConstants(tree[0])
+			if !slices.ContainsFunc(tree, func(item any) bool { return typeOfConstants(item) != of }) {
+				return of
+			}
+		}
+	}
+	return nil
+}
+
+func (c *claimTest) operandType() *row.Type { return c.test.table.Type(0) }
+
+func (b *binder) claimTest(c *claimTest) *Cond {
+	passes := func(value row.Cell) bool { return c.test.fixed.Test(c.test.table, row.Row{}.Append(value)) }
+	if !c.contains {
+		return constant(passes(b.value(c.claim, c.operandType())))
+	}
+	before := b.unusable
+	found := slices.ContainsFunc(b.list(c.claim, c.operandType()), passes)
+	if c.negated {
+		return constant(!found && b.unusable == before)
+	}
+	return constant(found)
+}
+
+// ClaimUse is one way in which the rules read a claim.
+type ClaimUse struct {
+	Name string
+	Type *row.Type
+	List bool
+}
+
+// noteClaims records how a rule reads claims.
+func (r *Rules) noteClaims(rule *condTemplate) {
+	if rule == nil {
+		return
+	}
+	note := func(v operand, of *row.Type, list bool) {
+		known := func(u ClaimUse) bool { return u.Name == v.name && u.Type.Name == of.Name && u.List == list }
+		if v.source == fromClaim && !slices.ContainsFunc(r.claims, known) {
+			r.claims = append(r.claims, ClaimUse{v.name, of, list})
+		}
+	}
+	for _, part := range rule.parts {
+		r.noteClaims(part)
+	}
+	if rule.query != nil {
+		r.noteClaims(rule.query.where)
+	}
+	if c := rule.claim; c != nil {
+		note(c.claim, c.operandType(), c.contains)
+	}
+	for i, v := range rule.operands {
+		note(v, rule.typeOfOperand(i), rule.list)
+	}
+}
+
+// UnusableClaim is a claim that some rule reads, and that cannot grant anything to a certain token.
+type UnusableClaim struct {
+	ClaimUse
+	Missing bool // the token lacks it, or it is null; otherwise it is not of the type
+}
+
+// Unusable lists the claims that the rules read and that a token does not supply.
+func (r *Rules) Unusable(claims Values) (all []UnusableClaim) {
+	b := binder{claims: claims}
+	for _, use := range r.claims {
+		from, before := operand{source: fromClaim, name: use.Name}, b.unusable
+		if use.List {
+			b.list(from, use.Type)
+		} else {
+			b.value(from, use.Type)
+		}
+		if b.unusable > before {
+			text := b.claim(use.Name)
+			all = append(all, UnusableClaim{use, text == nil || string(text) == "null"})
+		}
+	}
+	return all
+}
