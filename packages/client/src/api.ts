@@ -16,11 +16,16 @@ export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {
   readonly storage?: "device" | "memory";
   /** Keeps apart the data of several apps on one origin. */
   readonly name?: string;
+  /**
+   * A client that is made in Node or on any other server does nothing, so that a module which browsers and the server
+   * both load cannot put one user's rows on another's page. Set this in a script, a test or a worker that acts for one user.
+   */
+  readonly connectOnServer?: boolean;
   /** For Node before 22, which has none of its own: the class that the `ws` package exports. */
   readonly WebSocket?: new (url: string) => unknown;
 }
 
-/** Why something failed. The codes are the protocol's, and `storage`, `logged_out`, `closed`, `too_many_writes`. */
+/** Why something failed. The codes are the protocol's, and `storage`, `logged_out`, `closed`, `on_server`, `too_many_writes`. */
 export interface Problem {
   readonly code: string;
   readonly message: string;
@@ -53,6 +58,13 @@ export interface PagedResult<R> extends Result<readonly R[]> {
 export interface Pages<R> extends Live<PagedResult<R>> {
   /** Adds a page, once the last is complete. It does nothing unless that is full, so call it on every scroll. */
   readonly loadMore: () => void;
+}
+
+/** The answers that a server read for one request, with `prefetch`. The page shows them until the client has its own. */
+export interface Snapshot {
+  /** A client of any other user ignores the snapshot. */
+  readonly user: string;
+  readonly answers: Readonly<Record<string, { readonly data: unknown }>>;
 }
 
 /** `unknown` is rare: the write may or may not be applied, and this client will not learn which. */
@@ -103,6 +115,7 @@ type ArgsOf<F> = F extends (tx: never, ...args: infer Args) => unknown ? Args : 
 
 /** `insert`, `update`, `upsert` and `delete` each make a write of one row, which the table's write rule must allow. */
 export interface Client<S extends Schema = Schema, M = {}> extends RowWriter<S, Write> {
+  readonly user: string;
   /**
    * Answers a query at once from the replica, and syncs it. Equal queries share one `Live`, which closes by itself a
    * few seconds after it last had a subscriber. All queries change before any listener is called.

@@ -80,6 +80,9 @@ export function mapCondition(condition: ConditionAst, f: (operand: Operand) => O
   return [condition[0], condition[1], f(condition[2])];
 }
 
+/** Equal for two queries that were built in the same way, also in different processes. */
+export const queryKey = (query: QueryAst): string => JSON.stringify(query);
+
 export function toWire(query: QueryAst): WireQuery {
   const params: Record<string, Operand> = {};
   let count = 0;

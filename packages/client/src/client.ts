@@ -14,6 +14,7 @@ import { rowWriter, type Op, type WriteBody } from "./guess.ts";
 import { listen } from "./live.ts";
 import { encodeArgs, type Mutators } from "./mutators.ts";
 import { PagedList } from "./pages.ts";
+import { isServer, onServer } from "./platform.ts";
 import { fromText } from "./replica/bytes.ts";
 import type { Schema } from "./schema.ts";
 import type { PendingWrite } from "./screen.ts";
@@ -24,11 +25,18 @@ const MAX_PENDING_WRITES = 10_000;
 
 function startGroup(options: ClientOptions<Schema, Mutators<Schema>>, name: string | undefined): Group {
   const urls = [options.url].flat();
-  const Socket = (options.WebSocket ?? globalThis.WebSocket) as typeof WebSocket | undefined;
+  const Socket = (options.WebSocket ?? globalThis.WebSocket) as typeof WebSocket;
+  const { schema, token, mutators = {} } = options;
+  const config = { urls, Socket, name, schema, token, mutators, user: String(options.user) };
+  if (isServer() && !options.connectOnServer) {
+    // A group that is closed in the turn in which it was made never asks for a token or opens a socket.
+    const group = new Group({ ...config, name: undefined });
+    void group.close(onServer);
+    return group;
+  }
   if (urls.length === 0) throw new TypeError("the option url needs at least one address");
   if (!Socket) throw new TypeError('there is no WebSocket here; pass the one from the package "ws" as an option');
-  const { schema, token, mutators = {} } = options;
-  return new Group({ urls, Socket, name, schema, token, mutators, user: String(options.user) });
+  return new Group(config);
 }
 
 function refusal(group: Group, json: string): Problem | undefined {
@@ -74,12 +82,13 @@ function hold(group: Group, live: Live<Result<unknown>>) {
 
 /** Starts a client for one user. Make one for each tab, outside any component, and a new one when the user changes. */
 export function createClient<S extends Schema, M extends Mutators<S> = {}>(options: ClientOptions<S, M>): Client<S, M> {
-  const { schema, storage = "location" in globalThis ? "device" : "memory" } = options;
+  const { schema, storage = !isServer() && "location" in globalThis ? "device" : "memory" } = options;
   const name =
     storage === "device" ? `levada ${JSON.stringify([options.name ?? "", String(options.user)])}` : undefined;
   const group = startGroup(options as never, name);
   const { screen } = group;
   const client: Client<Schema, object> = {
+    user: String(options.user),
     watch: (query) => screen.watches.get(query.ast, true) as never,
     async fetch(query) {
       const { decided, release } = hold(group, client.watch(query));
@@ -126,4 +135,24 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
     },
   };
   return client as never;
+}
+
+/**
+ * Returns a function that gives the signed-in user's client, and can be called in every render. It makes the client on
+ * the first call, and closes it when it is called for another user. On a server, nothing is kept between calls.
+ */
+export function clientPerUser<
+  User extends string | number | bigint,
+  Rest extends unknown[],
+  C extends Pick<Client, "user" | "close">,
+>(make: (user: User, ...rest: Rest) => C): (user: User, ...rest: Rest) => C {
+  let kept: C | undefined;
+  return (user, ...rest) => {
+    if (isServer()) return make(user, ...rest);
+    if (kept?.user !== String(user)) {
+      void kept?.close();
+      kept = make(user, ...rest);
+    }
+    return kept;
+  };
 }

@@ -1,6 +1,6 @@
 /** The queries that this tab has open. */
 import type { Live, Result } from "./api.ts";
-import { toWire, type QueryAst, type WireQuery } from "./ast.ts";
+import { queryKey, toWire, type QueryAst, type WireQuery } from "./ast.ts";
 import { callEach, listen } from "./live.ts";
 import type { Claims } from "./mutators.ts";
 import { fromText } from "./replica/bytes.ts";
@@ -110,7 +110,7 @@ export class Watches {
   }
 
   get(ast: QueryAst, answered: boolean): Live<Result<unknown>> {
-    const key = answered + JSON.stringify(ast);
+    const key = answered + queryKey(ast);
     const watch = this.#byKey.get(key) ?? new Watch(this, key, ast, answered);
     if (watch.handle) this.linger(watch);
     else this.open(watch);
@@ -120,6 +120,8 @@ export class Watches {
   open(watch: Watch): void {
     watch.handle = `${this.#tab}.${++this.#openings}`;
     watch.update(this.#shown);
+    // Nothing would ever close it, and on a server a client that has ended may be asked for queries for ever.
+    if (this.#shown.ended) return;
     this.all.add(watch);
     if (!this.#byKey.has(watch.key)) this.#byKey.set(watch.key, watch);
     this.linger(watch);

@@ -34,7 +34,14 @@ function connect() {
       });
     }
   }
-  const client = createClient({ url: rig.addresses, schema, user: 1, token: tokenFor(1), WebSocket: Watched });
+  const client = createClient({
+    url: rig.addresses,
+    schema,
+    user: 1,
+    token: tokenFor(1),
+    WebSocket: Watched,
+    connectOnServer: true,
+  });
   onTestFinished(() => client.close());
   const watch: typeof client.watch = (query) => {
     const live = client.watch(query);

@@ -32,6 +32,7 @@ function connectTo<S extends Schema>(schema: S, options: Partial<ClientOptions<S
     user: 1,
     token: tokenFor(1),
     WebSocket,
+    connectOnServer: true,
     ...options,
     mutators: mutators as never,
   });

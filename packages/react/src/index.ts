@@ -1,19 +1,35 @@
+"use client";
 /**
  * React hooks for Levada. Rendering only reads stores that the client shares between equal queries and closes by itself,
  * so a render may be repeated or thrown away. All reads go through useSyncExternalStore, so a screen never tears.
+ * On a server and during hydration the hooks read only the provider's snapshot, and never the client.
  */
 import {
   LevadaError,
   type Client,
   type FailedWrite,
   type Live,
-  type Outcome,
   type PagedResult,
   type Query,
   type Result,
+  type Snapshot,
   type Status,
   type Write,
 } from "@levada/client";
+import {
+  followLatestWrite,
+  idle,
+  isDisconnected,
+  isEmpty,
+  pagesSource,
+  queryKey,
+  querySource,
+  statusSource,
+  type AnyClient,
+  type Scope,
+  type Source,
+  type WriteState,
+} from "@levada/client/binding";
 import {
   createContext,
   createElement,
@@ -28,6 +44,8 @@ import {
   type ReactNode,
 } from "react";
 
+export type { WriteState };
+
 /**
  * Names the app's client type once, for `useClient`:
  *
@@ -37,39 +55,57 @@ export interface Register {}
 
 type AppClient = Register extends { client: infer C } ? C : Client;
 
-/** What the hooks need of a client, whatever its schema. */
-type AnyClient = Pick<Client, "watch" | "pages" | "preload" | "status" | "onFailedWrite">;
+const Context = createContext<Scope | undefined>(undefined);
 
-const Context = createContext<AnyClient | undefined>(undefined);
-
-/** Gives the hooks below it a client. The app makes and closes that client. */
-export function LevadaProvider(props: { client: AnyClient; children?: ReactNode }): ReactElement {
-  return createElement(Context.Provider, { value: props.client }, props.children);
+export interface ProviderProps {
+  /** The app makes and closes the client. It may be left out below another provider, to give just a snapshot. */
+  readonly client?: AnyClient;
+  /** What `prefetch` read for this request. */
+  readonly snapshot?: Snapshot;
+  readonly children?: ReactNode;
 }
 
-function useAnyClient(): AnyClient {
-  const client = useContext(Context);
-  if (!client) throw new Error("Levada's hooks need a <LevadaProvider> above them");
-  return client;
+/** Gives the hooks below it a client, and on a page that a server renders, that request's rows. */
+export function LevadaProvider(props: ProviderProps): ReactElement {
+  const outer = useContext(Context);
+  const { client = outer?.client, snapshot = outer?.snapshot, children } = props;
+  if (!client) throw new Error("the outermost <LevadaProvider> needs a client");
+  const value = useMemo(() => ({ client, snapshot }), [client, snapshot]);
+  return createElement(Context.Provider, { value }, children);
+}
+
+function useScope(): Scope {
+  const scope = useContext(Context);
+  if (!scope) throw new Error("Levada's hooks need a <LevadaProvider> above them");
+  return scope;
 }
 
 export function useClient(): AppClient {
-  return useAnyClient() as AppClient;
+  return useScope().client as AppClient;
 }
 
-function useLive<T>(live: Live<T>): T {
-  const read = () => live.current;
-  return useSyncExternalStore(live.subscribe, read, read);
+function useSource<T>(source: Source<T>): T {
+  return useSyncExternalStore(
+    source.subscribe,
+    () => source.current,
+    () => source.rendered,
+  );
 }
 
-const skipped: Live<Result<undefined>> = { current: { data: undefined, status: "partial" }, subscribe: () => () => {} };
+/** Keeps one object for as long as the query means the same. */
+function useStable<Q extends Query | undefined>(query: Q): Q {
+  const key = query && queryKey(query.ast);
+  // oxlint-disable-next-line react/exhaustive-deps -- the key stands for the query
+  return useMemo(() => query, [key]);
+}
 
 /** Answers a query at once, and renders again when the answer changes. The query needs no memo. `undefined` skips it. */
 export function useQuery<Data>(query: Query<Data>): Result<Data>;
 export function useQuery<Data>(query: Query<Data> | undefined): Result<Data | undefined>;
 export function useQuery(query: Query | undefined): Result<unknown> {
-  const client = useAnyClient();
-  return useLive<Result<unknown>>(query ? client.watch(query) : skipped);
+  const scope = useScope();
+  const stable = useStable(query);
+  return useSource(useMemo(() => querySource(scope, stable), [scope, stable]));
 }
 
 export interface SuspenseOptions {
@@ -80,21 +116,24 @@ export interface SuspenseOptions {
   readonly until?: "data" | "complete";
 }
 
-/** Like `useQuery`, but suspends until there is an answer, and throws a `LevadaError` if the query is refused. */
+const browser: Source<boolean> = { rendered: false, current: true, subscribe: () => () => {} };
+
+/**
+ * Like `useQuery`, but suspends until there is an answer, and throws a `LevadaError` if the query is refused. On a server
+ * no answer will come, so there it never suspends: a query that was not prefetched is `partial` and empty.
+ */
 export function useSuspenseQuery<Data>(query: Query<Data>, { until = "data" }: SuspenseOptions = {}): Result<Data> {
-  const client = useAnyClient();
+  const { client } = useScope();
+  const result = useQuery(query);
+  const inBrowser = useSource(browser);
+  if (result.status === "refused") throw new LevadaError(result.reason!);
+  if (!inBrowser || result.status === "complete") return result;
   const live = client.watch(query);
-  const result = useLive(live);
-  if (result.reason) throw new LevadaError(result.reason);
   const ready = () =>
-    live.current.status !== "partial" || (until === "data" && showable(live.current, client.status.current));
+    live.current.status !== "partial" ||
+    (until === "data" && (!isEmpty(live.current) || isDisconnected(client.status.current)));
   if (!ready()) throw waitFor(live, until, client.status, ready);
   return result;
-}
-
-function showable({ data }: Result<unknown>, status: Status): boolean {
-  if (Array.isArray(data) ? data.length > 0 : data !== undefined) return true;
-  return status.storage !== "loading" && (status.connection === "offline" || status.error !== undefined);
 }
 
 const waits = { data: new WeakMap<object, Promise<void>>(), complete: new WeakMap<object, Promise<void>>() };
@@ -117,32 +156,26 @@ function waitFor(live: Live<unknown>, until: keyof typeof waits, status: Live<St
   return wait;
 }
 
-/** Keeps one object for as long as the query means the same. */
-function useStable<Q extends Query>(query: Q): Q {
-  const text = JSON.stringify(query.ast);
-  // oxlint-disable-next-line react/exhaustive-deps -- the text stands for the query
-  return useMemo(() => query, [text]);
-}
-
 /** An endless list, in pages of the query's `limit`. It starts again from one page when the query changes. */
 export function usePages<R>(query: Query<readonly R[]>): PagedResult<R> & { readonly loadMore: () => void } {
-  const client = useAnyClient();
+  const { client, snapshot } = useScope();
   const stable = useStable(query);
-  const pages = useMemo(() => client.pages(stable), [client, stable]);
-  const result = useLive(pages);
+  // oxlint-disable-next-line react/exhaustive-deps -- a new snapshot of the same page must not undo the user's scrolling
+  const pages = useMemo(() => pagesSource({ client, snapshot }, stable), [client, stable]);
+  const result = useSource(pages);
   return useMemo(() => ({ ...result, loadMore: pages.loadMore }), [result, pages]);
 }
 
 /** Keeps a query's rows in the replica while the component is mounted. */
 export function usePreload(query: Query): void {
-  const client = useAnyClient();
+  const { client } = useScope();
   const stable = useStable(query);
   useEffect(() => client.preload(stable).release, [client, stable]);
 }
 
 /** The state of the connection, of storage, and of pending writes. */
 export function useStatus(): Status {
-  return useLive(useAnyClient().status);
+  return useSource(statusSource(useScope()));
 }
 
 /** Keeps the function of the last committed render, so that callers need no memo. */
@@ -154,8 +187,6 @@ function useLatest<F>(f: F): { readonly current: F } {
   return latest;
 }
 
-export type WriteState = { readonly status: "idle" | "pending" } | Outcome;
-
 /**
  * Wraps a function that makes a write, and follows the latest write that it made:
  *
@@ -166,23 +197,15 @@ export function useWrite<Args extends unknown[]>(
 ): [run: (...args: Args) => Write, state: WriteState] {
   const client = useClient();
   const latestMake = useLatest(make);
-  const latestWrite = useRef<Write>(undefined);
-  const [state, setState] = useState<WriteState>({ status: "idle" });
-  const run = useCallback(
-    (...args: Args) => {
-      const write = (latestWrite.current = latestMake.current(client, ...args));
-      setState({ status: "pending" });
-      void write.outcome.then((outcome) => latestWrite.current === write && setState(outcome));
-      return write;
-    },
-    [client, latestMake],
-  );
+  const [state, setState] = useState(idle);
+  const [follow] = useState(() => followLatestWrite(setState));
+  const run = useCallback((...args: Args) => follow(latestMake.current(client, ...args)), [client, follow, latestMake]);
   return [run, state];
 }
 
 /** Hears of every write that is not saved, also those of other tabs and from before a reload. */
 export function useFailedWrites(listener: (write: FailedWrite) => void): void {
-  const client = useAnyClient();
+  const { client } = useScope();
   const latest = useLatest(listener);
   useEffect(() => client.onFailedWrite((write) => latest.current(write)), [client, latest]);
 }

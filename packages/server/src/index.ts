@@ -3,3 +3,4 @@ export { toNodeHandler } from "./node.ts";
 export { RetryLater } from "./failure.ts";
 export type { Connection, Pool } from "./session.ts";
 export { sql } from "./transaction.ts";
+export { prefetch, type PrefetchOptions } from "./prefetch.ts";

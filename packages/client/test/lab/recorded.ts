@@ -48,7 +48,7 @@ function recordedSocket(Base: typeof WebSocket, nextNumber: () => number, record
 export function recordedClient(options: RecordedOptions, Base: unknown, record: (line: Line) => void, first = 0) {
   let numbered = first;
   const WebSocket = recordedSocket(Base as never, () => ++numbered, record);
-  const client = createClient({ ...options, WebSocket });
+  const client = createClient({ ...options, WebSocket, connectOnServer: true });
   const panes = new Map<string, (() => void)[]>();
   const place = () => ({ step: client.inspect().position.step, pending: client.status.current.pendingWrites });
 

@@ -1,0 +1,143 @@
+/**
+ * What the bindings for React, Vue, Svelte and Solid share, and what a binding for another framework would build on.
+ *
+ * Everything that a component can read is a `Source`, which has two values. `rendered` is for the server's HTML and for
+ * hydration, and depends only on the request's snapshot. `current` is live. A binding must read nothing but `rendered`
+ * on a server: a client there may be shared by all requests, so its rows must never reach a page.
+ */
+import type { Client, Live, Outcome, PagedResult, Result, Snapshot, Status, Write } from "./api.ts";
+import { own, queryKey } from "./ast.ts";
+import { isServer } from "./platform.ts";
+import type { Query } from "./query.ts";
+import { noAnswer } from "./view/view.ts";
+
+export { queryKey };
+
+/** What a binding needs of a client, whatever its schema. */
+export type AnyClient = Pick<Client, "user" | "watch" | "pages" | "preload" | "status" | "onFailedWrite">;
+
+/** What a provider gives to the components below it. */
+export interface Scope {
+  readonly client: AnyClient;
+  /** What `prefetch` read for this request, if the page is rendered on a server. */
+  readonly snapshot?: Snapshot | undefined;
+}
+
+/** Making a source has no effect. The client is first used when `current` is read or `subscribe` is called. */
+export interface Source<T> extends Live<T> {
+  readonly rendered: T;
+}
+
+/**
+ * Whether a new component may show live values before it is mounted. On a page that a server rendered it may not, since
+ * the component could be hydrating, and must then repeat the server's HTML.
+ */
+export const startsLive = ({ snapshot }: Scope): boolean => !snapshot && !isServer();
+
+export function isEmpty({ data }: Result<unknown>): boolean {
+  return Array.isArray(data) ? data.length === 0 : data === undefined;
+}
+
+/** The client has read the device, and either was told to stay offline or has failed to connect. */
+export function isDisconnected({ storage, connection, error }: Status): boolean {
+  return storage !== "loading" && (connection === "offline" || error !== undefined);
+}
+
+const skipped: Result<undefined> = { data: undefined, status: "partial" };
+const nothing: Source<Result<undefined>> = { rendered: skipped, current: skipped, subscribe: () => () => {} };
+
+/** The answer to a query. `undefined` skips the query. */
+export function querySource(scope: Scope, query: Query | undefined): Source<Result<unknown>> {
+  if (!query) return nothing;
+  const open = () => scope.client.watch(query);
+  return new HandOver(scope, query, open, (result) => result);
+}
+
+export interface PagesSource<R> extends Source<PagedResult<R>> {
+  readonly loadMore: () => void;
+}
+
+/** An endless list, in pages of the query's `limit`. A snapshot can hold its first page. */
+export function pagesSource<R>(scope: Scope, query: Query<readonly R[]>): PagesSource<R> {
+  let pages: ReturnType<typeof scope.client.pages<R>> | undefined;
+  const open = () => (pages ??= scope.client.pages(query));
+  const source = new HandOver(scope, query, open, (result) => {
+    const data = result.data as readonly R[];
+    return { ...result, data, hasMore: data.length === query.ast.limit };
+  });
+  return Object.assign(source, { loadMore: () => open().loadMore() });
+}
+
+const starting: Status = { connection: "connecting", behindMs: 0, pendingWrites: 0, storage: "loading" };
+
+export function statusSource({ client: { status } }: Scope): Source<Status> {
+  return {
+    rendered: starting,
+    subscribe: status.subscribe,
+    get current() {
+      return status.current;
+    },
+  };
+}
+
+/** For each snapshot, the queries that have gone live. They never go back to it, even in a new component. */
+const superseded = new WeakMap<Snapshot, Set<string>>();
+
+/**
+ * Shows the snapshot's answer until the client has a better one. Rows from the device are not better while the client is
+ * still connecting: they are from an earlier visit, and the page would flicker back in time.
+ */
+class HandOver<T extends Result<unknown>> implements Source<T> {
+  readonly rendered: T;
+  readonly #client: AnyClient;
+  readonly #open: () => Live<T>;
+  readonly #key: string;
+  /** The snapshot's entry in `superseded`. Unset if the snapshot has no answer to this query. */
+  readonly #superseded: Set<string> | undefined;
+  #live: Live<T> | undefined;
+
+  constructor({ client, snapshot }: Scope, query: Query, open: () => Live<T>, shape: (result: Result<unknown>) => T) {
+    this.#client = client;
+    this.#open = open;
+    this.#key = queryKey(query.ast);
+    const answer = snapshot?.user === client.user ? own(snapshot.answers, this.#key) : undefined;
+    this.rendered = shape(
+      answer ? { data: answer.data, status: "complete" } : { data: noAnswer(query.ast.one), status: "partial" },
+    );
+    if (!answer) return;
+    this.#superseded = superseded.get(snapshot!) ?? new Set();
+    superseded.set(snapshot!, this.#superseded);
+  }
+
+  get current(): T {
+    const live = (this.#live ??= this.#open()).current;
+    if (!this.#superseded || this.#superseded.has(this.#key)) return live;
+    const status = this.#client.status.current;
+    const hasItsOwn = isDisconnected(status) && (!isEmpty(live) || status.pendingWrites > 0);
+    if (live.status === "partial" && status.connection !== "stopped" && !hasItsOwn) return this.rendered;
+    this.#superseded.add(this.#key);
+    return live;
+  }
+
+  readonly subscribe = (listener: (value: T) => void) => {
+    let told = this.current;
+    const tell = () => told !== this.current && listener((told = this.current));
+    const stops = [this.#live!.subscribe(tell), this.#superseded && this.#client.status.subscribe(tell)];
+    return () => stops.forEach((stop) => stop?.());
+  };
+}
+
+export type WriteState = { readonly status: "idle" | "pending" } | Outcome;
+
+export const idle: WriteState = { status: "idle" };
+
+/** Returns a function that follows the writes that it is given, and reports the state of the latest one. */
+export function followLatestWrite(report: (state: WriteState) => void): (write: Write) => Write {
+  let latest: Write | undefined;
+  return (write) => {
+    latest = write;
+    report({ status: "pending" });
+    void write.outcome.then((outcome) => latest === write && report(outcome));
+    return write;
+  };
+}
