@@ -13,7 +13,7 @@ const module = "github.com/levada-sync/levada/"
 var layers = strings.Fields(`
 	internal/invariants internal/mapped internal/cores protocol internal/row internal/query internal/arena
 	internal/upstream internal/changelog internal/store internal/follow
-	internal/view internal/group internal/record internal/write internal/auth internal/gateway internal/engine
+	internal/resume internal/view internal/group internal/record internal/write internal/auth internal/gateway internal/engine
 	internal/explain internal/admin internal/balance internal/config internal/node`)
 
 func within(path, folder string) bool { return path == folder || strings.HasPrefix(path, folder+"/") }

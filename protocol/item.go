@@ -42,7 +42,11 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Hash is a row's or a key's term in a digest. The finalizer keeps the linear structure of a CRC from cancelling in a sum.
 func Hash(table uint32, data []byte) uint32 {
-	h := crc32.Checksum(data, castagnoli) + table*0x9e3779b1
+	return mix(crc32.Checksum(data, castagnoli) + table*0x9e3779b1)
+}
+
+// mix is the 32-bit finalizer of MurmurHash3.
+func mix(h uint32) uint32 {
 	h = (h ^ h>>16) * 0x85ebca6b
 	h = (h ^ h>>13) * 0xc2b2ae35
 	return h ^ h>>16

@@ -11,6 +11,11 @@ type Patch struct {
 	Reset  bool // the replica is emptied before Puts
 	Claims bool // the rows follow the latest token
 
+	// ByContent says that the replica is emptied before Puts, except for the rows whose places in the client's Content
+	// are in Kept. Only a first patch can be by content, and it has no Deletes.
+	ByContent bool
+	Kept      Bitmap
+
 	FromVersion uint64
 	FromStep    uint64
 	Version     uint64
@@ -63,6 +68,7 @@ const (
 	flagReset
 	flagLedger
 	flagClaims
+	flagByContent
 )
 
 func flag(set bool, bit byte) byte {
@@ -74,8 +80,8 @@ func flag(set bool, bit byte) byte {
 
 // Append adds the patch's binary frame to dst.
 func (p *Patch) Append(dst []byte) []byte {
-	dst = append(dst, patchFrame,
-		flag(p.First, flagFirst)|flag(p.Reset, flagReset)|flag(p.Ledger != nil, flagLedger)|flag(p.Claims, flagClaims))
+	dst = append(dst, patchFrame, flag(p.First, flagFirst)|flag(p.Reset, flagReset)|flag(p.Ledger != nil, flagLedger)|
+		flag(p.Claims, flagClaims)|flag(p.ByContent, flagByContent))
 	dst = binary.AppendUvarint(dst, p.FromVersion)
 	dst = binary.AppendUvarint(dst, p.FromStep)
 	dst = binary.AppendUvarint(dst, p.Version)
@@ -94,6 +100,9 @@ func (p *Patch) Append(dst []byte) []byte {
 			dst = appendReason(binary.AppendUvarint(dst, r.ID), r.Code, r.Message)
 		}
 	}
+	if p.ByContent {
+		dst = append(binary.AppendUvarint(dst, uint64(len(p.Kept))), p.Kept...)
+	}
 	dst = append(binary.AppendUvarint(dst, uint64(p.DeleteCount)), p.Deletes...)
 	return append(binary.AppendUvarint(dst, uint64(p.PutCount)), p.Puts...)
 }
@@ -106,7 +115,7 @@ func appendReason(dst []byte, code Code, message string) []byte {
 // ErrBadPatch is returned for a binary frame that is not a patch.
 var ErrBadPatch = errors.New("malformed patch")
 
-// Decode reads a binary frame into p, whose Deletes and Puts then point into the frame.
+// Decode reads a binary frame into p, whose Kept, Deletes and Puts then point into the frame.
 func (p *Patch) Decode(frame []byte) error {
 	if len(frame) < 2 || frame[0] != patchFrame {
 		return ErrBadPatch
@@ -125,6 +134,9 @@ func (p *Patch) Decode(frame []byte) error {
 		for n := r.uvarint(); n > 0 && !r.bad; n-- {
 			p.Ledger.Rejected = append(p.Ledger.Rejected, Rejection{r.uvarint(), Code(r.string()), r.string()})
 		}
+	}
+	if p.ByContent = flags&flagByContent != 0; p.ByContent {
+		p.Kept = r.take(r.uvarint())
 	}
 	p.Deletes, p.DeleteCount = r.items()
 	p.Puts, p.PutCount = r.items()

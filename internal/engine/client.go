@@ -63,10 +63,7 @@ func (e *Engine) Join(a gateway.Arrival) (gateway.Group, *protocol.Error) {
 	arrival := group.Arrival{
 		Client: a.Client, User: a.User, Claims: a.Claims, Position: a.Position, Settled: a.Settled,
 		Queries: queries, Socket: a.Socket, Record: a.Record, Loaded: c.stalled,
-		Schema: a.Schema, Announced: a.Announced, Drops: &c.drops, Serial: a.Serial,
-	}
-	if a.Resume {
-		arrival.Held, arrival.Churn = group.NewKeySet(a.Held), a.Churn
+		Schema: a.Schema, Announced: a.Announced, Drops: &c.drops, Serial: a.Serial, Held: a.Held, Churn: a.Churn,
 	}
 	// Waiting tells whether the hub took the socket, and so will close it when the run ends.
 	if !c.loop.Load().call(func(hub *group.Hub) (err error) { c.group, err = hub.Join(crew.now(), arrival); return err }) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/group"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/resume"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -44,9 +45,8 @@ type Arrival struct {
 	User     string
 	Claims   query.Values
 	Position protocol.Position
-	Resume   bool           // the replica holds exactly Held at Position; otherwise it is reset
-	Held     protocol.Items // keys
-	Churn    int            // how many of them its record does not account for
+	Held     resume.Held // what the replica holds at Position; nil if it is to be reset
+	Churn    int         // how many of its keys its record does not account for
 	Settled  uint64
 	Queries  []protocol.Query
 	// The ids of the replica's schema, and of the welcome's.

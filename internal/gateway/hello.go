@@ -10,6 +10,7 @@ import (
 	"github.com/levada-sync/levada/internal/auth"
 	"github.com/levada-sync/levada/internal/group"
 	"github.com/levada-sync/levada/internal/record"
+	"github.com/levada-sync/levada/internal/resume"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -256,9 +257,13 @@ func (c *session) join(line context.Context, hello *protocol.Hello, epoch string
 	if c.server.cfg.Expired != nil && hello.Settled > 0 {
 		c.socket.confirm = c.confirmLedgerBehind
 	}
+	var held resume.Held
+	if r.resumes {
+		held = resume.ByKeys(r.held, hello.Position.Version)
+	}
 	joined, refusal := c.server.cfg.Engine.Join(Arrival{
 		Epoch: epoch, Client: c.client, User: c.who.User, Claims: c.who.Claims,
-		Position: hello.Position, Resume: r.resumes, Held: r.held, Churn: r.churn(),
+		Position: hello.Position, Held: held, Churn: r.churn(),
 		Settled: hello.Settled, Queries: hello.Queries,
 		Schema: hello.Schema, Announced: c.announced,
 		Socket: &c.socket, Record: c.recorder(record.NextFence(r.fence, time.Now())), Loaded: loaded,

@@ -52,8 +52,10 @@ func withRecords(t *testing.T, url string) func(*Config) {
 
 func (g *joined) expectHeld(t *testing.T, letters string) {
 	t.Helper()
-	if got := lettersOf(g.Held); !g.Resume || got != letters {
-		t.Fatalf("joined with resume %v and keys %q, want %q", g.Resume, got, letters)
+	var p protocol.Patch
+	g.Held.Finish(&p) // no row was needed, so it deletes every key
+	if got := lettersOf(p.Deletes); got != letters {
+		t.Fatalf("joined with keys %q, want %q", got, letters)
 	}
 }
 
@@ -66,7 +68,7 @@ func TestANewClientIsWelcomedAndKnownAgain(t *testing.T) {
 	if welcome.Epoch != testEpoch || welcome.Schema == nil || welcome.GraceMS != 30_000 {
 		t.Errorf("welcomed with %+v", welcome)
 	}
-	if g.Client != welcome.Client || g.User != "7" || g.Resume || len(g.Queries) != 1 || g.Epoch != testEpoch {
+	if g.Client != welcome.Client || g.User != "7" || g.Held != nil || len(g.Queries) != 1 || g.Epoch != testEpoch {
 		t.Errorf("joined as %+v", g.Arrival)
 	}
 	p.Close()
@@ -153,7 +155,7 @@ func TestAnotherEpochIsResetOnlyOncePostgresAgrees(t *testing.T) {
 	r.await("clients_waiting", 2)
 	askedEarlier <- nil
 	expect[*protocol.Welcome](first)
-	if g := receive(t, r.joins); g.Resume || g.Held != nil {
+	if g := receive(t, r.joins); g.Held != nil {
 		t.Errorf("keys of another epoch were trusted: %+v", g.Arrival)
 	}
 	receive(t, r.confirms) <- errors.New("there is a newer one")

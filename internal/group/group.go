@@ -6,8 +6,8 @@ import (
 
 	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/resume"
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/internal/view"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -50,18 +50,10 @@ const hotLines = int(unsafe.Offsetof(Group{}.ended))/mapped.Line + 1
 
 // arriving is what only the first patch needs.
 type arriving struct {
-	held    *KeySet
+	held    resume.Held
 	settled uint64
 	loaded  func()
-	moved   *KeySet // its rows, if it comes from another hub; to the client this patch is then one like any other
-}
-
-// has reports whether the client, which holds the key of a row, holds it as it is now.
-func (a *arriving) has(rows *view.Rows, id view.RowID, version uint64) bool {
-	if header := rows.Header(id); a.moved != nil && len(a.moved.keys) > 0 {
-		return a.moved.claim(a.moved.alike(header.Sum), uint32(header.Table), rows.Bytes(id))
-	}
-	return rows.Version(id) <= version // a replica at a version holds each row as of that version
+	moved   bool // it comes from another hub; to the client this patch is then one like any other
 }
 
 // news is what the next patch has to say besides rows.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/resume"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/store/storetest"
@@ -204,7 +205,7 @@ func (n *node) connect(person int) *device {
 	return d
 }
 
-func (d *device) join(held *KeySet) {
+func (d *device) join(held resume.Held) {
 	d.clients++
 	a := Arrival{
 		Client: fmt.Sprint(d.clients), User: string(d.claims["sub"]), Claims: d.claims, Position: d.position, Held: held,
@@ -223,7 +224,7 @@ func (d *device) resume() {
 	for key := range d.rows {
 		keys = append(keys, key...)
 	}
-	d.join(NewKeySet(keys))
+	d.join(resume.ByKeys(keys, d.position.Version))
 }
 
 func (d *device) open(text string, param int) uint32 {

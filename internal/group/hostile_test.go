@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/resume"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -30,7 +31,7 @@ func FuzzClient(f *testing.F) {
 		n.Leave(d.group)
 		clear(d.rows)
 		d.position.Version = 1
-		d.join(NewKeySet(keys))
+		d.join(resume.ByKeys(keys, d.position.Version))
 		defer func() { n.Leave(d.group) }()
 		n.commit(n.op(row.Update, "task", 1, 1, int(n.version%9)), n.op(row.Update, "task", 100, 2, int(n.version%9)))
 		n.wait(time.Minute)

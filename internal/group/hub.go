@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/resume"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/view"
@@ -110,9 +111,9 @@ type Arrival struct {
 	User     string
 	Claims   query.Values
 	Position protocol.Position
-	Held     *KeySet // what the replica holds at Position; nil if it is to be reset
-	Churn    int     // how many of those keys its record does not account for
-	Settled  uint64  // the last write that the client has seen settled
+	Held     resume.Held // what the replica holds at Position; nil if it is to be reset
+	Churn    int         // how many of those keys its record does not account for
+	Settled  uint64      // the last write that the client has seen settled
 	Queries  []Query
 	// The ids of the replica's schema, and of the one that the client expects the next patch under.
 	Schema, Announced string
@@ -186,10 +187,10 @@ func (h *Hub) Join(now time.Duration, a Arrival) (*Group, error) {
 		}
 		h.fail(older, reason)
 	}
-	return h.join(now, a, nil)
+	return h.join(now, a, false)
 }
 
-func (h *Hub) join(now time.Duration, a Arrival, moved *KeySet) (*Group, error) {
+func (h *Hub) join(now time.Duration, a Arrival, moved bool) (*Group, error) {
 	h.now = now
 	u := h.users[a.User]
 	if u == nil {
@@ -201,9 +202,6 @@ func (h *Hub) join(now time.Duration, a Arrival, moved *KeySet) (*Group, error) 
 		queries:  make(map[uint32]*subscription, len(a.Queries)),
 		arriving: &arriving{held: a.Held, settled: a.Settled, loaded: a.Loaded, moved: moved},
 		clock:    clock{patched: now - h.config.Gap},
-	}
-	if a.Position.Epoch != h.config.Epoch.ID {
-		g.arriving.held = nil
 	}
 	g.era, g.schema, g.announced, g.news.schema = h.era, a.Schema, a.Announced, true
 	h.era.groups++

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/levada-sync/levada/internal/resume"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -36,7 +37,7 @@ func TestAResumeIsQuickThoughAClientMadeItsKeysCollide(t *testing.T) {
 	d.position.Version, d.position.Step = n.version-1, d.position.Step-1
 	n.Leave(d.group)
 	began := time.Now()
-	d.join(NewKeySet(append(keys, keys...)))
+	d.join(resume.ByKeys(append(keys, keys...), d.position.Version))
 	n.wait(0)
 	n.expect("hashes, puts, deletes and rows", []int{len(sums), d.last.PutCount, d.last.DeleteCount, len(d.rows)},
 		[]int{1, 1, junk, rows})

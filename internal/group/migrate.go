@@ -214,8 +214,7 @@ func (h *Hub) announce(g *Group) (changes bool) {
 			g.replica.forget(&h.views.Rows, kept)
 		}
 		if g.arriving != nil && g.arriving.held != nil {
-			held := g.arriving.held
-			held.keys = slices.DeleteFunc(held.keys, func(k heldKey) bool { return !kept(k.table) })
+			g.arriving.held.Forget(kept)
 		}
 	}
 	g.schema, g.announced, g.told, g.news.schema = e.public.ID, e.public.ID, e, false

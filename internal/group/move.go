@@ -4,17 +4,30 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/resume"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
 // Move is a group between two hubs of one node, which share a clock. It is a resume that the client never hears of.
 type Move struct {
 	arrival Arrival
-	rows    *KeySet // the whole rows that the client holds
+	held    movedRows
 	closed  []closing
 	churn   int
 
 	record, recordsPaid time.Duration
+}
+
+// movedRows is the replica of a group that moves. Its keys say what to delete, and its whole rows what to put.
+type movedRows struct {
+	resume.Held
+	keys protocol.Items
+	rows resume.KeySet
+}
+
+func (m *movedRows) Has(t *row.Table, r row.Row, _ uint64) bool {
+	return m.Held.Has(t, r, 0) && m.rows.Claim(t.ID, r)
 }
 
 type closing struct {
@@ -29,15 +42,10 @@ func (h *Hub) MoveOut(g *Group) *Move {
 		return nil
 	}
 	m := h.pack(g)
-	size := 0
 	for id := range g.replica.held() {
-		size += len(h.views.Rows.Bytes(id))
-	}
-	m.arrival.Held, m.rows = sizedKeySet(g.replica.rows.Len(), size/8), sizedKeySet(g.replica.rows.Len(), size)
-	for id := range g.replica.held() {
-		header := h.views.Rows.Header(id)
-		m.arrival.Held.addKey(uint32(header.Table), h.keyOf(g, id))
-		m.rows.add(uint32(header.Table), h.views.Rows.Bytes(id), header.Sum)
+		table := uint32(h.views.Rows.Header(id).Table)
+		m.held.keys = m.held.keys.Append(table, h.keyOf(g, id))
+		m.held.rows.Add(table, h.views.Rows.Bytes(id))
 	}
 	h.Leave(g)
 	return m
@@ -59,11 +67,8 @@ func (h *Hub) pack(g *Group) *Move {
 
 // Prepare does the part of moving in that needs no Hub. It must be called once, on any goroutine.
 func (m *Move) Prepare(c *query.Compiler) {
-	for _, keys := range []*KeySet{m.arrival.Held, m.rows} {
-		if keys != nil {
-			keys.sort()
-		}
-	}
+	m.held.rows.Sort()
+	m.held.Held, m.arrival.Held = resume.ByKeys(m.held.keys, 0), &m.held
 	user := c.For(m.arrival.Claims)
 	for i := range m.arrival.Queries {
 		m.arrival.Queries[i].Compile(user)
@@ -76,7 +81,7 @@ func (h *Hub) MoveIn(now time.Duration, m *Move) (*Group, error) {
 		m.Abandon(protocol.Errorf(protocol.Unavailable, "this group has two sockets"))
 		return Ended(), nil
 	}
-	g, err := h.join(now, m.arrival, m.rows)
+	g, err := h.join(now, m.arrival, true)
 	g.replica.churn, g.clock.record, g.recordsPaid = m.churn, m.record, m.recordsPaid
 	for _, c := range m.closed {
 		h.close(g, c.id, c.expires)
@@ -92,7 +97,7 @@ func (m *Move) Abandon(reason *protocol.Error) {
 
 // loading reports whether the client waits for its socket's first patch, which has all its queries. A group that has
 // only moved waits for those that it had complete.
-func (g *Group) loading() bool { return g.arriving != nil && g.arriving.moved == nil }
+func (g *Group) loading() bool { return g.arriving != nil && !g.arriving.moved }
 
 // Ended returns a group that every hub ignores.
 func Ended() *Group { return &Group{ended: true} }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/levada-sync/levada/internal/resume"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/view"
 	"github.com/levada-sync/levada/protocol"
@@ -14,7 +15,7 @@ import (
 // scratch is buffers that no call keeps.
 type scratch struct {
 	gained, lost  []view.RowID
-	replaced      KeySet
+	replaced      resume.KeySet
 	puts, deletes protocol.Items
 	key           row.Row
 	frame         []byte
@@ -93,38 +94,41 @@ func (g *Group) settleWrites(p *protocol.Patch) *protocol.Error {
 func (h *Hub) addRows(g *Group, p *protocol.Patch) {
 	rows, s := &h.views.Rows, &h.scratch
 	s.gained, s.lost = g.replica.take(rows, s.gained[:0], s.lost[:0])
-	held, resuming := &s.replaced, g.arriving != nil && g.arriving.held != nil
-	if resuming {
-		held = g.arriving.held
-	} else {
-		h.holdLost(g)
+	p.Digest, s.puts = g.replica.digest, s.puts[:0]
+	put := func(id view.RowID) {
+		s.puts, p.PutCount = s.puts.Append(uint32(rows.Header(id).Table), rows.Bytes(id)), p.PutCount+1
 	}
-
-	s.puts = s.puts[:0]
-	for _, id := range s.gained {
-		header := rows.Header(id)
-		had := len(held.keys) > 0 && held.claimKey(uint32(header.Table), h.keyOf(g, id))
-		g.replica.churn += count(!had)
-		if had && resuming && g.arriving.has(rows, id, p.FromVersion) {
-			continue
+	if g.arriving != nil && g.arriving.held != nil {
+		held, tables := g.arriving.held, g.face().schema.Tables
+		for _, id := range s.gained {
+			if !held.Has(tables[rows.Header(id).Table], rows.Bytes(id), rows.Version(id)) {
+				put(id)
+			}
 		}
-		s.puts = s.puts.Append(uint32(header.Table), rows.Bytes(id))
-		p.PutCount++
+		p.Puts = s.puts
+		g.replica.churn += held.Finish(p)
+		return
 	}
-	s.deletes, p.DeleteCount = held.appendUnclaimed(s.deletes[:0])
-	p.Puts, p.Deletes, p.Digest, p.Reset = s.puts, s.deletes, g.replica.digest, p.First && !resuming
+	h.holdLost(g)
+	for _, id := range s.gained {
+		had := s.replaced.Len() > 0 && s.replaced.Claim(uint32(rows.Header(id).Table), h.keyOf(g, id))
+		g.replica.churn += count(!had)
+		put(id)
+	}
+	s.deletes, p.DeleteCount = s.replaced.AppendUnclaimed(s.deletes[:0])
+	p.Puts, p.Deletes, p.Reset = s.puts, s.deletes, p.First
 	g.replica.churn += p.DeleteCount
 }
 
 // holdLost puts the keys of the lost rows in scratch.replaced. They need no order unless a gained row may claim one.
 func (h *Hub) holdLost(g *Group) {
 	s := &h.scratch
-	s.replaced.reset()
+	s.replaced.Reset()
 	for _, id := range s.lost {
-		s.replaced.addKey(uint32(h.views.Rows.Header(id).Table), h.keyOf(g, id))
+		s.replaced.Add(uint32(h.views.Rows.Header(id).Table), h.keyOf(g, id))
 	}
 	if len(s.gained) > 0 && len(s.lost) > 1 {
-		s.replaced.sort()
+		s.replaced.Sort()
 	}
 }
 

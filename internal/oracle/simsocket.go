@@ -12,6 +12,7 @@ import (
 	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/internal/group"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/resume"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -201,7 +202,7 @@ func (s *socket) join(held keys, source string) {
 	s.sent = (keys{})
 	if held != nil {
 		list, _ := held.items()
-		a.Held, a.Churn, s.sent = group.NewKeySet(list), len(held)%2, held
+		a.Held, a.Churn, s.sent = resume.ByKeys(list, a.Position.Version), len(held)%2, held
 	}
 	s.counts[source]++
 	if a.Position.Version > s.node.store.Version() {

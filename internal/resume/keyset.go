@@ -1,4 +1,4 @@
-package group
+package resume
 
 import (
 	"bytes"
@@ -10,7 +10,8 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// KeySet is keys that a client holds. Those that no needed row claims are to be deleted.
+// KeySet is keys that a client holds. Each needed row claims its key, and the keys that are left are to be deleted. The
+// zero value is empty. A set of more than one key must be sorted before the first claim.
 type KeySet struct {
 	keys  []heldKey // by sum, table and bytes
 	bytes []byte
@@ -22,33 +23,36 @@ type heldKey struct {
 	claimed    bool
 }
 
-// NewKeySet sorts the keys that a resuming client says it has. They may be junk, which is only deleted.
-func NewKeySet(items protocol.Items) *KeySet {
-	n, _ := items.Count()
-	s := sizedKeySet(n, len(items))
-	for table, key := range items.All() {
-		s.addKey(table, key)
-	}
-	s.sort()
-	return s
-}
+// Len returns the number of keys.
+func (s *KeySet) Len() int { return len(s.keys) }
 
-func sizedKeySet(keys, bytes int) *KeySet {
-	return &KeySet{keys: make([]heldKey, 0, keys), bytes: make([]byte, 0, bytes)}
-}
+// Reset empties the set, and keeps its memory.
+func (s *KeySet) Reset() { s.keys, s.bytes = s.keys[:0], s.bytes[:0] }
 
-func (s *KeySet) reset() { s.keys, s.bytes = s.keys[:0], s.bytes[:0] }
-
-func (s *KeySet) addKey(table uint32, key []byte) { s.add(table, key, protocol.Hash(table, key)) }
-
-func (s *KeySet) add(table uint32, key []byte, sum uint32) {
+// Add copies a key into the set.
+func (s *KeySet) Add(table uint32, key []byte) {
 	start := len(s.bytes)
 	s.bytes = append(s.bytes, key...)
-	s.keys = append(s.keys, heldKey{sum: sum, table: table, start: uint32(start), end: uint32(len(s.bytes))})
+	s.keys = append(s.keys,
+		heldKey{sum: protocol.Hash(table, key), table: table, start: uint32(start), end: uint32(len(s.bytes))})
 }
 
-// sort also drops repeats. A client can choose keys whose hashes are all equal, so those are put in order too.
-func (s *KeySet) sort() {
+// AddAll adds a list of keys. If they came from a client they may be junk, which is only deleted.
+func (s *KeySet) AddAll(keys protocol.Items) {
+	n, _ := keys.Count()
+	s.keys, s.bytes = slices.Grow(s.keys, n), slices.Grow(s.bytes, len(keys))
+	for table, key := range keys.All() {
+		s.Add(table, key)
+	}
+}
+
+// KeepTables removes the keys of all other tables.
+func (s *KeySet) KeepTables(kept func(table uint32) bool) {
+	s.keys = slices.DeleteFunc(s.keys, func(k heldKey) bool { return !kept(k.table) })
+}
+
+// Sort also drops repeats. A client can choose keys whose hashes are all equal, so those are put in order too.
+func (s *KeySet) Sort() {
 	compare := func(a, b heldKey) int {
 		if a.sum != b.sum {
 			return cmp.Compare(a.sum, b.sum)
@@ -103,12 +107,9 @@ func (s *KeySet) alike(sum uint32) []heldKey {
 	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].sum > sum })]
 }
 
-func (s *KeySet) claimKey(table uint32, key []byte) bool {
-	return s.claim(s.alike(protocol.Hash(table, key)), table, key)
-}
-
-// claim reports whether the key is among some that are alike, and keeps it from being deleted.
-func (s *KeySet) claim(alike []heldKey, table uint32, key []byte) bool {
+// Claim reports whether the key is in the set, and keeps it from being deleted.
+func (s *KeySet) Claim(table uint32, key []byte) bool {
+	alike := s.alike(protocol.Hash(table, key))
 	i, found := sort.Find(len(alike), func(i int) int { return -s.compare(alike[i], table, key) })
 	if found {
 		alike[i].claimed = true
@@ -116,7 +117,8 @@ func (s *KeySet) claim(alike []heldKey, table uint32, key []byte) bool {
 	return found
 }
 
-func (s *KeySet) appendUnclaimed(items protocol.Items) (_ protocol.Items, n int) {
+// AppendUnclaimed adds the keys that no row has claimed to items, and returns how many those were.
+func (s *KeySet) AppendUnclaimed(items protocol.Items) (_ protocol.Items, n int) {
 	for _, k := range s.keys {
 		if !k.claimed {
 			items, n = items.Append(k.table, s.bytes[k.start:k.end]), n+1

@@ -1,0 +1,97 @@
+// Package resume decides which rows a returning client must be sent.
+//
+// The gateway learns what the client's replica holds, and describes it as a Held. When the client's views are open, its
+// group shows each needed row to that Held, and sends only those that the replica lacks. There are two ways to know:
+//
+//   - ByKeys takes the replica's keys and its version. It is right only if that version is in the node's own history.
+//   - ByContent takes a fingerprint of each row. It is right whatever has happened to the database.
+//
+// Both are only what the client claims. A lie can cost that client rows, but never brings it a row that it may not read,
+// because only needed rows are ever compared or sent.
+//
+// The package has no state of its own. A Held is made on the socket's goroutine, and then belongs to the group's.
+package resume
+
+import (
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Held is what an arriving client's replica holds. It serves for one patch: Forget comes first if at all, then Has once
+// for each row that the client's queries need, and then Finish.
+type Held interface {
+	// Forget says that the patch is under a new schema, for which the client empties all tables but those kept.
+	Forget(kept func(table uint32) bool)
+	// Has reports whether the replica holds the row exactly as it is now. If not, the patch must put it. The row last
+	// changed at the version changed, or before it.
+	Has(t *row.Table, r row.Row, changed uint64) bool
+	// Finish makes the patch remove every other row from the replica. It returns how many keys the patch adds to the
+	// replica or removes from it, as far as that is known.
+	Finish(p *protocol.Patch) (moved int)
+}
+
+// ByKeys describes a replica that holds these keys at a version of the node's own history. Such a replica holds each
+// row as of that version, so it lacks only the rows that have changed since.
+func ByKeys(keys protocol.Items, version uint64) Held {
+	held := &byKeys{version: version}
+	held.keys.AddAll(keys)
+	held.keys.Sort()
+	return held
+}
+
+type byKeys struct {
+	keys    KeySet
+	version uint64
+	gained  int
+	key     row.Row // a buffer
+}
+
+func (h *byKeys) Forget(kept func(table uint32) bool) { h.keys.KeepTables(kept) }
+
+func (h *byKeys) Has(t *row.Table, r row.Row, changed uint64) bool {
+	h.key = t.AppendKey(h.key[:0], r)
+	if !h.keys.Claim(t.ID, h.key) {
+		h.gained++
+		return false
+	}
+	return changed <= h.version
+}
+
+func (h *byKeys) Finish(p *protocol.Patch) int {
+	p.Deletes, p.DeleteCount = h.keys.AppendUnclaimed(nil)
+	return h.gained + p.DeleteCount
+}
+
+// ByContent describes a replica by the fingerprints of its rows, and reports whether those are well formed.
+func ByContent(content protocol.Content) (Held, bool) {
+	index, ok := content.Index()
+	if !ok {
+		return nil, false
+	}
+	return &byContent{index: index, kept: protocol.NewBitmap(index.Len())}, true
+}
+
+type byContent struct {
+	index  protocol.ContentIndex
+	kept   protocol.Bitmap // by place in index
+	needed int
+}
+
+// Forget does nothing, because a row that has the needed bytes is good under any schema.
+func (h *byContent) Forget(func(table uint32) bool) {}
+
+func (h *byContent) Has(t *row.Table, r row.Row, _ uint64) bool {
+	h.needed++
+	place, found := h.index.Find(protocol.Fingerprint(t.Name, r))
+	if !found || h.kept.Has(place) {
+		return false
+	}
+	h.kept.Set(place)
+	return true
+}
+
+// Finish counts every key as moved, since the node knows of no record that has any of them.
+func (h *byContent) Finish(p *protocol.Patch) int {
+	p.ByContent, p.Kept = true, h.kept
+	return h.needed
+}
