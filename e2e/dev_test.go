@@ -69,7 +69,8 @@ func find(text, pattern string) (all []string) {
 func TestDevWatchAndToken(t *testing.T) {
 	t.Parallel()
 	env := []string{"LEVADA_PORT=0", "LEVADA_LOG=nats://127.0.0.1:1"} // the one is dev's own, the other not for its node
-	greeting := runWith(t, env, "dev", "--scale", "0.001").readUntil("Ctrl-C")
+	dev := runWith(t, env, "dev", "--scale", "0.001")
+	greeting := dev.readUntil("Ctrl-C")
 	addr, url := find(greeting, `ws://(127\S+)/sync`)[0], find(greeting, `postgres +(\S+)`)[0]
 
 	header := run(t, "watch", "--addrs", addr, `{"from": "project", "where": ["id", "=", {"param": "id"}]}`, "id=1")
@@ -85,6 +86,12 @@ func TestDevWatchAndToken(t *testing.T) {
 	run(t, "watch", "--addrs", addr, "--token", token, "--once", "me").readUntil("rows: 1 ")
 	run(t, "watch", "--addrs", addr, "--token", token+"x", "me").readUntil("levada: unauthorized")
 	run(t, "watch", "--addrs", addr, `{"from": "nothing"}`).readUntil("levada: bad_query")
+
+	run(t, "watch", "--addrs", addr, "--once", `{"from": "label", "limit": 1}`).readUntil("rows: 1 ")
+	said := dev.readUntil(`"label"`)
+	if strings.Count(said, "Not declared") != 1 {
+		t.Errorf("want just one query named as undeclared, got:\n%s", said)
+	}
 }
 
 func TestDevClusterLeavesNothingBehind(t *testing.T) {

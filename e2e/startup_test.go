@@ -30,7 +30,7 @@ func refuses(t *testing.T, config []byte, args []string, says ...string) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, clustertest.Binary(t), append([]string{"serve"}, args...)...)
-	cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), "LEVADA_LISTEN=127.0.0.1:0", "LEVADA_ADMIN=")
+	cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), "LEVADA_LISTEN=127.0.0.1:0", "LEVADA_ADMIN=", "LEVADA_ANY_QUERY=true")
 	if err := os.WriteFile(filepath.Join(cmd.Dir, "levada.json"), config, 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -61,6 +61,11 @@ func TestBadStartUpIsReportedWithTheFix(t *testing.T) {
 	serve(url, `{"tables": {"absent": {}}}`, "absent", "create it")
 	serve(url, "{\n"+`"tabels": {}}`, "levada.json:2:", "tables")
 	serve(url, `{"tables": {"t": {}},`+"\n\n"+`"rules": {"t": {"read": ["owner", "=", 1]}}}`, "levada.json:3:", "owner")
+	serve(url, `{"tables": {"t": {}},`+"\n"+`"queries": {"mine": {"from": "t", "where": ["owner", "=", 1]}}}`,
+		"levada.json:2:", "queries.mine", "owner")
+	serve(url, `{"tables": {"t": {}}, "queries": {"mine": {"from": "u"}}}`, "queries.mine.from", "tables")
+	refuses(t, app{config: good}.configText(), []string{"--upstream", url, "--any-query=false"},
+		"declares no queries", `"queries"`, "--any-query")
 	refuses(t, nil, nil, "upstream")
 	var slots int
 	err := pgtest.Connect(t, url).QueryRow(t.Context(), "SELECT count(*) FROM pg_replication_slots").Scan(&slots)

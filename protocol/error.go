@@ -36,6 +36,7 @@ var SocketCodes = []Code{
 // Codes that refuse a query.
 const (
 	BadQuery   Code = "bad_query"
+	Undeclared Code = "undeclared"
 	OverBudget Code = "over_budget"
 	Migrating  Code = "migrating" // the one that is not final: the node keeps the query, and completes it when it can
 )

@@ -14,8 +14,8 @@ func applyCommand() *cobra.Command {
 	var url, configFile string
 	cmd := &cobra.Command{
 		Use:   "apply --upstream URL",
-		Short: "Put the configuration's tables and rules in force, on every node and without a restart",
-		Long: "Check the configuration's tables and rules against Postgres, and store them there. Every node takes\n" +
+		Short: "Put the configuration's tables, rules and queries in force, on every node and without a restart",
+		Long: "Check the configuration's tables, rules and queries against Postgres, and store them there. Every node takes\n" +
 			"them up at that commit. The rest of the file is read by each node when it starts.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -31,7 +31,7 @@ func applyCommand() *cobra.Command {
 			switch {
 			case err != nil:
 			case len(changed) == 0:
-				fmt.Println("These tables and rules were in force already.")
+				fmt.Println("These tables, rules and queries were in force already.")
 			default:
 				fmt.Printf("Applied the changes to %s. New tables and columns appear once they are filled.\n",
 					strings.Join(changed, ", "))

@@ -103,6 +103,9 @@ func (d *dev) run(ctx context.Context) error {
 	for _, p := range cluster.Processes() {
 		helpers.Go(func() { d.mourn(ctx, p, stop) })
 	}
+	for _, p := range cluster.Nodes {
+		helpers.Go(func() { reportUndeclared(ctx, p.LogFile) })
+	}
 	helpers.Wait()
 	stop(nil)
 	if err = context.Cause(ctx); errors.Is(err, context.Canceled) {
@@ -124,7 +127,7 @@ func (d *dev) options(w *workload.Workload) (o devcluster.Options, err error) {
 	}
 	settings := map[string]string{"max_connections": strconv.Itoa(100 + connectionsByNode*d.nodes)}
 	o = devcluster.Options{
-		Nodes: d.nodes, Postgres: localpg.Options{Settings: settings},
+		AnyQuery: true, Nodes: d.nodes, Postgres: localpg.Options{Settings: settings},
 		Prepare: func(ctx context.Context, url string) error {
 			return w.Seed(ctx, url, workload.Data{Scale: d.scale, Seed: 1}, slog.New(slog.DiscardHandler))
 		},

@@ -85,6 +85,8 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 		"the longest that a client hears nothing (default 3s); after 1.6 times that, it takes the node for dead")
 	flags.DurationVar(&options.PatchGap, "patch-gap", 0,
 		"the least time between two patches to one client (default 10ms)")
+	flags.BoolVar(&options.AnyQuery, "any-query", false,
+		"serve queries that are not declared; only for users whom you trust (docs/security.md)")
 	flags.BoolVar(&options.NoTailer, "no-tailer", false, "never stand by for the slot")
 	flags.BoolVar(&options.NoBalance, "no-balance", false, "neither hand clients to emptier nodes nor ask for theirs")
 	flags.StringVar(&options.PeerListen, "peer-listen", "",
@@ -104,6 +106,10 @@ func (f *nodeFlags) listenTLS() (*tls.Config, error) {
 	return config, nil
 }
 
+const noQueriesAdvice = `%s declares no queries, so this node would refuse every one. Do one of these:
+  - list the app's queries under "queries" (docs/declared-queries.md); levada dev names those that it uses
+  - pass --any-query, or set LEVADA_ANY_QUERY=true, if you trust every user (docs/security.md says what that gives up)`
+
 func serveCommand() *cobra.Command {
 	var f nodeFlags
 	cmd := &cobra.Command{
@@ -115,6 +121,9 @@ func serveCommand() *cobra.Command {
 			options := f.options
 			if options.Shared, err = f.load(); err != nil {
 				return err
+			}
+			if options.Config.Queries == nil && !options.AnyQuery {
+				return fmt.Errorf(noQueriesAdvice, f.configFile)
 			}
 			if options.ListenTLS, err = f.listenTLS(); err != nil {
 				return err

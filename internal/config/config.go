@@ -20,6 +20,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine"
 	"github.com/levada-sync/levada/internal/gateway"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/upstream"
 	"github.com/levada-sync/levada/internal/write"
@@ -36,16 +37,17 @@ const (
 
 // Config is what all the processes of one installation share.
 type Config struct {
-	Auth       auth.Config      `json:"auth"`
-	Tables     map[string]Table `json:"tables"`
-	Rules      json.RawMessage  `json:"rules"`
-	GraceS     float64          `json:"grace_s"`
-	RecordsS   float64          `json:"records_s"`   // how long a record outlives its last change; zero for the default
-	RecordsMiB int64            `json:"records_mib"` // the most that their table takes; zero for the default
-	LedgerS    float64          `json:"ledger_s"`    // how long a ledger row outlives its last write; zero for the default
-	Budget     engine.Budget    `json:"budget"`
-	Limits     gateway.Limits   `json:"limits"`
-	Mutators   Mutators         `json:"mutators"`
+	Auth       auth.Config                `json:"auth"`
+	Tables     map[string]Table           `json:"tables"`
+	Rules      json.RawMessage            `json:"rules"`
+	Queries    map[string]json.RawMessage `json:"queries"` // the declared ones; nil if the file has no such setting
+	GraceS     float64                    `json:"grace_s"`
+	RecordsS   float64                    `json:"records_s"`   // how long a record outlives its last change; zero for the default
+	RecordsMiB int64                      `json:"records_mib"` // the most that their table takes; zero for the default
+	LedgerS    float64                    `json:"ledger_s"`    // how long a ledger row outlives its last write; zero for the default
+	Budget     engine.Budget              `json:"budget"`
+	Limits     gateway.Limits             `json:"limits"`
+	Mutators   Mutators                   `json:"mutators"`
 
 	file *file
 }
@@ -95,7 +97,7 @@ func Parse(name string, text []byte, lookupEnv func(string) (string, bool)) (*Co
 	if err := errors.Join(mistakes...); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(c.checkAuth(), c.checkTables(), c.checkMutators(), c.checkBounds()); err != nil {
+	if err := errors.Join(c.checkAuth(), c.checkTables(), c.checkQueries(), c.checkMutators(), c.checkBounds()); err != nil {
 		return nil, err
 	}
 	return c, nil
@@ -177,13 +179,39 @@ func (c *Config) checkTables() error {
 	return errors.Join(mistakes...)
 }
 
+// checkQueries makes sure that each declaration has a table to be stored with.
+func (c *Config) checkQueries() error {
+	var mistakes []error
+	for _, name := range slices.Sorted(maps.Keys(c.Queries)) {
+		if _, synced := c.Tables[rootTable(c.Queries[name])]; !synced {
+			mistakes = append(mistakes, c.file.mistake("queries."+name+".from", "name one of the configuration's tables"))
+		}
+	}
+	return errors.Join(mistakes...)
+}
+
+func rootTable(declaration json.RawMessage) string {
+	var root struct{ From string }
+	_ = json.Unmarshal(declaration, &root) // a malformed declaration has no table
+	return root.From
+}
+
+// Declared returns the declared queries, and the mistakes in them that only the schema shows.
+func (c *Config) Declared(schema *row.Schema) (*declare.Set, error) {
+	text, _ := json.Marshal(c.Queries) // they came out of JSON
+	return declare.Parse(schema, text)
+}
+
 func badSort(sort []string) bool {
 	return len(sort) != 1 && (len(sort) != 2 || sort[1] != "asc" && sort[1] != "desc")
 }
 
-// CheckRules finds the mistakes that only the schema shows.
+// CheckRules finds the mistakes in the rules and the declared queries that only the schema shows.
 func (c *Config) CheckRules(schema *row.Schema) error {
 	_, err := query.ParseRules(schema, c.Rules)
+	if err == nil {
+		_, err = c.Declared(schema)
+	}
 	if err == nil {
 		return nil
 	}
@@ -199,13 +227,15 @@ func (c *Config) Grace() time.Duration {
 	return max(time.Duration(c.GraceS*float64(time.Second)), time.Millisecond)
 }
 
-// UpstreamTables returns the tables to sync, with their rules.
+// UpstreamTables returns the tables to sync, with their rules and declared queries.
 func (c *Config) UpstreamTables() []upstream.Table {
 	var tables []upstream.Table
 	var rules map[string]json.RawMessage
 	_ = json.Unmarshal(c.Rules, &rules) // CheckRules judges their form
 	for name, t := range c.Tables {
 		table := upstream.Table{Name: name, Columns: t.Columns, Rules: rules[name]}
+		table.Queries = maps.Clone(c.Queries)
+		maps.DeleteFunc(table.Queries, func(_ string, q json.RawMessage) bool { return rootTable(q) != name })
 		for _, index := range t.Indexes {
 			var sorts []upstream.Sort
 			for _, sort := range index {

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -30,6 +31,9 @@ type Options struct {
 	Binary string // the path of levada
 	Config []byte // the text of the configuration file
 	Dir    string // holds a folder for each process; by default a temporary one, which Stop removes
+
+	// AnyQuery has the nodes serve undeclared queries. They do so anyway if Config has no "queries".
+	AnyQuery bool
 
 	Upstream string          // the URL of a running Postgres; by default a private one is started
 	Postgres localpg.Options // for that private one
@@ -201,6 +205,9 @@ func (c *Cluster) AddNode() (*Process, error) {
 	if len(c.Logs) > 0 {
 		p.Args = append(p.Args, "--peer-listen", addrs[2])
 	}
+	if c.options.AnyQuery || !declaresQueries(c.options.Config) {
+		p.Args = append(p.Args, "--any-query")
+	}
 	if len(c.Tailers) > 0 {
 		p.Args = append(p.Args, "--no-tailer")
 	}
@@ -208,6 +215,11 @@ func (c *Cluster) AddNode() (*Process, error) {
 		p.Args = append(p.Args, "--records", c.Records)
 	}
 	return p, c.launch(p, &c.Nodes)
+}
+
+func declaresQueries(config []byte) bool {
+	var settings struct{ Queries json.RawMessage }
+	return json.Unmarshal(config, &settings) == nil && settings.Queries != nil
 }
 
 func (c *Cluster) followerArgs(p *Process) []string {

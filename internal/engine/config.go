@@ -16,7 +16,8 @@ const defaultGap = 10 * time.Millisecond
 
 // Config is what an Engine needs. Durations that are zero take their defaults.
 type Config struct {
-	Budget Budget
+	Budget       Budget
+	DeclaredOnly bool // refuse the queries that the schema does not declare
 
 	Grace time.Duration // for which a closed query stays synced; zero is none
 	Gap   time.Duration // the least between one client's patches

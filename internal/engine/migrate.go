@@ -6,6 +6,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/gateway"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -38,6 +39,12 @@ func (c *crew) newStage(epoch row.Epoch) *stage {
 			"unless a column is only being filled, correct them and run levada apply", "error", err)
 	}
 	s := &stage{state: gateway.State{Ready: true, Epoch: epoch}, compiler: query.NewCompiler(epoch.Schema, rules)}
+	declared, err := declare.Parse(epoch.Schema, epoch.Schema.Queries)
+	if err != nil {
+		c.config.Log.Warn("some declared queries do not fit the schema; "+
+			"unless a column is only being filled, correct them and run levada apply", "error", err)
+	}
+	s.compiler.Policy = declared.Policy(!c.config.DeclaredOnly, c.config.Log)
 	s.state.Schema, s.state.SchemaID = epoch.Schema.Public()
 	return s
 }

@@ -32,6 +32,9 @@ func (q *Query) Compile(u *query.User) {
 	}
 	q.by = u.Compiler
 	if q.request, q.err = u.Renew(q.request); q.err == nil {
+		q.err = u.Admit(q.request)
+	}
+	if q.err == nil {
 		q.compiled, q.err = guarded(func() (*query.Compiled, error) { return u.Compile(q.request) })
 	}
 }

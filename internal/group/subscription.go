@@ -9,6 +9,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/view"
 	"github.com/levada-sync/levada/protocol"
@@ -274,6 +275,8 @@ func refusal(id uint32, err error) protocol.QueryState {
 	switch {
 	case errors.Is(err, view.ErrOverBudget), errors.Is(err, query.ErrShape), errors.Is(err, errTooMany):
 		state.Code = protocol.OverBudget
+	case errors.Is(err, declare.ErrUndeclared):
+		state.Code = protocol.Undeclared
 	case errors.Is(err, row.ErrMigrating):
 		state.Code = protocol.Migrating
 	case errors.Is(err, errInternal):

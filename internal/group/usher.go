@@ -130,7 +130,7 @@ func (h *Hub) moveOn(g *Group) {
 // renew brings a subscription to the latest schema.
 func (h *Hub) renew(s *subscription, user *query.User) {
 	if !s.lost && user.Alike(s.request) {
-		if request, err := user.Renew(s.request); err == nil {
+		if request, err := user.Renew(s.request); err == nil && user.Admit(request) == nil {
 			s.request = request
 			return
 		}

@@ -60,6 +60,8 @@ type Options struct {
 	ListenTLS *tls.Config
 	Records   string // the URL of their database; by default Upstream
 
+	AnyQuery bool // serve queries that are not declared
+
 	WriteConnections int
 	PatchGap, Beat   time.Duration // zero for the defaults
 
@@ -202,7 +204,8 @@ func (n *Node) openGateway() error {
 		return err
 	}
 	n.engine = engine.New(engine.Config{
-		Budget: o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
+		DeclaredOnly: !o.AnyQuery,
+		Budget:       o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
 		Gap: o.PatchGap, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage,
 		Hold:         func() time.Duration { return n.gateway.Hold() },
 		Applied:      func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },

@@ -33,6 +33,8 @@ type Compiler struct {
 	Gathered int
 	// InFull has every request compiled without a recipe, which lets a test show that they change no form.
 	InFull bool
+	// Policy, if set, says why a client may not open a query. It is set only before any use.
+	Policy func(text []byte, params Values) error
 
 	schema    *row.Schema
 	rules     *Rules

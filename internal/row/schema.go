@@ -125,6 +125,8 @@ type Schema struct {
 	Rules  json.RawMessage    `json:"rules,omitempty"`  // as in the configuration
 	Lacks  map[string]Absence `json:"lacks,omitempty"`  // tables, by name
 	Number uint32             `json:"number,omitempty"` // counts the schemas of an epoch
+	// Queries are the declared queries, as in the configuration.
+	Queries json.RawMessage `json:"queries,omitempty"`
 	// Applied names the configuration that it was made from, as Postgres does the one in force.
 	Applied string `json:"applied,omitempty"`
 

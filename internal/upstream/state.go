@@ -124,7 +124,7 @@ func (s *state) leaves(t *row.Table) []leafShape {
 
 func (s *state) assemble() *row.Schema {
 	schema := &row.Schema{Number: s.Number, Lacks: map[string]row.Absence{}}
-	rules := map[string]json.RawMessage{}
+	rules, queries := map[string]json.RawMessage{}, map[string]json.RawMessage{}
 	for name, e := range s.Entries {
 		schema.Applied = cmp.Or(schema.Applied, e.Note.Applied)
 		for _, t := range e.tables() {
@@ -142,6 +142,12 @@ func (s *state) assemble() *row.Schema {
 		if len(e.tables()) > 0 && e.Note.Wanted.Rules != nil {
 			rules[name] = e.Note.Wanted.Rules
 		}
+		if e.Note.Wanted != nil {
+			maps.Copy(queries, e.Note.Wanted.Queries)
+		}
+	}
+	if len(queries) > 0 {
+		schema.Queries, _ = json.Marshal(queries) // they came out of JSON
 	}
 	schema.Rules, _ = json.Marshal(rules) // they came out of JSON
 	return schema.Clone()

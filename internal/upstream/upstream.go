@@ -47,6 +47,8 @@ type Table struct {
 	Indexes [][]Sort `json:"indexes,omitempty"` // beside those that Postgres has
 
 	Rules json.RawMessage `json:"rules,omitempty"`
+	// Queries are the declared queries that select from this table, by name.
+	Queries map[string]json.RawMessage `json:"queries,omitempty"`
 }
 
 // Sort is one column of an index.

@@ -134,7 +134,7 @@ func (w *Workload) RulesJSON() json.RawMessage {
 }
 
 // Config returns the configuration file of a node that serves the workload, and takes tokens signed with secret.
-// After Check, it leaves out the columns that cannot be synced.
+// It declares the workload's queries. After Check, it leaves out the columns that cannot be synced.
 func (w *Workload) Config(secret string) []byte {
 	tables := map[string]map[string][]string{}
 	for _, name := range w.Tables() {
@@ -146,6 +146,9 @@ func (w *Workload) Config(secret string) []byte {
 		}
 	}
 	config := map[string]any{"auth": map[string]string{"secret": secret}, "tables": tables, "rules": w.RulesJSON()}
+	if w.Queries != nil {
+		config["queries"] = w.Queries
+	}
 	if w.GraceS != nil {
 		config["grace_s"] = *w.GraceS
 	}

@@ -59,6 +59,10 @@ var scenarios = map[string]*scenario{
 // Scenarios lists the names that a Shape may have.
 func Scenarios() []string { return slices.Sorted(maps.Keys(scenarios)) }
 
+// NeedsAnyQuery reports whether a scenario's clients make up queries. The scenario tests what a node does with those
+// queries, so the nodes must not simply refuse them as undeclared.
+func NeedsAnyQuery(scenario string) bool { return scenarios[scenario].mayBeRefused }
+
 // Proof returns the event that a run with this scenario must have.
 func Proof(scenario string) string { return scenarios[scenario].proof }
 

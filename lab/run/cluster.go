@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/levada-sync/levada/internal/devcluster"
 	"github.com/levada-sync/levada/internal/localpg"
 	"github.com/levada-sync/levada/lab/database"
+	"github.com/levada-sync/levada/lab/load"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/observe"
 )
@@ -33,7 +35,7 @@ func (r *runner) startCluster(ctx context.Context, postgres *localpg.Server) (*d
 	}
 	options := devcluster.Options{
 		Binary: r.Levada, Config: config, Dir: r.dir, Upstream: database.EngineURL(r.plan.Upstream), Nodes: r.Nodes,
-		Tune: r.tune,
+		Tune: r.tune, AnyQuery: slices.ContainsFunc(r.plan.Scenarios, load.NeedsAnyQuery),
 	}
 	if !r.Embedded {
 		options.LogServers, options.Tailers, options.SeparateRecords = r.LogServers, 1, true

@@ -1,0 +1,43 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/protocol"
+)
+
+func TestOnlyDeclaredQueriesAreServedAndApplyChangesThemLive(t *testing.T) {
+	t.Parallel()
+	declaring := func(declarations string) app { return bank.with("queries", "{"+declarations+"}") }
+	w := start(t, declaring(`"notes": `+teamNotes+`, "accounts": `+teamAccounts),
+		devcluster.Options{Nodes: 2, LogServers: 1, Tailers: 1})
+	u := w.connect(1, client.Options{})
+	notes, accounts := u.complete(teamNotes, u.team()), u.complete(teamAccounts, u.team())
+	u.refused(u.open(richest, u.team()), protocol.Undeclared, "levada apply")
+	u.received()
+	if logs := w.Nodes[0].Output() + w.Nodes[1].Output(); !strings.Contains(logs, "refused a query that is not declared") {
+		t.Errorf("no node logged the refusal:\n%s", logs)
+	}
+
+	opened := w.stat("views_opened")
+	w.apply(declaring(`"notes": ` + teamNotes + `, "accounts": ` + teamAccounts + `, "richest": ` + richest))
+	w.settled()
+	if puts, deletes := u.received(); puts+deletes > 0 || opened == 0 || w.stat("views_opened") != opened {
+		t.Errorf("a new declaration cost %d puts, %d deletes and %d views", puts, deletes, w.stat("views_opened")-opened)
+	}
+	u.complete(richest, u.team())
+
+	w.apply(declaring(`"renamed": ` + teamNotes + `, "richest": ` + richest))
+	u.refused(accounts, protocol.Undeclared, "")
+	if puts, deletes := u.received(); puts != 0 || deletes != 20-3 {
+		t.Errorf("a withdrawn declaration cost %d puts and %d deletes", puts, deletes)
+	}
+	w.exec("UPDATE note SET body = 'still live' WHERE id = 1")
+	u.agree(notes, teamNotesSQL, 1)
+	if u.Stats().Sockets != 1 {
+		t.Errorf("its sockets ended with %s", u.closed())
+	}
+}

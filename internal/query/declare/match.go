@@ -1,0 +1,162 @@
+package declare
+
+import (
+	"slices"
+
+	"github.com/levada-sync/levada/internal/query"
+)
+
+// maxSteps bounds the search for which of a client's filters is which of a declaration's. A client that gives its
+// filters in the declared order needs a few steps for each, and one that does not, a step for each pair.
+const maxSteps = 10_000
+
+// matcher compares one query of a client with one declaration. In its methods, want is the declared side.
+type matcher struct {
+	params    query.Values
+	anyParams bool // the params are not known, and may be taken to have whatever value is wanted
+
+	// bound is what the client gave for each declared param so far. A param that is declared twice has one value.
+	bound []binding
+	steps int
+}
+
+type binding struct {
+	param string
+	value *operand
+}
+
+func (m *matcher) query(want, got *queryNode) bool {
+	chosen := slices.IndexFunc(want.orders, func(o ordering) bool { return o.text == got.orders[0].text })
+	if want.fixed != got.fixed || chosen < 0 || !m.rows(want, got, want.orders[chosen]) {
+		return false
+	}
+	return (want.paged || sameFields(want.after, got.after, m.operand)) && sameFields(want.related, got.related, m.query)
+}
+
+func sameFields[T any](want, got map[string]*T, match func(want, got *T) bool) bool {
+	for name, w := range want {
+		if got[name] == nil || !match(w, got[name]) {
+			return false
+		}
+	}
+	return len(want) == len(got)
+}
+
+// rows compares the filters and the limit. A page that ends at a row has no limit, so that rows can move into it.
+func (m *matcher) rows(want, got *queryNode, order ordering) bool {
+	if want.limit != query.NoLimit && got.limit > want.limit {
+		return false
+	}
+	if (want.limit == query.NoLimit || got.limit != query.NoLimit) && m.cond(want.where, got.where) {
+		return true
+	}
+	if !want.paged || !m.cond(order.page, got.where) {
+		return false
+	}
+	return slices.ContainsFunc(order.page.parts[len(want.where.parts):], func(end *condNode) bool {
+		return slices.ContainsFunc(got.where.parts, func(part *condNode) bool { return m.cond(end, part) })
+	})
+}
+
+// cond leaves the bindings as they were if it fails.
+func (m *matcher) cond(want, got *condNode) (ok bool) {
+	if m.steps++; m.steps > maxSteps {
+		return false
+	}
+	before := len(m.bound)
+	switch {
+	case want.kind == "and" && got.kind == "and":
+		ok = m.conjuncts(want.parts, got.parts)
+	case want.kind == "and":
+		ok = m.conjuncts(want.parts, []*condNode{got})
+	case want.kind != got.kind:
+	case want.query != nil:
+		ok = m.query(want.query, got.query)
+	case want.value != nil:
+		ok = got.value != nil && m.operand(want.value, got.value)
+	default:
+		ok = slices.EqualFunc(want.parts, got.parts, m.cond)
+	}
+	if !ok {
+		m.bound = m.bound[:before]
+	}
+	return ok
+}
+
+// conjuncts pairs each of the client's filters with a declared one, in any order, leaving over only optional ones.
+func (m *matcher) conjuncts(want, got []*condNode) bool {
+	if len(want) == 0 || m.steps > maxSteps {
+		return len(want) == 0 && len(got) == 0
+	}
+	before := len(m.bound)
+	for i := range got {
+		if m.cond(want[0], got[i]) && m.conjuncts(want[1:], without(got, i)) {
+			return true
+		}
+		m.bound = m.bound[:before]
+	}
+	if want[0].optional && m.conjuncts(want[1:], got) {
+		return true
+	}
+	// An optional "and" reaches here as separate filters of the client's.
+	return want[0].kind == "and" && m.conjuncts(slices.Concat(want[0].parts, want[1:]), got)
+}
+
+func without(parts []*condNode, i int) []*condNode {
+	if i == 0 {
+		return parts[1:]
+	}
+	return slices.Concat(parts[:i], parts[i+1:])
+}
+
+func (m *matcher) operand(want, got *operand) bool {
+	switch {
+	case want.isParam:
+		return m.bind(want, got)
+	case got.isParam && (m.anyParams || want.json != "" && want.json == string(m.params[got.param])):
+		return true
+	}
+	if got = m.resolve(got); want.isList && got.isList {
+		return slices.EqualFunc(want.items, got.items, m.operand)
+	}
+	return !want.isList && !got.isList && want.constant == got.constant
+}
+
+func (m *matcher) bind(want, got *operand) bool {
+	if m.anyParams {
+		return true
+	}
+	if want.maxItems > 0 && int64(len(m.resolve(got).items)) > want.maxItems {
+		return false
+	}
+	if i := slices.IndexFunc(m.bound, func(b binding) bool { return b.param == want.param }); i >= 0 {
+		return m.sameValue(m.bound[i].value, got)
+	}
+	m.bound = append(m.bound, binding{want.param, got})
+	return true
+}
+
+// sameValue compares two operands of the client's.
+func (m *matcher) sameValue(a, b *operand) bool {
+	if a.isParam && b.isParam && string(m.params[a.param]) == string(m.params[b.param]) {
+		return true
+	}
+	a, b = m.resolve(a), m.resolve(b)
+	return a.isList == b.isList && a.constant == b.constant && slices.EqualFunc(a.items, b.items, m.sameValue)
+}
+
+// resolve replaces a client's param by its value. Decoding counts as steps, so that large params cannot make the
+// search slow.
+func (m *matcher) resolve(o *operand) *operand {
+	if !o.isParam {
+		return o
+	}
+	const bytesPerStep = 128
+	text := m.params[o.param]
+	m.steps += len(text) / bytesPerStep
+	tree, err := decode(text)
+	if err != nil {
+		return &operand{constant: "missing"}
+	}
+	return literal(tree)
+}
