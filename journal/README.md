@@ -52,3 +52,4 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 470 | a fifth reading: frozen groups, and tests that had become easier |
 | 480 | the fourth last check |
 | 500–509 | values: claims that cannot be used, and equality as in Postgres |
+| 530–539 | safe by default: write rules for each verb, values too large to sync, the ledger's bounds, a cheap event trigger |

@@ -158,6 +158,7 @@ func (d *dev) config(w *workload.Workload) ([]byte, error) {
 	if err := json.Unmarshal(w.Config(devSecret), &settings); err != nil {
 		return nil, err
 	}
+	settings["rules"] = tallyboard.DemoRules()
 	if d.mutators != "" {
 		settings["mutators"] = map[string]string{"url": d.mutators, "secret": devSecret}
 	}

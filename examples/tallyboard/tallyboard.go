@@ -3,6 +3,7 @@ package tallyboard
 
 import (
 	"embed"
+	"encoding/json"
 	"io/fs"
 	"path"
 	"slices"
@@ -27,4 +28,28 @@ func (d demo) ReadFile(name string) ([]byte, error) {
 	text, err := fs.ReadFile(d.FS, name)
 	more, _ := files.ReadFile(path.Join("demo", name)) // most files have no sequel
 	return slices.Concat(text, more), err
+}
+
+// DemoRules returns the demo app's rules, by table: the workload's for reading, and those of demo/writes.json for
+// writing. The workload's single write rule would let a member change who created an issue.
+func DemoRules() map[string]map[string]json.RawMessage {
+	var manifest struct {
+		Rules map[string]struct{ Read json.RawMessage }
+	}
+	var rules map[string]map[string]json.RawMessage
+	decode := func(name string, into any) {
+		text, _ := files.ReadFile(name)
+		if err := json.Unmarshal(text, into); err != nil {
+			panic(name + ": " + err.Error()) // the file is part of the program
+		}
+	}
+	decode("workload/workload.json", &manifest)
+	decode("demo/writes.json", &rules)
+	for table, rule := range manifest.Rules {
+		if rules[table] == nil {
+			rules[table] = map[string]json.RawMessage{}
+		}
+		rules[table]["read"] = rule.Read
+	}
+	return rules
 }

@@ -55,6 +55,7 @@ func (d *doctor) judge(e *upstream.Examination) {
 		} else {
 			d.ok("the tables can be synced (%s with their indexes), and the rules fit them", admin.Bytes(e.Bytes))
 			d.checkGuessable(e.Schema)
+			d.checkWrites(e)
 		}
 	}
 	if !e.Triggered {

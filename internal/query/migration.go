@@ -20,7 +20,7 @@ type ruleName struct {
 // denies. Its table's queries are refused too, since under a negation no rows would be a wrong answer.
 func RulesOf(schema *row.Schema) (*Rules, error) {
 	r, _ := ParseRules(schema, nil)
-	r.broken = map[ruleName]bool{}
+	r.stored, r.broken, r.readByBroken = true, map[ruleName]bool{}, map[string]bool{}
 	var tables map[string]map[string]json.RawMessage
 	_ = json.Unmarshal(schema.Rules, &tables) // their form was checked before they were stored
 	var problems []error
@@ -40,13 +40,15 @@ func RulesOf(schema *row.Schema) (*Rules, error) {
 			}
 			if err != nil {
 				r.broken[ruleName{t.ID, kind}], problems = true, append(problems, err)
+				r.readByBroken[name] = true
+				r.noteBroken(tree)
 			}
 		}
 	}
 	return r, errors.Join(problems...)
 }
 
-// Broken returns an error that wraps row.ErrMigrating if a table's "read" or "write" rule does not fit the schema.
+// Broken returns an error that wraps row.ErrMigrating if a table's rule, such as "read", does not fit the schema.
 // It is for clients, so it does not quote the rule.
 func (r *Rules) Broken(t *row.Table, kind string) error {
 	if !r.broken[ruleName{t.ID, kind}] {

@@ -10,10 +10,16 @@ import (
 // Rules says who may read and write each table. What has no rule is denied.
 type Rules struct {
 	read, write map[uint32]*condTemplate
-	broken      map[ruleName]bool
+	verbs       map[ruleName]verbRule
+	dependents  map[columnName]string // for each column that a rule reads, the path of one such rule
 	secret      secrets
 	sources     map[uint32]source // of the read rules
 	claims      []ClaimUse
+
+	// Stored rules may have been left behind by a migration. What no longer fits is then noted here, and denies.
+	stored       bool
+	broken       map[ruleName]bool
+	readByBroken map[string]bool // by table
 }
 
 // source is what a read rule brings into the forms and plans of its table.
@@ -23,10 +29,10 @@ type source struct {
 	privacy []byte       // its key
 }
 
-// ParseRules checks {"TABLE": {"read": COND, "write": COND, "secret": [COLUMN]}} against the schema.
+// ParseRules checks the configuration's "rules", as docs/permissions.md describes them, against the schema.
 func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
 	r := &Rules{read: map[uint32]*condTemplate{}, write: map[uint32]*condTemplate{}, secret: secrets{}}
-	r.sources = map[uint32]source{}
+	r.sources, r.verbs, r.dependents = map[uint32]source{}, map[ruleName]verbRule{}, map[columnName]string{}
 	if len(text) == 0 || string(text) == "null" {
 		return r, nil
 	}
@@ -43,7 +49,7 @@ func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
 		if t == nil {
 			return nil, fmt.Errorf("rules: no synced table is called %q; add it to the configuration's tables", name)
 		}
-		fields, err := object(tables[name], "rules."+name, "read", "write", "secret")
+		fields, err := object(tables[name], "rules."+name, "read", "write", "insert", "update", "delete", "secret")
 		if err != nil {
 			return nil, err
 		}
@@ -51,6 +57,9 @@ func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
 			if err := r.add(schema, t, kind, fields[kind]); err != nil {
 				return nil, err
 			}
+		}
+		if err := r.checkVerbs(t); err != nil {
+			return nil, err
 		}
 	}
 	return r, nil
@@ -60,30 +69,38 @@ func (r *Rules) add(schema *row.Schema, t *row.Table, kind string, tree any) err
 	if kind == "secret" {
 		return r.secret.parse(t, tree)
 	}
-	p := parser{schema: schema, rule: true}
-	c, err := p.cond(tree, t, false, 0)
-	if err != nil {
-		return fmt.Errorf("rules.%s.%s: %w", t.Name, kind, err)
+	if verbFields[Verb(kind)] != nil {
+		return r.addVerb(schema, t, Verb(kind), tree)
 	}
-	r.noteClaims(c)
+	c, tables, err := r.parseRule(schema, t, "rules."+t.Name+"."+kind, tree)
+	if err != nil {
+		return err
+	}
 	if kind == "read" {
 		r.read[t.ID] = c
 		text, _ := json.Marshal(tree) // it came out of JSON
-		r.sources[t.ID] = source{string(text), p.tables, r.privacy(t, false).key()}
+		r.sources[t.ID] = source{string(text), tables, r.privacy(t, false).key()}
 	} else {
 		r.write[t.ID] = c
 	}
 	return nil
 }
 
+// parseRule reads one condition, and also returns the tables of its subqueries.
+func (r *Rules) parseRule(schema *row.Schema, t *row.Table, path string, tree any) (*condTemplate, []*row.Table, error) {
+	p := parser{schema: schema, rule: true}
+	c, err := p.cond(tree, t, false, 0)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	r.noteDependencies(path, t, c)
+	r.noteClaims(c)
+	return c, p.tables, nil
+}
+
 // Read returns the condition on which a user may read a row of the table.
 func (r *Rules) Read(t *row.Table, claims Values) *Cond {
 	return binder{claims: claims}.bindRule(r.read[t.ID])
-}
-
-// Write returns the condition that a row must meet, before and after, for a user to change it.
-func (r *Rules) Write(t *row.Table, claims Values) *Cond {
-	return binder{claims: claims}.bindRule(r.write[t.ID])
 }
 
 func (b binder) bindRule(rule *condTemplate) *Cond {

@@ -68,6 +68,10 @@ type Column struct {
 	// ID stays with the column for as long as its stored cells are good, whatever its name and place become.
 	ID      uint32 `json:"id,omitempty"`
 	Missing Cell   `json:"missing,omitzero"` // its value in the rows that were stored before it was added
+
+	// Clients may write these columns less freely than others, unless the configuration lists them.
+	Keyed  bool `json:"keyed,omitempty"`  // it is in a foreign key, or in a unique index other than the primary key
+	Serial bool `json:"serial,omitempty"` // Postgres takes its default from a sequence
 }
 
 // Sort is one column of an order. NULL is the largest value, as it is by default in Postgres.

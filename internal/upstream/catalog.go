@@ -55,6 +55,7 @@ type columnShape struct {
 	OID                 uint32 // of its type
 	Type                typeShape
 	Nullable, Generated bool
+	Keyed, Serial       bool // as in row.Column
 }
 
 type typeShape struct {
@@ -167,7 +168,9 @@ func (r *tableReader) readColumns() {
 		case !supported:
 			r.leftOut.add("column %q of %q has the unsupported type %s: "+fix, c.Name, r.source.Name, c.Type.Name)
 		default:
-			r.table.Columns = append(r.table.Columns, row.Column{Name: c.Name, Type: t, Nullable: c.Nullable})
+			r.table.Columns = append(r.table.Columns, row.Column{
+				Name: c.Name, Type: t, Nullable: c.Nullable, Keyed: c.Keyed, Serial: c.Serial,
+			})
 		}
 	}
 	for _, name := range r.source.Columns {

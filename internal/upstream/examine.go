@@ -46,6 +46,8 @@ type Examination struct {
 	Schema    *row.Schema
 	Triggered bool
 	Bytes     int64 // of the synced tables, with their indexes
+	// Cascades has, by the id of a synced table, the tables whose rows Postgres deletes along with its own.
+	Cascades map[uint32][]string
 
 	WALBounded                 bool
 	FreeSlots, FreeConnections int
@@ -75,11 +77,20 @@ func (db *DB) Examine(ctx context.Context) (*Examination, error) {
 		return nil, err
 	}
 	e.Schema, e.Triggered = described.schema, described.triggered
-	var leaves []uint32
+	var roots, leaves []uint32
 	for _, t := range described.tables {
+		roots = append(roots, t.OID)
 		for _, leaf := range t.Leaves {
 			leaves = append(leaves, leaf.OID)
 		}
+	}
+	err = conn.QueryRow(ctx, `select jsonb_object_agg(place - 1, array(
+			select distinct concat_ws('.', nullif(nspname, 'public'), relname)
+			from pg_constraint join pg_class c on c.oid = conrelid join pg_namespace n on n.oid = relnamespace
+			where confrelid = root and confdeltype = 'c' and not relispartition))
+		from unnest($1::oid[]) with ordinality t(root, place)`, roots).Scan(&e.Cascades)
+	if err != nil {
+		return nil, err
 	}
 	return e, conn.QueryRow(ctx, `select split_part(current_setting('server_version'), ' ', 1),
 		(select sum(pg_total_relation_size(leaf))::int8 from unnest($1::oid[]) leaf),

@@ -173,6 +173,23 @@ begin
     where indrelid = root and indisvalid and sorts is not null);
 end $$;
 
+-- Whether a column is in a foreign key, or in a unique index other than the primary key, perhaps inside an expression.
+create or replace function levada.keyed(root oid, number smallint) returns boolean
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return exists (select from pg_constraint where conrelid = root and contype = 'f' and number = any (conkey))
+    or exists (select from pg_index where indrelid = root and indisunique and not indisprimary
+               and (number = any (indkey[0:indnkeyatts - 1]) or indexprs::text like '%:varattno ' || number || ' %'));
+end $$;
+
+-- Whether a column's default takes the next value of a sequence.
+create or replace function levada.serial(root oid, number smallint) returns boolean
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return exists (select from pg_attrdef where (adrelid, adnum) = (root, number)
+                 and adbin::text like '%:funcid ' || 'nextval'::regproc::oid || ' %');
+end $$;
+
 -- All that syncing a table assumes about the catalog.
 create or replace function levada.table_shape(wanted jsonb) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
@@ -187,6 +204,7 @@ begin
       'columns', (
         select jsonb_agg(jsonb_build_object(
           'name', attname, 'number', attnum, 'oid', atttypid::bigint, 'type', levada.type_shape(atttypid),
+          'keyed', levada.keyed(attrelid, attnum), 'serial', attidentity <> '' or levada.serial(attrelid, attnum),
           'nullable', not attnotnull, 'generated', attgenerated <> '') order by attnum)
         from pg_attribute where attrelid = c.oid and attnum > 0 and not attisdropped),
       'key', (

@@ -133,6 +133,39 @@ func (w *Workload) RulesJSON() json.RawMessage {
 	return text
 }
 
+// nodeRules returns the rules with the columns that the workload's clients write listed for each verb. In a workload
+// the "write" rule alone decides, whereas a node would also protect the columns that rules and keys depend on.
+func (w *Workload) nodeRules() map[string]map[string]any {
+	rules := map[string]map[string]any{}
+	for table, rule := range w.Rules {
+		rules[table] = map[string]any{}
+		for kind, text := range map[string]json.RawMessage{"read": rule.Read, "write": rule.Write} {
+			if text != nil {
+				rules[table][kind] = text
+			}
+		}
+		for _, verb := range []string{"insert", "update"} {
+			if columns := w.written(table, verb); columns != nil && rule.Write != nil {
+				rules[table][verb] = map[string][]string{"columns": columns}
+			}
+		}
+	}
+	return rules
+}
+
+// written lists the columns that the workload's clients name when they insert into a table, or update it.
+func (w *Workload) written(table, verb string) (columns []string) {
+	for _, write := range w.ClientWrites {
+		for _, op := range write.Ops {
+			if op.Upsert == table || verb == "insert" && op.Insert == table || verb == "update" && op.Update == table {
+				columns = slices.AppendSeq(columns, maps.Keys(op.Row))
+			}
+		}
+	}
+	slices.Sort(columns)
+	return slices.Compact(columns)
+}
+
 // Config returns the configuration file of a node that serves the workload, and takes tokens signed with secret.
 // It declares the workload's queries. After Check, it leaves out the columns that cannot be synced.
 func (w *Workload) Config(secret string) []byte {
@@ -145,7 +178,7 @@ func (w *Workload) Config(secret string) []byte {
 			}
 		}
 	}
-	config := map[string]any{"auth": map[string]string{"secret": secret}, "tables": tables, "rules": w.RulesJSON()}
+	config := map[string]any{"auth": map[string]string{"secret": secret}, "tables": tables, "rules": w.nodeRules()}
 	if w.Queries != nil {
 		config["queries"] = w.Queries
 	}

@@ -42,14 +42,15 @@ CREATE TRIGGER guard BEFORE INSERT OR UPDATE ON doc FOR EACH ROW EXECUTE FUNCTIO
 const inTeam = `{"exists": {"from": "member", "on": {"team": "team"}, "where": ["person", "=", {"auth": "sub"}]}}`
 
 const testRules = `{
-	"member": {"read": ` + inTeam + `, "write": ` + inTeam + `},
-	"doc": {"read": ` + inTeam + `, "write": ` + inTeam + `},
+	"member": {"read": ` + inTeam + `, "write": ` + inTeam + `, "insert": {"columns": ["team", "person"]}},
+	"doc": {"read": ` + inTeam + `, "write": ` + inTeam + `, "update": {"columns": ["team", "title", "parent"]}},
 	"notice": {"read": true, "write": ["author", "=", {"auth": "sub"}]},
 	"event": {"write": true}, "Other.a\"b": {"write": true}, "fixed": {"read": true}}`
 
 var testTypes = map[string]row.Type{
 	"int8": {Kind: row.Int, Name: "int8"}, "text": {Kind: row.Text, Name: "text"},
 	"float8": {Kind: row.Float, Name: "float8"}, "numeric": {Kind: row.Numeric, Name: "numeric"},
+	"json": {Kind: row.JSON, Name: "json"},
 	"mood": {Kind: row.Enum, Name: "mood", Labels: []string{"sad", "fine", "happy"}},
 }
 

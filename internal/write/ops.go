@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -18,6 +19,8 @@ const (
 	// The rule needs a default, so the new row can be checked only after Postgres has accepted it. Until then the user
 	// may be anybody, and no error may say more than a failed rule would.
 	verdictUnchecked = "unchecked"
+	// The rule holds, but a column may not be written. The place of the reason in statement.refusals follows.
+	verdictRefusal = "refusal "
 )
 
 // mark tells our statements from the app's in pg_stat_statements, which drops a comment that comes first.
@@ -39,8 +42,14 @@ type operation struct {
 	table   *row.Table
 	columns []int    // those given, ascending
 	values  [][]byte // for each of columns
-	write   *query.Cond
-	read    *query.Cond
+
+	stored query.Permission // for a row that exists: that of an update or of a delete
+	fresh  *query.Cond      // for a new row
+	read   *query.Cond
+
+	changed  []int           // the given columns that an update sets
+	fixed    []int           // those outside the key that it may not change, which must be given as they are
+	unwanted *protocol.Error // why the given columns do not suit an insert, if they do not
 }
 
 // compile returns the statements of a write's transaction, or why it is rejected whatever the database holds.
@@ -93,23 +102,24 @@ func (p *policy) parse(number int, op protocol.Op, claims query.Values) (*operat
 		o.columns, o.values = append(o.columns, i), append(o.values, cellText(&column.Type, cell))
 	}
 
-	if o.write = p.rules.Write(o.table, claims); o.write.Op == query.False {
-		return nil, forbidden(number)
+	if rejection := p.permit(o, claims); rejection != nil {
+		return nil, rejection
 	}
-	if o.verb != insert || reads(o.write, o.table) {
+	if o.verb != insert || o.readsOwnTable() {
 		if i := slices.IndexFunc(o.table.Key, o.lacks); i >= 0 {
 			return bad("the row needs its key column %q", o.table.Columns[o.table.Key[i]].Name)
 		}
-	}
-	if o.verb == update || o.verb == remove {
-		o.read = p.rules.Read(o.table, claims)
 	}
 	return o, nil
 }
 
 func (o *operation) isKey(column int) bool { return slices.Contains(o.table.Key, column) }
 func (o *operation) lacks(column int) bool { return !slices.Contains(o.columns, column) }
-func (o *operation) changes() bool         { return len(o.columns) > len(o.table.Key) }
+func (o *operation) changes() bool         { return len(o.changed) > 0 }
+
+func (o *operation) readsOwnTable() bool {
+	return o.verb != remove && (reads(o.stored.After, o.table) || reads(o.fresh, o.table))
+}
 
 // appendStatements adds a check and then the change. The check comes first, and covers the new values, because a
 // constraint that failed earlier would tell a stranger about other rows. The change checks once more what was stored.
@@ -125,7 +135,7 @@ func (o *operation) appendStatements(statements []statement) []statement {
 	case o.changes():
 		steps = append(steps, (*opBuilder).update)
 	}
-	if o.verb != remove && reads(o.write, o.table) {
+	if o.readsOwnTable() {
 		steps = append(steps, (*opBuilder).checkAfter)
 	}
 	for _, step := range steps {
@@ -133,7 +143,7 @@ func (o *operation) appendStatements(statements []statement) []statement {
 		step(b)
 		first, rest, _ := bytes.Cut(b.text, []byte(" "))
 		sql := string(first) + mark + string(rest)
-		statements = append(statements, statement{sql: sql, args: b.args, op: o.number})
+		statements = append(statements, statement{sql: sql, args: b.args, op: o.number, refusals: b.refusals})
 	}
 	return statements
 }
@@ -142,15 +152,16 @@ func (o *operation) appendStatements(statements []statement) []statement {
 type opBuilder struct {
 	sqlBuilder
 	*operation
-	name   string
-	stored subject
-	given  []string // by column, the expression for its value, once it has been used
+	name     string
+	row      subject
+	given    []string // by column, the expression for its value, once it has been used
+	refusals []*protocol.Error
 }
 
 func (o *operation) newBuilder() *opBuilder {
 	return &opBuilder{
 		sqlBuilder: sqlBuilder{text: make([]byte, 0, 1024), args: make([][]byte, 0, len(o.columns)+4)},
-		operation:  o, name: tableName(o.table), stored: subject{table: o.table, alias: "r"},
+		operation:  o, name: tableName(o.table), row: subject{table: o.table, alias: "r"},
 		given: make([]string, len(o.table.Columns)),
 	}
 }
@@ -166,15 +177,16 @@ func (b *opBuilder) value(column int) string {
 
 func (b *opBuilder) columnName(column int) string { return quote(b.table.Columns[column].Name) }
 
-// proposed is the stored row with the given values in place. It makes arguments only of those that the rule reads,
-// since Postgres refuses an argument that is never used.
-func (b *opBuilder) proposed() subject {
-	for _, column := range b.columns {
-		if needs(b.write, func(read int) bool { return read == column }) {
-			b.value(column)
+// proposed is the stored row with the values of these columns in place. It makes arguments only of those that the
+// rule reads, since Postgres refuses an argument that is never used.
+func (b *opBuilder) proposed(rule *query.Cond, columns []int) subject {
+	values := make([]string, len(b.given))
+	for _, column := range columns {
+		if needs(rule, func(read int) bool { return read == column }) {
+			values[column] = b.value(column)
 		}
 	}
-	return subject{table: b.table, alias: b.stored.alias, values: b.given}
+	return subject{table: b.table, alias: b.row.alias, values: values}
 }
 
 func (b *opBuilder) list(columns []int, separator string, item func(column int) string) {
@@ -190,93 +202,147 @@ func (b *opBuilder) whereKey() {
 	b.add(" WHERE ")
 	b.list(b.table.Key, " AND ", func(column int) string {
 		if b.table.Type(column).Kind == row.Enum {
-			return b.stored.exact(column) + " = " + b.value(column)
+			return b.row.exact(column) + " = " + b.value(column)
 		}
-		return b.stored.column(column) + " = " + b.value(column)
+		return b.row.column(column) + " = " + b.value(column)
 	})
 }
 
-func (b *opBuilder) verdict(s subject) {
+// verdict adds an expression that is the SQL then if the rule holds for the row, and otherwise 'forbidden'.
+func (b *opBuilder) verdict(rule *query.Cond, s subject, then string) {
 	b.add("CASE WHEN ")
-	b.cond(b.write, s)
-	b.add(" THEN 'ok' ELSE 'forbidden' END")
+	b.cond(rule, s)
+	b.add(" THEN ", then, " ELSE 'forbidden' END")
 }
 
-func (b *opBuilder) expectStored() {
-	b.add("levada.expect(")
-	b.verdict(b.stored)
-	b.add(")")
+const sqlOK = "'" + verdictOK + "'"
+
+// refusal returns the SQL of a verdict that rejects the write for this reason.
+func (b *opBuilder) refusal(why *protocol.Error) string {
+	b.refusals = append(b.refusals, why)
+	return "'" + verdictRefusal + strconv.Itoa(len(b.refusals)-1) + "'"
 }
 
 // check gives a row that the user can neither write nor read the verdict of a missing row.
 func (b *opBuilder) check() {
 	b.add("SELECT levada.expect(")
-	decidable := !needs(b.write, b.lacks)
 	switch {
-	case b.verb == insert && !decidable:
-		b.add("'unchecked'")
-	case b.verb == insert, b.verb == remove && decidable:
-		b.verdict(b.proposed())
+	case b.verb == insert:
+		b.checkFresh()
+	case b.verb == remove && !needs(b.stored.Before, b.lacks):
+		b.verdict(b.stored.Before, b.proposed(b.stored.Before, b.columns), sqlOK)
 	default:
-		b.add("coalesce(")
+		b.add("coalesce((SELECT ")
 		b.checkStored()
-		b.add(", ")
-		switch {
-		case b.verb != upsert:
+		b.add(" FROM ", b.name, " r")
+		b.whereKey()
+		if b.verb != remove { // a delete returns the row as it was, and is checked on that
+			b.add(" FOR NO KEY UPDATE")
+		}
+		b.add("), ")
+		if b.verb == upsert {
+			b.checkFresh()
+		} else {
 			b.add("'not_found'")
-		case decidable:
-			b.verdict(b.proposed())
-		default:
-			b.add("'unchecked'")
 		}
 		b.add(")")
 	}
 	b.add(")")
 }
 
+// checkFresh adds the verdict on inserting the given values.
+func (b *opBuilder) checkFresh() {
+	switch decidable := !needs(b.fresh, b.lacks); {
+	case decidable && b.unwanted != nil:
+		b.verdict(b.fresh, b.proposed(b.fresh, b.columns), b.refusal(b.unwanted))
+	case decidable:
+		b.verdict(b.fresh, b.proposed(b.fresh, b.columns), sqlOK)
+	case b.unwanted != nil:
+		b.add("'forbidden'")
+	default:
+		b.add("'unchecked'")
+	}
+}
+
+// checkStored adds the verdict on changing the row r.
 func (b *opBuilder) checkStored() {
-	b.add("(SELECT CASE WHEN ")
-	b.cond(b.write, b.stored)
+	b.add("CASE WHEN ")
+	b.cond(b.stored.Before, b.row)
 	b.add(" THEN ")
-	if needs(b.write, func(column int) bool { return !b.lacks(column) && !b.isKey(column) }) {
-		b.verdict(b.proposed())
+	if len(b.fixed) > 0 {
+		b.add("CASE")
+		b.refuseFixed()
+		b.add(" ELSE ")
+	}
+	after := b.stored.After
+	if after != b.stored.Before || needs(after, func(column int) bool { return slices.Contains(b.changed, column) }) {
+		b.verdict(after, b.proposed(after, b.changed), sqlOK)
 	} else {
-		b.add("'ok'")
+		b.add(sqlOK)
+	}
+	if len(b.fixed) > 0 {
+		b.add(" END")
 	}
 	if b.verb == upsert {
-		b.add(" ELSE 'forbidden'")
+		b.add(" ELSE 'forbidden' END")
 	} else {
 		b.add(" WHEN ")
-		b.cond(b.read, b.stored)
-		b.add(" THEN 'forbidden' ELSE 'not_found'")
+		b.cond(b.read, b.row)
+		b.add(" THEN 'forbidden' ELSE 'not_found' END")
 	}
-	b.add(" END FROM ", b.name, " r")
-	b.whereKey()
-	if b.verb != remove { // a delete returns the row as it was, and is checked on that
-		b.add(" FOR NO KEY UPDATE")
-	}
-	b.add(")")
 }
+
+// refuseFixed adds the arms of a CASE that refuse a new value for a column that may not be changed. Only a user who
+// may read the row learns whether the value is new; any other is refused for naming the column at all.
+func (b *opBuilder) refuseFixed() {
+	b.add(" WHEN ")
+	b.cond(b.read, b.row)
+	b.add(" IS NOT TRUE THEN ", b.refusal(b.unwritable(query.Update, b.fixed[0])))
+	for _, column := range b.fixed {
+		given := subject{table: b.table, values: b.given}
+		b.value(column)
+		was, now := b.row.exact(column), given.exact(column)
+		if !b.table.Type(column).Ordered() { // json has no equality, in an array or alone
+			was, now = "to_jsonb("+was+")", "to_jsonb("+now+")"
+		}
+		b.add(" WHEN ", was, " IS DISTINCT FROM ", now, " THEN ", b.refusal(b.unwritable(query.Update, column)))
+	}
+}
+
+// updatedSetting holds, until the transaction ends, the number of the last upsert that found its row.
+const updatedSetting = "'levada.updated'"
 
 // checkAfter sees the table with the change, which the subqueries of a RETURNING do not.
 func (b *opBuilder) checkAfter() {
 	b.add("SELECT levada.expect(coalesce((SELECT ")
-	b.verdict(b.stored)
+	switch b.verb {
+	case insert:
+		b.verdict(b.fresh, b.row, sqlOK)
+	case update:
+		b.verdict(b.stored.After, b.row, sqlOK)
+	default:
+		b.add("CASE WHEN current_setting(", updatedSetting, ", true) = ", b.numberArg(), " THEN ")
+		b.verdict(b.stored.After, b.row, sqlOK)
+		b.add(" ELSE ")
+		b.verdict(b.fresh, b.row, sqlOK)
+		b.add(" END")
+	}
 	b.add(" FROM ", b.name, " r")
 	b.whereKey()
 	b.add("), 'forbidden'))")
 }
 
-func (b *opBuilder) returning() {
-	b.add(" RETURNING ")
-	b.expectStored()
+func (b *opBuilder) numberArg() string { return b.arg(strconv.AppendInt(nil, int64(b.number), 10)) }
+
+func (b *opBuilder) returning(rule *query.Cond) {
+	b.add(" RETURNING levada.expect(")
+	b.verdict(rule, b.row, sqlOK)
+	b.add(")")
 }
 
 func (b *opBuilder) set() {
 	b.add(" SET ")
-	b.list(slices.DeleteFunc(slices.Clone(b.columns), b.isKey), ", ", func(column int) string {
-		return b.columnName(column) + " = " + b.value(column)
-	})
+	b.list(b.changed, ", ", func(column int) string { return b.columnName(column) + " = " + b.value(column) })
 }
 
 func (b *opBuilder) insertValues() {
@@ -293,24 +359,25 @@ func (b *opBuilder) insertValues() {
 
 func (b *opBuilder) insert() {
 	b.insertValues()
-	b.returning()
+	b.returning(b.fresh)
 }
 
 func (b *opBuilder) update() {
 	b.add("UPDATE ", b.name, " AS r")
 	b.set()
 	b.whereKey()
-	b.returning()
+	b.returning(b.stored.After)
 }
 
 func (b *opBuilder) remove() {
 	b.add("DELETE FROM ", b.name, " AS r")
 	b.whereKey()
-	b.returning()
+	b.returning(b.stored.Before)
 }
 
 // upsert updates first, so that a row that exists need not be given whole. A row that appeared since the check was
-// not locked by it, so both ways to an update test the rule again.
+// not locked by it, so both ways to an update test the rule again. A row that appears during this very statement is
+// returned as an inserted one is, and so must pass the rule for inserts as well.
 func (b *opBuilder) upsert() {
 	b.add("WITH found AS (")
 	if b.changes() {
@@ -318,10 +385,14 @@ func (b *opBuilder) upsert() {
 		b.set()
 		b.whereKey()
 		b.add(" AND ")
-		b.cond(b.write, b.stored)
-		b.returning()
+		b.checkStored()
+		b.add(" = ", sqlOK)
+		b.returning(b.stored.After)
+		b.noteUpdated(", ")
 	} else {
-		b.add("SELECT FROM ", b.name, " r")
+		b.add("SELECT ")
+		b.noteUpdated("")
+		b.add(" FROM ", b.name, " r")
 		b.whereKey()
 	}
 	b.add(") ")
@@ -331,11 +402,22 @@ func (b *opBuilder) upsert() {
 	if b.changes() {
 		b.add(") DO UPDATE")
 		b.set()
-		b.add(" WHERE ")
-		b.expectStored()
-		b.add(" = 'ok'")
+		b.add(" WHERE levada.expect(")
+		b.checkStored()
+		b.add(") = ", sqlOK)
 	} else {
 		b.add(") DO NOTHING")
 	}
-	b.returning()
+	if b.unwanted != nil {
+		b.returning(nobody)
+	} else {
+		b.returning(b.fresh)
+	}
+}
+
+// noteUpdated tells checkAfter, if there will be one, which of an upsert's two rules applies.
+func (b *opBuilder) noteUpdated(separator string) {
+	if b.readsOwnTable() {
+		b.add(separator, "set_config(", updatedSetting, ", ", b.numberArg(), ", true)")
+	}
 }

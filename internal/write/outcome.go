@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -51,6 +52,11 @@ func judge(statements []statement, r result) outcome {
 	op := 0 // a deferred constraint fails at the commit, which belongs to no operation
 	if r.failed < len(statements) {
 		op = statements[r.failed].op
+	}
+	if place, ok := strings.CutPrefix(verdict, verdictRefusal); ok && op > 0 {
+		if i, err := strconv.ParseUint(place, 10, 16); err == nil && int(i) < len(statements[r.failed].refusals) {
+			return outcome{rejection: statements[r.failed].refusals[i]}
+		}
 	}
 	switch {
 	case verdict == string(protocol.Forbidden), r.verdict == verdictUnchecked:

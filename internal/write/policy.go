@@ -76,7 +76,7 @@ func (p *policy) awaits(ops []protocol.Op) error {
 				return absence.Explain(fmt.Errorf("table %q has no synced column %q", name, column))
 			}
 		}
-		if err := p.rules.Broken(t, "write"); err != nil {
+		if err := p.rules.WritesWait(t); err != nil {
 			return err
 		}
 	}

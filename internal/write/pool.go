@@ -16,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
 )
 
 const (
@@ -47,6 +48,8 @@ type statement struct {
 	sql  string
 	args [][]byte
 	op   int // which of the write's operations it belongs to, from 1; 0 for the ledger's
+
+	refusals []*protocol.Error // that its verdict may name
 }
 
 // attempt is one transaction.

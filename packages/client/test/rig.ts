@@ -35,7 +35,7 @@ const rules = defineRules(schema, {
   person: { read: true },
   issue: {
     read: (c) => c.or(c.test("project_id", "<", 1000), c.test("project_id", "in", claim("projects"))),
-    write: true,
+    write: (c) => c.test("project_id", ">", 0), // an insert may set a column of the read rule only if this tests it
   },
   comment: { read: true, write: (c) => c.test("author_id", "=", claim("sub")) },
 });

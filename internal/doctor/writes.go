@@ -1,0 +1,73 @@
+package doctor
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/upstream"
+)
+
+// checkWrites warns of write rules that probably allow more than their author meant. The rules must fit the schema.
+func (d *doctor) checkWrites(e *upstream.Examination) {
+	rules, err := query.ParseRules(e.Schema, d.config.Rules)
+	if err != nil {
+		return
+	}
+	for _, t := range e.Schema.Tables[row.LedgerTable+1:] {
+		for _, verb := range []query.Verb{query.Insert, query.Update} {
+			if rules.Allows(t, verb) {
+				d.checkColumns(rules, t, verb)
+			}
+		}
+		if rules.Allows(t, query.Delete) {
+			d.checkDeletes(e, rules, t)
+		}
+	}
+}
+
+// columnsWhere joins the names of a table's columns that are outside its primary key and pass a test.
+func columnsWhere(t *row.Table, test func(column int) bool) string {
+	var names []string
+	for i, column := range t.Columns {
+		if !slices.Contains(t.Key, i) && test(i) {
+			names = append(names, column.Name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+func (d *doctor) checkColumns(rules *query.Rules, t *row.Table, verb query.Verb) {
+	writable := func(column int) bool { return rules.Writable(t, verb, column) }
+	if names := columnsWhere(t, writable); names != "" && !rules.HasList(t, verb) {
+		d.warn("a client that may %s a row of %s chooses its %s, and any column that you add later: "+
+			"list those that it should in rules.%[2]s.%[1]s.columns", verb, t.Name, names)
+	}
+	for i, column := range t.Columns {
+		namesRow := len(t.Key) == 1 && t.Key[0] == i
+		if rule := rules.Dependent(t, i); rule != "" && writable(i) && !namesRow && !rules.Tests(t, verb, i) {
+			d.warn(`%s depends on %s.%s, and a client that may %s the row can give it any value: `+
+				`unless that is meant, test it in "after" of rules.%[2]s.%[4]s`, rule, t.Name, column.Name, verb)
+		}
+	}
+}
+
+func (d *doctor) checkDeletes(e *upstream.Examination, rules *query.Rules, t *row.Table) {
+	reset := columnsWhere(t, func(column int) bool {
+		return rules.Dependent(t, column) != "" && !rules.Writable(t, query.Insert, column)
+	})
+	if reset == "" && d.config.Tables[t.Name].Columns != nil {
+		reset = "unsynced columns"
+	}
+	if reset != "" && rules.Allows(t, query.Insert) {
+		d.warn("a client can delete a row of %s and insert it again, which resets its %s: "+
+			"unless that is harmless, set rules.%[1]s.delete to false", t.Name, reset)
+	}
+	for _, name := range e.Cascades[t.ID] {
+		if child := e.Schema.Table(name); child == nil || !rules.Allows(child, query.Delete) {
+			d.warn("deleting a row of %s also deletes rows of %s, which clients may not delete themselves: "+
+				"unless that is meant, set rules.%[1]s.delete to false, or remove ON DELETE CASCADE", t.Name, name)
+		}
+	}
+}

@@ -1,0 +1,238 @@
+package query
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Verb is a way to change a row, named as in the configuration. An upsert is an Update or an Insert.
+type Verb string
+
+// The verbs.
+const (
+	Insert Verb = "insert"
+	Update Verb = "update"
+	Delete Verb = "delete"
+)
+
+// verbFields lists what the long form of each verb's rule may have.
+var verbFields = map[Verb][]string{
+	Insert: {"after", "columns"}, Update: {"before", "after", "columns"}, Delete: {"before"},
+}
+
+// verbRule is what the configuration says of one verb on one table.
+type verbRule struct {
+	before, after *condTemplate // nil where the table's "write" rule stands in
+	columns       map[int]bool  // nil if there is no list, and the defaults of Rules.Writable apply
+}
+
+// Permission is what one user may do to a table with one verb. An insert has no row before, and a delete none after.
+type Permission struct{ Before, After *Cond }
+
+// Permission returns the conditions that a row must meet for a user to change it.
+func (r *Rules) Permission(t *row.Table, verb Verb, claims Values) Permission {
+	before, after := r.conditions(t, verb)
+	b := binder{claims: claims}
+	p := Permission{Before: b.bindRule(before)}
+	if p.After = p.Before; after != before {
+		p.After = b.bindRule(after)
+	}
+	return p
+}
+
+// conditions returns a verb's conditions, or nil if the verb is denied. A verb with one condition has it as both.
+func (r *Rules) conditions(t *row.Table, verb Verb) (before, after *condTemplate) {
+	if r.broken[ruleName{t.ID, string(verb)}] {
+		return nil, nil
+	}
+	own := r.verbs[ruleName{t.ID, string(verb)}]
+	before = cmp.Or(own.before, r.write[t.ID])
+	after = cmp.Or(own.after, before)
+	if verb == Insert {
+		before = after
+	}
+	return before, after
+}
+
+// Allows reports whether the rules let any user at all use the verb on the table.
+func (r *Rules) Allows(t *row.Table, verb Verb) bool {
+	before, after := r.conditions(t, verb)
+	return before != nil && before.op != False && after.op != False
+}
+
+// HasList reports whether the configuration lists the columns that the verb may write.
+func (r *Rules) HasList(t *row.Table, verb Verb) bool {
+	return r.verbs[ruleName{t.ID, string(verb)}].columns != nil
+}
+
+// Lists reports whether the configuration names a column among those that the verb may write.
+func (r *Rules) Lists(t *row.Table, verb Verb, column int) bool {
+	return r.verbs[ruleName{t.ID, string(verb)}].columns[column]
+}
+
+// Writable reports whether a client may set a column in an insert, or change it in an update.
+//
+// Without a list in the configuration, an update may change no column that a rule or a key depends on. An insert may
+// set no column that a rule depends on, or a user could delete a row and insert it again with "is_admin" set. It may
+// set those that its own condition tests, such as the owner, and a primary key of one column, which only names the row.
+func (r *Rules) Writable(t *row.Table, verb Verb, column int) bool {
+	inKey := slices.Contains(t.Key, column)
+	switch {
+	case verb == Update && inKey:
+		return false
+	case r.HasList(t, verb):
+		return inKey || r.Lists(t, verb, column)
+	case verb == Update:
+		return r.Dependent(t, column) == "" && !t.Columns[column].Keyed && !t.Columns[column].Serial
+	}
+	return r.Dependent(t, column) == "" || inKey && len(t.Key) == 1 || r.Tests(t, verb, column)
+}
+
+// columnName names a column of any table of the schema.
+type columnName struct {
+	table  uint32
+	column int
+}
+
+// Dependent returns the path of a rule that reads the column, such as "rules.salary.read", or "" if none does.
+func (r *Rules) Dependent(t *row.Table, column int) string {
+	return r.dependents[columnName{t.ID, column}]
+}
+
+// Tests reports whether a verb's condition on the new row reads that row's column, and so has a say in its value.
+func (r *Rules) Tests(t *row.Table, verb Verb, column int) (tests bool) {
+	if _, after := r.conditions(t, verb); after != nil {
+		after.ownColumns(func(read int) { tests = tests || read == column })
+	}
+	return tests
+}
+
+// ownColumns visits the columns that a condition reads of the row that it is about.
+func (c *condTemplate) ownColumns(visit func(column int)) {
+	for _, part := range c.parts {
+		part.ownColumns(visit)
+	}
+	switch {
+	case c.query != nil:
+		for _, join := range c.query.On {
+			visit(join.Parent)
+		}
+	case c.op == After:
+		for _, sort := range c.order {
+			visit(sort.Column)
+		}
+	case c.table != nil:
+		visit(c.column)
+	}
+}
+
+// noteDependencies records every column that a rule reads, of its own table and in its subqueries.
+func (r *Rules) noteDependencies(path string, t *row.Table, c *condTemplate) {
+	note := func(t *row.Table, column int) {
+		name := columnName{t.ID, column}
+		r.dependents[name] = cmp.Or(r.dependents[name], path)
+	}
+	c.ownColumns(func(column int) { note(t, column) })
+	for _, part := range c.parts {
+		r.noteDependencies(path, t, part)
+	}
+	if q := c.query; q != nil {
+		for _, join := range q.On {
+			note(q.Table, join.Child)
+		}
+		r.noteDependencies(path, q.Table, q.where)
+	}
+}
+
+// addVerb reads COND, or {"before": COND, "after": COND, "columns": [COLUMN]} with the fields that suit the verb.
+func (r *Rules) addVerb(schema *row.Schema, t *row.Table, verb Verb, tree any) (err error) {
+	path := fmt.Sprintf("rules.%s.%s", t.Name, verb)
+	fields, _ := tree.(map[string]any)
+	if !slices.ContainsFunc(verbFields[Update], func(name string) bool { return fields[name] != nil }) {
+		fields = map[string]any{verbFields[verb][0]: tree}
+	} else if _, err := object(tree, path+": it", verbFields[verb]...); err != nil {
+		return err
+	}
+	var rule verbRule
+	for _, name := range sortedNames(fields) {
+		switch name {
+		case "before":
+			rule.before, _, err = r.parseRule(schema, t, path, fields[name])
+		case "after":
+			rule.after, _, err = r.parseRule(schema, t, path, fields[name])
+		case "columns":
+			rule.columns, err = r.parseColumns(t, path+".columns", fields[name])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	r.verbs[ruleName{t.ID, string(verb)}] = rule
+	return nil
+}
+
+// parseColumns passes over a listed column that a migration has taken away, since the others are no less safe to write.
+func (r *Rules) parseColumns(t *row.Table, path string, tree any) (map[int]bool, error) {
+	names, ok := tree.([]any)
+	if !ok {
+		return nil, errors.New(path + ": give a list of columns")
+	}
+	columns := map[int]bool{}
+	for _, name := range names {
+		if column, err := findColumn(t, name, false); err == nil {
+			columns[column] = true
+		} else if !r.stored {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return columns, nil
+}
+
+// checkVerbs refuses a verb that has columns or an "after" but could never be used, which must be a mistake.
+func (r *Rules) checkVerbs(t *row.Table) error {
+	for _, verb := range slices.Sorted(maps.Keys(verbFields)) {
+		_, given := r.verbs[ruleName{t.ID, string(verb)}]
+		if before, _ := r.conditions(t, verb); given && before == nil {
+			return fmt.Errorf(`rules.%s.%s: say who may do it, in %q or in the table's "write" rule`,
+				t.Name, verb, verbFields[verb][0])
+		}
+	}
+	return nil
+}
+
+// WritesWait returns an error that wraps row.ErrMigrating if a migration has broken a rule that writes to the table
+// depend on. That is one of its own write rules, or any rule that reads the table while the table has no list of
+// writable columns: after "is_admin" is renamed, nobody can tell which column the broken rule was meant to read.
+func (r *Rules) WritesWait(t *row.Table) error {
+	err := r.Broken(t, "write")
+	for _, verb := range []Verb{Insert, Update, Delete} {
+		err = cmp.Or(err, r.Broken(t, string(verb)))
+		if verb != Delete && r.readByBroken[t.Name] && r.Allows(t, verb) && !r.HasList(t, verb) {
+			err = cmp.Or(err, fmt.Errorf("%s is closed %w: a rule that reads it does not fit the schema since a migration",
+				t.Name, row.ErrMigrating))
+		}
+	}
+	return err
+}
+
+// noteBroken records the tables that the subqueries of a broken rule name, going by its JSON alone.
+func (r *Rules) noteBroken(tree any) {
+	switch tree := tree.(type) {
+	case []any:
+		for _, item := range tree {
+			r.noteBroken(item)
+		}
+	case map[string]any:
+		if name, ok := tree["from"].(string); ok {
+			r.readByBroken[name] = true
+		}
+		for _, field := range tree {
+			r.noteBroken(field)
+		}
+	}
+}

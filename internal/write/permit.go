@@ -1,0 +1,71 @@
+package write
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// leastClientID is the smallest number that a client may give a column that has a sequence. A smaller one would make
+// the app's own insert fail on the day that the sequence reaches it.
+const leastClientID = 1 << 40
+
+// nobody is the condition of a verb that an operation does not use.
+var nobody = &query.Cond{Op: query.False}
+
+// permit gives an operation its rules and sorts its columns. It rejects what is forbidden whatever the database holds.
+func (p *policy) permit(o *operation, claims query.Values) *protocol.Error {
+	o.stored, o.fresh = query.Permission{Before: nobody, After: nobody}, nobody
+	if o.verb == remove {
+		o.stored = p.rules.Permission(o.table, query.Delete, claims)
+	}
+	if o.verb == insert || o.verb == upsert {
+		o.fresh = p.rules.Permission(o.table, query.Insert, claims).After
+		o.unwanted = p.checkInsert(o)
+	}
+	if o.verb == update || o.verb == upsert {
+		o.stored = p.rules.Permission(o.table, query.Update, claims)
+		for _, column := range o.columns {
+			if p.rules.Writable(o.table, query.Update, column) {
+				o.changed = append(o.changed, column)
+			} else if !o.isKey(column) {
+				o.fixed = append(o.fixed, column)
+			}
+		}
+	}
+	if o.stored.Before.Op == query.False && o.fresh.Op == query.False {
+		return forbidden(o.number)
+	}
+	if o.verb == insert {
+		return o.unwanted
+	}
+	o.read = p.rules.Read(o.table, claims)
+	return nil
+}
+
+// checkInsert returns why a new row may not be given the operation's columns, or nil.
+func (p *policy) checkInsert(o *operation) *protocol.Error {
+	refused := func(column int) bool { return !p.rules.Writable(o.table, query.Insert, column) }
+	if i := slices.IndexFunc(o.columns, refused); i >= 0 {
+		return o.unwritable(query.Insert, o.columns[i])
+	}
+	for i, column := range o.columns {
+		c := &o.table.Columns[column]
+		if !c.Serial || p.rules.Lists(o.table, query.Insert, column) {
+			continue
+		}
+		if id, err := strconv.ParseInt(string(o.values[i]), 10, 64); err != nil || id > 0 && id < leastClientID {
+			return rejectOp(o.number, protocol.Forbidden,
+				"column %q has a sequence: leave it out, give 2^40 or more, or list it in rules.%s.insert.columns",
+				c.Name, o.table.Name)
+		}
+	}
+	return nil
+}
+
+func (o *operation) unwritable(verb query.Verb, column int) *protocol.Error {
+	return rejectOp(o.number, protocol.Forbidden, "clients may not write column %q unless rules.%s.%s.columns lists it",
+		o.table.Columns[column].Name, o.table.Name, verb)
+}
