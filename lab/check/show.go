@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -100,8 +101,16 @@ func (s *state) checkShown(sh *show, q *query, rows []history.Row) ([]shownRow, 
 			return nil, false
 		}
 		next := shownRow{place: t.place(cells)}
+		if slices.ContainsFunc(t.key, func(i int) bool { return isShadowed(q, row, t.columns[i]) }) {
+			places := t.placesShownAs(sh.rows, q, row, cells)
+			if len(places) > 1 {
+				return nil, false // nothing that the app was shown tells these rows apart
+			} else if len(places) == 1 {
+				next.place = places[0]
+			}
+		}
 		held, _ := sh.rows.Get(next.place)
-		if held == nil || !bytes.Equal(held.data, row.Cells) && !t.sameRow(held.cells(), cells) {
+		if held == nil || !bytes.Equal(held.data, row.Cells) && !t.isShownAs(held.cells(), q, row, cells) {
 			s.client.findings.add(s.misshown(sh, t, cells, "unlike its replica and pending writes"))
 			return nil, false
 		}
@@ -129,13 +138,54 @@ func (s *state) shownCells(q *query, row history.Row) (t *synced, cells []cell, 
 	return t, cells, err
 }
 
-func (t *synced) sameRow(a, b []cell) bool {
+// isShadowed says that a row was shown as one object, in which a relation took the place of the column of its name.
+func isShadowed(q *query, row history.Row, c *column) bool {
+	return row.Cells == nil && q.Related[c.Name] != nil
+}
+
+// isShownAs compares a held row with the cells of a shown one, as far as the form of that can tell values apart.
+func (t *synced) isShownAs(held []cell, q *query, row history.Row, shown []cell) bool {
 	for i, c := range t.columns {
-		if !c.Type.same(a[i], b[i]) {
+		same := c.Type.same(held[i], shown[i]) || isShadowed(q, row, c) ||
+			row.Cells == nil && c.Type.same(c.Type.withoutJSONNull(held[i]), shown[i])
+		if !same {
 			return false
 		}
 	}
 	return true
+}
+
+// placesShownAs finds a shown row whose key the app could not see.
+func (t *synced) placesShownAs(rows *rowSet, q *query, row history.Row, shown []cell) (places []string) {
+	rows.Scan(func(place string, held *heldRow) bool {
+		if held.table.id == t.id && t.isShownAs(held.cells(), q, row, shown) {
+			places = append(places, place)
+		}
+		return true
+	})
+	return places
+}
+
+// withoutJSONNull turns the JSON value null into SQL's NULL, also inside an array. A literal spells both as null.
+func (t *valueType) withoutJSONNull(c cell) cell {
+	if t.Kind == "json" && isNull([]byte(c)) {
+		return nil
+	}
+	if t.Kind != "array" || t.Elem.Kind != "json" {
+		return c
+	}
+	_, lengths, elements, err := splitArray(c)
+	if err != nil {
+		return c
+	}
+	array := cell{byte(len(lengths))}
+	for _, length := range lengths {
+		array = binary.AppendVarint(binary.AppendUvarint(array, uint64(length)), 1)
+	}
+	for _, element := range elements {
+		array = appendCell(array, t.Elem.withoutJSONNull(element))
+	}
+	return array
 }
 
 // misshown blames a row that was shown wrongly, or not shown, on a rejected write if one had touched it.

@@ -1,0 +1,63 @@
+package check
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/lab/history"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// A client in another language shows a row as one object of literals. That form cannot tell JSON's null from SQL's,
+// and a relation hides the column of its name. Neither is a fault of the client, and all else is still compared.
+func TestRowsShownAsLiterals(t *testing.T) {
+	t.Parallel()
+	const tables = `CREATE TABLE owner (id int PRIMARY KEY);
+		CREATE TABLE doc (id int PRIMARY KEY, owner int, body jsonb, parts jsonb[]);
+		CREATE TABLE seat (owner int PRIMARY KEY, name text);
+		INSERT INTO owner VALUES (1), (2); INSERT INTO seat VALUES (1, 'a'), (2, 'b');
+		INSERT INTO doc VALUES (1, 1, '7', NULL)`
+	const rules = `{"owner": {"read": true}, "doc": {"read": true}, "seat": {"read": true}}`
+	const withOwner = `, "related": {"owner": {"from": "owner", "on": {"id": "owner"}}}}`
+	const owner1, owner2 = `"related": {"owner": [{"values": {"id": 1}}]}`, `"related": {"owner": [{"values": {"id": 2}}]}`
+	const docs, seats = `{"from": "doc"`, `{"from": "seat"`
+	for name, c := range map[string]struct {
+		query, shown string
+		wrong        bool
+	}{
+		"a JSON null": {docs + "}", `[{"values": {"id": 1, "owner": 1, "body": null, "parts": [null, 1]}}]`, false},
+		"null for a value": {docs + "}", `[{"values": {"id": 1, "owner": 1, "body": null, "parts": [null, null]}}]`,
+			true},
+		"a hidden column":     {docs + withOwner, `[{"values": {"id": 1, "parts": [null, 1]}, ` + owner1 + `}]`, false},
+		"a column left out":   {docs + "}", `[{"values": {"id": 1, "parts": [null, 1]}}]`, true},
+		"a hidden key":        {seats + withOwner, `[{"values": {"name": "a"}, ` + owner1 + `}, {"values": {"name": "b"}, ` + owner2 + `}]`, false},
+		"hidden keys swapped": {seats + withOwner, `[{"values": {"name": "b"}, ` + owner2 + `}, {"values": {"name": "a"}, ` + owner1 + `}]`, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newForger(t, pgtest.Database(t, ledgerSQL, tables), rules)
+			f.connect(`{}`, protocol.Query{ID: 1, Query: []byte(c.query)}, protocol.Query{ID: 2, Query: []byte(docs + "}")},
+				protocol.Query{ID: 3, Query: []byte(seats + withOwner)})
+			f.recorder.Watched(1, []byte(c.query), nil)
+			f.commit(`UPDATE doc SET body = 'null', parts = ARRAY['null', '1']::jsonb[]`)
+			rows := f.rows("owner: true", "seat: true")
+			doc := must(f.schema.named("doc"))
+			cells := []cell{intCell(1), intCell(1), cell("null"), must(doc.columns[3].Type.parse(`{"null",1}`))}
+			rows[doc.place(cells)] = &heldRow{table: doc}
+			for _, value := range cells {
+				rows[doc.place(cells)].data = appendCell(rows[doc.place(cells)].data, value)
+			}
+			f.patch(states(protocol.Complete, 1, 2, 3), rows)
+			var shown []history.Row
+			if err := json.Unmarshal([]byte(c.shown), &shown); err != nil {
+				t.Fatal(err)
+			}
+			f.recorder.Showed(1, f.position.Step, 0, true, shown)
+			if r := f.finish(); r.Passed() == c.wrong || r.ViolationCount != r.ByPromise[ShowsReplica] ||
+				!c.wrong && r.CheckedShows != 1 {
+				t.Error(r)
+			}
+		})
+	}
+}
