@@ -73,6 +73,10 @@ func (f *shapeFlags) add(flags *pflag.FlagSet) {
 	flags.Float64Var(&f.Churn, "churn", 0.005, "the share of the clients that new ones replace each second")
 	flags.IntVar(&f.FullClients, "full-clients", 0,
 		"Go clients among them, for the checker; by default 0.1%, and at least 50")
+	flags.IntVar(&f.SpotChecks, "spot-checks", -1,
+		"about how many snapshots of any clients to compare with SQL; by default as many as --states, up to 2000")
+	flags.BoolVar(&f.Drills, "drills", false,
+		"resend committed writes, revoke access and empty lists, as every run with --fault does")
 	flags.StringSliceVar(&f.Scenarios, "scenario", nil,
 		"any of "+strings.Join(load.Scenarios(), ", ")+"; all is all but hostile, lurking and strangers")
 	flags.Float64Var(&f.ScenarioShare, "scenario-share", 0.01, "the share of the clients in each scenario")
@@ -80,8 +84,12 @@ func (f *shapeFlags) add(flags *pflag.FlagSet) {
 		"the `set` of bounds to compare with: "+strings.Join(report.BoundSets(), " or "))
 }
 
-func (f *shapeFlags) shape() (part.Shape, error) {
+// shape takes the number of recorded states that the checker may compare with SQL.
+func (f *shapeFlags) shape(states int) (part.Shape, error) {
 	shape := f.Shape
+	if shape.SpotChecks < 0 {
+		shape.SpotChecks = min(states, 2000)
+	}
 	shape.Data, shape.Rates = f.data, map[string]float64{}
 	if !slices.Contains(report.BoundSets(), shape.Bounds) {
 		return shape, fmt.Errorf("--bounds %s: choose %s", shape.Bounds, strings.Join(report.BoundSets(), " or "))

@@ -75,7 +75,8 @@ func passing(t *testing.T, line string) *report.Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if r.Violations != 0 || r.CheckedStates == 0 || r.CommitsPerS == 0 || r.DeliveriesPerS == 0 ||
+	if r.Violations != 0 || r.CheckedStates == 0 || r.Check.FinalSpotChecks == 0 ||
+		r.Check.SpotChecks == r.Check.FinalSpotChecks || r.CommitsPerS == 0 || r.DeliveriesPerS == 0 ||
 		r.DistinctViews == 0 || r.BusyCores == 0 || r.RSSBytes == 0 ||
 		r.UpstreamReads == nil || r.UpstreamForWrites == 0 {
 		t.Error("the report lacks a figure")

@@ -56,7 +56,7 @@ func (f *observeFlags) observe(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	shape, err := f.shape()
+	shape, err := f.shape(f.output.states)
 	if err != nil {
 		return err
 	}

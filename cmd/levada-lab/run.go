@@ -30,7 +30,7 @@ func runCommand() *cobra.Command {
 			if options.Workload, err = shape.load(); err != nil {
 				return err
 			}
-			if options.Shape, err = shape.shape(); err != nil {
+			if options.Shape, err = shape.shape(output.states); err != nil {
 				return err
 			}
 			if options.Lab, err = os.Executable(); err != nil {

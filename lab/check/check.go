@@ -36,7 +36,7 @@ const (
 // Config says what Run checks.
 type Config struct {
 	Capture   string          // the folder of a finished Capture
-	Histories string          // a folder of histories
+	Histories string          // a folder of histories, and of snapshots
 	Rules     json.RawMessage // "rules" of workload.json
 
 	Hindrances []Hindrance
@@ -220,13 +220,14 @@ type hearing struct {
 	decide  func(*judge) ([]Violation, error)
 }
 
-func (k *checker) hearings(ctx context.Context, states []*state) []hearing {
-	all := k.probes(ctx)
+func (k *checker) hearings(ctx context.Context, states []*state) ([]hearing, error) {
+	all, err := k.spotChecks(ctx)
+	all = append(all, k.probes(ctx)...)
 	for _, s := range states {
 		all = append(all, hearing{s.checkAt, func(j *judge) ([]Violation, error) { return j.state(ctx, s) }})
 	}
 	slices.SortFunc(all, func(a, b hearing) int { return cmp.Compare(a.version, b.version) })
-	return all
+	return all, err
 }
 
 // compare goes through the history once. It stops at each version that is wanted just long enough for a judge to take a
@@ -241,7 +242,11 @@ func (k *checker) compare(ctx context.Context, states []*state, writes []*write)
 	if err != nil {
 		return err
 	}
-	left, appeals := k.hearings(ctx, states), effects.planAppeals(writes)
+	left, err := k.hearings(ctx, states)
+	if err != nil {
+		return err
+	}
+	appeals := effects.planAppeals(writes)
 	total, told := len(left), time.Now()
 	hearUpTo := func(version uint64) error {
 		for ; len(left) > 0 && left[0].version <= version; left = left[1:] {

@@ -150,10 +150,15 @@ func (t *valueType) sameText(a, b string) bool {
 	return a == b || t.Name == "json" && sameJSON([]byte(a), []byte(b))
 }
 
+// RestoreMark is what the lab gives to MarkPrefix in a commit that puts back rows which it had deleted. A client's values
+// appear again in that commit, although nobody has repeated the write.
+const RestoreMark = "restore"
+
 // audit checks one commit. It returns the effects that changed nothing, which is right if the row was as they leave it.
 func (e *effects) audit(tx *transaction) (idle []*effect) {
 	seen := map[*effect]int{}
 	e.migrated(tx)
+	restores := slices.Contains(tx.Marks, RestoreMark)
 	for i := range tx.Changes {
 		c := &tx.Changes[i]
 		t := e.eraAt(tx.End).catalog[c.Table]
@@ -162,7 +167,7 @@ func (e *effects) audit(tx *transaction) (idle []*effect) {
 			if _, ok := seen[planned]; shown && !ok && w.version == tx.End {
 				seen[planned] = i
 			}
-			if shown && !planned.present && planned.unique && !(w.applied() && w.version == tx.End) {
+			if shown && !restores && !planned.present && planned.unique && !(w.applied() && w.version == tx.End) {
 				e.appeared(planned, tx.End)
 			}
 			planned.present = shown

@@ -94,6 +94,13 @@ type Result struct {
 	RejectedWrites int `json:"rejected_writes"`
 	FinalStates    int `json:"final_states"`
 
+	// A spot check compares a snapshot of any client, thin or full, with SQL. The final ones are compared with the last
+	// commit. LackedRowsAt has the time, in microseconds, of each snapshot that lacked a row.
+	SpotChecks      int     `json:"spot_checks"`
+	FinalSpotChecks int     `json:"final_spot_checks"`
+	SpotCheckedRows int     `json:"spot_checked_rows"`
+	LackedRowsAt    []int64 `json:"-"`
+
 	// The checked saves, rejections and refusals are those of which it could be decided whether they had a cause.
 	CheckedSaves      int `json:"checked_saves"`
 	CheckedRejections int `json:"checked_rejections"`
@@ -139,10 +146,11 @@ func (r *Result) Shortcoming() string {
 func (r *Result) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%d violations. %d clients, %d commits; compared with SQL: %d of %d states (%d queries, %d rows), "+
-		"%d of %d shown answers, %d final states; %d writes; judged: "+
+		"%d of %d shown answers, %d final states, %d spot checks (%d final, %d rows); %d writes; judged: "+
 		"%d of %d saved, %d of %d rejected, %d of %d refusals; %.1f s",
 		r.ViolationCount, r.Clients, r.Commits, r.CheckedStates, r.RecordedStates, r.CheckedQueries, r.CheckedRows,
-		r.CheckedShows, r.RecordedShows, r.FinalStates, r.CheckedWrites,
+		r.CheckedShows, r.RecordedShows, r.FinalStates, r.SpotChecks, r.FinalSpotChecks, r.SpotCheckedRows,
+		r.CheckedWrites,
 		r.CheckedSaves, r.CheckedWrites-r.RejectedWrites,
 		r.CheckedRejections, r.RejectedWrites, r.CheckedRefusals, r.Refusals, r.Seconds)
 	if reason := r.Shortcoming(); reason != "" {

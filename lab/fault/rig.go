@@ -62,7 +62,7 @@ func (s *Script) Prepare(ctx context.Context, plan *part.Plan, o *devcluster.Opt
 	r := &s.rig
 	r.alone = !s.laps
 	r.url, r.primary, plan.Seconds = plan.Upstream, primary, max(plan.Seconds, s.leastSeconds())
-	r.firstOnly = plan.FirstShare > 0
+	r.firstOnly, plan.Drills = plan.FirstShare > 0, true
 	if r.needs&apart != 0 && o.LogServers == 0 {
 		return errors.New("this fault needs the log, the tailer and the records apart: leave out --embedded")
 	}

@@ -20,7 +20,12 @@ import (
 const (
 	drawsForWriter = 10_000
 	drawsForLeaver = 20
-	actStreams     = 1 << 39 // sets the generators' draws apart from the users'
+
+	// These set the generators' random draws apart from the users', and from each other's.
+	actStreams      = 1 << 39
+	castStream      = 1<<37 + 1
+	spotCheckStream = 1<<37 + 2
+	drillStream     = 1<<37 + 3
 )
 
 // act makes the writes, the churn and the scenarios until ctx ends.
@@ -35,6 +40,7 @@ func (c *crowd) act(ctx context.Context) {
 	if rate := c.plan.Churn * float64(len(c.seats)); rate > 0 {
 		actors.Go(func() { c.churn(ctx, rate) })
 	}
+	actors.Go(func() { c.spotCheck(ctx) })
 	for _, u := range c.users() {
 		if u.scenario != nil {
 			actors.Go(func() { u.scenario.play(ctx, u) })

@@ -30,7 +30,7 @@ const (
 	loggedViolations = 20
 	restSeconds      = 60               // how long a client's line of clients.sql is out of use after it has left
 	patience         = 60 * time.Second // for what should take a second; after it, that is a miss
-	lingering        = 2 * time.Second  // after the last commit, for rows that only the checker knows to expect
+	lingering        = 2 * time.Second  // after the last delivery of a commit, for rows that only the checker knows to expect
 )
 
 // crowd is the users of one load process.
@@ -47,8 +47,10 @@ type crowd struct {
 	prober    *http.Client
 	histories string // a folder
 	schemas   sync.Map
+	snapshots snapshots
 
 	seats   []atomic.Pointer[user]
+	roles   []role            // by seat
 	resting []workload.Client // belongs to whoever seats users: first the ramp, then the churn
 	serial  uint64            // likewise
 	leaving sync.WaitGroup
@@ -58,6 +60,7 @@ type crowd struct {
 	violations atomic.Int64
 	bytes      atomic.Int64
 	patches    atomic.Int64
+	delivered  atomic.Int64 // counts the patches that only commits can have caused
 	lastMiss   atomic.Value // a string
 	healthy    sync.Map     // for each node's address, an *atomic.Int64 of the live users that have no scenario
 }
@@ -89,6 +92,7 @@ func Clients(
 	if err := c.ramp(ctx); err != nil {
 		return nil, err
 	}
+	driller := c.drillBeforeLoad(ctx)
 	guests, err := c.inviteGuests(ctx, guestCommand)
 	if err != nil {
 		return nil, err
@@ -101,6 +105,7 @@ func Clients(
 	var acting sync.WaitGroup
 	loading := link.Load(ctx, schedule)
 	acting.Go(func() { guests.act(loading) })
+	acting.Go(func() { driller.drillUnderLoad(loading) })
 	c.act(loading)
 	acting.Wait()
 	c.await(ctx, (*user).isQuiet)
@@ -112,7 +117,7 @@ func Clients(
 	if err := guests.leave(); err != nil {
 		return nil, err
 	}
-	return c.tally.Snapshot(), errors.Join(sendHistories(link, c.histories), context.Cause(ctx))
+	return c.tally.Snapshot(), errors.Join(c.saveSnapshots(), sendHistories(link, c.histories), context.Cause(ctx))
 }
 
 // list fetches the crowd's clients, and further ones to replace those that leave, so that a newcomer does not find its
@@ -127,6 +132,7 @@ func (c *crowd) list(ctx context.Context) (err error) {
 	c.paneNames = c.workload.PaneNames()
 	from, to := c.share.Share(c.plan.Clients)
 	c.seats = make([]atomic.Pointer[user], to-from)
+	c.roles = c.cast()
 	if c.resting, err = c.workload.ListClients(ctx, c.plan.Upstream, c.plan.Data, from+1, to); err != nil {
 		return err
 	}
@@ -182,9 +188,8 @@ func (c *crowd) seat(seat int, due measure.Time, wait measure.Wait, loaded func(
 		arrival: arrival{due: due, wait: wait, loaded: loaded},
 	}
 	c.resting = c.resting[1:]
-	var full bool
-	full, u.scenario = c.cast(seat)
-	if err := u.start(full); err != nil {
+	u.scenario = c.roles[seat].scenario
+	if err := u.start(c.roles[seat].full); err != nil {
 		return err
 	}
 	c.seats[seat].Store(u)
@@ -213,8 +218,12 @@ func (c *crowd) await(ctx context.Context, done func(*user) bool) {
 
 // finish gives every user the time to converge, and counts what it then still lacks.
 func (c *crowd) finish(ctx context.Context, schedule part.Schedule) {
-	measure.Sleep(ctx, lingering)
 	deadline := time.Now().Add(patience)
+	for seen := int64(-1); seen != c.delivered.Load() && time.Now().Before(deadline) && ctx.Err() == nil; {
+		seen = c.delivered.Load()
+		measure.Sleep(ctx, lingering)
+	}
+	deadline = time.Now().Add(patience)
 	c.await(ctx, func(u *user) bool { return u.isQuiet() && c.timeline.isCurrent(ctx, u) })
 	for _, u := range c.users() {
 		c.leaving.Go(func() {

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gobwas/ws"
+
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -15,8 +17,9 @@ type dialed struct {
 	addr string
 	full *full
 
-	writing sync.Mutex  // the answer to the request can come, and the hello be written, before the first Write is over
-	sent    *departures // of a socket
+	writing   sync.Mutex  // the answer to the request can come, and the hello be written, before the first Write is over
+	sent      *departures // of a socket
+	lastWrite []byte      // the latest write message
 
 	mu      sync.Mutex
 	readAt  time.Time     // when the last read returned
@@ -39,10 +42,29 @@ func (d *dialed) Write(data []byte) (int, error) {
 		for _, message := range d.sent.take(data[:n]) {
 			if is[*protocol.Close](message) {
 				d.full.recorder.Left(message)
+			} else if is[*protocol.Write](message) {
+				d.lastWrite = message
 			}
 		}
 	}
 	return n, err
+}
+
+func (d *dialed) latestWrite() []byte {
+	d.writing.Lock()
+	defer d.writing.Unlock()
+	return d.lastWrite
+}
+
+// sendAgain slips a message in between the client's own, unless the client is partway through one.
+func (d *dialed) sendAgain(message []byte) bool {
+	d.writing.Lock()
+	defer d.writing.Unlock()
+	if len(d.sent.pending)+len(d.sent.message) > 0 {
+		return false
+	}
+	_, err := d.Conn.Write(ws.MustCompileFrame(ws.MaskFrame(ws.NewTextFrame(message))))
+	return err == nil
 }
 
 func is[M protocol.Message](frame []byte) bool {

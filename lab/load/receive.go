@@ -41,11 +41,22 @@ func (u *user) patched(p *protocol.Patch, from *node, at measure.Time) error {
 		}
 	}
 	if len(changes) > 0 && p.Version > p.FromVersion {
+		if len(p.Queries) == 0 && !p.First {
+			u.crowd.delivered.Add(1)
+		}
 		u.crowd.timeline.deliver(delivery{
 			from: p.FromVersion, to: p.Version, at: at, arrived: u.arrival.due, changes: changes,
 			wait: u.commitWait(p), claims: u.who.Claims, queries: u.queries,
 			onlyCommits: len(p.Queries) == 0 && !p.First && !p.Claims && had != nil && had.id == from.schema.id,
 		})
+	}
+	u.subscriptions.patched(p)
+	if u.losses != nil {
+		u.losses.patched(p, u.replica.schema)
+	}
+	if u.snapshotsDue > 0 {
+		u.snapshotsDue--
+		u.snapshot(false)
 	}
 	u.answered(p, at)
 	u.forgetEnded(p)
@@ -142,7 +153,7 @@ const unknownOutcome protocol.Code = "unknown"
 // settled ends the oldest write. It was saved if there is no code.
 func (u *user) settled(code protocol.Code, at measure.Time) {
 	w := u.writing[0]
-	u.writing = u.writing[1:]
+	u.writing, u.lastSaved = u.writing[1:], code == ""
 	u.waited(measure.Settle, w.due, at)
 	if code == "" && w.kind.Expect != "" {
 		u.crowd.violation(u, check.WriteRulesHold, "a write that the rules must refuse was saved", w.kind.Name)

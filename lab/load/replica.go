@@ -1,8 +1,10 @@
 package load
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -16,6 +18,7 @@ import (
 type schema struct {
 	*row.Schema
 	id       string
+	text     json.RawMessage // as the node sent it
 	tableIDs []uint64
 	columns  []*columns
 	first    atomic.Uint64 // the earliest version at which a client had it, or 0
@@ -36,7 +39,7 @@ func (c *crowd) welcomed(w *protocol.Welcome) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &schema{Schema: parsed, id: w.SchemaID}
+	s := &schema{Schema: parsed, id: w.SchemaID, text: bytes.Clone(w.Schema)}
 	for _, t := range parsed.Tables {
 		s.tableIDs, s.columns = append(s.tableIDs, part.TableID(t.Name)), append(s.columns, columnsOf(t))
 	}
@@ -60,12 +63,16 @@ type replica struct {
 	digest   uint32
 	keys     protocol.Items // of the rows, and of some that have left
 	deadKeys int
+	scratch  row.Row              // for the key of a put
 	older    map[part.RowID]older // the rows that have lost a column since they were put
 
 	moves  []byte // for each key that entered or left after the step since: a varint step, and an item
 	since  uint64
 	stored uint64 // the step of the group's record, or 0
 }
+
+// usualItemBytes is the size of an item with a key of one integer.
+const usualItemBytes = 8
 
 type held struct {
 	term    uint32 // in the digest
@@ -97,7 +104,7 @@ func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err er
 	if p.Reset {
 		*r = replica{
 			schema: from.schema, position: r.position, since: r.position.Step,
-			rows: make(map[part.RowID]held, p.PutCount),
+			rows: make(map[part.RowID]held, p.PutCount), keys: make(protocol.Items, 0, usualItemBytes*p.PutCount),
 		}
 	}
 	var emptied map[part.RowID]change
@@ -192,7 +199,8 @@ func (r *replica) delete(table uint32, key []byte, changes []change) []change {
 }
 
 func (r *replica) put(table uint32, data row.Row) change {
-	key := r.schema.Tables[table].AppendKey(make([]byte, 0, 64), data)
+	key := r.schema.Tables[table].AppendKey(r.scratch[:0], data)
+	r.scratch = key
 	id := part.NewRowID(r.schema.tableIDs[table], key)
 	old, had := r.rows[id]
 	c := change{row: id}

@@ -66,25 +66,34 @@ func NeedsAnyQuery(scenario string) bool { return scenarios[scenario].mayBeRefus
 // Proof returns the event that a run with this scenario must have.
 func Proof(scenario string) string { return scenarios[scenario].proof }
 
-// cast says whether a seat has a full client, and which scenario, if any. Full clients are spread evenly. Each scenario
-// gets at least one thin client and one full one, where there are enough, but healthy ones stay the greater part.
-func (c *crowd) cast(seat int) (full bool, s *scenario) {
+// role is what the occupant of a seat is, through the whole run.
+type role struct {
+	full     bool
+	scenario *scenario // nil for a healthy user
+}
+
+// cast draws the role of each seat. It must be at random: workloads often give every k-th client something special,
+// and so any even spread of the full clients can miss all of those, or meet only those.
+//
+// Each scenario gets at least one thin client and one full one, where there are enough, but healthy ones stay the
+// greater part.
+func (c *crowd) cast() []role {
 	from, to := c.share.Share(c.plan.FullClients)
-	fulls, seats := min(to-from, len(c.seats)), len(c.seats)
-	before := seat * fulls / seats
-	full = (seat+1)*fulls/seats > before
-	rank, peers := seat-before, seats-fulls
-	if full {
-		rank, peers = before, fulls
+	roles, names := make([]role, len(c.seats)), c.plan.Scenarios
+	fulls := min(to-from, len(roles))
+	for place, seat := range c.random(castStream).Perm(len(roles)) {
+		r, rank, peers := role{}, place-fulls, len(roles)-fulls
+		if place < fulls {
+			r.full, rank, peers = true, place, fulls
+		}
+		if rank < min(peers/2, len(names)*int(math.Ceil(c.plan.ScenarioShare*float64(peers)))) {
+			if s := scenarios[names[rank%len(names)]]; !s.thinOnly || !r.full {
+				r.scenario = s
+			}
+		}
+		roles[seat] = r
 	}
-	names := c.plan.Scenarios
-	if rank < min(peers/2, len(names)*int(math.Ceil(c.plan.ScenarioShare*float64(peers)))) {
-		s = scenarios[names[rank%len(names)]]
-	}
-	if s != nil && s.thinOnly && full {
-		s = nil
-	}
-	return full, s
+	return roles
 }
 
 // spell draws a time of about this share of the run.
@@ -152,7 +161,7 @@ func keepAsking(
 		u.mu.Lock()
 		var ids []uint32
 		if s := u.replica.schema; s != nil {
-			ids = u.device.open([]json.RawMessage{next(s.Tables[1:])}, nil)
+			ids = u.open([]json.RawMessage{next(s.Tables[1:])}, nil)
 		}
 		for _, id := range ids {
 			u.opening[id] = opening{due: u.crowd.clock.Now(), answer: answer}

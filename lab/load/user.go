@@ -52,6 +52,13 @@ type user struct {
 	addr    string // of that socket
 	retired bool
 
+	subscriptions subscriptions
+	snapshotsDue  int  // one is taken after each of so many coming patches
+	checkedAtEnd  bool // it was drawn for a spot check when it ends
+
+	lastSaved bool    // its latest settled write
+	losses    *losses // while a drill watches it
+
 	endedLive bool // it had a node when the run came to stop it
 }
 
@@ -87,6 +94,7 @@ func (u *user) start(full bool) (err error) {
 	defer u.mu.Unlock()
 	_ = json.Unmarshal(u.who.Claims, &u.claims) // the workload has checked them
 	u.line.crowd, u.panes, u.opening = u.crowd, map[string]*pane{}, map[uint32]opening{}
+	u.subscriptions, u.checkedAtEnd = subscriptions{}, u.random.Float64() < u.crowd.endChance()
 	if !full {
 		u.device = newThin(u)
 	} else if u.device, err = newFull(u); err != nil {
@@ -124,12 +132,18 @@ func (u *user) openPane(p *pane, due measure.Time) {
 	for i, name := range p.Queries {
 		queries[i] = u.crowd.workload.Queries[name]
 	}
-	p.ids = u.device.open(queries, p.params)
+	p.ids = u.open(queries, p.params)
 	for i, id := range p.ids {
 		u.opening[id] = opening{due: due}
 		u.queries = append(u.queries, protocol.Query{ID: id, Query: queries[i], Params: p.params})
 	}
 	u.crowd.tally.Add(measure.Opens, due, int64(len(p.ids)))
+}
+
+func (u *user) open(queries []json.RawMessage, params workload.Values) []uint32 {
+	ids := u.device.open(queries, params)
+	u.subscriptions.opened(ids, queries, params)
+	return ids
 }
 
 // navigateAfter plans a pane's next draw. It comes whether or not the last was answered.
@@ -205,6 +219,9 @@ func (u *user) endLive() bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.endedLive = u.live && u.device.end()
+	if u.endedLive && u.checkedAtEnd {
+		u.snapshot(true)
+	}
 	return u.endedLive
 }
 
@@ -222,6 +239,9 @@ func (u *user) leave(stayed bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.countUnanswered()
+	if !stayed && u.checkedAtEnd {
+		u.snapshot(false)
+	}
 	if u.live {
 		u.crowd.countLive(u, -1)
 	}

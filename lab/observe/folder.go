@@ -56,11 +56,14 @@ func (o *Observation) Check(ctx context.Context, dir, replay string, states int)
 		config.Doubts = append(config.Doubts,
 			check.Doubt{Commit: d.Commit, Patch: d.Patch, Claims: d.Claims, Queries: d.Queries})
 	}
-	slog.Info("checking the full clients' histories against SQL")
+	slog.Info("checking histories and snapshots against SQL")
 	result, err := check.Run(ctx, config)
 	if err != nil {
 		return nil, fmt.Errorf("the checker could not finish: %w", err)
 	}
 	o.Tally.Settle(result.LetIn)
+	for _, micros := range result.LackedRowsAt {
+		o.Tally.Add(measure.NeverArrived, measure.Time(micros), 1)
+	}
 	return result, nil
 }

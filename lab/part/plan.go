@@ -30,6 +30,8 @@ type Shape struct {
 	WarmupSeconds int     // negative for the default
 	Churn         float64 // the share of the clients that new ones replace each second
 	FullClients   int
+	SpotChecks    int  // about how many snapshots of clients, thin or full, are compared with SQL
+	Drills        bool // force the rare paths that a short run would not take; every run with a fault does
 	Mutators      bool // every other write of a full client is a named mutator
 	Scenarios     []string
 	ScenarioShare float64 // of the clients, for each scenario

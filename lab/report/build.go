@@ -159,6 +159,14 @@ func (b *builder) generators() {
 			b.problem("the scenario %s did not take place: there is no event %q", scenario, load.Proof(scenario))
 		}
 	}
+	for _, events := range load.Drills() {
+		proof, excuse := events[0], events[1]
+		if b.Plan.Drills && b.Tally.Events[excuse] > 0 {
+			b.warn("%s", excuse)
+		} else if b.Plan.Drills && b.Tally.Events[proof] == 0 {
+			b.problem("a drill did not take place: there is no event %q", proof)
+		}
+	}
 }
 
 // standstills counts the seconds that a long wait of the lab's own slot or probe took up. They excuse nothing.

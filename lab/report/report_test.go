@@ -54,14 +54,17 @@ func TestWhatFailsARun(t *testing.T) {
 	broken, idle := steady(1000), steady(1000)
 	broken.Tally.Violation("a wrong digest")
 	idle.Plan.Scenarios = []string{"absence"}
+	undrilled := steady(1000)
+	undrilled.Plan.Drills = true
 	for want, r := range map[string]*Report{
 		"fell short":   judge(steady(950), clean),
 		"1 violations": judge(broken, clean),
 		"2 × promise 12": judge(steady(1000),
 			&check.Result{ViolationCount: 2, ByPromise: map[check.Promise]int{12: 2}}),
-		"did not take place": judge(idle, clean),
-		"not checked":        judge(steady(1000), nil),
-		"checked in full":    judge(steady(1000), &check.Result{}),
+		"did not take place":         judge(idle, clean),
+		"a drill did not take place": judge(undrilled, clean),
+		"not checked":                judge(steady(1000), nil),
+		"checked in full":            judge(steady(1000), &check.Result{}),
 	} {
 		if r.Passed || !strings.Contains(r.Err().Error(), want) {
 			t.Errorf("want %q, got %v", want, r.Err())

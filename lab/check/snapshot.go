@@ -1,0 +1,218 @@
+package check
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/levada-sync/levada/lab/history"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// spotChecks returns a hearing for each snapshot. After a gap in Postgres's history there are none: a snapshot does not
+// say which of the two histories its version belongs to, and the run has failed anyway.
+func (k *checker) spotChecks(ctx context.Context) (all []hearing, err error) {
+	paths, err := filepath.Glob(filepath.Join(k.config.Histories, "*"+history.SnapshotExtension))
+	if err != nil || k.manifest.Gap != "" {
+		return nil, err
+	}
+	for _, path := range paths {
+		snapshots, err := history.ReadSnapshots(path)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range snapshots {
+			version := s.Version
+			if s.Final {
+				version = k.manifest.End
+			}
+			all = append(all, hearing{version, func(j *judge) ([]Violation, error) { return j.spotCheck(ctx, s) }})
+		}
+	}
+	return all, nil
+}
+
+// spotCheck is the comparison of one snapshot with SQL. The snapshot must have exactly the rows that its queries need,
+// each with the hash of Postgres's row. It follows that each query gives Postgres's answer on the replica alone.
+type spotCheck struct {
+	trial
+	snapshot *history.Snapshot
+	needed   map[string]*asked // by tag; a row is taken out when it is found in the snapshot
+}
+
+// keyedHash is a row of a snapshot.
+type keyedHash struct {
+	key  []cell
+	hash uint32
+}
+
+func (j *judge) spotCheck(ctx context.Context, s *history.Snapshot) ([]Violation, error) {
+	// A trial takes from its state only what names a violation.
+	named := &state{
+		client: &client{name: s.Client}, position: protocol.Position{Version: s.Version},
+		final: s.Final, checkAt: j.manifest.End,
+	}
+	c := &spotCheck{trial: trial{judge: j, state: named}, snapshot: s, needed: map[string]*asked{}}
+	err := c.run(ctx)
+	if errors.As(err, new(nonsense)) || strings.HasPrefix(sqlState(err), dataException) {
+		c.violate(OneVersion, "", "it cannot be compared with Postgres: %v", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("checking a snapshot of %s at version %d: %w", s.Client, s.Version, err)
+	}
+	j.findings.count(func(r *Result) {
+		r.SpotChecks++
+		r.SpotCheckedRows += len(s.Hashes)
+		if s.Final {
+			r.FinalSpotChecks++
+		}
+		if err == nil && len(c.needed) > 0 {
+			r.LackedRowsAt = append(r.LackedRowsAt, s.Micros)
+		}
+	})
+	return c.violations, nil
+}
+
+func (c *spotCheck) run(ctx context.Context) error {
+	if _, real := slices.BinarySearch(c.commits, c.snapshot.Version); !real && c.snapshot.Version > c.manifest.Start {
+		c.violate(OneVersion, "", "no commit ends at its version")
+	}
+	tables, err := parseSchema(c.snapshot.Schema, c.era.catalog)
+	if err != nil {
+		return nonsense{fmt.Errorf("its schema is not Postgres's at that version: %w", err)}
+	}
+	if err := json.Unmarshal(c.snapshot.Claims, &c.claims); err != nil {
+		return err
+	}
+	if err := c.findNeeded(ctx); err != nil {
+		return err
+	}
+	held, err := c.heldByTable(tables)
+	if err != nil {
+		return nonsense{err}
+	}
+	for _, id := range slices.Sorted(maps.Keys(held)) {
+		if err := c.compareTable(ctx, tables[id], held[id]); err != nil {
+			return err
+		}
+	}
+	for _, tag := range slices.Sorted(maps.Keys(c.needed)) {
+		c.violate(OneVersion, tag, "it is missing, and needed by %s", c.needed[tag].text)
+	}
+	return nil
+}
+
+func (c *spotCheck) findNeeded(ctx context.Context) error {
+	done := map[string]bool{}
+	for _, q := range c.snapshot.Queries {
+		a := c.queries.ask(q.Query, q.Params)
+		if a.err != nil {
+			return nonsense{fmt.Errorf("a complete query is not well formed: %w", a.err)}
+		}
+		if done[a.text] {
+			continue
+		}
+		answer, err := c.ask(ctx, a, false)
+		if err != nil {
+			return err
+		}
+		answer.needs(c.needed, a)
+		done[a.text] = true
+	}
+	return nil
+}
+
+func (c *spotCheck) heldByTable(tables schema) (map[uint32][]keyedHash, error) {
+	held, hashes := map[uint32][]keyedHash{}, c.snapshot.Hashes
+	for id, data := range c.snapshot.Keys.All() {
+		key, err := splitCells(data)
+		if err != nil || tables[id] == nil || len(key) != len(tables[id].key) || len(hashes) == 0 {
+			return nil, fmt.Errorf("it has a malformed key of table %d", id)
+		}
+		held[id], hashes = append(held[id], keyedHash{key, hashes[0]}), hashes[1:]
+	}
+	return held, nil
+}
+
+// compareTable reads Postgres's row for each held key, as text, and encodes it as the protocol would.
+func (c *spotCheck) compareTable(ctx context.Context, t *synced, held []keyedHash) error {
+	x := c.translation(&asked{}, c.claims, false)
+	sql, err := x.rowsByKey(t, held)
+	if err != nil {
+		return nonsense{err}
+	}
+	rows, _ := c.conn.Query(ctx, sql, append([]any{pgx.QueryResultFormats{pgx.TextFormatCode}}, x.args...)...)
+	defer rows.Close()
+	for i := 0; rows.Next(); i++ {
+		values := rows.RawValues()
+		tag, readable, texts := string(values[0]), string(values[1]), values[2:]
+		switch {
+		case readable == "":
+			c.violate(OneVersion, tag, "Postgres has no such row at this version")
+		case readable == "f":
+			c.violate(OnlyReadable, tag, "the read rule denies it to this user")
+		case c.needed[tag] == nil:
+			c.violate(OnlyNeeded, tag, "no complete query needs it")
+		case len(t.nameless) > 0: // its hash covers a cell that Postgres no longer has
+		default:
+			if hash, err := t.hashOf(texts); err != nil {
+				return fmt.Errorf("%s: %w", tag, err)
+			} else if hash != held[i].hash {
+				c.violate(OneVersion, tag, "its values are not those that Postgres has")
+			}
+		}
+		delete(c.needed, tag)
+	}
+	return rows.Err()
+}
+
+// rowsByKey selects, for each key in order, the row's tag, whether the user may read it, and its columns. All but the
+// tag are NULL if there is no such row.
+func (x *translation) rowsByKey(t *synced, held []keyedHash) (string, error) {
+	real := x.source(t.Name, false)
+	readable := x.readable(real)
+	var columns, arrays, fields, key, sameKey []string
+	for _, c := range t.columns {
+		columns = append(columns, real.alias+"."+c.sql())
+	}
+	for i, position := range t.key {
+		c, texts := t.columns[position], make(pgtype.FlatArray[string], len(held))
+		for n, row := range held {
+			var err error
+			if texts[n], err = c.Type.text(row.key[i]); err != nil {
+				return "", fmt.Errorf("a key of %s: %w", t.Name, err)
+			}
+		}
+		x.args = append(x.args, texts)
+		arrays, fields = append(arrays, fmt.Sprintf("$%d::text[]", len(x.args))), append(fields, fmt.Sprintf("k%d", i))
+		key = append(key, fmt.Sprintf("held.k%d::%s", i, c.Type.SQL))
+		sameKey = append(sameKey, fmt.Sprintf("%s::%s = %s", columns[position], c.Type.SQL, key[i]))
+	}
+	return fmt.Sprintf("SELECT %s, p.* FROM unnest(%s) WITH ORDINALITY held (%s, n) "+
+		"LEFT JOIN LATERAL (SELECT %s IS TRUE, %s FROM %s WHERE %s OFFSET 0) p ON true ORDER BY held.n",
+		tagOf(t.table, key), strings.Join(arrays, ", "), strings.Join(fields, ", "),
+		readable, strings.Join(columns, ", "), x.from(real), strings.Join(sameKey, " AND ")), x.err
+}
+
+// hashOf takes a row's columns as Postgres prints them, with nil for NULL.
+func (t *synced) hashOf(texts [][]byte) (uint32, error) {
+	var data []byte
+	for i, text := range texts {
+		var value cell
+		if text != nil {
+			var err error
+			if value, err = t.columns[i].Type.parse(string(text)); err != nil {
+				return 0, err
+			}
+		}
+		data = appendCell(data, value)
+	}
+	return protocol.Hash(t.id, data), nil
+}
