@@ -121,6 +121,7 @@ type reportFlags struct {
 	json, html string
 	states     int
 	strict     bool
+	origin     report.Origin
 }
 
 func (f *reportFlags) add(flags *pflag.FlagSet) {
@@ -132,6 +133,7 @@ func (f *reportFlags) add(flags *pflag.FlagSet) {
 
 // publish returns an error if the run has not passed, or if it is strict and has missed anything.
 func (f *reportFlags) publish(r *report.Report) error {
+	r.Origin = f.origin
 	html := f.html
 	if name, ok := strings.CutSuffix(f.json, ".json"); ok && html == "" {
 		html = name + ".html"

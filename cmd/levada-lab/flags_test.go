@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/lab/report"
@@ -16,5 +17,16 @@ func TestStrictFailsARunThatMissedABound(t *testing.T) {
 	}
 	if err := (&reportFlags{strict: true}).publish(&report.Report{Passed: true}); err != nil {
 		t.Errorf("with --strict and nothing missed: %v", err)
+	}
+}
+
+func TestAReportHasTheCommandWithoutLocalPathsOrSecrets(t *testing.T) {
+	command := observeCommand()
+	err := command.ParseFlags(strings.Fields(`--workload /home/ann/longview --scale 0.1 --strict --json /tmp/a.json
+		--secret hush --upstream postgres://ann:hush@db/app --rate delete=3000 --scenario absence,hostile`))
+	const want = "observe --workload=longview --scale=0.1 --strict --upstream=postgres://ann:xxxxx@db/app " +
+		"--rate=delete=3000 --scenario=absence --scenario=hostile"
+	if got := commandLine(command); err != nil || got != want {
+		t.Errorf("got %q, %v", got, err)
 	}
 }

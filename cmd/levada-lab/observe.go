@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -29,7 +30,11 @@ func observeCommand() *cobra.Command {
 		Use:   "observe",
 		Short: "Conduct a run against a running cluster, with its parts on any machines",
 		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return f.observe(command.Context()) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			lab, _ := os.Executable() // it stands in for the nodes' program, which may be on other machines
+			f.output.origin = originOf(command, lab)
+			return f.observe(command.Context())
+		},
 	}
 	flags := command.Flags()
 	f.add(flags)
@@ -106,6 +111,9 @@ func checkCommand() *cobra.Command {
 			seen, err := observe.Read(dir)
 			if err != nil {
 				return err
+			}
+			if earlier, err := report.Read(output.json); err == nil {
+				output.origin = earlier.Origin // that of observe, which made the run
 			}
 			return output.check(command.Context(), seen, dir, replay)
 		},

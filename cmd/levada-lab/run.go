@@ -49,6 +49,7 @@ func runCommand() *cobra.Command {
 				options.Config = []byte(config)
 			}
 			options.Name, options.CheckedStates = shape.name(), output.states
+			output.origin = originOf(command, options.Levada)
 			report, err := run.Run(command.Context(), options)
 			if err != nil {
 				return err

@@ -27,7 +27,7 @@ var probeAges = []time.Duration{
 }
 
 // maxDoubtedRows bounds the cost of one doubt. That of a larger commit stands.
-const maxDoubtedRows = 1000
+const maxDoubtedRows = 20_000
 
 // inquiry is the work on one Doubt. It takes every row of the commit for the one in doubt, which errs towards blame.
 type inquiry struct {

@@ -32,6 +32,8 @@ type migration struct {
 // migrate takes the most written table that is small enough through every kind of migration, on columns that no query
 // names; but every row carries them, and for a while a rule reads one. It then changes columns of the workload's own.
 func migrate(ctx context.Context, s *Stage) error {
+	s = new(*s)
+	s.migrating = true
 	if err := s.At(ctx, 0.05); err != nil { // so that there are writes to choose by
 		return err
 	}

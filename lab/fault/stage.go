@@ -39,6 +39,7 @@ type Stage struct {
 	length time.Duration
 	random *rand.Rand // belongs to the goroutine that injects
 
+	migrating  bool         // its injuries are migrations
 	cued       bool         // each injury waits for a migration to begin
 	last       bool         // the load is needed only until the end of this span
 	lastChance measure.Time // if set, a fault that has had to wait until then is left out
@@ -155,7 +156,9 @@ func (s *Stage) Injure(ctx context.Context, at float64, name string, proof proof
 		s.awaitCue(ctx)
 	}
 	slog.Info("fault", "name", name)
-	done := &injury{part.Fault{Name: name, From: s.clock.Now(), CopiesAfresh: slices.Contains(epochEnders, name)}, proof}
+	done := &injury{part.Fault{
+		Name: name, From: s.clock.Now(), Migration: s.migrating, CopiesAfresh: slices.Contains(epochEnders, name),
+	}, proof}
 	if err := do(); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}

@@ -48,6 +48,7 @@ func (u *user) patched(p *protocol.Patch, from *node, at measure.Time) error {
 			from: p.FromVersion, to: p.Version, at: at, arrived: u.arrival.due, changes: changes,
 			wait: u.commitWait(p), claims: u.who.Claims, queries: u.queries,
 			onlyCommits: len(p.Queries) == 0 && !p.First && !p.Claims && had != nil && had.id == from.schema.id,
+			reloaded:    had != nil && had.id != from.schema.id && p.PutCount > len(changes),
 		})
 	}
 	u.subscriptions.patched(p)

@@ -35,6 +35,7 @@ type timeline struct {
 
 	waiting []delivery
 	commits []commit
+	large   []int32 // in commits
 	touches []touch
 	layouts []part.Layout
 	tables  map[string][]part.Table // in order
@@ -51,6 +52,9 @@ type commit struct {
 	hot     bool
 	clients int32
 	lastMS  float32 // of the deliveries that are not in doubt
+
+	large       bool    // it is hot, changes many rows, or migrates a table
+	bystanderMS float32 // like lastMS, of the patches that no large commit had a part in
 }
 
 type touch struct {
@@ -70,6 +74,7 @@ type delivery struct {
 	wait        measure.Wait
 	changes     []change
 	onlyCommits bool // nothing but commits can have caused it
+	reloaded    bool // a migration had it send a table again
 	claims      json.RawMessage
 	queries     []protocol.Query // that the client had open or in their grace period
 }
@@ -115,7 +120,11 @@ func (t *timeline) call(ctx context.Context, f func()) {
 func (t *timeline) add(batch []part.Commit) {
 	for _, c := range batch {
 		index := int32(len(t.commits))
-		t.commits = append(t.commits, commit{version: c.Version, time: c.Time, hot: c.Hot})
+		large := c.Hot || len(c.Touches) >= largeCommitRows || len(c.Tables) > 0 && index > 0
+		t.commits = append(t.commits, commit{version: c.Version, time: c.Time, hot: c.Hot, large: large})
+		if large {
+			t.large = append(t.large, index)
+		}
 		t.layouts = append(t.layouts, c.Layouts...)
 		for _, table := range c.Tables {
 			t.tables[table.Name] = append(t.tables[table.Name], table)
@@ -173,8 +182,12 @@ func (t *timeline) join(all bool) {
 // makes a long wait, the checker asks SQL whether the row was in sight.
 func (t *timeline) sample(d delivery) {
 	t.owed, t.doubted, t.certain = t.owed[:0], t.doubted[:0], t.certain[:0]
+	unexplained := 0
 	for _, c := range d.changes {
-		t.collect(c, d.from, d.to)
+		explained := len(t.owed) + len(t.doubted)
+		if t.collect(c, d.from, d.to); len(t.owed)+len(t.doubted) == explained {
+			unexplained++
+		}
 	}
 	last := sort.Search(len(t.commits), func(i int) bool { return t.commits[i].version > d.to }) - 1
 	if len(t.owed) == 0 && len(t.doubted) > 0 {
@@ -190,6 +203,7 @@ func (t *timeline) sample(d delivery) {
 	t.explainLate(d, first)
 	all := append(t.owed, t.doubted...)
 	slices.Sort(all)
+	bystander := t.isBystander(d, all, unexplained)
 	for _, index := range slices.Compact(all) {
 		c, wait := &t.commits[index], d.wait
 		switch {
@@ -203,16 +217,20 @@ func (t *timeline) sample(d delivery) {
 				wait = measure.HotCommit
 			}
 		}
-		if wait == measure.Commit && c.time.Add(doubtfulAge) < t.commits[last].time &&
+		if (wait == measure.Commit || wait == measure.HotCommit) && c.time.Add(doubtfulAge) < t.commits[last].time &&
 			!slices.Contains(t.certain, index) {
 			t.doubt(measure.Doubt{
 				Commit: c.version, Patch: d.to, From: c.time, Until: d.at, Claims: d.claims, Queries: d.queries,
+				Hot: c.hot,
 			})
 			continue
 		}
 		t.tally.Waited(wait, c.time, d.at)
 		if wait != measure.StrictCommit && wait != measure.OddCommit {
 			c.delivered(d.at)
+		}
+		if wait == measure.Commit && bystander {
+			c.bystanderMS = max(c.bystanderMS, float32(d.at.MS(c.time)))
 		}
 	}
 }
@@ -293,6 +311,7 @@ func (t *timeline) close(ctx context.Context, schedule part.Schedule) {
 				summary.Hot[c.version] = measure.Reach{Time: c.time, Clients: int(c.clients), LastMS: float64(c.lastMS)}
 			}
 		}
+		t.sumUpBystanders(summary, schedule)
 		slices.SortFunc(delivered, func(a, b commit) int { return cmp.Compare(a.clients, b.clients) })
 		for _, c := range delivered {
 			if c.clients > delivered[int(smallestShare*float64(len(delivered)))].clients {

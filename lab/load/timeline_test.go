@@ -1,6 +1,7 @@
 package load
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -122,8 +123,54 @@ func TestTheSmallestAudiencesWaitOnlyFromWhenARowWasLetIn(t *testing.T) {
 		line.call(t.Context(), func() { line.add(commitsOf("", "+x=1", "", "acl=1")) })
 		line.close(t.Context(), part.Schedule{To: 9})
 		line.tally.Settle([]int64{letIn})
-		if h := line.tally.Sum(func(measure.Second) bool { return true }, measure.Smallest); h.Count != 1 || h.Max != want {
+		if h := line.tally.Sum(always, measure.Smallest); h.Count != 1 || h.Max != want {
 			t.Errorf("let in at %d: %d samples of up to %v ms", letIn, h.Count, h.Max)
 		}
+	}
+}
+
+func always(measure.Second) bool { return true }
+
+// A hot commit creates a row in second 2. The client may read it only from second 8 on, and gets it half a second later.
+func TestAHotRowThatIsRegainedWaitsOnlyFromWhenItWasLetIn(t *testing.T) {
+	for letIn, want := range map[int64]float64{0: 6500, 8e6: 500} {
+		s, r, line := newSource(t), new(replica), newTimeline(measure.NewTally())
+		go line.run(t.Context(), nil)
+		_, _ = r.apply(s.patch(1, nil), s.node)
+		changes, _ := r.apply(s.patch(8, map[string]string{"x": "1"}), s.node)
+		line.deliver(delivery{from: 1, to: 8, at: 8.5e6, wait: measure.Commit, changes: changes})
+		commits := commitsOf("", "+x=1", "", "", "", "", "", "acl=1")
+		commits[1].Hot = true
+		line.call(t.Context(), func() { line.add(commits) })
+		line.close(t.Context(), part.Schedule{To: 9})
+		line.tally.Settle([]int64{letIn})
+		if reach := line.tally.Hot[2]; reach.LastMS != want || reach.Clients != 1 ||
+			line.tally.Sum(always, measure.HotCommit).Max != want {
+			t.Errorf("let in at %d: %+v", letIn, reach)
+		}
+	}
+}
+
+// The large change is in second 2, and another commit comes in second 3.
+func TestOnlyClientsThatALargeChangeDoesNotTouchAreBystanders(t *testing.T) {
+	type rows = map[string]string
+	regained := rows{"a": "1"}
+	for i := range accessChangeRows {
+		regained[fmt.Sprint("old", i)] = "0"
+	}
+	line := newTimeline(measure.NewTally())
+	go line.run(t.Context(), nil)
+	for at, patch := range map[measure.Time]rows{3.3e6: {"a": "1"}, 5e6: {"a": "1", "hot": "1"}, 6e6: regained} {
+		s, r := newSource(t), new(replica)
+		_, _ = r.apply(s.patch(1, rows{"a": "0", "hot": "0"}), s.node)
+		changes, _ := r.apply(s.patch(3, patch), s.node)
+		line.deliver(delivery{from: 1, to: 3, at: at, wait: measure.Commit, changes: changes})
+	}
+	commits := commitsOf("", "hot=1 acl=1", "a=1")
+	commits[1].Hot = true
+	line.call(t.Context(), func() { line.add(commits) })
+	line.close(t.Context(), part.Schedule{To: 9})
+	if h := line.tally.Sum(always, measure.Bystander); h.Count != 1 || h.Max != 300 {
+		t.Errorf("%d samples of up to %v ms, want one of 300 ms", h.Count, h.Max)
 	}
 }

@@ -8,14 +8,16 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// maxDoubts is how many of the longest are kept for the checker. The rest count in full.
+// maxDoubts is how many of the longest are kept for the checker, and as many again of those that are Hot. The rest count
+// in full.
 const maxDoubts = 200
 
-// Doubt is a sample of Commit that may be too long: the commit changed only rows that were new to the client, and a
+// Doubt is a sample of Commit or HotCommit that may be too long: the commit changed only rows that were new to the client, and a
 // later one may have let them in.
 type Doubt struct {
 	Commit, Patch uint64 // their versions
 	From, Until   Time
+	Hot           bool // the commit was made by a script with every_s
 	Claims        json.RawMessage
 	Queries       []protocol.Query
 
@@ -46,8 +48,16 @@ func (t *Tally) DoubtSmallest(commit uint64, others Time) (doubted bool) {
 func (t *Tally) doubt(d Doubt) (counted Doubt, ok bool) {
 	longer := func(a, b Doubt) int { return cmp.Compare(b.Until-b.From, a.Until-a.From) }
 	i, _ := slices.BinarySearchFunc(t.Doubts, d, longer)
-	if t.Doubts = slices.Insert(t.Doubts, i, d); len(t.Doubts) > maxDoubts {
-		counted, ok, t.Doubts = t.Doubts[maxDoubts], true, t.Doubts[:maxDoubts]
+	t.Doubts = slices.Insert(t.Doubts, i, d)
+	alike, shortest := 0, 0
+	for i := range t.Doubts {
+		if t.Doubts[i].Hot == d.Hot {
+			alike, shortest = alike+1, i
+		}
+	}
+	if alike > maxDoubts {
+		counted, ok = t.Doubts[shortest], true
+		t.Doubts = slices.Delete(t.Doubts, shortest, shortest+1)
 		t.count(counted, 0)
 	}
 	return counted, ok
@@ -68,10 +78,14 @@ func (t *Tally) count(d Doubt, letIn Time) {
 	if d.Smallest {
 		t.histogram(Smallest, d.From.Second()).Add(max(d.Until.MS(max(d.From, letIn)), d.Others.MS(d.From)), 1)
 	}
-	if letIn > d.From {
+	from, wait := max(d.From, letIn), Commit
+	if from > d.From {
 		t.histogram(StrictCommit, d.From.Second()).Add(d.Until.MS(d.From), 1)
 		t.Events["a row that entered was out of sight when it last changed, by SQL"]++
-		d.From = letIn
 	}
-	t.histogram(Commit, d.From.Second()).Add(d.Until.MS(d.From), 1)
+	if d.Hot {
+		reach := t.Hot[d.Commit]
+		wait, t.Hot[d.Commit] = HotCommit, Reach{d.From, reach.Clients, max(reach.LastMS, d.Until.MS(from))}
+	}
+	t.histogram(wait, from.Second()).Add(d.Until.MS(from), 1)
 }

@@ -17,6 +17,7 @@ const (
 
 	StrictCommit Wait = "strict commit" // a further delivery, if every row that entered was owed since it last changed
 	Smallest     Wait = "smallest"      // the last delivery of a commit with one of the smallest audiences
+	Bystander    Wait = "bystander"     // for each large change, the longest wait of a client that it did not touch
 
 	Open        Wait = "open"
 	Settle      Wait = "settle"

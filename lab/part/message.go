@@ -90,6 +90,7 @@ type Fault struct {
 	From, To measure.Time
 	Current  measure.Time // when the nodes were current again, if that is known
 
+	Migration    bool // it is a migration, and harms no process
 	CopiesAfresh bool // a node must copy the database anew, so versions no longer tell what a client holds
 }
 

@@ -23,6 +23,7 @@ type goals struct {
 	commit, commitWithoutHot, open, settle, firstLoad goal
 
 	hotRowMax      goal
+	bystanderMax   goal
 	clientsPerCore goal // a least, not a most
 	kbPerClient    goal
 }
@@ -33,7 +34,8 @@ const DefaultBounds = "any-app"
 var boundSets = map[string]goals{
 	DefaultBounds: {
 		commit: goal{250, 100}, open: goal{500, 100}, settle: goal{1000, 250}, firstLoad: goal{1000, 500},
-		hotRowMax: goal{1000, 250}, clientsPerCore: goal{7000, 15_000}, kbPerClient: goal{200, 100},
+		hotRowMax: goal{1000, 250}, bystanderMax: goal{100, 20},
+		clientsPerCore: goal{7000, 15_000}, kbPerClient: goal{200, 100},
 	},
 	// Tallyboard at scale 1, or one node's share of it.
 	"target": {
@@ -59,6 +61,9 @@ func (b *builder) bounds() {
 	atMost("write sent to settled, p99 ms", r.SettleMS.P99, set.settle)
 	atMost("first load, p99 ms", r.FirstLoadMS.P99, set.firstLoad)
 	atMost("hot row to its last client, ms", r.HotRowMS.Max, set.hotRowMax)
+	if set.bystanderMax != (goal{}) && r.BystanderMS.Samples > 0 {
+		atMost("longest wait of a client that a large change does not touch, ms", r.BystanderMS.Max, set.bystanderMax)
+	}
 	if r.UpstreamReads != nil {
 		atMost("reads of the app's tables", float64(*r.UpstreamReads), goal{})
 	}

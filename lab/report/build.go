@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/levada-sync/levada/lab/load"
 	"github.com/levada-sync/levada/lab/measure"
@@ -60,6 +61,11 @@ func New(observed *observe.Observation) *Report {
 func (b *builder) measured(s measure.Second) bool { return s >= b.Schedule.From && s < b.Schedule.To }
 
 func (b *builder) calm(s measure.Second) bool { return b.measured(s) && !b.failing(s) }
+
+// calmOrMigrating also has the failure windows of migrations, which should hold up only the clients that they touch.
+func (b *builder) calmOrMigrating(s measure.Second) bool {
+	return b.measured(s) && !slices.ContainsFunc(b.windows, func(w window) bool { return w.has(s) && !w.Migration })
+}
 
 func always(measure.Second) bool { return true }
 
@@ -120,6 +126,7 @@ func (b *builder) waits() {
 		b.warn("no client was replaced, so first_load_ms is of those that loaded before the writes began")
 	}
 	r.HotRowMS = b.hotRow(b.calm)
+	r.BystanderMS = summarize(b.Tally.Sum(b.calmOrMigrating, measure.Bystander))
 	for _, reach := range b.Tally.Hot {
 		r.HotRowClients = max(r.HotRowClients, reach.Clients)
 	}

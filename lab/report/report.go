@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -23,6 +24,8 @@ type Report struct {
 	Missed   []string `json:"missed"`   // the misses that no fault explains, and the bounds that do not hold
 	Problems []string `json:"problems"` // why the run is not valid
 	Warnings []string `json:"warnings"`
+
+	Origin Origin `json:"origin"`
 
 	Workload string  `json:"workload"`
 	Scale    float64 `json:"scale"`
@@ -50,7 +53,8 @@ type Report struct {
 	FirstLoadMS         Waits `json:"first_load_ms"`
 	RampLoadMS          Waits `json:"ramp_load_ms"`
 	UnhealthyCommitMS   Waits `json:"unhealthy_commit_ms"`
-	HotRowMS            Waits `json:"hot_row_ms"` // one sample for each commit: its last client
+	HotRowMS            Waits `json:"hot_row_ms"`   // one sample for each commit: its last client
+	BystanderMS         Waits `json:"bystander_ms"` // one sample for each large change: its slowest untouched client
 	HotRowClients       int   `json:"hot_row_clients"`
 
 	Misses       int64                   `json:"misses"` // those in failure windows too
@@ -80,6 +84,16 @@ type Report struct {
 	NodeRates    map[string]float64   `json:"node_rates"`    // how fast each counter rose in them, over all nodes
 	Timeline     []Moment             `json:"timeline"`
 	Took         []Phase              `json:"took,omitempty"`
+}
+
+// Origin is what someone needs to repeat a run.
+type Origin struct {
+	Command  string `json:"command"`
+	Commit   string `json:"commit"`   // of the program that was measured; empty if unknown
+	Subject  string `json:"subject"`  // of that commit
+	Modified bool   `json:"modified"` // the checkout had changes beyond that commit
+	Date     string `json:"date"`
+	Cores    int    `json:"cores"` // that the lab could use
 }
 
 // Phase is where some of the time of a whole run went.
@@ -198,7 +212,8 @@ func (r *Report) Save(jsonFile, htmlFile string) error {
 	var errs []error
 	if jsonFile != "" {
 		text, err := json.MarshalIndent(r, "", " ")
-		errs = append(errs, err, os.WriteFile(jsonFile, append(text, '\n'), 0o644))
+		errs = append(errs, err, os.MkdirAll(filepath.Dir(jsonFile), 0o755),
+			os.WriteFile(jsonFile, append(text, '\n'), 0o644))
 	}
 	if htmlFile != "" {
 		page, err := r.page()

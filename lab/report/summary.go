@@ -17,6 +17,7 @@ func (r *Report) waitsTable() (rows []namedWaits) {
 		{"  counted strictly", r.CommitStrictMS}, {"  smallest audiences", r.SmallestAudiencesMS},
 		{"  unhealthy clients", r.UnhealthyCommitMS},
 		{fmt.Sprintf("hot row, last of %d", r.HotRowClients), r.HotRowMS},
+		{"beside a large change", r.BystanderMS},
 		{"open", r.OpenMS}, {"settle", r.SettleMS}, {"first load", r.FirstLoadMS},
 	}
 	if f := r.Failure; f != nil {
