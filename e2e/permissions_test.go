@@ -119,7 +119,7 @@ func exampleApp(t *testing.T, name string, rules any, seed string) app {
 
 func TestTallyboardsMembersCannotForgeAnIssue(t *testing.T) {
 	t.Parallel()
-	w := start(t, exampleApp(t, "tallyboard", tallyboard.DemoRules(), `INSERT INTO member VALUES (2, 1), (2, 2);
+	w := start(t, exampleApp(t, "tallyboard", tallyboard.Declared().Rules, `INSERT INTO member VALUES (2, 1), (2, 2);
 		INSERT INTO issue (id, project_id, creator_id, title) VALUES (1, 2, 2, 't')`), devcluster.Options{})
 	u := w.connect(1, client.Options{})
 	issue := func(creator, assignee any) client.Op {

@@ -12,6 +12,7 @@ import (
 
 func applyCommand() *cobra.Command {
 	var url, configFile string
+	var modules []string
 	cmd := &cobra.Command{
 		Use:   "apply --upstream URL",
 		Short: "Put the configuration's tables, rules and queries in force, on every node and without a restart",
@@ -19,6 +20,11 @@ func applyCommand() *cobra.Command {
 			"them up at that commit. The rest of the file is read by each node when it starts.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if len(modules) > 0 {
+				if err := declareInto(cmd.Context(), configFile, modules, false); err != nil {
+					return err
+				}
+			}
 			c, err := config.LoadWithoutSecrets(configFile)
 			if err != nil {
 				return err
@@ -41,6 +47,8 @@ func applyCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&url, "upstream", "", "the `URL` of the app's Postgres")
 	cmd.Flags().StringVar(&configFile, "config", "levada.json", "the configuration `file`")
+	cmd.Flags().StringSliceVar(&modules, "from", nil,
+		"TypeScript `modules` whose queries and rules are first written into the file, as by levada declare")
 	require(cmd, "upstream")
 	return cmd
 }

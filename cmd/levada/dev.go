@@ -158,7 +158,11 @@ func (d *dev) config(w *workload.Workload) ([]byte, error) {
 	if err := json.Unmarshal(w.Config(devSecret), &settings); err != nil {
 		return nil, err
 	}
-	settings["rules"] = tallyboard.DemoRules()
+	app := tallyboard.Declared()
+	for name, query := range w.Queries { // for levada watch and levada explain
+		app.Queries["workload_"+name] = query
+	}
+	settings["rules"], settings["queries"] = app.Rules, app.Queries
 	if d.mutators != "" {
 		settings["mutators"] = map[string]string{"url": d.mutators, "secret": devSecret}
 	}

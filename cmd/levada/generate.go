@@ -63,7 +63,7 @@ func deliver(text []byte, path string, check bool) error {
 		return nil
 	}
 	if check {
-		return fmt.Errorf("%s does not match the database: run this again without --check", path)
+		return fmt.Errorf("%s does not match its source: run this again without --check", path)
 	}
 	return os.WriteFile(path, text, 0o644)
 }

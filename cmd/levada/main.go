@@ -45,7 +45,7 @@ func main() {
 	root.PersistentFlags().StringVar(&format, "output", "text", "of messages: text or json")
 	root.AddCommand(serveCommand(), tailerCommand(), logCommand(), applyCommand(), uninstallCommand())
 	root.AddCommand(statusCommand(), doctorCommand(), explainCommand())
-	root.AddCommand(devCommand(), generateCommand(), watchCommand(), tokenCommand())
+	root.AddCommand(devCommand(), generateCommand(), declareCommand(), watchCommand(), tokenCommand())
 	if err := root.ExecuteContext(untilSignal()); err != nil {
 		if err != errReported {
 			fmt.Fprintln(os.Stderr, "levada:", err)

@@ -30,26 +30,18 @@ func (d demo) ReadFile(name string) ([]byte, error) {
 	return slices.Concat(text, more), err
 }
 
-// DemoRules returns the demo app's rules, by table: the workload's for reading, and those of demo/writes.json for
-// writing. The workload's single write rule would let a member change who created an issue.
-func DemoRules() map[string]map[string]json.RawMessage {
-	var manifest struct {
-		Rules map[string]struct{ Read json.RawMessage }
+// Declarations are the demo app's rules and queries, as levada declare wrote them from its TypeScript.
+type Declarations struct {
+	Rules   map[string]map[string]json.RawMessage
+	Queries map[string]json.RawMessage
+}
+
+// Declared returns them. The read rules are the workload's. The write rules are stricter: the workload's single write
+// rule would let a member change who created an issue.
+func Declared() (d Declarations) {
+	text, _ := files.ReadFile("demo/declared.json")
+	if err := json.Unmarshal(text, &d); err != nil {
+		panic("demo/declared.json: " + err.Error()) // the file is part of the program
 	}
-	var rules map[string]map[string]json.RawMessage
-	decode := func(name string, into any) {
-		text, _ := files.ReadFile(name)
-		if err := json.Unmarshal(text, into); err != nil {
-			panic(name + ": " + err.Error()) // the file is part of the program
-		}
-	}
-	decode("workload/workload.json", &manifest)
-	decode("demo/writes.json", &rules)
-	for table, rule := range manifest.Rules {
-		if rules[table] == nil {
-			rules[table] = map[string]json.RawMessage{}
-		}
-		rules[table]["read"] = rule.Read
-	}
-	return rules
+	return d
 }

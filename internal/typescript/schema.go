@@ -1,6 +1,8 @@
-// Package typescript writes the schema that @levada/client takes its types from.
+// Package typescript writes the schema that @levada/client takes its types from, and reads the queries and rules that
+// an app declares in TypeScript.
 //
-// The text depends on the catalog alone, so it can be committed and compared. Any goroutine may call Schema.
+// The schema's text depends on the catalog alone, so it can be committed and compared. Any goroutine may call
+// anything here.
 package typescript
 
 import (

@@ -44,8 +44,9 @@ export interface Result<Data> {
   /**
    * `partial`: the answer on whatever rows the replica holds. `complete`: Postgres's answer at the replica's version.
    * `refused`: the node will not run the query, and there are no rows. That is final unless the code is `migrating`.
+   * `local`: the answer of a query that ends with `local()`, on whatever rows the replica holds.
    */
-  readonly status: "partial" | "complete" | "refused";
+  readonly status: "partial" | "complete" | "refused" | "local";
   /** Of a refusal. */
   readonly reason?: Problem;
 }

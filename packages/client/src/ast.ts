@@ -1,4 +1,5 @@
 /** The query language as JSON, and its form on the wire. */
+import { Param, valueOrReference } from "./param.ts";
 import type { Json } from "./schema.ts";
 
 export type Test = "=" | "!=" | "<" | "<=" | ">" | ">=" | "in" | "like" | "ilike" | "is" | "is not";
@@ -26,6 +27,15 @@ export interface QueryAst {
   readonly related?: Readonly<Record<string, QueryAst>>;
   /** The app wants the first row or `undefined`, instead of a list. Nodes are not told. */
   readonly one?: boolean;
+  /** It is answered from the replica alone, and never sent to a node. */
+  readonly local?: boolean;
+}
+
+/** A query with what only a declaration may have. Its conditions may also be `{optional: CONDITION}`. */
+export interface DeclarationAst extends QueryAst {
+  /** In the place of `order`: those among which a client may choose. */
+  readonly orders?: readonly Order[];
+  readonly paged?: boolean;
 }
 
 /** A query as a node gets it. The text holds no values, so that all users share the node's parse of it. */
@@ -97,6 +107,7 @@ export function toWire(query: QueryAst): WireQuery {
 
 /** Spells a value as the protocol's JSON does, losing no digit. */
 export function toLiteral(value: unknown): Json {
+  if (value instanceof Param) return toLiteral(valueOrReference(value));
   if (value === undefined) throw new TypeError("undefined is not a value; SQL's NULL is null");
   if (typeof value === "bigint" || (typeof value === "number" && !Number.isFinite(value))) return String(value);
   if (value instanceof Date) return value.toISOString();

@@ -91,9 +91,10 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
     user: String(options.user),
     watch: (query) => screen.watches.get(query.ast, true) as never,
     async fetch(query) {
+      if (query.ast.local) await group.loaded;
       const { decided, release } = hold(group, client.watch(query));
       const { data, status, reason } = await decided.finally(release);
-      if (status !== "complete") throw new LevadaError(reason ?? group.ended!);
+      if (status !== "complete" && status !== "local") throw new LevadaError(reason ?? group.ended!);
       return data as never;
     },
     preload(query) {

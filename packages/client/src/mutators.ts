@@ -1,5 +1,5 @@
 /** Named mutators: one function that guesses on the client, and decides on the app's backend. */
-import type { Query } from "./query.ts";
+import type { AnyQuery } from "./query.ts";
 import type { Insert, Json, Key, Schema, TableName, Update } from "./schema.ts";
 
 /** The claims of the user's token. An integer that a double cannot hold is a string. */
@@ -21,7 +21,7 @@ export interface Transaction<S extends Schema> extends RowWriter<S, Promise<void
   readonly location: "client" | "server";
   readonly claims: Claims;
   /** Answers a query, with this transaction's own changes. On the client, only from the rows that happen to be held. */
-  read<Data>(query: Query<Data>): Promise<Data>;
+  read<Data>(query: AnyQuery<Data>): Promise<Data>;
 }
 
 /**

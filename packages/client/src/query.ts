@@ -1,18 +1,19 @@
 /** The typed query builder. A query is an immutable value: build it anywhere, as often as you like. */
 import {
-  mapCondition,
   mapValues,
   own,
   toLiteral,
   totalOrder,
   type ConditionAst,
+  type DeclarationAst,
   type Order,
   type QueryAst,
   type Test,
 } from "./ast.ts";
+import { Param } from "./param.ts";
 import type { ColumnName, Flat, Input, Row, Schema, TableName } from "./schema.ts";
 
-/** A claim of the user's token, in the place of a value. */
+/** A claim of the user's token, in the place of a value. A dot in its name leads into an object. */
 export interface Claim {
   readonly auth: string;
 }
@@ -24,15 +25,31 @@ export function claim(name: string): Claim {
 
 type ClaimConstant = string | number | boolean;
 
-/** Any query whose answer is `Data`. */
-export interface Query<Data = unknown> {
+/** Any query whose answer is `Data`, declared or not. A mutator may read these. */
+export interface AnyQuery<Data = unknown> {
   readonly ast: QueryAst;
   /** Only a type; it is never set. */
   readonly types?: { readonly answer: Data };
 }
 
-/** The type of a query's answer. */
-export type Answer<Q extends Query> = Q extends Query<infer Data> ? Data : never;
+/** A query that a client may open: one from `defineQueries`, or one that ends with `local()`. */
+export interface Query<Data = unknown> extends AnyQuery<Data> {
+  /** Only a type; it is never set. */
+  readonly declared?: true;
+}
+
+/**
+ * If your nodes run with `--any-query`, tell the compiler, and clients may open any query that you build:
+ *
+ *     declare module "@levada/client" { interface Register { anyQuery: true } }
+ */
+export interface Register {}
+
+/** The type of a query's answer. It also takes a declared query that has params. */
+export type Answer<Q extends AnyQuery | ((values: never) => AnyQuery)> = Q extends
+  AnyQuery<infer Data> | ((values: never) => AnyQuery<infer Data>)
+  ? Data
+  : never;
 
 type Operands<C, Op extends Test> = C extends { kind: "json" | "array" }
   ? Op extends "is" | "is not"
@@ -48,11 +65,17 @@ type Operands<C, Op extends Test> = C extends { kind: "json" | "array" }
           : never
         : NonNullable<Input<C>> | Claim;
 
+/** What a column may be compared with: a value, a claim, or in a declaration a param. */
+type Compared<C, Op extends Test> = Operands<C, Op> | Param<Operands<C, Op>>;
+
 type Ordered<S extends Schema, T extends keyof S> = {
   [C in ColumnName<S, T>]: S[T]["columns"][C] extends { kind: "json" | "array" } ? never : C;
 }[ColumnName<S, T>];
 
-type Cursor<S extends Schema, T extends keyof S> = { readonly [C in Ordered<S, T>]?: Input<S[T]["columns"][C]> };
+type Sorts<S extends Schema, T extends keyof S> = readonly (readonly [Ordered<S, T>, "asc" | "desc"])[];
+type Cursor<S extends Schema, T extends keyof S> = {
+  readonly [C in Ordered<S, T>]?: Input<S[T]["columns"][C]> | Param<Input<S[T]["columns"][C]>>;
+};
 type Relations<S extends Schema, T extends keyof S> = S[T] extends { relations: infer R } ? R : {};
 type RelationName<S extends Schema, T extends keyof S> = keyof Relations<S, T> & string;
 
@@ -77,7 +100,7 @@ export class Conditions<S extends Schema, T extends TableName<S>> {
   test<C extends ColumnName<S, T>, Op extends Test>(
     column: C,
     test: Op,
-    value: Operands<S[T]["columns"][C], Op>,
+    value: Compared<S[T]["columns"][C], Op>,
   ): ConditionAst {
     return [column, test, toLiteral(value)];
   }
@@ -105,7 +128,7 @@ export class Conditions<S extends Schema, T extends TableName<S>> {
   }
 
   /** Holds if the relation has a row, or one that passes `narrow`. */
-  exists<N extends RelationName<S, T>>(relation: N, narrow?: (rows: Child<S, T, N>) => Query): ConditionAst {
+  exists<N extends RelationName<S, T>>(relation: N, narrow?: (rows: Child<S, T, N>) => AnyQuery): ConditionAst {
     return { exists: follow(this.#schema, this.#table, relation, narrow, false) };
   }
 }
@@ -114,7 +137,7 @@ function follow(
   schema: Schema,
   table: string,
   name: string,
-  narrow: ((rows: never) => Query) | undefined,
+  narrow: ((rows: never) => AnyQuery) | undefined,
   shown: boolean,
 ) {
   const relation = own(schema[table]?.relations, name);
@@ -130,12 +153,16 @@ export class QueryBuilder<
   T extends TableName<S>,
   R = Row<S, T>,
   One extends boolean = false,
-> implements Query<One extends true ? R | undefined : readonly R[]> {
+> implements AnyQuery<One extends true ? R | undefined : readonly R[]> {
   readonly #schema: S;
-  readonly ast: QueryAst;
+  readonly ast: DeclarationAst;
+  /** Only a type, which keeps an undeclared query from being a `Query`. */
+  declare readonly declared?: Register extends { anyQuery: true }
+    ? true
+    : "declare it with defineQueries, or end it with .local()";
   declare readonly types?: { readonly answer: One extends true ? R | undefined : readonly R[] };
 
-  constructor(schema: S, ast: QueryAst) {
+  constructor(schema: S, ast: DeclarationAst) {
     this.#schema = schema;
     this.ast = ast;
   }
@@ -144,7 +171,7 @@ export class QueryBuilder<
   where<C extends ColumnName<S, T>, Op extends Test>(
     column: C,
     test: Op,
-    value: Operands<S[T]["columns"][C], Op>,
+    value: Compared<S[T]["columns"][C], Op>,
   ): this;
   where(condition: (c: Conditions<S, T>) => ConditionAst): this;
   where(first: string | ((c: Conditions<S, T>) => ConditionAst), test?: Test, value?: unknown): this {
@@ -157,14 +184,52 @@ export class QueryBuilder<
     return this.#with({ where: { and: [...(typeof had === "object" && "and" in had ? had.and : [had]), next] } });
   }
 
+  /** In a declaration: a filter that applies only if the caller gives the param, so that it is not `undefined`. */
+  whereGiven<C extends ColumnName<S, T>, Op extends Test>(
+    column: C,
+    test: Op,
+    value: Param<Operands<S[T]["columns"][C], Op>, true>,
+  ): this;
+  whereGiven<V>(param: Param<V, true>, condition: (c: Conditions<S, T>, given: Param<V>) => ConditionAst): this;
+  whereGiven(first: string | Param<unknown, true>, second: unknown, third?: Param<unknown, true>): this {
+    const param = typeof first === "string" ? third! : first;
+    const condition = (c: Conditions<S, T>): ConditionAst =>
+      typeof first === "string"
+        ? [first, second as Test, toLiteral(param)]
+        : (second as (c: Conditions<S, T>, given: unknown) => ConditionAst)(c, param);
+    const { call } = Param.stateOf(param);
+    if (call) return call.value === undefined ? this : this.where(condition);
+    return this.where((c) => ({ optional: condition(c) }) as never); // only a declaration has such a condition
+  }
+
   /** Keeps the rows whose relation has a row, or one that passes `narrow`. */
-  whereExists<N extends RelationName<S, T>>(relation: N, narrow?: (rows: Child<S, T, N>) => Query): this {
+  whereExists<N extends RelationName<S, T>>(relation: N, narrow?: (rows: Child<S, T, N>) => AnyQuery): this {
     return this.where((c) => c.exists(relation, narrow));
   }
 
   /** Adds a column to the order. The primary key breaks ties, NULL is largest, and text goes by its UTF-8 bytes. */
   orderBy(column: Ordered<S, T>, direction: "asc" | "desc" = "asc"): this {
-    return this.#with({ order: [...(this.ast.order ?? []), [column, direction]] });
+    return this.#thenBy([[[column, direction]]]);
+  }
+
+  /** In a declaration: lets the caller choose an order by its name. One who gives no name gets the first. */
+  orderByChoice<Name extends string>(
+    param: Param<Name, boolean>,
+    choices: { readonly [N in NoInfer<Name>]: Sorts<S, T> },
+  ): this {
+    const { name, call } = Param.stateOf(param);
+    const orders: Order[] = Object.values(choices);
+    if (!call) return this.#thenBy(orders);
+    const chosen = call.value === undefined ? orders[0] : own<Order>(choices, call.value as string);
+    if (!chosen) throw new TypeError(`${name} must be one of ${Object.keys(choices).join(", ")}`);
+    return this.#thenBy([chosen]);
+  }
+
+  /** Continues each order that the query may have so far with each of these. */
+  #thenBy(choices: readonly Order[]): this {
+    const { order = [], orders: before = [order] } = this.ast;
+    const orders = before.flatMap((first) => choices.map((rest) => [...first, ...rest]));
+    return this.#with(orders.length === 1 ? { order: orders[0] } : { order: undefined, orders });
   }
 
   /** Starts just after a row, or after any values for a leading part of the order. Call it after `orderBy`. */
@@ -194,9 +259,25 @@ export class QueryBuilder<
     return this.where(() => rest);
   }
 
-  /** Keeps the first rows; in a relation, so many for each parent. */
-  limit(rows: number): this {
-    return this.#with({ limit: rows });
+  /** Keeps the first rows; in a relation, so many for each parent. A param needs a bound: `limit(p.rows.max(100))`. */
+  limit(rows: number | Param<number, boolean>): this {
+    if (typeof rows === "number") return this.#with({ limit: rows });
+    const { name, max, call } = Param.stateOf(rows);
+    if (max === undefined) throw new TypeError(`give the limit a bound, as in ${name}.max(100)`);
+    return this.#with({ limit: Math.min((call?.value as number | undefined) ?? max, max) });
+  }
+
+  /** Like `limit`, and in a declaration it also lets clients read on, with `usePages` or `client.pages`. */
+  paged(rowsInPage: number | Param<number, boolean>): this {
+    return this.limit(rowsInPage).#with({ paged: true });
+  }
+
+  /**
+   * Answers from the rows that other queries have brought to the device, and asks the node for nothing. Such a query
+   * needs no declaration. Its status is always `local`.
+   */
+  local(): Query<One extends true ? R | undefined : readonly R[]> {
+    return { ast: { ...this.ast, local: true } };
   }
 
   /** Gives the first row or `undefined`, instead of a list. */
@@ -205,7 +286,7 @@ export class QueryBuilder<
   }
 
   /** Gives each row a field with the rows of a relation, which `refine` may filter, order, limit and nest. */
-  related<N extends RelationName<S, T>, Q extends Query = Child<S, T, N>>(
+  related<N extends RelationName<S, T>, Q extends AnyQuery = Child<S, T, N>>(
     relation: N,
     refine?: (rows: Child<S, T, N>) => Q,
   ): QueryBuilder<S, T, Flat<Omit<R, N> & { readonly [K in N]: Answer<Q> }>, One> {
@@ -213,7 +294,7 @@ export class QueryBuilder<
     return this.#with({ related: { ...this.ast.related, [relation]: child } }) as never;
   }
 
-  #with(change: Partial<QueryAst>): this {
+  #with(change: Partial<DeclarationAst>): this {
     return new QueryBuilder(this.#schema, { ...this.ast, ...change }) as this;
   }
 
@@ -231,18 +312,4 @@ export type Queries<S extends Schema> = { readonly [T in TableName<S>]: QueryBui
 /** Returns, for each table, the query of all its rows: `q.issue.where("status", "=", 0).limit(50)`. */
 export function queries<S extends Schema>(schema: S): Queries<S> {
   return mapValues(schema, (_, from) => new QueryBuilder(schema, { from })) as never;
-}
-
-type Rule<S extends Schema, T extends TableName<S>> = boolean | ((c: Conditions<S, T>) => ConditionAst);
-
-/** Returns the `rules` of a node's configuration, ready for `JSON.stringify`. A missing rule denies. */
-export function defineRules<S extends Schema>(
-  schema: S,
-  rules: { readonly [T in TableName<S>]?: { readonly read?: Rule<S, T>; readonly write?: Rule<S, T> } },
-): Record<string, { read?: ConditionAst; write?: ConditionAst }> {
-  return mapValues(rules as Record<string, Record<string, Rule<S, TableName<S>>>>, (pair, table) =>
-    mapValues(pair, (rule) =>
-      typeof rule === "function" ? mapCondition(rule(new Conditions(schema, table)), (value) => value) : rule,
-    ),
-  );
 }

@@ -70,7 +70,7 @@ class Watch implements Live<Result<unknown>> {
     const was = this.#result;
     const verdict = this.refusal ?? verdicts[this.handle!];
     const reason = typeof verdict === "object" ? verdict : undefined;
-    const status = reason ? "refused" : verdict ? "complete" : "partial";
+    const status = reason ? "refused" : verdict ? "complete" : this.ast.local ? "local" : "partial";
     const data = this.#view && !reason ? this.#view.answer : noAnswer(this.ast.one);
     if (data !== was.data || status !== was.status || reason?.message !== was.reason?.message) {
       this.#result = reason ? { data, status, reason } : { data, status };
@@ -142,7 +142,9 @@ export class Watches {
   }
 
   get interests(): Interest[] {
-    return [...this.all].filter((watch) => !watch.refusal).map((watch) => [watch.handle!, watch.wire]);
+    return [...this.all]
+      .filter((watch) => !watch.refusal && !watch.ast.local)
+      .map((watch) => [watch.handle!, watch.wire]);
   }
 
   /** Queries that open together are announced together, and so complete in one patch. */

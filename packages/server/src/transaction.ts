@@ -1,5 +1,5 @@
 /** A mutator's `tx` on the backend. It sees every row: neither read rules nor write rules apply. */
-import type { Claims, Query, Schema, Transaction } from "@levada/client";
+import type { AnyQuery, Claims, Schema, Transaction } from "@levada/client";
 import { change, type Verb } from "./change.ts";
 import { readAnswer, select } from "./select.ts";
 import type { QueryResult, Session } from "./session.ts";
@@ -18,7 +18,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     this.claims = claims;
   }
 
-  read<Data>({ ast }: Query<Data>): Promise<Data> {
+  read<Data>({ ast }: AnyQuery<Data>): Promise<Data> {
     return this.#start(
       () => select(this.#schema, ast, this.claims),
       ({ rows }) => readAnswer(this.#schema, ast, JSON.parse(rows[0]!.answer as string)) as Data,

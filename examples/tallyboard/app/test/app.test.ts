@@ -1,6 +1,6 @@
 /** The app in Chromium, against real nodes and Postgres. Each browser context is one device. */
 import { execFileSync } from "node:child_process";
-import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vitest";
 import { binary, root, untilWritesAreVisible } from "../../../../packages/testing/dev.ts";
 import { ada, ben, startWorld, Tab, type World } from "./world.ts";
 
@@ -9,6 +9,8 @@ let world: World;
 beforeAll(async () => {
   world = await startWorld({ nodes: 2, scale: 0.001 });
 });
+
+afterEach(() => expect(world.dev.output()).not.toContain("Not declared"));
 
 afterAll(() => world?.stop());
 
@@ -39,6 +41,17 @@ test("the app's schema is what levada generate writes", () => {
   const check = (file: string) => execFileSync(binary, ["generate", ...flags, "--out", root + file], { stdio: "pipe" });
   check("examples/tallyboard/app/src/data/generated.ts");
   expect(() => check("examples/tallyboard/app/src/data/schema.ts")).toThrow("does not match");
+});
+
+test("the nodes' queries and rules are those that the app declares", () => {
+  const app = `${root}examples/tallyboard/app`;
+  const check = (...modules: string[]) =>
+    execFileSync(binary, ["declare", ...modules, "--config", "../demo/declared.json", "--check"], {
+      cwd: app,
+      stdio: "pipe",
+    });
+  check("src/data/queries.ts", "src/data/rules.ts");
+  expect(() => check("src/data/schema.ts")).toThrow("export const queries");
 });
 
 test("two users see each other's work", async () => {

@@ -1,25 +1,101 @@
-/** The queries that several parts of the screen share. Equal queries are synced and computed once. */
-import type { Answer } from "@levada/client";
-import { me } from "./client.ts";
-import { q } from "./schema.ts";
+/**
+ * Every query that the app opens. Nodes refuse all others, and so does the compiler.
+ * After a change here or in rules.ts, run `npm run declare`.
+ */
+import { claim, defineQueries, type Answer, type Params } from "@levada/client";
+import { schema } from "./schema.ts";
 
-export const header = q.project.where("id", "=", 1).one();
+const me = claim("sub");
 
-export const myProjects = q.member.where("person_id", "=", me).related("project");
+/** What the filter bar can ask for. A filter that is left out does not apply. */
+export interface IssueFilters {
+  title?: string;
+  statuses?: number[];
+  priorities?: number[];
+  labels?: bigint[];
+  assignees?: bigint[];
+  assigneesOrNobody?: bigint[];
+}
 
-export const inbox = q.notification.where("person_id", "=", me).orderBy("created_at", "desc").whereExists("issue");
+export const queries = defineQueries(schema, (q) => {
+  // Issues, with all that a card or a row shows of one.
+  const issues = q.issue
+    .related("project")
+    .related("assignee")
+    .related("labels", (labels) => labels.related("label"));
 
-export const unread = inbox.where("read", "=", false).limit(100);
+  const filtered = (p: Params<IssueFilters>) =>
+    issues
+      .whereGiven("title", "ilike", p.title)
+      .whereGiven("status", "in", p.statuses.max(20))
+      .whereGiven("priority", "in", p.priorities.max(20))
+      .whereGiven(p.labels.max(100), (c, labels) => c.exists("labels", (rows) => rows.where("label_id", "in", labels)))
+      .whereGiven("assignee_id", "in", p.assignees.max(100))
+      .whereGiven(p.assigneesOrNobody.max(100), (c, people) =>
+        c.or(c.test("assignee_id", "in", people), c.test("assignee_id", "is", null)),
+      );
 
-/** Issues, with all that a card or a row shows of one. */
-export const issues = q.issue
-  .related("project")
-  .related("assignee")
-  .related("labels", (labels) => labels.related("label"));
+  const inbox = q.notification.where("person_id", "=", me).orderBy("created_at", "desc").whereExists("issue");
 
-export type ShownIssue = Answer<typeof issues>[number];
+  return {
+    header: q.project.where("id", "=", 1).one(),
+    myProjects: q.member.where("person_id", "=", me).related("project"),
+    unread: inbox.where("read", "=", false).limit(100),
+    inbox: inbox
+      .related("issue", (issue) =>
+        issue
+          .related("project")
+          .related("comments", (comments) => comments.orderBy("created_at", "desc").related("author").one()),
+      )
+      .paged(30),
 
-export const labelsOf = (project: bigint) => q.label.where("project_id", "=", project).orderBy("name");
+    person: (p: Params<{ id: bigint }>) => q.person.where("id", "=", p.id).one(),
+    people: (p: Params<{ ids: bigint[] }>) => q.person.where("id", "in", p.ids.max(100)),
+    members: (p: Params<{ project: bigint; name: string }>) =>
+      q.person
+        .whereExists("memberships", (memberships) => memberships.where("project_id", "=", p.project))
+        .where("name", "ilike", p.name)
+        .limit(20),
+
+    project: (p: Params<{ id: bigint }>) =>
+      q.project
+        .where("id", "=", p.id)
+        .related("milestones", (milestones) => milestones.orderBy("due_at"))
+        .one(),
+    labels: (p: Params<{ project: bigint }>) => q.label.where("project_id", "=", p.project).orderBy("name"),
+    activity: (p: Params<{ project: bigint }>) =>
+      q.comment
+        .where("project_id", "=", p.project)
+        .orderBy("created_at", "desc")
+        .related("author")
+        .related("issue")
+        .paged(40),
+
+    /** A project's list, or with a status one column of its board. */
+    projectIssues: (p: Params<IssueFilters & { project: bigint; status?: number; pageSize?: number }>) =>
+      filtered(p)
+        .where("project_id", "=", p.project)
+        .whereGiven("status", "=", p.status)
+        .orderBy("updated_at", "desc")
+        .paged(p.pageSize.max(50)),
+    assigned: (p: Params<IssueFilters>) =>
+      filtered(p).where("assignee_id", "=", me).orderBy("updated_at", "desc").paged(50),
+    created: (p: Params<IssueFilters>) =>
+      filtered(p).where("creator_id", "=", me).orderBy("created_at", "desc").paged(50),
+    watching: (p: Params<IssueFilters>) =>
+      filtered(p)
+        .whereExists("watchers", (watchers) => watchers.where("person_id", "=", me))
+        .orderBy("updated_at", "desc")
+        .paged(50),
+
+    issue: (p: Params<{ id: bigint }>) => issues.where("id", "=", p.id).related("creator").one(),
+    watchers: (p: Params<{ issue: bigint }>) => q.watcher.where("issue_id", "=", p.issue).related("person"),
+    comments: (p: Params<{ issue: bigint }>) =>
+      q.comment.where("issue_id", "=", p.issue).orderBy("created_at", "desc").related("author").paged(30),
+  };
+});
+
+export type ShownIssue = Answer<typeof queries.projectIssues>[number];
 
 /** The pattern for `ilike` that finds these very characters anywhere. */
 export const containing = (text: string) => `%${text.replace(/[\\%_]/g, "\\$&")}%`;

@@ -1,6 +1,10 @@
 import { queries, withRelations, type Row } from "@levada/client";
 import { schema as generated } from "./generated.ts";
 
+/** From a row with a `project_id` to the members of that project. */
+const members = { table: "member", on: { project_id: "project_id" } } as const;
+const issue = { table: "issue", on: { id: "issue_id" }, one: true } as const;
+
 /** Tallyboard's tables have no foreign keys, from which `levada generate` would have found these. */
 export const schema = withRelations(generated, {
   person: { memberships: { table: "member", on: { person_id: "id" } } },
@@ -8,8 +12,12 @@ export const schema = withRelations(generated, {
     members: { table: "member", on: { project_id: "id" } },
     milestones: { table: "milestone", on: { project_id: "id" } },
   },
-  member: { project: { table: "project", on: { id: "project_id" }, one: true } },
+  label: { members },
+  milestone: { members },
+  member: { members, project: { table: "project", on: { id: "project_id" }, one: true } },
   issue: {
+    members,
+    assignee_membership: { table: "member", on: { project_id: "project_id", person_id: "assignee_id" }, one: true },
     project: { table: "project", on: { id: "project_id" }, one: true },
     assignee: { table: "person", on: { id: "assignee_id" }, one: true },
     creator: { table: "person", on: { id: "creator_id" }, one: true },
@@ -17,15 +25,17 @@ export const schema = withRelations(generated, {
     comments: { table: "comment", on: { issue_id: "id" } },
     watchers: { table: "watcher", on: { issue_id: "id" } },
   },
-  issue_label: { label: { table: "label", on: { id: "label_id" }, one: true } },
+  issue_label: { issue, label: { table: "label", on: { id: "label_id" }, one: true } },
   comment: {
     author: { table: "person", on: { id: "author_id" }, one: true },
-    issue: { table: "issue", on: { id: "issue_id" }, one: true },
+    issue,
+    members,
   },
-  watcher: { person: { table: "person", on: { id: "person_id" }, one: true } },
-  notification: { issue: { table: "issue", on: { id: "issue_id" }, one: true } },
+  watcher: { issue, person: { table: "person", on: { id: "person_id" }, one: true } },
+  notification: { issue },
 });
 
+/** For mutators, which may read anything. Components open the queries of queries.ts. */
 export const q = queries(schema);
 
 export type Schema = typeof schema;

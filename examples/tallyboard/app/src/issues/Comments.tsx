@@ -2,15 +2,14 @@ import { usePages } from "@levada/react";
 import { Trash2 } from "lucide-react";
 import { useState, type ReactNode } from "react";
 import { client, me } from "../data/client.ts";
-import { newId, q, type Person } from "../data/schema.ts";
+import { queries } from "../data/queries.ts";
+import { newId, type Person } from "../data/schema.ts";
 import { Ago } from "../ui/Ago.tsx";
 import { Avatar } from "../ui/badges.tsx";
 import { Endless } from "../ui/Endless.tsx";
 
 export function Comments({ issueId }: { issueId: bigint }) {
-  const pages = usePages(
-    q.comment.where("issue_id", "=", issueId).orderBy("created_at", "desc").related("author").limit(30),
-  );
+  const pages = usePages(queries.comments({ issue: issueId }));
   return (
     <>
       <Composer issueId={issueId} />

@@ -4,8 +4,8 @@ import { ChevronRight } from "lucide-react";
 import { createContext, useState, type SubmitEvent } from "react";
 import { toast } from "sonner";
 import { useLocation } from "wouter";
-import { myProjects } from "../data/queries.ts";
-import { priorities, q, statuses } from "../data/schema.ts";
+import { queries } from "../data/queries.ts";
+import { priorities, statuses } from "../data/schema.ts";
 import { createIssue } from "../data/writes.ts";
 import { Avatar, Emblem, PriorityIcon, StatusIcon } from "../ui/badges.tsx";
 import { Menu, Picker } from "../ui/Picker.tsx";
@@ -27,7 +27,7 @@ export function NewIssue({ status, onClose }: { status: number; onClose(): void 
 
 function Form({ firstStatus, onDone }: { firstStatus: number; onDone(): void }) {
   const [path, navigate] = useLocation();
-  const projects = useQuery(myProjects).data.flatMap(({ project }) => project ?? []);
+  const projects = useQuery(queries.myProjects).data.flatMap(({ project }) => project ?? []);
   const [chosen, choose] = useState(() => BigInt(/^\/project\/(\d+)/.exec(path)?.[1] ?? 0));
   const [draft, setDraft] = useState({
     title: "",
@@ -36,9 +36,7 @@ function Form({ firstStatus, onDone }: { firstStatus: number; onDone(): void }) 
     assignee_id: null as bigint | null,
   });
   const set = (change: Partial<typeof draft>) => setDraft({ ...draft, ...change });
-  const { data: assignee } = useQuery(
-    draft.assignee_id ? q.person.where("id", "=", draft.assignee_id).one() : undefined,
-  );
+  const { data: assignee } = useQuery(draft.assignee_id ? queries.person({ id: draft.assignee_id }) : undefined);
   const project = projects.find(({ id }) => id === chosen) ?? projects[0];
   if (!project) return <Dialog.Title className="empty">You are in no project yet</Dialog.Title>;
 

@@ -3,8 +3,8 @@ import { useQuery } from "@levada/react";
 import { CircleDashed, Search, SignalHigh, Tag, User, X } from "lucide-react";
 import type { ReactNode } from "react";
 import { useSearchParams } from "wouter";
-import { containing, issues, labelsOf } from "../data/queries.ts";
-import { priorities, q, statuses } from "../data/schema.ts";
+import { containing, queries, type IssueFilters } from "../data/queries.ts";
+import { priorities, statuses } from "../data/schema.ts";
 import { Picker } from "../ui/Picker.tsx";
 import { LabelMenu, PersonMenu, PriorityMenu, StatusMenu } from "./menus.tsx";
 
@@ -30,23 +30,25 @@ function useFilters() {
   };
 }
 
-/** The issues that pass the filters. */
-export function useFilteredIssues(): typeof issues {
+/** The filters that are set, as the params of a declared query. */
+export function useIssueFilters(): IssueFilters {
   const { text, status, priority, label, assignee } = useFilters();
-  let query = issues;
-  if (text) query = query.where("title", "ilike", containing(text));
-  if (status.length > 0) query = query.where("status", "in", status);
-  if (priority.length > 0) query = query.where("priority", "in", priority);
-  if (label.length > 0) query = query.whereExists("labels", (labels) => labels.where("label_id", "in", label));
-  if (assignee.length > 0) query = query.where((c) => c.or(...assignee.map((id) => c.test("assignee_id", "is", id))));
-  return query;
+  const unlessEmpty = <T,>(list: T[]) => (list.length > 0 ? list : undefined);
+  const people = assignee.filter((id) => id !== null);
+  return {
+    title: text ? containing(text) : undefined,
+    statuses: unlessEmpty(status),
+    priorities: unlessEmpty(priority),
+    labels: unlessEmpty(label),
+    ...(assignee.includes(null) ? { assigneesOrNobody: people } : { assignees: unlessEmpty(people) }),
+  };
 }
 
 /** Labels and people belong to a project, and a board has a column for each status. */
 export function Filters({ project, board }: { project?: bigint; board?: boolean }) {
   const { text, status, priority, label, assignee, any, clear, search, toggle } = useFilters();
-  const { data: labels } = useQuery(project === undefined ? undefined : labelsOf(project));
-  const { data: person } = useQuery(assignee[0] ? q.person.where("id", "=", assignee[0]).one() : undefined);
+  const { data: labels } = useQuery(project === undefined ? undefined : queries.labels({ project }));
+  const { data: person } = useQuery(assignee[0] ? queries.person({ id: assignee[0] }) : undefined);
   return (
     <>
       <span className="grow" />

@@ -1,8 +1,9 @@
 /** Rows that did not change keep their identity, so with `memo` a patch renders only the items that it touched. */
+import type { Query } from "@levada/client";
 import { usePages } from "@levada/react";
 import { memo, useLayoutEffect, useRef } from "react";
 import { Link } from "wouter";
-import type { issues, ShownIssue } from "../data/queries.ts";
+import type { ShownIssue } from "../data/queries.ts";
 import { Ago } from "../ui/Ago.tsx";
 import { Endless } from "../ui/Endless.tsx";
 import { AssigneeField, IssueKey, Labels, PriorityField, StatusField } from "./fields.tsx";
@@ -62,8 +63,8 @@ const IssueRow = memo(function IssueRow({ issue }: { issue: ShownIssue }) {
   );
 });
 
-export function IssueList({ query }: { query: typeof issues }) {
-  const pages = usePages(query.limit(50));
+export function IssueList({ query }: { query: Query<readonly ShownIssue[]> }) {
+  const pages = usePages(query);
   return (
     <div className="scroll" key={JSON.stringify(query.ast)}>
       <Endless pages={pages} empty="No issues match">

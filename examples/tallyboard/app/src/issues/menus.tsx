@@ -1,8 +1,8 @@
 import { useQuery } from "@levada/react";
 import { useState } from "react";
 import { me } from "../data/client.ts";
-import { containing, labelsOf } from "../data/queries.ts";
-import { priorities, q, statuses } from "../data/schema.ts";
+import { containing, queries } from "../data/queries.ts";
+import { priorities, statuses } from "../data/schema.ts";
 import { Avatar, LabelDot, PriorityIcon, StatusIcon } from "../ui/badges.tsx";
 import { Menu } from "../ui/Picker.tsx";
 
@@ -23,7 +23,7 @@ export function PriorityMenu(props: Props<number>) {
 }
 
 export function LabelMenu({ project, ...props }: Props<bigint> & { project: bigint }) {
-  const { data: labels } = useQuery(labelsOf(project));
+  const { data: labels } = useQuery(queries.labels({ project }));
   const choices = labels.map((label) => ({ name: label.name, value: label.id, icon: <LabelDot label={label} /> }));
   return <Menu placeholder="Label…" choices={choices} {...props} />;
 }
@@ -31,12 +31,7 @@ export function LabelMenu({ project, ...props }: Props<bigint> & { project: bigi
 /** A project can have thousands of members. Each keystroke is a new query, answered at once from those already held. */
 export function PersonMenu({ project, ...props }: Props<bigint | null> & { project: bigint }) {
   const [search, setSearch] = useState("");
-  const { data: people } = useQuery(
-    q.person
-      .whereExists("memberships", (memberships) => memberships.where("project_id", "=", project))
-      .where("name", "ilike", containing(search))
-      .limit(20),
-  );
+  const { data: people } = useQuery(queries.members({ project, name: containing(search) }));
   const choices = people.map((person) => ({
     name: person.id === me ? `${person.name} (you)` : person.name,
     value: person.id,

@@ -1,7 +1,7 @@
 import { usePages } from "@levada/react";
 import { Plus } from "lucide-react";
 import { use, useState, type DragEvent } from "react";
-import type { issues } from "../data/queries.ts";
+import { queries, type IssueFilters } from "../data/queries.ts";
 import { statuses } from "../data/schema.ts";
 import { editIssue } from "../data/writes.ts";
 import { draggedIssue, IssueCard } from "../issues/items.tsx";
@@ -9,18 +9,23 @@ import { OpenNewIssue } from "../issues/NewIssue.tsx";
 import { StatusIcon } from "../ui/badges.tsx";
 import { Endless } from "../ui/Endless.tsx";
 
-export function Board({ query }: { query: typeof issues }) {
+interface BoardProps {
+  project: bigint;
+  filters: IssueFilters;
+}
+
+export function Board({ project, filters }: BoardProps) {
   return (
     <div className="board">
       {statuses.map((name, status) => (
-        <Column key={name} query={query} status={status} />
+        <Column key={name} project={project} filters={filters} status={status} />
       ))}
     </div>
   );
 }
 
-function Column({ query, status }: { query: typeof issues; status: number }) {
-  const pages = usePages(query.where("status", "=", status).orderBy("updated_at", "desc").limit(25));
+function Column({ project, filters, status }: BoardProps & { status: number }) {
+  const pages = usePages(queries.projectIssues({ ...filters, project, status, pageSize: 25 }));
   const openNewIssue = use(OpenNewIssue);
   const [target, setTarget] = useState(false);
 

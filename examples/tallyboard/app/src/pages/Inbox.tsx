@@ -2,23 +2,15 @@ import { usePages, useQuery } from "@levada/react";
 import { CheckCheck, Mail, MailOpen } from "lucide-react";
 import { Link } from "wouter";
 import { client } from "../data/client.ts";
-import { inbox, unread } from "../data/queries.ts";
+import { queries } from "../data/queries.ts";
 import { IssueKey } from "../issues/fields.tsx";
 import { Ago } from "../ui/Ago.tsx";
 import { StatusIcon } from "../ui/badges.tsx";
 import { Endless } from "../ui/Endless.tsx";
 
-const notes = inbox
-  .limit(30)
-  .related("issue", (issue) =>
-    issue
-      .related("project")
-      .related("comments", (comments) => comments.orderBy("created_at", "desc").related("author").one()),
-  );
-
 export function Inbox() {
-  const pages = usePages(notes);
-  const { data: fresh } = useQuery(unread);
+  const pages = usePages(queries.inbox);
+  const { data: fresh } = useQuery(queries.unread);
   const mark = (id: bigint, read: boolean) => client.update("notification", { id, read });
   const readAll = () =>
     client.write((rows) => fresh.forEach(({ id }) => rows.update("notification", { id, read: true })));

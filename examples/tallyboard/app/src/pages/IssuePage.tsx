@@ -2,8 +2,7 @@ import { useQuery } from "@levada/react";
 import { Bell, BellOff, ChevronRight, Tag, Trash2 } from "lucide-react";
 import { Link, useLocation } from "wouter";
 import { client, me } from "../data/client.ts";
-import { issues, type ShownIssue } from "../data/queries.ts";
-import { q } from "../data/schema.ts";
+import { queries, type ShownIssue } from "../data/queries.ts";
 import { editIssue } from "../data/writes.ts";
 import { Comments } from "../issues/Comments.tsx";
 import { AssigneeField, IssueKey, Labels, PriorityField, StatusField } from "../issues/fields.tsx";
@@ -16,7 +15,7 @@ import { Picker } from "../ui/Picker.tsx";
 
 /** The list that led here has already brought the issue's row, so the page draws before the node has heard of it. */
 export function IssuePage({ id }: { id: bigint }) {
-  const result = useQuery(issues.where("id", "=", id).related("creator").one());
+  const result = useQuery(queries.issue({ id }));
   const [, navigate] = useLocation();
   const issue = result.data;
   if (!issue) return <Nothing result={result} empty="This issue was deleted, or you are not in its project" />;
@@ -68,7 +67,7 @@ export function IssuePage({ id }: { id: bigint }) {
 }
 
 function Properties({ issue }: { issue: ShownIssue }) {
-  const { data: watchers } = useQuery(q.watcher.where("issue_id", "=", issue.id).related("person"));
+  const { data: watchers } = useQuery(queries.watchers({ issue: issue.id }));
   const watching = watchers.some(({ person_id }) => person_id === me);
   const labels = issue.labels.map(({ label_id }) => label_id);
   const toggleLabel = (label_id: bigint) =>

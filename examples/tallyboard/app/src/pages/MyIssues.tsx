@@ -1,16 +1,13 @@
 import { Link } from "wouter";
-import { me } from "../data/client.ts";
-import { Filters, useFilteredIssues } from "../issues/filters.tsx";
+import { queries } from "../data/queries.ts";
+import { Filters, useIssueFilters } from "../issues/filters.tsx";
 import { IssueList } from "../issues/items.tsx";
 
 const tabs = { assigned: "Assigned", created: "Created", watching: "Watching" };
 
 export function MyIssues({ tab }: { tab: string }) {
-  const issues = useFilteredIssues();
-  const mine =
-    tab === "watching"
-      ? issues.whereExists("watchers", (watchers) => watchers.where("person_id", "=", me))
-      : issues.where(tab === "created" ? "creator_id" : "assignee_id", "=", me);
+  const mine = tab === "watching" || tab === "created" ? queries[tab] : queries.assigned;
+  const filters = useIssueFilters();
   return (
     <>
       <title>My issues · Tallyboard</title>
@@ -25,7 +22,7 @@ export function MyIssues({ tab }: { tab: string }) {
         ))}
         <Filters />
       </div>
-      <IssueList query={mine.orderBy(tab === "created" ? "created_at" : "updated_at", "desc")} />
+      <IssueList query={mine(filters)} />
     </>
   );
 }

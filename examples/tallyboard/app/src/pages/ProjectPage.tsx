@@ -2,9 +2,9 @@ import { usePages, useQuery } from "@levada/react";
 import { Flag, List, MessageSquare, SquareKanban } from "lucide-react";
 import { Link, useSearch } from "wouter";
 import { client } from "../data/client.ts";
-import { q } from "../data/schema.ts";
+import { queries } from "../data/queries.ts";
 import { Comment } from "../issues/Comments.tsx";
-import { Filters, useFilteredIssues } from "../issues/filters.tsx";
+import { Filters, useIssueFilters } from "../issues/filters.tsx";
 import { IssueList } from "../issues/items.tsx";
 import { day } from "../ui/Ago.tsx";
 import { Emblem } from "../ui/badges.tsx";
@@ -19,13 +19,8 @@ const tabs = [
 ];
 
 export function ProjectPage({ id, tab }: { id: bigint; tab: string }) {
-  const result = useQuery(
-    q.project
-      .where("id", "=", id)
-      .related("milestones", (m) => m.orderBy("due_at"))
-      .one(),
-  );
-  const issues = useFilteredIssues().where("project_id", "=", id);
+  const result = useQuery(queries.project({ id }));
+  const filters = useIssueFilters();
   const search = useSearch();
   const project = result.data;
   if (!project) return <Nothing result={result} empty="There is no such project, or you are not in it" />;
@@ -59,22 +54,15 @@ export function ProjectPage({ id, tab }: { id: bigint; tab: string }) {
         ))}
         {tab !== "activity" && <Filters project={id} board={tab === "board"} />}
       </div>
-      {tab === "board" && <Board query={issues} />}
-      {tab === "list" && <IssueList query={issues.orderBy("updated_at", "desc")} />}
+      {tab === "board" && <Board project={id} filters={filters} />}
+      {tab === "list" && <IssueList query={queries.projectIssues({ ...filters, project: id })} />}
       {tab === "activity" && <Activity project={id} />}
     </>
   );
 }
 
 function Activity({ project }: { project: bigint }) {
-  const pages = usePages(
-    q.comment
-      .where("project_id", "=", project)
-      .orderBy("created_at", "desc")
-      .related("author")
-      .related("issue")
-      .limit(40),
-  );
+  const pages = usePages(queries.activity({ project }));
   return (
     <div className="scroll">
       <article>

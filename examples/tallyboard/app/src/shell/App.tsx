@@ -2,7 +2,7 @@ import { useFailedWrites, usePreload, useQuery } from "@levada/react";
 import { useEffect, useState } from "react";
 import { toast, Toaster } from "sonner";
 import { Redirect, Route, Switch } from "wouter";
-import { issues, labelsOf, myProjects } from "../data/queries.ts";
+import { queries } from "../data/queries.ts";
 import { NewIssue, OpenNewIssue } from "../issues/NewIssue.tsx";
 import { Inbox } from "../pages/Inbox.tsx";
 import { IssuePage } from "../pages/IssuePage.tsx";
@@ -15,7 +15,7 @@ import { Sidebar } from "./Sidebar.tsx";
 export function App() {
   const [newIssue, setNewIssue] = useState<number>();
   const [menu, setMenu] = useState(false);
-  const { data: memberships } = useQuery(myProjects);
+  const { data: memberships } = useQuery(queries.myProjects);
 
   useFailedWrites(({ status, code, message }) => {
     toast.error(status === "rejected" ? "Your change was rejected" : "Your change may not have been saved", {
@@ -54,8 +54,8 @@ export function App() {
 
 /** Keeps a project's latest issues on the device, so that it opens at once, and offline. */
 function Preload({ project }: { project: bigint }) {
-  usePreload(issues.where("project_id", "=", project).orderBy("updated_at", "desc").limit(50));
-  usePreload(labelsOf(project));
+  usePreload(queries.projectIssues({ project }));
+  usePreload(queries.labels({ project }));
   return null;
 }
 
@@ -74,7 +74,7 @@ function Pages() {
 }
 
 function Home() {
-  const result = useQuery(myProjects);
+  const result = useQuery(queries.myProjects);
   const first = result.data[0];
   if (!first) return <Nothing result={result} empty="You are in no project yet" />;
   return <Redirect to={`/project/${first.project_id}/board`} replace />;

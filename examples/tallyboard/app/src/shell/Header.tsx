@@ -2,11 +2,11 @@ import type { Status } from "@levada/client";
 import { useQuery, useStatus } from "@levada/react";
 import { Megaphone, Menu, Wifi, WifiOff } from "lucide-react";
 import { client } from "../data/client.ts";
-import { header } from "../data/queries.ts";
+import { queries } from "../data/queries.ts";
 
 /** The hot row: one row of Postgres, on every user's screen. */
 export function Header({ onMenu }: { onMenu(): void }) {
-  const { data: company } = useQuery(header);
+  const { data: company } = useQuery(queries.header);
   const status = useStatus();
   const offline = status.connection === "offline";
   const notice = noticeOf(status);

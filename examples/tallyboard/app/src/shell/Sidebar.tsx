@@ -3,8 +3,7 @@ import { ChevronsUpDown, CircleUser, Eraser, Inbox, SquarePen } from "lucide-rea
 import { use, useEffect, useState } from "react";
 import { Link, useLocation } from "wouter";
 import { api, client, me, switchUser } from "../data/client.ts";
-import { myProjects, unread } from "../data/queries.ts";
-import { q } from "../data/schema.ts";
+import { queries } from "../data/queries.ts";
 import { OpenNewIssue } from "../issues/NewIssue.tsx";
 import { Avatar, Emblem } from "../ui/badges.tsx";
 import { Menu, Picker } from "../ui/Picker.tsx";
@@ -13,9 +12,9 @@ import { SyncPanel } from "./SyncPanel.tsx";
 export function Sidebar({ open, onLeave }: { open: boolean; onLeave(): void }) {
   const [path] = useLocation();
   const openNewIssue = use(OpenNewIssue);
-  const { data: memberships } = useQuery(myProjects);
-  const { data: fresh } = useQuery(unread);
-  const { data: person } = useQuery(q.person.where("id", "=", me).one());
+  const { data: memberships } = useQuery(queries.myProjects);
+  const { data: fresh } = useQuery(queries.unread);
+  const { data: person } = useQuery(queries.person({ id: me }));
   const to = (section: string, tab = "") => ({
     href: section + tab,
     className: path.startsWith(section) ? "current" : "",
@@ -76,7 +75,7 @@ function UserMenu() {
   useEffect(() => {
     api("people").then(async (response) => setIds((await response.json()).map(BigInt)), console.warn);
   }, []);
-  const { data: people } = useQuery(q.person.where("id", "in", ids));
+  const { data: people } = useQuery(queries.people({ ids }));
   const choices = people.map((person) => ({ name: person.name, value: person.id, icon: <Avatar person={person} /> }));
   const wipe = { name: "Wipe this device’s copy", value: null, icon: <Eraser className="faint" /> };
   return (

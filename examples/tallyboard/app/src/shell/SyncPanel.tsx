@@ -2,7 +2,7 @@ import { useStatus } from "@levada/react";
 import { ChevronRight, ShieldX } from "lucide-react";
 import { useEffect, useState } from "react";
 import { client } from "../data/client.ts";
-import { header } from "../data/queries.ts";
+import { queries } from "../data/queries.ts";
 import { tryForbiddenWrite } from "../data/writes.ts";
 
 const connections = { online: "Live", connecting: "Connecting", offline: "Offline", stopped: "Stopped" };
@@ -14,6 +14,7 @@ const lights = {
   connecting: "",
   offline: "",
   partial: "",
+  local: "",
 };
 
 function useInspection() {
@@ -31,7 +32,7 @@ function useLag(online: boolean) {
   useEffect(() => {
     if (!online) return;
     let last = Date.now();
-    return client.watch(header).subscribe(({ data }) => {
+    return client.watch(queries.header).subscribe(({ data }) => {
       const changed = Date.parse(data?.updated_at ?? "");
       if (changed > last) setLag(Math.max(0, Date.now() - (last = changed)));
     });

@@ -1,0 +1,128 @@
+package typescript
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/evanw/esbuild/pkg/api"
+)
+
+// Declarations are what an app's modules export: under "queries" and "rules", the JSON for each name or table.
+type Declarations map[string]map[string]json.RawMessage
+
+// printExports is a program that writes one module's declarations to a file, and not to its output, where the module
+// may print what it likes. It exits by itself, since the module may have left a timer or a socket open.
+const printExports = `
+const { queries, rules } = require(%s);
+require("node:fs").writeFileSync(%s, JSON.stringify({ queries, rules }));
+process.exit(0);`
+
+// Evaluate runs each module with Node, and merges what they export.
+func Evaluate(ctx context.Context, modules []string) (Declarations, error) {
+	all := Declarations{}
+	for _, module := range modules {
+		exported, err := evaluate(ctx, module)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", module, err)
+		}
+		for setting, entries := range exported {
+			for name := range entries {
+				if all[setting][name] != nil {
+					return nil, fmt.Errorf("%s: %s.%s is also in an earlier module: keep one", module, setting, name)
+				}
+			}
+			maps.Copy(entries, all[setting])
+			all[setting] = entries
+		}
+	}
+	return all, nil
+}
+
+func evaluate(ctx context.Context, module string) (Declarations, error) {
+	path, err := filepath.Abs(module)
+	if err != nil {
+		return nil, err
+	}
+	dir, err := os.MkdirTemp("", "levada-declare-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	program, output := filepath.Join(dir, "program.cjs"), filepath.Join(dir, "declarations.json")
+	built := api.Build(api.BuildOptions{
+		Stdin: &api.StdinOptions{
+			Contents: fmt.Sprintf(printExports, quoted(path), quoted(output)), ResolveDir: filepath.Dir(path),
+		},
+		Bundle: true, Platform: api.PlatformNode, Format: api.FormatCommonJS,
+		Sourcemap: api.SourceMapInline, Outfile: program, Write: true,
+	})
+	if len(built.Errors) > 0 {
+		messages := api.FormatMessages(built.Errors, api.FormatMessagesOptions{Kind: api.ErrorMessage})
+		return nil, fmt.Errorf("it does not compile:\n%s", strings.Join(messages, ""))
+	}
+	said, err := exec.CommandContext(ctx, "node", "--enable-source-maps", program).CombinedOutput()
+	if errors.Is(err, exec.ErrNotFound) {
+		return nil, fmt.Errorf("%w: install Node, or write the queries and rules as JSON", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("it failed in Node, so keep code that needs a browser out of it:\n%s", said)
+	}
+	text, err := os.ReadFile(output)
+	if err != nil {
+		return nil, err
+	}
+	var exported Declarations
+	if json.Unmarshal(text, &exported) != nil || exported["queries"] == nil && exported["rules"] == nil {
+		return nil, errors.New("export const queries = defineQueries(…), or const rules = defineRules(…), or both")
+	}
+	maps.DeleteFunc(exported, func(_ string, entries map[string]json.RawMessage) bool { return entries == nil })
+	return exported, nil
+}
+
+func quoted(text string) []byte {
+	literal, _ := json.Marshal(text) // a string always marshals
+	return literal
+}
+
+// WriteInto returns the text of a configuration with these settings replaced or added, and every other byte kept.
+// Each query and each table's rules get one line, so that a change shows well in a review.
+func (d Declarations) WriteInto(config []byte) ([]byte, error) {
+	for _, setting := range slices.Sorted(maps.Keys(d)) {
+		var lines []string
+		for _, name := range slices.Sorted(maps.Keys(d[setting])) {
+			lines = append(lines, fmt.Sprintf("\n    %s: %s", quoted(name), d[setting][name]))
+		}
+		var err error
+		if config, err = setField(config, setting, "{"+strings.Join(lines, ",")+"\n  }"); err != nil {
+			return nil, fmt.Errorf("it must be a JSON object: %w", err)
+		}
+	}
+	return config, nil
+}
+
+func setField(object []byte, name, value string) ([]byte, error) {
+	if err := json.Unmarshal(object, new(map[string]json.RawMessage)); err != nil {
+		return nil, err
+	}
+	// The object is well formed, so none of the decoder's calls can fail.
+	tokens := json.NewDecoder(bytes.NewReader(object))
+	_, _ = tokens.Token()
+	end, comma := tokens.InputOffset(), ""
+	for tokens.More() {
+		key, _ := tokens.Token()
+		var old json.RawMessage
+		_ = tokens.Decode(&old)
+		if end, comma = tokens.InputOffset(), ","; key == name {
+			return slices.Concat(object[:int(end)-len(old)], []byte(value), object[end:]), nil
+		}
+	}
+	return slices.Concat(object[:end], fmt.Appendf(nil, "%s\n  %q: %s", comma, name, value), object[end:]), nil
+}

@@ -1,0 +1,105 @@
+/** An app's declared queries and its rules. `levada declare` writes them into the configuration. */
+import { mapCondition, mapValues, own, type ConditionAst, type DeclarationAst, type QueryAst } from "./ast.ts";
+import { Param } from "./param.ts";
+import { Conditions, queries, type AnyQuery, type Queries, type Query } from "./query.ts";
+import type { ColumnName, Schema, TableName } from "./schema.ts";
+
+declare const argumentsType: unique symbol;
+
+/** The params of a declared query whose callers give an `A`. One that `A` makes optional is for `whereGiven`. */
+export type Params<A> = {
+  readonly [N in keyof A]-?: Param<Exclude<A[N], undefined>, undefined extends A[N] ? true : false>;
+} & { readonly [argumentsType]?: A };
+
+type Declaration = AnyQuery | ((params: never) => AnyQuery);
+
+/** A declaration without params is a query, and one with params is a function that gives queries. */
+export type Declared<D> =
+  D extends AnyQuery<infer Data>
+    ? Query<Data>
+    : D extends (params: infer P) => AnyQuery<infer Data>
+      ? P extends { readonly [argumentsType]?: infer A }
+        ? {} extends A
+          ? (values?: A) => Query<Data>
+          : (values: A) => Query<Data>
+        : () => Query<Data>
+      : never;
+
+/**
+ * Declares the queries that the app's clients may open. Nodes refuse all others.
+ *
+ *     export const queries = defineQueries(schema, (q) => ({
+ *       me: q.person.where("id", "=", claim("sub")).one(),
+ *       issues: (p: Params<{ project: bigint; status?: number }>) =>
+ *         q.issue.where("project_id", "=", p.project).whereGiven("status", "=", p.status).paged(50),
+ *     }));
+ *
+ *     client.watch(queries.issues({ project: 7n }));
+ */
+export function defineQueries<S extends Schema, D extends Record<string, Declaration>>(
+  schema: S,
+  declare: (q: Queries<S>) => D,
+): { readonly [N in keyof D]: Declared<D[N]> } {
+  return mapValues(declare(queries(schema)), (declaration) => {
+    if (typeof declaration !== "function") {
+      return { ast: declaration.ast, toJSON: () => toDeclaration(declaration.ast) };
+    }
+    const build = (param: (name: string) => Param<unknown>) =>
+      declaration(new Proxy({}, { get: (_, name) => param(String(name)) }) as never).ast;
+    const call = (values?: Record<string, unknown>) => ({
+      ast: build((name) => new Param({ name, call: { value: own(values, name) } })),
+    });
+    return Object.assign(call, { toJSON: () => toDeclaration(build((name) => new Param({ name }))) });
+  }) as never;
+}
+
+/** Leaves out what only the client knows. */
+function toDeclaration({ one: _, local: __, ...query }: DeclarationAst): QueryAst {
+  return {
+    ...query,
+    where: query.where && declaredCondition(query.where),
+    related: query.related && mapValues(query.related, toDeclaration),
+  };
+}
+
+function declaredCondition(condition: ConditionAst): ConditionAst {
+  if (typeof condition === "boolean" || Array.isArray(condition)) return condition;
+  return mapValues(condition as Record<string, unknown>, (inner, name) => {
+    if (name === "exists") return toDeclaration(inner as QueryAst);
+    const isList = name === "and" || name === "or";
+    return isList ? (inner as ConditionAst[]).map(declaredCondition) : declaredCondition(inner as ConditionAst);
+  }) as never;
+}
+
+type Rule<S extends Schema, T extends TableName<S>> = boolean | ((c: Conditions<S, T>) => ConditionAst);
+
+/** Who may read and write one table. A missing rule denies. */
+export interface TableRules<S extends Schema, T extends TableName<S>> {
+  readonly read?: Rule<S, T>;
+  /** Columns that are sent, but that no query may test, join or order by. */
+  readonly secret?: readonly ColumnName<S, T>[];
+  /** The condition of each verb that gives none of its own. */
+  readonly write?: Rule<S, T>;
+  /** `columns` lists all that an insert may set, besides the primary key. */
+  readonly insert?: Rule<S, T> | { readonly after?: Rule<S, T>; readonly columns?: readonly ColumnName<S, T>[] };
+  /** A plain condition must hold both before and after. `columns` lists all that an update may change. */
+  readonly update?:
+    | Rule<S, T>
+    | { readonly before?: Rule<S, T>; readonly after?: Rule<S, T>; readonly columns?: readonly ColumnName<S, T>[] };
+  readonly delete?: Rule<S, T> | { readonly before?: Rule<S, T> };
+}
+
+/** Returns the `rules` of a node's configuration, ready for `JSON.stringify`. */
+export function defineRules<S extends Schema>(
+  schema: S,
+  rules: { readonly [T in TableName<S>]?: TableRules<S, T> },
+): Record<string, Record<string, unknown>> {
+  return mapValues(rules as Record<string, object>, (fields, table) => {
+    const toJson = (field: unknown): unknown => {
+      if (typeof field === "function") return mapCondition(field(new Conditions(schema, table)), (value) => value);
+      const isVerb = typeof field === "object" && field !== null && !Array.isArray(field);
+      return isVerb ? mapValues(field as Record<string, unknown>, toJson) : field;
+    };
+    return mapValues(fields as Record<string, unknown>, toJson);
+  });
+}
