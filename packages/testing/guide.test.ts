@@ -1,5 +1,6 @@
 /** Does what docs/guide.md says, in an empty folder and with the packed packages, and tries the app that results. */
 import { execFile } from "node:child_process";
+import { randomBytes } from "node:crypto";
 import { mkdtemp, readFile, rm, symlink, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -52,6 +53,8 @@ class Reader {
     this.#env = { ...Object.fromEntries(own), LEVADA: folder, DATABASE_URL: url, npm_config_prefer_offline: "true" };
     this.#env.npm_config_before = PACKAGES_AS_OF;
     this.#env.npm_config_audit = this.#env.npm_config_update_notifier = "false";
+    this.#env.JWT_SECRET = randomBytes(32).toString("hex");
+    this.#env.MUTATOR_SECRET = randomBytes(32).toString("hex");
     this.#env.LEVADA_ADMIN = "127.0.0.1:0";
     this.#cwd = folder;
     this.#db = db;

@@ -54,9 +54,11 @@ export function defineQueries<S extends Schema, D extends Record<string, Declara
 }
 
 /** Leaves out what only the client knows. */
-function toDeclaration({ one: _, local: __, ...query }: DeclarationAst): QueryAst {
+function toDeclaration(query: DeclarationAst): QueryAst {
   return {
     ...query,
+    one: undefined,
+    local: undefined,
     where: query.where && declaredCondition(query.where),
     related: query.related && mapValues(query.related, toDeclaration),
   };

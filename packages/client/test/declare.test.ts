@@ -2,7 +2,7 @@
 import { execFileSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import { fileURLToPath } from "node:url";
-import { afterAll, beforeAll, expect, expectTypeOf, test } from "vitest";
+import { afterAll, beforeAll, beforeEach, expect, expectTypeOf, test } from "vitest";
 import WebSocket from "ws";
 import { binary } from "../../testing/dev.ts";
 import { createClient, defineQueries, type Client, type Params } from "../src/index.ts";
@@ -18,9 +18,10 @@ const levada = (...args: string[]) => execFileSync(binary, args, { cwd: rig.file
 beforeAll(async () => {
   rig = await startRig({ sql: `${someIssues} UPDATE issue SET assignee_id = NULL WHERE id % 4 = 0`, queries: {} });
   levada("apply", "--upstream", rig.upstream, "--from", module);
-  await rig.caughtUp();
   client = createClient({ url: rig.addresses, schema, user: 1, token: tokenFor(1), WebSocket, connectOnServer: true });
 });
+
+beforeEach(() => rig.caughtUp());
 
 afterAll(async () => {
   await client?.close();

@@ -49,7 +49,13 @@ interface Started {
 export type Rig = Awaited<ReturnType<typeof startRig>>;
 
 /** Tables that `sql` makes must be named in `more`, and are open to all. */
-export async function startRig(options: { sql: string; nodes?: number; more?: string[]; env?: object }) {
+export async function startRig(options: {
+  sql: string;
+  nodes?: number;
+  more?: string[];
+  env?: object;
+  queries?: object;
+}) {
   const { sql, nodes = 1, more = [] } = options;
   const child = spawn("go", ["run", "./packages/client/test/rig"], {
     cwd: root,
@@ -65,6 +71,7 @@ export async function startRig(options: { sql: string; nodes?: number; more?: st
   }
   const config = {
     auth: { secret },
+    queries: options.queries, // without any, the nodes serve every query
     tables: Object.fromEntries([...Object.keys(schema), ...more].map((name) => [name, {}])),
     rules: { ...rules, ...Object.fromEntries(more.map((name) => [name, { read: true, write: true }])) },
   };
@@ -73,6 +80,7 @@ export async function startRig(options: { sql: string; nodes?: number; more?: st
   return {
     addresses,
     upstream,
+    files,
     ask,
     /** Puts the first configuration in force, with further tables and other rules. */
     apply: (tables: object, rules: object) =>
