@@ -113,6 +113,8 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 	var asking sync.WaitGroup
 	asking.Go(func() { status.Slot, postgresErr = s.slot.get() })
 	asking.Go(func() { status.Stream, logErr = s.stream.get() })
+	var obstacles []upstream.Obstacle
+	asking.Go(func() { obstacles, _ = s.config.Upstream.Obstacles(ctx) }) // the slot's error says as much as this one
 	if s.config.Log.Shared() {
 		status.Nodes = s.askPeers(ctx)
 	}
@@ -120,6 +122,9 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 	status.Nodes = append(status.Nodes, s.own())
 	slices.SortFunc(status.Nodes, func(a, b NodeStatus) int { return cmp.Compare(a.Name, b.Name) })
 	status.judgeSources(postgresErr, logErr)
+	for _, obstacle := range obstacles {
+		status.problem("%v", obstacle)
+	}
 	status.judgeNodes()
 	return status, nil
 }

@@ -154,7 +154,13 @@ func plainDecimal(s string) (string, error) {
 	return plain, nil
 }
 
-const maxDimensions = 6 // as in Postgres
+const (
+	maxDimensions = 6 // as in Postgres
+
+	// An array's cell may be only so much longer than its JSON, which numerics such as 1e999 would far exceed.
+	maxArrayGrowth  = 8
+	spareArrayBytes = 4 << 10
+)
 
 func (t *Type) parseArray(raw []byte) (Cell, error) {
 	var dims []Dimension
@@ -180,7 +186,9 @@ func (t *Type) parseArray(raw []byte) (Cell, error) {
 		if err != nil {
 			return nil, err
 		}
-		elements = elements.Append(c)
+		if elements = elements.Append(c); len(elements) > maxArrayGrowth*len(raw)+spareArrayBytes {
+			return nil, errLiteral
+		}
 	}
 	return AppendArray(nil, dims, elements), nil
 }

@@ -55,16 +55,22 @@ func (w *wire) text() []byte {
 
 // value reads a length and that many bytes. It returns nil for NULL.
 func (w *wire) value() []byte {
-	if size := w.int32(); size != -1 {
+	switch size := w.int32(); size {
+	case -1:
+		return nil
+	case omittedLength:
+		return omitted[:]
+	default:
 		return w.take(size)
 	}
-	return nil
 }
 
 // appendValue adds to a row the cell for a value in Postgres's binary format, or for nil, which is NULL.
 func appendValue(dst row.Row, t *row.Type, value []byte) (row.Row, error) {
 	if value == nil {
 		return dst.Append(nil), nil
+	} else if len(value) > maxValueBytes {
+		return dst, errTooLarge
 	}
 	switch t.Kind {
 	case row.Int, row.Date, row.Time, row.Timestamp:
@@ -185,8 +191,13 @@ func appendArray(dst row.Row, elem *row.Type, value []byte) (_ row.Row, err erro
 		dims[i] = row.Dimension{Length: w.int32(), Lower: w.int32()}
 	}
 	cell := row.Row(row.AppendArray(make([]byte, 0, len(value)), dims, nil))
-	for len(w.rest) > 0 && err == nil {
-		cell, err = appendValue(cell, elem, w.value())
+	for digits := 0; len(w.rest) > 0 && err == nil; {
+		start := len(cell)
+		if cell, err = appendValue(cell, elem, w.value()); err == nil && elem.Kind == row.Numeric {
+			if digits += len(cell[start:].Cell(0)); digits > maxValueBytes {
+				return dst, errTooLarge
+			}
+		}
 	}
 	if w.short {
 		return dst, errMalformed

@@ -3,13 +3,16 @@ package upstream
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -136,7 +139,11 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 // addWorker takes all its locks at once, and does not wait long: DDL that is queued behind an earlier worker's lock
 // would otherwise stop this one, and with it the app, for ever.
 func (c *copier) addWorker(ctx context.Context, snapshot string) error {
-	conn, err := c.db.connect(ctx, "copy", copySettings)
+	config := c.db.configure("copy", copySettings)
+	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
+		return pgproto3.NewFrontend(newTrimmer(r, trimCopiedRow), w)
+	}
+	conn, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
 		return err
 	}
@@ -165,7 +172,10 @@ func (c *copier) work(ctx context.Context, worker int) error {
 	rows := &rowWriter{sink: func(t *row.Table, r row.Row) error { return c.options.Sink(worker, t, r) }}
 	for p, ok := c.nextPart(); ok; p, ok = c.nextPart() {
 		rows.table, rows.inBody = p.table, false
-		tag, err := c.workers[worker].PgConn().CopyTo(ctx, rows, p.sql)
+		tag, err := c.workers[worker].PgConn().CopyTo(ctx, rows, p.copySQL())
+		if errors.Is(err, errTooLarge) || unprintable(err) {
+			err = errors.Join(err, c.hideOversized(ctx, p))
+		}
 		if err != nil {
 			return fmt.Errorf("copying %s: %w", p.table.Name, err)
 		}

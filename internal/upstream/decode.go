@@ -18,6 +18,8 @@ type decoder struct {
 	spool     *spool
 	// missed is told of a row that has come to a key of a hidden table without all its values.
 	missed func(xid uint32, t *row.Table, key row.Row) error
+	// oversized is told of a column that is given up because one of its values is too long.
+	oversized func(table, column string)
 
 	// Without the event trigger.
 	late     []lateNote        // that have yet to be looked at, in order
@@ -70,7 +72,10 @@ type commit struct {
 var postgresEpoch = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 
 func newDecoder(epoch string, s *state, spool *spool, missed func(uint32, *row.Table, row.Row) error) *decoder {
-	return &decoder{epoch: epoch, state: s, relations: map[uint32]*relation{}, spool: spool, missed: missed}
+	return &decoder{
+		epoch: epoch, state: s, relations: map[uint32]*relation{}, spool: spool,
+		missed: missed, oversized: func(string, string) {},
+	}
 }
 
 // decode takes one message. It returns a commit if that ends a transaction with ops or notes, or a heartbeat, so which

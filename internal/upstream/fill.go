@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"errors"
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -41,13 +42,18 @@ func (k *keeper) fill(s *state, e *entry) (moved bool, err error) {
 	var count, size int
 	var atEnd bool
 	var position uint64
+	var obstacle *Obstacle
 	began := time.Now()
-	err = k.conn.QueryRow(k.running, "select * from levada.fill_next($1, $2, $3, $4, $5, $6, $7)",
-		k.epoch.ID, f.birth, f.name, e.Note.Shape.OID, columns, e.Note.Shape.Key, f.most).
-		Scan(&count, &size, &atEnd, &position)
+	err = k.conn.QueryRow(k.running, "select * from levada.fill_next($1, $2, $3, $4, $5, $6, $7, $8)",
+		k.epoch.ID, f.birth, f.name, e.Note.Shape.OID, columns, e.Note.Shape.Key, f.most, oversizeSQL(e.Twin)).
+		Scan(&count, &size, &atEnd, &position, &obstacle)
 	if err != nil {
 		f.most = max(f.most/2, 1) // fewer rows are less often locked, and never too large
 		return false, err
+	}
+	if obstacle != nil {
+		k.try("fill "+f.name, errors.New(obstacle.String()))
+		return false, nil
 	}
 	f.most = max(1, min(2*f.most, f.most*chunkBytes/max(size, 1), mostInChunk, k.db.FillRate/10))
 	f.rows += int64(count)
@@ -68,16 +74,10 @@ func (k *keeper) fillOf(s *state, twin *row.Table) (*fill, error) {
 	if f := k.fills[twin.Birth]; f != nil {
 		return f, nil
 	}
-	var current []uint32
-	for _, t := range s.schema.Tables {
-		if t.Hidden {
-			current = append(current, t.Birth)
-		}
-	}
 	_, err := k.conn.Exec(k.running, `
 		with over as (delete from levada.fill where epoch = $1 and birth <= $2 and birth <> all ($3::int8[]))
 		delete from levada.missed using levada.epoch e where e.id = $1 and birth <= $2 and birth <> all ($3::int8[])`,
-		k.epoch.ID, s.Serial, current)
+		k.epoch.ID, s.Serial, hiddenBirths(s.schema))
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ create table if not exists levada.ledger (
 
 -- An epoch was made by the functions that this file replaces.
 drop table if exists levada.epoch cascade;
-drop function if exists levada.shape, levada.storage, levada.indexes;
+drop function if exists levada.shape, levada.storage, levada.indexes, levada.fill_next;
 
 create table levada.epoch (
   one         boolean primary key default true check (one),
@@ -69,6 +69,8 @@ create table if not exists levada.fill (
   ended boolean not null default false,
   primary key (epoch, birth)
 );
+-- The row that the fill waits at, because a value in it is too long: its table, column, key and xmin.
+alter table levada.fill add if not exists obstacle jsonb;
 
 -- Keys to which a row has moved without all its values, perhaps behind a fill's back.
 create table if not exists levada.missed (
@@ -402,12 +404,33 @@ exception when others then
   raise warning 'levada could not check this schema change: %', sqlerrm;
 end $$;
 
+-- How many bytes Postgres sends for a value. It cannot print a jsonb that would take over 1 GB, which counts as that.
+create or replace function levada.sent_bytes(value anyelement) returns bigint
+language plpgsql stable strict as $$
+begin
+  return pg_catalog.length(pg_catalog.record_send(row(value))) - 12; -- the record's width, and the value's type and length
+exception when program_limit_exceeded or internal_error then
+  return 1 << 30;
+end $$;
+
+-- Ends a fill's statement at a row that has a value which is too long, if a column is named.
+create or replace function levada.passable(oversized text, key text[], made xid) returns boolean
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  if oversized is not null then
+    raise using errcode = 'LV002', message = jsonb_build_object('column', oversized, 'key', key, 'xmin', made::text);
+  end if;
+  return true;
+end $$;
+
 -- Puts the next rows of a table in the WAL, and those that were missed. They stay locked until the commit, so the
 -- stream has them as they are at exactly that version. It is all one statement: a caller that freezes holds no lock.
 -- The bound is chosen before locking, because a row that we wait for may come back under another key.
+-- oversize is SQL for the name of a column that is too long in the row t. Such a row is returned as the obstacle, and
+-- is not read again until it has changed.
 create or replace function levada.fill_next(
   of_epoch text, of_birth bigint, of_name text, root oid, columns text[], key_columns text[], most int,
-  out taken int, out bytes int, out at_end boolean, out wal numeric)
+  oversize text, out taken int, out bytes int, out at_end boolean, out wal numeric, out obstacle jsonb)
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off set extra_float_digits = 1 as $$
 declare
   progress levada.fill;
@@ -420,9 +443,8 @@ declare
   chunk bytea;
   straggler text[];
   its_row bytea;
+  unchanged boolean;
 begin
-  insert into levada.fill as f (epoch, birth, name) values (of_epoch, of_birth, of_name)
-  on conflict (epoch, birth) do update set rows = f.rows returning * into progress;
   -- A domain may lack the operators of its base type, and those of citext are in its own schema.
   with recursive typed(place, name, type) as (
     select place, attname, atttypid from unnest(key_columns) with ordinality k(name, place)
@@ -436,25 +458,46 @@ begin
            min(quote_ident(nspname)) filter (where typname = 'citext'), 'pg_temp'), true)
   into own, texts, low, high, source
   from typed join pg_type on pg_type.oid = type and typtype <> 'd' join pg_namespace n on n.oid = typnamespace;
-  select format('select string_agg(r, %L), count(*) from (select record_send(row(%s)) r from %s t where ',
-    '', string_agg(format('t.%I', name), ', ' order by place), root::regclass)
+  select format('select string_agg(r, %L), count(*) from (
+    select case when levada.passable(%s, array[%s], t.xmin) then record_send(row(%s)) end r from %s t where ',
+    '', oversize, texts, string_agg(format('t.%I', name), ', ' order by place), root::regclass)
   into source from unnest(columns) with ordinality c(name, place);
-  taken := 0;
-  if not progress.ended then
-    execute format('select array[%s] from %s t where $1 is null or (%s) > (%s) order by %3$s offset $2 limit 1',
-      texts, root::regclass, own, low) into bound using progress.after, most - 1;
-    execute source || format('($1 is null or (%s) > (%s)) and ($2 is null or (%1$s) <= (%3$s)) for share) s',
-      own, low, high) into chunk, taken using progress.after, bound;
-    update levada.fill set after = bound, ended = bound is null, rows = rows + taken
-    where (epoch, birth) = (of_epoch, of_birth) returning * into progress;
+  select 0, 0, false, 0 into taken, bytes, at_end, wal;
+  select f.obstacle into obstacle from levada.fill f where (epoch, birth) = (of_epoch, of_birth);
+  if obstacle is not null then
+    execute format('select t.xmin::text = $2 from %s t where (%s) = (%s)', root::regclass, own, low) into unchanged
+    using array(select jsonb_array_elements_text(obstacle->'key')), obstacle->>'xmin';
+    if unchanged then
+      return;
+    end if;
+    obstacle := null;
   end if;
-  chunk := coalesce(chunk, '');
-  for straggler in
-    delete from levada.missed where id in (select id from levada.missed where birth = of_birth limit most) returning key
-  loop
-    execute source || format('(%s) = (%s) for share) s', own, low) into its_row using straggler;
-    chunk := chunk || coalesce(its_row, '');
-  end loop;
+  insert into levada.fill as f (epoch, birth, name) values (of_epoch, of_birth, of_name)
+  on conflict (epoch, birth) do update set obstacle = null returning * into progress;
+  begin
+    if not progress.ended then
+      execute format('select array[%s] from %s t where $1 is null or (%s) > (%s) order by %3$s offset $2 limit 1',
+        texts, root::regclass, own, low) into bound using progress.after, most - 1;
+      execute source || format('($1 is null or (%s) > (%s)) and ($2 is null or (%1$s) <= (%3$s)) for share) s',
+        own, low, high) into chunk, taken using progress.after, bound;
+      update levada.fill set after = bound, ended = bound is null, rows = rows + taken
+      where (epoch, birth) = (of_epoch, of_birth) returning * into progress;
+    end if;
+    chunk := coalesce(chunk, '');
+    for straggler in
+      delete from levada.missed where id in (select id from levada.missed where birth = of_birth limit most) returning key
+    loop
+      execute source || format('(%s) = (%s) for share) s', own, low) into its_row using straggler;
+      chunk := chunk || coalesce(its_row, '');
+    end loop;
+  exception when sqlstate 'LV002' then
+    update levada.fill f set obstacle = sqlerrm::jsonb || jsonb_build_object('table', of_name)
+    where (epoch, birth) = (of_epoch, of_birth) returning f.obstacle into obstacle;
+    return;
+  end;
+  if most > 1 and length(chunk) > 32 << 20 then -- the caller asks for half as many
+    raise program_limit_exceeded using message = format('%s rows are too long for one chunk', taken);
+  end if;
   bytes := length(chunk);
   at_end := progress.ended;
   wal := pg_logical_emit_message(true, format('levada.fill %s %s', of_epoch, of_birth), chunk) - '0/0';

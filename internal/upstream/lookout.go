@@ -49,10 +49,10 @@ type lateNote struct {
 	Note  note
 }
 
-func (l *lookout) gather(ctx context.Context, from *stream) error {
+func (l *lookout) gather(ctx context.Context, receive func(bulk bool) ([]byte, error)) error {
 	const beginBytes = 1 + 8 + 8 + 4
 	for sinceBegin := 0; ; {
-		message, err := from.next(sinceBegin > pieceBytes)
+		message, err := receive(sinceBegin > pieceBytes)
 		if err != nil {
 			return err
 		}

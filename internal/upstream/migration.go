@@ -121,7 +121,8 @@ func (m *migration) identify(whole *row.Table) (unfilled []int) {
 // not: the stream names columns, so its changes since may have gone to another.
 func (m *migration) survives(c columnShape) bool {
 	old, _ := m.was.Shape.numbered(c.Number)
-	if old.Name != c.Name && !m.next.Exact || !sameCells(old.Type, c.Type) {
+	if old.Name != c.Name && !m.next.Exact || !sameCells(old.Type, c.Type) ||
+		m.was.Spoiled[c.Number] != m.next.Spoiled[c.Number] {
 		return false
 	}
 	return !slices.ContainsFunc(m.next.Shape.Leaves, func(l leafShape) bool {
@@ -295,7 +296,7 @@ func (m *migration) explain(whole *row.Table, former []int) {
 	for _, c := range whole.Columns {
 		delete(lacks, c.Name)
 		if m.e.Served == nil || m.e.Served.Column(c.Name) < 0 {
-			lacks[c.Name] = row.Absence{Reason: "it is being filled, being new or of a new type", Passing: true}
+			lacks[c.Name] = row.Absence{Reason: "it is being filled, being new, of a new type, or with a value that is too long", Passing: true}
 		}
 	}
 	m.e.Lacks = lacks

@@ -16,7 +16,7 @@ const partBytes = 16 << 20
 // part is a range of pages of one leaf.
 type part struct {
 	table *row.Table
-	sql   string
+	rows  string // SQL: what follows FROM
 	bytes int64
 }
 
@@ -39,21 +39,27 @@ func (c *copier) plan(ctx context.Context) error {
 			c.progress.TotalBytes += size
 			for start := int64(0); start < size; start += partBytes {
 				end := min(start+partBytes, size)
-				c.parts = append(c.parts, part{t, copySQL(t, leaf, start/pageBytes, end/pageBytes), end - start})
+				rows := fmt.Sprintf("only %s t where ctid >= '(%d,0)' and ctid < '(%d,0)'",
+					leaf.Name, start/pageBytes, end/pageBytes)
+				c.parts = append(c.parts, part{t, rows, end - start})
 			}
 		}
 	}
 	return nil
 }
 
-func copySQL(t *row.Table, leaf leafShape, firstPage, endPage int64) string {
+// copySQL leaves out the rows of a hidden table that have a value which is too long. No fill can have passed them, so
+// the fill will bring them once they are mended.
+func (p part) copySQL() string {
+	t, rows := p.table, p.rows
+	if t.Hidden {
+		rows += " and " + oversizeSQL(t) + " is null"
+	}
 	var columns []string
 	for _, column := range t.Columns {
 		columns = append(columns, pgx.Identifier{column.Name}.Sanitize())
 	}
-	return fmt.Sprintf(
-		"copy (select %s from only %s where ctid >= '(%d,0)' and ctid < '(%d,0)') to stdout (format binary)",
-		strings.Join(columns, ", "), leaf.Name, firstPage, endPage)
+	return fmt.Sprintf("copy (select %s from %s) to stdout (format binary)", strings.Join(columns, ", "), rows)
 }
 
 // rowWriter takes the output of a binary COPY, of which Postgres sends each row as one message.

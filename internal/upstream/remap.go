@@ -94,9 +94,11 @@ func (r *relation) places(t *row.Table, shape *tableShape) (places []int, misfit
 	return places, misfits
 }
 
-// misfit gives up a column for a value that a migration explains. The caller must then begin again.
+// misfit gives up a column for a value that a migration explains, or that is too long. The caller must then begin again.
 func (d *decoder) misfit(t *row.Table, column int, err error) error {
-	if !errors.Is(err, errNewLabel) && !errors.Is(err, errNoKey) {
+	if errors.Is(err, errTooLarge) {
+		d.oversized(t.Name, t.Columns[column].Name)
+	} else if !errors.Is(err, errNewLabel) && !errors.Is(err, errNoKey) {
 		return err
 	}
 	d.drafted().doubt(t.Name, []string{t.Columns[column].Name})

@@ -28,6 +28,8 @@ type note struct {
 	Hurried    bool     // the table was locked, so Predicates are those of the note before
 	Empty      []uint32 // those of its new leaves that have no rows
 	Filled     uint32   // the birth of a hidden table that has all its rows
+	// Spoiled changes for a column, by its number, when a first copy has met a value that is too long in it.
+	Spoiled map[int]uint64 `json:",omitempty"`
 }
 
 // readNotes returns the notes of the tables that are wanted: the ledger's first, and then by name.

@@ -19,7 +19,10 @@ const (
 	holderTimeout  = "3s" // and after this much, the lock from one that is about to take the slot
 	statusInterval = 250 * time.Millisecond
 	silenceTimeout = 10 * time.Second // after this much silence, we give Postgres up; every status asks for a reply
-	closeTimeout   = time.Second
+	// Postgres is also silent while it prints a huge value, and would start on it again for each new stream. So each
+	// silence in a row doubles our patience, up to so many times.
+	mostDoublings = 3
+	closeTimeout  = time.Second
 
 	// Postgres sends each row by itself, and is slowed by a reader that takes each by itself. Inside a large
 	// transaction nothing can be delivered yet, so we let rows gather.
@@ -42,12 +45,12 @@ type stream struct {
 
 // openStream takes the slot, or for a second Tail a copy of it.
 func (db *DB) openStream(ctx context.Context, slot string, second bool) (*stream, error) {
-	s := &stream{silence: db.silence, second: second}
+	s := &stream{silence: db.silence << min(db.silences.Load(), mostDoublings), second: second}
 	config := db.configureReplication("tailer",
 		settings{"wal_sender_timeout": senderTimeout, "idle_session_timeout": holderTimeout})
 	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
 		s.source = r
-		return pgproto3.NewFrontend(s, w)
+		return pgproto3.NewFrontend(newTrimmer(s, trimChange), w)
 	}
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {

@@ -4,18 +4,23 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// maxQueued bounds the pieces that wait for Next. Beyond it the stream is not read, and the WAL waits in Postgres.
-const maxQueued = 256
+// These bound the pieces that wait for Next. Beyond them the stream is not read, and the WAL waits in Postgres.
+const (
+	maxQueued      = 256
+	maxQueuedBytes = maxQueued * pieceBytes // a piece is longer than pieceBytes if it ends with a long row
+)
 
 // TailOptions are the choices for a Tail.
 type TailOptions struct {
@@ -53,6 +58,7 @@ type Tail struct {
 	decoded atomic.Uint64
 
 	queue     chan row.Transaction // closed once the Tail has failed
+	room      *semaphore.Weighted  // for the bytes in queue
 	delivered atomic.Uint64
 	confirmed atomic.Uint64
 
@@ -84,6 +90,7 @@ func (db *DB) Tail(ctx context.Context, options TailOptions) (*Tail, error) {
 
 func (t *Tail) begin(ctx context.Context) *Tail {
 	t.queue, t.done = make(chan row.Transaction, maxQueued), make(chan struct{})
+	t.room = semaphore.NewWeighted(maxQueuedBytes)
 	t.confirmed.Store(t.start)
 	t.running, t.fail = context.WithCancelCause(context.WithoutCancel(ctx))
 	go t.run()
@@ -143,7 +150,7 @@ func (t *Tail) run() {
 	}
 	if !t.epoch.triggered {
 		t.lookout = &lookout{conn: t.guard.barriers.conn, gathered: make(chan *stretch, 1)}
-		group.Go(func() { t.fail(t.lookout.gather(t.running, t.stream)) })
+		group.Go(func() { t.fail(t.lookout.gather(t.running, t.receive)) })
 	}
 	group.Go(func() { t.fail(t.guard.watch(t.running)) })
 	group.Go(func() {
@@ -166,6 +173,7 @@ func (t *Tail) read() error {
 	spool := &spool{dir: t.options.SpoolDir}
 	defer spool.reset()
 	decoder := newDecoder(t.epoch.ID, t.state.Load(), spool, t.missed)
+	decoder.oversized = t.db.warnOversized
 	previous, seen := t.start, t.options.seen(t.epoch.ID)
 	for t.running.Err() == nil {
 		message, err := t.nextMessage(decoder)
@@ -200,7 +208,26 @@ func (t *Tail) nextMessage(d *decoder) ([]byte, error) {
 	if t.lookout != nil {
 		return t.lookout.next(t.running, d)
 	}
-	return t.stream.next(d.spool.large())
+	return t.receive(d.spool.large())
+}
+
+// receive ends the epoch at a commit that Postgres cannot send. The lookout may call it, so it has its own connection.
+func (t *Tail) receive(bulk bool) ([]byte, error) {
+	message, err := t.stream.next(bulk)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		t.db.silences.Add(1)
+	} else if err == nil && message[0] == 'C' {
+		t.db.silences.Store(0)
+	}
+	if !unprintable(err) || t.second {
+		return message, err
+	}
+	conn, failure := t.db.connect(t.running, "control", nil)
+	if failure != nil {
+		return nil, errors.Join(err, failure)
+	}
+	defer hangUp(conn)
+	return nil, errors.Join(ended(reasonUnprintable), err, endEpoch(t.running, conn, t.epoch.ID, reasonUnprintable))
 }
 
 // endEpoch writes down an end that perhaps only the stream shows, before the slot is let go.
@@ -214,6 +241,9 @@ func (t *Tail) deliver(c commit, spool *spool) error {
 		return err
 	}
 	return spool.drain(func(ops []row.Op, more bool) error {
+		if err := t.room.Acquire(t.running, weight(ops)); err != nil {
+			return err
+		}
 		select {
 		case t.queue <- row.Transaction{Version: c.version, Time: c.time, More: more, Ops: ops}:
 			return nil
@@ -221,6 +251,13 @@ func (t *Tail) deliver(c commit, spool *spool) error {
 			return t.running.Err()
 		}
 	})
+}
+
+func weight(ops []row.Op) (bytes int64) {
+	for i := range ops {
+		bytes += int64(len(ops[i].Row))
+	}
+	return min(bytes, maxQueuedBytes)
 }
 
 // Epoch returns the epoch of every commit that the Tail gives, with the schema at Start.
@@ -238,6 +275,7 @@ func (t *Tail) Next(ctx context.Context) (row.Transaction, error) {
 		if !ok {
 			return tx, context.Cause(t.running)
 		}
+		t.room.Release(weight(tx.Ops))
 		if !tx.More {
 			t.delivered.Store(tx.Version)
 		}

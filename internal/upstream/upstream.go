@@ -18,6 +18,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -79,6 +80,8 @@ type DB struct {
 	sources []source // in the order of the schema's tables
 	log     *slog.Logger
 	silence time.Duration
+	// silences counts the streams that were given up as silent since one last had a commit.
+	silences atomic.Uint32
 }
 
 // Keys of advisory locks. Their high bytes spell "levada". The next is levada.lock_vouched's.

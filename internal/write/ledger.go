@@ -48,6 +48,7 @@ func Install(ctx context.Context, url string) error {
 	sql := strings.NewReplacer(
 		"{{most_rejections}}", strconv.Itoa(maxRejections),
 		"{{longest_days}}", strconv.Itoa(longestDays),
+		"{{most_written}}", strconv.Itoa(maxWrittenBytes),
 		"{{verdict_state}}", verdictState,
 	).Replace(ledgerSQL)
 	stamp := fmt.Sprintf("%x", sha256.Sum256([]byte(sql)))

@@ -74,6 +74,18 @@ BEGIN
   RAISE EXCEPTION USING ERRCODE = '{{verdict_state}}', MESSAGE = 'levada: ' || verdict;
 END $$;
 
+-- weigh counts a written row, and ends the transaction once its rows are too large together. A message cannot hold
+-- enough operations for the small ones to matter.
+CREATE OR REPLACE FUNCTION levada.weigh(bytes bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF bytes < 256 THEN
+    RETURN;
+  END IF;
+  bytes := bytes + coalesce(nullif(current_setting('levada.written', true), ''), '0')::bigint;
+  PERFORM set_config('levada.written', bytes::text, true),
+          levada.expect(CASE WHEN bytes > {{most_written}} THEN 'too_large' ELSE 'ok' END);
+END $$;
+
 -- claim is all that an app's backend needs, and all that it may call.
 CREATE OR REPLACE FUNCTION levada.claim(ticket text) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

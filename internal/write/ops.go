@@ -58,8 +58,9 @@ func (p *policy) compile(t ticket, ops []protocol.Op, claims query.Values) ([]st
 		return nil, protocol.Errorf(protocol.BadWrite, "a write needs ops or a mutator")
 	}
 	statements := append(make([]statement, 0, 1+2*len(ops)), t.claim())
+	var size expansion
 	for i, op := range ops {
-		o, rejection := p.parse(i+1, op, claims)
+		o, rejection := p.parse(i+1, op, claims, &size)
 		if rejection != nil {
 			return nil, rejection
 		}
@@ -68,7 +69,7 @@ func (p *policy) compile(t ticket, ops []protocol.Op, claims query.Values) ([]st
 	return statements, nil
 }
 
-func (p *policy) parse(number int, op protocol.Op, claims query.Values) (*operation, *protocol.Error) {
+func (p *policy) parse(number int, op protocol.Op, claims query.Values, size *expansion) (*operation, *protocol.Error) {
 	bad := func(format string, args ...any) (*operation, *protocol.Error) {
 		return nil, rejectOp(number, protocol.BadWrite, format, args...)
 	}
@@ -99,7 +100,12 @@ func (p *policy) parse(number int, op protocol.Op, claims query.Values) (*operat
 		if err != nil {
 			return bad("column %q: %v", column.Name, err)
 		}
-		o.columns, o.values = append(o.columns, i), append(o.values, cellText(&column.Type, cell))
+		text := cellText(&column.Type, cell)
+		size.add(&column.Type, raw, text)
+		o.columns, o.values = append(o.columns, i), append(o.values, text)
+	}
+	if rejection := size.check(number); rejection != nil {
+		return nil, rejection
 	}
 
 	if rejection := p.permit(o, claims); rejection != nil {
@@ -338,6 +344,9 @@ func (b *opBuilder) returning(rule *query.Cond) {
 	b.add(" RETURNING levada.expect(")
 	b.verdict(rule, b.row, sqlOK)
 	b.add(")")
+	if b.verb != remove {
+		b.weigh()
+	}
 }
 
 func (b *opBuilder) set() {

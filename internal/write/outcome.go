@@ -61,6 +61,8 @@ func judge(statements []statement, r result) outcome {
 	switch {
 	case verdict == string(protocol.Forbidden), r.verdict == verdictUnchecked:
 		return outcome{rejection: forbidden(op)}
+	case verdict == verdictTooLarge:
+		return outcome{rejection: tooLarge(op)}
 	case verdict == string(protocol.NotFound):
 		return outcome{rejection: rejectOp(op, protocol.NotFound, "there is no such row")}
 	}
@@ -69,6 +71,9 @@ func judge(statements []statement, r result) outcome {
 
 // transient reports whether an error says more about the moment than about the write.
 func transient(failure *pgconn.PgError) bool {
+	if strings.HasPrefix(failure.Message, "invalid memory alloc request size") {
+		return false // a value that would take over 1 GB, which Postgres reports as an internal error
+	}
 	switch class(failure) {
 	case "08", "25", "26", "28", "40", "53", "57", "58", "72", "F0", "XX":
 		return true

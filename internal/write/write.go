@@ -120,6 +120,9 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 	case p.write.Mutator != "" && w.backend == nil:
 		return outcome{rejection: protocol.Errorf(protocol.BadWrite, `the node's configuration has no "mutators"`)}
 	case p.write.Mutator != "":
+		if rejection := checkArgs(p.write.Args); rejection != nil {
+			return outcome{rejection: rejection}
+		}
 		return w.backend.run(ctx, t, p, patient)
 	}
 	policy, err := w.policyFor(schema)

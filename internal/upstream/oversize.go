@@ -1,0 +1,117 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// maxValueBytes bounds a value that can be synced, as Postgres sends it: jsonb and numerics count as printed.
+//
+// A column with a longer value is hidden and filled again, as after a migration, while all else goes on being synced.
+// The fill waits at the row until that is changed or deleted. The stream, the fill and a first copy must agree exactly
+// on which values are too long, since a first copy leaves such rows of a hidden table to the fill: appendValue decides
+// it in Go, and oversizeSQL in Postgres.
+const maxValueBytes = 32 << 20
+
+var errTooLarge = fmt.Errorf("a value takes over %d MiB", maxValueBytes>>20)
+
+// oversizeSQL returns an expression for the name of the first column of the row t whose value is too long, or NULL.
+func oversizeSQL(table *row.Table) string {
+	sql := "case when false then null::text"
+	for _, c := range table.Columns {
+		value := "t." + pgx.Identifier{c.Name}.Sanitize()
+		name := "E'" + strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(c.Name) + "'"
+		switch c.Type.Kind {
+		case row.Text, row.JSON, row.Bytes, row.Array:
+			sql += fmt.Sprintf(" when levada.sent_bytes(%s) > %d then %s", value, maxValueBytes, name)
+		}
+		if c.Type.Kind == row.Array && c.Type.Elem.Kind == row.Numeric {
+			sql += fmt.Sprintf(" when (select sum(length(n::text)) from unnest(%s) n) > %d then %s",
+				value, maxValueBytes, name)
+		}
+	}
+	return sql + " end"
+}
+
+// unprintable reports whether Postgres failed because a value would take over 1 GB as text, which is its own limit.
+func unprintable(err error) bool {
+	const programLimitExceeded = "54000"
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && (failure.Code == programLimitExceeded || strings.HasPrefix(failure.Routine, "MemoryContextSizeFailure") ||
+		strings.HasPrefix(failure.Message, "invalid memory alloc request size"))
+}
+
+// reasonUnprintable ends an epoch: the slot would fail at that commit for ever, and only a new one starts past it.
+const reasonUnprintable = "a commit has a value that Postgres cannot send, being over 1 GB as text"
+
+// hideOversized has the column hidden that keeps a part from being copied, so that the next copy succeeds without it.
+func (c *copier) hideOversized(ctx context.Context, p part) error {
+	conn, err := c.db.connect(ctx, "copy", copySettings)
+	if err != nil {
+		return err
+	}
+	defer hangUp(conn)
+	var column string
+	err = conn.QueryRow(ctx, fmt.Sprintf("select name from (select %s from %s offset 0) s(name) where name is not null limit 1",
+		oversizeSQL(p.table), p.rows)).Scan(&column)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return nil // it has been mended since the snapshot
+	} else if err != nil {
+		return err
+	}
+	c.db.warnOversized(p.table.Name, column)
+	_, err = conn.Exec(ctx, `select levada.renote(name, jsonb_build_object('spoiled',
+		coalesce(note->'spoiled', '{}') || jsonb_build_object($2::int, note->'number')), false)
+		from levada.synced where name = $1`, p.table.Name, c.state.Entries[p.table.Name].Note.Shape.named(column).Number)
+	return err
+}
+
+const oversizeRemedy = `shorten the value, delete its row, or leave the column out of "columns" in the configuration`
+
+func (db *DB) warnOversized(table, column string) {
+	db.log.Warn(fmt.Sprintf("%v, so its column is hidden from clients for now: %s", errTooLarge, oversizeRemedy),
+		"table", table, "column", column)
+}
+
+// Obstacle is a row at which a fill waits, because one of its values is too long to be synced.
+type Obstacle struct {
+	Table, Column string
+	Key           []string
+}
+
+func (o Obstacle) String() string {
+	return fmt.Sprintf("%s.%s is hidden from clients, because in the row with the key (%s) %v: %s",
+		o.Table, o.Column, strings.Join(o.Key, ", "), errTooLarge, oversizeRemedy)
+}
+
+// Obstacles returns the rows that the current epoch's fills are waiting at.
+func (db *DB) Obstacles(ctx context.Context) (obstacles []Obstacle, err error) {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return nil, err
+	}
+	defer hangUp(conn)
+	e, err := db.readEpoch(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	err = conn.QueryRow(ctx, `select jsonb_agg(obstacle order by name) from levada.fill
+		where obstacle is not null and epoch = $1 and birth = any ($2::int8[])`, e.ID, hiddenBirths(e.Schema)).Scan(&obstacles)
+	return obstacles, err
+}
+
+func hiddenBirths(schema *row.Schema) (births []uint32) {
+	for _, t := range schema.Tables {
+		if t.Hidden {
+			births = append(births, t.Birth)
+		}
+	}
+	return births
+}

@@ -1,0 +1,141 @@
+package upstream
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"io"
+)
+
+// omittedLength stands for the length of a value that a trimmer has left out, as -1 does for NULL.
+const omittedLength = -2
+
+// omitted is what wire gives for such a value. It is never read, so it takes no memory: only its length matters.
+var omitted [maxValueBytes + 1]byte
+
+// trimmer reads the messages that Postgres sends, and leaves out each value over maxValueBytes as it passes. Postgres
+// sends a row as one message of up to 1 GB, which the driver would otherwise hold in memory whole.
+type trimmer struct {
+	from *bufio.Reader
+	// rewrite copies the body of one long CopyData message, by calling copy and value.
+	rewrite func(*trimmer)
+
+	passing int          // bytes of the current message that are still to be passed on unchanged
+	trimmed bytes.Buffer // or else what is left of it
+	unread  int          // of its body, while it is being rewritten
+	err     error        // of a rewrite, after which the place in the stream is lost
+}
+
+func newTrimmer(from io.Reader, rewrite func(*trimmer)) *trimmer {
+	return &trimmer{from: bufio.NewReaderSize(from, 8<<10), rewrite: rewrite}
+}
+
+func (t *trimmer) Read(p []byte) (int, error) {
+	if t.passing == 0 && t.trimmed.Len() == 0 && t.err == nil {
+		if err := t.beginMessage(); err != nil {
+			return 0, err
+		}
+	}
+	if t.err != nil {
+		return 0, t.err
+	}
+	if t.passing == 0 {
+		return t.trimmed.Read(p)
+	}
+	n, err := t.from.Read(p[:min(len(p), t.passing)])
+	t.passing -= n
+	return n, err
+}
+
+func (t *trimmer) beginMessage() error {
+	const copyData, headerBytes = 'd', 1 + 4
+	t.trimmed = bytes.Buffer{}
+	header, err := t.from.Peek(headerBytes)
+	if err != nil {
+		return err
+	}
+	size := 1 + int(binary.BigEndian.Uint32(header[1:]))
+	if header[0] != copyData || size <= maxValueBytes {
+		t.passing = size
+		return nil
+	}
+	t.unread = size
+	t.copy(headerBytes)
+	t.rewrite(t)
+	t.copy(t.unread)
+	binary.BigEndian.PutUint32(t.trimmed.Bytes()[1:], uint32(t.trimmed.Len()-1))
+	return nil
+}
+
+// move takes the next n bytes of the message.
+func (t *trimmer) move(to io.Writer, n int) {
+	if t.err == nil && n > t.unread {
+		t.err = errMalformed
+	}
+	if t.err == nil {
+		_, t.err = io.CopyN(to, t.from, int64(n))
+		t.unread -= n
+	}
+}
+
+// copy keeps the next n bytes of the message, and returns a reader of them.
+func (t *trimmer) copy(n int) *wire {
+	start := t.trimmed.Len()
+	if n <= t.unread {
+		t.trimmed.Grow(n + bytes.MinRead)
+	}
+	t.move(&t.trimmed, n)
+	return &wire{rest: t.trimmed.Bytes()[start:]}
+}
+
+// value keeps a length and that many bytes, unless they are too many.
+func (t *trimmer) value() {
+	size := t.copy(4).int32()
+	if size <= maxValueBytes {
+		t.copy(max(size, 0))
+		return
+	}
+	length := int32(omittedLength)
+	binary.BigEndian.PutUint32(t.trimmed.Bytes()[t.trimmed.Len()-4:], uint32(length))
+	t.move(io.Discard, size)
+}
+
+// trimChange rewrites a message of the replication stream.
+func trimChange(t *trimmer) {
+	const walHeader = 1 + 3*8
+	t.copy(walHeader)
+	switch t.copy(1).byte() {
+	case 'I', 'U', 'D':
+		for t.copy(4); t.unread > 0 && t.err == nil; { // after the relation, an old tuple, a new one, or both
+			t.copy(1)
+			for range t.copy(2).int16() {
+				if form := t.copy(1).byte(); form == 'b' || form == 't' {
+					t.value()
+				}
+			}
+		}
+	case 'M':
+		t.copy(1 + 8)
+		var prefix []byte
+		for b := t.copy(1).byte(); b != 0; b = t.copy(1).byte() {
+			prefix = append(prefix, b)
+		}
+		if !bytes.HasPrefix(prefix, []byte("levada.fill ")) { // levada.fill_next has bounded that
+			t.value()
+		}
+	}
+}
+
+// trimCopiedRow rewrites a message of a binary COPY. The first starts with a header, whose signature no width can equal.
+func trimCopiedRow(t *trimmer) {
+	const signatureStart, restOfHeader = 'P'<<8 | 'G', 9 + 4
+	width := t.copy(2).int16()
+	if width == signatureStart {
+		t.copy(restOfHeader)
+		t.value()
+		width = t.copy(2).int16()
+	}
+	for range width {
+		t.value()
+	}
+}
