@@ -23,6 +23,10 @@ func TestReadersAndCheckpointsRunBesideTicks(t *testing.T) {
 			for step := range 200 {
 				w.advance(t, s, 1)
 				history[w.version] = w.rows.clone()
+				if step%25 == 0 {
+					specs := w.localSpecs()
+					others.Go(func() { s.Want(specs) })
+				}
 				if step == 100 {
 					others.Go(func() {
 						if err := s.Checkpoint(t.Context(), &checkpoint); err != nil {

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/levada-sync/levada/internal/mapped"
+	"github.com/levada-sync/levada/internal/store/run"
 )
 
 const (
@@ -20,40 +22,48 @@ const (
 func (e *engine) tendCache(ctx context.Context) {
 	var gate recallGate
 	every(ctx, adaptEvery, func() {
-		runs := e.largeRuns()
+		files, holds := e.largeFiles()
+		for _, h := range holds {
+			defer h.release()
+		}
 		var size, missing int64
-		for _, r := range runs {
-			defer r.release()
-			size += r.Seal.Size
-			if r.Adapt() {
-				missing += r.Seal.Size
+		for _, f := range files {
+			size += f.Size()
+			if f.Adapt() {
+				missing += f.Size()
 			}
 		}
 		e.uncached.Store(missing)
 		if !gate.opens(time.Now(), missing > 0 && size <= mapped.Room()) {
 			return
 		}
-		for _, r := range runs {
-			r.Recall(ctx)
+		for _, f := range files {
+			f.Recall(ctx)
 		}
 		gate.recalled(time.Now())
 	})
 }
 
-// largeRuns returns those that are worth tending, smallest first, for the caller to release.
-func (e *engine) largeRuns() (runs []*runFile) {
+// largeFiles returns the runs and side files that are worth tending, smallest first, and holds for the caller to release.
+func (e *engine) largeFiles() (files []*run.Mapping, holds []*holders) {
 	s := e.snapshot()
 	defer s.Release()
-	for _, t := range s.layout.tables {
-		for _, r := range t.runs {
-			if r.Seal.Size > e.smallRun {
-				r.retain()
-				runs = append(runs, r)
-			}
+	add := func(file *run.Mapping, h *holders) {
+		if file.Size() > e.smallRun {
+			h.retain()
+			files, holds = append(files, file), append(holds, h)
 		}
 	}
-	slices.SortFunc(runs, bySize)
-	return runs
+	for _, t := range s.layout.tables {
+		for _, r := range t.runs {
+			add(&r.Mapping, &r.holders)
+		}
+		for _, side := range t.sides {
+			add(&side.Mapping, &side.holders)
+		}
+	}
+	slices.SortFunc(files, func(a, b *run.Mapping) int { return cmp.Compare(a.Size(), b.Size()) })
+	return files, holds
 }
 
 // recallGate decides when the copy is read back.

@@ -21,6 +21,14 @@ func outdated(t *row.Table) func(layer) bool {
 	return func(l layer) bool { return tableOf(l) != t && !t.From(tableOf(l)).Idle }
 }
 
+// castOf returns the cast that gives a layer's rows the cells of a table, or nil if the layer is up to date.
+func castOf(l layer, t *row.Table) *row.Cast {
+	if !outdated(t)(l) {
+		return nil
+	}
+	return t.From(tableOf(l))
+}
+
 // holding returns the table that has a layer, or nil. A migration can give a table another id.
 func (l *layout) holding(source layer) *layers {
 	for i := range l.tables {

@@ -48,6 +48,8 @@ func writeUntilKilled(t *testing.T) {
 	} else {
 		w = worldAt(t, *seed, s.Version())
 	}
+	other := newWorld(rand.Uint64()) // so that the history stays that of the seed
+	s.Want(other.localSpecs())
 	for promised := s.Version(); ; {
 		for pieces := w.transaction(); len(pieces) > 0; pieces = pieces[1:] {
 			tick, err := s.Apply(pieces[:1])
@@ -59,6 +61,8 @@ func writeUntilKilled(t *testing.T) {
 		case 0, 1:
 			must(t, s.Sync())
 			promised = w.version
+		case 3, 4:
+			s.Want(other.localSpecs())
 		case 2:
 			var checkpoint bytes.Buffer
 			must(t, s.Checkpoint(t.Context(), &checkpoint))
@@ -104,6 +108,8 @@ func TestAKillLeavesAWholeVersion(t *testing.T) {
 		promised := killAfter(t, child(t, dir, seed), rand.IntN(1<<rand.IntN(9)))
 		s := reopened(t, dir)
 		if s.State() != Empty || promised > 0 {
+			s.Want(newWorld(uint64(kill)).localSpecs()) // which finds side files that are whole, cut short or missing
+			awaitIndexes(t, s)
 			worldAt(t, seed, max(s.Version(), promised)).checkStore(t, s)
 		}
 		must(t, s.Close())

@@ -19,22 +19,26 @@ import (
 type tuning struct {
 	durable bool
 	scrub   bool
+	// deterministic says that nothing a reader sees may depend on the timing of the background work.
+	deterministic bool
 
-	spillBytes    int           // what one sink, or one table being built, may hold unsorted
-	flushEvery    time.Duration // bounds the log that a restart must replay
-	flushBytes    int           // of recent rows
-	memtableLimit int           // bytes of recent rows at which ticks wait for the disk
-	forgetEvery   uint64        // ticks
-	mergeRatio    int64         // a run is merged with the smaller ones when it is at most so many times their size
-	smallRun      int64         // runs below this size count as this size
-	smallMerge    int64         // merges up to this size never queue behind larger ones
-	countSamples  int           // how many leaves of a run, or entries of a memtable, an estimate rests on
+	spillBytes       int           // what one sink, or one table being built, may hold unsorted
+	flushEvery       time.Duration // bounds the log that a restart must replay
+	flushBytes       int           // of recent rows
+	memtableLimit    int           // bytes of recent rows at which ticks wait for the disk
+	forgetEvery      uint64        // ticks
+	mergeRatio       int64         // a run is merged with the smaller ones when it is at most so many times their size
+	smallRun         int64         // runs below this size count as this size
+	smallMerge       int64         // merges up to this size never queue behind larger ones
+	countSamples     int           // how many leaves of a run, or entries of a memtable, an estimate rests on
+	leastIndexBudget int64         // a smaller copy has the same budget for local indexes as one of this size
 }
 
 var defaultTuning = tuning{
 	durable: true, spillBytes: 48 << 20,
 	flushEvery: 20 * time.Second, flushBytes: 32 << 20, memtableLimit: 128 << 20,
 	forgetEvery: 128, mergeRatio: 4, smallRun: 256 << 10, smallMerge: 64 << 20, countSamples: 16,
+	leastIndexBudget: 64 << 20,
 }
 
 var errClosed = errors.New("the copy was closed")
@@ -48,6 +52,8 @@ type engine struct {
 	version                atomic.Uint64 // the last whole one
 	failure                atomic.Pointer[error]
 	flushes, merges, waits atomic.Int64
+	unindexedScans         atomic.Int64
+	indexer                *indexer
 	uncached               atomic.Int64 // the bytes of the runs that are not wholly in memory
 	stop                   context.CancelFunc
 	workers                sync.WaitGroup
@@ -75,7 +81,7 @@ type engine struct {
 }
 
 // start runs the engine on the runs of a manifest.
-func (e *engine) start(version uint64, schema *row.Schema, runs []*runFile) error {
+func (e *engine) start(version uint64, schema *row.Schema, runs []*runFile, wanted *atomic.Pointer[wishes]) error {
 	e.changed.L = &e.mu
 	e.doomed, e.manifest, e.saved = map[layer]*[]uint64{}, map[runID]bool{}, version
 	e.version.Store(version)
@@ -91,6 +97,8 @@ func (e *engine) start(version uint64, schema *row.Schema, runs []*runFile) erro
 	e.publish(l, 0)
 	var ctx context.Context
 	ctx, e.stop = context.WithCancel(context.Background())
+	e.indexer = newIndexer(ctx, e, wanted)
+	e.workers.Go(e.indexer.loop)
 	e.workers.Go(func() { e.flushLoop(ctx) })
 	e.workers.Go(func() { every(ctx, e.flushEvery, e.flushIfUnsaved) })
 	e.workers.Go(func() { e.tendCache(ctx) })
@@ -115,8 +123,8 @@ func every(ctx context.Context, gap time.Duration, do func()) {
 
 // renewArena gives a layout empty recent tables, with room for a tick of some size.
 func (e *engine) renewArena(l *layout, need int) error {
-	for _, t := range l.schema.Tables {
-		need += memtable.Need(t, nil)
+	for id, t := range l.schema.Tables {
+		need += memtable.Need(t, l.tables[id].localSpecs(), nil)
 	}
 	a, err := memtable.NewArena(4*e.memtableLimit + need)
 	if err != nil {
@@ -124,7 +132,7 @@ func (e *engine) renewArena(l *layout, need int) error {
 	}
 	l.active = &arena{a, holders{free: a.Close}}
 	for id, t := range l.schema.Tables {
-		l.tables[id].active = a.NewTable(t)
+		l.tables[id].active = a.NewTable(t, l.tables[id].localSpecs())
 	}
 	e.watching = nil
 	return nil
@@ -229,16 +237,9 @@ func (e *engine) apply(transactions []row.Transaction) (Tick, error) {
 
 // makeRoom starts a flush when one is due. It waits only if changes come faster than the disk takes them.
 func (e *engine) makeRoom(more bool) error {
-	need := 0
-	for _, t := range e.netter.truncated {
-		need += memtable.Need(t, nil)
-	}
-	for _, edit := range e.netter.edits {
-		need += memtable.Need(edit.Table, edit.New.Row)
-	}
 	entering := more && !e.inside // nothing can be saved until the transaction ends, so save now
 	for e.failed() == nil {
-		a := e.current.layout.active
+		a, need := e.current.layout.active, e.roomNeeded()
 		fits := need <= a.Room() && a.Used() < e.memtableLimit
 		switch {
 		case e.flush == nil && (!fits || entering || a.Used() >= e.flushBytes):
@@ -250,6 +251,19 @@ func (e *engine) makeRoom(more bool) error {
 		e.changed.Wait()
 	}
 	return e.failed()
+}
+
+// roomNeeded returns the most that the tick can take of an arena. It can change whenever the lock is let go, since it
+// depends on the local indexes.
+func (e *engine) roomNeeded() (need int) {
+	tables := e.current.layout.tables
+	for _, t := range e.netter.truncated {
+		need += tables[t.ID].active.Need(nil)
+	}
+	for _, edit := range e.netter.edits {
+		need += tables[edit.Table.ID].active.Need(edit.New.Row)
+	}
+	return need
 }
 
 // write makes the edits under the next tick's number, which no snapshot has until they are all made.
@@ -264,7 +278,7 @@ func (e *engine) write(truncated []*row.Table, edits []Change) {
 	}
 	for _, t := range truncated {
 		e.retire(l.tables[t.ID].runs...)
-		l.tables[t.ID] = layers{active: l.active.NewTable(t)}
+		l.tables[t.ID] = layers{active: l.active.NewTable(t, l.tables[t.ID].localSpecs()), locals: l.tables[t.ID].locals}
 	}
 	for _, edit := range edits {
 		t := &l.tables[edit.Table.ID]

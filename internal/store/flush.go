@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 
 	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/store/run"
@@ -23,9 +24,11 @@ type flush struct {
 var errInside = errors.New("the copy cannot be saved inside a transaction")
 
 // startFlush freezes the active arena, and opens one with room for need. No flush may be in progress.
-func (e *engine) startFlush(need int) error {
+func (e *engine) startFlush(need int) error { return e.startFlushInto(e.current.layout.clone(), need) }
+
+// startFlushInto is startFlush with a clone of the layout, whose local indexes the caller may have changed.
+func (e *engine) startFlushInto(l *layout, need int) error {
 	was := e.current.layout
-	l := was.clone()
 	if err := e.renewArena(l, need); err != nil {
 		return err
 	}
@@ -111,12 +114,14 @@ func (e *engine) flushLoop(ctx context.Context) {
 		f.at.Release()
 		e.flush = nil
 		e.flushes.Add(1)
+		e.indexer.wake() // the budget and the indexes' sizes have changed
 		e.changed.Broadcast()
 	}
 }
 
 // runFlush returns the retired runs that must stay on disk for now.
 func (e *engine) runFlush(ctx context.Context, f *flush) (kept []runID, err error) {
+	pace := func() error { runtime.Gosched(); return ctx.Err() }
 	var made []*replacement
 	defer func() {
 		for _, r := range made {
@@ -127,7 +132,7 @@ func (e *engine) runFlush(ctx context.Context, f *flush) (kept []runID, err erro
 		if t.frozen == nil {
 			continue
 		}
-		spec, name := e.newRun(t.frozen.Table(), func() error { runtime.Gosched(); return ctx.Err() })
+		spec, name := e.newRun(t.frozen.Table(), pace)
 		spec.Rows = t.frozen.Rows()
 		r, err := run.Write(spec, func(w *run.Writer) error { return t.frozen.Fill(w, f.at.tick) })
 		if err != nil {
@@ -139,7 +144,7 @@ func (e *engine) runFlush(ctx context.Context, f *flush) (kept []runID, err erro
 		return nil, err
 	}
 	for _, r := range made {
-		if err := e.install(r); err != nil {
+		if err := e.install(r, pace); err != nil {
 			return nil, err
 		}
 	}
@@ -197,6 +202,9 @@ func (e *engine) save(f *flush, made []*replacement) (kept []runID, err error) {
 		} else {
 			_ = os.Remove(id.path(e.dir)) // a stray file goes when the store is next opened
 		}
+	}
+	if len(f.retired) > len(kept) {
+		removeSides(e.dir, func(id runID, _ uint64) bool { return slices.Contains(f.retired, id) && !e.manifest[id] })
 	}
 	return kept, nil
 }

@@ -101,6 +101,9 @@ func (f *Former) migrate(later *row.Schema, before Snapshot) {
 		if t.left != nil {
 			t.left = t.left.Narrow(later)
 		}
+		if t.left != nil && t.losesLocalIndex(before, later) {
+			t.left = nil
+		}
 		var lost []int
 		for i := 0; t.left != nil && i < len(t.left.Columns); i++ {
 			if t.left.Columns[i].Name == "" {
@@ -111,6 +114,21 @@ func (f *Former) migrate(later *row.Schema, before Snapshot) {
 			t.lose(lost, before)
 		}
 	}
+}
+
+// losesLocalIndex is Narrow's test of the table's own indexes, for the local ones: it reports whether a plan may be
+// keeping its rows in the order of one that the later schema cannot keep.
+func (t *formerTable) losesLocalIndex(before Snapshot, later *row.Schema) bool {
+	r := before.Reader()
+	defer r.Close() // nothing is read, so nothing fails
+	lost := func(s row.Sort) bool { return t.left.Columns[s.Column].Name == "" }
+	return slices.ContainsFunc(r.Indexes(t.table), func(x *row.Index) bool {
+		if x.Number < firstLocalNumber || lost(x.Order[0]) && x.Only == nil {
+			return false
+		}
+		moved := moveIndex(x, later.Tables[t.table.ID])
+		return moved == nil || !moved.Same(x) || slices.ContainsFunc(x.Order, lost)
+	})
 }
 
 // lose keeps only this table's losses with the snapshot. With all tables', each migration would double the cost of
@@ -233,6 +251,14 @@ func (r *patchedReader) Scan(x *row.Index, low, high []byte, reverse bool) Curso
 		return &patchedCursor{c, p}
 	}
 	return c
+}
+
+func (r *patchedReader) Search(t *row.Table, column int, fragments [][]byte) (Cursor, int, bool) {
+	c, estimate, ok := r.Reader.Search(t, column, fragments)
+	if p := r.patchers[t]; ok && p != nil {
+		c = &patchedCursor{c, p}
+	}
+	return c, estimate, ok
 }
 
 func (r *patchedReader) Close() error {

@@ -54,3 +54,10 @@ func TestEachLostColumnAddsOnlyOneSnapshotToHold(t *testing.T) {
 		t.Errorf("%d holds are left", holds)
 	}
 }
+
+func (tallied) Reader() Reader { return noLocalIndexes{} }
+
+type noLocalIndexes struct{ Reader }
+
+func (noLocalIndexes) Indexes(t *row.Table) []*row.Index { return t.Indexes }
+func (noLocalIndexes) Close() error                      { return nil }

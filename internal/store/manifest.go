@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -123,7 +124,7 @@ func readManifest(dir string) (content []byte, m manifest, err error) {
 }
 
 // openEngine checks every byte of the copy in a folder, and starts it.
-func openEngine(dir string, origin Origin, tune tuning) (*engine, error) {
+func openEngine(dir string, origin Origin, tune tuning, wanted *atomic.Pointer[wishes]) (*engine, error) {
 	content, m, err := readManifest(dir)
 	if given := origin.Epoch.Schema; err == nil && given != nil && bytes.Equal(given.Text(), m.schema.Text()) {
 		m, err = decodeManifest(content, given) // so that the caller's tables are the copy's
@@ -147,7 +148,7 @@ func openEngine(dir string, origin Origin, tune tuning) (*engine, error) {
 	e := &engine{tuning: tune, dir: dir, origin: origin}
 	if err = group.Wait(); err == nil {
 		removeStrays(dir, m)
-		err = e.start(m.version, m.schema, runs)
+		err = e.start(m.version, m.schema, runs, wanted)
 	}
 	if err != nil {
 		closeRuns(runs)
@@ -164,8 +165,11 @@ func closeRuns(runs []*runFile) {
 	}
 }
 
-// removeStrays deletes the runs that were written after the manifest, or retired before it.
+// removeStrays deletes the runs that were written after the manifest, or retired before it, and their side files.
 func removeStrays(dir string, m manifest) {
+	removeSides(dir, func(id runID, _ uint64) bool {
+		return !slices.ContainsFunc(m.runs, func(r manifestRun) bool { return r.ID == id })
+	})
 	entries, _ := os.ReadDir(dir) // strays only take room
 	for _, entry := range entries {
 		path := filepath.Join(dir, entry.Name())

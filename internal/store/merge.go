@@ -121,7 +121,7 @@ func (e *engine) merge(ctx context.Context, inputs []*runFile, tick uint64) erro
 	r := newReplacement(sources, tick, id, made)
 	defer r.release()
 	e.merges.Add(1)
-	return e.install(r)
+	return e.install(r, spec.Pace)
 }
 
 // checkRoom keeps a merge, which can wait, from filling the disk under a flush, which cannot.

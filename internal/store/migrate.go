@@ -47,6 +47,7 @@ func (e *engine) migrate(transactions []row.Transaction) ([]row.Transaction, *ro
 	schema.Inherit(e.current.layout.schema)
 	l := e.current.layout.clone()
 	l.schema, e.building = schema, building
+	l.carryLocals()
 	e.publish(l, e.current.tick)
 	return transactions, schema, nil
 }
@@ -75,16 +76,17 @@ func (e *engine) enter(text []byte) error {
 	l := &layout{schema: schema, tables: make([]layers, len(schema.Tables)), frozen: old.frozen}
 	for id, t := range old.tables {
 		if heir := schema.Heir(old.schema.Tables[id]); heir != nil {
-			l.tables[heir.ID] = layers{frozen: t.frozen, runs: slices.Clone(t.runs)}
+			l.tables[heir.ID] = layers{frozen: t.frozen, runs: slices.Clone(t.runs), locals: t.locals}
 		} else {
 			e.retire(t.runs...)
 		}
 	}
+	l.schema, e.building = l.markUnbuilt()
+	l.schema.Inherit(old.schema)
+	l.carryLocals()
 	if err := e.renewArena(l, 0); err != nil {
 		return err
 	}
-	l.schema, e.building = l.markUnbuilt()
-	l.schema.Inherit(old.schema)
 	e.publish(l, e.current.tick)
 	return nil
 }

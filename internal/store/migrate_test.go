@@ -75,8 +75,31 @@ func (w *world) checkUnder(t *testing.T, s *Store, schema *row.Schema) {
 				t.Fatalf("%s under schema %d: got %.40x, want %.40x", table.Name, schema.Number, got, stored)
 			}
 		}
+		must(t, w.compareSearches(r, table, want))
 		for _, x := range r.Indexes(table) {
 			must(t, w.compareScans(r, x, want))
+		}
+	}
+	must(t, r.Close())
+}
+
+// checkLocalsUnder scans the local indexes that a reader of an earlier schema is offered.
+func (w *world) checkLocalsUnder(t *testing.T, s *Store, schema *row.Schema) {
+	t.Helper()
+	snapshot := s.Snapshot()
+	defer snapshot.Release()
+	r := snapshot.Reader()
+	for _, table := range schema.Tables[1:] {
+		now := w.origin.Epoch.Schema.Tables[table.ID]
+		if slices.ContainsFunc(table.Columns, func(c row.Column) bool { return now.Column(c.Name) < 0 }) {
+			continue // the cells of a dropped column linger in older runs, and only a Former makes them consistent
+		}
+		want := recast(w.rows[table.ID], now, table)
+		must(t, w.compareSearches(r, table, want))
+		for _, x := range r.Indexes(table) {
+			if x.Number >= firstLocalNumber {
+				must(t, w.compareScans(r, x, want))
+			}
 		}
 	}
 	must(t, r.Close())
@@ -92,7 +115,16 @@ func TestMigrationsInTheMiddleOfTransactionsMatchTheModel(t *testing.T) {
 			must(t, err)
 			w.load(t, s, 1000)
 			for range 12 {
+				if w.IntN(2) == 0 {
+					s.Want(w.localSpecs())
+				}
+				if w.IntN(2) == 0 {
+					awaitIndexes(t, s)
+				}
+				before := s.Origin().Epoch.Schema
 				runMigration(t, w, s)
+				w.checkLocalsUnder(t, s, before)
+				awaitIndexes(t, s)
 				switch w.IntN(4) {
 				case 0:
 					var checkpoint bytes.Buffer

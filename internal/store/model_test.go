@@ -83,7 +83,8 @@ func (w *world) tuning() tuning {
 		spillBytes: 1 << (14 + w.IntN(8)), flushEvery: time.Hour,
 		flushBytes: flushBytes, memtableLimit: flushBytes << w.IntN(8),
 		mergeRatio: int64(w.IntN(5)), smallRun: 1 << w.IntN(14), smallMerge: 1 << (10 + w.IntN(12)),
-		forgetEvery: 1 + uint64(flushBytes%3), countSamples: exactCounts,
+		forgetEvery: 1 + uint64(flushBytes%3), countSamples: exactCounts, leastIndexBudget: 1 << 30,
+		deterministic: w.IntN(4) == 0,
 	}
 }
 
@@ -220,7 +221,10 @@ func (w *world) compare(snapshot Snapshot, want model) (difference, failure erro
 				difference = fmt.Errorf("get %s %.40x: got %.40x, want %.40x", t.Name, key, got, want[t.ID][key])
 			}
 		}
-		for _, x := range t.Indexes {
+		if err := w.compareSearches(r, t, want[t.ID]); err != nil {
+			difference = err
+		}
+		for _, x := range r.Indexes(t) {
 			if err := w.compareScans(r, x, want[t.ID]); err != nil {
 				difference = err
 			}
@@ -245,7 +249,7 @@ func (w *world) compareScans(r Reader, x *row.Index, rows map[string]Stored) err
 		if reverse {
 			slices.Reverse(want)
 		}
-		if got := r.Count(x, low, high); got != len(want) {
+		if got := r.Count(x, low, high); got != len(want) && slices.Contains(r.Indexes(x.Table), x) {
 			return fmt.Errorf("index %d of %s, [%.40x, %.40x): counted %d rows of %d",
 				x.Number, x.Table.Name, low, high, got, len(want))
 		}
@@ -266,6 +270,84 @@ func (w *world) compareScans(r Reader, x *row.Index, rows map[string]Stored) err
 		high = w.bound(x, near)
 	}
 	return nil
+}
+
+// compareSearches looks for pieces of some texts, in every column that has a trigram index.
+func (w *world) compareSearches(r Reader, t *row.Table, rows map[string]Stored) error {
+	for column := range 6 * len(t.Columns) {
+		column %= len(t.Columns)
+		var fragments [][]byte
+		for range 1 + w.IntN(2) {
+			if text := w.cell(t, column); t.Type(column).Kind == row.Text {
+				text = text[w.IntN(len(text)+1):]
+				fragments = append(fragments, bytes.ToUpper(text[:min(len(text), 2+w.IntN(30))]))
+			}
+		}
+		cursor, estimate, ok := r.Search(t, column, fragments)
+		if !ok {
+			continue
+		}
+		defer cursor.Close()
+		given := map[string]bool{}
+		for got, ok := cursor.Next(); ok; got, ok = cursor.Next() {
+			key := primaryKey(t, got.Row)
+			if given[key] || !sameStored(got, rows[key]) {
+				return fmt.Errorf("a search of %s for %q gave %.40x twice, or wrongly", t.Name, fragments, got)
+			}
+			given[key] = true
+		}
+		for key, stored := range rows {
+			text := bytes.ToUpper(stored.Row.Cell(column))
+			if !given[key] && !slices.ContainsFunc(fragments, func(f []byte) bool { return !bytes.Contains(text, f) }) {
+				return fmt.Errorf("a search of %s for %q missed %.40x", t.Name, fragments, stored)
+			}
+		}
+		if estimate != len(given) {
+			return fmt.Errorf("a search of %s for %q gave %d rows, not %d", t.Name, fragments, len(given), estimate)
+		}
+	}
+	return nil
+}
+
+// localSpecs draws some local indexes from a few, so that one set often shares some with the next.
+func (w *world) localSpecs() (specs []IndexSpec) {
+	for _, t := range w.origin.Epoch.Schema.Tables[1:] {
+		last := len(t.Columns) - 1
+		for _, spec := range []IndexSpec{
+			{Order: []row.Sort{{Column: 1, Desc: true}, {Column: 2}}},
+			{Order: []row.Sort{{Column: last, Desc: true}}},
+			{Order: []row.Sort{{Column: 1}, {Column: last}}},
+			{Order: []row.Sort{{Column: 0, Desc: true}}, Only: []row.Restriction{{Column: 1, Ranges: row.Ranges("is null")}}},
+			{Order: []row.Sort{{Column: 2}}, Trigram: true},
+			{Order: []row.Sort{{Column: last}}, Trigram: true},
+		} {
+			if spec.Table = t; w.IntN(3) > 0 {
+				specs = append(specs, spec)
+			}
+		}
+	}
+	return specs
+}
+
+// awaitIndexes waits for the wanted indexes, and checks that a reader has exactly those that are said to be ready.
+func awaitIndexes(t testing.TB, s *Store) {
+	t.Helper()
+	must(t, s.AwaitIndexes(t.Context()))
+	snapshot, schema := s.Snapshot(), s.Origin().Epoch.Schema
+	defer snapshot.Release()
+	r := snapshot.Reader()
+	for _, status := range s.IndexStatus() {
+		local, has := defineLocal(status.Spec, schema)
+		if has && local.Trigram {
+			_, _, has = r.Search(local.Index.Table, local.Index.Order[0].Column, [][]byte{[]byte("abc")})
+		} else if has {
+			has = slices.ContainsFunc(r.Indexes(local.Index.Table), local.Index.Same)
+		}
+		if has != (status.State == IndexReady || status.State == IndexProvided) {
+			t.Fatalf("%s is %s, but whether a reader has it is %v", status.Spec, status.State, has)
+		}
+	}
+	must(t, r.Close())
 }
 
 func (w *world) check(t testing.TB, snapshot Snapshot, want model) {

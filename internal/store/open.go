@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -45,8 +46,9 @@ func (s State) String() string { return [...]string{"empty", "whole", "damaged"}
 // A snapshot stays readable until it is released, whatever happens to the store.
 type Store struct {
 	tuning
-	dir  string
-	lock *os.File
+	dir    string
+	lock   *os.File
+	wishes atomic.Pointer[wishes] // replaced under mu
 
 	mu     sync.Mutex
 	origin Origin
@@ -62,7 +64,7 @@ func Open(dir string) (*Store, error) { return open(dir, defaultTuning) }
 // to some thousands of rows, so that a simulation does not depend on when runs happen to be flushed and merged.
 func OpenVolatile(dir string) (*Store, error) {
 	tune := defaultTuning
-	tune.durable, tune.scrub, tune.countSamples = false, true, 1024
+	tune.durable, tune.scrub, tune.deterministic, tune.countSamples = false, true, true, 1024
 	return open(dir, tune)
 }
 
@@ -82,6 +84,7 @@ func open(dir string, tune tuning) (*Store, error) {
 		return nil, fmt.Errorf("lock %s: %w", dir, err)
 	}
 	s := &Store{dir: filepath.Join(dir, "copy"), lock: lock, tuning: tune}
+	s.wishes.Store(&wishes{share: 1})
 	if err := s.mountSaved(); err != nil {
 		lock.Close()
 		return nil, err
@@ -106,11 +109,17 @@ func (s *Store) mountSaved() error {
 
 // mount opens the copy. Damage is a state, and not an error.
 func (s *Store) mount(origin Origin) error {
-	e, err := openEngine(s.dir, origin, s.tuning)
+	e, err := openEngine(s.dir, origin, s.tuning, &s.wishes)
 	if err != nil && !errors.Is(err, ErrDamaged) {
 		return fmt.Errorf("open the copy in %s: %w", s.dir, err)
 	}
+	if e != nil {
+		e.indexer.reconcile(false) // after a Rollback, plans go on with the indexes that they had
+	}
 	s.set(origin, e, err)
+	if e != nil {
+		e.indexer.update()
+	}
 	return nil
 }
 
@@ -197,6 +206,7 @@ func (s *Store) Stats() map[string]int64 {
 	stats := map[string]int64{
 		"copy_flushes": e.flushes.Load(), "copy_merges": e.merges.Load(), "copy_waits": e.waits.Load(),
 		"copy_uncached_bytes": e.uncached.Load(), "copy_outdated_bytes": 0,
+		"copy_index_bytes": 0, "copy_unindexed_scans": e.unindexedScans.Load(),
 	}
 	now := e.snapshot()
 	defer now.Release()
@@ -207,6 +217,9 @@ func (s *Store) Stats() map[string]int64 {
 				stats["copy_outdated_bytes"] += r.Seal.Size
 			}
 			stats["copy_bytes"] += r.Seal.Size
+		}
+		for _, side := range t.sides {
+			stats["copy_index_bytes"] += side.Size()
 		}
 	}
 	return stats
@@ -222,7 +235,11 @@ func (s *Store) Apply(transactions []row.Transaction) (Tick, error) {
 	if err != nil {
 		return Tick{}, err
 	}
-	return e.apply(transactions)
+	tick, err := e.apply(transactions)
+	if tick.Schema != nil {
+		e.indexer.update()
+	}
+	return tick, err
 }
 
 // Sync returns when the present version would outlive a power cut. It may fail inside a transaction.

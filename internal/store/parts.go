@@ -31,22 +31,29 @@ type listPart struct {
 	cast   *row.Cast
 }
 
-// parts returns the parts of an index. They are ready for the indexes of the layout's own tables. For a table of an
-// earlier schema they are found on each call.
+// parts returns the parts of an index. They are ready for the indexes of the layout's own table. For an index of an
+// earlier revision of the table, or one that has been dropped, they are found on each call.
 func (t *layers) parts(x *row.Index) *indexParts {
-	if x.Number < len(t.indexes) && t.indexes[x.Number].index == x {
-		return &t.indexes[x.Number]
+	for i := min(x.Number, len(t.indexes)-len(t.locals)); i < len(t.indexes); i++ {
+		if t.indexes[i].index == x {
+			return &t.indexes[i]
+		}
 	}
-	found := t.findParts(x)
-	return &found
+	if x.Number < firstLocalNumber {
+		return new(t.ownParts(x))
+	}
+	if i := slices.IndexFunc(t.locals, localIndex{Local: run.Local{Index: x}}.same); i >= 0 {
+		return new(t.localParts(x, t.locals[i].ID))
+	}
+	return &indexParts{index: x, lacking: t.all}
 }
 
-func (t *layers) findParts(x *row.Index) indexParts {
+// ownParts finds the parts of an index that the table has from Postgres.
+func (t *layers) ownParts(x *row.Index) indexParts {
 	parts := indexParts{index: x}
 	for _, l := range t.all {
-		number, cast := x.Number, (*row.Cast)(nil)
-		if outdated(x.Table)(l) {
-			cast = x.Table.From(tableOf(l))
+		number, cast := x.Number, castOf(l, x.Table)
+		if cast != nil {
 			number = cast.Indexes[x.Number]
 		}
 		switch r, isRun := l.(*run.Run); {
@@ -59,6 +66,50 @@ func (t *layers) findParts(x *row.Index) indexParts {
 		}
 	}
 	return parts
+}
+
+// localParts finds the parts of a local index. For a trigram index, only what is lacking means anything.
+func (t *layers) localParts(x *row.Index, id uint64) indexParts {
+	parts := indexParts{index: x}
+	for _, l := range t.all {
+		if rows, ok := l.(*memtable.Table); ok && rows.Local(id) >= 0 {
+			parts.lists = append(parts.lists, listPart{rows, rows.Local(id), castOf(l, x.Table)})
+		} else if side := t.side(l, id); side != nil {
+			parts.runs = append(parts.runs, runPart{side.Index(), castOf(l, x.Table)})
+		} else {
+			parts.lacking = append(parts.lacking, l)
+		}
+	}
+	return parts
+}
+
+// side returns the side file that a layer has for a local index in this layout, or nil.
+func (t *layers) side(l layer, id uint64) *sideFile {
+	if i := slices.IndexFunc(t.sides, func(s *sideFile) bool { return s.ID == id && layer(s.Run()) == l }); i >= 0 {
+		return t.sides[i]
+	}
+	return nil
+}
+
+// ready reports whether an index is one of the table's local ones, and every layer has it.
+func (t *layers) ready(local localIndex) bool {
+	return slices.Contains(t.locals, local) && t.parts(local.Index).lacking == nil
+}
+
+func (t *layers) runBytes() (size int64) {
+	for _, r := range t.runs {
+		size += r.Size()
+	}
+	return size
+}
+
+func (t *layers) sideBytes(local localIndex) (size int64) {
+	for _, side := range t.sides {
+		if side.ID == local.ID {
+			size += side.Size()
+		}
+	}
+	return size
 }
 
 // prefetchFilters starts to fetch what the filters of the smaller layers know of a hash, so that it has arrived by the
@@ -74,9 +125,17 @@ func (p *indexParts) prefetchFilters(hash filter.Hash) {
 	mapped.Fetch(spans...)
 }
 
-// scannable returns the indexes of a table that a plan may use and that every layer has.
-func (t *layers) scannable(table *row.Table) []*row.Index {
-	return slices.Clip(slices.DeleteFunc(slices.Clone(table.Indexes), func(x *row.Index) bool {
-		return !x.Usable() || t.parts(x).lacking != nil
-	}))
+// scannable returns the indexes that a plan for some revision of the table may use: those that every layer has.
+func (t *layers) scannable(table *row.Table) (usable []*row.Index) {
+	for _, x := range table.Indexes {
+		if x.Usable() && t.parts(x).lacking == nil {
+			usable = append(usable, x)
+		}
+	}
+	for _, local := range t.locals {
+		if moved, ok := local.in(table); ok && !local.Trigram && t.ready(local) {
+			usable = append(usable, moved.Index)
+		}
+	}
+	return slices.Clip(usable)
 }

@@ -21,7 +21,10 @@ func TestRandomHistoriesMatchTheModel(t *testing.T) {
 			must(t, err)
 			w.load(t, s, w.IntN(3)*1500)
 			for range 4 {
+				s.Want(w.localSpecs())
 				runTicks(t, w, s)
+				awaitIndexes(t, s)
+				w.checkStore(t, s)
 				if w.IntN(2) == 0 {
 					var checkpoint bytes.Buffer
 					must(t, s.Checkpoint(t.Context(), &checkpoint))
@@ -30,7 +33,9 @@ func TestRandomHistoriesMatchTheModel(t *testing.T) {
 					must(t, s.Close())
 					s, err = open(dir, w.tuning())
 					must(t, err)
+					s.Want(w.localSpecs())
 				}
+				awaitIndexes(t, s)
 				w.checkStore(t, s)
 			}
 			must(t, s.Close())
@@ -57,6 +62,9 @@ func runTicks(t *testing.T, w *world, s *Store) {
 			follow(t, replica, tick)
 			tick.Snapshot.Release()
 			pieces = pieces[n:]
+		}
+		if w.IntN(20) == 0 {
+			s.Want(w.localSpecs())
 		}
 		if w.IntN(8) == 0 {
 			snapshot, rows := s.Snapshot(), w.rows.clone()

@@ -53,6 +53,9 @@ func (r *reader) Count(x *row.Index, low, high []byte) (rows int) {
 	for _, part := range parts.lists {
 		rows += part.rows.Count(part.number, low, high, hash, s.tick, samples)
 	}
+	if parts.lacking != nil { // which makes a scan read the whole table
+		return r.Rows(x.Table)
+	}
 	return rows
 }
 
@@ -134,7 +137,10 @@ func (c *cursor) start(x *row.Index, low, high []byte, reverse bool) {
 	defer run.Recover(debug.SetPanicOnFault(true), &c.reader.err)
 	parts, tick := c.reader.snapshot.layout.tables[x.Table.ID].parts(x), c.reader.snapshot.tick
 	if parts.lacking != nil {
-		panic("an index was read before it was built")
+		c.reader.snapshot.engine.unindexedScans.Add(1)
+		if rows := scanUnindexed(parts.lacking, x, low, high, reverse, tick); rows.Next() {
+			c.sources = append(c.sources, rows)
+		}
 	}
 	hash := filter.OfRange(x, low, high)
 	parts.prefetchFilters(hash)

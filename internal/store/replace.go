@@ -1,6 +1,8 @@
 package store
 
 import (
+	"context"
+	"errors"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -13,6 +15,7 @@ type replacement struct {
 	sources []layer
 	tick    uint64
 	run     *runFile // nil if no row was alive
+	tried   []uint64 // the local indexes for which a side file of the run has been built, or has failed
 }
 
 func (e *engine) newRun(t *row.Table, pace func() error) (run.Spec, runID) {
@@ -37,11 +40,16 @@ func (r *replacement) release() {
 
 // install puts the run in the place of its sources. The rows that died while it was written must first die in it too.
 // That is done in rounds beside the ticks, until so few are left that a tick can wait for them.
-func (e *engine) install(r *replacement) error {
+//
+// The run also gets the table's local indexes first, so that an index that is ready stays ready.
+func (e *engine) install(r *replacement, pace func() error) error {
 	const few, mostRounds = 32, 16
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for round := 1; ; round++ {
+		if err := e.addSides(r, pace); err != nil {
+			return err
+		}
 		died, count := make([][]uint64, len(r.sources)), 0
 		for i, source := range r.sources {
 			died[i], *e.doomed[source] = *e.doomed[source], nil
@@ -63,6 +71,33 @@ func (e *engine) install(r *replacement) error {
 			return nil
 		}
 	}
+}
+
+// addSides builds the new run's side files. It is called with the lock, and lets go of it while it builds. When it
+// returns, it has tried each index that the layout has at that moment. An index that fails is left to the indexer.
+func (e *engine) addSides(r *replacement, pace func() error) error {
+	for r.run != nil {
+		t := e.current.layout.holding(r.sources[0])
+		if t == nil {
+			break
+		}
+		i := slices.IndexFunc(t.locals, func(l localIndex) bool { return !slices.Contains(r.tried, l.ID) })
+		if i < 0 {
+			break
+		}
+		r.tried = append(r.tried, t.locals[i].ID)
+		e.mu.Unlock()
+		side, err := e.buildSide(r.run, t.locals[i], 1, pace)
+		e.mu.Lock()
+		if err == nil {
+			r.run.attach(side)
+		} else if errors.Is(err, ErrDamaged) || errors.Is(err, context.Canceled) {
+			return err
+		} else {
+			e.indexer.wake()
+		}
+	}
+	return nil
 }
 
 func (r *replacement) catchUp(died [][]uint64) {

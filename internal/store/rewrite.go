@@ -99,7 +99,7 @@ func (e *engine) rewrite(ctx context.Context, input *runFile, t *row.Table, tick
 	}
 	r := newReplacement([]layer{input.Run}, tick, id, made)
 	defer r.release()
-	return e.install(r)
+	return e.install(r, pace)
 }
 
 // overtaken reports whether the run is a rewritten one and already outdated.

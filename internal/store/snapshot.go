@@ -47,11 +47,17 @@ func newRunID() runID { return runID(rand.Uint64()) }
 type runFile struct {
 	*run.Run
 	holders
-	id runID
+	id    runID
+	sides atomic.Pointer[[]*sideFile]
 }
 
 func newRunFile(id runID, r *run.Run) *runFile {
-	return &runFile{Run: r, holders: holders{free: r.Close}, id: id}
+	file := &runFile{Run: r, id: id}
+	file.free = func() {
+		file.detachUnwanted(nil)
+		r.Close()
+	}
+	return file
 }
 
 func bySize(a, b *runFile) int { return cmp.Compare(a.Seal.Size, b.Seal.Size) }
@@ -61,11 +67,23 @@ type layers struct {
 	active *memtable.Table
 	frozen *memtable.Table // being written to a run, or nil
 	runs   []*runFile      // smallest first
-	all    []layer         // the largest run first: it has most rows
-	direct *row.Table      // the table, if every layer has its cells and indexes; a reader of any other must cast
+	locals []localIndex    // the active memtable keeps exactly these; the slice is never changed
 
-	indexes []indexParts // of the layout's own table, by number
+	// The rest follows from the above, and is set by layout.complete.
+	all     []layer      // the largest run first: it has most rows
+	direct  *row.Table   // the table, if every layer has its cells and indexes; a reader of any other must cast
+	sides   []*sideFile  // of all the runs
+	indexes []indexParts // of the layout's own table by number, and then of its local indexes
 	usable  []*row.Index // what Reader.Indexes returns for that table
+}
+
+// localSpecs returns the local indexes as a memtable takes them.
+func (t *layers) localSpecs() []run.Local {
+	specs := make([]run.Local, len(t.locals))
+	for i, local := range t.locals {
+		specs[i] = local.Local
+	}
+	return specs
 }
 
 // filterSpans adds to dst where the filters know of a hash, from one layer on.
@@ -102,9 +120,10 @@ func (l *layout) complete() {
 	for i := range l.tables {
 		t := &l.tables[i]
 		slices.SortFunc(t.runs, bySize)
-		t.all = nil
+		t.all, t.sides = nil, nil
 		for _, r := range slices.Backward(t.runs) {
-			t.all = append(t.all, r.Run)
+			r.detachUnwanted(t.locals)
+			t.all, t.sides = append(t.all, r.Run), append(t.sides, r.sideFiles()...)
 		}
 		t.all = append(t.all, t.active)
 		if t.frozen != nil {
@@ -114,9 +133,12 @@ func (l *layout) complete() {
 			t.direct = nil
 		}
 		table := l.schema.Tables[i]
-		t.indexes = make([]indexParts, len(table.Indexes))
-		for number, x := range table.Indexes {
-			t.indexes[number] = t.findParts(x)
+		t.indexes = make([]indexParts, 0, len(table.Indexes)+len(t.locals))
+		for _, x := range table.Indexes {
+			t.indexes = append(t.indexes, t.ownParts(x))
+		}
+		for _, local := range t.locals {
+			t.indexes = append(t.indexes, t.localParts(local.Index, local.ID))
 		}
 		t.usable = t.scannable(table)
 	}
@@ -131,6 +153,9 @@ func (l *layout) each(f func(*holders)) {
 	for _, t := range l.tables {
 		for _, r := range t.runs {
 			f(&r.holders)
+		}
+		for _, side := range t.sides {
+			f(&side.holders)
 		}
 	}
 }

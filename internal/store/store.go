@@ -46,7 +46,16 @@ type Reader interface {
 	Rows(t *row.Table) int
 	// Indexes returns the indexes of a table that a plan may use in this snapshot, with the primary index first. An
 	// index has the same pointer in every snapshot. The slice must not be changed.
+	//
+	// After the table's own come the local indexes that are ready (see Store.Want). Those are not in Table.Indexes, and
+	// their Number is no place in it. One that has been dropped can still be scanned, but that reads the whole table.
 	Indexes(t *row.Table) []*row.Index
+	// Search returns candidates for the rows whose text in a column contains all of some fragments, in any case. The
+	// fragments are the literal pieces of a like or ilike pattern, without their escapes. The cursor gives every such
+	// row once, in no particular order, and may give others, so the caller must test each. The estimate is how many
+	// rows it will give; no row is read to find it. There is no cursor, and ok is false, if the column has no trigram
+	// index in this snapshot (see Store.Want), or if no fragment has three bytes.
+	Search(t *row.Table, column int, fragments [][]byte) (c Cursor, estimate int, ok bool)
 	// Close reports the first failed read. A read that fails finds nothing, so no answer counts until Close returns nil.
 	Close() error
 }

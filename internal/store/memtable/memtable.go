@@ -8,12 +8,15 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
 	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/store/run"
+	"github.com/levada-sync/levada/internal/store/trigram"
 )
 
 const filterBytes = 512 << 10
@@ -37,13 +40,16 @@ type Arena struct {
 	words  []uint32
 	filter filter.Filter
 
-	_       [mapped.Line]byte // keeps the writer off the readers' cache line
-	used    int
-	random  rand.PCG // always starts alike, so that the same history gives the same lists, and so the same counts
-	corpses []corpse // dead rows that are still in their lists, oldest first
-	errands []errand
-	key     []byte
-	hashes  []filter.Hash // of the errands
+	_        [mapped.Line]byte // keeps the writer off the readers' cache line
+	used     int
+	random   rand.PCG // always starts alike, so that the same history gives the same lists, and so the same counts
+	corpses  []corpse // dead rows that are still in their lists, oldest first
+	errands  []errand
+	key      []byte
+	hashes   []filter.Hash // of the errands
+	trigrams []trigram.Hash
+	// reserved is room for one more block of each trigram index. Need counts only a row's share of a block.
+	reserved int
 }
 
 type corpse struct {
@@ -72,21 +78,38 @@ func (a *Arena) Close() { mapped.Free(a.bytes) }
 func (a *Arena) Used() int { return a.used - filterBytes }
 
 // Room returns the bytes that are left.
-func (a *Arena) Room() int { return len(a.bytes) - a.used }
+func (a *Arena) Room() int { return len(a.bytes) - a.used - a.reserved }
 
 // Need returns the most room that Insert can take for a row; or NewTable, given no row.
-func Need(t *row.Table, cells row.Row) int {
-	const small, forEachColumn, forEachNode = 1 << 10, 16, 4*levels + 32
+func Need(t *row.Table, locals []run.Local, cells row.Row) int {
 	need := 4*int(recordWords) + len(cells) + 16
 	for _, x := range t.Indexes {
-		need += forEachNode + forEachColumn*len(x.Order)
-		if len(cells) <= small {
-			need += 2 * len(cells)
-			continue
+		need += nodeNeed(x, cells)
+	}
+	for _, local := range locals {
+		switch {
+		case !local.Trigram:
+			need += nodeNeed(local.Index, cells)
+		case cells == nil:
+			need += blockBytes
+		default:
+			need += blockBytes/blockRows + 1
 		}
-		for _, s := range x.Order {
-			need += 2 * len(cells.Cell(s.Column))
-		}
+	}
+	return need
+}
+
+// Need is the function Need for this memtable's indexes.
+func (t *Table) Need(cells row.Row) int { return Need(t.table, t.locals, cells) }
+
+func nodeNeed(x *row.Index, cells row.Row) int {
+	const small, forEachColumn, forEachNode = 1 << 10, 16, 4*levels + 32
+	need := forEachNode + forEachColumn*len(x.Order)
+	if len(cells) <= small {
+		return need + 2*len(cells)
+	}
+	for _, s := range x.Order {
+		need += 2 * len(cells.Cell(s.Column))
 	}
 	return need
 }
@@ -121,21 +144,43 @@ func (a *Arena) Bury(tick uint64) {
 	}
 }
 
-// Table is the recent rows of one table.
+// Table is the memtable of one table.
 type Table struct {
 	arena *Arena
 	table *row.Table
-	lists []list
 	rows  atomic.Int64 // ever inserted
+
+	orders   []*row.Index // the table's own indexes, and then the ordered local ones
+	lists    []list       // one for each of those
+	locals   []run.Local
+	localIDs []uint64 // of the ordered local ones
+	texts    []*textIndex
 }
 
-// NewTable returns an empty table in the arena.
-func (a *Arena) NewTable(t *row.Table) *Table {
-	lists := make([]list, len(t.Indexes))
-	for i := range lists {
-		lists[i] = list{arena: a, head: a.take(4 * levels), salt: filter.Hash(a.random.Uint64() >> 1)}
+// NewTable returns an empty memtable in the arena, which keeps the table's own indexes and some local ones.
+func (a *Arena) NewTable(table *row.Table, locals []run.Local) *Table {
+	t := &Table{arena: a, table: table, locals: locals, orders: slices.Clip(table.Indexes)}
+	for _, local := range locals {
+		if local.Trigram {
+			t.texts = append(t.texts, &textIndex{id: local.ID, column: local.Index.Order[0].Column})
+			a.reserved += blockBytes
+		} else {
+			t.orders, t.localIDs = append(t.orders, local.Index), append(t.localIDs, local.ID)
+		}
 	}
-	return &Table{arena: a, table: t, lists: lists}
+	t.lists = make([]list, len(t.orders))
+	for i := range t.lists {
+		t.lists[i] = list{arena: a, head: a.take(4 * levels), salt: filter.Hash(a.random.Uint64() >> 1)}
+	}
+	return t
+}
+
+// Local returns the number by which a local index is scanned or searched, or -1 if the memtable does not keep it.
+func (t *Table) Local(id uint64) int {
+	if i := slices.Index(t.localIDs, id); i >= 0 {
+		return len(t.table.Indexes) + i
+	}
+	return slices.IndexFunc(t.texts, func(x *textIndex) bool { return x.id == id })
 }
 
 // Table returns the table whose cells and indexes its rows have.
@@ -151,7 +196,7 @@ func (t *Table) Insert(cells row.Row, version, tick uint64) {
 	at := a.take(4*int(recordWords+indexes) + len(cells))
 	*a.record(at) = record{born: tick, died: math.MaxUint64, version: version, length: uint64(len(cells))}
 	copy(a.from(at+recordWords+indexes), cells)
-	for i, x := range t.table.Indexes {
+	for i, x := range t.orders {
 		if !x.Has(cells) {
 			continue
 		}
@@ -165,6 +210,9 @@ func (t *Table) Insert(cells row.Row, version, tick uint64) {
 		node, height := a.newNode(a.key, at)
 		a.words[at+recordWords+place(i)] = node
 		a.queue(errand{list: l, node: node, height: height})
+	}
+	for _, x := range t.texts {
+		a.addText(x, at, cells.Cell(x.column))
 	}
 	t.rows.Add(1)
 }

@@ -17,7 +17,7 @@ func newTable(t *testing.T) (*Arena, *Table) {
 	return a, a.NewTable(row.NewSchema([]*row.Table{row.Ledger(), {
 		Key: []int{0}, Columns: []row.Column{{Type: row.Type{Kind: row.Int}}, {Type: row.Type{Kind: row.Bytes}}},
 		Indexes: []*row.Index{{Order: []row.Sort{{Column: 1}}}},
-	}}).Tables[1])
+	}}).Tables[1], nil)
 }
 
 func TestAHotRowLeavesNoTrailForScans(t *testing.T) {
@@ -47,8 +47,8 @@ func TestNeedIsNeverTooLittle(t *testing.T) {
 		cells := row.Row(nil).Append(row.AppendInt(nil, int64(size))).Append(row.Cell(strings.Repeat("\x00", size)))
 		before := a.Used()
 		table.Insert(cells, 1, 1)
-		if a.Used()-before > Need(table.table, cells) {
-			t.Fatalf("%d zeroes took %d bytes, not %d", size, a.Used()-before, Need(table.table, cells))
+		if a.Used()-before > Need(table.table, nil, cells) {
+			t.Fatalf("%d zeroes took %d bytes, not %d", size, a.Used()-before, Need(table.table, nil, cells))
 		}
 	}
 }

@@ -77,7 +77,7 @@ func (s *Scan) Row() (row.Row, uint64) { return s.table.Row(uint64(s.table.arena
 // Fill gives a run's writer the rows that are alive at a tick. One goroutine at a time may call it.
 func (t *Table) Fill(w *run.Writer, tick uint64) (err error) {
 	var s Scan
-	for number := range t.lists {
+	for number := range t.table.Indexes {
 		if err := w.StartIndex(number); err != nil {
 			return err
 		}

@@ -45,5 +45,9 @@ func (x *Index) rank(key []byte) int {
 
 // countDead returns how many of a set of entries of a leaf are dead at a tick.
 func (x *Index) countDead(number int, entries uint32, tick uint64) int {
-	return bits.OnesCount32(entries & x.marks.deadAt(number, tick))
+	var l leaf
+	if x.side && x.run.indexes[0].marks.some.Load() {
+		x.read(&l, number)
+	}
+	return bits.OnesCount32(x.deadAmong(&l, number, entries, tick))
 }

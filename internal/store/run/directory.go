@@ -48,7 +48,7 @@ func padding() (heads [fanOut]uint64) {
 
 // writeTo leaves errors for the file to report.
 func (b *directoryBuilder) writeTo(f *File, hashes filter.Filter) summary {
-	_, _ = f.Write(make([]byte, -f.offset()%mapped.Line))
+	f.pad(mapped.Line)
 	s := summary{f.offset(), uint64(b.entries), uint64(hashes.Lines()), uint64(len(b.fences))}
 	line := make([]filter.Line, 1)
 	for number := range hashes.Lines() {
@@ -86,10 +86,11 @@ func (r *Run) loadContents(contents []byte) (err error) {
 		if rows == 0 || rows > min(mostRows, size) || s.entries > rows || s.filterLines > size || s.start%mapped.Line != 0 {
 			return fmt.Errorf("%w: the file's contents are malformed", ErrDamaged)
 		}
-		const forEachLeaf, forEachIndex = 5, 2 << 10 // marks and levels
-		room += forEachLeaf*groups(int(s.entries), leafEntries) + forEachIndex
+		leaves := groups(int(s.entries), leafEntries)
+		room += groups(leaves, leavesInLine)*mapped.Line + levelsRoom(leaves)
 	}
-	r.rowLines = int(min(rowBytes/rows/mapped.Line+2, 8))
+	r.rowBytes = max(int(rowBytes/rows), 1)
+	r.rowLines = min(r.rowBytes/mapped.Line+2, 8)
 	if r.memory, err = mapped.Zeroes(room); err != nil {
 		return err
 	}
@@ -102,19 +103,22 @@ func (r *Run) loadContents(contents []byte) (err error) {
 	r.indexes = make([]Index, len(summaries))
 	for i, s := range summaries {
 		x := &r.indexes[i]
-		x.run, x.primary, x.marks.deaths = r, i == 0, cut[death](&deaths, int(rows+1))
+		x.run, x.file, x.primary, x.marks.deaths = r, &r.Mapping, i == 0, cut[death](&deaths, int(rows+1))
 		x.load(s, &memory)
+		x.marks.lines = cut[markLine](&memory, groups(x.leaves, leavesInLine))
 	}
 	return nil
 }
 
+// levelsRoom returns enough bytes for the levels of an index, which take a little over half a byte for each leaf.
+func levelsRoom(leaves int) int { return leaves + 2<<10 }
+
 func (x *Index) load(s summary, memory *[]byte) {
 	x.entries, x.leaves = int(s.entries), groups(int(s.entries), leafEntries)
-	file := x.run.data[s.start:]
+	file := x.file.data[s.start:]
 	x.filter = cut[filter.Line](&file, int(s.filterLines))
 	x.nodes, x.fenceEnds = cut[node](&file, groups(x.leaves, fanOut)), cut[uint64](&file, x.leaves+1)
 	x.fences = file[:s.fenceBytes]
-	x.marks.lines = cut[markLine](memory, groups(x.leaves, leavesInLine))
 	for n, stride := len(x.nodes), 1; n > 1; n, stride = groups(n, fanOut), stride*fanOut {
 		level := cut[[fanOut]uint64](memory, groups(n, fanOut))
 		level[len(level)-1] = padding()

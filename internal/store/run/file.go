@@ -3,6 +3,7 @@ package run
 import (
 	"cmp"
 	"errors"
+	"hash/crc32"
 	"os"
 	"sync"
 
@@ -46,6 +47,20 @@ func (f *File) Write(b []byte) (int, error) {
 	}
 	return len(b), f.err
 }
+
+// pad writes zeroes up to a multiple of some size. Like writeChecked, it leaves errors for Finish to report.
+func (f *File) pad(multiple uint64) { _, _ = f.Write(make([]byte, -f.offset()%multiple)) }
+
+// writeChecked fills in the checksum that a row, a leaf or a posting list starts with, writes it, and returns its offset.
+func (f *File) writeChecked(b []byte, number int) uint64 {
+	at := f.offset()
+	le.PutUint32(b, Checksum(uint32(at)+uint32(number), b[crc32.Size:]))
+	_, _ = f.Write(b)
+	return at
+}
+
+// checksum returns that of everything written so far.
+func (f *File) checksum() uint32 { return Checksum(f.seal.Sum, f.buffer[:f.held]) }
 
 func (f *File) flush() {
 	b := f.buffer[:f.held]

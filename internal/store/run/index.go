@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"sort"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/levada-sync/levada/internal/mapped"
@@ -19,7 +20,8 @@ const fanOut = 16
 // Nodes and fences lie in the file, and have no checksums. So they only suggest a leaf, and the leaves confirm it.
 type Index struct {
 	run             *Run
-	primary         bool
+	file            *Mapping // has the leaves and the directory
+	primary, side   bool
 	entries, leaves int
 
 	levels    [][][fanOut]uint64 // the first has the first head of each node, and each further one of the level below
@@ -27,7 +29,11 @@ type Index struct {
 	fenceEnds []uint64 // in fences, after a leading 0
 	fences    []byte
 	filter    filter.Stored
-	marks     marks
+
+	marks marks // unless it is in a side file
+	// deadSince is kept for an index in a side file. For each leaf it is 0, or 1 more than a tick at which a reader found
+	// all the leaf's rows dead, so that later scans can pass over the leaf without reading it.
+	deadSince []atomic.Uint64
 }
 
 // node has the heads of some leaves' fences, padded with ones, and their places.
@@ -105,13 +111,13 @@ func (x *Index) locate(key []byte) int {
 	at := x.nodeOf(key)
 	mapped.Fetch(x.nodeSpan(at))
 	number := x.leafOf(at, key)
-	mapped.Fetch(x.leafSpan(number), x.rowSpan(number, key), x.marks.span(number))
+	mapped.Fetch(x.leafSpan(number), x.rowSpan(number, key), x.marksSpan(number))
 	return number
 }
 
 func (x *Index) leafSpan(number int) mapped.Span {
 	place := x.place(number)
-	return mapped.SpanOf(&x.run.data[place>>16], int(place%mapped.Line))
+	return mapped.SpanOf(&x.file.data[place>>16], int(place%mapped.Line))
 }
 
 // rowSpan guesses where a key's row lies among those before a primary leaf, by where the key lies between the
@@ -159,8 +165,8 @@ func (x *Index) insist(rightLeaf bool) {
 
 func (x *Index) read(l *leaf, number int) {
 	offset := x.place(number) >> 16
-	data := x.run.data[offset:]
-	x.run.check(offset, uint32(number), data[:le.Uint32(data[4:])])
+	data := x.file.data[offset:]
+	x.file.check(offset, uint32(number), data[:le.Uint32(data[4:])])
 	l.parse(data, min(leafEntries, x.entries-number*leafEntries))
 }
 

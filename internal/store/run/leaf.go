@@ -10,10 +10,12 @@ import (
 // leaf, and one 32-bit word says which of a leaf's entries are dead.
 //
 //	checksum (4), size (4), length of the prefix (4), width of a bound (1), width of a ref (1), least ref (6),
-//	the prefix that all keys share, the bounds of their suffixes, their refs less the least, their suffixes
+//	the prefix that all keys share, the bounds of their suffixes, their refs less the least, their suffixes;
+//	in a side file, then also the position of each entry's row in the primary index (4)
 const (
-	leafEntries = 32
-	leafHeader  = 20
+	positionSize = 4
+	leafEntries  = 32
+	leafHeader   = 20
 )
 
 type leaf struct {
@@ -98,9 +100,10 @@ func sharedLen(a, b []byte) (n int) {
 
 // leafBuilder collects the entries of one leaf.
 type leafBuilder struct {
-	keys []byte
-	ends []int
-	refs []Ref
+	keys      []byte
+	ends      []int
+	refs      []Ref
+	positions []byte
 }
 
 func (b *leafBuilder) add(key []byte, at Ref) {
@@ -115,7 +118,9 @@ func (b *leafBuilder) key(i int) []byte {
 	return b.keys[b.ends[i-1]:b.ends[i]]
 }
 
-func (b *leafBuilder) reset() { b.keys, b.ends, b.refs = b.keys[:0], b.ends[:0], b.refs[:0] }
+func (b *leafBuilder) reset() {
+	b.keys, b.ends, b.refs, b.positions = b.keys[:0], b.ends[:0], b.refs[:0], b.positions[:0]
+}
 
 func widthOf(v uint64) int { return (bits.Len64(v) + 7) / 8 }
 
@@ -145,6 +150,7 @@ func (b *leafBuilder) encode(dst []byte) []byte {
 	for i := range n {
 		dst = append(dst, b.key(i)[prefix:]...)
 	}
+	dst = append(dst, b.positions...)
 	le.PutUint32(dst[4:], uint32(len(dst)))
 	return dst
 }

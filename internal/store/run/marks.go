@@ -2,6 +2,7 @@ package run
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"sort"
 	"sync/atomic"
@@ -17,6 +18,7 @@ type marks struct {
 	forgotten atomic.Uint32 // deaths up to this one may have given back their memory
 	used      uint32
 	last      atomic.Uint64 // the tick of the latest death
+	some      atomic.Bool   // at least one entry is dead
 }
 
 const leavesInLine = 15
@@ -53,6 +55,7 @@ func (m *marks) kill(position int, tick uint64) bool {
 	atomic.StoreUint32(&line.latest, m.used)
 	if m.last.Load() != tick {
 		m.last.Store(tick)
+		m.some.Store(true)
 	}
 	atomic.OrUint32(word, bit)
 	return true
@@ -72,6 +75,45 @@ func (m *marks) deadAt(number int, tick uint64) uint32 {
 		}
 	}
 	return dead
+}
+
+// deadAmong returns which of a set of entries of a leaf were dead at a tick. The leaf must have been read if the index
+// is in a side file, since each of its rows is then looked up in the marks of the primary index.
+func (x *Index) deadAmong(l *leaf, number int, entries uint32, tick uint64) (dead uint32) {
+	if !x.side {
+		return entries & x.marks.deadAt(number, tick)
+	}
+	primary := &x.run.indexes[0].marks
+	if !primary.some.Load() {
+		return 0
+	}
+	positions := l.data[l.bound(l.entries):]
+	for ; entries != 0; entries &= entries - 1 {
+		i := bits.TrailingZeros32(entries)
+		position := le.Uint32(positions[i*positionSize:])
+		dead |= primary.deadAt(int(position/leafEntries), tick) >> (position % leafEntries) & 1 << i
+	}
+	if dead == math.MaxUint32 && x.deadSince[number].Load() == 0 {
+		x.deadSince[number].Store(tick + 1)
+	}
+	return dead
+}
+
+// allDead reports whether a full leaf is known to have had no live entry at a tick, without reading the leaf.
+func (x *Index) allDead(number int, tick uint64) bool {
+	if x.side {
+		since := x.deadSince[number].Load()
+		return since != 0 && since-1 <= tick
+	}
+	return x.marks.deadAt(number, tick) == math.MaxUint32
+}
+
+// marksSpan returns the memory that says which entries of a leaf are dead, if that is in one place.
+func (x *Index) marksSpan(number int) mapped.Span {
+	if x.side {
+		return 0
+	}
+	return x.marks.span(number)
 }
 
 // Forget gives back the memory of the deaths up to a tick, and returns how many are still kept. No earlier tick may be
@@ -119,6 +161,7 @@ func (r *Run) SetMarks(src []byte) error {
 				number += int(gap)
 				_, word := r.indexes[i].marks.word(number)
 				*word = le.Uint32(src[at:])
+				r.indexes[i].marks.some.Store(true)
 				if i == 0 {
 					r.dead += bits.OnesCount32(*word)
 				}

@@ -15,15 +15,11 @@
 package run
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"os"
 	"runtime/debug"
-	"slices"
-	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/row"
@@ -54,18 +50,18 @@ type Ref = uint64
 
 // Run is an open file.
 type Run struct {
+	Mapping
 	Seal  Seal
 	Table *row.Table
 
-	data      []byte
 	floor     uint64 // no row's version is lower
 	indexes   []Index
 	memory    []byte // holds the indexes' levels and marks
 	deaths    []byte
+	rowBytes  int  // of an average row
 	rowLines  int  // cache lines that a typical row touches
 	wholeKeys bool // its filters cannot be asked for the start of a key
 	dead      int
-	scarce    atomic.Bool // it does not fit in memory
 }
 
 // Guard runs f, and returns as an error any damage that it meets, a fault in a mapped file included.
@@ -84,23 +80,18 @@ func Recover(panicOnFault bool, err *error) {
 
 // Open maps a file and checks all of it, which also brings it into memory.
 func Open(path string, t *row.Table, seal Seal) (*Run, error) {
-	f, err := os.Open(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, path)
-	} else if err != nil {
-		return nil, err
+	r := &Run{Mapping: Mapping{table: t.Name}, Seal: seal, Table: t}
+	sum, err := r.open(path)
+	switch {
+	case err != nil:
+	case r.Size() != seal.Size:
+		err = fmt.Errorf("%w: the file has %d bytes, not %d", ErrDamaged, r.Size(), seal.Size)
+	case sum != seal.Sum:
+		err = fmt.Errorf("%w: the file fails its checksum", ErrDamaged)
+	default:
+		err = Guard(r.load)
 	}
-	defer f.Close()
-	if info, err := f.Stat(); err != nil {
-		return nil, err
-	} else if info.Size() != seal.Size || seal.Size < footerSize {
-		return nil, fmt.Errorf("%w: %s has %d bytes, not %d", ErrDamaged, path, info.Size(), seal.Size)
-	}
-	r := &Run{Seal: seal, Table: t}
-	if r.data, err = mapped.File(f, int(seal.Size)); err != nil {
-		return nil, err
-	}
-	if err := Guard(r.load); err != nil {
+	if err != nil {
 		r.Close()
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -108,17 +99,6 @@ func Open(path string, t *row.Table, seal Seal) (*Run, error) {
 }
 
 func (r *Run) load() error {
-	// Huge pages spare most TLB misses. But a page that is evicted later should come back alone, not with 2 MB.
-	mapped.AdviseHuge(r.data, true)
-	defer mapped.AdviseHuge(r.data, false)
-	var sum uint32
-	for rest := r.data; len(rest) > 0; {
-		n := min(len(rest), 256<<10) // the collector cannot stop the world during one call
-		sum, rest = Checksum(sum, rest[:n]), rest[n:]
-	}
-	if sum != r.Seal.Sum {
-		return fmt.Errorf("%w: the file fails its checksum", ErrDamaged)
-	}
 	end := len(r.data) - footerSize
 	r.floor = le.Uint64(r.data[end:])
 	return r.loadContents(r.data[le.Uint64(r.data[end+8:]):end:end])
@@ -129,35 +109,6 @@ func (r *Run) Close() {
 	mapped.Free(r.data)
 	mapped.Free(r.memory)
 	mapped.Free(r.deaths)
-}
-
-// Adapt suits the run to how much of it the kernel keeps in memory. One goroutine should call it now and then.
-//
-// While it fits, the kernel is left to its usual ways, which keep pages that are in use. Once it does not, a fault must
-// read one page only: reading megabytes around each would evict all the rest.
-func (r *Run) Adapt() (scarce bool) {
-	if scarce = !mapped.MostlyCached(r.data); r.scarce.Swap(scarce) != scarce {
-		mapped.AdviseRandom(r.data, scarce)
-	}
-	return scarce
-}
-
-// Scarce reports whether reading the run is likely to wait for the disk.
-func (r *Run) Scarce() bool { return r.scarce.Load() }
-
-// Recall reads a scarce run back into memory, in order. Only the goroutine that calls Adapt may call it.
-func (r *Run) Recall(ctx context.Context) {
-	const step = 1 << 20 // which a tick's own reads may have to wait behind
-	if !r.Scarce() {
-		return
-	}
-	for part := range slices.Chunk(r.data, step) {
-		if ctx.Err() != nil {
-			return
-		}
-		mapped.Recall(part)
-	}
-	r.Adapt()
 }
 
 // Rows returns how many rows the file has, dead or not.
@@ -188,13 +139,6 @@ func (r *Run) Row(at Ref) (row.Row, uint64) {
 	end := start + int(length)
 	r.check(at, 0, b[:end])
 	return b[start:end:end], r.floor + version
-}
-
-// check tests a row or leaf. Its place and a leaf's number seed its checksum, so the wrong good bytes fail too.
-func (r *Run) check(at uint64, number uint32, b []byte) {
-	if Checksum(uint32(at)+number, b[crc32.Size:]) != le.Uint32(b) {
-		panic(fmt.Sprintf("a file of table %s fails its checksum at byte %d", r.Table.Name, at))
-	}
 }
 
 func uvarint(b []byte, at int) (v uint64, next int) {

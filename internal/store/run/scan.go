@@ -50,7 +50,7 @@ func (s *Scan) Start(x *Index, low, high []byte, hash filter.Hash, reverse bool,
 func (s *Scan) skip() bool {
 	x := s.x
 	switch {
-	case ^x.marks.deadAt(s.number, s.tick) != 0:
+	case !x.allDead(s.number, s.tick):
 		return false
 	case s.reverse && (s.number == 0 || x.compareFence(s.number, s.far, headOf(s.far)) <= 0):
 		return false
@@ -69,10 +69,10 @@ func (s *Scan) enter(entries uint32) {
 	} else {
 		entries, s.last = entries&before, i < s.leaf.entries || s.number == s.x.leaves-1
 	}
-	s.left = entries &^ s.x.marks.deadAt(s.number, s.tick)
+	s.left = entries &^ s.x.deadAmong(&s.leaf, s.number, entries, s.tick)
 	s.cold = s.left
 	if !s.last {
-		mapped.Fetch(s.x.leafSpan(s.following()), s.x.marks.span(s.following()))
+		mapped.Fetch(s.x.leafSpan(s.following()), s.x.marksSpan(s.following()))
 	}
 }
 

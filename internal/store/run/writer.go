@@ -3,7 +3,6 @@ package run
 import (
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"math"
 	"os"
 
@@ -36,7 +35,8 @@ type Spec struct {
 type Writer struct {
 	spec   Spec
 	file   *File
-	number int // of the index being written
+	number int        // of the index being written
+	order  *row.Index // that index
 
 	leaf      leafBuilder
 	index     directoryBuilder
@@ -66,14 +66,14 @@ func Write(spec Spec, fill func(*Writer) error) (*Run, error) {
 	if err := w.StartIndex(len(spec.Table.Indexes)); err != nil {
 		return nil, err
 	}
-	_, _ = file.Write(make([]byte, -file.offset()%8)) // Finish reports errors
+	file.pad(8)
 	footer := le.AppendUint64(le.AppendUint64(nil, spec.Floor), file.offset())
 	totals := []uint64{w.rowBytes, 0}
 	if spec.Largest {
 		totals[1] = 1
 	}
 	for _, part := range [][]byte{bytesOf(totals), bytesOf(w.summaries), footer} {
-		_, _ = file.Write(part)
+		_, _ = file.Write(part) // Finish reports errors
 	}
 	seal, err := file.Finish()
 	if err != nil {
@@ -88,6 +88,9 @@ func Write(spec Spec, fill func(*Writer) error) (*Run, error) {
 
 func (w *Writer) reset() {
 	w.index, w.filter = directoryBuilder{}, nil
+	if w.number < len(w.spec.Table.Indexes) {
+		w.order = w.spec.Table.Indexes[w.number]
+	}
 	switch t := w.spec.Table; {
 	case w.spec.Largest && w.number == 0 && len(t.Key) > 1:
 		w.filter = filter.New(w.spec.Rows)
@@ -108,16 +111,8 @@ func (w *Writer) AddRow(key []byte, cells row.Row, version uint64) (Ref, error) 
 	w.scratch = binary.AppendUvarint(le.AppendUint32(w.scratch[:0], 0), uint64(len(cells)))
 	w.scratch = append(binary.AppendUvarint(w.scratch, version-w.spec.Floor), cells...)
 	w.rowBytes += uint64(len(w.scratch))
-	at := w.put(w.scratch, 0)
+	at := w.file.writeChecked(w.scratch, 0)
 	return at, w.AddEntry(key, at)
-}
-
-// put fills in the checksum of a row or leaf, and writes it.
-func (w *Writer) put(b []byte, number int) uint64 {
-	at := w.file.offset()
-	le.PutUint32(b, Checksum(uint32(at)+uint32(number), b[crc32.Size:]))
-	_, _ = w.file.Write(b) // endLeaf reports errors
-	return at
 }
 
 // AddEntry adds an entry to the current index.
@@ -125,7 +120,7 @@ func (w *Writer) AddEntry(key []byte, at Ref) error {
 	if w.filter != nil && w.spec.Largest {
 		w.hashes = append(w.hashes, filter.Of(key))
 	} else if w.filter != nil {
-		w.hashes = filter.AppendAll(w.hashes, w.spec.Table.Indexes[w.number], key)
+		w.hashes = filter.AppendAll(w.hashes, w.order, key)
 	}
 	w.leaf.add(key, at)
 	w.index.entries++
@@ -146,7 +141,7 @@ func (w *Writer) endLeaf() error {
 		return fmt.Errorf("an index of table %s has keys of many megabytes; remove that index", w.spec.Table.Name)
 	}
 	w.scratch = w.leaf.encode(w.scratch)
-	at := w.put(w.scratch, w.index.leaves)
+	at := w.file.writeChecked(w.scratch, w.index.leaves)
 	w.index.addLeaf(placeOf(at, len(w.scratch)), w.leaf.key(0), w.leaf.key(len(w.leaf.refs)-1))
 	w.leaf.reset()
 	for _, h := range w.hashes {
@@ -173,13 +168,21 @@ func (w *Writer) endIndex() error {
 	if t, n := w.spec.Table, w.index.entries; n != w.rows && t.Indexes[w.number].Only == nil {
 		return fmt.Errorf("%w: an index of %s has %d entries for %d rows", ErrDamaged, t.Name, n, w.rows)
 	}
+	if err := w.writeDirectory(); err != nil {
+		return err
+	}
+	w.number++
+	w.reset()
+	return nil
+}
+
+// writeDirectory ends the current index with its last leaf and its directory.
+func (w *Writer) writeDirectory() error {
 	if len(w.leaf.refs) > 0 {
 		if err := w.endLeaf(); err != nil {
 			return err
 		}
 	}
 	w.summaries = append(w.summaries, w.index.writeTo(w.file, w.filter.Shrink()))
-	w.number++
-	w.reset()
 	return nil
 }

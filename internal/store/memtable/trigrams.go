@@ -1,0 +1,90 @@
+package memtable
+
+import (
+	"math/bits"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/trigram"
+)
+
+// textIndex is a trigram index of a memtable: a chain of blocks, newest first, in the order in which rows were inserted.
+// An insert only sets bits in the newest block, and a search reads one word of each block for each of its trigrams.
+type textIndex struct {
+	id     uint64
+	column int
+	newest atomic.Uint32 // the place of a block, or 0
+}
+
+const (
+	blockRows  = 64
+	bucketBits = 11
+	blockBytes = int(unsafe.Sizeof(block{}))
+)
+
+// block is the signatures of 64 rows, sliced by bucket: bit i of a bucket says that row i has a trigram in that bucket.
+type block struct {
+	buckets [1 << bucketBits]uint64
+	records [blockRows]place
+	earlier place
+	// rows is stored last. A reader ignores the bits of later rows, which the writer may be setting as it reads.
+	rows atomic.Uint32
+}
+
+func (a *Arena) block(at place) *block { return (*block)(unsafe.Pointer(&a.words[at])) }
+
+func (a *Arena) addText(x *textIndex, record place, text []byte) {
+	if a.trigrams = trigram.Append(a.trigrams[:0], text); len(a.trigrams) == 0 {
+		return
+	}
+	at := x.newest.Load()
+	if at == 0 || a.block(at).rows.Load() == blockRows {
+		fresh := a.take(blockBytes)
+		a.block(fresh).earlier, at = at, fresh
+		x.newest.Store(fresh)
+	}
+	b := a.block(at)
+	i := b.rows.Load()
+	for _, h := range a.trigrams {
+		b.buckets[h.Bucket(bucketBits)] |= 1 << i
+	}
+	b.records[i] = record
+	b.rows.Store(i + 1)
+}
+
+// Search finds the rows of a memtable that may contain some text. It can be started again and again.
+type Search struct {
+	table *Table
+	found []place
+	next  int
+}
+
+// Start finds the rows that are alive at a tick and may have all of some hashes, and returns their number. The number
+// of the index is what Local returned. Next goes to the first row.
+func (s *Search) Start(t *Table, number int, hashes []trigram.Hash, tick uint64) int {
+	a := t.arena
+	s.table, s.found, s.next = t, s.found[:0], 0
+	for at := t.texts[number].newest.Load(); at != 0; at = a.block(at).earlier {
+		b := a.block(at)
+		matches := uint64(1)<<b.rows.Load() - 1
+		for i := 0; i < len(hashes) && matches != 0; i++ {
+			matches &= b.buckets[hashes[i].Bucket(bucketBits)]
+		}
+		for ; matches != 0; matches &= matches - 1 {
+			if record := b.records[bits.TrailingZeros64(matches)]; a.aliveAt(record, tick) {
+				s.found = append(s.found, record)
+			}
+		}
+	}
+	return len(s.found)
+}
+
+// Next moves on, and reports whether there is a row.
+func (s *Search) Next() bool {
+	s.next++
+	return s.next <= len(s.found)
+}
+
+// Row returns the row and its version.
+func (s *Search) Row() (row.Row, uint64) { return s.table.Row(uint64(s.found[s.next-1])) }

@@ -1,0 +1,64 @@
+// Package trigram turns text into the hashes of its trigrams, which are its overlapping pieces of three bytes.
+//
+// Text is first lower-cased, one character at a time, exactly as ilike does it. So if a text contains a fragment, in
+// the same case or in another, then the text has every hash that the fragment has. "Crash" and "CRASHES" both have the
+// hashes of "cra", "ras" and "ash". The reverse does not hold, so an index of hashes only finds candidates.
+//
+// The package has no state, and any goroutine may call it.
+package trigram
+
+import (
+	"slices"
+	"unicode"
+	"unicode/utf8"
+)
+
+// Hash stands for a trigram. Its high bits are the best mixed, so a table with fewer buckets uses those.
+// Hashes are stored in files, so a change to them needs a new version of those files.
+type Hash uint16
+
+// Bucket returns the place of a hash in a table of 2^bits buckets.
+func (h Hash) Bucket(bits uint) int { return int(h >> (16 - bits)) }
+
+// Append adds the hash of each trigram of a text to dst, repeats included.
+func Append(dst []Hash, text []byte) []Hash {
+	const multiplier = 0x9e3779b1 // 2^32 divided by the golden ratio
+	var window uint32             // the latest three bytes
+	start := len(dst)
+	push := func(b byte) {
+		window = window<<8&0xffffff | uint32(b)
+		dst = append(dst, Hash(window*multiplier>>16))
+	}
+	for at := 0; at < len(text); {
+		if b := text[at]; b < utf8.RuneSelf {
+			push(lowerASCII[b])
+			at++
+			continue
+		}
+		r, size := utf8.DecodeRune(text[at:])
+		var lower [utf8.UTFMax]byte
+		for _, b := range utf8.AppendRune(lower[:0], unicode.ToLower(r)) {
+			push(b)
+		}
+		at += size
+	}
+	// The first two windows were not yet full.
+	return slices.Delete(dst, start, min(start+2, len(dst)))
+}
+
+var lowerASCII = func() (table [utf8.RuneSelf]byte) {
+	for b := range table {
+		table[b] = byte(unicode.ToLower(rune(b)))
+	}
+	return table
+}()
+
+// Of returns the distinct hashes that a text must have to contain all of some fragments. Each fragment must consist of
+// whole characters. There are no hashes if every fragment is shorter than three bytes.
+func Of(fragments [][]byte) (hashes []Hash) {
+	for _, fragment := range fragments {
+		hashes = Append(hashes, fragment)
+	}
+	slices.Sort(hashes)
+	return slices.Compact(hashes)
+}
