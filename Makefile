@@ -1,8 +1,8 @@
 # Each target installs what it needs into the checkout. Only Go and Node have to be there.
 
-.PHONY: build pack dev test soak lint postgres
+.PHONY: build pack dev test race soak lint postgres
 
-# Tests are built as the binary is, so that nothing is compiled twice.
+# Only the race detector needs a C compiler.
 export CGO_ENABLED = 0
 
 build:
@@ -21,10 +21,13 @@ dev: build postgres node_modules
 # Many tests mostly wait, so as many run at once on two cores as on thirty. Those whose servers give up on a silent peer
 # within seconds run apart from the lab's, which can take nearly all of two cores, and the end-to-end tests run alone.
 # No result is cached, as Go cannot see what the binary is. Vetting is left to make lint.
+# The tag "invariants" switches on the costly internal checks. The binary that the end-to-end tests and the lab start is
+# built without it, as it is shipped.
 TIMED = /internal/(changelog|engine|follow|gateway|node|record|upstream|write)$$
-GO_TEST = TMPDIR="$$(scripts/scratch.sh)" go test -vet off -timeout 9m -count 1
+GO_TEST = TMPDIR="$$(scripts/scratch.sh)" go test -tags invariants -vet off -timeout 9m -count 1
 test: export LEVADA_TEST_BINARY = $(CURDIR)/bin/levada
-test: export LEVADA_PG_TEMPLATES = $(CURDIR)/.tools/postgres-templates
+race: export LEVADA_TEST_BINARY = $(CURDIR)/bin/race/levada
+test race: export LEVADA_PG_TEMPLATES = $(CURDIR)/.tools/postgres-templates
 test: build postgres node_modules
 	@scripts/postgres.sh 17 >/dev/null
 	@scripts/chromium.sh >/dev/null
@@ -35,6 +38,18 @@ test: build postgres node_modules
 	@unshare --mount true 2>/dev/null || unshare --map-current-user --mount true 2>/dev/null || \
 		echo "NOT TESTED: the fault full-disk, which needs Linux, and root or user namespaces"
 
+# The race detector, on the packages that have goroutines, and then on real nodes and the lab itself through a crash and
+# every scenario. Those nodes also check their invariants. A race ends its process, which fails the run.
+SEQUENTIAL = /internal/(arena|config|oracle|row|typescript|query|query/.*|view|view/.*|group|group/.*)$$
+race: export CGO_ENABLED = 1
+race: export GORACE = halt_on_error=1
+race: postgres
+	@command -v "$$(go env CC)" >/dev/null || { echo "make race needs a C compiler, such as gcc"; exit 1; }
+	@scripts/postgres.sh 17 >/dev/null
+	go build -race -tags invariants -o bin/race/ ./cmd/levada
+	$(GO_TEST) -race -p 3 $$(go list ./internal/... ./client/... ./lab/... | grep -Ev '$(SEQUENTIAL)')
+	$(GO_TEST) -race ./cmd/levada-lab -run 'ThroughACrash|InEveryScenario'
+
 # Every fault on both example workloads, for about an hour. SOAK adds flags, such as --seed 2 or a larger --scale.
 soak: build postgres node_modules
 	scripts/soak.sh $(SOAK)
@@ -42,8 +57,8 @@ soak: build postgres node_modules
 lint: node_modules
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)); \
 		test -z "$$unformatted" || { echo "run gofmt -w on: $$unformatted"; exit 1; }
-	go vet ./...
-	go tool staticcheck ./...
+	go vet -tags invariants ./...
+	go tool staticcheck -tags invariants ./...
 	npm run lint
 
 postgres:

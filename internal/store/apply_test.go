@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/levada-sync/levada/internal/invariants"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -222,7 +223,7 @@ func TestAVolatileReaderSpoilsItsRows(t *testing.T) {
 		got, _ := r.Get(table, table.AppendKeySortKey(nil, plainKey(1)))
 		right := string(got.Row) == string(plainRow(1, 1, "body"))
 		must(t, r.Close())
-		if !right || got.Row[0] != 0 {
+		if !right || got.Row[0] != 0 && got.Row[0] != invariants.PoisonByte {
 			t.Fatalf("right before Close: %v; after it: %x", right, got.Row)
 		}
 	}

@@ -132,6 +132,7 @@ func TestAQuietCopyIsSavedWithoutBeingAsked(t *testing.T) {
 func TestReadsAllocateNothing(t *testing.T) {
 	w, tune := newWorld(2), testTuning()
 	tune.mergeRatio = 0
+	tune.scrub = false // which copies each row, and is on under the tag "invariants"
 	s, _ := openLoaded(t, w, tune, 2000)
 	w.advance(t, s, 20)
 	settle(t, s) // allocations are counted for the whole process

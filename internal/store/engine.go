@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/levada-sync/levada/internal/invariants"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/memtable"
@@ -35,7 +36,7 @@ type tuning struct {
 }
 
 var defaultTuning = tuning{
-	durable: true, spillBytes: 48 << 20,
+	durable: true, scrub: invariants.Enabled, spillBytes: 48 << 20,
 	flushEvery: 20 * time.Second, flushBytes: 32 << 20, memtableLimit: 128 << 20,
 	forgetEvery: 128, mergeRatio: 4, smallRun: 256 << 10, smallMerge: 64 << 20, countSamples: 16,
 	leastIndexBudget: 64 << 20,
@@ -232,6 +233,7 @@ func (e *engine) apply(transactions []row.Transaction) (Tick, error) {
 		}
 	}
 	tick.Snapshot, tick.Schema = e.snapshot(), schema
+	checkTick(tick)
 	return tick, nil
 }
 

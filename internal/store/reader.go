@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/levada-sync/levada/internal/invariants"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/memtable"
@@ -24,6 +25,7 @@ type reader struct {
 }
 
 func (r *reader) Get(t *row.Table, sortKey []byte) (Stored, bool) {
+	r.snapshot.checkHeld()
 	defer run.Recover(debug.SetPanicOnFault(true), &r.err)
 	layers, hash := &r.snapshot.layout.tables[t.ID], filter.Of(sortKey)
 	layers.expect(0, 0, hash)
@@ -73,6 +75,7 @@ func (r *reader) Indexes(t *row.Table) []*row.Index {
 // would otherwise go bad only after a merge, which few tests reach.
 func (r *reader) lend(cells row.Row, version uint64) Stored {
 	if r.snapshot.engine.scrub {
+		r.snapshot.checkHeld()
 		cells = bytes.Clone(cells)
 		r.lent = append(r.lent, cells)
 	}
@@ -82,6 +85,7 @@ func (r *reader) lend(cells row.Row, version uint64) Stored {
 func (r *reader) Close() error {
 	for _, cells := range r.lent {
 		clear(cells)
+		invariants.Poison(cells)
 	}
 	for r.lent = nil; r.spare != nil; {
 		c := r.spare
@@ -118,6 +122,7 @@ type cursor struct {
 var cursors = sync.Pool{New: func() any { return new(cursor) }}
 
 func (r *reader) Scan(x *row.Index, low, high []byte, reverse bool) Cursor {
+	r.snapshot.checkHeld()
 	c := r.spare
 	if c != nil {
 		r.spare = c.spare
