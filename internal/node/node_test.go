@@ -30,7 +30,7 @@ func TestNodeRunsInProcessAndLetsGoOfEverything(t *testing.T) {
 	must(err)
 	token, err := auth.Sign(settings.Auth, query.Values{"sub": []byte("1")}, time.Now().Add(time.Hour))
 	must(err)
-	options := Options{Data: t.TempDir(), Listen: porttest.Addr(t), Shared: Shared{
+	options := Options{AnyQuery: true, Data: t.TempDir(), Listen: porttest.Addr(t), Shared: Shared{
 		Upstream: pgtest.Database(t, "CREATE TABLE t (id int PRIMARY KEY)"), Config: settings,
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}}

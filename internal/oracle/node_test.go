@@ -152,6 +152,7 @@ func startNode(t *testing.T, url string, c *Case) *node.Node {
 	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	n, err := node.Open(node.Options{
 		Shared: node.Shared{Upstream: url, Config: settings, Logger: logger}, Data: t.TempDir(), Listen: "127.0.0.1:0",
+		AnyQuery: true,
 	})
 	if err != nil {
 		t.Fatal(err)
