@@ -1,11 +1,12 @@
 /** Real servers and a real browser, for the tests of every package. `make test` builds the binary first. */
-import { execFileSync, spawn, type SpawnOptions } from "node:child_process";
+import { execFile, execFileSync, spawn, type SpawnOptions } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { existsSync, readFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
 import { chromium } from "playwright-core";
 import { keepLogs, keepOutput, keepPages } from "./clues.ts";
 import { shakePages } from "./shake.ts";
@@ -41,6 +42,15 @@ export async function freePort(): Promise<number> {
     }
   }
   throw new Error("found no free port on 127.0.0.1");
+}
+
+/** Runs a command to its end, and returns its output. If it fails, the error has all that it printed. */
+export async function run(command: string, args: string[], options: { cwd: string; env?: NodeJS.ProcessEnv }) {
+  try {
+    return (await promisify(execFile)(command, args, options)).stdout;
+  } catch (error) {
+    throw new Error(`${(error as Error).message}\n${(error as { stdout: string }).stdout}`);
+  }
 }
 
 /** Runs its arguments, and presses Ctrl-C for them when its input ends, as it does even if this process is killed. */

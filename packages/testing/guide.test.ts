@@ -1,13 +1,11 @@
 /** Does what docs/guide.md says, in an empty folder and with the packed packages, and tries the app that results. */
-import { execFile } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { mkdtemp, readFile, rm, symlink, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { promisify } from "node:util";
 import pg from "pg";
 import { expect, onTestFinished, test } from "vitest";
-import { binary, freePort, launchChromium, root, start, startDev } from "./dev.ts";
+import { binary, freePort, launchChromium, root, run, start, startDev } from "./dev.ts";
 
 /** The guide names few versions. With this, a release of any package that it installs cannot change the outcome. */
 const PACKAGES_AS_OF = "2027-01-01";
@@ -72,13 +70,7 @@ class Reader {
   }
 }
 
-async function shell(script: string, options: { cwd: string; env?: NodeJS.ProcessEnv }): Promise<string> {
-  try {
-    return (await promisify(execFile)("sh", ["-ec", script], options)).stdout;
-  } catch (error) {
-    throw new Error(`${(error as Error).message}\n${(error as { stdout: string }).stdout}`);
-  }
-}
+const shell = (script: string, options: Parameters<typeof run>[2]) => run("sh", ["-ec", script], options);
 
 async function patch(file: string, diff: string) {
   const without = (sign: string) =>

@@ -5,7 +5,7 @@
  * hydration, and depends only on the request's snapshot. `current` is live. A binding must read nothing but `rendered`
  * on a server: a client there may be shared by all requests, so its rows must never reach a page.
  */
-import type { Client, Live, Outcome, PagedResult, Result, Snapshot, Status, Write } from "./api.ts";
+import type { Client, FailedWrite, Live, Outcome, PagedResult, Result, Snapshot, Status, Write } from "./api.ts";
 import { own, queryKey } from "./ast.ts";
 import { isServer } from "./platform.ts";
 import type { Query } from "./query.ts";
@@ -33,6 +33,13 @@ export interface Source<T> extends Live<T> {
  * the component could be hydrating, and must then repeat the server's HTML.
  */
 export const startsLive = ({ snapshot }: Scope): boolean => !snapshot && !isServer();
+
+/** A provider may leave out the client or the snapshot, and then passes on that of the provider above it. */
+export function innerScope(outer: Scope | undefined, given: Partial<Scope>): Scope {
+  const { client = outer?.client, snapshot = outer?.snapshot } = given;
+  if (!client) throw new Error("Levada's outermost provider needs a client");
+  return { client, snapshot };
+}
 
 export function isEmpty({ data }: Result<unknown>): boolean {
   return Array.isArray(data) ? data.length === 0 : data === undefined;
@@ -68,6 +75,44 @@ export function pagesSource<R>(scope: Scope, query: Query<readonly R[]>): PagesS
   return Object.assign(source, { loadMore: () => open().loadMore() });
 }
 
+/** A source with no value, whose subscription keeps a query's rows in the replica. */
+export function preloadSource({ client }: Scope, query: Query): Source<undefined> {
+  return { rendered: undefined, current: undefined, subscribe: () => client.preload(query).release };
+}
+
+/** A source with no value, whose subscription passes failed writes to the listener. */
+export function failureSource({ client }: Scope, listener: (write: FailedWrite) => void): Source<undefined> {
+  return { rendered: undefined, current: undefined, subscribe: () => client.onFailedWrite(listener) };
+}
+
+/**
+ * For frameworks that run a function again whenever its inputs change. The returned function gives the same source until
+ * the client or the meaning of the query changes, so that a list which the user has scrolled keeps its pages.
+ */
+export function reusing<Q extends Query | undefined, S>(
+  make: (scope: Scope, query: Q) => S,
+  getScope: () => Scope,
+  getQuery: () => Q,
+): () => S {
+  let kept: { client: AnyClient; key: string | undefined; source: S } | undefined;
+  return () => {
+    const [scope, query] = [getScope(), getQuery()];
+    const key = query && queryKey(query.ast);
+    if (kept?.client !== scope.client || kept.key !== key)
+      kept = { client: scope.client, key, source: make(scope, query) };
+    return kept.source;
+  };
+}
+
+/** An object whose fields read from the latest value, so that a framework can track each access. */
+export function gettersFor<T extends object>(read: () => T, fields: readonly (keyof T)[]): T {
+  const getters = fields.map((field) => [field, { get: () => read()[field], enumerable: true }]);
+  return Object.defineProperties({}, Object.fromEntries(getters)) as T;
+}
+
+export const resultFields = ["data", "status", "reason"] as const;
+export const pagedFields = [...resultFields, "hasMore"] as const;
+
 const starting: Status = { connection: "connecting", behindMs: 0, pendingWrites: 0, storage: "loading" };
 
 export function statusSource({ client: { status } }: Scope): Source<Status> {
@@ -102,7 +147,9 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
     this.#key = queryKey(query.ast);
     const answer = snapshot?.user === client.user ? own(snapshot.answers, this.#key) : undefined;
     this.rendered = shape(
-      answer ? { data: answer.data, status: "complete" } : { data: noAnswer(query.ast.one), status: "partial" },
+      answer
+        ? { data: answer.data, status: "complete" }
+        : { data: noAnswer(query.ast.one), status: query.ast.local ? "local" : "partial" },
     );
     if (!answer) return;
     this.#superseded = superseded.get(snapshot!) ?? new Set();

@@ -9,7 +9,7 @@ import { binary, root, untilWritesAreVisible } from "../../testing/dev.ts";
 import { claim, defineRules } from "../src/index.ts";
 import { schema } from "./tracker.ts";
 
-const secret = "a secret for tests, which is long enough";
+export const secret = "a secret for tests, which is long enough";
 
 export function tokenFor(sub: number, claims: object = {}, seconds = 3600): string {
   const part = (json: object) => Buffer.from(JSON.stringify(json)).toString("base64url");
@@ -48,13 +48,14 @@ interface Started {
 
 export type Rig = Awaited<ReturnType<typeof startRig>>;
 
-/** Tables that `sql` makes must be named in `more`, and are open to all. */
+/** Tables that `sql` makes must be named in `more`, and are open to all. `config` replaces parts of the configuration. */
 export async function startRig(options: {
   sql: string;
   nodes?: number;
   more?: string[];
   env?: object;
   queries?: object;
+  config?: object;
 }) {
   const { sql, nodes = 1, more = [] } = options;
   const child = spawn("go", ["run", "./packages/client/test/rig"], {
@@ -74,6 +75,7 @@ export async function startRig(options: {
     queries: options.queries, // without any, the nodes serve every query
     tables: Object.fromEntries([...Object.keys(schema), ...more].map((name) => [name, {}])),
     rules: { ...rules, ...Object.fromEntries(more.map((name) => [name, { read: true, write: true }])) },
+    ...options.config,
   };
   const { addresses, upstream, files } = await ask<Started>({ do: "start", binary, sql: tables + sql, nodes, config });
   keepLogs(files);

@@ -19,6 +19,7 @@ import {
 import {
   followLatestWrite,
   idle,
+  innerScope,
   isDisconnected,
   isEmpty,
   pagesSource,
@@ -67,11 +68,9 @@ export interface ProviderProps {
 
 /** Gives the hooks below it a client, and on a page that a server renders, that request's rows. */
 export function LevadaProvider(props: ProviderProps): ReactElement {
-  const outer = useContext(Context);
-  const { client = outer?.client, snapshot = outer?.snapshot, children } = props;
-  if (!client) throw new Error("the outermost <LevadaProvider> needs a client");
+  const { client, snapshot } = innerScope(useContext(Context), props);
   const value = useMemo(() => ({ client, snapshot }), [client, snapshot]);
-  return createElement(Context.Provider, { value }, children);
+  return createElement(Context.Provider, { value }, props.children);
 }
 
 function useScope(): Scope {

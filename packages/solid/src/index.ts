@@ -1,0 +1,129 @@
+/**
+ * Primitives for Solid 1 and 2. Each takes a function that returns a query, and gives an object whose fields are
+ * reactive, so read `todos.data` where it is needed instead of destructuring it. On a server and during hydration they
+ * read only the provider's snapshot, and never the client.
+ */
+import type { Client, FailedWrite, PagedResult, Query, Result, Status, Write } from "@levada/client";
+import {
+  failureSource,
+  followLatestWrite,
+  gettersFor,
+  idle,
+  innerScope,
+  pagedFields,
+  pagesSource,
+  preloadSource,
+  querySource,
+  resultFields,
+  reusing,
+  startsLive,
+  statusSource,
+  type Scope,
+  type Source,
+  type WriteState,
+} from "@levada/client/binding";
+import * as solid from "solid-js";
+import {
+  createComponent,
+  createContext,
+  createMemo,
+  createSignal,
+  onCleanup,
+  untrack,
+  useContext,
+  type Accessor,
+  type ParentComponent,
+} from "solid-js";
+
+export type { WriteState };
+
+/**
+ * Names the app's client type once, for `useClient` and `useWrite`:
+ *
+ *     declare module "@levada/solid" { interface Register { client: typeof client } }
+ */
+export interface Register {}
+
+type AppClient = Register extends { client: infer C } ? C : Client;
+
+type GetScope = Accessor<Scope> | null;
+
+const Context = createContext<GetScope>(null);
+
+// The two versions differ in these two names. They are looked up here, since a bundler rejects a missing import.
+const Provider = (Reflect.get(Context, "Provider") ?? Context) as ParentComponent<{ value: GetScope }>;
+const onMount = (Reflect.get(solid, "onMount") ?? Reflect.get(solid, "onSettled")) as (mounted: () => void) => void;
+
+/** Gives the components below it a client, a snapshot, or both. */
+export const LevadaProvider: ParentComponent<Partial<Scope>> = (props) => {
+  const outer = useContext(Context);
+  return createComponent(Provider, {
+    value: createMemo(() => innerScope(outer?.(), props)),
+    get children() {
+      return props.children;
+    },
+  });
+};
+
+function useScope(): Accessor<Scope> {
+  const scope = useContext(Context);
+  if (!scope) throw new Error("Levada's primitives need a <LevadaProvider> above them");
+  return scope;
+}
+
+export function useClient(): Accessor<AppClient> {
+  const scope = useScope();
+  return () => scope().client as AppClient;
+}
+
+function useSource<T>(scope: Accessor<Scope>, getSource: Accessor<Source<T>>): Accessor<T> {
+  const [live, setLive] = createSignal(startsLive(untrack(scope)));
+  onMount(() => void setLive(true));
+  const [changed, setChanged] = createSignal(undefined, { equals: false });
+  const source = createMemo(getSource);
+  createMemo(() => live() && onCleanup(source().subscribe(() => setChanged())));
+  return createMemo(() => (changed(), live() ? source().current : source().rendered));
+}
+
+/** Answers a query at once, and follows it. `undefined` skips it. */
+export function useQuery<Data>(query: Accessor<Query<Data>>): Result<Data>;
+export function useQuery<Data>(query: Accessor<Query<Data> | undefined>): Result<Data | undefined>;
+export function useQuery(query: Accessor<Query | undefined>): Result<unknown> {
+  const scope = useScope();
+  return gettersFor(useSource(scope, reusing(querySource, scope, query)), resultFields);
+}
+
+/** An endless list, in pages of the query's `limit`. It starts again from one page when the query changes. */
+export function usePages<R>(query: Accessor<Query<readonly R[]>>): PagedResult<R> & { readonly loadMore: () => void } {
+  const scope = useScope();
+  const pages = reusing(pagesSource<R>, scope, query);
+  return Object.assign(gettersFor(useSource(scope, pages), pagedFields), { loadMore: () => pages().loadMore() });
+}
+
+/** Keeps a query's rows in the replica while the component is mounted. */
+export function usePreload(query: Accessor<Query>): void {
+  const scope = useScope();
+  useSource(scope, reusing(preloadSource, scope, query));
+}
+
+/** The state of the connection, of storage, and of pending writes. */
+export function useStatus(): Accessor<Status> {
+  const scope = useScope();
+  return useSource(scope, () => statusSource(scope()));
+}
+
+/** Wraps a function that makes a write, and follows the latest write that it made. */
+export function useWrite<Args extends unknown[]>(
+  make: (client: AppClient, ...args: Args) => Write,
+): [run: (...args: Args) => Write, state: Accessor<WriteState>] {
+  const client = useClient();
+  const [state, setState] = createSignal(idle);
+  const follow = followLatestWrite(setState);
+  return [(...args) => follow(make(client(), ...args)), state];
+}
+
+/** Hears of every write that is not saved, also those of other tabs and from before a reload. */
+export function useFailedWrites(listener: (write: FailedWrite) => void): void {
+  const scope = useScope();
+  useSource(scope, () => failureSource(scope(), listener));
+}

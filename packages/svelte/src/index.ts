@@ -1,0 +1,137 @@
+/**
+ * Svelte 5 bindings for Levada. Call them while a component is being set up. Each takes a function that returns a query,
+ * and gives an object whose fields are reactive, so read `todos.data` where it is needed instead of destructuring it.
+ * On a server and during hydration they read only the provider's snapshot, and never the client.
+ */
+import type { Client, FailedWrite, PagedResult, Query, Result, Status, Write } from "@levada/client";
+import {
+  failureSource,
+  followLatestWrite,
+  gettersFor,
+  idle,
+  innerScope,
+  pagedFields,
+  pagesSource,
+  preloadSource,
+  querySource,
+  resultFields,
+  reusing,
+  startsLive,
+  statusSource,
+  type Scope,
+  type Source,
+  type WriteState,
+} from "@levada/client/binding";
+import { getContext, onMount, setContext } from "svelte";
+import { createSubscriber } from "svelte/reactivity";
+import { fromStore, toStore, writable } from "svelte/store";
+
+export type { Scope, WriteState };
+
+/**
+ * Names the app's client type once, for `useClient` and `useWrite`:
+ *
+ *     declare module "@levada/svelte" { interface Register { client: typeof client } }
+ */
+export interface Register {}
+
+type AppClient = Register extends { client: infer C } ? C : Client;
+
+/** A reactive value, in the form that Svelte's own classes have. */
+export interface Current<T> {
+  readonly current: T;
+}
+
+const key = Symbol("levada");
+
+/** Gives this component and those below it a client, a snapshot, or both. */
+export function provideLevada(scope: () => Partial<Scope>): void {
+  const outer = getContext<(() => Scope) | undefined>(key);
+  setContext(key, () => innerScope(outer?.(), scope()));
+}
+
+function useScope(): () => Scope {
+  const scope = getContext<(() => Scope) | undefined>(key);
+  if (!scope) throw new Error("Levada's bindings need provideLevada in this component or one above it");
+  return scope;
+}
+
+export function useClient(): Current<AppClient> {
+  const scope = useScope();
+  return gettersFor(() => ({ current: scope().client as AppClient }), ["current"]);
+}
+
+/** Runes need the compiler, and this package is plain JavaScript. */
+const state = <T>(first: T) => fromStore(writable(first));
+
+/** The source is subscribed to for as long as a template or an effect reads the returned function. */
+function useSource<T>(scope: () => Scope, getSource: () => Source<T>): () => T {
+  const live = state(startsLive(scope()));
+  onMount(() => void (live.current = true));
+  const trackers = new WeakMap<Source<T>, () => void>();
+  return () => {
+    const source = getSource();
+    if (!live.current) return source.rendered;
+    if (!trackers.has(source)) trackers.set(source, createSubscriber(source.subscribe));
+    trackers.get(source)!();
+    return source.current;
+  };
+}
+
+/** Subscribes to a source that nothing reads, while the component is mounted. */
+function useSubscription(getSource: () => Source<undefined>): void {
+  onMount(() => {
+    let stop = () => {};
+    const unsubscribe = toStore(getSource).subscribe((source) => {
+      stop();
+      stop = source.subscribe(() => {});
+    });
+    return () => (unsubscribe(), stop());
+  });
+}
+
+/** Answers a query at once, and follows it. `undefined` skips it. */
+export function useQuery<Data>(query: () => Query<Data>): Result<Data>;
+export function useQuery<Data>(query: () => Query<Data> | undefined): Result<Data | undefined>;
+export function useQuery(query: () => Query | undefined): Result<unknown> {
+  const scope = useScope();
+  return gettersFor(useSource(scope, reusing(querySource, scope, query)), resultFields);
+}
+
+/** An endless list, in pages of the query's `limit`. It starts again from one page when the query changes. */
+export function usePages<R>(query: () => Query<readonly R[]>): PagedResult<R> & { readonly loadMore: () => void } {
+  const scope = useScope();
+  const pages = reusing(pagesSource<R>, scope, query);
+  return Object.assign(gettersFor(useSource(scope, pages), pagedFields), { loadMore: () => pages().loadMore() });
+}
+
+/** Keeps a query's rows in the replica while the component is mounted. */
+export function usePreload(query: () => Query): void {
+  useSubscription(reusing(preloadSource, useScope(), query));
+}
+
+/** The state of the connection, of storage, and of pending writes. */
+export function useStatus(): Current<Status> {
+  const scope = useScope();
+  const read = useSource(
+    scope,
+    reusing(statusSource, scope, () => undefined),
+  );
+  return gettersFor(() => ({ current: read() }), ["current"]);
+}
+
+/** Wraps a function that makes a write, and follows the latest write that it made. */
+export function useWrite<Args extends unknown[]>(
+  make: (client: AppClient, ...args: Args) => Write,
+): [run: (...args: Args) => Write, state: Current<WriteState>] {
+  const client = useClient();
+  const latest = state(idle);
+  const follow = followLatestWrite((next) => (latest.current = next));
+  return [(...args) => follow(make(client.current, ...args)), latest];
+}
+
+/** Hears of every write that is not saved, also those of other tabs and from before a reload. */
+export function useFailedWrites(listener: (write: FailedWrite) => void): void {
+  const scope = useScope();
+  useSubscription(() => failureSource(scope(), listener));
+}

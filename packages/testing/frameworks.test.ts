@@ -1,0 +1,189 @@
+/** One suite for every binding. The apps are the examples of each framework's page, in Chromium against a real node. */
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { createRequire } from "node:module";
+import type { AddressInfo } from "node:net";
+import { join } from "node:path";
+import type { Client, Query } from "@levada/client";
+import { build } from "esbuild";
+import type { Browser, Page } from "playwright-core";
+import { afterAll, beforeAll, describe, expect, test, type TestContext } from "vitest";
+import { tokenFor, type Rig } from "../client/test/rig.ts";
+import { frameworks, type Framework } from "./compilers.ts";
+import { launchChromium } from "./dev.ts";
+import { checkTypes, projectOf, scratchFolder, startTodos, writeFiles } from "./examples.ts";
+
+/** Added to the examples: the test reaches the client, and says when the app mounts or hydrates. */
+declare const harness: { client: Client; todos: Query; start(): Promise<void> };
+
+let rig: Rig, browser: Browser;
+beforeAll(async () => void ([rig, browser] = await Promise.all([startTodos(), launchChromium()])));
+afterAll(() => Promise.all([browser.close(), rig.stop()]));
+
+async function buildApp(framework: Framework, folder: string) {
+  const files = await projectOf("frameworks.md", framework.page);
+  files["src/levada.ts"] = files["src/levada.ts"]!.replace("127.0.0.1:7700", rig.addresses[0]!);
+  await writeFiles(folder, files);
+  const common = { absWorkingDir: folder, bundle: true, conditions: ["development"], logLevel: "silent" as const };
+  const script = async (entry: string, user: string) => {
+    const contents = `import { clientFor } from "./src/levada.ts";
+      import { queries } from "./src/queries.ts";
+      globalThis.harness = { todos: queries.todos({ done: false }), client: clientFor(${user}), start: () => import("./src/${entry}").then(() => {}) };`;
+    const stdin = { contents, resolveDir: folder };
+    return (await build({ ...common, ...framework.options(false), stdin, write: false })).outputFiles[0]!.text;
+  };
+  const outfile = join(folder, "server.cjs");
+  const [main, hydrate] = await Promise.all([
+    script("main", '"1"'),
+    script("hydrate", "props.user"),
+    build({ ...common, ...framework.options(true), entryPoints: ["./src/server"], platform: "node", outfile }),
+  ]);
+  const renderPage: (headers: Headers, user: string, token: string) => Promise<string> =
+    createRequire(folder)(outfile).renderPage;
+  return { main, hydrate, renderPage };
+}
+
+let lastUser = 100;
+
+/** Serves a page to a new device, and fails the test if its console has any error or warning that is not expected. */
+async function visit({ onTestFinished }: TestContext, html: string, script: string, token: () => Promise<string>) {
+  const server = createServer(async ({ url }, response) => {
+    if (url === "/api/token") return response.end(await token());
+    if (url === "/script.js") return response.end(script);
+    response.setHeader("content-type", "text/html");
+    response.end(`<!doctype html><meta charset="utf-8"><body>${html}<script src="/script.js"></script>`);
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const page = await browser.newPage();
+  const complaints: unknown[] = [];
+  page.on("pageerror", (error) => complaints.push(error));
+  page.on("console", (message) => {
+    const expected = message.text().includes("todo_title_check");
+    if (["error", "warning"].includes(message.type()) && !expected) complaints.push(message.text());
+  });
+  onTestFinished(async () => {
+    await page.close();
+    server.close().closeAllConnections();
+    expect(complaints).toEqual([]);
+  });
+  await page.goto(`http://127.0.0.1:${(server.address() as AddressInfo).port}/`);
+  return page;
+}
+
+const texts = (page: Page, selector: string) =>
+  expect.poll(async () => (await page.locator(selector).allTextContents()).map((text) => text.trim()));
+const click = (page: Page, name: string) => page.getByRole("button", { name }).click();
+
+/** A token that is not given until the test says so. */
+function heldToken(user: number) {
+  let give!: () => void;
+  const given = new Promise<void>((resolve) => (give = resolve));
+  return { give, token: () => given.then(() => tokenFor(user)) };
+}
+
+async function seed(user: number) {
+  await rig.sql(`DELETE FROM todo WHERE person_id = ${user};
+    INSERT INTO todo (person_id, title, done) SELECT ${user}, t, t > 'b' FROM unnest('{a,b,c,d}'::text[]) t`);
+  await rig.caughtUp();
+}
+
+describe.each(frameworks)("$name", (framework) => {
+  let app: Awaited<ReturnType<typeof buildApp>>, folder: string;
+  beforeAll(async () => {
+    const { path, remove } = await scratchFolder(framework.home);
+    app = await buildApp(framework, (folder = path));
+    return remove;
+  });
+
+  async function mount(context: TestContext) {
+    await seed(1);
+    const { give, token } = heldToken(1);
+    const page = await visit(context, '<div id="app"></div>', app.main, token);
+    await page.evaluate(() => harness.start());
+    await texts(page, "main p, footer").toEqual(["Loading", "connecting, 0 unsaved"]);
+    give();
+    await texts(page, "label, footer").toEqual(["a", "b", "online, 0 unsaved"]);
+    return page;
+  }
+
+  test("lists follow Postgres, grow by pages, and keep the elements of rows that did not change", async (context) => {
+    const page = await mount(context);
+    const first = await page.locator("label").first().elementHandle();
+    await texts(page, "li").toEqual(["a", "b", "c"]);
+    await click(page, "More");
+    await texts(page, "li, section button, ul + button").toEqual(["a", "b", "c", "d"]);
+    await rig.sql("UPDATE todo SET title = 'e' WHERE person_id = 1 AND title = 'b'");
+    await texts(page, "label, li").toEqual(["a", "e", "a", "c", "d", "e"]);
+    expect(await first!.evaluate((label) => label.isConnected)).toBe(true);
+  });
+
+  test("offline, a query follows its inputs over preloaded rows, and writes wait", async (context) => {
+    const page = await mount(context);
+    await page.evaluate(() => harness.client.setOffline(true));
+    await page.getByLabel("a", { exact: true }).click();
+    await click(page, "Show done");
+    await texts(page, "label, footer").toEqual(["a", "c", "d", "offline, 1 unsaved"]);
+    await page.evaluate(() => harness.client.setOffline(false));
+    await texts(page, "footer").toEqual(["online, 0 unsaved"]);
+    expect(await rig.saved("SELECT title FROM todo WHERE person_id = 1 AND NOT done")).toEqual(["b"]);
+    // The query that the component has left closes by itself.
+    const open = () => page.evaluate(() => harness.client.inspect().queries.map(({ params }) => params));
+    await expect.poll(open).not.toContain('{"p0":false}');
+  });
+
+  test("a write goes from pending to saved, or to rejected and is reported once", async (context) => {
+    const page = await mount(context);
+    const alerts: string[] = [];
+    page.on("dialog", (dialog) => (alerts.push(dialog.message()), dialog.dismiss()));
+    await page.evaluate(() => harness.client.setOffline(true));
+    await page.getByRole("textbox").fill("x".repeat(61));
+    await click(page, "Add");
+    await texts(page, "label, output").toEqual(["a", "b", "x".repeat(61), "pending"]);
+    await page.evaluate(() => harness.client.setOffline(false));
+    await texts(page, "label, output").toEqual(["a", "b", "rejected"]);
+    await page.getByRole("textbox").fill("x");
+    await click(page, "Add");
+    await texts(page, "label, output").toEqual(["a", "b", "x", "saved"]);
+    expect(alerts).toEqual([expect.stringContaining("todo_title_check")]);
+  });
+
+  async function serverRendered(context: TestContext) {
+    const user = ++lastUser;
+    await seed(user);
+    let html = "";
+    // A page that is rendered before a slow node answers has no rows, which is allowed.
+    const render = async () => (html = await app.renderPage(new Headers({ cookie: "a" }), `${user}`, tokenFor(user)));
+    await expect.poll(render).toMatch(/<label.*<li/s);
+    const { give, token } = heldToken(user);
+    const page = await visit(context, html, app.hydrate, token);
+    await texts(page, "label, li, footer").toEqual(["a", "b", "a", "b", "c", "connecting, 0 unsaved"]);
+    return { page, give, user };
+  }
+
+  test("the server's rows stay through hydration until the client is live, and go at a logout", async (context) => {
+    const { page, give, user } = await serverRendered(context);
+    await page.evaluate(() => harness.client.loaded.then(harness.start));
+    await click(page, "Show done");
+    await texts(page, "main p").toEqual(["Loading"]);
+    await click(page, "Show open");
+    await texts(page, "label, li").toEqual(["a", "b", "a", "b", "c"]);
+    await rig.sql(`DELETE FROM todo WHERE person_id = ${user} AND title = 'a'`);
+    give();
+    await texts(page, "label, li").toEqual(["b", "b", "c", "d"]);
+    await page.evaluate(() => harness.client.logout());
+    await texts(page, "label, li").toEqual([]);
+  });
+
+  test("a page hydrates with no mismatch although its client already has newer rows", async (context) => {
+    const { page, give, user } = await serverRendered(context);
+    const main = (await page.locator("main").elementHandle())!;
+    await rig.sql(`DELETE FROM todo WHERE person_id = ${user} AND title = 'a'`);
+    await rig.caughtUp();
+    give();
+    await page.evaluate(() => harness.client.fetch(harness.todos).then(harness.start));
+    await texts(page, "label, li, footer").toEqual(["b", "b", "c", "d", "online, 0 unsaved"]);
+    expect(await main.evaluate((element) => element.isConnected)).toBe(true);
+  });
+
+  if (framework.types) test("the examples pass the compiler", () => checkTypes(folder, framework.types));
+});

@@ -1,0 +1,157 @@
+/**
+ * Vue composables for Levada. Each takes a query, a ref or a getter, and stops when its component or effect scope does.
+ * On a server and during hydration they read only the provider's snapshot, and never the client.
+ */
+import type { Client, FailedWrite, PagedResult, Query, Result, Status, Write } from "@levada/client";
+import {
+  failureSource,
+  followLatestWrite,
+  idle,
+  innerScope,
+  pagedFields,
+  pagesSource,
+  preloadSource,
+  querySource,
+  resultFields,
+  reusing,
+  startsLive,
+  statusSource,
+  type Scope,
+  type Source,
+  type WriteState,
+} from "@levada/client/binding";
+import {
+  computed,
+  getCurrentInstance,
+  inject,
+  onMounted,
+  provide,
+  shallowRef,
+  toRaw,
+  toValue,
+  triggerRef,
+  watchEffect,
+  type ComputedRef,
+  type InjectionKey,
+  type MaybeRefOrGetter,
+  type Plugin,
+  type Ref,
+} from "vue";
+
+export type { Scope, WriteState };
+
+/**
+ * Names the app's client type once, for `useClient` and `useWrite`:
+ *
+ *     declare module "@levada/vue" { interface Register { client: typeof client } }
+ */
+export interface Register {}
+
+type AppClient = Register extends { client: infer C } ? C : Client;
+
+/** Each field as a ref, so that the object can be destructured. */
+export type Refs<T> = { readonly [K in keyof T]-?: ComputedRef<T[K]> };
+
+const key: InjectionKey<() => Scope> = Symbol("levada");
+
+function scopeOf(outer: (() => Scope) | undefined, given: MaybeRefOrGetter<Partial<Scope>>): () => Scope {
+  const scope = computed(() => {
+    const { client, snapshot } = innerScope(outer?.(), toValue(given));
+    return { client: toRaw(client), snapshot: toRaw(snapshot) };
+  });
+  return () => scope.value;
+}
+
+/** Gives the whole app a client: `app.use(levada, { client })`. Pass a getter if the user can change. */
+export const levada: Plugin<[MaybeRefOrGetter<Scope>]> = {
+  install: (app, scope) => void app.provide(key, scopeOf(undefined, scope)),
+};
+
+/** Gives the components below this one a client, a snapshot, or both. */
+export function provideLevada(scope: MaybeRefOrGetter<Partial<Scope>>): void {
+  provide(key, scopeOf(inject(key, undefined), scope));
+}
+
+function useScope(): () => Scope {
+  const scope = inject(key, undefined);
+  if (!scope) throw new Error("Levada's composables need app.use(levada, { client }), or provideLevada above them");
+  return scope;
+}
+
+export function useClient(): ComputedRef<AppClient> {
+  const scope = useScope();
+  return computed(() => scope().client as AppClient);
+}
+
+function useSource<T>(scope: () => Scope, getSource: () => Source<T>): ComputedRef<T> {
+  // Outside a component, as in a store, nothing hydrates and nothing is ever mounted.
+  const component = getCurrentInstance();
+  const live = shallowRef(startsLive(component ? scope() : { client: scope().client }));
+  if (component) onMounted(() => (live.value = true));
+  const source = computed(getSource);
+  const changed = shallowRef();
+  watchEffect((onCleanup) => {
+    if (!live.value) return;
+    onCleanup(source.value.subscribe(() => triggerRef(changed)));
+    triggerRef(changed); // Vue runs this effect late, so the value may have been read and have changed since
+  });
+  return computed(() => (changed.value, live.value ? source.value.current : source.value.rendered));
+}
+
+function refsOf<T>(value: ComputedRef<T>, fields: readonly (keyof T)[]): Refs<T> {
+  return Object.fromEntries(fields.map((field) => [field, computed(() => value.value[field])])) as Refs<T>;
+}
+
+/** Answers a query at once, and follows it. `undefined` skips it. */
+export function useQuery<Data>(query: MaybeRefOrGetter<Query<Data>>): Refs<Result<Data>>;
+export function useQuery<Data>(query: MaybeRefOrGetter<Query<Data> | undefined>): Refs<Result<Data | undefined>>;
+export function useQuery(query: MaybeRefOrGetter<Query | undefined>): Refs<Result<unknown>> {
+  const scope = useScope();
+  return refsOf(
+    useSource(
+      scope,
+      reusing(querySource, scope, () => toRaw(toValue(query))),
+    ),
+    resultFields,
+  );
+}
+
+/** An endless list, in pages of the query's `limit`. It starts again from one page when the query changes. */
+export function usePages<R>(
+  query: MaybeRefOrGetter<Query<readonly R[]>>,
+): Refs<PagedResult<R>> & { readonly loadMore: () => void } {
+  const scope = useScope();
+  const pages = reusing(pagesSource<R>, scope, () => toRaw(toValue(query)));
+  return { ...refsOf(useSource(scope, pages), pagedFields), loadMore: () => pages().loadMore() };
+}
+
+/** Keeps a query's rows in the replica while the component is mounted. */
+export function usePreload(query: MaybeRefOrGetter<Query>): void {
+  const scope = useScope();
+  useSource(
+    scope,
+    reusing(preloadSource, scope, () => toRaw(toValue(query))),
+  );
+}
+
+/** The state of the connection, of storage, and of pending writes. */
+export function useStatus(): ComputedRef<Status> {
+  const scope = useScope();
+  return useSource(scope, () => statusSource(scope()));
+}
+
+/** Wraps a function that makes a write, and follows the latest write that it made. */
+export function useWrite<Args extends unknown[]>(
+  make: (client: AppClient, ...args: Args) => Write,
+): [run: (...args: Args) => Write, state: Readonly<Ref<WriteState>>] {
+  const client = useClient();
+  const state = shallowRef(idle);
+  const follow = followLatestWrite((next) => (state.value = next));
+  return [(...args) => follow(make(client.value, ...args)), state];
+}
+
+/** Hears of every write that is not saved, also those of other tabs and from before a reload. */
+export function useFailedWrites(listener: (write: FailedWrite) => void): void {
+  const scope = useScope();
+  useSource(scope, () => failureSource(scope(), listener));
+}
