@@ -99,8 +99,7 @@ func joinsOnKey(q *query.Query) bool {
 	if len(q.On) != 1 || len(q.Table.Key) != 1 || q.On[0].Child != q.Table.Key[0] {
 		return false
 	}
-	kind := q.Table.Type(q.On[0].Child).Kind
-	return kind != row.Float && kind != row.Numeric
+	return q.Table.Type(q.On[0].Child).Canonical()
 }
 
 func (r *Replica) groups(of *row.Table, columns []int) map[string][]row.Row {

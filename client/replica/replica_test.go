@@ -18,6 +18,7 @@ var samples = []struct {
 }{
 	{`"kind": "int", "name": "int8"`, `9007199254740993`, int64(9007199254740993)},
 	{`"kind": "bool"`, `true`, true},
+	{`"kind": "float", "name": "float4"`, `0.1`, 0.1},
 	{`"kind": "float", "name": "float8"`, `"-Infinity"`, math.Inf(-1)},
 	{`"kind": "numeric"`, `"1.10000000000000000001"`, "1.10000000000000000001"},
 	{`"kind": "text"`, `""`, ""},

@@ -58,7 +58,7 @@ func (r Row) Related(name string) []Row {
 //
 //	bool                       bool
 //	int                        int64
-//	float                      float64
+//	float                      float64; a real has the digits that Postgres prints, as in 0.1
 //	numeric, text, uuid, enum  string
 //	date, timestamp            time.Time in UTC, or the string "infinity" or "-infinity"
 //	time                       time.Duration since midnight
@@ -86,7 +86,7 @@ func value(t *row.Type, c row.Cell) any {
 	case row.Int:
 		return c.Int()
 	case row.Float:
-		return c.Float()
+		return t.Decimal(c)
 	case row.UUID:
 		return fmt.Sprintf("%x-%x-%x-%x-%x", c[:4], c[4:6], c[6:8], c[8:10], c[10:])
 	case row.Date, row.Timestamp:

@@ -61,7 +61,7 @@ func runOnNode(t *testing.T, cases []*Case, total Counts) {
 			all.Rules[name] = rule
 		}
 	}
-	url := pgtest.Database(t, strings.Join(slices.Concat(createSQL(all.Tables, ""), indexSQL(all.Tables)), ";"))
+	url := pgtest.Database(t, citextSQL, strings.Join(slices.Concat(createSQL(all.Tables, ""), indexSQL(all.Tables)), ";"))
 	runs := make([]*liveRun, len(cases))
 	for i, c := range cases {
 		runs[i] = &liveRun{t: t, history: newHistory(c), conn: pgtest.Connect(t, url)}

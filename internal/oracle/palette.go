@@ -57,6 +57,7 @@ var (
 		newPalette(`["-infinity", "1999-12-31T23:59:59.999999Z", "2000-01-01T00:00:00Z", "2026-01-31T13:45:00.000001Z",
 			"2026-01-31T13:45:00.000002Z", "infinity"]`, `[]`, "timestamptz", "timestamp"),
 		newPalette(`["\\x", "\\x00", "\\x0000", "\\x0001", "\\x01", "\\xff", "\\xff00"]`, `[]`, "bytea"),
+		newPalette(`["", "_", ["a", "A"], ["ab", "Ab", "AB"], ["z", "Z"], "É", "é"]`, `[]`, "citext"),
 	}
 	unorderedPalettes = []*palette{
 		{types: []string{"jsonb"}, values: []any{true, "x", object{}, []any{}}},

@@ -14,10 +14,13 @@ type Postgres struct {
 	folding string
 }
 
+// citextSQL puts the type where any search path finds it. Several connections may run it at once.
+const citextSQL = "SELECT pg_advisory_xact_lock(1); CREATE EXTENSION IF NOT EXISTS citext SCHEMA pg_catalog"
+
 // NewPostgres takes over a connection.
 func NewPostgres(ctx context.Context, conn *pgx.Conn) (*Postgres, error) {
 	p := &Postgres{conn: conn}
-	if _, err := conn.Exec(ctx, "SET jit = off; SET timezone = 'UTC'"); err != nil {
+	if _, err := conn.Exec(ctx, "SET jit = off; SET timezone = 'UTC'; "+citextSQL); err != nil {
 		return nil, err
 	}
 	err := conn.QueryRow(ctx, `SELECT quote_ident(collname) FROM pg_collation

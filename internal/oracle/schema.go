@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"cmp"
+	"strconv"
 	"strings"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -19,6 +20,13 @@ func (c Column) engineType() row.Type {
 	}
 	if c.Labels != nil {
 		return row.Type{Kind: row.Enum, Name: c.Type, Labels: c.Labels}
+	}
+	if c.Type == "citext" {
+		return row.Type{Kind: row.Text, Name: c.Type, Fold: row.FoldASCII} // the tests' databases have the locale C
+	}
+	if width, ok := strings.CutPrefix(c.Type, "char("); ok {
+		n, _ := strconv.Atoi(strings.TrimSuffix(width, ")"))
+		return row.Type{Kind: row.Text, Name: "bpchar", Width: n}
 	}
 	return row.Type{Kind: kinds[c.Type], Name: c.Type}
 }

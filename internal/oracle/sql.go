@@ -202,6 +202,10 @@ func (t *translator) test(name string, column *Column, op string, operand any) s
 		return name + " IN (" + joinMapped(list, func(v any) string { return literalSQL(column, v) }) + ")"
 	}
 	value := literalSQL(column, t.value(operand))
+	if strings.HasSuffix(op, "like") && strings.HasPrefix(column.Type, "char(") {
+		// A cast of the pattern to the column's type would cut it, and one of the column to text drop its padding.
+		name, value = "textin(bpcharout("+name+"))", literalSQL(&Column{Type: "text"}, t.value(operand))
+	}
 	switch op {
 	case "is":
 		return name + " IS NOT DISTINCT FROM " + value

@@ -26,6 +26,7 @@ type binder struct {
 	rule           bool
 	err            error
 
+	operands operandReader
 	unusable int               // how many times a claim has been read and found unusable (claim.go)
 	objects  map[string]Values // the claims that hold further claims, by their full names
 }
@@ -109,7 +110,7 @@ func (b *binder) comparison(t *condTemplate) *Cond {
 	if t.is && t.op == NotEqual {
 		return combine(Or, c, &Cond{Op: IsNull, Column: t.column})
 	}
-	if t.op == Like && !b.rule {
+	if t.op == Like && !b.rule && t.table.Type(t.column).PlainText() {
 		return withPrefix(c)
 	}
 	return c
@@ -191,9 +192,11 @@ func (b *binder) counted(v operand, value row.Cell) row.Cell {
 }
 
 func (b *binder) parse(v operand, text []byte, t *row.Type) row.Cell {
-	c, err := t.ParseJSON(text)
+	c, err := b.operands.parse(t, text)
 	if err != nil && v.source == fromParam {
 		b.fail("the param %.60q: %w", v.name, err)
+	} else if b.operands.exhausted() {
+		b.fail("%w", err)
 	}
 	if v.source == fromClaim && v.name == subjectClaim && c != nil && !spellsExactly(text, t, c) {
 		c = nil
@@ -216,8 +219,8 @@ func (b *binder) list(v operand, t *row.Type) []row.Cell {
 		return []row.Cell{b.value(v, t)}
 	}
 	values := make([]row.Cell, len(items))
-	for i, item := range items {
-		values[i] = b.parse(v, item, t)
+	for i := 0; i < len(items) && b.err == nil; i++ {
+		values[i] = b.parse(v, items[i], t)
 	}
 	return values
 }

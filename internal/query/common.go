@@ -101,8 +101,7 @@ func (a *anonymizer) query(q *Query, rule bool) *Query {
 
 func (a *anonymizer) cond(t *row.Table, c *Cond) *Cond {
 	switch {
-	case c.namesSub() && t.Type(c.Column).Kind != row.Float && t.Type(c.Column).Kind != row.Numeric &&
-		(a.user == nil || bytes.Equal(a.user, c.Values[0])):
+	case c.namesSub() && t.Type(c.Column).Canonical() && (a.user == nil || bytes.Equal(a.user, c.Values[0])):
 		a.user = c.Values[0]
 		return &Cond{Op: choose(c.Op == NotEqual, IsUser, NotUser), Column: c.Column}
 	case c.Query != nil && c.has((*Cond).namesSub):

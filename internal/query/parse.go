@@ -69,6 +69,7 @@ type parser struct {
 	operands   int
 	subqueries int
 	tests      int
+	literals   operandReader
 }
 
 // Parse checks a query's JSON against the schema.
@@ -207,14 +208,17 @@ func (p *parser) cursor(tree any, q *queryTemplate) (*condTemplate, error) {
 	return c, nil
 }
 
-func findColumn(t *row.Table, name any, ordered bool) (int, error) {
+// findColumn also refuses a column whose type fails the check for its use, if there is one.
+func findColumn(t *row.Table, name any, check func(*row.Type) error) (int, error) {
 	text, _ := name.(string)
 	column := t.Column(text)
 	if column < 0 {
 		return 0, t.Lacks[text].Explain(fmt.Errorf("%s has no synced column %.60q", t.Name, text))
 	}
-	if ordered && !t.Type(column).Ordered() {
-		return 0, fmt.Errorf("%s.%s is of type %s, which cannot be compared", t.Name, text, t.Type(column).Name)
+	if check != nil {
+		if err := check(t.Type(column)); err != nil {
+			return 0, fmt.Errorf("%s.%s %w", t.Name, text, err)
+		}
 	}
 	return column, nil
 }
@@ -233,14 +237,14 @@ func parseOn(tree any, child, parent *row.Table) ([]Join, error) {
 	var on []Join
 	for _, name := range sortedNames(fields) {
 		var j Join
-		if j.Child, err = findColumn(child, name, true); err != nil {
+		if j.Child, err = findColumn(child, name, (*row.Type).CheckEquality); err != nil {
 			return nil, err
 		}
-		if j.Parent, err = findColumn(parent, fields[name], true); err != nil {
+		if j.Parent, err = findColumn(parent, fields[name], (*row.Type).CheckEquality); err != nil {
 			return nil, err
 		}
-		if a, b := child.Type(j.Child), parent.Type(j.Parent); a.Kind != b.Kind || !slices.Equal(a.Labels, b.Labels) {
-			return nil, fmt.Errorf("%s.%s (%s) cannot be joined to a column of type %s", child.Name, name, a.Name, b.Name)
+		if err := child.Type(j.Child).CheckJoin(parent.Type(j.Parent)); err != nil {
+			return nil, fmt.Errorf("%s.%s %w", child.Name, name, err)
 		}
 		on = append(on, j)
 	}
@@ -259,7 +263,7 @@ func parseOrder(tree any, t *row.Table) ([]row.Sort, error) {
 		if len(pair) != 2 || pair[1] != "asc" && pair[1] != "desc" {
 			return nil, errors.New(`each part must be [COLUMN, "asc" or "desc"]`)
 		}
-		column, err := findColumn(t, pair[0], true)
+		column, err := findColumn(t, pair[0], (*row.Type).CheckOrder)
 		if err != nil {
 			return nil, err
 		}

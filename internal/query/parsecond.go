@@ -114,11 +114,8 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 	}
 	c := &condTemplate{op: choose(negated, ops[0], ops[1]), table: t, is: name == "is" || name == "is not"}
 	var err error
-	if c.column, err = findColumn(t, triple[0], !c.is || triple[2] != nil); err != nil {
+	if c.column, err = findColumn(t, triple[0], c.typeCheck(triple[2])); err != nil {
 		return nil, err
-	}
-	if c.isPattern() && t.Type(c.column).Kind != row.Text {
-		return nil, fmt.Errorf("%s needs a text column, which %s is not", name, triple[0])
 	}
 	values := triple[2:]
 	if list, ok := triple[2].([]any); ok && name == "in" {
@@ -146,6 +143,19 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 		return c, b.err
 	}
 	return c, nil
+}
+
+// typeCheck returns what the type of a test's column must pass. Any column can be tested for NULL.
+func (c *condTemplate) typeCheck(value any) func(*row.Type) error {
+	switch {
+	case c.is && value == nil:
+		return nil
+	case c.isPattern():
+		return (*row.Type).CheckLike
+	case c.op >= Less && c.op <= GreaterEqual:
+		return (*row.Type).CheckRange
+	}
+	return (*row.Type).CheckEquality
 }
 
 func (c *condTemplate) isPattern() bool { return c.op >= Like && c.op <= NotILike }
@@ -191,6 +201,6 @@ func (p *parser) operand(tree any, t *row.Type) (operand, error) {
 	if err != nil {
 		return operand{}, err
 	}
-	literal, err := t.ParseJSON(text)
+	literal, err := p.literals.parse(t, text)
 	return operand{literal: literal}, err
 }

@@ -64,6 +64,9 @@ func (s *scope) inherit(c *Cond) *Cond {
 		return exists(c.Op, c.Rule, c.Query.Table, on, c.Query.Where)
 	}
 	if column := joined(c.Column); column >= 0 {
+		if c.Op >= Like && c.Op <= NotILike && s.table.Type(column).Width != s.parent.table.Type(c.Column).Width {
+			return nil // the two are equal but for their padding, which a pattern sees
+		}
 		return &Cond{Op: c.Op, Column: column, Values: c.Values}
 	}
 	return nil

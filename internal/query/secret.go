@@ -19,7 +19,7 @@ func (s secrets) parse(t *row.Table, tree any) error {
 		return fmt.Errorf("rules.%s.secret must be a list of columns", t.Name)
 	}
 	for _, name := range names {
-		column, err := findColumn(t, name, false)
+		column, err := findColumn(t, name, nil)
 		if err != nil {
 			return fmt.Errorf("rules.%s.secret: %w", t.Name, err)
 		}

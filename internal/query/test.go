@@ -34,7 +34,7 @@ func (c *Cond) TestWith(t *row.Table, r, args *row.Split, steps *int) bool {
 		}
 		return c.Op == And
 	case After:
-		return follows(t, c.Order, r.Row, c.Args(args))
+		return follows(t, c.Order, r.Row, c.Args(args), steps)
 	}
 	return c.testCell(t.Type(c.Column), r.Cell(c.Column), args, steps)
 }
@@ -69,6 +69,7 @@ func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split, steps *int)
 	} else {
 		value = c.Args(args).Cell(0)
 	}
+	*steps -= t.CompareCost(cell, value)
 	switch c.Op {
 	case Equal, NotEqual:
 		return t.Equal(cell, value) == (c.Op == Equal)
@@ -76,27 +77,30 @@ func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split, steps *int)
 		return (t.Compare(cell, value) < 0) == (c.Op == Less)
 	case Greater, LessEqual:
 		return (t.Compare(cell, value) > 0) == (c.Op == Greater)
-	case Like, NotLike:
-		return like(cell, value, false, steps) == (c.Op == Like)
 	}
-	return like(cell, value, true, steps) == (c.Op == ILike)
+	*steps -= t.Width / 8
+	matches := like(t.ForLike(cell), t.Fold.Apply(value), c.Op == ILike || c.Op == NotILike, steps)
+	return matches == (c.Op == Like || c.Op == ILike)
 }
 
 func contains(t *row.Type, list row.Row, cell row.Cell, steps *int) bool {
-	for ; len(list) > 0; *steps-- {
+	for len(list) > 0 && *steps > 0 {
 		var value row.Cell
-		if value, list = list.Next(); t.Equal(cell, value) {
+		value, list = list.Next()
+		if *steps -= 1 + t.CompareCost(cell, value); t.Equal(cell, value) {
 			return true
 		}
 	}
 	return false
 }
 
-func follows(t *row.Table, order []row.Sort, r, cursor row.Row) bool {
+func follows(t *row.Table, order []row.Sort, r, cursor row.Row, steps *int) bool {
 	for _, s := range order {
 		var value row.Cell
 		value, cursor = cursor.Next()
-		if c := t.Type(s.Column).Compare(r.Cell(s.Column), value); c != 0 {
+		of, cell := t.Type(s.Column), r.Cell(s.Column)
+		*steps -= of.CompareCost(cell, value)
+		if c := of.Compare(cell, value); c != 0 {
 			return (c > 0) != s.Desc
 		}
 	}

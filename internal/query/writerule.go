@@ -184,7 +184,7 @@ func (r *Rules) parseColumns(t *row.Table, path string, tree any) (map[int]bool,
 	}
 	columns := map[int]bool{}
 	for _, name := range names {
-		if column, err := findColumn(t, name, false); err == nil {
+		if column, err := findColumn(t, name, nil); err == nil {
 			columns[column] = true
 		} else if !r.stored {
 			return nil, fmt.Errorf("%s: %w", path, err)

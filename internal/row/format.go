@@ -45,6 +45,16 @@ func (t *Type) Text(c Cell) string {
 	return t.format(c)
 }
 
+// Decimal returns a float cell as the float64 that its shortest decimal form stands for. The cell of a real holds the
+// exact value, as Postgres compares it, and for 0.1 that is 0.10000000149011612.
+func (t *Type) Decimal(c Cell) float64 {
+	if t.floatBits() == 64 {
+		return c.Float()
+	}
+	v, _ := strconv.ParseFloat(t.format(c), 64) // it reads all that format prints
+	return v
+}
+
 var escapeElement = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
 func (t *Type) appendQuoted(dst []byte, c Cell) []byte {

@@ -15,6 +15,9 @@ import (
 
 var errLiteral = errors.New("not a literal of the type")
 
+// maxNameBytes is where Postgres silently cuts a literal of the type name.
+const maxNameBytes = 63
+
 // ParseJSON turns a JSON literal into a cell of the type, exactly or not at all. JSON's null is NULL.
 func (t *Type) ParseJSON(raw []byte) (Cell, error) {
 	raw = bytes.TrimSpace(raw)
@@ -75,7 +78,7 @@ func (t *Type) parseString(s string) (Cell, error) {
 		if t.Name == "bpchar" {
 			s = strings.TrimRight(s, " ")
 		}
-		if !strings.Contains(s, "\x00") {
+		if !strings.Contains(s, "\x00") && (t.Name != "name" || len(s) <= maxNameBytes) {
 			return append(Cell{}, s...), nil
 		}
 	case Enum:

@@ -103,7 +103,7 @@ func (t *Type) admits(later *Type) bool {
 	if t.Elem != nil {
 		return t.Name == later.Name && slices.Equal(t.Elem.Labels, later.Elem.Labels)
 	}
-	return t.Name == later.Name
+	return t.Name == later.Name && t.Width == later.Width && t.Collation == later.Collation
 }
 
 // Fits reports whether a row of the table, which was cast from a later one, has no NULL and no label that is new.

@@ -27,12 +27,15 @@ func (t *Type) Compare(a, b Cell) int {
 		var x, y [32]byte
 		return bytes.Compare(t.appendAscending(x[:0], a), t.appendAscending(y[:0], b))
 	}
+	if t.Fold != "" {
+		return t.Fold.compare(a, b)
+	}
 	return bytes.Compare(a, b)
 }
 
 // Equal reports whether two cells are the same value; NULL equals only NULL.
 func (t *Type) Equal(a, b Cell) bool {
-	if t.Kind == Float || t.Kind == Numeric { // 0 and -0, 1.0 and 1.00
+	if !t.Canonical() {
 		return t.Compare(a, b) == 0
 	}
 	return bytes.Equal(a, b) && (a == nil) == (b == nil)
@@ -116,7 +119,7 @@ func (t *Type) appendAscending(dst []byte, c Cell) []byte {
 		}
 		return append(dst, 0, 0)
 	}
-	return append(append(append(dst, tagValue), c...), 0) // Postgres allows no NUL in text
+	return append(append(append(dst, tagValue), t.Fold.Apply(c)...), 0) // Postgres allows no NUL in text
 }
 
 func appendIntKey(dst []byte, c Cell) []byte {

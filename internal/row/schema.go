@@ -54,9 +54,20 @@ type Type struct {
 	Name   string   `json:"name"` // pg_type.typname, of the base type for a domain
 	Labels []string `json:"labels,omitempty"`
 	Elem   *Type    `json:"elem,omitempty"`
+
+	// Fold is set for citext, whose values are compared and ordered as if they were lowercased in this way.
+	Fold Fold `json:"fold,omitempty"`
+	// Width is the n of char(n). Its cells lack the padding, which only a pattern can see.
+	Width int `json:"width,omitempty"`
+	// Collation is set for text whose equality Levada cannot reproduce, and names the collation that defines it. Such a
+	// column is synced, and can be a key and be ordered by, but it cannot be tested or joined.
+	Collation string `json:"collation,omitempty"`
+	// Namespace is the Postgres schema of a type that an extension defines. SQL needs it to find the type's operators.
+	Namespace string `json:"namespace,omitempty"`
 }
 
-// Ordered reports whether values of the type can be compared, and so be used in a test, an order, a join or a key.
+// Ordered reports whether values of the type have sort keys, and so can be in a key or an index. Whether a query may
+// compare them is for the checks in equality.go to say.
 func (t *Type) Ordered() bool { return t.Kind != JSON && t.Kind != Array }
 
 // Column is a synced column.

@@ -1,6 +1,7 @@
 package typescript
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -29,7 +30,7 @@ func relations(c *upstream.Catalog) map[*row.Table][]relation {
 	}
 	for _, key := range c.ForeignKeys {
 		child, parent := c.Schema.Tables[key.Table], c.Schema.Tables[key.Target]
-		if !joinable(child, key.Columns) || !joinable(parent, key.TargetColumns) {
+		if !joinable(key, child, parent) {
 			continue
 		}
 		column := tellingColumn(key)
@@ -68,10 +69,18 @@ func firstFree(names []string, taken func(string) bool) string {
 	}
 }
 
-func joinable(t *row.Table, columns []string) bool {
-	return !slices.ContainsFunc(columns, func(name string) bool {
-		return t.Column(name) < 0 || !t.Type(t.Column(name)).Ordered()
-	})
+// joinable reports whether a query may follow a foreign key.
+func joinable(key upstream.ForeignKey, child, parent *row.Table) bool {
+	for i, name := range key.Columns {
+		own, target := child.Column(name), parent.Column(key.TargetColumns[i])
+		if own < 0 || target < 0 {
+			return false
+		}
+		if a, b := child.Type(own), parent.Type(target); cmp.Or(a.CheckEquality(), b.CheckEquality(), a.CheckJoin(b)) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // tellingColumn passes over columns that both tables share, such as a tenant's id.

@@ -58,6 +58,14 @@ func typeFields(t *row.Type) string {
 	case row.Array:
 		fields += ", elem: { " + typeFields(t.Elem) + " }"
 	}
+	for _, trait := range [][2]string{{"fold", string(t.Fold)}, {"collation", t.Collation}, {"namespace", t.Namespace}} {
+		if trait[1] != "" {
+			fields += ", " + trait[0] + ": " + quote(trait[1])
+		}
+	}
+	if t.Width > 0 {
+		fields += fmt.Sprint(", width: ", t.Width)
+	}
 	return fields
 }
 

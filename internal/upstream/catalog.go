@@ -58,13 +58,6 @@ type columnShape struct {
 	Keyed, Serial       bool // as in row.Column
 }
 
-type typeShape struct {
-	Name       string
-	Base, Enum bool
-	Labels     []string
-	Elem       *typeShape
-}
-
 // leafShape is a relation that holds rows: a plain table, or a partition.
 type leafShape struct {
 	OID      uint32
@@ -230,23 +223,4 @@ func (r *tableReader) checkLeaves() {
 				leaf.Name, strings.Join(r.shape.Key, ", "))
 		}
 	}
-}
-
-var baseKinds = map[string]row.Kind{
-	"bool": row.Bool, "int2": row.Int, "int4": row.Int, "int8": row.Int, "float4": row.Float, "float8": row.Float,
-	"numeric": row.Numeric, "text": row.Text, "varchar": row.Text, "bpchar": row.Text, "name": row.Text,
-	"citext": row.Text, "uuid": row.UUID, "date": row.Date, "time": row.Time, "timestamp": row.Timestamp,
-	"timestamptz": row.Timestamp, "json": row.JSON, "jsonb": row.JSON, "bytea": row.Bytes,
-}
-
-func (t typeShape) resolve() (_ row.Type, supported bool) {
-	switch {
-	case t.Enum:
-		return row.Type{Kind: row.Enum, Name: t.Name, Labels: t.Labels}, true
-	case t.Elem != nil:
-		elem, supported := t.Elem.resolve()
-		return row.Type{Kind: row.Array, Name: t.Name, Elem: &elem}, supported && elem.Kind != row.Array
-	}
-	kind, known := baseKinds[t.Name]
-	return row.Type{Kind: kind, Name: t.Name}, known && t.Base
 }

@@ -147,7 +147,7 @@ func (f *fixture) checkValues(conn *pgx.Conn, table *row.Table, cells map[int64]
 
 func (f *fixture) checkOrder(conn *pgx.Conn, table *row.Table, cells map[int64]row.Cell) {
 	t, order := table.Type(1), "v"
-	if t.Kind == row.Text {
+	if t.Kind == row.Text && t.Name != "citext" {
 		order = `v::text collate "C"`
 	}
 	rows, _ := conn.Query(f.ctx, fmt.Sprintf("select id, rank() over (order by %s) from of.%q", order, sqlType(table)))

@@ -88,21 +88,37 @@ create table if not exists levada.ended (
 -- The functions that describe tables read only catalog rows, never the catalog caches, so that they answer for the
 -- caller's snapshot. They take no locks on the app's tables.
 
+-- What a column or a domain adds to its type: a length, and a collation under which different bytes can be equal.
+create or replace function levada.modifiers(modifier int, collation_oid oid) returns jsonb
+language sql stable set search_path = pg_catalog, pg_temp
+return jsonb_strip_nulls(jsonb_build_object('modifier', nullif(modifier, -1),
+  'collation', (select collname from pg_collation where oid = collation_oid and not collisdeterministic)));
+
 create or replace function levada.type_shape(type oid) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
 declare
   t pg_type;
+  shape jsonb;
 begin
   select * into t from pg_type where oid = type;
   if t.typtype = 'd' then
-    return levada.type_shape(t.typbasetype);
+    return levada.type_shape(t.typbasetype) || levada.modifiers(t.typtypmod, 0);
   elsif t.typtype = 'e' then
     return jsonb_build_object('name', t.typname, 'enum', true,
       'labels', (select jsonb_agg(enumlabel order by enumsortorder) from pg_enum where enumtypid = type));
   elsif t.typsend = 'array_send'::regproc then
     return jsonb_build_object('name', t.typname, 'elem', levada.type_shape(t.typelem));
   end if;
-  return jsonb_build_object('name', t.typname, 'base', t.typtype = 'b');
+  shape := jsonb_build_object('name', t.typname, 'base', t.typtype = 'b');
+  if t.typnamespace <> 11 then -- pg_catalog
+    shape := shape || jsonb_build_object('namespace', (select nspname from pg_namespace where oid = t.typnamespace));
+  end if;
+  -- citext compares values as the default collation lowercases them. This is foldProbe in types.go.
+  if t.typname = 'citext' and getdatabaseencoding() = 'UTF8' then
+    shape := shape || jsonb_build_object('lowered',
+      lower(convert_from(decode('49c389c4b0ce91cea320c38c', 'hex'), 'UTF8') collate "default"));
+  end if;
+  return shape;
 end $$;
 
 create or replace function levada.sendable(type oid) returns boolean
@@ -205,7 +221,8 @@ begin
         where pubname = 'levada' and prrelid = c.oid and prqual is null and prattrs is null),
       'columns', (
         select jsonb_agg(jsonb_build_object(
-          'name', attname, 'number', attnum, 'oid', atttypid::bigint, 'type', levada.type_shape(atttypid),
+          'name', attname, 'number', attnum, 'oid', atttypid::bigint,
+          'type', levada.type_shape(atttypid) || levada.modifiers(atttypmod, attcollation),
           'keyed', levada.keyed(attrelid, attnum), 'serial', attidentity <> '' or levada.serial(attrelid, attnum),
           'nullable', not attnotnull, 'generated', attgenerated <> '') order by attnum)
         from pg_attribute where attrelid = c.oid and attnum > 0 and not attisdropped),

@@ -131,7 +131,8 @@ func (m *migration) survives(c columnShape) bool {
 	})
 }
 
-// sameCells reports whether values that Postgres leaves alone as their type changes are the same cells afterwards.
+// sameCells reports whether values that Postgres leaves alone as their type changes are the same cells afterwards, with
+// the same sort keys.
 func sameCells(was, now typeShape) bool {
 	a, _ := was.resolve()
 	b, _ := now.resolve()
@@ -139,7 +140,8 @@ func sameCells(was, now typeShape) bool {
 		return sameCells(*was.Elem, *now.Elem)
 	}
 	kept := slices.DeleteFunc(slices.Clone(b.Labels), func(l string) bool { return !slices.Contains(a.Labels, l) })
-	return a.Kind == b.Kind && (a.Name == "bpchar") == (b.Name == "bpchar") && slices.Equal(kept, a.Labels)
+	return a.Kind == b.Kind && a.Fold == b.Fold && (a.Name == "bpchar") == (b.Name == "bpchar") &&
+		slices.Equal(kept, a.Labels)
 }
 
 // missing returns the one value that a column has in every row, if it was added just now and without a rewrite.

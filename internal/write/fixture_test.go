@@ -51,6 +51,9 @@ var testTypes = map[string]row.Type{
 	"int8": {Kind: row.Int, Name: "int8"}, "text": {Kind: row.Text, Name: "text"},
 	"float8": {Kind: row.Float, Name: "float8"}, "numeric": {Kind: row.Numeric, Name: "numeric"},
 	"json": {Kind: row.JSON, Name: "json"},
+	"int2": {Kind: row.Int, Name: "int2"}, "char(8)": {Kind: row.Text, Name: "bpchar", Width: 8},
+	"citext":    {Kind: row.Text, Name: "citext", Fold: row.FoldASCII, Namespace: "extensions"},
+	"timestamp": {Kind: row.Timestamp, Name: "timestamp"}, "timestamptz": {Kind: row.Timestamp, Name: "timestamptz"},
 	"mood": {Kind: row.Enum, Name: "mood", Labels: []string{"sad", "fine", "happy"}},
 }
 

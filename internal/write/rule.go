@@ -52,21 +52,55 @@ func (s subject) column(column int) string {
 	return s.alias + "." + quote(s.table.Columns[column].Name)
 }
 
-// exact is a column as Levada compares it: text by its bytes, whatever its collation, padding or case folding.
+// exact is a column as Levada orders it: text by its bytes, whatever its collation, and citext by those of its lower case.
 func (s subject) exact(column int) string {
-	switch s.table.Type(column).Kind {
-	case row.Text:
+	switch t := s.table.Type(column); {
+	case t.Fold != "":
+		return "(lower(" + s.column(column) + `::text COLLATE "default") COLLATE "C")`
+	case t.Kind == row.Text:
 		return "(" + s.column(column) + `::text COLLATE "C")`
-	case row.Enum:
+	case t.Kind == row.Enum:
 		return "coalesce(" + s.column(column) + ", NULL)" // a domain over an enum has no operators of its own
 	}
 	return s.column(column)
 }
 
+// forLike is a column as a pattern sees it. A cast to text would drop the padding of a char(n).
+func (s subject) forLike(column int) string {
+	if width := s.table.Type(column).Width; width > 0 {
+		return "rpad(" + s.exact(column) + ", " + strconv.Itoa(width) + ")"
+	}
+	return s.exact(column)
+}
+
+// equals is a type's own operator. Were an extension's schema not in the search path, a bare = would compare as text.
+func equals(t *row.Type) string {
+	if t.Namespace != "" {
+		return " OPERATOR(" + quote(t.Namespace) + ".=) "
+	}
+	return " = "
+}
+
+// operand adds an argument that is compared with a column. An integer that is too wide for the column equals nothing,
+// and is no error.
+func (b *sqlBuilder) operand(t *row.Type, value row.Cell) string {
+	if t.Kind == row.Int {
+		return b.arg(cellText(t, value)) + "::int8"
+	}
+	return b.arg(cellText(t, t.Fold.Apply(value)))
+}
+
+func (b *sqlBuilder) operands(t *row.Type, values []row.Cell) string {
+	if t.Kind == row.Int {
+		return b.arg(arrayText(t, values)) + "::int8[]"
+	}
+	return b.arg(arrayText(t, values))
+}
+
 // equal also tests text in the column's own collation, which exact equality implies, so that its indexes are used.
 func (b *sqlBuilder) equal(s subject, column int, other func(exact bool) string) {
-	if s.table.Type(column).Kind == row.Text {
-		b.add(s.column(column), " = ", other(false), " AND ")
+	if t := s.table.Type(column); t.Kind == row.Text {
+		b.add(s.column(column), equals(t), other(false), " AND ")
 	}
 	b.add(s.exact(column), " = ", other(true))
 }
@@ -108,15 +142,17 @@ func (b *sqlBuilder) test(c *query.Cond, s subject) {
 	case query.IsNull, query.NotNull:
 		b.add(s.column(c.Column), operators[c.Op])
 	case query.Equal:
-		b.equal(s, c.Column, func(bool) string { return b.arg(cellText(t, c.Values[0])) })
+		b.equal(s, c.Column, func(bool) string { return b.operand(t, c.Values[0]) })
 	case query.In:
-		b.equal(s, c.Column, func(bool) string { return "ANY(" + b.arg(arrayText(t, c.Values)) + ")" })
+		b.equal(s, c.Column, func(bool) string { return "ANY(" + b.operands(t, c.Values) + ")" })
 	case query.NotIn:
-		b.add(s.exact(c.Column), " <> ALL(", b.arg(arrayText(t, c.Values)), ")")
+		b.add(s.exact(c.Column), " <> ALL(", b.operands(t, c.Values), ")")
+	case query.Like, query.NotLike:
+		b.add(s.forLike(c.Column), operators[c.Op], b.operand(t, c.Values[0]))
 	case query.ILike, query.NotILike:
-		b.add(s.exact(c.Column), operators[c.Op], b.arg(caseless(string(c.Values[0]))))
+		b.add(s.forLike(c.Column), operators[c.Op], b.arg(caseless(string(t.Fold.Apply(c.Values[0])))))
 	default:
-		b.add(s.exact(c.Column), operators[c.Op], b.arg(cellText(t, c.Values[0])))
+		b.add(s.exact(c.Column), operators[c.Op], b.operand(t, c.Values[0]))
 	}
 }
 
@@ -126,6 +162,9 @@ func (b *sqlBuilder) subquery(q *query.Query, parent subject) {
 	b.add(" (SELECT FROM ", tableName(q.Table), " ", child.alias, " WHERE ")
 	for _, join := range q.On {
 		b.equal(child, join.Child, func(exact bool) string {
+			if of := q.Table.Type(join.Child); of.Kind == row.Timestamp && of.Name != parent.table.Type(join.Parent).Name {
+				return "timezone('UTC', " + parent.column(join.Parent) + ")" // and not the session's zone
+			}
 			if exact {
 				return parent.exact(join.Parent)
 			}
@@ -172,7 +211,7 @@ var arrayEscapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 func arrayText(t *row.Type, cells []row.Cell) []byte {
 	elements := make([]string, len(cells))
 	for i, c := range cells {
-		elements[i] = `"` + arrayEscapes.Replace(t.Text(c)) + `"`
+		elements[i] = `"` + arrayEscapes.Replace(t.Text(t.Fold.Apply(c))) + `"`
 	}
 	return []byte("{" + strings.Join(elements, ",") + "}")
 }

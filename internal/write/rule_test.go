@@ -11,20 +11,20 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// Each text column compares otherwise in Postgres than in Levada.
+// No text column compares by its bytes in Postgres, and the operators of citext are not in the search path.
 const awkwardDDL = `
-CREATE COLLATION loose (provider = icu, locale = 'und-u-ks-level1', deterministic = false);
+CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions;
 CREATE TYPE mood AS ENUM ('sad', 'fine', 'happy');
 CREATE DOMAIN feeling AS mood;
-CREATE TABLE t (id int8 PRIMARY KEY, folded text COLLATE loose, sorted text COLLATE "en-x-icu", padded char(8),
+CREATE TABLE t (id int8 PRIMARY KEY, folded extensions.citext, sorted text COLLATE "en-x-icu", padded char(8),
                 f float8, n numeric, m feeling);
 CREATE INDEX ON t (folded);`
 
 var (
 	awkward = row.NewSchema([]*row.Table{row.Ledger(), table("t", 1,
-		"id int8", "folded text", "sorted text", "padded text", "f float8", "n numeric", "m mood")})
+		"id int8", "folded citext", "sorted text", "padded char(8)", "f float8", "n numeric", "m mood")})
 	words    = []any{"a", "A", "B", "é", "É", "", "a\nb", "İ", "i", "ı", "K", "k", `"\`, "%", "NULL", "ſ", "s", "😀", nil}
-	patterns = []any{"a%", "%b", "_", "a_b", "é", "I", "k", "S", `\%`, `_\\`, "", "[a]", "%"}
+	patterns = []any{"a%", "%b", "_", "a_b", "é", "I", "k", "S", "A_______", "% ", `\%`, `_\\`, "", "[a]", "%"}
 	samples  = map[row.Kind][]any{
 		row.Int: {1, 2, 30}, row.Text: words, row.Float: {0, -1.5, "NaN", "Infinity", nil},
 		row.Numeric: {"1.0", "1.00", "-3", "NaN", nil}, row.Enum: {"sad", "fine", "happy", nil},
@@ -129,22 +129,46 @@ func TestRulesMeanInSQLWhatTheyMeanInViews(t *testing.T) {
 	}
 }
 
-func TestExactEqualityStillUsesIndexes(t *testing.T) {
+func TestEqualityIgnoresTheCaseOfCitextAndUsesIndexes(t *testing.T) {
 	f := newFixture(t, awkwardDDL, "INSERT INTO t (id, folded) SELECT n, 'w' || n FROM generate_series(1, 5000) n",
-		"INSERT INTO t (id, folded, sorted) VALUES (-1, NULL, 'w7'), (-2, NULL, 'W7')", "ANALYZE t")
+		"INSERT INTO t (id, folded, sorted) VALUES (-1, 'W7', 'x'), (-2, 'W7x', 'y')", "CREATE INDEX ON t (sorted)", "ANALYZE t")
 	sql, args := selectIDs(f.rule([]any{"folded", "in", []any{"w1", "W2"}}))
+	sql += " ORDER BY id + 0"
 	if plan := fmt.Sprint(f.rows("EXPLAIN "+sql, args)); strings.Contains(plan, "Seq Scan") {
 		t.Errorf("%s scans the table: %s", sql, plan)
 	}
-	if got := fmt.Sprint(f.rows(sql, args)); got != "[1]" {
+	if got := fmt.Sprint(f.rows(sql, args)); got != "[1 2]" {
 		t.Errorf("%s gives %s", sql, got)
 	}
 	sql, args = selectIDs(f.rule(map[string]any{"and": []any{[]any{"id", "<", 0},
-		map[string]any{"exists": map[string]any{"from": "t", "on": map[string]any{"folded": "sorted"}}}}}))
+		map[string]any{"exists": map[string]any{"from": "t", "on": map[string]any{"folded": "folded"},
+			"where": []any{"id", ">", 0}}}}}))
 	if plan := fmt.Sprint(f.rows("EXPLAIN "+sql, args)); strings.Contains(plan, "Seq Scan") {
 		t.Errorf("%s scans the table: %s", sql, plan)
 	}
 	if got := fmt.Sprint(f.rows(sql, args)); got != "[-1]" {
 		t.Errorf("%s gives %s", sql, got)
+	}
+}
+
+func TestRulesDependOnNeitherTheSessionsZoneNorAColumnsWidth(t *testing.T) {
+	f := newFixture(t, "CREATE TABLE t (id int2 PRIMARY KEY, naive timestamp, zoned timestamptz)",
+		"INSERT INTO t VALUES (1, '2026-01-01 12:00', '2026-01-01 12:00Z')")
+	f.rows("SET timezone = 'Asia/Kathmandu'", nil)
+	schema := row.NewSchema([]*row.Table{row.Ledger(), table("t", 1, "id int2", "naive timestamp", "zoned timestamptz")})
+	for _, cond := range []string{
+		`{"exists": {"from": "t", "on": {"naive": "zoned"}}}`, `{"exists": {"from": "t", "on": {"zoned": "naive"}}}`,
+		`["id", "<", 100000]`, `["id", "in", [1, 100000]]`,
+	} {
+		rules, err := query.ParseRules(schema, []byte(`{"t": {"read": `+cond+`}}`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var b sqlBuilder
+		b.add("SELECT id FROM t r WHERE ")
+		b.cond(rules.Read(schema.Table("t"), nil), subject{table: schema.Table("t"), alias: "r"})
+		if got := fmt.Sprint(f.rows(string(b.text), b.args)); got != "[1]" {
+			t.Errorf("%s gives %s", b.text, got)
+		}
 	}
 }

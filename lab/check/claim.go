@@ -52,7 +52,7 @@ func (x *translation) claimTest(c *condition) string {
 	t := &valueType{Kind: "numeric", Name: "numeric", SQL: "numeric"}
 	switch strings.TrimLeft(string(c.value), "[ \t\r\n")[0] {
 	case '"':
-		t = &valueType{Kind: "text", Name: "text", SQL: "text"}
+		t = patternType
 	case 't', 'f':
 		t = &valueType{Kind: "bool", Name: "bool", SQL: "bool"}
 	}

@@ -14,10 +14,13 @@ import (
 const familySQL = `
 CREATE TYPE size AS ENUM ('small', 'large', 'huge');
 CREATE TABLE p (id int PRIMARY KEY, n int, name text COLLATE "POSIX", size size);
+CREATE EXTENSION citext;
+ALTER TABLE p ADD email citext, ADD code char(3);
 CREATE TABLE c (id int PRIMARY KEY, p int, ok bool);
 CREATE TABLE g (id int PRIMARY KEY, c int);
 INSERT INTO p VALUES (1, 5, 'Größe', 'huge'), (2, NULL, 'a', 'small'), (3, 5, 'İ' || chr(10) || '%', 'large'),
 	(4, 7, 'Z', NULL), (5, 1, NULL, 'small');
+UPDATE p SET email = (ARRAY['Zed', 'ann', 'ANN', '_', 'Bob'])[id], code = repeat('x', id % 4);
 INSERT INTO c VALUES (11, 1, true), (10, 1, false), (12, 1, true), (20, 2, true), (30, 3, NULL), (50, 5, true);
 INSERT INTO g VALUES (100, 10), (111, 11), (110, 11), (500, 50)`
 
@@ -44,6 +47,11 @@ var familyCases = []struct{ query, results, others string }{
 	{`"where": ["name", "ilike", "GRÖ_E"]`, "1", ""},
 	{`"where": ["name", "ilike", "i_\\%"]`, "3", ""},
 	{`"where": ["name", "like", "g%"]`, "", ""},
+	{`"where": ["email", "in", ["Ann", "zed"]]`, "1 2 3", ""},
+	{`"where": ["email", "like", "A%"]`, "2 3", ""},
+	{`"where": ["email", ">", "BOB"]`, "1", ""},
+	{`"order": [["email", "asc"]], "after": {"email": "Ann", "id": 2}`, "3 5 1", ""},
+	{`"where": ["code", "like", "x_ "]`, "1 2 5", ""},
 	{`"limit": 2, "related": {"c": {"from": "c", "on": {"p": "id"}, "order": [["ok", "desc"]], "limit": 1}}`,
 		"1 2", "c(11)"},
 	{`"where": ` + hasOKChild, "1 5", "c(11) c(50)"},

@@ -97,6 +97,10 @@ func (x *translation) operand(s source, name string) operand {
 		o.plain += "::" + castType(c.Type)
 	}
 	o.ordered = o.plain
+	if c.Type.Name == "citext" {
+		o.ordered = inOrder(c.Type, o.plain)
+		return o
+	}
 	// Naming the collation that a column has anyway would keep Postgres from using its indexes.
 	if c.Type.Kind == "text" && !(x.byteOrder && c.DefaultCollation) {
 		o.ordered += ` COLLATE "C"`
@@ -104,11 +108,30 @@ func (x *translation) operand(s source, name string) operand {
 	return o
 }
 
+// inOrder makes a value ready for comparing with an operand's ordered form: citext goes by the bytes of its lower case.
+func inOrder(t *valueType, sql string) string {
+	if t.Name == "citext" {
+		return "(lower(" + sql + `::text COLLATE "default") COLLATE "C")`
+	}
+	return sql
+}
+
+// forLike restores the padding of a char(n), which a pattern sees.
+func (o operand) forLike(sql string) string {
+	if o.Type.Name == "bpchar" {
+		return "(textin(bpcharout(" + o.plain + "::" + o.Declared + `)) COLLATE "C")`
+	}
+	return sql
+}
+
+// patternType is that of a pattern, which keeps its trailing spaces whatever its column does.
+var patternType = &valueType{Kind: "text", Name: "text", SQL: "text"}
+
 func castType(t *valueType) string {
-	switch t.Kind {
-	case "text":
+	switch {
+	case t.Kind == "text" && t.Name != "citext":
 		return "text"
-	case "int":
+	case t.Kind == "int":
 		return "int8"
 	}
 	return t.SQL
@@ -206,8 +229,8 @@ var capitals = func() map[rune][]rune {
 
 // ilike depends on no locale: it lowercases just those characters that could then match one of the pattern's.
 func (x *translation) ilike(o operand, value json.RawMessage) string {
-	literal, name := x.resolve(o.Type, value)
-	text := x.text(o.Type, literal)
+	literal, name := x.resolve(patternType, value)
+	text := x.text(patternType, literal)
 	if text == nil {
 		return "NULL::bool"
 	}
@@ -218,7 +241,7 @@ func (x *translation) ilike(o operand, value json.RawMessage) string {
 			from, to = append(from, capital), append(to, lower)
 		}
 	}
-	return fmt.Sprintf(`translate(%s, %s, %s) COLLATE "C" LIKE %s`, o.plain,
+	return fmt.Sprintf(`translate(%s, %s, %s) COLLATE "C" LIKE %s`, o.forLike(o.plain),
 		x.bind(new(string(from)), "capitals of "+name+string(value), "text"),
 		x.bind(new(string(to)), "smalls of "+name+string(value), "text"),
 		x.bind(&pattern, "pattern of "+name+string(value), "text"))
@@ -230,6 +253,9 @@ func (x *translation) test(c *condition, o operand) string {
 		return o.plain + " = ANY (" + x.list(o.Type, c.value) + ")"
 	case "ilike":
 		return x.ilike(o, c.value)
+	case "like":
+		pattern, _ := x.value(patternType, c.value)
+		return o.forLike(o.ordered) + " LIKE " + inOrder(o.Type, pattern)
 	case "is", "is not":
 		if literal, _ := x.resolve(o.Type, c.value); isNull(literal) {
 			return o.plain + " " + c.operator + " NULL"
@@ -243,8 +269,8 @@ func (x *translation) test(c *condition, o operand) string {
 		return o.plain + " IS NOT DISTINCT FROM " + value
 	case "is not":
 		return o.plain + " IS DISTINCT FROM " + value
-	case "<", "<=", ">", ">=", "like":
-		return o.ordered + " " + c.operator + " " + value
+	case "<", "<=", ">", ">=":
+		return o.ordered + " " + c.operator + " " + inOrder(o.Type, value)
 	}
 	x.fail(fmt.Errorf("there is no operator %q", c.operator))
 	return ""
@@ -372,7 +398,7 @@ func (x *translation) cursor(q *query, s source) string {
 			x.fail(fmt.Errorf("the cursor lacks %q", t.Name))
 		}
 		value, null := x.value(t.Type, q.After[t.Name])
-		values, firstNotNull = append(values, value), firstNotNull && (i > 0 || !null)
+		values, firstNotNull = append(values, inOrder(t.Type, value)), firstNotNull && (i > 0 || !null)
 	}
 	return x.beyond(terms, values, false, firstNotNull)
 }

@@ -5,5 +5,6 @@ export * from "./declare.ts";
 export * from "./mutators.ts";
 export type { Param } from "./param.ts";
 export * from "./query.ts";
+export { checkJoin, checkUse, foldCase } from "./replica/equality.ts";
 export { claimLiterals } from "./replica/literal.ts";
 export * from "./schema.ts";

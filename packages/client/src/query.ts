@@ -51,7 +51,7 @@ export type Answer<Q extends AnyQuery | ((values: never) => AnyQuery)> = Q exten
   ? Data
   : never;
 
-type Operands<C, Op extends Test> = C extends { kind: "json" | "array" }
+type Operands<C, Op extends Test> = C extends { kind: "json" | "array" } | { collation: string }
   ? Op extends "is" | "is not"
     ? null
     : never

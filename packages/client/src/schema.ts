@@ -24,6 +24,14 @@ export interface ColumnType {
   readonly name: string;
   readonly labels?: readonly string[];
   readonly elem?: ColumnType;
+  /** For citext: how its database lowercases values to compare them. */
+  readonly fold?: "ascii" | "simple" | "full";
+  /** The n of `char(n)`. Values lack the padding, which only a pattern can see. */
+  readonly width?: number;
+  /** Names a collation whose equality Levada cannot reproduce. Such a column cannot be tested or joined. */
+  readonly collation?: string;
+  /** The Postgres schema of a type that an extension defines. */
+  readonly namespace?: string;
 }
 
 export interface ColumnSchema extends ColumnType {

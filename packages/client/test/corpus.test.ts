@@ -23,6 +23,8 @@ const kinds: Record<string, Kind> = {
 
 function typeOf(name: string, enums: Map<string, string[]>): ColumnType {
   if (name.endsWith("[]")) return { kind: "array", name, elem: typeOf(name.slice(0, -2), enums) };
+  if (name === "citext") return { kind: "text", name, fold: "ascii" };
+  if (name.startsWith("char(")) return { kind: "text", name: "bpchar", width: parseInt(name.slice(5)) };
   return enums.has(name)
     ? { kind: "enum", name, labels: enums.get(name) }
     : { kind: kinds[name] ?? (name as Kind), name };

@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import { cell, item, varint } from "../src/replica/bytes.ts";
-import { appValue } from "../src/replica/decode.ts";
+import { appValue, sortable } from "../src/replica/decode.ts";
 import { guessLayout } from "../src/replica/layout.ts";
 import { parseLiteral } from "../src/replica/literal.ts";
 import { Replica } from "../src/replica/replica.ts";
@@ -46,6 +46,22 @@ test("integers of every width survive", () => {
       expect(appValue(int8, parseLiteral(int8, String(n)))).toBe(n);
     }
   }
+});
+
+test("a real reads with the digits that Postgres prints", () => {
+  const real = { kind: "float", name: "float4" } as const;
+  for (const n of [0.1, -2.675, 16777216, 1e-45, 3.4028235e38, 0, Infinity, NaN]) {
+    expect(appValue(real, parseLiteral(real, String(n)))).toBe(n);
+  }
+});
+
+test.each([
+  ["ascii", "ÉİΟΔΟΣ i"],
+  ["simple", "éiοδοσ i"],
+  ["full", "éi\u0307οδος i"],
+] as const)("citext is compared as a database with the %s mapping lowercases it", (fold, lowered) => {
+  const citext = { kind: "text", name: "citext", fold } as const;
+  expect(sortable(citext, parseLiteral(citext, "ÉİΟΔΟΣ I")!)).toBe(parseLiteral(citext, lowered));
 });
 
 test("a claim that a double cannot hold keeps its digits", () => {

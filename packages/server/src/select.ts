@@ -1,5 +1,5 @@
 /** A query as one SELECT, which gives the answer that a client with every row would. */
-import { claimLiterals, totalOrder } from "@levada/client";
+import { checkJoin, checkUse, claimLiterals, foldCase, totalOrder } from "@levada/client";
 import type { Claims, ColumnType, ConditionAst, Json, Operand, QueryAst, Schema, Test } from "@levada/client";
 import { Parameters, Source, type Statement } from "./statement.ts";
 import { arrayText, fromJson, readingCast, toText } from "./values.ts";
@@ -58,14 +58,19 @@ class Compiler {
   }
 
   #from(query: QueryAst, rows: Source, parent?: Source): string {
-    const joins = Object.entries(query.on ?? {}).map(([column, other]) =>
-      rows.equals(column, (exact) =>
+    const joins = Object.entries(query.on ?? {}).map(([column, other]) => {
+      const [type, parentType] = [rows.type(column), parent!.type(other)];
+      checkJoin(column, type, other, parentType);
+      return rows.equals(column, (exact) => {
+        // Postgres would go by the session's zone.
+        if (type.kind === "timestamp" && type.name !== parentType.name)
+          return `timezone('UTC', ${parent!.column(other)})`;
         // A subquery's collation yields to that of the column.
-        exact ? parent!.exact(other) : `(SELECT ${parent!.column(other)} COLLATE "default")`,
-      ),
-    );
-    const where = this.#condition({ and: [query.where ?? true, this.#cursor(query, rows)] }, rows);
-    return `FROM ${rows} WHERE ${[...joins, where].join(" AND ")}`;
+        return exact ? parent!.exact(other) : `(SELECT ${parent!.column(other)} COLLATE "default")`;
+      });
+    });
+    const tests = [this.#condition(query.where ?? true, rows), this.#condition(this.#cursor(query, rows), rows, true)];
+    return `FROM ${rows} WHERE ${[...joins, ...tests].join(" AND ")}`;
   }
 
   /** A row is after a cursor if it is beyond it in the first column, or ties there and is after the rest. */
@@ -88,9 +93,9 @@ class Compiler {
     }, given === 0);
   }
 
-  #condition(condition: ConditionAst, rows: Source): string {
+  #condition(condition: ConditionAst, rows: Source, ofCursor = false): string {
     const joined = (parts: readonly ConditionAst[], word: string, ifNone: string) =>
-      `(${parts.map((part) => this.#condition(part, rows)).join(word) || ifNone})`;
+      `(${parts.map((part) => this.#condition(part, rows, ofCursor)).join(word) || ifNone})`;
     if (typeof condition === "boolean") return String(condition);
     if ("and" in condition) return joined(condition.and, " AND ", "true");
     if ("or" in condition) return joined(condition.or, " OR ", "false");
@@ -100,7 +105,10 @@ class Compiler {
       return `EXISTS (SELECT ${this.#from(child, this.#source(child), rows)}${this.#limit(child)})`;
     }
     const [column, test, operand] = condition;
-    return `(${this.#test(rows, column, test, this.#resolve(rows.type(column), operand, test === "in"))})`;
+    if (!ofCursor && !(test.startsWith("is") && operand === null)) checkUse(column, rows.type(column), test);
+    // A pattern keeps its trailing spaces, whatever the column does.
+    const type = test.endsWith("like") ? { ...rows.type(column), name: "text" } : rows.type(column);
+    return `(${this.#test(rows, column, type, test, this.#resolve(type, operand, test === "in"))})`;
   }
 
   #resolve(type: ColumnType, operand: Operand, list = false): Json {
@@ -111,8 +119,8 @@ class Compiler {
     return list ? literals : literals[0]!;
   }
 
-  #test(rows: Source, column: string, test: Test, literal: Json): string {
-    const type = rows.type(column);
+  #test(rows: Source, column: string, type: ColumnType, test: Test, given: Json): string {
+    const literal = typeof given === "string" ? foldCase(type, given) : given;
     // A number too wide for its column is still larger than all that the column holds.
     const value = () => this.parameters.add(toText(type, literal)) + (type.kind === "int" ? "::int8" : "");
     switch (test) {
@@ -138,9 +146,9 @@ class Compiler {
         if (typeof literal === "string" && literal.replace(/\\./gs, "").endsWith("\\")) {
           throw new TypeError("a pattern must not end with a lone backslash");
         }
-        if (type.kind !== "text" || test === "like" || literal === null) return `${rows.exact(column)} LIKE ${value()}`;
+        if (test === "like" || literal === null) return `${rows.forLike(column)} LIKE ${value()}`;
         const [pattern, from, to] = fold(toText(type, literal)!).map((text) => this.parameters.add(text));
-        return `translate(${rows.exact(column)}, ${from}, ${to}) LIKE ${pattern}`;
+        return `translate(${rows.forLike(column)}, ${from}, ${to}) LIKE ${pattern}`;
       }
       default:
         throw new TypeError(`there is no test called ${String(test)}`);

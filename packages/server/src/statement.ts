@@ -44,10 +44,11 @@ export class Source {
     return `${this.alias}.${quote(column)}`;
   }
 
-  /** A column as Levada compares it: text by its bytes, whatever its collation, padding or case folding. */
+  /** A column as Levada compares it: text by its bytes, whatever its collation, and citext by those of its lower case. */
   exact(column: string): string {
     switch (this.type(column).kind) {
       case "text":
+        if (this.type(column).fold) return `(lower(${this.column(column)}::text COLLATE "default") COLLATE "C")`;
         return `(${this.column(column)}::text COLLATE "C")`;
       case "enum":
         return `coalesce(${this.column(column)}, NULL)`; // a domain over an enum has no operators of its own
@@ -59,9 +60,19 @@ export class Source {
     }
   }
 
+  /** A column as a pattern sees it. A cast to text would drop the padding of a `char(n)`. */
+  forLike(column: string): string {
+    const { width } = this.type(column);
+    return width ? `rpad(${this.exact(column)}, ${width})` : this.exact(column);
+  }
+
   /** Tests text in its own collation too, which changes no answer but lets Postgres use the column's indexes. */
   equals(column: string, other: (exact: boolean) => string): string {
+    const { kind, namespace, fold, collation } = this.type(column);
+    // Were an extension's schema not in the search path, a bare = would compare as text.
+    const own = () => `${this.column(column)} ${namespace ? `OPERATOR(${quote(namespace)}.=)` : "="} ${other(false)}`;
+    if (fold || collation) return own();
     const test = `${this.exact(column)} = ${other(true)}`;
-    return this.type(column).kind === "text" ? `(${test} AND ${this.column(column)} = ${other(false)})` : test;
+    return kind === "text" ? `(${test} AND ${own()})` : test;
   }
 }

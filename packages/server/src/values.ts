@@ -52,12 +52,13 @@ function inUTC(type: ColumnType, text: string): [year: number, rest: string] | u
   const standIn = 2000 + (year % 400);
   const local = new Date(`${standIn}${day}T${clock}Z`);
   if (local.toJSON()?.slice(4, 10) !== day) return undefined;
-  const [hours = 0, minutes = 0, seconds = 0] = offset.split(":").map(Number);
+  // Postgres ignores the zone for a column that has none, and so do nodes and clients.
+  const [hours = 0, minutes = 0, seconds = 0] = type.name === "timestamp" ? [] : offset.split(":").map(Number);
   const utc = new Date(local.getTime() - (sign === "-" ? -1000 : 1000) * (hours * 3600 + minutes * 60 + seconds));
   return [year + utc.getUTCFullYear() - standIn, `${utc.toISOString().slice(4, 19)}.${fraction.padEnd(6, "0")}Z`];
 }
 
-/** Postgres would ignore an offset for a timestamp without a zone, and it has no year 0. */
+/** Postgres has no year 0. */
 function momentText(type: ColumnType, literal: string): string | undefined {
   if (isInfinite(literal)) return literal;
   const [year, rest] = inUTC(type, literal) ?? [];
@@ -70,7 +71,6 @@ export function readingCast(type: ColumnType): string {
   const list = type.elem ? "[]" : "";
   switch ((type.elem ?? type).kind) {
     case "float":
-      return `::float8${list}::text${list}`;
     case "int":
     case "numeric":
     case "text":

@@ -27,6 +27,7 @@ beforeAll(async () => {
   db = new pg.Client(dev.upstream.replace("/app", "/postgres"));
   await db.connect();
   await db.query("SET timezone = 'Asia/Kathmandu'; SET datestyle = German");
+  await db.query("CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions"); // not in the search path
   const { rows } = await db.query(`SELECT max(collname) FROM pg_collation WHERE collname IN ('und-x-icu', 'default')`);
   collation = quote(rows[0].max);
 });
@@ -35,6 +36,9 @@ afterAll(async () => {
   await db?.end();
   await dev?.stop();
 });
+
+const sqlType = ({ name, namespace, width }: ColumnSchema) =>
+  namespace ? `${namespace}.${name}` : width ? `char(${width})` : name;
 
 /** The tables of one file. Each has one more column, with the row's label. */
 class Script {
@@ -46,6 +50,8 @@ class Script {
 
   type(name: string): ColumnSchema {
     if (name.endsWith("[]")) return { kind: "array", name, elem: this.type(name.slice(0, -2)) };
+    if (name === "citext") return { kind: "text", name, fold: "ascii", namespace: "extensions" };
+    if (name.startsWith("char(")) return { kind: "text", name: "bpchar", width: parseInt(name.slice(5)) };
     return { kind: this.enums.has(name) ? "enum" : (kinds.find(([is]) => is.test(name))?.[1] ?? (name as Kind)), name };
   }
 
@@ -61,7 +67,7 @@ class Script {
       return [column!, this.type(type!)] as const;
     });
     const definitions = columns.map(
-      ([column, type]) => `${quote(column)} ${type.name} ${type.kind === "text" ? `COLLATE ${collation}` : ""}`,
+      ([column, type]) => `${quote(column)} ${sqlType(type)} ${type.kind === "text" ? `COLLATE ${collation}` : ""}`,
     );
     this.schema[(this.table = name!)] = { key, columns: Object.fromEntries(columns) };
     await db.query(`CREATE TABLE ${quote(name!)} (${definitions.join()}, PRIMARY KEY (${key.map(quote).join()}))`);
@@ -119,7 +125,7 @@ test.each<[string, Json, unknown?]>([
   ["int8", "-9223372036854775808", -(2n ** 63n)],
   ["int8[]", [["9007199254740993"], [null]], [[9007199254740993n], [null]]],
   ["numeric", "0.10000000000000000000000000010"],
-  ["float4", 0.1, Math.fround(0.1)],
+  ["float4", 0.1],
   ["float8", -0],
   ["float8", "-Infinity", -Infinity],
   ["text[]", ["NULL", null, 'a "b" \\ {c},', ""]],
@@ -130,7 +136,8 @@ test.each<[string, Json, unknown?]>([
   ["jsonb[]", [[1, 2], { a: null }]],
   ["time", "13:45:00.5", "13:45:00.500000"],
   ["date", "-000044-03-15"],
-  ["timestamp", "2026-01-01T00:30:00.000001+02:00", "2025-12-31T22:30:00.000001Z"],
+  ["timestamp", "2026-01-01T00:30:00.000001+02:00", "2026-01-01T00:30:00.000001Z"],
+  ["timestamptz", "2026-01-01T00:30:00.000001+02:00", "2025-12-31T22:30:00.000001Z"],
   ["timestamptz", "1800-02-28T23:59:59.999999Z"],
   ["timestamptz", "0000-12-31T23:59:59.000000Z"],
   ["timestamptz", "+294000-02-29T12:00:00.000000Z"],

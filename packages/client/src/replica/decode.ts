@@ -1,6 +1,7 @@
 /** From a cell's bytes to what queries compare, and to what the app reads. */
 import type { ColumnType } from "../schema.ts";
-import { Reader, fromArray, toArray, toText, type Bytes } from "./bytes.ts";
+import { Reader, fromArray, fromText, toArray, toText, type Bytes } from "./bytes.ts";
+import { foldCase } from "./equality.ts";
 import { formatTime } from "./time.ts";
 
 /** A cell in a form for which `===` and `<` agree with Postgres, among cells of one kind. */
@@ -22,6 +23,15 @@ function readInt(bytes: Bytes, from: number, to: number): number | bigint {
 }
 
 const readFloat = (bytes: Bytes) => new DataView(toArray(bytes).buffer).getFloat64(0);
+
+/** A real with the fewest digits that identify it, as Postgres prints it: 0.1, and not 0.10000000149011612. */
+function shortestReal(exact: number): number {
+  for (let digits = 1; exact && digits <= 9; digits++) {
+    const rounded = Number(exact.toPrecision(digits));
+    if (Math.fround(rounded) === exact) return rounded;
+  }
+  return exact;
+}
 
 /** NaN is above Infinity and equals itself, and -0 is 0. */
 function sortableFloat(bytes: Bytes): string {
@@ -56,7 +66,7 @@ export function sortable(type: ColumnType, bytes: Bytes, from = 0, to = bytes.le
     case "enum":
       return type.labels!.indexOf(toText(bytes.slice(from, to)));
     default:
-      return bytes.slice(from, to);
+      return type.fold ? fromText(foldCase(type, toText(bytes.slice(from, to)))) : bytes.slice(from, to);
   }
 }
 
@@ -82,7 +92,7 @@ export function appValue(type: ColumnType, bytes: Bytes | null): unknown {
     case "int":
       return (type.name === "int8" ? BigInt : Number)(readInt(bytes, 0, bytes.length));
     case "float":
-      return readFloat(bytes);
+      return type.name === "float4" ? shortestReal(readFloat(bytes)) : readFloat(bytes);
     case "date":
     case "time":
     case "timestamp":

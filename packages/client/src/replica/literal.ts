@@ -53,7 +53,10 @@ function arrayBytes(element: ColumnType, list: readonly Json[]): Bytes | undefin
 function numberBytes(type: ColumnType, text: string): Bytes | undefined {
   const plain = plainDecimal(text);
   if (type.kind === "numeric" || plain === undefined) return plain;
-  if (type.kind === "float") return floatBytes(type.name === "float4" ? Math.fround(Number(text)) : Number(text));
+  if (type.kind === "float") {
+    const value = type.name === "float4" ? Math.fround(Number(text)) : Number(text);
+    return Number.isFinite(value) || notFinite.test(text) ? floatBytes(value) : undefined;
+  }
   const whole = /^(-?\d+)(\.0*)?$/.exec(plain);
   return whole ? intBytes(BigInt(whole[1]!)) : undefined;
 }
@@ -61,7 +64,7 @@ function numberBytes(type: ColumnType, text: string): Bytes | undefined {
 function textBytes(type: ColumnType, text: string): Bytes | undefined {
   switch (type.kind) {
     case "text":
-      return text.includes("\0") ? undefined : fromText(type.name === "bpchar" ? text.replace(/ +$/, "") : text);
+      return text.includes("\0") ? undefined : fromText(type.name === "bpchar" ? text.replace(/(?<! ) +$/, "") : text);
     case "enum":
       return type.labels!.includes(text) ? fromText(text) : undefined;
     case "uuid": {

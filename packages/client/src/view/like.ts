@@ -1,5 +1,4 @@
-/** Unicode's simple mapping. JavaScript's is the full one, which differs for these two letters alone. */
-const lower = (text: string) => text.replaceAll("İ", "i").replaceAll("Σ", "σ").toLowerCase();
+import { simpleLower as lower } from "../replica/equality.ts";
 
 /** Compiles a pattern. The pieces between its `%` are found one after another, so nothing ever backtracks. */
 export function like(pattern: string, ignoreCase: boolean): (text: string) => boolean {

@@ -1,9 +1,10 @@
 /** A query or subquery, checked against a replica's layout and compiled to closures. */
 import { own, totalOrder, type ConditionAst, type QueryAst } from "../ast.ts";
 import { compare, type Sortable } from "../replica/decode.ts";
+import { checkJoin } from "../replica/equality.ts";
 import type { Move, Moves, Replica } from "../replica/replica.ts";
 import type { Row, Table } from "../replica/table.ts";
-import { compileTest, operandValue, orderedColumn, type ClaimValues, type Predicate } from "./test.ts";
+import { columnFor, compileTest, operandValue, type ClaimValues, type Predicate } from "./test.ts";
 
 // So few candidates are not worth building another index for.
 const FEW_ROWS = 64;
@@ -47,16 +48,14 @@ export class Plan {
     this.limit = query.limit ?? Infinity;
     if (this.limit < 0 || this.limit !== Math.floor(this.limit)) throw new TypeError("a limit is a whole number");
     for (const [name, parentName] of Object.entries(query.on ?? {})) {
-      const [column, parentColumn] = [orderedColumn(table, name), orderedColumn(parent!, parentName)];
-      if (table.types[column]!.kind !== parent!.types[parentColumn]!.kind) {
-        throw new TypeError(`${name} cannot be joined to ${parentName}, which has another type`);
-      }
+      const [column, parentColumn] = [table.column(name), parent!.column(parentName)];
+      checkJoin(name, table.types[column]!, parentName, parent!.types[parentColumn]!);
       this.columns.push(column);
       this.parentColumns.push(parentColumn);
     }
     const key = table.layout.key.map((column) => table.layout.columns[column]!.name);
     this.#order = totalOrder(query.order, key).map(([name, direction]) => ({
-      column: orderedColumn(table, name),
+      column: columnFor(table, name, "order"),
       sign: direction === "desc" ? -1 : 1,
     }));
     const local = this.#cursor(query.after ?? {});

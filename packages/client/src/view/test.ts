@@ -2,6 +2,7 @@
 import { reference, type Operand, type Test } from "../ast.ts";
 import { toText } from "../replica/bytes.ts";
 import { sortable, type Sortable } from "../replica/decode.ts";
+import { checkUse, foldCase } from "../replica/equality.ts";
 import { claimLiterals, parseLiteral } from "../replica/literal.ts";
 import type { Row, Table } from "../replica/table.ts";
 import type { ColumnType, Json } from "../schema.ts";
@@ -10,9 +11,9 @@ import { like } from "./like.ts";
 export type Predicate = (row: Row) => boolean;
 export type ClaimValues = Readonly<Record<string, Json>>;
 
-export function orderedColumn(table: Table, name: string): number {
+export function columnFor(table: Table, name: string, use: Test | "order"): number {
   const column = table.column(name);
-  if (["json", "array"].includes(table.types[column]!.kind)) throw new TypeError(`${name} cannot be compared`);
+  checkUse(name, table.types[column]!, use);
   return column;
 }
 
@@ -34,7 +35,7 @@ function listValues(type: ColumnType, operand: Operand, claims: ClaimValues): So
 
 type Present = NonNullable<Sortable>;
 
-function comparison(test: Test, value: Present): (cell: Present) => boolean {
+function comparison(test: Test, value: Present, type: ColumnType): (cell: Present) => boolean {
   switch (test) {
     case "=":
       return (cell) => cell === value;
@@ -50,8 +51,11 @@ function comparison(test: Test, value: Present): (cell: Present) => boolean {
       return (cell) => cell >= value;
     case "like":
     case "ilike": {
-      const matches = like(toText(value as string), test === "ilike");
-      return (cell) => matches(toText(cell as string));
+      const matches = like(foldCase(type, toText(value as string)), test === "ilike");
+      return (cell) => {
+        const text = toText(cell as string);
+        return matches(type.width ? text + " ".repeat(Math.max(type.width - [...text].length, 0)) : text);
+      };
     }
     default:
       throw new TypeError(`there is no test ${test}`);
@@ -65,12 +69,9 @@ export function compileTest(
   claims: ClaimValues,
 ): Predicate {
   const is = test === "is" || test === "is not";
-  const column = is && operand === null ? table.column(name) : orderedColumn(table, name);
-  let type = table.types[column]!;
-  if (test === "like" || test === "ilike") {
-    if (type.kind !== "text") throw new TypeError(`${test} needs a text column, which ${name} is not`);
-    type = { kind: "text", name: "text" }; // a pattern keeps its trailing spaces, whatever the column does
-  }
+  const column = is && operand === null ? table.column(name) : columnFor(table, name, test);
+  // A pattern keeps its trailing spaces, whatever the column does.
+  const type: ColumnType = test.endsWith("like") ? { kind: "text", name: "text" } : table.types[column]!;
   const whenKnown = (holds: (cell: Present) => boolean): Predicate => {
     return ({ cells }) => cells[column] !== null && holds(cells[column]!) !== negated;
   };
@@ -81,5 +82,5 @@ export function compileTest(
   }
   const value = operandValue(type, operand, claims);
   if (is) return ({ cells }) => (cells[column] === value) === ((test === "is") !== negated);
-  return value === null ? () => false : whenKnown(comparison(test, value));
+  return value === null ? () => false : whenKnown(comparison(test, value, table.types[column]!));
 }

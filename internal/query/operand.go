@@ -1,0 +1,40 @@
+package query
+
+import (
+	"fmt"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Limits on the values of one query or rule, whether they are literals, params or claims. A value is compared with
+// every row that a view reads, and is copied into the key of every seek, so its length multiplies the cost of both.
+const (
+	// MaxValueBytes bounds the JSON of a text or a bytea. It is three times the most that Postgres can index.
+	MaxValueBytes = 8 << 10
+	// maxScalarBytes bounds the JSON of any other value. A numeric column can declare 1,000 digits.
+	maxScalarBytes = 1024
+	// maxOperandBytes bounds all values together, once they are parsed: the five bytes of 1e999 make a thousand.
+	maxOperandBytes = 4 * MaxBytes
+)
+
+// operandReader parses the values of one query or rule, within the limits.
+type operandReader struct{ bytes int }
+
+func (r *operandReader) exhausted() bool { return r.bytes > maxOperandBytes }
+
+func (r *operandReader) parse(t *row.Type, text []byte) (row.Cell, error) {
+	limit := maxScalarBytes
+	if t.Kind == row.Text || t.Kind == row.Bytes {
+		limit = MaxValueBytes
+	}
+	if len(text) > limit {
+		return nil, fmt.Errorf("%w: a value of type %s is over %d bytes", ErrShape, t.Name, limit)
+	}
+	if !r.exhausted() {
+		value, err := t.ParseJSON(text)
+		if r.bytes += max(len(text), len(value)); !r.exhausted() {
+			return value, err
+		}
+	}
+	return nil, fmt.Errorf("%w: its values are over %d bytes", ErrShape, maxOperandBytes)
+}

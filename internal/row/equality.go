@@ -1,0 +1,144 @@
+package row
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"unicode/utf8"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/language"
+)
+
+// Fold is a way of lowercasing text. Postgres compares citext after lowercasing it by the database's default collation,
+// so which way applies depends on the database.
+type Fold string
+
+// The ways in which Postgres lowercases. The zero Fold leaves text as it is.
+const (
+	FoldASCII  Fold = "ascii"  // only A to Z: the locale C
+	FoldSimple Fold = "simple" // Unicode's mapping of single characters: the C library's UTF-8 locales
+	FoldFull   Fold = "full"   // Unicode's full mapping, with a dot kept on İ and a final sigma: ICU
+)
+
+// Apply returns text in lower case. It returns the same slice if there is plainly nothing to change.
+func (f Fold) Apply(text Cell) Cell {
+	changeable := func(b byte) bool { return lowerASCII(b) != b || b >= utf8.RuneSelf && f != FoldASCII }
+	switch {
+	case f == "" || !slices.ContainsFunc(text, changeable):
+		return text
+	case f == FoldASCII:
+		lower := make(Cell, len(text))
+		for i, b := range text {
+			lower[i] = lowerASCII(b)
+		}
+		return lower
+	case f == FoldSimple || !bytes.ContainsAny(text, "İΣ"):
+		return bytes.ToLower(text)
+	}
+	return cases.Lower(language.Und).Bytes(text)
+}
+
+func lowerASCII(b byte) byte {
+	if 'A' <= b && b <= 'Z' {
+		return b + 'a' - 'A'
+	}
+	return b
+}
+
+// compare orders two texts by their bytes in lower case. It allocates nothing if they differ before any non-ASCII byte.
+func (f Fold) compare(a, b Cell) int {
+	for i := range min(len(a), len(b)) {
+		if a[i]|b[i] >= utf8.RuneSelf {
+			return bytes.Compare(f.Apply(a), f.Apply(b)) // from the start, since a sigma depends on what precedes it
+		}
+		if order := cmp.Compare(lowerASCII(a[i]), lowerASCII(b[i])); order != 0 {
+			return order
+		}
+	}
+	return cmp.Compare(len(a), len(b))
+}
+
+// Canonical reports whether equal values of the type have equal cells. That is not so for 0 and -0, for 1.0 and 1.00,
+// or for "Ann" and "ann" as citext. Cells of those types must be compared by Equal or Compare, or by their sort keys.
+func (t *Type) Canonical() bool { return t.Kind != Float && t.Kind != Numeric && t.Fold == "" }
+
+// CompareCost estimates the work of comparing two cells, in comparisons of small ones, beyond the first.
+func (t *Type) CompareCost(a, b Cell) int {
+	switch {
+	case t.Fold != "":
+		return (len(a) + len(b)) / 2
+	case t.Canonical():
+		return min(len(a), len(b)) / 128
+	}
+	return (len(a) + len(b)) / 8
+}
+
+// ForLike returns the text that Postgres matches a pattern against: citext in lower case, and char(n) with its padding.
+// The pattern must be lowercased by the type's Fold too.
+func (t *Type) ForLike(c Cell) Cell {
+	if t.Width > 0 {
+		return append(slices.Clip(c), bytes.Repeat([]byte{' '}, max(t.Width-utf8.RuneCount(c), 0))...)
+	}
+	return t.Fold.Apply(c)
+}
+
+// PlainText reports whether the type is text that a pattern matches byte for byte, so that the rows which match
+// 'ab%' are those from 'ab' up to 'ac'.
+func (t *Type) PlainText() bool { return t.Kind == Text && t.Fold == "" && t.Name != "bpchar" }
+
+// The checks below return why a use of a column is refused, as the end of a sentence that starts with its name. What
+// they allow gives the answer that Postgres gives, except that text is ordered by its bytes.
+
+// CheckOrder is for ordering by a column.
+func (t *Type) CheckOrder() error {
+	if !t.Ordered() {
+		return fmt.Errorf("is of type %s, which cannot be compared", t.Name)
+	}
+	return nil
+}
+
+// CheckEquality is for =, != and in.
+func (t *Type) CheckEquality() error {
+	if t.Collation != "" {
+		return fmt.Errorf("is compared by the collation %q, whose equality Levada cannot reproduce: "+
+			"use a deterministic collation and, to ignore case, citext or a column that holds lower(...)", t.Collation)
+	}
+	return t.CheckOrder()
+}
+
+// CheckRange is for <, <=, > and >=.
+func (t *Type) CheckRange() error { return cmp.Or(t.CheckOrder(), t.CheckEquality()) }
+
+// CheckLike is for like and ilike.
+func (t *Type) CheckLike() error {
+	switch {
+	case t.Kind != Text:
+		return fmt.Errorf("is of type %s, and a pattern needs a text column", t.Name)
+	case t.Name == "bpchar" && t.Width == 0:
+		return fmt.Errorf("is a %s with no length, whose trailing spaces a pattern would see but are not synced", t.Name)
+	}
+	return t.CheckEquality()
+}
+
+// CheckJoin is for joining a column to one of another type. Both must have passed CheckEquality.
+func (t *Type) CheckJoin(other *Type) error {
+	pair := func(a, b string) bool { return t.Name == a && other.Name == b || t.Name == b && other.Name == a }
+	switch {
+	case pair("bpchar", "varchar"):
+		return fmt.Errorf("(%s) cannot be joined to a column of type %s, since Postgres would ignore the trailing "+
+			"spaces of the varchar: give both columns one type", t.Name, other.Name)
+	case t.Fold != other.Fold:
+		return fmt.Errorf("(%s) cannot be joined to a column of type %s, since only one of them ignores case: "+
+			"give both columns one type", t.Name, other.Name)
+	case !t.ComparesAs(other):
+		return fmt.Errorf("(%s) cannot be joined to a column of type %s", t.Name, other.Name)
+	}
+	return nil
+}
+
+// ComparesAs reports whether cells of the two types can be compared with each other, by either type's methods.
+func (t *Type) ComparesAs(other *Type) bool {
+	return t.Kind == other.Kind && t.Fold == other.Fold && slices.Equal(t.Labels, other.Labels)
+}

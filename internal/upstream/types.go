@@ -1,0 +1,58 @@
+package upstream
+
+import "github.com/levada-sync/levada/internal/row"
+
+// typeShape is what the SQL function levada.type_shape returns. A domain has the shape of its base type.
+type typeShape struct {
+	Name       string
+	Namespace  string // empty for pg_catalog
+	Base, Enum bool
+	Labels     []string
+	Elem       *typeShape
+
+	Modifier  int    // the typmod, or 0 for none
+	Collation string // set only if it is nondeterministic
+	Lowered   string // for citext, what the database's default collation makes of foldProbe
+}
+
+// foldProbe has the letters on which Postgres's ways of lowercasing differ, those of Turkish and Lithuanian included.
+const foldProbe = "IÉİΑΣ Ì"
+
+var baseKinds = map[string]row.Kind{
+	"bool": row.Bool, "int2": row.Int, "int4": row.Int, "int8": row.Int, "float4": row.Float, "float8": row.Float,
+	"numeric": row.Numeric, "text": row.Text, "varchar": row.Text, "bpchar": row.Text, "name": row.Text,
+	"citext": row.Text, "uuid": row.UUID, "date": row.Date, "time": row.Time, "timestamp": row.Timestamp,
+	"timestamptz": row.Timestamp, "json": row.JSON, "jsonb": row.JSON, "bytea": row.Bytes,
+}
+
+func (t typeShape) resolve() (_ row.Type, supported bool) {
+	switch {
+	case t.Enum:
+		return row.Type{Kind: row.Enum, Name: t.Name, Labels: t.Labels}, true
+	case t.Elem != nil:
+		elem, supported := t.Elem.resolve()
+		return row.Type{Kind: row.Array, Name: t.Name, Elem: &elem}, supported && elem.Kind != row.Array
+	}
+	kind, known := baseKinds[t.Name]
+	resolved := row.Type{Kind: kind, Name: t.Name, Namespace: t.Namespace, Collation: t.Collation}
+	switch t.Name {
+	case "bpchar":
+		const lengthWord = 4 // which the typmod includes
+		resolved.Width = max(t.Modifier-lengthWord, 0)
+	case "citext":
+		if resolved.Fold = foldThatGives(t.Lowered); resolved.Fold == "" {
+			resolved.Collation = "default"
+		}
+	}
+	return resolved, known && t.Base
+}
+
+// foldThatGives returns the way of lowercasing that makes this text of foldProbe, if we have it.
+func foldThatGives(lowered string) row.Fold {
+	for _, fold := range []row.Fold{row.FoldASCII, row.FoldSimple, row.FoldFull} {
+		if string(fold.Apply(row.Cell(foldProbe))) == lowered {
+			return fold
+		}
+	}
+	return ""
+}

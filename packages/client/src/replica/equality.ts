@@ -1,0 +1,35 @@
+/** Which comparisons of a type give Postgres's answer here. A node refuses the others, and so does a client. */
+import type { Test } from "../ast.ts";
+import type { ColumnType } from "../schema.ts";
+
+/** Unicode's simple mapping. JavaScript's is the full one, which differs for these two letters alone. */
+export const simpleLower = (text: string) => text.replaceAll("İ", "i").replaceAll("Σ", "σ").toLowerCase();
+
+/** Lowercases citext as its database does, and leaves any other text alone. */
+export function foldCase({ fold }: ColumnType, text: string): string {
+  if (fold === "ascii") return text.replace(/[A-Z]+/g, (capitals) => capitals.toLowerCase());
+  return fold === "simple" ? simpleLower(text) : fold ? text.toLowerCase() : text;
+}
+
+/** Throws unless a column of the type may be tested in that way, or ordered by. */
+export function checkUse(column: string, type: ColumnType, use: Test | "order"): void {
+  const { kind, name, collation } = type;
+  if (kind === "json" || kind === "array")
+    throw new TypeError(`${column} is of type ${name}, which cannot be compared`);
+  if (collation && use !== "order") {
+    throw new TypeError(`${column} is compared by the collation ${collation}, whose equality Levada cannot reproduce`);
+  }
+  if (use.endsWith("like") && (kind !== "text" || (name === "bpchar" && !type.width))) {
+    throw new TypeError(`${use} needs a text column, which ${column} is not`);
+  }
+}
+
+/** Throws unless the two columns have one meaning of equality. */
+export function checkJoin(column: string, type: ColumnType, parentColumn: string, parent: ColumnType): void {
+  checkUse(column, type, "=");
+  checkUse(parentColumn, parent, "=");
+  const names = [type.name, parent.name].sort().join();
+  if (type.kind !== parent.kind || type.fold !== parent.fold || names === "bpchar,varchar") {
+    throw new TypeError(`${column} cannot be joined to ${parentColumn}, which has another type`);
+  }
+}
