@@ -322,5 +322,14 @@ func (c *Case) rulesJSON() json.RawMessage {
 	for name, read := range c.Rules {
 		rules[name] = object{"read": read, "write": true}
 	}
+	for _, t := range c.Tables {
+		if own, ok := rules[t.Name].(object); ok {
+			var names []string
+			for _, column := range t.Columns {
+				names = append(names, column.Name)
+			}
+			own["insert"], own["update"] = object{"columns": names}, object{"columns": names}
+		}
+	}
 	return encode(rules)
 }
