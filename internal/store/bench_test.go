@@ -146,3 +146,65 @@ func BenchmarkCount(b *testing.B) {
 	}
 	must(b, r.Close())
 }
+
+// BenchmarkRead times each kind of read, from as many goroutines as -cpu says, in a table that has a large run, a small
+// one and a memtable. Each reader serves 64 reads.
+func BenchmarkRead(b *testing.B) {
+	c := newBench(b)
+	for round := range 2 {
+		for range *items / 2500 {
+			c.tick(b)
+		}
+		if round == 0 {
+			must(b, c.Sync())
+		}
+	}
+	snapshot := c.Snapshot()
+	defer snapshot.Release()
+	scan := func(r Reader, x *row.Index, low, high []byte, reverse bool, limit int) {
+		cursor := r.Scan(x, low, high, reverse)
+		for _, ok := cursor.Next(); ok && limit > 1; _, ok = cursor.Next() {
+			limit--
+		}
+		cursor.Close()
+	}
+	children := func(r Reader, x *row.Index, key []byte, parent int64, reverse bool, limit int) {
+		key = numberKey(key, parent)
+		scan(r, x, key, append(key, 0xff), reverse, limit)
+	}
+	for _, kind := range []struct {
+		name string
+		read func(r Reader, key []byte, id int64)
+	}{
+		{"get", func(r Reader, key []byte, id int64) { r.Get(c.item, numberKey(key, id)) }},
+		{"get in a small table", func(r Reader, key []byte, id int64) { r.Get(c.owner, numberKey(key, id%500)) }},
+		{"get nothing", func(r Reader, key []byte, id int64) { r.Get(c.tag, numberKey(numberKey(key, id), 11)) }},
+		{"no child", func(r Reader, key []byte, id int64) { children(r, c.item.Indexes[2], key, c.owners()+id, false, 99) }},
+		{"one child", func(r Reader, key []byte, id int64) { children(r, c.tag.Indexes[0], key, id, false, 99) }},
+		{"25 children", func(r Reader, key []byte, id int64) { children(r, c.item.Indexes[2], key, id/25, false, 99) }},
+		{"first of 500", func(r Reader, key []byte, id int64) { children(r, c.item.Indexes[1], key, id%c.lists(), false, 1) }},
+		{"500 children", func(r Reader, key []byte, id int64) { children(r, c.item.Indexes[1], key, id%c.lists(), false, 999) }},
+		{"500 in reverse", func(r Reader, key []byte, id int64) { children(r, c.item.Indexes[1], key, id%c.lists(), true, 999) }},
+		{"5000 by key", func(r Reader, key []byte, id int64) {
+			scan(r, c.item.Indexes[0], numberKey(key, id%(*items-5000)), pastAll, false, 5000)
+		}},
+		{"5000 by key in reverse", func(r Reader, key []byte, id int64) {
+			scan(r, c.item.Indexes[0], nil, numberKey(key, id%(*items-5000)+5000), true, 5000)
+		}},
+	} {
+		b.Run(kind.name, func(b *testing.B) {
+			b.RunParallel(func(pb *testing.PB) {
+				key := make([]byte, 0, 128)
+				for more := true; more; {
+					r := snapshot.Reader()
+					for i := 0; i < 64 && more; i++ {
+						if more = pb.Next(); more {
+							kind.read(r, key, rand.Int64N(*items))
+						}
+					}
+					must(b, r.Close())
+				}
+			})
+		})
+	}
+}

@@ -191,7 +191,7 @@ func localID(x *row.Index, trigram bool) uint64 {
 	describe(formatVersion, trigram, x.Table.Name, x.Table.Birth)
 	describeUse := func(place int, use any) {
 		c := &x.Table.Columns[place]
-		describe(c.ID, c.Type.Kind, c.Type.Labels, c.Missing, use)
+		describe(c.ID, c.Type, c.Missing, use)
 	}
 	for _, s := range x.Order {
 		describeUse(s.Column, s.Desc)
