@@ -151,6 +151,8 @@ func BenchmarkCount(b *testing.B) {
 // one and a memtable. Each reader serves 64 reads.
 func BenchmarkRead(b *testing.B) {
 	c := newBench(b)
+	c.Want([]IndexSpec{{Table: c.item, Order: []row.Sort{{Column: 1}, {Column: 4, Desc: true}}}})
+	must(b, c.AwaitIndexes(b.Context()))
 	for round := range 2 {
 		for range *items / 2500 {
 			c.tick(b)
@@ -161,6 +163,7 @@ func BenchmarkRead(b *testing.B) {
 	}
 	snapshot := c.Snapshot()
 	defer snapshot.Release()
+	local := localsIn(snapshot, c.item)[0]
 	scan := func(r Reader, x *row.Index, low, high []byte, reverse bool, limit int) {
 		cursor := r.Scan(x, low, high, reverse)
 		for _, ok := cursor.Next(); ok && limit > 1; _, ok = cursor.Next() {
@@ -185,6 +188,8 @@ func BenchmarkRead(b *testing.B) {
 		{"first of 500", func(r Reader, key []byte, id int64) { children(r, c.item.Indexes[1], key, id%c.lists(), false, 1) }},
 		{"500 children", func(r Reader, key []byte, id int64) { children(r, c.item.Indexes[1], key, id%c.lists(), false, 999) }},
 		{"500 in reverse", func(r Reader, key []byte, id int64) { children(r, c.item.Indexes[1], key, id%c.lists(), true, 999) }},
+		{"first of 500, local", func(r Reader, key []byte, id int64) { children(r, local, key, id%c.lists(), false, 1) }},
+		{"500 children, local", func(r Reader, key []byte, id int64) { children(r, local, key, id%c.lists(), false, 999) }},
 		{"5000 by key", func(r Reader, key []byte, id int64) {
 			scan(r, c.item.Indexes[0], numberKey(key, id%(*items-5000)), pastAll, false, 5000)
 		}},

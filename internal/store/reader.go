@@ -113,6 +113,11 @@ type cursor struct {
 	started bool
 	sign    int      // -1 in reverse
 	sources []source // those with entries left, the one whose turn it is first
+	lead    int      // how many more entries of the first source are known to come before those of the others
+
+	// Rows are read in batches, so that guarding against a fault in a mapped file is paid for once for each batch.
+	batch       [16]Stored
+	given, held int
 
 	bounds []byte
 	lists  [2]memtable.Scan
@@ -130,6 +135,7 @@ func (r *reader) Scan(x *row.Index, low, high []byte, reverse bool) Cursor {
 		c = cursors.Get().(*cursor)
 	}
 	c.reader, c.open, c.started, c.sign, c.sources = r, true, false, 1, c.sources[:0]
+	c.lead, c.given, c.held = 0, 0, 0
 	if reverse {
 		c.sign = -1
 	}
@@ -175,27 +181,52 @@ func (c *cursor) settle(i int) {
 }
 
 func (c *cursor) Next() (Stored, bool) {
-	if len(c.sources) == 0 || c.reader.err != nil {
-		return Stored{}, false
+	if c.given == c.held {
+		if len(c.sources) == 0 || c.reader.err != nil {
+			return Stored{}, false
+		}
+		if c.fill(); c.held == 0 {
+			return Stored{}, false
+		}
 	}
+	c.given++
+	return c.batch[c.given-1], true
+}
+
+// fill reads the next batch of rows. Many scans want only their first row or two, so batches start with one row and
+// double in size.
+func (c *cursor) fill() {
 	defer run.Recover(debug.SetPanicOnFault(true), &c.reader.err)
+	want := min(max(2*c.held, 1), len(c.batch))
+	for c.given, c.held = 0, 0; c.held < want && c.advance(); c.held++ {
+		c.batch[c.held] = c.reader.lend(c.sources[0].Row())
+	}
+}
+
+// advance puts the source that has the next row first, standing on that row. It reports whether there is one.
+func (c *cursor) advance() bool {
+	first := c.sources[0]
 	switch {
 	case !c.started:
 		c.started = true
-	case c.sources[0].Next():
-		c.settle(0)
-	case len(c.sources) == 1:
-		c.sources = c.sources[:0]
-		return Stored{}, false
-	default:
+	case !first.Next():
 		c.sources = slices.Delete(c.sources, 0, 1)
+		return len(c.sources) > 0
+	case c.lead > 0:
+		c.lead--
+	case len(c.sources) > 1:
+		c.settle(0)
+		// Most rows come from the largest run, many in a row. One search of its leaf then spares comparing each.
+		if scan, ok := first.(*run.Scan); ok && c.sources[0] == first {
+			c.lead = scan.Before(c.sources[1].Key())
+		}
 	}
-	return c.reader.lend(c.sources[0].Row()), true
+	return true
 }
 
 func (c *cursor) Close() {
 	if c.open {
-		c.open, c.sources = false, c.sources[:0]
+		c.open, c.sources, c.given = false, c.sources[:0], c.held
 		c.spare, c.reader.spare = c.reader.spare, c
 	}
 }

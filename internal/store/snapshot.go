@@ -117,32 +117,41 @@ func (l *layout) clone() *layout {
 
 // complete readies a layout for its first snapshot.
 func (l *layout) complete() {
-	for i := range l.tables {
-		t := &l.tables[i]
-		slices.SortFunc(t.runs, bySize)
-		t.all, t.sides = nil, nil
-		for _, r := range slices.Backward(t.runs) {
-			r.detachUnwanted(t.locals)
-			t.all, t.sides = append(t.all, r.Run), append(t.sides, r.sideFiles()...)
-		}
-		t.all = append(t.all, t.active)
-		if t.frozen != nil {
-			t.all = append(t.all, t.frozen)
-		}
-		if t.direct = l.schema.Tables[i]; slices.ContainsFunc(t.all, outdated(t.direct)) {
-			t.direct = nil
-		}
-		table := l.schema.Tables[i]
-		t.indexes = make([]indexParts, 0, len(table.Indexes)+len(t.locals))
-		for _, x := range table.Indexes {
-			t.indexes = append(t.indexes, t.ownParts(x))
-		}
-		for _, local := range t.locals {
-			t.indexes = append(t.indexes, t.localParts(local.Index, local.ID))
-		}
-		t.usable = t.scannable(table)
+	for id, table := range l.schema.Tables {
+		l.tables[id].complete(table)
 	}
 	l.each((*holders).retain)
+}
+
+// complete sets the fields that follow from a table's layers. It runs while ticks wait, and a new layout mostly differs
+// from the last in one table, so it keeps what the table has from the last layout if that is still right.
+func (t *layers) complete(table *row.Table) {
+	slices.SortFunc(t.runs, bySize)
+	all, sides := make([]layer, 0, crowded), make([]*sideFile, 0, crowded)
+	for _, r := range slices.Backward(t.runs) {
+		r.detachUnwanted(t.locals)
+		all, sides = append(all, r.Run), append(sides, r.sideFiles()...)
+	}
+	all = append(all, t.active)
+	if t.frozen != nil {
+		all = append(all, t.frozen)
+	}
+	// The local indexes need no comparing, since the active memtable is replaced whenever they are.
+	if slices.Equal(all, t.all) && slices.Equal(sides, t.sides) && t.indexes[0].index == table.Indexes[0] {
+		return
+	}
+	t.all, t.sides = slices.Clone(all), slices.Clone(sides)
+	if t.direct = table; slices.ContainsFunc(t.all, outdated(table)) {
+		t.direct = nil
+	}
+	t.indexes = make([]indexParts, 0, len(table.Indexes)+len(t.locals))
+	for _, x := range table.Indexes {
+		t.indexes = append(t.indexes, t.ownParts(x))
+	}
+	for _, local := range t.locals {
+		t.indexes = append(t.indexes, t.localParts(local.Index, local.ID))
+	}
+	t.usable = t.scannable(table)
 }
 
 func (l *layout) each(f func(*holders)) {

@@ -47,8 +47,25 @@ func (a *Arena) before(node place, key []byte, record place) bool {
 
 // search finds the path to a key and record, and returns the node after it.
 func (l *list) search(p *path, key []byte, record place) (after place) {
-	a, node := l.arena, l.head
-	for level := levels - 1; level >= 0; level-- {
+	return l.descend(p, l.head, levels-1, key, record)
+}
+
+// stepBack turns the path to some key into the path to a key that is not greater. It redoes only the levels at which
+// the old path is no longer before the key, so a step to the previous node takes constant time on average.
+func (l *list) stepBack(p *path, key []byte) {
+	for level, node := range p {
+		if node == l.head || (level == 0 || node != p[level-1]) && l.arena.before(node, key, newest) {
+			l.descend(p, node, level, key, newest)
+			return
+		}
+	}
+	l.search(p, key, newest)
+}
+
+// descend finds the lower levels of a path, starting from a node that is before the key.
+func (l *list) descend(p *path, node place, top int, key []byte, record place) (after place) {
+	a := l.arena
+	for level := top; level >= 0; level-- {
 		known := after // not before the key, as the level above found
 		for after = a.next(node, level); after != 0 && after != known; after = a.next(node, level) {
 			if !a.before(after, key, record) {
@@ -64,8 +81,17 @@ func (l *list) search(p *path, key []byte, record place) (after place) {
 // find returns the node with a key that is alive at a tick, or 0.
 func (l *list) find(key []byte, tick uint64) place {
 	var p path
-	a := l.arena
-	for node := l.search(&p, key, newest); node != 0 && bytes.Equal(a.keyOf(node), key); node = a.next(node, 0) {
+	return l.arena.aliveFrom(l.search(&p, key, newest), key, tick)
+}
+
+// aliveFrom is find, starting from a node at or before the first with the key.
+func (a *Arena) aliveFrom(node place, key []byte, tick uint64) place {
+	for ; node != 0; node = a.next(node, 0) {
+		if order := bytes.Compare(a.keyOf(node), key); order < 0 {
+			continue // it was linked since the path was found
+		} else if order > 0 {
+			break
+		}
 		if at := a.recordOf(node); a.aliveAt(at, tick) {
 			return node
 		} else if a.record(at).born <= tick {

@@ -16,6 +16,7 @@ type Scan struct {
 	low, high []byte
 	reverse   bool
 	node      place
+	path      path // in reverse, the path to the key that was last sought
 }
 
 // Start goes to the first entry in [low, high), or the last, and reports whether there is one. It keeps the bounds.
@@ -25,10 +26,10 @@ func (s *Scan) Start(t *Table, number int, low, high []byte, hash filter.Hash, r
 	}
 	*s = Scan{table: t, list: &t.lists[number], tick: tick, low: low, high: high, reverse: reverse}
 	if reverse {
+		s.list.search(&s.path, high, newest)
 		return s.backFrom(high)
 	}
-	var p path
-	return s.onFrom(s.list.search(&p, low, newest))
+	return s.onFrom(s.list.search(&s.path, low, newest))
 }
 
 // Next moves on, and reports whether there is an entry.
@@ -49,20 +50,21 @@ func (s *Scan) onFrom(node place) bool {
 	return false
 }
 
-// backFrom goes to the last live entry before a key. Nodes have no links back, so each step is a search.
+// backFrom goes to the last live entry before a key. Nodes have no links back, so each step searches from the path.
 func (s *Scan) backFrom(key []byte) bool {
 	a := s.table.arena
 	for {
-		var p path
-		s.list.search(&p, key, newest)
-		if s.node = p[0]; s.node == s.list.head || bytes.Compare(s.Key(), s.low) < 0 {
+		s.list.stepBack(&s.path, key)
+		if s.node = s.path[0]; s.node == s.list.head || bytes.Compare(s.Key(), s.low) < 0 {
 			return false
 		}
 		key = s.Key()
 		if a.aliveAt(a.recordOf(s.node), s.tick) {
 			return true
 		}
-		if s.node = s.list.find(key, s.tick); s.node != 0 {
+		// That was the oldest row with this key, and a newer one may be alive.
+		s.list.stepBack(&s.path, key)
+		if s.node = a.aliveFrom(a.next(s.path[0], 0), key, s.tick); s.node != 0 {
 			return true
 		}
 	}

@@ -71,6 +71,9 @@ func (s *Scan) enter(entries uint32) {
 	}
 	s.left = entries &^ s.x.deadAmong(&s.leaf, s.number, entries, s.tick)
 	s.cold = s.left
+	if s.x.primary && !s.reverse { // the rows then lie in the order of the scan, and the processor prefetches them itself
+		s.cold = 0
+	}
 	if !s.last {
 		mapped.Fetch(s.x.leafSpan(s.following()), s.x.marksSpan(s.following()))
 	}
@@ -107,6 +110,17 @@ func (s *Scan) Next() bool {
 	}
 	s.entry, s.keyRead = s.take(&s.left), false
 	return true
+}
+
+// Before returns how many of the entries that are still to come in the current leaf precede a key, in the scan's
+// direction. None of them may be equal to the key.
+func (s *Scan) Before(key []byte) int {
+	i, _ := s.leaf.search(key)
+	less := uint32(1)<<i - 1
+	if s.reverse {
+		return bits.OnesCount32(s.left &^ less)
+	}
+	return bits.OnesCount32(s.left & less)
 }
 
 // Key returns the entry's sort key, which is valid until the scan moves.
