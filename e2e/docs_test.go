@@ -147,7 +147,7 @@ func TestComposeFileAsPlainProcesses(t *testing.T) {
 	config, err := filepath.Abs(filepath.Join("..", dir, mount[0]))
 	w.must(err)
 	s := w.shell("LEVADA_CONFIG=" + config)
-	here := strings.NewReplacer("postgres:5432", find(url, `@([^/]+)/`)[0], ":7701", s.admin)
+	here := strings.NewReplacer("postgres:5432", find(url, `@([^/]+)/`)[0], ":7701", s.admin, "${JWT_SECRET}", secret)
 	for name, value := range node.Environment {
 		s.env = append(s.env, name+"="+here.Replace(value))
 	}

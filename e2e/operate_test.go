@@ -36,8 +36,9 @@ type outcome struct {
 
 func (w *world) levada(args ...string) outcome {
 	cmd := exec.CommandContext(w.ctx(), clustertest.Binary(w), args...)
+	cmd.Env = append(os.Environ(), "LEVADA_ANY_QUERY=true")
 	if w.Cluster != nil {
-		cmd.Env = append(os.Environ(), "LEVADA_CLUSTER_SECRET="+w.Secret, "LEVADA_CONFIG="+w.ConfigFile)
+		cmd.Env = append(cmd.Env, "LEVADA_CLUSTER_SECRET="+w.Secret, "LEVADA_CONFIG="+w.ConfigFile)
 	}
 	text, _ := cmd.CombinedOutput()
 	return outcome{w.T, string(text), cmd.ProcessState.ExitCode()}

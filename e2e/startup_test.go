@@ -92,7 +92,7 @@ func TestNodeRefusesTheWrongDatabaseLogOrFolder(t *testing.T) {
 	serve("--upstream "+w.Upstream+" --data "+w.Nodes[0].Data, "another node", "--data")
 	serve("--upstream "+other+" --data "+stopped.Data, "another database", "--upstream")
 	serve("--upstream "+other+" --log "+log+" --cluster-secret "+w.Secret, "another database", "--log")
-	serve("--upstream "+w.Upstream+" --log "+log+" --cluster-secret wrong", "--cluster-secret")
+	serve("--upstream "+w.Upstream+" --log "+log+" --cluster-secret not-the-one-that-the-log-has", "--cluster-secret")
 	serve("--upstream "+w.Upstream+" --listen "+w.Nodes[0].Addr, "--listen")
 
 	w.restart(stopped)

@@ -18,7 +18,8 @@ mib() { echo "$(($(du -sb "$1" 2>/dev/null | cut -f1) / 1024))/1024"; }
 sample_node() {
 	admin=$(flag "$1" admin) data=$(flag "$1" data)
 	node=$(basename "$data")
-	curl -s -o "$out/$node-$minute.heap" "$admin/debug/pprof/heap?gc=1"
+	token=$(tr '\0' '\n' <"/proc/$1/environ" | sed -n 's/^LEVADA_ADMIN_TOKEN=//p')
+	curl -s -u "admin:$token" -o "$out/$node-$minute.heap" "$admin/debug/pprof/heap?gc=1"
 	curl -s "$admin/metrics" | awk -v node="$node" '
 		$1 == "go_goroutines" { print "goroutines," node "," $2 }
 		$1 == "process_open_fds" { print "open files," node "," $2 }

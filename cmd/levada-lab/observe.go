@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/url"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -17,6 +19,7 @@ import (
 
 // observeFlags describe a running cluster, and the parts that will load it.
 type observeFlags struct {
+	adminToken string
 	shapeFlags
 	output                           reportFlags
 	config                           observe.Config
@@ -44,6 +47,7 @@ func observeCommand() *cobra.Command {
 	flags.StringSliceVar(&f.nodes, "addrs", nil, "each node's `host:port` for clients")
 	flags.StringSliceVar(&f.spares, "spare-addrs", nil, "the `host:port` of idle nodes that take all who lose theirs")
 	flags.StringSliceVar(&f.config.Admins, "admins", nil, "each node's admin `host:port`")
+	flags.StringVar(&f.adminToken, "admin-token", "", "the nodes'; by default $LEVADA_ADMIN_TOKEN")
 	flags.StringVar(&f.secret, "secret", "", "signs the clients' tokens, as in the nodes' configuration")
 	flags.IntVar(&f.config.Loaders, "load-processes", 1, "how many clients commands will join")
 	flags.IntVar(&f.config.Writers, "writers", 1, "how many writers commands will join")
@@ -73,6 +77,11 @@ func (f *observeFlags) observe(ctx context.Context) error {
 		return fmt.Errorf("a run needs a writer, and from 1 to %d load processes", plan.Clients)
 	}
 	plan.Upstream, plan.Nodes, plan.Spares, plan.Secret = f.upstream, f.nodes, f.spares, f.secret
+	if token := cmp.Or(f.adminToken, os.Getenv("LEVADA_ADMIN_TOKEN")); token != "" {
+		for i, addr := range f.config.Admins {
+			f.config.Admins[i] = url.UserPassword("admin", token).String() + "@" + addr
+		}
+	}
 	plan.Draws = rand.Uint64() // an earlier run may have left its new keys in this database
 	f.config.Name, f.config.Plan = f.name(), plan
 	if f.config.Listener, err = net.Listen("tcp", f.listen); err != nil {

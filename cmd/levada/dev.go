@@ -26,6 +26,9 @@ import (
 // devSecret is no secret. It guards made-up data, on loopback.
 const devSecret = "levada-dev-secret-for-loopback-only"
 
+// devAdminToken is no secret either, so that levada status and levada explain work from any folder.
+const devAdminToken = "dev"
+
 const (
 	devPort           = 7700
 	connectionsByNode = 16 // in Postgres; dev nodes get few for writes, so that a hundred fit
@@ -127,7 +130,7 @@ func (d *dev) options(w *workload.Workload) (o devcluster.Options, err error) {
 	}
 	settings := map[string]string{"max_connections": strconv.Itoa(100 + connectionsByNode*d.nodes)}
 	o = devcluster.Options{
-		AnyQuery: true, Nodes: d.nodes, Postgres: localpg.Options{Settings: settings},
+		AnyQuery: true, AdminToken: devAdminToken, Nodes: d.nodes, Postgres: localpg.Options{Settings: settings},
 		Prepare: func(ctx context.Context, url string) error {
 			return w.Seed(ctx, url, workload.Data{Scale: d.scale, Seed: 1}, slog.New(slog.DiscardHandler))
 		},

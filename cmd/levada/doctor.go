@@ -28,6 +28,8 @@ func doctorCommand() *cobra.Command {
 			options := doctor.Options{
 				Upstream: shared.Upstream, Records: flags.options.Records, ConfigFile: flags.configFile,
 				Data: flags.options.Data, Log: shared.LogConfig(), WriteConnections: flags.options.WriteConnections,
+				AnyQuery: flags.options.AnyQuery, AllowWeakSecrets: flags.cluster.allowWeak,
+				WeakFlags: append(weakPassword("cluster-secret", shared.ClusterSecret), weakPassword("admin-token", shared.AdminToken)...),
 			}
 			if !doctor.Run(cmd.Context(), options, os.Stdout) {
 				return errReported

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/json"
@@ -19,33 +20,34 @@ import (
 	"github.com/levada-sync/levada/internal/explain"
 )
 
-const defaultAdmin = "127.0.0.1:7701"
+const (
+	defaultAdmin = "127.0.0.1:7701"
+	defaultData  = ".levada"
+)
 
 // adminPort holds the flags of a command that asks a node and prints its answer.
 type adminPort struct {
-	addr string
-	json bool
+	addr, token, data string
+	json              bool
 }
 
 func (a *adminPort) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&a.addr, "admin", defaultAdmin, "the admin `address` of any node")
+	cmd.Flags().StringVar(&a.token, "admin-token", "", "the node's; best set in the environment (default: the one in --data)")
+	cmd.Flags().StringVar(&a.data, "data", defaultData, "the node's `folder`, if the node is on this machine")
 	cmd.Flags().BoolVar(&a.json, "json", false, "print JSON")
 }
 
 func (a *adminPort) ask(ctx context.Context, method, path string, body []byte, answer fmt.Stringer) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	url := strings.TrimSuffix(a.addr, "/") + path
-	if !strings.Contains(url, "://") {
-		url = "http://" + url
+	response, err := a.send(ctx, method, path, body, cmp.Or(a.token, admin.ReadToken(a.data)))
+	if err == nil && response.StatusCode == http.StatusUnauthorized && a.token == "" { // it may be levada dev's node
+		response.Body.Close()
+		response, err = a.send(ctx, method, path, body, devAdminToken)
 	}
-	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
-		return fmt.Errorf("--admin: %w", err)
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return fmt.Errorf("%w: give --admin the admin address of a running node", err)
+		return err
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
@@ -61,6 +63,25 @@ func (a *adminPort) ask(ctx context.Context, method, path string, body []byte, a
 	}
 	_, err = os.Stdout.Write(text)
 	return err
+}
+
+func (a *adminPort) send(ctx context.Context, method, path string, body []byte, token string) (*http.Response, error) {
+	url := strings.TrimSuffix(a.addr, "/") + path
+	if !strings.Contains(url, "://") {
+		url = "http://" + url
+	}
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, fmt.Errorf("--admin: %w", err)
+	}
+	if request.URL.User == nil { // the address that levada dev prints has the token in it
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, fmt.Errorf("%w: give --admin the admin address of a running node", err)
+	}
+	return response, nil
 }
 
 func statusCommand() *cobra.Command {

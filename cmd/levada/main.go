@@ -16,6 +16,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/admin"
 	"github.com/levada-sync/levada/internal/cores"
+	"github.com/levada-sync/levada/internal/redact"
 )
 
 // errTerminated is the cause of the main context's end on SIGTERM, after which a node drains.
@@ -48,7 +49,7 @@ func main() {
 	root.AddCommand(devCommand(), generateCommand(), declareCommand(), watchCommand(), tokenCommand())
 	if err := root.ExecuteContext(untilSignal()); err != nil {
 		if err != errReported {
-			fmt.Fprintln(os.Stderr, "levada:", err)
+			fmt.Fprintln(os.Stderr, "levada:", redact.Error(err))
 		}
 		os.Exit(1)
 	}

@@ -30,6 +30,8 @@ type sharedFlags struct {
 func (f *sharedFlags) add(cmd *cobra.Command) {
 	f.addAddresses(cmd)
 	cmd.Flags().StringVar(&f.configFile, "config", "levada.json", "the configuration `file`")
+	cmd.Flags().StringVar(&f.shared.AdminToken, "admin-token", "",
+		"opens all of the admin port but /metrics; best set in the environment (default: a node makes one, in --data)")
 	cmd.Flags().Int64Var(&f.logMiB, "log-mib", 2048, "how much the log keeps; it must outlast a copy from Postgres")
 	cmd.Flags().IntVar(&f.shared.FillRate, "fill-rate", upstream.DefaultFillRate,
 		"the most `rows` a second that the tailer sends of a table that a migration has to fill")
@@ -51,6 +53,9 @@ func (f *sharedFlags) addAddresses(cmd *cobra.Command) {
 func (f *sharedFlags) load() (s node.Shared, err error) {
 	if s, err = f.loadLog(); err == nil {
 		s.Config, err = config.Load(f.configFile)
+	}
+	if err == nil {
+		err = f.cluster.refuseWeak(append(s.Config.Weaknesses(), weakPassword("admin-token", s.AdminToken)...)...)
 	}
 	return s, err
 }
@@ -74,8 +79,10 @@ type nodeFlags struct {
 func (f *nodeFlags) add(cmd *cobra.Command) {
 	f.sharedFlags.add(cmd)
 	flags, options := cmd.Flags(), &f.options
-	flags.StringVar(&options.Data, "data", ".levada", "the node's own `folder`; losing it costs only time")
+	flags.StringVar(&options.Data, "data", defaultData, "the node's own `folder`; losing it costs only time")
 	flags.StringVar(&options.Listen, "listen", ":7700", "the `address` for clients: /sync, /ready and /live")
+	flags.StringVar(&options.Advertise, "advertise", "",
+		"this node's `host:port` as clients list it, for other nodes to send them here (default: --listen, if it has a host)")
 	flags.StringVar(&f.cert, "listen-cert", "", "a certificate `file`, to take clients over TLS")
 	flags.StringVar(&f.key, "listen-key", "", "its key `file`")
 	flags.StringVar(&f.shared.Admin, "admin", defaultAdmin, "the `address` of the admin page and /metrics")
@@ -190,6 +197,13 @@ func logCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			server.Secret = cluster.secret
+			var weak []error
+			if server.Secret == "" {
+				weak = append(weak, errors.New("without --cluster-secret, every user of this machine can read and forge rows"))
+			}
+			if err := cluster.refuseWeak(weak...); err != nil {
+				return err
+			}
 			if server.TLS, err = cluster.tls(); err != nil {
 				return err
 			}

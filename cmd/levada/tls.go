@@ -14,11 +14,15 @@ import (
 )
 
 // clusterFlags protect the traffic between our own processes.
-type clusterFlags struct{ secret, cert, key, ca string }
+type clusterFlags struct {
+	secret, cert, key, ca string
+	allowWeak             bool
+}
 
 func (f *clusterFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.secret, "cluster-secret", "", "the same for all processes; best set in the environment")
+	flags.BoolVar(&f.allowWeak, "allow-weak-secrets", false, "for development: start with secrets that could be guessed")
 	flags.StringVar(&f.cert, "tls-cert", "", "this process's certificate `file`, for TLS within the cluster")
 	flags.StringVar(&f.key, "tls-key", "", "its key `file`")
 	flags.StringVar(&f.ca, "tls-ca", "", "the `file` of the authority that signs all the cluster's certificates")

@@ -1,9 +1,12 @@
-# Postgres and one node, to try on one machine. The passwords are public, so the ports are open only to loopback.
+# Postgres and one node, to try on one machine. Postgres's password is public, so the ports are open only to loopback.
 #
+#   echo "JWT_SECRET=$(openssl rand -hex 32)" > .env
 #   docker compose up --build --wait
 #   docker compose exec levada levada watch --user 17 '{"from": "todo"}'
 #
-# The admin page is then at http://localhost:7701.
+# The admin page is then at http://localhost:7701. Give it any user name, and as the password what this prints:
+#
+#   docker compose exec -T levada cat /var/lib/levada/admin-token
 services:
   postgres:
     image: postgres:17
@@ -21,7 +24,7 @@ services:
     command: [serve, --admin, ":7701"]
     environment:
       LEVADA_UPSTREAM: postgres://postgres:example@postgres:5432/app
-      JWT_SECRET: an-example-that-everybody-knows-so-change-it
+      JWT_SECRET: ${JWT_SECRET}
     volumes:
       - ./levada.json:/etc/levada/levada.json:ro
       - levada:/var/lib/levada

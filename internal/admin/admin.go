@@ -1,6 +1,6 @@
 // Package admin serves an operator: metrics, profiles, the cluster's status, explanations of queries, and one page.
 //
-// It asks for no credentials, so its port is on loopback unless the operator chooses another. It only reads, and
+// Everything but /metrics needs the admin token, since an explanation tells about any user's rows. It only reads, and
 // asks Postgres and the other nodes only while somebody is looking. Any goroutine may use a Server.
 package admin
 
@@ -38,6 +38,7 @@ var page embed.FS
 type Config struct {
 	Name     string
 	Settings string // a digest of the configuration file
+	Token    string // opens everything but /metrics
 
 	Stats    func() map[string]int64
 	Phase    func() Phase // must not wait for anything
@@ -86,12 +87,12 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		answer(w, s.recent(after))
 	})
 	mux.HandleFunc("POST /explain", s.explain)
-	return serve(ctx, listener, mux)
+	return serve(ctx, listener, requireToken(mux, s.config.Token))
 }
 
 // ServeTailer is the admin port of a process that only tails: its metrics, the slot's, and profiles.
-func ServeTailer(ctx context.Context, listener net.Listener, db *upstream.DB) error {
-	return serve(ctx, listener, processMux(cachedSlot(db)))
+func ServeTailer(ctx context.Context, listener net.Listener, db *upstream.DB, token string) error {
+	return serve(ctx, listener, requireToken(processMux(cachedSlot(db)), token))
 }
 
 func processMux(slot *cached[*upstream.Slot], more ...prometheus.Collector) *http.ServeMux {

@@ -13,6 +13,8 @@ import (
 	"github.com/MicahParks/keyfunc/v3"
 	"github.com/golang-jwt/jwt/v5"
 	"golang.org/x/time/rate"
+
+	"github.com/levada-sync/levada/internal/redact"
 )
 
 // publicMethods has no HMAC, with which anyone could sign by using a public key as the secret.
@@ -36,7 +38,7 @@ func fetchKeys(ctx context.Context, url string, log *slog.Logger) (*keySet, erro
 	s := new(keySet)
 	failed := func(_ context.Context, err error) {
 		s.failures.Add(1)
-		cmp.Or(log, slog.Default()).Warn("cannot fetch the keys for tokens; check auth.jwks_url", "error", err)
+		cmp.Or(log, slog.Default()).Warn("cannot fetch the keys for tokens; check auth.jwks_url", "error", redact.Error(err))
 	}
 	var err error
 	s.keys, err = keyfunc.NewDefaultOverrideCtx(ctx, []string{url}, keyfunc.Override{
@@ -47,7 +49,7 @@ func fetchKeys(ctx context.Context, url string, log *slog.Logger) (*keySet, erro
 		RefreshErrorHandlerFunc: func(string) func(context.Context, error) { return failed },
 	})
 	if err != nil {
-		return nil, fmt.Errorf("auth.jwks_url: %w", err)
+		return nil, fmt.Errorf("auth.jwks_url: %w", redact.Error(err))
 	}
 	return s, nil
 }

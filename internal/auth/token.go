@@ -21,6 +21,9 @@ import (
 // MaxTokenBytes bounds what a socket keeps of its token, and the work that a stranger can ask for.
 const MaxTokenBytes = 16 << 10
 
+// anyAudience is how a configuration says that it leaves the audience unchecked on purpose.
+const anyAudience = "*"
+
 // clockLeeway is how far the issuer's clock may be ahead of ours. Expiry gets none.
 const clockLeeway = time.Minute
 
@@ -62,7 +65,7 @@ func NewVerifier(ctx context.Context, cfg Config, log *slog.Logger) (*Verifier, 
 	if cfg.Issuer != "" {
 		options = append(options, jwt.WithIssuer(cfg.Issuer))
 	}
-	if cfg.Audience != "" {
+	if cfg.Audience != "" && cfg.Audience != anyAudience {
 		options = append(options, jwt.WithAudience(cfg.Audience))
 	}
 	if cfg.Secret != "" {

@@ -29,7 +29,7 @@ const (
 // Load is what a node tells the others.
 type Load struct {
 	Node     string `json:"node"`
-	Host     string `json:"host,omitempty"` // as its clients name it
+	Host     string `json:"host,omitempty"` // its advertised address
 	Clients  int    `json:"clients"`
 	Limit    int    `json:"limit,omitempty"`    // the most that it may have
 	Pace     int    `json:"pace,omitempty"`     // the writes a second that it has made in bursts lately, if it has had any

@@ -33,7 +33,8 @@ type Options struct {
 	Dir    string // holds a folder for each process; by default a temporary one, which Stop removes
 
 	// AnyQuery has the nodes serve undeclared queries. They do so anyway if Config has no "queries".
-	AnyQuery bool
+	AnyQuery   bool
+	AdminToken string // by default a random one
 
 	Upstream string          // the URL of a running Postgres; by default a private one is started
 	Postgres localpg.Options // for that private one
@@ -86,7 +87,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 
 // Launch is Start without the wait for the nodes.
 func Launch(ctx context.Context, options Options) (*Cluster, error) {
-	options.Nodes = cmp.Or(options.Nodes, 1)
+	options.Nodes, options.AdminToken = cmp.Or(options.Nodes, 1), cmp.Or(options.AdminToken, rand.Text())
 	if options.LogServers == 0 && !options.OwnLog && (options.Nodes > 1 || options.Tailers > 0) {
 		return nil, errors.New("several nodes, or a tailer of its own, need a shared log: set LogServers to 1 or 3")
 	}
@@ -200,8 +201,8 @@ func (c *Cluster) AddNode() (*Process, error) {
 		return nil, err
 	}
 	p := c.newProcess(Node, len(c.Nodes))
-	p.Addr, p.Admin = addrs[0], addrs[1]
-	p.Args = append(c.followerArgs(p), "--data", p.Data, "--admin", p.Admin)
+	p.Addr, p.Admin = addrs[0], "admin:"+c.options.AdminToken+"@"+addrs[1]
+	p.Args = append(c.followerArgs(p), "--data", p.Data, "--admin", addrs[1])
 	if len(c.Logs) > 0 {
 		p.Args = append(p.Args, "--peer-listen", addrs[2])
 	}
@@ -239,7 +240,9 @@ func (c *Cluster) newProcess(role Role, index int) *Process {
 	return &Process{
 		Role: role, Index: index, Name: name,
 		Data: filepath.Join(c.Dir, name), LogFile: filepath.Join(c.Dir, name+".log"),
-		Env:    []string{"LEVADA_CLUSTER_SECRET=" + c.Secret},
+		Env: []string{
+			"LEVADA_CLUSTER_SECRET=" + c.Secret, "LEVADA_ADMIN_TOKEN=" + c.options.AdminToken, "LEVADA_ALLOW_WEAK_SECRETS=true",
+		},
 		binary: c.options.Binary,
 	}
 }

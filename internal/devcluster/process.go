@@ -42,7 +42,7 @@ type Process struct {
 	Data    string // its folder
 	LogFile string // its output, over all its runs
 	Addr    string // where a node or a log server takes clients
-	Admin   string // of a node: /stats, /metrics and /debug/pprof; of a log server: /healthz
+	Admin   string // what follows http:// in its URL; a node's begins with its credentials, as admin:TOKEN@
 
 	// These are read at each start.
 	CPUs []int    // the only ones that it may run on; needs Linux

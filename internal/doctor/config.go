@@ -17,8 +17,6 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-const leastSecret = 32 // bytes, as HS256 asks
-
 func (d *doctor) checkConfig(ctx context.Context) {
 	c, err := config.Load(d.ConfigFile)
 	if err != nil {
@@ -35,14 +33,18 @@ func (d *doctor) checkConfig(ctx context.Context) {
 			d.warn("%s has no read rule, so only rules can read it: add rules.%[1]s.read if clients should", name)
 		}
 	}
-	if c.Auth.Secret != "" && len(c.Auth.Secret) < leastSecret {
-		d.warn("auth.secret is short enough to be guessed from a token: use %d random bytes or more", leastSecret)
+	report := d.fail
+	if d.AllowWeakSecrets {
+		report = d.warn
+	}
+	for _, weakness := range append(c.Weaknesses(), d.WeakFlags...) {
+		report("%v", weakness)
+	}
+	if c.Queries == nil && !d.AnyQuery {
+		d.fail(`no query is declared, so a node would not start: add "queries" (docs/declared-queries.md), or pass --any-query`)
 	}
 	if c.Auth.JWKSURL != "" {
 		d.checkKeys(ctx, c.Auth.JWKSURL)
-		if c.Auth.Audience == "" {
-			d.warn("any token that this issuer signs is accepted, also one for another app: set auth.audience")
-		}
 	}
 	if c.Mutators.URL != "" {
 		d.checkBackend(ctx, c.Mutators.URL)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/config"
+	"github.com/levada-sync/levada/internal/redact"
 	"github.com/levada-sync/levada/internal/upstream"
 )
 
@@ -26,6 +27,9 @@ type Options struct {
 	ConfigFile, Data  string
 	Log               changelog.Config // without URLs for an embedded one
 	WriteConnections  int
+	AnyQuery          bool
+	AllowWeakSecrets  bool
+	WeakFlags         []error // the secrets among the flags that could be guessed
 }
 
 // doctor prints as it goes, since a part that is out of reach takes a while.
@@ -60,7 +64,7 @@ func Run(ctx context.Context, options Options, out io.Writer) bool {
 }
 
 func (d *doctor) say(mark, format string, args ...any) {
-	text := strings.ReplaceAll(fmt.Sprintf(format, args...), "\n", "\n        ")
+	text := strings.ReplaceAll(redact.URLs(fmt.Sprintf(format, args...)), "\n", "\n        ")
 	fmt.Fprintf(d.out, "  %-5s %s\n", mark, text)
 }
 

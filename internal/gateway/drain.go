@@ -75,17 +75,10 @@ func pause(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// Host returns the name by which most clients reach this node, or "" before the first.
-func (s *Server) Host() string {
-	s.roster.mu.Lock()
-	defer s.roster.mu.Unlock()
-	return s.roster.host
-}
-
 // Limit returns how many clients the node may have.
 func (s *Server) Limit() int { return s.roster.limit }
 
-// SendTo sets what picks a Host for each client that is sent away. Any goroutine must be able to call it.
+// SendTo sets what picks another node's address for each client that is sent away. Any goroutine must be able to call it.
 func (s *Server) SendTo(pick func() string) { s.elsewhere.Store(&pick) }
 
 // refuseOverloaded keeps a client waiting only if no node is known to be better off.

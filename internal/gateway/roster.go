@@ -15,9 +15,6 @@ const (
 	// joinWindow is the time in which one user may join as often as it may have sockets. Each join opens views, so a
 	// client that kept reconnecting would otherwise escape the rate of opens.
 	joinWindow = 2 * time.Minute
-	// maxLead is how many arrivals it takes to change the name by which a node thinks that it is known.
-	maxLead      = 1000
-	maxHostBytes = 260
 )
 
 // roster is the sessions that have shown a token, and what each user has had of the node.
@@ -29,9 +26,6 @@ type roster struct {
 	users    map[string]usage
 	swept    time.Time
 	draining bool
-
-	host string // the Host that most users ask for, by a running majority vote
-	lead int
 }
 
 type usage struct {
@@ -65,7 +59,6 @@ func (r *roster) add(c *session, user string) *protocol.Error {
 	case u.joins.owed() > joinWindow:
 		return overloaded(u.joins.owed()-joinWindow+leastRetry, "this user connects too often")
 	}
-	r.vote(c.host.Value())
 	u.sockets++
 	if u.rates == nil {
 		u.rates = &userRates{joining: make(chan struct{}, joiningForUser)}
@@ -73,17 +66,6 @@ func (r *roster) add(c *session, user string) *protocol.Error {
 	r.sessions, r.users[user] = append(r.sessions, c), u
 	c.place, c.userRates = len(r.sessions), u.rates
 	return nil
-}
-
-func (r *roster) vote(host string) {
-	switch {
-	case host == r.host:
-		r.lead = min(r.lead+1, maxLead)
-	case r.lead > 0:
-		r.lead--
-	default:
-		r.host = host
-	}
 }
 
 func (r *roster) countJoin(user string) {

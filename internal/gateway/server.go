@@ -135,7 +135,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s.sessions.Add(1)
-	go newSession(s, conn, r.Host).start()
+	go newSession(s, conn).start()
 }
 
 func (s *Server) answerReady(w http.ResponseWriter, _ *http.Request) {

@@ -6,7 +6,6 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 	"time"
-	"unique"
 
 	"github.com/levada-sync/levada/internal/auth"
 	"github.com/levada-sync/levada/internal/row"
@@ -29,7 +28,6 @@ type session struct {
 	userRates *userRates // from the hello on
 
 	greeting  greeting
-	host      unique.Handle[string] // that its request named
 	who       auth.Identity
 	expires   atomic.Int64 // when the token does, in Unix milliseconds
 	client    string
@@ -40,9 +38,8 @@ type session struct {
 	writes    WriteQueue
 }
 
-func newSession(s *Server, conn net.Conn, host string) *session {
-	host = host[:min(len(host), maxHostBytes)]
-	c := &session{server: s, host: unique.Make(host), share: share{budget: &s.strangerBytes}}
+func newSession(s *Server, conn net.Conn) *session {
+	c := &session{server: s, share: share{budget: &s.strangerBytes}}
 	c.serial = s.accepted.Add(1)
 	c.socket.init(conn, s.outbox, !s.cfg.portable)
 	c.input.socket, c.socket.neglected = &c.socket, c.neglected

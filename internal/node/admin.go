@@ -11,7 +11,7 @@ import (
 
 func (n *Node) startAdmin(s *stage) {
 	server := admin.New(admin.Config{
-		Name: n.name(), Settings: n.options.Config.Digest(), Stats: n.Stats, Phase: n.phase,
+		Name: n.name(), Settings: n.options.Config.Digest(), Token: n.options.AdminToken, Stats: n.Stats, Phase: n.phase,
 		Lag: n.lag, Messages: &n.messages, Engine: n.engine, Upstream: n.db, Log: n.log,
 	})
 	s.start(server.Watch)

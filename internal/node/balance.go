@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 	mathrand "math/rand/v2"
+	"net"
+	"strconv"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -36,8 +38,23 @@ type balancer struct {
 	strainedUntil time.Time
 }
 
+// advertised returns the address to which other nodes may send clients, or "" if it is not known. It never comes from
+// what clients ask for, since then any user could rename the node.
+func (n *Node) advertised() string {
+	addr := n.listener.Addr().(*net.TCPAddr)
+	if n.options.Advertise != "" || addr.IP.IsUnspecified() {
+		return n.options.Advertise
+	}
+	host, _, _ := net.SplitHostPort(n.options.Listen) // as it was written, since clients compare names
+	return net.JoinHostPort(host, strconv.Itoa(addr.Port))
+}
+
 // balance tells the other nodes this one's load, and sends clients away as theirs suggests.
 func (n *Node) balance(ctx context.Context) error {
+	if n.advertised() == "" {
+		n.options.Logger.Info("if clients have a list of the nodes, give --advertise this node's address in it, " +
+			"so that other nodes can send clients here when it has room")
+	}
 	heard := make(chan *nats.Msg, loadBacklog)
 	subscription, err := n.log.Bus().ChanSubscribe(loadSubject, heard)
 	if err != nil {
@@ -71,7 +88,7 @@ func (b *balancer) look(now time.Time, round bool) {
 		b.strainedUntil = now.Add(strainLasts)
 	}
 	mine := balance.Load{
-		Node: b.name, Host: b.gateway.Host(), Clients: int(stats["sockets"]), Waiting: int(stats["clients_waiting"]),
+		Node: b.name, Host: b.advertised(), Clients: int(stats["sockets"]), Waiting: int(stats["clients_waiting"]),
 		Limit: b.gateway.Limit(), Pace: int(stats["burst_pace"]),
 		Strained: now.Before(b.strainedUntil),
 		Open:     state.Ready && state.Behind < freshEnough && !b.draining.Load() && !b.options.NoBalance,

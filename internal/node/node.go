@@ -36,9 +36,10 @@ const (
 
 // Shared is what a node and a tailer both need.
 type Shared struct {
-	Upstream string // the URL of the app's database
-	Config   *config.Config
-	Admin    string // none if empty
+	Upstream   string // the URL of the app's database
+	Config     *config.Config
+	Admin      string // none if empty
+	AdminToken string // if empty, a node keeps one in its folder
 
 	Log            string // the URLs of the log's servers, separated by commas
 	LogCreds       string // a file of NATS credentials
@@ -57,6 +58,7 @@ type Options struct {
 	Shared
 	Data      string // its folder
 	Listen    string
+	Advertise string // the address by which clients know the node; by default Listen, if that has a host
 	ListenTLS *tls.Config
 	Records   string // the URL of their database; by default Upstream
 
@@ -135,6 +137,13 @@ func (n *Node) openCopy() (err error) {
 		return err
 	}
 	n.onClose(unlock)
+	if n.admin != nil && o.AdminToken == "" {
+		if n.options.AdminToken, err = admin.EnsureToken(o.Data); err != nil {
+			return err
+		}
+		o.Logger.Info("the admin page takes any user name, and this file's token as the password",
+			"url", "http://"+n.admin.Addr().String(), "file", admin.TokenFile(o.Data))
+	}
 	if n.db, err = o.database(); err != nil {
 		return err
 	}

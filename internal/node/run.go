@@ -79,7 +79,7 @@ func RunTailer(ctx context.Context, s Shared) error {
 			return fmt.Errorf("%w: choose another --admin", err)
 		}
 		defer listener.Close()
-		go admin.ServeTailer(ctx, listener, db)
+		go admin.ServeTailer(ctx, listener, db, s.AdminToken)
 	}
 	log, err := changelog.Connect(s.LogConfig())
 	if err != nil {
@@ -182,7 +182,19 @@ func lockFolder(dir string) (unlock func(), err error) {
 		lock.Close()
 		return nil, fmt.Errorf("another node is using the folder %s (%w): give each its own --data", dir, err)
 	}
+	// The folder has every synced row, and by default it is in the working directory, where git would add it.
+	if ignore := filepath.Join(dir, ".gitignore"); !exists(ignore) && filepath.Clean(dir) != "." {
+		if err := os.WriteFile(ignore, []byte("*\n"), 0o600); err != nil {
+			lock.Close()
+			return nil, err
+		}
+	}
 	return func() { lock.Close() }, nil
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }
 
 // stage is goroutines that are stopped together. It reports the first error from before that.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/redact"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -88,6 +89,7 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, patient bool) ou
 var unclaimed = protocol.Errorf(protocol.Mutator, "the backend answered done, but did not commit levada.claim(ticket)")
 
 func (b *backend) post(ctx context.Context, body mutatorRequest) (answer mutatorAnswer, err error) {
+	defer func() { err = redact.Error(err) }() // the URL may have a password or a key, and errors are logged
 	text, err := json.Marshal(body)
 	if err != nil {
 		return answer, err

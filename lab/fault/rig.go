@@ -128,6 +128,7 @@ func (r *rig) layWires(plan *part.Plan, o *devcluster.Options) error {
 	alsoTune(o, func(p *devcluster.Process) {
 		if p.Role == devcluster.Node {
 			plan.Nodes = append(plan.Nodes, lay(r.clientWires, p, p.Addr))
+			p.Args = append(p.Args, "--advertise", plan.Nodes[len(plan.Nodes)-1])
 		}
 	})
 	o.ViaLog = func(p *devcluster.Process, servers []string) []string {

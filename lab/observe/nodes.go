@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/levada-sync/levada/internal/redact"
 	"github.com/levada-sync/levada/lab/measure"
 )
 
@@ -74,7 +75,7 @@ func (o *observer) idleHeap(ctx context.Context) (total int64) {
 			return err
 		})
 		if err != nil {
-			slog.Warn("all of this node's anonymous memory will be counted as the clients'", "node", admin, "error", err)
+			slog.Warn("all of this node's anonymous memory will be counted as the clients'", "node", redact.URLs("http://"+admin), "error", err)
 		}
 	}
 	return total

@@ -7,14 +7,15 @@ test("the admin page follows its node, and shows what clients sent as text", asy
   const [dev, browser] = await Promise.all([startDev({ traffic: true }), launchChromium()]);
   onTestFinished(async () => void (await Promise.all([browser.close(), dev.stop()])));
   const { addr, pid } = dev.nodes[0]!;
-  const origin = /sync +(http\S+)/.exec(dev.output())![1]!;
+  const link = /sync +(http\S+)/.exec(dev.output())![1]!;
+  const { origin } = new URL(link);
 
   const page = await browser.newPage();
   const trouble: string[] = [];
   page.on("pageerror", (error) => trouble.push(error.message));
   page.on("console", (message) => trouble.push(message.text()));
-  page.on("request", (request) => request.url().startsWith(origin) || trouble.push(request.url()));
-  await page.goto(origin);
+  page.on("request", (request) => new URL(request.url()).origin === origin || trouble.push(request.url()));
+  await page.goto(link);
   const shown = (selector: string) => expect.poll(() => page.locator(selector).innerText());
   await shown("#phase").toBe("serving");
 
