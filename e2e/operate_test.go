@@ -221,7 +221,7 @@ func TestDoctorGivesFixesAndChangesNothing(t *testing.T) {
 	good, weak := app{config: `{"tables": {"t": {}}}`}.configText(), strings.Replace(url, "postgres@", "weak@", 1)
 	doctor(good, "--records", url).
 		want(0, "0 to mend", "max_slot_wal_keep_size", "t has no read rule", "record database")
-	doctor(bytes.Replace(good, []byte(secret), []byte("short"), 1)).want(0, "auth.secret is short")
+	doctor(bytes.Replace(good, []byte(secret), []byte("short"), 1)).want(1, "auth.secret: a secret of under 32 bytes")
 	doctor([]byte(`{"tabels": {}}`), "--upstream", weak).
 		want(1, "levada.json:1:", "ALTER ROLE weak REPLICATION", "GRANT CREATE")
 	doctor(app{config: `{"tables": {"keyless": {}}}`}.configText()).want(1, "ADD PRIMARY KEY")
