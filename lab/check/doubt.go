@@ -18,6 +18,10 @@ type Doubt struct {
 	Commit, Patch uint64 // their versions
 	Claims        json.RawMessage
 	Queries       []protocol.Query // all that the client may have had meanwhile
+
+	// Access asks instead whether the commit itself changed which rows the queries need, as a grant or a revocation does.
+	// If it did, the answer in Result.LetIn is the commit's own time.
+	Access bool
 }
 
 // probeAges are the times before a patch's version at which SQL is asked whether the client needed the row.
@@ -35,6 +39,8 @@ type inquiry struct {
 	changes []change
 	probes  []probe // in order; the last is at the patch's version
 	letIn   *int64  // in the Result
+
+	needs [2]map[string]*asked // for Access: the rows before the commit, and after it; nil if SQL could not say
 }
 
 // probe is what SQL says of the row at one version. With an error it says neither: a query may be one that was refused.
@@ -55,6 +61,10 @@ func (k *checker) probes(ctx context.Context) (all []hearing) {
 	for _, q := range slices.Concat(slices.Collect(maps.Values(k.inquiries))...) {
 		first, known := slices.BinarySearch(k.commits, q.Commit)
 		last, reached := slices.BinarySearch(k.commits, q.Patch)
+		if known && q.Access {
+			all = append(all, q.accessProbes(ctx)...)
+			continue
+		}
 		if !known || !reached || len(q.changes) > maxDoubtedRows {
 			continue
 		}
@@ -82,10 +92,28 @@ func (k *checker) probes(ctx context.Context) (all []hearing) {
 	return all
 }
 
+func (q *inquiry) accessProbes(ctx context.Context) (both []hearing) {
+	for i, version := range []uint64{q.Commit - 1, q.Commit} {
+		both = append(both, hearing{version, func(j *judge) (_ []Violation, err error) {
+			q.needs[i], err = q.needed(ctx, j, func(string) bool { return true })
+			if err != nil && (ctx.Err() != nil || j.conn.IsClosed()) {
+				return nil, err
+			}
+			return nil, nil
+		}})
+	}
+	return both
+}
+
 // closeInquiries excuses the time until a row was first needed. If SQL does not find it needed even at the patch, the
 // question was the wrong one, and nothing is excused.
 func (k *checker) closeInquiries() {
 	for _, q := range slices.Concat(slices.Collect(maps.Values(k.inquiries))...) {
+		same := func(*asked, *asked) bool { return true }
+		if before, after := q.needs[0], q.needs[1]; before != nil && after != nil && !maps.EqualFunc(before, after, same) {
+			place, _ := slices.BinarySearch(k.commits, q.Commit)
+			*q.letIn = k.micros[place]
+		}
 		for i := 0; i < len(q.probes) && q.probes[i].unneeded && q.probes[len(q.probes)-1].needed; i++ {
 			*q.letIn = q.probes[i].next
 		}
@@ -93,29 +121,33 @@ func (k *checker) closeInquiries() {
 }
 
 func (q *inquiry) isNeeded(ctx context.Context, j *judge) (bool, error) {
-	t := &trial{judge: j}
-	if err := json.Unmarshal(q.Claims, &t.claims); err != nil {
-		return false, err
-	}
 	tables, tags, err := q.rows(ctx, j)
 	if err != nil {
 		return false, err
 	}
+	needed, err := q.needed(ctx, j, func(table string) bool { return slices.Contains(tables, table) })
+	return slices.ContainsFunc(tags, func(tag string) bool { return needed[tag] != nil }), err
+}
+
+// needed returns the rows, by their tags, that are needed by those of the client's queries that read a wanted table.
+func (q *inquiry) needed(ctx context.Context, j *judge, wanted func(table string) bool) (map[string]*asked, error) {
+	t := &trial{judge: j}
+	if err := json.Unmarshal(q.Claims, &t.claims); err != nil {
+		return nil, err
+	}
 	needed := map[string]*asked{}
 	for _, opened := range q.Queries {
 		a := j.queries.ask(opened.Query, opened.Params)
-		if a.err != nil || !slices.ContainsFunc(a.query.tables(nil), func(name string) bool {
-			return slices.Contains(tables, name)
-		}) {
+		if a.err != nil || !slices.ContainsFunc(a.query.tables(nil), wanted) {
 			continue
 		}
 		answer, err := t.ask(ctx, a, false)
 		if err != nil {
-			return false, err
+			return nil, err
 		}
 		answer.needs(needed, a)
 	}
-	return slices.ContainsFunc(tags, func(tag string) bool { return needed[tag] != nil }), nil
+	return needed, nil
 }
 
 // rows names the tables and the rows that the commit inserted or updated.

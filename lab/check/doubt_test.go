@@ -28,3 +28,19 @@ func TestADoubtIsLiftedOnlyWhileTheRowWasOutOfSight(t *testing.T) {
 		t.Errorf("the rows were let in at %v, want %v", got, want)
 	}
 }
+
+func TestACommitIsFoundToHaveChangedAccessOnlyIfItDid(t *testing.T) {
+	t.Parallel()
+	f := newForger(t, pgtest.Database(t, ledgerSQL, notesSQL), notesRules)
+	joined := f.commit(`INSERT INTO "Team Member" VALUES (2, 'ann')`)
+	other := f.commit(`INSERT INTO "Team Member" VALUES (1, 'bob')`)
+	left := f.commit(`DELETE FROM "Team Member" WHERE who = 'ann'`)
+	for _, c := range []Commit{joined, other, left} {
+		f.config.Doubts = append(f.config.Doubts, Doubt{
+			Commit: c.End, Patch: left.End, Claims: []byte(`{"sub": "ann"}`), Queries: []protocol.Query{topNotes}, Access: true,
+		})
+	}
+	if got, want := f.finish().LetIn, []int64{joined.Time.UnixMicro(), 0, left.Time.UnixMicro()}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}

@@ -27,9 +27,7 @@ const (
 // isBystander says that no large change had a part in a patch. It takes the commits that the patch delivered, and the
 // number of its rows that none of them explains.
 func (t *timeline) isBystander(d delivery, delivered []int32, unexplained int) bool {
-	next := sort.Search(len(t.large), func(i int) bool { return t.commits[t.large[i]].version > d.from })
-	spansLarge := next < len(t.large) && t.commits[t.large[next]].version <= d.to
-	return !d.reloaded && !(spansLarge && unexplained >= accessChangeRows) &&
+	return !d.reloaded && (len(t.largeIn(d)) == 0 || unexplained < accessChangeRows) &&
 		!slices.ContainsFunc(delivered, func(i int32) bool { return t.commits[i].large })
 }
 

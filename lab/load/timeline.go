@@ -190,6 +190,9 @@ func (t *timeline) sample(d delivery) {
 		}
 	}
 	last := sort.Search(len(t.commits), func(i int) bool { return t.commits[i].version > d.to }) - 1
+	if unexplained >= accessChangeRows && d.onlyCommits && d.wait == measure.Commit {
+		t.suspectHotCommits(d)
+	}
 	if len(t.owed) == 0 && len(t.doubted) > 0 {
 		t.owed = append(t.owed, slices.Max(t.doubted))
 	} else if len(t.owed) == 0 {
@@ -235,10 +238,31 @@ func (t *timeline) sample(d delivery) {
 	}
 }
 
+// suspectHotCommits has the checker find out whether a hot commit in the patch's span changed the client's access. The
+// patch has no row of such a commit, so its wait would otherwise count only from some later one.
+func (t *timeline) suspectHotCommits(d delivery) {
+	for _, index := range t.largeIn(d) {
+		if c := t.commits[index]; c.hot && !slices.Contains(t.owed, index) && !slices.Contains(t.doubted, index) {
+			t.doubt(measure.Doubt{
+				Commit: c.version, Patch: d.to, From: c.time, Until: d.at, Claims: d.claims, Queries: d.queries,
+				Hot: true, Access: true,
+			})
+		}
+	}
+}
+
+// largeIn returns the large commits in a patch's span.
+func (t *timeline) largeIn(d delivery) []int32 {
+	after := func(version uint64) int {
+		return sort.Search(len(t.large), func(i int) bool { return t.commits[t.large[i]].version > version })
+	}
+	return t.large[after(d.from):after(d.to)]
+}
+
 func (c *commit) delivered(at measure.Time) { c.lastMS = max(c.lastMS, float32(at.MS(c.time))) }
 
 func (t *timeline) doubt(d measure.Doubt) {
-	if counted, ok := t.tally.Doubt(d); ok {
+	if counted, ok := t.tally.Doubt(d); ok && !counted.Access {
 		i := sort.Search(len(t.commits), func(i int) bool { return t.commits[i].version >= counted.Commit })
 		t.commits[i].delivered(counted.Until)
 	}

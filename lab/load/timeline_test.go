@@ -174,3 +174,26 @@ func TestOnlyClientsThatALargeChangeDoesNotTouchAreBystanders(t *testing.T) {
 		t.Errorf("%d samples of up to %v ms, want one of 300 ms", h.Count, h.Max)
 	}
 }
+
+// A hot commit in second 2 changes a row that only a rule reads. The rows that it grants come in second 5, in a patch at
+// the version of a later commit.
+func TestAHotGrantIsTimedFromItsOwnCommit(t *testing.T) {
+	granted := map[string]string{}
+	for i := range accessChangeRows {
+		granted[fmt.Sprint("old", i)] = "0"
+	}
+	for confirmed, want := range map[int64]measure.Reach{0: {}, 2e6: {Time: 2e6, Clients: 1, LastMS: 3000}} {
+		s, r, line := newSource(t), new(replica), newTimeline(measure.NewTally())
+		go line.run(t.Context(), nil)
+		_, _ = r.apply(s.patch(1, nil), s.node)
+		changes, _ := r.apply(s.patch(4, granted), s.node)
+		line.deliver(delivery{from: 1, to: 4, at: 5e6, wait: measure.Commit, changes: changes, onlyCommits: true})
+		commits := commitsOf("", "acl=1", "x=1", "y=1")
+		commits[1].Hot = true
+		line.call(t.Context(), func() { line.add(commits) })
+		line.close(t.Context(), part.Schedule{To: 9})
+		if line.tally.Settle([]int64{confirmed}); line.tally.Hot[2] != want {
+			t.Errorf("got %+v, want %+v", line.tally.Hot[2], want)
+		}
+	}
+}

@@ -8,8 +8,8 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// maxDoubts is how many of the longest are kept for the checker, and as many again of those that are Hot. The rest count
-// in full.
+// maxDoubts is how many of the longest are kept for the checker, and as many again of those that are Hot, and of those about
+// Access. The rest count as if the checker had not answered.
 const maxDoubts = 200
 
 // Doubt is a sample of Commit or HotCommit that may be too long: the commit changed only rows that were new to the client, and a
@@ -20,6 +20,10 @@ type Doubt struct {
 	Hot           bool // the commit was made by a script with every_s
 	Claims        json.RawMessage
 	Queries       []protocol.Query
+
+	// Access says that the doubt is the other way round: the patch moved many rows that no commit had changed, and this
+	// hot commit, of which it had no row, may have granted or revoked them. It is a sample only if the checker says so.
+	Access bool
 
 	Smallest bool // it is also a sample of that wait,
 	Others   Time // which is no shorter than the commit's other deliveries, up to this time
@@ -38,7 +42,7 @@ func (t *Tally) DoubtSmallest(commit uint64, others Time) (doubted bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for i := range t.Doubts {
-		if d := &t.Doubts[i]; d.Commit == commit {
+		if d := &t.Doubts[i]; d.Commit == commit && !d.Access {
 			d.Smallest, d.Others, doubted = true, others, true
 		}
 	}
@@ -51,7 +55,7 @@ func (t *Tally) doubt(d Doubt) (counted Doubt, ok bool) {
 	t.Doubts = slices.Insert(t.Doubts, i, d)
 	alike, shortest := 0, 0
 	for i := range t.Doubts {
-		if t.Doubts[i].Hot == d.Hot {
+		if t.Doubts[i].Hot == d.Hot && t.Doubts[i].Access == d.Access {
 			alike, shortest = alike+1, i
 		}
 	}
@@ -75,6 +79,9 @@ func (t *Tally) Settle(letIn []int64) {
 }
 
 func (t *Tally) count(d Doubt, letIn Time) {
+	if d.Access && letIn == 0 {
+		return
+	}
 	if d.Smallest {
 		t.histogram(Smallest, d.From.Second()).Add(max(d.Until.MS(max(d.From, letIn)), d.Others.MS(d.From)), 1)
 	}
@@ -85,6 +92,9 @@ func (t *Tally) count(d Doubt, letIn Time) {
 	}
 	if d.Hot {
 		reach := t.Hot[d.Commit]
+		if d.Access {
+			reach.Clients++
+		}
 		wait, t.Hot[d.Commit] = HotCommit, Reach{d.From, reach.Clients, max(reach.LastMS, d.Until.MS(from))}
 	}
 	t.histogram(wait, from.Second()).Add(d.Until.MS(from), 1)

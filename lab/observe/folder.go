@@ -54,7 +54,7 @@ func (o *Observation) Check(ctx context.Context, dir, replay string, states int)
 	}
 	for _, d := range o.Tally.Doubts {
 		config.Doubts = append(config.Doubts,
-			check.Doubt{Commit: d.Commit, Patch: d.Patch, Claims: d.Claims, Queries: d.Queries})
+			check.Doubt{Commit: d.Commit, Patch: d.Patch, Claims: d.Claims, Queries: d.Queries, Access: d.Access})
 	}
 	slog.Info("checking histories and snapshots against SQL")
 	result, err := check.Run(ctx, config)
