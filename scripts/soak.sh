@@ -11,7 +11,7 @@ cd "$(dirname "$0")/.."
 : "${FAULTS=kill-node pause-node cut-node wipe-node stale-disk corrupt-disk full-disk kill-tailer pause-tailer
 	kill-log pause-log pause-log-machine wipe-log kill-records wipe-records restart-postgres failover-postgres lose-slot
 	slow-clients overload rolling-restart bad-links power-cut replace-machine
-	kill-records+restart-postgres kill-records+lose-slot wipe-records+failover-postgres mixed hostile
+	kill-records+restart-postgres kill-records+lose-slot wipe-records+failover-postgres mixed hostile hostile-declared
 	migrate migrate-no-trigger migrate+cut-node+kill-tailer migrate+power-cut migrate+overload
 	guests:kill-node guests:cut-node guests:pause-node guests:wipe-records guests:lose-slot guests:failover-postgres
 	guests:migrate guests:bad-links guests:mixed
@@ -26,6 +26,7 @@ if [ "${1:-}" = one ]; then
 	guests:mixed) flags="--fault mixed $guests --seconds 120" ;;
 	guests:*) flags="--fault ${fault#guests:} $guests --seconds 30" ;;
 	hostile) flags="--scenario hostile,lurking --seconds 120" ;;
+	hostile-declared) flags="--scenario hostile,lurking --declared-only --seconds 120" ;;
 	mixed) flags="--fault mixed --scenario all --mutators --seconds 300" ;;
 	*) flags="--fault $fault --scenario all --mutators --seconds 30" ;;
 	esac

@@ -26,6 +26,7 @@ const (
 
 	tallyboard = "../../examples/tallyboard/workload"
 	quaydesk   = "../../examples/quaydesk/workload"
+	longview   = "../../examples/longview/workload"
 	odd        = "../../internal/workload/testdata/odd"
 )
 
@@ -229,5 +230,14 @@ func TestTallyboardThroughFaultsThatOverlap(t *testing.T) {
 		"--fault cut-node+kill-log,wipe-records+restart-postgres")
 	if len(r.Failure.Windows) != 11 || r.MissesByKind["full resync"] != 0 {
 		t.Error("want eleven injuries, and no resync")
+	}
+}
+
+// The tour above lets the attackers ask what they like. This is what they meet on a node with default settings.
+func TestLongviewBesideHostileClientsWhoseQueriesAreNotDeclared(t *testing.T) {
+	r := short(t, "--workload "+longview+" --scale 0.002 --clients 60 --commits 20 --seconds 8 --nodes 1 --tls "+
+		"--scenario hostile,lurking,over-budget --declared-only --drills")
+	if r.MissesByKind["dropped connection"] != 0 || r.Check.Refusals == 0 {
+		t.Error("want the prying queries refused, and no healthy client dropped")
 	}
 }

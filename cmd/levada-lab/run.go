@@ -70,6 +70,8 @@ func runCommand() *cobra.Command {
 	flags.BoolVar(&options.Embedded, "embedded", false,
 		"the small install: one process, with the log and the tailer in it")
 	flags.BoolVar(&options.TLS, "tls", false, "clients connect over TLS")
+	flags.BoolVar(&options.DeclaredOnly, "declared-only", false,
+		"keep the nodes' default of refusing undeclared queries, even beside a scenario that makes some up")
 	flags.IntVar(&options.LogServers, "log-servers", 1, "1 or 3")
 	flags.StringVar(&options.Levada, "levada", "", "the levada `binary`; by default the one beside this")
 	flags.StringArrayVar(&options.NodeArgs, "node-arg", nil,

@@ -10,7 +10,8 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// suspicion is a bad_query that no migration explains. It is needless if a node has answered the same.
+// suspicion is a refusal as bad_query or undeclared that no migration explains. It is needless if a node has answered
+// the same query.
 type suspicion struct {
 	Violation
 	identity string
@@ -43,7 +44,7 @@ func (c catalog) column(named Column) *column {
 	return nil
 }
 
-// refused judges a refusal in the latest patch. A budget cannot be derived from the documents.
+// refused judges a refusal in the latest patch. Neither a budget nor a node's load can be derived from the documents.
 func (c *client) refused(q *opening, told protocol.QueryState, before *state) {
 	c.findings.count(func(r *Result) { r.Refusals++ })
 	needless := c.current.violation(NoNeedlessNo, "", "query %d was refused as %s (%s): %s",
@@ -52,15 +53,15 @@ func (c *client) refused(q *opening, told protocol.QueryState, before *state) {
 		q.since, q.under = before.position.Version, c.socket.patchedUnder
 	}
 	switch told.Code {
-	case protocol.OverBudget:
+	case protocol.OverBudget, protocol.Overloaded:
 		return
-	case protocol.BadQuery, protocol.Migrating:
+	case protocol.BadQuery, protocol.Undeclared, protocol.Migrating:
 		if c.manifest.Gap != "" {
 			return
 		}
 		if q.err != nil || !c.isUndisturbed(q, told.Code) {
 			break
-		} else if told.Code == protocol.BadQuery {
+		} else if told.Code != protocol.Migrating {
 			c.findings.suspect(suspicion{needless, c.identity(q.asked)})
 			return
 		}

@@ -35,7 +35,7 @@ func (r *runner) startCluster(ctx context.Context, postgres *localpg.Server) (*d
 	}
 	options := devcluster.Options{
 		Binary: r.Levada, Config: config, Dir: r.dir, Upstream: database.EngineURL(r.plan.Upstream), Nodes: r.Nodes,
-		Tune: r.tune, AnyQuery: slices.ContainsFunc(r.plan.Scenarios, load.NeedsAnyQuery),
+		Tune: r.tune, AnyQuery: !r.DeclaredOnly && slices.ContainsFunc(r.plan.Scenarios, load.NeedsAnyQuery),
 	}
 	if !r.Embedded {
 		options.LogServers, options.Tailers, options.SeparateRecords = r.LogServers, 1, true

@@ -38,15 +38,16 @@ type Options struct {
 	Shape    part.Shape
 	Fault    string
 
-	Levada, Lab string // the paths of the two programs
-	Nodes       int
-	NodeCores   int
-	LogServers  int
-	Embedded    bool     // the one node holds the log and tails, and records go in the app's database
-	TLS         bool     // between clients and nodes
-	NodeArgs    []string // further flags of each node
-	Env         []string // for every process of Levada
-	Config      []byte   // a JSON object whose fields are added to the configuration
+	Levada, Lab  string // the paths of the two programs
+	Nodes        int
+	NodeCores    int
+	LogServers   int
+	Embedded     bool     // the one node holds the log and tails, and records go in the app's database
+	TLS          bool     // between clients and nodes
+	DeclaredOnly bool     // even if a scenario makes up queries
+	NodeArgs     []string // further flags of each node
+	Env          []string // for every process of Levada
+	Config       []byte   // a JSON object whose fields are added to the configuration
 
 	LoadProcesses int    // by default as few as will do
 	Guests        string // a command for the first of them
