@@ -1,6 +1,6 @@
 # Each target installs what it needs into the checkout. Only Go and Node have to be there.
 
-.PHONY: build pack dev test race soak lint postgres
+.PHONY: build pack dev test race mutants soak lint postgres
 
 # Only the race detector needs a C compiler.
 export CGO_ENABLED = 0
@@ -27,7 +27,7 @@ TIMED = /internal/(changelog|engine|follow|gateway|node|record|upstream|write)$$
 GO_TEST = TMPDIR="$$(scripts/scratch.sh)" go test -tags invariants -vet off -timeout 9m -count 1
 test: export LEVADA_TEST_BINARY = $(CURDIR)/bin/levada
 race: export LEVADA_TEST_BINARY = $(CURDIR)/bin/race/levada
-test race: export LEVADA_PG_TEMPLATES = $(CURDIR)/.tools/postgres-templates
+test race mutants: export LEVADA_PG_TEMPLATES = $(CURDIR)/.tools/postgres-templates
 test: build postgres node_modules
 	@scripts/postgres.sh 17 >/dev/null
 	@scripts/chromium.sh >/dev/null
@@ -49,6 +49,11 @@ race: postgres
 	go build -race -tags invariants -o bin/race/ ./cmd/levada
 	$(GO_TEST) -race -p 3 $$(go list ./internal/... ./client/... ./lab/... | grep -Ev '$(SEQUENTIAL)')
 	$(GO_TEST) -race ./cmd/levada-lab -run 'ThroughACrash|InEveryScenario'
+
+# Plants bugs in the server, one at a time, and shows that each fires and is caught. It takes about ten minutes on 32 cores.
+# MUTANTS adds flags, such as -only refill or -seed 70.
+mutants: build postgres
+	TMPDIR="$$(scripts/scratch.sh)" go run ./lab/mutants $(MUTANTS)
 
 # Every fault on both example workloads, for about an hour. SOAK adds flags, such as --seed 2 or a larger --scale.
 soak: build postgres node_modules

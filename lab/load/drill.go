@@ -26,7 +26,7 @@ type drill struct {
 }
 
 var drills = []drill{
-	{"a committed write was sent again", hasSavedWrites, (*driller).resendWrite},
+	{"a committed write was sent again", hasSavedWrites, (*driller).resendWrites},
 	{"access was revoked and given back", hasGrants, (*driller).revokeAccess},
 	{"a list was emptied and refilled", hasShortLists, (*driller).emptyList},
 }
@@ -99,24 +99,37 @@ func (d *driller) drillUnderLoad(ctx context.Context) {
 	}
 }
 
-// sees waits until a condition holds for one of the users, under its lock, and has that user's state compared with SQL.
-// If it holds for none in time, the state of the first user is compared, since the reason may be a wrong answer.
-func (d *driller) sees(ctx context.Context, users []*user, holds func(*user) bool) bool {
-	check := func(u *user, always bool) bool {
+// awaitAny waits until a condition holds for one of the users, under its lock.
+func (d *driller) awaitAny(ctx context.Context, users []*user, holds func(*user) bool) bool {
+	holdsNow := func(u *user) bool {
 		u.mu.Lock()
 		defer u.mu.Unlock()
-		held := holds(u)
-		if held || always {
-			u.snapshot(false)
-		}
-		return held
+		return holds(u)
 	}
 	for start := time.Now(); time.Since(start) < d.wait && measure.Sleep(ctx, 5*time.Millisecond); {
-		if slices.ContainsFunc(users, func(u *user) bool { return check(u, false) }) {
+		if slices.ContainsFunc(users, holdsNow) {
 			return true
 		}
 	}
-	return check(users[0], true)
+	return false
+}
+
+// sees is awaitAny, and also has the state of the user that it waited for compared with SQL. If there is none, it takes the
+// first user, since the reason may be a wrong answer.
+func (d *driller) sees(ctx context.Context, users []*user, holds func(*user) bool) bool {
+	seen := d.awaitAny(ctx, users, func(u *user) bool {
+		held := holds(u)
+		if held {
+			u.snapshot(false)
+		}
+		return held
+	})
+	if !seen {
+		users[0].mu.Lock()
+		defer users[0].mu.Unlock()
+		users[0].snapshot(false)
+	}
+	return seen
 }
 
 // draw returns up to n healthy users that have a node, in random order.
@@ -134,17 +147,23 @@ func hasSavedWrites(w *workload.Workload) bool {
 	return slices.ContainsFunc(w.ClientWrites, func(kind *workload.ClientWrite) bool { return kind.Expect == "" })
 }
 
-// resendWrite has a full client make three writes of one kind, and sends the first again before the third. The second
-// may have changed the same row, so that a repeat of the first would show. A socket's writes are run in order, so once
-// the third is settled the node has dealt with the repeat.
-func (d *driller) resendWrite(ctx context.Context) bool {
-	kind, users := d.workload.ClientWrites[d.random.IntN(len(d.workload.ClientWrites))], d.draw(1, true)
-	if kind.Expect != "" || len(users) == 0 {
-		return false
+// resendWrites has one full client resend a write of each kind. Only some kinds show a repeat: a second insert of the same
+// key just fails.
+func (d *driller) resendWrites(ctx context.Context) (resent bool) {
+	for _, u := range d.draw(1, true) {
+		for _, kind := range d.workload.ClientWrites {
+			resent = kind.Expect == "" && d.resendWrite(ctx, u, kind) || resent
+		}
 	}
-	u, device := users[0], users[0].device.(*full)
+	return resent
+}
+
+// resendWrite makes three writes, and sends the first again before the third. The second may have changed the same row,
+// so that a repeat of the first would show. A socket's writes are run in order, so once the third is settled the node has
+// dealt with the repeat.
+func (d *driller) resendWrite(ctx context.Context, u *user, kind *workload.ClientWrite) bool {
 	saves := func() (saved bool) {
-		return u.write(kind, d.clock.Now()) && d.sees(ctx, users, func(u *user) bool {
+		return u.write(kind, d.clock.Now()) && d.awaitAny(ctx, []*user{u}, func(u *user) bool {
 			saved = u.lastSaved
 			return len(u.writing) == 0
 		}) && saved
@@ -152,6 +171,7 @@ func (d *driller) resendWrite(ctx context.Context) bool {
 	if !saves() {
 		return false
 	}
+	device := u.device.(*full)
 	conn := device.conn.Load()
 	first := conn.latestWrite()
 	return first != nil && saves() && conn.sendAgain(first) && saves() && device.conn.Load() == conn
