@@ -22,12 +22,12 @@ const (
 
 var errOffline = errors.New("the device is offline")
 
-// line is a user's network. It counts what arrives, and a scenario can cut it or slow it. Any goroutine may use it.
+// line is a user's network. It counts what arrives and leaves, and a scenario can cut it or slow it. Any goroutine may use it.
 type line struct {
-	crowd     *crowd
-	received  atomic.Int64
-	trickling atomic.Bool
-	orphaned  atomic.Bool // it has lost a node that did not hand it over
+	crowd          *crowd
+	received, sent atomic.Int64
+	trickling      atomic.Bool
+	orphaned       atomic.Bool // it has lost a node that did not hand it over
 
 	mu      sync.Mutex
 	offline bool
@@ -99,6 +99,12 @@ func (c *lineConn) Read(into []byte) (int, error) {
 	n, err := c.Conn.Read(into)
 	c.line.received.Add(int64(n))
 	c.line.crowd.bytes.Add(int64(n))
+	return n, err
+}
+
+func (c *lineConn) Write(data []byte) (int, error) {
+	n, err := c.Conn.Write(data)
+	c.line.sent.Add(int64(n))
 	return n, err
 }
 

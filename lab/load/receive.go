@@ -129,6 +129,7 @@ func (u *user) connected(at measure.Time) {
 		return
 	}
 	u.outage.Back, u.outage.ResumeBytes = at, u.line.received.Load()-u.outage.ResumeBytes
+	u.outage.ResumeUpBytes = u.line.sent.Load() - u.outage.ResumeUpBytes
 	if u.scenario == nil {
 		u.crowd.tally.Outage(*u.outage)
 	} else if u.scenario.resumed != "" {
@@ -140,7 +141,7 @@ func (u *user) connected(at measure.Time) {
 func (u *user) loaded(at measure.Time) {
 	u.waited(u.arrival.wait, u.arrival.due, at)
 	u.arrival.loaded()
-	u.arrival.loaded, u.arrival.bytes = nil, u.line.received.Load()
+	u.arrival.loaded, u.arrival.bytes, u.arrival.upBytes = nil, u.line.received.Load(), u.line.sent.Load()
 	for _, name := range u.crowd.paneNames {
 		if p := u.panes[name]; p != nil && p.EveryS > 0 {
 			u.navigateAfter(p, at)
@@ -177,7 +178,10 @@ func (u *user) lost(reason error, at measure.Time) {
 	}
 	u.live = false
 	u.crowd.countLive(u, -1)
-	u.outage = &measure.Outage{Lost: at, ResumeBytes: u.line.received.Load(), FirstLoadBytes: u.arrival.bytes}
+	u.outage = &measure.Outage{
+		Lost: at, ResumeBytes: u.line.received.Load(), FirstLoadBytes: u.arrival.bytes,
+		ResumeUpBytes: u.line.sent.Load(), FirstUpBytes: u.arrival.upBytes,
+	}
 	u.outage.HandedOver = describe(reason) == string(protocol.Draining)
 	if !u.outage.HandedOver {
 		u.line.orphaned.Store(true)

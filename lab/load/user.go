@@ -71,10 +71,10 @@ type pane struct {
 }
 
 type arrival struct {
-	due    measure.Time
-	wait   measure.Wait
-	loaded func() // nil once it has been called
-	bytes  int64
+	due            measure.Time
+	wait           measure.Wait
+	loaded         func() // nil once it has been called
+	bytes, upBytes int64
 }
 
 // opening is a query that has no answer yet.

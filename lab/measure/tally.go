@@ -64,7 +64,9 @@ type Outage struct {
 	Lost, Back     Time  // Back is 0 if it never came back
 	ResumeBytes    int64 // received from Lost to Back
 	FirstLoadBytes int64
-	HandedOver     bool // the node asked it to go, to drain or to even the load
+	ResumeUpBytes  int64 // sent from Lost to Back, in all tries
+	FirstUpBytes   int64 // sent for the first load
+	HandedOver     bool  // the node asked it to go, to drain or to even the load
 }
 
 // Reach is how one commit got to its audience.

@@ -20,6 +20,10 @@ type Recovery struct {
 	ResentShare float64 `json:"resent_share"` // bytes to resume, as a share of those clients' first loads
 	Clients     int     `json:"clients"`      // that lost their node
 	ResumeBytes int64   `json:"resume_bytes"`
+
+	// The bytes that those clients sent are shares of the same first loads, which count only what they received.
+	UploadShare      float64 `json:"upload_share"`       // to resume: hellos with their queries, keys or content
+	FirstUploadShare float64 `json:"first_upload_share"` // for their first loads: the hello and its queries
 }
 
 // Failure has the waits that began in a failure window.
@@ -108,7 +112,8 @@ func (b *builder) failure() {
 	for miss := range measure.Misses {
 		failure.Misses += b.Tally.Total(b.failing, miss)
 	}
-	recovery, firstLoads := new(Recovery), int64(0)
+	recovery := new(Recovery)
+	var firstLoads, uploads, firstUploads int64
 	seconds := func(t measure.Time) float64 { return round(t.MS(b.Schedule.From.Start()) / 1000) }
 	for _, w := range b.windows {
 		stall := round(b.Tally.Sum(w.has, deliveries...).Max / 1000)
@@ -120,10 +125,13 @@ func (b *builder) failure() {
 			if outage.Back != 0 {
 				recovery.ResumeBytes += outage.ResumeBytes
 				firstLoads += outage.FirstLoadBytes
+				uploads, firstUploads = uploads+outage.ResumeUpBytes, firstUploads+outage.FirstUpBytes
 			}
 		}
 	}
-	recovery.ResentShare = round(float64(recovery.ResumeBytes) / float64(max(1, firstLoads)))
+	share := func(bytes int64) float64 { return round(float64(bytes) / float64(max(1, firstLoads))) }
+	recovery.ResentShare = share(recovery.ResumeBytes)
+	recovery.UploadShare, recovery.FirstUploadShare = share(uploads), share(firstUploads)
 	b.report.Recovery, b.report.Failure = recovery, failure
 	if b.report.CommitMS.Samples == 0 {
 		b.warn("the failure windows cover all the measured seconds, so only \"failure\" has waits")

@@ -86,14 +86,15 @@ func TestFailureWindow(t *testing.T) {
 	seen := steady(1000)
 	seen.Faults = []part.Fault{{Name: "cut", From: 120e6, To: 120e6}}
 	seen.Tally.Outages = []measure.Outage{
-		{Lost: 124e6, Back: 125e6, ResumeBytes: 10, FirstLoadBytes: 1000},
+		{Lost: 124e6, Back: 125e6, ResumeBytes: 10, FirstLoadBytes: 1000, ResumeUpBytes: 200, FirstUpBytes: 100},
 		{Lost: 125e6, Back: 127e6, ResumeBytes: 30, FirstLoadBytes: 1000},
 		{Lost: 129e6, Back: 130e6, ResumeBytes: 900, FirstLoadBytes: 1000, HandedOver: true},
 	}
 	seen.Tally.Add(measure.Dropped, 124e6, 2)
 	seen.Tally.Waited(measure.ResumeCommit, 120e6, 127e6)
 	r := judge(seen, clean)
-	if *r.Recovery != (Recovery{Seconds: 7, ResentShare: 0.02, Clients: 2, ResumeBytes: 40}) || r.Misses != 2 ||
+	want := Recovery{Seconds: 7, ResentShare: 0.02, Clients: 2, ResumeBytes: 40, UploadShare: 0.1, FirstUploadShare: 0.05}
+	if *r.Recovery != want || r.Misses != 2 ||
 		r.CommitMS.Max != 10 || r.Failure.CommitMS.Max != 7000 || r.Failure.OthersCommitMS.Max != 10 ||
 		r.CommitMS.Samples+r.Failure.CommitMS.Samples != 6001 {
 		t.Error(r.Summary())

@@ -56,8 +56,8 @@ func (r *Report) facts() []string {
 		fmt.Sprintf("misses: %d; upstream reads: %s; clock error: %.2f ms", r.Misses, reads, r.ClockErrorMS),
 	}
 	if r.Recovery != nil {
-		facts = append(facts, fmt.Sprintf("recovery: %d clients, %.2f s, %.1f%% resent",
-			r.Recovery.Clients, r.Recovery.Seconds, 100*r.Recovery.ResentShare))
+		facts = append(facts, fmt.Sprintf("recovery: %d clients, %.2f s, %.1f%% resent, %.1f%% uploaded",
+			r.Recovery.Clients, r.Recovery.Seconds, 100*r.Recovery.ResentShare, 100*r.Recovery.UploadShare))
 	}
 	var phases []string
 	for _, p := range r.Took {
