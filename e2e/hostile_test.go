@@ -10,6 +10,7 @@ import (
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -36,7 +37,7 @@ func (s *spy) until(done func(*protocol.Patch) bool) {
 		}
 		p := new(protocol.Patch)
 		s.must(p.Decode(frame))
-		fmt.Fprintf(&s.heard, "%+v put %x deleted %x ledger %+v\n", p.Queries, p.Puts, p.Deletes, p.Ledger)
+		fmt.Fprintf(&s.heard, "%+v kept %x put %x deleted %x ledger %+v\n", p.Queries, p.Kept, p.Puts, p.Deletes, p.Ledger)
 		if done(p) {
 			return
 		}
@@ -134,17 +135,15 @@ func pry(w *world, victim string) string {
 	}
 
 	// It claims to hold a hidden note, and one that never was, at a version before any.
-	var keys protocol.Items
-	var digest uint32
-	for table := range uint32(6) {
-		for _, key := range []string{"\x02\x02", "\x03\x7f\x00"} {
-			keys, digest = keys.Append(table, []byte(key)), digest+protocol.Hash(table, []byte(key))
-		}
+	var fingerprints []uint64
+	for _, id := range []int64{2, 0x7f00} {
+		hidden := row.Row{}.Append(row.AppendInt(nil, id)).Append(row.AppendInt(nil, 2)).Append(row.Cell("classified"))
+		fingerprints = append(fingerprints, protocol.Fingerprint("note", hidden))
 	}
-	held, _ := json.Marshal(protocol.Held{All: true, Digest: digest, Gained: keys})
+	content, _ := json.Marshal(protocol.NewContent(fingerprints))
 	position := fmt.Sprintf(`, "position": {"epoch": %q, "version": 1, "step": 1}`,
 		w.value("SELECT id FROM levada.epoch"))
-	claimed := w.spy(position + `, "held": ` + string(held) + `, "queries": [{"id": 1, "query": {` + theirNotes + `}}]`)
+	claimed := w.spy(position + `, "content": ` + string(content) + `, "queries": [{"id": 1, "query": {` + theirNotes + `}}]`)
 	stolen := w.spy(position + fmt.Sprintf(`, "held": {"digest": 0}, "client": %q`, victim))
 	return s.heard.String() + claimed.heard.String() + stolen.heard.String()
 }

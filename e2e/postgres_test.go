@@ -31,10 +31,26 @@ func TestPostgresRestartsAndCrashesAreSurvived(t *testing.T) {
 	}
 }
 
+const theEpoch = "SELECT id FROM levada.epoch"
+
+// expectNewEpoch checks whether everybody has left an epoch. Either way, nobody was sent again a note that had not changed.
+func (c *crowd) expectNewEpoch(old string, want bool) {
+	c.Helper()
+	for _, p := range c.people {
+		if at := p.Snapshot().Position; (at.Epoch != old) != want {
+			c.Errorf("person %d began in epoch %s, and is in %s", p.person, old, at.Epoch)
+		}
+		// A resume may bring the team's 20 accounts, its first note and the person's tally.
+		if puts := p.mostResent(); puts > 22 {
+			c.Errorf("person %d was sent %d rows in one resume", p.person, puts)
+		}
+	}
+}
+
 func TestLostSlotStartsANewEpochAndKeepsPendingWrites(t *testing.T) {
 	t.Parallel()
 	w := start(t, bank, devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 2})
-	c := w.gather(8, nil)
+	c, epoch := w.gather(8, nil), w.value(theEpoch)
 	w.Tailers[0].Kill()
 	w.until("the slot is dropped", func() bool {
 		_, err := w.db.Exec(w.ctx(), "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
@@ -42,7 +58,8 @@ func TestLostSlotStartsANewEpochAndKeepsPendingWrites(t *testing.T) {
 	})
 	w.until("writes are pending", func() bool { return c.people[0].Snapshot().Pending > 2 })
 	w.restart(w.Tailers[0])
-	c.finish(1)
+	c.finish(0)
+	c.expectNewEpoch(epoch, true)
 }
 
 // Postgres is put back to an older state of its disk, slot and all, so its positions are used again for other data.
@@ -120,7 +137,7 @@ func startWithStandby(t *testing.T, bin string, syncSlots bool) (w *world, prima
 // failOver kills a primary that has a commit which its standby never got.
 func failOver(t *testing.T, bin string, syncSlots bool) {
 	w, primary, standby := startWithStandby(t, bin, syncSlots)
-	c := w.gather(8, nil)
+	c, epoch := w.gather(8, nil), w.value(theEpoch)
 	w.until("records are stored", func() bool { return w.stat("records_written") > 0 && w.stat("writes_saved") > 0 })
 	witness := w.connect(9, client.Options{Observer: client.Observer{Shown: func(s *client.Snapshot, _ []uint32) {
 		if rows := s.Results[1].Rows; len(rows) > 0 {
@@ -143,10 +160,7 @@ func failOver(t *testing.T, bin string, syncSlots bool) {
 	w.must(standby.Restart(w.ctx()))
 	w.must(standby.Promote(w.ctx()))
 	w.db.Reset()
-	if syncSlots {
-		c.finish(0)
-	} else {
-		c.finish(1)
-	}
+	c.finish(0)
+	c.expectNewEpoch(epoch, !syncSlots)
 	witness.agree(doomed, "SELECT * FROM note WHERE id = 9999")
 }

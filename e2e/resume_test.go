@@ -23,7 +23,8 @@ func TestResumeAfterARestartResendsNoUnchangedRow(t *testing.T) {
 			"DELETE FROM note WHERE id = (SELECT max(id) FROM note WHERE team = 1)")
 		w.restart(node)
 		u.agree(notes, notesOfTeam, 1)
-		if puts, deletes := u.received(); puts != 2 || deletes != 1 || u.Stats().Resets > 0 {
+		// A resume by content removes the deleted note without naming it.
+		if puts, deletes := u.received(); puts != 2 || deletes > 1 || u.Stats().Resets > 0 {
 			t.Errorf("restart %d: %d puts, %d deletes; sockets ended with %s", i, puts, deletes, u.closed())
 		}
 		if copies := w.stat("postgres_copies"); copies > 0 {
@@ -63,9 +64,9 @@ func TestResumeOnAnotherNodeWhateverBecameOfTheRecord(t *testing.T) {
 		spoil       func()
 	}{
 		{"current", "resumed_by_record", func() {}},
-		{"stale", "resumed_by_keys", func() { records("TRUNCATE levada.record; INSERT INTO levada.record TABLE old") }},
-		{"missing", "resumed_by_keys", func() { records("TRUNCATE levada.record") }},
-		{"out of reach", "resumed_by_keys", w.RecordPostgres.Kill},
+		{"stale", "resumed_by_asking", func() { records("TRUNCATE levada.record; INSERT INTO levada.record TABLE old") }},
+		{"missing", "resumed_by_asking", func() { records("TRUNCATE levada.record") }},
+		{"out of reach", "resumed_by_asking", w.RecordPostgres.Kill},
 	} {
 		u.received()
 		reachable.Store(nil)

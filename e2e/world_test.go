@@ -183,6 +183,7 @@ type user struct {
 
 	mu            sync.Mutex
 	puts, deletes int
+	resent        int     // the most puts in the first patch of a later socket
 	closes        []error // why each socket ended
 }
 
@@ -200,6 +201,9 @@ func (w *world) connect(person int, options client.Options) *user {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		u.puts, u.deletes = u.puts+patch.PutCount, u.deletes+patch.DeleteCount
+		if patch.First && patch.FromStep > 0 {
+			u.resent = max(u.resent, patch.PutCount)
+		}
 	}
 	options.Observer.Disconnected = func(_ string, reason error) {
 		u.mu.Lock()
@@ -224,6 +228,12 @@ func (u *user) received() (puts, deletes int) {
 	defer u.mu.Unlock()
 	puts, deletes, u.puts, u.deletes = u.puts, u.deletes, 0, 0
 	return puts, deletes
+}
+
+func (u *user) mostResent() int {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.resent
 }
 
 func (u *user) closed() string {

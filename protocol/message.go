@@ -5,6 +5,7 @@ package protocol
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	jsonv2 "github.com/go-json-experiment/json"
@@ -17,13 +18,14 @@ const Version = 1
 // Limits that a node enforces on a client.
 const (
 	MaxMessageBytes  = 1 << 20
-	MaxHelloBytes    = 16 << 20 // also for Keys
+	MaxHelloBytes    = 16 << 20 // also for Have
 	MaxPendingWrites = 256
 )
 
 // Position says where a replica stands.
 type Position struct {
 	Epoch   string `json:"epoch"`
+	History string `json:"history,omitempty"` // from the welcome of the socket that brought the last patch
 	Version uint64 `json:"version"`
 	Step    uint64 `json:"step"`
 }
@@ -40,14 +42,14 @@ type Hello struct {
 	Schema   string   `json:"schema,omitempty"`
 	Position Position `json:"position,omitzero"`
 	Held     *Held    `json:"held,omitempty"`
+	Content  Content  `json:"content,omitempty"` // in place of Held; with neither, the replica is reset
 	Settled  uint64   `json:"settled,omitempty"`
 	Movable  bool     `json:"movable,omitempty"` // it knows other nodes, and none has just sent it here
 }
 
-// Held tells a node which keys a resuming replica has, relative to the group's record unless All is set.
+// Held tells a node which keys a resuming replica has, relative to the group's record.
 type Held struct {
 	Digest uint32 `json:"digest"`
-	All    bool   `json:"all,omitempty"`
 	Gained Items  `json:"gained,omitempty"`
 	Lost   Items  `json:"lost,omitempty"`
 }
@@ -59,9 +61,9 @@ type Query struct {
 	Params map[string]json.RawMessage `json:"params,omitempty"`
 }
 
-// Keys answers NeedKeys.
-type Keys struct {
-	Keys Items `json:"keys"`
+// Have answers NeedContent.
+type Have struct {
+	Content Content `json:"content"`
 }
 
 // Open starts syncing queries.
@@ -101,10 +103,34 @@ type Token struct {
 type Welcome struct {
 	Client   string          `json:"client"`
 	Epoch    string          `json:"epoch"`
+	History  string          `json:"history"`
+	Rewound  bool            `json:"rewound,omitempty"` // Postgres has lost the hello's version, so the first patch may go back
 	SchemaID string          `json:"schema_id"`
 	Schema   json.RawMessage `json:"schema,omitempty"`
 	BeatMS   int64           `json:"beat_ms"`
 	GraceMS  int64           `json:"grace_ms"`
+}
+
+// Allows reports whether the socket's next patch may take a replica from a position to that patch's version, and keep
+// the rows that it keeps. If not, the error says why.
+func (w *Welcome) Allows(at Position, p *Patch) error {
+	switch {
+	case p.FromVersion != at.Version || p.FromStep != at.Step:
+		return fmt.Errorf("it starts from version %d step %d, and the replica is at version %d step %d",
+			p.FromVersion, p.FromStep, at.Version, at.Step)
+	case w.Epoch == at.Epoch && p.Version < at.Version && !(p.First && w.Rewound):
+		return fmt.Errorf("it goes back from version %d to %d", at.Version, p.Version)
+	case !p.Reset && !p.ByContent && (w.Epoch != at.Epoch || w.History != at.History):
+		return errors.New("it keeps rows of another history")
+	case p.ByContent && (!p.First || p.Reset):
+		return errors.New("it is by content, but is a reset or is not the first")
+	}
+	return nil
+}
+
+// After returns the position to which a patch of this socket leads.
+func (w *Welcome) After(p *Patch) Position {
+	return Position{Epoch: w.Epoch, History: w.History, Version: p.Version, Step: p.FromStep + 1}
 }
 
 // Schema takes the place of the welcome's, from the next patch on.
@@ -113,8 +139,8 @@ type Schema struct {
 	Schema json.RawMessage `json:"schema"`
 }
 
-// NeedKeys asks a resuming client for all its keys.
-type NeedKeys struct{}
+// NeedContent asks a resuming client for the Content of its replica, because its Held is of no use.
+type NeedContent struct{}
 
 // Stored says that the group's record is durable up to a step.
 type Stored struct {
@@ -138,26 +164,26 @@ type Readiness struct {
 	Clients  int    `json:"clients"`
 }
 
-func (*Hello) messageType() string     { return "hello" }
-func (*Keys) messageType() string      { return "keys" }
-func (*Open) messageType() string      { return "open" }
-func (*Close) messageType() string     { return "close" }
-func (*Write) messageType() string     { return "write" }
-func (*Token) messageType() string     { return "token" }
-func (*Welcome) messageType() string   { return "welcome" }
-func (*Schema) messageType() string    { return "schema" }
-func (*NeedKeys) messageType() string  { return "need_keys" }
-func (*Stored) messageType() string    { return "stored" }
-func (*Beat) messageType() string      { return "beat" }
-func (*Error) messageType() string     { return "error" }
-func (u *Unknown) messageType() string { return u.Type }
+func (*Hello) messageType() string       { return "hello" }
+func (*Have) messageType() string        { return "have" }
+func (*Open) messageType() string        { return "open" }
+func (*Close) messageType() string       { return "close" }
+func (*Write) messageType() string       { return "write" }
+func (*Token) messageType() string       { return "token" }
+func (*Welcome) messageType() string     { return "welcome" }
+func (*Schema) messageType() string      { return "schema" }
+func (*NeedContent) messageType() string { return "need_content" }
+func (*Stored) messageType() string      { return "stored" }
+func (*Beat) messageType() string        { return "beat" }
+func (*Error) messageType() string       { return "error" }
+func (u *Unknown) messageType() string   { return u.Type }
 
 func newMessage(name string) Message {
 	switch name {
 	case "hello":
 		return new(Hello)
-	case "keys":
-		return new(Keys)
+	case "have":
+		return new(Have)
 	case "open":
 		return new(Open)
 	case "close":
@@ -170,8 +196,8 @@ func newMessage(name string) Message {
 		return new(Welcome)
 	case "schema":
 		return new(Schema)
-	case "need_keys":
-		return new(NeedKeys)
+	case "need_content":
+		return new(NeedContent)
 	case "stored":
 		return new(Stored)
 	case "beat":

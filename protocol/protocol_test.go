@@ -52,7 +52,7 @@ func FuzzPatch(f *testing.F) {
 func FuzzMessage(f *testing.F) {
 	f.Add([]byte(`{"type":"hello","protocol":1,"queries":[{"id":1,"query":{"from":"a"}}],"held":{"gained":"AQEA"}}`))
 	f.Add([]byte(`{"id":1,"ops":[{"insert":"a","row":{"id":1}}],"type":"write"}`))
-	f.Add([]byte(`{"type":"need_keys"}`))
+	f.Add([]byte(`{"type":"need_content"}`))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		m, err := Unmarshal(frame)
 		if _, unknown := m.(*Unknown); err != nil || unknown {

@@ -32,6 +32,8 @@ type harness struct {
 	last Effects
 
 	epoch   string
+	history string
+	rewound bool
 	client  string
 	notes   map[int64]string // that the client should hold
 	results map[uint32]Result
@@ -116,7 +118,8 @@ func (h *harness) connect() *protocol.Hello {
 	h.Connected(h.now, h.last.Socket)
 	hello := h.take().Send[0].(*protocol.Hello)
 	h.say(&protocol.Welcome{
-		Client: h.client, Epoch: h.epoch, SchemaID: "s", Schema: []byte(testSchema), BeatMS: beat.Milliseconds(),
+		Client: h.client, Epoch: h.epoch, History: h.history, Rewound: h.rewound,
+		SchemaID: "s", Schema: []byte(testSchema), BeatMS: beat.Milliseconds(),
 	})
 	return hello
 }

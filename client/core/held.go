@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// The tracker gives up when it has this many more keys than the replica: sending every key is then shorter.
+	// The tracker gives up when it has this many more keys than the replica: sending its content is then shorter.
 	trackerSlack = 256
-	// Key lists grow by a third in base64, and share the hello with its queries.
-	maxKeyListBytes = protocol.MaxHelloBytes / 2
+	// The content grows by a third in base64, and shares the hello with its queries.
+	maxContentBytes = protocol.MaxHelloBytes / 2
 )
 
 // tracker knows which keys entered or left the replica since the record was last stored.
@@ -43,39 +43,42 @@ func (t *tracker) stored(step, present uint64) {
 	t.since, t.recorded = step, true
 }
 
-// held describes the replica's keys for a hello, or returns nil to ask for a reset.
-func (c *Core) held() *protocol.Held {
+// offer describes the replica for a hello, in the shorter of two ways. With neither, the hello asks for a reset.
+func (c *Core) offer() (*protocol.Held, protocol.Content) {
 	if c.replica == nil || c.distrust {
-		return nil
+		return nil, nil
 	}
-	held := &protocol.Held{All: !c.tracker.recorded}
-	lost, size := maps.Clone(c.tracker.moved), 0
+	content := c.content()
+	if len(content) > maxContentBytes {
+		return nil, nil
+	}
+	if !c.tracker.recorded {
+		return nil, content
+	}
+	held, lost := new(protocol.Held), maps.Clone(c.tracker.moved)
 	for item := range c.Confirmed() {
 		held.Digest += protocol.Hash(item.Table, []byte(item.Key))
-		if _, moved := lost[item]; moved || held.All {
+		if _, moved := lost[item]; moved {
 			held.Gained = held.Gained.Append(item.Table, []byte(item.Key))
 			delete(lost, item)
 		}
-		size += len(item.Key) + 4
 	}
-	if !held.All {
-		for _, item := range slices.SortedFunc(maps.Keys(lost), compareItems) {
-			held.Lost = held.Lost.Append(item.Table, []byte(item.Key))
-		}
+	for _, item := range slices.SortedFunc(maps.Keys(lost), compareItems) {
+		held.Lost = held.Lost.Append(item.Table, []byte(item.Key))
 	}
-	if size+len(held.Lost) > maxKeyListBytes { // all keys count, because need_keys may follow
-		return nil
+	if len(held.Gained)+len(held.Lost) > len(content) {
+		return nil, content
 	}
-	return held
+	return held, nil
 }
 
 func compareItems(a, b replica.Item) int {
 	return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Key, b.Key))
 }
 
-func (c *Core) keys() (keys protocol.Items) {
-	for item := range c.Confirmed() {
-		keys = keys.Append(item.Table, []byte(item.Key))
+func (c *Core) content() protocol.Content {
+	if c.replica == nil {
+		return protocol.NewContent(nil)
 	}
-	return keys
+	return c.replica.Content()
 }

@@ -93,9 +93,10 @@ func (c *Core) Connected(now time.Time, socket uint64) {
 		return
 	}
 	c.link.phase, c.link.deadline = greeting, now.Add(c.link.patience())
+	held, content := c.offer()
 	c.send(&protocol.Hello{
 		Protocol: protocol.Version, Token: c.token.offer(), Queries: c.queries.greet(), Client: c.client,
-		Schema: c.schema.id, Position: c.position, Held: c.held(), Settled: c.writes.settled,
+		Schema: c.schema.id, Position: c.position, Held: held, Content: content, Settled: c.writes.settled,
 		Movable: len(c.link.addrs) > 1 && !c.link.directed,
 	})
 }

@@ -80,7 +80,7 @@ func TestEachErrorGetsItsAction(t *testing.T) {
 			}
 			h.SetToken(h.now, jwt(`{"sub": 1}`))
 			hello := h.connect()
-			for i, is := range []bool{h.Status().Addr != had, hello.Client != "", hello.Held != nil} {
+			for i, is := range []bool{h.Status().Addr != had, hello.Client != "", hello.Content != nil} {
 				if is {
 					got += []string{", moved", ", group", ", held"}[i]
 				}

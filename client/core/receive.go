@@ -50,8 +50,8 @@ func (c *Core) receiveMessage(frame []byte) error {
 		if c.link.welcome != nil {
 			c.link.welcome.SchemaID, c.link.welcome.Schema = m.ID, m.Schema
 		}
-	case *protocol.NeedKeys:
-		c.send(&protocol.Keys{Keys: c.keys()})
+	case *protocol.NeedContent:
+		c.send(&protocol.Have{Content: c.content()})
 	case *protocol.Stored:
 		c.tracker.stored(m.Step, c.position.Step)
 	case *protocol.Beat:
@@ -90,7 +90,7 @@ func (c *Core) receivePatch(frame []byte) error {
 		c.replayWrites()
 		return err
 	}
-	c.position = protocol.Position{Epoch: c.link.welcome.Epoch, Version: p.Version, Step: p.FromStep + 1}
+	c.position = c.link.welcome.After(p)
 	if p.First {
 		c.link.phase, c.link.liveSince, c.link.directed, c.writes.sentHere = live, c.now, false, 0
 	}
@@ -113,17 +113,10 @@ func (c *Core) checkStart(p *protocol.Patch) error {
 	if c.link.phase == greeting || p.First != (c.link.phase == loading) {
 		return errors.New("it came out of turn")
 	}
-	at, welcome := c.position, c.link.welcome
-	switch {
-	case p.FromVersion != at.Version || p.FromStep != at.Step:
-		return fmt.Errorf("it starts from version %d step %d, and the replica is at version %d step %d",
-			p.FromVersion, p.FromStep, at.Version, at.Step)
-	case welcome.Epoch == at.Epoch && p.Version < at.Version:
-		return fmt.Errorf("it goes back from version %d to %d", at.Version, p.Version)
-	case !p.Reset && (c.replica == nil || welcome.Epoch != at.Epoch):
-		return errors.New("it keeps rows of another epoch")
+	if !p.Reset && c.replica == nil {
+		return errors.New("it keeps rows, and there are none")
 	}
-	return nil
+	return c.link.welcome.Allows(c.position, p)
 }
 
 func (c *Core) applyRows(p *protocol.Patch) error {
@@ -143,9 +136,9 @@ func (c *Core) applyRows(p *protocol.Patch) error {
 		return err
 	}
 	if !p.Reset {
-		fresh.Inherit(c.replica)
+		fresh.Inherit(c.replica, p)
 	}
-	if _, err := fresh.Apply(p); err != nil {
+	if _, err := fresh.Apply(&protocol.Patch{Deletes: p.Deletes, Puts: p.Puts, Digest: p.Digest}); err != nil {
 		return err
 	}
 	if c.replica != nil && p.Reset {

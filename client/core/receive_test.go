@@ -1,10 +1,14 @@
 package core
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -71,12 +75,12 @@ func TestBadPatchChangesNothingAndResyncs(t *testing.T) {
 			if e := h.take(); !errors.Is(e.Hangup, ErrBadPatch) || len(e.Changed)+len(e.Settled) > 0 {
 				t.Fatalf("%+v", e)
 			}
-			if hello := h.connect(); hello.Held != nil || hello.Position != before {
+			if hello := h.connect(); hello.Held != nil || hello.Content != nil || hello.Position != before {
 				t.Fatalf("%+v", hello)
 			}
 			h.patch(protocol.Patch{First: true, Reset: true, Queries: complete(1)}, map[int64]string{4: "d"})
 			h.shows(1, "complete 4:d 5:mine")
-			if h.reconnect().Held == nil {
+			if h.reconnect().Content == nil {
 				t.Fatal("it does not resume after the reset")
 			}
 		})
@@ -95,7 +99,7 @@ func TestFramesOfAReplacedSocketAreIgnored(t *testing.T) {
 	}
 }
 
-func TestNewEpochMustReset(t *testing.T) {
+func TestANewEpochKeepsNoRowByItsVersion(t *testing.T) {
 	h := liveHarness(t)
 	h.epoch = "e2"
 	h.reconnect()
@@ -113,40 +117,111 @@ func TestNewEpochMustReset(t *testing.T) {
 	}
 }
 
+func noteFingerprint(id int64, text string) uint64 {
+	return protocol.Fingerprint("note", key(id).Append(row.Cell(text)))
+}
+
+// keeping returns a first patch by content, which keeps these notes of those that the hello offered.
+func (h *harness) keeping(hello *protocol.Hello, ids ...int64) protocol.Patch {
+	content, _ := hello.Content.Index()
+	p := protocol.Patch{First: true, Queries: complete(1), ByContent: true, Kept: protocol.NewBitmap(content.Len())}
+	maps.DeleteFunc(h.notes, func(id int64, _ string) bool { return !slices.Contains(ids, id) })
+	for id, text := range h.notes {
+		place, found := content.Find(noteFingerprint(id, text))
+		if !found {
+			h.t.Fatalf("note %d was not offered", id)
+		}
+		p.Kept.Set(place)
+	}
+	return p
+}
+
+func TestAPatchByContentKeepsRowsAndPendingWritesInAnyHistory(t *testing.T) {
+	h := liveHarness(t)
+	h.patch(protocol.Patch{}, map[int64]string{3: "c"})
+	h.write(`{"update": "note", "row": {"id": 1, "text": "pending"}}`)
+	h.epoch = "e2"
+	h.patch(h.keeping(h.reconnect(), 1), map[int64]string{2: "other", 4: "d"})
+	h.shows(1, "complete 1:pending 2:other 4:d")
+	h.sent("write 1 settled 0")
+	if stats := h.Status().Stats; stats.Resets+stats.BadPatches > 0 {
+		t.Fatalf("%+v", stats)
+	}
+}
+
+func TestAnotherHistoryOfTheSameEpochIsNotTrusted(t *testing.T) {
+	h := liveHarness(t)
+	h.history = "h2"
+	h.reconnect()
+	if e := h.patch(protocol.Patch{First: true}, nil); !errors.Is(e.Hangup, ErrBadPatch) {
+		t.Fatal("it kept its rows on the word of a version")
+	}
+}
+
+func TestAReplicaGoesBackOnlyIfItsWelcomeSaysSo(t *testing.T) {
+	for _, rewound := range []bool{false, true} {
+		h := liveHarness(t)
+		h.history, h.rewound = "h2", rewound
+		p := h.frame(h.keeping(h.reconnect(), 2), nil)
+		p.Version = 1
+		h.Receive(h.now, h.last.Socket, p.Append(nil), true)
+		if refused := errors.Is(h.take().Hangup, ErrBadPatch); refused == rewound {
+			t.Errorf("with rewound %v, the patch was refused: %v", rewound, refused)
+		}
+	}
+}
+
 func TestResumeSendsTheKeysMovedSinceStored(t *testing.T) {
 	h := liveHarness(t)
+	content := func() protocol.Content {
+		var fingerprints []uint64
+		for id, text := range h.notes {
+			fingerprints = append(fingerprints, noteFingerprint(id, text))
+		}
+		return protocol.NewContent(fingerprints)
+	}
 	resume := func(want string) {
 		t.Helper()
-		held, digest := h.reconnect().Held, uint32(0)
+		hello, got, digest := h.reconnect(), "nothing", uint32(0)
 		for id := range h.notes {
 			digest += protocol.Hash(1, key(id))
 		}
-		if got := fmt.Sprint(held.All, ids(held.Gained), ids(held.Lost)); got != want || held.Digest != digest {
-			t.Fatalf("held %s with digest %d, want %s with %d", got, held.Digest, want, digest)
+		if held := hello.Held; held == nil && bytes.Equal(hello.Content, content()) {
+			got = "content"
+		} else if held != nil && hello.Content == nil && held.Digest == digest {
+			got = fmt.Sprint(ids(held.Gained), ids(held.Lost))
+		}
+		if got != want {
+			t.Fatalf("it offered %s, want %s", got, want)
 		}
 		h.patch(protocol.Patch{First: true, Queries: complete(1)}, nil)
 	}
 	h.write(`{"insert": "note", "row": {"id": 9}}, {"delete": "note", "row": {"id": 2}}`)
-	resume("true [1 2] []")
+	resume("content")
 
 	h.patch(protocol.Patch{}, map[int64]string{3: "c"})
 	stored := h.position.Step
 	h.patch(protocol.Patch{}, map[int64]string{1: "", 2: "edited", 4: "d", 5: "e"})
 	h.say(&protocol.Stored{Step: stored})
 	h.patch(protocol.Patch{}, map[int64]string{1: "back", 5: ""})
-	resume("false [1 4] [5]") // 1 and 5 moved twice, and a record in between may be the stored one
+	resume("[1 4] [5]") // 1 and 5 moved twice, and a record in between may be the stored one
 
 	h.reconnect()
-	if keys := h.say(&protocol.NeedKeys{}).Send[0].(*protocol.Keys).Keys; fmt.Sprint(ids(keys)) != "[1 2 3 4]" {
-		t.Fatal(ids(keys))
+	if have := h.say(&protocol.NeedContent{}).Send[0].(*protocol.Have); !bytes.Equal(have.Content, content()) {
+		t.Fatalf("it has %x", have.Content)
 	}
 	h.patch(protocol.Patch{First: true, Queries: complete(1)}, nil)
-	for id := range int64(2 * trackerSlack) {
-		h.patch(protocol.Patch{}, map[int64]string{100 + id: "x"})
-		h.patch(protocol.Patch{}, map[int64]string{100 + id: ""})
+	churn := func(keys int64) {
+		for id := range keys {
+			h.patch(protocol.Patch{}, map[int64]string{100 + id: "x"})
+			h.patch(protocol.Patch{}, map[int64]string{100 + id: ""})
+		}
 	}
+	churn(3)
+	resume("content") // which is now the shorter
+	churn(2 * trackerSlack)
 	h.say(&protocol.Stored{Step: stored + 3})
-	resume("true [1 2 3 4] []")
+	resume("content")
 }
 
 func FuzzReceive(f *testing.F) {

@@ -91,7 +91,7 @@ func TestDamagedRowsCostOnlyAResync(t *testing.T) {
 	h.write(`{"delete": "note", "row": {"id": 1}}`)
 	h.disk = bytes.Replace(h.disk, []byte(`"rows":"AQQCAQJh`), []byte(`"rows":"AQQCAQJi`), 1)
 	h.crash()
-	if hello := h.connect(); hello.Held != nil || h.Status().Pending != 1 {
+	if hello := h.connect(); hello.Content != nil || h.Status().Pending != 1 {
 		t.Fatalf("%+v %+v", hello, h.Status())
 	}
 }

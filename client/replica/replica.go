@@ -64,17 +64,40 @@ func New(schemaText []byte) (*Replica, error) {
 	return &Replica{schema: schema, tables: make([]table, len(schema.Tables))}, nil
 }
 
-// Inherit fills a new replica with the confirmed rows of one under an earlier schema, in the tables that have not
-// changed since.
-func (r *Replica) Inherit(old *Replica) {
+// Inherit fills a new replica with the confirmed rows that a patch keeps of one under another schema. A patch by content
+// names them. Any other keeps the tables that have not changed.
+func (r *Replica) Inherit(old *Replica, p *protocol.Patch) {
+	keeps := old.keptBy(p)
 	for item, data := range old.Confirmed() {
-		if !r.hasTable(item.Table) {
-			continue
+		was := old.schema.Tables[item.Table]
+		t := r.schema.Table(was.Name)
+		if !p.ByContent && r.hasTable(was.ID) {
+			t = r.schema.Tables[was.ID]
 		}
-		t := r.schema.Tables[item.Table]
-		if t.Revision == old.schema.Tables[item.Table].Revision && validRow(t, data) {
-			r.set(item.Table, item.Key, data)
+		unchanged := t != nil && t.ID == was.ID && t.Revision == was.Revision
+		if t != nil && (p.ByContent || unchanged) && keeps(was.ID, data) && validRow(t, data) {
+			r.set(t.ID, string(t.AppendKey(nil, data)), data)
 		}
+	}
+}
+
+// Content describes the confirmed rows to a node that cannot trust their version.
+func (r *Replica) Content() protocol.Content {
+	var fingerprints []uint64
+	for item, data := range r.Confirmed() {
+		fingerprints = append(fingerprints, protocol.Fingerprint(r.schema.Tables[item.Table].Name, data))
+	}
+	return protocol.NewContent(fingerprints)
+}
+
+// keptBy returns the test of which confirmed rows outlast a patch, its deletes and puts aside.
+func (r *Replica) keptBy(p *protocol.Patch) func(table uint32, data []byte) bool {
+	if !p.ByContent {
+		return func(uint32, []byte) bool { return true }
+	}
+	content, _ := r.Content().Index()
+	return func(table uint32, data []byte) bool {
+		return p.Keeps(content, protocol.Fingerprint(r.schema.Tables[table].Name, data))
 	}
 }
 
@@ -120,7 +143,8 @@ func (r *Replica) Rewind() { r.rewind(0) }
 var ErrDigest = errors.New("the replica's digest differs from the patch's")
 
 // Apply takes back every pending write, and then applies all of a patch's rows or none.
-// It returns the keys that entered or left. The caller handles Reset, by applying the patch to a new replica.
+// It returns the keys that entered or left; after a patch by content, also those whose rows were replaced.
+// The caller handles Reset, by applying the patch to a new replica.
 func (r *Replica) Apply(p *protocol.Patch) (moved []Item, err error) {
 	r.Rewind()
 	if err := r.editAll(p); err != nil {
@@ -137,6 +161,14 @@ func (r *Replica) Apply(p *protocol.Patch) (moved []Item, err error) {
 }
 
 func (r *Replica) editAll(p *protocol.Patch) error {
+	if p.ByContent {
+		keeps := r.keptBy(p)
+		for item, data := range r.Confirmed() {
+			if !keeps(item.Table, data) {
+				r.edit(item.Table, item.Key, nil)
+			}
+		}
+	}
 	for id, key := range p.Deletes.All() {
 		if !r.hasTable(id) {
 			return fmt.Errorf("a delete names table %d, which the schema lacks", id)

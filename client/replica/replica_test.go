@@ -104,7 +104,7 @@ func TestAColumnThatIsGoneKeepsItsCellsAndIsNeverShown(t *testing.T) {
 	if _, err := old.Apply(patch); err != nil {
 		t.Fatal(err)
 	}
-	narrowed.Inherit(old)
+	narrowed.Inherit(old, new(protocol.Patch))
 	q, _ := narrowed.Compile([]byte(`{"from": "t"}`), nil, nil)
 	r := narrowed.Answer(q)[0]
 	if text, _ := r.MarshalJSON(); string(text) != `{"id":1}` || len(r.Columns()) != 1 || r.Get("") != nil {

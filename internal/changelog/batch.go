@@ -19,13 +19,15 @@ import (
 //	after    8
 //	last     8
 //	part     4
+//	history  8
+//	time     8  of the commit at after
 //	epoch    1 and as many bytes
 //	body     transactions (codec.go), perhaps compressed with S2
 //
 // A message is one batch or several in a row, except that a part travels alone.
 const (
-	format     = 1
-	headerSize = 43
+	format     = 2
+	headerSize = 59
 
 	flagMore       = 1
 	flagCompressed = 2
@@ -45,6 +47,9 @@ type batch struct {
 	last  uint64 // equal to after until the commit's last part
 	part  uint32
 	more  bool // parts follow
+
+	history   uint64 // as upstream.Tail.History gives it
+	afterTime int64  // when the commit at after was made, in microseconds since 1970; 0 in the first batch of a run
 
 	compressed bool
 	body       []byte
@@ -71,6 +76,8 @@ func (b *batch) seal(body []byte) {
 	e = binary.BigEndian.AppendUint64(e, b.after)
 	e = binary.BigEndian.AppendUint64(e, b.last)
 	e = binary.BigEndian.AppendUint32(e, b.part)
+	e = binary.BigEndian.AppendUint64(e, b.history)
+	e = binary.BigEndian.AppendUint64(e, uint64(b.afterTime))
 	e = append(append(append(e, byte(len(b.epoch))), b.epoch...), body...)
 	binary.BigEndian.PutUint64(e[4:], xxhash.Sum64(e[12:]))
 	b.encoded, b.body = e, e[size-len(body):]
@@ -97,6 +104,8 @@ func parseBatch(message []byte) (b batch, rest []byte, err error) {
 		after:      binary.BigEndian.Uint64(message[22:]),
 		last:       binary.BigEndian.Uint64(message[30:]),
 		part:       binary.BigEndian.Uint32(message[38:]),
+		history:    binary.BigEndian.Uint64(message[42:]),
+		afterTime:  int64(binary.BigEndian.Uint64(message[50:])),
 		epoch:      string(message[headerSize:start]),
 		body:       message[start:size],
 		encoded:    message[:size],

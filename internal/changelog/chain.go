@@ -10,10 +10,15 @@ import (
 const maxTake = 512 << 10
 
 // chain turns batches that come in any order, twice or not at all into an unbroken run of whole commits.
+//
+// A Postgres that was put back to an older state of its disk uses the same versions again for other commits. So a commit
+// is known by its version together with its time, and a batch continues the chain only if it has that very commit, or
+// names it as the one before.
 type chain struct {
 	dir     string // for the spool
 	version uint64 // every commit up to here is ready, or has been taken
-	commit  bool   // version is known to be a commit's, not a snapshot's
+	time    int64  // of the commit at version, in microseconds since 1970; 0 if version is a snapshot's
+	history uint64 // of the latest batch that was joined
 
 	ready     []row.Transaction
 	sizes     []int // of each in ready
@@ -37,7 +42,8 @@ func (c *chain) offer(b *batch) (fit, error) {
 		return beyond, nil
 	case !b.more && b.last <= c.version:
 		return spare, nil
-	case !b.whole() && c.commit && b.after < c.version:
+	case b.after == c.version && c.time != 0 && b.afterTime != 0 && b.afterTime != c.time,
+		!b.whole() && c.time != 0 && b.after < c.version:
 		if b.more {
 			return spare, nil
 		}
@@ -54,18 +60,19 @@ func (c *chain) offer(b *batch) (fit, error) {
 		return beyond, err
 	}
 	// A batch that spans our version without having that commit is of a history that has forked from ours.
-	ours := func(t row.Transaction) bool { return t.Version == c.version }
-	if c.commit && b.after < c.version && !slices.ContainsFunc(all, ours) {
+	ours := func(t row.Transaction) bool { return t.Version == c.version && t.Time.UnixMicro() == c.time }
+	if c.time != 0 && b.after < c.version && !slices.ContainsFunc(all, ours) {
 		return beyond, nil
 	}
 	c.ready = slices.Grow(c.ready, len(all))
 	for _, t := range all {
 		if t.Version > c.version {
 			size := len(body) / len(all)
+			c.time = t.Time.UnixMicro()
 			c.ready, c.sizes, c.readySize = append(c.ready, t), append(c.sizes, size), c.readySize+size
 		}
 	}
-	c.version, c.commit = b.last, true
+	c.version, c.history = b.last, b.history
 	c.dropSpool()
 	return joined, nil
 }
@@ -88,7 +95,7 @@ func (c *chain) offerPart(b *batch) (_ fit, err error) {
 		return beyond, err
 	}
 	if !b.more {
-		c.version, c.commit = b.last, true
+		c.version, c.history = b.last, b.history // takePieces learns the time, before any further offer
 	}
 	return joined, nil
 }
@@ -127,6 +134,7 @@ func (c *chain) takePieces() (pieces []row.Transaction, _ error) {
 		}
 		pieces, size = append(pieces, piece), size+n
 		if !piece.More {
+			c.time = piece.Time.UnixMicro()
 			c.dropSpool()
 		}
 	}

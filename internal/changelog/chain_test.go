@@ -153,6 +153,26 @@ func TestForkedHistoryIsAGap(t *testing.T) {
 	}
 }
 
+// The other history even has a commit of its own at version 20, wherever its batches happen to be cut.
+func TestAnotherCommitAtTheSameVersionIsAGap(t *testing.T) {
+	ours, theirs := commit(20, 1), commit(20, 1)
+	theirs.Time = theirs.Time.Add(time.Hour)
+	for _, rest := range [][]row.Transaction{{commit(25, 1)}, pieces(25, 3, maxBody)} {
+		for _, flush := range []func() bool{never, func() bool { return true }} {
+			for want, first := range map[fit]row.Transaction{joined: ours, beyond: theirs} {
+				c := &chain{dir: t.TempDir(), version: 20, time: ours.Time.UnixMicro()} // as after a restart
+				var last fit
+				for _, b := range pack(1, 1, append([]row.Transaction{first}, rest...), flush) {
+					last, _ = c.offer(&b)
+				}
+				if taken := drain(t, c); last != want || (len(taken) > 0) != (want == joined) {
+					t.Errorf("the last batch has fit %d, want %d; %d transactions were taken", last, want, len(taken))
+				}
+			}
+		}
+	}
+}
+
 func TestEveryFlippedBitIsNoticed(t *testing.T) {
 	encoded := pack(1, 1, []row.Transaction{commit(10, 20)}, never)[0].encoded
 	for bit := range 8 * len(encoded) {

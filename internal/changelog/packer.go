@@ -4,14 +4,16 @@ import "github.com/levada-sync/levada/internal/row"
 
 // packer cuts one run's transactions into batches.
 type packer struct {
-	epoch string
-	run   uint64
-	emit  func(batch)
+	epoch   string
+	run     uint64
+	history uint64
+	emit    func(batch)
 
-	after, last uint64 // body holds the commits between them
-	body        []byte
-	large       bool   // body holds the unsent bytes of one large commit instead
-	part        uint32 // the next of that commit
+	after, last         uint64 // body holds the commits between them
+	afterTime, lastTime int64  // when those two were committed
+	body                []byte
+	large               bool   // body holds the unsent bytes of one large commit instead
+	part                uint32 // the next of that commit
 }
 
 // add emits whatever no longer fits. Call flush for the rest.
@@ -23,7 +25,7 @@ func (p *packer) add(t *row.Transaction) {
 		p.large = t.More || len(p.body) > maxBody
 	}
 	if !t.More {
-		p.last = t.Version
+		p.last, p.lastTime = t.Version, t.Time.UnixMicro()
 	}
 	if !p.large {
 		return
@@ -35,7 +37,7 @@ func (p *packer) add(t *row.Transaction) {
 	}
 	if !t.More {
 		p.seal(batch{last: p.last, part: p.part}, rest)
-		p.body, p.after, p.large, p.part = nil, p.last, false, 0
+		p.body, p.after, p.afterTime, p.large, p.part = nil, p.last, p.lastTime, false, 0
 		return
 	}
 	p.body = append(p.body[:0], rest...)
@@ -55,12 +57,12 @@ func (p *packer) flush() bool {
 func (p *packer) emitWhole(size int) {
 	if size > 0 {
 		p.seal(batch{last: p.last}, p.body[:size])
-		p.body, p.after = append(p.body[:0], p.body[size:]...), p.last
+		p.body, p.after, p.afterTime = append(p.body[:0], p.body[size:]...), p.last, p.lastTime
 	}
 }
 
 func (p *packer) seal(b batch, body []byte) {
-	b.epoch, b.run, b.after = p.epoch, p.run, p.after
+	b.epoch, b.run, b.history, b.after, b.afterTime = p.epoch, p.run, p.history, p.after, p.afterTime
 	b.seal(body)
 	p.emit(b)
 }

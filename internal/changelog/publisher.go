@@ -20,6 +20,7 @@ const (
 // run is one hold on a slot.
 type run struct {
 	database, epoch string
+	history         uint64
 	second          bool   // it only stands in for the first, and stores nothing
 	covers          uint64 // the run of the first that a second began with
 	start           uint64 // the slot's confirmed version
@@ -72,7 +73,7 @@ func (l *Log) publish(ctx context.Context, r run, gap time.Duration) error {
 // pump packs what has come, and then sleeps. So a commit in a quiet time goes at once, and in a busy one the commits
 // gather without waking anybody.
 func (p *publisher) pump(ctx context.Context, r run, leastGap time.Duration) error {
-	packer := packer{epoch: r.epoch, run: p.run, after: r.start, last: r.start}
+	packer := packer{epoch: r.epoch, run: p.run, history: r.history, after: r.start, last: r.start}
 	packer.emit = func(b batch) {
 		p.window.add(b, time.Now())
 		if r.second { // nobody will go on from its slot

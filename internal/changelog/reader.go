@@ -48,10 +48,16 @@ type Reader struct {
 }
 
 // Read starts a reader of the commits after version. It keeps large transactions in dir.
-func (l *Log) Read(epoch string, version uint64, dir string) *Reader {
+//
+// If version is a commit's, committed says when that was made, and the reader refuses to continue any other commit of
+// the same version: it reports ErrGap. For a snapshot's version, committed is zero.
+func (l *Log) Read(epoch string, version uint64, committed time.Time, dir string) *Reader {
 	r := &Reader{
 		log: l, epoch: epoch, live: make(chan *live, maxLive), timer: time.NewTimer(0),
 		chain: chain{dir: dir, version: version},
+	}
+	if !committed.IsZero() {
+		r.chain.time = committed.UnixMicro()
 	}
 	r.stop = l.lanes.listen(func(b *live) {
 		select {
@@ -62,6 +68,9 @@ func (l *Log) Read(epoch string, version uint64, dir string) *Reader {
 	})
 	return r
 }
+
+// History names a run of the Postgres server whose history has every commit that Next has returned.
+func (r *Reader) History() uint64 { return r.chain.history }
 
 // Close releases the reader.
 func (r *Reader) Close() {

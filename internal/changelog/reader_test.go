@@ -102,7 +102,7 @@ func awaitStored(t *testing.T, l *Log, version uint64) {
 }
 
 func newReader(t *testing.T, l *Log, version uint64) *Reader {
-	r := l.Read("e", version, t.TempDir())
+	r := l.Read("e", version, time.Time{}, t.TempDir())
 	t.Cleanup(r.Close)
 	return r
 }

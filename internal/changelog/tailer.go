@@ -194,7 +194,7 @@ func (t *tailer) hold(ctx context.Context) error {
 }
 
 func (t *tailer) newRun(tail *upstream.Tail) run {
-	r := run{epoch: tail.Epoch().ID, start: tail.Start()}
+	r := run{epoch: tail.Epoch().ID, history: tail.History(), start: tail.Start()}
 	r.next, r.buffered, r.confirm = tail.Next, tail.Buffered, tail.Confirm
 	if h := t.hearing.get(); h.epoch == r.epoch {
 		r.seen = h.version

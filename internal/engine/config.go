@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"context"
 	"log/slog"
 	"time"
 
@@ -22,12 +21,11 @@ type Config struct {
 	Grace time.Duration // for which a closed query stays synced; zero is none
 	Gap   time.Duration // the least between one client's patches
 
-	Behind       func() time.Duration
-	Hold         func() time.Duration // if set, how long a change should now wait for others to share its patch
-	ConfirmEpoch func(ctx context.Context, id string) error
-	Damaged      func(error)            // is told when a read of the copy fails
-	Applied      func(commit time.Time) // is told of each whole tick's oldest commit, once the views have it
-	Log          *slog.Logger
+	Behind  func() time.Duration
+	Hold    func() time.Duration   // if set, how long a change should now wait for others to share its patch
+	Damaged func(error)            // is told when a read of the copy fails
+	Applied func(commit time.Time) // is told of each whole tick's oldest commit, once the views have it
+	Log     *slog.Logger
 
 	heavyLoad    float64
 	mostLoops    int

@@ -7,7 +7,6 @@ package engine
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"log/slog"
 	"sync/atomic"
@@ -103,11 +102,6 @@ func (e *Engine) State() gateway.State {
 	state.Behind += queued
 	state.Overloaded = queued > overloadedBehind || busy && state.Behind > overloadedBehind
 	return state
-}
-
-// ConfirmEpoch implements gateway.Engine.
-func (e *Engine) ConfirmEpoch(ctx context.Context, id string) error {
-	return e.config.ConfirmEpoch(ctx, id)
 }
 
 // Stats returns counters for the present run. It waits for the engine's goroutines, and has none if there is no run.

@@ -2,7 +2,7 @@
 //
 // It continues from the disk when it can. Otherwise it takes a checkpoint from another node, or a copy from Postgres.
 // A Sink sees a copy only after it has caught up, and only at versions that are commits. While Postgres or the log is
-// down, ticks merely stop. Run belongs to one goroutine; Behind, ReportDamage and Stats are for any.
+// down, ticks merely stop. Run belongs to one goroutine; Behind, History, ReportDamage and Stats are for any.
 package follow
 
 import (
@@ -54,6 +54,8 @@ var (
 		"correct --upstream or --data, or, if that database is gone for good, empty the folder")
 	// ErrNewEpoch is the reason for Sink.End when Postgres has begun another epoch.
 	ErrNewEpoch = errors.New("a new epoch has begun")
+
+	errUnproven = errors.New("the copy has not got past its snapshot, and Postgres may have been restored since")
 )
 
 // Follower owns a data folder.
@@ -67,6 +69,8 @@ type Follower struct {
 
 	mu        sync.Mutex
 	interrupt context.CancelCauseFunc // ends the run of ticks, if there is one
+
+	history atomic.Pointer[History]
 
 	version, applied, postgresCopies, checkpoints, gaps atomic.Int64
 }
@@ -101,6 +105,18 @@ func (f *Follower) Close() error {
 
 // Behind returns the age of the copy's latest commit. In a quiet database that is up to one heartbeat.
 func (f *Follower) Behind() time.Duration { return f.clock.behind(time.Now()) }
+
+// History says when the versions in a copy can be compared with a version that came from elsewhere.
+type History struct {
+	// ID names one run of the Postgres server. The versions that nodes reach under one ID are all in one line of commits.
+	// Under two IDs they may not be, because Postgres may have been restored in between.
+	ID uint64
+	// Loaded is the version at which the copy was taken from Postgres. It does not know when a row changed before that.
+	Loaded uint64
+}
+
+// History returns the copy's. It changes before the Sink gets the first tick that it is about.
+func (f *Follower) History() History { return *cmp.Or(f.history.Load(), new(History)) }
 
 // Age returns how long ago a commit was made, given its time by Postgres's clock.
 func (f *Follower) Age(commit time.Time) time.Duration { return f.clock.age(commit, time.Now()) }
@@ -201,6 +217,10 @@ func (f *Follower) whyReplace(current *postgresState, unfit error) error {
 	}
 	if f.copy.Origin().Epoch.ID != current.origin.Epoch.ID {
 		return ErrNewEpoch
+	}
+	// The log can show that it continues a commit, but nothing in it names a snapshot.
+	if f.copy.Committed().IsZero() && f.copy.Origin().History != current.origin.History {
+		return errUnproven
 	}
 	return nil
 }

@@ -59,6 +59,9 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 	}
 	current := &postgresState{origin: store.Origin{Database: identity.Database}, secret: identity.Secret}
 	return current, f.retry(ctx, func(ctx context.Context) (err error) {
+		if current.origin.History, err = db.History(ctx); err != nil {
+			return err
+		}
 		current.origin.Epoch, err = db.CurrentEpoch(ctx)
 		if err == nil && current.origin.Epoch.ID == ours.Epoch.ID {
 			// Postgres may have been put back to before our copy.

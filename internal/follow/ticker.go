@@ -23,6 +23,7 @@ const (
 type ticker struct {
 	*Follower
 	epoch    string
+	loaded   uint64 // as in a History
 	reader   *changelog.Reader
 	rest     []row.Transaction // read, and kept from the last tick because of a migration
 	unsound  bool              // the copy is inside a transaction, or failed to apply one
@@ -31,8 +32,8 @@ type ticker struct {
 
 func (f *Follower) startTicker(current *postgresState) *ticker {
 	epoch := current.origin.Epoch.ID
-	reader := f.config.Log.Read(epoch, f.copy.Version(), f.config.Dir)
-	return &ticker{Follower: f, epoch: epoch, reader: reader, compared: time.Now()}
+	reader := f.config.Log.Read(epoch, f.copy.Version(), f.copy.Committed(), f.config.Dir)
+	return &ticker{Follower: f, epoch: epoch, loaded: f.copy.Origin().Loaded, reader: reader, compared: time.Now()}
 }
 
 // close needs every snapshot to have been released.
@@ -68,6 +69,7 @@ func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
 	if err != nil {
 		return store.Tick{}, began, err
 	}
+	t.history.Store(&History{ID: t.reader.History(), Loaded: t.loaded})
 	transactions, t.rest = store.Cut(transactions)
 	tick, err := t.copy.Apply(transactions)
 	t.applied.Add(1)

@@ -143,23 +143,24 @@ func (t *turn) end() {
 // epochCheck shares one question to Postgres among all the clients that were waiting when it was asked. An older answer
 // will not do: the client may come from an epoch that began since.
 type epochCheck struct {
-	engine   Engine
+	ask      func(ctx context.Context, epoch string) (walEnd uint64, err error)
 	patience time.Duration
 
-	lock  *semaphore.Weighted // guards the rest
-	id    string
-	asked time.Time
-	err   error
+	lock   *semaphore.Weighted // guards the rest
+	id     string
+	asked  time.Time
+	walEnd uint64
+	err    error
 }
 
 func newEpochCheck(cfg Config) *epochCheck {
-	return &epochCheck{engine: cfg.Engine, patience: cfg.patience.epoch, lock: semaphore.NewWeighted(1)}
+	return &epochCheck{ask: cfg.ConfirmEpoch, patience: cfg.patience.epoch, lock: semaphore.NewWeighted(1)}
 }
 
-func (e *epochCheck) confirm(ctx context.Context, id string) error {
+func (e *epochCheck) confirm(ctx context.Context, id string) (walEnd uint64, err error) {
 	arrived := time.Now()
 	if err := e.lock.Acquire(ctx, 1); err != nil {
-		return err
+		return 0, err
 	}
 	defer e.lock.Release(1)
 	if e.id != id || !e.asked.After(arrived) {
@@ -167,7 +168,7 @@ func (e *epochCheck) confirm(ctx context.Context, id string) error {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), e.patience)
 		defer cancel()
 		e.id, e.asked = id, time.Now()
-		e.err = e.engine.ConfirmEpoch(ctx, id)
+		e.walEnd, e.err = e.ask(ctx, id)
 	}
-	return e.err
+	return e.walEnd, e.err
 }

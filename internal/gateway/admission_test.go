@@ -193,11 +193,11 @@ func TestKeysAreLookedForOnlyAtTheFrontOfTheLine(t *testing.T) {
 	}, func() any { return r.Stats() })
 	last := r.greet(resumerOf(100))
 	expect[*protocol.Welcome](last)
-	if r.Stats()["resumed_by_keys"] > 0 {
+	if r.Stats()["resumed_by_asking"] > 0 {
 		t.Error("its keys were looked for at the back")
 	}
 	loading.Loaded()
-	expect[*protocol.NeedKeys](last)
+	expect[*protocol.NeedContent](last)
 }
 
 func TestClientsThatOweTheirKeysHoldUpNobody(t *testing.T) {
@@ -205,7 +205,7 @@ func TestClientsThatOweTheirKeysHoldUpNobody(t *testing.T) {
 	for user := range 2 * frontTurns {
 		p := r.greet(resumerOf(user))
 		expect[*protocol.Welcome](p)
-		expect[*protocol.NeedKeys](p)
+		expect[*protocol.NeedContent](p)
 	}
 	r.connect(helloOf(100))
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/auth"
+	"github.com/levada-sync/levada/internal/follow"
 	"github.com/levada-sync/levada/internal/record"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
@@ -19,13 +20,18 @@ type Config struct {
 	Engine   Engine
 	Verifier *auth.Verifier
 	Secret   func() []byte           // the installation's, which signs client ids; nil until the node knows it
-	Records  *record.Store           // without one, every resuming client sends its keys
+	Records  *record.Store           // without one, every resuming client is resumed by content
 	Writes   func(Writer) WriteQueue // called at a socket's first write
 	Beat     time.Duration           // the longest that a socket hears nothing; 3 s by default
 	Grace    time.Duration           // the engine's
 	TLS      *tls.Config             // optional
 	Limits   Limits
 	Log      *slog.Logger
+
+	// History returns that of the Engine's copy.
+	History func() follow.History
+	// ConfirmEpoch fails unless Postgres says that this is its current epoch. No commit so far is past walEnd.
+	ConfirmEpoch func(ctx context.Context, id string) (walEnd uint64, err error)
 
 	// Admit, if set, may turn away a client that brings an id, given when that was issued.
 	Admit func(ctx context.Context, client string, issued time.Time) *protocol.Error
@@ -94,7 +100,7 @@ func (l Limits) withDefaults() Limits {
 type patience struct {
 	hello    time.Duration // from the upgrade to the end of the hello; as long again for what comes before the upgrade
 	stranger time.Duration // before a connection without a token may be closed to make room
-	message  time.Duration // from a message's first byte to its last, and for the answer to need_keys
+	message  time.Duration // from a message's first byte to its last, and for the answer to need_content
 	version  time.Duration // for the node to reach a client's version
 	epoch    time.Duration // for Postgres to confirm the epoch
 	line     time.Duration // for a turn to load
@@ -122,6 +128,6 @@ const (
 	// largeMessageBytes, and those of all clients as much again; beyond that, their senders are told `overloaded`.
 	smallMessageBytes = 32 << 10
 	largeMessageBytes = 128 << 20
-	// maxEarlyMessages is how many may come between need_keys and keys.
+	// maxEarlyMessages is how many may come between need_content and its answer.
 	maxEarlyMessages = 4 * protocol.MaxPendingWrites
 )

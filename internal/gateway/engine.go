@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"encoding/json"
 	"time"
 
@@ -16,8 +15,6 @@ import (
 type Engine interface {
 	// State is cheap, and never waits for the engine's goroutine.
 	State() State
-	// ConfirmEpoch returns nil if Postgres says that this is its current epoch.
-	ConfirmEpoch(ctx context.Context, id string) error
 	// Join starts serving a group. If the group is already served here, its older socket is closed.
 	Join(a Arrival) (Group, *protocol.Error)
 }

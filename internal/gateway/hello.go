@@ -10,7 +10,6 @@ import (
 	"github.com/levada-sync/levada/internal/auth"
 	"github.com/levada-sync/levada/internal/group"
 	"github.com/levada-sync/levada/internal/record"
-	"github.com/levada-sync/levada/internal/resume"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -46,7 +45,7 @@ func (c *session) arrive() error {
 
 func (c *session) waitInLine(hello *protocol.Hello) (resumption, error) {
 	defer c.server.admission.leave()
-	state, err := c.reach(hello.Position)
+	node, err := c.reach(hello.Position)
 	if err != nil {
 		return resumption{}, err
 	}
@@ -55,7 +54,7 @@ func (c *session) waitInLine(hello *protocol.Hello) (resumption, error) {
 			return resumption{}, err
 		}
 	}
-	c.welcome(hello, state)
+	c.welcome(hello, node)
 	line, cancel := context.WithTimeout(c.socket.ctx, c.server.cfg.patience.line)
 	defer cancel()
 	stepAside, refusal := c.approach(line)
@@ -64,11 +63,11 @@ func (c *session) waitInLine(hello *protocol.Hello) (resumption, error) {
 	}
 	defer func() { <-c.userRates.joining }()
 	defer stepAside()
-	r, err := c.resume(hello, state.Epoch.ID, stepAside)
+	r, err := c.resume(hello, node, stepAside)
 	if err != nil {
 		return r, err
 	}
-	return r, c.join(line, hello, state.Epoch.ID, r, stepAside)
+	return r, c.join(line, hello, node, r, stepAside)
 }
 
 // approach takes one of the user's places for joining, and then one at the front of the line, which stepAside gives back.
@@ -196,38 +195,44 @@ func (c *session) identify(hello *protocol.Hello) (err error) {
 
 var errNotReady = unavailable("this node is not ready")
 
-// reach waits until the node can serve a replica at that position without taking it back.
-func (c *session) reach(at protocol.Position) (State, error) {
+// reach waits until the node can serve a replica at that position. It takes a replica back only if Postgres says that
+// the position is in another epoch, or was lost.
+func (c *session) reach(at protocol.Position) (*standing, error) {
 	cfg := &c.server.cfg
 	deadline := time.Now().Add(cfg.patience.version)
 	for gap := 2 * time.Millisecond; ; gap = min(2*gap, 100*time.Millisecond) {
-		state := cfg.Engine.State()
+		node := &standing{State: cfg.Engine.State(), history: cfg.History()}
 		switch {
-		case state.Renewing: // each refusal would double the client's back-off
-		case !state.Ready:
-			return state, errNotReady
-		case at.Epoch == "", at.Epoch == state.Epoch.ID && at.Version <= state.Version:
-			return state, nil
-		case at.Epoch != state.Epoch.ID:
-			if err := c.server.epochs.confirm(c.socket.ctx, state.Epoch.ID); err != nil {
+		case node.Renewing: // each refusal would double the client's back-off
+		case !node.Ready:
+			return nil, errNotReady
+		case at.Epoch == "", at.Epoch == node.Epoch.ID && at.Version <= node.Version:
+			return node, nil
+		case at.Epoch != node.Epoch.ID:
+			if _, err := c.server.epochs.confirm(c.socket.ctx, node.Epoch.ID); err != nil {
 				cfg.Log.Debug("cannot confirm the epoch", "error", err)
-				return state, unavailable("the client is from another epoch, and this node's may be the older")
+				return nil, unavailable("the client is from another epoch, and this node's may be the older")
 			}
-			return state, nil
+			return node, nil
 		case time.Now().After(deadline):
-			return state, protocol.Errorf(protocol.Behind, "this node has not reached the client's version")
+			// A version beyond the end of the WAL was lost in a restore that Levada's own disks went back with.
+			end, err := c.server.epochs.confirm(c.socket.ctx, node.Epoch.ID)
+			if node.rewound = err == nil && node.Version <= end && end < at.Version; node.rewound {
+				return node, nil
+			}
+			return nil, protocol.Errorf(protocol.Behind, "this node has not reached the client's version")
 		}
 		if !pause(c.socket.ctx, gap) {
-			return state, errGone
+			return nil, errGone
 		}
 	}
 }
 
-func (c *session) welcome(hello *protocol.Hello, state State) {
-	cfg := &c.server.cfg
+func (c *session) welcome(hello *protocol.Hello, node *standing) {
+	cfg, state := &c.server.cfg, &node.State
 	w := &protocol.Welcome{
-		Client: c.client, Epoch: state.Epoch.ID, SchemaID: state.SchemaID,
-		BeatMS: cfg.Beat.Milliseconds(), GraceMS: cfg.Grace.Milliseconds(),
+		Client: c.client, Epoch: state.Epoch.ID, History: node.historyName(), Rewound: node.rewound,
+		SchemaID: state.SchemaID, BeatMS: cfg.Beat.Milliseconds(), GraceMS: cfg.Grace.Milliseconds(),
 	}
 	if hello.Schema != state.SchemaID {
 		w.Schema = state.Schema
@@ -236,7 +241,7 @@ func (c *session) welcome(hello *protocol.Hello, state State) {
 	c.socket.Send(w)
 }
 
-func (c *session) join(line context.Context, hello *protocol.Hello, epoch string, r resumption, stepAside func()) error {
+func (c *session) join(line context.Context, hello *protocol.Hello, node *standing, r resumption, stepAside func()) error {
 	stopOverhearing := c.input.overhear(c.server.cfg.patience.overhear)
 	defer stopOverhearing()
 	loaded, refusal := c.server.admission.takeTurn(line)
@@ -257,13 +262,16 @@ func (c *session) join(line context.Context, hello *protocol.Hello, epoch string
 	if c.server.cfg.Expired != nil && hello.Settled > 0 {
 		c.socket.confirm = c.confirmLedgerBehind
 	}
-	var held resume.Held
-	if r.resumes {
-		held = resume.ByKeys(r.held, hello.Position.Version)
+	if c.server.cfg.History() != node.history {
+		return unavailable("this node's copy or its Postgres has changed since the welcome")
+	}
+	at := hello.Position
+	if node.rewound {
+		at.Epoch = "" // so that the group does not wait for a version that may never come
 	}
 	joined, refusal := c.server.cfg.Engine.Join(Arrival{
-		Epoch: epoch, Client: c.client, User: c.who.User, Claims: c.who.Claims,
-		Position: hello.Position, Held: held, Churn: r.churn(),
+		Epoch: node.Epoch.ID, Client: c.client, User: c.who.User, Claims: c.who.Claims,
+		Position: at, Held: r.held, Churn: r.churn,
 		Settled: hello.Settled, Queries: hello.Queries,
 		Schema: hello.Schema, Announced: c.announced,
 		Socket: &c.socket, Record: c.recorder(record.NextFence(r.fence, time.Now())), Loaded: loaded,

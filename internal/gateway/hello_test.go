@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/auth"
+	"github.com/levada-sync/levada/internal/follow"
 	"github.com/levada-sync/levada/internal/group"
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/record"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -34,7 +36,7 @@ func lettersOf(keys protocol.Items) string {
 func resuming(client, holds, gained, lost string) *protocol.Hello {
 	hello := helloOf(1)
 	hello.Client, hello.Held = client, new(protocol.Held)
-	hello.Position = protocol.Position{Epoch: testEpoch, Version: testVersion, Step: 5}
+	hello.Position = protocol.Position{Epoch: testEpoch, History: testHistory, Version: testVersion, Step: 5}
 	_, hello.Held.Digest = keysOf(holds)
 	hello.Held.Gained, _ = keysOf(gained)
 	hello.Held.Lost, _ = keysOf(lost)
@@ -56,6 +58,28 @@ func (g *joined) expectHeld(t *testing.T, letters string) {
 	g.Held.Finish(&p) // no row was needed, so it deletes every key
 	if got := lettersOf(p.Deletes); got != letters {
 		t.Fatalf("joined with keys %q, want %q", got, letters)
+	}
+}
+
+// contentOf makes each letter a row.
+func contentOf(letters string) protocol.Content {
+	var fingerprints []uint64
+	for _, letter := range []byte(letters) {
+		fingerprints = append(fingerprints, protocol.Fingerprint("note", []byte{letter}))
+	}
+	return protocol.NewContent(fingerprints)
+}
+
+func (g *joined) expectContent(t *testing.T, letters string) {
+	t.Helper()
+	var got []byte
+	for letter := byte('a'); letter <= 'z'; letter++ {
+		if g.Held.Has(&row.Table{Name: "note"}, row.Row{letter}, 2*testVersion) {
+			got = append(got, letter)
+		}
+	}
+	if string(got) != letters {
+		t.Fatalf("joined with the rows %q, want %q", got, letters)
 	}
 }
 
@@ -102,8 +126,8 @@ func TestHellosThatAreTurnedAway(t *testing.T) {
 		{protocol.ClientExpired, func(h *protocol.Hello) { h.Client = auth.IssueClient([]byte("x"), "1", time.Now()) }},
 		{protocol.ClientExpired, func(h *protocol.Hello) { h.Client = auth.IssueClient(testSecret, "1", old) }},
 		{protocol.TooLarge, func(h *protocol.Hello) { h.Queries = make([]protocol.Query, maxQueries+1) }},
-		{protocol.BadResume, func(h *protocol.Hello) { h.Held.All, h.Held.Digest = true, 1 }},
-		{protocol.BadResume, func(h *protocol.Hello) { h.Held.All, h.Held.Gained = true, []byte{1, 200} }},
+		{protocol.BadResume, func(h *protocol.Hello) { h.Content = contentOf("ab")[:5] }},
+		{protocol.BadResume, func(h *protocol.Hello) { h.Content = []byte("\x01\x03abcd") }},
 	} {
 		hello := resuming("", "", "", "")
 		c.change(hello)
@@ -141,23 +165,45 @@ func TestAClientAheadOfTheNodeHearsBeatsUntilItIsReached(t *testing.T) {
 	r.change(func(s *State) { s.Version++ })
 	receive(t, r.joins)
 
-	hello.Position.Version++
-	newRig(t, func(cfg *Config) { cfg.patience.version = time.Millisecond }).greet(hello).expectError(protocol.Behind)
 }
 
-func TestAnotherEpochIsResetOnlyOncePostgresAgrees(t *testing.T) {
+func TestAClientGoesBackOnlyIfPostgresHasLostItsVersion(t *testing.T) {
+	r := newRig(t, func(cfg *Config) { cfg.patience.version = time.Millisecond })
+	hello := resuming("", "", "", "")
+	hello.Position.Version = testVersion + 10
+	greet := func(walEnd uint64, answer error) *peer {
+		r.walEnd.Store(walEnd)
+		p := r.greet(hello)
+		receive(t, r.confirms) <- answer
+		return p
+	}
+	greet(testVersion+10, nil).expectError(protocol.Behind)
+	greet(testVersion+9, errors.New("Postgres is away")).expectError(protocol.Behind)
+	greet(testVersion-1, nil).expectError(protocol.Behind) // the node's own version was lost too
+
+	p := greet(testVersion+9, nil)
+	if !expect[*protocol.Welcome](p).Rewound {
+		t.Error("the welcome did not warn it")
+	}
+	expect[*protocol.NeedContent](p)
+	p.send(&protocol.Have{Content: contentOf("ab")})
+	g := receive(t, r.joins)
+	if g.expectContent(t, "ab"); g.Position.Epoch != "" {
+		t.Error("the engine would wait for the lost version")
+	}
+}
+
+func TestAnotherEpochIsResumedOnlyOncePostgresAgrees(t *testing.T) {
 	r := newRig(t)
-	hello := resuming("", "ab", "ab", "")
-	hello.Held.All, hello.Position.Epoch, hello.Position.Version = true, "epoch-3", 2*testVersion
+	hello := resuming("", "", "", "")
+	hello.Content, hello.Position.Epoch, hello.Position.Version = contentOf("ab"), "epoch-3", 2*testVersion
 	first := r.greet(hello)
 	askedEarlier := receive(t, r.confirms)
 	second := r.greet(hello)
 	r.await("clients_waiting", 2)
 	askedEarlier <- nil
 	expect[*protocol.Welcome](first)
-	if g := receive(t, r.joins); g.Held != nil {
-		t.Errorf("keys of another epoch were trusted: %+v", g.Arrival)
-	}
+	receive(t, r.joins).expectContent(t, "ab")
 	receive(t, r.confirms) <- errors.New("there is a newer one")
 	second.expectError(protocol.Unavailable)
 }
@@ -185,14 +231,13 @@ func TestResumingFromTheRecord(t *testing.T) {
 
 	ahead := r.greet(resuming(g.Client, "abc", "", "")) // the patch that brought d never came
 	expect[*protocol.Welcome](ahead)
-	expect[*protocol.NeedKeys](ahead)
+	expect[*protocol.NeedContent](ahead)
 	ahead.send(&protocol.Close{IDs: []uint32{4}})
-	keys, _ = keysOf("abc")
-	ahead.send(&protocol.Keys{Keys: keys})
+	ahead.send(&protocol.Have{Content: contentOf("abc")})
 	again := receive(t, r.joins)
-	again.expectHeld(t, "abc")
+	again.expectContent(t, "abc")
 	if ids := again.awaitCalls(t, 1)[0].([]uint32); ids[0] != 4 {
-		t.Errorf("the message that crossed need_keys became %v", ids)
+		t.Errorf("the message that crossed need_content became %v", ids)
 	}
 
 	again.Record(&group.Record{Client: g.Client, Position: protocol.Position{Epoch: testEpoch, Step: 6}})
@@ -202,23 +247,56 @@ func TestResumingFromTheRecord(t *testing.T) {
 		func() any { return former.cfg.Records.Stats() })
 }
 
+func TestARecordIsNotUsedWhereVersionsCannotBeCompared(t *testing.T) {
+	r := newRig(t, withRecords(t, pgtest.Database(t)))
+	r.history.Store(&follow.History{ID: 1, Loaded: testVersion})
+	p, g := r.connect(helloOf(1))
+	keys, _ := keysOf("ab")
+	g.Record(&group.Record{Client: g.Client, Position: protocol.Position{Epoch: testEpoch}, Keys: keys, Counts: []uint32{1, 1}})
+	expect[*protocol.Stored](p)
+	_, trusted := r.connect(resuming(g.Client, "ab", "", ""))
+	trusted.expectHeld(t, "ab")
+
+	for name, at := range map[string]protocol.Position{
+		"another history":      {Epoch: testEpoch, History: "2", Version: testVersion},
+		"no history":           {Epoch: testEpoch, Version: testVersion},
+		"older than this copy": {Epoch: testEpoch, History: testHistory, Version: testVersion - 1},
+	} {
+		t.Log(name)
+		hello := resuming(g.Client, "ab", "", "")
+		hello.Position = at
+		p := r.greet(hello)
+		expect[*protocol.Welcome](p)
+		expect[*protocol.NeedContent](p)
+	}
+}
+
+func TestAClientIsSentOnIfTheHistoryChangesAfterItsWelcome(t *testing.T) {
+	r := newRig(t)
+	p := r.greet(resuming("", "", "", ""))
+	expect[*protocol.Welcome](p)
+	expect[*protocol.NeedContent](p)
+	r.history.Store(&follow.History{ID: 2})
+	p.send(&protocol.Have{Content: contentOf("")})
+	p.expectError(protocol.Unavailable)
+}
+
 func TestResumingWithoutARecord(t *testing.T) {
 	r := newRig(t, withRecords(t, "postgres://127.0.0.1:1/nowhere"))
 	client := auth.IssueClient(testSecret, "1", time.Now())
-	all := resuming(client, "ab", "ab", "")
-	all.Held.All = true
+	all := resuming(client, "", "", "")
+	all.Held, all.Content = nil, contentOf("ab")
 	_, g := r.connect(all)
-	g.expectHeld(t, "ab")
+	g.expectContent(t, "ab")
 
-	answer := func(letters string) *peer {
+	answer := func(content protocol.Content) *peer {
 		p := r.greet(resuming(client, "ab", "b", ""))
 		expect[*protocol.Welcome](p)
-		expect[*protocol.NeedKeys](p)
-		keys, _ := keysOf(letters)
-		p.send(&protocol.Keys{Keys: keys})
+		expect[*protocol.NeedContent](p)
+		p.send(&protocol.Have{Content: content})
 		return p
 	}
-	answer("ab")
-	receive(t, r.joins).expectHeld(t, "ab")
-	answer("ax").expectError(protocol.BadResume)
+	answer(contentOf("ab"))
+	receive(t, r.joins).expectContent(t, "ab")
+	answer(contentOf("ab")[1:]).expectError(protocol.BadResume)
 }

@@ -29,7 +29,7 @@ var malformed = map[string][]byte{
 	"a list":               textFrame(`[]`),
 	"unknown type":         textFrame(`{"type":"sudo"}`),
 	"a node's message":     textFrame(`{"type":"beat"}`),
-	"keys unasked":         textFrame(`{"type":"keys"}`),
+	"content unasked":      textFrame(`{"type":"have"}`),
 	"a field's type":       textFrame(`{"type":"close","ids":[-1]}`),
 	"deep":                 textFrame(`{"type":"open","x":` + strings.Repeat("[", 500_000)),
 	"not UTF-8":            textFrame("{\"type\":\"close\",\"x\":\"\xff\"}"),
@@ -235,7 +235,7 @@ func FuzzSession(f *testing.F) {
 	hello, _ := protocol.Marshal(resuming("", "a", "a", "b"))
 	f.Add(hello)
 	f.Add([]byte(`{"type":"write","id":1,"ops":[{"insert":"t","row":{"a":1}}]}`))
-	f.Add([]byte(`{"type":"keys","keys":"AQFh"}`))
+	f.Add([]byte(`{"type":"have","content":"AQFhYmNk"}`))
 	r := newRig(f, func(cfg *Config) {
 		cfg.Limits.SocketsPerUser = 1 << 30
 		cfg.Writes = func(Writer) WriteQueue { return make(notedWrites, 1<<10) }

@@ -38,11 +38,11 @@ func (r *rig) hearer(user int) hearer {
 
 // beatsSoFar marks the present moment on the socket, and reads up to there.
 func (h hearer) beatsSoFar() (beats int) {
-	for h.Socket.Send(&protocol.NeedKeys{}); ; {
+	for h.Socket.Send(&protocol.NeedContent{}); ; {
 		switch h.message().(type) {
 		case *protocol.Beat:
 			beats++
-		case *protocol.NeedKeys:
+		case *protocol.NeedContent:
 			return beats
 		}
 	}
@@ -118,7 +118,7 @@ func TestAStarvedNodeHoldsPatchesTooAndThenLetsTheClientGo(t *testing.T) {
 		h.beatsSoFar()
 		h.overdue.Store(true)
 		// A sender that looked just before may still let a frame through.
-		eventually(t, func() bool { s.Send(&protocol.NeedKeys{}); return s.held.Load() }, func() any { return "no hold" })
+		eventually(t, func() bool { s.Send(&protocol.NeedContent{}); return s.held.Load() }, func() any { return "no hold" })
 		s.SendPatch([]byte("patch"), false)
 		eventually(t, s.held.Load, func() any { return "not held" })
 	}

@@ -1,19 +1,37 @@
 package gateway
 
 import (
+	"strconv"
 	"time"
 
+	"github.com/levada-sync/levada/internal/follow"
 	"github.com/levada-sync/levada/internal/record"
+	"github.com/levada-sync/levada/internal/resume"
 	"github.com/levada-sync/levada/protocol"
 )
 
+// standing is the node as an arriving client was welcomed to it.
+type standing struct {
+	State
+	history follow.History
+	rewound bool // the client's version is one that Postgres has lost
+}
+
+// historyName returns what a welcome and a position call the history.
+func (s *standing) historyName() string { return strconv.FormatUint(s.history.ID, 36) }
+
+// knowsChangesSince reports whether the copy can tell which rows have changed since a position. The position must be in
+// the copy's own line of commits, and not older than the copy.
+func (s *standing) knowsChangesSince(at protocol.Position) bool {
+	return at.Epoch == s.Epoch.ID && at.History == s.historyName() && at.Version >= s.history.Loaded && !s.rewound
+}
+
 // resumption is what was learned of an arriving client's replica.
 type resumption struct {
-	resumes bool
-	held    protocol.Items
-	amended *protocol.Held // if held came from the record, by these lists
-	fence   record.Fence   // of the record, if one was read
-	early   []message      // that crossed need_keys on the way
+	held  resume.Held  // nil if the replica is to be reset
+	churn int          // how many keys have entered or left it since its record
+	fence record.Fence // of the record, if one was read
+	early []message    // that crossed need_content on the way
 }
 
 type message struct {
@@ -21,86 +39,80 @@ type message struct {
 	heard time.Time
 }
 
-// resume finds out which keys the client holds: from its hello, from its record, or else by asking. They are only what
-// the client claims. A lie can cost that client rows, but brings it none.
-func (c *session) resume(hello *protocol.Hello, epoch string, stepAside func()) (resumption, error) {
-	held, counters := hello.Held, &c.server.counters
-	if held == nil || hello.Position.Epoch != epoch {
-		counters.resets.Add(1)
-		return resumption{}, nil
-	}
-	r := resumption{resumes: true, held: held.Gained}
-	if held.All {
+// resume finds out what the client holds. Its keys come from its record if its version can be trusted. Otherwise it is
+// resumed by content, which it gives in its hello or when asked.
+func (c *session) resume(hello *protocol.Hello, node *standing, stepAside func()) (r resumption, err error) {
+	content, counters := hello.Content, &c.server.counters
+	switch {
+	case len(content) > 0:
 		counters.fromHello.Add(1)
-		return r, checkKeys(r.held, held.Digest)
-	}
-	if records := c.server.cfg.Records; records != nil && hello.Client != "" {
-		stored, fence := records.Get(c.socket.ctx, c.client)
-		r.fence = fence
-		if stored != nil && stored.Position.Epoch == epoch {
-			if r.held = record.Amend(stored.Keys, held); checkKeys(r.held, held.Digest) == nil {
-				counters.fromRecord.Add(1)
-				r.amended = held
-				return r, nil
-			}
+	case hello.Held == nil:
+		counters.resets.Add(1)
+		return r, nil
+	case node.knowsChangesSince(hello.Position) && c.readRecord(hello, &r):
+		counters.fromRecord.Add(1)
+		return r, nil
+	default:
+		counters.fromAsking.Add(1)
+		stepAside() // nobody is to wait for a client
+		if content, r.early, err = c.askForContent(); err != nil {
+			return r, err
 		}
 	}
-	counters.fromKeys.Add(1)
-	stepAside() // nobody is to wait for a client
-	if err := c.askForKeys(&r); err != nil {
-		return r, err
+	var ok bool
+	if r.held, ok = resume.ByContent(content); !ok {
+		return r, protocol.Errorf(protocol.BadResume, "the content of the replica is malformed")
 	}
-	return r, checkKeys(r.held, held.Digest)
+	return r, nil
 }
 
-// churn returns how many keys the client would have to send, were it to resume again at once.
-func (r *resumption) churn() int {
-	if r.amended == nil {
-		all, _ := r.held.Count()
-		return all
+// readRecord reports whether the group's record, amended by the hello, gives the keys that the hello has the digest of.
+func (c *session) readRecord(hello *protocol.Hello, r *resumption) bool {
+	records, held := c.server.cfg.Records, hello.Held
+	if records == nil || hello.Client == "" {
+		return false
 	}
-	gained, _ := r.amended.Gained.Count()
-	lost, _ := r.amended.Lost.Count()
-	return gained + lost
-}
-
-func checkKeys(keys protocol.Items, digest uint32) error {
-	if _, ok := keys.Count(); !ok {
-		return protocol.Errorf(protocol.BadResume, "a key list is malformed")
+	stored, fence := records.Get(c.socket.ctx, c.client)
+	if r.fence = fence; stored == nil || stored.Position.Epoch != hello.Position.Epoch {
+		return false
 	}
+	keys, digest := record.Amend(stored.Keys, held), uint32(0)
 	for table, key := range keys.All() {
-		digest -= protocol.Hash(table, key)
+		digest += protocol.Hash(table, key)
 	}
-	if digest != 0 {
-		return protocol.Errorf(protocol.BadResume, "the keys do not add up to their digest")
+	gained, wellFormed := held.Gained.Count()
+	if !wellFormed || digest != held.Digest {
+		return false
 	}
-	return nil
+	lost, _ := held.Lost.Count()
+	r.held, r.churn = resume.ByKeys(keys, hello.Position.Version), gained+lost
+	return true
 }
 
-func (c *session) askForKeys(r *resumption) error {
-	c.socket.Send(&protocol.NeedKeys{})
+// askForContent also returns the messages that came before the answer.
+func (c *session) askForContent() (_ protocol.Content, early []message, _ error) {
+	c.socket.Send(&protocol.NeedContent{})
 	c.input.deadline = time.Now().Add(c.server.cfg.patience.message)
-	for len(r.early) < maxEarlyMessages {
+	for len(early) < maxEarlyMessages {
 		text, err := c.nextText(protocol.MaxHelloBytes)
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
 		var m struct {
 			Type string
-			protocol.Keys
+			protocol.Have
 		}
 		switch err := c.decode(text, &m); {
 		case err == errGone:
-			return err
+			return nil, nil, err
 		case err != nil:
-			return protocol.Errorf(protocol.BadMessage, "%.200s", err)
-		case m.Type == "keys":
-			r.held = m.Keys.Keys
-			return nil
+			return nil, nil, protocol.Errorf(protocol.BadMessage, "%.200s", err)
+		case m.Type == "have":
+			return m.Content, early, nil
 		case len(text) > protocol.MaxMessageBytes:
-			return protocol.Errorf(protocol.TooLarge, "this message may be %d bytes long", protocol.MaxMessageBytes)
+			return nil, nil, protocol.Errorf(protocol.TooLarge, "this message may be %d bytes long", protocol.MaxMessageBytes)
 		}
-		r.early = append(r.early, message{text, c.input.heardAt()})
+		early = append(early, message{text, c.input.heardAt()})
 	}
-	return protocol.Errorf(protocol.BadResume, "the client did not answer need_keys")
+	return nil, nil, protocol.Errorf(protocol.BadResume, "the client did not answer need_content")
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/auth"
+	"github.com/levada-sync/levada/internal/follow"
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -29,6 +30,7 @@ func TestMain(m *testing.M) {
 
 const (
 	testEpoch   = "epoch-2"
+	testHistory = "1"
 	testVersion = 1000
 	longWait    = 30 * time.Second
 )
@@ -57,6 +59,8 @@ type rig struct {
 	address string
 
 	state    atomic.Pointer[State]
+	history  atomic.Pointer[follow.History]
+	walEnd   atomic.Uint64
 	confirms chan chan error // each call of ConfirmEpoch, to be answered
 	joins    chan *joined
 	onJoin   func(*joined) // instead of sending it to joins
@@ -81,10 +85,12 @@ func newRig(t testing.TB, tune ...func(*Config)) *rig {
 		Ready: true, Epoch: row.Epoch{ID: testEpoch}, Schema: json.RawMessage(`{"tables":[]}`), SchemaID: "s1",
 		Version: testVersion,
 	})
+	r.history.Store(&follow.History{ID: 1})
 	verifier, err := auth.NewVerifier(t.Context(), testAuth, nil)
 	must(t, err)
 	cfg := Config{
 		Engine: r, Verifier: verifier, Secret: func() []byte { return testSecret },
+		History: func() follow.History { return *r.history.Load() }, ConfirmEpoch: r.confirmEpoch,
 		Beat: time.Hour, Grace: 30 * time.Second, Log: slog.New(slog.DiscardHandler), patience: defaultPatience,
 	}
 	cfg.patience.held = time.Hour // a busy machine must not end a socket
@@ -117,13 +123,13 @@ func (r *rig) change(change func(*State)) {
 	r.state.Store(&state)
 }
 
-func (r *rig) ConfirmEpoch(ctx context.Context, _ string) error {
+func (r *rig) confirmEpoch(ctx context.Context, _ string) (walEnd uint64, _ error) {
 	answer := make(chan error)
 	select {
 	case r.confirms <- answer:
-		return <-answer
+		return r.walEnd.Load(), <-answer
 	case <-ctx.Done():
-		return ctx.Err()
+		return 0, ctx.Err()
 	}
 }
 

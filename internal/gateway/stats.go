@@ -15,7 +15,7 @@ type counters struct {
 	receivedMessages, receivedBytes, throttled atomic.Int64
 	withheld                                   atomic.Int64
 	steered                                    atomic.Int64
-	resets, fromRecord, fromHello, fromKeys    atomic.Int64 // how each arrival's keys were learned
+	resets, fromRecord, fromHello, fromAsking  atomic.Int64 // how the node learned what each arrival holds
 
 	mu     sync.Mutex
 	closed map[string]int64 // by code
@@ -61,7 +61,7 @@ func (s *Server) Stats() map[string]int64 {
 		"joined_by_reset":     c.resets.Load(),
 		"resumed_by_record":   c.fromRecord.Load(),
 		"resumed_by_hello":    c.fromHello.Load(),
-		"resumed_by_keys":     c.fromKeys.Load(),
+		"resumed_by_asking":   c.fromAsking.Load(),
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

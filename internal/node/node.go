@@ -216,13 +216,13 @@ func (n *Node) openGateway() error {
 		DeclaredOnly: !o.AnyQuery,
 		Budget:       o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
 		Gap: o.PatchGap, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage,
-		Hold:         func() time.Duration { return n.gateway.Hold() },
-		Applied:      func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },
-		ConfirmEpoch: func(ctx context.Context, id string) error { return n.db.CheckVersion(ctx, id, 0) },
+		Hold:    func() time.Duration { return n.gateway.Hold() },
+		Applied: func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },
 	})
 	n.gateway = gateway.New(gateway.Config{
 		Engine: n.engine, Verifier: verifier, Records: n.records, Admit: n.writer.Admit, Expired: n.writer.Expired,
 		Grace: o.Config.Grace(), Beat: o.Beat, TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
+		History: n.follower.History, ConfirmEpoch: n.db.ConfirmEpoch,
 		Secret: func() []byte { return *cmp.Or(n.secret.Load(), new([]byte)) },
 		Writes: func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
 	})

@@ -269,6 +269,19 @@ func (c *liveClient) learnTables(welcome *protocol.Welcome) {
 }
 
 func (c *liveClient) check(p *protocol.Patch, s *client.Snapshot) {
+	if p.ByContent {
+		fingerprint := func(item replica.Item, cells row.Row) uint64 {
+			return protocol.Fingerprint(c.tableIDs[item.Table].Name, cells)
+		}
+		var all []uint64
+		for item, cells := range c.rows {
+			all = append(all, fingerprint(item, cells))
+		}
+		content, _ := protocol.NewContent(all).Index()
+		maps.DeleteFunc(c.rows, func(item replica.Item, cells row.Row) bool {
+			return !p.Keeps(content, fingerprint(item, cells))
+		})
+	}
 	for table, key := range p.Deletes.All() {
 		delete(c.rows, replica.Item{Table: table, Key: string(key)})
 	}

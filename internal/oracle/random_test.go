@@ -125,7 +125,7 @@ func checkReach(t *testing.T, total Counts) {
 		"views with a driver", "views with an anchor", "views with several paths", "views with a reverse scan",
 		"views with a partial index", "pieces", "ticks during an opening", "reopenings",
 		"queries refused", "queries dropped", "frames lost", "crashes",
-		"resumes from the hello", "resumes from a record", "resumes from need_keys", "resumes on a node that is behind",
+		"resumes from the hello", "resumes from a record", "resumes from need_content", "resumes on a node that is behind",
 		"records", "crashes within a step", "ticks of over three commits or pieces",
 		"writes", "repeated writes", "reloads", "moves", "gates that gather", "views with weak hashes",
 		"views that are not shared", "views that are costly", "views of over 40 rows",

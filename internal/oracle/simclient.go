@@ -78,6 +78,9 @@ func (c *simClient) act() {
 	}
 	if e.Dial != "" {
 		c.socket = &socket{world: c.world, client: c, node: c.node, number: e.Socket, clientID: clientID(c.number)}
+		for item, cells := range c.core.Confirmed() {
+			c.socket.offered = append(c.socket.offered, namedRow{c.schema.Tables[item.Table].Name, cells})
+		}
 		c.sockets = append(c.sockets, c.socket)
 		c.core.Connected(c.time(), e.Socket)
 		c.act()
@@ -135,7 +138,7 @@ func (c *simClient) checkPatch(p *protocol.Patch, outcomes []core.Outcome) {
 	}
 	c.applied(p)
 	c.schema = c.announced
-	if !c.migrates && (!p.First || c.socket.loaded <= p.FromVersion) {
+	if !c.migrates && (!p.First || p.ByContent || c.socket.loaded <= p.FromVersion) {
 		c.checkPuts(p, v)
 	}
 	c.checkVersion(v)

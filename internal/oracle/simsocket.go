@@ -33,11 +33,18 @@ type socket struct {
 	clientID string
 	claims   query.Values
 	group    *group.Group
-	sent     keys // that the client holds once it has every patch
+	sent     keys                  // that the client holds once it has every patch
+	content  protocol.ContentIndex // that it resumed by
+	offered  []namedRow            // the replica when the socket was opened
 	step     uint64
 	loaded   uint64 // of the node that it joined, and may since have moved from
 
 	schemaID, announced string // of the last patch, and of the next
+}
+
+type namedRow struct {
+	table string
+	cells row.Row
 }
 
 type frame struct {
@@ -89,8 +96,20 @@ func (s *socket) SendPatch(patch []byte, _ bool) {
 	s.down, s.step = append(s.down, frame{bytes.Clone(patch), true}), p.FromStep+1
 	schema := s.takeUpSchema()
 	s.sent.set(p.Deletes, false)
+	if p.ByContent {
+		s.keep(&p, schema)
+	}
 	for table, cells := range p.Puts.All() {
 		s.sent[replica.Item{Table: table, Key: string(schema.Tables[table].AppendKey(nil, cells))}] = true
+	}
+}
+
+// keep adds the keys of the rows that a patch by content keeps.
+func (s *socket) keep(p *protocol.Patch, schema *row.Schema) {
+	for _, offered := range s.offered {
+		if t := schema.Table(offered.table); p.Keeps(s.content, protocol.Fingerprint(offered.table, offered.cells)) {
+			s.sent[replica.Item{Table: t.ID, Key: string(t.AppendKey(nil, offered.cells))}] = true
+		}
 	}
 }
 
@@ -129,8 +148,8 @@ func (s *socket) deliverUp() bool {
 	switch m := message.(type) {
 	case *protocol.Hello:
 		s.greet(m)
-	case *protocol.Keys:
-		s.join(keys{}.set(m.Keys, true), "resumes from need_keys")
+	case *protocol.Have:
+		s.join(nil, m.Content, "resumes from need_content")
 	case *protocol.Open:
 		s.node.hub.Open(s.group, s.compile(m.Queries))
 	case *protocol.Close:
@@ -175,24 +194,23 @@ func (s *socket) greet(hello *protocol.Hello) {
 	schema, id := s.node.adopted().Public()
 	s.announce(id, schema)
 	s.Send(&protocol.Welcome{Client: s.clientID, Epoch: epoch, SchemaID: id, Schema: schema})
-	held, source := hello.Held, "resumes from the hello"
-	if held == nil {
-		s.join(nil, "first loads")
-		return
-	}
-	has := keys{}.set(held.Gained, true)
-	if !held.All {
-		has, source = s.recordedKeys(held), "resumes from a record"
-	}
-	if _, digest := has.items(); has != nil && digest == held.Digest {
-		s.join(has, source)
-	} else {
-		s.Send(&protocol.NeedKeys{})
+	switch {
+	case hello.Content != nil:
+		s.join(nil, hello.Content, "resumes from the hello")
+	case hello.Held == nil:
+		s.join(nil, nil, "first loads")
+	default:
+		has := s.recordedKeys(hello.Held)
+		if _, digest := has.items(); has != nil && digest == hello.Held.Digest && hello.Position.Version >= s.node.loaded {
+			s.join(has, nil, "resumes from a record")
+		} else {
+			s.Send(&protocol.NeedContent{})
+		}
 	}
 }
 
 // join does not wait for the node to reach the client's version, which leaves that to the hub.
-func (s *socket) join(held keys, source string) {
+func (s *socket) join(held keys, content protocol.Content, source string) {
 	s.schemaID = s.hello.Schema
 	a := group.Arrival{
 		Client: s.clientID, User: string(s.claims["sub"]), Claims: s.claims, Position: s.hello.Position,
@@ -203,6 +221,9 @@ func (s *socket) join(held keys, source string) {
 	if held != nil {
 		list, _ := held.items()
 		a.Held, a.Churn, s.sent = resume.ByKeys(list, a.Position.Version), len(held)%2, held
+	} else if content != nil {
+		a.Held, _ = resume.ByContent(content)
+		s.content, _ = content.Index()
 	}
 	s.counts[source]++
 	if a.Position.Version > s.node.store.Version() {

@@ -51,6 +51,7 @@ type engine struct {
 	dir                    string
 	origin                 Origin
 	version                atomic.Uint64 // the last whole one
+	time                   atomic.Int64  // of that version, as in a manifest
 	failure                atomic.Pointer[error]
 	flushes, merges, waits atomic.Int64
 	unindexedScans         atomic.Int64
@@ -230,6 +231,7 @@ func (e *engine) apply(transactions []row.Transaction) (Tick, error) {
 		e.inside = t.More
 		if !t.More {
 			e.version.Store(t.Version)
+			e.time.Store(t.Time.UnixMicro())
 		}
 	}
 	tick.Snapshot, tick.Schema = e.snapshot(), schema

@@ -17,6 +17,7 @@ import (
 type flush struct {
 	at      *snapshot
 	version uint64  // to put in the manifest, if whole
+	time    int64   // of that version
 	whole   bool    // inside a transaction the runs are written but not named, so a crash forgets them
 	retired []runID // before the snapshot, so its manifest names none of them
 }
@@ -44,7 +45,7 @@ func (e *engine) startFlushInto(l *layout, need int) error {
 	l.snapshots.Add(1)
 	at.Retain()
 	e.living = append(e.living, at)
-	e.flush = &flush{at: at, version: e.version.Load(), whole: !e.inside, retired: e.retired}
+	e.flush = &flush{at: at, version: e.version.Load(), time: e.time.Load(), whole: !e.inside, retired: e.retired}
 	e.retired = nil
 	e.changed.Broadcast()
 	return nil
@@ -171,7 +172,7 @@ func (e *engine) name(f *flush, runs []*runFile) error {
 		return err
 	}
 	defer mapped.Free(memory)
-	return writeManifest(e.dir, appendManifest(memory[:0], f.version, f.at.layout.schema, runs, f.at.tick), e.durable)
+	return writeManifest(e.dir, appendManifest(memory[:0], f.version, f.time, f.at.layout.schema, runs, f.at.tick), e.durable)
 }
 
 // save replaces the manifest, and deletes the retired runs that it does not name.

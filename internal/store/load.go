@@ -31,6 +31,7 @@ func (s *Store) Load(origin Origin, version uint64) (*Loader, error) {
 	if err := s.prepare(); err != nil {
 		return nil, err
 	}
+	origin.Loaded = version
 	l := &Loader{store: s, origin: origin, version: version}
 	for range origin.Epoch.Schema.Tables {
 		l.tables = append(l.tables, extsort.New(s.dir))
@@ -97,7 +98,7 @@ func (l *Loader) Commit(ctx context.Context) error {
 	defer l.Abort()
 	runs, err := l.buildAll(ctx)
 	if err == nil {
-		manifest := appendManifest(nil, l.version, l.origin.Epoch.Schema, runs, 0)
+		manifest := appendManifest(nil, l.version, 0, l.origin.Epoch.Schema, runs, 0)
 		closeRuns(runs)
 		err = l.store.adopt(l.origin, manifest)
 	}

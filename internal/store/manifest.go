@@ -23,7 +23,7 @@ import (
 // all at once, after the runs that it names are on the disk. The log is the copy's only write-ahead log.
 const (
 	manifestFile  = "manifest"
-	manifestMagic = "levada copy 4\n"
+	manifestMagic = "levada copy 5\n"
 	runSuffix     = ".run"
 )
 
@@ -33,6 +33,7 @@ func (id runID) path(dir string) string {
 
 type manifest struct {
 	version uint64
+	time    int64 // of the commit at version, in microseconds since 1970; 0 for the version of a Load
 	schema  *row.Schema
 	runs    []manifestRun
 }
@@ -51,8 +52,9 @@ type runHeader struct {
 	Marks uint64 // their length
 }
 
-func appendManifest(dst []byte, version uint64, schema *row.Schema, runs []*runFile, tick uint64) []byte {
+func appendManifest(dst []byte, version uint64, time int64, schema *row.Schema, runs []*runFile, tick uint64) []byte {
 	dst = binary.LittleEndian.AppendUint64(append(dst, manifestMagic...), version)
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(time))
 	text := schema.Text()
 	dst = append(binary.LittleEndian.AppendUint32(dst, uint32(len(text))), text...)
 	for _, r := range runs {
@@ -72,13 +74,13 @@ func appendManifest(dst []byte, version uint64, schema *row.Schema, runs []*runF
 
 // decodeManifest parses the schema too, unless it is given.
 func decodeManifest(b []byte, schema *row.Schema) (m manifest, err error) {
-	const head = 8 + 4
+	const head = 8 + 8 + 4
 	b, ok := bytes.CutPrefix(b, []byte(manifestMagic))
-	if !ok || len(b) < head || int64(binary.LittleEndian.Uint32(b[8:])) > int64(len(b)-head) {
+	if !ok || len(b) < head || int64(binary.LittleEndian.Uint32(b[16:])) > int64(len(b)-head) {
 		return manifest{}, damaged("its manifest is not of this release's format")
 	}
-	end := head + int(binary.LittleEndian.Uint32(b[8:]))
-	m = (manifest{version: binary.LittleEndian.Uint64(b), schema: schema})
+	end := head + int(binary.LittleEndian.Uint32(b[16:]))
+	m = (manifest{version: binary.LittleEndian.Uint64(b), time: int64(binary.LittleEndian.Uint64(b[8:])), schema: schema})
 	if schema == nil {
 		if m.schema, err = row.ParseSchema(b[head:end]); err != nil {
 			return manifest{}, damaged("its manifest: %v", err)
@@ -148,6 +150,7 @@ func openEngine(dir string, origin Origin, tune tuning, wanted *atomic.Pointer[w
 	e := &engine{tuning: tune, dir: dir, origin: origin}
 	if err = group.Wait(); err == nil {
 		removeStrays(dir, m)
+		e.time.Store(m.time)
 		err = e.start(m.version, m.schema, runs, wanted)
 	}
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -183,6 +184,15 @@ func (s *Store) Version() uint64 {
 		return 0
 	}
 	return e.version.Load()
+}
+
+// Committed returns when the transaction at Version was committed. It is zero if none has been applied since the Load.
+func (s *Store) Committed() time.Time {
+	e, err := s.whole()
+	if err != nil || e.time.Load() == 0 {
+		return time.Time{}
+	}
+	return time.UnixMicro(e.time.Load())
 }
 
 // Snapshot returns the copy as it stands, for the caller to release, or nil if there is none.

@@ -16,6 +16,10 @@ import (
 type Origin struct {
 	Database string    // opaque to the store
 	Epoch    row.Epoch // its schema is in the manifest, since it changes with the version
+	// Loaded is the version of the snapshot that the rows were first copied from. A row that has not changed since claims
+	// that version, however old it is.
+	Loaded  uint64
+	History uint64 // of Postgres at that snapshot; opaque to the store
 }
 
 // The origin's file is written last and removed first, so a folder without it is empty whatever else it holds.
@@ -24,10 +28,12 @@ const originFile = "origin"
 type originJSON struct {
 	Database string `json:"database"`
 	Epoch    string `json:"epoch"`
+	Loaded   uint64 `json:"loaded"`
+	History  uint64 `json:"history"`
 }
 
 func (o Origin) encode() []byte {
-	text, _ := json.Marshal(originJSON{o.Database, o.Epoch.ID}) // cannot fail
+	text, _ := json.Marshal(originJSON{o.Database, o.Epoch.ID, o.Loaded, o.History}) // cannot fail
 	return text
 }
 
@@ -36,7 +42,7 @@ func decodeOrigin(text []byte) (Origin, error) {
 	if err := json.Unmarshal(text, &o); err != nil {
 		return Origin{}, damaged("origin: %v", err)
 	}
-	return Origin{o.Database, row.Epoch{ID: o.Epoch}}, nil
+	return Origin{o.Database, row.Epoch{ID: o.Epoch}, o.Loaded, o.History}, nil
 }
 
 func readOrigin(dir string) (Origin, error) {

@@ -16,6 +16,11 @@ const (
 	timelineSQL = `('x' || left(pg_walfile_name(pg_current_wal_insert_lsn()), 8))::bit(32)::int`
 	slotNameSQL = `(select 'levada_' || oid from pg_database where datname = current_database())`
 
+	// historySQL names the present run of the Postgres server by the microsecond at which it started. Within one run the
+	// WAL only grows, and no restore can happen without a restart. So any two commits that were delivered during the same
+	// run are in one history, which the system id and the timeline cannot promise after a disk has been put back.
+	historySQL = `(extract(epoch from pg_postmaster_start_time()) * 1000000)::bigint`
+
 	secondNameSQL = `(` + slotNameSQL + ` || '_second')`
 )
 
@@ -30,6 +35,7 @@ type epochRow struct {
 	ended       string // why it is over, whatever the timeline, or ""
 	nowTimeline int32
 	walEnd      uint64
+	history     uint64
 }
 
 // readEpoch returns ErrNoEpoch if there is no row, or one still being minted.
@@ -42,9 +48,9 @@ func (db *DB) readEpoch(ctx context.Context, conn *pgx.Conn) (*epochRow, error) 
 			case when (system_id, slot) <> (`+systemIDSQL+`, `+slotNameSQL+`)
 				then 'the database was restored or copied' end,
 			(select min(reason) from levada.ended), levada.drift(e), ''),
-			`+timelineSQL+`, pg_current_wal_insert_lsn() - '0/0'
+			`+timelineSQL+`, pg_current_wal_insert_lsn() - '0/0', `+historySQL+`
 		from levada.epoch e where id is not null`).
-		Scan(&e.ID, &latest, &e.triggered, &e.timeline, &e.synchronous, &e.ended, &e.nowTimeline, &e.walEnd)
+		Scan(&e.ID, &latest, &e.triggered, &e.timeline, &e.synchronous, &e.ended, &e.nowTimeline, &e.walEnd, &e.history)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, ErrNoEpoch
 	} else if err != nil {
@@ -113,6 +119,20 @@ func (db *DB) CheckVersion(ctx context.Context, epoch string, version uint64) er
 	}
 	cause := ended(reasonForked)
 	return errors.Join(cause, endEpoch(ctx, conn, epoch, reasonForked))
+}
+
+// ConfirmEpoch fails as CheckVersion does unless the epoch is current. It returns a position that no commit so far is past.
+func (db *DB) ConfirmEpoch(ctx context.Context, epoch string) (walEnd uint64, err error) {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return 0, err
+	}
+	defer hangUp(conn)
+	e, err := db.checkEpoch(ctx, conn, epoch)
+	if err != nil {
+		return 0, err
+	}
+	return e.walEnd, nil
 }
 
 const reasonForked = "Postgres has lost commits that were already delivered"

@@ -263,6 +263,10 @@ func weight(ops []row.Op) (bytes int64) {
 // Epoch returns the epoch of every commit that the Tail gives, with the schema at Start.
 func (t *Tail) Epoch() row.Epoch { return t.epoch.Epoch }
 
+// History names the run of the Postgres server that this Tail reads. All commits that any Tail gives under one such name
+// are in one history.
+func (t *Tail) History() uint64 { return t.epoch.history }
+
 // Start returns a position such that the Tail gives every version after it. It is the version last confirmed, or for
 // a new epoch a position that is no commit and is not after any Copy's.
 func (t *Tail) Start() uint64 { return t.start }

@@ -97,21 +97,21 @@ func TestASavedWriteIsWrongOnlyIfItsRuleNeverHeld(t *testing.T) {
 
 func TestAResyncNeedsACause(t *testing.T) {
 	t.Parallel()
-	right := &protocol.Held{Digest: protocol.Hash(1, []byte("k"))}
+	held, content := new(protocol.Held), protocol.NewContent([]uint64{1})
 	for name, c := range map[string]struct {
-		held          *protocol.Held
-		epoch, schema string
-		needless      int
+		held     *protocol.Held
+		content  protocol.Content
+		epoch    string
+		needless int
 	}{
-		"no cause": {right, "e", "s", 2}, "no keys": {nil, "e", "s", 0}, "wrong keys": {new(protocol.Held), "e", "s", 0},
-		"another epoch": {right, "d", "s", 0}, "another schema": {right, "e", "r", 2},
+		"keys": {held, nil, "e", 2}, "content": {nil, content, "e", 2}, "no offer": {nil, nil, "e", 0},
+		"another epoch": {held, nil, "d", 2}, "malformed content": {held, content[1:], "e", 0},
 	} {
 		k := &checker{findings: findings{result: Result{ByPromise: map[Promise]int{}}}}
-		client := &client{checker: k, schemas: map[string]*description{"r": {}, "s": {}}}
+		client := &client{checker: k}
 		client.current = client.emptyState()
-		client.current.rows.Set(string(protocol.Items{}.Append(1, []byte("k"))), nil)
-		client.socket = &socket{epoch: "e", schema: client.schemas["s"],
-			offer: &protocol.Hello{Held: c.held, Schema: c.schema, Position: protocol.Position{Epoch: c.epoch}}}
+		client.socket = &socket{epoch: "e", content: c.content,
+			offer: &protocol.Hello{Held: c.held, Position: protocol.Position{Epoch: c.epoch}}}
 		client.checkReset(&protocol.Patch{First: true, Reset: true})
 		client.checkError(&protocol.Error{Code: protocol.BadResume})
 		if got := k.findings.result.ByPromise[NoNeedlessNo]; got != c.needless {

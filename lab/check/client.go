@@ -42,7 +42,8 @@ type client struct {
 type socket struct {
 	number                 int
 	addr                   string
-	epoch                  string
+	epoch, history         string
+	content                protocol.Content // the latest that the client gave
 	schema                 *description
 	welcomed, patchedUnder *description // the first of those, and that of the last patch
 	grace                  time.Duration
@@ -142,6 +143,8 @@ func (c *client) frame(event *history.Event) error {
 		c.patch(event.Patch)
 	case *protocol.Welcome:
 		c.welcome(m)
+	case *protocol.Have:
+		c.socket.content = m.Content
 	case *protocol.Open:
 		c.socket.open(m.Queries, &c.queries, c.current.position.Version)
 	case *protocol.Close:
@@ -182,7 +185,7 @@ func (s *socket) open(opened []protocol.Query, parser *queries, version uint64) 
 // hello also goes back to the state that the client says it has, since it may not have kept the last patches.
 func (c *client) hello(number int, hello *protocol.Hello) {
 	claims := claimsOf(hello.Token)
-	c.socket = &socket{number: number, addr: c.dialed, offer: hello, queries: map[uint32]*opening{},
+	c.socket = &socket{number: number, addr: c.dialed, offer: hello, content: hello.Content, queries: map[uint32]*opening{},
 		claims: claims, latest: claims}
 	c.socket.open(hello.Queries, &c.queries, hello.Position.Version)
 	c.socket.hello = slices.Collect(maps.Keys(c.socket.queries))
@@ -202,7 +205,7 @@ func (c *client) hello(number int, hello *protocol.Hello) {
 }
 
 func (c *client) welcome(welcome *protocol.Welcome) {
-	c.socket.epoch, c.socket.welcomed = welcome.Epoch, c.socket.schema
+	c.socket.epoch, c.socket.history, c.socket.welcomed = welcome.Epoch, welcome.History, c.socket.schema
 	c.socket.grace = time.Duration(welcome.GraceMS) * time.Millisecond
 	c.socket.clock.interval = time.Duration(welcome.BeatMS) * time.Millisecond
 	if c.group != "" && c.group != welcome.Client {
@@ -260,14 +263,18 @@ func (c *client) nextState(frame []byte) (*state, *protocol.Patch, error) {
 		return nil, nil, errors.New("no welcome has come")
 	case patch.First == c.socket.patched:
 		return nil, nil, fmt.Errorf("its flag first is %v", patch.First)
-	case at.Epoch != c.socket.epoch && !patch.Reset && c.current.rows.Len() > 0:
-		return nil, nil, fmt.Errorf("it goes from epoch %q to %q with no reset", at.Epoch, c.socket.epoch)
+	case patch.ByContent && (!patch.First || len(c.socket.content) == 0):
+		return nil, nil, errors.New("it is by content, but is not the first patch or no content was given")
+	case (at.Epoch != c.socket.epoch || at.History != c.socket.history) && !patch.Reset && !patch.ByContent &&
+		c.current.rows.Len() > 0:
+		return nil, nil, fmt.Errorf("it trusts a version of epoch %q, history %q, in epoch %q, history %q",
+			at.Epoch, at.History, c.socket.epoch, c.socket.history)
 	}
 	under, err := c.socket.schema.in(c.eraAt(patch.Version))
 	if err != nil {
 		return nil, nil, err
 	}
-	next, err := c.current.apply(patch, under)
+	next, err := c.current.apply(patch, under, c.socket.content)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -275,7 +282,9 @@ func (c *client) nextState(frame []byte) (*state, *protocol.Patch, error) {
 		return nil, nil, fmt.Errorf("its digest for version %d is %08x, and its rows give %08x",
 			patch.Version, patch.Digest, next.digest)
 	}
-	next.position = protocol.Position{Epoch: c.socket.epoch, Version: patch.Version, Step: at.Step + 1}
+	next.position = protocol.Position{
+		Epoch: c.socket.epoch, History: c.socket.history, Version: patch.Version, Step: at.Step + 1,
+	}
 	next.checkAt = patch.Version
 	return next, patch, nil
 }

@@ -111,13 +111,40 @@ func (s *state) adopt(next schema) {
 	s.schema = next
 }
 
+// keep leaves only the rows that a patch by content keeps, each in the table of its name in the next schema.
+func (s *state) keep(patch *protocol.Patch, next schema, content protocol.Content) error {
+	index, _ := content.Index()
+	rows := s.rows.Values()
+	s.rows, s.digest, s.schema = newRowSet(), 0, next
+	for _, row := range rows {
+		if !patch.Keeps(index, protocol.Fingerprint(row.table.Name, row.data)) {
+			continue
+		}
+		t, err := next.named(row.table.Name)
+		if err != nil {
+			return err
+		}
+		cells, err := t.cells(row.data)
+		if err != nil {
+			return err
+		}
+		s.rows.Set(t.place(cells), &heldRow{t, row.data})
+		s.digest += protocol.Hash(t.id, row.data)
+	}
+	return nil
+}
+
 // apply returns the state with a patch's rows and schema, and nothing else of it.
-func (s state) apply(patch *protocol.Patch, under schema) (*state, error) {
+func (s state) apply(patch *protocol.Patch, under schema, content protocol.Content) (*state, error) {
 	s.rows, s.complete, s.shows = s.rows.Copy(), maps.Clone(s.complete), nil
 	if patch.Reset {
 		s.rows, s.digest = newRowSet(), 0
 	}
-	s.adopt(under)
+	if !patch.ByContent {
+		s.adopt(under)
+	} else if err := s.keep(patch, under, content); err != nil {
+		return nil, err
+	}
 	deleted := map[string]bool{}
 	for id, key := range patch.Deletes.All() {
 		place := string(protocol.Items{}.Append(id, key))

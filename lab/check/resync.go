@@ -2,31 +2,24 @@ package check
 
 import "github.com/levada-sync/levada/protocol"
 
-// mayKeepRows says that the hello offered the keys that the replica has, in the epoch of the welcome.
-// Nothing then calls for a resync, not even a migration.
+// mayKeepRows says that the client offered its replica for a resume, and gave no malformed content. Nothing then calls
+// for a resync: not a migration, a new epoch, or keys that the record does not agree with.
 func (c *client) mayKeepRows() bool {
-	s := c.socket
-	if s.offer.Held == nil || s.offer.Position.Epoch != s.epoch {
-		return false
+	if content := c.socket.content; len(content) > 0 {
+		_, wellFormed := content.Index()
+		return wellFormed
 	}
-	var digest uint32
-	c.current.rows.Scan(func(place string, _ *heldRow) bool {
-		for id, key := range protocol.Items(place).All() {
-			digest += protocol.Hash(id, key)
-		}
-		return true
-	})
-	return digest == s.offer.Held.Digest
+	return c.socket.offer.Held != nil
 }
 
 func (c *client) checkReset(patch *protocol.Patch) {
 	if patch.Reset && (!patch.First || c.mayKeepRows()) {
-		c.violate(NoNeedlessNo, "", "its replica was reset within epoch %s, though the node knew its keys", c.socket.epoch)
+		c.violate(NoNeedlessNo, "", "its replica was reset, though it had offered it for a resume")
 	}
 }
 
 func (c *client) checkError(e *protocol.Error) {
 	if e.Code == protocol.BadResume && c.mayKeepRows() {
-		c.violate(NoNeedlessNo, "", "it was told %s, though its digest was that of its keys", e.Code)
+		c.violate(NoNeedlessNo, "", "it was told %s, though its offer was well formed", e.Code)
 	}
 }

@@ -33,7 +33,7 @@ func (s *Stage) awaitRecords(ctx context.Context) error {
 	return nil
 }
 
-// resumeWithout asks for a client that resumed by its keys, unless another fault meanwhile makes all clients resync.
+// resumeWithout asks for a client that was asked for its content, unless another fault meanwhile ends the epoch.
 func (s *Stage) resumeWithout(ctx context.Context, verb string, harm, undo func() error) error {
 	if err := s.awaitRecords(ctx); err != nil || s.lastChance != 0 && s.clock.Now() > s.lastChance {
 		return err
@@ -48,12 +48,12 @@ func (s *Stage) resumeWithout(ctx context.Context, verb string, harm, undo func(
 	written := func() int64 { return stat(ctx, "records_written", s.Nodes...) }
 	var before int64
 	err := s.Injure(ctx, 0.2, verb+" the records, and kill "+node.Name, droppedClients, func() error {
-		asked := stat(ctx, "resumed_by_keys", s.Nodes...) - stat(ctx, "resumed_by_keys", node)
+		asked := stat(ctx, "resumed_by_asking", s.Nodes...) - stat(ctx, "resumed_by_asking", node)
 		node.Pause() // so that it writes no record between the two
 		err := harm()
 		node.Kill()
-		err = errors.Join(err, revive(ctx, node), until(ctx, "a client had resumed by its keys", func() bool {
-			return stat(ctx, "resumed_by_keys", s.Nodes...) > asked || s.epochTurns.Load() != s.recordedTurn
+		err = errors.Join(err, revive(ctx, node), until(ctx, "a client had been asked for its content", func() bool {
+			return stat(ctx, "resumed_by_asking", s.Nodes...) > asked || s.epochTurns.Load() != s.recordedTurn
 		}))
 		s.Hold(ctx, 0.1, 1)
 		before = written()

@@ -15,8 +15,8 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// NewEpoch is the event of a client that is reset for that reason.
-const NewEpoch = "a client was reset for a new epoch"
+// NewEpoch is the event of a client that came to another epoch than that of its replica.
+const NewEpoch = "a client came to a new epoch"
 
 // patched applies a patch that came after this welcome, and ends the waits that it ends. If the patch is wrong, the
 // replica is left empty, and the device must resync. It takes the time when it is done, unless the device has.
@@ -34,11 +34,10 @@ func (u *user) patched(p *protocol.Patch, from *node, at measure.Time) error {
 	u.terms = served(u.terms, from.schema, u.replica.position)
 	if p.Reset && had != nil {
 		u.crowd.miss(measure.Resynced, at, "the node reset the replica")
-		if epoch != from.epoch {
-			u.crowd.tally.Event("%s", NewEpoch)
-		} else {
-			u.crowd.violation(u, check.NoNeedlessNo, "a replica was reset within its epoch", u.replica.position)
-		}
+		u.crowd.violation(u, check.NoNeedlessNo, "a replica was reset though it was offered", u.replica.position)
+	}
+	if had != nil && epoch != from.Epoch {
+		u.crowd.tally.Event("%s", NewEpoch)
 	}
 	if len(changes) > 0 && p.Version > p.FromVersion {
 		if len(p.Queries) == 0 && !p.First {

@@ -26,14 +26,17 @@ type schema struct {
 
 // node is what a socket's welcome said.
 type node struct {
-	epoch  string
-	schema *schema
+	protocol.Welcome // without its schema
+	schema           *schema
 }
 
 // welcomed parses each schema once for the whole crowd.
 func (c *crowd) welcomed(w *protocol.Welcome) (*node, error) {
+	n := &node{Welcome: *w}
+	n.Schema = nil
 	if known, ok := c.schemas.Load(w.SchemaID); ok {
-		return &node{w.Epoch, known.(*schema)}, nil
+		n.schema = known.(*schema)
+		return n, nil
 	}
 	parsed, err := row.ParseSchema(w.Schema)
 	if err != nil {
@@ -44,7 +47,8 @@ func (c *crowd) welcomed(w *protocol.Welcome) (*node, error) {
 		s.tableIDs, s.columns = append(s.tableIDs, part.TableID(t.Name)), append(s.columns, columnsOf(t))
 	}
 	known, _ := c.schemas.LoadOrStore(w.SchemaID, s)
-	return &node{w.Epoch, known.(*schema)}, nil
+	n.schema = known.(*schema)
+	return n, nil
 }
 
 // told takes a schema message.
@@ -52,7 +56,9 @@ func (c *crowd) told(n *node, m *protocol.Schema) (*node, error) {
 	if n == nil {
 		return nil, errors.New("the node sent a schema before its welcome")
 	}
-	return c.welcomed(&protocol.Welcome{Epoch: n.epoch, SchemaID: m.ID, Schema: m.Schema})
+	next := n.Welcome
+	next.SchemaID, next.Schema = m.ID, m.Schema
+	return c.welcomed(&next)
 }
 
 // replica is a client's rows without their values. It has no pointer for each row, so the collector passes over it.
@@ -75,9 +81,10 @@ type replica struct {
 const usualItemBytes = 8
 
 type held struct {
-	term    uint32 // in the digest
-	content part.Content
-	key     uint32 // where its item starts in keys
+	fingerprint uint64
+	term        uint32 // in the digest
+	content     part.Content
+	key         uint32 // where its item starts in keys
 }
 
 // older says what a row's content stands for: these columns, as they were at this version.
@@ -100,7 +107,7 @@ func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err er
 	if err := r.checkStart(p, from); err != nil {
 		return nil, err
 	}
-	r.position = protocol.Position{Epoch: from.epoch, Version: p.Version, Step: p.FromStep + 1}
+	r.position = from.After(p)
 	if p.Reset {
 		*r = replica{
 			schema: from.schema, position: r.position, since: r.position.Step,
@@ -108,8 +115,12 @@ func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err er
 		}
 	}
 	var emptied map[part.RowID]change
-	if r.schema.id != from.schema.id {
+	if p.ByContent && r.schema.id != from.schema.id {
+		emptied = r.carryOver(p, from.schema)
+	} else if r.schema.id != from.schema.id {
 		emptied = r.migrate(from.schema, p.FromVersion)
+	} else if p.ByContent {
+		changes = r.deleteUnkept(p)
 	}
 	for table, key := range p.Deletes.All() {
 		if table == row.LedgerTable || int(table) >= len(r.schema.Tables) {
@@ -122,9 +133,7 @@ func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err er
 		opens = opens || q.State == protocol.Complete
 	}
 	for table, data := range p.Puts.All() {
-		cells, ok := row.Row(data).Count()
-		if !ok || table == row.LedgerTable || int(table) >= len(r.schema.Tables) ||
-			cells != len(r.schema.Tables[table].Columns) {
+		if !r.fits(table, data) {
 			return nil, fmt.Errorf("it puts a malformed row in table %d", table)
 		}
 		c := r.put(table, data)
@@ -144,37 +153,93 @@ func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err er
 	return changes, nil
 }
 
+func (r *replica) fits(table uint32, data row.Row) bool {
+	cells, ok := data.Count()
+	return ok && table != row.LedgerTable && int(table) < len(r.schema.Tables) &&
+		cells == len(r.schema.Tables[table].Columns)
+}
+
 func (r *replica) checkStart(p *protocol.Patch, from *node) error {
-	switch at := r.position; {
-	case p.FromVersion != at.Version || p.FromStep != at.Step:
-		return fmt.Errorf("it starts from version %d, step %d, and the replica is at %+v", p.FromVersion, p.FromStep,
-			at)
-	case from.epoch == at.Epoch && p.Version < at.Version:
-		return fmt.Errorf("it goes back from version %d to %d", at.Version, p.Version)
-	case !p.Reset && (r.schema == nil || from.epoch != at.Epoch):
-		return errors.New("it keeps rows that were not offered, or of another epoch")
+	if !p.Reset && r.schema == nil {
+		return errors.New("it keeps rows that were not offered")
 	}
-	return nil
+	return from.Allows(r.position, p)
+}
+
+// deleteUnkept deletes the rows that a patch by content neither keeps nor puts again.
+func (r *replica) deleteUnkept(p *protocol.Patch) (changes []change) {
+	content, _ := r.content().Index()
+	replaced := map[part.RowID]bool{}
+	for table, data := range p.Puts.All() {
+		if r.fits(table, data) {
+			replaced[part.NewRowID(r.schema.tableIDs[table], r.schema.Tables[table].AppendKey(nil, data))] = true
+		}
+	}
+	for id, h := range r.rows {
+		if !p.Keeps(content, h.fingerprint) && !replaced[id] {
+			table, key, _ := firstItem(r.keys[h.key:])
+			changes = r.delete(table, key, changes)
+		}
+	}
+	return changes
+}
+
+// carryOver takes the rows that a patch by content keeps to another schema, and returns what the others were.
+func (r *replica) carryOver(p *protocol.Patch, to *schema) map[part.RowID]change {
+	content, _ := r.content().Index()
+	return r.adopt(to, p.FromVersion, func(table uint32, h held) *row.Table {
+		if !p.Keeps(content, h.fingerprint) {
+			return nil
+		}
+		return to.Table(r.schema.Tables[table].Name)
+	})
 }
 
 // migrate empties the tables that another schema has changed, and returns what their rows were.
 func (r *replica) migrate(to *schema, version uint64) map[part.RowID]change {
+	return r.adopt(to, version, func(table uint32, _ held) *row.Table {
+		if int(table) >= len(to.Tables) || to.Tables[table].Hidden ||
+			to.Tables[table].Revision != r.schema.Tables[table].Revision {
+			return nil
+		}
+		return to.Tables[table]
+	})
+}
+
+// adopt moves each row to the table of another schema that heir gives, and returns what the rows were that have none.
+func (r *replica) adopt(to *schema, version uint64, heir func(uint32, held) *row.Table) map[part.RowID]change {
 	emptied := map[part.RowID]change{}
 	if r.older == nil {
 		r.older = map[part.RowID]older{}
 	}
 	for id, h := range r.rows {
-		table, _, _ := firstItem(r.keys[h.key:])
-		if int(table) >= len(to.Tables) || to.Tables[table].Hidden ||
-			to.Tables[table].Revision != r.schema.Tables[table].Revision {
+		table, key, _ := firstItem(r.keys[h.key:])
+		t := heir(table, h)
+		if t == nil {
 			emptied[id], r.digest, r.deadKeys = r.replace(id, table, h), r.digest-h.term, r.deadKeys+1
 			delete(r.rows, id)
-		} else if had := r.schema.columns[table]; r.older[id].columns == nil && !had.equal(to.columns[table]) {
+			continue
+		}
+		if had := r.schema.columns[table]; r.older[id].columns == nil && !had.equal(to.columns[t.ID]) {
 			r.older[id] = older{had, version}
+		}
+		if t.ID != table { // a new epoch numbers the tables afresh
+			term := rehash(h.term, table, t.ID)
+			r.digest, h.term, h.key = r.digest-h.term+term, term, uint32(len(r.keys))
+			r.keys, r.rows[id], r.deadKeys = r.keys.Append(t.ID, key), h, r.deadKeys+1
 		}
 	}
 	r.schema, r.moves, r.since = to, nil, r.position.Step
 	return emptied
+}
+
+// rehash returns the protocol.Hash that a row has in another table, without the row. It undoes the hash's finalizer.
+func rehash(term, from, to uint32) uint32 {
+	h := (term ^ term>>16) * 0x7ed1b41d
+	h = (h ^ h>>13 ^ h>>26) * 0xa5cb9243
+	const tableFactorInverse = 0x0e8b2f51
+	// The CRC of no bytes is 0, so this table id stands in for the row's CRC too.
+	return protocol.Hash(((h^h>>16)*tableFactorInverse)-from+to, nil)
 }
 
 // replace returns the change of a held row that is about to be put again or deleted.
@@ -211,7 +276,10 @@ func (r *replica) put(table uint32, data row.Row) change {
 		r.keys = r.keys.Append(table, key)
 		r.moved(table, key)
 	}
-	now := held{term: protocol.Hash(table, data), content: r.schema.columns[table].content(data), key: old.key}
+	now := held{
+		fingerprint: protocol.Fingerprint(r.schema.Tables[table].Name, data), term: protocol.Hash(table, data),
+		content: r.schema.columns[table].content(data), key: old.key,
+	}
 	r.rows[id] = now
 	r.digest += now.term - old.term
 	return c
@@ -263,24 +331,33 @@ func (r *replica) recorded(step uint64) {
 	r.moves = nil
 }
 
-func (r *replica) allKeys() (keys protocol.Items, digest uint32) {
+func (r *replica) content() protocol.Content {
+	fingerprints := make([]uint64, 0, len(r.rows))
 	for _, h := range r.rows {
-		table, key, _ := firstItem(r.keys[h.key:])
-		keys, digest = keys.Append(table, key), digest+protocol.Hash(table, key)
+		fingerprints = append(fingerprints, h.fingerprint)
 	}
-	return keys, digest
+	return protocol.NewContent(fingerprints)
 }
 
-// offer returns the held of a hello.
-func (r *replica) offer() *protocol.Held {
+// offer describes the replica for a hello, in the shorter of two ways, as the real clients do.
+func (r *replica) offer() (*protocol.Held, protocol.Content) {
 	if r.schema == nil {
-		return nil
+		return nil, nil
 	}
-	keys, digest := r.allKeys()
-	if r.stored != r.since {
-		return &protocol.Held{Digest: digest, All: true, Gained: keys}
+	if r.stored == r.since {
+		if held := r.held(); len(held.Gained)+len(held.Lost) <= protocol.ContentSize(len(r.rows)) {
+			return held, nil
+		}
 	}
-	offer, listed := &protocol.Held{Digest: digest}, map[part.RowID]bool{}
+	return nil, r.content()
+}
+
+func (r *replica) held() *protocol.Held {
+	offer, listed := new(protocol.Held), map[part.RowID]bool{}
+	for _, h := range r.rows {
+		table, key, _ := firstItem(r.keys[h.key:])
+		offer.Digest += protocol.Hash(table, key)
+	}
 	for rest := r.moves; len(rest) > 0; {
 		_, n := binary.Uvarint(rest)
 		table, key, after := firstItem(rest[n:])

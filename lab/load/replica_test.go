@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -60,7 +61,8 @@ func TestWrongPatchesAreCaught(t *testing.T) {
 		"a skipped step":    func(p *protocol.Patch, _ *node) { p.FromStep++ },
 		"another start":     func(p *protocol.Patch, _ *node) { p.FromVersion-- },
 		"a falling version": func(p *protocol.Patch, _ *node) { p.Version = 9 },
-		"another epoch":     func(_ *protocol.Patch, n *node) { n.epoch = "other" },
+		"another epoch":     func(_ *protocol.Patch, n *node) { n.Epoch = "other" },
+		"another history":   func(_ *protocol.Patch, n *node) { n.History = "other" },
 		"a short row":       func(p *protocol.Patch, _ *node) { p.Puts = p.Puts.Append(1, keyOf("x")) },
 		"an unknown table":  func(p *protocol.Patch, _ *node) { p.Deletes = p.Deletes.Append(2, keyOf("x")) },
 	} {
@@ -73,6 +75,29 @@ func TestWrongPatchesAreCaught(t *testing.T) {
 		if _, err := r.apply(p, s.node); (err == nil) != (name == "") {
 			t.Errorf("%q: got %v", name, err)
 		}
+	}
+}
+
+// A new epoch numbers its tables afresh, and the replica has no row to hash again.
+func TestRowsKeptByContentFollowTheirTableToAnotherID(t *testing.T) {
+	s, r := newSource(t), new(replica)
+	if _, err := r.apply(s.patch(10, map[string]string{"a": "1", "b": "1"}), s.node); err != nil {
+		t.Fatal(err)
+	}
+	renumbered := regexp.MustCompile(`"id": ?1`).ReplaceAllString(testSchema, `"id": 3`)
+	next, err := new(crowd).welcomed(&protocol.Welcome{Epoch: "f", SchemaID: "t", Schema: []byte(renumbered)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := &protocol.Patch{
+		First: true, FromVersion: 10, FromStep: 1, Version: 5, ByContent: true, Kept: protocol.NewBitmap(2),
+		Digest: protocol.Hash(3, rowOf("a", "1")),
+	}
+	content, _ := r.content().Index()
+	place, _ := content.Find(protocol.Fingerprint(s.node.schema.Tables[1].Name, rowOf("a", "1")))
+	p.Kept.Set(place)
+	if _, err := r.apply(p, next); err != nil || r.held().Digest != protocol.Hash(3, keyOf("a")) {
+		t.Fatalf("it holds %d rows: %v", len(r.rows), err)
 	}
 }
 
@@ -94,12 +119,13 @@ func TestOfferAndRecordGiveTheKeys(t *testing.T) {
 			record = max(record, s.step-random.Uint64N(min(s.step, 5)))
 			r.recorded(record)
 		}
-		offer, keys, digest := r.offer(), map[string]bool{}, uint32(0)
-		if !offer.All {
-			relative++
-			for key := range history[record] {
-				keys[string(keyOf(key))] = true
-			}
+		if r.stored != r.since {
+			continue // it offers its content
+		}
+		relative++
+		offer, keys, digest := r.held(), map[string]bool{}, uint32(0)
+		for key := range history[record] {
+			keys[string(keyOf(key))] = true
 		}
 		for _, key := range offer.Gained.All() {
 			keys[string(key)] = true

@@ -108,10 +108,10 @@ func (t *thin) greet(s *socket) {
 	defer t.user.mu.Unlock()
 	r := &t.user.replica
 	hello := &protocol.Hello{
-		Protocol: protocol.Version, Token: t.user.token(), Client: t.client, Position: r.position, Held: r.offer(),
+		Protocol: protocol.Version, Token: t.user.token(), Client: t.client, Position: r.position,
 		Settled: t.settled, Movable: len(t.route.addrs) > 1 && !t.route.directed,
 	}
-	if r.schema != nil {
+	if hello.Held, hello.Content = r.offer(); r.schema != nil {
 		hello.Schema = r.schema.id
 	}
 	for _, id := range slices.Sorted(maps.Keys(t.queries)) {
@@ -134,10 +134,9 @@ func (t *thin) take(frame []byte, binary bool) error {
 		return t.takeWelcome(m)
 	case *protocol.Schema:
 		t.node, err = t.user.crowd.told(t.node, m)
-	case *protocol.NeedKeys:
-		keys, _ := t.user.replica.allKeys()
-		t.socket.send(&protocol.Keys{Keys: keys})
-		t.user.crowd.tally.Event("a node had no use of a record, and asked for all keys")
+	case *protocol.NeedContent:
+		t.socket.send(&protocol.Have{Content: t.user.replica.content()})
+		t.user.crowd.tally.Event("a node had no use of a record, and asked for the content")
 	case *protocol.Stored:
 		t.user.replica.recorded(m.Step)
 	case *protocol.Beat:

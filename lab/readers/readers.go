@@ -117,7 +117,7 @@ func (r *run) read(ctx context.Context, s *seen) error {
 		return err
 	}
 	defer os.RemoveAll(spool)
-	reader := log.Read(r.epoch, r.version, spool)
+	reader := log.Read(r.epoch, r.version, time.Time{}, spool)
 	defer reader.Close()
 	for {
 		pieces, err := reader.Next(ctx)

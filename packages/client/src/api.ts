@@ -104,7 +104,12 @@ export interface Status {
 
 /** What the client holds at one moment, for a debugging panel. */
 export interface Inspection {
-  readonly position: { readonly epoch: string; readonly version: number; readonly step: number };
+  readonly position: {
+    readonly epoch: string;
+    readonly history?: string;
+    readonly version: number;
+    readonly step: number;
+  };
   readonly rows: number;
   /** This tab has the socket. */
   readonly leader: boolean;

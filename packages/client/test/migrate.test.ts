@@ -122,3 +122,25 @@ test("a client that was offline keeps its other tables, and its pending write", 
   await expect.poll(() => issue.current.data).toMatchObject({ title: "across", later: "yes" });
   expect([people.current.data.length, seen.resets, seen.patches.includes("person ")]).toEqual([100, 1, false]);
 });
+
+test("a new epoch resends only the rows that differ, whatever ids it gives the tables", async () => {
+  await rig.sql("CREATE TABLE album (id int PRIMARY KEY)");
+  await rig.apply({ album: {} }, {}); // which comes last in this epoch, and first in the next
+  const { client, seen, watch } = connect();
+  const people = watch(q.person);
+  await expect.poll(() => people.current.data.length).toBe(100);
+  for (const [round, layout] of ["another layout", "the same layout"].entries()) {
+    const { epoch } = client.inspect().position;
+    client.setOffline(true);
+    await rig.sql(`UPDATE person SET name = '${layout}' WHERE id = 1; DELETE FROM person WHERE id = ${2 + round};
+      INSERT INTO levada.ended (reason) VALUES ('a test')`);
+    await expect
+      .poll(async () => (await (await fetch(`http://${rig.addresses[0]}/ready`)).json()).epoch)
+      .not.toBe(epoch);
+    seen.patches = "";
+    client.setOffline(false);
+    await expect.poll(() => people.current.data[0]?.name).toBe(layout);
+    expect(client.inspect().position.epoch).not.toBe(epoch);
+    expect([people.current.data.length, seen.resets, seen.patches.includes("person ")]).toEqual([99 - round, 1, false]);
+  }
+});

@@ -408,7 +408,7 @@ test("when the group has expired, a write that may have been sent is unknown, an
   expect(await rig.saved("SELECT title FROM issue WHERE id IN (701, 702) ORDER BY id")).toEqual(["issue 1", "unsent"]);
 });
 
-test("a new epoch resets the replica and keeps pending writes", async () => {
+test("a new epoch with other columns replaces the rows and keeps pending writes", async () => {
   const client = connect();
   const query = q.issue.where("id", "=", 703).one();
   await client.fetch(query);

@@ -97,7 +97,11 @@ const castagnoli = Int32Array.from({ length: 256 }, (_, crc) => {
 export function hash(table: number, bytes: Bytes): number {
   let h = -1;
   for (let i = 0; i < bytes.length; i++) h = castagnoli[(h ^ bytes.charCodeAt(i)) & 255]! ^ (h >>> 8);
-  h = (~h + Math.imul(table, 0x9e3779b1)) | 0;
+  return mix((~h + Math.imul(table, 0x9e3779b1)) | 0);
+}
+
+/** The 32-bit finalizer of MurmurHash3. */
+export function mix(h: number): number {
   h = Math.imul(h ^ (h >>> 16), 0x85ebca6b);
   h = Math.imul(h ^ (h >>> 13), 0xc2b2ae35);
   return h ^ (h >>> 16);

@@ -1,20 +1,21 @@
 /**
  * The confirmed rows as the session knows them, which is a little ahead of what is stored and shown. It checks each
- * patch before anything else sees it, and tells a node which keys the replica has.
+ * patch before anything else sees it, and tells a node what the replica holds.
  */
-import { Reader, cell, detach, forEachItem, hash, item, splitCells, type Bytes } from "../replica/bytes.ts";
-import { parseLayout, type Change } from "../replica/layout.ts";
+import { Reader, cell, detach, forEachItem, fromText, hash, item, splitCells, type Bytes } from "../replica/bytes.ts";
+import { parseLayout, type Change, type TableLayout } from "../replica/layout.ts";
+import { contentSize, encodeContent, fingerprint, hasBit } from "./content.ts";
 
-// With this many more moved keys than rows, sending every key is shorter.
+// With this many more moved keys than rows, sending the content is shorter.
 const TRACKING_SLACK = 256;
-// Key lists grow by a third in base64, and share a hello of 16 MiB with its queries.
-const MAX_KEY_BYTES = 8 << 20;
+// The content grows by a third in base64, and shares a hello of 16 MiB with its queries.
+const MAX_CONTENT_BYTES = 8 << 20;
 
 export class Held {
   readonly layout: string;
   /** Of all rows together. */
   bytes = 0;
-  readonly #keyColumns: ReadonlyMap<number, readonly number[]>;
+  readonly #tables: ReadonlyMap<number, TableLayout>;
   /** By the item that holds the row's key. */
   readonly #rows = new Map<Bytes, Bytes>();
   #digest = 0;
@@ -27,25 +28,26 @@ export class Held {
   constructor(layout: string, step: number) {
     this.layout = layout;
     this.#since = step;
-    this.#keyColumns = new Map(parseLayout(layout).map((table) => [table.id, table.key]));
+    this.#tables = new Map(parseLayout(layout).map((table) => [table.id, table]));
   }
 
   /** Adds a row that the replica had at the step given to the constructor, or with `step` one that came later. */
   put(table: number, row: Bytes, step?: number): void {
-    const cells = splitCells(row);
-    const key = detach(
-      item(
-        table,
-        this.#keyColumns
-          .get(table)!
-          .map((column) => cell(cells[column]!))
-          .join(""),
-      ),
-    );
+    const key = detach(this.#keyOf(table, row));
     if (!this.#remove(table, key) && step !== undefined && step > this.#since) this.#moved.set(key, step);
     this.#rows.set(key, row);
     this.#digest = (this.#digest + hash(table, row)) | 0;
     this.bytes += row.length;
+  }
+
+  #keyOf(table: number, row: Bytes): Bytes {
+    const cells = splitCells(row);
+    const key = this.#tables.get(table)!.key.map((column) => cell(cells[column]!));
+    return item(table, key.join(""));
+  }
+
+  #tableOf(key: Bytes): TableLayout {
+    return this.#tables.get(new Reader(key).varint())!;
   }
 
   /** Returns the rows that are kept under another layout: those of the tables that have not changed. */
@@ -92,23 +94,48 @@ export class Held {
     this.#recorded = false;
   }
 
-  keys(): string {
-    return btoa([...this.#rows.keys()].join(""));
+  /** Returns the content's bytes, and the keys of the rows in the order of their places there. */
+  #content(): { bytes: Bytes; keys: Bytes[] } {
+    const rows = [...this.#rows];
+    const { bytes, order } = encodeContent(
+      rows.map(([key, row]) => fingerprint(fromText(this.#tableOf(key).name), row)),
+    );
+    return { bytes, keys: order.map((i) => rows[i]![0]) };
   }
 
-  /** The `held` of a hello, or nothing if a reset is the only way. */
-  describe(): object | undefined {
-    let [digest, bytes] = [0, 0];
-    for (const key of this.#rows.keys()) {
-      forEachItem(key, (table, cells) => (digest = (digest + hash(table, cells)) >>> 0));
-      bytes += key.length;
-    }
+  /** In base64. */
+  content(): string {
+    return btoa(this.#content().bytes);
+  }
+
+  /** Returns the deletes by which an ordinary patch would do what one by content does, under the same layout. */
+  deletesFor(kept: Bytes, puts: Bytes): Bytes {
+    const unkept = new Set(this.#content().keys.filter((_, place) => !hasBit(kept, place)));
+    forEachItem(puts, (table, row) => unkept.delete(this.#keyOf(table, row)));
+    return [...unkept].join("");
+  }
+
+  /** Returns the rows that a patch by content keeps under another layout, where a table may have another id. */
+  carryOver(kept: Bytes, layout: string, step: number): Held {
+    const next = new Held(layout, step);
+    const ids = new Map(parseLayout(layout).map((table) => [table.name, table.id]));
+    this.#content().keys.forEach((key, place) => {
+      if (hasBit(kept, place)) next.put(ids.get(this.#tableOf(key).name)!, this.#rows.get(key)!);
+    });
+    return next;
+  }
+
+  /** Describes the replica for a hello, in the shorter of two ways. With neither, the hello asks for a reset. */
+  offer(): { held?: object; content?: string } {
+    const size = contentSize(this.#rows.size);
+    if (size > MAX_CONTENT_BYTES) return {};
     const list = (held: boolean) => [...this.#moved.keys()].filter((key) => this.#rows.has(key) === held).join("");
-    const lost = list(false);
-    if (bytes + lost.length > MAX_KEY_BYTES) return undefined; // every key counts, since need_keys may follow
-    return this.#recorded
-      ? { digest, gained: btoa(list(true)), lost: btoa(lost) }
-      : { digest, all: true, gained: this.keys() };
+    const [gained, lost] = [list(true), list(false)];
+    if (!this.#recorded || gained.length + lost.length > size) return { content: this.content() };
+    let digest = 0;
+    for (const key of this.#rows.keys())
+      forEachItem(key, (table, cells) => (digest = (digest + hash(table, cells)) >>> 0));
+    return { held: { digest, gained: btoa(gained), lost: btoa(lost) } };
   }
 
   snapshot(): Change {

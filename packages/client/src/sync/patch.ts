@@ -15,6 +15,8 @@ export interface Patch {
   /** By id; a dropped query has no verdict. */
   readonly queries: ReadonlyMap<number, Verdict | undefined>;
   readonly ledger: Ledger | undefined;
+  /** Set if the patch is by content: a bitmap of the places of the only rows that the replica keeps. */
+  readonly kept: Bytes | undefined;
   readonly deletes: Bytes;
   readonly puts: Bytes;
 }
@@ -59,6 +61,7 @@ export function decodePatch(frame: Bytes): Patch {
     digest: byte() | (byte() << 8) | (byte() << 16) | (byte() << 24),
     queries: byId(verdict),
     ledger: flags & 4 ? { last: r.varint(), rejected: byId(problem) } : undefined,
+    kept: flags & 16 ? r.take(r.varint()) : undefined,
     deletes: items(),
     puts: items(),
   };

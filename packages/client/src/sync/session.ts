@@ -49,6 +49,9 @@ export interface SessionStart {
 interface Welcome {
   readonly client: string;
   readonly epoch: string;
+  readonly history: string;
+  /** Postgres has lost the version that the hello named, so the first patch may go back. */
+  readonly rewound?: boolean;
   readonly schema_id: string;
   readonly schema?: object;
   readonly beat_ms: number;
@@ -63,7 +66,7 @@ interface NodeError extends Problem {
 type NodeMessage =
   | ({ type: "welcome" } & Welcome)
   | ({ type: "schema" } & Pick<Welcome, "schema_id" | "schema">)
-  | { type: "need_keys" }
+  | { type: "need_content" }
   | { type: "stored"; step: number }
   | { type: "beat"; behind_ms: number }
   | ({ type: "error" } & NodeError);
@@ -259,7 +262,7 @@ export class Session {
       client: client || undefined,
       schema: this.#held && schemaId,
       position,
-      held: this.#held?.describe(),
+      ...this.#held?.offer(),
       settled: this.#outbox.acknowledged(this.#stored),
       movable: this.#link.movable || undefined,
     });
@@ -300,8 +303,8 @@ export class Session {
       case "schema":
         this.#welcome &&= { ...this.#welcome, schema_id: message.schema_id, schema: message.schema };
         return;
-      case "need_keys":
-        return this.#send({ type: "keys", keys: this.#held?.keys() });
+      case "need_content":
+        return this.#send({ type: "have", content: this.#held?.content() });
       case "stored":
         return message.step <= this.#state.position.step ? this.#held?.recordStored(message.step) : undefined;
       case "beat":
@@ -359,7 +362,12 @@ export class Session {
     const state = this.#state;
     const welcome = this.#welcome;
     const change = this.#applyRows(patch);
-    state.position = { epoch: welcome!.epoch, version: patch.version, step: patch.fromStep + 1 };
+    state.position = {
+      epoch: welcome!.epoch,
+      history: welcome!.history,
+      version: patch.version,
+      step: patch.fromStep + 1,
+    };
     state.schemaId = welcome!.schema_id;
     state.digest = patch.digest;
     const bytes = change.puts.length + change.deletes.length;
@@ -390,23 +398,25 @@ export class Session {
   }
 
   /** Throws unless the patch fits. */
-  #applyRows({ first, reset, fromVersion, fromStep, version, digest, deletes, puts }: Patch): Change {
+  #applyRows({ first, reset, fromVersion, fromStep, version, digest, kept, deletes, puts }: Patch): Change {
     const { position: at, schemaId } = this.#state;
     const welcome = this.#welcome;
     if (!welcome || first === this.#link.live) throw new Error("a patch out of turn");
     if (fromVersion !== at.version || fromStep !== at.step) throw new Error("a patch from another position");
-    if (welcome.epoch === at.epoch && version < at.version) throw new Error("a patch that goes back");
-    if (!reset && (!this.#held || welcome.epoch !== at.epoch))
-      throw new Error("a patch that keeps another epoch's rows");
+    if (welcome.epoch === at.epoch && version < at.version && !(first && welcome.rewound))
+      throw new Error("a patch that goes back");
+    const trusted = kept !== undefined ? first : welcome.epoch === at.epoch && welcome.history === at.history;
+    if (!reset && (!this.#held || !trusted)) throw new Error("a patch that keeps another history's rows");
     if (!reset && welcome.schema_id !== schemaId) {
       // What is stored and shown is all the rows, as after a reset, so that no tab needs the old layout to read them.
-      const held = (this.#held = this.#held!.migrate(JSON.stringify(welcome.schema), fromStep + 1));
-      held.apply({ deletes, puts }, fromStep + 1, digest);
+      const [old, layout, step] = [this.#held!, JSON.stringify(welcome.schema), fromStep + 1];
+      const held = (this.#held = kept === undefined ? old.migrate(layout, step) : old.carryOver(kept, layout, step));
+      held.apply({ deletes, puts }, step, digest);
       return held.snapshot();
     }
     const layout = !reset ? undefined : welcome.schema ? JSON.stringify(welcome.schema) : this.#held!.layout;
     if (layout) this.#held = new Held(layout, fromStep + 1);
-    const change = { layout, deletes, puts };
+    const change = { layout, deletes: kept === undefined ? deletes : this.#held!.deletesFor(kept, puts), puts };
     this.#held!.apply(change, fromStep + 1, digest);
     return change;
   }

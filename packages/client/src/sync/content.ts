@@ -1,0 +1,47 @@
+/**
+ * Describes a replica's rows in 34 bits each, for a node that cannot trust the replica's version. The node answers with
+ * a bitmap of the rows to keep. docs/protocol.md specifies the bytes, under "Resuming".
+ */
+import { fromArray, mix, varint, type Bytes } from "../replica/bytes.ts";
+
+/** The high and the low half, unsigned. */
+export type Fingerprint = readonly [number, number];
+
+/** 64-bit FNV-1a of the table's name in UTF-8, a zero byte and the row, with its halves then mixed into each other. */
+export function fingerprint(table: Bytes, row: Bytes): Fingerprint {
+  let high = 0xcbf29ce4;
+  let low = 0x84222325;
+  for (const bytes of [table, "\0", row]) {
+    for (let i = 0; i < bytes.length; i++) {
+      // The prime is 2^40 + 0x1b3. The product with the low half has at most 41 bits, so it is exact.
+      low = (low ^ bytes.charCodeAt(i)) >>> 0;
+      const product = low * 0x1b3;
+      high = (Math.imul(high, 0x1b3) + (low << 8) + Math.floor(product / 2 ** 32)) | 0;
+      low = product >>> 0;
+    }
+  }
+  low = mix(low ^ mix(high));
+  return [mix((high + low) | 0) >>> 0, low >>> 0];
+}
+
+/** About how many bytes describe so many rows. */
+export const contentSize = (rows: number): number => Math.ceil(rows * 4.25);
+
+/** Returns the bytes to send, and `order`: for each place in them, the index of its fingerprint. */
+export function encodeContent(fingerprints: readonly Fingerprint[]): { bytes: Bytes; order: number[] } {
+  const n = fingerprints.length;
+  const bucket = (i: number) => fingerprints[i]![0] % n;
+  const check = (i: number) => fingerprints[i]![1];
+  const order = Array.from(fingerprints.keys()).sort((a, b) => bucket(a) - bucket(b) || check(a) - check(b));
+  const sizes = Math.ceil(n / 4);
+  const bytes = new Uint8Array(sizes + 4 * n);
+  const view = new DataView(bytes.buffer);
+  order.forEach((i, place) => {
+    const bit = place + bucket(i); // each earlier row has taken one bit, and so has each earlier bucket
+    bytes[bit >> 3]! |= 1 << (bit & 7);
+    view.setUint32(sizes + 4 * place, check(i), true);
+  });
+  return { bytes: varint(n) + fromArray(bytes), order };
+}
+
+export const hasBit = (bitmap: Bytes, i: number): boolean => ((bitmap.charCodeAt(i >> 3) >> (i & 7)) & 1) === 1;
