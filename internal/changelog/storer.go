@@ -29,6 +29,7 @@ type storer struct {
 	ripening   uint64 // stored, and to be confirmed
 	ripeningAt time.Time
 	stuck      stuck
+	rests      int // how often it has paused for more batches to gather
 }
 
 // run returns when the context ends, or when the stream needs what only the slot still has.
@@ -81,6 +82,7 @@ func (s *storer) resume(ctx context.Context) error {
 
 func (s *storer) storeNext(ctx context.Context) error {
 	s.window.markStored(s.place)
+	latest := s.window.last()
 	message, end, err := s.window.following(s.place)
 	if err != nil {
 		return s.leaveGap()
@@ -96,7 +98,7 @@ func (s *storer) storeNext(ctx context.Context) error {
 	if s.sequence, err = s.log.store(ctx, s.epoch, s.sequence, end.version, message); err != nil {
 		return err
 	}
-	hurry := len(message) > maxBundle-maxBody || end.parts > 0
+	behind := end.version < latest || end.parts > 0
 	s.place = end
 	if now := time.Now(); now.Sub(s.ripeningAt) >= confirmDelay {
 		if s.ripening > s.confirmed {
@@ -105,7 +107,10 @@ func (s *storer) storeNext(ctx context.Context) error {
 		}
 		s.ripening, s.ripeningAt = end.version, now
 	}
-	if !hurry && !sleep(ctx, storeGap) {
+	if behind {
+		return nil
+	}
+	if s.rests++; !sleep(ctx, storeGap) {
 		return ctx.Err()
 	}
 	return nil
