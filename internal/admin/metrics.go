@@ -86,6 +86,7 @@ var metrics = []metric{
 
 	by("writes_total", "outcome", "writes_", "saved rejected repeated", "Clients' writes, by their outcome."),
 	one("write_retries_total", "write_retries", "Attempts at a write that failed for a passing reason."),
+	one("writes_paced_total", "writes_paced", "Writes that waited because their user had too many rejected."),
 	one("writes_queued", "writes_queued", "Writes that wait for Postgres or for the mutators' backend."),
 
 	by("records_total", "event", "records_", "written fenced dropped found missing damaged collected",

@@ -36,7 +36,7 @@ type Config struct {
 	// Admit, if set, may turn away a client that brings an id, given when that was issued.
 	Admit func(ctx context.Context, client string, issued time.Time) *protocol.Error
 	// Expired, if set, is asked before a client is told that the ledger is behind it, and may give another reason.
-	Expired func(ctx context.Context, client string, issued time.Time) *protocol.Error
+	Expired func(ctx context.Context, user, client string, issued time.Time) *protocol.Error
 
 	patience patience
 	portable bool                 // read and write as on systems other than Linux
@@ -46,6 +46,7 @@ type Config struct {
 // Writer is the client of one socket, as its writes need to know it.
 type Writer struct {
 	Client string
+	User   string
 	Issued time.Time          // when the client id was
 	Schema func() *row.Schema // the node's latest; nil while it has none
 	// Fail closes the socket. Any goroutine may call it at any time, and it never blocks.

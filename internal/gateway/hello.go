@@ -289,7 +289,7 @@ func (c *session) join(line context.Context, hello *protocol.Hello, node *standi
 // confirmLedgerBehind keeps a collected ledger row from passing for a restore, after which the client would send its
 // pending writes again. The copy cannot tell the two apart.
 func (c *session) confirmLedgerBehind(behind *protocol.Error) {
-	c.socket.close(cmp.Or(c.server.cfg.Expired(c.socket.ctx, c.client, c.issued), behind))
+	c.socket.close(cmp.Or(c.server.cfg.Expired(c.socket.ctx, c.who.User, c.client, c.issued), behind))
 }
 
 func (c *session) recorder(fence record.Fence) func(*group.Record) {

@@ -148,7 +148,7 @@ func (c *session) handle(text []byte, heard time.Time) error {
 func (c *session) write(w *protocol.Write) {
 	if c.writes == nil {
 		c.writes = c.server.cfg.Writes(Writer{
-			Client: c.client, Issued: c.issued, Schema: c.server.schema, Fail: c.socket.close,
+			Client: c.client, User: c.who.User, Issued: c.issued, Schema: c.server.schema, Fail: c.socket.close,
 		})
 	}
 	c.writes.Submit(w, c.who)

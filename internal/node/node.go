@@ -193,7 +193,8 @@ func (n *Node) openStores() (err error) {
 	})
 	n.writer, err = write.New(write.Config{
 		URL: o.Upstream, Connections: o.WriteConnections, Log: o.Logger,
-		MutatorURL: o.Config.Mutators.URL, MutatorSecret: o.Config.Mutators.Secret,
+		SocketsPerUser: o.Config.Limits.SocketsPerUser,
+		MutatorURL:     o.Config.Mutators.URL, MutatorSecret: o.Config.Mutators.Secret,
 		Retention: time.Duration(o.Config.LedgerS * float64(time.Second)),
 		Version:   func() uint64 { return n.engine.State().Version },
 	})

@@ -17,7 +17,7 @@ import (
 var installSQL string
 
 // installVersion rises with each release that changes install.sql.
-const installVersion = 10
+const installVersion = 11
 
 // Identity is made once for a database, and outlives epochs, failovers and restores.
 type Identity struct {

@@ -18,6 +18,9 @@ create table if not exists levada.ledger (
   rejected jsonb not null default '[]',
   touched  timestamptz not null default now()
 );
+-- A hash of the client's user, who may have only so many rows.
+alter table levada.ledger add if not exists owner text;
+create index if not exists ledger_owner on levada.ledger (owner);
 
 -- An epoch was made by the functions that this file replaces.
 drop table if exists levada.epoch cascade;

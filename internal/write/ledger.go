@@ -49,6 +49,7 @@ func Install(ctx context.Context, url string) error {
 		"{{most_rejections}}", strconv.Itoa(maxRejections),
 		"{{longest_days}}", strconv.Itoa(longestDays),
 		"{{most_written}}", strconv.Itoa(maxWrittenBytes),
+		"{{most_message_bytes}}", strconv.Itoa(maxMessageBytes),
 		"{{verdict_state}}", verdictState,
 	).Replace(ledgerSQL)
 	stamp := fmt.Sprintf("%x", sha256.Sum256([]byte(sql)))
@@ -87,21 +88,25 @@ type ticket struct {
 	issued      time.Time
 	id, settled uint64
 	applied     []byte // names the configuration by which the write is judged; nil for a mutator
+
+	owner    string // names the client's user
+	mostRows int    // that the owner may have in the ledger
 }
 
 // advanceSQL uses up no id under a configuration that levada apply has replaced.
 const advanceSQL = `CASE WHEN (SELECT applied FROM levada.meta) <> $6 THEN '` + verdictStale + `'
-	ELSE levada.advance($1, $2, $3, $4, $5) END`
+	ELSE levada.advance($1, $2, $3, $4, $5, $7, $8) END`
 
 // String is the form that levada.claim reads.
 func (t ticket) String() string {
-	return fmt.Sprintf("%d:%d:%d:%s", t.id, t.settled, t.issued.Unix(), t.client)
+	return fmt.Sprintf("%d:%d:%d:%d/%s:%s", t.id, t.settled, t.issued.Unix(), t.mostRows, t.owner, t.client)
 }
 
 func (t ticket) arguments(rejection []byte) [][]byte {
 	return [][]byte{
 		[]byte(t.client), strconv.AppendUint(nil, t.id, 10), strconv.AppendUint(nil, t.settled, 10),
 		strconv.AppendInt(nil, t.issued.Unix(), 10), rejection, t.applied,
+		[]byte(t.owner), strconv.AppendInt(nil, int64(t.mostRows), 10),
 	}
 }
 
@@ -167,11 +172,10 @@ func (r result) admission() *protocol.Error {
 }
 
 // Expired returns nil if a client's ledger row is sure not to have been collected, by any node.
-func (w *Writer) Expired(ctx context.Context, client string, issued time.Time) *protocol.Error {
+func (w *Writer) Expired(ctx context.Context, user, client string, issued time.Time) *protocol.Error {
 	result := w.pool.run(ctx, attempt{user: client, statements: []statement{{
-		sql: `SELECT 'ok' FROM levada.horizon
-			WHERE to_timestamp($2) >= at OR EXISTS (SELECT FROM levada.ledger WHERE client = $1)`,
-		args: [][]byte{[]byte(client), strconv.AppendInt(nil, issued.Unix(), 10)},
+		sql:  `SELECT 'ok' WHERE NOT levada.forgotten($2, $3) OR EXISTS (SELECT FROM levada.ledger WHERE client = $1)`,
+		args: [][]byte{[]byte(client), strconv.AppendInt(nil, issued.Unix(), 10), []byte(ownerOf(user))},
 	}}})
 	return result.admission()
 }
@@ -203,6 +207,8 @@ func interval(d time.Duration) []byte { return fmt.Appendf(nil, "%d microseconds
 func (w *Writer) collect(ctx context.Context) error {
 	moved := w.pool.run(ctx, attempt{patient: true, statements: []statement{{
 		sql: "UPDATE levada.horizon SET at = greatest(at, now() - $1::interval)", args: [][]byte{interval(w.retention())},
+	}, {
+		sql: "DELETE FROM levada.user_horizon WHERE at < (SELECT at FROM levada.horizon)",
 	}}})
 	if moved.err != nil {
 		return moved.err

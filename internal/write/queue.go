@@ -49,6 +49,7 @@ func (p pending) user() string { return string(p.claims["sub"]) }
 // Socket is whose writes a Queue runs.
 type Socket struct {
 	Client string
+	User   string                // to whom that id was issued
 	Issued time.Time             // when that id was
 	Schema func() *row.Schema    // the node's latest; nil while it has none
 	Fail   func(*protocol.Error) // closes the socket; called at most once, with no lock held
@@ -147,5 +148,6 @@ func (q *Queue) settle(ctx context.Context, p pending) *protocol.Error {
 		return protocol.Errorf(protocol.BadMessage, "write ids count from 1, and stay below 2^63")
 	}
 	t := ticket{client: q.socket.Client, issued: q.socket.Issued, id: p.write.ID, settled: p.write.Settled}
+	t.owner, t.mostRows = ownerOf(q.socket.User), max(leastUserRows, 4*q.writer.config.SocketsPerUser)
 	return q.writer.settle(ctx, t, p)
 }

@@ -32,6 +32,8 @@ type Config struct {
 	URL         string        // of the app's database
 	Connections int           // the most that it opens; by default 16
 	Retention   time.Duration // of a ledger row that is not touched; at most LongestRetention
+	// SocketsPerUser is the configured limit, if there is one. The ledger remembers four times as many clients of a user.
+	SocketsPerUser int
 
 	MutatorURL, MutatorSecret string // without them, named mutators are rejected
 
@@ -49,6 +51,9 @@ type Writer struct {
 	backend *backend
 	policy  atomic.Pointer[policy]
 	warn    rate.Sometimes
+
+	ledgerRates ledgerRates
+	paced       atomic.Int64 // writes that waited for ledgerRates
 
 	saved, rejected, repeated, retried, queued, queuedBytes atomic.Int64
 }
@@ -74,6 +79,7 @@ func (w *Writer) Close() { w.pool.close() }
 func (w *Writer) Stats() map[string]int64 {
 	return map[string]int64{
 		"writes_saved": w.saved.Load(), "writes_rejected": w.rejected.Load(), "writes_repeated": w.repeated.Load(),
+		"writes_paced":  w.paced.Load(),
 		"write_retries": w.retried.Load(), "writes_queued": w.queued.Load(), "write_round_trips": w.pool.roundTrips.Load(),
 	}
 }
@@ -114,6 +120,11 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 }
 
 func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schema, patient bool) outcome {
+	if !patient {
+		if err := w.payForRow(ctx, t, p.user()); err != nil {
+			return outcome{retry: err}
+		}
+	}
 	switch {
 	case p.write.Mutator != "" && len(p.write.Ops) > 0:
 		return outcome{rejection: protocol.Errorf(protocol.BadWrite, "a write has ops or a mutator, not both")}
@@ -149,6 +160,9 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 
 // reject records a rejection, unless another node's attempt has used the id since ours was rolled back.
 func (w *Writer) reject(ctx context.Context, t ticket, why *protocol.Error, a attempt) outcome {
+	if err := w.payForRejection(ctx, t, why); err != nil {
+		return outcome{retry: err}
+	}
 	a.statements = []statement{t.reject(why)}
 	r := w.pool.run(ctx, a)
 	switch {
