@@ -50,12 +50,14 @@ func StaticToken(token string) func(context.Context) (string, error) {
 // Observer sees all that a client does, in order. Any field may be nil. The client waits for each call, which may read
 // results and snapshots but must not open, close or write.
 type Observer struct {
+	// Sent and Received see the frames of the socket that serves the client, and not those that prepare a hand-over.
+	Greeting     func(addr string) // comes before each hello: the frames that follow are those of a socket to addr
 	Sent         func(frame []byte)
 	Received     func(frame []byte, binary bool)
 	Applied      func(patch *protocol.Patch, to protocol.Position)
 	Shown        func(s *Snapshot, changed []uint32) // after each patch, and whenever else a result changes
 	Settled      func(Outcome)                       // also for writes that an earlier Client left in Storage
-	Disconnected func(addr string, reason error)
+	Disconnected func(addr string, reason error)     // not for a hand-over
 }
 
 // Types of package core that are part of this API.
@@ -88,8 +90,9 @@ type Client struct {
 	mu      sync.Mutex
 	core    *core.Core
 	timer   *time.Timer
-	socket  *socket
-	asking  uint64 // numbers the calls of Options.Token, of which only the latest counts
+	sockets map[uint64]*socket // the present one and the spare, by number
+	present *socket            // or the last that was
+	asking  uint64             // numbers the calls of Options.Token, of which only the latest counts
 	queries map[uint32]*Query
 	writes  map[uint64]*Write
 }
@@ -100,7 +103,7 @@ func New(options Options) (*Client, error) {
 		return nil, errors.New("client: Options needs Addrs and Token")
 	}
 	for _, addr := range options.Addrs {
-		if _, err := endpoint(addr, syncPath); err != nil {
+		if _, err := endpoint(addr, false); err != nil {
 			return nil, err
 		}
 	}
@@ -110,6 +113,7 @@ func New(options Options) (*Client, error) {
 	}
 	c := &Client{
 		options: options, core: state, queries: map[uint32]*Query{}, writes: map[uint64]*Write{},
+		sockets: map[uint64]*socket{},
 		http: &http.Client{Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, DialContext: options.Dial, DisableKeepAlives: true,
 		}},

@@ -183,13 +183,13 @@ func TestStoppedClientWaitsForTheApp(t *testing.T) {
 
 func TestEndpoint(t *testing.T) {
 	for addr, want := range map[string]string{
-		"host:1":                "http://host:1/ready",
-		"ws://host/sync":        "http://host/ready",
-		"wss://host/app/":       "https://host/app/ready",
-		"https://host/sync?k=v": "https://host/ready?k=v",
+		"host:1":                "http://host:1/sync?spare",
+		"ws://host/sync":        "http://host/sync?spare",
+		"wss://host/app/":       "https://host/app/sync?spare",
+		"https://host/sync?k=v": "https://host/sync?k=v&spare",
 		"ftp://host":            "",
 	} {
-		if got, _ := endpoint(addr, readyPath); got != want {
+		if got, _ := endpoint(addr, true); got != want {
 			t.Errorf("%s gives %q, want %q", addr, got, want)
 		}
 	}

@@ -1,12 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -19,10 +18,8 @@ import (
 )
 
 const (
-	syncPath  = "/sync"
-	readyPath = "/ready"
+	syncPath = "/sync"
 
-	probeTimeout  = time.Second
 	tokenTimeout  = 30 * time.Second
 	maxFrameBytes = 1 << 30
 	// maxQueuedFrames is well above what a client may have unsettled. A socket that falls further behind is closed.
@@ -30,18 +27,22 @@ const (
 	progressEvery   = 250 * time.Millisecond
 )
 
-var errBacklog = errors.New("the node has stopped reading")
+var (
+	errBacklog = errors.New("the node has stopped reading")
+	errLeft    = errors.New("the client has left this socket")
+)
 
 // socket is one connection to a node. The client's lock guards its queue.
 type socket struct {
 	number uint64
 	addr   string
+	spare  bool // it was dialed as one
 	cancel context.CancelCauseFunc
 	queue  [][]byte
 	wake   chan struct{}
 }
 
-func endpoint(addr, path string) (string, error) {
+func endpoint(addr string, spare bool) (string, error) {
 	if !strings.Contains(addr, "://") {
 		addr = "http://" + addr
 	}
@@ -50,43 +51,60 @@ func endpoint(addr, path string) (string, error) {
 		return "", fmt.Errorf("client: address %q is neither host:port nor a ws, wss, http or https URL", addr)
 	}
 	u.Scheme = strings.Replace(u.Scheme, "ws", "http", 1)
-	u.Path = strings.TrimSuffix(strings.TrimSuffix(u.Path, "/"), syncPath) + path
+	u.Path = strings.TrimSuffix(strings.TrimSuffix(u.Path, "/"), syncPath) + syncPath
+	if spare {
+		u.RawQuery = strings.TrimPrefix(u.RawQuery+"&"+protocol.SpareQuery, "&")
+	}
 	return u.String(), nil
 }
 
 // communicate starts whatever the effects need from the network and the app. It never waits.
 func (c *Client) communicate(effects core.Effects) {
 	observer := &c.options.Observer
-	if effects.Hangup != nil {
-		c.socket.cancel(effects.Hangup)
-		if observer.Disconnected != nil {
-			observer.Disconnected(c.socket.addr, effects.Hangup)
+	if effects.Hangup != nil && observer.Disconnected != nil {
+		observer.Disconnected(c.present.addr, effects.Hangup)
+	}
+	for number, s := range c.sockets {
+		if number != effects.Socket && number != effects.Spare {
+			s.cancel(errLeft)
+			delete(c.sockets, number)
 		}
 	}
 	if effects.Dial != "" {
-		ctx, cancel := context.WithCancelCause(c.ctx)
-		s := &socket{number: effects.Socket, addr: effects.Dial, cancel: cancel, wake: make(chan struct{}, 1)}
-		c.socket = s
-		c.workers.Go(func() {
-			err := c.serve(ctx, s)
-			c.tell(func(now time.Time) { c.core.Disconnected(now, s.number, err) })
-		})
+		c.dial(&socket{number: effects.Socket, addr: effects.Dial})
 	}
+	if effects.DialSpare != "" {
+		c.dial(&socket{number: effects.Spare, addr: effects.DialSpare, spare: true})
+	}
+	c.present = cmp.Or(c.sockets[effects.Socket], c.present)
 	for _, message := range effects.Send {
+		if _, hello := message.(*protocol.Hello); hello && observer.Greeting != nil {
+			observer.Greeting(c.present.addr)
+		}
 		frame, _ := protocol.Marshal(message) // the core has checked all raw JSON
 		if observer.Sent != nil {
 			observer.Sent(frame)
 		}
-		c.socket.enqueue(frame)
+		c.present.enqueue(frame)
+	}
+	if effects.SendSpare != nil {
+		frame, _ := protocol.Marshal(effects.SendSpare)
+		c.sockets[effects.Spare].enqueue(frame)
 	}
 	if effects.NeedToken {
 		c.asking++
 		asking := c.asking
 		c.workers.Go(func() { c.fetchToken(asking) })
 	}
-	if effects.Probe != "" {
-		c.workers.Go(func() { c.probe(effects.Probe) })
-	}
+}
+
+func (c *Client) dial(s *socket) {
+	ctx, cancel := context.WithCancelCause(c.ctx)
+	s.cancel, s.wake, c.sockets[s.number] = cancel, make(chan struct{}, 1), s
+	c.workers.Go(func() {
+		err := c.serve(ctx, s)
+		c.tell(func(now time.Time) { c.core.Disconnected(now, s.number, err) })
+	})
 }
 
 func (s *socket) enqueue(frame []byte) {
@@ -103,7 +121,7 @@ func (s *socket) enqueue(frame []byte) {
 
 // serve dials, and reads until the socket ends. The core keeps all timeouts, and enforces them by hanging up.
 func (c *Client) serve(ctx context.Context, s *socket) error {
-	address, _ := endpoint(s.addr, syncPath) // checked by New
+	address, _ := endpoint(s.addr, s.spare) // checked by New
 	conn, _, err := websocket.Dial(ctx, address, &websocket.DialOptions{HTTPClient: c.http})
 	if err != nil {
 		return err
@@ -127,7 +145,7 @@ func (c *Client) serve(ctx context.Context, s *socket) error {
 			return err
 		}
 		c.tell(func(now time.Time) {
-			if received := c.options.Observer.Received; received != nil && ctx.Err() == nil {
+			if received := c.options.Observer.Received; received != nil && s == c.present && ctx.Err() == nil {
 				received(frame, kind == websocket.MessageBinary)
 			}
 			c.core.Receive(now, s.number, frame, kind == websocket.MessageBinary)
@@ -184,24 +202,4 @@ func (c *Client) fetchToken(asking uint64) {
 			c.core.SetToken(now, token)
 		}
 	})
-}
-
-// probe reports nothing of a node that does not answer: such a node is no reason to move.
-func (c *Client) probe(addr string) {
-	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
-	defer cancel()
-	address, _ := endpoint(addr, readyPath) // checked by New
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
-	if err != nil {
-		return
-	}
-	response, err := c.http.Do(request)
-	if err != nil {
-		return
-	}
-	defer response.Body.Close()
-	var answer protocol.Readiness
-	if json.NewDecoder(io.LimitReader(response.Body, 4<<10)).Decode(&answer) == nil {
-		c.tell(func(now time.Time) { c.core.Probed(now, addr, answer) })
-	}
 }

@@ -170,7 +170,7 @@ func TestNewNodeGetsItsShareAndDrainsGradually(t *testing.T) {
 	for i := range people {
 		u := w.connect(i+1, client.Options{Observer: client.Observer{Received: func(frame []byte, binary bool) {
 			mu.Lock()
-			if !binary && strings.Contains(string(frame), `"draining"`) {
+			if !binary && strings.Contains(string(frame), `"type":"move"`) {
 				drained = append(drained, time.Now())
 			}
 			mu.Unlock()
@@ -200,6 +200,9 @@ func TestNewNodeGetsItsShareAndDrainsGradually(t *testing.T) {
 	for _, u := range users {
 		if puts, _ := u.received(); puts != 20 {
 			t.Errorf("person %d was sent %d rows in all, of 20", u.person, puts)
+		}
+		if closed := u.closed(); strings.Contains(closed, "draining") {
+			t.Errorf("person %d was disconnected: %s", u.person, closed)
 		}
 	}
 }

@@ -48,6 +48,7 @@ const (
 	NotFound   Code = "not_found"
 	Constraint Code = "constraint"
 	Mutator    Code = "mutator"
+	GaveUp     Code = "gave_up" // it failed or timed out again and again, while whatever ran it was up
 )
 
 // Action is what a client does after an Error.

@@ -22,6 +22,10 @@ const (
 	MaxPendingWrites = 256
 )
 
+// SpareQuery is the query parameter with which a client dials /sync while it still has another socket. A node that could
+// not serve the client then refuses the upgrade, so that the client keeps the socket that it has.
+const SpareQuery = "spare"
+
 // Position says where a replica stands.
 type Position struct {
 	Epoch   string `json:"epoch"`
@@ -46,6 +50,10 @@ type Hello struct {
 	Settled  uint64   `json:"settled,omitempty"`
 	Movable  bool     `json:"movable,omitempty"` // it knows other nodes, and none has just sent it here
 }
+
+// Prepare asks a node to open the views of a client that another node still serves. The node answers Prepared, and the
+// client then sends an ordinary Hello on the same socket. Held and Content are not used.
+type Prepare Hello
 
 // Held tells a node which keys a resuming replica has, relative to the group's record.
 type Held struct {
@@ -107,8 +115,10 @@ type Welcome struct {
 	Rewound  bool            `json:"rewound,omitempty"` // Postgres has lost the hello's version, so the first patch may go back
 	SchemaID string          `json:"schema_id"`
 	Schema   json.RawMessage `json:"schema,omitempty"`
-	BeatMS   int64           `json:"beat_ms"`
+	BeatMS   int64           `json:"beat_ms"` // the longest that the socket is ever silent
 	GraceMS  int64           `json:"grace_ms"`
+	// QuickBeatMS is the longest silence after any frame but an idle Beat, and after a message of the client's.
+	QuickBeatMS int64 `json:"quick_beat_ms,omitempty"`
 }
 
 // Allows reports whether the socket's next patch may take a replica from a position to that patch's version, and keep
@@ -150,7 +160,22 @@ type Stored struct {
 // Beat shows that a node is alive, and how stale it is.
 type Beat struct {
 	BehindMS int64 `json:"behind_ms"`
+	Idle     bool  `json:"idle,omitempty"` // the next frame may take Welcome.BeatMS, unless the client sends something
 }
+
+// Large announces that the next frame is a long one. A browser shows nothing of a frame until all of it has come, and
+// would otherwise take a slow download for silence.
+type Large struct {
+	Bytes int `json:"bytes"`
+}
+
+// Move asks a client to go to another node. This node goes on serving it meanwhile.
+type Move struct {
+	Try string `json:"try,omitempty"` // as in Error
+}
+
+// Prepared answers Prepare: the views are open, so a Hello will be answered at once.
+type Prepared struct{}
 
 // Unknown is a message of a type that this version does not have.
 type Unknown struct{ Type string }
@@ -162,6 +187,7 @@ type Readiness struct {
 	Version  uint64 `json:"version"`
 	BehindMS int64  `json:"behind_ms"`
 	Clients  int    `json:"clients"`
+	Reason   string `json:"reason,omitempty"` // why it is not ready
 }
 
 func (*Hello) messageType() string       { return "hello" }
@@ -176,6 +202,10 @@ func (*NeedContent) messageType() string { return "need_content" }
 func (*Stored) messageType() string      { return "stored" }
 func (*Beat) messageType() string        { return "beat" }
 func (*Error) messageType() string       { return "error" }
+func (*Prepare) messageType() string     { return "prepare" }
+func (*Prepared) messageType() string    { return "prepared" }
+func (*Move) messageType() string        { return "move" }
+func (*Large) messageType() string       { return "large" }
 func (u *Unknown) messageType() string   { return u.Type }
 
 func newMessage(name string) Message {
@@ -202,6 +232,14 @@ func newMessage(name string) Message {
 		return new(Stored)
 	case "beat":
 		return new(Beat)
+	case "prepare":
+		return new(Prepare)
+	case "prepared":
+		return new(Prepared)
+	case "move":
+		return new(Move)
+	case "large":
+		return new(Large)
 	case "error":
 		return new(Error)
 	}

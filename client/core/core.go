@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/levada-sync/levada/client/link"
 	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -28,12 +29,18 @@ type Effects struct {
 	// Core may ignore it.
 	Save bool
 
-	Hangup    error              // close the socket, which ended for this reason
-	Dial      string             // open a socket to this address, and report on it under the number Socket
-	Socket    uint64             // the present socket
-	Send      []protocol.Message // on the present socket
-	NeedToken bool               // answer with SetToken or TokenFailed
-	Probe     string             // GET /ready there, and answer with Probed if it replies
+	Hangup error // the present socket has ended for this reason
+
+	// The caller keeps its connections by number, and closes each one that is neither Socket nor Spare.
+	Socket uint64             // the present socket, or 0; it may be the former Spare
+	Dial   string             // if set, open Socket to this address
+	Send   []protocol.Message // on Socket
+
+	Spare     uint64           // a second socket that may take the place of the present one, or 0
+	DialSpare string           // if set, open Spare to this address
+	SendSpare protocol.Message // if set, on Spare
+
+	NeedToken bool // answer with SetToken or TokenFailed
 
 	Applied []*protocol.Patch
 	Changed []Change // in the order of their ids; to be shown together
@@ -45,7 +52,6 @@ type Stats struct {
 	Sockets    int // that were dialed
 	Resets     int // patches that emptied a replica which had a position
 	BadPatches int // malformed, or with the wrong start or digest: each is a bug
-	Moves      int // to a fresher node
 }
 
 // Core is one group's client.
@@ -63,7 +69,11 @@ type Core struct {
 	tracker  tracker
 	distrust bool // the replica is not offered for a resume, until a patch has reset it
 
-	link    link
+	link          *link.Link
+	socket, spare uint64            // the link's, as followLink last saw them
+	welcome       *protocol.Welcome // of the present socket
+	stopped       *protocol.Error
+
 	token   token
 	queries queries
 	writes  writes
@@ -77,7 +87,7 @@ type schema struct {
 // New returns the client of a new group.
 func New(config Config, now time.Time) *Core {
 	c := &Core{config: config, now: now}
-	c.link = newLink(config, now)
+	c.link = link.New(config.Addrs, config.Rand, now)
 	c.token.refreshAt = now
 	c.queries.open = map[uint32]*openQuery{}
 	return c
@@ -86,14 +96,14 @@ func New(config Config, now time.Time) *Core {
 // Take returns the effects of all inputs since the last call.
 func (c *Core) Take() Effects {
 	c.runTimers()
-	if c.link.phase == live {
+	if c.live() {
 		c.sendToken()
 		c.sendQueries()
 		c.sendWrites()
 	}
 	c.refreshAnswers()
 	out := c.out
-	out.Socket, c.out = c.link.socket, Effects{}
+	out.Socket, out.Spare, c.out = c.socket, c.spare, Effects{}
 	return out
 }
 
@@ -102,28 +112,16 @@ func (c *Core) Tick(now time.Time) { c.now = now }
 
 // Deadline returns when the core next wants a Tick, or zero if it waits for nothing but input.
 func (c *Core) Deadline() time.Time {
-	var first time.Time
-	for _, t := range []time.Time{c.token.refreshAt, c.linkDeadline(), c.link.freshness.probeAt} {
-		if !t.IsZero() && (first.IsZero() || t.Before(first)) {
-			first = t
-		}
-	}
-	return first
+	return link.Earliest(c.token.refreshAt, c.link.Deadline(c.mayDial()))
 }
 
 func (c *Core) runTimers() {
 	if c.due(c.token.refreshAt) {
 		c.token.refreshAt, c.out.NeedToken = time.Time{}, true
 	}
-	if c.link.phase != waiting && c.due(c.linkDeadline()) {
-		c.hangUp(ErrSilent, elsewhere, 0)
-	}
-	if c.link.phase == waiting && c.due(c.linkDeadline()) {
-		c.dial()
-	}
-	if c.due(c.link.freshness.probeAt) {
-		c.probe()
-	}
+	c.link.Tick(c.now, c.mayDial())
+	c.followLink()
+	c.stats.Sockets = c.link.Dialed()
 }
 
 func (c *Core) due(t time.Time) bool { return !t.IsZero() && !t.After(c.now) }
@@ -138,7 +136,7 @@ type Status struct {
 	Client    string // the group's id; empty until a node has issued one
 	Position  protocol.Position
 	Addr      string          // of the node that it has or tries
-	Live      bool            // the present socket has had its first patch
+	Live      bool            // a node keeps the replica current; a hand-over does not interrupt that
 	Stopped   *protocol.Error // why it waits for Resume
 	Pending   int             // writes not yet settled
 	LastWrite uint64          // the id of the latest write, settled or not
@@ -148,8 +146,8 @@ type Status struct {
 // Status returns how the client stands.
 func (c *Core) Status() Status {
 	return Status{
-		Client: c.client, Position: c.position, Addr: c.link.addr(), Live: c.link.phase == live,
-		Stopped: c.link.stopped, Pending: len(c.writes.pending), Stats: c.stats,
+		Client: c.client, Position: c.position, Addr: c.link.Addr(), Live: c.link.Online(),
+		Stopped: c.stopped, Pending: len(c.writes.pending), Stats: c.stats,
 		LastWrite: c.writes.settled + uint64(len(c.writes.pending)),
 	}
 }

@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/levada-sync/levada/client/link"
 	"github.com/levada-sync/levada/protocol"
 )
+
+const firstBackoff, maxBackoff = 100 * time.Millisecond, 5 * time.Second
 
 func TestReconnectTriesItsNodeFirstAndThenAllOthers(t *testing.T) {
 	h := liveHarness(t, "b", "c")
@@ -40,10 +43,10 @@ func TestSilenceEndsASocketWithinFiveSeconds(t *testing.T) {
 		h := newHarness(t, "b")
 		reach(h)
 		had := h.Status().Addr
-		if wait := h.until(hangsUp); !errors.Is(h.last.Hangup, ErrSilent) || wait < beat {
+		if wait := h.until(hangsUp); !errors.Is(h.last.Hangup, link.ErrSilent) || wait < beat {
 			t.Fatalf("%s: %v after %v", name, h.last.Hangup, wait)
-		} else if wait += h.until(dials); wait > 5*time.Second || h.last.Dial == had {
-			t.Fatalf("%s: after %v it tried %s, and it had %s", name, wait, h.last.Dial, had)
+		} else if wait += h.until(func(e Effects) bool { return e.Socket != 0 }); wait > 5*time.Second || h.Status().Addr == had {
+			t.Fatalf("%s: after %v it tried %s, and it had %s", name, wait, h.Status().Addr, had)
 		}
 	}
 }
@@ -92,61 +95,6 @@ func TestEachErrorGetsItsAction(t *testing.T) {
 	}
 }
 
-// behind runs a minute of beats and probes, and returns where the client moved.
-func behind(t *testing.T, mine, theirs func(elapsed time.Duration) int64) (moved bool, probes int) {
-	h := liveHarness(t, "b")
-	had, start := h.Status().Addr, h.now
-	for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += 100 * time.Millisecond {
-		h.now = start.Add(elapsed)
-		h.Tick(h.now)
-		if addr := h.take().Probe; addr != "" {
-			probes++
-			h.Probed(h.now, addr, protocol.Readiness{Ready: true, BehindMS: theirs(elapsed)})
-		}
-		if ms := mine(elapsed); elapsed%beat != 0 {
-			continue
-		} else if ms == 0 { // a node that is current and busy sends patches, and no beats
-			h.patch(protocol.Patch{}, nil)
-		} else if h.say(&protocol.Beat{BehindMS: ms}).Hangup != nil {
-			h.until(dials)
-			return h.last.Dial != had, probes
-		}
-	}
-	return false, probes
-}
-
-func TestClientMovesOnlyToAFresherNode(t *testing.T) {
-	always := func(ms int64) func(time.Duration) int64 { return func(time.Duration) int64 { return ms } }
-	if moved, _ := behind(t, always(4000), always(100)); !moved {
-		t.Error("it stayed with a node that is behind")
-	}
-	if moved, probes := behind(t, always(4000), always(2500)); moved || probes < 10 {
-		t.Errorf("with a rival hardly fresher: moved %v, %d probes", moved, probes)
-	}
-	if _, probes := behind(t, always(1500), always(0)); probes > 0 {
-		t.Error("it looks around though its node is fresh")
-	}
-	for end := 4 * time.Second; end < 30*time.Second; end += 300 * time.Millisecond {
-		stall := func(elapsed time.Duration) int64 {
-			if elapsed > end {
-				return 0
-			}
-			return elapsed.Milliseconds()
-		}
-		if moved, _ := behind(t, stall, stall); moved {
-			t.Fatalf("it moved because of a stall of Postgres that ended after %v", end)
-		}
-		twice := func(elapsed time.Duration) int64 { return (elapsed % end).Milliseconds() }
-		if moved, _ := behind(t, twice, twice); moved {
-			t.Fatalf("it moved because of stalls of %v, one after another", end)
-		}
-		sooner := func(elapsed time.Duration) int64 { return stall(elapsed + 900*time.Millisecond) }
-		if moved, _ := behind(t, stall, sooner); moved {
-			t.Fatalf("it moved because another node recovered a little sooner from a stall of %v", end)
-		}
-	}
-}
-
 func TestTokenIsRefreshedBeforeItExpires(t *testing.T) {
 	h := newHarness(t)
 	h.SetToken(h.now, jwt(fmt.Sprintf(`{"sub": 1, "exp": %d}`, h.now.Unix()+4)))
@@ -182,25 +130,36 @@ func TestClaimsChangeWithThePatchThatFollowsThem(t *testing.T) {
 	h.shows(id, "complete 2:b")
 }
 
-func TestAFirstDialIsGivenUpForANodeThatAnswersSooner(t *testing.T) {
-	for _, connected := range []bool{false, true} {
-		h := newHarness(t, "b")
-		h.until(dials)
-		socket := h.last.Socket
-		if wait := h.until(func(e Effects) bool { return e.Probe != "" }); wait != DoubtAfter {
-			t.Fatalf("it asked after %v", wait)
-		}
-		other := h.last.Probe
-		if connected {
-			h.Connected(h.now, socket)
-		}
-		h.Probed(h.now, other, protocol.Readiness{Ready: true})
-		if hangsUp(h.take()) == connected {
-			t.Fatalf("connected %v: %v", connected, h.last.Hangup)
-		} else if !connected && (h.until(dials) > firstBackoff || h.last.Dial != other) {
-			t.Fatalf("it went to %s", h.last.Dial)
-		}
+func TestAHandOverShowsNoGapAndLosesNoQueryOrWrite(t *testing.T) {
+	h := liveHarness(t, "b")
+	old := h.last.Socket
+	spare := h.say(&protocol.Move{}).Spare
+	h.Connected(h.now, spare)
+	if prepare := h.take().SendSpare.(*protocol.Prepare); len(prepare.Queries) != 1 || prepare.Held != nil {
+		t.Fatalf("it prepared with %+v", prepare)
 	}
+
+	// The old socket works as ever meanwhile.
+	h.patch(protocol.Patch{}, map[int64]string{3: "c"})
+	later := h.open(`{"from": "note", "limit": 1}`)
+	if h.write(`{"delete": "note", "row": {"id": 1}}`); len(h.last.Send) != 2 || h.last.Socket != old {
+		t.Fatalf("socket %d was sent %v", h.last.Socket, h.last.Send)
+	}
+	late := h.frame(protocol.Patch{}, nil).Append(nil)
+
+	h.Receive(h.now, spare, []byte(`{"type":"prepared"}`), false)
+	hello := h.take().Send[0].(*protocol.Hello)
+	if h.last.Socket != spare || h.last.Spare != 0 || h.last.Hangup != nil || !h.Status().Live ||
+		hello.Position != h.Status().Position || len(hello.Queries) != 2 {
+		t.Fatalf("with %+v and %+v, it said %+v", h.last, h.Status(), hello)
+	}
+	if h.Receive(h.now, old, late, true); len(h.take().Applied) > 0 {
+		t.Fatal("it applied a patch from the socket that it had left")
+	}
+	h.say(&protocol.Welcome{Client: h.client, Epoch: h.epoch, SchemaID: "s"})
+	h.shows(1, "complete 2:b 3:c")
+	h.patch(protocol.Patch{First: true, Queries: append(complete(1), complete(later)...)}, nil)
+	h.sent("write 1 settled 0")
 }
 
 func TestAClientCanBeSteeredOnlyOnceOnItsWay(t *testing.T) {

@@ -94,9 +94,8 @@ func (c *Core) Close(id uint32) {
 	}
 }
 
-// greet returns the queries for a hello.
-func (qs *queries) greet() (list []protocol.Query) {
-	qs.unsent, qs.closing = nil, nil
+// alive returns the queries for a hello.
+func (qs *queries) alive() (list []protocol.Query) {
 	for _, id := range slices.Sorted(maps.Keys(qs.open)) {
 		if q := qs.open[id]; q.alive() {
 			list = append(list, q.Query)

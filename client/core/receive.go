@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/levada-sync/levada/client/link"
 	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -14,28 +15,29 @@ var ErrBadPatch = errors.New("bad patch")
 
 // Receive takes a frame. A binary one must stay unchanged while the Effects that follow are in use.
 func (c *Core) Receive(now time.Time, socket uint64, frame []byte, binary bool) {
-	if !c.current(now, socket) || c.link.phase == dialing {
-		return
-	}
-	if binary {
+	c.now = now
+	defer c.followLink()
+	switch {
+	case !c.link.Heard(now, socket):
+		c.link.HeardOnSpare(now, socket, frame)
+	case binary:
 		if err := c.receivePatch(frame); err != nil {
 			c.stats.BadPatches++
 			c.distrust = true
-			c.hangUp(fmt.Errorf("%w: %w", ErrBadPatch, err), sameNode, 0)
+			c.link.Reconnect(now, fmt.Errorf("%w: %w", ErrBadPatch, err))
 		}
-	} else if err := c.receiveMessage(frame); err != nil {
-		c.hangUp(err, elsewhere, 0)
-	}
-	if c.link.phase != waiting {
-		c.link.deadline = now.Add(c.link.patience())
+	default:
+		if err := c.receiveMessage(frame); err != nil {
+			c.link.Leave(now, err)
+		}
 	}
 }
 
 // Receiving reports that part of a frame has come, so that a long patch on a slow network is not taken for silence.
 func (c *Core) Receiving(now time.Time, socket uint64) {
-	if c.current(now, socket) && c.link.phase != dialing {
-		c.link.deadline = now.Add(c.link.patience())
-	}
+	c.now = now
+	c.link.Heard(now, socket)
+	c.followLink()
 }
 
 func (c *Core) receiveMessage(frame []byte) error {
@@ -45,35 +47,33 @@ func (c *Core) receiveMessage(frame []byte) error {
 	}
 	switch m := message.(type) {
 	case *protocol.Welcome:
-		return c.receiveWelcome(m)
+		if err := c.receiveWelcome(m); err != nil {
+			return err
+		}
 	case *protocol.Schema:
-		if c.link.welcome != nil {
-			c.link.welcome.SchemaID, c.link.welcome.Schema = m.ID, m.Schema
+		if c.welcome != nil {
+			c.welcome.SchemaID, c.welcome.Schema = m.ID, m.Schema
 		}
 	case *protocol.NeedContent:
 		c.send(&protocol.Have{Content: c.content()})
 	case *protocol.Stored:
 		c.tracker.stored(m.Step, c.position.Step)
-	case *protocol.Beat:
-		c.receiveBeat(m)
 	case *protocol.Error:
 		c.receiveError(m)
 	}
+	c.link.Receive(c.now, message)
 	return nil
 }
 
 // receiveWelcome leaves the epoch and the schema for the first patch: until then the old rows are still shown.
 func (c *Core) receiveWelcome(w *protocol.Welcome) error {
-	if c.link.phase != greeting || w.Client == "" || c.client != "" && w.Client != c.client {
+	if c.link.Phase() != link.Greeting || w.Client == "" || c.client != "" && w.Client != c.client {
 		return errors.New("the node sent a welcome out of turn, or for another group")
 	}
 	if c.client == "" {
 		c.client, c.out.Save = w.Client, true
 	}
-	if w.BeatMS > 0 {
-		c.link.beat = millis(w.BeatMS, 10*time.Millisecond, time.Hour)
-	}
-	c.link.phase, c.link.welcome = loading, w
+	c.welcome = w
 	return nil
 }
 
@@ -90,9 +90,10 @@ func (c *Core) receivePatch(frame []byte) error {
 		c.replayWrites()
 		return err
 	}
-	c.position = c.link.welcome.After(p)
+	c.position = c.welcome.After(p)
 	if p.First {
-		c.link.phase, c.link.liveSince, c.link.directed, c.writes.sentHere = live, c.now, false, 0
+		c.link.MarkLive(c.now)
+		c.writes.sentHere = 0
 	}
 	if p.First || p.Claims {
 		c.claims, c.token.unanswered = claimsOf(c.token.offered), false
@@ -110,17 +111,17 @@ func (c *Core) receivePatch(frame []byte) error {
 }
 
 func (c *Core) checkStart(p *protocol.Patch) error {
-	if c.link.phase == greeting || p.First != (c.link.phase == loading) {
+	if c.welcome == nil || p.First == c.live() {
 		return errors.New("it came out of turn")
 	}
 	if !p.Reset && c.replica == nil {
 		return errors.New("it keeps rows, and there are none")
 	}
-	return c.link.welcome.Allows(c.position, p)
+	return c.welcome.Allows(c.position, p)
 }
 
 func (c *Core) applyRows(p *protocol.Patch) error {
-	if !p.Reset && c.link.welcome.SchemaID == c.schema.id {
+	if !p.Reset && c.welcome.SchemaID == c.schema.id {
 		moved, err := c.replica.Apply(p)
 		if err == nil {
 			c.tracker.add(moved, p.FromStep+1, c.replica.Len())
@@ -128,7 +129,7 @@ func (c *Core) applyRows(p *protocol.Patch) error {
 		return err
 	}
 	next := c.schema
-	if w := c.link.welcome; w.SchemaID != next.id {
+	if w := c.welcome; w.SchemaID != next.id {
 		next = schema{w.SchemaID, w.Schema}
 	}
 	fresh, err := replica.New(next.text)

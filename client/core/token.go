@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	minTokenGap = 100 * time.Millisecond
+	minTokenGap     = 100 * time.Millisecond
+	maxTokenBackoff = 5 * time.Second
 	// A token that looks expired may only show that this device's clock is wrong. The node is the judge of that.
 	expiredTokenGap = 30 * time.Second
 )
@@ -55,7 +56,7 @@ func (c *Core) SetToken(now time.Time, text string) {
 
 // TokenFailed reports that the app could not give a token. The client keeps the one that it has, and asks again.
 func (c *Core) TokenFailed(now time.Time) {
-	backoff := min(2*minTokenGap<<min(c.token.failures, 16), maxBackoff)
+	backoff := min(2*minTokenGap<<min(c.token.failures, 16), maxTokenBackoff)
 	c.now, c.token.refreshAt = now, now.Add(c.between(backoff/2, backoff))
 	c.token.failures++
 }

@@ -36,6 +36,12 @@ func TestOddWorkloadThroughAnOverload(t *testing.T) {
 	short(t, light+" --nodes 2 --fault overload")
 }
 
+func TestOddWorkloadWithANodeCutOffFromTheLogAndFromPostgres(t *testing.T) {
+	if r := short(t, light+" --nodes 2 --fault cut-from-log,cut-from-postgres"); len(r.Failure.Windows) != 2 {
+		t.Error("want both cuts")
+	}
+}
+
 func TestOddWorkloadThroughMixedFaults(t *testing.T) {
 	if r := short(t, light+" --fault mixed"); len(r.Failure.Windows) < 3 {
 		t.Error("want an injury from each of three sequences")

@@ -89,7 +89,7 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&options.Records, "records", "", "the `URL` of a database for records (default: the app's)")
 	flags.IntVar(&options.WriteConnections, "write-connections", 16, "the most that clients' writes use in Postgres")
 	flags.DurationVar(&options.Beat, "beat", 0,
-		"the longest that a client hears nothing (default 3s); after 1.6 times that, it takes the node for dead")
+		"the longest that an idle client hears nothing (default 3s); an active one hears something in a third of that")
 	flags.DurationVar(&options.PatchGap, "patch-gap", 0,
 		"the least time between two patches to one client (default 10ms)")
 	flags.BoolVar(&options.AnyQuery, "any-query", false,

@@ -29,6 +29,7 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/upstream"
+	"github.com/levada-sync/levada/internal/write"
 )
 
 //go:embed page
@@ -41,7 +42,10 @@ type Config struct {
 	Token    string // opens everything but /metrics
 
 	Stats    func() map[string]int64
-	Phase    func() Phase // must not wait for anything
+	Phase    func() Phase  // must not wait for anything
+	Unfit    func() string // why other nodes would serve its clients better, or ""
+	Writes   func() write.Trouble
+	CutOff   func(context.Context) []string // the nodes that are running, but no longer heard through the log
 	Lag      *Lag
 	Messages *Messages
 

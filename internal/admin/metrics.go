@@ -56,6 +56,10 @@ var metrics = []metric{
 	by("sockets_closed_total", "code", "closed_", socketCodes(), "Sockets that the node closed, by the error's code."),
 	by("unusable_claims_total", "reason", "claims_", "missing mistyped",
 		"Tokens that lack a claim which the rules read, or have it in another type. It grants them nothing."),
+	one("unfit", "unfit", "1 while the node is behind or cannot reach Postgres, and another node is better off."),
+	one("moves_asked_total", "moves_asked", "Times that a client was asked to move to another node."),
+	one("handovers_total", "clients_prepared", "Clients whose views were opened here while another node served them."),
+	one("beats_total", "beats", "Heartbeats sent to clients."),
 	one("beats_withheld_total", "beats_withheld", "Beats put off, as the node was late for a socket and hardly running."),
 	one("throttled_messages_total", "throttled_messages", "Messages read late, as their socket sent too many."),
 
@@ -87,6 +91,10 @@ var metrics = []metric{
 	by("writes_total", "outcome", "writes_", "saved rejected repeated", "Clients' writes, by their outcome."),
 	one("write_retries_total", "write_retries", "Attempts at a write that failed for a passing reason."),
 	one("writes_paced_total", "writes_paced", "Writes that waited because their user had too many rejected."),
+	one("writes_given_up_total", "writes_given_up", "Of the rejected, those that kept failing or timing out."),
+	one("write_wait_seconds", "write_wait_ms", "How long the oldest write that is being tried has waited."),
+	one("postgres_lost_seconds", "postgres_lost_ms", "Time since Postgres last answered on the writes' way. Normally under 1."),
+	one("write_connections_replaced_total", "write_connections_replaced", "Connections to Postgres that went silent."),
 	one("writes_queued", "writes_queued", "Writes that wait for Postgres or for the mutators' backend."),
 
 	by("records_total", "event", "records_", "written fenced dropped found missing damaged collected",

@@ -14,6 +14,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/upstream"
+	"github.com/levada-sync/levada/internal/write"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	rollCall = 400 * time.Millisecond
 
 	farBehind = 2 * time.Second
+	// Postgres is asked twice a second, and a write normally takes milliseconds.
+	postgresLost, writeStuck = 2 * time.Second, 5 * time.Second
 )
 
 // Phase is what a node is doing.
@@ -46,6 +49,8 @@ type NodeStatus struct {
 	Epoch    string        `json:"epoch"`
 	Version  uint64        `json:"version"`
 	Behind   time.Duration `json:"behind_ns"`
+	Unfit    string        `json:"unfit,omitempty"` // why it sends its clients to other nodes
+	Writes   write.Trouble `json:"writes"`
 	Latest   Point         `json:"latest"`
 }
 
@@ -63,7 +68,7 @@ func (s *Server) own() NodeStatus {
 	n := NodeStatus{
 		Name: s.config.Name, Build: Version(), Settings: s.config.Settings, Uptime: time.Since(s.started),
 		Phase: s.config.Phase(), Epoch: state.Epoch.ID, Version: state.Version, Behind: state.Behind,
-		Latest: s.history.last(),
+		Unfit: s.config.Unfit(), Writes: s.config.Writes(), Latest: s.history.last(),
 	}
 	if said := s.config.Messages.list(); !state.Ready && len(said) > 0 {
 		n.Said = said[len(said)-1].Text
@@ -115,7 +120,9 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 	asking.Go(func() { status.Stream, logErr = s.stream.get() })
 	var obstacles []upstream.Obstacle
 	asking.Go(func() { obstacles, _ = s.config.Upstream.Obstacles(ctx) }) // the slot's error says as much as this one
+	var cutOff []string
 	if s.config.Log.Shared() {
+		asking.Go(func() { cutOff = s.config.CutOff(ctx) })
 		status.Nodes = s.askPeers(ctx)
 	}
 	asking.Wait()
@@ -126,6 +133,9 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 		status.problem("%v", obstacle)
 	}
 	status.judgeNodes()
+	for _, name := range cutOff {
+		status.problem("%s is running, but is cut off from the log", name)
+	}
 	return status, nil
 }
 
@@ -164,6 +174,17 @@ func (s *Status) judgeNodes() {
 			s.problem("%s is %s. It last said: %s", n.Name, n.Phase, n.Said)
 		case n.Behind > farBehind:
 			s.problem("%s is %v behind", n.Name, n.Behind.Round(100*time.Millisecond))
+		}
+		switch writes := n.Writes; {
+		case n.Phase == AwaitingPostgres:
+		case writes.PostgresLost > postgresLost:
+			s.problem("%s has not reached Postgres for %v, so it saves no write", n.Name, writes.PostgresLost.Round(time.Second))
+		case writes.LongestWait > writeStuck:
+			s.problem("a write has waited on %s for %v: %s", n.Name, writes.LongestWait.Round(time.Second),
+				strings.Join(strings.Fields(cmp.Or(writes.LastError, "its first attempt has not ended")), " "))
+		}
+		if n.Unfit != "" {
+			s.problem("%s is not ready, and sends its clients to other nodes: %s", n.Name, n.Unfit)
 		}
 	}
 	if slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.Settings != s.Nodes[0].Settings }) {

@@ -1,7 +1,8 @@
-// Package balance decides how many clients a node should send to others, and to which.
+// Package balance decides how many clients a node should send to others, and to which: a few when it has more than its
+// share (balance.go), and all when it is in trouble that the others are not in (health.go).
 //
 // Nodes need not agree: each decides alone, from the loads that it has heard lately, and errs towards moving nobody.
-// The package is pure, and a Peers belongs to one goroutine.
+// The package is pure, and one goroutine at a time may use each of its types.
 package balance
 
 import (
@@ -29,7 +30,10 @@ const (
 // Load is what a node tells the others.
 type Load struct {
 	Node     string `json:"node"`
-	Host     string `json:"host,omitempty"` // its advertised address
+	Name     string `json:"name,omitempty"`     // as operators know it
+	PeerURL  string `json:"peer_url,omitempty"` // where other nodes can ask for its Health
+	Leaving  bool   `json:"leaving,omitempty"`  // it is draining
+	Host     string `json:"host,omitempty"`     // its advertised address
 	Clients  int    `json:"clients"`
 	Limit    int    `json:"limit,omitempty"`    // the most that it may have
 	Pace     int    `json:"pace,omitempty"`     // the writes a second that it has made in bursts lately, if it has had any
@@ -41,7 +45,8 @@ type Load struct {
 // IsNews reports whether the others should hear of a load before the next round, given the one that they know.
 func (l Load) IsNews(told Load) bool {
 	differ := func(a, b int) bool { return max(a-b, b-a) > longLine }
-	return l.Open != told.Open || differ(l.Clients, told.Clients) || differ(l.Waiting, told.Waiting)
+	return l.Node != told.Node || l.Open != told.Open || l.Leaving != told.Leaving ||
+		differ(l.Clients, told.Clients) || differ(l.Waiting, told.Waiting)
 }
 
 // Peers is one node's knowledge of the others.

@@ -217,6 +217,9 @@ func (l *Log) HearsTailer() bool {
 	return heard
 }
 
+// Connected reports whether the process has a connection to one of the log's servers. It never blocks.
+func (l *Log) Connected() bool { return l.lanes.anyUp() }
+
 // Shared reports whether other processes can reach this log.
 func (l *Log) Shared() bool { return l.config.Server == nil || l.config.Server.config.Listen != "" }
 

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,12 +39,13 @@ type Config struct {
 	Upstream *upstream.DB
 	Log      *changelog.Log
 
-	PeerListen     string      // where other nodes fetch checkpoints; none if empty
-	PeerAdvertise  string      // how they reach that, if not by this machine's own address
-	Secret         string      // the cluster secret
-	TLS            *tls.Config // for both ends of a transfer; nil for none
-	CheckpointRate int         // bytes a second given to another node, 100 MiB by default
-	Idle           func() bool // if set, reports that the node has no clients for that rate to protect
+	PeerListen     string                  // where other nodes fetch checkpoints; none if empty
+	PeerAdvertise  string                  // how they reach that, if not by this machine's own address
+	PeerRoutes     map[string]http.Handler // what else is served there, by path
+	Secret         string                  // the cluster secret
+	TLS            *tls.Config             // for both ends of a transfer; nil for none
+	CheckpointRate int                     // bytes a second given to another node, 100 MiB by default
+	Idle           func() bool             // if set, reports that the node has no clients for that rate to protect
 
 	Logger *slog.Logger
 }
@@ -101,6 +103,14 @@ func (f *Follower) Close() error {
 		f.source.close()
 	}
 	return f.copy.Close()
+}
+
+// PeerURL returns where other nodes reach Config.PeerListen, or "" if there is none.
+func (f *Follower) PeerURL() string {
+	if f.source == nil {
+		return ""
+	}
+	return f.source.url
 }
 
 // Behind returns the age of the copy's latest commit. In a quiet database that is up to one heartbeat.

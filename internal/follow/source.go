@@ -94,8 +94,13 @@ func startSource(config Config, from *store.Store, damaged func(error)) (*source
 		listener.Close()
 		return nil, err
 	}
+	routes := http.NewServeMux()
+	routes.Handle("/", s)
+	for path, handler := range config.PeerRoutes {
+		routes.Handle(path, handler)
+	}
 	s.server = &http.Server{
-		Handler: s, ReadHeaderTimeout: stallTimeout, IdleTimeout: stallTimeout,
+		Handler: routes, ReadHeaderTimeout: stallTimeout, IdleTimeout: stallTimeout,
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
 	go s.server.Serve(listener)

@@ -113,16 +113,6 @@ func TestDrainingIsGradual(t *testing.T) {
 	receive(t, drained)
 }
 
-func TestSheddingHandsAwayThatMany(t *testing.T) {
-	r := newRig(t, func(cfg *Config) { cfg.patience.linger = time.Millisecond })
-	r.connectMany(10)
-	r.Shed(4)
-	r.await("sockets", 6)
-	if answer := r.readiness(); !answer.Ready || r.toShed.Load() != 0 || r.Stats()["closed_draining"] != 4 {
-		t.Errorf("got %+v and %v", answer, r.Stats())
-	}
-}
-
 func TestAnOverloadedNodeKeepsItsClientsAndTakesNoMore(t *testing.T) {
 	r := newRig(t, func(cfg *Config) { cfg.patience.line = 50 * time.Millisecond })
 	p, g := r.connect(helloOf(1))

@@ -38,6 +38,9 @@ type Config struct {
 	// Expired, if set, is asked before a client is told that the ledger is behind it, and may give another reason.
 	Expired func(ctx context.Context, user, client string, issued time.Time) *protocol.Error
 
+	// HasPeers, if set, reports whether another node could take this one's clients.
+	HasPeers func() bool
+
 	patience patience
 	portable bool                 // read and write as on systems other than Linux
 	timeUsed func() time.Duration // of the processor, by the whole process
@@ -110,13 +113,15 @@ type patience struct {
 	write    time.Duration // for a client to take writeChunk bytes
 	held     time.Duration // for frames to leave a starved node, after which their client is sent elsewhere
 	linger   time.Duration // for a client to read the last message and hang up
-	drain    time.Duration // over which a draining node closes its sockets, at most
+	drain    time.Duration // over which a draining node sends its clients away, at most
+	move     time.Duration // for any of its clients to move, after which it closes the sockets of the rest
 }
 
 var defaultPatience = patience{
 	hello: 10 * time.Second, stranger: time.Second, message: 30 * time.Second, version: 3 * time.Second,
 	epoch: 5 * time.Second, line: 45 * time.Second, turn: 500 * time.Millisecond, write: 20 * time.Second,
 	linger: 2 * time.Second, drain: 20 * time.Second, overhear: time.Second, held: 2 * time.Second,
+	move: 5 * time.Second,
 }
 
 const (

@@ -11,29 +11,111 @@ import (
 const (
 	longestDrainGap = 2 * time.Millisecond // between two sockets, so that a node with few is done soon
 	shedGap         = 20 * time.Millisecond
+
+	// A client that has been asked to move and is still here is asked again, after a pause that doubles between these.
+	// Its first choice may have been down, or its load balancer may not have seen yet that this node is not ready.
+	firstReminder, slowestReminder = 400 * time.Millisecond, 5 * time.Second
+
+	// An unfit node asks all its clients to move within unfitSpan. One that is only overloaded takes overloadedSpan,
+	// since it recovers once some have gone, and the others must not be swamped in turn.
+	unfitSpan, overloadedSpan = 500 * time.Millisecond, 10 * time.Second
 )
 
 var errDraining = protocol.Errorf(protocol.Draining, "this node is handing its clients to others")
 
-// Drain turns new clients away, and closes the sockets one by one so that other nodes can take them at their pace.
-// It returns when all have left or ctx ends, and hurries to be done before ctx's deadline.
+// Drain turns new clients away, and sends the present ones to other nodes one by one, so that those can take them at
+// their pace. It returns when all have left or ctx ends, and hurries to be done before ctx's deadline.
+//
+// If there are other nodes, each client is asked to move, and is served until it has. The sockets of those that do not
+// move are closed in the end, as all are on a node that is alone.
 func (s *Server) Drain(ctx context.Context) {
-	all := s.roster.startDraining()
-	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-	span := min(s.cfg.patience.drain, time.Duration(len(all))*longestDrainGap)
+	span := min(s.cfg.patience.drain, time.Duration(len(s.roster.startDraining()))*longestDrainGap)
+	asking, stopAsking := context.WithCancel(ctx)
+	defer stopAsking()
 	if deadline, ok := ctx.Deadline(); ok {
 		span = min(span, time.Until(deadline)*3/4)
+		defer time.AfterFunc(time.Until(deadline)*9/10, stopAsking).Stop()
 	}
-	start := time.Now()
-	for i, c := range all {
-		pause(ctx, span*time.Duration(i)/time.Duration(len(all))-time.Since(start))
-		c.socket.close(s.redirect(errDraining))
+	if s.cfg.HasPeers != nil && s.cfg.HasPeers() {
+		go s.evacuate(asking, span)
+		s.awaitDepartures(asking, time.Now().Add(span))
+		stopAsking()
+		span = 0
 	}
+	s.forEachSession(ctx, span, func(c *session) { c.socket.close(s.redirect(errDraining)) })
 	for s.roster.size() > 0 && pause(ctx, 10*time.Millisecond) {
 	}
 }
 
-// Shed hands n clients to other nodes, fifty a second. It returns at once, and replaces any earlier call.
+// awaitDepartures returns when every client has left, or none has for a while since all were asked.
+func (s *Server) awaitDepartures(ctx context.Context, allAsked time.Time) {
+	left, progress := s.roster.size(), allAsked
+	for left > 0 && time.Since(progress) < s.cfg.patience.move && pause(ctx, 10*time.Millisecond) {
+		if now := s.roster.size(); now < left {
+			if left = now; time.Now().After(progress) {
+				progress = time.Now()
+			}
+		}
+	}
+}
+
+// forEachSession visits the present sessions in a random order, spread over a span of time. It hurries once ctx ends.
+func (s *Server) forEachSession(ctx context.Context, span time.Duration, visit func(*session)) {
+	all := s.roster.appendAll(nil)
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	start := time.Now()
+	for i, c := range all {
+		pause(ctx, span*time.Duration(i)/time.Duration(len(all))-time.Since(start))
+		visit(c)
+	}
+}
+
+// evacuate asks every client to move, for the first time within span, and again and again until ctx ends.
+func (s *Server) evacuate(ctx context.Context, span time.Duration) {
+	for reminder := firstReminder; ctx.Err() == nil; reminder = min(2*reminder, slowestReminder) {
+		s.forEachSession(ctx, span, func(c *session) {
+			if ctx.Err() == nil {
+				s.askToMove(c)
+			}
+		})
+		span = reminder / 4
+		pause(ctx, reminder-span)
+	}
+}
+
+// askToMove passes over a client that is still arriving, which has no replica to keep current meanwhile.
+func (s *Server) askToMove(c *session) {
+	if c.joined.Load() {
+		c.askedAt.Store(int64(time.Since(processStart)))
+		c.socket.Send(&protocol.Move{Try: s.redirect(errDraining).Try})
+		s.counters.movesAsked.Add(1)
+	}
+}
+
+// SetUnfit says why other nodes would serve clients better than this one, or with "" that they would not. An unfit node
+// is not ready, takes no clients, and asks those that it has to move. It serves them until they have, so a client with
+// nowhere to go loses nothing. One goroutine at a time may call it.
+func (s *Server) SetUnfit(reason string) {
+	was := s.Unfit()
+	s.unfit.Store(&reason)
+	switch {
+	case was == "" && reason != "":
+		span := unfitSpan
+		if s.cfg.Engine.State().Overloaded {
+			span = overloadedSpan
+		}
+		var ctx context.Context
+		ctx, s.stopEvacuating = context.WithCancel(s.ctx)
+		go s.evacuate(ctx, span)
+	case was != "" && reason == "":
+		s.stopEvacuating()
+	}
+}
+
+// Unfit returns what SetUnfit was last given.
+func (s *Server) Unfit() string { return *s.unfit.Load() }
+
+// Shed asks n clients to move to other nodes, fifty a second. It returns at once, and replaces any earlier call.
 func (s *Server) Shed(n int) { s.toShed.Store(int64(n)) }
 
 // Steer sends the next n arrivals that have a choice of nodes to others. It replaces any earlier call.
@@ -58,7 +140,7 @@ func (s *Server) shedSlowly() {
 			if c := s.roster.anyOne(); c == nil {
 				s.Shed(0)
 			} else if s.toShed.Add(-1) >= 0 {
-				c.socket.close(s.redirect(errDraining))
+				s.askToMove(c)
 			}
 		}
 	}

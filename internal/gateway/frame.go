@@ -79,7 +79,11 @@ func (f *frames) add(op ws.OpCode, payload []byte) {
 
 // appendBeat does without the JSON encoder, for the one text frame that is sent all the time.
 func appendBeat(dst []byte, beat *protocol.Beat) []byte {
-	return append(strconv.AppendInt(append(dst, `{"type":"beat","behind_ms":`...), beat.BehindMS, 10), '}')
+	dst = strconv.AppendInt(append(dst, `{"type":"beat","behind_ms":`...), beat.BehindMS, 10)
+	if beat.Idle {
+		dst = append(dst, `,"idle":true`...)
+	}
+	return append(dst, '}')
 }
 
 // schemaFrame does without it too, since every client is sent the same large text at once, and the encoder would check

@@ -21,17 +21,27 @@ func (c *session) arrive() error {
 	if c.server.cfg.Engine.State().Overloaded { // before its hello costs anything
 		return c.server.refuseOverloaded()
 	}
-	hello, err := c.readHello()
+	if reason := c.server.Unfit(); reason != "" {
+		return c.server.redirect(unavailable("this node is not ready: %s", reason))
+	}
+	hello, preparing, err := c.readHello()
 	if err != nil {
 		return err
 	}
 	if err := c.server.steer(hello); err != nil {
 		return err
 	}
-	if err := c.server.admission.enter(); err != nil {
-		return err
+	if preparing {
+		if err := c.prepare(hello); err != nil {
+			return err
+		}
+		c.share.release()
+		c.greeting = greeting{looked: true}
+		if hello, _, err = c.readHello(); err != nil {
+			return err
+		}
 	}
-	r, err := c.waitInLine(hello)
+	r, err := c.load(hello)
 	if err != nil {
 		return err
 	}
@@ -43,8 +53,15 @@ func (c *session) arrive() error {
 	return nil
 }
 
-func (c *session) waitInLine(hello *protocol.Hello) (resumption, error) {
-	defer c.server.admission.leave()
+// load welcomes a client and joins it to the engine: in its turn, unless it has had that for a prepare message.
+func (c *session) load(hello *protocol.Hello) (resumption, error) {
+	prepared := c.prepared.covers(hello)
+	if !prepared {
+		if err := c.server.admission.enter(); err != nil {
+			return resumption{}, err
+		}
+		defer c.server.admission.leave()
+	}
 	node, err := c.reach(hello.Position)
 	if err != nil {
 		return resumption{}, err
@@ -55,6 +72,13 @@ func (c *session) waitInLine(hello *protocol.Hello) (resumption, error) {
 		}
 	}
 	c.welcome(hello, node)
+	if prepared {
+		r, err := c.resume(hello, node, func() {})
+		if err != nil {
+			return r, err
+		}
+		return r, c.join(hello, node, r, func() {})
+	}
 	line, cancel := context.WithTimeout(c.socket.ctx, c.server.cfg.patience.line)
 	defer cancel()
 	stepAside, refusal := c.approach(line)
@@ -67,7 +91,14 @@ func (c *session) waitInLine(hello *protocol.Hello) (resumption, error) {
 	if err != nil {
 		return r, err
 	}
-	return r, c.join(line, hello, node, r, stepAside)
+	stopOverhearing := c.input.overhear(c.server.cfg.patience.overhear)
+	loaded, refusal := c.server.admission.takeTurn(line)
+	stopOverhearing()
+	stepAside()
+	if refusal != nil {
+		return r, refusal
+	}
+	return r, c.join(hello, node, r, loaded)
 }
 
 // approach takes one of the user's places for joining, and then one at the front of the line, which stepAside gives back.
@@ -86,11 +117,12 @@ func (c *session) approach(line context.Context) (stepAside func(), refusal *pro
 	return sync.OnceFunc(func() { a.front.Release(1) }), nil
 }
 
-func (c *session) readHello() (*protocol.Hello, error) {
+// readHello reads a hello, or if the socket has had none, a prepare message, which has the same fields.
+func (c *session) readHello() (hello *protocol.Hello, preparing bool, err error) {
 	c.input.deadline = time.Now().Add(c.server.cfg.patience.hello)
 	text, err := c.nextText(protocol.MaxHelloBytes)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	// Decoded JSON can be many times its text, so a stranger's is only skimmed if it is large.
 	var first struct {
@@ -104,7 +136,7 @@ func (c *session) readHello() (*protocol.Hello, error) {
 	}
 	large := len(text) > smallMessageBytes
 	if err := c.payForHello(text); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	if large {
 		err = c.decode(text, &head)
@@ -113,33 +145,39 @@ func (c *session) readHello() (*protocol.Hello, error) {
 		head.Type, head.Token, head.Protocol = first.Type, first.Token, first.Protocol
 		head.Queries = make([]struct{}, len(first.Queries))
 	}
+	preparing = head.Type == "prepare" && c.prepared == nil
+	isHello := head.Type == "hello" || preparing
 	switch {
 	case err == errGone:
-		return nil, err
-	case head.Type == "hello" && head.Protocol != protocol.Version && (err == nil || head.Protocol != 0):
-		return nil, protocol.Errorf(protocol.OldProtocol, "this node speaks protocol %d", protocol.Version)
+		return nil, false, err
+	case isHello && head.Protocol != protocol.Version && (err == nil || head.Protocol != 0):
+		return nil, false, protocol.Errorf(protocol.OldProtocol, "this node speaks protocol %d", protocol.Version)
 	case err != nil:
-		return nil, protocol.Errorf(protocol.BadMessage, "the first message must be a hello: %.200s", err)
-	case head.Type != "hello":
-		return nil, protocol.Errorf(protocol.BadMessage, "the first message must be a hello")
+		return nil, false, protocol.Errorf(protocol.BadMessage, "the first message must be a hello: %.200s", err)
+	case !isHello:
+		return nil, false, protocol.Errorf(protocol.BadMessage, "the first message must be a hello")
 	case len(head.Queries) > maxQueries:
-		return nil, errTooManyQueries
+		return nil, false, errTooManyQueries
 	}
 	if c.userRates == nil {
 		if err := c.authenticate(head.Token, len(text)); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		c.server.skimmed.refund(int(c.greeting.skimmed))
+	} else if c.prepared != nil {
+		if err := c.reauthenticate(head.Token); err != nil {
+			return nil, false, err
+		}
 	}
 	if large {
 		if !c.throttle(messages, len(text)/messageUnit) {
-			return nil, errGone
+			return nil, false, errGone
 		}
 		if err := c.decode(text, &first); err != nil {
-			return nil, protocol.Errorf(protocol.BadMessage, "hello message: %.200s", err)
+			return nil, false, protocol.Errorf(protocol.BadMessage, "hello message: %.200s", err)
 		}
 	}
-	return &first.Hello, c.identify(&first.Hello)
+	return &first.Hello, preparing, c.identify(&first.Hello)
 }
 
 // decode reads one small hello at a time, and one large. Go shares its cores equally among goroutines that can run, so
@@ -174,6 +212,16 @@ func (c *session) authenticate(token string, helloBytes int) (err error) {
 		return errNoMemory()
 	}
 	return nil
+}
+
+// reauthenticate takes the token of a hello that follows a prepare message. It may be a fresher one.
+func (c *session) reauthenticate(token string) error {
+	who, err := c.verifySameUser(token)
+	if err == nil {
+		c.who = who
+		c.expires.Store(who.Expires.UnixMilli())
+	}
+	return err
 }
 
 func (c *session) identify(hello *protocol.Hello) (err error) {
@@ -229,10 +277,11 @@ func (c *session) reach(at protocol.Position) (*standing, error) {
 }
 
 func (c *session) welcome(hello *protocol.Hello, node *standing) {
-	cfg, state := &c.server.cfg, &node.State
+	cfg, state, plan := &c.server.cfg, &node.State, c.server.outbox.heartbeats
 	w := &protocol.Welcome{
 		Client: c.client, Epoch: state.Epoch.ID, History: node.historyName(), Rewound: node.rewound,
 		SchemaID: state.SchemaID, BeatMS: cfg.Beat.Milliseconds(), GraceMS: cfg.Grace.Milliseconds(),
+		QuickBeatMS: (time.Duration(plan.quick) * plan.round).Milliseconds(),
 	}
 	if hello.Schema != state.SchemaID {
 		w.Schema = state.Schema
@@ -241,20 +290,17 @@ func (c *session) welcome(hello *protocol.Hello, node *standing) {
 	c.socket.Send(w)
 }
 
-func (c *session) join(line context.Context, hello *protocol.Hello, node *standing, r resumption, stepAside func()) error {
-	stopOverhearing := c.input.overhear(c.server.cfg.patience.overhear)
-	defer stopOverhearing()
-	loaded, refusal := c.server.admission.takeTurn(line)
-	stepAside()
-	if refusal != nil {
-		return refusal
+// join calls endTurn when the client has been loaded, or will not be.
+func (c *session) join(hello *protocol.Hello, node *standing, r resumption, endTurn func()) error {
+	loaded := endTurn
+	if p := c.prepared; p != nil {
+		loaded = func() { endTurn(); go p.release() } // the real group holds the views from then on
 	}
 	defer func() {
 		if c.group == nil {
 			loaded()
 		}
 	}()
-	stopOverhearing()
 	if c.socket.isClosed() || c.input.hungUp() {
 		return errGone
 	}
@@ -282,7 +328,9 @@ func (c *session) join(line context.Context, hello *protocol.Hello, node *standi
 	}
 	c.group = joined
 	c.joined.Store(true)
-	c.server.roster.countJoin(c.who.User)
+	if c.prepared == nil {
+		c.server.roster.countJoin(c.who.User)
+	}
 	return nil
 }
 

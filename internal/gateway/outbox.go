@@ -45,6 +45,7 @@ type outbox struct {
 	patience     time.Duration // for a client to read
 	mostHeld     time.Duration
 	passing      time.Duration
+	heartbeats   heartbeatPlan
 	counters     *counters
 	senders      int
 	used         duty // of each sender, as frames are counted
@@ -63,8 +64,8 @@ type outbox struct {
 func newOutbox(cfg Config, paceLoopback bool, c *counters) *outbox {
 	o := &outbox{
 		pace: newPace(cfg.Limits.FramesPerSecond), paceLoopback: paceLoopback, patience: cfg.patience.write,
-		mostHeld: cfg.patience.held,
-		passing:  min(longestPassing, cfg.Beat/4), counters: c, started: time.Now(),
+		mostHeld: cfg.patience.held, heartbeats: newHeartbeatPlan(cfg.Beat),
+		passing: min(longestPassing, cfg.Beat/4), counters: c, started: time.Now(),
 		senders: min(cores.Most(), maxSenders),
 	}
 	o.work.L, o.awake = &o.mu, o.senders

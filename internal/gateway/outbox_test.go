@@ -22,6 +22,9 @@ func TestFramesOfEverySizeLeaveWholeAndInOrder(t *testing.T) {
 				clear(frame)
 			}
 			for i := range sizes {
+				if sizes[i] >= largeFrameBytes {
+					expect[*protocol.Large](p)
+				}
 				if got := p.frame().Payload; !bytes.Equal(got, patch(round*len(sizes)+i)) {
 					t.Fatalf("frame %d came with %d bytes", i, len(got))
 				}

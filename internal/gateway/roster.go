@@ -120,12 +120,15 @@ func (r *roster) appendAll(all []*session) []*session {
 	return append(all, r.sessions...)
 }
 
+// anyOne returns a session that is being served and has not been asked to move lately, or nil.
 func (r *roster) anyOne() *session {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	start := rand.IntN(len(r.sessions) + 1)
 	for i := range r.sessions {
-		if c := r.sessions[(start+i)%len(r.sessions)]; !c.socket.isClosed() {
+		c := r.sessions[(start+i)%len(r.sessions)]
+		asked := time.Duration(c.askedAt.Load())
+		if c.joined.Load() && !c.socket.isClosed() && (asked == 0 || time.Since(processStart)-asked > slowestReminder) {
 			return c
 		}
 	}

@@ -41,6 +41,9 @@ type Server struct {
 	toShed    atomic.Int64
 	elsewhere atomic.Pointer[func() string]
 
+	unfit          atomic.Pointer[string]
+	stopEvacuating context.CancelFunc // belongs to the caller of SetUnfit
+
 	sharedBytes, sharedWrites            *pool
 	skimmed                              *pool // of hellos that had to be decoded to find their token, and had no good one
 	strangerBytes, clientBytes           budget
@@ -71,6 +74,7 @@ func New(cfg Config) *Server {
 		sharedBytes: newBytePool(), sharedWrites: newWritePool(cfg.Limits), skimmed: newSkimPool(),
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.unfit.Store(new(string))
 	s.outbox = newOutbox(cfg, paceLoopback, &s.counters)
 	s.admission = newAdmission(cfg, s.outbox.backlogged)
 	var err error
@@ -88,7 +92,7 @@ func New(cfg Config) *Server {
 	}
 	s.http.SetKeepAlivesEnabled(false)
 	go s.shedSlowly()
-	go s.patrol()
+	go s.runHeartbeats()
 	return s
 }
 
@@ -123,6 +127,12 @@ func (s *Server) Close() {
 
 // upgrade checks no origin: a socket is worth nothing without a token, which no browser sends by itself.
 func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Query().Has(protocol.SpareQuery) {
+		if state := s.cfg.Engine.State(); state.Overloaded || s.whyNotReady(state) != "" {
+			http.Error(w, "this node is not ready", http.StatusServiceUnavailable)
+			return
+		}
+	}
 	conn, buffered, _, err := ws.HTTPUpgrader{Timeout: s.cfg.patience.hello}.Upgrade(r, w)
 	if conn == nil {
 		return
@@ -138,12 +148,24 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	go newSession(s, conn).start()
 }
 
+// whyNotReady returns "" if the node should be sent clients.
+func (s *Server) whyNotReady(state State) string {
+	switch {
+	case !state.Ready || s.cfg.Secret() == nil:
+		return "it has no current copy"
+	case !s.roster.hasRoom():
+		return "it is draining, or has as many clients as it may"
+	}
+	return s.Unfit()
+}
+
 func (s *Server) answerReady(w http.ResponseWriter, _ *http.Request) {
 	state := s.cfg.Engine.State()
 	answer := protocol.Readiness{
-		Ready: state.Ready && s.cfg.Secret() != nil && s.roster.hasRoom(),
-		Epoch: state.Epoch.ID, Version: state.Version, BehindMS: state.Behind.Milliseconds(), Clients: s.roster.size(),
+		Reason: s.whyNotReady(state),
+		Epoch:  state.Epoch.ID, Version: state.Version, BehindMS: state.Behind.Milliseconds(), Clients: s.roster.size(),
 	}
+	answer.Ready = answer.Reason == ""
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("Content-Type", "application/json")

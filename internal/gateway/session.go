@@ -36,6 +36,8 @@ type session struct {
 	group     Group
 	joined    atomic.Bool // from then on any goroutine may read group
 	writes    WriteQueue
+	prepared  *preparation // nil unless the socket began with a prepare message
+	askedAt   atomic.Int64 // when it was last asked to move, since processStart; 0 if never
 }
 
 func newSession(s *Server, conn net.Conn) *session {
@@ -104,6 +106,7 @@ func (c *session) receive() error {
 	if err != nil || text == nil {
 		return err
 	}
+	c.socket.heard()
 	if err := c.handle(text, c.input.heardAt()); err != nil {
 		return err
 	}
@@ -157,13 +160,18 @@ func (c *session) write(w *protocol.Write) {
 // schema returns the node's latest, whose rules hold for every write whatever its client has heard; or nil.
 func (s *Server) schema() *row.Schema { return s.cfg.Engine.State().Epoch.Schema }
 
-func (c *session) refresh(token string) error {
+func (c *session) verifySameUser(token string) (auth.Identity, error) {
 	who, err := c.verify(token)
+	if err == nil && who.User != c.who.User {
+		err = protocol.Errorf(protocol.WrongUser, "a fresh token must have the sub of the first")
+	}
+	return who, err
+}
+
+func (c *session) refresh(token string) error {
+	who, err := c.verifySameUser(token)
 	if err != nil {
 		return err
-	}
-	if who.User != c.who.User {
-		return protocol.Errorf(protocol.WrongUser, "a fresh token must have the sub of the first")
 	}
 	c.who = who
 	// The engine may keep us waiting, and serves the old claims meanwhile. They must not outlive their own token.
@@ -203,6 +211,9 @@ func (c *session) end(cause error) {
 	}
 	if c.group != nil {
 		c.group.Leave()
+	}
+	if c.prepared != nil {
+		c.prepared.release()
 	}
 	if c.polled {
 		c.server.poller.remove(&c.socket)

@@ -23,6 +23,8 @@ const (
 	// maxQueuedFrames is how far a client may fall behind on frames that cannot be merged before it is `slow`.
 	maxQueuedFrames = 4096
 	writeChunk      = 32 << 10
+	// largeFrameBytes take a second at 256 kbit/s, which is the slack that a client gives a quick heartbeat.
+	largeFrameBytes = 32 << 10
 	maxLingerBytes  = 1 << 20 // that a client may still send after the last message
 )
 
@@ -35,22 +37,23 @@ var errSlow = protocol.Errorf(protocol.Slow, "the client does not read what it i
 // blocking. Whoever set writing owns the connection's writes: a sender, or the goroutine of a write that blocked.
 type socket struct {
 	// What sending a frame touches comes first.
-	mu      sync.Mutex
-	queued  *frames
-	flushed chan struct{} // nil while it is open; then closed when the last frame has been written or given up
-	urgency urgency       // of the most urgent that is queued
-	writing bool
-	blocked bool
+	mu        sync.Mutex
+	queued    *frames
+	flushed   chan struct{} // nil while it is open; then closed when the last frame has been written or given up
+	urgency   urgency       // of the most urgent that is queued
+	writing   bool
+	blocked   bool
+	heartbeat heartbeat
 
-	paced   bool
-	busy    atomic.Bool
-	held    atomic.Bool  // its frames are in no lane
-	silence atomic.Int32 // rounds of the patrol since a frame was queued or written
-	lanes   uint8        // those of the outbox that it is in; guarded by outbox.mu
-	peer    uint32       // a hash of the address at its other end
-	outbox  *outbox
-	raw     syscall.RawConn // nil if every read and write must go through conn
-	carrier *carrier        // if there is TLS as well as raw
+	paced      bool
+	busy       atomic.Bool
+	held       atomic.Bool  // its frames are in no lane
+	roundsLeft atomic.Int32 // of the heartbeat loop, until a heartbeat is due
+	lanes      uint8        // those of the outbox that it is in; guarded by outbox.mu
+	peer       uint32       // a hash of the address at its other end
+	outbox     *outbox
+	raw        syscall.RawConn // nil if every read and write must go through conn
+	carrier    *carrier        // if there is TLS as well as raw
 
 	conn       net.Conn        // below the carrier
 	ctx        context.Context // ends when the socket closes
@@ -67,6 +70,7 @@ func (s *socket) init(conn net.Conn, o *outbox, direct bool) {
 	if peer, ok := tcp.RemoteAddr().(*net.TCPAddr); ok {
 		s.peer = uint32(maphash.Bytes(peerSeed, peer.IP))
 	}
+	s.promise(true)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if direct {
 		s.raw = prepare(tcp.TCPConn)
@@ -80,11 +84,18 @@ func (s *socket) init(conn net.Conn, o *outbox, direct bool) {
 func (s *socket) Busy() bool { return s.busy.Load() && !s.held.Load() }
 
 func (s *socket) SendPatch(frame []byte, burst bool) {
+	u := prompt
 	if burst {
-		s.send(ws.OpBinary, frame, inBurst)
-	} else {
-		s.send(ws.OpBinary, frame, prompt)
+		u = inBurst
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.heartbeat.patched && len(frame) >= largeFrameBytes {
+		notice, _ := protocol.Marshal(&protocol.Large{Bytes: len(frame)}) // it holds no raw JSON
+		s.sendLocked(ws.OpText, notice, u)
+	}
+	s.heartbeat.patched, s.heartbeat.quickLeft = true, activeBeats
+	s.sendLocked(ws.OpBinary, frame, u)
 }
 
 func (s *socket) Send(m protocol.Message) {
@@ -114,6 +125,10 @@ func (s *socket) Send(m protocol.Message) {
 func (s *socket) send(op ws.OpCode, payload []byte, u urgency) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.sendLocked(op, payload, u)
+}
+
+func (s *socket) sendLocked(op ws.OpCode, payload []byte, u urgency) {
 	switch {
 	case s.flushed != nil:
 	case s.queued != nil && s.queued.count >= maxQueuedFrames:
@@ -133,7 +148,7 @@ func (s *socket) queue(op ws.OpCode, payload []byte, u urgency) {
 		s.queued.since = time.Since(processStart)
 	}
 	s.urgency = min(s.urgency, u)
-	s.silence.Store(0)
+	s.promise(false)
 	s.settle()
 }
 
@@ -160,7 +175,7 @@ func (s *socket) take() *frames {
 		return nil
 	}
 	s.queued, s.writing = nil, true
-	s.silence.Store(0)
+	s.roundsLeft.Store(s.heartbeat.rounds)
 	return f
 }
 

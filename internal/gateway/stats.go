@@ -14,6 +14,7 @@ type counters struct {
 	sentWrites, blockedWrites                  atomic.Int64
 	receivedMessages, receivedBytes, throttled atomic.Int64
 	withheld                                   atomic.Int64
+	beats, movesAsked, prepared                atomic.Int64
 	steered                                    atomic.Int64
 	resets, fromRecord, fromHello, fromAsking  atomic.Int64 // how the node learned what each arrival holds
 
@@ -57,6 +58,9 @@ func (s *Server) Stats() map[string]int64 {
 		"throttled_messages":  c.throttled.Load(),
 		"claims_missing":      s.claims.missing.Load(),
 		"claims_mistyped":     s.claims.mistyped.Load(),
+		"beats":               c.beats.Load(),
+		"moves_asked":         c.movesAsked.Load(),
+		"clients_prepared":    c.prepared.Load(),
 		"beats_withheld":      c.withheld.Load(),
 		"joined_by_reset":     c.resets.Load(),
 		"resumed_by_record":   c.fromRecord.Load(),

@@ -2,10 +2,9 @@ package node
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"fmt"
-	mathrand "math/rand/v2"
+	"math/rand/v2"
 	"net"
 	"strconv"
 	"time"
@@ -18,6 +17,8 @@ import (
 const (
 	loadSubject = "levada.peer.load"
 	loadBacklog = 256 // of reports not yet read; further ones are lost, and come again
+	// greeters is about how many nodes report at once to a new one, so that it need not wait a round to know of any.
+	greeters    = 8
 	freshEnough = 2 * time.Second
 	// looksInRound is how often a node may have news of its load. A dead machine's clients fill one within a round.
 	looksInRound = 8
@@ -28,7 +29,6 @@ const (
 // balancer belongs to the goroutine of Node.balance.
 type balancer struct {
 	*Node
-	name  string
 	peers *balance.Peers
 
 	told          balance.Load
@@ -62,7 +62,7 @@ func (n *Node) balance(ctx context.Context) error {
 	}
 	defer subscription.Unsubscribe()
 
-	b := &balancer{Node: n, name: rand.Text(), peers: balance.New()}
+	b := &balancer{Node: n, peers: balance.New()}
 	alarm := time.NewTimer(b.peers.Gap() / looksInRound)
 	defer alarm.Stop()
 	for looks := 0; ; {
@@ -71,8 +71,8 @@ func (n *Node) balance(ctx context.Context) error {
 			return nil
 		case message := <-heard:
 			var load balance.Load
-			if json.Unmarshal(message.Data, &load) == nil && load.Node != b.name {
-				b.peers.Hear(load, time.Now())
+			if json.Unmarshal(message.Data, &load) == nil {
+				b.hear(load)
 			}
 		case now := <-alarm.C:
 			looks++
@@ -82,17 +82,28 @@ func (n *Node) balance(ctx context.Context) error {
 	}
 }
 
+func (b *balancer) hear(load balance.Load) {
+	if isNew, known := b.health.hear(load, b.peers.Gap()); isNew && rand.N(known) < greeters {
+		b.told = balance.Load{} // so that the next look has news
+	}
+	if load.Node != b.health.id {
+		b.peers.Hear(load, time.Now())
+	}
+}
+
 func (b *balancer) look(now time.Time, round bool) {
 	state, stats := b.engine.State(), b.gateway.Stats()
 	if round && (state.Ready && state.Behind > strainedBehind || b.gateway.Crowded()) {
 		b.strainedUntil = now.Add(strainLasts)
 	}
 	mine := balance.Load{
-		Node: b.name, Host: b.advertised(), Clients: int(stats["sockets"]), Waiting: int(stats["clients_waiting"]),
+		Node: b.health.id, Name: b.name(), PeerURL: b.follower.PeerURL(), Leaving: b.draining.Load(),
+		Host: b.advertised(), Clients: int(stats["sockets"]), Waiting: int(stats["clients_waiting"]),
 		Limit: b.gateway.Limit(), Pace: int(stats["burst_pace"]),
 		Strained: now.Before(b.strainedUntil),
-		Open:     state.Ready && state.Behind < freshEnough && !b.draining.Load() && !b.options.NoBalance,
 	}
+	mine.Open = state.Ready && state.Behind < freshEnough && !mine.Leaving && b.gateway.Unfit() == "" &&
+		!b.options.NoBalance
 	// The others' lines are as they stood a look ago, and in a storm all grow by hundreds in that time.
 	past := mine
 	past.Waiting, b.waiting = min(mine.Waiting, b.waiting), mine.Waiting
@@ -112,5 +123,5 @@ func (b *balancer) look(now time.Time, round bool) {
 		b.detouring = detour > 0
 	}
 	room := b.peers.Room(past, now)
-	b.gateway.SendTo(func() string { return room.Pick(mathrand.Float64()) })
+	b.gateway.SendTo(func() string { return room.Pick(rand.Float64()) })
 }

@@ -6,12 +6,14 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"net"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -79,6 +81,7 @@ type Node struct {
 	closers  []func()
 	lag      *admin.Lag
 	messages admin.Messages
+	health   *health
 
 	listener, admin net.Listener
 	db              *upstream.DB
@@ -97,6 +100,10 @@ func Open(options Options) (*Node, error) {
 		return nil, errors.New("--no-tailer needs --log: nothing else would fill the embedded log")
 	}
 	n := &Node{options: options, lag: admin.NewLag()}
+	n.health = &health{id: rand.Text(), client: &http.Client{
+		Timeout:   askTimeout,
+		Transport: &http.Transport{TLSClientConfig: options.ClusterTLS.Clone(), IdleConnTimeout: 10 * askGap},
+	}}
 	n.options.Logger = n.messages.Tee(options.Logger)
 	for _, step := range []func() error{n.listen, n.openCopy, n.openStores, n.openGateway} {
 		if err := step(); err != nil {
@@ -164,7 +171,8 @@ func (n *Node) openCopy() (err error) {
 	n.follower, err = follow.Open(follow.Config{
 		Dir: filepath.Join(o.Data, "copy"), Upstream: n.db, Log: n.log, Logger: o.Logger,
 		PeerListen: o.PeerListen, PeerAdvertise: o.PeerAdvertise, Secret: o.ClusterSecret, TLS: o.ClusterTLS,
-		Idle: func() bool { return n.gateway.Stats()["sockets"] == 0 },
+		PeerRoutes: map[string]http.Handler{healthPath: n.health},
+		Idle:       func() bool { return n.gateway.Stats()["sockets"] == 0 },
 	})
 	if err != nil {
 		return err
@@ -223,7 +231,8 @@ func (n *Node) openGateway() error {
 	n.gateway = gateway.New(gateway.Config{
 		Engine: n.engine, Verifier: verifier, Records: n.records, Admit: n.writer.Admit, Expired: n.writer.Expired,
 		Grace: o.Config.Grace(), Beat: o.Beat, TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
-		History: n.follower.History, ConfirmEpoch: n.db.ConfirmEpoch,
+		HasPeers: n.health.hasPeers,
+		History:  n.follower.History, ConfirmEpoch: n.db.ConfirmEpoch,
 		Secret: func() []byte { return *cmp.Or(n.secret.Load(), new([]byte)) },
 		Writes: func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
 	})
@@ -252,6 +261,9 @@ func (n *Node) Stats() map[string]int64 {
 	} {
 		maps.Copy(stats, part())
 	}
-	stats["clients"] = stats["sockets"]
+	stats["clients"], stats["unfit"] = stats["sockets"], 0
+	if n.gateway.Unfit() != "" {
+		stats["unfit"] = 1
+	}
 	return stats
 }

@@ -61,6 +61,7 @@ func (n *Node) follow(ctx context.Context, feed *stage) error {
 	}
 	if o.Log != "" {
 		feed.start(n.balance)
+		feed.start(n.watchHealth)
 	}
 	feed.start(func(ctx context.Context) error { n.writer.Run(ctx); return nil })
 	return n.follower.Run(ctx, n.engine)

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -125,6 +126,16 @@ func (t ticket) reject(why *protocol.Error) statement {
 	return statement{sql: "SELECT " + advanceSQL, args: t.arguments(rejection)}
 }
 
+// claimed reports whether a transaction is holding the lock that levada.advance takes for the ticket's client.
+func (w *Writer) claimed(ctx context.Context, t ticket) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return w.pool.run(ctx, attempt{patient: true, statements: []statement{{
+		sql:  "SELECT NOT pg_try_advisory_xact_lock(x'6c657661'::int, hashtext($1))",
+		args: [][]byte{[]byte(t.client)},
+	}}}).verdict == "t"
+}
+
 // refusal turns a verdict of levada.advance into the error that closes the socket, or nil if the id has been used.
 func (t ticket) refusal(verdict string) *protocol.Error {
 	switch verdict {
@@ -180,8 +191,11 @@ func (w *Writer) Expired(ctx context.Context, user, client string, issued time.T
 	return result.admission()
 }
 
-// Run collects old ledger rows now and then, and closes idle connections, until the context ends.
+// Run watches for silent connections, closes idle ones, and collects old ledger rows, until the context ends.
 func (w *Writer) Run(ctx context.Context) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { w.pool.watchdog.run(ctx) })
 	idle := time.NewTicker(idleTime)
 	defer idle.Stop()
 	collectEvery := min(w.retention()/collectsInRetention, 24*time.Hour)

@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/query"
@@ -17,14 +19,19 @@ import (
 const (
 	backendTimeout  = 30 * time.Second
 	backendRequests = 64 // at once, from one node
-	maxAnswerBytes  = 1 << 20
+	// hedgeAfter is how long a request may go unanswered, with no sign of work in Postgres, before it is sent again.
+	hedgeAfter     = 3 * time.Second
+	maxAnswerBytes = 1 << 20
 )
 
 // backend is the app's server for named mutators. docs/writes.md is its contract.
 type backend struct {
 	url, secret  string
 	client       *http.Client
-	all, patient semaphore // as in pool
+	fresh        *http.Client                       // opens a new connection for each request
+	claimed      func(context.Context, ticket) bool // whether some transaction is running a write of that client
+	answered     atomic.Int64                       // requests that got an outcome
+	all, patient semaphore                          // as in pool
 	users        turns
 }
 
@@ -43,15 +50,21 @@ type mutatorAnswer struct {
 }
 
 func newBackend(url, secret string) *backend {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost = backendRequests
-	return &backend{
-		url: url, secret: secret,
-		all: make(semaphore, backendRequests), patient: make(semaphore, backendRequests/2),
-		client: &http.Client{
+	newClient := func(keepAlive bool) *http.Client {
+		transport := http.DefaultTransport.(*http.Transport).Clone()
+		transport.MaxIdleConnsPerHost, transport.DisableKeepAlives = backendRequests, !keepAlive
+		transport.DialContext = (&net.Dialer{Timeout: connectTimeout}).DialContext
+		// All requests share an HTTP/2 connection, so a silent one must be closed, and not only left unused.
+		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: suspectAfter, PingTimeout: suspectAfter}
+		return &http.Client{
 			Transport: transport, Timeout: backendTimeout,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		},
+		}
+	}
+	return &backend{
+		url: url, secret: secret, client: newClient(true), fresh: newClient(false),
+		all: make(semaphore, backendRequests), patient: make(semaphore, backendRequests/2),
+		claimed: func(context.Context, ticket) bool { return false },
 	}
 }
 
@@ -72,7 +85,7 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, patient bool) ou
 	}
 	defer b.all.release()
 
-	answer, err := b.post(ctx, mutatorRequest{
+	answer, err := b.ask(ctx, t, mutatorRequest{
 		Mutator: p.write.Mutator, Args: p.write.Args, Claims: p.claims, Client: t.client, ID: t.id, Ticket: t.String(),
 	})
 	switch {
@@ -88,7 +101,45 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, patient bool) ou
 
 var unclaimed = protocol.Errorf(protocol.Mutator, "the backend answered done, but did not commit levada.claim(ticket)")
 
-func (b *backend) post(ctx context.Context, body mutatorRequest) (answer mutatorAnswer, err error) {
+// ask posts a write, and hedges against a connection that has gone silent.
+//
+// HTTP cannot tell such a connection from a slow mutator, but Postgres can: a backend that is at work has claimed the
+// write's id. If it has not, the request goes out again on a new connection, and the first answer counts. The ledger
+// lets only one of the two take effect.
+func (b *backend) ask(ctx context.Context, t ticket, body mutatorRequest) (mutatorAnswer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type reply struct {
+		answer mutatorAnswer
+		err    error
+	}
+	post := func(client *http.Client) <-chan reply {
+		replied := make(chan reply, 1)
+		go func() {
+			answer, err := b.post(ctx, client, body)
+			replied <- reply{answer, err}
+		}()
+		return replied
+	}
+	original, hedge := post(b.client), (<-chan reply)(nil)
+	for ticks := time.Tick(hedgeAfter); ; {
+		select {
+		case r := <-original:
+			return r.answer, r.err
+		case r := <-hedge:
+			if hedge = nil; r.err == nil {
+				b.client.CloseIdleConnections() // whatever ended the original's has probably ended them all
+				return r.answer, nil
+			}
+		case <-ticks:
+			if hedge == nil && !b.claimed(ctx, t) {
+				hedge = post(b.fresh)
+			}
+		}
+	}
+}
+
+func (b *backend) post(ctx context.Context, client *http.Client, body mutatorRequest) (answer mutatorAnswer, err error) {
 	defer func() { err = redact.Error(err) }() // the URL may have a password or a key, and errors are logged
 	text, err := json.Marshal(body)
 	if err != nil {
@@ -100,7 +151,7 @@ func (b *backend) post(ctx context.Context, body mutatorRequest) (answer mutator
 	}
 	request.Header.Set("Authorization", "Bearer "+b.secret)
 	request.Header.Set("Content-Type", "application/json")
-	response, err := b.client.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return answer, err
 	}
@@ -109,8 +160,10 @@ func (b *backend) post(ctx context.Context, body mutatorRequest) (answer mutator
 		return answer, err
 	}
 	if response.StatusCode != http.StatusOK {
-		return answer, fmt.Errorf("%s answered %s", b.url, response.Status)
+		return answer, statusError{response.StatusCode, "it answered " + response.Status}
 	}
-	err = json.Unmarshal(text, &answer)
+	if err = json.Unmarshal(text, &answer); err == nil {
+		b.answered.Add(1)
+	}
 	return answer, err
 }

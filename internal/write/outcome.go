@@ -37,6 +37,9 @@ func judge(statements []statement, r result) outcome {
 		return outcome{}
 	}
 	if r.failed < 0 || !errors.As(r.err, &failure) || transient(failure) {
+		if r.failed > 0 {
+			return outcome{retry: blameStatement(r.err)}
+		}
 		return outcome{retry: r.err}
 	}
 	verdict := ""

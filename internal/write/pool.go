@@ -23,7 +23,7 @@ const (
 	applicationName = "levada-write"
 
 	attemptTimeout = 20 * time.Second
-	connectTimeout = 5 * time.Second
+	connectTimeout = 3 * time.Second
 	idleTime       = time.Minute
 	maxPrepared    = 256 // on one connection
 
@@ -74,7 +74,9 @@ type pool struct {
 	config       *pgconn.Config
 	all, patient semaphore
 	users        turns
+	watchdog     *watchdog
 	roundTrips   atomic.Int64
+	replaced     atomic.Int64 // connections that had gone silent
 
 	mu     sync.Mutex
 	idle   []*conn // the latest last, and taken first, so that spare ones age and are closed
@@ -121,7 +123,9 @@ func newPool(url string, size int) (*pool, error) {
 		return nil, err
 	}
 	maps.Copy(config.RuntimeParams, sessionSettings)
-	return &pool{config: &config.Config, all: make(semaphore, size), patient: make(semaphore, (size+1)/2)}, nil
+	p := &pool{config: &config.Config, all: make(semaphore, size), patient: make(semaphore, (size+1)/2)}
+	p.watchdog = newWatchdog(p)
+	return p, nil
 }
 
 // run waits for a connection while the context lasts. What it has begun it finishes, since a cut costs the connection.
@@ -146,7 +150,9 @@ func (p *pool) run(ctx context.Context, a attempt) result {
 	}
 	defer p.give(c)
 	_ = c.Conn().SetDeadline(time.Now().Add(attemptTimeout)) // on a closed connection, what follows fails too
+	landed := p.watchdog.watch(c)
 	r := p.exec(c, a.statements)
+	landed()
 	var refused *pgconn.PgError
 	if r.err != nil && !errors.As(r.err, &refused) {
 		c.close()

@@ -41,6 +41,8 @@ type Config struct {
 	Version func() uint64
 
 	Log *slog.Logger
+
+	giveUpAfter time.Duration // in place of defaultGiveUpAfter
 }
 
 // Writer runs the writes of all of a node's sockets.
@@ -55,7 +57,7 @@ type Writer struct {
 	ledgerRates ledgerRates
 	paced       atomic.Int64 // writes that waited for ledgerRates
 
-	saved, rejected, repeated, retried, queued, queuedBytes atomic.Int64
+	saved, rejected, givenUp, repeated, retried, queued, queuedBytes atomic.Int64
 }
 
 // New makes a Writer, which connects only when there is a write. Install must have run.
@@ -68,6 +70,7 @@ func New(config Config) (*Writer, error) {
 	w.warn.Interval = warnEvery
 	if config.MutatorURL != "" {
 		w.backend = newBackend(config.MutatorURL, config.MutatorSecret)
+		w.backend.claimed = w.claimed
 	}
 	return w, nil
 }
@@ -77,7 +80,10 @@ func (w *Writer) Close() { w.pool.close() }
 
 // Stats returns counters, by name.
 func (w *Writer) Stats() map[string]int64 {
+	trouble := w.Trouble()
 	return map[string]int64{
+		"write_wait_ms": trouble.LongestWait.Milliseconds(), "postgres_lost_ms": trouble.PostgresLost.Milliseconds(),
+		"writes_given_up": w.givenUp.Load(), "write_connections_replaced": w.pool.replaced.Load(),
 		"writes_saved": w.saved.Load(), "writes_rejected": w.rejected.Load(), "writes_repeated": w.repeated.Load(),
 		"writes_paced":  w.paced.Load(),
 		"write_retries": w.retried.Load(), "writes_queued": w.queued.Load(), "write_round_trips": w.pool.roundTrips.Load(),
@@ -86,12 +92,21 @@ func (w *Writer) Stats() map[string]int64 {
 
 // settle returns nil once the ledger has the write's id or the context has ended, or why the socket must close.
 func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Error {
+	waiting := &wait{began: time.Now()}
+	defer register(w.pool.watchdog, w.pool.watchdog.waiting, waiting)()
+	failed := w.newFailures()
 	for wait := firstRetry; ; wait = min(2*wait, slowestRetry) {
 		patient, schema := wait > firstRetry, p.schema()
 		if schema != nil && p.write.Mutator == "" {
 			t.applied = []byte(schema.Applied)
 		}
-		o := w.try(ctx, t, p, schema, patient)
+		o := outcome{rejection: failed.verdict}
+		if o.rejection == nil {
+			o = w.try(ctx, t, p, schema, patient)
+		}
+		if o.retry != nil && w.countFailure(ctx, &failed, p, o.retry) {
+			o = outcome{rejection: failed.verdict}
+		}
 		if o.rejection != nil {
 			o = w.reject(ctx, t, o.rejection, attempt{patient: patient, user: p.user()})
 		} else if o == (outcome{}) {
@@ -110,6 +125,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 			return nil
 		}
 		w.retried.Add(1)
+		w.pool.watchdog.failed(waiting, o.retry)
 		w.warn.Do(func() { w.log.Warn("a write failed for now, and will be tried again", "error", o.retry) })
 		select {
 		case <-ctx.Done():

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -207,7 +208,7 @@ func (c *client) hello(number int, hello *protocol.Hello) {
 func (c *client) welcome(welcome *protocol.Welcome) {
 	c.socket.epoch, c.socket.history, c.socket.welcomed = welcome.Epoch, welcome.History, c.socket.schema
 	c.socket.grace = time.Duration(welcome.GraceMS) * time.Millisecond
-	c.socket.clock.interval = time.Duration(welcome.BeatMS) * time.Millisecond
+	c.socket.clock.interval = time.Duration(cmp.Or(welcome.QuickBeatMS, welcome.BeatMS)) * time.Millisecond
 	if c.group != "" && c.group != welcome.Client {
 		c.base = max(c.base, c.current.settled)
 		for c.base < uint64(len(c.writes)) && c.writes[c.base].outcome != "" {

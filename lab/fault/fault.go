@@ -27,18 +27,20 @@ const (
 )
 
 var faults = map[string]fault{
-	"kill-node":       {inject: killNode, touches: nodes},
-	"pause-node":      {inject: pauseNode, touches: nodes, least: 8},
-	"cut-node":        {inject: cutNode, touches: nodes, needs: apart | wires, least: 32},
-	"wipe-node":       {inject: wipeNode, touches: nodes, least: 4},
-	"rolling-restart": {inject: rollingRestart, touches: nodes},
-	"stale-disk":      {inject: staleDisk, touches: nodes, least: 6},
-	"corrupt-disk":    {inject: corruptDisk, touches: nodes, least: 9},
-	"full-disk":       {inject: fullDisk, touches: nodes | log, needs: smallDisks, least: 60},
-	"kill-tailer":     {inject: killTailer, touches: tailers, needs: apart | spareTailer, least: 8},
-	"pause-tailer":    {inject: pauseTailer, touches: tailers, needs: apart | spareTailer, least: 8},
-	"kill-log":        {inject: killLog, touches: log, needs: apart | threeLogs, least: 20},
-	"pause-log":       {inject: pauseLog, touches: log, needs: apart | threeLogs, least: 30},
+	"kill-node":         {inject: killNode, touches: nodes},
+	"pause-node":        {inject: pauseNode, touches: nodes, least: 8},
+	"cut-node":          {inject: cutNode, touches: nodes, needs: apart | wires, least: 32},
+	"cut-from-log":      {inject: cutFromLog, touches: nodes, needs: apart | wires, least: 14},
+	"cut-from-postgres": {inject: cutFromPostgres, touches: nodes, needs: apart | postgresWires, least: 14},
+	"wipe-node":         {inject: wipeNode, touches: nodes, least: 4},
+	"rolling-restart":   {inject: rollingRestart, touches: nodes},
+	"stale-disk":        {inject: staleDisk, touches: nodes, least: 6},
+	"corrupt-disk":      {inject: corruptDisk, touches: nodes, least: 9},
+	"full-disk":         {inject: fullDisk, touches: nodes | log, needs: smallDisks, least: 60},
+	"kill-tailer":       {inject: killTailer, touches: tailers, needs: apart | spareTailer, least: 8},
+	"pause-tailer":      {inject: pauseTailer, touches: tailers, needs: apart | spareTailer, least: 8},
+	"kill-log":          {inject: killLog, touches: log, needs: apart | threeLogs, least: 20},
+	"pause-log":         {inject: pauseLog, touches: log, needs: apart | threeLogs, least: 30},
 	"pause-log-machine": {
 		inject: pauseLogMachine, touches: log | tailers, needs: apart | threeLogs | spareTailer, least: 45,
 	},
@@ -160,7 +162,7 @@ func (s *Script) Judge(r *report.Report) []string {
 		}
 		if injury.proof != nil {
 			if err := injury.proof(w); err != nil {
-				problems = append(problems, fmt.Sprintf("%q had no effect: %v", w.Name, err))
+				problems = append(problems, fmt.Sprintf("%q did not go as it must: %v", w.Name, err))
 			}
 		}
 		if took := w.RecoveredS - w.UndoneS; took > recovery.Seconds() {
@@ -184,6 +186,13 @@ type proof func(report.Window) error
 func droppedClients(w report.Window) error {
 	if w.Clients == 0 {
 		return errors.New("no client lost its node")
+	}
+	return nil
+}
+
+func droppedNobody(w report.Window) error {
+	if w.Clients > 0 {
+		return fmt.Errorf("%d clients were disconnected instead of being handed over", w.Clients)
 	}
 	return nil
 }

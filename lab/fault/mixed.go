@@ -23,10 +23,12 @@ const (
 	mixedMargin = 15 * time.Second
 )
 
-// mixable leaves out the faults that mount disks or that last for the whole run, and those that are no injury.
+// mixable leaves out the faults that mount disks or that last for the whole run, those that are no injury, and
+// those whose point is that the rest of the cluster is well.
 func mixable() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool {
-		return faults[name].needs&(smallDisks|slowReaders) != 0 || strings.HasPrefix(name, migrateName)
+		return faults[name].needs&(smallDisks|slowReaders) != 0 || strings.HasPrefix(name, migrateName) ||
+			strings.HasPrefix(name, "cut-from-")
 	})
 }
 

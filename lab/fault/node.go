@@ -3,7 +3,10 @@ package fault
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+
+	"github.com/levada-sync/levada/internal/devcluster"
 )
 
 // noticed is how long a node must be silent for its clients to be sure to leave it, in seconds.
@@ -86,6 +89,47 @@ func cutNode(ctx context.Context, s *Stage) error {
 	return nil
 }
 
+func cutFromLog(ctx context.Context, s *Stage) error {
+	return s.cutOff(ctx, "the log", func(node *devcluster.Process) []*wire { return s.logWires[node] })
+}
+
+func cutFromPostgres(ctx context.Context, s *Stage) error {
+	return s.cutOff(ctx, "Postgres", func(node *devcluster.Process) []*wire { return []*wire{s.postgresWires[node]} })
+}
+
+// cutOff parts one node from something that the others still reach. Its clients must have been handed over to those
+// while the cut lasts, though the node goes on answering them.
+func (s *Stage) cutOff(ctx context.Context, from string, wiresOf func(*devcluster.Process) []*wire) error {
+	const seconds = 8 // five to move, and some for the load to tell of it
+	if len(s.Nodes) == 1 {
+		return errors.New("this fault needs --nodes 2 or more")
+	}
+	node := s.PickNode(ctx)
+	return s.Injure(ctx, 0.1, "cut "+node.Name+" off from "+from, s.handedOver(), func() error {
+		for _, w := range wiresOf(node) {
+			w.setCut(toServer | toCaller)
+			defer w.setCut(0)
+		}
+		s.Hold(ctx, 0.4, seconds)
+		switch stayed := s.served(ctx, node); {
+		case !s.alone: // another fault may have left them nowhere to go
+		case stat(ctx, "unfit", node) == 0:
+			return errors.New("the node still says that it is ready")
+		case stayed > 0:
+			return fmt.Errorf("%d clients are still on the node", stayed)
+		}
+		return nil
+	})
+}
+
+// handedOver is the proof of an injury that must disconnect nobody. There is none while others overlap it.
+func (s *Stage) handedOver() proof {
+	if !s.alone {
+		return nil
+	}
+	return droppedNobody
+}
+
 // wipeNode replaces a node by one with an empty disk.
 func wipeNode(ctx context.Context, s *Stage) error {
 	node := s.PickNode(ctx)
@@ -97,15 +141,29 @@ func wipeNode(ctx context.Context, s *Stage) error {
 	})
 }
 
-// rollingRestart drains and restarts each node in turn, as an upgrade does.
+// rollingRestart drains and restarts each node in turn, as an upgrade does. Clients are disconnected only if there is no
+// other node.
 func rollingRestart(ctx context.Context, s *Stage) error {
 	for i, node := range s.Nodes {
-		var drained proof
-		if s.served(ctx, node) >= leastClients {
-			drained = droppedClients
-		}
 		at := 0.2 + 0.6*float64(i)/float64(len(s.Nodes))
-		err := s.Injure(ctx, at, "restart "+node.Name, drained, func() error { return revive(ctx, node) })
+		if err := s.At(ctx, at); err != nil {
+			return err
+		}
+		others := slices.Delete(slices.Clone(s.Nodes), i, i+1)
+		hasClients, drained := s.served(ctx, node) >= leastClients, s.handedOver()
+		if len(others) == 0 {
+			if drained = nil; hasClients {
+				drained = droppedClients
+			}
+		}
+		err := s.Injure(ctx, at, "restart "+node.Name, drained, func() error {
+			before := stat(ctx, "clients_prepared", others...)
+			err := revive(ctx, node)
+			if err == nil && s.alone && hasClients && len(others) > 0 && stat(ctx, "clients_prepared", others...) == before {
+				return errors.New("no client was handed over")
+			}
+			return err
+		})
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,6 +24,7 @@ type need uint16
 const (
 	apart need = 1 << iota // the log, the tailer and the records are not in the node
 	wires
+	postgresWires
 	smallDisks
 	spareTailer
 	threeLogs
@@ -52,6 +54,7 @@ type rig struct {
 	crashEndedEpoch  atomic.Bool  // as it may amid a migration that no event trigger notes
 	recordedTurn     int64        // when clients were last given the time to get records; only for faults of those
 
+	postgresWires         map[*devcluster.Process]*wire
 	clientWires, logWires map[*devcluster.Process][]*wire
 	disks                 map[*devcluster.Process]*disk
 	closers               []func() error
@@ -85,6 +88,9 @@ func (s *Script) Prepare(ctx context.Context, plan *part.Plan, o *devcluster.Opt
 	}
 	if r.needs&wires != 0 {
 		err = errors.Join(err, r.layWires(plan, o))
+	}
+	if r.needs&postgresWires != 0 {
+		err = errors.Join(err, r.layPostgresWires(o))
 	}
 	if r.needs&smallDisks != 0 {
 		err = errors.Join(err, r.mountDisks(o))
@@ -137,6 +143,31 @@ func (r *rig) layWires(plan *part.Plan, o *devcluster.Options) error {
 		}
 		return servers
 	}
+	return nil
+}
+
+// layPostgresWires puts a wire between each node and the app's database.
+func (r *rig) layPostgresWires(o *devcluster.Options) error {
+	database, err := url.Parse(r.url)
+	if err != nil {
+		return err
+	}
+	spare := make([]*wire, o.Nodes)
+	for i := range spare {
+		if spare[i], err = listen(); err != nil {
+			return err
+		}
+		r.closers = append(r.closers, spare[i].close)
+		go spare[i].serve(database.Host)
+	}
+	r.postgresWires = map[*devcluster.Process]*wire{}
+	alsoTune(o, func(p *devcluster.Process) {
+		if p.Role == devcluster.Node {
+			wired := *database
+			wired.Host, r.postgresWires[p] = spare[p.Index].listener.Addr().String(), spare[p.Index]
+			p.Args = append(p.Args, "--upstream", wired.String())
+		}
+	})
 	return nil
 }
 

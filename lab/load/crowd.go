@@ -13,7 +13,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -44,7 +43,6 @@ type crowd struct {
 	tally     *measure.Tally
 	timeline  *timeline
 	dialer    *dialer
-	prober    *http.Client
 	histories string // a folder
 	schemas   sync.Map
 	snapshots snapshots
@@ -76,7 +74,6 @@ func Clients(
 		ctx: ctx, share: share, plan: share.Plan, clock: link.Clock, tally: measure.NewTally(),
 		dialer: newDialer(source, share.Plan.Authority),
 	}
-	c.prober = c.dialer.prober()
 	var err error
 	if c.histories, err = os.MkdirTemp("", "levada-histories-"); err != nil {
 		return nil, err

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"bytes"
 	"net"
 	"sync"
 	"time"
@@ -11,15 +10,14 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// dialed records its address if it turns out to be for a socket, and not for asking whether a node is ready.
+// dialed is a connection of a full client. It notes when closes leave, and how long frames have lain unread.
 type dialed struct {
 	net.Conn
-	addr string
 	full *full
 
-	writing   sync.Mutex  // the answer to the request can come, and the hello be written, before the first Write is over
-	sent      *departures // of a socket
-	lastWrite []byte      // the latest write message
+	writing   sync.Mutex // the answer to the request can come, and the hello be written, before the first Write is over
+	sent      departures
+	lastWrite []byte // the latest write message
 
 	mu      sync.Mutex
 	readAt  time.Time     // when the last read returned
@@ -32,19 +30,12 @@ type dialed struct {
 func (d *dialed) Write(data []byte) (int, error) {
 	d.writing.Lock()
 	defer d.writing.Unlock()
-	if d.sent == nil && bytes.HasPrefix(data, []byte("GET /sync")) {
-		d.full.recorder.Dialed(d.addr)
-		d.full.conn.Store(d)
-		d.sent = new(departures)
-	}
 	n, err := d.Conn.Write(data)
-	if d.sent != nil {
-		for _, message := range d.sent.take(data[:n]) {
-			if is[*protocol.Close](message) {
-				d.full.recorder.Left(message)
-			} else if is[*protocol.Write](message) {
-				d.lastWrite = message
-			}
+	for _, message := range d.sent.take(data[:n]) {
+		if is[*protocol.Close](message) {
+			d.full.recorder.Left(message)
+		} else if is[*protocol.Write](message) {
+			d.lastWrite = message
 		}
 	}
 	return n, err

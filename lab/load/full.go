@@ -31,7 +31,9 @@ type full struct {
 	client   *client.Client
 	recorder *history.Recorder
 	started  chan struct{}
-	conn     atomic.Pointer[dialed] // of the latest socket
+	conns    sync.Map               // by address, the latest *dialed
+	conn     atomic.Pointer[dialed] // of the latest socket that answered a hello
+	greeted  atomic.Pointer[string] // the address of the socket that had the latest hello
 
 	// Under the user's lock.
 	queries map[uint32]*client.Query
@@ -41,6 +43,7 @@ type full struct {
 
 	// Under the client's lock.
 	socket     int
+	answered   bool // the latest hello has had a frame
 	hadPending bool
 
 	mu      sync.Mutex
@@ -51,7 +54,7 @@ type full struct {
 }
 
 func newFull(u *user) (f *full, err error) {
-	f = &full{user: u, started: make(chan struct{}), queries: map[uint32]*client.Query{}, socket: 1}
+	f = &full{user: u, started: make(chan struct{}), queries: map[uint32]*client.Query{}}
 	now := func() time.Time { return time.UnixMicro(int64(u.crowd.clock.Now())) }
 	if f.recorder, err = history.NewRecorder(u.crowd.histories, u.name, now); err != nil {
 		return nil, err
@@ -64,7 +67,7 @@ func newFull(u *user) (f *full, err error) {
 		Mutators: map[string]client.Mutator{backend.Apply: guess, backend.Refuse: guess},
 		Observer: client.Observer{
 			Sent: f.sent, Received: f.received, Applied: f.applied, Shown: f.shown, Settled: f.settled,
-			Disconnected: f.disconnected,
+			Greeting: f.greeting, Disconnected: f.disconnected,
 		},
 	})
 	return f, err
@@ -75,7 +78,9 @@ func (f *full) dial(ctx context.Context, network, addr string) (net.Conn, error)
 	if err != nil {
 		return nil, err
 	}
-	return &dialed{Conn: conn, addr: addr, full: f}, nil
+	d := &dialed{Conn: conn, full: f}
+	f.conns.Store(addr, d)
+	return d, nil
 }
 
 // token holds the hello back until the first queries are open.
@@ -190,6 +195,14 @@ func (f *full) tellAll() {
 	}
 }
 
+// greeting starts a socket in the history. One that prepares a hand-over is not in it until then.
+func (f *full) greeting(addr string) {
+	f.socket, f.answered = f.socket+1, false
+	f.greeted.Store(&addr)
+	f.setServed(false)
+	f.recorder.Dialed(addr)
+}
+
 func (f *full) sent(frame []byte) {
 	if is[*protocol.Close](frame) {
 		f.recorder.Queued(f.socket, frame)
@@ -214,13 +227,18 @@ func (f *full) end() bool {
 	return f.served
 }
 
-func (f *full) addr() string { return f.conn.Load().addr }
+func (f *full) addr() string { return *f.greeted.Load() }
 
 func (f *full) received(frame []byte, binary bool) {
 	if !binary && is[*protocol.Error](frame) {
 		f.setServed(false)
 	}
-	if conn := f.conn.Load(); conn != nil && conn.lag() > time.Second {
+	if !f.answered {
+		conn, _ := f.conns.Load(f.addr())
+		f.conn.Store(conn.(*dialed))
+		f.answered = true
+	}
+	if f.conn.Load().lag() > time.Second {
 		f.recorder.Lagged()
 	}
 	f.recorder.Received(f.socket, binary, frame)
@@ -231,6 +249,8 @@ func (f *full) received(frame []byte, binary bool) {
 	switch m := message.(type) {
 	case *protocol.Welcome:
 		f.tell(func(measure.Time) { f.node, _ = f.user.crowd.welcomed(m) })
+	case *protocol.Move:
+		f.user.line.asked.Store(true)
 	case *protocol.Schema:
 		f.tell(func(measure.Time) { f.node, _ = f.user.crowd.told(f.node, m) })
 	}
@@ -257,7 +277,6 @@ func (f *full) settled(outcome client.Outcome) {
 }
 
 func (f *full) disconnected(_ string, reason error) {
-	f.socket++
 	f.setServed(false)
 	f.tell(func(at measure.Time) { f.user.lost(reason, at) })
 }

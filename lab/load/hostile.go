@@ -71,7 +71,9 @@ func (a *attacker) hello(queries []protocol.Query) *protocol.Hello {
 
 // dial returns a socket that lasts as long as ctx, or nil.
 func (a *attacker) dial(ctx context.Context) *socket {
-	s, err := dialSocket(ctx, &line{crowd: a.user.crowd}, a.addr, time.Hour)
+	dialing, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	s, err := dialSocket(dialing, &line{crowd: a.user.crowd}, a.addr, "")
 	if err != nil {
 		return nil
 	}

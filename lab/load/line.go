@@ -7,7 +7,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,7 +26,8 @@ type line struct {
 	crowd          *crowd
 	received, sent atomic.Int64
 	trickling      atomic.Bool
-	orphaned       atomic.Bool // it has lost a node that did not hand it over
+	orphaned       atomic.Bool // it has lost a node
+	asked          atomic.Bool // its node has asked it to move
 
 	mu      sync.Mutex
 	offline bool
@@ -43,7 +43,7 @@ func (l *line) dial(ctx context.Context, network, addr string) (net.Conn, error)
 	if l.isOffline() {
 		return nil, errOffline
 	}
-	if spares := l.crowd.plan.Spares; len(spares) > 0 && l.orphaned.Load() {
+	if spares := l.crowd.plan.Spares; len(spares) > 0 && l.failingOver() {
 		addr = spares[rand.N(len(spares))] // as a load balancer would that fails over to them
 	}
 	raw, err := l.crowd.dialer.DialContext(ctx, network, addr)
@@ -58,6 +58,13 @@ func (l *line) dial(ctx context.Context, network, addr string) (net.Conn, error)
 	}
 	l.conns = append(l.conns, conn)
 	return l.crowd.dialer.secure(conn, addr), nil
+}
+
+// failingOver reports whether a dial is made because a node has died, or seems to have.
+func (l *line) failingOver() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.orphaned.Load() || len(l.conns) > 0 && !l.asked.Load()
 }
 
 func (l *line) isOffline() bool {
@@ -141,18 +148,6 @@ func (d *dialer) secure(conn net.Conn, addr string) net.Conn {
 	}
 	host, _, _ := net.SplitHostPort(addr)
 	return secured{tls.Client(conn, &tls.Config{RootCAs: d.trusted, ServerName: host, DynamicRecordSizingDisabled: true})}
-}
-
-// prober asks nodes whether they are ready.
-func (d *dialer) prober() *http.Client {
-	dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
-		if err != nil {
-			return nil, err
-		}
-		return d.secure(conn, addr), nil
-	}
-	return &http.Client{Timeout: time.Second, Transport: &http.Transport{MaxConnsPerHost: 8, DialContext: dial}}
 }
 
 type secured struct{ *tls.Conn }

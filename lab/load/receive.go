@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/levada-sync/levada/client/core"
+	"github.com/levada-sync/levada/client/link"
 	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/protocol"
@@ -17,6 +18,9 @@ import (
 
 // NewEpoch is the event of a client that came to another epoch than that of its replica.
 const NewEpoch = "a client came to a new epoch"
+
+// HandedOver is the event of a client that has moved to another node without being disconnected.
+const HandedOver = "a client was handed over"
 
 // patched applies a patch that came after this welcome, and ends the waits that it ends. If the patch is wrong, the
 // replica is left empty, and the device must resync. It takes the time when it is done, unless the device has.
@@ -73,7 +77,7 @@ func (u *user) commitWait(p *protocol.Patch) measure.Wait {
 	switch {
 	case u.scenario != nil:
 		return measure.OddCommit
-	case p.First:
+	case p.First && !u.live: // what a hand-over delays counts like any other wait
 		return measure.ResumeCommit
 	}
 	return measure.Commit
@@ -122,6 +126,11 @@ func (u *user) forgetEnded(p *protocol.Patch) {
 }
 
 func (u *user) connected(at measure.Time) {
+	if u.live {
+		u.crowd.countLive(u, -1)
+		u.crowd.tally.Event("%s", HandedOver)
+	}
+	u.line.asked.Store(false)
 	u.live, u.addr = true, u.device.addr()
 	u.crowd.countLive(u, 1)
 	if u.outage == nil {
@@ -181,10 +190,7 @@ func (u *user) lost(reason error, at measure.Time) {
 		Lost: at, ResumeBytes: u.line.received.Load(), FirstLoadBytes: u.arrival.bytes,
 		ResumeUpBytes: u.line.sent.Load(), FirstUpBytes: u.arrival.upBytes,
 	}
-	u.outage.HandedOver = describe(reason) == string(protocol.Draining)
-	if !u.outage.HandedOver {
-		u.line.orphaned.Store(true)
-	}
+	u.line.orphaned.Store(true)
 	if u.scenario == nil {
 		u.crowd.miss(measure.Dropped, at, describe(reason))
 	}
@@ -206,7 +212,7 @@ func describe(reason error) string {
 	case errors.Is(reason, net.ErrClosed):
 		return net.ErrClosed.Error()
 	case errors.Is(reason, os.ErrDeadlineExceeded), os.IsTimeout(reason):
-		return core.ErrSilent.Error()
+		return link.ErrSilent.Error()
 	}
 	return reason.Error()
 }

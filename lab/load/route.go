@@ -1,181 +1,204 @@
 package load
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
-	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
-	"github.com/levada-sync/levada/client/core"
+	"github.com/levada-sync/levada/client/link"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/protocol"
 )
 
-// A thin device picks nodes and waits between tries as the Go client does, so that a crash looks the same to both.
-const (
-	firstPatience = 4800 * time.Millisecond
-	firstBackoff  = 100 * time.Millisecond
-	maxBackoff    = 5 * time.Second
-	provenAfter   = time.Second
-	staleMS       = 2000
-	headStart     = time.Second
-)
-
-// route is a thin device's choice of node. The user's lock guards it.
+// route is a thin device's connections. It chooses nodes with the Go client's own link.Link, so a crash or a hand-over
+// looks the same to both. The user's lock guards it.
 type route struct {
-	user      *user
-	addrs     []string // shuffled; the first is the present one
-	failures  int
-	directed  bool
-	patience  time.Duration
-	liveSince time.Time
+	*link.Link
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
 
-	probeAt    time.Time
-	rival      string
-	answeredAt time.Time
-	rivalNews  time.Time
+	present, spare *connection // each may be nil
+	stopped        bool        // a node has said so
+	heardAt        time.Time   // when the last whole message came
+
+	timer   *time.Timer
+	timerAt time.Time // zero unless the timer is set
 }
 
-func newRoute(u *user) route {
+// connection is one of the link's sockets.
+type connection struct {
+	number uint64
+	cancel context.CancelFunc
+	socket *socket // nil until the dial is through
+}
+
+func (t *thin) start() {
+	u, r := t.user, &t.route
 	plan := u.crowd.plan
-	r := route{user: u, addrs: core.Order(plan.Nodes, u.random), patience: firstPatience}
+	r.Link = link.New(plan.Nodes, u.random, time.Now())
 	if plan.FirstShare > 0 {
-		at := slices.Index(r.addrs, plan.Nodes[0])
+		at := slices.Index(r.Addrs(), plan.Nodes[0])
 		if u.random.Float64() >= plan.FirstShare {
 			at++
 		}
-		r.turnTo(at)
+		r.StartAt(at)
 	}
-	return r
+	r.ctx, r.cancel = context.WithCancel(u.crowd.ctx)
+	r.timer = time.AfterFunc(0, func() { t.tell(t.wake) })
 }
 
-func (r *route) turnTo(i int) { r.addrs = slices.Concat(r.addrs[i:], r.addrs[:i]) }
+func (t *thin) stop(bool) {
+	t.user.mu.Lock()
+	t.route.cancel()
+	t.route.timer.Stop()
+	t.user.mu.Unlock()
+	t.route.running.Wait()
+}
 
-// run connects again and again, until ctx ends or a node says to stop.
-func (t *thin) run(ctx context.Context) {
-	defer close(t.done)
-	for {
-		reason := t.serve(ctx)
-		if ctx.Err() != nil {
-			return
-		}
-		pause, again := t.hangUp(reason)
-		if !again || !measure.Sleep(ctx, pause) {
-			return
-		}
+// tell gives the link an event, and carries out what follows. It takes the user's lock.
+func (t *thin) tell(event func(now time.Time)) {
+	t.user.mu.Lock()
+	defer t.user.mu.Unlock()
+	if t.route.ctx.Err() == nil {
+		event(time.Now())
+		t.followLink()
 	}
 }
 
-func (t *thin) serve(ctx context.Context) error {
-	s, err := t.route.dial(ctx)
+func (t *thin) wake(now time.Time) {
+	r := &t.route
+	if t.socket != nil {
+		if readAt := t.socket.lastRead(); readAt.After(r.heardAt) { // a long frame is still arriving
+			r.Heard(readAt, r.present.number)
+		}
+	}
+	r.timerAt = time.Time{}
+	r.Tick(now, !r.stopped)
+}
+
+func (t *thin) followLink() {
+	r := &t.route
+	e := r.Take()
+	if e.Hangup != nil {
+		t.user.lost(e.Hangup, t.user.crowd.clock.Now())
+	}
+	present, spare := r.keep(e.Socket), r.keep(e.Spare)
+	for _, c := range []*connection{r.present, r.spare} {
+		if c != nil && c != present && c != spare {
+			c.cancel()
+		}
+	}
+	if present != r.present {
+		t.socket, t.node, t.live, t.deferred = nil, nil, false, nil
+	}
+	r.present, r.spare = present, spare
+	if e.Dial != "" {
+		r.present = t.dial(e.Socket, e.Dial, "")
+	}
+	if e.DialSpare != "" {
+		r.spare = t.dial(e.Spare, e.DialSpare, protocol.SpareQuery)
+	}
+	if e.Greet {
+		hello := t.hello()
+		hello.Held, hello.Content = t.user.replica.offer()
+		t.socket = r.present.socket
+		t.socket.send(hello)
+	}
+	if e.Prepare {
+		r.spare.socket.send((*protocol.Prepare)(t.hello()))
+	}
+	r.setTimer()
+}
+
+func (r *route) keep(number uint64) *connection {
+	for _, c := range []*connection{r.present, r.spare} {
+		if c != nil && c.number == number {
+			return c
+		}
+	}
+	return nil
+}
+
+// setTimer leaves a timer that will fire too early, since each frame moves the deadline and most are never reached.
+func (r *route) setTimer() {
+	if deadline := r.Deadline(!r.stopped); !deadline.IsZero() && (r.timerAt.IsZero() || deadline.Before(r.timerAt)) {
+		r.timerAt = deadline
+		r.timer.Reset(time.Until(deadline))
+	}
+}
+
+// transmit sends a message on the present socket.
+func (t *thin) transmit(m protocol.Message) {
+	t.socket.send(m)
+	t.route.Sent(time.Now())
+	t.route.setTimer()
+}
+
+func (t *thin) dial(number uint64, addr, query string) *connection {
+	ctx, cancel := context.WithCancel(t.route.ctx)
+	c := &connection{number: number, cancel: cancel}
+	t.route.running.Go(func() {
+		err := t.serve(ctx, c, addr, query)
+		t.tell(func(now time.Time) { t.route.Disconnected(now, number, err) })
+	})
+	return c
+}
+
+// serve dials, and reads until the socket ends.
+func (t *thin) serve(ctx context.Context, c *connection, addr, query string) error {
+	s, err := dialSocket(ctx, &t.user.line, addr, query)
 	if err != nil {
 		return err
 	}
 	defer s.close()
 	defer context.AfterFunc(ctx, s.close)()
-	t.greet(s)
-	for take := t.take; err == nil; {
+	t.tell(func(now time.Time) {
+		c.socket = s
+		t.route.Connected(now, c.number)
+	})
+	take := func(frame []byte, binary bool) error {
+		t.tell(func(now time.Time) { t.take(now, c.number, frame, binary) })
+		return ctx.Err()
+	}
+	for err == nil {
 		err = s.receive(take)
 	}
 	return err
 }
 
-// dial gives up a device's first try if the next node says sooner that it is ready.
-func (r *route) dial(ctx context.Context) (*socket, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	if r.failures == 0 && len(r.addrs) > 1 {
-		next := r.addrs[1]
-		defer time.AfterFunc(core.DoubtAfter, func() {
-			if r.ask(next).Ready {
-				cancel(core.ErrSilent)
-			}
-		}).Stop()
-	}
-	s, err := dialSocket(ctx, &r.user.line, r.addrs[0], r.patience)
-	if err != nil {
-		err = cmp.Or(context.Cause(ctx), err)
-	}
-	return s, err
-}
-
-// hangUp does what the end of a socket calls for, and says how long to wait.
-func (t *thin) hangUp(reason error) (pause time.Duration, again bool) {
-	u, r := t.user, &t.route
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	u.lost(reason, u.crowd.clock.Now())
-	if t.live && time.Since(r.liveSince) >= provenAfter {
-		r.failures = 0
-	}
-	again, next := true, 1
-	stay, after := t.live && describe(reason) != core.ErrSilent.Error(), time.Duration(0)
-	if e, ok := errors.AsType[*protocol.Error](reason); ok {
-		after = time.Duration(e.RetryMS) * time.Millisecond
-		stay = e.Action == protocol.Resync || e.Code == protocol.Slow || e.Code == protocol.WriteGap ||
-			e.Code == protocol.TokenExpired
-		if e.Action == protocol.Resync {
-			u.replica.forget()
-			u.crowd.miss(measure.Resynced, u.crowd.clock.Now(), e.Code)
-		}
-		if e.Code == protocol.LedgerBehind || e.Code == protocol.ClientExpired {
-			t.newGroup(e.Code)
-		}
-		r.directed = r.directed || e.Try != ""
-		again, next = e.Action != protocol.Stop, max(next, core.Named(r.addrs, e.Try))
-	}
-	if errors.Is(reason, core.ErrMoved) {
-		r.turnTo(slices.Index(r.addrs, r.rival))
-	} else if !stay {
-		r.turnTo(next)
-	}
-	t.socket, t.node, t.live, t.deferred, r.rival = nil, nil, false, nil, ""
-	backoff := min(firstBackoff<<min(r.failures, 16), maxBackoff)
-	r.failures++
-	return after + time.Duration(u.random.Int64N(int64(max(backoff, after/2)))), again
-}
-
-// news is when a node that is so far behind now last heard from Postgres.
-func news(behindMS int64) time.Time {
-	return time.Now().Add(-time.Duration(behindMS) * time.Millisecond)
-}
-
-// beat returns ErrMoved if a rival, well before this beat, had much later news.
-func (r *route) beat(behindMS int64) error {
-	if r.rival != "" && time.Since(r.answeredAt) >= headStart {
-		if r.rivalNews.Sub(news(behindMS)).Milliseconds() >= staleMS {
-			return core.ErrMoved
-		}
-		r.rival = ""
-	}
-	if behindMS > staleMS && len(r.addrs) > 1 && time.Now().After(r.probeAt) {
-		gap := time.Second + rand.N(4*time.Second)
-		addr := r.addrs[1+rand.N(len(r.addrs)-1)]
-		r.probeAt = time.Now().Add(gap)
-		time.AfterFunc(gap, func() { r.probe(addr) })
-	}
-	return nil
-}
-
-func (r *route) ask(addr string) (answer protocol.Readiness) {
-	if response, err := r.user.crowd.prober.Get("http://" + addr + "/ready"); err == nil {
-		defer response.Body.Close()
-		_ = json.NewDecoder(response.Body).Decode(&answer) // a node that cannot say so is not ready
-	}
-	return answer
-}
-
-func (r *route) probe(addr string) {
-	answer := r.ask(addr)
-	if !answer.Ready {
+// take handles a frame of any socket.
+func (t *thin) take(now time.Time, number uint64, frame []byte, binary bool) {
+	r := &t.route
+	if !r.Heard(now, number) {
+		r.HeardOnSpare(now, number, frame)
 		return
 	}
-	r.user.mu.Lock()
-	defer r.user.mu.Unlock()
-	if r.rival == "" {
-		r.rival, r.answeredAt, r.rivalNews = addr, time.Now(), news(answer.BehindMS)
+	r.heardAt = now
+	if binary {
+		if err := t.takePatch(frame); err != nil {
+			r.Reconnect(now, err)
+		}
+		return
 	}
+	message, err := protocol.Unmarshal(frame)
+	if err = errors.Join(err, t.takeMessage(message)); err != nil {
+		r.Leave(now, err)
+	} else {
+		r.Receive(now, message)
+	}
+}
+
+// takeError does what the node's last message asks of the device. The link chooses the next node.
+func (t *thin) takeError(e *protocol.Error) {
+	if e.Action == protocol.Resync {
+		t.user.replica.forget()
+		t.user.crowd.miss(measure.Resynced, t.user.crowd.clock.Now(), e.Code)
+	}
+	if e.Code == protocol.LedgerBehind || e.Code == protocol.ClientExpired {
+		t.newGroup(e.Code)
+	}
+	t.route.stopped = e.Action == protocol.Stop
 }

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -18,43 +19,43 @@ import (
 )
 
 const (
-	dialTimeout   = 3 * time.Second
 	readBytes     = 2048 // most patches fit; a larger frame borrows a buffer
 	maxFrameBytes = 1 << 30
 	maxUnsent     = 64 << 20 // a socket with more is closed
 )
 
+var processStart = time.Now()
+
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // socket is a thin device's WebSocket. One goroutine reads it. Any may send, and never waits.
 type socket struct {
-	conn     net.Conn
-	reader   *bufio.Reader
-	header   [ws.MaxHeaderSize]byte
-	patience time.Duration // for the node's silence
+	conn   net.Conn
+	reader *bufio.Reader
+	header [ws.MaxHeaderSize]byte
+	readAt atomic.Int64 // when bytes last came, since processStart
 
 	mu      sync.Mutex
 	unsent  []byte
 	sending bool
 }
 
-func dialSocket(ctx context.Context, l *line, addr string, patience time.Duration) (*socket, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
+// dialSocket waits for as long as the context lasts.
+func dialSocket(ctx context.Context, l *line, addr, query string) (*socket, error) {
 	conn, err := l.dial(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{conn: conn, patience: dialTimeout}
+	s := &socket{conn: conn}
 	s.reader = bufio.NewReaderSize(s, readBytes)
 	defer context.AfterFunc(ctx, s.close)()
 	// One byte at a time from the buffer, so that the handshake takes none of the first frame.
-	_, _, err = ws.Dialer{}.Upgrade(handshake{s.reader, conn}, &url.URL{Scheme: "ws", Host: addr, Path: "/sync"})
+	target := &url.URL{Scheme: "ws", Host: addr, Path: "/sync", RawQuery: query}
+	_, _, err = ws.Dialer{}.Upgrade(handshake{s.reader, conn}, target)
 	if err != nil {
 		s.close()
 		return nil, cmp.Or(ctx.Err(), err)
 	}
-	s.patience = patience
 	return s, nil
 }
 
@@ -67,11 +68,12 @@ func (h handshake) Read(into []byte) (int, error) { return h.reader.Read(into[:1
 
 // Read fills the socket's own buffer.
 func (s *socket) Read(into []byte) (int, error) {
-	if err := s.conn.SetReadDeadline(time.Now().Add(s.patience)); err != nil {
-		return 0, err
-	}
-	return s.conn.Read(into)
+	n, err := s.conn.Read(into)
+	s.readAt.Store(int64(time.Since(processStart)))
+	return n, err
 }
+
+func (s *socket) lastRead() time.Time { return processStart.Add(time.Duration(s.readAt.Load())) }
 
 // receive passes the next message to take, which must not keep it.
 func (s *socket) receive(take func(message []byte, binary bool) error) error {

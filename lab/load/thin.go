@@ -1,7 +1,6 @@
 package load
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,10 +16,8 @@ import (
 
 // thin is a device that speaks the protocol and keeps no values. The user's lock guards it.
 type thin struct {
-	user   *user
-	cancel context.CancelFunc
-	done   chan struct{}
-	route  route
+	user  *user
+	route route
 
 	socket   *socket // from the hello on
 	node     *node   // from the welcome on
@@ -37,23 +34,12 @@ type thin struct {
 }
 
 func newThin(u *user) *thin {
-	return &thin{user: u, done: make(chan struct{}), queries: map[uint32]protocol.Query{}, route: newRoute(u)}
+	return &thin{user: u, queries: map[uint32]protocol.Query{}}
 }
 
-func (t *thin) start() {
-	ctx, cancel := context.WithCancel(t.user.crowd.ctx)
-	t.cancel = cancel
-	go t.run(ctx)
-}
-
-func (t *thin) addr() string { return t.route.addrs[0] }
+func (t *thin) addr() string { return t.route.Addr() }
 
 func (t *thin) end() bool { return t.live }
-
-func (t *thin) stop(bool) {
-	t.cancel()
-	<-t.done
-}
 
 func (t *thin) open(texts []json.RawMessage, params workload.Values) (ids []uint32) {
 	message := new(protocol.Open)
@@ -84,7 +70,7 @@ func (t *thin) refreshToken() { t.send(&protocol.Token{Token: t.user.token()}) }
 // send drops a message if there is no socket: the next hello says as much.
 func (t *thin) send(m protocol.Message) {
 	if t.node != nil {
-		t.socket.send(m)
+		t.transmit(m)
 	} else if t.socket != nil {
 		t.deferred = append(t.deferred, m)
 	}
@@ -98,37 +84,29 @@ func (t *thin) write(ops []protocol.Op, _ bool) error {
 
 func (t *thin) sendWrites() {
 	for ; t.live && t.sent < min(len(t.writes), protocol.MaxPendingWrites); t.sent++ {
-		t.socket.send(&protocol.Write{ID: t.settled + uint64(t.sent) + 1, Settled: t.settled, Ops: t.writes[t.sent]})
+		t.transmit(&protocol.Write{ID: t.settled + uint64(t.sent) + 1, Settled: t.settled, Ops: t.writes[t.sent]})
 	}
 	t.risked = max(t.risked, t.sent)
 }
 
-func (t *thin) greet(s *socket) {
-	t.user.mu.Lock()
-	defer t.user.mu.Unlock()
+// hello returns what a hello and a prepare message have in common.
+func (t *thin) hello() *protocol.Hello {
 	r := &t.user.replica
 	hello := &protocol.Hello{
 		Protocol: protocol.Version, Token: t.user.token(), Client: t.client, Position: r.position,
-		Settled: t.settled, Movable: len(t.route.addrs) > 1 && !t.route.directed,
+		Settled: t.settled, Movable: t.route.Movable(),
 	}
-	if hello.Held, hello.Content = r.offer(); r.schema != nil {
+	if r.schema != nil {
 		hello.Schema = r.schema.id
 	}
 	for _, id := range slices.Sorted(maps.Keys(t.queries)) {
 		hello.Queries = append(hello.Queries, t.queries[id])
 	}
-	t.socket = s
-	s.send(hello)
+	return hello
 }
 
-// take handles a message. An error ends the socket.
-func (t *thin) take(frame []byte, binary bool) error {
-	t.user.mu.Lock()
-	defer t.user.mu.Unlock()
-	if binary {
-		return t.takePatch(frame)
-	}
-	message, err := protocol.Unmarshal(frame)
+// takeMessage handles a text frame. An error ends the socket.
+func (t *thin) takeMessage(message protocol.Message) (err error) {
 	switch m := message.(type) {
 	case *protocol.Welcome:
 		return t.takeWelcome(m)
@@ -139,10 +117,10 @@ func (t *thin) take(frame []byte, binary bool) error {
 		t.user.crowd.tally.Event("a node had no use of a record, and asked for the content")
 	case *protocol.Stored:
 		t.user.replica.recorded(m.Step)
-	case *protocol.Beat:
-		return t.route.beat(m.BehindMS)
+	case *protocol.Move:
+		t.user.line.asked.Store(true)
 	case *protocol.Error:
-		return m
+		t.takeError(m)
 	}
 	return err
 }
@@ -155,10 +133,6 @@ func (t *thin) takeWelcome(w *protocol.Welcome) (err error) {
 		return err
 	}
 	t.client = w.Client
-	if w.BeatMS > 0 {
-		t.route.patience = time.Duration(w.BeatMS) * time.Millisecond * 16 / 10
-		t.socket.patience = t.route.patience
-	}
 	for _, m := range t.deferred {
 		t.socket.send(m)
 	}
@@ -176,7 +150,8 @@ func (t *thin) takePatch(frame []byte) error {
 		return err
 	}
 	if p.First {
-		t.live, t.sent, t.route.liveSince, t.route.directed = true, 0, time.Now(), false
+		t.live, t.sent = true, 0
+		t.route.MarkLive(time.Now())
 	}
 	for _, q := range p.Queries {
 		if q.State == protocol.Refused && q.Code != protocol.Migrating {

@@ -66,7 +66,6 @@ type Outage struct {
 	FirstLoadBytes int64
 	ResumeUpBytes  int64 // sent from Lost to Back, in all tries
 	FirstUpBytes   int64 // sent for the first load
-	HandedOver     bool  // the node asked it to go, to drain or to even the load
 }
 
 // Reach is how one commit got to its audience.

@@ -75,9 +75,6 @@ func (b *builder) findWindows() {
 		for i := len(b.windows) - 1; i >= 0; i-- {
 			w := &b.windows[i]
 			belongs := outage.Lost <= max(w.To.Add(noticeTime), w.recovered)
-			if outage.HandedOver { // those after the window even out the load, and are misses like any other
-				belongs = w.has(outage.Lost.Second())
-			}
 			if outage.Lost >= w.From.Add(-2*b.ClockDoubt) && belongs {
 				w.outages = append(w.outages, outage)
 				w.recovered = max(w.recovered, cmp.Or(outage.Back, outage.Lost.Add(missMS*time.Millisecond)))

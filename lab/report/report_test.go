@@ -88,7 +88,6 @@ func TestFailureWindow(t *testing.T) {
 	seen.Tally.Outages = []measure.Outage{
 		{Lost: 124e6, Back: 125e6, ResumeBytes: 10, FirstLoadBytes: 1000, ResumeUpBytes: 200, FirstUpBytes: 100},
 		{Lost: 125e6, Back: 127e6, ResumeBytes: 30, FirstLoadBytes: 1000},
-		{Lost: 129e6, Back: 130e6, ResumeBytes: 900, FirstLoadBytes: 1000, HandedOver: true},
 	}
 	seen.Tally.Add(measure.Dropped, 124e6, 2)
 	seen.Tally.Waited(measure.ResumeCommit, 120e6, 127e6)
@@ -106,10 +105,10 @@ func TestFailureWindow(t *testing.T) {
 }
 
 // A miss inside a window is no sample of 60 s, so the recovery must count it.
-func TestHandOverInsideAWindowIsPartOfTheRecovery(t *testing.T) {
+func TestALongOutageInsideAWindowIsPartOfTheRecovery(t *testing.T) {
 	seen := steady(1000)
 	seen.Faults = []part.Fault{{Name: "kill", From: 120e6, To: 120e6}}
-	seen.Tally.Outages = []measure.Outage{{Lost: 120e6, Back: 123e6}, {Lost: 122e6, Back: 140e6, HandedOver: true}}
+	seen.Tally.Outages = []measure.Outage{{Lost: 120e6, Back: 123e6}, {Lost: 122e6, Back: 140e6}}
 	seen.Tally.Add(measure.Dropped, 122e6, 1)
 	if r := judge(seen, clean); r.Recovery.Seconds != 20 || r.Recovery.Clients != 2 {
 		t.Errorf("the recovery is %+v, and the slowest commit took %v ms", *r.Recovery, r.CommitMS.Max)

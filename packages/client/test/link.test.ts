@@ -1,6 +1,5 @@
-/** Dialing, silence and moving to a fresher node, on a clock that the test turns. */
+/** Dialing, silence and moving to another node, on a clock that the test turns. */
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { Freshness } from "../src/sync/freshness.ts";
 import { Link } from "../src/sync/link.ts";
 
 beforeEach(() => void vi.useFakeTimers());
@@ -13,16 +12,27 @@ function dial(addresses = ["a:1", "b:1"]) {
     onmessage?: (event: { data: string }) => void;
     onclose?: () => void;
     closed = false;
+    readonly sent: string[] = [];
     readonly url: string;
     constructor(url: string) {
       this.url = url;
       sockets.push(this);
     }
+    send(frame: string) {
+      this.sent.push(frame);
+    }
     close() {
       this.closed = true;
     }
   }
-  const link = new Link(addresses, Socket as never, { wanted: () => true, opened() {}, received() {}, ended() {} });
+  const ends: unknown[] = [];
+  const link: Link = new Link(addresses, Socket as never, {
+    wanted: () => true,
+    opened: () => link.send("hello"),
+    prepare: () => "prepare",
+    received: (frame) => (frame === "idle" ? link.markIdle() : frame === "large" ? link.markLarge(320_000) : undefined),
+    ended: (reason) => ends.push(reason?.message),
+  });
   link.dial();
   /** Has the latest socket open and speak. */
   const answer = () => {
@@ -31,7 +41,17 @@ function dial(addresses = ["a:1", "b:1"]) {
     socket.onmessage!({ data: "" });
     return socket;
   };
-  return { link, sockets, answer };
+  return { link, sockets, answer, ends };
+}
+
+/** A link whose node has promised quick heartbeats, and has just sent this frame. */
+function live(frame = "patch") {
+  const rig = dial(["a:1", "b:1", "c:1"]);
+  const first = rig.answer();
+  rig.link.quickBeatMs = 1000;
+  rig.link.markLive();
+  first.onmessage!({ data: frame });
+  return { ...rig, first };
 }
 
 function timeUntil(condition: () => boolean): number {
@@ -79,44 +99,68 @@ test("a live socket that breaks is tried again on the same node, and after that 
 
 test("a node can suggest only an address that the app has listed", () => {
   const { link } = dial(["wss://a/sync", "b:1", "https://c:2/levada"]);
-  expect([link.turnTo("elsewhere"), link.turnTo(undefined)]).toEqual([false, false]);
-  link.turnTo("a");
-  expect([link.turnTo("a"), link.turnTo("c:2"), link.urls[link.at]]).toEqual([false, true, "https://c:2/levada"]);
+  const sendTo = (host: string) => (link.hangUp(undefined, true, 0, host), link.urls[link.at]);
+  expect(link.urls).toContain(sendTo("elsewhere"));
+  link.at = link.urls.indexOf("http://b:1");
+  expect([sendTo("a"), sendTo("c:2")]).toEqual(["https://a", "https://c:2/levada"]);
+  expect(sendTo("c:2")).not.toBe("https://c:2/levada");
 });
 
 test("a client can be steered only once on its way, and only if it has a choice", () => {
   const { link } = dial();
   expect([dial(["a:1"]).link.movable, link.movable]).toEqual([false, true]);
-  link.turnTo("not listed");
+  link.hangUp(undefined, true, 0, "not listed");
   expect(link.movable).toBe(false);
   link.markLive();
   expect(link.movable).toBe(true);
 });
 
-test.each([
-  ["moves when only its own node is behind", () => 0, true],
-  ["stays when all nodes are", (stalled: number) => stalled, false],
-])("a client %s", async (_, rivalBehind, moves) => {
-  const { link, answer } = dial();
-  const [socket, home, start] = [answer(), link.at, performance.now()];
-  const stalled = () => performance.now() - start;
-  vi.stubGlobal("fetch", async () => ({ json: async () => ({ ready: true, behind_ms: rivalBehind(stalled()) }) }));
-  const freshness = new Freshness(link);
-  for (let beats = 0; beats < 10 && !socket.closed; beats++) {
-    await vi.advanceTimersByTimeAsync(3000);
-    socket.onmessage!({ data: "" });
-    freshness.beat(stalled());
-  }
-  expect([socket.closed, link.at !== home]).toEqual([moves, moves]);
+test.each([0, 1])("a slow first dial races a second, and the one that opens first is kept (%i)", (winner) => {
+  const { sockets } = dial();
+  expect(timeUntil(() => sockets.length === 2)).toBe(500);
+  sockets[winner]!.onopen!();
+  expect([sockets[winner]!.sent, sockets[1 - winner]!.closed]).toEqual([["hello"], true]);
 });
 
-test.each([false, true])("a first dial is given up for a node that answers sooner (opened: %s)", async (opened) => {
-  let reply: ((response: unknown) => void) | undefined;
-  vi.stubGlobal("fetch", () => new Promise((resolve) => (reply = resolve)));
-  const { sockets, answer } = dial();
-  vi.advanceTimersByTime(500);
-  if (opened) answer();
-  reply!({ json: () => ({ ready: true }) });
-  await vi.advanceTimersByTimeAsync(100);
-  expect(sockets.map((socket) => socket.closed)).toEqual(opened ? [false] : [true, false]);
+test("an active client leaves a silent node after 2 s, but only for one that answers", () => {
+  const { sockets, first, ends } = live();
+  expect(timeUntil(() => sockets.length === 2)).toBe(2050);
+  first.onmessage!({ data: "patch" });
+  expect([first.closed, sockets[1]!.closed, ends]).toEqual([false, true, []]);
+
+  timeUntil(() => sockets.length === 3);
+  sockets[2]!.onclose!();
+  timeUntil(() => sockets.length === 4);
+  expect(new Set([first, sockets[2]!, sockets[3]!].map(({ url }) => new URL(url).host)).size).toBe(3);
+  sockets[3]!.onopen!();
+  expect([first.closed, sockets[3]!.sent, ends.length]).toEqual([true, ["hello"], 1]);
+});
+
+test("an idle client is patient until it sends something", () => {
+  const { link, sockets, first } = live("idle");
+  vi.advanceTimersByTime(3000);
+  first.onmessage!({ data: "idle" });
+  expect(sockets.length).toBe(1);
+  link.send("write");
+  expect(timeUntil(() => sockets.length === 2)).toBe(2050);
+});
+
+test("a frame that is announced as large is waited for", () => {
+  const { sockets } = live("large");
+  expect(timeUntil(() => sockets.length === 2)).toBe(12_050);
+});
+
+test("a hand-over keeps the old socket until the next node is prepared, and the app hears of no end", () => {
+  const { link, sockets, first, ends } = live();
+  link.move(undefined);
+  sockets[1]!.onopen!();
+  sockets[1]!.onmessage!({ data: '{"type":"error"}' });
+  link.move(undefined);
+  link.move(undefined);
+  sockets[2]!.onopen!();
+  expect([sockets.length, first.closed, sockets[1]!.closed, link.live]).toEqual([3, false, true, true]);
+  sockets[2]!.onmessage!({ data: '{"type":"prepared"}' });
+  expect([first.closed, sockets[2]!.sent, link.online, ends]).toEqual([true, ["prepare", "hello"], true, []]);
+  sockets[2]!.onclose!();
+  expect([link.online, ends.length]).toEqual([false, 1]);
 });

@@ -13,7 +13,7 @@ export interface HandlerOptions<S extends Schema> {
   readonly secret: string;
   /** With `repeatable read`, the default, a mutator that changes a row that it read never loses another's change. */
   readonly isolation?: keyof typeof isolationLevels;
-  /** After this long, the transaction is given up and the node sends the write again. By default 20 s. */
+  /** After this long, the transaction is given up and the node sends the write again, until it gives up. By default 20 s. */
   readonly timeoutMs?: number;
   /** Hears of each failure but a mutator's own refusal. By default, `console.error`. */
   readonly onError?: (error: unknown, write: { mutator: string; client: string; id: number }) => void;
@@ -60,7 +60,8 @@ export function createMutatorHandler<S extends Schema>(
       verdict = await inSession(options, (session) => decide(options, call, session));
     } catch (error) {
       report(error, write);
-      return new Response("try again", { status: 503 });
+      // A node gives up a write that takes too long again and again, but waits out any outage.
+      return new Response("try again", { status: error instanceof TookTooLong ? 504 : 503 });
     }
     if (verdict.outcome === "done") return Response.json(verdict);
     if (!isRefusal(verdict.error)) report(verdict.error, write);
@@ -77,11 +78,15 @@ function sameText(given: string, secret: string): boolean {
 
 const timeoutOf = (options: { timeoutMs?: number }) => Math.ceil(options.timeoutMs ?? 20_000);
 
+class TookTooLong extends RetryLater {}
+
 /** A mutator that hangs holds its client's ledger row, so its connection is closed under it. */
 async function inSession<T>(options: { pool: Pool; timeoutMs?: number }, work: (session: Session) => Promise<T>) {
   let timer: ReturnType<typeof setTimeout> | undefined;
   const late = new Promise<never>((_, reject) => {
-    timer = setTimeout(() => reject(new RetryLater(`not done in ${timeoutOf(options)} ms`)), timeoutOf(options));
+    timer = setTimeout(() => {
+      reject(new (started ? TookTooLong : RetryLater)(`not done in ${timeoutOf(options)} ms`));
+    }, timeoutOf(options));
   });
   const opening = (async () => new Session(await options.pool.connect()))();
   let started = false;

@@ -153,14 +153,14 @@ test("only the mutators that were given can be called", async () => {
   expect(await post(count, request({ mutator: "toString" }))).toEqual(rejected("there is no mutator called toString"));
 });
 
-test.each<[string, Mutator<Shop, unknown>]>([
-  ["RetryLater", () => Promise.reject(new RetryLater())],
-  ["a lost connection", (tx) => void sql(tx, "SELECT pg_terminate_backend(pg_backend_pid())")],
-  ["a statement that hangs", (tx) => void sql(tx, "SELECT pg_sleep(600)")],
-  ["a mutator that hangs", () => new Promise(() => {})],
-])("%s means retry, and frees the ledger for it", async (_, mutator) => {
+test.each<[string, number, Mutator<Shop, unknown>]>([
+  ["RetryLater", 503, () => Promise.reject(new RetryLater())],
+  ["a lost connection", 503, (tx) => void sql(tx, "SELECT pg_terminate_backend(pg_backend_pid())")],
+  ["a statement that hangs", 504, (tx) => void sql(tx, "SELECT pg_sleep(600)")],
+  ["a mutator that hangs", 504, () => new Promise(() => {})],
+])("%s means retry, and frees the ledger for it", async (_, status, mutator) => {
   const same = request();
-  expect(await post(countAnd(mutator), same, { timeoutMs: 1000 })).toBe(503);
+  expect(await post(countAnd(mutator), same, { timeoutMs: 1000 })).toBe(status);
   expect(await post(count, same)).toEqual(done);
   expect(await state()).toEqual({ counted: 1, claimed: 1 });
 });
@@ -176,7 +176,7 @@ test("an error that reaches a discarded connection late does not end the process
       request(),
       { pool: own, timeoutMs: 1000 },
     ),
-  ).toBe(503);
+  ).toBe(504);
   expect(() => connection.emit("error", new Error("terminating connection"))).not.toThrow();
   await own.end();
 });

@@ -1,10 +1,22 @@
-/** The hold on a node: dialing, back-off and silence. What is said over the socket is the session's business. */
+/**
+ * The client's connection to a cluster: when to dial, how long to back off, when silence means that a node is dead, and
+ * how to move to another node without a gap. What is said over the socket is the session's business.
+ *
+ * One present socket carries the protocol. At times there is also a spare, to another node, for one of two reasons.
+ * In a race, the present socket has been silent for suspiciously long, and the spare takes over if it connects before
+ * that one speaks; so a client whose own network has stalled stays where it is. In a hand-over, the node has asked the
+ * client to move, and the spare takes over once the next node has opened the client's views.
+ */
 import type { Problem } from "../api.ts";
 
 const DIAL_MS = 3000;
-// After this long, a client's first dial asks whether the next node would be quicker.
-const DOUBT_MS = 500;
-const ASK_MS = 2000;
+// After this long, a spare races a client's first dial. On a slow network the first still wins.
+const SLOW_DIAL_MS = 500;
+// A spare races the present socket once this many quick heartbeats are missing, and another follows one that fails.
+const MISSED_BEATS = 2;
+const SPARE_RETRY_MS = 400;
+// The slowest link on which a frame that the node has announced as large is waited for: 256 kbit/s.
+const LEAST_BYTES_PER_MS = 32;
 const DEFAULT_BEAT_MS = 3000;
 const FIRST_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 5000;
@@ -14,13 +26,17 @@ const PROVEN_MS = 1000;
 const LAST_CALL_MS = 50;
 
 const silent: Problem = { code: "unavailable", message: "the node did not answer in time" };
+const broken: Problem = { code: "unavailable", message: "the connection broke" };
 
 export const between = (low: number, high: number) => low + Math.random() * (high - low);
 
 export interface LinkListener {
   /** False while there is no point in dialing; `dial` must be called when that ends. */
   wanted(): boolean;
+  /** The hello must be sent. After a hand-over this comes without `ended`. */
   opened(): void;
+  /** Returns the message that has the next node open the client's views. */
+  prepare(): string;
   received(frame: string | ArrayBuffer): void;
   ended(reason: Problem | undefined): void;
 }
@@ -46,17 +62,40 @@ function dialingOrder(urls: readonly string[]): string[] {
   return order;
 }
 
+interface Connection {
+  readonly socket: WebSocket;
+  /** The index of its address. */
+  readonly at: number;
+  open: boolean;
+  /** When it is given up, unless something comes. */
+  deadline: number;
+}
+
 export class Link {
   readonly urls: readonly string[];
+  /** The index of the present socket's address, or of the next dial's. */
   at = 0;
   beatMs = DEFAULT_BEAT_MS;
+  /** The longest silence after any frame but an idle heartbeat. With 0, the node promises none. */
+  quickBeatMs = 0;
   readonly #Socket: typeof WebSocket;
   readonly #listener: LinkListener;
-  #socket: WebSocket | undefined;
-  /** Of the back-off, the dial, or the node's silence. */
-  #timer: { id: ReturnType<typeof setTimeout>; due: number; run(): void } | undefined;
+
+  #present: Connection | undefined;
+  #spare: Connection | undefined;
+  #racing = false;
+  #spareFailures = 0;
+  /** When to start a race. */
+  #suspectAt = Infinity;
+  #backoffEnds = Infinity;
+  /** It may be early, since every frame moves the deadlines and few are ever reached. */
+  #timer: { id: ReturnType<typeof setTimeout>; due: number; lastCall: boolean } | undefined;
+
   #liveSince: number | undefined;
-  #heardAt = 0;
+  /** The present socket took over from a live one, and has yet to have its first patch. */
+  #handedOver = false;
+  /** What the frame that is being handled says about the next. */
+  #next = { idle: false, extraMs: 0 };
   #answered = false;
   #failures = 0;
   /** A node has named another since the client was last live. */
@@ -73,8 +112,14 @@ export class Link {
     this.#listener = listener;
   }
 
+  /** The present socket has had its first patch. */
   get live(): boolean {
     return this.#liveSince !== undefined;
+  }
+
+  /** Whether the app should see the client as connected. A hand-over does not interrupt that. */
+  get online(): boolean {
+    return this.live || this.#handedOver;
   }
 
   /** Whether a node may send the client on to another, only to even out the load. */
@@ -88,118 +133,235 @@ export class Link {
 
   /** Dials unless there is a socket, or a back-off that is not to be cut short. */
   dial(skipBackoff = false): void {
-    if (this.#socket || (this.#timer && !skipBackoff) || !this.#listener.wanted()) return;
-    let socket: WebSocket;
+    if (this.#present || (this.#backoffEnds < Infinity && !skipBackoff) || !this.#listener.wanted()) return;
+    this.#backoffEnds = Infinity;
     try {
-      socket = this.#socket = new this.#Socket(`${this.urls[this.at]!.replace(/^http/, "ws")}/sync`);
+      this.#present = this.#connect(this.at, "");
     } catch (error) {
       return this.hangUp({ code: "unavailable", message: String(error) }, true);
     }
-    this.#answered = false;
+    // Later dials come in crowds, and are patient.
+    if (this.#failures === 0 && this.urls.length > 1) this.#suspectAt = performance.now() + SLOW_DIAL_MS;
+    this.#setTimer();
+  }
+
+  #connect(at: number, query: string): Connection {
+    const socket = new this.#Socket(`${this.urls[at]!.replace(/^http/, "ws")}/sync${query}`);
+    const connection = { socket, at, open: false, deadline: performance.now() + DIAL_MS * this.#stretch };
     socket.binaryType = "arraybuffer";
-    socket.onopen = () => {
-      this.#heardAt = performance.now();
-      this.#watchSilence(false);
-      this.#listener.opened();
-    };
-    socket.onmessage = ({ data }) => {
-      this.#listener.received(data);
-      this.#heardAt = performance.now();
-      this.#answered = true;
-    };
+    socket.onopen = () => this.#opened(connection);
+    socket.onmessage = ({ data }) => (connection === this.#spare ? this.#heardOnSpare(data) : this.#heard(data));
     socket.onerror = () => {}; // a close follows
     // A node that was live may still have the group's views open, so it is tried once more.
-    socket.onclose = () => this.hangUp({ code: "unavailable", message: "the connection broke" }, !this.live);
-    if (this.#failures === 0 && this.urls.length > 1) this.#after(DOUBT_MS, () => void this.#doubt());
-    else this.#after(DIAL_MS * this.#stretch, () => this.hangUp(silent, true));
+    socket.onclose = () =>
+      connection === this.#spare ? this.#spareFailed() : this.hangUp(broken, !this.live || !!this.#spare);
+    return connection;
   }
 
-  /**
-   * Gives up the dial for a node that answers first. On a slow network none does, so a user who opens the app waits out
-   * neither a dead machine nor a short timeout. Later dials come in crowds, and are patient.
-   */
-  async #doubt(): Promise<void> {
-    this.#after(DIAL_MS - DOUBT_MS, () => this.hangUp(silent, true));
-    const dialing = this.#timer;
-    const answer = await this.ask((this.at + 1) % this.urls.length);
-    if (answer && this.#timer === dialing) this.hangUp(silent, true);
+  #opened(connection: Connection): void {
+    connection.open = true;
+    connection.deadline = performance.now() + this.patienceMs;
+    if (connection === this.#present) {
+      this.#endRace();
+      this.#greet();
+    } else if (this.#racing) this.hangUp(silent, true);
+    else connection.socket.send(this.#listener.prepare());
   }
 
-  /** Returns nothing if the node at that address does not answer, or is not ready. */
-  async ask(at: number): Promise<{ behind_ms: number } | undefined> {
-    try {
-      const answer = await (await fetch(`${this.urls[at]}/ready`, { signal: AbortSignal.timeout(ASK_MS) })).json();
-      return answer.ready ? answer : undefined;
-    } catch {
-      return undefined;
+  #greet(): void {
+    this.#answered = false;
+    this.#present!.deadline = performance.now() + this.patienceMs;
+    this.#setTimer();
+    this.#listener.opened();
+  }
+
+  #heard(frame: string | ArrayBuffer): void {
+    const present = this.#present!;
+    this.#next = { idle: false, extraMs: 0 };
+    this.#endRace();
+    this.#listener.received(frame);
+    if (present !== this.#present) return;
+    // The wait starts only now, since a large patch keeps this thread busy.
+    const start = performance.now() + this.#next.extraMs;
+    this.#answered = true;
+    present.deadline = start + this.patienceMs;
+    this.#suspectAt = Infinity;
+    if (!this.#next.idle) this.#expectFrame(start);
+    this.#setTimer();
+  }
+
+  /** The frame that is being handled is an idle heartbeat, so the next may take the long interval. */
+  markIdle(): void {
+    this.#next.idle = true;
+  }
+
+  /** The frame that is being handled announces a large one. */
+  markLarge(bytes: number): void {
+    this.#next.extraMs = Math.min(bytes / LEAST_BYTES_PER_MS || 0, 600_000);
+  }
+
+  #expectFrame(from: number): void {
+    if (this.live && this.quickBeatMs && this.#suspectAt === Infinity && !this.#racing) {
+      this.#suspectAt = from + MISSED_BEATS * this.quickBeatMs;
     }
   }
 
-  #watchSilence(lastCall: boolean): void {
-    const left = this.#heardAt + this.patienceMs - performance.now();
-    if (left > 0 || !lastCall) return this.#after(Math.max(left, LAST_CALL_MS), () => this.#watchSilence(left <= 0));
-    if (this.#answered && !this.live) this.#stretch = Math.min(this.#stretch * 2, 64);
-    this.hangUp(silent, true);
-  }
-
-  /** Has the next dial go to a host that a node suggests, but only if it is another of the app's own addresses. */
-  turnTo(host: string | undefined): boolean {
-    if (host) this.#directed = true;
-    const at = this.urls.findIndex((url) => url.split("/")[2] === host);
-    if (at < 0 || at === this.at) return false;
-    this.at = at;
-    return true;
-  }
-
+  /** The node then owes the client a frame soon, even if it was idle. */
   send(frame: string): void {
-    this.#socket?.send(frame);
+    this.#present?.socket.send(frame);
+    this.#expectFrame(performance.now());
+    this.#setTimer();
   }
 
-  /** The socket has had its first patch. */
+  /** The frame that is being handled is the socket's first patch. */
   markLive(): void {
     this.#liveSince = performance.now();
     this.#stretch = 1;
-    this.#directed = false;
-    this.#heardAt = this.#liveSince;
-    this.#watchSilence(false);
+    this.#directed = this.#handedOver = false;
   }
 
-  /** Ends the socket, and plans the next dial for no sooner than `afterMs`. */
-  hangUp(reason: Problem | undefined, elsewhere = false, afterMs = 0): void {
+  /** Returns the index of a host that a node suggests, but only if it is another of the app's own addresses. */
+  #suggested(host: string | undefined): number | undefined {
+    if (host) this.#directed = true;
+    const at = this.urls.findIndex((url) => url.split("/")[2] === host);
+    return at < 0 || at === this.at ? undefined : at;
+  }
+
+  /** Starts a hand-over, unless one is under way. If it fails, the client stays until it is asked again. */
+  move(host: string | undefined): void {
+    if (this.live && !this.#spare) this.#dialSpare(host);
+  }
+
+  /** Goes to the present address only if there is no other. That one may be a load balancer's. */
+  #dialSpare(host?: string): void {
+    const along = 1 + (this.#spareFailures % Math.max(this.urls.length - 1, 1));
+    try {
+      this.#spare = this.#connect(this.#suggested(host) ?? (this.at + along) % this.urls.length, "?spare");
+    } catch {
+      this.#spareFailed();
+    }
+  }
+
+  /** The spare of a hand-over joins a race, and has won already if it is connected. */
+  #startRace(): void {
+    this.#suspectAt = Infinity;
+    this.#racing = true;
+    if (!this.#spare) this.#dialSpare();
+    else if (this.#spare.open) this.hangUp(silent, true);
+  }
+
+  #endRace(): void {
+    if (this.#racing) this.#spare = void close(this.#spare);
+    this.#racing = false;
+    this.#suspectAt = Infinity;
+  }
+
+  #heardOnSpare(frame: string | ArrayBuffer): void {
+    const spare = this.#spare!;
+    spare.deadline = performance.now() + this.patienceMs;
+    const type = typeOf(frame);
+    if (type === "error") return this.#spareFailed();
+    if (type !== "prepared") return;
+    this.#spare = undefined;
+    this.stop();
+    this.#handedOver = true;
+    this.#promote(spare);
+  }
+
+  #promote(spare: Connection): void {
+    this.#present = spare;
+    this.at = spare.at;
+    this.#backoffEnds = Infinity;
+    if (spare.open) this.#greet();
+    else this.#setTimer();
+  }
+
+  #spareFailed(): void {
+    this.#spare = void close(this.#spare);
+    this.#spareFailures++;
+    if (this.#racing) this.#suspectAt = performance.now() + between(0.5, 1.5) * SPARE_RETRY_MS;
+    this.#racing = false;
+    this.#setTimer();
+  }
+
+  /**
+   * Ends the socket, and plans the next dial for no sooner than `afterMs`. To go elsewhere it takes a spare that is on
+   * its way, or else the suggested host, or the next address.
+   */
+  hangUp(reason: Problem | undefined, elsewhere = false, afterMs = 0, suggested?: string): void {
     if (performance.now() - (this.#liveSince ?? Infinity) >= PROVEN_MS) this.#failures = 0;
     const backoff = Math.min(FIRST_BACKOFF_MS * 2 ** this.#failures++, MAX_BACKOFF_MS);
+    const spare = elsewhere ? this.#spare : undefined;
+    if (spare) this.#spare = undefined;
     this.stop();
-    if (elsewhere) this.at = (this.at + 1) % this.urls.length;
-    this.#after(afterMs + between(0, Math.max(backoff, afterMs / 2)), () => this.dial());
+    if (elsewhere) this.at = this.#suggested(suggested) ?? (this.at + 1) % this.urls.length;
+    this.#backoffEnds = performance.now() + afterMs + between(0, Math.max(backoff, afterMs / 2));
+    this.#setTimer();
     this.#listener.ended(reason);
+    if (spare && !this.#present && this.#listener.wanted()) this.#promote(spare);
+    else close(spare);
   }
 
-  /** Nothing that the socket still brings is heard. */
+  /** Nothing that the sockets still bring is heard. */
   stop(): void {
-    const socket = this.#socket;
-    this.#cancelTimer();
-    this.#socket = this.#liveSince = undefined;
-    if (!socket) return;
-    socket.onopen = socket.onmessage = socket.onclose = null;
-    socket.close();
+    close(this.#present);
+    close(this.#spare);
+    clearTimeout(this.#timer?.id);
+    this.#present = this.#spare = this.#liveSince = this.#timer = undefined;
+    this.#suspectAt = this.#backoffEnds = Infinity;
+    this.#racing = this.#handedOver = false;
+    this.#spareFailures = 0;
   }
 
   /** A browser may run a hidden tab's timers only once a minute, while a tab in view waits for this one's socket. */
   runOverdueTimer(): void {
-    if (this.#timer && this.#timer.due <= performance.now()) this.#timer.run();
+    if (this.#timer && this.#timer.due <= performance.now()) this.#wake();
   }
 
-  #after(ms: number, action: () => void): void {
-    const run = () => {
-      this.#cancelTimer();
-      action();
-    };
-    this.#cancelTimer();
-    this.#timer = { id: setTimeout(run, ms), due: performance.now() + ms, run };
+  #nextDeadline(): number {
+    const deadlines = [this.#present?.deadline, this.#spare?.deadline].map((deadline) => deadline ?? Infinity);
+    return Math.min(this.#backoffEnds, this.#suspectAt, ...deadlines);
   }
 
-  #cancelTimer(): void {
+  #setTimer(due = this.#nextDeadline(), lastCall = false): void {
+    if (due >= (this.#timer?.due ?? Infinity) || this.#timer?.lastCall) return;
     clearTimeout(this.#timer?.id);
+    this.#timer = { id: setTimeout(() => this.#wake(), Math.ceil(due - performance.now())), due, lastCall };
+  }
+
+  #wake(): void {
+    const { id, lastCall } = this.#timer!;
+    const now = performance.now();
+    clearTimeout(id);
     this.#timer = undefined;
+    if (this.#present?.open && !lastCall && this.#nextDeadline() <= now)
+      return this.#setTimer(now + LAST_CALL_MS, true);
+    if (this.#spare && this.#spare.deadline <= now) this.#spareFailed();
+    if (this.#present && this.#present.deadline <= now) {
+      if (this.#present.open && this.#answered && !this.live) this.#stretch = Math.min(this.#stretch * 2, 64);
+      this.hangUp(silent, true);
+    }
+    if (this.#suspectAt <= now) this.#startRace();
+    if (this.#backoffEnds <= now) {
+      this.#backoffEnds = Infinity;
+      this.dial();
+    }
+    this.#setTimer();
+  }
+}
+
+function close(connection: Connection | undefined): void {
+  if (!connection) return;
+  const { socket } = connection;
+  socket.onopen = socket.onmessage = socket.onclose = null;
+  socket.close();
+}
+
+/** Whatever is not a message counts as an error. */
+function typeOf(frame: string | ArrayBuffer): unknown {
+  try {
+    return JSON.parse(frame as string).type;
+  } catch {
+    return "error";
   }
 }

@@ -72,6 +72,11 @@ export class SyncedQueries {
     return `[${[...this.#open.values()].filter(isAlive).map(offer)}]`;
   }
 
+  /** The same list for a prepare message, which changes nothing on the present socket. */
+  list(): string {
+    return `[${[...this.#open.values()].filter(isAlive).map(toJson)}]`;
+  }
+
   /** The messages that bring the node up to date. Queries that share one arrive in one patch. */
   flush(): string[] {
     const messages = this.#closing.length > 0 ? [`{"type":"close","ids":[${this.#closing.splice(0)}]}`] : [];
@@ -111,7 +116,9 @@ export class SyncedQueries {
 /** A node forgets a query that it has refused, unless that is only until a migration is done. */
 const isAlive = ({ verdict }: Opening) => typeof verdict !== "object" || verdict.code === "migrating";
 
+const toJson = ({ id, body }: Opening) => `{"id":${id},${body}}`;
+
 function offer(opening: Opening): string {
   opening.sent = true;
-  return `{"id":${opening.id},${opening.body}}`;
+  return toJson(opening);
 }

@@ -7,7 +7,6 @@ import { fromArray } from "../replica/bytes.ts";
 import type { Change } from "../replica/layout.ts";
 import type { Replica } from "../replica/replica.ts";
 import type { Commit, GroupState } from "../storage/storage.ts";
-import { Freshness } from "./freshness.ts";
 import { Held } from "./held.ts";
 import { Link } from "./link.ts";
 import { Outbox, type StoredWrites } from "./outbox.ts";
@@ -55,6 +54,7 @@ interface Welcome {
   readonly schema_id: string;
   readonly schema?: object;
   readonly beat_ms: number;
+  readonly quick_beat_ms?: number;
 }
 
 interface NodeError extends Problem {
@@ -68,7 +68,9 @@ type NodeMessage =
   | ({ type: "schema" } & Pick<Welcome, "schema_id" | "schema">)
   | { type: "need_content" }
   | { type: "stored"; step: number }
-  | { type: "beat"; behind_ms: number }
+  | { type: "beat"; behind_ms: number; idle?: boolean }
+  | { type: "large"; bytes: number }
+  | { type: "move"; try?: string }
   | ({ type: "error" } & NodeError);
 
 const clamp = (ms: number, low: number, high: number) => Math.min(Math.max(ms || 0, low), high);
@@ -77,7 +79,6 @@ export class Session {
   readonly #user: string;
   readonly #host: Pick<SessionStart, "wake" | "report">;
   readonly #link: Link;
-  readonly #freshness: Freshness;
   readonly #tokens: Tokens;
   readonly #queries: SyncedQueries;
   readonly #outbox: Outbox;
@@ -94,6 +95,7 @@ export class Session {
   #patched = false;
 
   #welcome: Welcome | undefined;
+  #beat: { behindMs: number; at: number } | undefined;
   /** The last token sent. No other is sent until a patch follows it, since a patch does not say which it follows. */
   #offered = { token: "", answered: false };
   #offline: boolean;
@@ -121,10 +123,10 @@ export class Session {
       wanted: () =>
         !this.#offline && !this.#stopped && !!this.#tokens.current && this.#unstoredBytes <= MAX_UNSTORED_BYTES,
       opened: () => this.#greet(),
+      prepare: () => this.#introduce({ type: "prepare", token: this.#tokens.current }, this.#queries.list()),
       received: (frame) => this.#receive(frame),
       ended: (reason) => this.#ended(reason),
     });
-    this.#freshness = new Freshness(this.#link);
     this.#tokens = new Tokens(config.token, (error) => this.#tokenChanged(error));
   }
 
@@ -137,7 +139,6 @@ export class Session {
     this.#stopped = true;
     this.#link.stop();
     this.#tokens.stop();
-    this.#freshness.reset();
   }
 
   setInterests(interests: readonly Interest[]): void {
@@ -225,10 +226,12 @@ export class Session {
       ? "stopped"
       : this.#offline
         ? "offline"
-        : this.#link.live
+        : this.#link.online
           ? "online"
           : "connecting";
-    this.#host.report({ connection, error: this.#error, behindMs: this.#freshness.behindMs });
+    // A node that has caught up and is busy sends no beat to say so, so an old one no longer counts.
+    const behindMs = this.#beat && performance.now() - this.#beat.at <= this.#link.patienceMs ? this.#beat.behindMs : 0;
+    this.#host.report({ connection, error: this.#error, behindMs });
   }
 
   #send(message: object): void {
@@ -254,19 +257,24 @@ export class Session {
   }
 
   #greet(): void {
+    this.#welcome = this.#beat = undefined;
+    const hello = { type: "hello", token: this.#offerToken(), ...this.#held?.offer() };
+    this.#link.send(this.#introduce(hello, this.#queries.greet()));
+  }
+
+  /** Completes a hello or a prepare message. The token comes before any list, as a node under attack asks. */
+  #introduce(message: object, queries: string): string {
     const { client, position, schemaId } = this.#state;
-    const hello = JSON.stringify({
-      type: "hello",
+    const text = JSON.stringify({
+      ...message,
       protocol: 1,
-      token: this.#offerToken(),
       client: client || undefined,
       schema: this.#held && schemaId,
       position,
-      ...this.#held?.offer(),
       settled: this.#outbox.acknowledged(this.#stored),
       movable: this.#link.movable || undefined,
     });
-    this.#link.send(`${hello.slice(0, -1)},"queries":${this.#queries.greet()}}`);
+    return `${text.slice(0, -1)},"queries":${queries}}`;
   }
 
   #flush(): void {
@@ -280,7 +288,7 @@ export class Session {
   #ended(reason: Problem | undefined): void {
     this.#welcome = undefined;
     this.#error = reason;
-    this.#freshness.reset();
+    this.#beat = undefined;
     this.#report();
   }
 
@@ -308,7 +316,12 @@ export class Session {
       case "stored":
         return message.step <= this.#state.position.step ? this.#held?.recordStored(message.step) : undefined;
       case "beat":
-        return this.#freshness.beat(message.behind_ms);
+        this.#beat = { behindMs: message.behind_ms, at: performance.now() };
+        return message.idle ? this.#link.markIdle() : undefined;
+      case "large":
+        return this.#link.markLarge(message.bytes);
+      case "move":
+        return this.#link.move(message.try);
       case "error":
         return this.#receiveError(message);
     }
@@ -322,6 +335,7 @@ export class Session {
     }
     this.#welcome = welcome;
     if (welcome.beat_ms) this.#link.beatMs = clamp(welcome.beat_ms, 10, 3_600_000);
+    this.#link.quickBeatMs = clamp(welcome.quick_beat_ms ?? 0, 0, this.#link.beatMs);
     if (state.client) return;
     state.client = welcome.client;
     this.#touch();
@@ -340,8 +354,7 @@ export class Session {
     else if (action === "resync") this.#held = undefined;
     else if (action === "stop") this.#stopped = true;
     else elsewhere = error.code !== "slow" && error.code !== "write_gap";
-    if (elsewhere && this.#link.turnTo(suggested)) elsewhere = false;
-    this.#link.hangUp(error, elsewhere, clamp(retry_ms, 0, 60_000));
+    this.#link.hangUp(error, elsewhere, clamp(retry_ms, 0, 60_000), suggested);
   }
 
   /** With a reason, the writes that may have been applied are given up. */

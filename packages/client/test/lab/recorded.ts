@@ -28,7 +28,6 @@ function recordedSocket(Base: typeof WebSocket, nextNumber: () => number, record
 
     constructor(url: string) {
       super(url);
-      this.addEventListener("open", () => this.onopen && record({ kind: "dialed", addr: new URL(url).host }));
       this.addEventListener("message", ({ data }) => {
         if (!this.onmessage) return;
         const text = typeof data === "string";
@@ -38,7 +37,9 @@ function recordedSocket(Base: typeof WebSocket, nextNumber: () => number, record
     }
 
     override send(frame: string) {
-      record({ kind: "sent", socket: this.#socket, message: JSON.parse(frame) });
+      const message = JSON.parse(frame);
+      if (message.type === "hello") record({ kind: "dialed", addr: new URL(this.url).host });
+      record({ kind: "sent", socket: this.#socket, message });
       super.send(frame);
     }
   };

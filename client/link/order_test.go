@@ -1,4 +1,4 @@
-package core
+package link
 
 import (
 	"math/rand/v2"

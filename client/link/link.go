@@ -1,0 +1,284 @@
+// Package link decides which node a client is connected to: when to dial, how long to back off, when silence means
+// that the node is dead, and how to move to another node without a gap. It knows nothing of queries or rows.
+//
+// A Link has one present socket, which carries the protocol, and at times a spare one that may take its place
+// (spare.go). It has no clock, connection or goroutine: events and the time go in, and Effects come out. One goroutine
+// at a time may use it.
+package link
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	dialTimeout  = 3 * time.Second
+	defaultBeat  = 3 * time.Second // until a welcome says otherwise
+	firstBackoff = 100 * time.Millisecond
+	maxBackoff   = 5 * time.Second
+	provenAfter  = time.Second // a socket that was live for this long starts the back-off anew
+)
+
+// ErrSilent is a reason for a Hangup, besides the node's own *protocol.Error and the socket's.
+var ErrSilent = errors.New("the node did not answer in time")
+
+// Phase is how far a socket has come.
+type Phase uint8
+
+// The phases, in the order in which a socket goes through them.
+const (
+	Waiting  Phase = iota // there is no socket: the client waits for the back-off, a token, or the app
+	Dialing               // the connection is being opened
+	Greeting              // the first message has been sent
+	Loading               // the welcome has come
+	Live                  // the first patch has been applied
+)
+
+// Effects is what the owner of a Link must do. It keeps its connections by number, and closes each one that is neither
+// Socket nor Spare.
+type Effects struct {
+	Hangup error // the present socket has ended for this reason, and the app is disconnected
+
+	Socket uint64 // the number of the present socket, or 0; it may be the former Spare
+	Dial   string // if set, open Socket to this address
+	Greet  bool   // send a hello on Socket
+
+	Spare     uint64 // the number of the spare socket, or 0
+	DialSpare string // if set, open Spare to this address
+	Prepare   bool   // send a prepare message on Spare
+}
+
+// socket is one connection, or the lack of one.
+type socket struct {
+	number   uint64 // 0 while Waiting
+	at       int    // the index of its address; while Waiting, that of the next dial
+	phase    Phase
+	deadline time.Time // when it is given up unless something comes; while Waiting, the end of the back-off
+}
+
+// Link is one client's connection to a cluster.
+type Link struct {
+	addrs  []string // in Order
+	random *rand.Rand
+	out    Effects
+
+	present socket
+	spare   spare
+	dialed  uint64 // the sockets so far
+
+	failures   int  // sockets that ended since one was last proven
+	directed   bool // a node has named another since the client was last live
+	handedOver bool // the present socket took over from a live one, and has yet to have its first patch
+	liveSince  time.Time
+
+	beat, quickBeat time.Duration // as the last welcome gave them; quickBeat is 0 if it gave none
+}
+
+// New returns a Link that dials at its first Tick. There must be at least one address.
+func New(addrs []string, random *rand.Rand, now time.Time) *Link {
+	return &Link{addrs: Order(addrs, random), random: random, present: socket{deadline: now}, beat: defaultBeat}
+}
+
+// Take returns the effects of all calls since the last.
+func (l *Link) Take() Effects {
+	out := l.out
+	out.Socket, out.Spare, l.out = l.present.number, l.spare.number, Effects{}
+	return out
+}
+
+// Phase returns that of the present socket.
+func (l *Link) Phase() Phase { return l.present.phase }
+
+// Online reports whether the app should see the client as connected. A hand-over does not interrupt that.
+func (l *Link) Online() bool { return l.present.phase == Live || l.handedOver }
+
+// Addr returns the address of the present socket, or of the next dial.
+func (l *Link) Addr() string { return l.addrs[l.present.at] }
+
+// Addrs returns the addresses in the order in which they are tried. They must not be changed.
+func (l *Link) Addrs() []string { return l.addrs }
+
+// StartAt makes the first dial go to Addrs()[i], counting round the list.
+func (l *Link) StartAt(i int) { l.present.at = i % len(l.addrs) }
+
+// Dialed returns how many sockets have been dialed.
+func (l *Link) Dialed() int { return int(l.dialed) }
+
+// Movable reports whether a node may send the client on to another, only to even out the load.
+func (l *Link) Movable() bool { return len(l.addrs) > 1 && !l.directed }
+
+// patience is how long a socket may be silent before it is given up, even if no other node can be reached.
+func (l *Link) patience() time.Duration { return l.beat * 16 / 10 }
+
+// Deadline returns when Tick must next be called, or zero if never. Both take whether the client may dial, which it may
+// not without a token, for example.
+func (l *Link) Deadline(mayDial bool) time.Time {
+	if l.present.phase == Waiting && !mayDial {
+		return time.Time{}
+	}
+	return Earliest(l.present.deadline, l.spare.deadline, l.spare.suspectAt)
+}
+
+// Earliest returns the first of the times that are not zero.
+func Earliest(times ...time.Time) (first time.Time) {
+	for _, t := range times {
+		if !t.IsZero() && (first.IsZero() || t.Before(first)) {
+			first = t
+		}
+	}
+	return first
+}
+
+func due(t, now time.Time) bool { return !t.IsZero() && !t.After(now) }
+
+// Tick does whatever has come due.
+func (l *Link) Tick(now time.Time, mayDial bool) {
+	if due(l.spare.deadline, now) {
+		l.spareFailed(now)
+	}
+	if l.present.phase != Waiting && due(l.present.deadline, now) {
+		l.Leave(now, ErrSilent)
+	}
+	if l.present.phase == Waiting && mayDial && due(l.present.deadline, now) {
+		l.present = l.newSocket(now, l.present.at)
+		l.out.Dial = l.Addr()
+		if l.failures == 0 && len(l.addrs) > 1 { // later dials come in crowds, and are patient
+			l.spare.suspectAt = now.Add(slowDial)
+		}
+	}
+	if due(l.spare.suspectAt, now) {
+		l.suspect(now)
+	}
+}
+
+func (l *Link) newSocket(now time.Time, at int) socket {
+	l.dialed++
+	return socket{number: l.dialed, at: at, phase: Dialing, deadline: now.Add(dialTimeout)}
+}
+
+// Connected reports that a dial succeeded.
+func (l *Link) Connected(now time.Time, number uint64) {
+	switch {
+	case number == l.present.number && l.present.phase == Dialing:
+		l.dropSpare()
+		l.greet(now)
+	case number == l.spare.number && l.spare.phase == Dialing:
+		l.spareConnected(now)
+	}
+}
+
+func (l *Link) greet(now time.Time) {
+	l.present.phase, l.present.deadline, l.out.Greet = Greeting, now.Add(l.patience()), true
+}
+
+// Disconnected reports that a dial failed or a socket broke. News of a socket that has been left is ignored.
+func (l *Link) Disconnected(now time.Time, number uint64, reason error) {
+	switch {
+	case number == 0:
+	case number == l.spare.number:
+		l.spareFailed(now)
+	case number != l.present.number:
+	case l.present.phase == Live && l.spare.phase == Waiting:
+		l.Reconnect(now, reason) // the node may still have the group's views open
+	default:
+		l.Leave(now, reason)
+	}
+}
+
+// Heard reports that a frame, or a part of one, has come. It returns whether that was on the present socket, so that
+// the owner must handle the frame. Any other text frame goes to HeardOnSpare.
+func (l *Link) Heard(now time.Time, number uint64) bool {
+	if number != l.present.number || l.present.phase <= Dialing {
+		return false
+	}
+	l.present.deadline = now.Add(l.patience())
+	l.trust(now)
+	return true
+}
+
+// Receive takes each message of the present socket, after Heard. It acts on those that concern the connection.
+func (l *Link) Receive(now time.Time, message protocol.Message) {
+	switch m := message.(type) {
+	case *protocol.Welcome:
+		if m.BeatMS > 0 {
+			l.beat = millis(m.BeatMS, 10*time.Millisecond, time.Hour)
+		}
+		l.quickBeat = millis(m.QuickBeatMS, 0, l.beat)
+		l.present.phase, l.present.deadline = Loading, now.Add(l.patience())
+	case *protocol.Beat:
+		if m.Idle {
+			l.spare.suspectAt = time.Time{}
+		}
+	case *protocol.Move:
+		l.move(now, m.Try)
+	case *protocol.Error:
+		l.refused(now, m)
+	}
+}
+
+// MarkLive reports that the present socket's first patch has been applied.
+func (l *Link) MarkLive(now time.Time) {
+	l.present.phase, l.liveSince, l.directed, l.handedOver = Live, now, false, false
+	l.trust(now)
+}
+
+// refused does what the node's last message asks for.
+func (l *Link) refused(now time.Time, e *protocol.Error) {
+	after := millis(e.RetryMS, 0, time.Minute)
+	nodeIsFine := e.Action != protocol.Retry || e.Code == protocol.Slow || e.Code == protocol.WriteGap ||
+		e.Code == protocol.TokenExpired
+	switch {
+	case nodeIsFine:
+		l.hangUp(now, e, l.present.at, after)
+	case l.spare.phase != Waiting:
+		l.Leave(now, e)
+	default:
+		l.hangUp(now, e, l.suggested(e.Try, 1), after)
+	}
+}
+
+// suggested returns the index of the node that the present one has named. If the app has not listed that one, it is the
+// index so many places along the list.
+func (l *Link) suggested(host string, along int) int {
+	l.directed = l.directed || host != ""
+	if i := Named(l.addrs, host); i >= 0 && i != l.present.at {
+		return i
+	}
+	return (l.present.at + along) % len(l.addrs)
+}
+
+// Reconnect ends the present socket, and plans a dial to the same node.
+func (l *Link) Reconnect(now time.Time, reason error) { l.hangUp(now, reason, l.present.at, 0) }
+
+// Leave ends the present socket, and goes to another node: at once, if a spare socket is on its way there.
+func (l *Link) Leave(now time.Time, reason error) {
+	spare := l.spare.socket
+	l.hangUp(now, reason, (l.present.at+1)%len(l.addrs), 0)
+	if spare.phase != Waiting {
+		l.promote(now, spare)
+	}
+}
+
+// hangUp ends both sockets, and plans the next dial for no sooner than after the given time.
+func (l *Link) hangUp(now time.Time, reason error, next int, after time.Duration) {
+	if l.present.phase == Live && now.Sub(l.liveSince) >= provenAfter {
+		l.failures = 0
+	}
+	backoff := min(firstBackoff<<min(l.failures, 16), maxBackoff)
+	l.failures++
+	l.present = socket{at: next, deadline: now.Add(after + l.upTo(max(backoff, after/2)))}
+	l.spare, l.handedOver, l.out = spare{}, false, Effects{Hangup: reason}
+}
+
+// upTo draws a duration from 0 to most.
+func (l *Link) upTo(most time.Duration) time.Duration {
+	return time.Duration(l.random.Int64N(int64(most) + 1))
+}
+
+// millis reads a duration that a node sent, within bounds that keep the client going whatever it says.
+func millis(ms int64, low, high time.Duration) time.Duration {
+	return time.Duration(min(max(ms, low.Milliseconds()), high.Milliseconds())) * time.Millisecond
+}

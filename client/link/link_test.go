@@ -1,0 +1,163 @@
+package link
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+// rig plays the owner of a Link, on a clock of its own.
+type rig struct {
+	*Link
+	t    *testing.T
+	now  time.Time
+	last Effects
+}
+
+func newRig(t *testing.T, addrs ...string) *rig {
+	r := &rig{t: t, now: time.Unix(1000, 0)}
+	r.Link = New(addrs, rand.New(rand.NewPCG(1, 2)), r.now)
+	r.until(func(e Effects) bool { return e.Dial != "" })
+	return r
+}
+
+// liveRig has just had a patch from a node that promises a frame in each second, or each three if the client is idle.
+func liveRig(t *testing.T, addrs ...string) *rig {
+	r := newRig(t, addrs...)
+	r.connected(r.last.Socket)
+	r.say(&protocol.Welcome{BeatMS: 3000, QuickBeatMS: 1000})
+	r.MarkLive(r.now)
+	return r
+}
+
+// until lets time pass from deadline to deadline, and returns how much did.
+func (r *rig) until(done func(Effects) bool) time.Duration {
+	r.t.Helper()
+	for start := r.now; r.now.Sub(start) < time.Hour; {
+		r.now = r.Deadline(true)
+		r.Tick(r.now, true)
+		if r.last = r.Take(); done(r.last) {
+			return r.now.Sub(start)
+		}
+	}
+	r.t.Fatal("it never happened")
+	return 0
+}
+
+func dialsSpare(e Effects) bool { return e.DialSpare != "" }
+
+func (r *rig) connected(socket uint64) Effects {
+	r.Connected(r.now, socket)
+	r.last = r.Take()
+	return r.last
+}
+
+func (r *rig) say(m protocol.Message) Effects {
+	r.Heard(r.now, r.last.Socket)
+	r.Receive(r.now, m)
+	r.last = r.Take()
+	return r.last
+}
+
+func (r *rig) spareSays(m protocol.Message) Effects {
+	frame, _ := protocol.Marshal(m)
+	r.HeardOnSpare(r.now, r.last.Spare, frame)
+	r.last = r.Take()
+	return r.last
+}
+
+func TestASlowFirstDialRacesASecond(t *testing.T) {
+	for _, spareWins := range []bool{false, true} {
+		r := newRig(t, "a", "b")
+		if wait := r.until(dialsSpare); wait != slowDial || r.last.DialSpare == r.Addr() {
+			t.Fatalf("after %v it dialed %s beside %s", wait, r.last.DialSpare, r.Addr())
+		}
+		winner := r.last.Socket
+		if spareWins {
+			winner = r.last.Spare
+		}
+		if e := r.connected(winner); e.Socket != winner || e.Spare != 0 || !e.Greet {
+			t.Errorf("after socket %d connected: %+v", winner, e)
+		}
+	}
+}
+
+func TestAnActiveClientLeavesASilentNodeAfterTwoSeconds(t *testing.T) {
+	r := liveRig(t, "a", "b", "c")
+	tried := map[string]bool{r.Addr(): true}
+	if wait := r.until(dialsSpare); wait != 2*time.Second || r.last.Hangup != nil {
+		t.Fatalf("after %v: %+v", wait, r.last)
+	}
+	tried[r.last.DialSpare] = true
+	r.Disconnected(r.now, r.last.Spare, io.EOF)
+	r.until(dialsSpare)
+	spare := r.last.Spare
+	tried[r.last.DialSpare] = true
+	if e := r.connected(spare); !errors.Is(e.Hangup, ErrSilent) || e.Socket != spare || !e.Greet || len(tried) != 3 {
+		t.Errorf("having tried %v: %+v", tried, e)
+	}
+}
+
+func TestANodeThatSpeaksBeforeTheSpareConnectsKeepsItsClient(t *testing.T) {
+	r := liveRig(t, "a", "b")
+	r.until(dialsSpare)
+	present, spare := r.last.Socket, r.last.Spare
+	r.say(&protocol.Beat{})
+	if e := r.connected(spare); e != (Effects{Socket: present}) || !r.Online() {
+		t.Errorf("got %+v", e)
+	}
+}
+
+func TestAnIdleClientIsPatientUntilItSendsSomething(t *testing.T) {
+	r := liveRig(t, "a", "b")
+	r.say(&protocol.Beat{Idle: true})
+	if wait := r.Deadline(true).Sub(r.now); wait != 4800*time.Millisecond {
+		t.Errorf("it would wait for %v", wait)
+	}
+	r.now = r.now.Add(time.Second)
+	r.Sent(r.now)
+	if wait := r.until(dialsSpare); wait != 2*time.Second {
+		t.Errorf("having sent something, it waited for %v", wait)
+	}
+}
+
+func TestAHandOverThatFailsCostsNothing(t *testing.T) {
+	r := liveRig(t, "a:1", "b:1", "c:1")
+	present := r.last.Socket
+	hinted := r.Addrs()[2]
+	if e := r.say(&protocol.Move{Try: hinted}); e.DialSpare != hinted || r.say(&protocol.Move{}).DialSpare != "" {
+		t.Fatalf("asked twice to go to %s: %+v, and then %+v", hinted, e, r.last)
+	}
+	if !r.connected(r.last.Spare).Prepare {
+		t.Fatal("it did not prepare")
+	}
+	if e := r.spareSays(protocol.Errorf(protocol.Unauthorized, "no")); e != (Effects{Socket: present}) || !r.Online() {
+		t.Fatalf("after a refusal: %+v", e)
+	}
+	r.connected(r.say(&protocol.Move{}).Spare)
+	spare := r.last.Spare
+	if e := r.spareSays(&protocol.Prepared{}); e != (Effects{Socket: spare, Greet: true}) || !r.Online() {
+		t.Fatalf("once prepared: %+v", e)
+	}
+	if r.Disconnected(r.now, spare, io.EOF); r.Take().Hangup == nil || r.Online() {
+		t.Error("the app was not told when the new socket broke")
+	}
+}
+
+func TestTheSpareOfAHandOverTakesOverWhenTheOldNodeGoes(t *testing.T) {
+	for name, goes := range map[string]func(*rig){
+		"closes": func(r *rig) { r.say(protocol.Errorf(protocol.Draining, "time is up")) },
+		"breaks": func(r *rig) { r.Disconnected(r.now, r.last.Socket, io.EOF); r.last = r.Take() },
+		"dies":   func(r *rig) { r.until(func(e Effects) bool { return e.Hangup != nil }) },
+	} {
+		r := liveRig(t, "a", "b")
+		spare := r.connected(r.say(&protocol.Move{}).Spare).Spare
+		if goes(r); r.last.Hangup == nil || r.last.Socket != spare || !r.last.Greet {
+			t.Errorf("when the old node %s: %+v", name, r.last)
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package balance
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// A node is fresh while it is less than freshWithin behind, and reaches Postgres while that answered within as long.
+	freshWithin = time.Second
+	// A node is in trouble once it is troubleAfter behind, or has not reached Postgres for that long. By then a stall
+	// that all nodes share has made every one of them lose its freshness.
+	troubleAfter = 2 * time.Second
+	// settledAfter is how long another node must have been well to count as better. Nodes do not all recover from a
+	// shared stall at the same moment, and the first to do so must not draw the others' clients.
+	settledAfter = 2 * time.Second
+	// verdictLasts is how long a node stays unfit after it last found a better one.
+	verdictLasts = 2 * time.Second
+)
+
+// Health is what a node tells another that asks it directly.
+type Health struct {
+	Node string `json:"node"`
+	// FreshFor and WritableFor are how long it has been serving and fresh, and reaching Postgres, without a break.
+	FreshFor    time.Duration `json:"fresh_for_ns"`
+	WritableFor time.Duration `json:"writable_for_ns"`
+}
+
+// Vitals is what a node knows of itself at one moment.
+type Vitals struct {
+	Serving      bool          // it has a copy that has caught up once, and is not draining
+	Behind       time.Duration // the age of that copy's latest commit
+	PostgresLost time.Duration // since Postgres last answered it
+	LogLost      bool          // it has no connection to any of the log's servers
+}
+
+// Fitness decides whether other nodes would serve a node's clients better. Being behind does not show that, since all
+// nodes are when Postgres or the log stalls, and moving clients then only adds to the trouble. So a node in trouble
+// asks others how they are. Its zero value is ready for use.
+type Fitness struct {
+	mine                      Vitals
+	freshSince, writableSince time.Time // zero while it is not
+
+	reason string
+	judged time.Time // when that was last found to hold
+}
+
+// Observe takes the node's vitals. It should be called several times in freshWithin.
+func (f *Fitness) Observe(mine Vitals, now time.Time) {
+	keep := func(since *time.Time, holds bool) {
+		if !holds {
+			*since = time.Time{}
+		} else if since.IsZero() {
+			*since = now
+		}
+	}
+	f.mine = mine
+	keep(&f.freshSince, mine.Serving && mine.Behind < freshWithin)
+	keep(&f.writableSince, mine.PostgresLost < freshWithin)
+	if recovered := !f.freshSince.IsZero() && !f.writableSince.IsZero(); recovered || now.Sub(f.judged) > verdictLasts {
+		f.reason = ""
+	}
+}
+
+// Health returns what to tell a node that asks.
+func (f *Fitness) Health(node string, now time.Time) Health {
+	since := func(t time.Time) time.Duration {
+		if t.IsZero() {
+			return 0
+		}
+		return now.Sub(t)
+	}
+	return Health{Node: node, FreshFor: since(f.freshSince), WritableFor: since(f.writableSince)}
+}
+
+func (v Vitals) stale() bool      { return v.Behind > troubleAfter }
+func (v Vitals) unwritable() bool { return v.PostgresLost > troubleAfter }
+
+// InTrouble reports whether the node should ask others for their Health.
+func (f *Fitness) InTrouble() bool { return f.mine.Serving && (f.mine.stale() || f.mine.unwritable()) }
+
+// Compare takes another node's answer, and reports whether that node is better off. Being stale is worse than not
+// reaching Postgres, since a stale node settles no write either.
+func (f *Fitness) Compare(other Health, now time.Time) (better bool) {
+	switch {
+	case other.FreshFor < settledAfter:
+		return false
+	case f.mine.stale():
+		f.reason = fmt.Sprintf("it is %v behind, while another node is fresh", f.mine.Behind.Round(100*time.Millisecond))
+	case f.mine.unwritable() && other.WritableFor >= settledAfter:
+		f.reason = "it cannot reach Postgres, while another node can"
+	default:
+		return false
+	}
+	f.judged = now
+	return true
+}
+
+// NobodyAnswered reports that all the nodes that were asked stayed silent. A node that reaches neither them, nor the
+// log, nor Postgres takes itself to be the one that is cut off.
+func (f *Fitness) NobodyAnswered(now time.Time) {
+	if f.mine.stale() && f.mine.unwritable() && f.mine.LogLost {
+		f.reason, f.judged = "it reaches neither the log, nor Postgres, nor any other node", now
+	}
+}
+
+// Unfit returns why clients would be better off elsewhere, or "".
+func (f *Fitness) Unfit() string { return f.reason }

@@ -1,0 +1,112 @@
+package balance
+
+import (
+	"testing"
+	"time"
+)
+
+// course is a node's vitals at each moment of a minute, whose trouble starts at second 10.
+type course func(elapsed time.Duration) Vitals
+
+const troubleStarts = 10 * time.Second
+
+func lostUntil(end, elapsed time.Duration) time.Duration {
+	if elapsed < troubleStarts || elapsed > end {
+		return 0
+	}
+	return elapsed - troubleStarts
+}
+
+func well(time.Duration) Vitals { return Vitals{Serving: true} }
+
+func staleUntil(end time.Duration) course {
+	return func(t time.Duration) Vitals { return Vitals{Serving: true, Behind: lostUntil(end, t)} }
+}
+
+func unwritableUntil(end time.Duration) course {
+	return func(t time.Duration) Vitals { return Vitals{Serving: true, PostgresLost: lostUntil(end, t)} }
+}
+
+// unfitSpan returns the first and the last moment at which a node is unfit, or zeros. Its peer is silent if nil.
+func unfitSpan(mine, peers course) (first, last time.Duration) {
+	var node, peer Fitness
+	for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += 100 * time.Millisecond {
+		now := time.Unix(1000, 0).Add(elapsed)
+		node.Observe(mine(elapsed), now)
+		if peers != nil {
+			peer.Observe(peers(elapsed), now)
+		}
+		if node.InTrouble() && peers == nil {
+			node.NobodyAnswered(now)
+		} else if node.InTrouble() {
+			node.Compare(peer.Health("peer", now), now)
+		}
+		if node.Unfit() != "" {
+			if last = elapsed; first == 0 {
+				first = elapsed
+			}
+		}
+	}
+	return first, last
+}
+
+func TestANodeIsUnfitWhileOnlyItIsInTrouble(t *testing.T) {
+	const end = 30 * time.Second
+	isolated := func(t time.Duration) Vitals {
+		return Vitals{Serving: true, Behind: lostUntil(end, t), PostgresLost: lostUntil(end, t), LogLost: true}
+	}
+	for name, c := range map[string][2]course{
+		"behind": {staleUntil(end), well}, "without Postgres": {unwritableUntil(end), well},
+		"behind, beside one without Postgres": {staleUntil(end), unwritableUntil(end)},
+		"cut off from everything":             {isolated, nil},
+	} {
+		if first, last := unfitSpan(c[0], c[1]); first != 12100*time.Millisecond || last != end {
+			t.Errorf("%s from %v to %v, it was unfit from %v to %v", name, troubleStarts, end, first, last)
+		}
+	}
+}
+
+func TestAStallThatAllShareMakesNoNodeUnfitHoweverItEnds(t *testing.T) {
+	for end := 11 * time.Second; end < 40*time.Second; end += 300 * time.Millisecond {
+		sooner := max(end-1900*time.Millisecond, troubleStarts+freshWithin)
+		repeated := func(t time.Duration) Vitals { return Vitals{Serving: true, Behind: t % (end - troubleStarts)} }
+		for name, c := range map[string][2]course{
+			"of the log":                      {staleUntil(end), staleUntil(end)},
+			"of Postgres":                     {unwritableUntil(end), unwritableUntil(end)},
+			"that a peer leaves sooner":       {staleUntil(end), staleUntil(sooner)},
+			"of Postgres, likewise":           {unwritableUntil(end), unwritableUntil(sooner)},
+			"that repeats":                    {repeated, repeated},
+			"with the peer's port shut":       {staleUntil(end), nil},
+			"beside a node that is no better": {unwritableUntil(end), staleUntil(end)},
+		} {
+			if first, _ := unfitSpan(c[0], c[1]); first != 0 {
+				t.Fatalf("a stall %s, until %v, made the node unfit at %v", name, end, first)
+			}
+		}
+	}
+}
+
+func TestAnUnfitNodeServesAgainWhenItIsTheBestThatIsLeft(t *testing.T) {
+	leaves := func(t time.Duration) Vitals { return Vitals{Serving: t <= 20*time.Second} }
+	if _, last := unfitSpan(staleUntil(time.Hour), leaves); last != 20*time.Second+verdictLasts {
+		t.Errorf("it was unfit until %v", last)
+	}
+}
+
+func TestTheDirectoryAgesOnlyWhileTheLogDelivers(t *testing.T) {
+	var d Directory
+	start := time.Unix(1000, 0)
+	d.Hear(Load{Node: "silent"}, false, start)
+	d.Hear(Load{Node: "drained"}, false, start)
+	d.Hear(Load{Node: "drained", Leaving: true}, false, start)
+	if present := d.Present(time.Second); len(present) != 1 || present[0].Node != "silent" {
+		t.Errorf("present are %v", present)
+	}
+	d.Hear(Load{Node: "me"}, true, start.Add(time.Minute))
+	if len(d.Present(time.Second)) != 0 || len(d.Missing(time.Second)) != 1 {
+		t.Errorf("a minute later, present are %v, and missing %v", d.Present(time.Second), d.Missing(time.Second))
+	}
+	if d.Hear(Load{Node: "me"}, true, start.Add(time.Hour)); d.Len() != 0 {
+		t.Error("it is remembered for ever")
+	}
+}

@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	// longestRound is the time in which every socket is looked at, and so how long a token can outlive its expiry.
+	longestRound = 250 * time.Millisecond
+	// roundSlices spreads a round over its time, so that sockets which fell silent together are no burst.
+	roundSlices = 10
+	// farBehind is when a node says that it is behind even to clients that get patches.
+	farBehind = 2 * time.Second
+	// activeBeats is how many heartbeats follow a patch, or a message of the client's, at the short interval. A client
+	// whose rows change is hurt most by a dead node, and one that is idle would cost most to reassure.
+	activeBeats = 4
+)
+
+// heartbeatPlan is how often sockets get heartbeats. The intervals are counted in rounds of the heartbeat loop.
+type heartbeatPlan struct {
+	round       time.Duration
+	quick, idle int32 // the longest silence of an active socket, and of an idle one
+}
+
+func newHeartbeatPlan(longest time.Duration) heartbeatPlan {
+	round := min(longest/roundSlices, longestRound)
+	return heartbeatPlan{round: round, quick: int32(longest / round / 3), idle: int32(longest / round)}
+}
+
+// heartbeat is one socket's place in that plan. The socket's lock guards all but roundsLeft.
+type heartbeat struct {
+	rounds    int32 // the silence that the socket's last frame has promised not to exceed
+	quickLeft uint8 // heartbeats before the socket counts as idle
+	patched   bool  // until its first patch a client is patient, so a long line of arrivals needs few heartbeats
+}
+
+// promise restarts the wait for the next heartbeat, as a frame has been queued. The caller holds the socket's lock.
+func (s *socket) promise(idle bool) {
+	s.heartbeat.rounds = s.outbox.heartbeats.quick
+	if idle || !s.heartbeat.patched {
+		s.heartbeat.rounds = s.outbox.heartbeats.idle
+	}
+	s.roundsLeft.Store(s.heartbeat.rounds)
+}
+
+// heard notes a message from the client, which now expects some frame within the short interval.
+func (s *socket) heard() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.heartbeat.quickLeft = activeBeats
+	if quick := s.outbox.heartbeats.quick; s.heartbeat.patched && s.roundsLeft.Load() > quick {
+		s.heartbeat.rounds = quick
+		s.roundsLeft.Store(quick)
+	}
+}
+
+// sendHeartbeat takes whether the socket's input is being read. If it is not, the client may have sent something that
+// has not been heard, and so must not be taken for idle.
+func (s *socket) sendHeartbeat(behind time.Duration, listening bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	beat := protocol.Beat{BehindMS: behind.Milliseconds(), Idle: s.heartbeat.quickLeft == 0 && listening}
+	s.heartbeat.quickLeft -= min(s.heartbeat.quickLeft, 1)
+	var buffer [64]byte
+	s.sendLocked(ws.OpText, appendBeat(buffer[:0], &beat), idle)
+	s.promise(beat.Idle)
+}
+
+// runHeartbeats sends heartbeats, and closes sockets whose tokens have expired. A timer for each socket would do too,
+// but the runtime then walks them all whenever another timer is moved forward.
+//
+// It runs apart from the engine. An engine that is overloaded is then reported as behind, and its clients leave only
+// for a fresher node; were it silent, they would all reconnect at once and add to the load.
+func (s *Server) runHeartbeats() {
+	plan, due := s.outbox.heartbeats, time.Now()
+	var all []*session
+	for round := 0; ; round++ {
+		clear(all)
+		all = s.roster.appendAll(all[:0])
+		for slice := range roundSlices {
+			// A late slice makes up for lost time. On a starved node each wake-up is late, and if those delays added
+			// up, it would fall silent just when its clients must not all reconnect.
+			if due = due.Add(plan.round / roundSlices); time.Since(due) > s.cfg.Beat {
+				due = time.Now().Add(-s.cfg.Beat)
+			}
+			if !pause(s.ctx, time.Until(due)) {
+				return
+			}
+			now, behind := time.Now(), s.cfg.Engine.State().Behind
+			if slice == 0 {
+				s.outbox.effort.look(now, s.cfg.timeUsed())
+			}
+			s.outbox.effort.wake(now)
+			toAll := behind > farBehind && round%int(plan.idle) == slice
+			beats := 0
+			for _, c := range all[len(all)*slice/roundSlices : len(all)*(slice+1)/roundSlices] {
+				c.socket.offerAgain()
+				if now.UnixMilli() >= c.expires.Load() {
+					c.socket.close(errTokenExpired)
+				} else if (c.socket.roundsLeft.Add(-1) <= 0 || toAll) && !c.socket.Busy() && !c.neglected() {
+					c.socket.sendHeartbeat(behind, c.input.doing.Load() == listening)
+					beats++
+				}
+			}
+			s.counters.beats.Add(int64(beats))
+		}
+	}
+}

@@ -1,0 +1,170 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+func withPeers(cfg *Config) { cfg.HasPeers = func() bool { return true } }
+
+func TestADrainingNodeServesItsClientsUntilTheyHaveMoved(t *testing.T) {
+	r := newRig(t, withPeers, func(cfg *Config) { cfg.patience.move = time.Hour })
+	r.SendTo(func() string { return "other" })
+	p, g := r.connect(helloOf(1))
+	drained := make(chan struct{})
+	go func() {
+		r.Drain(context.Background())
+		close(drained)
+	}()
+	for range 2 { // the second is a reminder
+		if move := expect[*protocol.Move](p); move.Try != "other" {
+			t.Errorf("it was told %+v", move)
+		}
+	}
+	p.send(&protocol.Close{IDs: []uint32{1}})
+	g.awaitCalls(t, 1)
+	p.Close()
+	receive(t, drained)
+	if n := r.Stats()["closed_draining"]; n != 0 {
+		t.Errorf("%d sockets were closed", n)
+	}
+}
+
+func TestADrainEndsTheSocketsOfThoseWhoDoNotMove(t *testing.T) {
+	r := newRig(t, withPeers, func(cfg *Config) { cfg.patience.move = 50 * time.Millisecond })
+	p, _ := r.connect(helloOf(1))
+	go r.Drain(context.Background())
+	p.expectError(protocol.Draining)
+}
+
+func TestSheddingAsksThatManyAndClosesNone(t *testing.T) {
+	r := newRig(t)
+	r.connectMany(10)
+	r.Shed(4)
+	r.await("moves_asked", 4)
+	asked := 0
+	for _, c := range r.roster.appendAll(nil) {
+		if c.askedAt.Load() != 0 && !c.socket.isClosed() {
+			asked++
+		}
+	}
+	if answer := r.readiness(); !answer.Ready || r.toShed.Load() != 0 || asked != 4 || answer.Clients != 10 {
+		t.Errorf("%d were asked, with %+v and %v", asked, answer, r.Stats())
+	}
+}
+
+func TestAnUnfitNodeIsNotReadyAndAsksItsClientsToMove(t *testing.T) {
+	r := newRig(t)
+	p, _ := r.connect(helloOf(1))
+	r.SetUnfit("it is behind")
+	expect[*protocol.Move](p)
+	r.greet(helloOf(2)).expectError(protocol.Unavailable)
+	if answer := r.readiness(); answer.Ready || answer.Reason != "it is behind" {
+		t.Errorf("got %+v", answer)
+	}
+	spare := "ws://" + r.address + "/sync?" + protocol.SpareQuery
+	if _, _, _, err := ws.Dial(t.Context(), spare); err != ws.StatusError(503) {
+		t.Errorf("a spare socket got %v", err)
+	}
+	r.SetUnfit("")
+	r.connect(helloOf(2))
+}
+
+func helloWithQueries(user, first, n int) *protocol.Hello {
+	hello := helloOf(user)
+	for id := first; id < first+n; id++ {
+		hello.Queries = append(hello.Queries, protocol.Query{ID: uint32(id), Query: json.RawMessage(fmt.Sprint(id))})
+	}
+	return hello
+}
+
+// prepared takes a client as far as the answer to its prepare message.
+func (r *rig) prepared(hello *protocol.Hello) (*peer, *joined) {
+	p := r.dial()
+	p.send((*protocol.Prepare)(hello))
+	placeholder := receive(r.t, r.joins)
+	placeholder.Socket.SendPatch([]byte("for nobody"), false)
+	placeholder.Loaded()
+	expect[*protocol.Prepared](p)
+	return p, placeholder
+}
+
+func TestAPreparedClientPassesTheLineAndFindsItsViewsOpen(t *testing.T) {
+	r := newRig(t, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.turn = 1, time.Hour })
+	p, placeholder := r.prepared(helloWithQueries(1, 0, 30))
+	cheat, _ := r.prepared(helloOf(2))
+	r.greet(helloOf(3))
+	loading := receive(t, r.joins) // and so the only turn is taken
+
+	cheat.send(helloWithQueries(2, 0, 30))
+	r.await("clients_waiting", 1)
+	p.send(helloWithQueries(1, 2, 30))
+	real := receive(t, r.joins)
+	select {
+	case <-placeholder.left:
+		t.Error("the views were let go before the real group had them")
+	default:
+	}
+	if real.User != "1" || real.Client == placeholder.Client || len(placeholder.Queries) != 30 {
+		t.Errorf("after %+v came %+v", placeholder.Arrival, real.Arrival)
+	}
+	real.Loaded()
+	receive(t, placeholder.left)
+	loading.Loaded()
+}
+
+func TestAPreparedSocketIsStillOneUsersAndPreparesOnce(t *testing.T) {
+	r := newRig(t)
+	for code, next := range map[protocol.Code]protocol.Message{
+		protocol.WrongUser: helloOf(2), protocol.BadMessage: (*protocol.Prepare)(helloOf(1)),
+		protocol.Unauthorized: &protocol.Hello{Protocol: protocol.Version, Token: "forged"},
+	} {
+		p, placeholder := r.prepared(helloOf(1))
+		p.send(next)
+		p.expectError(code)
+		receive(t, placeholder.left)
+	}
+}
+
+func TestHeartbeatsAreQuickOnlyWhileASocketIsActive(t *testing.T) {
+	r := newRig(t, func(cfg *Config) { cfg.Beat = 60 * time.Millisecond })
+	p := r.greet(helloOf(1))
+	g := receive(t, r.joins)
+	g.Loaded()
+	quickBeats := func() (n int) {
+		for {
+			if beat, ok := p.message().(*protocol.Beat); ok && !beat.Idle {
+				n++
+			} else if ok && n > 0 {
+				return n
+			}
+		}
+	}
+	g.Socket.SendPatch([]byte(`{"type":"a patch"}`), false)
+	if n := quickBeats(); n < activeBeats {
+		t.Errorf("a patch was followed by %d quick heartbeats", n)
+	}
+	p.send(&protocol.Close{})
+	if n := quickBeats(); n < activeBeats {
+		t.Errorf("a message was followed by %d", n)
+	}
+}
+
+func TestALargePatchIsAnnounced(t *testing.T) {
+	r := newRig(t)
+	p, g := r.connect(helloOf(1))
+	large := []byte(strings.Repeat("x", largeFrameBytes))
+	g.Socket.SendPatch(large, false) // a client waits long for its first in any case
+	g.Socket.SendPatch(large, false)
+	if first, notice := p.frame(), expect[*protocol.Large](p); len(first.Payload) != len(large) || notice.Bytes != len(large) {
+		t.Errorf("after %d bytes came %+v", len(first.Payload), notice)
+	}
+}

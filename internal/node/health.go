@@ -1,0 +1,164 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/levada-sync/levada/internal/balance"
+)
+
+const (
+	healthPath = "/health"
+
+	vitalsGap = 100 * time.Millisecond
+	// A node in trouble asks this many others at a time, and this often. When the log stalls, every node does.
+	witnesses  = 3
+	askGap     = 500 * time.Millisecond
+	askTimeout = 700 * time.Millisecond
+)
+
+// health is what a node knows of its own fitness and of the other nodes. Nodes ask each other on their peer ports, and
+// not through the log, which may be the very thing that has failed. Any goroutine may use it.
+type health struct {
+	id     string // of this run of the node
+	client *http.Client
+
+	mu        sync.Mutex
+	fitness   balance.Fitness
+	directory balance.Directory
+	reportGap time.Duration
+	witness   string // the node that was last found to be better off
+}
+
+// ServeHTTP answers another node. It asks for no credentials, as it tells less than /ready does.
+func (h *health) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	h.mu.Lock()
+	answer := h.fitness.Health(h.id, time.Now())
+	h.mu.Unlock()
+	_ = json.NewEncoder(w).Encode(answer) // the asker has gone
+}
+
+// hear takes a node's report, and returns whether that node is new and how many are known.
+func (h *health) hear(load balance.Load, reportGap time.Duration) (isNew bool, known int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.reportGap = reportGap
+	return h.directory.Hear(load, load.Node == h.id, time.Now()), h.directory.Len()
+}
+
+func (h *health) hasPeers() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.directory.Present(h.reportGap)) > 0
+}
+
+var errAnotherNode = errors.New("another process has that address now")
+
+func (h *health) ask(ctx context.Context, node balance.Load) (answer balance.Health, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.PeerURL+healthPath, nil)
+	if err != nil {
+		return answer, err
+	}
+	response, err := h.client.Do(request)
+	if err != nil {
+		return answer, err
+	}
+	defer response.Body.Close()
+	if json.NewDecoder(io.LimitReader(response.Body, 4<<10)).Decode(&answer) != nil || answer.Node != node.Node {
+		return answer, errAnotherNode
+	}
+	return answer, nil
+}
+
+// askAll calls take with each node's answer as it comes, under the lock, and returns when all have come or timed out.
+func (h *health) askAll(ctx context.Context, nodes []balance.Load, take func(balance.Load, balance.Health, error)) {
+	var asking sync.WaitGroup
+	for _, node := range nodes {
+		asking.Go(func() {
+			answer, err := h.ask(ctx, node)
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			take(node, answer, err)
+		})
+	}
+	asking.Wait()
+}
+
+// compare asks a few other nodes how they are, among them the one that was last better off.
+func (h *health) compare(ctx context.Context) {
+	h.mu.Lock()
+	nodes := slices.DeleteFunc(h.directory.Present(h.reportGap), func(l balance.Load) bool { return l.PeerURL == "" })
+	if i := slices.IndexFunc(nodes, func(l balance.Load) bool { return l.Node == h.witness }); i > 0 {
+		nodes[0], nodes[i] = nodes[i], nodes[0]
+	}
+	h.mu.Unlock()
+	nodes = nodes[:min(len(nodes), witnesses)]
+	silent := 0
+	h.askAll(ctx, nodes, func(node balance.Load, answer balance.Health, err error) {
+		switch {
+		case err == nil && h.fitness.Compare(answer, time.Now()):
+			h.witness = node.Node
+		case err == nil, err == errAnotherNode, errors.Is(err, syscall.ECONNREFUSED): // the network carries answers
+		default:
+			if silent++; silent == len(nodes) {
+				h.fitness.NobodyAnswered(time.Now())
+			}
+		}
+	})
+}
+
+// cutOff returns the names of the nodes that no longer report through the log, but still answer when asked directly.
+func (h *health) cutOff(ctx context.Context) (names []string) {
+	h.mu.Lock()
+	missing := h.directory.Missing(h.reportGap)
+	h.mu.Unlock()
+	h.askAll(ctx, missing, func(node balance.Load, _ balance.Health, err error) {
+		if err == nil {
+			names = append(names, node.Name)
+		}
+	})
+	slices.Sort(names)
+	return names
+}
+
+// watchHealth tells the gateway whenever other nodes would serve its clients better, until the context ends.
+func (n *Node) watchHealth(ctx context.Context) error {
+	var comparing sync.WaitGroup
+	defer comparing.Wait()
+	var askedAt time.Time
+	for ticks := time.Tick(vitalsGap); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticks:
+		}
+		state, h := n.engine.State(), n.health
+		mine := balance.Vitals{
+			Serving: state.Ready && !n.draining.Load(), Behind: state.Behind,
+			PostgresLost: n.writer.Trouble().PostgresLost, LogLost: !n.log.Connected(),
+		}
+		h.mu.Lock()
+		h.fitness.Observe(mine, time.Now())
+		reason, inTrouble := h.fitness.Unfit(), h.fitness.InTrouble()
+		h.mu.Unlock()
+
+		switch was := n.gateway.Unfit(); {
+		case was == "" && reason != "":
+			n.options.Logger.Warn("this node is not ready, and asks its clients to move", "reason", reason)
+		case was != "" && reason == "":
+			n.options.Logger.Info("this node takes clients again")
+		}
+		n.gateway.SetUnfit(reason)
+		if inTrouble && time.Since(askedAt) >= askGap {
+			askedAt = time.Now()
+			comparing.Go(func() { h.compare(ctx) })
+		}
+	}
+}
