@@ -32,6 +32,7 @@ test: build postgres node_modules
 	@scripts/postgres.sh 17 >/dev/null
 	@scripts/chromium.sh >/dev/null
 	@scripts/haproxy.sh >/dev/null
+	@scripts/firefox.sh >/dev/null
 	$(GO_TEST) -p 3 $$(go list ./... | grep -Ev '/e2e|$(TIMED)')
 	$(GO_TEST) -p 3 $$(go list ./... | grep -E '$(TIMED)')
 	$(GO_TEST) -parallel 12 ./e2e

@@ -21,7 +21,8 @@ unpack() (
 	cd "$staging"
 	mkdir -p lists/partial cache/archives/partial root
 	apt() {
-		apt-get -qq -o Dir::State::Lists="$staging/lists" -o Dir::Cache="$staging/cache" -o Debug::NoLocking=true "$@"
+		apt-get -qq -o Dir::State::Lists="$staging/lists" -o Dir::Cache="$staging/cache" \
+			-o Debug::NoLocking=true "$@"
 	}
 	apt update >&2
 	apt install --download-only --no-install-recommends firefox-esr >&2

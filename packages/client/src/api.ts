@@ -2,6 +2,7 @@
 import type { Mutators, RowWriter } from "./mutators.ts";
 import type { Query } from "./query.ts";
 import type { Json, Schema } from "./schema.ts";
+import type { StorageDriver } from "./storage/driver.ts";
 
 export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {
   /** The nodes, or a load balancer: `https://sync.example.com`, `ws://localhost:4700`, or `host:port` without TLS. */
@@ -12,8 +13,11 @@ export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {
   /** Gives a JWT. It is asked again before the token expires, and again later if it fails. */
   readonly token: string | (() => string | Promise<string>);
   readonly mutators?: M;
-  /** `device`, the default in a browser, is IndexedDB, shared by the user's tabs. `memory` ends with the client. */
-  readonly storage?: "device" | "memory";
+  /**
+   * `device`, the default in a browser, is IndexedDB, shared by the user's tabs. `memory`, the default elsewhere, ends
+   * with the client. In React Native and Node, pass `sqliteStorage(…)` from "@levada/client/sqlite".
+   */
+  readonly storage?: "device" | "memory" | StorageDriver;
   /** Keeps apart the data of several apps on one origin. */
   readonly name?: string;
   /**

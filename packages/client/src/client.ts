@@ -9,7 +9,7 @@ import {
   type Write,
 } from "./api.ts";
 import { mapValues } from "./ast.ts";
-import { Group, loggedOut } from "./group.ts";
+import { Group } from "./group.ts";
 import { rowWriter, type Op, type WriteBody } from "./guess.ts";
 import { listen } from "./live.ts";
 import { encodeArgs, type Mutators } from "./mutators.ts";
@@ -18,19 +18,28 @@ import { isServer, onServer } from "./platform.ts";
 import { fromText } from "./replica/bytes.ts";
 import type { Schema } from "./schema.ts";
 import type { PendingWrite } from "./screen.ts";
-import { DeviceStorage } from "./storage/device.ts";
+import type { StorageDriver } from "./storage/driver.ts";
+import { indexedDBStorage } from "./storage/indexeddb.ts";
 import { MAX_BODY_BYTES } from "./sync/queries.ts";
 
 const MAX_PENDING_WRITES = 10_000;
 
-function startGroup(options: ClientOptions<Schema, Mutators<Schema>>, name: string | undefined): Group {
+function driverOf({ storage }: Pick<ClientOptions<Schema>, "storage">): StorageDriver | undefined {
+  if (typeof storage === "object") return storage;
+  const inBrowser = !isServer() && "location" in globalThis;
+  return storage === "device" || (!storage && inBrowser) ? indexedDBStorage : undefined;
+}
+
+function startGroup(options: ClientOptions<Schema, Mutators<Schema>>): Group {
   const urls = [options.url].flat();
   const Socket = (options.WebSocket ?? globalThis.WebSocket) as typeof WebSocket;
   const { schema, token, mutators = {} } = options;
-  const config = { urls, Socket, name, schema, token, mutators, user: String(options.user) };
+  const user = String(options.user);
+  const name = `levada ${JSON.stringify([options.name ?? "", user])}`;
+  const config = { urls, Socket, name, driver: driverOf(options), schema, token, mutators, user };
   if (isServer() && !options.connectOnServer) {
     // A group that is closed in the turn in which it was made never asks for a token or opens a socket.
-    const group = new Group({ ...config, name: undefined });
+    const group = new Group({ ...config, driver: undefined });
     void group.close(onServer);
     return group;
   }
@@ -82,10 +91,8 @@ function hold(group: Group, live: Live<Result<unknown>>) {
 
 /** Starts a client for one user. Make one for each tab, outside any component, and a new one when the user changes. */
 export function createClient<S extends Schema, M extends Mutators<S> = {}>(options: ClientOptions<S, M>): Client<S, M> {
-  const { schema, storage = !isServer() && "location" in globalThis ? "device" : "memory" } = options;
-  const name =
-    storage === "device" ? `levada ${JSON.stringify([options.name ?? "", String(options.user)])}` : undefined;
-  const group = startGroup(options as never, name);
+  const { schema } = options;
+  const group = startGroup(options as never);
   const { screen } = group;
   const client: Client<Schema, object> = {
     user: String(options.user),
@@ -130,10 +137,7 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
     setOffline: (offline) => group.setOffline(offline),
     refreshToken: () => group.refreshToken(),
     close: () => group.close({ code: "closed", message: "the client was closed" }),
-    async logout() {
-      await group.close(loggedOut);
-      if (name && globalThis.indexedDB) await DeviceStorage.wipe(name);
-    },
+    logout: () => group.logout(),
   };
   return client as never;
 }

@@ -9,17 +9,20 @@ import { differ } from "./live.ts";
 import { fromText } from "./replica/bytes.ts";
 import { Screen, type App, type PendingWrite } from "./screen.ts";
 import { DeviceStorage } from "./storage/device.ts";
+import type { StorageDriver } from "./storage/driver.ts";
 import { MemoryStorage, OUTCOMES_KEPT, firstState, type News, type Request, type Storage } from "./storage/storage.ts";
 import { MAX_BODY_BYTES, type Interest } from "./sync/queries.ts";
 import { Session, type Connection, type SessionConfig } from "./sync/session.ts";
-import { Tabs, type TabMessage } from "./tabs.ts";
+import { Tabs, noOtherTabs, type OtherTabs, type TabMessage } from "./tabs.ts";
 
 export interface GroupConfig extends App, SessionConfig {
-  /** Of the database and the locks; unset for a group in memory. */
-  readonly name: string | undefined;
+  /** Of the database and the locks. */
+  readonly name: string;
+  /** Unset for a group in memory. */
+  readonly driver: StorageDriver | undefined;
 }
 
-export const loggedOut: Problem = { code: "logged_out", message: "the user logged out" };
+const loggedOut: Problem = { code: "logged_out", message: "the user logged out" };
 
 /** A stored write that a node would close the socket for must not be sent, or it would be for ever. */
 function readWrite(number: number, json: string | undefined): PendingWrite {
@@ -44,7 +47,7 @@ export class Group {
   #storage: Storage = new MemoryStorage(firstState);
   /** It stays open after it has failed, to hear of a logout. */
   #device: DeviceStorage | undefined;
-  #tabs: Tabs | undefined;
+  #tabs: OtherTabs | undefined;
   #leading = false;
   #session: Session | undefined;
   /** Those of the other tabs, while this one leads. */
@@ -94,6 +97,11 @@ export class Group {
     return (this.#closing ??= this.#close(reason));
   }
 
+  async logout(): Promise<void> {
+    await this.close(loggedOut);
+    await this.#config.driver?.wipe(this.#config.name);
+  }
+
   async #close(reason: Problem): Promise<void> {
     this.ended = reason;
     globalThis.removeEventListener?.("online", this.#retryNow);
@@ -105,16 +113,19 @@ export class Group {
   }
 
   async #open(): Promise<void> {
-    const { name } = this.#config;
-    this.#leading = !name;
-    if (!name) return;
+    const { name, driver } = this.#config;
+    const shared = driver?.sharedByTabs;
+    this.#leading = !shared;
+    if (!driver) return;
     try {
-      if (!navigator.locks) throw new Error("Web Locks are missing; they need HTTPS or localhost");
-      this.#device = await DeviceStorage.open(name, () => void this.close(loggedOut));
-      this.#tabs = await Tabs.join(name, this.#tab, {
-        heard: (message) => this.#hear(message),
-        leading: (leading) => this.#lead(leading),
-      });
+      if (shared && !navigator.locks) throw new Error("Web Locks are missing; they need HTTPS or localhost");
+      this.#device = new DeviceStorage(await driver.open(name, () => void this.close(loggedOut)));
+      this.#tabs = shared
+        ? await Tabs.join(name, this.#tab, {
+            heard: (message) => this.#hear(message),
+            leading: (leading) => this.#lead(leading),
+          })
+        : noOtherTabs;
       this.#storage = this.#device;
       if (this.#offline) this.setOffline(true);
       this.#tabs.post({ type: "ask" });

@@ -8,3 +8,4 @@ export * from "./query.ts";
 export { checkJoin, checkUse, foldCase } from "./replica/equality.ts";
 export { claimLiterals } from "./replica/literal.ts";
 export * from "./schema.ts";
+export type * from "./storage/driver.ts";

@@ -26,6 +26,12 @@ export interface TabListener {
   leading(leading: boolean): void;
 }
 
+/** The part of `Tabs` that a group uses. */
+export type OtherTabs = Pick<Tabs, "post" | "onDeath" | "mute" | "close">;
+
+/** For storage that belongs to one client. */
+export const noOtherTabs: OtherTabs = { post() {}, onDeath() {}, mute() {}, close() {} };
+
 export class Tabs {
   readonly #name: string;
   readonly #listener: TabListener;

@@ -1,0 +1,44 @@
+/** The interface behind which a client keeps its data. IndexedDB and SQLite implement it, and an app may do so too. */
+
+/** `meta` has a few records under names. `log` has changes to rows and `writes` has writes, under rising numbers from 1. */
+export type StoreName = "meta" | "log" | "writes";
+
+export interface StorageDriver {
+  /**
+   * Whether several tabs may have one database open. They then elect a leader with Web Locks and talk over a
+   * BroadcastChannel, so this is for browsers. Otherwise the client takes the database to be its own.
+   */
+  readonly sharedByTabs: boolean;
+  /** Opens one user's database, or makes it. If another tab wipes it later, close it and call `wiped`. */
+  open(name: string, wiped: () => void): Promise<StorageDatabase>;
+  /** Deletes a database, at a logout. This client has closed it. */
+  wipe(name: string): Promise<void>;
+}
+
+/** A `write` may be lost in a power cut, together with all later ones. A `durable write` has reached the disk. */
+export type TransactionMode = "read" | "write" | "durable write";
+
+export interface StorageDatabase {
+  /**
+   * Runs `work` in a serializable transaction, and resolves once that has committed. If `work` or any operation fails,
+   * nothing is changed and it rejects: when the disk is full, with an error whose name is `QuotaExceededError`.
+   * `work` waits for nothing but the transaction's own reads.
+   */
+  transaction<T>(mode: TransactionMode, work: (tx: StorageTransaction) => T | Promise<T>): Promise<T>;
+  close(): void;
+}
+
+/**
+ * Operations take effect in the order in which they are called, whether or not anything waits for them. Values are
+ * JSON, and their strings may hold any character, NUL included. The client checks what it reads, so a value that
+ * cannot be read may be given as `null`.
+ */
+export interface StorageTransaction {
+  /** Gives `undefined` if there is no such record. */
+  get(store: StoreName, key: string): Promise<unknown>;
+  /** Gives the records with `after < key <= upTo`, in the order of their keys. */
+  range(store: StoreName, after: number, upTo: number): Promise<(readonly [key: number, value: unknown])[]>;
+  put(store: StoreName, key: string | number, value: unknown): void;
+  /** Deletes the records with `after < key <= upTo`. */
+  delete(store: StoreName, after: number, upTo: number): void;
+}

@@ -1,0 +1,75 @@
+/** Storage in a browser: one IndexedDB database for each user, with an object store for each store. */
+import type { StorageDriver, StorageTransaction, TransactionMode } from "./driver.ts";
+
+const FORMAT = 1;
+const STORES = ["meta", "log", "writes"];
+const OPEN_PATIENCE_MS = 10_000;
+
+function result<T>(request: IDBRequest<T>): Promise<T> {
+  return new Promise((resolve, reject) => {
+    request.onsuccess = () => resolve(request.result);
+    request.onerror = () => reject(request.error);
+  });
+}
+
+export const indexedDBStorage: StorageDriver = {
+  sharedByTabs: true,
+
+  async open(name, wiped) {
+    const request = indexedDB.open(name, FORMAT);
+    request.onupgradeneeded = () => STORES.forEach((store) => request.result.createObjectStore(store));
+    let late = false;
+    const db = await new Promise<IDBDatabase>((resolve, reject) => {
+      const timer = setTimeout(() => {
+        late = true;
+        reject(new Error("IndexedDB does not answer"));
+      }, OPEN_PATIENCE_MS);
+      result(request)
+        .then((opened) => (late ? opened.close() : resolve(opened)), reject)
+        .finally(() => clearTimeout(timer));
+    });
+    db.onversionchange = ({ newVersion }) => {
+      db.close();
+      if (newVersion === null) wiped();
+    };
+    return { transaction: (mode, work) => transact(db, mode, work), close: () => db.close() };
+  },
+
+  async wipe(name) {
+    if (globalThis.indexedDB) await result(indexedDB.deleteDatabase(name));
+  },
+};
+
+async function transact<T>(db: IDBDatabase, mode: TransactionMode, work: (tx: StorageTransaction) => T | Promise<T>) {
+  const durability = mode === "durable write" ? "strict" : "relaxed";
+  const tx = db.transaction(STORES, mode === "read" ? "readonly" : "readwrite", { durability });
+  const committed = new Promise<boolean>((resolve) => {
+    tx.oncomplete = () => resolve(true);
+    tx.onabort = () => resolve(false);
+  });
+  let value: T;
+  try {
+    value = await work(operations(tx));
+  } catch (error) {
+    if (!tx.error) tx.abort();
+    throw tx.error ?? error;
+  }
+  if (!(await committed)) throw tx.error ?? new Error("the transaction was aborted");
+  return value;
+}
+
+function operations(tx: IDBTransaction): StorageTransaction {
+  return {
+    get: (store, key) => result(tx.objectStore(store).get(key)),
+    async range(store, after, upTo) {
+      if (after >= upTo) return [];
+      const [records, range] = [tx.objectStore(store), IDBKeyRange.bound(after, upTo, true)];
+      const [keys, values] = await Promise.all([result(records.getAllKeys(range)), result(records.getAll(range))]);
+      return keys.map((key, i) => [key as number, values[i]]);
+    },
+    put: (store, key, value) => void tx.objectStore(store).put(value, key),
+    delete(store, after, upTo) {
+      if (after < upTo) tx.objectStore(store).delete(IDBKeyRange.bound(after, upTo, true));
+    },
+  };
+}

@@ -1,0 +1,86 @@
+/** The places where the tests of storage run. */
+import { fork, type ChildProcess } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp } from "node:fs/promises";
+import { join } from "node:path";
+import { fileURLToPath } from "node:url";
+import { build } from "esbuild";
+import type { Page } from "playwright-core";
+import { startChromium, startFirefox, type Browser, type BrowserTab, type Tab } from "../../testing/browsers.ts";
+import { scratchFolder } from "../../testing/examples.ts";
+
+export interface Platform<T extends Tab = Tab> {
+  readonly name: string;
+  launch(): Promise<Browser<T>>;
+  /** Firefox can only be given a quota for the whole browser, when it starts. */
+  limitStorage?(tab: T, origin: string, bytes: number): Promise<unknown>;
+}
+
+export const chromium: Platform<Page> = {
+  name: "Chromium",
+  launch: startChromium,
+  limitStorage: async (page, origin, quotaSize) =>
+    (await page.context().newCDPSession(page)).send("Storage.overrideQuotaForOrigin", { origin, quotaSize }),
+};
+
+export const firefox: Platform<BrowserTab> = { name: "Firefox", launch: startFirefox };
+
+class ProcessTab implements Tab {
+  readonly arguments: string[];
+  readonly #script: string;
+  readonly #errors: unknown[];
+  #child: ChildProcess | undefined;
+  #calls = 0;
+
+  constructor(script: string, file: string, errors: unknown[]) {
+    this.arguments = [file];
+    this.#script = script;
+    this.#errors = errors;
+  }
+
+  async goto() {
+    await this.close();
+    this.#child = fork(this.#script, this.arguments, { serialization: "advanced", execArgv: [] });
+    this.#child.on("exit", (code) => code && this.#errors.push(`the process ended with status ${code}`));
+  }
+
+  evaluate<R, A>(run: (argument: A) => R, argument?: A): Promise<Awaited<R>> {
+    const [child, call] = [this.#child!, ++this.#calls];
+    child.send({ id: call, source: String(run), argument });
+    return new Promise((resolve, reject) => {
+      child.on("message", function hear({ id, value, error }: { id: number; value: Awaited<R>; error?: unknown }) {
+        if (id !== call) return;
+        child.off("message", hear);
+        if (error) reject(error);
+        else resolve(value);
+      });
+    });
+  }
+
+  async close() {
+    if (this.#child?.kill("SIGKILL")) await once(this.#child, "exit");
+    this.#child = undefined;
+  }
+}
+
+export const sqlite: Platform<ProcessTab> = {
+  name: "SQLite",
+  async launch() {
+    const { path, remove } = await scratchFolder();
+    const script = join(path, "tab.mjs");
+    const entryPoints = [fileURLToPath(new URL("tab.process.ts", import.meta.url))];
+    await build({ entryPoints, outfile: script, bundle: true, format: "esm", packages: "external" });
+    async function newDevice() {
+      const file = join(await mkdtemp(`${path}/`), "levada.db");
+      const errors: unknown[] = [];
+      const tabs: ProcessTab[] = [];
+      return {
+        errors,
+        newTab: async () => tabs[tabs.push(new ProcessTab(script, file, errors)) - 1]!,
+        close: async () => void (await Promise.all(tabs.map((tab) => tab.close()))),
+      };
+    }
+    return { newDevice, close: remove };
+  },
+  limitStorage: async (tab, _origin, bytes) => tab.arguments.push(String(bytes)),
+};

@@ -1,0 +1,98 @@
+/** What a tab or a process runs in the tests of storage: a client that shows one project, and notes all that passes. */
+import {
+  createClient,
+  type Client,
+  type FailedWrite,
+  type Outcome,
+  type StorageDatabase,
+  type StorageDriver,
+  type StoreName,
+  type Write,
+} from "../src/index.ts";
+import { DeviceStorage } from "../src/storage/device.ts";
+import { firstState } from "../src/storage/storage.ts";
+import { mutators, q, schema } from "./tracker.ts";
+
+const view = (project: number) => q.issue.where("project_id", "=", project).related("comments");
+
+const END = Number.MAX_SAFE_INTEGER;
+
+export function makeTab(driver: StorageDriver, Socket: typeof WebSocket) {
+  const state = {
+    client: undefined as unknown as Client<typeof schema, typeof mutators>,
+    /** Each title and comment that was ever shown. */
+    everShown: new Set<string>(),
+    everStopped: false,
+    failed: [] as FailedWrite[],
+    outcomes: [] as Outcome[],
+    openSockets: 0,
+    patchBytes: 0,
+  };
+
+  class Counted extends Socket {
+    constructor(url: string) {
+      super(url);
+      state.openSockets++;
+      this.addEventListener("close", () => state.openSockets--);
+      this.addEventListener("message", ({ data }) => (state.patchBytes += data.byteLength ?? 0));
+    }
+  }
+
+  let db: StorageDatabase;
+  const storage: StorageDriver = { ...driver, open: async (name, wiped) => (db = await driver.open(name, wiped)) };
+  const tab = Object.assign(state, {
+    firstState,
+    view,
+    /** Without a token, it is cut off from the network. */
+    async start(options: { url: string[]; user: number; token?: string; project?: number }) {
+      const { url, user, token = () => new Promise<string>(() => {}), project } = options;
+      tab.client = createClient({
+        url,
+        user,
+        token,
+        schema,
+        mutators,
+        storage,
+        WebSocket: Counted,
+        connectOnServer: true,
+      });
+      tab.client.onFailedWrite((write) => tab.failed.push(write));
+      tab.client.status.subscribe(({ connection }) => (tab.everStopped ||= connection === "stopped"));
+      if (project) tab.watch(project);
+      await tab.client.loaded;
+    },
+    watch(project: number) {
+      tab.client
+        .watch(view(project))
+        .subscribe(() => tab.shown(project).texts.forEach((text) => tab.everShown.add(text)));
+    },
+    shown(project: number) {
+      const { data, status } = tab.client.watch(view(project)).current;
+      return { status, issues: data.length, texts: data.flatMap((i) => [i.title, ...i.comments.map((c) => c.body)]) };
+    },
+    follow(write: Write) {
+      void write.outcome.then((outcome) => tab.outcomes.push(outcome));
+      return write.queued;
+    },
+    comment(id: number, issue_id: number, body: string, author_id = 1) {
+      return tab.follow(tab.client.insert("comment", { id, issue_id, author_id, body }));
+    },
+    openStorage: async (name: string) => new DeviceStorage(await driver.open(name, () => {})),
+    async records(store: StoreName) {
+      return (await db.transaction("read", (tx) => tx.range(store, 0, END))).length;
+    },
+    /** Changes what is stored, behind the client's back. */
+    async tamper(store: StoreName, change: (value: never) => unknown) {
+      await db.transaction("durable write", async (tx) => {
+        const names = store === "meta" ? ["state", "last", "queries"] : [];
+        for (const name of names) tx.put(store, name, change((await tx.get(store, name)) as never));
+        for (const [key, value] of await tx.range(store, 0, END)) tx.put(store, key, change(value as never));
+      });
+    },
+  });
+  return tab;
+}
+
+declare global {
+  var tab: ReturnType<typeof makeTab>;
+}

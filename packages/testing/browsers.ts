@@ -1,0 +1,67 @@
+/**
+ * Chromium and Firefox behind one small interface. Playwright needs its own build of Firefox, so Puppeteer drives the
+ * stock one, over WebDriver BiDi.
+ */
+import { execFileSync } from "node:child_process";
+import type { Page } from "playwright-core";
+import puppeteer from "puppeteer-core";
+import { launchChromium, root } from "./dev.ts";
+
+/** Something that runs an app: a browser's tab, or a process. */
+export interface Tab {
+  /** Starts afresh, with no warning to what was running. */
+  goto(url: string): Promise<unknown>;
+  evaluate<R>(run: () => R): Promise<Awaited<R>>;
+  evaluate<R, A>(run: (argument: A) => R, argument: A): Promise<Awaited<R>>;
+  close(): Promise<void>;
+}
+
+export interface BrowserTab extends Tab {
+  exposeFunction(name: string, run: (value: never) => unknown): Promise<unknown>;
+  on(event: "console", listener: (message: { type(): string; text(): string }) => void): unknown;
+}
+
+/** Its tabs share their storage, and share nothing with those of another device. */
+export interface Device<T extends Tab> {
+  /** What its tabs have thrown, and nobody caught. */
+  readonly errors: readonly unknown[];
+  newTab(): Promise<T>;
+  close(): Promise<void>;
+}
+
+export interface Browser<T extends Tab> {
+  newDevice(): Promise<Device<T>>;
+  close(): Promise<void>;
+}
+
+export async function startChromium(): Promise<Browser<Page>> {
+  const browser = await launchChromium();
+  return {
+    async newDevice() {
+      const context = await browser.newContext();
+      const errors: unknown[] = [];
+      context.on("weberror", (error) => errors.push(error.error()));
+      return { errors, newTab: () => context.newPage(), close: () => context.close() };
+    },
+    close: () => browser.close(),
+  };
+}
+
+export async function startFirefox(): Promise<Browser<BrowserTab>> {
+  const executablePath = execFileSync(`${root}scripts/firefox.sh`, { encoding: "utf8" }).trim();
+  const browser = await puppeteer.launch({ browser: "firefox", executablePath, timeout: 120_000 });
+  return {
+    async newDevice() {
+      const context = await browser.createBrowserContext();
+      const errors: unknown[] = [];
+      async function newTab() {
+        const page = await context.newPage();
+        page.setDefaultTimeout(120_000);
+        page.on("pageerror", (error) => errors.push(error));
+        return page as unknown as BrowserTab;
+      }
+      return { errors, newTab, close: () => context.close() };
+    },
+    close: () => browser.close(),
+  };
+}
