@@ -174,7 +174,9 @@ function showStatus({ nodes, slot, stream, problems }) {
 async function poll(url, show) {
   if (!document.hidden) {
     // The page's own address may have the token in it, and fetch refuses an address that has credentials.
-    const answer = await fetch(new URL(url(), location.origin + location.pathname), { signal: AbortSignal.timeout(10_000) })
+    const answer = await fetch(new URL(url(), location.origin + location.pathname), {
+      signal: AbortSignal.timeout(10_000),
+    })
       .then((r) => r.json())
       .catch(() => null);
     document.body.classList.toggle("stale", answer === null);

@@ -3,6 +3,7 @@ import { LevadaProvider } from "@levada/react";
 import { StrictMode } from "react";
 import { createRoot } from "react-dom/client";
 import { client } from "./data/client.ts";
+import { keepForOffline } from "./offline.ts";
 import { App } from "./shell/App.tsx";
 import "./styles/base.css";
 import "./styles/shell.css";
@@ -15,3 +16,5 @@ createRoot(document.getElementById("root")!).render(
     </LevadaProvider>
   </StrictMode>,
 );
+
+keepForOffline().catch((error) => console.warn("the page will not load offline:", error));

@@ -2,6 +2,7 @@
 import { execFileSync } from "node:child_process";
 import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vitest";
 import { binary, root, untilWritesAreVisible } from "../../../../packages/testing/dev.ts";
+import { startNetwork } from "../../../../packages/testing/network.ts";
 import { ada, ben, startWorld, Tab, type World } from "./world.ts";
 
 let world: World;
@@ -14,8 +15,8 @@ afterEach(() => expect(world.dev.output()).not.toContain("Not declared"));
 
 afterAll(() => world?.stop());
 
-async function newDevice() {
-  const device = await world.browser.newContext({ baseURL: world.address, reducedMotion: "reduce" });
+async function newDevice(options: { proxy?: { server: string } } = {}) {
+  const device = await world.browser.newContext({ baseURL: world.address, reducedMotion: "reduce", ...options });
   onTestFinished(() => device.close());
   return device;
 }
@@ -153,6 +154,39 @@ test("offline writes survive a reload that reaches no node, and apply once", asy
   expect(await world.sql("SELECT person_id::int FROM notification WHERE issue_id = $1", id)).toEqual([
     { person_id: ben },
   ]);
+});
+
+test("with the network cut after a first visit, a new tab loads the app, shows its rows and takes a write", async () => {
+  const { id, path } = await newIssue("No network");
+  const network = await startNetwork();
+  onTestFinished(network.close);
+  const device = await newDevice({ proxy: network.proxy });
+  const first = await Tab.open(device, ada, path);
+  await first.comment("At the station");
+  await expect.poll(() => savedComments(id)).toEqual(["At the station"]);
+  await first.settled();
+  await first.page.locator("html[data-offline-ready]").waitFor({ state: "attached" });
+  await first.page.close();
+
+  network.cut();
+  const tab = new Tab(await device.newPage(), /WebSocket|vite|Failed to load resource/i);
+  await (await device.newCDPSession(tab.page)).send("Network.clearBrowserCache");
+  await tab.page.goto(path);
+  await expect.poll(tab.comments).toEqual(["At the station"]);
+  expect(await tab.page.getByLabel("Title").inputValue()).toBe("No network");
+  await tab.comment("In a tunnel");
+  await expect.poll(tab.storedWrites).toBe(1);
+  expect(
+    await tab.page.evaluate(() =>
+      fetch("/api/people").then(
+        () => "reached",
+        () => "cut off",
+      ),
+    ),
+  ).toBe("cut off");
+
+  network.heal();
+  await expect.poll(() => savedComments(id)).toEqual(["In a tunnel", "At the station"]);
 });
 
 test("a rejected write is taken back, and never shows again", async () => {

@@ -59,12 +59,12 @@ export class Tab {
   /** The nodes to which this tab has a socket. */
   readonly sockets = new Set<URL>();
 
-  constructor(page: Page) {
+  constructor(page: Page, expectedErrors = /^WebSocket connection to/) {
     this.page = page;
     page.setDefaultTimeout(60_000);
     page.on("pageerror", (error) => expect.soft(error).toBeUndefined());
     page.on("console", (message) => {
-      if (message.type() === "error") expect.soft(message.text()).toMatch(/^WebSocket connection to/);
+      if (message.type() === "error") expect.soft(message.text()).toMatch(expectedErrors);
     });
     page.on("websocket", (socket) => {
       const url = new URL(socket.url());
