@@ -221,3 +221,20 @@ func TestAViewCannotGoOnInTheOrderOfADroppedColumn(t *testing.T) {
 		former.Close()
 	}
 }
+
+func TestASearchAllowsForThePaddingOfAFixedWidthColumn(t *testing.T) {
+	w := newWorld(0)
+	plain := w.origin.Epoch.Schema.Tables[plainTable]
+	plain.Columns[2].Type.Width = 10
+	s, _ := openLoaded(t, w, testTuning(), 0)
+	s.Want(plainSpecs(w))
+	awaitIndexes(t, s)
+	commit(t, s, insert(1, 1))
+	snapshot := s.Snapshot()
+	defer snapshot.Release()
+	r := snapshot.Reader()
+	if _, estimate, _ := r.Search(plain, 2, [][]byte{[]byte("body  ")}); estimate != 1 {
+		t.Errorf("%d rows were found", estimate)
+	}
+	must(t, r.Close())
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"runtime/debug"
 	"slices"
 
@@ -15,6 +16,12 @@ func (r *reader) Search(t *row.Table, column int, fragments [][]byte) (_ Cursor,
 	i := slices.IndexFunc(layers.locals, func(l localIndex) bool {
 		return l.Trigram && l.Index.Table.Columns[l.Index.Order[0].Column].ID == t.Columns[column].ID && layers.ready(l)
 	})
+	if t.Type(column).Width > 0 { // a pattern can match the padding of a char(n), which its cells lack
+		fragments = slices.Clone(fragments)
+		for i := range fragments {
+			fragments[i] = bytes.TrimRight(fragments[i], " ")
+		}
+	}
 	hashes := trigram.Of(fragments)
 	if i < 0 || len(hashes) == 0 {
 		return nil, 0, false

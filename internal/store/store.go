@@ -51,7 +51,8 @@ type Reader interface {
 	// their Number is no place in it. One that has been dropped can still be scanned, but that reads the whole table.
 	Indexes(t *row.Table) []*row.Index
 	// Search returns candidates for the rows whose text in a column contains all of some fragments, in any case. The
-	// fragments are the literal pieces of a like or ilike pattern, without their escapes. The cursor gives every such
+	// fragments are the literal pieces of a like or ilike pattern, without their escapes, for text of any type,
+	// citext and char(n) included. The cursor gives every such
 	// row once, in no particular order, and may give others, so the caller must test each. The estimate is how many
 	// rows it will give; no row is read to find it. There is no cursor, and ok is false, if the column has no trigram
 	// index in this snapshot (see Store.Want), or if no fragment has three bytes.

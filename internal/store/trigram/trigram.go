@@ -1,6 +1,6 @@
 // Package trigram turns text into the hashes of its trigrams, which are its overlapping pieces of three bytes.
 //
-// Text is first lower-cased, one character at a time, exactly as ilike does it. So if a text contains a fragment, in
+// Text is first lower-cased, one character at a time, as ilike does it. So if a text contains a fragment, in
 // the same case or in another, then the text has every hash that the fragment has. "Crash" and "CRASHES" both have the
 // hashes of "cra", "ras" and "ash". The reverse does not hold, so an index of hashes only finds candidates.
 //
@@ -37,13 +37,25 @@ func Append(dst []Hash, text []byte) []Hash {
 		}
 		r, size := utf8.DecodeRune(text[at:])
 		var lower [utf8.UTFMax]byte
-		for _, b := range utf8.AppendRune(lower[:0], unicode.ToLower(r)) {
+		for _, b := range appendLower(lower[:0], r) {
 			push(b)
 		}
 		at += size
 	}
 	// The first two windows were not yet full.
 	return slices.Delete(dst, start, min(start+2, len(dst)))
+}
+
+// appendLower also removes the two differences between Unicode's simple and full lower case, since a citext column may
+// be compared by either: the full one ends a word with another sigma, and turns İ into an i with a combining dot.
+func appendLower(dst []byte, r rune) []byte {
+	switch r {
+	case 'ς':
+		r = 'σ'
+	case '\u0307':
+		return dst
+	}
+	return utf8.AppendRune(dst, unicode.ToLower(r))
 }
 
 var lowerASCII = func() (table [utf8.RuneSelf]byte) {

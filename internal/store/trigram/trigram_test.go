@@ -3,6 +3,9 @@ package trigram
 import (
 	"slices"
 	"testing"
+	"unicode"
+
+	"github.com/levada-sync/levada/internal/row"
 )
 
 func TestATextHasTheHashesOfItsFragmentsInAnyCase(t *testing.T) {
@@ -26,5 +29,19 @@ func TestATextHasTheHashesOfItsFragmentsInAnyCase(t *testing.T) {
 	}
 	if hashes := Of([][]byte{[]byte("ab"), []byte("cd")}); len(hashes) > 0 {
 		t.Errorf("two fragments were joined into %v", hashes)
+	}
+}
+
+func TestEveryWayOfLowercasingGivesTheSameHashes(t *testing.T) {
+	for r := rune(0); r <= unicode.MaxRune; r++ {
+		if unicode.ToLower(r) == r {
+			continue
+		}
+		word := row.Cell("AB" + string(r) + " " + string(r) + "CD")
+		for _, fold := range []row.Fold{row.FoldASCII, row.FoldSimple, row.FoldFull} {
+			if lower := fold.Apply(word); !slices.Equal(Append(nil, lower), Append(nil, word)) {
+				t.Errorf("%q and %q differ", word, lower)
+			}
+		}
 	}
 }
