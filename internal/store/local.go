@@ -167,7 +167,7 @@ func moveIndex(x *row.Index, to *row.Table) *row.Index {
 	moved := &row.Index{Table: to, Order: slices.Clone(x.Order), Only: slices.Clone(x.Only), Number: x.Number}
 	move := func(place *int) bool {
 		was := &x.Table.Columns[*place]
-		*place = slices.IndexFunc(to.Columns, func(c row.Column) bool { return c.ID == was.ID && sortsAlike(&c.Type, &was.Type) })
+		*place = slices.IndexFunc(to.Columns, func(c row.Column) bool { return c.ID == was.ID && c.Type.Kind == was.Type.Kind })
 		return *place >= 0 && was.Type.Ordered()
 	}
 	for i := range moved.Order {
@@ -182,9 +182,6 @@ func moveIndex(x *row.Index, to *row.Table) *row.Index {
 	}
 	return moved
 }
-
-// sortsAlike reports whether two types have the same kind of sort key. Index.Same compares the labels of enums.
-func sortsAlike(a, b *row.Type) bool { return a.Kind == b.Kind && a.Fold == b.Fold }
 
 // localID hashes everything that the bytes of a side file depend on, apart from its run.
 func localID(x *row.Index, trigram bool) uint64 {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -237,4 +238,21 @@ func TestASearchAllowsForThePaddingOfAFixedWidthColumn(t *testing.T) {
 		t.Errorf("%d rows were found", estimate)
 	}
 	must(t, r.Close())
+}
+
+func TestATableOfLittleButTextHasRoomForItsTrigramIndex(t *testing.T) {
+	tune := testTuning()
+	tune.leastIndexBudget = 0
+	w := newWorld(0)
+	plain := w.origin.Epoch.Schema.Tables[plainTable]
+	plain.Indexes = plain.Indexes[:1]
+	s, _ := openLoaded(t, w, tune, 0)
+	var ops []row.Op
+	for id := range 500 {
+		ops = append(ops, row.Op{Kind: row.Insert, Table: plainTable, Row: plainRow(id, id, strings.Repeat("some words ", 50))})
+	}
+	commit(t, s, ops...)
+	must(t, s.Sync())
+	s.Want(plainSpecs(w)[1:])
+	checkStates(t, s, IndexReady)
 }

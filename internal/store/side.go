@@ -79,11 +79,8 @@ func (e *engine) openSide(r *runFile, local localIndex) (*run.Side, error) {
 
 // buildSide writes a run's side file for an index. An ErrDamaged is then about the run itself.
 func (e *engine) buildSide(r *runFile, local localIndex, workers int, pace func() error) (*run.Side, error) {
-	size, err := r.EstimateSide(local.Local)
-	if err == nil {
-		err = e.checkRoom(2*size + min(size, 2*int64(e.memtableLimit))) // the sort takes as much again, for a moment
-	}
-	if err != nil {
+	// A side file and its sort's scratch file together are seldom larger than the run.
+	if err := e.checkRoom(r.Size() + min(r.Size(), 2*int64(e.memtableLimit))); err != nil {
 		return nil, err
 	}
 	return r.BuildSide(run.SideSpec{

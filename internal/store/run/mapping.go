@@ -88,3 +88,12 @@ func (m *Mapping) Recall(ctx context.Context) {
 	}
 	m.Adapt()
 }
+
+// startReading asks the disk for some bytes of the file, and does not wait for them.
+func (m *Mapping) startReading(from, to uint64) {
+	const step = 128 << 10 // the kernel may cut a longer request short
+	page := uint64(os.Getpagesize())
+	for part := range slices.Chunk(m.data[from/page*page:max(from, to)], step) {
+		mapped.ReadAhead(part)
+	}
+}

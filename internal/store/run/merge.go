@@ -53,11 +53,7 @@ func interleave(inputs []*Run, number int, tick uint64, visit func(input int, s 
 	}
 	compare := func(a, b int) int { return bytes.Compare(scans[a].Key(), scans[b].Key()) }
 	slices.SortFunc(order, compare)
-	ahead := make([]int, len(inputs))
 	for len(order) > 0 {
-		if r, s := inputs[order[0]], &scans[order[0]]; r.scarce.Load() {
-			ahead[order[0]] = r.readAhead(int(s.x.place(s.number)>>16), ahead[order[0]])
-		}
 		if err := visit(order[0], &scans[order[0]]); err != nil {
 			return err
 		}
@@ -70,15 +66,6 @@ func interleave(inputs []*Run, number int, tick uint64, visit func(input int, s 
 		}
 	}
 	return nil
-}
-
-// readAhead asks for the file a little way past a place, and returns how far it has now been asked for.
-func (r *Run) readAhead(at, asked int) int {
-	const step, distance = 128 << 10, 2 << 20
-	for asked = max(asked, at/step*step); asked < min(at+distance, len(r.data)); asked += step {
-		mapped.ReadAhead(r.data[asked:min(asked+step, len(r.data))])
-	}
-	return asked
 }
 
 // moves says where the rows of an input went. Rows that stayed together share one stretch.

@@ -24,6 +24,7 @@ type Scan struct {
 	entry   int
 	key     []byte
 	keyRead bool
+	ahead   readAhead
 }
 
 // Start goes to the first entry in [low, high), or the last, and reports whether there is one. It keeps the bounds.
@@ -36,6 +37,7 @@ func (s *Scan) Start(x *Index, low, high []byte, hash filter.Hash, reverse bool,
 		near, far = high, low
 	}
 	s.x, s.tick, s.far, s.reverse, s.number = x, tick, far, reverse, x.locate(near)
+	s.ahead = readAhead{}
 	i, _ := x.seek(&s.leaf, s.number, near)
 	before := uint32(1)<<i - 1
 	if reverse {
@@ -104,6 +106,7 @@ func (s *Scan) Next() bool {
 		}
 		s.number = s.following()
 		if !s.skip() {
+			s.ahead.advance(s.x, s.number, s.reverse)
 			s.x.read(&s.leaf, s.number)
 			s.enter(math.MaxUint32)
 		}
@@ -141,7 +144,36 @@ func (s *Scan) Row() (row.Row, uint64) {
 		for ; s.cold != 0 && n < atOnce; n++ {
 			spans[n] = mapped.SpanOf(&r.data[s.leaf.ref(s.take(&s.cold))], r.rowLines)
 		}
+		if n > 1 && r.Scarce() {
+			mapped.FetchFromDisk(spans[:n]...)
+		}
 		mapped.Fetch(spans[:n]...)
 	}
 	return r.Row(s.leaf.ref(s.entry))
+}
+
+// readAhead asks the disk for the leaves and rows that a scan is coming to, if their file is not in memory. The further
+// the scan has gone, the further ahead it asks, so that a short scan evicts little that others need.
+type readAhead struct {
+	passed int // how many leaves the scan has gone on to
+	next   int // the value of passed at which to ask again
+}
+
+// advance is called before each further leaf is read.
+func (a *readAhead) advance(x *Index, number int, reverse bool) {
+	if a.passed++; a.passed < a.next || !x.file.Scarce() {
+		return
+	}
+	const mostBytes, usualEntry = 2 << 20, 16
+	leafBytes := leafEntries * usualEntry
+	if x.primary {
+		leafBytes += leafEntries * x.run.rowBytes
+	}
+	leaves := min(2*a.passed, mostBytes/leafBytes+1)
+	from, to := number-1, number+leaves // the rows of a primary leaf follow the leaf before it
+	if reverse {
+		from, to = number-leaves, number+1
+	}
+	a.next = a.passed + leaves/2
+	x.file.startReading(x.place(max(from, 0))>>16, x.place(min(to, x.leaves-1))>>16)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/extsort"
 	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/store/trigram"
 )
 
 // Local describes an index that a node has added to a table in its own copy.
@@ -199,12 +200,11 @@ func (r *Run) sortRows(sorter *extsort.Sorter, spec SideSpec, from, to int) erro
 // eachRow visits the rows, dead or not, of a range of the primary index's leaves. It casts them to the index's table.
 func (r *Run) eachRow(spec SideSpec, from, to int, visit func(position int, at Ref, cells row.Row) error) error {
 	return Guard(func() (err error) {
-		x, cast, asked := &r.indexes[0], spec.Index.Table.From(r.Table), 0
+		x, cast := &r.indexes[0], spec.Index.Table.From(r.Table)
+		var ahead readAhead
 		var l leaf
 		for number := from; number < to && err == nil; number++ {
-			if r.Scarce() {
-				asked = r.readAhead(int(x.place(number)>>16), asked)
-			}
+			ahead.advance(x, number, false)
 			x.read(&l, number)
 			for i := 0; i < l.entries && err == nil; i++ {
 				cells, _ := r.Row(l.ref(i))
@@ -218,23 +218,32 @@ func (r *Run) eachRow(spec SideSpec, from, to int, visit func(position int, at R
 	})
 }
 
-// EstimateSide guesses the bytes of a side file from a sample of the run's rows. It tends to guess too high, since it
-// does not know how much neighbouring keys have in common.
+// EstimateSide guesses the bytes of a side file from a sample of the run's rows. For an ordered index it guesses too
+// high, since it does not know how much neighbouring keys have in common.
 func (r *Run) EstimateSide(local Local) (size int64, err error) {
 	const sampleLeaves, forEachEntry = 16, 10 // an entry has a bound, a ref, a position and a share of its leaf's header
 	spec, leaves := SideSpec{Local: local, Pace: func() error { return nil }}, r.indexes[0].leaves
 	var key []byte
 	var rows int64
+	having := map[trigram.Hash]int64{} // how many rows have each trigram
 	for number := 0; number < leaves && err == nil; number += groups(leaves, sampleLeaves) {
 		err = r.eachRow(spec, number, number+1, func(_ int, _ Ref, cells row.Row) error {
 			if rows++; local.Trigram {
-				size += int64(len(cells.Cell(local.Index.Order[0].Column)))
+				for _, h := range trigram.Of([][]byte{cells.Cell(local.Index.Order[0].Column)}) {
+					having[h]++
+				}
 			} else if local.Index.Has(cells) {
 				key = local.Index.AppendSortKey(key[:0], cells)
 				size += int64(len(key) + forEachEntry)
 			}
 			return nil
 		})
+	}
+	for _, n := range having {
+		if n*128 < rows { // its gaps take two bytes
+			n *= 2
+		}
+		size += min(n, rows/8+1)
 	}
 	return size * int64(r.Rows()) / max(rows, 1), err
 }

@@ -143,11 +143,38 @@ type postingList struct {
 	start, end uint64
 }
 
+// list returns where a chunk has the list of a hash. If what says so is damaged, the list fails its checksum.
+func (s *Side) list(c chunk, h trigram.Hash) postingList {
+	bucket := h.Bucket(uint(c.bucketBits))
+	bounds := s.data[c.start+4*uint64(bucket):]
+	return postingList{bucket, c.start + uint64(le.Uint32(bounds)), c.start + uint64(le.Uint32(bounds[4:]))}
+}
+
+// readLists asks the disk for all the lists of some hashes at once, so that the waits for them overlap.
+func (s *Side) readLists(hashes []trigram.Hash) {
+	hashes = hashes[:min(len(hashes), 2*mostLists)]
+	for _, c := range s.chunks {
+		for _, h := range hashes {
+			at := c.start + 4*uint64(h.Bucket(uint(c.bucketBits)))
+			s.startReading(at, at+8)
+		}
+	}
+	for _, c := range s.chunks {
+		for _, h := range hashes {
+			l := s.list(c, h)
+			s.startReading(l.start, l.end)
+		}
+	}
+}
+
 // Start finds the rows that are alive at a tick and are listed under all of some hashes, and returns their number.
 // It reads none of the rows. Next goes to the first.
 func (s *Search) Start(side *Side, hashes []trigram.Hash, tick uint64) (rows int) {
 	primary := &side.run.indexes[0]
 	s.scan.x, s.scan.reverse, s.scan.left, s.found, s.next = primary, false, 0, s.found[:0], 0
+	if side.Scarce() {
+		side.readLists(hashes)
+	}
 	for _, c := range side.chunks {
 		if !s.intersect(side, c, hashes) {
 			continue
@@ -167,9 +194,7 @@ func (s *Search) Start(side *Side, hashes []trigram.Hash, tick uint64) (rows int
 func (s *Search) intersect(side *Side, c chunk, hashes []trigram.Hash) bool {
 	s.lists = s.lists[:0]
 	for _, h := range hashes {
-		bucket := h.Bucket(uint(c.bucketBits))
-		bounds := side.data[c.start+4*uint64(bucket):] // if these are damaged, the list fails its checksum
-		s.lists = append(s.lists, postingList{bucket, c.start + uint64(le.Uint32(bounds)), c.start + uint64(le.Uint32(bounds[4:]))})
+		s.lists = append(s.lists, side.list(c, h))
 	}
 	slices.SortFunc(s.lists, func(a, b postingList) int { return cmp.Compare(a.end-a.start, b.end-b.start) })
 	s.matches, s.list = slices.Grow(s.matches[:0], int(c.leaves))[:c.leaves], slices.Grow(s.list[:0], int(c.leaves))[:c.leaves]
