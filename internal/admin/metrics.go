@@ -105,6 +105,8 @@ var metrics = []metric{
 	one("copy_bytes", "copy_bytes", "Size of the copy's files."),
 	one("copy_outdated_bytes", "copy_outdated_bytes", "Of those, the ones to be rewritten after a migration."),
 	one("copy_uncached_bytes", "copy_uncached_bytes", "Size of those that are not wholly in memory."),
+	one("copy_index_bytes", "copy_index_bytes", "Size of the indexes that the node has built for itself, beside the copy."),
+	one("copy_unindexed_scans_total", "copy_unindexed_scans", "Scans that read a whole table because their index was gone."),
 	one("copy_waits_total", "copy_waits", "Ticks that waited for the disk."),
 	{name: "copy_replacements_total", help: "Times that the node took a new copy.", label: "source",
 		stats: map[string]string{"postgres": "postgres_copies", "node": "checkpoints_taken"}},

@@ -63,7 +63,7 @@ func settle(t *testing.T, s *Store) {
 	e := s.engine
 	e.mu.Lock()
 	for busy := true; busy; {
-		busy = len(e.doomed) > 0
+		busy = len(e.beingCopied) > 0
 		for _, table := range e.current.layout.tables {
 			busy = busy || e.pick(table.runs, false) != nil || e.pick(table.runs, true) != nil
 		}
@@ -132,7 +132,7 @@ func TestAQuietCopyIsSavedWithoutBeingAsked(t *testing.T) {
 func TestReadsAllocateNothing(t *testing.T) {
 	w, tune := newWorld(2), testTuning()
 	tune.mergeRatio = 0
-	tune.scrub = false // which copies each row, and is on under the tag "invariants"
+	tune.poison = false // which copies each row, and is on under the tag "invariants"
 	s, _ := openLoaded(t, w, tune, 2000)
 	w.advance(t, s, 20)
 	settle(t, s) // allocations are counted for the whole process

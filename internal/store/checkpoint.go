@@ -26,7 +26,7 @@ func (s *Store) Checkpoint(ctx context.Context, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if err := e.sync(); err != nil && !errors.Is(err, errInside) {
+	if err := e.sync(); err != nil && !errors.Is(err, errMidTransaction) {
 		return err
 	}
 	err = e.checkpoint(ctx, w)

@@ -16,18 +16,18 @@ import (
 	"github.com/levada-sync/levada/internal/store/run"
 )
 
-// tuning changes costs, and never answers.
+// tuning is the store's settings. They change what the work costs, and never which rows a read returns.
 type tuning struct {
-	durable bool
-	scrub   bool
+	durable bool // files are synced to the disk
+	poison  bool // a reader returns copies of rows, and overwrites them when it is closed; see reader.lend
 	// deterministic says that nothing a reader sees may depend on the timing of the background work.
 	deterministic bool
 
-	spillBytes       int           // what one sink, or one table being built, may hold unsorted
-	flushEvery       time.Duration // bounds the log that a restart must replay
-	flushBytes       int           // of recent rows
-	memtableLimit    int           // bytes of recent rows at which ticks wait for the disk
-	forgetEvery      uint64        // ticks
+	spillBytes       int           // how much a load or a rewrite sorts in memory before it spills to the disk
+	flushEvery       time.Duration // the longest time between flushes, which bounds the log that a restart must replay
+	flushBytes       int           // the size of the memtables at which a flush starts
+	memtableLimit    int           // their size at which ticks wait for the flush under way
+	trimEvery        uint64        // how many ticks pass between calls of trimDeaths
 	mergeRatio       int64         // a run is merged with the smaller ones when it is at most so many times their size
 	smallRun         int64         // runs below this size count as this size
 	smallMerge       int64         // merges up to this size never queue behind larger ones
@@ -36,56 +36,69 @@ type tuning struct {
 }
 
 var defaultTuning = tuning{
-	durable: true, scrub: invariants.Enabled, spillBytes: 48 << 20,
+	durable: true, poison: invariants.Enabled, spillBytes: 48 << 20,
 	flushEvery: 20 * time.Second, flushBytes: 32 << 20, memtableLimit: 128 << 20,
-	forgetEvery: 128, mergeRatio: 4, smallRun: 256 << 10, smallMerge: 64 << 20, countSamples: 16,
+	trimEvery: 128, mergeRatio: 4, smallRun: 256 << 10, smallMerge: 64 << 20, countSamples: 16,
 	leastIndexBudget: 64 << 20,
 }
 
 var errClosed = errors.New("the copy was closed")
 
-// engine is an open copy. Ticks add recent rows and mark old ones dead; goroutines of its own turn recent rows into
-// runs, and merge runs.
+// engine is an open copy, with its background goroutines. The Store replaces it whenever the copy is loaded, restored or
+// rolled back.
 type engine struct {
 	tuning
-	dir                    string
-	origin                 Origin
-	version                atomic.Uint64 // the last whole one
-	time                   atomic.Int64  // of that version, as in a manifest
-	failure                atomic.Pointer[error]
-	flushes, merges, waits atomic.Int64
-	unindexedScans         atomic.Int64
-	indexer                *indexer
-	uncached               atomic.Int64 // the bytes of the runs that are not wholly in memory
-	stop                   context.CancelFunc
-	workers                sync.WaitGroup
+	dir     string
+	origin  Origin
+	indexer *indexer
+	stop    context.CancelFunc
+	workers sync.WaitGroup
 
-	// mu is held for a whole tick. The background holds it only for moments, and never while it waits for the disk.
-	mu       sync.Mutex
-	changed  sync.Cond // a flush began or ended, or the engine stopped
-	netter   netter
-	reaper   run.Reaper
-	key      []byte
-	inside   bool                // a transaction is half applied
-	building bool                // some index is unbuilt
-	watching []*snapshot         // those that may still be reading the active arena, oldest first
-	living   []*snapshot         // all that may still be held, in the order of their ticks
-	doomed   map[layer]*[]uint64 // layers whose rows are being copied to a new run, and the rows that died meanwhile
-	flush    *flush              // in progress
-	saved    uint64              // the manifest's version
-	retired  []runID             // out of the layout, but still on disk
+	version atomic.Uint64         // of the last transaction that was applied in full
+	time    atomic.Int64          // of that version, as in a manifest
+	failure atomic.Pointer[error] // once it is set, nothing more is applied or saved
 
-	currentMu sync.Mutex // changing current takes both locks, so that Snapshot need not wait for a tick
+	// These are counted for Stats.
+	flushes, merges, waits, unindexedScans atomic.Int64
+	uncached                               atomic.Int64 // the bytes of the files that are not wholly in memory
+
+	// mu guards the fields below, and is held for a whole tick. The background goroutines hold it only for moments, and
+	// never while they wait for the disk.
+	mu        sync.Mutex
+	changed   sync.Cond // broadcast when a flush begins or ends, when a merge or rewrite ends, and when the engine stops
+	coalescer coalescer
+	deletes   run.DeleteBatch
+	key       []byte // scratch
+
+	midTransaction bool // the last tick ended within a transaction, so the present state must not be saved
+	building       bool // some index of the schema waits for a rewrite
+
+	// arenaReaders is the snapshots that may still be reading the active memtables, oldest first. A dead row is unlinked
+	// from its skip lists only when the oldest of them is at or past its death.
+	arenaReaders []*snapshot
+	// maybeHeld is all the snapshots that may still be held, in the order of their ticks. The runs keep the deaths that
+	// the oldest must not see.
+	maybeHeld []*snapshot
+	// beingCopied has the layers that a flush, merge or rewrite has claimed, so that no other takes them. For each it
+	// lists the rows that have died since the claim, which install must mark dead in the new run too.
+	beingCopied map[layer]*[]uint64
+
+	flush   *flush  // the one under way, or nil
+	saved   uint64  // the manifest's version
+	retired []runID // runs that have left the layout; their files stay until a manifest no longer names them
+
+	// Changing current takes both mu and currentMu, so that taking a snapshot need not wait for a tick.
+	currentMu sync.Mutex
 	current   *snapshot
 
 	files    sync.Mutex     // held while the manifest is replaced and runs are deleted
-	manifest map[runID]bool // the runs that it names
+	manifest map[runID]bool // the runs that the manifest names
 }
 
 // start runs the engine on the runs of a manifest.
-func (e *engine) start(version uint64, schema *row.Schema, runs []*runFile, wanted *atomic.Pointer[wishes]) error {
+func (e *engine) start(version uint64, schema *row.Schema, runs []*runFile, wanted *atomic.Pointer[indexRequest]) error {
 	e.changed.L = &e.mu
-	e.doomed, e.manifest, e.saved = map[layer]*[]uint64{}, map[runID]bool{}, version
+	e.beingCopied, e.manifest, e.saved = map[layer]*[]uint64{}, map[runID]bool{}, version
 	e.version.Store(version)
 	l := &layout{schema: schema, tables: make([]layers, len(schema.Tables))}
 	if err := e.renewArena(l, 0); err != nil {
@@ -103,7 +116,7 @@ func (e *engine) start(version uint64, schema *row.Schema, runs []*runFile, want
 	e.workers.Go(e.indexer.loop)
 	e.workers.Go(func() { e.flushLoop(ctx) })
 	e.workers.Go(func() { every(ctx, e.flushEvery, e.flushIfUnsaved) })
-	e.workers.Go(func() { e.tendCache(ctx) })
+	e.workers.Go(func() { e.watchPageCache(ctx) })
 	e.workers.Go(func() { e.mergeLoop(ctx, false) })
 	e.workers.Go(func() { e.mergeLoop(ctx, true) })
 	e.workers.Go(func() { e.rewriteLoop(ctx) })
@@ -123,7 +136,7 @@ func every(ctx context.Context, gap time.Duration, do func()) {
 	}
 }
 
-// renewArena gives a layout empty recent tables, with room for a tick of some size.
+// renewArena gives a layout empty memtables in a new arena, which has room for at least need bytes of rows.
 func (e *engine) renewArena(l *layout, need int) error {
 	for id, t := range l.schema.Tables {
 		need += memtable.Need(t, l.tables[id].localSpecs(), nil)
@@ -136,10 +149,12 @@ func (e *engine) renewArena(l *layout, need int) error {
 	for id, t := range l.schema.Tables {
 		l.tables[id].active = a.NewTable(t, l.tables[id].localSpecs())
 	}
-	e.watching = nil
+	e.arenaReaders = nil
 	return nil
 }
 
+// publish makes a layout, as of a tick, the snapshot that readers get from now on. The layout must not change
+// afterwards.
 func (e *engine) publish(l *layout, tick uint64) {
 	if l.snapshots.Add(1) == 1 {
 		l.complete()
@@ -149,14 +164,14 @@ func (e *engine) publish(l *layout, tick uint64) {
 	e.currentMu.Lock()
 	e.current = next
 	e.currentMu.Unlock()
-	e.living = append(e.living, next)
-	e.watching = append(e.watching, next)
+	e.maybeHeld = append(e.maybeHeld, next)
+	e.arenaReaders = append(e.arenaReaders, next)
 	if previous != nil {
 		previous.Release()
 	}
 }
 
-// snapshot returns nil once the engine is closed.
+// snapshot returns the current snapshot, for the caller to release, or nil once the engine is closed.
 func (e *engine) snapshot() *snapshot {
 	e.currentMu.Lock()
 	defer e.currentMu.Unlock()
@@ -197,6 +212,8 @@ func (e *engine) close() {
 	e.current = nil
 }
 
+// apply makes one tick. It first works out all the edits without changing anything, so that a transaction which does
+// not fit the copy leaves no trace.
 func (e *engine) apply(transactions []row.Transaction) (Tick, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -207,11 +224,11 @@ func (e *engine) apply(transactions []row.Transaction) (Tick, error) {
 	if err != nil {
 		return Tick{}, err
 	}
-	before := &reader{snapshot: e.current, lately: true}
-	e.netter.schema = e.current.layout.schema
+	before := &reader{snapshot: e.current, smallestFirst: true}
+	e.coalescer.schema = e.current.layout.schema
 	var tick Tick
 	err = run.Guard(func() (err error) {
-		tick, err = e.netter.net(before, e.version.Load(), transactions)
+		tick, err = e.coalescer.coalesce(before, e.version.Load(), transactions)
 		return err
 	})
 	err = cmp.Or(before.Close(), err)
@@ -219,7 +236,7 @@ func (e *engine) apply(transactions []row.Transaction) (Tick, error) {
 		err = e.makeRoom(tick.More)
 	}
 	if err == nil {
-		err = run.Guard(func() error { e.write(e.netter.truncated, e.netter.edits); return nil })
+		err = run.Guard(func() error { e.write(e.coalescer.truncated, e.coalescer.edits); return nil })
 	}
 	if err != nil {
 		if errors.Is(err, ErrDamaged) || schema != nil {
@@ -228,7 +245,7 @@ func (e *engine) apply(transactions []row.Transaction) (Tick, error) {
 		return Tick{}, err
 	}
 	for _, t := range transactions {
-		e.inside = t.More
+		e.midTransaction = t.More
 		if !t.More {
 			e.version.Store(t.Version)
 			e.time.Store(t.Time.UnixMicro())
@@ -239,9 +256,10 @@ func (e *engine) apply(transactions []row.Transaction) (Tick, error) {
 	return tick, nil
 }
 
-// makeRoom starts a flush when one is due. It waits only if changes come faster than the disk takes them.
+// makeRoom returns once the active arena has room for the tick, and starts a flush if one is due. It waits only if
+// changes come faster than the disk takes them.
 func (e *engine) makeRoom(more bool) error {
-	entering := more && !e.inside // nothing can be saved until the transaction ends, so save now
+	entering := more && !e.midTransaction // nothing can be saved until the transaction ends, so save now
 	for e.failed() == nil {
 		a, need := e.current.layout.active, e.roomNeeded()
 		fits := need <= a.Room() && a.Used() < e.memtableLimit
@@ -261,22 +279,23 @@ func (e *engine) makeRoom(more bool) error {
 // depends on the local indexes.
 func (e *engine) roomNeeded() (need int) {
 	tables := e.current.layout.tables
-	for _, t := range e.netter.truncated {
+	for _, t := range e.coalescer.truncated {
 		need += tables[t.ID].active.Need(nil)
 	}
-	for _, edit := range e.netter.edits {
+	for _, edit := range e.coalescer.edits {
 		need += tables[edit.Table.ID].active.Need(edit.New.Row)
 	}
 	return need
 }
 
-// write makes the edits under the next tick's number, which no snapshot has until they are all made.
+// write makes the edits, and stamps them with the number of the next tick. No snapshot has that number until they are
+// all made, so readers go on meanwhile and see none of them.
 func (e *engine) write(truncated []*row.Table, edits []Change) {
 	l, tick := e.current.layout, e.current.tick+1
-	for len(e.watching) > 1 && e.watching[0].holders.Load() == 0 {
-		e.watching = e.watching[1:]
+	for len(e.arenaReaders) > 1 && e.arenaReaders[0].holders.Load() == 0 {
+		e.arenaReaders = e.arenaReaders[1:]
 	}
-	l.active.Bury(e.watching[0].tick)
+	l.active.UnlinkDead(e.arenaReaders[0].tick)
 	if len(truncated) > 0 {
 		l = l.clone()
 	}
@@ -288,44 +307,47 @@ func (e *engine) write(truncated []*row.Table, edits []Change) {
 		t := &l.tables[edit.Table.ID]
 		if edit.Old.Row != nil {
 			e.key = edit.Table.Indexes[0].AppendSortKey(e.key[:0], edit.Old.Row)
-			e.kill(t, e.key, tick)
+			e.markDead(t, e.key, tick)
 		}
 		if edit.New.Row != nil {
 			t.active.Insert(edit.New.Row, edit.New.Version, tick)
 		}
 	}
-	l.active.Settle()
-	e.reaper.Settle()
+	l.active.Finish()
+	e.deletes.Finish()
 	e.publish(l, tick)
-	if tick%e.forgetEvery == 0 {
-		e.forget()
+	if tick%e.trimEvery == 0 {
+		e.trimDeaths()
 	}
 }
 
-// forget lets the runs drop what only a snapshot older than any now held would need. A merge reads without one.
-func (e *engine) forget() {
-	e.living = slices.DeleteFunc(e.living, func(s *snapshot) bool { return s.holders.Load() == 0 })
+// trimDeaths frees the records of the deaths that every held snapshot already sees. It spares the runs that are being
+// copied, because a merge reads them at its own tick without holding a snapshot.
+func (e *engine) trimDeaths() {
+	e.maybeHeld = slices.DeleteFunc(e.maybeHeld, func(s *snapshot) bool { return s.holders.Load() == 0 })
 	for _, t := range e.current.layout.tables {
 		for _, r := range t.runs {
-			if e.doomed[r.Run] == nil {
-				r.Forget(e.living[0].tick)
+			if e.beingCopied[r.Run] == nil {
+				r.TrimDeaths(e.maybeHeld[0].tick)
 			}
 		}
 	}
 }
 
-func (e *engine) kill(t *layers, key []byte, tick uint64) {
+// markDead marks the live row with a primary sort key as dead from a tick onwards. It tries the smallest layers first,
+// since a row that changes has often changed lately.
+func (e *engine) markDead(t *layers, key []byte, tick uint64) {
 	hash := filter.Of(key)
 	for _, l := range slices.Backward(t.all) {
 		var ref uint64
 		var ok bool
 		if r, isRun := l.(*run.Run); isRun {
-			ref, ok = e.reaper.Kill(r, key, hash, tick)
+			ref, ok = e.deletes.MarkDead(r, key, hash, tick)
 		} else {
-			ref, ok = l.(*memtable.Table).Kill(key, hash, tick)
+			ref, ok = l.(*memtable.Table).MarkDead(key, hash, tick)
 		}
 		if ok {
-			if died := e.doomed[l]; died != nil {
+			if died := e.beingCopied[l]; died != nil {
 				*died = append(*died, ref)
 			}
 			return
@@ -334,6 +356,7 @@ func (e *engine) kill(t *layers, key []byte, tick uint64) {
 	panic("a row that was just read is gone")
 }
 
+// retire notes that some runs have left the layout, so that a later flush deletes their files.
 func (e *engine) retire(runs ...*runFile) {
 	for _, r := range runs {
 		e.retired = append(e.retired, r.id)

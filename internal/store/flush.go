@@ -13,7 +13,8 @@ import (
 	"github.com/levada-sync/levada/internal/store/run"
 )
 
-// flush turns a frozen arena into one run for each table that it has rows of.
+// flush is the writing of the frozen memtables to new runs, one for each table that has rows in them. It is also how
+// the copy is saved: the flush ends by writing a manifest.
 type flush struct {
 	at      *snapshot
 	version uint64  // to put in the manifest, if whole
@@ -22,9 +23,9 @@ type flush struct {
 	retired []runID // before the snapshot, so its manifest names none of them
 }
 
-var errInside = errors.New("the copy cannot be saved inside a transaction")
+var errMidTransaction = errors.New("the copy cannot be saved inside a transaction")
 
-// startFlush freezes the active arena, and opens one with room for need. No flush may be in progress.
+// startFlush freezes the active memtables, and opens new ones with room for need bytes. No flush may be under way.
 func (e *engine) startFlush(need int) error { return e.startFlushInto(e.current.layout.clone(), need) }
 
 // startFlushInto is startFlush with a clone of the layout, whose local indexes the caller may have changed.
@@ -36,16 +37,16 @@ func (e *engine) startFlushInto(l *layout, need int) error {
 	l.frozen = was.active
 	for id, t := range was.tables {
 		if t.active.Rows() > 0 {
-			l.tables[id].frozen, e.doomed[t.active] = t.active, new([]uint64)
+			l.tables[id].frozen, e.beingCopied[t.active] = t.active, new([]uint64)
 		}
 	}
 	e.publish(l, e.current.tick)
-	// The flush reads only what is frozen, so it is not among the watchers of the new arena.
+	// The flush reads only what is frozen, so it is not among the readers of the new arena.
 	at := &snapshot{engine: e, layout: l, tick: e.current.tick}
 	l.snapshots.Add(1)
 	at.Retain()
-	e.living = append(e.living, at)
-	e.flush = &flush{at: at, version: e.version.Load(), time: e.time.Load(), whole: !e.inside, retired: e.retired}
+	e.maybeHeld = append(e.maybeHeld, at)
+	e.flush = &flush{at: at, version: e.version.Load(), time: e.time.Load(), whole: !e.midTransaction, retired: e.retired}
 	e.retired = nil
 	e.changed.Broadcast()
 	return nil
@@ -59,8 +60,8 @@ func (e *engine) sync() error {
 		e.awaitFlush()
 	}
 	if e.flush == nil && e.failed() == nil && e.unsaved() {
-		if e.inside {
-			return errInside
+		if e.midTransaction {
+			return errMidTransaction
 		}
 		if err := e.startFlush(0); err != nil {
 			return err
@@ -69,7 +70,7 @@ func (e *engine) sync() error {
 	if f := e.flush; f != nil { // ours, or one that a tick began meanwhile
 		e.awaitFlush()
 		if !f.whole {
-			return cmp.Or(e.failed(), errInside)
+			return cmp.Or(e.failed(), errMidTransaction)
 		}
 	}
 	return e.failed()
@@ -84,7 +85,7 @@ func (e *engine) awaitFlush() {
 func (e *engine) flushIfUnsaved() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.flush == nil && e.failed() == nil && !e.inside && e.unsaved() {
+	if e.flush == nil && e.failed() == nil && !e.midTransaction && e.unsaved() {
 		if err := e.startFlush(0); err != nil {
 			e.fail(err)
 		}
@@ -152,7 +153,7 @@ func (e *engine) runFlush(ctx context.Context, f *flush) (kept []runID, err erro
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, r := range made {
-		delete(e.doomed, r.sources[0])
+		delete(e.beingCopied, r.sources[0])
 	}
 	l := e.current.layout.clone()
 	l.frozen = nil
@@ -160,8 +161,9 @@ func (e *engine) runFlush(ctx context.Context, f *flush) (kept []runID, err erro
 	return kept, nil
 }
 
-// name writes the manifest of some runs. Their marks come to many megabytes, so it is put together outside the heap.
-func (e *engine) name(f *flush, runs []*runFile) error {
+// writeManifest replaces the manifest by one that names some runs. Their death marks can come to many megabytes, so it
+// is put together outside Go's heap.
+func (e *engine) writeManifest(f *flush, runs []*runFile) error {
 	const forEachLeaf, leastRoom = 8, 1 << 20
 	room := leastRoom
 	for _, r := range runs {
@@ -189,7 +191,7 @@ func (e *engine) save(f *flush, made []*replacement) (kept []runID, err error) {
 				runs = append(runs, r.run)
 			}
 		}
-		if err := e.name(f, runs); err != nil {
+		if err := e.writeManifest(f, runs); err != nil {
 			return nil, err
 		}
 		clear(e.manifest)

@@ -26,11 +26,11 @@ import (
 //
 // An index can be used once every layer of its table has it. Any goroutine may call the methods. Passes take turns.
 type indexer struct {
-	engine *engine
-	wishes *atomic.Pointer[wishes]
-	ctx    context.Context // ends when the engine stops
-	woken  chan struct{}
-	latest atomic.Pointer[indexReport]
+	engine  *engine
+	request *atomic.Pointer[indexRequest]
+	ctx     context.Context // ends when the engine stops
+	woken   chan struct{}
+	latest  atomic.Pointer[indexReport]
 
 	mu     sync.Mutex // held for a whole pass
 	number int        // of the next new index
@@ -45,9 +45,9 @@ type indexCost struct {
 	buildTime time.Duration
 }
 
-// indexReport is the progress towards some wishes. It never changes.
+// indexReport is the progress towards a request. It never changes.
 type indexReport struct {
-	wishes   *wishes
+	request  *indexRequest
 	schema   *row.Schema
 	statuses []IndexStatus
 	outdated chan struct{} // closed when there is a later report
@@ -61,13 +61,13 @@ const (
 
 var errReplan = errors.New("the wanted indexes or the schema changed during a pass")
 
-func newIndexer(ctx context.Context, e *engine, wanted *atomic.Pointer[wishes]) *indexer {
-	n := &indexer{engine: e, wishes: wanted, ctx: ctx, woken: make(chan struct{}, 1), number: firstLocalNumber}
+func newIndexer(ctx context.Context, e *engine, wanted *atomic.Pointer[indexRequest]) *indexer {
+	n := &indexer{engine: e, request: wanted, ctx: ctx, woken: make(chan struct{}, 1), number: firstLocalNumber}
 	n.latest.Store(&indexReport{outdated: make(chan struct{})})
 	return n
 }
 
-// update has a pass made after the wishes or the schema have changed: at once if the store is to be deterministic.
+// update has a pass made after the request or the schema has changed: at once if the store is to be deterministic.
 func (n *indexer) update() {
 	if n.engine.deterministic {
 		n.reconcile(true)
@@ -102,7 +102,7 @@ func (n *indexer) loop() {
 func (n *indexer) reconcile(build bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for n.ctx.Err() == nil && n.engine.failed() == nil && n.wishes.Load().specs != nil {
+	for n.ctx.Err() == nil && n.engine.failed() == nil && n.request.Load().specs != nil {
 		err := n.pass(build)
 		if errors.Is(err, errReplan) {
 			continue
@@ -117,7 +117,7 @@ func (n *indexer) reconcile(build bool) {
 
 // pass returns an error only if the engine cannot go on, or errReplan.
 func (n *indexer) pass(build bool) error {
-	report := indexReport{wishes: n.wishes.Load()}
+	report := indexReport{request: n.request.Load()}
 	chosen, err := n.choose(&report)
 	if err == nil {
 		err = n.engine.adoptLocals(report.schema, chosen)
@@ -131,7 +131,7 @@ func (n *indexer) pass(build bool) error {
 			continue
 		}
 		started := time.Now()
-		status, err := report.statuses[i], n.backfill(local, report.wishes, build)
+		status, err := report.statuses[i], n.backfill(local, report.request, build)
 		switch {
 		case errors.Is(err, errNoSide):
 			continue
@@ -160,14 +160,14 @@ func (n *indexer) choose(report *indexReport) ([]localIndex, error) {
 	s := n.engine.snapshot()
 	defer s.Release()
 	l := s.layout
-	report.schema, report.statuses = l.schema, report.wishes.pending()
+	report.schema, report.statuses = l.schema, report.request.pending()
 	var copySize, used int64
 	for i := range l.tables {
 		copySize += l.tables[i].runBytes()
 	}
-	budget := report.wishes.share * float64(max(copySize, n.engine.leastIndexBudget))
+	budget := report.request.share * float64(max(copySize, n.engine.leastIndexBudget))
 	chosen, costs := make([]localIndex, len(report.statuses)), map[uint64]*indexCost{}
-	for i, spec := range report.wishes.specs {
+	for i, spec := range report.request.specs {
 		status := &report.statuses[i]
 		local, ok := defineLocal(spec, l.schema)
 		if !ok {
@@ -225,10 +225,10 @@ func (c *indexCost) update(t *layers, local localIndex) error {
 }
 
 // backfill returns once every layer of an index's table has the index.
-func (n *indexer) backfill(local localIndex, wanted *wishes, build bool) error {
+func (n *indexer) backfill(local localIndex, wanted *indexRequest, build bool) error {
 	e := n.engine
 	pace := func() error { runtime.Gosched(); return n.ctx.Err() }
-	for n.wishes.Load() == wanted {
+	for n.request.Load() == wanted {
 		r, err := e.awaitLacking(local)
 		if r == nil {
 			return err
@@ -251,10 +251,10 @@ func (n *indexer) publish(report indexReport) {
 	close(n.latest.Swap(&report).outdated)
 }
 
-// report returns the latest report. If that is about earlier wishes, it says that every index is building.
+// report returns the latest report. If that is about an earlier request, it says that every index is building.
 func (n *indexer) report() indexReport {
 	report := *n.latest.Load()
-	if wanted := n.wishes.Load(); report.wishes != wanted {
+	if wanted := n.request.Load(); report.request != wanted {
 		report.statuses = wanted.pending()
 	}
 	return report
@@ -271,8 +271,8 @@ func (n *indexer) await(ctx context.Context) error {
 		if s == nil {
 			return errClosed
 		}
-		wanted := n.wishes.Load()
-		current := wanted.specs == nil || report.wishes == wanted && report.schema == s.layout.schema
+		wanted := n.request.Load()
+		current := wanted.specs == nil || report.request == wanted && report.schema == s.layout.schema
 		s.Release()
 		if err := n.engine.failed(); err != nil || current && !building {
 			return cmp.Or(err, failure)

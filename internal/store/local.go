@@ -83,20 +83,20 @@ type IndexStatus struct {
 // go on. Each then shows in Reader.Indexes, or serves Reader.Search, from the next snapshot on. The set also holds for
 // any copy that is loaded or restored later. A store from OpenVolatile builds the indexes before Want returns.
 func (s *Store) Want(specs []IndexSpec) {
-	s.configureIndexes(func(w *wishes) { w.specs = append([]IndexSpec{}, specs...) })
+	s.configureIndexes(func(w *indexRequest) { w.specs = append([]IndexSpec{}, specs...) })
 }
 
 // LimitIndexes sets how large the local indexes may be together, as a multiple of the size of the rest of the copy.
 // The default is 1. However small the copy is, they may take 64 MB times that multiple, so 0 forbids them altogether.
 func (s *Store) LimitIndexes(share float64) {
-	s.configureIndexes(func(w *wishes) { w.share = share })
+	s.configureIndexes(func(w *indexRequest) { w.share = share })
 }
 
-func (s *Store) configureIndexes(change func(*wishes)) {
+func (s *Store) configureIndexes(change func(*indexRequest)) {
 	s.mu.Lock()
-	next := *s.wishes.Load()
+	next := *s.request.Load()
 	change(&next)
-	s.wishes.Store(&next)
+	s.request.Store(&next)
 	e := s.engine
 	s.mu.Unlock()
 	if e != nil {
@@ -119,16 +119,16 @@ func (s *Store) IndexStatus() []IndexStatus {
 	if e, err := s.whole(); err == nil {
 		return slices.Clone(e.indexer.report().statuses)
 	}
-	return s.wishes.Load().pending()
+	return s.request.Load().pending()
 }
 
-// wishes is what the node has asked for. It never changes: each request makes a new one.
-type wishes struct {
+// indexRequest is what the node has asked for. It never changes: each request makes a new one.
+type indexRequest struct {
 	specs []IndexSpec // nil until the first Want, before which the side files of an earlier process are left alone
 	share float64
 }
 
-func (w *wishes) pending() []IndexStatus {
+func (w *indexRequest) pending() []IndexStatus {
 	statuses := make([]IndexStatus, len(w.specs))
 	for i, spec := range w.specs {
 		statuses[i] = IndexStatus{Spec: spec, State: IndexBuilding}

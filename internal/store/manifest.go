@@ -126,7 +126,7 @@ func readManifest(dir string) (content []byte, m manifest, err error) {
 }
 
 // openEngine checks every byte of the copy in a folder, and starts it.
-func openEngine(dir string, origin Origin, tune tuning, wanted *atomic.Pointer[wishes]) (*engine, error) {
+func openEngine(dir string, origin Origin, tune tuning, wanted *atomic.Pointer[indexRequest]) (*engine, error) {
 	content, m, err := readManifest(dir)
 	if given := origin.Epoch.Schema; err == nil && given != nil && bytes.Equal(given.Text(), m.schema.Text()) {
 		m, err = decodeManifest(content, given) // so that the caller's tables are the copy's

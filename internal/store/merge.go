@@ -17,7 +17,7 @@ import (
 
 const (
 	mergeRetry = time.Minute
-	crowded    = 8 // runs in one table, at which merging stops sparing the processor
+	manyRuns   = 8 // runs in one table, at which merging stops sparing the processor
 )
 
 // mergeLoop does either the small merges or the large ones. There is one large merge at a time, of one table, so the
@@ -31,7 +31,7 @@ func (e *engine) mergeLoop(ctx context.Context, large bool) {
 		err := e.merge(ctx, inputs, tick)
 		e.mu.Lock()
 		for _, r := range inputs {
-			delete(e.doomed, r.Run)
+			delete(e.beingCopied, r.Run)
 			r.release()
 		}
 		e.changed.Broadcast()
@@ -67,7 +67,7 @@ func (e *engine) awaitMerge(ctx context.Context, large bool) (inputs []*runFile,
 		}
 		for _, r := range inputs {
 			r.retain()
-			e.doomed[r.Run] = new([]uint64)
+			e.beingCopied[r.Run] = new([]uint64)
 		}
 		if inputs != nil {
 			return inputs, e.current.tick
@@ -76,10 +76,11 @@ func (e *engine) awaitMerge(ctx context.Context, large bool) (inputs []*runFile,
 	return nil, 0
 }
 
-// pick returns the smallest runs of a table, up to the last that is either outgrown by those before it or a third dead.
-// So sizes grow geometrically, and a table has few runs.
+// pick returns the runs of a table that are worth merging now, or nil. They are its smallest runs, up to the last one
+// that is either a third dead, or not much larger than all the smaller ones together. Sizes therefore grow
+// geometrically, and a table has few runs.
 func (e *engine) pick(runs []*runFile, large bool) []*runFile {
-	runs = slices.DeleteFunc(slices.Clone(runs), func(r *runFile) bool { return e.doomed[r.Run] != nil })
+	runs = slices.DeleteFunc(slices.Clone(runs), func(r *runFile) bool { return e.beingCopied[r.Run] != nil })
 	var picked []*runFile
 	var smaller int64
 	for i, r := range runs {
@@ -149,7 +150,7 @@ func (e *engine) pacer(ctx context.Context, input *runFile, reserve int64) func(
 		s := e.snapshot()
 		t := s.layout.holding(input.Run)
 		s.Release()
-		if t == nil || len(t.runs) < crowded {
+		if t == nil || len(t.runs) < manyRuns {
 			time.Sleep(2 * slice)
 		}
 		rested = time.Now()

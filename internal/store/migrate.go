@@ -29,7 +29,7 @@ func Cut(all []row.Transaction) (next, rest []row.Transaction) {
 // returns the schema if that changed. No stored row is touched, so it takes as long for any size of table.
 func (e *engine) migrate(transactions []row.Transaction) ([]row.Transaction, *row.Schema, error) {
 	if len(transactions) > 0 && len(transactions[0].Ops) > 0 && transactions[0].Ops[0].Kind == row.Migrate {
-		if err := e.enter(transactions[0].Ops[0].Row); err != nil {
+		if err := e.enterSchema(transactions[0].Ops[0].Row); err != nil {
 			e.fail(err)
 			return nil, nil, err
 		}
@@ -52,9 +52,10 @@ func (e *engine) migrate(transactions []row.Transaction) ([]row.Transaction, *ro
 	return transactions, schema, nil
 }
 
-// enter first freezes the recent rows, since an arena's table has one layout. Until the transaction ends nothing more
-// may be saved, or a manifest would have the new schema at the old version.
-func (e *engine) enter(text []byte) error {
+// enterSchema moves the copy to the next schema. A memtable has one set of columns and indexes, so the active ones are
+// frozen first. Nothing more may be saved until the migration's transaction ends, or a manifest would have the new
+// schema at the old version.
+func (e *engine) enterSchema(text []byte) error {
 	schema, err := row.ParseSchema(text)
 	if err != nil {
 		return damaged("%v", err)
@@ -71,7 +72,7 @@ func (e *engine) enter(text []byte) error {
 	if err := e.startFlush(0); err != nil {
 		return err
 	}
-	e.inside = true
+	e.midTransaction = true
 	old := e.current.layout
 	l := &layout{schema: schema, tables: make([]layers, len(schema.Tables)), frozen: old.frozen}
 	for id, t := range old.tables {
@@ -91,7 +92,8 @@ func (e *engine) enter(text []byte) error {
 	return nil
 }
 
-// markUnbuilt returns a schema that says which indexes some layer lacks: the layout's own, if that says so rightly.
+// markUnbuilt returns a schema in which exactly those indexes are marked Unbuilt that some layer lacks, and whether
+// there are any. That is the layout's own schema if its marks are already right, and otherwise a clone.
 func (l *layout) markUnbuilt() (schema *row.Schema, some bool) {
 	schema = l.schema
 	for id, t := range l.schema.Tables {
@@ -123,10 +125,10 @@ func hidden(t *row.Table) bool { return t.Hidden }
 
 // addHidden changes a table that is being filled, and so may lack any row. An update that does not carry all of such a
 // row is passed over: the fill has yet to bring it.
-func (n *netter) addHidden(t *row.Table, op *row.Op, version uint64) {
+func (c *coalescer) addHidden(t *row.Table, op *row.Op, version uint64) {
 	next := op.Row
 	if op.Kind == row.Update || op.Kind == row.Delete {
-		edit := n.find(t, op.Key, op.Row)
+		edit := c.find(t, op.Key, op.Row)
 		if len(op.Kept) > 0 && op.Kind == row.Update {
 			if edit.New.Row == nil {
 				return
@@ -136,6 +138,6 @@ func (n *netter) addHidden(t *row.Table, op *row.Op, version uint64) {
 		edit.New = Stored{}
 	}
 	if op.Kind != row.Delete {
-		n.find(t, nil, next).New = Stored{next, version}
+		c.find(t, nil, next).New = Stored{next, version}
 	}
 }

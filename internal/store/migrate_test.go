@@ -252,7 +252,7 @@ func TestARewriteThatIsOvertakenKeepsItsClaim(t *testing.T) {
 	must(t, err)
 	e.mu.Lock()
 	input, tick := e.current.layout.tables[1].runs[0], e.current.tick
-	e.doomed[input.Run] = new([]uint64)
+	e.beingCopied[input.Run] = new([]uint64)
 	e.mu.Unlock()
 
 	passed := s.Origin().Epoch.Schema.Clone().Tables[1]
@@ -261,7 +261,7 @@ func TestARewriteThatIsOvertakenKeepsItsClaim(t *testing.T) {
 	must(t, e.rewrite(t.Context(), input, passed, tick))
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.current.layout.holding(input.Run) == nil || e.doomed[input.Run] == nil {
+	if e.current.layout.holding(input.Run) == nil || e.beingCopied[input.Run] == nil {
 		t.Error("the run was replaced, or anybody can claim it")
 	}
 }

@@ -83,7 +83,7 @@ func (w *world) tuning() tuning {
 		spillBytes: 1 << (14 + w.IntN(8)), flushEvery: time.Hour,
 		flushBytes: flushBytes, memtableLimit: flushBytes << w.IntN(8),
 		mergeRatio: int64(w.IntN(5)), smallRun: 1 << w.IntN(14), smallMerge: 1 << (10 + w.IntN(12)),
-		forgetEvery: 1 + uint64(flushBytes%3), countSamples: exactCounts, leastIndexBudget: 1 << 30,
+		trimEvery: 1 + uint64(flushBytes%3), countSamples: exactCounts, leastIndexBudget: 1 << 30,
 		deterministic: w.IntN(4) == 0,
 	}
 }

@@ -47,9 +47,9 @@ func (s State) String() string { return [...]string{"empty", "whole", "damaged"}
 // A snapshot stays readable until it is released, whatever happens to the store.
 type Store struct {
 	tuning
-	dir    string
-	lock   *os.File
-	wishes atomic.Pointer[wishes] // replaced under mu
+	dir     string
+	lock    *os.File
+	request atomic.Pointer[indexRequest] // replaced under mu
 
 	mu     sync.Mutex
 	origin Origin
@@ -65,7 +65,7 @@ func Open(dir string) (*Store, error) { return open(dir, defaultTuning) }
 // to some thousands of rows, so that a simulation does not depend on when runs happen to be flushed and merged.
 func OpenVolatile(dir string) (*Store, error) {
 	tune := defaultTuning
-	tune.durable, tune.scrub, tune.deterministic, tune.countSamples = false, true, true, 1024
+	tune.durable, tune.poison, tune.deterministic, tune.countSamples = false, true, true, 1024
 	return open(dir, tune)
 }
 
@@ -85,7 +85,7 @@ func open(dir string, tune tuning) (*Store, error) {
 		return nil, fmt.Errorf("lock %s: %w", dir, err)
 	}
 	s := &Store{dir: filepath.Join(dir, "copy"), lock: lock, tuning: tune}
-	s.wishes.Store(&wishes{share: 1})
+	s.request.Store(&indexRequest{share: 1})
 	if err := s.mountSaved(); err != nil {
 		lock.Close()
 		return nil, err
@@ -110,7 +110,7 @@ func (s *Store) mountSaved() error {
 
 // mount opens the copy. Damage is a state, and not an error.
 func (s *Store) mount(origin Origin) error {
-	e, err := openEngine(s.dir, origin, s.tuning, &s.wishes)
+	e, err := openEngine(s.dir, origin, s.tuning, &s.request)
 	if err != nil && !errors.Is(err, ErrDamaged) {
 		return fmt.Errorf("open the copy in %s: %w", s.dir, err)
 	}
@@ -310,7 +310,7 @@ func (s *Store) adopt(origin Origin, manifest []byte) error {
 // Close saves the copy, as far as it is whole, and unlocks the folder.
 func (s *Store) Close() (err error) {
 	if s.State() == Whole {
-		if err = s.Sync(); errors.Is(err, errInside) {
+		if err = s.Sync(); errors.Is(err, errMidTransaction) {
 			err = nil
 		}
 	}

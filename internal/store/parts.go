@@ -115,7 +115,7 @@ func (t *layers) sideBytes(local localIndex) (size int64) {
 // prefetchFilters starts to fetch what the filters of the smaller layers know of a hash, so that it has arrived by the
 // time that the largest run has been searched.
 func (p *indexParts) prefetchFilters(hash filter.Hash) {
-	spans := make([]mapped.Span, 0, crowded)
+	spans := make([]mapped.Span, 0, manyRuns)
 	for _, part := range p.runs[min(1, len(p.runs)):] {
 		spans = append(spans, part.entries.FilterSpan(hash))
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/levada-sync/levada/internal/invariants"
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/memtable"
@@ -17,20 +18,20 @@ import (
 var pastAll = []byte{0xff}
 
 type reader struct {
-	snapshot *snapshot
-	lately   bool    // the rows that it gets have mostly changed lately, so it tries the largest run last
-	spare    *cursor // closed ones, chained
-	lent     []row.Row
-	err      error
+	snapshot      *snapshot
+	smallestFirst bool    // the rows that it gets have mostly changed lately, so it tries the largest run last
+	spare         *cursor // closed ones, chained
+	lent          []row.Row
+	err           error
 }
 
 func (r *reader) Get(t *row.Table, sortKey []byte) (Stored, bool) {
 	r.snapshot.checkHeld()
 	defer run.Recover(debug.SetPanicOnFault(true), &r.err)
 	layers, hash := &r.snapshot.layout.tables[t.ID], filter.Of(sortKey)
-	layers.expect(0, 0, hash)
+	mapped.Fetch(layers.filterSpans(make([]mapped.Span, 0, manyRuns), hash)...) // they arrive while the largest run is searched
 	for i, l := range layers.all {
-		if r.lately {
+		if r.smallestFirst {
 			l = layers.all[len(layers.all)-1-i]
 		}
 		if ref, ok := l.Find(sortKey, hash, r.snapshot.tick); ok {
@@ -71,10 +72,10 @@ func (r *reader) Indexes(t *row.Table) []*row.Index {
 	return layers.scannable(t)
 }
 
-// lend returns a row in place. With scrubbing it returns a copy for Close to spoil: a row that is kept too long
-// would otherwise go bad only after a merge, which few tests reach.
+// lend returns a row where it lies in mapped memory. If rows are to be poisoned, it returns a copy for Close to
+// overwrite. A caller that keeps a row too long would otherwise go wrong only after a merge, which few tests reach.
 func (r *reader) lend(cells row.Row, version uint64) Stored {
-	if r.snapshot.engine.scrub {
+	if r.snapshot.engine.poison {
 		r.snapshot.checkHeld()
 		cells = bytes.Clone(cells)
 		r.lent = append(r.lent, cells)
@@ -98,14 +99,14 @@ func (r *reader) Close() error {
 	return r.err
 }
 
-// source is a scan of one layer, standing on an entry.
+// source is a scan of one layer, which stands on an entry.
 type source interface {
 	Next() bool
 	Key() []byte
 	Row() (row.Row, uint64)
 }
 
-// cursor interleaves the scans of a table's layers. No key is alive in two of them, so nothing hides anything.
+// cursor merges the scans of a table's layers. No key is alive in two layers, so it never has to drop a duplicate.
 type cursor struct {
 	reader  *reader
 	spare   *cursor
@@ -169,12 +170,12 @@ func (c *cursor) start(x *row.Index, low, high []byte, reverse bool) {
 		}
 	}
 	for i := len(c.sources) - 2; i >= 0; i-- {
-		c.settle(i)
+		c.reorder(i)
 	}
 }
 
-// settle moves a source back to its place among those after it, which are in order.
-func (c *cursor) settle(i int) {
+// reorder moves source i to its place among the sources after it, which must be in order.
+func (c *cursor) reorder(i int) {
 	for s := c.sources; i+1 < len(s) && bytes.Compare(s[i].Key(), s[i+1].Key()) == c.sign; i++ {
 		s[i], s[i+1] = s[i+1], s[i]
 	}
@@ -215,7 +216,7 @@ func (c *cursor) advance() bool {
 	case c.lead > 0:
 		c.lead--
 	case len(c.sources) > 1:
-		c.settle(0)
+		c.reorder(0)
 		// Most rows come from the largest run, many in a row. One search of its leaf then spares comparing each.
 		if scan, ok := first.(*run.Scan); ok && c.sources[0] == first {
 			c.lead = scan.Before(c.sources[1].Key())

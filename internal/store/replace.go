@@ -10,7 +10,8 @@ import (
 	"github.com/levada-sync/levada/internal/store/run"
 )
 
-// replacement is a new run with the rows that some layers had alive at a tick. Flushes and merges both end in one.
+// replacement is a new run with the rows that some layers, its sources, had alive at a tick. A flush, a merge and a
+// rewrite each end by installing one.
 type replacement struct {
 	sources []layer
 	tick    uint64
@@ -52,7 +53,7 @@ func (e *engine) install(r *replacement, pace func() error) error {
 		}
 		died, count := make([][]uint64, len(r.sources)), 0
 		for i, source := range r.sources {
-			died[i], *e.doomed[source] = *e.doomed[source], nil
+			died[i], *e.beingCopied[source] = *e.beingCopied[source], nil
 			count += len(died[i])
 		}
 		last := count <= few || round == mostRounds
@@ -100,23 +101,26 @@ func (e *engine) addSides(r *replacement, pace func() error) error {
 	return nil
 }
 
+// catchUp marks as dead in the new run the rows that have died in each source.
 func (r *replacement) catchUp(died [][]uint64) {
 	var key []byte
-	var reaper run.Reaper
+	var deletes run.DeleteBatch
 	for i, refs := range died {
 		for _, ref := range refs {
 			cells, _ := r.sources[i].Row(ref)
 			key = tableOf(r.sources[i]).Indexes[0].AppendSortKey(key[:0], cells)
 			// Every snapshot that will have the run is later than the true death, and only its manifest is earlier.
-			if _, ok := reaper.Kill(r.run.Run, key, filter.Of(key), r.tick+1); !ok {
+			if _, ok := deletes.MarkDead(r.run.Run, key, filter.Of(key), r.tick+1); !ok {
 				panic("a new run lacks a row")
 			}
 		}
 	}
-	reaper.Settle()
+	deletes.Finish()
 }
 
-// swap leaves the sources doomed. Only whoever claimed them gives that up, since they may stay and be claimed again.
+// swap publishes a layout with the new run in the place of its sources. It leaves the sources in beingCopied. Only the
+// goroutine that claimed them may remove them, since they may stay in the layout, and another could then claim them
+// while this claim still stands.
 func (e *engine) swap(r *replacement) {
 	l := e.current.layout.clone()
 	t := l.holding(r.sources[0])

@@ -23,7 +23,7 @@ func (e *engine) rewriteLoop(ctx context.Context) {
 		}
 		err := e.rewrite(ctx, input, t, tick)
 		e.mu.Lock()
-		delete(e.doomed, input.Run)
+		delete(e.beingCopied, input.Run)
 		input.release()
 		e.changed.Broadcast()
 		e.mu.Unlock()
@@ -51,14 +51,14 @@ func (e *engine) awaitOutdated(ctx context.Context) (input *runFile, table *row.
 		l := e.current.layout
 		for id, t := range l.schema.Tables {
 			for _, r := range l.tables[id].runs {
-				if e.doomed[r.Run] == nil && outdated(t)(r.Run) && (input == nil || r.Seal.Size < input.Seal.Size) {
+				if e.beingCopied[r.Run] == nil && outdated(t)(r.Run) && (input == nil || r.Seal.Size < input.Seal.Size) {
 					input, table = r, t
 				}
 			}
 		}
 		if input != nil {
 			input.retain()
-			e.doomed[input.Run] = new([]uint64)
+			e.beingCopied[input.Run] = new([]uint64)
 			return input, table, e.current.tick
 		}
 	}

@@ -13,14 +13,14 @@ import (
 	"github.com/levada-sync/levada/internal/store/run"
 )
 
-// layer is where a row can be: among the recent ones, or in a run. At any tick a key is alive in at most one layer.
+// layer is a place where rows are kept: a memtable or a run. At any tick a key is alive in at most one layer.
 type layer interface {
 	FilterSpan(index int, hash filter.Hash) mapped.Span
 	Find(key []byte, hash filter.Hash, tick uint64) (ref uint64, ok bool)
 	Row(ref uint64) (row.Row, uint64)
 }
 
-// holders counts those who may still touch some mapped memory.
+// holders is a reference count on some mapped memory, which is freed when the count falls to zero.
 type holders struct {
 	count atomic.Int32
 	free  func()
@@ -34,6 +34,7 @@ func (h *holders) release() {
 	}
 }
 
+// arena is the memory that the memtables of all tables share, from one flush to the next.
 type arena struct {
 	*memtable.Arena
 	holders
@@ -44,6 +45,7 @@ type runID uint64
 
 func newRunID() runID { return runID(rand.Uint64()) }
 
+// runFile is an open run, with its side files. Every layout that has the run holds it.
 type runFile struct {
 	*run.Run
 	holders
@@ -86,20 +88,16 @@ func (t *layers) localSpecs() []run.Local {
 	return specs
 }
 
-// filterSpans adds to dst where the filters know of a hash, from one layer on.
-func (t *layers) filterSpans(dst []mapped.Span, from, index int, hash filter.Hash) []mapped.Span {
-	for _, l := range t.all[from:] {
-		dst = append(dst, l.FilterSpan(index, hash))
+// filterSpans adds to dst the memory in which each layer's filter knows of a primary key's hash.
+func (t *layers) filterSpans(dst []mapped.Span, hash filter.Hash) []mapped.Span {
+	for _, l := range t.all {
+		dst = append(dst, l.FilterSpan(0, hash))
 	}
 	return dst
 }
 
-// expect starts to fetch those, so that they are there when the largest run has been searched.
-func (t *layers) expect(from, index int, hash filter.Hash) {
-	mapped.Fetch(t.filterSpans(make([]mapped.Span, 0, crowded), from, index, hash)...)
-}
-
-// layout is the layers of every table. It never changes once a snapshot has it.
+// layout is the layers of every table. It never changes once a snapshot has it: a flush, a merge, a migration or a new
+// index publishes a changed clone. Ticks in between share one layout.
 type layout struct {
 	schema         *row.Schema
 	tables         []layers
@@ -127,7 +125,7 @@ func (l *layout) complete() {
 // from the last in one table, so it keeps what the table has from the last layout if that is still right.
 func (t *layers) complete(table *row.Table) {
 	slices.SortFunc(t.runs, bySize)
-	all, sides := make([]layer, 0, crowded), make([]*sideFile, 0, crowded)
+	all, sides := make([]layer, 0, manyRuns), make([]*sideFile, 0, manyRuns)
 	for _, r := range slices.Backward(t.runs) {
 		r.detachUnwanted(t.locals)
 		all, sides = append(all, r.Run), append(sides, r.sideFiles()...)
@@ -154,6 +152,7 @@ func (t *layers) complete(table *row.Table) {
 	t.usable = t.scannable(table)
 }
 
+// each visits the reference count of everything that the layout reads.
 func (l *layout) each(f func(*holders)) {
 	f(&l.active.holders)
 	if l.frozen != nil {

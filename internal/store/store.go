@@ -1,12 +1,26 @@
-// Package store is the node's copy: every synced row and its indexes, at one version.
+// Package store owns the node's copy: every synced row and its indexes, at one version.
 //
-// Each table is a few runs, which are mapped files that never change (package run), and the rows of the latest ticks
-// (package memtable). A tick marks old rows dead where they lie and adds new ones to the recent. In the background the
-// recent rows become runs, runs are merged, and a manifest names those of one whole version; a crash goes back to it.
-// After a migration, runs of an older layout are cast as they are read, until they have been rewritten (migrate.go).
-// No read gives bytes that fail their checksum.
+// The copy is a log-structured merge tree. Each table has a few layers: a memtable with the rows of the latest ticks
+// (package memtable), and some runs, which are sorted, mapped files that never change (package run). A tick, which is
+// one call of Apply, inserts its new rows into the memtable. It marks the rows that they replace as dead, in whichever
+// layer holds them. So there are no tombstones, a key is alive in at most one layer, and the layers can be read and
+// merged in any order. Births and deaths carry the number of their tick, so a snapshot is only a list of layers and a
+// tick's number.
 //
-// One goroutine applies transactions. Any number read snapshots, each through a Reader of its own.
+// Goroutines of the store do the rest in the background:
+//
+//   - A flush writes the memtables to new runs, and then a manifest that names the runs of one whole version
+//     (flush.go).
+//   - A merge joins the runs of a table, and leaves out their dead rows (merge.go).
+//   - A rewrite gives a run the columns and indexes of a new schema. Until then, its rows are cast as they are read
+//     (migrate.go, rewrite.go).
+//   - The indexer builds the local indexes that the node wants for its queries (local.go, indexer.go).
+//
+// The package promises that a snapshot never changes, that no read returns bytes which fail their checksum, and that
+// after a crash the copy opens at the version of its last manifest, which is never in the middle of a transaction. It
+// has no write-ahead log, since the change log can replay whatever was lost.
+//
+// One goroutine applies transactions. Any number of goroutines may read snapshots, each through a Reader of its own.
 package store
 
 import (
@@ -15,8 +29,10 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// Stored is a row with the version that last changed it; or, if that came in pieces, a number above the version before
-// and not above that one, which orders the same among versions. The zero value is no row.
+// Stored is a row with the version that last changed it. The zero value is no row.
+//
+// A large transaction arrives in pieces, before its version is known. Its rows then get a number that is above the
+// previous version and not above their own, and that therefore compares with every real version as their own would.
 type Stored struct {
 	Row     row.Row
 	Version uint64
@@ -67,8 +83,11 @@ type Cursor interface {
 	Close()
 }
 
-// Change is the net effect of a tick on one key. Old and New have the same key cells, and at most one of them is no row.
-// They can be equal but for their versions: another node's client may hold what the row was in between.
+// Change is the net effect of a tick on one key. Old and New have the same key cells, and at most one of them is no
+// row.
+//
+// Old and New may differ only in their versions, if the row changed and changed back within the tick. That is still
+// reported, because a client that comes from another node may hold the row as it was in between.
 type Change struct {
 	Table    *row.Table
 	Old, New Stored

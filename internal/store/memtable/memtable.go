@@ -1,7 +1,11 @@
-// Package memtable holds the rows of the latest ticks, until they are written to runs.
+// Package memtable holds the rows of the latest ticks, until a flush writes them to runs.
 //
-// Each index is a skip list in one arena outside Go's heap. A row carries the ticks of its birth and its death, so a
-// snapshot is just a tick's number. One goroutine at a time may change an arena; any number may read it meanwhile.
+// Each ordered index of a table is a skip list, and each trigram index a chain of signature blocks. They all lie in one
+// arena outside Go's heap, so the garbage collector never scans them. A row carries the ticks of its birth and of its
+// death, and a read names the tick at which it wants the table. A reader of an earlier tick therefore needs no copy and
+// no lock.
+//
+// One goroutine at a time may change an arena. Any number may read it meanwhile.
 package memtable
 
 import (
@@ -34,7 +38,7 @@ type record struct {
 
 const recordWords = place(unsafe.Sizeof(record{}) / 4)
 
-// Arena is memory that tables share. It only grows.
+// Arena is the memory that the memtables of all tables share. It only grows, and is freed as a whole after a flush.
 type Arena struct {
 	bytes  []byte
 	words  []uint32
@@ -42,17 +46,17 @@ type Arena struct {
 
 	_        [mapped.Line]byte // keeps the writer off the readers' cache line
 	used     int
-	random   rand.PCG // always starts alike, so that the same history gives the same lists, and so the same counts
-	corpses  []corpse // dead rows that are still in their lists, oldest first
-	errands  []errand
+	random   rand.PCG  // always starts alike, so that the same history gives the same lists, and so the same counts
+	deadRows []deadRow // dead rows that are still in their lists, oldest first
+	pending  []listEdit
 	key      []byte
-	hashes   []filter.Hash // of the errands
+	hashes   []filter.Hash // of the pending inserts, for the filter
 	trigrams []trigram.Hash
 	// reserved is room for one more block of each trigram index. Need counts only a row's share of a block.
 	reserved int
 }
 
-type corpse struct {
+type deadRow struct {
 	table *Table
 	at    place
 }
@@ -130,17 +134,17 @@ func (a *Arena) aliveAt(at place, tick uint64) bool {
 	return r.born <= tick && tick < atomic.LoadUint64(&r.died)
 }
 
-// Bury takes the rows that died at or before a tick out of their lists, so that a row that changes all the time does
-// not slow the scans that pass it. No snapshot of an earlier tick may still be read.
-func (a *Arena) Bury(tick uint64) {
-	for len(a.corpses) > 0 && a.record(a.corpses[0].at).died <= tick {
-		c := a.corpses[0]
+// UnlinkDead takes the rows that died at or before a tick out of their skip lists. Otherwise a row that changes in
+// every tick would leave thousands of dead entries for scans to pass. No snapshot of an earlier tick may still be read.
+func (a *Arena) UnlinkDead(tick uint64) {
+	for len(a.deadRows) > 0 && a.record(a.deadRows[0].at).died <= tick {
+		c := a.deadRows[0]
 		for i := range c.table.lists {
 			if node := a.words[c.at+recordWords+place(i)]; node != 0 {
-				a.queue(errand{list: &c.table.lists[i], node: node})
+				a.queue(listEdit{list: &c.table.lists[i], node: node})
 			}
 		}
-		a.corpses = a.corpses[1:]
+		a.deadRows = a.deadRows[1:]
 	}
 }
 
@@ -190,7 +194,7 @@ func (t *Table) Table() *row.Table { return t.table }
 func (t *Table) Rows() int { return int(t.rows.Load()) }
 
 // Insert adds a copy of a row, born at a tick. The arena must have room, and no live row may have the same key.
-// The row can be found after the next Settle.
+// The row can be found after the next Finish.
 func (t *Table) Insert(cells row.Row, version, tick uint64) {
 	a, indexes := t.arena, place(len(t.lists))
 	at := a.take(4*int(recordWords+indexes) + len(cells))
@@ -209,7 +213,7 @@ func (t *Table) Insert(cells row.Row, version, tick uint64) {
 		}
 		node, height := a.newNode(a.key, at)
 		a.words[at+recordWords+place(i)] = node
-		a.queue(errand{list: l, node: node, height: height})
+		a.queue(listEdit{list: l, node: node, height: height})
 	}
 	for _, x := range t.texts {
 		a.addText(x, at, cells.Cell(x.column))
@@ -243,12 +247,12 @@ func (t *Table) FilterSpan(number int, hash filter.Hash) mapped.Span {
 	return t.arena.filter.Span(hash ^ t.lists[number].salt)
 }
 
-// Kill marks a row dead from a tick onwards, if the table has it alive.
-func (t *Table) Kill(key []byte, hash filter.Hash, tick uint64) (uint64, bool) {
+// MarkDead marks a row dead from a tick onwards, if the table has it alive.
+func (t *Table) MarkDead(key []byte, hash filter.Hash, tick uint64) (uint64, bool) {
 	at, ok := t.Find(key, hash, tick)
 	if ok {
 		atomic.StoreUint64(&t.arena.record(place(at)).died, tick)
-		t.arena.corpses = append(t.arena.corpses, corpse{t, place(at)})
+		t.arena.deadRows = append(t.arena.deadRows, deadRow{t, place(at)})
 	}
 	return at, ok
 }

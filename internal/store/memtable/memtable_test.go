@@ -25,10 +25,10 @@ func TestAHotRowLeavesNoTrailForScans(t *testing.T) {
 	const ticks, lag = 10_000, 3
 	for tick := uint64(1); tick <= ticks; tick++ {
 		cells := row.Row(nil).Append(row.Cell{1}).Append(row.AppendInt(nil, int64(tick)))
-		a.Bury(max(tick, lag) - lag)
-		table.Kill(table.table.Indexes[0].AppendSortKey(nil, cells), filter.Any, tick)
+		a.UnlinkDead(max(tick, lag) - lag)
+		table.MarkDead(table.table.Indexes[0].AppendSortKey(nil, cells), filter.Any, tick)
 		table.Insert(cells, tick, tick)
-		a.Settle()
+		a.Finish()
 	}
 	for _, l := range table.lists {
 		nodes := 0

@@ -7,16 +7,16 @@ import (
 	"github.com/levada-sync/levada/internal/store/filter"
 )
 
-// abreast is how many searches go side by side, so that their cache misses overlap.
-const abreast = 32
+// batchSize is how many searches go through each step together, so that their cache misses overlap.
+const batchSize = 32
 
-// searches is some that have taken their first step.
+// searches is a batch of index searches that have each found their node, and have yet to find their leaf.
 type searches struct {
 	all   []search
 	keys  []byte
 	spans []mapped.Span // to be fetched before the next step
 
-	scarce bool // some of their runs are
+	uncached bool // some of their runs are not in memory
 }
 
 type search struct {
@@ -29,13 +29,13 @@ type search struct {
 // add starts a search for what has been appended to keys since start, and reports whether there are enough.
 func (s *searches) add(x *Index, start int, row Ref) bool {
 	at := x.nodeOf(s.keys[start:])
-	s.scarce = s.scarce || x.run.Scarce()
+	s.uncached = s.uncached || x.run.Uncached()
 	s.all, s.spans = append(s.all, search{x, start, len(s.keys), at, row}), append(s.spans, x.nodeSpan(at))
-	return len(s.all) >= abreast
+	return len(s.all) >= batchSize
 }
 
 func (s *searches) fetch() {
-	if s.scarce {
+	if s.uncached {
 		mapped.FetchFromDisk(s.spans...)
 	}
 	mapped.Fetch(s.spans...)
@@ -55,14 +55,14 @@ func (s *searches) findLeaves() {
 
 func (s *searches) reset() {
 	clear(s.all)
-	s.all, s.keys, s.scarce = s.all[:0], s.keys[:0], false
+	s.all, s.keys, s.uncached = s.all[:0], s.keys[:0], false
 }
 
-// Scout brings into the cache what some calls of Find are about to read.
-type Scout struct{ searches }
+// Prefetcher brings into the processor's cache what some calls of Find are about to read.
+type Prefetcher struct{ searches }
 
 // Add notes a primary sort key whose filter has been fetched, and reports whether the run may have it.
-func (s *Scout) Add(r *Run, key []byte, hash filter.Hash) bool {
+func (s *Prefetcher) Add(r *Run, key []byte, hash filter.Hash) bool {
 	x, start := &r.indexes[0], len(s.keys)
 	if !x.filter.MayHave(hash) {
 		return false
@@ -72,27 +72,28 @@ func (s *Scout) Add(r *Run, key []byte, hash filter.Hash) bool {
 	return true
 }
 
-// Go starts to fetch the leaves and rows of the keys so far.
-func (s *Scout) Go() {
+// Fetch starts to fetch the leaves and rows of the keys so far.
+func (s *Prefetcher) Fetch() {
 	defer s.reset()
 	s.findLeaves()
 }
 
-// Reaper marks rows dead. For each run, one goroutine at a time may do so, and ticks must not decrease.
-type Reaper struct {
+// DeleteBatch marks rows dead. It marks the primary index at once, and collects the other indexes' entries so that it
+// can search for them together. For each run, one goroutine at a time may mark rows, and ticks must not decrease.
+type DeleteBatch struct {
 	searches
 	tick uint64
 }
 
-// Kill marks a row dead from a tick onwards, if the run has it alive. Settle must follow before that tick is read, and
-// before another is given.
-func (p *Reaper) Kill(r *Run, key []byte, hash filter.Hash, tick uint64) (Ref, bool) {
+// MarkDead marks a row dead from a tick onwards, if the run has it alive. Finish must follow before that tick is read,
+// and before a later tick is given.
+func (p *DeleteBatch) MarkDead(r *Run, key []byte, hash filter.Hash, tick uint64) (Ref, bool) {
 	x := &r.indexes[0]
 	if !x.filter.MayHave(hash) {
 		return 0, false
 	}
 	position, at, ok := x.find(x.locate(key), key)
-	if !ok || !x.marks.kill(position, tick) {
+	if !ok || !x.marks.markDead(position, tick) {
 		return 0, false
 	}
 	r.dead, p.tick = r.dead+1, tick
@@ -104,19 +105,20 @@ func (p *Reaper) Kill(r *Run, key []byte, hash filter.Hash, tick uint64) (Ref, b
 		if start := len(p.keys); order.Has(cells) {
 			p.keys = order.AppendSortKey(p.keys, cells)
 			if p.add(&r.indexes[order.Number], start, at) {
-				p.Settle()
+				p.Finish()
 			}
 		}
 	}
 	return at, true
 }
 
-// Settle marks the rows in their other indexes.
-func (p *Reaper) Settle() {
+// Finish marks the rows in their other indexes.
+func (p *DeleteBatch) Finish() {
 	defer p.reset()
 	p.findLeaves()
 	for _, s := range p.all {
-		if position, row, ok := s.x.find(s.at, p.keys[s.start:s.end]); !ok || row != s.row || !s.x.marks.kill(position, p.tick) {
+		position, row, ok := s.x.find(s.at, p.keys[s.start:s.end])
+		if !ok || row != s.row || !s.x.marks.markDead(position, p.tick) {
 			panic(fmt.Sprintf("an index of table %s lacks a row", s.x.run.Table.Name))
 		}
 	}

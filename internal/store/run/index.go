@@ -148,16 +148,16 @@ func (x *Index) seek(l *leaf, number int, key []byte) (int, bool) {
 	if i == 0 && number > 0 {
 		x.read(&beside, number-1)
 		j, _ := beside.search(key)
-		x.insist(j == beside.entries)
+		x.checkLeaf(j == beside.entries)
 	} else if i == l.entries && number < x.leaves-1 {
 		x.read(&beside, number+1)
 		j, equal := beside.search(key)
-		x.insist(j == 0 && !equal)
+		x.checkLeaf(j == 0 && !equal)
 	}
 	return i, false
 }
 
-func (x *Index) insist(rightLeaf bool) {
+func (x *Index) checkLeaf(rightLeaf bool) {
 	if !rightLeaf {
 		panic(fmt.Sprintf("a directory of table %s leads to the wrong leaf", x.run.Table.Name))
 	}

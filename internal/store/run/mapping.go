@@ -13,9 +13,9 @@ import (
 
 // Mapping is the bytes of a run or of a side file, mapped into memory.
 type Mapping struct {
-	data   []byte
-	table  string      // the table's name, for errors
-	scarce atomic.Bool // the kernel is not keeping the whole file in memory
+	data     []byte
+	table    string      // the table's name, for errors
+	uncached atomic.Bool // the kernel is not keeping the whole file in memory
 }
 
 // open maps a file and returns its checksum. Reading every byte for that also brings the file into memory.
@@ -64,20 +64,20 @@ func (m *Mapping) check(at uint64, number uint32, b []byte) {
 //
 // While the file fits, the kernel is left to its usual ways, which keep pages that are in use. Once it does not, a
 // fault must read one page only: reading megabytes around each would evict all the rest.
-func (m *Mapping) Adapt() (scarce bool) {
-	if scarce = !mapped.MostlyCached(m.data); m.scarce.Swap(scarce) != scarce {
-		mapped.AdviseRandom(m.data, scarce)
+func (m *Mapping) Adapt() (uncached bool) {
+	if uncached = !mapped.MostlyCached(m.data); m.uncached.Swap(uncached) != uncached {
+		mapped.AdviseRandom(m.data, uncached)
 	}
-	return scarce
+	return uncached
 }
 
-// Scarce reports whether reading the file is likely to wait for the disk.
-func (m *Mapping) Scarce() bool { return m.scarce.Load() }
+// Uncached reports whether reading the file is likely to wait for the disk.
+func (m *Mapping) Uncached() bool { return m.uncached.Load() }
 
-// Recall reads a scarce file back into memory, in order. Only the goroutine that calls Adapt may call it.
-func (m *Mapping) Recall(ctx context.Context) {
+// Reload reads an uncached file back into memory, in order. Only the goroutine that calls Adapt may call it.
+func (m *Mapping) Reload(ctx context.Context) {
 	const step = 1 << 20 // which a tick's own reads may have to wait behind
-	if !m.Scarce() {
+	if !m.Uncached() {
 		return
 	}
 	for part := range slices.Chunk(m.data, step) {

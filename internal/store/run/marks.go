@@ -10,15 +10,18 @@ import (
 	"github.com/levada-sync/levada/internal/mapped"
 )
 
-// marks says which entries of an index are dead. The words show the present. A reader of an earlier tick takes back
-// the deaths since then, which are chained for each line, newest first; so a snapshot copies nothing.
+// marks says which entries of an index are dead.
+//
+// It has one bit for each entry, which shows the latest tick, and an undo log of deaths. A reader of an earlier tick
+// takes the bits and then undoes the deaths since its tick. Those are chained for each cache line of bits, newest
+// first, and there are rarely more than a few. So a snapshot copies nothing.
 type marks struct {
-	lines     []markLine
-	deaths    []death       // an entry dies once, so they cannot outnumber the entries; the first is unused
-	forgotten atomic.Uint32 // deaths up to this one may have given back their memory
-	used      uint32
-	last      atomic.Uint64 // the tick of the latest death
-	some      atomic.Bool   // at least one entry is dead
+	lines   []markLine
+	deaths  []death       // an entry dies once, so they cannot outnumber the entries; the first is unused
+	trimmed atomic.Uint32 // deaths up to this one may have given back their memory
+	used    uint32
+	last    atomic.Uint64 // the tick of the latest death
+	some    atomic.Bool   // at least one entry is dead
 }
 
 const leavesInLine = 15
@@ -43,8 +46,8 @@ func (m *marks) span(number int) mapped.Span {
 	return mapped.SpanOf(&m.lines[uint(number)/leavesInLine], 1)
 }
 
-// kill reports whether the entry was alive. The bit is set last: whoever sees it also finds the death.
-func (m *marks) kill(position int, tick uint64) bool {
+// markDead reports whether the entry was alive. The bit is set last: whoever sees it also finds the death.
+func (m *marks) markDead(position int, tick uint64) bool {
 	line, word := m.word(position / leafEntries)
 	bit := uint32(1) << (position % leafEntries)
 	if *word&bit != 0 {
@@ -68,8 +71,8 @@ func (m *marks) deadAt(number int, tick uint64) uint32 {
 	if dead == 0 || m.last.Load() <= tick {
 		return dead
 	}
-	// A death that is forgotten just now reads as it was, or as of tick 0. Either ends the walk.
-	for i := atomic.LoadUint32(&line.latest); i > m.forgotten.Load() && m.deaths[i].tick > tick; i = m.deaths[i].earlier {
+	// A death that is being trimmed just now reads as it was, or as of tick 0. Either ends the walk.
+	for i := atomic.LoadUint32(&line.latest); i > m.trimmed.Load() && m.deaths[i].tick > tick; i = m.deaths[i].earlier {
 		if position := m.deaths[i].position; int(position/leafEntries) == number {
 			dead &^= 1 << (position % leafEntries)
 		}
@@ -116,16 +119,16 @@ func (x *Index) marksSpan(number int) mapped.Span {
 	return x.marks.span(number)
 }
 
-// Forget gives back the memory of the deaths up to a tick, and returns how many are still kept. No earlier tick may be
-// read from now on. It must not be called during a Kill.
-func (r *Run) Forget(tick uint64) (kept int) {
+// TrimDeaths frees the undo log up to a tick, and returns how many deaths it still has. No earlier tick may be read
+// from now on. It must not be called during a MarkDead.
+func (r *Run) TrimDeaths(tick uint64) (kept int) {
 	const atOnce = 4096 // the largest page
 	for i := range r.indexes {
 		m := &r.indexes[i].marks
-		from := m.forgotten.Load()
+		from := m.trimmed.Load()
 		known := m.deaths[from+1 : m.used+1]
 		to := from + uint32(sort.Search(len(known), func(i int) bool { return known[i].tick > tick }))
-		m.forgotten.Store(to)
+		m.trimmed.Store(to)
 		if from/atOnce < to/atOnce {
 			mapped.Discard(bytesOf(m.deaths[max(from/atOnce, 1)*atOnce-atOnce : to+1])) // only whole pages go
 		}

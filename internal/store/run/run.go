@@ -1,15 +1,17 @@
-// Package run keeps some rows of one table, with all their indexes, in a file that never changes.
+// Package run keeps some rows of one table, with all the table's indexes, in a sorted file that never changes.
 //
 // The file is mapped, and rows are read in place. Every entry of every index points straight at its row. A row that is
-// replaced or deleted is marked dead, in memory, as of a tick; so there are no tombstones, and runs have no order.
+// replaced or deleted is marked dead, in memory, from a tick onwards (marks.go). So there are no tombstones, and the
+// runs of a table can be read and merged in any order. An index that the node adds later is a side file beside the run
+// (side.go).
 //
 //	file       the primary index's leaves, each after its rows, and its directory; the other indexes likewise;
 //	           the contents; the footer
 //	row        checksum (4), length and version less the floor (varints), cells
-//	footer     the floor (8), where the contents start (8)
+//	footer     the floor, which no row's version is below (8); where the contents start (8)
 //
-// Open checks the whole file. A row or leaf is checked again each time it is read,
-// as its page may have come from the disk since. Reads panic on damage; call them under Guard or Recover.
+// Open checks the whole file. A row or a leaf is checked again each time that it is read, since its page may have come
+// from the disk again. A read that meets damage panics, so call reads under Guard or Recover.
 //
 // One goroutine at a time may mark rows dead. Any number may read meanwhile.
 package run
@@ -39,7 +41,7 @@ var (
 // Checksum continues a checksum, which starts at 0.
 func Checksum(sum uint32, b []byte) uint32 { return crc32.Update(sum, castagnoli, b) }
 
-// Seal is what a file must be to be trusted.
+// Seal is the size and the checksum that a file must have to be trusted.
 type Seal struct {
 	Size int64
 	Sum  uint32
@@ -128,7 +130,7 @@ func (r *Run) Leaves() (n int) {
 	return n
 }
 
-// Dead returns how many rows are dead. It must not be called during a Kill.
+// Dead returns how many rows are dead. It must not be called during a MarkDead.
 func (r *Run) Dead() int { return r.dead }
 
 // Row returns a row and its version.

@@ -47,10 +47,10 @@ func write(t testing.TB, spec Spec, rows int) *Run {
 	return r
 }
 
-func kill(r *Run, key []byte, tick uint64) (Ref, bool) {
-	var p Reaper
-	defer p.Settle()
-	return p.Kill(r, key, filter.Any, tick)
+func markDead(r *Run, key []byte, tick uint64) (Ref, bool) {
+	var p DeleteBatch
+	defer p.Finish()
+	return p.MarkDead(r, key, filter.Any, tick)
 }
 
 func TestForgottenDeathsStayDeadAndLaterOnesCanBeTakenBack(t *testing.T) {
@@ -62,9 +62,9 @@ func TestForgottenDeathsStayDeadAndLaterOnesCanBeTakenBack(t *testing.T) {
 		order[diesAt(id)-1] = id
 	}
 	for _, id := range order {
-		kill(r, keyOf(0, id), diesAt(id))
+		markDead(r, keyOf(0, id), diesAt(id))
 	}
-	if kept := r.Forget(oldest); kept != 2*(rows-oldest) {
+	if kept := r.TrimDeaths(oldest); kept != 2*(rows-oldest) {
 		t.Errorf("%d deaths are kept", kept)
 	}
 	for _, tick := range []uint64{oldest, oldest + 1, rows - 1} {
@@ -140,7 +140,7 @@ func TestAScanDoesNotReadLeavesThatAreAllDead(t *testing.T) {
 	spec := specIn(t.TempDir())
 	r := write(t, spec, rows)
 	for id := alive; id < rows; id++ {
-		kill(r, keyOf(0, id), 2)
+		markDead(r, keyOf(0, id), 2)
 	}
 	f, err := os.OpenFile(spec.Path, os.O_WRONLY, 0)
 	must(t, err)
@@ -170,7 +170,7 @@ func TestAScanDoesNotReadLeavesThatAreAllDead(t *testing.T) {
 func FuzzOpen(f *testing.F) {
 	spec := specIn(f.TempDir())
 	r := write(f, spec, leafEntries+3)
-	kill(r, keyOf(0, 4), 1)
+	markDead(r, keyOf(0, 4), 1)
 	content, err := os.ReadFile(spec.Path)
 	must(f, err)
 	f.Add(content, r.AppendMarks(nil, 1))
@@ -190,7 +190,7 @@ func FuzzOpen(f *testing.F) {
 
 func use(r *Run, spec Spec) error {
 	r.Find(keyOf(0, 33), filter.Of(keyOf(0, 33)), 1)
-	kill(r, keyOf(0, 9), 2)
+	markDead(r, keyOf(0, 9), 2)
 	var s Scan
 	for ok := s.Start(r.Index(1), keyOf(1, 34), keyOf(1, 2), filter.Any, true, 1); ok; ok = s.Next() {
 		s.Row()
@@ -206,15 +206,15 @@ func TestARunThatIsOutOfMemoryStillMerges(t *testing.T) {
 	const rows = 300_000 // larger than the distance that a merge reads ahead
 	r := write(t, specIn(t.TempDir()), rows)
 	r.Adapt()
-	if r.scarce.Load() {
+	if r.uncached.Load() {
 		t.Fatal("a run that was just written is said not to be in memory")
 	}
-	r.scarce.Store(true)
-	kill(r, keyOf(0, 0), 1)
+	r.uncached.Store(true)
+	markDead(r, keyOf(0, 0), 1)
 	merged, err := Merge(specIn(t.TempDir()), []*Run{r}, 1)
 	must(t, err)
 	defer merged.Close()
-	if _, ok := kill(merged, keyOf(0, rows-1), 2); !ok || merged.Rows() != rows-1 {
+	if _, ok := markDead(merged, keyOf(0, rows-1), 2); !ok || merged.Rows() != rows-1 {
 		t.Fatalf("%d rows, the last found: %v", merged.Rows(), ok)
 	}
 }

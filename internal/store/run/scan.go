@@ -144,7 +144,7 @@ func (s *Scan) Row() (row.Row, uint64) {
 		for ; s.cold != 0 && n < atOnce; n++ {
 			spans[n] = mapped.SpanOf(&r.data[s.leaf.ref(s.take(&s.cold))], r.rowLines)
 		}
-		if n > 1 && r.Scarce() {
+		if n > 1 && r.Uncached() {
 			mapped.FetchFromDisk(spans[:n]...)
 		}
 		mapped.Fetch(spans[:n]...)
@@ -161,7 +161,7 @@ type readAhead struct {
 
 // advance is called before each further leaf is read.
 func (a *readAhead) advance(x *Index, number int, reverse bool) {
-	if a.passed++; a.passed < a.next || !x.file.Scarce() {
+	if a.passed++; a.passed < a.next || !x.file.Uncached() {
 		return
 	}
 	const mostBytes, usualEntry = 2 << 20, 16

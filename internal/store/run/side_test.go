@@ -52,10 +52,10 @@ func TestASearchFindsFewRowsInEveryChunk(t *testing.T) {
 		return ids
 	}
 	for i, id := range []int{0, 31, 32, 65_535, 65_536, 131_071, 131_072, rows - 1} {
-		side.scarce.Store(i%2 == 0)
-		r.scarce.Store(i%2 == 0)
+		side.uncached.Store(i%2 == 0)
+		r.uncached.Store(i%2 == 0)
 		word, tick := fmt.Sprintf("<%d>", id), uint64(i)
-		kill(r, keyOf(0, id), tick+1)
+		markDead(r, keyOf(0, id), tick+1)
 		if before := search(word, tick); !slices.Contains(before, id) || len(before) > rows/1000 { // trigrams can share a bucket
 			t.Errorf("%q finds %v", word, before)
 		}
@@ -72,7 +72,7 @@ func TestAScanOfASideFileReadsADeadLeafOnlyOnce(t *testing.T) {
 	const rows, dead = 10_000, 3000
 	r, side := writeTexts(t, rows, Local{Index: &row.Index{Table: texts, Order: []row.Sort{{Desc: true}}}})
 	for id := rows - dead; id < rows; id++ {
-		kill(r, keyOf(0, id), 5)
+		markDead(r, keyOf(0, id), 5)
 	}
 	for _, step := range []struct {
 		tick          uint64
@@ -95,7 +95,7 @@ func TestOnlyAScanOfAFileThatIsNotInMemoryReadsAhead(t *testing.T) {
 	r := write(t, specIn(t.TempDir()), rows)
 	for i := range 8 {
 		uncached, reverse, number := i&1 != 0, i&2 != 0, i>>2
-		r.scarce.Store(uncached)
+		r.uncached.Store(uncached)
 		var s Scan
 		seen := 0
 		for ok := s.Start(r.Index(number), nil, []byte{0xff}, filter.Any, reverse, 0); ok; ok = s.Next() {

@@ -172,7 +172,7 @@ func (s *Side) readLists(hashes []trigram.Hash) {
 func (s *Search) Start(side *Side, hashes []trigram.Hash, tick uint64) (rows int) {
 	primary := &side.run.indexes[0]
 	s.scan.x, s.scan.reverse, s.scan.left, s.found, s.next = primary, false, 0, s.found[:0], 0
-	if side.Scarce() {
+	if side.Uncached() {
 		side.readLists(hashes)
 	}
 	for _, c := range side.chunks {

@@ -10,12 +10,13 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// netter turns the operations of a tick into one edit for each place in a primary index. It changes nothing itself,
-// so a tick that fails leaves no trace.
-type netter struct {
-	schema *row.Schema
-	before *reader
-	scout  scout
+// coalescer reduces the operations of a tick to one edit for each key. For example, an insert and two updates of a row
+// become one insert, and an insert and a delete become nothing. It does not change the copy, so a tick that fails
+// leaves no trace.
+type coalescer struct {
+	schema     *row.Schema
+	before     *reader
+	prefetcher prefetcher
 
 	edits     []Change       // Old and New share a sort key, though perhaps not their key's bytes; both may be no row
 	places    map[string]int // a table's id and a sort key, to a place in edits
@@ -23,20 +24,21 @@ type netter struct {
 	key       []byte
 }
 
-// net returns the tick without its snapshot. The last whole version before it is given.
-func (n *netter) net(before *reader, version uint64, transactions []row.Transaction) (Tick, error) {
+// coalesce returns the tick without its snapshot, and leaves the edits in c.edits. The version is the last whole one
+// before the transactions.
+func (c *coalescer) coalesce(before *reader, version uint64, transactions []row.Transaction) (Tick, error) {
 	const reusable = 1 << 10 // clearing a map takes as long as it ever was large
-	if n.places == nil || len(n.edits) > reusable {
-		n.places, n.edits = map[string]int{}, nil
+	if c.places == nil || len(c.edits) > reusable {
+		c.places, c.edits = map[string]int{}, nil
 	}
-	clear(n.places)
-	clear(n.edits)
-	n.before, n.edits, n.truncated = before, n.edits[:0], nil
+	clear(c.places)
+	clear(c.edits)
+	c.before, c.edits, c.truncated = before, c.edits[:0], nil
 
 	if len(transactions) == 0 {
 		return Tick{}, errors.New("a tick needs a transaction")
 	}
-	scouted := 0
+	prefetched := 0
 	for number, t := range transactions {
 		if !t.More && t.Version <= version {
 			return Tick{}, fmt.Errorf("version %d does not follow the copy's %d", t.Version, version)
@@ -44,11 +46,11 @@ func (n *netter) net(before *reader, version uint64, transactions []row.Transact
 		// A piece may not know where its commit ends. No version lies between, so any stamp past the last will do.
 		stamp := max(t.Version, version+1)
 		for i := range t.Ops {
-			scouted--
-			if scouted <= 0 {
-				scouted = n.scout.look(before.snapshot.layout, transactions[number:], i)
+			prefetched--
+			if prefetched <= 0 {
+				prefetched = c.prefetcher.prefetch(before.snapshot.layout, transactions[number:], i)
 			}
-			if err := n.add(&t.Ops[i], stamp); err != nil {
+			if err := c.add(&t.Ops[i], stamp); err != nil {
 				return Tick{}, fmt.Errorf("at version %d: %w", t.Version, err)
 			}
 		}
@@ -59,29 +61,29 @@ func (n *netter) net(before *reader, version uint64, transactions []row.Transact
 	last := transactions[len(transactions)-1]
 	return Tick{
 		Version: last.Version, Time: last.Time, Oldest: transactions[0].Time, More: last.More,
-		Changes: n.changes(), Truncated: slices.DeleteFunc(slices.Clone(n.truncated), hidden),
+		Changes: c.changes(), Truncated: slices.DeleteFunc(slices.Clone(c.truncated), hidden),
 	}, nil
 }
 
-func (n *netter) add(op *row.Op, version uint64) error {
-	if int(op.Table) >= len(n.schema.Tables) {
+func (c *coalescer) add(op *row.Op, version uint64) error {
+	if int(op.Table) >= len(c.schema.Tables) {
 		return damaged("a change names table %d, which its schema lacks", op.Table)
 	}
-	t := n.schema.Tables[op.Table]
+	t := c.schema.Tables[op.Table]
 	if !wellFormed(t, op) {
 		return damaged("a change does not fit the columns of %s", t.Name)
 	}
 	if op.Kind == row.Truncate {
-		n.truncate(t)
+		c.truncate(t)
 		return nil
 	}
 	if t.Hidden {
-		n.addHidden(t, op, version)
+		c.addHidden(t, op, version)
 		return nil
 	}
 	next := op.Row
 	if op.Kind != row.Insert {
-		edit := n.find(t, op.Key, op.Row)
+		edit := c.find(t, op.Key, op.Row)
 		if edit.New.Row == nil {
 			return damaged("it lacks a row of %s that Postgres changed", t.Name)
 		}
@@ -91,7 +93,7 @@ func (n *netter) add(op *row.Op, version uint64) error {
 		edit.New = Stored{}
 	}
 	if op.Kind != row.Delete {
-		edit := n.find(t, nil, next)
+		edit := c.find(t, nil, next)
 		if edit.New.Row != nil {
 			return damaged("it already has a row of %s that Postgres added", t.Name)
 		}
@@ -120,39 +122,41 @@ func hasCells(r row.Row, want int) bool {
 }
 
 // find returns the edit for key, or for the key of whole if key is nil. It is valid until the next call.
-func (n *netter) find(t *row.Table, key, whole row.Row) *Change {
+func (c *coalescer) find(t *row.Table, key, whole row.Row) *Change {
 	const idSize = 4
-	n.key = binary.BigEndian.AppendUint32(n.key[:0], t.ID)
+	c.key = binary.BigEndian.AppendUint32(c.key[:0], t.ID)
 	if key != nil {
-		n.key = t.AppendKeySortKey(n.key, key)
+		c.key = t.AppendKeySortKey(c.key, key)
 	} else {
-		n.key = t.Indexes[0].AppendSortKey(n.key, whole)
+		c.key = t.Indexes[0].AppendSortKey(c.key, whole)
 	}
-	place, ok := n.places[string(n.key)]
+	place, ok := c.places[string(c.key)]
 	if !ok {
 		var old Stored
-		if !slices.Contains(n.truncated, t) {
-			old, _ = n.before.Get(t, n.key[idSize:])
+		if !slices.Contains(c.truncated, t) {
+			old, _ = c.before.Get(t, c.key[idSize:])
 			old.Row = bytes.Clone(old.Row)
 		}
-		place = len(n.edits)
-		n.places[string(n.key)] = place
-		n.edits = append(n.edits, Change{t, old, old})
+		place = len(c.edits)
+		c.places[string(c.key)] = place
+		c.edits = append(c.edits, Change{t, old, old})
 	}
-	return &n.edits[place]
+	return &c.edits[place]
 }
 
-func (n *netter) truncate(t *row.Table) {
-	if !slices.Contains(n.truncated, t) {
-		n.truncated = append(n.truncated, t)
+func (c *coalescer) truncate(t *row.Table) {
+	if !slices.Contains(c.truncated, t) {
+		c.truncated = append(c.truncated, t)
 	}
-	for i := range n.edits {
-		if n.edits[i].Table == t {
-			n.edits[i] = Change{Table: t}
+	for i := range c.edits {
+		if c.edits[i].Table == t {
+			c.edits[i] = Change{Table: t}
 		}
 	}
 }
 
+// fillKept completes an updated row with the cells that Postgres did not send, because they are large and did not
+// change.
 func fillKept(next, old row.Row, kept []int) row.Row {
 	filled := make(row.Row, 0, len(next)+len(old))
 	for column := 0; len(next) > 0; column++ {
@@ -167,14 +171,15 @@ func fillKept(next, old row.Row, kept []int) row.Row {
 	return filled
 }
 
-func (n *netter) changes() []Change {
-	if len(n.edits) == 0 {
+// changes returns the edits that the tick's receiver must hear of.
+func (c *coalescer) changes() []Change {
+	if len(c.edits) == 0 {
 		return nil
 	}
-	changes := make([]Change, 0, len(n.edits))
-	for _, e := range n.edits {
+	changes := make([]Change, 0, len(c.edits))
+	for _, e := range c.edits {
 		switch {
-		case e.Old.Row == nil && e.New.Row == nil, e.Table.Hidden, slices.Contains(n.truncated, e.Table):
+		case e.Old.Row == nil && e.New.Row == nil, e.Table.Hidden, slices.Contains(c.truncated, e.Table):
 		case e.Old.Row == nil || e.New.Row == nil || sameKeyBytes(e.Table, e.Old.Row, e.New.Row):
 			changes = append(changes, e)
 		default: // 1.0 became 1.00, and clients know a row by its key's bytes

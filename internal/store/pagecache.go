@@ -14,13 +14,13 @@ const (
 	adaptEvery = time.Second
 	// The disk is first left to the pages that are needed at once. That wait doubles for as long as the copy keeps being
 	// dropped: it then only seems to fit, as when several nodes count on the same memory.
-	leastRecallWait, mostRecallWait = 10 * time.Second, time.Hour
+	leastReloadWait, mostReloadWait = 10 * time.Second, time.Hour
 )
 
-// tendCache follows how much of the copy the kernel keeps in memory, and reads back what it has dropped once there is
-// room. Left to their faults, the pages would take many minutes to return, and ticks would wait for the disk meanwhile.
-func (e *engine) tendCache(ctx context.Context) {
-	var gate recallGate
+// watchPageCache follows how much of the copy the kernel keeps in memory, and reloads what it has dropped once there is
+// room. Left to page faults, the pages would take many minutes to return, and ticks would wait for the disk meanwhile.
+func (e *engine) watchPageCache(ctx context.Context) {
+	var gate reloadBackoff
 	every(ctx, adaptEvery, func() {
 		files, holds := e.largeFiles()
 		for _, h := range holds {
@@ -38,13 +38,14 @@ func (e *engine) tendCache(ctx context.Context) {
 			return
 		}
 		for _, f := range files {
-			f.Recall(ctx)
+			f.Reload(ctx)
 		}
-		gate.recalled(time.Now())
+		gate.reloaded(time.Now())
 	})
 }
 
-// largeFiles returns the runs and side files that are worth tending, smallest first, and holds for the caller to release.
+// largeFiles returns the runs and side files that are worth watching, smallest first, and a hold on each, for the
+// caller to release.
 func (e *engine) largeFiles() (files []*run.Mapping, holds []*holders) {
 	s := e.snapshot()
 	defer s.Release()
@@ -66,27 +67,27 @@ func (e *engine) largeFiles() (files []*run.Mapping, holds []*holders) {
 	return files, holds
 }
 
-// recallGate decides when the copy is read back.
-type recallGate struct {
-	due  time.Time // zero unless a recall is wanted
+// reloadBackoff decides when the copy is read back into memory.
+type reloadBackoff struct {
+	due  time.Time // zero unless a reload is wanted
 	last time.Time // when the latest ended
 	wait time.Duration
 }
 
-func (g *recallGate) opens(now time.Time, wanted bool) bool {
+func (g *reloadBackoff) opens(now time.Time, wanted bool) bool {
 	if !wanted {
 		g.due = time.Time{}
 		return false
 	}
 	if g.due.IsZero() {
-		if now.Sub(g.last) > mostRecallWait {
-			g.wait = leastRecallWait
+		if now.Sub(g.last) > mostReloadWait {
+			g.wait = leastReloadWait
 		}
 		g.due = now.Add(g.wait)
 	}
 	return !now.Before(g.due)
 }
 
-func (g *recallGate) recalled(now time.Time) {
-	g.due, g.last, g.wait = time.Time{}, now, min(2*g.wait, mostRecallWait)
+func (g *reloadBackoff) reloaded(now time.Time) {
+	g.due, g.last, g.wait = time.Time{}, now, min(2*g.wait, mostReloadWait)
 }

@@ -6,41 +6,43 @@ import (
 	"github.com/levada-sync/levada/internal/mapped"
 )
 
-// A search of a list is a chain of cache misses, which would be most of a tick's cost. So changes to the lists are
-// queued, and their searches are first walked side by side, each one step at a time, so that the misses overlap.
-const abreast = 32
+// batchSize is how many changes to the skip lists are made together.
+//
+// A search of a skip list is a chain of cache misses, which would be most of a tick's cost. So changes are queued, and
+// their searches take turns, one step each, so that the misses overlap.
+const batchSize = 32
 
-// errand is a node to link at some height or, with none, to unlink.
-type errand struct {
+// listEdit is a queued change to a skip list: a node to link, with its height, or to unlink, with height 0.
+type listEdit struct {
 	list   *list
 	node   place
 	height int
 }
 
-func (a *Arena) queue(e errand) {
-	if a.errands = append(a.errands, e); len(a.errands) == abreast {
-		a.Settle()
+func (a *Arena) queue(e listEdit) {
+	if a.pending = append(a.pending, e); len(a.pending) == batchSize {
+		a.Finish()
 	}
 }
 
-// Settle completes the inserts and burials so far.
-func (a *Arena) Settle() {
+// Finish completes the inserts and unlinks that have been queued.
+func (a *Arena) Finish() {
 	for _, h := range a.hashes {
 		mapped.Fetch(a.filter.Span(h))
 	}
-	var paths [abreast]path
-	a.scout(&paths)
+	var paths [batchSize]path
+	a.findPaths(&paths)
 	for _, h := range a.hashes {
 		a.filter.Add(h)
 	}
 	// Nodes are linked first, since a path that leads through an unlinked one is of no use.
-	for i, e := range a.errands {
+	for i, e := range a.pending {
 		if e.height > 0 {
 			a.link(&paths[i], e.node, e.height)
 		}
 	}
-	unlinked := make([]place, 0, abreast)
-	for i, e := range a.errands {
+	unlinked := make([]place, 0, batchSize)
+	for i, e := range a.pending {
 		if e.height > 0 {
 			continue
 		}
@@ -50,11 +52,11 @@ func (a *Arena) Settle() {
 		a.unlink(&paths[i], e.node)
 		unlinked = append(unlinked, e.node)
 	}
-	a.errands, a.hashes = a.errands[:0], a.hashes[:0]
+	a.pending, a.hashes = a.pending[:0], a.hashes[:0]
 }
 
-// scout finds the errands' paths, as the lists stand before any of them.
-func (a *Arena) scout(paths *[abreast]path) {
+// findPaths finds the path to each pending edit, as the lists stand before any of the edits.
+func (a *Arena) findPaths(paths *[batchSize]path) {
 	type walk struct {
 		path      *path
 		key       []byte
@@ -62,11 +64,11 @@ func (a *Arena) scout(paths *[abreast]path) {
 		at, after place // after is the next node to compare, and has been prefetched
 		level     int
 	}
-	var all [abreast]walk
-	var order [abreast]uint8
-	var spans [abreast]mapped.Span
-	going := order[:len(a.errands)]
-	for i, e := range a.errands {
+	var all [batchSize]walk
+	var order [batchSize]uint8
+	var spans [batchSize]mapped.Span
+	going := order[:len(a.pending)]
+	for i, e := range a.pending {
 		all[i], going[i] = walk{&paths[i], a.keyOf(e.node), a.recordOf(e.node), e.list.head, 0, levels}, uint8(i)
 	}
 	for len(going) > 0 {

@@ -7,22 +7,26 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// Former keeps the tables that migrations have replaced going, for a reader that still has views of them.
+// Former is the old-schema adapter. After a migration, some clients still have views of the tables as they were. Former
+// translates each tick, and its snapshot, back to those old tables for as long as that gives true answers.
 //
-// Such a reader knows a row by all its bytes, so a column that is gone must not seem to change. Its cells are taken
-// from the last snapshot that had it, and are NULL in newer rows. One goroutine may use a Former.
+// A view knows a row by all its bytes, so a column that has been dropped must not seem to change. Its cells are taken
+// from the last snapshot that had the column, and are NULL in rows that were inserted later.
+//
+// One goroutine may use a Former.
 type Former struct {
 	latest *row.Schema
-	tables []*formerTable
+	tables []*oldTable
 }
 
-type formerTable struct {
+// oldTable is a table of an earlier schema that somebody still reads.
+type oldTable struct {
 	left *row.Table // what Narrow has left of it; nil once it cannot go on
-	loss
+	lostColumns
 }
 
-// loss is the columns that a table no longer has.
-type loss struct {
+// lostColumns is the columns of an old table that the copy no longer has, and the snapshot that last had them.
+type lostColumns struct {
 	table   *row.Table
 	columns []int
 	last    Snapshot // nil if there are none
@@ -33,7 +37,7 @@ func NewFormer(first *row.Schema) *Former { return &Former{latest: first} }
 
 // Keep forgets the tables that are no longer wanted.
 func (f *Former) Keep(wanted func(*row.Table) bool) {
-	f.tables = slices.DeleteFunc(f.tables, func(t *formerTable) bool {
+	f.tables = slices.DeleteFunc(f.tables, func(t *oldTable) bool {
 		if !wanted(t.table) {
 			t.release()
 		}
@@ -64,7 +68,7 @@ func (f *Former) Translate(t Tick, before Snapshot) (_ Tick, narrowed bool, err 
 	if narrowed = t.Schema != nil; narrowed {
 		f.migrate(t.Schema, before)
 	}
-	var losses []loss
+	var losses []lostColumns
 	changes := t.Changes
 	t.Changes = slices.Clip(changes) // other readers have them too
 	for _, former := range f.tables {
@@ -81,11 +85,11 @@ func (f *Former) Translate(t Tick, before Snapshot) (_ Tick, narrowed bool, err 
 		t.Changes = append(t.Changes, cast...)
 		if former.last != nil {
 			former.last.Retain()
-			losses = append(losses, former.loss)
+			losses = append(losses, former.lostColumns)
 		}
 	}
 	if losses != nil {
-		t.Snapshot = &patchedSnapshot{t.Snapshot, losses}
+		t.Snapshot = &oldSchemaSnapshot{t.Snapshot, losses}
 	}
 	return t, narrowed, err
 }
@@ -93,7 +97,7 @@ func (f *Former) Translate(t Tick, before Snapshot) (_ Tick, narrowed bool, err 
 func (f *Former) migrate(later *row.Schema, before Snapshot) {
 	for _, t := range f.latest.Tables[row.LedgerTable+1:] {
 		if !t.Hidden && !later.Has(t) {
-			f.tables = append(f.tables, &formerTable{t, loss{table: t}})
+			f.tables = append(f.tables, &oldTable{t, lostColumns{table: t}})
 		}
 	}
 	f.latest = later
@@ -118,7 +122,7 @@ func (f *Former) migrate(later *row.Schema, before Snapshot) {
 
 // losesLocalIndex is Narrow's test of the table's own indexes, for the local ones: it reports whether a plan may be
 // keeping its rows in the order of one that the later schema cannot keep.
-func (t *formerTable) losesLocalIndex(before Snapshot, later *row.Schema) bool {
+func (t *oldTable) losesLocalIndex(before Snapshot, later *row.Schema) bool {
 	r := before.Reader()
 	defer r.Close() // nothing is read, so nothing fails
 	lost := func(s row.Sort) bool { return t.left.Columns[s.Column].Name == "" }
@@ -133,25 +137,25 @@ func (t *formerTable) losesLocalIndex(before Snapshot, later *row.Schema) bool {
 
 // lose keeps only this table's losses with the snapshot. With all tables', each migration would double the cost of
 // holding one.
-func (l *loss) lose(columns []int, before Snapshot) {
-	if patched, ok := before.(*patchedSnapshot); ok {
+func (l *lostColumns) lose(columns []int, before Snapshot) {
+	if patched, ok := before.(*oldSchemaSnapshot); ok {
 		before = patched.now
 	}
 	before.Retain()
 	if l.last != nil {
-		before = &patchedSnapshot{before, []loss{*l}} // which takes over the hold of the last
+		before = &oldSchemaSnapshot{before, []lostColumns{*l}} // which takes over the hold of the last
 	}
 	l.columns, l.last = columns, before
 }
 
-func (l *loss) release() {
+func (l *lostColumns) release() {
 	if l.last != nil {
 		l.last.Release()
 	}
 }
 
-func (t *formerTable) cast(changes []Change) (out []Change, fits bool, err error) {
-	patch := patcher{loss: t.loss}
+func (t *oldTable) cast(changes []Change) (out []Change, fits bool, err error) {
+	patch := cellRestorer{lostColumns: t.lostColumns}
 	defer func() { err = patch.close() }()
 	for _, c := range changes {
 		if c.Table.ID != t.table.ID {
@@ -167,14 +171,14 @@ func (t *formerTable) cast(changes []Change) (out []Change, fits bool, err error
 	return out, true, nil
 }
 
-// patcher gives one table's rows their lost cells.
-type patcher struct {
-	loss
+// cellRestorer puts the cells of the lost columns back into the rows of one old table.
+type cellRestorer struct {
+	lostColumns
 	reader Reader // of the last snapshot, once it is needed
 	key    []byte
 }
 
-func (p *patcher) row(r row.Row) row.Row {
+func (p *cellRestorer) row(r row.Row) row.Row {
 	if r == nil || p.last == nil {
 		return r
 	}
@@ -198,84 +202,85 @@ func (p *patcher) row(r row.Row) row.Row {
 	return patched
 }
 
-func (p *patcher) close() error {
+func (p *cellRestorer) close() error {
 	if p.reader == nil {
 		return nil
 	}
 	return p.reader.Close()
 }
 
-type patchedSnapshot struct {
+// oldSchemaSnapshot is a snapshot whose readers restore the lost columns of old tables.
+type oldSchemaSnapshot struct {
 	now    Snapshot
-	losses []loss
+	losses []lostColumns
 }
 
-func (s *patchedSnapshot) Retain() {
+func (s *oldSchemaSnapshot) Retain() {
 	s.now.Retain()
 	for _, l := range s.losses {
 		l.last.Retain()
 	}
 }
 
-func (s *patchedSnapshot) Release() {
+func (s *oldSchemaSnapshot) Release() {
 	s.now.Release()
 	for _, l := range s.losses {
 		l.last.Release()
 	}
 }
 
-func (s *patchedSnapshot) Reader() Reader {
-	r := &patchedReader{s.now.Reader(), map[*row.Table]*patcher{}}
+func (s *oldSchemaSnapshot) Reader() Reader {
+	r := &oldSchemaReader{s.now.Reader(), map[*row.Table]*cellRestorer{}}
 	for _, l := range s.losses {
-		r.patchers[l.table] = &patcher{loss: l}
+		r.restorers[l.table] = &cellRestorer{lostColumns: l}
 	}
 	return r
 }
 
-type patchedReader struct {
+type oldSchemaReader struct {
 	Reader
-	patchers map[*row.Table]*patcher
+	restorers map[*row.Table]*cellRestorer
 }
 
-func (r *patchedReader) Get(t *row.Table, sortKey []byte) (Stored, bool) {
+func (r *oldSchemaReader) Get(t *row.Table, sortKey []byte) (Stored, bool) {
 	found, ok := r.Reader.Get(t, sortKey)
-	if p := r.patchers[t]; p != nil {
+	if p := r.restorers[t]; p != nil {
 		found.Row = p.row(found.Row)
 	}
 	return found, ok
 }
 
-func (r *patchedReader) Scan(x *row.Index, low, high []byte, reverse bool) Cursor {
+func (r *oldSchemaReader) Scan(x *row.Index, low, high []byte, reverse bool) Cursor {
 	c := r.Reader.Scan(x, low, high, reverse)
-	if p := r.patchers[x.Table]; p != nil {
-		return &patchedCursor{c, p}
+	if p := r.restorers[x.Table]; p != nil {
+		return &oldSchemaCursor{c, p}
 	}
 	return c
 }
 
-func (r *patchedReader) Search(t *row.Table, column int, fragments [][]byte) (Cursor, int, bool) {
+func (r *oldSchemaReader) Search(t *row.Table, column int, fragments [][]byte) (Cursor, int, bool) {
 	c, estimate, ok := r.Reader.Search(t, column, fragments)
-	if p := r.patchers[t]; ok && p != nil {
-		c = &patchedCursor{c, p}
+	if p := r.restorers[t]; ok && p != nil {
+		c = &oldSchemaCursor{c, p}
 	}
 	return c, estimate, ok
 }
 
-func (r *patchedReader) Close() error {
+func (r *oldSchemaReader) Close() error {
 	err := r.Reader.Close()
-	for _, p := range r.patchers {
+	for _, p := range r.restorers {
 		err = cmp.Or(err, p.close())
 	}
 	return err
 }
 
-type patchedCursor struct {
+type oldSchemaCursor struct {
 	Cursor
-	patcher *patcher
+	cellRestorer *cellRestorer
 }
 
-func (c *patchedCursor) Next() (Stored, bool) {
+func (c *oldSchemaCursor) Next() (Stored, bool) {
 	found, ok := c.Cursor.Next()
-	found.Row = c.patcher.row(found.Row)
+	found.Row = c.cellRestorer.row(found.Row)
 	return found, ok
 }
