@@ -47,6 +47,9 @@ func StaticToken(token string) func(context.Context) (string, error) {
 	return func(context.Context) (string, error) { return token, nil }
 }
 
+// SignedOut is the Options.Token of a client with no user. It reads the tables that the rules make public, and cannot write.
+func SignedOut(context.Context) (string, error) { return protocol.SignedOut, nil }
+
 // Observer sees all that a client does, in order. Any field may be nil. The client waits for each call, which may read
 // results and snapshots but must not open, close or write.
 type Observer struct {

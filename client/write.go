@@ -77,6 +77,9 @@ func (c *Client) Mutate(name string, args any) (*Write, error) {
 func (c *Client) track(add func() (uint64, error)) (*Write, error) {
 	w := &Write{client: c, done: make(chan struct{})}
 	err := c.step(func(time.Time) (err error) {
+		if c.core.IsSignedOut() {
+			return protocol.Errorf(protocol.Forbidden, "a signed-out client cannot write")
+		}
 		if w.ref, err = add(); err == nil {
 			c.writes[w.ref] = w
 		}

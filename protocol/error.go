@@ -33,6 +33,10 @@ var SocketCodes = []Code{
 	LedgerBehind, ClientExpired, BadMessage, TooLarge, Unauthorized, WrongUser, Replaced, OldProtocol,
 }
 
+// SignedOut is what a client with no user gives in place of a token. It is not the empty string, so that an app which
+// fails to get a token is not taken for signed out.
+const SignedOut = "signed-out"
+
 // Codes that refuse a query.
 const (
 	BadQuery   Code = "bad_query"

@@ -64,6 +64,9 @@ func (c *Core) TokenFailed(now time.Time) {
 // RefreshToken asks the app for a token now, as when the user's claims have changed.
 func (c *Core) RefreshToken(now time.Time) { c.now, c.token.refreshAt = now, now }
 
+// IsSignedOut reports whether the app has said that there is no user.
+func (c *Core) IsSignedOut() bool { return c.token.text == protocol.SignedOut }
+
 func (c *Core) discardToken() { c.token.text, c.token.refreshAt = "", c.now }
 
 func (c *Core) sendToken() {

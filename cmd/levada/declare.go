@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 
@@ -39,8 +41,18 @@ func declareInto(ctx context.Context, configFile string, modules []string, check
 	if err != nil {
 		return err
 	}
-	if text, err = declarations.WriteInto(text); err != nil {
+	updated, err := declarations.WriteInto(text)
+	if err != nil {
 		return fmt.Errorf("%s: %w", configFile, err)
 	}
-	return deliver(text, configFile, check)
+	if bytes.Equal(compact(text), compact(updated)) { // the app's formatter may lay the file out as it likes
+		return nil
+	}
+	return deliver(updated, configFile, check)
+}
+
+func compact(text []byte) []byte {
+	var out bytes.Buffer
+	_ = json.Compact(&out, text) // WriteInto has found it to be JSON
+	return out.Bytes()
 }

@@ -44,6 +44,8 @@ type Config struct {
 
 // Identity is what a verified token says.
 type Identity struct {
+	SignedOut bool // there is no token, and User is empty
+
 	User    string       // the sub claim; 7 and "7" are the same user
 	Claims  query.Values // as they were signed, so that large numbers stay exact
 	Token   string

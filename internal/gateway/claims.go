@@ -29,7 +29,7 @@ type claimMonitor struct {
 }
 
 func (m *claimMonitor) check(schema *row.Schema, who auth.Identity, log *slog.Logger) {
-	if schema == nil {
+	if schema == nil || who.SignedOut {
 		return
 	}
 	var missing, mistyped bool

@@ -73,6 +73,10 @@ type Limits struct {
 	Connections int `json:"connections,omitempty"`
 	// SocketsPerUser falls to an eighth on a node that is nearly full. A user may join as often in two minutes.
 	SocketsPerUser int `json:"sockets_per_user,omitempty"`
+	// SignedOutSockets bounds the sockets of all signed-out clients together. By default it is half of Connections.
+	SignedOutSockets int `json:"signed_out_sockets,omitempty"`
+	// Proxies is how many proxies stand between clients and the node, each adding an address to X-Forwarded-For.
+	Proxies int `json:"proxies,omitempty"`
 	// Loading is how many arriving clients may have views opened at once, and Waiting how many may wait for that.
 	Loading int `json:"loading,omitempty"`
 	Waiting int `json:"waiting,omitempty"`
@@ -88,9 +92,10 @@ type Limits struct {
 func (l Limits) withDefaults() Limits {
 	files := openFileLimit()
 	return Limits{
-		FramesPerSecond:   cmp.Or(l.FramesPerSecond, 8000*max(3, runtime.NumCPU())),
-		Connections:       min(cmp.Or(l.Connections, files), files-max(files/10, min(files/2, 1024))),
-		SocketsPerUser:    cmp.Or(l.SocketsPerUser, 256),
+		FramesPerSecond:  cmp.Or(l.FramesPerSecond, 8000*max(3, runtime.NumCPU())),
+		Connections:      min(cmp.Or(l.Connections, files), files-max(files/10, min(files/2, 1024))),
+		SocketsPerUser:   cmp.Or(l.SocketsPerUser, 256),
+		SignedOutSockets: l.SignedOutSockets, Proxies: l.Proxies,
 		Loading:           cmp.Or(l.Loading, 32),
 		Waiting:           cmp.Or(l.Waiting, 16384),
 		OpensPerSecond:    cmp.Or(l.OpensPerSecond, 50),

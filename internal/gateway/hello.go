@@ -66,7 +66,7 @@ func (c *session) load(hello *protocol.Hello) (resumption, error) {
 	if err != nil {
 		return resumption{}, err
 	}
-	if admit := c.server.cfg.Admit; admit != nil && hello.Client != "" {
+	if admit := c.server.cfg.Admit; admit != nil && hello.Client != "" && !c.who.SignedOut {
 		if err := admit(c.socket.ctx, c.client, c.issued); err != nil {
 			return resumption{}, err
 		}
@@ -201,7 +201,7 @@ func (c *session) authenticate(token string, helloBytes int) (err error) {
 		return err
 	}
 	c.expires.Store(c.who.Expires.UnixMilli())
-	if err := c.server.roster.add(c, c.who.User); err != nil {
+	if err := c.server.roster.add(c, c.account()); err != nil {
 		return err
 	}
 	c.server.door.know(tcpOf(c.socket.conn))
@@ -305,7 +305,7 @@ func (c *session) join(hello *protocol.Hello, node *standing, r resumption, endT
 		return errGone
 	}
 	defer c.input.overhear(c.server.cfg.patience.overhear)()
-	if c.server.cfg.Expired != nil && hello.Settled > 0 {
+	if c.server.cfg.Expired != nil && hello.Settled > 0 && !c.who.SignedOut {
 		c.socket.confirm = c.confirmLedgerBehind
 	}
 	if c.server.cfg.History() != node.history {
@@ -316,7 +316,7 @@ func (c *session) join(hello *protocol.Hello, node *standing, r resumption, endT
 		at.Epoch = "" // so that the group does not wait for a version that may never come
 	}
 	joined, refusal := c.server.cfg.Engine.Join(Arrival{
-		Epoch: node.Epoch.ID, Client: c.client, User: c.who.User, Claims: c.who.Claims,
+		Epoch: node.Epoch.ID, Client: c.client, User: c.account(), Claims: c.who.Claims,
 		Position: at, Held: r.held, Churn: r.churn,
 		Settled: hello.Settled, Queries: hello.Queries,
 		Schema: hello.Schema, Announced: c.announced,
@@ -329,7 +329,7 @@ func (c *session) join(hello *protocol.Hello, node *standing, r resumption, endT
 	c.group = joined
 	c.joined.Store(true)
 	if c.prepared == nil {
-		c.server.roster.countJoin(c.who.User)
+		c.server.roster.countJoin(c.account())
 	}
 	return nil
 }
@@ -341,7 +341,7 @@ func (c *session) confirmLedgerBehind(behind *protocol.Error) {
 }
 
 func (c *session) recorder(fence record.Fence) func(*group.Record) {
-	records := c.server.cfg.Records
+	records := c.records()
 	if records == nil {
 		return func(*group.Record) {}
 	}

@@ -45,7 +45,7 @@ func (c *session) prepare(m *protocol.Hello) error {
 		p.queries[hashQuery(q)] = true
 	}
 	placeholder, refusal := c.joinPlaceholder(line, Arrival{
-		Epoch: state.Epoch.ID, Client: "prepared-" + strconv.FormatUint(c.serial, 10), User: c.who.User,
+		Epoch: state.Epoch.ID, Client: "prepared-" + strconv.FormatUint(c.serial, 10), User: c.account(),
 		Claims: c.who.Claims, Queries: m.Queries, Announced: state.SchemaID,
 		Socket: p, Record: func(*group.Record) {}, Gone: c.socket.ctx.Done(), Serial: c.serial,
 	})
@@ -53,7 +53,7 @@ func (c *session) prepare(m *protocol.Hello) error {
 		return refusal
 	}
 	p.release, c.prepared = sync.OnceFunc(placeholder.Leave), p
-	c.server.roster.countJoin(c.who.User)
+	c.server.roster.countJoin(c.account())
 	select {
 	case <-p.loaded:
 	case <-line.Done():

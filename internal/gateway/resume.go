@@ -68,7 +68,7 @@ func (c *session) resume(hello *protocol.Hello, node *standing, stepAside func()
 
 // readRecord reports whether the group's record, amended by the hello, gives the keys that the hello has the digest of.
 func (c *session) readRecord(hello *protocol.Hello, r *resumption) bool {
-	records, held := c.server.cfg.Records, hello.Held
+	records, held := c.records(), hello.Held
 	if records == nil || hello.Client == "" {
 		return false
 	}

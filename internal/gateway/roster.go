@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -20,12 +21,14 @@ const (
 // roster is the sessions that have shown a token, and what each user has had of the node.
 type roster struct {
 	limit, perUser int
+	signedOutLimit int
 
-	mu       sync.Mutex
-	sessions []*session
-	users    map[string]usage
-	swept    time.Time
-	draining bool
+	mu        sync.Mutex
+	sessions  []*session
+	signedOut int // of the sessions
+	users     map[string]usage
+	swept     time.Time
+	draining  bool
 }
 
 type usage struct {
@@ -38,7 +41,7 @@ type usage struct {
 func newRoster(l Limits) *roster {
 	return &roster{
 		limit: l.Connections - min(l.Connections/4, 256), perUser: l.SocketsPerUser,
-		users: map[string]usage{},
+		signedOutLimit: cmp.Or(l.SignedOutSockets, l.Connections/2), users: map[string]usage{},
 	}
 }
 
@@ -46,7 +49,8 @@ func (r *roster) add(c *session, user string) *protocol.Error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	u, perUser := r.users[user], r.perUser
-	if len(r.sessions) > r.limit*3/4 { // the last quarter is kept for users who have few
+	// The last quarter of the sockets is kept for users who have few, and so is that of the signed-out clients' share.
+	if len(r.sessions) > r.limit*3/4 || c.who.SignedOut && r.signedOut > r.signedOutLimit*3/4 {
 		perUser = max(perUser/8, min(perUser, 8))
 	}
 	switch {
@@ -54,12 +58,17 @@ func (r *roster) add(c *session, user string) *protocol.Error {
 		return c.server.redirect(errDraining)
 	case len(r.sessions) >= r.limit: // another node probably has room; if none has, the client's back-off grows
 		return c.server.redirect(overloaded(leastRetry, "this node has as many sockets as it may (%d)", r.limit))
+	case c.who.SignedOut && r.signedOut >= r.signedOutLimit:
+		return overloaded(fullRetry, "this node has as many signed-out clients as it may (%d)", r.signedOutLimit)
 	case u.sockets >= perUser:
 		return overloaded(fullRetry, "this user has as many sockets on this node as one may (%d)", perUser)
 	case u.joins.owed() > joinWindow:
 		return overloaded(u.joins.owed()-joinWindow+leastRetry, "this user connects too often")
 	}
 	u.sockets++
+	if c.who.SignedOut {
+		r.signedOut++
+	}
 	if u.rates == nil {
 		u.rates = &userRates{joining: make(chan struct{}, joiningForUser)}
 	}
@@ -87,6 +96,9 @@ func (r *roster) remove(c *session, user string) {
 	r.sessions, c.place = slices.Delete(r.sessions, len(r.sessions)-1, len(r.sessions)), 0
 	u := r.users[user]
 	u.sockets--
+	if c.who.SignedOut {
+		r.signedOut--
+	}
 	r.users[user] = u
 	if time.Since(r.swept) > joinWindow/8 {
 		r.swept = time.Now()

@@ -125,7 +125,7 @@ func (s *Server) Close() {
 	}
 }
 
-// upgrade checks no origin: a socket is worth nothing without a token, which no browser sends by itself.
+// upgrade checks no origin: a socket gets only public rows without a token, which no browser sends by itself.
 func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Query().Has(protocol.SpareQuery) {
 		if state := s.cfg.Engine.State(); state.Overloaded || s.whyNotReady(state) != "" {
@@ -145,7 +145,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s.sessions.Add(1)
-	go newSession(s, conn).start()
+	go newSession(s, conn, sourceOf(r, s.cfg.Limits.Proxies)).start()
 }
 
 // whyNotReady returns "" if the node should be sent clients.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"net"
+	"net/netip"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,7 @@ type session struct {
 
 	greeting  greeting
 	who       auth.Identity
+	source    netip.Addr   // of the client, as far as the node can tell
 	expires   atomic.Int64 // when the token does, in Unix milliseconds
 	client    string
 	issued    time.Time
@@ -40,8 +42,8 @@ type session struct {
 	askedAt   atomic.Int64 // when it was last asked to move, since processStart; 0 if never
 }
 
-func newSession(s *Server, conn net.Conn) *session {
-	c := &session{server: s, share: share{budget: &s.strangerBytes}}
+func newSession(s *Server, conn net.Conn, source netip.Addr) *session {
+	c := &session{server: s, source: source, share: share{budget: &s.strangerBytes}}
 	c.serial = s.accepted.Add(1)
 	c.socket.init(conn, s.outbox, !s.cfg.portable)
 	c.input.socket, c.socket.neglected = &c.socket, c.neglected
@@ -135,6 +137,9 @@ func (c *session) handle(text []byte, heard time.Time) error {
 			c.group.Close(m.IDs, heard)
 		}
 	case *protocol.Write:
+		if c.who.SignedOut { // a rejection would be a row in the ledger, which strangers must not be able to fill
+			return errSignedOutWrite
+		}
 		if c.throttleWrites(1 + len(m.Ops)/opsPerWrite) {
 			c.write(m)
 		}
@@ -182,6 +187,9 @@ func (c *session) refresh(token string) error {
 }
 
 func (c *session) verify(token string) (auth.Identity, error) {
+	if token == protocol.SignedOut {
+		return c.server.signedOut()
+	}
 	who, err := c.server.cfg.Verifier.Verify(c.socket.ctx, token)
 	switch {
 	case errors.Is(err, auth.ErrExpired):
@@ -219,6 +227,6 @@ func (c *session) end(cause error) {
 		c.server.poller.remove(&c.socket)
 	}
 	c.socket.hangUp(c.server.cfg.patience.linger)
-	c.server.roster.remove(c, c.who.User)
+	c.server.roster.remove(c, c.account())
 	c.server.sessions.Done()
 }

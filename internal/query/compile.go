@@ -65,6 +65,9 @@ func (c *Compiler) finish(s *Secured) (*Compiled, error) {
 // byRecipe returns nil if the request has to be compiled in full.
 func (u *User) byRecipe(t *Template) *Compiled {
 	var v values
+	if isSignedOut(u.claims) { // a recipe is shared by all whose claims have the same types
+		return nil
+	}
 	if u.InFull || t.compiler != u.Compiler || !t.inputs.read(&binder{params: u.params, claims: u.claims}, &v) {
 		return nil
 	}

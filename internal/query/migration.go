@@ -105,7 +105,8 @@ func (c *Compiler) Renew(r Request) (Request, error) {
 func (c *Compiler) Alike(r Request) bool {
 	earlier := r.template.compiler
 	changed := func(t *row.Table) bool {
-		return !c.schema.Has(t) || earlier.rules.sources[t.ID].text != c.rules.sources[t.ID].text
+		return !c.schema.Has(t) || earlier.rules.sources[t.ID].text != c.rules.sources[t.ID].text ||
+			slices.Contains(earlier.rules.public, t.ID) != slices.Contains(c.rules.public, t.ID)
 	}
 	return earlier != nil && !slices.ContainsFunc(r.template.tables, func(t *row.Table) bool {
 		return changed(t) || slices.ContainsFunc(earlier.rules.sources[t.ID].tables, changed)

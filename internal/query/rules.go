@@ -15,6 +15,7 @@ type Rules struct {
 	secret      secrets
 	sources     map[uint32]source // of the read rules
 	claims      []ClaimUse
+	public      []uint32 // the tables that signed-out clients may read
 
 	// Stored rules may have been left behind by a migration. What no longer fits is then noted here, and denies.
 	stored       bool
@@ -49,7 +50,7 @@ func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
 		if t == nil {
 			return nil, fmt.Errorf("rules: no synced table is called %q; add it to the configuration's tables", name)
 		}
-		fields, err := object(tables[name], "rules."+name, "read", "write", "insert", "update", "delete", "secret")
+		fields, err := object(tables[name], "rules."+name, "read", "write", "insert", "update", "delete", "secret", "public")
 		if err != nil {
 			return nil, err
 		}
@@ -68,6 +69,9 @@ func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
 func (r *Rules) add(schema *row.Schema, t *row.Table, kind string, tree any) error {
 	if kind == "secret" {
 		return r.secret.parse(t, tree)
+	}
+	if kind == "public" {
+		return r.parsePublic(t, tree)
 	}
 	if verbFields[Verb(kind)] != nil {
 		return r.addVerb(schema, t, Verb(kind), tree)
@@ -100,6 +104,9 @@ func (r *Rules) parseRule(schema *row.Schema, t *row.Table, path string, tree an
 
 // Read returns the condition on which a user may read a row of the table.
 func (r *Rules) Read(t *row.Table, claims Values) *Cond {
+	if r.isClosedTo(claims, t) {
+		return never
+	}
 	return binder{claims: claims}.bindRule(r.read[t.ID])
 }
 

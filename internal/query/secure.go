@@ -98,6 +98,9 @@ func (u *User) query(q *Query, parent *scope) *Query {
 		rule = binder{claims: u.claims, read: u.read}.bindRule(u.rules.read[q.Table.ID])
 		u.bound[q.Table] = rule
 	}
+	if u.rules.isClosedTo(u.claims, q.Table) {
+		rule = never
+	}
 	here := newScope(q.Table, q.On, parent, q.Where, rule)
 	left := here.simplifyTop(rule)
 

@@ -8,10 +8,13 @@ export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {
   /** The nodes, or a load balancer: `https://sync.example.com`, `ws://localhost:4700`, or `host:port` without TLS. */
   readonly url: string | readonly string[];
   readonly schema: S;
-  /** The `sub` of the user's tokens. It names the data on this device, which can so be shown before there is a token. */
-  readonly user: string | number | bigint;
-  /** Gives a JWT. It is asked again before the token expires, and again later if it fails. */
-  readonly token: string | (() => string | Promise<string>);
+  /**
+   * The `sub` of the user's tokens. It names the data on this device, which can so be shown before there is a token.
+   * `null` makes a signed-out client, which reads the tables that the rules make public, and cannot write.
+   */
+  readonly user: string | number | bigint | null;
+  /** Gives a JWT. It is asked again before the token expires, and again later if it fails. Only a signed-out client has none. */
+  readonly token?: string | (() => string | Promise<string>);
   readonly mutators?: M;
   /**
    * `device`, the default in a browser, is IndexedDB, shared by the user's tabs. `memory`, the default elsewhere, ends
@@ -125,6 +128,7 @@ type ArgsOf<F> = F extends (tx: never, ...args: infer Args) => unknown ? Args : 
 
 /** `insert`, `update`, `upsert` and `delete` each make a write of one row, which the table's write rule must allow. */
 export interface Client<S extends Schema = Schema, M = {}> extends RowWriter<S, Write> {
+  /** Empty if the client is signed out. */
   readonly user: string;
   /**
    * Answers a query at once from the replica, and syncs it. Equal queries share one `Live`, which closes by itself a

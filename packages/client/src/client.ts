@@ -21,6 +21,7 @@ import type { PendingWrite } from "./screen.ts";
 import type { StorageDriver } from "./storage/driver.ts";
 import { indexedDBStorage } from "./storage/indexeddb.ts";
 import { MAX_BODY_BYTES } from "./sync/queries.ts";
+import { SIGNED_OUT } from "./sync/token.ts";
 
 const MAX_PENDING_WRITES = 10_000;
 
@@ -33,8 +34,10 @@ function driverOf({ storage }: Pick<ClientOptions<Schema>, "storage">): StorageD
 function startGroup(options: ClientOptions<Schema, Mutators<Schema>>): Group {
   const urls = [options.url].flat();
   const Socket = (options.WebSocket ?? globalThis.WebSocket) as typeof WebSocket;
-  const { schema, token, mutators = {} } = options;
-  const user = String(options.user);
+  const { schema, mutators = {} } = options;
+  const token = options.user === null ? SIGNED_OUT : options.token;
+  if (token === undefined) throw new TypeError("give a token, or user: null for a signed-out client");
+  const user = String(options.user ?? "");
   const name = `levada ${JSON.stringify([options.name ?? "", user])}`;
   const config = { urls, Socket, name, driver: driverOf(options), schema, token, mutators, user };
   if (isServer() && !options.connectOnServer) {
@@ -49,6 +52,7 @@ function startGroup(options: ClientOptions<Schema, Mutators<Schema>>): Group {
 }
 
 function refusal(group: Group, json: string): Problem | undefined {
+  if (group.screen.signedOut) return { code: "forbidden", message: "a signed-out client cannot write" };
   if (fromText(json).length > MAX_BODY_BYTES) return { code: "too_large", message: "a write may have at most 1 MiB" };
   if (group.screen.pending.length < MAX_PENDING_WRITES) return group.ended;
   return { code: "too_many_writes", message: `${MAX_PENDING_WRITES} writes are pending; wait for some to be settled` };
@@ -95,7 +99,7 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
   const group = startGroup(options as never);
   const { screen } = group;
   const client: Client<Schema, object> = {
-    user: String(options.user),
+    user: String(options.user ?? ""),
     watch: (query) => screen.watches.get(query.ast, true) as never,
     async fetch(query) {
       if (query.ast.local) await group.loaded;
@@ -147,14 +151,14 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
  * the first call, and closes it when it is called for another user. On a server, nothing is kept between calls.
  */
 export function clientPerUser<
-  User extends string | number | bigint,
+  User extends string | number | bigint | null,
   Rest extends unknown[],
   C extends Pick<Client, "user" | "close">,
 >(make: (user: User, ...rest: Rest) => C): (user: User, ...rest: Rest) => C {
   let kept: C | undefined;
   return (user, ...rest) => {
     if (isServer()) return make(user, ...rest);
-    if (kept?.user !== String(user)) {
+    if (kept?.user !== String(user ?? "")) {
       void kept?.close();
       kept = make(user, ...rest);
     }

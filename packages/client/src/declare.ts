@@ -78,6 +78,8 @@ type Rule<S extends Schema, T extends TableName<S>> = boolean | ((c: Conditions<
 /** Who may read and write one table. A missing rule denies. */
 export interface TableRules<S extends Schema, T extends TableName<S>> {
   readonly read?: Rule<S, T>;
+  /** Signed-out clients may read the table too: the rows that `read` grants to someone with no claims. */
+  readonly public?: boolean;
   /** Columns that are sent, but that no query may test, join or order by. */
   readonly secret?: readonly ColumnName<S, T>[];
   /** The condition of each verb that gives none of its own. */

@@ -28,6 +28,7 @@ export interface App {
 }
 
 export class Screen {
+  readonly signedOut: boolean;
   readonly status = new LiveRecord<Status>({
     connection: "connecting",
     behindMs: 0,
@@ -53,7 +54,8 @@ export class Screen {
 
   constructor(app: App, tab: string, interestsChanged: () => void) {
     this.#app = app;
-    this.#claims = { sub: app.user };
+    this.signedOut = app.user === "";
+    this.#claims = this.signedOut ? ({} as Claims) : { sub: app.user };
     this.replica = new Replica(guessLayout(app.schema));
     this.replica.takeMoves();
     this.watches = new Watches(tab, { replica: this.replica, claims: this.#claims, verdicts: {} }, interestsChanged);

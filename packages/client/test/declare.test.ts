@@ -2,7 +2,7 @@
 import { execFileSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import { fileURLToPath } from "node:url";
-import { afterAll, beforeAll, beforeEach, expect, expectTypeOf, test } from "vitest";
+import { afterAll, beforeAll, beforeEach, expect, expectTypeOf, onTestFinished, test } from "vitest";
 import WebSocket from "ws";
 import { binary } from "../../testing/dev.ts";
 import { createClient, defineQueries, type Client, type Params } from "../src/index.ts";
@@ -63,6 +63,23 @@ test("a local query needs no declaration, and follows the rows that others bring
   stop();
 });
 
+test("a signed-out client reads public tables, and cannot write", async () => {
+  const { upstream, addresses } = rig;
+  const config = JSON.parse(readFileSync(`${rig.files}/levada.json`, "utf8"));
+  config.rules.issue.public = true;
+  writeFileSync(`${rig.files}/levada.json`, JSON.stringify(config));
+  levada("apply", "--upstream", upstream);
+  await rig.caughtUp();
+
+  const visitor = createClient({ url: addresses, schema, user: null, WebSocket, connectOnServer: true });
+  onTestFinished(() => visitor.close());
+  const issues = await visitor.fetch(queries.issues({ project: 2n }));
+  expect(idsOf(issues)).toEqual(["229", "228", "227", "226"]);
+  expect(issues.filter(({ assignee }) => assignee)).toEqual([]);
+  expect(await visitor.fetch(queries.me)).toBeUndefined();
+  expect(await visitor.update("issue", { id: 229, title: "" }).outcome).toMatchObject({ code: "forbidden" });
+});
+
 test("levada declare keeps the rest of the file, and says when it is out of date", () => {
   const file = `${rig.files}/other.json`;
   writeFileSync(file, '{"grace_s":  1,\n "queries": {"old": {}}, "rules": {}}');
@@ -72,6 +89,8 @@ test("levada declare keeps the rest of the file, and says when it is out of date
   const text = readFileSync(file, "utf8");
   expect(text).toMatch(/^\{"grace_s": {2}1,\n "queries": .*, "rules": \{\}\}$/s);
   expect(Object.keys(JSON.parse(text).queries)).toEqual(["issues", "me"]);
+  writeFileSync(file, JSON.stringify(JSON.parse(text), null, 4)); // as a formatter would
+  levada("declare", module, "--config", file, "--check");
   expect(() => levada("declare", module, module, "--config", file)).toThrow("also in an earlier module");
 });
 

@@ -9,6 +9,7 @@ export interface PrefetchOptions<S extends Schema> extends Pick<
   /**
    * The headers of the request that is being answered. Unless they have a cookie or an `Authorization` header, nothing is
    * read. A static build has no request, and a page that is rendered without credentials may be served to anybody.
+   * A signed-out client's rows are public, so they are read either way.
    */
   readonly headers: Pick<Headers, "get">;
   readonly queries: readonly Query[];
@@ -23,8 +24,8 @@ export interface PrefetchOptions<S extends Schema> extends Pick<
 export async function prefetch<S extends Schema>(options: PrefetchOptions<S>): Promise<Snapshot> {
   const { url, schema, user, token, WebSocket, headers, queries, timeoutMs = 2000 } = options;
   const answers: Record<string, { data: unknown }> = {};
-  const snapshot = { user: String(user), answers };
-  if (!headers.get("cookie") && !headers.get("authorization")) return snapshot;
+  const snapshot = { user: String(user ?? ""), answers };
+  if (user !== null && !headers.get("cookie") && !headers.get("authorization")) return snapshot;
 
   const client = createClient({ url, schema, user, token, WebSocket, connectOnServer: true, storage: "memory" });
   let trouble = `no node answered within ${timeoutMs} ms`;

@@ -247,7 +247,7 @@ export class Session {
     const token = this.#tokens.current;
     if (error !== undefined) {
       if (!token) this.#ended({ code: "unauthorized", message: `the app gave no token: ${error}` });
-    } else if (String(claimsOf(token!)!.sub) !== this.#user) {
+    } else if (String(claimsOf(token!)!.sub ?? "") !== this.#user) {
       this.#stopped = true;
       this.#link.hangUp({ code: "wrong_user", message: `the token is not for the user ${this.#user}` });
     } else {

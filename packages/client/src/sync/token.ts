@@ -8,8 +8,12 @@ const EXPIRED_GAP_MS = 30_000;
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
 const PATIENCE_MS = 30_000;
 
+/** What a client with no user gives in place of a token. */
+export const SIGNED_OUT = "signed-out";
+
 /** Reads a JWT without checking it, which is the node's job. Queries need the claims to be answered here. */
 export function claimsOf(token: string): Claims | undefined {
+  if (token === SIGNED_OUT) return {} as Claims;
   try {
     const json = toText(atob(token.split(".")[1]!.replaceAll("-", "+").replaceAll("_", "/")));
     const quoteIfInexact = (t: string) => (/^-?\d+$/.test(t) && !Number.isSafeInteger(Number(t)) ? `"${t}"` : t);
