@@ -45,7 +45,7 @@ func TestHarmlessDDLChangesNoSchema(t *testing.T) {
 			"cluster m using m_pkey", "reindex table concurrently m", "analyze", "alter table m add check (n > 0)",
 			"begin; alter table m add rolled_back int; rollback",
 		} {
-			f.exec(ddl, "update m set n = n + 1; update t set v = v || 'x'", "select levada.note(false)")
+			f.exec(ddl, "update m set n = n + 1; update t set v = v || 'x'", "select levada.note()")
 			f.catchUp()
 			if f.schema.Number != 0 {
 				f.Fatalf("%q led to the schema %s", ddl, f.schema.Text())

@@ -13,11 +13,17 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-//go:embed install.sql
-var installSQL string
+var (
+	//go:embed install.sql
+	schemaSQL string
+	//go:embed trigger.sql
+	triggerSQL string
 
-// installVersion rises with each release that changes install.sql.
-const installVersion = 11
+	installSQL = schemaSQL + triggerSQL
+)
+
+// installVersion rises with each release that changes installSQL.
+const installVersion = 12
 
 // Identity is made once for a database, and outlives epochs, failovers and restores.
 type Identity struct {
@@ -95,7 +101,9 @@ func (db *DB) Apply(ctx context.Context, check func(*row.Schema) error) (changed
 }
 
 const createTriggerSQL = "CREATE EVENT TRIGGER levada_ddl ON ddl_command_end EXECUTE FUNCTION levada.after_ddl(); " +
-	"ALTER EVENT TRIGGER levada_ddl ENABLE ALWAYS"
+	"ALTER EVENT TRIGGER levada_ddl ENABLE ALWAYS; " +
+	"CREATE EVENT TRIGGER levada_drop ON sql_drop EXECUTE FUNCTION levada.after_ddl(); " +
+	"ALTER EVENT TRIGGER levada_drop ENABLE ALWAYS"
 
 func explainConnect(err error) error {
 	const badAuthorization, unknownDatabase = "28", "3D000"

@@ -24,7 +24,7 @@ create index if not exists ledger_owner on levada.ledger (owner);
 
 -- An epoch was made by the functions that this file replaces.
 drop table if exists levada.epoch cascade;
-drop function if exists levada.shape, levada.storage, levada.indexes, levada.fill_next;
+drop function if exists levada.shape, levada.storage, levada.indexes, levada.fill_next, levada.note;
 
 create table levada.epoch (
   one         boolean primary key default true check (one),
@@ -41,6 +41,13 @@ create table levada.epoch (
 create table if not exists levada.synced (
   name text primary key,
   note jsonb not null
+);
+
+-- The relations of each note's shape: the table, its partitions and their indexes. The event triggers look here.
+create table if not exists levada.watched (
+  relation oid,
+  name     text references levada.synced on delete cascade,
+  primary key (relation, name)
 );
 
 -- Without the event trigger: no commit past this position has been delivered, and every migration before it is noted.
@@ -173,6 +180,17 @@ begin
     where c.relkind <> 'p');
 end $$;
 
+-- A table, its partitions at any depth, and the indexes of all those.
+create or replace function levada.relations(root oid) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return (
+    with recursive tree(oid) as (select root union select inhrelid from pg_inherits join tree on inhparent = tree.oid)
+    select jsonb_agg(oid::bigint order by oid) from (
+      select oid from tree
+      union all select indexrelid from pg_index where indrelid = any (array(select oid from tree)) and indisvalid) r);
+end $$;
+
 -- Stands for the predicate of a partial index, which cannot be printed without locking the table.
 create or replace function levada.predicate_hash(predicate text) returns text
 language sql immutable set search_path = pg_catalog, pg_temp
@@ -235,6 +253,7 @@ begin
         from pg_index where indrelid = c.oid and indimmediate and (indisprimary or indisreplident)
         order by indisprimary desc limit 1),
       'indexes', levada.indexes(c.oid),
+      'relations', levada.relations(c.oid),
       'leaves', levada.leaves(c.oid))
     from pg_namespace n join pg_class c on c.relnamespace = n.oid
     where n.nspname = (wanted->>'namespace')::name and c.relname = (wanted->>'relation')::name), '{}');
@@ -302,17 +321,21 @@ begin
       where case when exact and not was->'shape'->'leaves' @> jsonb_build_array(jsonb_build_object('oid', leaf->'oid'))
             then pg_relation_size((leaf->>'oid')::oid) = 0 end))
   where name = of_name;
+  if last->'shape'->'relations' is distinct from shape->'relations' then
+    delete from levada.watched where name = of_name;
+    insert into levada.watched select r::oid, of_name from jsonb_array_elements_text(shape->'relations') r;
+  end if;
   insert into levada.late
   select pg_current_wal_insert_lsn() - '0/0', since, name, note from levada.synced where name = of_name and late;
   insert into levada.ended (reason)
   select 'Postgres crashed or failed over around a migration, and there is no event trigger' where late and since = 0;
 end $$;
 
--- Notes every table whose catalog has changed.
-create or replace function levada.note(exact boolean) returns void
+-- Notes every table whose catalog has changed, in whatever transaction.
+create or replace function levada.note() returns void
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 begin
-  perform levada.renote(name, '{}', exact) from (
+  perform levada.renote(name, '{}', false) from (
     select name from levada.synced where levada.table_shape(note->'wanted') <> note->'shape'
     order by name offset 0) changed;
 end $$;
@@ -356,7 +379,7 @@ begin
       select (note->'shape'->>'oid')::oid from levada.synced where note->'shape' ? 'oid'
       union select inhrelid from pg_inherits join tree on inhparent = tree.oid)
     select oids, levada.stamp(oids) into watched, stamp from (select array_agg(oid) from tree) t(oids);
-    perform levada.note(false);
+    perform levada.note();
     if pg_current_xact_id_if_assigned() is not null then -- a rollback would undo the note, but not the sequence's move
       stamp := 0;
       return;
@@ -404,25 +427,6 @@ return jsonb_build_object(
 create or replace function levada.drift(e levada.epoch) returns text
 language sql stable set search_path = pg_catalog, pg_temp
 return case when levada.footing() <> e.footing then 'the publication or the event trigger changed' end;
-
-create or replace function levada.after_ddl() returns event_trigger
-language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
-begin
-  if (select bool_and(schema_name is not distinct from 'pg_temp') from pg_event_trigger_ddl_commands()) then
-    return;
-  end if;
-  insert into levada.ended (reason)
-  select reason from levada.epoch e, levada.drift(e) reason
-  where reason is not null and not exists (select from levada.ended);
-  begin
-    perform levada.note(true);
-  exception when others then
-    insert into levada.ended (reason) values ('a migration could not be noted: ' || sqlerrm);
-  end;
-exception when others then
-  -- The app's migration must not fail for our sake. The tailer also compares the catalog at an interval.
-  raise warning 'levada could not check this schema change: %', sqlerrm;
-end $$;
 
 -- How many bytes Postgres sends for a value. It cannot print a jsonb that would take over 1 GB, which counts as that.
 create or replace function levada.sent_bytes(value anyelement) returns bigint
@@ -521,14 +525,4 @@ begin
   bytes := length(chunk);
   at_end := progress.ended;
   wal := pg_logical_emit_message(true, format('levada.fill %s %s', of_epoch, of_birth), chunk) - '0/0';
-end $$;
-
-do $$
-begin
-  if not exists (select from pg_event_trigger where evtname = 'levada_ddl') then
-    create event trigger levada_ddl on ddl_command_end execute function levada.after_ddl();
-    alter event trigger levada_ddl enable always;
-  end if;
-exception when insufficient_privilege then
-  null; -- the shape says so, and the tailers then call levada.vouch
 end $$;

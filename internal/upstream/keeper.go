@@ -94,7 +94,7 @@ func (k *keeper) compare(s *state) error {
 		return nil
 	}
 	k.compared = time.Now()
-	_, err := k.conn.Exec(k.running, "select levada.note(false)")
+	_, err := k.conn.Exec(k.running, "select levada.note()")
 	return err
 }
 
@@ -164,7 +164,7 @@ func (k *keeper) add(n *note) error {
 // alterPublication sends its transaction all at once, so that a process that freezes holds no lock.
 func (k *keeper) alterPublication(ctx context.Context, sql string) error {
 	_, err := k.conn.Exec(ctx,
-		fmt.Sprintf("select set_config('lock_timeout', '%s', true); %s; select levada.note(false)", tablePatience, sql))
+		fmt.Sprintf("select set_config('lock_timeout', '%s', true); %s; select levada.note()", tablePatience, sql))
 	return err
 }
 

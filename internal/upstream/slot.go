@@ -230,7 +230,7 @@ func (c *claim) freshNotes(ctx context.Context) ([]note, error) {
 		delete from levada.late; select levada.lock_vouched();
 		select levada.set_vouched((pg_current_wal_insert_lsn() - '0/0')::bigint);
 		delete from levada.synced where note->'wanted' = 'null';
-		update levada.synced set note = note - 'filled' where note ? 'filled'; select levada.note(false)`)
+		update levada.synced set note = note - 'filled' where note ? 'filled'; select levada.note()`)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,162 @@
+-- The event triggers, which note a migration in its own transaction. They run at every DDL of the database, so they
+-- find out from the command which tables it can have changed, and look at those alone.
+-- What they miss, the tailer's comparison of the whole catalog finds within seconds.
+
+-- Takes a published table out of the publication if it has lost its replica identity, since Postgres would refuse
+-- every update of it, also those that the migration needs in order to make the next key. The tailer publishes the
+-- table again once it has a key.
+create or replace function levada.unpublish_keyless(of_name text) returns void
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  root regclass;
+begin
+  select (shape->>'oid')::oid into root from levada.synced, jsonb_extract_path(note, 'shape') shape
+  where name = of_name and name <> 'levada.ledger' and shape->'published' <> 'null'
+    and shape->'leaves' @> '[{"full": false, "identity": null}]';
+  if found then
+    execute format('alter publication levada drop table only %s', root);
+    perform levada.note_tables(array[of_name]);
+  end if;
+exception when insufficient_privilege then
+  null; -- another role owns the publication, and the tailer will do it
+end $$;
+
+-- Notes those of these tables whose catalog has changed in this transaction.
+create or replace function levada.note_tables(names text[]) returns void
+language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
+declare
+  changed text;
+begin
+  for changed in
+    select name from levada.synced where name = any (names) and levada.table_shape(note->'wanted') <> note->'shape'
+    order by name
+  loop
+    perform levada.renote(changed, '{}', true), levada.unpublish_keyless(changed);
+  end loop;
+end $$;
+
+-- The synced tables that a change of these relations may concern: those that have one of them as a partition or an
+-- index, those above and below them in a tree of partitions, and those that are wanted under one of their names.
+create or replace function levada.tables_near(relations oid[]) returns text[]
+language plpgsql stable set search_path = pg_catalog, pg_temp set plan_cache_mode = force_generic_plan
+  set enable_seqscan = off set jit = off as $$
+begin
+  return array(
+    with recursive own(oid) as (
+      select coalesce((select indrelid from pg_index where indexrelid = r), r) from unnest(relations) r),
+    above(oid) as (
+      select oid from own union all select unnest(array(select inhparent from pg_inherits where inhrelid = oid)) from above),
+    below(oid) as (
+      select oid from own union all select unnest(array(select inhrelid from pg_inherits where inhparent = oid)) from below)
+    select name from levada.watched where relation = any (array(select oid from above union all select oid from below))
+    union all
+    select name from levada.synced where name = any (array(
+      select unnest(array[relname::text, (select nspname from pg_namespace n where n.oid = relnamespace) || '.' || relname])
+      from pg_class where oid = any (relations))));
+end $$;
+
+-- The relations that have a column of one of these types, or of a domain or an array made from one.
+create or replace function levada.relations_using(types oid[]) returns oid[]
+language plpgsql stable set search_path = pg_catalog, pg_temp set plan_cache_mode = force_generic_plan
+  set enable_seqscan = off set jit = off as $$
+begin
+  return array(
+    with recursive used(class, oid) as (
+      select 'pg_type'::regclass::oid, unnest(types)
+      union all select classid, objid from used, lateral (
+        select classid, objid from pg_depend where (refclassid, refobjid) = (class, oid) offset 0) dependents
+      where class = 'pg_type'::regclass)
+    select oid from used where class = 'pg_class'::regclass);
+end $$;
+
+-- The synced tables that the command which has just ended may have changed, or null if that may be any of them.
+create or replace function levada.tables_altered(tag text) returns text[]
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  relations oid[];
+  types oid[];
+  unforeseen boolean;
+begin
+  if tag in ('COMMENT', 'GRANT', 'REVOKE', 'SECURITY LABEL') then
+    return '{}';
+  elsif tag like 'DROP %' then -- an installation without the second trigger must look at everything
+    return case when exists (select from pg_event_trigger where evtname = 'levada_drop' and evtenabled = 'A')
+           then '{}'::text[] end;
+  end if;
+  select array_agg(objid) filter (where classid = 'pg_class'::regclass),
+         array_agg(objid) filter (where classid = 'pg_type'::regclass and command_tag like 'ALTER %'),
+         coalesce(bool_or(case
+           when classid = 'pg_class'::regclass then command_tag = 'ALTER TYPE' -- of a table made OF that type
+           when classid = 'pg_namespace'::regclass then command_tag <> 'CREATE SCHEMA'
+           else classid::regclass <> all (array['pg_type', 'pg_proc', 'pg_trigger', 'pg_policy', 'pg_rewrite',
+             'pg_constraint', 'pg_statistic_ext']::regclass[]) end), tag like 'ALTER %')
+  into relations, types, unforeseen from pg_event_trigger_ddl_commands();
+  if unforeseen then
+    return null;
+  elsif types is not null then
+    relations := relations || levada.relations_using(types);
+  end if;
+  return case when relations is null then '{}' else levada.tables_near(relations) end;
+end $$;
+
+-- The same for the objects that a command has dropped, which are no longer in the catalog.
+create or replace function levada.tables_dropped_from() returns text[]
+language plpgsql set search_path = pg_catalog, pg_temp set plan_cache_mode = force_generic_plan
+  set enable_seqscan = off set jit = off as $$
+declare
+  relations oid[];
+  names text[];
+  published boolean;
+begin
+  select array_agg(objid) filter (where classid = 'pg_class'::regclass),
+         array_agg(address_names[2]) || array_agg(address_names[1] || '.' || address_names[2]),
+         bool_or(object_type like 'publication%')
+  into relations, names, published from pg_event_trigger_dropped_objects();
+  return case when published is not true then array(
+    select name from levada.watched where relation = any (relations)
+    union all select name from levada.synced where name = any (names)) end;
+end $$;
+
+create or replace function levada.after_ddl() returns event_trigger
+language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
+declare
+  names text[];
+begin
+  if tg_event = 'ddl_command_end' then
+    names := levada.tables_altered(tg_tag);
+  elsif exists (select from pg_event_trigger where evtname = 'levada_ddl' and evtenabled = 'A') then
+    names := levada.tables_dropped_from();
+  else
+    return; -- the tailers look for migrations themselves, and expect no exact notes
+  end if;
+  if names = '{}' then
+    return;
+  elsif names is null then
+    insert into levada.ended (reason)
+    select reason from levada.epoch e, levada.drift(e) reason
+    where reason is not null and not exists (select from levada.ended);
+    names := array(select name from levada.synced);
+  end if;
+  begin
+    perform levada.note_tables(names);
+  exception when others then
+    insert into levada.ended (reason) values ('a migration could not be noted: ' || sqlerrm);
+  end;
+exception when others then
+  -- The app's migration must not fail for our sake.
+  raise warning 'levada could not check this schema change: %', sqlerrm;
+end $$;
+
+do $$
+begin
+  if not exists (select from pg_event_trigger where evtname = 'levada_ddl') then
+    create event trigger levada_ddl on ddl_command_end execute function levada.after_ddl();
+    alter event trigger levada_ddl enable always;
+  end if;
+  if not exists (select from pg_event_trigger where evtname = 'levada_drop') then
+    create event trigger levada_drop on sql_drop execute function levada.after_ddl();
+    alter event trigger levada_drop enable always;
+  end if;
+exception when insufficient_privilege then
+  null; -- levada.footing says so, and the tailers then call levada.vouch
+end $$;
