@@ -91,8 +91,7 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	defer hangUp(control.conn)
-	e, err := c.db.checkEpoch(ctx, control.conn, c.epoch)
-	if err != nil {
+	if _, err := c.db.checkEpoch(ctx, control.conn, c.epoch); err != nil {
 		return 0, err
 	}
 	exporter, err := c.db.connectReplication(ctx, "copy", copySettings)
@@ -111,6 +110,11 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	}
 	// The snapshot can show commits that are still waiting for a synchronous standby.
 	if _, err := control.commit(ctx, barrierPrefix); err != nil {
+		return 0, err
+	}
+	// The state is read only now, because the slot may have waited for minutes, and any note meanwhile makes another.
+	e, err := c.db.checkEpoch(ctx, control.conn, c.epoch)
+	if err != nil {
 		return 0, err
 	}
 	c.state = e.state

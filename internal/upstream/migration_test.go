@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/levada-sync/levada/internal/localpg"
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -181,6 +183,30 @@ func TestCopyWaitsForTheTailerToFollowAMigration(t *testing.T) {
 		f.wantError(err, errMigrating)
 		f.wantSameEpoch()
 	})
+}
+
+// A copy's slot waits for every transaction that is open anywhere in the server, which can take minutes. VACUUM FULL
+// fires no event trigger, so its note comes at any later time, such as during that wait.
+func TestACopyOutlastsANoteThatComesWhileItWaitsForATransaction(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Server(t, localpg.Options{}) // of its own, since the open transaction would hold up other tests
+	url, err := server.CreateDatabase(t.Context(), "app")
+	if err != nil {
+		t.Fatal(err)
+	}
+	pgtest.Exec(t, url, migrated)
+	f := follow(t, url, migratedTables)
+	open := pgtest.Connect(t, server.URL("postgres"))
+	_, err = open.Exec(f.ctx, "begin; select pg_current_xact_id()")
+	f.must(err)
+	copied := make(chan error)
+	go func() { _, _, _, err := f.snapshot(); copied <- err }()
+	f.awaitSQL("exists (select from pg_replication_slots where slot_name like 'levada_copy_%')")
+
+	f.exec("vacuum full m", "select levada.note(false)")
+	f.catchUp()
+	_, err = open.Exec(f.ctx, "commit")
+	f.must(errors.Join(err, <-copied))
 }
 
 // Rows with large values move to keys behind the fill, which is the one change that the stream does not carry whole.
