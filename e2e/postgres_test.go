@@ -108,6 +108,11 @@ func TestFailoverWithAFailoverSlotKeepsTheEpoch(t *testing.T) {
 	failOver(t, strings.TrimSpace(string(bin)), true)
 }
 
+// eitherOf returns a URL that names two servers.
+func eitherOf(first, second *localpg.Server) string {
+	return fmt.Sprintf("postgres://postgres@127.0.0.1:%d,127.0.0.1:%d/postgres?sslmode=disable", first.Port(), second.Port())
+}
+
 // startWithStandby names the standby first in the nodes' URL, so that they have to look for the primary.
 func startWithStandby(t *testing.T, bin string, syncSlots bool) (w *world, primary, standby *localpg.Server) {
 	primary = pgtest.Server(t, localpg.Options{Bin: bin, Settings: map[string]string{"fsync": "off"}})
@@ -119,9 +124,7 @@ func startWithStandby(t *testing.T, bin string, syncSlots bool) (w *world, prima
 	standby = pgtest.Standby(t, primary, "standby", options)
 	pgtest.Exec(t, primary.URL("postgres"),
 		"ALTER SYSTEM SET synchronous_standby_names = 'standby'", "SELECT pg_reload_conf()")
-	both := fmt.Sprintf("postgres://postgres@127.0.0.1:%d,127.0.0.1:%d/postgres?sslmode=disable",
-		standby.Port(), primary.Port())
-	w = start(t, app{config: bank.config}, devcluster.Options{Upstream: both, LogServers: 1, Nodes: 2})
+	w = start(t, app{config: bank.config}, devcluster.Options{Upstream: eitherOf(standby, primary), LogServers: 1, Nodes: 2})
 	if syncSlots {
 		conn := pgtest.Connect(t, standby.URL("postgres"))
 		w.until("the standby has the slot", func() (has bool) {

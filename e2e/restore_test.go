@@ -10,6 +10,8 @@ import (
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/localpg"
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -158,4 +160,39 @@ func TestAFreshCopyResendsOnlyWhatDiffers(t *testing.T) {
 	if copies := w.stat("postgres_copies"); copies != 1 || u.mostResent() != 1 {
 		t.Errorf("after %d copies, %d rows were sent again", copies, u.mostResent())
 	}
+}
+
+// Until a tailer has noticed the failover, the node is at a version that the new primary has yet to reach. It must not
+// conclude from that that it has heard of every migration.
+func TestAWriteMayNameAColumnThatWasAddedAfterAFailoverLostCommits(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Server(t, localpg.Options{Settings: map[string]string{"fsync": "off"}})
+	pgtest.Exec(t, primary.URL("postgres"), bank.ddl)
+	standby := pgtest.Standby(t, primary, "standby", localpg.Options{})
+	w := start(t, app{config: bank.config},
+		devcluster.Options{Upstream: eitherOf(standby, primary), LogServers: 1, Tailers: 1, Nodes: 1})
+	u := w.connect(1, client.Options{})
+	notes := u.complete(teamNotes, u.team())
+	installed := w.value("SELECT pg_current_wal_lsn()")
+	w.until("the standby has Levada's tables", func() bool {
+		return w.value("SELECT bool_and(flush_lsn >= $1::text::pg_lsn) FROM pg_stat_replication "+
+			"WHERE application_name = 'standby'", installed) == "true"
+	})
+	standby.Kill()
+	w.skipWAL(2)
+	w.exec("UPDATE note SET body = 'lost' WHERE id = 1")
+	u.agree(notes, notesOfTeam, 1)
+
+	w.Tailers[0].Kill()
+	primary.Kill()
+	w.must(standby.Restart(w.ctx()))
+	w.must(standby.Promote(w.ctx()))
+	w.db.Reset()
+	w.exec("ALTER TABLE note ADD pinned bool")
+	write := u.write(client.Update("note", client.Values{"id": 1, "pinned": true}))
+	w.until("the node has asked Postgres how far it is", func() bool { return w.stat("write_round_trips") > 0 })
+	w.restart(w.Tailers[0])
+	w.must(write.Wait(w.ctx()))
+	u.untilVisible()
+	u.agree(notes, notesOfTeam, 1)
 }

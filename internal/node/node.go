@@ -204,7 +204,7 @@ func (n *Node) openStores() (err error) {
 		SocketsPerUser: o.Config.Limits.SocketsPerUser,
 		MutatorURL:     o.Config.Mutators.URL, MutatorSecret: o.Config.Mutators.Secret,
 		Retention: time.Duration(o.Config.LedgerS * float64(time.Second)),
-		Version:   func() uint64 { return n.engine.State().Version },
+		Reached:   func() (_, _ uint64) { return n.follower.History().ID, n.engine.State().Version },
 	})
 	if err != nil {
 		return err

@@ -16,10 +16,10 @@ const (
 	timelineSQL = `('x' || left(pg_walfile_name(pg_current_wal_insert_lsn()), 8))::bit(32)::int`
 	slotNameSQL = `(select 'levada_' || oid from pg_database where datname = current_database())`
 
-	// historySQL names the present run of the Postgres server by the microsecond at which it started. Within one run the
+	// HistorySQL names the present run of the Postgres server by the microsecond at which it started. Within one run the
 	// WAL only grows, and no restore can happen without a restart. So any two commits that were delivered during the same
 	// run are in one history, which the system id and the timeline cannot promise after a disk has been put back.
-	historySQL = `(extract(epoch from pg_postmaster_start_time()) * 1000000)::bigint`
+	HistorySQL = `(extract(epoch from pg_postmaster_start_time()) * 1000000)::bigint`
 
 	secondNameSQL = `(` + slotNameSQL + ` || '_second')`
 )
@@ -48,7 +48,7 @@ func (db *DB) readEpoch(ctx context.Context, conn *pgx.Conn) (*epochRow, error) 
 			case when (system_id, slot) <> (`+systemIDSQL+`, `+slotNameSQL+`)
 				then 'the database was restored or copied' end,
 			(select min(reason) from levada.ended), levada.drift(e), ''),
-			`+timelineSQL+`, pg_current_wal_insert_lsn() - '0/0', `+historySQL+`
+			`+timelineSQL+`, pg_current_wal_insert_lsn() - '0/0', `+HistorySQL+`
 		from levada.epoch e where id is not null`).
 		Scan(&e.ID, &latest, &e.triggered, &e.timeline, &e.synchronous, &e.ended, &e.nowTimeline, &e.walEnd, &e.history)
 	if errors.Is(err, pgx.ErrNoRows) {

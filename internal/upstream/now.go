@@ -12,7 +12,7 @@ func (db *DB) History(ctx context.Context) (history uint64, err error) {
 		return 0, err
 	}
 	defer hangUp(conn)
-	err = conn.QueryRow(ctx, "select "+historySQL).Scan(&history)
+	err = conn.QueryRow(ctx, "select "+HistorySQL).Scan(&history)
 	return history, err
 }
 

@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 	"time"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/upstream"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -35,19 +35,25 @@ func (w *Writer) policyFor(schema *row.Schema) (*policy, error) {
 // confirm returns nil if the policy is still the node's once that has passed every commit made so far. Until then, a
 // write that does not fit the node's schema, or Postgres's, may only be on the other side of a migration.
 func (w *Writer) confirm(ctx context.Context, p pending, used *policy) error {
-	if w.config.Version == nil {
+	if w.config.Reached == nil {
 		return nil
 	}
 	r := w.pool.run(ctx, attempt{user: p.user(), statements: []statement{{
-		sql: "SELECT pg_current_wal_insert_lsn() - '0/0'",
+		sql: "SELECT " + upstream.HistorySQL + " || ' ' || (pg_current_wal_insert_lsn() - '0/0')",
 	}}})
-	now, err := strconv.ParseUint(r.verdict, 10, 64)
+	var history, now uint64
+	_, err := fmt.Sscan(r.verdict, &history, &now)
 	if err = cmp.Or(r.err, err); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	for w.config.Version() <= now && p.schema() == used.of {
+	// After a failover or a restore, the node's version may be a lost one that is beyond all that Postgres now has.
+	passed := func() bool {
+		from, version := w.config.Reached()
+		return from == history && version > now
+	}
+	for !passed() && p.schema() == used.of {
 		select {
 		case <-time.After(firstRetry):
 		case <-ctx.Done():

@@ -8,8 +8,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/upstream"
 )
+
+// pastEveryCommit plays a node that catches up, and so hears of any migration, whenever it is asked how far it has come.
+func (f *fixture) pastEveryCommit(hear func()) func() (history, version uint64) {
+	var history uint64
+	if err := pgtest.Connect(f, f.url).QueryRow(f.Context(), "SELECT "+upstream.HistorySQL).Scan(&history); err != nil {
+		f.Fatal(err)
+	}
+	return func() (_, _ uint64) { hear(); return history, math.MaxUint64 }
+}
 
 // A node hears of a migration some time after Postgres has made it. The write names nothing that has changed.
 func TestAMigrationThatTheNodeHasNotHeardOfRejectsNoWrite(t *testing.T) {
@@ -20,7 +31,7 @@ func TestAMigrationThatTheNodeHasNotHeardOfRejectsNoWrite(t *testing.T) {
 	}
 	var schema atomic.Pointer[row.Schema]
 	schema.Store(testSchema)
-	w := f.node(Config{Version: func() uint64 { schema.Store(later); return math.MaxUint64 }})
+	w := f.node(Config{Reached: f.pastEveryCommit(func() { schema.Store(later) })})
 	settle := func(id uint64, text string) {
 		p := pending{write: ops(id, text), claims: personOne, schema: schema.Load}
 		if refusal := w.settle(t.Context(), ticket{client: "a", issued: time.Now(), id: id}, p); refusal != nil {
@@ -46,7 +57,7 @@ func TestAWriteMayNameAColumnThatTheNodeHasNotHeardOf(t *testing.T) {
 	}
 	var schema atomic.Pointer[row.Schema]
 	schema.Store(earlier)
-	w := f.node(Config{Version: func() uint64 { schema.Store(testSchema); return math.MaxUint64 }})
+	w := f.node(Config{Reached: f.pastEveryCommit(func() { schema.Store(testSchema) })})
 	for i, column := range []string{"title", "absent"} {
 		write := ops(uint64(i+1), `{"update": "doc", "row": {"id": 1, "`+column+`": "kept"}}`)
 		p := pending{write: write, claims: personOne, schema: schema.Load}

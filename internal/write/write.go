@@ -37,8 +37,9 @@ type Config struct {
 
 	MutatorURL, MutatorSecret string // without them, named mutators are rejected
 
-	// Version returns how far the node has come, if it follows the log. Its sockets' schemas are at least as new.
-	Version func() uint64
+	// Reached returns how far the node has come, if it follows the log: a version, and the run of Postgres that delivered
+	// it, as upstream.HistorySQL names that. The schemas of the node's sockets are at least as new.
+	Reached func() (history, version uint64)
 
 	Log *slog.Logger
 
