@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"net"
@@ -39,6 +40,11 @@ type Options struct {
 	Storage Storage
 	// Mutators guess the effects of named mutators. One that has no guess is shown when it is saved.
 	Mutators map[string]Mutator
+	// NoRetry makes it final when a node refuses a query as protocol.Overloaded. Otherwise the query stays Partial, with
+	// that as its Reason, and the client tries it again with back-off.
+	NoRetry bool
+	// Logger is told when a query starts to wait for an overloaded node. The default is slog.Default().
+	Logger   *slog.Logger
 	Observer Observer
 }
 
@@ -110,6 +116,9 @@ func New(options Options) (*Client, error) {
 			return nil, err
 		}
 	}
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
 	state, err := load(options)
 	if err != nil {
 		return nil, err
@@ -131,7 +140,7 @@ func New(options Options) (*Client, error) {
 
 func load(options Options) (*core.Core, error) {
 	config := core.Config{
-		Addrs: options.Addrs, Mutators: guesses(options.Mutators),
+		Addrs: options.Addrs, Mutators: guesses(options.Mutators), RetryOverloaded: !options.NoRetry,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	if options.Storage != nil {
@@ -214,6 +223,10 @@ func (c *Client) show(effects core.Effects) {
 		maps.DeleteFunc(next.Results, func(id uint32, _ Result) bool { return c.queries[id] == nil })
 		for i, change := range effects.Changed {
 			next.Results[change.ID], changed[i] = change.Result, change.ID
+			if r := change.Result; r.State == Partial && r.Reason != nil && old.Results[change.ID].Reason == nil {
+				c.options.Logger.Warn("levada: a query waits for an overloaded node, and is tried again",
+					"query", c.queries[change.ID].text, "reason", r.Reason.Message)
+			}
 		}
 	}
 	for _, patch := range effects.Applied {

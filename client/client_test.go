@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -192,5 +194,34 @@ func TestEndpoint(t *testing.T) {
 		if got, _ := endpoint(addr, true); got != want {
 			t.Errorf("%s gives %q, want %q", addr, got, want)
 		}
+	}
+}
+
+func TestAQueryWaitsOutAnOverloadedNodeAndTheLogIsTold(t *testing.T) {
+	addrs, peers := listen(t, 1)
+	var log bytes.Buffer
+	c, err := New(Options{Addrs: addrs, Token: StaticToken("t"), Logger: slog.New(slog.NewTextHandler(&log, nil))})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	p := <-peers
+	p.read()
+	p.say(&protocol.Welcome{Client: "c", Epoch: "e", SchemaID: "s", Schema: []byte(noteSchema), BeatMS: 600_000})
+	p.patch(protocol.Patch{First: true, Reset: true})
+	if _, err := c.Wait(deadline(t), func(s *Snapshot) bool { return s.Live }); err != nil {
+		t.Fatal(err)
+	}
+	q, _ := c.Open(`{"from": "note"}`, nil)
+	refused := protocol.QueryState{State: protocol.Refused, Code: protocol.Overloaded, Message: "too busy"}
+	for step, state := range []protocol.QueryState{refused, refused, {State: protocol.Complete}} {
+		state.ID = p.read().(*protocol.Open).Queries[0].ID
+		p.patch(protocol.Patch{FromStep: uint64(step + 1), Queries: []protocol.QueryState{state}})
+	}
+	if _, err := q.Complete(deadline(t)); err != nil {
+		t.Fatal(err)
+	}
+	if c.Close(); strings.Count(log.String(), "too busy") != 1 {
+		t.Errorf("the log should give the reason once, and has %q", log.String())
 	}
 }

@@ -21,6 +21,7 @@ type Spec struct {
 type Query struct {
 	client  *Client
 	id      uint32
+	text    string
 	changed chan struct{}
 }
 
@@ -64,11 +65,11 @@ func (c *Client) open(spec Spec) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.queries[id] = &Query{client: c, id: id, changed: make(chan struct{}, 1)}
+	c.queries[id] = &Query{client: c, id: id, text: spec.Query, changed: make(chan struct{}, 1)}
 	return c.queries[id], nil
 }
 
-// ID is the query's number in the protocol and in a Snapshot.
+// ID is the query's number in a Snapshot. It is also its id in the protocol, until the query is tried again.
 func (q *Query) ID() uint32 { return q.id }
 
 // Result returns what the query shows now. After Close it is empty.

@@ -21,6 +21,9 @@ type Config struct {
 	Addrs    []string // at least one
 	Rand     *rand.Rand
 	Mutators map[string]Mutator
+	// RetryOverloaded keeps a query that a node refuses as protocol.Overloaded Partial, and opens it again with back-off.
+	// Without it that refusal is final, and a query's id is always the one in the protocol.
+	RetryOverloaded bool
 }
 
 // Effects is what the caller must do after an input, in the order of the fields.
@@ -89,7 +92,7 @@ func New(config Config, now time.Time) *Core {
 	c := &Core{config: config, now: now}
 	c.link = link.New(config.Addrs, config.Rand, now)
 	c.token.refreshAt = now
-	c.queries.open = map[uint32]*openQuery{}
+	c.queries.open, c.queries.byWire = map[uint32]*openQuery{}, map[uint32]*openQuery{}
 	return c
 }
 
@@ -112,13 +115,14 @@ func (c *Core) Tick(now time.Time) { c.now = now }
 
 // Deadline returns when the core next wants a Tick, or zero if it waits for nothing but input.
 func (c *Core) Deadline() time.Time {
-	return link.Earliest(c.token.refreshAt, c.link.Deadline(c.mayDial()))
+	return link.Earliest(link.Earliest(c.token.refreshAt, c.queries.nextRetry()), c.link.Deadline(c.mayDial()))
 }
 
 func (c *Core) runTimers() {
 	if c.due(c.token.refreshAt) {
 		c.token.refreshAt, c.out.NeedToken = time.Time{}, true
 	}
+	c.retryQueries()
 	c.link.Tick(c.now, c.mayDial())
 	c.followLink()
 	c.stats.Sockets = c.link.Dialed()

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/levada-sync/levada/client/link"
 	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -15,7 +17,8 @@ type State uint8
 
 // The states.
 const (
-	// Partial rows are the answer on whatever the replica happens to hold.
+	// Partial rows are the answer on whatever the replica happens to hold. If the result has a Reason, the node was too
+	// busy for the query, and the client is trying it again.
 	Partial State = iota
 	// Complete rows are Postgres's answer at the replica's version, with pending writes on top.
 	Complete
@@ -28,7 +31,7 @@ func (s State) String() string { return [...]string{"partial", "complete", "refu
 // Result is what a query shows. It is never changed.
 type Result struct {
 	State  State
-	Reason *protocol.Error // of a refusal
+	Reason *protocol.Error // why it is Refused, or why it is still Partial
 	Rows   []replica.Row
 }
 
@@ -39,19 +42,32 @@ type Change struct {
 }
 
 type queries struct {
+	// open is keyed by the id that Open returned. The node knows a query by that id until the query is tried again.
 	open    map[uint32]*openQuery
+	byWire  map[uint32]*openQuery // the same queries, by the id that the node last knew them by
 	lastID  uint32
 	unsent  []uint32 // open, and unknown to the present socket
-	closing []uint32 // closed, and open on the present socket
+	waiting []uint32 // open, refused as overloaded, and not yet tried again
+	closing []uint32 // closed, and open on the present socket; these are the node's ids
 }
+
+// An overloaded query is tried again after a random delay that doubles each time, between these bounds. The delay does
+// not start anew when the query completes, so one that the node keeps evicting cannot make a tight loop.
+const (
+	firstRetryDelay = 250 * time.Millisecond
+	maxRetryDelay   = 10 * time.Second
+)
 
 type openQuery struct {
 	protocol.Query
+	handle   uint32 // its key in queries.open
 	size     int
 	result   Result
 	compiled *replica.Query // nil if it does not fit the schema; the node will say why
 	stale    bool           // it must be compiled again
 	changed  bool           // its result must be reported
+	retries  int
+	retryAt  time.Time // set while it is in queries.waiting
 }
 
 // maxBodyBytes leaves room in a message for its type and its numbers.
@@ -65,8 +81,8 @@ func (c *Core) Open(text json.RawMessage, params replica.Values) (id uint32, err
 	if q.size, err = measure(q.Query); err != nil {
 		return 0, fmt.Errorf("query: %w", err)
 	}
-	qs.lastID = q.ID
-	qs.open[q.ID], qs.unsent = q, append(qs.unsent, q.ID)
+	qs.lastID, q.handle = q.ID, q.ID
+	qs.open[q.ID], qs.byWire[q.ID], qs.unsent = q, q, append(qs.unsent, q.ID)
 	return q.ID, nil
 }
 
@@ -87,10 +103,12 @@ func (c *Core) Close(id uint32) {
 		return
 	}
 	delete(qs.open, id)
+	delete(qs.byWire, q.ID)
+	qs.waiting = slices.DeleteFunc(qs.waiting, func(other uint32) bool { return other == id })
 	if i := slices.Index(qs.unsent, id); i >= 0 {
 		qs.unsent = slices.Delete(qs.unsent, i, i+1)
 	} else if q.alive() {
-		qs.closing = append(qs.closing, id)
+		qs.closing = append(qs.closing, q.ID)
 	}
 }
 
@@ -128,18 +146,24 @@ func (qs *queries) recompile() {
 	}
 }
 
-// receive takes the states in a patch.
-func (qs *queries) receive(p *protocol.Patch) {
+// receiveStates takes the states in a patch.
+func (c *Core) receiveStates(p *protocol.Patch) {
+	qs := &c.queries
 	if p.First {
-		for id, q := range qs.open {
+		for id, q := range qs.byWire {
 			if !slices.ContainsFunc(p.Queries, func(s protocol.QueryState) bool { return s.ID == id }) {
 				q.enter(Partial, nil)
 			}
 		}
 	}
 	for _, s := range p.Queries {
-		switch q := qs.open[s.ID]; {
-		case q == nil:
+		switch q := qs.byWire[s.ID]; {
+		case q == nil || !q.alive():
+		case s.State == protocol.Refused && s.Code == protocol.Overloaded && c.config.RetryOverloaded:
+			q.enter(Partial, &protocol.Error{Code: s.Code, Message: s.Message})
+			delay := min(firstRetryDelay<<min(q.retries, 16), maxRetryDelay)
+			q.retries, q.retryAt = q.retries+1, c.now.Add(c.between(delay/2, delay))
+			qs.waiting = append(qs.waiting, q.handle)
 		case s.State == protocol.Complete:
 			q.enter(Complete, nil)
 		case s.State == protocol.Refused:
@@ -150,16 +174,42 @@ func (qs *queries) receive(p *protocol.Patch) {
 	}
 }
 
+// retryQueries opens again the waiting queries whose time has come. An id serves one opening only, so each gets a new one.
+func (c *Core) retryQueries() {
+	qs := &c.queries
+	qs.waiting = slices.DeleteFunc(qs.waiting, func(handle uint32) bool {
+		q := qs.open[handle]
+		if !c.due(q.retryAt) {
+			return false
+		}
+		delete(qs.byWire, q.ID)
+		qs.lastID++
+		q.ID, q.retryAt = qs.lastID, time.Time{}
+		qs.byWire[q.ID], qs.unsent = q, append(qs.unsent, handle)
+		return true
+	})
+}
+
+// nextRetry is zero if no query waits.
+func (qs *queries) nextRetry() (next time.Time) {
+	for _, handle := range qs.waiting {
+		next = link.Earliest(next, qs.open[handle].retryAt)
+	}
+	return next
+}
+
 func (q *openQuery) enter(state State, reason *protocol.Error) {
-	if q.alive() && (q.result.State != state || reason != nil && *reason != *q.result.Reason) {
+	old := q.result.Reason
+	sameReason := reason == old || reason != nil && old != nil && *reason == *old
+	if q.alive() && (q.result.State != state || !sameReason) {
 		q.stale = q.stale || q.result.State == Refused
 		q.result.State, q.result.Reason, q.changed = state, reason, true
 	}
 }
 
-// alive reports whether the node keeps the query.
+// alive reports whether the node keeps the query, or is about to be sent it.
 func (q *openQuery) alive() bool {
-	return q.result.State != Refused || q.result.Reason.Code == protocol.Migrating
+	return q.retryAt.IsZero() && (q.result.State != Refused || q.result.Reason.Code == protocol.Migrating)
 }
 
 // refreshAnswers runs again the queries that a changed row could concern, and reports those whose result differs.

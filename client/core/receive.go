@@ -101,7 +101,7 @@ func (c *Core) receivePatch(frame []byte) error {
 	if p.First || p.Claims || c.replica != rows {
 		c.queries.recompile()
 	}
-	c.queries.receive(p)
+	c.receiveStates(p)
 	if p.Ledger != nil {
 		c.settle(p.Ledger)
 	}

@@ -64,6 +64,7 @@ func newFull(u *user) (f *full, err error) {
 	}
 	f.client, err = client.New(client.Options{
 		Addrs: u.crowd.plan.Nodes, Dial: f.dial, Token: f.token,
+		NoRetry:  true, // a refusal for load counts as a miss, as it does for a thin client
 		Mutators: map[string]client.Mutator{backend.Apply: guess, backend.Refuse: guess},
 		Observer: client.Observer{
 			Sent: f.sent, Received: f.received, Applied: f.applied, Shown: f.shown, Settled: f.settled,

@@ -21,6 +21,8 @@ export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {
    * with the client. In React Native and Node, pass `sqliteStorage(…)` from "@levada/client/sqlite".
    */
   readonly storage?: "device" | "memory" | StorageDriver;
+  /** Is told of each refused query, failed write and stop, with its remedy. The default is `console.warn`. */
+  readonly log?: (message: string, problem: Problem) => void;
   /** Keeps apart the data of several apps on one origin. */
   readonly name?: string;
   /**
@@ -54,7 +56,7 @@ export interface Result<Data> {
    * `local`: the answer of a query that ends with `local()`, on whatever rows the replica holds.
    */
   readonly status: "partial" | "complete" | "refused" | "local";
-  /** Of a refusal. */
+  /** Why it is `refused`. If it is `partial`, the node is `overloaded`, and the client is trying again by itself. */
   readonly reason?: Problem;
 }
 
@@ -86,12 +88,15 @@ export interface Write {
   readonly outcome: Promise<Outcome>;
 }
 
-/** A write that was not saved, with what it tried to do. */
-export type FailedWrite = Exclude<Outcome, { status: "saved" }> & {
+/** What a write does: row operations, or a named mutator with its arguments. */
+export interface WriteContents {
   readonly ops?: readonly Json[];
   readonly mutator?: string;
   readonly args?: unknown;
-};
+}
+
+/** A write that was not saved, with what it tried to do. */
+export type FailedWrite = Exclude<Outcome, { status: "saved" }> & WriteContents;
 
 export interface Status {
   /** `connecting` keeps trying by itself. `offline` was asked for. `stopped` waits for the app: see `error`. */
@@ -121,7 +126,27 @@ export interface Inspection {
   /** This tab has the socket. */
   readonly leader: boolean;
   /** Those of this tab. */
-  readonly queries: readonly { table: string; text: string; params: string; status: Result<unknown>["status"] }[];
+  readonly queries: readonly InspectedQuery[];
+  /** The rows that are held, with pending writes on top. `read` gives some of a table's, in no order. */
+  readonly tables: readonly { readonly name: string; readonly rows: number; read(limit: number): object[] }[];
+  /** The pending writes of all the user's tabs, in order. */
+  readonly writes: readonly WriteContents[];
+}
+
+export interface InspectedQuery extends Result<unknown> {
+  readonly table: string;
+  /** The query and its params, as the JSON that a node is sent. */
+  readonly text: string;
+  readonly params: string;
+  /** It only keeps rows in the replica, and its `data` is empty. */
+  readonly preload: boolean;
+  readonly subscribers: number;
+  /** How long it took to become complete for the first time. */
+  readonly waitedMs: number | undefined;
+  /** The time that this tab has spent on computing its answer, in all. */
+  readonly computeMs: number;
+  /** How often its complete answer has changed. */
+  readonly changes: number;
 }
 
 type ArgsOf<F> = F extends (tx: never, ...args: infer Args) => unknown ? Args : never;

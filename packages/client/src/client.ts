@@ -10,12 +10,13 @@ import {
 } from "./api.ts";
 import { mapValues } from "./ast.ts";
 import { Group } from "./group.ts";
-import { rowWriter, type Op, type WriteBody } from "./guess.ts";
+import { contentsOf, rowWriter, type Op, type WriteBody } from "./guess.ts";
 import { listen } from "./live.ts";
 import { encodeArgs, type Mutators } from "./mutators.ts";
 import { PagedList } from "./pages.ts";
 import { isServer, onServer } from "./platform.ts";
 import { fromText } from "./replica/bytes.ts";
+import { reporter } from "./report.ts";
 import type { Schema } from "./schema.ts";
 import type { PendingWrite } from "./screen.ts";
 import type { StorageDriver } from "./storage/driver.ts";
@@ -39,7 +40,17 @@ function startGroup(options: ClientOptions<Schema, Mutators<Schema>>): Group {
   if (token === undefined) throw new TypeError("give a token, or user: null for a signed-out client");
   const user = String(options.user ?? "");
   const name = `levada ${JSON.stringify([options.name ?? "", user])}`;
-  const config = { urls, Socket, name, driver: driverOf(options), schema, token, mutators, user };
+  const config = {
+    urls,
+    Socket,
+    name,
+    driver: driverOf(options),
+    schema,
+    token,
+    mutators,
+    user,
+    report: reporter(options.log),
+  };
   if (isServer() && !options.connectOnServer) {
     // A group that is closed in the turn in which it was made never asks for a token or opens a socket.
     const group = new Group({ ...config, driver: undefined });
@@ -132,11 +143,13 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
       position: screen.state.position,
       rows: screen.replica.size,
       leader: group.leading,
-      queries: Array.from(screen.watches.all, ({ ast, wire, current }) => ({
-        table: ast.from,
-        ...wire,
-        status: current.status,
+      queries: Array.from(screen.watches.all, (watch) => watch.inspect()),
+      tables: screen.replica.tables.map((table) => ({
+        name: table.layout.name,
+        rows: table.rows.size,
+        read: (limit) => [...table.rows.values()].slice(0, limit).map((row) => table.valueOf(row)),
       })),
+      writes: screen.pending.map(({ body }) => contentsOf(body)),
     }),
     setOffline: (offline) => group.setOffline(offline),
     refreshToken: () => group.refreshToken(),

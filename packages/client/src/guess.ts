@@ -1,4 +1,5 @@
 /** Lays a pending write on the replica. A guess that fails shows nothing and settles nothing: only the ledger does. */
+import type { WriteContents } from "./api.ts";
 import { own, toLiteral } from "./ast.ts";
 import { decodeArgs, type Claims, type Mutators, type RowWriter, type Transaction } from "./mutators.ts";
 import { cell, splitCells } from "./replica/bytes.ts";
@@ -12,6 +13,15 @@ import { View } from "./view/view.ts";
 export type Op = { readonly [verb in keyof RowWriter<Schema, void>]?: string } & { readonly row: Record<string, Json> };
 
 export type WriteBody = { readonly ops?: readonly Op[]; readonly mutator?: string; readonly args?: Json };
+
+/** A write as the app is shown it. */
+export const contentsOf = ({ ops, mutator, args }: WriteBody): WriteContents =>
+  mutator ? { mutator, args: decodeArgs(args) } : { ops };
+
+/** Says what a write does, without its values: the mutator's name, or the like of "insert todo, update list". */
+export function nameOf({ ops = [], mutator }: WriteContents): string {
+  return mutator ?? [...new Set(ops.map((op) => Object.entries(op!)[0]!.join(" ")))].join(", ");
+}
 
 export interface Guessable {
   readonly body: WriteBody;

@@ -38,7 +38,11 @@ export class PagedList implements Pages<object> {
     if (sameItems(parts, this.#parts)) return this.#result;
     this.#parts = parts;
     const rows = parts.flatMap((part) => part.data);
-    const worst = parts.find((part) => part.reason) ?? parts.find((part) => part.status === "partial") ?? parts[0]!;
+    const worst =
+      parts.find((part) => part.status === "refused") ??
+      parts.find((part) => part.reason) ??
+      parts.find((part) => part.status === "partial") ??
+      parts[0]!;
     const data = sameItems(rows, this.#result.data) ? this.#result.data : rows;
     return (this.#result = { ...worst, data, hasMore: parts.at(-1)!.data.length === this.#size });
   }

@@ -3,11 +3,12 @@
  * asynchronous, so a replay can take several microtasks; the app sees nothing of it until all is done, in one step.
  */
 import type { FailedWrite, Outcome, Problem, Status } from "./api.ts";
-import { guess, type Guessable, type WriteBody } from "./guess.ts";
+import { contentsOf, guess, nameOf, type Guessable, type WriteBody } from "./guess.ts";
 import { LiveRecord, callEach } from "./live.ts";
-import { decodeArgs, type Claims, type Mutators } from "./mutators.ts";
+import type { Claims, Mutators } from "./mutators.ts";
 import { findMisfit, guessLayout, type Change } from "./replica/layout.ts";
 import { Replica } from "./replica/replica.ts";
+import { reportStatus, type Report } from "./report.ts";
 import type { Schema } from "./schema.ts";
 import { firstState, type Failure, type GroupState } from "./storage/storage.ts";
 import { Watches } from "./watches.ts";
@@ -25,6 +26,7 @@ export interface App {
   readonly schema: Schema;
   readonly mutators: Mutators<Schema>;
   readonly user: string;
+  readonly report: Report;
 }
 
 export class Screen {
@@ -58,7 +60,13 @@ export class Screen {
     this.#claims = this.signedOut ? ({} as Claims) : { sub: app.user };
     this.replica = new Replica(guessLayout(app.schema));
     this.replica.takeMoves();
-    this.watches = new Watches(tab, { replica: this.replica, claims: this.#claims, verdicts: {} }, interestsChanged);
+    this.watches = new Watches(
+      tab,
+      { replica: this.replica, claims: this.#claims, verdicts: {} },
+      interestsChanged,
+      app.report,
+    );
+    reportStatus(this.status, app.report);
   }
 
   add(write: PendingWrite): void {
@@ -153,12 +161,14 @@ export class Screen {
     this.status.tell();
     for (const [{ promises, body }, outcome] of outcomes) {
       promises?.outcome(outcome);
-      if (outcome.status !== "saved") this.report(body, outcome);
+      // When the client ends, its pending writes have not failed: they stay on the device, or go with the user's data.
+      if (outcome.status !== "saved" && !this.#ended) this.report(body, outcome);
     }
   }
 
-  report({ ops, mutator, args }: WriteBody, failure: Failure): void {
-    const tried = () => (mutator ? { mutator, args: decodeArgs(args) } : { ops });
-    callEach(this.failureListeners, () => ({ ...failure, ...tried() }));
+  report(body: WriteBody, failure: Failure): void {
+    const what = failure.status === "rejected" ? "was rejected" : "may not have been saved";
+    this.#app.report(`the write "${nameOf(body)}" ${what}`, failure);
+    callEach(this.failureListeners, () => ({ ...failure, ...contentsOf(body) }));
   }
 }

@@ -1,12 +1,13 @@
 /** The queries that this tab has open. */
-import type { Live, Result } from "./api.ts";
+import type { InspectedQuery, Live, Result } from "./api.ts";
 import { queryKey, toWire, type QueryAst, type WireQuery } from "./ast.ts";
 import { callEach, listen } from "./live.ts";
 import type { Claims } from "./mutators.ts";
 import { fromText } from "./replica/bytes.ts";
 import type { Moves, Replica } from "./replica/replica.ts";
+import type { Report } from "./report.ts";
 import type { Verdict } from "./sync/patch.ts";
-import { MAX_BODY_BYTES, bodyOf, type Interest } from "./sync/queries.ts";
+import { MAX_BODY_BYTES, bodyOf, isOverloaded, type Interest } from "./sync/queries.ts";
 import { Plan } from "./view/plan.ts";
 import { View, noAnswer } from "./view/view.ts";
 
@@ -37,6 +38,10 @@ class Watch implements Live<Result<unknown>> {
   readonly #answered: boolean;
   #view: View | undefined;
   #result: Result<unknown>;
+  readonly #madeAt = performance.now();
+  #waitedMs: number | undefined;
+  #computeMs = 0;
+  #changes = 0;
 
   constructor(owner: Watches, key: string, ast: QueryAst, answered: boolean) {
     this.#owner = owner;
@@ -65,17 +70,37 @@ class Watch implements Live<Result<unknown>> {
 
   /** Without moves, it starts anew. Returns whether the result changed. */
   update({ replica, claims, verdicts }: Shown, moves?: Moves): boolean {
+    const started = performance.now();
     if (!moves) this.#view = this.#answered ? compile(replica, this.ast, claims) : undefined;
     else if (moves.size > 0) this.#view?.update(moves);
+    this.#computeMs += performance.now() - started;
     const was = this.#result;
     const verdict = this.refusal ?? verdicts[this.handle!];
     const reason = typeof verdict === "object" ? verdict : undefined;
-    const status = reason ? "refused" : verdict ? "complete" : this.ast.local ? "local" : "partial";
-    const data = this.#view && !reason ? this.#view.answer : noAnswer(this.ast.one);
-    if (data !== was.data || status !== was.status || reason?.message !== was.reason?.message) {
-      this.#result = reason ? { data, status, reason } : { data, status };
+    const refused = reason && !isOverloaded(reason);
+    const status = refused ? "refused" : verdict === true ? "complete" : this.ast.local ? "local" : "partial";
+    const data = this.#view && !refused ? this.#view.answer : noAnswer(this.ast.one);
+    if (data === was.data && status === was.status && reason?.message === was.reason?.message) return false;
+    this.#result = reason ? { data, status, reason } : { data, status };
+    if (was.status === "complete" && data !== was.data) this.#changes++;
+    if (status === "complete") this.#waitedMs ??= started - this.#madeAt;
+    if (reason && reason.code !== was.reason?.code) {
+      this.#owner.report(`a query of ${this.ast.from} ${refused ? "was refused" : "waits"}`, reason, this.wire.text);
     }
-    return this.#result !== was;
+    return true;
+  }
+
+  inspect(): InspectedQuery {
+    return {
+      table: this.ast.from,
+      ...this.wire,
+      ...this.#result,
+      preload: !this.#answered,
+      subscribers: this.listeners.size,
+      waitedMs: this.#waitedMs,
+      computeMs: this.#computeMs,
+      changes: this.#changes,
+    };
   }
 
   close(): void {
@@ -96,6 +121,7 @@ function compile(replica: Replica, ast: QueryAst, claims: Claims): View | undefi
 
 export class Watches {
   readonly all = new Set<Watch>();
+  readonly report: Report;
   readonly #byKey = new Map<string, Watch>();
   readonly #tab: string;
   readonly #interestsChanged: () => void;
@@ -103,7 +129,8 @@ export class Watches {
   #openings = 0;
   #announcing = false;
 
-  constructor(tab: string, shown: Shown, interestsChanged: () => void) {
+  constructor(tab: string, shown: Shown, interestsChanged: () => void, report: Report) {
+    this.report = report;
     this.#tab = tab;
     this.#shown = shown;
     this.#interestsChanged = interestsChanged;

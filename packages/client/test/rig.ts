@@ -42,6 +42,8 @@ const rules = defineRules(schema, {
 
 interface Started {
   readonly addresses: string[];
+  /** The first node's admin address, with its credentials. */
+  readonly admin: string;
   readonly upstream: string;
   readonly files: string;
 }
@@ -77,10 +79,17 @@ export async function startRig(options: {
     rules: { ...rules, ...Object.fromEntries(more.map((name) => [name, { read: true, write: true }])) },
     ...options.config,
   };
-  const { addresses, upstream, files } = await ask<Started>({ do: "start", binary, sql: tables + sql, nodes, config });
+  const { addresses, admin, upstream, files } = await ask<Started>({
+    do: "start",
+    binary,
+    sql: tables + sql,
+    nodes,
+    config,
+  });
   keepLogs(files);
   return {
     addresses,
+    admin,
     upstream,
     files,
     ask,

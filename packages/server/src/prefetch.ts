@@ -27,7 +27,16 @@ export async function prefetch<S extends Schema>(options: PrefetchOptions<S>): P
   const snapshot = { user: String(user ?? ""), answers };
   if (user !== null && !headers.get("cookie") && !headers.get("authorization")) return snapshot;
 
-  const client = createClient({ url, schema, user, token, WebSocket, connectOnServer: true, storage: "memory" });
+  const client = createClient({
+    url,
+    schema,
+    user,
+    token,
+    WebSocket,
+    connectOnServer: true,
+    storage: "memory",
+    log() {},
+  });
   let trouble = `no node answered within ${timeoutMs} ms`;
   const stop = client.status.subscribe(({ connection, error }) => {
     if (error) trouble = error.message;

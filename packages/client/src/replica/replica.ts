@@ -17,32 +17,32 @@ export class Replica {
   readonly layout: string;
   /** Of the confirmed rows. */
   digest = 0;
-  readonly #tables = new Map<string | number, Table>();
-  readonly #all: readonly Table[];
+  readonly #byNameOrId = new Map<string | number, Table>();
+  readonly tables: readonly Table[];
   #guesses: Undo[] = [];
   /** Every edit since `takeMoves`. Nobody has seen a replica before the first such call, so its load is not kept. */
   #edits: Undo[] | undefined;
 
   constructor(layout: string) {
     this.layout = layout;
-    this.#all = parseLayout(layout).map((table) => new Table(table));
-    for (const table of this.#all) this.#tables.set(table.layout.id, table).set(table.layout.name, table);
+    this.tables = parseLayout(layout).map((table) => new Table(table));
+    for (const table of this.tables) this.#byNameOrId.set(table.layout.id, table).set(table.layout.name, table);
   }
 
   table(nameOrId: string | number): Table {
-    const table = this.#tables.get(nameOrId);
+    const table = this.#byNameOrId.get(nameOrId);
     if (!table) throw new TypeError(`no synced table is called ${nameOrId}`);
     return table;
   }
 
   get size(): number {
-    return this.#all.reduce((sum, table) => sum + table.rows.size, 0);
+    return this.tables.reduce((sum, table) => sum + table.rows.size, 0);
   }
 
   /** Takes back all guesses, and changes the confirmed rows. If it throws, the replica is of no further use. */
   apply({ layout, deletes, puts }: Change): void {
     this.rewind();
-    for (const table of this.#all) {
+    for (const table of this.tables) {
       if (layout || deletes.length + puts.length > BULK_BYTES) table.indexes.clear();
       if (layout) for (const id of table.rows.keys()) this.#confirm(table, id, undefined);
     }
@@ -109,7 +109,7 @@ export class Replica {
 
   forEachConfirmed(visit: (table: number, row: Bytes) => void): void {
     undone(this.#guesses, () => {
-      for (const table of this.#all) for (const row of table.rows.values()) visit(table.layout.id, row.bytes);
+      for (const table of this.tables) for (const row of table.rows.values()) visit(table.layout.id, row.bytes);
     });
   }
 }

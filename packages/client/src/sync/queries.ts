@@ -1,6 +1,7 @@
 /** The queries of all tabs as the node knows them: equal ones are opened once. */
 import type { WireQuery } from "../ast.ts";
 import { fromText } from "../replica/bytes.ts";
+import { between } from "./link.ts";
 import type { Patch, Verdict } from "./patch.ts";
 
 /** A query with its handle, which names one opening in one tab and is never used again. */
@@ -12,13 +13,22 @@ export const MAX_BODY_BYTES = (1 << 20) - 256;
 // Each reload without a network adds to the inherited queries, and they count against the node's budget.
 const MAX_INHERITED = 256;
 
+// A query that was refused for load is tried again after a random delay that doubles each time. The delay does not start
+// anew when the query completes, so one that the node keeps evicting cannot make a tight loop.
+const FIRST_RETRY_MS = 250;
+const MAX_RETRY_MS = 10_000;
+
 export const bodyOf = ({ text, params }: WireQuery) => `"query":${text},"params":${params}`;
 
 interface Opening {
-  readonly id: number;
+  id: number;
   readonly body: string;
   sent: boolean;
+  /** `overloaded` stays while the query is tried again, so that the app can say why it waits. */
   verdict?: Verdict;
+  retries?: number;
+  /** Set while it waits to be tried again. The node has forgotten it. */
+  retry?: ReturnType<typeof setTimeout>;
 }
 
 export class SyncedQueries {
@@ -34,7 +44,11 @@ export class SyncedQueries {
   #lastId = 0;
   #changed = false;
 
-  constructor(inherited: readonly string[]) {
+  readonly #retrying: () => void;
+
+  /** `retrying` is called when `flush` has a query to try again. */
+  constructor(inherited: readonly string[], retrying: () => void) {
+    this.#retrying = retrying;
     this.#inherited = new Set(inherited.slice(-MAX_INHERITED));
     this.set([]);
   }
@@ -62,6 +76,7 @@ export class SyncedQueries {
     for (const opening of this.#open.values()) {
       if (wanted.has(opening) || this.#inherited.has(opening.body)) continue;
       this.#open.delete(opening.body);
+      clearTimeout(opening.retry);
       if (opening.sent && isAlive(opening)) this.#closing.push(opening.id);
     }
   }
@@ -99,10 +114,29 @@ export class SyncedQueries {
   receive({ first, queries }: Patch): void {
     if (!first && queries.size === 0) return;
     for (const opening of this.#open.values()) {
-      if (isAlive(opening) && (first || queries.has(opening.id))) opening.verdict = queries.get(opening.id);
+      if (!isAlive(opening) || !(first || queries.has(opening.id))) continue;
+      opening.verdict = queries.get(opening.id);
+      if (isOverloaded(opening.verdict)) this.#retryLater(opening);
     }
     this.#inherited = new Set();
     this.#closeUnwanted();
+  }
+
+  /** An id serves one opening only, so the query gets a new one. */
+  #retryLater(opening: Opening): void {
+    const { retries = 0 } = opening;
+    opening.retries = retries + 1;
+    opening.retry = setTimeout(
+      () => {
+        Object.assign(opening, { id: ++this.#lastId, sent: false, retry: undefined });
+        this.#retrying();
+      },
+      Math.min(FIRST_RETRY_MS * 2 ** retries, MAX_RETRY_MS) * between(0.5, 1),
+    );
+  }
+
+  stop(): void {
+    for (const { retry } of this.#open.values()) clearTimeout(retry);
   }
 
   /** By handle. */
@@ -113,8 +147,14 @@ export class SyncedQueries {
   }
 }
 
-/** A node forgets a query that it has refused, unless that is only until a migration is done. */
-const isAlive = ({ verdict }: Opening) => typeof verdict !== "object" || verdict.code === "migrating";
+/** The node was too busy for the query. That is no answer: the query is tried again, and stays partial. */
+export const isOverloaded = (verdict: Verdict | undefined) =>
+  typeof verdict === "object" && verdict.code === "overloaded";
+
+/** Whether the node keeps the query, or is about to be sent it. It forgets one that it refuses, unless as `migrating`. */
+function isAlive({ verdict, retry }: Opening): boolean {
+  return isOverloaded(verdict) ? retry === undefined : typeof verdict !== "object" || verdict.code === "migrating";
+}
 
 const toJson = ({ id, body }: Opening) => `{"id":${id},${body}}`;
 

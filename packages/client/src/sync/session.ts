@@ -109,7 +109,7 @@ export class Session {
     this.#offline = start.offline;
     this.#stored = start.state;
     this.#state = { ...start.state };
-    this.#queries = new SyncedQueries(start.queries);
+    this.#queries = new SyncedQueries(start.queries, () => this.#flush());
     this.#outbox = new Outbox(this.#state, start.writes);
     if (start.replica) {
       const held = (this.#held = new Held(start.replica.layout, start.state.position.step));
@@ -139,6 +139,7 @@ export class Session {
     this.#stopped = true;
     this.#link.stop();
     this.#tokens.stop();
+    this.#queries.stop();
   }
 
   setInterests(interests: readonly Interest[]): void {

@@ -114,7 +114,9 @@ func (r *rig) start(ctx context.Context, q request) (started map[string]any, err
 	if err != nil {
 		return nil, err
 	}
-	return map[string]any{"addresses": r.cluster.Addrs(), "upstream": r.cluster.Upstream, "files": r.cluster.Dir}, nil
+	return map[string]any{
+		"addresses": r.cluster.Addrs(), "admin": r.cluster.Nodes[0].Admin, "upstream": r.cluster.Upstream, "files": r.cluster.Dir,
+	}, nil
 }
 
 // sql runs statements, and returns the first column of the last one's rows, as text.

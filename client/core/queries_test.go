@@ -1,0 +1,78 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+func (h *harness) refuseForLoad(id uint32) {
+	state := protocol.QueryState{ID: id, State: protocol.Refused, Code: protocol.Overloaded, Message: "it waited 5s"}
+	h.patch(protocol.Patch{Queries: []protocol.QueryState{state}}, nil)
+}
+
+// retried lets time pass, with beats, until the client opens a query, and returns its id and how long that took.
+func (h *harness) retried() (id uint32, waited time.Duration) {
+	h.t.Helper()
+	for len(h.last.Send) == 0 {
+		if waited += time.Millisecond; waited > time.Minute {
+			return 0, waited
+		}
+		h.now = h.now.Add(time.Millisecond)
+		h.say(&protocol.Beat{})
+	}
+	return h.last.Send[0].(*protocol.Open).Queries[0].ID, waited
+}
+
+func TestAnOverloadedQueryIsTriedAgainUnderNewIDsWithBackOff(t *testing.T) {
+	h := liveHarness(t)
+	h.config.RetryOverloaded = true
+	id := uint32(1)
+	for delay := firstRetryDelay; delay < 4*maxRetryDelay; delay *= 2 {
+		h.refuseForLoad(id)
+		h.shows(1, "partial 1:a 2:b")
+		next, waited := h.retried()
+		if most := min(delay, maxRetryDelay); next <= id || waited < most/2 || waited > most+time.Millisecond {
+			t.Fatalf("id %d was followed by %d after %v, want a new one after up to %v", id, next, waited, most)
+		}
+		if reason := h.results[1].Reason; reason == nil || reason.Message != "it waited 5s" {
+			t.Fatalf("the app sees the reason %v while the query is tried again", reason)
+		}
+		id = next
+	}
+	h.patch(protocol.Patch{Queries: complete(1)}, nil) // the node's word on an id that is no longer in use
+	h.shows(1, "partial 1:a 2:b")
+	h.patch(protocol.Patch{Queries: complete(id)}, nil)
+	if h.shows(1, "complete 1:a 2:b"); h.results[1].Reason != nil {
+		t.Errorf("a complete query has the reason %v", h.results[1].Reason)
+	}
+	h.Close(1)
+	h.take()
+	h.sent(fmt.Sprintf(`{"type":"close","ids":[%d]}`, id))
+}
+
+func TestAWaitingQueryIsLeftOutOfAHelloAndEndsWhenClosed(t *testing.T) {
+	h := liveHarness(t)
+	h.config.RetryOverloaded = true
+	other := h.open(allNotes)
+	h.queries.open[1].retries, h.queries.open[other].retries = 99, 99 // so that they wait longer than a reconnect takes
+	h.refuseForLoad(1)
+	h.refuseForLoad(other)
+	if hello := h.reconnect(); len(hello.Queries) > 0 {
+		t.Errorf("the hello has %v", hello.Queries)
+	}
+	h.patch(protocol.Patch{First: true}, nil)
+	h.Close(other)
+	h.take()
+	h.sent("")
+	id, _ := h.retried()
+	if h.patch(protocol.Patch{Queries: complete(id)}, nil); id != other+1 {
+		t.Errorf("the query was tried again as %d", id)
+	}
+	h.shows(1, "complete 1:a 2:b")
+	if id, _ := h.retried(); id != 0 {
+		t.Errorf("the closed query was tried again, as %d", id)
+	}
+}
