@@ -231,14 +231,16 @@ func (c *Core) refreshAnswers() {
 }
 
 func (c *Core) refreshAnswer(q *openQuery) {
+	before := q.result.Rows
 	if q.stale {
+		before = nil
 		q.compiled, _ = c.replica.Compile(q.Query.Query, q.Params, c.claims)
 	} else if q.compiled == nil || !c.replica.Affects(q.compiled) {
 		return
 	}
 	var rows []replica.Row
 	if q.compiled != nil {
-		rows = c.replica.Answer(q.compiled)
+		rows = c.replica.Answer(q.compiled, before)
 	}
 	q.changed = q.changed || !replica.Equal(rows, q.result.Rows)
 	q.result.Rows, q.stale = rows, false

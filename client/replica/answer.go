@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -28,20 +29,59 @@ func (r *Replica) Compile(text []byte, params, claims Values) (*Query, error) {
 	return &Query{root}, nil
 }
 
-// Answer runs a query on the rows as they are shown.
-func (r *Replica) Answer(q *Query) []Row { return r.answer(q.root, nil) }
-
-func (r *Replica) answer(q *query.Query, parent row.Row) []Row {
-	var rows []Row
-	for _, candidate := range r.joined(q, parent) {
-		if r.holds(q.Where, q.Table, candidate) {
-			rows = append(rows, Row{query: q, data: candidate})
+// Answer runs a query on the rows as they are shown. Before is the same query's answer at the last Forget, or nil. A row
+// of it keeps the related lists that no change can have reached, so one change in a long list costs little.
+func (r *Replica) Answer(q *Query, before []Row) []Row {
+	const mostTouches = 100 // beyond that, testing each row against them costs more than it saves
+	if len(before) == 0 || len(q.root.Related) == 0 || len(r.touched) > mostTouches {
+		return r.answer(q.root, nil)
+	}
+	earlier := make(map[*byte][][]Row, len(before)) // a row that has not changed has the very same bytes
+	for _, shown := range before {
+		earlier[&shown.data[0]] = shown.related
+	}
+	var reaches []func(parent row.Row) bool
+	for _, child := range q.root.Related {
+		reaches = append(reaches, r.changesReach(child.Query))
+	}
+	rows := r.list(q.root, nil)
+	for i := range rows {
+		data := rows[i].data
+		kept := earlier[&data[0]]
+		rows[i].related = make([][]Row, len(reaches))
+		for j, child := range q.root.Related {
+			if kept != nil && !reaches[j](data) {
+				rows[i].related[j] = kept[j]
+			} else {
+				rows[i].related[j] = r.answer(child.Query, data)
+			}
 		}
 	}
-	slices.SortFunc(rows, func(a, b Row) int { return q.Table.Compare(q.Order, a.data, b.data) })
-	if q.Limit != query.NoLimit && len(rows) > q.Limit {
-		rows = slices.Clone(rows[:q.Limit])
+	return rows
+}
+
+// changesReach returns a test of whether a parent's related list may have changed since the last Forget. A change of the
+// list's own table reaches only the parent that the row joins, but one in a subquery or a further relation may reach any.
+func (r *Replica) changesReach(q *query.Query) func(parent row.Row) bool {
+	var children []row.Row
+	for _, t := range r.touched {
+		if readsBelow(q, t) {
+			return func(row.Row) bool { return true }
+		} else if reads(q, t) {
+			children = append(children, t.row)
+		}
 	}
+	return func(parent row.Row) bool {
+		return slices.ContainsFunc(children, func(child row.Row) bool {
+			return !slices.ContainsFunc(q.On, func(join query.Join) bool {
+				return !q.Table.Type(join.Child).Equal(child.Cell(join.Child), parent.Cell(join.Parent))
+			})
+		})
+	}
+}
+
+func (r *Replica) answer(q *query.Query, parent row.Row) []Row {
+	rows := r.list(q, parent)
 	if len(q.Related) > 0 {
 		for i := range rows {
 			rows[i].related = make([][]Row, len(q.Related))
@@ -51,6 +91,42 @@ func (r *Replica) answer(q *query.Query, parent row.Row) []Row {
 		}
 	}
 	return rows
+}
+
+// list returns a query's own rows, in order.
+func (r *Replica) list(q *query.Query, parent row.Row) []Row {
+	var rows []Row
+	for _, candidate := range r.joined(q, parent) {
+		if r.holds(q.Where, q.Table, candidate) {
+			rows = append(rows, Row{query: q, data: candidate})
+		}
+	}
+	if len(rows) > 1 {
+		sortRows(q, rows)
+	}
+	if q.Limit != query.NoLimit && len(rows) > q.Limit {
+		rows = slices.Clone(rows[:q.Limit])
+	}
+	return rows
+}
+
+// sortRows goes by sort keys, since each comparison of two rows would have to find their cells anew.
+func sortRows(q *query.Query, rows []Row) {
+	type keyed struct {
+		key  []byte
+		data row.Row
+	}
+	order := row.Index{Table: q.Table, Order: q.Order}
+	sorted, keys := make([]keyed, len(rows)), make([]byte, 0, 24*len(rows))
+	for i, shown := range rows {
+		start := len(keys)
+		keys = order.AppendSortKey(keys, shown.data)
+		sorted[i] = keyed{keys[start:], shown.data}
+	}
+	slices.SortFunc(sorted, func(a, b keyed) int { return bytes.Compare(a.key, b.key) })
+	for i := range rows {
+		rows[i].data = sorted[i].data
+	}
 }
 
 func (r *Replica) holds(c *query.Cond, t *row.Table, data row.Row) bool {
@@ -141,8 +217,12 @@ func (r *Replica) Forget() { r.touched = nil }
 
 // reads reports whether any part of q could accept the row.
 func reads(q *query.Query, t touch) bool {
-	return q.Table.ID == t.table && possible(q.Where, q.Table, t.row) ||
-		subqueryReads(q.Where, t) ||
+	return q.Table.ID == t.table && possible(q.Where, q.Table, t.row) || readsBelow(q, t)
+}
+
+// readsBelow reports whether a subquery or a relation of q could accept the row.
+func readsBelow(q *query.Query, t touch) bool {
+	return subqueryReads(q.Where, t) ||
 		slices.ContainsFunc(q.Related, func(child query.Related) bool { return reads(child.Query, t) })
 }
 

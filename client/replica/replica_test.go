@@ -59,7 +59,7 @@ func allRows(t testing.TB, r *Replica) []Row {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return r.Answer(q)
+	return r.Answer(q, nil)
 }
 
 func TestValuesAreExact(t *testing.T) {
@@ -106,7 +106,7 @@ func TestAColumnThatIsGoneKeepsItsCellsAndIsNeverShown(t *testing.T) {
 	}
 	narrowed.Inherit(old, new(protocol.Patch))
 	q, _ := narrowed.Compile([]byte(`{"from": "t"}`), nil, nil)
-	r := narrowed.Answer(q)[0]
+	r := narrowed.Answer(q, nil)[0]
 	if text, _ := r.MarshalJSON(); string(text) != `{"id":1}` || len(r.Columns()) != 1 || r.Get("") != nil {
 		t.Fatalf("it shows %s, with the columns %q", text, r.Columns())
 	}

@@ -34,7 +34,7 @@ func (tx *Tx) Query(text []byte, params Values) ([]Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tx.replica.Answer(q), nil
+	return tx.replica.Answer(q, nil), nil
 }
 
 // Apply guesses what Postgres will make of a row operation. A column that an insert leaves out is shown as NULL,

@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+// board is a replica of posts, comments and people, each a table of three integers, and a list that joins them all.
+type board struct {
+	*Replica
+	t     testing.TB
+	query *Query
+}
+
+func newBoard(t testing.TB, limit int) board {
+	const columns = `"key": [0], "columns": [{"name": "id", "type": {"kind": "int", "name": "int8"}},
+		{"name": "post", "type": {"kind": "int", "name": "int8"}}, {"name": "by", "type": {"kind": "int", "name": "int8"}}]`
+	r, err := New(fmt.Appendf(nil, `{"tables": [{"id": 1, "name": "post", %s}, {"id": 2, "name": "comment", %[1]s},
+		{"id": 3, "name": "person", %[1]s}]}`, columns))
+	if err != nil {
+		t.Fatal(err)
+	}
+	q, err := r.Compile(fmt.Appendf(nil, `{"from": "post", "order": [["by", "desc"]], "limit": %d, "related": {
+		"author": {"from": "person", "on": {"id": "by"}},
+		"comments": {"from": "comment", "on": {"post": "id"}, "order": [["by", "asc"]], "limit": 2,
+			"related": {"author": {"from": "person", "on": {"id": "by"}}}},
+		"vouched": {"from": "comment", "on": {"post": "id"}, "where": {"exists": {"from": "person", "on": {"id": "by"}}}}}}`,
+		limit), nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return board{r, t, q}
+}
+
+func (b board) write(op protocol.Op, id, post, by int) {
+	op.Row = Values{"id": fmt.Append(nil, id), "post": fmt.Append(nil, post), "by": fmt.Append(nil, by)}
+	if err := b.Try(nil, func(tx *Tx) error { return tx.Apply(op) }); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func TestAnAnswerThatReusesTheLastEqualsAFreshOne(t *testing.T) {
+	b, random := newBoard(t, 5), rand.New(rand.NewPCG(1, 2))
+	var answer []Row
+	for step := range 3000 {
+		for range 1 + random.IntN(2) {
+			table := []string{"post", "comment", "comment", "person"}[random.IntN(4)]
+			op := protocol.Op{Upsert: table}
+			if random.IntN(3) == 0 {
+				op = protocol.Op{Delete: table}
+			}
+			b.write(op, random.IntN(10), random.IntN(10), random.IntN(10))
+		}
+		if random.IntN(200) == 0 {
+			b.Rewind()
+		}
+		if answer = b.Answer(b.query, answer); !Equal(answer, b.Answer(b.query, nil)) {
+			t.Fatalf("the answers differ at step %d", step)
+		}
+		b.Forget()
+	}
+}
+
+func TestAChangeInALongListLeavesTheOtherRowsRelationsAlone(t *testing.T) {
+	const posts = 1000
+	b := newBoard(t, posts)
+	for i := range posts {
+		b.write(protocol.Op{Insert: "post"}, i, 0, i)
+		b.write(protocol.Op{Insert: "comment"}, i, i, i)
+	}
+	before := b.Answer(b.query, nil)
+	b.Forget()
+	b.write(protocol.Op{Update: "comment"}, 7, 7, 8)
+	computed := 0
+	for i, shown := range b.Answer(b.query, before) {
+		if &shown.Related("comments")[0] != &before[i].Related("comments")[0] {
+			computed++
+		}
+	}
+	if computed != 1 {
+		t.Errorf("the comments of %d posts were computed again", computed)
+	}
+}
