@@ -90,7 +90,7 @@ func passing(t *testing.T, line string) *report.Report {
 }
 
 var copyOfPages = regexp.MustCompile(
-	`^copy \(select [^()]+ from only (\S+|\w+\."[^"]+") where ctid >= \S+ and ctid < \S+\) to stdout \(format binary\)$`)
+	`^copy \(select [^()]+ from only (\S+|\w+\."[^"]+") t where ctid >= \S+ and ctid < \S+\) to stdout \(format binary\)$`)
 
 // checkReads allows only one thing: that each node copies each table once, for each epoch that a fault ended.
 // The tests' tables are so small that one statement copies each.
