@@ -25,7 +25,7 @@ var bugs embed.FS
 //
 //	trial: tallyboard-crash
 //	expect: promise 4
-//	-- replace internal/store/net.go --
+//	-- replace internal/store/coalesce.go --
 //	a text that the source file has exactly once
 //	-- with --
 //	the text that takes its place, which calls mutantFires(condition)
