@@ -146,9 +146,10 @@ func (r *rig) layWires(plan *part.Plan, o *devcluster.Options) error {
 	return nil
 }
 
-// layPostgresWires puts a wire between each node and the app's database.
+// layPostgresWires puts a wire between each node and the app's database. The nodes keep Levada's own role, since the
+// report counts their reads by that role.
 func (r *rig) layPostgresWires(o *devcluster.Options) error {
-	database, err := url.Parse(r.url)
+	database, err := url.Parse(o.Upstream)
 	if err != nil {
 		return err
 	}
