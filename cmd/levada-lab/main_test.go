@@ -18,6 +18,7 @@ import (
 	"github.com/levada-sync/levada/internal/devcluster"
 	"github.com/levada-sync/levada/internal/devcluster/clustertest"
 	"github.com/levada-sync/levada/internal/ports/porttest"
+	"github.com/levada-sync/levada/lab/load"
 	"github.com/levada-sync/levada/lab/report"
 )
 
@@ -76,11 +77,24 @@ func passing(t *testing.T, line string) *report.Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if r.Violations != 0 || r.CheckedStates == 0 || r.Check.FinalSpotChecks == 0 ||
-		r.Check.SpotChecks == r.Check.FinalSpotChecks || r.CommitsPerS == 0 || r.DeliveriesPerS == 0 ||
-		r.DistinctViews == 0 || r.BusyCores == 0 || r.RSSBytes == 0 ||
-		r.UpstreamReads == nil || r.UpstreamForWrites == 0 {
-		t.Error("the report lacks a figure")
+	if r.Violations != 0 {
+		t.Errorf("the report has %d violations", r.Violations)
+	}
+	for figure, lacking := range map[string]bool{
+		"checked states":                r.CheckedStates == 0,
+		"spot checks at the end":        r.Check.FinalSpotChecks == 0,
+		"spot checks under load":        r.Check.SpotChecks == r.Check.FinalSpotChecks,
+		"commits":                       r.CommitsPerS == 0,
+		"deliveries":                    r.DeliveriesPerS == 0,
+		"views":                         r.DistinctViews == 0,
+		"busy cores":                    r.BusyCores == 0,
+		"memory":                        r.RSSBytes == 0,
+		"count of reads":                r.UpstreamReads == nil,
+		"statements of clients' writes": r.UpstreamForWrites == 0,
+	} {
+		if lacking {
+			t.Errorf("the report has no %s", figure)
+		}
 	}
 	checkReads(t, r)
 	if _, err := os.Stat(strings.TrimSuffix(file, "json") + "html"); err != nil {
@@ -211,8 +225,8 @@ func TestAMistakeIsRefusedBeforeTheLoad(t *testing.T) {
 func TestTallyboardThroughFaultsOfNodesAndPostgres(t *testing.T) {
 	r := short(t, "--workload "+tallyboard+" --scale 0.001 --clients 60 --commits 20 --seconds 1 "+
 		"--fault pause-node,wipe-node,stale-disk,corrupt-disk,restart-postgres,failover-postgres")
-	if len(r.Failure.Windows) != 10 || r.MissesByKind["full resync"] == 0 {
-		t.Error("want ten injuries, and a resync after the failover")
+	if len(r.Failure.Windows) != 10 || r.Events[load.NewEpoch] == 0 || r.MissesByKind["full resync"] != 0 {
+		t.Error("want ten injuries, and a new epoch after the failover, in which every client keeps its replica")
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 
 const slotDropped, failover = "drop the slot", "fail over"
 
-// epochEnders names the injuries after which every client resyncs.
+// epochEnders names the injuries after which every client resumes in a new epoch.
 var epochEnders = []string{slotDropped, failover}
 
 // EndedEpoch says that one of the injuries gave cause for a new epoch.
