@@ -57,7 +57,7 @@ func TestBadStartUpIsReportedWithTheFix(t *testing.T) {
 	serve(strings.Replace(url, "postgres@", "weak@", 1), good, "ALTER ROLE weak REPLICATION", "GRANT CREATE")
 	serve(server.URL("nowhere"), good, "nowhere", "correct the upstream URL")
 	serve(url, `{"tables": {"keyless": {}}}`, "keyless", "ADD PRIMARY KEY")
-	serve(url, `{"tables": {"shape": {}}}`, "point", `"columns"`)
+	serve(url, `{"tables": {"shape": {"exclude": ["et"]}}}`, `no column "et"`, `"exclude"`)
 	serve(url, `{"tables": {"absent": {}}}`, "absent", "create it")
 	serve(url, "{\n"+`"tabels": {}}`, "levada.json:2:", "tables")
 	serve(url, `{"tables": {"t": {}},`+"\n\n"+`"rules": {"t": {"read": ["owner", "=", 1]}}}`, "levada.json:3:", "owner")

@@ -51,5 +51,5 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 460 | Go tests that failed by chance: a commit is streamed before it is seen |
 | 470 | a fifth reading: frozen groups, and tests that had become easier |
 | 480 | the fourth last check |
-| 500–509 | values: claims that cannot be used, and equality as in Postgres |
+| 500–509 | values: claims that cannot be used, equality as in Postgres, and every column type |
 | 530–539 | safe by default: write rules for each verb, values too large to sync, the ledger's bounds, a cheap event trigger |

@@ -55,6 +55,7 @@ type Config struct {
 // Table says how much of a table is synced.
 type Table struct {
 	Columns []string     `json:"columns"`
+	Exclude []string     `json:"exclude"` // columns that are not synced
 	Indexes [][][]string `json:"indexes"` // each a list of [column, direction]
 }
 
@@ -169,6 +170,9 @@ func (c *Config) checkTables() error {
 		if t.Columns != nil && len(t.Columns) == 0 {
 			mistakes = append(mistakes, c.file.mistake(path+".columns", "list some, or leave this out to sync all"))
 		}
+		if t.Columns != nil && t.Exclude != nil {
+			mistakes = append(mistakes, c.file.mistake(path+".exclude", `give either this or "columns"`))
+		}
 		for i, index := range t.Indexes {
 			if len(index) == 0 || slices.ContainsFunc(index, badSort) {
 				mistakes = append(mistakes, c.file.mistake(fmt.Sprintf("%s.indexes.%d", path, i),
@@ -233,7 +237,7 @@ func (c *Config) UpstreamTables() []upstream.Table {
 	var rules map[string]json.RawMessage
 	_ = json.Unmarshal(c.Rules, &rules) // CheckRules judges their form
 	for name, t := range c.Tables {
-		table := upstream.Table{Name: name, Columns: t.Columns, Rules: rules[name]}
+		table := upstream.Table{Name: name, Columns: t.Columns, Exclude: t.Exclude, Rules: rules[name]}
 		table.Queries = maps.Clone(c.Queries)
 		maps.DeleteFunc(table.Queries, func(_ string, q json.RawMessage) bool { return rootTable(q) != name })
 		for _, index := range t.Indexes {

@@ -58,6 +58,8 @@ var (
 			"2026-01-31T13:45:00.000002Z", "infinity"]`, `[]`, "timestamptz", "timestamp"),
 		newPalette(`["\\x", "\\x00", "\\x0000", "\\x0001", "\\x01", "\\xff", "\\xff00"]`, `[]`, "bytea"),
 		newPalette(`["", "_", ["a", "A"], ["ab", "Ab", "AB"], ["z", "Z"], "É", "é"]`, `[]`, "citext"),
+		newPalette(`["-1 days +00:00:01", "00:00:00", "09:00:00", ["1 day", "24:00:00"], "9 days", ["30 days", "1 mon"]]`,
+			`[]`, "interval"),
 	}
 	unorderedPalettes = []*palette{
 		{types: []string{"jsonb"}, values: []any{true, "x", object{}, []any{}}},

@@ -24,6 +24,9 @@ func (c Column) engineType() row.Type {
 	if c.Type == "citext" {
 		return row.Type{Kind: row.Text, Name: c.Type, Fold: row.FoldASCII} // the tests' databases have the locale C
 	}
+	if _, known := kinds[c.Type]; !known && !strings.HasPrefix(c.Type, "char(") {
+		return row.Type{Kind: row.Other, Name: c.Type, Compares: row.ComparisonsOf(c.Type)}
+	}
 	if width, ok := strings.CutPrefix(c.Type, "char("); ok {
 		n, _ := strconv.Atoi(strings.TrimSuffix(width, ")"))
 		return row.Type{Kind: row.Text, Name: "bpchar", Width: n}

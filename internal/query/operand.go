@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -9,7 +10,8 @@ import (
 // Limits on the values of one query or rule, whether they are literals, params or claims. A value is compared with
 // every row that a view reads, and is copied into the key of every seek, so its length multiplies the cost of both.
 const (
-	// MaxValueBytes bounds the JSON of a text or a bytea. It is three times the most that Postgres can index.
+	// MaxValueBytes bounds the JSON of a text, a bytea or a value that is synced as text.
+	// It is three times the most that Postgres can index.
 	MaxValueBytes = 8 << 10
 	// maxScalarBytes bounds the JSON of any other value. A numeric column can declare 1,000 digits.
 	maxScalarBytes = 1024
@@ -24,7 +26,7 @@ func (r *operandReader) exhausted() bool { return r.bytes > maxOperandBytes }
 
 func (r *operandReader) parse(t *row.Type, text []byte) (row.Cell, error) {
 	limit := maxScalarBytes
-	if t.Kind == row.Text || t.Kind == row.Bytes {
+	if t.Kind == row.Text || t.Kind == row.Bytes || t.Kind == row.Other {
 		limit = MaxValueBytes
 	}
 	if len(text) > limit {
@@ -33,7 +35,10 @@ func (r *operandReader) parse(t *row.Type, text []byte) (row.Cell, error) {
 	if !r.exhausted() {
 		value, err := t.ParseJSON(text)
 		if r.bytes += max(len(text), len(value)); !r.exhausted() {
-			return value, err
+			if err := cmp.Or(err, t.CheckSpelling(value)); err != nil {
+				return nil, err
+			}
+			return value, nil
 		}
 	}
 	return nil, fmt.Errorf("%w: its values are over %d bytes", ErrShape, maxOperandBytes)

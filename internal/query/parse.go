@@ -195,6 +195,10 @@ func (p *parser) cursor(tree any, q *queryTemplate) (*condTemplate, error) {
 	c := &condTemplate{op: After, table: q.Table, order: q.Order[:min(len(fields), len(q.Order))]}
 	for _, s := range c.order {
 		if value, ok := fields[q.Table.Columns[s.Column].Name]; ok {
+			// A key of any type breaks ties, but the SQL of a write rule could not follow that order.
+			if err := q.Table.Type(s.Column).CheckRange(); err != nil && p.rule {
+				return nil, fmt.Errorf("%s %w", q.Table.Columns[s.Column].Name, err)
+			}
 			v, err := p.operand(value, q.Table.Type(s.Column))
 			if err != nil {
 				return nil, err

@@ -83,7 +83,7 @@ func (r *Rules) Lists(t *row.Table, verb Verb, column int) bool {
 func (r *Rules) Writable(t *row.Table, verb Verb, column int) bool {
 	inKey := slices.Contains(t.Key, column)
 	switch {
-	case verb == Update && inKey:
+	case verb == Update && inKey, t.Columns[column].Generated:
 		return false
 	case r.HasList(t, verb):
 		return inKey || r.Lists(t, verb, column)
@@ -134,8 +134,11 @@ func (c *condTemplate) ownColumns(visit func(column int)) {
 // noteDependencies records every column that a rule reads, of its own table and in its subqueries.
 func (r *Rules) noteDependencies(path string, t *row.Table, c *condTemplate) {
 	note := func(t *row.Table, column int) {
-		name := columnName{t.ID, column}
-		r.dependents[name] = cmp.Or(r.dependents[name], path)
+		for i, c := range t.Columns { // whoever writes what a generated column is computed from writes that too
+			if name := (columnName{t.ID, i}); i == column || slices.Contains(t.Columns[column].Sources, c.Name) {
+				r.dependents[name] = cmp.Or(r.dependents[name], path)
+			}
+		}
 	}
 	c.ownColumns(func(column int) { note(t, column) })
 	for _, part := range c.parts {

@@ -61,14 +61,19 @@ func (f Fold) compare(a, b Cell) int {
 }
 
 // Canonical reports whether equal values of the type have equal cells. That is not so for 0 and -0, for 1.0 and 1.00,
-// or for "Ann" and "ann" as citext. Cells of those types must be compared by Equal or Compare, or by their sort keys.
-func (t *Type) Canonical() bool { return t.Kind != Float && t.Kind != Numeric && t.Fold == "" }
+// for "Ann" and "ann" as citext, or for the intervals "1 day" and "24:00:00". Cells of those types must be compared by
+// Equal or Compare, or by their sort keys.
+func (t *Type) Canonical() bool {
+	return t.Kind != Float && t.Kind != Numeric && t.Fold == "" && t.Compares != ByOrder
+}
 
 // CompareCost estimates the work of comparing two cells, in comparisons of small ones, beyond the first.
 func (t *Type) CompareCost(a, b Cell) int {
 	switch {
 	case t.Fold != "":
 		return (len(a) + len(b)) / 2
+	case t.Compares == ByOrder:
+		return intervalCost
 	case t.Canonical():
 		return min(len(a), len(b)) / 128
 	}
@@ -93,7 +98,9 @@ func (t *Type) PlainText() bool { return t.Kind == Text && t.Fold == "" && t.Nam
 
 // CheckOrder is for ordering by a column.
 func (t *Type) CheckOrder() error {
-	if !t.Ordered() {
+	if t.Compares == ByEquality {
+		return fmt.Errorf("is of type %s, which can be tested for equality but has no order in Levada", t.Name)
+	} else if !t.Ordered() || t.Kind == Other && t.Compares == "" {
 		return fmt.Errorf("is of type %s, which cannot be compared", t.Name)
 	}
 	return nil
@@ -104,6 +111,8 @@ func (t *Type) CheckEquality() error {
 	if t.Collation != "" {
 		return fmt.Errorf("is compared by the collation %q, whose equality Levada cannot reproduce: "+
 			"use a deterministic collation and, to ignore case, citext or a column that holds lower(...)", t.Collation)
+	} else if t.Compares == ByEquality {
+		return nil
 	}
 	return t.CheckOrder()
 }
@@ -140,5 +149,6 @@ func (t *Type) CheckJoin(other *Type) error {
 
 // ComparesAs reports whether cells of the two types can be compared with each other, by either type's methods.
 func (t *Type) ComparesAs(other *Type) bool {
-	return t.Kind == other.Kind && t.Fold == other.Fold && slices.Equal(t.Labels, other.Labels)
+	return t.Kind == other.Kind && t.Fold == other.Fold && slices.Equal(t.Labels, other.Labels) &&
+		(t.Kind != Other || t.Name == other.Name)
 }

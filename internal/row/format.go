@@ -48,7 +48,7 @@ func (t *Type) Text(c Cell) string {
 // Decimal returns a float cell as the float64 that its shortest decimal form stands for. The cell of a real holds the
 // exact value, as Postgres compares it, and for 0.1 that is 0.10000000149011612.
 func (t *Type) Decimal(c Cell) float64 {
-	if t.floatBits() == 64 {
+	if t.FloatBits() == 64 {
 		return c.Float()
 	}
 	v, _ := strconv.ParseFloat(t.format(c), 64) // it reads all that format prints
@@ -96,7 +96,7 @@ func (t *Type) format(c Cell) string {
 		if v := c.Float(); math.IsInf(v, 0) {
 			return strings.TrimPrefix(fmt.Sprint(v), "+") + "inity"
 		}
-		return strconv.FormatFloat(c.Float(), 'g', -1, t.floatBits())
+		return strconv.FormatFloat(c.Float(), 'g', -1, t.FloatBits())
 	case UUID:
 		return fmt.Sprintf("%x-%x-%x-%x-%x", c[:4], c[4:6], c[6:8], c[8:10], c[10:])
 	case Date, Time, Timestamp:

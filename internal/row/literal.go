@@ -67,14 +67,14 @@ func (t *Type) parseString(s string) (Cell, error) {
 	case Int:
 		return parseInt(s)
 	case Float:
-		return parseFloat(s, t.floatBits())
+		return parseFloat(s, t.FloatBits())
 	case Numeric:
 		s, err := plainDecimal(s)
 		return Cell(s), err
 	case Date, Time, Timestamp:
 		v, err := t.parseTime(s)
 		return AppendInt(nil, v), err
-	case Text:
+	case Text, Other:
 		if t.Name == "bpchar" {
 			s = strings.TrimRight(s, " ")
 		}
@@ -97,7 +97,8 @@ func (t *Type) parseString(s string) (Cell, error) {
 	return nil, errLiteral
 }
 
-func (t *Type) floatBits() int {
+// FloatBits returns the precision of a float: 32 or 64.
+func (t *Type) FloatBits() int {
 	if t.Name == "float4" {
 		return 32
 	}

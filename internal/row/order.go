@@ -23,6 +23,11 @@ func (t *Type) Compare(a, b Cell) int {
 		return cmp.Compare(a.Int(), b.Int())
 	case Float: // NaN is last in Postgres, and first for cmp
 		return cmp.Compare(-b.Float(), -a.Float())
+	case Other:
+		if t.Compares != ByOrder {
+			break
+		}
+		fallthrough
 	case Numeric, Enum:
 		var x, y [32]byte
 		return bytes.Compare(t.appendAscending(x[:0], a), t.appendAscending(y[:0], b))
@@ -118,6 +123,9 @@ func (t *Type) appendAscending(dst []byte, c Cell) []byte {
 			}
 		}
 		return append(dst, 0, 0)
+	}
+	if t.Compares == ByOrder {
+		return appendIntervalKey(dst, c)
 	}
 	return append(append(append(dst, tagValue), t.Fold.Apply(c)...), 0) // Postgres allows no NUL in text
 }

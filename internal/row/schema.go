@@ -27,10 +27,12 @@ const (
 	JSON
 	Bytes
 	Array
+	Other // any other type, as the text that Postgres prints
 )
 
 var kindNames = []string{
 	"bool", "int", "float", "numeric", "text", "uuid", "enum", "date", "time", "timestamp", "json", "bytes", "array",
+	"other",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -62,6 +64,8 @@ type Type struct {
 	// Collation is set for text whose equality Levada cannot reproduce, and names the collation that defines it. Such a
 	// column is synced, and can be a key and be ordered by, but it cannot be tested or joined.
 	Collation string `json:"collation,omitempty"`
+	// Compares is for the kind Other.
+	Compares Comparisons `json:"compares,omitempty"`
 	// Namespace is the Postgres schema of a type that an extension defines. SQL needs it to find the type's operators.
 	Namespace string `json:"namespace,omitempty"`
 }
@@ -75,6 +79,10 @@ type Column struct {
 	Name     string `json:"name"` // empty if the column is gone, and only its cells are left
 	Type     Type   `json:"type"`
 	Nullable bool   `json:"nullable"`
+
+	// Generated says that Postgres computes it from the columns that Sources names, which need not be synced.
+	Generated bool     `json:"generated,omitempty"`
+	Sources   []string `json:"sources,omitempty"`
 
 	// ID stays with the column for as long as its stored cells are good, whatever its name and place become.
 	ID      uint32 `json:"id,omitempty"`

@@ -16,7 +16,11 @@ func (t *Type) SortKeyLen(key []byte, desc bool) int {
 	if tag == tagNull {
 		return n
 	}
-	switch t.Kind {
+	kind := t.Kind
+	if t.Compares == ByOrder {
+		kind = Numeric
+	}
+	switch kind {
 	case Int, Date, Time, Timestamp, Enum:
 		n = intKeyLen(tag)
 	case Float:

@@ -33,6 +33,9 @@ func Schema(c *upstream.Catalog) []byte {
 			if column.Nullable {
 				fields += ", nullable: true"
 			}
+			if column.Generated {
+				fields += ", generated: true"
+			}
 			if sql, has := c.Defaults[t.ID][column.Name]; has {
 				fields += ", default: " + defaultValue(&column.Type, sql)
 			}
@@ -58,7 +61,9 @@ func typeFields(t *row.Type) string {
 	case row.Array:
 		fields += ", elem: { " + typeFields(t.Elem) + " }"
 	}
-	for _, trait := range [][2]string{{"fold", string(t.Fold)}, {"collation", t.Collation}, {"namespace", t.Namespace}} {
+	for _, trait := range [][2]string{
+		{"fold", string(t.Fold)}, {"collation", t.Collation}, {"compares", string(t.Compares)}, {"namespace", t.Namespace},
+	} {
 		if trait[1] != "" {
 			fields += ", " + trait[0] + ": " + quote(trait[1])
 		}

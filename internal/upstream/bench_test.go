@@ -114,8 +114,21 @@ func BenchmarkDrain(b *testing.B) {
 
 // BenchmarkLargeTransaction measures from the commit of a million rows to their last piece.
 func BenchmarkLargeTransaction(b *testing.B) {
-	f := follow(b, pgtest.Database(b, simpleTable), tables("t"))
-	f.exec("insert into t select i, 'row ' || i from generate_series(3, 1000002) i")
+	for name, values := range map[string]string{
+		"narrow": "'row ' || i as v",
+		"wide": `gen_random_uuid() as u, i % 1000 as project, md5(i::text) as title, i % 2 = 0 as done, random() as rank,
+			round(i / 7.0, 2) as price, clock_timestamp() as made, clock_timestamp() as changed, array[i, 2, 3] as tags`,
+	} {
+		b.Run(name, func(b *testing.B) {
+			rows := "select i::int8 as id, " + values + " from generate_series(1, 1000000) i"
+			benchmarkInsert(b, "create table t as "+rows+" with no data; alter table t add primary key (id)", rows)
+		})
+	}
+}
+
+func benchmarkInsert(b *testing.B, ddl, rows string) {
+	f := follow(b, pgtest.Database(b, ddl), tables("t"))
+	f.exec("insert into t " + rows)
 	began, cpu := time.Now(), cpuTime()
 	for done := false; !done; {
 		tx, err := f.tail.Next(f.ctx)
@@ -124,4 +137,18 @@ func BenchmarkLargeTransaction(b *testing.B) {
 	}
 	b.ReportMetric(time.Since(began).Seconds(), "s")
 	b.ReportMetric((cpuTime() - cpu).Seconds(), "cpu-s")
+}
+
+// BenchmarkGeneratedColumn measures what the trigger for generated columns adds to each row that the app writes.
+func BenchmarkGeneratedColumn(b *testing.B) {
+	const rows = 20_000
+	for name, exclude := range map[string][]string{"synced": nil, "excluded": {"g"}} {
+		b.Run(name, func(b *testing.B) {
+			ddl := "create table t (id int primary key, v text, g text generated always as (lower(v)) stored)"
+			f := follow(b, pgtest.Database(b, ddl), []Table{{Name: "t", Exclude: exclude}})
+			began := time.Now()
+			f.exec(fmt.Sprintf("insert into t select i, md5(i::text) from generate_series(1, %d) i", rows))
+			b.ReportMetric(float64(time.Since(began).Microseconds())/rows, "µs/row")
+		})
+	}
 }

@@ -55,7 +55,9 @@ type columnShape struct {
 	OID                 uint32 // of its type
 	Type                typeShape
 	Nullable, Generated bool
+	Virtual             bool // it is generated, and not stored
 	Keyed, Serial       bool // as in row.Column
+	Sources             []string
 }
 
 // leafShape is a relation that holds rows: a plain table, or a partition.
@@ -65,17 +67,20 @@ type leafShape struct {
 	Logged   bool
 	Full     bool     // the stream has the whole old row
 	Identity []string // or else these columns of it
+	Default  bool     // its replica identity is its primary key, if it has one
+	Emitted  *emitted // nil unless the trigger for generated columns is on it, and fires always
 	File     uint32
 	Cells    map[string]cellShape // by column
 }
 
 type cellShape struct {
 	Stamp   string
-	Missing []byte `json:",omitzero"` // an array of the one value; empty if that cannot be had; nil for NULL
+	Missing string // an array of the one value, as Postgres prints it; empty for NULL
 }
 
 // description is this process's tables as the catalog has them.
 type description struct {
+	notes     []note
 	tables    []tableShape
 	schema    *row.Schema
 	triggered bool
@@ -96,9 +101,13 @@ func (db *DB) describe(ctx context.Context, conn *pgx.Conn) (*description, error
 	var all problems
 	owners := map[uint32]string{}
 	for _, n := range notes {
-		r := n.read(nil)
+		r := n.prepared().read(nil)
+		d.notes = append(d.notes, n)
 		d.tables, tables = append(d.tables, n.Shape), append(tables, r.table)
-		all = slices.Concat(all, r.fatal, r.leftOut)
+		all = slices.Concat(all, r.fatal, r.mistakes)
+		for _, problem := range r.leftOut {
+			db.log.Warn(problem)
+		}
 		for _, leaf := range n.Shape.Leaves {
 			if other, taken := owners[leaf.OID]; taken {
 				all.add("%q and %q have rows in common: sync only one of them", other, n.Wanted.Name)
@@ -121,9 +130,12 @@ type tableReader struct {
 	predicates map[string]string // by hash
 	without    []int             // the numbers of columns to pass over
 
-	table   *row.Table
-	fatal   problems // with any of these the table is of no use
-	leftOut problems
+	table    *row.Table
+	fatal    problems // with any of these the table is of no use
+	mistakes problems // of the configuration, which is refused for them, unless a migration caused them later
+	leftOut  problems // columns that cannot be synced
+
+	untriggered []string // generated columns that are wanted, but that no trigger sends yet
 }
 
 func (n *note) read(without []int) *tableReader {
@@ -142,7 +154,8 @@ func (r *tableReader) read() {
 	case r.shape.Kind == "r" && len(r.shape.Leaves) > 1:
 		r.fatal.add("other tables inherit from %s, so its key is not unique: use partitions instead", name)
 	case len(r.shape.Key) == 0:
-		r.fatal.add("%s has no primary key, or a deferrable one: run ALTER TABLE %[1]s ADD PRIMARY KEY (...)", name)
+		r.fatal.add("%s has no primary key, or a deferrable one, and no unique index on columns that are NOT NULL: "+
+			"run ALTER TABLE %[1]s ADD PRIMARY KEY (...)", name)
 	default:
 		r.readColumns()
 		r.readKey()
@@ -152,23 +165,30 @@ func (r *tableReader) read() {
 }
 
 func (r *tableReader) readColumns() {
-	const fix = `list the table's other columns under "columns" in the configuration`
+	const fix = `to silence this, name it under "exclude" in the configuration`
 	for _, c := range r.shape.Columns {
-		switch t, supported := c.Type.resolve(); {
+		switch {
 		case !r.source.lists(c.Name) || slices.Contains(r.without, c.Number):
-		case c.Generated:
-			r.leftOut.add("column %q of %q is generated, so it is not in the stream: "+fix, c.Name, r.source.Name)
-		case !supported:
-			r.leftOut.add("column %q of %q has the unsupported type %s: "+fix, c.Name, r.source.Name, c.Type.Name)
+		case c.Virtual:
+			r.leftOut.add("column %q of %q is left out, since it is generated but not stored: "+fix, c.Name, r.source.Name)
+		case c.Type.printsNames():
+			r.leftOut.add("column %q of %q is left out, since a rename can change a value of type %s unseen: "+fix,
+				c.Name, r.source.Name, c.Type.Name)
+		case c.Generated && !r.shape.emits(c.Name):
+			r.untriggered = append(r.untriggered, c.Name)
 		default:
+			keysBy := func(other columnShape) bool { return other.Keyed && slices.Contains(other.Sources, c.Name) }
 			r.table.Columns = append(r.table.Columns, row.Column{
-				Name: c.Name, Type: t, Nullable: c.Nullable, Keyed: c.Keyed, Serial: c.Serial,
+				Name: c.Name, Type: c.Type.resolve(), Generated: c.Generated, Sources: c.Sources, Serial: c.Serial,
+				Nullable: c.Nullable || c.Generated, // it is NULL until its value follows, and in a client's pending insert
+				Keyed:    c.Keyed || slices.ContainsFunc(r.shape.Columns, keysBy),
 			})
 		}
 	}
-	for _, name := range r.source.Columns {
+	for _, name := range slices.Concat(r.source.Columns, r.source.Exclude) {
 		if r.shape.named(name).Number == 0 {
-			r.leftOut.add(`%q has no column %q: take it out of "columns" in the configuration`, r.source.Name, name)
+			r.mistakes.add(`%q has no column %q: take it out of "columns" or "exclude" in the configuration`,
+				r.source.Name, name)
 		}
 	}
 }
@@ -176,9 +196,9 @@ func (r *tableReader) readColumns() {
 func (r *tableReader) readKey() {
 	for _, name := range r.shape.Key {
 		column := r.table.Column(name)
-		if column < 0 || !r.table.Type(column).Ordered() {
-			r.fatal.add(`key column %q of %q must be synced, and neither JSON nor an array: `+
-				`add it to "columns" in the configuration, or change the primary key`, name, r.source.Name)
+		if column < 0 || !r.table.Type(column).Ordered() || r.table.Columns[column].Generated {
+			r.fatal.add(`key column %q of %q must be synced, and not be JSON, an array or generated: `+
+				`sync it in the configuration, or change the primary key`, name, r.source.Name)
 		}
 		r.table.Key = append(r.table.Key, column)
 	}
@@ -190,7 +210,7 @@ func (r *tableReader) readIndexes() {
 	}
 	for _, sorts := range r.source.Indexes {
 		if n := r.addIndex(sorts, nil); n < len(sorts) {
-			r.leftOut.add("an index of %q in the configuration names %q: use only synced columns, and no JSON or arrays",
+			r.mistakes.add("an index of %q in the configuration names %q: use only synced columns, and no JSON or arrays",
 				r.source.Name, sorts[n].Column)
 		}
 	}
@@ -218,6 +238,9 @@ func (r *tableReader) checkLeaves() {
 		if !leaf.Logged {
 			r.fatal.add("%s is unlogged or foreign, so it is not in the WAL: run ALTER TABLE %[1]s SET LOGGED",
 				leaf.Name)
+		} else if leaf.lacksIdentity() {
+			r.fatal.add("%s has no primary key: add one, or run levada apply, which makes its unique index on (%s) "+
+				"its replica identity", leaf.Name, strings.Join(r.shape.Key, ", "))
 		} else if !leaf.Full && slices.ContainsFunc(r.shape.Key, missing) {
 			r.fatal.add("the replica identity of %s lacks its key (%s): run ALTER TABLE %[1]s REPLICA IDENTITY DEFAULT",
 				leaf.Name, strings.Join(r.shape.Key, ", "))

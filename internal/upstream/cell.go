@@ -65,11 +65,22 @@ func (w *wire) value() []byte {
 	}
 }
 
-// appendValue adds to a row the cell for a value in Postgres's binary format, or for nil, which is NULL.
+// appendValue adds to a row the cell for a value in Postgres's binary format, or for nil, which is NULL. If its type
+// needsText, the value must be text all the same.
 func appendValue(dst row.Row, t *row.Type, value []byte) (row.Row, error) {
 	if value == nil {
 		return dst.Append(nil), nil
-	} else if len(value) > maxValueBytes {
+	} else if needsText(t) {
+		return appendText(dst, t, value)
+	}
+	if t.Name == "jsonb" {
+		const formatVersion = 1
+		if len(value) <= maxValueBytes && !bytes.HasPrefix(value, []byte{formatVersion}) {
+			return dst, errMalformed
+		}
+		value = value[1:]
+	}
+	if len(value) > maxValueBytes {
 		return dst, errTooLarge
 	}
 	switch t.Kind {
@@ -90,14 +101,6 @@ func appendValue(dst row.Row, t *row.Type, value []byte) (row.Row, error) {
 	case row.Text:
 		if t.Name == "bpchar" {
 			value = value[:len(bytes.TrimRight(value, " "))]
-		}
-	case row.JSON:
-		if t.Name == "jsonb" {
-			const formatVersion = 1
-			if len(value) == 0 || value[0] != formatVersion {
-				return dst, errMalformed
-			}
-			value = value[1:]
 		}
 	}
 	return dst.Append(value), nil
@@ -191,12 +194,10 @@ func appendArray(dst row.Row, elem *row.Type, value []byte) (_ row.Row, err erro
 		dims[i] = row.Dimension{Length: w.int32(), Lower: w.int32()}
 	}
 	cell := row.Row(row.AppendArray(make([]byte, 0, len(value)), dims, nil))
-	for digits := 0; len(w.rest) > 0 && err == nil; {
-		start := len(cell)
-		if cell, err = appendValue(cell, elem, w.value()); err == nil && elem.Kind == row.Numeric {
-			if digits += len(cell[start:].Cell(0)); digits > maxValueBytes {
-				return dst, errTooLarge
-			}
+	for size := arraySize(0); len(w.rest) > 0 && err == nil; {
+		start, sent := len(cell), w.value()
+		if cell, err = appendValue(cell, elem, sent); err == nil {
+			err = size.add(elem, sent, cell[start:].Cell(0))
 		}
 	}
 	if w.short {

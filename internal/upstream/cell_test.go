@@ -20,14 +20,19 @@ const customTypes = `
 	create type mood as enum ('z', 'a b', 'é', ''); alter type mood add value 'mid' before 'a b';
 	create domain positive as numeric check (value > 0); create domain nested as positive;
 	create domain tags as text[]; create domain feeling as mood;
-	create extension citext; create schema of`
+	create extension citext; create extension hstore; create extension ltree; create extension cube;
+	create type pair as (a int, b text); create domain pairs as pair[]; create schema of;
+	do $$ begin execute format('alter database %I set intervalstyle = iso_8601; alter database %1$I set bytea_output = escape;
+		alter database %1$I set extra_float_digits = -3', current_database()); end $$`
 
-// typeCases have, for each type, values at its edges and an expression for a random one.
-var typeCases = []struct {
+type typeCase struct {
 	name   string
 	edges  []string
 	random string
-}{
+}
+
+// typeCases have, for each type, values at its edges and an expression for a random one.
+var typeCases = []typeCase{
 	{"boolean", []string{"t", "f"}, "random() < 0.5"},
 	{"int2", []string{"0", "-1", "127", "128", "-128", "-129", "32767", "-32768"},
 		"(random() - 0.5) * 2 ^ (random() * 15)"},
@@ -73,6 +78,41 @@ var typeCases = []struct {
 	{"date[]", []string{"{infinity,2026-01-01}"}, ""},
 	{"float4[]", []string{"{0.1,NaN}"}, ""},
 	{"bytea[]", []string{`{"","\\x00"}`}, ""},
+	{"timestamptz[]", []string{`[0:0][5:6]={{"0044-03-15 12:00+01 BC",-infinity}}`}, ""},
+	{"uuid[]", []string{"{00000000-0000-0000-0000-0000000000ff}"}, ""},
+	{"bool[]", []string{"{t,f}"}, ""},
+
+	// These are synced as text.
+	{"interval", []string{"0", "1 day", "24 hours", "1 mon", "30 days", "360 days", "1 year", "-1 day +1 us", "-0.5 s",
+		"178000000 years", "-178000000 years -2147483648 days", "2562047788:00:54.775807"},
+		`make_interval(0, (random() * 40 - 20)::int, 0, (random() * 60 - 30)::int, 0, 0, (random() - 0.5) * 10 ^ (random() * 8))`},
+	{"inet", []string{"10.0.0.1", "10.0.0.1/8", "::", "::1", "::2", "::1:0", "::1.2.3.4", "::ffff:1.2.3.4", "1::/64",
+		"1:0:0:1:0:0:1:1", "1:0:1:1:1:1:1:1"},
+		`(select string_agg(to_hex((random() * 300)::int * (random() < 0.4)::int), ':') from generate_series(n, n + 7))`},
+	{"cidr", []string{"10.0.0.0/8", "10.0.0.1", "::/0", "1::1"}, ""},
+	{"macaddr", []string{"08-00-2B-01-02-03"}, ""},
+	{"macaddr8", []string{"08002b0102030405"}, ""},
+	{"bit(3)", []string{"010"}, ""},
+	{"varbit", []string{"", "0", "00", "1"}, ""},
+	{"oid", []string{"0", "4294967295"}, ""},
+	{"xid8", []string{"0", "7"}, ""},
+	{"pg_lsn", []string{"0/0", "16/b374d848"}, ""},
+	{"ltree", []string{"", "a.b", "A.b"}, ""},
+	{"money", []string{"1234.5", "-1"}, ""},
+	{"timetz", []string{"12:00+05:45"}, ""},
+	{"tsvector", []string{"", "a:1 'fat cat':2A"}, ""},
+	{"tsquery", []string{"a & !b"}, ""},
+	{"xml", []string{"<a>é</a>"}, ""},
+	{"point", []string{"(0.1234567890123456,2)"}, ""},
+	{"cube", []string{"(1,2),(3,4)"}, ""},
+	{"hstore", []string{"", "a=>NULL"}, ""},
+	{"tstzrange", []string{"empty", "[2026-01-01 01:00+01,)"}, ""},
+	{"int4multirange", []string{"{[1,2],[5,6]}"}, ""},
+	{"pair", []string{"(,)", `(1,"a ""b""")`}, ""},
+	{"inet[]", []string{"{10.0.0.1,NULL}"}, ""},
+	{"box[]", []string{"{(1,1),(0,0);(2,2),(0,0)}"}, ""},
+	{"pair[]", []string{`{"(,)","(1,\"a b\")"}`}, ""},
+	{"pairs[]", []string{`{"{\"(1,a)\"}"}`}, ""},
 }
 
 const (
@@ -84,8 +124,46 @@ const (
 var valueSeed = flag.Uint64("value-seed", 1, "for the random values of each type")
 
 func TestEveryTypeIsExactAndOrderedAsInPostgres(t *testing.T) {
+	firstAsText := slices.IndexFunc(typeCases, func(c typeCase) bool { return c.name == "interval" })
+	t.Run("in a binary stream", func(t *testing.T) { checkTypes(t, typeCases[:firstAsText]) })
+	t.Run("in a stream of text", func(t *testing.T) { checkTypes(t, typeCases) })
+}
+
+func TestEveryFormOfAValueAgreesOnWhetherItIsTooLong(t *testing.T) {
+	conn := pgtest.Connect(t, pgtest.Database(t))
+	follow(t, conn.Config().ConnString(), nil) // which installs the functions
+	arrayOf := func(kind row.Kind, name string) row.Type {
+		return row.Type{Kind: row.Array, Elem: &row.Type{Kind: kind, Name: name}}
+	}
+	for _, c := range []struct {
+		of      row.Type
+		sql     string
+		largest int
+	}{
+		{row.Type{Kind: row.Bytes}, "repeat('x', %d)::bytea", maxValueBytes},
+		{row.Type{Kind: row.JSON, Name: "jsonb"}, "to_jsonb(repeat('x', %d))", maxValueBytes - 2},
+		{arrayOf(row.Bytes, "bytea"), "array[repeat('x', %d)::bytea]", maxValueBytes - arrayOverhead - elementOverhead},
+		{arrayOf(row.Text, "bpchar"), "array_fill(''::char(1004), array[%d])", (maxValueBytes - arrayOverhead) / 1024},
+		{arrayOf(row.Numeric, "numeric"), "array_fill(1e1003, array[%d])", (maxValueBytes - arrayOverhead) / 1024},
+	} {
+		for _, n := range []int{c.largest, c.largest + 1} {
+			var binary, text []byte
+			var tooLong bool
+			table := &row.Table{Columns: []row.Column{{Name: "v", Type: c.of}}}
+			err := conn.QueryRow(t.Context(), "select substr(record_send(t), 13), "+textSQL("v")+", "+oversizeSQL(table)+
+				" is not null from (select "+fmt.Sprintf(c.sql, n)+" v offset 0) t").Scan(&binary, &text, &tooLong)
+			_, ofBinary := appendValue(nil, &c.of, binary)
+			_, ofText := appendText(nil, &c.of, text)
+			if want := n > c.largest; err != nil || tooLong != want || ofBinary != ofText || (ofText == errTooLarge) != want {
+				t.Errorf(c.sql+": too long in SQL: %v (%v); in binary: %v; as text: %v", n, tooLong, err, ofBinary, ofText)
+			}
+		}
+	}
+}
+
+func checkTypes(t *testing.T, typeCases []typeCase) {
 	url := pgtest.Database(t, customTypes)
-	conn := pgtest.Connect(t, url)
+	conn := pgtest.Connect(t, url+"&intervalstyle=postgres&extra_float_digits=1")
 	var names []string
 	for _, c := range typeCases {
 		names = append(names, "of."+c.name)
@@ -99,7 +177,7 @@ func TestEveryTypeIsExactAndOrderedAsInPostgres(t *testing.T) {
 			fmt.Sprintf("insert into of.%q (v) select unnest($1::text[] || null::text)::%[1]s", c.name), c.edges)
 		f.must(err)
 		if c.random != "" {
-			_, err = conn.Exec(f.ctx, fmt.Sprintf("insert into of.%q (v) select (%s)::%s from generate_series(1, 500)",
+			_, err = conn.Exec(f.ctx, fmt.Sprintf("insert into of.%q (v) select (%s)::%s from generate_series(1, 500) n",
 				c.name, c.random, c.name))
 			f.must(err)
 		}
@@ -114,8 +192,10 @@ func TestEveryTypeIsExactAndOrderedAsInPostgres(t *testing.T) {
 			}
 		}
 		f.checkValues(conn, table, cells)
-		if table.Type(1).Ordered() {
+		if table.Type(1).CheckOrder() == nil {
 			f.checkOrder(conn, table, cells)
+		} else if table.Type(1).CheckEquality() == nil {
+			f.checkEquality(conn, table, cells)
 		}
 	}
 }
@@ -136,6 +216,9 @@ func (f *fixture) checkValues(conn *pgx.Conn, table *row.Table, cells map[int64]
 	differs := fmt.Sprintf("v::text is distinct from text::%s::text", sqlType(table))
 	if slices.Contains([]row.Kind{row.Numeric, row.Text, row.Enum, row.JSON}, table.Type(1).Kind) {
 		differs = "v::text is distinct from text"
+	}
+	if table.Type(1).Kind == row.Other {
+		differs = strings.ReplaceAll(textSQL("v"), "%", "%%") + " is distinct from text"
 	}
 	rows, _ := conn.Query(f.ctx, fmt.Sprintf(`select format('%%L came as %%L', v, text) from of.%q
 		full join unnest($1::int8[], $2::text[]) got(id, text) using (id) where `+differs, sqlType(table)), ids, texts)
@@ -163,6 +246,23 @@ func (f *fixture) checkOrder(conn *pgx.Conn, table *row.Table, cells map[int64]r
 				f.Fatalf("%s: Postgres compares %.60q and %.60q as %d", table.Name, x, y, want)
 			}
 		}
+	}
+}
+
+// checkEquality has Postgres group equal values, and checks that a query may name each as it is printed.
+func (f *fixture) checkEquality(conn *pgx.Conn, table *row.Table, cells map[int64]row.Cell) {
+	var want int
+	f.must(conn.QueryRow(f.ctx, fmt.Sprintf("select count(distinct v) from of.%q", sqlType(table))).Scan(&want))
+	distinct := map[string]bool{}
+	for _, cell := range cells {
+		if err := table.Type(1).CheckSpelling(cell); err != nil {
+			f.Error(err)
+		} else if cell != nil {
+			distinct[string(cell)] = true
+		}
+	}
+	if len(distinct) != want {
+		f.Errorf("%s has %d different cells for %d different values", table.Name, len(distinct), want)
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// decoder turns pgoutput's messages, of protocol version 1 in binary, into the ops of one commit after another.
+// decoder turns pgoutput's messages, of protocol version 1, into the ops of one commit after another.
 type decoder struct {
 	epoch     string
 	state     *state
@@ -51,14 +51,15 @@ type streamColumn struct {
 // target is a table of the schema that has a relation's rows.
 type target struct {
 	table  *row.Table
-	places []int  // for each of its columns, the place in the stream's tuples
+	places []int  // for each of its columns, the place in the stream's tuples, or -1 if it is generated
 	op     row.Op // the latest, whose memory serves again
 	key    row.Row
 }
 
-// tuple holds values in Postgres's binary format, and nil for NULL.
+// tuple holds values as Postgres sent them, and nil for NULL.
 type tuple struct {
 	values    [][]byte
+	printed   []bool // the value is text, and not binary
 	unchanged []bool // the value is TOASTed and the update left it alone, so it is not here
 }
 
@@ -130,6 +131,8 @@ func (d *decoder) message(w *wire) error {
 	case !transactional:
 	case string(prefix) == heartbeatPrefix:
 		d.heartbeat = true
+	case bytes.HasPrefix(prefix, []byte(generatedPrefix)):
+		return d.generated(string(prefix), w.value())
 	case d.filling:
 		return d.chunk(string(prefix), &wire{rest: w.value()})
 	}
@@ -162,6 +165,11 @@ func (d *decoder) change(kind byte, w *wire) error {
 	if r.own != "" {
 		return d.ownChange(r.own, kind)
 	}
+	return d.addOps(oid, r, func(t *target) error { return d.makeOp(t, kind, hasOld) })
+}
+
+// addOps adds the op that makeOp leaves in each of a relation's targets, unless that has no kind.
+func (d *decoder) addOps(oid uint32, r *relation, makeOp func(*target) error) error {
 	// Every op is made before any is added, since a value that fits no longer changes the schema for all of them.
 	for made := false; !made; made = d.draft == nil {
 		if r.mapped != d.state || d.draft != nil {
@@ -170,7 +178,7 @@ func (d *decoder) change(kind byte, w *wire) error {
 			}
 		}
 		for _, t := range r.targets {
-			if err := d.makeOp(t, kind, hasOld); err != nil {
+			if err := makeOp(t); err != nil {
 				return err
 			}
 		}
@@ -210,7 +218,9 @@ func (d *decoder) makeOp(t *target, kind byte, hasOld bool) (err error) {
 
 func (d *decoder) addOp(t *target) error {
 	op := t.op
-	if op.Kind == row.Delete {
+	if op.Kind == 0 {
+		return nil
+	} else if op.Kind == row.Delete {
 		op.Row = nil
 	} else if t.table.Hidden && op.Key != nil && len(op.Kept) > 0 {
 		if err := d.missed(d.xid, t.table, t.table.AppendKey(nil, op.Row)); err != nil {
@@ -223,11 +233,11 @@ func (d *decoder) addOp(t *target) error {
 func (d *decoder) readKey(t *target) (err error) {
 	t.key = t.key[:0]
 	for _, column := range t.table.Key {
-		value := d.old.values[t.places[column]]
-		if value == nil {
+		place := t.places[column]
+		if d.old.values[place] == nil {
 			return d.misfit(t.table, column, errNoKey)
 		}
-		if t.key, err = appendValue(t.key, t.table.Type(column), value); err != nil {
+		if t.key, err = d.old.appendCell(t.key, t.table.Type(column), place); err != nil {
 			return d.misfit(t.table, column, err)
 		}
 	}
@@ -240,36 +250,55 @@ var errNoKey = errors.New("a change came without its key")
 func (d *decoder) readRow(t *target, hasOld bool) (err error) {
 	op := &t.op
 	for column, place := range t.places {
-		value := d.new.values[place]
+		if place < 0 { // it is generated, and the trigger's message will set it
+			if op.Row = op.Row.Append(nil); op.Kind == row.Update {
+				op.Kept = append(op.Kept, column)
+			}
+			continue
+		}
+		from := &d.new
 		switch {
 		case !d.new.unchanged[place]:
 		case !slices.Contains(t.table.Key, column):
 			op.Kept = append(op.Kept, column)
 		case hasOld:
-			value = d.old.values[place]
+			from = &d.old
 		default:
 			return d.misfit(t.table, column, errNoKey)
 		}
-		if op.Row, err = appendValue(op.Row, t.table.Type(column), value); err != nil {
+		if op.Row, err = from.appendCell(op.Row, t.table.Type(column), place); err != nil {
 			return d.misfit(t.table, column, err)
 		}
 	}
 	return nil
 }
 
-// read reports whether the next tuple is well formed. Only a type that we do not sync can come as text.
+// appendCell adds to a row the cell for the value at a place.
+func (t *tuple) appendCell(dst row.Row, of *row.Type, place int) (row.Row, error) {
+	switch value := t.values[place]; {
+	case t.printed[place]:
+		return appendText(dst, of, value)
+	case value != nil && needsText(of):
+		return dst, errNeedsText
+	default:
+		return appendValue(dst, of, value)
+	}
+}
+
+// read reports whether the next tuple is well formed.
 func (t *tuple) read(w *wire, width int) bool {
 	w.take(1) // whether it is the old key, the old row or the new row
 	if w.int16() != width {
 		return false
 	}
-	t.values, t.unchanged = t.values[:0], t.unchanged[:0]
+	t.values, t.printed, t.unchanged = t.values[:0], t.printed[:0], t.unchanged[:0]
 	for range width {
 		var value []byte
 		form := w.byte()
 		if form == 'b' || form == 't' {
 			value = w.value()
 		}
+		t.printed = append(t.printed, form == 't')
 		t.values, t.unchanged = append(t.values, value), append(t.unchanged, form == 'u')
 	}
 	return !w.short

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"encoding/binary"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -42,10 +43,14 @@ func wellFormed(t *testing.T, r row.Row, cells int) {
 func FuzzDecoder(f *testing.F) {
 	_, state := fuzzSchema()
 	relation, tuple := "R\x00\x00\x00\x01public\x00t\x00d\x00\x05", "\x00\x05"
-	for i, value := range fuzzValues {
-		relation, tuple = relation+"\x01"+string(rune('a'+i))+"\x00\x00\x00\x00\x00\x00\x00\x00\x00", tuple+"b"+value
+	printed := tuple
+	for i, text := range []string{"7", "7.00", "1.5", "1", "[0:1]={a,NULL}"} {
+		value := "t" + string(binary.BigEndian.AppendUint32(nil, uint32(len(text)))) + text
+		relation, tuple = relation+"\x01"+string(rune('a'+i))+"\x00\x00\x00\x00\x00\x00\x00\x00\x00", tuple+"b"+fuzzValues[i]
+		printed += value
 	}
 	for _, change := range []string{
+		"I\x00\x00\x00\x01N" + printed,
 		"I\x00\x00\x00\x01N" + tuple, "U\x00\x00\x00\x01K" + tuple + "N\x00\x05uunnn", "D\x00\x00\x00\x01O" + tuple,
 		"T\x00\x00\x00\x01\x00\x00\x00\x00\x01",
 	} {

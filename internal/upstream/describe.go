@@ -70,7 +70,7 @@ const catalogSQL = `
 			select jsonb_object_agg(attname, coalesce(pg_get_expr(adbin, adrelid), typdefault, ''))
 			from pg_attribute join pg_type on pg_type.oid = atttypid
 			left join pg_attrdef on (adrelid, adnum) = (attrelid, attnum)
-			where attrelid = synced.oid and (atthasdef or attidentity <> '' or typdefault is not null)))
+			where attrelid = synced.oid and attgenerated = '' and (atthasdef or attidentity <> '' or typdefault is not null)))
 		from synced
 	), (
 		select jsonb_agg(jsonb_build_object(

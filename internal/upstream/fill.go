@@ -35,17 +35,13 @@ func (k *keeper) fill(s *state, e *entry) (moved bool, err error) {
 	if err != nil || f.done {
 		return false, err
 	}
-	var columns []string
-	for _, c := range e.Twin.Columns {
-		columns = append(columns, c.Name)
-	}
 	var count, size int
 	var atEnd bool
 	var position uint64
 	var obstacle *Obstacle
 	began := time.Now()
 	err = k.conn.QueryRow(k.running, "select * from levada.fill_next($1, $2, $3, $4, $5, $6, $7, $8)",
-		k.epoch.ID, f.birth, f.name, e.Note.Shape.OID, columns, e.Note.Shape.Key, f.most, oversizeSQL(e.Twin)).
+		k.epoch.ID, f.birth, f.name, e.Note.Shape.OID, selectList(e.Twin), e.Note.Shape.Key, f.most, oversizeSQL(e.Twin)).
 		Scan(&count, &size, &atEnd, &position, &obstacle)
 	if err != nil {
 		f.most = max(f.most/2, 1) // fewer rows are less often locked, and never too large

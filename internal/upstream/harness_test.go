@@ -222,6 +222,10 @@ func (c rows) apply(t *row.Table, op row.Op) error {
 func (f *fixture) step() (row.Transaction, error) {
 	f.Helper()
 	tx, err := f.tail.Next(f.ctx)
+	if errors.Is(err, errNeedsText) { // as a tailer would
+		f.retail(f.tail.options)
+		return f.step()
+	}
 	if err != nil || tx.Version <= f.version {
 		return row.Transaction{}, err
 	}
@@ -296,9 +300,12 @@ func (f *fixture) verify() {
 	}()
 	f.await("every migration has been followed", func() bool {
 		f.catchUp()
-		unready := func(a row.Absence) bool { return a.Reason == "it is not yet published" }
+		unready := func(a row.Absence) bool {
+			return a.Reason == "it is not yet published" || strings.Contains(a.Reason, "trigger")
+		}
 		if slices.ContainsFunc(f.schema.Tables, func(t *row.Table) bool {
-			return t.Hidden && t.Name != "" || len(f.tail.state.Load().Entries[cmp.Or(t.Name, "levada.ledger")].Doubted) > 0
+			return t.Hidden && t.Name != "" || slices.ContainsFunc(slices.Collect(maps.Values(t.Lacks)), unready) ||
+				len(f.tail.state.Load().Entries[cmp.Or(t.Name, "levada.ledger")].Doubted) > 0
 		}) || slices.ContainsFunc(slices.Collect(maps.Values(f.schema.Lacks)), unready) {
 			return false
 		}

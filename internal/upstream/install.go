@@ -92,6 +92,9 @@ func (db *DB) Apply(ctx context.Context, check func(*row.Schema) error) (changed
 	if err == nil {
 		err = check(described.schema)
 	}
+	if err == nil {
+		err = setIdentities(ctx, conn, described.notes)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -116,8 +116,13 @@ begin
   elsif t.typtype = 'e' then
     return jsonb_build_object('name', t.typname, 'enum', true,
       'labels', (select jsonb_agg(enumlabel order by enumsortorder) from pg_enum where enumtypid = type));
-  elsif t.typsend = 'array_send'::regproc then
+  elsif t.typsend = 'array_send'::regproc and t.typdelim = ',' then
     return jsonb_build_object('name', t.typname, 'elem', levada.type_shape(t.typelem));
+  elsif t.typtype in ('c', 'r', 'm') then -- a composite type, a range or a multirange
+    return jsonb_build_object('name', t.typname, 'parts', (
+      select jsonb_agg(levada.type_shape(part) order by place) from (
+        select attnum, atttypid from pg_attribute where attrelid = t.typrelid and attnum > 0 and not attisdropped
+        union all select 0, rngsubtype from pg_range where type in (rngtypid, rngmultitypid)) parts(place, part)));
   end if;
   shape := jsonb_build_object('name', t.typname, 'base', t.typtype = 'b');
   if t.typnamespace <> 11 then -- pg_catalog
@@ -131,30 +136,91 @@ begin
   return shape;
 end $$;
 
-create or replace function levada.sendable(type oid) returns boolean
-language plpgsql stable set search_path = pg_catalog, pg_temp as $$
-begin
-  return (
-    select case when typtype = 'd' then levada.sendable(typbasetype)
-                when typsend = 'array_send'::regproc then levada.sendable(typelem)
-                else typtype in ('b', 'e') and typsend <> 0 end
-    from pg_type where oid = type);
-end $$;
-
 -- For each column of a leaf, a stamp that ALTER COLUMN ... TYPE changes, and the value of rows that are older than the
 -- column. USING can change every value and leave the type alone, but it changes both the stamp and the leaf's file.
 -- TRUNCATE, VACUUM FULL and SET DEFAULT change only one of them.
 create or replace function levada.cells(leaf oid) returns jsonb
-language plpgsql stable set search_path = pg_catalog, pg_temp set client_encoding = 'UTF8' as $$
+language plpgsql stable set search_path = pg_catalog, pg_temp
+  set datestyle = 'ISO' set timezone = 'UTC' set intervalstyle = 'postgres' set extra_float_digits = 1
+  set bytea_output = 'hex' as $$
 begin
   return (
     select jsonb_object_agg(attname, jsonb_strip_nulls(jsonb_build_object(
       'stamp', coalesce(d.oid::text, a.xmin::text || a.ctid::text),
-      'missing', case when atthasmissing then
-        case when levada.sendable(atttypid) then encode(array_send(attmissingval), 'base64') else '' end end)))
+      'missing', case when atthasmissing then attmissingval::text end)))
     from pg_attribute a left join pg_attrdef d on (adrelid, adnum) = (attrelid, attnum)
     where attrelid = leaf and attnum > 0 and not attisdropped);
 end $$;
+
+-- The indexes that could identify a table's rows in the stream: unique at all times, over whole columns that are not null.
+create or replace function levada.keys(relation oid) returns setof pg_index
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return query select * from pg_index
+  where indrelid = relation and indisunique and indimmediate and (indisprimary or indisreplident or (
+    indisvalid and indpred is null and indexprs is null and not exists (
+      select from pg_attribute where attrelid = relation and attnum = any (indkey[0:indnkeyatts - 1])
+        and (not attnotnull or attgenerated <> ''))));
+end $$;
+
+-- Makes the unique index on these columns the replica identity of a relation that has none. Without one, Postgres would
+-- refuse the app's updates once the relation is published.
+create or replace function levada.set_identity(leaf oid, key text[]) returns void
+language plpgsql set search_path = pg_catalog, pg_temp set lock_timeout = '1500ms' as $$
+begin
+  execute format('alter table %s replica identity using index %I', leaf::regclass, (
+    select relname from levada.keys(leaf) join pg_class on oid = indexrelid
+    where key = array(select attname::text from generate_series(0, indnkeyatts - 1) i
+                      join pg_attribute on attrelid = leaf and attnum = indkey[i] order by i)
+    order by relname limit 1));
+end $$;
+
+-- The names of the columns that a generated column is computed from.
+create or replace function levada.sources(relation oid, number smallint) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return (
+    select jsonb_agg(attname order by attnum) from pg_attrdef join pg_attribute on attrelid = adrelid
+    where (adrelid, adnum) = (relation, number) and adbin::text like '%:varattno ' || attnum || ' %');
+end $$;
+
+-- Any role can put a message in the WAL, but only one that can read levada.meta knows this prefix.
+create or replace function levada.generated_prefix() returns text
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return (select 'levada.generated ' || left(encode(sha256('generated'::bytea || secret), 'hex'), 32) from levada.meta);
+end $$;
+
+-- The replication stream leaves out generated columns, so this row trigger sends them after each change, with the key.
+-- Its arguments name the columns. generated.go has the rest of the story.
+create or replace function levada.emit_generated() returns trigger
+language plpgsql security definer set search_path = pg_catalog, pg_temp set row_security = off
+  set datestyle = 'ISO' set timezone = 'UTC' set intervalstyle = 'postgres' set extra_float_digits = 1
+  set bytea_output = 'hex' as $$
+declare
+  name text;
+  fields text[];
+  content bytea;
+begin
+  begin
+    foreach name in array tg_argv loop
+      fields := fields || format('%L, case when num_nulls(%I) = 0 then format(''%%s'', %2$I) end', name, name);
+    end loop;
+    -- If the row has been changed again, as by another trigger, it is not found here, and that change sends its own.
+    execute format('select convert_to(json_build_object(''leaf'', %s, ''values'', json_object(array[%s]))::text, ''UTF8'')
+      from only %s where ctid = $1', tg_relid, array_to_string(fields, ', '), tg_relid::regclass)
+    into content using new.ctid;
+    if length(content) > 32 << 20 then -- maxValueBytes, over which the tailer would not read the message
+      raise program_limit_exceeded;
+    end if;
+  exception when others then
+    -- The app's write must not fail for our sake. A message with no values has the columns filled again.
+    content := convert_to(json_build_object('leaf', tg_relid::bigint)::text, 'UTF8');
+  end;
+  perform pg_logical_emit_message(true, levada.generated_prefix(), content); -- which does nothing if there is no content
+  return null;
+end $$;
+revoke all on function levada.emit_generated from public;
 
 -- The relations that hold a table's rows: itself, or its partitions.
 create or replace function levada.leaves(root oid) returns jsonb
@@ -170,6 +236,10 @@ begin
       'file', c.relfilenode::bigint,
       'cells', levada.cells(c.oid),
       'full', c.relreplident = 'f',
+      'default', c.relreplident = 'd',
+      'emitted', (
+        select jsonb_build_object('arguments', encode(tgargs, 'base64'), 'prefix', levada.generated_prefix())
+        from pg_trigger where tgrelid = c.oid and tgname = 'levada_generated' and tgenabled = 'A'),
       'identity', (
         select jsonb_agg(attname order by attname) from pg_index
         join pg_attribute on attrelid = indrelid and attnum = any (indkey[0:indnkeyatts - 1])
@@ -245,13 +315,14 @@ begin
           'name', attname, 'number', attnum, 'oid', atttypid::bigint,
           'type', levada.type_shape(atttypid) || levada.modifiers(atttypmod, attcollation),
           'keyed', levada.keyed(attrelid, attnum), 'serial', attidentity <> '' or levada.serial(attrelid, attnum),
-          'nullable', not attnotnull, 'generated', attgenerated <> '') order by attnum)
+          'nullable', not attnotnull, 'generated', attgenerated <> '', 'virtual', attgenerated = 'v',
+          'sources', case when attgenerated <> '' then levada.sources(attrelid, attnum) end) order by attnum)
         from pg_attribute where attrelid = c.oid and attnum > 0 and not attisdropped),
       'key', (
         select (select jsonb_agg(attname order by i) from generate_series(0, indnkeyatts - 1) i
                 join pg_attribute on attrelid = c.oid and attnum = indkey[i])
-        from pg_index where indrelid = c.oid and indimmediate and (indisprimary or indisreplident)
-        order by indisprimary desc limit 1),
+        from levada.keys(c.oid)
+        order by indisprimary desc, indisreplident desc, indnkeyatts, indkey::int2[] limit 1),
       'indexes', levada.indexes(c.oid),
       'relations', levada.relations(c.oid),
       'leaves', levada.leaves(c.oid))
@@ -350,6 +421,7 @@ begin
     union all select xmin from pg_class where oid = any (watched)
     union all select xmin from pg_attribute where attrelid = any (watched) and attnum > 0
     union all select xmin from pg_index where indrelid = any (watched)
+    union all select xmin from pg_trigger where tgrelid = any (watched)
     union all select xmin from pg_inherits where inhparent = any (watched)
     union all select xmin from pg_publication_rel where prrelid = any (watched)
     union all select xmin from pg_enum) catalog(made));
@@ -428,11 +500,11 @@ create or replace function levada.drift(e levada.epoch) returns text
 language sql stable set search_path = pg_catalog, pg_temp
 return case when levada.footing() <> e.footing then 'the publication or the event trigger changed' end;
 
--- How many bytes Postgres sends for a value. It cannot print a jsonb that would take over 1 GB, which counts as that.
-create or replace function levada.sent_bytes(value anyelement) returns bigint
+-- How many bytes Postgres prints for a value. It cannot print a jsonb that would take over 1 GB, which counts as that.
+create or replace function levada.printed_bytes(value anyelement) returns bigint
 language plpgsql stable strict as $$
 begin
-  return pg_catalog.length(pg_catalog.record_send(row(value))) - 12; -- the record's width, and the value's type and length
+  return pg_catalog.length(pg_catalog.convert_to(pg_catalog.format('%s', value), 'UTF8'));
 exception when program_limit_exceeded or internal_error then
   return 1 << 30;
 end $$;
@@ -452,10 +524,11 @@ end $$;
 -- The bound is chosen before locking, because a row that we wait for may come back under another key.
 -- oversize is SQL for the name of a column that is too long in the row t. Such a row is returned as the obstacle, and
 -- is not read again until it has changed.
-create or replace function levada.fill_next(
-  of_epoch text, of_birth bigint, of_name text, root oid, columns text[], key_columns text[], most int,
+drop function if exists levada.fill_next;
+create function levada.fill_next(
+  of_epoch text, of_birth bigint, of_name text, root oid, select_list text, key_columns text[], most int,
   oversize text, out taken int, out bytes int, out at_end boolean, out wal numeric, out obstacle jsonb)
-language plpgsql set search_path = pg_catalog, pg_temp set jit = off set extra_float_digits = 1 as $$
+language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
   progress levada.fill;
   own text; -- SQL for a row's key
@@ -469,7 +542,7 @@ declare
   its_row bytea;
   unchanged boolean;
 begin
-  -- A domain may lack the operators of its base type, and those of citext are in its own schema.
+  -- A domain may lack the operators of its base type, and those of an extension's type are in its own schema.
   with recursive typed(place, name, type) as (
     select place, attname, atttypid from unnest(key_columns) with ordinality k(name, place)
     join pg_attribute on (attrelid, attname) = (root, k.name::name)
@@ -479,13 +552,12 @@ begin
          string_agg(format('$1[%s]::%I.%I', place, nspname, typname), ', ' order by place),
          string_agg(format('$2[%s]::%I.%I', place, nspname, typname), ', ' order by place),
          set_config('search_path', concat_ws(', ', 'pg_catalog',
-           min(quote_ident(nspname)) filter (where typname = 'citext'), 'pg_temp'), true)
+           string_agg(quote_ident(nspname), ', ') filter (where typtype = 'b' and nspname <> 'pg_catalog'), 'pg_temp'), true)
   into own, texts, low, high, source
   from typed join pg_type on pg_type.oid = type and typtype <> 'd' join pg_namespace n on n.oid = typnamespace;
-  select format('select string_agg(r, %L), count(*) from (
+  source := format('select string_agg(r, %L), count(*) from (
     select case when levada.passable(%s, array[%s], t.xmin) then record_send(row(%s)) end r from %s t where ',
-    '', oversize, texts, string_agg(format('t.%I', name), ', ' order by place), root::regclass)
-  into source from unnest(columns) with ordinality c(name, place);
+    '', oversize, texts, select_list, root::regclass);
   select 0, 0, false, 0 into taken, bytes, at_end, wal;
   select f.obstacle into obstacle from levada.fill f where (epoch, birth) = (of_epoch, of_birth);
   if obstacle is not null then
@@ -502,7 +574,7 @@ begin
     if not progress.ended then
       execute format('select array[%s] from %s t where $1 is null or (%s) > (%s) order by %3$s offset $2 limit 1',
         texts, root::regclass, own, low) into bound using progress.after, most - 1;
-      execute source || format('($1 is null or (%s) > (%s)) and ($2 is null or (%1$s) <= (%3$s)) for share) s',
+      execute source || format('($1 is null or (%s) > (%s)) and ($2 is null or (%1$s) <= (%3$s)) for share) t',
         own, low, high) into chunk, taken using progress.after, bound;
       update levada.fill set after = bound, ended = bound is null, rows = rows + taken
       where (epoch, birth) = (of_epoch, of_birth) returning * into progress;
@@ -511,7 +583,7 @@ begin
     for straggler in
       delete from levada.missed where id in (select id from levada.missed where birth = of_birth limit most) returning key
     loop
-      execute source || format('(%s) = (%s) for share) s', own, low) into its_row using straggler;
+      execute source || format('(%s) = (%s) for share) t', own, low) into its_row using straggler;
       chunk := chunk || coalesce(its_row, '');
     end loop;
   exception when sqlstate 'LV002' then

@@ -36,26 +36,29 @@ func TestInstallGivesTheFix(t *testing.T) {
 		create table elsewhere (id int primary key, n int not null unique);
 		alter table elsewhere replica identity using index elsewhere_n_key;
 		create table odd (id int primary key, address inet, twice int generated always as (id * 2) stored, j jsonb);
+		create table computed (n int, twice int generated always as (n * 2) stored primary key);
+		create table nullable (a int unique, b int not null); create unique index on nullable (b) where a > 0;
 		create unlogged table unlogged (id int primary key);
 		create table parent (id int primary key); create table child () inherits (parent);
 		create table jsonkey (id jsonb primary key);
 		create view view as select 1`, partitioned), nil)
 	for want, table := range map[string][]Table{
-		`no table "public"."missing"`:                      tables("missing"),
-		`ALTER TABLE "public"."keyless" ADD PRIMARY KEY`:   tables("keyless"),
-		"or a deferrable one":                              tables("deferred"),
-		"public.nothing REPLICA IDENTITY DEFAULT":          tables("nothing"),
-		"public.elsewhere REPLICA IDENTITY DEFAULT":        tables("elsewhere"),
-		`"address" of "odd" has the unsupported type inet`: tables("odd"),
-		`"twice" of "odd" is generated`:                    {{Name: "odd", Columns: []string{"id", "twice"}}},
-		`has no column "typo"`:                             {{Name: "odd", Columns: []string{"id", "typo"}}},
-		`key column "id" of "odd" must be synced`:          {{Name: "odd", Columns: []string{"j"}}},
-		`key column "id" of "jsonkey"`:                     tables("jsonkey"),
-		`in the configuration names "j"`:                   {{Name: "odd", Indexes: [][]Sort{{{Column: "j"}}}}},
-		"public.unlogged SET LOGGED":                       tables("unlogged"),
-		"other tables inherit":                             tables("parent"),
-		"is not a table":                                   tables("view"),
-		"sync only one of them":                            tables("t", "t1"),
+		`no table "public"."missing"`:                    tables("missing"),
+		`ALTER TABLE "public"."keyless" ADD PRIMARY KEY`: tables("keyless"),
+		"or a deferrable one":                            tables("deferred"),
+		"public.nothing REPLICA IDENTITY DEFAULT":        tables("nothing"),
+		"public.elsewhere REPLICA IDENTITY DEFAULT":      tables("elsewhere"),
+		`has no column "secert"`:                         {{Name: "odd", Exclude: []string{"secert"}}},
+		`key column "twice" of "computed"`:               tables("computed"),
+		`no unique index on columns that are NOT NULL`:   tables("nullable"),
+		`has no column "typo"`:                           {{Name: "odd", Columns: []string{"id", "typo"}}},
+		`key column "id" of "odd" must be synced`:        {{Name: "odd", Columns: []string{"j"}}},
+		`key column "id" of "jsonkey"`:                   tables("jsonkey"),
+		`in the configuration names "j"`:                 {{Name: "odd", Indexes: [][]Sort{{{Column: "j"}}}}},
+		"public.unlogged SET LOGGED":                     tables("unlogged"),
+		"other tables inherit":                           tables("parent"),
+		"is not a table":                                 tables("view"),
+		"sync only one of them":                          tables("t", "t1"),
 	} {
 		_, err := newFixture(t, f.url, table).db.Install(f.ctx)
 		f.wantError(err, ErrSetup, want)

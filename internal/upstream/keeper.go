@@ -23,8 +23,8 @@ const (
 	tablePatience = "1500ms"
 )
 
-// keeper does in Postgres what the state calls for: it notes what the event trigger has not, keeps the publication to
-// the tables that are wanted, and fills the hidden ones. All that it does reaches the state by way of the stream, so it
+// keeper does in Postgres what the state calls for: it notes what the event trigger has not, keeps the publication and
+// the triggers for generated columns to the tables that are wanted, and fills the hidden ones. All that it does reaches the state by way of the stream, so it
 // may be cut off at any point, and a former holder of the slot may go on beside it.
 type keeper struct {
 	*Tail
@@ -127,7 +127,7 @@ func (k *keeper) publish(s *state) error {
 		if len(r.fatal) == 0 && n.Shape.Published != 0 {
 			wanted = append(wanted, n.Shape.OID)
 		}
-		for _, problem := range slices.Concat(r.fatal, r.leftOut) {
+		for _, problem := range slices.Concat(r.fatal, r.mistakes, r.leftOut) {
 			if k.warned[problem].IsZero() {
 				k.warned[problem] = time.Now()
 				k.db.log.Warn("part of the configuration is not being synced: " + problem)
@@ -141,6 +141,11 @@ func (k *keeper) publish(s *state) error {
 	for _, name := range unwanted {
 		err = errors.Join(err, k.alterPublication(k.running, "alter publication levada drop table only "+name))
 	}
+	changes, failure := triggerChanges(k.running, k.conn, notes)
+	for _, sql := range changes {
+		err = errors.Join(err, k.alterPublication(k.running, sql))
+	}
+	err = errors.Join(err, failure)
 	for _, n := range notes {
 		if n.Shape.Published == 0 && len(n.read(nil).fatal) == 0 {
 			err = errors.Join(err, k.add(&n))

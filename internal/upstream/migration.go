@@ -3,6 +3,7 @@ package upstream
 import (
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -134,10 +135,13 @@ func (m *migration) survives(c columnShape) bool {
 // sameCells reports whether values that Postgres leaves alone as their type changes are the same cells afterwards, with
 // the same sort keys.
 func sameCells(was, now typeShape) bool {
-	a, _ := was.resolve()
-	b, _ := now.resolve()
-	if a.Kind == row.Array && b.Kind == row.Array {
+	a, b := was.resolve(), now.resolve()
+	if a.Kind == row.Array && b.Kind == row.Array && a.Elem.Kind != row.Other {
 		return sameCells(*was.Elem, *now.Elem)
+	}
+	if a.Kind == row.Other || a.Kind == row.Array { // its text can change with any part of it
+		was.Modifier, now.Modifier = 0, 0
+		return reflect.DeepEqual(was, now)
 	}
 	kept := slices.DeleteFunc(slices.Clone(b.Labels), func(l string) bool { return !slices.Contains(a.Labels, l) })
 	return a.Kind == b.Kind && a.Fold == b.Fold && (a.Name == "bpchar") == (b.Name == "bpchar") &&
@@ -149,22 +153,24 @@ func (m *migration) missing(c columnShape, t *row.Type) (_ row.Cell, known bool)
 	if _, old := m.was.Shape.numbered(c.Number); old || !m.next.Exact {
 		return nil, false
 	}
-	var array []byte
+	var array string
 	for i, l := range m.next.Shape.Leaves {
 		was, own := m.was.Shape.leaf(l.OID), l.Cells[c.Name].Missing
-		if was == nil || was.File != l.File || own != nil && len(own) == 0 || i > 0 && string(own) != string(array) {
+		if was == nil || was.File != l.File || i > 0 && own != array {
 			return nil, false
 		}
 		array = own
 	}
-	if array == nil {
+	if array == "" {
 		return nil, true
 	}
-	const header = 5 * 4 // of an array with one dimension
-	w := wire{rest: array}
-	w.take(header)
-	cells, err := appendValue(nil, t, w.value())
-	if err != nil || w.short {
+	// The element is cut out here, since it may be an array itself, or a box, which has commas and no quotes.
+	text := []byte(array[1 : len(array)-1])
+	if text[0] == '"' {
+		text, _ = cutElement(text)
+	}
+	cells, err := appendText(nil, t, text)
+	if err != nil {
 		return nil, false
 	}
 	return cells.Cell(0), true
@@ -294,6 +300,9 @@ func (m *migration) explain(whole *row.Table, former []int) {
 	for _, number := range former {
 		old, _ := m.was.Shape.numbered(number)
 		lacks[old.Name] = m.whyGone(old, whole)
+	}
+	for _, name := range m.next.read(nil).untriggered {
+		lacks[name] = row.Absence{Reason: "it is generated, and its trigger is being created", Passing: true}
 	}
 	for _, c := range whole.Columns {
 		delete(lacks, c.Name)

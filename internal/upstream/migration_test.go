@@ -34,6 +34,18 @@ var migrations = []struct{ sql, table, atOnce, inTheEnd string }{
 		"m", "id n v mood a b c d", ""},
 	{"update m set a = 8; alter table m drop b, drop c; update m set a = a + 1; alter table m drop d",
 		"m", "id n v mood a", ""},
+	{`alter table m add b interval default '1 day', add c box default '(1,1),(0,0)', add d bytea default '\x00',
+		add e timestamptz default '2026-01-01 12:00+01', add f text default 'NULL', add g jsonb default '{"a": "\""}'`,
+		"m", "id n v mood a b c d e f g", ""},
+	{"alter table m drop c, drop d, drop e, drop f, drop g, alter b drop default, alter b type inet using '10.0.0.1'",
+		"m", "id n v mood a", "id n v mood a b"},
+	{"create type pair as (x int); alter table m drop b, add b pair default row(1)", "m", "id n v mood a b", ""},
+	{"alter type pair add attribute y int", "m", "id n v mood a", "id n v mood a b"},
+	{"alter table m drop b", "m", "id n v mood a", ""},
+	{"alter table m add g text generated always as (v || id) stored", "m", "id n v mood a", "id n v mood a g"},
+	{"alter table m rename g to h", "m", "id n v mood a", "id n v mood a h"},
+	{"alter table m disable trigger levada_generated; update m set v = 'quiet'", "m", "id n v mood a", "id n v mood a h"},
+	{"alter table m drop h", "m", "id n v mood a", ""},
 	{"vacuum full m", "m", "id n v mood a", ""},
 	{"alter table m add r float8 default random()", "m", "id n v mood a", "id n v mood a r"},
 	{"alter table m alter n type int using n + 1", "m", "id v mood a r", "id n v mood a r"},
@@ -43,7 +55,7 @@ var migrations = []struct{ sql, table, atOnce, inTheEnd string }{
 	{"alter table m alter v type text, drop r, drop s", "m", "id n v mood a", ""},
 	{"alter table m drop a, add a int", "m", "id n v mood a", ""},
 	{"alter table m rename a to z; alter table m rename n to a; alter table m rename z to n", "m", "id a v mood n", ""},
-	{"alter table m alter a set not null, add address inet", "m", "id a v mood n", ""},
+	{"alter table m alter a set not null, add relation regclass", "m", "id a v mood n", ""},
 	{"create index concurrently on m (mood, v)", "m", "id a v mood n", ""},
 	{"alter type mood add value 'calm' before 'glad'", "m", "id a v mood n", ""},
 	{"alter type mood rename value 'sad' to 'blue'", "m", "id a v n", "id a v mood n"},
@@ -136,7 +148,7 @@ func TestChangesBesideAMigrationInItsTransactionAreKept(t *testing.T) {
 func TestAbsencesAreExplained(t *testing.T) {
 	f := follow(t, pgtest.Database(t, migrated), migratedTables)
 	f.exec("alter table m drop n; alter table m rename v to w;" +
-		"alter table m alter mood type inet using null; drop table t")
+		"alter table m alter mood type regclass using null; drop table t")
 	f.verify()
 	got := fmt.Sprint(f.schema.Table("m").Lacks, f.schema.Lacks)
 	want := `map[mood:{it was changed to a type that cannot be synced false} n:{it was dropped false} ` +
@@ -203,7 +215,7 @@ func TestACopyOutlastsANoteThatComesWhileItWaitsForATransaction(t *testing.T) {
 	go func() { _, _, _, err := f.snapshot(); copied <- err }()
 	f.awaitSQL("exists (select from pg_replication_slots where slot_name like 'levada_copy_%')")
 
-	f.exec("vacuum full m", "select levada.note(false)")
+	f.exec("vacuum full m", "select levada.note()")
 	f.catchUp()
 	_, err = open.Exec(f.ctx, "commit")
 	f.must(errors.Join(err, <-copied))

@@ -12,13 +12,47 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// maxValueBytes bounds a value that can be synced, as Postgres sends it: jsonb and numerics count as printed.
+// maxValueBytes bounds a value that can be synced: the bytes of a bytea, the text of any other scalar, and the
+// arraySize of an array.
 //
 // A column with a longer value is hidden and filled again, as after a migration, while all else goes on being synced.
 // The fill waits at the row until that is changed or deleted. The stream, the fill and a first copy must agree exactly
-// on which values are too long, since a first copy leaves such rows of a hidden table to the fill: appendValue decides
-// it in Go, and oversizeSQL in Postgres.
+// on which values are too long, since a first copy leaves such rows of a hidden table to the fill: appendText and
+// appendValue decide it in Go, and oversizeSQL in Postgres.
 const maxValueBytes = 32 << 20
+
+// maxTextBytes is more than the text of any value within maxValueBytes can take, with its escapes or its hex digits.
+const maxTextBytes = 4 * maxValueBytes
+
+// arraySize measures an array in the same way whether it came as text or in binary. Neither form is longer than the
+// trimmer allows if this is within bounds.
+type arraySize int
+
+const arrayOverhead, elementOverhead = 64, 20
+
+// add counts an element, as it was sent and as a cell, and fails if the array has become too large.
+func (s *arraySize) add(elem *row.Type, sent []byte, cell row.Cell) error {
+	if *s += elementOverhead; elem.Kind == row.Text {
+		*s += arraySize(len(sent)) // with the padding of a char(n)
+	} else if elementBytesSQL(elem) != "0" {
+		*s += arraySize(len(cell))
+	}
+	if *s+arrayOverhead > maxValueBytes {
+		return errTooLarge
+	}
+	return nil
+}
+
+// elementBytesSQL is what the element e of an array counts, beyond elementOverhead.
+func elementBytesSQL(elem *row.Type) string {
+	switch elem.Kind {
+	case row.Bytes:
+		return "octet_length(e)"
+	case row.Text, row.Enum, row.Numeric, row.JSON, row.Other:
+		return "levada.printed_bytes(e)"
+	}
+	return "0"
+}
 
 var errTooLarge = fmt.Errorf("a value takes over %d MiB", maxValueBytes>>20)
 
@@ -29,12 +63,13 @@ func oversizeSQL(table *row.Table) string {
 		value := "t." + pgx.Identifier{c.Name}.Sanitize()
 		name := "E'" + strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(c.Name) + "'"
 		switch c.Type.Kind {
-		case row.Text, row.JSON, row.Bytes, row.Array:
-			sql += fmt.Sprintf(" when levada.sent_bytes(%s) > %d then %s", value, maxValueBytes, name)
-		}
-		if c.Type.Kind == row.Array && c.Type.Elem.Kind == row.Numeric {
-			sql += fmt.Sprintf(" when (select sum(length(n::text)) from unnest(%s) n) > %d then %s",
-				value, maxValueBytes, name)
+		case row.Bytes:
+			sql += fmt.Sprintf(" when octet_length(%s) > %d then %s", value, maxValueBytes, name)
+		case row.Array:
+			sql += fmt.Sprintf(" when (select sum(%d + coalesce(%s, 0)) from (select unnest(%s) e) a) > %d then %s",
+				elementOverhead, elementBytesSQL(c.Type.Elem), value, maxValueBytes-arrayOverhead, name)
+		case row.Text, row.JSON, row.Other:
+			sql += fmt.Sprintf(" when levada.printed_bytes(%s) > %d then %s", value, maxValueBytes, name)
 		}
 	}
 	return sql + " end"
@@ -73,7 +108,7 @@ func (c *copier) hideOversized(ctx context.Context, p part) error {
 	return err
 }
 
-const oversizeRemedy = `shorten the value, delete its row, or leave the column out of "columns" in the configuration`
+const oversizeRemedy = `shorten the value, delete its row, or name the column under "exclude" in the configuration`
 
 func (db *DB) warnOversized(table, column string) {
 	db.log.Warn(fmt.Sprintf("%v, so its column is hidden from clients for now: %s", errTooLarge, oversizeRemedy),

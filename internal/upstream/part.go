@@ -3,9 +3,6 @@ package upstream
 import (
 	"context"
 	"fmt"
-	"strings"
-
-	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -55,11 +52,7 @@ func (p part) copySQL() string {
 	if t.Hidden {
 		rows += " and " + oversizeSQL(t) + " is null"
 	}
-	var columns []string
-	for _, column := range t.Columns {
-		columns = append(columns, pgx.Identifier{column.Name}.Sanitize())
-	}
-	return fmt.Sprintf("copy (select %s from %s) to stdout (format binary)", strings.Join(columns, ", "), rows)
+	return fmt.Sprintf("copy (select %s from %s) to stdout (format binary)", selectList(t), rows)
 }
 
 // rowWriter takes the output of a binary COPY, of which Postgres sends each row as one message.

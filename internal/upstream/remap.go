@@ -1,11 +1,14 @@
 package upstream
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -47,7 +50,7 @@ func (d *decoder) ownChange(table string, kind byte) error {
 		return ended("%s", values[1])
 	case table == "synced":
 		var n note
-		if err := json.Unmarshal(values[1][1:], &n); err != nil { // after the format's version
+		if err := json.Unmarshal(bytes.TrimPrefix(values[1], []byte{1}), &n); err != nil { // a binary jsonb starts so
 			return ended("a row of levada.synced is malformed: %v", err)
 		}
 		if n.Number > 0 {
@@ -87,7 +90,7 @@ func (r *relation) places(t *row.Table, shape *tableShape) (places []int, misfit
 			return s.name == c.Name && s.oid == oid && (s.inIdentity || !isKey)
 		})
 		places = append(places, place)
-		if place < 0 {
+		if place < 0 && !c.Generated {
 			misfits = append(misfits, c.Name)
 		}
 	}
@@ -96,9 +99,13 @@ func (r *relation) places(t *row.Table, shape *tableShape) (places []int, misfit
 
 // misfit gives up a column for a value that a migration explains, or that is too long. The caller must then begin again.
 func (d *decoder) misfit(t *row.Table, column int, err error) error {
-	if errors.Is(err, errTooLarge) {
+	// Text in a fill or from the trigger does not say what its type is, so the column may have been given another.
+	retyped := needsText(t.Type(column)) || t.Columns[column].Generated
+	if errors.Is(err, errNeedsText) {
+		return err
+	} else if errors.Is(err, errTooLarge) {
 		d.oversized(t.Name, t.Columns[column].Name)
-	} else if !errors.Is(err, errNewLabel) && !errors.Is(err, errNoKey) {
+	} else if !errors.Is(err, errNewLabel) && !errors.Is(err, errNoKey) && !retyped {
 		return err
 	}
 	d.drafted().doubt(t.Name, []string{t.Columns[column].Name})
@@ -147,7 +154,11 @@ func (d *decoder) chunk(prefix string, w *wire) (err error) {
 	t := d.state.schema.Tables[i]
 	var oids []uint32
 	for _, c := range t.Columns {
-		oids = append(oids, d.state.Entries[t.Name].Note.Shape.named(c.Name).OID)
+		oid := d.state.Entries[t.Name].Note.Shape.named(c.Name).OID
+		if needsText(&c.Type) {
+			oid = pgtype.TextOID
+		}
+		oids = append(oids, oid)
 	}
 	for cells := (row.Row{}); len(w.rest) > 0; cells = cells[:0] {
 		if w.int32() != len(oids) {

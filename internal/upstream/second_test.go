@@ -56,7 +56,7 @@ func TestSecondTailGivesTheSameCommitsAndOutlivesTheFirst(t *testing.T) {
 func TestSecondSlotGoesWithAHolderThatFallsSilent(t *testing.T) {
 	t.Parallel()
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
-	silent, err := f.db.openStream(f.ctx, "", true)
+	silent, err := f.db.openStream(f.ctx, "", true, false)
 	f.must(err)
 	defer silent.conn.Close()
 	_, err = f.db.SecondTail(f.ctx, TailOptions{})

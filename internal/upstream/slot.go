@@ -202,6 +202,12 @@ func (c *claim) publish(ctx context.Context) (*state, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := prepare(ctx, c.conn, notes); err != nil {
+		return nil, err
+	}
+	if notes, err = c.freshNotes(ctx); err != nil {
+		return nil, err
+	}
 	names := []string{"levada.ended", "levada.synced", "levada.fill"}
 	for _, n := range notes {
 		switch err := n.check(ctx, c.conn); {

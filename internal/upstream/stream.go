@@ -44,7 +44,7 @@ type stream struct {
 }
 
 // openStream takes the slot, or for a second Tail a copy of it.
-func (db *DB) openStream(ctx context.Context, slot string, second bool) (*stream, error) {
+func (db *DB) openStream(ctx context.Context, slot string, second, text bool) (*stream, error) {
 	s := &stream{silence: db.silence << min(db.silences.Load(), mostDoublings), second: second}
 	config := db.configureReplication("tailer",
 		settings{"wal_sender_timeout": senderTimeout, "idle_session_timeout": holderTimeout})
@@ -62,7 +62,7 @@ func (db *DB) openStream(ctx context.Context, slot string, second bool) (*stream
 	if err == nil {
 		// Position 0 means the slot's confirmed position, which the caller reads once the slot is ours.
 		err = pglogrepl.StartReplication(ctx, conn, slot, 0, pglogrepl.StartReplicationOptions{PluginArgs: []string{
-			"proto_version '1'", "publication_names 'levada'", "binary 'true'", "messages 'true'"}})
+			"proto_version '1'", "publication_names 'levada'", fmt.Sprintf("binary '%t'", !text), "messages 'true'"}})
 	}
 	if err != nil {
 		hangUp(conn)

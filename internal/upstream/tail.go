@@ -102,10 +102,14 @@ func (t *Tail) takeSlot(ctx context.Context, conn *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
+	text, err := t.db.streamsText(ctx, conn)
+	if err != nil {
+		return err
+	}
 	if t.guard, err = t.db.openGuard(ctx, t.epoch, t.second); err != nil {
 		return err
 	}
-	if t.stream, err = t.db.openStream(ctx, s.Name, t.second); err != nil {
+	if t.stream, err = t.db.openStream(ctx, s.Name, t.second, text); err != nil {
 		t.guard.close()
 		return err
 	}
@@ -186,6 +190,8 @@ func (t *Tail) read() error {
 		}
 		if errors.Is(err, ErrEpochEnded) && !t.second {
 			return t.endEpoch(err)
+		} else if errors.Is(err, errNeedsText) {
+			t.db.metText.Store(true)
 		}
 		if err == nil && c.state != nil { // whoever learns of it goes on to ask Postgres, and must find it there
 			err = t.guard.awaitVisible(t.running, decoder.xid)

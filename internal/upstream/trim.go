@@ -11,10 +11,10 @@ import (
 const omittedLength = -2
 
 // omitted is what wire gives for such a value. It is never read, so it takes no memory: only its length matters.
-var omitted [maxValueBytes + 1]byte
+var omitted [maxTextBytes + 2]byte
 
-// trimmer reads the messages that Postgres sends, and leaves out each value over maxValueBytes as it passes. Postgres
-// sends a row as one message of up to 1 GB, which the driver would otherwise hold in memory whole.
+// trimmer reads the messages that Postgres sends, and leaves out each value that is too long to sync as it passes.
+// Postgres sends a row as one message of up to 1 GB, which the driver would otherwise hold in memory whole.
 type trimmer struct {
 	from *bufio.Reader
 	// rewrite copies the body of one long CopyData message, by calling copy and value.
@@ -89,9 +89,9 @@ func (t *trimmer) copy(n int) *wire {
 }
 
 // value keeps a length and that many bytes, unless they are too many.
-func (t *trimmer) value() {
+func (t *trimmer) value(most int) {
 	size := t.copy(4).int32()
-	if size <= maxValueBytes {
+	if size <= most {
 		t.copy(max(size, 0))
 		return
 	}
@@ -109,8 +109,11 @@ func trimChange(t *trimmer) {
 		for t.copy(4); t.unread > 0 && t.err == nil; { // after the relation, an old tuple, a new one, or both
 			t.copy(1)
 			for range t.copy(2).int16() {
-				if form := t.copy(1).byte(); form == 'b' || form == 't' {
-					t.value()
+				switch t.copy(1).byte() {
+				case 'b':
+					t.value(maxValueBytes + 1) // a jsonb starts with its format's version
+				case 't':
+					t.value(maxTextBytes)
 				}
 			}
 		}
@@ -121,7 +124,7 @@ func trimChange(t *trimmer) {
 			prefix = append(prefix, b)
 		}
 		if !bytes.HasPrefix(prefix, []byte("levada.fill ")) { // levada.fill_next has bounded that
-			t.value()
+			t.value(maxValueBytes)
 		}
 	}
 }
@@ -132,10 +135,10 @@ func trimCopiedRow(t *trimmer) {
 	width := t.copy(2).int16()
 	if width == signatureStart {
 		t.copy(restOfHeader)
-		t.value()
+		t.value(maxValueBytes)
 		width = t.copy(2).int16()
 	}
 	for range width {
-		t.value()
+		t.value(maxTextBytes)
 	}
 }

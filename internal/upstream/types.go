@@ -1,6 +1,11 @@
 package upstream
 
-import "github.com/levada-sync/levada/internal/row"
+import (
+	"slices"
+	"strings"
+
+	"github.com/levada-sync/levada/internal/row"
+)
 
 // typeShape is what the SQL function levada.type_shape returns. A domain has the shape of its base type.
 type typeShape struct {
@@ -9,6 +14,7 @@ type typeShape struct {
 	Base, Enum bool
 	Labels     []string
 	Elem       *typeShape
+	Parts      []typeShape // the fields of a composite type, or the bounds' type of a range
 
 	Modifier  int    // the typmod, or 0 for none
 	Collation string // set only if it is nondeterministic
@@ -25,15 +31,29 @@ var baseKinds = map[string]row.Kind{
 	"timestamptz": row.Timestamp, "json": row.JSON, "jsonb": row.JSON, "bytea": row.Bytes,
 }
 
-func (t typeShape) resolve() (_ row.Type, supported bool) {
+// printsNames reports whether the type's text has names from the catalog, as that of regclass does. A rename changes
+// such text with no change to any row, so it cannot be synced.
+func (t typeShape) printsNames() bool {
+	return t.Base && t.Namespace == "" && (strings.HasPrefix(t.Name, "reg") || t.Name == "aclitem") ||
+		t.Elem != nil && t.Elem.printsNames() || slices.ContainsFunc(t.Parts, typeShape.printsNames)
+}
+
+func (t typeShape) resolve() row.Type {
+	kind, known := baseKinds[t.Name]
 	switch {
 	case t.Enum:
-		return row.Type{Kind: row.Enum, Name: t.Name, Labels: t.Labels}, true
+		return row.Type{Kind: row.Enum, Name: t.Name, Labels: t.Labels}
 	case t.Elem != nil:
-		elem, supported := t.Elem.resolve()
-		return row.Type{Kind: row.Array, Name: t.Name, Elem: &elem}, supported && elem.Kind != row.Array
+		elem := t.Elem.resolve()
+		if elem.Kind == row.Array { // by way of a domain
+			elem = row.Type{Kind: row.Other, Name: elem.Name}
+		}
+		return row.Type{Kind: row.Array, Name: t.Name, Elem: &elem}
+	case !t.Base:
+		return row.Type{Kind: row.Other, Name: t.Name}
+	case !known:
+		return row.Type{Kind: row.Other, Name: t.Name, Namespace: t.Namespace, Compares: row.ComparisonsOf(t.Name)}
 	}
-	kind, known := baseKinds[t.Name]
 	resolved := row.Type{Kind: kind, Name: t.Name, Namespace: t.Namespace, Collation: t.Collation}
 	switch t.Name {
 	case "bpchar":
@@ -44,7 +64,7 @@ func (t typeShape) resolve() (_ row.Type, supported bool) {
 			resolved.Collation = "default"
 		}
 	}
-	return resolved, known && t.Base
+	return resolved
 }
 
 // foldThatGives returns the way of lowercasing that makes this text of foldProbe, if we have it.

@@ -45,6 +45,7 @@ var (
 type Table struct {
 	Name    string   `json:"name"`              // "issue" is public.issue; "other.t" names a schema
 	Columns []string `json:"columns,omitempty"` // all, if empty
+	Exclude []string `json:"exclude,omitempty"` // columns that are not synced
 	Indexes [][]Sort `json:"indexes,omitempty"` // beside those that Postgres has
 
 	Rules json.RawMessage `json:"rules,omitempty"`
@@ -66,7 +67,7 @@ type source struct {
 }
 
 func (s source) lists(column string) bool {
-	return len(s.Columns) == 0 || slices.Contains(s.Columns, column)
+	return (len(s.Columns) == 0 || slices.Contains(s.Columns, column)) && !slices.Contains(s.Exclude, column)
 }
 
 func (s source) quoted() string { return pgx.Identifier{s.Namespace, s.Relation}.Sanitize() }
@@ -82,6 +83,8 @@ type DB struct {
 	silence time.Duration
 	// silences counts the streams that were given up as silent since one last had a commit.
 	silences atomic.Uint32
+	// metText is set once a binary stream has ended with errNeedsText.
+	metText atomic.Bool
 }
 
 // Keys of advisory locks. Their high bytes spell "levada". The next is levada.lock_vouched's.
@@ -113,7 +116,7 @@ func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
 		if !qualified {
 			namespace, relation = "public", t.Name
 		}
-		t.Columns = slices.Sorted(slices.Values(t.Columns))
+		t.Columns, t.Exclude = slices.Sorted(slices.Values(t.Columns)), slices.Sorted(slices.Values(t.Exclude))
 		db.sources = append(db.sources, source{t, namespace, relation})
 	}
 	return db, nil
@@ -125,6 +128,9 @@ type settings = map[string]string
 var sessionSettings = settings{
 	"client_encoding":                     "UTF8",
 	"datestyle":                           "ISO",
+	"intervalstyle":                       "postgres",
+	"extra_float_digits":                  "1",
+	"bytea_output":                        "hex",
 	"timezone":                            "UTC",
 	"search_path":                         "pg_catalog, pg_temp",
 	"default_transaction_isolation":       "read committed",

@@ -27,7 +27,7 @@ LATERAL (WITH RECURSIVE inside AS (
 WHERE c.relnamespace = 'public'::regnamespace AND c.relkind IN ('r', 'p')
 ORDER BY a.attnum`
 
-// syncedTypes are those of docs/protocol.md.
+// syncedTypes are those that have a kind of their own in docs/protocol.md. The lab leaves out the others.
 var syncedTypes = strings.Fields(`bool int2 int4 int8 float4 float8 numeric text varchar bpchar name citext uuid enum
 	date time timestamp timestamptz json jsonb bytea`)
 
@@ -39,7 +39,7 @@ type table struct {
 
 type column struct {
 	name, kind string
-	synced     bool // it is neither generated nor of a type that the protocol lacks
+	synced     bool // it is neither generated nor of a type that is synced as text
 }
 
 func (t *table) column(name string) *column {
@@ -115,7 +115,8 @@ func (v *validator) lookUp(n name, t *table) {
 	case t.column(n.column) == nil:
 		v.fail(n.place, "the table %q has no column %q", n.table, n.column)
 	case !t.column(n.column).synced:
-		v.fail(n.place, "the column %q of %q cannot be synced: it is generated, or the protocol lacks its type",
+		v.fail(n.place, "the column %q of %q cannot be synced in the lab, which checks no generated column and no type "+
+			"that is synced as text",
 			n.column, n.table)
 	}
 }

@@ -210,7 +210,7 @@ func (b *opBuilder) whereKey() {
 		if b.table.Type(column).Kind == row.Enum {
 			return b.row.exact(column) + " = " + b.value(column)
 		}
-		return b.row.column(column) + equals(b.table.Type(column)) + b.value(column)
+		return b.row.column(column) + ownOperator(b.table.Type(column), " = ") + b.value(column)
 	})
 }
 

@@ -73,12 +73,21 @@ func (s subject) forLike(column int) string {
 	return s.exact(column)
 }
 
-// equals is a type's own operator. Were an extension's schema not in the search path, a bare = would compare as text.
-func equals(t *row.Type) string {
+// ownOperator names an operator of a type. An extension's schema may not be in the search path, and then a bare = on
+// citext would compare as text.
+func ownOperator(t *row.Type, symbol string) string {
 	if t.Namespace != "" {
-		return " OPERATOR(" + quote(t.Namespace) + ".=) "
+		return " OPERATOR(" + quote(t.Namespace) + "." + strings.TrimSpace(symbol) + ") "
 	}
-	return " = "
+	return symbol
+}
+
+// exactOperator names an operator for the expression that exact returns, which for text is of the type text.
+func exactOperator(t *row.Type, symbol string) string {
+	if t.Kind == row.Other {
+		return ownOperator(t, symbol)
+	}
+	return symbol
 }
 
 // operand adds an argument that is compared with a column. An integer that is too wide for the column equals nothing,
@@ -99,10 +108,11 @@ func (b *sqlBuilder) operands(t *row.Type, values []row.Cell) string {
 
 // equal also tests text in the column's own collation, which exact equality implies, so that its indexes are used.
 func (b *sqlBuilder) equal(s subject, column int, other func(exact bool) string) {
-	if t := s.table.Type(column); t.Kind == row.Text {
-		b.add(s.column(column), equals(t), other(false), " AND ")
+	t := s.table.Type(column)
+	if t.Kind == row.Text {
+		b.add(s.column(column), ownOperator(t, " = "), other(false), " AND ")
 	}
-	b.add(s.exact(column), " = ", other(true))
+	b.add(s.exact(column), exactOperator(t, " = "), other(true))
 }
 
 var operators = map[query.Op]string{
@@ -140,19 +150,23 @@ func (b *sqlBuilder) test(c *query.Cond, s subject) {
 	t := s.table.Type(c.Column)
 	switch c.Op {
 	case query.IsNull, query.NotNull:
-		b.add(s.column(c.Column), operators[c.Op])
+		if t.Kind == row.Other { // IS NULL would look into the fields of a composite value
+			b.add("nullif(num_nulls(", s.column(c.Column), "), 1)", operators[c.Op])
+		} else {
+			b.add(s.column(c.Column), operators[c.Op])
+		}
 	case query.Equal:
 		b.equal(s, c.Column, func(bool) string { return b.operand(t, c.Values[0]) })
 	case query.In:
 		b.equal(s, c.Column, func(bool) string { return "ANY(" + b.operands(t, c.Values) + ")" })
 	case query.NotIn:
-		b.add(s.exact(c.Column), " <> ALL(", b.operands(t, c.Values), ")")
+		b.add(s.exact(c.Column), exactOperator(t, " <> "), "ALL(", b.operands(t, c.Values), ")")
 	case query.Like, query.NotLike:
 		b.add(s.forLike(c.Column), operators[c.Op], b.operand(t, c.Values[0]))
 	case query.ILike, query.NotILike:
 		b.add(s.forLike(c.Column), operators[c.Op], b.arg(caseless(string(t.Fold.Apply(c.Values[0])))))
 	default:
-		b.add(s.exact(c.Column), operators[c.Op], b.operand(t, c.Values[0]))
+		b.add(s.exact(c.Column), exactOperator(t, operators[c.Op]), b.operand(t, c.Values[0]))
 	}
 }
 

@@ -1,6 +1,7 @@
 package write
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -58,7 +59,28 @@ func (e *expansion) add(t *row.Type, sent, text []byte) {
 		e.grown += growth(sent)
 	case row.Numeric:
 		e.grown += max(0, len(text)-2*len(sent)) // the text of an array quotes each element
+	case row.Other:
+		if t.Namespace == "" && t.Compares == "" && t.Name != "xml" && t.Name != "tsvector" {
+			e.grown += growthInText(text) // a range, a composite value or a jsonpath can hold numerics
+		}
 	}
+}
+
+var (
+	quoting      = strings.NewReplacer(`"`, "", `\`, "")
+	word         = regexp.MustCompile(`[\w.+-]+`)
+	withExponent = regexp.MustCompile(`^[+-]?[\d.]+[eE][+-]?\d+$`)
+)
+
+// growthInText is growth for text of an unknown syntax. It counts only whole words, so as not to take part of a UUID for
+// a number.
+func growthInText(text []byte) (digits int) {
+	for _, w := range word.FindAllString(quoting.Replace(string(text)), -1) {
+		if withExponent.MatchString(w) {
+			digits += growth([]byte(w))
+		}
+	}
+	return digits
 }
 
 func (e *expansion) check(op int) *protocol.Error {
@@ -83,9 +105,11 @@ func (b *opBuilder) weigh() {
 	var lengths []string
 	for i, c := range b.table.Columns {
 		switch value := b.row.column(i); {
+		case c.Type.Kind == row.Array: // each element counts for more than its text towards the longest value
+			lengths = append(lengths, "coalesce(greatest(octet_length("+value+"::text), 20::int8 * cardinality("+value+")), 0)")
 		case c.Type.Kind == row.Bytes || c.Type.Name == "bpchar":
 			lengths = append(lengths, "coalesce(octet_length("+value+")::int8, 0)")
-		case slices.Contains([]row.Kind{row.Text, row.JSON, row.Array, row.Numeric}, c.Type.Kind):
+		case slices.Contains([]row.Kind{row.Text, row.JSON, row.Numeric, row.Other}, c.Type.Kind):
 			lengths = append(lengths, "coalesce(octet_length("+value+"::text)::int8, 0)")
 		}
 	}

@@ -147,6 +147,7 @@ var kinds = map[string]string{
 	"bool": "bool", "int2": "int", "int4": "int", "int8": "int", "float4": "float", "float8": "float",
 	"numeric": "numeric", "uuid": "uuid", "date": "date", "time": "time", "timestamp": "timestamp",
 	"timestamptz": "timestamp", "json": "json", "jsonb": "json", "bytea": "bytes",
+	"text": "text", "varchar": "text", "bpchar": "text", "name": "text", "citext": "text",
 }
 
 func (types pgTypes) resolve(oid uint32) *valueType {
@@ -160,7 +161,7 @@ func (types pgTypes) resolve(oid uint32) *valueType {
 	case t.enum:
 		resolved.Kind = "enum"
 	case resolved.Kind == "":
-		resolved.Kind = "text"
+		resolved.Kind = "other"
 	}
 	return resolved
 }

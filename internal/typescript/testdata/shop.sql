@@ -1,3 +1,4 @@
+CREATE EXTENSION citext;
 CREATE TYPE mood AS ENUM ('sad', 'so "so"', 'glad');
 CREATE DOMAIN stars AS int2 DEFAULT 3;
 
@@ -17,7 +18,9 @@ CREATE TABLE users (
 );
 
 -- One to one.
-CREATE TABLE profile (id bigint PRIMARY KEY REFERENCES users, rating stars, "__proto__" bytea, "two words" date);
+CREATE TABLE profile (id bigint PRIMARY KEY REFERENCES users, rating stars, "__proto__" bytea, "two words" date,
+  email citext, country char(2), patience interval DEFAULT '1 day', host inet,
+  words tsvector NOT NULL GENERATED ALWAYS AS (to_tsvector('simple', coalesce(country, ''))) STORED);
 
 -- Two keys to one table, one named like its column, one to a table that is not synced, and one on a hidden column.
 CREATE TABLE warehouse (id int PRIMARY KEY);

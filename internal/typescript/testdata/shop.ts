@@ -25,6 +25,11 @@ export const schema = defineSchema({
       rating: { kind: "int", name: "int2", nullable: true, default: { value: 3 } },
       ["__proto__"]: { kind: "bytes", name: "bytea", nullable: true },
       "two words": { kind: "date", name: "date", nullable: true },
+      email: { kind: "text", name: "citext", fold: "ascii", namespace: "public", nullable: true },
+      country: { kind: "text", name: "bpchar", width: 2, nullable: true },
+      patience: { kind: "other", name: "interval", compares: "order", nullable: true, default: { value: "1 day" } },
+      host: { kind: "other", name: "inet", compares: "equality", nullable: true },
+      words: { kind: "other", name: "tsvector", nullable: true, generated: true },
     },
     relations: {
       users: { table: "users", on: { id: "id" }, one: true },

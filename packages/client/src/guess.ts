@@ -43,10 +43,15 @@ export function rowWriter<Returns>(schema: Schema, run: (op: () => Op) => Return
   const verb = (name: string) => (table: string, row: object) =>
     run(() => {
       const { key, columns } = own(schema, table) ?? {};
-      // An app may pass a whole result row, with its related rows, and for a delete with more than its key.
+      // An app may pass a whole result row, with its related rows and generated columns, and for a delete with more than its key.
       const given = Object.entries(row).filter(([column, value]) => {
         const related = !own(columns, column) && own(own(schema, table)?.relations, column);
-        return value !== undefined && !related && (name !== "delete" || key?.includes(column));
+        return (
+          value !== undefined &&
+          !related &&
+          !own(columns, column)?.generated &&
+          (name !== "delete" || key?.includes(column))
+        );
       });
       return { [name]: table, row: Object.fromEntries(given.map(([column, value]) => [column, toLiteral(value)])) };
     });
@@ -72,6 +77,7 @@ function standIn(column: ColumnSchema | undefined, now: Date): Json {
     json: {},
     bytes: "\\x",
     array: [],
+    other: "",
   };
   return standIns[column.kind];
 }

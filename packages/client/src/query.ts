@@ -51,25 +51,32 @@ export type Answer<Q extends AnyQuery | ((values: never) => AnyQuery)> = Q exten
   ? Data
   : never;
 
-type Operands<C, Op extends Test> = C extends { kind: "json" | "array" } | { collation: string }
-  ? Op extends "is" | "is not"
-    ? null
-    : never
-  : Op extends "is" | "is not"
-    ? Input<C> | null | Claim
-    : Op extends "in"
-      ? readonly NonNullable<Input<C>>[] | Claim
-      : Op extends "like" | "ilike"
-        ? C extends { kind: "text" }
-          ? string | Claim
-          : never
-        : NonNullable<Input<C>> | Claim;
+/** The columns that can only be tested for NULL, and those that have equality but no order. */
+type Incomparable = { kind: "json" | "array" } | { kind: "other"; name: string; compares?: undefined };
+type Unordered = Incomparable | { compares: "equality" };
+
+type Untestable<Op> = (Op extends "<" | "<=" | ">" | ">=" ? Unordered : Incomparable) | { collation: string };
+
+type Operands<C, Op extends Test> =
+  C extends Untestable<Op>
+    ? Op extends "is" | "is not"
+      ? null
+      : never
+    : Op extends "is" | "is not"
+      ? Input<C> | null | Claim
+      : Op extends "in"
+        ? readonly NonNullable<Input<C>>[] | Claim
+        : Op extends "like" | "ilike"
+          ? C extends { kind: "text" }
+            ? string | Claim
+            : never
+          : NonNullable<Input<C>> | Claim;
 
 /** What a column may be compared with: a value, a claim, or in a declaration a param. */
 type Compared<C, Op extends Test> = Operands<C, Op> | Param<Operands<C, Op>>;
 
 type Ordered<S extends Schema, T extends keyof S> = {
-  [C in ColumnName<S, T>]: S[T]["columns"][C] extends { kind: "json" | "array" } ? never : C;
+  [C in ColumnName<S, T>]: S[T]["columns"][C] extends Unordered ? never : C;
 }[ColumnName<S, T>];
 
 type Sorts<S extends Schema, T extends keyof S> = readonly (readonly [Ordered<S, T>, "asc" | "desc"])[];

@@ -15,7 +15,8 @@ export type Kind =
   | "timestamp"
   | "json"
   | "bytes"
-  | "array";
+  | "array"
+  | "other";
 
 /** A Postgres type, spelled as in the protocol. */
 export interface ColumnType {
@@ -30,12 +31,16 @@ export interface ColumnType {
   readonly width?: number;
   /** Names a collation whose equality Levada cannot reproduce. Such a column cannot be tested or joined. */
   readonly collation?: string;
+  /** For the kind `other`: whether values can be tested for equality, or also ordered. Otherwise they cannot be compared. */
+  readonly compares?: "equality" | "order";
   /** The Postgres schema of a type that an extension defines. */
   readonly namespace?: string;
 }
 
 export interface ColumnSchema extends ColumnType {
   readonly nullable?: boolean;
+  /** Postgres computes the column, so a write leaves it out. It is null in a pending insert. */
+  readonly generated?: boolean;
   /**
    * Postgres fills the column in, so an insert may leave it out. Until the write is settled, the row shows `value`
    * (a literal), or for `true` a stand-in: the present time, zero, or the like.
@@ -104,6 +109,8 @@ interface Values {
   timestamp: string;
   json: Json;
   bytes: Uint8Array;
+  /** Any other type, such as `interval`, `inet` or `tsvector`, as Postgres prints it. */
+  other: string;
 }
 
 type Present<C> = C extends { name: "int8" }

@@ -23,6 +23,9 @@ const kinds: Record<string, Kind> = {
 
 function typeOf(name: string, enums: Map<string, string[]>): ColumnType {
   if (name.endsWith("[]")) return { kind: "array", name, elem: typeOf(name.slice(0, -2), enums) };
+  if (name === "interval" || name === "inet")
+    return { kind: "other", name, compares: name === "inet" ? "equality" : "order" };
+  if (name === "tsvector") return { kind: "other", name };
   if (name === "citext") return { kind: "text", name, fold: "ascii" };
   if (name.startsWith("char(")) return { kind: "text", name: "bpchar", width: parseInt(name.slice(5)) };
   return enums.has(name)

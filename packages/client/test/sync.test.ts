@@ -20,8 +20,10 @@ beforeAll(async () => {
     INSERT INTO issue (id, project_id, title) VALUES (1, 1001, 'secret');
     CREATE TYPE mood AS ENUM ('sad', 'glad');
     CREATE TABLE exact (id bigint PRIMARY KEY, n numeric, f float8, at timestamptz, day date, clock time, u uuid,
-      mood mood, data bytea, doc jsonb, list int8[], "__proto__" text);`;
-  rig = await startRig({ sql, more: ["exact"] });
+      mood mood, data bytea, doc jsonb, list int8[], "__proto__" text);
+    CREATE TABLE odd (host inet PRIMARY KEY, took interval, ratio real, title text,
+      words tsvector GENERATED ALWAYS AS (to_tsvector('simple', title)) STORED);`;
+  rig = await startRig({ sql, more: ["exact", "odd"] });
 });
 afterAll(() => rig.stop());
 
@@ -211,6 +213,40 @@ test("every kind of value is exact, as a guess and from Postgres", async () => {
     "-9223372036854775807 0044-03-15 BC {9007199254740993,NULL,-1}",
   ]);
   expect(client.status.current.outdated).toBeUndefined();
+});
+
+test("other types are text, and a generated column arrives with the write that changes it", async () => {
+  const odd = defineSchema({
+    odd: {
+      key: ["host"],
+      columns: {
+        host: { kind: "other", name: "inet", compares: "equality" },
+        took: { kind: "other", name: "interval", compares: "order", nullable: true },
+        ratio: { kind: "float", name: "float4", nullable: true },
+        title: { kind: "text", name: "text", nullable: true },
+        words: { kind: "other", name: "tsvector", nullable: true, generated: true },
+      },
+    },
+  });
+  const client = connectTo(odd);
+  const all = queries(odd).odd;
+  const query = all.where("host", "=", "10.0.0.1").where("took", ">", "1 hour").orderBy("took");
+  await client.fetch(query);
+  const row = { host: "10.0.0.1", took: "90 minutes", ratio: 0.1, title: "Fat cat" };
+  const write = client.insert("odd", row);
+  expect(client.watch(query).current.data).toEqual([{ ...row, words: null }]);
+  expect(await write.outcome).toEqual({ status: "saved" });
+  const [saved] = await client.fetch(query);
+  expect(saved).toEqual({ ...row, took: "01:30:00", words: "'cat':2 'fat':1" });
+  expect(await client.update("odd", { ...saved!, title: "Dog" }).outcome).toEqual({ status: "saved" });
+  expect(await client.fetch(query)).toMatchObject([{ words: "'dog':1" }]);
+
+  // @ts-expect-error A tsvector cannot be compared.
+  await expect(client.fetch(all.where("words", "=", "'dog':1"))).rejects.toMatchObject({ code: "bad_query" });
+  // @ts-expect-error An inet has no order.
+  await expect(client.fetch(all.where("host", "<", "10.0.0.2"))).rejects.toMatchObject({ code: "bad_query" });
+  // @ts-expect-error Likewise.
+  await expect(client.fetch(all.orderBy("host"))).rejects.toMatchObject({ code: "bad_query" });
 });
 
 test("an app whose schema no longer fits is told to update, and its bad query is refused", async () => {

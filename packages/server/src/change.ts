@@ -8,7 +8,8 @@ export type Verb = "insert" | "update" | "upsert" | "delete";
 export function change(schema: Schema, verb: Verb, table: string, row: object): Statement {
   const target = new Source(schema, table);
   const { key } = target.table;
-  const given = new Map(Object.entries(row).filter(([, value]) => value !== undefined));
+  const written = ([column, value]: [string, unknown]) => value !== undefined && !target.type(column).generated;
+  const given = new Map(Object.entries(row).filter(written));
   const missing = key.find((column) => !given.has(column));
   if (missing !== undefined) throw new TypeError(`a row of ${table} needs its key column ${missing}`);
 

@@ -37,9 +37,13 @@ class Compiler {
   answer(query: QueryAst, parent?: Source): string {
     const rows = this.#source(query);
     const cells = [
-      ...Object.entries(rows.table.columns).map(([name, type]) => `to_json(${rows.column(name) + readingCast(type)})`),
+      ...Object.entries(rows.table.columns).map(
+        ([name, type]) =>
+          `to_json(${type.kind === "other" ? rows.printed(name) : rows.column(name) + readingCast(type)})`,
+      ),
       ...Object.values(query.related ?? {}).map((child) => this.answer(child, rows)),
     ];
+    for (const [column] of query.order ?? []) checkUse(column, rows.type(column), "order");
     const order = totalOrder(query.order, rows.table.key).map(
       ([column, direction]) => rows.exact(column) + (direction === "desc" ? " DESC" : ""),
     );
@@ -65,6 +69,7 @@ class Compiler {
         // Postgres would go by the session's zone.
         if (type.kind === "timestamp" && type.name !== parentType.name)
           return `timezone('UTC', ${parent!.column(other)})`;
+        if (type.kind === "other") return parent!.column(other);
         // A subquery's collation yields to that of the column.
         return exact ? parent!.exact(other) : `(SELECT ${parent!.column(other)} COLLATE "default")`;
       });
@@ -127,6 +132,7 @@ class Compiler {
       case "=":
         return rows.equals(column, value);
       case "!=":
+        return `NOT ${rows.equals(column, value)}`;
       case "<":
       case "<=":
       case ">":
@@ -134,8 +140,9 @@ class Compiler {
         return `${rows.exact(column)} ${test} ${value()}`;
       case "is":
       case "is not":
-        if (literal === null) return `${rows.column(column)} ${test} NULL`;
-        return `${rows.exact(column)} ${test === "is" ? "IS NOT" : "IS"} DISTINCT FROM ${value()}`;
+        if (literal === null)
+          return `${type.kind === "other" ? rows.printed(column) : rows.column(column)} ${test} NULL`;
+        return `(${rows.equals(column, value)}) ${test} TRUE`;
       case "in": {
         if (literal !== null && !Array.isArray(literal)) throw new TypeError("in needs a list");
         const list = literal && arrayText(type, literal);

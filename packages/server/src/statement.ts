@@ -52,12 +52,19 @@ export class Source {
         return `(${this.column(column)}::text COLLATE "C")`;
       case "enum":
         return `coalesce(${this.column(column)}, NULL)`; // a domain over an enum has no operators of its own
+      case "other":
+        return this.type(column).compares === "order" ? this.column(column) : `(${this.printed(column)} COLLATE "C")`;
       case "json":
       case "array":
         throw new TypeError(`${this.name}.${column} can only be tested for NULL`);
       default:
         return this.column(column);
     }
+  }
+
+  /** A column as Postgres prints it. A cast to text would give an `inet` its mask, and `IS NULL` looks into a record. */
+  printed(column: string): string {
+    return `(CASE WHEN num_nulls(${this.column(column)}) = 0 THEN format('%s', ${this.column(column)}) END)`;
   }
 
   /** A column as a pattern sees it. A cast to text would drop the padding of a `char(n)`. */
@@ -71,7 +78,7 @@ export class Source {
     const { kind, namespace, fold, collation } = this.type(column);
     // Were an extension's schema not in the search path, a bare = would compare as text.
     const own = () => `${this.column(column)} ${namespace ? `OPERATOR(${quote(namespace)}.=)` : "="} ${other(false)}`;
-    if (fold || collation) return own();
+    if (fold || collation || kind === "other") return own();
     const test = `${this.exact(column)} = ${other(true)}`;
     return kind === "text" ? `(${test} AND ${own()})` : test;
   }

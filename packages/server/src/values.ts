@@ -75,6 +75,8 @@ export function readingCast(type: ColumnType): string {
     case "numeric":
     case "text":
       return `::text${list}`;
+    case "other": // of an array; the cast would give an inet its mask
+      return type.elem?.name === "inet" ? "" : `::text${list}`;
     default:
       return "";
   }

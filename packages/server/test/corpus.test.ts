@@ -50,6 +50,9 @@ class Script {
 
   type(name: string): ColumnSchema {
     if (name.endsWith("[]")) return { kind: "array", name, elem: this.type(name.slice(0, -2)) };
+    if (name === "interval" || name === "inet")
+      return { kind: "other", name, compares: name === "inet" ? "equality" : "order" };
+    if (name === "tsvector") return { kind: "other", name };
     if (name === "citext") return { kind: "text", name, fold: "ascii", namespace: "extensions" };
     if (name.startsWith("char(")) return { kind: "text", name: "bpchar", width: parseInt(name.slice(5)) };
     return { kind: this.enums.has(name) ? "enum" : (kinds.find(([is]) => is.test(name))?.[1] ?? (name as Kind)), name };
@@ -134,6 +137,10 @@ test.each<[string, Json, unknown?]>([
   ["jsonb", { auth: ["sub", 1] }],
   ["jsonb", "text"],
   ["jsonb[]", [[1, 2], { a: null }]],
+  ["inet", "10.0.0.1"],
+  ["inet[]", ["10.0.0.1", null]],
+  ["interval", "90 minutes", "01:30:00"],
+  ["tsvector", "b a", "'a' 'b'"],
   ["time", "13:45:00.5", "13:45:00.500000"],
   ["date", "-000044-03-15"],
   ["timestamp", "2026-01-01T00:30:00.000001+02:00", "2026-01-01T00:30:00.000001Z"],

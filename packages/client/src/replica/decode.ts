@@ -2,7 +2,7 @@
 import type { ColumnType } from "../schema.ts";
 import { Reader, fromArray, fromText, toArray, toText, type Bytes } from "./bytes.ts";
 import { foldCase } from "./equality.ts";
-import { formatTime } from "./time.ts";
+import { formatTime, intervalMicros } from "./time.ts";
 
 /** A cell in a form for which `===` and `<` agree with Postgres, among cells of one kind. */
 export type Sortable = number | bigint | string | null;
@@ -66,6 +66,7 @@ export function sortable(type: ColumnType, bytes: Bytes, from = 0, to = bytes.le
     case "enum":
       return type.labels!.indexOf(toText(bytes.slice(from, to)));
     default:
+      if (type.compares === "order") return sortableNumeric(intervalMicros(bytes.slice(from, to)) ?? "NaN");
       return type.fold ? fromText(foldCase(type, toText(bytes.slice(from, to)))) : bytes.slice(from, to);
   }
 }

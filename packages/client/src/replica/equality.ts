@@ -13,9 +13,11 @@ export function foldCase({ fold }: ColumnType, text: string): string {
 
 /** Throws unless a column of the type may be tested in that way, or ordered by. */
 export function checkUse(column: string, type: ColumnType, use: Test | "order"): void {
-  const { kind, name, collation } = type;
-  if (kind === "json" || kind === "array")
-    throw new TypeError(`${column} is of type ${name}, which cannot be compared`);
+  const { kind, name, collation, compares } = type;
+  const comparable = kind !== "other" || compares === "order" || (compares && !/order|<|>/.test(use));
+  if (kind === "json" || kind === "array" || !comparable) {
+    throw new TypeError(`${column} is of type ${name}, which cannot be compared by ${use}`);
+  }
   if (collation && use !== "order") {
     throw new TypeError(`${column} is compared by the collation ${collation}, whose equality Levada cannot reproduce`);
   }
@@ -29,7 +31,8 @@ export function checkJoin(column: string, type: ColumnType, parentColumn: string
   checkUse(column, type, "=");
   checkUse(parentColumn, parent, "=");
   const names = [type.name, parent.name].sort().join();
-  if (type.kind !== parent.kind || type.fold !== parent.fold || names === "bpchar,varchar") {
+  const otherType = type.kind === "other" && type.name !== parent.name;
+  if (type.kind !== parent.kind || type.fold !== parent.fold || otherType || names === "bpchar,varchar") {
     throw new TypeError(`${column} cannot be joined to ${parentColumn}, which has another type`);
   }
 }

@@ -64,6 +64,7 @@ function numberBytes(type: ColumnType, text: string): Bytes | undefined {
 function textBytes(type: ColumnType, text: string): Bytes | undefined {
   switch (type.kind) {
     case "text":
+    case "other":
       return text.includes("\0") ? undefined : fromText(type.name === "bpchar" ? text.replace(/(?<! ) +$/, "") : text);
     case "enum":
       return type.labels!.includes(text) ? fromText(text) : undefined;

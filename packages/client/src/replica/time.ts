@@ -57,3 +57,28 @@ export function parseTime(type: ColumnType, text: string): bigint | undefined {
   const zone = sign && type.name !== "timestamp" ? Number(`${sign}1`) * (Number(hours) * 60 + Number(minutes)) : 0;
   return micros === undefined ? undefined : days * DAY + micros - BigInt(zone * 60e6);
 }
+
+const secondsIn: Record<string, number> = {
+  year: 31_104_000,
+  mon: 2_592_000,
+  day: 86_400,
+  hour: 3600,
+  min: 60,
+  sec: 1,
+};
+
+/** The length by which Postgres compares an interval, as the text of a numeric. A month is 30 days, and a day 24 hours. */
+export function intervalMicros(text: string): string | undefined {
+  if (text.endsWith("infinity")) return text.replace("i", "I");
+  let micros = 0n;
+  const rest = text
+    .replace(/([+-]?\d{1,10}) (year|mon|day|hour|min|sec)\w* ?/g, (_, count: string, unit: string) => {
+      micros += BigInt(count) * BigInt(secondsIn[unit]! * 1e6);
+      return "";
+    })
+    .replace(/^([+-]?)(\d{1,10}):(\d\d):(\d\d)(?:\.(\d{1,6}))?$/, (_, sign, hours, minutes, seconds, fraction = "") => {
+      micros += BigInt(`${sign}${hours * 3600 + minutes * 60 + Number(seconds)}${fraction.padEnd(6, "0")}`);
+      return "";
+    });
+  return rest || !text ? undefined : String(micros);
+}

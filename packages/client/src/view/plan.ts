@@ -54,8 +54,9 @@ export class Plan {
       this.parentColumns.push(parentColumn);
     }
     const key = table.layout.key.map((column) => table.layout.columns[column]!.name);
+    for (const [name] of query.order ?? []) columnFor(table, name, "order"); // a key of any type can break ties
     this.#order = totalOrder(query.order, key).map(([name, direction]) => ({
-      column: columnFor(table, name, "order"),
+      column: table.column(name),
       sign: direction === "desc" ? -1 : 1,
     }));
     const local = this.#cursor(query.after ?? {});

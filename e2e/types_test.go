@@ -1,0 +1,84 @@
+package e2e
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// rentals has no list of columns, although it has types that Levada knows nothing of, and a table with no primary key.
+var rentals = app{
+	ddl: `
+CREATE SCHEMA extensions; CREATE EXTENSION ltree SCHEMA extensions;
+CREATE TYPE pair AS (a numeric, b uuid);
+CREATE TABLE film (
+  id int PRIMARY KEY, title text NOT NULL, length interval, topic extensions.ltree, run tstzrange, extra pair,
+  rate int NOT NULL DEFAULT 2, origin regclass, notes text,
+  words tsvector GENERATED ALWAYS AS (to_tsvector('simple', title)) STORED,
+  free bool GENERATED ALWAYS AS (rate = 0) STORED);
+CREATE TABLE kiosk (address inet NOT NULL UNIQUE, takings money);
+INSERT INTO film (id, title, length, topic, extra) VALUES
+  (1, 'Alien', '117 minutes', 'film.horror', '(,)'), (2, 'Shoah', '9 hours 26 minutes', 'film.history', NULL);
+INSERT INTO kiosk VALUES ('10.0.0.1', 5);`,
+	config: `{"tables": {"film": {"exclude": ["notes"]}, "kiosk": {}}, "rules": {
+		"film": {"read": ["free", "=", false],
+			"write": {"and": [["topic", "in", ["film.horror", "film.new"]], ["extra", "is not", null], ["length", "<", "1 day"]]},
+			"insert": {"columns": ["title", "length", "topic", "extra"]}},
+		"kiosk": {"read": true, "write": ["address", "!=", "10.0.0.9"]}}}`,
+}
+
+func TestEveryTypeAndGeneratedColumnsSyncWithNoListOfColumns(t *testing.T) {
+	t.Parallel()
+	w := start(t, rentals, devcluster.Options{})
+	const films = `SELECT id, title, length::text, topic::text, run::text, extra::text, rate, words::text, free
+		FROM film WHERE NOT free AND length > '1 hour' ORDER BY film.length DESC`
+	w.exec("ALTER DATABASE " + w.value("current_database()") + " SET timezone = 'UTC'")
+	w.db.Reset()
+	u := w.connect(1, client.Options{})
+	q := u.complete(`{"from": "film", "where": ["length", ">", "1 hour"], "order": [["length", "desc"]]}`, nil)
+	u.agree(q, films)
+
+	const uuid = "550e8400-e29b-41d4-a716-446655440000"
+	u.save(client.Update("film", client.Values{"id": 1, "title": "Aliens", "run": "[2026-01-01 01:00+01,)"}),
+		client.Insert("film", client.Values{"id": 3, "title": "Up", "length": "PT96M", "topic": "film.new", "extra": "(1," + uuid + ")"}))
+	u.agree(q, films)
+	for _, c := range []struct {
+		values client.Values
+		want   protocol.Code
+	}{
+		{client.Values{"id": 2, "title": "of another topic"}, protocol.Forbidden},
+		{client.Values{"id": 1, "rate": 0}, protocol.Forbidden}, // the read rule depends on it, by way of free
+		{client.Values{"id": 1, "free": true}, protocol.BadWrite},
+		{client.Values{"id": 1, "run": "soon"}, protocol.BadWrite},
+		{client.Values{"id": 3, "title": "Up", "run": nil}, ""},
+	} {
+		if err := u.write(client.Update("film", c.values)).Wait(w.ctx()); codeOf(err) != c.want {
+			t.Errorf("%v has the outcome %v, want %q", c.values, err, c.want)
+		}
+	}
+	huge := client.Values{"id": 4, "title": "", "length": "1 hour", "topic": "film.new", "extra": `("1e"131071,)`}
+	if err := u.write(client.Insert("film", huge)).Wait(w.ctx()); codeOf(err) != protocol.BadWrite {
+		t.Errorf("a number that expands inside a composite value has the outcome %v", err)
+	}
+	w.exec("UPDATE film SET rate = 0 WHERE id = 2")
+	u.agree(q, films)
+
+	kiosks := u.complete(`{"from": "kiosk", "where": ["address", "in", ["10.0.0.1", "::1"]]}`, nil)
+	u.save(client.Update("kiosk", client.Values{"address": "10.0.0.1", "takings": "7.50"}),
+		client.Upsert("kiosk", client.Values{"address": "0::1"}))
+	u.agree(kiosks, "SELECT * FROM kiosk ORDER BY address")
+	_, err := u.open(`{"from": "kiosk", "where": ["address", "=", "0::1"]}`, nil).Complete(w.ctx())
+	if err == nil || !strings.Contains(err.Error(), "spell it as Postgres prints") {
+		t.Errorf("an address in another spelling: %v", err)
+	}
+
+	log, err := os.ReadFile(w.Nodes[0].LogFile)
+	w.must(err)
+	if !strings.Contains(string(log), `origin\" of \"film\" is left out`) {
+		t.Errorf("the log does not tell of the column that cannot be synced:\n%s", log)
+	}
+}

@@ -1,0 +1,93 @@
+package upstream
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// Most tables are synced as they are. Two kinds need a change first: one whose only key is a unique index, and one with a
+// generated column.
+
+// lacksIdentity reports whether the stream would have no key at all for the leaf, only because nobody has named one.
+func (l *leafShape) lacksIdentity() bool { return l.Default && len(l.Identity) == 0 }
+
+// prepared returns the note as it will be once the table has been prepared.
+func (n *note) prepared() *note {
+	later := *n
+	later.Shape.Leaves = slices.Clone(n.Shape.Leaves)
+	for i := range later.Shape.Leaves {
+		leaf := &later.Shape.Leaves[i]
+		if leaf.lacksIdentity() {
+			leaf.Identity = n.Shape.Key
+		}
+		leaf.Emitted = &emitted{Arguments: []byte(strings.Join(n.triggerColumns(), "\x00") + "\x00")}
+	}
+	return &later
+}
+
+// setIdentities gives the tables that have only a unique index that index as their replica identity. It is done when an
+// epoch begins and when a configuration is applied, and never in answer to a migration, which may be only halfway
+// through replacing a primary key.
+func setIdentities(ctx context.Context, conn *pgx.Conn, notes []note) error {
+	for _, n := range notes {
+		for _, leaf := range n.Shape.Leaves {
+			if !leaf.lacksIdentity() || n.prepared().check(ctx, conn) != nil {
+				continue
+			}
+			if _, err := conn.Exec(ctx, "select levada.set_identity($1, $2)", leaf.OID, n.Shape.Key); err != nil {
+				return fmt.Errorf("setting the replica identity of %s: %w", leaf.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
+// triggerChanges returns the statements that leave the trigger for generated columns on just the tables that need it,
+// each naming the right columns.
+func triggerChanges(ctx context.Context, conn *pgx.Conn, notes []note) ([]string, error) {
+	var changes []string
+	needed := []uint32{}
+	for _, n := range notes {
+		columns := n.triggerColumns()
+		if columns == nil || len(n.prepared().read(nil).fatal) > 0 {
+			continue
+		}
+		needed = append(needed, n.Shape.OID)
+		if slices.ContainsFunc(n.Shape.Leaves, func(l leafShape) bool { return !slices.Equal(l.Emitted.columns(), columns) }) {
+			for i, name := range columns {
+				columns[i] = pgx.Identifier{name}.Sanitize() // a trigger's arguments may be written as names
+			}
+			changes = append(changes, fmt.Sprintf(`create or replace trigger levada_generated after insert or update on %s
+				for each row execute function levada.emit_generated(%s);
+				alter table %[1]s enable always trigger levada_generated`, n.Wanted.quoted(), strings.Join(columns, ", ")))
+		}
+	}
+	rows, _ := conn.Query(ctx, `select format('drop trigger %I on %s', tgname, tgrelid::regclass) from pg_trigger
+		where tgfoid = 'levada.emit_generated'::regproc and tgparentid = 0 and tgrelid <> all ($1)`, needed)
+	drops, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	return append(drops, changes...), err
+}
+
+// prepare makes both kinds of change, in the transaction that begins an epoch. A table whose trigger this role may not
+// create is left to the keeper, which tells the operator.
+func prepare(ctx context.Context, conn *pgx.Conn, notes []note) error {
+	if err := setIdentities(ctx, conn, notes); err != nil {
+		return err
+	}
+	var allowed []note
+	for _, n := range notes {
+		if n.triggerColumns() != nil && n.prepared().check(ctx, conn) == nil {
+			allowed = append(allowed, n)
+		}
+	}
+	changes, err := triggerChanges(ctx, conn, allowed)
+	if err == nil && len(changes) > 0 {
+		_, err = conn.Exec(ctx, fmt.Sprintf("set local lock_timeout = '%s'; %s; set local lock_timeout = 0",
+			tablePatience, strings.Join(changes, "; ")))
+	}
+	return err
+}
