@@ -109,13 +109,14 @@ func (t *timeline) around(row part.RowID, version uint64) (at, after int32) {
 // stale returns the commits that left a row otherwise than the replica has it: the last up to the replica's version,
 // which makes the row wrong, or else the last of all, if that was by a time and so should have arrived.
 func (t *timeline) stale(r *replica, until measure.Time, current bool) (commits []commit) {
-	for id, h := range r.rows {
+	for ref := range r.rows.all() {
+		h := ref.row()
+		id := h.id
 		last := t.last(id)
 		if last < 0 {
 			continue
 		}
-		table, _, _ := firstItem(r.keys[h.key:])
-		columns, has := r.schema.columns[table], content{sum: h.content}
+		columns, has := r.schema.columns[h.table], content{sum: h.content}
 		if old, lost := r.older[id]; lost {
 			// A sum cannot be taken apart. Once it is found right, Postgres's cells can stand in for the client's.
 			at, after := t.around(id, old.version)

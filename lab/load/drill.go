@@ -264,7 +264,7 @@ func (d *driller) revokeAccess(ctx context.Context) bool {
 		d.revoked = min(4*d.revoked, len(d.seats))
 	}
 	return lost && d.sees(ctx, users, func(u *user) bool {
-		return slices.ContainsFunc(u.losses.rows, func(id part.RowID) bool { _, has := u.replica.rows[id]; return has })
+		return slices.ContainsFunc(u.losses.rows, func(id part.RowID) bool { return u.replica.rows.get(id) != 0 })
 	})
 }
 

@@ -7,7 +7,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/lab/part"
@@ -20,6 +24,7 @@ type schema struct {
 	id       string
 	text     json.RawMessage // as the node sent it
 	tableIDs []uint64
+	salts    []uint64 // by table; random, so that equal bytes in another table or schema have another identity
 	columns  []*columns
 	first    atomic.Uint64 // the earliest version at which a client had it, or 0
 }
@@ -45,6 +50,7 @@ func (c *crowd) welcomed(w *protocol.Welcome) (*node, error) {
 	s := &schema{Schema: parsed, id: w.SchemaID, text: bytes.Clone(w.Schema)}
 	for _, t := range parsed.Tables {
 		s.tableIDs, s.columns = append(s.tableIDs, part.TableID(t.Name)), append(s.columns, columnsOf(t))
+		s.salts = append(s.salts, rand.Uint64())
 	}
 	known, _ := c.schemas.LoadOrStore(w.SchemaID, s)
 	n.schema = known.(*schema)
@@ -61,14 +67,12 @@ func (c *crowd) told(n *node, m *protocol.Schema) (*node, error) {
 	return c.welcomed(&next)
 }
 
-// replica is a client's rows without their values. It has no pointer for each row, so the collector passes over it.
+// replica is a client's rows without their values. It holds each of them in heldRows until it forgets them.
 type replica struct {
 	schema   *schema // nil if the rows cannot be resumed
 	position protocol.Position
-	rows     map[part.RowID]held
+	rows     rowSet
 	digest   uint32
-	keys     protocol.Items // of the rows, and of some that have left
-	deadKeys int
 	scratch  row.Row              // for the key of a put
 	older    map[part.RowID]older // the rows that have lost a column since they were put
 
@@ -79,13 +83,6 @@ type replica struct {
 
 // usualItemBytes is the size of an item with a key of one integer.
 const usualItemBytes = 8
-
-type held struct {
-	fingerprint uint64
-	term        uint32 // in the digest
-	content     part.Content
-	key         uint32 // where its item starts in keys
-}
 
 // older says what a row's content stands for: these columns, as they were at this version.
 type older struct {
@@ -100,7 +97,12 @@ type change struct {
 	columns *columns // that was stands for; nil if the replica did not hold the row
 }
 
-func (r *replica) forget() { *r = replica{position: r.position} }
+func (r *replica) forget() {
+	for ref := range r.rows.all() {
+		ref.release()
+	}
+	*r = replica{position: r.position}
+}
 
 // apply returns the rows that a commit may have caused: not those that came with a newly opened query.
 func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err error) {
@@ -109,10 +111,8 @@ func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err er
 	}
 	r.position = from.After(p)
 	if p.Reset {
-		*r = replica{
-			schema: from.schema, position: r.position, since: r.position.Step,
-			rows: make(map[part.RowID]held, p.PutCount), keys: make(protocol.Items, 0, usualItemBytes*p.PutCount),
-		}
+		r.forget()
+		r.schema, r.since, r.rows = from.schema, r.position.Step, newRowSet(p.PutCount)
 	}
 	var emptied map[part.RowID]change
 	if p.ByContent && r.schema.id != from.schema.id {
@@ -137,7 +137,7 @@ func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err er
 			return nil, fmt.Errorf("it puts a malformed row in table %d", table)
 		}
 		c := r.put(table, data)
-		if was, had := emptied[c.row]; had && was.was == r.rows[c.row].content {
+		if was, had := emptied[c.row]; had && was.was == r.rows.get(c.row).row().content {
 			continue
 		} else if had {
 			c = was
@@ -175,10 +175,9 @@ func (r *replica) deleteUnkept(p *protocol.Patch) (changes []change) {
 			replaced[part.NewRowID(r.schema.tableIDs[table], r.schema.Tables[table].AppendKey(nil, data))] = true
 		}
 	}
-	for id, h := range r.rows {
-		if !p.Keeps(content, h.fingerprint) && !replaced[id] {
-			table, key, _ := firstItem(r.keys[h.key:])
-			changes = r.delete(table, key, changes)
+	for _, ref := range slices.Collect(r.rows.all()) {
+		if h := ref.row(); !p.Keeps(content, h.fingerprint) && !replaced[h.id] {
+			changes = r.delete(h.table, ref.key(), changes)
 		}
 	}
 	return changes
@@ -187,46 +186,49 @@ func (r *replica) deleteUnkept(p *protocol.Patch) (changes []change) {
 // carryOver takes the rows that a patch by content keeps to another schema, and returns what the others were.
 func (r *replica) carryOver(p *protocol.Patch, to *schema) map[part.RowID]change {
 	content, _ := r.content().Index()
-	return r.adopt(to, p.FromVersion, func(table uint32, h held) *row.Table {
+	return r.adopt(to, p.FromVersion, func(h *heldRow) *row.Table {
 		if !p.Keeps(content, h.fingerprint) {
 			return nil
 		}
-		return to.Table(r.schema.Tables[table].Name)
+		return to.Table(r.schema.Tables[h.table].Name)
 	})
 }
 
 // migrate empties the tables that another schema has changed, and returns what their rows were.
 func (r *replica) migrate(to *schema, version uint64) map[part.RowID]change {
-	return r.adopt(to, version, func(table uint32, _ held) *row.Table {
-		if int(table) >= len(to.Tables) || to.Tables[table].Hidden ||
-			to.Tables[table].Revision != r.schema.Tables[table].Revision {
+	return r.adopt(to, version, func(h *heldRow) *row.Table {
+		if int(h.table) >= len(to.Tables) || to.Tables[h.table].Hidden ||
+			to.Tables[h.table].Revision != r.schema.Tables[h.table].Revision {
 			return nil
 		}
-		return to.Tables[table]
+		return to.Tables[h.table]
 	})
 }
 
 // adopt moves each row to the table of another schema that heir gives, and returns what the rows were that have none.
-func (r *replica) adopt(to *schema, version uint64, heir func(uint32, held) *row.Table) map[part.RowID]change {
+func (r *replica) adopt(to *schema, version uint64, heir func(*heldRow) *row.Table) map[part.RowID]change {
 	emptied := map[part.RowID]change{}
 	if r.older == nil {
 		r.older = map[part.RowID]older{}
 	}
-	for id, h := range r.rows {
-		table, key, _ := firstItem(r.keys[h.key:])
-		t := heir(table, h)
+	for _, ref := range slices.Collect(r.rows.all()) {
+		h := ref.row()
+		t := heir(h)
 		if t == nil {
-			emptied[id], r.digest, r.deadKeys = r.replace(id, table, h), r.digest-h.term, r.deadKeys+1
-			delete(r.rows, id)
+			id := h.id
+			emptied[id] = r.retire(r.rows.remove(id))
 			continue
 		}
-		if had := r.schema.columns[table]; r.older[id].columns == nil && !had.equal(to.columns[t.ID]) {
-			r.older[id] = older{had, version}
+		if had := r.schema.columns[h.table]; r.older[h.id].columns == nil && !had.equal(to.columns[t.ID]) {
+			r.older[h.id] = older{had, version}
 		}
-		if t.ID != table { // a new epoch numbers the tables afresh
-			term := rehash(h.term, table, t.ID)
-			r.digest, h.term, h.key = r.digest-h.term+term, term, uint32(len(r.keys))
-			r.keys, r.rows[id], r.deadKeys = r.keys.Append(t.ID, key), h, r.deadKeys+1
+		if t.ID != h.table { // a new epoch numbers the tables afresh
+			moved := heldRow{
+				id: h.id, fingerprint: h.fingerprint, term: rehash(h.term, h.table, t.ID), content: h.content, table: t.ID,
+			}
+			key := ref.key()
+			r.digest += moved.term - h.term
+			r.rows.put(holdRow(h.identity+to.salts[t.ID], func() (heldRow, []byte) { return moved, key })).release()
 		}
 	}
 	r.schema, r.moves, r.since = to, nil, r.position.Step
@@ -242,47 +244,40 @@ func rehash(term, from, to uint32) uint32 {
 	return protocol.Hash(((h^h>>16)*tableFactorInverse)-from+to, nil)
 }
 
-// replace returns the change of a held row that is about to be put again or deleted.
-func (r *replica) replace(id part.RowID, table uint32, h held) change {
-	c := change{id, h.content, cmp.Or(r.older[id].columns, r.schema.columns[table])}
-	delete(r.older, id)
+// retire accounts for a row that has just been taken out of r.rows, releases it, and returns its change.
+func (r *replica) retire(ref rowRef) change {
+	defer ref.release()
+	h := ref.row()
+	c := change{h.id, h.content, cmp.Or(r.older[h.id].columns, r.schema.columns[h.table])}
+	delete(r.older, h.id)
+	r.digest -= h.term
 	return c
 }
 
 func (r *replica) delete(table uint32, key []byte, changes []change) []change {
-	id := part.NewRowID(r.schema.tableIDs[table], key)
-	old, had := r.rows[id]
-	if !had {
+	old := r.rows.remove(part.NewRowID(r.schema.tableIDs[table], key))
+	if old == 0 {
 		return changes
 	}
-	changes = append(changes, r.replace(id, table, old))
-	delete(r.rows, id)
-	r.digest -= old.term
-	r.deadKeys++
 	r.moved(table, key)
-	return changes
+	return append(changes, r.retire(old))
 }
 
 func (r *replica) put(table uint32, data row.Row) change {
-	key := r.schema.Tables[table].AppendKey(r.scratch[:0], data)
-	r.scratch = key
-	id := part.NewRowID(r.schema.tableIDs[table], key)
-	old, had := r.rows[id]
-	c := change{row: id}
-	if had {
-		c = r.replace(id, table, old)
-	} else {
-		old = held{key: uint32(len(r.keys))}
-		r.keys = r.keys.Append(table, key)
-		r.moved(table, key)
+	ref := holdRow(xxhash.Sum64(data)^r.schema.salts[table], func() (heldRow, []byte) {
+		t := r.schema.Tables[table]
+		r.scratch = t.AppendKey(r.scratch[:0], data)
+		return heldRow{
+			id: part.NewRowID(r.schema.tableIDs[table], r.scratch), fingerprint: protocol.Fingerprint(t.Name, data),
+			term: protocol.Hash(table, data), content: r.schema.columns[table].content(data), table: table,
+		}, r.scratch
+	})
+	r.digest += ref.row().term
+	if old := r.rows.put(ref); old != 0 {
+		return r.retire(old)
 	}
-	now := held{
-		fingerprint: protocol.Fingerprint(r.schema.Tables[table].Name, data), term: protocol.Hash(table, data),
-		content: r.schema.columns[table].content(data), key: old.key,
-	}
-	r.rows[id] = now
-	r.digest += now.term - old.term
-	return c
+	r.moved(table, ref.key())
+	return change{row: ref.row().id}
 }
 
 func (r *replica) moved(table uint32, key []byte) {
@@ -298,21 +293,11 @@ func firstItem(items []byte) (table uint32, key, rest []byte) {
 	return uint32(id), items[n+m:][:length], items[n+m+int(length):]
 }
 
-// tidy bounds the memory of rows that have left.
+// tidy bounds the memory of the moves. A replica that has dropped them offers its content instead.
 func (r *replica) tidy() {
-	if len(r.moves) > 4096+4*len(r.keys) {
+	if len(r.moves) > 4096+4*usualItemBytes*r.rows.len {
 		r.moves, r.since = nil, r.position.Step
 	}
-	if r.deadKeys <= 64+len(r.rows) {
-		return
-	}
-	var keys protocol.Items
-	for id, h := range r.rows {
-		table, key, _ := firstItem(r.keys[h.key:])
-		h.key, keys = uint32(len(keys)), keys.Append(table, key)
-		r.rows[id] = h
-	}
-	r.keys, r.deadKeys = keys, 0
 }
 
 // recorded takes the news that the group's record is durable up to a step.
@@ -332,9 +317,9 @@ func (r *replica) recorded(step uint64) {
 }
 
 func (r *replica) content() protocol.Content {
-	fingerprints := make([]uint64, 0, len(r.rows))
-	for _, h := range r.rows {
-		fingerprints = append(fingerprints, h.fingerprint)
+	fingerprints := make([]uint64, 0, r.rows.len)
+	for ref := range r.rows.all() {
+		fingerprints = append(fingerprints, ref.row().fingerprint)
 	}
 	return protocol.NewContent(fingerprints)
 }
@@ -345,7 +330,7 @@ func (r *replica) offer() (*protocol.Held, protocol.Content) {
 		return nil, nil
 	}
 	if r.stored == r.since {
-		if held := r.held(); len(held.Gained)+len(held.Lost) <= protocol.ContentSize(len(r.rows)) {
+		if held := r.held(); len(held.Gained)+len(held.Lost) <= protocol.ContentSize(r.rows.len) {
 			return held, nil
 		}
 	}
@@ -354,15 +339,14 @@ func (r *replica) offer() (*protocol.Held, protocol.Content) {
 
 func (r *replica) held() *protocol.Held {
 	offer, listed := new(protocol.Held), map[part.RowID]bool{}
-	for _, h := range r.rows {
-		table, key, _ := firstItem(r.keys[h.key:])
-		offer.Digest += protocol.Hash(table, key)
+	for ref := range r.rows.all() {
+		offer.Digest += protocol.Hash(ref.row().table, ref.key())
 	}
 	for rest := r.moves; len(rest) > 0; {
 		_, n := binary.Uvarint(rest)
 		table, key, after := firstItem(rest[n:])
 		id := part.NewRowID(r.schema.tableIDs[table], key)
-		if _, has := r.rows[id]; has && !listed[id] {
+		if r.rows.get(id) != 0 && !listed[id] {
 			offer.Gained = offer.Gained.Append(table, key)
 		} else if !listed[id] {
 			offer.Lost = offer.Lost.Append(table, key)

@@ -97,7 +97,7 @@ func TestRowsKeptByContentFollowTheirTableToAnotherID(t *testing.T) {
 	place, _ := content.Find(protocol.Fingerprint(s.node.schema.Tables[1].Name, rowOf("a", "1")))
 	p.Kept.Set(place)
 	if _, err := r.apply(p, next); err != nil || r.held().Digest != protocol.Hash(3, keyOf("a")) {
-		t.Fatalf("it holds %d rows: %v", len(r.rows), err)
+		t.Fatalf("it holds %d rows: %v", r.rows.len, err)
 	}
 }
 
@@ -140,8 +140,7 @@ func TestOfferAndRecordGiveTheKeys(t *testing.T) {
 			t.Fatalf("at step %d the offer gives %d keys of %d", s.step, len(keys), len(s.rows))
 		}
 	}
-	if relative < 1000 || relative > 4990 || len(r.keys) > 1000 || len(r.moves) > 10_000 {
-		t.Errorf("%d offers used the record; %d bytes of keys and %d of moves are kept", relative, len(r.keys),
-			len(r.moves))
+	if relative < 1000 || relative > 4990 || len(r.moves) > 10_000 {
+		t.Errorf("%d offers used the record; %d bytes of moves are kept", relative, len(r.moves))
 	}
 }

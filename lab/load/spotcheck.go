@@ -112,7 +112,7 @@ func (u *user) snapshot(final bool) {
 	s := &history.Snapshot{
 		Client: u.name, Micros: int64(u.crowd.clock.Now()), Version: r.position.Version, Final: final,
 		Claims: u.who.Claims, Schema: r.schema.text,
-		Keys: make(protocol.Items, 0, len(r.keys)), Hashes: make([]uint32, 0, len(r.rows)),
+		Keys: make(protocol.Items, 0, usualItemBytes*r.rows.len), Hashes: make([]uint32, 0, r.rows.len),
 	}
 	for _, known := range u.subscriptions {
 		if known.complete && known.Query.Query == nil {
@@ -122,9 +122,8 @@ func (u *user) snapshot(final bool) {
 			s.Queries = append(s.Queries, known.Query)
 		}
 	}
-	for _, h := range r.rows {
-		table, key, _ := firstItem(r.keys[h.key:])
-		s.Keys, s.Hashes = s.Keys.Append(table, key), append(s.Hashes, h.term)
+	for ref := range r.rows.all() {
+		s.Keys, s.Hashes = s.Keys.Append(ref.row().table, ref.key()), append(s.Hashes, ref.row().term)
 	}
 	u.crowd.snapshots.add(s)
 }

@@ -255,6 +255,7 @@ func (u *user) leave(stayed bool) {
 	} else {
 		u.crowd.timeline.audit(u, stayed)
 	}
+	u.replica.forget()
 }
 
 func (u *user) countUnanswered() {
