@@ -160,7 +160,7 @@ func (b *backend) post(ctx context.Context, client *http.Client, body mutatorReq
 		return answer, err
 	}
 	if response.StatusCode != http.StatusOK {
-		return answer, statusError{response.StatusCode, "it answered " + response.Status}
+		return answer, statusError{response.StatusCode, b.url + " answered " + response.Status}
 	}
 	if err = json.Unmarshal(text, &answer); err == nil {
 		b.answered.Add(1)
