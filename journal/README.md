@@ -53,3 +53,4 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 480 | the fourth last check |
 | 500–509 | values: claims that cannot be used, equality as in Postgres, and every column type |
 | 530–539 | safe by default: write rules for each verb, values too large to sync, the ledger's bounds, a cheap event trigger |
+| 560–569 | ready to adopt: ORMs, Drizzle's names, the test kit, bindings, server rendering, storage, and retries |

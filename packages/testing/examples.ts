@@ -7,10 +7,10 @@ import { root, run } from "./dev.ts";
 /** The examples of all pages use the table, the rules and the generated schema of this app. */
 export const todoApp = `${root}examples/nextjs/app/`;
 
-export async function startTodos({ declared = false } = {}) {
+export async function startTodos({ declared = false, config = {} } = {}) {
   const { tables, rules, queries } = JSON.parse(await readFile(`${todoApp}levada.json`, "utf8"));
   const sql = await readFile(`${todoApp}schema.sql`, "utf8");
-  return startRig({ sql, config: { tables, rules, ...(declared && { queries }) } });
+  return startRig({ sql, config: { tables, rules, ...(declared && { queries }), ...config } });
 }
 
 /** Returns a page's files, by name. */

@@ -23,9 +23,12 @@ export function isConflict(error: unknown): boolean {
 /** The SQLSTATEs that say more about the moment than about the write. A node uses the same for row operations. */
 const momentary = /^(08|25(?!P02)|26|28|40|53|55P03|55006|57|58|72|F0|XX)/;
 
-/** Judges an error of the connection. One that does not come from Postgres means that Postgres was not reached. */
+/**
+ * Judges an error of the connection. One that does not come from Postgres means that Postgres was not reached, unless it is
+ * a `TypeError`, which the driver gives for a value that it cannot send.
+ */
 export function isMomentary(error: unknown): boolean {
-  return !isPostgresError(error) || momentary.test(error.code);
+  return isPostgresError(error) ? momentary.test(error.code) : !(error instanceof TypeError);
 }
 
 /** The mutator said no. Anything else is a bug or a constraint, and its text may quote rows or code. */

@@ -2,7 +2,7 @@
 import { decodeArgs, type Claims, type Json, type Mutators, type Schema } from "@levada/client";
 import { explain, isConflict, isRefusal, RetryLater } from "./failure.ts";
 import { Session, type Pool } from "./session.ts";
-import { PostgresTransaction } from "./transaction.ts";
+import { PostgresTransaction, isolationLevels, type Isolation } from "./transaction.ts";
 
 export interface HandlerOptions<S extends Schema> {
   readonly schema: S;
@@ -12,7 +12,7 @@ export interface HandlerOptions<S extends Schema> {
   /** The `mutators.secret` of the nodes' configuration. */
   readonly secret: string;
   /** With `repeatable read`, the default, a mutator that changes a row that it read never loses another's change. */
-  readonly isolation?: keyof typeof isolationLevels;
+  readonly isolation?: Isolation;
   /** After this long, the transaction is given up and the node sends the write again, until it gives up. By default 20 s. */
   readonly timeoutMs?: number;
   /** Hears of each failure but a mutator's own refusal. By default, `console.error`. */
@@ -28,13 +28,7 @@ interface Call {
   readonly ticket: string;
 }
 
-type Verdict = { outcome: "done" } | { outcome: "rejected"; error: unknown };
-
-const isolationLevels = {
-  "read committed": "READ COMMITTED",
-  "repeatable read": "REPEATABLE READ",
-  serializable: "SERIALIZABLE",
-};
+type Verdict = { outcome: "done" } | { outcome: "rejected"; message: string; error: unknown };
 
 /** Beyond these the node tries again, which frees the connection meanwhile. */
 const mostAttempts = 5;
@@ -44,6 +38,9 @@ export function createMutatorHandler<S extends Schema>(
   options: HandlerOptions<S>,
 ): (request: Request) => Promise<Response> {
   if (!options.secret) throw new TypeError("give createMutatorHandler the secret of the nodes' configuration");
+  if (options.isolation && !isolationLevels.includes(options.isolation)) {
+    throw new TypeError(`isolation must be one of: ${isolationLevels.join(", ")}`);
+  }
   const report = options.onError ?? ((error, write) => console.error(`levada: mutator ${write.mutator}:`, error));
 
   return async (request) => {
@@ -65,7 +62,7 @@ export function createMutatorHandler<S extends Schema>(
     }
     if (verdict.outcome === "done") return Response.json(verdict);
     if (!isRefusal(verdict.error)) report(verdict.error, write);
-    return Response.json({ outcome: "rejected", message: explain(verdict.error) });
+    return Response.json({ outcome: "rejected", message: verdict.message });
   };
 }
 
@@ -117,9 +114,10 @@ async function decide<S extends Schema>(options: HandlerOptions<S>, call: Call, 
 
 /** Ends its transaction and gives a verdict, or throws if the write must be tried again. */
 async function attempt<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session): Promise<Verdict> {
+  const { isolation = "repeatable read" } = options;
   // Postgres keeps the time too, in case this process freezes.
   await session.query(
-    `BEGIN ISOLATION LEVEL ${isolationLevels[options.isolation ?? "repeatable read"]};
+    `BEGIN ISOLATION LEVEL ${isolation};
      SET LOCAL statement_timeout = ${timeoutOf(options)};
      SET LOCAL idle_in_transaction_session_timeout = ${timeoutOf(options)};
      SET LOCAL bytea_output = hex; SET LOCAL extra_float_digits = 1`,
@@ -131,7 +129,7 @@ async function attempt<S extends Schema>(options: HandlerOptions<S>, call: Call,
   }
   try {
     if (!Object.hasOwn(options.mutators, call.mutator)) throw new Error(`there is no mutator called ${call.mutator}`);
-    const tx = new PostgresTransaction(options.schema, session, call.claims);
+    const tx = new PostgresTransaction(options.schema, session, call.claims, isolation);
     await tx.run(() => options.mutators[call.mutator]!(tx, decodeArgs(call.args) as never));
 
     // A mutator may have caught the error that aborted its transaction, and then COMMIT would quietly roll back.
@@ -141,7 +139,9 @@ async function attempt<S extends Schema>(options: HandlerOptions<S>, call: Call,
   } catch (error) {
     if (session.trouble) throw session.trouble;
     if (error instanceof RetryLater) throw error;
+    // An ORM throws an error of its own in the place of Postgres's, which alone names the constraint.
+    const message = explain(isRefusal(error) ? error : (session.lastError ?? error));
     await session.query("ROLLBACK");
-    return { outcome: "rejected", error };
+    return { outcome: "rejected", message, error };
   }
 }

@@ -7,9 +7,14 @@ export interface QueryResult {
   readonly rows: Record<string, unknown>[];
 }
 
+/** A statement with options for the driver, such as how to parse its rows. They are passed on unread. */
+export interface QueryConfig {
+  readonly text: string;
+}
+
 /** What is needed of a `pg.PoolClient`. */
 export interface Connection {
-  query(text: string, values?: unknown[]): Promise<QueryResult>;
+  query(query: string | QueryConfig, values?: unknown[]): Promise<QueryResult>;
   release(destroy?: boolean): void;
   on(event: "error", listener: () => void): unknown;
   off(event: "error", listener: () => void): unknown;
@@ -38,16 +43,16 @@ export class Session {
     connection.on("error", ignore);
   }
 
-  query(text: string, values?: unknown[]): Promise<QueryResult> {
-    const result = this.#queue.then(() => this.#run(text, values));
+  query(query: string | QueryConfig, values?: unknown[]): Promise<QueryResult> {
+    const result = this.#queue.then(() => this.#run(query, values));
     this.#queue = result.catch(ignore);
     return result;
   }
 
-  async #run(text: string, values?: unknown[]): Promise<QueryResult> {
+  async #run(query: string | QueryConfig, values?: unknown[]): Promise<QueryResult> {
     if (!this.#connection) throw new RetryLater("the transaction has ended");
     try {
-      const result = await this.#connection.query(text, values);
+      const result = await this.#connection.query(query, values);
       this.lastError = undefined;
       return result;
     } catch (error) {

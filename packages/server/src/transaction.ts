@@ -2,20 +2,27 @@
 import type { AnyQuery, Claims, Schema, Transaction } from "@levada/client";
 import { change, type Verb } from "./change.ts";
 import { readAnswer, select } from "./select.ts";
-import type { QueryResult, Session } from "./session.ts";
+import type { QueryConfig, QueryResult, Session } from "./session.ts";
+
+/** From the weakest to the strongest. */
+export const isolationLevels = ["read committed", "repeatable read", "serializable"] as const;
+export type Isolation = (typeof isolationLevels)[number];
 
 export class PostgresTransaction implements Transaction<Schema> {
   readonly location = "server";
   readonly claims: Claims;
+  readonly isolation: Isolation;
   readonly #schema: Schema;
   readonly #session: Session;
   readonly #running = new Set<Promise<unknown>>();
   #finished = false;
+  #rollbackOnly = false;
 
-  constructor(schema: Schema, session: Session, claims: Claims) {
+  constructor(schema: Schema, session: Session, claims: Claims, isolation: Isolation) {
     this.#schema = schema;
     this.#session = session;
     this.claims = claims;
+    this.isolation = isolation;
   }
 
   read<Data>({ ast }: AnyQuery<Data>): Promise<Data> {
@@ -47,8 +54,23 @@ export class PostgresTransaction implements Transaction<Schema> {
     );
   }
 
+  query(text: string | QueryConfig, values: unknown[] | undefined): Promise<QueryResult> {
+    return this.#start(
+      () => ({ text, values }),
+      (result) => result,
+    );
+  }
+
+  /** Makes the write fail even if its mutator goes on and returns. */
+  setRollbackOnly(): void {
+    this.#rollbackOnly = true;
+  }
+
   /** A mistake in making the statement is thrown at once, so that it fails the mutator even without an `await`. */
-  #start<T>(make: () => { text: string; values: unknown[] }, read: (result: QueryResult) => T): Promise<T> {
+  #start<T>(
+    make: () => { text: string | QueryConfig; values?: unknown[] },
+    read: (result: QueryResult) => T,
+  ): Promise<T> {
     if (this.#finished) throw new TypeError("tx was used after its mutator had returned: an await is missing");
     const { text, values } = make();
     const result = this.#session.query(text, values).then(read);
@@ -63,10 +85,17 @@ export class PostgresTransaction implements Transaction<Schema> {
     try {
       await mutator();
       while (this.#running.size > 0) await Promise.all(this.#running);
+      if (this.#rollbackOnly)
+        throw new TypeError("a transaction inside the mutator rolled back, which undoes the whole write");
     } finally {
       this.#finished = true;
     }
   }
+}
+
+export function onBackend(tx: object, caller: string): PostgresTransaction {
+  if (!(tx instanceof PostgresTransaction)) throw new TypeError(`${caller} needs the tx of a mutator on the backend`);
+  return tx;
 }
 
 /**
@@ -79,6 +108,5 @@ export function sql<R = Record<string, unknown>>(
   text: string,
   values: unknown[] = [],
 ): Promise<R[]> {
-  if (!(tx instanceof PostgresTransaction)) throw new TypeError("sql needs the tx of a mutator on the backend");
-  return tx.sql(text, values) as Promise<R[]>;
+  return onBackend(tx, "sql").sql(text, values) as Promise<R[]>;
 }

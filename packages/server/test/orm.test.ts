@@ -1,0 +1,189 @@
+/** The examples of docs/orms.md, and the handler's contract through each ORM, against a real Postgres and node. */
+import { randomUUID } from "node:crypto";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { inspect } from "node:util";
+import { createClient, type Mutator, type Mutators, type Schema } from "@levada/client";
+import { PrismaPg } from "@prisma/adapter-pg";
+import { sql as drizzleSql } from "drizzle-orm";
+import { drizzle } from "drizzle-orm/node-postgres";
+import { Kysely, PostgresDialect, sql as kyselySql } from "kysely";
+import pg from "pg";
+import { afterAll, beforeAll, beforeEach, describe, expect, onTestFinished, test } from "vitest";
+import { WebSocket } from "ws";
+import { secret, tokenFor, type Rig } from "../../client/test/rig.ts";
+import { freePort, root, run } from "../../testing/dev.ts";
+import { checkTypes, projectOf, scratchFolder, startTodos, writeFiles } from "../../testing/examples.ts";
+// The examples import the built package, and a pool is only given for that copy's transactions.
+import { createMutatorHandler, toNodeHandler, type HandlerOptions } from "@levada/server";
+import { poolOf } from "@levada/server/orm";
+
+let rig: Rig, pool: pg.Pool, folder: string, schema: Schema;
+let handler: (request: Request) => Promise<Response>;
+let PrismaClient: new (options: object) => any;
+
+beforeAll(async () => {
+  const [port, scratch, files] = await Promise.all([freePort(), scratchFolder(), projectOf("orms.md")]);
+  await writeFiles((folder = scratch.path), files);
+  const env = { ...process.env, CHECKPOINT_DISABLE: "1" }; // or Prisma looks for updates
+  await run(`${root}node_modules/.bin/prisma`, ["generate"], { cwd: folder, env });
+  ({ PrismaClient } = await import(`${folder}/src/generated/client.ts`));
+  ({ schema } = await import(`${folder}/src/schema.ts`));
+  const server = createServer(toNodeHandler((request) => handler(request))).listen(port, "127.0.0.1");
+  await once(server, "listening");
+  rig = await startTodos({ config: { mutators: { url: `http://127.0.0.1:${port}`, secret } } });
+  await rig.sql(files["outbox.sql"]!);
+  pool = new pg.Pool({ connectionString: rig.upstream }).on("error", () => {});
+  return () => (server.close(), scratch.remove());
+});
+beforeEach(async () => void (await rig.sql("DELETE FROM outbox; DELETE FROM todo")));
+afterAll(() => pool.end().then(rig.stop));
+
+/** Serves some mutators, and gives a client that calls them through the node. */
+function connect(mutators: Mutators<Schema>, options: Partial<HandlerOptions<Schema>> = {}) {
+  const errors: unknown[] = [];
+  handler = createMutatorHandler({ schema, mutators, pool, secret, onError: (e) => errors.push(e), ...options });
+  const common = { url: rig.addresses, schema, user: 1, token: tokenFor(1), WebSocket, connectOnServer: true };
+  const client = createClient({ ...common, mutators: { it(_tx: unknown, _args: object) {} }, log() {} });
+  onTestFinished(() => client.close());
+  return { call: (args = {}) => client.mutate.it(args).outcome, errors };
+}
+
+const outbox = () => rig.saved("SELECT message FROM outbox ORDER BY id");
+const saved = { status: "saved" };
+const rejected = (message: string) => ({ status: "rejected", code: "mutator", message });
+const bug = rejected("the mutator failed; the backend's log says why");
+
+type Execute = (text: string) => Promise<unknown>;
+
+/** What the tests need of an ORM. */
+interface Orm {
+  execute: Execute;
+  transaction(work: (execute: Execute) => Promise<unknown>, serializable?: boolean): Promise<unknown>;
+}
+
+const orms: Record<string, (pool: pg.Pool) => Orm> = {
+  drizzle(pool) {
+    const db = drizzle(pool);
+    return {
+      execute: async (text) => db.execute(drizzleSql.raw(text)),
+      transaction: (work, serializable) =>
+        db.transaction(
+          (inner) => work(async (text) => inner.execute(drizzleSql.raw(text))),
+          serializable ? { isolationLevel: "serializable" } : undefined,
+        ),
+    };
+  },
+  kysely(pool) {
+    const db = new Kysely({ dialect: new PostgresDialect({ pool }) });
+    return {
+      execute: (text) => kyselySql.raw(text).execute(db),
+      transaction: (work, serializable) =>
+        (serializable ? db.transaction().setIsolationLevel("serializable") : db.transaction()).execute((inner) =>
+          work((text) => kyselySql.raw(text).execute(inner)),
+        ),
+    };
+  },
+  prisma(pool) {
+    const db = new PrismaClient({ adapter: new PrismaPg(pool) });
+    return {
+      execute: async (text) => db.$executeRawUnsafe(text),
+      transaction: (work, serializable) =>
+        db.$transaction((inner: any) => work(async (text) => inner.$executeRawUnsafe(text)), {
+          isolationLevel: serializable ? "Serializable" : undefined,
+          maxWait: 60_000,
+          timeout: 60_000,
+        }),
+    };
+  },
+};
+
+const add = (message: string) => `INSERT INTO outbox (message) VALUES ('${message}')`;
+
+describe.each(Object.entries(orms))("%s", (name, open) => {
+  const using = (work: (orm: Orm) => Promise<unknown>) => ({
+    it: (async (tx) => void (await work(open(poolOf(tx))))) satisfies Mutator<Schema>,
+  });
+
+  test("the example saves both changes, or neither, and tells the user only the constraint's name", async () => {
+    const { backendMutators } = await import(`${folder}/src/${name}.ts`);
+    const [mine, twin, theirs] = [randomUUID(), randomUUID(), randomUUID()];
+    await rig.sql(`INSERT INTO todo VALUES ('${mine}', 1, 'a'), ('${twin}', 1, 'a'), ('${theirs}', 2, 'b')`);
+    const { call } = connect({ it: backendMutators.finish });
+    expect(await call({ id: mine })).toEqual(saved);
+    expect(await call({ id: theirs })).toEqual(rejected("That is not your todo"));
+    expect(await call({ id: twin })).toEqual(rejected('it violates the constraint "outbox_message_key"'));
+    expect(await outbox()).toEqual(["Finished: a"]);
+    expect(await rig.saved("SELECT id FROM todo WHERE done")).toEqual([mine]);
+  });
+
+  test("its own transaction commits nothing by itself", async () => {
+    const { call } = connect(
+      using(async (orm) => {
+        await orm.transaction((execute) => execute(add("a")));
+        throw new Error("Not today");
+      }),
+    );
+    expect(await call()).toEqual(rejected("Not today"));
+    expect(await outbox()).toEqual([]);
+  });
+
+  test("two of its transactions at once are both saved", async () => {
+    const both = (orm: Orm) => Promise.all(["a", "b"].map((text) => orm.transaction((execute) => execute(add(text)))));
+    expect(await connect(using(both)).call()).toEqual(saved);
+    expect((await outbox()).sort()).toEqual(["a", "b"]);
+  });
+
+  test("a transaction that rolls back rejects the write, even if the mutator catches that", async () => {
+    const fail = (execute: Execute) => execute(add("a")).then(() => Promise.reject(new Error()));
+    const { call, errors } = connect(using((orm) => orm.transaction(fail).catch(() => orm.execute(add("b")))));
+    expect(await call()).toEqual(bug);
+    expect(inspect(errors)).toContain("undoes the whole write");
+    expect(await outbox()).toEqual([]);
+  });
+
+  test("it is never given a weaker isolation level than it asks for", async () => {
+    const mutators = using((orm) => orm.transaction((execute) => execute(add("a")), true));
+    const { call, errors } = connect(mutators);
+    expect(await call()).toEqual(bug);
+    expect(inspect(errors)).toContain('isolation: "serializable"');
+    expect(await connect(mutators, { isolation: "serializable" }).call()).toEqual(saved);
+  });
+
+  test("a conflict runs the mutator again, although the ORM wraps the error and the mutator hides it", async () => {
+    await rig.sql(add("a"));
+    let runs = 0;
+    const { call } = connect(
+      using(async (orm) => {
+        if (++runs === 1) await rig.sql("UPDATE outbox SET message = message || 'b'");
+        await orm.execute("UPDATE outbox SET message = message || 'c'").catch(() => {});
+      }),
+    );
+    expect(await call()).toEqual(saved);
+    expect([runs, ...(await outbox())]).toEqual([2, "abc"]);
+  });
+
+  test("it cannot be used once its connection may be another's", async () => {
+    let kept!: Orm;
+    await connect(using(async (orm) => (kept = orm))).call();
+    await expect(kept.execute(add("a"))).rejects.toThrow();
+    expect(await outbox()).toEqual([]);
+  });
+});
+
+test("a savepoint undoes only its part", async () => {
+  const it: Mutator<Schema> = (tx) =>
+    drizzle(poolOf(tx)).transaction(async (outer) => {
+      await outer.execute(add("a"));
+      await outer.transaction((inner) => inner.execute(add("a"))).catch(() => outer.execute(add("b")));
+    });
+  expect(await connect({ it }).call()).toEqual(saved);
+  expect(await outbox()).toEqual(["a", "b"]);
+});
+
+test("a value that the driver cannot send rejects the write, and is not taken for an outage", async () => {
+  const it: Mutator<Schema> = async (tx) => void (await poolOf(tx).query("SELECT $1::json", [{ n: 1n }]));
+  expect(await connect({ it }).call()).toEqual(bug);
+});
+
+test("the examples pass the compiler", () => checkTypes(folder));
