@@ -13,6 +13,7 @@ import { Group } from "./group.ts";
 import { contentsOf, rowWriter, type Op, type WriteBody } from "./guess.ts";
 import { listen } from "./live.ts";
 import { encodeArgs, type Mutators } from "./mutators.ts";
+import { sqlWrite } from "./names.ts";
 import { PagedList } from "./pages.ts";
 import { isServer, onServer } from "./platform.ts";
 import { fromText } from "./replica/bytes.ts";
@@ -69,11 +70,11 @@ function refusal(group: Group, json: string): Problem | undefined {
   return { code: "too_many_writes", message: `${MAX_PENDING_WRITES} writes are pending; wait for some to be settled` };
 }
 
-function submit(group: Group, body: WriteBody): Write {
+function submit(group: Group, schema: Schema, body: WriteBody): Write {
   if (body.ops?.length === 0) return { queued: Promise.resolve(true), outcome: Promise.resolve({ status: "saved" }) };
-  const json = JSON.stringify(body);
+  const json = JSON.stringify(sqlWrite(schema, body));
   // The copy keeps the guess from following objects that the app goes on to change.
-  const copy: WriteBody = JSON.parse(json);
+  const copy: WriteBody = JSON.parse(JSON.stringify(body));
   const refused = refusal(group, json);
   if (refused) {
     const outcome = { status: "rejected", ...refused } as const;
@@ -125,15 +126,15 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
     },
     pages: (query) => new PagedList(schema, query.ast, (ast) => client.watch({ ast })) as never,
 
-    ...rowWriter(schema, (op) => submit(group, { ops: [op()] })),
+    ...rowWriter(schema, (op) => submit(group, schema, { ops: [op()] })),
     write(operations) {
       const ops: Op[] = [];
       operations(rowWriter(schema, (op) => void ops.push(op())));
-      return submit(group, { ops });
+      return submit(group, schema, { ops });
     },
     mutate: mapValues(
       options.mutators ?? {},
-      (_, mutator) => (args: unknown) => submit(group, { mutator, args: encodeArgs(args) }),
+      (_, mutator) => (args: unknown) => submit(group, schema, { mutator, args: encodeArgs(args) }),
     ),
     onFailedWrite: (listener) => listen(screen.failureListeners, listener),
 

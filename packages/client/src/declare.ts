@@ -1,5 +1,6 @@
 /** An app's declared queries and its rules. `levada declare` writes them into the configuration. */
 import { mapCondition, mapValues, own, type ConditionAst, type DeclarationAst, type QueryAst } from "./ast.ts";
+import { sqlColumn, sqlCondition, sqlQuery, sqlTable } from "./names.ts";
 import { Param } from "./param.ts";
 import { Conditions, queries, type AnyQuery, type Queries, type Query } from "./query.ts";
 import type { ColumnName, Schema, TableName } from "./schema.ts";
@@ -42,14 +43,22 @@ export function defineQueries<S extends Schema, D extends Record<string, Declara
 ): { readonly [N in keyof D]: Declared<D[N]> } {
   return mapValues(declare(queries(schema)), (declaration) => {
     if (typeof declaration !== "function") {
-      return { ast: declaration.ast, toJSON: () => toDeclaration(declaration.ast) };
+      return { ast: declaration.ast, toJSON: () => toDeclaration(sqlQuery(schema, declaration.ast)) };
     }
     const build = (param: (name: string) => Param<unknown>) =>
       declaration(new Proxy({}, { get: (_, name) => param(String(name)) }) as never).ast;
     const call = (values?: Record<string, unknown>) => ({
       ast: build((name) => new Param({ name, call: { value: own(values, name) } })),
     });
-    return Object.assign(call, { toJSON: () => toDeclaration(build((name) => new Param({ name }))) });
+    return Object.assign(call, {
+      toJSON: () =>
+        toDeclaration(
+          sqlQuery(
+            schema,
+            build((name) => new Param({ name })),
+          ),
+        ),
+    });
   }) as never;
 }
 
@@ -98,12 +107,16 @@ export function defineRules<S extends Schema>(
   schema: S,
   rules: { readonly [T in TableName<S>]?: TableRules<S, T> },
 ): Record<string, Record<string, unknown>> {
-  return mapValues(rules as Record<string, object>, (fields, table) => {
+  const tables = Object.entries(rules as Record<string, object>).map(([table, fields]) => {
     const toJson = (field: unknown): unknown => {
-      if (typeof field === "function") return mapCondition(field(new Conditions(schema, table)), (value) => value);
-      const isVerb = typeof field === "object" && field !== null && !Array.isArray(field);
-      return isVerb ? mapValues(field as Record<string, unknown>, toJson) : field;
+      if (typeof field === "function") {
+        const condition = mapCondition(field(new Conditions(schema, table)), (value) => value);
+        return sqlCondition(schema, table, condition);
+      }
+      if (Array.isArray(field)) return field.map((column) => sqlColumn(schema, table, column));
+      return typeof field === "object" && field !== null ? mapValues(field as Record<string, unknown>, toJson) : field;
     };
-    return mapValues(fields as Record<string, unknown>, toJson);
+    return [sqlTable(schema, table), toJson(fields)];
   });
+  return Object.fromEntries(tables);
 }

@@ -6,7 +6,9 @@
 import type { Outcome, Problem } from "./api.ts";
 import type { WriteBody } from "./guess.ts";
 import { differ } from "./live.ts";
+import { reversed, sqlWrite } from "./names.ts";
 import { fromText } from "./replica/bytes.ts";
+import type { Schema } from "./schema.ts";
 import { Screen, type App, type PendingWrite } from "./screen.ts";
 import { DeviceStorage } from "./storage/device.ts";
 import type { StorageDriver } from "./storage/driver.ts";
@@ -25,12 +27,14 @@ export interface GroupConfig extends App, SessionConfig {
 const loggedOut: Problem = { code: "logged_out", message: "the user logged out" };
 
 /** A stored write that a node would close the socket for must not be sent, or it would be for ever. */
-function readWrite(number: number, json: string | undefined): PendingWrite {
+function readWrite(fromSql: Schema, number: number, json: string | undefined): PendingWrite {
   const seenAt = new Date();
   try {
     const body: WriteBody = JSON.parse(json!);
     const wellFormed = json![0] === "{" && (typeof body.mutator === "string" || body.ops!.every((op) => op.row));
-    if (wellFormed && fromText(json!).length <= MAX_BODY_BYTES) return { number, json, body, seenAt };
+    if (wellFormed && fromText(json!).length <= MAX_BODY_BYTES) {
+      return { number, json, body: sqlWrite(fromSql, body), seenAt };
+    }
   } catch {
     // Damaged, like the others that get here.
   }
@@ -207,7 +211,8 @@ export class Group {
     this.#last = last;
     if (news.writes.size > 0) {
       const place = (write: PendingWrite) => write.number ?? last + 1;
-      const theirs = Array.from(news.writes, ([number, json]) => readWrite(number, json));
+      const fromSql = reversed(this.#config.schema);
+      const theirs = Array.from(news.writes, ([number, json]) => readWrite(fromSql, number, json));
       screen.pending = [...screen.pending, ...theirs].sort((a, b) => place(a) - place(b));
       screen.rebase();
     }

@@ -38,6 +38,8 @@ export interface ColumnType {
 }
 
 export interface ColumnSchema extends ColumnType {
+  /** The column's name in Postgres, if the app calls it otherwise. */
+  readonly sqlName?: string;
   readonly nullable?: boolean;
   /** Postgres computes the column, so a write leaves it out. It is null in a pending insert. */
   readonly generated?: boolean;
@@ -57,6 +59,8 @@ export interface RelationSchema {
 }
 
 export interface TableSchema {
+  /** The table's name in Postgres, if the app calls it otherwise. */
+  readonly sqlName?: string;
   readonly key: readonly string[];
   readonly columns: Readonly<Record<string, ColumnSchema>>;
   readonly relations?: Readonly<Record<string, RelationSchema>>;
@@ -113,7 +117,9 @@ interface Values {
   other: string;
 }
 
-type Present<C> = C extends { name: "int8" }
+type Present<C> = C extends { narrowed: infer T } ? T : Plain<C>;
+
+type Plain<C> = C extends { name: "int8" }
   ? bigint
   : C extends { labels: readonly (infer Label)[] }
     ? Label
@@ -122,6 +128,32 @@ type Present<C> = C extends { name: "int8" }
       : C extends { kind: infer K extends keyof Values }
         ? Values[K]
         : unknown;
+
+/**
+ * Gives columns the narrower types that `Rows` has for them, such as the shape of a JSON value, a union of texts, or a
+ * branded id. Values stay as they are, so a type that does not fit them, such as `Date`, is ignored. Nothing checks a row.
+ *
+ *     const typed = schema as WithTypes<typeof schema, { todo: { priority: "low" | "high" } }>;
+ */
+export type WithTypes<S extends Schema, Rows> = {
+  readonly [T in keyof S]: T extends keyof Rows
+    ? Omit<S[T], "columns"> & { readonly columns: NarrowedColumns<S[T]["columns"], Rows[T]> }
+    : S[T];
+};
+
+type NarrowedColumns<Columns, R> = {
+  readonly [C in keyof Columns]: C extends keyof R ? Narrowed<Columns[C], Exclude<R[C], null | undefined>> : Columns[C];
+};
+
+type Narrowed<C, T> = unknown extends T
+  ? C
+  : C extends { kind: "json" }
+    ? C & { narrowed: T }
+    : [T] extends [Plain<C>]
+      ? C extends { kind: "bytes" }
+        ? C
+        : C & { narrowed: C extends { kind: "array" } ? Readonly<T> : T }
+      : C;
 
 type AlsoAccepted<C> = C extends { name: "int8" }
   ? number

@@ -64,7 +64,7 @@ export class Screen {
       tab,
       { replica: this.replica, claims: this.#claims, verdicts: {} },
       interestsChanged,
-      app.report,
+      app,
     );
     reportStatus(this.status, app.report);
   }
@@ -104,9 +104,12 @@ export class Screen {
 
   #apply(change: Change): void {
     if (change.layout && (!this.sound || change.layout !== this.replica.layout)) {
-      this.replica = new Replica(change.layout);
+      this.replica = new Replica(change.layout, this.#app.schema);
       this.sound = true;
-      const misfit = findMisfit(this.#app.schema, change.layout);
+      const misfit = findMisfit(
+        this.#app.schema,
+        this.replica.tables.map((table) => table.layout),
+      );
       if (misfit) this.status.set({ outdated: { code: "old_schema", message: `update the app: ${misfit}` } });
       else if (this.status.current.outdated?.code === "old_schema") this.status.set({ outdated: undefined });
     }

@@ -3,9 +3,10 @@ import type { InspectedQuery, Live, Result } from "./api.ts";
 import { queryKey, toWire, type QueryAst, type WireQuery } from "./ast.ts";
 import { callEach, listen } from "./live.ts";
 import type { Claims } from "./mutators.ts";
+import { sqlQuery } from "./names.ts";
 import { fromText } from "./replica/bytes.ts";
 import type { Moves, Replica } from "./replica/replica.ts";
-import type { Report } from "./report.ts";
+import type { App } from "./screen.ts";
 import type { Verdict } from "./sync/patch.ts";
 import { MAX_BODY_BYTES, bodyOf, isOverloaded, type Interest } from "./sync/queries.ts";
 import { Plan } from "./view/plan.ts";
@@ -47,7 +48,7 @@ class Watch implements Live<Result<unknown>> {
     this.#owner = owner;
     this.key = key;
     this.ast = ast;
-    this.wire = toWire(ast);
+    this.wire = toWire(sqlQuery(owner.app.schema, ast));
     this.#answered = answered;
     this.#result = { data: noAnswer(ast.one), status: "partial" };
     if (fromText(bodyOf(this.wire)).length > MAX_BODY_BYTES - 32)
@@ -85,7 +86,11 @@ class Watch implements Live<Result<unknown>> {
     if (was.status === "complete" && data !== was.data) this.#changes++;
     if (status === "complete") this.#waitedMs ??= started - this.#madeAt;
     if (reason && reason.code !== was.reason?.code) {
-      this.#owner.report(`a query of ${this.ast.from} ${refused ? "was refused" : "waits"}`, reason, this.wire.text);
+      this.#owner.app.report(
+        `a query of ${this.ast.from} ${refused ? "was refused" : "waits"}`,
+        reason,
+        this.wire.text,
+      );
     }
     return true;
   }
@@ -121,7 +126,7 @@ function compile(replica: Replica, ast: QueryAst, claims: Claims): View | undefi
 
 export class Watches {
   readonly all = new Set<Watch>();
-  readonly report: Report;
+  readonly app: App;
   readonly #byKey = new Map<string, Watch>();
   readonly #tab: string;
   readonly #interestsChanged: () => void;
@@ -129,8 +134,8 @@ export class Watches {
   #openings = 0;
   #announcing = false;
 
-  constructor(tab: string, shown: Shown, interestsChanged: () => void, report: Report) {
-    this.report = report;
+  constructor(tab: string, shown: Shown, interestsChanged: () => void, app: App) {
+    this.app = app;
     this.#tab = tab;
     this.#shown = shown;
     this.#interestsChanged = interestsChanged;

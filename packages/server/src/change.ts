@@ -1,6 +1,6 @@
 /** The four row operations, each as one statement. */
 import { toLiteral, type Json, type Schema } from "@levada/client";
-import { Parameters, quote, Source, type Statement } from "./statement.ts";
+import { Parameters, Source, type Statement } from "./statement.ts";
 import { toText } from "./values.ts";
 
 export type Verb = "insert" | "update" | "upsert" | "delete";
@@ -22,6 +22,7 @@ export function change(schema: Schema, verb: Verb, table: string, row: object): 
   };
   const columns = [...given.keys()];
   const others = columns.filter((column) => !key.includes(column));
+  const quote = (column: string) => target.bare(column);
   const list = (names: readonly string[], each = quote) => names.map(each).join(", ");
   const where = () => `WHERE ${key.map((column) => target.equals(column, () => value(column))).join(" AND ")}`;
   const insert = () => `INSERT INTO ${target} (${list(columns)}) VALUES (${list(columns, value)})`;

@@ -30,8 +30,9 @@ export class Source {
   }
 
   toString(): string {
-    const dot = this.name.indexOf(".");
-    return `${dot < 0 ? "public" : quote(this.name.slice(0, dot))}.${quote(this.name.slice(dot + 1))} AS ${this.alias}`;
+    const name = this.table.sqlName ?? this.name;
+    const dot = name.indexOf(".");
+    return `${dot < 0 ? "public" : quote(name.slice(0, dot))}.${quote(name.slice(dot + 1))} AS ${this.alias}`;
   }
 
   type(column: string): ColumnSchema {
@@ -39,9 +40,13 @@ export class Source {
     return this.table.columns[column]!;
   }
 
+  /** A column's name in SQL, without its table. */
+  bare(column: string): string {
+    return quote(this.type(column).sqlName ?? column);
+  }
+
   column(column: string): string {
-    this.type(column);
-    return `${this.alias}.${quote(column)}`;
+    return `${this.alias}.${this.bare(column)}`;
   }
 
   /** A column as Levada compares it: text by its bytes, whatever its collation, and citext by those of its lower case. */

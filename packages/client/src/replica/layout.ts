@@ -39,8 +39,7 @@ export function guessLayout(schema: Schema): string {
 const shape = (type: ColumnType): string => `${type.kind} ${type.name === "int8"} ${type.elem && shape(type.elem)}`;
 
 /** Names the first thing that the app's types promise and the node's rows do not keep. The node may have more. */
-export function findMisfit(schema: Schema, layout: string): string | undefined {
-  const tables = parseLayout(layout);
+export function findMisfit(schema: Schema, tables: readonly TableLayout[]): string | undefined {
   for (const [name, table] of Object.entries(schema)) {
     const theirs = tables.find((t) => t.name === name);
     if (!theirs) return `the table ${name} is no longer synced`;

@@ -1,4 +1,6 @@
 /** The rows that a tab shows: the confirmed ones, with the guesses of pending writes laid on top. */
+import { appLayout } from "../names.ts";
+import type { Schema } from "../schema.ts";
 import { detach, forEachItem, hash, type Bytes } from "./bytes.ts";
 import type { Sortable } from "./decode.ts";
 import { parseLayout, type Change } from "./layout.ts";
@@ -23,9 +25,10 @@ export class Replica {
   /** Every edit since `takeMoves`. Nobody has seen a replica before the first such call, so its load is not kept. */
   #edits: Undo[] | undefined;
 
-  constructor(layout: string) {
+  /** With a schema, its tables and columns go by that schema's names for them. */
+  constructor(layout: string, schema: Schema = {}) {
     this.layout = layout;
-    this.tables = parseLayout(layout).map((table) => new Table(table));
+    this.tables = appLayout(schema, parseLayout(layout)).map((table) => new Table(table));
     for (const table of this.tables) this.#byNameOrId.set(table.layout.id, table).set(table.layout.name, table);
   }
 
