@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -35,16 +36,11 @@ func clientsCommand() *cobra.Command {
 	var profile, guests string
 	work := func(ctx context.Context, link *part.Link, share *part.Assignment) (*measure.Tally, error) {
 		if profile != "" {
-			_ = os.MkdirAll(filepath.Dir(profile), 0o755) // if it fails, so does the next
-			file, err := os.Create(profile)
+			stop, err := startProfiles(profile)
 			if err != nil {
 				return nil, err
 			}
-			defer file.Close()
-			if err := pprof.StartCPUProfile(file); err != nil {
-				return nil, err
-			}
-			defer pprof.StopCPUProfile()
+			defer stop()
 		}
 		collectRarely()
 		return load.Clients(ctx, link, share, source, guests)
@@ -54,9 +50,25 @@ func clientsCommand() *cobra.Command {
 			return part.Work(ctx, observer, part.Clients, work)
 		})
 	command.Flags().IPVar(&source, "source", nil, "the address to connect from")
-	command.Flags().StringVar(&profile, "cpu-profile", "", "a `file` for this process's own profile")
+	command.Flags().StringVar(&profile, "profile", "", "a `folder` for this process's own CPU and heap profiles")
 	command.Flags().StringVar(&guests, "guests", "", guestsUsage)
 	return command
+}
+
+// startProfiles profiles the load process until stop is called. The heap is then as the last collection left it.
+func startProfiles(dir string) (stop func(), err error) {
+	_ = os.MkdirAll(dir, 0o755) // if it fails, so does the next
+	cpu, cpuErr := os.Create(filepath.Join(dir, "clients.cpu.pprof"))
+	heap, heapErr := os.Create(filepath.Join(dir, "clients.heap.pprof"))
+	if err := errors.Join(cpuErr, heapErr); err != nil {
+		return nil, err
+	}
+	return func() {
+		pprof.StopCPUProfile()
+		if err := errors.Join(pprof.WriteHeapProfile(heap), heap.Close(), cpu.Close()); err != nil {
+			slog.Warn("the load process could not save its profiles", "error", err)
+		}
+	}, pprof.StartCPUProfile(cpu)
 }
 
 // collectRarely spends memory to keep the collector out of the waits: on two cores, one cycle holds frames up for some

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -143,7 +142,7 @@ func (r *runner) startParts(ctx context.Context, config observe.Config, end cont
 		if i > 0 {
 			command = append(command, "--source", fmt.Sprintf("127.0.%d.%d", (i+1)/256, (i+1)%256))
 		} else if r.ProfileDir != "" {
-			command = append(command, "--cpu-profile", filepath.Join(r.ProfileDir, "clients.cpu.pprof"))
+			command = append(command, "--profile", r.ProfileDir)
 		}
 		if i == 0 && r.Guests != "" {
 			command = append(command, "--guests", r.Guests)
