@@ -82,7 +82,5 @@ func TestEqualityFollowsAColumnThroughMigrations(t *testing.T) {
 	w.exec("ALTER TABLE person ALTER nick TYPE text")
 	u.agree(q, "SELECT * FROM person WHERE false")
 	w.exec("ALTER TABLE person ALTER nick TYPE text COLLATE loose")
-	if reason := refusal(q); !strings.Contains(reason, "loose") {
-		t.Errorf("after the change of collation, the query is refused with %q", reason)
-	}
+	u.refused(q, protocol.BadQuery, "loose") // once the column has been filled in its new order
 }

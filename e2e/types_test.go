@@ -82,3 +82,30 @@ func TestEveryTypeAndGeneratedColumnsSyncWithNoListOfColumns(t *testing.T) {
 		t.Errorf("the log does not tell of the column that cannot be synced:\n%s", log)
 	}
 }
+
+func TestTextIsInHumanOrderUnlessByteOrderIsAskedFor(t *testing.T) {
+	t.Parallel()
+	a := app{
+		ddl: `
+CREATE TABLE song (title text COLLATE "en-x-icu" PRIMARY KEY, position text COLLATE "en-x-icu" NOT NULL);
+CREATE INDEX ON song (position);
+INSERT INTO song VALUES ('Banana', 'a0'), ('Zebra', 'Zz'), ('apple', 'aV'), ('Éclair', 'aa'), ('egg', 'b');`,
+		config: `{"tables": {"song": {}}, "rules": {"song": {"read": true, "write": ["title", "<", "M"]}}}`,
+	}
+	w := start(t, a, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	page := u.complete(`{"from": "song", "after": {"title": "apple"}, "limit": 2}`, nil)
+	const pageSQL = "SELECT * FROM song WHERE title > 'apple' ORDER BY title LIMIT 2"
+	u.agree(page, pageSQL)
+	u.save(client.Insert("song", client.Values{"title": "çava", "position": "c"}))
+	u.agree(page, pageSQL)
+	u.refuse(protocol.Forbidden, "", client.Insert("song", client.Values{"title": "Ñu", "position": "d"}))
+
+	first := u.complete(`{"from": "song", "order": [["position", "asc"]], "limit": 3}`, nil)
+	u.agree(first, "SELECT * FROM song ORDER BY position LIMIT 3")
+	a.config = strings.Replace(a.config, `"song": {}`, `"song": {"byte_order": ["position"]}`, 1)
+	w.apply(a)
+	u.agree(first, `SELECT * FROM song ORDER BY position COLLATE "C" LIMIT 3`)
+	w.exec(`ALTER TABLE song ALTER title TYPE text COLLATE "C"`)
+	u.agree(page, pageSQL)
+}

@@ -51,6 +51,6 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 460 | Go tests that failed by chance: a commit is streamed before it is seen |
 | 470 | a fifth reading: frozen groups, and tests that had become easier |
 | 480 | the fourth last check |
-| 500–509 | values: claims that cannot be used, equality as in Postgres, and every column type |
+| 500–509 | values: claims that cannot be used, equality as in Postgres, every column type, and text in human order |
 | 530–539 | safe by default: write rules for each verb, values too large to sync, the ledger's bounds, a cheap event trigger |
 | 560–569 | ready to adopt: ORMs, Drizzle's names, the test kit, bindings, server rendering, storage, and retries |

@@ -54,9 +54,10 @@ type Config struct {
 
 // Table says how much of a table is synced.
 type Table struct {
-	Columns []string     `json:"columns"`
-	Exclude []string     `json:"exclude"` // columns that are not synced
-	Indexes [][][]string `json:"indexes"` // each a list of [column, direction]
+	Columns   []string     `json:"columns"`
+	Exclude   []string     `json:"exclude"`    // columns that are not synced
+	ByteOrder []string     `json:"byte_order"` // text columns that are ordered by their bytes, whatever their collation
+	Indexes   [][][]string `json:"indexes"`    // each a list of [column, direction]
 }
 
 // Mutators is the app's backend for named mutators.
@@ -237,7 +238,7 @@ func (c *Config) UpstreamTables() []upstream.Table {
 	var rules map[string]json.RawMessage
 	_ = json.Unmarshal(c.Rules, &rules) // CheckRules judges their form
 	for name, t := range c.Tables {
-		table := upstream.Table{Name: name, Columns: t.Columns, Exclude: t.Exclude, Rules: rules[name]}
+		table := upstream.Table{Name: name, Columns: t.Columns, Exclude: t.Exclude, ByteOrder: t.ByteOrder, Rules: rules[name]}
 		table.Queries = maps.Clone(c.Queries)
 		maps.DeleteFunc(table.Queries, func(_ string, q json.RawMessage) bool { return rootTable(q) != name })
 		for _, index := range t.Indexes {

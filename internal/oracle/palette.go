@@ -8,11 +8,12 @@ import (
 // palette is all the values that cases use for some types. They are listed in Postgres's order, so the reference
 // compares values by their places here and needs no knowledge of any type. Postgres checks the lists.
 type palette struct {
-	types  []string // that can be joined to each other; the first is the widest
-	labels []string
-	values []any
-	wide   []any // those that fit only the first type
-	ranks  map[any]int
+	types      []string // that can be joined to each other; the first is the widest
+	labels     []string
+	values     []any
+	wide       []any // those that fit only the first type
+	ranks      map[any]int
+	humanRanks map[any]int // for the type prose
 }
 
 // newPalette takes a JSON list in ascending order. An inner list holds spellings of one value.
@@ -39,8 +40,8 @@ var (
 		`[-9223372036854775808, -129, -1, 0, 1, 2, 3, 4, 5, 6, 7, 8, 127, 128, 256,
 		9007199254740992, 9007199254740993]`,
 		`[-9223372036854775808, 9007199254740992, 9007199254740993]`, "int8", "int4", "int2")
-	texts = newPalette(`["", "%", "A", "Ab", "a", "a\nb", "a%", "a_", "ab", "b", "É", "é", "～", "😀"]`, `[]`,
-		"text", "varchar")
+	texts = withProse(newPalette(`["", "%", "A", "Ab", "a", "a\nb", "a%", "a_", "ab", "b", "É", "é", "～", "😀"]`, `[]`,
+		"text", "varchar"), `["", "%", "～", "😀", "a", "A", "a\nb", "a_", "a%", "ab", "Ab", "b", "é", "É"]`)
 	moods = withLabels(newPalette(`["sad", "calm", "glad", "Elated"]`, `[]`, "mood"))
 
 	orderedPalettes = []*palette{
@@ -67,6 +68,12 @@ var (
 	}
 	patterns = []any{"%", "", "_", "a%", "%b", "a_", `a\%`, `a\_`, "a_b", "_%_", "A%", "é", "%a%", "%%"}
 )
+
+// withProse adds the type prose, which is text in human order.
+func withProse(p *palette, ascending string) *palette {
+	p.types, p.humanRanks = append(p.types, "prose"), newPalette(ascending, `[]`).ranks
+	return p
+}
 
 func withLabels(p *palette) *palette {
 	for _, v := range p.values {
@@ -98,6 +105,9 @@ func (c *Column) rank(v any) int {
 		return len(p.values)
 	}
 	rank, ok := p.ranks[v]
+	if c.Type == "prose" {
+		rank = p.humanRanks[v]
+	}
 	if !ok {
 		panic("a case has a value that is not in its type's palette: " + string(encode(v)))
 	}

@@ -21,6 +21,9 @@ func (c Column) engineType() row.Type {
 	if c.Labels != nil {
 		return row.Type{Kind: row.Enum, Name: c.Type, Labels: c.Labels}
 	}
+	if c.Type == "prose" {
+		return row.Type{Kind: row.Text, Name: "text", Collated: true}
+	}
 	if c.Type == "citext" {
 		return row.Type{Kind: row.Text, Name: c.Type, Fold: row.FoldASCII} // the tests' databases have the locale C
 	}

@@ -36,6 +36,7 @@ func literalSQL(column *Column, v any) string {
 // createSQL makes a case's types and tables. It leaves out the indexes, which cannot change an answer.
 func createSQL(tables []*Table, persistence string) (statements []string) {
 	enums := map[string]bool{}
+	statements = append(statements, `CREATE DOMAIN prose AS text COLLATE "und-x-icu"`)
 	for _, t := range tables {
 		var columns []string
 		for _, c := range t.Columns {
@@ -134,7 +135,11 @@ func (t *translator) rows(q object, parent scope) (string, scope) {
 	s := scope{t.table(q["from"]), fmt.Sprint("r", t.aliases), parent.rule}
 	terms := []string{t.cond(where(q), s), t.cursor(q, s)}
 	for _, name := range names(fields(q["on"])) {
-		terms = append(terms, s.name(name)+" = "+parent.name(fields(q["on"])[name]))
+		join := s.name(name) + " = " + parent.name(fields(q["on"])[name])
+		if s.table.column(name).palette() == texts {
+			join += ` COLLATE "C"` // the two columns may have different collations
+		}
+		terms = append(terms, join)
 	}
 	if rule := t.Rules[s.table.Name]; !s.rule && rule == nil {
 		terms = append(terms, "false")

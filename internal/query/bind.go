@@ -111,13 +111,13 @@ func (b *binder) comparison(t *condTemplate) *Cond {
 		return combine(Or, c, &Cond{Op: IsNull, Column: t.column})
 	}
 	if t.op == Like && !b.rule && t.table.Type(t.column).PlainText() {
-		return withPrefix(c)
+		return withPrefix(c, t.table.Type(t.column))
 	}
 	return c
 }
 
 // withPrefix adds to a pattern the range of texts that start as it does, which an index can seek to.
-func withPrefix(like *Cond) *Cond {
+func withPrefix(like *Cond, t *row.Type) *Cond {
 	pattern := like.Values[0]
 	n := bytes.IndexAny(pattern, `%_\`)
 	if n < 0 {
@@ -125,11 +125,10 @@ func withPrefix(like *Cond) *Cond {
 	} else if n == 0 {
 		return like
 	}
-	end := slices.Clone(pattern[:n])
-	end[n-1]++ // no byte of UTF-8 is 0xff
+	low, high := t.PrefixRange(pattern[:n])
 	return combine(And, like,
-		&Cond{Op: GreaterEqual, Column: like.Column, Values: []row.Cell{pattern[:n]}},
-		&Cond{Op: Less, Column: like.Column, Values: []row.Cell{end}})
+		&Cond{Op: GreaterEqual, Column: like.Column, Values: []row.Cell{low}},
+		&Cond{Op: Less, Column: like.Column, Values: []row.Cell{high}})
 }
 
 func (b *binder) membership(t *condTemplate) *Cond {

@@ -64,8 +64,11 @@ func (s *scope) inherit(c *Cond) *Cond {
 		return exists(c.Op, c.Rule, c.Query.Table, on, c.Query.Where)
 	}
 	if column := joined(c.Column); column >= 0 {
-		if c.Op >= Like && c.Op <= NotILike && s.table.Type(column).Width != s.parent.table.Type(c.Column).Width {
+		own, parents := s.table.Type(column), s.parent.table.Type(c.Column)
+		if c.Op >= Like && c.Op <= NotILike && own.Width != parents.Width {
 			return nil // the two are equal but for their padding, which a pattern sees
+		} else if c.Op >= Less && c.Op <= GreaterEqual && own.Collated != parents.Collated {
+			return nil
 		}
 		return &Cond{Op: c.Op, Column: column, Values: c.Values}
 	}

@@ -40,7 +40,7 @@ type value struct {
 	cell row.Cell
 }
 
-func sameKind(a, b *row.Type) bool { return a.ComparesAs(b) }
+func sameKind(a, b *row.Type) bool { return a.ComparesAs(b) && a.Collated == b.Collated }
 
 func (in *inputs) find(v operand, of *row.Type, list bool) int {
 	return slices.IndexFunc(in.variables, func(x variable) bool {

@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/language"
+
+	"github.com/levada-sync/levada/internal/row/collate"
 )
 
 // Fold is a way of lowercasing text. Postgres compares citext after lowercasing it by the database's default collation,
@@ -72,6 +74,8 @@ func (t *Type) CompareCost(a, b Cell) int {
 	switch {
 	case t.Fold != "":
 		return (len(a) + len(b)) / 2
+	case t.Collated:
+		return max(len(a)+len(b)-128, 0) / 2
 	case t.Compares == ByOrder:
 		return intervalCost
 	case t.Canonical():
@@ -89,12 +93,23 @@ func (t *Type) ForLike(c Cell) Cell {
 	return t.Fold.Apply(c)
 }
 
-// PlainText reports whether the type is text that a pattern matches byte for byte, so that the rows which match
-// 'ab%' are those from 'ab' up to 'ac'.
+// PlainText reports whether the type is text that a pattern matches byte for byte.
 func (t *Type) PlainText() bool { return t.Kind == Text && t.Fold == "" && t.Name != "bpchar" }
 
+// PrefixRange returns two cells of a PlainText type such that all which start with the prefix are at least low, and
+// less than high. High may not be UTF-8.
+func (t *Type) PrefixRange(prefix Cell) (low, high Cell) {
+	if t.Collated {
+		low, high = collate.Range(prefix)
+		return append(Cell{}, low...), high // an empty text is not NULL
+	}
+	high = slices.Clone(prefix)
+	high[len(high)-1]++ // no byte of UTF-8 is 0xff
+	return prefix, high
+}
+
 // The checks below return why a use of a column is refused, as the end of a sentence that starts with its name. What
-// they allow gives the answer that Postgres gives, except that text is ordered by its bytes.
+// they allow gives the answer that Postgres gives, except that every collation but "C" is taken for ICU's root.
 
 // CheckOrder is for ordering by a column.
 func (t *Type) CheckOrder() error {
@@ -147,7 +162,8 @@ func (t *Type) CheckJoin(other *Type) error {
 	return nil
 }
 
-// ComparesAs reports whether cells of the two types can be compared with each other, by either type's methods.
+// ComparesAs reports whether cells of the two types can be compared with each other, by either type's methods. The two
+// agree on what is equal. They agree on the order, and on sort keys, only if both or neither are Collated.
 func (t *Type) ComparesAs(other *Type) bool {
 	return t.Kind == other.Kind && t.Fold == other.Fold && slices.Equal(t.Labels, other.Labels) &&
 		(t.Kind != Other || t.Name == other.Name)

@@ -6,9 +6,11 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+
+	"github.com/levada-sync/levada/internal/row/collate"
 )
 
-// Compare orders two cells of an ordered type as Postgres does, with text by bytes and NULL last.
+// Compare orders two cells of an ordered type as Postgres does, with NULL last.
 func (t *Type) Compare(a, b Cell) int {
 	switch {
 	case a == nil && b == nil:
@@ -32,7 +34,9 @@ func (t *Type) Compare(a, b Cell) int {
 		var x, y [32]byte
 		return bytes.Compare(t.appendAscending(x[:0], a), t.appendAscending(y[:0], b))
 	}
-	if t.Fold != "" {
+	if t.Collated {
+		return collate.Compare(t.Fold.Apply(a), t.Fold.Apply(b))
+	} else if t.Fold != "" {
 		return t.Fold.compare(a, b)
 	}
 	return bytes.Compare(a, b)
@@ -40,7 +44,9 @@ func (t *Type) Compare(a, b Cell) int {
 
 // Equal reports whether two cells are the same value; NULL equals only NULL.
 func (t *Type) Equal(a, b Cell) bool {
-	if !t.Canonical() {
+	if t.Fold != "" && a != nil && b != nil {
+		return t.Fold.compare(a, b) == 0
+	} else if !t.Canonical() {
 		return t.Compare(a, b) == 0
 	}
 	return bytes.Equal(a, b) && (a == nil) == (b == nil)
@@ -126,6 +132,8 @@ func (t *Type) appendAscending(dst []byte, c Cell) []byte {
 	}
 	if t.Compares == ByOrder {
 		return appendIntervalKey(dst, c)
+	} else if t.Collated {
+		return append(collate.AppendKey(append(dst, tagValue), t.Fold.Apply(c)), 0)
 	}
 	return append(append(append(dst, tagValue), t.Fold.Apply(c)...), 0) // Postgres allows no NUL in text
 }

@@ -57,6 +57,8 @@ type Type struct {
 	Labels []string `json:"labels,omitempty"`
 	Elem   *Type    `json:"elem,omitempty"`
 
+	// Collated is set for text that is in human order (package collate). Other text is in the order of its bytes.
+	Collated bool `json:"collated,omitempty"`
 	// Fold is set for citext, whose values are compared and ordered as if they were lowercased in this way.
 	Fold Fold `json:"fold,omitempty"`
 	// Width is the n of char(n). Its cells lack the padding, which only a pattern can see.

@@ -61,6 +61,9 @@ func typeFields(t *row.Type) string {
 	case row.Array:
 		fields += ", elem: { " + typeFields(t.Elem) + " }"
 	}
+	if t.Collated {
+		fields += ", collated: true"
+	}
 	for _, trait := range [][2]string{
 		{"fold", string(t.Fold)}, {"collation", t.Collation}, {"compares", string(t.Compares)}, {"namespace", t.Namespace},
 	} {

@@ -179,15 +179,16 @@ func (r *tableReader) readColumns() {
 		default:
 			keysBy := func(other columnShape) bool { return other.Keyed && slices.Contains(other.Sources, c.Name) }
 			r.table.Columns = append(r.table.Columns, row.Column{
-				Name: c.Name, Type: c.Type.resolve(), Generated: c.Generated, Sources: c.Sources, Serial: c.Serial,
+				Name: c.Name, Type: r.source.typeOf(c).resolve(),
+				Generated: c.Generated, Sources: c.Sources, Serial: c.Serial,
 				Nullable: c.Nullable || c.Generated, // it is NULL until its value follows, and in a client's pending insert
 				Keyed:    c.Keyed || slices.ContainsFunc(r.shape.Columns, keysBy),
 			})
 		}
 	}
-	for _, name := range slices.Concat(r.source.Columns, r.source.Exclude) {
+	for _, name := range slices.Concat(r.source.Columns, r.source.Exclude, r.source.ByteOrder) {
 		if r.shape.named(name).Number == 0 {
-			r.mistakes.add(`%q has no column %q: take it out of "columns" or "exclude" in the configuration`,
+			r.mistakes.add(`%q has no column %q: take it out of "columns", "exclude" or "byte_order" in the configuration`,
 				r.source.Name, name)
 		}
 	}

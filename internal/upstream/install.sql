@@ -102,7 +102,13 @@ create table if not exists levada.ended (
 create or replace function levada.modifiers(modifier int, collation_oid oid) returns jsonb
 language sql stable set search_path = pg_catalog, pg_temp
 return jsonb_strip_nulls(jsonb_build_object('modifier', nullif(modifier, -1),
-  'collation', (select collname from pg_collation where oid = collation_oid and not collisdeterministic)));
+  'collation', (select collname from pg_collation where oid = collation_oid and not collisdeterministic),
+  -- Text is in human order unless Postgres orders it by bytes, or lacks the collation that SQL would need to follow us.
+  'collated', (
+    select true from pg_collation c, pg_database d
+    where c.oid = collation_oid and datname = current_database() and to_regcollation('"und-x-icu"') is not null
+      and case when collprovider = 'd' then datlocprovider = 'i' or datlocprovider = 'c' and datcollate !~* '^(C|POSIX)([.]|$)'
+          else collprovider = 'i' or collprovider = 'c' and collcollate !~* '^(C|POSIX)([.]|$)' end)));
 
 create or replace function levada.type_shape(type oid) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$

@@ -122,7 +122,7 @@ func (m *migration) identify(whole *row.Table) (unfilled []int) {
 // not: the stream names columns, so its changes since may have gone to another.
 func (m *migration) survives(c columnShape) bool {
 	old, _ := m.was.Shape.numbered(c.Number)
-	if old.Name != c.Name && !m.next.Exact || !sameCells(old.Type, c.Type) ||
+	if old.Name != c.Name && !m.next.Exact || !sameCells(m.was.Wanted.typeOf(old), m.next.Wanted.typeOf(c)) ||
 		m.was.Spoiled[c.Number] != m.next.Spoiled[c.Number] {
 		return false
 	}
@@ -144,8 +144,8 @@ func sameCells(was, now typeShape) bool {
 		return reflect.DeepEqual(was, now)
 	}
 	kept := slices.DeleteFunc(slices.Clone(b.Labels), func(l string) bool { return !slices.Contains(a.Labels, l) })
-	return a.Kind == b.Kind && a.Fold == b.Fold && (a.Name == "bpchar") == (b.Name == "bpchar") &&
-		slices.Equal(kept, a.Labels)
+	return a.Kind == b.Kind && a.Fold == b.Fold && a.Collated == b.Collated &&
+		(a.Name == "bpchar") == (b.Name == "bpchar") && slices.Equal(kept, a.Labels)
 }
 
 // missing returns the one value that a column has in every row, if it was added just now and without a rewrite.

@@ -18,6 +18,7 @@ type typeShape struct {
 
 	Modifier  int    // the typmod, or 0 for none
 	Collation string // set only if it is nondeterministic
+	Collated  bool
 	Lowered   string // for citext, what the database's default collation makes of foldProbe
 }
 
@@ -54,7 +55,7 @@ func (t typeShape) resolve() row.Type {
 	case !known:
 		return row.Type{Kind: row.Other, Name: t.Name, Namespace: t.Namespace, Compares: row.ComparisonsOf(t.Name)}
 	}
-	resolved := row.Type{Kind: kind, Name: t.Name, Namespace: t.Namespace, Collation: t.Collation}
+	resolved := row.Type{Kind: kind, Name: t.Name, Namespace: t.Namespace, Collation: t.Collation, Collated: t.Collated}
 	switch t.Name {
 	case "bpchar":
 		const lengthWord = 4 // which the typmod includes

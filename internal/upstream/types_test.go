@@ -45,7 +45,8 @@ func TestCitextIsLowercasedAsItsDatabaseDoes(t *testing.T) {
 		pgtest.Exec(t, server, "create database "+name+" template template0 "+c.options)
 		pgtest.Exec(t, url, "create extension citext; create table t (email citext primary key)")
 		of := describeTable(t, url).Type(0)
-		if refused := of.CheckEquality() != nil; of.Fold != c.want || refused != (c.want == "") {
+		if refused := of.CheckEquality() != nil; of.Fold != c.want || refused != (c.want == "") ||
+			of.Collated != strings.Contains(c.options, "icu") {
 			t.Errorf("%s: the type is %+v", name, of)
 		}
 		var lowered []string
@@ -68,8 +69,10 @@ func TestLengthsAndCollationsAreReadThroughDomains(t *testing.T) {
 		create domain code as char(3); create domain handle as text collate loose;
 		create table t (a handle primary key, b text collate loose, c handle collate "C", d text collate "und-x-icu",
 			e char(5), f code, g bpchar)`))
-	for i, want := range []row.Type{{Collation: "loose"}, {Collation: "loose"}, {}, {}, {Width: 5}, {Width: 3}, {}} {
-		if got := table.Type(i); got.Collation != want.Collation || got.Width != want.Width {
+	for i, want := range []row.Type{
+		{Collation: "loose", Collated: true}, {Collation: "loose", Collated: true}, {}, {Collated: true}, {Width: 5}, {Width: 3}, {},
+	} {
+		if got := table.Type(i); got.Collation != want.Collation || got.Width != want.Width || got.Collated != want.Collated {
 			t.Errorf("column %s has the type %+v", table.Columns[i].Name, got)
 		}
 	}

@@ -46,7 +46,9 @@ type Table struct {
 	Name    string   `json:"name"`              // "issue" is public.issue; "other.t" names a schema
 	Columns []string `json:"columns,omitempty"` // all, if empty
 	Exclude []string `json:"exclude,omitempty"` // columns that are not synced
-	Indexes [][]Sort `json:"indexes,omitempty"` // beside those that Postgres has
+	// ByteOrder names text columns that are ordered by their bytes, whatever their collation.
+	ByteOrder []string `json:"byte_order,omitempty"`
+	Indexes   [][]Sort `json:"indexes,omitempty"` // beside those that Postgres has
 
 	Rules json.RawMessage `json:"rules,omitempty"`
 	// Queries are the declared queries that select from this table, by name.
@@ -68,6 +70,12 @@ type source struct {
 
 func (s source) lists(column string) bool {
 	return (len(s.Columns) == 0 || slices.Contains(s.Columns, column)) && !slices.Contains(s.Exclude, column)
+}
+
+// typeOf returns the type that a column is synced as. The source may be nil.
+func (s *source) typeOf(c columnShape) typeShape {
+	c.Type.Collated = c.Type.Collated && (s == nil || !slices.Contains(s.ByteOrder, c.Name))
+	return c.Type
 }
 
 func (s source) quoted() string { return pgx.Identifier{s.Namespace, s.Relation}.Sanitize() }

@@ -52,7 +52,7 @@ func (s subject) column(column int) string {
 	return s.alias + "." + quote(s.table.Columns[column].Name)
 }
 
-// exact is a column as Levada orders it: text by its bytes, whatever its collation, and citext by those of its lower case.
+// exact is a column as Levada tests it for equality: text by its bytes, whatever its collation, and citext by those of its lower case.
 func (s subject) exact(column int) string {
 	switch t := s.table.Type(column); {
 	case t.Fold != "":
@@ -63,6 +63,14 @@ func (s subject) exact(column int) string {
 		return "coalesce(" + s.column(column) + ", NULL)" // a domain over an enum has no operators of its own
 	}
 	return s.column(column)
+}
+
+// ordered is a column as Levada orders it.
+func (s subject) ordered(column int) string {
+	if s.table.Type(column).Collated {
+		return "(" + s.exact(column) + ` COLLATE "und-x-icu")`
+	}
+	return s.exact(column)
 }
 
 // forLike is a column as a pattern sees it. A cast to text would drop the padding of a char(n).
@@ -166,7 +174,7 @@ func (b *sqlBuilder) test(c *query.Cond, s subject) {
 	case query.ILike, query.NotILike:
 		b.add(s.forLike(c.Column), operators[c.Op], b.arg(caseless(string(t.Fold.Apply(c.Values[0])))))
 	default:
-		b.add(s.exact(c.Column), exactOperator(t, operators[c.Op]), b.operand(t, c.Values[0]))
+		b.add(s.ordered(c.Column), exactOperator(t, operators[c.Op]), b.operand(t, c.Values[0]))
 	}
 }
 

@@ -21,8 +21,8 @@ CREATE TABLE t (id int8 PRIMARY KEY, folded extensions.citext, sorted text COLLA
 CREATE INDEX ON t (folded);`
 
 var (
-	awkward = row.NewSchema([]*row.Table{row.Ledger(), table("t", 1,
-		"id int8", "folded citext", "sorted text", "padded char(8)", "f float8", "n numeric", "m mood")})
+	awkward = row.NewSchema([]*row.Table{row.Ledger(), inHumanOrder("padded", table("t", 1,
+		"id int8", "folded citext", "sorted text", "padded char(8)", "f float8", "n numeric", "m mood"))})
 	words    = []any{"a", "A", "B", "é", "É", "", "a\nb", "İ", "i", "ı", "K", "k", `"\`, "%", "NULL", "ſ", "s", "😀", nil}
 	patterns = []any{"a%", "%b", "_", "a_b", "é", "I", "k", "S", "A_______", "% ", `\%`, `_\\`, "", "[a]", "%"}
 	samples  = map[row.Kind][]any{
@@ -30,6 +30,11 @@ var (
 		row.Numeric: {"1.0", "1.00", "-3", "NaN", nil}, row.Enum: {"sad", "fine", "happy", nil},
 	}
 )
+
+func inHumanOrder(column string, t *row.Table) *row.Table {
+	t.Type(t.Column(column)).Collated = true
+	return t
+}
 
 func pick[T any](random *rand.Rand, list []T) T { return list[random.IntN(len(list))] }
 

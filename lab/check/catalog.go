@@ -17,6 +17,8 @@ type valueType struct {
 	Name string // in pg_type
 	SQL  string // for a cast; it has no length or precision, so it never rounds
 	Elem *valueType
+
+	Collated bool // its column's collation is not by bytes
 }
 
 type column struct {
@@ -77,6 +79,9 @@ func (c catalog) table(name string) (*table, error) {
 const columnsSQL = `
 SELECT n.nspname, c.relname, a.attname, a.attnum, a.atttypid, format_type(a.atttypid, a.atttypmod), a.attnotnull,
        a.attgenerated <> '', a.attidentity <> '', a.attcollation = 100,
+       EXISTS (SELECT FROM pg_collation l, pg_database d WHERE l.oid = a.attcollation AND d.datname = current_database()
+         AND CASE l.collprovider WHEN 'd' THEN d.datlocprovider::text || d.datcollate
+             ELSE l.collprovider::text || coalesce(l.collcollate, '') END !~* '^(b|c(C|POSIX)([.]|$))'),
        coalesce(array_position(k.conkey, a.attnum), 0), cardinality(k.conkey),
        EXISTS (SELECT FROM pg_trigger g WHERE g.tgrelid = c.oid AND NOT g.tgisinternal AND g.tgtype & 3 = 3)
 FROM pg_class c
@@ -93,16 +98,16 @@ func loadCatalog(ctx context.Context, conn *pgx.Conn) (catalog, error) {
 		return nil, err
 	}
 	var (
-		tables           catalog
-		schema, name     string
-		c                column
-		oid              uint32
-		keyPlace, keyLen int
-		rewrites         bool
+		tables             catalog
+		schema, name       string
+		c                  column
+		oid                uint32
+		keyPlace, keyLen   int
+		rewrites, collated bool
 	)
 	rows, _ := conn.Query(ctx, columnsSQL)
 	_, err = pgx.ForEachRow(rows, []any{&schema, &name, &c.Name, &c.Number, &oid, &c.Declared, &c.NotNull,
-		&c.Generated, &c.Identity, &c.DefaultCollation, &keyPlace, &keyLen, &rewrites}, func() error {
+		&c.Generated, &c.Identity, &c.DefaultCollation, &collated, &keyPlace, &keyLen, &rewrites}, func() error {
 		quoted := pgx.Identifier{schema, name}.Sanitize()
 		if len(tables) == 0 || tables[len(tables)-1].SQL != quoted {
 			if schema != "public" {
@@ -116,6 +121,7 @@ func loadCatalog(ctx context.Context, conn *pgx.Conn) (catalog, error) {
 			t.Key[keyPlace-1] = len(t.Columns)
 		}
 		added.Type = types.resolve(oid)
+		added.Type.Collated = collated
 		t.Columns = append(t.Columns, &added)
 		return nil
 	})

@@ -103,15 +103,23 @@ func (x *translation) operand(s source, name string) operand {
 	}
 	// Naming the collation that a column has anyway would keep Postgres from using its indexes.
 	if c.Type.Kind == "text" && !(x.byteOrder && c.DefaultCollation) {
-		o.ordered += ` COLLATE "C"`
+		o.ordered += c.Type.collateClause()
 	}
 	return o
 }
 
-// inOrder makes a value ready for comparing with an operand's ordered form: citext goes by the bytes of its lower case.
+// collateClause names the order that text of the type is promised to have.
+func (t *valueType) collateClause() string {
+	if t.Collated {
+		return ` COLLATE "und-x-icu"`
+	}
+	return ` COLLATE "C"`
+}
+
+// inOrder makes a value ready for comparing with an operand's ordered form: citext goes by its lower case.
 func inOrder(t *valueType, sql string) string {
 	if t.Name == "citext" {
-		return "(lower(" + sql + `::text COLLATE "default") COLLATE "C")`
+		return "(lower(" + sql + `::text COLLATE "default")` + t.collateClause() + ")"
 	}
 	return sql
 }

@@ -214,7 +214,7 @@ export class QueryBuilder<
     return this.where((c) => c.exists(relation, narrow));
   }
 
-  /** Adds a column to the order. The primary key breaks ties, NULL is largest, and text goes by its UTF-8 bytes. */
+  /** Adds a column to the order. The primary key breaks ties, and NULL is largest. */
   orderBy(column: Ordered<S, T>, direction: "asc" | "desc" = "asc"): this {
     return this.#thenBy([[[column, direction]]]);
   }

@@ -25,6 +25,8 @@ export interface ColumnType {
   readonly name: string;
   readonly labels?: readonly string[];
   readonly elem?: ColumnType;
+  /** Text that is in human order, as under ICU's root collation. Other text is in the order of its UTF-8 bytes. */
+  readonly collated?: boolean;
   /** For citext: how its database lowercases values to compare them. */
   readonly fold?: "ascii" | "simple" | "full";
   /** The n of `char(n)`. Values lack the padding, which only a pattern can see. */

@@ -26,6 +26,7 @@ function typeOf(name: string, enums: Map<string, string[]>): ColumnType {
   if (name === "interval" || name === "inet")
     return { kind: "other", name, compares: name === "inet" ? "equality" : "order" };
   if (name === "tsvector") return { kind: "other", name };
+  if (name === "prose") return { kind: "text", name: "text", collated: true };
   if (name === "citext") return { kind: "text", name, fold: "ascii" };
   if (name.startsWith("char(")) return { kind: "text", name: "bpchar", width: parseInt(name.slice(5)) };
   return enums.has(name)

@@ -45,7 +45,7 @@ class Compiler {
     ];
     for (const [column] of query.order ?? []) checkUse(column, rows.type(column), "order");
     const order = totalOrder(query.order, rows.table.key).map(
-      ([column, direction]) => rows.exact(column) + (direction === "desc" ? " DESC" : ""),
+      ([column, direction]) => rows.ordered(column) + (direction === "desc" ? " DESC" : ""),
     );
     const body = `${this.#from(query, rows, parent)} ORDER BY ${order.join(", ")}${this.#limit(query)}`;
     return `to_json(ARRAY(SELECT to_json(ARRAY[${cells.join(", ")}]) ${body}))`;
@@ -137,7 +137,7 @@ class Compiler {
       case "<=":
       case ">":
       case ">=":
-        return `${rows.exact(column)} ${test} ${value()}`;
+        return `${rows.ordered(column)} ${test} ${value()}`;
       case "is":
       case "is not":
         if (literal === null)

@@ -49,7 +49,7 @@ export class Source {
     return `${this.alias}.${this.bare(column)}`;
   }
 
-  /** A column as Levada compares it: text by its bytes, whatever its collation, and citext by those of its lower case. */
+  /** A column as Levada tests it for equality: text by its bytes, whatever its collation, and citext by those of its lower case. */
   exact(column: string): string {
     switch (this.type(column).kind) {
       case "text":
@@ -65,6 +65,11 @@ export class Source {
       default:
         return this.column(column);
     }
+  }
+
+  /** A column as Levada orders it. */
+  ordered(column: string): string {
+    return this.type(column).collated ? `(${this.exact(column)} COLLATE "und-x-icu")` : this.exact(column);
   }
 
   /** A column as Postgres prints it. A cast to text would give an `inet` its mask, and `IS NULL` looks into a record. */

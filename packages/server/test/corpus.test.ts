@@ -53,6 +53,7 @@ class Script {
     if (name === "interval" || name === "inet")
       return { kind: "other", name, compares: name === "inet" ? "equality" : "order" };
     if (name === "tsvector") return { kind: "other", name };
+    if (name === "prose") return { kind: "text", name: "text", collated: true };
     if (name === "citext") return { kind: "text", name, fold: "ascii", namespace: "extensions" };
     if (name.startsWith("char(")) return { kind: "text", name: "bpchar", width: parseInt(name.slice(5)) };
     return { kind: this.enums.has(name) ? "enum" : (kinds.find(([is]) => is.test(name))?.[1] ?? (name as Kind)), name };

@@ -1,15 +1,17 @@
 /** From a cell's bytes to what queries compare, and to what the app reads. */
 import type { ColumnType } from "../schema.ts";
 import { Reader, fromArray, fromText, toArray, toText, type Bytes } from "./bytes.ts";
+import { collationKey } from "./collate.ts";
 import { foldCase } from "./equality.ts";
 import { formatTime, intervalMicros } from "./time.ts";
 
-/** A cell in a form for which `===` and `<` agree with Postgres, among cells of one kind. */
+/** A cell in a form for which `===` and `compare` agree with Postgres, among cells of one kind. */
 export type Sortable = number | bigint | string | null;
 
 /** NULL is the largest value. */
-export function compare(a: Sortable, b: Sortable): number {
-  return a === b ? 0 : a === null ? 1 : b === null || a < b ? -1 : 1;
+export function compare(type: ColumnType, a: Sortable, b: Sortable): number {
+  if (a === b || a === null || b === null) return a === b ? 0 : a === null ? 1 : -1;
+  return (type.collated ? collationKey(a as Bytes) < collationKey(b as Bytes) : a < b) ? -1 : 1;
 }
 
 /** An integer is a number whenever one can hold it, so each has one form. */

@@ -108,7 +108,7 @@ export class Plan {
   #compareCells(a: readonly Sortable[], b: readonly Sortable[], length: number): number {
     for (let i = 0; i < length; i++) {
       const { column, sign } = this.#order[i]!;
-      const order = compare(a[column]!, b[column]!);
+      const order = compare(this.table.types[column]!, a[column]!, b[column]!);
       if (order !== 0) return order * sign;
     }
     return 0;

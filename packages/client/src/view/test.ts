@@ -1,7 +1,7 @@
 /** Tests of a row's own columns. With negations pushed down to them, "unknown" can be treated as false. */
 import { reference, type Operand, type Test } from "../ast.ts";
 import { toText } from "../replica/bytes.ts";
-import { sortable, type Sortable } from "../replica/decode.ts";
+import { compare, sortable, type Sortable } from "../replica/decode.ts";
 import { checkUse, foldCase } from "../replica/equality.ts";
 import { claimLiterals, parseLiteral } from "../replica/literal.ts";
 import type { Row, Table } from "../replica/table.ts";
@@ -42,13 +42,13 @@ function comparison(test: Test, value: Present, type: ColumnType): (cell: Presen
     case "!=":
       return (cell) => cell !== value;
     case "<":
-      return (cell) => cell < value;
+      return (cell) => compare(type, cell, value) < 0;
     case "<=":
-      return (cell) => cell <= value;
+      return (cell) => compare(type, cell, value) <= 0;
     case ">":
-      return (cell) => cell > value;
+      return (cell) => compare(type, cell, value) > 0;
     case ">=":
-      return (cell) => cell >= value;
+      return (cell) => compare(type, cell, value) >= 0;
     case "like":
     case "ilike": {
       const matches = like(foldCase(type, toText(value as string)), test === "ilike");

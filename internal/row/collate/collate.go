@@ -1,0 +1,236 @@
+// Package collate orders text as people expect: apple, Banana, Éclair, Zebra. It is a small version of the Unicode
+// Collation Algorithm with ICU's root order, and packages/client/src/replica/collate.ts gives exactly the same order.
+//
+// Each character stands for some letters and accents. Two texts are compared by their letters first, then by their
+// accents, then by case, and last by their bytes, so only identical texts are equal.
+//
+// Unicode's case mappings and decompositions do most of the work. The rest is table.json, which scripts/collation.mjs
+// derives from ICU. Any goroutine may use the package.
+package collate
+
+import (
+	"bytes"
+	"cmp"
+	_ "embed"
+	"encoding/json"
+	"slices"
+	"strings"
+	"sync"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+//go:embed table.json
+var tableJSON []byte
+
+// element is a letter or an accent. Digits, spaces and punctuation count as letters.
+type element struct {
+	letter uint32 // its place among all letters, from 1; 0 for an accent
+	accent byte   // its place among the accents, from 1; 0 for a letter
+	upper  bool
+	// lead is the first byte of a letter in a key. It is even, and the only byte, if ASCII has the letter.
+	lead byte
+}
+
+// table has the elements of every character.
+type table struct {
+	// A run is letters whose code points are in order. Each lasts until the next one starts.
+	starts    []rune   // ascending
+	places    []uint32 // of the first letter of each
+	accents   []rune
+	spellings map[rune]string // of the characters that stand for others, unlike in Unicode's own mappings
+	ascii     []uint32        // the letters that ASCII has, ascending
+
+	// The elements of the character c, if it is below 0x10000, are elements[first[c]:first[c+1]].
+	first    [0x10001]uint32
+	elements []element
+}
+
+// pastAll is the letter of a byte that is not UTF-8. No text in Postgres has one.
+const pastAll = unicode.MaxRune + 2
+
+var loaded = sync.OnceValue(func() *table {
+	var given struct{ Runs, Accents, Spellings string }
+	if err := json.Unmarshal(tableJSON, &given); err != nil {
+		panic(err)
+	}
+	t := &table{accents: []rune(given.Accents), spellings: map[rune]string{}}
+	for spelling := range strings.SplitSeq(given.Spellings, "|") {
+		c, size := utf8.DecodeRuneInString(spelling)
+		t.spellings[c] = spelling[size:]
+	}
+	t.starts = slices.Sorted(slices.Values([]rune(given.Runs)))
+	t.places = make([]uint32, len(t.starts))
+	ends, next := append(slices.Clone(t.starts[1:]), unicode.MaxRune+1), uint32(1)
+	for _, start := range given.Runs {
+		run, _ := slices.BinarySearch(t.starts, start)
+		t.places[run], next = next, next+uint32(ends[run]-start)
+	}
+	for c := range rune(utf8.RuneSelf) {
+		if !unicode.IsUpper(c) {
+			t.ascii = append(t.ascii, t.place(c))
+		}
+	}
+	slices.Sort(t.ascii)
+	for c := range rune(0x10000) {
+		t.elements = t.spell(t.elements, c, false)
+		t.first[c+1] = uint32(len(t.elements))
+	}
+	return t
+})
+
+func (t *table) place(c rune) uint32 {
+	run, isStart := slices.BinarySearch(t.starts, c)
+	if !isStart {
+		run--
+	}
+	return t.places[run] + uint32(c-t.starts[run])
+}
+
+func (t *table) letter(place uint32, upper bool) element {
+	below, inASCII := slices.BinarySearch(t.ascii, place)
+	if inASCII {
+		return element{letter: place, upper: upper, lead: byte(2*below + 2)}
+	}
+	return element{letter: place, upper: upper, lead: byte(2*below + 1)}
+}
+
+// isStable reports whether a character has the same case and decomposition in all recent versions of Unicode.
+func isStable(c rune) bool {
+	return c < 0x1c80 || 0x1c90 <= c && c < 0x2c00 || 0x3000 <= c && c < 0x32ff || 0xac00 <= c && c < 0xd7a4 ||
+		0xf900 <= c && c < 0xfff0
+}
+
+// spell appends the elements of a character.
+func (t *table) spell(dst []element, c rune, upper bool) []element {
+	parts, listed := t.spellings[c]
+	switch {
+	case listed:
+	case !isStable(c):
+		parts = string(c)
+	case 0x30a1 <= c && c <= 0x30f6: // katakana is to hiragana as capitals are to small letters
+		parts, upper = string(c-0x60), true
+	case unicode.ToLower(c) != c:
+		parts, upper = string(unicode.ToLower(c)), true
+	default:
+		parts = norm.NFKD.String(string(c))
+	}
+	if parts != string(c) {
+		for _, part := range parts {
+			dst = t.spell(dst, part, upper)
+		}
+		return dst
+	}
+	if accent := slices.Index(t.accents, c); accent >= 0 {
+		return append(dst, element{accent: byte(accent + 1)})
+	}
+	return append(dst, t.letter(t.place(c), upper))
+}
+
+// Thai writes some vowels before the consonant that they are spoken, and sorted, after.
+func isLeadingVowel(c rune) bool { return 0x0e40 <= c && c <= 0x0e44 }
+func isConsonant(c rune) bool    { return 0x0e01 <= c && c <= 0x0e2e }
+
+func (t *table) of(c rune) []element { return t.elements[t.first[c]:t.first[c+1]] }
+
+func (t *table) appendElements(dst []element, text []byte) []element {
+	for len(text) > 0 {
+		c, size := utf8.DecodeRune(text)
+		if text = text[size:]; isLeadingVowel(c) {
+			if next, size := utf8.DecodeRune(text); isConsonant(next) {
+				dst, text = append(dst, t.of(next)...), text[size:]
+			}
+		}
+		switch {
+		case c == utf8.RuneError && size == 1:
+			dst = append(dst, t.letter(pastAll, false))
+		case c > 0xffff:
+			dst = append(dst, t.letter(t.place(c), false))
+		default:
+			dst = append(dst, t.of(c)...)
+		}
+	}
+	return dst
+}
+
+// AppendKey adds bytes to dst that sort as the text does. None of them is zero, unless the text has a zero.
+// The key of ASCII text in lower case is as long as the text.
+func AppendKey(dst, text []byte) []byte {
+	const separator, plain = 1, 2 // which is a letter among the accents, and lower case among the cases
+	var room [64]element
+	elements, start := loaded().appendElements(room[:0], text), len(dst)
+	for _, e := range elements {
+		if e.letter == 0 {
+			continue
+		}
+		if dst = append(dst, e.lead); e.lead%2 == 1 {
+			dst = append(dst, 0x80|byte(e.letter>>14), 0x80|byte(e.letter>>7), 0x80|byte(e.letter))
+		}
+	}
+	// Texts with the same letters have equally many plain weights, so those at the end of a level can be left out.
+	dst = append(dst, separator)
+	for _, e := range elements {
+		dst = append(dst, plain+e.accent)
+	}
+	dst = append(trim(dst, start, plain), separator)
+	for _, e := range elements {
+		if e.upper {
+			dst = append(dst, plain+1)
+		} else if e.letter != 0 {
+			dst = append(dst, plain)
+		}
+	}
+	if dst = trim(dst, start, plain); slices.ContainsFunc(text, func(b byte) bool { return b >= utf8.RuneSelf }) {
+		return append(append(dst, separator), text...)
+	}
+	// No two ASCII texts tie so far, and by its bytes each comes before any other text that it ties with.
+	return trim(dst, start, separator)
+}
+
+func trim(key []byte, start int, weight byte) []byte {
+	for len(key) > start && key[len(key)-1] == weight {
+		key = key[:len(key)-1]
+	}
+	return key
+}
+
+// Compare orders two texts as their keys do, but mostly without making those.
+func Compare(a, b []byte) int {
+	t := loaded()
+	for x, y := a, b; ; {
+		first, n := t.onlyLetter(x)
+		second, m := t.onlyLetter(y)
+		if n == 0 || m == 0 {
+			break
+		} else if first != second {
+			return cmp.Compare(first, second)
+		}
+		x, y = x[n:], y[m:]
+	}
+	if bytes.Equal(a, b) {
+		return 0
+	}
+	var x, y [128]byte
+	return bytes.Compare(AppendKey(x[:0], a), AppendKey(y[:0], b))
+}
+
+// onlyLetter returns the letter of a text's first character, and that character's size. The size is 0 unless the
+// character is plainly one letter, with or without an accent.
+func (t *table) onlyLetter(text []byte) (letter uint32, size int) {
+	c, size := utf8.DecodeRune(text)
+	if c >= utf8.RuneError || isLeadingVowel(c) {
+		return 0, 0
+	}
+	if e := t.of(c); len(e) > 0 && e[0].letter != 0 && (len(e) == 1 || len(e) == 2 && e[1].letter == 0) {
+		return e[0].letter, size
+	}
+	return 0, 0
+}
+
+// Range returns two texts such that all that start with the prefix are at least low, and less than high.
+func Range(prefix []byte) (low, high []byte) {
+	low = bytes.TrimRightFunc(prefix, isLeadingVowel)
+	return low, append(slices.Clip(low), 0xff)
+}

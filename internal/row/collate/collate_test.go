@@ -1,0 +1,72 @@
+package collate
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"unicode/utf16"
+)
+
+// testdata/corpus/collation.txt compares the order with Postgres's. The tests here are about its consistency.
+
+// The TypeScript client's test sorts the same texts, and must get the same digest.
+func TestEveryCharacterHasThePlaceThatClientsGiveIt(t *testing.T) {
+	var texts [][]byte
+	for c := rune(1); c < 0x20100; c++ {
+		if !utf16.IsSurrogate(c) {
+			texts = append(texts, fmt.Appendf(nil, "%c", c), fmt.Appendf(nil, "a%cB", c), fmt.Appendf(nil, "%cกé", c))
+		}
+	}
+	slices.SortFunc(texts, Compare)
+	want, err := os.ReadFile("../../../testdata/collation.sha256")
+	if got := fmt.Sprintf("%x\n", sha256.Sum256(bytes.Join(texts, []byte("\n")))); err != nil || got != string(want) {
+		t.Errorf("the order has the digest %s, and not %s (%v)", got, want, err)
+	}
+}
+
+func TestKeysCompareAndPrefixRangesAgree(t *testing.T) {
+	pieces := strings.Split("a|A|b| |\x01|é|e|\u0301|\u0323|ß|ss|\u200b|ﬁ|fi|ก|เ|ข|й|и|가|カ|か|中|😀|\ufffd|\U0010ffff", "|")
+	random := rand.New(rand.NewPCG(1, 2))
+	draw := func() (text []byte) {
+		for range random.IntN(4) {
+			text = append(text, pieces[random.IntN(len(pieces))]...)
+		}
+		return text
+	}
+	for range 200_000 {
+		a, b := draw(), draw()
+		x, y := AppendKey(nil, a), AppendKey(nil, b)
+		if order := Compare(a, b); order != bytes.Compare(x, y) || (order == 0) != bytes.Equal(a, b) || slices.Contains(x, 0) {
+			t.Fatalf("%q and %q compare as %d, and have the keys %x and %x", a, b, order, x, y)
+		}
+		if low, high := Range(a); Compare(slices.Concat(a, b), low) < 0 || Compare(slices.Concat(a, b), high) >= 0 {
+			t.Fatalf("%q followed by %q is not from %q up to %q", a, b, low, high)
+		}
+	}
+}
+
+func BenchmarkOrder(b *testing.B) {
+	for name, pair := range map[string][2]string{
+		"ascii":    {"The Grand Budapest Hotel", "The Great Dictator"},
+		"cyrillic": {"Иван Васильевич меняет профессию", "Иваново детство"},
+	} {
+		x, y := []byte(pair[0]), []byte(pair[1])
+		b.Run("compare "+name, func(b *testing.B) {
+			for b.Loop() {
+				Compare(x, y)
+			}
+		})
+		b.Run("key "+name, func(b *testing.B) {
+			var key []byte
+			for b.Loop() {
+				key = AppendKey(key[:0], x)
+			}
+			b.ReportMetric(float64(len(key))/float64(len(x)), "key/text")
+		})
+	}
+}

@@ -1,0 +1,49 @@
+/** Text in human order, exactly as nodes have it. internal/row/collate/collate.go explains the algorithm. */
+import { toText, type Bytes } from "./bytes.ts";
+import { table } from "./collation.ts";
+
+const starts = Array.from(table.runs, (c) => c.codePointAt(0)!);
+const spellings = new Map(table.spellings.split("|").map((spelling) => [spelling[0], spelling.slice(1)]));
+
+/** The characters that have the same case and decomposition in all recent versions of Unicode. */
+const isStable = (c: string) => !/[\u1c80-\u1c8f\u2c00-\u2fff\u32ff-\uabff\ud7a4-\uf8ff\ufff0-\uffff]/.test(c);
+
+/** What a character adds to each level of a key. */
+type Weights = readonly [letters: string, accents: string, cases: string];
+
+function spell(c: string, upper: boolean): Weights[] {
+  const point = c.codePointAt(0)!;
+  const lower = point > 0x30a0 && point < 0x30f7 ? String.fromCharCode(point - 0x60) : c.toLowerCase();
+  const parts = spellings.get(c) ?? (!isStable(c) ? c : lower === c ? c.normalize("NFKD") : lower);
+  if (parts !== c) return [...parts].flatMap((part) => spell(part, upper || (lower !== c && !spellings.has(c))));
+  const accent = table.accents.indexOf(c);
+  if (accent >= 0) return [["", String.fromCharCode(accent + 2), ""]];
+  const start = Math.max(...starts.filter((first) => first <= point));
+  const letter = String.fromCharCode(starts.indexOf(start) + 1, (point - start) >> 16, point - start);
+  return [[letter, "\x01", upper ? "\x02" : "\x01"]];
+}
+
+const weights = new Map<string, Weights[]>();
+
+// A sort needs each key many times. The cache starts afresh when it has had this many bytes of text.
+const MOST_CACHED = 1 << 21;
+const keys = new Map<Bytes, string>();
+let cached = 0;
+
+/** A string that `<` puts in the human order of the text. Only identical texts have equal keys. */
+export function collationKey(text: Bytes): string {
+  let key = keys.get(text);
+  if (key !== undefined) return key;
+  const levels: string[][] = [[], [], []];
+  // Thai writes some vowels before the consonant that they are sorted after.
+  for (const c of toText(text).replace(/([\u0e40-\u0e44])([\u0e01-\u0e2e])/g, "$2$1")) {
+    if (!weights.has(c)) weights.set(c, spell(c, false));
+    for (const element of weights.get(c)!) element.forEach((weight, level) => levels[level]!.push(weight));
+  }
+  if ((cached += text.length + 16) > MOST_CACHED) {
+    keys.clear();
+    cached = 0;
+  }
+  keys.set(text, (key = [...levels.map((level) => level.join("")), text].join("\0")));
+  return key;
+}
