@@ -5,6 +5,7 @@
 import { execFileSync } from "node:child_process";
 import type { Page } from "playwright-core";
 import puppeteer from "puppeteer-core";
+import { expect } from "vitest";
 import { launchChromium, root } from "./dev.ts";
 
 /** Something that runs an app: a browser's tab, or a process. */
@@ -19,6 +20,8 @@ export interface Tab {
 export interface BrowserTab extends Tab {
   exposeFunction(name: string, run: (value: never) => unknown): Promise<unknown>;
   on(event: "console", listener: (message: { type(): string; text(): string }) => void): unknown;
+  on(event: "dialog", listener: (dialog: { message(): string; dismiss(): unknown }) => void): unknown;
+  type(selector: string, text: string): Promise<void>;
 }
 
 /** Its tabs share their storage, and share nothing with those of another device. */
@@ -65,3 +68,23 @@ export async function startFirefox(): Promise<Browser<BrowserTab>> {
     close: () => browser.close(),
   };
 }
+
+export const browsers: readonly { name: string; launch(): Promise<Browser<BrowserTab>> }[] = [
+  { name: "Chromium", launch: startChromium },
+  { name: "Firefox", launch: startFirefox },
+];
+
+const readTexts = (selector: string) => Array.from(document.querySelectorAll(selector), (e) => e.textContent.trim());
+
+/** Expects the texts of the elements that match to become something. */
+export const texts = (tab: Tab, selector: string) => expect.poll(() => tab.evaluate(readTexts, selector));
+
+function clickIfThere(text: string): boolean {
+  const controls = Array.from(document.querySelectorAll<HTMLElement>("button, label"));
+  const control = controls.find((element) => element.textContent.trim() === text);
+  control?.click();
+  return control !== undefined;
+}
+
+/** Waits for the button or label with this text, and clicks it. A real mouse would miss one that moves just then. */
+export const click = (tab: Tab, text: string) => expect.poll(() => tab.evaluate(clickIfThere, text)).toBe(true);

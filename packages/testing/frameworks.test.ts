@@ -1,4 +1,4 @@
-/** One suite for every binding. The apps are the examples of each framework's page, in Chromium against a real node. */
+/** One suite for every binding. The apps are the examples of each framework's page, in two browsers against a real node. */
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { createRequire } from "node:module";
@@ -6,19 +6,24 @@ import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import type { Client, Query } from "@levada/client";
 import { build } from "esbuild";
-import type { Browser, Page } from "playwright-core";
 import { afterAll, beforeAll, describe, expect, test, type TestContext } from "vitest";
 import { tokenFor, type Rig } from "../client/test/rig.ts";
+import { browsers, click, texts, type Browser, type BrowserTab } from "./browsers.ts";
 import { frameworks, type Framework } from "./compilers.ts";
-import { launchChromium } from "./dev.ts";
 import { checkTypes, projectOf, scratchFolder, startTodos, writeFiles } from "./examples.ts";
 
 /** Added to the examples: the test reaches the client, and says when the app mounts or hydrates. */
-declare const harness: { client: Client; todos: Query; start(): Promise<void> };
+declare const harness: { client: Client; todos: Query; start(): Promise<void>; element: Element };
 
-let rig: Rig, browser: Browser;
-beforeAll(async () => void ([rig, browser] = await Promise.all([startTodos(), launchChromium()])));
-afterAll(() => Promise.all([browser.close(), rig.stop()]));
+let rig: Rig;
+const launched = new Map<string, Browser<BrowserTab>>();
+beforeAll(async () => {
+  [rig] = await Promise.all([
+    startTodos(),
+    ...browsers.map(async ({ name, launch }) => launched.set(name, await launch())),
+  ]);
+});
+afterAll(() => Promise.all([rig.stop(), ...Array.from(launched.values(), (browser) => browser.close())]));
 
 async function buildApp(framework: Framework, folder: string) {
   const files = await projectOf("frameworks.md", framework.page);
@@ -46,7 +51,13 @@ async function buildApp(framework: Framework, folder: string) {
 let lastUser = 100;
 
 /** Serves a page to a new device, and fails the test if its console has any error or warning that is not expected. */
-async function visit({ onTestFinished }: TestContext, html: string, script: string, token: () => Promise<string>) {
+async function visit(
+  browser: string,
+  { onTestFinished }: TestContext,
+  html: string,
+  script: string,
+  token: () => Promise<string>,
+) {
   const server = createServer(async ({ url }, response) => {
     if (url === "/api/token") return response.end(await token());
     if (url === "/script.js") return response.end(script);
@@ -54,25 +65,27 @@ async function visit({ onTestFinished }: TestContext, html: string, script: stri
     response.end(`<!doctype html><meta charset="utf-8"><body>${html}<script src="/script.js"></script>`);
   }).listen(0, "127.0.0.1");
   await once(server, "listening");
-  const page = await browser.newPage();
+  const device = await launched.get(browser)!.newDevice();
+  const page = await device.newTab();
   const complaints: unknown[] = [];
-  page.on("pageerror", (error) => complaints.push(error));
   page.on("console", (message) => {
     const expected = message.text().includes("todo_title_check");
-    if (["error", "warning"].includes(message.type()) && !expected) complaints.push(message.text());
+    if (["error", "warning", "warn"].includes(message.type()) && !expected) complaints.push(message.text());
   });
   onTestFinished(async () => {
-    await page.close();
+    await device.close();
     server.close().closeAllConnections();
-    expect(complaints).toEqual([]);
+    expect([...device.errors, ...complaints]).toEqual([]);
   });
   await page.goto(`http://127.0.0.1:${(server.address() as AddressInfo).port}/`);
   return page;
 }
 
-const texts = (page: Page, selector: string) =>
-  expect.poll(async () => (await page.locator(selector).allTextContents()).map((text) => text.trim()));
-const click = (page: Page, name: string) => page.getByRole("button", { name }).click();
+/** Returns a function that says whether the first element that now matches is still in the page. */
+async function remember(page: BrowserTab, selector: string) {
+  await page.evaluate((selector) => void (harness.element = document.querySelector(selector)!), selector);
+  return () => page.evaluate(() => harness.element.isConnected);
+}
 
 /** A token that is not given until the test says so. */
 function heldToken(user: number) {
@@ -87,7 +100,9 @@ async function seed(user: number) {
   await rig.caughtUp();
 }
 
-describe.each(frameworks)("$name", (framework) => {
+const pairs = frameworks.flatMap((framework) => browsers.map(({ name }) => ({ framework, browser: name })));
+
+describe.each(pairs)("$framework.name in $browser", ({ framework, browser }) => {
   let app: Awaited<ReturnType<typeof buildApp>>, folder: string;
   beforeAll(async () => {
     const { path, remove } = await scratchFolder(framework.home);
@@ -98,7 +113,7 @@ describe.each(frameworks)("$name", (framework) => {
   async function mount(context: TestContext) {
     await seed(1);
     const { give, token } = heldToken(1);
-    const page = await visit(context, '<div id="app"></div>', app.main, token);
+    const page = await visit(browser, context, '<div id="app"></div>', app.main, token);
     await page.evaluate(() => harness.start());
     await texts(page, "main p, footer").toEqual(["Loading", "connecting, 0 unsaved"]);
     give();
@@ -108,19 +123,19 @@ describe.each(frameworks)("$name", (framework) => {
 
   test("lists follow Postgres, grow by pages, and keep the elements of rows that did not change", async (context) => {
     const page = await mount(context);
-    const first = await page.locator("label").first().elementHandle();
+    const stillThere = await remember(page, "label");
     await texts(page, "li").toEqual(["a", "b", "c"]);
     await click(page, "More");
     await texts(page, "li, section button, ul + button").toEqual(["a", "b", "c", "d"]);
     await rig.sql("UPDATE todo SET title = 'e' WHERE person_id = 1 AND title = 'b'");
     await texts(page, "label, li").toEqual(["a", "e", "a", "c", "d", "e"]);
-    expect(await first!.evaluate((label) => label.isConnected)).toBe(true);
+    expect(await stillThere()).toBe(true);
   });
 
   test("offline, a query follows its inputs over preloaded rows, and writes wait", async (context) => {
     const page = await mount(context);
     await page.evaluate(() => harness.client.setOffline(true));
-    await page.getByLabel("a", { exact: true }).click();
+    await click(page, "a");
     await click(page, "Show done");
     await texts(page, "label, footer").toEqual(["a", "c", "d", "offline, 1 unsaved"]);
     await page.evaluate(() => harness.client.setOffline(false));
@@ -136,12 +151,13 @@ describe.each(frameworks)("$name", (framework) => {
     const alerts: string[] = [];
     page.on("dialog", (dialog) => (alerts.push(dialog.message()), dialog.dismiss()));
     await page.evaluate(() => harness.client.setOffline(true));
-    await page.getByRole("textbox").fill("x".repeat(61));
+    await page.type("div > input", "x".repeat(61));
     await click(page, "Add");
     await texts(page, "label, output").toEqual(["a", "b", "x".repeat(61), "pending"]);
     await page.evaluate(() => harness.client.setOffline(false));
     await texts(page, "label, output").toEqual(["a", "b", "rejected"]);
-    await page.getByRole("textbox").fill("x");
+    await page.evaluate(() => void (document.querySelector<HTMLInputElement>("div > input")!.value = ""));
+    await page.type("div > input", "x");
     await click(page, "Add");
     await texts(page, "label, output").toEqual(["a", "b", "x", "saved"]);
     expect(alerts).toEqual([expect.stringContaining("todo_title_check")]);
@@ -155,7 +171,7 @@ describe.each(frameworks)("$name", (framework) => {
     const render = async () => (html = await app.renderPage(new Headers({ cookie: "a" }), `${user}`, tokenFor(user)));
     await expect.poll(render).toMatch(/<label.*<li/s);
     const { give, token } = heldToken(user);
-    const page = await visit(context, html, app.hydrate, token);
+    const page = await visit(browser, context, html, app.hydrate, token);
     await texts(page, "label, li, footer").toEqual(["a", "b", "a", "b", "c", "connecting, 0 unsaved"]);
     return { page, give, user };
   }
@@ -176,14 +192,15 @@ describe.each(frameworks)("$name", (framework) => {
 
   test("a page hydrates with no mismatch although its client already has newer rows", async (context) => {
     const { page, give, user } = await serverRendered(context);
-    const main = (await page.locator("main").elementHandle())!;
+    const stillThere = await remember(page, "main");
     await rig.sql(`DELETE FROM todo WHERE person_id = ${user} AND title = 'a'`);
     await rig.caughtUp();
     give();
     await page.evaluate(() => harness.client.fetch(harness.todos).then(harness.start));
     await texts(page, "label, li, footer").toEqual(["b", "b", "c", "d", "online, 0 unsaved"]);
-    expect(await main.evaluate((element) => element.isConnected)).toBe(true);
+    expect(await stillThere()).toBe(true);
   });
 
-  if (framework.types) test("the examples pass the compiler", () => checkTypes(folder, framework.types));
+  if (framework.types && browser === "Chromium")
+    test("the examples pass the compiler", () => checkTypes(folder, framework.types));
 });

@@ -21,11 +21,21 @@ export function toArray(bytes: Bytes): Uint8Array {
 }
 
 const beyondAscii = /[\x80-\uffff]/;
-const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
+const decoder = globalThis.TextDecoder && new TextDecoder("utf-8", { ignoreBOM: true });
 const encoder = new TextEncoder();
 
 export const fromText = (text: string): Bytes => (beyondAscii.test(text) ? fromArray(encoder.encode(text)) : text);
-export const toText = (bytes: Bytes): string => (beyondAscii.test(bytes) ? decoder.decode(toArray(bytes)) : bytes);
+
+export function toText(bytes: Bytes): string {
+  if (!beyondAscii.test(bytes)) return bytes;
+  if (decoder) return decoder.decode(toArray(bytes));
+  // React Native has no TextDecoder before version 0.85.
+  try {
+    return decodeURIComponent(escape(bytes));
+  } catch {
+    return bytes; // it is not UTF-8, so it is not from a text column
+  }
+}
 
 export function varint(n: number): Bytes {
   return n < 128 ? String.fromCharCode(n) : String.fromCharCode(128 + (n % 128)) + varint(Math.floor(n / 128));
