@@ -96,9 +96,9 @@ test("a write is pending while offline, and a failure and a refusal come with th
   expect(await unfold(page, "Queries")).toMatch(/^bad_query: .*\nCorrect the query/);
 });
 
-test("a production build has none of it", async () => {
+test("a production build has none of it, and no remedies", async () => {
   expect(await bundle("development")).toContain("levada-inspector");
-  expect(await bundle("production")).not.toMatch(/levada-inspector|Go offline|max-height/);
+  expect(await bundle("production")).not.toMatch(/levada-inspector|Go offline|max-height|write rule/);
 });
 
 test("the example passes the compiler", () => checkTypes(folder));

@@ -2,11 +2,11 @@
 import type { ClientOptions, Live, Problem, Status } from "./api.ts";
 import type { Schema } from "./schema.ts";
 
-const regenerate = "After a migration, run levada generate again.";
+declare const process: { env: { NODE_ENV?: string } };
 
 /** By code. A problem that is not listed says what to do in its own message. docs/errors.md has the long form. */
 const remedies: Readonly<Record<string, string>> = {
-  bad_query: `Correct the query. ${regenerate}`,
+  bad_query: "Correct the query. After a migration, run levada generate again.",
   undeclared: "Declare it with defineQueries, and run levada apply.",
   migrating: "It completes by itself when the migration is done; see levada status.",
   over_budget: "Run levada explain on the query, and follow its advice.",
@@ -16,7 +16,7 @@ const remedies: Readonly<Record<string, string>> = {
   forbidden: "If this user should be able to, change the table's write rule.",
   not_found: "The row is gone, or the table's rules hide it from this user.",
   constraint: "Check the value in the app before you write it.",
-  bad_write: `Correct the write. ${regenerate}`,
+  bad_write: "Correct the write. After a migration, run levada generate again.",
   mutator: "Your mutator threw. If it was not meant to, see your backend's log.",
   gave_up: "The node's log has the cause. Mend that, and make the write again.",
   client_expired: "Check whether the write took effect, and make it again if not.",
@@ -27,10 +27,17 @@ const remedies: Readonly<Record<string, string>> = {
   wrong_user: "Give createClient the token's sub as user, and make a new client when the user changes.",
   replaced: "Two clients use copies of one storage. Give each its own.",
   old_protocol: "Upgrade the client or the nodes, whichever is older.",
-  old_schema: regenerate,
+  old_schema: "Run levada generate again, and ship the new app.",
 };
 
-export const remedyFor = ({ code }: Problem): string | undefined => remedies[code];
+/** Bundlers replace the variable, and so leave the remedies out of a production build. */
+export function remedyFor({ code }: Problem): string | undefined {
+  try {
+    return process.env.NODE_ENV === "production" ? undefined : remedies[code];
+  } catch {
+    return undefined; // the page loads this module with no bundler
+  }
+}
 
 /** `what` begins a sentence, as in "a query of todo was refused". `subject` helps to find it, and holds no user's values. */
 export type Report = (what: string, problem: Problem, subject?: string) => void;
