@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -18,7 +19,33 @@ const (
 	// activeBeats is how many heartbeats follow a patch, or a message of the client's, at the short interval. A client
 	// whose rows change is hurt most by a dead node, and one that is idle would cost most to reassure.
 	activeBeats = 4
+
+	// A node whose frames leave lateAfter too late is about to be taken for dead by its active clients. It counts as
+	// late for lateFor afterwards, which is the time that it needs to reach them all again.
+	lateAfter = 750 * time.Millisecond
+	lateFor   = 2 * time.Second
 )
+
+// punctuality tells whether a node has lately kept its promise of heartbeats. One that has not refuses spare sockets.
+//
+// Suppose that a node stands still for three seconds, or all nodes do. Each active client then dials a spare, and the
+// kernel queues those connections. If the node took them when it woke, they would overtake its heartbeats, and
+// thousands of clients would drop sockets that are sound, to load their views again on a node that is no better.
+//
+// The heartbeat loop calls note, and any goroutine may call late. Times count from processStart.
+type punctuality struct{ notedAt, lateUntil atomic.Int64 }
+
+func (p *punctuality) note(now, delay time.Duration) {
+	if max(delay, now-time.Duration(p.notedAt.Load())) > lateAfter {
+		p.lateUntil.Store(int64(now + lateFor))
+	}
+	p.notedAt.Store(int64(now))
+}
+
+// late also holds just after a pause of the whole process, before the heartbeat loop has run again.
+func (p *punctuality) late(now time.Duration) bool {
+	return now-time.Duration(p.notedAt.Load()) > lateAfter || now < time.Duration(p.lateUntil.Load())
+}
 
 // heartbeatPlan is how often sockets get heartbeats. The intervals are counted in rounds of the heartbeat loop.
 type heartbeatPlan struct {
@@ -91,6 +118,7 @@ func (s *Server) runHeartbeats() {
 				return
 			}
 			now, behind := time.Now(), s.cfg.Engine.State().Behind
+			s.punctuality.note(now.Sub(processStart), max(now.Sub(due), s.outbox.delay()))
 			if slice == 0 {
 				s.outbox.effort.look(now, s.cfg.timeUsed())
 			}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -76,6 +77,31 @@ func TestAnUnfitNodeIsNotReadyAndAsksItsClientsToMove(t *testing.T) {
 	}
 	r.SetUnfit("")
 	r.connect(helloOf(2))
+}
+
+func TestANodeThatHasJustStalledRefusesSpares(t *testing.T) {
+	var frozen sync.Mutex
+	r := newRig(t, func(cfg *Config) {
+		cfg.timeUsed = func() time.Duration { frozen.Lock(); defer frozen.Unlock(); return 0 } // the heartbeat loop calls it
+	})
+	awaitSpare := func(want error) {
+		var got error
+		eventually(t, func() bool {
+			conn, _, _, err := ws.Dial(t.Context(), "ws://"+r.address+"/sync?"+protocol.SpareQuery)
+			if got = err; err == nil {
+				conn.Close()
+			}
+			return got == want
+		}, func() any { return got })
+	}
+	frozen.Lock()
+	awaitSpare(ws.StatusError(503))
+	r.connect(helloOf(1)) // a client that has no socket is still welcome
+	frozen.Unlock()
+	awaitSpare(nil)
+	if r.punctuality.lateUntil.Load() == 0 {
+		t.Error("it took spares the moment that it woke")
+	}
 }
 
 func helloWithQueries(user, first, n int) *protocol.Hello {

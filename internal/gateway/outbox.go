@@ -112,6 +112,18 @@ func (o *outbox) backlogged() bool {
 	return o.lanes[prompt].length()+o.lanes[inBurst].length() >= burstLength
 }
 
+// delay returns for how long the socket that is next in any lane has been due.
+func (o *outbox) delay() (longest time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for u := range o.lanes {
+		if l := &o.lanes[u]; l.length() > 0 {
+			longest = max(longest, time.Since(o.started)-l.due())
+		}
+	}
+	return longest
+}
+
 func (o *outbox) waiting() int {
 	return o.lanes[prompt].length() + o.lanes[inBurst].length() + o.lanes[idle].length()
 }

@@ -41,6 +41,7 @@ type Server struct {
 	toShed    atomic.Int64
 	elsewhere atomic.Pointer[func() string]
 
+	punctuality    punctuality
 	unfit          atomic.Pointer[string]
 	stopEvacuating context.CancelFunc // belongs to the caller of SetUnfit
 
@@ -75,6 +76,7 @@ func New(cfg Config) *Server {
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.unfit.Store(new(string))
+	s.punctuality.note(time.Since(processStart), 0)
 	s.outbox = newOutbox(cfg, paceLoopback, &s.counters)
 	s.admission = newAdmission(cfg, s.outbox.backlogged)
 	var err error
@@ -127,11 +129,10 @@ func (s *Server) Close() {
 
 // upgrade checks no origin: a socket gets only public rows without a token, which no browser sends by itself.
 func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
-	if r.URL.Query().Has(protocol.SpareQuery) {
-		if state := s.cfg.Engine.State(); state.Overloaded || s.whyNotReady(state) != "" {
-			http.Error(w, "this node is not ready", http.StatusServiceUnavailable)
-			return
-		}
+	if r.URL.Query().Has(protocol.SpareQuery) && !s.takesSpares() {
+		s.counters.sparesRefused.Add(1)
+		http.Error(w, "this node would serve the client no better", http.StatusServiceUnavailable)
+		return
 	}
 	conn, buffered, _, err := ws.HTTPUpgrader{Timeout: s.cfg.patience.hello}.Upgrade(r, w)
 	if conn == nil {
@@ -146,6 +147,12 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	}
 	s.sessions.Add(1)
 	go newSession(s, conn, sourceOf(r, s.cfg.Limits.Proxies)).start()
+}
+
+// takesSpares reports whether a client that still has a socket, here or elsewhere, should give that up for a new one.
+func (s *Server) takesSpares() bool {
+	state := s.cfg.Engine.State()
+	return !state.Overloaded && s.whyNotReady(state) == "" && !s.punctuality.late(time.Since(processStart))
 }
 
 // whyNotReady returns "" if the node should be sent clients.

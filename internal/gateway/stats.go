@@ -14,7 +14,7 @@ type counters struct {
 	sentWrites, blockedWrites                  atomic.Int64
 	receivedMessages, receivedBytes, throttled atomic.Int64
 	withheld                                   atomic.Int64
-	beats, movesAsked, prepared                atomic.Int64
+	beats, movesAsked, prepared, sparesRefused atomic.Int64
 	steered                                    atomic.Int64
 	resets, fromRecord, fromHello, fromAsking  atomic.Int64 // how the node learned what each arrival holds
 
@@ -61,6 +61,7 @@ func (s *Server) Stats() map[string]int64 {
 		"beats":               c.beats.Load(),
 		"moves_asked":         c.movesAsked.Load(),
 		"clients_prepared":    c.prepared.Load(),
+		"spares_refused":      c.sparesRefused.Load(),
 		"beats_withheld":      c.withheld.Load(),
 		"joined_by_reset":     c.resets.Load(),
 		"resumed_by_record":   c.fromRecord.Load(),
