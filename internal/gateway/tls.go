@@ -62,7 +62,10 @@ func carrierOf(conn net.Conn) *carrier {
 func (c *carrier) open(fd uintptr, buffer []byte) (n int, ready bool) {
 	c.descriptor = fd
 	n, err := c.tls.Read(buffer)
-	return n, n > 0 || err != syscall.EAGAIN
+	if ready = n > 0 || err != syscall.EAGAIN; !ready {
+		releaseReadBuffers(c.tls)
+	}
+	return n, ready
 }
 
 // Read fails with EAGAIN if nothing has come. TLS takes that for a timeout, and can go on later.

@@ -58,6 +58,22 @@ func TestRecordsThatComeTogetherOrInPartsAreAllHeard(t *testing.T) {
 	}
 }
 
+func TestAnIdleSocketKeepsNoReadBufferOfTLS(t *testing.T) {
+	if tlsRecords == nil || tlsPlaintext == nil || tlsHandshake == nil {
+		t.Fatal("crypto/tls has changed its private fields: see whether it now frees them, or else mend tlsbuffers.go")
+	}
+	r := newRig(t, withTLS)
+	_, g := r.connect(helloWithQueries(1, 0, 300))
+	s := g.Socket.(*socket)
+	if s.carrier == nil {
+		t.Skip("on this system a session always waits in a read")
+	}
+	eventually(t, func() bool { s.mu.Lock(); defer s.mu.Unlock(); return s.parked != nil }, func() any { return "not parked" })
+	if conn := s.carrier.tls; tlsRecords(conn).Cap()+tlsHandshake(conn).Cap()+int(tlsPlaintext(conn).Size()) > 0 {
+		t.Errorf("it keeps %d bytes for records", tlsRecords(conn).Cap())
+	}
+}
+
 func TestWhatTLSWritesByItselfIsBounded(t *testing.T) {
 	c, reply := &carrier{detached: true}, make([]byte, 27)
 	for range 2 * maxReplyBytes / len(reply) {

@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"bytes"
+	"crypto/tls"
+	"reflect"
+	"unsafe"
+)
+
+// crypto/tls keeps its read buffers at the largest size that they ever had, and has no way to give them back. After a
+// handshake and a hello that is 8 KB for each socket, twice what all else of an idle TLS socket takes. So this file
+// reaches for those private fields.
+//
+// If a later Go renames one of them or changes its type, it is left alone. That costs only memory, and a test fails.
+var (
+	tlsRecords   = privateField[bytes.Buffer]("rawInput") // bytes from the network, which are decrypted in place
+	tlsPlaintext = privateField[bytes.Reader]("input")    // points into the former
+	tlsHandshake = privateField[bytes.Buffer]("hand")
+)
+
+// privateField returns a function that finds a field of a connection, or nil if there is none of that name and type.
+func privateField[T any](name string) func(*tls.Conn) *T {
+	field, ok := reflect.TypeFor[tls.Conn]().FieldByName(name)
+	if !ok || field.Type != reflect.TypeFor[T]() || len(field.Index) != 1 {
+		return nil
+	}
+	return func(conn *tls.Conn) *T { return (*T)(unsafe.Add(unsafe.Pointer(conn), field.Offset)) }
+}
+
+// releaseReadBuffers frees a connection's read buffers if they are all empty. Only the connection's reader may call it,
+// between reads and after the handshake.
+func releaseReadBuffers(conn *tls.Conn) {
+	if tlsRecords == nil || tlsPlaintext == nil || tlsHandshake == nil {
+		return
+	}
+	records, plaintext, handshake := tlsRecords(conn), tlsPlaintext(conn), tlsHandshake(conn)
+	if records.Len()+plaintext.Len()+handshake.Len() == 0 {
+		*records, *handshake = bytes.Buffer{}, bytes.Buffer{}
+		plaintext.Reset(nil)
+	}
+}
