@@ -122,11 +122,23 @@ func (s *socket) enqueue(frame []byte) {
 // serve dials, and reads until the socket ends. The core keeps all timeouts, and enforces them by hanging up.
 func (c *Client) serve(ctx context.Context, s *socket) error {
 	address, _ := endpoint(s.addr, s.spare) // checked by New
-	conn, _, err := websocket.Dial(ctx, address, &websocket.DialOptions{HTTPClient: c.http})
+	options := &websocket.DialOptions{HTTPClient: c.http}
+	c.mu.Lock()
+	queued := s.queue // until the socket has connected, that is the hello or nothing
+	c.mu.Unlock()
+	if len(queued) > 0 {
+		options.Subprotocols = protocol.OfferHello(queued[0])
+	}
+	conn, _, err := websocket.Dial(ctx, address, options)
 	if err != nil {
 		return err
 	}
 	defer conn.CloseNow()
+	if conn.Subprotocol() == protocol.Subprotocol {
+		c.mu.Lock()
+		s.queue = s.queue[1:]
+		c.mu.Unlock()
+	}
 	conn.SetReadLimit(maxFrameBytes)
 	c.tell(func(now time.Time) { c.core.Connected(now, s.number) })
 	c.workers.Go(func() { c.write(ctx, s, conn) })

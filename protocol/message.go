@@ -49,6 +49,7 @@ type Hello struct {
 	Content  Content  `json:"content,omitempty"` // in place of Held; with neither, the replica is reset
 	Settled  uint64   `json:"settled,omitempty"`
 	Movable  bool     `json:"movable,omitempty"` // it knows other nodes, and none has just sent it here
+	Deflate  bool     `json:"deflate,omitempty"` // it can read compressed patches
 }
 
 // Prepare asks a node to open the views of a client that another node still serves. The node answers Prepared, and the

@@ -115,8 +115,9 @@ func appendReason(dst []byte, code Code, message string) []byte {
 // ErrBadPatch is returned for a binary frame that is not a patch.
 var ErrBadPatch = errors.New("malformed patch")
 
-// Decode reads a binary frame into p, whose Kept, Deletes and Puts then point into the frame.
+// Decode reads a binary frame into p, whose Kept, Deletes and Puts then point into the frame, unless that is compressed.
 func (p *Patch) Decode(frame []byte) error {
+	frame = decompress(frame)
 	if len(frame) < 2 || frame[0] != patchFrame {
 		return ErrBadPatch
 	}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"reflect"
+	"strings"
 	"testing"
 )
 
@@ -65,4 +66,19 @@ func FuzzMessage(f *testing.F) {
 			t.Fatalf("%s became %+v, %v", frame, again, err)
 		}
 	})
+}
+
+func TestTheLengthOfAnEarlyHelloTellsNothingOfItsToken(t *testing.T) {
+	offer := func(token, guess string) string {
+		text, _ := Marshal(&Hello{Token: token, Queries: []Query{{Query: []byte(`"` + strings.Repeat(guess, 20) + `"`)}}})
+		offered := OfferHello(text)
+		if back, err := FindEarlyHello([]string{strings.Join(offered, ", ")}).Text(); string(back) != string(text) {
+			t.Fatalf("it came back as %q, %v", back, err)
+		}
+		return offered[1]
+	}
+	const guess, other = "abcdefghijklmnopqrstuvwxyz0123456789", "9876543210zyxwvutsrqponmlkjihgfedcba"
+	if right, wrong := offer(guess, guess), offer(other, guess); len(right) != len(wrong) {
+		t.Errorf("a right guess makes %d bytes, and a wrong one %d", len(right), len(wrong))
+	}
 }

@@ -57,6 +57,7 @@ func (c *Core) hello() *protocol.Hello {
 	return &protocol.Hello{
 		Protocol: protocol.Version, Token: c.token.text, Queries: c.queries.alive(), Client: c.client,
 		Schema: c.schema.id, Position: c.position, Settled: c.writes.settled, Movable: c.link.Movable(),
+		Deflate: true,
 	}
 }
 
@@ -74,7 +75,7 @@ func (c *Core) receiveError(e *protocol.Error) {
 		c.newGroup(e)
 	case e.Action == protocol.Resync:
 		c.distrust = true
-	case e.Action == protocol.Stop:
+	case c.link.MustStop(c.now, e):
 		c.stopped = e
 	}
 }

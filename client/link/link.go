@@ -20,6 +20,7 @@ const (
 	firstBackoff = 100 * time.Millisecond
 	maxBackoff   = 5 * time.Second
 	provenAfter  = time.Second // a socket that was live for this long starts the back-off anew
+	strayFor     = time.Minute // how long the network may hold up a request
 )
 
 // ErrSilent is a reason for a Hangup, besides the node's own *protocol.Error and the socket's.
@@ -44,7 +45,7 @@ type Effects struct {
 
 	Socket uint64 // the number of the present socket, or 0; it may be the former Spare
 	Dial   string // if set, open Socket to this address
-	Greet  bool   // send a hello on Socket
+	Greet  bool   // send a hello on Socket; if this comes with Dial, then in the upgrade request if it fits
 
 	Spare     uint64 // the number of the spare socket, or 0
 	DialSpare string // if set, open Spare to this address
@@ -56,11 +57,16 @@ type socket struct {
 	number   uint64 // 0 while Waiting
 	at       int    // the index of its address; while Waiting, that of the next dial
 	phase    Phase
+	greeted  bool      // its hello was asked for with the dial
 	deadline time.Time // when it is given up unless something comes; while Waiting, the end of the back-off
 }
 
 // Link is one client's connection to a cluster.
 type Link struct {
+	// GreetEarly has a dial come with its hello, which saves a round trip. After a dial that failed there is none, since
+	// the cause may be a proxy that refuses it.
+	GreetEarly bool
+
 	addrs  []string // in Order
 	random *rand.Rand
 	out    Effects
@@ -73,6 +79,8 @@ type Link struct {
 	directed   bool // a node has named another since the client was last live
 	handedOver bool // the present socket took over from a live one, and has yet to have its first patch
 	liveSince  time.Time
+	dialFailed bool      // since the client was last live
+	strayUntil time.Time // until when the hello of a dial that was given up may yet reach a node
 
 	beat, quickBeat time.Duration // as the last welcome gave them; quickBeat is 0 if it gave none
 }
@@ -144,7 +152,8 @@ func (l *Link) Tick(now time.Time, mayDial bool) {
 	}
 	if l.present.phase == Waiting && mayDial && due(l.present.deadline, now) {
 		l.present = l.newSocket(now, l.present.at)
-		l.out.Dial = l.Addr()
+		l.present.greeted = l.GreetEarly && !l.dialFailed
+		l.out.Dial, l.out.Greet = l.Addr(), l.present.greeted
 		if l.failures == 0 && len(l.addrs) > 1 { // later dials come in crowds, and are patient
 			l.spare.suspectAt = now.Add(slowDial)
 		}
@@ -171,7 +180,8 @@ func (l *Link) Connected(now time.Time, number uint64) {
 }
 
 func (l *Link) greet(now time.Time) {
-	l.present.phase, l.present.deadline, l.out.Greet = Greeting, now.Add(l.patience()), true
+	l.present.phase, l.present.deadline = Greeting, now.Add(l.patience())
+	l.out.Greet = l.out.Greet || !l.present.greeted
 }
 
 // Disconnected reports that a dial failed or a socket broke. News of a socket that has been left is ignored.
@@ -221,8 +231,14 @@ func (l *Link) Receive(now time.Time, message protocol.Message) {
 
 // MarkLive reports that the present socket's first patch has been applied.
 func (l *Link) MarkLive(now time.Time) {
-	l.present.phase, l.liveSince, l.directed, l.handedOver = Live, now, false, false
+	l.present.phase, l.liveSince, l.directed, l.handedOver, l.dialFailed = Live, now, false, false, false
 	l.trust(now)
+}
+
+// MustStop reports whether a node's last message forbids the client to connect again. Being replaced does not, if the
+// culprit may be the client's own hello, from a dial that it gave up and that the network delivered late.
+func (l *Link) MustStop(now time.Time, e *protocol.Error) bool {
+	return e.Action == protocol.Stop && (e.Code != protocol.Replaced || !now.Before(l.strayUntil))
 }
 
 // refused does what the node's last message asks for.
@@ -266,6 +282,11 @@ func (l *Link) Leave(now time.Time, reason error) {
 func (l *Link) hangUp(now time.Time, reason error, next int, after time.Duration) {
 	if l.present.phase == Live && now.Sub(l.liveSince) >= provenAfter {
 		l.failures = 0
+	}
+	if l.present.phase == Dialing {
+		if l.dialFailed = true; l.present.greeted {
+			l.strayUntil = now.Add(strayFor)
+		}
 	}
 	backoff := min(firstBackoff<<min(l.failures, 16), maxBackoff)
 	l.failures++

@@ -161,3 +161,37 @@ func TestTheSpareOfAHandOverTakesOverWhenTheOldNodeGoes(t *testing.T) {
 		}
 	}
 }
+
+func TestADialComesWithItsHelloUnlessTheLastFailed(t *testing.T) {
+	now := time.Unix(0, 0)
+	l := New([]string{"a"}, rand.New(rand.NewPCG(1, 1)), now)
+	l.GreetEarly = true
+	// connect returns whether the hello was asked for with the dial, and when that was through.
+	connect := func() [2]bool {
+		now = now.Add(maxBackoff)
+		l.Tick(now, true)
+		dial := l.Take()
+		l.Connected(now, dial.Socket)
+		return [2]bool{dial.Greet, l.Take().Greet}
+	}
+	early, late := [2]bool{true, false}, [2]bool{false, true}
+	replaced := protocol.Errorf(protocol.Replaced, "")
+	if got := connect(); got != early || !l.MustStop(now, replaced) {
+		t.Errorf("at first: %v", got)
+	}
+	l.Leave(now, ErrSilent)
+	now = now.Add(maxBackoff)
+	l.Tick(now, true)
+	l.Disconnected(now, l.Take().Socket, ErrSilent)
+	if got := connect(); got != late {
+		t.Errorf("after a dial that failed: %v", got)
+	}
+	if l.MustStop(now, replaced) || !l.MustStop(now.Add(strayFor), replaced) {
+		t.Error("the hello of that dial may replace the client, but only for a while")
+	}
+	l.MarkLive(now)
+	l.Leave(now, ErrSilent)
+	if got := connect(); got != early {
+		t.Errorf("once it was live again: %v", got)
+	}
+}

@@ -94,6 +94,7 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 		"the least time between two patches to one client (default 10ms)")
 	flags.BoolVar(&options.AnyQuery, "any-query", false,
 		"serve queries that are not declared; only for users whom you trust (docs/security.md)")
+	flags.BoolVar(&options.NoCompression, "no-compression", false, "send large patches as they are")
 	flags.BoolVar(&options.NoTailer, "no-tailer", false, "never stand by for the slot")
 	flags.BoolVar(&options.NoBalance, "no-balance", false, "neither hand clients to emptier nodes nor ask for theirs")
 	flags.StringVar(&options.PeerListen, "peer-listen", "",

@@ -60,6 +60,7 @@ var metrics = []metric{
 	one("moves_asked_total", "moves_asked", "Times that a client was asked to move to another node."),
 	one("handovers_total", "clients_prepared", "Clients whose views were opened here while another node served them."),
 	one("spares_refused_total", "spares_refused", "Clients not taken from another socket, as this node was late or not ready."),
+	one("compression_saved_bytes_total", "saved_bytes", "Bytes that were not sent, because patches were compressed."),
 	one("beats_total", "beats", "Heartbeats sent to clients."),
 	one("beats_withheld_total", "beats_withheld", "Beats put off, as the node was late for a socket and hardly running."),
 	one("throttled_messages_total", "throttled_messages", "Messages read late, as their socket sent too many."),

@@ -28,6 +28,8 @@ type Config struct {
 	Limits   Limits
 	Log      *slog.Logger
 
+	NoCompression bool // of patches, whatever a client can read
+
 	// History returns that of the Engine's copy.
 	History func() follow.History
 	// ConfirmEpoch fails unless Postgres says that this is its current epoch. No commit so far is past walEnd.

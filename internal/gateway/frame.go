@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"encoding/binary"
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -16,9 +18,10 @@ import (
 
 // frames is a run of WebSocket frames that leave in one write. An idle socket has none.
 type frames struct {
-	bytes []byte
-	count int
-	since time.Duration // when a starved node first had them waiting, or 0
+	bytes    []byte
+	count    int
+	compress bool          // there is a large patch among them, for a client that can decompress it
+	since    time.Duration // when a starved node first had them waiting, or 0
 }
 
 // Buffers are pooled by size, each twice the last, so that none has to grow, and a small frame does not pin a large one.
@@ -39,7 +42,9 @@ func (f *frames) withRoom(payload int) *frames {
 		return f
 	}
 	larger := newFrames(room)
-	larger.bytes, larger.count, larger.since = append(larger.bytes, f.bytes...), f.count, f.since
+	copied := append(larger.bytes, f.bytes...)
+	*larger = *f
+	larger.bytes = copied
 	f.release()
 	return larger
 }
@@ -75,6 +80,21 @@ func (f *frames) add(op ws.OpCode, payload []byte) {
 	}
 	f.bytes = append(b, payload...)
 	f.count++
+}
+
+// all yields each frame's kind and payload.
+func (f *frames) all() iter.Seq2[ws.OpCode, []byte] {
+	return func(yield func(ws.OpCode, []byte) bool) {
+		for rest := f.bytes; len(rest) > 0; {
+			header, _ := ws.ReadHeader(bytes.NewReader(rest)) // add wrote it
+			start := ws.HeaderSize(header)
+			end := start + int(header.Length)
+			if !yield(header.OpCode, rest[start:end]) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
 }
 
 // appendBeat does without the JSON encoder, for the one text frame that is sent all the time.

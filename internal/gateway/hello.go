@@ -120,7 +120,7 @@ func (c *session) approach(line context.Context) (stepAside func(), refusal *pro
 // readHello reads a hello, or if the socket has had none, a prepare message, which has the same fields.
 func (c *session) readHello() (hello *protocol.Hello, preparing bool, err error) {
 	c.input.deadline = time.Now().Add(c.server.cfg.patience.hello)
-	text, err := c.nextText(protocol.MaxHelloBytes)
+	text, err := c.helloText()
 	if err != nil {
 		return nil, false, err
 	}
@@ -178,6 +178,19 @@ func (c *session) readHello() (hello *protocol.Hello, preparing bool, err error)
 		}
 	}
 	return &first.Hello, preparing, c.identify(&first.Hello)
+}
+
+// helloText takes the hello from the upgrade request if that had one, and otherwise waits for the next message.
+func (c *session) helloText() ([]byte, error) {
+	if c.earlyHello == "" {
+		return c.nextText(protocol.MaxHelloBytes)
+	}
+	text, err := c.earlyHello.Text()
+	if c.earlyHello = ""; err != nil {
+		return nil, protocol.Errorf(protocol.BadMessage, "the hello in the upgrade request cannot be read: %v", err)
+	}
+	c.server.counters.earlyHellos.Add(1)
+	return text, c.countText(text)
 }
 
 // decode reads one small hello at a time, and one large. Go shares its cores equally among goroutines that can run, so
@@ -311,6 +324,7 @@ func (c *session) join(hello *protocol.Hello, node *standing, r resumption, endT
 	if c.server.cfg.History() != node.history {
 		return unavailable("this node's copy or its Postgres has changed since the welcome")
 	}
+	c.socket.deflate = hello.Deflate && !c.server.cfg.NoCompression
 	at := hello.Position
 	if node.rewound {
 		at.Epoch = "" // so that the group does not wait for a version that may never come

@@ -1,11 +1,17 @@
 package gateway
 
 import (
+	"bytes"
+	"compress/flate"
 	"context"
+	"encoding/base64"
 	"errors"
+	"net/url"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/gobwas/ws"
 
 	"github.com/levada-sync/levada/internal/auth"
 	"github.com/levada-sync/levada/internal/follow"
@@ -299,4 +305,47 @@ func TestResumingWithoutARecord(t *testing.T) {
 	answer(contentOf("ab"))
 	receive(t, r.joins).expectContent(t, "ab")
 	answer(contentOf("ab")[1:]).expectError(protocol.BadResume)
+}
+
+// dialWith offers subprotocols, and returns the one that the node chose.
+func (r *rig) dialWith(protocols ...string) (*peer, string) {
+	p := &peer{t: r.t, Conn: r.connection()}
+	early, agreed, err := ws.Dialer{Protocols: protocols}.Upgrade(p.Conn, &url.URL{Host: "node", Path: "/sync"})
+	must(r.t, err)
+	if early != nil {
+		p.Conn = spokeFirst{p.Conn, early}
+	}
+	return p, agreed.Protocol
+}
+
+func TestAHelloInTheUpgradeRequestIsAnsweredWithoutAFrame(t *testing.T) {
+	everyWay(t, func(t *testing.T, r *rig) {
+		text, _ := protocol.Marshal(helloWithQueries(7, 0, 500))
+		p, agreed := r.dialWith(protocol.OfferHello(text)...)
+		expect[*protocol.Welcome](p)
+		g := receive(t, r.joins)
+		if agreed != protocol.Subprotocol || g.User != "7" || len(g.Queries) != 500 {
+			t.Errorf("with the subprotocol %q, user %q joined with %d queries", agreed, g.User, len(g.Queries))
+		}
+		p.send(&protocol.Close{IDs: []uint32{1}})
+		g.awaitCalls(t, 1)
+	})
+}
+
+func TestAHelloInTheUpgradeRequestIsCheckedLikeAnyOther(t *testing.T) {
+	r := newRig(t)
+	var bomb bytes.Buffer
+	w, _ := flate.NewWriter(&bomb, flate.BestCompression)
+	text, _ := protocol.Marshal(helloOf(1))
+	_, _ = w.Write(append(text, bytes.Repeat([]byte(" "), 4<<20)...))
+	must(t, w.Close())
+	for offer, code := range map[string]protocol.Code{
+		protocol.OfferHello([]byte(`{"type":"hello","protocol":1,"token":"forged"}`))[1]: protocol.Unauthorized,
+		protocol.OfferHello([]byte("\xff"))[1]:                                           protocol.BadMessage,
+		"hello." + base64.RawURLEncoding.EncodeToString(bomb.Bytes()):                    protocol.BadMessage,
+		"hello.not-deflate": protocol.BadMessage,
+	} {
+		p, _ := r.dialWith(protocol.Subprotocol, offer)
+		p.expectError(code)
+	}
 }

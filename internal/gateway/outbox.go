@@ -47,9 +47,11 @@ type outbox struct {
 	passing      time.Duration
 	heartbeats   heartbeatPlan
 	counters     *counters
+	compressor   *compressor
 	senders      int
-	used         duty // of each sender, as frames are counted
-	running      sync.WaitGroup
+	used         duty           // of each sender, as frames are counted
+	running      sync.WaitGroup // the senders
+	compressing  sync.WaitGroup
 	started      time.Time
 	bursting     atomic.Bool
 	effort       effort
@@ -66,8 +68,9 @@ func newOutbox(cfg Config, paceLoopback bool, c *counters) *outbox {
 		pace: newPace(cfg.Limits.FramesPerSecond), paceLoopback: paceLoopback, patience: cfg.patience.write,
 		mostHeld: cfg.patience.held, heartbeats: newHeartbeatPlan(cfg.Beat),
 		passing: min(longestPassing, cfg.Beat/4), counters: c, started: time.Now(),
-		senders: min(cores.Most(), maxSenders),
+		senders: min(cores.Most(), maxSenders), compressor: newCompressor(c),
 	}
+	o.compressing.Go(o.compressor.run)
 	o.work.L, o.awake = &o.mu, o.senders
 	for range o.senders {
 		o.running.Go(o.runSender)
@@ -77,10 +80,15 @@ func newOutbox(cfg Config, paceLoopback bool, c *counters) *outbox {
 
 func (o *outbox) stop() {
 	o.mu.Lock()
+	already := o.stopped
 	o.stopped = true
 	o.mu.Unlock()
 	o.work.Broadcast()
 	o.running.Wait()
+	if !already {
+		close(o.compressor.queue)
+	}
+	o.compressing.Wait()
 }
 
 func (o *outbox) push(s *socket, u urgency) {
@@ -201,14 +209,17 @@ func (o *outbox) write(w *directWriter, batch []*socket) (pacedWrites int, sampl
 		if f == nil {
 			continue
 		}
-		writes, count, bytes = writes+1, count+f.count, bytes+len(f.bytes)
+		writes, count = writes+1, count+f.count
 		if s.paced {
 			pacedWrites++
 			if len(f.bytes) <= maxProbeBytes {
 				sample = s
 			}
 		}
-		s.write(w, f)
+		if !f.compress || !o.compressor.offer(s, f) {
+			bytes += len(f.bytes)
+			s.write(w, f)
+		}
 	}
 	o.used.add(time.Duration(count) * frameCost / time.Duration(o.senders))
 	o.counters.sentWrites.Add(int64(writes))

@@ -40,17 +40,23 @@ type spokeFirst struct {
 
 func (c spokeFirst) Read(p []byte) (int, error) { return c.reader.Read(p) }
 
-func (r *rig) dial() *peer {
+// connection opens a connection to the node, over TLS if the node has that.
+func (r *rig) connection() net.Conn {
 	r.t.Helper()
-	var secure *tls.Config
-	if r.cfg.TLS != nil {
-		secure = &tls.Config{RootCAs: r.cfg.TLS.RootCAs}
-	}
-	conn, err := dialSync(r.address, secure)
+	conn, err := net.Dial("tcp", r.address)
 	must(r.t, err)
 	must(r.t, conn.SetDeadline(time.Now().Add(longWait)))
 	r.t.Cleanup(func() { conn.Close() })
-	return &peer{t: r.t, Conn: conn}
+	if r.cfg.TLS != nil {
+		return tls.Client(conn, &tls.Config{RootCAs: r.cfg.TLS.RootCAs, ServerName: "127.0.0.1"})
+	}
+	return conn
+}
+
+func (r *rig) dial() *peer {
+	r.t.Helper()
+	p, _ := r.dialWith()
+	return p
 }
 
 func masked(frame ws.Frame) []byte { return ws.MustCompileFrame(ws.MaskFrame(frame)) }

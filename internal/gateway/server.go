@@ -134,7 +134,12 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this node would serve the client no better", http.StatusServiceUnavailable)
 		return
 	}
-	conn, buffered, _, err := ws.HTTPUpgrader{Timeout: s.cfg.patience.hello}.Upgrade(r, w)
+	upgrader := ws.HTTPUpgrader{Timeout: s.cfg.patience.hello}
+	early := protocol.FindEarlyHello(r.Header.Values("Sec-WebSocket-Protocol"))
+	if early != "" {
+		upgrader.Protocol = func(offered string) bool { return offered == protocol.Subprotocol }
+	}
+	conn, buffered, agreed, err := upgrader.Upgrade(r, w)
 	if conn == nil {
 		return
 	}
@@ -146,7 +151,11 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s.sessions.Add(1)
-	go newSession(s, conn, sourceOf(r, s.cfg.Limits.Proxies)).start()
+	c := newSession(s, conn, sourceOf(r, s.cfg.Limits.Proxies))
+	if agreed.Protocol != "" {
+		c.earlyHello = early
+	}
+	go c.start()
 }
 
 // takesSpares reports whether a client that still has a socket, here or elsewhere, should give that up for a new one.

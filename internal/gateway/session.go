@@ -28,18 +28,19 @@ type session struct {
 	rates     [flowCount]rate
 	userRates *userRates // from the hello on
 
-	greeting  greeting
-	who       auth.Identity
-	source    netip.Addr   // of the client, as far as the node can tell
-	expires   atomic.Int64 // when the token does, in Unix milliseconds
-	client    string
-	issued    time.Time
-	announced string // the id of the welcome's schema
-	group     Group
-	joined    atomic.Bool // from then on any goroutine may read group
-	writes    WriteQueue
-	prepared  *preparation // nil unless the socket began with a prepare message
-	askedAt   atomic.Int64 // when it was last asked to move, since processStart; 0 if never
+	earlyHello protocol.EarlyHello // until it has been read
+	greeting   greeting
+	who        auth.Identity
+	source     netip.Addr   // of the client, as far as the node can tell
+	expires    atomic.Int64 // when the token does, in Unix milliseconds
+	client     string
+	issued     time.Time
+	announced  string // the id of the welcome's schema
+	group      Group
+	joined     atomic.Bool // from then on any goroutine may read group
+	writes     WriteQueue
+	prepared   *preparation // nil unless the socket began with a prepare message
+	askedAt    atomic.Int64 // when it was last asked to move, since processStart; 0 if never
 }
 
 func newSession(s *Server, conn net.Conn, source netip.Addr) *session {

@@ -46,6 +46,7 @@ type socket struct {
 	heartbeat heartbeat
 
 	paced      bool
+	deflate    bool // large patches are compressed; set before the engine gets the socket
 	busy       atomic.Bool
 	held       atomic.Bool  // its frames are in no lane
 	roundsLeft atomic.Int32 // of the heartbeat loop, until a heartbeat is due
@@ -96,6 +97,9 @@ func (s *socket) SendPatch(frame []byte, burst bool) {
 	}
 	s.heartbeat.patched, s.heartbeat.quickLeft = true, activeBeats
 	s.sendLocked(ws.OpBinary, frame, u)
+	if s.deflate && len(frame) >= leastCompressedBytes && s.queued != nil {
+		s.queued.compress = true
+	}
 }
 
 func (s *socket) Send(m protocol.Message) {

@@ -10,12 +10,12 @@ import (
 )
 
 type counters struct {
-	sentFrames, sentBytes                      atomic.Int64
+	sentFrames, sentBytes, savedBytes          atomic.Int64
 	sentWrites, blockedWrites                  atomic.Int64
 	receivedMessages, receivedBytes, throttled atomic.Int64
 	withheld                                   atomic.Int64
 	beats, movesAsked, prepared, sparesRefused atomic.Int64
-	steered                                    atomic.Int64
+	steered, earlyHellos                       atomic.Int64
 	resets, fromRecord, fromHello, fromAsking  atomic.Int64 // how the node learned what each arrival holds
 
 	mu     sync.Mutex
@@ -52,6 +52,7 @@ func (s *Server) Stats() map[string]int64 {
 		"sent_writes":         c.sentWrites.Load(),
 		"sent_frames":         c.sentFrames.Load(),
 		"sent_bytes":          c.sentBytes.Load(),
+		"saved_bytes":         c.savedBytes.Load(),
 		"blocked_writes":      c.blockedWrites.Load(),
 		"received_messages":   c.receivedMessages.Load(),
 		"received_bytes":      c.receivedBytes.Load(),
@@ -63,6 +64,7 @@ func (s *Server) Stats() map[string]int64 {
 		"clients_prepared":    c.prepared.Load(),
 		"spares_refused":      c.sparesRefused.Load(),
 		"beats_withheld":      c.withheld.Load(),
+		"early_hellos":        c.earlyHellos.Load(),
 		"joined_by_reset":     c.resets.Load(),
 		"resumed_by_record":   c.fromRecord.Load(),
 		"resumed_by_hello":    c.fromHello.Load(),

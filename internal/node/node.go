@@ -70,6 +70,7 @@ type Options struct {
 	PatchGap, Beat   time.Duration // zero for the defaults
 
 	NoTailer, NoBalance       bool
+	NoCompression             bool
 	PeerListen, PeerAdvertise string
 }
 
@@ -231,8 +232,8 @@ func (n *Node) openGateway() error {
 	n.gateway = gateway.New(gateway.Config{
 		Engine: n.engine, Verifier: verifier, Records: n.records, Admit: n.writer.Admit, Expired: n.writer.Expired,
 		Grace: o.Config.Grace(), Beat: o.Beat, TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
-		HasPeers: n.health.hasPeers,
-		History:  n.follower.History, ConfirmEpoch: n.db.ConfirmEpoch,
+		HasPeers: n.health.hasPeers, NoCompression: o.NoCompression,
+		History: n.follower.History, ConfirmEpoch: n.db.ConfirmEpoch,
 		Secret: func() []byte { return *cmp.Or(n.secret.Load(), new([]byte)) },
 		Writes: func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
 	})

@@ -244,6 +244,7 @@ func (f *full) received(frame []byte, binary bool) {
 	}
 	f.recorder.Received(f.socket, binary, frame)
 	if binary {
+		f.user.line.countAsPlain(frame)
 		return
 	}
 	message, _ := protocol.Unmarshal(frame) // the client hangs up on a malformed one

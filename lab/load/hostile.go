@@ -73,7 +73,7 @@ func (a *attacker) hello(queries []protocol.Query) *protocol.Hello {
 func (a *attacker) dial(ctx context.Context) *socket {
 	dialing, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	s, err := dialSocket(dialing, &line{crowd: a.user.crowd}, a.addr, "")
+	s, err := dialSocket(dialing, &line{crowd: a.user.crowd}, a.addr, "", nil)
 	if err != nil {
 		return nil
 	}

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/levada-sync/levada/protocol"
 )
 
 // A trickling line carries 320 bytes a second.
@@ -58,6 +60,12 @@ func (l *line) dial(ctx context.Context, network, addr string) (net.Conn, error)
 	}
 	l.conns = append(l.conns, conn)
 	return l.crowd.dialer.secure(conn, addr), nil
+}
+
+// countAsPlain adds what compression saved on a patch. A resume is measured as a share of a first load, to tell how
+// much of the replica was sent again, and that must not depend on which of the two was compressed.
+func (l *line) countAsPlain(patch []byte) {
+	l.received.Add(int64(protocol.PatchSize(patch) - len(patch)))
 }
 
 // failingOver reports whether a dial is made because a node has died, or seems to have.

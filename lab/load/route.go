@@ -30,15 +30,17 @@ type route struct {
 
 // connection is one of the link's sockets.
 type connection struct {
-	number uint64
-	cancel context.CancelFunc
-	socket *socket // nil until the dial is through
+	number  uint64
+	cancel  context.CancelFunc
+	socket  *socket // nil until the dial is through
+	greeted bool    // its hello has been made, so whatever else the user does must be sent after the welcome
 }
 
 func (t *thin) start() {
 	u, r := t.user, &t.route
 	plan := u.crowd.plan
 	r.Link = link.New(plan.Nodes, u.random, time.Now())
+	r.GreetEarly = true
 	if plan.FirstShare > 0 {
 		at := slices.Index(r.Addrs(), plan.Nodes[0])
 		if u.random.Float64() >= plan.FirstShare {
@@ -95,17 +97,22 @@ func (t *thin) followLink() {
 		t.socket, t.node, t.live, t.deferred = nil, nil, false, nil
 	}
 	r.present, r.spare = present, spare
+	var hello *protocol.Hello
+	if e.Greet {
+		hello = t.hello()
+		hello.Held, hello.Content = t.user.replica.offer()
+	}
 	if e.Dial != "" {
-		r.present = t.dial(e.Socket, e.Dial, "")
+		r.present = t.dial(e.Socket, e.Dial, "", hello)
+	} else if e.Greet {
+		r.present.greeted = true
+		r.present.socket.send(hello)
+	}
+	if r.present != nil && r.present.greeted {
+		t.socket = r.present.socket
 	}
 	if e.DialSpare != "" {
-		r.spare = t.dial(e.Spare, e.DialSpare, protocol.SpareQuery)
-	}
-	if e.Greet {
-		hello := t.hello()
-		hello.Held, hello.Content = t.user.replica.offer()
-		t.socket = r.present.socket
-		t.socket.send(hello)
+		r.spare = t.dial(e.Spare, e.DialSpare, protocol.SpareQuery, nil)
 	}
 	if e.Prepare {
 		r.spare.socket.send((*protocol.Prepare)(t.hello()))
@@ -137,19 +144,23 @@ func (t *thin) transmit(m protocol.Message) {
 	t.route.setTimer()
 }
 
-func (t *thin) dial(number uint64, addr, query string) *connection {
+func (t *thin) dial(number uint64, addr, query string, hello *protocol.Hello) *connection {
 	ctx, cancel := context.WithCancel(t.route.ctx)
-	c := &connection{number: number, cancel: cancel}
+	c := &connection{number: number, cancel: cancel, greeted: hello != nil}
+	var text []byte
+	if hello != nil {
+		text, _ = protocol.Marshal(hello) // all raw JSON in it has been decoded once
+	}
 	t.route.running.Go(func() {
-		err := t.serve(ctx, c, addr, query)
+		err := t.serve(ctx, c, addr, query, text)
 		t.tell(func(now time.Time) { t.route.Disconnected(now, number, err) })
 	})
 	return c
 }
 
 // serve dials, and reads until the socket ends.
-func (t *thin) serve(ctx context.Context, c *connection, addr, query string) error {
-	s, err := dialSocket(ctx, &t.user.line, addr, query)
+func (t *thin) serve(ctx context.Context, c *connection, addr, query string, hello []byte) error {
+	s, err := dialSocket(ctx, &t.user.line, addr, query, hello)
 	if err != nil {
 		return err
 	}
@@ -200,5 +211,5 @@ func (t *thin) takeError(e *protocol.Error) {
 	if e.Code == protocol.LedgerBehind || e.Code == protocol.ClientExpired {
 		t.newGroup(e.Code)
 	}
-	t.route.stopped = e.Action == protocol.Stop
+	t.route.stopped = t.route.MustStop(time.Now(), e)
 }

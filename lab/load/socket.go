@@ -40,8 +40,8 @@ type socket struct {
 	sending bool
 }
 
-// dialSocket waits for as long as the context lasts.
-func dialSocket(ctx context.Context, l *line, addr, query string) (*socket, error) {
+// dialSocket waits for as long as the context lasts. If a hello is given, it sends that as a browser does.
+func dialSocket(ctx context.Context, l *line, addr, query string, hello []byte) (*socket, error) {
 	conn, err := l.dial(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
@@ -51,10 +51,17 @@ func dialSocket(ctx context.Context, l *line, addr, query string) (*socket, erro
 	defer context.AfterFunc(ctx, s.close)()
 	// One byte at a time from the buffer, so that the handshake takes none of the first frame.
 	target := &url.URL{Scheme: "ws", Host: addr, Path: "/sync", RawQuery: query}
-	_, _, err = ws.Dialer{}.Upgrade(handshake{s.reader, conn}, target)
+	var dialer ws.Dialer
+	if hello != nil {
+		dialer.Protocols = protocol.OfferHello(hello)
+	}
+	_, agreed, err := dialer.Upgrade(handshake{s.reader, conn}, target)
 	if err != nil {
 		s.close()
 		return nil, cmp.Or(ctx.Err(), err)
+	}
+	if hello != nil && agreed.Protocol != protocol.Subprotocol {
+		s.sendFrame(ws.NewTextFrame(hello))
 	}
 	return s, nil
 }

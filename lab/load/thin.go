@@ -67,11 +67,11 @@ func (t *thin) close(ids []uint32) {
 
 func (t *thin) refreshToken() { t.send(&protocol.Token{Token: t.user.token()}) }
 
-// send drops a message if there is no socket: the next hello says as much.
+// send drops a message if no hello is on its way: the next hello says as much.
 func (t *thin) send(m protocol.Message) {
 	if t.node != nil {
 		t.transmit(m)
-	} else if t.socket != nil {
+	} else if c := t.route.present; c != nil && c.greeted {
 		t.deferred = append(t.deferred, m)
 	}
 }
@@ -94,7 +94,7 @@ func (t *thin) hello() *protocol.Hello {
 	r := &t.user.replica
 	hello := &protocol.Hello{
 		Protocol: protocol.Version, Token: t.user.token(), Client: t.client, Position: r.position,
-		Settled: t.settled, Movable: t.route.Movable(),
+		Settled: t.settled, Movable: t.route.Movable(), Deflate: true,
 	}
 	if r.schema != nil {
 		hello.Schema = r.schema.id
@@ -141,6 +141,7 @@ func (t *thin) takeWelcome(w *protocol.Welcome) (err error) {
 }
 
 func (t *thin) takePatch(frame []byte) error {
+	t.user.line.countAsPlain(frame)
 	var p protocol.Patch
 	if p.Decode(frame) != nil || t.node == nil || p.First == t.live || p.First && p.Ledger == nil {
 		t.user.replica.forget()

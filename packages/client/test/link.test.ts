@@ -28,7 +28,8 @@ function dial(addresses = ["a:1", "b:1"]) {
   const ends: unknown[] = [];
   const link: Link = new Link(addresses, Socket as never, {
     wanted: () => true,
-    opened: () => link.send("hello"),
+    greetsEarly: false,
+    hello: () => "hello",
     prepare: () => "prepare",
     received: (frame) => (frame === "idle" ? link.markIdle() : frame === "large" ? link.markLarge(320_000) : undefined),
     ended: (reason) => ends.push(reason?.message),

@@ -1,4 +1,5 @@
 /** Migrations, against a real node and a real Postgres. */
+import { inflateRawSync } from "node:zlib";
 import pg from "pg";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
@@ -29,8 +30,11 @@ function connect() {
       seen.sockets++;
       this.on("message", (data: ArrayBuffer, binary) => {
         if (!binary) return;
-        seen.resets += Number((new Uint8Array(data)[1]! & 2) !== 0);
-        seen.patches += Buffer.from(data).toString("latin1");
+        let patch = Buffer.from(data);
+        if (patch[0] === 2)
+          patch = inflateRawSync(patch.subarray(patch.findIndex((byte, i) => i > 0 && byte < 128) + 1));
+        seen.resets += Number((patch[1]! & 2) !== 0);
+        seen.patches += patch.toString("latin1");
       });
     }
   }

@@ -262,8 +262,42 @@ test("an app whose schema no longer fits is told to update, and its bad query is
   expect(await client.fetch(queries(old).person.limit(2))).toHaveLength(2);
 });
 
+/** Offers no subprotocol, so that the hello passes through `send`. */
+class HelloInAFrame extends WebSocket {
+  constructor(url: string) {
+    super(url);
+  }
+}
+
+test("the hello travels in the upgrade request, and a large first patch comes compressed", async () => {
+  const seen = { sent: [] as string[], kinds: [] as number[] };
+  class Watched extends WebSocket {
+    override send(frame: string) {
+      seen.sent.push(JSON.parse(frame).type);
+      super.send(frame);
+    }
+    override emit(event: string, ...args: unknown[]) {
+      if (event === "message" && args[1]) seen.kinds.push(new Uint8Array(args[0] as ArrayBuffer)[0]!);
+      return super.emit(event, ...args);
+    }
+  }
+  const issues = await connect({ WebSocket: Watched }).fetch(q.issue.limit(500));
+  expect(issues.length).toBeGreaterThan(200);
+  expect(seen.sent).not.toContain("hello");
+  expect(seen.kinds).toContain(2);
+});
+
+test("behind a proxy that refuses a hello in a header, the next dial has none", async () => {
+  class Refused extends WebSocket {
+    constructor(url: string, protocols?: string[]) {
+      super(protocols ? url.replace("/sync", "/nowhere") : url, protocols);
+    }
+  }
+  expect(await connect({ WebSocket: Refused as never }).fetch(q.person.limit(1))).toHaveLength(1);
+});
+
 test("a client whose protocol the node does not speak is told to update", async () => {
-  class Ancient extends WebSocket {
+  class Ancient extends HelloInAFrame {
     override send(frame: string) {
       super.send(frame.replace('"protocol":1', '"protocol":0'));
     }
@@ -356,7 +390,7 @@ test("a patch that was damaged on the way is not applied, and the client syncs a
 test("a hello that the network held up until its client had connected again does not stop that client", async () => {
   let holding = false;
   let deliver: (() => void) | undefined;
-  class HeldUp extends WebSocket {
+  class HeldUp extends HelloInAFrame {
     #held = false;
     override send(frame: string) {
       if (!holding) return super.send(frame);
@@ -384,7 +418,7 @@ test("a hello that the network held up until its client had connected again does
 
 test("a client that is replaced comes back once, and stops if it is replaced again", async () => {
   let hello = "";
-  class Copied extends WebSocket {
+  class Copied extends HelloInAFrame {
     override send(frame: string) {
       if (frame.includes('"type":"hello"')) hello = frame;
       super.send(frame);
@@ -422,7 +456,7 @@ test("after a restore that loses the ledger, pending writes go to a new group", 
 
 test("when the group has expired, a write that may have been sent is unknown, and one that was not is saved", async () => {
   let expire = false;
-  class Forgetful extends WebSocket {
+  class Forgetful extends HelloInAFrame {
     override send(frame: string) {
       if (expire && frame.includes('"type":"write"')) return void this.close();
       // An id of another installation is answered as one whose ledger row was collected.

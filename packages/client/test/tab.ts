@@ -30,8 +30,8 @@ export function makeTab(driver: StorageDriver, Socket: typeof WebSocket) {
   };
 
   class Counted extends Socket {
-    constructor(url: string) {
-      super(url);
+    constructor(url: string, protocols?: string[]) {
+      super(url, protocols);
       state.openSockets++;
       this.addEventListener("close", () => state.openSockets--);
       this.addEventListener("message", ({ data }) => (state.patchBytes += data.byteLength ?? 0));

@@ -8,6 +8,7 @@
  * client to move, and the spare takes over once the next node has opened the client's views.
  */
 import type { Problem } from "../api.ts";
+import { Wire } from "./wire.ts";
 
 const DIAL_MS = 3000;
 // After this long, a spare races a client's first dial. On a slow network the first still wins.
@@ -33,8 +34,10 @@ export const between = (low: number, high: number) => low + Math.random() * (hig
 export interface LinkListener {
   /** False while there is no point in dialing; `dial` must be called when that ends. */
   wanted(): boolean;
-  /** The hello must be sent. After a hand-over this comes without `ended`. */
-  opened(): void;
+  /** Whether to ask for the hello before a dial, so that it can travel in the upgrade request. */
+  readonly greetsEarly: boolean;
+  /** Returns the hello, which starts the conversation anew. After a hand-over this comes without `ended`. */
+  hello(): string;
   /** Returns the message that has the next node open the client's views. */
   prepare(): string;
   received(frame: string | ArrayBuffer): void;
@@ -63,7 +66,9 @@ function dialingOrder(urls: readonly string[]): string[] {
 }
 
 interface Connection {
-  readonly socket: WebSocket;
+  readonly wire: Wire;
+  /** Its hello was made before the dial, and the wire sends it. */
+  readonly greeted: boolean;
   /** The index of its address. */
   readonly at: number;
   open: boolean;
@@ -98,6 +103,8 @@ export class Link {
   #next = { idle: false, extraMs: 0 };
   #answered = false;
   #failures = 0;
+  /** A dial has failed since the client was last live. The cause may be a proxy that refuses a hello in a header. */
+  #dialFailed = false;
   /** A node has named another since the client was last live. */
   #directed = false;
   /**
@@ -136,7 +143,8 @@ export class Link {
     if (this.#present || (this.#backoffEnds < Infinity && !skipBackoff) || !this.#listener.wanted()) return;
     this.#backoffEnds = Infinity;
     try {
-      this.#present = this.#connect(this.at, "");
+      const early = this.#listener.greetsEarly && !this.#dialFailed;
+      this.#present = this.#connect(this.at, "", early ? this.#listener.hello() : undefined);
     } catch (error) {
       return this.hangUp({ code: "unavailable", message: String(error) }, true);
     }
@@ -145,16 +153,16 @@ export class Link {
     this.#setTimer();
   }
 
-  #connect(at: number, query: string): Connection {
-    const socket = new this.#Socket(`${this.urls[at]!.replace(/^http/, "ws")}/sync${query}`);
-    const connection = { socket, at, open: false, deadline: performance.now() + DIAL_MS * this.#stretch };
-    socket.binaryType = "arraybuffer";
-    socket.onopen = () => this.#opened(connection);
-    socket.onmessage = ({ data }) => (connection === this.#spare ? this.#heardOnSpare(data) : this.#heard(data));
-    socket.onerror = () => {}; // a close follows
-    // A node that was live may still have the group's views open, so it is tried once more.
-    socket.onclose = () =>
-      connection === this.#spare ? this.#spareFailed() : this.hangUp(broken, !this.live || !!this.#spare);
+  #connect(at: number, query: string, hello?: string): Connection {
+    const wire = new Wire(this.#Socket, `${this.urls[at]!.replace(/^http/, "ws")}/sync${query}`, hello, {
+      opened: () => this.#opened(connection),
+      received: (frame) => (connection === this.#spare ? this.#heardOnSpare(frame) : this.#heard(frame)),
+      // A node that was live may still have the group's views open, so it is tried once more.
+      closed: () =>
+        connection === this.#spare ? this.#spareFailed() : this.hangUp(broken, !this.live || !!this.#spare),
+    });
+    const deadline = performance.now() + DIAL_MS * this.#stretch;
+    const connection: Connection = { wire, greeted: hello !== undefined, at, open: false, deadline };
     return connection;
   }
 
@@ -165,14 +173,14 @@ export class Link {
       this.#endRace();
       this.#greet();
     } else if (this.#racing) this.hangUp(silent, true);
-    else connection.socket.send(this.#listener.prepare());
+    else connection.wire.send(this.#listener.prepare());
   }
 
   #greet(): void {
     this.#answered = false;
     this.#present!.deadline = performance.now() + this.patienceMs;
     this.#setTimer();
-    this.#listener.opened();
+    if (!this.#present!.greeted) this.send(this.#listener.hello());
   }
 
   #heard(frame: string | ArrayBuffer): void {
@@ -208,7 +216,7 @@ export class Link {
 
   /** The node then owes the client a frame soon, even if it was idle. */
   send(frame: string): void {
-    this.#present?.socket.send(frame);
+    this.#present?.wire.send(frame);
     this.#expectFrame(performance.now());
     this.#setTimer();
   }
@@ -217,7 +225,7 @@ export class Link {
   markLive(): void {
     this.#liveSince = performance.now();
     this.#stretch = 1;
-    this.#directed = this.#handedOver = false;
+    this.#directed = this.#handedOver = this.#dialFailed = false;
   }
 
   /** Returns the index of a host that a node suggests, but only if it is another of the app's own addresses. */
@@ -251,7 +259,7 @@ export class Link {
   }
 
   #endRace(): void {
-    if (this.#racing) this.#spare = void close(this.#spare);
+    if (this.#racing) this.#spare = void this.#spare?.wire.close();
     this.#racing = false;
     this.#suspectAt = Infinity;
   }
@@ -277,7 +285,7 @@ export class Link {
   }
 
   #spareFailed(): void {
-    this.#spare = void close(this.#spare);
+    this.#spare = void this.#spare?.wire.close();
     this.#spareFailures++;
     if (this.#racing) this.#suspectAt = performance.now() + between(0.5, 1.5) * SPARE_RETRY_MS;
     this.#racing = false;
@@ -290,6 +298,7 @@ export class Link {
    */
   hangUp(reason: Problem | undefined, elsewhere = false, afterMs = 0, suggested?: string): void {
     if (performance.now() - (this.#liveSince ?? Infinity) >= PROVEN_MS) this.#failures = 0;
+    if (this.#present && !this.#present.open) this.#dialFailed = true;
     const backoff = Math.min(FIRST_BACKOFF_MS * 2 ** this.#failures++, MAX_BACKOFF_MS);
     const spare = elsewhere ? this.#spare : undefined;
     if (spare) this.#spare = undefined;
@@ -299,13 +308,13 @@ export class Link {
     this.#setTimer();
     this.#listener.ended(reason);
     if (spare && !this.#present && this.#listener.wanted()) this.#promote(spare);
-    else close(spare);
+    else spare?.wire.close();
   }
 
   /** Nothing that the sockets still bring is heard. */
   stop(): void {
-    close(this.#present);
-    close(this.#spare);
+    this.#present?.wire.close();
+    this.#spare?.wire.close();
     clearTimeout(this.#timer?.id);
     this.#present = this.#spare = this.#liveSince = this.#timer = undefined;
     this.#suspectAt = this.#backoffEnds = Infinity;
@@ -348,13 +357,6 @@ export class Link {
     }
     this.#setTimer();
   }
-}
-
-function close(connection: Connection | undefined): void {
-  if (!connection) return;
-  const { socket } = connection;
-  socket.onopen = socket.onmessage = socket.onclose = null;
-  socket.close();
 }
 
 /** Whatever is not a message counts as an error. */

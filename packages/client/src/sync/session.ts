@@ -13,6 +13,7 @@ import { Outbox, type StoredWrites } from "./outbox.ts";
 import { decodePatch, type Patch } from "./patch.ts";
 import { SyncedQueries, type Interest } from "./queries.ts";
 import { Tokens, claimsOf, type TokenSource } from "./token.ts";
+import { canDeflate } from "./wire.ts";
 
 // The log is replaced by a snapshot when reading it would take about half as long as reading the rows.
 const LOG_ENTRY_COST = 1000;
@@ -122,7 +123,8 @@ export class Session {
     this.#link = new Link(config.urls, config.Socket, {
       wanted: () =>
         !this.#offline && !this.#stopped && !!this.#tokens.current && this.#unstoredBytes <= MAX_UNSTORED_BYTES,
-      opened: () => this.#greet(),
+      greetsEarly: canDeflate(),
+      hello: () => this.#hello(),
       prepare: () => this.#introduce({ type: "prepare", token: this.#tokens.current }, this.#queries.list()),
       received: (frame) => this.#receive(frame),
       ended: (reason) => this.#ended(reason),
@@ -257,10 +259,10 @@ export class Session {
     }
   }
 
-  #greet(): void {
+  #hello(): string {
     this.#welcome = this.#beat = undefined;
     const hello = { type: "hello", token: this.#offerToken(), ...this.#held?.offer() };
-    this.#link.send(this.#introduce(hello, this.#queries.greet()));
+    return this.#introduce(hello, this.#queries.greet());
   }
 
   /** Completes a hello or a prepare message. The token comes before any list, as a node under attack asks. */
@@ -274,6 +276,7 @@ export class Session {
       position,
       settled: this.#outbox.acknowledged(this.#stored),
       movable: this.#link.movable || undefined,
+      deflate: canDeflate() || undefined,
     });
     return `${text.slice(0, -1)},"queries":${queries}}`;
   }

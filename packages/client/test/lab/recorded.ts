@@ -26,6 +26,7 @@ function recordedSocket(Base: typeof WebSocket, nextNumber: () => number, record
   return class extends Base {
     readonly #socket = nextNumber();
 
+    /** It offers no subprotocol, so that the hello passes through `send`. */
     constructor(url: string) {
       super(url);
       this.addEventListener("message", ({ data }) => {

@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"sync/atomic"
+
+	"github.com/gobwas/ws"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	// A shorter patch fits in a new connection's first flight of packets, and would save a few milliseconds at most.
+	leastCompressedBytes = 8 << 10
+	// maxCompressingBytes take about 50 ms. While so many wait, further patches leave as they are.
+	maxCompressingBytes = 8 << 20
+)
+
+// compressor is the goroutine that compresses large patches and then writes them, so that neither the engine nor the
+// senders wait for that. It is the writer of each socket that it has been given, which keeps that socket's frames in order.
+type compressor struct {
+	queue    chan compression
+	waiting  atomic.Int64 // bytes
+	counters *counters
+	deflater deflater
+	scratch  []byte
+}
+
+type compression struct {
+	socket *socket
+	frames *frames
+}
+
+func newCompressor(c *counters) *compressor {
+	return &compressor{queue: make(chan compression, maxCompressingBytes/leastCompressedBytes), counters: c}
+}
+
+// offer never blocks. It reports whether the compressor has taken over the write of these frames.
+func (c *compressor) offer(s *socket, f *frames) bool {
+	size := int64(len(f.bytes))
+	if c.waiting.Add(size)-size < maxCompressingBytes {
+		select {
+		case c.queue <- compression{s, f}:
+			return true
+		default:
+		}
+	}
+	c.waiting.Add(-size)
+	return false
+}
+
+// run returns once the queue has been closed and emptied.
+func (c *compressor) run() {
+	w := newDirectWriter()
+	for next := range c.queue {
+		size, f := len(next.frames.bytes), c.compress(next.frames)
+		c.waiting.Add(-int64(size))
+		c.counters.sentBytes.Add(int64(len(f.bytes)))
+		c.counters.savedBytes.Add(int64(size - len(f.bytes)))
+		next.socket.write(w, f)
+	}
+}
+
+// compress exchanges frames for the same with their large patches compressed, unless that makes them no shorter.
+func (c *compressor) compress(plain *frames) (shorter *frames) {
+	defer plain.release()
+	for op, payload := range plain.all() {
+		if op == ws.OpBinary && len(payload) >= leastCompressedBytes {
+			c.scratch = c.deflater.append(protocol.AppendCompressedHeader(c.scratch[:0], len(payload)), payload)
+			if len(c.scratch) < len(payload) {
+				payload = c.scratch
+			}
+		}
+		shorter = shorter.withRoom(len(payload))
+		shorter.add(op, payload)
+	}
+	if cap(c.scratch) > maxCompressingBytes/8 {
+		c.scratch = nil
+	}
+	return shorter
+}

@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"math/rand/v2"
+
+	"github.com/klauspost/compress/flate"
+)
+
+const (
+	// A chunk ends where the hash of its last 64 bytes starts with chunkBits zeros, so chunks average 16 KiB. Shorter ones
+	// are found in the cache more often, but compress worse.
+	leastChunk, mostChunk = 8 << 10, 64 << 10
+	chunkBits             = 13
+
+	deflateLevel    = 2
+	generationBytes = 4 << 20 // the cache has two generations
+)
+
+// endOfDeflate is an empty block that is marked as the last.
+var endOfDeflate = []byte{1, 0, 0, 0xff, 0xff}
+
+// gear gives each byte its part in the rolling hash.
+var gear = func() (table [256]uint64) {
+	random := rand.NewPCG(1, 2)
+	for i := range table {
+		table[i] = random.Uint64()
+	}
+	return table
+}()
+
+// deflater compresses patches, and compresses a long run of rows that many clients get only once.
+//
+// It cuts each patch into chunks at places that depend only on the bytes just before them (content-defined chunking).
+// Two patches that share a run of rows are therefore cut alike within that run, whatever comes before it. Each chunk is
+// compressed by itself and cached, and DEFLATE lets such pieces be joined into one stream.
+//
+// One goroutine at a time may use it. Its zero value is ready.
+type deflater struct {
+	writer        *flate.Writer
+	scratch       bytes.Buffer
+	recent, older map[[sha256.Size]byte][]byte // by the hash of the plain chunk
+	recentBytes   int
+
+	compressedBytes int64 // plain bytes that were not found in the cache
+}
+
+// append adds a whole DEFLATE stream of plain to dst.
+func (d *deflater) append(dst, plain []byte) []byte {
+	for len(plain) > 0 {
+		n := chunkLength(plain)
+		dst, plain = append(dst, d.compress(plain[:n])...), plain[n:]
+	}
+	return append(dst, endOfDeflate...)
+}
+
+func chunkLength(plain []byte) int {
+	var hash uint64
+	for i := leastChunk; i < min(len(plain), mostChunk); i++ {
+		if hash = hash<<1 + gear[plain[i]]; hash>>(64-chunkBits) == 0 {
+			return i + 1
+		}
+	}
+	return min(len(plain), mostChunk)
+}
+
+func (d *deflater) compress(chunk []byte) []byte {
+	key := sha256.Sum256(chunk)
+	if deflated, ok := d.recent[key]; ok {
+		return deflated
+	}
+	deflated, ok := d.older[key]
+	if !ok {
+		if d.writer == nil {
+			d.writer, _ = flate.NewWriter(nil, deflateLevel) // it fails only for a bad level
+		}
+		d.scratch.Reset()
+		d.writer.Reset(&d.scratch)
+		_, _ = d.writer.Write(chunk) // a buffer takes everything
+		_ = d.writer.Flush()         // which ends on a whole byte
+		deflated = bytes.Clone(d.scratch.Bytes())
+		d.compressedBytes += int64(len(chunk))
+	}
+	if d.recent == nil || d.recentBytes >= generationBytes {
+		d.recent, d.older, d.recentBytes = map[[sha256.Size]byte][]byte{}, d.recent, 0
+	}
+	d.recent[key], d.recentBytes = deflated, d.recentBytes+len(deflated)+2*sha256.Size
+	return deflated
+}

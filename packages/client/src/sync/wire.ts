@@ -1,0 +1,120 @@
+/**
+ * One WebSocket to a node, with the two things that shorten a load on a slow network: the hello travels in the upgrade
+ * request, and large patches come compressed. Both use the platform's compression streams, and neither is used where
+ * there are none.
+ */
+import { Reader, fromArray } from "../replica/bytes.ts";
+
+const PROTOCOL = "levada";
+const MAX_EARLY_HELLO_BYTES = 32 << 10;
+// Proxies commonly refuse a header of 8 KB.
+const MAX_OFFER_LENGTH = 7500;
+const COMPRESSED_PATCH = 2;
+
+export interface WireListener {
+  opened(): void;
+  received(frame: string | ArrayBuffer): void;
+  closed(): void;
+}
+
+export function canDeflate(): boolean {
+  try {
+    return !!new DecompressionStream("deflate-raw");
+  } catch {
+    return false;
+  }
+}
+
+function transform(bytes: BufferSource, stream: CompressionStream): Promise<ArrayBuffer> {
+  return new Response(new Response(bytes).body!.pipeThrough(stream)).arrayBuffer();
+}
+
+/**
+ * Returns the subprotocols that carry a hello, or nothing if it is too long for a header.
+ *
+ * The text as far as the token goes in a DEFLATE block that is not compressed. Otherwise somebody who can choose a
+ * query's parameter, and see the length of the request, could guess the token piece by piece, as in the attack CRIME.
+ */
+async function offer(hello: string): Promise<string[] | undefined> {
+  const bytes = new TextEncoder().encode(hello);
+  if (bytes.length > MAX_EARLY_HELLO_BYTES) return undefined;
+  const secret = /^.*?"token":"[^"]*/.exec(fromArray(bytes))![0];
+  const n = secret.length;
+  const rest = new Uint8Array(await transform(bytes.subarray(n), new CompressionStream("deflate-raw")));
+  const base64 = btoa(fromArray(Uint8Array.of(0, n, n >> 8, ~n, ~n >> 8)) + secret + fromArray(rest));
+  const token = `hello.${base64.replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "")}`;
+  return token.length > MAX_OFFER_LENGTH ? undefined : [PROTOCOL, token];
+}
+
+/** A frame that cannot be decompressed is passed on as it is, and is then found not to be a patch. */
+async function decompress(frame: ArrayBuffer): Promise<ArrayBuffer> {
+  try {
+    const header = new Reader(fromArray(new Uint8Array(frame.slice(1, 9))));
+    header.varint();
+    return await transform(new Uint8Array(frame, 1 + header.at), new DecompressionStream("deflate-raw"));
+  } catch {
+    return frame;
+  }
+}
+
+export class Wire {
+  #socket: WebSocket | undefined;
+  /** Unset once the wire has been closed. */
+  #listener: WireListener | undefined;
+  /** Set while a patch is being decompressed, since whatever follows the patch must wait for it. */
+  #backlog: Promise<void> | undefined;
+
+  /** If a hello is given, the wire sends it: in the upgrade request if it can, and otherwise as the first frame. */
+  constructor(Socket: typeof WebSocket, url: string, hello: string | undefined, listener: WireListener) {
+    this.#listener = listener;
+    const dial = (protocols?: string[]) => {
+      if (!this.#listener) return;
+      let socket: WebSocket;
+      try {
+        socket = this.#socket = new Socket(url, protocols);
+      } catch (error) {
+        if (hello === undefined) throw error;
+        return listener.closed(); // the next dial has no hello, and so tells the app why
+      }
+      socket.binaryType = "arraybuffer";
+      socket.onopen = () => {
+        if (hello !== undefined && socket.protocol !== PROTOCOL) socket.send(hello);
+        hello = undefined;
+        listener.opened();
+      };
+      socket.onmessage = ({ data }) => this.#receive(data);
+      socket.onerror = () => {}; // a close follows
+      socket.onclose = () => this.#inOrder(() => this.#listener?.closed());
+    };
+    if (hello === undefined) dial();
+    else offer(hello).then(dial, () => dial());
+  }
+
+  send(frame: string): void {
+    this.#socket?.send(frame);
+  }
+
+  /** The listener hears nothing more. */
+  close(): void {
+    const socket = this.#socket;
+    this.#listener = undefined;
+    if (!socket) return;
+    socket.onopen = socket.onmessage = socket.onclose = null;
+    socket.close();
+  }
+
+  #receive(frame: string | ArrayBuffer): void {
+    const deliver = (plain: string | ArrayBuffer) => this.#listener?.received(plain);
+    if (typeof frame !== "string" && new Uint8Array(frame)[0] === COMPRESSED_PATCH) {
+      this.#inOrder(() => decompress(frame).then(deliver), true);
+    } else this.#inOrder(() => deliver(frame));
+  }
+
+  #inOrder(step: () => void | Promise<void>, slow = false): void {
+    if (!slow && !this.#backlog) return void step();
+    const backlog = (this.#backlog ?? Promise.resolve()).then(step).finally(() => {
+      if (this.#backlog === backlog) this.#backlog = undefined;
+    });
+    this.#backlog = backlog;
+  }
+}
