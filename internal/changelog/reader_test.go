@@ -275,6 +275,7 @@ func TestSlotIsConfirmedOnlyBehindTheStream(t *testing.T) {
 	beat := func() { version++; s.send(commit(version, 1)) }
 	await(t, "a confirmation", func() bool { beat(); return s.confirmed.Load() > 0 })
 
+	l.config.Server.cancel() // or it would turn JetStream on again
 	if err := l.config.Server.nats.Load().DisableJetStream(); err != nil {
 		t.Fatal(err)
 	}

@@ -43,7 +43,6 @@ type Server struct {
 	config ServerConfig
 	lock   *os.File
 	nats   atomic.Pointer[server.Server]
-	logger *serverLogger // of the latest launch
 	cancel context.CancelFunc
 	done   chan struct{}
 }
@@ -65,7 +64,7 @@ func StartServer(config ServerConfig) (*Server, error) {
 	}
 	var ctx context.Context
 	ctx, s.cancel = context.WithCancel(context.Background())
-	go s.tend(ctx)
+	go s.supervise(ctx)
 	return s, nil
 }
 
@@ -85,6 +84,8 @@ func lockFolder(dir string) (*os.File, error) {
 	return lock, nil
 }
 
+var errCannotJoin = errors.New("JetStream cannot load its record of the cluster")
+
 func (s *Server) launch() error {
 	options, err := s.config.options()
 	if err != nil {
@@ -94,9 +95,7 @@ func (s *Server) launch() error {
 	if err != nil {
 		return err
 	}
-	logger := &serverLogger{
-		to: s.config.Logger, fatal: make(chan error, 1), failed: make(chan struct{}, 1), lone: s.config.RouteListen == "",
-	}
+	logger := &serverLogger{to: s.config.Logger, fatal: make(chan error, 1)}
 	next.SetLogger(logger, false, false)
 	next.Start()
 	for deadline := time.Now().Add(time.Minute); err == nil; {
@@ -105,7 +104,6 @@ func (s *Server) launch() error {
 		case err = <-logger.fatal:
 		default:
 			if ready {
-				s.logger = logger
 				s.nats.Store(next)
 				return nil
 			}
@@ -113,6 +111,10 @@ func (s *Server) launch() error {
 				err = errors.New("not ready after a minute")
 			}
 		}
+	}
+	// A server opens JetStream, loads its part of the cluster's Raft group from the folder, and only then listens.
+	if s.config.RouteListen != "" && next.JetStreamConfig() != nil && !next.JetStreamIsClustered() {
+		err = fmt.Errorf("%w: %w", errCannotJoin, err)
 	}
 	next.Shutdown()
 	next.WaitForShutdown()
@@ -210,10 +212,8 @@ func (c ServerConfig) serverTLS() *tls.Config {
 
 // serverLogger passes the server's messages to slog, and keeps its first fatal error from ending the process.
 type serverLogger struct {
-	to     *slog.Logger
-	fatal  chan error
-	failed chan struct{} // signalled when a write finds no room, or any write of a lone server fails
-	lone   bool          // so it has no other replica, by which it could tell that its own is stuck
+	to    *slog.Logger
+	fatal chan error
 }
 
 func (l *serverLogger) Tracef(string, ...any) {}
@@ -222,23 +222,10 @@ func (l *serverLogger) Noticef(format string, v ...any) {
 	l.to.Debug("nats: " + fmt.Sprintf(format, v...))
 }
 func (l *serverLogger) Warnf(format string, v ...any) {
-	l.to.Info(l.watch(format, v...))
+	l.to.Info("nats: " + fmt.Sprintf(format, v...))
 }
 func (l *serverLogger) Errorf(format string, v ...any) {
-	l.to.Warn(l.watch(format, v...))
-}
-
-// watch looks for a failed write in the text of a message, as the server tells of it in no other way.
-func (l *serverLogger) watch(format string, v ...any) string {
-	text := "nats: " + fmt.Sprintf(format, v...)
-	if strings.Contains(text, unix.ENOSPC.Error()) || strings.Contains(text, unix.EDQUOT.Error()) ||
-		strings.Contains(text, "JetStream out of") || l.lone && strings.Contains(text, "critical write error") {
-		select {
-		case l.failed <- struct{}{}:
-		default:
-		}
-	}
-	return text
+	l.to.Warn("nats: " + fmt.Sprintf(format, v...))
 }
 
 func (l *serverLogger) Fatalf(format string, v ...any) {

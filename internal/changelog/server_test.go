@@ -2,14 +2,21 @@ package changelog
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
+	cryptorand "crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
+	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/nats-io/nats-server/v2/server"
 )
 
 func TestServerWantsItsSecret(t *testing.T) {
@@ -55,7 +62,7 @@ func TestServerLocksItsFolder(t *testing.T) {
 func selfSigned(t *testing.T) *tls.Config {
 	public, private, _ := ed25519.GenerateKey(nil)
 	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+	der, err := x509.CreateCertificate(cryptorand.Reader, template, template, public, private)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -84,28 +91,72 @@ func TestClusterOverMutualTLS(t *testing.T) {
 	wantRead(t, newReader(t, other, 1), commit(10, 1))
 }
 
-// The lab's fault full-disk does this with a real disk.
+// JetStream turns itself off in this way when its disk is full. The lab's fault full-disk uses a real disk.
 func TestServerStartsAgainOnceAFullDiskHasRoom(t *testing.T) {
-	wantRestartAfter(t, "failed to store a msg: %v", syscall.ENOSPC)
+	t.Parallel()
+	s := startServer(t, ServerConfig{})
+	l, first := connect(t, Config{Server: s}), s.nats.Load()
+	if err := first.ShutdownJetStream(); err != nil {
+		t.Fatal(err)
+	}
+	await(t, "a new server", func() bool { return s.nats.Load() != first && l.ensureStream(t.Context(), "db") == nil })
 }
 
 // JetStream can lose a new stream's folder while it removes the last one's. A lone server has no other to compare with.
 func TestServerStartsAgainAfterAnyFailedWrite(t *testing.T) {
-	wantRestartAfter(t, "JetStream stream '$G > LEVADA' critical write error: %v", syscall.ENOENT)
+	t.Parallel()
+	s := startServer(t, ServerConfig{})
+	l, first := connect(t, Config{Server: s, MaxBytes: 100 << 10}), s.nats.Load() // so that its files are small
+	if err := errors.Join(l.ensureStream(t.Context(), "db"), os.RemoveAll(streamFolder(s))); err != nil {
+		t.Fatal(err)
+	}
+	await(t, "a new server to store", func() bool {
+		time.Sleep(storeGap)
+		return l.ensureStream(t.Context(), "db") == nil && storeLarge(t, l) > 0 && s.nats.Load() != first
+	})
 }
 
-func wantRestartAfter(t *testing.T, format string, cause error) {
-	server := startServer(t, ServerConfig{})
-	l := connect(t, Config{Server: server})
-	first := server.nats.Load()
-	first.Errorf(format, cause)
-	for deadline := time.Now().Add(time.Minute); ; {
-		if server.nats.Load() != first && l.ensureStream(t.Context(), "db") == nil {
-			return
-		} else if time.Now().After(deadline) || !sleep(t.Context(), 50*time.Millisecond) {
-			t.Fatal("no new server took the connection")
+// A taken port must not cost a server of a cluster its files, as a damaged file does.
+func TestServerEmptiesItsFolderOnlyIfItCannotLoadThat(t *testing.T) {
+	t.Parallel()
+	servers, urls := startCluster(t, nil)
+	s, l := servers[0], connect(t, Config{URLs: strings.Join(urls, ",")})
+	await(t, "a stream", func() bool { return l.ensureStream(t.Context(), "db") == nil })
+	await(t, "a snapshot", func() bool {
+		s = servers[rand.N(len(servers))]
+		return s.nats.Load().JetStreamIsLeader() && s.nats.Load().JetStreamSnapshotMeta() == nil
+	})
+	s.Close()
+	store, config := filepath.Join(s.config.Dir, server.JetStreamStoreDir), s.config
+	marker := filepath.Join(store, "marker")
+	if err := os.WriteFile(marker, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+
+	config.Listen = strings.TrimPrefix(urls[(slices.Index(servers, s)+1)%len(urls)], "nats://")
+	if _, err := StartServer(config); err == nil || !exists(marker) {
+		t.Fatalf("on a port that is taken it gave %v, and its files were kept: %v", err, exists(marker))
+	}
+
+	snapshots, _ := filepath.Glob(filepath.Join(store, "*", "_js_", "_meta_", "snapshots", "*"))
+	for _, path := range snapshots {
+		if err := os.WriteFile(path, []byte("damaged"), 0o600); err != nil {
+			t.Fatal(err)
 		}
 	}
+	again, err := StartServer(s.config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer again.Close()
+	if exists(marker) {
+		t.Errorf("it kept its folder, with %d damaged snapshots", len(snapshots))
+	}
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }
 
 // A child has its parent's open files from its fork until its exec, and their locks with them.

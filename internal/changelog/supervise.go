@@ -2,12 +2,13 @@ package changelog
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/nats-io/nats-server/v2/server"
@@ -24,45 +25,59 @@ const (
 // InProcessConn connects to whichever server is running now.
 func (s *Server) InProcessConn() (net.Conn, error) { return s.nats.Load().InProcessConn() }
 
-// tend starts the server again after what JetStream does not get over by itself, until the context ends.
-func (s *Server) tend(ctx context.Context) {
+// supervise looks at the server's state once a second, and starts it again after a failure that JetStream does not get
+// over by itself. It returns when the context ends.
+func (s *Server) supervise(ctx context.Context) {
 	defer close(s.done)
-	var replica replica
-	var check <-chan time.Time
-	var l *Log
+	var l *Log // nil for a lone server, which has no other replica to compare its own with
 	if s.config.RouteListen != "" {
 		var err error
 		l, err = Connect(Config{Server: s, Secret: s.config.Secret, Logger: slog.New(slog.DiscardHandler)})
 		if err != nil {
-			s.logger.to.Warn("this server cannot watch its own replica", "error", err)
+			s.config.Logger.Warn("this server cannot watch its own replica", "error", err)
 		} else {
 			defer l.Close()
-			check = time.Tick(checkGap)
 		}
 	}
-	for {
-		select {
-		case <-s.logger.failed:
-			// JetStream remembers a failed write for good.
-			s.logger.to.Error("the log could not write: if its disk is full, make room, and it will go on by itself",
+	var replica replica
+	for failedBefore := false; sleep(ctx, checkGap); {
+		failed := s.cannotWrite()
+		if failed && failedBefore { // once may be a stream that is just being replaced
+			s.config.Logger.Error("the log could not write: if its disk is full, make room, and it will go on by itself",
 				"dir", s.config.Dir)
 			if s.restart(ctx, func() bool { return hasRoom(s.config.Dir) }, false) {
-				s.logger.to.Info("the log's server runs again")
+				s.config.Logger.Info("the log's server runs again")
 			}
-		case <-check:
+			failed = false
+		} else if l != nil {
 			if ours, theirs, ok := l.compare(ctx, s.nats.Load()); ok && replica.stuck(ours, theirs) {
-				s.logger.to.Warn("this server's replica is stuck, so it starts again empty and copies the others'")
+				s.config.Logger.Warn("this server's replica is stuck, so it starts again empty and copies the others'")
 				s.restart(ctx, func() bool { return true }, true)
 			}
-		case <-ctx.Done():
-			return
 		}
+		failedBefore = failed
 	}
 }
 
-// restart reports whether the server runs again before the context ends.
+// cannotWrite reports whether a write has failed, which JetStream remembers until it is started again.
+//
+// When the disk is full, JetStream turns itself off. After any other failed write it calls the stream unhealthy. That
+// is of use only on a lone server, since a stream in a cluster is also unhealthy during each election.
+func (s *Server) cannotWrite() bool {
+	local := s.nats.Load()
+	if !local.JetStreamEnabled() {
+		return true
+	}
+	if _, hasStream := lastSequence(local); !hasStream || s.config.RouteListen != "" {
+		return false
+	}
+	health := local.Healthz(&server.HealthzOptions{Account: server.DEFAULT_GLOBAL_ACCOUNT, Stream: streamName})
+	return health.StatusCode != http.StatusOK
+}
+
+// restart tries once a second while ready holds. It reports whether the server runs again before the context ends.
 func (s *Server) restart(ctx context.Context, ready func() bool, empty bool) bool {
-	for sleep(ctx, checkGap) {
+	for pause := time.Duration(0); sleep(ctx, pause) && ctx.Err() == nil; pause = checkGap {
 		if !ready() {
 			continue
 		}
@@ -77,15 +92,15 @@ func (s *Server) restart(ctx context.Context, ready func() bool, empty bool) boo
 		if err == nil {
 			return true
 		}
-		s.logger.to.Warn("the log's server did not start again", "error", err)
+		s.config.Logger.Warn("the log's server did not start again", "error", err)
 	}
 	return false
 }
 
-// start gives up files that JetStream calls corrupt: the log is only a cache.
+// start gives up files that JetStream cannot load, since the log is only a cache. On a full disk they may be sound.
 func (s *Server) start() error {
 	err := s.launch()
-	if err == nil || !strings.Contains(err.Error(), "corrupt") {
+	if !errors.Is(err, errCannotJoin) || !hasRoom(s.config.Dir) {
 		return err
 	}
 	s.config.Logger.Warn("the log's files are damaged, so this server starts empty", "error", err)

@@ -12,6 +12,21 @@ import (
 	"github.com/nats-io/nats-server/v2/server"
 )
 
+func streamFolder(s *Server) string {
+	return filepath.Join(s.config.Dir, server.JetStreamStoreDir, "$G", "streams", streamName)
+}
+
+// storeLarge returns the sequence of a new message, or 0 if the stream did not take that.
+func storeLarge(t *testing.T, l *Log) uint64 {
+	ctx, cancel := context.WithTimeout(t.Context(), streamTimeout)
+	defer cancel()
+	ack, err := l.jetStream.Publish(ctx, storedSubject+"e", make([]byte, 10<<10))
+	if err != nil {
+		return 0
+	}
+	return ack.Sequence
+}
+
 // JetStream can remove a new stream's folder with the last one's. A leader that then fails to write never hears of
 // the next, and so answers questions about the stream itself, sooner than that does.
 func TestAReplicaThatCannotWriteIsReplaced(t *testing.T) {
@@ -28,18 +43,15 @@ func TestAReplicaThatCannotWriteIsReplaced(t *testing.T) {
 		return leader != ""
 	})
 	broken := servers[slices.IndexFunc(servers, func(s *Server) bool { return s.config.Name == leader })]
-	folder := filepath.Join(broken.config.Dir, server.JetStreamStoreDir, "$G", "streams", streamName)
-	if err := os.RemoveAll(folder); err != nil {
+	if err := os.RemoveAll(streamFolder(broken)); err != nil {
 		t.Fatal(err)
 	}
 	first := broken.nats.Load()
 	await(t, "the replica to store again", func() bool {
-		ctx, cancel := context.WithTimeout(t.Context(), streamTimeout)
-		defer cancel()
-		ack, err := l.jetStream.Publish(ctx, storedSubject+"e", make([]byte, 10<<10))
+		sequence := storeLarge(t, l)
 		time.Sleep(storeGap)
 		last, _ := lastSequence(broken.nats.Load())
-		return err == nil && broken.nats.Load() != first && last >= ack.Sequence
+		return sequence > 0 && broken.nats.Load() != first && last >= sequence
 	})
 }
 
