@@ -269,33 +269,6 @@ class HelloInAFrame extends WebSocket {
   }
 }
 
-test("the hello travels in the upgrade request, and a large first patch comes compressed", async () => {
-  const seen = { sent: [] as string[], kinds: [] as number[] };
-  class Watched extends WebSocket {
-    override send(frame: string) {
-      seen.sent.push(JSON.parse(frame).type);
-      super.send(frame);
-    }
-    override emit(event: string, ...args: unknown[]) {
-      if (event === "message" && args[1]) seen.kinds.push(new Uint8Array(args[0] as ArrayBuffer)[0]!);
-      return super.emit(event, ...args);
-    }
-  }
-  const issues = await connect({ WebSocket: Watched }).fetch(q.issue.limit(500));
-  expect(issues.length).toBeGreaterThan(200);
-  expect(seen.sent).not.toContain("hello");
-  expect(seen.kinds).toContain(2);
-});
-
-test("behind a proxy that refuses a hello in a header, the next dial has none", async () => {
-  class Refused extends WebSocket {
-    constructor(url: string, protocols?: string[]) {
-      super(protocols ? url.replace("/sync", "/nowhere") : url, protocols);
-    }
-  }
-  expect(await connect({ WebSocket: Refused as never }).fetch(q.person.limit(1))).toHaveLength(1);
-});
-
 test("a client whose protocol the node does not speak is told to update", async () => {
   class Ancient extends HelloInAFrame {
     override send(frame: string) {

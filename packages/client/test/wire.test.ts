@@ -1,6 +1,48 @@
 import { deflateRawSync } from "node:zlib";
-import { expect, test } from "vitest";
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { WebSocket } from "ws";
+import { createClient } from "../src/index.ts";
 import { Wire } from "../src/sync/wire.ts";
+import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
+import { q, schema } from "./tracker.ts";
+
+let rig: Rig;
+beforeAll(async () => void (rig = await startRig({ sql: someIssues })));
+afterAll(() => rig.stop());
+
+function connect(Socket: unknown) {
+  const options = { url: rig.addresses, schema, user: 1, token: tokenFor(1), connectOnServer: true };
+  const client = createClient({ ...options, WebSocket: Socket as never });
+  onTestFinished(() => client.close());
+  return client;
+}
+
+test("the hello travels in the upgrade request, and a large first patch comes compressed", async () => {
+  const seen = { sent: [] as string[], kinds: [] as number[] };
+  class Watched extends WebSocket {
+    override send(frame: string) {
+      seen.sent.push(JSON.parse(frame).type);
+      super.send(frame);
+    }
+    override emit(event: string, ...args: unknown[]) {
+      if (event === "message" && args[1]) seen.kinds.push(new Uint8Array(args[0] as ArrayBuffer)[0]!);
+      return super.emit(event, ...args);
+    }
+  }
+  const issues = await connect(Watched).fetch(q.issue.limit(500));
+  expect(issues.length).toBeGreaterThan(200);
+  expect(seen.sent).not.toContain("hello");
+  expect(seen.kinds).toContain(2);
+});
+
+test("behind a proxy that refuses a hello in a header, the next dial has none", async () => {
+  class Refused extends WebSocket {
+    constructor(url: string, protocols?: string[]) {
+      super(protocols ? url.replace("/sync", "/nowhere") : url, protocols);
+    }
+  }
+  expect(await connect(Refused).fetch(q.person.limit(1))).toHaveLength(1);
+});
 
 function open() {
   const heard: string[] = [];
