@@ -1,6 +1,6 @@
 # Each target installs what it needs into the checkout. Only Go and Node have to be there.
 
-.PHONY: build pack dev test race mutants soak lint postgres
+.PHONY: build release registry dev test race mutants soak lint postgres
 
 # Only the race detector needs a C compiler.
 export CGO_ENABLED = 0
@@ -8,14 +8,21 @@ export CGO_ENABLED = 0
 build:
 	go build -o bin/ ./cmd/...
 
-pack: build node_modules
-	npm run pack -- --pack-destination bin
+# Builds all that a release would publish, in bin/release, and publishes nothing. See release/README.md.
+release: node_modules
+	rm -rf bin/release packages/*/dist packages/*/*.tsbuildinfo
+	npm run --silent build
+	go run ./release -out bin/release
+
+# Serves that release's npm packages on loopback, to install them in a project of your own.
+registry: release
+	scripts/registry.sh bin/release 4873
 
 # For a cluster: make dev DEV='--nodes 3'. For another address: make dev PORT=8080 DEV='--port 0'.
 PORT ?= 5173
 dev: build postgres node_modules
 	@npm run --silent build
-	@bin/levada dev --mutators http://127.0.0.1:$(PORT)/api/mutate $(DEV) -- \
+	@bin/levada demo --mutators http://127.0.0.1:$(PORT)/api/mutate $(DEV) -- \
 		node_modules/.bin/vite examples/tallyboard/app --port $(PORT)
 
 # Many tests mostly wait, so as many run at once on two cores as on thirty. Those whose servers give up on a silent peer
@@ -33,6 +40,7 @@ test: build postgres node_modules
 	@scripts/chromium.sh >/dev/null
 	@scripts/haproxy.sh >/dev/null
 	@scripts/firefox.sh >/dev/null
+	@scripts/registry.sh
 	$(GO_TEST) -p 3 $$(go list ./... | grep -Ev '/e2e|$(TIMED)')
 	$(GO_TEST) -p 3 $$(go list ./... | grep -E '$(TIMED)')
 	$(GO_TEST) -parallel 12 ./e2e

@@ -1,136 +1,219 @@
 package e2e
 
 import (
-	"bufio"
-	"context"
+	"fmt"
+	"net/http"
 	"os"
-	"os/exec"
-	"regexp"
-	"strconv"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
-	"github.com/levada-sync/levada/internal/devcluster/clustertest"
+	"github.com/levada-sync/levada/internal/localpg"
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/ports/porttest"
 )
 
-// command is levada running in the background.
-type command struct {
-	*testing.T
-	cmd   *exec.Cmd
-	lines *bufio.Scanner
+// checkout is a developer's own project, with @levada/client installed. packages/testing/guide.test.ts has the way that goes
+// well, in a browser; these tests have the others.
+type checkout struct {
+	*shell
+	tokens string
 }
 
-func run(t *testing.T, args ...string) *command { return runWith(t, nil, args...) }
+func newCheckout(t *testing.T) *checkout {
+	t.Parallel()
+	w := &world{T: t}
+	temp, err := os.MkdirTemp("", "levada-e2e-") // a private Postgres must be able to reach it
+	w.must(err)
+	w.must(os.Chmod(temp, 0o755))
+	t.Cleanup(func() { os.RemoveAll(temp) })
+	a := &checkout{tokens: porttest.Addr(t)}
+	_, port, _ := strings.Cut(porttest.Addr(t), ":")
+	a.shell = w.shell("LEVADA_TOKENS="+a.tokens, "LEVADA_POSTGRES_PORT="+port, "TMPDIR="+temp)
+	client, err := filepath.Abs("../packages/client/src/index.ts")
+	w.must(err)
+	a.write("node_modules/@levada/client/index.js", fmt.Sprintf("export * from %q;", client))
+	return a
+}
 
-func runWith(t *testing.T, env []string, args ...string) *command {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	cmd := exec.CommandContext(ctx, clustertest.Binary(t), args...)
-	cmd.Env = append(os.Environ(), env...)
-	output, err := cmd.StdoutPipe()
-	cmd.Stderr = cmd.Stdout
-	if err == nil {
-		err = cmd.Start()
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		_ = cmd.Process.Signal(os.Interrupt)
-		_ = cmd.Wait()
-		cancel()
+func (a *checkout) write(name, text string) {
+	path := filepath.Join(a.dir, name)
+	a.must(os.MkdirAll(filepath.Dir(path), 0o755))
+	a.must(os.WriteFile(path+".new", []byte(text), 0o644))
+	a.must(os.Rename(path+".new", path))
+}
+
+func (a *checkout) read(name string) outcome {
+	text, err := os.ReadFile(filepath.Join(a.dir, name))
+	a.must(err)
+	return outcome{a.T, string(text), 0}
+}
+
+func (a *checkout) edit(name, old, new string) {
+	a.Helper()
+	a.read(name).want(0, old)
+	a.write(name, strings.Replace(a.read(name).text, old, new, 1))
+}
+
+func (a *checkout) dev(flags string) (dev *command, greeting string) {
+	dev = background(a.T, a.command("levada dev "+flags))
+	return dev, dev.readUntil("Ctrl-C")
+}
+
+func (a *checkout) stop(dev *command, signal syscall.Signal) {
+	a.must(dev.cmd.Process.Signal(signal))
+	a.must(dev.cmd.Wait())
+}
+
+// sees waits until a user's watch of a table shows some words.
+func (a *checkout) sees(table, words string) {
+	a.Helper()
+	a.until(table+" shows "+words, func() bool {
+		return strings.Contains(a.run("levada watch --once --user 7 "+table).text, words)
 	})
-	lines := bufio.NewScanner(output)
-	lines.Buffer(nil, 1<<20)
-	return &command{t, cmd, lines}
 }
 
-// readUntil returns the output up to a line with these words.
-func (c *command) readUntil(words string) (text string) {
-	c.Helper()
-	for c.lines.Scan() {
-		text += c.lines.Text() + "\n"
-		if strings.Contains(c.lines.Text(), words) {
-			return text
+const shopSQL = `
+	CREATE TABLE customer (id int PRIMARY KEY, name text, "passwordHash" text);
+	CREATE TABLE "Order Line" (id int PRIMARY KEY, customer_id int REFERENCES customer, item text);
+	CREATE TABLE audit (at timestamptz, what text);
+	CREATE TABLE _prisma_migrations (id text PRIMARY KEY);
+	INSERT INTO customer VALUES (7, 'Ada', 'hunter2'), (8, 'Ben', NULL);
+	INSERT INTO "Order Line" VALUES (1, 7, 'Teapot'), (2, 8, 'Kettle');`
+
+func shopDatabase(t *testing.T) (url string) {
+	url = pgtest.Server(t, localpg.Options{Settings: map[string]string{"fsync": "off"}}).URL("postgres")
+	pgtest.Exec(t, url, shopSQL)
+	return url
+}
+
+func TestInitReplacesNothingAndAllowsNothing(t *testing.T) {
+	a, url := newCheckout(t), shopDatabase(t)
+	a.run("levada init").want(1, "DATABASE_URL", "--sql")
+	a.write(".env", fmt.Sprintf("DATABASE_URL=%q\n", url+"&schema=public"))
+	a.write("src/schema.ts", "// the app's own")
+	a.write(".gitignore", "*.local")
+	a.run("levada init --tables customer,nothing").want(1, "there is no table")
+
+	a.run("levada init").want(0, "Set up 2 tables", "Left out audit", "ADD PRIMARY KEY", "customer.passwordHash", "src/levada/rules.ts")
+	wantNothingOfLevada(t, url)
+	a.read("src/schema.ts").want(0, "the app's own")
+	a.run("levada init").want(1, "already")
+
+	a.dev("")
+	a.run(`levada watch --once --user 7 "Order Line"`).want(0, "rows: 0 ")
+	a.edit("src/levada/rules.ts", "customer: {\n    read: false", "customer: {\n    read: true")
+	a.sees("customer", "Ada")
+	if shown := a.run("levada watch --once customer").text; strings.Contains(shown, "hunter2") {
+		t.Errorf("a password was synced:\n%s", shown)
+	}
+	if ignored := a.read(".gitignore").text; ignored != "*.local\n.levada/\n" {
+		t.Errorf(".gitignore has %q", ignored)
+	}
+	a.run("levada status").want(0)
+	a.run("levada explain customer").want(0)
+}
+
+func TestDevKeepsTheLastGoodRulesAndRecoversFromMistakes(t *testing.T) {
+	a, url := newCheckout(t), shopDatabase(t)
+	a.env = append(a.env, "DATABASE_URL="+url)
+	a.run("levada init --tables customer").want(0)
+	a.edit("levada/rules.ts", "read: false", "read: true")
+	dev, _ := a.dev("")
+
+	a.edit("levada/rules.ts", "read: true", "read: mine")
+	a.edit("levada/rules.ts", "export const", `import { mine } from "./mine"; export const`)
+	dev.readUntil(`Could not resolve "./mine"`)
+	a.write("levada/mine.ts", `export const mine = (c) => c.test("number", "=", { auth: "sub" });`)
+	dev.readUntil(`"number"`)
+	a.sees("customer", "rows: 2 ")
+
+	pgtest.Exec(t, url, "ALTER TABLE customer ADD number int; UPDATE customer SET number = id")
+	dev.readUntil("All is well again")
+	a.read("levada/schema.ts").want(0, "number")
+	a.sees("customer", "rows: 1 ")
+
+	pgtest.Exec(t, url, "CREATE TABLE coupon (code text PRIMARY KEY); INSERT INTO coupon VALUES ('SPRING')")
+	dev.readUntil(`add "coupon": {}`)
+	a.edit("levada.json", `"tables": {`, `"tables": {"coupon": {},`)
+	a.edit("levada/rules.ts", "customer: {", "coupon: { read: true }, customer: {")
+	a.sees("coupon", "SPRING")
+	dev.readUntil("Not declared")
+}
+
+func TestDevProtectsADatabaseAndItsRows(t *testing.T) {
+	a, url := newCheckout(t), shopDatabase(t)
+	a.env = append(a.env, "DATABASE_URL="+url)
+	a.run("levada init").want(0)
+	a.run("levada dev --reset").want(1, "never empties yours")
+	dev, _ := a.dev("")
+	second := fmt.Sprintf("levada dev --listen %s --admin %s --tokens %s", porttest.Addr(t), porttest.Addr(t), porttest.Addr(t))
+	a.run(second).want(1, "another Levada")
+
+	for _, page := range []struct {
+		host, origin string
+		status       int
+	}{
+		{a.tokens, "http://localhost:5173", http.StatusOK},
+		{a.tokens, "https://localhost.example.com", http.StatusForbidden},
+		{a.tokens, "null", http.StatusForbidden},
+		{"rebound.example.com", "", http.StatusForbidden},
+	} {
+		request, _ := http.NewRequestWithContext(a.ctx(), http.MethodGet, "http://"+a.tokens+"/token?user=7", nil)
+		request.Host = page.host
+		request.Header.Set("Origin", page.origin)
+		response, err := http.DefaultClient.Do(request)
+		a.must(err)
+		if response.Body.Close(); response.StatusCode != page.status {
+			t.Errorf("%+v got %s", page, response.Status)
 		}
 	}
-	c.Fatalf("%v ended without %q:\n%s", c.cmd.Args, words, text)
-	return ""
-}
 
-func find(text, pattern string) (all []string) {
-	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
-		all = append(all, match[1])
+	slots := func() (n int) {
+		a.must(pgtest.Connect(t, url).QueryRow(a.ctx(),
+			"SELECT count(*) FROM pg_replication_slots WHERE database = current_database() AND NOT temporary").Scan(&n))
+		return n
 	}
-	return all
-}
-
-func TestDevWatchAndToken(t *testing.T) {
-	t.Parallel()
-	env := []string{"LEVADA_PORT=0", "LEVADA_LOG=nats://127.0.0.1:1"} // the one is dev's own, the other not for its node
-	dev := runWith(t, env, "dev", "--scale", "0.001")
-	greeting := dev.readUntil("Ctrl-C")
-	addr, url := find(greeting, `ws://(127\S+)/sync`)[0], find(greeting, `postgres +(\S+)`)[0]
-
-	header := run(t, "watch", "--addrs", addr, `{"from": "project", "where": ["id", "=", {"param": "id"}]}`, "id=1")
-	header.readUntil("headline")
-	pgtest.Exec(t, url, "UPDATE project SET headline = 'Hello' WHERE id = 1")
-	header.readUntil("Hello")
-
-	recent := run(t, "watch", "--addrs", addr, "--json", "recent", "project=2")
-	if first, second := recent.readUntil("title"), recent.readUntil("title"); first == second {
-		t.Error("the demo's traffic changed nothing")
+	if a.stop(dev, syscall.SIGHUP); slots() != 0 {
+		t.Error("closing the terminal left the slot")
 	}
-	token := strings.TrimSpace(run(t, "token", "--user", "17").readUntil("."))
-	run(t, "watch", "--addrs", addr, "--token", token, "--once", "me").readUntil("rows: 1 ")
-	run(t, "watch", "--addrs", addr, "--token", token+"x", "me").readUntil("levada: unauthorized")
-	run(t, "watch", "--addrs", addr, `{"from": "nothing"}`).readUntil("levada: bad_query")
-
-	run(t, "watch", "--addrs", addr, "--once", `{"from": "label", "limit": 1}`).readUntil("rows: 1 ")
-	said := dev.readUntil(`"label"`)
-	if strings.Count(said, "Not declared") != 1 {
-		t.Errorf("want just one query named as undeclared, got:\n%s", said)
+	pgtest.Exec(t, url, "UPDATE customer SET name = 'Changed meanwhile'")
+	a.edit("levada/rules.ts", "customer: {\n    read: false", "customer: {\n    read: true")
+	dev, _ = a.dev("--keep-slot")
+	a.run("levada watch --once customer").want(0, "Changed meanwhile")
+	if a.stop(dev, syscall.SIGINT); slots() != 1 {
+		t.Error("--keep-slot did not keep it")
 	}
 }
 
-func TestDevClusterLeavesNothingBehind(t *testing.T) {
-	t.Parallel()
-	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
-		t.Run(signal.String(), func(t *testing.T) {
-			temp, err := os.MkdirTemp("", "levada-e2e-")
-			if err != nil || os.Chmod(temp, 0o755) != nil {
-				t.Fatal(err)
-			}
-			defer os.RemoveAll(temp)
-			dev := runWith(t, []string{"TMPDIR=" + temp}, "dev", "--port", "0", "--scale", "0.001", "--nodes", "2")
-			greeting := dev.readUntil("Ctrl-C")
-			for _, addr := range find(greeting, `ws://(127\S+)/sync`) {
-				run(t, "watch", "--addrs", addr, "--once", "me").readUntil("rows: 1 ")
-			}
-			pids := find(greeting, `pid (\d+)`)
-			if len(pids) != 7 {
-				t.Fatalf("want two databases, three log servers and two nodes:\n%s", greeting)
-			}
+func TestDevRunsAPrivatePostgresFromMigrations(t *testing.T) {
+	a := newCheckout(t)
+	a.write("migrations/01_shop/migration.sql", "\\restrict abc\n"+shopSQL+"\nCREATE TABLE oops (;")
+	a.write("migrations/01_shop/down.sql", "DROP TABLE customer")
+	a.run("levada init --sql migrations").want(1, "migration.sql:9", "syntax error")
+	a.edit("migrations/01_shop/migration.sql", "CREATE TABLE oops (;", "")
+	a.run("levada init --sql migrations --tables customer").want(0)
+	a.edit("levada/rules.ts", "read: false", "read: true")
 
-			w := &world{T: t}
-			w.must(dev.cmd.Process.Signal(signal))
-			if err := dev.cmd.Wait(); signal == syscall.SIGINT {
-				w.must(err)
-				if left, _ := os.ReadDir(temp); len(left) > 0 {
-					t.Errorf("it left %v", left)
-				}
-			}
-			for _, pid := range pids {
-				w.until("process "+pid+" has ended", func() bool { return ended(pid) })
-			}
-		})
-	}
+	dev, greeting := a.dev("")
+	pgtest.Exec(t, find(greeting, `postgres +(\S+)`)[0], "INSERT INTO customer VALUES (9, 'Typed by hand')")
+	a.write("migrations/02_city.sql", "ALTER TABLE customer ADD city text DEFAULT 'Funchal'")
+	a.sees("customer", "Funchal")
+	a.stop(dev, syscall.SIGINT)
+
+	a.run(`levada dev -- levada watch --once --addrs `+a.listen+` customer`).want(0, "Typed by hand")
+	a.edit("migrations/02_city.sql", "Funchal", "Machico")
+	a.run("levada dev").want(1, "--reset")
+	a.run(`levada dev --reset -- levada watch --once --addrs `+a.listen+` customer`).want(0, "Machico", "rows: 2 ")
 }
 
-// ended counts an orphan as ended even if nobody has collected its exit status.
-func ended(pid string) bool {
-	number, _ := strconv.Atoi(pid)
-	stat, _ := os.ReadFile("/proc/" + pid + "/stat")
-	return syscall.Kill(number, 0) != nil || strings.Contains(string(stat), ") Z ")
+func TestANodeSaysThatAnEditAloneDoesNothing(t *testing.T) {
+	a, url := newCheckout(t), shopDatabase(t)
+	a.env = append(a.env, "LEVADA_UPSTREAM="+url, "LEVADA_JWT_SECRET="+secret)
+	a.run("levada init").want(0)
+	node := background(t, a.command("levada serve"))
+	a.until("the node is ready", func() bool { _, status := a.get(a.listen, "/ready"); return status == http.StatusOK })
+	a.run("levada declare").want(0)
+	node.readUntil("levada apply puts")
 }

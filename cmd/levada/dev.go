@@ -1,228 +1,324 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
+	"net/http"
 	"os"
-	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/levada-sync/levada/examples/tallyboard"
+	"github.com/levada-sync/levada/internal/admin"
+	"github.com/levada-sync/levada/internal/auth"
+	"github.com/levada-sync/levada/internal/config"
 	"github.com/levada-sync/levada/internal/devcluster"
-	"github.com/levada-sync/levada/internal/localpg"
-	"github.com/levada-sync/levada/internal/workload"
+	"github.com/levada-sync/levada/internal/project"
+	"github.com/levada-sync/levada/internal/redact"
+	"github.com/levada-sync/levada/internal/upstream"
 )
 
-// devSecret is no secret. It guards made-up data, on loopback.
-const devSecret = "levada-dev-secret-for-loopback-only"
+const reloadGap = 500 * time.Millisecond
 
-// devAdminToken is no secret either, so that levada status and levada explain work from any folder.
-const devAdminToken = "dev"
-
-const (
-	devPort           = 7700
-	connectionsByNode = 16 // in Postgres; dev nodes get few for writes, so that a hundred fit
-)
-
+// dev runs one node for the project in the working directory.
 type dev struct {
-	nodes, port int
-	scale       float64
-	quiet       bool
-	mutators    string
-	command     []string
+	upstream, listen, admin, tokens string
+	postgresPort                    int
+	reset, keepSlot                 bool
+	command                         []string
+
+	env      project.Env
+	reloader *project.Reloader
+	cluster  *devcluster.Cluster
+	settings devSettings                 // what the running node was started with
+	auth     atomic.Pointer[auth.Config] // of those settings, for the goroutines that sign tokens
+}
+
+// devSettings is a configuration's text, and the variables that it names.
+type devSettings struct {
+	text []byte
+	env  []string
+}
+
+func addDevAddresses(cmd *cobra.Command, listen, tokens *string) {
+	cmd.Flags().StringVar(listen, "listen", "127.0.0.1:7700", "the `address` at which levada dev takes clients")
+	cmd.Flags().StringVar(tokens, "tokens", "127.0.0.1:7702", "the `address` at which levada dev signs tokens for any user")
 }
 
 func devCommand() *cobra.Command {
 	var d dev
 	cmd := &cobra.Command{
 		Use:   "dev [-- COMMAND]",
-		Short: "Run Levada with a private Postgres and a demo app's data",
-		Long: "Run Levada with a private Postgres, the Tallyboard demo's data and some live traffic, on loopback.\n" +
-			"Everything is thrown away at the end. COMMAND, such as the app's server, runs beside it, with\n" +
-			"LEVADA_ADDRS, LEVADA_UPSTREAM and LEVADA_SECRET (for tokens and mutators) in its environment.",
+		Short: "Run Levada for your project, and follow your edits and migrations",
+		Long: "Run a node for the project that levada init set up. Rules and queries are put in force when you save them,\n" +
+			"and the types are written again after a migration. COMMAND, such as your app's server, runs beside it, with\n" +
+			"DATABASE_URL and the configuration's secrets in its environment. Never point this at production.",
+		Example: "  levada dev\n  levada dev -- npm run dev",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			d.command = args
-			forgetEnvironment()
-			if err := d.run(cmd.Context()); cmd.Context().Err() == nil {
+			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP) // closing the terminal must drop the slot too
+			defer stop()
+			if err := d.run(ctx); ctx.Err() == nil {
 				return err
 			}
 			return nil
 		},
 	}
 	flags := cmd.Flags()
-	flags.IntVar(&d.nodes, "nodes", 0, "run a cluster: this many nodes, three log servers and a record database")
-	flags.IntVar(&d.port, "port", devPort, "of the first node, the others following it; 0 for any free ones")
-	flags.Float64Var(&d.scale, "scale", 0.005, "of the data and the traffic; 1 is 50 million rows")
-	flags.BoolVar(&d.quiet, "no-traffic", false, "make no writes")
-	flags.StringVar(&d.mutators, "mutators", "", "the `URL` of a backend for named mutators")
+	flags.StringVar(&d.upstream, "upstream", "", "the `URL` of your Postgres (default: a private one after init --sql, else DATABASE_URL)")
+	addDevAddresses(cmd, &d.listen, &d.tokens)
+	flags.StringVar(&d.admin, "admin", defaultAdmin, "the `address` of the admin page")
+	flags.IntVar(&d.postgresPort, "postgres-port", 7703, "of the private Postgres")
+	flags.BoolVar(&d.reset, "reset", false, "delete the private Postgres with its rows, and make it afresh")
+	flags.BoolVar(&d.keepSlot, "keep-slot", false,
+		"keep the replication slot at the end: the next start copies nothing, but Postgres keeps WAL until then")
 	return cmd
 }
 
-// forgetEnvironment keeps the settings of a real installation, such as its log, from the processes started here.
-func forgetEnvironment() {
-	for _, entry := range os.Environ() {
-		name, _, _ := strings.Cut(entry, "=")
-		if strings.HasPrefix(name, "LEVADA_") && name != "LEVADA_PG_BIN" && name != "LEVADA_VERBOSITY" {
-			os.Unsetenv(name)
-		}
-	}
-}
-
 func (d *dev) run(ctx context.Context) error {
-	w, err := workload.Load(tallyboard.Demo())
+	p, err := project.Open(project.ConfigFile)
 	if err != nil {
 		return err
 	}
-	options, err := d.options(w)
-	if err != nil {
+	if d.env, err = project.ReadEnv(); err != nil {
 		return err
 	}
-	fmt.Println("Starting Postgres, loading Tallyboard and copying it …")
-	cluster, err := devcluster.Start(ctx, options)
-	if err != nil {
+	forgetEnvironment()
+	if err := cmp.Or(checkFree(d.listen, "listen"), checkFree(d.admin, "admin"), checkFree(d.tokens, "tokens")); err != nil {
 		return err
 	}
-	d.greet(cluster)
-
-	ctx, stop := context.WithCancelCause(ctx)
-	var helpers sync.WaitGroup
-	if !d.quiet {
-		traffic := workload.Traffic{PerS: w.DirectRates(d.scale), Connections: 4, Seed: uint64(time.Now().UnixNano())}
-		helpers.Go(func() { w.RunDirect(ctx, cluster.Upstream, traffic) })
+	if err := os.MkdirAll(project.DataDir, 0o700); err != nil {
+		return err
 	}
-	if len(d.command) > 0 {
-		helpers.Go(func() { stop(d.runCommand(ctx, cluster)) })
-	}
-	for _, p := range cluster.Processes() {
-		helpers.Go(func() { d.mourn(ctx, p, stop) })
-	}
-	for _, p := range cluster.Nodes {
-		helpers.Go(func() { reportUndeclared(ctx, p.LogFile) })
-	}
-	helpers.Wait()
-	stop(nil)
-	if err = context.Cause(ctx); errors.Is(err, context.Canceled) {
-		err = nil
-	}
-	return errors.Join(err, cluster.Stop())
-}
-
-func (d *dev) options(w *workload.Workload) (o devcluster.Options, err error) {
-	if d.nodes < 0 || d.scale <= 0 {
-		return o, errors.New("--nodes and --scale must be positive")
-	}
-	for i := 0; d.port != 0 && i < max(d.nodes, 1); i++ {
-		probe, err := net.Listen("tcp", d.addr(i))
+	d.reloader = &project.Reloader{Private: d.upstream == "" && p.SQL != "", Say: func(news string) { fmt.Println(news) }}
+	if d.reloader.Private {
+		private, err := d.startDatabase(ctx)
 		if err != nil {
-			return o, fmt.Errorf("%w: stop what uses it, or choose another --port", err)
+			return err
 		}
-		probe.Close()
+		defer private.Stop()
+		d.upstream = private.URL
+	} else if d.reset {
+		return errors.New("--reset is only for the private Postgres of levada init --sql; Levada never empties yours")
+	} else if d.upstream = cmp.Or(d.upstream, d.env.DatabaseURL()); d.upstream == "" {
+		return errNoDatabase
 	}
-	settings := map[string]string{"max_connections": strconv.Itoa(100 + connectionsByNode*d.nodes)}
-	o = devcluster.Options{
-		AnyQuery: true, AdminToken: devAdminToken, Nodes: d.nodes, Postgres: localpg.Options{Settings: settings},
-		Prepare: func(ctx context.Context, url string) error {
-			return w.Seed(ctx, url, workload.Data{Scale: d.scale, Seed: 1}, slog.New(slog.DiscardHandler))
-		},
-		Tune: func(p *devcluster.Process) {
-			if p.Role != devcluster.Node {
-				return
-			}
-			p.Args = append(p.Args, "--write-connections", "4")
-			if d.port != 0 {
-				p.Addr = d.addr(p.Index)
-			}
-		},
+	d.reloader.Upstream = d.upstream
+	db, err := upstream.New(d.upstream, nil, nil)
+	if err != nil {
+		return err
 	}
-	if d.nodes > 0 {
-		o.LogServers, o.SeparateRecords = 3, true
+	if err := refuseIfInUse(ctx, db); err != nil {
+		return err
 	}
-	if o.Config, err = d.config(w); err != nil {
-		return o, err
+	if err := d.reloader.Reload(ctx, false); err != nil {
+		return err
 	}
-	o.Binary, err = os.Executable()
-	return o, err
+	if !d.keepSlot && !d.reloader.Private {
+		defer dropSlot(db)
+	}
+	if err := d.startNode(ctx); err != nil {
+		return err
+	}
+	return errors.Join(d.serve(ctx), d.cluster.Stop())
 }
 
-func (d *dev) addr(node int) string { return "127.0.0.1:" + strconv.Itoa(d.port+node) }
-
-func (d *dev) config(w *workload.Workload) ([]byte, error) {
-	var settings map[string]any
-	if err := json.Unmarshal(w.Config(devSecret), &settings); err != nil {
+func (d *dev) startDatabase(ctx context.Context) (*project.PrivateDatabase, error) {
+	dir := filepath.Join(project.DataDir, "postgres")
+	if err := checkFree("127.0.0.1:"+strconv.Itoa(d.postgresPort), "postgres-port"); err != nil {
 		return nil, err
 	}
-	app := tallyboard.Declared()
-	for name, query := range w.Queries { // for levada watch and levada explain
-		app.Queries["workload_"+name] = query
-	}
-	settings["rules"], settings["queries"] = app.Rules, app.Queries
-	if d.mutators != "" {
-		settings["mutators"] = map[string]string{"url": d.mutators, "secret": devSecret}
-	}
-	return json.MarshalIndent(settings, "", "  ")
-}
-
-func (d *dev) greet(c *devcluster.Cluster) {
-	fmt.Printf("\n  postgres  %s  pid %d\n", c.Upstream, c.Postgres.PID())
-	if c.Records != "" {
-		fmt.Printf("  records   %s  pid %d\n", c.Records, c.RecordPostgres.PID())
-	}
-	for _, p := range c.Logs {
-		fmt.Printf("  %-9s nats://%s  pid %d\n", p.Name, p.Addr, p.PID())
-	}
-	for _, p := range c.Nodes {
-		fmt.Printf("  %-9s ws://%s/sync  http://%s  pid %d\n", p.Name, p.Addr, p.Admin, p.PID())
-	}
-	watch := os.Args[0] + " watch"
-	if addrs := strings.Join(c.Addrs(), ","); addrs != "127.0.0.1:"+strconv.Itoa(devPort) {
-		watch += " --addrs " + addrs
-	}
-	fmt.Printf(`  files     %s
-
-Levada is ready. In another terminal, try:
-
-  %[2]s recent project=2
-  %[2]s '{"from": "project", "where": ["id", "=", 1]}'
-  %[4]s explain --admin %[5]s board_todo project=2
-  psql '%[3]s' -c "UPDATE project SET headline = 'Hello' WHERE id = 1"
-
-Ctrl-C stops it all.
-`, c.Dir, watch, c.Upstream, os.Args[0], c.Nodes[0].Admin)
-}
-
-// mourn lets a cluster carry on without a process, since killing one is a thing to try.
-func (d *dev) mourn(ctx context.Context, p *devcluster.Process, stop context.CancelCauseFunc) {
-	select {
-	case <-ctx.Done():
-	case <-p.Exited():
-		if d.nodes == 0 {
-			stop(fmt.Errorf("the node has exited; its output ends:\n%s", p.Tail()))
-			return
+	if d.reset { // the node's copy and log belong to the database that goes
+		if err := errors.Join(os.RemoveAll(dir), os.RemoveAll(filepath.Join(project.DataDir, "node0"))); err != nil {
+			return nil, err
 		}
-		fmt.Printf("%s has exited; its output is in %s\n", p.Name, p.LogFile)
-		<-ctx.Done()
+	}
+	return project.StartDatabase(ctx, dir, d.postgresPort)
+}
+
+// refuseIfInUse protects a database that another Levada serves. Rules are stored in Postgres, so each save would change
+// them for that installation's users too.
+func refuseIfInUse(ctx context.Context, db *upstream.DB) error {
+	slots, err := db.Slots(ctx)
+	for _, slot := range slots {
+		if slot.Ours && slot.Holder != "" {
+			return fmt.Errorf("another Levada, at %s, is serving this database, and levada dev would change its rules: "+
+				"stop it, or use a database of your own", slot.Holder)
+		}
+	}
+	return err
+}
+
+// dropSlot keeps a developer who does not come back from filling their database's disk with WAL.
+func dropSlot(db *upstream.DB) {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	err := db.DropSlot(ctx)
+	for errors.Is(err, upstream.ErrSlotBusy) && ctx.Err() == nil { // the node's sessions take a moment to end
+		time.Sleep(50 * time.Millisecond)
+		err = db.DropSlot(ctx)
+	}
+	if err != nil {
+		fmt.Printf("The replication slot may be left, and keep WAL; levada uninstall removes it: %v\n", redact.Error(err))
 	}
 }
 
-func (d *dev) runCommand(ctx context.Context, c *devcluster.Cluster) error {
-	cmd := exec.CommandContext(ctx, d.command[0], d.command[1:]...)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
-	cmd.Env = append(os.Environ(),
-		"LEVADA_ADDRS="+strings.Join(c.Addrs(), ","), "LEVADA_UPSTREAM="+c.Upstream, "LEVADA_SECRET="+devSecret)
-	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
-	cmd.WaitDelay = 5 * time.Second
-	if err := cmd.Run(); err != nil {
-		return fmt.Errorf("%s: %w", d.command[0], err)
+// readSettings also makes any secret that is missing.
+func (d *dev) readSettings() (devSettings, error) {
+	text, err := os.ReadFile(project.ConfigFile)
+	if err != nil {
+		return devSettings{}, err
+	}
+	if saved, err := project.ReadEnv(); err == nil { // a variable may have been added since the start
+		for name, value := range saved {
+			d.env[name] = cmp.Or(d.env[name], value)
+		}
+	}
+	made, err := d.env.MakeSecrets(text)
+	if err != nil {
+		return devSettings{}, err
+	}
+	for _, name := range made {
+		fmt.Printf("Made a secret, and kept it as %s in %s.\n", name, project.SecretsFile)
+	}
+	c, err := config.Parse(project.ConfigFile, text, d.env.Lookup)
+	if err != nil {
+		return devSettings{}, err
+	}
+	d.auth.Store(&c.Auth)
+	return devSettings{text, d.env.Used(text)}, nil
+}
+
+func (d *dev) startNode(ctx context.Context) (err error) {
+	if d.settings, err = d.readSettings(); err != nil {
+		return err
+	}
+	// The token is where levada status and levada explain look for it.
+	o := devcluster.Options{Config: d.settings.text, Dir: project.DataDir, Upstream: d.upstream, AnyQuery: true}
+	if o.AdminToken, err = admin.EnsureToken(project.DataDir); err != nil {
+		return err
+	}
+	if o.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	o.Tune = func(p *devcluster.Process) {
+		p.SetAddrs(d.listen, d.admin)
+		p.Env, p.Args = append(p.Env, d.settings.env...), append(p.Args, "--config", project.ConfigFile, "--write-connections", "4")
+		_ = os.Remove(p.LogFile) // so that it has only this run's messages
+	}
+	fmt.Println("Copying your tables …")
+	d.cluster, err = devcluster.Start(ctx, o)
+	return err
+}
+
+// serve runs until the context, the node or the user's command ends.
+func (d *dev) serve(ctx context.Context) error {
+	listener, err := net.Listen("tcp", d.tokens)
+	if err != nil {
+		return err
+	}
+	tokens := &http.Server{Handler: project.TokenHandler(d.auth.Load), ReadHeaderTimeout: 10 * time.Second}
+	go tokens.Serve(listener)
+	defer tokens.Close()
+
+	node := d.cluster.Nodes[0]
+	logged := int64(len(node.Output()))
+	d.greet(node)
+	ctx, stop := context.WithCancelCause(ctx)
+	var helpers sync.WaitGroup
+	helpers.Go(func() { followLog(ctx, node.LogFile, logged, reportTrouble) })
+	if len(d.command) > 0 {
+		env := append([]string{"DATABASE_URL=" + cmp.Or(d.ownURL(), d.upstream)}, d.settings.env...)
+		helpers.Go(func() { stop(runBeside(ctx, d.command, env...)) })
+	}
+	stop(d.followEdits(ctx, node))
+	helpers.Wait()
+	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
+		return err
 	}
 	return nil
+}
+
+// ownURL returns the app's DATABASE_URL as it was given, with its ORM's options, unless another database is in use.
+func (d *dev) ownURL() string {
+	if d.upstream != d.env.DatabaseURL() {
+		return ""
+	}
+	return d.env["DATABASE_URL"]
+}
+
+func (d *dev) greet(node *devcluster.Process) {
+	postgres := d.upstream
+	if !d.reloader.Private {
+		postgres = redact.URLs(postgres)
+	}
+	fmt.Printf("\n  postgres  %s\n  clients   ws://%s/sync\n  admin     http://%s\n", postgres, node.Addr, node.Admin)
+	if d.auth.Load().Secret != "" {
+		fmt.Printf("  tokens    http://%s/token?user=1\n", d.tokens)
+	}
+	fmt.Print("\nLevada is ready, and follows your edits and migrations. Ctrl-C stops it.\n")
+}
+
+// followEdits says each problem once, and says when it is gone.
+func (d *dev) followEdits(ctx context.Context, node *devcluster.Process) error {
+	for said := ""; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-node.Exited():
+			return fmt.Errorf("the node has exited; its output ends:\n%s", node.Tail())
+		case <-time.After(reloadGap):
+		}
+		err := d.reloader.Reload(ctx, true)
+		if err == nil {
+			err = d.restartIfNeeded(ctx, node)
+		}
+		problem := ""
+		if err != nil {
+			problem = redact.Error(err).Error()
+		}
+		switch {
+		case problem == said || ctx.Err() != nil:
+		case problem == "":
+			fmt.Println("All is well again.")
+		default:
+			fmt.Printf("\n%s\nUntil that is mended, the last rules and queries that worked stay in force.\n", strings.TrimSpace(problem))
+		}
+		said = problem
+	}
+}
+
+func (d *dev) restartIfNeeded(ctx context.Context, node *devcluster.Process) error {
+	next, err := d.readSettings()
+	if err != nil || project.StartupSettings(next.text) == project.StartupSettings(d.settings.text) {
+		return err
+	}
+	d.settings, node.Env = next, append(node.Env, next.env...)
+	node.Interrupt()
+	if err := node.Restart(ctx); err != nil {
+		return err
+	}
+	fmt.Println("Restarted the node with the new settings.")
+	return nil
+}
+
+var trouble = regexp.MustCompile(`^time=\S+ level=(?:WARN|ERROR) msg=(.*)`)
+
+// reportTrouble prints the node's warnings and errors, and the undeclared queries that it serves.
+func reportTrouble(line string) {
+	reportUndeclared(line)
+	if match := trouble.FindStringSubmatch(line); match != nil && !strings.Contains(line, editedMessage) {
+		fmt.Println("The node says:", match[1])
+	}
 }

@@ -42,9 +42,9 @@ func (a *adminPort) ask(ctx context.Context, method, path string, body []byte, a
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	response, err := a.send(ctx, method, path, body, cmp.Or(a.token, admin.ReadToken(a.data)))
-	if err == nil && response.StatusCode == http.StatusUnauthorized && a.token == "" { // it may be levada dev's node
+	if err == nil && response.StatusCode == http.StatusUnauthorized && a.token == "" { // it may be levada demo's node
 		response.Body.Close()
-		response, err = a.send(ctx, method, path, body, devAdminToken)
+		response, err = a.send(ctx, method, path, body, demoAdminToken)
 	}
 	if err != nil {
 		return err

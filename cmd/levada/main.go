@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -31,7 +32,8 @@ func main() {
 	root := &cobra.Command{
 		Use:   "levada",
 		Short: "Levada keeps a live replica of your Postgres rows on every client",
-		Long: "Levada keeps a live replica of your Postgres rows on every client. Try: levada dev\n\n" +
+		Long: "Levada keeps a live replica of your Postgres rows on every client.\n" +
+			"In your project, run levada init and then levada dev. To look around first, run levada demo.\n\n" +
 			"Every flag can also be set in the environment: --cluster-secret is LEVADA_CLUSTER_SECRET.",
 		Version: admin.Version(), SilenceUsage: true, SilenceErrors: true,
 		CompletionOptions: cobra.CompletionOptions{HiddenDefaultCmd: true},
@@ -46,7 +48,7 @@ func main() {
 	root.PersistentFlags().StringVar(&format, "output", "text", "of messages: text or json")
 	root.AddCommand(serveCommand(), tailerCommand(), logCommand(), applyCommand(), uninstallCommand())
 	root.AddCommand(statusCommand(), doctorCommand(), explainCommand())
-	root.AddCommand(devCommand(), generateCommand(), declareCommand(), watchCommand(), tokenCommand())
+	root.AddCommand(initCommand(), devCommand(), demoCommand(), generateCommand(), declareCommand(), watchCommand(), tokenCommand())
 	if err := root.ExecuteContext(untilSignal()); err != nil {
 		if err != errReported {
 			fmt.Fprintln(os.Stderr, "levada:", redact.Error(err))
@@ -54,6 +56,10 @@ func main() {
 		os.Exit(1)
 	}
 }
+
+// signalEcho is how long further signals count as the first. One Ctrl-C under npx arrives up to three times: from the
+// terminal, and from each process above this one, since those pass it on.
+const signalEcho = 500 * time.Millisecond
 
 // untilSignal returns a context that the first signal ends. A second ends the process.
 func untilSignal() context.Context {
@@ -65,8 +71,12 @@ func untilSignal() context.Context {
 			cancel(errTerminated)
 		}
 		cancel(nil)
-		<-signals
-		os.Exit(1)
+		first := time.Now()
+		for range signals {
+			if time.Since(first) > signalEcho {
+				os.Exit(1)
+			}
+		}
 	}()
 	return ctx
 }

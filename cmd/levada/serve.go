@@ -1,12 +1,14 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -141,12 +143,32 @@ func serveCommand() *cobra.Command {
 				options.PeerListen = net.JoinHostPort(host, "0")
 			}
 			go cores.Govern(cmd.Context())
+			go warnOfEdits(cmd.Context(), f.configFile)
 			return serve(cmd.Context(), options, f.drain)
 		},
 	}
 	f.add(cmd)
 	return cmd
 }
+
+// warnOfEdits tells an operator who edits the configuration that the edit alone changes nothing.
+func warnOfEdits(ctx context.Context, configFile string) {
+	known, _ := os.ReadFile(configFile)
+	for poll := time.Tick(2 * time.Second); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-poll:
+		}
+		if text, err := os.ReadFile(configFile); err == nil && !bytes.Equal(text, known) {
+			known = text
+			slog.Warn(editedMessage, "file", configFile)
+		}
+	}
+}
+
+const editedMessage = "the configuration's file has changed, which alone does nothing: " +
+	"levada apply puts its tables, rules and queries in force, and a restart the rest"
 
 func serve(signaled context.Context, options node.Options, drain time.Duration) error {
 	if options.WriteConnections < 1 {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/levada-sync/levada/internal/auth"
-	"github.com/levada-sync/levada/internal/config"
+	"github.com/levada-sync/levada/internal/project"
 	"github.com/levada-sync/levada/internal/query"
 )
 
@@ -23,16 +24,16 @@ type signer struct {
 
 func (s *signer) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.StringVar(&s.configFile, "config", "", "the `file` with the secret to sign with (default: levada dev's)")
+	flags.StringVar(&s.configFile, "config", "", "the `file` with the secret to sign with (default: this project's, or else levada demo's)")
 	flags.StringVar(&s.user, "user", "1", "the token's sub")
 	flags.StringArrayVar(&s.claims, "claim", nil, "a further claim, as `NAME=VALUE`")
 	flags.DurationVar(&s.lifetime, "expires", 24*time.Hour, "how long the token lasts")
 }
 
 func (s *signer) sign() (string, error) {
-	settings := auth.Config{Secret: devSecret}
-	if s.configFile != "" {
-		c, err := config.Load(s.configFile)
+	settings := auth.Config{Secret: demoSecret}
+	if s.configFile != "" || project.Here() {
+		c, err := project.LoadConfig(cmp.Or(s.configFile, project.ConfigFile))
 		if err != nil {
 			return "", err
 		}

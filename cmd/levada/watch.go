@@ -14,6 +14,7 @@ import (
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/examples/tallyboard"
+	"github.com/levada-sync/levada/internal/project"
 	"github.com/levada-sync/levada/internal/workload"
 )
 
@@ -29,7 +30,8 @@ func watchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "watch QUERY [PARAM=VALUE ...]",
 		Short: "Show a query live",
-		Long:  "Show a query live. QUERY is JSON in the query language, or the name of one of the demo's queries.",
+		Long: "Show a query live. QUERY is JSON in the query language. In a project it may be the name of a table,\n" +
+			"and elsewhere that of one of the demo's queries.",
 		Example: "  levada watch recent project=2\n" +
 			`  levada watch --config levada.json --user 17 '{"from": "todo", "order": [["id", "desc"]], "limit": 20}'`,
 		Args: cobra.MinimumNArgs(1),
@@ -42,7 +44,7 @@ func watchCommand() *cobra.Command {
 	}
 	w.signer.add(cmd)
 	flags := cmd.Flags()
-	flags.StringSliceVar(&w.addrs, "addrs", []string{"127.0.0.1:" + strconv.Itoa(devPort)}, "of the nodes")
+	flags.StringSliceVar(&w.addrs, "addrs", []string{"127.0.0.1:" + strconv.Itoa(defaultPort)}, "of the nodes")
 	flags.StringVar(&w.token, "token", "", "to use instead of signing one")
 	flags.BoolVar(&w.json, "json", false, "print each result as a line of JSON")
 	flags.BoolVar(&w.once, "once", false, "print the first complete result, and exit")
@@ -130,6 +132,10 @@ func parseSpec(text string, pairs []string) (client.Spec, error) {
 		spec.Params[name] = value
 	}
 	if strings.HasPrefix(strings.TrimSpace(text), "{") {
+		return spec, nil
+	}
+	if project.Here() {
+		spec.Query = fmt.Sprintf(`{"from": %q, "limit": 20}`, text)
 		return spec, nil
 	}
 	demo, err := workload.Load(tallyboard.Workload())

@@ -142,8 +142,14 @@ func newRegistry(slot *cached[*upstream.Slot], more ...prometheus.Collector) *pr
 	return registry
 }
 
-// Version names this build: by its tag or its commit, if Go knew them.
+// release is set by the linker, in the builds of make release.
+var release string
+
+// Version names this build: by its release, or else by its tag or its commit, if Go knew them.
 func Version() string {
+	if release != "" {
+		return release
+	}
 	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
 		return build.Main.Version
 	}

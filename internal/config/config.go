@@ -48,6 +48,7 @@ type Config struct {
 	Budget     engine.Budget              `json:"budget"`
 	Limits     gateway.Limits             `json:"limits"`
 	Mutators   Mutators                   `json:"mutators"`
+	Project    Project                    `json:"project"`
 
 	file *file
 }
@@ -64,6 +65,13 @@ type Table struct {
 type Mutators struct {
 	URL    string `json:"url"`
 	Secret string `json:"secret"`
+}
+
+// Project says where an app keeps the files that levada dev reads and writes. Nodes ignore it.
+type Project struct {
+	Types   string   `json:"types"`   // the module that has the tables' TypeScript types
+	Modules []string `json:"modules"` // those that export rules and queries
+	SQL     string   `json:"sql"`     // a file, or a folder of migrations, from which to make a private database
 }
 
 // Load reads a file.

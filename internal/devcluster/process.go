@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -124,6 +125,12 @@ func (p *Process) arguments() []string {
 		args = append(args, "--listen", p.Addr)
 	}
 	return append(args, p.Args...)
+}
+
+// SetAddrs replaces the free ports that a node was given. It is for Options.Tune.
+func (p *Process) SetAddrs(listen, admin string) {
+	credentials, _, _ := strings.Cut(p.Admin, "@")
+	p.Addr, p.Admin, p.Args = listen, credentials+"@"+admin, append(p.Args, "--admin", admin)
 }
 
 // Running reports whether the process has been started and has not exited. A paused one is running.

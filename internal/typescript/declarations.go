@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/evanw/esbuild/pkg/api"
 )
@@ -26,11 +27,12 @@ const { queries, rules } = require(%s);
 require("node:fs").writeFileSync(%s, JSON.stringify({ queries, rules }));
 process.exit(0);`
 
-// Evaluate runs each module with Node, and merges what they export.
-func Evaluate(ctx context.Context, modules []string) (Declarations, error) {
+// Evaluate runs each module with Node, and merges what they export. It calls read, if that is not nil, with each file
+// that the modules import, as far as it gets.
+func Evaluate(ctx context.Context, modules []string, read func(path string)) (Declarations, error) {
 	all := Declarations{}
 	for _, module := range modules {
-		exported, err := evaluate(ctx, module)
+		exported, err := evaluate(ctx, module, read)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", module, err)
 		}
@@ -47,7 +49,23 @@ func Evaluate(ctx context.Context, modules []string) (Declarations, error) {
 	return all, nil
 }
 
-func evaluate(ctx context.Context, module string) (Declarations, error) {
+// observe returns a plugin that tells read of each file just before the bundler reads it.
+func observe(read func(path string)) []api.Plugin {
+	if read == nil {
+		return nil
+	}
+	var oneAtATime sync.Mutex
+	return []api.Plugin{{Name: "observe", Setup: func(build api.PluginBuild) {
+		build.OnLoad(api.OnLoadOptions{Filter: ".", Namespace: "file"}, func(file api.OnLoadArgs) (api.OnLoadResult, error) {
+			oneAtATime.Lock()
+			defer oneAtATime.Unlock()
+			read(file.Path)
+			return api.OnLoadResult{}, nil
+		})
+	}}}
+}
+
+func evaluate(ctx context.Context, module string, read func(path string)) (Declarations, error) {
 	path, err := filepath.Abs(module)
 	if err != nil {
 		return nil, err
@@ -60,10 +78,10 @@ func evaluate(ctx context.Context, module string) (Declarations, error) {
 	program, output := filepath.Join(dir, "program.cjs"), filepath.Join(dir, "declarations.json")
 	built := api.Build(api.BuildOptions{
 		Stdin: &api.StdinOptions{
-			Contents: fmt.Sprintf(printExports, quoted(path), quoted(output)), ResolveDir: filepath.Dir(path),
+			Contents: fmt.Sprintf(printExports, Quote(path), Quote(output)), ResolveDir: filepath.Dir(path),
 		},
 		Bundle: true, Platform: api.PlatformNode, Format: api.FormatCommonJS,
-		Sourcemap: api.SourceMapInline, Outfile: program, Write: true,
+		Sourcemap: api.SourceMapInline, Outfile: program, Write: true, Plugins: observe(read),
 	})
 	if len(built.Errors) > 0 {
 		messages := api.FormatMessages(built.Errors, api.FormatMessagesOptions{Kind: api.ErrorMessage})
@@ -87,25 +105,31 @@ func evaluate(ctx context.Context, module string) (Declarations, error) {
 	return exported, nil
 }
 
-func quoted(text string) []byte {
-	literal, _ := json.Marshal(text) // a string always marshals
-	return literal
-}
-
 // WriteInto returns the text of a configuration with these settings replaced or added, and every other byte kept.
-// Each query and each table's rules get one line, so that a change shows well in a review.
-func (d Declarations) WriteInto(config []byte) ([]byte, error) {
+// Each query and each table's rules get one line, so that a change shows well in a review. If only the layout would
+// change, the text is returned as it is, since the app's formatter may lay the file out as it likes.
+func (d Declarations) WriteInto(original []byte) ([]byte, error) {
+	config := original
 	for _, setting := range slices.Sorted(maps.Keys(d)) {
 		var lines []string
 		for _, name := range slices.Sorted(maps.Keys(d[setting])) {
-			lines = append(lines, fmt.Sprintf("\n    %s: %s", quoted(name), d[setting][name]))
+			lines = append(lines, fmt.Sprintf("\n    %s: %s", Quote(name), d[setting][name]))
 		}
 		var err error
 		if config, err = setField(config, setting, "{"+strings.Join(lines, ",")+"\n  }"); err != nil {
 			return nil, fmt.Errorf("it must be a JSON object: %w", err)
 		}
 	}
+	if bytes.Equal(compact(config), compact(original)) {
+		return original, nil
+	}
 	return config, nil
+}
+
+func compact(text []byte) []byte {
+	var out bytes.Buffer
+	_ = json.Compact(&out, text) // setField has found it to be JSON
+	return out.Bytes()
 }
 
 func setField(object []byte, name, value string) ([]byte, error) {

@@ -27,7 +27,7 @@ export const schema = defineSchema({
 func Schema(c *upstream.Catalog) []byte {
 	text, related := bytes.NewBufferString(preamble), relations(c)
 	for _, t := range c.Schema.Tables[row.LedgerTable+1:] {
-		fmt.Fprintf(text, "  %s: {\n    key: %s,\n    columns: {\n", property(t.Name), list(keyColumns(t)))
+		fmt.Fprintf(text, "  %s: {\n    key: %s,\n    columns: {\n", Property(t.Name), list(keyColumns(t)))
 		for _, column := range t.Columns {
 			fields := typeFields(&column.Type)
 			if column.Nullable {
@@ -39,13 +39,13 @@ func Schema(c *upstream.Catalog) []byte {
 			if sql, has := c.Defaults[t.ID][column.Name]; has {
 				fields += ", default: " + defaultValue(&column.Type, sql)
 			}
-			fmt.Fprintf(text, "      %s: { %s },\n", property(column.Name), fields)
+			fmt.Fprintf(text, "      %s: { %s },\n", Property(column.Name), fields)
 		}
 		if len(related[t]) > 0 {
 			text.WriteString("    },\n    relations: {\n")
 		}
 		for _, r := range related[t] {
-			fmt.Fprintf(text, "      %s: { %s },\n", property(r.name), relationFields(r))
+			fmt.Fprintf(text, "      %s: { %s },\n", Property(r.name), relationFields(r))
 		}
 		text.WriteString("    },\n  },\n")
 	}
@@ -54,7 +54,7 @@ func Schema(c *upstream.Catalog) []byte {
 }
 
 func typeFields(t *row.Type) string {
-	fields := fmt.Sprintf("kind: %s, name: %s", quote(t.Kind.String()), quote(t.Name))
+	fields := fmt.Sprintf("kind: %s, name: %s", Quote(t.Kind.String()), Quote(t.Name))
 	switch t.Kind {
 	case row.Enum:
 		fields += ", labels: " + list(t.Labels)
@@ -68,7 +68,7 @@ func typeFields(t *row.Type) string {
 		{"fold", string(t.Fold)}, {"collation", t.Collation}, {"compares", string(t.Compares)}, {"namespace", t.Namespace},
 	} {
 		if trait[1] != "" {
-			fields += ", " + trait[0] + ": " + quote(trait[1])
+			fields += ", " + trait[0] + ": " + Quote(trait[1])
 		}
 	}
 	if t.Width > 0 {
@@ -80,9 +80,9 @@ func typeFields(t *row.Type) string {
 func relationFields(r relation) string {
 	pairs := make([]string, len(r.columns))
 	for i, column := range r.columns {
-		pairs[i] = property(r.targetColumns[i]) + ": " + quote(column)
+		pairs[i] = Property(r.targetColumns[i]) + ": " + Quote(column)
 	}
-	fields := fmt.Sprintf("table: %s, on: { %s }", quote(r.target.Name), strings.Join(pairs, ", "))
+	fields := fmt.Sprintf("table: %s, on: { %s }", Quote(r.target.Name), strings.Join(pairs, ", "))
 	if r.one {
 		fields += ", one: true"
 	}
@@ -103,7 +103,7 @@ func defaultValue(t *row.Type, sql string) string {
 	case t.Kind == row.Array && literal == "{}":
 		literal = "[]"
 	case t.Kind != row.Bool && t.Kind != row.JSON:
-		literal = quote(literal)
+		literal = Quote(literal)
 	}
 	cell, err := t.ParseJSON([]byte(literal))
 	if err != nil {
@@ -117,17 +117,27 @@ func defaultValue(t *row.Type, sql string) string {
 
 var identifier = regexp.MustCompile(`^[A-Za-z_$][\w$]*$`)
 
-func property(name string) string {
+// Property spells a name as the key of an object.
+func Property(name string) string {
 	switch {
 	case name == "__proto__": // bare or quoted, it would set the object's prototype
-		return "[" + quote(name) + "]"
+		return "[" + Quote(name) + "]"
 	case identifier.MatchString(name):
 		return name
 	}
-	return quote(name)
+	return Quote(name)
 }
 
-func quote(text string) string {
+// Member spells a name as what follows an object: .name, or ["a name"].
+func Member(name string) string {
+	if identifier.MatchString(name) {
+		return "." + name
+	}
+	return "[" + Quote(name) + "]"
+}
+
+// Quote returns a string literal.
+func Quote(text string) string {
 	quoted, _ := json.Marshal(text) // cannot fail
 	return string(quoted)
 }
@@ -135,7 +145,7 @@ func quote(text string) string {
 func list(texts []string) string {
 	quoted := make([]string, len(texts))
 	for i, text := range texts {
-		quoted[i] = quote(text)
+		quoted[i] = Quote(text)
 	}
 	return "[" + strings.Join(quoted, ", ") + "]"
 }

@@ -86,17 +86,22 @@ type description struct {
 	triggered bool
 }
 
-// describe reads the catalog, and fails unless all that the configuration asks for can be synced.
-func (db *DB) describe(ctx context.Context, conn *pgx.Conn) (*description, error) {
-	d := &description{}
-	var notes []note
-	err := conn.QueryRow(ctx, `select (levada.footing()->'triggered')::bool, jsonb_agg(jsonb_build_object(
+// readShapes reads the shapes of some tables from the catalog, and whether the event trigger is there.
+func readShapes(ctx context.Context, conn *pgx.Conn, sources []source) (notes []note, triggered bool, err error) {
+	err = conn.QueryRow(ctx, `select (levada.footing()->'triggered')::bool, jsonb_agg(jsonb_build_object(
 			'wanted', wanted, 'shape', shape, 'predicates', levada.predicates((shape->>'oid')::oid)) order by place)
 		from jsonb_array_elements($1) with ordinality t(wanted, place), levada.table_shape(wanted) shape`,
-		db.sources).Scan(&d.triggered, &notes)
+		sources).Scan(&triggered, &notes)
+	return notes, triggered, err
+}
+
+// describe reads the catalog, and fails unless all that the configuration asks for can be synced.
+func (db *DB) describe(ctx context.Context, conn *pgx.Conn) (*description, error) {
+	notes, triggered, err := readShapes(ctx, conn, db.sources)
 	if err != nil {
 		return nil, err
 	}
+	d := &description{triggered: triggered}
 	var tables []*row.Table
 	var all problems
 	owners := map[uint32]string{}

@@ -37,20 +37,25 @@ func (db *DB) Describe(ctx context.Context) (*Catalog, error) {
 	return readCatalog(ctx, conn, described)
 }
 
-// describeUninstalled makes the functions that read a table's shape, if need be, in a transaction that it leaves open
-// for the caller to abandon.
+// describeUninstalled is describe for a database in which nothing may be installed yet. See installForNow.
 func (db *DB) describeUninstalled(ctx context.Context, conn *pgx.Conn) (*description, error) {
-	if _, err := conn.Exec(ctx, fmt.Sprintf("begin; select pg_advisory_xact_lock(%d)", installLock)); err != nil {
+	if err := installForNow(ctx, conn); err != nil {
 		return nil, err
+	}
+	return db.describe(ctx, conn)
+}
+
+// installForNow makes the functions that read a table's shape, if need be, in a transaction that it leaves open for the
+// caller to abandon.
+func installForNow(ctx context.Context, conn *pgx.Conn) error {
+	if _, err := conn.Exec(ctx, fmt.Sprintf("begin; select pg_advisory_xact_lock(%d)", installLock)); err != nil {
+		return err
 	}
 	version, err := installedVersion(ctx, conn)
 	if err == nil && version < installVersion {
 		_, err = conn.Exec(ctx, installSQL)
 	}
-	if err != nil {
-		return nil, explainOwnership(err)
-	}
-	return db.describe(ctx, conn)
+	return explainOwnership(err)
 }
 
 func readCatalog(ctx context.Context, conn *pgx.Conn, described *description) (*Catalog, error) {

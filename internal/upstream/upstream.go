@@ -68,6 +68,15 @@ type source struct {
 	Relation  string `json:"relation"`
 }
 
+func newSource(t Table) source {
+	namespace, relation, qualified := strings.Cut(t.Name, ".")
+	if !qualified {
+		namespace, relation = "public", t.Name
+	}
+	t.Columns, t.Exclude = slices.Sorted(slices.Values(t.Columns)), slices.Sorted(slices.Values(t.Exclude))
+	return source{t, namespace, relation}
+}
+
 func (s source) lists(column string) bool {
 	return (len(s.Columns) == 0 || slices.Contains(s.Columns, column)) && !slices.Contains(s.Exclude, column)
 }
@@ -120,12 +129,7 @@ func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
 	byName := slices.SortedFunc(slices.Values(tables), func(a, b Table) int { return cmp.Compare(a.Name, b.Name) })
 	db := &DB{config: config, log: cmp.Or(log, slog.Default()), silence: silenceTimeout, FillRate: DefaultFillRate}
 	for _, t := range slices.Insert(byName, row.LedgerTable, ledger) {
-		namespace, relation, qualified := strings.Cut(t.Name, ".")
-		if !qualified {
-			namespace, relation = "public", t.Name
-		}
-		t.Columns, t.Exclude = slices.Sorted(slices.Values(t.Columns)), slices.Sorted(slices.Values(t.Exclude))
-		db.sources = append(db.sources, source{t, namespace, relation})
+		db.sources = append(db.sources, newSource(t))
 	}
 	return db, nil
 }

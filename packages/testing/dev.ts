@@ -87,10 +87,10 @@ export interface DevOptions {
 
 export type Dev = Awaited<ReturnType<typeof startDev>>;
 
-/** Runs `levada dev`: a private Postgres with Tallyboard's data, and nodes. */
+/** Runs `levada demo`: a private Postgres with Tallyboard's data, and nodes. */
 export async function startDev({ nodes = 0, scale = 0.0005, traffic = false, mutators = "" }: DevOptions = {}) {
   const flags = [`--nodes=${nodes}`, `--scale=${scale}`, `--no-traffic=${!traffic}`, `--mutators=${mutators}`];
-  const dev = await start(binary, ["dev", "--port=0", ...flags], /Ctrl-C/);
+  const dev = await start(binary, ["demo", "--port=0", ...flags], /Ctrl-C/);
   const greeting = dev.output();
   const files = /files +(\S+)/.exec(greeting)![1]!;
   keepLogs(files);

@@ -1,8 +1,8 @@
-/** Does what docs/guide.md says, in an empty folder and with the packed packages, and tries the app that results. */
-import { randomBytes } from "node:crypto";
-import { mkdtemp, readFile, rm, symlink, writeFile } from "node:fs/promises";
+/** Does what docs/guide.md says, in an empty folder and with the packages of a release, and tries the app that results. */
+import { existsSync } from "node:fs";
+import { mkdir, mkdtemp, readFile, rm, symlink, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { delimiter, join } from "node:path";
 import pg from "pg";
 import { expect, onTestFinished, test } from "vitest";
 import { binary, freePort, launchChromium, root, run, start, startDev } from "./dev.ts";
@@ -22,7 +22,6 @@ async function readGuide(): Promise<{ steps: Block[][]; address: string }> {
   let guide = await readFile(`${root}docs/guide.md`, "utf8");
   const ports = new Map([
     ["5173", 0],
-    ["7700", 0],
     ["7790", 0],
   ]);
   for (const port of ports.keys()) ports.set(port, await freePort());
@@ -44,19 +43,18 @@ class Reader {
   readonly #env: NodeJS.ProcessEnv;
   #cwd: string;
 
-  constructor(folder: string, db: pg.Client, url: string) {
+  constructor(folder: string, db: pg.Client, env: NodeJS.ProcessEnv) {
     const own = Object.entries(process.env).filter(
       ([name]) => !/^(npm_(?!config_registry)|NODE_ENV|VITEST)/.test(name),
     );
-    this.#env = { ...Object.fromEntries(own), LEVADA: folder, DATABASE_URL: url, npm_config_prefer_offline: "true" };
-    this.#env.npm_config_before = PACKAGES_AS_OF;
+    this.#env = { ...Object.fromEntries(own), ...env, npm_config_prefer_offline: "true" };
     this.#env.npm_config_audit = this.#env.npm_config_update_notifier = "false";
-    this.#env.JWT_SECRET = randomBytes(32).toString("hex");
-    this.#env.MUTATOR_SECRET = randomBytes(32).toString("hex");
-    this.#env.LEVADA_ADMIN = "127.0.0.1:0";
     this.#cwd = folder;
     this.#db = db;
   }
+
+  read = (file: string) => readFile(join(this.#cwd, file), "utf8");
+  type = (line: string) => shell(line, { cwd: this.#cwd, env: this.#env });
 
   async follow(blocks: Block[]) {
     for (const { language, target, text } of blocks) {
@@ -64,11 +62,21 @@ class Reader {
       if (language === "sql") await this.#db.query(text);
       else if (language === "diff") await patch(join(this.#cwd, target!), text);
       else if (language !== "sh") await writeFile(join(this.#cwd, target!), text);
-      else if (target) this.running.push(await start("sh", ["-c", text], /listening|localhost/, options));
-      else this.#cwd = (await shell(`${text}\npwd`, options)).trim().split("\n").at(-1)!;
+      else if (target) this.running.push(await start("sh", ["-c", text], /listening|localhost|Ctrl-C/, options));
+      else this.#cwd = (await this.type(`${npm}\n${text}\npwd`)).trim().split("\n").at(-1)!;
     }
   }
 }
+
+/** Takes Levada's packages from the registry on loopback, as release/README.md says, and all others from the usual one. */
+const npm = `npm() {
+  fresh="--prefer-offline=false --prefer-online" # an earlier run may have had this port
+  case "$*" in
+    "install levada "*) command npm install levada --registry "$REGISTRY" $fresh; shift 2; npm install "$@" ;;
+    "install @levada/"*) command npm "$@" --@levada:registry="$REGISTRY" $fresh ;;
+    *) npm_config_before=${PACKAGES_AS_OF} command npm "$@" ;;
+  esac
+}`;
 
 const shell = (script: string, options: Parameters<typeof run>[2]) => run("sh", ["-ec", script], options);
 
@@ -84,11 +92,34 @@ async function patch(file: string, diff: string) {
   await writeFile(file, text.replace(without("+"), without("-")));
 }
 
+/** Serves the packages of `make release`, or without LEVADA_RELEASE those of the binary under test. */
+async function startRegistry(folder: string): Promise<string> {
+  const release = process.env.LEVADA_RELEASE ?? join(folder, "release");
+  if (!process.env.LEVADA_RELEASE)
+    await run("go", ["run", "./release", "-binary", binary, "-out", release], { cwd: root });
+  const port = await freePort();
+  const registry = await start(`${root}scripts/registry.sh`, [release, String(port)], /Ready/);
+  onTestFinished(registry.stop);
+  return `http://127.0.0.1:${port}`;
+}
+
+/** A PATH with Node and the system's tools, but with neither Go nor anything from this checkout. */
+async function pathWithoutGo(folder: string): Promise<string> {
+  const tools = join(folder, "tools");
+  await mkdir(tools);
+  const path = process.env.PATH!.split(delimiter).filter((dir) => !dir.startsWith(root));
+  for (const tool of ["node", "npm", "npx", "sh"]) {
+    await symlink(path.map((dir) => join(dir, tool)).find(existsSync)!, join(tools, tool));
+  }
+  return [tools, ...path.filter((dir) => !existsSync(join(dir, "go")))].join(delimiter);
+}
+
 async function prepare() {
   const folder = await mkdtemp(join(tmpdir(), "levada-guide-"));
   onTestFinished(() => rm(folder, { recursive: true }));
-  await symlink(binary, join(folder, "levada"));
-  await shell(`npm run pack -- --ignore-scripts --pack-destination '${folder}'`, { cwd: root });
+  const env: NodeJS.ProcessEnv = { PATH: await pathWithoutGo(folder) };
+  env.REGISTRY = await startRegistry(folder);
+  for (const name of ["LEVADA_LISTEN", "LEVADA_ADMIN", "LEVADA_TOKENS"]) env[name] = `127.0.0.1:${await freePort()}`;
 
   const dev = await startDev();
   onTestFinished(dev.stop);
@@ -97,14 +128,14 @@ async function prepare() {
   await db.connect();
   onTestFinished(() => db.end());
 
-  const reader = new Reader(folder, db, url);
+  const reader = new Reader(folder, db, { ...env, DATABASE_URL: url });
   onTestFinished(async () => void (await Promise.all(reader.running.map((command) => command.stop()))));
   const browser = await launchChromium();
   onTestFinished(() => browser.close());
   return { db, reader, page: await browser.newPage() };
 }
 
-test("the guide leads to a live list and a mutator", { timeout: 300_000 }, async () => {
+test("the tutorial leads to a live list, a migration and a mutator", { timeout: 480_000 }, async () => {
   const { steps, address } = await readGuide();
   const { db, reader, page } = await prepare();
   const saved = async () =>
@@ -113,8 +144,9 @@ test("the guide leads to a live list and a mutator", { timeout: 300_000 }, async
 
   const list = steps.slice(2, 6).flat();
   await reader.follow(list.slice(0, -1));
+  await expect(reader.type("go version")).rejects.toThrow("not found");
   await page.goto(address);
-  await expect.poll(shown).toEqual(["Read the guide (Ada)"]);
+  await expect.poll(shown).toEqual(["Read the tutorial (Ada)"]);
   await reader.follow(list.slice(-1));
   await expect.poll(shown).toEqual(["Changed in psql (Ada)"]);
 
@@ -132,22 +164,33 @@ test("the guide leads to a live list and a mutator", { timeout: 300_000 }, async
 
   // Vite can miss an edit that comes while a page is loading the one before, as no person's does.
   await page.goto("about:blank");
+  const dev = reader.running[0]!;
   await reader.follow(steps[6]!);
+  await expect.poll(() => reader.read("src/schema.ts")).toContain("priority");
+  await reader.follow(steps[7]!.slice(0, 2));
+  await expect.poll(dev.output).toContain("Restarted the node");
+  await reader.follow(steps[7]!.slice(2));
   await page.goto(address);
+  await expect.poll(() => page.getByTitle("Priority 3").count()).toBe(2);
   await expect.poll(shown).toEqual(["Typed here (Ada)", "Changed in psql (Ada)"]);
 
   // With the backend down, the write shows and waits.
   await reader.running.pop()!.stop();
   await page.getByText("Hand the rest to Ben").click();
   await expect.poll(shown).toEqual(["Changed in psql (Ada)"]);
-  await expect.poll(reader.running[0]!.output).toContain("mutator backend");
+  await expect.poll(dev.output).toContain("mutator backend");
   expect(await saved()).toContainEqual(["Typed here", 1, false]);
 
-  await reader.follow(steps[6]!.filter(({ target }) => target === "keep-running"));
+  await reader.follow(steps[7]!.filter(({ target }) => target === "keep-running"));
   await expect.poll(saved).toEqual([
     ["Changed in psql", 1, true],
     ["Plan a surprise for Ada", 2, false],
     ["Typed here", 2, false],
   ]);
   expect(alerts).toHaveLength(1);
+
+  // One Ctrl-C reaches the binary several times through npx, and must still leave no slot.
+  await dev.stop();
+  const slots = await db.query("SELECT slot_name FROM pg_replication_slots WHERE database = current_database()");
+  expect(slots.rows).toEqual([]);
 });

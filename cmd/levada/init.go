@@ -1,0 +1,55 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/levada-sync/levada/internal/project"
+)
+
+var errNoDatabase = errors.New(`found no database. Do one of these:
+  - set DATABASE_URL, in the environment, .env.local or .env, or pass --upstream
+  - run levada init --sql PATH, with a file of SQL or a folder of migrations, and Levada runs a private Postgres`)
+
+func initCommand() *cobra.Command {
+	var o project.InitOptions
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Set up Levada in your project, from your database's tables",
+		Long: "Read your database's tables, and write the configuration, their TypeScript types, rules that deny\n" +
+			"everything, a query for each table, and a client. It changes nothing in Postgres, and replaces no file.",
+		Example: "  levada init\n  levada init --tables todo,person\n  levada init --sql prisma/migrations",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			env, err := project.ReadEnv()
+			if err != nil {
+				return err
+			}
+			if o.SQL != "" {
+				private, err := project.StartDatabase(cmd.Context(), "", 0)
+				if err != nil {
+					return err
+				}
+				defer private.Stop()
+				if _, err := project.Migrate(cmd.Context(), private.URL, o.SQL); err != nil {
+					return err
+				}
+				o.Upstream = private.URL
+			}
+			if o.Upstream = cmp.Or(o.Upstream, env.DatabaseURL()); o.Upstream == "" {
+				return errNoDatabase
+			}
+			return project.Init(cmd.Context(), o, os.Stdout)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&o.Upstream, "upstream", "", "the `URL` of your Postgres (default: DATABASE_URL)")
+	flags.StringVar(&o.SQL, "sql", "", "if you have no Postgres: the `path` of your schema's SQL, or of a folder of migrations")
+	flags.StringSliceVar(&o.Tables, "tables", nil, "the `names` of the tables to sync (default: all in the schema public)")
+	flags.StringVar(&o.Dir, "dir", "", "the `folder` for the TypeScript modules (default: src)")
+	addDevAddresses(cmd, &o.Listen, &o.Tokens)
+	return cmd
+}

@@ -1,0 +1,191 @@
+package project
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/levada-sync/levada/internal/config"
+	"github.com/levada-sync/levada/internal/typescript"
+	"github.com/levada-sync/levada/internal/upstream"
+)
+
+// A Reloader carries each edit along this chain:
+//
+//	SQL files ─▶ Postgres's catalog ─▶ the types ─▶ the modules ─▶ the configuration ─▶ in force in Postgres
+//
+// Each link looks at its own inputs, and runs whether or not an earlier one failed. So a mistake leaves the last good
+// rules in force, and it can be mended in any of the files, in any order.
+type Reloader struct {
+	Upstream string
+	Private  bool              // Upstream is made from the project's SQL
+	Say      func(news string) // hears of each thing that the Reloader does
+
+	sql, modules, applied watched
+	tables                []string // those that Postgres had at the last look; nil before the first
+}
+
+// watched is the outcome of some work, with the files that it read as they were then.
+type watched struct {
+	stamps map[string]string
+	err    error
+}
+
+// stamp changes when a file is saved, made or removed.
+func stamp(path string) string {
+	info, err := os.Stat(path)
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprint(info.ModTime().UnixNano(), info.Size())
+}
+
+// redo runs the work if one of the given files is new to it, or any file that it read last time has changed. It returns
+// the latest outcome.
+func (w *watched) redo(files []string, work func(read func(path string)) error) error {
+	isNew := func(path string) bool { _, known := w.stamps[path]; return !known }
+	stale := w.stamps == nil || slices.ContainsFunc(files, isNew)
+	for path, old := range w.stamps {
+		stale = stale || stamp(path) != old
+	}
+	if stale {
+		w.stamps = map[string]string{}
+		read := func(path string) { w.stamps[path] = stamp(path) }
+		for _, path := range files {
+			read(path)
+		}
+		w.err = work(read)
+	}
+	return w.err
+}
+
+// Reload brings everything up to date, and returns all that is wrong now. When nothing has changed, it costs one look at
+// the catalog. Before a node runs, inForce is false: a node applies its configuration itself when it starts.
+func (r *Reloader) Reload(ctx context.Context, inForce bool) error {
+	p, err := Open(ConfigFile)
+	if err != nil {
+		return err
+	}
+	migrated := r.migrate(ctx, p)
+	generated := r.generate(ctx, p)
+	declared := r.modules.redo(slices.Concat(p.Modules, []string{ConfigFile}), func(read func(string)) error {
+		return declare(ctx, p, read)
+	})
+	if generated != nil { // running the modules may have mended the configuration
+		generated = r.generate(ctx, p)
+	}
+	if generated != nil || !inForce {
+		return errors.Join(migrated, generated, declared)
+	}
+	// A migration changes the types, and may make rules fit that did not.
+	applied := r.applied.redo([]string{ConfigFile, p.Types}, func(func(string)) error { return r.apply(ctx) })
+	if applied != nil {
+		r.applied = watched{} // Postgres may only have been away
+	}
+	return errors.Join(migrated, declared, applied)
+}
+
+func (r *Reloader) migrate(ctx context.Context, p config.Project) error {
+	if !r.Private {
+		return nil
+	}
+	files, err := sqlFiles(p.SQL)
+	if err != nil {
+		return err
+	}
+	return r.sql.redo(files, func(func(string)) error {
+		ran, err := Migrate(ctx, r.Upstream, p.SQL)
+		if len(ran) > 0 {
+			r.Say("Ran " + strings.Join(ran, ", ") + ".")
+		}
+		return err
+	})
+}
+
+func (r *Reloader) generate(ctx context.Context, p config.Project) error {
+	c, err := config.LoadWithoutSecrets(ConfigFile)
+	if err != nil {
+		return err
+	}
+	types, err := describe(ctx, r.Upstream, c.UpstreamTables())
+	if err != nil || p.Types == "" {
+		return err
+	}
+	changed, err := update(p.Types, types)
+	if changed && err == nil {
+		r.Say("Updated " + p.Types + ".")
+	}
+	return errors.Join(err, r.announceNewTables(ctx, c))
+}
+
+// announceNewTables names each table that a migration adds. Syncing it is the developer's choice.
+func (r *Reloader) announceNewTables(ctx context.Context, c *config.Config) error {
+	db, err := upstream.New(r.Upstream, nil, quiet)
+	if err != nil {
+		return err
+	}
+	names, err := db.PublicTables(ctx)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if _, synced := c.Tables[name]; r.tables != nil && !synced && !slices.Contains(r.tables, name) && !bookkeeping.MatchString(name) {
+			r.Say(fmt.Sprintf(`The table %s is new. To sync it, add %q: {} to "tables" in %s.`, name, name, ConfigFile))
+		}
+	}
+	r.tables = names
+	return nil
+}
+
+// declare writes what the modules export into the configuration.
+func declare(ctx context.Context, p config.Project, read func(path string)) error {
+	declarations, err := typescript.Evaluate(ctx, p.Modules, func(path string) {
+		read(path)
+		read(filepath.Dir(path)) // which changes when a missing import is made
+	})
+	if err != nil {
+		return err
+	}
+	text, err := os.ReadFile(ConfigFile) // only now, so that an edit made while the modules ran is kept
+	if err != nil {
+		return err
+	}
+	if text, err = declarations.WriteInto(text); err != nil {
+		return fmt.Errorf("%s: %w", ConfigFile, err)
+	}
+	_, err = update(ConfigFile, text)
+	read(ConfigFile)
+	return err
+}
+
+func (r *Reloader) apply(ctx context.Context) error {
+	c, err := config.LoadWithoutSecrets(ConfigFile)
+	if err != nil {
+		return err
+	}
+	db, err := upstream.New(r.Upstream, c.UpstreamTables(), quiet)
+	if err != nil {
+		return err
+	}
+	changed, err := db.Apply(ctx, c.CheckRules)
+	if len(changed) > 0 {
+		r.Say("Applied the changes to " + strings.Join(changed, ", ") + ".")
+	}
+	return err
+}
+
+// StartupSettings returns the part of a configuration that a node reads only when it starts, in a form to compare.
+func StartupSettings(configText []byte) string {
+	var settings map[string]any
+	_ = json.Unmarshal(configText, &settings) // the caller has parsed it
+	maps.DeleteFunc(settings, func(name string, _ any) bool {
+		return slices.Contains([]string{"tables", "rules", "queries", "project"}, name)
+	})
+	return fmt.Sprint(settings)
+}
