@@ -54,3 +54,4 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 500–509 | values: claims that cannot be used, equality as in Postgres, every column type, and text in human order |
 | 530–539 | safe by default: write rules for each verb, values too large to sync, the ledger's bounds, a cheap event trigger |
 | 560–569 | ready to adopt: ORMs, Drizzle's names, the test kit, bindings, server rendering, storage, and retries |
+| 572 | one install, and a loop for development |
