@@ -35,6 +35,7 @@ var trials = map[string]trial{
 
 	// These take no seed, so their three runs differ only in their timing.
 	"changelog-tests": {"./internal/changelog", "-test.run Chain|Tailers|Forked"},
+	"declare-tests":   {"./internal/query/declare", ""},
 	"gateway-tests":   {"./internal/gateway", ""},
 	"query-tests":     {"./internal/query", ""},
 	"store-tests":     {"./internal/store", "-test.run Random|Kept"},
