@@ -44,7 +44,7 @@ func (r *Replica) Answer(q *Query, before []Row) []Row {
 	for _, child := range q.root.Related {
 		reaches = append(reaches, r.changesReach(child.Query))
 	}
-	rows := r.list(q.root, nil)
+	rows := r.list(q.root, row.Row(nil))
 	for i := range rows {
 		data := rows[i].data
 		kept := earlier[&data[0]]
@@ -81,7 +81,12 @@ func (r *Replica) changesReach(q *query.Query) func(parent row.Row) bool {
 }
 
 func (r *Replica) answer(q *query.Query, parent row.Row) []Row {
-	rows := r.list(q, parent)
+	var rows []Row
+	if q.Junction {
+		q, rows = q.Related[0].Query, r.list(q.Related[0].Query, r.joined(q, parent)...)
+	} else {
+		rows = r.list(q, parent)
+	}
 	if len(q.Related) > 0 {
 		for i := range rows {
 			rows[i].related = make([][]Row, len(q.Related))
@@ -93,16 +98,21 @@ func (r *Replica) answer(q *query.Query, parent row.Row) []Row {
 	return rows
 }
 
-// list returns a query's own rows, in order.
-func (r *Replica) list(q *query.Query, parent row.Row) []Row {
+// list returns a query's own rows that belong to any of the parents, each once and in order.
+func (r *Replica) list(q *query.Query, parents ...row.Row) []Row {
 	var rows []Row
-	for _, candidate := range r.joined(q, parent) {
-		if r.holds(q.Where, q.Table, candidate) {
-			rows = append(rows, Row{query: q, data: candidate})
+	for _, parent := range parents {
+		for _, candidate := range r.joined(q, parent) {
+			if r.holds(q.Where, q.Table, candidate) {
+				rows = append(rows, Row{query: q, data: candidate})
+			}
 		}
 	}
 	if len(rows) > 1 {
 		sortRows(q, rows)
+	}
+	if len(parents) > 1 {
+		rows = slices.CompactFunc(rows, func(a, b Row) bool { return bytes.Equal(a.data, b.data) })
 	}
 	if q.Limit != query.NoLimit && len(rows) > q.Limit {
 		rows = slices.Clone(rows[:q.Limit])

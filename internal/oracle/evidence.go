@@ -1,9 +1,15 @@
 package oracle
 
+import "maps"
+
 // This file is "Which rows a replica holds" of docs/protocol.md, sentence by sentence.
 
 // needs returns the rows that a query needs for one parent, some of them more than once.
 func (r *reference) needs(q object, parent *record) (rows []*record) {
+	if q["via"] != nil {
+		junction, target := splitJunction(q)
+		q, junction["related"] = junction, object{"": target}
+	}
 	found := 0
 	for _, candidate := range r.joined(q, parent, r.table(q["from"]).order(q)) {
 		if found == limit(q) {
@@ -21,6 +27,13 @@ func (r *reference) needs(q object, parent *record) (rows []*record) {
 		}
 	}
 	return rows
+}
+
+// splitJunction returns the two halves of a many-to-many relation, as new objects.
+func splitJunction(q object) (junction, target object) {
+	target = maps.Clone(q)
+	delete(target, "via")
+	return maps.Clone(fields(q["via"])), target
 }
 
 // judgeRow returns whether a row passes a query's cursor and where, and the evidence of that.
@@ -49,6 +62,10 @@ func (r *reference) judge(cond any, on *record, negated bool) (bool, []*record) 
 }
 
 func (r *reference) judgeExists(q object, parent *record) (bool, []*record) {
+	if q["via"] != nil {
+		junction, target := splitJunction(q)
+		q, junction["where"] = junction, object{"exists": target}
+	}
 	if limit(q) == 0 {
 		return false, nil
 	}

@@ -162,6 +162,11 @@ func (a *author) query(t, parent *Table, depth int, shown bool) object {
 	q := object{"from": t.Name}
 	var equal []string
 	var terms []any
+	if parent != nil && a.subqueries > 0 && a.chance(15) {
+		a.subqueries--
+		junction := pick(a.generator, a.c.Tables...)
+		q["via"], parent = object{"from": junction.Name, "on": a.on(junction, parent)}, junction
+	}
 	if parent != nil {
 		q["on"] = a.on(t, parent)
 		equal = names(fields(q["on"]))

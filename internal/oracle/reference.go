@@ -66,14 +66,20 @@ func (r *reference) readable(table string) []*record {
 
 // joined returns the readable rows of q's table that belong to the parent, in the given order.
 func (r *reference) joined(q object, parent *record, order []sorting) (rows []*record) {
-	t := r.table(q["from"])
+	t, parents := r.table(q["from"]), []*record{parent}
+	if via := fields(q["via"]); via != nil {
+		parents = r.joined(via, parent, nil)
+	}
 	for _, child := range r.readable(t.Name) {
-		belongs := true
-		for name, parentName := range fields(q["on"]) {
-			v := child.values[name]
-			belongs = belongs && v != nil && t.column(name).compare(v, parent.values[parentName.(string)]) == 0
+		belongsTo := func(parent *record) bool {
+			for name, parentName := range fields(q["on"]) {
+				if v := child.values[name]; v == nil || t.column(name).compare(v, parent.values[parentName.(string)]) != 0 {
+					return false
+				}
+			}
+			return true
 		}
-		if belongs {
+		if slices.ContainsFunc(parents, belongsTo) {
 			rows = append(rows, child)
 		}
 	}

@@ -134,12 +134,22 @@ func (t *translator) rows(q object, parent scope) (string, scope) {
 	t.aliases++
 	s := scope{t.table(q["from"]), fmt.Sprint("r", t.aliases), parent.rule}
 	terms := []string{t.cond(where(q), s), t.cursor(q, s)}
+	var junction string
+	if via := fields(q["via"]); via != nil {
+		junction, parent = t.rows(via, parent)
+	}
+	joins := []string{"true"}
 	for _, name := range names(fields(q["on"])) {
 		join := s.name(name) + " = " + parent.name(fields(q["on"])[name])
 		if s.table.column(name).palette() == texts {
 			join += ` COLLATE "C"` // the two columns may have different collations
 		}
-		terms = append(terms, join)
+		joins = append(joins, join)
+	}
+	if joined := strings.Join(joins, " AND "); junction != "" {
+		terms = append(terms, fmt.Sprintf("EXISTS (SELECT FROM (%s) %s WHERE %s OFFSET 0)", junction, parent.alias, joined))
+	} else {
+		terms = append(terms, joined)
 	}
 	if rule := t.Rules[s.table.Name]; !s.rule && rule == nil {
 		terms = append(terms, "false")

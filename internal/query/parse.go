@@ -119,9 +119,12 @@ func object(tree any, what string, names ...string) (map[string]any, error) {
 func sortedNames(fields map[string]any) []string { return slices.Sorted(maps.Keys(fields)) }
 
 func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, error) {
-	fields, err := object(tree, "a query", "from", "on", "where", "order", "after", "limit", "related")
+	fields, err := object(tree, "a query", "from", "via", "on", "where", "order", "after", "limit", "related")
 	if err != nil {
 		return nil, err
+	}
+	if fields["via"] != nil {
+		return p.manyToMany(fields, parent, depth)
 	}
 	p.subqueries++
 	if p.subqueries > MaxSubqueries+1 {
@@ -160,6 +163,26 @@ func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, 
 		q.related = append(q.related, relatedTemplate{name, child})
 	}
 	return q, nil
+}
+
+// manyToMany returns the junction that a subquery goes by way of, with the rest of the subquery as its one relation.
+// The limit then holds for each junction row, which gives a client at least the first rows of all of them together.
+func (p *parser) manyToMany(fields map[string]any, parent *row.Table, depth int) (*queryTemplate, error) {
+	via, err := object(fields["via"], "via", "from", "on")
+	if err != nil {
+		return nil, err
+	} else if parent == nil {
+		return nil, errors.New("via: only a subquery has a parent")
+	}
+	junction, err := p.query(via, parent, depth)
+	if err != nil {
+		return nil, fmt.Errorf("via: %w", err)
+	}
+	fields = maps.Clone(fields)
+	delete(fields, "via")
+	target, err := p.query(fields, junction.Table, depth+1)
+	junction.Junction, junction.related = true, []relatedTemplate{{query: target}}
+	return junction, err
 }
 
 func (p *parser) where(fields map[string]any, q *queryTemplate, depth int) (*condTemplate, error) {

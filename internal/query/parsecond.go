@@ -78,6 +78,9 @@ func (p *parser) cond(tree any, t *row.Table, negated bool, depth int) (*condTem
 			if err != nil {
 				return nil, fmt.Errorf("exists: %w", err)
 			}
+			if q.Junction {
+				q.where, q.related = &condTemplate{op: Exists, query: q.related[0].query, rule: p.rule}, nil
+			}
 			return &condTemplate{op: choose(negated, Exists, NotExists), query: q, rule: p.rule}, nil
 		}
 	}

@@ -23,6 +23,10 @@ type Query struct {
 	Limit   int
 	Related []Related // sorted by name
 
+	// Junction marks the first half of a many-to-many relation. Its one Related is the second half. A node runs both as
+	// ordinary relations, and a client shows the rows of the second in the place of the junction's.
+	Junction bool
+
 	partial indexSet // in a plan, the partial indexes that it may use
 }
 

@@ -16,9 +16,11 @@ type relation struct {
 	target                 *row.Table
 	columns, targetColumns []string
 	one                    bool
+	via                    *relation // to a junction, whose columns are then the ones that are joined to the target
 }
 
-// relations gives each foreign key a relation in both directions. Unless names clash, a relation's name depends on its
+// relations gives each foreign key a relation in both directions, and each junction table a many-to-many relation in
+// both directions. Unless names clash, a relation's name depends on its
 // own key alone, so a migration that adds another does not rename it.
 func relations(c *upstream.Catalog) map[*row.Table][]relation {
 	all := map[*row.Table][]relation{}
@@ -52,7 +54,25 @@ func relations(c *upstream.Catalog) map[*row.Table][]relation {
 		add(parent, relation{target: child, columns: key.TargetColumns, targetColumns: key.Columns, one: key.Unique},
 			names...)
 	}
+	for _, near := range c.ForeignKeys {
+		for _, far := range c.ForeignKeys {
+			junction, from, to := c.Schema.Tables[near.Table], c.Schema.Tables[near.Target], c.Schema.Tables[far.Target]
+			if near.Table == far.Table && isJunction(junction, near, far) &&
+				joinable(near, junction, from) && joinable(far, junction, to) {
+				name := plural(withoutID(tellingColumn(far)))
+				add(from, relation{target: to, columns: far.Columns, targetColumns: far.TargetColumns,
+					via: &relation{target: junction, columns: near.TargetColumns, targetColumns: near.Columns}},
+					name, name+"_via_"+bare(junction))
+			}
+		}
+	}
 	return all
+}
+
+// isJunction reports whether a table's primary key is made of two of its foreign keys, and of neither alone.
+func isJunction(t *row.Table, a, b upstream.ForeignKey) bool {
+	both := slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Columns, b.Columns))))
+	return slices.Equal(both, slices.Sorted(slices.Values(keyColumns(t)))) && len(both) > max(len(a.Columns), len(b.Columns))
 }
 
 // firstFree numbers the last of the names if all are taken.

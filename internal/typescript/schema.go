@@ -86,6 +86,9 @@ func relationFields(r relation) string {
 	if r.one {
 		fields += ", one: true"
 	}
+	if r.via != nil {
+		fields += ", via: { " + relationFields(*r.via) + " }"
+	}
 	return fields
 }
 

@@ -25,7 +25,7 @@ func must[T any](value T, err error) T {
 func TestSchema(t *testing.T) {
 	url := pgtest.Database(t, string(must(os.ReadFile("testdata/shop.sql"))))
 	db := must(upstream.New(url, []upstream.Table{
-		{Name: "profile"}, {Name: "sales.box"}, {Name: "sales.item"},
+		{Name: "profile"}, {Name: "rating"}, {Name: "sales.box"}, {Name: "sales.item"},
 		{Name: "delivery", Columns: []string{"id", "user_id", "courierId", "signer", "warehouse_id"}},
 		{Name: "users", Columns: []string{
 			"id", "name", "mood", "boss_id", "balance", "large", "joined", "slogan", "tags", "settings", "admin",

@@ -106,10 +106,14 @@ func (v *validator) query(place, parent string, value any) {
 		v.fail(place, `a subquery needs "on", and only a subquery may have it`)
 		return
 	}
+	if via, ok := q["via"].(map[string]any); ok {
+		v.query(place+".via", parent, via)
+		parent, _ = via["from"].(string)
+	}
 	for _, field := range slices.Sorted(maps.Keys(q)) {
 		at := place + "." + field
 		switch field {
-		case "from":
+		case "from", "via":
 		case "where":
 			v.cond(at, table, q[field])
 		case "order":

@@ -96,6 +96,7 @@ func (x *translation) exclusions(q *query, parent source, window string) string 
 type answer struct {
 	Rows     []answerRow
 	Evidence []string
+	Held     *answer // for a many-to-many relation, the answer with its junction
 }
 
 type answerRow struct {
@@ -106,6 +107,9 @@ type answerRow struct {
 
 // needs notes, for each row that the answer needs, that this query is a reason.
 func (a *answer) needs(needed map[string]*asked, reason *asked) {
+	if a.Held != nil {
+		a = a.Held
+	}
 	for _, tag := range a.Evidence {
 		needed[tag] = reason
 	}

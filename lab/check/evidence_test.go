@@ -25,10 +25,11 @@ INSERT INTO c VALUES (11, 1, true), (10, 1, false), (12, 1, true), (20, 2, true)
 INSERT INTO g VALUES (100, 10), (111, 11), (110, 11), (500, 50)`
 
 const (
-	familyRules = `{"p": {"read": true}, "c": {"read": ["id", "!=", {"auth": "hidden"}]}, "g": {"read": true}}`
-	hasChild    = `{"exists": {"from": "c", "on": {"p": "id"}}}`
-	hasOKChild  = `{"exists": {"from": "c", "on": {"p": "id"}, "where": ["ok", "=", true]}}`
-	hasLeaf     = `{"exists": {"from": "c", "on": {"p": "id"},
+	familyRules   = `{"p": {"read": true}, "c": {"read": ["id", "!=", {"auth": "hidden"}]}, "g": {"read": true}}`
+	hasChild      = `{"exists": {"from": "c", "on": {"p": "id"}}}`
+	grandchildren = `{"from": "g", "on": {"c": "id"}, "via": {"from": "c", "on": {"p": "id"}}` // to be closed
+	hasOKChild    = `{"exists": {"from": "c", "on": {"p": "id"}, "where": ["ok", "=", true]}}`
+	hasLeaf       = `{"exists": {"from": "c", "on": {"p": "id"},
 		"where": {"not": {"exists": {"from": "g", "on": {"c": "id"}}}}}}`
 )
 
@@ -55,6 +56,9 @@ var familyCases = []struct{ query, results, others string }{
 	{`"limit": 2, "related": {"c": {"from": "c", "on": {"p": "id"}, "order": [["ok", "desc"]], "limit": 1}}`,
 		"1 2", "c(11)"},
 	{`"where": ` + hasOKChild, "1 5", "c(11) c(50)"},
+	{`"where": {"exists": ` + grandchildren + `}}`, "1 5", "c(10) c(50) g(100) g(500)"},
+	{`"limit": 2, "related": {"g": ` + grandchildren + `, "order": [["id", "desc"]], "limit": 1}}`,
+		"1 2", "c(10) c(11) c(12) g(100) g(111)"},
 	{`"where": ` + hasOKChild + `, "limit": 0`, "", ""},
 	{`"where": {"or": [["n", "=", 1], ` + hasOKChild + `]}`, "1 5", "c(11)"},
 	{`"where": {"or": [` + hasChild + `, ` + hasOKChild + `]}, "limit": 1`, "1", "c(10) c(11)"},

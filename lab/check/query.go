@@ -12,12 +12,20 @@ import (
 // query is a QUERY or a SUBQUERY of docs/workloads.md.
 type query struct {
 	From    string
+	Via     *query // the junction of a many-to-many relation, which On then joins to
 	On      map[string]string
 	Where   *condition
 	Order   [][2]string
 	After   map[string]json.RawMessage
 	Limit   *int
 	Related map[string]*query
+}
+
+// byJunction returns a many-to-many relation as the two ordinary ones that say which rows a replica needs for it.
+func (q *query) byJunction() (junction, target *query) {
+	junction, target = new(*q.Via), new(*q)
+	junction.Related, target.Via = map[string]*query{"": target}, nil
+	return junction, target
 }
 
 func (q *query) empty() bool { return q.Limit != nil && *q.Limit == 0 }
@@ -108,7 +116,10 @@ func (c *condition) UnmarshalJSON(data []byte) error {
 		*c = *object.Not
 		c.negate()
 	case object.Exists != nil:
-		c.form, c.query = formExists, object.Exists
+		if c.form, c.query = formExists, object.Exists; c.query.Via != nil {
+			junction, target := c.query.byJunction()
+			c.query = &query{From: junction.From, On: junction.On, Where: &condition{form: formExists, query: target}}
+		}
 	case object.Or != nil:
 		c.form = formOr
 	case object.And == nil:

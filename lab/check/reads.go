@@ -34,6 +34,9 @@ func ReadersOf(rules json.RawMessage, texts map[string]json.RawMessage) (r Reade
 }
 
 func (q *query) columns(all []Column, parent string) []Column {
+	if q.Via != nil {
+		q, _ = q.byJunction()
+	}
 	for own, parents := range q.On {
 		all = append(all, Column{q.From, own}, Column{parent, parents})
 	}
@@ -62,6 +65,9 @@ func (c *condition) columns(all []Column, table string) []Column {
 }
 
 func (q *query) tables(all []string) []string {
+	if q.Via != nil {
+		q, _ = q.byJunction()
+	}
 	all = append(all, q.From)
 	for _, related := range q.Related {
 		all = related.tables(all)

@@ -331,6 +331,12 @@ func (x *translation) readable(s source) string {
 
 // joined says that a row is readable and belongs to its parent, if it has one.
 func (x *translation) joined(q *query, s, parent source) string {
+	if q.Via != nil {
+		junction, target := q.byJunction()
+		between := x.source(junction.From, s.raw)
+		return fmt.Sprintf("EXISTS (SELECT FROM %s WHERE %s AND %s)",
+			x.from(between), x.joined(junction, between, parent), x.joined(target, s, between))
+	}
 	parts := []string{x.readable(s)}
 	for _, name := range slices.Sorted(maps.Keys(q.On)) {
 		if parent.table != nil {
@@ -422,14 +428,17 @@ func (x *translation) answer(q *query, parent source) string {
 	for _, name := range q.relatedNames() {
 		related = append(related, x.answer(q.Related[name], row))
 	}
-	included, excluded := noEvidence, noEvidence
-	if !x.onReplica {
+	included, excluded, held := noEvidence, noEvidence, "NULL"
+	if !x.onReplica && q.Via != nil {
+		junction, _ := q.byJunction()
+		held = x.answer(junction, parent)
+	} else if !x.onReplica {
 		included, excluded = x.evidence(q.filter(), row, true), x.exclusions(q, parent, window)
 	}
 	rows := fmt.Sprintf(
 		"SELECT json_agg(json_build_object('tag', %s, 'evidence', %s, 'related', ARRAY[%s]::json[]) %s) FROM %s %s",
 		row.tag(), included, strings.Join(related, ", "), orderBy(x.order(q.Order, row)), window, row.alias)
 	return fmt.Sprintf(
-		"(WITH %s AS (SELECT * FROM %s WHERE %s %s%s) SELECT json_build_object('rows', (%s), 'evidence', %s))",
-		window, x.from(scan), x.matching(q, scan, parent), orderBy(x.order(q.Order, scan)), limit, rows, excluded)
+		"(WITH %s AS (SELECT * FROM %s WHERE %s %s%s) SELECT json_build_object('rows', (%s), 'evidence', %s, 'held', %s))",
+		window, x.from(scan), x.matching(q, scan, parent), orderBy(x.order(q.Order, scan)), limit, rows, excluded, held)
 }

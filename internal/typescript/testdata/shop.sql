@@ -41,3 +41,6 @@ CREATE TABLE sales.item (
   PRIMARY KEY (tenant_id, id), FOREIGN KEY (box_id, tenant_id) REFERENCES sales.box (id, tenant_id)
 ) PARTITION BY HASH (tenant_id);
 CREATE TABLE sales.item_0 PARTITION OF sales.item FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+
+-- A junction.
+CREATE TABLE rating (user_id bigint REFERENCES users, delivery_id int REFERENCES delivery, PRIMARY KEY (user_id, delivery_id));

@@ -16,6 +16,8 @@ export const schema = defineSchema({
       user: { table: "users", on: { id: "user_id" }, one: true },
       courier: { table: "users", on: { id: "courierId" }, one: true },
       signer_row: { table: "users", on: { id: "signer" }, one: true },
+      ratings: { table: "rating", on: { delivery_id: "id" } },
+      users: { table: "users", on: { id: "user_id" }, via: { table: "rating", on: { delivery_id: "id" } } },
     },
   },
   profile: {
@@ -33,6 +35,17 @@ export const schema = defineSchema({
     },
     relations: {
       users: { table: "users", on: { id: "id" }, one: true },
+    },
+  },
+  rating: {
+    key: ["user_id", "delivery_id"],
+    columns: {
+      user_id: { kind: "int", name: "int8" },
+      delivery_id: { kind: "int", name: "int4" },
+    },
+    relations: {
+      user: { table: "users", on: { id: "user_id" }, one: true },
+      delivery: { table: "delivery", on: { id: "delivery_id" }, one: true },
     },
   },
   "sales.box": {
@@ -76,8 +89,10 @@ export const schema = defineSchema({
       deliveries_by_courier: { table: "delivery", on: { courierId: "id" } },
       deliveries_by_signer: { table: "delivery", on: { signer: "id" } },
       profile: { table: "profile", on: { id: "id" }, one: true },
+      ratings: { table: "rating", on: { user_id: "id" } },
       boss: { table: "users", on: { id: "boss_id" }, one: true },
       users_by_boss: { table: "users", on: { boss_id: "id" } },
+      deliveries_via_rating: { table: "delivery", on: { id: "delivery_id" }, via: { table: "rating", on: { user_id: "id" } } },
     },
   },
 });

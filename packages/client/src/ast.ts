@@ -19,6 +19,8 @@ export type Order = readonly (readonly [column: string, direction: "asc" | "desc
 
 export interface QueryAst {
   readonly from: string;
+  /** The junction of a many-to-many relation. Its own `on` joins it to the parent, and the query's joins to it. */
+  readonly via?: { readonly from: string; readonly on?: Readonly<Record<string, string>> };
   readonly on?: Readonly<Record<string, string>>;
   readonly where?: ConditionAst;
   readonly order?: Order;
@@ -69,9 +71,10 @@ export function totalOrder(order: Order | undefined, key: readonly string[]): Or
 
 /** Copies a query with each operand replaced, and without what only the client knows. */
 export function mapQuery(query: QueryAst, f: (operand: Operand) => Operand): QueryAst {
-  const { from, on, where, order, after, limit, related } = query;
+  const { from, via, on, where, order, after, limit, related } = query;
   return {
     from,
+    via,
     on,
     where: where && mapCondition(where, f),
     order,

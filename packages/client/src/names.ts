@@ -19,13 +19,14 @@ function mapKeys<V>(object: Readonly<Record<string, V>>, f: (name: string) => st
 
 /** Every part of the query language that names a table or a column must be translated here, or in `sqlCondition`. */
 export function sqlQuery(schema: Schema, query: DeclarationAst, parent = ""): DeclarationAst {
-  const { from, on, where, order, orders, after, related } = query;
+  const { from, via, on, where, order, orders, after, related } = query;
   const column = (name: string) => sqlColumn(schema, from, name);
   const sorts = (order: Order) => order.map(([name, ...rest]) => [column(name), ...rest] as const);
   return {
     ...query,
     from: sqlTable(schema, from),
-    on: on && mapValues(mapKeys(on, column), (name) => sqlColumn(schema, parent, name)),
+    via: via && sqlQuery(schema, via, parent),
+    on: on && mapValues(mapKeys(on, column), (name) => sqlColumn(schema, via?.from ?? parent, name)),
     where: sqlCondition(schema, from, where),
     order: order && sorts(order),
     orders: orders?.map(sorts),

@@ -149,7 +149,8 @@ function follow(
 ) {
   const relation = own(schema[table]?.relations, name);
   if (!relation) throw new TypeError(`${table} has no relation called ${name}`);
-  const ast = { from: relation.table, on: relation.on };
+  const { via } = relation;
+  const ast = { from: relation.table, ...(via && { via: { from: via.table, on: via.on } }), on: relation.on };
   const child = new QueryBuilder(schema, shown && relation.one ? { ...ast, one: true } : ast);
   return (narrow ? narrow(child as never) : child).ast;
 }

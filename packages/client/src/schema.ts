@@ -56,6 +56,8 @@ export interface RelationSchema {
   readonly table: string;
   /** Each column of `table`, with the column of this table that it must equal. */
   readonly on: Readonly<Record<string, string>>;
+  /** Makes it many-to-many. This leads from this table to a junction table, and `on` from there to `table`. */
+  readonly via?: { readonly table: string; readonly on: Readonly<Record<string, string>> };
   /** The relation gives one row or `undefined`, instead of a list. */
   readonly one?: boolean;
 }
@@ -75,14 +77,25 @@ export function defineSchema<const S extends Schema>(schema: S): S {
   return schema;
 }
 
+/** A step from table `T` to one of the tables `To`. */
+type Step<S extends Schema, T extends TableName<S>, To extends TableName<S> = TableName<S>> = {
+  [U in To]: { table: U; on: { [C in ColumnName<S, U>]?: ColumnName<S, T> } };
+}[To];
+
 type MoreRelations<S extends Schema> = {
-  readonly [T in TableName<S>]?: Record<
-    string,
-    {
-      [U in TableName<S>]: { table: U; on: { [C in ColumnName<S, U>]?: ColumnName<S, T> }; one?: boolean };
-    }[TableName<S>]
-  >;
+  readonly [T in TableName<S>]?: Record<string, RelationFrom<S, T>>;
 };
+
+type RelationFrom<S extends Schema, T extends TableName<S>> =
+  | (Step<S, T> & { one?: boolean; via?: undefined })
+  | {
+      [J in TableName<S>]: {
+        table: TableName<S>;
+        on: Readonly<Record<string, ColumnName<S, J>>>;
+        one?: boolean;
+        via: Step<S, T, J>;
+      };
+    }[TableName<S>];
 
 /** Adds relations that no foreign key declares. */
 export function withRelations<S extends Schema, const R extends MoreRelations<S>>(schema: S, more: R) {

@@ -5,7 +5,7 @@ import { fileURLToPath } from "node:url";
 import { afterAll, beforeAll, beforeEach, expect, expectTypeOf, onTestFinished, test } from "vitest";
 import WebSocket from "ws";
 import { binary } from "../../testing/dev.ts";
-import { createClient, defineQueries, type Client, type Params } from "../src/index.ts";
+import { createClient, defineQueries, type Client, type Params, type Row } from "../src/index.ts";
 import { queries } from "./declared.ts";
 import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
 import { q, schema } from "./tracker.ts";
@@ -41,6 +41,20 @@ test.each([
   await expect.poll(() => pages.current).toMatchObject({ status: "complete", hasMore: false });
   expect(idsOf(pages.current.data)).toEqual(await rig.sql(`SELECT id FROM issue WHERE project_id = 2 AND ${sql}, id`));
   stop();
+});
+
+test("a many-to-many relation hides its junction, and shows a pending write to that", async () => {
+  await rig.sql("INSERT INTO comment VALUES (1, 100, 3, ''), (2, 100, 3, '')");
+  const live = client.watch(queries.commenters({ issue: 100n }));
+  onTestFinished(live.subscribe(() => {}));
+  expectTypeOf(live.current.data?.commenters).toEqualTypeOf<readonly Row<typeof schema, "person">[] | undefined>();
+  const names = () => live.current.data?.commenters.map(({ name }) => name);
+  await expect.poll(names).toEqual(["person 3"]);
+  await client.fetch(queries.me);
+  void client.insert("comment", { id: 3, issue_id: 100, author_id: 1, body: "" });
+  expect(names()).toEqual(["person 3", "person 1"]);
+  await rig.sql("INSERT INTO comment VALUES (4, 100, 5, '')");
+  await expect.poll(names).toEqual(["person 5", "person 3"]);
 });
 
 test("an undeclared query fails alone", async () => {
@@ -88,7 +102,7 @@ test("levada declare keeps the rest of the file, and says when it is out of date
   levada("declare", module, "--config", file, "--check");
   const text = readFileSync(file, "utf8");
   expect(text).toMatch(/^\{"grace_s": {2}1,\n "queries": .*, "rules": \{\}\}$/s);
-  expect(Object.keys(JSON.parse(text).queries)).toEqual(["issues", "me"]);
+  expect(Object.keys(JSON.parse(text).queries)).toEqual(["commenters", "issues", "me"]);
   writeFileSync(file, JSON.stringify(JSON.parse(text), null, 4)); // as a formatter would
   levada("declare", module, "--config", file, "--check");
   expect(() => levada("declare", module, module, "--config", file)).toThrow("also in an earlier module");

@@ -10,6 +10,11 @@ interface Filters {
 
 export const queries = defineQueries(schema, (q) => ({
   me: q.person.where("id", "=", claim("sub")).one(),
+  commenters: (p: Params<{ issue: bigint }>) =>
+    q.issue
+      .where("id", "=", p.issue)
+      .related("commenters", (people) => people.orderBy("name", "desc").limit(2))
+      .one(),
   issues: (p: Params<Filters>) =>
     q.issue
       .where("project_id", "=", p.project)

@@ -22,7 +22,10 @@ const generated = defineSchema({
 });
 
 export const schema = withRelations(generated, {
-  issue: { comments: { table: "comment", on: { issue_id: "id" } } },
+  issue: {
+    comments: { table: "comment", on: { issue_id: "id" } },
+    commenters: { table: "person", on: { id: "author_id" }, via: { table: "comment", on: { issue_id: "id" } } },
+  },
   comment: { author: { table: "person", on: { id: "author_id" }, one: true } },
 });
 

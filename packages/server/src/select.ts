@@ -62,7 +62,18 @@ class Compiler {
   }
 
   #from(query: QueryAst, rows: Source, parent?: Source): string {
-    const joins = Object.entries(query.on ?? {}).map(([column, other]) => {
+    const tests = [this.#condition(query.where ?? true, rows), this.#condition(this.#cursor(query, rows), rows, true)];
+    return `FROM ${rows} WHERE ${[...this.#joins(query, rows, parent), ...tests].join(" AND ")}`;
+  }
+
+  #joins({ via, ...query }: QueryAst, rows: Source, parent?: Source): string[] {
+    if (via) {
+      if (!parent) throw new TypeError("only a subquery has a junction");
+      const junction = this.#source(via);
+      const joins = [...this.#joins(via, junction, parent), ...this.#joins(query, rows, junction)];
+      return [`EXISTS (SELECT FROM ${junction} WHERE ${joins.join(" AND ") || "true"})`];
+    }
+    return Object.entries(query.on ?? {}).map(([column, other]) => {
       const [type, parentType] = [rows.type(column), parent!.type(other)];
       checkJoin(column, type, other, parentType);
       return rows.equals(column, (exact) => {
@@ -74,8 +85,6 @@ class Compiler {
         return exact ? parent!.exact(other) : `(SELECT ${parent!.column(other)} COLLATE "default")`;
       });
     });
-    const tests = [this.#condition(query.where ?? true, rows), this.#condition(this.#cursor(query, rows), rows, true)];
-    return `FROM ${rows} WHERE ${[...joins, ...tests].join(" AND ")}`;
   }
 
   /** A row is after a cursor if it is beyond it in the first column, or ties there and is after the rest. */

@@ -29,6 +29,8 @@ export class Plan {
   readonly limit: number;
   readonly one: boolean;
   readonly related: readonly (readonly [name: string, plan: Plan])[];
+  /** It is the junction of a many-to-many relation, and shows the rows of its one relation in the place of its own. */
+  readonly junction: boolean;
   /** The whole condition, but for the join. */
   readonly matches: Predicate;
   /** That part of the condition which reads no other row. */
@@ -41,6 +43,10 @@ export class Plan {
 
   /** Throws if the query does not fit the replica. */
   constructor(replica: Replica, query: QueryAst, claims: ClaimValues, parent?: Table) {
+    const { via, ...target } = query;
+    if (via) query = { ...via, one: query.one, related: { target } };
+    if (via && !parent) throw new TypeError("only a subquery has a junction");
+    this.junction = Boolean(via);
     const table = (this.table = replica.table(query.from));
     this.#replica = replica;
     this.#claims = claims;
@@ -81,7 +87,13 @@ export class Plan {
     if ("and" in condition) return (negated ? any : all)(condition.and.map((part) => this.#condition(part, negated)));
     if ("or" in condition) return (negated ? all : any)(condition.or.map((part) => this.#condition(part, negated)));
     if (!("exists" in condition)) return compileTest(this.table, condition, negated, this.#claims);
-    const child = new Plan(this.#replica, condition.exists, this.#claims, this.table);
+    const { via, ...target } = condition.exists;
+    const child = new Plan(
+      this.#replica,
+      via ? { ...via, where: { exists: target } } : target,
+      this.#claims,
+      this.table,
+    );
     this.#exists.push(child);
     return (row) => child.#existsFor(row) !== negated;
   }

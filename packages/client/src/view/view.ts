@@ -148,13 +148,28 @@ function valueOf(list: List, row: Row, gone: Gone): object {
   });
 }
 
+/** The rows that a junction's rows lead to, each once, in their own order and within their own limit. */
+function beyondJunction({ window, entries, level }: List): object[] {
+  const { plan } = level.below[0]!;
+  const found = new Map<Row, object>();
+  for (const row of window.rows) {
+    const target = entries.get(row)!.lists[0]!;
+    target.values.forEach((value, i) => found.set(target.window.rows[i]!, value));
+  }
+  return [...found.keys()]
+    .sort(plan.compare)
+    .slice(0, plan.limit)
+    .map((row) => found.get(row)!);
+}
+
 /** Entries that are no longer shown go to `gone`, to be released last: a row's next version reuses their lists. */
 function answerOf(list: List, gone: Gone): unknown {
   const { plan } = list.level;
   if (list.stale) {
     list.stale = false;
     list.round++;
-    const values = list.window.rows.slice(0, plan.limit).map((row) => valueOf(list, row, gone));
+    let values = list.window.rows.slice(0, plan.limit).map((row) => valueOf(list, row, gone));
+    if (plan.junction) values = beyondJunction(list);
     list.staleBelow = false;
     if (!sameItems(values, list.values)) list.values = values;
     list.entries.forEach((entry, row) => {
