@@ -1,0 +1,282 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// These tests check promise 70 from outside. A client does the same things against twin databases, which have the same
+// readable rows and other hidden ones, and must be sent the same patches. Every query that it opens is declared.
+
+// twin says how one database's hidden rows differ from those of the first twin.
+type twin struct {
+	name    string
+	differs []string // the columns that have other values
+	absent  bool     // there are no hidden rows at all
+}
+
+var (
+	probedColumns = []string{"plain"}
+	twins         = []twin{{name: "the first twin"}, {name: "other hidden values", differs: probedColumns}}
+)
+
+// The budgets that the tests reach. A client's rates are raised only so that the tests end sooner.
+const (
+	twinBudget = `"budget": {"query_rows": %d, "query_bytes": 1048576, "user_rows": %d}`
+	twinRates  = `"limits": {"opens_per_second": 100000, "messages_per_second": 100000}, "grace_s": 0`
+)
+
+// The client is person 1, of organisation 1. It may read the rows of organisation 2 while it has access to them, and
+// never those of organisations 8 and 9. Each table says so by another kind of rule.
+const (
+	isClient = `["person", "=", {"auth": "sub"}]`
+	inItsOrg = `{"exists": {"from": "member", "on": {"org": "org"}, "where": ` + isClient + `}}`
+)
+
+var guardedTables = []struct{ name, rule string }{
+	{"by_owner", `["org", "=", {"auth": "sub"}]`},
+	{"by_claim", `["org", "=", {"auth": "org"}]`},
+	{"by_member", inItsOrg},
+	{"by_either", `{"or": [["org", "=", {"auth": "sub"}], ` + inItsOrg + `]}`},
+	{"by_project", `{"exists": {"from": "project", "on": {"id": "org"}, "where": ` + inItsOrg + `}}`},
+	{"by_share", `{"exists": {"from": "share", "on": {"key": "key"}, "where": ` + isClient + `}}`},
+	{"by_ban", `{"not": {"exists": {"from": "ban", "on": {"org": "org"}, "where": ` + isClient + `}}}`},
+}
+
+// twinApp has the guarded tables, still empty, and three that anybody may read: pad and wide, with which a client
+// brings a query to the edge of a budget, and clock, by which it knows that it has heard of a commit.
+func twinApp(queryRows, userRows int, declarations []string) app {
+	ddl := `
+CREATE TABLE member (org int, person int, PRIMARY KEY (person, org));
+CREATE TABLE ban (org int, person int, PRIMARY KEY (person, org));
+CREATE TABLE project (id int PRIMARY KEY, org int NOT NULL);
+CREATE TABLE share (key text, person int, PRIMARY KEY (person, key));
+CREATE TABLE pad (id int PRIMARY KEY, guess text);
+CREATE TABLE wide (id int PRIMARY KEY, guess text, filler text);
+CREATE TABLE clock (id int PRIMARY KEY, step text);
+INSERT INTO member VALUES (1, 1), (8, 8), (9, 9);
+INSERT INTO ban VALUES (2, 1), (8, 1), (9, 1);
+INSERT INTO project VALUES (1, 1), (2, 2), (8, 8), (9, 9);
+INSERT INTO pad SELECT n, 'm-100' FROM generate_series(1, 200) n;
+INSERT INTO wide SELECT n, 'm-100', repeat('x', 32 << 10) FROM generate_series(1, 50) n;
+INSERT INTO clock VALUES (1, 'step 0.');`
+	tables := `"member": {}, "ban": {}, "project": {}, "share": {}, "pad": {}, "wide": {}, "clock": {}`
+	rules := `"pad": {"read": true}, "wide": {"read": true}, "clock": {"read": true}`
+	for _, t := range guardedTables {
+		ddl += fmt.Sprintf(`
+CREATE TABLE %s (key text PRIMARY KEY, id int NOT NULL UNIQUE, org int, indexed text, plain text, filler text);
+CREATE INDEX ON %[1]s (indexed); CREATE INDEX ON %[1]s (org, indexed);`, t.name)
+		tables += fmt.Sprintf(`, %q: {}`, t.name)
+		rules += fmt.Sprintf(`, %q: {"read": %s}`, t.name, t.rule)
+	}
+	queries := map[string]json.RawMessage{}
+	for i, text := range declarations {
+		queries[fmt.Sprint("q", i)] = json.RawMessage(text)
+	}
+	declared, err := json.Marshal(queries)
+	if err != nil {
+		panic(err)
+	}
+	return app{ddl, fmt.Sprintf(`{"tables": {%s}, "rules": {%s}, "queries": %s, %s, `+twinBudget+`}`,
+		tables, rules, declared, twinRates, queryRows, userRows)}
+}
+
+// choose returns one of two values for a column of a hidden row.
+func (tw twin) choose(column, first, other string) string {
+	if slices.Contains(tw.differs, column) {
+		return other
+	}
+	return first
+}
+
+// witness is a client that notes every patch, but for its versions and the order of its rows.
+type witness struct {
+	rawSocket
+	states map[uint32]protocol.QueryState
+	heard  []string
+}
+
+func (w *world) witness() *witness {
+	c := &witness{rawSocket: w.dial(), states: map[uint32]protocol.QueryState{}}
+	c.send(fmt.Sprintf(`{"type": "hello", "protocol": %d, "token": %q}`,
+		protocol.Version, sign(1, time.Hour, query.Values{"org": []byte("1")})))
+	c.next()
+	c.listen("at first", func(*protocol.Patch) bool { return true })
+	return c
+}
+
+func (c *witness) listen(doing string, done func(*protocol.Patch) bool) {
+	for {
+		message := c.next()
+		p, ok := message.(*protocol.Patch)
+		if !ok {
+			c.Fatalf("%s: %v", doing, message)
+		}
+		slices.SortFunc(p.Queries, func(a, b protocol.QueryState) int { return int(a.ID) - int(b.ID) })
+		for _, state := range p.Queries {
+			if c.states[state.ID] = state; state.State == protocol.Refused && state.Code != protocol.OverBudget {
+				c.Fatalf("%s: %+v", doing, state)
+			}
+		}
+		c.heard = append(c.heard, fmt.Sprintf("%s\n%+v, digest %x, put %.40q, deleted %q",
+			doing, p.Queries, p.Digest, sortedItems(p.Puts), sortedItems(p.Deletes)))
+		if done(p) {
+			return
+		}
+	}
+}
+
+func sortedItems(items protocol.Items) (sorted []string) {
+	for table, data := range items.All() {
+		sorted = append(sorted, fmt.Sprint(table, " ", string(data[:min(len(data), 100)])))
+	}
+	slices.Sort(sorted)
+	return sorted
+}
+
+// open returns the query's id, once the node has answered or refused it.
+func (c *witness) open(text string) uint32 {
+	id := uint32(len(c.states) + 1)
+	c.send(fmt.Sprintf(`{"type": "open", "queries": [{"id": %d, "query": %s}]}`, id, text))
+	c.listen("opening "+text, func(*protocol.Patch) bool { return c.states[id].State != 0 })
+	return id
+}
+
+func (c *witness) close(id uint32) {
+	c.send(fmt.Sprintf(`{"type": "close", "ids": [%d]}`, id))
+	if c.states[id].State == protocol.Complete {
+		c.listen(fmt.Sprint("closing ", id), func(*protocol.Patch) bool { return c.states[id].State != protocol.Complete })
+	}
+}
+
+// compareTwins runs a client against each twin, and returns what it heard from the first.
+func compareTwins(t *testing.T, appOf func(twin) app, act func(twin, *witness)) string {
+	heard := make([][]string, len(twins))
+	var running sync.WaitGroup
+	for i, tw := range twins {
+		running.Go(func() {
+			t.Run(tw.name, func(t *testing.T) {
+				c := start(t, appOf(tw), devcluster.Options{}).witness()
+				act(tw, c)
+				heard[i] = append(c.heard, "the end")
+			})
+		})
+	}
+	if running.Wait(); t.Failed() {
+		t.FailNow()
+	}
+	for i, tw := range twins {
+		for j, patch := range heard[i] {
+			if patch != heard[0][j] {
+				t.Fatalf("patch %d of the first twin came %.1500s\nand with %s it came %.1500s", j, heard[0][j], tw.name, patch)
+			}
+		}
+	}
+	return strings.Join(heard[0], "\n")
+}
+
+// Each of these asks whether the column COL of a hidden row is 'm-100', or near it. In the first twin it is.
+var guesses = []string{
+	`"related": {"r": {"from": TABLE, "where": {"and": [PIN, [COL, "=", "m-100"]]}}}`,
+	`"related": {"r": {"from": TABLE, "where": {"and": [PIN, [COL, "<=", "p"]]}}}`,
+	`"related": {"r": {"from": TABLE, "where": {"and": [PIN, [COL, "like", "m%"]]}}}`,
+	`"related": {"r": {"from": TABLE, "where": {"and": [PIN, [COL, "ilike", "%M-1%"]]}}}`,
+	`"related": {"r": {"from": TABLE, "where": PIN, "order": [[COL, "asc"]], "limit": 3}}`,
+	`"related": {"r": {"from": TABLE, "where": PIN, "order": [[COL, "desc"]], "after": {COL: "p"}, "limit": 1}}`,
+	`"related": {"r": {"from": TABLE, "where": PIN, "on": {COL: "guess"}}}`,
+	`"where": {"not": {"exists": {"from": TABLE, "where": PIN, "on": {COL: "guess"}}}}`,
+	`"where": {"exists": {"from": TABLE, "where": {"and": [PIN, [COL, ">", "l"]]}}}`,
+}
+
+// everyGuess makes each guess of each table and column: once of a single hidden row, and once of all 2,000.
+func everyGuess(guesses []string) (all []string) {
+	for _, guess := range guesses {
+		for _, pin := range []string{`["id", "in", [1, 5, 100]]`, "true"} {
+			for _, table := range guardedTables {
+				for _, column := range probedColumns {
+					fill := strings.NewReplacer("TABLE", `"`+table.name+`"`, "COL", `"`+column+`"`, "PIN", pin)
+					all = append(all, fill.Replace(guess))
+				}
+			}
+		}
+	}
+	return all
+}
+
+// findEdge returns the greatest limit below 200 with which a query is answered, trying a likely one first.
+func (c *witness) findEdge(likely int, withLimit func(int) string) int {
+	answered, refused := 0, 200
+	for tries := []int{likely, likely + 1}; refused-answered > 1; {
+		limit := (answered + refused) / 2
+		if len(tries) > 0 {
+			limit, tries = min(max(tries[0], answered+1), refused-1), tries[1:]
+		}
+		id := c.open(withLimit(limit))
+		if c.states[id].State == protocol.Complete {
+			answered = limit
+		} else {
+			refused = limit
+		}
+		c.close(id)
+	}
+	return answered
+}
+
+// The client pads each guess with readable rows until it is refused. If a hidden row counted towards a budget, even as
+// one row, the edge would lie elsewhere in a twin where the guess is wrong.
+func TestARefusalDoesNotTellAHiddenValue(t *testing.T) {
+	t.Parallel()
+	const queryRows, userRows = 100, 150
+	padded := func(table, guess string) func(int) string {
+		return func(limit int) string { return fmt.Sprintf(`{"from": %q, "limit": %d, %s}`, table, limit, guess) }
+	}
+	ballast := padded("pad", `"order": [["id", "desc"]]`)
+	declarations := []string{ballast(200)}
+	for _, guess := range everyGuess(guesses) {
+		declarations = append(declarations, padded("pad", guess)(200), padded("wide", guess)(200))
+	}
+	appOf := func(tw twin) app {
+		a := twinApp(queryRows, userRows, declarations)
+		for _, table := range guardedTables {
+			a.ddl += fmt.Sprintf(`INSERT INTO %s SELECT v, n, 1, v, v
+				FROM unnest('{a, b, q, r, s}'::text[]) WITH ORDINALITY t(v, n);`, table.name)
+			if !tw.absent {
+				a.ddl += fmt.Sprintf(`INSERT INTO %s SELECT '%s-' || n, n, %s, '%s-' || n, '%s-' || n,
+					CASE n WHEN 100 THEN repeat('x', 80 << 10) END FROM generate_series(100, 2099) n;`, table.name,
+					tw.choose("key", "m", "z"), tw.choose("org", "9", "8"), tw.choose("indexed", "m", "z"), tw.choose("plain", "m", "z"))
+			}
+		}
+		a.ddl += "INSERT INTO share SELECT key, org FROM by_share"
+		return a
+	}
+	compareTwins(t, appOf, func(_ twin, c *witness) {
+		var ofRows, ofUser, ofBytes int
+		reached := map[string]bool{}
+		for _, guess := range everyGuess(guesses) {
+			ofRows = c.findEdge(ofRows, padded("pad", guess))
+			held := c.open(padded("pad", guess)(ofRows))
+			ofUser = c.findEdge(ofUser, ballast)
+			c.close(held)
+			reached["query's rows"] = reached["query's rows"] || ofRows > 0 && ofRows <= queryRows
+			reached["user's rows"] = reached["user's rows"] || ofUser > 0 && ofUser < queryRows*3/4
+		}
+		for _, guess := range everyGuess(guesses[:2]) {
+			ofBytes = c.findEdge(ofBytes, padded("wide", guess))
+			reached["query's bytes"] = reached["query's bytes"] || ofBytes > 0 && ofBytes < 32
+		}
+		for budget, ok := range reached {
+			if !ok {
+				c.Errorf("no guess came to the edge of the budget for a %s", budget)
+			}
+		}
+	})
+}
