@@ -227,9 +227,6 @@ func TestDoctorGivesFixesAndChangesNothing(t *testing.T) {
 	doctor(app{config: `{"tables": {"keyless": {}}}`}.configText()).want(1, "ADD PRIMARY KEY")
 	doctor(app{config: `{"tables": {"t": {}}, "rules": {"t": {"read": ["owner", "=", 1]}}}`}.configText()).
 		want(1, "owner")
-	pgtest.Exec(t, url, "CREATE TABLE person (name text PRIMARY KEY, team text, email text UNIQUE, bio text)")
-	doctor(app{config: `{"tables": {"person": {}}, "rules": {"person": {"read": ["team", "=", "a"]}}}`}.configText()).
-		want(0, "person has an index on email, through")
 	doctor([]byte(`{"auth": {"jwks_url": "http://127.0.0.1:1"}, "tables": {"t": {}},
 		"mutators": {"url": "http://127.0.0.1:1", "secret": "s"}}`)).
 		want(1, "auth.jwks_url", "auth.audience", "mutators.url")

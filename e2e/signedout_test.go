@@ -89,6 +89,7 @@ func TestASignedOutClientReadsOnlyWhatIsPublicAndLeavesNothingInPostgres(t *test
 		t.Errorf("ledger rows and records: %s", left)
 	}
 
+	w.levada("doctor", "--upstream", w.Upstream, "--data", t.TempDir()).want(0, "set limits.proxies")
 	w.apply(blog.but(`"public": true, `, ""))
 	visitor.agree(posts, nothing)
 	if _, answer := w.visit(""); !strings.Contains(answer, "no table is public") {

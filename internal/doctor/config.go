@@ -10,11 +10,8 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strings"
 
 	"github.com/levada-sync/levada/internal/config"
-	"github.com/levada-sync/levada/internal/query"
-	"github.com/levada-sync/levada/internal/row"
 )
 
 func (d *doctor) checkConfig(ctx context.Context) {
@@ -32,6 +29,11 @@ func (d *doctor) checkConfig(ctx context.Context) {
 		if rules[name]["read"] == nil {
 			d.warn("%s has no read rule, so only rules can read it: add rules.%[1]s.read if clients should", name)
 		}
+	}
+	isPublic := func(table map[string]json.RawMessage) bool { return string(table["public"]) == "true" }
+	if c.Limits.Proxies == 0 && slices.ContainsFunc(slices.Collect(maps.Values(rules)), isPublic) {
+		d.warn("signed-out clients are told apart by their addresses, so behind a proxy they would all share one user's limits: " +
+			"if there is one, set limits.proxies")
 	}
 	report := d.fail
 	if d.AllowWeakSecrets {
@@ -84,18 +86,4 @@ func (d *doctor) checkBackend(ctx context.Context, text string) {
 	}
 	conn.Close()
 	d.ok("the mutators' backend takes connections")
-}
-
-// checkGuessable takes a schema that the rules fit.
-func (d *doctor) checkGuessable(schema *row.Schema) {
-	rules, err := query.ParseRules(schema, d.config.Rules)
-	if err != nil {
-		return
-	}
-	for _, t := range schema.Tables {
-		if names := rules.Guessable(t); names != nil {
-			d.warn("%s has an index on %s, through which a user may guess the values of hidden rows (docs/promises.md): "+
-				"if that matters, list them in rules.%[1]s.secret, or leave them unsynced", t.Name, strings.Join(names, ", "))
-		}
-	}
 }

@@ -54,9 +54,13 @@ func (d *doctor) judge(e *upstream.Examination) {
 			d.fail("%v", err)
 		} else {
 			d.ok("the tables can be synced (%s with their indexes), and the rules fit them", admin.Bytes(e.Bytes))
-			d.checkGuessable(e.Schema)
+			d.checkProbes(e.Schema)
 			d.checkWrites(e)
 		}
+	}
+	if len(e.RowSecurity) > 0 {
+		d.warn("Postgres's row-level security does not apply to what Levada syncs: "+
+			"make sure that the rules of %s hide and protect what their policies do", strings.Join(e.RowSecurity, ", "))
 	}
 	if !e.Triggered {
 		d.warn("this role may not create an event trigger, so each commit waits for a look at the catalog: " +

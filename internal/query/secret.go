@@ -73,18 +73,3 @@ func (s secrets) reveals(index *row.Index) bool {
 			slices.ContainsFunc(index.Only, func(r row.Restriction) bool { return r.Column == column })
 	})
 }
-
-// Guessable returns the text columns that an index may give away, in rows that the table's read rule hides. Those of
-// the key and the rule are left out, since nothing can be done about them.
-func (r *Rules) Guessable(t *row.Table) (names []string) {
-	v := r.privacy(t, false)
-	if r.read[t.ID] == nil || v.private == nil {
-		return nil
-	}
-	for i, column := range t.Columns {
-		if t.Type(i).Kind == row.Text && !v.isPrivate(i) && v.isUnruled(i) && !slices.Contains(t.Key, i) {
-			names = append(names, column.Name)
-		}
-	}
-	return names
-}

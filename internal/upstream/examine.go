@@ -48,6 +48,8 @@ type Examination struct {
 	Bytes     int64 // of the synced tables, with their indexes
 	// Cascades has, by the id of a synced table, the tables whose rows Postgres deletes along with its own.
 	Cascades map[uint32][]string
+	// RowSecurity names the synced tables that have row-level security, which Levada bypasses.
+	RowSecurity []string
 
 	WALBounded                 bool
 	FreeSlots, FreeConnections int
@@ -89,6 +91,11 @@ func (db *DB) Examine(ctx context.Context) (*Examination, error) {
 			from pg_constraint join pg_class c on c.oid = conrelid join pg_namespace n on n.oid = relnamespace
 			where confrelid = root and confdeltype = 'c' and not relispartition))
 		from unnest($1::oid[]) with ordinality t(root, place)`, roots).Scan(&e.Cascades)
+	if err != nil {
+		return nil, err
+	}
+	err = conn.QueryRow(ctx, `select array(select concat_ws('.', nullif(nspname, 'public'), relname)
+		from pg_class c join pg_namespace n on n.oid = relnamespace where c.oid = any ($1) and relrowsecurity order by 1)`, roots).Scan(&e.RowSecurity)
 	if err != nil {
 		return nil, err
 	}

@@ -39,6 +39,7 @@ type Set struct {
 
 type declaration struct {
 	name    string
+	tree    any // its JSON
 	pattern *queryNode
 }
 
@@ -77,7 +78,7 @@ func (s *Set) add(schema *row.Schema, name string, text []byte) error {
 	if r.err != nil {
 		return r.err
 	}
-	s.declarations = append(s.declarations, &declaration{name, pattern})
+	s.declarations = append(s.declarations, &declaration{name, tree, pattern})
 	instances, err := instancesOf(schema, name, tree)
 	s.instances = append(s.instances, instances...)
 	return err

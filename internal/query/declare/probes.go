@@ -1,0 +1,104 @@
+package declare
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Probe says that a declaration compares a column with a value that the client chooses. The answer has only rows that
+// the client may read, but the time that it takes may depend on the column's values in hidden rows.
+type Probe struct {
+	Declaration string
+	Table       *row.Table
+	Column      int
+	// Narrows is true of a range, a pattern or a cursor, with which a value can be found a part at a time. It is false
+	// of an equality, which can only confirm a whole value.
+	Narrows bool
+}
+
+// Probes returns each column that each declaration probes, once.
+func (s *Set) Probes(schema *row.Schema) (all []Probe) {
+	for _, d := range s.declarations {
+		f := probeFinder{schema: schema, name: d.name}
+		f.query(d.tree)
+		slices.SortFunc(f.found, func(a, b Probe) int {
+			return cmp.Or(cmp.Compare(a.Table.Name, b.Table.Name), cmp.Compare(a.Column, b.Column))
+		})
+		all = append(all, f.found...)
+	}
+	return all
+}
+
+type probeFinder struct {
+	schema *row.Schema
+	name   string
+	found  []Probe
+}
+
+func (f *probeFinder) add(t *row.Table, column any, narrows bool) {
+	name, _ := column.(string)
+	probe := Probe{f.name, t, t.Column(name), narrows}
+	if i := slices.IndexFunc(f.found, func(p Probe) bool { return p.Table == t && p.Column == probe.Column }); i >= 0 {
+		f.found[i].Narrows = f.found[i].Narrows || narrows
+	} else if probe.Column >= 0 {
+		f.found = append(f.found, probe)
+	}
+}
+
+func (f *probeFinder) query(tree any) {
+	fields, _ := tree.(map[string]any)
+	name, _ := fields["from"].(string)
+	t := f.schema.Table(name)
+	if t == nil {
+		return
+	}
+	f.cond(t, fields["where"])
+	for column, value := range readFields(fields["after"], hasParam) {
+		if value {
+			f.add(t, column, true)
+		}
+	}
+	if fields["paged"] == true { // a page may start at any values of the order, which ends with the key
+		orders, _ := fields["orders"].([]any)
+		for _, order := range append([]any{fields["order"]}, orders...) {
+			sorts, _ := order.([]any)
+			for _, sort := range sorts {
+				if pair, _ := sort.([]any); len(pair) > 0 {
+					f.add(t, pair[0], true)
+				}
+			}
+		}
+		for _, column := range t.Key {
+			f.add(t, t.Columns[column].Name, true)
+		}
+	}
+	related, _ := fields["related"].(map[string]any)
+	for _, child := range related {
+		f.query(child)
+	}
+}
+
+func (f *probeFinder) cond(t *row.Table, tree any) {
+	if test, ok := tree.([]any); ok && len(test) == 3 && hasParam(test[2]) {
+		f.add(t, test[0], !slices.Contains([]any{"=", "!=", "in", "is", "is not"}, test[1]))
+	}
+	switch name, inner := onlyField(tree); name {
+	case "exists":
+		f.query(inner)
+	case "not", "optional":
+		f.cond(t, inner)
+	case "and", "or":
+		parts, _ := inner.([]any)
+		for _, part := range parts {
+			f.cond(t, part)
+		}
+	}
+}
+
+func hasParam(value any) bool {
+	items, _ := value.([]any)
+	fields, _ := value.(map[string]any)
+	return fields["param"] != nil || slices.ContainsFunc(items, hasParam)
+}
