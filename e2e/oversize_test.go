@@ -111,6 +111,33 @@ func TestAValueThatIsTooLongHidesOnlyItsColumnUntilItIsMended(t *testing.T) {
 	}
 }
 
+// No value of the row is too long, but together they are more than a node reads, or even than Postgres can send.
+func TestARowThatIsTooLongIsNamedAndAwaited(t *testing.T) {
+	t.Parallel()
+	for _, width := range []int{30, 36} {
+		t.Run(fmt.Sprint(width, " values of 30 MiB"), func(t *testing.T) { // in turn, since Postgres needs gigabytes
+			var columns, poison []string
+			for i := range width {
+				columns = append(columns, fmt.Sprintf("c%d jsonb", i))
+				poison = append(poison, fmt.Sprintf("c%d = ('[' || huge(240) || ']')::jsonb", i))
+			}
+			a := boxes.but(`"other": {}`, `"other": {}, "broad": {}`)
+			a.ddl += "CREATE TABLE broad (id int PRIMARY KEY, " + strings.Join(columns, ", ") + "); INSERT INTO broad VALUES (1)"
+			w := start(t, a, devcluster.Options{})
+			node, u := w.Nodes[0], w.connect(1, client.Options{})
+			others := u.complete(`{"from": "other"}`, nil)
+			w.exec("UPDATE broad SET " + strings.Join(poison, ", ") + "; INSERT INTO other VALUES (1)")
+			w.untilStatus(node, "copying broad", "shorten or delete that row")
+			w.exec("DELETE FROM broad; INSERT INTO other VALUES (2)")
+			u.agree(others, "SELECT * FROM other ORDER BY id")
+			t.Log(peakMemory(node))
+			if peak := peakMemory(node); peak > 2048 || !strings.Contains(node.Output(), "shorten or delete that row") {
+				t.Errorf("the node took %d MiB, and logged:\n%s", peak, node.Output())
+			}
+		})
+	}
+}
+
 func TestALongValueInAnUnsyncedColumnChangesNothing(t *testing.T) {
 	t.Parallel()
 	w := start(t, boxes, devcluster.Options{})

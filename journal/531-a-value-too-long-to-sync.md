@@ -36,6 +36,12 @@ With values of 0.5 and 1.2 GB, in the stream and in a first copy, the node's pea
 One transaction of 100 rows of 30 MB, each just under the limit, arrived in 17 s and left the node with 726 MB of anonymous memory. The tailer's queue was bounded only in pieces, so it
 could have held 256 such rows; it is now bounded in bytes too.
 
+## A row of many long values
+
+A limit on each value does not bound a row. Thirty values of 30 MiB in one row were synced, but took the node to 9.8 GB, and a node with less memory would have died at that commit on every start.
+Thirty-six are more than Postgres can send, and the next epoch's copy then failed for ever with no remedy in its message. Hiding columns cannot work here, for the reason above: the stream, the fill
+and the copy would not agree on which rows are too long. So a row of over 256 MiB ends the epoch, and the copy names the table and waits for the row to be mended. That stops sync for everybody, but no client can cause it.
+
 ## What is left
 
 - While a value over 1 GB stays, each change of its row that sends it again ends another epoch. Postgres sends it again unless it is stored out of line.

@@ -56,6 +56,13 @@ func elementBytesSQL(elem *row.Type) string {
 
 var errTooLarge = fmt.Errorf("a value takes over %d MiB", maxValueBytes>>20)
 
+// maxRowBytes bounds what is read of one row, since a node needs about ten times that to take the row in. No one column
+// is at fault in such a row, so none is hidden: the epoch ends, and the next one's copy waits until the row is mended.
+const maxRowBytes = 2 * maxTextBytes
+
+var errRowTooLong = fmt.Errorf(`a row takes over %d MiB: shorten or delete that row, `+
+	`or name its long columns under "exclude" in the configuration, and sync goes on by itself`, maxRowBytes>>20)
+
 // oversizeSQL returns an expression for the name of the first column of the row t whose value is too long, or NULL.
 func oversizeSQL(table *row.Table) string {
 	sql := "case when false then null::text"
@@ -83,8 +90,8 @@ func unprintable(err error) bool {
 		strings.HasPrefix(failure.Message, "invalid memory alloc request size"))
 }
 
-// reasonUnprintable ends an epoch: the slot would fail at that commit for ever, and only a new one starts past it.
-const reasonUnprintable = "a commit has a value that Postgres cannot send, being over 1 GB as text"
+// reasonTooLong ends an epoch: the slot would fail at that commit for ever, and only a new one starts past it.
+const reasonTooLong = "a commit has a row that is too long to read, or a value that is over 1 GB as text"
 
 // hideOversized has the column hidden that keeps a part from being copied, so that the next copy succeeds without it.
 func (c *copier) hideOversized(ctx context.Context, p part) error {
@@ -97,7 +104,7 @@ func (c *copier) hideOversized(ctx context.Context, p part) error {
 	err = conn.QueryRow(ctx, fmt.Sprintf("select name from (select %s from %s offset 0) s(name) where name is not null limit 1",
 		oversizeSQL(p.table), p.rows)).Scan(&column)
 	if errors.Is(err, pgx.ErrNoRows) {
-		return nil // it has been mended since the snapshot
+		return errRowTooLong // or else the value has been mended since the snapshot, and the next copy succeeds
 	} else if err != nil {
 		return err
 	}

@@ -217,7 +217,7 @@ func (t *Tail) nextMessage(d *decoder) ([]byte, error) {
 	return t.receive(d.spool.large())
 }
 
-// receive ends the epoch at a commit that Postgres cannot send. The lookout may call it, so it has its own connection.
+// receive ends the epoch at a commit that cannot be read. The lookout may call it, so it has its own connection.
 func (t *Tail) receive(bulk bool) ([]byte, error) {
 	message, err := t.stream.next(bulk)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -225,7 +225,7 @@ func (t *Tail) receive(bulk bool) ([]byte, error) {
 	} else if err == nil && message[0] == 'C' {
 		t.db.silences.Store(0)
 	}
-	if !unprintable(err) || t.second {
+	if !unprintable(err) && !errors.Is(err, errRowTooLong) || t.second {
 		return message, err
 	}
 	conn, failure := t.db.connect(t.running, "control", nil)
@@ -233,7 +233,7 @@ func (t *Tail) receive(bulk bool) ([]byte, error) {
 		return nil, errors.Join(err, failure)
 	}
 	defer hangUp(conn)
-	return nil, errors.Join(ended(reasonUnprintable), err, endEpoch(t.running, conn, t.epoch.ID, reasonUnprintable))
+	return nil, errors.Join(ended(reasonTooLong), err, endEpoch(t.running, conn, t.epoch.ID, reasonTooLong))
 }
 
 // endEpoch writes down an end that perhaps only the stream shows, before the slot is let go.

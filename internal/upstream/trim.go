@@ -81,8 +81,12 @@ func (t *trimmer) move(to io.Writer, n int) {
 // copy keeps the next n bytes of the message, and returns a reader of them.
 func (t *trimmer) copy(n int) *wire {
 	start := t.trimmed.Len()
-	if n <= t.unread {
-		t.trimmed.Grow(n + bytes.MinRead)
+	room := n
+	if start+n > maxValueBytes { // room for the rest at once, since doubling would leave several times as much garbage
+		room = max(n, min(t.unread, maxRowBytes-start))
+	}
+	if n <= t.unread && t.err == nil {
+		t.trimmed.Grow(room + bytes.MinRead)
 	}
 	t.move(&t.trimmed, n)
 	return &wire{rest: t.trimmed.Bytes()[start:]}
@@ -92,6 +96,9 @@ func (t *trimmer) copy(n int) *wire {
 func (t *trimmer) value(most int) {
 	size := t.copy(4).int32()
 	if size <= most {
+		if t.err == nil && t.trimmed.Len()+size > maxRowBytes {
+			t.err = errRowTooLong
+		}
 		t.copy(max(size, 0))
 		return
 	}
