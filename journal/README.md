@@ -52,6 +52,6 @@ Entries are not revised when the code moves on; a later entry says what changed.
 | 470 | a fifth reading: frozen groups, and tests that had become easier |
 | 480 | the fourth last check |
 | 500–509 | values: claims that cannot be used, equality as in Postgres, every column type, and text in human order |
-| 530–539 | safe by default: write rules for each verb, values too large to sync, the ledger's bounds, a cheap event trigger |
+| 530–539 | safe by default: write rules for each verb, values too large to sync, the ledger's bounds, a cheap event trigger, declared queries, signed-out clients, twin databases |
 | 560–569 | ready to adopt: ORMs, Drizzle's names, the test kit, bindings, server rendering, storage, and retries |
 | 572 | one install, and a loop for development |
