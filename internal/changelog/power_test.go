@@ -177,21 +177,23 @@ func TestOnlyAStreamThatCannotRecoverIsReplaced(t *testing.T) {
 
 // Without its subject the stream answers no batch, as one that can elect no leader does.
 func TestStreamThatTakesNothingIsReportedAndReplaced(t *testing.T) {
-	l, slot := embedded(t), &endless{began: time.Now()}
-	defer slot.tail(t, l)()
-	awaitStored(t, l, 1)
-	config, err := l.streamConfig(t.Context(), "db")
-	config.Subjects = []string{"elsewhere"}
-	if err == nil {
-		_, err = l.jetStream.UpdateStream(t.Context(), config)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	cut := slot.version()
-	await(t, "the report", func() bool { s, _ := l.Stream(t.Context()); return s != nil && s.Stalled() })
-	await(t, "the slot to be confirmed", func() bool { return slot.confirmed.Load() > cut })
-	if s, err := l.Stream(t.Context()); err != nil || s.Stalled() {
-		t.Errorf("afterwards: %+v, %v", s, err)
-	}
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		slot := &endless{began: time.Now()}
+		defer slot.tail(t, l)()
+		awaitStored(t, l, 1)
+		config, err := l.streamConfig(t.Context(), "db")
+		config.Subjects = []string{"elsewhere"}
+		if err == nil {
+			_, err = l.jetStream.UpdateStream(t.Context(), config)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		cut := slot.version()
+		await(t, "the report", func() bool { s, _ := l.Stream(t.Context()); return s != nil && s.Stalled() })
+		await(t, "the slot to be confirmed", func() bool { return slot.confirmed.Load() > cut })
+		if s, err := l.Stream(t.Context()); err != nil || s.Stalled() {
+			t.Errorf("afterwards: %+v, %v", s, err)
+		}
+	})
 }

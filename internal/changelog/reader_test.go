@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -39,9 +40,20 @@ func connect(t *testing.T, config Config) *Log {
 	return l
 }
 
-func embedded(t *testing.T) *Log {
-	t.Parallel()
-	return connect(t, Config{Server: startServer(t, ServerConfig{})})
+// simulated runs a test against a real server in this process, on a clock that moves only while everything waits.
+//
+// Such a test cannot be parallel. NATS shares a goroutine and a pool of timers among all its servers and connections in
+// a process, and those must not pass from one clock to another. Two collections empty a pool.
+func simulated(t *testing.T, config Config, test func(*testing.T, *Log)) {
+	emptyPools := func() { runtime.GC(); runtime.GC() }
+	emptyPools()
+	defer emptyPools()
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // for NATS's last goroutines, which end at their next timer
+		config.Server = startServer(t, ServerConfig{})
+		t.Cleanup(synctest.Wait) // a server that stops while it creates a stream leaves that stream's goroutines behind
+		test(t, connect(t, config))
+	})
 }
 
 // script is a run whose commits the test chooses.
@@ -134,209 +146,220 @@ func after(history []row.Transaction, version uint64) []row.Transaction {
 }
 
 func TestReadingFromAnyVersionLiveFromMemoryAndFromTheStream(t *testing.T) {
-	l := embedded(t)
-	history := randomHistory(rand.New(rand.NewPCG(1, 1)))
-	live, s := newReader(t, l, 1), startScript(t, l, "e", 1, time.Millisecond)
-	go s.send(history...)
-	wantRead(t, live, history...)
-	everyStart := func() {
-		for version := uint64(5); version < 300; version += 5 {
-			wantRead(t, newReader(t, l, version), after(history, version)...)
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		history := randomHistory(rand.New(rand.NewPCG(1, 1)))
+		live, s := newReader(t, l, 1), startScript(t, l, "e", 1, time.Millisecond)
+		go s.send(history...)
+		wantRead(t, live, history...)
+		everyStart := func() {
+			for version := uint64(5); version < 300; version += 5 {
+				wantRead(t, newReader(t, l, version), after(history, version)...)
+			}
 		}
-	}
-	everyStart()
-	awaitStored(t, l, 300)
-	s.stop()
-	everyStart()
+		everyStart()
+		awaitStored(t, l, 300)
+		s.stop()
+		everyStart()
+	})
 }
 
 func TestQuietCommitGoesAtOnceAndThoseBehindItWait(t *testing.T) {
-	l := embedded(t)
-	r, s := newReader(t, l, 1), startScript(t, l, "e", 1, time.Hour)
-	s.send(commit(10, 1))
-	wantRead(t, r, commit(10, 1))
-	s.send(commit(20, 1), commit(30, 1))
-	awaitStored(t, l, 10)
-	if head, _ := l.head(t.Context(), "e"); head.last != 10 {
-		t.Fatalf("published through %d within the gap", head.last)
-	}
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		r, s := newReader(t, l, 1), startScript(t, l, "e", 1, time.Hour)
+		s.send(commit(10, 1))
+		wantRead(t, r, commit(10, 1))
+		s.send(commit(20, 1), commit(30, 1))
+		awaitStored(t, l, 10)
+		if head, _ := l.head(t.Context(), "e"); head.last != 10 {
+			t.Fatalf("published through %d within the gap", head.last)
+		}
+	})
 }
 
 func TestReaderThatOverflowsFetchesWhatItDropped(t *testing.T) {
-	l := embedded(t)
-	r, s := newReader(t, l, 1), startScript(t, l, "e", 1, 0)
-	var history []row.Transaction
-	for i := range uint64(3 * maxLive) {
-		history = append(history, commit(10+i, 10))
-		s.send(history[i])
-		for len(s.commits) > 0 { // so that each has a batch to itself
-			runtime.Gosched()
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		r, s := newReader(t, l, 1), startScript(t, l, "e", 1, 0)
+		var history []row.Transaction
+		for i := range uint64(3 * maxLive) {
+			history = append(history, commit(10+i, 10))
+			s.send(history[i])
+			for len(s.commits) > 0 { // so that each has a batch to itself
+				runtime.Gosched()
+			}
 		}
-	}
-	await(t, "dropped batches", func() bool { return r.dropped.Load() > 0 })
-	wantRead(t, r, history...)
+		await(t, "dropped batches", func() bool { return r.dropped.Load() > 0 })
+		wantRead(t, r, history...)
+	})
 }
 
 // The first tailer dies inside a commit. The second starts from further back, and cuts that commit differently.
 func TestCutTransactionLeavesNothingBehind(t *testing.T) {
-	l := embedded(t)
-	r, first := newReader(t, l, 1), startScript(t, l, "e", 1, 0)
-	first.send(commit(10, 1))
-	first.send(pieces(20, 5, maxBody)[:4]...)
-	wantRead(t, r, commit(10, 1))
-	await(t, "the reader to hold parts", func() bool {
-		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-		defer cancel()
-		if taken, _ := r.Next(ctx); len(taken) > 0 {
-			t.Fatal("handed on a piece of a commit that has not ended")
-		}
-		return r.chain.spool != nil
-	})
-	first.stop()
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		r, first := newReader(t, l, 1), startScript(t, l, "e", 1, 0)
+		first.send(commit(10, 1))
+		first.send(pieces(20, 5, maxBody)[:4]...)
+		wantRead(t, r, commit(10, 1))
+		await(t, "the reader to hold parts", func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			defer cancel()
+			if taken, _ := r.Next(ctx); len(taken) > 0 {
+				t.Fatal("handed on a piece of a commit that has not ended")
+			}
+			return r.chain.spool != nil
+		})
+		first.stop()
 
-	history := append([]row.Transaction{commit(10, 1)}, pieces(20, 3, 2*maxBody)...)
-	second := startScript(t, l, "e", 1, 0)
-	second.send(history...)
-	wantRead(t, r, history[1:]...)
-	awaitStored(t, l, 20)
-	second.stop()
-	wantRead(t, newReader(t, l, 1), history...)
+		history := append([]row.Transaction{commit(10, 1)}, pieces(20, 3, 2*maxBody)...)
+		second := startScript(t, l, "e", 1, 0)
+		second.send(history...)
+		wantRead(t, r, history[1:]...)
+		awaitStored(t, l, 20)
+		second.stop()
+		wantRead(t, newReader(t, l, 1), history...)
+	})
 }
 
 func TestTwoTailersAtOnceKeepTheStreamInOrder(t *testing.T) {
-	l := embedded(t)
-	var history []row.Transaction
-	for i := range uint64(300) {
-		history = append(history, commit(10+i, 10))
-	}
-	r, one, two := newReader(t, l, 1), startScript(t, l, "e", 1, 0), startScript(t, l, "e", 1, time.Millisecond)
-	for i := 0; i < len(history); i += 50 {
-		one.send(history[i : i+50]...)
-		two.send(history[max(0, i-20) : i+30]...)
-		awaitStored(t, l, history[i+49].Version)
-	}
-	wantRead(t, r, history...)
-	one.stop()
-	two.stop()
-	for m, last := (stored{}), uint64(0); last < 309; last = m.last {
-		if m, _ = l.from(t.Context(), "e", m.sequence+1); m.last <= last {
-			t.Fatalf("message %d ends at %d, after one that ends at %d", m.sequence, m.last, last)
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		var history []row.Transaction
+		for i := range uint64(300) {
+			history = append(history, commit(10+i, 10))
 		}
-	}
-	wantRead(t, newReader(t, l, 1), history...)
+		r, one, two := newReader(t, l, 1), startScript(t, l, "e", 1, 0), startScript(t, l, "e", 1, time.Millisecond)
+		for i := 0; i < len(history); i += 50 {
+			one.send(history[i : i+50]...)
+			two.send(history[max(0, i-20) : i+30]...)
+			awaitStored(t, l, history[i+49].Version)
+		}
+		wantRead(t, r, history...)
+		one.stop()
+		two.stop()
+		for m, last := (stored{}), uint64(0); last < 309; last = m.last {
+			if m, _ = l.from(t.Context(), "e", m.sequence+1); m.last <= last {
+				t.Fatalf("message %d ends at %d, after one that ends at %d", m.sequence, m.last, last)
+			}
+		}
+		wantRead(t, newReader(t, l, 1), history...)
+	})
 }
 
 func TestDeletedStreamIsMadeAgainFromMemory(t *testing.T) {
-	l := embedded(t)
-	s := startScript(t, l, "e", 1, 0)
-	s.send(commit(10, 1))
-	awaitStored(t, l, 10)
-	if err := l.jetStream.DeleteStream(t.Context(), streamName); err != nil {
-		t.Fatal(err)
-	}
-	s.send(commit(20, 1))
-	awaitStored(t, l, 20)
-	s.stop()
-	wantRead(t, newReader(t, l, 1), commit(10, 1), commit(20, 1))
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		s := startScript(t, l, "e", 1, 0)
+		s.send(commit(10, 1))
+		awaitStored(t, l, 10)
+		if err := l.jetStream.DeleteStream(t.Context(), streamName); err != nil {
+			t.Fatal(err)
+		}
+		s.send(commit(20, 1))
+		awaitStored(t, l, 20)
+		s.stop()
+		wantRead(t, newReader(t, l, 1), commit(10, 1), commit(20, 1))
+	})
 }
 
 func TestReaderStopsAtAGap(t *testing.T) {
-	l := embedded(t)
-	first := startScript(t, l, "e", 1, 0)
-	first.send(commit(10, 1))
-	awaitStored(t, l, 10)
-	first.stop()
-	startScript(t, l, "e", 20, 0).send(commit(30, 1))
-	got, err := readThrough(t, newReader(t, l, 1), 30)
-	if !errors.Is(err, ErrGap) {
-		t.Fatalf("got %v", err)
-	}
-	wantSame(t, got, []row.Transaction{commit(10, 1)})
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		first := startScript(t, l, "e", 1, 0)
+		first.send(commit(10, 1))
+		awaitStored(t, l, 10)
+		first.stop()
+		startScript(t, l, "e", 20, 0).send(commit(30, 1))
+		got, err := readThrough(t, newReader(t, l, 1), 30)
+		if !errors.Is(err, ErrGap) {
+			t.Fatalf("got %v", err)
+		}
+		wantSame(t, got, []row.Transaction{commit(10, 1)})
+	})
 }
 
 func TestRetentionIsBounded(t *testing.T) {
-	t.Parallel()
-	l := connect(t, Config{Server: startServer(t, ServerConfig{}), MaxBytes: 2 << 20})
-	s := startScript(t, l, "e", 1, 0)
-	for version := range uint64(50) {
-		s.send(commit(10+version, 100<<10))
-	}
-	awaitStored(t, l, 59)
-	s.stop()
-	wantRead(t, newReader(t, l, 58), commit(59, 100<<10))
-	if got, err := readThrough(t, newReader(t, l, 1), 59); !errors.Is(err, ErrGap) || len(got) > 0 {
-		t.Fatalf("from before the retention: %d transactions, %v", len(got), err)
-	}
+	simulated(t, Config{MaxBytes: 2 << 20}, func(t *testing.T, l *Log) {
+		s := startScript(t, l, "e", 1, 0)
+		for version := range uint64(50) {
+			s.send(commit(10+version, 100<<10))
+		}
+		awaitStored(t, l, 59)
+		s.stop()
+		wantRead(t, newReader(t, l, 58), commit(59, 100<<10))
+		if got, err := readThrough(t, newReader(t, l, 1), 59); !errors.Is(err, ErrGap) || len(got) > 0 {
+			t.Fatalf("from before the retention: %d transactions, %v", len(got), err)
+		}
+	})
 }
 
 func TestSlotIsConfirmedOnlyBehindTheStream(t *testing.T) {
-	l := embedded(t)
-	s, version := startScript(t, l, "e", 1, 0), uint64(1)
-	beat := func() { version++; s.send(commit(version, 1)) }
-	await(t, "a confirmation", func() bool { beat(); return s.confirmed.Load() > 0 })
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		s, version := startScript(t, l, "e", 1, 0), uint64(1)
+		beat := func() { version++; s.send(commit(version, 1)) }
+		await(t, "a confirmation", func() bool { beat(); return s.confirmed.Load() > 0 })
 
-	l.config.Server.cancel() // or it would turn JetStream on again
-	if err := l.config.Server.nats.Load().DisableJetStream(); err != nil {
-		t.Fatal(err)
-	}
-	stored, r := version, newReader(t, l, version)
-	for began := time.Now(); time.Since(began) < 2*confirmDelay+time.Second; time.Sleep(50 * time.Millisecond) {
-		beat()
-		wantRead(t, r, commit(version, 1))
-	}
-	if s.confirmed.Load() > stored {
-		t.Fatalf("confirmed %d, but the stream has at most %d", s.confirmed.Load(), stored)
-	}
+		l.config.Server.cancel() // or it would turn JetStream on again
+		if err := l.config.Server.nats.Load().DisableJetStream(); err != nil {
+			t.Fatal(err)
+		}
+		stored, r := version, newReader(t, l, version)
+		for began := time.Now(); time.Since(began) < 2*confirmDelay+time.Second; time.Sleep(50 * time.Millisecond) {
+			beat()
+			wantRead(t, r, commit(version, 1))
+		}
+		if s.confirmed.Load() > stored {
+			t.Fatalf("confirmed %d, but the stream has at most %d", s.confirmed.Load(), stored)
+		}
+	})
 }
 
 func TestLiveBatchDoesNotWaitForAFrozenTailersAnswer(t *testing.T) {
-	l := embedded(t)
-	asked, err := l.bulk.SubscribeSync(recentSubject + "e")
-	if err != nil {
-		t.Fatal(err)
-	}
-	l.patience.Store(int64(mostPatience))
-	r := newReader(t, l, 1)
-	go func() {
-		if _, err := asked.NextMsg(time.Minute); err == nil {
-			l.bulk.Publish(liveSubject, pack(1, 1, []row.Transaction{commit(10, 1)}, never)[0].encoded)
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		asked, err := l.bulk.SubscribeSync(recentSubject + "e")
+		if err != nil {
+			t.Fatal(err)
 		}
-	}()
-	// Had the reader waited out its question, it would have gone on to ask the stream.
-	stream, err := l.bulk.SubscribeSync("$JS.API.DIRECT.GET." + streamName)
-	if err != nil {
-		t.Fatal(err)
-	}
-	l.bulk.Flush() // the question goes by another connection, and could otherwise find nobody to ask
-	wantRead(t, r, commit(10, 1))
-	l.bulk.Flush()
-	if n, _, _ := stream.Pending(); n > 0 {
-		t.Fatal("the live batch waited for the question to time out")
-	}
+		l.patience.Store(int64(mostPatience))
+		r := newReader(t, l, 1)
+		go func() {
+			if _, err := asked.NextMsg(time.Minute); err == nil {
+				l.bulk.Publish(liveSubject, pack(1, 1, []row.Transaction{commit(10, 1)}, never)[0].encoded)
+			}
+		}()
+		// Had the reader waited out its question, it would have gone on to ask the stream.
+		stream, err := l.bulk.SubscribeSync("$JS.API.DIRECT.GET." + streamName)
+		if err != nil {
+			t.Fatal(err)
+		}
+		l.bulk.Flush() // the question goes by another connection, and could otherwise find nobody to ask
+		wantRead(t, r, commit(10, 1))
+		l.bulk.Flush()
+		if n, _, _ := stream.Pending(); n > 0 {
+			t.Fatal("the live batch waited for the question to time out")
+		}
+	})
 }
 
 func TestOtherEpochIsReportedAndNotTaken(t *testing.T) {
-	l := embedded(t)
-	r := newReader(t, l, 1)
-	startScript(t, l, "other", 1, 0).send(commit(10, 7))
-	if got, err := readThrough(t, r, 10); !errors.Is(err, ErrOtherEpoch) || len(got) > 0 {
-		t.Fatalf("%d transactions, %v", len(got), err)
-	}
-	startScript(t, l, "e", 1, 0).send(commit(10, 1))
-	wantRead(t, r, commit(10, 1))
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		r := newReader(t, l, 1)
+		startScript(t, l, "other", 1, 0).send(commit(10, 7))
+		if got, err := readThrough(t, r, 10); !errors.Is(err, ErrOtherEpoch) || len(got) > 0 {
+			t.Fatalf("%d transactions, %v", len(got), err)
+		}
+		startScript(t, l, "e", 1, 0).send(commit(10, 1))
+		wantRead(t, r, commit(10, 1))
+	})
 }
 
 func TestLogOfAnotherDatabaseIsRefused(t *testing.T) {
-	l := embedded(t)
-	if err := l.Check(t.Context(), "other"); err != nil {
-		t.Fatalf("an empty log: %v", err)
-	}
-	startScript(t, l, "e", 1, 0).send(commit(10, 1))
-	awaitStored(t, l, 10)
-	if err := l.Check(t.Context(), "db"); err != nil {
-		t.Errorf("its own database: %v", err)
-	}
-	if err := l.Check(t.Context(), "other"); !errors.Is(err, ErrWrongLog) {
-		t.Errorf("another database: %v", err)
-	}
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		if err := l.Check(t.Context(), "other"); err != nil {
+			t.Fatalf("an empty log: %v", err)
+		}
+		startScript(t, l, "e", 1, 0).send(commit(10, 1))
+		awaitStored(t, l, 10)
+		if err := l.Check(t.Context(), "db"); err != nil {
+			t.Errorf("its own database: %v", err)
+		}
+		if err := l.Check(t.Context(), "other"); !errors.Is(err, ErrWrongLog) {
+			t.Errorf("another database: %v", err)
+		}
+	})
 }

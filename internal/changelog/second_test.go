@@ -34,41 +34,42 @@ func TestSecondSpeaksOnlyForAFirstThatIsLate(t *testing.T) {
 }
 
 func TestSecondCarriesOnAndTheNextFirstRepeatsNothing(t *testing.T) {
-	l := embedded(t)
-	var repeated atomic.Int64
-	defer l.lanes.listen(func(b *live) {
-		if strings.HasPrefix(b.address, firstPrefix) && !b.pulse() && b.after < 30 && b.last > 10 {
-			repeated.Add(1)
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		var repeated atomic.Int64
+		defer l.lanes.listen(func(b *live) {
+			if strings.HasPrefix(b.address, firstPrefix) && !b.pulse() && b.after < 30 && b.last > 10 {
+				repeated.Add(1)
+			}
+		})()
+		var first hearing
+		defer l.lanes.listen(first.hear)()
+		r, one := newReader(t, l, 1), startScript(t, l, "e", 1, 0)
+		await(t, "a pulse", func() bool { return first.get().first.run != 0 })
+		two := startScript(t, l, "e", 1, 0, func(r *run) { r.second, r.covers = true, first.get().first.run })
+		history := append([]row.Transaction{commit(10, 1), commit(20, 1)}, pieces(30, 3, maxBody)...)
+		one.send(history[0])
+		wantRead(t, r, history[0])
+		one.send(pieces(20, 5, maxBody)[:4]...) // it dies inside a commit
+		one.stop()
+		two.send(history...)
+		wantRead(t, r, history[1:]...)
+		if head, _ := l.head(t.Context(), "e"); head.last > 10 {
+			t.Errorf("the second stored through %d", head.last)
 		}
-	})()
-	var first hearing
-	defer l.lanes.listen(first.hear)()
-	r, one := newReader(t, l, 1), startScript(t, l, "e", 1, 0)
-	await(t, "a pulse", func() bool { return first.get().first.run != 0 })
-	two := startScript(t, l, "e", 1, 0, func(r *run) { r.second, r.covers = true, first.get().first.run })
-	history := append([]row.Transaction{commit(10, 1), commit(20, 1)}, pieces(30, 3, maxBody)...)
-	one.send(history[0])
-	wantRead(t, r, history[0])
-	one.send(pieces(20, 5, maxBody)[:4]...) // it dies inside a commit
-	one.stop()
-	two.send(history...)
-	wantRead(t, r, history[1:]...)
-	if head, _ := l.head(t.Context(), "e"); head.last > 10 {
-		t.Errorf("the second stored through %d", head.last)
-	}
-	await(t, "the second to confirm its slot", func() bool { return two.confirmed.Load() == 30 })
-	two.stop()
+		await(t, "the second to confirm its slot", func() bool { return two.confirmed.Load() == 30 })
+		two.stop()
 
-	next := startScript(t, l, "e", 1, 0, func(r *run) { r.seen = 30 })
-	next.send(history...)
-	next.send(commit(40, 1))
-	wantRead(t, r, commit(40, 1))
-	if repeated.Load() > 0 {
-		t.Errorf("%d batches were sent again", repeated.Load())
-	}
-	awaitStored(t, l, 40)
-	next.stop()
-	wantRead(t, newReader(t, l, 1), append(history, commit(40, 1))...)
+		next := startScript(t, l, "e", 1, 0, func(r *run) { r.seen = 30 })
+		next.send(history...)
+		next.send(commit(40, 1))
+		wantRead(t, r, commit(40, 1))
+		if repeated.Load() > 0 {
+			t.Errorf("%d batches were sent again", repeated.Load())
+		}
+		awaitStored(t, l, 40)
+		next.stop()
+		wantRead(t, newReader(t, l, 1), append(history, commit(40, 1))...)
+	})
 }
 
 func TestReaderTakesAllPartsFromOneTailer(t *testing.T) {

@@ -10,19 +10,21 @@ import (
 // The last part of a large commit is a short message. A rest after each would store only 20 such commits a second,
 // and once the window was full, every commit would wait behind them.
 func TestStorerRestsOnlyWhenItHasCaughtUp(t *testing.T) {
-	s := &storer{log: embedded(t), database: "d", epoch: "e", window: newWindow(), confirm: func(uint64) {}}
-	var history []row.Transaction
-	for version := range uint64(10) {
-		history = append(history, commit(2+version, maxBody+100))
-	}
-	for _, b := range pack(1, 1, history, never) {
-		s.window.add(b, time.Now())
-	}
-	err := s.resume(t.Context())
-	for s.place = (place{version: 1}); err == nil && s.place.version < s.window.last(); {
-		err = s.storeNext(t.Context())
-	}
-	if err != nil || s.rests != 1 {
-		t.Errorf("it rested %d times: %v", s.rests, err)
-	}
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		s := &storer{log: l, database: "d", epoch: "e", window: newWindow(), confirm: func(uint64) {}}
+		var history []row.Transaction
+		for version := range uint64(10) {
+			history = append(history, commit(2+version, maxBody+100))
+		}
+		for _, b := range pack(1, 1, history, never) {
+			s.window.add(b, time.Now())
+		}
+		err := s.resume(t.Context())
+		for s.place = (place{version: 1}); err == nil && s.place.version < s.window.last(); {
+			err = s.storeNext(t.Context())
+		}
+		if err != nil || s.rests != 1 {
+			t.Errorf("it rested %d times: %v", s.rests, err)
+		}
+	})
 }

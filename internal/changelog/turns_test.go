@@ -60,14 +60,15 @@ func TestBatchesGrowOnlyForALargeAudience(t *testing.T) {
 }
 
 func TestTailerCountsThoseWhoListen(t *testing.T) {
-	l := embedded(t)
-	startScript(t, l, "e", 1, 0)
-	for range 40 {
-		newReader(t, connect(t, l.config), 1)
-	}
-	var a audience
-	go a.count(t.Context(), l)
-	await(t, "the count", func() bool { return a.size.Load() >= 30 })
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		startScript(t, l, "e", 1, 0)
+		for range 40 {
+			newReader(t, connect(t, l.config), 1)
+		}
+		var a audience
+		go a.count(t.Context(), l)
+		await(t, "the count", func() bool { return a.size.Load() >= 30 })
+	})
 }
 
 func TestReaderFetchesOnlyItsGap(t *testing.T) {
