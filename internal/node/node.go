@@ -106,7 +106,7 @@ func Open(options Options) (*Node, error) {
 		Transport: &http.Transport{TLSClientConfig: options.ClusterTLS.Clone(), IdleConnTimeout: 10 * askGap},
 	}}
 	n.options.Logger = n.messages.Tee(options.Logger)
-	for _, step := range []func() error{n.listen, n.openCopy, n.openStores, n.openGateway} {
+	for _, step := range []func() error{n.checkAddressSpace, n.listen, n.openCopy, n.openStores, n.openGateway} {
 		if err := step(); err != nil {
 			n.close()
 			return nil, err
