@@ -17,14 +17,14 @@ const (
 	forgetAfter  = 3                     // gaps
 	longestPause = 10 * time.Minute
 	// An imbalance must last this long before anyone is shed. One from a restart or a wave of arrivals is gone by then.
-	lasting = 20 * time.Second
+	shedAfter = 20 * time.Second
 
-	// A node loads only a few hundred clients a second, and each that waits is without news. So in a round it is sent
-	// at most intake, by all others together, and none while its line is long.
-	intake, longLine = 400, 200
+	// A node loads only a few hundred clients a second, and each that waits gets no patch. So in a round it is sent at
+	// most maxIntake clients, by all other nodes together, and none while longQueue clients wait for it.
+	maxIntake, longQueue = 400, 200
 
-	leastStep  = 10 // clients in a round, if so many should go
-	stepsToAll = 50 // otherwise a round moves at most one client in so many
+	leastStep      = 10 // clients in a round, if so many should go
+	maxStepDivisor = 50 // otherwise a round moves at most one client in so many
 )
 
 // Load is what a node tells the others.
@@ -44,7 +44,7 @@ type Load struct {
 
 // IsNews reports whether the others should hear of a load before the next round, given the one that they know.
 func (l Load) IsNews(told Load) bool {
-	differ := func(a, b int) bool { return max(a-b, b-a) > longLine }
+	differ := func(a, b int) bool { return max(a-b, b-a) > longQueue }
 	return l.Node != told.Node || l.Open != told.Open || l.Leaving != told.Leaving ||
 		differ(l.Clients, told.Clients) || differ(l.Waiting, told.Waiting)
 }
@@ -77,7 +77,7 @@ func (p *Peers) Hear(load Load, now time.Time) { p.heard[load.Node] = report{loa
 // Plan is how many clients should go elsewhere in one round.
 type Plan struct {
 	Steer int // of those that arrive, which costs each a few round trips
-	Shed  int // of those that are here, which costs each its socket, and another node a second load
+	Shed  int // of those that are connected, which costs another node a second load of each
 }
 
 // Plan takes how many arrivals were steered in the last round, and sheds only what steering leaves to be done.
@@ -92,22 +92,22 @@ func (p *Peers) Plan(mine Load, steered int, now time.Time) Plan {
 			continue
 		}
 		nodes++
-		if shares.lack(r.Load) > shares.lack(emptiest) {
+		if shares.deficit(r.Load) > shares.deficit(emptiest) {
 			emptiest = r.Load
 		}
 	}
 	// The others' numbers are up to a round old. While all are filling, ours must be as old to be comparable.
 	clients := min(mine.Clients, p.before)
 	p.before = mine.Clients
-	excess, lack := clients-shares.of(mine), shares.lack(emptiest)
+	excess, deficit := clients-shares.of(mine), shares.deficit(emptiest)
 	// A slow node keeps the clients that it has, as long as they are no more than the others'.
-	if !mine.Open || min(excess+lack, clients-emptiest.Clients) <= clients/10+chance(clients) {
+	if !mine.Open || min(excess+deficit, clients-emptiest.Clients) <= clients/10+randomSpread(clients) {
 		p.uneven = time.Time{}
 	} else if p.uneven.IsZero() {
 		p.uneven = now
 	}
-	places, shedding := p.belowShare(mine, now).places(), !p.uneven.IsZero() && now.Sub(p.uneven) >= lasting
-	if !mine.Open || excess <= 0 || excess+lack <= clients/50+chance(clients) || places == 0 {
+	capacity, shedding := p.belowShare(mine, now).capacity(), !p.uneven.IsZero() && now.Sub(p.uneven) >= shedAfter
+	if !mine.Open || excess <= 0 || excess+deficit <= clients/50+randomSpread(clients) || capacity == 0 {
 		return Plan{}
 	}
 	if (shedding || steered > 0 || p.pause > 0) && !p.worthTrying(emptiest, now) {
@@ -115,8 +115,8 @@ func (p *Peers) Plan(mine Load, steered int, now time.Time) Plan {
 	}
 
 	// The emptiest node gets the largest part of those that go.
-	bearable := intake * places / max(lack, 1) / nodes
-	step := min((excess+1)/2, max(leastStep, min(mine.Clients/stepsToAll, bearable)))
+	bearable := maxIntake * capacity / max(deficit, 1) / nodes
+	step := min((excess+1)/2, max(leastStep, min(mine.Clients/maxStepDivisor, bearable)))
 	plan := Plan{Steer: step}
 	if shedding {
 		plan.Shed = max(step-steered, 0)
@@ -124,8 +124,8 @@ func (p *Peers) Plan(mine Load, steered int, now time.Time) Plan {
 	return plan
 }
 
-// worthTrying makes ever rarer what does not help. A client chooses its next node itself, and may not know the
-// emptiest or reach it.
+// worthTrying backs off while sending clients away does not fill the emptiest node. A client chooses its next node
+// itself, and may not know that one or reach it.
 func (p *Peers) worthTrying(emptiest Load, now time.Time) bool {
 	switch helped := emptiest.Node != p.target.Node || emptiest.Clients > p.target.Clients; {
 	case helped:
@@ -139,5 +139,6 @@ func (p *Peers) worthTrying(emptiest Load, now time.Time) bool {
 	return true
 }
 
-// chance is more than the difference that clients who choose at random would make.
-func chance(clients int) int { return int(5 * math.Sqrt(float64(clients))) }
+// randomSpread is five standard deviations of a node's count of clients, if those chose their nodes at random. A
+// smaller imbalance is not worth mending.
+func randomSpread(clients int) int { return int(5 * math.Sqrt(float64(clients))) }

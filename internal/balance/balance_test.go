@@ -39,7 +39,7 @@ func play(clients []int, reachable int, open bool, span time.Duration) (moved in
 func TestNewNodeGraduallyGetsItsShare(t *testing.T) {
 	for _, nodes := range []int{2, 3, 15} {
 		clients := append(slices.Repeat([]int{13_000}, nodes-1), 0)
-		if moved := play(clients, nodes, true, lasting+10*time.Second); moved == 0 || moved > 1300*(nodes-1) {
+		if moved := play(clients, nodes, true, shedAfter+10*time.Second); moved == 0 || moved > 1300*(nodes-1) {
 			t.Errorf("%d nodes: %d moved in the first ten seconds", nodes, moved)
 		}
 		moved := play(clients, nodes, true, time.Hour)

@@ -3,13 +3,14 @@ package balance
 import "time"
 
 const (
-	// A node that can write to an equal share of the clients within sweep is as good as any. A slower one should have
-	// fewer in proportion, since a change that all must get has reached them only when the slowest node is through.
-	sweep       = time.Second / 3
+	// A node that can write to an equal share of the clients within fanOutTime is as good as any. A slower one should
+	// have fewer in proportion, since a change that all must get has reached them only when the slowest node is
+	// through.
+	fanOutTime  = time.Second / 3
 	leastWeight = 0.5
-	// fullest is the part of its limit up to which a node is given more than an equal share. The rest is for when one
+	// maxShareOfLimit is the part of its limit up to which a node is given more than an equal share. The rest is for when one
 	// machine in five dies. Were the quick nodes full then, the slow ones would have to load all of its clients.
-	fullest = 0.78
+	maxShareOfLimit = 0.78
 )
 
 // shares is how the clients should be divided among the nodes that are open.
@@ -40,7 +41,7 @@ func (p *Peers) shares(mine Load) shares {
 }
 
 func (s shares) weight(l Load) float64 {
-	if reach := float64(l.Pace) * sweep.Seconds(); l.Pace > 0 && reach < s.equal {
+	if reach := float64(l.Pace) * fanOutTime.Seconds(); l.Pace > 0 && reach < s.equal {
 		return max(reach/s.equal, leastWeight)
 	}
 	return 1
@@ -49,9 +50,9 @@ func (s shares) weight(l Load) float64 {
 func (s shares) of(l Load) int {
 	share := s.perWeight * s.weight(l)
 	if l.Limit > 0 {
-		share = min(share, max(s.equal, fullest*float64(l.Limit)), nearlyFull*float64(l.Limit))
+		share = min(share, max(s.equal, maxShareOfLimit*float64(l.Limit)), nearlyFull*float64(l.Limit))
 	}
 	return int(share)
 }
 
-func (s shares) lack(l Load) int { return s.of(l) - l.Clients }
+func (s shares) deficit(l Load) int { return s.of(l) - l.Clients }

@@ -46,12 +46,12 @@ func (f *fleet) run(span time.Duration) {
 
 func (f *fleet) round(i, arriving int) {
 	mine := &f.loads[i]
-	plan, room := f.peers[i].Plan(*mine, f.lately[i], f.now), f.peers[i].Room(*mine, f.now)
+	plan, destinations := f.peers[i].Plan(*mine, f.lately[i], f.now), f.peers[i].Destinations(*mine, f.now)
 	f.lately[i] = min(plan.Steer, arriving)
 	f.steered, f.shed = f.steered+f.lately[i], f.shed+plan.Shed
 	mine.Clients += arriving
 	for range f.lately[i] + plan.Shed {
-		to, _ := strconv.Atoi(room.Pick(f.random.Float64()))
+		to, _ := strconv.Atoi(destinations.Pick(f.random.Float64()))
 		mine.Clients--
 		f.loads[to].Clients++
 	}

@@ -30,39 +30,39 @@ type chain struct {
 type fit int
 
 const (
-	joined fit = iota
-	spare      // it adds nothing
-	beyond     // something before it is missing
+	joined    fit = iota
+	redundant     // it adds nothing
+	afterGap      // something before it is missing
 )
 
 // offer takes from b whatever continues the chain, which must not be full.
 func (c *chain) offer(b *batch) (fit, error) {
 	switch {
 	case b.after > c.version:
-		return beyond, nil
+		return afterGap, nil
 	case !b.more && b.last <= c.version:
-		return spare, nil
+		return redundant, nil
 	case b.after == c.version && c.time != 0 && b.afterTime != 0 && b.afterTime != c.time,
 		!b.whole() && c.time != 0 && b.after < c.version:
 		if b.more {
-			return spare, nil
+			return redundant, nil
 		}
-		return beyond, nil
+		return afterGap, nil
 	case !b.whole():
 		return c.offerPart(b)
 	}
 	body, err := b.contents()
 	if err != nil {
-		return beyond, err
+		return afterGap, err
 	}
 	all, err := parseTransactions(body)
 	if err != nil {
-		return beyond, err
+		return afterGap, err
 	}
 	// A batch that spans our version without having that commit is of a history that has forked from ours.
 	ours := func(t row.Transaction) bool { return t.Version == c.version && t.Time.UnixMicro() == c.time }
 	if c.time != 0 && b.after < c.version && !slices.ContainsFunc(all, ours) {
-		return beyond, nil
+		return afterGap, nil
 	}
 	c.ready = slices.Grow(c.ready, len(all))
 	for _, t := range all {
@@ -81,18 +81,18 @@ func (c *chain) offerPart(b *batch) (_ fit, err error) {
 	if b.part == 0 && !c.spool.holds(b) {
 		c.dropSpool()
 		if c.spool, err = newSpool(c.dir, b); err != nil {
-			return beyond, err
+			return afterGap, err
 		}
 	}
 	if !c.spool.holds(b) || b.part != c.spool.parts {
 		if b.more { // another tailer may yet start this commit again
-			return spare, nil
+			return redundant, nil
 		}
-		return beyond, nil
+		return afterGap, nil
 	}
 	if err := c.spool.add(b); err != nil {
 		c.dropSpool()
-		return beyond, err
+		return afterGap, err
 	}
 	if !b.more {
 		c.version, c.history = b.last, b.history // takePieces learns the time, before any further offer
@@ -100,11 +100,11 @@ func (c *chain) offerPart(b *batch) (_ fit, err error) {
 	return joined, nil
 }
 
-func (c *chain) place() place {
+func (c *chain) position() position {
 	if c.spool == nil {
-		return place{version: c.version}
+		return position{version: c.version}
 	}
-	return place{c.version, c.spool.run, c.spool.parts}
+	return position{c.version, c.spool.run, c.spool.parts}
 }
 
 func (c *chain) full() bool { return c.readySize >= maxTake || c.spool.complete() }

@@ -147,7 +147,7 @@ func TestForkedHistoryIsAGap(t *testing.T) {
 			last, _ = c.offer(&b)
 		}
 		wantSame(t, drain(t, c), []row.Transaction{commit(20, 1)})
-		if last != beyond {
+		if last != afterGap {
 			t.Error("the fork did not show as a gap")
 		}
 	}
@@ -159,7 +159,7 @@ func TestAnotherCommitAtTheSameVersionIsAGap(t *testing.T) {
 	theirs.Time = theirs.Time.Add(time.Hour)
 	for _, rest := range [][]row.Transaction{{commit(25, 1)}, pieces(25, 3, maxBody)} {
 		for _, flush := range []func() bool{never, func() bool { return true }} {
-			for want, first := range map[fit]row.Transaction{joined: ours, beyond: theirs} {
+			for want, first := range map[fit]row.Transaction{joined: ours, afterGap: theirs} {
 				c := &chain{dir: t.TempDir(), version: 20, time: ours.Time.UnixMicro()} // as after a restart
 				var last fit
 				for _, b := range pack(1, 1, append([]row.Transaction{first}, rest...), flush) {
@@ -196,21 +196,21 @@ func TestCompressedOnlyWhenItPays(t *testing.T) {
 }
 
 func TestWindowForgetsOnlyWhatIsStoredAndOld(t *testing.T) {
-	w, start := newWindow(), time.Now()
+	w, start := newSendBuffer(), time.Now()
 	batches := pack(1, 1, []row.Transaction{commit(10, 1), commit(20, 1), commit(30, 1), commit(40, 1)},
 		func() bool { return true })
 	for i, b := range batches[:3] {
 		w.add(b, start.Add(time.Duration(i)*time.Hour))
 	}
-	if _, end, err := w.following(place{version: 1}); err != nil || end.version != 30 {
+	if _, end, err := w.following(position{version: 1}); err != nil || end.version != 30 {
 		t.Fatalf("before anything is stored: up to %d, %v", end.version, err)
 	}
-	w.markStored(place{version: 10})
+	w.markStored(position{version: 10})
 	w.add(batches[3], start.Add(3*time.Hour))
-	if _, _, err := w.following(place{version: 1}); err != errForgotten {
+	if _, _, err := w.following(position{version: 1}); err != errEvicted {
 		t.Errorf("from the start: %v", err)
 	}
-	if _, end, err := w.following(place{version: 10}); err != nil || end.version != 40 {
+	if _, end, err := w.following(position{version: 10}); err != nil || end.version != 40 {
 		t.Errorf("from what is stored: up to %d, %v", end.version, err)
 	}
 }
@@ -219,7 +219,7 @@ func FuzzBatch(f *testing.F) {
 	f.Add(pack(1, 1, []row.Transaction{commit(10, 20), commit(20, 0)}, never)[0].encoded)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		parseBatch(data)
-		parseQuestion(data)
+		parseFetchRequest(data)
 		(&batch{compressed: true, body: data}).contents()
 	})
 }

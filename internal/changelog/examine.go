@@ -27,7 +27,7 @@ func (s *Stream) Stalled() bool { return s.Idle > 3*time.Second }
 
 // Stream returns nil if no tailer has made it yet.
 func (l *Log) Stream(ctx context.Context) (*Stream, error) {
-	if !l.bulk.IsConnected() {
+	if !l.general.IsConnected() {
 		return nil, errors.New("no server of the log can be reached: check --log, and that they run")
 	}
 	stream, err := l.jetStream.Stream(ctx, streamName)
@@ -56,14 +56,14 @@ func (l *Log) Stream(ctx context.Context) (*Stream, error) {
 
 // Echo sends a message to itself under the log's subjects, and returns how long that took.
 func (l *Log) Echo(ctx context.Context) (time.Duration, error) {
-	subject := "levada.peer.echo." + l.bulk.NewInbox()
-	subscription, err := l.bulk.SubscribeSync(subject)
+	subject := "levada.peer.echo." + l.general.NewInbox()
+	subscription, err := l.general.SubscribeSync(subject)
 	if err != nil {
 		return 0, err
 	}
 	defer subscription.Unsubscribe()
 	began := time.Now()
-	if err = l.bulk.Publish(subject, nil); err == nil {
+	if err = l.general.Publish(subject, nil); err == nil {
 		_, err = subscription.NextMsgWithContext(ctx)
 	}
 	if err != nil {
@@ -74,8 +74,8 @@ func (l *Log) Echo(ctx context.Context) (time.Duration, error) {
 
 // Private reports whether nobody on the network can read the connection: it has TLS, or stays on this machine.
 func (l *Log) Private() bool {
-	_, err := l.bulk.TLSConnectionState()
-	addr, _ := netip.ParseAddrPort(l.bulk.ConnectedAddr())
+	_, err := l.general.TLSConnectionState()
+	addr, _ := netip.ParseAddrPort(l.general.ConnectedAddr())
 	return err == nil || addr.Addr().IsLoopback()
 }
 

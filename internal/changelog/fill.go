@@ -13,13 +13,13 @@ const (
 	leastFillPause = 25 * time.Millisecond
 	mostFillPause  = time.Second
 
-	maxFill     = 20 * time.Millisecond // of reading the stream, before a look at the live batches
-	gapPatience = 3 * time.Second       // a tailer may be about to restore what the stream lost
+	maxFill    = 20 * time.Millisecond // of reading the stream, before a look at the live batches
+	gapTimeout = 3 * time.Second       // a tailer may be about to restore what the stream lost
 )
 
-var errRefused = errors.New("it is not this reader's turn")
+var errRefused = errors.New("the tailer has asked this reader to wait")
 
-// filling is a reader's work on one gap.
+// filling is the state of a reader that is fetching the batches of one gap.
 type filling struct {
 	fillAt    time.Time // when to ask for what follows
 	notBefore time.Time // as a tailer has asked, or after a failure
@@ -27,10 +27,10 @@ type filling struct {
 
 	address string // of the tailer to ask; empty for whichever holds the slot
 	failed  string // the last address that did not answer
-	begun   bool   // the last question was not refused
+	begun   bool   // the last request was granted
 
 	cursor uint64    // the next sequence to read, while the stream is what the reader reads
-	credit int       // bytes left of its turn there
+	credit int       // bytes that the tailer still allows it to read there
 	gapAt  time.Time // since when the stream has shown a gap
 }
 
@@ -47,7 +47,7 @@ func (r *Reader) noteGap(b *live, latest bool) {
 }
 
 func (r *Reader) endFilling() {
-	r.filling = filling{fillAt: time.Now().Add(silence), notBefore: r.notBefore}
+	r.filling = filling{fillAt: time.Now().Add(probeAfter), notBefore: r.notBefore}
 }
 
 // fill fetches a little of what follows, so that it never keeps a live batch waiting for long.
@@ -71,7 +71,7 @@ func (r *Reader) fill(ctx context.Context) error {
 		return nil
 	case errors.Is(err, ErrGap) && r.gapAt.IsZero():
 		r.gapAt = now
-	case errors.Is(err, ErrGap) && now.Sub(r.gapAt) > gapPatience:
+	case errors.Is(err, ErrGap) && now.Sub(r.gapAt) > gapTimeout:
 		return err
 	case err != nil:
 		r.log.logger.Debug("cannot fill a gap", "error", err)
@@ -83,16 +83,16 @@ func (r *Reader) fill(ctx context.Context) error {
 	r.notBefore = later(r.notBefore, now.Add(r.pause/2+rand.N(r.pause)))
 	r.fillAt = r.notBefore
 	if err == nil && r.heard <= r.chain.version {
-		r.fillAt = now.Add(silence)
+		r.fillAt = now.Add(probeAfter)
 	}
 	return nil
 }
 
-// fetch reads the stream only in a turn that a tailer has given, or when there is no tailer to protect.
+// fetch asks a tailer first. It reads the stream only with that tailer's leave, or when no tailer answers.
 func (r *Reader) fetch(ctx context.Context) (progress bool, err error) {
 	if r.credit <= 0 {
 		progress, err = r.fillFromTailer(ctx)
-		_, heard := r.log.lanes.best()
+		_, heard := r.log.failover.best()
 		switch {
 		case progress || err == nil:
 			r.cursor = 0
@@ -100,13 +100,13 @@ func (r *Reader) fetch(ctx context.Context) (progress bool, err error) {
 		case errors.Is(err, errRefused), ctx.Err() != nil, errors.Is(err, context.DeadlineExceeded) && heard:
 			return false, err
 		}
-		r.credit = storedTurn
+		r.credit = streamGrant
 	}
 	return r.fillFromStream(ctx)
 }
 
 func (r *Reader) fillFromTailer(ctx context.Context) (progress bool, err error) {
-	q := question{from: r.chain.place(), begun: r.begun}
+	q := fetchRequest{from: r.chain.position(), begun: r.begun}
 	if len(r.ahead) > 0 {
 		q.through = r.ahead[0].after
 	}
@@ -121,8 +121,8 @@ func (r *Reader) fillFromTailer(ctx context.Context) (progress bool, err error) 
 	switch {
 	case !r.begun:
 		return false, errRefused
-	case reply.Header.Get(forgottenHeader) != "":
-		return false, errForgotten
+	case reply.Header.Get(evictedHeader) != "":
+		return false, errEvicted
 	}
 	if progress, err = r.join(reply.Data); !progress && len(reply.Data) > 0 {
 		r.chain.dropSpool() // it is of some other commit than the tailer takes it for
@@ -168,7 +168,7 @@ func (r *Reader) join(message []byte) (progress bool, _ error) {
 			return progress, errors.Join(ErrGap, err)
 		}
 		switch f, err := r.chain.offer(&b); {
-		case errors.Is(err, errDamaged), err == nil && f == beyond:
+		case errors.Is(err, errDamaged), err == nil && f == afterGap:
 			return progress, errors.Join(ErrGap, err)
 		case err != nil:
 			r.log.logger.Error("cannot take a batch", "error", err)

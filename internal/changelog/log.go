@@ -1,13 +1,18 @@
-// Package changelog carries committed transactions from the slot to every node, in order, over NATS.
+// Package changelog carries committed transactions from Postgres's replication slot to every node, in order, over NATS.
 //
-// A tailer packs transactions into batches. It sends each at once on a core subject, keeps the recent ones in memory
-// for readers that missed one, and stores them all in a JetStream stream for readers that are further behind. All
-// three are caches: a Reader checks every batch against its checksum, its epoch and the version before it, so it hands
-// on exactly the commits of one epoch, whole and in order, or says that it cannot.
+// The tailer, which is the process that holds the slot, packs transactions into batches. A node can get a batch in
+// three ways, and tries them in this order:
 //
-// No single death holds live batches up for long. A second tailer sends what the first is late with, and each process
-// keeps connections to several servers. No number of readers overloads the servers: batches grow with the audience, and
-// gaps are filled in turns that the tailer gives.
+//   - Live: the tailer broadcasts each batch at once, on a core NATS subject (broadcaster.go).
+//   - From the tailer's memory, if the node missed a recent batch (buffer.go).
+//   - From a JetStream stream, in which the tailer stores every batch, if the node is further behind (storer.go).
+//
+// All three are caches. A Reader checks every batch against its checksum, its epoch and the version before it
+// (chain.go), so it hands on exactly the commits of one epoch, whole and in order, or says that it cannot.
+//
+// No single death holds live batches up for long. A second tailer sends what the first is late with (second.go), and
+// each process keeps connections to several servers (failover.go). No number of readers overloads the servers: batches
+// grow with the number of subscribers, and the tailer limits the rate at which gaps are filled (limiter.go).
 //
 // A Log may be shared by any number of goroutines. A Reader belongs to one.
 package changelog
@@ -29,20 +34,20 @@ import (
 )
 
 const (
-	streamName    = "LEVADA"
-	storedSubject = "levada.stored." // and the epoch
-	recentSubject = "levada.recent." // and the epoch, or a tailer's address
-	liveSubject   = "levada.live"
-	rollSubject   = "levada.roll"
+	streamName      = "LEVADA"
+	storedSubject   = "levada.stored." // and the epoch
+	recentSubject   = "levada.recent." // and the epoch, or a tailer's address
+	liveSubject     = "levada.live"
+	presenceSubject = "levada.roll"
 
 	// NATS's default of two minutes would wait out a frozen server.
 	pingInterval = 500 * time.Millisecond
 	missedPings  = 4
-	// Leaving a server by mistake costs a reader only a fetch, so it is less patient than servers are.
+	// Leaving a server by mistake costs a reader only a fetch, so a reader gives up sooner than the servers do.
 	missedClientPings = 2
 
-	leastPatience = 200 * time.Millisecond
-	mostPatience  = 2 * time.Second
+	minFetchTimeout = 200 * time.Millisecond
+	maxFetchTimeout = 2 * time.Second
 
 	defaultMaxBytes = 2 << 30
 	defaultMaxAge   = 24 * time.Hour
@@ -68,12 +73,12 @@ type Config struct {
 
 // Log is a connection to the log.
 type Log struct {
-	config    Config
-	logger    *slog.Logger
-	lanes     *lanes     // for live batches and the filling of gaps
-	bulk      *nats.Conn // to any server, for storing and for all else
-	jetStream jetstream.JetStream
-	patience  atomic.Int64 // of the next fetch
+	config       Config
+	logger       *slog.Logger
+	failover     *failover  // for live batches and the filling of gaps
+	general      *nats.Conn // to any server, for storing and for all else
+	jetStream    jetstream.JetStream
+	fetchTimeout atomic.Int64 // a time.Duration, for the next fetch
 
 	fetches, fetchedBytes, failedFetches, moves atomic.Int64
 }
@@ -90,14 +95,14 @@ func Connect(config Config) (*Log, error) {
 	config.MaxAge = cmp.Or(config.MaxAge, defaultMaxAge)
 	l := &Log{config: config, logger: cmp.Or(config.Logger, slog.Default())}
 	var err error
-	if l.bulk, err = l.dial(); err != nil {
+	if l.general, err = l.dial(); err != nil {
 		return nil, err
 	}
-	if l.lanes, err = l.dialLanes(); err != nil {
-		l.bulk.Close()
+	if l.failover, err = l.dialFailover(); err != nil {
+		l.general.Close()
 		return nil, fmt.Errorf("log: %w", err)
 	}
-	if l.jetStream, err = jetstream.New(l.bulk); err != nil {
+	if l.jetStream, err = jetstream.New(l.general); err != nil {
 		l.Close()
 		return nil, fmt.Errorf("log: %w", err)
 	}
@@ -171,24 +176,24 @@ func mismatchedTLS(err error) bool {
 	return errors.Is(err, nats.ErrTLS) || errors.Is(err, nats.ErrSecureConnWanted)
 }
 
-// fetch asks for batches. A question that meets a frozen server or tailer is never answered, and asking again usually
-// finds another, so it waits only a few times as long as the last answer took, and longer after each that did not come.
-func (l *Log) fetch(ctx context.Context, subject string, question []byte) (*nats.Msg, error) {
-	began, patience := time.Now(), min(max(time.Duration(l.patience.Load()), leastPatience), mostPatience)
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// fetch requests batches. A request that meets a frozen server or tailer is never answered, and a retry usually finds
+// another. So the timeout is only a few times as long as the last reply took, and doubles each time that it passes.
+func (l *Log) fetch(ctx context.Context, subject string, fetchRequest []byte) (*nats.Msg, error) {
+	began, timeout := time.Now(), min(max(time.Duration(l.fetchTimeout.Load()), minFetchTimeout), maxFetchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	n, _ := l.lanes.best()
+	n, _ := l.failover.best()
 	if !n.up.Load() {
-		return nil, errCutOff
+		return nil, errUnreachable
 	}
-	reply, err := n.conn.RequestWithContext(ctx, subject, question)
+	reply, err := n.conn.RequestWithContext(ctx, subject, fetchRequest)
 	l.fetches.Add(1)
 	if err == nil {
 		l.fetchedBytes.Add(int64(len(reply.Data)))
-		l.patience.Store(int64(max(4*time.Since(began), patience/2)))
+		l.fetchTimeout.Store(int64(max(4*time.Since(began), timeout/2)))
 	} else if errors.Is(err, context.DeadlineExceeded) {
 		l.failedFetches.Add(1)
-		l.patience.Store(int64(2 * patience))
+		l.fetchTimeout.Store(int64(2 * timeout))
 	}
 	return reply, err
 }
@@ -208,17 +213,18 @@ func insistOnCertificate(config *tls.Config) *tls.Config {
 var errNoCertificate = errors.New("the server asks for a certificate, and there is no --tls-cert")
 
 // Bus returns a connection on which nodes may find each other, under subjects that begin "levada.peer.".
-func (l *Log) Bus() *nats.Conn { return l.bulk }
+func (l *Log) Bus() *nats.Conn { return l.general }
 
-// HearsTailer reports whether some tailer has spoken just now. After the first call that may take a moment to show.
+// HearsTailer reports whether a batch or a keepalive has just come from any tailer. The first call subscribes, so its
+// answer may be a false no.
 func (l *Log) HearsTailer() bool {
-	l.lanes.begin()
-	_, heard := l.lanes.best()
+	l.failover.begin()
+	_, heard := l.failover.best()
 	return heard
 }
 
 // Connected reports whether the process has a connection to one of the log's servers. It never blocks.
-func (l *Log) Connected() bool { return l.lanes.anyUp() }
+func (l *Log) Connected() bool { return l.failover.anyUp() }
 
 // Shared reports whether other processes can reach this log.
 func (l *Log) Shared() bool { return l.config.Server == nil || l.config.Server.config.Listen != "" }
@@ -233,8 +239,8 @@ func (l *Log) Stats() map[string]int64 {
 
 // Close ends the connection.
 func (l *Log) Close() {
-	l.lanes.close()
-	l.bulk.Close()
+	l.failover.close()
+	l.general.Close()
 }
 
 // sleep reports whether the time passed before the context ended.

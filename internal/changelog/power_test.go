@@ -151,8 +151,8 @@ func cutPower(t *testing.T, seed uint64) {
 func TestOnlyAStreamThatCannotRecoverIsReplaced(t *testing.T) {
 	refusal := &jetstream.APIError{Code: 400}
 	// replacedAt fails once a second, and returns the second at which the stream is given up, or 0.
-	replacedAt := func(failure func(s *stuck, second int) (bool, error)) int {
-		var s stuck
+	replacedAt := func(failure func(s *stallDetector, second int) (bool, error)) int {
+		var s stallDetector
 		for second, began := 0, time.Now(); second < 100; second++ {
 			if up, err := failure(&s, second); s.fail(err, up, began.Add(time.Duration(second)*time.Second)) {
 				return second
@@ -161,13 +161,13 @@ func TestOnlyAStreamThatCannotRecoverIsReplaced(t *testing.T) {
 		return 0
 	}
 	for name, c := range map[string]struct {
-		failure func(*stuck, int) (bool, error)
+		failure func(*stallDetector, int) (bool, error)
 		want    int
 	}{
-		"no leader":            {func(*stuck, int) (bool, error) { return true, context.DeadlineExceeded }, 15},
-		"refusals":             {func(*stuck, int) (bool, error) { return true, refusal }, 5},
-		"an outage, then none": {func(_ *stuck, n int) (bool, error) { return n >= 60, context.DeadlineExceeded }, 75},
-		"another tailer wins":  {func(s *stuck, n int) (bool, error) { s.found(uint64(n)); return true, refusal }, 0},
+		"no leader":            {func(*stallDetector, int) (bool, error) { return true, context.DeadlineExceeded }, 15},
+		"refusals":             {func(*stallDetector, int) (bool, error) { return true, refusal }, 5},
+		"an outage, then none": {func(_ *stallDetector, n int) (bool, error) { return n >= 60, context.DeadlineExceeded }, 75},
+		"another tailer wins":  {func(s *stallDetector, n int) (bool, error) { s.found(uint64(n)); return true, refusal }, 0},
 	} {
 		if got := replacedAt(c.failure); got != c.want {
 			t.Errorf("%s: replaced at %d s, not %d", name, got, c.want)

@@ -13,11 +13,11 @@ import (
 // The slot's queue must not fill while commits gather, so the publisher empties it this often, and does not pause at
 // all after finding this many there.
 const (
-	drainGap = 10 * time.Millisecond
-	backlog  = 128
+	drainInterval = 10 * time.Millisecond
+	backlog       = 128
 )
 
-// run is one hold on a slot.
+// run is one unbroken period in which this process reads a replication slot.
 type run struct {
 	database, epoch string
 	history         uint64
@@ -30,42 +30,43 @@ type run struct {
 	confirm         func(version uint64)
 }
 
+// publisher is the state that the goroutines of one run share.
 type publisher struct {
 	log       *Log
 	epoch     string
 	run       uint64
 	second    bool
 	covers    uint64
-	addresses []string // for each lane
+	addresses []string // at which it answers fetches, one for each connection
 
-	window         *window
-	audience       audience
-	recent, stored turns
+	buffer         *sendBuffer
+	subscribers    subscribers
+	recent, stored fetchLimiter
 }
 
 // publish carries a run's commits to the log until either fails.
 func (l *Log) publish(ctx context.Context, r run, gap time.Duration) error {
 	p := &publisher{log: l, epoch: r.epoch, run: rand.Uint64(), second: r.second, covers: r.covers}
-	p.window, p.recent.rate, p.stored.rate = newWindow(), recentRate, storedRate
-	for _, n := range l.lanes.all {
+	p.buffer, p.recent.rate, p.stored.rate = newSendBuffer(), recentRate, storedRate
+	for _, n := range l.failover.all {
 		p.addresses = append(p.addresses, address(r.second, p.run, n))
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	l.lanes.serve(ctx, func(n *lane) string { return p.addresses[n.index] }, p.answer)
+	l.failover.serve(ctx, func(n *serverConn) string { return p.addresses[n.index] }, p.answer)
 	if !r.second {
 		group.Go(func() error {
 			// For readers that have heard no address yet.
-			if subscription, err := l.bulk.Subscribe(recentSubject+r.epoch, p.answer); err == nil {
+			if subscription, err := l.general.Subscribe(recentSubject+r.epoch, p.answer); err == nil {
 				defer subscription.Unsubscribe()
 			}
-			s := storer{log: l, database: r.database, epoch: r.epoch, window: p.window, confirm: r.confirm}
+			s := storer{log: l, database: r.database, epoch: r.epoch, buffer: p.buffer, confirm: r.confirm}
 			s.confirmed = r.start
 			return s.run(ctx)
 		})
 	}
-	group.Go(func() error { return p.announce(ctx, r.seen) })
-	group.Go(func() error { return p.audience.count(ctx, l) })
-	group.Go(func() error { return l.awaitCutOff(ctx) })
+	group.Go(func() error { return p.broadcast(ctx, r.seen) })
+	group.Go(func() error { return p.subscribers.count(ctx, l) })
+	group.Go(func() error { return l.awaitUnreachable(ctx) })
 	group.Go(func() error { return p.pump(ctx, r, gap) })
 	return group.Wait()
 }
@@ -75,16 +76,16 @@ func (l *Log) publish(ctx context.Context, r run, gap time.Duration) error {
 func (p *publisher) pump(ctx context.Context, r run, leastGap time.Duration) error {
 	packer := packer{epoch: r.epoch, run: p.run, history: r.history, after: r.start, last: r.start}
 	packer.emit = func(b batch) {
-		p.window.add(b, time.Now())
+		p.buffer.add(b, time.Now())
 		if r.second { // nobody will go on from its slot
-			p.window.markStored(placeAfter(&b))
+			p.buffer.markStored(positionAfter(&b))
 			r.confirm(b.last)
 		}
 	}
 	for due := time.Now(); ; {
 		taken := 0
 		for ; r.buffered() || taken == 0 && !packer.waiting(); taken++ {
-			if err := p.window.waitForRoom(ctx); err != nil {
+			if err := p.buffer.waitForRoom(ctx); err != nil {
 				return err
 			}
 			t, err := r.next(ctx)
@@ -95,9 +96,9 @@ func (p *publisher) pump(ctx context.Context, r run, leastGap time.Duration) err
 		}
 		now := time.Now()
 		if !now.Before(due) && packer.flush() {
-			due = now.Add(max(leastGap, p.audience.gap()))
+			due = now.Add(max(leastGap, p.subscribers.gap()))
 		}
-		if taken < backlog && !packer.large && !sleep(ctx, min(due.Sub(now), drainGap)) {
+		if taken < backlog && !packer.large && !sleep(ctx, min(due.Sub(now), drainInterval)) {
 			return ctx.Err()
 		}
 	}

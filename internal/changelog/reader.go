@@ -16,7 +16,7 @@ const (
 	maxLive  = 512
 	maxAhead = 8 << 20
 
-	silence    = 1500 * time.Millisecond // after which a reader asks whether it has missed something
+	probeAfter = 1500 * time.Millisecond // after which a reader asks whether it has missed something
 	epochPause = time.Second
 )
 
@@ -38,7 +38,8 @@ type Reader struct {
 	chain   chain
 
 	heard uint64 // the latest version known to exist
-	// Keeping what comes beyond a gap means that the gap does not grow while the reader waits for its turn.
+	// ahead is the live batches that came after a gap. Keeping them means that the gap does not grow while the reader
+	// waits to fill it.
 	ahead     []*live
 	aheadSize int
 	filling
@@ -59,7 +60,7 @@ func (l *Log) Read(epoch string, version uint64, committed time.Time, dir string
 	if !committed.IsZero() {
 		r.chain.time = committed.UnixMicro()
 	}
-	r.stop = l.lanes.listen(func(b *live) {
+	r.stop = l.failover.listen(func(b *live) {
 		select {
 		case r.live <- b:
 		default:
@@ -129,7 +130,7 @@ func (r *Reader) receive(b *live) {
 	}
 	latest := b.last >= r.heard
 	r.heard = max(r.heard, b.last)
-	if r.offer(b) == beyond {
+	if r.offer(b) == afterGap {
 		r.keepAhead(b)
 		r.noteGap(b, latest)
 	}
@@ -148,7 +149,7 @@ func (r *Reader) offer(b *live) fit {
 }
 
 func (r *Reader) keepAhead(b *live) {
-	if n := len(r.ahead); b.pulse() || n > 0 && b.last <= r.ahead[n-1].last {
+	if n := len(r.ahead); b.keepalive() || n > 0 && b.last <= r.ahead[n-1].last {
 		return
 	}
 	r.ahead, r.aheadSize = append(r.ahead, b), r.aheadSize+len(b.encoded)
@@ -169,8 +170,8 @@ func (r *Reader) shiftAhead() *live {
 	return b
 }
 
-// fillUntilLive is for when nothing is known to be missing. Silence often means that whoever is asked is frozen, and
-// its successor's first batch must not wait for that answer.
+// fillUntilLive asks whether anything was missed, and gives up on the answer when a new live batch comes. A silence
+// often means that the tailer is frozen, and its successor's first batch must not wait for that request's timeout.
 func (r *Reader) fillUntilLive(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

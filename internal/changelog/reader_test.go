@@ -311,27 +311,27 @@ func TestSlotIsConfirmedOnlyBehindTheStream(t *testing.T) {
 
 func TestLiveBatchDoesNotWaitForAFrozenTailersAnswer(t *testing.T) {
 	simulated(t, Config{}, func(t *testing.T, l *Log) {
-		asked, err := l.bulk.SubscribeSync(recentSubject + "e")
+		asked, err := l.general.SubscribeSync(recentSubject + "e")
 		if err != nil {
 			t.Fatal(err)
 		}
-		l.patience.Store(int64(mostPatience))
+		l.fetchTimeout.Store(int64(maxFetchTimeout))
 		r := newReader(t, l, 1)
 		go func() {
 			if _, err := asked.NextMsg(time.Minute); err == nil {
-				l.bulk.Publish(liveSubject, pack(1, 1, []row.Transaction{commit(10, 1)}, never)[0].encoded)
+				l.general.Publish(liveSubject, pack(1, 1, []row.Transaction{commit(10, 1)}, never)[0].encoded)
 			}
 		}()
-		// Had the reader waited out its question, it would have gone on to ask the stream.
-		stream, err := l.bulk.SubscribeSync("$JS.API.DIRECT.GET." + streamName)
+		// Had the reader waited out its request, it would have gone on to ask the stream.
+		stream, err := l.general.SubscribeSync("$JS.API.DIRECT.GET." + streamName)
 		if err != nil {
 			t.Fatal(err)
 		}
-		l.bulk.Flush() // the question goes by another connection, and could otherwise find nobody to ask
+		l.general.Flush() // the request goes by another connection, and could otherwise find nobody to ask
 		wantRead(t, r, commit(10, 1))
-		l.bulk.Flush()
+		l.general.Flush()
 		if n, _, _ := stream.Pending(); n > 0 {
-			t.Fatal("the live batch waited for the question to time out")
+			t.Fatal("the live batch waited for the request to time out")
 		}
 	})
 }

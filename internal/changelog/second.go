@@ -10,25 +10,27 @@ import (
 )
 
 const (
-	vacancy = 2*presenceGap + pulseGap // without a word from a second tailer, after which a standby applies
-	// One on the first's machine waits this much longer, so that it gets the job only if nobody else wants it.
-	nearHandicap = 3 * presenceGap
-	mostReapply  = time.Minute
+	// After this long without a keepalive from a second tailer, a standby applies for the job.
+	vacantAfter = 2*standbyKeepaliveGap + keepaliveGap
+	// A standby on the first tailer's machine waits this much longer, so that it gets the job only if no other wants
+	// it.
+	sameMachineDelay = 3 * standbyKeepaliveGap
+	mostReapply      = time.Minute
 )
 
 // runSecond takes the second tailer's job whenever it is vacant and another process holds the slot. It learns both from
 // the log, so while the job is filled the standbys cost Postgres nothing.
 func (t *tailer) runSecond(ctx context.Context) {
-	for pause := presenceGap; t.awaitVacancy(ctx); {
+	for pause := standbyKeepaliveGap; t.awaitVacancy(ctx); {
 		began := time.Now()
 		err := t.holdSecond(ctx)
 		pause = min(2*pause, mostReapply)
-		if time.Since(began) > settled {
-			pause = presenceGap
+		if time.Since(began) > handBackAfter {
+			pause = standbyKeepaliveGap
 		}
 		switch {
 		case ctx.Err() != nil, errors.Is(err, upstream.ErrSlotBusy):
-			pause = presenceGap
+			pause = standbyKeepaliveGap
 		case errors.Is(err, errRelieved), errors.Is(err, upstream.ErrEpochEnded):
 			t.Log.logger.Info("this process is no longer the second tailer", "reason", err)
 		default:
@@ -39,14 +41,14 @@ func (t *tailer) runSecond(ctx context.Context) {
 }
 
 func (t *tailer) awaitVacancy(ctx context.Context) bool {
-	patience := vacancy + rand.N(presenceGap)
-	for since := time.Now(); sleep(ctx, pulseGap); {
-		now, h := time.Now(), t.hearing.get()
+	timeout := vacantAfter + rand.N(standbyKeepaliveGap)
+	for since := time.Now(); sleep(ctx, keepaliveGap); {
+		now, h := time.Now(), t.monitor.get()
 		since = later(since, h.second)
-		if t.holding.Load() || now.Sub(h.first.advanced) > vacancy {
+		if t.holding.Load() || now.Sub(h.first.advanced) > vacantAfter {
 			since = now
 		}
-		if waited := now.Sub(since); waited > patience+nearHandicap || waited > patience && !h.first.near {
+		if waited := now.Sub(since); waited > timeout+sameMachineDelay || waited > timeout && !h.first.near {
 			return true
 		}
 	}
@@ -54,7 +56,7 @@ func (t *tailer) awaitVacancy(ctx context.Context) bool {
 }
 
 func (t *tailer) holdSecond(ctx context.Context) error {
-	options, covers := t.options(), t.hearing.get().first.run
+	options, covers := t.options(), t.monitor.get().first.run
 	tail, err := t.Upstream.SecondTail(ctx, options)
 	if err != nil {
 		return err

@@ -10,14 +10,14 @@ import (
 )
 
 func TestSecondSpeaksOnlyForAFirstThatIsLate(t *testing.T) {
-	now, w := time.Now(), newWindow()
-	w.add(pack(1, 1, []row.Transaction{commit(10, 1)}, never)[0], now.Add(-2*lateness))
+	now, w := time.Now(), newSendBuffer()
+	w.add(pack(1, 1, []row.Transaction{commit(10, 1)}, never)[0], now.Add(-2*takeoverAfter))
 	w.add(pack(1, 10, []row.Transaction{commit(20, 1)}, never)[0], now)
-	a, long := &announcer{publisher: &publisher{window: w}}, now.Add(-2*lateness)
+	a, long := &broadcaster{publisher: &publisher{buffer: w}}, now.Add(-2*takeoverAfter)
 	for name, c := range map[string]struct {
-		version          uint64
-		spoke, delivered time.Time
-		late             bool
+		version           uint64
+		sentAt, delivered time.Time
+		late              bool
 	}{
 		"idle":                         {20, now, long, false},
 		"about to send":                {10, now, long, false},
@@ -25,8 +25,8 @@ func TestSecondSpeaksOnlyForAFirstThatIsLate(t *testing.T) {
 		"cut off from Postgres":        {1, now, long, true},
 		"heard through a crowded link": {1, now, now, false},
 	} {
-		var h heard
-		h.first.version, h.first.spoke, h.first.delivered = c.version, c.spoke, c.delivered
+		var h tailerStatus
+		h.first.version, h.first.sentAt, h.first.delivered = c.version, c.sentAt, c.delivered
 		if late := a.firstIsLate(&h, now); late != c.late {
 			t.Errorf("a first that is %s: late is %v", name, late)
 		}
@@ -36,15 +36,15 @@ func TestSecondSpeaksOnlyForAFirstThatIsLate(t *testing.T) {
 func TestSecondCarriesOnAndTheNextFirstRepeatsNothing(t *testing.T) {
 	simulated(t, Config{}, func(t *testing.T, l *Log) {
 		var repeated atomic.Int64
-		defer l.lanes.listen(func(b *live) {
-			if strings.HasPrefix(b.address, firstPrefix) && !b.pulse() && b.after < 30 && b.last > 10 {
+		defer l.failover.listen(func(b *live) {
+			if strings.HasPrefix(b.address, firstPrefix) && !b.keepalive() && b.after < 30 && b.last > 10 {
 				repeated.Add(1)
 			}
 		})()
-		var first hearing
-		defer l.lanes.listen(first.hear)()
+		var first tailerMonitor
+		defer l.failover.listen(first.hear)()
 		r, one := newReader(t, l, 1), startScript(t, l, "e", 1, 0)
-		await(t, "a pulse", func() bool { return first.get().first.run != 0 })
+		await(t, "a keepalive", func() bool { return first.get().first.run != 0 })
 		two := startScript(t, l, "e", 1, 0, func(r *run) { r.second, r.covers = true, first.get().first.run })
 		history := append([]row.Transaction{commit(10, 1), commit(20, 1)}, pieces(30, 3, maxBody)...)
 		one.send(history[0])
@@ -75,7 +75,7 @@ func TestSecondCarriesOnAndTheNextFirstRepeatsNothing(t *testing.T) {
 func TestReaderTakesAllPartsFromOneTailer(t *testing.T) {
 	r := &Reader{epoch: "e", chain: chain{dir: t.TempDir(), version: 1}}
 	defer r.chain.dropSpool()
-	show := func(run uint64, address string) { r.receive(&live{*pulse("e", run, 20), address}) }
+	show := func(run uint64, address string) { r.receive(&live{*keepalive("e", run, 20), address}) }
 	show(1, "one")
 	if _, err := r.join(pack(1, 1, pieces(20, 3, maxBody), never)[0].encoded); err != nil {
 		t.Fatal(err)

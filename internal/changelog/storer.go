@@ -14,22 +14,22 @@ const (
 	confirmDelay = 2 * time.Second
 )
 
-// storer copies a window to the stream, one message at a time, and confirms the slot behind it.
+// storer copies the send buffer to the stream, one message at a time, and confirms to Postgres what has been stored.
 type storer struct {
 	log      *Log
 	database string
 	epoch    string
-	window   *window
+	buffer   *sendBuffer
 	confirm  func(version uint64)
 
-	sequence uint64 // of the stream's last message
-	place    place  // where that ends
+	sequence uint64   // of the stream's last message
+	position position // where that ends
 
-	confirmed  uint64
-	ripening   uint64 // stored, and to be confirmed
-	ripeningAt time.Time
-	stuck      stuck
-	rests      int // how often it has paused for more batches to gather
+	confirmed      uint64
+	toConfirm      uint64 // a version that is stored, and will be confirmed confirmDelay after toConfirmSince
+	toConfirmSince time.Time
+	stall          stallDetector
+	rests          int // how often it has paused for more batches to gather
 }
 
 // run returns when the context ends, or when the stream needs what only the slot still has.
@@ -43,10 +43,10 @@ func (s *storer) run(ctx context.Context) error {
 				failingSince = time.Time{}
 			}
 		}
-		if errors.Is(err, errForgotten) || errors.Is(err, ErrWrongLog) {
+		if errors.Is(err, errEvicted) || errors.Is(err, ErrWrongLog) {
 			return err
 		}
-		if s.stuck.fail(err, s.log.jetStreamUp(ctx), time.Now()) {
+		if s.stall.fail(err, s.log.jetStreamUp(ctx), time.Now()) {
 			s.log.replaceStream(ctx, s.database, err)
 		}
 		if !sleep(ctx, retryPause) {
@@ -71,25 +71,25 @@ func (s *storer) resume(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.sequence, s.place = head.sequence, place{version: head.last}
+	s.sequence, s.position = head.sequence, position{version: head.last}
 	if b, _, err := parseBatch(head.data); err == nil && b.more {
-		s.place = placeAfter(&b)
+		s.position = positionAfter(&b)
 	}
-	s.ripening = min(s.ripening, head.last)
-	s.stuck.found(head.sequence)
+	s.toConfirm = min(s.toConfirm, head.last)
+	s.stall.found(head.sequence)
 	return nil
 }
 
 func (s *storer) storeNext(ctx context.Context) error {
-	s.window.markStored(s.place)
-	latest := s.window.last()
-	message, end, err := s.window.following(s.place)
+	s.buffer.markStored(s.position)
+	latest := s.buffer.last()
+	message, end, err := s.buffer.following(s.position)
 	if err != nil {
 		return s.leaveGap()
 	}
 	if len(message) == 0 {
 		select {
-		case <-s.window.grew:
+		case <-s.buffer.grew:
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
@@ -99,13 +99,13 @@ func (s *storer) storeNext(ctx context.Context) error {
 		return err
 	}
 	behind := end.version < latest || end.parts > 0
-	s.place = end
-	if now := time.Now(); now.Sub(s.ripeningAt) >= confirmDelay {
-		if s.ripening > s.confirmed {
-			s.confirmed, s.stuck = s.ripening, stuck{}
+	s.position = end
+	if now := time.Now(); now.Sub(s.toConfirmSince) >= confirmDelay {
+		if s.toConfirm > s.confirmed {
+			s.confirmed, s.stall = s.toConfirm, stallDetector{}
 			s.confirm(s.confirmed)
 		}
-		s.ripening, s.ripeningAt = end.version, now
+		s.toConfirm, s.toConfirmSince = end.version, now
 	}
 	if behind {
 		return nil
@@ -118,14 +118,14 @@ func (s *storer) storeNext(ctx context.Context) error {
 
 // leaveGap goes on from the oldest batch in memory, unless the slot can give older ones.
 func (s *storer) leaveGap() error {
-	oldest, ok := s.window.oldest()
+	oldest, ok := s.buffer.oldest()
 	if !ok || oldest > s.confirmed {
-		return errForgotten
+		return errEvicted
 	}
 	if s.sequence != 0 {
 		s.log.logger.Warn("the stream has lost batches for good; nodes that lack them will replace their copies",
-			"after", s.place.version, "through", oldest)
+			"after", s.position.version, "through", oldest)
 	}
-	s.place = place{version: oldest}
+	s.position = position{version: oldest}
 	return nil
 }

@@ -7,20 +7,20 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// The last part of a large commit is a short message. A rest after each would store only 20 such commits a second,
-// and once the window was full, every commit would wait behind them.
+// The last part of a large commit is a short message. A rest after each would store only 20 such commits a second, and
+// once the send buffer was full, every commit would wait behind them.
 func TestStorerRestsOnlyWhenItHasCaughtUp(t *testing.T) {
 	simulated(t, Config{}, func(t *testing.T, l *Log) {
-		s := &storer{log: l, database: "d", epoch: "e", window: newWindow(), confirm: func(uint64) {}}
+		s := &storer{log: l, database: "d", epoch: "e", buffer: newSendBuffer(), confirm: func(uint64) {}}
 		var history []row.Transaction
 		for version := range uint64(10) {
 			history = append(history, commit(2+version, maxBody+100))
 		}
 		for _, b := range pack(1, 1, history, never) {
-			s.window.add(b, time.Now())
+			s.buffer.add(b, time.Now())
 		}
 		err := s.resume(t.Context())
-		for s.place = (place{version: 1}); err == nil && s.place.version < s.window.last(); {
+		for s.position = (position{version: 1}); err == nil && s.position.version < s.buffer.last(); {
 			err = s.storeNext(t.Context())
 		}
 		if err != nil || s.rests != 1 {

@@ -18,7 +18,7 @@ const (
 	lastHeader = "Levada-Last"
 
 	streamTimeout = 2 * time.Second
-	checkPatience = 10 * time.Second
+	checkTimeout  = 10 * time.Second
 )
 
 // ErrWrongLog means that the log belongs to another database.
@@ -28,16 +28,16 @@ var ErrWrongLog = errors.New("this log carries the changes of another database: 
 // Check returns ErrWrongLog if the stream is another database's. If the log does not answer it gives up and returns
 // nil: a reader takes nothing from another epoch anyway.
 func (l *Log) Check(ctx context.Context, database string) error {
-	patience, cancel := context.WithTimeout(ctx, checkPatience)
+	timeout, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	for {
-		_, err := l.streamConfig(patience, database)
+		_, err := l.streamConfig(timeout, database)
 		switch {
 		case err == nil, errors.Is(err, jetstream.ErrStreamNotFound):
 			return nil
 		case errors.Is(err, ErrWrongLog):
 			return err
-		case !sleep(patience, retryPause):
+		case !sleep(timeout, retryPause):
 			if ctx.Err() == nil {
 				l.logger.Warn("JetStream does not answer; going on without it", "error", err)
 			}
@@ -89,7 +89,7 @@ func (l *Log) newStream(database string, replicas int, placement *jetstream.Plac
 }
 
 func (l *Log) replicas() int {
-	if l.config.Replicas == 0 && l.bulk.ConnectedClusterName() != "" {
+	if l.config.Replicas == 0 && l.general.ConnectedClusterName() != "" {
 		return 3
 	}
 	return l.config.Replicas

@@ -22,17 +22,17 @@ const (
 	eagerPause = 150 * time.Millisecond
 	eagerFor   = 3 * time.Second
 	// A tailer that cannot reach the log for this long gives the slot to one that can.
-	cutOffPatience = 2 * time.Second
+	cutOffTimeout = 2 * time.Second
 	// Postgres takes the slot from a dead or frozen holder well within this.
-	elsewherePatience = 10 * time.Second
-	warnEvery         = 10 * time.Second
+	foreignHolderTimeout = 10 * time.Second
+	warnEvery            = 10 * time.Second
 )
 
 // ErrTailerElsewhere means that the slot's holder publishes nothing in this log.
 var ErrTailerElsewhere = errors.New("another process holds this database's slot and publishes nothing in our log: " +
 	"stop it, or give it and this one the same --log")
 
-var errCutOff = errors.New("the log is out of reach")
+var errUnreachable = errors.New("the log is out of reach")
 
 // TailerConfig is what a tailer needs.
 type TailerConfig struct {
@@ -45,14 +45,14 @@ type TailerConfig struct {
 
 type tailer struct {
 	TailerConfig
-	hearing hearing
+	monitor tailerMonitor
 	holding atomic.Bool
 
 	// Only the goroutine that stands by for the slot uses these.
 	database string
 	busyFrom time.Time // since when the slot has been taken, and the log silent
-	worked   bool      // so Postgres was once set up properly
-	held     bool      // the slot, at some time
+	worked   bool      // Postgres has accepted it at some time, and so was set up properly
+	held     bool      // it has held the slot at some time
 }
 
 // RunTailer stands by for the slot, and publishes its commits whenever it holds it, until the context ends. Meanwhile
@@ -61,7 +61,7 @@ type tailer struct {
 func RunTailer(ctx context.Context, config TailerConfig) error {
 	config.BatchGap = cmp.Or(config.BatchGap, defaultBatchGap)
 	t := &tailer{TailerConfig: config}
-	defer t.Log.lanes.listen(t.hearing.hear)()
+	defer t.Log.failover.listen(t.monitor.hear)()
 	ctx, cancel := context.WithCancel(ctx)
 	var second sync.WaitGroup
 	defer second.Wait()
@@ -84,7 +84,7 @@ func (t *tailer) runFirst(ctx context.Context) error {
 		if err == nil {
 			err = t.hold(ctx)
 		}
-		switch err = t.judgeBusy(err); {
+		switch err = t.classifyBusy(err); {
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, ErrTailerElsewhere) && !t.Log.Shared() && !t.held:
@@ -103,14 +103,14 @@ func (t *tailer) runFirst(ctx context.Context) error {
 	}
 }
 
-// judgeBusy tells a holder that works for some other log from one that is starting or has just died.
-func (t *tailer) judgeBusy(err error) error {
+// classifyBusy tells a holder of the slot that publishes in some other log from one that is starting or has just died.
+func (t *tailer) classifyBusy(err error) error {
 	switch {
 	case !errors.Is(err, upstream.ErrSlotBusy):
 		t.busyFrom = time.Time{}
 	case t.busyFrom.IsZero():
 		t.busyFrom = time.Now()
-	case time.Since(t.busyFrom) > elsewherePatience:
+	case time.Since(t.busyFrom) > foreignHolderTimeout:
 		return ErrTailerElsewhere
 	}
 	return err
@@ -126,7 +126,7 @@ func (t *tailer) checkLog(ctx context.Context) error {
 	}
 	if head, err := t.Log.head(ctx, "*"); err == nil {
 		if b, _, err := parseBatch(head.data); err == nil {
-			t.hearing.saw(b.epoch, head.last)
+			t.monitor.saw(b.epoch, head.last)
 		}
 	}
 	return nil
@@ -141,30 +141,30 @@ func (t *tailer) identify(ctx context.Context) error {
 }
 
 func (t *tailer) options() upstream.TailOptions {
-	h := t.hearing.get()
+	h := t.monitor.get()
 	return upstream.TailOptions{SpoolDir: t.SpoolDir, SeenEpoch: h.epoch, SeenVersion: h.version}
 }
 
 // standBy returns when no holder of the slot has come any further for a while.
 func (t *tailer) standBy(ctx context.Context) {
-	began, patience := time.Now(), standbySilence+rand.N(standbySilence/5)
-	wait := patience
+	began, timeout := time.Now(), standbySilence+rand.N(standbySilence/5)
+	wait := timeout
 	if time.Since(t.busyFrom) < eagerFor {
 		wait = eagerPause
 	}
 	for wait > 0 && sleep(ctx, wait) {
-		first := t.hearing.get().first
-		if first.spoke.After(began) {
+		first := t.monitor.get().first
+		if first.sentAt.After(began) {
 			t.busyFrom = time.Time{}
 		}
-		wait = patience - time.Since(first.advanced)
+		wait = timeout - time.Since(first.advanced)
 	}
 }
 
 // hold makes one run, if the slot is free.
 func (t *tailer) hold(ctx context.Context) error {
-	if !t.Log.lanes.anyUp() {
-		return errCutOff
+	if !t.Log.failover.anyUp() {
+		return errUnreachable
 	}
 	options := t.options()
 	tail, err := t.Upstream.Tail(ctx, options)
@@ -185,7 +185,7 @@ func (t *tailer) hold(ctx context.Context) error {
 	r.next = func(ctx context.Context) (row.Transaction, error) {
 		next, err := tail.Next(ctx)
 		if err == nil && !next.More { // the log may deliver it without our hearing that
-			t.hearing.saw(r.epoch, next.Version)
+			t.monitor.saw(r.epoch, next.Version)
 		}
 		return next, err
 	}
@@ -196,21 +196,21 @@ func (t *tailer) hold(ctx context.Context) error {
 func (t *tailer) newRun(tail *upstream.Tail) run {
 	r := run{epoch: tail.Epoch().ID, history: tail.History(), start: tail.Start()}
 	r.next, r.buffered, r.confirm = tail.Next, tail.Buffered, tail.Confirm
-	if h := t.hearing.get(); h.epoch == r.epoch {
+	if h := t.monitor.get(); h.epoch == r.epoch {
 		r.seen = h.version
 	}
 	return r
 }
 
-// awaitCutOff returns when a tailer has not heard even its own pulses for too long.
-func (l *Log) awaitCutOff(ctx context.Context) error {
-	for quiet := time.Duration(0); quiet < cutOffPatience; quiet += retryPause {
+// awaitUnreachable returns when not even the tailer's own keepalives have come back for too long.
+func (l *Log) awaitUnreachable(ctx context.Context) error {
+	for quiet := time.Duration(0); quiet < cutOffTimeout; quiet += retryPause {
 		if !sleep(ctx, retryPause) {
 			return ctx.Err()
 		}
-		if _, heard := l.lanes.best(); heard {
+		if _, heard := l.failover.best(); heard {
 			quiet = 0
 		}
 	}
-	return errCutOff
+	return errUnreachable
 }

@@ -246,9 +246,9 @@ func TestCutCheckpointFallsBackToPostgres(t *testing.T) {
 	w := newWorld(t, 1)
 	w.grow(50_000)
 	source := w.current()
-	source.source.limiter.SetLimit(1000)
+	source.checkpointServer.limiter.SetLimit(1000)
 	n := w.node()
-	await(t, "a transfer", func() bool { return source.source.limiter.Tokens() < 0 })
+	await(t, "a transfer", func() bool { return source.checkpointServer.limiter.Tokens() < 0 })
 	source.stop()
 	n.awaitCount(w.grow(1))
 	n.want(0, 1, 0)
@@ -315,7 +315,7 @@ func TestCheckpointOverTLS(t *testing.T) {
 
 func TestCheckpointNeedsBothSecrets(t *testing.T) {
 	w := newWorld(t, 1)
-	source := w.current().source
+	source := w.current().checkpointServer
 	identity, err := database(w.url).Identity(t.Context())
 	must(t, err)
 	for authorization, want := range map[string]int{

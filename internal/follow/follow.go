@@ -62,12 +62,12 @@ var (
 
 // Follower owns a data folder.
 type Follower struct {
-	config Config
-	logger *slog.Logger
-	copy   *store.Store
-	source *source // nil without PeerListen
-	clock  clock
-	logOf  string // the database against which the log has been checked
+	config           Config
+	logger           *slog.Logger
+	copy             *store.Store
+	checkpointServer *checkpointServer // nil without PeerListen
+	clock            clock
+	logOf            string // the database against which the log has been checked
 
 	mu        sync.Mutex
 	interrupt context.CancelCauseFunc // ends the run of ticks, if there is one
@@ -89,7 +89,7 @@ func Open(config Config) (*Follower, error) {
 	if config.PeerListen != "" && config.TLS != nil && len(config.TLS.Certificates) == 0 {
 		f.logger.Warn("with --tls-ca and no --tls-cert this node offers no checkpoint, so new nodes copy from Postgres")
 	} else if config.PeerListen != "" {
-		if f.source, err = startSource(config, f.copy, f.ReportDamage); err != nil {
+		if f.checkpointServer, err = startCheckpointServer(config, f.copy, f.ReportDamage); err != nil {
 			f.copy.Close()
 			return nil, err
 		}
@@ -99,18 +99,18 @@ func Open(config Config) (*Follower, error) {
 
 // Close saves the copy and unlocks the folder. Run must have returned.
 func (f *Follower) Close() error {
-	if f.source != nil {
-		f.source.close()
+	if f.checkpointServer != nil {
+		f.checkpointServer.close()
 	}
 	return f.copy.Close()
 }
 
 // PeerURL returns where other nodes reach Config.PeerListen, or "" if there is none.
 func (f *Follower) PeerURL() string {
-	if f.source == nil {
+	if f.checkpointServer == nil {
 		return ""
 	}
-	return f.source.url
+	return f.checkpointServer.url
 }
 
 // Behind returns the age of the copy's latest commit. In a quiet database that is up to one heartbeat.
@@ -155,7 +155,7 @@ func (f *Follower) Stats() map[string]int64 {
 // Run feeds the sink until the context ends, and then ends its run of ticks and returns nil. It outlasts every
 // failure, and returns an error only if the folder, the log and the database do not belong together.
 func (f *Follower) Run(ctx context.Context, sink Sink) error {
-	var unfit error // what is wrong with the copy, though the store takes it for whole
+	var defect error // what is wrong with the copy, though the store takes it for whole
 	for pause := leastPause; ; pause = min(2*pause, mostPause) {
 		current, err := f.awaitPostgres(ctx)
 		if ctx.Err() != nil {
@@ -163,15 +163,15 @@ func (f *Follower) Run(ctx context.Context, sink Sink) error {
 		} else if err != nil {
 			return err
 		}
-		served, err := f.follow(ctx, current, &unfit, sink)
+		served, err := f.follow(ctx, current, &defect, sink)
 		switch {
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, changelog.ErrGap):
 			f.gaps.Add(1)
-			unfit = err
+			defect = err
 		case errors.Is(err, store.ErrDamaged):
-			unfit = err
+			defect = err
 		}
 		f.logger.Warn("stopped following the log; starting again", "reason", err)
 		if served > mostPause || errors.Is(err, ErrNewEpoch) {
@@ -184,17 +184,17 @@ func (f *Follower) Run(ctx context.Context, sink Sink) error {
 }
 
 // follow makes one run of ticks, if it gets so far, and says how long that lasted and why it ended.
-func (f *Follower) follow(ctx context.Context, current *postgresState, unfit *error, sink Sink) (time.Duration, error) {
-	endTurn := func() {}
-	if why := f.whyReplace(current, *unfit); why != nil {
+func (f *Follower) follow(ctx context.Context, current *postgresState, defect *error, sink Sink) (time.Duration, error) {
+	releaseCopyLock := func() {}
+	if why := f.whyReplace(current, *defect); why != nil {
 		f.logger.Info("this node needs a new copy", "reason", why)
 		var err error
-		if endTurn, err = f.replace(ctx, current, why); err != nil {
+		if releaseCopyLock, err = f.replace(ctx, current, why); err != nil {
 			return 0, err
 		}
-		*unfit = nil
+		*defect = nil
 	}
-	defer endTurn()
+	defer releaseCopyLock()
 
 	ctx, interrupt := context.WithCancelCause(ctx)
 	defer interrupt(nil)
@@ -204,11 +204,11 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, unfit *er
 	if err != nil {
 		return 0, err
 	}
-	if f.source != nil {
-		defer f.source.open(current.origin.Epoch.ID, current.secret, f.config.Secret)()
-		defer time.AfterFunc(lingering, endTurn).Stop()
+	if f.checkpointServer != nil {
+		defer f.checkpointServer.open(current.origin.Epoch.ID, current.secret, f.config.Secret)()
+		defer time.AfterFunc(copyLockLinger, releaseCopyLock).Stop()
 	} else {
-		endTurn()
+		releaseCopyLock()
 	}
 
 	f.mu.Lock()
@@ -221,8 +221,8 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, unfit *er
 	return time.Since(began), err
 }
 
-func (f *Follower) whyReplace(current *postgresState, unfit error) error {
-	if err := cmp.Or(f.copy.Err(), unfit); err != nil {
+func (f *Follower) whyReplace(current *postgresState, defect error) error {
+	if err := cmp.Or(f.copy.Err(), defect); err != nil {
 		return err
 	}
 	if f.copy.Origin().Epoch.ID != current.origin.Epoch.ID {

@@ -94,8 +94,8 @@ func (f *Follower) superseded(ctx context.Context, epoch string) bool {
 	return err == nil && current.ID != epoch
 }
 
-// present returns a position that no commit so far is past, and compares the clocks.
-func (f *Follower) present(ctx context.Context) (uint64, error) {
+// walEnd returns a position that no commit so far is past, and compares the clocks.
+func (f *Follower) walEnd(ctx context.Context) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	position, theirs, err := f.config.Upstream.Now(ctx)

@@ -20,32 +20,33 @@ import (
 )
 
 const (
-	answerTime = 150 * time.Millisecond
-	askPause   = 400 * time.Millisecond
-	// So many questions go unanswered before a node turns to Postgres: about 1 s, or 10 s if it has had an offer.
-	lastQuestions      = 7
-	expectantQuestions = 70
+	pollTime  = 150 * time.Millisecond
+	pollPause = 400 * time.Millisecond
+	// So many polls go unanswered before a node copies from Postgres: about 1 s, or 10 s if it has had an offer.
+	pollsWithoutOffer = 7
+	pollsAfterOffer   = 70
 
 	epochCheckGap = 2 * time.Second
 
 	maxOffers = 64
-	maxTries  = 2 // for each source
+	maxTries  = 2 // for each node that offers a checkpoint
 )
 
 var (
-	errBusy = errors.New("the source is busy")
-	errDeaf = errors.New("no tailer is heard; is one running, and with the same --log?")
+	errBusy     = errors.New("the source is busy")
+	errNoTailer = errors.New("no tailer is heard; is one running, and with the same --log?")
 )
 
 // replacement is one search for a new copy.
 type replacement struct {
 	*Follower
 	current  *postgresState
-	useless  uint64 // the log does not continue from this version, or any before
+	gapAfter uint64 // the log has a gap after this version, so only a later checkpoint is of use
 	failures map[string]int
 
-	// questions is how many more must go unanswered. Only an offer raises it, so no failure makes the wait begin again.
-	questions int
+	// pollsLeft is how many more polls must go unanswered before the node copies from Postgres. Only an offer raises
+	// it, so no failure makes the wait begin again.
+	pollsLeft int
 	checked   time.Time // when the epoch was last known to be current
 	ended     bool
 
@@ -53,9 +54,9 @@ type replacement struct {
 	answers chan *nats.Msg
 }
 
-// replace gets a new copy: from another node if one has it, and otherwise from Postgres, but only one node at a time.
-// That node holds the others back until endTurn.
-func (f *Follower) replace(ctx context.Context, current *postgresState, why error) (endTurn func(), _ error) {
+// replace gets a new copy: from another node if one has it, and otherwise from Postgres. A lock lets only one node at a
+// time copy from Postgres. The caller must release it, whether or not it was taken.
+func (f *Follower) replace(ctx context.Context, current *postgresState, why error) (releaseCopyLock func(), _ error) {
 	if !f.config.Log.Shared() {
 		return func() {}, f.copyPostgres(ctx, current)
 	}
@@ -65,25 +66,25 @@ func (f *Follower) replace(ctx context.Context, current *postgresState, why erro
 	}
 	defer r.inbox.Unsubscribe()
 	for logged := time.Now(); ; {
-		endTurn, hindrance, err := r.step(ctx)
-		if endTurn != nil || err != nil {
-			return endTurn, err
-		} else if hindrance == nil {
+		releaseCopyLock, obstacle, err := r.step(ctx)
+		if releaseCopyLock != nil || err != nil {
+			return releaseCopyLock, err
+		} else if obstacle == nil {
 			continue
 		}
 		if time.Since(logged) > 2*progressEvery {
-			f.logger.Info("waiting for a copy", "reason", hindrance)
+			f.logger.Info("waiting for a copy", "reason", obstacle)
 			logged = time.Now()
 		}
-		if !sleep(ctx, askPause) {
+		if !sleep(ctx, pollPause) {
 			return nil, ctx.Err()
 		}
 	}
 }
 
-// step asks once, and gets the copy if it can. A hindrance calls for a pause, and an error ends the search.
-func (r *replacement) step(ctx context.Context) (endTurn func(), hindrance, err error) {
-	offers, hindrance := r.ask(ctx)
+// step polls once, and gets the copy if it can. An obstacle calls for a pause, and an error ends the search.
+func (r *replacement) step(ctx context.Context) (releaseCopyLock func(), obstacle, err error) {
+	offers, obstacle := r.poll(ctx)
 	switch {
 	case r.fetchAny(ctx, offers):
 		return func() {}, nil, nil
@@ -91,31 +92,31 @@ func (r *replacement) step(ctx context.Context) (endTurn func(), hindrance, err 
 		return nil, nil, ErrNewEpoch
 	case len(offers) > 0:
 		return nil, errBusy, nil
-	case hindrance != nil || r.questions > 0:
-		return nil, hindrance, nil
+	case obstacle != nil || r.pollsLeft > 0:
+		return nil, obstacle, nil
 	}
 	// The lock is only for copying. A node that held it while it asked would look to the others like a source to come.
-	unlock, hindrance := r.config.Upstream.TryLockCopy(ctx)
-	if hindrance != nil {
-		return nil, hindrance, nil
+	unlock, obstacle := r.config.Upstream.TryLockCopy(ctx)
+	if obstacle != nil {
+		return nil, obstacle, nil
 	}
 	if err := r.copyPostgres(ctx, r.current); err != nil {
 		unlock()
 		return nil, nil, err
 	}
-	return keepTurn(unlock, r.config.Log.HearsTailer), nil, nil
+	return holdCopyLock(unlock, r.config.Log.HearsTailer), nil, nil
 }
 
 func (f *Follower) newReplacement(current *postgresState, why error) (_ *replacement, err error) {
 	r := &replacement{
-		Follower: f, current: current, failures: map[string]int{}, questions: lastQuestions, checked: time.Now(),
+		Follower: f, current: current, failures: map[string]int{}, pollsLeft: pollsWithoutOffer, checked: time.Now(),
 		answers: make(chan *nats.Msg, maxOffers),
 	}
 	switch sameEpoch := f.copy.Origin().Epoch.ID == current.origin.Epoch.ID; {
 	case sameEpoch && errors.Is(why, changelog.ErrGap):
-		r.useless = f.copy.Version()
-	case !sameEpoch && f.version.Load() != 0 && f.Behind() < lingering/2:
-		r.questions = 0 // the epoch is so young that whoever has copied it still has the turn
+		r.gapAfter = f.copy.Version()
+	case !sameEpoch && f.version.Load() != 0 && f.Behind() < copyLockLinger/2:
+		r.pollsLeft = 0 // the epoch is so young that whoever has copied it still has the copy lock
 	}
 	r.inbox, err = f.config.Log.Bus().ChanSubscribe(nats.NewInbox(), r.answers)
 	return r, err
@@ -129,19 +130,19 @@ func (r *replacement) outdated(ctx context.Context) bool {
 	return r.ended
 }
 
-// ask returns the offers that could help, the best first. Late answers to earlier questions count too.
-func (r *replacement) ask(ctx context.Context) ([]offer, error) {
+// poll returns the offers that could help, the best first. Late replies to earlier polls count too.
+func (r *replacement) poll(ctx context.Context) ([]offer, error) {
 	bus := r.config.Log.Bus()
 	if err := bus.PublishRequest(offersSubject, r.inbox.Subject, []byte(r.current.origin.Epoch.ID)); err != nil {
 		return nil, err
 	}
-	if !sleep(ctx, answerTime) {
+	if !sleep(ctx, pollTime) {
 		return nil, ctx.Err()
 	}
 	latest := map[string]offer{}
 	for range len(r.answers) {
 		var o offer
-		if json.Unmarshal((<-r.answers).Data, &o) == nil && o.Version > r.useless && r.failures[o.URL] < maxTries {
+		if json.Unmarshal((<-r.answers).Data, &o) == nil && o.Version > r.gapAfter && r.failures[o.URL] < maxTries {
 			latest[o.URL] = o
 		}
 	}
@@ -149,23 +150,24 @@ func (r *replacement) ask(ctx context.Context) ([]offer, error) {
 		// Silence means nothing unless the server answers us. And no copy can catch up, or be offered, without a tailer.
 		err := bus.FlushTimeout(time.Second)
 		if err == nil && !r.config.Log.HearsTailer() {
-			err = errDeaf
+			err = errNoTailer
 		} else if err == nil {
-			r.questions--
+			r.pollsLeft--
 		}
 		return nil, err
 	}
-	r.questions = expectantQuestions // the source may only be slow to answer again
+	r.pollsLeft = pollsAfterOffer // the source may only be slow to answer again
 	offers := slices.Collect(maps.Values(latest))
 	rand.Shuffle(len(offers), func(i, j int) { offers[i], offers[j] = offers[j], offers[i] })
-	slices.SortStableFunc(offers, func(a, b offer) int { return r.burden(a) - r.burden(b) })
+	slices.SortStableFunc(offers, func(a, b offer) int { return r.transferCost(a) - r.transferCost(b) })
 	return offers, nil
 }
 
-// burden ranks sources by what a transfer takes from their clients. One within a machine crosses no network.
-func (r *replacement) burden(o offer) int {
+// transferCost ranks offers by what a transfer takes from that node's clients. A transfer within a machine crosses no
+// network.
+func (r *replacement) transferCost(o offer) int {
 	switch {
-	case r.source != nil && hostOf(o.URL) == hostOf(r.source.url):
+	case r.checkpointServer != nil && hostOf(o.URL) == hostOf(r.checkpointServer.url):
 		return 0
 	case o.Idle:
 		return 1
@@ -186,7 +188,7 @@ func (r *replacement) fetchAny(ctx context.Context, offers []offer) bool {
 		}
 		if !errors.Is(err, errBusy) && ctx.Err() == nil {
 			r.failures[o.URL]++
-			r.questions = lastQuestions
+			r.pollsLeft = pollsWithoutOffer
 			r.logger.Warn("no checkpoint; check that node's --peer-advertise", "from", o.URL, "error", err)
 		}
 	}

@@ -11,23 +11,24 @@ import (
 )
 
 const (
-	caughtUp      = time.Second // a round of catching up that takes less leaves the copy current
+	caughtUp      = time.Second // a round of catching up that takes less than this leaves the copy current
 	progressEvery = 5 * time.Second
 
-	// A commit older than suspectAge may only look so because a clock was set, so the clocks are compared again.
-	suspectAge   = time.Second
-	compareEvery = 30 * time.Second
+	// A commit older than skewSuspectAge may only look so because a clock was set, so the clocks are compared again.
+	skewSuspectAge = time.Second
+	compareEvery   = 30 * time.Second
 )
 
-// ticker applies one reader's transactions to the copy.
+// ticker applies one reader's transactions to the copy. Whatever has arrived since the last tick becomes the next, so
+// ticks grow with the load instead of queuing up.
 type ticker struct {
 	*Follower
-	epoch    string
-	loaded   uint64 // as in a History
-	reader   *changelog.Reader
-	rest     []row.Transaction // read, and kept from the last tick because of a migration
-	unsound  bool              // the copy is inside a transaction, or failed to apply one
-	compared time.Time
+	epoch         string
+	loaded        uint64 // as in a History
+	reader        *changelog.Reader
+	rest          []row.Transaction // read, and kept from the last tick because of a migration
+	needsRollback bool              // the copy is inside a transaction, or failed to apply one
+	compared      time.Time
 }
 
 func (f *Follower) startTicker(current *postgresState) *ticker {
@@ -39,7 +40,7 @@ func (f *Follower) startTicker(current *postgresState) *ticker {
 // close needs every snapshot to have been released.
 func (t *ticker) close() {
 	t.reader.Close()
-	if t.unsound && t.copy.State() == store.Whole {
+	if t.needsRollback && t.copy.State() == store.Whole {
 		if err := t.copy.Rollback(); err != nil {
 			t.logger.Warn("cannot drop an unfinished transaction from the copy", "error", err)
 		}
@@ -73,7 +74,7 @@ func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
 	transactions, t.rest = store.Cut(transactions)
 	tick, err := t.copy.Apply(transactions)
 	t.applied.Add(1)
-	t.unsound = err != nil || tick.More
+	t.needsRollback = err != nil || tick.More
 	return tick, began, err
 }
 
@@ -86,7 +87,7 @@ func (t *ticker) catchUp(ctx context.Context) (store.Tick, error) {
 	for before := time.Duration(1<<63 - 1); ; {
 		var target uint64
 		err := t.retry(ctx, func(ctx context.Context) (err error) {
-			target, err = t.present(ctx)
+			target, err = t.walEnd(ctx)
 			return err
 		})
 		if err != nil {
@@ -128,9 +129,9 @@ func (t *ticker) feed(ctx context.Context, sink Sink) error {
 			return err
 		}
 		sink.Tick(tick)
-		if t.reached(tick) > suspectAge && began.Sub(t.compared) > compareEvery {
+		if t.reached(tick) > skewSuspectAge && began.Sub(t.compared) > compareEvery {
 			t.compared = began
-			go t.present(ctx)
+			go t.walEnd(ctx)
 		}
 		if !tick.More {
 			time.Sleep(leastTick - time.Since(began))

@@ -33,7 +33,7 @@ type balancer struct {
 
 	told          balance.Load
 	waiting       int // at the last look
-	detouring     bool
+	overflowing   bool
 	steered       int64 // up to the last round
 	strainedUntil time.Time
 }
@@ -118,10 +118,10 @@ func (b *balancer) look(now time.Time, round bool) {
 		b.gateway.Steer(plan.Steer)
 		b.gateway.Shed(plan.Shed)
 	}
-	if detour := b.peers.Detour(past, now); !b.options.NoBalance && (detour > 0 || b.detouring) {
-		b.gateway.Steer(detour)
-		b.detouring = detour > 0
+	if overflow := b.peers.Overflow(past, now); !b.options.NoBalance && (overflow > 0 || b.overflowing) {
+		b.gateway.Steer(overflow)
+		b.overflowing = overflow > 0
 	}
-	room := b.peers.Room(past, now)
-	b.gateway.SendTo(func() string { return room.Pick(rand.Float64()) })
+	destinations := b.peers.Destinations(past, now)
+	b.gateway.SendTo(func() string { return destinations.Pick(rand.Float64()) })
 }

@@ -19,7 +19,7 @@ const (
 
 	vitalsGap = 100 * time.Millisecond
 	// A node in trouble asks this many others at a time, and this often. When the log stalls, every node does.
-	witnesses  = 3
+	peersAsked = 3
 	askGap     = 500 * time.Millisecond
 	askTimeout = 700 * time.Millisecond
 )
@@ -30,11 +30,11 @@ type health struct {
 	id     string // of this run of the node
 	client *http.Client
 
-	mu        sync.Mutex
-	fitness   balance.Fitness
-	directory balance.Directory
-	reportGap time.Duration
-	witness   string // the node that was last found to be better off
+	mu         sync.Mutex
+	fitness    balance.Fitness
+	directory  balance.Directory
+	reportGap  time.Duration
+	betterPeer string // the node that was last found to be better off
 }
 
 // ServeHTTP answers another node. It asks for no credentials, as it tells less than /ready does.
@@ -95,16 +95,16 @@ func (h *health) askAll(ctx context.Context, nodes []balance.Load, take func(bal
 func (h *health) compare(ctx context.Context) {
 	h.mu.Lock()
 	nodes := slices.DeleteFunc(h.directory.Present(h.reportGap), func(l balance.Load) bool { return l.PeerURL == "" })
-	if i := slices.IndexFunc(nodes, func(l balance.Load) bool { return l.Node == h.witness }); i > 0 {
+	if i := slices.IndexFunc(nodes, func(l balance.Load) bool { return l.Node == h.betterPeer }); i > 0 {
 		nodes[0], nodes[i] = nodes[i], nodes[0]
 	}
 	h.mu.Unlock()
-	nodes = nodes[:min(len(nodes), witnesses)]
+	nodes = nodes[:min(len(nodes), peersAsked)]
 	silent := 0
 	h.askAll(ctx, nodes, func(node balance.Load, answer balance.Health, err error) {
 		switch {
 		case err == nil && h.fitness.Compare(answer, time.Now()):
-			h.witness = node.Node
+			h.betterPeer = node.Node
 		case err == nil, err == errAnotherNode, errors.Is(err, syscall.ECONNREFUSED): // the network carries answers
 		default:
 			if silent++; silent == len(nodes) {

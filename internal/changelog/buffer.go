@@ -16,24 +16,26 @@ const (
 	recentAge   = 30 * time.Second
 )
 
-// place is how far a reader, or the stream, has come.
-type place struct {
+// position is how far a reader, or the stream, has come. It can lie within a large commit.
+type position struct {
 	version uint64 // it has every commit up to here,
 	run     uint64 // and from this run
 	parts   uint32 // so many parts of the next
 }
 
-func placeAfter(b *batch) place {
+func positionAfter(b *batch) position {
 	if b.more {
-		return place{b.last, b.run, b.part + 1}
+		return position{b.last, b.run, b.part + 1}
 	}
-	return place{version: b.last}
+	return position{version: b.last}
 }
 
-var errForgotten = errors.New("the tailer no longer holds what follows")
+var errEvicted = errors.New("the tailer no longer holds what follows")
 
-// window is the batches of one run that are recent or not yet stored. Any goroutine may use it.
-type window struct {
+// sendBuffer holds the batches of one run that are recent or not yet stored. The publisher adds to it; the broadcaster,
+// the storer and readers' fetches read from it. Invariant: its batches are consecutive, and none is evicted before the
+// stream has it. Any goroutine may use it.
+type sendBuffer struct {
 	grew, unsent, shrank chan struct{} // each has one waiter
 
 	mu      sync.Mutex
@@ -45,11 +47,11 @@ type window struct {
 type heldBatch struct {
 	batch
 	added time.Time
-	end   int64 // the total with it
+	end   int64 // the buffer's total just after this batch was added
 }
 
-func newWindow() *window {
-	return &window{grew: make(chan struct{}, 1), unsent: make(chan struct{}, 1), shrank: make(chan struct{}, 1)}
+func newSendBuffer() *sendBuffer {
+	return &sendBuffer{grew: make(chan struct{}, 1), unsent: make(chan struct{}, 1), shrank: make(chan struct{}, 1)}
 }
 
 func signal(c chan struct{}) {
@@ -59,7 +61,7 @@ func signal(c chan struct{}) {
 	}
 }
 
-func (w *window) add(b batch, now time.Time) {
+func (w *sendBuffer) add(b batch, now time.Time) {
 	w.mu.Lock()
 	w.total += int64(len(b.encoded))
 	w.batches = append(w.batches, heldBatch{b, now, w.total})
@@ -75,7 +77,7 @@ func (w *window) add(b batch, now time.Time) {
 }
 
 // waitForRoom returns when the stream is near enough for more to be added.
-func (w *window) waitForRoom(ctx context.Context) error {
+func (w *sendBuffer) waitForRoom(ctx context.Context) error {
 	for {
 		w.mu.Lock()
 		full := w.total-w.stored > maxUnstored
@@ -92,7 +94,7 @@ func (w *window) waitForRoom(ctx context.Context) error {
 }
 
 // markStored notes that the stream has come to p, which may be short of where it once was.
-func (w *window) markStored(p place) {
+func (w *sendBuffer) markStored(p position) {
 	w.mu.Lock()
 	if i, err := w.find(p); err == nil {
 		w.stored = w.total
@@ -105,13 +107,13 @@ func (w *window) markStored(p place) {
 }
 
 // following returns one message of the batches that continue from p, if there are any yet, and where it ends.
-func (w *window) following(p place) (message []byte, end place, err error) {
+func (w *sendBuffer) following(p position) (message []byte, end position, err error) {
 	bundle, _, end, err := w.bundle(p, 0)
 	return slices.Concat(bundle...), end, err
 }
 
 // bundle returns the batches for such a message, stopping at a version unless that is 0.
-func (w *window) bundle(p place, through uint64) (bundle [][]byte, size int, end place, err error) {
+func (w *sendBuffer) bundle(p position, through uint64) (bundle [][]byte, size int, end position, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	i, err := w.find(p)
@@ -120,7 +122,7 @@ func (w *window) bundle(p place, through uint64) (bundle [][]byte, size int, end
 		if len(bundle) > 0 && (size+len(b.encoded) > maxBundle || !b.whole() || through != 0 && b.after >= through) {
 			break
 		}
-		bundle, size, end = append(bundle, b.encoded), size+len(b.encoded), placeAfter(&b.batch)
+		bundle, size, end = append(bundle, b.encoded), size+len(b.encoded), positionAfter(&b.batch)
 		if !b.whole() {
 			break
 		}
@@ -129,7 +131,7 @@ func (w *window) bundle(p place, through uint64) (bundle [][]byte, size int, end
 }
 
 // next returns the first batch that ends after a version.
-func (w *window) next(version uint64) (_ heldBatch, ok bool) {
+func (w *sendBuffer) next(version uint64) (_ heldBatch, ok bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if i := w.search(version); i < len(w.batches) {
@@ -139,7 +141,7 @@ func (w *window) next(version uint64) (_ heldBatch, ok bool) {
 }
 
 // last returns the latest whole version, or 0 before the first batch.
-func (w *window) last() uint64 {
+func (w *sendBuffer) last() uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.batches) == 0 {
@@ -148,12 +150,12 @@ func (w *window) last() uint64 {
 	return w.batches[len(w.batches)-1].last
 }
 
-func (w *window) search(version uint64) int {
+func (w *sendBuffer) search(version uint64) int {
 	return sort.Search(len(w.batches), func(i int) bool { return w.batches[i].last > version })
 }
 
 // find returns the index of the batch that continues from p, or the number of batches if that is yet to come.
-func (w *window) find(p place) (int, error) {
+func (w *sendBuffer) find(p position) (int, error) {
 	n, i := len(w.batches), w.search(p.version)
 	if i == n {
 		// Whether a commit that has not ended lies past p shows only in the version before it.
@@ -168,13 +170,13 @@ func (w *window) find(p place) (int, error) {
 		i += int(p.parts)
 	}
 	if i < 0 || b.after > p.version {
-		return 0, errForgotten
+		return 0, errEvicted
 	}
 	return min(i, n), nil
 }
 
-// oldest returns the version before the first commit that the window holds from its start.
-func (w *window) oldest() (version uint64, ok bool) {
+// oldest returns the version before the first commit that the buffer holds from its start.
+func (w *sendBuffer) oldest() (version uint64, ok bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for i := range w.batches {

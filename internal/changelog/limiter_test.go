@@ -16,9 +16,9 @@ func TestTurnsBoundAllReadersAndLetThoseWhoBeganFinish(t *testing.T) {
 		begun bool
 	}
 	const lack = 16
-	start, turns := time.Now(), turns{rate: storedRate}
+	start, fetchLimiter := time.Now(), fetchLimiter{rate: storedRate}
 	readers := slices.Repeat([]reader{{at: start, left: lack}}, 1000)
-	var bytes, questions int
+	var bytes, requests int
 	var done []time.Duration
 	for len(readers) > 0 {
 		i := 0
@@ -28,12 +28,12 @@ func TestTurnsBoundAllReadersAndLetThoseWhoBeganFinish(t *testing.T) {
 			}
 		}
 		r, elapsed := &readers[i], readers[i].at.Sub(start)
-		granted, wait := turns.take(storedTurn, r.begun, r.at)
-		r.at, r.begun, questions = r.at.Add(wait+time.Millisecond), granted, questions+1
+		granted, wait := fetchLimiter.take(streamGrant, r.begun, r.at)
+		r.at, r.begun, requests = r.at.Add(wait+time.Millisecond), granted, requests+1
 		if !granted {
 			continue
 		}
-		if bytes += storedTurn; float64(bytes) > storedRate*(elapsed.Seconds()+0.1) {
+		if bytes += streamGrant; float64(bytes) > storedRate*(elapsed.Seconds()+0.1) {
 			t.Fatalf("%d bytes in %v", bytes, elapsed)
 		}
 		r.left--
@@ -42,15 +42,15 @@ func TestTurnsBoundAllReadersAndLetThoseWhoBeganFinish(t *testing.T) {
 		}
 	}
 	least := time.Duration(bytes/storedRate) * time.Second
-	if done[0] > 2*time.Second || done[999] > least*11/10 || questions > 1000*int(least.Seconds()) {
-		t.Errorf("done after %v to %v, with %d questions; the rate allows %v", done[0], done[999], questions, least)
+	if done[0] > 2*time.Second || done[999] > least*11/10 || requests > 1000*int(least.Seconds()) {
+		t.Errorf("done after %v to %v, with %d requests; the rate allows %v", done[0], done[999], requests, least)
 	}
 }
 
 func TestBatchesGrowOnlyForALargeAudience(t *testing.T) {
 	gaps := map[int64]time.Duration{100: defaultBatchGap, 1000: 50 * time.Millisecond, 1e5: mostBatchGap}
 	for size, want := range gaps {
-		var a audience
+		var a subscribers
 		a.answers.Store(size / 4)
 		a.estimate(countGap)
 		if a.gap() != want {
@@ -65,14 +65,14 @@ func TestTailerCountsThoseWhoListen(t *testing.T) {
 		for range 40 {
 			newReader(t, connect(t, l.config), 1)
 		}
-		var a audience
+		var a subscribers
 		go a.count(t.Context(), l)
 		await(t, "the count", func() bool { return a.size.Load() >= 30 })
 	})
 }
 
 func TestReaderFetchesOnlyItsGap(t *testing.T) {
-	r, w := &Reader{epoch: "e", chain: chain{version: 1}}, newWindow()
+	r, w := &Reader{epoch: "e", chain: chain{version: 1}}, newSendBuffer()
 	var history []row.Transaction
 	for version := uint64(2); version < 10; version++ {
 		history = append(history, commit(version, 1))
@@ -82,7 +82,7 @@ func TestReaderFetchesOnlyItsGap(t *testing.T) {
 			r.receive(&live{batch: b})
 		}
 	}
-	bundle, _, _, err := w.bundle(r.chain.place(), r.ahead[0].after)
+	bundle, _, _, err := w.bundle(r.chain.position(), r.ahead[0].after)
 	if _, joinErr := r.join(slices.Concat(bundle...)); err != nil || joinErr != nil || len(bundle) != 2 {
 		t.Fatalf("fetched %d batches: %v, %v", len(bundle), err, joinErr)
 	}

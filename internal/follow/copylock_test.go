@@ -27,20 +27,20 @@ func TestNoCopyIsAwaitedFromANodeThatIsGone(t *testing.T) {
 	leave, err := database(w.url).TryLockCopy(ctx)
 	must(t, err)
 	await(t, "the node to be refused the turn", func() bool {
-		_, hindrance, err := r.step(ctx)
+		_, obstacle, err := r.step(ctx)
 		must(t, err)
-		return errors.Is(hindrance, upstream.ErrCopyBusy)
+		return errors.Is(obstacle, upstream.ErrCopyBusy)
 	})
 	leave()
 	await(t, "the node to copy", func() bool {
-		endTurn, hindrance, err := r.step(ctx)
+		releaseCopyLock, obstacle, err := r.step(ctx)
 		must(t, err)
-		if endTurn != nil {
-			endTurn()
-		} else if hindrance == nil {
-			t.Fatalf("it would ask %d times more", r.questions)
+		if releaseCopyLock != nil {
+			releaseCopyLock()
+		} else if obstacle == nil {
+			t.Fatalf("it would ask %d times more", r.pollsLeft)
 		}
-		return endTurn != nil
+		return releaseCopyLock != nil
 	})
 }
 
@@ -68,18 +68,18 @@ func TestANodeThatIsCutOffFromTheLogGivesUpItsTurn(t *testing.T) {
 
 func TestATurnOutlastsAChangeOfTailersButNoCut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var deaf, unlocked atomic.Bool
-		defer keepTurn(func() { unlocked.Store(true) }, func() bool { return !deaf.Load() })()
+		var silentChecks, unlocked atomic.Bool
+		defer holdCopyLock(func() { unlocked.Store(true) }, func() bool { return !silentChecks.Load() })()
 		for range 3 {
-			deaf.Store(true)
+			silentChecks.Store(true)
 			time.Sleep(4 * time.Second)
-			deaf.Store(false)
+			silentChecks.Store(false)
 			time.Sleep(time.Minute)
 		}
 		if unlocked.Load() {
 			t.Fatal("the turn ended while a tailer was heard")
 		}
-		deaf.Store(true)
+		silentChecks.Store(true)
 		time.Sleep(6 * time.Second)
 		if !unlocked.Load() {
 			t.Fatal("the turn goes on")

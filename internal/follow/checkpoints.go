@@ -29,13 +29,13 @@ import (
 const (
 	offersSubject = "levada.peer.checkpoints"
 
-	// A source serves one node at a time: that one is done soonest, and is then a source itself.
+	// A node gives its checkpoint to one other at a time. That one is then done soonest, and can give it on.
 	maxTransfers = 1
 	chunkSize    = 256 << 10
 	stallTimeout = 15 * time.Second // of a transfer that moves nothing
 )
 
-// offer is a node's answer to the question of who has a copy of an epoch.
+// offer is a node's reply to a poll for copies of an epoch.
 type offer struct {
 	URL     string `json:"url"`
 	Nonce   string `json:"nonce"` // to be signed by whoever fetches
@@ -44,8 +44,9 @@ type offer struct {
 	Idle    bool   `json:"idle,omitempty"` // it has no clients
 }
 
-// source gives checkpoints to other nodes, while this one has a copy that follows the log.
-type source struct {
+// checkpointServer gives checkpoints to other nodes, while this one has a copy that follows the log. It answers their
+// polls through the log's NATS, and sends the checkpoint over HTTP.
+type checkpointServer struct {
 	copy     *store.Store
 	damaged  func(error)
 	logger   *slog.Logger
@@ -61,7 +62,7 @@ type source struct {
 	offering *offering // nil while there is nothing to offer
 }
 
-// offering is a time during which the copy stays the same one.
+// offering is a period in which the copy is not replaced, so that transfers may read it.
 type offering struct {
 	ctx        context.Context
 	epoch      string
@@ -75,13 +76,13 @@ func credential(secret []byte, clusterSecret, nonce string) string {
 	return "Bearer " + hex.EncodeToString(mac.Sum(nil))
 }
 
-func startSource(config Config, from *store.Store, damaged func(error)) (*source, error) {
+func startCheckpointServer(config Config, from *store.Store, damaged func(error)) (*checkpointServer, error) {
 	listener, err := net.Listen("tcp", config.PeerListen)
 	if err != nil {
 		return nil, fmt.Errorf("--peer-listen: %w", err)
 	}
 	address := cmp.Or(config.PeerAdvertise, reachable(listener.Addr().(*net.TCPAddr), config.Log.Bus()))
-	s := &source{
+	s := &checkpointServer{
 		copy: from, damaged: damaged, logger: config.Logger, nonce: rand.Text(), idle: config.Idle,
 		slots:   make(chan struct{}, maxTransfers),
 		url:     "http://" + address,
@@ -119,13 +120,13 @@ func reachable(listening *net.TCPAddr, bus *nats.Conn) string {
 	return net.JoinHostPort(host, fmt.Sprint(listening.Port))
 }
 
-func (s *source) close() {
+func (s *checkpointServer) close() {
 	s.question.Unsubscribe()
 	s.server.Close()
 }
 
 // open offers the copy. The function that it returns stops that, and waits until no transfer reads the copy.
-func (s *source) open(epoch string, secret []byte, clusterSecret string) (stop func()) {
+func (s *checkpointServer) open(epoch string, secret []byte, clusterSecret string) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	o := &offering{ctx: ctx, epoch: epoch, credential: credential(secret, clusterSecret, s.nonce)}
 	s.mu.Lock()
@@ -140,7 +141,7 @@ func (s *source) open(epoch string, secret []byte, clusterSecret string) (stop f
 	}
 }
 
-func (s *source) answer(question *nats.Msg) {
+func (s *checkpointServer) answer(question *nats.Msg) {
 	s.mu.Lock()
 	have := s.offering != nil && s.offering.epoch == string(question.Data)
 	s.mu.Unlock()
@@ -151,7 +152,7 @@ func (s *source) answer(question *nats.Msg) {
 	}
 }
 
-func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (s *checkpointServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	o, status := s.admit(r)
 	if o == nil {
 		http.Error(w, http.StatusText(status), status)
@@ -175,7 +176,7 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.logger.Info("gave a checkpoint to another node", "to", r.RemoteAddr, "took", time.Since(started))
 }
 
-func (s *source) admit(r *http.Request) (*offering, int) {
+func (s *checkpointServer) admit(r *http.Request) (*offering, int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.offering == nil {

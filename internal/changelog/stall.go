@@ -10,28 +10,29 @@ import (
 
 const (
 	// A stream that takes nothing for longer than any election, though JetStream itself answers, will not recover.
-	stuckPatience = 15 * time.Second
-	// A leader that refuses is no election, so such time counts this many times.
+	stallTimeout = 15 * time.Second
+	// A leader that refuses batches shows that there is no election to wait for, so such time counts this many times.
 	refusalWeight = 3
 )
 
-// stuck tells a stream that is damaged, as by a power cut of all its servers, from one that is only changing leaders.
-type stuck struct {
+// stallDetector tells a stream that is damaged, as by a power cut of all its servers, from one that is only changing
+// leaders.
+type stallDetector struct {
 	failed   time.Time     // when a store last failed
-	lost     time.Duration // by such failures since the stream last grew
+	lost     time.Duration // time spent failing since the stream last grew
 	sequence uint64        // the highest at which it was found to end meanwhile
-	replaced int           // times, to no avail
+	replaced int           // how often the stream has been replaced without that helping
 }
 
 // found notes where the stream ends. A damaged one can acknowledge batches, and lose them again.
-func (s *stuck) found(sequence uint64) {
+func (s *stallDetector) found(sequence uint64) {
 	if sequence > s.sequence {
 		s.sequence, s.lost, s.failed = sequence, 0, time.Time{}
 	}
 }
 
 // fail reports whether it is time to replace the stream. While all JetStream is down, the stream is not to blame.
-func (s *stuck) fail(err error, jetStreamUp bool, now time.Time) bool {
+func (s *stallDetector) fail(err error, jetStreamUp bool, now time.Time) bool {
 	if !jetStreamUp {
 		s.lost, s.failed = 0, time.Time{}
 		return false
@@ -43,10 +44,10 @@ func (s *stuck) fail(err error, jetStreamUp bool, now time.Time) bool {
 		s.lost += took
 	}
 	s.failed = now
-	if s.lost < stuckPatience<<min(s.replaced, 6) {
+	if s.lost < stallTimeout<<min(s.replaced, 6) {
 		return false
 	}
-	*s = stuck{replaced: s.replaced + 1}
+	*s = stallDetector{replaced: s.replaced + 1}
 	return true
 }
 

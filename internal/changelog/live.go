@@ -11,21 +11,21 @@ import (
 	"github.com/nats-io/nats.go"
 )
 
-// A live batch's reply subject says where to ask its tailer for earlier ones, and so who that is:
+// A live batch's reply subject says where to ask its tailer for earlier batches. It also identifies that tailer:
 //
-//	levada.recent.first|second.MACHINE.RUN.LANE
+//	levada.recent.first|second.MACHINE.RUN.CONNECTION
 const (
 	firstPrefix  = recentSubject + "first."
 	secondPrefix = recentSubject + "second."
 )
 
-// machine tells whether two tailers would die together.
+// machine is a hash of the host's name. It tells whether two tailers would die together.
 var machine = sync.OnceValue(func() string {
 	name, _ := os.Hostname()
 	return fmt.Sprintf("%06x", xxhash.Sum64String(name)>>40)
 })
 
-func address(second bool, run uint64, n *lane) string {
+func address(second bool, run uint64, n *serverConn) string {
 	prefix := firstPrefix
 	if second {
 		prefix = secondPrefix
@@ -33,7 +33,8 @@ func address(second bool, run uint64, n *lane) string {
 	return fmt.Sprintf("%s%s.%x.%d", prefix, machine(), uint32(run), n.index)
 }
 
-// live is a batch as a tailer sent it to everyone. One with no commits is a pulse: it says only how far they go.
+// live is a batch as a tailer broadcast it. A batch with no commits is a keepalive, which says only how far the commits
+// go.
 type live struct {
 	batch
 	address string
@@ -44,15 +45,16 @@ func parseLive(message *nats.Msg) (*live, error) {
 	return &live{b, message.Reply}, err
 }
 
-func (b *live) pulse() bool { return b.after == b.last }
+func (b *live) keepalive() bool { return b.after == b.last }
 
-// hearing keeps what the tailers have said. Any goroutine may use it.
-type hearing struct {
+// tailerMonitor follows the live batches, to know how far each tailer has come and whether it is alive. Any goroutine
+// may use it.
+type tailerMonitor struct {
 	mu sync.Mutex
-	heard
+	tailerStatus
 }
 
-type heard struct {
+type tailerStatus struct {
 	epoch   string
 	version uint64 // the latest of that epoch that is known to have been published
 
@@ -63,11 +65,11 @@ type heard struct {
 		run     uint64
 		near    bool // it is on this machine
 
-		spoke, advanced, delivered time.Time // when it last sent anything, a later version, and commits
+		sentAt, advanced, delivered time.Time // when it last sent anything, a later version, and commits
 	}
 }
 
-func (h *hearing) hear(b *live) {
+func (h *tailerMonitor) hear(b *live) {
 	h.saw(b.epoch, b.last)
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -76,16 +78,16 @@ func (h *hearing) hear(b *live) {
 		h.second = now
 		return
 	}
-	first.spoke, first.run, first.near = now, b.run, strings.HasPrefix(b.address, firstPrefix+machine())
+	first.sentAt, first.run, first.near = now, b.run, strings.HasPrefix(b.address, firstPrefix+machine())
 	if b.epoch != first.epoch || b.last > first.version {
 		first.epoch, first.version, first.advanced = b.epoch, b.last, now
 	}
-	if !b.pulse() {
+	if !b.keepalive() {
 		first.delivered = now
 	}
 }
 
-func (h *hearing) saw(epoch string, version uint64) {
+func (h *tailerMonitor) saw(epoch string, version uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if version > 0 && (epoch != h.epoch || version > h.version) {
@@ -93,8 +95,8 @@ func (h *hearing) saw(epoch string, version uint64) {
 	}
 }
 
-func (h *hearing) get() heard {
+func (h *tailerMonitor) get() tailerStatus {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.heard
+	return h.tailerStatus
 }

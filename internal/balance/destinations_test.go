@@ -20,15 +20,15 @@ func TestClientsAreSentWhereThereIsRoomAndNoLine(t *testing.T) {
 		{Clients: 1800, Open: true}: {"empty": 600, "half": 300},
 		{Clients: 1200}:             {"empty": 450, "half": 300, "full": 150},
 	} {
-		room, got := peers.Room(mine, start), map[string]int{}
+		to, got := peers.Destinations(mine, start), map[string]int{}
 		for i := range 900 {
-			got[room.Pick((float64(i)+0.5)/900)]++
+			got[to.Pick((float64(i)+0.5)/900)]++
 		}
 		if !maps.Equal(got, want) {
 			t.Errorf("from %+v: got %v, want %v", mine, got, want)
 		}
 	}
-	if host := New().Room(Load{Clients: 10}, start).Pick(0.5); host != "" {
+	if host := New().Destinations(Load{Clients: 10}, start).Pick(0.5); host != "" {
 		t.Errorf("a node that is alone picked %q", host)
 	}
 }
@@ -38,9 +38,9 @@ func TestAFullNodeNamesThoseWithSocketsWhateverTheirLines(t *testing.T) {
 	for host, clients := range map[string]int{"roomy": 700, "tight": 900, "full": 1000} {
 		peers.Hear(Load{Node: host, Host: host, Clients: clients, Limit: 1000, Waiting: 500, Open: true}, start)
 	}
-	room, got := peers.Room(Load{Clients: 1000, Limit: 1000, Open: true}, start), map[string]int{}
+	to, got := peers.Destinations(Load{Clients: 1000, Limit: 1000, Open: true}, start), map[string]int{}
 	for i := range 400 {
-		got[room.Pick((float64(i)+0.5)/400)]++
+		got[to.Pick((float64(i)+0.5)/400)]++
 	}
 	if want := map[string]int{"roomy": 300, "tight": 100}; !maps.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
@@ -50,7 +50,7 @@ func TestAFullNodeNamesThoseWithSocketsWhateverTheirLines(t *testing.T) {
 func TestALoadBalancerIsNotNamed(t *testing.T) {
 	peers := New()
 	peers.Hear(Load{Node: "b", Host: "front", Open: true}, start)
-	if host := peers.Room(Load{Node: "a", Host: "front", Clients: 1000, Open: true}, start).Pick(0.5); host != "" {
+	if host := peers.Destinations(Load{Node: "a", Host: "front", Clients: 1000, Open: true}, start).Pick(0.5); host != "" {
 		t.Errorf("clients are sent to %q", host)
 	}
 }
@@ -62,12 +62,12 @@ func TestACrowdIsSentOnFromASlowNodeOnly(t *testing.T) {
 		peers.Hear(load, start)
 	}
 	mine := Load{Clients: 15_000, Limit: 17_700, Waiting: 2400, Pace: 45_000}
-	if n := peers.Detour(mine, start); n > 0 {
+	if n := peers.Overflow(mine, start); n > 0 {
 		t.Errorf("a node like the others sends %d on", n)
 	}
 	mine.Pace = 18_000
-	if room := peers.Room(mine, start); peers.Detour(mine, start) == 0 || room.Pick(0) != "quick" || room.Pick(0.999) != "quick" {
-		t.Errorf("a slow one sends %d to %+v", peers.Detour(mine, start), room)
+	if to := peers.Destinations(mine, start); peers.Overflow(mine, start) == 0 || to.Pick(0) != "quick" || to.Pick(0.999) != "quick" {
+		t.Errorf("a slow one sends %d to %+v", peers.Overflow(mine, start), to)
 	}
 }
 
@@ -76,7 +76,7 @@ func TestNobodyIsSentToANodeThatHasFallenSilent(t *testing.T) {
 	peers.Hear(Load{Node: "dead", Host: "dead", Clients: 13_000, Limit: 17_700, Open: true}, start)
 	peers.Hear(Load{Node: "b", Host: "b", Clients: 15_000, Limit: 17_700, Waiting: 2000, Open: true}, later)
 	mine := Load{Clients: 15_000, Limit: 17_700, Waiting: 2000, Open: true}
-	if n, room := peers.Detour(mine, later), peers.Room(mine, later); n > 0 || slices.Contains(room.hosts, "dead") {
-		t.Errorf("%d are sent to %v", n, room.hosts)
+	if n, to := peers.Overflow(mine, later), peers.Destinations(mine, later); n > 0 || slices.Contains(to.hosts, "dead") {
+		t.Errorf("%d are sent to %v", n, to.hosts)
 	}
 }

@@ -61,7 +61,7 @@ func (w *wire) carry(to io.WriteCloser, from io.Reader) {
 	}
 }
 
-// connectByWires returns the wire of the first lane too.
+// connectByWires returns the wire of the home connection too.
 func connectByWires(t *testing.T, urls []string) (*Log, *wire) {
 	wires, through := map[string]*wire{}, ""
 	for _, url := range urls {
@@ -69,10 +69,10 @@ func connectByWires(t *testing.T, urls []string) (*Log, *wire) {
 		wires[w.url], through = w, through+w.url+","
 	}
 	l := connect(t, Config{URLs: through})
-	for _, n := range l.lanes.all {
-		await(t, "a lane", n.up.Load)
+	for _, n := range l.failover.all {
+		await(t, "a connection", n.up.Load)
 	}
-	return l, wires[l.lanes.all[0].conn.ConnectedUrl()]
+	return l, wires[l.failover.all[0].conn.ConnectedUrl()]
 }
 
 func TestSilentServerIsLeftBeforeItsPingsFailAndTakenBackAfter(t *testing.T) {
@@ -87,9 +87,9 @@ func TestSilentServerIsLeftBeforeItsPingsFailAndTakenBackAfter(t *testing.T) {
 		wantRead(t, r, commit(version, 1))
 	}
 	for l, w := range map[*Log]*wire{tailer: tailers, reader: readers} {
-		home := l.lanes.all[0]
-		atHome := func() bool { deliver(); return l.lanes.way.Load().lane == home }
-		await(t, "the first lane", atHome)
+		home := l.failover.all[0]
+		atHome := func() bool { deliver(); return l.failover.selection.Load().serverConn == home }
+		await(t, "the home connection", atHome)
 		w.Lock()
 		deliver()
 		deliver()
@@ -97,23 +97,23 @@ func TestSilentServerIsLeftBeforeItsPingsFailAndTakenBackAfter(t *testing.T) {
 			t.Error("the commits waited for the pings")
 		}
 		w.Unlock()
-		await(t, "the first lane again", atHome)
+		await(t, "the home connection again", atHome)
 	}
 }
 
 func TestNeedlessMovesMakeTheNextSlowerForAWhile(t *testing.T) {
-	var d doubt
-	move := func(at, away time.Duration) time.Duration {
+	var d flapDamping
+	move := func(at, extra time.Duration) time.Duration {
 		d.left = at
-		d.cameBack(at + away)
-		return d.patience(at + away)
+		d.cameBack(at + extra)
+		return d.timeout(at + extra)
 	}
 	for i, want := range []time.Duration{1, 1, 2, 2, 2, 4, 4, 4, 4} {
-		if got := move(time.Duration(i)*time.Second, pulseGap); got != want*laneSilence {
+		if got := move(time.Duration(i)*time.Second, keepaliveGap); got != want*failoverAfter {
 			t.Errorf("after %d needless moves: %v", i+1, got)
 		}
 	}
-	if got := move(time.Minute, 5*time.Second); got != laneSilence {
+	if got := move(time.Minute, 5*time.Second); got != failoverAfter {
 		t.Errorf("much later, after a real outage: %v", got)
 	}
 }

@@ -1,0 +1,136 @@
+package changelog
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+const (
+	keepaliveGap = 100 * time.Millisecond
+	// While the first tailer is well, the second sends only keepalives, and those less often.
+	standbyKeepaliveGap = 500 * time.Millisecond
+	takeoverAfter       = 250 * time.Millisecond // how late the first tailer may be before the second sends its batches
+	// A second tailer resigns once a first on its own machine has been on time for this long.
+	handBackAfter = time.Second
+	liveBurst     = 50 * time.Millisecond // of the subscribers' cost, that may be sent at once
+)
+
+var errRelieved = errors.New("the slot is now held on this machine, so a second tailer is of more use elsewhere")
+
+// broadcaster sends the buffer's batches to every subscriber. It does not wait for them to be stored, since their
+// commits are already safe in Postgres.
+//
+// It subscribes to the live batches itself, and takes that echo as the acknowledgement. So it never sends a batch that
+// has come back, from itself or from another tailer, and after a failover it sends again those that have not.
+type broadcaster struct {
+	*publisher
+	monitor tailerMonitor
+
+	selection *selection
+	sent      uint64    // the latest version that was sent during this selection, or has come back
+	sentAt    time.Time // when anything was last sent
+	paid      time.Time // when the servers will have delivered all that was sent
+	needed    time.Time // when the first was last late
+}
+
+func (p *publisher) broadcast(ctx context.Context, seen uint64) error {
+	a := &broadcaster{publisher: p}
+	a.monitor.saw(p.epoch, seen)
+	a.monitor.first.sentAt = time.Now()
+	defer p.log.failover.listen(func(b *live) {
+		if b.epoch == p.epoch {
+			a.monitor.hear(b)
+		}
+	})()
+	for timer := time.NewTimer(0); ctx.Err() == nil; {
+		now, h := time.Now(), a.monitor.get()
+		takingOver := !p.second || a.firstIsLate(&h, now)
+		if p.second && a.relieved(&h, takingOver, now) {
+			return errRelieved
+		}
+		if wait := a.step(&h, takingOver, now); wait > 0 {
+			timer.Reset(min(wait, keepaliveGap/2))
+			select {
+			case <-p.buffer.unsent:
+			case <-timer.C:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// firstIsLate is false while the first tailer's commits keep coming, however late. The servers are then probably
+// overloaded, and a second sender would make that worse.
+func (a *broadcaster) firstIsLate(h *tailerStatus, now time.Time) bool {
+	if now.Sub(h.first.delivered) < takeoverAfter {
+		return false
+	}
+	lacked, ok := a.buffer.next(h.first.version)
+	return now.Sub(h.first.sentAt) > takeoverAfter || ok && now.Sub(lacked.added) > takeoverAfter
+}
+
+func (a *broadcaster) relieved(h *tailerStatus, takingOver bool, now time.Time) bool {
+	if takingOver && now.Sub(a.needed) > warnEvery {
+		a.log.logger.Info("the slot's holder is late, so this second tailer speaks for it")
+	}
+	if takingOver {
+		a.needed = now
+	}
+	return h.first.near && h.first.run != a.covers && now.Sub(a.needed) > handBackAfter
+}
+
+// step sends one batch or keepalive if any is due. Otherwise it returns how long it is until one will be.
+func (a *broadcaster) step(h *tailerStatus, takingOver bool, now time.Time) (wait time.Duration) {
+	if selection := a.log.failover.selection.Load(); selection != a.selection {
+		a.selection, a.sent = selection, 0
+	}
+	if !a.selection.up.Load() {
+		return keepaliveGap
+	}
+	a.sent = max(a.sent, h.version)
+	next, waiting := a.buffer.next(a.sent)
+	gap, version := standbyKeepaliveGap, uint64(0)
+	if takingOver {
+		gap, version = keepaliveGap, min(a.sent, a.buffer.last())
+	}
+	wait = a.sentAt.Add(gap).Sub(now)
+	if waiting && takingOver {
+		if !a.paid.After(now) {
+			a.send(&next.batch, now)
+			a.sent = next.last
+			return 0
+		}
+		if wait > 0 {
+			return min(wait, a.paid.Sub(now))
+		}
+	}
+	if wait <= 0 {
+		a.send(keepalive(a.epoch, a.run, version), now)
+	}
+	return wait
+}
+
+// send broadcasts a keepalive in place of a large commit's parts, which would flood the readers. Each reader then sees
+// a gap, and fetches the parts at the rate that the limiter allows.
+func (a *broadcaster) send(b *batch, now time.Time) {
+	if !b.whole() {
+		b = keepalive(b.epoch, b.run, b.last)
+	}
+	_ = a.selection.conn.PublishRequest(liveSubject, a.addresses[a.selection.index], b.encoded) // readers fetch what they miss
+	a.sentAt, a.paid = now, later(a.paid, now.Add(-liveBurst)).Add(a.subscribers.cost(len(b.encoded)))
+}
+
+func keepalive(epoch string, run, version uint64) *batch {
+	b := &batch{epoch: epoch, run: run, after: version, last: version}
+	b.seal(nil)
+	return b
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
