@@ -84,7 +84,7 @@ func (s *shell) serve(line string) (stop func()) {
 
 func TestOperatingGuideFromRoleToUninstall(t *testing.T) {
 	t.Parallel()
-	const guide = "docs/operating.md"
+	const guide, monitoring = "docs/deploying.md", "docs/operating.md"
 	w := &world{T: t}
 	server := pgtest.Server(t, localpg.Options{Settings: map[string]string{"fsync": "off"}})
 	url, err := server.CreateDatabase(w.ctx(), "app")
@@ -93,19 +93,19 @@ func TestOperatingGuideFromRoleToUninstall(t *testing.T) {
 	for _, statement := range w.example(guide, "CREATE ROLE") {
 		pgtest.Exec(t, url, statement)
 	}
-	s := w.shell("LEVADA_UPSTREAM="+strings.Replace(url, "postgres@", "levada@", 1), "JWT_SECRET="+secret)
-	config := strings.Join(w.example("README.md", "JWT_SECRET"), "\n")
+	s := w.shell("LEVADA_UPSTREAM="+strings.Replace(url, "postgres@", "levada@", 1), "LEVADA_JWT_SECRET="+secret)
+	config := strings.Join(w.example(guide, "JWT_SECRET"), "\n")
 	w.must(os.WriteFile(filepath.Join(s.dir, "levada.json"), []byte(config), 0o600))
 
-	first, looks := w.example(guide, "levada doctor"), w.example(guide, "levada status")
+	first, looks := w.example(guide, "levada doctor"), w.example(monitoring, "levada status")
 	s.run(first[0]).want(0, "0 to mend", "event trigger")
 	stop := s.serve(first[1])
 	w.until("all is well", func() bool { return s.run(looks[0]).status == 0 })
 	s.run(looks[1]).want(0, "seek owner = 17", "Personal")
-	s.run(strings.TrimPrefix(w.example("README.md", "--user 17")[2], "bin/")+" --once").want(0, "Water the terraces")
+	s.run(w.example(guide, "--user 17")[0]+" --once").want(0, "Water the terraces")
 
 	metrics, _ := w.get(s.admin, "/metrics")
-	for _, name := range find(w.file(guide)+w.file("docs/errors.md"), `\b(levada_\w+)`) {
+	for _, name := range find(w.file(monitoring)+w.file("docs/sizing.md")+w.file("docs/troubleshooting.md")+w.file("docs/errors.md"), `\b(levada_\w+)`) {
 		if !regexp.MustCompile(`\n` + name + `[ {]`).MatchString(metrics) {
 			t.Errorf("the documents name %s, which is no metric", name)
 		}
@@ -181,7 +181,7 @@ func TestDocumentsNameOnlyWhatExists(t *testing.T) {
 			}
 		}
 	}
-	for _, flag := range find(w.file("docs/operating.md"), "`(--[a-z-]+)") {
+	for _, flag := range find(w.file("docs/operating.md")+w.file("docs/deploying.md")+w.file("docs/sizing.md"), "`(--[a-z-]+)") {
 		if !strings.Contains(help["serve"]+help["explain"], flag+" ") {
 			t.Errorf("the guide names %s, which is no flag", flag)
 		}

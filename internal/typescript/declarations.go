@@ -21,10 +21,17 @@ import (
 type Declarations map[string]map[string]json.RawMessage
 
 // printExports is a program that writes one module's declarations to a file, and not to its output, where the module
-// may print what it likes. It exits by itself, since the module may have left a timer or a socket open.
+// may print what it likes. It exits by itself, since the module may have left a timer or a socket open. Of an error's
+// stack it shows only the app's own files.
 const printExports = `
-const { queries, rules } = require(%s);
-require("node:fs").writeFileSync(%s, JSON.stringify({ queries, rules }));
+try {
+  const { queries, rules } = require(%s);
+  require("node:fs").writeFileSync(%s, JSON.stringify({ queries, rules }));
+} catch (error) {
+  const notTheApp = /^ +at .*(node:|node_modules|levada-declare-).*\n?/gm;
+  console.error(String(error?.stack ?? error).replace(notTheApp, "").trim());
+  process.exit(1);
+}
 process.exit(0);`
 
 // Evaluate runs each module with Node, and merges what they export. It calls read, if that is not nil, with each file
@@ -91,7 +98,7 @@ func evaluate(ctx context.Context, module string, read func(path string)) (Decla
 	if errors.Is(err, exec.ErrNotFound) {
 		return nil, fmt.Errorf("%w: install Node, or write the queries and rules as JSON", err)
 	} else if err != nil {
-		return nil, fmt.Errorf("it failed in Node, so keep code that needs a browser out of it:\n%s", said)
+		return nil, fmt.Errorf("it failed when Levada ran it with Node, where there is no browser:\n%s", said)
 	}
 	text, err := os.ReadFile(output)
 	if err != nil {

@@ -193,4 +193,19 @@ test("the tutorial leads to a live list, a migration and a mutator", { timeout: 
   await dev.stop();
   const slots = await db.query("SELECT slot_name FROM pg_replication_slots WHERE database = current_database()");
   expect(slots.rows).toEqual([]);
+
+  // With no node and no token, the page still shows its rows, and keeps a write until Levada is back.
+  await page.getByRole("checkbox").click();
+  await page.getByRole("textbox").fill("Written offline");
+  await page.keyboard.press("Enter");
+  await expect.poll(shown).toEqual(["Written offline (Ada)", "Changed in psql (Ada)"]);
+  // Writes are stored in order, so once a later one is on the device, these two are.
+  await page.evaluate(
+    `import("/src/levada.ts").then(({ clientFor }) => clientFor("1").delete("todo", { id: crypto.randomUUID() }).queued)`,
+  );
+  await page.reload();
+  await expect.poll(shown).toEqual(["Written offline (Ada)", "Changed in psql (Ada)"]);
+  await reader.follow(steps[3]!.filter(({ target }) => target === "keep-running"));
+  await expect.poll(saved).toContainEqual(["Written offline", 1, false]);
+  expect(await saved()).toContainEqual(["Changed in psql", 1, false]);
 });

@@ -3,7 +3,7 @@ import { defineConfig, type Plugin } from "vite";
 import { createBackend } from "./server/backend.ts";
 
 const { LEVADA_ADDRS: addrs, LEVADA_UPSTREAM: upstream, LEVADA_SECRET: secret } = process.env;
-if (!addrs || !upstream || !secret) throw new Error("Tallyboard runs beside levada dev: start both with make dev");
+if (!addrs || !upstream || !secret) throw new Error("Tallyboard runs beside levada demo: start both with make dev");
 
 const backend: Plugin = {
   name: "tallyboard-backend",
