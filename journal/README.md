@@ -1,57 +1,409 @@
 # The journal
 
-One file for each key decision, written when it was made: the problem, what was tried, the numbers, and the wrong guesses.
-Entries are not revised when the code moves on; a later entry says what changed.
+Each entry records one decision, and was written when the decision was made: the problem, what was tried, the numbers, and the wrong guesses.
+Entries are never revised, so an old one may describe something that has since been replaced.
 
-| numbers | about |
+This page tells the key decisions in plain words. It needs no more than [the picture of the architecture](../docs/architecture.md): a *tailer* reads Postgres's changes into a log, each *node* keeps a copy of
+the rows and runs its clients' queries on it as *views*, and each client gets *patches* to its replica. After the decisions come [a glossary](#glossary) of the entries' own words, and [a list of all entries](#all-entries).
+
+Many figures are from single runs on a busy machine. The entries say which.
+
+## Reading Postgres
+
+### 1. A broken history starts afresh, under a new name
+
+- **Problem.** A restore, a failover or a lost replication slot can break the history of commits. Joining two histories would give wrong rows, and several processes may try to begin the next one at once.
+- **Options.** Keep the slot and mark the break in its stream; give each history a slot with its own name; or keep one name and make the slot anew. We chose the last, on paper: making a slot waits for open transactions, and a crash at any step leaves at most one slot.
+- **Numbers.** Another process took the slot over in 0.6 s after a kill, and in 3.1 s after a freeze.
+- **Wrong guess.** We first replaced the publication in one transaction. If a table had lost its key, that rolled back, and the app's own updates would have failed for good. ([010](010-a-slot-for-each-epoch.md))
+
+### 2. Migrations travel down the log, like any other change
+
+- **Problem.** Postgres does not stream DDL. At first any migration, even a new index, made every node copy again and every client start over.
+- **Options.** Each node reads the catalog, which is always the latest and so wrong for a node that is behind; an event trigger works out the new schema in SQL; or the trigger only notes the table's shape in the migration's own transaction. We chose the last, on paper.
+- **Numbers.** With 5,000 clients on one core, adding a column, an index or a table delayed no commit by over 0.3 s. A new rule that reached every client held them for 1.1 to 2.3 s.
+- **Wrong guess.** We took a catalog row's `xmin` as the sign that a column had been rewritten. It misses a column that is added and retyped in one transaction, and `VACUUM FULL` changes it. ([220](220-migrations-through-the-log.md), [422](422-what-a-held-group-costs.md))
+
+### 3. Nodes do not wait for the log to store a change
+
+- **Problem.** The log, NATS JetStream, takes 4 to 9 s to elect a leader. If nodes get a change only once it is stored, one server's death stalls every client.
+- **Options.** Deliver after the log's acknowledgement, or at once, beside it. We built both. The acknowledgement protects nothing, because the commit is already safe in Postgres.
+- **Numbers.** When the log's leader was killed, the stall was 6.6 s the first way, and 8 to 18 ms the second.
+- **Wrong guess.** In the losing runs, delay stayed high long after the election, which looked like the log's fault. Our own reader was fetching one message at a time, and the winning design had the same flaw, hidden. ([020](020-delivery-beside-the-stream.md))
+
+### 4. A second tailer reads along, and speaks when the first is late
+
+- **Problem.** When the tailer died, clients waited 1.5 to 3.7 s, since Postgres must first give up on it and then decode the WAL again.
+- **Options.** One tailer; a second that always sends; or a second that sends only after 250 ms of silence. We ran all three. The one that always sends hides a death best, but we reasoned that it would double the traffic just when the log is overloaded.
+- **Numbers.** A frozen tailer stalled nodes for 2 s with one, 0.26 s with a second that waits, and 0.03 s with one that does not. The second costs 0.24 cores in all.
+- **Wrong guess.** We had ruled a second tailer out, for fear that its slot would keep WAL. A temporary copy of the slot goes with its connection, and cannot. ([200](200-hiding-one-death.md))
+
+## Keeping rows on a node
+
+### 5. A row is encoded once
+
+- **Problem.** If the copy, the views and the socket each had a format, every row would be converted and cached several times on its way.
+- **Options.** JSON; bytes that sort as the values do, which lose the scale of `1.50`; or plain length-prefixed cells. We chose cells, so a patch is made by appending stored bytes.
+- **Numbers.** A patch of 700 rows took 41 µs to make from cells and 1,082 µs as JSON, and was a third smaller.
+- **Wrong guess.** We meant to skip an update whose 32-bit hash was unchanged. At our rate, that would have lost a real update about every three hours. ([001](001-one-row-encoding.md), [040](040-sockets.md))
+
+### 6. We wrote our own store
+
+- **Problem.** Opening a query is a node's main cost, and we could afford 0.3 ms for it. A typical one took 1.7 ms in Pebble, 1.3 ms in SQLite and 0.6 ms in bbolt.
+- **Options.** Pebble, or sorted files that never change, mapped into memory, whose index entries point straight at their rows. We built both. The copy can be rebuilt, so it needs no write-ahead log.
+- **Numbers.** On 50 million rows, a typical read took about 190 µs against Pebble's 2,300. It costs a fifth more disk, and the speed needs the files to fit in memory.
+- **Wrong guess.** We reckoned 150 ns for a miss in the processor's cache. It is 200 to 400 on these machines, so we missed our aim of 100 µs for that read. ([030](030-mapped-runs-against-pebble.md), [032](032-cache-misses.md))
+
+### 7. A deleted row is marked where it lies
+
+- **Problem.** People change what they are looking at, so deletes pile up at the top of the lists that are read most. With tombstones, each scan walks over all of them.
+- **Options.** Tombstones; a lookup for each entry; bitmaps copied on write; or bitmaps changed in place, with a short undo chain for readers. We built only the last.
+- **Numbers.** After five minutes' worth of changes, Pebble's read of a busy list went from 1.1 to 3.7 ms. Ours was between 0.11 and 0.15 ms through three hours' worth.
+- **Wrong guess.** We thought that unmapping an old file in the background could not delay anything. Go's wrapper holds one lock for mapping and unmapping, which stalled the node for 0.8 s. ([031](031-death-marks.md))
+
+## Running queries
+
+### 8. A view is repaired from a snapshot, not fed one change at a time
+
+- **Problem.** The classic design pushes each change through operators that read a half-changed database. Each pair of operator and change is then a case of its own, and a source of bugs.
+- **Options.** That design; running a row's whole subtree again; sharing subqueries in a graph; or marking what a commit touches, and repairing that from one snapshot. We built only the last. Opening a view is then the same code as refilling it.
+- **Numbers.** It was sized for 200,000 views on a node, with 1,000 opened each second. A commit costs 7 to 8 µs whether 22 other views are open or 200,000.
+- **Wrong guess.** We first kept one slot for each key, and changed it in place. Naming a row by its contents removed three special cases, since an update is then one row lost and another gained. ([002](002-views-as-windows.md))
+
+### 9. Users share a view, although their rules differ
+
+- **Problem.** Every read rule names the user, so a board that a thousand people watch would be a thousand views.
+- **Options.** A fact that holds for a whole query, such as "I am a member of this project", is looked up apart, and picks a shared view. For rules that differ by row, we weighed filtering a shared list for each user,
+  and chose to run the query once for a user whom no row mentions.
+- **Numbers.** A thousand members of a board make one view. On a helpdesk with rules for each row, updates of views fell from 48,000 to 7,300 a second, and cores from 2.1 to 1.2.
+- **Wrong guess.** The first version gained nothing, because nearly everyone had some one ticket shared with them. And one relation such as "seen by me" still gave its user the whole list again. ([004](004-rules-and-sharing.md), [180](180-common-views.md))
+
+### 10. Plans race, because averages mislead
+
+- **Problem.** The best index for a query depends on its constants. One tenant can be a thousand times another, and Postgres's statistics describe the average.
+- **Options.** Copy those statistics; ask the app for hints; or try each candidate plan in turn, and remember the cheapest. We chose to try.
+- **Numbers.** Each plan may read 1,024 rows, then four times as many, until one finishes. The entry measures no alternative.
+- **Wrong guess.** We meant to build partial indexes whole, since a wider index is always correct. Finding ten incidents then walked through a giant tenant, for each client. ([003](003-plans-without-statistics.md), [390](390-three-workloads-from-the-format.md))
+
+### 11. Text is ordered by a small collation that we ship
+
+- **Problem.** A node sends only the first rows of a list, so nodes and clients must agree on every pair of strings. No two libraries do: ICU 60 and 78 disagree on 61 of 41,511 names.
+- **Options.** The node sends sort keys, or both sides carry one small table. We measured the keys, and built the table, because a pending write has no key.
+- **Numbers.** Keys would have nearly tripled the bytes of a sorted column. The table adds 3 KB to the client, and places 99.97% of names as ICU does.
+- **Wrong guess.** We assumed that Chinese characters are in order by code point, and meant to make the order an option of each query. As a property of the column, it changed no operator. ([503](503-text-in-human-order.md))
+
+## Serving clients
+
+### 12. An idle socket has no goroutine
+
+- **Problem.** A node holds some 15,000 sockets, nearly all idle, and each one's memory counts.
+- **Options.** A goroutine for each socket, or epoll with a goroutine only while there is input. We built both.
+- **Numbers.** With epoll, a socket takes 2.8 KB in place of 7.2, and a garbage collection 46 ms in place of 103.
+- **Wrong guess.** We expected epoll to make each message slower. It was faster: 76 µs against 107. ([040](040-sockets.md))
+
+### 13. A node finds out how fast its link is
+
+- **Problem.** The first run on separate machines collapsed, and dropped 118,026 connections in 90 s. The nodes were well, but their machines were dropping packets. TCP cannot find that limit when each socket has one frame in flight.
+- **Options.** A fixed rate; slowing down when the interface drops packets, which is too late; or watching how soon a few writes are acknowledged. We ran all three, in that order.
+- **Numbers.** Five equal VMs settled at 60,000 to 150,000 writes a second, and each changed by half within a minute. With the last option they dropped no packets.
+- **Wrong guess.** We had calculated a safe rate from a benchmark. It was both too fast and too slow: no fixed rate is right. ([120](120-the-link-overflows.md), [210](210-a-pace-that-listens-for-the-queue.md))
+
+### 14. A node runs on as few cores as it can
+
+- **Problem.** The profile was flat. Then one run used half the processor time, by accident, because other programs had been let onto its cores.
+- **Options.** Remove hand-overs between goroutines by hand; tell operators to set `GOMAXPROCS`; or change that number as work comes. We tried the first, and chose the last.
+- **Numbers.** The same load took 1.05, 0.90 and 0.75 cores when Go could use three, two and one. Changing the number as needed saves 14%, and costs 2 ms at the median.
+- **Wrong guess.** We believed the profiler, which charged 12% to the scheduler. Waking a core moves work onto cold caches, and that shows as everything being slower. ([172](172-fewer-cores.md))
+
+### 15. What a client holds is recorded after it is sent
+
+- **Problem.** When a node dies, another must know what each of its clients has, so as to send only the difference.
+- **Options.** Store a record before each patch; store one now and then, and let the client make up the difference; or keep none. We built all three, and chose the second.
+- **Numbers.** Storing first took 2.8 cores where the second took 0.6. With no records, clients uploaded twice as much after a crash, and recovered as fast.
+- **Wrong guess.** We expected Postgres to give way first, and it was the node. We also expected a record to save far more than its 6 KB of upload. ([140](140-records-behind-the-patches.md), [141](141-what-a-record-is-worth.md))
+
+### 16. A dead machine's clients must not drown the living
+
+- **Problem.** The first silent death of one machine in five left 11,000 of 200,000 clients served. Handshakes overflowed the survivors' links, so their own clients gave up and joined the storm.
+- **Options.** We tried, in turn: accepting connections only as fast as the link has room, opening more queries at once, and sending arrivals on to nodes with shorter queues. All three stayed.
+- **Numbers.** Recovery went from 166 s to 74, then to about 20, and in the end to between 10 and 12 s.
+- **Wrong guess.** We sent the crowd to the dead: a dead node's last report showed no queue at all, so it looked the best. That cost 6 s. ([121](121-a-dead-machine-took-the-rest-with-it.md), [341](341-steering-arrivals.md))
+
+### 17. A write is one round trip, and nobody answers it
+
+- **Problem.** A write claims its id, checks its rule, changes rows and checks again. Done plainly, that is five round trips with rows locked throughout.
+- **Options.** Those round trips, or one pipeline in which each check raises an error in Postgres. We ran both. Either way, the client learns the outcome from the log, in the same patch as the write's effects.
+- **Numbers.** One update took 165 to 204 µs, in place of 254 to 273.
+- **Wrong guess.** We expected to save four fifths, and saved about a quarter. The better reason was that a frozen node can no longer hold locks. ([050](050-a-write-in-one-round-trip.md))
+
+### 18. Browser tabs share storage, not messages
+
+- **Problem.** Any tab can die between any two statements, with a write half announced or a patch half passed on.
+- **Options.** The leading tab sends patches to the others, which needs acknowledgements; a SharedWorker; or each tab shows only what it has read back from IndexedDB. We built only the last.
+- **Numbers.** Storing a patch before showing it costs about 2 ms.
+- **Wrong guess.** We took a message between tabs for something that can be late, but not lost. A tab that was stopped in the debugger woke, and never caught up. ([091](091-storage-is-what-tabs-share.md))
+
+## Safety
+
+### 19. A hidden row must not change what a query costs
+
+- **Problem.** No hidden row is sent, but a query was refused if it took too much work, and work was done on hidden rows too. A user could build a query that is refused only if a guess is right.
+- **Options.** Add noise; punish refusals; or look at no unindexed column until the row is known to be readable. We built the last, and test it with two databases that differ only in their hidden rows.
+- **Numbers.** Before, 12 of 12 right guesses were refused, and no wrong one. After, the two are alike, in time too. Keeping views current costs up to a fifth more work, and some searches over ten times as much.
+- **Wrong guess.** We had believed that plain rules were safe. The test found a difference in 288 of its first 1,000 cases. ([114](114-a-budget-is-a-side-channel.md), [410](410-a-hidden-value-steers-nothing.md))
+
+### 20. An app declares its queries
+
+- **Problem.** Indexed columns could still be guessed. An ordinary user read another tenant's reset token in 9 s.
+- **Options.** A list of exact texts; asking the app's backend, as Zero does; sending a name that the node expands; or sending the query, and matching it against templates. We built only the last, with which an old version of an app keeps working.
+- **Numbers.** One template replaces 192 exact texts for a screen with six filters and three orders. Checking a query takes 250 ns.
+- **Wrong guess.** We expected declarations alone to end guessing. A declared range or cursor still lets a user aim at hidden rows. ([534](534-declared-queries.md), [536](536-twin-databases.md))
+
+### 21. Columns that rules depend on are protected by default
+
+- **Problem.** One write rule covered every column. Under our own README's pattern, a user could set their `is_admin`.
+- **Options.** Demand a list of columns for every table; drop forbidden columns silently; or, without a list, protect each column that a rule or a key depends on. We chose the last, and `levada doctor` asks for the list.
+- **Numbers.** There are none: this was settled by attacks, not by speed.
+- **Wrong guess.** The first design had three holes. In one, a migration that renamed `is_admin` broke the rule that read it, and with that the column's protection. ([530](530-write-rules-for-each-verb.md))
+
+## Knowing that it is right
+
+### 22. Random tests and a checker take Postgres as the judge
+
+- **Problem.** The engine and our client share ideas and some code, so their agreeing proves little. And there are too many combinations to test by hand.
+- **Options.** We built two judges. Random cases run in a simulation, against a naive reference and against Postgres. Real runs under faults are recorded, and a checker that was written from the documents alone compares them with SQL.
+- **Numbers.** 200,000 random cases found no bug. So we broke the engine in 25 ways, and the random test caught 24 of them within 6,000 cases.
+- **Wrong guess.** We expected dozens of bugs in an engine that had never run. Breaking it showed what was weak in the test instead: at first, only 29% of the answers had any row. ([062](062-the-random-test.md), [080](080-checker.md))
+
+## Glossary
+
+The older entries use words of their own, most of which the code has since given up for the field's usual ones. [The architecture](../docs/architecture.md) has today's.
+
+**What was measured**
+
+| word | meaning |
 |---|---|
-| 001–009 | rows, queries, views and groups |
-| 010–019 | Postgres |
-| 020–029 | the log, and following it |
-| 030–039 | the copy |
-| 040–049 | sockets and records |
-| 050–059 | writes, and the node as a whole |
-| 060–069 | the Go client, and testing against Postgres |
-| 070–089 | the lab and its checker |
-| 090–099 | the browser |
-| 100– | speed, faults and scale |
-| 130–139 | operating it |
-| 140–144 | trade-offs: records, spare rows, ticks and gaps |
-| 150–154 | a second reading |
-| 160 | the last check |
-| 170–179 | the slice, again |
-| 180–189 | personal queries, a third workload, and compiling |
-| 190–199 | hostile clients and overload |
-| 200–209 | the log, again: deaths, a thousand readers, power cuts |
-| 210–219 | the target, again: the pace, the hold, storms |
-| 220–229 | migrations |
-| 230–239 | the checker and the faults, again |
-| 240–249 | what the copy and the records cost, and the second hour of churn |
-| 250 | measuring one node on an idle machine |
-| 260 | a third reading: where the new parts meet |
-| 270 | the last check, again |
-| 280–289 | long lists, the gap, three more workloads, and memory |
-| 290–299 | the awkward workload again, and a social network |
-| 300–309 | starved nodes, strangers, and guessing |
-| 310–319 | the checker: migrations, clocks, needless noes and the verdict |
-| 320–329 | migrations, again |
-| 330 | tests that failed by chance, and the time of `make test` |
-| 340–349 | the target, a third time: slow machines, steering, growth |
-| 350 | every case against the baseline |
-| 360 | a fourth reading: where one hub, catch-up and drivers meet |
-| 370 | the third last check |
-| 380–389 | TLS, and a copy that is not in memory |
-| 390–399 | three workloads from the format alone, and what views waste |
-| 400 | attackers wait behind the rest |
-| 410–419 | hidden values that steer nothing |
-| 420–429 | migrations a third time: stalled scouts, frozen groups, and shorter holds |
-| 430–439 | recovery: waits after faults, and migrations amid them |
-| 440–449 | the checker: runs that failed by chance, the other noes, and columns |
-| 450–451 | the TypeScript client: races in its tests, and faults |
-| 460 | Go tests that failed by chance: a commit is streamed before it is seen |
-| 470 | a fifth reading: frozen groups, and tests that had become easier |
-| 480 | the fourth last check |
-| 500–509 | values: claims that cannot be used, equality as in Postgres, every column type, and text in human order |
-| 530–539 | safe by default: write rules for each verb, values too large to sync, the ledger's bounds, a cheap event trigger, declared queries, signed-out clients, twin databases |
-| 560–569 | ready to adopt: ORMs, Drizzle's names, the test kit, bindings, server rendering, storage, and retries |
-| 572 | one install, and a loop for development |
+| the target | 200,000 clients with 20 queries each, 50 million rows and 3,000 commits a second, on five 8-core machines |
+| the slice | one node's share of the target: 13,333 clients, with all the rows and commits, on 3 cores |
+| the small install | one process on 2 cores, with 5,000 clients |
+| bound; aim; miss | a figure that a run must meet; a better one that we hoped for; a bound that was not met, or an update that never arrived |
+| the baseline | the first commit that did the whole job, `abc3e2b`. Entry 105 calls it a tag, but there is only the commit. |
+| Tallyboard; Quaydesk, or the awkward workload | a made-up project tracker; a made-up helpdesk whose rules differ for each row and user |
+| Huddle, Plaza, Orbit, Gavel, Curio and the like | further workloads, written to be thrown away |
+| hot row | a row that most clients watch |
+| open; settle; first load | the time from opening a query to its complete answer; from sending a write to its outcome; from connecting to all answers |
+| the lab; the checker; violation | our load generator; the program that compares what clients got with SQL; a broken promise that it found |
+| full client; thin client; guest | a lab client that keeps its rows and is checked; one that keeps only hashes; a TypeScript client in a lab run |
+| hostile; lurking; bomb | a client that attacks; one whose queries are cheap to open and costly to keep; such a query |
+| soak | a long run of every fault |
+| a reading; a last check | a review of the code by someone who had not written it; an independent test of the promises |
+| a no | a rejection of a write, a refusal of a query, or a resync |
+| trap 18, and so on | an item in a list of mistakes that other sync engines have made, which we kept while building |
+
+**Postgres and the log**
+
+| word | meaning |
+|---|---|
+| epoch; to mint one | one unbroken history of the database; to begin one |
+| version | a commit's position in the WAL |
+| the stream; batch; pulse | JetStream's stored log, or Postgres's replication stream; some commits sent as one message; the tailer's heartbeat |
+| note; shape of a table | the row that an event trigger writes about a migration; a table's columns, keys and indexes |
+| fill; twin | a backfill of a table or a column; the shadow table that it fills. In entries on security, a twin is a second database that differs only in hidden rows. |
+| to vouch | to confirm from the catalog that no migration came before some commits. Of a heartbeat: to tell a client that it is current. |
+| lookout; keeper | the DDL poller; the reconciler that keeps the publication as configured |
+
+**The copy and the views**
+
+| word | meaning |
+|---|---|
+| copy; run; recent; death mark | a node's rows; one of its sorted files; its memtable; the bit that says that an entry was deleted |
+| tick | one step of a node to a later version, with one or more commits |
+| arena; slab | memory that is managed by hand; one block of it |
+| opening; parcel | hydration, which is a view's first run; its result |
+| window; shelf; spare rows | an operator's sorted rows for one parent row; the part of a long list that a tick skips; rows kept past a limit |
+| evidence | rows that a client is sent so that it can decide an `exists` by itself |
+| form; shape of a query; recipe | a canonical query; its plan's key; a generic plan |
+| root; race | a candidate plan; the adaptive choice among them |
+| driver; nudge, anchor | the driving side of a semi-join; routing a child row's change by way of its parent |
+| route; crowd | an entry in the predicate index, which finds the views that a change touches; a range index of such entries. A crowd is also a mass of arriving clients. |
+| gate | a fact in a rule that holds for a whole query, such as "is a member of project 7" |
+| common view; personal view | one that is run for a user whom no row mentions; one that is run for one user |
+| seat; mentions; blind | a subscriber; depends on the user; not materialised |
+| private column; discreet | a column that is in no key, rule or index; leakproof |
+
+**Clients and load**
+
+| word | meaning |
+|---|---|
+| group; record; ledger | one user's tabs on one device; the durable note of what a group holds; the table of each client's last write id |
+| hub, loop; crew | a shard of a node's views and groups, and its goroutine; the set of them |
+| held; frozen; still | of a group, kept at its version until its views are ready; pinned there; a snapshot of a view |
+| era; face; Former | a schema version; the schema that clients see; an adapter to an old schema |
+| scout; usher; lingering | a pre-warming of a group's next views; the migrator; still on the old schema |
+| debt; stands out; debtor; set aside | a user's usage; over the soft quota; over the hard quota; of a view, stopped to be opened again |
+| stranger; hello; beat | an unauthenticated connection; the handshake's first message; a heartbeat |
+| pace; lane; burst | the rate at which a node sends frames; a priority queue of sockets; one change for very many clients |
+| gap; hold | the least time between two patches to a client; a delay that lets changes share a frame |
+| steering; shedding; hand-over | sending an arriving client to another node; moving connected clients; one such move |
+| storm; the line | many clients reconnecting at once; their queue at a node |
+| guess | a client's optimistic result of a write, or an attacker's try at a hidden value |
+
+## All entries
+
+Add each new entry at the end.
+
+- [001](001-one-row-encoding.md) One encoding for a row, from the log to the socket
+- [002](002-views-as-windows.md) A view is a tree of windows, over rows held by content
+- [003](003-plans-without-statistics.md) Plans race instead of using statistics
+- [004](004-rules-and-sharing.md) Rules become gates, or disappear
+- [010](010-a-slot-for-each-epoch.md) A new slot for each epoch, under one name
+- [011](011-whole-tables-in-the-publication.md) Whole tables in the publication
+- [012](012-noticing-migrations.md) Noticing migrations
+- [013](013-waiting-for-the-standby.md) Waiting for the synchronous standby
+- [014](014-first-copy-and-large-transactions.md) The first copy, and large transactions
+- [020](020-delivery-beside-the-stream.md) Live batches go beside the stream, not through it
+- [021](021-finding-a-place-in-the-log.md) Finding a version in the log, and large transactions
+- [022](022-standing-by.md) Standing by for the slot
+- [023](023-joining.md) How a node gets a copy, and when it may serve
+- [030](030-mapped-runs-against-pebble.md) The copy: mapped runs, against Pebble
+- [031](031-death-marks.md) Death marks, and no tombstones
+- [032](032-cache-misses.md) What a read of the copy costs: cache misses
+- [033](033-trusting-mapped-files.md) Trusting mapped files
+- [040](040-sockets.md) Sockets: an event loop for the idle ones, and binary patches
+- [041](041-sending.md) Sending: shared senders, a pace, and two lanes
+- [042](042-records.md) Records: small, fenced by arrival, and never waited for
+- [043](043-strangers-and-floods.md) What one client may take
+- [044](044-admission.md) Admission: a few load at once, and the engine sets the pace
+- [050](050-a-write-in-one-round-trip.md) A write in one round trip
+- [051](051-what-a-rejection-may-say.md) What a write rule checks, and what a rejection may say
+- [052](052-shedding-clients.md) Giving a new node its share
+- [053](053-what-the-whole-system-showed.md) What testing the whole system showed
+- [060](060-client-core.md) The Go client: a pure core, and answers that are simply run again
+- [061](061-moving-to-a-fresher-node.md) Moving to a fresher node without a stampede
+- [062](062-the-random-test.md) The random test
+- [070](070-counting-commit-to-client.md) Counting commit to client
+- [071](071-one-observer.md) One observer, and every client sampled
+- [072](072-the-labs-own-delay.md) The lab's own delay
+- [080](080-checker.md) A checker that asks SQL
+- [081](081-rewinding.md) A second database without a second copy
+- [082](082-quaydesk.md) A workload that does not share
+- [083](083-first-verdicts.md) The checker's first verdicts
+- [090](090-the-typescript-api.md) The TypeScript client's API
+- [091](091-storage-is-what-tabs-share.md) Tabs share storage, not messages
+- [092](092-rows-as-strings.md) The browser's replica: rows as strings, views with spare rows
+- [093](093-speed-in-chromium.md) Speed and size in Chromium
+- [094](094-testing-the-browser-client.md) Testing the TypeScript client
+- [095](095-generating-the-schema.md) Generating the schema
+- [096](096-mutators-on-the-backend.md) Mutators on the backend
+- [097](097-the-demo-app.md) The demo app
+- [100](100-the-first-slice.md) The first slice fell over, and what was slow in it
+- [101](101-personal-lists.md) Lists that a rule makes personal
+- [105](105-baseline.md) The baseline
+- [110](110-faults-that-prove-themselves.md) Faults that prove themselves
+- [111](111-what-the-faults-found.md) What the faults found
+- [112](112-one-user-could-take-a-node.md) One user could take a node
+- [113](113-a-starved-node-fell-silent.md) A starved node fell silent, and stayed down
+- [114](114-a-budget-is-a-side-channel.md) A budget is a side channel
+- [120](120-the-link-overflows.md) The link overflows
+- [121](121-a-dead-machine-took-the-rest-with-it.md) A dead machine took the rest with it
+- [122](122-telling-clients-where-to-go.md) Telling clients where to go
+- [123](123-what-the-target-runs-left.md) What the runs at full size left open
+- [130](130-seeing-what-a-node-does.md) Seeing what a node does
+- [131](131-explain-and-doctor.md) Explain runs the query, and doctor changes nothing
+- [132](132-an-hour-of-churn.md) An hour of churn
+- [140](140-records-behind-the-patches.md) Records go behind the patches
+- [141](141-what-a-record-is-worth.md) What a record is worth, and writing fewer
+- [142](142-a-record-does-not-spare-the-queries.md) A record does not spare the new node its queries
+- [143](143-spare-rows.md) Spare rows stay at four
+- [144](144-ticks-and-gaps.md) Ticks and gaps: delay against work
+- [150](150-a-second-reading.md) A second reading
+- [151](151-making-the-rare-common.md) Making the rare common
+- [160](160-the-last-check.md) The last check
+- [170](170-a-flat-profile.md) A flat profile
+- [171](171-a-gap-that-follows-the-load.md) A gap that follows the load
+- [172](172-fewer-cores.md) Fewer cores are cheaper
+- [180](180-common-views.md) A personal list is run once, for nobody in particular
+- [181](181-crowds.md) A third workload, and views that differ only in a range
+- [182](182-recipes.md) Compiling by recipe
+- [190](190-a-close-lay-unread.md) A close lay unread
+- [191](191-far-more-than-its-peers.md) Far more than its peers
+- [192](192-slabs-and-routes.md) Slabs, and whose route it is
+- [193](193-overload.md) Overload: keep those who are here
+- [194](194-secret-columns.md) What a budget tells cannot be hidden, but it can be not asked
+- [200](200-hiding-one-death.md) Hiding the death of a tailer or a log server
+- [201](201-a-thousand-readers.md) A thousand readers
+- [202](202-a-log-that-mends-itself.md) A log that mends itself
+- [210](210-a-pace-that-listens-for-the-queue.md) A pace that listens for the queue
+- [211](211-holding-changes-and-three-lanes.md) Holding changes, and three lanes
+- [212](212-a-storm-is-short-of-cores.md) A storm is short of cores
+- [213](213-what-the-final-runs-showed.md) What the final runs showed
+- [220](220-migrations-through-the-log.md) Migrations through the log
+- [221](221-filling-a-table.md) Filling a table
+- [222](222-what-a-migration-costs.md) What a migration costs the clients
+- [230](230-the-four-violations.md) The four violations
+- [231](231-stricter-again.md) Stricter again
+- [232](232-what-let-a-row-in.md) What let a row in
+- [233](233-a-slot-that-skipped.md) A slot that skipped
+- [240](240-what-following-costs.md) What following the commits costs
+- [241](241-prefetches-that-did-not-overlap.md) Opening views: a filter that paid, and prefetches that did not
+- [242](242-bounding-the-records.md) Fewer records, in a table that bounds itself
+- [243](243-a-second-hour-of-churn.md) A second hour of churn
+- [250](250-measuring-alone.md) Measuring alone
+- [260](260-migrations-in-the-random-test.md) Migrations in the random test
+- [270](270-the-last-check-again.md) The last check, again
+- [280](280-shelving-long-lists.md) Shelving long lists
+- [281](281-one-way-to-save-frames.md) One way to save frames
+- [282](282-three-more-workloads.md) Three more workloads, written to hurt
+- [283](283-why-not-fifty-kilobytes.md) Why a client takes 125 KB, and not 50
+- [290](290-the-awkward-workload-again.md) The awkward workload, again
+- [291](291-a-social-network.md) A social network, and lists that hang on a subquery
+- [300](300-a-beat-must-mean-something.md) A beat must mean something
+- [301](301-strangers-and-writers.md) Strangers, and writers together
+- [302](302-a-guess-a-second.md) A guess a second
+- [303](303-four-more-faults-in-the-suite.md) Four more faults in the suite
+- [304](304-the-soak-again.md) The soak, again
+- [310](310-hashes-that-follow-a-migration.md) Hashes that follow a migration
+- [311](311-a-clock-that-runs-evenly.md) A clock that runs evenly
+- [312](312-needless-noes.md) Needless noes, and an honest verdict
+- [320](320-vouching-for-commits.md) Vouching for commits
+- [321](321-one-hub-for-life.md) One hub for life
+- [330](330-tests-that-failed-by-chance.md) Tests that failed by chance
+- [340](340-a-slow-machine-made-on-purpose.md) A slow machine, made on purpose
+- [341](341-steering-arrivals.md) Steering arrivals
+- [342](342-growth-on-the-same-machines.md) Growth, on the same machines
+- [350](350-every-case-against-the-baseline.md) Every case against the baseline
+- [360](360-a-fourth-reading.md) A fourth reading
+- [370](370-the-third-last-check.md) The third last check
+- [380](380-tls-as-a-transformer.md) TLS as a transformer
+- [381](381-when-the-kernel-drops-the-copy.md) When the kernel drops the copy
+- [390](390-three-workloads-from-the-format.md) Three workloads, written from the format alone
+- [391](391-counting-what-views-waste.md) Counting what views waste
+- [400](400-attackers-wait-behind.md) Attackers wait behind the rest
+- [410](410-a-hidden-value-steers-nothing.md) A hidden value steers nothing
+- [420](420-a-scout-that-never-came-back.md) A scout that never came back
+- [421](421-a-drop-at-the-groups-own-version.md) A drop at the group's own version
+- [422](422-what-a-held-group-costs.md) What a held group costs
+- [430](430-a-lock-that-meant-two-things.md) A lock that meant two things
+- [431](431-a-replica-that-answered-for-its-leader.md) A replica that answered for its leader
+- [432](432-two-moments-too-late.md) Two moments too late
+- [433](433-migrations-amid-faults-of-postgres.md) Migrations amid faults of Postgres
+- [440](440-a-lab-that-does-not-fail-by-chance.md) A lab that does not fail by chance
+- [441](441-judging-the-other-noes.md) Judging the other noes
+- [450](450-races-in-the-typescript-tests.md) Races in the TypeScript tests
+- [451](451-the-typescript-client-under-faults.md) The TypeScript client under faults
+- [460](460-streamed-before-it-is-seen.md) Tests that failed by chance, again: a commit is streamed before it is seen
+- [470](470-a-fifth-reading.md) A fifth reading
+- [480](480-the-fourth-last-check.md) The fourth last check
+- [500](500-a-claim-that-cannot-be-used.md) A claim that cannot be used
+- [501](501-equality-as-in-postgres.md) Equality as in Postgres
+- [502](502-every-column-syncs.md) Every column syncs
+- [503](503-text-in-human-order.md) Text in human order
+- [530](530-write-rules-for-each-verb.md) Write rules for each verb, and columns that are protected by default
+- [531](531-a-value-too-long-to-sync.md) A value that is too long to sync
+- [532](532-what-one-user-can-put-in-the-ledger.md) What one user can put in the ledger, and the lag that came with it
+- [533](533-an-event-trigger-that-looks-only-where-it-must.md) An event trigger that looks only where it must
+- [534](534-declared-queries.md) Declared queries
+- [535](535-signed-out-clients.md) Signed-out clients
+- [536](536-twin-databases.md) Checking from outside that a refusal tells nothing
+- [560](560-an-orm-inside-a-mutator.md) An ORM inside a mutator
+- [572](572-one-install-and-a-dev-loop.md) One install, and a loop for development
