@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -9,8 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/levada-sync/levada/internal/config"
-	"github.com/levada-sync/levada/internal/typescript"
-	"github.com/levada-sync/levada/internal/upstream"
+	"github.com/levada-sync/levada/internal/project"
 )
 
 func generateCommand() *cobra.Command {
@@ -33,15 +33,17 @@ func generateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			db, err := upstream.New(url, c.UpstreamTables(), nil)
+			p, _ := project.Open(configFile) // a configuration need not have a project
+			p.Types = cmp.Or(out, p.Types)
+			names, err := project.ReadDrizzle(cmd.Context(), p, nil)
 			if err != nil {
 				return err
 			}
-			catalog, err := db.Describe(cmd.Context())
+			types, err := project.Describe(cmd.Context(), url, c.UpstreamTables(), names)
 			if err != nil {
 				return err
 			}
-			return deliver(typescript.Schema(catalog), out, check)
+			return deliver(types, out, check)
 		},
 	}
 	flags := cmd.Flags()

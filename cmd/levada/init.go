@@ -48,6 +48,7 @@ func initCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&o.Upstream, "upstream", "", "the `URL` of your Postgres (default: DATABASE_URL)")
 	flags.StringVar(&o.SQL, "sql", "", "if you have no Postgres: the `path` of your schema's SQL, or of a folder of migrations")
+	flags.StringVar(&o.Drizzle, "drizzle", "", "the `module` that exports your Drizzle tables, to follow their names and types")
 	flags.StringSliceVar(&o.Tables, "tables", nil, "the `names` of the tables to sync (default: all in the schema public)")
 	flags.StringVar(&o.Dir, "dir", "", "the `folder` for the TypeScript modules (default: src)")
 	addDevAddresses(cmd, &o.Listen, &o.Tokens)

@@ -72,6 +72,7 @@ type Project struct {
 	Types   string   `json:"types"`   // the module that has the tables' TypeScript types
 	Modules []string `json:"modules"` // those that export rules and queries
 	SQL     string   `json:"sql"`     // a file, or a folder of migrations, from which to make a private database
+	Drizzle string   `json:"drizzle"` // a module with Drizzle tables, whose names and types the generated module follows
 }
 
 // Load reads a file.

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"text/template"
 
+	"github.com/levada-sync/levada/internal/config"
 	"github.com/levada-sync/levada/internal/typescript"
 	"github.com/levada-sync/levada/internal/upstream"
 )
@@ -50,6 +51,7 @@ var quiet = slog.New(slog.DiscardHandler)
 type InitOptions struct {
 	Upstream       string   // the database to read
 	SQL            string   // what Upstream was made from, if it is a private one
+	Drizzle        string   // a module with Drizzle tables, whose names the project follows
 	Tables         []string // by default all in the schema public that can be synced
 	Dir            string   // for the modules; by default src, or src/levada if one of their names is taken there
 	Listen, Tokens string   // the addresses at which the client will find levada dev
@@ -58,6 +60,7 @@ type InitOptions struct {
 // table is a table that the new project syncs.
 type table struct {
 	Name    string
+	AppName string   // what the modules call it
 	Exclude []string // columns
 	Owner   string   // a column for the example of a rule, or ""
 }
@@ -153,17 +156,22 @@ func chooseTables(candidates []upstream.Candidate, named bool) (tables []table, 
 
 // render returns the text of each of the project's files, by path.
 func render(ctx context.Context, o InitOptions, dir string, tables []table) (map[string][]byte, error) {
+	names, err := ReadDrizzle(ctx, config.Project{Drizzle: o.Drizzle, Types: path.Join(dir, typesModule)}, nil)
+	if err != nil {
+		return nil, err
+	}
 	var synced []upstream.Table
-	for _, t := range tables {
+	for i, t := range tables {
+		tables[i].AppName, tables[i].Owner = names.Table(t.Name), names.Column(t.Name, t.Owner)
 		synced = append(synced, upstream.Table{Name: t.Name, Exclude: t.Exclude})
 	}
-	types, err := describe(ctx, o.Upstream, synced)
+	types, err := Describe(ctx, o.Upstream, synced, names)
 	if err != nil {
 		return nil, err
 	}
 	files := map[string][]byte{path.Join(dir, typesModule): types}
 	data := map[string]any{
-		"Dir": dir, "Tables": tables, "SQL": o.SQL, "Listen": o.Listen, "Tokens": o.Tokens,
+		"Dir": dir, "Tables": tables, "SQL": o.SQL, "Drizzle": o.Drizzle, "Listen": o.Listen, "Tokens": o.Tokens,
 		"Docs": DocsURL, "Extension": importExtension(),
 	}
 	for _, file := range []string{ConfigFile, path.Join(dir, rulesModule), path.Join(dir, queriesModule), path.Join(dir, clientModule)} {
@@ -176,8 +184,16 @@ func render(ctx context.Context, o InitOptions, dir string, tables []table) (map
 	return files, nil
 }
 
-// describe returns the TypeScript types of some tables.
-func describe(ctx context.Context, url string, tables []upstream.Table) ([]byte, error) {
+// ReadDrizzle returns nil for a project that does not follow a Drizzle schema.
+func ReadDrizzle(ctx context.Context, p config.Project, read func(path string)) (*typescript.Drizzle, error) {
+	if p.Drizzle == "" {
+		return nil, nil
+	}
+	return typescript.ReadDrizzle(ctx, p.Drizzle, p.Types, read)
+}
+
+// Describe returns the TypeScript types of some tables.
+func Describe(ctx context.Context, url string, tables []upstream.Table, names *typescript.Drizzle) ([]byte, error) {
 	db, err := upstream.New(url, tables, quiet)
 	if err != nil {
 		return nil, err
@@ -186,7 +202,7 @@ func describe(ctx context.Context, url string, tables []upstream.Table) ([]byte,
 	if err != nil {
 		return nil, err
 	}
-	return typescript.Schema(catalog), nil
+	return typescript.Schema(catalog, names)
 }
 
 var (

@@ -47,6 +47,7 @@ func Open(configFile string) (config.Project, error) {
 	}
 	locate(&p.Types)
 	locate(&p.SQL)
+	locate(&p.Drizzle)
 	for i := range p.Modules {
 		locate(&p.Modules[i])
 	}

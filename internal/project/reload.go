@@ -27,8 +27,9 @@ type Reloader struct {
 	Private  bool              // Upstream is made from the project's SQL
 	Say      func(news string) // hears of each thing that the Reloader does
 
-	sql, modules, applied watched
-	tables                []string // those that Postgres had at the last look; nil before the first
+	sql, drizzle, modules, applied watched
+	names                          *typescript.Drizzle // the outcome of drizzle
+	tables                         []string            // those that Postgres had at the last look; nil before the first
 }
 
 // watched is the outcome of some work, with the files that it read as they were then.
@@ -113,7 +114,14 @@ func (r *Reloader) generate(ctx context.Context, p config.Project) error {
 	if err != nil {
 		return err
 	}
-	types, err := describe(ctx, r.Upstream, c.UpstreamTables())
+	err = r.drizzle.redo([]string{ConfigFile, p.Drizzle}, func(read func(string)) (err error) {
+		r.names, err = ReadDrizzle(ctx, p, read)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	types, err := Describe(ctx, r.Upstream, c.UpstreamTables(), r.names)
 	if err != nil || p.Types == "" {
 		return err
 	}

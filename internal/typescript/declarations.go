@@ -20,19 +20,20 @@ import (
 // Declarations are what an app's modules export: under "queries" and "rules", the JSON for each name or table.
 type Declarations map[string]map[string]json.RawMessage
 
-// printExports is a program that writes one module's declarations to a file, and not to its output, where the module
-// may print what it likes. It exits by itself, since the module may have left a timer or a socket open. Of an error's
-// stack it shows only the app's own files.
-const printExports = `
+// printDescription is the end of a program that writes what its function describe makes of one module's exports. It writes
+// to a file, and not to its output, where the module may print what it likes. It exits by itself, since the module may have
+// left a timer or a socket open. Of an error's stack it shows only the app's own files.
+const printDescription = `
 try {
-  const { queries, rules } = require(%s);
-  require("node:fs").writeFileSync(%s, JSON.stringify({ queries, rules }));
+  require("node:fs").writeFileSync(%s, JSON.stringify(describe(require(%s))));
 } catch (error) {
   const notTheApp = /^ +at .*(node:|node_modules|levada-declare-).*\n?/gm;
   console.error(String(error?.stack ?? error).replace(notTheApp, "").trim());
   process.exit(1);
 }
 process.exit(0);`
+
+const describeDeclarations = `const describe = ({ queries, rules }) => ({ queries, rules });`
 
 // Evaluate runs each module with Node, and merges what they export. It calls read, if that is not nil, with each file
 // that the modules import, as far as it gets.
@@ -72,7 +73,8 @@ func observe(read func(path string)) []api.Plugin {
 	}}}
 }
 
-func evaluate(ctx context.Context, module string, read func(path string)) (Declarations, error) {
+// run runs a module with Node, and returns as JSON what a script's function describe makes of its exports.
+func run(ctx context.Context, module, script string, read func(path string)) ([]byte, error) {
 	path, err := filepath.Abs(module)
 	if err != nil {
 		return nil, err
@@ -82,10 +84,10 @@ func evaluate(ctx context.Context, module string, read func(path string)) (Decla
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	program, output := filepath.Join(dir, "program.cjs"), filepath.Join(dir, "declarations.json")
+	program, output := filepath.Join(dir, "program.cjs"), filepath.Join(dir, "description.json")
 	built := api.Build(api.BuildOptions{
 		Stdin: &api.StdinOptions{
-			Contents: fmt.Sprintf(printExports, Quote(path), Quote(output)), ResolveDir: filepath.Dir(path),
+			Contents: script + fmt.Sprintf(printDescription, Quote(output), Quote(path)), ResolveDir: filepath.Dir(path),
 		},
 		Bundle: true, Platform: api.PlatformNode, Format: api.FormatCommonJS,
 		Sourcemap: api.SourceMapInline, Outfile: program, Write: true, Plugins: observe(read),
@@ -100,7 +102,11 @@ func evaluate(ctx context.Context, module string, read func(path string)) (Decla
 	} else if err != nil {
 		return nil, fmt.Errorf("it failed when Levada ran it with Node, where there is no browser:\n%s", said)
 	}
-	text, err := os.ReadFile(output)
+	return os.ReadFile(output)
+}
+
+func evaluate(ctx context.Context, module string, read func(path string)) (Declarations, error) {
+	text, err := run(ctx, module, describeDeclarations, read)
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,12 @@ type relation struct {
 	via                    *relation // to a junction, whose columns are then the ones that are joined to the target
 }
 
+// sameJoin reports whether two relations of one table are the same but for their names. It is false if either has a junction.
+func (r relation) sameJoin(other relation) bool {
+	return r.via == nil && other.via == nil && r.target == other.target &&
+		slices.Equal(r.columns, other.columns) && slices.Equal(r.targetColumns, other.targetColumns)
+}
+
 // relations gives each foreign key a relation in both directions, and each junction table a many-to-many relation in
 // both directions. Unless names clash, a relation's name depends on its
 // own key alone, so a migration that adds another does not rename it.

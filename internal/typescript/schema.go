@@ -1,7 +1,7 @@
 // Package typescript writes the schema that @levada/client takes its types from, and reads the queries and rules that
 // an app declares in TypeScript.
 //
-// The schema's text depends on the catalog alone, so it can be committed and compared. Any goroutine may call
+// The schema's text depends on the catalog and the app's Drizzle schema alone, so it can be committed and compared. Any goroutine may call
 // anything here.
 package typescript
 
@@ -16,41 +16,80 @@ import (
 	"github.com/levada-sync/levada/internal/upstream"
 )
 
-const preamble = `// Written by levada generate. Run that again after a migration, and add relations of your own with withRelations.
-import { defineSchema } from "@levada/client";
+const heading = "// Written by levada generate. Run that again after a migration, and add relations of your own with withRelations.\n"
+
+// Schema returns a TypeScript module, whose names and types follow d if that is not nil.
+func Schema(c *upstream.Catalog, d *Drizzle) ([]byte, error) {
+	tables, related := c.Schema.Tables[row.LedgerTable+1:], relations(c)
+	if err := d.checkNames(tables); err != nil {
+		return nil, err
+	}
+	var body, rowTypes bytes.Buffer
+	for _, t := range tables {
+		writeTable(&body, c, d, t, d.relations(c, t, related[t]))
+		if name := d.Table(t.Name); d.table(t.Name) != nil {
+			fmt.Fprintf(&rowTypes, "  %s: (typeof drizzle)[%s][\"$inferSelect\"];\n", Property(name), Quote(name))
+		}
+	}
+	if rowTypes.Len() == 0 {
+		return fmt.Appendf(nil, plainModule, &body), nil
+	}
+	return fmt.Appendf(nil, drizzleModule, Quote(d.specifier), &body, &rowTypes), nil
+}
+
+const plainModule = heading + `import { defineSchema } from "@levada/client";
 
 // prettier-ignore
 export const schema = defineSchema({
+%s});
 `
 
-// Schema returns a TypeScript module.
-func Schema(c *upstream.Catalog) []byte {
-	text, related := bytes.NewBufferString(preamble), relations(c)
-	for _, t := range c.Schema.Tables[row.LedgerTable+1:] {
-		fmt.Fprintf(text, "  %s: {\n    key: %s,\n    columns: {\n", Property(t.Name), list(keyColumns(t)))
-		for _, column := range t.Columns {
-			fields := typeFields(&column.Type)
-			if column.Nullable {
-				fields += ", nullable: true"
-			}
-			if column.Generated {
-				fields += ", generated: true"
-			}
-			if sql, has := c.Defaults[t.ID][column.Name]; has {
-				fields += ", default: " + defaultValue(&column.Type, sql)
-			}
-			fmt.Fprintf(text, "      %s: { %s },\n", Property(column.Name), fields)
-		}
-		if len(related[t]) > 0 {
-			text.WriteString("    },\n    relations: {\n")
-		}
-		for _, r := range related[t] {
-			fmt.Fprintf(text, "      %s: { %s },\n", Property(r.name), relationFields(r))
-		}
-		text.WriteString("    },\n  },\n")
+// drizzleModule imports only types, so neither Drizzle nor the tables that are not synced reach a browser.
+const drizzleModule = heading + `import { defineSchema, type WithTypes } from "@levada/client";
+import type * as drizzle from %s;
+
+// prettier-ignore
+const synced = defineSchema({
+%s});
+
+// prettier-ignore
+export const schema = synced as WithTypes<typeof synced, {
+%s}>;
+`
+
+func writeTable(text *bytes.Buffer, c *upstream.Catalog, d *Drizzle, t *row.Table, related []relation) {
+	fmt.Fprintf(text, "  %s: {\n", Property(d.Table(t.Name)))
+	if d.Table(t.Name) != t.Name {
+		fmt.Fprintf(text, "    sqlName: %s,\n", Quote(t.Name))
 	}
-	text.WriteString("});\n")
-	return text.Bytes()
+	key := keyColumns(t)
+	for i := range key {
+		key[i] = d.Column(t.Name, key[i])
+	}
+	fmt.Fprintf(text, "    key: %s,\n    columns: {\n", list(key))
+	for _, column := range t.Columns {
+		name, fields := d.Column(t.Name, column.Name), typeFields(&column.Type)
+		if name != column.Name {
+			fields = "sqlName: " + Quote(column.Name) + ", " + fields
+		}
+		if column.Nullable {
+			fields += ", nullable: true"
+		}
+		if column.Generated {
+			fields += ", generated: true"
+		}
+		if sql, has := c.Defaults[t.ID][column.Name]; has {
+			fields += ", default: " + defaultValue(&column.Type, sql)
+		}
+		fmt.Fprintf(text, "      %s: { %s },\n", Property(name), fields)
+	}
+	if len(related) > 0 {
+		text.WriteString("    },\n    relations: {\n")
+	}
+	for _, r := range related {
+		fmt.Fprintf(text, "      %s: { %s },\n", Property(r.name), relationFields(d, t, r))
+	}
+	text.WriteString("    },\n  },\n")
 }
 
 func typeFields(t *row.Type) string {
@@ -77,17 +116,21 @@ func typeFields(t *row.Type) string {
 	return fields
 }
 
-func relationFields(r relation) string {
+func relationFields(d *Drizzle, t *row.Table, r relation) string {
+	joined := t
+	if r.via != nil {
+		joined = r.via.target
+	}
 	pairs := make([]string, len(r.columns))
 	for i, column := range r.columns {
-		pairs[i] = Property(r.targetColumns[i]) + ": " + Quote(column)
+		pairs[i] = Property(d.Column(r.target.Name, r.targetColumns[i])) + ": " + Quote(d.Column(joined.Name, column))
 	}
-	fields := fmt.Sprintf("table: %s, on: { %s }", Quote(r.target.Name), strings.Join(pairs, ", "))
+	fields := fmt.Sprintf("table: %s, on: { %s }", Quote(d.Table(r.target.Name)), strings.Join(pairs, ", "))
 	if r.one {
 		fields += ", one: true"
 	}
 	if r.via != nil {
-		fields += ", via: { " + relationFields(*r.via) + " }"
+		fields += ", via: { " + relationFields(d, t, *r.via) + " }"
 	}
 	return fields
 }

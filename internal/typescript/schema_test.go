@@ -32,7 +32,7 @@ func TestSchema(t *testing.T) {
 		}},
 	}, nil))
 
-	got := Schema(must(db.Describe(t.Context())))
+	got := must(Schema(must(db.Describe(t.Context())), nil))
 	if *rewrite {
 		must(0, os.WriteFile("testdata/shop.ts", got, 0o644))
 	}
@@ -44,7 +44,7 @@ func TestSchema(t *testing.T) {
 	}
 
 	must(db.Install(t.Context()))
-	if again := Schema(must(db.Describe(t.Context()))); string(again) != string(got) {
+	if again := must(Schema(must(db.Describe(t.Context())), nil)); string(again) != string(got) {
 		t.Errorf("once Levada is installed, it is:\n%s", again)
 	}
 }

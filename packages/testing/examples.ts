@@ -2,7 +2,7 @@
 import { mkdir, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { startRig } from "../client/test/rig.ts";
-import { root, run } from "./dev.ts";
+import { binary, root, run } from "./dev.ts";
 
 /** The examples of all pages use the table, the rules and the generated schema of this app. */
 export const todoApp = `${root}examples/nextjs/app/`;
@@ -45,4 +45,13 @@ export async function checkTypes(folder: string, options: object = {}): Promise<
   const config = { extends: `${root}packages/tsconfig.base.json`, compilerOptions };
   await writeFiles(folder, { "tsconfig.json": JSON.stringify(config) });
   await run(`${root}node_modules/.bin/tsc`, ["-p", "."], { cwd: folder });
+}
+
+/** Runs `levada init` in a new folder with a page's files, except for those that it writes itself. */
+export async function initProject(page: string, ...flags: string[]) {
+  const [folder, files] = await Promise.all([scratchFolder(), readExamples(page)]);
+  const madeByInit = (file: string) => /^src\/(rules|queries)\.ts$/.test(file);
+  await writeFiles(folder.path, Object.fromEntries(Object.entries(files).filter(([file]) => !madeByInit(file))));
+  await run(binary, ["init", "--sql", "schema.sql", ...flags], { cwd: folder.path });
+  return { ...folder, files };
 }
