@@ -90,27 +90,28 @@ func (r *rig) connectMany(n int) (peers []*peer, groups []*joined) {
 
 func TestDrainingIsGradual(t *testing.T) {
 	const n = 100
-	r := newRig(t)
-	peers, groups := r.connectMany(n)
-	start, drained := time.Now(), make(chan struct{})
-	go func() {
-		r.Drain(context.Background())
-		close(drained)
-	}()
-	for _, g := range groups {
-		receive(t, g.left)
-	}
-	if took := time.Since(start); took < (n-1)*longestDrainGap {
-		t.Errorf("all were closed within %v", took)
-	}
-	r.greet(helloOf(n)).expectError(protocol.Draining)
-	if r.readiness().Ready {
-		t.Error("a draining node is ready")
-	}
-	for _, p := range peers {
-		p.expectError(protocol.Draining)
-	}
-	receive(t, drained)
+	simulated(t, func(t *testing.T, r *rig) {
+		peers, groups := r.connectMany(n)
+		start, drained := time.Now(), make(chan struct{})
+		go func() {
+			r.Drain(context.Background())
+			close(drained)
+		}()
+		for _, g := range groups {
+			receive(t, g.left)
+		}
+		if took := time.Since(start); took < (n-1)*longestDrainGap {
+			t.Errorf("all were closed within %v", took)
+		}
+		r.greet(helloOf(n)).expectError(protocol.Draining)
+		if r.readiness().Ready {
+			t.Error("a draining node is ready")
+		}
+		for _, p := range peers {
+			p.expectError(protocol.Draining)
+		}
+		receive(t, drained)
+	})
 }
 
 func TestAnOverloadedNodeKeepsItsClientsAndTakesNoMore(t *testing.T) {

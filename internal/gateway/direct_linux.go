@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"net"
 	"syscall"
 	"time"
 	"unsafe"
@@ -21,7 +20,7 @@ const (
 )
 
 // prepare tunes a connection, and returns the way to read and write it without blocking.
-func prepare(conn *net.TCPConn) syscall.RawConn {
+func prepare(conn syscall.Conn) syscall.RawConn {
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return nil

@@ -3,7 +3,6 @@
 package gateway
 
 import (
-	"net"
 	"syscall"
 	"time"
 )
@@ -15,7 +14,7 @@ func (*socket) acknowledged() bool               { return false }
 func (*socket) inputWaits() bool { return false }
 
 // prepare returns nil, so that goroutines read and write every connection, and the rest of this file is never called.
-func prepare(*net.TCPConn) syscall.RawConn { return nil }
+func prepare(syscall.Conn) syscall.RawConn { return nil }
 
 type directWriter struct{}
 

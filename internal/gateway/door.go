@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -50,8 +51,8 @@ func (d *door) makeRoom() time.Duration {
 	return 0
 }
 
-func (d *door) enter(conn *net.TCPConn) *tcpConn {
-	c := &tcpConn{TCPConn: conn, door: d, accepted: time.Now()}
+func (d *door) enter(conn stream) *tcpConn {
+	c := &tcpConn{stream: conn, door: d, accepted: time.Now()}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.open[c] = struct{}{}
@@ -88,16 +89,24 @@ func (d *door) counts() (connections, strangers, evicted int64) {
 	return int64(len(d.open)), int64(d.strangers.Len()), d.evicted
 }
 
+// stream is what the gateway needs of a *net.TCPConn. Tests on a simulated clock have one in memory.
+type stream interface {
+	net.Conn
+	syscall.Conn
+	CloseWrite() error
+	SetLinger(seconds int) error
+}
+
 // tcpConn is a connection that the door counts.
 type tcpConn struct {
-	*net.TCPConn
+	stream
 	door     *door
 	accepted time.Time
 	stranger *list.Element // guarded by door.mu
 }
 
 func (c *tcpConn) Close() error {
-	err := c.TCPConn.Close()
+	err := c.stream.Close()
 	c.door.mu.Lock()
 	delete(c.door.open, c)
 	c.door.mu.Unlock()
@@ -125,7 +134,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	tcp, ok := conn.(*net.TCPConn)
+	tcp, ok := conn.(stream)
 	if !ok {
 		_ = conn.Close()
 		return nil, fmt.Errorf("clients must connect over TCP, not %s", l.Addr().Network())

@@ -119,21 +119,20 @@ func TestSilenceHasADeadline(t *testing.T) {
 }
 
 func TestSilentConnectionsCannotKeepClientsOut(t *testing.T) {
-	r := newRig(t, func(cfg *Config) {
+	simulated(t, func(t *testing.T, r *rig) {
+		p, g := r.connect(helloOf(1))
+		for range 70 {
+			r.connection()
+		}
+		r.connect(helloOf(2))
+		p.send(&protocol.Close{})
+		g.awaitCalls(t, 1)
+		if stats := r.Stats(); stats["connections"] > 40 || stats["strangers_evicted"] != 72-40 {
+			t.Errorf("got %v", stats)
+		}
+	}, func(cfg *Config) {
 		cfg.Limits.Connections, cfg.patience.hello, cfg.patience.stranger = 40, time.Hour, 500*time.Millisecond
 	})
-	p, g := r.connect(helloOf(1))
-	for range 70 {
-		mute, err := net.Dial("tcp", r.address)
-		must(t, err)
-		defer mute.Close()
-	}
-	r.connect(helloOf(2))
-	p.send(&protocol.Close{})
-	g.awaitCalls(t, 1)
-	if stats := r.Stats(); stats["connections"] > 40 || stats["strangers_evicted"] != 72-40 {
-		t.Errorf("got %v", stats)
-	}
 }
 
 func TestAFullNodeSaysSo(t *testing.T) {
@@ -309,5 +308,30 @@ func TestUsersWhoWriteMuchShareOneRate(t *testing.T) {
 		for len(writes) > 0 {
 			<-writes
 		}
+	}
+}
+
+func TestEachWaitForAClientEndsWhenTheProtocolSays(t *testing.T) {
+	for want, start := range map[time.Duration]func(*rig) (ended func()){
+		10 * time.Second: func(r *rig) func() { // for the hello
+			p := r.dial()
+			return func() { p.expectError(protocol.Slow) }
+		},
+		20 * time.Second: func(r *rig) func() { // to read a part of a patch
+			_, g := r.connect(helloOf(1))
+			g.Socket.SendPatch(make([]byte, 1<<20), false)
+			return func() { <-g.left }
+		},
+		30 * time.Second: func(r *rig) func() { // for the rest of a message
+			p, g := r.connect(helloOf(1))
+			p.sendBytes(promise(10))
+			return func() { <-g.left }
+		},
+	} {
+		simulated(t, func(t *testing.T, r *rig) {
+			if took := elapsed(start(r)); took != want {
+				t.Errorf("a wait of %v took %v", want, took)
+			}
+		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/url"
 	"strings"
 	"sync"
 	"testing"
@@ -17,49 +18,62 @@ import (
 func withPeers(cfg *Config) { cfg.HasPeers = func() bool { return true } }
 
 func TestADrainingNodeServesItsClientsUntilTheyHaveMoved(t *testing.T) {
-	r := newRig(t, withPeers, func(cfg *Config) { cfg.patience.move = time.Hour })
-	r.SendTo(func() string { return "other" })
-	p, g := r.connect(helloOf(1))
-	drained := make(chan struct{})
-	go func() {
-		r.Drain(context.Background())
-		close(drained)
-	}()
-	for range 2 { // the second is a reminder
-		if move := expect[*protocol.Move](p); move.Try != "other" {
-			t.Errorf("it was told %+v", move)
+	simulated(t, func(t *testing.T, r *rig) {
+		r.SendTo(func() string { return "other" })
+		p, g := r.connect(helloOf(1))
+		drained := make(chan struct{})
+		go func() {
+			r.Drain(context.Background())
+			close(drained)
+		}()
+		for range 2 { // the second is a reminder
+			if move := expect[*protocol.Move](p); move.Try != "other" {
+				t.Errorf("it was told %+v", move)
+			}
 		}
-	}
-	p.send(&protocol.Close{IDs: []uint32{1}})
-	g.awaitCalls(t, 1)
-	p.Close()
-	receive(t, drained)
-	if n := r.Stats()["closed_draining"]; n != 0 {
-		t.Errorf("%d sockets were closed", n)
-	}
+		p.send(&protocol.Close{IDs: []uint32{1}})
+		g.awaitCalls(t, 1)
+		p.Close()
+		receive(t, drained)
+		if n := r.Stats()["closed_draining"]; n != 0 {
+			t.Errorf("%d sockets were closed", n)
+		}
+	}, withPeers, func(cfg *Config) { cfg.patience.move = time.Hour })
 }
 
 func TestADrainEndsTheSocketsOfThoseWhoDoNotMove(t *testing.T) {
-	r := newRig(t, withPeers, func(cfg *Config) { cfg.patience.move = 50 * time.Millisecond })
-	p, _ := r.connect(helloOf(1))
-	go r.Drain(context.Background())
-	p.expectError(protocol.Draining)
+	simulated(t, func(t *testing.T, r *rig) {
+		p, _ := r.connect(helloOf(1))
+		var draining sync.WaitGroup
+		defer draining.Wait()
+		draining.Go(func() { r.Drain(context.Background()) })
+		if took := elapsed(func() { p.expectError(protocol.Draining) }); took.Round(time.Second) != 5*time.Second {
+			t.Errorf("it was given %v", took)
+		}
+	}, withPeers)
+}
+
+// dialSpare returns how the node answers the upgrade of a spare socket.
+func (r *rig) dialSpare() error {
+	_, _, err := ws.Dialer{}.Upgrade(r.connection(), &url.URL{Host: "node", Path: "/sync", RawQuery: protocol.SpareQuery})
+	return err
 }
 
 func TestSheddingAsksThatManyAndClosesNone(t *testing.T) {
-	r := newRig(t)
-	r.connectMany(10)
-	r.Shed(4)
-	r.await("moves_asked", 4)
-	asked := 0
-	for _, c := range r.roster.appendAll(nil) {
-		if c.askedAt.Load() != 0 && !c.socket.isClosed() {
-			asked++
+	simulated(t, func(t *testing.T, r *rig) {
+		r.connectMany(10)
+		r.Shed(4)
+		r.await("moves_asked", 4)
+		asked := 0
+		for _, c := range r.roster.appendAll(nil) {
+			if c.askedAt.Load() != 0 && !c.socket.isClosed() {
+				asked++
+			}
 		}
-	}
-	if answer := r.readiness(); !answer.Ready || r.toShed.Load() != 0 || asked != 4 || answer.Clients != 10 {
-		t.Errorf("%d were asked, with %+v and %v", asked, answer, r.Stats())
-	}
+		if answer := r.readiness(); !answer.Ready || r.toShed.Load() != 0 || asked != 4 || answer.Clients != 10 {
+			t.Errorf("%d were asked, with %+v and %v", asked, answer, r.Stats())
+		}
+	})
 }
 
 func TestAnUnfitNodeIsNotReadyAndAsksItsClientsToMove(t *testing.T) {
@@ -71,8 +85,7 @@ func TestAnUnfitNodeIsNotReadyAndAsksItsClientsToMove(t *testing.T) {
 	if answer := r.readiness(); answer.Ready || answer.Reason != "it is behind" {
 		t.Errorf("got %+v", answer)
 	}
-	spare := "ws://" + r.address + "/sync?" + protocol.SpareQuery
-	if _, _, _, err := ws.Dial(t.Context(), spare); err != ws.StatusError(503) {
+	if err := r.dialSpare(); err != ws.StatusError(503) {
 		t.Errorf("a spare socket got %v", err)
 	}
 	r.SetUnfit("")
@@ -80,28 +93,24 @@ func TestAnUnfitNodeIsNotReadyAndAsksItsClientsToMove(t *testing.T) {
 }
 
 func TestANodeThatHasJustStalledRefusesSpares(t *testing.T) {
-	var frozen sync.Mutex
-	r := newRig(t, func(cfg *Config) {
-		cfg.timeUsed = func() time.Duration { frozen.Lock(); defer frozen.Unlock(); return 0 } // the heartbeat loop calls it
-	})
-	awaitSpare := func(want error) {
-		var got error
-		eventually(t, func() bool {
-			conn, _, _, err := ws.Dial(t.Context(), "ws://"+r.address+"/sync?"+protocol.SpareQuery)
-			if got = err; err == nil {
-				conn.Close()
+	const stall = 3 * time.Second
+	stallOnce := sync.OnceFunc(func() { time.Sleep(stall) })
+	simulated(t, func(t *testing.T, r *rig) {
+		began := time.Now()
+		wantAt := func(at time.Duration, want error) {
+			time.Sleep(time.Until(began.Add(at)))
+			if got := r.dialSpare(); got != want {
+				t.Errorf("after %v a spare got %v", at, got)
 			}
-			return got == want
-		}, func() any { return got })
-	}
-	frozen.Lock()
-	awaitSpare(ws.StatusError(503))
-	r.connect(helloOf(1)) // a client that has no socket is still welcome
-	frozen.Unlock()
-	awaitSpare(nil)
-	if r.punctuality.lateUntil.Load() == 0 {
-		t.Error("it took spares the moment that it woke")
-	}
+		}
+		wantAt(lateAfter/2, nil)
+		wantAt(stall-time.Second, ws.StatusError(503))
+		r.connect(helloOf(1)) // a client that has no socket is still welcome
+		wantAt(stall+lateFor/2, ws.StatusError(503))
+		wantAt(stall+2*lateFor, nil)
+	}, func(cfg *Config) {
+		cfg.timeUsed = func() time.Duration { stallOnce(); return 0 } // the heartbeat loop calls it
+	})
 }
 
 func helloWithQueries(user, first, n int) *protocol.Hello {
@@ -161,27 +170,23 @@ func TestAPreparedSocketIsStillOneUsersAndPreparesOnce(t *testing.T) {
 }
 
 func TestHeartbeatsAreQuickOnlyWhileASocketIsActive(t *testing.T) {
-	r := newRig(t, func(cfg *Config) { cfg.Beat = 60 * time.Millisecond })
-	p := r.greet(helloOf(1))
-	g := receive(t, r.joins)
-	g.Loaded()
-	quickBeats := func() (n int) {
-		for {
-			if beat, ok := p.message().(*protocol.Beat); ok && !beat.Idle {
-				n++
-			} else if ok && n > 0 {
-				return n
+	simulated(t, func(t *testing.T, r *rig) {
+		p, g := r.connect(helloOf(1))
+		wantBeats := func(after string) {
+			for i, seconds := range []time.Duration{1, 1, 1, 1, 1, 3, 3} {
+				var beat *protocol.Beat
+				gap := elapsed(func() { beat = expect[*protocol.Beat](p) })
+				if (gap-seconds*time.Second).Abs() > longestRound || beat.Idle != (i >= activeBeats) {
+					t.Errorf("after %s, heartbeat %d took %v and was %+v", after, i, gap, beat)
+				}
 			}
 		}
-	}
-	g.Socket.SendPatch([]byte(`{"type":"a patch"}`), false)
-	if n := quickBeats(); n < activeBeats {
-		t.Errorf("a patch was followed by %d quick heartbeats", n)
-	}
-	p.send(&protocol.Close{})
-	if n := quickBeats(); n < activeBeats {
-		t.Errorf("a message was followed by %d", n)
-	}
+		g.Socket.SendPatch([]byte("patch"), false)
+		p.frame()
+		wantBeats("a patch")
+		p.send(&protocol.Close{})
+		wantBeats("a message")
+	}, func(cfg *Config) { cfg.Beat = 0 })
 }
 
 func TestALargePatchIsAnnounced(t *testing.T) {

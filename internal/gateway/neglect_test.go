@@ -93,43 +93,44 @@ func TestAStarvedNodeVouchesForNoSocketThatItHasYetToHear(t *testing.T) {
 	}, quickBeats(new(atomic.Bool)), func(cfg *Config) { cfg.Limits.OpensPerSecond = 1 })
 }
 
-func starvedRig(t *testing.T) *rig {
-	r := newRig(t, func(cfg *Config) { // a patrol that comes so late is a stall each time
+func starved(t *testing.T, test func(*testing.T, *rig)) {
+	simulated(t, func(t *testing.T, r *rig) {
+		eventually(t, r.outbox.effort.starved.Load, func() any { return "not starved" })
+		test(t, r)
+	}, func(cfg *Config) { // a heartbeat loop that comes so late is a stall each time
 		cfg.timeUsed = func() time.Duration { <-time.After(2 * stall); return 0 }
 		cfg.Beat = time.Second
 	})
-	eventually(t, r.outbox.effort.starved.Load, func() any { return "not starved" })
-	return r
 }
 
 // A group sends nothing to a busy socket, so the drop could never come, and the hold would end in a close.
 func TestAHeldSocketTakesTheDropThatItIsHeldFor(t *testing.T) {
-	h := starvedRig(t).hearer(1)
-	h.overdue.Store(true)
-	h.Socket.SendPatch(make([]byte, 2*busyBytes), false)
-	eventually(t, func() bool { return !h.Socket.Busy() }, func() any { return "busy" })
+	starved(t, func(t *testing.T, r *rig) {
+		h := r.hearer(1)
+		h.overdue.Store(true)
+		h.Socket.SendPatch(make([]byte, 2*busyBytes), false)
+		eventually(t, func() bool { return !h.Socket.Busy() }, func() any { return "busy" })
+	})
 }
 
 func TestAStarvedNodeHoldsPatchesTooAndThenLetsTheClientGo(t *testing.T) {
-	r := starvedRig(t)
-	h := r.hearer(1)
-	s := h.Socket.(*socket)
-	holdPatch := func() {
-		h.beatsSoFar()
-		h.overdue.Store(true)
-		// A sender that looked just before may still let a frame through.
-		eventually(t, func() bool { s.Send(&protocol.NeedContent{}); return s.held.Load() }, func() any { return "no hold" })
-		s.SendPatch([]byte("patch"), false)
-		eventually(t, s.held.Load, func() any { return "not held" })
-	}
-	holdPatch()
-	for h.overdue.Store(false); h.frame().Header.OpCode != ws.OpBinary; {
-	}
-	holdPatch()
-	s.mu.Lock()
-	s.queued.since -= 2 * r.cfg.patience.held
-	s.mu.Unlock()
-	h.expectError(protocol.Overloaded) // which fails at a patch
+	starved(t, func(t *testing.T, r *rig) {
+		h := r.hearer(1)
+		s := h.Socket.(*socket)
+		holdPatch := func() {
+			h.beatsSoFar()
+			h.overdue.Store(true)
+			// A sender that looked just before may still let a frame through.
+			eventually(t, func() bool { s.Send(&protocol.NeedContent{}); return s.held.Load() }, func() any { return "no hold" })
+			s.SendPatch([]byte("patch"), false)
+			eventually(t, s.held.Load, func() any { return "not held" })
+		}
+		holdPatch()
+		for h.overdue.Store(false); h.frame().Header.OpCode != ws.OpBinary; {
+		}
+		holdPatch()
+		h.expectError(protocol.Overloaded) // which fails at a patch
+	})
 }
 
 func TestOnlyStallsThatRecurShowANodeToBeStarved(t *testing.T) {

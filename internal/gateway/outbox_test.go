@@ -42,19 +42,20 @@ func TestFramesOfEverySizeLeaveWholeAndInOrder(t *testing.T) {
 
 func TestABurstIsPaced(t *testing.T) {
 	const n, perSecond = 600, 2000
-	r := newRig(t, func(cfg *Config) { cfg.Limits.FramesPerSecond = perSecond })
-	peers, groups := r.connectMany(n)
-	start := time.Now()
-	for _, g := range groups {
-		g.Socket.SendPatch([]byte("hot"), false)
-	}
-	for _, p := range peers {
-		p.frame()
-	}
-	least := (n - maxSenders*sendBatch - savedWrites) * time.Second / perSecond
-	if took := time.Since(start); took < least {
-		t.Errorf("the burst left in %v, and should have taken %v", took, least)
-	}
+	simulated(t, func(t *testing.T, r *rig) {
+		peers, groups := r.connectMany(n)
+		start := time.Now()
+		for _, g := range groups {
+			g.Socket.SendPatch([]byte("hot"), false)
+		}
+		for _, p := range peers {
+			p.frame()
+		}
+		least := (n - maxSenders*sendBatch - savedWrites) * time.Second / perSecond
+		if took := time.Since(start); took < least || took > n*time.Second/perSecond {
+			t.Errorf("the burst left in %v, and should have taken about %v", took, least)
+		}
+	}, func(cfg *Config) { cfg.Limits.FramesPerSecond = perSecond })
 }
 
 // queueOf returns an outbox with no senders, in which so many sockets wait in a lane.

@@ -43,7 +43,7 @@ func (c spokeFirst) Read(p []byte) (int, error) { return c.reader.Read(p) }
 // connection opens a connection to the node, over TLS if the node has that.
 func (r *rig) connection() net.Conn {
 	r.t.Helper()
-	conn, err := net.Dial("tcp", r.address)
+	conn, err := r.dialTCP()
 	must(r.t, err)
 	must(r.t, conn.SetDeadline(time.Now().Add(longWait)))
 	r.t.Cleanup(func() { conn.Close() })

@@ -52,11 +52,12 @@ func helloOf(user int) *protocol.Hello {
 	return &protocol.Hello{Protocol: protocol.Version, Token: tokenUntil(user, time.Now().Add(time.Hour))}
 }
 
-// rig is a Server on a real port, in front of an engine whose every move the test makes.
+// rig is a Server in front of an engine whose every move the test makes.
 type rig struct {
 	*Server
 	t       testing.TB
 	address string
+	dialTCP func() (net.Conn, error)
 
 	state    atomic.Pointer[State]
 	history  atomic.Pointer[follow.History]
@@ -80,6 +81,14 @@ type joined struct {
 }
 
 func newRig(t testing.TB, tune ...func(*Config)) *rig {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	r := startRig(t, l, tune)
+	r.dialTCP = func() (net.Conn, error) { return net.Dial("tcp", r.address) }
+	return r
+}
+
+func startRig(t testing.TB, l net.Listener, tune []func(*Config)) *rig {
 	r := &rig{t: t, confirms: make(chan chan error), joins: make(chan *joined, 20_000)}
 	r.state.Store(&State{
 		Ready: true, Epoch: row.Epoch{ID: testEpoch}, Schema: json.RawMessage(`{"tables":[]}`), SchemaID: "s1",
@@ -98,8 +107,6 @@ func newRig(t testing.TB, tune ...func(*Config)) *rig {
 		change(&cfg)
 	}
 	r.Server = New(cfg)
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
 	r.address = l.Addr().String()
 	served := make(chan error, 1)
 	go func() { served <- r.Serve(l) }()

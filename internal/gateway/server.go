@@ -76,12 +76,14 @@ func New(cfg Config) *Server {
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.unfit.Store(new(string))
-	s.punctuality.note(time.Since(processStart), 0)
+	s.punctuality.notedAt.Store(int64(time.Since(processStart)))
 	s.outbox = newOutbox(cfg, paceLoopback, &s.counters)
 	s.admission = newAdmission(cfg, s.outbox.backlogged)
-	var err error
-	if s.poller, err = newPoller(); err != nil {
-		cfg.Log.Warn("cannot make an epoll instance, so each idle socket takes more memory", "error", err)
+	if !cfg.portable {
+		var err error
+		if s.poller, err = newPoller(); err != nil {
+			cfg.Log.Warn("cannot make an epoll instance, so each idle socket takes more memory", "error", err)
+		}
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /sync", s.upgrade)

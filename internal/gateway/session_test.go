@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -96,32 +98,34 @@ func TestWritesCarryTheTokenOfTheirTime(t *testing.T) {
 }
 
 func TestATokenExpiresOnALiveSocketUnlessRefreshed(t *testing.T) {
-	t.Parallel()
-	r := newRig(t)
-	soon, later := helloOf(1), helloOf(2)
-	soon.Token, later.Token = tokenUntil(1, time.Now().Add(3*time.Second)), tokenUntil(2, time.Now().Add(4*time.Second))
-	refreshed, kept := r.connect(soon)
-	refreshed.send(&protocol.Token{Token: helloOf(1).Token})
-	expiring, g := r.connect(later)
-	expiring.expectError(protocol.TokenExpired)
-	receive(t, g.left)
-	kept.Socket.Send(&protocol.Beat{BehindMS: 12})
-	if beat := expect[*protocol.Beat](refreshed); beat.BehindMS != 12 {
-		t.Errorf("got %+v", beat)
-	}
+	simulated(t, func(t *testing.T, r *rig) {
+		soon, later := helloOf(1), helloOf(2)
+		soon.Token, later.Token = tokenUntil(1, time.Now().Add(3*time.Second)), tokenUntil(2, time.Now().Add(4*time.Second))
+		refreshed, kept := r.connect(soon)
+		refreshed.send(&protocol.Token{Token: helloOf(1).Token})
+		expiring, g := r.connect(later)
+		if took := elapsed(func() { expiring.expectError(protocol.TokenExpired) }); took < 4*time.Second || took > 4250*time.Millisecond {
+			t.Errorf("a token of 4 s lasted %v", took)
+		}
+		receive(t, g.left)
+		kept.Socket.Send(&protocol.Beat{BehindMS: 12})
+		if beat := expect[*protocol.Beat](refreshed); beat.BehindMS != 12 {
+			t.Errorf("got %+v", beat)
+		}
+	})
 }
 
 // The engine makes a user who compiles much wait, and until then serves the old claims.
 func TestAFreshTokenExtendsNothingUntilTheEngineHasItsClaims(t *testing.T) {
-	t.Parallel()
-	r := newRig(t)
-	r.onJoin = func(g *joined) { g.stuck = true; r.joins <- g }
-	hello := helloOf(1)
-	hello.Token = tokenUntil(1, time.Now().Add(3*time.Second))
-	p, g := r.connect(hello)
-	p.send(&protocol.Token{Token: helloOf(1).Token})
-	g.awaitCalls(t, 1)
-	p.expectError(protocol.TokenExpired)
+	simulated(t, func(t *testing.T, r *rig) {
+		r.onJoin = func(g *joined) { g.stuck = true; r.joins <- g }
+		hello := helloOf(1)
+		hello.Token = tokenUntil(1, time.Now().Add(3*time.Second))
+		p, g := r.connect(hello)
+		p.send(&protocol.Token{Token: helloOf(1).Token})
+		g.awaitCalls(t, 1)
+		p.expectError(protocol.TokenExpired)
+	})
 }
 
 func TestABugInOneSessionSparesTheRest(t *testing.T) {
@@ -135,7 +139,9 @@ func TestABugInOneSessionSparesTheRest(t *testing.T) {
 
 func (r *rig) readiness() (answer protocol.Readiness) {
 	r.t.Helper()
-	response, err := http.Get("http://" + r.address + "/ready")
+	dial := func(context.Context, string, string) (net.Conn, error) { return r.dialTCP() }
+	client := http.Client{Transport: &http.Transport{DialContext: dial}}
+	response, err := client.Get("http://node/ready")
 	must(r.t, err)
 	defer response.Body.Close()
 	must(r.t, json.NewDecoder(response.Body).Decode(&answer))

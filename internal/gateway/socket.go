@@ -74,7 +74,7 @@ func (s *socket) init(conn net.Conn, o *outbox, direct bool) {
 	s.promise(true)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if direct {
-		s.raw = prepare(tcp.TCPConn)
+		s.raw = prepare(tcp)
 	}
 	if c := carrierOf(conn); c != nil && s.raw != nil {
 		s.conn, s.carrier, c.detached = tcp, c, true

@@ -24,18 +24,19 @@ func (r *rig) greetWithTokenLast(token string, bytes int) *peer {
 }
 
 func TestOnlyBadHellosUseUpWhatStrangersMayHaveDecoded(t *testing.T) {
-	r := newRig(t)
-	r.skimmed.cost *= 100_000 // so that nothing is forgiven meanwhile
-	for range 3 {
-		expect[*protocol.Welcome](r.greetWithTokenLast(helloOf(1).Token, 100<<10))
-		receive(t, r.joins).Loaded()
-	}
-	r.greetWithTokenLast("forged", 100<<10).expectError(protocol.Unauthorized)
-	for _, size := range []int{2 * messageUnit, 100 << 10} {
-		r.greetWithTokenLast("forged", size).expectError(protocol.Overloaded)
-		r.connect(helloOfSize(2, size))
-	}
-	expect[*protocol.Welcome](r.greetWithTokenLast(helloOf(3).Token, 100))
+	simulated(t, func(t *testing.T, r *rig) {
+		r.skimmed.cost *= 100_000 // so that nothing is forgiven meanwhile
+		for range 3 {
+			expect[*protocol.Welcome](r.greetWithTokenLast(helloOf(1).Token, 100<<10))
+			receive(t, r.joins).Loaded()
+		}
+		r.greetWithTokenLast("forged", 100<<10).expectError(protocol.Unauthorized)
+		for _, size := range []int{2 * messageUnit, 100 << 10} {
+			r.greetWithTokenLast("forged", size).expectError(protocol.Overloaded)
+			r.connect(helloOfSize(2, size))
+		}
+		expect[*protocol.Welcome](r.greetWithTokenLast(helloOf(3).Token, 100))
+	})
 }
 
 func TestALongHelloWithABadTokenIsRefusedUnread(t *testing.T) {

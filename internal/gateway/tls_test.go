@@ -68,9 +68,17 @@ func TestAnIdleSocketKeepsNoReadBufferOfTLS(t *testing.T) {
 	if s.carrier == nil {
 		t.Skip("on this system a session always waits in a read")
 	}
-	eventually(t, func() bool { s.mu.Lock(); defer s.mu.Unlock(); return s.parked != nil }, func() any { return "not parked" })
-	if conn := s.carrier.tls; tlsRecords(conn).Cap()+tlsHandshake(conn).Cap()+int(tlsPlaintext(conn).Size()) > 0 {
-		t.Errorf("it keeps %d bytes for records", tlsRecords(conn).Cap())
+	conn, kept := s.carrier.tls, -1
+	eventually(t, func() bool {
+		s.mu.Lock() // which keeps a parked session from reading
+		defer s.mu.Unlock()
+		if s.parked != nil {
+			kept = tlsRecords(conn).Cap() + tlsHandshake(conn).Cap() + int(tlsPlaintext(conn).Size())
+		}
+		return kept >= 0
+	}, func() any { return "not parked" })
+	if kept > 0 {
+		t.Errorf("it keeps %d bytes", kept)
 	}
 }
 
