@@ -406,4 +406,8 @@ Add each new entry at the end.
 - [535](535-signed-out-clients.md) Signed-out clients
 - [536](536-twin-databases.md) Checking from outside that a refusal tells nothing
 - [560](560-an-orm-inside-a-mutator.md) An ORM inside a mutator
+- [561](561-no-rows-on-a-server-but-this-requests.md) On a server, only this request's rows
+- [562](562-storage-behind-a-small-interface.md) Storage behind a small interface
+- [563](563-a-refusal-for-load-is-no-answer.md) A refusal for load is no answer
+- [564](564-an-apps-own-names.md) An app's own names, from its Drizzle schema
 - [572](572-one-install-and-a-dev-loop.md) One install, and a loop for development
