@@ -1,6 +1,6 @@
 # Each target installs what it needs into the checkout. Only Go and Node have to be there.
 
-.PHONY: build release registry dev test race mutants soak lint postgres
+.PHONY: build release registry dev test race mutants soak docs lint postgres
 
 # Only the race detector needs a C compiler.
 export CGO_ENABLED = 0
@@ -68,6 +68,11 @@ mutants: build postgres
 # Every fault on both example workloads, for about an hour. SOAK adds flags, such as --seed 2 or a larger --scale.
 soak: build postgres node_modules
 	scripts/soak.sh $(SOAK)
+
+# Writes docs/api and llms.txt again. Run it after a change to an exported name, its comment, or the list of pages.
+docs: node_modules
+	npm run --silent build
+	node scripts/reference.mjs
 
 lint: node_modules
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)); \

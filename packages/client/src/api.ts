@@ -177,6 +177,7 @@ export interface Client<S extends Schema = Schema, M = {}> extends RowWriter<S, 
   readonly status: Live<Status>;
   /** Resolves once what the device had stored is shown. */
   readonly loaded: Promise<void>;
+  /** Gives the open queries, the rows and the pending writes, for a debugging panel. */
   inspect(): Inspection;
   /** Disconnects all the user's tabs, or lets them connect again. */
   setOffline(offline: boolean): void;

@@ -122,14 +122,17 @@ export class Conditions<S extends Schema, T extends TableName<S>> {
     return [claim(name), test, value] as never; // no client evaluates a rule, so the type leaves this form out
   }
 
+  /** Holds if all the parts do. */
   and(...parts: ConditionAst[]): ConditionAst {
     return { and: parts };
   }
 
+  /** Holds if any of the parts does. */
   or(...parts: ConditionAst[]): ConditionAst {
     return { or: parts };
   }
 
+  /** Holds if the part is false. As in SQL, a test of NULL is neither true nor false. */
   not(part: ConditionAst): ConditionAst {
     return { not: part };
   }

@@ -79,6 +79,7 @@ function useScope(): Scope {
   return scope;
 }
 
+/** Gives the client of the nearest provider. It has your schema's types once you have filled in `Register`. */
 export function useClient(): AppClient {
   return useScope().client as AppClient;
 }

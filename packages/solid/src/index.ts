@@ -71,6 +71,7 @@ function useScope(): Accessor<Scope> {
   return scope;
 }
 
+/** Gives the client of the nearest provider. It has your schema's types once you have filled in `Register`. */
 export function useClient(): Accessor<AppClient> {
   const scope = useScope();
   return () => scope().client as AppClient;

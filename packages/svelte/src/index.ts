@@ -56,6 +56,7 @@ function useScope(): () => Scope {
   return scope;
 }
 
+/** Gives the client of the nearest provider. It has your schema's types once you have filled in `Register`. */
 export function useClient(): Current<AppClient> {
   const scope = useScope();
   return gettersFor(() => ({ current: scope().client as AppClient }), ["current"]);

@@ -78,6 +78,7 @@ function useScope(): () => Scope {
   return scope;
 }
 
+/** Gives the client of the nearest provider. It has your schema's types once you have filled in `Register`. */
 export function useClient(): ComputedRef<AppClient> {
   const scope = useScope();
   return computed(() => scope().client as AppClient);
