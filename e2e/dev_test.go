@@ -115,6 +115,19 @@ func TestInitReplacesNothingAndAllowsNothing(t *testing.T) {
 	a.run("levada explain customer").want(0)
 }
 
+func TestInitAndDevSayWhatPostgresLacks(t *testing.T) {
+	a := newCheckout(t)
+	url := pgtest.Server(t, localpg.Options{Settings: map[string]string{"wal_level": "replica"}}).URL("postgres")
+	pgtest.Exec(t, url, `CREATE TABLE "User" (id text PRIMARY KEY); CREATE TABLE "Team" (id int PRIMARY KEY);
+		CREATE TABLE "_TeamToUser" ("A" int REFERENCES "Team", "B" text REFERENCES "User", PRIMARY KEY ("A", "B"))`)
+	a.env = append(a.env, "DATABASE_URL="+url)
+	a.run("levada init").want(0, "Set up 3 tables", "ALTER SYSTEM SET wal_level = logical")
+	a.read("levada/schema.ts").want(0, `Teams: { table: "Team"`, `Users: { table: "User"`)
+	a.read("levada/rules.ts").want(0, `c.test("id", "=", claim("sub"))`)
+	a.run("levada dev").want(1, "ALTER SYSTEM SET wal_level = logical")
+	wantNothingOfLevada(t, url)
+}
+
 func TestDevKeepsTheLastGoodRulesAndRecoversFromMistakes(t *testing.T) {
 	a, url := newCheckout(t), shopDatabase(t)
 	a.env = append(a.env, "DATABASE_URL="+url)
@@ -140,6 +153,10 @@ func TestDevKeepsTheLastGoodRulesAndRecoversFromMistakes(t *testing.T) {
 	a.edit("levada/rules.ts", "customer: {", "coupon: { read: true }, customer: {")
 	a.sees("coupon", "SPRING")
 	dev.readUntil("Not declared")
+
+	// As an ORM resets a database. A table that has only a unique index must be applied again.
+	pgtest.Exec(t, url, "DROP TABLE coupon; CREATE TABLE coupon (code text NOT NULL UNIQUE); INSERT INTO coupon VALUES ('SUMMER')")
+	a.sees("coupon", "SUMMER")
 }
 
 func TestDevProtectsADatabaseAndItsRows(t *testing.T) {
@@ -205,6 +222,9 @@ func TestDevRunsAPrivatePostgresFromMigrations(t *testing.T) {
 	a.run(`levada dev -- levada watch --once --addrs `+a.listen+` customer`).want(0, "Typed by hand")
 	a.edit("migrations/02_city.sql", "Funchal", "Machico")
 	a.run("levada dev").want(1, "--reset")
+	a.run("levada generate --check").want(1, "levada/schema.ts")
+	a.run("levada generate").want(0)
+	a.read("levada/schema.ts").want(0, "Machico")
 	a.run(`levada dev --reset -- levada watch --once --addrs `+a.listen+` customer`).want(0, "Machico", "rows: 2 ")
 }
 

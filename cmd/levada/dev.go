@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -115,8 +116,11 @@ func (d *dev) run(ctx context.Context) error {
 		return errNoDatabase
 	}
 	d.reloader.Upstream = d.upstream
-	db, err := upstream.New(d.upstream, nil, nil)
+	db, err := upstream.New(d.upstream, nil, slog.New(slog.DiscardHandler))
 	if err != nil {
+		return err
+	}
+	if err := db.CheckServer(ctx); err != nil {
 		return err
 	}
 	if err := refuseIfInUse(ctx, db); err != nil {
@@ -293,7 +297,7 @@ func (d *dev) followEdits(ctx context.Context, node *devcluster.Process) error {
 		case problem == "":
 			fmt.Println("All is well again.")
 		default:
-			fmt.Printf("\n%s\nUntil that is mended, the last rules and queries that worked stay in force.\n", strings.TrimSpace(problem))
+			fmt.Printf("\n%s\nUntil that is mended, the node keeps the rules and queries that it had.\n", strings.TrimSpace(problem))
 		}
 		said = problem
 	}
@@ -313,12 +317,16 @@ func (d *dev) restartIfNeeded(ctx context.Context, node *devcluster.Process) err
 	return nil
 }
 
-var trouble = regexp.MustCompile(`^time=\S+ level=(?:WARN|ERROR) msg=(.*)`)
+var (
+	trouble = regexp.MustCompile(`^time=\S+ level=(?:WARN|ERROR) msg=(.*)`)
+	// forOperators matches the warnings that ask for levada apply, which levada dev runs itself.
+	forOperators = regexp.MustCompile(`\blevada apply\b`)
+)
 
 // reportTrouble prints the node's warnings and errors, and the undeclared queries that it serves.
 func reportTrouble(line string) {
 	reportUndeclared(line)
-	if match := trouble.FindStringSubmatch(line); match != nil && !strings.Contains(line, editedMessage) {
+	if match := trouble.FindStringSubmatch(line); match != nil && !forOperators.MatchString(line) {
 		fmt.Println("The node says:", match[1])
 	}
 }

@@ -17,15 +17,28 @@ func generateCommand() *cobra.Command {
 	var url, configFile, out string
 	var check bool
 	cmd := &cobra.Command{
-		Use:   "generate --upstream URL [--out FILE]",
+		Use:   "generate [--upstream URL] [--out FILE]",
 		Short: "Write the TypeScript schema of the synced tables",
 		Long: "Write the TypeScript schema of the synced tables, with a relation each way for every foreign key:\n" +
 			"comment.issue_id gives comment.issue and issue.comments, and\n" +
 			"issue.assignee_id gives issue.assignee and person.issues_by_assignee.\n" +
+			"Without --upstream, it writes the project's types from the database that levada dev would use.\n" +
 			"It changes nothing in Postgres, and needs none of the configuration's secrets.",
 		Example: "  levada generate --upstream $DATABASE_URL --out src/schema.ts",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if url == "" {
+				p, err := project.Open(configFile)
+				if err != nil {
+					return err
+				}
+				var release func()
+				if url, release, err = findDatabase(cmd.Context(), p.SQL); err != nil {
+					return err
+				}
+				defer release()
+				out = cmp.Or(out, p.Types)
+			}
 			if check && out == "" {
 				return errors.New("--check needs --out, the file to compare with")
 			}
@@ -51,7 +64,6 @@ func generateCommand() *cobra.Command {
 	flags.StringVar(&configFile, "config", "levada.json", "the configuration `file`, which lists the tables")
 	flags.StringVar(&out, "out", "", "the `file` to write (default: standard output)")
 	flags.BoolVar(&check, "check", false, "write nothing, and fail if the file is out of date")
-	require(cmd, "upstream")
 	return cmd
 }
 

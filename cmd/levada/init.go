@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"os"
 
@@ -14,6 +15,26 @@ var errNoDatabase = errors.New(`found no database. Do one of these:
   - set DATABASE_URL, in the environment, .env.local or .env, or pass --upstream
   - run levada init --sql PATH, with a file of SQL or a folder of migrations, and Levada runs a private Postgres`)
 
+// findDatabase returns the URL of a database with the project's tables: a throwaway one made from the SQL, if a path is
+// given, and otherwise that of the environment.
+func findDatabase(ctx context.Context, sql string) (url string, release func(), err error) {
+	if sql == "" {
+		env, err := project.ReadEnv()
+		if url = env.DatabaseURL(); url == "" {
+			return "", nil, cmp.Or(err, errNoDatabase)
+		}
+		return url, func() {}, nil
+	}
+	private, err := project.StartDatabase(ctx, "", 0)
+	if err != nil {
+		return "", nil, err
+	}
+	if _, err := project.Migrate(ctx, private.URL, sql); err != nil {
+		return "", nil, errors.Join(err, private.Stop())
+	}
+	return private.URL, func() { _ = private.Stop() }, nil // the next start removes whatever that leaves
+}
+
 func initCommand() *cobra.Command {
 	var o project.InitOptions
 	cmd := &cobra.Command{
@@ -24,23 +45,12 @@ func initCommand() *cobra.Command {
 		Example: "  levada init\n  levada init --tables todo,person\n  levada init --sql prisma/migrations",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			env, err := project.ReadEnv()
-			if err != nil {
-				return err
-			}
-			if o.SQL != "" {
-				private, err := project.StartDatabase(cmd.Context(), "", 0)
-				if err != nil {
+			if o.Upstream == "" || o.SQL != "" {
+				var release func()
+				if o.Upstream, release, err = findDatabase(cmd.Context(), o.SQL); err != nil {
 					return err
 				}
-				defer private.Stop()
-				if _, err := project.Migrate(cmd.Context(), private.URL, o.SQL); err != nil {
-					return err
-				}
-				o.Upstream = private.URL
-			}
-			if o.Upstream = cmp.Or(o.Upstream, env.DatabaseURL()); o.Upstream == "" {
-				return errNoDatabase
+				defer release()
 			}
 			return project.Init(cmd.Context(), o, os.Stdout)
 		},

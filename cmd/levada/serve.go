@@ -162,13 +162,11 @@ func warnOfEdits(ctx context.Context, configFile string) {
 		}
 		if text, err := os.ReadFile(configFile); err == nil && !bytes.Equal(text, known) {
 			known = text
-			slog.Warn(editedMessage, "file", configFile)
+			slog.Warn("the configuration's file has changed, which alone does nothing: "+
+				"levada apply puts its tables, rules and queries in force, and a restart the rest", "file", configFile)
 		}
 	}
 }
-
-const editedMessage = "the configuration's file has changed, which alone does nothing: " +
-	"levada apply puts its tables, rules and queries in force, and a restart the rest"
 
 func serve(signaled context.Context, options node.Options, drain time.Duration) error {
 	if options.WriteConnections < 1 {

@@ -42,6 +42,8 @@ var (
 	credential = regexp.MustCompile(`(?i)passw(or)?d|(secret|token|api_?key|private_?key)(_?(hash|digest))?$`)
 	// owner matches the columns that usually say whose a row is.
 	owner = regexp.MustCompile(`(?i)^((user|owner|author|person|customer|creator)_?id|owner|created_?by)$`)
+	// users matches the tables whose own key usually says that.
+	users = regexp.MustCompile(`(?i)^(users?|person|people|profiles?)$`)
 )
 
 // quiet is the logger of this package's looks at Postgres. The node gives the same warnings, and only once.
@@ -98,13 +100,10 @@ func Init(ctx context.Context, o InitOptions, out io.Writer) error {
 	if err := ignoreInGit(DataDir + "/"); err != nil {
 		return err
 	}
-	if err := db.CheckServer(ctx); err != nil {
-		notes = append(notes, "Before levada dev can start, mend this: "+err.Error())
-	}
 	for _, note := range notes {
 		fmt.Fprintln(out, note)
 	}
-	return templates.ExecuteTemplate(out, "done.txt.tmpl", map[string]any{"Dir": dir, "Tables": tables})
+	return templates.ExecuteTemplate(out, "done.txt.tmpl", map[string]any{"Dir": dir, "Tables": tables, "Problem": db.CheckServer(ctx)})
 }
 
 func chooseDir(given string) (string, error) {
@@ -148,6 +147,9 @@ func chooseTables(candidates []upstream.Candidate, named bool) (tables []table, 
 			} else if t.Owner == "" && owner.MatchString(column) {
 				t.Owner = column
 			}
+		}
+		if users.MatchString(c.Name) && len(c.Key) == 1 {
+			t.Owner = c.Key[0]
 		}
 		tables = append(tables, t)
 	}

@@ -29,7 +29,7 @@ type Reloader struct {
 
 	sql, drizzle, modules, applied watched
 	names                          *typescript.Drizzle // the outcome of drizzle
-	tables                         []string            // those that Postgres had at the last look; nil before the first
+	tables                         map[string]int64    // the OIDs of those that Postgres had at the last look; nil before the first
 }
 
 // watched is the outcome of some work, with the files that it read as they were then.
@@ -129,25 +129,31 @@ func (r *Reloader) generate(ctx context.Context, p config.Project) error {
 	if changed && err == nil {
 		r.Say("Updated " + p.Types + ".")
 	}
-	return errors.Join(err, r.announceNewTables(ctx, c))
+	return errors.Join(err, r.noticeNewTables(ctx, c))
 }
 
-// announceNewTables names each table that a migration adds. Syncing it is the developer's choice.
-func (r *Reloader) announceNewTables(ctx context.Context, c *config.Config) error {
+// noticeNewTables names each table that a migration adds, since syncing it is the developer's choice. A synced table that
+// was dropped and made again, as when a database is reset, has the same types but needs the configuration applied again.
+func (r *Reloader) noticeNewTables(ctx context.Context, c *config.Config) error {
 	db, err := upstream.New(r.Upstream, nil, quiet)
 	if err != nil {
 		return err
 	}
-	names, err := db.PublicTables(ctx)
+	tables, err := db.PublicTables(ctx)
 	if err != nil {
 		return err
 	}
-	for _, name := range names {
-		if _, synced := c.Tables[name]; r.tables != nil && !synced && !slices.Contains(r.tables, name) && !bookkeeping.MatchString(name) {
+	for _, name := range slices.Sorted(maps.Keys(tables)) {
+		_, synced := c.Tables[name]
+		switch {
+		case r.tables == nil || r.tables[name] == tables[name]:
+		case synced:
+			r.applied = watched{}
+		case r.tables[name] == 0 && !bookkeeping.MatchString(name):
 			r.Say(fmt.Sprintf(`The table %s is new. To sync it, add %q: {} to "tables" in %s.`, name, name, ConfigFile))
 		}
 	}
-	r.tables = names
+	r.tables = tables
 	return nil
 }
 

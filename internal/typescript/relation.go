@@ -65,7 +65,11 @@ func relations(c *upstream.Catalog) map[*row.Table][]relation {
 			junction, from, to := c.Schema.Tables[near.Table], c.Schema.Tables[near.Target], c.Schema.Tables[far.Target]
 			if near.Table == far.Table && isJunction(junction, near, far) &&
 				joinable(near, junction, from) && joinable(far, junction, to) {
-				name := plural(withoutID(tellingColumn(far)))
+				role := withoutID(tellingColumn(far))
+				if len(role) == 1 { // Prisma calls a junction's columns A and B
+					role = bare(to)
+				}
+				name := plural(role)
 				add(from, relation{target: to, columns: far.Columns, targetColumns: far.TargetColumns,
 					via: &relation{target: junction, columns: near.TargetColumns, targetColumns: near.Columns}},
 					name, name+"_via_"+bare(junction))

@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -29,9 +30,11 @@ func (db *DB) Survey(ctx context.Context, names []string) ([]Candidate, error) {
 		return nil, err
 	}
 	if len(names) == 0 {
-		if names, err = publicTables(ctx, conn); err != nil || len(names) == 0 {
+		oids, err := publicTables(ctx, conn)
+		if err != nil || len(oids) == 0 {
 			return nil, err
 		}
+		names = slices.Sorted(maps.Keys(oids))
 	}
 	sources := make([]source, len(names))
 	for i, name := range names {
@@ -55,8 +58,9 @@ func (db *DB) Survey(ctx context.Context, names []string) ([]Candidate, error) {
 	return candidates, err
 }
 
-// PublicTables returns the names of the app's tables in the schema public: not partitions, nor an extension's tables.
-func (db *DB) PublicTables(ctx context.Context) ([]string, error) {
+// PublicTables returns the OIDs of the app's tables in the schema public, by name. It leaves out partitions, and the
+// tables of extensions.
+func (db *DB) PublicTables(ctx context.Context) (map[string]int64, error) {
 	conn, err := db.connect(ctx, "control", nil)
 	if err != nil {
 		return nil, explainConnect(err)
@@ -65,12 +69,11 @@ func (db *DB) PublicTables(ctx context.Context) ([]string, error) {
 	return publicTables(ctx, conn)
 }
 
-func publicTables(ctx context.Context, conn *pgx.Conn) ([]string, error) {
-	rows, _ := conn.Query(ctx, `select relname::text from pg_class c
+func publicTables(ctx context.Context, conn *pgx.Conn) (oids map[string]int64, err error) {
+	err = conn.QueryRow(ctx, `select coalesce(jsonb_object_agg(relname, oid::int8), '{}') from pg_class c
 		where relnamespace::regnamespace::text = 'public' and relkind in ('r', 'p') and not relispartition
-			and not exists (select from pg_depend where (classid, objid, deptype) = (c.tableoid, c.oid, 'e'))
-		order by 1`)
-	return pgx.CollectRows(rows, pgx.RowTo[string])
+			and not exists (select from pg_depend where (classid, objid, deptype) = (c.tableoid, c.oid, 'e'))`).Scan(&oids)
+	return oids, err
 }
 
 // CheckServer reports all that the server or the role lacks for syncing, with the fixes. It changes nothing.
