@@ -50,9 +50,9 @@ export async function startChromium(): Promise<Browser<Page>> {
   };
 }
 
-export async function startFirefox(): Promise<Browser<BrowserTab>> {
+export async function startFirefox(extraPrefsFirefox: Record<string, unknown> = {}): Promise<Browser<BrowserTab>> {
   const executablePath = execFileSync(`${root}scripts/firefox.sh`, { encoding: "utf8" }).trim();
-  const browser = await puppeteer.launch({ browser: "firefox", executablePath, timeout: 120_000 });
+  const browser = await puppeteer.launch({ browser: "firefox", executablePath, extraPrefsFirefox, timeout: 120_000 });
   return {
     async newDevice() {
       const context = await browser.createBrowserContext();
@@ -80,7 +80,7 @@ const readTexts = (selector: string) => Array.from(document.querySelectorAll(sel
 export const texts = (tab: Tab, selector: string) => expect.poll(() => tab.evaluate(readTexts, selector));
 
 function clickIfThere(text: string): boolean {
-  const controls = Array.from(document.querySelectorAll<HTMLElement>("button, label"));
+  const controls = Array.from(document.querySelectorAll<HTMLElement>("button:enabled, label"));
   const control = controls.find((element) => element.textContent.trim() === text);
   control?.click();
   return control !== undefined;

@@ -23,8 +23,16 @@ export async function startNetwork() {
     up = false;
     for (const socket of sockets) socket.destroy();
   };
+  const { port } = server.address() as AddressInfo;
   return {
-    proxy: { server: `socks5://127.0.0.1:${(server.address() as AddressInfo).port}` },
+    proxy: { server: `socks5://127.0.0.1:${port}` },
+    firefoxPreferences: {
+      "network.proxy.type": 1,
+      "network.proxy.socks": "127.0.0.1",
+      "network.proxy.socks_port": port,
+      "network.proxy.allow_hijacking_localhost": true,
+      "network.proxy.failover_direct": false,
+    },
     cut,
     heal: () => void (up = true),
     close: () => void (cut(), server.close()),

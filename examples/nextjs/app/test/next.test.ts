@@ -1,10 +1,10 @@
 /** The example under a real `next build` and `next start`, with some careless pages added that try to leak Ada's rows. */
 import { cp, readFile, readdir } from "node:fs/promises";
 import { join } from "node:path";
-import type { Browser } from "playwright-core";
-import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { afterAll, beforeAll, expect, test } from "vitest";
 import { secret, tokenFor, type Rig } from "../../../../packages/client/test/rig.ts";
-import { binary, freePort, launchChromium, root, run, start } from "../../../../packages/testing/dev.ts";
+import { browsers, click, texts } from "../../../../packages/testing/browsers.ts";
+import { binary, freePort, root, run, start } from "../../../../packages/testing/dev.ts";
 import { readExamples, scratchFolder, startTodos, todoApp, writeFiles } from "../../../../packages/testing/examples.ts";
 
 const carelessPages = {
@@ -38,14 +38,14 @@ const carelessPages = {
     }`,
 };
 
-let rig: Rig, browser: Browser, folder: string, address: string;
+let rig: Rig, folder: string, address: string;
 const cleanUps: (() => unknown)[] = [];
 
 beforeAll(async () => {
   const scratch = await scratchFolder();
   folder = scratch.path;
-  [rig, browser] = await Promise.all([startTodos({ declared: true }), launchChromium()]);
-  cleanUps.push(scratch.remove, rig.stop, () => browser.close());
+  rig = await startTodos({ declared: true });
+  cleanUps.push(scratch.remove, rig.stop);
   for (const name of ["src", "package.json", "tsconfig.json"])
     await cp(todoApp + name, join(folder, name), { recursive: true });
   await writeFiles(folder, carelessPages);
@@ -97,29 +97,32 @@ test("each request's HTML has that user's rows, and no other's", async () => {
   expect(foreign).toEqual([]);
 });
 
-test("the page hydrates with no error, goes live and writes, also when the device has older rows", async () => {
-  await rig.sql("INSERT INTO todo (person_id, title) VALUES (3, 'First')");
-  const page = await browser.newPage();
-  onTestFinished(() => page.close());
-  const errors: unknown[] = [];
-  page.on("pageerror", (error) => errors.push(error));
-  page.on("console", (message) => ["error", "warning"].includes(message.type()) && errors.push(message.text()));
-  const shows = (...texts: string[]) =>
-    expect.poll(() => page.locator("label, footer").allTextContents()).toEqual(texts);
+test.for(browsers)(
+  "in $name, the page hydrates with no error, goes live and writes, also over older rows",
+  async ({ launch }, { onTestFinished }) => {
+    await rig.sql("DELETE FROM todo WHERE person_id = 3; INSERT INTO todo (person_id, title) VALUES (3, 'First')");
+    const browser = await launch();
+    onTestFinished(() => browser.close());
+    const device = await browser.newDevice();
+    const page = await device.newTab();
+    const complaints: string[] = [];
+    page.on("console", (message) => /error|warn/.test(message.type()) && complaints.push(message.text()));
+    const shows = (...expected: string[]) => texts(page, "label, footer").toEqual(expected);
 
-  await page.goto(`${address}/sign-in?user=3`);
-  await shows("First", "online");
-  await rig.sql("INSERT INTO todo (person_id, title) VALUES (3, 'Second')");
-  await shows("First", "Second", "online");
-  await page.getByLabel("First").click();
-  await expect.poll(() => rig.saved("SELECT title FROM todo WHERE done")).toEqual(["First"]);
+    await page.goto(`${address}/sign-in?user=3`);
+    await shows("First", "online");
+    await rig.sql("INSERT INTO todo (person_id, title) VALUES (3, 'Second')");
+    await shows("First", "Second", "online");
+    await click(page, "First");
+    await expect.poll(() => rig.saved("SELECT title FROM todo WHERE done")).toEqual(["First"]);
 
-  await page.goto("about:blank");
-  await rig.sql("DELETE FROM todo WHERE title = 'Second'");
-  await page.goto(address);
-  await shows("First", "online");
-  expect(errors).toEqual([]);
-});
+    await page.goto("about:blank");
+    await rig.sql("DELETE FROM todo WHERE title = 'Second'");
+    await page.goto(address);
+    await shows("First", "online");
+    expect([...device.errors, ...complaints]).toEqual([]);
+  },
+);
 
 test("the generated files are current, and the document quotes the example", async () => {
   const check = ["generate", "--check", "--upstream", rig.upstream, "--out", "src/schema.ts"];

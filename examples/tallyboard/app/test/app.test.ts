@@ -1,6 +1,7 @@
-/** The app in Chromium, against real nodes and Postgres. Each browser context is one device. */
+/** The app in Chromium, and once in Firefox, against real nodes and Postgres. Each browser context is one device. */
 import { execFileSync } from "node:child_process";
 import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vitest";
+import { click, startFirefox, texts } from "../../../../packages/testing/browsers.ts";
 import { binary, root, untilWritesAreVisible } from "../../../../packages/testing/dev.ts";
 import { startNetwork } from "../../../../packages/testing/network.ts";
 import { ada, ben, startWorld, Tab, type World } from "./world.ts";
@@ -184,6 +185,35 @@ test("with the network cut after a first visit, a new tab loads the app, shows i
       ),
     ),
   ).toBe("cut off");
+
+  network.heal();
+  await expect.poll(() => savedComments(id)).toEqual(["In a tunnel", "At the station"]);
+});
+
+test("in Firefox too, the app follows Postgres, and with the network cut it loads and takes a write", async () => {
+  const { id, path } = await newIssue("No network in Firefox");
+  const network = await startNetwork();
+  const noCache = { "browser.cache.disk.enable": false, "browser.cache.memory.enable": false };
+  const firefox = await startFirefox({ ...network.firefoxPreferences, ...noCache });
+  onTestFinished(() => firefox.close().finally(network.close));
+  const device = await firefox.newDevice();
+  const first = await device.newTab();
+  await first.goto(`${world.address}${path}?user=${ada}`);
+  await texts(first, "html[data-offline-ready] textarea[placeholder^=Leave]").toHaveLength(1);
+  const comment =
+    "INSERT INTO comment (id, project_id, issue_id, author_id, body) VALUES (nextval('new_id'), 2, $1, $2, $3)";
+  await world.sql(comment, id, ben, "At the station");
+  await texts(first, ".comment p").toEqual(["At the station"]);
+  await first.close();
+
+  network.cut();
+  const tab = await device.newTab();
+  await tab.goto(world.address + path);
+  await texts(tab, ".comment p").toEqual(["At the station"]);
+  await tab.type("textarea[placeholder^=Leave]", "In a tunnel");
+  await click(tab, "Comment");
+  await texts(tab, ".comment p").toEqual(["In a tunnel", "At the station"]);
+  await expect(tab.evaluate(() => fetch("/api/people").then(() => {}))).rejects.toThrow();
 
   network.heal();
   await expect.poll(() => savedComments(id)).toEqual(["In a tunnel", "At the station"]);
