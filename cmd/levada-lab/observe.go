@@ -25,6 +25,7 @@ type observeFlags struct {
 	config                           observe.Config
 	listen, upstream, secret, replay string
 	nodes, spares                    []string
+	authority                        string
 }
 
 func observeCommand() *cobra.Command {
@@ -46,6 +47,8 @@ func observeCommand() *cobra.Command {
 		"the `URL` of the app's database, for a superuser, as all parts reach it")
 	flags.StringSliceVar(&f.nodes, "addrs", nil, "each node's `host:port` for clients")
 	flags.StringSliceVar(&f.spares, "spare-addrs", nil, "the `host:port` of idle nodes that take all who lose theirs")
+	flags.StringVar(&f.authority, "nodes-ca", "",
+		"clients connect over TLS, and trust this certificate `file`; the nodes need --listen-cert and --listen-key")
 	flags.StringSliceVar(&f.config.Admins, "admins", nil, "each node's admin `host:port`")
 	flags.StringVar(&f.adminToken, "admin-token", "", "the nodes'; by default $LEVADA_ADMIN_TOKEN")
 	flags.StringVar(&f.secret, "secret", "", "signs the clients' tokens, as in the nodes' configuration")
@@ -77,6 +80,11 @@ func (f *observeFlags) observe(ctx context.Context) error {
 		return fmt.Errorf("a run needs a writer, and from 1 to %d load processes", plan.Clients)
 	}
 	plan.Upstream, plan.Nodes, plan.Spares, plan.Secret = f.upstream, f.nodes, f.spares, f.secret
+	if f.authority != "" {
+		if plan.Authority, err = os.ReadFile(f.authority); err != nil {
+			return fmt.Errorf("--nodes-ca: %w", err)
+		}
+	}
 	if token := cmp.Or(f.adminToken, os.Getenv("LEVADA_ADMIN_TOKEN")); token != "" {
 		for i, addr := range f.config.Admins {
 			f.config.Admins[i] = url.UserPassword("admin", token).String() + "@" + addr
