@@ -19,7 +19,9 @@ import (
 )
 
 // localFlags say only where files go on this machine, or are secret. A report that is kept should have neither.
-var localFlags = []string{"json", "html", "db-dir", "work-dir", "dir", "profile", "levada", "keep", "secret", "admins", "admin-token"}
+var localFlags = []string{
+	"json", "html", "db-dir", "work-dir", "dir", "profile", "levada", "keep", "nodes-ca", "secret", "admins", "admin-token",
+}
 
 // originOf says how to repeat a run: its command, and the commit of the program that it measured.
 func originOf(command *cobra.Command, program string) report.Origin {

@@ -40,6 +40,8 @@ type Config struct {
 	// Expired, if set, is asked before a client is told that the ledger is behind it, and may give another reason.
 	Expired func(ctx context.Context, user, client string, issued time.Time) *protocol.Error
 
+	// Alone says that there can be no other node. Its clients get no quick heartbeats, as they have nowhere to go.
+	Alone bool
 	// HasPeers, if set, reports whether another node could take this one's clients.
 	HasPeers func() bool
 

@@ -53,9 +53,21 @@ type heartbeatPlan struct {
 	quick, idle int32 // the longest silence of an active socket, and of an idle one
 }
 
-func newHeartbeatPlan(longest time.Duration) heartbeatPlan {
-	round := min(longest/roundSlices, longestRound)
-	return heartbeatPlan{round: round, quick: int32(longest / round / 3), idle: int32(longest / round)}
+func newHeartbeatPlan(cfg Config) heartbeatPlan {
+	round := min(cfg.Beat/roundSlices, longestRound)
+	plan := heartbeatPlan{round: round, quick: int32(cfg.Beat / round / 3), idle: int32(cfg.Beat / round)}
+	if cfg.Alone {
+		plan.quick = plan.idle
+	}
+	return plan
+}
+
+// quickMS returns what a welcome promises an active socket, or 0 if that is no more than any socket gets.
+func (p heartbeatPlan) quickMS() int64 {
+	if p.quick == p.idle {
+		return 0
+	}
+	return (time.Duration(p.quick) * p.round).Milliseconds()
 }
 
 // heartbeat is one socket's place in that plan. The socket's lock guards all but roundsLeft.

@@ -294,7 +294,7 @@ func (c *session) welcome(hello *protocol.Hello, node *standing) {
 	w := &protocol.Welcome{
 		Client: c.client, Epoch: state.Epoch.ID, History: node.historyName(), Rewound: node.rewound,
 		SchemaID: state.SchemaID, BeatMS: cfg.Beat.Milliseconds(), GraceMS: cfg.Grace.Milliseconds(),
-		QuickBeatMS: (time.Duration(plan.quick) * plan.round).Milliseconds(),
+		QuickBeatMS: plan.quickMS(),
 	}
 	if hello.Schema != state.SchemaID {
 		w.Schema = state.Schema

@@ -189,6 +189,18 @@ func TestHeartbeatsAreQuickOnlyWhileASocketIsActive(t *testing.T) {
 	}, func(cfg *Config) { cfg.Beat = 0 })
 }
 
+func TestANodeThatCanHaveNoPeersSendsNoQuickHeartbeats(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		p := r.greet(helloOf(1))
+		welcome := expect[*protocol.Welcome](p)
+		receive(t, r.joins).Socket.SendPatch([]byte("patch"), false)
+		p.frame()
+		if gap := elapsed(func() { p.frame() }); welcome.QuickBeatMS != 0 || gap.Round(time.Second) != 3*time.Second {
+			t.Errorf("it promised a heartbeat in %d ms, and sent one in %v", welcome.QuickBeatMS, gap)
+		}
+	}, func(cfg *Config) { cfg.Beat, cfg.Alone = 0, true })
+}
+
 func TestALargePatchIsAnnounced(t *testing.T) {
 	r := newRig(t)
 	p, g := r.connect(helloOf(1))

@@ -66,7 +66,7 @@ type outbox struct {
 func newOutbox(cfg Config, paceLoopback bool, c *counters) *outbox {
 	o := &outbox{
 		pace: newPace(cfg.Limits.FramesPerSecond), paceLoopback: paceLoopback, patience: cfg.patience.write,
-		mostHeld: cfg.patience.held, heartbeats: newHeartbeatPlan(cfg.Beat),
+		mostHeld: cfg.patience.held, heartbeats: newHeartbeatPlan(cfg),
 		passing: min(longestPassing, cfg.Beat/4), counters: c, started: time.Now(),
 		senders: min(cores.Most(), maxSenders), compressor: newCompressor(c),
 	}

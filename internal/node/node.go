@@ -232,7 +232,7 @@ func (n *Node) openGateway() error {
 	n.gateway = gateway.New(gateway.Config{
 		Engine: n.engine, Verifier: verifier, Records: n.records, Admit: n.writer.Admit, Expired: n.writer.Expired,
 		Grace: o.Config.Grace(), Beat: o.Beat, TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
-		HasPeers: n.health.hasPeers, NoCompression: o.NoCompression,
+		Alone: !n.log.Shared(), HasPeers: n.health.hasPeers, NoCompression: o.NoCompression,
 		History: n.follower.History, ConfirmEpoch: n.db.ConfirmEpoch,
 		Secret: func() []byte { return *cmp.Or(n.secret.Load(), new([]byte)) },
 		Writes: func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
