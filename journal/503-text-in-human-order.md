@@ -16,7 +16,7 @@ We built the second. For the first we measured real keys, but did not put them i
 | A local query that orders by another column | needs keys for every text column | exact |
 
 The second needs little data because Unicode's decompositions and case mappings are already in every JavaScript engine, and never change for a character that exists. Our table adds the order of some 700 runs of code points,
-the order of the accents, and a few spellings such as `ß` for `ss`. A test sorts 130,000 code points in three contexts, in Go (Unicode 15) and in Node (Unicode 17), and requires the same digest.
+the order of the accents, and a few spellings such as `ß` for `ss`. A test sorts 130,000 code points in three contexts, in Go (Unicode 15), Node (Unicode 17), Chromium and Firefox, and requires the same digest.
 
 ## How close it is
 

@@ -1,23 +1,39 @@
 import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
+import { build } from "esbuild";
 import { expect, test } from "vitest";
+import { browsers } from "../../testing/browsers.ts";
+import { root } from "../../testing/dev.ts";
 import { fromText } from "../src/replica/bytes.ts";
 import { collationKey } from "../src/replica/collate.ts";
 
 const keyOf = (text: string) => collationKey(fromText(text));
 
-// The node's test sorts the same texts, and must get the same digest.
-test("every character has the place that nodes give it", () => {
-  const texts: string[] = [];
+// The node's test sorts the same texts, and must get the same digest. Each engine has its own tables of Unicode.
+const sortEverything = `
+  const texts = [];
   for (let point = 1; point < 0x20100; point++) {
     const c = String.fromCodePoint(point);
-    if (point < 0xd800 || point > 0xdfff) texts.push(c, `a${c}B`, `${c}กé`);
+    if (point < 0xd800 || point > 0xdfff) texts.push(c, "a" + c + "B", c + "กé");
   }
-  const keyed = texts.map((text) => [keyOf(text), text] as const).sort(([a], [b]) => (a < b ? -1 : 1));
-  const digest = createHash("sha256").update(keyed.map(([, text]) => text).join("\n"));
-  const golden = readFileSync(new URL("../../../testdata/collation.sha256", import.meta.url), "utf8");
-  expect(digest.digest("hex") + "\n").toBe(golden);
-});
+  const keyed = texts.map((text) => [levada.collationKey(levada.fromText(text)), text]);
+  return keyed.sort(([a], [b]) => (a < b ? -1 : 1)).map(([, text]) => text).join("\\n");`;
+
+test.for([{ name: "Node", launch: undefined }, ...browsers])(
+  "in $name, every character has the place that nodes give it",
+  { timeout: 180_000 },
+  async ({ launch }, { onTestFinished }) => {
+    const contents = 'export * from "./collate.ts"; export * from "./bytes.ts";';
+    const stdin = { contents, resolveDir: `${root}packages/client/src/replica` };
+    const { outputFiles } = await build({ stdin, bundle: true, write: false, globalName: "levada" });
+    const [run, code] = [(code: string): string => new Function(code)(), outputFiles[0]!.text + sortEverything];
+    const browser = await launch?.();
+    onTestFinished(() => browser?.close());
+    const tab = await (await browser?.newDevice())?.newTab();
+    const digest = createHash("sha256").update(tab ? await tab.evaluate(run, code) : run(code));
+    expect(digest.digest("hex") + "\n").toBe(readFileSync(`${root}testdata/collation.sha256`, "utf8"));
+  },
+);
 
 /** The fewest keys that must be moved for all to ascend. */
 function misplaced(keys: readonly string[]): number {
