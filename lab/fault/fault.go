@@ -24,6 +24,7 @@ const recovery = 30 * time.Second
 const (
 	mixedName   = "mixed"
 	migrateName = "migrate"
+	wipeAllName = "wipe-all-nodes"
 )
 
 var faults = map[string]fault{
@@ -33,6 +34,7 @@ var faults = map[string]fault{
 	"cut-from-log":      {inject: cutFromLog, touches: nodes, needs: apart | wires, least: 14},
 	"cut-from-postgres": {inject: cutFromPostgres, touches: nodes, needs: apart | postgresWires, least: 14},
 	"wipe-node":         {inject: wipeNode, touches: nodes, least: 4},
+	wipeAllName:         {inject: wipeAllNodes, touches: nodes, least: 8},
 	"rolling-restart":   {inject: rollingRestart, touches: nodes},
 	"stale-disk":        {inject: staleDisk, touches: nodes, least: 6},
 	"corrupt-disk":      {inject: corruptDisk, touches: nodes, least: 9},

@@ -30,13 +30,18 @@ func powerCut(ctx context.Context, s *Stage) error {
 		for _, p := range kept {
 			err = errors.Join(err, p.Wipe(), os.Rename(imageOf(p), p.Data))
 		}
-		for _, p := range all {
-			err = errors.Join(err, p.Start())
-		}
-		ctx, cancel := context.WithTimeout(ctx, startPatience)
-		defer cancel()
-		return errors.Join(err, s.WaitReady(ctx))
+		return errors.Join(err, s.startAll(ctx, all))
 	})
+}
+
+// startAll starts stopped processes together, and waits until the whole cluster is ready.
+func (s *Stage) startAll(ctx context.Context, stopped []*devcluster.Process) (err error) {
+	for _, p := range stopped {
+		err = errors.Join(err, p.Start())
+	}
+	ctx, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	return errors.Join(err, s.WaitReady(ctx))
 }
 
 // replaceMachine destroys a node, a server of the log and the tailer together, and starts others with empty disks.

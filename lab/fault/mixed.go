@@ -23,12 +23,12 @@ const (
 	mixedMargin = 15 * time.Second
 )
 
-// mixable leaves out the faults that mount disks or that last for the whole run, those that are no injury, and
-// those whose point is that the rest of the cluster is well.
+// mixable leaves out the faults that mount disks or that last for the whole run, those that are no injury, those
+// whose point is that the rest of the cluster is well, and the one whose point is what a fresh copy costs.
 func mixable() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool {
 		return faults[name].needs&(smallDisks|slowReaders) != 0 || strings.HasPrefix(name, migrateName) ||
-			strings.HasPrefix(name, "cut-from-")
+			strings.HasPrefix(name, "cut-from-") || name == wipeAllName
 	})
 }
 

@@ -141,6 +141,24 @@ func wipeNode(ctx context.Context, s *Stage) error {
 	})
 }
 
+const allWiped = "wipe every node"
+
+// wipeAllNodes leaves no copy anywhere, so one is taken afresh from Postgres while the epoch goes on.
+func wipeAllNodes(ctx context.Context, s *Stage) error {
+	return s.Injure(ctx, 0.3, allWiped, droppedClients, func() (err error) {
+		for _, node := range s.Nodes {
+			node.Pause() // or the first node's clients would resume on the last
+		}
+		for _, node := range s.Nodes {
+			err = errors.Join(err, node.Wipe())
+		}
+		if err := errors.Join(err, s.startAll(ctx, s.Nodes)); err != nil {
+			return err
+		}
+		return until(ctx, "a node had copied Postgres", func() bool { return stat(ctx, "postgres_copies", s.Nodes...) > 0 })
+	})
+}
+
 // rollingRestart drains and restarts each node in turn, as an upgrade does. Clients are disconnected only if there is no
 // other node.
 func rollingRestart(ctx context.Context, s *Stage) error {

@@ -156,9 +156,8 @@ func (s *Stage) Injure(ctx context.Context, at float64, name string, proof proof
 		s.awaitCue(ctx)
 	}
 	slog.Info("fault", "name", name)
-	done := &injury{part.Fault{
-		Name: name, From: s.clock.Now(), Migration: s.migrating, CopiesAfresh: slices.Contains(epochEnders, name),
-	}, proof}
+	afresh := slices.Contains(epochEnders, name) || name == allWiped
+	done := &injury{part.Fault{Name: name, From: s.clock.Now(), Migration: s.migrating, CopiesAfresh: afresh}, proof}
 	if err := do(); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
