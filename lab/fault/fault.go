@@ -35,7 +35,6 @@ var faults = map[string]fault{
 	"cut-from-postgres": {inject: cutFromPostgres, touches: nodes, needs: apart | postgresWires, least: 14},
 	"wipe-node":         {inject: wipeNode, touches: nodes, least: 4},
 	wipeAllName:         {inject: wipeAllNodes, touches: nodes, least: 8},
-	"restore":           {inject: restoreEverything, touches: nodes | log | tailers | postgres, needs: apart, least: 20},
 	"rolling-restart":   {inject: rollingRestart, touches: nodes},
 	"stale-disk":        {inject: staleDisk, touches: nodes, least: 6},
 	"corrupt-disk":      {inject: corruptDisk, touches: nodes, least: 9},

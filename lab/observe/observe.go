@@ -166,11 +166,9 @@ func (o *observer) conduct(ctx context.Context) error {
 	if err := o.awaitAll(ctx, func(m *member) bool { return m.quiet }); err != nil {
 		return err
 	}
-	briefly, stop := context.WithTimeout(ctx, 10*time.Second)
-	defer stop()
-	last, err := o.fence(briefly)
-	if err != nil { // as after a restore; the checker reports the gap, and the run fails with its figures
-		slog.Warn("going on without the last commits", "error", err)
+	last, err := o.fence(ctx)
+	if err != nil {
+		return err
 	}
 	o.awaitNodes(ctx, last)
 	feed.flush()
