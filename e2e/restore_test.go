@@ -196,3 +196,42 @@ func TestAWriteMayNameAColumnThatWasAddedAfterAFailoverLostCommits(t *testing.T)
 	u.untilVisible()
 	u.agree(notes, notesOfTeam, 1)
 }
+
+// The nodes never stop, and each could offer the other a checkpoint of the lost history. Postgres has passed their
+// version before any tailer looks, so only the identity of a commit can show that they are on another line.
+func TestRunningNodesLeaveALostHistory(t *testing.T) {
+	t.Parallel()
+	for name, logToo := range map[string]bool{"the log is restored too": true, "the log has the lost commits": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := start(t, bank, devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 2})
+			u := w.connect(1, client.Options{})
+			notes := u.complete(teamNotes, u.team())
+			restored := []*devcluster.Process{w.Tailers[0]}
+			if logToo {
+				restored = []*devcluster.Process{w.Logs[0], w.Tailers[0]}
+			}
+			restore := w.snapshotDisks(restored...)
+			w.exec("UPDATE note SET body = 'lost' WHERE id = 1")
+			u.agree(notes, notesOfTeam, 1)
+			w.untilConfirmed()
+
+			for _, node := range w.Nodes {
+				node.Pause()
+			}
+			restore()
+			w.skipWAL(1)
+			w.exec("UPDATE note SET body = 'new' WHERE id = 5")
+			for _, p := range restored {
+				w.restart(p)
+			}
+			for _, node := range w.Nodes {
+				node.Resume()
+			}
+			u.agree(notes, notesOfTeam, 1)
+			if u.mostResent() != 2 {
+				t.Errorf("%d rows were sent again", u.mostResent())
+			}
+		})
+	}
+}
