@@ -49,6 +49,7 @@ type routeUse struct {
 // routed is a change as it looks under one hash: a row that leaves, one that arrives, or both.
 type routed struct {
 	hash            uint32
+	serial          int32 // breaks ties, because the order of keyed hashes is another in each process
 	leaves, arrives bool
 	table           *row.Table
 	sides           *sides
@@ -191,7 +192,7 @@ func (t *router) route(changes []store.Change, rows *Rows, reader store.Reader, 
 	t.changes = heard
 
 	// Changes are gathered by hash first, so that there are never more hits than nodes.
-	slices.SortFunc(t.changes, func(a, b routed) int { return cmp.Compare(a.hash, b.hash) })
+	slices.SortFunc(t.changes, func(a, b routed) int { return cmp.Or(cmp.Compare(a.hash, b.hash), int(a.serial-b.serial)) })
 	t.walks = t.walks[:0]
 	for rest := t.changes; len(rest) > 0; {
 		n := 1
@@ -225,7 +226,12 @@ func (t *router) route(changes []store.Change, rows *Rows, reader store.Reader, 
 		}
 		t.walks = left
 	}
-	slices.SortFunc(t.hits, func(a, b hit) int { return cmp.Compare(a.place(), b.place()) })
+	slices.SortFunc(t.hits, func(a, b hit) int {
+		if a.place() != b.place() {
+			return cmp.Compare(a.place(), b.place())
+		}
+		return cmp.Compare(a.serial(), b.serial())
+	})
 	return t.hits
 }
 
@@ -235,6 +241,14 @@ func (t *router) heard(hash uint32) bool {
 }
 
 func (h *hit) place() uint64 { return uint64(h.view)<<32 | uint64(h.window) }
+
+// serial is that of the hit's first change. A hit that only bills a crowd's member has none.
+func (h *hit) serial() int32 {
+	if len(h.changes) == 0 {
+		return -1
+	}
+	return h.changes[0].serial
+}
 
 type walk struct {
 	at      nodeID
@@ -291,6 +305,7 @@ func (t *router) hash(route *query.Route, r row.Row) uint32 {
 }
 
 func (t *router) offer(c routed) {
+	c.serial = int32(len(t.changes))
 	t.changes = append(t.changes, c)
 	t.lookups++
 }
