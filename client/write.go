@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/client/core"
-	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -16,6 +18,9 @@ var (
 	ErrUnknown       = core.ErrUnknown
 	ErrTooManyWrites = core.ErrTooManyWrites
 )
+
+// ErrMissingID is the rejection of a write that uses the TemporaryID of a row that was not saved.
+var ErrMissingID = core.ErrMissingID
 
 // Op is a row operation.
 type Op struct {
@@ -26,6 +31,31 @@ type Op struct {
 // Insert adds a row. The columns that it leaves out are shown as NULL until Postgres has given them their defaults.
 func Insert(table string, row Values) Op { return newOp(protocol.Op{Insert: table}, row) }
 
+// TemporaryID stands for an id that Postgres has yet to make. Use it as you would the real id, in the values or the
+// arguments of the same write or of later ones: the client puts the real id in its place. A query is not changed in that way.
+type TemporaryID int64
+
+var lastTemporaryID = func() *atomic.Int64 {
+	last := new(atomic.Int64)
+	last.Store(core.FirstTemporaryID(rand.Uint64()))
+	return last
+}()
+
+// InsertNew is Insert for a row whose key has a serial or identity column, which it leaves to Postgres. The row is shown
+// under the id that InsertNew returns, until Write.ID has the real one. Use the operation in one write only.
+func InsertNew(table, column string, row Values) (Op, TemporaryID) {
+	id := TemporaryID(lastTemporaryID.Add(1))
+	return insertAs(id, table, column, row), id
+}
+
+func insertAs(id TemporaryID, table, column string, row Values) Op {
+	op := newOp(protocol.Op{Insert: table, Generated: column}, row)
+	if op.err == nil {
+		op.op.Row[column] = strconv.AppendInt(nil, int64(id), 10)
+	}
+	return op
+}
+
 // Update changes the given columns of the row with the given key. It is rejected if there is none.
 func Update(table string, row Values) Op { return newOp(protocol.Op{Update: table}, row) }
 
@@ -35,7 +65,7 @@ func Upsert(table string, row Values) Op { return newOp(protocol.Op{Upsert: tabl
 // Delete removes the row with the given key, if there is one.
 func Delete(table string, key Values) Op { return newOp(protocol.Op{Delete: table}, key) }
 
-// RawOp is an operation whose values are already literals. The client keeps its map.
+// RawOp is an operation whose values are already literals.
 func RawOp(op protocol.Op) Op { return Op{op: op} }
 
 func newOp(op protocol.Op, row Values) Op {
@@ -72,6 +102,16 @@ func (c *Client) Mutate(name string, args any) (*Write, error) {
 		return nil, fmt.Errorf("arguments of %s: %w", name, err)
 	}
 	return c.track(func() (uint64, error) { return c.core.Mutate(name, text) })
+}
+
+// CatchUp returns once the replica has every commit that was made before the call, such as one of the app's own API.
+// It is a write that changes nothing, so it waits for a connection and for the client's earlier writes.
+func (c *Client) CatchUp(ctx context.Context) error {
+	w, err := c.track(c.core.Barrier)
+	if err != nil {
+		return err
+	}
+	return w.Wait(ctx)
 }
 
 func (c *Client) track(add func() (uint64, error)) (*Write, error) {
@@ -127,12 +167,32 @@ func (w *Write) Wait(ctx context.Context) error {
 	return context.Cause(w.client.ctx)
 }
 
+// ID waits as Wait does, and returns the id that Postgres made in place of one of the write's temporary ids.
+func (w *Write) ID(ctx context.Context, temporary TemporaryID) (int64, error) {
+	if err := w.Wait(ctx); err != nil {
+		return 0, err
+	}
+	id, made := w.outcome.IDs[int64(temporary)]
+	if !made {
+		return 0, fmt.Errorf("the write was saved, but inserted no row for the temporary id %d", temporary)
+	}
+	return id, nil
+}
+
+// Value waits as Wait does, and decodes what the mutator returned on the backend. If that was nothing, into is unchanged.
+func (w *Write) Value(ctx context.Context, into any) error {
+	if err := w.Wait(ctx); err != nil || w.outcome.Value == nil {
+		return err
+	}
+	return json.Unmarshal(w.outcome.Value, into)
+}
+
 // Mutator guesses what a named mutator will do, so that it can be shown at once. It runs again after every patch, so it
 // must have no other effect, and must not call the Client. If it fails or panics, the write is sent but not shown.
 type Mutator func(tx Tx, args json.RawMessage) error
 
 // Tx is a Mutator's view of the replica, with earlier pending writes and its own changes on top.
-type Tx struct{ tx *replica.Tx }
+type Tx struct{ tx *core.Guess }
 
 // Apply shows a row operation.
 func (t Tx) Apply(op Op) error {
@@ -140,6 +200,13 @@ func (t Tx) Apply(op Op) error {
 		return op.err
 	}
 	return t.tx.Apply(op.op)
+}
+
+// InsertNew shows a row whose id Postgres will make. The id that it returns is the same each time that the Mutator runs.
+// The nth row that a Mutator inserts into a table stands for the nth that the backend reports for that table.
+func (t Tx) InsertNew(table, column string, row Values) (TemporaryID, error) {
+	id := TemporaryID(t.tx.NewID(table))
+	return id, t.Apply(insertAs(id, table, column, row))
 }
 
 // Query answers a query from the rows that the replica holds.
@@ -154,7 +221,7 @@ func (t Tx) Query(query string, params Values) ([]Row, error) {
 func guesses(mutators map[string]Mutator) map[string]core.Mutator {
 	wrapped := make(map[string]core.Mutator, len(mutators))
 	for name, guess := range mutators {
-		wrapped[name] = func(tx *replica.Tx, args json.RawMessage) error { return guess(Tx{tx}, args) }
+		wrapped[name] = func(tx *core.Guess, args json.RawMessage) error { return guess(Tx{tx}, args) }
 	}
 	return wrapped
 }

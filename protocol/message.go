@@ -85,13 +85,15 @@ type Close struct {
 	IDs []uint32 `json:"ids"`
 }
 
-// Write is one transaction: row operations, or a named mutator.
+// Write is one transaction: row operations, a named mutator, or a barrier.
 type Write struct {
 	ID      uint64          `json:"id"`
 	Settled uint64          `json:"settled,omitempty"`
 	Ops     []Op            `json:"ops,omitempty"`
 	Mutator string          `json:"mutator,omitempty"`
 	Args    json.RawMessage `json:"args,omitempty"`
+	// Barrier allows a write with no operations. The patch that settles it has every commit made before it was sent.
+	Barrier bool `json:"barrier,omitempty"`
 }
 
 // Op is a row operation. Exactly one of its first four fields names a table.
@@ -101,6 +103,8 @@ type Op struct {
 	Upsert string                     `json:"upsert,omitempty"`
 	Delete string                     `json:"delete,omitempty"`
 	Row    map[string]json.RawMessage `json:"row"`
+	// Generated names a key column of an insert that Postgres is to fill in. Its value in Row is a temporary id.
+	Generated string `json:"generated,omitempty"`
 }
 
 // Token replaces the token of a live socket.

@@ -3,6 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 )
 
 // Patch takes a replica from one position to the next, all or nothing.
@@ -48,19 +49,6 @@ type QueryState struct {
 	Message string
 }
 
-// Ledger settles every write up to Last: all were saved except those listed.
-type Ledger struct {
-	Last     uint64
-	Rejected []Rejection
-}
-
-// Rejection says why a write was not applied. The ledger in Postgres holds a JSON list of these.
-type Rejection struct {
-	ID      uint64 `json:"id"`
-	Code    Code   `json:"code"`
-	Message string `json:"message"`
-}
-
 const patchFrame = 1
 
 const (
@@ -95,8 +83,8 @@ func (p *Patch) Append(dst []byte) []byte {
 	}
 	if p.Ledger != nil {
 		dst = binary.AppendUvarint(dst, p.Ledger.Last)
-		dst = binary.AppendUvarint(dst, uint64(len(p.Ledger.Rejected)))
-		for _, r := range p.Ledger.Rejected {
+		dst = binary.AppendUvarint(dst, uint64(len(p.Ledger.Rejected)+len(p.Ledger.Results)))
+		for _, r := range slices.Concat(p.Ledger.Rejected, p.Ledger.Results) {
 			dst = appendReason(binary.AppendUvarint(dst, r.ID), r.Code, r.Message)
 		}
 	}
@@ -133,7 +121,7 @@ func (p *Patch) Decode(frame []byte) error {
 	if flags&flagLedger != 0 {
 		p.Ledger = &Ledger{Last: r.uvarint()}
 		for n := r.uvarint(); n > 0 && !r.bad; n-- {
-			p.Ledger.Rejected = append(p.Ledger.Rejected, Rejection{r.uvarint(), Code(r.string()), r.string()})
+			p.Ledger.add(Rejection{r.uvarint(), Code(r.string()), r.string()})
 		}
 	}
 	if p.ByContent = flags&flagByContent != 0; p.ByContent {

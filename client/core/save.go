@@ -27,6 +27,7 @@ type saved struct {
 	Sent    int            `json:"sent"`
 	LastRef uint64         `json:"last_ref"`
 	Pending []pendingWrite `json:"pending,omitempty"`
+	MadeIDs []madeID       `json:"made_ids,omitempty"`
 }
 
 // Save returns the client's id, replica, position and pending writes, for Restore.
@@ -34,7 +35,7 @@ func (c *Core) Save() []byte {
 	s := saved{
 		Format: savedFormat, Client: c.client, Position: c.position, SchemaID: c.schema.id, Schema: c.schema.text,
 		Claims: c.claims, Settled: c.writes.settled, Sent: c.writes.sentEver, LastRef: c.writes.lastRef,
-		Pending: c.writes.pending,
+		Pending: c.writes.pending, MadeIDs: c.writes.madeIDs,
 	}
 	for item, data := range c.Confirmed() {
 		s.Rows = s.Rows.Append(item.Table, data)
@@ -56,6 +57,9 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	c := New(config, now)
 	c.client, c.position, c.claims, c.tracker.since = s.Client, s.Position, s.Claims, s.Position.Step
 	c.writes = writes{pending: s.Pending, settled: s.Settled, sentEver: s.Sent, lastRef: s.LastRef}
+	for _, id := range s.MadeIDs {
+		c.writes.remember(id)
+	}
 	for i, w := range s.Pending {
 		if _, err := measure(w); err != nil {
 			// No node would read it, and its id must be used up: an operation on no table gets it rejected.

@@ -22,7 +22,7 @@ var (
 
 // Mutator guesses what a named mutator will do. It runs again after every patch, so it must have no other effect.
 // If it fails or panics, the write is not shown, but is still sent.
-type Mutator func(tx *replica.Tx, args json.RawMessage) error
+type Mutator func(tx *Guess, args json.RawMessage) error
 
 // Outcome settles a write.
 type Outcome struct {
@@ -30,6 +30,9 @@ type Outcome struct {
 	Client string
 	ID     uint64 // in that client's ledger
 	Err    error  // nil if saved, a *protocol.Error if rejected, or one that wraps ErrUnknown
+
+	IDs   map[int64]int64 // those that Postgres made, by the temporary ids that stood for them
+	Value json.RawMessage // that the mutator returned on the backend
 }
 
 // writes are numbered by their place: pending[i] has the id settled+1+i.
@@ -39,6 +42,10 @@ type writes struct {
 	lastRef  uint64
 	sentEver int // so many of pending may have reached a node
 	sentHere int // so many were sent on the present socket
+
+	lastID  int64             // the last temporary id that a guess was given
+	madeIDs []madeID          // of settled writes, oldest first
+	realIDs map[string]string // the same, by the temporary id
 }
 
 // pendingWrite is known to the app by its Ref, which unlike its id survives a change of group.
@@ -47,15 +54,28 @@ type pendingWrite struct {
 	Ops     []protocol.Op   `json:"ops,omitempty"`
 	Mutator string          `json:"mutator,omitempty"`
 	Args    json.RawMessage `json:"args,omitempty"`
+	Barrier bool            `json:"barrier,omitempty"`
+
+	// Temporary has the ids that stand for those that Postgres will make in this write: by table, in the order of the inserts.
+	Temporary map[string][]string `json:"temporary,omitempty"`
+	// Doomed says that it uses the temporary id of a row that was not saved. It is not shown, and a barrier uses up its id.
+	Doomed bool `json:"doomed,omitempty"`
 }
 
-// Write shows row operations at once, and sends them as one transaction. It keeps ops.
+// Write shows row operations at once, and sends them as one transaction.
 func (c *Core) Write(ops []protocol.Op) (ref uint64, err error) {
 	if len(ops) == 0 {
 		return 0, errors.New("write: it has no operations")
 	}
-	return c.add(pendingWrite{Ops: ops})
+	w := pendingWrite{Ops: cloneOps(ops)}
+	if err := w.introduceOps(); err != nil {
+		return 0, fmt.Errorf("write: %w", err)
+	}
+	return c.add(w)
 }
+
+// Barrier sends a write that changes nothing. When it is settled, the replica has every commit made before this call.
+func (c *Core) Barrier() (ref uint64, err error) { return c.add(pendingWrite{Barrier: true}) }
 
 // Mutate sends a named mutator, and shows the guess of the Mutator with that name if there is one.
 func (c *Core) Mutate(name string, args json.RawMessage) (ref uint64, err error) {
@@ -74,18 +94,19 @@ func (c *Core) add(w pendingWrite) (uint64, error) {
 	}
 	c.writes.lastRef++
 	w.Ref = c.writes.lastRef
+	c.writes.resolve(&w)
 	c.writes.pending, c.out.Save = append(c.writes.pending, w), true
-	c.show(w)
+	c.show(&c.writes.pending[len(c.writes.pending)-1])
 	return w.Ref, nil
 }
 
-func (c *Core) show(w pendingWrite) {
-	if c.replica == nil {
+func (c *Core) show(w *pendingWrite) {
+	if c.replica == nil || w.Doomed {
 		return
 	}
 	_ = c.replica.Try(c.claims, func(tx *replica.Tx) error { // a failed guess settles nothing; only the ledger does
 		if guess := c.config.Mutators[w.Mutator]; guess != nil {
-			return guess(tx, w.Args)
+			return guess(&Guess{tx, c, w, map[string]int{}}, w.Args)
 		}
 		for _, op := range w.Ops {
 			if err := tx.Apply(op); err != nil {
@@ -100,17 +121,21 @@ func (c *Core) replayWrites() {
 	if c.replica != nil {
 		c.replica.Rewind()
 	}
-	for _, w := range c.writes.pending {
-		c.show(w)
+	for i := range c.writes.pending {
+		c.show(&c.writes.pending[i])
 	}
 }
 
 func (c *Core) sendWrites() {
 	ws := &c.writes
-	for ; ws.sentHere < min(len(ws.pending), protocol.MaxPendingWrites); ws.sentHere++ {
+	for ; ws.sentHere < min(len(ws.pending), protocol.MaxPendingWrites) && !ws.waits(ws.sentHere); ws.sentHere++ {
 		w := ws.pending[ws.sentHere]
+		if w.Doomed {
+			w = pendingWrite{Barrier: true}
+		}
 		c.send(&protocol.Write{
-			ID: ws.settled + 1 + uint64(ws.sentHere), Settled: ws.settled, Ops: w.Ops, Mutator: w.Mutator, Args: w.Args,
+			ID: ws.settled + 1 + uint64(ws.sentHere), Settled: ws.settled,
+			Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Barrier: w.Barrier,
 		})
 	}
 	if ws.sentHere > ws.sentEver {
@@ -125,36 +150,44 @@ func (c *Core) settle(ledger *protocol.Ledger) {
 	}
 	if ledger.Last-ws.settled > uint64(ws.sentEver) {
 		// Something else wrote under this client's id, so the ledger's ids are not those of these writes.
-		c.finish(ws.sentEver, func(uint64) error {
-			return fmt.Errorf("%w: this client's saved state is older than its ledger", ErrUnknown)
-		})
+		c.finish(ws.sentEver, nil, fmt.Errorf("%w: this client's saved state is older than its ledger", ErrUnknown))
 		ws.settled = ledger.Last
 		return
 	}
-	c.finish(int(ledger.Last-ws.settled), func(id uint64) error {
-		if i := slices.IndexFunc(ledger.Rejected, func(r protocol.Rejection) bool { return r.ID == id }); i >= 0 {
-			return &protocol.Error{Code: ledger.Rejected[i].Code, Message: ledger.Rejected[i].Message}
-		}
-		return nil
-	})
+	c.finish(int(ledger.Last-ws.settled), ledger, nil)
 }
 
-// finish removes the first n pending writes, and reports their outcomes.
-func (c *Core) finish(n int, outcome func(id uint64) error) {
-	ws := &c.writes
+// finish removes the first n pending writes, and reports their outcomes: those in the ledger, or without one, unknown.
+func (c *Core) finish(n int, ledger *protocol.Ledger, unknown error) {
+	ws, remembered := &c.writes, len(c.writes.madeIDs)
 	for _, w := range ws.pending[:n] {
 		ws.settled++
-		c.out.Settled = append(c.out.Settled, Outcome{w.Ref, c.client, ws.settled, outcome(ws.settled)})
+		outcome := Outcome{Ref: w.Ref, Client: c.client, ID: ws.settled, Err: unknown}
+		var result protocol.Result
+		var rejection *protocol.Error
+		if w.Doomed {
+			rejection = ErrMissingID
+		} else if ledger != nil {
+			result, rejection = ledger.Outcome(ws.settled)
+		}
+		if rejection != nil {
+			outcome.Err = rejection
+		}
+		outcome.IDs, outcome.Value = ws.learn(&w, result), result.Value
+		c.out.Settled = append(c.out.Settled, outcome)
 	}
 	ws.pending = slices.Delete(ws.pending, 0, n)
 	ws.sentEver, ws.sentHere = ws.sentEver-n, max(ws.sentHere-n, 0)
+	if len(ws.madeIDs) > remembered {
+		ws.passOnIDs()
+	}
 }
 
 // newGroup gives up the client's id. The writes that are known not to be applied go to the next one.
 func (c *Core) newGroup(reason *protocol.Error) {
 	ws := &c.writes
 	if reason.Code == protocol.ClientExpired {
-		c.finish(ws.sentEver, func(uint64) error { return fmt.Errorf("%w: %s", ErrUnknown, reason) })
+		c.finish(ws.sentEver, nil, fmt.Errorf("%w: %s", ErrUnknown, reason))
 		c.replayWrites()
 	}
 	c.client, ws.settled, ws.sentEver, c.tracker.recorded, c.out.Save = "", 0, 0, false, true

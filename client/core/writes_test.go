@@ -27,7 +27,11 @@ func first(p protocol.Patch) protocol.Patch {
 
 func (h *harness) settled(want string) {
 	h.t.Helper()
-	if got := fmt.Sprint(h.last.Settled); got != want {
+	var list []string
+	for _, o := range h.last.Settled {
+		list = append(list, fmt.Sprintf("{%d %s %d %v}", o.Ref, o.Client, o.ID, o.Err))
+	}
+	if got := fmt.Sprint(list); got != want {
 		h.t.Fatalf("settled %s, want %s", got, want)
 	}
 }
@@ -126,7 +130,7 @@ func TestWritesAreBounded(t *testing.T) {
 
 func TestMutatorThatPanicsInARebaseIsOnlyHidden(t *testing.T) {
 	h := liveHarness(t)
-	h.config.Mutators["copy"] = func(tx *replica.Tx, id json.RawMessage) error {
+	h.config.Mutators["copy"] = func(tx *Guess, id json.RawMessage) error {
 		_ = tx.Apply(protocol.Op{Delete: "note", Row: replica.Values{"id": []byte("2")}})
 		rows, _ := tx.Query([]byte(`{"from": "note", "where": ["id", "=", 1]}`), nil)
 		text, _ := json.Marshal(rows[0].Get("text"))

@@ -1,7 +1,6 @@
 package group
 
 import (
-	"encoding/json"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -78,7 +77,7 @@ func (g *Group) settleWrites(p *protocol.Patch) *protocol.Error {
 	p.Ledger = new(protocol.Ledger)
 	if ledger := g.news.ledger; ledger != nil {
 		p.Ledger.Last = uint64(ledger.Cell(row.LedgerLast).Int())
-		if list := ledger.Cell(row.LedgerRejected); len(list) > len("[]") && json.Unmarshal(list, &p.Ledger.Rejected) != nil {
+		if list := ledger.Cell(row.LedgerRejected); len(list) > len("[]") && p.Ledger.AddEntries(list) != nil {
 			return protocol.Errorf(protocol.Internal, "this client's row in levada.ledger is malformed")
 		}
 	}

@@ -51,6 +51,7 @@ func Install(ctx context.Context, url string) error {
 		"{{longest_days}}", strconv.Itoa(longestDays),
 		"{{most_written}}", strconv.Itoa(maxWrittenBytes),
 		"{{most_message_bytes}}", strconv.Itoa(maxMessageBytes),
+		"{{most_result_bytes}}", strconv.Itoa(maxResultBytes),
 		"{{verdict_state}}", verdictState,
 	).Replace(ledgerSQL)
 	stamp := fmt.Sprintf("%x", sha256.Sum256([]byte(sql)))
@@ -148,7 +149,7 @@ func (t ticket) refusal(verdict string) *protocol.Error {
 			"write %d was settled, but the database no longer has it: it was restored to an earlier time", t.settled)
 	case "unacknowledged":
 		return protocol.Errorf(protocol.WriteGap,
-			"%d rejections are waiting: acknowledge them in the settled field of a write", maxRejections)
+			"too many rejections or results are waiting: acknowledge them in the settled field of a write")
 	}
 	return protocol.Errorf(protocol.WriteGap, "write %d is not the next: send every unsettled write, in order", t.id)
 }

@@ -34,7 +34,11 @@ CREATE OR REPLACE FUNCTION levada.advance(
   who text, id bigint, settled bigint, issued bigint, rejection jsonb, whose text, most_rows int)
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
+  -- The column "rejected" also lists the results of saved writes, under the code "saved".
   unseen  CONSTANT jsonpath := '$[*] ? (@.id > $settled)';
+  results CONSTANT jsonpath := '$[*] ? (@.id > $settled && @.code == "saved")';
+  reasons CONSTANT jsonpath := '$[*] ? (@.id > $settled && @.code != "saved")';
+  known   CONSTANT jsonb := jsonb_build_object('settled', settled);
   reached bigint;
   expired boolean;
 BEGIN
@@ -48,13 +52,13 @@ BEGIN
 
   UPDATE levada.ledger
   SET last = id, touched = greatest(touched, now()),
-      rejected = jsonb_path_query_array(rejected, unseen, jsonb_build_object('settled', settled))
+      rejected = jsonb_path_query_array(rejected, unseen, known)
                  || CASE WHEN rejection IS NULL THEN '[]'
-                         WHEN {{most_message_bytes}} > octet_length(
-                           jsonb_path_query_array(rejected, unseen, jsonb_build_object('settled', settled))::text)
+                         WHEN {{most_message_bytes}} > octet_length(jsonb_path_query_array(rejected, reasons, known)::text)
                          THEN rejection ELSE rejection #- '{0,message}' END
-  WHERE client = who AND last = id - 1 AND (rejection IS NULL OR {{most_rejections}} >
-        jsonb_array_length(jsonb_path_query_array(rejected, unseen, jsonb_build_object('settled', settled))));
+  WHERE client = who AND last = id - 1
+    AND (rejection IS NULL OR {{most_rejections}} > jsonb_array_length(jsonb_path_query_array(rejected, unseen, known)))
+    AND {{most_result_bytes}} / 2 > octet_length(jsonb_path_query_array(rejected, results, known)::text);
   IF FOUND THEN
     RETURN 'ok';
   END IF;
@@ -89,7 +93,7 @@ BEGIN
     WHEN reached IS NULL AND expired THEN 'client_expired'
     WHEN id <= reached THEN 'repeat'
     WHEN settled > coalesce(reached, 0) THEN 'ledger_behind'
-    WHEN id = reached + 1 AND rejection IS NOT NULL THEN 'unacknowledged'
+    WHEN id = reached + 1 THEN 'unacknowledged'
     ELSE 'write_gap'
   END;
 END $$;
@@ -116,17 +120,58 @@ BEGIN
           levada.expect(CASE WHEN bytes > {{most_written}} THEN 'too_large' ELSE 'ok' END);
 END $$;
 
--- claim is all that an app's backend needs, and all that it may call.
-CREATE OR REPLACE FUNCTION levada.claim(ticket text) RETURNS boolean
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- note_id keeps, until the transaction ends, the id that Postgres made in place of a temporary one.
+CREATE OR REPLACE FUNCTION levada.note_id(temporary text, id bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM set_config('levada.ids', concat(current_setting('levada.ids', true), ',', temporary, ':', id), true);
+END $$;
+
+-- real_id fails if no id was noted, as when a trigger has dropped the row.
+CREATE OR REPLACE FUNCTION levada.real_id(temporary text) RETURNS bigint LANGUAGE sql STABLE
+RETURN split_part(split_part(coalesce(current_setting('levada.ids', true), ''), ',' || temporary || ':', 2), ',', 1)::bigint;
+
+-- keep_result adds the result of the write that this transaction has claimed to its ledger row. The result is stored as
+-- a string, so that jsonb neither expands its numbers nor refuses its escapes.
+CREATE OR REPLACE FUNCTION levada.keep_result(who text, id bigint, result text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF octet_length(result) > {{most_result_bytes}} THEN
+    RAISE program_limit_exceeded USING MESSAGE = 'the result of a write may have {{most_result_bytes}} bytes';
+  END IF;
+  UPDATE levada.ledger SET rejected = rejected || jsonb_build_object('id', id, 'code', 'saved', 'message', result)
+  WHERE client = who AND last = id AND NOT rejected @> jsonb_build_array(jsonb_build_object('id', id))
+    AND json_typeof(result::json) = 'object';
+  IF NOT FOUND THEN
+    RAISE EXCEPTION 'levada.report takes one JSON object, after levada.claim has returned true in its transaction';
+  END IF;
+END $$;
+
+-- read_ticket returns a ticket's write id, settled id, time of issue, most rows, owner and client.
+CREATE OR REPLACE FUNCTION levada.read_ticket(ticket text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
   parts CONSTANT text[] := regexp_match(ticket, '^(\d+):(\d+):(-?\d+):(?:(\d+)/(\w*):)?(.+)$');
 BEGIN
   IF parts IS NULL THEN
     RAISE EXCEPTION 'levada.claim takes the "ticket" of the request, unchanged';
   END IF;
+  RETURN parts;
+END $$;
+
+-- claim and report are all that an app's backend needs, and all that it may call.
+CREATE OR REPLACE FUNCTION levada.claim(ticket text) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  parts CONSTANT text[] := levada.read_ticket(ticket);
+BEGIN
   RETURN levada.advance(
     parts[6], parts[1]::bigint, parts[2]::bigint, parts[3]::bigint, NULL, parts[5], parts[4]::int) = 'ok';
 END $$;
 
-REVOKE ALL ON FUNCTION levada.advance, levada.evict, levada.claim(text) FROM PUBLIC;
+CREATE OR REPLACE FUNCTION levada.report(ticket text, result text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  parts CONSTANT text[] := levada.read_ticket(ticket);
+BEGIN
+  PERFORM levada.keep_result(parts[6], parts[1]::bigint, result);
+END $$;
+
+REVOKE ALL ON FUNCTION levada.advance, levada.evict, levada.keep_result, levada.claim(text), levada.report FROM PUBLIC;

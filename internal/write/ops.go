@@ -2,6 +2,7 @@ package write
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -43,6 +44,9 @@ type operation struct {
 	columns []int    // those given, ascending
 	values  [][]byte // for each of columns
 
+	generated  *generatedID // of an insert; its column is not among those given
+	references []int        // the given columns whose values are temporary ids of earlier operations
+
 	stored query.Permission // for a row that exists: that of an update or of a delete
 	fresh  *query.Cond      // for a new row
 	read   *query.Cond
@@ -53,23 +57,34 @@ type operation struct {
 }
 
 // compile returns the statements of a write's transaction, or why it is rejected whatever the database holds.
-func (p *policy) compile(t ticket, ops []protocol.Op, claims query.Values) ([]statement, *protocol.Error) {
-	if len(ops) == 0 {
+func (p *policy) compile(t ticket, write *protocol.Write, claims query.Values) ([]statement, *protocol.Error) {
+	ops := write.Ops
+	if len(ops) == 0 && !write.Barrier {
 		return nil, protocol.Errorf(protocol.BadWrite, "a write needs ops or a mutator")
 	}
 	statements := append(make([]statement, 0, 1+2*len(ops)), t.claim())
 	var size expansion
+	var ids temporaryIDs
 	for i, op := range ops {
-		o, rejection := p.parse(i+1, op, claims, &size)
+		o, rejection := p.parse(i+1, op, &size)
+		if rejection == nil {
+			rejection = ids.resolve(o, op.Generated)
+		}
+		if rejection == nil {
+			rejection = cmp.Or(p.permit(o, claims), o.checkKey())
+		}
 		if rejection != nil {
 			return nil, rejection
 		}
 		statements = o.appendStatements(statements)
 	}
+	if len(ids.inserted) > 0 {
+		statements = append(statements, ids.report(t))
+	}
 	return statements, nil
 }
 
-func (p *policy) parse(number int, op protocol.Op, claims query.Values, size *expansion) (*operation, *protocol.Error) {
+func (p *policy) parse(number int, op protocol.Op, size *expansion) (*operation, *protocol.Error) {
 	bad := func(format string, args ...any) (*operation, *protocol.Error) {
 		return nil, rejectOp(number, protocol.BadWrite, format, args...)
 	}
@@ -104,19 +119,20 @@ func (p *policy) parse(number int, op protocol.Op, claims query.Values, size *ex
 		size.add(&column.Type, raw, text)
 		o.columns, o.values = append(o.columns, i), append(o.values, text)
 	}
-	if rejection := size.check(number); rejection != nil {
-		return nil, rejection
-	}
+	return o, size.check(number)
+}
 
-	if rejection := p.permit(o, claims); rejection != nil {
-		return nil, rejection
+// checkKey rejects an operation that has to find its row, and does not say which that is.
+func (o *operation) checkKey() *protocol.Error {
+	if o.verb == insert && !o.readsOwnTable() {
+		return nil
 	}
-	if o.verb != insert || o.readsOwnTable() {
-		if i := slices.IndexFunc(o.table.Key, o.lacks); i >= 0 {
-			return bad("the row needs its key column %q", o.table.Columns[o.table.Key[i]].Name)
+	for _, column := range o.table.Key {
+		if o.lacks(column) && !o.generates(column) {
+			return rejectOp(o.number, protocol.BadWrite, "the row needs its key column %q", o.table.Columns[column].Name)
 		}
 	}
-	return o, nil
+	return nil
 }
 
 func (o *operation) isKey(column int) bool { return slices.Contains(o.table.Key, column) }
@@ -175,7 +191,15 @@ func (o *operation) newBuilder() *opBuilder {
 // value is a given column's value. It takes its type and collation from the table, so the catalog need not be read.
 func (b *opBuilder) value(column int) string {
 	if b.given[column] == "" {
-		arg := b.arg(b.values[slices.Index(b.columns, column)])
+		var arg string
+		if b.generates(column) { // only after the insert
+			arg = b.arg(b.generated.temporary)
+		} else {
+			arg = b.arg(b.values[slices.Index(b.columns, column)])
+		}
+		if b.generates(column) || slices.Contains(b.references, column) {
+			arg = "levada.real_id(" + arg + ")"
+		}
 		b.given[column] = "coalesce(" + arg + ", (NULL::" + b.name + ")." + b.columnName(column) + ")"
 	}
 	return b.given[column]
@@ -369,6 +393,7 @@ func (b *opBuilder) insertValues() {
 func (b *opBuilder) insert() {
 	b.insertValues()
 	b.returning(b.fresh)
+	b.noteID()
 }
 
 func (b *opBuilder) update() {

@@ -56,7 +56,8 @@ func (p *policy) checkInsert(o *operation) *protocol.Error {
 		if !c.Serial || p.rules.Lists(o.table, query.Insert, column) {
 			continue
 		}
-		if id, err := strconv.ParseInt(string(o.values[i]), 10, 64); err != nil || id > 0 && id < leastClientID {
+		id, err := strconv.ParseInt(string(o.values[i]), 10, 64)
+		if err != nil || id > 0 && id < leastClientID || slices.Contains(o.references, column) {
 			return rejectOp(o.number, protocol.Forbidden,
 				"column %q has a sequence: leave it out, give 2^40 or more, or list it in rules.%s.insert.columns",
 				c.Name, o.table.Name)

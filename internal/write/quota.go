@@ -23,7 +23,7 @@ const (
 	leastUserRows = 1024
 
 	// Once a row's rejections take this much, further ones keep only their id and their code. With maxRejections, that
-	// holds a row to about 32 KiB.
+	// holds the rejections of a row to about 32 KiB. The results of saved writes have their own bound, maxResultBytes.
 	maxMessageBytes = 8 << 10
 
 	// A user's writes wait while it has had more than this logged for its rejections. The burst is enough for a

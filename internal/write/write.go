@@ -160,7 +160,7 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 	if err != nil {
 		return outcome{retry: err}
 	}
-	statements, rejection := policy.compile(t, p.write.Ops, p.claims)
+	statements, rejection := policy.compile(t, p.write, p.claims)
 	o, misfit := outcome{rejection: rejection}, rejection != nil && rejection.Code == protocol.BadWrite
 	if rejection == nil {
 		r := w.pool.run(ctx, attempt{statements: statements, schema: policy.of, patient: patient, user: p.user()})

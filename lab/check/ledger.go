@@ -109,11 +109,11 @@ func (k *checker) checkMutators(tx *transaction) {
 func parseClaim(t *table, c *change, after uint64) (claim, error) {
 	last, err := strconv.ParseUint(c.Values[t.position("last")], 10, 64)
 	next := claim{after: after, last: last}
-	var rejections []protocol.Rejection
+	var listed protocol.Ledger
 	if position := t.position("rejected"); err == nil && c.Marks[position] == markText {
-		err = json.Unmarshal([]byte(c.Values[position]), &rejections)
+		err = listed.AddEntries([]byte(c.Values[position]))
 	}
-	for _, r := range rejections {
+	for _, r := range listed.Rejected {
 		if r.ID > after && r.ID <= last {
 			next.rejected = append(next.rejected, r)
 		}

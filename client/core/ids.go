@@ -1,0 +1,182 @@
+package core
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// A row whose id Postgres will make is shown under a temporary id, which later writes may use anywhere in their values
+// or arguments. Such a write is sent only once the real id is known, and has taken the temporary one's place.
+
+// Temporary ids have 16 digits. They are above the ids of a sequence, so a new row sorts last, as it will once it is
+// saved. They fit in a double, as the TypeScript client's must.
+const (
+	leastTemporaryID = 5_000_000_000_000_000
+	temporaryIDs     = 4_000_000_000_000_000
+
+	// maxRememberedIDs is how many temporary ids of settled writes can still be used.
+	maxRememberedIDs = 10_000
+)
+
+var temporaryID = regexp.MustCompile(`\b[5-8]\d{15}\b`)
+
+// ErrMissingID rejects a write that uses the temporary id of a row that was not saved.
+var ErrMissingID = &protocol.Error{Code: "missing_id", Message: "it uses the id of a row that was not saved"}
+
+// FirstTemporaryID turns a random number into the start of a long run of temporary ids.
+func FirstTemporaryID(random uint64) int64 { return leastTemporaryID + int64(random%(temporaryIDs/2)) }
+
+// madeID is what became of a temporary id.
+type madeID struct {
+	Temporary string `json:"temporary"`
+	Real      string `json:"real,omitempty"` // empty if the row was not saved
+}
+
+// Guess is a Mutator's transaction.
+type Guess struct {
+	*replica.Tx
+	core  *Core
+	write *pendingWrite
+	taken map[string]int // how many ids this run has asked for, by table
+}
+
+// NewID returns the temporary id of the next row that the mutator inserts into a table. It is the same in each run, and
+// stands for the row that the backend inserts into that table at the same count.
+func (g *Guess) NewID(table string) int64 {
+	w := g.write
+	if g.taken[table] == len(w.Temporary[table]) {
+		if g.core.writes.lastID == 0 {
+			g.core.writes.lastID = FirstTemporaryID(g.core.config.Rand.Uint64())
+		}
+		g.core.writes.lastID++
+		w.introduce(table, strconv.FormatInt(g.core.writes.lastID, 10))
+		g.core.out.Save = true
+	}
+	id, _ := strconv.ParseInt(w.Temporary[table][g.taken[table]], 10, 64) // introduce was given a number
+	g.taken[table]++
+	return id
+}
+
+func (w *pendingWrite) introduce(table, id string) {
+	if w.Temporary == nil {
+		w.Temporary = map[string][]string{}
+	}
+	w.Temporary[table] = append(w.Temporary[table], id)
+}
+
+// introduceOps notes the temporary ids of a new write's inserts.
+func (w *pendingWrite) introduceOps() error {
+	for _, op := range w.Ops {
+		if op.Generated == "" {
+			continue
+		}
+		id := op.Row[op.Generated]
+		if len(temporaryID.Find(id)) != len(id) || len(id) == 0 {
+			return errors.New("a generated column needs a temporary id")
+		}
+		w.introduce(op.Insert, string(id))
+	}
+	return nil
+}
+
+// rewrite passes each number of the write that may be a temporary id through replace.
+func (w *pendingWrite) rewrite(replace func(id []byte) []byte) {
+	if temporaryID.Match(w.Args) {
+		w.Args = temporaryID.ReplaceAllFunc(w.Args, replace)
+	}
+	for _, op := range w.Ops {
+		for column, value := range op.Row {
+			if column == op.Generated || !temporaryID.Match(value) {
+				continue
+			}
+			if replaced := temporaryID.ReplaceAllFunc(value, replace); !bytes.Equal(replaced, value) {
+				op.Row[column] = replaced // a write that was sent, and so shares this map with a message, never changes
+			}
+		}
+	}
+}
+
+// resolve puts in a write the real ids that are known, and dooms it if one will never be.
+func (ws *writes) resolve(w *pendingWrite) {
+	w.rewrite(func(id []byte) []byte {
+		real, settled := ws.realIDs[string(id)]
+		if real != "" {
+			return []byte(real)
+		}
+		w.Doomed = w.Doomed || settled
+		return id
+	})
+}
+
+// waits reports whether the pending write at a place uses a temporary id of an earlier one.
+func (ws *writes) waits(place int) (waits bool) {
+	ws.pending[place].rewrite(func(id []byte) []byte {
+		for _, earlier := range ws.pending[:place] {
+			for _, ids := range earlier.Temporary {
+				waits = waits || slices.Contains(ids, string(id))
+			}
+		}
+		return id
+	})
+	return waits
+}
+
+// learn remembers what became of a settled write's temporary ids, and returns the real ones by the temporary.
+func (ws *writes) learn(w *pendingWrite, result protocol.Result) (ids map[int64]int64) {
+	made := map[string][]int64{}
+	for _, pair := range result.IDs {
+		id, err := strconv.ParseInt(pair[1], 10, 64)
+		if err != nil {
+			break
+		}
+		made[pair[0]] = append(made[pair[0]], id)
+	}
+	for _, table := range slices.Sorted(maps.Keys(w.Temporary)) {
+		for i, temporary := range w.Temporary[table] {
+			entry := madeID{Temporary: temporary}
+			if i < len(made[table]) {
+				if ids == nil {
+					ids = map[int64]int64{}
+				}
+				key, _ := strconv.ParseInt(temporary, 10, 64) // introduce was given a number
+				ids[key], entry.Real = made[table][i], strconv.FormatInt(made[table][i], 10)
+			}
+			ws.remember(entry)
+		}
+	}
+	return ids
+}
+
+func (ws *writes) remember(id madeID) {
+	if ws.realIDs == nil {
+		ws.realIDs = map[string]string{}
+	}
+	ws.madeIDs, ws.realIDs[id.Temporary] = append(ws.madeIDs, id), id.Real
+}
+
+// passOnIDs resolves the pending writes, which then no longer need the oldest ids to be remembered.
+func (ws *writes) passOnIDs() {
+	for i := range ws.pending {
+		ws.resolve(&ws.pending[i])
+	}
+	for len(ws.madeIDs) > maxRememberedIDs {
+		delete(ws.realIDs, ws.madeIDs[0].Temporary)
+		ws.madeIDs = ws.madeIDs[1:]
+	}
+}
+
+// cloneOps lets a write be rewritten without changing the maps of its caller.
+func cloneOps(ops []protocol.Op) []protocol.Op {
+	ops = slices.Clone(ops)
+	for i := range ops {
+		ops[i].Row = maps.Clone(ops[i].Row)
+	}
+	return ops
+}

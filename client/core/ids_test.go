@@ -1,0 +1,85 @@
+package core
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	temporary = "5000000000000001"
+	newNote   = `{"insert": "note", "generated": "id", "row": {"id": ` + temporary + `, "text": "new"}}`
+	editNote  = `{"update": "note", "row": {"id": ` + temporary + `, "text": "see ` + temporary + `"}}`
+)
+
+// savedWith is a ledger whose last write made one id.
+func savedWith(last uint64, table, id string) protocol.Patch {
+	result, _ := json.Marshal(protocol.Result{IDs: [][2]string{{table, id}}})
+	p := ledger(last)
+	p.Ledger.Results = []protocol.Rejection{{ID: last, Code: protocol.Saved, Message: string(result)}}
+	return p
+}
+
+func (h *harness) sentText(want string) {
+	h.t.Helper()
+	if text, _ := json.Marshal(h.last.Send); !strings.Contains(string(text), want) {
+		h.t.Fatalf("sent %s, want %s in it", text, want)
+	}
+}
+
+func TestAWriteWaitsForTheRealIDThatItUses(t *testing.T) {
+	h := liveHarness(t)
+	h.write(newNote)
+	h.sent("write 1 settled 0")
+	h.write(editNote)
+	h.write(`{"delete": "note", "row": {"id": 1}}`)
+	h.sent("")
+	h.shows(1, "complete 2:b "+temporary+":see "+temporary)
+
+	h.crash()
+	h.connect()
+	h.patch(first(savedWith(1, "note", "3")), map[int64]string{3: "new"})
+	if got := fmt.Sprint(h.last.Settled[0].IDs); got != "map["+temporary+":3]" {
+		t.Errorf("the outcome has the ids %s", got)
+	}
+	h.sent("write 2 settled 1; write 3 settled 1")
+	h.sentText(`{"id":3,"text":"see 3"}`)
+	h.shows(1, "complete 2:b 3:see 3")
+
+	h.crash()
+	h.write(`{"delete": "note", "row": {"id": ` + temporary + `}}`)
+	h.shows(1, "partial 2:b")
+}
+
+func TestAWriteThatUsesTheIDOfARejectedRowIsRejectedAndNeverSent(t *testing.T) {
+	h := liveHarness(t)
+	h.write(newNote)
+	h.write(`{"upsert": "note", "row": {"id": ` + temporary + `, "text": "revived"}}`)
+	h.patch(ledger(1, 1), nil)
+	h.sentText(`[{"id":2,"settled":1,"barrier":true}]`)
+	h.shows(1, "complete 1:a 2:b")
+	h.patch(ledger(2), nil)
+	h.settled("[{2 c1 2 " + ErrMissingID.Error() + "}]")
+}
+
+func TestAGuessGetsTheSameIDsInEachRunAndTheyFollowTheirTable(t *testing.T) {
+	h := liveHarness(t)
+	var runs []int64
+	h.config.Mutators["create"] = func(tx *Guess, _ json.RawMessage) error {
+		runs = append(runs, tx.NewID("note"))
+		return nil
+	}
+	if _, err := h.Mutate("create", nil); err != nil {
+		t.Fatal(err)
+	}
+	h.patch(protocol.Patch{}, map[int64]string{1: "replayed"})
+	settling := savedWith(1, "note", "3")
+	settling.Ledger.Results[0].Message = `{"ids": [["audit", "90"], ["note", "3"]], "value": "done"}`
+	h.patch(settling, nil)
+	if o := h.last.Settled[0]; len(runs) != 2 || runs[0] != runs[1] || o.IDs[runs[0]] != 3 || string(o.Value) != `"done"` {
+		t.Errorf("the guess had the ids %v, and the outcome is %+v", runs, o)
+	}
+}

@@ -1,0 +1,97 @@
+package write
+
+import (
+	"encoding/json"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// An insert can leave its id to Postgres. Its client shows the row under a temporary id meanwhile, and the later
+// operations of the same write may use that id. A write is sent to Postgres whole, so the real id is passed from one
+// statement to the next inside Postgres: levada.note_id keeps it, and levada.real_id finds it.
+//
+// A node knows nothing of the temporary ids of earlier writes. Their client replaces those before it sends a write.
+
+// maxResultBytes bounds one write's result in the ledger. Once the results that a client has not acknowledged take half
+// of this, its next write waits for the acknowledgement.
+const maxResultBytes = 128 << 10
+
+// temporaryIDs are those that a write's operations have introduced so far, in decimal.
+type temporaryIDs struct {
+	known    map[string]bool
+	inserted [][2]string // a table and a temporary id, in the order of the inserts
+}
+
+// longNumber matches at least every number from leastClientID on.
+var longNumber = regexp.MustCompile(`\d{13,}`)
+
+// resolve marks those of the operation's values that are temporary ids, and then takes the value of the generated
+// column, if it names one, as a new temporary id.
+func (ids *temporaryIDs) resolve(o *operation, generated string) *protocol.Error {
+	bad := func(format string, args ...any) *protocol.Error {
+		return rejectOp(o.number, protocol.BadWrite, format, args...)
+	}
+	for i := 0; i < len(o.columns) && len(ids.known) > 0; i++ {
+		switch c := &o.table.Columns[o.columns[i]]; {
+		case c.Type.Kind == row.Int && ids.known[string(o.values[i])]:
+			o.references = append(o.references, o.columns[i])
+		case slices.ContainsFunc(longNumber.FindAll(o.values[i], -1), func(n []byte) bool { return ids.known[string(n)] }):
+			return bad("column %q is not an integer, so it can take a temporary id only in a later write", c.Name)
+		}
+	}
+	if generated == "" {
+		return nil
+	}
+	column := o.table.Column(generated)
+	place := slices.Index(o.columns, column)
+	if o.verb != insert || place < 0 || !o.isKey(column) || !o.table.Columns[column].Serial ||
+		o.table.Type(column).Kind != row.Int {
+		return bad("only an insert can have Postgres make an id, and only for a serial or identity column of the key")
+	}
+	temporary := string(o.values[place])
+	if id, _ := strconv.ParseInt(temporary, 10, 64); id < leastClientID || ids.known[temporary] {
+		return bad("column %q needs a temporary id of 2^40 or more, and another for each row", generated)
+	}
+	if len(ids.inserted) == protocol.MaxGeneratedIDs {
+		return bad("a write may have Postgres make %d ids", protocol.MaxGeneratedIDs)
+	}
+	if ids.known == nil {
+		ids.known = map[string]bool{}
+	}
+	ids.known[temporary], ids.inserted = true, append(ids.inserted, [2]string{o.table.Name, temporary})
+	o.generated = &generatedID{column, o.values[place]}
+	o.columns, o.values = slices.Delete(o.columns, place, place+1), slices.Delete(o.values, place, place+1)
+	return nil
+}
+
+// generatedID is the column of an insert that Postgres fills in, and the temporary id that stands for its value.
+type generatedID struct {
+	column    int
+	temporary []byte
+}
+
+func (o *operation) generates(column int) bool {
+	return o.generated != nil && o.generated.column == column
+}
+
+// noteID adds to the RETURNING list of an insert the call that keeps its real id.
+func (b *opBuilder) noteID() {
+	if g := b.generated; g != nil {
+		b.add(", levada.note_id(", b.arg(g.temporary), ", ", b.row.column(g.column), ")")
+	}
+}
+
+// report is the last statement of a write that has made ids. It puts them in the ledger, as a protocol.Result.
+func (ids *temporaryIDs) report(t ticket) statement {
+	inserted, _ := json.Marshal(ids.inserted) // cannot fail
+	return statement{
+		sql: `SELECT` + mark + `levada.keep_result($1, $2, json_build_object('ids',
+			json_agg(json_build_array(pair->>0, levada.real_id(pair->>1)::text) ORDER BY place))::text)
+			FROM json_array_elements($3) WITH ORDINALITY AS inserted (pair, place)`,
+		args: [][]byte{[]byte(t.client), strconv.AppendUint(nil, t.id, 10), inserted},
+	}
+}

@@ -1,0 +1,146 @@
+package write
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+const threadDDL = `
+CREATE TABLE thread (id int4 GENERATED ALWAYS AS IDENTITY (START 7) PRIMARY KEY, author int8, title text);
+CREATE TABLE reply (id bigserial PRIMARY KEY, thread int4 REFERENCES thread, body text);
+CREATE TABLE folder (id serial PRIMARY KEY, name text);
+INSERT INTO folder VALUES (0, 'root');
+CREATE FUNCTION swallow() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+CREATE TRIGGER swallow BEFORE INSERT ON thread FOR EACH ROW WHEN (NEW.title = 'swallowed') EXECUTE FUNCTION swallow()`
+
+func threadSchema() *row.Schema {
+	tables := []*row.Table{
+		table("thread", 1, "id int8", "author int8", "title text"), table("reply", 1, "id int8", "thread int8", "body text"),
+		table("folder", 1, "id int8", "name text"),
+	}
+	for _, t := range tables {
+		t.Columns[0].Serial = true
+	}
+	s := row.NewSchema(append([]*row.Table{row.Ledger(), table("notice", 1, "id int8", "author int8")}, tables...))
+	s.Rules = json.RawMessage(`{"thread": {"write": ` + isAuthor + `}, "notice": {"write": true},
+		"reply": {"write": {"exists": {"from": "thread", "on": {"id": "thread"}, "where": ` + isAuthor + `}}},
+		"folder": {"write": {"exists": {"from": "folder", "where": ["id", "=", 0]}}}}`)
+	return s
+}
+
+// send runs a write of client "c", and returns the code that would close the socket, and the ledger afterwards.
+func (f *fixture) send(w *Writer, schema *row.Schema, write *protocol.Write) (code protocol.Code, ledger protocol.Ledger) {
+	t := ticket{client: "c", issued: time.Now(), id: write.ID, settled: write.Settled}
+	p := pending{write: write, claims: personOne, schema: func() *row.Schema { return schema }}
+	if refusal := w.settle(f.Context(), t, p); refusal != nil {
+		code = refusal.Code
+	}
+	if err := ledger.AddEntries([]byte(f.value("SELECT rejected FROM levada.ledger"))); err != nil {
+		f.Fatal(err)
+	}
+	return code, ledger
+}
+
+func TestPostgresMakesIDsThatLaterOperationsUse(t *testing.T) {
+	f := newFixture(t, threadDDL)
+	w, schema := f.node(Config{}), threadSchema()
+	temporary := strings.NewReplacer("$A", "5000000000000001", "$B", "5000000000000002")
+	const newThread = `{"insert": "thread", "generated": "id", "row": {"id": $A, "author": 1}}`
+	for i, c := range []struct{ name, ops, want string }{
+		{"an identity", newThread, "[[thread 7]]"},
+		{"a reference, which the rule sees as the real id", newThread + `,
+			{"insert": "reply", "generated": "id", "row": {"id": "$B", "thread": $A}},
+			{"update": "reply", "row": {"id": $B, "body": "edited"}}`, "[[thread 8] [reply 1]]"},
+		{"a rule that reads its own table", `{"insert": "folder", "generated": "id", "row": {"id": $A}}`, "[[folder 1]]"},
+		{"an id of an earlier write", `{"insert": "reply", "generated": "id", "row": {"id": $B, "thread": $A}}`, "forbidden"},
+		{"a real id under another sequence", newThread + `, {"insert": "folder", "row": {"id": $A}}`, "has a sequence"},
+		{"inside a text", newThread + `, {"update": "thread", "row": {"id": $A, "title": "see #$A"}}`, "not an integer"},
+		{"one id twice", newThread + "," + newThread, "another for each row"},
+		{"a small id", `{"insert": "thread", "generated": "id", "row": {"id": 1, "author": 1}}`, "2^40"},
+		{"no sequence", `{"insert": "notice", "generated": "id", "row": {"id": $A}}`, "serial or identity"},
+		{"no such column", `{"insert": "thread", "generated": "x", "row": {"id": $A}}`, "serial or identity"},
+		{"an upsert", `{"upsert": "thread", "generated": "id", "row": {"id": $A, "author": 1}}`, "only an insert"},
+		{"a row that a trigger drops",
+			`{"insert": "thread", "generated": "id", "row": {"id": $A, "author": 1, "title": "swallowed"}}`, "bad_write"},
+	} {
+		write := ops(uint64(i+1), temporary.Replace(c.ops))
+		write.Settled = write.ID - 1
+		code, ledger := f.send(w, schema, write)
+		result, rejection := ledger.Outcome(write.ID)
+		if got := fmt.Sprint(result.IDs, rejection); code != "" || !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %s %s, want %s", c.name, code, got, c.want)
+		}
+	}
+	f.want("SELECT string_agg(r::text, '') FROM reply r", "(1,8,edited)")
+	f.want("SELECT count(*) FROM thread", "2")
+}
+
+func TestResultsStayUntilTheyAreAcknowledgedAndAreBounded(t *testing.T) {
+	f := newFixture(t, threadDDL)
+	w, schema := f.node(Config{}), threadSchema()
+	inserts := func(id uint64, rows int) *protocol.Write {
+		var list []string
+		for i := range rows {
+			list = append(list, fmt.Sprintf(`{"insert": "thread", "generated": "id", "row": {"id": %d, "author": 1}}`, leastClientID+i))
+		}
+		return ops(id, strings.Join(list, ","))
+	}
+	if _, ledger := f.send(w, schema, inserts(1, protocol.MaxGeneratedIDs+1)); len(ledger.Rejected) != 1 {
+		t.Fatalf("a write of too many ids left %v", ledger)
+	}
+	var code protocol.Code
+	var ledger protocol.Ledger
+	id := uint64(1)
+	for code == "" && id < 10 {
+		id++
+		code, ledger = f.send(w, schema, inserts(id, protocol.MaxGeneratedIDs))
+	}
+	first, _ := ledger.Outcome(2)
+	if code != protocol.WriteGap || len(ledger.Results) != int(id-2) || len(first.IDs) != protocol.MaxGeneratedIDs {
+		t.Fatalf("write %d got %q, with %d results and %d ids in the first", id, code, len(ledger.Results), len(first.IDs))
+	}
+	again := inserts(id, 1)
+	again.Settled = id - 1
+	if code, ledger = f.send(w, schema, again); code != "" || len(ledger.Results) != 1 || len(ledger.Rejected) != 0 {
+		t.Errorf("after the acknowledgement: %q, with %d results", code, len(ledger.Results))
+	}
+}
+
+func TestABackendReportsOneResultForTheWriteThatItClaimed(t *testing.T) {
+	f := newFixture(t)
+	mine := ticket{client: "c", issued: time.Now(), id: 1}
+	report := func(result string) error {
+		_, err := f.conn.Exec(t.Context(), "SELECT levada.report($1, $2)", mine.String(), result)
+		return err
+	}
+	const result = `{"value": ["\u0000", 1e131071]}`
+	if report(result) == nil {
+		t.Error("a result was taken for a write that was not claimed")
+	}
+	f.want(fmt.Sprintf("SELECT levada.claim('%s')", mine), "true")
+	for _, bad := range []string{"7", "{", `{"value": "` + strings.Repeat("x", maxResultBytes) + `"}`} {
+		if report(bad) == nil {
+			t.Errorf("%.20s was taken", bad)
+		}
+	}
+	if err := report(result); err != nil || report(result) == nil {
+		t.Errorf("the first result got %v, or a second was taken", err)
+	}
+	if got := f.rejections("c"); len(got) != 1 || got[0] != (protocol.Rejection{ID: 1, Code: protocol.Saved, Message: result}) {
+		t.Errorf("the ledger has %v", got)
+	}
+}
+
+func TestABarrierOnlyMovesTheLedger(t *testing.T) {
+	f := newFixture(t)
+	if code, ledger := f.send(f.node(Config{}), testSchema, &protocol.Write{ID: 1, Barrier: true}); code != "" || ledger.Rejected != nil {
+		t.Errorf("got %q and %v", code, ledger)
+	}
+	f.want("SELECT last FROM levada.ledger", "1")
+}

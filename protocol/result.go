@@ -1,0 +1,63 @@
+package protocol
+
+import (
+	"encoding/json"
+	"slices"
+)
+
+// MaxGeneratedIDs is how many ids one write may have Postgres make.
+const MaxGeneratedIDs = 1000
+
+// Saved is the code of a ledger's entry that is no rejection: the write was saved, and the message is a Result in JSON.
+const Saved Code = "saved"
+
+// Ledger settles every write up to Last. All were saved except those in Rejected.
+type Ledger struct {
+	Last     uint64
+	Rejected []Rejection
+	Results  []Rejection // with the code Saved, for the saved writes that have something to tell
+}
+
+// Rejection says why a write was not applied. The ledger in Postgres holds a JSON list of these.
+type Rejection struct {
+	ID      uint64 `json:"id"`
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+}
+
+// Result is what a saved write tells its client.
+type Result struct {
+	// IDs has a table and an id, in decimal, for each row whose id Postgres made, in the order of the inserts.
+	IDs   [][2]string     `json:"ids,omitempty"`
+	Value json.RawMessage `json:"value,omitempty"` // that a mutator returned
+}
+
+// AddEntries reads the list that a ledger's row in Postgres holds.
+func (l *Ledger) AddEntries(list []byte) error {
+	var entries []Rejection
+	err := json.Unmarshal(list, &entries)
+	for _, entry := range entries {
+		l.add(entry)
+	}
+	return err
+}
+
+func (l *Ledger) add(entry Rejection) {
+	if entry.Code == Saved {
+		l.Results = append(l.Results, entry)
+	} else {
+		l.Rejected = append(l.Rejected, entry)
+	}
+}
+
+// Outcome returns the result of a settled write, or why it was rejected.
+func (l *Ledger) Outcome(id uint64) (result Result, rejection *Error) {
+	named := func(entry Rejection) bool { return entry.ID == id }
+	if i := slices.IndexFunc(l.Rejected, named); i >= 0 {
+		return result, &Error{Code: l.Rejected[i].Code, Message: l.Rejected[i].Message}
+	}
+	if i := slices.IndexFunc(l.Results, named); i >= 0 {
+		_ = json.Unmarshal([]byte(l.Results[i].Message), &result) // the write is saved, whatever its backend reported
+	}
+	return result, nil
+}
