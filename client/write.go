@@ -49,7 +49,7 @@ func InsertNew(table, column string, row Values) (Op, TemporaryID) {
 }
 
 func insertAs(id TemporaryID, table, column string, row Values) Op {
-	op := newOp(protocol.Op{Insert: table, Generated: column}, row)
+	op := newOp(protocol.Op{Insert: table, Serial: column}, row)
 	if op.err == nil {
 		op.op.Row[column] = strconv.AppendInt(nil, int64(id), 10)
 	}

@@ -103,8 +103,8 @@ type Op struct {
 	Upsert string                     `json:"upsert,omitempty"`
 	Delete string                     `json:"delete,omitempty"`
 	Row    map[string]json.RawMessage `json:"row"`
-	// Generated names a key column of an insert that Postgres is to fill in. Its value in Row is a temporary id.
-	Generated string `json:"generated,omitempty"`
+	// Serial names a key column of an insert that Postgres is to fill in. Its value in Row is a temporary id.
+	Serial string `json:"serial,omitempty"`
 }
 
 // Token replaces the token of a live socket.

@@ -74,12 +74,12 @@ func (w *pendingWrite) introduce(table, id string) {
 // introduceOps notes the temporary ids of a new write's inserts.
 func (w *pendingWrite) introduceOps() error {
 	for _, op := range w.Ops {
-		if op.Generated == "" {
+		if op.Serial == "" {
 			continue
 		}
-		id := op.Row[op.Generated]
+		id := op.Row[op.Serial]
 		if len(temporaryID.Find(id)) != len(id) || len(id) == 0 {
-			return errors.New("a generated column needs a temporary id")
+			return errors.New("a serial column needs a temporary id")
 		}
 		w.introduce(op.Insert, string(id))
 	}
@@ -93,7 +93,7 @@ func (w *pendingWrite) rewrite(replace func(id []byte) []byte) {
 	}
 	for _, op := range w.Ops {
 		for column, value := range op.Row {
-			if column == op.Generated || !temporaryID.Match(value) {
+			if column == op.Serial || !temporaryID.Match(value) {
 				continue
 			}
 			if replaced := temporaryID.ReplaceAllFunc(value, replace); !bytes.Equal(replaced, value) {

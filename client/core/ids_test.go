@@ -11,7 +11,7 @@ import (
 
 const (
 	temporary = "5000000000000001"
-	newNote   = `{"insert": "note", "generated": "id", "row": {"id": ` + temporary + `, "text": "new"}}`
+	newNote   = `{"insert": "note", "serial": "id", "row": {"id": ` + temporary + `, "text": "new"}}`
 	editNote  = `{"update": "note", "row": {"id": ` + temporary + `, "text": "see ` + temporary + `"}}`
 )
 

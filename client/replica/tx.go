@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
@@ -57,10 +58,7 @@ func (tx *Tx) Apply(op protocol.Op) error {
 		}
 	}
 	next := merge(t, nil, given)
-	var old row.Row
-	if same := r.groups(t, t.Key)[string(appendGroupKey(nil, t, t.Key, next))]; len(same) > 0 {
-		old = same[0]
-	}
+	old := r.find(t, next)
 	switch {
 	case old == nil && (op.Insert != "" || op.Upsert != ""):
 		r.edit(t.ID, string(t.AppendKey(nil, next)), next)
@@ -74,6 +72,18 @@ func (tx *Tx) Apply(op protocol.Op) error {
 			delete(given, column)
 		}
 		r.edit(t.ID, string(t.AppendKey(nil, old)), merge(t, old, given))
+	}
+	return nil
+}
+
+// find returns the row whose key equals that of another row, or nil.
+func (r *Replica) find(t *row.Table, like row.Row) row.Row {
+	// An integer has one spelling. Other keys need an index, which is made anew after each change.
+	if !slices.ContainsFunc(t.Key, func(column int) bool { return t.Type(column).Kind != row.Int }) {
+		return r.tables[t.ID].rows[string(t.AppendKey(nil, like))]
+	}
+	if same := r.groups(t, t.Key)[string(appendGroupKey(nil, t, t.Key, like))]; len(same) > 0 {
+		return same[0]
 	}
 	return nil
 }

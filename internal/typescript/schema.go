@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -77,6 +78,9 @@ func writeTable(text *bytes.Buffer, c *upstream.Catalog, d *Drizzle, t *row.Tabl
 		}
 		if column.Generated {
 			fields += ", generated: true"
+		}
+		if column.Serial && column.Type.Kind == row.Int && slices.Contains(key, name) {
+			fields += ", serial: true"
 		}
 		if sql, has := c.Defaults[t.ID][column.Name]; has {
 			fields += ", default: " + defaultValue(&column.Type, sql)

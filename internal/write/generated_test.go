@@ -51,23 +51,23 @@ func TestPostgresMakesIDsThatLaterOperationsUse(t *testing.T) {
 	f := newFixture(t, threadDDL)
 	w, schema := f.node(Config{}), threadSchema()
 	temporary := strings.NewReplacer("$A", "5000000000000001", "$B", "5000000000000002")
-	const newThread = `{"insert": "thread", "generated": "id", "row": {"id": $A, "author": 1}}`
+	const newThread = `{"insert": "thread", "serial": "id", "row": {"id": $A, "author": 1}}`
 	for i, c := range []struct{ name, ops, want string }{
 		{"an identity", newThread, "[[thread 7]]"},
 		{"a reference, which the rule sees as the real id", newThread + `,
-			{"insert": "reply", "generated": "id", "row": {"id": "$B", "thread": $A}},
+			{"insert": "reply", "serial": "id", "row": {"id": "$B", "thread": $A}},
 			{"update": "reply", "row": {"id": $B, "body": "edited"}}`, "[[thread 8] [reply 1]]"},
-		{"a rule that reads its own table", `{"insert": "folder", "generated": "id", "row": {"id": $A}}`, "[[folder 1]]"},
-		{"an id of an earlier write", `{"insert": "reply", "generated": "id", "row": {"id": $B, "thread": $A}}`, "forbidden"},
+		{"a rule that reads its own table", `{"insert": "folder", "serial": "id", "row": {"id": $A}}`, "[[folder 1]]"},
+		{"an id of an earlier write", `{"insert": "reply", "serial": "id", "row": {"id": $B, "thread": $A}}`, "does not fit"},
 		{"a real id under another sequence", newThread + `, {"insert": "folder", "row": {"id": $A}}`, "has a sequence"},
 		{"inside a text", newThread + `, {"update": "thread", "row": {"id": $A, "title": "see #$A"}}`, "not an integer"},
 		{"one id twice", newThread + "," + newThread, "another for each row"},
-		{"a small id", `{"insert": "thread", "generated": "id", "row": {"id": 1, "author": 1}}`, "2^40"},
-		{"no sequence", `{"insert": "notice", "generated": "id", "row": {"id": $A}}`, "serial or identity"},
-		{"no such column", `{"insert": "thread", "generated": "x", "row": {"id": $A}}`, "serial or identity"},
-		{"an upsert", `{"upsert": "thread", "generated": "id", "row": {"id": $A, "author": 1}}`, "only an insert"},
+		{"a small id", `{"insert": "thread", "serial": "id", "row": {"id": 1, "author": 1}}`, "2^40"},
+		{"no sequence", `{"insert": "notice", "serial": "id", "row": {"id": $A}}`, "serial or identity"},
+		{"no such column", `{"insert": "thread", "serial": "x", "row": {"id": $A}}`, "serial or identity"},
+		{"an upsert", `{"upsert": "thread", "serial": "id", "row": {"id": $A, "author": 1}}`, "only an insert"},
 		{"a row that a trigger drops",
-			`{"insert": "thread", "generated": "id", "row": {"id": $A, "author": 1, "title": "swallowed"}}`, "bad_write"},
+			`{"insert": "thread", "serial": "id", "row": {"id": $A, "author": 1, "title": "swallowed"}}`, "bad_write"},
 	} {
 		write := ops(uint64(i+1), temporary.Replace(c.ops))
 		write.Settled = write.ID - 1
@@ -87,7 +87,7 @@ func TestResultsStayUntilTheyAreAcknowledgedAndAreBounded(t *testing.T) {
 	inserts := func(id uint64, rows int) *protocol.Write {
 		var list []string
 		for i := range rows {
-			list = append(list, fmt.Sprintf(`{"insert": "thread", "generated": "id", "row": {"id": %d, "author": 1}}`, leastClientID+i))
+			list = append(list, fmt.Sprintf(`{"insert": "thread", "serial": "id", "row": {"id": %d, "author": 1}}`, leastClientID+i))
 		}
 		return ops(id, strings.Join(list, ","))
 	}

@@ -68,7 +68,7 @@ func (p *policy) compile(t ticket, write *protocol.Write, claims query.Values) (
 	for i, op := range ops {
 		o, rejection := p.parse(i+1, op, &size)
 		if rejection == nil {
-			rejection = ids.resolve(o, op.Generated)
+			rejection = ids.resolve(o, op.Serial)
 		}
 		if rejection == nil {
 			rejection = cmp.Or(p.permit(o, claims), o.checkKey())

@@ -85,7 +85,7 @@ func size(write *protocol.Write) int {
 	const perOp, perColumn = 400, 50
 	n := len(write.Mutator) + len(write.Args)
 	for _, op := range write.Ops {
-		n += perOp + len(op.Insert) + len(op.Update) + len(op.Upsert) + len(op.Delete) + len(op.Generated)
+		n += perOp + len(op.Insert) + len(op.Update) + len(op.Upsert) + len(op.Delete) + len(op.Serial)
 		for name, value := range op.Row {
 			n += perColumn + len(name) + len(value)
 		}

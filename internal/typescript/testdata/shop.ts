@@ -6,7 +6,7 @@ export const schema = defineSchema({
   delivery: {
     key: ["id"],
     columns: {
-      id: { kind: "int", name: "int4", default: true },
+      id: { kind: "int", name: "int4", serial: true, default: true },
       user_id: { kind: "int", name: "int8" },
       courierId: { kind: "int", name: "int8", nullable: true },
       signer: { kind: "int", name: "int8", nullable: true },
@@ -72,7 +72,7 @@ export const schema = defineSchema({
   users: {
     key: ["id"],
     columns: {
-      id: { kind: "int", name: "int8", default: true },
+      id: { kind: "int", name: "int8", serial: true, default: true },
       name: { kind: "text", name: "varchar", default: { value: "it's me" } },
       mood: { kind: "enum", name: "mood", labels: ["sad", "so \"so\"", "glad"], default: { value: "glad" } },
       boss_id: { kind: "int", name: "int8", nullable: true },

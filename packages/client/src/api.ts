@@ -1,7 +1,7 @@
 /** The client, as an app sees it. */
-import type { Mutators, RowWriter } from "./mutators.ts";
+import type { Mutators, RowChanger, RowWriter } from "./mutators.ts";
 import type { Query } from "./query.ts";
-import type { Json, Schema } from "./schema.ts";
+import type { Id, Insert, Json, Schema, TableName } from "./schema.ts";
 import type { StorageDriver } from "./storage/driver.ts";
 
 export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {
@@ -34,7 +34,7 @@ export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {
   readonly WebSocket?: new (url: string) => unknown;
 }
 
-/** Why something failed. The codes are the protocol's, and `storage`, `logged_out`, `closed`, `on_server`, `too_many_writes`. */
+/** Why something failed. The codes are the protocol's, and `storage`, `logged_out`, `closed`, `on_server`, `too_many_writes`, `missing_id`. */
 export interface Problem {
   readonly code: string;
   readonly message: string;
@@ -78,14 +78,27 @@ export interface Snapshot {
 }
 
 /** `unknown` is rare: the write may or may not be applied, and this client will not learn which. */
-export type Outcome = { readonly status: "saved" } | ({ readonly status: "rejected" | "unknown" } & Problem);
+export type Outcome<Saved = {}> =
+  ({ readonly status: "saved" } & Saved) | ({ readonly status: "rejected" | "unknown" } & Problem);
 
 /** A write that is already shown. Neither promise ever rejects, so both may be ignored. */
-export interface Write {
+export interface Write<Saved = {}> {
   /** True once the write is on the device and will survive a reload; false if it is only in memory. */
   readonly queued: Promise<boolean>;
   /** Resolves when Postgres has decided, and queries show the effect. */
-  readonly outcome: Promise<Outcome>;
+  readonly outcome: Promise<Outcome<Saved>>;
+}
+
+/** The write of one new row. Its outcome has the id that the row has in Postgres. */
+export interface Insertion<RowId> extends Write<{ readonly id: RowId }> {
+  /** The id under which the row is shown. If Postgres is to make it, this is a temporary id, which later writes may use. */
+  readonly id: RowId;
+}
+
+/** The write of a named mutator. Its outcome has what the mutator returned on the backend. */
+export interface Mutation<Value> extends Write<{ readonly value: Value }> {
+  /** What the mutator returned when it first ran here, with temporary ids; undefined if it threw. It needs no network. */
+  readonly guess: Promise<Value | undefined>;
 }
 
 /** What a write does: row operations, or a named mutator with its arguments. */
@@ -150,9 +163,10 @@ export interface InspectedQuery extends Result<unknown> {
 }
 
 type ArgsOf<F> = F extends (tx: never, ...args: infer Args) => unknown ? Args : never;
+type ValueOf<F> = F extends (...args: never) => infer Value ? Awaited<Value> : never;
 
 /** `insert`, `update`, `upsert` and `delete` each make a write of one row, which the table's write rule must allow. */
-export interface Client<S extends Schema = Schema, M = {}> extends RowWriter<S, Write> {
+export interface Client<S extends Schema = Schema, M = {}> extends RowChanger<S, Write> {
   /** Empty if the client is signed out. */
   readonly user: string;
   /**
@@ -167,10 +181,18 @@ export interface Client<S extends Schema = Schema, M = {}> extends RowWriter<S, 
   /** A list that grows by cursor, in pages of the query's `limit`. As rows move, none is missed or repeated. */
   pages<R>(query: Query<readonly R[]>): Pages<R>;
 
+  insert<T extends TableName<S>>(table: T, row: Insert<S, T>): Insertion<Id<S, T>>;
   /** Makes one write of several row operations, which are saved or rejected together. */
-  write(operations: (rows: RowWriter<S, void>) => void): Write;
+  write(operations: (rows: RowWriter<S>) => void): Write;
   /** Runs a named mutator here at once, and then on the app's backend. */
-  readonly mutate: { readonly [N in keyof M]: (...args: ArgsOf<M[N]>) => Write };
+  readonly mutate: { readonly [N in keyof M]: (...args: ArgsOf<M[N]>) => Mutation<ValueOf<M[N]>> };
+  /** Returns the real id for a temporary one whose write has been saved, and otherwise the id that it was given. */
+  realId<RowId extends number | bigint>(id: RowId): RowId;
+  /**
+   * Resolves once queries show every commit that was made before the call, such as one of your own API. It is a write
+   * that changes nothing, so it waits for a connection and for earlier writes. It rejects with a `LevadaError`.
+   */
+  catchUp(): Promise<void>;
   /** Hears of every write that is not saved, also those of other tabs and from before a reload. */
   onFailedWrite(listener: (write: FailedWrite) => void): () => void;
 

@@ -4,15 +4,17 @@ import {
   type Client,
   type ClientOptions,
   type Live,
+  type Outcome,
   type Problem,
   type Result,
   type Write,
 } from "./api.ts";
 import { mapValues } from "./ast.ts";
 import { Group } from "./group.ts";
-import { contentsOf, rowWriter, type Op, type WriteBody } from "./guess.ts";
+import { contentsOf, insertedId, rowWriter, type Op, type WriteBody } from "./guess.ts";
+import { idsOf, newBlock, readId, serialColumn, withRealIds } from "./ids.ts";
 import { listen } from "./live.ts";
-import { encodeArgs, type Mutators } from "./mutators.ts";
+import { decodeArgs, encodeArgs, type Mutators } from "./mutators.ts";
 import { sqlWrite } from "./names.ts";
 import { PagedList } from "./pages.ts";
 import { isServer, onServer } from "./platform.ts";
@@ -22,6 +24,7 @@ import type { Schema } from "./schema.ts";
 import type { PendingWrite } from "./screen.ts";
 import type { StorageDriver } from "./storage/driver.ts";
 import { indexedDBStorage } from "./storage/indexeddb.ts";
+import type { Settlement } from "./storage/storage.ts";
 import { MAX_BODY_BYTES } from "./sync/queries.ts";
 import { SIGNED_OUT } from "./sync/token.ts";
 
@@ -70,24 +73,82 @@ function refusal(group: Group, json: string): Problem | undefined {
   return { code: "too_many_writes", message: `${MAX_PENDING_WRITES} writes are pending; wait for some to be settled` };
 }
 
-function submit(group: Group, schema: Schema, body: WriteBody): Write {
-  if (body.ops?.length === 0) return { queued: Promise.resolve(true), outcome: Promise.resolve({ status: "saved" }) };
+interface Submission {
+  readonly body: WriteBody;
+  /** What the outcome has besides its status, if the write is saved. */
+  readonly saved?: (settlement: Extract<Settlement, { status: "saved" }>) => object | undefined;
+  readonly guessed?: (value: unknown) => void;
+}
+
+function submit(group: Group, schema: Schema, { body, saved, guessed }: Submission): Write {
+  if (body.ops?.length === 0 && !body.barrier) {
+    return { queued: Promise.resolve(true), outcome: Promise.resolve({ status: "saved" }) };
+  }
   const json = JSON.stringify(sqlWrite(schema, body));
   // The copy keeps the guess from following objects that the app goes on to change.
   const copy: WriteBody = JSON.parse(JSON.stringify(body));
   const refused = refusal(group, json);
   if (refused) {
     const outcome = { status: "rejected", ...refused } as const;
+    guessed?.(undefined);
     queueMicrotask(() => group.screen.report(copy, outcome));
     return { queued: Promise.resolve(false), outcome: Promise.resolve(outcome) };
   }
   const promises = {} as NonNullable<PendingWrite["promises"]>;
   const write: Write = {
     queued: new Promise((resolve) => (promises.queued = resolve)),
-    outcome: new Promise((resolve) => (promises.outcome = resolve)),
+    outcome: new Promise<Outcome>((resolve) => {
+      promises.outcome = (settlement) => {
+        guessed?.(undefined); // the client may have ended before the mutator had its turn
+        resolve(settlement.status === "saved" ? { status: "saved", ...saved?.(settlement) } : settlement);
+      };
+    }),
   };
-  group.write({ json, body: copy, seenAt: new Date(), promises });
+  group.write({ json, body: copy, seenAt: new Date(), promises, guessed });
   return write;
+}
+
+/** The methods of a client that make writes. */
+function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
+  const hasSerials = Object.keys(schema).some((table) => serialColumn(schema, table) !== undefined);
+  /** Returns the body of the row operations that `operations` makes. */
+  function collect(operations: (rows: ReturnType<typeof rowWriter>) => void) {
+    const [ops, block] = [[] as Op[], newBlock()];
+    operations(rowWriter(schema, idsOf(block), (op) => insertedId(schema, ops[ops.push(op()) - 1]!)));
+    return { ops, block: ops.some((op) => op.serial) ? block : undefined };
+  }
+  const write = (operations: Parameters<typeof collect>[0]) => submit(group, schema, { body: collect(operations) });
+  const change = (verb: "update" | "upsert" | "delete") => (table: string, row: object) =>
+    write((rows) => rows[verb](table, row));
+  return {
+    write,
+    update: change("update"),
+    upsert: change("upsert"),
+    delete: change("delete"),
+    insert(table: string, row: object) {
+      const body = collect((rows) => rows.insert(table, row));
+      const id = insertedId(schema, body.ops[0]!);
+      const saved: Submission["saved"] = ({ ids }) =>
+        id === undefined ? undefined : { id: readId(schema, table, ids?.[String(id)] ?? id) };
+      return { ...submit(group, schema, { body, saved }), id };
+    },
+    mutate: mapValues(mutators, (_, mutator) => (args: unknown) => {
+      let guessed!: (value: unknown) => void;
+      const guess = new Promise((resolve) => (guessed = resolve));
+      const body = { mutator, args: encodeArgs(args), block: hasSerials ? newBlock() : undefined };
+      const saved: Submission["saved"] = ({ value }) =>
+        value === undefined ? undefined : { value: decodeArgs(value) };
+      return { ...submit(group, schema, { body, saved, guessed }), guess };
+    }),
+    realId(id: number | bigint) {
+      const real = withRealIds(String(id), group.screen.state.ids) ?? id;
+      return typeof id === "bigint" ? BigInt(real) : Number(real);
+    },
+    async catchUp() {
+      const outcome = await submit(group, schema, { body: { ops: [], barrier: true } }).outcome;
+      if (outcome.status !== "saved") throw new LevadaError(outcome);
+    },
+  };
 }
 
 /** Keeps a query open. `decided` gives its result once that is not partial, or nothing more will come. */
@@ -126,16 +187,10 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
     },
     pages: (query) => new PagedList(schema, query.ast, (ast) => client.watch({ ast })) as never,
 
-    ...rowWriter(schema, (op) => submit(group, schema, { ops: [op()] })),
-    write(operations) {
-      const ops: Op[] = [];
-      operations(rowWriter(schema, (op) => void ops.push(op())));
-      return submit(group, schema, { ops });
-    },
-    mutate: mapValues(
-      options.mutators ?? {},
-      (_, mutator) => (args: unknown) => submit(group, schema, { mutator, args: encodeArgs(args) }),
-    ),
+    ...(writer(group, schema, (options.mutators ?? {}) as never) as never as Pick<
+      Client,
+      keyof ReturnType<typeof writer>
+    >),
     onFailedWrite: (listener) => listen(screen.failureListeners, listener),
 
     status: screen.status,

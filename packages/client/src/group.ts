@@ -3,7 +3,7 @@
  * commit if this tab leads, and shows whatever has been stored since it last looked. So nothing is shown, sent or
  * reported that the death of any tab could contradict.
  */
-import type { Outcome, Problem } from "./api.ts";
+import type { Problem } from "./api.ts";
 import type { WriteBody } from "./guess.ts";
 import { differ } from "./live.ts";
 import { reversed, sqlWrite } from "./names.ts";
@@ -12,7 +12,15 @@ import type { Schema } from "./schema.ts";
 import { Screen, type App, type PendingWrite } from "./screen.ts";
 import { DeviceStorage } from "./storage/device.ts";
 import type { StorageDriver } from "./storage/driver.ts";
-import { MemoryStorage, OUTCOMES_KEPT, firstState, type News, type Request, type Storage } from "./storage/storage.ts";
+import {
+  MemoryStorage,
+  OUTCOMES_KEPT,
+  firstState,
+  type News,
+  type Request,
+  type Settlement,
+  type Storage,
+} from "./storage/storage.ts";
 import { MAX_BODY_BYTES, type Interest } from "./sync/queries.ts";
 import { Session, type Connection, type SessionConfig } from "./sync/session.ts";
 import { Tabs, noOtherTabs, type OtherTabs, type TabMessage } from "./tabs.ts";
@@ -216,8 +224,8 @@ export class Group {
       screen.pending = [...screen.pending, ...theirs].sort((a, b) => place(a) - place(b));
       screen.rebase();
     }
-    const outcome = ({ number }: PendingWrite): Outcome =>
-      news.failures.get(number!) ??
+    const outcome = ({ number }: PendingWrite): Settlement =>
+      news.outcomes.get(number!) ??
       (number! > state.settled - OUTCOMES_KEPT
         ? { status: "saved" }
         : { status: "unknown", code: "storage", message: "the outcome is no longer stored" });
@@ -298,7 +306,7 @@ export class Group {
       queries,
       writes: {
         last: () => this.#last,
-        body: (number) => screen.pending.find((write) => write.number === number)?.json,
+        pending: () => screen.pending,
       },
       offline: this.#offline,
       wake: () => this.#wake(),

@@ -1,7 +1,9 @@
 /** Lays a pending write on the replica. A guess that fails shows nothing and settles nothing: only the ledger does. */
 import type { WriteContents } from "./api.ts";
 import { own, toLiteral } from "./ast.ts";
+import { idsOf, readId, serialColumn, withRealIds, type SettledIds } from "./ids.ts";
 import { decodeArgs, type Claims, type Mutators, type RowWriter, type Transaction } from "./mutators.ts";
+import { sqlTable } from "./names.ts";
 import { cell, splitCells } from "./replica/bytes.ts";
 import { parseLiteral } from "./replica/literal.ts";
 import type { Replica } from "./replica/replica.ts";
@@ -9,10 +11,22 @@ import type { ColumnSchema, Json, Schema } from "./schema.ts";
 import { Plan } from "./view/plan.ts";
 import { View } from "./view/view.ts";
 
-/** A row operation, as the protocol has it. */
-export type Op = { readonly [verb in keyof RowWriter<Schema, void>]?: string } & { readonly row: Record<string, Json> };
+type Verb = keyof RowWriter<Schema>;
 
-export type WriteBody = { readonly ops?: readonly Op[]; readonly mutator?: string; readonly args?: Json };
+/** A row operation, as the protocol has it. `serial` names the column of an insert whose value is a temporary id. */
+export type Op = { readonly [verb in Verb]?: string } & {
+  readonly row: Record<string, Json>;
+  readonly serial?: string;
+};
+
+export interface WriteBody {
+  readonly ops?: readonly Op[];
+  readonly mutator?: string;
+  readonly args?: Json;
+  readonly barrier?: boolean;
+  /** The block of its temporary ids, if it may have any. A node ignores this. */
+  readonly block?: number;
+}
 
 /** A write as the app is shown it. */
 export const contentsOf = ({ ops, mutator, args }: WriteBody): WriteContents =>
@@ -20,7 +34,7 @@ export const contentsOf = ({ ops, mutator, args }: WriteBody): WriteContents =>
 
 /** Says what a write does, without its values: the mutator's name, or the like of "insert todo, update list". */
 export function nameOf({ ops = [], mutator }: WriteContents): string {
-  return mutator ?? [...new Set(ops.map((op) => Object.entries(op!)[0]!.join(" ")))].join(", ");
+  return mutator ?? ([...new Set(ops.map((op) => Object.entries(op!)[0]!.join(" ")))].join(", ") || "catchUp");
 }
 
 export interface Guessable {
@@ -29,6 +43,8 @@ export interface Guessable {
   readonly seenAt: Date;
   /** Its mutator waited for something other than the replica, and is not run again. */
   stuck?: boolean;
+  /** Is told what its mutator returned, after each run. */
+  readonly guessed?: (value: unknown) => void;
 }
 
 export interface Scene {
@@ -36,10 +52,17 @@ export interface Scene {
   readonly claims: Claims;
   readonly schema: Schema;
   readonly mutators: Mutators<Schema>;
+  readonly ids?: SettledIds | undefined;
 }
 
-/** The four row operations, each of which hands its `Op` to `run`. */
-export function rowWriter<Returns>(schema: Schema, run: (op: () => Op) => Returns): RowWriter<Schema, Returns> {
+/**
+ * The four row operations, each of which hands its `Op` to `run`. `newId` gives a temporary id for a table as Postgres names it.
+ */
+export function rowWriter<Returns>(
+  schema: Schema,
+  newId: (table: string) => number,
+  run: (op: () => Op) => Returns,
+): Record<Verb, (table: string, row: object) => Returns> {
   const verb = (name: string) => (table: string, row: object) =>
     run(() => {
       const { key, columns } = own(schema, table) ?? {};
@@ -53,9 +76,17 @@ export function rowWriter<Returns>(schema: Schema, run: (op: () => Op) => Return
           (name !== "delete" || key?.includes(column))
         );
       });
-      return { [name]: table, row: Object.fromEntries(given.map(([column, value]) => [column, toLiteral(value)])) };
+      const literals = Object.fromEntries(given.map(([column, value]) => [column, toLiteral(value)]));
+      const serial = name === "insert" ? serialColumn(schema, table) : undefined;
+      if (serial === undefined || Object.hasOwn(literals, serial)) return { [name]: table, row: literals };
+      return { insert: table, row: { ...literals, [serial]: newId(sqlTable(schema, table)) }, serial };
     });
   return { insert: verb("insert"), update: verb("update"), upsert: verb("upsert"), delete: verb("delete") };
+}
+
+/** The id of the row that an operation inserts, if it is an insert and its table has a serial column. */
+export function insertedId(schema: Schema, { insert = "", row }: Op): number | bigint | undefined {
+  return readId(schema, insert, row[serialColumn(schema, insert)!]);
 }
 
 /** What a column that an insert leaves out shows meanwhile. It keeps the promise of the column's TypeScript type. */
@@ -112,13 +143,18 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
 export function guess(scene: Scene, write: Guessable): Promise<void> | undefined {
   const { replica, claims } = scene;
   const mark = replica.mark;
-  const mutator = own(scene.mutators, write.body.mutator ?? "");
+  // A write that uses the id of a row that was not saved is going to be rejected, and shows nothing.
+  const body: WriteBody = scene.ids
+    ? JSON.parse(withRealIds(JSON.stringify(write.body), scene.ids) ?? "{}")
+    : write.body;
+  const mutator = own(scene.mutators, body.mutator ?? "");
   if (!mutator || write.stuck) {
     try {
-      for (const op of write.body.ops ?? []) applyOp(scene, op, write.seenAt);
+      for (const op of body.ops ?? []) applyOp(scene, op, write.seenAt);
     } catch {
       replica.rewind(mark);
     }
+    write.guessed?.(undefined);
     return undefined;
   }
   let over = false;
@@ -126,18 +162,23 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
     if (over) throw new Error("a mutator may wait for nothing but its transaction");
     return action();
   };
+  const apply = (op: Op) => {
+    applyOp(scene, op, write.seenAt);
+    return insertedId(scene.schema, op) as never;
+  };
   const tx: Transaction<Schema> = {
-    ...rowWriter(scene.schema, (op) => during(() => applyOp(scene, op(), write.seenAt))),
+    ...rowWriter(scene.schema, idsOf(body.block ?? 0), (op) => during(() => apply(op()))),
     location: "client",
     claims,
     read: (query) => during(() => new View(new Plan(replica, query.ast, claims)).answer as never),
   };
   return new Promise((resolve) => {
-    const end = (succeeded: boolean) => {
+    const end = (succeeded: boolean, value?: unknown) => {
       if (over) return;
       over = true;
       clearTimeout(timer);
       if (!succeeded) replica.rewind(mark);
+      write.guessed?.(value);
       resolve();
     };
     // A mutator that waits only for `tx` is done before any timer can fire.
@@ -145,8 +186,8 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
       write.stuck = true;
       end(false);
     });
-    during(() => mutator(tx, decodeArgs(write.body.args) as never)).then(
-      () => end(true),
+    during(() => mutator(tx, decodeArgs(body.args) as never)).then(
+      (value) => end(true, value),
       () => end(false),
     );
   });

@@ -2,6 +2,7 @@ export * from "./api.ts";
 export { toLiteral, totalOrder, type ConditionAst, type Operand, type Order, type QueryAst, type Test } from "./ast.ts";
 export * from "./client.ts";
 export * from "./declare.ts";
+export { MAX_IDS, readId, serialColumn } from "./ids.ts";
 export * from "./mutators.ts";
 export type { Param } from "./param.ts";
 export * from "./query.ts";

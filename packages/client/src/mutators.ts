@@ -1,6 +1,6 @@
 /** Named mutators: one function that guesses on the client, and decides on the app's backend. */
 import type { AnyQuery } from "./query.ts";
-import type { Insert, Json, Key, Schema, TableName, Update } from "./schema.ts";
+import type { Id, Insert, Json, Key, Schema, TableName, Update, Upsert } from "./schema.ts";
 
 /** The claims of the user's token. An integer that a double cannot hold is a string. */
 export interface Claims {
@@ -8,16 +8,26 @@ export interface Claims {
   readonly [name: string]: Json;
 }
 
-/** The four row operations. Each names the whole key. */
-export interface RowWriter<S extends Schema, Returns> {
-  insert<T extends TableName<S>>(table: T, row: Insert<S, T>): Returns;
+/** The row operations that name the whole key. The fourth is `insert`, which also gives the row's id. */
+export interface RowChanger<S extends Schema, Returns> {
   update<T extends TableName<S>>(table: T, row: Update<S, T>): Returns;
-  upsert<T extends TableName<S>>(table: T, row: Insert<S, T>): Returns;
+  upsert<T extends TableName<S>>(table: T, row: Upsert<S, T>): Returns;
   delete<T extends TableName<S>>(table: T, key: Key<S, T>): Returns;
 }
 
+/** The operations of one `client.write`. */
+export interface RowWriter<S extends Schema> extends RowChanger<S, void> {
+  /** Returns the row's id, which is temporary if Postgres is to make it. Later operations and writes may use it. */
+  insert<T extends TableName<S>>(table: T, row: Insert<S, T>): Id<S, T>;
+}
+
 /** All that a mutator may use. On the client it is the replica, and on the backend a Postgres transaction. */
-export interface Transaction<S extends Schema> extends RowWriter<S, Promise<void>> {
+export interface Transaction<S extends Schema> extends RowChanger<S, Promise<void>> {
+  /**
+   * Gives the row's id. One that is left to Postgres is temporary on the client, where the nth such row of a table stands
+   * for the nth that the mutator inserts into that table on the backend.
+   */
+  insert<T extends TableName<S>>(table: T, row: Insert<S, T>): Promise<Id<S, T>>;
   readonly location: "client" | "server";
   readonly claims: Claims;
   /** Answers a query, with this transaction's own changes. On the client, only from the rows that happen to be held. */
@@ -28,12 +38,13 @@ export interface Transaction<S extends Schema> extends RowWriter<S, Promise<void
  * On the client a mutator runs again after each patch, so it must wait for nothing but `tx` and have no other effect:
  * pass ids and times as arguments. If it throws there, it shows nothing but is still sent. If it throws on the
  * backend, the write is rejected. `args` may hold JSON and bigints, and on the backend cannot be trusted.
+ * What it returns on the backend is sent to the client that made the write, and may hold the same kinds of values.
  */
-export type Mutator<S extends Schema, Args = never> = (tx: Transaction<S>, args: Args) => Promise<void> | void;
+export type Mutator<S extends Schema, Args = never> = (tx: Transaction<S>, args: Args) => unknown;
 
 export type Mutators<S extends Schema> = Readonly<Record<string, Mutator<S>>>;
 
-/** Types the `tx` of each mutator, and keeps the types of their arguments for `client.mutate`. */
+/** Types the `tx` of each mutator, and keeps the types of their arguments and results for `client.mutate`. */
 export function defineMutators<S extends Schema, M extends Mutators<S>>(_schema: S, mutators: M): M {
   return mutators;
 }

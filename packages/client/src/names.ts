@@ -55,6 +55,7 @@ export function sqlWrite(schema: Schema, body: WriteBody): WriteBody {
     return {
       ...mapValues<unknown, unknown>(op, renamed),
       row: mapKeys(op.row, (name) => sqlColumn(schema, table, name)),
+      ...(op.serial && { serial: sqlColumn(schema, table, op.serial) }),
     };
   });
   return ops ? { ...body, ops } : body;

@@ -45,6 +45,8 @@ export interface ColumnSchema extends ColumnType {
   readonly nullable?: boolean;
   /** Postgres computes the column, so a write leaves it out. It is null in a pending insert. */
   readonly generated?: boolean;
+  /** It is in the key, and is `serial` or an identity. An insert that leaves it out is shown under a temporary id. */
+  readonly serial?: boolean;
   /**
    * Postgres fills the column in, so an insert may leave it out. Until the write is settled, the row shows `value`
    * (a literal), or for `true` a stand-in: the present time, zero, or the like.
@@ -203,6 +205,19 @@ export type Key<S extends Schema, T extends keyof S> = Pick<Inputs<S, T>, S[T]["
 export type Update<S extends Schema, T extends keyof S> = Flat<Key<S, T> & Partial<Inputs<S, T>>>;
 
 /** The key, and every column that Postgres cannot fill in. */
-export type Insert<S extends Schema, T extends keyof S> = Flat<
+export type Upsert<S extends Schema, T extends keyof S> = Flat<
   Update<S, T> & Pick<Inputs<S, T>, Needed<S[T]["columns"]>>
 >;
+
+type Serial<Columns> = { [C in keyof Columns]: Columns[C] extends { serial: true } ? C : never }[keyof Columns];
+
+/** The same, but a serial or identity column may be left out of the key. */
+export type Insert<S extends Schema, T extends keyof S> = Flat<
+  Partial<Inputs<S, T>> &
+    Pick<Inputs<S, T>, Exclude<S[T]["key"][number], Serial<S[T]["columns"]>> | Needed<S[T]["columns"]>>
+>;
+
+/** The value of the serial or identity column in a table's key. A table without one has `undefined`. */
+export type Id<S extends Schema, T extends keyof S> = [Serial<S[T]["columns"]>] extends [never]
+  ? undefined
+  : Value<S[T]["columns"][Serial<S[T]["columns"]>]>;

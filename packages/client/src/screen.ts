@@ -2,7 +2,7 @@
  * What a tab shows: the stored rows, its pending writes replayed on top, and the queries over both. Mutators are
  * asynchronous, so a replay can take several microtasks; the app sees nothing of it until all is done, in one step.
  */
-import type { FailedWrite, Outcome, Problem, Status } from "./api.ts";
+import type { FailedWrite, Problem, Status } from "./api.ts";
 import { contentsOf, guess, nameOf, type Guessable, type WriteBody } from "./guess.ts";
 import { LiveRecord, callEach } from "./live.ts";
 import type { Claims, Mutators } from "./mutators.ts";
@@ -10,7 +10,7 @@ import { findMisfit, guessLayout, type Change } from "./replica/layout.ts";
 import { Replica } from "./replica/replica.ts";
 import { reportStatus, type Report } from "./report.ts";
 import type { Schema } from "./schema.ts";
-import { firstState, type Failure, type GroupState } from "./storage/storage.ts";
+import { firstState, type Failure, type GroupState, type Settlement } from "./storage/storage.ts";
 import { Watches } from "./watches.ts";
 
 export interface PendingWrite extends Guessable {
@@ -19,7 +19,7 @@ export interface PendingWrite extends Guessable {
   /** Unset until it is stored. */
   number?: number;
   /** Set if this tab made the write. */
-  readonly promises?: { queued(durable: boolean): void; outcome(outcome: Outcome): void };
+  readonly promises?: { queued(durable: boolean): void; outcome(outcome: Settlement): void };
 }
 
 export interface App {
@@ -52,7 +52,7 @@ export class Screen {
   #laid = 0;
   /** Set while a mutator is running. */
   #replay: Promise<void> | undefined;
-  #outcomes: (readonly [PendingWrite, Outcome])[] = [];
+  #outcomes: (readonly [PendingWrite, Settlement])[] = [];
 
   constructor(app: App, tab: string, interestsChanged: () => void) {
     this.#app = app;
@@ -129,7 +129,7 @@ export class Screen {
   }
 
   /** Removes the first pending writes. Their outcomes are reported once queries no longer show the guesses. */
-  settle(count: number, outcome: (write: PendingWrite) => Outcome): void {
+  settle(count: number, outcome: (write: PendingWrite) => Settlement): void {
     if (count > 0) this.rebase();
     for (const write of this.pending.splice(0, count)) this.#outcomes.push([write, outcome(write)]);
   }
@@ -150,10 +150,12 @@ export class Screen {
     while (!this.#replay && this.#laid < this.pending.length) {
       // Set first, since a mutator's first statements run at once and could make another write.
       this.#replay = Promise.resolve();
-      this.#replay = guess({ ...this.#app, replica, claims }, this.pending[this.#laid++]!)?.then(() => {
-        this.#replay = undefined;
-        this.show();
-      });
+      this.#replay = guess({ ...this.#app, replica, claims, ids: this.state.ids }, this.pending[this.#laid++]!)?.then(
+        () => {
+          this.#replay = undefined;
+          this.show();
+        },
+      );
     }
     if (this.#replay) return;
     const verdicts = this.sound ? this.state.verdicts : {};

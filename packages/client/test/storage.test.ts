@@ -145,7 +145,7 @@ describe.each<Platform>([chromium, firefox, sqlite])("storage in $name", (platfo
             state: { ...tab.firstState, commits: after + 1, client },
             changes: [],
             snapshot: undefined,
-            failures: new Map(),
+            outcomes: new Map(),
             queries: [],
           },
           adds: [],

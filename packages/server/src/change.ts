@@ -1,5 +1,5 @@
-/** The four row operations, each as one statement. */
-import { toLiteral, type Json, type Schema } from "@levada/client";
+/** The four row operations, each as one statement. An insert returns its serial column, if it has one, as `id`. */
+import { serialColumn, toLiteral, type Json, type Schema } from "@levada/client";
 import { Parameters, Source, type Statement } from "./statement.ts";
 import { toText } from "./values.ts";
 
@@ -10,7 +10,8 @@ export function change(schema: Schema, verb: Verb, table: string, row: object): 
   const { key } = target.table;
   const written = ([column, value]: [string, unknown]) => value !== undefined && !target.type(column).generated;
   const given = new Map(Object.entries(row).filter(written));
-  const missing = key.find((column) => !given.has(column));
+  const serial = verb === "insert" ? serialColumn(schema, table) : undefined;
+  const missing = key.find((column) => !given.has(column) && column !== serial);
   if (missing !== undefined) throw new TypeError(`a row of ${table} needs its key column ${missing}`);
 
   const parameters = new Parameters();
@@ -25,10 +26,11 @@ export function change(schema: Schema, verb: Verb, table: string, row: object): 
   const quote = (column: string) => target.bare(column);
   const list = (names: readonly string[], each = quote) => names.map(each).join(", ");
   const where = () => `WHERE ${key.map((column) => target.equals(column, () => value(column))).join(" AND ")}`;
-  const insert = () => `INSERT INTO ${target} (${list(columns)}) VALUES (${list(columns, value)})`;
+  const values = () => (columns.length > 0 ? `(${list(columns)}) VALUES (${list(columns, value)})` : "DEFAULT VALUES");
+  const insert = () => `INSERT INTO ${target} ${values()}`;
 
   const texts: Record<Verb, () => string> = {
-    insert,
+    insert: () => (serial === undefined ? insert() : `${insert()} RETURNING ${quote(serial)}::text AS id`),
     delete: () => `DELETE FROM ${target} ${where()}`,
     update: () =>
       others.length === 0

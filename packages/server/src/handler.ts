@@ -130,10 +130,11 @@ async function attempt<S extends Schema>(options: HandlerOptions<S>, call: Call,
   try {
     if (!Object.hasOwn(options.mutators, call.mutator)) throw new Error(`there is no mutator called ${call.mutator}`);
     const tx = new PostgresTransaction(options.schema, session, call.claims, isolation);
-    await tx.run(() => options.mutators[call.mutator]!(tx, decodeArgs(call.args) as never));
+    const result = await tx.run(() => options.mutators[call.mutator]!(tx, decodeArgs(call.args) as never));
 
     // A mutator may have caught the error that aborted its transaction, and then COMMIT would quietly roll back.
     if (session.trouble ?? session.lastError) throw session.lastError;
+    if (result) await session.query("SELECT levada.report($1::text, $2::text)", [call.ticket, result]);
     await session.query("COMMIT");
     return { outcome: "done" };
   } catch (error) {

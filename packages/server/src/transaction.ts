@@ -1,5 +1,14 @@
 /** A mutator's `tx` on the backend. It sees every row: neither read rules nor write rules apply. */
-import type { AnyQuery, Claims, Schema, Transaction } from "@levada/client";
+import {
+  MAX_IDS,
+  encodeArgs,
+  readId,
+  serialColumn,
+  type AnyQuery,
+  type Claims,
+  type Schema,
+  type Transaction,
+} from "@levada/client";
 import { change, type Verb } from "./change.ts";
 import { readAnswer, select } from "./select.ts";
 import type { QueryConfig, QueryResult, Session } from "./session.ts";
@@ -8,6 +17,8 @@ import type { QueryConfig, QueryResult, Session } from "./session.ts";
 export const isolationLevels = ["read committed", "repeatable read", "serializable"] as const;
 export type Isolation = (typeof isolationLevels)[number];
 
+const leftOut = (row: object, column: string) => (row as Record<string, unknown>)[column] === undefined;
+
 export class PostgresTransaction implements Transaction<Schema> {
   readonly location = "server";
   readonly claims: Claims;
@@ -15,6 +26,8 @@ export class PostgresTransaction implements Transaction<Schema> {
   readonly #schema: Schema;
   readonly #session: Session;
   readonly #running = new Set<Promise<unknown>>();
+  /** A table and an id, for each row whose id Postgres has made. */
+  readonly #ids: [string, string][] = [];
   #finished = false;
   #rollbackOnly = false;
 
@@ -32,7 +45,19 @@ export class PostgresTransaction implements Transaction<Schema> {
     );
   }
 
-  readonly insert = this.#operation("insert");
+  readonly insert = (table: string, row: object): Promise<never> =>
+    this.#start(
+      () => change(this.#schema, "insert", table, row),
+      ({ rows: [inserted] }) => {
+        const serial = serialColumn(this.#schema, table);
+        if (serial === undefined) return undefined as never;
+        if (!inserted) throw new TypeError(`a trigger dropped the new row of ${table}, so it has no id`);
+        if (leftOut(row, serial) && this.#ids.length < MAX_IDS) {
+          this.#ids.push([this.#schema[table]!.sqlName ?? table, inserted.id as string]);
+        }
+        return readId(this.#schema, table, inserted.id) as never;
+      },
+    );
   readonly update = this.#operation("update");
   readonly upsert = this.#operation("upsert");
   readonly delete = this.#operation("delete");
@@ -80,13 +105,15 @@ export class PostgresTransaction implements Transaction<Schema> {
     return result;
   }
 
-  /** Runs a mutator, and then waits for any operations that it did not wait for. */
-  async run(mutator: () => unknown): Promise<void> {
+  /** Runs a mutator, and then waits for any operations that it did not wait for. Returns the result for `levada.report`, if any. */
+  async run(mutator: () => unknown): Promise<string | undefined> {
     try {
-      await mutator();
+      const value = await mutator();
       while (this.#running.size > 0) await Promise.all(this.#running);
       if (this.#rollbackOnly)
         throw new TypeError("a transaction inside the mutator rolled back, which undoes the whole write");
+      if (value === undefined && this.#ids.length === 0) return undefined;
+      return JSON.stringify({ ids: this.#ids, value: value === undefined ? undefined : encodeArgs(value) });
     } finally {
       this.#finished = true;
     }

@@ -5,10 +5,10 @@ import {
   OUTCOMES_KEPT,
   firstState,
   type Commit,
-  type Failure,
   type GroupState,
   type News,
   type Request,
+  type Settlement,
   type Storage,
 } from "./storage.ts";
 
@@ -82,7 +82,7 @@ async function readAndWrite(request: Request, tx: StorageTransaction): Promise<N
   write(commit, news.state.settled, tx);
   const behind = seen.commits < news.state.commits;
   const changes = commit.snapshot && behind ? [commit.snapshot] : [...news.changes, ...commit.changes];
-  return { ...news, last, state: commit.state, changes, failures: commit.failures, damaged: false };
+  return { ...news, last, state: commit.state, changes, outcomes: commit.outcomes, damaged: false };
 }
 
 async function read({ seen, wantQueries }: Request, tx: StorageTransaction): Promise<News> {
@@ -103,17 +103,17 @@ async function read({ seen, wantQueries }: Request, tx: StorageTransaction): Pro
   for (const [number, body] of writes) {
     if (number > state.settled) pending.set(number, typeof body === "string" ? body : undefined);
   }
-  const failures = new Map<number, Failure>();
+  const outcomes = new Map<number, Settlement>();
   if (state.settled > seen.settled) {
     const ended = await tx.range("writes", seen.settled, state.settled);
-    for (const [, record] of ended) if (Array.isArray(record)) failures.set(record[0], record[1]);
+    for (const [, record] of ended) if (Array.isArray(record)) outcomes.set(record[0], record[1]);
   }
   return {
     state,
     changes: sound
       ? entries.flatMap((e) => (e?.snapshot && e.commit !== seen.commits + 1 ? e.snapshot : e?.changes))
       : [],
-    failures,
+    outcomes,
     writes: pending,
     last,
     queries: Array.isArray(queries) ? queries.filter(isQuery) : [],
@@ -138,8 +138,8 @@ function write(commit: Commit, settledBefore: number, tx: StorageTransaction): v
     tx.put("log", state.commits, { commit: state.commits, changes, snapshot } satisfies LogEntry);
   }
   if (state.settled <= settledBefore) return;
-  // A failure takes its write's place, so no tab and no reload can find one without the other having gone.
+  // An outcome takes its write's place, so no tab and no reload can find one without the other having gone.
   tx.delete("writes", settledBefore, state.settled);
   tx.delete("writes", 0, state.settled - OUTCOMES_KEPT);
-  for (const failure of commit.failures) tx.put("writes", failure[0], failure);
+  for (const outcome of commit.outcomes) tx.put("writes", outcome[0], outcome);
 }

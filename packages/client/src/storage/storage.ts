@@ -3,13 +3,18 @@
  * tabs share. Any tab adds writes, the leader alone commits, and each reads what it has not yet seen.
  */
 import type { Inspection, Outcome } from "../api.ts";
+import type { RealIds, SettledIds } from "../ids.ts";
 import type { Change } from "../replica/layout.ts";
+import type { Json } from "../schema.ts";
 import type { Verdict } from "../sync/patch.ts";
 
 /** A tab that sleeps through more writes than this no longer learns how its own ended. */
 export const OUTCOMES_KEPT = 20_000;
 
 export type Failure = Exclude<Outcome, { status: "saved" }>;
+
+/** An outcome as it is stored. `value` is what a mutator returned, as `encodeArgs` left it. */
+export type Settlement = Outcome<{ readonly ids?: RealIds; readonly value?: Json }>;
 
 export interface GroupState {
   /** How many commits there have been. */
@@ -32,6 +37,8 @@ export interface GroupState {
   offset: number;
   /** Of the log since the last snapshot, roughly in bytes. */
   logCost: number;
+  /** Unset until a write that may have temporary ids is settled. It is replaced, and never changed. */
+  ids?: SettledIds;
 }
 
 export const firstState: Readonly<GroupState> = {
@@ -53,8 +60,8 @@ export interface Commit {
   readonly changes: readonly Change[];
   /** All rows after the changes, to take the place of the log. */
   readonly snapshot: Change | undefined;
-  /** Of the writes that the state newly settles; the others were saved. */
-  readonly failures: ReadonlyMap<number, Failure>;
+  /** Of the writes that the state newly settles; the others were saved, and have nothing more to tell. */
+  readonly outcomes: ReadonlyMap<number, Settlement>;
   /** The open queries, if they may have changed. */
   readonly queries: readonly string[] | undefined;
 }
@@ -74,7 +81,7 @@ export interface Request {
 export interface News {
   readonly state: GroupState;
   readonly changes: readonly Change[];
-  readonly failures: ReadonlyMap<number, Failure>;
+  readonly outcomes: ReadonlyMap<number, Settlement>;
   /** Pending writes that other tabs added, by number. One that is damaged has no body. */
   readonly writes: ReadonlyMap<number, string | undefined>;
   /** The number of the last write. Those of the request are the last. */
@@ -101,7 +108,7 @@ export class MemoryStorage implements Storage {
 
   async exchange({ seen, adds, commit }: Request): Promise<News> {
     this.#state = commit?.state ?? this.#state;
-    const { changes = [], failures = new Map() } = commit ?? {};
-    return { state: this.#state, changes, failures, writes: new Map(), last: seen.last + adds.length };
+    const { changes = [], outcomes = new Map() } = commit ?? {};
+    return { state: this.#state, changes, outcomes, writes: new Map(), last: seen.last + adds.length };
   }
 }

@@ -3,22 +3,42 @@
  * them, and a write's id is its number less the state's `offset`. So any tab that sends a write gives it the same id.
  */
 import type { Problem } from "../api.ts";
-import { OUTCOMES_KEPT, type Failure, type GroupState } from "../storage/storage.ts";
+import { blocksIn, idsOf, withRealIds, type RealIds, type SettledIds } from "../ids.ts";
+import type { PendingWrite } from "../screen.ts";
+import { OUTCOMES_KEPT, type GroupState, type Settlement } from "../storage/storage.ts";
 import type { Ledger } from "./patch.ts";
 
 const MAX_IN_FLIGHT = 256;
-/** Stands in for a write whose stored form is lost. It must still use up its id, and the node rejects this. */
+/** Stands in for a write that is damaged, or lacks an id. It must still use up its own id, and the node rejects this. */
 const LOST_WRITE = '{"ops":[{"delete":"(a write that was damaged on the device)","row":{}}]}';
+/** The temporary ids of so many settled writes can still be used. While writes are pending, those of `OUTCOMES_KEPT` can. */
+const BLOCKS_KEPT = 500;
+
+const missingId: Problem = { code: "missing_id", message: "it uses the id of a row that was not saved" };
+
+/** Reads the result of a saved write. A backend may have written it, and whatever it says, the write is saved. */
+function readResult(text: string, block = 0): Settlement {
+  const ids: Record<string, string> = {};
+  try {
+    const { ids: made = [], value } = JSON.parse(text);
+    const next = idsOf(block);
+    for (const [table, id] of made) ids[next(table)] = String(BigInt(id));
+    return { status: "saved", ids, value };
+  } catch {
+    return { status: "saved", ids };
+  }
+}
 
 /** The stored writes, as this tab last read them. */
 export interface StoredWrites {
   last(): number;
-  body(number: number): string | undefined;
+  /** In order. It begins with those whose outcomes are not yet stored. */
+  pending(): readonly PendingWrite[];
 }
 
 export class Outbox {
   /** Not yet stored, by number. */
-  failures = new Map<number, Failure>();
+  outcomes = new Map<number, Settlement>();
   /** Set once storage has failed: the last write that it has, and the last outcome. See `Session.retire`. */
   retiring: { readonly last: number; readonly settled: number } | undefined;
   readonly #state: GroupState;
@@ -61,7 +81,9 @@ export class Outbox {
     if (stored.client !== this.#state.client) return messages;
     const upTo = Math.min(stored.sent, this.retiring?.last ?? this.#writes.last());
     for (let number = Math.max(this.#sentHere, this.#state.settled) + 1; number <= upTo; number++) {
-      const body = this.#writes.body(number) ?? LOST_WRITE;
+      const json = this.#write(number)?.json ?? LOST_WRITE;
+      if (this.#awaitsId(number, json)) break;
+      const body = withRealIds(json, this.#state.ids) ?? LOST_WRITE;
       messages.push(
         `{"type":"write","id":${number - stored.offset},"settled":${this.acknowledged(stored)},${body.slice(1)}`,
       );
@@ -70,13 +92,42 @@ export class Outbox {
     return messages;
   }
 
-  settle({ last, rejected }: Ledger): void {
+  #write(number: number): PendingWrite | undefined {
+    return this.#writes.pending().find((write) => write.number === number);
+  }
+
+  /** Whether a write uses a temporary id of an earlier one that is not yet settled. */
+  #awaitsId(number: number, json: string): boolean {
+    const blocks = new Set<number | undefined>(blocksIn(json));
+    const makes = (write: PendingWrite) =>
+      write.number! > this.#state.settled && write.number! < number && blocks.has(write.body.block);
+    return blocks.size > 0 && this.#writes.pending().some(makes);
+  }
+
+  /** Remembers what became of the ids of the writes after a number, which have just been settled. */
+  #keepIds(after: number): void {
     const state = this.#state;
-    const reached = last + state.offset;
-    for (; state.settled < Math.min(reached, state.sent); state.settled++) {
-      const reason = rejected.get(state.settled + 1 - state.offset);
-      if (reason) this.failures.set(state.settled + 1, { status: "rejected", ...reason });
+    const fresh = this.#writes.pending().flatMap(({ number, body }): [number, RealIds | null][] => {
+      if (!body.block || !(number! > after && number! <= state.settled)) return [];
+      const outcome = this.outcomes.get(number!);
+      return [[body.block, outcome && outcome.status !== "saved" ? null : (outcome?.ids ?? {})]];
+    });
+    if (fresh.length === 0) return;
+    const all = [...Object.entries(state.ids ?? {}), ...fresh];
+    const worthKeeping = ([, ids]: (typeof all)[number]) => !ids || Object.keys(ids).length > 0;
+    const idle = state.settled >= this.#writes.last();
+    const kept = idle ? all.filter(worthKeeping).slice(-BLOCKS_KEPT) : all.slice(-OUTCOMES_KEPT);
+    state.ids = kept.length > 0 ? (Object.fromEntries(kept) as SettledIds) : undefined;
+  }
+
+  settle({ last, entries }: Ledger): void {
+    const state = this.#state;
+    const [before, reached] = [state.settled, last + state.offset];
+    while (state.settled < Math.min(reached, state.sent)) {
+      const entry = entries.get(++state.settled - state.offset);
+      if (entry) this.outcomes.set(state.settled, this.#outcomeOf(state.settled, entry));
     }
+    this.#keepIds(before);
     if (reached <= state.settled) return;
     // The ledger has ids that this state never sent. They may have gone to these writes, or to others.
     this.abandon(Math.min(reached, this.#writes.last()), {
@@ -86,14 +137,22 @@ export class Outbox {
     state.offset = state.settled - last;
   }
 
+  #outcomeOf(number: number, entry: Problem): Settlement {
+    const { json = "", body } = this.#write(number) ?? {};
+    if (entry.code === "saved") return readResult(entry.message, body?.block);
+    return { status: "rejected", ...(withRealIds(json, this.#state.ids) === undefined ? missingId : entry) };
+  }
+
   /** Gives up writes that cannot be sent again without the risk of applying them twice. */
   abandon(upTo: number, reason: Problem): void {
     const state = this.#state;
+    const before = state.settled;
     for (let number = Math.max(state.settled, upTo - OUTCOMES_KEPT) + 1; number <= upTo; number++) {
-      this.failures.set(number, { status: "unknown", code: reason.code, message: reason.message });
+      this.outcomes.set(number, { status: "unknown", code: reason.code, message: reason.message });
     }
     state.settled = Math.max(state.settled, upTo);
     state.sent = Math.max(state.sent, upTo);
+    this.#keepIds(before);
   }
 
   /** Gives up the client's id. The writes that are still pending go to the next one. */

@@ -23,7 +23,8 @@ export interface Patch {
 
 export interface Ledger {
   readonly last: number;
-  readonly rejected: ReadonlyMap<number, Problem>;
+  /** By id: why a write was rejected, or under the code `saved`, its result in JSON. */
+  readonly entries: ReadonlyMap<number, Problem>;
 }
 
 /** Throws if the frame is malformed. */
@@ -60,7 +61,7 @@ export function decodePatch(frame: Bytes): Patch {
     version: r.varint(),
     digest: byte() | (byte() << 8) | (byte() << 16) | (byte() << 24),
     queries: byId(verdict),
-    ledger: flags & 4 ? { last: r.varint(), rejected: byId(problem) } : undefined,
+    ledger: flags & 4 ? { last: r.varint(), entries: byId(problem) } : undefined,
     kept: flags & 16 ? r.take(r.varint()) : undefined,
     deletes: items(),
     puts: items(),

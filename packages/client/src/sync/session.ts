@@ -203,9 +203,9 @@ export class Session {
       this.#held && state.logCost > Math.max(this.#held.bytes / 2, LEAST_LOG_COST) ? this.#held.snapshot() : undefined;
     if (snapshot) state.logCost = 0;
     state.commits++;
-    const commit = { state: { ...state }, changes: this.#changes, snapshot, failures: this.#outbox.failures, queries };
+    const commit = { state: { ...state }, changes: this.#changes, snapshot, outcomes: this.#outbox.outcomes, queries };
     this.#changes = [];
-    this.#outbox.failures = new Map();
+    this.#outbox.outcomes = new Map();
     this.#unstoredBytes = 0;
     this.#dirty = false;
     return commit;

@@ -22,7 +22,7 @@ const guest = {
     const seen = { commits: 0, settled: 0, last: 0 };
     const news = await storage.exchange({ seen, adds: [], commit: undefined, look: true, wantQueries: false });
     return Array.from({ length: news.state.settled }, (_, i) => {
-      const { status = "saved", code } = news.failures.get(i + 1) ?? {};
+      const { status = "saved", code }: { status?: Line["outcome"]; code?: string } = news.outcomes.get(i + 1) ?? {};
       return { kind: "reported", write: i + 1, outcome: status, code };
     });
   },
