@@ -398,6 +398,8 @@ Add each new entry at the end.
 - [501](501-equality-as-in-postgres.md) Equality as in Postgres
 - [502](502-every-column-syncs.md) Every column syncs
 - [503](503-text-in-human-order.md) Text in human order
+- [510](510-resuming-by-content.md) Resuming by content, and a position that proves its history
+- [512](512-ids-that-postgres-makes.md) Ids that Postgres makes, values from mutators, and waiting for a commit
 - [530](530-write-rules-for-each-verb.md) Write rules for each verb, and columns that are protected by default
 - [531](531-a-value-too-long-to-sync.md) A value that is too long to sync
 - [532](532-what-one-user-can-put-in-the-ledger.md) What one user can put in the ledger, and the lag that came with it
@@ -458,7 +460,6 @@ Add each new entry at the end.
 | 470 | a fifth reading: frozen groups, and tests that had become easier |
 | 480 | the fourth last check |
 | 500–509 | values: claims that cannot be used, equality as in Postgres, every column type, and text in human order |
-| 510–519 | history: resuming by content, four old doubts traced, and ids that Postgres makes |
 | 530–539 | safe by default: write rules for each verb, values too large to sync, the ledger's bounds, a cheap event trigger |
 | 560–569 | ready to adopt: ORMs, Drizzle's names, the test kit, bindings, server rendering, storage, and retries |
 | 572 | one install, and a loop for development |

@@ -14,8 +14,10 @@ import type {
   AnyQuery,
   Claims,
   Client,
+  Insert,
   Mutators,
   Row,
+  RowChanger,
   RowWriter,
   Schema,
   Status,
@@ -46,7 +48,8 @@ export type Verdict = "saved" | "forbidden" | "not_found" | "constraint" | `muta
 type ArgsOf<F> = F extends (tx: never, ...args: infer Args) => unknown ? Args : never;
 
 /** Reads and writes as one user's client does. A write that is malformed throws, so that it cannot pass for a denial. */
-export interface User<S extends Schema, M> extends RowWriter<S, Promise<Verdict>> {
+export interface User<S extends Schema, M> extends RowChanger<S, Promise<Verdict>> {
+  insert<T extends TableName<S>>(table: T, row: Insert<S, T>): Promise<Verdict>;
   /** Gives all the rows of a table that the user may read, in the order of their keys. */
   read<T extends TableName<S>>(table: T): Promise<readonly Row<S, T>[]>;
   /** Gives the user's answer to any query, declared or not. */
@@ -116,7 +119,7 @@ async function verdictOf({ outcome }: Write): Promise<Verdict> {
 export async function startSandbox<S extends Schema, M extends Mutators<S> = {}>(
   options: SandboxOptions<S, M>,
 ): Promise<Sandbox<S, M>> {
-  const { schema, mutators = {} } = options as SandboxOptions<Schema, Mutators<Schema>>;
+  const { schema, mutators = {} } = options as unknown as SandboxOptions<Schema, Mutators<Schema>>;
   const WebSocket = globalThis.WebSocket ?? (await import("ws")).WebSocket;
   const secret = randomBytes(32).toString("hex");
   const command = startCommand(options);
@@ -164,9 +167,9 @@ export async function startSandbox<S extends Schema, M extends Mutators<S> = {}>
     return Promise.race([ask(client), refused, command.failed]).finally(stopListening);
   }
 
-  /** Returns a version that has every earlier commit. Even a rejected write is settled only by a patch that has those. */
+  /** Returns a version that has every earlier commit. */
   async function catchUp(client: AnyClient): Promise<number> {
-    await client.delete(Object.keys(schema)[0]!, {}).outcome;
+    await client.catchUp();
     return client.inspect().position.version;
   }
 
@@ -189,7 +192,7 @@ export async function startSandbox<S extends Schema, M extends Mutators<S> = {}>
   }
 
   function as(claims: Claims | null): User<Schema, object> {
-    const operation = (verb: keyof RowWriter<Schema, void>) => (table: string, row: object) =>
+    const operation = (verb: keyof RowWriter<Schema>) => (table: string, row: object) =>
       write(claims, (client) => client[verb](table, row as never));
     const mutator = (name: string) => (args: never) => write(claims, (client) => client.mutate[name]!(args));
     return {
