@@ -60,7 +60,7 @@ The test of every type drew a fresh seed in each run, and now takes it from a fl
 ## Still open
 
 - `TestEveryMigrationIsFollowedWithinTheEpoch` once gave up after `VACUUM FULL`, with dawdling. We guessed at the keeper's first look at the catalog, which fell just then,
-  but some hundreds of runs aimed at that did not repeat it. It may be the tailer's bug. The test now prints the tailer's state when it gives up.
+  but some hundreds of runs aimed at that did not repeat it. It may be the tailer's bug. The test now prints the tailer's state when it gives up. (It was [the copy's](511-four-doubts-traced.md).)
 - `TestAQueryClosedInTheLineHasItsGraceFromThen` fails if one thread stands still for 0.2 s while others run. Only shaking did that, once.
 - Clients leave a frozen node after 4.8 s, and the test allows 5. Of about sixty runs that we looked at, the slowest took 4.84 s.
 - The test that kills a writer of the copy, and the engine's storm, depend on timing by design, so no seed fixes them.

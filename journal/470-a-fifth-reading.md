@@ -34,4 +34,4 @@ standby is away, and so did the wait that follows it. That is reading, not proof
 Seeds 20,000,000 to 20,099,999 pass at 66cf9d2, in 13 minutes on 7 cores: 6,392,674 replicas checked, 18,058 patches to frozen groups, 110,165 under a former schema, and 129,313 answers confirmed by Postgres, which was asked about
 every twentieth seed. The excuse above was used once, and those 10,000 seeds pass with the narrower one too. The twins pass on seeds 20,000,000 to 20,009,999.
 
-Of five runs of the 10,000 seeds from 20,080,000, one had another digest, with 3 events fewer in 8 million. All five passed. A collision of the hashes that each process keys anew would do that, but the seed was not found.
+Of five runs of the 10,000 seeds from 20,080,000, one had another digest, with 3 events fewer in 8 million. All five passed. A collision of the hashes that each process keys anew would do that, but the seed was not found. (It was [their order](511-four-doubts-traced.md).)
