@@ -413,4 +413,5 @@ Add each new entry at the end.
 - [562](562-storage-behind-a-small-interface.md) Storage behind a small interface
 - [563](563-a-refusal-for-load-is-no-answer.md) A refusal for load is no answer
 - [564](564-an-apps-own-names.md) An app's own names, from its Drizzle schema
+- [565](565-a-test-kit-that-judges-nothing.md) A test kit that judges nothing
 - [572](572-one-install-and-a-dev-loop.md) One install, and a loop for development

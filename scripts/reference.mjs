@@ -12,7 +12,7 @@ const tool = resolve(".tools/typedoc");
 const made = "<!-- Made from the source by make docs. Edit the comments there, not this file. -->\n";
 
 /** What these files export is for Levada's other packages, and not for apps. */
-const plumbing = /\/src\/(ast\.ts$|replica\/)/;
+const plumbing = /\/src\/((ast|ids)\.ts$|replica\/)/;
 
 /** TypeDoc needs the compiler's JavaScript API, which TypeScript 7 lacks, so it is installed apart, with TypeScript 6. */
 async function loadTypeDoc() {

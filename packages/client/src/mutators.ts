@@ -10,8 +10,11 @@ export interface Claims {
 
 /** The row operations that name the whole key. The fourth is `insert`, which also gives the row's id. */
 export interface RowChanger<S extends Schema, Returns> {
+  /** Changes the columns that are given. The write is rejected if the row is missing. */
   update<T extends TableName<S>>(table: T, row: Update<S, T>): Returns;
+  /** Updates the row with this key, or inserts it if there is none. */
   upsert<T extends TableName<S>>(table: T, row: Upsert<S, T>): Returns;
+  /** Deletes the row with this key. */
   delete<T extends TableName<S>>(table: T, key: Key<S, T>): Returns;
 }
 
