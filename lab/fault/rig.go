@@ -31,6 +31,7 @@ const (
 	standby
 	slowReaders
 	noTrigger
+	recordUsers // clients that ask for their records when they resume; left to choose, few do
 )
 
 const slowShare = 0.2
@@ -66,6 +67,7 @@ func (s *Script) Prepare(ctx context.Context, plan *part.Plan, o *devcluster.Opt
 	r.alone = !s.laps
 	r.url, r.primary, plan.Seconds = plan.Upstream, primary, max(plan.Seconds, s.leastSeconds())
 	r.firstOnly, plan.Drills = plan.FirstShare > 0, true
+	plan.LeanOnRecords = r.needs&recordUsers != 0
 	if r.needs&apart != 0 && o.LogServers == 0 {
 		return errors.New("this fault needs the log, the tailer and the records apart: leave out --embedded")
 	}

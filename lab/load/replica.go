@@ -324,13 +324,14 @@ func (r *replica) content() protocol.Content {
 	return protocol.NewContent(fingerprints)
 }
 
-// offer describes the replica for a hello, in the shorter of two ways, as the real clients do.
-func (r *replica) offer() (*protocol.Held, protocol.Content) {
+// offer describes the replica for a hello, in the shorter of two ways, as the real clients do. With byRecord, it goes by
+// the record whenever there is one.
+func (r *replica) offer(byRecord bool) (*protocol.Held, protocol.Content) {
 	if r.schema == nil {
 		return nil, nil
 	}
 	if r.stored == r.since {
-		if held := r.held(); len(held.Gained)+len(held.Lost) <= protocol.ContentSize(r.rows.len) {
+		if held := r.held(); byRecord || len(held.Gained)+len(held.Lost) <= protocol.ContentSize(r.rows.len) {
 			return held, nil
 		}
 	}

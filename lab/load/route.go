@@ -100,7 +100,7 @@ func (t *thin) followLink() {
 	var hello *protocol.Hello
 	if e.Greet {
 		hello = t.hello()
-		hello.Held, hello.Content = t.user.replica.offer()
+		hello.Held, hello.Content = t.user.replica.offer(t.user.crowd.plan.LeanOnRecords)
 	}
 	if e.Dial != "" {
 		r.present = t.dial(e.Socket, e.Dial, "", hello)
