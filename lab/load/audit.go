@@ -141,6 +141,21 @@ func (t *timeline) stale(r *replica, until measure.Time, current bool) (commits 
 	return commits
 }
 
+// auditReplaced looks at each row that a patch replaced or deleted, and checks that the client had it as Postgres did at the
+// version that the patch starts from. So a row that was stale for a moment is found on any client, and audit finds one
+// that is still stale at the end.
+func (t *timeline) auditReplaced(d delivery) {
+	for _, c := range d.changes {
+		if !d.continues || c.columns == nil || c.older {
+			continue
+		}
+		if at, _ := t.around(c.row, d.from); t.differs(at, c.columns, content{sum: c.was}, false) {
+			t.violations.add(t.tally, check.OneVersion, "a row was stale until a later patch", "client", d.client,
+				"changed", t.commits[t.touches[at].commit].version, "held", d.from)
+		}
+	}
+}
+
 // isCurrent reports whether each row that the user holds is as the last commit left it.
 func (t *timeline) isCurrent(ctx context.Context, u *user) (current bool) {
 	u.mu.Lock()

@@ -143,3 +143,28 @@ func TestAReplicaMayLackOnlyWhatAMigrationIsHiding(t *testing.T) {
 		}
 	}
 }
+
+// The node reaches version 2 without the change of a, and sends that with version 3. Every digest agrees.
+func TestARowThatWasStaleForOnePatchIsFound(t *testing.T) {
+	type rows = map[string]string
+	for violations, patches := range [][]rows{
+		{{"a": "1", "b": "1"}, {"b": "2"}},
+		{{"b": "1"}, {"a": "1", "b": "2"}},
+	} {
+		s, r, tally := newSource(t), new(replica), measure.NewTally()
+		line := newTimeline(tally)
+		line.add(commitsOf("", "a=1 b=1", "b=2"))
+		_, _ = r.apply(s.patch(1, rows{"a": "0", "b": "0"}), s.node)
+		for _, changed := range patches {
+			p := s.patch(s.version+1, changed)
+			changes, err := r.apply(p, s.node)
+			if err != nil {
+				t.Fatal(err)
+			}
+			line.sample(delivery{from: p.FromVersion, to: p.Version, changes: changes, continues: true})
+		}
+		if len(tally.Violations) != violations {
+			t.Errorf("%v gave %v", patches, tally.Violations)
+		}
+	}
+}

@@ -55,7 +55,7 @@ type crowd struct {
 
 	stopped    atomic.Bool // no more navigation
 	live       atomic.Int64
-	violations atomic.Int64
+	violations violations
 	bytes      atomic.Int64
 	patches    atomic.Int64
 	delivered  atomic.Int64 // counts the patches that only commits can have caused
@@ -265,9 +265,16 @@ func (c *crowd) miss(kind measure.Count, at measure.Time, why any) {
 }
 
 func (c *crowd) violation(u *user, promise check.Promise, what string, detail any) {
+	c.violations.add(c.tally, promise, what, "client", u.name, "claims", string(u.who.Claims), "detail", detail)
+}
+
+// violations counts each in a tally, and logs the first few with their details.
+type violations struct{ count atomic.Int64 }
+
+func (v *violations) add(tally *measure.Tally, promise check.Promise, what string, details ...any) {
 	text := fmt.Sprintf("promise %d (%s)", int(promise), what)
-	if c.violations.Add(1) <= loggedViolations {
-		slog.Error(text, "client", u.name, "claims", string(u.who.Claims), "detail", detail)
+	if v.count.Add(1) <= loggedViolations {
+		slog.Error(text, details...)
 	}
-	c.tally.Violation("%s", text)
+	tally.Violation("%s", text)
 }

@@ -44,14 +44,15 @@ func (u *user) patched(p *protocol.Patch, from *node, at measure.Time) error {
 		u.crowd.tally.Event("%s", NewEpoch)
 	}
 	if len(changes) > 0 && p.Version > p.FromVersion {
+		continues := !p.First && had != nil && had.id == from.schema.id
 		if len(p.Queries) == 0 && !p.First {
 			u.crowd.delivered.Add(1)
 		}
 		u.crowd.timeline.deliver(delivery{
 			from: p.FromVersion, to: p.Version, at: at, arrived: u.arrival.due, changes: changes,
 			wait: u.commitWait(p), claims: u.who.Claims, queries: u.queries,
-			onlyCommits: len(p.Queries) == 0 && !p.First && !p.Claims && had != nil && had.id == from.schema.id,
-			reloaded:    had != nil && had.id != from.schema.id && p.PutCount > len(changes),
+			client: u.name, continues: continues, onlyCommits: continues && len(p.Queries) == 0 && !p.Claims,
+			reloaded: had != nil && had.id != from.schema.id && p.PutCount > len(changes),
 		})
 	}
 	u.subscriptions.patched(p)

@@ -95,6 +95,7 @@ type change struct {
 	row     part.RowID
 	was     part.Content
 	columns *columns // that was stands for; nil if the replica did not hold the row
+	older   bool     // those are the columns of an earlier schema
 }
 
 func (r *replica) forget() {
@@ -248,7 +249,8 @@ func rehash(term, from, to uint32) uint32 {
 func (r *replica) retire(ref rowRef) change {
 	defer ref.release()
 	h := ref.row()
-	c := change{h.id, h.content, cmp.Or(r.older[h.id].columns, r.schema.columns[h.table])}
+	former := r.older[h.id].columns
+	c := change{row: h.id, was: h.content, columns: cmp.Or(former, r.schema.columns[h.table]), older: former != nil}
 	delete(r.older, h.id)
 	r.digest -= h.term
 	return c

@@ -27,8 +27,9 @@ const (
 // slot has reached its version, so the users never do. The wait is bounded by the observer, which ends a run whose
 // slot has failed.
 type timeline struct {
-	tally *measure.Tally
-	calls chan func()
+	tally      *measure.Tally
+	violations violations
+	calls      chan func()
 
 	mu       sync.Mutex
 	arriving []delivery
@@ -75,6 +76,8 @@ type delivery struct {
 	changes     []change
 	onlyCommits bool // nothing but commits can have caused it
 	reloaded    bool // a migration had it send a table again
+	continues   bool // it follows another patch on the same socket, under the same schema
+	client      string
 	claims      json.RawMessage
 	queries     []protocol.Query // that the client had open or in their grace period
 }
@@ -181,6 +184,7 @@ func (t *timeline) join(all bool) {
 // that this leaves out are kept as StrictCommit, so the report shows what the choice is worth. Where the choice
 // makes a long wait, the checker asks SQL whether the row was in sight.
 func (t *timeline) sample(d delivery) {
+	t.auditReplaced(d)
 	t.owed, t.doubted, t.certain = t.owed[:0], t.doubted[:0], t.certain[:0]
 	unexplained := 0
 	for _, c := range d.changes {
