@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// A shorter patch fits in a new connection's first flight of packets, and would save a few milliseconds at most.
-	leastCompressedBytes = 8 << 10
+	// TCP's slow start carries 43 KB in two round trips. Compressing a shorter patch seldom saves one of them, and those
+	// patches are so many that it would cost a node a twelfth of its time.
+	leastCompressedBytes = 40 << 10
 	// maxCompressingBytes take about 50 ms. While so many wait, further patches leave as they are.
 	maxCompressingBytes = 8 << 20
 )

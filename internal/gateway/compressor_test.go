@@ -33,11 +33,14 @@ func TestLargePatchesAreCompressedAndKeepTheirOrder(t *testing.T) {
 		hello.Deflate = true
 		p, g := r.connect(hello)
 		var sent [][]byte
-		for step, rows := range []int{5000, 1, 300, 2, 400, 500, 3} {
+		for step, rows := range []int{5000, 1, 1500, 700, 2000, 2500, 3} {
 			sent = append(sent, patchOf(uint64(step), step, rows))
 			g.Socket.SendPatch(sent[step], false)
 		}
-		for _, want := range sent {
+		for i, want := range sent {
+			if i > 0 && len(want) >= largeFrameBytes {
+				expect[*protocol.Large](p)
+			}
 			got := p.frame().Payload
 			if wantSamePatch(t, got, want); len(got) < len(want) != (len(want) >= leastCompressedBytes) {
 				t.Errorf("a patch of %d bytes came in %d", len(want), len(got))

@@ -27,12 +27,15 @@ export function makeTab(driver: StorageDriver, Socket: typeof WebSocket) {
     outcomes: [] as Outcome[],
     openSockets: 0,
     patchBytes: 0,
+    /** Of the latest socket that opened. */
+    subprotocol: "",
   };
 
   class Counted extends Socket {
     constructor(url: string, protocols?: string[]) {
       super(url, protocols);
       state.openSockets++;
+      this.addEventListener("open", () => (state.subprotocol = this.protocol));
       this.addEventListener("close", () => state.openSockets--);
       this.addEventListener("message", ({ data }) => (state.patchBytes += data.byteLength ?? 0));
     }

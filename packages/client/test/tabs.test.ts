@@ -25,6 +25,14 @@ describe.each<Platform<BrowserTab>>([chromium, firefox])("tabs in $name", (platf
     await rig().sql("ALTER TABLE issue DROP added");
   });
 
+  test("send the hello with the upgrade request, and read a compressed patch", async () => {
+    const page = await open({ project: 7 });
+    expect(await page.evaluate(() => tab.subprotocol)).toBe("levada");
+    await rig().sql("UPDATE issue SET title = repeat('x', 200000) WHERE id = 700");
+    await expect.poll(async () => (await texts(page, 7)).some((text) => text.length === 200_000)).toBe(true);
+    expect(await page.evaluate(() => tab.patchBytes)).toBeLessThan(50_000);
+  });
+
   test("share one socket, their rows, their pending writes and their rejections", async () => {
     const [a, b] = [await open(), await open({ project: 2 })];
     expect([await a.evaluate(() => tab.openSockets), await b.evaluate(() => tab.openSockets)]).toEqual([1, 0]);

@@ -7,7 +7,9 @@ import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
 import { q, schema } from "./tracker.ts";
 
 let rig: Rig;
-beforeAll(async () => void (rig = await startRig({ sql: someIssues })));
+beforeAll(
+  async () => void (rig = await startRig({ sql: `${someIssues} UPDATE issue SET title = repeat(title, 30);` })),
+);
 afterAll(() => rig.stop());
 
 function connect(Socket: unknown) {
