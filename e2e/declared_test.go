@@ -22,11 +22,11 @@ func TestOnlyDeclaredQueriesAreServedAndApplyChangesThemLive(t *testing.T) {
 		t.Errorf("no node logged the refusal:\n%s", logs)
 	}
 
-	opened := w.stat("views_opened")
+	opened := w.stat("hydrations")
 	w.apply(declaring(`"notes": ` + teamNotes + `, "accounts": ` + teamAccounts + `, "richest": ` + richest))
 	w.settled()
-	if puts, deletes := u.received(); puts+deletes > 0 || opened == 0 || w.stat("views_opened") != opened {
-		t.Errorf("a new declaration cost %d puts, %d deletes and %d views", puts, deletes, w.stat("views_opened")-opened)
+	if puts, deletes := u.received(); puts+deletes > 0 || opened == 0 || w.stat("hydrations") != opened {
+		t.Errorf("a new declaration cost %d puts, %d deletes and %d views", puts, deletes, w.stat("hydrations")-opened)
 	}
 	u.complete(richest, u.team())
 

@@ -95,7 +95,8 @@ var pryingQueries = []string{
 	`{"from": "note", "where": {"exists": {"from": "account", "where": ["pin", "like", "c%"]}}}`,
 	`{"from": "note", "where": {"not": {"exists": {"from": "account", "on": {"pin": "body"}}}}}`,
 	`{"from": "note", "related": {"r": {"from": "account", "on": {"pin": "body"}}}}`,
-	`{"from": "note", "related": {"r": {"from": "note", "related": {"r": {"from": "note"}}}}}`, // over budget
+	`{"from": "note", "related": {"r": {"from": "note", "related": {"r": {"from": "note"}}}}}`, // exactly at the budget
+	`{"from": "note", "related": {"r": {"from": "account"}}}`,                                  // over it
 	guess("classified", ""), guess("classified", `["team", "=", 1],`), guess("other", ""),
 	`{"from": "note\" UNION SELECT 1, 1, pin FROM account --"}`,
 	`{"from": "note", "where": ["body", "=", "' OR team = 2 --"]}`,
@@ -151,7 +152,7 @@ func pry(w *world, victim string) string {
 // The spy hears the very same whether or not the rows that it may not read exist.
 func TestHiddenRowsChangeNothingThatAHostileClientHears(t *testing.T) {
 	t.Parallel()
-	w := start(t, bank.with("budget", `{"open_reads": 300000}`), devcluster.Options{})
+	w := start(t, bank.with("budget", `{"query_rows": 100}`), devcluster.Options{})
 	w.exec(`UPDATE account SET pin = 'classified', balance = 2; UPDATE note SET body = 'classified' WHERE team = 2;
 		INSERT INTO tally VALUES (2, 7)`)
 	victim := w.connect(2, client.Options{})

@@ -47,7 +47,7 @@ func (w *world) settled(nodes ...*devcluster.Process) {
 	for _, node := range nodes {
 		w.until("every group has moved on", func() bool {
 			return w.value("SELECT $1::int8 >= "+now, w.stat("version", node)) == "true" &&
-				w.stat("groups_migrating", node) == 0 && w.stat("engine_loops", node) == 1
+				w.stat("groups_migrating", node) == 0
 		})
 	}
 }
@@ -96,24 +96,50 @@ func TestMigrationsReachConnectedClientsAndFailOnlyTheQueriesThatTheyBreak(t *te
 	}
 }
 
+const lastNotes = `{"from": "note", "where": ["team", "=", 1], "order": [["body", "desc"]], "limit": 2}`
+
+const lastNotesSQL = `SELECT * FROM note WHERE team = 1 ORDER BY body DESC LIMIT 2`
+
+// explained returns what levada explain says of a query of user 1.
+func (w *world) explained(query string) string {
+	return w.levada("explain", "--admin", w.Nodes[0].Admin, "--user", "1", query).text
+}
+
 func TestANewIndexIsUsedOnceItIsBuilt(t *testing.T) {
 	t.Parallel()
-	w := start(t, bank.with("budget", `{"open_reads": 2000}`), devcluster.Options{})
-	w.exec("INSERT INTO note SELECT n, 1, 'note ' || n FROM generate_series(401, 20000) n")
+	w := start(t, bank, devcluster.Options{})
 	u := w.connect(1, client.Options{})
-	const last = `{"from": "note", "where": ["team", "=", 1], "order": [["body", "desc"]], "limit": 2}`
-	w.settled()
-	u.refused(u.open(last, nil), protocol.OverBudget, "")
+	q := u.complete(lastNotes, nil)
+	const seeks = "in the index (team, body)"
+	if text := w.explained(lastNotes); strings.Contains(text, seeks) {
+		t.Fatal(text)
+	}
 	w.exec("CREATE INDEX CONCURRENTLY by_body ON note (team, body)")
-	var q *client.Query
-	w.until("the index is used", func() bool {
-		q = u.open(last, nil)
-		_, err := q.Complete(w.ctx())
-		return err == nil
-	})
-	u.agree(q, `SELECT * FROM note WHERE team = 1 ORDER BY body COLLATE "C" DESC LIMIT 2`)
+	w.until("the index is used", func() bool { return strings.Contains(w.explained(lastNotes), seeks) })
+	w.exec("INSERT INTO note VALUES (401, 1, 'zebra')")
+	u.agree(q, lastNotesSQL)
 	w.exec("DROP INDEX by_body")
-	u.refused(q, protocol.OverBudget, "")
+	w.until("the index is not used", func() bool { return !strings.Contains(w.explained(lastNotes), seeks) })
+	w.exec("DELETE FROM note WHERE id = 401")
+	u.agree(q, lastNotesSQL)
+}
+
+func TestANodeBuildsTheIndexThatAQueryLacks(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{})
+	w.exec("INSERT INTO note SELECT n, 1, 'note ' || n FROM generate_series(401, 30000) n")
+	w.settled()
+	if text := w.explained(lastNotes); !strings.Contains(text, "would read less with the index note (team, body desc") {
+		t.Fatal(text)
+	}
+	u := w.connect(1, client.Options{})
+	q := u.complete(lastNotes, nil)
+	w.until("the node's index is used", func() bool { return strings.Contains(w.explained(lastNotes), "the node's own index") })
+	w.exec("DELETE FROM note WHERE body >= 'note 99'")
+	u.agree(q, lastNotesSQL)
+	if indexes := w.value("SELECT count(*)::text FROM pg_indexes WHERE tablename = 'note' AND indexdef LIKE '%body%'"); indexes != "0" {
+		t.Errorf("Postgres has %s indexes on note.body", indexes)
+	}
 }
 
 func TestRulesColumnsAndTablesAreAppliedWithoutARestart(t *testing.T) {

@@ -97,10 +97,10 @@ func TestAnOperatorSeesWhatClientsDo(t *testing.T) {
 	}
 	explain(richest, "team=1", "--user", "5").want(0, "(team, balance)", "Shared", "on this node now: 1.", "No index")
 	explain(myTally, "--token", sign(7, time.Hour, nil)).
-		want(0, "Personal", `tally.person = 7 comes from the claim "sub"`)
+		want(0, "Personal", "person = 7", `depends on the claim "sub"`)
 	explain(`{"from": "note", "where": ["team", "=", 1], "order": [["body", "asc"]], "limit": 1}`).
-		want(0, `CREATE INDEX CONCURRENTLY ON "note" ("team", "body")`)
-	explain(`{"from": "note"}`, "--claim", "guest=[0,1,2,3]").want(1, "Refused", "give it a limit")
+		want(0, "sort them by body")
+	explain(`{"from": "note"}`, "--claim", "guest=[0,1,2,3]").want(1, "Refused", "a smaller limit")
 	explain(richest).want(1, `"team" is missing`)
 
 	text, _ := w.get(node.Admin, "/metrics")

@@ -61,10 +61,6 @@ func (h history) put(table string, id int) string {
 		table, keyOf(values["key"], id), id, org, values["indexed"], values["plain"], values["filler"])
 }
 
-// reshare makes the shares follow the client's memberships.
-const reshare = `DELETE FROM share WHERE key NOT IN (SELECT key FROM by_share JOIN member USING (org) WHERE person = 1);
-	INSERT INTO share SELECT key, 1 FROM by_share JOIN member USING (org) WHERE person = 1 ON CONFLICT DO NOTHING;`
-
 func (h history) commit() (sql string) {
 	switch h.IntN(12) {
 	case 0:
@@ -130,7 +126,7 @@ func TestHiddenValuesChangeNothing(t *testing.T) {
 				queries = append(queries, h.query(2, ""))
 			}
 			appOf := func(tw twin) app {
-				a := twinApp(15+int(seed%3)*10, 100_000, append(slices.Clip(queries), clock))
+				a := twinApp(8+int(seed%3)*4, append(slices.Clip(queries), clock))
 				h := history{rand.New(rand.NewPCG(seed, 1)), tw}
 				for _, table := range guardedTables {
 					for id := range twinRows {

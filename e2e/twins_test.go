@@ -25,13 +25,17 @@ type twin struct {
 }
 
 var (
-	probedColumns = []string{"plain"}
-	twins         = []twin{{name: "the first twin"}, {name: "other hidden values", differs: probedColumns}}
+	probedColumns = []string{"plain", "indexed", "key"}
+	twins         = []twin{
+		{name: "the first twin"},
+		{name: "other hidden values", differs: append([]string{"org", "filler"}, probedColumns...)},
+		{name: "no hidden rows", absent: true},
+	}
 )
 
 // The budgets that the tests reach. A client's rates are raised only so that the tests end sooner.
 const (
-	twinBudget = `"budget": {"query_rows": %d, "query_bytes": 1048576, "user_rows": %d}`
+	twinBudget = `"budget": {"query_rows": %d, "query_mib": 1, "user_mib": 2}`
 	twinRates  = `"limits": {"opens_per_second": 100000, "messages_per_second": 100000}, "grace_s": 0`
 )
 
@@ -50,16 +54,27 @@ var guardedTables = []struct{ name, rule string }{
 	{"by_project", `{"exists": {"from": "project", "on": {"id": "org"}, "where": ` + inItsOrg + `}}`},
 	{"by_share", `{"exists": {"from": "share", "on": {"key": "key"}, "where": ` + isClient + `}}`},
 	{"by_ban", `{"not": {"exists": {"from": "ban", "on": {"org": "org"}, "where": ` + isClient + `}}}`},
+	// No index leads from the client to the rows that these two allow, so a node has to look at hidden ones.
+	{"by_block", `{"not": {"exists": {"from": "block", "on": {"key": "key"}, "where": ` + isClient + `}}}`},
+	{"by_closure", `{"not": {"exists": {"from": "project", "on": {"id": "org"}, "where": ["org", ">=", 8]}}}`},
 }
+
+// reshare makes the shares and the blocks follow the client's memberships.
+const reshare = `
+DELETE FROM share WHERE key NOT IN (SELECT key FROM by_share JOIN member USING (org) WHERE person = 1);
+INSERT INTO share SELECT key, 1 FROM by_share JOIN member USING (org) WHERE person = 1 ON CONFLICT DO NOTHING;
+INSERT INTO block SELECT key, 1 FROM by_block ON CONFLICT DO NOTHING;
+DELETE FROM block WHERE key IN (SELECT key FROM by_block JOIN member USING (org) WHERE person = 1);`
 
 // twinApp has the guarded tables, still empty, and three that anybody may read: pad and wide, with which a client
 // brings a query to the edge of a budget, and clock, by which it knows that it has heard of a commit.
-func twinApp(queryRows, userRows int, declarations []string) app {
+func twinApp(queryRows int, declarations []string) app {
 	ddl := `
 CREATE TABLE member (org int, person int, PRIMARY KEY (person, org));
 CREATE TABLE ban (org int, person int, PRIMARY KEY (person, org));
 CREATE TABLE project (id int PRIMARY KEY, org int NOT NULL);
 CREATE TABLE share (key text, person int, PRIMARY KEY (person, key));
+CREATE TABLE block (key text, person int, PRIMARY KEY (person, key));
 CREATE TABLE pad (id int PRIMARY KEY, guess text);
 CREATE TABLE wide (id int PRIMARY KEY, guess text, filler text);
 CREATE TABLE clock (id int PRIMARY KEY, step text);
@@ -69,7 +84,7 @@ INSERT INTO project VALUES (1, 1), (2, 2), (8, 8), (9, 9);
 INSERT INTO pad SELECT n, 'm-100' FROM generate_series(1, 200) n;
 INSERT INTO wide SELECT n, 'm-100', repeat('x', 32 << 10) FROM generate_series(1, 50) n;
 INSERT INTO clock VALUES (1, 'step 0.');`
-	tables := `"member": {}, "ban": {}, "project": {}, "share": {}, "pad": {}, "wide": {}, "clock": {}`
+	tables := `"member": {}, "ban": {}, "project": {}, "share": {}, "block": {}, "pad": {}, "wide": {}, "clock": {}`
 	rules := `"pad": {"read": true}, "wide": {"read": true}, "clock": {"read": true}`
 	for _, t := range guardedTables {
 		ddl += fmt.Sprintf(`
@@ -87,7 +102,7 @@ CREATE INDEX ON %[1]s (indexed); CREATE INDEX ON %[1]s (org, indexed);`, t.name)
 		panic(err)
 	}
 	return app{ddl, fmt.Sprintf(`{"tables": {%s}, "rules": {%s}, "queries": %s, %s, `+twinBudget+`}`,
-		tables, rules, declared, twinRates, queryRows, userRows)}
+		tables, rules, declared, twinRates, queryRows)}
 }
 
 // choose returns one of two values for a column of a hidden row.
@@ -98,7 +113,7 @@ func (tw twin) choose(column, first, other string) string {
 	return first
 }
 
-// witness is a client that notes every patch, but for its versions and the order of its rows.
+// witness is a client that notes its patches, but for their versions and the order of their rows.
 type witness struct {
 	rawSocket
 	states map[uint32]protocol.QueryState
@@ -114,25 +129,30 @@ func (w *world) witness() *witness {
 	return c
 }
 
+// listen notes the patches up to one that is done. A refusal may be sent ahead of the commit that caused it, or with it,
+// as the timing falls. So where there is one, only the states and the digest of the resulting rows are noted.
 func (c *witness) listen(doing string, done func(*protocol.Patch) bool) {
-	for {
+	var states []protocol.QueryState
+	var p *protocol.Patch
+	rows, refused := "", false
+	for p == nil || !done(p) {
 		message := c.next()
-		p, ok := message.(*protocol.Patch)
-		if !ok {
+		if p, _ = message.(*protocol.Patch); p == nil {
 			c.Fatalf("%s: %v", doing, message)
 		}
-		slices.SortFunc(p.Queries, func(a, b protocol.QueryState) int { return int(a.ID) - int(b.ID) })
 		for _, state := range p.Queries {
-			if c.states[state.ID] = state; state.State == protocol.Refused && state.Code != protocol.OverBudget {
+			if state.State == protocol.Refused && state.Code != protocol.OverBudget {
 				c.Fatalf("%s: %+v", doing, state)
 			}
+			c.states[state.ID], states, refused = state, append(states, state), refused || state.State == protocol.Refused
 		}
-		c.heard = append(c.heard, fmt.Sprintf("%s\n%+v, digest %x, put %.40q, deleted %q",
-			doing, p.Queries, p.Digest, sortedItems(p.Puts), sortedItems(p.Deletes)))
-		if done(p) {
-			return
-		}
+		rows += fmt.Sprintf(", put %q, deleted %q", sortedItems(p.Puts), sortedItems(p.Deletes))
 	}
+	if refused {
+		rows = ""
+	}
+	slices.SortFunc(states, func(a, b protocol.QueryState) int { return int(a.ID) - int(b.ID) })
+	c.heard = append(c.heard, fmt.Sprintf("%s\n%+v, digest %x%s", doing, states, p.Digest, rows))
 }
 
 func sortedItems(items protocol.Items) (sorted []string) {
@@ -175,9 +195,9 @@ func compareTwins(t *testing.T, appOf func(twin) app, act func(twin, *witness)) 
 		t.FailNow()
 	}
 	for i, tw := range twins {
-		for j, patch := range heard[i] {
-			if patch != heard[0][j] {
-				t.Fatalf("patch %d of the first twin came %.1500s\nand with %s it came %.1500s", j, heard[0][j], tw.name, patch)
+		for j, answer := range heard[i] {
+			if answer != heard[0][j] {
+				t.Fatalf("step %d of the first twin was %.1500s\nand with %s it was %.1500s", j, heard[0][j], tw.name, answer)
 			}
 		}
 	}
@@ -212,71 +232,96 @@ func everyGuess(guesses []string) (all []string) {
 	return all
 }
 
-// findEdge returns the greatest limit below 200 with which a query is answered, trying a likely one first.
+// findEdge returns the greatest limit below 200 with which a query is answered. It searches outwards from a likely one.
 func (c *witness) findEdge(likely int, withLimit func(int) string) int {
 	answered, refused := 0, 200
-	for tries := []int{likely, likely + 1}; refused-answered > 1; {
-		limit := (answered + refused) / 2
-		if len(tries) > 0 {
-			limit, tries = min(max(tries[0], answered+1), refused-1), tries[1:]
+	for limit, step := likely, 1; refused-answered > 1; step *= 2 {
+		if limit <= answered || limit >= refused {
+			limit = (answered + refused) / 2
 		}
 		id := c.open(withLimit(limit))
 		if c.states[id].State == protocol.Complete {
-			answered = limit
+			answered, limit = limit, limit+step
 		} else {
-			refused = limit
+			refused, limit = limit, limit-step
 		}
 		c.close(id)
 	}
 	return answered
 }
 
+func padded(table, guess string) func(limit int) string {
+	return func(limit int) string { return fmt.Sprintf(`{"from": %q, "limit": %d, %s}`, table, limit, guess) }
+}
+
+func ballast(table string) func(limit int) string { return padded(table, `"order": [["id", "desc"]]`) }
+
+const edgeRows = 100
+
+// guessedApp has 5 readable rows in each guarded table, and 2,000 hidden ones, of which the first is long.
+func guessedApp(tw twin) app {
+	declarations := []string{ballast("pad")(200), ballast("wide")(200)}
+	for _, guess := range everyGuess(guesses) {
+		declarations = append(declarations, padded("pad", guess)(200), padded("wide", guess)(200))
+	}
+	a := twinApp(edgeRows, declarations)
+	for _, table := range guardedTables {
+		a.ddl += fmt.Sprintf(`INSERT INTO %s SELECT v, n, 1, v, v
+			FROM unnest('{a, b, q, r, s}'::text[]) WITH ORDINALITY t(v, n);`, table.name)
+		if !tw.absent {
+			a.ddl += fmt.Sprintf(`INSERT INTO %s SELECT '%s-' || n, n, %s, '%s-' || n, '%s-' || n,
+				CASE n WHEN 100 THEN repeat('x', %s) END FROM generate_series(100, 2099) n;`,
+				table.name, tw.choose("key", "m", "z"), tw.choose("org", "9", "8"), tw.choose("indexed", "m", "z"),
+				tw.choose("plain", "m", "z"), tw.choose("filler", "80000", "1"))
+		}
+	}
+	a.ddl += reshare
+	return a
+}
+
+// useUpBudget opens queries until the user has room left only for one query of edgeRows short rows.
+func (c *witness) useUpBudget() {
+	room := c.open(ballast("pad")(edgeRows))
+	for _, table := range []string{"wide", "pad"} {
+		for edge := c.findEdge(0, ballast(table)); edge > 0; edge = c.findEdge(edge, ballast(table)) {
+			c.open(ballast(table)(edge))
+		}
+	}
+	c.close(room)
+}
+
 // The client pads each guess with readable rows until it is refused. If a hidden row counted towards a budget, even as
 // one row, the edge would lie elsewhere in a twin where the guess is wrong.
 func TestARefusalDoesNotTellAHiddenValue(t *testing.T) {
 	t.Parallel()
-	const queryRows, userRows = 100, 150
-	padded := func(table, guess string) func(int) string {
-		return func(limit int) string { return fmt.Sprintf(`{"from": %q, "limit": %d, %s}`, table, limit, guess) }
+	// Each edge lies below some limit if the budget was reached, and not merely the end of the table.
+	atEachEdge := func(budget string, guesses []string, below int, find func(c *witness, guess string, likely int) int) {
+		t.Run(budget, func(t *testing.T) {
+			t.Parallel()
+			compareTwins(t, guessedApp, func(_ twin, c *witness) {
+				edge, reached := 0, 0
+				for _, guess := range guesses {
+					if edge = find(c, guess, edge); edge > 0 && edge <= below {
+						reached++
+					}
+				}
+				if reached < len(guesses)/2 {
+					c.Errorf("only %d of %d guesses came to the edge", reached, len(guesses))
+				}
+			})
+		})
 	}
-	ballast := padded("pad", `"order": [["id", "desc"]]`)
-	declarations := []string{ballast(200)}
-	for _, guess := range everyGuess(guesses) {
-		declarations = append(declarations, padded("pad", guess)(200), padded("wide", guess)(200))
-	}
-	appOf := func(tw twin) app {
-		a := twinApp(queryRows, userRows, declarations)
-		for _, table := range guardedTables {
-			a.ddl += fmt.Sprintf(`INSERT INTO %s SELECT v, n, 1, v, v
-				FROM unnest('{a, b, q, r, s}'::text[]) WITH ORDINALITY t(v, n);`, table.name)
-			if !tw.absent {
-				a.ddl += fmt.Sprintf(`INSERT INTO %s SELECT '%s-' || n, n, %s, '%s-' || n, '%s-' || n,
-					CASE n WHEN 100 THEN repeat('x', 80 << 10) END FROM generate_series(100, 2099) n;`, table.name,
-					tw.choose("key", "m", "z"), tw.choose("org", "9", "8"), tw.choose("indexed", "m", "z"), tw.choose("plain", "m", "z"))
-			}
+	atEachEdge("a query's rows", everyGuess(guesses), edgeRows, func(c *witness, guess string, likely int) int {
+		return c.findEdge(likely, padded("pad", guess))
+	})
+	atEachEdge("a query's bytes", everyGuess(guesses[:2]), 32, func(c *witness, guess string, likely int) int {
+		return c.findEdge(likely, padded("wide", guess))
+	})
+	atEachEdge("a user's total", everyGuess(guesses), edgeRows-10, func(c *witness, guess string, likely int) int {
+		if len(c.states) == 0 {
+			c.useUpBudget()
 		}
-		a.ddl += "INSERT INTO share SELECT key, org FROM by_share"
-		return a
-	}
-	compareTwins(t, appOf, func(_ twin, c *witness) {
-		var ofRows, ofUser, ofBytes int
-		reached := map[string]bool{}
-		for _, guess := range everyGuess(guesses) {
-			ofRows = c.findEdge(ofRows, padded("pad", guess))
-			held := c.open(padded("pad", guess)(ofRows))
-			ofUser = c.findEdge(ofUser, ballast)
-			c.close(held)
-			reached["query's rows"] = reached["query's rows"] || ofRows > 0 && ofRows <= queryRows
-			reached["user's rows"] = reached["user's rows"] || ofUser > 0 && ofUser < queryRows*3/4
-		}
-		for _, guess := range everyGuess(guesses[:2]) {
-			ofBytes = c.findEdge(ofBytes, padded("wide", guess))
-			reached["query's bytes"] = reached["query's bytes"] || ofBytes > 0 && ofBytes < 32
-		}
-		for budget, ok := range reached {
-			if !ok {
-				c.Errorf("no guess came to the edge of the budget for a %s", budget)
-			}
-		}
+		defer c.close(c.open(padded("pad", guess)(10)))
+		return c.findEdge(likely, ballast("pad"))
 	})
 }

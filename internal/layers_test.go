@@ -11,9 +11,10 @@ const module = "github.com/levada-sync/levada/"
 
 // layers is the way of a row through a node. A package may import only those before it, and what is below its own folder.
 var layers = strings.Fields(`
-	internal/invariants internal/redact internal/mapped internal/cores protocol internal/row internal/query internal/arena
+	internal/invariants internal/redact internal/mapped internal/cores protocol internal/row internal/query
 	internal/upstream internal/changelog internal/store internal/follow
-	internal/resume internal/view internal/group internal/record internal/write internal/auth internal/gateway internal/engine
+	internal/ivm internal/sched internal/registry internal/rollover internal/resume internal/group internal/hub
+	internal/record internal/write internal/auth internal/gateway internal/engine
 	internal/explain internal/admin internal/balance internal/config internal/node`)
 
 func within(path, folder string) bool { return path == folder || strings.HasPrefix(path, folder+"/") }

@@ -25,7 +25,7 @@ import (
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/engine"
 	"github.com/levada-sync/levada/internal/explain"
-	"github.com/levada-sync/levada/internal/group"
+	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/upstream"
@@ -152,8 +152,8 @@ func (s *Server) explain(w http.ResponseWriter, r *http.Request) {
 	defer s.explaining.Unlock()
 	var report *explain.Report
 	var err error
-	lent := s.config.Engine.Borrow(func(compiler *query.Compiler, snapshot store.Snapshot, budget group.Budget) {
-		report, err = explain.Run(compiler, snapshot, budget.View, question)
+	lent := s.config.Engine.Borrow(func(compiler *query.Compiler, snapshot store.Snapshot, env ivm.Env) {
+		report, err = explain.Run(compiler, snapshot, env, question)
 	})
 	switch {
 	case !lent:

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unique"
 
 	"github.com/levada-sync/levada/internal/explain"
-	"github.com/levada-sync/levada/internal/query"
-	"github.com/levada-sync/levada/internal/view"
+	"github.com/levada-sync/levada/internal/registry"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -32,21 +32,21 @@ type Point map[string]float64
 type Shape struct {
 	Name    string `json:"name"`
 	Views   int64  `json:"views"`
-	Size    int64  `json:"size"` // rows and windows held
+	Size    int64  `json:"size"` // in bytes
 	Refused int64  `json:"refused"`
 
 	Opens     float64 `json:"opens"` // for one second, lately
 	OpenReads float64 `json:"open_reads"`
 	TickWork  float64 `json:"tick_work"`
 
-	cost view.Cost // at the last sample
+	cost registry.Cost // at the last sample
 }
 
 // history is a node's recent past. Only Watch adds to it.
 type history struct {
 	mu     sync.Mutex
 	points []Point
-	shapes map[*query.Plan]Shape
+	shapes map[unique.Handle[string]]Shape
 }
 
 // Watch samples the node, and answers other nodes that ask how it is, until the context ends.
@@ -73,13 +73,13 @@ func (s *Server) point(stats, before map[string]int64, now time.Time, span time.
 	rate := func(name string) float64 { return growth(before[name], stats[name]) / span.Seconds() }
 	p := Point{
 		"time":     float64(now.UnixMilli()) / 1e3,
-		"busy":     min(1, rate("engine_busy_us")/1e6/max(1, float64(stats["engine_loops"]))),
+		"busy":     min(1, rate("engine_busy_us")/1e6/max(1, float64(stats["engine_workers"]))),
 		"rejected": rate("writes_rejected"), "saved": rate("writes_saved"),
 	}
 	for _, name := range []string{"clients", "queries", "views", "copy_bytes"} {
 		p[name] = float64(stats[name])
 	}
-	for _, name := range []string{"patches", "views_opened", "refusals", "resets", "resumes"} {
+	for _, name := range []string{"patches", "hydrations", "refusals", "resets", "resumes"} {
 		p[name] = rate(name)
 	}
 	if state := s.config.Engine.State(); state.Ready {
@@ -100,22 +100,22 @@ func growth(before, after int64) float64 {
 	return float64(after - before)
 }
 
-func (h *history) add(p Point, costs []view.Cost, span time.Duration) {
+func (h *history) add(p Point, costs []registry.Cost, span time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.points = append(h.points[max(0, len(h.points)+1-keptPoints):], p)
 
-	shapes, weight := make(map[*query.Plan]Shape, len(costs)), 1-math.Exp(-span.Seconds()/shapeMemory.Seconds())
+	shapes, weight := make(map[unique.Handle[string]]Shape, len(costs)), 1-math.Exp(-span.Seconds()/shapeMemory.Seconds())
 	blend := func(rate float64, before, after int64) float64 {
 		return rate + weight*(growth(before, after)/span.Seconds()-rate)
 	}
 	for _, c := range costs {
-		was := h.shapes[c.Plan]
-		shapes[c.Plan] = Shape{
-			Views: c.Views, Size: c.Size, Refused: c.Refused, cost: c,
-			Opens:     blend(was.Opens, was.cost.Opened, c.Opened),
-			OpenReads: blend(was.OpenReads, was.cost.OpenReads, c.OpenReads),
-			TickWork:  blend(was.TickWork, was.cost.TickWork, c.TickWork),
+		was := h.shapes[c.Form.Key.Shape]
+		shapes[c.Form.Key.Shape] = Shape{
+			Views: c.Views, Size: c.Memory, Refused: c.Failures, cost: c,
+			Opens:     blend(was.Opens, was.cost.Hydrations, c.Hydrations),
+			OpenReads: blend(was.OpenReads, was.cost.HydrationWork, c.HydrationWork),
+			TickWork:  blend(was.TickWork, was.cost.RepairWork, c.RepairWork),
 		}
 	}
 	h.shapes = shapes
@@ -156,11 +156,7 @@ func (s *Server) recent(after float64) Recent {
 	})
 	r.Shapes = r.Shapes[:min(len(r.Shapes), shownShapes)]
 	for i := range r.Shapes {
-		shape := &r.Shapes[i]
-		shape.Name = "all others, of which there are too many to tell apart"
-		if shape.cost.Plan != nil {
-			shape.Name = fmt.Sprintf("%.*s", longestName, explain.Shape(shape.cost.Plan))
-		}
+		r.Shapes[i].Name = fmt.Sprintf("%.*s", longestName, explain.Shape(r.Shapes[i].cost.Form))
 	}
 	return r
 }

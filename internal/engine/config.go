@@ -3,65 +3,65 @@ package engine
 import (
 	"cmp"
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
-	"github.com/levada-sync/levada/internal/cores"
-	"github.com/levada-sync/levada/internal/group"
-	"github.com/levada-sync/levada/internal/view"
+	"github.com/levada-sync/levada/internal/hub"
+	"github.com/levada-sync/levada/internal/ivm"
+	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/mapped"
+	"github.com/levada-sync/levada/internal/registry"
+	"github.com/levada-sync/levada/internal/store"
 )
 
 // defaultGap spares a busy client a patch for every tick. To save frames on a busy node is the business of Config.Hold.
 const defaultGap = 10 * time.Millisecond
 
-// Config is what an Engine needs. Durations that are zero take their defaults.
+// Config is what an Engine needs. Any field may be left out.
 type Config struct {
 	Budget       Budget
 	DeclaredOnly bool // refuse the queries that the schema does not declare
+	Workers      int  // by default, one for each core
 
 	Grace time.Duration // for which a closed query stays synced; zero is none
 	Gap   time.Duration // the least between one client's patches
 
-	Behind  func() time.Duration
-	Hold    func() time.Duration   // if set, how long a change should now wait for others to share its patch
-	Damaged func(error)            // is told when a read of the copy fails
-	Applied func(commit time.Time) // is told of each whole tick's oldest commit, once the views have it
+	Behind  func() time.Duration    // how far the copy is behind Postgres
+	Hold    func() time.Duration    // how long a change should now wait for others to share its patch
+	Damaged func(error)             // is told when a read of the copy fails
+	Applied func(commit time.Time)  // is told of each whole tick's oldest commit, once it has been routed
+	Want    func([]store.IndexSpec) // is told which indexes the node should build in its copy
 	Log     *slog.Logger
-
-	heavyLoad    float64
-	mostLoops    int
-	saturatedFor time.Duration
 }
 
 // Budget bounds what clients can ask of a node. A field that is zero takes its default.
+//
+// There is no bound on processor time. A query may take all that is idle, and otherwise waits its turn (package sched).
 type Budget struct {
-	QueryRows  int `json:"query_rows,omitempty"`  // that one query holds, with evidence and what its rules read
-	QueryBytes int `json:"query_bytes,omitempty"` // of those rows
-	OpenReads  int `json:"open_reads,omitempty"`  // rows that one query reads to open
-	TickWork   int `json:"tick_work,omitempty"`   // changes and rows that one query looks at in a tick
-	SpareRows  int `json:"spare_rows,omitempty"`  // that a list keeps past its limit
-	Queries    int `json:"queries,omitempty"`     // of one client
-	UserRows   int `json:"user_rows,omitempty"`   // that all queries of one user hold
-	UserWork   int `json:"user_work,omitempty"`   // like TickWork, for all queries of one user in a second
-	NodeRows   int `json:"node_rows,omitempty"`   // that all queries hold
+	QueryRows int     `json:"query_rows,omitempty"` // that one query sends
+	QueryMiB  int     `json:"query_mib,omitempty"`  // of those rows
+	Queries   int     `json:"queries,omitempty"`    // of one client
+	UserMiB   int     `json:"user_mib,omitempty"`   // that all queries of one user send, over all of its clients
+	NodeMiB   int     `json:"node_mib,omitempty"`   // of memory that all views take
+	WaitS     float64 `json:"wait_s,omitempty"`     // after which a query that is still waiting is refused
 }
 
-func (b Budget) filled() group.Budget {
-	return group.Budget{
-		View: view.Budget{
-			Rows:      cmp.Or(b.QueryRows, 50_000),
-			Bytes:     cmp.Or(b.QueryBytes, 64<<20),
-			OpenReads: cmp.Or(b.OpenReads, 1_000_000),
-			TickWork:  cmp.Or(b.TickWork, 100_000),
-			Spare:     cmp.Or(b.SpareRows, 4),
-		},
-		Queries:  cmp.Or(b.Queries, 1000),
-		UserRows: cmp.Or(b.UserRows, 500_000),
-		UserWork: cmp.Or(b.UserWork, 200_000),
-		NodeRows: cmp.Or(b.NodeRows, 100_000_000),
+func (b Budget) limits() hub.Limits {
+	// The rest of the memory is for the garbage collector's slack, for sockets, and for the copy's pages.
+	const viewsShare, leastNodeBytes = 4, 256 << 20
+	return hub.Limits{
+		Queries:   cmp.Or(b.Queries, 1000),
+		UserBytes: cmp.Or(b.UserMiB, 128) << 20,
+		NodeBytes: cmp.Or(b.NodeMiB<<20, max(int(mapped.Memory()/viewsShare), leastNodeBytes)),
+		Wait:      time.Duration(cmp.Or(b.WaitS, 30) * float64(time.Second)),
 	}
 }
 
-// openers leaves a core to the ticks.
-func openers() int { return min(max(cores.Most()-1, 1), 8) }
-
-func costlyOpeners() int { return max(openers()/2, 1) }
+func (b Budget) views(advisor *access.Advisor) registry.Config {
+	const cachedRows, routeBuckets = 1 << 18, 1 << 17
+	return registry.Config{Buckets: routeBuckets, Env: ivm.Env{
+		Hasher: rows.Hasher{Seed: rand.Uint64()}, Cache: rows.NewCache(cachedRows), Advisor: advisor,
+		MaxRows: cmp.Or(b.QueryRows, 50_000), MaxBytes: cmp.Or(b.QueryMiB, 64) << 20,
+	}}
+}

@@ -2,9 +2,9 @@ package engine
 
 import (
 	"fmt"
-	"runtime"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/levada-sync/levada/internal/gateway"
@@ -72,41 +72,48 @@ func newCounter(t *testing.T) (row.Epoch, func() store.Tick) {
 	}
 }
 
-func TestABusyEngineSpreadsItsGroupsWithoutTheirNoticing(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
-	epoch, commit := newCounter(t)
-	e := New(Config{Gap: time.Nanosecond, heavyLoad: 1e-6, mostLoops: 3, saturatedFor: 1})
-	first := commit()
-	version := first.Version
-	e.Begin(epoch, store.Tick{Version: version, Snapshot: first.Snapshot})
+// begin starts a run that ends with the test.
+func begin(t *testing.T, config Config, epoch row.Epoch, first store.Tick) *Engine {
+	e := New(config)
+	e.Begin(epoch, store.Tick{Version: first.Version, Snapshot: first.Snapshot})
+	t.Cleanup(func() { e.End(nil) })
+	return e
+}
 
-	watchers := make([]*watcher, 1000)
-	for i := range watchers {
-		watchers[i] = &watcher{t: t}
-		if _, err := e.Join(gateway.Arrival{
-			Epoch: "test", Client: fmt.Sprint(i), Queries: []protocol.Query{{Query: []byte(`{"from": "counter"}`)}},
-			Socket: watchers[i], Record: func(*group.Record) {}, Loaded: func() {},
-		}); err != nil {
-			t.Fatal(err)
+func join(t *testing.T, e *Engine, client int, queries []protocol.Query, socket group.Socket) gateway.Group {
+	g, refusal := e.Join(gateway.Arrival{
+		Epoch: "test", Client: fmt.Sprint(client), User: fmt.Sprint(client), Queries: queries,
+		Socket: socket, Record: func(*group.Record) {}, Loaded: func() {},
+	})
+	if refusal != nil {
+		t.Fatal(refusal)
+	}
+	return g
+}
+
+func TestManyWorkersKeepEveryClientInStep(t *testing.T) {
+	epoch, commit := newCounter(t)
+	synctest.Test(t, func(t *testing.T) {
+		e := begin(t, Config{Gap: time.Nanosecond, Workers: 4}, epoch, commit())
+		watchers := make([]*watcher, 1000)
+		for i := range watchers {
+			watchers[i] = &watcher{t: t}
+			join(t, e, i, counterQuery(0, i%300), watchers[i])
 		}
-	}
-	deadline := time.Now().Add(time.Minute)
-	for e.Stats()["groups_moved"] < 50 && time.Now().Before(deadline) {
-		version++
-		e.Tick(commit())
-	}
-	for _, w := range watchers {
-		for at, closed := w.state(); at != version; at, closed = w.state() {
-			e.Stats()
-			if closed || time.Now().After(deadline) {
-				t.Fatalf("a client is at version %d of %d; closed: %v; %v", at, version, closed, e.Stats())
+		for range 100 {
+			e.Tick(commit())
+		}
+		time.Sleep(time.Second)
+		for _, w := range watchers {
+			if at, closed := w.state(); at != e.State().Version || closed {
+				t.Fatalf("a client is at version %d; closed: %v; %v", at, closed, e.Stats())
 			}
 		}
-	}
-	e.End(nil)
-	for _, w := range watchers {
-		if _, closed := w.state(); !closed {
-			t.Fatal("a socket outlived the run")
+		e.End(nil)
+		for _, w := range watchers {
+			if _, closed := w.state(); !closed {
+				t.Fatal("a socket outlived the run")
+			}
 		}
-	}
+	})
 }

@@ -1,70 +1,95 @@
 package engine
 
 import (
-	"maps"
 	"runtime/debug"
-	"slices"
 
-	"github.com/levada-sync/levada/internal/group"
+	"github.com/levada-sync/levada/internal/hub"
+	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/registry"
+	"github.com/levada-sync/levada/internal/sched"
 	"github.com/levada-sync/levada/internal/store"
-	"github.com/levada-sync/levada/internal/view"
 	"github.com/levada-sync/levada/protocol"
 )
 
-// ask runs f on each loop's goroutine. There are no answers if there is no run, and none from a loop that has stopped.
-func ask[T any](e *Engine, f func(*loop) T) (answers []T) {
-	if c := e.crew.Load(); c != nil {
-		for _, l := range c.all() {
-			l.call(func(*group.Hub) error { answers = append(answers, f(l)); return nil })
-		}
+// ask runs f under the lock. The answer is the zero value if there is no run.
+func ask[T any](e *Engine, f func(*run, *hub.Hub) T) (answer T) {
+	if r := e.run.Load(); r != nil {
+		r.do(func(h *hub.Hub) { answer = f(r, h) })
 	}
-	return answers
+	return answer
+}
+
+// Stats returns counters for the present run, and none if there is no run.
+func (e *Engine) Stats() map[string]int64 { return ask(e, (*run).stats) }
+
+func (r *run) stats(h *hub.Hub) map[string]int64 {
+	groups, views, queue := h.Stats, h.Views().Stats, h.Queue()
+	stats := map[string]int64{
+		"version": int64(h.Version()), "schema": int64(h.Compiler().Schema().Number), "ticks": r.ticks,
+		"engine_busy_us": r.busy.Microseconds(), "engine_workers": int64(r.config.Workers),
+		"tasks_waiting": int64(queue.Waiting()), "tasks_late_ms": queue.Late().Milliseconds(),
+
+		"groups": groups.Groups, "queries": groups.Queries, "queries_waiting": groups.Waiting,
+		"refusals": groups.Refusals, "refused_over_budget": groups.OverBudget, "refused_overloaded": groups.Overloaded,
+		"refused_bad_query": groups.BadQueries,
+		"refused_internal":  groups.Refusals - groups.OverBudget - groups.Overloaded - groups.BadQueries,
+		"patches":           groups.Patches, "patch_bytes": groups.PatchBytes, "puts": groups.Puts, "deletes": groups.Deletes,
+		"resumes": groups.Resumes, "resets": groups.Resets, "records_made": groups.Records,
+		"groups_migrating": int64(h.OnOldSchemas()),
+
+		"views": views.Views, "views_polled": views.Polled, "views_hydrating": views.Hydrating,
+		"hydrations": views.Hydrations, "rehydrations": views.Rehydrations, "hydration_work": views.HydrationWork,
+		"repairs": views.Repairs, "vain_repairs": views.VainRepairs, "repair_work": views.RepairWork, "hits": views.Hits,
+		"rows_held": views.Rows, "view_bytes": int64(h.Memory()),
+	}
+	for class, work := range queue.Done {
+		stats["work_"+sched.Class(class).String()+"_us"] = work.Microseconds()
+	}
+	return stats
 }
 
 // Costs returns what each plan has cost in the present run.
-func (e *Engine) Costs() []view.Cost {
-	byPlan := map[*query.Plan]view.Cost{}
-	for _, c := range slices.Concat(ask(e, func(l *loop) []view.Cost { return l.hub.Views().Costs() })...) {
-		byPlan[c.Plan] = c.Plus(byPlan[c.Plan])
-	}
-	return slices.Collect(maps.Values(byPlan))
+func (e *Engine) Costs() []registry.Cost {
+	return ask(e, func(_ *run, h *hub.Hub) []registry.Cost { return h.Views().Costs() })
 }
 
-// Refusals returns the reasons of the latest refused queries, the newest of each loop last.
+// Refusals returns the reasons of the latest refused queries, the newest last.
 func (e *Engine) Refusals() []protocol.QueryState {
-	return slices.Concat(ask(e, func(l *loop) []protocol.QueryState { return l.hub.Refusals() })...)
+	return ask(e, func(_ *run, h *hub.Hub) []protocol.QueryState { return h.Refusals() })
 }
 
 // Subscribers returns how many open queries use the view of a form.
-func (e *Engine) Subscribers(key string) (total int) {
-	for _, n := range ask(e, func(l *loop) int { return l.hub.Subscribers(key) }) {
-		total += n
-	}
-	return total
+func (e *Engine) Subscribers(key query.Key) int {
+	return ask(e, func(_ *run, h *hub.Hub) int { return h.Views().Subscribers(key) })
 }
 
-// Borrow lends f the copy at the latest tick, beside the loop and the openers. It reports false if there is none.
-// The run cannot end before f does, and f must not call the Engine.
-func (e *Engine) Borrow(f func(*query.Compiler, store.Snapshot, group.Budget)) bool {
-	c := e.crew.Load()
-	if c == nil {
-		return false
-	}
-	l, done := c.all()[0], make(chan struct{})
-	ok := l.call(func(hub *group.Hub) error {
-		snapshot, compiler := hub.Views().Snapshot(), hub.Compiler()
+// User says why a user waits, if it does.
+func (e *Engine) User(name string) hub.UserReport {
+	return ask(e, func(_ *run, h *hub.Hub) hub.UserReport { report, _ := h.User(name); return report })
+}
+
+// Users reports on at most so many of the users that wait, or that are far over their share.
+func (e *Engine) Users(most int) []hub.UserReport {
+	return ask(e, func(_ *run, h *hub.Hub) []hub.UserReport { return h.Users(most) })
+}
+
+// Borrow lends f the copy at the latest tick. It reports false if there is none. The run cannot end before f does.
+func (e *Engine) Borrow(f func(*query.Compiler, store.Snapshot, ivm.Env)) bool {
+	done := ask(e, func(r *run, h *hub.Hub) chan struct{} {
+		_, snapshot := h.Views().Latest()
+		compiler, done := h.Compiler(), make(chan struct{})
 		snapshot.Retain()
-		l.workers.Go(func() {
+		r.running.Go(func() {
 			defer close(done)
 			debug.SetPanicOnFault(true)
 			defer snapshot.Release()
-			f(compiler, snapshot, c.budget)
+			f(compiler, snapshot, r.env)
 		})
-		return nil
+		return done
 	})
-	if ok {
+	if done != nil {
 		<-done
 	}
-	return ok
+	return done != nil
 }

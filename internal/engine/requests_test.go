@@ -1,23 +1,19 @@
 package engine
 
 import (
-	"fmt"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/levada-sync/levada/internal/gateway"
-	"github.com/levada-sync/levada/internal/group"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/protocol"
 )
 
-// listener hands on the states in each patch.
-type listener struct {
-	patches chan []protocol.QueryState
-}
+// listener hands each patch to a function.
+type listener func(protocol.Patch)
 
 func (listener) Busy() bool            { return false }
 func (listener) Send(protocol.Message) {}
@@ -25,105 +21,98 @@ func (listener) Send(protocol.Message) {}
 func (l listener) SendPatch(frame []byte, _ bool) {
 	var p protocol.Patch
 	if p.Decode(frame) == nil {
-		l.patches <- p.Queries
+		l(p)
 	}
 }
 
-func joinCrowd(e *Engine, crowd int) ([]gateway.Group, []listener) {
-	groups, sockets := make([]gateway.Group, crowd), make([]listener, crowd)
-	for i := range crowd {
-		sockets[i].patches = make(chan []protocol.QueryState, 8)
-		groups[i], _ = e.Join(gateway.Arrival{
-			Epoch: "test", Client: fmt.Sprint(i), User: fmt.Sprint(i), Queries: counterQuery(0, 0),
-			Socket: sockets[i], Record: func(*group.Record) {}, Loaded: func() {},
-		})
-		<-sockets[i].patches
-	}
-	return groups, sockets
+// slowSnapshot calls a function before each use of the copy.
+type slowSnapshot struct {
+	store.Snapshot
+	wait func()
+}
+
+func (s slowSnapshot) Reader() store.Reader {
+	s.wait()
+	return s.Snapshot.Reader()
+}
+
+func slow(t store.Tick, wait func()) store.Tick {
+	t.Snapshot = slowSnapshot{t.Snapshot, wait}
+	return t
 }
 
 func TestACloseWaitsBehindNoOpenAndNoTick(t *testing.T) {
-	const crowd, grace = 2 * eventQueue, time.Hour
+	const crowd, grace = 2000, time.Hour
 	epoch, commit := newCounter(t)
-	var stall atomic.Bool
-	stalled, resume := make(chan struct{}), make(chan struct{})
-	e := New(Config{
-		Gap: time.Nanosecond, Grace: grace,
-		Applied: func(time.Time) {
-			if stall.Swap(false) {
-				close(stalled)
-				<-resume
-			}
-		},
-	})
-	first := commit()
-	e.Begin(epoch, store.Tick{Version: first.Version, Snapshot: first.Snapshot})
-	defer e.End(nil)
-	groups, sockets := joinCrowd(e, crowd)
+	synctest.Test(t, func(t *testing.T) {
+		e := begin(t, Config{Gap: time.Nanosecond, Grace: grace, Workers: 1}, epoch, commit())
+		groups, patches := make([]gateway.Group, crowd), make([]chan protocol.Patch, crowd)
+		for i := range crowd {
+			patches[i] = make(chan protocol.Patch, 8)
+			groups[i] = join(t, e, i, counterQuery(0, 0), listener(func(p protocol.Patch) { patches[i] <- p }))
+			<-patches[i]
+		}
+		time.Sleep(2 * grace)
 
-	stall.Store(true)
-	e.Tick(commit())
-	<-stalled
-	read := make(chan struct{})
-	go func() {
-		defer close(read)
+		resume := make(chan struct{})
+		e.Tick(slow(commit(), func() { <-resume })) // which stops the only worker
+		synctest.Wait()
 		for i, g := range groups {
 			g.Open(counterQuery(1, 1+i))
 			g.Close([]uint32{0}, time.Now().Add(-grace))
 		}
-	}()
-	select {
-	case <-read:
-	case <-time.After(30 * time.Second):
-		t.Error("sockets were not read while the loop was in a tick")
-	}
-	if !groups[0].Overdue() {
-		t.Error("a drop that the loop has not even heard of is not overdue")
-	}
-	close(resume)
-	<-read
-	for i, socket := range sockets {
-		if states := <-socket.patches; !slices.Contains(states, protocol.QueryState{ID: 0, State: protocol.Dropped}) {
-			t.Fatalf("client %d was sent a patch for a query whose grace was over, with the states %v", i, states)
+		if !groups[0].Overdue() {
+			t.Error("a drop that no worker can send is not overdue")
 		}
-	}
-	e.Stats()
-	if groups[0].Overdue() { // which waits for the loop
-		t.Error("a drop that was sent is overdue")
-	}
+		close(resume)
+		for i := range crowd {
+			if p := <-patches[i]; !slices.Contains(p.Queries, protocol.QueryState{ID: 0, State: protocol.Dropped}) {
+				t.Fatalf("client %d was sent a patch for a query whose grace was over, with the states %v", i, p.Queries)
+			}
+		}
+		if synctest.Wait(); groups[0].Overdue() {
+			t.Error("a drop that was sent is overdue")
+		}
+	})
 }
 
-func TestALoopThatIsBehindSaysSoAndStillOpensViews(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+func TestANodeThatIsBehindSaysSoAndStillOpensViews(t *testing.T) {
 	epoch, commit := newCounter(t)
-	var slow atomic.Bool
-	e := New(Config{Gap: time.Hour, Applied: func(time.Time) {
-		if slow.Load() {
-			time.Sleep(longestRun) // which is the tick's work
+	synctest.Test(t, func(t *testing.T) {
+		e := begin(t, Config{Gap: time.Nanosecond, Workers: 1}, epoch, commit())
+		var answered, isSlow atomic.Bool
+		asker := join(t, e, -1, nil, listener(func(p protocol.Patch) {
+			if slices.Contains(p.Queries, protocol.QueryState{ID: 1, State: protocol.Complete}) {
+				answered.Store(true)
+			}
+		}))
+		for i := range 200 { // so a tick's patches take the worker 4 s
+			join(t, e, i, counterQuery(0, 0), listener(func(protocol.Patch) {
+				if isSlow.Load() {
+					time.Sleep(20 * time.Millisecond)
+				}
+			}))
 		}
-	}})
-	first := commit()
-	e.Begin(epoch, store.Tick{Version: first.Version, Snapshot: first.Snapshot})
-	defer e.End(nil)
-	defer slow.Store(false)
-	groups, _ := joinCrowd(e, 4*tickQueue*openingsAhead)
+		time.Sleep(time.Minute)
+		if e.State().Overloaded {
+			t.Error("an idle node says that it is overloaded")
+		}
 
-	slow.Store(true)
-	for i := range tickQueue {
-		tick := commit()
-		tick.Time = time.Unix(int64(1+i), 0)
-		e.Tick(tick)
-	}
-	for i, g := range groups {
-		g.Open(counterQuery(1, 1+i))
-	}
-	opened, overloaded := false, false
-	for state := e.State(); !opened && state.Version < first.Version+tickQueue-1; state = e.State() {
-		opened = state.Opening == 0 && e.Stats()["views"] > int64(len(groups))
-		overloaded = overloaded || state.Overloaded
-		runtime.Gosched()
-	}
-	if !opened || !overloaded {
-		t.Errorf("all views opened while ticks waited: %v; it said that it was overloaded: %v", opened, overloaded)
-	}
+		isSlow.Store(true)
+		overloaded := false
+		for second := range 30 {
+			if e.Tick(commit()); second == 5 {
+				asker.Open(counterQuery(1, 1))
+			}
+			time.Sleep(time.Second)
+			overloaded = overloaded || e.State().Overloaded
+		}
+		if !answered.Load() || !overloaded {
+			t.Errorf("a query was answered while patches waited: %v; it said that it was overloaded: %v", answered.Load(), overloaded)
+		}
+		isSlow.Store(false)
+		if time.Sleep(time.Minute); e.State().Overloaded {
+			t.Error("it says so after it has caught up")
+		}
+	})
 }

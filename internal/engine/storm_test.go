@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/levada-sync/levada/internal/gateway"
@@ -96,68 +96,49 @@ func visit(t *testing.T, e *Engine, over *atomic.Bool) {
 			g.Refresh(nil)
 		}
 	}
-	if _, closed := w.state(); over.Load() && !closed {
-		awaitClosed(t, w)
+	ended := over.Load()
+	if _, closed := w.state(); ended && !closed {
+		t.Error("a socket outlived the run")
 	}
 	g.Leave()
-	if loaded.Load() > 1 {
-		t.Error("a client's turn ended twice")
+	if n := loaded.Load(); n != 1 {
+		t.Errorf("a client's turn ended %d times", n)
 	}
 }
 
-// awaitClosed allows for a group that was between two loops when the run ended.
-func awaitClosed(t *testing.T, w *watcher) {
-	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); runtime.Gosched() {
-		if _, closed := w.state(); closed {
-			return
-		}
-	}
-	t.Error("a socket outlived the run")
-}
-
-// Each watcher checks every patch, so one made from a failed read, or sent twice by two loops, fails the test.
-func TestARunEndsOrBreaksWhileClientsComeGoAndMove(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+// Each watcher checks every patch, so one made from a failed read, or sent twice by two workers, fails the test.
+// It is most useful under the race detector.
+func TestARunEndsOrBreaksWhileClientsComeAndGo(t *testing.T) {
 	epoch, commit := newCounter(t)
 	for _, breaks := range []bool{false, true} {
-		var frail frailCopy
-		var damaged, over atomic.Bool
-		e := New(Config{
-			Gap: time.Nanosecond, Grace: 10 * time.Millisecond,
-			Damaged: func(err error) { damaged.Store(errors.Is(err, errBroken)) },
-			Log:     slog.New(slog.DiscardHandler), heavyLoad: 1e-6, mostLoops: 3, saturatedFor: 1,
-		})
-		first := frail.lend(commit())
-		e.Begin(epoch, store.Tick{Version: first.Version, Snapshot: first.Snapshot})
-		var clients sync.WaitGroup
-		for range 200 {
-			clients.Go(func() {
-				for !over.Load() {
-					visit(t, e, &over)
-					runtime.Gosched()
-				}
-			})
-		}
-		deadline := time.Now().Add(time.Minute)
-		tickUntil := func(what string, done func() bool) {
-			for !done() {
-				if time.Now().After(deadline) {
-					t.Errorf("%s never happened: %v", what, e.Stats())
-					return
-				}
-				e.Tick(frail.lend(commit()))
+		synctest.Test(t, func(t *testing.T) {
+			var frail frailCopy
+			var damaged, over atomic.Bool
+			e := begin(t, Config{
+				Gap: time.Nanosecond, Grace: 10 * time.Millisecond, Workers: 4, Log: slog.New(slog.DiscardHandler),
+				Damaged: func(err error) { damaged.Store(errors.Is(err, errBroken)) },
+			}, epoch, frail.lend(commit()))
+			var clients sync.WaitGroup
+			for range 200 {
+				clients.Go(func() {
+					for !over.Load() {
+						visit(t, e, &over)
+						time.Sleep(time.Millisecond)
+					}
+				})
 			}
-		}
-		tickUntil("a move", func() bool { return e.Stats()["groups_moved"] > 4 })
-		frail.broken.Store(breaks)
-		if breaks {
-			tickUntil("a report of the damage", damaged.Load)
-		}
-		e.End(nil)
-		if held := frail.holders.Load(); held != 0 {
-			t.Errorf("%d snapshots are held after the end", held)
-		}
-		over.Store(true)
-		clients.Wait()
+			for tick := range 1000 {
+				frail.broken.Store(breaks && tick > 990)
+				e.Tick(frail.lend(commit()))
+				e.Users(10)
+				time.Sleep(time.Duration(tick%3) * time.Millisecond)
+			}
+			e.End(nil)
+			if held := frail.holders.Load(); held != 0 || damaged.Load() != breaks {
+				t.Errorf("%d snapshots are held after the end; damage was reported: %v", held, damaged.Load())
+			}
+			over.Store(true)
+			clients.Wait()
+		})
 	}
 }

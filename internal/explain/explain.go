@@ -1,6 +1,6 @@
-// Package explain says in words how a query is run, what that costs on a real copy, and how to make it cheaper.
+// Package explain says in words how a query is run, and what that costs on a real copy.
 //
-// It opens the query's views as a node would, and keeps only counts. Any goroutine may use it.
+// It hydrates the query's views as a node would, and keeps only counts. Any goroutine may use it.
 package explain
 
 import (
@@ -9,10 +9,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/levada-sync/levada/internal/ivm"
+	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
-	"github.com/levada-sync/levada/internal/view"
 )
 
 // Question is a query as one user would open it.
@@ -25,45 +26,45 @@ type Question struct {
 // Report is the answer to a Question.
 type Report struct {
 	Gates []Gate `json:"gates"`
-	Steps []Step `json:"steps"`
+	Parts []Part `json:"parts"` // none if no row can pass, whatever the data
 
-	Read    int           `json:"read"` // the sums over Steps
-	Held    int           `json:"held"`
+	Read    int           `json:"read"` // the sums over all views
 	Sent    int           `json:"sent"`
-	Bytes   int           `json:"bytes"` // of the rows held
+	Bytes   int           `json:"bytes"` // of the rows sent
 	Took    time.Duration `json:"took_ns"`
-	Denied  bool          `json:"denied"`            // no row can pass, whatever the data
 	Refused string        `json:"refused,omitempty"` // what a client would be told
 
-	Personal    []string `json:"personal"` // why no other user can have the same view; empty if they can
-	Common      bool     `json:"common"`   // but those whom its rows do not mention share one all the same
-	Key         string   `json:"-"`        // of its form, or of its common form
-	Subscribers int      `json:"subscribers"`
+	// Common says that the query depends on who asks, but that the user shares a view with all whom its rows do not
+	// mention. Mentioned says that there is such a view, and that it does mention this user.
+	Common    bool `json:"common"`
+	Mentioned bool `json:"mentioned"`
 
-	Unrouted []string `json:"unrouted"` // tables whose every change the view must look at
-	Indexes  []Index  `json:"indexes"`  // to add
+	Key         query.Key `json:"-"` // of its first part
+	Subscribers int       `json:"subscribers"`
+
+	// Indexes are those that would save much reading. A node builds them in its own copy once the query is in use.
+	Indexes []string `json:"indexes"`
 }
 
-// Gate is a fact of the rules that is watched apart from the view.
+// Gate is a subquery of the read rules that runs once for the user, apart from the query.
 type Gate struct {
 	Text   string `json:"text"`
 	Holds  bool   `json:"holds"`
-	Values int    `json:"values"` // that it gathered into a list for the view, if it is of that kind
+	Values int    `json:"values"` // that it gathered into a list for the query, if it is of that kind
 	Read   int    `json:"read"`
 }
 
-// Step is one operator of the plan that was taken.
-type Step struct {
-	Depth int      `json:"depth"`
-	What  string   `json:"what"`
-	How   []string `json:"how"`
-	Read  int      `json:"read"` // rows and seeks
-	Held  int      `json:"held"`
-	Sent  int      `json:"sent"` // a row that is needed twice counts twice, though it travels once
+// Part is one of the views that hold the query's rows.
+type Part struct {
+	// Personal says that the view depends on who asks, so that no other user can share it.
+	Personal bool   `json:"personal"`
+	Steps    []Step `json:"steps"`
+	Sent     int    `json:"sent"`
+	Memory   int    `json:"memory"`
 }
 
 // Run answers a question. A query that is over budget has a report; one that is malformed, an error.
-func Run(compiler *query.Compiler, snapshot store.Snapshot, budget view.Budget, q Question) (r *Report, err error) {
+func Run(compiler *query.Compiler, snapshot store.Snapshot, env ivm.Env, q Question) (r *Report, err error) {
 	defer func() {
 		if p := recover(); p != nil { // a question must not end a node
 			r, err = nil, fmt.Errorf("explaining failed, which is a bug: %v", p)
@@ -77,39 +78,37 @@ func Run(compiler *query.Compiler, snapshot store.Snapshot, budget view.Budget, 
 	if err != nil {
 		return nil, err
 	}
-	r = new(Report)
-	began := time.Now()
-	try := func(form query.Form) view.Trial {
-		trial := view.Try(budget, snapshot, form)
-		if errors.Is(trial.Err, view.ErrOverBudget) {
-			r.Refused = trial.Err.Error()
-		} else if trial.Err != nil {
-			err = trial.Err
-		}
-		r.advise(trial)
-		return trial
-	}
+	reader := snapshot.Reader()
+	defer func() { err = errors.Join(err, reader.Close()) }()
+	env.Advisor = nil // asking must not build anything
+	r, began := new(Report), time.Now()
+	defer func() { r.Took = time.Since(began) }()
 
 	var facts []query.Fact
 	for _, form := range compiled.Gates {
-		trial := try(form)
-		gate := Gate{Text: words{form.Args}.operator(trial.Root), Holds: trial.Fact != ""}
-		if n, ok := row.Row(trial.Fact).Count(); ok {
-			gate.Values = n
-		}
-		for _, tally := range trial.Operators {
-			gate.Read += tally.Reads
-		}
-		r.Gates, facts = append(r.Gates, gate), append(facts, trial.Fact)
+		t := r.try(&env, reader, form, nil)
+		gate := Gate{Text: t.words.query(t.plan.Lists[0].Query), Holds: t.Fact != query.Nothing, Read: t.Work}
+		gate.Values, _ = row.Row(t.Fact).Count()
+		r.Gates, facts = append(r.Gates, gate), append(facts, t.Fact)
 	}
-	form := compiled.Form(facts)
-	trial := try(form)
-	r.Took, r.Bytes, r.Key = time.Since(began), trial.Bytes, form.Key
-	r.Denied = len(trial.Root.Paths) == 0
-	r.addSteps(words{form.Args}, trial, trial.Root, nil, 0)
-	r.Personal = personal(compiler, request, q.Claims, facts)
-	if common, user := compiled.Common(facts); user != nil {
-		r.Common, r.Key = true, common.Key
+	var feeds []*rows.Set
+	parts, common := compiled.Parts(facts)
+	if common != nil {
+		t := new(Report).try(&env, reader, common.Parts[0], nil)
+		if r.Mentioned = t.Mentioned(env.Hasher, common.User); !r.Mentioned {
+			parts, r.Common = common.Parts, true
+		}
 	}
-	return r, err
+	for i, form := range parts {
+		t := r.try(&env, reader, form, feeds)
+		r.Parts = append(r.Parts, Part{Personal: i > 0 || form.NamesUser(), Steps: t.steps(), Sent: t.Rows.Len(), Memory: t.size})
+		if r.Sent, r.Bytes, feeds = r.Sent+t.Rows.Len(), r.Bytes+t.Rows.Bytes(), t.Exports; i == 0 {
+			r.Key = form.Key
+		}
+		if t.Err != nil {
+			r.Refused = t.Err.Error()
+			break
+		}
+	}
+	return r, nil
 }

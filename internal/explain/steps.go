@@ -5,106 +5,164 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/levada-sync/levada/internal/ivm"
+	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
-	"github.com/levada-sync/levada/internal/view"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
 )
 
-// addSteps adds an operator, after the drivers that it starts from and before its children. A driver has no parent.
-func (r *Report) addSteps(w words, trial view.Trial, op, parent *query.Operator, depth int) {
-	for _, path := range op.Paths {
-		if path.Driver != nil {
-			r.addSteps(w, trial, path.Driver, nil, depth)
+// Step is one operator of a view.
+type Step struct {
+	Depth   int      `json:"depth"`
+	What    string   `json:"what"`
+	How     []string `json:"how"`
+	Lookups int      `json:"lookups"`
+	Read    int      `json:"read"` // rows and seeks, with those of its subqueries
+	Found   int      `json:"found"`
+}
+
+// trial is one view that has been hydrated.
+type trial struct {
+	ivm.Output
+	plan    *ivm.Plan
+	words   words
+	size    int
+	tallies map[*access.Source]*tally
+}
+
+// tally sums up the lookups of one operator.
+type tally struct {
+	lookups, work, accepted int
+	costliest               access.Path
+}
+
+// An operator is wasteful if it reads this many times the rows that it finds and the seeks that it must make, and more
+// than a few.
+const (
+	wasteFactor = 8
+	fewRows     = 200
+)
+
+func (r *Report) try(env *ivm.Env, reader store.Reader, form query.Form, feeds []*rows.Set) *trial {
+	t := &trial{plan: ivm.NewPlan(form), words: words{form.Key.ArgsRow()}, tallies: map[*access.Source]*tally{}}
+	var sources []*access.Source
+	view := ivm.NewView(t.plan, form.Key.ArgsRow())
+	env.Trace = func(s *access.Source, p access.Path) {
+		sum := t.tallies[s]
+		if sum == nil {
+			sum = &tally{costliest: p}
+			t.tallies[s], sources = sum, append(sources, s)
+		}
+		if sum.lookups, sum.work, sum.accepted = sum.lookups+1, sum.work+p.Work, sum.accepted+p.Accepted; p.Work > sum.costliest.Work {
+			sum.costliest = p
 		}
 	}
-	tally := trial.Operators[op.ID]
-	step := Step{Depth: depth, What: what(op, parent), Read: tally.Reads, Held: tally.Held, Sent: tally.Sent}
-	if len(op.Paths) == 0 {
-		step.How = []string{"nothing to read: the read rules or the conditions let no row through"}
-	} else {
-		step.How = w.how(op, parent)
-	}
-	r.Steps = append(r.Steps, step)
-	r.Read, r.Held, r.Sent = r.Read+step.Read, r.Held+step.Held, r.Sent+step.Sent
+	t.Output = view.Hydrate(env, ivm.Input{Snapshot: reader, Feeds: feeds})
+	t.size, r.Read = view.Size(), r.Read+t.Work
 
-	unrouted := slices.ContainsFunc(op.Routed, func(p *query.Path) bool { return len(p.Terms) == 0 })
-	if unrouted && !slices.Contains(r.Unrouted, op.Table.Name) {
-		r.Unrouted = append(r.Unrouted, op.Table.Name)
+	lookups := &access.Reader{Store: reader, Args: new(row.Split)}
+	lookups.Args.Reset(form.Key.ArgsRow())
+	for _, s := range sources {
+		if sum := t.tallies[s]; sum.work > wasteFactor*(sum.accepted+sum.lookups)+fewRows {
+			for _, spec := range s.Missing(lookups) {
+				if !slices.Contains(r.Indexes, spec.String()) {
+					r.Indexes = append(r.Indexes, spec.String())
+				}
+			}
+		}
 	}
-	for _, child := range op.Children {
-		r.addSteps(w, trial, child, op, depth+1)
-	}
+	return t
 }
 
-func what(op, parent *query.Operator) string {
-	switch name := op.Table.Name; {
-	case parent == nil && op.Hidden:
-		return name + ", to start from"
-	case parent == nil:
+func (t *trial) steps() (steps []Step) {
+	var add func(n *ivm.Node, depth int)
+	add = func(n *ivm.Node, depth int) {
+		step := Step{Depth: depth, What: what(n)}
+		if sum := t.tallies[n.Source]; sum != nil {
+			step.How, step.Lookups, step.Read, step.Found = t.words.how(n, sum.costliest), sum.lookups, sum.work, sum.accepted
+		}
+		steps = append(steps, step)
+		for _, child := range slices.Concat(n.Subqueries, n.Related) {
+			add(child, depth+1)
+		}
+	}
+	for _, n := range t.plan.Lists {
+		if n.Parent == nil {
+			add(n, 0)
+		}
+	}
+	return steps
+}
+
+func what(n *ivm.Node) string {
+	switch name := n.Query.Table.Name; {
+	case n.Parent == nil && len(n.Query.On) > 0:
+		return name + ", related to the shared rows"
+	case n.Parent == nil:
 		return name
-	case op.Hidden:
-		return fmt.Sprintf("%s, to check the read rule of each %s", name, parent.Table.Name)
-	case op.Witness:
-		return fmt.Sprintf("%s, to see if one exists for each %s", name, parent.Table.Name)
+	case n.Hidden:
+		return fmt.Sprintf("%s, to check the read rule of each %s", name, n.Parent.Query.Table.Name)
+	case slices.Contains(n.Parent.Subqueries, n):
+		return fmt.Sprintf("%s, to see if one exists for each %s", name, n.Parent.Query.Table.Name)
 	default:
-		return fmt.Sprintf("%s, related to each %s", name, parent.Table.Name)
+		return fmt.Sprintf("%s, related to each %s", name, n.Parent.Query.Table.Name)
 	}
 }
 
-func (w words) how(op, parent *query.Operator) (lines []string) {
-	for i, path := range op.Paths {
-		lines = append(lines, w.path(op, parent, path))
-		if i > 0 {
+func (w words) how(n *ivm.Node, path access.Path) (lines []string) {
+	q := n.Query
+	for i, leg := range path.Legs {
+		if lines = append(lines, w.leg(q.Table, leg)); i > 0 {
 			lines[i] = "and " + lines[i]
 		}
 	}
-	tested := slices.DeleteFunc(op.Conjuncts(), func(c *query.Cond) bool {
-		return slices.Contains(op.Filter, c) &&
-			!slices.ContainsFunc(op.Paths, func(p *query.Path) bool { return slices.Contains(p.Rest, c) })
+	tested := slices.DeleteFunc(slices.Clone(q.Where.Conjuncts()), func(c *query.Cond) bool {
+		return !slices.ContainsFunc(path.Legs, func(leg access.Leg) bool {
+			return !slices.ContainsFunc(leg.Prefix, func(t access.Term) bool { return t.Test == c })
+		})
 	})
 	if len(tested) > 0 {
-		lines = append(lines, "keep those where "+w.join(op.Table, tested, " and "))
+		lines = append(lines, "keep those where "+w.join(q.Table, tested, " and "))
 	}
-	if op.Limit == query.NoLimit || op.Witness {
+	switch order := sorts(q.Table, q.Order); {
+	case q.Limit == query.NoLimit || n.Hidden || n.Parent != nil && slices.Contains(n.Parent.Subqueries, n):
 		return lines
+	case slices.ContainsFunc(path.Legs, func(leg access.Leg) bool { return leg.Sorts }):
+		return append(lines, fmt.Sprintf("sort them by %s, and keep the first %d", order, q.Limit))
+	default:
+		return append(lines, fmt.Sprintf("stop after %d, as they come in order of %s", q.Limit, order))
 	}
-	order := sorts(op.Table, op.Sorting())
-	if op.Ranking != nil ||
-		slices.ContainsFunc(op.Paths, func(p *query.Path) bool { return p.Driver != nil || p.Sorted < len(op.Order) }) {
-		return append(lines, fmt.Sprintf("sort them by %s, and keep the first %d", order, op.Limit))
-	}
-	return append(lines, fmt.Sprintf("stop after %d, as they come in order of %s", op.Limit, order))
 }
 
-func (w words) path(op, parent *query.Operator, p *query.Path) string {
+func (w words) leg(t *row.Table, leg access.Leg) string {
+	if leg.Search != nil {
+		return "look up " + w.cond(t, leg.Search) + " in a trigram index"
+	}
 	var tests []string
-	for _, i := range p.Prefix {
-		term, other := p.Terms[i], parent
-		if term.Cond != nil {
-			tests = append(tests, w.cond(op.Table, term.Cond))
-			continue
-		}
-		if term.From == query.FromDriver {
-			other = p.Driver
-		}
-		tests = append(tests, fmt.Sprintf("%s = %s.%s",
-			op.Table.Columns[term.Column].Name, other.Table.Name, other.Table.Columns[term.Other].Name))
-	}
-	for _, bound := range []*query.Cond{p.Lower, p.Upper} {
-		if bound != nil {
-			tests = append(tests, w.cond(op.Table, bound))
+	for _, term := range leg.Prefix {
+		switch name := t.Columns[term.Column].Name; term.From {
+		case access.FromParent:
+			tests = append(tests, name+" = that of its parent")
+		case access.FromDriver:
+			tests = append(tests, fmt.Sprintf("%s = %s.%s", name, leg.Driver.Table.Name, leg.Driver.Table.Columns[term.Other].Name))
+		default:
+			tests = append(tests, w.cond(t, term.Test))
 		}
 	}
-	index := "the index (" + sorts(op.Table, p.Index.Order) + ")"
+	index := "index (" + sorts(t, leg.Index.Order) + ")"
 	switch {
-	case p.Index.Number == 0:
+	case leg.Index.Number == 0:
 		index = "the primary key"
-	case p.Index.Only != nil:
-		index = strings.Replace(index, "index", "partial index", 1)
+	case leg.Index.Number >= len(t.Indexes):
+		index = "the node's own " + index
+	case leg.Index.Only != nil:
+		index = "the partial " + index
+	default:
+		index = "the " + index
 	}
-	switch {
-	case p.Unique:
-		return "fetch " + strings.Join(tests, " and ") + " by " + index
-	case tests == nil:
+	if tests == nil {
 		return "scan the table, along " + index
 	}
 	return "seek " + strings.Join(tests, " and ") + " in " + index

@@ -11,7 +11,7 @@ func (r *Report) String() string {
 	var b strings.Builder
 	say := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
 
-	say("%7s %7s %7s", "read", "held", "sent")
+	say("%7s %7s %7s", "lookups", "read", "found")
 	for _, gate := range r.Gates {
 		verdict := "finds none"
 		if gate.Values > 0 {
@@ -19,48 +19,48 @@ func (r *Report) String() string {
 		} else if gate.Holds {
 			verdict = "finds some"
 		}
-		say("%7d %17s gate: %s\n%27s %s", gate.Read, "", gate.Text, "", verdict)
+		say("%15d %9s once for the user: %s\n%27s %s", gate.Read, "", gate.Text, "", verdict)
 	}
-	for _, step := range r.Steps {
-		indent := strings.Repeat("    ", step.Depth)
-		say("%7d %7d %7d   %s%s", step.Read, step.Held, step.Sent, indent, step.What)
-		for _, line := range step.How {
-			say("%27s %s%s", "", indent, line)
+	for _, part := range r.Parts {
+		for _, step := range part.Steps {
+			indent := strings.Repeat("    ", step.Depth)
+			say("%7d %7d %7d   %s%s", step.Lookups, step.Read, step.Found, indent, step.What)
+			for _, line := range step.How {
+				say("%27s %s%s", "", indent, line)
+			}
 		}
 	}
-	say("%7d %7d %7d   in all: %.1f KiB held, opened in %v\n",
-		r.Read, r.Held, r.Sent, float64(r.Bytes)/1024, r.Took.Round(10*time.Microsecond))
+	say("In all, it read %d rows to send %d (%.1f KiB), in %v.\n",
+		r.Read, r.Sent, float64(r.Bytes)/1024, r.Took.Round(10*time.Microsecond))
 
 	if r.Refused != "" {
 		say("Refused, and counted only so far: %s.", r.Refused)
 	}
-	if r.Denied {
-		say("To see its cost, ask as a user who may read it, with every claim that the rules name: see --token.")
+	switch {
+	case len(r.Parts) == 0:
+		say("The read rules or the conditions let no row through. " +
+			"To see its cost, ask as a user who may read it, with every claim that the rules name: see --token.")
 		return b.String()
-	}
-	switch reasons := strings.Join(r.Personal, "\n  - "); {
 	case r.Common:
-		say("Partly shared: users whom none of its rows mentions can have one view. The others have their own, because"+
-			"\n  - %s", reasons)
-	case strings.Contains(reasons, `the claim "sub"`):
-		say("Personal: each user has a view of their own, because\n  - %s", reasons)
-	case reasons != "":
-		say("Shared only by users with the same claims, because\n  - %s", reasons)
+		say("Shared by all users whom its rows do not mention, as this one. Any other user has a view of their own.")
+	case r.Mentioned:
+		say("Not shared with this user, because some of its rows depend on the user's id, or on that of too many users.")
+	case r.Parts[0].Personal:
+		say("Personal: each user has a view of their own, because which rows it finds depends on the claim \"sub\".")
+	case len(r.Parts) > 1:
+		say("Partly shared: one view with %d rows serves all who ask this. Each user adds a view of their own, here with %d.",
+			r.Parts[0].Sent, r.Parts[1].Sent)
 	case len(r.Gates) > 0:
-		say("Shared: one view serves all who ask this and whose gates find the same.")
+		say("Shared: one view serves all who ask this and for whom the read rules find the same.")
 	default:
 		say("Shared: one view serves all who ask this.")
 	}
 	say("Open queries that use it on this node now: %d.", r.Subscribers)
-	for _, table := range r.Unrouted {
-		say("Costly to keep current: with no = test on %s, it must look at every change of that table.", table)
-	}
 	if len(r.Indexes) == 0 {
-		say("No index to add.")
+		say("No index is missing.")
 	}
 	for _, index := range r.Indexes {
-		say("Add an index: %s.\n  in Postgres:           %s;\n  or only on the nodes:  %s",
-			index.Why, index.SQL, index.Config)
+		say("It would read less with the index %s. The node builds that in its own copy once the query is in use.", index)
 	}
 	return b.String()
 }

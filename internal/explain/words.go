@@ -2,6 +2,7 @@ package explain
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/levada-sync/levada/internal/query"
@@ -13,23 +14,24 @@ const listedValues = 5
 // words writes the parts of a plan much as SQL would. Without args, each value is a question mark.
 type words struct{ args row.Row }
 
-// Shape names the queries of a plan in one line. It has none of their values, so it shows nobody's data.
-func Shape(plan *query.Plan) string {
-	root := plan.Roots[0]
-	text := words{}.operator(root)
-	if root.Hidden {
-		return "gate: " + text
+// Shape names all queries with the shape of a form, in one line. It has none of their values, so it shows nobody's data.
+func Shape(form query.Form) string {
+	var texts []string
+	for _, root := range form.Generic() {
+		text := words{}.query(root)
+		if root.Limit != query.NoLimit && form.Kind != query.AnyRow {
+			text += fmt.Sprintf(" order by %s limit %d", sorts(root.Table, root.Order), root.Limit)
+		}
+		texts = append(texts, text+related(root))
 	}
-	if root.Limit != query.NoLimit {
-		text += fmt.Sprintf(" order by %s limit %d", sorts(root.Table, root.Sorting()), root.Limit)
-	}
-	return text + related(root)
+	kinds := map[query.Kind]string{query.PersonalRows: "personal part: ", query.AnyRow: "read rule: ", query.ValueSet: "read rule: "}
+	return kinds[form.Kind] + strings.Join(texts, "; ")
 }
 
-func related(op *query.Operator) string {
+func related(q *query.Query) string {
 	var names []string
-	for _, child := range op.Children[op.FirstRelated:] {
-		names = append(names, child.Table.Name+related(child))
+	for _, r := range q.Related {
+		names = append(names, r.Query.Table.Name+related(r.Query))
 	}
 	if names == nil {
 		return ""
@@ -37,12 +39,12 @@ func related(op *query.Operator) string {
 	return " with (" + strings.Join(names, ", ") + ")"
 }
 
-func (w words) operator(op *query.Operator) string {
-	conds := op.Conjuncts()
+func (w words) query(q *query.Query) string {
+	conds := q.Where.Conjuncts()
 	if len(conds) == 0 {
-		return op.Table.Name
+		return q.Table.Name
 	}
-	return op.Table.Name + " where " + w.join(op.Table, conds, " and ")
+	return q.Table.Name + " where " + w.join(q.Table, conds, " and ")
 }
 
 func (w words) join(t *row.Table, conds []*query.Cond, by string) string {
@@ -77,6 +79,8 @@ func (w words) cond(t *row.Table, c *query.Cond) string {
 			text += " where " + w.cond(c.Query.Table, c.Query.Where)
 		}
 		return fmt.Sprintf("%s (%s)", operators[c.Op], text)
+	case query.Mention:
+		return t.Columns[c.Column].Name + " = the user"
 	case query.After:
 		return "after the cursor"
 	}
@@ -108,9 +112,13 @@ func (w words) values(t *row.Table, c *query.Cond) string {
 	return strings.Join(texts, ", ")
 }
 
+// sorts writes an order without the key columns that only break ties.
 func sorts(t *row.Table, order []row.Sort) string {
+	for len(order) > 1 && slices.Equal(t.TotalOrder(order[:len(order)-1]), t.TotalOrder(order)) {
+		order = order[:len(order)-1]
+	}
 	var names []string
-	for _, s := range query.Untied(t, order) {
+	for _, s := range order {
 		names = append(names, t.Columns[s.Column].Name)
 		if s.Desc {
 			names[len(names)-1] += " desc"

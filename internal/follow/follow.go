@@ -105,6 +105,9 @@ func (f *Follower) Close() error {
 	return f.copy.Close()
 }
 
+// Want says which indexes to build in the copy, as store.Store.Want does.
+func (f *Follower) Want(specs []store.IndexSpec) { f.copy.Want(specs) }
+
 // PeerURL returns where other nodes reach Config.PeerListen, or "" if there is none.
 func (f *Follower) PeerURL() string {
 	if f.checkpointServer == nil {

@@ -1,165 +1,197 @@
+// Package group turns the results of a client group's views into patches and records.
+//
+// A group's replica is the union of some immutable sets of rows, one for each of its views. Nothing is stored for each
+// row: to make a patch, a Maker compares each set that the client was last sent with that view's present set, and then
+// looks for each row that came or went in the group's other sets. The reference counts are thus derived when they are
+// needed, and a client of a shared list of 10,000 rows costs the node one pointer.
+//
+// Everything here is a function of its arguments. One goroutine at a time may use a Maker.
 package group
 
 import (
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
+	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/resume"
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/internal/view"
 	"github.com/levada-sync/levada/protocol"
 )
 
-// scratch is buffers that no call keeps.
-type scratch struct {
-	gained, lost  []view.RowID
-	replaced      resume.KeySet
+// Maker makes patches and records, in memory that it reuses. The zero Maker is ready for use.
+type Maker struct {
+	// Pause, if set, is told now and then how many more rows and bytes have been looked at.
+	Pause func(rows, bytes int)
+
+	changes       table
+	unsure        []int32 // the changes whose row may also be in a set that has not been compared
 	puts, deletes protocol.Items
-	key           row.Row
-	frame         []byte
-	subscriptions []*subscription
-	hashes        []uint32
-	deltas        []view.Delta
+	rows, bytes   int // not yet told to Pause
 }
 
-func (g *Group) hasNews() bool {
-	return len(g.replica.pending) > 0 || len(g.news.states) > 0 || g.news.ledger != nil || g.news.claims ||
-		g.news.schema || g.arriving != nil
-}
-
-// patch sends a group all that it has not heard, as of the hub's version, or of that where it is frozen.
-func (h *Hub) patch(g *Group, burst bool) {
-	p := protocol.Patch{
-		FromVersion: g.position.Version, FromStep: g.position.Step, Version: h.version,
-		Queries: g.news.states, Claims: g.news.claims, First: g.loading(),
-	}
-	if g.frozen != nil {
-		p.Version = g.frozen.version
-	}
-	if reason := g.settleWrites(&p); reason != nil {
-		h.fail(g, reason)
-		return
-	}
-	migrated := g.news.schema && h.announce(g)
-	h.addRows(g, &p)
-	if g.arriving == nil && !migrated && !p.Claims && p.Ledger == nil && len(p.Queries)+p.PutCount+p.DeleteCount == 0 {
-		return // all that changed has changed back
-	}
-	h.scratch.frame = p.Append(h.scratch.frame[:0])
-	g.socket.SendPatch(h.scratch.frame, burst)
-	g.position = protocol.Position{Epoch: h.config.Epoch.ID, Version: p.Version, Step: p.FromStep + 1}
-	g.news, g.clock.patched = news{}, h.now
-	if len(p.Queries) > 0 || g.arriving != nil {
-		g.drops.sentAllBut(g.closed)
-	}
-
-	h.Stats.Patches++
-	h.Stats.FrozenPatches += int64(count(g.frozen != nil))
-	h.Stats.PatchBytes += int64(len(h.scratch.frame))
-	h.Stats.Puts += int64(p.PutCount)
-	h.Stats.Deletes += int64(p.DeleteCount)
-	if p.First {
-		h.Stats.Resets += int64(count(p.Reset && p.FromStep > 0))
-		h.Stats.Resumes += int64(count(!p.Reset))
-	}
-	if g.arriving != nil {
-		g.arriving.loaded()
-		g.arriving = nil
-	}
-}
-
-// settleWrites adds the ledger, if it changed or the patch is the first.
-func (g *Group) settleWrites(p *protocol.Patch) *protocol.Error {
-	if g.news.ledger == nil && !p.First {
-		return nil
-	}
-	p.Ledger = new(protocol.Ledger)
-	if ledger := g.news.ledger; ledger != nil {
-		p.Ledger.Last = uint64(ledger.Cell(row.LedgerLast).Int())
-		if list := ledger.Cell(row.LedgerRejected); len(list) > len("[]") && p.Ledger.AddEntries(list) != nil {
-			return protocol.Errorf(protocol.Internal, "this client's row in levada.ledger is malformed")
+// Diff gives a patch the rows that take a replica from the union of some sets to the union of others. The patch's Digest
+// must be that of the first union, and becomes that of the second. Diff returns how many keys come or go.
+//
+// The two lists have the same length, and the sets of each are all of one version. The work is least if each view has the
+// same place in both. The patch is valid until the Maker's next call.
+func (m *Maker) Diff(p *protocol.Patch, before, after []*rows.Set) (moved int) {
+	m.changes.reset()
+	compared := 0
+	for i := range before {
+		if before[i] != after[i] {
+			rows.Diff(before[i], after[i], m.note)
+			compared++
 		}
 	}
-	if p.First && p.Ledger.Last < g.arriving.settled {
-		return protocol.Errorf(protocol.LedgerBehind,
-			"the database has this client's writes up to %d, but %d was settled; it was probably restored",
-			p.Ledger.Last, g.arriving.settled)
+	if len(before) > 1 && compared > 0 {
+		m.lookFor(before, after, func(c *change) **rows.Row { return &c.old })
+		m.lookFor(after, before, func(c *change) **rows.Row { return &c.new })
 	}
-	return nil
+	return m.fill(p)
 }
 
-// addRows adds the puts and deletes. A row's bytes are those that the copy has; nothing is encoded for a client.
-func (h *Hub) addRows(g *Group, p *protocol.Patch) {
-	rows, s := &h.views.Rows, &h.scratch
-	s.gained, s.lost = g.replica.take(rows, s.gained[:0], s.lost[:0])
-	p.Digest, s.puts = g.replica.digest, s.puts[:0]
-	put := func(id view.RowID) {
-		s.puts, p.PutCount = s.puts.Append(uint32(rows.Header(id).Table), rows.Bytes(id)), p.PutCount+1
+func (m *Maker) note(hash uint32, old, new *rows.Row) {
+	if m.count(1, 0); old != nil && new != nil && old.SameCells(new) {
+		return
 	}
-	if g.arriving != nil && g.arriving.held != nil {
-		held, tables := g.arriving.held, g.face().schema.Tables
-		for _, id := range s.gained {
-			if !held.Has(tables[rows.Header(id).Table], rows.Bytes(id), rows.Version(id)) {
-				put(id)
+	if old != nil {
+		m.changes.entry(hash, old).old = old
+	}
+	if new != nil {
+		m.changes.entry(hash, new).new = new
+	}
+}
+
+// lookFor fills in one side of each change that lacks it, if any of that side's sets has the row. A set whose counterpart
+// is empty needs no look, since all of its rows have been noted.
+func (m *Maker) lookFor(sets, counterparts []*rows.Set, side func(*change) **rows.Row) {
+	var tables uint64
+	m.unsure = m.unsure[:0]
+	for i := range m.changes.list {
+		if c := &m.changes.list[i]; *side(c) == nil {
+			m.unsure, tables = append(m.unsure, int32(i)), tables|rows.TableBit(c.row().Table())
+		}
+	}
+	for i := 0; i < len(sets) && tables != 0; i++ {
+		switch set := sets[i]; {
+		case counterparts[i] == nil || set.Tables()&tables == 0:
+		case set.Len() < len(m.unsure):
+			m.count(set.Len(), 0)
+			for member := range set.All() {
+				if c := m.changes.find(member.Hash, member.Row); c != nil && *side(c) == nil {
+					*side(c) = member.Row
+				}
+			}
+		default:
+			m.count(len(m.unsure), 0)
+			for _, place := range m.unsure {
+				if c := &m.changes.list[place]; *side(c) == nil && set.Tables()&rows.TableBit(c.row().Table()) != 0 {
+					*side(c) = set.Find(c.hash, c.row().Table(), c.row().Key())
+				}
 			}
 		}
-		p.Puts = s.puts
-		g.replica.churn += held.Finish(p)
-		return
-	}
-	h.holdLost(g)
-	for _, id := range s.gained {
-		had := s.replaced.Len() > 0 && s.replaced.Claim(uint32(rows.Header(id).Table), h.keyOf(g, id))
-		g.replica.churn += count(!had)
-		put(id)
-	}
-	s.deletes, p.DeleteCount = s.replaced.AppendUnclaimed(s.deletes[:0])
-	p.Puts, p.Deletes, p.Reset = s.puts, s.deletes, p.First
-	g.replica.churn += p.DeleteCount
-}
-
-// holdLost puts the keys of the lost rows in scratch.replaced. They need no order unless a gained row may claim one.
-func (h *Hub) holdLost(g *Group) {
-	s := &h.scratch
-	s.replaced.Reset()
-	for _, id := range s.lost {
-		s.replaced.Add(uint32(h.views.Rows.Header(id).Table), h.keyOf(g, id))
-	}
-	if len(s.gained) > 0 && len(s.lost) > 1 {
-		s.replaced.Sort()
 	}
 }
 
-// keyOf returns a row's key, until the next call.
-func (h *Hub) keyOf(g *Group, id view.RowID) row.Row {
-	rows := &h.views.Rows
-	h.scratch.key = g.face().schema.Tables[rows.Header(id).Table].AppendKey(h.scratch.key[:0], rows.Bytes(id))
-	return h.scratch.key
-}
-
-// writeRecord hands over the account of what the client has been sent.
-func (h *Hub) writeRecord(g *Group) {
-	r := &Record{Client: g.client, Position: g.position}
-	r.Keys, r.Counts = h.heldKeys(g)
-	for _, s := range g.sorted() {
-		if s.attached() {
-			r.Queries = append(r.Queries, RecordedQuery{ID: s.id, Hash: xxhash.Sum64String(s.content.shared.form.Key)})
+// fill puts the changes in a patch. A row's bytes are those that the copy has, so nothing is encoded for a client.
+func (m *Maker) fill(p *protocol.Patch) (moved int) {
+	m.puts, m.deletes = m.puts[:0], m.deletes[:0]
+	for _, c := range m.changes.list {
+		if c.old != nil {
+			p.Digest -= c.old.Sum()
+		}
+		if c.new != nil {
+			p.Digest += c.new.Sum()
+		}
+		switch {
+		case c.new == nil:
+			m.deletes, p.DeleteCount, moved = m.deletes.Append(c.old.Table(), c.old.Key()), p.DeleteCount+1, moved+1
+		case c.old == nil:
+			m.put(p, c.new)
+			moved++
+		case !c.old.SameCells(c.new):
+			m.put(p, c.new)
 		}
 	}
-	g.record(r)
-	g.replica.churn, g.clock.record, g.recordsPaid = 0, 0, max(g.recordsPaid, h.now)+recordEvery
-	h.Stats.Records++
+	p.Puts, p.Deletes = m.puts, m.deletes
+	return moved
 }
 
-func (h *Hub) heldKeys(g *Group) (keys protocol.Items, counts []uint32) {
-	for id := range g.replica.held() {
-		h.views.Rows.Expect(id)
+func (m *Maker) put(p *protocol.Patch, r *rows.Row) {
+	m.puts, p.PutCount = m.puts.Append(r.Table(), r.Cells()), p.PutCount+1
+	m.count(0, len(r.Cells()))
+}
+
+// Migrate is Diff for a patch under another schema, for which the client empties all tables but those that are kept.
+func (m *Maker) Migrate(p *protocol.Patch, before, after []*rows.Set, kept func(table uint32) bool) (moved int) {
+	m.gather(after)
+	p.Digest = 0
+	for _, set := range before {
+		for member := range set.All() {
+			if m.count(1, 0); kept(member.Row.Table()) {
+				m.changes.entry(member.Hash, member.Row).old = member.Row
+			}
+		}
 	}
-	h.scratch.puts, counts = h.scratch.puts[:0], make([]uint32, 0, g.replica.rows.Len())
-	for id, times := range g.replica.held() {
-		h.scratch.puts = h.scratch.puts.Append(uint32(h.views.Rows.Header(id).Table), h.keyOf(g, id))
-		counts = append(counts, times)
+	for _, c := range m.changes.list {
+		if c.old != nil {
+			p.Digest += c.old.Sum()
+		}
 	}
-	return slices.Clone(h.scratch.puts), counts
+	return m.fill(p)
+}
+
+// Resume is Diff for a client that has just connected, and whose replica is described by held.
+func (m *Maker) Resume(p *protocol.Patch, held resume.Held, schema *row.Schema, after []*rows.Set) (moved int) {
+	m.gather(after)
+	m.puts, p.Digest = m.puts[:0], 0
+	for _, c := range m.changes.list {
+		if p.Digest += c.new.Sum(); !held.Has(schema.Tables[c.new.Table()], c.new.Cells(), c.new.Version()) {
+			m.put(p, c.new)
+		}
+		m.count(1, 0)
+	}
+	p.Puts = m.puts
+	return held.Finish(p)
+}
+
+// Keys fills in a record's Keys and Counts, for a replica that is the union of some sets.
+func (m *Maker) Keys(r *Record, sets []*rows.Set) {
+	m.gather(sets)
+	m.puts, r.Counts = m.puts[:0], make([]uint32, 0, len(m.changes.list))
+	for _, c := range m.changes.list {
+		m.puts, r.Counts = m.puts.Append(c.new.Table(), c.new.Key()), append(r.Counts, c.count)
+	}
+	r.Keys = slices.Clone(m.puts)
+}
+
+// gather makes a change for each row in the union of some sets.
+func (m *Maker) gather(sets []*rows.Set) {
+	m.changes.reset()
+	for _, set := range sets {
+		for member := range set.All() {
+			c := m.changes.entry(member.Hash, member.Row)
+			c.new, c.count = member.Row, c.count+uint32(member.Count)
+			m.count(1, 0)
+		}
+	}
+}
+
+func (m *Maker) count(rows, bytes int) {
+	const rowsBetweenPauses, bytesBetweenPauses = 2048, 128 << 10
+	if m.rows, m.bytes = m.rows+rows, m.bytes+bytes; m.rows >= rowsBetweenPauses || m.bytes >= bytesBetweenPauses {
+		if m.Pause != nil {
+			m.Pause(m.rows, m.bytes)
+		}
+		m.rows, m.bytes = 0, 0
+	}
+}
+
+// Reset lets go of all rows, and of buffers that a rare large patch has left. It returns the work not yet told to Pause.
+func (m *Maker) Reset() (rows, bytes int) {
+	const mostKeptRows, mostKeptBytes = 1 << 15, 4 << 20
+	rows, bytes, m.rows, m.bytes = m.rows, m.bytes, 0, 0
+	if m.changes.reset(); cap(m.changes.list) > mostKeptRows || cap(m.puts)+cap(m.deletes) > mostKeptBytes {
+		*m = Maker{Pause: m.Pause}
+	}
+	return rows, bytes
 }

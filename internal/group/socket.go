@@ -2,7 +2,7 @@ package group
 
 import "github.com/levada-sync/levada/protocol"
 
-// Socket is a group's way to its client. The engine's goroutine calls it, so no method may block.
+// Socket is a group's way to its client. Any of the engine's goroutines may call it, and no method may block.
 // After the socket has closed, every call is ignored.
 type Socket interface {
 	// Busy reports that earlier frames have not left yet. The group then merges its changes into a later patch.

@@ -226,6 +226,7 @@ func (n *Node) openGateway() error {
 		DeclaredOnly: !o.AnyQuery,
 		Budget:       o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
 		Gap: o.PatchGap, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage,
+		Want:    n.follower.Want,
 		Hold:    func() time.Duration { return n.gateway.Hold() },
 		Applied: func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },
 	})

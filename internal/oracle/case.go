@@ -14,7 +14,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/levada-sync/levada/internal/view"
+	"github.com/levada-sync/levada/internal/ivm"
 )
 
 // object is decoded JSON: a query, a row, params or claims. Its numbers are json.Number, so literals stay exact.
@@ -33,13 +33,12 @@ type Case struct {
 
 // Knobs must not change what any client holds at a version.
 type Knobs struct {
-	Nodes int   `json:"nodes,omitempty"` // beyond the first
-	Spare []int `json:"spare,omitempty"` // rows past a window's edge, for each node
-	Root  int   `json:"root,omitempty"`  // if not 0, it picks the root that a plan is opened by
-	Lag   bool  `json:"lag,omitempty"`   // the last node is slow to apply the log
-	Moves bool  `json:"moves,omitempty"` // groups move between the nodes, as between the hubs of one
-	GapMS int   `json:"gap_ms,omitempty"`
-	Tick  int   `json:"tick,omitempty"` // a tick takes so many times more of the log
+	Nodes  int   `json:"nodes,omitempty"` // beyond the first
+	Spare  []int `json:"spare,omitempty"` // rows past a window's edge, for each node
+	Lag    bool  `json:"lag,omitempty"`   // the last node is slow to apply the log
+	GapMS  int   `json:"gap_ms,omitempty"`
+	HoldMS int   `json:"hold_ms,omitempty"`
+	Tick   int   `json:"tick,omitempty"` // a tick takes so many times more of the log
 
 	RecordMS int     `json:"record_ms,omitempty"` // how soon a record is written; without it, hardly ever
 	Crashes  []Crash `json:"crashes,omitempty"`
@@ -48,21 +47,20 @@ type Knobs struct {
 	Indexed bool     `json:"indexed,omitempty"` // it is second in their first indexes, which plans prefer
 	Linger  bool     `json:"linger,omitempty"`  // groups that no migration holds move on only after the last step
 
-	Strain   view.Strain `json:"strain,omitzero"`
-	Gathered int         `json:"gathered,omitempty"`  // the most rows that a gate makes a list of
-	Unshared bool        `json:"unshared,omitempty"`  // each client has views of its own
-	ReviewMS int         `json:"review_ms,omitempty"` // how soon those who left a common view may come back
+	Tuning   ivm.Tuning `json:"tuning,omitzero"`
+	Hashes   uint64     `json:"hashes,omitempty"`   // if not 0, there are only so many different hashes
+	Unshared bool       `json:"unshared,omitempty"` // each client has views of its own
+	Polled   bool       `json:"polled,omitempty"`   // no change is routed
+	Slices   bool       `json:"slices,omitempty"`   // work costs so much that even tiny views run in several slices
 
 	// Budgets. With any, a query may be refused as over budget.
-	TickWork  int `json:"tick_work,omitempty"`
 	Rows      int `json:"rows,omitempty"`
 	Bytes     int `json:"bytes,omitempty"`
-	OpenReads int `json:"open_reads,omitempty"`
-	UserRows  int `json:"user_rows,omitempty"`
+	UserBytes int `json:"user_bytes,omitempty"`
 }
 
 // Crash comes in the middle of a step's work, after so many events of the whole run. An event is a message, a tick, the
-// start or the end of an opening, a flush or a record's write.
+// start or the end of a task's slice, or a record's write.
 type Crash struct {
 	After  int `json:"after"`
 	Victim int `json:"victim,omitempty"` // if even, it picks a node; if odd, a client
@@ -271,8 +269,8 @@ func (b binding) lacksClaim(part any) bool {
 	if _, ok := fields(part)["auth"].(string); ok {
 		return slices.Contains(b.list(part), nil)
 	}
-	for _, inner := range fields(part) {
-		if b.lacksClaim(inner) {
+	for name, inner := range fields(part) {
+		if name != "related" && b.lacksClaim(inner) { // the relations of a subquery decide nothing
 			return true
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/levada-sync/levada/internal/view"
+	"github.com/levada-sync/levada/internal/ivm"
 )
 
 // generator draws one case. Every table has the columns id, p and u, so that rules and joins often take the shapes of
@@ -69,28 +69,23 @@ func newGenerator(seed uint64) *generator {
 }
 
 func (g *generator) knobs() {
-	g.c.Knobs = Knobs{Nodes: g.IntN(2), Lag: g.chance(50), Root: g.IntN(7), GapMS: pick(g, 0, 0, 10, 50)}
-	g.c.Knobs.Moves = g.c.Knobs.Root%2 == 1
-	if g.chance(10) {
-		g.c.Knobs.TickWork = 1 + g.IntN(20)
-	} else if g.chance(5) {
-		g.c.Knobs.Rows = 1 + g.IntN(10)
-	} else if g.chance(5) {
-		g.c.Knobs.OpenReads = 1 + g.IntN(40)
+	k := &g.c.Knobs
+	*k = Knobs{Nodes: g.IntN(2), Lag: g.chance(50), GapMS: pick(g, 0, 0, 10, 50)}
+	k.HoldMS = pick(g, 0, k.GapMS)
+	if g.chance(5) {
+		k.Rows = 1 + g.IntN(10)
+	} else if g.chance(2) {
+		k.Bytes = 1 + g.IntN(300)
 	} else if g.chance(3) {
-		g.c.Knobs.UserRows = 1 + g.IntN(40)
+		k.UserBytes = 2000 + g.IntN(8000)
 	}
-	g.c.Knobs.Strain = view.Strain{
-		Hashes: pick[view.Hashes](g, 0, 0, 0, 0, 1, 2, 3, 7, 20), History: pick(g, 0, 0, 0, 1, 4),
-		FirstAttempt: pick(g, 0, 0, 0, 1, 4), Listed: pick(g, 0, 1, 2), FutileHits: pick(g, 0, 1, 1),
+	k.Tuning = ivm.Tuning{Gathered: pick(g, 0, 0, 1, 2), Slack: pick(g, 0, 0, 1, 3), SliceWork: pick(g, 0, 0, 0, 1, 20)}
+	k.Tuning.Impatient, k.Tuning.SortBatch = g.chance(70), pick(g, 0, 1, 3)
+	if k.Tuning.Impatient && g.chance(70) {
+		k.Tuning.Whim = uint64(1 + g.IntN(1000))
 	}
-	g.c.Knobs.Strain.LongList, g.c.Knobs.Strain.Drift = int(g.c.Seed%3), int(g.c.Seed/3%3)
-	g.c.Knobs.Strain.ViaReads = [...]int{0, 0, 0, 4, 5}[g.c.Seed%5]
-	g.c.Knobs.ReviewMS = pick(g, -1, -1, 0)
-	g.c.Knobs.Gathered, g.c.Knobs.Unshared = pick(g, 0, 1, 2), g.chance(15)
-	if g.c.Knobs.Strain.FirstAttempt == 1 {
-		g.c.Knobs.Root = 0 // the roots race
-	}
+	k.Hashes, k.Unshared, k.Polled = pick[uint64](g, 0, 0, 0, 0, 0, 1, 2, 3, 7, 20), g.chance(15), g.chance(5)
+	k.Slices = k.Tuning.SliceWork > 0 && g.chance(50)
 	for range 1 + g.c.Knobs.Nodes {
 		g.c.Knobs.Spare = append(g.c.Knobs.Spare, pick(g, 0, 0, 1, 2, 8))
 	}

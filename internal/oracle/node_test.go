@@ -144,7 +144,6 @@ func startNode(t *testing.T, url string, c *Case) *node.Node {
 	}
 	settings, err := config.Parse("test", encode(object{
 		"auth": object{"secret": testAuth.Secret}, "tables": tables, "rules": c.rulesJSON(), "grace_s": 0.2,
-		"budget": object{"user_rows": 1 << 30, "user_work": 1 << 30},
 	}), os.LookupEnv)
 	if err != nil {
 		t.Fatal(err)

@@ -121,18 +121,16 @@ func logCounts(t *testing.T, total Counts) {
 // checkReach fails if the cases have stopped reaching some part of the engine.
 func checkReach(t *testing.T, total Counts) {
 	for _, name := range []string{
-		"answers from Postgres", "distinct answers with rows", "distinct answers with evidence", "views that are gates",
-		"views with a driver", "views with an anchor", "views with several paths", "views with a reverse scan",
-		"views with a partial index", "pieces", "ticks during an opening", "reopenings",
+		"answers from Postgres", "distinct answers with rows", "distinct answers with evidence",
+		"shared parts", "personal parts", "common views", "gates that find a row", "gates that gather",
+		"lookups with a driver", "lookups by a union", "lookups that sort", "lookups in a partial index",
+		"views with weak hashes", "views that are not shared", "views that are polled",
+		"pieces", "ticks during a task", "rehydrations", "slices of the class long", "slices of the class background",
 		"queries refused", "queries dropped", "frames lost", "crashes",
 		"resumes from the hello", "resumes from a record", "resumes from need_content", "resumes on a node that is behind",
-		"records", "crashes within a step", "ticks of over three commits or pieces",
-		"writes", "repeated writes", "reloads", "moves", "gates that gather", "views with weak hashes",
-		"views that are not shared", "views that are costly", "views of over 40 rows",
-		"common views", "common views that are blind", "views with a guard",
-		"seats taken", "seats left", "seats regained", "views in crowds",
-		"scouts", "groups that a migration held", "patches under a former schema", "queries that wait for a migration",
-		"stalls", "patches to frozen groups",
+		"records", "crashes within a step", "ticks of over three commits or pieces", "writes", "repeated writes", "reloads",
+		"rehearsals", "groups that a migration held", "patches under a former schema", "queries that wait for a migration",
+		"stalls", "patches in place",
 	} {
 		if total[name] == 0 {
 			t.Errorf("no case had %s", name)

@@ -31,8 +31,6 @@ type simClient struct {
 	closedAt map[uint32]time.Duration
 	writes   []Step // by id, from 1
 	settled  uint64
-
-	heldInDebt bool // a stall may have done that since it was last current
 }
 
 func (w *world) addClient(number int, claims object) {
@@ -114,16 +112,15 @@ func (c *simClient) checkPatch(p *protocol.Patch, outcomes []core.Outcome) {
 		p.PutCount, p.DeleteCount)
 	c.log("%s", summary)
 	fmt.Fprint(c.digest, c.now, summary)
-	tight := c.Knobs.Rows+c.Knobs.Bytes+c.Knobs.TickWork+c.Knobs.OpenReads+c.Knobs.UserRows > 0
+	tight := c.Knobs.Rows+c.Knobs.Bytes+c.Knobs.UserBytes > 0
 	for _, state := range p.Queries {
 		closedAt, closed := c.closedAt[state.ID]
 		switch {
-		case state.State == protocol.Dropped && (!closed || c.now < closedAt+grace):
+		// A query that was never answered has no grace period, and one may be cut short to make room for an open query.
+		case state.State == protocol.Dropped && (!closed || c.now < closedAt+grace && c.synced[state.ID] != nil && c.Knobs.UserBytes == 0):
 			fail("grace", "client %d: query %d was dropped early", c.number, state.ID)
 		case state.Code == protocol.Migrating && c.migrates:
 			c.counts["queries that wait for a migration"]++
-		case c.heldTooLong(state):
-			c.counts["queries of debtors that a stall held too long"]++
 		case state.State == protocol.Refused && (state.Code != protocol.OverBudget || !tight):
 			fail("refused: "+string(state.Code), "%s: %s", c.openings[state.ID].text, state.Message)
 		}

@@ -1,17 +1,17 @@
 package oracle
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"slices"
 
-	"github.com/levada-sync/levada/internal/group"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/hub"
+	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/registry"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sched"
 	"github.com/levada-sync/levada/internal/store"
-	"github.com/levada-sync/levada/internal/view"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -21,26 +21,18 @@ type simNode struct {
 	number int
 	dir    string
 	store  *store.Store
-	budget view.Budget
-	opener *view.Opener
-	schema *row.Schema // of its latest tick
-	hub    *group.Hub
+	hub    *hub.Hub
 
-	loaded   uint64            // the version of its first copy, which all rows of that copy claim
-	log      []row.Transaction // yet to be applied
-	openings []*view.Opening   // begun, and not yet run
+	loaded uint64            // the version of its first copy, which all rows of that copy claim
+	log    []row.Transaction // yet to be applied
+	taken  []*sched.Run      // that a worker has taken, and not yet run
+	sliced []*sched.Run      // whose slice has run, and that the hub has yet to hear of
 }
 
 const plenty = 1 << 24
 
 func (w *world) addNode(number int, dir string) {
-	n := &simNode{world: w, number: number, budget: view.Budget{
-		Rows: cmp.Or(w.Knobs.Rows, plenty), TickWork: cmp.Or(w.Knobs.TickWork, plenty),
-		Bytes: cmp.Or(w.Knobs.Bytes, plenty), OpenReads: cmp.Or(w.Knobs.OpenReads, plenty), Strain: w.Knobs.Strain,
-	}}
-	if number < len(w.Knobs.Spare) {
-		n.budget.Spare = w.Knobs.Spare[number]
-	}
+	n := &simNode{world: w, number: number}
 	var err error
 	n.dir, err = os.MkdirTemp(dir, "node")
 	must(err)
@@ -69,9 +61,8 @@ func (n *simNode) start(from *version) {
 	must(sink.Close())
 	must(loader.Commit(context.Background()))
 
-	n.schema, n.opener = origin.Epoch.Schema, view.NewOpener(n.budget)
-	n.begin(from.number)
-	n.loaded, n.log, n.openings = from.number, nil, nil
+	n.begin(origin.Epoch, from.number)
+	n.loaded, n.log = from.number, nil
 	for _, v := range n.versions[from.commits+1:] {
 		n.queue(v)
 	}
@@ -79,8 +70,9 @@ func (n *simNode) start(from *version) {
 
 // crash loses the node's frames and makes no records. Its clients come back to any node.
 func (n *simNode) crash(from *version) {
-	n.stop()
 	lost := slices.DeleteFunc(slices.Clone(n.sockets), func(s *socket) bool { return s.node != n })
+	n.count()
+	n.stop()
 	n.start(from)
 	for _, s := range lost {
 		s.group = nil
@@ -94,9 +86,11 @@ func (n *simNode) crash(from *version) {
 
 func (n *simNode) stop() {
 	n.hub.Shutdown(protocol.Errorf(protocol.Draining, "the node is gone"))
-	for _, o := range n.openings {
-		o.Abandon()
+	stalled := n.stalled
+	for n.stalled = nil; n.runSlice() || n.endSlice(); {
 	}
+	n.stalled = stalled
+	n.hub.Close()
 }
 
 // close stops the hub only if it is sound: after a failure it may be half way through anything.
@@ -130,9 +124,10 @@ func (n *simNode) queue(v *version) {
 	n.log = append(n.log, piece)
 }
 
-func (n *simNode) flush() {
-	n.hub.Flush(n.now)
-	n.counts["sizes, summed over flushes"] += n.hub.Size()
+func (n *simNode) poll() {
+	n.hub.SetTime(n.now)
+	n.hub.Poll()
+	must(n.hub.Err())
 }
 
 // tick applies up to so many transactions or pieces at once.
@@ -146,101 +141,104 @@ func (n *simNode) tick(most int) bool {
 	must(err)
 	n.log = slices.Concat(rest, n.log[count:])
 	n.world.log("node %d: tick to %d, more %v", n.number, tick.Version, tick.More)
-	n.advance(tick)
+	n.hub.Advance(tick)
+	must(n.hub.Err())
 	n.counts["ticks"]++
 	if count > 3 {
 		n.counts["ticks of over three commits or pieces"]++
 	}
-	if len(n.openings) > 0 {
-		n.counts["ticks during an opening"]++
+	if len(n.taken)+len(n.sliced) > 0 {
+		n.counts["ticks during a task"]++
 	}
 	return true
 }
 
-func (n *simNode) beginOpening() bool {
-	if n.stalled != nil && n.stalled.Shut {
-		return false
+// A worker takes a task, runs a slice of it, and tells the hub. Anything may happen between those three.
+
+func (n *simNode) takeTask() bool {
+	waiting := n.hub.Queue().Waiting()
+	if run := n.hub.Next(); run != nil {
+		n.world.log("node %d: takes a task of a %T, of the class %v", n.number, run.Job(), run.Class())
+		n.taken = append(n.taken, run)
+		n.counts["slices of the class "+run.Class().String()]++
 	}
-	for w := group.Quick; w < group.Workers; w++ {
-		if o := n.hub.NextOpening(w); o != nil {
-			n.world.log("node %d: begins an opening", n.number)
-			n.openings = append(n.openings, o)
+	return waiting > 0
+}
+
+// runnable reports whether a slice may run. In a stall, hydrations may stand still, and repairs too.
+func (n *simNode) runnable(run *sched.Run) bool {
+	_, ofView := run.Job().(*registry.View)
+	return n.stalled == nil || !n.stalled.Shut || !ofView || run.Class() == sched.Upkeep && !n.stalled.Rough
+}
+
+func (n *simNode) runSlice() bool {
+	first := n.rand.IntN(max(len(n.taken), 1))
+	for i := range n.taken {
+		if run := n.taken[(first+i)%len(n.taken)]; n.runnable(run) {
+			n.taken = slices.DeleteFunc(n.taken, func(r *sched.Run) bool { return r == run })
+			run.Slice()
+			n.sliced = append(n.sliced, run)
 			return true
 		}
 	}
 	return false
 }
 
-// finishOpenings runs up to so many openings, drawn from all that have begun.
-func (n *simNode) finishOpenings(most int) bool {
-	var done []*view.Opening
-	for range min(most, len(n.openings)) {
-		i := n.rand.IntN(len(n.openings))
-		done = append(done, n.openings[i])
-		n.runOpening(n.openings[i])
-		n.openings = slices.Delete(n.openings, i, i+1)
+func (n *simNode) endSlice() bool {
+	if len(n.sliced) == 0 {
+		return false
 	}
-	if done != nil {
-		must(n.hub.Opened(done))
-	}
-	return done != nil
-}
-
-// runOpening mostly forces one of the plan's roots. On tables this small, the opener would always take the first.
-func (n *simNode) runOpening(o *view.Opening) {
-	plan, opener := o.Plan(), n.opener
-	if roots := plan.Roots; n.Knobs.Root > 0 {
-		i := (n.Knobs.Root + n.number) % len(roots)
-		plan.Roots, opener = roots[i:i+1], view.NewOpener(n.budget)
-		defer func() { plan.Roots = roots }()
-	}
-	opener.Open(o)
-	n.world.log("node %d: runs an opening: %v", n.number, o.Err)
-	n.counts["views"]++
-	root := plan.Roots[0]
-	features := map[string]bool{
-		"views that are gates": root.Hidden, "gates that gather": root.Hidden && root.Limit > 1,
-		"views with weak hashes": n.budget.Hashes > 0, "views that are not shared": n.Knobs.Unshared,
-		"views that are costly": o.Thorough, "views of over 40 rows": len(n.latest().db[root.Table.Name]) > 40,
-	}
-	root.Walk(func(op *query.Operator) {
-		features["views with an anchor"] = features["views with an anchor"] || op.Anchor != nil
-		features["views with several paths"] = features["views with several paths"] || len(op.Paths) > 1
-		features["common views"] = features["common views"] || op.Mentions != nil
-		features["common views with a guard"] = features["common views with a guard"] ||
-			op.Guard != nil && op.Mentions != nil
-		features["views with a guard"] = features["views with a guard"] || op.Guard != nil
-		features["views that rank"] = features["views that rank"] || op.Ranking != nil
-		features["views with a private join"] = features["views with a private join"] || op.GuardedOn != nil
-		features["common views that are blind"] = features["common views that are blind"] || op.Blind
-		for _, p := range op.Paths {
-			features["views with a driver"] = features["views with a driver"] || p.Driver != nil
-			features["views with a partial index"] = features["views with a partial index"] || p.Index.Only != nil
-			features["views with a reverse scan"] = features["views with a reverse scan"] || p.Reverse
-		}
-	})
-	for name, has := range features {
-		if has {
-			n.counts[name]++
-		}
-	}
+	i := n.rand.IntN(len(n.sliced))
+	run := n.sliced[i]
+	n.sliced = slices.Delete(n.sliced, i, i+1)
+	n.hub.End(run)
+	return true
 }
 
 func (n *simNode) checkEmpty() {
-	hub, views := n.hub, n.hub.Views()
-	rows, bytes := views.Rows.Len()
-	left := fmt.Sprint(views.Stats.Views, views.Stats.Unrouted, hub.Stats.Queries, hub.Stats.Opening, rows, bytes)
-	if left != "0 0 0 0 0 0" {
-		fail("leak", "idle node %d has views, unrouted views, queries, openings, rows and bytes: %s", n.number, left)
+	groups, views := n.hub.Stats, n.hub.Views().Stats
+	left := fmt.Sprint(views.Views, views.Polled, views.Hydrating, views.Rows, groups.Queries, groups.Waiting, n.hub.Memory())
+	if left != "0 0 0 0 0 0 0" {
+		fail("leak", "idle node %d has views, polled and hydrating ones, rows, queries, waiting ones and bytes: %s", n.number, left)
 	}
-	n.counts["groups that a migration held"] += int(hub.Stats.MadeToMove)
-	n.counts["patches to frozen groups"] += int(hub.Stats.FrozenPatches)
-	n.counts["rows read to open"] += int(views.Stats.OpenReads)
-	n.counts["work of ticks"] += int(views.Stats.TickWork)
-	n.counts["updates of views"] += int(views.Stats.Updates)
-	n.counts["reopenings"] += int(hub.Stats.Reopenings)
-	n.counts["views in crowds"] += int(views.Stats.Crowded)
-	n.counts["seats taken"] += int(hub.Stats.SeatsTaken)
-	n.counts["seats left"] += int(hub.Stats.SeatsLeft)
-	n.counts["seats regained"] += int(hub.Stats.SeatsRegained)
+}
+
+// count adds what the node's hub has done to the run's counts.
+func (n *simNode) count() {
+	groups, views := n.hub.Stats, n.hub.Views().Stats
+	for name, count := range map[string]int64{
+		"rehearsals": groups.Rehearsals, "groups that a migration held": groups.UnrehearsedMoves,
+		"patches in place": groups.PatchesInPlace, "rehydrations": views.Rehydrations, "repairs": views.Repairs,
+		"vain repairs": views.VainRepairs, "work of hydrations": views.HydrationWork, "work of repairs": views.RepairWork,
+	} {
+		n.counts[name] += int(count)
+	}
+	for _, cost := range n.hub.Views().Costs() {
+		kind := [...]string{"shared parts", "personal parts", "common views", "gates that find a row", "gates that gather"}[cost.Form.Kind]
+		for name, has := range map[string]bool{
+			"views": true, kind: true, "views with weak hashes": n.Knobs.Hashes > 0,
+			"views that are not shared": n.Knobs.Unshared, "views that are polled": n.Knobs.Polled,
+		} {
+			if has {
+				n.counts[name] += int(cost.Hydrations)
+			}
+		}
+	}
+}
+
+// notePath counts the kinds of access path that the views take.
+func (n *simNode) notePath(_ *access.Source, path access.Path) {
+	if len(path.Legs) > 1 {
+		n.counts["lookups by a union"]++
+	}
+	for _, leg := range path.Legs {
+		for name, has := range map[string]bool{
+			"lookups with a driver": leg.Driver != nil, "lookups that sort": leg.Sorts,
+			"lookups in a partial index": leg.Index != nil && leg.Index.Only != nil,
+		} {
+			if has {
+				n.counts[name]++
+			}
+		}
+	}
 }

@@ -5,64 +5,49 @@ import (
 	"slices"
 	"time"
 
-	"github.com/levada-sync/levada/internal/group"
+	"github.com/levada-sync/levada/internal/hub"
+	"github.com/levada-sync/levada/internal/ivm"
+	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/registry"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sched"
 	"github.com/levada-sync/levada/internal/store"
 )
 
-func (n *simNode) newCompiler() *query.Compiler {
-	rules, err := query.RulesOf(n.schema)
+func (n *simNode) newCompiler(schema *row.Schema) *query.Compiler {
+	rules, err := query.RulesOf(schema)
 	if !n.migrates {
 		must(err)
 	}
-	c := query.NewCompiler(n.schema, rules)
-	c.Gathered = cmp.Or(n.Knobs.Gathered, c.Gathered)
-	return c
+	return query.NewCompiler(schema, rules)
 }
 
-func (n *simNode) begin(version uint64) {
-	n.hub = group.NewHub(group.Config{
-		Epoch: row.Epoch{ID: epoch, Schema: n.schema}, Compiler: n.newCompiler(),
-		Budget: group.Budget{
-			View: n.budget, Queries: plenty, UserRows: cmp.Or(n.Knobs.UserRows, plenty), NodeRows: plenty,
-			UserWork: cmp.Or(4*n.Knobs.TickWork, plenty),
-		},
-		Grace: grace, Gap: time.Duration(n.Knobs.GapMS) * time.Millisecond, Unshared: n.Knobs.Unshared,
-		RecordSoon:  time.Duration(n.Knobs.RecordMS) * time.Millisecond,
-		ReviewSeats: time.Duration(n.Knobs.ReviewMS) * time.Millisecond,
+func (n *simNode) begin(epoch row.Epoch, version uint64) {
+	k := &n.Knobs
+	views := registry.Config{Buckets: 16, Unshared: k.Unshared, Polled: k.Polled, Env: ivm.Env{
+		Hasher: rows.Hasher{Seed: n.Seed + uint64(n.number), Distinct: k.Hashes}, Cache: rows.NewCache(64),
+		MaxRows: cmp.Or(k.Rows, plenty), MaxBytes: cmp.Or(k.Bytes, plenty), Tuning: k.Tuning, Trace: n.notePath,
+	}}
+	if n.number < len(k.Spare) {
+		views.Env.Tuning.Spare = 1 + k.Spare[n.number]
+	}
+	if k.Slices {
+		views.ReadPrice = sched.SliceTime / 16
+	}
+	n.hub = hub.New(hub.Config{
+		Epoch: epoch, Compiler: n.newCompiler, Views: views,
+		Limits: hub.Limits{Queries: plenty, UserBytes: cmp.Or(k.UserBytes, 1<<40), NodeBytes: 1 << 40, Wait: 24 * time.Hour},
+		Grace:  grace, Gap: time.Duration(k.GapMS) * time.Millisecond,
+		RecordSoon: time.Duration(k.RecordMS) * time.Millisecond,
 	}, store.Tick{Version: version, Snapshot: n.store.Snapshot()})
-	n.hub.Hold = time.Duration(n.Knobs.GapMS*(n.Knobs.Root%2)) * time.Millisecond
+	n.hub.Hold = time.Duration(k.HoldMS) * time.Millisecond
+	n.hub.SetTime(n.now)
+	n.hub.KeepOldSchemas(n.lingers)
 }
 
 // adopted returns the schema of the node's latest whole version.
 func (n *simNode) adopted() *row.Schema { return n.hub.Compiler().Schema() }
-
-// advance takes over a tick.
-func (n *simNode) advance(t store.Tick) {
-	n.schema = cmp.Or(t.Schema, n.schema)
-	must(n.hub.Advance(t))
-	if !t.More && n.adopted() != n.schema {
-		n.hub.Adopt(n.newCompiler())
-	}
-}
-
-// usher takes one step after a migration, and reports whether there was one to take.
-func (n *simNode) usher() bool {
-	scoutFirst := n.hub.Lingering() > 0 && n.noisy()
-	switch {
-	case n.stalled != nil && !n.stalled.Ushers:
-		return false
-	case !scoutFirst && n.hub.MoveOn():
-		n.world.log("node %d: moves a group on", n.number)
-	case !n.lingers && n.hub.Scout():
-		n.world.log("node %d: scouts for a group", n.number)
-		n.counts["scouts"]++
-	default:
-		return n.hub.MoveOn()
-	}
-	return true
-}
 
 // announce follows what the client makes of a schema, which takes effect with the next patch.
 func (s *socket) announce(id string, text []byte) {
@@ -83,7 +68,7 @@ func (s *socket) takeUpSchema() *row.Schema {
 		}
 	}
 	s.schemaID = s.announced
-	if s.group != nil && s.node.hub.CompilerOf(s.group) != s.node.hub.Compiler() {
+	if s.group != nil && s.group.OnOldSchema() {
 		s.counts["patches under a former schema"]++
 	}
 	return now

@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"github.com/levada-sync/levada/client/replica"
-	"github.com/levada-sync/levada/internal/group"
+	"github.com/levada-sync/levada/internal/hub"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/resume"
 	"github.com/levada-sync/levada/internal/row"
@@ -32,12 +32,12 @@ type socket struct {
 	hello    *protocol.Hello // until it is joined
 	clientID string
 	claims   query.Values
-	group    *group.Group
+	group    *hub.Group
 	sent     keys                  // that the client holds once it has every patch
 	content  protocol.ContentIndex // that it resumed by
 	offered  []namedRow            // the replica when the socket was opened
 	step     uint64
-	loaded   uint64 // of the node that it joined, and may since have moved from
+	loaded   uint64 // of the node that it joined
 
 	schemaID, announced string // of the last patch, and of the next
 }
@@ -126,7 +126,7 @@ func (s *socket) deliverDown() bool {
 // end tells the node that the socket has closed.
 func (s *socket) end() {
 	if s.group != nil {
-		s.node.hub.Leave(s.group)
+		s.group.Leave()
 	}
 	s.counts["frames lost"] += len(s.down)
 	s.sockets = slices.DeleteFunc(s.sockets, func(other *socket) bool { return other == s })
@@ -151,19 +151,12 @@ func (s *socket) deliverUp() bool {
 	case *protocol.Have:
 		s.join(nil, m.Content, "resumes from need_content")
 	case *protocol.Open:
-		s.node.hub.Open(s.group, s.compile(m.Queries))
+		s.group.Open(m.Queries)
 	case *protocol.Close:
-		s.node.hub.Close(s.now, s.group, m.IDs)
+		s.group.Close(s.now, m.IDs)
 	case *protocol.Token:
 		s.claims = rawValues(identify(m.Token).claims)
-		queries := s.node.hub.Queries(s.group)
-		for i := range queries {
-			queries[i].Compile(s.node.hub.CompilerOf(s.group).For(s.claims))
-		}
-		if s.node.hub.Lingering() > 0 && s.noisy() { // an engine compiles them on another goroutine
-			s.node.usher()
-		}
-		s.node.hub.Refresh(s.group, s.claims, queries)
+		s.group.Refresh(s.claims)
 	case *protocol.Write:
 		s.write(m)
 	}
@@ -180,13 +173,6 @@ func identify(token string) (who identity) {
 	must(decode(text, &who.claims))
 	who.text = string(text)
 	return who
-}
-
-func (s *socket) compile(queries []protocol.Query) (compiled []group.Query) {
-	for _, q := range queries {
-		compiled = append(compiled, group.Compile(s.node.hub.Compiler().For(s.claims), q))
-	}
-	return compiled
 }
 
 func (s *socket) greet(hello *protocol.Hello) {
@@ -212,9 +198,9 @@ func (s *socket) greet(hello *protocol.Hello) {
 // join does not wait for the node to reach the client's version, which leaves that to the hub.
 func (s *socket) join(held keys, content protocol.Content, source string) {
 	s.schemaID = s.hello.Schema
-	a := group.Arrival{
+	a := hub.Arrival{
 		Client: s.clientID, User: string(s.claims["sub"]), Claims: s.claims, Position: s.hello.Position,
-		Settled: s.hello.Settled, Queries: s.compile(s.hello.Queries),
+		Settled: s.hello.Settled, Queries: s.hello.Queries,
 		Socket: s, Record: s.takeRecord, Loaded: func() {}, Schema: s.hello.Schema, Announced: s.announced,
 	}
 	s.sent = (keys{})
@@ -229,26 +215,7 @@ func (s *socket) join(held keys, content protocol.Content, source string) {
 	if a.Position.Version > s.node.store.Version() {
 		s.counts["resumes on a node that is behind"]++
 	}
-	var err error
-	s.loaded = s.node.loaded
-	s.group, err = s.node.hub.Join(s.now, a)
-	must(err)
-}
-
-// move hands the group to another hub behind the client's back.
-func (s *socket) move(to *simNode) {
-	taken := func(other *socket) bool { return other != s && other.client == s.client && other.node == to }
-	if s.group == nil || slices.ContainsFunc(s.sockets, taken) || s.node.adopted().Number != to.adopted().Number {
-		return
-	}
-	if m := s.node.hub.MoveOut(s.group); m != nil {
-		s.node = to
-		m.Prepare(s.node.hub.Compiler())
-		var err error
-		s.group, err = s.node.hub.MoveIn(s.now, m)
-		must(err)
-		s.counts["moves"]++
-	}
+	s.loaded, s.group = s.node.loaded, s.node.hub.Join(a)
 }
 
 // write does what package write does: the operations and the ledger's row change in one commit, at most once.

@@ -2,17 +2,13 @@ package oracle
 
 import (
 	"slices"
-	"strings"
 	"time"
-
-	"github.com/levada-sync/levada/protocol"
 )
 
 // Stall is how the nodes stand still after a commit, for longer than a grace period.
 type Stall struct {
 	Partway bool `json:"partway,omitempty"` // they do not get the last piece of the commit
-	Shut    bool `json:"shut,omitempty"`    // they open no view
-	Ushers  bool `json:"ushers,omitempty"`  // they do move groups on
+	Shut    bool `json:"shut,omitempty"`    // they hydrate no view, and if it is also rough they repair none
 	Rough   bool `json:"rough,omitempty"`   // it begins in the midst of other work
 }
 
@@ -20,7 +16,7 @@ type Stall struct {
 func (g *generator) stalls() {
 	for i := range g.c.Steps {
 		if s := &g.c.Steps[i]; s.Do == doCommit && (g.chance(5) || s.Migration != nil && g.chance(40)) {
-			s.Stall = &Stall{Partway: g.chance(30), Shut: g.chance(70), Ushers: g.chance(50), Rough: g.chance(50)}
+			s.Stall = &Stall{Partway: g.chance(30), Shut: g.chance(70), Rough: g.chance(50)}
 		}
 	}
 }
@@ -37,13 +33,8 @@ func (w *world) stall(step Step) {
 	w.work(func() {})
 	w.closeSome()
 	w.work(func() {})
-	// A client closes nothing before its first patch, and a group that comes from another hub has no version there.
-	owed := slices.DeleteFunc(slices.Clone(w.clients), func(c *simClient) bool {
-		return !c.core.Status().Live || step.Stall.Rough && w.Knobs.Moves
-	})
-	for _, c := range w.clients {
-		c.heldInDebt = c.heldInDebt || c.socket != nil && c.socket.node.mayHoldDebtor()
-	}
+	// A client closes nothing before its first patch.
+	owed := slices.DeleteFunc(slices.Clone(w.clients), func(c *simClient) bool { return !c.core.Status().Live })
 	w.pass(grace)
 	for range 3 { // for the hold and the gap
 		w.work(func() {})
@@ -58,17 +49,6 @@ func (w *world) stall(step Step) {
 		}
 	}
 	w.counts["stalls"]++
-}
-
-// mayHoldDebtor reports whether a group waits for a view or to move on, at a node where a user may be in debt.
-func (n *simNode) mayHoldDebtor() bool {
-	const leastReads = 50_000 // half of the least debt, since a user also pays for the rows that it is given
-	return (n.hub.Stats.Waiting > 0 || n.hub.Lingering() > 0) && n.hub.Views().Stats.OpenReads > leastReads
-}
-
-// heldTooLong reports whether a refusal is that of a debtor whose group a stall has held for seconds.
-func (c *simClient) heldTooLong(state protocol.QueryState) bool {
-	return c.heldInDebt && state.Code == protocol.OverBudget && strings.Contains(state.Message, "had to be opened again")
 }
 
 func (w *world) closeSome() {

@@ -61,7 +61,7 @@ type world struct {
 
 	migrates bool
 	stalled  *Stall
-	lingers  bool                   // no node scouts
+	lingers  bool                   // groups stay on their old schemas for as long as they can
 	schemas  map[string]*row.Schema // that clients were told, by id
 }
 
@@ -102,6 +102,9 @@ func Run(c *Case, dir string, trace io.Writer) (report *Report, failure *Failure
 	w.calm()
 	if w.lingers {
 		w.lingers = false
+		for _, n := range w.nodes {
+			n.hub.KeepOldSchemas(false)
+		}
 		w.calm()
 	}
 	w.finish()
@@ -181,7 +184,7 @@ func (w *world) noisy() bool { return w.rand.IntN(2) == 0 }
 func (w *world) pass(d time.Duration) {
 	w.now += d
 	for _, n := range w.nodes {
-		n.flush()
+		n.poll()
 	}
 	for _, c := range w.clients {
 		c.tick()
@@ -197,18 +200,26 @@ func (w *world) stir() {
 			if !w.Knobs.Lag || n.number != w.Knobs.Nodes || w.rand.IntN(8) == 0 {
 				n.tick(1 + w.rand.IntN(3))
 			}
-		case draw < 24:
-			n.beginOpening()
-		case draw < 34:
-			n.finishOpenings(1 + w.rand.IntN(3))
-		case draw < 46:
+		case draw < 22:
+			n.takeTask()
+		case draw < 30:
+			n.runSlice()
+		case draw < 36:
+			n.endSlice()
+		case draw < 40:
+			for range w.rand.IntN(20) {
+				_ = n.endSlice() || n.runSlice() || n.takeTask()
+			}
+		case draw < 50:
 			w.pass(time.Duration(w.rand.IntN(60)) * time.Millisecond)
 		case len(w.sockets) > 0:
 			w.stirSocket(w.sockets[w.rand.IntN(len(w.sockets))])
 		}
 		w.happened()
 		if w.noisy() {
-			n.flush()
+			n.takeTask()
+			n.runSlice()
+			n.endSlice()
 			w.happened()
 		}
 	}
@@ -216,9 +227,6 @@ func (w *world) stir() {
 
 func (w *world) stirSocket(s *socket) {
 	switch draw := w.rand.IntN(100); {
-	case draw < 10 && w.Knobs.Moves:
-		s.move(w.nodes[w.rand.IntN(len(w.nodes))])
-	case draw < 13 && s.node.usher():
 	case draw < 42:
 		s.deliverUp()
 	case draw < 86:
@@ -244,9 +252,9 @@ func (w *world) calm() {
 			fail("stuck", "the clients never became current")
 		}
 		away := func(c *simClient) bool { return !c.core.Status().Live }
-		pacing := func(n *simNode) bool { return n.hub.Stats.Waiting > 0 }
+		unfinished := func(n *simNode) bool { return n.hub.Stats.Waiting > 0 || !w.lingers && n.hub.OnOldSchemas() > 0 }
 		still++
-		if w.work(w.happened) || slices.ContainsFunc(w.clients, away) || slices.ContainsFunc(w.nodes, pacing) {
+		if w.work(w.happened) || slices.ContainsFunc(w.clients, away) || slices.ContainsFunc(w.nodes, unfinished) {
 			still = 0
 		}
 		w.pass(step)
@@ -254,12 +262,11 @@ func (w *world) calm() {
 	w.work(func() {})
 	for _, c := range w.clients {
 		c.checkCurrent(w.latest())
-		c.heldInDebt = false
 	}
 }
 
 func (w *world) work(happened func()) (worked bool) {
-	const endless = 20_000
+	const endless = 200_000
 	for ; w.landRecord(); happened() {
 		worked = true
 	}
@@ -272,14 +279,14 @@ func (w *world) work(happened func()) (worked bool) {
 		}
 	}
 	for _, n := range w.nodes {
-		for steps := 0; n.tick(1) || n.usher() || n.beginOpening() || n.finishOpenings(1); steps++ {
+		n.poll()
+		for steps := 0; n.tick(1) || n.endSlice() || n.runSlice() || n.takeTask(); steps++ {
 			worked = true
 			if steps == endless {
 				fail("stuck", "node %d never runs out of work", n.number)
 			}
 			happened()
 		}
-		n.flush()
 	}
 	return worked
 }
@@ -301,5 +308,6 @@ func (w *world) finish() {
 	}
 	for _, n := range w.nodes {
 		n.checkEmpty()
+		n.count()
 	}
 }

@@ -22,7 +22,6 @@ func (t *Template) Bind(params, claims Values) (*Query, error) {
 // binder keeps the first mistake, and carries on with NULL.
 type binder struct {
 	params, claims Values
-	read           *valuesRead // if set, in place of those
 	rule           bool
 	err            error
 
@@ -103,10 +102,7 @@ func (b *binder) comparison(t *condTemplate) *Cond {
 		b.fail("a pattern must not end with a backslash")
 	}
 	c := &Cond{Op: t.op, Column: t.column, Values: []row.Cell{value}}
-	c.personal = t.operands[0].source == fromClaim && t.operands[0].name == subjectClaim
-	if b.rule && t.op != Equal {
-		c.personal = false // a common view would look at rows that the rule hides from this very user
-	}
+	c.claims = t.claims()
 	if t.is && t.op == NotEqual {
 		return combine(Or, c, &Cond{Op: IsNull, Column: t.column})
 	}
@@ -157,9 +153,9 @@ func (b *binder) membership(t *condTemplate) *Cond {
 	case 0:
 		return constant(t.op == NotIn)
 	case 1:
-		return &Cond{Op: choose(t.op == NotIn, Equal, NotEqual), Column: t.column, Values: values}
+		return &Cond{Op: choose(t.op == NotIn, Equal, NotEqual), Column: t.column, Values: values, claims: t.claims()}
 	}
-	return &Cond{Op: t.op, Column: t.column, Values: values}
+	return &Cond{Op: t.op, Column: t.column, Values: values, claims: t.claims()}
 }
 
 func (b *binder) text(v operand) json.RawMessage {
@@ -176,8 +172,6 @@ func (b *binder) text(v operand) json.RawMessage {
 func (b *binder) value(v operand, t *row.Type) row.Cell {
 	if v.source == fromLiteral {
 		return v.literal
-	} else if b.read != nil {
-		return b.counted(v, b.read.cellsOf(v, t, false)[0])
 	}
 	return b.parse(v, b.text(v), t)
 }
@@ -205,13 +199,6 @@ func (b *binder) parse(v operand, text []byte, t *row.Type) row.Cell {
 
 // list reads a param or claim for "in". A single value is a list of one.
 func (b *binder) list(v operand, t *row.Type) []row.Cell {
-	if b.read != nil && v.source != fromLiteral {
-		values := slices.Clone(b.read.cellsOf(v, t, true))
-		for _, value := range values {
-			b.counted(v, value)
-		}
-		return values
-	}
 	var items []json.RawMessage
 	if v.source == fromLiteral || !bytes.HasPrefix(bytes.TrimSpace(b.text(v)), []byte("[")) ||
 		json.Unmarshal(b.text(v), &items) != nil {

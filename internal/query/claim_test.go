@@ -3,6 +3,7 @@ package query
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -43,15 +44,15 @@ func checkGrants(t *testing.T, rule string, tokens map[string]string) {
 		if got != want && (got != "" || want != "some") {
 			t.Errorf("%s with %s grants %q, want %s", rule, token, got, want)
 		}
-		formWith := func(c *Compiler) string {
+		formWith := func(c *Compiler) []Key {
 			request, _ := c.Request([]byte(`{"from": "t"}`), nil)
 			compiled, err := c.For(claims).Compile(request)
 			if err != nil {
 				t.Fatal(err)
 			}
-			return compiled.Form(make([]Fact, len(compiled.Gates))).Key
+			return keysOf(compiled, Nothing)
 		}
-		if formWith(cached) != formWith(NewCompiler(claimSchema, rules)) {
+		if !slices.Equal(formWith(cached), formWith(NewCompiler(claimSchema, rules))) {
 			t.Errorf("%s with %s compiles differently after other tokens", rule, token)
 		}
 	}

@@ -1,145 +1,97 @@
 package query
 
-import (
-	"bytes"
-	"slices"
+import "slices"
 
-	"github.com/levada-sync/levada/internal/row"
-)
+// Under a rule such as "the ticket is public, or is assigned to me, or is shared with me", every query depends on who
+// asks. Yet most users see exactly the same rows, because no ticket near the top of the list is assigned to them or shared
+// with them. Those users share one common view.
+//
+// The common view is the query as it is for nobody: each test "column = my id" becomes a Mention, which is false. While
+// it decides such a test, the view notes which user the test would have been true for. A user whom it has not noted has
+// exactly its rows. Any other user gets a view of their own, for as long as the common view mentions them.
 
-// A query that compares columns with the token's sub is different for each user, and yet most users get the same rows:
-// those of somebody whom no row mentions. Its common form is the query for that somebody, with IsUser and NotUser in
-// place of the comparisons. Its view takes note of the values that those tests meet, and is right for every other user.
-
-func (c *Compiler) common(q *Query) (Form, row.Cell) {
-	if q, user := c.anonymous(q); q != nil {
-		return c.form(q, common), user
-	}
-	return Form{}, nil
+// Common is the views of a query for all users whom its rows do not mention.
+type Common struct {
+	// Parts is like the result of Compiled.Parts. The first is of the Kind CommonRows.
+	Parts []Form
+	// User is how that view would mention this user.
+	User []byte
 }
 
-// anonymous returns a query without its user. It returns nil if the query names none, or if without the user it would
-// find nothing, lose its last route, or go by the private columns of rows that are hidden from the user.
-func (c *Compiler) anonymous(q *Query) (*Query, row.Cell) {
-	if !q.has((*Cond).namesSub) || q.Where.needsUser() {
-		return nil, nil
+// common returns nil if the query's rows do not depend on the user's id, or depend on it for every user.
+func (c *Compiled) common(q *Query) *Common {
+	a := anonymizer{shared: q.Where.allClaims() | fromSubject}
+	if q = a.query(q); q == nil || a.user == nil {
+		return nil
 	}
-	a := anonymizer{rules: c.rules}
-	out := a.query(q, false)
-	if a.user == nil || a.indiscreet || out.overreaches() && c.rules.priesAnywhere(out) ||
-		c.form(out, common).Plan.unrouted && !c.form(q, notAGate).Plan.unrouted {
-		return nil, nil
-	}
-	return out, a.user
+	return &Common{Parts: c.forms(CommonRows, q), User: a.user}
 }
 
-func (c *Cond) namesSub() bool { return c.personal && (c.Op == Equal || c.Op == NotEqual) }
-
-func (c *Cond) asksUser() bool { return c.Op == IsUser || c.Op == NotUser }
-
-func (q *Query) has(match func(*Cond) bool) bool {
-	return q.Where.has(match) || slices.ContainsFunc(q.Related, func(r Related) bool { return r.Query.has(match) })
-}
-
-func (c *Cond) has(match func(*Cond) bool) bool {
-	for _, p := range c.Parts {
-		if p.has(match) {
-			return true
-		}
-	}
-	return match(c) || c.Query != nil && c.Query.Where.has(match)
-}
-
-// needsUser reports whether a condition can hold only by a row that mentions the user.
-func (c *Cond) needsUser() bool {
-	switch c.Op {
-	case And:
-		return slices.ContainsFunc(c.Parts, (*Cond).needsUser)
-	case Or:
-		return !slices.ContainsFunc(c.Parts, func(p *Cond) bool { return !p.needsUser() })
-	case Exists:
-		return c.Query.Where.needsUser()
-	}
-	return c.Op == Equal && c.personal
-}
-
-// anonymizer takes the user out of a query. A claim can be read as several types, and only the first is taken out,
-// unless equal values of it can differ in their bytes.
 type anonymizer struct {
-	rules      *Rules
-	user       row.Cell
-	indiscreet bool // whom a row mentions would depend on a private column
+	shared claimSet // a relation that depends on any other claim belongs to the personal part anyway
+	user   []byte   // the user's id as a join key, once a test of it has been replaced
+	unable bool     // it has met a use of the id that a Mention cannot stand for
 }
 
-func (a *anonymizer) query(q *Query, rule bool) *Query {
-	out, v := *q, a.rules.privacy(q.Table, rule)
-	out.Where, out.Related = a.cond(q.Table, q.Where), nil
-	conjuncts := out.Where.conjuncts()
-	a.indiscreet = a.indiscreet || slices.ContainsFunc(conjuncts, func(c *Cond) bool {
-		return !c.Local() && !c.has((*Cond).isQuerys) && c.reads(v.isPrivate)
-	})
-	if i := slices.IndexFunc(conjuncts, func(c *Cond) bool { return c.Op == IsUser }); i >= 0 {
-		// No row passes, so no subquery matters. Without them a row can be judged once, and need not be kept.
-		parts := []*Cond{conjuncts[i]}
-		for _, c := range conjuncts {
-			if c.Local() && !c.reads(v.isPrivate) {
-				parts = append(parts, c)
-			}
-		}
-		if slices.ContainsFunc(q.Order, v.sortsBy) {
-			out.Order = q.Table.Indexes[0].Order
-		}
-		a.indiscreet = a.indiscreet || slices.ContainsFunc(q.On, v.joinsBy)
-		out.Where = combine(And, parts...)
-		return &out
+// query returns q with a Mention for each test of the user's id, or nil if that would be of no use. Relations for which it
+// would be of no use, such as "my read mark", are left as they are, and so become the personal part.
+func (a *anonymizer) query(q *Query) *Query {
+	before := *a
+	out := *q
+	if out.Where = a.cond(q.Where, q); a.unable || out.Where.needsUser() || q.Where.allClaims()&^a.shared != 0 {
+		*a = before
+		return nil
 	}
-	for _, r := range q.Related {
-		out.Related = append(out.Related, Related{r.Name, a.query(r.Query, false)})
+	out.Related = slices.Clone(q.Related)
+	for i, r := range q.Related {
+		if child := a.query(r.Query); child != nil {
+			out.Related[i].Query = child
+		}
 	}
 	return &out
 }
 
-func (a *anonymizer) cond(t *row.Table, c *Cond) *Cond {
-	switch {
-	case c.namesSub() && t.Type(c.Column).Canonical() && (a.user == nil || bytes.Equal(a.user, c.Values[0])):
-		a.user = c.Values[0]
-		return &Cond{Op: choose(c.Op == NotEqual, IsUser, NotUser), Column: c.Column}
-	case c.Query != nil && c.has((*Cond).namesSub):
-		return &Cond{Op: c.Op, Rule: c.Rule, Query: a.query(c.Query, c.Rule)}
-	case c.Parts == nil:
+// cond keeps the order of a condition's parts, since which evidence a client is sent depends on it.
+func (a *anonymizer) cond(c *Cond, of *Query) *Cond {
+	if c.allClaims()&fromSubject == 0 {
 		return c
 	}
-	out := c.mapParts(func(p *Cond) *Cond { return a.cond(t, p) })
-	if out != c && out.Parts != nil {
-		// A row mentions nobody if the other parts decide.
-		slices.SortStableFunc(out.Parts, func(x, y *Cond) int {
-			return compareBools(x.has((*Cond).asksUser), y.has((*Cond).asksUser))
-		})
+	out := *c
+	switch {
+	case c.Query != nil:
+		sub := *c.Query
+		sub.Where, out.Query = a.cond(sub.Where, &sub), &sub
+	case c.Parts != nil:
+		out.Parts = make([]*Cond, len(c.Parts))
+		for i, part := range c.Parts {
+			out.Parts[i] = a.cond(part, of)
+		}
+	case c.Op == Equal:
+		key := of.Table.Type(c.Column).AppendJoinKey(nil, c.Values[0])
+		a.unable = a.unable || a.user != nil && !slices.Equal(a.user, key)
+		a.user, out = key, Cond{Op: Mention, Column: c.Column}
+	default:
+		a.unable = true
 	}
-	return out
+	return &out
 }
 
-// planUser finds the columns by which a row can mention a user. If no row passes without, it also finds how to look
-// up one user's rows.
-func (o *Operator) planUser() {
-	var visit func(c *Cond)
-	visit = func(c *Cond) {
-		for _, p := range c.Parts {
-			visit(p)
-		}
-		if c.asksUser() && !slices.Contains(o.Mentions, c.Column) {
-			o.Mentions = append(o.Mentions, c.Column)
-		}
+// needsUser reports whether a condition is false for a user whom no row mentions.
+func (c *Cond) needsUser() bool {
+	switch c.Op {
+	case Mention:
+		return true
+	case And:
+		return slices.ContainsFunc(c.Parts, (*Cond).needsUser)
+	case Or:
+		return !slices.ContainsFunc(c.Parts, func(part *Cond) bool { return !part.needsUser() })
+	case Exists:
+		return c.Query.Where.needsUser()
 	}
-	for _, c := range o.Conjuncts() {
-		visit(c)
-	}
-	if o.Guard != nil || o.Where == nil || o.Where.Parts[0].Op != IsUser || len(o.Where.Parts) > 1 {
-		return
-	}
-	everyones := o.Paths[0]
-	o.Own = o.scans(append(o.terms(nil), Term{Column: o.Mentions[0], From: FromUser}))[0]
-	o.Blind = len(everyones.Prefix) == 0 || o.Own.seeksBy(func(t Term) bool {
-		return t.From != FromUser && !everyones.seeksBy(func(u Term) bool { return u.Column == t.Column })
-	})
+	return false
+}
+
+// Mentions reports whether a condition has a Mention, at any depth.
+func (c *Cond) Mentions() bool {
+	return c.Op == Mention || slices.ContainsFunc(c.Parts, (*Cond).Mentions) || c.Query != nil && c.Query.Where.Mentions()
 }

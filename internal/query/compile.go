@@ -1,133 +1,165 @@
 package query
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
+	"sync"
 
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// Compiled is a Request for one user's claims.
+// Request is a client's query in the least memory from which it can be compiled again.
+type Request struct {
+	template *Template
+	params   row.Row // the JSON of each of template.Params
+	weight   int
+}
+
+// Compiler turns the queries of one schema into forms.
+type Compiler struct {
+	// Policy, if set, says why a client may not open a query. It is set only before any use.
+	Policy func(text []byte, params Values) error
+
+	schema    *row.Schema
+	rules     *Rules
+	templates cache[*Template]
+	misfits   cache[error] // of templates from other schemas
+}
+
+// NewCompiler returns a compiler with empty caches.
+func NewCompiler(schema *row.Schema, rules *Rules) *Compiler {
+	return &Compiler{schema: schema, rules: rules}
+}
+
+// Schema returns the one that it compiles for.
+func (c *Compiler) Schema() *row.Schema { return c.schema }
+
+// Request parses a query, or finds it parsed.
+func (c *Compiler) Request(text []byte, params Values) (Request, error) {
+	template, ok := c.templates.get(text)
+	if !ok {
+		var err error
+		if template, err = Parse(c.schema, text); err == nil {
+			err = c.rules.allow(template)
+		}
+		if err != nil {
+			return unparsed(text, params, err)
+		}
+		template.compiler = c
+		c.templates.put(text, template, len(text), cacheBytes)
+	}
+	r := Request{template: template}
+	used := 0 // a param is read again at each use
+	for i, name := range template.Params {
+		used += len(params[name]) * template.uses[i]
+		if len(r.params)+len(params[name]) > 2*MaxBytes || used > 4*MaxBytes {
+			return Request{}, fmt.Errorf("%w: its params are over %d bytes, or %d with their repeats",
+				ErrShape, 2*MaxBytes, 4*MaxBytes)
+		}
+		r.params = r.params.Append(row.Cell(params[name]))
+	}
+	r.weight = template.weight + 3*used
+	return r, nil
+}
+
+// Weight is about the bytes that the query takes while it is open, apart from its rows.
+func (r Request) Weight() int { return r.weight }
+
+// Compiled is a request that has been joined with one user's read rules. Which views it needs still depends on what
+// its gates find.
 type Compiled struct {
-	// Gates are the views whose facts decide which view the user gets.
+	// Gates are the views whose facts Parts needs, in that order.
 	Gates []Form
 
-	compiler *Compiler
-	recipe   *recipe
-	values   []row.Cell
-	*inFull  // if it has no recipe
-}
-
-type inFull struct {
 	secured *Secured
-
-	// When every gate simply holds; none if some gather values. Of the two forms, only the first to be asked for is made.
-	likely, likelyCommon Form
-	user                 row.Cell
+	secret  secrets
 }
 
-// Compile binds a request and applies the user's read rules.
+// Compile fills in a request's params and the user's claims, and applies the read rules.
 func (u *User) Compile(r Request) (*Compiled, error) {
 	if r.template == nil || r.template.root == nil {
 		return nil, errors.New("no query")
 	}
 	clear(u.params)
-	r.values(u.params)
-	if out := u.byRecipe(r.template); out != nil {
-		return out, nil
-	}
-	q, err := r.template.Bind(u.params, u.claims)
+	q, err := r.template.Bind(r.values(u.params), u.claims)
 	if err != nil {
 		return nil, err
 	}
-	return u.finish(u.secure(q))
-}
-
-func (c *Compiler) finish(s *Secured) (*Compiled, error) {
-	if s.query.weight() > 4*MaxBytes {
+	c := &Compiled{secured: u.secure(q), secret: u.rules.secret}
+	if c.secured.query.weight() > 4*MaxBytes {
 		return nil, fmt.Errorf("%w: its values are over %d bytes", ErrShape, 4*MaxBytes)
 	}
-	out := &Compiled{compiler: c, inFull: &inFull{secured: s}}
-	for _, gate := range s.gates {
-		out.Gates = append(out.Gates, c.form(c.gateQuery(gate)))
+	for _, gate := range c.secured.gates {
+		c.Gates = append(c.Gates, gateForm(gate, c.secret))
 	}
-	if !slices.ContainsFunc(out.Gates, func(gate Form) bool { return gate.gathers >= 0 }) {
-		q := s.given(slices.Repeat([]Fact{holds}, len(out.Gates)), false)
-		if out.likelyCommon, out.user = c.common(q); out.user == nil {
-			out.likely = c.form(q, notAGate)
-		}
-	}
-	return out, nil
+	return c, nil
 }
 
-// byRecipe returns nil if the request has to be compiled in full.
-func (u *User) byRecipe(t *Template) *Compiled {
-	var v values
-	if isSignedOut(u.claims) { // a recipe is shared by all whose claims have the same types
-		return nil
+// Parts returns the views that together hold the query's rows, for a user whose gates have found these facts. There is
+// none if no row can pass. Otherwise the first is the shared part, and a second, if any, is the personal part.
+//
+// If the user may be able to do with the views of others instead, Parts also returns those.
+func (c *Compiled) Parts(facts []Fact) (own []Form, common *Common) {
+	q := c.secured.given(facts)
+	if q.Where.Op == False {
+		return nil, nil
 	}
-	if u.InFull || t.compiler != u.Compiler || !t.inputs.read(&binder{params: u.params, claims: u.claims}, &v) {
-		return nil
-	}
-	u.signature = t.inputs.appendSignature(binary.AppendUvarint(u.signature[:0], t.number), &v)
-	r, ok := u.recipes.get(u.signature)
-	if !ok {
-		r = u.writeRecipe(t, v)
-		u.recipes.put(u.signature, r, recipeWeight+8*t.weight, recipeBytes)
-	}
-	if r.secured == nil {
-		return nil
-	}
-	out := &Compiled{compiler: u.Compiler, recipe: r, values: v.cells, Gates: make([]Form, len(r.gates))}
-	for i := range r.gates {
-		out.Gates[i] = r.gates[i].fill(v.cells, nil)
-	}
-	return out
+	q = essential(q)
+	return c.forms(SharedRows, q), c.common(q)
 }
 
-// writeRecipe compiles a request in full, from the very cells that have been read for it.
-func (u *User) writeRecipe(t *Template, v values) *recipe {
-	writer := u.For(nil)
-	writer.read = &valuesRead{t.inputs, v}
-	b := binder{read: writer.read}
-	q := b.query(t.root)
-	if b.err != nil {
-		return new(recipe)
+func (c *Compiled) forms(kind Kind, q *Query) []Form {
+	shared, personal := split(q)
+	parts := []Form{newForm(kind, []*Query{shared}, 0, c.secret)}
+	if personal != nil {
+		parts = append(parts, newForm(PersonalRows, personal, 0, c.secret))
 	}
-	return u.newRecipe(writer.secure(q), t.inputs, v.cells)
+	return parts
 }
 
-// HasRecipe reports whether its forms are made by copying values into those of an earlier request.
-func (c *Compiled) HasRecipe() bool { return c.recipe != nil }
-
-// Form returns the view for a user whose gates have these facts.
-func (c *Compiled) Form(facts []Fact) Form {
-	switch {
-	case c.recipe != nil:
-		return c.recipe.find(c.compiler, facts, false).fill(c.values, facts)
-	case c.likely.Plan != nil && c.isLikely(facts):
-		return c.likely
+// weight returns the bytes of all values in a query. A param can be used many times.
+func (q *Query) weight() int {
+	n := q.Where.weight()
+	for _, r := range q.Related {
+		n += r.Query.weight()
 	}
-	return c.compiler.form(c.secured.given(facts, false), notAGate)
+	return n
 }
 
-// Common returns the common form for a user whose gates have these facts, and the value that it leaves out. It has
-// no Plan if there is no such value, or if all that the query finds is the user's own.
-func (c *Compiled) Common(facts []Fact) (Form, row.Cell) {
-	switch {
-	case c.recipe != nil:
-		if s := c.recipe.find(c.compiler, facts, true); s.plan != nil {
-			return s.fill(c.values, facts), c.values[s.user.place-1]
-		}
-		return Form{}, nil
-	case c.isLikely(facts):
-		return c.likelyCommon, c.user
+func (c *Cond) weight() (n int) {
+	for _, v := range c.Values {
+		n += len(v) + 1
 	}
-	return c.compiler.common(c.secured.given(facts, true))
+	for _, p := range c.Parts {
+		n += p.weight()
+	}
+	if c.Query != nil {
+		n += c.Query.weight()
+	}
+	return n
 }
 
-func (c *inFull) isLikely(facts []Fact) bool {
-	return (c.likely.Plan != nil || c.user != nil) && !slices.ContainsFunc(facts, func(f Fact) bool { return f != holds })
+// cacheBytes bounds the keys of a cache. A full one starts again, which costs only time.
+const cacheBytes = 2 << 20
+
+type cache[T any] struct {
+	mu      sync.RWMutex
+	entries map[string]T
+	bytes   int
+}
+
+func (c *cache[T]) get(key []byte) (T, bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	value, ok := c.entries[string(key)]
+	return value, ok
+}
+
+func (c *cache[T]) put(key []byte, value T, weight, most int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.bytes += weight; c.entries == nil || c.bytes > most {
+		c.entries, c.bytes = map[string]T{}, weight
+	}
+	c.entries[string(key)] = value
 }

@@ -35,9 +35,9 @@ func combine(op Op, parts ...*Cond) *Cond {
 			flat = append(flat, p)
 		}
 	}
-	// Of equal tests, one that names the user must not stand in for a rule's, which a common form would then lack.
+	// Of two equal tests, the one whose value came from a claim is kept, because that tells the planner whose rows it finds.
 	slices.SortFunc(flat, func(a, b *Cond) int {
-		return cmp.Or(compareConds(a, b), compareBools(a.personal, b.personal))
+		return cmp.Or(compareConds(a, b), cmp.Compare(b.claims, a.claims))
 	})
 	switch flat = slices.CompactFunc(flat, sameCond); len(flat) {
 	case 0:
@@ -69,8 +69,8 @@ func (c *Cond) mapParts(f func(*Cond) *Cond) *Cond {
 	return combine(c.Op, parts...)
 }
 
-// conjuncts returns the conditions that must all hold for c to.
-func (c *Cond) conjuncts() []*Cond {
+// Conjuncts returns the conditions that must all hold for c to.
+func (c *Cond) Conjuncts() []*Cond {
 	switch c.Op {
 	case True:
 		return nil
@@ -80,9 +80,9 @@ func (c *Cond) conjuncts() []*Cond {
 	return []*Cond{c}
 }
 
-// Local reports whether c has no subquery, and does not ask for the user, so that the row alone decides it.
+// Local reports whether c has no subquery or Mention, so that Test can decide it.
 func (c *Cond) Local() bool {
-	return c.Query == nil && !c.asksUser() && !slices.ContainsFunc(c.Parts, func(p *Cond) bool { return !p.Local() })
+	return c.Query == nil && c.Op != Mention && !slices.ContainsFunc(c.Parts, func(p *Cond) bool { return !p.Local() })
 }
 
 func sameCond(a, b *Cond) bool { return compareConds(a, b) == 0 }

@@ -2,152 +2,109 @@ package query
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
+	"unique"
 	"unsafe"
 
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// Form is a query in canonical form, with its rules applied. Equal keys mean equal rows, so they share a view.
-type Form struct {
-	Key  string
-	Plan *Plan   // shared by all forms that differ only in their Args
-	Args row.Row // for each test, its values as one cell
+// Kind says what a view is for.
+type Kind uint8
 
-	gathers int // the column whose values are a gate's fact
-}
-
-// Request is a client's query in the least memory from which it can be compiled again.
-type Request struct {
-	template *Template
-	params   row.Row // the JSON of each of template.Params
-	weight   int
-}
-
-// Compiler turns the queries of one schema into forms.
-type Compiler struct {
-	// Gathered is the most rows that a gate turns into a list. It changes no answer, and is set only before any use.
-	Gathered int
-	// InFull has every request compiled without a recipe, which lets a test show that they change no form.
-	InFull bool
-	// Policy, if set, says why a client may not open a query. It is set only before any use.
-	Policy func(text []byte, params Values) error
-
-	schema    *row.Schema
-	rules     *Rules
-	templates cache[*Template]
-	plans     cache[*Plan]
-	recipes   cache[*recipe]
-	misfits   cache[error] // of templates from other schemas
-	parsed    atomic.Uint64
-}
-
-// NewCompiler returns a compiler with empty caches.
-func NewCompiler(schema *row.Schema, rules *Rules) *Compiler {
-	return &Compiler{Gathered: maxGathered, schema: schema, rules: rules}
-}
-
-// Schema returns the one that it compiles for.
-func (c *Compiler) Schema() *row.Schema { return c.schema }
-
-// Request parses a query, or finds it parsed.
-func (c *Compiler) Request(text []byte, params Values) (Request, error) {
-	template, ok := c.templates.get(text)
-	if !ok {
-		var err error
-		if template, err = Parse(c.schema, text); err == nil {
-			err = c.rules.allow(template)
-		}
-		if err != nil {
-			return unparsed(text, params, err)
-		}
-		template.compiler, template.number, template.inputs = c, c.parsed.Add(1), c.rules.inputsOf(template)
-		c.templates.put(text, template, len(text), cacheBytes)
-	}
-	r := Request{template: template}
-	used := 0 // a param is read again at each use
-	for i, name := range template.Params {
-		used += len(params[name]) * template.uses[i]
-		if len(r.params)+len(params[name]) > 2*MaxBytes || used > 4*MaxBytes {
-			return Request{}, fmt.Errorf("%w: its params are over %d bytes, or %d with their repeats",
-				ErrShape, 2*MaxBytes, 4*MaxBytes)
-		}
-		r.params = r.params.Append(row.Cell(params[name]))
-	}
-	r.weight = template.weight + 3*used
-	return r, nil
-}
-
-// Weight is about the bytes that the query takes while it is open, apart from its rows.
-func (r Request) Weight() int { return r.weight }
-
-// What a form gathers, other than a column.
+// The kinds of view.
 const (
-	nothing  = -1
-	notAGate = -2
-	common   = -3 // no gate either, and never the same as a form that is not common
+	SharedRows   Kind = iota // the rows of a query, without its personal part
+	PersonalRows             // the relations of a query that depend on who asks (split.go)
+	CommonRows               // a shared part for the users whom its rows do not mention (common.go)
+	AnyRow                   // a gate that says whether there is a row (gate.go)
+	ValueSet                 // a gate that gathers the values of one column
 )
 
-func (c *Compiler) gateQuery(gate *Query) (_ *Query, gathers int) {
-	q, gathers := *gate, nothing
-	if len(q.On) > 0 {
-		q.On, q.Limit, gathers = nil, c.Gathered+1, q.On[0].Child
-	}
-	return &q, gathers
+// Key names a view. Two forms with the same Key need the same rows, even if different compilers made them.
+type Key struct {
+	// Shape is everything but the values. Views with the same Shape share one plan.
+	Shape unique.Handle[string]
+	// Args has one cell for each test that has values, and that cell is the run of those values.
+	Args string
 }
 
-func (c *Compiler) form(q *Query, gathers int) Form { return c.encode(q, gathers, nil) }
+// ArgsRow returns Args without copying it. Nothing may write to the result.
+func (k Key) ArgsRow() row.Row { return unsafe.Slice(unsafe.StringData(k.Args), len(k.Args)) }
 
-// encode makes a form, and shows the values of each test to a function, if there is one.
-func (c *Compiler) encode(q *Query, gathers int, show func([]row.Cell)) Form {
-	q = essential(q)
+// Form is a query in canonical form, with its rules applied.
+type Form struct {
+	Key    Key
+	Kind   Kind
+	Gather int // the column whose values a ValueSet gathers
+
+	roots  []*Query
+	secret secrets
+}
+
+func newForm(kind Kind, roots []*Query, gather int, secret secrets) Form {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
-	e.shape, e.args, e.show, e.rules = e.shape[:0], e.args[:0], show, c.rules
-	e.ints(gathers)
-	e.query(q)
-	plan, ok := c.plans.get(e.shape)
-	if !ok {
-		plan = newPlan(q, c.rules, gathers >= nothing)
-		c.plans.put(e.shape, plan, len(e.shape), cacheBytes)
+	e.shape, e.args = e.shape[:0], e.args[:0]
+	e.ints(int(kind), gather, len(roots))
+	for _, root := range roots {
+		e.query(root)
 	}
-	return e.form(plan, gathers)
+	// Make copies the text if it keeps it.
+	shape := unique.Make(unsafe.String(unsafe.SliceData(e.shape), len(e.shape)))
+	return Form{Key: Key{shape, string(e.args)}, Kind: kind, Gather: gather, roots: roots, secret: secret}
 }
 
-func (e *encoder) form(plan *Plan, gathers int) Form {
-	// A node keeps a form for each view, so Args is the end of Key and no object of its own. Nothing writes to it.
-	shape := len(e.shape)
-	e.shape = append(e.shape, e.args...)
-	key := string(e.shape)
-	return Form{Key: key, Plan: plan, Args: unsafe.Slice(unsafe.StringData(key), len(key))[shape:], gathers: gathers}
+// Generic returns the form's trees without their values, which are then read from the Args of any Key with the same
+// Shape. Only a personal part can have more than one tree.
+func (f Form) Generic() (roots []*Query) {
+	var n numberer
+	for _, root := range f.roots {
+		roots = append(roots, n.query(root))
+	}
+	return roots
 }
 
-var encoders = sync.Pool{New: func() any { return new(encoder) }}
+// Secrets returns a function that reports whether an index has a secret column, so that no plan may read it.
+func (f Form) Secrets() func(*row.Index) bool { return f.secret.reveals }
 
-// weight returns the bytes of all values in a query. A param can be used many times.
-func (q *Query) weight() int {
-	n := q.Where.weight()
-	for _, r := range q.Related {
-		n += r.Query.weight()
-	}
-	return n
+// NamesUser reports whether the form's rows depend on the token's sub, so that no other user can share its view.
+func (f Form) NamesUser() bool {
+	return slices.ContainsFunc(f.roots, func(q *Query) bool { return q.Where.allClaims()&fromSubject != 0 })
 }
 
-func (c *Cond) weight() (n int) {
-	for _, v := range c.Values {
-		n += len(v) + 1
-	}
-	for _, p := range c.Parts {
-		n += p.weight()
-	}
-	if c.Query != nil {
-		n += c.Query.weight()
-	}
-	return n
+// Reads reports whether the form tests, joins or orders by a column for which the function reports true.
+func (f Form) Reads(column func(*row.Table, int) bool) bool {
+	return f.Kind == ValueSet && column(f.roots[0].Table, f.Gather) ||
+		slices.ContainsFunc(f.roots, func(q *Query) bool { return q.reads(nil, column) })
 }
+
+func (q *Query) reads(parent *row.Table, column func(*row.Table, int) bool) bool {
+	own := func(c int) bool { return column(q.Table, c) }
+	return q.Where.reads(q.Table, column) ||
+		slices.ContainsFunc(q.Order, func(s row.Sort) bool { return own(s.Column) }) ||
+		slices.ContainsFunc(q.On, func(j Join) bool { return own(j.Child) || parent != nil && column(parent, j.Parent) }) ||
+		slices.ContainsFunc(q.Exports, func(columns []int) bool { return slices.ContainsFunc(columns, own) }) ||
+		slices.ContainsFunc(q.Related, func(r Related) bool { return r.Query.reads(q.Table, column) })
+}
+
+func (c *Cond) reads(t *row.Table, column func(*row.Table, int) bool) bool {
+	switch c.Op {
+	case True, False:
+		return false
+	case And, Or:
+		return slices.ContainsFunc(c.Parts, func(part *Cond) bool { return part.reads(t, column) })
+	case Exists, NotExists:
+		return c.Query.reads(t, column)
+	case After:
+		return slices.ContainsFunc(c.Order, func(s row.Sort) bool { return column(t, s.Column) })
+	}
+	return column(t, c.Column)
+}
+
+// Subquery returns the number of an Exists or NotExists in a generic form. They count from 0, parents first.
+func (c *Cond) Subquery() int { return c.slot }
 
 // essential leaves out what cannot change which rows a query needs.
 func essential(q *Query) *Query {
@@ -155,7 +112,7 @@ func essential(q *Query) *Query {
 		return q
 	}
 	out := Query{Table: q.Table, On: q.On, Where: q.Where, Order: q.Order, Limit: q.Limit}
-	if q.Limit == NoLimit && q.cursor() == nil {
+	if q.Limit == NoLimit {
 		out.Order = q.Table.Indexes[0].Order
 	}
 	for _, r := range q.Related {
@@ -168,22 +125,12 @@ func essential(q *Query) *Query {
 
 // isEssential spares most queries a copy. Names may stay, since no form has them.
 func (q *Query) isEssential() bool {
-	if q.Limit == NoLimit && q.cursor() == nil && !slices.Equal(q.Order, q.Table.Indexes[0].Order) {
+	if q.Limit == NoLimit && !slices.Equal(q.Order, q.Table.Indexes[0].Order) {
 		return false
 	}
 	return !slices.ContainsFunc(q.Related, func(r Related) bool {
 		return q.Where.Op == False || r.Query.Where.Op == False || !r.Query.isEssential()
 	})
-}
-
-// cursor returns the After that a scan in the query's order can seek to. That of an exists is in another order.
-func (q *Query) cursor() *Cond {
-	for _, c := range q.Where.conjuncts() {
-		if c.Op == After && slices.Equal(c.Order, q.Order[:min(len(c.Order), len(q.Order))]) {
-			return c
-		}
-	}
-	return nil
 }
 
 // encoder splits a query into its shape, of which none is a prefix of another, and its values.
@@ -192,9 +139,9 @@ type encoder struct {
 	shape  []byte
 	args   row.Row
 	values row.Row
-	show   func([]row.Cell)
-	rules  *Rules
 }
+
+var encoders = sync.Pool{New: func() any { return new(encoder) }}
 
 func (e *encoder) ints(values ...int) {
 	for _, v := range values {
@@ -209,33 +156,28 @@ func (e *encoder) order(order []row.Sort) {
 	}
 }
 
-// identity tells a table from all others that a node's views may have at once, in forms and in routes.
-func identity(t *row.Table) int { return int(t.ID) | t.Generation<<16 }
-
 func (e *encoder) query(q *Query) {
-	privacy := e.rules.sources[q.Table.ID].privacy
-	e.ints(identity(q.Table), q.Limit, len(q.On), len(q.Related), int(q.partialIndexes()), len(privacy))
-	e.shape = append(e.shape, privacy...)
+	e.ints(int(q.Table.ID), q.Table.Generation, q.Limit, q.Feed, len(q.On), len(q.Related), len(q.Exports))
 	for _, j := range q.On {
 		e.ints(j.Child, j.Parent)
 	}
+	for _, columns := range q.Exports {
+		e.ints(len(columns))
+		e.ints(columns...)
+	}
 	e.order(q.Order)
 	e.cond(q.Where)
-	q.branchIndexes(func(_, _ int, usable indexSet) { e.ints(int(usable)) })
 	for _, r := range q.Related {
 		e.query(r.Query)
 	}
 }
 
 func (e *encoder) cond(c *Cond) {
-	e.ints(int(c.Op)<<1|int(bit(c.Rule)), c.Column, len(c.Parts))
-	if c.Op == After {
+	e.ints(int(c.Op), int(bit(c.Rule)|bit(c.NamesUser())<<1|bit(c.FromAccess())<<2), c.Column, len(c.Parts))
+	if len(c.Order) > 0 {
 		e.order(c.Order)
 	}
 	if len(c.Values) > 0 {
-		if e.show != nil {
-			e.show(c.Values)
-		}
 		e.values = c.appendValues(e.values[:0])
 		e.args = e.args.Append(row.Cell(e.values))
 	}
@@ -248,12 +190,11 @@ func (e *encoder) cond(c *Cond) {
 }
 
 // numberer copies a query, giving each test the slot of its values in place of the values.
-type numberer struct{ slots int }
+type numberer struct{ slots, subqueries int }
 
 func (n *numberer) query(q *Query) *Query {
 	out := *q
-	out.Where, out.Related, out.partial = n.cond(q.Where), nil, q.partialIndexes()
-	q.branchIndexes(func(i, j int, usable indexSet) { out.Where.conjuncts()[i].Parts[j].partial = usable })
+	out.Where, out.Related = n.cond(q.Where), nil
 	for _, r := range q.Related {
 		out.Related = append(out.Related, Related{Query: n.query(r.Query)})
 	}
@@ -271,32 +212,9 @@ func (n *numberer) cond(c *Cond) *Cond {
 		out.Parts = append(out.Parts, n.cond(p))
 	}
 	if c.Query != nil {
+		out.slot = n.subqueries
+		n.subqueries++
 		out.Query = n.query(c.Query)
 	}
 	return &out
-}
-
-// cacheBytes bounds the keys of a cache. A full one starts again, which costs only time.
-const cacheBytes = 2 << 20
-
-type cache[T any] struct {
-	mu      sync.RWMutex
-	entries map[string]T
-	bytes   int
-}
-
-func (c *cache[T]) get(key []byte) (T, bool) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	value, ok := c.entries[string(key)]
-	return value, ok
-}
-
-func (c *cache[T]) put(key []byte, value T, weight, most int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.bytes += weight; c.entries == nil || c.bytes > most {
-		c.entries, c.bytes = map[string]T{}, weight
-	}
-	c.entries[string(key)] = value
 }

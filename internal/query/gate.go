@@ -1,50 +1,42 @@
 package query
 
 import (
-	"iter"
 	"slices"
 	"unsafe"
 
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// A gate is a rule's subquery that is watched as a view of its own, so that only its answer goes into the query.
-// There are two kinds. One has no join, such as "is a member of project 7", and holds or does not. The other gathers
-// a few values for its one join, such as "my projects", and turns a lookup for each row into a test.
+// A gate is a subquery of a read rule that runs as a view of its own, once for the user, so that only its answer goes
+// into each of that user's queries. There are two kinds.
+//
+//   - An AnyRow has no join, such as "I am a member of project 7". It holds or does not, and all users for whom it
+//     holds then share the same view of the project.
+//   - A ValueSet gathers the values of its one join column, such as "my projects are 7 and 9". That turns a lookup for
+//     each row into a test, which an index can seek by and changes can be routed by.
+//
+// When a gate's fact changes, the queries that depend on it get other views.
 
-const (
-	// MaxGates bounds the gates of one query. Any further ones stay subqueries.
-	MaxGates = 16
-	// maxGathered is a Compiler's Gathered. It is small, since a test looks through the whole list.
-	maxGathered = 32
-)
+// MaxGates bounds the gates of one query. Any further ones stay subqueries.
+const MaxGates = 16
 
-// Fact is what a gate has found: nothing, or the values that it gathers as a run of cells, or holds.
+// Fact is what a gate has found: Nothing, or Holds, or the values that it gathers as a run of cells.
 type Fact string
 
-// holds is the fact of a gate that has rows, but gathers nothing or found too many. It is no run of cells.
-const holds Fact = "\x80"
+const (
+	// Nothing is the fact of a gate without rows.
+	Nothing Fact = ""
+	// Holds is the fact of an AnyRow that has a row. It is also the fact of a ValueSet that has given up, because its
+	// values were too many or too costly; its subquery then stays in the query. It is no valid run of cells.
+	Holds Fact = "\x80"
+)
 
-// Fact returns what a gate with these results has found.
-func (f Form) Fact(results iter.Seq[row.Row]) Fact {
-	var cells []row.Cell
-	n := 0
-	for r := range results {
-		n++
-		if f.gathers < 0 || n == f.Plan.Roots[0].Limit {
-			return holds
-		}
-		if c := r.Cell(f.gathers); c != nil {
-			cells = append(cells, c)
-		}
-	}
+// FactOf returns the fact of a ValueSet that has found these values, none of them NULL. It reorders them.
+func FactOf(t *row.Type, cells []row.Cell) Fact {
 	var values row.Row
-	if len(cells) > 0 {
-		t := f.Plan.Roots[0].Table.Type(f.gathers)
-		slices.SortFunc(cells, t.Compare)
-		for _, c := range slices.CompactFunc(cells, t.Equal) {
-			values = values.Append(c)
-		}
+	slices.SortFunc(cells, t.Compare)
+	for _, c := range slices.CompactFunc(cells, t.Equal) {
+		values = values.Append(c)
 	}
 	return Fact(values)
 }
@@ -55,12 +47,12 @@ func (f Fact) cells() row.Row { return unsafe.Slice(unsafe.StringData(string(f))
 // decide returns what is left of a gate's condition.
 func (f Fact) decide(c *Cond) *Cond {
 	switch {
-	case f == "" || c.isClosed():
-		return constant((f == holds) == (c.Op == Exists))
-	case f == holds:
+	case f == Nothing || c.isClosed():
+		return constant((f == Holds) == (c.Op == Exists))
+	case f == Holds:
 		return c
 	}
-	test := &Cond{Op: choose(c.Op == NotExists, In, NotIn), Column: c.Query.On[0].Parent}
+	test := &Cond{Op: choose(c.Op == NotExists, In, NotIn), Column: c.Query.On[0].Parent, claims: fromGate}
 	for rest := f.cells(); len(rest) > 0; {
 		var value row.Cell
 		value, rest = rest.Next()
@@ -72,16 +64,30 @@ func (f Fact) decide(c *Cond) *Cond {
 	return test
 }
 
+func gateForm(gate *Query, secret secrets) Form {
+	q := *gate
+	if len(q.On) == 0 {
+		return newForm(AnyRow, []*Query{&q}, 0, secret)
+	}
+	q.On, q.Limit = nil, NoLimit
+	return newForm(ValueSet, []*Query{&q}, gate.On[0].Child, secret)
+}
+
 func (c *Cond) isClosed() bool { return c.Rule && len(c.Query.On) == 0 }
 
-// gathers reports whether a subquery finds one user's own rows by an index. Only such a one is made a list, since a
-// list that changes makes every query that has it open afresh.
-func (c *Cond) gathers() bool {
-	q := c.Query
-	return c.Rule && len(q.On) == 1 && q.Where.Local() && slices.ContainsFunc(q.Where.conjuncts(), func(test *Cond) bool {
-		return test.personal && test.Op == Equal && slices.ContainsFunc(q.Table.Indexes, func(x *row.Index) bool {
-			return x.Only == nil && x.Order[0].Column == test.Column
-		})
+// isGate reports whether a subquery on the rows of a table is to be a gate.
+//
+// One that joins by the table's key grants single rows, such as "it is shared with me". No two users have the same list
+// of those, and the list changes too often, so such a subquery is looked up for each row instead.
+func (c *Cond) isGate(of *row.Table) bool {
+	on := c.Query.On
+	return c.isClosed() || c.Rule && len(on) == 1 && c.allClaims()&fromSubject != 0 && !NamesKey(on, of)
+}
+
+// NamesKey reports whether a join has all the key columns of the parent, so that a child has at most one parent.
+func NamesKey(on []Join, parent *row.Table) bool {
+	return !slices.ContainsFunc(parent.Key, func(column int) bool {
+		return !slices.ContainsFunc(on, func(j Join) bool { return j.Parent == column })
 	})
 }
 
@@ -93,19 +99,19 @@ func (c *Cond) asks(gate *Query) bool {
 }
 
 func (q *Query) findGates(gates *[]*Query) {
-	q.Where.findGates(gates)
+	q.Where.findGates(q.Table, gates)
 	for _, r := range q.Related {
 		r.Query.findGates(gates)
 	}
 }
 
-func (c *Cond) findGates(gates *[]*Query) {
+func (c *Cond) findGates(of *row.Table, gates *[]*Query) {
 	for _, p := range c.Parts {
-		p.findGates(gates)
+		p.findGates(of, gates)
 	}
 	switch {
 	case c.Query == nil:
-	case !c.isClosed() && !c.gathers():
+	case !c.isGate(of):
 		c.Query.findGates(gates)
 	case len(*gates) < MaxGates && !slices.ContainsFunc(*gates, c.asks):
 		*gates = append(*gates, c.Query)

@@ -42,10 +42,7 @@ type Template struct {
 	tables []*row.Table // that it names
 	weight int
 
-	// Only the Compiler that parsed it, if any, may go by these.
-	compiler *Compiler
-	number   uint64
-	inputs   *inputs
+	compiler *Compiler // that parsed it, if any
 }
 
 type queryTemplate struct {

@@ -140,9 +140,7 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 	if !slices.ContainsFunc(c.operands, func(v operand) bool { return v.source != fromLiteral }) {
 		var b binder
 		c.fixed = b.cond(c)
-		if len(c.operands) > maxLiterals {
-			c.operands = nil // they are most of what a long list would keep, and no recipe can have so many
-		}
+		c.operands = nil // they are most of what a long list would keep
 		return c, b.err
 	}
 	return c, nil

@@ -1,6 +1,6 @@
-// Package query owns the query language of docs/workloads.md: it parses and checks a query, joins it with the user's
-// read rules, puts it in canonical form and plans it. Most requests are not compiled in full, but by a recipe from an
-// earlier one (signature.go, recipe.go).
+// Package query owns the query language. It parses and checks a query, joins it with the user's read rules, and puts
+// the result in a canonical form, so that all users who need the same rows can share one view. It does not decide how
+// the rows are found; packages ivm and ivm/access do that.
 //
 // Trees are never changed once returned, and any goroutine may use anything here.
 package query
@@ -27,7 +27,11 @@ type Query struct {
 	// ordinary relations, and a client shows the rows of the second in the place of the junction's.
 	Junction bool
 
-	partial indexSet // in a plan, the partial indexes that it may use
+	// Exports lists, in the shared part of a query, the sets of columns by which the personal part joins to its rows.
+	Exports [][]int
+	// Feed is, at a root of the personal part, which export of the shared part supplies its parents. Exports are
+	// numbered in preorder.
+	Feed int
 }
 
 // Join says that a child's column equals its parent's, neither being NULL.
@@ -62,12 +66,11 @@ const (
 	IsNull
 	NotNull
 	After
-	IsUser  // only in a common form: the column has the value that the form leaves out
-	NotUser // or another
 	Exists
 	NotExists
 	And
 	Or
+	Mention // false, but it would be true for the user whose id is in the Column; only in a common view (common.go)
 )
 
 // Cond is a condition on one row.
@@ -82,11 +85,8 @@ type Cond struct {
 	// Rule marks an Exists or NotExists that comes from a rule, so that the rows it reads are never sent.
 	Rule bool
 
-	personal bool // it tests for the token's sub
-
-	slot int // in a plan, which argument holds the Values, or which of the operator's children runs the Query
-
-	partial indexSet // in a plan, for a branch of a conjunct: the partial indexes that it may use
+	claims claimSet // from which the Values came
+	slot   int      // in a generic form: which argument holds the Values, or the number of the subquery
 }
 
 // Values are the params of a query or the claims of a token, by name.

@@ -48,17 +48,52 @@ func compile(c *Compiler, text, person string) (*Compiled, error) {
 	return c.For(Values{"sub": fmt.Appendf(nil, "%q", person)}).Compile(r)
 }
 
+// partsOf returns a query's views for a user whose gates have all found one fact.
+func partsOf(c *Compiled, fact Fact) []Form {
+	parts, _ := c.Parts(slices.Repeat([]Fact{fact}, len(c.Gates)))
+	return parts
+}
+
+func keysOf(c *Compiled, fact Fact) (keys []Key) {
+	for _, form := range partsOf(c, fact) {
+		keys = append(keys, form.Key)
+	}
+	return keys
+}
+
+// operators counts a query, its relations and its subqueries.
+func operators(q *Query) int {
+	count := 1 + subqueries(q.Where)
+	for _, r := range q.Related {
+		count += operators(r.Query)
+	}
+	return count
+}
+
+func subqueries(c *Cond) (count int) {
+	if c.Query != nil {
+		return operators(c.Query)
+	}
+	for _, part := range c.Parts {
+		count += subqueries(part)
+	}
+	return count
+}
+
 func TestWhichQueriesTwoUsersShare(t *testing.T) {
 	const tags = `"related": {"tags": {"from": "tag", "on": {"task": "id"}}}`
 	for _, c := range []struct {
-		query          string
-		gates, readsOf int // readsOf counts the operators of the first root
-		shared         bool
+		query            string
+		gates, operators int // the latter, and whether it is shared, are of the first part
+		shared           bool
 	}{
 		{`{"from": "task", "where": ["project", "=", "7"], ` + tags + `}`, 1, 2, true},
 		{`{"from": "tag", "where": ["task", "=", "1"]}`, 1, 1, true},
 		{`{"from": "member", "where": ["project", "=", "7"], "related": {"t": {"from": "task", "on": {"project": "project"}}}}`, 1, 2, true},
-		{`{"from": "secret"}`, 0, 1, true},
+		{`{"from": "secret"}`, 0, 0, true},
+		// A relation of the user's own goes to a second part.
+		{`{"from": "task", "where": ["project", "=", "7"],
+			"related": {"mine": {"from": "tag", "on": {"task": "id"}, "where": ["label", "=", {"auth": "sub"}]}}}`, 1, 1, true},
 		// A membership of one's own is its own proof, and that of its project's tasks.
 		{`{"from": "member", "where": ["person", "=", {"auth": "sub"}], "related": {"t": {"from": "task", "on": {"project": "project"}}}}`, 0, 2, false},
 		// The task's rule differs by row, and stays for a user with too many projects. It implies that of the tags.
@@ -70,17 +105,18 @@ func TestWhichQueriesTwoUsersShare(t *testing.T) {
 		if err := errors.Join(err, err2); err != nil {
 			t.Fatal(err)
 		}
-		operators := 0
-		form := func(c *Compiled) Form { return c.Form(slices.Repeat([]Fact{holds}, len(c.Gates))) }
-		form(ann).Plan.Roots[0].Walk(func(*Operator) { operators++ })
-		if shared := form(ann).Key == form(bob).Key; len(ann.Gates) != c.gates || shared != c.shared || operators != c.readsOf {
-			t.Errorf("%s\nhas %d gates and %d operators; shared: %v", c.query, len(ann.Gates), operators, shared)
+		count, shared := 0, true // a query that no row can pass has no view
+		if parts := partsOf(ann, Holds); len(parts) > 0 {
+			count, shared = operators(parts[0].roots[0]), parts[0].Key == partsOf(bob, Holds)[0].Key
+		}
+		if len(ann.Gates) != c.gates || shared != c.shared || count != c.operators {
+			t.Errorf("%s\nhas %d gates and %d operators; shared: %v", c.query, len(ann.Gates), count, shared)
 		}
 	}
 }
 
 func TestQueriesThatNeedTheSameRowsHaveOneForm(t *testing.T) {
-	compiler, keys := testCompiler(t), map[string]bool{}
+	compiler, keys := testCompiler(t), map[Key]bool{}
 	for _, rest := range []string{
 		`"where": {"and": [["project", "=", "7"], ["rank", "in", ["a", "b"]]]}`,
 		`"where": {"and": [["rank", "in", ["b", "a", "b"]], true, ["project", "in", [{"param": "p"}]]]}, "order": [["rank", "asc"]]`,
@@ -90,7 +126,7 @@ func TestQueriesThatNeedTheSameRowsHaveOneForm(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		keys[c.Form(slices.Repeat([]Fact{holds}, len(c.Gates))).Key] = true
+		keys[keysOf(c, Holds)[0]] = true
 	}
 	if len(keys) != 1 {
 		t.Errorf("%d forms", len(keys))
@@ -121,8 +157,12 @@ func FuzzCompile(f *testing.F) {
 		"related": {"m": {"from": "member", "on": {"project": "project"}, "where": ["person", "in", {"auth": "sub"}]}}}`)
 	compiler := testCompiler(f)
 	f.Fuzz(func(t *testing.T, text string) {
-		if c, err := compile(compiler, text, "ann"); err == nil && len(c.Form(make([]Fact, len(c.Gates))).Plan.Roots) == 0 {
-			t.Fatal("no plan")
+		if c, err := compile(compiler, text, "ann"); err == nil {
+			for _, form := range slices.Concat(c.Gates, partsOf(c, Nothing), partsOf(c, Holds)) {
+				if len(form.Generic()) == 0 {
+					t.Fatal("a form has no root")
+				}
+			}
 		}
 	})
 }

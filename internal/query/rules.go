@@ -25,9 +25,8 @@ type Rules struct {
 
 // source is what a read rule brings into the forms and plans of its table.
 type source struct {
-	text    string
-	tables  []*row.Table // of its subqueries
-	privacy []byte       // its key
+	text   string
+	tables []*row.Table // of its subqueries
 }
 
 // ParseRules checks the configuration's "rules", as docs/permissions.md describes them, against the schema.
@@ -83,7 +82,7 @@ func (r *Rules) add(schema *row.Schema, t *row.Table, kind string, tree any) err
 	if kind == "read" {
 		r.read[t.ID] = c
 		text, _ := json.Marshal(tree) // it came out of JSON
-		r.sources[t.ID] = source{string(text), tables, r.privacy(t, false).key()}
+		r.sources[t.ID] = source{string(text), tables}
 	} else {
 		r.write[t.ID] = c
 	}

@@ -19,7 +19,7 @@ type scope struct {
 func newScope(table *row.Table, on []Join, parent *scope, conds ...*Cond) *scope {
 	s := &scope{table: table, on: on, parent: parent}
 	for _, c := range conds {
-		for _, part := range c.conjuncts() {
+		for _, part := range c.Conjuncts() {
 			if part.Local() {
 				s.facts = append(s.facts, part)
 			}

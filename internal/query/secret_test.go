@@ -2,7 +2,6 @@ package query
 
 import (
 	"errors"
-	"slices"
 	"strings"
 	"testing"
 
@@ -32,25 +31,6 @@ func TestASecretColumnSteersNoQuery(t *testing.T) {
 	} {
 		if _, err := compile(c, text, "ann"); err == nil || !strings.Contains(err.Error(), "task.rank is secret") {
 			t.Errorf("%s: %v", text, err)
-		}
-	}
-
-	readsItsIndex := func(c *Compiler, text string) bool {
-		compiled, err := compile(c, text, "ann")
-		if err != nil {
-			t.Fatal(err)
-		}
-		plan := compiled.Form(slices.Repeat([]Fact{holds}, len(compiled.Gates))).Plan
-		return slices.ContainsFunc(plan.Operators, func(o *Operator) bool {
-			return slices.ContainsFunc(o.Paths, func(p *Path) bool { return p.Index == c.schema.Table("task").Indexes[1] })
-		})
-	}
-	for _, text := range []string{
-		`{"from": "task", "where": ["project", "=", "7"]}`,
-		`{"from": "tag", "where": {"exists": {"from": "task", "on": {"id": "task"}, "where": ["project", "=", "7"]}}}`,
-	} {
-		if readsItsIndex(c, text) || !readsItsIndex(testCompiler(t), text) {
-			t.Errorf("%s must read the index that has rank, unless that is secret", text)
 		}
 	}
 }

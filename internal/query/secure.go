@@ -22,14 +22,13 @@ func (u *User) secure(q *Query) *Secured {
 	return s
 }
 
-// given returns the query that is left once the gates' facts are known. For a common form it keeps the subqueries that
-// grant single rows, such as "it is shared with me": no two users would have the same list of those.
-func (s *Secured) given(facts []Fact, common bool) *Query {
+// given returns the query that is left once the facts of its gates are known.
+func (s *Secured) given(facts []Fact) *Query {
 	if len(s.gates) == 0 {
 		return s.query
 	}
 	return s.query.rewrite(func(c *Cond, of *row.Table) *Cond {
-		if i := slices.IndexFunc(s.gates, c.asks); i >= 0 && !(common && c.Op == Exists && namesKey(c.Query.On, of)) {
+		if i := slices.IndexFunc(s.gates, c.asks); i >= 0 && c.isGate(of) {
 			return facts[i].decide(c)
 		}
 		return c
@@ -81,9 +80,6 @@ type User struct {
 	claims Values
 	bound  map[*row.Table]*Cond
 	params Values // of the query that is being compiled
-
-	signature []byte
-	read      *valuesRead // in place of the claims, while it writes a recipe
 }
 
 // For returns a User with these claims.
@@ -95,7 +91,7 @@ func (c *Compiler) For(claims Values) *User {
 func (u *User) query(q *Query, parent *scope) *Query {
 	rule := u.bound[q.Table]
 	if rule == nil {
-		rule = binder{claims: u.claims, read: u.read}.bindRule(u.rules.read[q.Table.ID])
+		rule = binder{claims: u.claims}.bindRule(u.rules.read[q.Table.ID])
 		u.bound[q.Table] = rule
 	}
 	if u.rules.isClosedTo(u.claims, q.Table) {
@@ -105,7 +101,7 @@ func (u *User) query(q *Query, parent *scope) *Query {
 	left := here.simplifyTop(rule)
 
 	// Only now is the rule a fact, or it would prove itself. What follows matters only for rows that meet it.
-	here.facts = append(here.facts, rule.conjuncts()...)
+	here.facts = append(here.facts, rule.Conjuncts()...)
 	out := *q
 	out.Where, out.Related = combine(And, left, u.cond(q.Where, here)), nil
 	if out.Where.Op == False || out.Limit == 0 {

@@ -94,6 +94,17 @@ func (t *Type) AppendSortKey(dst []byte, c Cell, desc bool) []byte {
 	return dst
 }
 
+// AppendJoinKey adds bytes to dst that are equal for equal values, in any two columns that can be joined. Unlike a sort
+// key, they do not depend on which order a text column has.
+func (t *Type) AppendJoinKey(dst []byte, c Cell) []byte {
+	if t.Collated {
+		plain := *t
+		plain.Collated = false
+		return plain.appendAscending(dst, c)
+	}
+	return t.appendAscending(dst, c)
+}
+
 // First bytes of sort keys. Integers use 0x78 to 0x87, for their sign and length.
 const (
 	tagMinusInfinity = 0x10

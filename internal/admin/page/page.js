@@ -53,7 +53,7 @@ const plots = [
     least: 10,
     series: [
       ["patches", "patches", "water"],
-      ["views_opened", "views opened", "earth"],
+      ["hydrations", "views opened", "earth"],
     ],
   },
   {

@@ -1,0 +1,274 @@
+package engine
+
+import (
+	"cmp"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/levada-sync/levada/internal/cores"
+	"github.com/levada-sync/levada/internal/gateway"
+	"github.com/levada-sync/levada/internal/hub"
+	"github.com/levada-sync/levada/internal/invariants"
+	"github.com/levada-sync/levada/internal/ivm"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/declare"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sched"
+	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// run is one unbroken run of ticks, with its hub and its workers.
+type run struct {
+	config  Config
+	env     ivm.Env
+	limits  hub.Limits
+	started time.Time
+	running sync.WaitGroup // the workers, and those who have borrowed a snapshot
+
+	// What State reads without the lock.
+	schema      atomic.Pointer[gateway.State] // the part that only a migration changes
+	version     atomic.Uint64
+	late        atomic.Int64 // sched.Queue.Late
+	opening     atomic.Int64 // tasks that wait to open queries
+	slowedTicks atomic.Int64 // when a tick last had to wait for the workers
+	stopped     atomic.Bool  // set under the lock
+
+	mu      sync.Mutex
+	hub     *hub.Hub
+	damage  error // that the hub cannot know of
+	work    sync.Cond
+	awake   int // workers that are not waiting for work, or have been told to stop waiting
+	unsure  int // those of them whose batch may take a whole slice
+	alarm   *time.Timer
+	alarmAt time.Duration
+	busy    time.Duration // all the time that workers have been awake
+	ticks   int64
+}
+
+var errStopped = protocol.Errorf(protocol.Unavailable, "the node is replacing its copy, or stopping")
+
+func startRun(config Config, x *indexes, epoch row.Epoch, first store.Tick) *run {
+	views := config.Budget.views(&x.advisor)
+	r := &run{config: config, env: views.Env, limits: config.Budget.limits(), started: time.Now(), awake: config.Workers}
+	r.work.L = &r.mu
+	r.slowedTicks.Store(int64(-time.Hour))
+	r.hub = hub.New(hub.Config{
+		Epoch: epoch, Compiler: r.newCompiler, Views: views, Limits: r.limits,
+		Grace: config.Grace, Gap: config.Gap, Recover: !invariants.Enabled,
+	}, first)
+	r.publishSchema(epoch.ID)
+	r.version.Store(first.Version)
+	r.alarm = time.AfterFunc(time.Hour, func() { r.do(func(*hub.Hub) { r.alarmAt = 0 }) })
+	for range config.Workers {
+		r.running.Go(r.runWorker)
+	}
+	return r
+}
+
+func (r *run) now() time.Duration { return time.Since(r.started) }
+
+func (r *run) newCompiler(schema *row.Schema) *query.Compiler {
+	const remedy = "unless a column is only being filled, correct them and run levada apply"
+	rules, err := query.RulesOf(schema)
+	if err != nil {
+		r.config.Log.Warn("some rules do not fit the schema, so their tables are closed; "+remedy, "error", err)
+	}
+	declared, err := declare.Parse(schema, schema.Queries)
+	if err != nil {
+		r.config.Log.Warn("some declared queries do not fit the schema; "+remedy, "error", err)
+	}
+	compiler := query.NewCompiler(schema, rules)
+	compiler.Policy = declared.Policy(!r.config.DeclaredOnly, r.config.Log)
+	return compiler
+}
+
+func (r *run) publishSchema(epoch string) {
+	state := &gateway.State{Ready: true, Epoch: row.Epoch{ID: epoch, Schema: r.hub.Compiler().Schema()}}
+	state.Schema, state.SchemaID = state.Epoch.Schema.Public()
+	r.schema.Store(state)
+}
+
+// do calls f under the lock, and then has the workers take up what it has queued. It reports false if the run has stopped.
+func (r *run) do(f func(*hub.Hub)) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.stopped.Load() {
+		return false
+	}
+	r.hub.SetTime(r.now())
+	f(r.hub)
+	r.poll()
+	r.dispatch()
+	return true
+}
+
+// readingCopy runs f, which reads the copy's mapped files, and takes a fault in those for damage.
+func (r *run) readingCopy(f func()) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			if !(&sched.Panic{Cause: cause}).Fault() {
+				panic(cause)
+			}
+			r.damage = fmt.Errorf("%w: %v", store.ErrDamaged, cause)
+		}
+	}()
+	f()
+}
+
+// poll queues what time has made due, sets the alarm for the rest, and stops the run if the copy is damaged.
+func (r *run) poll() {
+	// Alarms that are close together share a wake-up.
+	const leastSleep = 4 * time.Millisecond
+	if err := cmp.Or(r.damage, r.hub.Err()); err != nil && !r.stopped.Load() {
+		r.stop()
+		r.config.Log.Error("a read of the copy failed; clients are sent away until it is replaced", "error", err)
+		if r.config.Damaged != nil {
+			r.running.Go(func() { r.config.Damaged(err) })
+		}
+	}
+	if r.stopped.Load() {
+		return
+	}
+	now := r.hub.Queue().Now
+	if next := max(r.hub.Poll(), now+leastSleep); r.alarmAt == 0 || next < r.alarmAt {
+		r.alarmAt = next
+		r.alarm.Reset(next - now)
+	}
+}
+
+const (
+	// batchTime is about how much work a worker takes at once, so that tiny tasks share the cost of the lock.
+	batchTime = 100 * time.Microsecond
+	// wakeTime is the backlog for which one more worker is woken. Waking a core costs about as much as a few tasks do.
+	wakeTime = 300 * time.Microsecond
+	// rushTime is the backlog from which the process needs all its cores at once.
+	rushTime = 10 * time.Millisecond
+)
+
+// dispatch wakes as many workers as the waiting tasks call for.
+func (r *run) dispatch() {
+	queue := r.hub.Queue()
+	backlog := queue.Backlog()
+	r.late.Store(int64(queue.Late()))
+	r.opening.Store(int64(queue.Waiting(sched.Opening, sched.Arriving)))
+	if backlog == 0 {
+		return
+	}
+	for wanted := min(r.unsure+1+int(backlog/wakeTime), r.config.Workers); r.awake < wanted; r.awake++ {
+		r.work.Signal()
+	}
+	if backlog > rushTime {
+		cores.Rush()
+	}
+}
+
+func (r *run) runWorker() {
+	var batch []*sched.Run
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for since := r.now(); !r.stopped.Load(); {
+		r.hub.SetTime(r.now())
+		r.poll()
+		batch = r.takeBatch(batch[:0])
+		if len(batch) == 0 && r.hub.Queue().Waiting() == 0 {
+			if r.dispatch(); !r.stopped.Load() {
+				r.busy, r.awake = r.busy+r.now()-since, r.awake-1
+				r.work.Wait()
+				since = r.now()
+			}
+			continue
+		}
+		unsure := len(batch) > 0 && batch[len(batch)-1].Class() != sched.Upkeep
+		r.unsure += count(unsure)
+		r.dispatch()
+		r.mu.Unlock()
+		for _, run := range batch {
+			run.Slice()
+		}
+		if now := r.now(); now-since > sched.SliceTime {
+			runtime.Gosched() // the follower and the sockets share the cores with the workers
+			r.mu.Lock()
+			r.busy, since = r.busy+now-since, now
+		} else {
+			r.mu.Lock()
+		}
+		r.unsure -= count(unsure)
+		r.hub.SetTime(r.now())
+		for i, run := range batch {
+			r.hub.End(run)
+			batch[i] = nil
+		}
+	}
+}
+
+func count(set bool) int {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+// takeBatch takes the most urgent tasks. One that may take long ends the batch, so that no other waits behind it.
+func (r *run) takeBatch(batch []*sched.Run) []*sched.Run {
+	for work := time.Duration(0); work < batchTime; {
+		run := r.hub.Next()
+		if run == nil {
+			break
+		}
+		batch, work = append(batch, run), work+run.Expected()
+		if class := run.Class(); class != sched.Upkeep && class != sched.Bulk {
+			break
+		}
+	}
+	return batch
+}
+
+// While tasks are this late, the next tick waits for the workers, but for no longer than mostTickWait. The follower then
+// puts more commits in each tick, which makes each commit cheaper, so a node that falls behind gets more efficient.
+const (
+	lateForTicks = 20 * time.Millisecond
+	mostTickWait = 250 * time.Millisecond
+)
+
+func (r *run) tick(t store.Tick) {
+	for began := r.now(); time.Duration(r.late.Load()) > lateForTicks && r.now()-began < mostTickWait && !r.stopped.Load(); {
+		r.slowedTicks.Store(int64(r.now()))
+		time.Sleep(lateForTicks / 4)
+	}
+	hold := r.config.Hold()
+	took := r.do(func(h *hub.Hub) {
+		h.Hold = hold
+		r.readingCopy(func() { h.Advance(t) })
+		if epoch := r.schema.Load().Epoch; epoch.Schema != h.Compiler().Schema() {
+			r.publishSchema(epoch.ID)
+			r.config.Log.Info("the schema has changed, or an index is built",
+				"schema", h.Compiler().Schema().Number, "version", h.Version())
+		}
+		r.version.Store(h.Version())
+		r.ticks++
+	})
+	if !took {
+		t.Snapshot.Release()
+	}
+}
+
+// stop sends every client away, and has the workers end. The caller holds the lock.
+func (r *run) stop() {
+	r.stopped.Store(true)
+	r.alarm.Stop()
+	r.hub.Shutdown(errStopped)
+	r.work.Broadcast()
+}
+
+// end returns when every snapshot has been released.
+func (r *run) end() {
+	r.do(func(*hub.Hub) { r.stop() })
+	r.running.Wait()
+	r.hub.Close()
+}

@@ -1,0 +1,77 @@
+package group
+
+import "github.com/levada-sync/levada/internal/ivm/rows"
+
+// change is one row as the client has it, and as it should have it. Either may be nil, but not both.
+type change struct {
+	old, new *rows.Row
+	hash     uint32
+	count    uint32 // of the places in the group's views that need the row; only for a record
+}
+
+func (c *change) row() *rows.Row {
+	if c.new != nil {
+		return c.new
+	}
+	return c.old
+}
+
+// table finds the change of a row by its key. It is an open-addressing hash table on the hashes that the sets already
+// have, and keeps the order of arrival, so that a simulation repeats exactly.
+type table struct {
+	list  []change
+	slots []int32 // places in list, plus one; a power of two of them, and at most half in use
+}
+
+const fewestSlots = 16
+
+func (t *table) reset() {
+	clear(t.list)
+	t.list = t.list[:0]
+	t.resize(fewestSlots)
+}
+
+func (t *table) resize(slots int) {
+	if slots > cap(t.slots) {
+		t.slots = make([]int32, slots)
+	}
+	t.slots = t.slots[:slots]
+	clear(t.slots)
+	for i := range t.list {
+		at := int(t.list[i].hash) & (slots - 1)
+		for t.slots[at] != 0 {
+			at = (at + 1) & (slots - 1)
+		}
+		t.slots[at] = int32(i + 1)
+	}
+}
+
+// probe returns the slot that has a row's change, or else the empty slot for it.
+func (t *table) probe(hash uint32, r *rows.Row) *int32 {
+	for at := int(hash); ; at++ {
+		slot := &t.slots[at&(len(t.slots)-1)]
+		if *slot == 0 || t.list[*slot-1].hash == hash && t.list[*slot-1].row().SameKey(r) {
+			return slot
+		}
+	}
+}
+
+func (t *table) find(hash uint32, r *rows.Row) *change {
+	if slot := t.probe(hash, r); *slot != 0 {
+		return &t.list[*slot-1]
+	}
+	return nil
+}
+
+// entry returns a row's change, valid until the next call. If the change is new, the caller must give it a row.
+func (t *table) entry(hash uint32, r *rows.Row) *change {
+	if 2*len(t.list) >= len(t.slots) {
+		t.resize(4 * len(t.slots))
+	}
+	slot := t.probe(hash, r)
+	if *slot == 0 {
+		t.list = append(t.list, change{hash: hash})
+		*slot = int32(len(t.list))
+	}
+	return &t.list[*slot-1]
+}

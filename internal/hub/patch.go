@@ -1,0 +1,406 @@
+package hub
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/internal/group"
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/registry"
+	"github.com/levada-sync/levada/internal/rollover"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sched"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// replica is what the node knows of the client's replica, once that has applied every patch that was sent.
+type replica struct {
+	position protocol.Position
+	digest   uint32
+	rows     int // about how many it has; one that several views need counts for each
+	churn    int // keys gained and lost since the last record
+	// The ids of the replica's schema, and of the one that the client expects the next patch under.
+	schema, announced string
+	told              *rollover.ClientSchema // that of the last patch on this socket
+}
+
+// slot is one view of a complete subscription.
+//
+// Invariant: the replica's rows are the union of its slots' sent sets.
+type slot struct {
+	view *registry.View // nil if the subscription no longer has it
+	sent *rows.Set
+	of   *subscription // nil if the client is to be told that the query has ended
+}
+
+// news is what the next patch has to say besides rows.
+type news struct {
+	endings []protocol.QueryState // queries that were refused or dropped
+	ledger  []ledgerEntry         // the oldest first
+	claims  bool
+}
+
+func (n *news) addEnding(state protocol.QueryState) {
+	n.endings = slices.DeleteFunc(n.endings, func(s protocol.QueryState) bool { return s.ID == state.ID })
+	n.endings = append(n.endings, state)
+}
+
+func (g *Group) addLedger(e ledgerEntry) {
+	g.news.ledger = append(g.news.ledger, e)
+	g.sendSoon()
+}
+
+// reslot makes the slots of a complete subscription name its present views. The rows that were sent for a view that it
+// no longer has stay in a slot until the next patch, so they are compared with those of the view that replaces it.
+func (g *Group) reslot(s *subscription) {
+	var free []int
+	for i := range g.slots {
+		if g.slots[i].of == s {
+			g.slots[i].view, free = nil, append(free, i)
+		}
+	}
+	add := func(v *registry.View) {
+		if len(free) > 0 {
+			g.slots[free[0]].view, free = v, free[1:]
+		} else {
+			g.slots = append(g.slots, slot{view: v, of: s})
+		}
+	}
+	for _, u := range s.parts {
+		if u.View != nil {
+			add(u.View)
+		}
+	}
+	for _, u := range s.gates {
+		add(u.View)
+	}
+}
+
+// vacate has the next patch take a subscription's rows out of the replica.
+func (g *Group) vacate(s *subscription) {
+	for i := range g.slots {
+		if g.slots[i].of == s {
+			g.slots[i].view, g.slots[i].of = nil, nil
+		}
+	}
+}
+
+// startPatch returns the step that sends the group a patch or writes its record, or nil if there is none to run now.
+func (g *Group) startPatch() sched.Step {
+	if !g.mayPatch() {
+		return g.startRecord()
+	}
+	g.hub.queue.Charge(g.Account(), sched.Upkeep, time.Duration(len(g.slots))*sched.CheckPrice)
+	at, ok := g.cut()
+	for ok && g.overLimit(at) { // which has ended a query
+		at, ok = g.cut()
+	}
+	switch {
+	case ok:
+		return g.patchAt(at)
+	case g.state == live && len(g.news.endings) > 0:
+		return g.patchInPlace()
+	}
+	return g.startRecord()
+}
+
+// cut returns the latest whole tick at which the group can be sent a patch. If that is none, or one of its views is still
+// behind, the group is woken when that changes. Queries that have become ready are answered at that tick if they can be.
+func (g *Group) cut() (at registry.Stamp, ok bool) {
+	h := g.hub
+	if g.mustMove || g.count.rebinding > 0 || g.state == loading && g.count.unready > 0 {
+		return at, false // the last of those to become ready wakes the group
+	}
+	span := h.views.Span(max(g.since, g.schema.Since))
+	for i := range g.slots {
+		if v := g.slots[i].view; v != nil {
+			span.Narrow(v)
+		}
+	}
+	for i := 0; g.count.unanswered > g.count.unready && i < len(g.subscriptions); i++ {
+		if s := g.subscriptions[i]; s.state == ready && !s.complete {
+			with := span
+			s.views(with.Narrow)
+			if _, ok := h.views.Whole(with); ok || g.state == loading {
+				span = with
+			}
+		}
+	}
+	if at, ok = h.views.Whole(span); !ok {
+		g.await(span.Slowest)
+	} else if p := g.replica.position; p.Epoch == h.config.Epoch.ID && p.Version > at.Version {
+		g.await(span.Slowest) // the client comes from a node that was further ahead
+		ok = false
+	}
+	return at, ok
+}
+
+// await has the group woken when a view has moved on, or without one at the next whole tick.
+func (g *Group) await(v *registry.View) {
+	g.timing.heldBy(g, v)
+	if v == nil && !g.timing.awaitsTick || v != nil && v != g.awaited {
+		g.hub.views.Await(v, g)
+	}
+	if v == nil {
+		g.timing.awaitsTick = true
+	} else {
+		g.awaited = v
+	}
+}
+
+// answerable reports whether a subscription is ready but unanswered, and has all its results at a tick.
+func (s *subscription) answerable(tick int64) bool {
+	if s.state != ready || s.complete {
+		return false
+	}
+	span := registry.Span{From: tick, To: tick}
+	s.views(span.Narrow)
+	return span.From <= span.To
+}
+
+// patchAt takes all that a patch at a tick needs.
+func (g *Group) patchAt(at registry.Stamp) sched.Step {
+	p := g.newPatchStep(g.schema.Client, at.Version)
+	more := false // there is news of later ticks, or a view that is long overdue with its own
+	for i := 0; g.count.unanswered > g.count.unready && i < len(g.subscriptions); i++ {
+		if s := g.subscriptions[i]; s.answerable(at.Tick) {
+			s.setComplete(true)
+			g.reslot(s)
+			p.patch.Queries = append(p.patch.Queries, protocol.QueryState{ID: s.id, State: protocol.Complete})
+		}
+	}
+	changed := g.takeSets(p, func(s slot) (set *rows.Set) {
+		if s.view != nil {
+			var superseded bool
+			set, superseded = s.view.Rows(at.Tick)
+			more = more || superseded || s.view.Lags()
+		}
+		return set
+	})
+	for len(g.news.ledger) > 0 && g.news.ledger[0].tick <= at.Tick {
+		p.ledger, g.news.ledger = g.news.ledger[0].row, g.news.ledger[1:]
+	}
+	if len(g.news.ledger) == 0 {
+		g.news.ledger = nil
+	}
+	if g.timing.due, g.timing.burst = 0, false; at.Tick > g.since || !more {
+		g.timing.heldSince = 0
+	}
+	p.patch.Claims, g.news.claims, g.since = g.news.claims, false, at.Tick
+	if more || len(g.news.ledger) > 0 || g.count.unanswered > g.count.unready {
+		g.awaitNews(at)
+	}
+	if !changed && !p.patch.First && !p.patch.Claims && p.ledger == nil && len(p.patch.Queries) == 0 &&
+		g.replica.schema == p.schema.Public.ID {
+		p.recycle()
+		return g.startRecord()
+	}
+	return p
+}
+
+// awaitNews has the group woken when it may be sent more than what holds at a tick.
+func (g *Group) awaitNews(after registry.Stamp) {
+	span := g.hub.views.Span(after.Tick)
+	for _, s := range g.subscriptions {
+		if s.state == ready {
+			s.views(span.Narrow)
+		}
+	}
+	g.await(span.Slowest)
+}
+
+// patchInPlace takes the queries that have ended out of the replica, and leaves it at its version. So a grace period
+// ends on time even while the group cannot advance.
+func (g *Group) patchInPlace() sched.Step {
+	p := g.newPatchStep(g.replica.told, g.replica.position.Version)
+	g.takeSets(p, func(s slot) *rows.Set {
+		if s.of == nil {
+			return nil
+		}
+		return s.sent
+	})
+	g.hub.Stats.PatchesInPlace++
+	return p
+}
+
+// takeSets gives each slot the rows that the client is about to be sent, and reports whether any has others than before.
+func (g *Group) takeSets(p *patchStep, next func(slot) *rows.Set) (changed bool) {
+	kept := g.slots[:0]
+	for _, s := range g.slots {
+		set := next(s)
+		if set != nil || s.sent != nil {
+			p.before, p.after, changed = append(p.before, s.sent), append(p.after, set), changed || set != s.sent
+		}
+		if s.sent = set; s.view != nil || set != nil {
+			kept = append(kept, s)
+		}
+	}
+	clear(g.slots[len(kept):])
+	g.slots = kept
+	return changed
+}
+
+// patchStep makes one patch and sends it, without the lock.
+type patchStep struct {
+	group         *Group
+	run           *sched.Run
+	maker         group.Maker
+	before, after []*rows.Set
+	frame         []byte
+
+	patch   protocol.Patch
+	replica replica // before the patch, and then after it
+	schema  *rollover.ClientSchema
+	arrival arrival
+	ledger  row.Row
+	burst   bool
+
+	sent    bool
+	failure *protocol.Error
+}
+
+func (g *Group) newPatchStep(schema *rollover.ClientSchema, version uint64) *patchStep {
+	h := g.hub
+	var p *patchStep
+	if n := len(h.patchSteps) - 1; n >= 0 {
+		p, h.patchSteps = h.patchSteps[n], h.patchSteps[:n]
+	} else {
+		p = new(patchStep)
+		p.maker.Pause = func(rows, bytes int) { spendOnRows(p.run, rows, bytes) }
+	}
+	from := g.replica.position
+	p.group, p.replica, p.schema, p.burst = g, g.replica, schema, g.timing.burst
+	p.patch = protocol.Patch{
+		FromVersion: from.Version, FromStep: from.Step, Version: version, Digest: g.replica.digest,
+		First: g.state == loading, Queries: g.news.endings,
+	}
+	if g.news.endings = nil; g.arrival != nil {
+		p.arrival = *g.arrival
+	}
+	return p
+}
+
+func patchPrice(rows, bytes int) time.Duration {
+	return time.Duration(rows)*sched.PatchRowPrice + time.Duration(bytes)*sched.KiBPrice/1024
+}
+
+// abandoned is the panic that takes a step out of a group.Maker when its group has left.
+type abandoned struct{}
+
+func spendOnRows(run *sched.Run, rows, bytes int) {
+	if !run.Spend(patchPrice(rows, bytes)) {
+		panic(abandoned{})
+	}
+}
+
+func endIfAbandoned() {
+	if cause := recover(); cause != nil && cause != (abandoned{}) {
+		panic(cause)
+	}
+}
+
+func (p *patchStep) recycle() {
+	const mostSpare, largestFrame = 128, 4 << 20
+	h := p.group.hub
+	clear(p.before)
+	clear(p.after)
+	*p = patchStep{maker: p.maker, before: p.before[:0], after: p.after[:0], frame: p.frame[:0]}
+	if len(h.patchSteps) < mostSpare && cap(p.frame) <= largestFrame {
+		h.patchSteps = append(h.patchSteps, p)
+	}
+}
+
+// Run implements sched.Step.
+func (p *patchStep) Run(run *sched.Run) {
+	p.run = run
+	defer endIfAbandoned()
+	defer func() { run.Spent(sched.FramePrice + patchPrice(p.maker.Reset())) }()
+	if p.failure = p.settleWrites(); p.failure != nil {
+		return
+	}
+	patch, r, public := &p.patch, &p.replica, p.schema.Public
+	migrates := r.schema != "" && r.schema != public.ID
+	p.addRows(migrates)
+	if !patch.First && !migrates && !patch.Claims && patch.Ledger == nil && len(patch.Queries)+patch.PutCount+patch.DeleteCount == 0 {
+		return // all that changed has changed back
+	}
+	if r.announced != "" && r.announced != public.ID {
+		announcement := public
+		p.group.socket.Send(&announcement)
+	}
+	p.frame, p.sent = patch.Append(p.frame[:0]), true
+	p.group.socket.SendPatch(p.frame, p.burst)
+	r.position = protocol.Position{Epoch: p.group.hub.config.Epoch.ID, Version: patch.Version, Step: patch.FromStep + 1}
+	r.rows = 0
+	for _, set := range p.after {
+		r.rows += set.Len()
+	}
+	r.digest, r.schema, r.announced, r.told = patch.Digest, public.ID, public.ID, p.schema
+}
+
+func (p *patchStep) addRows(migrates bool) {
+	var kept func(table uint32) bool
+	if migrates {
+		kept = p.schema.Left.Kept(p.replica.schema)
+	}
+	emptied := func(t *row.Table) bool { return !t.Hidden && !kept(t.ID) }
+	switch held := p.arrival.held; {
+	case held != nil:
+		if migrates {
+			held.Forget(kept)
+		}
+		p.replica.churn += p.maker.Resume(&p.patch, held, p.schema.Whole, p.after)
+	case migrates && !p.patch.First && slices.ContainsFunc(p.replica.told.Left.Tables, emptied):
+		p.replica.churn += p.maker.Migrate(&p.patch, p.before, p.after, kept)
+	default:
+		p.replica.churn += p.maker.Diff(&p.patch, p.before, p.after)
+		p.patch.Reset = p.patch.First
+	}
+}
+
+// settleWrites adds the ledger, if it has changed or the patch is the first.
+func (p *patchStep) settleWrites() *protocol.Error {
+	if p.ledger == nil && !p.patch.First {
+		return nil
+	}
+	ledger := new(protocol.Ledger)
+	if p.patch.Ledger = ledger; p.ledger != nil {
+		ledger.Last = uint64(p.ledger.Cell(row.LedgerLast).Int())
+		if list := p.ledger.Cell(row.LedgerRejected); len(list) > len("[]") && ledger.AddEntries(list) != nil {
+			return protocol.Errorf(protocol.Internal, "this client's row in levada.ledger is malformed")
+		}
+	}
+	if p.patch.First && ledger.Last < p.arrival.settled {
+		return protocol.Errorf(protocol.LedgerBehind,
+			"the database has this client's writes up to %d, but %d was settled; it was probably restored",
+			ledger.Last, p.arrival.settled)
+	}
+	return nil
+}
+
+// Finish implements sched.Step.
+func (p *patchStep) Finish(err error) {
+	g, h := p.group, p.group.hub
+	defer p.recycle()
+	switch {
+	case g.state == left:
+	case err != nil:
+		slog.Error("a patch could not be made, which is a bug; its client has to connect again", "error", err)
+		g.fail(protocol.Errorf(protocol.Internal, "the node failed to make a patch"))
+	case p.failure != nil:
+		g.fail(p.failure)
+	case p.sent:
+		g.replica, g.timing.sent, g.state = p.replica, h.now(), live
+		if len(p.patch.Queries) > 0 && len(g.news.endings) == 0 || p.patch.First {
+			g.drops.sentAllBut(g.closed)
+		}
+		g.arrival.endLoading()
+		g.arrival = nil
+		h.Stats.countPatch(&p.patch, len(p.frame))
+		g.planRecord()
+	}
+	if g.records.due != 0 && g.records.due <= h.now() {
+		g.enqueue(sched.Bulk)
+	}
+}

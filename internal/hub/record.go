@@ -1,0 +1,93 @@
+package hub
+
+import (
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/levada-sync/levada/internal/group"
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/registry"
+	"github.com/levada-sync/levada/internal/sched"
+)
+
+const (
+	// A record is written once half of a replica's keys have changed, and at least recordChurn. It is written only after
+	// recordDelay and up to as long again, which spreads out the records of clients that arrive together. Until then the
+	// client keeps track of the difference.
+	recordDelay = 5 * time.Second
+	recordChurn = 32
+	// A group earns a record this often, and can save up two. One that is out of date sooner is not worth its cost, since
+	// all that it spares a resuming client is the sending of some keys.
+	recordEvery = time.Minute
+)
+
+// recordTiming says when a group's record is to be written.
+type recordTiming struct {
+	due  time.Duration // 0 if none is needed
+	paid time.Duration // when the group will have earned all the records that it has had
+}
+
+// planRecord follows each patch.
+func (g *Group) planRecord() {
+	r, now := &g.records, g.hub.now()
+	churn, from, delay := max(recordChurn, g.replica.rows/2), max(now, r.paid-recordEvery), recordDelay
+	if soon := g.hub.config.RecordSoon; soon > 0 {
+		churn, from, delay = 1, now, soon
+	}
+	if r.due == 0 && g.replica.churn >= churn {
+		r.due = from + delay + time.Duration(xxhash.Sum64String(g.client)%uint64(delay))
+		g.planChores(r.due)
+	}
+}
+
+// recordStep hands over the account of what the client has been sent.
+type recordStep struct {
+	group  *Group
+	record group.Record
+	sets   []*rows.Set
+	views  []*registry.View // one for each of the record's queries, or nil
+}
+
+func (g *Group) startRecord() sched.Step {
+	now := g.hub.now()
+	if g.state != live || g.records.due == 0 || now < g.records.due {
+		return nil
+	}
+	g.records = recordTiming{paid: max(g.records.paid, now) + recordEvery}
+	step := &recordStep{group: g, record: group.Record{Client: g.client, Position: g.replica.position}}
+	for _, s := range g.slots {
+		step.sets = append(step.sets, s.sent)
+	}
+	for _, s := range g.subscriptions {
+		if s.complete {
+			step.record.Queries, step.views = append(step.record.Queries, group.RecordedQuery{ID: s.id}), append(step.views, s.parts[0].View)
+		}
+	}
+	g.replica.churn = 0
+	g.hub.Stats.Records++
+	return step
+}
+
+// Run implements sched.Step.
+func (step *recordStep) Run(run *sched.Run) {
+	for i, v := range step.views {
+		if v != nil {
+			step.record.Queries[i].Hash = xxhash.Sum64String(v.Key().Shape.Value()) ^ xxhash.Sum64String(v.Key().Args)
+		}
+	}
+	defer endIfAbandoned()
+	maker := recordMakers.Get().(*group.Maker)
+	maker.Pause = func(rows, bytes int) { spendOnRows(run, rows, bytes) }
+	maker.Keys(&step.record, step.sets)
+	run.Spent(patchPrice(maker.Reset()))
+	recordMakers.Put(maker)
+	record := step.record // a copy, since the store of records must not keep the sets alive
+	step.group.record(&record)
+}
+
+var recordMakers = sync.Pool{New: func() any { return new(group.Maker) }}
+
+// Finish implements sched.Step. A record that fails only makes a later resume larger.
+func (step *recordStep) Finish(error) {}

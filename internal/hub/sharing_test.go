@@ -1,0 +1,95 @@
+package hub
+
+import (
+	"testing"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// A tag whose label is a person's number hides the task from that person.
+const unhidden = `{"from": "task", "order": [["rank", "desc"]], "limit": 10, "where": {"and": [
+	["project", "=", {"param": "p"}],
+	{"not": {"exists": {"from": "tag", "on": {"task": "id"}, "where": ["label", "=", {"auth": "sub"}]}}}]}}`
+
+// A tag whose label is a person's number is that person's read mark.
+const withMyMarks = `{"from": "task", "where": ["project", "=", {"param": "p"}], "order": [["rank", "desc"]],
+	"related": {"mine": {"from": "tag", "on": {"task": "id"}, "where": ["label", "=", {"auth": "sub"}]}}}`
+
+// team has 100 members open a query on a project without tags.
+func team(t *testing.T, tasks int, text string) (*node, []*device) {
+	n := newNode(t, roomForLongLists)
+	n.insert("member", 100, func(i int) []int { return []int{1, i} })
+	n.insert("task", tasks, func(i int) []int { return []int{i, 1, i} })
+	var devices []*device
+	for person := range 100 {
+		devices = append(devices, n.connect(person))
+		devices[person].open(text, 1)
+	}
+	n.wait(0)
+	return n, devices
+}
+
+func TestAListWithRowsOfTheUsersOwnIsKeptOnce(t *testing.T) {
+	n, devices := team(t, 1000, withMyMarks)
+	n.expect("rows held", n.stats.Rows, 1000)
+	n.commit(n.op(row.Update, "task", 19, 1, 5000))
+	n.expect("views repaired for a task", n.stats.Repairs, 1)
+
+	n.commit(n.op(row.Insert, "tag", 19, 7))
+	n.expect("views repaired, and rows held, with a mark", []int64{n.stats.Repairs, n.stats.Rows}, []int{2, 1001})
+	n.expect("rows of its owner and of another", []int{devices[7].rows(), devices[8].rows()}, []int{1001, 1000})
+
+	n.commit(n.op(row.Delete, "task", 19))
+	n.expect("and once its task is gone", []int{devices[7].rows(), devices[8].rows()}, []int{999, 999})
+}
+
+func TestAListWithNoEqualityIsSharedToo(t *testing.T) {
+	n := newNodeOf(t, openRules, trackerTables())
+	n.insert("task", 20, func(i int) []int { return []int{i, 1, i} })
+	for person := range 50 {
+		n.connect(person).open(`{"from": "task", "limit": 10,
+			"related": {"mine": {"from": "tag", "on": {"task": "id"}, "where": ["label", "=", {"auth": "sub"}]}}}`, 0)
+	}
+	n.wait(0)
+	n.expect("rows held", n.stats.Rows, 10)
+}
+
+func (n *node) lists() int64 { return n.stats.Views - n.Stats.Groups } // each group has a gate
+
+func TestOnlyThoseWhomAListMentionsHaveTheirOwn(t *testing.T) {
+	n, devices := team(t, 20, unhidden)
+	n.expect("lists", n.lists(), 1)
+	n.commit(n.op(row.Update, "task", 19, 1, 500))
+	n.expect("views repaired", n.stats.Repairs, 1)
+
+	n.commit(n.op(row.Insert, "tag", 19, 7))
+	n.expect("lists", n.lists(), 2)
+	n.expect("rows of the person mentioned: ten tasks and the evidence", devices[7].rows(), 11)
+	n.expect("rows and patches of another", []int{devices[8].rows(), devices[8].patches}, []int{10, 2})
+
+	n.commit(n.op(row.Delete, "tag", 19, 7))
+	n.expect("lists once it is no longer so", n.lists(), 1)
+	n.expect("its rows", devices[7].rows(), 10)
+}
+
+func TestACommonViewThatMentionsThousandsIsGivenUp(t *testing.T) {
+	n, devices := team(t, 20, unhidden)
+	n.insert("tag", 5000, func(i int) []int { return []int{100, max(99-5000*i, -i)} }) // 99 is the last
+	n.commit(n.op(row.Insert, "task", 100, 1, 100))
+	n.expect("rows of the person mentioned, and of another", []int{devices[99].rows(), devices[0].rows()}, []int{11, 10})
+	repairs := n.stats.Repairs
+	n.commit(n.op(row.Insert, "tag", 19, 50_000))
+	n.expect("views repaired for a tag that names a stranger", n.stats.Repairs-repairs, 0)
+}
+
+func TestUsersWhoNeverMeetKeepNoCommonViews(t *testing.T) {
+	n := newNode(t)
+	n.insert("member", 1000, func(i int) []int { return []int{i, i} })
+	n.insert("task", 1000, func(i int) []int { return []int{i, i, i} })
+	n.insert("tag", 1000, func(i int) []int { return []int{i, i} })
+	for person := range 1000 {
+		n.connect(person).open(unhidden, person)
+		n.wait(0)
+	}
+	atMost(t, "lists of 1,000 users", n.lists(), 1100)
+}

@@ -1,0 +1,344 @@
+package hub
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/registry"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sched"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// subscription is one query of one group. It goes through these states:
+//
+//	compiling ──▶ gating ──▶ choosing ──▶ watching ──▶ hydrating ──▶ ready
+//	    ▲                       ▲                                      │
+//	    │                       └── a fact or a mention has changed ───┤
+//	    └──────────────────────── other claims, or another schema ─────┘
+//
+// A query without gates skips gating and choosing, and one without a common view skips watching. From any state it can
+// end, or become dormant.
+// It keeps its old views until it has acquired the new ones, so those that stay the same are not hydrated again.
+type subscription struct {
+	group *Group
+	id    uint32
+	state subscriptionState
+	// complete says that the client has been told that the query is complete. Only such a subscription has slots.
+	complete bool
+	// bound says that its views were chosen for the group's present claims.
+	bound bool
+
+	text     *protocol.Query // until it has been parsed
+	request  query.Request
+	compiled *query.Compiled // only until its views are chosen: it is large, and can be made again
+
+	gates     []registry.Use
+	revisions uint32          // the sum of the gates' revisions when the parts were chosen
+	common    *commonUse      // if it may share a common view
+	parts     [2]registry.Use // the shared part and the personal part; either may have no view
+
+	weight  int           // the bytes that it is charged for, apart from its views
+	waits   time.Duration // since when it has not been ready
+	expires time.Duration // when its grace period ends, or 0 if it is open
+}
+
+// commonUse is a subscription's hold on a common view, which it shares for as long as that does not mention its user.
+type commonUse struct {
+	watch    registry.Use
+	revision uint32 // of the watch, when the parts were chosen
+	// The two choices, only while the subscription is watching.
+	own    []query.Form
+	others *query.Common
+	// moves limits how often it may go between the two, since each time its own views are hydrated anew.
+	moves sched.Bucket
+}
+
+const moveEvery, moveBurst = 10 * time.Second, 6
+
+type subscriptionState uint8
+
+const (
+	// compiling: it waits to be parsed, and joined with the user's read rules.
+	compiling subscriptionState = iota + 1
+	// gating: it waits for its gates to be hydrated.
+	gating
+	// choosing: it waits for the compiler to work out which views follow from the facts of its gates.
+	choosing
+	// watching: it waits for a common view to be hydrated, to learn whether that mentions its user.
+	watching
+	// hydrating: it waits for those views.
+	hydrating
+	// ready: it has all its views, and they are the right ones for the latest facts of its gates.
+	ready
+	// dormant: it was refused because it does not fit the schema for now, and is tried again under the next.
+	dormant
+	// ended: it has been dropped or refused.
+	ended
+)
+
+func (s subscriptionState) unready() bool { return compiling <= s && s < ready }
+
+func (g *Group) subscribe(s *subscription) {
+	i, _ := g.search(s.id)
+	s.group, g.subscriptions = g, slices.Insert(g.subscriptions, i, s)
+	g.hub.Stats.Queries++
+	s.become(compiling)
+	if s.text != nil {
+		s.setWeight(textWeight(s.text))
+	}
+}
+
+func textWeight(q *protocol.Query) int {
+	const overhead = 256
+	weight := overhead + len(q.Query)
+	for name, value := range q.Params {
+		weight += len(name) + len(value)
+	}
+	return weight
+}
+
+// become makes every transition, and keeps the group's counts true.
+func (s *subscription) become(next subscriptionState) {
+	g := s.group
+	if next.unready() && !s.state.unready() {
+		s.waits = g.hub.now()
+		g.planChores(s.waits + g.hub.config.Limits.Wait)
+	}
+	s.tally(-1)
+	s.state = next
+	s.tally(1)
+	if next == compiling || next == choosing {
+		g.enqueue(g.bindingClass())
+	}
+}
+
+func (s *subscription) setComplete(complete bool) {
+	s.tally(-1)
+	s.complete = complete
+	s.tally(1)
+}
+
+func (s *subscription) tally(n int) {
+	c := &s.group.count
+	if s.state == compiling || s.state == choosing {
+		c.compiling += n
+	}
+	if s.state.unready() {
+		c.unready += n
+		s.group.hub.Stats.Waiting += int64(n)
+	}
+	if s.state.unready() && s.complete {
+		c.rebinding += n
+	}
+	if (s.state.unready() || s.state == ready) && !s.complete {
+		c.unanswered += n
+	}
+}
+
+// review moves the subscription as far as the state of its views allows.
+func (s *subscription) review() {
+	if s.state != gating && (s.state < watching || s.state > ready) {
+		return
+	}
+	gatesReady, revisions, err := inspect(s.gates)
+	if err == nil && s.common != nil && s.state != gating {
+		err = s.common.watch.Err()
+	}
+	switch {
+	case err != nil || !gatesReady:
+	case s.state == gating || revisions != s.revisions:
+		s.become(choosing)
+	case s.state == watching && !s.common.watch.Ready():
+	case s.state != watching && s.common != nil && s.common.watch.Revision() != s.common.revision:
+		s.become(choosing)
+	default:
+		if s.state == watching {
+			s.chooseCommon()
+		}
+		var partsReady bool
+		if partsReady, _, err = inspect(s.parts[:]); partsReady && s.state == hydrating {
+			s.becomeReady()
+		}
+	}
+	if errors.Is(err, registry.ErrRetired) {
+		s.bound = false
+		s.become(compiling)
+		s.group.mustMove = s.group.mustMove || s.group.schema.Outdated()
+	} else if err != nil {
+		s.refuse(err)
+	}
+}
+
+// inspect reports whether some views are all ready, and returns the sum of their revisions and the first of their errors.
+func inspect(uses []registry.Use) (allReady bool, revisions uint32, err error) {
+	allReady = true
+	for _, u := range uses {
+		if u.View == nil {
+			continue
+		}
+		if err := u.Err(); err != nil {
+			return false, 0, err
+		}
+		allReady, revisions = allReady && u.Ready(), revisions+u.Revision()
+	}
+	return allReady, revisions, nil
+}
+
+func (s *subscription) becomeReady() {
+	g := s.group
+	s.become(ready)
+	switch {
+	case s.complete:
+		g.reslot(s)
+		g.sendAt(g.hub.now())
+	case g.count.unready > 0:
+		g.sendAt(g.hub.now() + gatherTime)
+	default:
+		g.sendSoon()
+	}
+}
+
+// setGates gives the subscription the gates of a new compilation.
+func (s *subscription) setGates(c *query.Compiled) {
+	views, old := s.group.hub.views, s.gates
+	s.compiled, s.bound, s.gates = c, false, make([]registry.Use, len(c.Gates))
+	for i, form := range c.Gates {
+		views.Acquire(&s.gates[i], form, nil, s.group, s.group.bindingClass())
+	}
+	for i := range old {
+		views.Release(&old[i])
+	}
+	s.become(gating)
+}
+
+// setChoices gives the subscription the views that follow from its gates' facts at some revisions.
+func (s *subscription) setChoices(own []query.Form, others *query.Common, revisions uint32) {
+	g, old := s.group, s.common
+	s.compiled, s.revisions, s.common = nil, revisions, nil
+	if others != nil {
+		next := &commonUse{own: own, others: others}
+		if old != nil {
+			next.moves = old.moves
+		}
+		if next.moves.Take(g.hub.now(), moveEvery, moveBurst*moveEvery) && g.hub.views.Watch(&next.watch, others, g, g.bindingClass()) {
+			s.common = next
+		}
+	}
+	if old != nil {
+		g.hub.views.Release(&old.watch)
+	}
+	if s.common == nil {
+		s.setParts(own)
+	} else {
+		s.become(watching)
+	}
+}
+
+// chooseCommon gives a subscription whose common view is ready either that, or views of its own.
+func (s *subscription) chooseCommon() {
+	g, c := s.group, s.common
+	mentioned, since := g.hub.views.Judge(&c.watch, c.others.User)
+	if c.revision = c.watch.Revision(); mentioned {
+		s.setParts(c.own)
+	} else {
+		s.setParts(c.others.Parts)
+		g.since = max(g.since, since) // an earlier result may have mentioned the user
+	}
+	if c.own, c.others = nil, nil; mentioned && !c.watch.Shared() {
+		s.unwatch() // keeping it current would cost as much as the user's own views do
+	}
+}
+
+func (s *subscription) unwatch() {
+	if s.common != nil {
+		s.group.hub.views.Release(&s.common.watch)
+		s.common = nil
+	}
+}
+
+func (s *subscription) setParts(forms []query.Form) {
+	views := s.group.hub.views
+	var old [2]registry.Use
+	views.Move(&old[0], &s.parts[0])
+	views.Move(&old[1], &s.parts[1])
+	for i, form := range forms {
+		views.Acquire(&s.parts[i], form, s.parts[0].View, s.group, s.group.bindingClass())
+	}
+	views.Release(&old[1])
+	views.Release(&old[0])
+	s.bound = true
+	s.become(hydrating)
+}
+
+// views calls f for each of the subscription's gates and parts.
+func (s *subscription) views(f func(*registry.View)) {
+	for _, uses := range [...][]registry.Use{s.gates, s.parts[:]} {
+		for _, u := range uses {
+			if u.View != nil {
+				f(u.View)
+			}
+		}
+	}
+}
+
+// refuse ends the subscription for a reason, or makes it dormant if a later schema may cure that.
+func (s *subscription) refuse(err error) {
+	g := s.group
+	if errors.Is(err, row.ErrMigrating) && s.expires == 0 {
+		s.release()
+		s.become(dormant)
+	} else {
+		s.end()
+	}
+	g.refuse(s.id, err)
+}
+
+// drop ends a subscription that the client has closed.
+func (s *subscription) drop() {
+	g := s.group
+	s.end()
+	g.news.addEnding(protocol.QueryState{ID: s.id, State: protocol.Dropped})
+	g.timing.burst = false
+	g.sendAt(g.hub.now() + g.hub.Hold)
+}
+
+func (s *subscription) end() {
+	g := s.group
+	s.release()
+	s.become(ended)
+	s.setWeight(0)
+	i, _ := g.search(s.id)
+	g.subscriptions = slices.Delete(g.subscriptions, i, i+1)
+	if s.expires != 0 {
+		i := slices.Index(g.closed, s)
+		g.closed = slices.Delete(g.closed, i, i+1)
+	}
+	g.hub.Stats.Queries--
+}
+
+// release lets go of all of the subscription's views. Its rows leave the replica with the next patch.
+func (s *subscription) release() {
+	views := s.group.hub.views
+	if s.complete && s.group.state != left {
+		s.group.vacate(s)
+	}
+	s.setComplete(false)
+	s.unwatch()
+	views.Release(&s.parts[1])
+	views.Release(&s.parts[0])
+	for i := range s.gates {
+		views.Release(&s.gates[i])
+	}
+	s.gates, s.compiled, s.bound = nil, nil, false
+}
+
+func (s *subscription) setWeight(weight int) {
+	g, more := s.group, weight-s.weight
+	s.weight = weight
+	g.user.Memory += more
+	g.user.bytes += more
+	g.hub.users.weight += more
+}

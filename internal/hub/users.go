@@ -1,0 +1,152 @@
+package hub
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/registry"
+	"github.com/levada-sync/levada/internal/sched"
+)
+
+// user is what all groups of one user share.
+type user struct {
+	sched.Account
+	name   string
+	groups []*Group
+	// bytes is the size of its queries, and of the rows that they need, counted for each group. It depends only on rows
+	// that the user may read, so a refusal that follows from it says nothing about the others.
+	bytes  int
+	absent bool // it is among users.absent
+}
+
+// users is everybody who has a group, or had one so lately that leaving and coming back could escape a debt.
+type users struct {
+	byName map[string]*user
+	absent []*user // in the order in which they left; some have come back
+	weight int     // of all queries
+}
+
+func (us *users) join(name string) *user {
+	u := us.byName[name]
+	if u == nil {
+		if u = (&user{name: name}); us.byName == nil {
+			us.byName = map[string]*user{}
+		}
+		us.byName[name] = u
+	}
+	return u
+}
+
+func (us *users) leave(now time.Duration, u *user) {
+	if len(u.groups) == 0 && !u.absent {
+		u.absent, us.absent = true, append(us.absent, u)
+	}
+	for len(us.absent) > 0 && (len(us.absent[0].groups) > 0 || us.absent[0].AsNew(now)) {
+		first := us.absent[0]
+		if first.absent, us.absent[0], us.absent = false, nil, us.absent[1:]; len(first.groups) == 0 {
+			delete(us.byName, first.name)
+		}
+	}
+}
+
+// rowOverhead is added to the size of each row that counts against a user's limit, so that tiny rows are not free.
+const rowOverhead = 64
+
+func bytesOf(set *rows.Set) int { return set.Bytes() + rowOverhead*set.Len() }
+
+func (g *Group) setBytes(bytes int) {
+	g.user.bytes += bytes - g.bytes
+	g.bytes = bytes
+}
+
+// overLimit counts the rows that a patch at a tick would leave the client with. If its user would then hold too much,
+// overLimit ends one query and reports true.
+func (g *Group) overLimit(at registry.Stamp) bool {
+	// Adding up costs a look at every view's rows, so it is done only when queries come or go, and now and then besides.
+	const patchesBetweenCounts = 16
+	if g.count.unanswered == g.count.unready && len(g.news.endings) == 0 && g.replica.position.Step%patchesBetweenCounts != 0 {
+		return false
+	}
+	total, culprit, culpritBytes := 0, (*subscription)(nil), 0
+	for _, s := range g.subscriptions {
+		if !s.complete && !s.answerable(at.Tick) {
+			continue
+		}
+		bytes := 0
+		for _, u := range s.parts {
+			if u.View != nil {
+				set, _ := u.Rows(at.Tick)
+				bytes += bytesOf(set)
+			}
+		}
+		// A new query is refused rather than one that the client already has, and a large one rather than a small one.
+		if total += bytes; bytes > 0 && (culprit == nil || culprit.complete && !s.complete ||
+			culprit.complete == s.complete && bytes > culpritBytes) {
+			culprit, culpritBytes = s, bytes
+		}
+	}
+	closed := len(g.closed)
+	if total > g.bytes {
+		if err := g.makeRoom(total-g.bytes, culprit); len(g.closed) < closed {
+			return true
+		} else if err != nil {
+			culprit.refuse(err)
+			return true
+		}
+	}
+	g.setBytes(total)
+	return false
+}
+
+// makeRoom returns an error unless the user may hold so many more bytes for a subscription. If it may not, but the group
+// has another query in its grace period, that is dropped first.
+func (g *Group) makeRoom(more int, needy *subscription) error {
+	limit := g.hub.config.Limits.UserBytes
+	if g.user.bytes+more <= limit {
+		return nil
+	}
+	if i := slices.IndexFunc(g.closed, func(s *subscription) bool { return s != needy }); i >= 0 {
+		g.closed[i].drop()
+		return nil
+	}
+	return userHoldsTooMuch(limit)
+}
+
+// Memory returns the bytes that all views and queries hold.
+func (h *Hub) Memory() int { return int(h.views.Stats.Memory) + h.users.weight }
+
+// freeMemory keeps the node within its limit. It takes only from the user who holds most, so whoever fills the node
+// loses nothing but their own queries. Those in their grace period go first, and then the largest.
+func (h *Hub) freeMemory() {
+	for h.Memory() > h.config.Limits.NodeBytes && len(h.all) > 0 {
+		u := slices.MaxFunc(h.all, func(a, b *Group) int { return cmp.Compare(a.user.Memory, b.user.Memory) }).user
+		type victim struct {
+			*subscription
+			size int
+		}
+		var victims []victim
+		for _, g := range u.groups {
+			g.endRehearsal()
+			for _, s := range g.subscriptions {
+				v := victim{s, s.weight}
+				s.views(func(view *registry.View) { v.size += view.Size() })
+				victims = append(victims, v)
+			}
+		}
+		isOpen := func(v victim) int { return int(bit(v.expires == 0)) }
+		slices.SortStableFunc(victims, func(a, b victim) int { return cmp.Or(isOpen(a)-isOpen(b), b.size-a.size) })
+		// Taking a quarter at a time keeps these passes rare, and leaves the smaller queries of all but a tiny node.
+		for target := u.Memory - u.Memory/4; len(victims) > 0; victims = victims[1:] {
+			if v := victims[0]; v.expires != 0 {
+				v.drop()
+			} else {
+				v.refuse(errNoMemory)
+			}
+			if u.Memory <= target {
+				break
+			}
+		}
+	}
+}

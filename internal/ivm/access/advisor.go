@@ -1,0 +1,251 @@
+package access
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// Advisor decides which indexes a node should build in its own copy.
+//
+// A lookup that has read far more than it found reports that waste, together with the indexes that would have served it
+// best. An index is wanted once the recent waste that is laid to it exceeds the cost of building it, and until it has
+// gone unused for a day. So the node builds what its real traffic needs, and nothing for a query that is fast enough.
+//
+// Any goroutine may use an Advisor. The nil Advisor ignores all reports.
+type Advisor struct {
+	// Wake, if set, is called when a further index has become wanted. It must not block.
+	Wake func()
+
+	mu         sync.Mutex
+	candidates map[string]*candidate
+	reviewed   time.Duration
+}
+
+type candidate struct {
+	spec     store.IndexSpec
+	waste    float64 // in work, halving every wasteHalfLife
+	worth    float64 // the waste for each row of the table, when it became wanted; 0 if it is not wanted
+	used     atomic.Bool
+	lastUsed time.Duration
+}
+
+const (
+	leastWaste    = 256     // that one lookup reports
+	painfulWaste  = 1 << 14 // a lookup that wastes this much is slow enough to notice, so it counts many times
+	painFactor    = 8
+	buildWork     = 4      // for each row of the table
+	leastBuild    = 20_000 // so that tiny tables get no index for a single lookup
+	wasteHalfLife = time.Minute
+	unusedFor     = 24 * time.Hour
+	maxCandidates = 1024
+)
+
+func specName(s store.IndexSpec) string {
+	name := fmt.Sprint(s.Table.Name, s.Trigram)
+	for _, column := range s.Order {
+		name += fmt.Sprint(" ", s.Table.Columns[column.Column].ID, column.Desc)
+	}
+	return name
+}
+
+// Regret reports work that would have been saved if a source had the indexes that it lacks.
+func (r *Reader) Regret(s *Source, waste int) {
+	a := r.Advisor
+	if a == nil || waste < leastWaste {
+		return
+	}
+	if waste >= painfulWaste {
+		waste *= painFactor
+	}
+	for _, spec := range s.Missing(r) {
+		a.add(spec, float64(waste), r.Store.Rows(spec.Table))
+	}
+}
+
+func (a *Advisor) add(spec store.IndexSpec, waste float64, rows int) {
+	name := specName(spec)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	c := a.candidates[name]
+	if c == nil {
+		if len(a.candidates) >= maxCandidates {
+			return
+		}
+		if c = new(candidate); a.candidates == nil {
+			a.candidates = map[string]*candidate{}
+		}
+		a.candidates[name] = c
+	}
+	c.spec, c.waste = spec, c.waste+waste
+	if c.worth == 0 && c.waste >= float64(buildWork*rows+leastBuild) {
+		c.worth, c.lastUsed = c.waste/float64(rows+1), a.reviewed
+		if a.Wake != nil {
+			a.Wake()
+		}
+	}
+}
+
+// Adopt wants indexes that the copy already has, as after a restart, until they have gone unused for a day.
+func (a *Advisor) Adopt(specs []store.IndexSpec) {
+	for _, spec := range specs {
+		a.add(spec, leastBuild, 0)
+	}
+}
+
+// Wanted returns the indexes that the node should have, the most valuable first. Now is any clock that only grows.
+func (a *Advisor) Wanted(now time.Duration, schema *row.Schema) (specs []store.IndexSpec) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	halvings := (now - a.reviewed) / wasteHalfLife
+	a.reviewed += halvings * wasteHalfLife
+	var wanted []*candidate
+	for name, c := range a.candidates {
+		if c.used.Swap(false) {
+			c.lastUsed = now
+		}
+		c.waste /= float64(int(1) << min(halvings, 30))
+		switch spec, fits := carryOver(c.spec, schema); {
+		case !fits, c.worth > 0 && now-c.lastUsed > unusedFor, c.worth == 0 && c.waste < leastWaste:
+			delete(a.candidates, name)
+		case c.worth > 0:
+			c.spec, wanted = spec, append(wanted, c)
+		}
+	}
+	slices.SortFunc(wanted, func(p, q *candidate) int {
+		return cmp.Or(cmp.Compare(q.worth, p.worth), cmp.Compare(specName(p.spec), specName(q.spec)))
+	})
+	for _, c := range wanted {
+		specs = append(specs, c.spec)
+	}
+	return specs
+}
+
+// carryOver restates an index for the table that a migration has put in the place of its own.
+func carryOver(spec store.IndexSpec, schema *row.Schema) (_ store.IndexSpec, fits bool) {
+	t := schema.Table(spec.Table.Name)
+	if t == nil || t == spec.Table {
+		return spec, t != nil
+	}
+	order := slices.Clone(spec.Order)
+	for i := range order {
+		id := spec.Table.Columns[order[i].Column].ID
+		if order[i].Column = slices.IndexFunc(t.Columns, func(c row.Column) bool { return c.ID == id }); order[i].Column < 0 {
+			return spec, false
+		}
+	}
+	spec.Table, spec.Order = t, order
+	return spec, true
+}
+
+// usage returns the flag by which scans say that they use an index, or nil if the Advisor did not ask for that index.
+func (a *Advisor) usage(index *row.Index) *atomic.Bool {
+	if a == nil || index.Number < len(index.Table.Indexes) {
+		return nil
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if c := a.candidates[specName(store.IndexSpec{Table: index.Table, Order: index.Order})]; c != nil {
+		return &c.used
+	}
+	return nil
+}
+
+func (a *Advisor) searched(t *row.Table, column int) {
+	if a == nil {
+		return
+	}
+	name := specName(trigrams(t, column))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if c := a.candidates[name]; c != nil {
+		c.used.Store(true)
+	}
+}
+
+func trigrams(t *row.Table, column int) store.IndexSpec {
+	return store.IndexSpec{Table: t, Order: []row.Sort{{Column: column}}, Trigram: true}
+}
+
+// Missing returns the indexes that would serve the source's covers and their drivers, and that the snapshot lacks.
+func (s *Source) Missing(r *Reader) (specs []store.IndexSpec) {
+	add := func(spec store.IndexSpec) {
+		same := func(other store.IndexSpec) bool {
+			return other.Table == spec.Table && other.Trigram == spec.Trigram && slices.Equal(other.Order, spec.Order)
+		}
+		if !s.secret(&row.Index{Table: spec.Table, Order: spec.Order}) && !slices.ContainsFunc(specs, same) {
+			specs = append(specs, spec)
+		}
+	}
+	for _, cover := range s.Covers {
+		cover.Walk(func(c *Cover) {
+			if ideal := c.ideal(); ideal != nil && !r.serves(c, ideal) {
+				add(store.IndexSpec{Table: s.Table, Order: ideal.index.Order})
+			}
+			for _, test := range c.Tests {
+				if isSearch(test) && s.maySearch(test.Column) && !r.canSearch(s.Table, test.Column) {
+					add(trigrams(s.Table, test.Column))
+				}
+			}
+			if c.Driver != nil {
+				for _, spec := range c.Driver.Missing(r) {
+					add(spec)
+				}
+			}
+		})
+	}
+	return specs
+}
+
+func (r *Reader) canSearch(t *row.Table, column int) bool {
+	cursor, _, ok := r.Store.Search(t, column, [][]byte{[]byte("\x01\x01\x01")})
+	if ok {
+		cursor.Close()
+	}
+	return ok
+}
+
+// ideal returns the scan of the best index that a cover could have: its equalities, and then its order or else a column
+// that it bounds. It returns nil if no index would help.
+func (c *Cover) ideal() *scan {
+	const mostColumns = 4
+	terms := slices.Clone(c.Terms)
+	slices.SortStableFunc(terms, func(a, b Term) int { return cmp.Compare(a.rank(), b.rank()) })
+	var order []row.Sort
+	for _, t := range terms[:min(len(terms), mostColumns)] {
+		order = append(order, row.Sort{Column: t.Column})
+	}
+	if i := slices.IndexFunc(c.Tests, IsRange); c.source.Order == nil && i >= 0 {
+		order = append(order, row.Sort{Column: c.Tests[i].Column})
+	}
+	if order = append(order, c.source.Order...); len(order) == 0 {
+		return nil
+	}
+	return newScan(c, &row.Index{Table: c.source.Table, Order: c.source.Table.TotalOrder(order), Number: -1})
+}
+
+// rank puts the columns of joins first in an index, so that other queries can use it too, and lists last.
+func (t Term) rank() int {
+	switch {
+	case t.From == FromList:
+		return 2
+	case t.From == FromTest:
+		return 1
+	}
+	return 0
+}
+
+// serves reports whether the snapshot has an index that is about as good for a cover as its ideal one.
+func (r *Reader) serves(c *Cover, ideal *scan) bool {
+	return slices.ContainsFunc(r.scansOf(c), func(s *scan) bool {
+		return s.unique || s.usable(r.Args) && len(s.prefix)+len(s.index.Only) >= len(ideal.prefix) &&
+			(c.source.Order == nil && len(s.bounds) >= len(ideal.bounds) ||
+				c.source.Order != nil && (s.complete || len(s.gives) >= max(len(ideal.gives)-len(c.source.Table.Key), 1)))
+	})
+}

@@ -1,0 +1,135 @@
+package access
+
+import (
+	"math"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// Work is counted in rows read. Everything else is priced in that unit.
+const (
+	seekWork     = 3   // to start a scan, or to get a row by its key
+	countWork    = 24  // to count a range
+	searchWork   = 128 // to ask a trigram index
+	stepsPerWork = 128 // steps of a test, as query.Cond.TestWith counts them
+)
+
+// All is the Want of a request for every row.
+const All = math.MaxInt32
+
+// Tuning makes what is rare on a node common enough for a test's few rows to reach it. It changes no answer.
+type Tuning struct {
+	// Impatient has every lookup count and choose before it reads anything.
+	Impatient bool `json:"impatient,omitempty"`
+	// Whim, if it is not 0, replaces each estimate of cost by a number drawn from it, so that every path gets taken.
+	Whim uint64 `json:"whim,omitempty"`
+	// SortBatch is how many rows a sort first keeps.
+	SortBatch int `json:"sort_batch,omitempty"`
+}
+
+// Reader makes lookups in one snapshot, for one view.
+type Reader struct {
+	Store   store.Reader
+	Args    *row.Split // the values of the view's tests
+	Advisor *Advisor   // may be nil
+	Tuning  Tuning
+
+	// Work is the work done so far. When it reaches PauseAt, Pause is called, and must move PauseAt on or panic.
+	Work, PauseAt int
+	Pause         func()
+
+	// Relies is called when a lookup skips rows because they do not join to any row of a driver. The caller must then
+	// hear of each change that has the values of one of the bindings, since that can give the driver a further row.
+	Relies func(bindings []Binding, parent row.Row)
+	// Trace, if set, is told of each lookup when it ends.
+	Trace func(*Source, Path)
+
+	steps  int // of tests, that are not yet counted in Work
+	split  row.Split
+	spares []*lookup
+}
+
+// Spend counts work.
+func (r *Reader) Spend(work int) {
+	if r.Work += work; r.Work >= r.PauseAt {
+		r.Pause()
+	}
+}
+
+// Passes reports whether a row passes tests that have no subquery.
+func (r *Reader) Passes(t *row.Table, tests []*query.Cond, cells row.Row) bool {
+	if len(tests) == 0 {
+		return true
+	}
+	const plenty = math.MaxInt
+	passes, left := true, plenty
+	r.split.Reset(cells)
+	for i := 0; i < len(tests) && passes; i++ {
+		passes = tests[i].TestWith(t, &r.split, r.Args, &left)
+	}
+	if r.steps += plenty - left; r.steps >= stepsPerWork {
+		work := r.steps / stepsPerWork
+		r.steps %= stepsPerWork
+		r.Spend(work)
+	}
+	return passes
+}
+
+// Request is one lookup.
+type Request struct {
+	Source *Source
+	Parent row.Row // if the source has a join
+	After  row.Row // if set, only rows after this one are wanted; it must itself pass the source's tests
+	Want   int     // the lookup ends when so many rows have been accepted
+	Most   int     // if not 0, the lookup gives up rather than do more work than this
+}
+
+// Outcome is why a lookup ended.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Exhausted Outcome = iota // there are no more rows
+	Satisfied                // Want rows were accepted
+	GaveUp                   // it would have taken more work than Most
+)
+
+// Each offers the source's rows to accept, which reports whether the row counts towards Want, and may itself make
+// lookups. If the source has an order, each row comes once. Otherwise a row can come again.
+func (r *Reader) Each(q Request, accept func(store.Stored) bool) Outcome {
+	for _, j := range q.Source.Join {
+		if q.Parent.Cell(j.Parent) == nil {
+			return Exhausted
+		}
+	}
+	l := r.begin(q)
+	defer l.end()
+	return l.run(accept)
+}
+
+func (l *lookup) run(accept func(store.Stored) bool) Outcome {
+	for l.start(); !l.gaveUp; {
+		found, ok := l.next()
+		if !ok {
+			break
+		}
+		if accept(found) {
+			if l.accepted++; l.accepted == l.want {
+				return Satisfied
+			}
+			// No path could have found this row for much less, so that work is no reason to look for another.
+			l.reviewAt = l.limit(l.reviewAt + 2*(l.source.rowCost+1))
+		}
+	}
+	if l.gaveUp {
+		return GaveUp
+	}
+	return Exhausted
+}
+
+// Reset lets go of everything that the reader has seen of a snapshot.
+func (r *Reader) Reset() {
+	r.Store, r.Trace, r.steps, r.split.Row = nil, nil, 0, nil
+}

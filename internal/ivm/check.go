@@ -1,0 +1,69 @@
+package ivm
+
+import (
+	"fmt"
+
+	"github.com/levada-sync/levada/internal/ivm/rows"
+)
+
+// check panics unless the view's invariants hold. It runs after every run, in builds with the tag invariants.
+func (r *run) check() {
+	counts, mentions := map[string]int32{}, map[string]int32{}
+	name := func(of *rows.Row) string { return fmt.Sprint(of.Table(), of.Version(), of.Cells()) }
+	for i := range r.lists {
+		r.checkList(r.plan.Lists[i], func(of *rows.Row) {
+			if isMention(of) {
+				mentions[string(of.Key())]++
+			} else {
+				counts[name(of)]++
+			}
+		})
+	}
+	for m := range r.result.Rows.All() {
+		if counts[name(m.Row)] != m.Count {
+			panic(fmt.Sprintf("ivm: a row is counted %d times, but shown %d times", m.Count, counts[name(m.Row)]))
+		}
+	}
+	for m := range r.result.Mentions.All() {
+		if mentions[string(m.Row.Key())] != m.Count {
+			panic("ivm: a user is not counted as often as it is mentioned")
+		}
+	}
+	if len(counts) != r.result.Rows.Len() || len(mentions) != r.result.Mentions.Len() {
+		panic("ivm: a row or a mention is shown, but missing from the result")
+	}
+}
+
+func (r *run) checkList(n *Node, shows func(*rows.Row)) {
+	l, limit, entries := &r.lists[n.number], n.Query.Limit, 0
+	for i := range l.windows {
+		w, passing := &l.windows[i], 0
+		from, to := l.span(w)
+		for j, e := range l.entries[from:to] {
+			if j > 0 && n.Query.Table.Compare(n.order, l.entries[from+j-1].row.Cells(), e.row.Cells()) >= 0 {
+				panic("ivm: a window's rows are out of order")
+			}
+			if e.shown != (limit < 0 || passing < limit) {
+				panic("ivm: a window does not show exactly the rows up to its limit")
+			}
+			if e.passes {
+				passing++
+			}
+			if e.shown && e.passes && !n.Hidden {
+				shows(e.row)
+			}
+			for _, evidence := range l.evidenceAt(from + j) {
+				if e.shown {
+					shows(evidence)
+				}
+			}
+		}
+		if w.dirty || w.parents <= 0 || !w.complete && (limit < 0 || passing < limit) || i > 0 && l.windows[i-1].hash > w.hash {
+			panic(fmt.Sprintf("ivm: a window is not settled: %+v", *w))
+		}
+		entries += to - from
+	}
+	if entries != len(l.entries) {
+		panic("ivm: an entry has outlived its window")
+	}
+}

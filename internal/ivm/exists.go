@@ -1,0 +1,204 @@
+package ivm
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// exists is the operator for an exists or not-exists subquery. It keeps no state. To judge a parent row it looks the
+// answer up in the copy, whose indexes all views share. When one of its own rows changes, it follows the join backwards
+// to the parent rows, and has the list judge those again. This is a delta join, and it means that a search which passes
+// over 80,000 rows holds nothing for them.
+type exists struct{ node *Node }
+
+// verdict is whether a row meets a condition, and the evidence: the other rows that a client needs to come to the same
+// conclusion from its replica alone. docs/protocol.md says which those are. In a common view, the evidence ends with the
+// mentions of the users for whom the verdict may be another (common.go).
+type verdict struct {
+	passes   bool
+	evidence []*rows.Row
+}
+
+// matters reports whether a list has to keep a row with this verdict.
+func (v verdict) matters() bool { return v.passes || len(v.evidence) > 0 }
+
+// judge decides the subqueries of a node's condition, for a row that passes its other tests.
+func (r *run) judge(n *Node, cells row.Row) verdict {
+	if len(n.Source.Rest) == 0 {
+		return verdict{passes: true}
+	}
+	v := verdict{passes: r.decideParts(n, n.Source.Rest, false, cells)}
+	if len(r.evidence)+len(r.mentions) > 0 {
+		v.evidence = slices.Concat(r.evidence, r.mentions)
+		clear(r.evidence)
+		clear(r.mentions)
+		r.evidence, r.mentions = r.evidence[:0], r.mentions[:0]
+	}
+	return v
+}
+
+// decide returns the truth of a condition, and pushes its evidence.
+func (r *run) decide(n *Node, c *query.Cond, cells row.Row) bool {
+	switch c.Op {
+	case query.And, query.Or:
+		return r.decideParts(n, c.Parts, c.Op == query.Or, cells)
+	case query.Exists, query.NotExists:
+		return r.lookUp(r.plan.subqueries[c.Subquery()], cells) == (c.Op == query.Exists)
+	case query.Mention:
+		r.mention(n, c, cells)
+		return false
+	}
+	return r.Passes(n.Query.Table, []*query.Cond{c}, cells)
+}
+
+// decideParts decides an or, for which one true part is enough, or an and, for which one false part is.
+func (r *run) decideParts(n *Node, parts []*query.Cond, enough bool, cells row.Row) bool {
+	start, firstMention, decided := len(r.evidence), len(r.mentions), false
+	for _, part := range parts {
+		mark, mentioned := len(r.evidence), len(r.mentions)
+		switch truth := r.decide(n, part, cells); {
+		case truth != enough && decided:
+			r.evidence = r.evidence[:mark]
+		case truth != enough:
+		case len(r.evidence) == mark: // it decides without any evidence, so the others' is not needed
+			r.evidence = r.evidence[:start]
+			r.keepMentions(firstMention, mentioned)
+			return enough
+		case !decided:
+			r.evidence, decided = append(r.evidence[:start], r.evidence[mark:]...), true
+		}
+	}
+	return decided == enough
+}
+
+// lookUp reports whether a subquery has a row for a parent, and pushes the evidence.
+func (r *run) lookUp(n *Node, parent row.Row) bool {
+	if n.toOneParent {
+		return r.search(n, parent)
+	}
+	// Many parents may have this join value, such as all the issues of a project, so the run remembers the answer.
+	if _, ok := r.hashJoin(n, parent, true); !ok {
+		return false
+	}
+	r.key = binary.AppendUvarint(r.key, uint64(slices.Index(r.plan.subqueries, n)))
+	if known, ok := r.verdicts[string(r.key)]; ok {
+		for _, of := range known.evidence {
+			if isMention(of) {
+				r.mentions = append(r.mentions, of)
+			} else {
+				r.evidence = append(r.evidence, of)
+			}
+		}
+		return known.passes
+	}
+	key, start, firstMention := string(r.key), len(r.evidence), len(r.mentions)
+	r.watchJoin(n, parent)
+	found := r.search(n, parent)
+	const mostRemembered = 1 << 14
+	if r.verdicts == nil || len(r.verdicts) >= mostRemembered {
+		r.verdicts = map[string]verdict{}
+	}
+	r.verdicts[key] = verdict{found, slices.Concat(r.evidence[start:], r.mentions[firstMention:])}
+	return found
+}
+
+func (r *run) search(n *Node, parent row.Row) bool {
+	start, firstMention := len(r.evidence), len(r.mentions)
+	return access.Satisfied == r.Each(access.Request{Source: n.Source, Parent: parent, Want: 1}, func(found store.Stored) bool {
+		mark, mentioned := len(r.evidence), len(r.mentions)
+		if !r.decideParts(n, n.Source.Rest, false, found.Row) {
+			return false // its evidence stays, and is needed if no other row passes
+		}
+		if r.evidence = append(r.evidence[:start], r.evidence[mark:]...); !n.Hidden {
+			r.evidence = append(r.evidence, r.env.Cache.Row(n.Query.Table, found.Row, found.Version))
+		} else { // any row will do, so it does not matter for whom an earlier one would have passed
+			r.keepMentions(firstMention, mentioned)
+		}
+		return true
+	})
+}
+
+func (e exists) apply(s *stage, changes []*store.Change) {
+	n, until := e.node, s.Work+int(s.fillWork)+s.slack()
+	for _, c := range changes {
+		if s.reread {
+			return
+		} else if c.Table != n.Query.Table {
+			continue
+		}
+		s.Spend(1)
+		had, has := n.passes(&s.Reader, c.Old.Row), n.passes(&s.Reader, c.New.Row)
+		const shortList = 256
+		switch {
+		case !had && !has:
+		case !differ(c, n.reads) && n.Hidden:
+		case !differ(c, n.reads) && (len(s.entries) <= shortList || !n.toOneListRow()):
+			s.replaceEvidence(c.Table, c.New)
+		default:
+			if has {
+				s.followDriver(n, c.New.Row)
+			}
+			sameParents := had && has && !slices.ContainsFunc(n.Query.On, func(j query.Join) bool {
+				return !sameCell(c.Old.Row.Cell(j.Child), c.New.Row.Cell(j.Child))
+			})
+			if had && s.watches(n, c.Old.Row) && !s.findParents(n, c.Old.Row, until) ||
+				has && !sameParents && s.watches(n, c.New.Row) && !s.findParents(n, c.New.Row, until) {
+				s.reread = true
+			}
+		}
+	}
+}
+
+// toOneListRow reports whether a row of a subquery leads back to at most one row of its list.
+func (n *Node) toOneListRow() bool { return n == n.list || n.toOneParent && n.Parent.toOneListRow() }
+
+// findParents follows a subquery's joins backwards from one of its rows, and adds the list's rows that it comes to to
+// s.rejudge. It reports false if that would take the run's work past until, which is when reading the whole list again
+// is cheaper. A change of a project with 100,000 issues thus costs a top-50 list 50 rows.
+func (s *stage) findParents(n *Node, cells row.Row, until int) bool {
+	const judgeWork = 4
+	left := func() int { return until - s.Work - judgeWork*len(s.rejudge) }
+	if len(n.Query.On) == 0 || left() <= 0 {
+		return false
+	}
+	ok := true
+	outcome := s.Each(access.Request{Source: n.reverse, Parent: cells, Want: access.All, Most: left()}, func(p store.Stored) bool {
+		if n.Parent == n.list {
+			s.rejudge = append(s.rejudge, p)
+		} else {
+			ok = ok && s.findParents(n.Parent, p.Row, until)
+		}
+		return true
+	})
+	if outcome == access.GaveUp {
+		s.Regret(n.reverse, int(s.fillWork))
+	}
+	return ok && outcome != access.GaveUp && left() > 0
+}
+
+// replaceEvidence puts the new version of a row wherever the list has an older one as evidence.
+func (s *stage) replaceEvidence(of *row.Table, now store.Stored) {
+	var fresh *rows.Row
+	s.key = of.AppendKey(s.key[:0], now.Row)
+	s.Spend(len(s.entries) / 8)
+	for i, evidence := range s.list.evidence {
+		for j, old := range evidence {
+			if old.Table() != of.ID || string(old.Key()) != string(s.key) {
+				continue
+			}
+			if fresh == nil {
+				fresh = s.env.Cache.Row(of, now.Row, now.Version)
+			}
+			if evidence[j] = fresh; s.entries[i].shown {
+				s.countRow(old, -1)
+				s.countRow(fresh, 1)
+			}
+		}
+	}
+}

@@ -1,0 +1,452 @@
+package ivm
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// The list operator is a query's filter, join, order and limit in one. It keeps each window's rows sorted, with a few
+// spare rows past the limit. When a row leaves a full window, a spare row takes its place. When the spare rows run out,
+// the window is refilled by a seek in the node's copy, starting after its last row.
+
+// stage is one list while it is being run, and what the operators before it have found.
+type stage struct {
+	*run
+	*list
+	node *Node
+
+	rejudge []store.Stored // rows for which a subquery may now have another answer
+	reread  bool           // too many may, so every window is to be read again
+
+	unsettled   []window // by their hashes and ids: the windows that may be short, or may show the wrong rows
+	read        []candidate
+	failing     int // rows that this run has read for the list, and keeps only for their evidence
+	rows, bytes int // that this run has read for the list and will show
+}
+
+// demand says that a parent row has been shown (+1) or hidden (-1).
+type demand struct {
+	hash   uint32 // of its join value
+	count  int32
+	parent *rows.Row
+}
+
+// candidate is a row that has been judged, and is to be kept.
+type candidate struct {
+	row *rows.Row
+	verdict
+}
+
+func (r *run) beginStage(n *Node) *stage {
+	s := &r.stage
+	*s = stage{run: r, list: &r.lists[n.number], node: n, rejudge: s.rejudge[:0], unsettled: s.unsettled[:0], read: s.read}
+	return s
+}
+
+func (l *list) apply(s *stage, changes []*store.Change) {
+	n, began, own := s.node, s.Work, 0
+	for _, c := range changes {
+		if c.Table == n.Query.Table {
+			own++
+		}
+	}
+	// After a bulk change, reading the list again is cheaper than judging each changed row.
+	s.reread = s.reread || own > int(l.fillWork)+s.slack()
+	switch {
+	case s.fresh:
+		s.start()
+	case s.reread:
+		s.forget()
+		s.start()
+	default:
+		for _, c := range changes {
+			if c.Table == n.Query.Table {
+				s.change(c)
+			}
+		}
+		for _, found := range s.rejudge {
+			s.judgeAgain(found)
+		}
+	}
+	s.followParents()
+	for _, w := range s.unsettled {
+		s.settle(l.place(w.hash, w.id))
+	}
+	if s.fresh || s.reread {
+		l.fillWork = int32(min(s.Work-began, access.All))
+	}
+	clear(s.rejudge)
+	clear(s.unsettled)
+}
+
+// start gives a root the windows that it has from the start, and registers its routes.
+func (s *stage) start() {
+	switch {
+	case s.node.Parent != nil:
+	case s.plan.Kind == query.PersonalRows:
+		s.startFeed()
+	default:
+		s.watchRoot()
+		if s.fresh {
+			hash, _ := s.hashJoin(s.node, nil, true)
+			s.addWindow(0, hash, nil).parents = 1
+		}
+	}
+}
+
+// forget empties every window, so that settle reads it again.
+func (s *stage) forget() {
+	for i := range s.entries {
+		s.setShown(i, false)
+	}
+	s.delete(0, len(s.entries))
+	for i := range s.windows {
+		s.windows[i].complete = false
+		s.unsettle(&s.windows[i])
+	}
+}
+
+// change applies a change of the list's own table.
+func (s *stage) change(c *store.Change) {
+	n := s.node
+	s.Spend(1)
+	var w *window
+	var was position
+	if n.passes(&s.Reader, c.Old.Row) {
+		if w = s.windowOf(c.Old.Row); w != nil {
+			was = s.locate(n, w, c.Old.Row)
+		}
+	}
+	stays := n.passes(&s.Reader, c.New.Row)
+	// If the row was judged before and its subqueries depend on nothing that changed, they have the same answers. Should
+	// their own rows have changed too, the exists operator has the row judged again.
+	sameVerdict := stays && was.inside && !differ(c, n.decides)
+	switch {
+	case sameVerdict && !was.found:
+	case sameVerdict && n.Query.Table.Compare(n.order, c.Old.Row, c.New.Row) == 0:
+		s.replace(was.index, s.copyOf(c.New))
+	case sameVerdict:
+		kept := verdict{s.entries[was.index].passes, s.evidenceAt(was.index)}
+		s.remove(w, was.index)
+		if now := s.locate(n, w, c.New.Row); now.inside {
+			s.put(w, now.index, candidate{s.copyOf(c.New), kept})
+		}
+	default:
+		if was.found {
+			s.remove(w, was.index)
+		}
+		if stays {
+			s.judgeAgain(c.New)
+		}
+	}
+}
+
+// judgeAgain gives a row of the snapshot, which passes the node's own tests, the entry that it should now have.
+func (s *stage) judgeAgain(found store.Stored) {
+	w := s.windowOf(found.Row)
+	if w == nil {
+		s.feedRow(found.Row)
+		return
+	}
+	at := s.locate(s.node, w, found.Row)
+	if !at.inside {
+		return
+	}
+	v := s.judge(s.node, found.Row)
+	if at.found {
+		if v.passes == s.entries[at.index].passes && len(v.evidence)+len(s.evidenceAt(at.index)) == 0 {
+			return
+		}
+		s.remove(w, at.index)
+	}
+	if v.matters() {
+		s.put(w, at.index, candidate{s.copyOf(found), v})
+	}
+}
+
+func (s *stage) copyOf(found store.Stored) *rows.Row {
+	s.Work += len(found.Row) / bytesPerWork
+	return s.env.Cache.Row(s.node.Query.Table, found.Row, found.Version)
+}
+
+// bytesPerWork is how many bytes are copied in the time that reading a small row takes.
+const bytesPerWork = 512
+
+func (s *stage) put(w *window, i int, c candidate) {
+	s.insert(s.node, i, 1)
+	s.set(w, i, c)
+	s.unsettle(w)
+}
+
+func (s *stage) set(w *window, i int, c candidate) {
+	if s.entries[i] = (entry{row: c.row, window: w.id, passes: c.passes}); s.node.hasEvidence {
+		s.list.evidence[i] = c.evidence
+	}
+}
+
+func (s *stage) remove(w *window, i int) {
+	s.setShown(i, false)
+	s.delete(i, i+1)
+	s.unsettle(w)
+}
+
+// replace gives an entry the new version of its row.
+func (s *stage) replace(i int, r *rows.Row) {
+	shown := s.entries[i].shown
+	s.setShown(i, false)
+	s.entries[i].row = r
+	s.setShown(i, shown)
+}
+
+// setShown counts an entry in the view's result, or takes it out. What is hidden and shown again within one run cancels.
+func (s *stage) setShown(i int, shown bool) {
+	e, n, count := &s.entries[i], s.node, int32(1)
+	if e.shown == shown {
+		return
+	}
+	if e.shown = shown; !shown {
+		count = -1
+	}
+	for _, r := range s.evidenceAt(i) {
+		s.countRow(r, count)
+	}
+	if !e.passes || n.Hidden {
+		return
+	}
+	s.countRow(e.row, count)
+	for _, child := range n.Related {
+		if hash, ok := s.hashJoin(child, e.row.Cells(), true); ok {
+			s.demands[child.number] = append(s.demands[child.number], demand{hash, count, e.row})
+		}
+	}
+	for i, columns := range n.Query.Exports {
+		s.countExport(n.export+i, columns, e.row.Cells(), count)
+	}
+}
+
+func (r *run) countRow(of *rows.Row, count int32) {
+	member := rows.Member{Hash: r.env.Hasher.Key(of.Table(), of.Key()), Count: count, Row: of}
+	if isMention(of) {
+		r.mentionDeltas = append(r.mentionDeltas, member)
+	} else {
+		r.deltas = append(r.deltas, member)
+	}
+}
+
+// hashJoin hashes the join value of a node's parent row, or of its own row, and leaves that value in r.key. It reports
+// false if the value has a NULL, which joins to nothing.
+func (r *run) hashJoin(n *Node, cells row.Row, ofParent bool) (uint32, bool) {
+	r.key = r.key[:0]
+	for _, j := range n.Query.On {
+		column := j.Child
+		if ofParent {
+			column = j.Parent
+		}
+		value := cells.Cell(column)
+		if value == nil {
+			return 0, false
+		}
+		r.key = n.Query.Table.Type(j.Child).AppendJoinKey(r.key, value)
+	}
+	return r.env.Hasher.Key(0, r.key), true
+}
+
+// windowOf returns the window that one of the list's own rows belongs in, or nil. It is valid until a window is added.
+func (s *stage) windowOf(cells row.Row) *window {
+	hash, ok := s.hashJoin(s.node, cells, false)
+	if !ok {
+		return nil
+	}
+	i, found := s.find(hash, func(parent row.Row) bool {
+		return !slices.ContainsFunc(s.node.Query.On, func(j query.Join) bool {
+			return !s.node.Query.Table.Type(j.Child).Equal(cells.Cell(j.Child), parent.Cell(j.Parent))
+		})
+	})
+	if !found {
+		return nil
+	}
+	return &s.windows[i]
+}
+
+// findParent looks for the window of a parent row.
+func (s *stage) findParent(hash uint32, cells row.Row) (int, bool) {
+	return s.find(hash, func(parent row.Row) bool {
+		return !slices.ContainsFunc(s.node.Query.On, func(j query.Join) bool {
+			return !s.node.Query.Table.Type(j.Child).Equal(cells.Cell(j.Parent), parent.Cell(j.Parent))
+		})
+	})
+}
+
+// followParents counts the parent rows that the list above has shown and hidden. A window is made for a new join value,
+// and is only dropped when it is settled, so a parent that merely moved keeps its window.
+func (s *stage) followParents() {
+	demands := s.demands[s.node.number]
+	slices.SortFunc(demands, func(a, b demand) int { return cmp.Or(cmp.Compare(a.hash, b.hash), int(b.count-a.count)) })
+	if s.fresh {
+		s.windows = slices.Grow(s.windows, countHashes(demands))
+	}
+	for _, d := range demands {
+		i, found := s.findParent(d.hash, d.parent.Cells())
+		if !found && d.count < 0 {
+			continue // only a feed leaves out a parent's window, when that would be empty
+		} else if !found {
+			s.addWindow(i, d.hash, d.parent)
+		}
+		w := &s.windows[i]
+		if w.parents += d.count; w.parents == 0 {
+			s.unsettle(w)
+		}
+	}
+	s.Spend(len(demands) / 4)
+	clear(demands)
+	s.demands[s.node.number] = demands[:0]
+}
+
+func countHashes(sorted []demand) (n int) {
+	for i, d := range sorted {
+		if i == 0 || sorted[i-1].hash != d.hash {
+			n++
+		}
+	}
+	return n
+}
+
+func (s *stage) addWindow(i int, hash uint32, parent *rows.Row) *window {
+	s.windows = openGap(s.windows, i, 1)
+	s.windows[i] = window{parent: parent, hash: hash, id: s.nextID}
+	s.nextID++
+	s.unsettle(&s.windows[i])
+	s.watchWindow(s.node, &s.windows[i])
+	return &s.windows[i]
+}
+
+func (s *stage) unsettle(w *window) {
+	if !w.dirty {
+		w.dirty, s.unsettled = true, append(s.unsettled, window{hash: w.hash, id: w.id})
+	}
+}
+
+// settle restores the invariant of a window, and has it show the rows up to its limit.
+func (s *stage) settle(place int) {
+	w, limit := &s.windows[place], s.limit()
+	w.dirty = false
+	from, to := s.span(w)
+	passing := 0
+	for _, e := range s.entries[from:to] {
+		if e.passes {
+			passing++
+		}
+	}
+	spare := s.spare()
+	if w.parents == 0 {
+		limit, spare = 0, 0
+	} else if !w.complete && passing < limit {
+		to += s.refill(w, from, to, passing)
+	}
+	s.Spend((to - from) / 64)
+
+	end := to
+	passing = 0
+	for i := from; i < to; i++ {
+		if passing == limit+2*spare && end == to {
+			end, w.complete = i, false
+		}
+		if s.entries[i].shown != (passing < limit) {
+			s.setShown(i, passing < limit)
+		}
+		if s.entries[i].passes {
+			passing++
+		}
+	}
+	s.delete(end, to)
+	if w.parents == 0 || from == end && s.node.unjoined != nil {
+		s.windows = closeGap(s.windows, place, place+1)
+	}
+}
+
+func (s *stage) limit() int {
+	if s.node.Query.Limit == query.NoLimit {
+		return access.All
+	}
+	return s.node.Query.Limit
+}
+
+// spare returns how many rows past the limit a window reads, so that not every row that leaves needs a refill. It keeps
+// up to twice as many.
+func (s *stage) spare() int {
+	switch {
+	case s.node.Query.Limit == query.NoLimit || s.node.Hidden:
+		return 0
+	case s.env.Tuning.Spare > 0:
+		return s.env.Tuning.Spare - 1
+	}
+	return min(s.node.Query.Limit/12, 16)
+}
+
+// refill reads the rows after a window's last entry, until it has its limit and its spare rows. It returns how many
+// entries it has added.
+func (s *stage) refill(w *window, from, to, passing int) int {
+	n, limit := s.node, s.limit()
+	q := access.Request{Source: n.Source, Parent: w.parent.Cells(), Want: limit}
+	if limit != access.All {
+		q.Want = limit + s.spare() - passing
+	}
+	if from < to {
+		q.After = s.entries[to-1].row.Cells()
+	}
+	// A source without an order can give a row twice, so its rows are counted only once they have been sorted.
+	unordered, sortAt := n.Source.Order == nil, 1024
+	outcome := s.Each(q, func(found store.Stored) bool {
+		v := s.judge(n, found.Row)
+		if v.matters() {
+			s.read = append(s.read, candidate{s.copyOf(found), v})
+		}
+		if !v.passes && v.matters() && s.plan.Kind == query.CommonRows {
+			s.failing++
+			s.checkMentions(s.failing - s.rows)
+		}
+		if v.passes && !unordered && passing < limit {
+			passing, s.rows, s.bytes = passing+1, s.rows+1, s.bytes+len(found.Row)
+			s.checkBudget(s.rows, s.bytes)
+		} else if unordered && len(s.read) >= sortAt {
+			s.sortRead()
+			sortAt = len(s.read) + len(s.read)/2 + 64
+		}
+		return v.passes
+	})
+	if unordered {
+		s.rows, s.bytes = s.sortRead()
+	}
+	w.complete = outcome == access.Exhausted
+	added := len(s.read)
+	s.insert(n, to, added)
+	for i, c := range s.read {
+		s.set(w, to+i, c)
+	}
+	clear(s.read)
+	s.read = s.read[:0]
+	return added
+}
+
+// sortRead puts the rows that refill has read in order, each once. It checks the budget, and returns how many rows and
+// bytes the list has read with them.
+func (s *stage) sortRead() (count, bytes int) {
+	if n := s.node; len(s.read) > 1 {
+		slices.SortFunc(s.read, func(a, b candidate) int { return n.Query.Table.Compare(n.order, a.row.Cells(), b.row.Cells()) })
+		s.read = slices.CompactFunc(s.read, func(a, b candidate) bool { return a.row.SameKey(b.row) })
+	}
+	count, bytes = s.rows, s.bytes
+	for _, c := range s.read {
+		if c.passes {
+			count, bytes = count+1, bytes+len(c.row.Cells())
+		}
+	}
+	s.checkBudget(count, bytes)
+	return count, bytes
+}

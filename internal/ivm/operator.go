@@ -1,0 +1,23 @@
+package ivm
+
+import "github.com/levada-sync/levada/internal/store"
+
+// operator is one step of a view's pipeline. For each tick, a view runs its lists from the root down, and for each list
+// it runs three operators in turn: the feed if it has one, each exists subquery of its condition, and the list itself.
+//
+// Every operator keeps to these rules.
+//
+//  1. It reads only the snapshot after the tick. So no lookup ever sees a change half applied, and a row that a
+//     transaction changed together with its parent is judged once, against the final state of both.
+//  2. It is given at least the changes that match the routes it has registered, in any order, and perhaps others. It
+//     must ignore those that do not concern it.
+//  3. Before it relies on something that it has read, or found absent, it registers a route (routes.go) that any change
+//     of that will match. Routes are only ever added; a view sheds stale ones by registering all of its routes anew.
+//  4. It passes its findings on through the stage, never by calling another operator. A feed tells the list which
+//     parents it has. An exists tells it which rows to judge again. A list tells the run which rows it shows and hides,
+//     and the lists below it which parents they have gained and lost.
+//  5. It counts its work (run.Spend), which is where a long run may be paused or abandoned.
+type operator interface {
+	// apply takes in the changes of one tick.
+	apply(s *stage, changes []*store.Change)
+}

@@ -1,0 +1,179 @@
+// Package ivm is incremental view maintenance. It computes the rows that one query needs, and keeps them current as the
+// copy changes, at a cost that depends on what changed and not on the size of the query.
+//
+// A Plan is a tree of operators, made once for each shape of query. A View is one running instance of a plan. Hydrate
+// fills it from a snapshot, and Repair takes it through one tick. Both return the view's whole result as an immutable
+// set of rows, and the routes by which the view must be told of later changes.
+//
+// Every operator keeps to the contract in operator.go. There are three: list (list.go) keeps the rows of a query or a
+// relation, exists (exists.go) decides a subquery, and feed (feed.go) joins a personal part to its shared part.
+//
+// The package has no clock, lock or goroutine. Any goroutine may use a Plan. One goroutine at a time may run a View,
+// and different views may run at the same time.
+package ivm
+
+import (
+	"slices"
+
+	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/ivm/route"
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Plan is how to run every form of one shape.
+type Plan struct {
+	Kind query.Kind
+	// Lists has the operators that keep rows, each after its parent.
+	Lists []*Node
+	// Templates are those of every route that a view of this plan may register.
+	Templates []*route.Template
+
+	gather     int     // the column whose values a ValueSet gathers
+	subqueries []*Node // by query.Cond.Subquery
+	nodes      []*Node // Lists and subqueries together
+	tables     uint64  // the rows.TableBit of each node's table
+	exports    int
+	sites      map[*access.Cover]*site // for the covers of the root, and of every driver
+	secret     func(*row.Index) bool
+}
+
+// Node is one operator's place in a plan: a query, a relation or an exists subquery.
+type Node struct {
+	Query  *query.Query
+	Source *access.Source
+	Parent *Node // nil at a root
+	// Subqueries has the exists subqueries of the node's own condition. Related has its relations.
+	Subqueries, Related []*Node
+	// Hidden says that its rows only serve a read rule, and are never sent.
+	Hidden bool
+
+	number   int            // in Plan.Lists, or -1 for a subquery
+	list     *Node          // the node itself, or the list whose condition this subquery is part of
+	below    []*Node        // of a list: its subqueries at any depth
+	order    []row.Sort     // in which a list keeps its rows
+	export   int            // the number of its first export
+	decides  []int          // the columns on which it depends whether a row passes, once it has passed the Source's tests
+	reads    []int          // those, and the columns of the tests
+	reverse  *access.Source // of a subquery: the parent's rows that one of its rows joins to
+	unjoined *access.Source // of a root of a personal part, if it is pinned: all the user's rows
+
+	routing
+}
+
+// NewPlan plans a form, and so every form with the same shape.
+func NewPlan(form query.Form) *Plan {
+	p := &Plan{Kind: form.Kind, gather: form.Gather, sites: map[*access.Cover]*site{}, secret: form.Secrets()}
+	for _, root := range form.Generic() {
+		p.addList(root, nil)
+	}
+	p.planRoutes()
+	return p
+}
+
+// Reads reports whether the plan may read a table. It can err towards yes.
+func (p *Plan) Reads(t *row.Table) bool { return p.tables&rows.TableBit(t.ID) != 0 }
+
+func (p *Plan) isGate() bool { return p.Kind == query.AnyRow || p.Kind == query.ValueSet }
+
+func (p *Plan) addList(q *query.Query, parent *Node) *Node {
+	n := &Node{Query: q, Parent: parent, Hidden: p.isGate(), number: len(p.Lists), order: q.Order, export: p.exports}
+	n.list, p.Lists, p.exports = n, append(p.Lists, n), p.exports+len(q.Exports)
+
+	// Rows are read in order only where the order can save reading some: for a limit, or for a cursor.
+	var readOrder []row.Sort
+	if i := slices.IndexFunc(q.Where.Conjuncts(), isCursor); q.Limit == query.NoLimit && i >= 0 {
+		n.order = q.Table.TotalOrder(q.Where.Conjuncts()[i].Order)
+		readOrder = n.order
+	} else if q.Limit != query.NoLimit && !n.Hidden {
+		readOrder = n.order
+	}
+	p.addNode(n, readOrder)
+	if p.Kind == query.ValueSet {
+		n.reads = append(n.reads, p.gather)
+	}
+	if p.Kind == query.PersonalRows && parent == nil && n.isPinned() {
+		n.unjoined = access.NewSource(q.Table, nil, conjunction(n.Source.Tests), nil, p.secret)
+	}
+	for _, r := range q.Related {
+		n.Related = append(n.Related, p.addList(r.Query, n))
+	}
+	return n
+}
+
+func isCursor(c *query.Cond) bool { return c.Op == query.After }
+
+func conjunction(tests []*query.Cond) *query.Cond { return &query.Cond{Op: query.And, Parts: tests} }
+
+// addNode does what lists and subqueries have in common.
+func (p *Plan) addNode(n *Node, readOrder []row.Sort) {
+	q := n.Query
+	n.Source = access.NewSource(q.Table, q.On, q.Where, readOrder, p.secret)
+	p.nodes, p.tables = append(p.nodes, n), p.tables|rows.TableBit(q.Table.ID)
+	for _, j := range q.On {
+		n.decides = append(n.decides, j.Child)
+	}
+	for _, c := range n.Source.Rest {
+		n.decides = appendColumns(n.decides, c)
+		p.addSubqueries(n, c)
+	}
+	n.reads = appendColumns(slices.Clone(n.decides), conjunction(n.Source.Tests))
+}
+
+// appendColumns adds the columns of its own row that a condition reads.
+func appendColumns(columns []int, c *query.Cond) []int {
+	add := func(column int) {
+		if !slices.Contains(columns, column) {
+			columns = append(columns, column)
+		}
+	}
+	switch {
+	case c.Query != nil:
+		for _, j := range c.Query.On {
+			add(j.Parent)
+		}
+	case len(c.Order) > 0:
+		for _, s := range c.Order {
+			add(s.Column)
+		}
+	case c.Op != query.And && c.Op != query.Or && c.Op != query.True && c.Op != query.False:
+		add(c.Column)
+	}
+	for _, part := range c.Parts {
+		columns = appendColumns(columns, part)
+	}
+	return columns
+}
+
+func (p *Plan) addSubqueries(parent *Node, c *query.Cond) {
+	for _, part := range c.Parts {
+		p.addSubqueries(parent, part)
+	}
+	if c.Query == nil {
+		return
+	}
+	q := c.Query
+	n := &Node{Query: q, Parent: parent, Hidden: parent.Hidden || c.Rule, number: -1, list: parent.list}
+	parent.Subqueries, n.list.below = append(parent.Subqueries, n), append(n.list.below, n)
+	for len(p.subqueries) <= c.Subquery() {
+		p.subqueries = append(p.subqueries, nil)
+	}
+	p.subqueries[c.Subquery()] = n
+
+	backwards := make([]query.Join, len(q.On))
+	for i, j := range q.On {
+		backwards[i] = query.Join{Child: j.Parent, Parent: j.Child}
+	}
+	// Only the parent's own tests may narrow this. A parent that has just failed another subquery must still be found.
+	n.reverse = access.NewSource(parent.Query.Table, backwards, conjunction(parent.Source.Tests), nil, p.secret)
+
+	if n.Hidden {
+		p.addNode(n, nil)
+	} else {
+		p.addNode(n, q.Order) // a client is sent the first witness by key, so that every node sends the same
+	}
+}
+
+// isPinned reports whether the node finds only rows that name the user, such as "my votes".
+func (n *Node) isPinned() bool { return slices.ContainsFunc(n.Source.Tests, (*query.Cond).NamesUser) }

@@ -1,0 +1,156 @@
+package route
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// Batch is the changes of one tick, with their keys. It is kept for as long as some view is still behind that tick,
+// because such a view may yet register keys that the tick would have hit.
+type Batch struct {
+	Changes  []store.Change
+	Snapshot store.Snapshot // after the changes
+	Hasher   rows.Hasher
+
+	// Err is the first failed read of the snapshot. The keys are then incomplete.
+	Err error
+
+	keys   []changeKey
+	serial int   // the keys are those of the templates up to this one,
+	later  []int // and of these
+	sorted bool  // by key, and no longer by change
+}
+
+type changeKey struct {
+	key    Key
+	point  uint64
+	change int32
+	ranged bool // its template has an Order, so that point counts
+}
+
+func (k changeKey) within(r Range) bool { return !k.ranged || r.Low <= k.point && k.point <= r.High }
+
+// addKeys computes the keys of a batch under some templates.
+func (b *Batch) addKeys(byTable map[*row.Table][]*templateUse) {
+	k := keyer{batch: b}
+	var table *row.Table
+	var templates []*templateUse
+	for i := range b.Changes {
+		c := &b.Changes[i]
+		if c.Table != table {
+			table, templates = c.Table, byTable[c.Table]
+		}
+		for _, t := range templates {
+			k.add(t.Template, c, i)
+		}
+	}
+	if b.sorted = false; k.reader != nil {
+		b.Err = cmp.Or(b.Err, k.reader.Close())
+	}
+}
+
+// addLaterKeys computes the keys of a batch under those of a view's templates that were added after it was routed. It
+// leaves out the templates of other views, which may look up a table that the batch's snapshot does not have yet.
+func (x *Index[V]) addLaterKeys(b *Batch, templates []*Template) {
+	if b.serial == x.serial {
+		return
+	}
+	byTable := map[*row.Table][]*templateUse{}
+	for _, t := range templates {
+		if use := x.templates[t.name]; use.serial > b.serial && !slices.Contains(b.later, use.serial) {
+			byTable[t.Table], b.later = append(byTable[t.Table], use), append(b.later, use.serial)
+		}
+	}
+	if len(byTable) > 0 {
+		b.addKeys(byTable)
+	}
+}
+
+// Missed calls hit for each change of a batch, already routed, that has one of a view's keys. They must be sorted.
+func (x *Index[V]) Missed(b *Batch, templates []*Template, keys []Key, bounds Range, hit func(change int)) {
+	x.addLaterKeys(b, templates)
+	if len(b.keys) <= 4*len(keys) {
+		for _, k := range b.keys {
+			if _, found := slices.BinarySearch(keys, k.key); found && k.within(bounds) {
+				hit(int(k.change))
+			}
+		}
+		return
+	}
+	if !b.sorted {
+		slices.SortFunc(b.keys, func(p, q changeKey) int { return cmp.Compare(p.key, q.key) })
+		b.sorted = true
+	}
+	for _, key := range keys {
+		i, _ := slices.BinarySearchFunc(b.keys, key, func(k changeKey, key Key) int { return cmp.Compare(k.key, key) })
+		for ; i < len(b.keys) && b.keys[i].key == key; i++ {
+			if b.keys[i].within(bounds) {
+				hit(int(b.keys[i].change))
+			}
+		}
+	}
+}
+
+// keyer computes the keys of changes.
+type keyer struct {
+	batch  *Batch
+	reader store.Reader // once a template has needed a parent row
+	buffer []byte
+
+	// The latest parent row that was looked up. Several templates mostly ask for the same one.
+	parentTable *row.Table
+	parentKey   []byte
+	parent      row.Row
+}
+
+// add appends the keys of a change's old and new row.
+func (k *keyer) add(t *Template, c *store.Change, number int) {
+	b, start := k.batch, len(k.batch.keys)
+	for _, r := range [...]row.Row{c.Old.Row, c.New.Row} {
+		if key, ok := k.keyOf(t, r); ok {
+			if key.change = int32(number); len(b.keys) == start || b.keys[start] != key {
+				b.keys = append(b.keys, key)
+			}
+		}
+	}
+}
+
+func (k *keyer) keyOf(t *Template, r row.Row) (out changeKey, ok bool) {
+	if r == nil {
+		return out, false
+	}
+	if t.Parent != nil {
+		if out, ok = k.keyOf(t.Parent, k.parentOf(t, r)); !ok {
+			return out, false
+		}
+	} else if t.Order != nil {
+		k.buffer = AppendOrder(k.buffer[:0], t.Table, t.Order, r)
+		out.point, out.ranged = Point(k.buffer, 0), true
+	}
+	k.buffer = t.AppendValues(k.buffer[:0], r)
+	out.key = t.Key(k.batch.Hasher, k.buffer, out.key)
+	return out, true
+}
+
+// parentOf looks the parent up as it is after the batch. If the batch changed the parent too, that change has its own keys.
+func (k *keyer) parentOf(t *Template, child row.Row) row.Row {
+	table := t.Parent.Table
+	k.buffer = k.buffer[:0]
+	for _, column := range table.Key {
+		j := t.On[slices.IndexFunc(t.On, func(j query.Join) bool { return j.Parent == column })]
+		k.buffer = table.Type(column).AppendSortKey(k.buffer, child.Cell(j.Child), false)
+	}
+	if table != k.parentTable || !slices.Equal(k.buffer, k.parentKey) {
+		if k.reader == nil {
+			k.reader = k.batch.Snapshot.Reader()
+		}
+		found, _ := k.reader.Get(table, k.buffer)
+		k.parentTable, k.parentKey, k.parent = table, append(k.parentKey[:0], k.buffer...), found.Row
+	}
+	return k.parent
+}

@@ -1,0 +1,86 @@
+// Package route is the predicate index: given a changed row, it finds the views that the change may concern, in a time
+// that does not depend on how many other views there are.
+//
+// A Template names some columns of a table. A view registers a Key for each combination of values in those columns that
+// it cares about, such as "issue.project_id = 7". For each change, the index computes the key of every template of that
+// table and looks it up. It may return a view that turns out not to care, but it never misses one.
+//
+// One goroutine at a time may use an Index. Templates never change, and any goroutine may use them.
+package route
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Key is the hash of a template and the values of its columns.
+type Key uint64
+
+// Template is one way to turn a changed row into a Key.
+type Template struct {
+	Table   *row.Table
+	Columns []int
+
+	// Parent, if set, makes the key also depend on the one row that this row joins to by On. A view of "the issues of
+	// project 7 that have label 3" is then told of a new label only if it is label 3 and its issue is in project 7,
+	// without registering a key for each of the project's issues.
+	Parent *Template
+	On     []query.Join
+
+	// Order, if set, gives each row a Point. A view is then told only of the rows whose points are in its Range, so
+	// that a top-50 list does not hear of changes far below its last row.
+	Order []row.Sort
+
+	name string // equal for templates that give the same keys and points
+	salt uint64
+}
+
+// NewTemplate completes a template.
+func NewTemplate(t Template) *Template {
+	t.name = fmt.Sprint(t.Table.ID, ".", t.Table.Generation, t.Columns, t.Order, t.On)
+	if t.Parent != nil {
+		t.name += "<" + t.Parent.name
+	}
+	t.salt = rows.Hasher{}.Bytes(0, []byte(t.name))
+	return &t
+}
+
+// Key returns the key for the values of the template's columns, which are given as join keys so that equal values hash
+// alike. Parent is the key of the parent row under the Parent template, or else 0.
+func (t *Template) Key(h rows.Hasher, values []byte, parent Key) Key {
+	return Key(h.Bytes(t.salt+uint64(parent), values))
+}
+
+// AppendValues adds the values that a row has in the template's columns to dst, as Key takes them.
+func (t *Template) AppendValues(dst []byte, r row.Row) []byte {
+	for _, column := range t.Columns {
+		dst = t.Table.Type(column).AppendJoinKey(dst, r.Cell(column))
+	}
+	return dst
+}
+
+// Range is an interval of points, with both ends included.
+type Range struct{ Low, High uint64 }
+
+// Everything is the range of all points.
+var Everything = Range{0, ^uint64(0)}
+
+// Point returns the first eight bytes of a sort key as a number, with padding in place of missing bytes. Keys that are
+// in order have points that are in order, or equal.
+func Point(sortKey []byte, padding byte) uint64 {
+	point := [8]byte{padding, padding, padding, padding, padding, padding, padding, padding}
+	copy(point[:], sortKey)
+	return binary.BigEndian.Uint64(point[:])
+}
+
+// AppendOrder adds to dst as much of a row's sort key as its point needs.
+func AppendOrder(dst []byte, t *row.Table, order []row.Sort, r row.Row) []byte {
+	for start := len(dst); len(order) > 0 && len(dst) < start+8; order = order[1:] {
+		dst = t.Type(order[0].Column).AppendSortKey(dst, r.Cell(order[0].Column), order[0].Desc)
+	}
+	return dst
+}

@@ -1,0 +1,368 @@
+package ivm
+
+import (
+	"slices"
+
+	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/ivm/route"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// A view registers routes so that it hears of every change that could alter it. Which routes depends on the node:
+//
+//   - The root is routed by the equalities that leave the fewest rows (access.Reader.Narrowest), and by its range.
+//   - A node that is pinned to the user, such as "my votes", has one route, by its constants.
+//   - Any other relation has a route for each window: its constants and that window's join value.
+//   - Any other subquery that names its parent's key, such as "has the label bug", is routed through that parent. It has
+//     one route for each of the parent's.
+//   - The remaining subqueries, such as "its project is public", have a route for each join value that was looked up.
+//   - A driver that an access path has relied on is routed like a root.
+
+// Routes is what a run changes in its view's routes.
+type Routes struct {
+	Replace bool        // the view's earlier routes are no longer needed
+	Keys    []route.Key // to be added
+	Range   route.Range // of the root's rows that matter now
+	// Recheck has the keys, sorted, under which a later tick that has already been routed may have passed the view by.
+	Recheck []route.Key
+}
+
+// routing is the part of a Node that says how changes find it.
+type routing struct {
+	byJoin     *site // its constants and a join value; nil if it is routed otherwise
+	byConstant *site // its constants alone
+
+	toOneParent bool // of a subquery: its join names the parent's key
+	hasEvidence bool // of a list: it has a subquery whose rows are sent, or a Mention
+}
+
+// site is one template, with where a view gets the values for its keys.
+type site struct {
+	template *route.Template
+	terms    []access.Term // for the template's columns; at most one is FromList
+	through  []*site       // of the subqueries that are routed through this node
+	node     *Node
+}
+
+// routeState is what a view knows of the routes that it has registered.
+type routeState struct {
+	keys   []route.Key  // sorted; all but those of windows
+	driven []drivenSite // the root's sites that have a key for each row of a driver
+	bounds route.Range
+
+	registered int32 // keys, since they were last replaced
+	windows    int32 // how many of them were those of live windows then
+	firstKeys  int32 // len(keys) after hydration
+
+	// wasted is the work of the repairs that have changed nothing since the view was hydrated. Once that is much, the
+	// view is hydrated again with tooBroad set, which has it look for narrower routes.
+	wasted   int32
+	tooBroad bool
+
+	drivers, nestedDrivers bool // an access path or a route relies on a driver; on the driver of a driver
+}
+
+// slack is added to each bound that says when to start afresh, so that small views do not do that all the time.
+const slack = 48
+
+func (r *run) slack() int { return or(r.env.Tuning.Slack, slack) }
+
+// mostJoinRoutes bounds the routes that a view registers for the join values that its subqueries look up. Beyond it,
+// they are routed by their constants alone.
+const mostJoinRoutes = 128 * slack
+
+func (p *Plan) planRoutes() {
+	for _, n := range p.nodes {
+		n.toOneParent = n.number < 0 && query.NamesKey(n.Query.On, n.Parent.Query.Table)
+		n.list.hasEvidence = n.list.hasEvidence || n.number < 0 && !n.Hidden || n.Query.Where.Mentions()
+	}
+	for _, n := range p.nodes {
+		constants := termsOf(n.Source.Covers[0], access.FromTest)
+		switch {
+		case n.Parent == nil && p.Kind != query.PersonalRows:
+			p.planCovers(n, n.Source, true)
+			continue
+		case n.isPinned():
+			n.byConstant = p.newSite(n, route.Template{}, constants, true)
+		case n.number >= 0:
+			n.byJoin = p.newSite(n, route.Template{}, termsOf(n.Source.Covers[0], access.FromTest, access.FromParent), true)
+		case !n.toOneParent:
+			n.byJoin = p.newSite(n, route.Template{}, termsOf(n.Source.Covers[0], access.FromTest, access.FromParent), true)
+			n.byConstant = p.newSite(n, route.Template{}, constants, true)
+		}
+		p.planCovers(n, n.Source, false)
+	}
+}
+
+// planCovers makes the sites for the drivers of a source, and if own is set for the source's own covers too.
+func (p *Plan) planCovers(n *Node, source *access.Source, own bool) {
+	isRoot := n.Parent == nil && source == n.Source
+	for _, cover := range source.Covers {
+		cover.Walk(func(c *access.Cover) {
+			if own {
+				var t route.Template
+				if isRoot {
+					t.Order = n.rangeOrder()
+				}
+				terms := termsOf(c, access.FromTest, access.FromParent, access.FromDriver)
+				p.sites[c] = p.newSite(n, t, withList(terms, c), isRoot)
+			}
+			if c.Driver != nil {
+				p.planCovers(p.subqueries[c.Exists.Subquery()], c.Driver, true)
+			}
+		})
+	}
+}
+
+func termsOf(c *access.Cover, origins ...access.Origin) []access.Term {
+	return slices.DeleteFunc(slices.Clone(c.Terms), func(t access.Term) bool { return !slices.Contains(origins, t.From) })
+}
+
+// withList adds one of a cover's lists to some terms: the one that is likeliest to leave few rows.
+func withList(terms []access.Term, c *access.Cover) []access.Term {
+	lists := termsOf(c, access.FromList)
+	narrow := func(t access.Term) bool { return t.From == access.FromDriver || t.Test != nil && t.Test.NamesUser() }
+	if len(lists) == 0 || slices.ContainsFunc(terms, narrow) {
+		return terms
+	}
+	list := lists[max(slices.IndexFunc(lists, func(t access.Term) bool { return t.Test.FromAccess() }), 0)]
+	at, _ := slices.BinarySearchFunc(terms, list.Column, func(t access.Term, column int) int { return t.Column - column })
+	return slices.Insert(terms, at, list)
+}
+
+// rangeOrder returns the order in which a root's rows lie within a range, or nil.
+func (n *Node) rangeOrder() []row.Sort {
+	if n.Source.Order != nil {
+		return n.order
+	}
+	if i := slices.IndexFunc(n.Source.Tests, access.IsRange); i >= 0 {
+		return []row.Sort{{Column: n.Source.Tests[i].Column}}
+	}
+	return nil
+}
+
+// newSite completes a template for a node. With through set, it also makes the sites of the subqueries that are routed
+// through that node.
+func (p *Plan) newSite(n *Node, t route.Template, terms []access.Term, through bool) *site {
+	t.Table = n.Query.Table
+	for _, term := range terms {
+		t.Columns = append(t.Columns, term.Column)
+	}
+	s := &site{template: route.NewTemplate(t), terms: terms, node: n}
+	p.Templates = append(p.Templates, s.template)
+	for _, sub := range n.Subqueries {
+		if through && sub.toOneParent && !sub.isPinned() {
+			child := route.Template{Parent: s.template, On: sub.Query.On}
+			s.through = append(s.through, p.newSite(sub, child, termsOf(sub.Source.Covers[0], access.FromTest), true))
+		}
+	}
+	return s
+}
+
+// appendKeys adds a site's keys for one parent row and one row of a driver, and the keys that are routed through them.
+func (r *run) appendKeys(keys []route.Key, s *site, parent, driver row.Row, above route.Key) []route.Key {
+	var rest row.Row // of the list, if the site has one
+	for first := true; first || len(rest) > 0; first = false {
+		r.key = r.key[:0]
+		for _, term := range s.terms {
+			var value row.Cell
+			switch term.From {
+			case access.FromList:
+				if first {
+					rest = term.Test.Args(r.Args)
+				}
+				value, rest = rest.Next()
+			case access.FromDriver:
+				value = term.Value(r.Args, driver)
+			default:
+				value = term.Value(r.Args, parent)
+			}
+			r.key = s.template.Table.Type(term.Column).AppendJoinKey(r.key, value)
+		}
+		key := s.template.Key(r.env.Hasher, r.key, above)
+		keys = append(keys, key)
+		for _, child := range s.through {
+			keys = r.appendKeys(keys, child, nil, nil, key)
+		}
+	}
+	return keys
+}
+
+func (r *run) watch(s *site, parent, driver row.Row) {
+	r.newKeys = r.appendKeys(r.newKeys, s, parent, driver, 0)
+}
+
+// watchPinned registers the routes of the nodes that are pinned to the user.
+func (r *run) watchPinned() {
+	for _, n := range r.plan.nodes {
+		if n.byConstant != nil && n.byJoin == nil {
+			r.watch(n.byConstant, nil, nil)
+		}
+	}
+}
+
+func (s *stage) watchRoot() {
+	for _, b := range s.Routing(s.node.Source, s.routes.tooBroad) {
+		site := s.plan.sites[b.Cover]
+		if b.Cover.Driver == nil {
+			s.watch(site, nil, nil)
+			continue
+		}
+		for _, driver := range b.Drivers {
+			s.watch(site, nil, driver)
+		}
+		if !slices.Contains(s.routes.driven, drivenSite{site, b.Cover}) {
+			s.routes.driven = append(s.routes.driven, drivenSite{site, b.Cover})
+		}
+		s.watchDriver(b.Behind, nil)
+	}
+}
+
+// drivenSite is a site of the root, with the cover whose driver gives it its keys.
+type drivenSite struct {
+	*site
+	cover *access.Cover
+}
+
+// watchBindings registers the routes for a driver that an access path relies on.
+func (r *run) watchBindings(bindings []access.Binding, parent row.Row) {
+	if len(bindings) == 1 && bindings[0].Cover.Driver == nil {
+		if n := r.plan.sites[bindings[0].Cover].node; n.toOneParent || n.isPinned() {
+			return // the subquery's own routes already cover rows that it has not looked up
+		}
+	}
+	r.watchDriver(bindings, parent)
+}
+
+func (r *run) watchDriver(bindings []access.Binding, parent row.Row) {
+	for _, b := range bindings {
+		site := r.plan.sites[b.Cover]
+		if r.routes.drivers = true; b.Cover.Driver == nil {
+			r.watch(site, parent, nil)
+			continue
+		}
+		for _, driver := range b.Drivers {
+			r.watch(site, parent, driver)
+		}
+		r.routes.nestedDrivers = true
+		r.watchDriver(b.Behind, parent)
+	}
+}
+
+// followDriver keeps the routes that depend on a driver current, when a subquery may have gained a row.
+func (s *stage) followDriver(n *Node, cells row.Row) {
+	if s.routes.nestedDrivers && n.Parent != n.list {
+		s.reread = true // which finds all drivers anew
+	}
+	for _, d := range s.routes.driven {
+		if s.plan.subqueries[d.cover.Exists.Subquery()] == n {
+			s.watch(d.site, nil, cells)
+		}
+	}
+}
+
+func (r *run) watchWindow(n *Node, w *window) {
+	if n.byJoin != nil {
+		r.windowKeys = r.appendKeys(r.windowKeys, n.byJoin, w.parent.Cells(), nil, 0)
+	}
+}
+
+// watchJoin registers the route for a join value that a subquery is about to look up.
+func (r *run) watchJoin(n *Node, parent row.Row) {
+	switch {
+	case n.byJoin == nil:
+	case len(r.routes.keys)+len(r.newKeys) < mostJoinRoutes/slack*r.slack():
+		r.watch(n.byJoin, parent, nil)
+	default:
+		r.watch(n.byConstant, nil, nil)
+	}
+}
+
+// watches reports whether a changed row of a subquery may have one of that subquery's routes. The view can also be given
+// the change for the sake of another node.
+func (r *run) watches(n *Node, cells row.Row) bool {
+	if n.byJoin == nil || r.routes.drivers {
+		return true
+	}
+	return slices.ContainsFunc([]*site{n.byJoin, n.byConstant}, func(s *site) bool {
+		r.key = s.template.AppendValues(r.key[:0], cells)
+		_, found := slices.BinarySearch(r.routes.keys, s.template.Key(r.env.Hasher, r.key, 0))
+		return found
+	})
+}
+
+// overgrown reports whether the view's routes have become too costly: it is hit in vain too often, or has looked up so
+// many join values that most are likely to be stale. Hydrating it again then costs little beside what those have cost.
+func (s *routeState) overgrown(r *run) bool {
+	const lastID = 1 << 31
+	work := 0
+	for i := range r.lists {
+		if work += int(r.lists[i].fillWork); r.lists[i].nextID > lastID {
+			return true
+		}
+	}
+	const weighingWork = 20 * slack
+	if root := r.plan.Lists[0].Source; !s.tooBroad && len(root.Covers) > 1 && r.plan.Kind != query.PersonalRows &&
+		int(s.wasted) > 4*work+weighingWork/slack*r.slack() {
+		s.tooBroad = true
+		return true
+	}
+	return len(s.keys) > 2*int(s.firstKeys)+r.slack()+work/16
+}
+
+// publishRoutes fills in the run's Routes.
+func (r *run) publishRoutes() {
+	state, out := &r.routes, &r.out.Routes
+	slices.Sort(r.newKeys)
+	added := slices.DeleteFunc(slices.Compact(r.newKeys), func(key route.Key) bool {
+		_, had := slices.BinarySearch(state.keys, key)
+		return had
+	})
+	if len(added) > 0 {
+		state.keys = slices.Concat(state.keys, added)
+		slices.Sort(state.keys)
+	}
+	if r.fresh {
+		state.firstKeys, state.windows = int32(len(state.keys)), int32(len(r.windowKeys))
+	}
+	if len(added)+len(r.windowKeys) > 0 {
+		out.Keys = slices.Concat(added, r.windowKeys)
+		slices.Sort(out.Keys)
+	}
+	out.Recheck, state.registered = out.Keys, state.registered+int32(len(out.Keys))
+
+	if out.Range = r.bounds(); !r.fresh && out.Range.High > state.bounds.High {
+		out.Recheck = slices.Concat(state.keys, r.windowKeys)
+		slices.Sort(out.Recheck)
+	}
+	state.bounds, r.newKeys, r.windowKeys = out.Range, r.newKeys[:0], r.windowKeys[:0]
+
+	// The keys of windows that have been dropped are shed by registering all the live ones anew.
+	if int(state.registered) > len(state.keys)+2*int(state.windows)+r.slack() {
+		for _, n := range r.plan.Lists {
+			for i := range r.lists[n.number].windows {
+				r.watchWindow(n, &r.lists[n.number].windows[i])
+			}
+		}
+		out.Replace, out.Keys = true, slices.Concat(state.keys, r.windowKeys)
+		state.registered, state.windows, r.windowKeys = int32(len(out.Keys)), int32(len(r.windowKeys)), r.windowKeys[:0]
+	}
+	r.Work += len(out.Keys) / 2
+}
+
+// bounds returns the range of the root's rows that can matter: from its cursor, to its last entry.
+func (r *run) bounds() route.Range {
+	n := r.plan.Lists[0]
+	order := n.rangeOrder()
+	if r.lists == nil || order == nil || r.plan.Kind == query.PersonalRows {
+		return route.Everything
+	}
+	low, high := n.Source.Bounds(order, r.Args)
+	bounds := route.Range{Low: route.Point(low, 0), High: route.Point(high, 0xff)}
+	if l := &r.lists[0]; n.Source.Order != nil && !l.windows[0].complete {
+		r.key = route.AppendOrder(r.key[:0], n.Query.Table, order, l.entries[len(l.entries)-1].row.Cells())
+		bounds.High = min(bounds.High, route.Point(r.key, 0xff))
+	}
+	return bounds
+}

@@ -1,0 +1,318 @@
+package ivm
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"unsafe"
+
+	"github.com/levada-sync/levada/internal/invariants"
+	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/ivm/route"
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// Env is what all the views of a node have in common.
+type Env struct {
+	Hasher  rows.Hasher
+	Cache   *rows.Cache
+	Advisor *access.Advisor // may be nil
+	// MaxRows and MaxBytes bound the rows that one view sends. Only rows that the user may read count, so a refusal says
+	// nothing about hidden ones.
+	MaxRows, MaxBytes int
+	Tuning            Tuning
+	// Trace, if set, is told of every lookup.
+	Trace func(*access.Source, access.Path)
+}
+
+// Tuning makes what is rare on a node common enough for a test's few rows to reach it. It changes no answer, and a node
+// leaves it zero.
+type Tuning struct {
+	access.Tuning
+	Spare     int `json:"spare,omitempty"`      // if not 0, one more than the rows that a list keeps past its limit
+	Gathered  int `json:"gathered,omitempty"`   // in place of mostGathered
+	Slack     int `json:"slack,omitempty"`      // in place of slack
+	SliceWork int `json:"slice_work,omitempty"` // in place of sliceWork
+}
+
+// ErrOverBudget is wrapped by the error of a view that needs too many rows.
+var ErrOverBudget = errors.New("over budget")
+
+// ErrAbandoned is the error of a run whose Pause asked for that.
+var ErrAbandoned = errors.New("the run was abandoned")
+
+// View is one running form. After a run that ends in an error, it can only be hydrated again.
+type View struct {
+	plan   *Plan
+	args   row.Row
+	lists  []list // by Node.number
+	result Result
+	feeds  []*rows.Set // of a personal part: the exports of its shared part, as of its last run
+	routes routeState
+}
+
+// Result is what a view has found at one tick. Nothing in it ever changes.
+type Result struct {
+	Rows     *rows.Set   // that a client needs; none for a gate
+	Exports  []*rows.Set // the join values that personal parts need, by query.Query.Feed
+	Fact     query.Fact  // of a gate; Holds for a common view that has given up
+	Mentions *rows.Set   // of a common view: the users for whom its rows may be wrong
+}
+
+// Input is what one run of a view is given.
+type Input struct {
+	Snapshot store.Reader    // after the tick
+	Changes  []*store.Change // of the tick, each once; only for Repair
+	Feeds    []*rows.Set     // for a personal part: its shared part's Exports at that tick, or nil if they are the same
+	// Pause, if set, is called after each slice of work, with the work done so far. It returns false to abandon the run.
+	Pause func(work int) bool
+}
+
+// Output is what one run of a view gives.
+type Output struct {
+	Result
+	RowsChanged, ExportsChanged bool
+	Routes                      Routes
+	Work                        int // in rows read
+	Err                         error
+}
+
+// NewView returns a view that has yet to be hydrated.
+func NewView(plan *Plan, args row.Row) View { return View{plan: plan, args: args} }
+
+// Size estimates the memory that the view holds, in bytes, as if it shared no row with another view.
+func (v *View) Size() int {
+	const perRow, perRoute = 44, 12
+	size := len(v.args) + v.result.Rows.Bytes() + perRow*v.result.Rows.Len() + perRoute*int(v.routes.registered)
+	for i := range v.lists {
+		l := &v.lists[i]
+		size += int(unsafe.Sizeof(*l)) + cap(l.entries)*int(unsafe.Sizeof(entry{})) +
+			cap(l.windows)*int(unsafe.Sizeof(window{}))
+	}
+	return size
+}
+
+// Hydrate computes the view from nothing.
+func (v *View) Hydrate(env *Env, in Input) Output { return v.execute(env, in, (*run).hydrate) }
+
+// Repair takes the view through one tick.
+func (v *View) Repair(env *Env, in Input) Output { return v.execute(env, in, (*run).repair) }
+
+// run is one call of Hydrate or Repair, with the memory that such calls reuse.
+type run struct {
+	access.Reader
+	*View
+	env                 *Env
+	in                  Input
+	split               row.Split // of the view's args
+	fresh               bool      // the view is being hydrated
+	stage               stage
+	out                 Output
+	newKeys, windowKeys []route.Key
+
+	deltas        []rows.Member   // of the result's rows
+	exports       [][]rows.Member // likewise, for each export
+	demands       [][]demand      // by Node.number
+	evidence      []*rows.Row     // a stack, for the conditions that are being judged
+	mentions      []*rows.Row     // likewise
+	mentionDeltas []rows.Member
+	verdicts      map[string]verdict
+	key           []byte
+}
+
+var runs = sync.Pool{New: func() any {
+	r := new(run)
+	r.Args, r.Reader.Pause, r.Relies = &r.split, r.pause, r.watchBindings
+	return r
+}}
+
+// abort unwinds a run, from however deep in its lookups.
+type abort struct{ err error }
+
+// sliceWork is the work between two calls of Input.Pause: about half a millisecond.
+const sliceWork = 1250
+
+func or(tuned, normal int) int {
+	if tuned != 0 {
+		return tuned
+	}
+	return normal
+}
+
+func (v *View) execute(env *Env, in Input, body func(*run)) (out Output) {
+	r := runs.Get().(*run)
+	r.View, r.env, r.in, r.out, r.fresh = v, env, in, Output{}, false
+	r.Store, r.Advisor, r.Tuning, r.Trace = in.Snapshot, env.Advisor, env.Tuning.Tuning, env.Trace
+	r.Work, r.PauseAt = 0, or(env.Tuning.SliceWork, sliceWork)
+	r.split.Reset(v.args)
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+			r.recycle()
+		case abort:
+			if out = (Output{Err: cause.err, Work: r.Work}); cause.err == errTooBroad {
+				out = v.GiveUp()
+				out.Work = r.Work
+			}
+		default:
+			panic(cause)
+		}
+	}()
+	body(r)
+	r.publish()
+	if invariants.Enabled {
+		r.check()
+	}
+	return r.out
+}
+
+func (r *run) pause() {
+	if r.plan.Kind == query.ValueSet && r.Work >= sliceWork {
+		panic(abort{errTooBroad})
+	}
+	if r.PauseAt = r.Work + or(r.env.Tuning.SliceWork, sliceWork); r.in.Pause != nil && !r.in.Pause(r.Work) {
+		panic(abort{ErrAbandoned})
+	}
+}
+
+func (r *run) recycle() {
+	const largest = 1 << 15
+	clear(r.deltas)
+	if r.deltas = r.deltas[:0]; len(r.verdicts) > 64 {
+		r.verdicts = nil
+	}
+	clear(r.verdicts)
+	r.Reset()
+	r.View, r.in, r.out = nil, Input{}, Output{}
+	if cap(r.deltas) <= largest {
+		runs.Put(r)
+	}
+}
+
+func (r *run) hydrate() {
+	feeds := r.feeds
+	if r.in.Feeds != nil {
+		feeds = r.in.Feeds
+	}
+	routes := routeState{tooBroad: r.routes.tooBroad}
+	*r.View = View{plan: r.plan, args: r.args, lists: make([]list, len(r.plan.Lists)), feeds: feeds, routes: routes}
+	r.fresh, r.in.Feeds, r.in.Changes = true, nil, nil
+	r.out.Routes.Replace, r.out.RowsChanged, r.out.ExportsChanged = true, true, true
+	r.runLists()
+}
+
+func (r *run) repair() {
+	switch {
+	case r.lists == nil: // it has given up
+	case r.plan.Kind == query.AnyRow && r.concerned(), r.routes.overgrown(r):
+		r.hydrate()
+	default:
+		r.runLists()
+	}
+}
+
+func (r *run) concerned() bool {
+	return slices.ContainsFunc(r.in.Changes, func(c *store.Change) bool { return r.plan.concerns(&r.Reader, c) })
+}
+
+// runLists runs the pipeline.
+func (r *run) runLists() {
+	for len(r.demands) < len(r.plan.Lists) {
+		r.demands = append(r.demands, nil)
+	}
+	for len(r.exports) < r.plan.exports {
+		r.exports = append(r.exports, nil)
+	}
+	if r.fresh {
+		r.watchPinned()
+	}
+	for _, n := range r.plan.Lists {
+		s := r.beginStage(n)
+		if n.Parent == nil && r.plan.Kind == query.PersonalRows {
+			operator(feed{}).apply(s, r.in.Changes)
+		}
+		for _, sub := range n.below {
+			operator(exists{sub}).apply(s, r.in.Changes)
+		}
+		operator(s.list).apply(s, r.in.Changes)
+	}
+	if r.in.Feeds != nil {
+		r.feeds = r.in.Feeds
+	}
+}
+
+// publish makes the run's result.
+func (r *run) publish() {
+	var changed bool
+	r.result.Rows, changed = r.result.Rows.Apply(r.deltas)
+	r.out.RowsChanged = r.out.RowsChanged || changed
+	r.Work += len(r.deltas) / 2
+	r.checkBudget(r.result.Rows.Len(), r.result.Rows.Bytes())
+
+	if r.fresh && r.plan.exports > 0 {
+		r.result.Exports = make([]*rows.Set, r.plan.exports)
+	}
+	for i, deltas := range r.exports[:min(r.plan.exports, len(r.exports))] {
+		if next, changed := r.result.Exports[i].Apply(deltas); next != r.result.Exports[i] {
+			r.result.Exports = slices.Clone(r.result.Exports)
+			r.result.Exports[i], r.out.ExportsChanged = next, r.out.ExportsChanged || changed
+		}
+		clear(deltas)
+		r.exports[i] = deltas[:0]
+	}
+	r.result.Mentions, _ = r.result.Mentions.Apply(r.mentionDeltas)
+	r.checkMentions(r.result.Mentions.Len())
+	clear(r.mentionDeltas)
+	r.mentionDeltas = r.mentionDeltas[:0]
+	if r.plan.isGate() && r.lists != nil {
+		r.result.Fact = r.fact()
+	}
+	if !r.out.RowsChanged && !r.routes.tooBroad {
+		const repairWork = 8 // that any repair takes
+		r.routes.wasted = int32(min(int(r.routes.wasted)+r.Work+repairWork, access.All))
+	}
+	r.publishRoutes()
+	r.out.Result, r.out.Work = r.result, r.Work
+}
+
+func (r *run) checkBudget(count, bytes int) {
+	switch {
+	case r.plan.Kind == query.ValueSet && count > or(r.env.Tuning.Gathered, mostGathered):
+		panic(abort{errTooBroad})
+	case r.plan.isGate():
+	case count <= r.env.MaxRows && bytes <= r.env.MaxBytes:
+	case r.plan.Kind == query.CommonRows: // some user's own view may be smaller
+		panic(abort{errTooBroad})
+	default:
+		// Both have one message, since which is reached first depends on the access path, and so on hidden rows.
+		panic(abort{fmt.Errorf("%w: the query needs over %d rows or %d bytes; give it and each of its relations a smaller "+
+			"limit, or raise budget.query_rows and budget.query_mib", ErrOverBudget, r.env.MaxRows, r.env.MaxBytes)})
+	}
+}
+
+func (p *Plan) concerns(r *access.Reader, c *store.Change) bool {
+	for _, n := range p.nodes {
+		if n.Query.Table == c.Table && (!n.Hidden || differ(c, n.reads)) && (n.passes(r, c.New.Row) || n.passes(r, c.Old.Row)) {
+			return true
+		}
+	}
+	return false
+}
+
+// passes reports whether there is a row, and it passes those of the node's tests that need no other row.
+func (n *Node) passes(r *access.Reader, cells row.Row) bool {
+	return cells != nil && r.Passes(n.Query.Table, n.Source.Tests, cells)
+}
+
+// differ reports whether a change adds or removes its row, or alters one of some columns.
+func differ(c *store.Change, columns []int) bool {
+	return c.Old.Row == nil || c.New.Row == nil || slices.ContainsFunc(columns, func(column int) bool {
+		return !sameCell(c.Old.Row.Cell(column), c.New.Row.Cell(column))
+	})
+}
+
+func sameCell(a, b row.Cell) bool { return (a == nil) == (b == nil) && string(a) == string(b) }

@@ -1,0 +1,109 @@
+package registry
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"unique"
+
+	"github.com/levada-sync/levada/internal/ivm"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Cost is what the views of one plan have cost.
+type Cost struct {
+	Form query.Form // of one of those views
+
+	Views, Memory             int64 // now
+	Hydrations, HydrationWork int64
+	Repairs, RepairWork       int64
+	VainRepairs               int64
+	Failures                  int64
+}
+
+// plan is what all views of one shape have in common.
+type plan struct {
+	Cost
+	// build makes the ivm.Plan. The first hydration calls it, so that planning is paid for and needs no lock.
+	build func() *ivm.Plan
+
+	routing planRouting
+	sharing int // for a common view: how well those of this shape have lately paid off
+	retired bool
+	unused  bool // it is among plans.unused
+}
+
+type planRouting uint8
+
+const (
+	notAsked planRouting = iota // no view of it has been hydrated
+	routed                      // the predicate index has its templates
+	declined                    // the index had no room for them, so its views are polled
+)
+
+// plans has the plan of every view, and some that were used lately.
+type plans struct {
+	byShape map[unique.Handle[string]]*plan
+	unused  []*plan // that have had no view at some time, the oldest first
+}
+
+const mostUnusedPlans = 512
+
+func (ps *plans) use(form query.Form) *plan {
+	p := ps.byShape[form.Key.Shape]
+	if p == nil {
+		p = &plan{Cost: Cost{Form: form}, sharing: firstSharing, build: sync.OnceValue(func() *ivm.Plan { return ivm.NewPlan(form) })}
+		ps.byShape[form.Key.Shape] = p
+	}
+	p.Views++
+	return p
+}
+
+func (r *Registry) releasePlan(p *plan) {
+	if p.Views--; p.Views > 0 {
+		return
+	}
+	if p.routing == routed {
+		r.index.RemoveTemplates(p.build().Templates)
+	}
+	ps := &r.plans
+	if p.routing = notAsked; !p.unused {
+		p.unused, ps.unused = true, append(ps.unused, p)
+	}
+	if len(ps.unused) > mostUnusedPlans {
+		oldest := ps.unused[0]
+		if oldest.unused, ps.unused = false, ps.unused[1:]; oldest.Views == 0 && !oldest.retired {
+			delete(ps.byShape, oldest.Form.Key.Shape)
+		}
+	}
+}
+
+// routes reports whether the views of a plan can register routes.
+func (r *Registry) routes(p *plan) bool {
+	if p.routing == notAsked {
+		if p.routing = declined; !r.config.Polled && r.index.AddTemplates(p.build().Templates) {
+			p.routing = routed
+		}
+	}
+	return p.routing == routed
+}
+
+// retire forgets the plans that read a column that is gone, and reports whether any of them has a view.
+func (ps *plans) retire(gone func(t *row.Table, column int) bool) (inUse bool) {
+	maps.DeleteFunc(ps.byShape, func(_ unique.Handle[string], p *plan) bool {
+		p.retired = p.Form.Reads(gone)
+		inUse = inUse || p.retired && p.Views > 0
+		return p.retired
+	})
+	return inUse
+}
+
+// Costs returns what each plan has cost, in no order.
+func (r *Registry) Costs() []Cost {
+	costs := slices.Grow([]Cost(nil), len(r.plans.byShape))
+	for _, p := range r.plans.byShape {
+		costs = append(costs, p.Cost)
+	}
+	return costs
+}

@@ -1,0 +1,197 @@
+package registry
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/internal/ivm"
+	"github.com/levada-sync/levada/internal/sched"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// step is one hydration or one repair of a view.
+type step struct {
+	view     *View
+	tick     *tick
+	hydrates bool
+	readsAll bool // the changes are all those of the tick
+	in       ivm.Input
+	out      ivm.Output
+	damage   error
+
+	run     *sched.Run
+	counted int // of the work, which has been reported to the run
+}
+
+// catchUpWithin is how far a view may fall behind before it is hydrated at the latest tick instead, if that is cheaper.
+// A view never merges ticks: its routes at one tick depend on what it found at the tick before.
+const catchUpWithin = 250 * time.Millisecond
+
+// Start implements sched.Job.
+func (v *View) Start() sched.Step {
+	r := v.registry
+	if v.state == behind && r.queue.Now-v.pinned.arrived > catchUpWithin && v.backlog() > 2*int(v.fillWork) {
+		v.discard()
+	}
+	at, base := r.ticks.latest(), v.key.base
+	if v.state == behind {
+		at = v.hits[0].tick
+	}
+	if base != nil {
+		// A personal part is never ahead of its base. A new one starts from where that is.
+		if v.state != behind && base.since <= base.through {
+			at = r.ticks.at(min(base.through, at.number))
+		}
+		if base.through < at.number {
+			r.Await(base, v)
+			return nil
+		}
+	}
+
+	s := r.newStep()
+	s.view, s.tick, s.hydrates = v, at, v.state != behind || v.truncatedBy(at)
+	if v.state == behind {
+		s.takeHits()
+	} else if base != nil {
+		s.in.Feeds = base.resultAt(at.number).Exports
+	}
+	v.pin(at)
+	at.Snapshot.Retain()
+	return s
+}
+
+// backlog estimates the work of the repairs that hydrating the view again would save.
+func (v *View) backlog() (work int) {
+	const stepWork = int(sched.TaskPrice / sched.ReadPrice)
+	last, ticks := v.registry.ticks.latest().number, 0
+	if base := v.key.base; base != nil {
+		last = min(last, base.through)
+	}
+	for i, h := range v.hits {
+		ticks += int(bit(i > 0 && v.hits[i-1].tick != h.tick && h.tick.number <= last))
+	}
+	if v.polled {
+		ticks = int(max(last-v.pinned.number, 0))
+	}
+	return ticks * (int(v.repairWork) + stepWork)
+}
+
+func (r *Registry) newStep() *step {
+	if n := len(r.steps) - 1; n >= 0 {
+		s := r.steps[n]
+		r.steps = r.steps[:n]
+		return s
+	}
+	s := new(step)
+	s.in.Pause = func(work int) bool { return s.run.Spend(s.price(work)) }
+	return s
+}
+
+func (s *step) recycle(r *Registry) {
+	const mostSpare, largest = 256, 1024
+	clear(s.in.Changes)
+	if *s = (step{in: ivm.Input{Pause: s.in.Pause, Changes: s.in.Changes[:0]}}); len(r.steps) < mostSpare && cap(s.in.Changes) <= largest {
+		r.steps = append(r.steps, s)
+	}
+}
+
+// takeHits moves the hits of the step's tick from the view to the step.
+func (s *step) takeHits() {
+	v, n := s.view, 0
+	for s.readsAll = v.polled; n < len(v.hits) && v.hits[n].tick == s.tick; n++ {
+		switch h := v.hits[n]; {
+		case h.change == newFeeds:
+			s.in.Feeds = h.feeds.Exports
+		case h.change == allChanges:
+			s.readsAll = true
+		case !s.readsAll:
+			s.in.Changes = append(s.in.Changes, &s.tick.Changes[h.change])
+		}
+	}
+	if v.hits = slices.Delete(v.hits, 0, n); len(v.hits) == 0 && cap(v.hits) > 2 {
+		v.hits = nil
+	}
+}
+
+// price returns the cost of the work that has not been counted yet.
+func (s *step) price(work int) time.Duration {
+	more := work - s.counted
+	s.counted = work
+	return time.Duration(more) * cmp.Or(s.view.registry.config.ReadPrice, sched.ReadPrice)
+}
+
+// Run implements sched.Step.
+func (s *step) Run(run *sched.Run) {
+	v, plan, env := s.view, s.view.plan.build(), &s.view.registry.config.Env
+	s.run, s.in.Snapshot = run, s.tick.Snapshot.Reader()
+	defer func() { s.damage = s.in.Snapshot.Close() }()
+	switch {
+	case s.hydrates && s.in.Feeds == nil && v.key.base != nil: // after a truncation, it keeps the feeds that it has
+		s.out = v.running.Hydrate(env, s.in)
+	case s.hydrates:
+		v.running = ivm.NewView(plan, v.key.ArgsRow())
+		s.out = v.running.Hydrate(env, s.in)
+	case s.readsAll:
+		run.Spent(time.Duration(len(s.tick.Changes)) * sched.CheckPrice)
+		s.in.Changes = appendChanges(s.in.Changes, s.tick, plan)
+		fallthrough
+	default:
+		s.out = v.running.Repair(env, s.in)
+	}
+	run.Spent(s.price(s.out.Work))
+}
+
+// Finish implements sched.Step.
+func (s *step) Finish(err error) {
+	v, r := s.view, s.view.registry
+	defer s.recycle(r)
+	s.tick.Snapshot.Release()
+	if crash := (*sched.Panic)(nil); errors.As(err, &crash) && crash.Fault() {
+		s.damage = fmt.Errorf("%w: %v", store.ErrDamaged, crash.Cause)
+	}
+	r.damage = cmp.Or(r.damage, s.damage)
+	switch failure := cmp.Or(s.damage, err, s.out.Err); {
+	case v.state == ended:
+		v.running = ivm.View{}
+	case v.pinned != s.tick: // it was restarted meanwhile
+		v.hits = nil
+		v.schedule()
+	case failure != nil:
+		v.plan.Failures++
+		v.end(failure)
+	default:
+		s.count()
+		s.apply()
+	}
+}
+
+func (s *step) apply() {
+	v, out := s.view, &s.out
+	if v.changesTooOften(out) {
+		*out = v.running.GiveUp()
+	}
+	v.register(s.tick, out.Routes, v.state != behind)
+	v.publish(s.tick, out)
+	v.setSize(v.running.Size() + viewSize)
+	v.settle()
+	v.schedule()
+	wake(&v.waiters)
+}
+
+func (s *step) count() {
+	v, stats, cost, work := s.view, &s.view.registry.Stats, &s.view.plan.Cost, int64(s.out.Work)
+	if s.hydrates {
+		v.fillWork = int32(min(work, math.MaxInt32))
+		stats.Hydrations, stats.HydrationWork = stats.Hydrations+1, stats.HydrationWork+work
+		cost.Hydrations, cost.HydrationWork = cost.Hydrations+1, cost.HydrationWork+work
+		return
+	}
+	vain := bit(!s.out.RowsChanged && s.out.Fact == v.newest.Fact)
+	v.repairWork = int32(min(work, math.MaxInt32))
+	stats.Repairs, stats.RepairWork, stats.VainRepairs = stats.Repairs+1, stats.RepairWork+work, stats.VainRepairs+vain
+	cost.Repairs, cost.RepairWork, cost.VainRepairs = cost.Repairs+1, cost.RepairWork+work, cost.VainRepairs+vain
+}

@@ -1,0 +1,87 @@
+package sched
+
+import "time"
+
+// heap is a binary min-heap whose members know their places. It does not use container/heap, because it keeps the keys
+// beside each other and is on the path of every task.
+type heap[T any] []member[T]
+
+type member[T any] struct {
+	key   time.Duration
+	place *int32 // its index plus one, or 0 when it is in no heap
+	value T
+}
+
+// set adds a member, or gives it another key.
+func (h *heap[T]) set(place *int32, key time.Duration, value T) {
+	if *place == 0 {
+		*h = append(*h, member[T]{})
+		*place = int32(len(*h))
+	}
+	h.settle(int(*place-1), member[T]{key, place, value})
+}
+
+// remove takes a member out, if it is in.
+func (h *heap[T]) remove(place *int32) {
+	if *place == 0 {
+		return
+	}
+	i, n := int(*place-1), len(*h)-1
+	last := (*h)[n]
+	(*h)[n], *h, *place = member[T]{}, (*h)[:n], 0
+	if i < n {
+		h.settle(i, last)
+	}
+}
+
+// settle moves a member up or down from a free index to where it belongs.
+func (h heap[T]) settle(i int, m member[T]) {
+	moveFrom := func(j int) { h[i] = h[j]; *h[i].place, i = int32(i+1), j }
+	for i > 0 && m.key < h[(i-1)/2].key {
+		moveFrom((i - 1) / 2)
+	}
+	for child := 2*i + 1; child < len(h); child = 2*i + 1 {
+		if child+1 < len(h) && h[child+1].key < h[child].key {
+			child++
+		}
+		if m.key <= h[child].key {
+			break
+		}
+		moveFrom(child)
+	}
+	h[i], *m.place = m, int32(i+1)
+}
+
+// Alarms is a set of values that each fall due at some time. The zero value is empty.
+type Alarms[T any] struct{ heap heap[T] }
+
+// Alarm is one value's place among Alarms. The zero Alarm is not set.
+type Alarm struct{ place int32 }
+
+// Set makes an alarm ring at a time, unless it is set to ring sooner.
+func (a *Alarms[T]) Set(alarm *Alarm, at time.Duration, value T) {
+	if alarm.place == 0 || at < a.heap[alarm.place-1].key {
+		a.heap.set(&alarm.place, at, value)
+	}
+}
+
+// Clear unsets an alarm.
+func (a *Alarms[T]) Clear(alarm *Alarm) { a.heap.remove(&alarm.place) }
+
+// Ring unsets the earliest alarm and returns its value, if its time has come.
+func (a *Alarms[T]) Ring(now time.Duration) (value T, ok bool) {
+	if len(a.heap) == 0 || a.heap[0].key > now {
+		return value, false
+	}
+	first := a.heap[0]
+	a.heap.remove(first.place)
+	return first.value, true
+}
+
+// Next returns when the earliest alarm rings, or latest if that is sooner.
+func (a *Alarms[T]) Next(latest time.Duration) time.Duration {
+	if len(a.heap) == 0 {
+		return latest
+	}
+	return min(a.heap[0].key, latest)
+}

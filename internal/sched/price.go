@@ -1,0 +1,74 @@
+package sched
+
+import "time"
+
+// The prices of all the work that a node does for its users. Work is counted and not timed, so that a simulation
+// repeats exactly and a user is not billed for a pause of the process. Each price is about what the work takes on one core.
+const (
+	// TaskPrice is for starting and finishing any task.
+	TaskPrice = 2 * time.Microsecond
+	// ReadPrice is for one unit of a view's work, which is to read one row of the copy.
+	ReadPrice = 400 * time.Nanosecond
+	// CompilePrice is for each byte that a query weighs when it is compiled.
+	CompilePrice = 10 * time.Nanosecond
+	// CheckPrice is for looking at one subscription or view of a group.
+	CheckPrice = 30 * time.Nanosecond
+	// FramePrice is for sending a patch, PatchRowPrice for each row that is compared to make it, and KiBPrice for each
+	// 1,024 bytes in it.
+	FramePrice    = 10 * time.Microsecond
+	PatchRowPrice = 50 * time.Nanosecond
+	KiBPrice      = 2 * time.Microsecond
+)
+
+// The rules of the queue.
+const (
+	// SliceTime is how much work a task does before others get their turn.
+	SliceTime = 500 * time.Microsecond
+
+	// A user's own share is one part in usersPerCore of a core. Work beyond that is done only when no other user has
+	// any that is due sooner.
+	usersPerCore = 100
+	// credit is how much of its share a user can save up: 200 ms buys 2 ms of work at full priority.
+	credit = 200 * time.Millisecond
+	// mostDebt is how far ahead of its share a user is counted as being, however much idle time it has used.
+	mostDebt = 10 * time.Second
+	// deepDebt is the debt from which a user is no longer taken for an ordinary one that has just loaded.
+	deepDebt = 2 * time.Second
+
+	// mostPaused bounds the tasks of one account that are part way through, since each holds memory and a snapshot.
+	mostPaused = 8
+	// mostSpread bounds how far into the future a class's backlog is spread.
+	mostSpread = 3 * time.Second
+)
+
+// Class says how urgent a task is.
+type Class uint8
+
+// The classes, most urgent first.
+const (
+	Upkeep     Class = iota // repairing a view, or sending a patch
+	Opening                 // a connected client's new query
+	Bulk                    // upkeep that one commit causes for very many clients at once, and reopening their views
+	Arriving                // the queries of a client that has just connected
+	Long                    // the rest of a task that has used up a slice
+	Background              // what nobody waits for
+	classCount
+)
+
+var classes = [classCount]struct {
+	name string
+	// delay is how long after it was queued a task of this class falls due.
+	delay time.Duration
+	// stretch spreads out the due times of a backlog, by so many times the work that it is expected to take. A stretch
+	// of 4 thus gives the class a quarter of a core when others compete, and the rest goes to tasks that come later.
+	stretch time.Duration
+}{
+	Upkeep:     {"upkeep", 0, 0},
+	Opening:    {"opening", 10 * time.Millisecond, 2},
+	Bulk:       {"bulk", 10 * time.Millisecond, 4},
+	Arriving:   {"arriving", 50 * time.Millisecond, 4},
+	Long:       {"long", 200 * time.Millisecond, 0},
+	Background: {"background", 5 * time.Second, 0},
+}
+
+func (c Class) String() string { return classes[c].name }

@@ -1,0 +1,281 @@
+// Package sched decides which work a node does next. It is the one place where users are weighed against each other.
+//
+// All work for users is a Task in one Queue: compiling a query, hydrating a view, repairing it, and sending a patch. The
+// queue is work-conserving. It never holds a task back, and only decides the order, so a costly query takes whatever
+// cores are idle and is never refused for its cost alone.
+//
+// The order is by due time, as in the virtual clock algorithm for packets. Two things make a task due later:
+//
+//   - Its Class. A patch is due at once, and an arriving client's query 50 ms later.
+//   - Its user's Account. Each user has a hundredth of a core as its own. A user who has just had 5 ms of work done has
+//     used its share of the next half second, so its tasks now come after those that others queue in that time.
+//
+// A task that takes long runs in slices of half a millisecond, and queues again between them.
+//
+// The package has no clock or lock. Its owner holds one lock around every call but Run.Slice, which is how tasks run on
+// many cores at once.
+package sched
+
+import (
+	"slices"
+	"time"
+)
+
+// Job is something that has work from time to time, such as a view.
+type Job interface {
+	// Start is called, under the lock, when the job's task has its turn. It returns nil if there is nothing to run.
+	Start() Step
+}
+
+// Step is one piece of a job's work. It takes what it needs from shared state in Start, and gives back in Finish.
+type Step interface {
+	// Run does the work without the lock. It must report that work to Spend, and return when that says so.
+	Run(r *Run)
+	// Finish is called once, under the lock. The error is ErrCancelled, a *Panic, or nil.
+	Finish(err error)
+}
+
+// Task is a job's place in the queue. A job embeds one, so it never runs on two cores at once.
+type Task struct {
+	Job Job
+
+	account *Account
+	run     *Run // from Start to Finish
+	due     time.Duration
+	place   int32 // in its account's heap of fresh tasks
+	class   Class
+	state   taskState
+	// again says that the task was added after it had begun, and so is to be queued in nextClass when it has finished.
+	again     bool
+	nextClass Class
+}
+
+type taskState uint8
+
+const (
+	idle taskState = iota
+	fresh
+	running
+	paused
+)
+
+// Busy reports whether the task is queued or has begun.
+func (t *Task) Busy() bool { return t.state != idle }
+
+// Begun reports whether the task is between its Start and its Finish.
+func (t *Task) Begun() bool { return t.state == running || t.state == paused }
+
+// Queue is the tasks of one node. The zero Queue is empty, and is to be closed.
+type Queue struct {
+	// Now is the present, as any duration that only grows. The owner keeps it current.
+	Now time.Duration
+	// Recover has a step that panics finish with a *Panic. Without it, the panic goes on in the caller of Slice.
+	Recover bool
+	// Done counts the work that has been charged, for each Class.
+	Done [classCount]time.Duration
+
+	accounts heap[*Account] // that have a task waiting, by when their next is due
+	classes  [classCount]backlog
+	spare    []*Run
+}
+
+// backlog is the waiting tasks of one class.
+type backlog struct {
+	tasks   int
+	lastDue time.Duration // of the latest that was spread out
+	mean    time.Duration // what one slice has cost lately
+}
+
+// Add queues a task whose cause arose at the time since. If it is queued already, it keeps the earlier due time, and the
+// account that has less debt. If it has begun, it is queued again when it has finished.
+func (q *Queue) Add(t *Task, payer *Account, class Class, since time.Duration) {
+	switch {
+	case t.Begun():
+		if !t.again || class < t.nextClass {
+			t.again, t.nextClass = true, class
+		}
+		q.Transfer(t, payer)
+	case t.state == fresh && class >= t.class:
+		q.Transfer(t, payer)
+	default:
+		due := q.dueTime(payer, class, since)
+		if t.state == fresh {
+			due = min(due, t.due)
+			q.unlist(t)
+		}
+		t.account, t.class, t.due, t.state = payer, class, due, fresh
+		q.list(t)
+	}
+}
+
+func (q *Queue) dueTime(payer *Account, class Class, since time.Duration) time.Duration {
+	due, b := since+classes[class].delay, &q.classes[class]
+	if stretch := classes[class].stretch; stretch > 0 && !payer.Heavy(q.Now) {
+		if b.tasks > 0 {
+			due = max(due, min(b.lastDue+stretch*b.mean, q.Now+mostSpread))
+		}
+		b.lastDue = due
+	}
+	return due
+}
+
+// Transfer lets another account pay for a task, if that makes it due sooner. So a user never waits for a shared view
+// because of what another user has done.
+func (q *Queue) Transfer(t *Task, payer *Account) {
+	switch {
+	case t.state == idle || payer.Debt(q.Now) >= t.account.Debt(q.Now):
+	case t.state == running:
+		t.account = payer
+	default:
+		q.unlist(t)
+		t.account = payer
+		q.list(t)
+	}
+}
+
+// Cancel takes a task out of the queue. If it has begun, it finishes with ErrCancelled: at once if it is paused, and
+// otherwise when its present slice ends.
+func (q *Queue) Cancel(t *Task) {
+	switch t.again = false; t.state {
+	case fresh:
+		q.unlist(t)
+		t.state = idle
+	case paused:
+		q.unlist(t)
+		t.run.cancelled = true
+		q.finish(t.run)
+	case running:
+		t.run.cancelled = true
+	}
+}
+
+// Next takes the task that is due first, and returns it ready for one call of Slice and then one of End. It returns nil
+// if no task is waiting, and may if it has only started tasks that had nothing to run: see Waiting.
+func (q *Queue) Next() *Run {
+	const mostEmptyStarts = 64 // so that the owner can let go of its lock now and then
+	for i := 0; i < mostEmptyStarts && len(q.accounts) > 0; i++ {
+		t := q.accounts[0].value.next()
+		t.account.charge(q.Now, TaskPrice)
+		q.unlist(t)
+		if t.state = running; t.run != nil {
+			return t.run
+		}
+		t.run = q.newRun(t)
+		if t.run.step = t.Job.Start(); t.run.step != nil {
+			return t.run
+		}
+		q.release(t.run)
+	}
+	return nil
+}
+
+// End charges for a slice, and then finishes the task or queues the rest of it.
+func (q *Queue) End(r *Run) {
+	t, b := r.task, &q.classes[r.task.class]
+	q.Charge(t.account, t.class, r.cost)
+	b.mean += (min(r.cost, SliceTime) + TaskPrice - b.mean) / 16
+	if r.cost = 0; r.finished || r.cancelled {
+		q.finish(r)
+		return
+	}
+	t.state, t.class = paused, max(t.class, Long)
+	t.due = q.Now + classes[t.class].delay
+	q.list(t)
+}
+
+// Charge bills an account for work. Steps need not call it for what they have reported to Spend.
+func (q *Queue) Charge(a *Account, class Class, cost time.Duration) {
+	q.Done[class] += cost
+	a.charge(q.Now, cost)
+	q.reorder(a)
+}
+
+func (q *Queue) finish(r *Run) {
+	if !r.finished {
+		r.abandoned = true
+		r.Slice() // which only unwinds
+	}
+	if r.cancelled && r.err == nil {
+		r.err = ErrCancelled
+	}
+	step, err := r.step, r.err
+	q.release(r)
+	step.Finish(err)
+}
+
+// release makes a task idle, or queues it again if that was asked for meanwhile.
+func (q *Queue) release(r *Run) {
+	t := r.task
+	q.recycle(r)
+	if t.state, t.run = idle, nil; t.again {
+		t.again = false
+		q.Add(t, t.account, t.nextClass, q.Now)
+	}
+}
+
+func (q *Queue) list(t *Task) {
+	a := t.account
+	if q.classes[t.class].tasks++; t.state == fresh {
+		a.fresh.set(&t.place, t.due, t)
+	} else {
+		at, _ := slices.BinarySearchFunc(a.paused, t, func(p, t *Task) int { return int(p.run.began - t.run.began) })
+		a.paused = slices.Insert(a.paused, at, t)
+	}
+	q.reorder(a)
+}
+
+func (q *Queue) unlist(t *Task) {
+	a := t.account
+	if q.classes[t.class].tasks--; t.state == fresh {
+		a.fresh.remove(&t.place)
+	} else {
+		a.paused = slices.DeleteFunc(a.paused, func(p *Task) bool { return p == t })
+	}
+	if len(a.fresh) == 0 && cap(a.fresh) > 4 {
+		a.fresh = nil
+	}
+	q.reorder(a)
+}
+
+func (q *Queue) reorder(a *Account) {
+	if t := a.next(); t != nil {
+		q.accounts.set(&a.place, max(t.due, a.paidUntil), a)
+	} else {
+		q.accounts.remove(&a.place)
+	}
+}
+
+// Waiting returns how many tasks of some classes are waiting for a core, or of all classes if none is named.
+func (q *Queue) Waiting(of ...Class) (tasks int) {
+	for class, b := range q.classes {
+		if len(of) == 0 || slices.Contains(of, Class(class)) {
+			tasks += b.tasks
+		}
+	}
+	return tasks
+}
+
+// Backlog estimates how long one core would take to give each waiting task one slice.
+func (q *Queue) Backlog() (work time.Duration) {
+	for _, b := range q.classes {
+		work += time.Duration(b.tasks) * max(b.mean, TaskPrice)
+	}
+	return work
+}
+
+// Late returns for how long the first task has been overdue. This is the node's one measure of pressure. Users who are
+// over their share cannot raise it, because their tasks are not yet due.
+func (q *Queue) Late() time.Duration {
+	if len(q.accounts) == 0 {
+		return 0
+	}
+	return max(q.Now-q.accounts[0].key, 0)
+}
+
+// Close ends the queue's spare coroutines. Every task must have finished or been cancelled.
+func (q *Queue) Close() {
+	for _, r := range q.spare {
+		r.stop()
+	}
+	q.spare = nil
+}
