@@ -23,6 +23,9 @@ type replica struct {
 	// The ids of the replica's schema, and of the one that the client expects the next patch under.
 	schema, announced string
 	told              *rollover.ClientSchema // that of the last patch on this socket
+	// silentlyAt is the version of the last patch that was not sent, because rows had only moved from one view to another.
+	// The replica is right at both that version and its position's, but the slots divide its rows as of the later one.
+	silentlyAt uint64
 }
 
 // slot is one view of a complete subscription.
@@ -210,10 +213,10 @@ func (g *Group) awaitNews(after registry.Stamp) {
 	g.await(span.Slowest)
 }
 
-// patchInPlace takes the queries that have ended out of the replica, and leaves it at its version. So a grace period
-// ends on time even while the group cannot advance.
+// patchInPlace takes the queries that have ended out of the replica, and leaves the others' rows as they are. So a grace
+// period ends on time even while the group cannot advance.
 func (g *Group) patchInPlace() sched.Step {
-	p := g.newPatchStep(g.replica.told, g.replica.position.Version)
+	p := g.newPatchStep(g.replica.told, max(g.replica.position.Version, g.replica.silentlyAt))
 	g.takeSets(p, func(s slot) *rows.Set {
 		if s.of == nil {
 			return nil
@@ -399,6 +402,8 @@ func (p *patchStep) Finish(err error) {
 		g.arrival = nil
 		h.Stats.countPatch(&p.patch, len(p.frame))
 		g.planRecord()
+	default:
+		g.replica.silentlyAt = p.patch.Version
 	}
 	if g.records.due != 0 && g.records.due <= h.now() {
 		g.enqueue(sched.Bulk)
