@@ -50,7 +50,7 @@ test: build postgres node_modules
 
 # The race detector, on the packages that have goroutines, and then on real nodes and the lab itself through a crash and
 # every scenario. Those nodes also check their invariants. A race ends its process, which fails the run.
-SEQUENTIAL = /internal/(config|oracle|row|typescript|query|query/.*|ivm|ivm/.*|group|rollover)$$
+SEQUENTIAL = /internal/(config|oracle|row|typescript|query|query/.*|ivm|ivm/.*|group|rollover|hub|registry|sched)$$
 race: export CGO_ENABLED = 1
 race: export GORACE = halt_on_error=1
 race: postgres

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/group"
+	"github.com/levada-sync/levada/internal/invariants"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/registry"
 	"github.com/levada-sync/levada/internal/resume"
@@ -177,6 +178,9 @@ func (h *Hub) Advance(t store.Tick) {
 	h.followLedger(t, last+1)
 	if migrated {
 		h.migrator.begin(h)
+	}
+	if invariants.Enabled {
+		h.check()
 	}
 }
 

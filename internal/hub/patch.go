@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/group"
+	"github.com/levada-sync/levada/internal/invariants"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/registry"
 	"github.com/levada-sync/levada/internal/rollover"
@@ -324,7 +325,9 @@ func (p *patchStep) Run(run *sched.Run) {
 	}
 	patch, r, public := &p.patch, &p.replica, p.schema.Public
 	migrates := r.schema != "" && r.schema != public.ID
-	p.addRows(migrates)
+	if p.addRows(migrates); invariants.Enabled {
+		p.check()
+	}
 	if !patch.First && !migrates && !patch.Claims && patch.Ledger == nil && len(patch.Queries)+patch.PutCount+patch.DeleteCount == 0 {
 		return // all that changed has changed back
 	}

@@ -1,0 +1,91 @@
+package hub
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/registry"
+)
+
+// check panics unless the invariants of the hub and of its registry hold. It runs after every tick, in builds with the tag
+// invariants.
+func (h *Hub) check() {
+	uses, userBytes := map[*registry.View]int{}, map[*user]int{}
+	var queries, waiting, weight int
+	for i, client := range h.all {
+		require(client.place == i && h.groups[client.client] == client, "a group is not where the hub looks for it")
+		for _, g := range []*Group{client, client.rehearsal} {
+			if g == nil {
+				continue
+			}
+			g.check()
+			queries, waiting = queries+len(g.subscriptions), waiting+g.count.unready
+			userBytes[g.user] += g.bytes
+			for _, s := range g.subscriptions {
+				s.views(func(v *registry.View) { uses[v]++ })
+				if s.common != nil {
+					uses[s.common.watch.View]++
+				}
+				weight += s.weight
+				userBytes[g.user] += s.weight
+			}
+		}
+	}
+	require(len(h.groups) == len(h.all) && int64(queries) == h.Stats.Queries && int64(waiting) == h.Stats.Waiting &&
+		weight == h.users.weight, "it has miscounted its groups or their queries")
+	for u, bytes := range userBytes {
+		require(u.bytes == bytes, "a user is charged for other bytes than its groups hold")
+	}
+	h.views.Check(uses)
+}
+
+func (g *Group) check() {
+	var counted counts
+	for i, s := range g.subscriptions {
+		require(i == 0 || g.subscriptions[i-1].id < s.id, "a group's queries are out of order")
+		require((s.expires != 0) == slices.Contains(g.closed, s), "a closed query would never be dropped")
+		counted.compiling += int(bit(s.state == compiling || s.state == choosing))
+		counted.unready += int(bit(s.state.unready()))
+		counted.rebinding += int(bit(s.state.unready() && s.complete))
+		counted.unanswered += int(bit(s.state != dormant && !s.complete))
+		if s.complete && s.state == ready {
+			s.views(func(v *registry.View) {
+				require(slices.ContainsFunc(g.slots, func(sl slot) bool { return sl.of == s && sl.view == v }),
+					"the client would not be sent the rows of one of its views")
+			})
+		}
+	}
+	if counted != g.count {
+		panic(fmt.Sprintf("hub: a group has %+v, but says %+v", counted, g.count))
+	}
+	for _, s := range g.slots {
+		require(s.of == nil && s.view == nil || s.of != nil && s.of.complete, "a query that has ended still holds rows")
+	}
+}
+
+// check recounts the replica that a patch leads to, from the sets of its views alone.
+func (p *patchStep) check() {
+	type key struct {
+		table uint32
+		cells string
+	}
+	union, digest := map[key]*rows.Row{}, uint32(0)
+	for _, set := range p.after {
+		for m := range set.All() {
+			k := key{m.Row.Table(), string(m.Row.Key())}
+			if union[k] == nil {
+				union[k], digest = m.Row, digest+m.Row.Sum()
+			}
+			require(m.Count > 0, "a view has a row that it does not need")
+			require(union[k].SameCells(m.Row), "two views of one patch have a row at different versions")
+		}
+	}
+	require(digest == p.patch.Digest, "a patch does not lead to the union of its group's views")
+}
+
+func require(holds bool, otherwise string) {
+	if !holds {
+		panic("hub: " + otherwise)
+	}
+}

@@ -1,0 +1,71 @@
+package registry
+
+import (
+	"fmt"
+	"math"
+	"slices"
+)
+
+// Check panics unless the registry's invariants hold. It takes the number of uses that the caller knows each view to have,
+// and recounts everything that the registry keeps a count of. It looks at every view, so only builds with the tag
+// invariants call it.
+func (r *Registry) Check(uses map[*View]int) {
+	var counted Stats
+	pins, planViews := map[*tick]int{}, map[*plan]int64{}
+	for i, v := range r.all {
+		require(int(v.place) == i && r.views[v.key] == v, "a view is not where the registry looks for it")
+		require(len(v.subscribers) > 0 && len(v.subscribers) == uses[v], "a view's subscribers are not those who use it")
+		v.check()
+		pins[v.pinned]++
+		planViews[v.plan]++
+		counted.Views, counted.Polled = counted.Views+1, counted.Polled+bit(v.polled)
+		counted.Hydrating += bit(v.state == empty || v.state == stale)
+		counted.Rows, counted.Memory = counted.Rows+int64(v.newest.Rows.Len()), counted.Memory+int64(v.size)
+	}
+	kept := Stats{
+		Views: r.Stats.Views, Polled: r.Stats.Polled, Hydrating: r.Stats.Hydrating, Rows: r.Stats.Rows, Memory: r.Stats.Memory,
+	}
+	if counted != kept || len(r.views) != len(r.all) {
+		panic(fmt.Sprintf("registry: it has %+v, but says %+v", counted, kept))
+	}
+	for p, views := range planViews {
+		require(p.Views == views, "a plan has miscounted its views")
+	}
+	delete(pins, nil)
+	for _, t := range r.ticks.kept {
+		require(t.pins == pins[t], "a tick has miscounted its pins")
+		delete(pins, t)
+	}
+	require(len(pins) == 0, "a view has pinned a tick whose snapshot was released")
+}
+
+func (v *View) check() {
+	for i, s := range v.subscribers {
+		require(s.use.View == v && int(s.use.place) == i, "a use does not lead back to its view")
+	}
+	base := v.key.base
+	require(base == nil || base.dependents[v.basePlace] == v, "a personal part is unknown to its base")
+	require(slices.IsSortedFunc(v.hits, compareHits), "a view's hits are out of order")
+	for _, older := range v.older {
+		require(older.from < v.newest.from, "a view's results are out of order")
+	}
+	if v.task.Begun() {
+		return // the step's Finish settles the rest
+	}
+	switch v.state {
+	case current:
+		require(len(v.hits) == 0 && v.through == math.MaxInt64 && v.pinned == nil, "a view with hits claims to be current")
+	case behind:
+		require(v.pinned == v.hits[0].tick && v.through == v.pinned.number-1, "a view claims a tick that it has not taken in")
+	default:
+		require(v.state != ended && v.since > v.through, "a view that is not hydrated claims a result")
+	}
+	require(v.state != current && v.state != behind || v.polled != (v.owner != 0), "no change can reach a hydrated view")
+	require(v.state == current || v.task.Busy() || base != nil, "a view has work, but no task")
+}
+
+func require(holds bool, otherwise string) {
+	if !holds {
+		panic("registry: " + otherwise)
+	}
+}
