@@ -185,3 +185,16 @@ func TestNoQueryReadsAnIndexThatHasASecretColumn(t *testing.T) {
 		}
 	}
 }
+
+// The rule is looked up for each row, since no index leads from a user to the notes that the user may read.
+func TestHiddenRowsThatAQueryPassesOverDoNotCountAgainstItsBudget(t *testing.T) {
+	const rule = `{"note": {"read": {"not": {"exists": {"from": "notice", "on": {"id": "id"}}}}},`
+	n := newNodeOf(t, strings.Replace(rules, "{", rule, 1), append(trackerTables(), intTable("note", 1, []string{"id"})),
+		func(c *Config) { c.Views.Env.MaxRows = 100 })
+	n.notices(1000)
+	n.insert("note", 1001, func(i int) []int { return []int{i} })
+	d := n.connect(1)
+	d.open(`{"from": "note", "limit": 10}`, 0)
+	n.wait(0)
+	n.expect("complete queries, and rows", []int{d.complete(), d.rows()}, []int{1, 1})
+}

@@ -2,8 +2,10 @@ package hub
 
 import (
 	"testing"
+	"time"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sched"
 )
 
 // A tag whose label is a person's number hides the task from that person.
@@ -92,4 +94,27 @@ func TestUsersWhoNeverMeetKeepNoCommonViews(t *testing.T) {
 		n.wait(0)
 	}
 	atMost(t, "lists of 1,000 users", n.lists(), 1100)
+}
+
+// The common view is a commit ahead of the person's other view. Its result for that earlier commit is not the person's.
+func TestAUserIsNeverSentACommonResultThatStillNamedThatUser(t *testing.T) {
+	n := newNode(t)
+	n.insert("member", 2, func(i int) []int { return []int{1, 7 + i} })
+	n.insert("task", 20, func(i int) []int { return []int{i, 1, i} })
+	n.commit(n.op(row.Insert, "tag", 19, 7))
+	named, other := n.connect(7), n.connect(8)
+	other.open(unhidden, 1)
+	named.open(`{"from": "task", "where": ["project", "=", {"param": "p"}], "order": [["rank", "asc"]], "limit": 1}`, 1)
+	n.wait(0)
+
+	slow := named.group.subscriptions[0].parts[0].View
+	n.stuck = func(run *sched.Run) bool { return run.Job() == slow }
+	n.commit(n.op(row.Delete, "tag", 19, 7), n.op(row.Update, "task", 0, 1, -1))
+	id := named.open(unhidden, 1)
+	n.wait(time.Second / 2)
+	n.expect("answered at the earlier commit", named.answered(id)(), false)
+
+	n.unstick()
+	n.wait(time.Second)
+	n.expect("answered, current, and rows", []any{named.answered(id)(), named.isCurrent(), named.rows()}, []any{true, true, 11})
 }

@@ -31,12 +31,13 @@ var trials = map[string]trial{
 	"tallyboard-thin": {args: tallyboard + "--scale 0.002 --clients 1200 --commits 100 --full-clients 12 --states 200 " +
 		"--spot-checks 1200 --warmup 1 --seconds 10 --embedded"},
 
-	"simulation": {"./internal/oracle", "-test.run TestRandomCases -first {seed}000 -seeds 400 -postgres-every 4 -keep {dir}"},
+	"simulation": {"./internal/oracle", "-test.run TestRandomCases -first {seed}0000 -seeds 2000 -postgres-every 20 -keep {dir}"},
 
 	// These take no seed, so their three runs differ only in their timing.
 	"changelog-tests": {"./internal/changelog", "-test.run Chain|Tailers|Forked"},
 	"declare-tests":   {"./internal/query/declare", ""},
 	"gateway-tests":   {"./internal/gateway", ""},
+	"hub-tests":       {"./internal/hub", "-test.run Hidden|Common"},
 	"query-tests":     {"./internal/query", ""},
 	"store-tests":     {"./internal/store", "-test.run Random|Kept"},
 	"write-tests":     {"./internal/write", ""},
