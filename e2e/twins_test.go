@@ -66,8 +66,8 @@ INSERT INTO share SELECT key, 1 FROM by_share JOIN member USING (org) WHERE pers
 INSERT INTO block SELECT key, 1 FROM by_block ON CONFLICT DO NOTHING;
 DELETE FROM block WHERE key IN (SELECT key FROM by_block JOIN member USING (org) WHERE person = 1);`
 
-// twinApp has the guarded tables, still empty, and three that anybody may read: pad and wide, with which a client
-// brings a query to the edge of a budget, and clock, by which it knows that it has heard of a commit.
+// twinApp has the guarded tables, still empty, and four that the client may read whole: pad, wide and its own marks, with
+// which it brings a query to the edge of a budget, and clock, by which it knows that it has heard of a commit.
 func twinApp(queryRows int, declarations []string) app {
 	ddl := `
 CREATE TABLE member (org int, person int, PRIMARY KEY (person, org));
@@ -76,16 +76,18 @@ CREATE TABLE project (id int PRIMARY KEY, org int NOT NULL);
 CREATE TABLE share (key text, person int, PRIMARY KEY (person, key));
 CREATE TABLE block (key text, person int, PRIMARY KEY (person, key));
 CREATE TABLE pad (id int PRIMARY KEY, guess text);
+CREATE TABLE mark (id int PRIMARY KEY, person int);
 CREATE TABLE wide (id int PRIMARY KEY, guess text, filler text);
 CREATE TABLE clock (id int PRIMARY KEY, step text);
 INSERT INTO member VALUES (1, 1), (8, 8), (9, 9);
 INSERT INTO ban VALUES (2, 1), (8, 1), (9, 1);
 INSERT INTO project VALUES (1, 1), (2, 2), (8, 8), (9, 9);
 INSERT INTO pad SELECT n, 'm-100' FROM generate_series(1, 200) n;
+INSERT INTO mark SELECT n, 1 FROM generate_series(1, 200) n;
 INSERT INTO wide SELECT n, 'm-100', repeat('x', 32 << 10) FROM generate_series(1, 50) n;
 INSERT INTO clock VALUES (1, 'step 0.');`
-	tables := `"member": {}, "ban": {}, "project": {}, "share": {}, "block": {}, "pad": {}, "wide": {}, "clock": {}`
-	rules := `"pad": {"read": true}, "wide": {"read": true}, "clock": {"read": true}`
+	tables := `"member": {}, "ban": {}, "project": {}, "share": {}, "block": {}, "pad": {}, "mark": {}, "wide": {}, "clock": {}`
+	rules := `"pad": {"read": true}, "wide": {"read": true}, "clock": {"read": true}, "mark": {"read": ` + isClient + `}`
 	for _, t := range guardedTables {
 		ddl += fmt.Sprintf(`
 CREATE TABLE %s (key text PRIMARY KEY, id int NOT NULL UNIQUE, org int, indexed text, plain text, filler text);
@@ -217,6 +219,16 @@ var guesses = []string{
 	`"where": {"exists": {"from": TABLE, "where": {"and": [PIN, [COL, ">", "l"]]}}}`,
 }
 
+// rootGuesses guess at the root of a query, where that can decide whether the user shares a view with others. The
+// relations are the user's own either way, and one of them has the root's rows again.
+var rootGuesses = []string{
+	`{"from": TABLE, "where": {"and": [PIN, [COL, "<=", "p"]]}, ` + ownRelations + `}`,
+	`{"from": TABLE, "where": PIN, "order": [[COL, "asc"]], "limit": 3, ` + ownRelations + `}`,
+}
+
+const ownRelations = `"related": {"marks": {"from": "mark", "limit": LIMIT},
+	"again": {"from": TABLE, "where": ["org", "=", {"auth": "sub"}]}}`
+
 // everyGuess makes each guess of each table and column: once of a single hidden row, and once of all 2,000.
 func everyGuess(guesses []string) (all []string) {
 	for _, guess := range guesses {
@@ -256,6 +268,10 @@ func padded(table, guess string) func(limit int) string {
 
 func ballast(table string) func(limit int) string { return padded(table, `"order": [["id", "desc"]]`) }
 
+func withMarks(rootGuess string) func(limit int) string {
+	return func(limit int) string { return strings.Replace(rootGuess, "LIMIT", fmt.Sprint(limit), 1) }
+}
+
 const edgeRows = 100
 
 // guessedApp has 5 readable rows in each guarded table, and 2,000 hidden ones, of which the first is long.
@@ -263,6 +279,9 @@ func guessedApp(tw twin) app {
 	declarations := []string{ballast("pad")(200), ballast("wide")(200)}
 	for _, guess := range everyGuess(guesses) {
 		declarations = append(declarations, padded("pad", guess)(200), padded("wide", guess)(200))
+	}
+	for _, guess := range everyGuess(rootGuesses) {
+		declarations = append(declarations, withMarks(guess)(200))
 	}
 	a := twinApp(edgeRows, declarations)
 	for _, table := range guardedTables {
@@ -313,6 +332,9 @@ func TestARefusalDoesNotTellAHiddenValue(t *testing.T) {
 	}
 	atEachEdge("a query's rows", everyGuess(guesses), edgeRows, func(c *witness, guess string, likely int) int {
 		return c.findEdge(likely, padded("pad", guess))
+	})
+	atEachEdge("a query's own rows", everyGuess(rootGuesses), edgeRows, func(c *witness, guess string, likely int) int {
+		return c.findEdge(likely, withMarks(guess))
 	})
 	atEachEdge("a query's bytes", everyGuess(guesses[:2]), 32, func(c *witness, guess string, likely int) int {
 		return c.findEdge(likely, padded("wide", guess))

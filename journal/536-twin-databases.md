@@ -15,11 +15,13 @@ So declaring queries is not enough. A declared limit is all that a user needs to
 **The rule that follows.** A refusal may depend only on what the user is sent. No count of work, and no count of memory that includes hidden rows, may refuse a query, because a user can pad any such count to its edge.
 Even the choice between two messages can tell: whether rows or bytes run out first depends on the order of reading, that on the access path, and that on how many hidden rows a range has.
 
-**The new engine keeps to that rule,** and passes with twins that differ in every column, in their rows' lengths, and in having hidden rows at all. Two things were learnt on the way.
+**The new engine keeps to that rule,** and passes with twins that differ in every column, in their rows' lengths, and in having hidden rows at all. Three things were learnt on the way.
 
 - A refusal that a commit causes may be sent just before that commit's patch, or in it, as the timing falls. For such a step the tests compare the states and the digest of the resulting rows, and not each patch.
 - We planted two leaks: a hidden row that counts as one row, and a user's total that counts a view's memory. With the first seven rules, the search for the edge missed both. The planner always started from the user's own
   memberships or shares, and never looked at a hidden row. Two rules of the form `not exists`, which no index can start from, make it look. Both leaks are now caught.
+- Common views then opened a real leak. Users whom no row mentions share one view of a list, and have a second for their own marks on it. A user whom some row mentions has one view for both. The budget was for each view,
+  so 100 marks were refused only if a hidden row that matched the guess mentioned the user. We found it by reading, since no case had put the guess at the root; one now does. The budget now applies to the union of a query's parts.
 
 **What is given up.** The engine of 410 did the same work in both twins, so time told nothing of an unindexed column either. That cost honest searches over ten times their price, and is gone. [The page on security](../docs/security.md#what-timing-can-tell)
 has what a stopwatch now shows: a thousand hidden rows plainly, and one row not in 300 tries.

@@ -97,7 +97,7 @@ func (g *Group) startPatch() sched.Step {
 	}
 	g.hub.queue.Charge(g.Account(), sched.Upkeep, time.Duration(len(g.slots))*sched.CheckPrice)
 	at, ok := g.cut()
-	for ok && g.overLimit(at) { // which has ended a query
+	for ok && (g.overBudget(at) || g.overLimit(at)) { // either has then ended a query
 		at, ok = g.cut()
 	}
 	switch {

@@ -54,7 +54,51 @@ func (us *users) leave(now time.Duration, u *user) {
 // rowOverhead is added to the size of each row that counts against a user's limit, so that tiny rows are not free.
 const rowOverhead = 64
 
-func bytesOf(set *rows.Set) int { return set.Bytes() + rowOverhead*set.Len() }
+// size returns the rows that a subscription needs at a tick, and their bytes. A row that is in both parts counts once,
+// because how a query is split can depend on whether a hidden row mentions its user, and no refusal may tell that.
+func (s *subscription) size(tick int64) (count, bytes int) {
+	var sets [2]*rows.Set
+	for i, u := range s.parts {
+		if u.View != nil {
+			sets[i], _ = u.Rows(tick)
+			count, bytes = count+sets[i].Len(), bytes+sets[i].Bytes()
+		}
+	}
+	if shared, personal := sets[0], sets[1]; shared.Tables()&personal.Tables() != 0 {
+		for m := range personal.All() {
+			if shared.Find(m.Hash, m.Row.Table(), m.Row.Key()) != nil {
+				count, bytes = count-1, bytes-len(m.Row.Cells())
+			}
+		}
+	}
+	return count, bytes
+}
+
+// overBudget ends one query whose two parts together need too many rows at a tick, and reports whether there was one.
+// A view that is too large by itself has already ended its run.
+func (g *Group) overBudget(at registry.Stamp) bool {
+	env := &g.hub.config.Views.Env
+	hasOverHalf := func(s slot) bool {
+		if s.view == nil {
+			return false
+		}
+		set, _ := s.view.Rows(at.Tick)
+		return 2*set.Len() > env.MaxRows || 2*set.Bytes() > env.MaxBytes
+	}
+	if g.count.unanswered == g.count.unready && !slices.ContainsFunc(g.slots, hasOverHalf) {
+		return false
+	}
+	for _, s := range g.subscriptions {
+		if s.parts[1].View == nil || !s.complete && !s.answerable(at.Tick) {
+			continue
+		}
+		if count, bytes := s.size(at.Tick); count > env.MaxRows || bytes > env.MaxBytes {
+			s.refuse(env.OverBudget())
+			return true
+		}
+	}
+	return false
+}
 
 func (g *Group) setBytes(bytes int) {
 	g.user.bytes += bytes - g.bytes
@@ -74,13 +118,8 @@ func (g *Group) overLimit(at registry.Stamp) bool {
 		if !s.complete && !s.answerable(at.Tick) {
 			continue
 		}
-		bytes := 0
-		for _, u := range s.parts {
-			if u.View != nil {
-				set, _ := u.Rows(at.Tick)
-				bytes += bytesOf(set)
-			}
-		}
+		count, bytes := s.size(at.Tick)
+		bytes += rowOverhead * count
 		// A new query is refused rather than one that the client already has, and a large one rather than a small one.
 		if total += bytes; bytes > 0 && (culprit == nil || culprit.complete && !s.complete ||
 			culprit.complete == s.complete && bytes > culpritBytes) {

@@ -288,10 +288,15 @@ func (r *run) checkBudget(count, bytes int) {
 	case r.plan.Kind == query.CommonRows: // some user's own view may be smaller
 		panic(abort{errTooBroad})
 	default:
-		// Both have one message, since which is reached first depends on the access path, and so on hidden rows.
-		panic(abort{fmt.Errorf("%w: the query needs over %d rows or %d bytes; give it and each of its relations a smaller "+
-			"limit, or raise budget.query_rows and budget.query_mib", ErrOverBudget, r.env.MaxRows, r.env.MaxBytes)})
+		panic(abort{r.env.OverBudget()})
 	}
+}
+
+// OverBudget returns the error for a query that needs over MaxRows or MaxBytes. Both have one message, since which is
+// reached first depends on the access path, and so on hidden rows.
+func (e *Env) OverBudget() error {
+	return fmt.Errorf("%w: the query needs over %d rows or %d bytes; give it and each of its relations a smaller "+
+		"limit, or raise budget.query_rows and budget.query_mib", ErrOverBudget, e.MaxRows, e.MaxBytes)
 }
 
 func (p *Plan) concerns(r *access.Reader, c *store.Change) bool {
