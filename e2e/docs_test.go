@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -155,6 +156,26 @@ func TestComposeFileAsPlainProcesses(t *testing.T) {
 	s.run(find(text, `docker compose exec levada (.*)`)[0]+" --once").want(0, "Water the terraces", "rows: 1 ")
 }
 
+var notInAnchor = regexp.MustCompile(`[^\pL\d_ -]`)
+
+// checkLinks fails for each link of a document that leads to no file, or to no heading in that file.
+func (w *world) checkLinks(path string) {
+	for _, link := range find(w.file(path[len("../"):]), `\]\(([^):]+)\)`) {
+		file, anchor, _ := strings.Cut(link, "#")
+		target := filepath.Join(filepath.Dir(path), cmp.Or(file, filepath.Base(path)))
+		if _, err := os.Stat(target); err != nil {
+			w.Errorf("%s: %v", path, err)
+			continue
+		}
+		named := func(heading string) bool {
+			return strings.ReplaceAll(notInAnchor.ReplaceAllString(strings.ToLower(heading), ""), " ", "-") == anchor
+		}
+		if anchor != "" && !slices.ContainsFunc(find(w.file(target[len("../"):]), `(?m)^#+ (.*)`), named) {
+			w.Errorf("%s links to %s, which is no heading", path, link)
+		}
+	}
+}
+
 func TestDocumentsNameOnlyWhatExists(t *testing.T) {
 	t.Parallel()
 	w := &world{T: t}
@@ -175,12 +196,10 @@ func TestDocumentsNameOnlyWhatExists(t *testing.T) {
 				t.Errorf("%s has a command or a flag that does not exist: levada %s", path, line)
 			}
 		}
-		for _, link := range find(text, `\]\(([^):#]+)[)#]`) {
-			if _, err := os.Stat(filepath.Join(filepath.Dir(path), link)); err != nil {
-				t.Errorf("%s: %v", path, err)
-			}
-		}
+		w.checkLinks(path)
 	}
+	w.checkLinks("../release/README.md")
+	w.checkLinks("../journal/README.md")
 	for _, flag := range find(w.file("docs/operating.md")+w.file("docs/deploying.md")+w.file("docs/sizing.md"), "`(--[a-z-]+)") {
 		if !strings.Contains(help["serve"]+help["explain"], flag+" ") {
 			t.Errorf("the guide names %s, which is no flag", flag)

@@ -69,6 +69,7 @@ Many figures are from single runs on a busy machine. The entries say which.
 - **Options.** That design; running a row's whole subtree again; sharing subqueries in a graph; or marking what a commit touches, and repairing that from one snapshot. We built only the last. Opening a view is then the same code as refilling it.
 - **Numbers.** It was sized for 200,000 views on a node, with 1,000 opened each second. A commit costs 7 to 8 µs whether 22 other views are open or 200,000.
 - **Wrong guess.** We first kept one slot for each key, and changed it in place. Naming a row by its contents removed three special cases, since an update is then one row lost and another gained. ([002](002-views-as-windows.md))
+- **Since then.** The code was rebuilt as three operators behind one contract, and views are repaired on any core. They still read only snapshots.
 
 ### 9. Users share a view, although their rules differ
 
@@ -77,6 +78,7 @@ Many figures are from single runs on a busy machine. The entries say which.
   and chose to run the query once for a user whom no row mentions.
 - **Numbers.** A thousand members of a board make one view. On a helpdesk with rules for each row, updates of views fell from 48,000 to 7,300 a second, and cores from 2.1 to 1.2.
 - **Wrong guess.** The first version gained nothing, because nearly everyone had some one ticket shared with them. And one relation such as "seen by me" still gave its user the whole list again. ([004](004-rules-and-sharing.md), [180](180-common-views.md))
+- **Since then.** Such a relation runs as a small view of its own, beside the shared list.
 
 ### 10. Plans race, because averages mislead
 
@@ -84,6 +86,7 @@ Many figures are from single runs on a busy machine. The entries say which.
 - **Options.** Copy those statistics; ask the app for hints; or try each candidate plan in turn, and remember the cheapest. We chose to try.
 - **Numbers.** Each plan may read 1,024 rows, then four times as many, until one finishes. The entry measures no alternative.
 - **Wrong guess.** We meant to build partial indexes whole, since a wider index is always correct. Finding ten incidents then walked through a giant tenant, for each client. ([003](003-plans-without-statistics.md), [390](390-three-workloads-from-the-format.md))
+- **Since then.** Replaced. Only the top of a query could race, so a subquery could read hundreds of times too much. Every operator now chooses by counts from the copy, and the node builds missing indexes.
 
 ### 11. Text is ordered by a small collation that we ship
 
@@ -122,21 +125,28 @@ Many figures are from single runs on a busy machine. The entries say which.
 - **Numbers.** Storing first took 2.8 cores where the second took 0.6. With no records, clients uploaded twice as much after a crash, and recovered as fast.
 - **Wrong guess.** We expected Postgres to give way first, and it was the node. We also expected a record to save far more than its 6 KB of upload. ([140](140-records-behind-the-patches.md), [141](141-what-a-record-is-worth.md))
 
-### 16. A dead machine's clients must not drown the living
+### 16. A returning client is resumed by what its rows contain
+
+- **Problem.** A client came back with its version, and was sent what had changed since. But a restored Postgres uses the same versions again, which gave 88 wrong patches in one run. And after a lost slot, 77 to 98% of each replica was sent again.
+- **Options.** Versions are now trusted only within one run of the Postgres server. Otherwise the client describes its rows: by a tree of hashes, a Bloom filter, or a sorted list of short hashes. We built only the last, which needs one message.
+- **Numbers.** The list takes 34 bits a row, where a Bloom filter would need 46. In the test of a fresh copy, one row is sent in place of 99.
+- **Wrong guess.** We had relied on Postgres's system id and timeline to show a restore. Neither changes when a disk is put back. ([510](510-resuming-by-content.md))
+
+### 17. A dead machine's clients must not drown the living
 
 - **Problem.** The first silent death of one machine in five left 11,000 of 200,000 clients served. Handshakes overflowed the survivors' links, so their own clients gave up and joined the storm.
 - **Options.** We tried, in turn: accepting connections only as fast as the link has room, opening more queries at once, and sending arrivals on to nodes with shorter queues. All three stayed.
 - **Numbers.** Recovery went from 166 s to 74, then to about 20, and in the end to between 10 and 12 s.
 - **Wrong guess.** We sent the crowd to the dead: a dead node's last report showed no queue at all, so it looked the best. That cost 6 s. ([121](121-a-dead-machine-took-the-rest-with-it.md), [341](341-steering-arrivals.md))
 
-### 17. A write is one round trip, and nobody answers it
+### 18. A write is one round trip, and nobody answers it
 
 - **Problem.** A write claims its id, checks its rule, changes rows and checks again. Done plainly, that is five round trips with rows locked throughout.
 - **Options.** Those round trips, or one pipeline in which each check raises an error in Postgres. We ran both. Either way, the client learns the outcome from the log, in the same patch as the write's effects.
 - **Numbers.** One update took 165 to 204 µs, in place of 254 to 273.
 - **Wrong guess.** We expected to save four fifths, and saved about a quarter. The better reason was that a frozen node can no longer hold locks. ([050](050-a-write-in-one-round-trip.md))
 
-### 18. Browser tabs share storage, not messages
+### 19. Browser tabs share storage, not messages
 
 - **Problem.** Any tab can die between any two statements, with a write half announced or a patch half passed on.
 - **Options.** The leading tab sends patches to the others, which needs acknowledgements; a SharedWorker; or each tab shows only what it has read back from IndexedDB. We built only the last.
@@ -145,21 +155,22 @@ Many figures are from single runs on a busy machine. The entries say which.
 
 ## Safety
 
-### 19. A hidden row must not change what a query costs
+### 20. A hidden row must not decide whether a query is refused
 
 - **Problem.** No hidden row is sent, but a query was refused if it took too much work, and work was done on hidden rows too. A user could build a query that is refused only if a guess is right.
 - **Options.** Add noise; punish refusals; or look at no unindexed column until the row is known to be readable. We built the last, and test it with two databases that differ only in their hidden rows.
 - **Numbers.** Before, 12 of 12 right guesses were refused, and no wrong one. After, the two are alike, in time too. Keeping views current costs up to a fifth more work, and some searches over ten times as much.
 - **Wrong guess.** We had believed that plain rules were safe. The test found a difference in 288 of its first 1,000 cases. ([114](114-a-budget-is-a-side-channel.md), [410](410-a-hidden-value-steers-nothing.md))
+- **Since then.** Replaced by something simpler: no query is refused for its work, and a budget counts only the rows that the user is sent. Time can still tell. ([536](536-twin-databases.md))
 
-### 20. An app declares its queries
+### 21. An app declares its queries
 
 - **Problem.** Indexed columns could still be guessed. An ordinary user read another tenant's reset token in 9 s.
 - **Options.** A list of exact texts; asking the app's backend, as Zero does; sending a name that the node expands; or sending the query, and matching it against templates. We built only the last, with which an old version of an app keeps working.
 - **Numbers.** One template replaces 192 exact texts for a screen with six filters and three orders. Checking a query takes 250 ns.
 - **Wrong guess.** We expected declarations alone to end guessing. A declared range or cursor still lets a user aim at hidden rows. ([534](534-declared-queries.md), [536](536-twin-databases.md))
 
-### 21. Columns that rules depend on are protected by default
+### 22. Columns that rules depend on are protected by default
 
 - **Problem.** One write rule covered every column. Under our own README's pattern, a user could set their `is_admin`.
 - **Options.** Demand a list of columns for every table; drop forbidden columns silently; or, without a list, protect each column that a rule or a key depends on. We chose the last, and `levada doctor` asks for the list.
@@ -168,7 +179,7 @@ Many figures are from single runs on a busy machine. The entries say which.
 
 ## Knowing that it is right
 
-### 22. Random tests and a checker take Postgres as the judge
+### 23. Random tests and a checker take Postgres as the judge
 
 - **Problem.** The engine and our client share ideas and some code, so their agreeing proves little. And there are too many combinations to test by hand.
 - **Options.** We built two judges. Random cases run in a simulation, against a naive reference and against Postgres. Real runs under faults are recorded, and a checker that was written from the documents alone compares them with SQL.
