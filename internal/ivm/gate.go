@@ -22,7 +22,7 @@ var errTooBroad = errors.New("the view is too broad to be of use")
 // right, and it needs no further changes.
 func (v *View) GiveUp() Output {
 	*v = View{plan: v.plan, args: v.args, result: Result{Fact: query.Holds, Exports: make([]*rows.Set, v.plan.exports)}}
-	return Output{Result: v.result, Routes: Routes{Replace: true}}
+	return Output{Result: v.result, ExportsChanged: true, Routes: Routes{Replace: true}}
 }
 
 func (r *run) fact() query.Fact {
