@@ -30,6 +30,11 @@ func (a *Account) AsNew(now time.Duration) bool { return a.paidUntil <= now-cred
 // Tasks returns how many of the account's tasks are waiting for a core.
 func (a *Account) Tasks() int { return len(a.fresh) + len(a.paused) }
 
+// covers reports whether the user could have so much more work done without going into debt.
+func (a *Account) covers(now, cost time.Duration) bool {
+	return max(a.paidUntil, now-credit)+cost*usersPerCore <= now
+}
+
 func (a *Account) charge(now, cost time.Duration) {
 	a.paidUntil = min(max(a.paidUntil, now-credit)+cost*usersPerCore, now+mostDebt)
 }

@@ -114,7 +114,11 @@ func (q *Queue) dueTime(payer *Account, class Class, since time.Duration) time.D
 		if b.tasks > 0 {
 			due = max(due, min(b.lastDue+stretch*b.mean, q.Now+mostSpread))
 		}
-		b.lastDue = due
+		// A user's tasks hold places in the line only as far as its credit covers them. Otherwise a few users with many
+		// costly queries would fill the line before any of them is in debt.
+		if payer.covers(q.Now, time.Duration(payer.Tasks())*b.mean) {
+			b.lastDue = due
+		}
 	}
 	return due
 }
