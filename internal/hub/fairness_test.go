@@ -229,3 +229,22 @@ func TestAUserWhoseViewsOutrunTheNodeIsServedOrRefusedByTheDeadline(t *testing.T
 		}
 	}
 }
+
+// The user's views need three times the time between ticks to be repaired, so they keep skipping ticks.
+func TestViewsThatCannotKeepUpStillMeetAtSomeTicks(t *testing.T) {
+	const between = 100 * time.Millisecond
+	n := newNode(t, slowReads(15_000))
+	d := n.scan(1, 5)
+	d.open(notice, 0)
+	n.notices(10)
+	n.wait(time.Minute)
+	began, heard, silence := n.now(), n.now(), time.Duration(0)
+	d.onPatch = func() { heard = n.now() }
+	for tick := range 600 {
+		n.advance(n.ops(row.Update, "notice", 10, func(i int) []int { return []int{i, 100 + tick} })...)
+		n.runFor(began + time.Duration(tick+1)*between - n.now())
+		silence = max(silence, n.now()-heard)
+	}
+	atMost(t, "the longest without a patch", silence, 3*time.Second)
+	n.expect("refusals, and whether ticks were skipped", []any{n.Stats.Refusals, n.stats.Rehydrations > 100}, []any{0, true})
+}

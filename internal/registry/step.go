@@ -27,24 +27,26 @@ type step struct {
 	counted int // of the work, which has been reported to the run
 }
 
-// catchUpWithin is how far a view may fall behind before it is hydrated at the latest tick instead, if that is cheaper.
+// catchUpWithin is how far a view may fall behind before it is hydrated at a later tick instead, if that is cheaper.
 // A view never merges ticks: its routes at one tick depend on what it found at the tick before.
 const catchUpWithin = 250 * time.Millisecond
 
 // Start implements sched.Job.
 func (v *View) Start() sched.Step {
 	r := v.registry
-	if v.state == behind && r.queue.Now-v.pinned.arrived > catchUpWithin && v.backlog() > 2*int(v.fillWork) {
-		v.discard()
-	}
 	at, base := r.ticks.latest(), v.key.base
 	if v.state == behind {
-		at = v.hits[0].tick
+		if at = v.skipTo(); at == nil {
+			at = v.hits[0].tick
+		} else {
+			v.discard()
+			v.skipped = r.queue.Now
+		}
 	}
 	if base != nil {
 		// A personal part is never ahead of its base. A new one starts from where that is.
 		if v.state != behind && base.since <= base.through {
-			at = r.ticks.at(min(base.through, at.number))
+			at = r.ticks.at(min(base.through, max(at.number, base.since)))
 		}
 		if base.through < at.number {
 			r.Await(base, v)
@@ -64,10 +66,32 @@ func (v *View) Start() sched.Step {
 	return s
 }
 
-// backlog estimates the work of the repairs that hydrating the view again would save.
-func (v *View) backlog() (work int) {
+// meetEvery is how far apart the ticks are that views skip to when they cannot keep up.
+const meetEvery = keepResults
+
+// skipTo returns the tick at which a view that is behind is to be hydrated again, or nil if it is to be repaired.
+//
+// That is the latest tick, unless the view has lately skipped already. A client needs a tick at which all its views have
+// a result, and several that each kept skipping to the latest would never have one. So those all skip to the same ticks.
+func (v *View) skipTo() *tick {
+	ticks, now := &v.registry.ticks, v.registry.queue.Now
+	if now-v.pinned.arrived <= catchUpWithin {
+		return nil
+	}
+	to := ticks.latest()
+	if v.skipped != 0 && now-v.skipped < 4*meetEvery {
+		to = ticks.wholeBefore(now.Truncate(meetEvery))
+	}
+	if to == nil || v.backlog(to.number) <= 2*int(v.fillWork) {
+		return nil
+	}
+	return to
+}
+
+// backlog estimates the work of the repairs that hydrating the view again at a tick would save.
+func (v *View) backlog(last int64) (work int) {
 	const stepWork = int(sched.TaskPrice / sched.ReadPrice)
-	last, ticks := v.registry.ticks.latest().number, 0
+	ticks := 0
 	if base := v.key.base; base != nil {
 		last = min(last, base.through)
 	}

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/levada-sync/levada/internal/ivm/route"
@@ -53,6 +54,15 @@ func (ts *ticks) latest() *tick { return ts.kept[len(ts.kept)-1] }
 func (ts *ticks) at(number int64) *tick { return ts.kept[number-ts.kept[0].number] }
 
 func (ts *ticks) after(t *tick) []*tick { return ts.kept[t.number-ts.kept[0].number+1:] }
+
+// wholeBefore returns the last whole tick that arrived before a time, or nil if that is no longer kept.
+func (ts *ticks) wholeBefore(when time.Duration) *tick {
+	i := sort.Search(len(ts.kept), func(i int) bool { return ts.kept[i].arrived >= when })
+	if i == 0 || ts.kept[i-1].whole.Tick < ts.kept[0].number {
+		return nil
+	}
+	return ts.at(ts.kept[i-1].whole.Tick)
+}
 
 func (ts *ticks) oldestPinned() *tick {
 	if i := slices.IndexFunc(ts.kept, func(t *tick) bool { return t.pins > 0 }); i >= 0 {

@@ -46,9 +46,10 @@ type View struct {
 	payer      int32  // the subscriber that paid last
 	size       int    // in bytes
 	holder     *sched.Account
-	facts      sched.Bucket // limits how often a ValueSet's fact may change
-	fillWork   int32        // of its latest hydration
-	repairWork int32        // of its latest repair
+	skipped    time.Duration // when it last skipped ticks, or 0
+	facts      sched.Bucket  // limits how often a ValueSet's fact may change
+	fillWork   int32         // of its latest hydration
+	repairWork int32         // of its latest repair
 
 	// running belongs to the view's step while that has begun.
 	running ivm.View
