@@ -334,3 +334,27 @@ func TestAHydrationFromBeforeANewTableDoesNotLookForItInThePast(t *testing.T) {
 	n.must(n.Err())
 	n.expect("rows", early.rows(), 4)
 }
+
+// The shared list outlasts the migration, and is still at a tick before it when a user's own rows are to be added.
+func TestAPersonalPartOnANewTableWaitsForItsBaseToReachThatTable(t *testing.T) {
+	n := newNodeOf(t, openRules, trackerTables())
+	n.project(0, 3)
+	n.connect(1).open(withMyMarks, 1)
+	n.wait(time.Second)
+	n.stuck = viewWork
+	n.commit(n.op(row.Update, "task", 1, 1, 9))
+	n.stuck = nil
+	n.migrate(func(s *row.Schema) {
+		s.Tables = append(s.Tables, intTable("mark", 2, []string{"task", "label"}))
+		s.Tables[5].ID, s.Tables[5].Revision = 5, 1
+		s.Rules = []byte(strings.Replace(openRules, "{", `{"mark": {"read": true},`, 1))
+	})
+	n.commit(n.op(row.Insert, "mark", 1, 2))
+	late := n.connect(2)
+	late.open(strings.Replace(withMyMarks, `"tag"`, `"mark"`, 1), 1)
+	n.wait(time.Second)
+	n.unstick()
+	n.wait(time.Second)
+	n.must(n.Err())
+	n.expect("rows: the tasks and a mark", late.rows(), 4)
+}

@@ -44,11 +44,12 @@ func (v *View) Start() sched.Step {
 		}
 	}
 	if base != nil {
-		// A personal part is never ahead of its base. A new one starts from where that is.
+		// A personal part is never ahead of its base. A new one starts from where that is, but not from before it was
+		// asked for: its base may have outlasted a migration, and an earlier snapshot may lack its tables.
 		if v.state != behind && base.since <= base.through {
 			at = r.ticks.at(min(base.through, max(at.number, base.since)))
 		}
-		if base.through < at.number {
+		if base.through < max(at.number, v.created) {
 			r.Await(base, v)
 			return nil
 		}

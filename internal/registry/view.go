@@ -33,6 +33,7 @@ type View struct {
 	plan       *plan
 	key        viewKey
 	dependents []*View // personal parts that have this view as their base
+	created    int64   // the latest tick when it was first asked for
 	err        error
 
 	owner      route.Owner // 0 if it is polled, or not hydrated
@@ -87,7 +88,7 @@ type result struct {
 
 func (r *Registry) newView(key viewKey, form query.Form, class sched.Class) *View {
 	v := &View{since: math.MaxInt64, registry: r, key: key, plan: r.plans.use(form), class: class, place: int32(len(r.all))}
-	v.task.Job, v.size = v, viewSize+len(key.Args)
+	v.task.Job, v.size, v.created = v, viewSize+len(key.Args), r.ticks.latest().number
 	r.views[key], r.all = v, append(r.all, v)
 	if base := key.base; base != nil {
 		v.basePlace, base.dependents = int32(len(base.dependents)), append(base.dependents, v)
