@@ -72,6 +72,33 @@ func TestANewcomerWaitsBehindLittleOfWhatManyAttackersAsk(t *testing.T) {
 	atMost(t, "the work of each attacker that a newcomer waits for in their first moment", waited/attackers, scanCost)
 }
 
+// So many attackers fill a core while each is still within its share, so at first none of them is in debt.
+func TestAnOpenIsAnsweredWithinASecondFromTheStartOfAnAttack(t *testing.T) {
+	const attackers = 100
+	for _, connected := range []bool{false, true} {
+		n := noticeBoard(t)
+		connect := n.connect
+		if connected {
+			devices := map[int]*device{}
+			for person := range attackers + 10 {
+				devices[person] = n.connect(person)
+			}
+			connect = func(person int) *device { return devices[person] }
+			n.wait(time.Minute)
+		}
+		for person := range attackers {
+			for d, i := connect(person), 0; i < 50; i++ {
+				d.open(scanAll, -1000*person-i)
+			}
+		}
+		for i := range 10 {
+			d := connect(attackers + i)
+			atMost(t, "an honest user's wait", n.runUntil(d.answered(d.open(notice, i))), time.Second)
+			n.runFor(200 * time.Millisecond)
+		}
+	}
+}
+
 func TestOfThoseInDebtOneWhoAsksForLittleFinishesFirst(t *testing.T) {
 	const users, own = 11, 4 * scanCost
 	n := noticeBoard(t)
