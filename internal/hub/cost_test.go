@@ -6,6 +6,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sched"
+	"github.com/levada-sync/levada/internal/store/storetest"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -215,11 +216,11 @@ func TestQueriesFindTheIndexesThatPostgresWould(t *testing.T) {
 	only := func(column int, test string, values ...row.Cell) []row.Restriction {
 		return []row.Restriction{{Column: column, Ranges: row.Ranges(test, values...)}}
 	}
-	posts := intTable("post", 1, []string{"id", "author", "parent", "public", "at", "due"},
+	posts := storetest.IntTable("post", 1, []string{"id", "author", "parent", "public", "at", "due"},
 		[]row.Sort{{Column: 1}}, []row.Sort{{Column: 2}}, []row.Sort{{Column: 4, Desc: true}}, []row.Sort{{Column: 5}})
 	posts.Indexes[1].Only, posts.Indexes[2].Only = only(2, "is not null"), only(3, "=", row.AppendInt(nil, 1))
 	n := newNodeOf(t, `{"post": {"read": true}, "person": {"read": true}}`,
-		[]*row.Table{posts, intTable("person", 1, []string{"id", "team"})})
+		[]*row.Table{posts, storetest.IntTable("person", 1, []string{"id", "team"})})
 	n.insert("person", 300, func(i int) []int { return []int{i, i} })
 	n.insert("post", 25_000, func(i int) []int { return []int{i, i / 5, i + 1, int(bit(i%5000 == 0)), i, i} })
 

@@ -46,27 +46,13 @@ const (
 	scanAll = `{"from": "notice", "where": {"or": [["value", "<", {"param": "p"}], ["value", ">", 1000000000]]}}`
 )
 
-func intTable(name string, keys int, columns []string, indexes ...[]row.Sort) *row.Table {
-	t := &row.Table{Name: name}
-	for i, column := range columns {
-		t.Columns = append(t.Columns, row.Column{Name: column, Type: row.Type{Kind: row.Int, Name: "int8"}})
-		if i < keys {
-			t.Key = append(t.Key, i)
-		}
-	}
-	for _, order := range indexes {
-		t.Indexes = append(t.Indexes, &row.Index{Order: order})
-	}
-	return t
-}
-
 // trackerTables are the tables 1 to 4 of most tests.
 func trackerTables() []*row.Table {
 	return []*row.Table{
-		intTable("notice", 1, []string{"id", "value"}),
-		intTable("member", 2, []string{"project", "person"}, []row.Sort{{Column: 1}}),
-		intTable("task", 1, []string{"id", "project", "rank"}, []row.Sort{{Column: 1}, {Column: 2, Desc: true}}),
-		intTable("tag", 2, []string{"task", "label"}, []row.Sort{{Column: 1}}),
+		storetest.IntTable("notice", 1, []string{"id", "value"}),
+		storetest.IntTable("member", 2, []string{"project", "person"}, []row.Sort{{Column: 1}}),
+		storetest.IntTable("task", 1, []string{"id", "project", "rank"}, []row.Sort{{Column: 1}, {Column: 2, Desc: true}}),
+		storetest.IntTable("tag", 2, []string{"task", "label"}, []row.Sort{{Column: 1}}),
 	}
 }
 
@@ -189,15 +175,7 @@ func atMost[T ~int | ~int64](t testing.TB, what string, got, most T) {
 }
 
 func (n *node) op(kind row.OpKind, table string, values ...int) row.Op {
-	var cells row.Row
-	for _, v := range values {
-		cells = cells.Append(row.AppendInt(nil, int64(v)))
-	}
-	op := row.Op{Kind: kind, Table: n.Compiler().Schema().Table(table).ID, Row: cells}
-	if kind == row.Delete {
-		op.Key, op.Row = cells, nil
-	}
-	return op
+	return storetest.IntOp(kind, n.Compiler().Schema().Table(table), values...)
 }
 
 func (n *node) ops(kind row.OpKind, table string, count int, values func(i int) []int) (ops []row.Op) {

@@ -14,6 +14,7 @@ import (
 	"github.com/levada-sync/levada/internal/resume"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/store/storetest"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -106,7 +107,7 @@ func TestARowWhoseFileIsCutShortIsDamage(t *testing.T) {
 func withNotes(t testing.TB, tune ...func(*Config)) *node {
 	const noteRule = `{"note": {"read": {"exists": {"from": "task", "on": {"id": "task"}, "where": ` + isMember + `}}},`
 	return newNodeOf(t, strings.Replace(rules, "{", noteRule, 1),
-		append(trackerTables(), intTable("note", 1, []string{"id", "task", "value"}, []row.Sort{{Column: 1}})), tune...)
+		append(trackerTables(), storetest.IntTable("note", 1, []string{"id", "task", "value"}, []row.Sort{{Column: 1}})), tune...)
 }
 
 // Each of these asks about note 1 under every notice, so that whatever a right guess costs is multiplied.
@@ -189,7 +190,7 @@ func TestNoQueryReadsAnIndexThatHasASecretColumn(t *testing.T) {
 // The rule is looked up for each row, since no index leads from a user to the notes that the user may read.
 func TestHiddenRowsThatAQueryPassesOverDoNotCountAgainstItsBudget(t *testing.T) {
 	const rule = `{"note": {"read": {"not": {"exists": {"from": "notice", "on": {"id": "id"}}}}},`
-	n := newNodeOf(t, strings.Replace(rules, "{", rule, 1), append(trackerTables(), intTable("note", 1, []string{"id"})),
+	n := newNodeOf(t, strings.Replace(rules, "{", rule, 1), append(trackerTables(), storetest.IntTable("note", 1, []string{"id"})),
 		func(c *Config) { c.Views.Env.MaxRows = 100 })
 	n.notices(1000)
 	n.insert("note", 1001, func(i int) []int { return []int{i} })

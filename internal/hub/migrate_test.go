@@ -8,6 +8,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/storetest"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -61,7 +62,7 @@ func TestAMigrationOpensOnlyTheViewsOfItsOwnTables(t *testing.T) {
 		opened, sent int
 	}{
 		{"a table", func(s *row.Schema) {
-			s.Tables = append(s.Tables, intTable("new", 1, []string{"id"}))
+			s.Tables = append(s.Tables, storetest.IntTable("new", 1, []string{"id"}))
 			s.Tables[5].ID, s.Tables[5].Revision = 5, 1
 		}, 0, 0},
 		{"a write rule", func(s *row.Schema) {
@@ -321,7 +322,7 @@ func TestAHydrationFromBeforeANewTableDoesNotLookForItInThePast(t *testing.T) {
 	n.advance(n.op(row.Insert, "notice", 3, 7))
 
 	n.migrate(func(s *row.Schema) {
-		s.Tables = append(s.Tables, intTable("new", 1, []string{"id"}))
+		s.Tables = append(s.Tables, storetest.IntTable("new", 1, []string{"id"}))
 		s.Tables[5].ID, s.Tables[5].Revision = 5, 1
 		s.Rules = []byte(`{"notice": {"read": true}, "new": {"read": true}}`)
 	})
@@ -345,7 +346,7 @@ func TestAPersonalPartOnANewTableWaitsForItsBaseToReachThatTable(t *testing.T) {
 	n.commit(n.op(row.Update, "task", 1, 1, 9))
 	n.stuck = nil
 	n.migrate(func(s *row.Schema) {
-		s.Tables = append(s.Tables, intTable("mark", 2, []string{"task", "label"}))
+		s.Tables = append(s.Tables, storetest.IntTable("mark", 2, []string{"task", "label"}))
 		s.Tables[5].ID, s.Tables[5].Revision = 5, 1
 		s.Rules = []byte(strings.Replace(openRules, "{", `{"mark": {"read": true},`, 1))
 	})

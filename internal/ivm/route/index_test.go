@@ -1,0 +1,73 @@
+package route
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/store/storetest"
+)
+
+// hits lists the views that a batch reaches.
+type hits []string
+
+func (h *hits) Hit(view string, _ int) { *h = append(*h, view) }
+func (h *hits) Passed(string)          {}
+
+func change(t *row.Table, old, new row.Row) *Batch {
+	return &Batch{Changes: []store.Change{{Table: t, Old: store.Stored{Row: old}, New: store.Stored{Row: new}}}}
+}
+
+func TestAChangeReachesTheViewsWithItsOldOrNewKeyAndPoint(t *testing.T) {
+	post := storetest.IntTable("post", 1, []string{"id", "board", "rank"})
+	order := []row.Sort{{Column: 2}}
+	byBoard, x := NewTemplate(Template{Table: post, Columns: []int{1}, Order: order}), NewIndex[string](4)
+	x.AddTemplates([]*Template{byBoard})
+	register := func(name string, board, lastRank int) Owner {
+		owner, last := x.NewOwner(name), storetest.IntRow(0, board, lastRank)
+		x.Add(owner, []Key{byBoard.Key(rows.Hasher{}, byBoard.AppendValues(nil, last), 0)})
+		x.SetRange(owner, Range{High: Point(AppendOrder(nil, post, order, last), 0xff)})
+		return owner
+	}
+	register("short", 1, 10)
+	register("long", 1, 1000)
+	x.RemoveOwner(register("removed", 2, 1000))
+	register("other", 2, 1000)
+	for _, c := range []struct {
+		old, new row.Row
+		want     hits
+	}{
+		{nil, storetest.IntRow(1, 1, 10), hits{"short", "long"}},
+		{storetest.IntRow(1, 1, 500), nil, hits{"long"}},
+		{storetest.IntRow(1, 1, 500), storetest.IntRow(1, 2, 500), hits{"long", "other"}},
+		{storetest.IntRow(1, 1, 5000), storetest.IntRow(1, 3, 5), nil},
+	} {
+		var got hits
+		if x.Route(change(post, c.old, c.new), &got); !slices.Equal(got, c.want) {
+			t.Errorf("%v to %v reached %v, want %v", c.old, c.new, got, c.want)
+		}
+	}
+}
+
+func TestAChangeIsLookedUpUnderABoundedNumberOfTemplates(t *testing.T) {
+	wide, x := storetest.IntTable("wide", 1, make([]string, 20)), NewIndex[string](4)
+	var taken [][]*Template
+	for i := range 20 * 20 {
+		if plan := []*Template{NewTemplate(Template{Table: wide, Columns: []int{i / 20, i % 20}})}; x.AddTemplates(plan) {
+			taken = append(taken, plan)
+		}
+	}
+	b := change(wide, nil, storetest.IntRow(make([]int, 20)...))
+	if x.Route(b, new(hits)); len(b.keys) != maxTemplates || len(taken) != maxTemplates {
+		t.Errorf("%d plans were taken, and a change has %d keys", len(taken), len(b.keys))
+	}
+	further := []*Template{NewTemplate(Template{Table: wide})}
+	if !x.AddTemplates(taken[1]) || x.AddTemplates(further) {
+		t.Error("a full index must take a plan whose templates it has, and no other")
+	}
+	if x.RemoveTemplates(taken[0]); !x.AddTemplates(further) {
+		t.Error("a template that is no longer used keeps its place")
+	}
+}

@@ -1,0 +1,157 @@
+package rows
+
+import (
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/storetest"
+)
+
+type modelKey struct {
+	table uint32
+	key   string
+}
+
+func keyOf(r *Row) modelKey { return modelKey{r.Table(), string(r.Key())} }
+
+// A set grows to thousands of rows and shrinks to none, so that it is divided again both ways. Every earlier version must
+// stay as it was, since patches are made from those.
+func TestASetIsLikeAMap(t *testing.T) {
+	tables := row.NewSchema([]*row.Table{
+		row.Ledger(), storetest.IntTable("a", 1, []string{"id", "value"}), storetest.IntTable("b", 1, []string{"id", "value"}),
+	}).Tables[1:]
+	for distinct, ids := range map[uint64]int{0: 3000, 1: 40, 7: 200, 300: 1000} {
+		random, hasher, cache := rand.New(rand.NewPCG(distinct, 1)), Hasher{Seed: 1, Distinct: distinct}, NewCache(16)
+		sets, models := []*Set{nil}, []map[modelKey]Member{{}}
+		const steps = 300
+		for step := 1; step <= steps; step++ {
+			before := models[step-1]
+			model, touched := maps.Clone(before), map[modelKey]bool{}
+			var changes []Member
+			change := func(table *row.Table, id int, count int32) {
+				r := cache.Row(table, storetest.IntRow(id, 1<<(8*random.IntN(3))), uint64(step))
+				key := keyOf(r)
+				if touched[key] {
+					return
+				}
+				old := model[key]
+				if old.Row != nil && random.IntN(2) == 0 {
+					r = old.Row
+				}
+				next := Member{hasher.Key(r.Table(), r.Key()), count, r}
+				if touched[key] = true; old.Row != nil {
+					changes = append(changes, Member{old.Hash, -old.Count, old.Row})
+				}
+				for range count {
+					changes = append(changes, Member{next.Hash, 1, r})
+				}
+				if model[key] = next; count == 0 {
+					delete(model, key)
+				}
+			}
+			for range random.IntN(1 + ids>>random.IntN(8)) {
+				count := 1 + random.Int32N(3)
+				if step > steps/2 || random.IntN(4) == 0 {
+					count = 0
+				}
+				change(tables[random.IntN(2)], random.IntN(ids), count)
+			}
+			for id := 0; step == steps && id < 2*ids; id++ {
+				change(tables[id%2], id/2, 0)
+			}
+			random.Shuffle(len(changes), func(i, j int) { changes[i], changes[j] = changes[j], changes[i] })
+
+			set, visible := sets[step-1].Apply(changes)
+			if same := maps.EqualFunc(before, model, func(a, b Member) bool { return a.Row.SameCells(b.Row) }); visible == same {
+				t.Fatalf("step %d: the change is said to be visible: %v", step, visible)
+			}
+			sets, models = append(sets, set), append(models, model)
+			for _, earlier := range []int{step - 1, random.IntN(step)} {
+				checkSet(t, sets[earlier], models[earlier], model)
+				checkDiff(t, sets[earlier], set, models[earlier], model)
+			}
+		}
+		if sets[steps] != nil || sets[steps/2].Len() < ids {
+			t.Errorf("it grew to %d rows, and ended with %d", sets[steps/2].Len(), sets[steps].Len())
+		}
+	}
+}
+
+// checkSet also looks for the rows of another model, most of which are absent.
+func checkSet(t *testing.T, set *Set, model, other map[modelKey]Member) {
+	t.Helper()
+	count, bytes, last := 0, 0, uint32(0)
+	for m := range set.All() {
+		if m != model[keyOf(m.Row)] || m.Hash < last || set.Tables()&TableBit(m.Row.Table()) == 0 {
+			t.Fatalf("it has %+v after the hash %d, and should have %+v", m, last, model[keyOf(m.Row)])
+		}
+		count, bytes, last = count+1, bytes+len(m.Row.Cells()), m.Hash
+	}
+	if count != len(model) || set.Len() != count || set.Bytes() != bytes {
+		t.Fatalf("it has %d of %d rows with %d bytes, and counts %d with %d", count, len(model), bytes, set.Len(), set.Bytes())
+	}
+	for key, m := range other {
+		if set.Find(m.Hash, key.table, []byte(key.key)) != model[key].Row {
+			t.Fatalf("it finds the wrong row for %v", key)
+		}
+	}
+}
+
+func checkDiff(t *testing.T, from, to *Set, before, after map[modelKey]Member) {
+	t.Helper()
+	patched := maps.Clone(before)
+	Diff(from, to, func(hash uint32, old, new *Row) {
+		some := old
+		if some == nil {
+			some = new
+		}
+		key := keyOf(some)
+		if old == new || old != patched[key].Row {
+			t.Fatalf("the difference for %v is from the wrong row, or none", key)
+		}
+		if patched[key] = (Member{Hash: hash, Row: new}); new == nil {
+			delete(patched, key)
+		}
+	})
+	if !maps.EqualFunc(patched, after, func(a, b Member) bool { return a.Row == b.Row && a.Hash == b.Hash }) {
+		t.Fatal("the difference does not lead from one set to the other")
+	}
+}
+
+func TestASmallChangeOfALargeSetCopiesOneBucket(t *testing.T) {
+	table, cache := storetest.IntTable("a", 1, []string{"id"}), NewCache(16)
+	member := func(id int) Member {
+		r := cache.Row(table, storetest.IntRow(id), 1)
+		return Member{Hasher{}.Key(r.Table(), r.Key()), 1, r}
+	}
+	var members []Member
+	for id := range 50_000 {
+		members = append(members, member(id))
+	}
+	large, _ := (*Set)(nil).Apply(members)
+	next, _ := large.Apply([]Member{member(-1)})
+	copied := 0
+	for i, bucket := range next.buckets {
+		if len(bucket) > 0 && (len(large.buckets[i]) == 0 || &bucket[0] != &large.buckets[i][0]) {
+			copied += len(bucket)
+		}
+	}
+	if copied == 0 || copied > 3*bucketSize {
+		t.Errorf("%d members were copied", copied)
+	}
+}
+
+func TestARowKeepsItsKeyWhereverThatIsAmongItsCells(t *testing.T) {
+	for column := range 2 {
+		table := storetest.IntTable("a", 0, []string{"x", "y"})
+		table.Key = []int{column}
+		cells := storetest.IntRow(10, 11)
+		r := NewCache(1).Row(table, cells, 1<<40+7)
+		if clear(cells); string(r.Cells()) != string(storetest.IntRow(10, 11)) ||
+			string(r.Key()) != string(storetest.IntRow(10+column)) || r.Version() != 1<<40+7 {
+			t.Errorf("the cells are %v, the key %v and the version %d", r.Cells(), r.Key(), r.Version())
+		}
+	}
+}
