@@ -5,7 +5,7 @@ import "github.com/levada-sync/levada/internal/store"
 // operator is one step of a view's pipeline. For each tick, a view runs its lists from the root down, and for each list
 // it runs three operators in turn: the feed if it has one, each exists subquery of its condition, and the list itself.
 //
-// Every operator keeps to these rules.
+// The scripts in testdata show each operator through a series of changes. Every operator keeps to these rules.
 //
 //  1. It reads only the snapshot after the tick. So no lookup ever sees a change half applied, and a row that a
 //     transaction changed together with its parent is judged once, against the final state of both.
