@@ -37,6 +37,9 @@ const (
 
 	// mostPaused bounds the tasks of one account that are part way through, since each holds memory and a snapshot.
 	mostPaused = 8
+	// leastExpected is what a task in a backlog is taken to cost at least, with the patch that it leads to. Without it, a
+	// class that has run only trivial tasks so far would not spread its first backlog at all.
+	leastExpected = FramePrice
 	// mostSpread bounds how far into the future a class's backlog is spread.
 	mostSpread = 3 * time.Second
 )

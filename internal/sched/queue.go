@@ -111,12 +111,13 @@ func (q *Queue) Add(t *Task, payer *Account, class Class, since time.Duration) {
 func (q *Queue) dueTime(payer *Account, class Class, since time.Duration) time.Duration {
 	due, b := since+classes[class].delay, &q.classes[class]
 	if stretch := classes[class].stretch; stretch > 0 && !payer.Heavy(q.Now) {
+		expected := max(b.mean, leastExpected)
 		if b.tasks > 0 {
-			due = max(due, min(b.lastDue+stretch*b.mean, q.Now+mostSpread))
+			due = max(due, min(b.lastDue+stretch*expected, q.Now+mostSpread))
 		}
 		// A user's tasks hold places in the line only as far as its credit covers them. Otherwise a few users with many
 		// costly queries would fill the line before any of them is in debt.
-		if payer.covers(q.Now, time.Duration(payer.Tasks())*b.mean) {
+		if payer.covers(q.Now, time.Duration(payer.Tasks())*expected) {
 			b.lastDue = due
 		}
 	}
