@@ -140,9 +140,14 @@ func (g *Group) overLimit(at registry.Stamp) bool {
 }
 
 // makeRoom returns an error unless the user may hold so many more bytes for a subscription. If it may not, but the group
-// has another query in its grace period, that is dropped first.
+// has another query in its grace period, that is dropped first. So are those of the user's other groups.
 func (g *Group) makeRoom(more int, needy *subscription) error {
 	limit := g.hub.config.Limits.UserBytes
+	for i := 0; g.user.bytes+more > limit && g.state != rehearsing && i < len(g.user.groups); i++ {
+		for other := g.user.groups[i]; other != g && len(other.closed) > 0 && g.user.bytes+more > limit; {
+			other.dropOldest()
+		}
+	}
 	if g.user.bytes+more <= limit {
 		return nil
 	}
@@ -151,6 +156,18 @@ func (g *Group) makeRoom(more int, needy *subscription) error {
 		return nil
 	}
 	return userHoldsTooMuch(limit)
+}
+
+// dropOldest cuts the oldest grace period short, and frees its rows' bytes without waiting for the group's next patch.
+func (g *Group) dropOldest() {
+	bytes := g.bytes
+	for _, s := range g.slots {
+		if s.of == g.closed[0] {
+			bytes -= s.sent.Bytes() + rowOverhead*s.sent.Len()
+		}
+	}
+	g.setBytes(max(bytes, 0))
+	g.closed[0].drop()
 }
 
 // Memory returns the bytes that all views and queries hold.
