@@ -57,6 +57,10 @@ type Knobs struct {
 	Rows      int `json:"rows,omitempty"`
 	Bytes     int `json:"bytes,omitempty"`
 	UserBytes int `json:"user_bytes,omitempty"`
+
+	// With either of these, a query may be refused as overloaded.
+	NodeBytes int `json:"node_bytes,omitempty"`
+	WaitMS    int `json:"wait_ms,omitempty"`
 }
 
 // Crash comes in the middle of a step's work, after so many events of the whole run. An event is a message, a tick, the

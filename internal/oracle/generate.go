@@ -79,6 +79,12 @@ func (g *generator) knobs() {
 	} else if g.chance(3) {
 		k.UserBytes = 2000 + g.IntN(8000)
 	}
+	switch g.c.Seed % 40 {
+	case 7:
+		k.NodeBytes = 2000 + 300*int(g.c.Seed/40%40)
+	case 27:
+		k.WaitMS = 1 << (g.c.Seed / 40 % 4 * 2)
+	}
 	k.Tuning = ivm.Tuning{Gathered: pick(g, 0, 0, 1, 2), Slack: pick(g, 0, 0, 1, 3), SliceWork: pick(g, 0, 0, 0, 1, 20)}
 	k.Tuning.Impatient, k.Tuning.SortBatch = g.chance(70), pick(g, 0, 1, 3)
 	if k.Tuning.Impatient && g.chance(70) {

@@ -124,6 +124,8 @@ func checkReach(t *testing.T, total Counts) {
 		"answers from Postgres", "distinct answers with rows", "distinct answers with evidence",
 		"shared parts", "personal parts", "common views", "gates that find a row", "gates that gather",
 		"lookups with a driver", "lookups by a union", "lookups that sort", "lookups in a partial index",
+		"lookups that scan backwards", "lookups in over 40 rows",
+		"queries refused by a full node", "queries refused at their deadline",
 		"views with weak hashes", "views that are not shared", "views that are polled",
 		"pieces", "ticks during a task", "rehydrations", "slices of the class long", "slices of the class background",
 		"queries refused", "queries dropped", "frames lost", "crashes",

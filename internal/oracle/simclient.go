@@ -117,10 +117,14 @@ func (c *simClient) checkPatch(p *protocol.Patch, outcomes []core.Outcome) {
 		closedAt, closed := c.closedAt[state.ID]
 		switch {
 		// A query that was never answered has no grace period, and one may be cut short to make room for an open query.
-		case state.State == protocol.Dropped && (!closed || c.now < closedAt+grace && c.synced[state.ID] != nil && c.Knobs.UserBytes == 0):
+		case state.State == protocol.Dropped && (!closed || c.now < closedAt+grace && c.synced[state.ID] != nil && c.Knobs.UserBytes+c.Knobs.NodeBytes == 0):
 			fail("grace", "client %d: query %d was dropped early", c.number, state.ID)
 		case state.Code == protocol.Migrating && c.migrates:
 			c.counts["queries that wait for a migration"]++
+		case state.Code == protocol.Overloaded && c.Knobs.NodeBytes > 0:
+			c.counts["queries refused by a full node"]++
+		case state.Code == protocol.Overloaded && c.Knobs.WaitMS > 0:
+			c.counts["queries refused at their deadline"]++
 		case state.State == protocol.Refused && (state.Code != protocol.OverBudget || !tight):
 			fail("refused: "+string(state.Code), "%s: %s", c.openings[state.ID].text, state.Message)
 		}

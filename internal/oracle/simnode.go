@@ -227,18 +227,28 @@ func (n *simNode) count() {
 }
 
 // notePath counts the kinds of access path that the views take.
-func (n *simNode) notePath(_ *access.Source, path access.Path) {
+func (n *simNode) notePath(source *access.Source, path access.Path) {
+	if len(n.latest().db[source.Table.Name]) > 40 {
+		n.counts["lookups in over 40 rows"]++
+	}
 	if len(path.Legs) > 1 {
 		n.counts["lookups by a union"]++
 	}
 	for _, leg := range path.Legs {
 		for name, has := range map[string]bool{
 			"lookups with a driver": leg.Driver != nil, "lookups that sort": leg.Sorts,
-			"lookups in a partial index": leg.Index != nil && leg.Index.Only != nil,
+			"lookups in a partial index":  leg.Index != nil && leg.Index.Only != nil,
+			"lookups that scan backwards": leg.Index != nil && !leg.Sorts && isBackwards(leg, source.Order),
 		} {
 			if has {
 				n.counts[name]++
 			}
 		}
 	}
+}
+
+// isBackwards reports whether an order begins with the opposite of what an index has after a leg's equalities.
+func isBackwards(leg access.Leg, order []row.Sort) bool {
+	rest := leg.Index.Order[min(len(leg.Prefix), len(leg.Index.Order)):]
+	return len(rest) > 0 && len(order) > 0 && rest[0].Column == order[0].Column && rest[0].Desc != order[0].Desc
 }

@@ -37,8 +37,11 @@ func (n *simNode) begin(epoch row.Epoch, version uint64) {
 	}
 	n.hub = hub.New(hub.Config{
 		Epoch: epoch, Compiler: n.newCompiler, Views: views,
-		Limits: hub.Limits{Queries: plenty, UserBytes: cmp.Or(k.UserBytes, 1<<40), NodeBytes: 1 << 40, Wait: 24 * time.Hour},
-		Grace:  grace, Gap: time.Duration(k.GapMS) * time.Millisecond,
+		Limits: hub.Limits{
+			Queries: plenty, UserBytes: cmp.Or(k.UserBytes, 1<<40), NodeBytes: cmp.Or(k.NodeBytes, 1<<40),
+			Wait: cmp.Or(time.Duration(k.WaitMS)*time.Millisecond, 24*time.Hour),
+		},
+		Grace: grace, Gap: time.Duration(k.GapMS) * time.Millisecond,
 		RecordSoon: time.Duration(k.RecordMS) * time.Millisecond,
 	}, store.Tick{Version: version, Snapshot: n.store.Snapshot()})
 	n.hub.Hold = time.Duration(k.HoldMS) * time.Millisecond
