@@ -426,3 +426,5 @@ Add each new entry at the end.
 - [564](564-an-apps-own-names.md) An app's own names, from its Drizzle schema
 - [565](565-a-test-kit-that-judges-nothing.md) A test kit that judges nothing
 - [572](572-one-install-and-a-dev-loop.md) One install, and a loop for development
+- [600](600-views-that-skip-to-the-same-ticks.md) Views that cannot keep up skip to the same ticks
+- [601](601-places-in-the-line.md) A user's tasks take places in the line only as far as its credit goes
