@@ -62,7 +62,8 @@ var operators = map[query.Op]string{
 	query.Equal: "=", query.NotEqual: "!=", query.Less: "<", query.LessEqual: "<=", query.Greater: ">",
 	query.GreaterEqual: ">=", query.In: "in", query.NotIn: "not in", query.Like: "like", query.NotLike: "not like",
 	query.ILike: "ilike", query.NotILike: "not ilike", query.IsNull: "is null", query.NotNull: "is not null",
-	query.Exists: "exists", query.NotExists: "not exists",
+	query.Contains: "contains", query.NotContains: "does not contain", query.Overlaps: "overlaps",
+	query.NotOverlaps: "does not overlap", query.Exists: "exists", query.NotExists: "not exists",
 }
 
 func (w words) cond(t *row.Table, c *query.Cond) string {
@@ -82,13 +83,16 @@ func (w words) cond(t *row.Table, c *query.Cond) string {
 	case query.Mention:
 		return t.Columns[c.Column].Name + " = the user"
 	case query.After:
-		return "after the cursor"
+		return map[bool]string{false: "after", true: "from"}[c.Inclusive] + " the cursor"
 	}
-	test := t.Columns[c.Column].Name + " " + operators[c.Op]
-	switch c.Op {
+	op, test := c.Op, t.Columns[c.Column].Name
+	if op == query.Nested {
+		op, test = c.Nested.Op, strings.Join(append([]string{test}, c.Nested.Path...), ".")
+	}
+	switch test += " " + operators[op]; op {
 	case query.IsNull, query.NotNull:
 		return test
-	case query.In, query.NotIn:
+	case query.In, query.NotIn, query.Contains, query.NotContains, query.Overlaps, query.NotOverlaps:
 		return test + " (" + w.values(t, c) + ")"
 	}
 	return test + " " + w.values(t, c)
@@ -100,11 +104,15 @@ func (w words) values(t *row.Table, c *query.Cond) string {
 	}
 	args := new(row.Split)
 	args.Reset(w.args)
+	of := t.Type(c.Column)
+	if c.Op == query.Nested {
+		of = query.ElementType(of)
+	}
 	var texts []string
 	for rest := c.Args(args); len(rest) > 0; {
 		var value row.Cell
 		value, rest = rest.Next()
-		texts = append(texts, string(t.Type(c.Column).AppendJSON(nil, value)))
+		texts = append(texts, string(of.AppendJSON(nil, value)))
 	}
 	if len(texts) > listedValues {
 		texts = append(texts[:listedValues], fmt.Sprintf("and %d more", len(texts)-listedValues))
@@ -122,6 +130,9 @@ func sorts(t *row.Table, order []row.Sort) string {
 		names = append(names, t.Columns[s.Column].Name)
 		if s.Desc {
 			names[len(names)-1] += " desc"
+		}
+		if s.NullsLow {
+			names[len(names)-1] += map[bool]string{false: " nulls first", true: " nulls last"}[s.Desc]
 		}
 	}
 	return strings.Join(names, ", ")

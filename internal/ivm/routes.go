@@ -41,6 +41,7 @@ type routing struct {
 type site struct {
 	template *route.Template
 	terms    []access.Term // for the template's columns; at most one is FromList
+	tokens   *query.Cond   // the test whose values are the members, if the template has an Inside
 	through  []*site       // of the subqueries that are routed through this node
 	node     *Node
 }
@@ -105,8 +106,13 @@ func (p *Plan) planCovers(n *Node, source *access.Source, own bool) {
 				if isRoot {
 					t.Order = n.rangeOrder()
 				}
-				terms := termsOf(c, access.FromTest, access.FromParent, access.FromDriver)
-				p.sites[c] = p.newSite(n, t, withList(terms, c), isRoot)
+				terms := withList(termsOf(c, access.FromTest, access.FromParent, access.FromDriver), c)
+				tokens := tokenTest(terms, c)
+				if tokens != nil {
+					t.Inside = &route.Inside{Column: tokens.Column, Path: tokens.Nested.Path}
+				}
+				p.sites[c] = p.newSite(n, t, terms, isRoot)
+				p.sites[c].tokens = tokens
 			}
 			if c.Driver != nil {
 				p.planCovers(p.subqueries[c.Exists.Subquery()], c.Driver, true)
@@ -129,6 +135,19 @@ func withList(terms []access.Term, c *access.Cover) []access.Term {
 	list := lists[max(slices.IndexFunc(lists, func(t access.Term) bool { return t.Test.FromAccess() }), 0)]
 	at, _ := slices.BinarySearchFunc(terms, list.Column, func(t access.Term, column int) int { return t.Column - column })
 	return slices.Insert(terms, at, list)
+}
+
+// tokenTest returns the cover's test of an array or a jsonb value that is to narrow its routes, or nil. A test that takes
+// a key for each of its values is not combined with terms that do.
+func tokenTest(terms []access.Term, c *access.Cover) *query.Cond {
+	test := c.TokenTest()
+	if test == nil {
+		return nil
+	}
+	if _, all := test.NeedsTokens(); !all && slices.ContainsFunc(terms, func(t access.Term) bool { return !t.Single() }) {
+		return nil
+	}
+	return test
 }
 
 // rangeOrder returns the order in which a root's rows lie within a range, or nil.
@@ -181,10 +200,27 @@ func (r *run) appendKeys(keys []route.Key, s *site, parent, driver row.Row, abov
 			r.key = s.template.Table.Type(term.Column).AppendJoinKey(r.key, value)
 		}
 		key := s.template.Key(r.env.Hasher, r.key, above)
-		keys = append(keys, key)
-		for _, child := range s.through {
-			keys = r.appendKeys(keys, child, nil, nil, key)
+		if s.tokens == nil {
+			keys = r.appendThrough(keys, s, key)
+			continue
 		}
+		_, all := s.tokens.NeedsTokens()
+		for members := s.tokens.Args(r.Args); len(members) > 0; {
+			var member row.Cell
+			if member, members = members.Next(); all {
+				members = nil // a row that matters has every one of them, so the first will do
+			}
+			keys = r.appendThrough(keys, s, s.template.MemberKey(r.env.Hasher, member, key))
+		}
+	}
+	return keys
+}
+
+// appendThrough adds one key of a site, and the keys that are routed through it.
+func (r *run) appendThrough(keys []route.Key, s *site, key route.Key) []route.Key {
+	keys = append(keys, key)
+	for _, child := range s.through {
+		keys = r.appendKeys(keys, child, nil, nil, key)
 	}
 	return keys
 }

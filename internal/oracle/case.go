@@ -81,8 +81,8 @@ type Table struct {
 
 // Index is an order, as in the configuration. With Only, which has tests of literals, it is partial.
 type Index struct {
-	Order [][2]string `json:"order"`
-	Only  [][]any     `json:"only,omitempty"`
+	Order [][]string `json:"order"`
+	Only  [][]any    `json:"only,omitempty"`
 }
 
 // Column has a type by its name in Postgres, with [] for an array. A type with labels is an enum.
@@ -212,24 +212,33 @@ func (t *Table) column(name any) *Column { return &t.Columns[t.position(name)] }
 
 // sorting is one column of an order.
 type sorting struct {
-	column *Column
-	desc   bool
+	column           *Column
+	desc, nullsFirst bool
 }
 
 // order returns a query's order, with the key to break ties.
 func (t *Table) order(q object) (order []sorting) {
-	add := func(name any, desc bool) {
-		if !slices.ContainsFunc(order, func(s sorting) bool { return s.column.Name == name }) {
-			order = append(order, sorting{t.column(name), desc})
+	add := func(words ...any) {
+		if !slices.ContainsFunc(order, func(s sorting) bool { return s.column.Name == words[0] }) {
+			last := words[len(words)-1]
+			order = append(order, sorting{t.column(words[0]), words[1] == "desc", last == "desc" || last == "nulls first"})
 		}
 	}
-	for _, pair := range items(q["order"]) {
-		add(items(pair)[0], items(pair)[1] == "desc")
+	for _, words := range items(q["order"]) {
+		add(items(words)...)
 	}
 	for _, name := range t.Key {
-		add(name, false)
+		add(name, "asc")
 	}
 	return order
+}
+
+// cursorOf returns a query's cursor, and whether the rows that tie with it pass.
+func cursorOf(q object) (cursor object, inclusive bool) {
+	if q["start"] != nil {
+		return fields(q["start"]), true
+	}
+	return fields(q["after"]), false
 }
 
 // limit returns a query's limit, or -1.
@@ -296,11 +305,11 @@ func (b binding) failClosed(rule any, negated bool) any {
 			parts = append(parts, b.failClosed(part, negated))
 		}
 		return object{word: parts}
-	case c["exists"] != nil && !negated && !b.lacksClaim(fields(c["exists"])["after"]):
+	case c["exists"] != nil && !negated && !b.lacksClaim([]any{fields(c["exists"])["after"], fields(c["exists"])["start"]}):
 		q := maps.Clone(fields(c["exists"]))
 		q["where"] = b.failClosed(where(q), false)
 		return object{"exists": q}
-	case c == nil && items(rule)[1] == "in":
+	case c == nil && (items(rule)[1] == "in" || items(rule)[1] == "overlaps" && !negated):
 		return rule
 	}
 	return negated

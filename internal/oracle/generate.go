@@ -158,8 +158,8 @@ func (g *generator) tables() {
 		for _, c := range t.Columns {
 			ordered = append(ordered, c.Name)
 		}
-		if g.chance(10) {
-			t.Columns = append(t.Columns, g.column("j", pick(g, unorderedPalettes...)))
+		if g.chance(25) {
+			t.Columns = append(t.Columns, g.column("j", pick(g, unorderedPalettes[0], pick(g, unorderedPalettes...))))
 		}
 		t.Columns = some(g, len(t.Columns), t.Columns)
 		t.Key = pick(g, []string{"id"}, []string{"id"}, []string{"p", "u"}, []string{"p", "id"}, []string{"id", "u"},
@@ -180,9 +180,9 @@ func (g *generator) tables() {
 
 // addIndex adds an index on some columns in any direction, followed by an order or its reverse.
 func (g *generator) addIndex(t *Table, columns []string, order []any, only ...[]any) {
-	var index [][2]string
+	var index [][]string
 	for _, name := range columns {
-		index = append(index, [2]string{name, pick(g, "asc", "asc", "desc")})
+		index = append(index, []string{name, pick(g, "asc", "asc", "desc")})
 	}
 	reverse := g.chance(30)
 	for _, pair := range order {
@@ -190,8 +190,12 @@ func (g *generator) addIndex(t *Table, columns []string, order []any, only ...[]
 		if (items(pair)[1] == "desc") != reverse {
 			direction = "desc"
 		}
+		words := []string{name, direction}
+		if len(items(pair)) > 2 && g.chance(70) {
+			words = append(words, map[bool]string{true: "nulls first", false: "nulls last"}[(items(pair)[2] == "nulls first") != reverse])
+		}
 		if !slices.Contains(columns, name) {
-			index = append(index, [2]string{name, direction})
+			index = append(index, words)
 		}
 	}
 	if len(index) > 0 {

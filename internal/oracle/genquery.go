@@ -92,6 +92,7 @@ func (g *generator) addQuery() {
 var twins = [][2]string{
 	{`"asc"`, `"desc"`}, {`"desc"`, `"asc"`}, {`"limit":1`, `"limit":2`}, {`"limit":2`, `"limit":3`},
 	{`"or":`, `"and":`}, {`"<"`, `"<="`}, {`"="`, `"!="`}, {`"like"`, `"ilike"`},
+	{`"after"`, `"start"`}, {`"nulls first"`, `"nulls last"`}, {`"contains"`, `"overlaps"`}, {`["j","a"`, `["j","b"`},
 	{`{"u":"id"}`, `{"id":"u"}`}, {`["u","=",`, `["id","=",`},
 }
 
@@ -215,7 +216,7 @@ func (a *author) predicate(t *Table, q object) (only [][]any) {
 	}
 	for _, term := range terms {
 		test := items(term)
-		if test == nil || !t.column(test[0]).ordered() || a.chance(40) {
+		if test == nil || items(test[0]) != nil || !t.column(test[0]).ordered() || a.chance(40) {
 			continue
 		}
 		p, op := t.column(test[0]).palette(), pick(a.generator, "=", "!=", "<", "<=", ">", ">=", "in", "is", "is not")
@@ -244,7 +245,11 @@ func (a *author) orderedColumns(t *Table) []Column {
 func (a *author) window(q object, t *Table) {
 	var order []any
 	for _, c := range some(a.generator, pick(a.generator, 0, 1, 1, 2, 3), a.orderedColumns(t)) {
-		order = append(order, []any{c.Name, pick(a.generator, "asc", "desc")})
+		words := []any{c.Name, pick(a.generator, "asc", "desc")}
+		if a.chance(25) {
+			words = append(words, pick(a.generator, "nulls first", "nulls last"))
+		}
+		order = append(order, words)
 		q["order"] = order
 	}
 	if a.chance(60) {
@@ -255,7 +260,7 @@ func (a *author) window(q object, t *Table) {
 		for _, s := range total[:1+a.IntN(len(total))] {
 			after[s.column.Name] = a.operand(s.column)
 		}
-		q["after"] = after
+		q[pick(a.generator, "after", "after", "start")] = after
 	}
 }
 
@@ -309,11 +314,16 @@ func (a *author) cond(t *Table, depth int) any {
 	case n == 99:
 		return a.chance(50)
 	}
+	if t.position("j") >= 0 && a.chance(35) {
+		return a.test(t.column("j"))
+	}
 	return a.test(&t.Columns[a.IntN(len(t.Columns))])
 }
 
 func (a *author) test(c *Column) any {
 	switch {
+	case !c.ordered() && a.chance(85):
+		return a.testInside(c)
 	case !c.ordered() || c.Nullable && a.chance(15):
 		return []any{c.Name, pick(a.generator, "is", "is not", "is not"), nil}
 	case c.palette() == texts && a.chance(40):

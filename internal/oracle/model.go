@@ -41,7 +41,11 @@ func (m *model) record(t *Table, values object) *record {
 		if v == nil && !column.Nullable {
 			v = column.palette().values[len(column.palette().values)/2]
 		}
-		cell, err := table.Type(i).ParseJSON(encode(v))
+		text := encode(v)
+		if column.Type == "jsonb" {
+			text = []byte(printJSON(v))
+		}
+		cell, err := table.Type(i).ParseJSON(text)
 		if err != nil {
 			panic(err)
 		}

@@ -120,8 +120,8 @@ func reindex(t *testing.T, n *node.Node, url string, tables []*Table, total Coun
 func indexSQL(tables []*Table) (statements []string) {
 	for _, t := range tables {
 		for _, index := range t.Indexes {
-			text := fmt.Sprintf("CREATE INDEX ON %s (%s)", t.Name, joinMapped(index.Order, func(pair [2]string) string {
-				return pair[0] + " " + pair[1]
+			text := fmt.Sprintf("CREATE INDEX ON %s (%s)", t.Name, joinMapped(index.Order, func(pair []string) string {
+				return strings.Join(pair, " ")
 			}))
 			for i, test := range index.Only {
 				term := new(translator).test(test[0].(string), t.column(test[0]), test[1].(string), test[2])

@@ -63,8 +63,10 @@ var (
 			`[]`, "interval"),
 	}
 	unorderedPalettes = []*palette{
-		{types: []string{"jsonb"}, values: []any{true, "x", object{}, []any{}}},
-		{types: []string{"text[]"}, values: []any{[]any{}, []any{"a"}, []any{nil, ""}}},
+		{types: []string{"jsonb"}, values: jsonValues},
+		{types: []string{"text[]"}, values: decoded(`[[], ["a"], [null, ""], ["a", "b", "é"], ["b", "A", "b"]]`)},
+		{types: []string{"int2[]"}, values: decoded(`[[], [1], [null, 2], [3, 1, 2], [0, -1, 128]]`)},
+		{types: []string{"numeric[]"}, values: decoded(`[["1.0"], ["0", "1.00", "NaN"], ["10", "9.5"]]`)},
 	}
 	patterns = []any{"%", "", "_", "a%", "%b", "a_", `a\%`, `a\_`, "a_b", "_%_", "A%", "é", "%a%", "%%"}
 )

@@ -89,8 +89,9 @@ func (r *reference) joined(q object, parent *record, order []sorting) (rows []*r
 
 func compareBy(order []sorting, a, b object) int {
 	for _, s := range order {
-		if c := s.column.compare(a[s.column.Name], b[s.column.Name]); c != 0 {
-			if s.desc {
+		x, y := a[s.column.Name], b[s.column.Name]
+		if c := s.column.compare(x, y); c != 0 {
+			if hasNull := x == nil || y == nil; hasNull && s.nullsFirst || !hasNull && s.desc {
 				return -c
 			}
 			return c
@@ -100,7 +101,7 @@ func compareBy(order []sorting, a, b object) int {
 }
 
 func (r *reference) pastCursor(q object, candidate *record) bool {
-	after := fields(q["after"])
+	after, inclusive := cursorOf(q)
 	if len(after) == 0 {
 		return true
 	}
@@ -108,7 +109,8 @@ func (r *reference) pastCursor(q object, candidate *record) bool {
 	for name, v := range after {
 		cursor[name] = r.value(v)
 	}
-	return compareBy(candidate.table.order(q)[:len(cursor)], candidate.values, cursor) > 0
+	order := compareBy(candidate.table.order(q)[:len(cursor)], candidate.values, cursor)
+	return order > 0 || order == 0 && inclusive
 }
 
 func where(q object) any {
@@ -156,6 +158,9 @@ func (r *reference) eval(cond any, on *record) truth {
 	case bool:
 		return truthOf(c)
 	case []any:
+		if name, path, inside := subject(c); inside {
+			return r.testInside(on.table.column(name), on.values[name.(string)], path, c[1].(string), c[2])
+		}
 		return r.test(on.table.column(c[0]), on.values[c[0].(string)], c[1].(string), c[2])
 	}
 	c := cond.(object)

@@ -59,8 +59,10 @@ func (c *Case) schema() *row.Schema {
 
 func (x Index) engineIndex(t *Table) *row.Index {
 	index := new(row.Index)
-	for _, pair := range x.Order {
-		index.Order = append(index.Order, row.Sort{Column: t.position(pair[0]), Desc: pair[1] == "desc"})
+	for _, words := range x.Order {
+		s := row.Sort{Column: t.position(words[0]), Desc: words[1] == "desc"}
+		s.NullsLow = len(words) > 2 && (words[2] == "nulls last") == s.Desc
+		index.Order = append(index.Order, s)
 	}
 	for _, test := range x.Only {
 		op, columnType := test[1].(string), t.column(test[0]).engineType()

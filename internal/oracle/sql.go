@@ -123,10 +123,8 @@ func (t *translator) answer(q object, parent scope) string {
 
 func (s scope) orderBy(q object) string {
 	return joinMapped(s.table.order(q), func(by sorting) string {
-		if by.desc {
-			return s.name(by.column.Name) + " DESC"
-		}
-		return s.name(by.column.Name)
+		return s.name(by.column.Name) + map[bool]string{true: " DESC"}[by.desc] +
+			map[bool]string{true: " NULLS FIRST", false: " NULLS LAST"}[by.nullsFirst]
 	})
 }
 
@@ -166,19 +164,23 @@ func (t *translator) rows(q object, parent scope) (string, scope) {
 
 // cursor starts from the last column: a row is later in this one, or ties and is later in the rest.
 func (t *translator) cursor(q object, s scope) string {
-	after := fields(q["after"])
+	after, inclusive := cursorOf(q)
 	if len(after) == 0 {
 		return "true"
 	}
-	text := "false"
+	text := fmt.Sprint(inclusive)
 	for _, by := range slices.Backward(s.table.order(q)[:len(after)]) {
 		column, value := s.name(by.column.Name), literalSQL(by.column, t.value(after[by.column.Name]))
 		large, small := column, value
 		if by.desc {
 			large, small = value, column
 		}
-		text = fmt.Sprintf("(%[1]s > %[2]s OR %[1]s IS NULL AND %[2]s IS NOT NULL"+
-			" OR %[1]s IS NOT DISTINCT FROM %[2]s AND %[3]s)", large, small, text)
+		null, present := column, value
+		if by.nullsFirst {
+			null, present = value, column
+		}
+		text = fmt.Sprintf("(%s > %s OR %s IS NULL AND %s IS NOT NULL OR %[1]s IS NOT DISTINCT FROM %[2]s AND %[5]s)",
+			large, small, null, present, text)
 	}
 	return text
 }
@@ -188,6 +190,9 @@ func (t *translator) cond(cond any, s scope) string {
 	case bool:
 		return fmt.Sprint(c)
 	case []any:
+		if name, path, inside := subject(c); inside {
+			return "(" + t.testInside(s.name(name), s.table.column(name), path, c[1].(string), c[2]) + ")"
+		}
 		return "(" + t.test(s.name(c[0]), s.table.column(c[0]), c[1].(string), c[2]) + ")"
 	}
 	c := cond.(object)

@@ -54,8 +54,11 @@ func (b *binder) cond(t *condTemplate) *Cond {
 	}
 	before := b.unusable
 	c := b.bindCond(t)
+	if t.nested {
+		c = nest(c, t.path)
+	}
 	// A list, an And, an Or and an Exists can only lose by a NULL inside them. The rest could gain.
-	if b.rule && b.unusable > before && t.op != In && t.op != And && t.op != Or && t.op != Exists {
+	if b.rule && b.unusable > before && t.op != In && t.op != Overlaps && t.op != And && t.op != Or && t.op != Exists {
 		return never
 	}
 	return c
@@ -78,13 +81,15 @@ func (b *binder) bindCond(t *condTemplate) *Cond {
 		}
 		return exists(t.op, t.rule, t.query.Table, t.query.On, where)
 	case After:
-		c := &Cond{Op: After, Order: t.order}
+		c := &Cond{Op: After, Order: t.order, Inclusive: t.inclusive}
 		for i, s := range t.order {
 			c.Values = append(c.Values, b.value(t.operands[i], t.table.Type(s.Column)))
 		}
 		return c
 	case In, NotIn:
 		return b.membership(t)
+	case Contains, NotContains, Overlaps, NotOverlaps:
+		return b.elements(t)
 	}
 	return b.comparison(t)
 }
@@ -127,8 +132,8 @@ func withPrefix(like *Cond, t *row.Type) *Cond {
 		&Cond{Op: Less, Column: like.Column, Values: []row.Cell{high}})
 }
 
-func (b *binder) membership(t *condTemplate) *Cond {
-	var values []row.Cell
+// values returns the list of a test, sorted and without repeats.
+func (b *binder) values(t *condTemplate) (values []row.Cell) {
 	columnType := t.operandType()
 	if t.list {
 		values = b.list(t.operands[0], columnType)
@@ -142,7 +147,11 @@ func (b *binder) membership(t *condTemplate) *Cond {
 		b.fail("%w: a list has over %d values", ErrShape, MaxListLength)
 	}
 	slices.SortFunc(values, columnType.Compare)
-	values = slices.CompactFunc(values, columnType.Equal)
+	return slices.CompactFunc(values, columnType.Equal)
+}
+
+func (b *binder) membership(t *condTemplate) *Cond {
+	values := b.values(t)
 	if n := len(values); n > 0 && values[n-1] == nil {
 		values = values[:n-1]
 		if t.op == NotIn {

@@ -66,6 +66,9 @@ func spellsExactly(subject []byte, t *row.Type, value row.Cell) bool {
 	if t.Kind == row.Numeric && strings.Contains(spelling, ".") && strings.HasSuffix(spelling, "0") {
 		return false // a numeric keeps its trailing zeros, but they make no other value
 	}
+	if inner, text := row.Unwrap(value); t == row.Scalar && inner != nil {
+		t, value = inner, text
+	}
 	return spelling == t.Text(value)
 }
 

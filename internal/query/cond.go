@@ -94,6 +94,9 @@ func compareConds(a, b *Cond) int {
 	if c := cmp.Or(cmp.Compare(a.Op, b.Op), compareBools(b.Rule, a.Rule), cmp.Compare(a.Column, b.Column)); c != 0 {
 		return c
 	}
+	if c := cmp.Or(compareBools(a.Inclusive, b.Inclusive), compareNested(a.Nested, b.Nested)); c != 0 {
+		return c
+	}
 	if a.Query != nil {
 		x, y := a.Query, b.Query
 		if c := cmp.Or(cmp.Compare(x.Table.ID, y.Table.ID), slices.CompareFunc(x.On, y.On, compareJoins)); c != 0 {
@@ -107,7 +110,7 @@ func compareConds(a, b *Cond) int {
 			return cmp.Or(bytes.Compare(x, y), compareBools(x == nil, y == nil))
 		}),
 		slices.CompareFunc(a.Order, b.Order, func(x, y row.Sort) int {
-			return cmp.Or(cmp.Compare(x.Column, y.Column), compareBools(x.Desc, y.Desc))
+			return cmp.Or(cmp.Compare(x.Column, y.Column), compareBools(x.Desc, y.Desc), compareBools(x.NullsLow, y.NullsLow))
 		}))
 }
 

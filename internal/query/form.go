@@ -152,7 +152,7 @@ func (e *encoder) ints(values ...int) {
 func (e *encoder) order(order []row.Sort) {
 	e.ints(len(order))
 	for _, s := range order {
-		e.ints(s.Column<<1 | int(bit(s.Desc)))
+		e.ints(s.Column<<2 | int(bit(s.NullsLow)<<1|bit(s.Desc)))
 	}
 }
 
@@ -173,7 +173,14 @@ func (e *encoder) query(q *Query) {
 }
 
 func (e *encoder) cond(c *Cond) {
-	e.ints(int(c.Op), int(bit(c.Rule)|bit(c.NamesUser())<<1|bit(c.FromAccess())<<2), c.Column, len(c.Parts))
+	e.ints(int(c.Op), int(bit(c.Rule)|bit(c.NamesUser())<<1|bit(c.FromAccess())<<2|bit(c.Inclusive)<<3), c.Column, len(c.Parts))
+	if c.Op == Nested {
+		e.ints(int(c.Nested.Op), len(c.Nested.Path))
+		for _, key := range c.Nested.Path {
+			e.ints(len(key))
+			e.shape = append(e.shape, key...)
+		}
+	}
 	if len(c.Order) > 0 {
 		e.order(c.Order)
 	}

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 
@@ -26,7 +27,7 @@ func (r *operandReader) exhausted() bool { return r.bytes > maxOperandBytes }
 
 func (r *operandReader) parse(t *row.Type, text []byte) (row.Cell, error) {
 	limit := maxScalarBytes
-	if t.Kind == row.Text || t.Kind == row.Bytes || t.Kind == row.Other {
+	if t.Kind == row.Text || t.Kind == row.Bytes || t.Kind == row.Other || t == row.Scalar && bytes.HasPrefix(text, []byte(`"`)) {
 		limit = MaxValueBytes
 	}
 	if len(text) > limit {

@@ -116,7 +116,7 @@ func object(tree any, what string, names ...string) (map[string]any, error) {
 func sortedNames(fields map[string]any) []string { return slices.Sorted(maps.Keys(fields)) }
 
 func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, error) {
-	fields, err := object(tree, "a query", "from", "via", "on", "where", "order", "after", "limit", "related")
+	fields, err := object(tree, "a query", "from", "via", "on", "where", "order", "after", "start", "limit", "related")
 	if err != nil {
 		return nil, err
 	}
@@ -184,6 +184,9 @@ func (p *parser) manyToMany(fields map[string]any, parent *row.Table, depth int)
 
 func (p *parser) where(fields map[string]any, q *queryTemplate, depth int) (*condTemplate, error) {
 	all := &condTemplate{op: And}
+	if fields["after"] != nil && fields["start"] != nil {
+		return nil, errors.New("give either after or start")
+	}
 	if fields["where"] != nil {
 		c, err := p.cond(fields["where"], q.Table, false, depth+1)
 		if err != nil {
@@ -191,12 +194,15 @@ func (p *parser) where(fields map[string]any, q *queryTemplate, depth int) (*con
 		}
 		all.parts = append(all.parts, c)
 	}
-	if fields["after"] != nil {
-		c, err := p.cursor(fields["after"], q)
-		if err != nil {
-			return nil, fmt.Errorf("after: %w", err)
+	for _, name := range []string{"after", "start"} {
+		if fields[name] == nil {
+			continue
 		}
-		all.parts = append(all.parts, c)
+		c, err := p.cursor(fields[name], q)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+		c.inclusive, all.parts = name == "start", append(all.parts, c)
 	}
 	if len(all.parts) == 1 {
 		return all.parts[0], nil
@@ -283,15 +289,18 @@ func parseOrder(tree any, t *row.Table) ([]row.Sort, error) {
 	}
 	var order []row.Sort
 	for _, item := range list {
-		pair, _ := item.([]any)
-		if len(pair) != 2 || pair[1] != "asc" && pair[1] != "desc" {
-			return nil, errors.New(`each part must be [COLUMN, "asc" or "desc"]`)
+		words, _ := item.([]any)
+		placesNulls := len(words) == 3 && (words[2] == "nulls first" || words[2] == "nulls last")
+		if len(words) != 2 && !placesNulls || words[1] != "asc" && words[1] != "desc" {
+			return nil, errors.New(`each part must be [COLUMN, "asc" or "desc"], and may add "nulls first" or "nulls last"`)
 		}
-		column, err := findColumn(t, pair[0], (*row.Type).CheckOrder)
+		column, err := findColumn(t, words[0], (*row.Type).CheckOrder)
 		if err != nil {
 			return nil, err
 		}
-		order = append(order, row.Sort{Column: column, Desc: pair[1] == "desc"})
+		s := row.Sort{Column: column, Desc: words[1] == "desc"}
+		s.NullsLow = placesNulls && (words[2] == "nulls last") == s.Desc
+		order = append(order, s)
 	}
 	return t.TotalOrder(order), nil
 }

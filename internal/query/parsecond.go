@@ -11,18 +11,21 @@ import (
 
 // condTemplate is a condition with its negations pushed down and its values still open.
 type condTemplate struct {
-	op       Op
-	table    *row.Table
-	column   int
-	operands []operand
-	list     bool // the one operand is a param or claim that holds a whole list
-	is       bool // an Equal or NotEqual for which NULL is a value like any other
-	order    []row.Sort
-	parts    []*condTemplate
-	query    *queryTemplate
-	rule     bool
-	fixed    *Cond // what a test with only literals always binds to
-	claim    *claimTest
+	op        Op
+	table     *row.Table
+	column    int
+	operands  []operand
+	list      bool // the one operand is a param or claim that holds a whole list
+	is        bool // an Equal or NotEqual for which NULL is a value like any other
+	nested    bool // it tests the inside of its column: its elements, or what path leads to
+	path      []string
+	order     []row.Sort
+	inclusive bool
+	parts     []*condTemplate
+	query     *queryTemplate
+	rule      bool
+	fixed     *Cond // what a test with only literals always binds to
+	claim     *claimTest
 }
 
 // operand is a literal, a param or a claim.
@@ -45,6 +48,7 @@ var tests = map[string][2]Op{
 	"=": {Equal, NotEqual}, "!=": {NotEqual, Equal}, "is": {Equal, NotEqual}, "is not": {NotEqual, Equal},
 	"<": {Less, GreaterEqual}, "<=": {LessEqual, Greater}, ">": {Greater, LessEqual}, ">=": {GreaterEqual, Less},
 	"in": {In, NotIn}, "like": {Like, NotLike}, "ilike": {ILike, NotILike},
+	"contains": {Contains, NotContains}, "overlaps": {Overlaps, NotOverlaps},
 }
 
 func choose(negated bool, plain, negation Op) Op {
@@ -116,15 +120,14 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 		return nil, fmt.Errorf("there is no test %.60q", name)
 	}
 	c := &condTemplate{op: choose(negated, ops[0], ops[1]), table: t, is: name == "is" || name == "is not"}
-	var err error
-	if c.column, err = findColumn(t, triple[0], c.typeCheck(triple[2])); err != nil {
+	if err := c.subject(triple[0], triple[2]); err != nil {
 		return nil, err
 	}
-	values := triple[2:]
-	if list, ok := triple[2].([]any); ok && name == "in" {
+	values, takesList := triple[2:], name == "in" || c.op.TakesElements()
+	if list, ok := triple[2].([]any); ok && takesList {
 		values = list
 	} else {
-		c.list = name == "in"
+		c.list = takesList
 	}
 	c.operands = make([]operand, 0, len(values))
 	for _, value := range values {
@@ -133,7 +136,7 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 			return nil, fmt.Errorf("%s: %w", triple[0], err)
 		}
 		if c.list && v.source == fromLiteral && v.literal != nil {
-			return nil, fmt.Errorf("%s: in takes a list", triple[0])
+			return nil, fmt.Errorf("%s: %s takes a list", triple[0], name)
 		}
 		c.operands = append(c.operands, v)
 	}
@@ -166,6 +169,8 @@ var patternType = &row.Type{Kind: row.Text, Name: "text"}
 func (c *condTemplate) operandType() *row.Type {
 	if c.isPattern() {
 		return patternType
+	} else if c.nested {
+		return ElementType(c.table.Type(c.column))
 	}
 	return c.table.Type(c.column)
 }

@@ -65,7 +65,12 @@ const (
 	NotILike
 	IsNull
 	NotNull
+	Contains // this and the next three are only the Op of a NestedTest
+	NotContains
+	Overlaps
+	NotOverlaps
 	After
+	Nested
 	Exists
 	NotExists
 	And
@@ -76,11 +81,15 @@ const (
 // Cond is a condition on one row.
 type Cond struct {
 	Op     Op
-	Column int        // of a test
-	Values []row.Cell // one for a comparison, any number for In and NotIn, none of them NULL; for After, the cursor
-	Order  []row.Sort // of After: the columns of the cursor
-	Parts  []*Cond    // of And and Or: two or more
-	Query  *Query     // of Exists and NotExists; only its Table, On and Where matter
+	Column int         // of a test
+	Values []row.Cell  // one for a comparison, any number for In and NotIn, none of them NULL; for After, the cursor
+	Order  []row.Sort  // of After: the columns of the cursor
+	Nested *NestedTest // of Nested, whose Values are of the column's ElementType
+	Parts  []*Cond     // of And and Or: two or more
+	Query  *Query      // of Exists and NotExists; only its Table, On and Where matter
+
+	// Inclusive makes an After also pass the rows that tie with its cursor.
+	Inclusive bool
 
 	// Rule marks an Exists or NotExists that comes from a rule, so that the rows it reads are never sent.
 	Rule bool

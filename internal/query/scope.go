@@ -44,7 +44,7 @@ func (s *scope) inherit(c *Cond) *Cond {
 		return -1
 	}
 	switch c.Op {
-	case True, False, After:
+	case True, False, After, Nested:
 		return nil
 	case And, Or:
 		parts := make([]*Cond, len(c.Parts))

@@ -34,7 +34,7 @@ func (c *Cond) TestWith(t *row.Table, r, args *row.Split, steps *int) bool {
 		}
 		return c.Op == And
 	case After:
-		return follows(t, c.Order, r.Row, c.Args(args), steps)
+		return c.follows(t, r.Row, c.Args(args), steps)
 	}
 	return c.testCell(t.Type(c.Column), r.Cell(c.Column), args, steps)
 }
@@ -56,6 +56,10 @@ func (c *Cond) appendValues(dst row.Row) row.Row {
 
 func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split, steps *int) bool {
 	switch {
+	case c.Op == Nested && (c.Nested.Op == IsNull || c.Nested.Op == NotNull):
+		return c.testNested(t, cell, nil, steps)
+	case c.Op == Nested:
+		return c.testNested(t, cell, c.Args(args), steps)
 	case c.Op == IsNull || c.Op == NotNull:
 		return (cell == nil) == (c.Op == IsNull)
 	case cell == nil:
@@ -94,17 +98,17 @@ func contains(t *row.Type, list row.Row, cell row.Cell, steps *int) bool {
 	return false
 }
 
-func follows(t *row.Table, order []row.Sort, r, cursor row.Row, steps *int) bool {
-	for _, s := range order {
+func (c *Cond) follows(t *row.Table, r, cursor row.Row, steps *int) bool {
+	for _, s := range c.Order {
 		var value row.Cell
 		value, cursor = cursor.Next()
-		of, cell := t.Type(s.Column), r.Cell(s.Column)
-		*steps -= of.CompareCost(cell, value)
-		if c := of.Compare(cell, value); c != 0 {
-			return (c > 0) != s.Desc
+		cell := r.Cell(s.Column)
+		*steps -= t.Type(s.Column).CompareCost(cell, value)
+		if order := s.Compare(t, cell, value); order != 0 {
+			return order > 0
 		}
 	}
-	return false
+	return c.Inclusive
 }
 
 // A step is the time of comparing one value of a list.

@@ -146,6 +146,16 @@ func (t *Type) CheckLike() error {
 	return t.CheckEquality()
 }
 
+// CheckElements is for contains and overlaps.
+func (t *Type) CheckElements() error {
+	if t.Kind == Array {
+		return t.Elem.CheckEquality()
+	} else if t.Name != "jsonb" {
+		return fmt.Errorf("is of type %s, and only an array or a jsonb value has elements", t.Name)
+	}
+	return nil
+}
+
 // CheckJoin is for joining a column to one of another type. Both must have passed CheckEquality.
 func (t *Type) CheckJoin(other *Type) error {
 	pair := func(a, b string) bool { return t.Name == a && other.Name == b || t.Name == b && other.Name == a }

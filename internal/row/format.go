@@ -87,6 +87,9 @@ func (t *Type) appendElements(dst []byte, c Cell, open, shut byte, element func(
 }
 
 func (t *Type) format(c Cell) string {
+	if t.Name == Scalar.Name {
+		return string(scalarJSON(c))
+	}
 	switch t.Kind {
 	case Bool:
 		return strconv.FormatBool(c[0] != 0)

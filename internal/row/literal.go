@@ -35,6 +35,8 @@ func (t *Type) parseJSON(raw []byte) (Cell, error) {
 	switch {
 	case len(raw) == 0 || !utf8.Valid(raw):
 		return nil, errLiteral
+	case t.Name == Scalar.Name:
+		return parseScalar(raw)
 	case t.Kind == JSON && json.Valid(raw):
 		return bytes.Clone(raw), nil
 	case t.Kind == Array:

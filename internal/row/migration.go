@@ -90,7 +90,7 @@ func (x *Index) Same(y *Index) bool {
 		return p.ID == q.ID && slices.Equal(p.Type.Labels[:shared], q.Type.Labels[:shared])
 	}
 	return slices.EqualFunc(x.Order, y.Order, func(a, b Sort) bool {
-		return a.Desc == b.Desc && sameColumn(a.Column, b.Column)
+		return a.Desc == b.Desc && a.NullsLow == b.NullsLow && sameColumn(a.Column, b.Column)
 	}) && slices.EqualFunc(x.Only, y.Only, func(a, b Restriction) bool {
 		return sameColumn(a.Column, b.Column) && reflect.DeepEqual(a.Ranges, b.Ranges)
 	})

@@ -55,20 +55,36 @@ func (t *Type) Equal(a, b Cell) bool {
 // Compare orders two rows of the table.
 func (t *Table) Compare(order []Sort, a, b Row) int {
 	for _, s := range order {
-		if c := t.Type(s.Column).Compare(a.Cell(s.Column), b.Cell(s.Column)); c != 0 {
-			if s.Desc {
-				return -c
-			}
+		if c := s.Compare(t, a.Cell(s.Column), b.Cell(s.Column)); c != 0 {
 			return c
 		}
 	}
 	return 0
 }
 
+// Compare orders two cells of the Sort's column.
+func (s Sort) Compare(t *Table, a, b Cell) int {
+	if s.Desc != (s.NullsLow && (a == nil || b == nil)) {
+		a, b = b, a
+	}
+	return t.Type(s.Column).Compare(a, b)
+}
+
+// AppendKey adds bytes to dst that sort as Compare does, with all that Type.AppendSortKey promises.
+func (s Sort) AppendKey(dst []byte, t *Table, c Cell) []byte {
+	switch {
+	case c != nil || !s.NullsLow:
+		return t.Type(s.Column).AppendSortKey(dst, c, s.Desc)
+	case s.Desc:
+		return append(dst, ^byte(tagLowNull))
+	}
+	return append(dst, tagLowNull)
+}
+
 // AppendSortKey adds the place of r in the index to dst.
 func (x *Index) AppendSortKey(dst []byte, r Row) []byte {
 	for _, s := range x.Order {
-		dst = x.Table.Type(s.Column).AppendSortKey(dst, r.Cell(s.Column), s.Desc)
+		dst = s.AppendKey(dst, x.Table, r.Cell(s.Column))
 	}
 	return dst
 }
@@ -107,6 +123,7 @@ func (t *Type) AppendJoinKey(dst []byte, c Cell) []byte {
 
 // First bytes of sort keys. Integers use 0x78 to 0x87, for their sign and length.
 const (
+	tagLowNull       = 0x08
 	tagMinusInfinity = 0x10
 	tagNegative      = 0x20
 	tagValue         = 0x80

@@ -95,10 +95,12 @@ type Column struct {
 	Serial bool `json:"serial,omitempty"` // Postgres takes its default from a sequence
 }
 
-// Sort is one column of an order. NULL is the largest value, as it is by default in Postgres.
+// Sort is one column of an order.
 type Sort struct {
 	Column int  `json:"column"`
 	Desc   bool `json:"desc,omitempty"`
+	// NullsLow makes NULL the smallest value. Otherwise it is the largest, as it is by default in Postgres.
+	NullsLow bool `json:"nulls_low,omitempty"`
 }
 
 // Index is an order in which the copy keeps the rows of a table.

@@ -13,7 +13,7 @@ func (t *Type) SortKeyLen(key []byte, desc bool) int {
 		flip = 0xff
 	}
 	n, tag := 1, key[0]^flip
-	if tag == tagNull {
+	if tag == tagNull || tag == tagLowNull {
 		return n
 	}
 	kind := t.Kind

@@ -23,7 +23,8 @@ type IndexSpec struct {
 	Order []row.Sort
 	// Only makes the index partial, as in row.Index.
 	Only []row.Restriction
-	// Trigram asks for an index that serves Reader.Search. Order must then be one text column, and Only empty.
+	// Trigram asks for an index that serves Reader.Search. Order must then be one column of text, JSON or an
+	// array, and Only empty.
 	Trigram bool
 }
 
@@ -33,6 +34,9 @@ func (s IndexSpec) String() string {
 	for _, sort := range s.Order {
 		if order = append(order, s.Table.Columns[sort.Column].Name); sort.Desc {
 			order[len(order)-1] += " desc"
+		}
+		if sort.NullsLow {
+			order[len(order)-1] += map[bool]string{false: " nulls first", true: " nulls last"}[sort.Desc]
 		}
 	}
 	for _, r := range s.Only {
@@ -144,6 +148,8 @@ type localIndex struct {
 	revisions *sync.Map
 }
 
+func searchable(t *row.Type) bool { return t.Kind == row.Text || t.HasTokens() }
+
 // defineLocal returns the index that a spec asks of a schema, without a number, or false if the spec is invalid there.
 func defineLocal(spec IndexSpec, schema *row.Schema) (localIndex, bool) {
 	t := schema.Heir(spec.Table)
@@ -156,7 +162,7 @@ func defineLocal(spec IndexSpec, schema *row.Schema) (localIndex, bool) {
 		return localIndex{}, false
 	case !spec.Trigram:
 		x.Order = t.TotalOrder(x.Order)
-	case len(x.Order) != 1 || len(x.Only) > 0 || t.Type(x.Order[0].Column).Kind != row.Text:
+	case len(x.Order) != 1 || len(x.Only) > 0 || !searchable(t.Type(x.Order[0].Column)):
 		return localIndex{}, false
 	}
 	return localIndex{run.Local{ID: localID(x, spec.Trigram), Index: x, Trigram: spec.Trigram}, new(sync.Map)}, true
@@ -194,7 +200,7 @@ func localID(x *row.Index, trigram bool) uint64 {
 		describe(c.ID, c.Type, c.Missing, use)
 	}
 	for _, s := range x.Order {
-		describeUse(s.Column, s.Desc)
+		describeUse(s.Column, [...]bool{s.Desc, s.NullsLow})
 	}
 	for _, r := range x.Only {
 		describeUse(r.Column, r.Ranges)

@@ -23,6 +23,9 @@ func (r *reader) Search(t *row.Table, column int, fragments [][]byte) (_ Cursor,
 		}
 	}
 	hashes := trigram.Of(fragments)
+	if t.Type(column).HasTokens() {
+		hashes = trigram.OfTokens(fragments)
+	}
 	if i < 0 || len(hashes) == 0 {
 		return nil, 0, false
 	}
@@ -71,7 +74,7 @@ func (c *searchCursor) start(t *layers, table *row.Table, index uint64, hashes [
 func (c *searchCursor) normalize(t *row.Table, column int, hashes []trigram.Hash) int {
 	sorted := new(sortedRows)
 	for found, ok := c.Next(); ok; found, ok = c.Next() {
-		has := trigram.Append(nil, found.Row.Cell(column))
+		has := trigram.AppendCell(nil, t, column, found.Row)
 		if !slices.ContainsFunc(hashes, func(h trigram.Hash) bool { return !slices.Contains(has, h) }) {
 			sorted.add(t.Indexes[0].AppendSortKey(nil, found.Row), found)
 		}

@@ -72,6 +72,7 @@ type Reader interface {
 	// row once, in no particular order, and may give others, so the caller must test each. The estimate is how many
 	// rows it will give; no row is read to find it. There is no cursor, and ok is false, if the column has no trigram
 	// index in this snapshot (see Store.Want), or if no fragment has three bytes.
+	// For an array or a jsonb column, the fragments are tokens (see row.Type.AppendToken).
 	Search(t *row.Table, column int, fragments [][]byte) (c Cursor, estimate int, ok bool)
 	// Close reports the first failed read. A read that fails finds nothing, so no answer counts until Close returns nil.
 	Close() error

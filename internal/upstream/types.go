@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -46,7 +47,7 @@ func (t typeShape) resolve() row.Type {
 		return row.Type{Kind: row.Enum, Name: t.Name, Labels: t.Labels}
 	case t.Elem != nil:
 		elem := t.Elem.resolve()
-		if elem.Kind == row.Array { // by way of a domain
+		if elem.Collation = cmp.Or(elem.Collation, t.Collation); elem.Kind == row.Array { // by way of a domain
 			elem = row.Type{Kind: row.Other, Name: elem.Name}
 		}
 		return row.Type{Kind: row.Array, Name: t.Name, Elem: &elem}

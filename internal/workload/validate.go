@@ -19,7 +19,7 @@ type validator struct {
 	params   map[string]string // of the query or write being walked; nil in a rule, which has none
 }
 
-var operators = []string{"=", "!=", "<", "<=", ">", ">=", "in", "like", "ilike", "is", "is not"}
+var operators = []string{"=", "!=", "<", "<=", ">", ">=", "in", "like", "ilike", "is", "is not", "contains", "overlaps"}
 
 func (v *validator) fail(place, format string, args ...any) {
 	v.mistakes = append(v.mistakes, fmt.Errorf("%s: %s: %s", manifest, place, fmt.Sprintf(format, args...)))
@@ -128,7 +128,7 @@ func (v *validator) query(place, parent string, value any) {
 				v.column(at, table, child)
 				v.column(at, parent, value)
 			})
-		case "after":
+		case "after", "start":
 			v.each(at, q[field], func(at, column string, value any) {
 				v.column(at, table, column)
 				v.value(at, value)
@@ -166,7 +166,7 @@ func (v *validator) order(place, table string, value any) {
 	}
 	for i, sort := range sorts {
 		at := fmt.Sprintf("%s[%d]", place, i)
-		if pair, _ := sort.([]any); len(pair) == 2 && (pair[1] == "asc" || pair[1] == "desc") {
+		if pair, _ := sort.([]any); (len(pair) == 2 || len(pair) == 3) && (pair[1] == "asc" || pair[1] == "desc") {
 			v.column(at, table, pair[0])
 		} else {
 			v.fail(at, `must be [COLUMN, "asc" or "desc"]`)
@@ -196,7 +196,11 @@ func (v *validator) test(place, table string, test []any) {
 		v.value(place, test[0]) // the node checks what it is compared with
 		return
 	}
-	v.column(place, table, test[0])
+	if path, _ := test[0].([]any); len(path) > 0 {
+		v.column(place, table, path[0])
+	} else {
+		v.column(place, table, test[0])
+	}
 	operator, _ := test[1].(string)
 	_, isList := test[2].([]any)
 	_, isNamed := test[2].(map[string]any)

@@ -147,7 +147,9 @@ func (b *sqlBuilder) cond(c *query.Cond, s subject) {
 		b.add(operators[c.Op])
 		b.subquery(c.Query, s)
 	case query.After:
-		b.cond(after(c.Order, c.Values), s)
+		b.cond(after(c.Order, c.Values, c.Inclusive), s)
+	case query.Nested:
+		b.nested(c, s)
 	default:
 		b.test(c, s)
 	}
@@ -198,27 +200,30 @@ func (b *sqlBuilder) subquery(q *query.Query, parent subject) {
 	b.add(")")
 }
 
-// after spells out a cursor as plain tests. NULL is the largest value.
-func after(order []row.Sort, cursor []row.Cell) *query.Cond {
-	if len(order) == 0 {
+// after spells out a cursor as plain tests.
+func after(order []row.Sort, cursor []row.Cell, inclusive bool) *query.Cond {
+	if len(order) == 0 && inclusive {
+		return &query.Cond{Op: query.True}
+	} else if len(order) == 0 {
 		return &query.Cond{Op: query.False}
 	}
 	test := func(op query.Op) *query.Cond {
 		return &query.Cond{Op: op, Column: order[0].Column, Values: cursor[:1]}
 	}
 	join := func(op query.Op, parts ...*query.Cond) *query.Cond { return &query.Cond{Op: op, Parts: parts} }
-	var beyond, tie *query.Cond
-	switch {
-	case cursor[0] == nil && order[0].Desc:
+	beyond, tie := test(query.Greater), test(query.Equal)
+	if order[0].Desc {
+		beyond = test(query.Less)
+	}
+	switch nullsFirst := order[0].Desc != order[0].NullsLow; {
+	case cursor[0] == nil && nullsFirst:
 		beyond, tie = test(query.NotNull), test(query.IsNull)
 	case cursor[0] == nil:
 		beyond, tie = test(query.False), test(query.IsNull)
-	case order[0].Desc:
-		beyond, tie = test(query.Less), test(query.Equal)
-	default:
-		beyond, tie = join(query.Or, test(query.Greater), test(query.IsNull)), test(query.Equal)
+	case !nullsFirst:
+		beyond = join(query.Or, beyond, test(query.IsNull))
 	}
-	return join(query.Or, beyond, join(query.And, tie, after(order[1:], cursor[1:])))
+	return join(query.Or, beyond, join(query.And, tie, after(order[1:], cursor[1:], inclusive)))
 }
 
 func cellText(t *row.Type, c row.Cell) []byte {
@@ -233,7 +238,9 @@ var arrayEscapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 func arrayText(t *row.Type, cells []row.Cell) []byte {
 	elements := make([]string, len(cells))
 	for i, c := range cells {
-		elements[i] = `"` + arrayEscapes.Replace(t.Text(t.Fold.Apply(c))) + `"`
+		if elements[i] = "NULL"; c != nil {
+			elements[i] = `"` + arrayEscapes.Replace(t.Text(t.Fold.Apply(c))) + `"`
+		}
 	}
 	return []byte("{" + strings.Join(elements, ",") + "}")
 }

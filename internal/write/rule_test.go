@@ -17,11 +17,11 @@ CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions;
 CREATE TYPE mood AS ENUM ('sad', 'fine', 'happy');
 CREATE DOMAIN feeling AS mood;
 CREATE TABLE t (id int8 PRIMARY KEY, folded extensions.citext, sorted text COLLATE "en-x-icu", padded char(8),
-                f float8, n numeric, m feeling);
+                f float8, n numeric, m feeling, doc jsonb, sizes int2[], emails extensions.citext[]);
 CREATE INDEX ON t (folded);`
 
 var (
-	awkward = row.NewSchema([]*row.Table{row.Ledger(), inHumanOrder("padded", table("t", 1,
+	awkward = row.NewSchema([]*row.Table{row.Ledger(), withTraits(table("t", 1,
 		"id int8", "folded citext", "sorted text", "padded char(8)", "f float8", "n numeric", "m mood"))})
 	words    = []any{"a", "A", "B", "é", "É", "", "a\nb", "İ", "i", "ı", "K", "k", `"\`, "%", "NULL", "ſ", "s", "😀", nil}
 	patterns = []any{"a%", "%b", "_", "a_b", "é", "I", "k", "S", "A_______", "% ", `\%`, `_\\`, "", "[a]", "%"}
@@ -31,9 +31,49 @@ var (
 	}
 )
 
-func inHumanOrder(column string, t *row.Table) *row.Table {
-	t.Type(t.Column(column)).Collated = true
+// withTraits puts a column in human order, and adds the columns that have parts.
+func withTraits(t *row.Table) *row.Table {
+	t.Type(t.Column("padded")).Collated = true
+	t.Columns = append(t.Columns, row.Column{Name: "doc", Type: row.Type{Kind: row.JSON, Name: "jsonb"}},
+		row.Column{Name: "sizes", Type: row.Type{Kind: row.Array, Elem: &row.Type{Kind: row.Int, Name: "int2"}}},
+		row.Column{Name: "emails", Type: row.Type{Kind: row.Array, Elem: t.Type(t.Column("folded"))}})
 	return t
+}
+
+const scalarColumns = 7
+
+var scalars = []any{1, 1.5, -2, "a", "B", `"\`, "1", true, nil}
+
+func randomList(random *rand.Rand, values []any) []any {
+	list := []any{}
+	for range random.IntN(3) {
+		list = append(list, pick(random, values))
+	}
+	return list
+}
+
+func randomValue(random *rand.Rand, t *row.Type) any {
+	switch {
+	case t.Kind == row.Array && random.IntN(8) > 0:
+		return randomList(random, samples[t.Elem.Kind])
+	case t.Kind == row.JSON:
+		return map[string]any{pick(random, []string{"a", "a", "a", "b"}): pick(random, []any{pick(random, scalars), randomList(random, scalars)})}
+	case t.Kind == row.Array:
+		return nil
+	}
+	return pick(random, samples[t.Kind])
+}
+
+func randomNestedTest(random *rand.Rand, column row.Column) any {
+	path, elements := []any{"doc", "a"}, pick(random, []string{"contains", "overlaps"})
+	if column.Type.Kind == row.Array {
+		return []any{column.Name, elements, randomList(random, append([]any{nil}, samples[column.Type.Elem.Kind]...))}
+	}
+	return pick(random, [][]any{
+		{path, pick(random, []string{elements, "in"}), randomList(random, scalars)},
+		{path, pick(random, []string{"=", "!=", "<", ">=", "is", "is not"}), pick(random, scalars)},
+		{path, pick(random, []string{"like", "ilike"}), pick(random, patterns)},
+	})
 }
 
 func pick[T any](random *rand.Rand, list []T) T { return list[random.IntN(len(list))] }
@@ -47,6 +87,9 @@ func randomCond(random *rand.Rand, depth int) any {
 		return map[string]any{pick(random, []string{"and", "or"}): parts}
 	}
 	column := pick(random, awkward.Table("t").Columns)
+	if !column.Type.Ordered() {
+		return randomNestedTest(random, column)
+	}
 	values := samples[column.Type.Kind]
 	switch op := pick(random, []string{"=", "!=", "<", "<=", ">", ">=", "in", "is", "is not", "like", "ilike"}); {
 	case op == "in":
@@ -63,7 +106,7 @@ func (f *fixture) randomRows(random *rand.Rand, t *row.Table) (rows []row.Row) {
 		var r row.Row
 		var args [][]byte
 		for i := range t.Columns {
-			value := pick(random, samples[t.Type(i).Kind])
+			value := randomValue(random, t.Type(i))
 			if i == 0 {
 				value = id
 			}
@@ -74,7 +117,7 @@ func (f *fixture) randomRows(random *rand.Rand, t *row.Table) (rows []row.Row) {
 			}
 			r, args = r.Append(cell), append(args, cellText(t.Type(i), cell))
 		}
-		f.rows("INSERT INTO t VALUES ($1, $2, $3, $4, $5, $6, $7)", args)
+		f.rows("INSERT INTO t VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)", args)
 		rows = append(rows, r)
 	}
 	return rows
@@ -111,13 +154,13 @@ func TestRulesMeanInSQLWhatTheyMeanInViews(t *testing.T) {
 	f := newFixture(t, awkwardDDL)
 	random, table := rand.New(rand.NewPCG(1, 2)), awkward.Table("t")
 	rows := f.randomRows(random, table)
-	for n := range 1500 {
+	for n := range 2500 {
 		c := f.rule(randomCond(random, 2))
 		if n%10 == 0 {
-			c = &query.Cond{Op: query.After}
+			c = &query.Cond{Op: query.After, Inclusive: random.IntN(2) == 0}
 			for range 2 {
-				column := random.IntN(len(table.Columns))
-				c.Order = append(c.Order, row.Sort{Column: column, Desc: random.IntN(2) == 0})
+				column := random.IntN(scalarColumns)
+				c.Order = append(c.Order, row.Sort{Column: column, Desc: random.IntN(2) == 0, NullsLow: random.IntN(2) == 0})
 				c.Values = append(c.Values, pick(random, rows).Cell(column))
 			}
 		}

@@ -88,7 +88,7 @@ func (x *translation) exclusions(q *query, parent source, window string) string 
 	// OFFSET 0 keeps the scan inside the loop over the one edge, where the edge can bound it.
 	beforeEdge := fmt.Sprintf("SELECT e.* FROM (SELECT * FROM %s %s %s OFFSET %d) %s, LATERAL (%s OFFSET 0) e",
 		window, ranked.alias, orderBy(x.order(q.Order, ranked)), *q.Limit-1, edge.alias,
-		x.failures(q, row, parent, x.beyond(x.order(q.Order, row), edgeValues, true, true)))
+		x.failures(q, row, parent, x.beyond(x.order(q.Order, row), edgeValues, true, false, true)))
 	return fmt.Sprintf("ARRAY(%s UNION ALL %s)", x.failures(q, x.source(q.From, false), parent, notFull), beforeEdge)
 }
 

@@ -21,6 +21,8 @@ CREATE TABLE g (id int PRIMARY KEY, c int);
 INSERT INTO p VALUES (1, 5, 'Größe', 'huge'), (2, NULL, 'a', 'small'), (3, 5, 'İ' || chr(10) || '%', 'large'),
 	(4, 7, 'Z', NULL), (5, 1, NULL, 'small');
 UPDATE p SET email = (ARRAY['Zed', 'ann', 'ANN', '_', 'Bob'])[id], code = repeat('x', id % 4);
+ALTER TABLE p ADD tags int2[], ADD meta jsonb;
+UPDATE p SET tags = ARRAY[id, n], meta = jsonb_build_object('a', (ARRAY['1', '2.0', '"2"', 'null', '[1, "x"]'])[id]::jsonb);
 INSERT INTO c VALUES (11, 1, true), (10, 1, false), (12, 1, true), (20, 2, true), (30, 3, NULL), (50, 5, true);
 INSERT INTO g VALUES (100, 10), (111, 11), (110, 11), (500, 50)`
 
@@ -45,6 +47,16 @@ var familyCases = []struct{ query, results, others string }{
 	{`"where": {"not": ["n", "in", {"auth": "absent"}]}`, "", ""},
 	{`"where": ["n", "in", {"auth": "list"}]`, "4 5", ""},
 	{`"where": ["n", "is", null]`, "2", ""},
+	{`"order": [["n", "desc", "nulls last"]], "start": {"n": 5, "id": 3}`, "3 5 2", ""},
+	{`"order": [["n", "asc", "nulls first"]], "after": {"n": null}, "limit": 2`, "5 1", ""},
+	{`"where": ["tags", "contains", [5, 1]]`, "1 5", ""},
+	{`"where": {"not": ["tags", "overlaps", {"auth": "list"}]}`, "2 3", ""},
+	{`"where": [["meta", "a"], "in", [2, true]]`, "2", ""},
+	{`"where": {"not": [["meta", "a"], ">", 1]}`, "1", ""},
+	{`"where": [["meta", "a"], ">=", "2"]`, "3", ""},
+	{`"where": [["meta", "a"], "like", "_"]`, "3", ""},
+	{`"where": [["meta", "a"], "is", null]`, "4", ""},
+	{`"where": [["meta", "a"], "overlaps", {"auth": "list"}]`, "5", ""},
 	{`"where": ["name", "ilike", "GRÖ_E"]`, "1", ""},
 	{`"where": ["name", "ilike", "i_\\%"]`, "3", ""},
 	{`"where": ["name", "like", "g%"]`, "", ""},

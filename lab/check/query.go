@@ -15,8 +15,9 @@ type query struct {
 	Via     *query // the junction of a many-to-many relation, which On then joins to
 	On      map[string]string
 	Where   *condition
-	Order   [][2]string
+	Order   [][]string
 	After   map[string]json.RawMessage
+	Start   map[string]json.RawMessage
 	Limit   *int
 	Related map[string]*query
 }
@@ -38,7 +39,7 @@ func (q *query) filter() *condition {
 	if q.Where != nil {
 		all.add(q.Where)
 	}
-	if len(q.After) > 0 {
+	if len(q.After)+len(q.Start) > 0 {
 		all.add(&condition{form: formCursor, query: q})
 	}
 	return all
@@ -63,6 +64,7 @@ type condition struct {
 	query    *query
 
 	column, operator string
+	path             []string // the keys that lead into the column; not nil if the test has a path
 	value, claim     json.RawMessage
 }
 
@@ -100,8 +102,14 @@ func (c *condition) UnmarshalJSON(data []byte) error {
 		c.form = formTest
 		if bytes.HasPrefix(bytes.TrimSpace(data[1:]), []byte("{")) {
 			c.form, test[0] = formClaim, &c.claim
+		} else if bytes.HasPrefix(bytes.TrimSpace(data[1:]), []byte("[")) {
+			test[0] = &c.path
 		}
-		return json.Unmarshal(data, &test)
+		err := json.Unmarshal(data, &test)
+		if len(c.path) > 0 {
+			c.column, c.path = c.path[0], c.path[1:]
+		}
+		return err
 	}
 	var object struct {
 		And, Or []*condition

@@ -289,7 +289,11 @@ func (x *translation) condition(c *condition, s source) string {
 	before := x.unusable
 	switch c.form {
 	case formTest:
-		sql = x.test(c, x.operand(s, c.column))
+		if o := x.operand(s, c.column); c.testsInside() {
+			sql = x.inside(c, o)
+		} else {
+			sql = x.test(c, o)
+		}
 	case formClaim:
 		sql = x.claimTest(c)
 	case formCursor:
@@ -356,14 +360,14 @@ func (x *translation) matching(q *query, s, parent source) string {
 // term is one column of an order.
 type term struct {
 	operand
-	descending bool
+	descending, nullsFirst bool
 }
 
 // order returns the given order with the primary key to break its ties.
-func (x *translation) order(order [][2]string, s source) []term {
+func (x *translation) order(order [][]string, s source) []term {
 	var terms []term
 	for _, o := range order {
-		terms = append(terms, term{x.operand(s, o[0]), o[1] == "desc"})
+		terms = append(terms, term{x.operand(s, o[0]), o[1] == "desc", o[len(o)-1] == "desc" || o[len(o)-1] == "nulls first"})
 	}
 	for _, position := range s.table.Key {
 		c := s.table.Columns[position]
@@ -381,21 +385,28 @@ func orderBy(terms []term) string {
 		if t.descending {
 			parts[i] += " DESC"
 		}
+		if t.nullsFirst != t.descending {
+			parts[i] += map[bool]string{true: " NULLS FIRST", false: " NULLS LAST"}[t.nullsFirst]
+		}
 	}
 	return "ORDER BY " + strings.Join(parts, ", ")
 }
 
-// beyond says that a row comes strictly after some values in an order, or with reversed, strictly before them.
-// NULL is larger than any value. If the first of the values cannot be NULL, it also bounds an index scan.
-func (x *translation) beyond(terms []term, values []string, reversed, firstNotNull bool) string {
-	sql := "false"
+// beyond says that a row comes after some values in an order, or with reversed, before them. A row that ties with them
+// passes if inclusive is set. If the first of the values cannot be NULL, it also bounds an index scan.
+func (x *translation) beyond(terms []term, values []string, reversed, inclusive, firstNotNull bool) string {
+	sql := strconv.FormatBool(inclusive)
 	for i, value := range slices.Backward(values) {
 		large, small := terms[i].ordered, value
 		if terms[i].descending != reversed {
 			large, small = small, large
 		}
-		sql = fmt.Sprintf("(%s > %s OR %[1]s IS NULL AND %[2]s IS NOT NULL OR %[1]s IS NOT DISTINCT FROM %[2]s AND %s)",
-			large, small, sql)
+		null, present := large, small
+		if terms[i].nullsFirst != terms[i].descending {
+			null, present = small, large
+		}
+		sql = fmt.Sprintf("(%s > %s OR %s IS NULL AND %s IS NOT NULL OR %[1]s IS NOT DISTINCT FROM %[2]s AND %[5]s)",
+			large, small, null, present, sql)
 		if i == 0 && firstNotNull && terms[0].NotNull && !x.onReplica {
 			sql = fmt.Sprintf("(%s >= %s AND %s)", large, small, sql)
 		}
@@ -406,15 +417,18 @@ func (x *translation) beyond(terms []term, values []string, reversed, firstNotNu
 func (x *translation) cursor(q *query, s source) string {
 	terms := x.order(q.Order, s)
 	var values []string
-	firstNotNull := true
-	for i, t := range terms[:min(len(terms), len(q.After))] {
-		if _, ok := q.After[t.Name]; !ok {
+	cursor, firstNotNull := q.After, true
+	if q.Start != nil {
+		cursor = q.Start
+	}
+	for i, t := range terms[:min(len(terms), len(cursor))] {
+		if _, ok := cursor[t.Name]; !ok {
 			x.fail(fmt.Errorf("the cursor lacks %q", t.Name))
 		}
-		value, null := x.value(t.Type, q.After[t.Name])
+		value, null := x.value(t.Type, cursor[t.Name])
 		values, firstNotNull = append(values, inOrder(t.Type, value)), firstNotNull && (i > 0 || !null)
 	}
-	return x.beyond(terms, values, false, firstNotNull)
+	return x.beyond(terms, values, false, q.Start != nil, firstNotNull)
 }
 
 // answer returns an expression whose JSON is an answer. Evidence is left out on a replica.

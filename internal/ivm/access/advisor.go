@@ -50,7 +50,7 @@ const (
 func specName(s store.IndexSpec) string {
 	name := fmt.Sprint(s.Table.Name, s.Trigram)
 	for _, column := range s.Order {
-		name += fmt.Sprint(" ", s.Table.Columns[column.Column].ID, column.Desc)
+		name += fmt.Sprint(" ", s.Table.Columns[column.Column].ID, column.Desc, column.NullsLow)
 	}
 	return name
 }

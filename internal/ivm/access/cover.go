@@ -153,7 +153,20 @@ func (s *Source) union(plain *Cover, or *query.Cond) *Cover {
 	return out
 }
 
-func isSearch(c *query.Cond) bool { return c.Op == query.Like || c.Op == query.ILike }
+func isSearch(c *query.Cond) bool { return c.Op == query.Like || c.Op == query.ILike || needsTokens(c) }
+
+func needsTokens(c *query.Cond) bool {
+	needs, _ := c.NeedsTokens()
+	return needs
+}
+
+// TokenTest returns a test of the cover that only rows with certain tokens pass, or nil.
+func (c *Cover) TokenTest() *query.Cond {
+	if i := slices.IndexFunc(c.Tests, needsTokens); i >= 0 {
+		return c.Tests[i]
+	}
+	return nil
+}
 
 // Walk visits a cover that is no union, or else all such covers in its branches.
 func (c *Cover) Walk(visit func(*Cover)) {

@@ -130,7 +130,9 @@ func (l *lookup) breadth(c *Cover, guess int) int {
 	if l.Tuning.Whim != 0 {
 		return l.price(option{legs: []leg{}}, 0, 0) * routeWork
 	}
-	if len(c.Terms) == 0 {
+	if len(c.Terms) == 0 && c.TokenTest() != nil {
+		return l.Store.Rows(c.source.Table) / 4 // as for an equality that was not counted
+	} else if len(c.Terms) == 0 {
 		return 4*l.Store.Rows(c.source.Table) + 4*fewRows // the table may also grow
 	}
 	rows, sought := min(guess, l.Store.Rows(c.source.Table)), 0

@@ -95,7 +95,8 @@ func (s *scan) matchOrder(rest []row.Sort) {
 		inPrefix := slices.ContainsFunc(s.prefix, func(t Term) bool { return t.Column == wanted.Column })
 		switch {
 		case len(rest) == 0:
-		case rest[0].Column == wanted.Column && (s.gives == nil || s.reverse == (rest[0].Desc != wanted.Desc)):
+		case rest[0].Column == wanted.Column && rest[0].NullsLow == wanted.NullsLow &&
+			(s.gives == nil || s.reverse == (rest[0].Desc != wanted.Desc)):
 			s.gives, s.reverse, rest = append(s.gives, wanted), rest[0].Desc != wanted.Desc, rest[1:]
 		case inPrefix || term != nil && term.Single():
 			// A branch of a union fixes a column only for its own rows, and the row to start at may be another's.
@@ -196,14 +197,13 @@ func (l *lookup) addRanges(s *scan, driver row.Row) {
 
 func (l *lookup) addRangesFrom(s *scan, driver row.Row, i int, key []byte) {
 	for ; i < len(s.prefix); i++ {
-		term, desc := &s.prefix[i], s.index.Order[i].Desc
-		t, other := s.index.Table.Type(term.Column), l.parent
+		term, column, other := &s.prefix[i], s.index.Order[i], l.parent
 		switch term.From {
 		case FromList:
 			for list := term.Test.Args(l.Args); len(list) > 0; {
 				var value row.Cell
 				value, list = list.Next()
-				l.addRangesFrom(s, driver, i+1, t.AppendSortKey(key, value, desc))
+				l.addRangesFrom(s, driver, i+1, column.AppendKey(key, s.index.Table, value))
 			}
 			return
 		case FromDriver:
@@ -213,7 +213,7 @@ func (l *lookup) addRangesFrom(s *scan, driver row.Row, i int, key []byte) {
 		if value == nil && term.From != FromTest {
 			return
 		}
-		key = t.AppendSortKey(key, value, desc)
+		key = column.AppendKey(key, s.index.Table, value)
 	}
 	r := keyRange{scan: s, low: l.keep(key)}
 	if !s.unique {
@@ -230,8 +230,8 @@ func (l *lookup) narrow(r *keyRange, prefix []byte) {
 	s, t := r.scan, r.scan.index.Table
 	for _, test := range s.bounds {
 		column := s.index.Order[len(s.prefix)]
-		bound := func(value row.Cell) []byte { return t.Type(column.Column).AppendSortKey(prefix, value, column.Desc) }
-		l.cut(r, bound(nil), column.Desc, true) // NULL is the largest value, and passes none of these tests
+		bound := func(value row.Cell) []byte { return column.AppendKey(prefix, t, value) }
+		l.cut(r, bound(nil), column.Desc != column.NullsLow, true) // NULL passes none of these tests
 		if test.Op != query.NotNull {
 			strict := test.Op == query.Less || test.Op == query.Greater
 			l.cut(r, bound(test.Args(l.Args).Cell(0)), isUpperBound(test) == column.Desc, strict)
@@ -242,19 +242,19 @@ func (l *lookup) narrow(r *keyRange, prefix []byte) {
 	}
 	if l.after != nil && s.seeksRow {
 		key := prefix
-		for _, column := range s.gives {
-			key = t.Type(column.Column).AppendSortKey(key, l.after.Cell(column.Column), column.Desc != s.reverse)
+		for _, column := range s.index.Order[len(s.prefix):][:len(s.gives)] {
+			key = column.AppendKey(key, t, l.after.Cell(column.Column))
 		}
 		l.cut(r, key, !s.reverse, false)
 	}
 	if cursor := l.source.cursor(); cursor != nil && s.seeksCursor {
 		key, values := prefix, cursor.Args(l.Args)
-		for _, column := range s.gives[:min(len(s.gives), len(cursor.Order))] {
+		for _, column := range s.index.Order[len(s.prefix):][:min(len(s.gives), len(cursor.Order))] {
 			var value row.Cell
 			value, values = values.Next()
-			key = t.Type(column.Column).AppendSortKey(key, value, column.Desc != s.reverse)
+			key = column.AppendKey(key, t, value)
 		}
-		l.cut(r, key, !s.reverse, len(values) == 0)
+		l.cut(r, key, !s.reverse, len(values) == 0 && !cursor.Inclusive)
 	}
 }
 

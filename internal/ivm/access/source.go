@@ -81,7 +81,7 @@ func (s *Source) Bounds(order []row.Sort, args *row.Split) (low, high []byte) {
 	for _, c := range s.Tests {
 		switch lower, upper := c.Op == query.Greater || c.Op == query.GreaterEqual, isUpperBound(c); {
 		case c.Op == query.After && c.Order[0] == first, c.Column == first.Column && (lower || upper):
-			key := s.Table.Type(first.Column).AppendSortKey(nil, c.Args(args).Cell(0), first.Desc)
+			key := first.AppendKey(nil, s.Table, c.Args(args).Cell(0))
 			if c.Op == query.After || lower != first.Desc {
 				low = key
 			} else {

@@ -111,30 +111,39 @@ type keyer struct {
 // add appends the keys of a change's old and new row.
 func (k *keyer) add(t *Template, c *store.Change, number int) {
 	b, start := k.batch, len(k.batch.keys)
-	for _, r := range [...]row.Row{c.Old.Row, c.New.Row} {
-		if key, ok := k.keyOf(t, r); ok {
-			if key.change = int32(number); len(b.keys) == start || b.keys[start] != key {
-				b.keys = append(b.keys, key)
-			}
-		}
+	b.keys = k.appendKeys(b.keys, t, c.Old.Row, int32(number))
+	middle := len(b.keys)
+	if b.keys = k.appendKeys(b.keys, t, c.New.Row, int32(number)); slices.Equal(b.keys[start:middle], b.keys[middle:]) {
+		b.keys = b.keys[:middle]
 	}
 }
 
-func (k *keyer) keyOf(t *Template, r row.Row) (out changeKey, ok bool) {
+func (k *keyer) appendKeys(keys []changeKey, t *Template, r row.Row, change int32) []changeKey {
 	if r == nil {
-		return out, false
+		return keys
 	}
+	start, hasher := len(keys), k.batch.Hasher
 	if t.Parent != nil {
-		if out, ok = k.keyOf(t.Parent, k.parentOf(t, r)); !ok {
-			return out, false
-		}
-	} else if t.Order != nil {
+		keys = k.appendKeys(keys, t.Parent, k.parentOf(t, r), change)
+	} else if keys = append(keys, changeKey{change: change}); t.Order != nil {
 		k.buffer = AppendOrder(k.buffer[:0], t.Table, t.Order, r)
-		out.point, out.ranged = Point(k.buffer, 0), true
+		keys[start].point, keys[start].ranged = Point(k.buffer, 0), true
 	}
 	k.buffer = t.AppendValues(k.buffer[:0], r)
-	out.key = t.Key(k.batch.Hasher, k.buffer, out.key)
-	return out, true
+	for i := start; i < len(keys); i++ {
+		keys[i].key = t.Key(hasher, k.buffer, keys[i].key)
+	}
+	if t.Inside == nil {
+		return keys
+	}
+	whole, keys := keys[start], keys[:start]
+	for rest := t.Table.Type(t.Inside.Column).Members(r.Cell(t.Inside.Column), t.Inside.Path); len(rest) > 0; {
+		var member row.Cell
+		member, rest = rest.Next()
+		keys = append(keys, whole)
+		keys[len(keys)-1].key = t.MemberKey(hasher, member, whole.key)
+	}
+	return keys
 }
 
 // parentOf looks the parent up as it is after the batch. If the batch changed the parent too, that change has its own keys.

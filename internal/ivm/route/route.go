@@ -31,6 +31,10 @@ type Template struct {
 	Parent *Template
 	On     []query.Join
 
+	// Inside, if set, gives a row one key for each element of an array, or for each scalar at a path of a jsonb value.
+	// A view of "the posts with the tag go" then hears only of those. A template with a Parent has none.
+	Inside *Inside
+
 	// Order, if set, gives each row a Point. A view is then told only of the rows whose points are in its Range, so
 	// that a top-50 list does not hear of changes far below its last row.
 	Order []row.Sort
@@ -39,9 +43,18 @@ type Template struct {
 	salt uint64
 }
 
+// Inside names an array, or a path in a jsonb column.
+type Inside struct {
+	Column int
+	Path   []string
+}
+
 // NewTemplate completes a template.
 func NewTemplate(t Template) *Template {
 	t.name = fmt.Sprint(t.Table.ID, ".", t.Table.Generation, t.Columns, t.Order, t.On)
+	if t.Inside != nil {
+		t.name += fmt.Sprintf("%d%q", t.Inside.Column, t.Inside.Path)
+	}
 	if t.Parent != nil {
 		t.name += "<" + t.Parent.name
 	}
@@ -53,6 +66,12 @@ func NewTemplate(t Template) *Template {
 // alike. Parent is the key of the parent row under the Parent template, or else 0.
 func (t *Template) Key(h rows.Hasher, values []byte, parent Key) Key {
 	return Key(h.Bytes(t.salt+uint64(parent), values))
+}
+
+// MemberKey returns the key for one member of what Inside names, given the key for the template's columns.
+func (t *Template) MemberKey(h rows.Hasher, member row.Cell, columns Key) Key {
+	var room [64]byte
+	return t.Key(h, t.Table.Type(t.Inside.Column).AppendToken(room[:0], nil, member), columns)
 }
 
 // AppendValues adds the values that a row has in the template's columns to dst, as Key takes them.
@@ -80,7 +99,7 @@ func Point(sortKey []byte, padding byte) uint64 {
 // AppendOrder adds to dst as much of a row's sort key as its point needs.
 func AppendOrder(dst []byte, t *row.Table, order []row.Sort, r row.Row) []byte {
 	for start := len(dst); len(order) > 0 && len(dst) < start+8; order = order[1:] {
-		dst = t.Type(order[0].Column).AppendSortKey(dst, r.Cell(order[0].Column), order[0].Desc)
+		dst = order[0].AppendKey(dst, t, r.Cell(order[0].Column))
 	}
 	return dst
 }

@@ -30,7 +30,8 @@ func (m *matcher) query(want, got *queryNode) bool {
 	if want.fixed != got.fixed || chosen < 0 || !m.rows(want, got, want.orders[chosen]) {
 		return false
 	}
-	return (want.paged || sameFields(want.after, got.after, m.operand)) && sameFields(want.related, got.related, m.query)
+	sameCursor := want.paged || sameFields(want.after, got.after, m.operand) && sameFields(want.start, got.start, m.operand)
+	return sameCursor && sameFields(want.related, got.related, m.query)
 }
 
 func sameFields[T any](want, got map[string]*T, match func(want, got *T) bool) bool {

@@ -25,6 +25,7 @@ type queryNode struct {
 	orders  []ordering // a client's query has exactly one
 	limit   int64      // query.NoLimit if there is none
 	after   map[string]*operand
+	start   map[string]*operand
 	related map[string]*queryNode
 	paged   bool
 }
@@ -99,7 +100,7 @@ func (r *reader) query(tree any, shown bool) *queryNode {
 		return fields[name]
 	}
 	q := &queryNode{where: r.conjunction(take("where")), limit: query.NoLimit}
-	q.after = readFields(take("after"), r.operand)
+	q.after, q.start = readFields(take("after"), r.operand), readFields(take("start"), r.operand)
 	q.related = readFields(take("related"), func(child any) *queryNode { return r.query(child, shown) })
 	if limit, ok := fields["limit"].(json.Number); ok && shown { // in an "exists", a lower limit could change the filter
 		q.limit, _ = limit.Int64()
@@ -144,8 +145,8 @@ func (r *reader) orders(only, choice any) []any {
 
 func (r *reader) paged(tree any, q *queryNode, shown bool) bool {
 	paged, ok := tree.(bool)
-	if tree != nil && !ok || paged && (!shown || q.limit == query.NoLimit || len(q.after) > 0) {
-		r.fail(`"paged" is true or false; it needs a "limit", which is the largest page, and takes the place of "after"`)
+	if tree != nil && !ok || paged && (!shown || q.limit == query.NoLimit || len(q.after)+len(q.start) > 0) {
+		r.fail(`"paged" is true or false; it needs a "limit", which is the largest page, and takes the place of a cursor`)
 	}
 	return paged
 }

@@ -166,7 +166,7 @@ func (a *Arena) NewTable(table *row.Table, locals []run.Local) *Table {
 	t := &Table{arena: a, table: table, locals: locals, orders: slices.Clip(table.Indexes)}
 	for _, local := range locals {
 		if local.Trigram {
-			t.texts = append(t.texts, &textIndex{id: local.ID, column: local.Index.Order[0].Column})
+			t.texts = append(t.texts, &textIndex{id: local.ID, index: local.Index})
 			a.reserved += blockBytes
 		} else {
 			t.orders, t.localIDs = append(t.orders, local.Index), append(t.localIDs, local.ID)
@@ -216,7 +216,7 @@ func (t *Table) Insert(cells row.Row, version, tick uint64) {
 		a.queue(listEdit{list: l, node: node, height: height})
 	}
 	for _, x := range t.texts {
-		a.addText(x, at, cells.Cell(x.column))
+		a.addText(x, at, cells)
 	}
 	t.rows.Add(1)
 }

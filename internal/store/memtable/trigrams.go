@@ -13,7 +13,7 @@ import (
 // An insert only sets bits in the newest block, and a search reads one word of each block for each of its trigrams.
 type textIndex struct {
 	id     uint64
-	column int
+	index  *row.Index
 	newest atomic.Uint32 // the place of a block, or 0
 }
 
@@ -34,8 +34,8 @@ type block struct {
 
 func (a *Arena) block(at place) *block { return (*block)(unsafe.Pointer(&a.words[at])) }
 
-func (a *Arena) addText(x *textIndex, record place, text []byte) {
-	if a.trigrams = trigram.Append(a.trigrams[:0], text); len(a.trigrams) == 0 {
+func (a *Arena) addText(x *textIndex, record place, cells row.Row) {
+	if a.trigrams = trigram.AppendCell(a.trigrams[:0], x.index.Table, x.index.Order[0].Column, cells); len(a.trigrams) == 0 {
 		return
 	}
 	at := x.newest.Load()

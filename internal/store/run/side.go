@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -229,7 +230,9 @@ func (r *Run) EstimateSide(local Local) (size int64, err error) {
 	for number := 0; number < leaves && err == nil; number += groups(leaves, sampleLeaves) {
 		err = r.eachRow(spec, number, number+1, func(_ int, _ Ref, cells row.Row) error {
 			if rows++; local.Trigram {
-				for _, h := range trigram.Of([][]byte{cells.Cell(local.Index.Order[0].Column)}) {
+				hashes := trigram.AppendCell(nil, local.Index.Table, local.Index.Order[0].Column, cells)
+				slices.Sort(hashes)
+				for _, h := range slices.Compact(hashes) {
 					having[h]++
 				}
 			} else if local.Index.Has(cells) {

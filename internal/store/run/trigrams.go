@@ -80,7 +80,7 @@ func (b *chunkBuilder) collect(r *Run, spec SideSpec, c *chunk) error {
 	first, column := int(c.firstLeaf), spec.Index.Order[0].Column
 	return r.eachRow(spec, first, first+int(c.leaves), func(position int, _ Ref, cells row.Row) error {
 		next := uint32(position-first*leafEntries) + 1
-		b.hashes = trigram.Append(b.hashes[:0], cells.Cell(column))
+		b.hashes = trigram.AppendCell(b.hashes[:0], spec.Index.Table, column, cells)
 		for _, h := range b.hashes {
 			if bucket := h.Bucket(uint(c.bucketBits)); b.next[bucket] != next {
 				b.lists[bucket] = binary.AppendUvarint(b.lists[bucket], uint64(next-b.next[bucket]))

@@ -4,6 +4,8 @@
 // the same case or in another, then the text has every hash that the fragment has. "Crash" and "CRASHES" both have the
 // hashes of "cra", "ras" and "ash". The reverse does not hold, so an index of hashes only finds candidates.
 //
+// An array or a jsonb value has two hashes for each of its tokens (see row.Type.EachToken) instead.
+//
 // The package has no state, and any goroutine may call it.
 package trigram
 
@@ -11,6 +13,10 @@ import (
 	"slices"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/levada-sync/levada/internal/row"
 )
 
 // Hash stands for a trigram. Its high bits are the best mixed, so a table with fewer buckets uses those.
@@ -44,6 +50,31 @@ func Append(dst []Hash, text []byte) []Hash {
 	}
 	// The first two windows were not yet full.
 	return slices.Delete(dst, start, min(start+2, len(dst)))
+}
+
+// AppendCell adds the hashes of a row's cell in one column to dst, repeats included.
+func AppendCell(dst []Hash, t *row.Table, column int, r row.Row) []Hash {
+	if !t.Type(column).HasTokens() {
+		return Append(dst, r.Cell(column))
+	}
+	hashes := dst // so that dst stays off the heap for text
+	t.Type(column).EachToken(r.Cell(column), func(token []byte) { hashes = appendToken(hashes, token) })
+	return hashes
+}
+
+// appendToken adds two hashes, since a table of buckets uses so few bits of each that one would find many other rows.
+func appendToken(dst []Hash, token []byte) []Hash {
+	sum := xxhash.Sum64(token)
+	return append(dst, Hash(sum), Hash(sum>>16))
+}
+
+// OfTokens returns the distinct hashes of a value that has all of some tokens.
+func OfTokens(tokens [][]byte) (hashes []Hash) {
+	for _, token := range tokens {
+		hashes = appendToken(hashes, token)
+	}
+	slices.Sort(hashes)
+	return slices.Compact(hashes)
 }
 
 // appendLower also removes the two differences between Unicode's simple and full lower case, since a citext column may

@@ -2,20 +2,30 @@
 import { Param, valueOrReference } from "./param.ts";
 import type { Json } from "./schema.ts";
 
-export type Test = "=" | "!=" | "<" | "<=" | ">" | ">=" | "in" | "like" | "ilike" | "is" | "is not";
+export type Test =
+  "=" | "!=" | "<" | "<=" | ">" | ">=" | "in" | "like" | "ilike" | "is" | "is not" | "contains" | "overlaps";
+
+/** What a test is about: a column, or a jsonb column and the keys that lead to a part of it. */
+export type Subject = string | readonly [column: string, ...keys: string[]];
 
 /** A literal, a list of them for `in`, `{auth: CLAIM}`, or on the wire `{param: NAME}`. */
 export type Operand = Json;
 
 export type ConditionAst =
   | boolean
-  | readonly [column: string, test: Test, value: Operand]
+  | readonly [subject: Subject, test: Test, value: Operand]
   | { readonly and: readonly ConditionAst[] }
   | { readonly or: readonly ConditionAst[] }
   | { readonly not: ConditionAst }
   | { readonly exists: QueryAst };
 
-export type Order = readonly (readonly [column: string, direction: "asc" | "desc"])[];
+export type Direction = "asc" | "desc";
+export type Nulls = "nulls first" | "nulls last";
+export type Sort<Column = string> = readonly [column: Column, direction: Direction, nulls?: Nulls];
+export type Order = readonly Sort[];
+
+/** By default NULL is the largest value, as in Postgres. */
+export const nullsFirst = ([, direction, nulls]: Sort) => (nulls ? nulls === "nulls first" : direction === "desc");
 
 export interface QueryAst {
   readonly from: string;
@@ -25,6 +35,8 @@ export interface QueryAst {
   readonly where?: ConditionAst;
   readonly order?: Order;
   readonly after?: Readonly<Record<string, Operand>>;
+  /** In the place of `after`: a cursor that keeps the rows that tie with it. */
+  readonly start?: Readonly<Record<string, Operand>>;
   readonly limit?: number;
   readonly related?: Readonly<Record<string, QueryAst>>;
   /** The app wants the first row or `undefined`, instead of a list. Nodes are not told. */
@@ -71,7 +83,7 @@ export function totalOrder(order: Order | undefined, key: readonly string[]): Or
 
 /** Copies a query with each operand replaced, and without what only the client knows. */
 export function mapQuery(query: QueryAst, f: (operand: Operand) => Operand): QueryAst {
-  const { from, via, on, where, order, after, limit, related } = query;
+  const { from, via, on, where, order, after, start, limit, related } = query;
   return {
     from,
     via,
@@ -79,6 +91,7 @@ export function mapQuery(query: QueryAst, f: (operand: Operand) => Operand): Que
     where: where && mapCondition(where, f),
     order,
     after: after && mapValues(after, f),
+    start: start && mapValues(start, f),
     limit,
     related: related && mapValues(related, (child) => mapQuery(child, f)),
   };

@@ -19,7 +19,7 @@ function mapKeys<V>(object: Readonly<Record<string, V>>, f: (name: string) => st
 
 /** Every part of the query language that names a table or a column must be translated here, or in `sqlCondition`. */
 export function sqlQuery(schema: Schema, query: DeclarationAst, parent = ""): DeclarationAst {
-  const { from, via, on, where, order, orders, after, related } = query;
+  const { from, via, on, where, order, orders, after, start, related } = query;
   const column = (name: string) => sqlColumn(schema, from, name);
   const sorts = (order: Order) => order.map(([name, ...rest]) => [column(name), ...rest] as const);
   return {
@@ -31,6 +31,7 @@ export function sqlQuery(schema: Schema, query: DeclarationAst, parent = ""): De
     order: order && sorts(order),
     orders: orders?.map(sorts),
     after: after && mapKeys(after, column),
+    start: start && mapKeys(start, column),
     related: related && mapValues(related, (child) => sqlQuery(schema, child, from)),
   };
 }
@@ -39,7 +40,9 @@ export function sqlCondition<C>(schema: Schema, table: string, condition: C): C 
   if (typeof condition !== "object") return condition;
   if (Array.isArray(condition)) {
     const [subject, ...rest] = condition;
-    return [typeof subject === "string" ? sqlColumn(schema, table, subject) : subject, ...rest] as C;
+    // A path starts with a column, as a test does.
+    const ofPath = Array.isArray(subject) ? sqlCondition(schema, table, subject) : subject;
+    return [typeof subject === "string" ? sqlColumn(schema, table, subject) : ofPath, ...rest] as C;
   }
   const inner = (part: unknown) => sqlCondition(schema, table, part);
   return mapValues(condition as Record<string, unknown>, (part, name) => {

@@ -1,13 +1,18 @@
 /** The typed query builder. A query is an immutable value: build it anywhere, as often as you like. */
 import {
   mapValues,
+  nullsFirst,
   own,
   toLiteral,
   totalOrder,
   type ConditionAst,
   type DeclarationAst,
+  type Direction,
+  type Nulls,
   type Order,
   type QueryAst,
+  type Sort,
+  type Subject,
   type Test,
 } from "./ast.ts";
 import { Param } from "./param.ts";
@@ -57,7 +62,30 @@ type Unordered = Incomparable | { compares: "equality" };
 
 type Untestable<Op> = (Op extends "<" | "<=" | ">" | ">=" ? Unordered : Incomparable) | { collation: string };
 
-type Operands<C, Op extends Test> =
+type Scalar = string | number | boolean;
+
+/** What a part of a jsonb value may be compared with. */
+type PartOperands<Op extends Test> =
+  | Claim
+  | (Op extends "in" | "contains" | "overlaps"
+      ? readonly Scalar[]
+      : Op extends "is" | "is not"
+        ? Scalar | null
+        : Op extends "=" | "!="
+          ? Scalar
+          : Op extends "like" | "ilike"
+            ? string
+            : string | number);
+
+type Elements<C> = C extends { elem: infer Element }
+  ? ValueOperands<Element, "in">
+  : C extends { name: "jsonb" }
+    ? PartOperands<"in">
+    : never;
+
+type Operands<C, Op extends Test> = Op extends "contains" | "overlaps" ? Elements<C> : ValueOperands<C, Op>;
+
+type ValueOperands<C, Op extends Test> =
   C extends Untestable<Op>
     ? Op extends "is" | "is not"
       ? null
@@ -79,7 +107,13 @@ type Ordered<S extends Schema, T extends keyof S> = {
   [C in ColumnName<S, T>]: S[T]["columns"][C] extends Unordered ? never : C;
 }[ColumnName<S, T>];
 
-type Sorts<S extends Schema, T extends keyof S> = readonly (readonly [Ordered<S, T>, "asc" | "desc"])[];
+/** A jsonb column, and the keys that lead to a part of it. */
+type Path<S extends Schema, T extends keyof S> = readonly [
+  { [C in ColumnName<S, T>]: S[T]["columns"][C] extends { name: "jsonb" } ? C : never }[ColumnName<S, T>],
+  ...string[],
+];
+
+type Sorts<S extends Schema, T extends keyof S> = readonly Sort<Ordered<S, T>>[];
 type Cursor<S extends Schema, T extends keyof S> = {
   readonly [C in Ordered<S, T>]?: Input<S[T]["columns"][C]> | Param<Input<S[T]["columns"][C]>>;
 };
@@ -103,13 +137,16 @@ export class Conditions<S extends Schema, T extends TableName<S>> {
     this.#table = table;
   }
 
+  /** Compares a part of a jsonb column with a value: `c.test(["meta", "size"], ">", 3)`. */
+  test<Op extends Test>(path: Path<S, T>, test: Op, value: PartOperands<Op> | Param<PartOperands<Op>>): ConditionAst;
   /** Compares a column with a value. Only `is` and `is not` can find NULL. */
   test<C extends ColumnName<S, T>, Op extends Test>(
     column: C,
     test: Op,
     value: Compared<S[T]["columns"][C], Op>,
-  ): ConditionAst {
-    return [column, test, toLiteral(value)];
+  ): ConditionAst;
+  test(subject: Subject, test: Test, value: unknown): ConditionAst {
+    return [subject, test, toLiteral(value)];
   }
 
   /**
@@ -117,7 +154,7 @@ export class Conditions<S extends Schema, T extends TableName<S>> {
    * a claim that is a list. Only a rule may do this.
    */
   claim(name: string, test: "in", values: readonly string[] | readonly number[]): ConditionAst;
-  claim(name: string, test: Exclude<Test, "in" | "is" | "is not"> | "contains", value: ClaimConstant): ConditionAst;
+  claim(name: string, test: Exclude<Test, "in" | "is" | "is not" | "overlaps">, value: ClaimConstant): ConditionAst;
   claim(name: string, test: string, value: unknown): ConditionAst {
     return [claim(name), test, value] as never; // no client evaluates a rule, so the type leaves this form out
   }
@@ -184,10 +221,11 @@ export class QueryBuilder<
     test: Op,
     value: Compared<S[T]["columns"][C], Op>,
   ): this;
+  where<Op extends Test>(path: Path<S, T>, test: Op, value: PartOperands<Op> | Param<PartOperands<Op>>): this;
   where(condition: (c: Conditions<S, T>) => ConditionAst): this;
-  where(first: string | ((c: Conditions<S, T>) => ConditionAst), test?: Test, value?: unknown): this {
+  where(first: Subject | ((c: Conditions<S, T>) => ConditionAst), test?: Test, value?: unknown): this {
     const next: ConditionAst =
-      typeof first === "string"
+      typeof first !== "function"
         ? [first, test!, toLiteral(value)]
         : first(new Conditions(this.#schema, this.ast.from as T));
     const had = this.ast.where;
@@ -201,13 +239,14 @@ export class QueryBuilder<
     test: Op,
     value: Param<Operands<S[T]["columns"][C], Op>, true>,
   ): this;
+  whereGiven<Op extends Test>(path: Path<S, T>, test: Op, value: Param<PartOperands<Op>, true>): this;
   whereGiven<V>(param: Param<V, true>, condition: (c: Conditions<S, T>, given: Param<V>) => ConditionAst): this;
-  whereGiven(first: string | Param<unknown, true>, second: unknown, third?: Param<unknown, true>): this {
-    const param = typeof first === "string" ? third! : first;
+  whereGiven(first: Subject | Param<unknown, true>, second: unknown, third?: Param<unknown, true>): this {
+    const param = first instanceof Param ? first : third!;
     const condition = (c: Conditions<S, T>): ConditionAst =>
-      typeof first === "string"
-        ? [first, second as Test, toLiteral(param)]
-        : (second as (c: Conditions<S, T>, given: unknown) => ConditionAst)(c, param);
+      first instanceof Param
+        ? (second as (c: Conditions<S, T>, given: unknown) => ConditionAst)(c, param)
+        : [first, second as Test, toLiteral(param)];
     const { call } = Param.stateOf(param);
     if (call) return call.value === undefined ? this : this.where(condition);
     return this.where((c) => ({ optional: condition(c) }) as never); // only a declaration has such a condition
@@ -218,9 +257,9 @@ export class QueryBuilder<
     return this.where((c) => c.exists(relation, narrow));
   }
 
-  /** Adds a column to the order. The primary key breaks ties, and NULL is largest. */
-  orderBy(column: Ordered<S, T>, direction: "asc" | "desc" = "asc"): this {
-    return this.#thenBy([[[column, direction]]]);
+  /** Adds a column to the order. The primary key breaks ties, and by default NULL is the largest value. */
+  orderBy(column: Ordered<S, T>, direction: Direction = "asc", nulls?: Nulls): this {
+    return this.#thenBy([[nulls ? [column, direction, nulls] : [column, direction]]]);
   }
 
   /** In a declaration: lets the caller choose an order by its name. One who gives no name gets the first. */
@@ -245,16 +284,26 @@ export class QueryBuilder<
 
   /** Starts just after a row, or after any values for a leading part of the order. Call it after `orderBy`. */
   after(cursor: Cursor<S, T>): this {
-    return this.#with({ after: Object.fromEntries(this.#cursor(cursor).map(([column, , value]) => [column, value])) });
+    return this.#with({ after: this.#cursorValues(cursor), start: undefined });
+  }
+
+  /** Like `after`, but it starts with that row, or with the first that has those values. */
+  start(cursor: Cursor<S, T>): this {
+    return this.#with({ start: this.#cursorValues(cursor), after: undefined });
+  }
+
+  #cursorValues(cursor: object) {
+    return Object.fromEntries(this.#cursor(cursor).map(([[column], value]) => [column, value]));
   }
 
   /** Ends with a row: keeps just those that `after` would leave out. Call it after `orderBy`. */
   through(cursor: Cursor<S, T>): this {
     const columns = this.#schema[this.ast.from]!.columns;
     let rest: ConditionAst = true;
-    for (const [column, direction, value] of this.#cursor(cursor).reverse()) {
+    for (const [sort, value] of this.#cursor(cursor).reverse()) {
+      const [column, direction] = sort;
       const orNull = (test: Test): ConditionAst =>
-        direction === "desc" && columns[column]?.nullable
+        nullsFirst(sort) && columns[column]?.nullable
           ? {
               or: [
                 [column, test, value],
@@ -263,7 +312,7 @@ export class QueryBuilder<
             }
           : [column, test, value];
       const upTo: ConditionAst =
-        value === null ? direction === "asc" || [column, "is", null] : orNull(direction === "asc" ? "<=" : ">=");
+        value === null ? !nullsFirst(sort) || [column, "is", null] : orNull(direction === "asc" ? "<=" : ">=");
       // The bound on each column stands by itself, so that a node can end its scan of an index there.
       rest = rest === true ? upTo : { and: [upTo, { or: [[column, "is not", value], rest] }] };
     }
@@ -314,7 +363,7 @@ export class QueryBuilder<
     const values = order.map(([column]) => own(cursor as Record<string, unknown>, column));
     const given = values.includes(undefined) ? values.indexOf(undefined) : values.length;
     if (given === 0) throw new TypeError(`a cursor needs ${order[0]![0]}, the first column of the order`);
-    return order.slice(0, given).map(([column, direction], i) => [column, direction, toLiteral(values[i])] as const);
+    return order.slice(0, given).map((sort, i) => [sort, toLiteral(values[i])] as const);
   }
 }
 

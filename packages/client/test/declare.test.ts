@@ -34,6 +34,8 @@ test.each([
   [{}, "true ORDER BY updated_at DESC"],
   [{ sort: "assignee" }, "true ORDER BY assignee_id"],
   [{ sort: "assigneeDown", statuses: [0, 1] }, "status IN (0, 1) ORDER BY assignee_id DESC"],
+  [{ sort: "unassignedFirst" }, "true ORDER BY assignee_id NULLS FIRST"],
+  [{ sort: "unassignedLast" }, "true ORDER BY assignee_id DESC NULLS LAST"],
   [{ search: "%1%" }, "(title ILIKE '%1%' OR title = '%1%') ORDER BY updated_at DESC"],
 ] as const)("one declaration serves every page of %j", async (values, sql) => {
   const pages = client.pages(queries.issues({ project: 2n, ...values }));

@@ -5,7 +5,7 @@ interface Filters {
   project: bigint;
   statuses?: readonly number[];
   search?: string;
-  sort?: "recent" | "assignee" | "assigneeDown";
+  sort?: "recent" | "assignee" | "assigneeDown" | "unassignedFirst" | "unassignedLast";
 }
 
 export const queries = defineQueries(schema, (q) => ({
@@ -24,6 +24,8 @@ export const queries = defineQueries(schema, (q) => ({
         recent: [["updated_at", "desc"]],
         assignee: [["assignee_id", "asc"]],
         assigneeDown: [["assignee_id", "desc"]],
+        unassignedFirst: [["assignee_id", "asc", "nulls first"]],
+        unassignedLast: [["assignee_id", "desc", "nulls last"]],
       })
       .related("assignee")
       .paged(4),

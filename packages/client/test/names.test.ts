@@ -30,11 +30,12 @@ test.each(readdirSync(folder).filter((file) => file.endsWith(".txt") && file !==
         const isTest = json.length === 3 && typeof json[1] === "string" && !names.has(json[1]);
         return isTest ? [inApp(json[0]), json[1], json[2]] : json.map((part) => inApp(part));
       }
-      const hasColumnKeys = field === "on" || field === "after";
+      const isCursor = field === "after" || field === "start";
+      const hasColumnKeys = field === "on" || isCursor;
       return Object.fromEntries(
         Object.entries(json).map(([key, value]) => [
           hasColumnKeys ? rename(key) : key,
-          field === "after" ? value : inApp(value, key),
+          isCursor ? value : inApp(value, key),
         ]),
       );
     }

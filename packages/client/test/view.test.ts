@@ -102,10 +102,12 @@ test("through keeps just what after leaves out, with NULLs and in either directi
   w.write(Array.from({ length: 24 }, (_, id) => putIssue(id, id % 3, id % 4 || null)));
   for (const first of ["asc", "desc"] as const) {
     for (const second of ["asc", "desc"] as const) {
-      const ordered = q.issue.orderBy("assignee_id", first).orderBy("status", second);
+      const nulls = second === "asc" ? "nulls first" : "nulls last";
+      const ordered = q.issue.orderBy("assignee_id", first, nulls).orderBy("status", second);
       const all = w.keep(ordered).view.answer as Row<typeof schema, "issue">[];
       all.forEach((row, i) => {
         expect(w.keep(ordered.through(row)).view.answer).toEqual(all.slice(0, i + 1));
+        expect(w.keep(ordered.start(row)).view.answer).toEqual(all.slice(i));
         expect(w.keep(ordered.after(row)).view.answer).toEqual(all.slice(i + 1));
       });
     }

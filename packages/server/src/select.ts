@@ -1,5 +1,14 @@
 /** A query as one SELECT, which gives the answer that a client with every row would. */
-import { checkJoin, checkUse, claimLiterals, foldCase, totalOrder } from "@levada/client";
+import {
+  checkJoin,
+  checkTest,
+  checkUse,
+  claimLiterals,
+  foldCase,
+  nullsFirst,
+  takesElements,
+  totalOrder,
+} from "@levada/client";
 import type { Claims, ColumnType, ConditionAst, Json, Operand, QueryAst, Schema, Test } from "@levada/client";
 import { Parameters, Source, type Statement } from "./statement.ts";
 import { arrayText, fromJson, readingCast, toText } from "./values.ts";
@@ -45,7 +54,8 @@ class Compiler {
     ];
     for (const [column] of query.order ?? []) checkUse(column, rows.type(column), "order");
     const order = totalOrder(query.order, rows.table.key).map(
-      ([column, direction]) => rows.ordered(column) + (direction === "desc" ? " DESC" : ""),
+      (sort) =>
+        `${rows.ordered(sort[0])} ${sort[1] === "desc" ? "DESC" : "ASC"} NULLS ${nullsFirst(sort) ? "FIRST" : "LAST"}`,
     );
     const body = `${this.#from(query, rows, parent)} ORDER BY ${order.join(", ")}${this.#limit(query)}`;
     return `to_json(ARRAY(SELECT to_json(ARRAY[${cells.join(", ")}]) ${body}))`;
@@ -88,23 +98,26 @@ class Compiler {
   }
 
   /** A row is after a cursor if it is beyond it in the first column, or ties there and is after the rest. */
-  #cursor({ order, after = {} }: QueryAst, rows: Source): ConditionAst {
+  #cursor({ order, start, ...query }: QueryAst, rows: Source): ConditionAst {
+    if (start && query.after) throw new TypeError("give either after or start");
+    const after = start ?? query.after ?? {};
     const given = Object.keys(after).length;
     const leading = totalOrder(order, rows.table.key).slice(0, given);
     if (leading.length < given || leading.some(([column]) => !Object.hasOwn(after, column))) {
       throw new TypeError("a cursor names a leading part of the order");
     }
-    return leading.reduceRight<ConditionAst>((rest, [column, direction]) => {
-      const value = this.#resolve(rows.type(column), after[column]!);
-      const larger: ConditionAst = value !== null && {
-        or: [
-          [column, ">", value],
-          [column, "is", null],
-        ],
-      };
-      const smaller: ConditionAst = [column, value === null ? "is not" : "<", value];
-      return { or: [direction === "desc" ? smaller : larger, { and: [[column, "is", value], rest] }] };
-    }, given === 0);
+    return leading.reduceRight<ConditionAst>(
+      (rest, sort) => {
+        const [column, direction] = sort;
+        const value = this.#resolve(rows.type(column), after[column]!);
+        const beyond: ConditionAst[] =
+          value === null
+            ? [nullsFirst(sort) && [column, "is not", null]]
+            : [[column, direction === "desc" ? "<" : ">", value], !nullsFirst(sort) && [column, "is", null]];
+        return { or: [...beyond, { and: [[column, "is", value], rest] }] };
+      },
+      given === 0 || start !== undefined,
+    );
   }
 
   #condition(condition: ConditionAst, rows: Source, ofCursor = false): string {
@@ -118,11 +131,55 @@ class Compiler {
       const child = condition.exists;
       return `EXISTS (SELECT ${this.#from(child, this.#source(child), rows)}${this.#limit(child)})`;
     }
-    const [column, test, operand] = condition;
-    if (!ofCursor && !(test.startsWith("is") && operand === null)) checkUse(column, rows.type(column), test);
-    // A pattern keeps its trailing spaces, whatever the column does.
-    const type = test.endsWith("like") ? { ...rows.type(column), name: "text" } : rows.type(column);
-    return `(${this.#test(rows, column, type, test, this.#resolve(type, operand, test === "in"))})`;
+    const [subject, test, operand] = condition;
+    const [column, ...path] = [subject].flat() as [string, ...string[]];
+    const checked = ofCursor ? rows.type(column) : checkTest(subject, rows.type(column), test, operand);
+    const type = test.endsWith("like") ? { ...checked, fold: rows.type(column).fold } : checked;
+    const literal = this.#resolve(type, operand, test === "in" || takesElements(test));
+    if (takesElements(test) && literal !== null && !Array.isArray(literal)) throw new TypeError(`${test} needs a list`);
+    if (rows.type(column).elem && takesElements(test))
+      return `(${this.#arrayTest(rows.column(column), type, test, literal)})`;
+    if (column === subject && !takesElements(test)) return `(${this.#test(rows, column, type, test, literal)})`;
+    const part = [rows.column(column), ...path.map((key) => `${this.parameters.add(key)}::text`)].join(" -> ");
+    return `(${this.#partTest(`nullif(${part}, 'null')`, test, literal)})`;
+  }
+
+  #arrayTest(array: string, element: ColumnType, test: Test, literal: Json): string {
+    // An integer that is too wide for the elements equals none of them, just as NULL does.
+    const bound = { int2: 2 ** 15, int4: 2 ** 31 }[element.name];
+    const values = [literal].flat().map((value) => (bound && (+value! >= bound || +value! < -bound) ? null : value));
+    return `${array} ${test === "contains" ? "@>" : "&&"} ${this.parameters.add(arrayText(element, values))}`;
+  }
+
+  /** Tests a part of a jsonb value, which is NULL if it is missing or JSON's null. */
+  #partTest(part: string, test: Test, literal: Json): string {
+    const values = test === "in" || takesElements(test) ? [literal].flat() : [literal];
+    if (values.some((value) => value !== null && typeof value === "object")) {
+      throw new TypeError("a JSON test needs a string, a number or a boolean");
+    }
+    const when = (kind: string, then: string) => `(CASE WHEN jsonb_typeof(${part}) = '${kind}' THEN ${then} END)`;
+    const list = () => `(${this.parameters.add(arrayText({ kind: "json", name: "jsonb" }, values))}::jsonb[])`;
+    if (takesElements(test))
+      return when("array", `coalesce(${part} @> ${test === "contains" ? "ALL" : "ANY"}${list()}, false)`);
+    if (test === "=" || test === "in") return `${part} = ANY${list()}`;
+    if (test === "!=") return `${part} != ALL${list()}`;
+    if (test === "is" || test === "is not")
+      return `${part} IS ${test === "is" ? "NOT " : ""}DISTINCT FROM ${list()}[1]`;
+    const text = `(${when("string", `${part} #>> '{}'`)} COLLATE "C")`;
+    if (test === "like" || test === "ilike") return this.#like(text, { kind: "text", name: "text" }, test, literal);
+    if (!["<", "<=", ">", ">="].includes(test)) throw new TypeError(`there is no test called ${String(test)}`);
+    if (typeof literal === "string") return `${text} ${test} ${this.parameters.add(literal)}`;
+    const number = this.parameters.add(typeof literal === "number" ? String(literal) : null);
+    return `${when("number", `${part}::numeric`)} ${test} ${number}`;
+  }
+
+  #like(text: string, type: ColumnType, test: Test, literal: Json): string {
+    if (typeof literal === "string" && literal.replace(/\\./gs, "").endsWith("\\")) {
+      throw new TypeError("a pattern must not end with a lone backslash");
+    }
+    if (test === "like" || literal === null) return `${text} LIKE ${this.parameters.add(toText(type, literal))}`;
+    const [pattern, from, to] = fold(toText(type, literal)!).map((part) => this.parameters.add(part));
+    return `translate(${text}, ${from}, ${to}) LIKE ${pattern}`;
   }
 
   #resolve(type: ColumnType, operand: Operand, list = false): Json {
@@ -158,14 +215,8 @@ class Compiler {
         return rows.equals(column, () => `ANY(${this.parameters.add(list)}${type.kind === "int" ? "::int8[]" : ""})`);
       }
       case "like":
-      case "ilike": {
-        if (typeof literal === "string" && literal.replace(/\\./gs, "").endsWith("\\")) {
-          throw new TypeError("a pattern must not end with a lone backslash");
-        }
-        if (test === "like" || literal === null) return `${rows.forLike(column)} LIKE ${value()}`;
-        const [pattern, from, to] = fold(toText(type, literal)!).map((text) => this.parameters.add(text));
-        return `translate(${rows.forLike(column)}, ${from}, ${to}) LIKE ${pattern}`;
-      }
+      case "ilike":
+        return this.#like(rows.forLike(column), type, test, literal);
       default:
         throw new TypeError(`there is no test called ${String(test)}`);
     }

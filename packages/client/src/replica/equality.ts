@@ -1,5 +1,5 @@
 /** Which comparisons of a type give Postgres's answer here. A node refuses the others, and so does a client. */
-import type { Test } from "../ast.ts";
+import type { Subject, Test } from "../ast.ts";
 import type { ColumnType } from "../schema.ts";
 
 /** Unicode's simple mapping. JavaScript's is the full one, which differs for these two letters alone. */
@@ -24,6 +24,19 @@ export function checkUse(column: string, type: ColumnType, use: Test | "order"):
   if (use.endsWith("like") && (kind !== "text" || (name === "bpchar" && !type.width))) {
     throw new TypeError(`${use} needs a text column, which ${column} is not`);
   }
+}
+
+export const takesElements = (test: Test) => test === "contains" || test === "overlaps";
+
+/** Throws unless a test suits its subject, whose column has that type. Returns the type of the test's operands. */
+export function checkTest(subject: Subject, type: ColumnType, test: Test, operand: unknown): ColumnType {
+  const isPath = typeof subject !== "string";
+  if (takesElements(test) && !isPath && type.elem) return checkTest(subject, type.elem, "=", 0);
+  if (isPath || takesElements(test)) {
+    if (type.name !== "jsonb") throw new TypeError(`${subject} is of type ${type.name}, which has no such parts`);
+  } else if (!test.startsWith("is") || operand !== null) checkUse(subject, type, test);
+  // A pattern keeps its trailing spaces, whatever the column does.
+  return test.endsWith("like") ? { kind: "text", name: "text" } : type;
 }
 
 /** Throws unless the two columns have one meaning of equality. */

@@ -8,7 +8,7 @@ import { parseTime } from "./time.ts";
 const notFinite = /^(NaN|-?Infinity)$/;
 
 /** Rewrites a number as Postgres prints a numeric. */
-function plainDecimal(text: string): string | undefined {
+export function plainDecimal(text: string): string | undefined {
   const m = /^([+-]?)(?=\.?\d)(\d*)\.?(\d*)(?:e([+-]?\d{1,3}))?$/i.exec(text);
   if (!m) return notFinite.test(text) ? text : undefined;
   const point = m[2]!.length + Number(m[4] ?? 0);
@@ -109,6 +109,7 @@ export function parseLiteral(type: ColumnType, literal: Json): Bytes | null {
 export function claimLiterals(type: ColumnType, claims: Json, name: string, list: boolean): Json[] {
   const claim = findClaim(claims, name);
   return (list ? [claim].flat() : [claim]).map((literal) => {
+    if (type.kind === "json") return typeof literal === "object" ? null : literal; // for a part of a jsonb value
     const bytes = literal === null ? undefined : literalBytes(type, literal);
     if (bytes === undefined) return null;
     if (name !== "sub") return literal;

@@ -1,10 +1,10 @@
 /** A query or subquery, checked against a replica's layout and compiled to closures. */
-import { own, totalOrder, type ConditionAst, type QueryAst } from "../ast.ts";
+import { nullsFirst, own, totalOrder, type ConditionAst, type QueryAst } from "../ast.ts";
 import { compare, type Sortable } from "../replica/decode.ts";
-import { checkJoin } from "../replica/equality.ts";
+import { checkJoin, checkUse } from "../replica/equality.ts";
 import type { Move, Moves, Replica } from "../replica/replica.ts";
 import type { Row, Table } from "../replica/table.ts";
-import { columnFor, compileTest, operandValue, type ClaimValues, type Predicate } from "./test.ts";
+import { compileTest, operandValue, type ClaimValues, type Predicate } from "./test.ts";
 
 // So few candidates are not worth building another index for.
 const FEW_ROWS = 64;
@@ -35,7 +35,7 @@ export class Plan {
   readonly matches: Predicate;
   /** That part of the condition which reads no other row. */
   readonly mayMatch: Predicate;
-  readonly #order: readonly { column: number; sign: number }[];
+  readonly #order: readonly { column: number; sign: number; nullSign: number }[];
   readonly #equalities: (readonly [column: number, value: Sortable])[] = [];
   readonly #exists: Plan[] = [];
   readonly #replica: Replica;
@@ -60,18 +60,20 @@ export class Plan {
       this.parentColumns.push(parentColumn);
     }
     const key = table.layout.key.map((column) => table.layout.columns[column]!.name);
-    for (const [name] of query.order ?? []) columnFor(table, name, "order"); // a key of any type can break ties
-    this.#order = totalOrder(query.order, key).map(([name, direction]) => ({
-      column: table.column(name),
-      sign: direction === "desc" ? -1 : 1,
+    for (const [name] of query.order ?? []) checkUse(name, table.types[table.column(name)]!, "order"); // a key of any type can break ties
+    this.#order = totalOrder(query.order, key).map((sort) => ({
+      column: table.column(sort[0]),
+      sign: sort[1] === "desc" ? -1 : 1,
+      nullSign: nullsFirst(sort) ? -1 : 1,
     }));
-    const local = this.#cursor(query.after ?? {});
+    if (query.after && query.start) throw new TypeError("give either after or start");
+    const local = this.#cursor(query.after ?? query.start ?? {}, query.start ? 0 : 1);
     const joined: Predicate[] = [];
     for (const part of conjuncts(query.where ?? { and: [] })) {
       const subqueries = this.#exists.length;
       const predicate = this.#condition(part, false);
       (this.#exists.length === subqueries ? local : joined).push(predicate);
-      if (Array.isArray(part) && part[1] === "=") {
+      if (Array.isArray(part) && part[1] === "=" && typeof part[0] === "string") {
         const column = table.column(part[0]);
         this.#equalities.push([column, operandValue(table.types[column]!, part[2], claims)]);
       }
@@ -104,7 +106,8 @@ export class Plan {
     return false;
   }
 
-  #cursor(after: NonNullable<QueryAst["after"]>): Predicate[] {
+  /** A row passes if it compares with the cursor as `least` or more. */
+  #cursor(after: NonNullable<QueryAst["after"]>, least: number): Predicate[] {
     const length = Object.keys(after).length;
     if (length === 0) return [];
     const cursor: Sortable[] = [];
@@ -114,14 +117,14 @@ export class Plan {
       if (operand === undefined) throw new TypeError("a cursor must name a leading part of the order");
       cursor[column] = operandValue(this.table.types[column]!, operand, this.#claims);
     }
-    return [(row) => this.#compareCells(row.cells, cursor, length) > 0];
+    return [(row) => this.#compareCells(row.cells, cursor, length) >= least];
   }
 
   #compareCells(a: readonly Sortable[], b: readonly Sortable[], length: number): number {
     for (let i = 0; i < length; i++) {
-      const { column, sign } = this.#order[i]!;
+      const { column, sign, nullSign } = this.#order[i]!;
       const order = compare(this.table.types[column]!, a[column]!, b[column]!);
-      if (order !== 0) return order * sign;
+      if (order !== 0) return order * (a[column] === null || b[column] === null ? nullSign : sign);
     }
     return 0;
   }

@@ -1,23 +1,19 @@
 /** Tests of a row's own columns. With negations pushed down to them, "unknown" can be treated as false. */
-import { reference, type Operand, type Test } from "../ast.ts";
+import { reference, type Operand, type Subject, type Test } from "../ast.ts";
 import { toText } from "../replica/bytes.ts";
 import { compare, sortable, type Sortable } from "../replica/decode.ts";
-import { checkUse, foldCase } from "../replica/equality.ts";
+import { checkTest, foldCase, takesElements } from "../replica/equality.ts";
 import { claimLiterals, parseLiteral } from "../replica/literal.ts";
 import type { Row, Table } from "../replica/table.ts";
 import type { ColumnType, Json } from "../schema.ts";
 import { like } from "./like.ts";
+import { elementsAt, scalar, scalarAt } from "./nested.ts";
 
 export type Predicate = (row: Row) => boolean;
 export type ClaimValues = Readonly<Record<string, Json>>;
 
-export function columnFor(table: Table, name: string, use: Test | "order"): number {
-  const column = table.column(name);
-  checkUse(name, table.types[column]!, use);
-  return column;
-}
-
 function literalValue(type: ColumnType, literal: Json): Sortable {
+  if (type.kind === "json") return scalar(literal);
   const bytes = parseLiteral(type, literal);
   return bytes === null ? null : sortable(type, bytes);
 }
@@ -64,23 +60,43 @@ function comparison(test: Test, value: Present, type: ColumnType): (cell: Presen
 
 export function compileTest(
   table: Table,
-  [name, test, operand]: readonly [string, Test, Operand],
+  [subject, test, operand]: readonly [Subject, Test, Operand],
   negated: boolean,
   claims: ClaimValues,
 ): Predicate {
-  const is = test === "is" || test === "is not";
-  const column = is && operand === null ? table.column(name) : columnFor(table, name, test);
-  // A pattern keeps its trailing spaces, whatever the column does.
-  const type: ColumnType = test.endsWith("like") ? { kind: "text", name: "text" } : table.types[column]!;
-  const whenKnown = (holds: (cell: Present) => boolean): Predicate => {
-    return ({ cells }) => cells[column] !== null && holds(cells[column]!) !== negated;
+  const [name, ...path] = [subject].flat();
+  const column = table.column(name!);
+  const columnType = table.types[column]!;
+  const type = checkTest(subject, columnType, test, operand);
+  const read = ({ cells }: Row) => (name === subject ? cells[column]! : scalarAt(cells[column]!, path));
+  const whenKnown = (holds: (cell: Present) => boolean | undefined): Predicate => {
+    return (row) => {
+      const cell = read(row);
+      return cell !== null && holds(cell) === !negated;
+    };
   };
+  if (takesElements(test)) {
+    const values = listValues(type, operand, claims);
+    return ({ cells }) => {
+      const elements = elementsAt(columnType, cells[column]!, path);
+      const has = (value: Sortable) => value !== null && elements!.includes(value);
+      return elements !== null && (test === "contains" ? values.every(has) : values.some(has)) !== negated;
+    };
+  }
   if (test === "in") {
     const values = new Set(listValues(type, operand, claims));
     if (values.size === 0) return () => negated;
     return negated && values.has(null) ? () => false : whenKnown((cell) => values.has(cell));
   }
   const value = operandValue(type, operand, claims);
-  if (is) return ({ cells }) => (cells[column] === value) === ((test === "is") !== negated);
-  return value === null ? () => false : whenKnown(comparison(test, value, table.types[column]!));
+  if (test === "is" || test === "is not") return (row) => (read(row) === value) === ((test === "is") !== negated);
+  if (value === null) return () => false;
+  if (name === subject || test === "=" || test === "!=") return whenKnown(comparison(test, value, columnType));
+  // In a jsonb value, a range or a pattern is unknown unless both sides are numbers, or both are strings.
+  const tagged = type.kind === "text" ? `s${value}` : (value as string);
+  const holds = comparison(test, tagged.slice(1), columnType);
+  return whenKnown((cell) => {
+    const [tag, rest] = [(cell as string)[0], (cell as string).slice(1)];
+    return tag === tagged[0] && tag !== "b" ? holds(rest) : undefined;
+  });
 }

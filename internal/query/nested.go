@@ -1,0 +1,147 @@
+package query
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// NestedTest is what a condition with the Op Nested asks of the inside of an array or of a jsonb value. It is kept apart
+// from the condition's own Op, so that nothing can take ["meta", "size"] = 3 for a test of the column itself.
+type NestedTest struct {
+	Path []string // the keys that lead to a part of a jsonb value; none for an array
+	Op   Op       // a test of that part, or of the array
+}
+
+const maxKeyBytes = 256 // of each key of a path
+
+// subject reads what a test is about: COLUMN or [COLUMN, KEY...].
+func (c *condTemplate) subject(tree, value any) (err error) {
+	path, hasPath := tree.([]any)
+	if !hasPath && !c.op.TakesElements() {
+		c.column, err = findColumn(c.table, tree, c.typeCheck(value))
+		return err
+	}
+	c.nested = true
+	if !hasPath {
+		c.column, err = findColumn(c.table, tree, (*row.Type).CheckElements)
+		return err
+	}
+	if len(path) == 0 || len(path) > 1+row.MaxPath {
+		return fmt.Errorf("a path is a column and then up to %d keys", row.MaxPath)
+	}
+	for _, item := range path[1:] {
+		key, isText := item.(string)
+		if !isText || len(key) > maxKeyBytes || slices.Contains([]byte(key), 0) {
+			return fmt.Errorf("each key of a path must be a text of up to %d bytes", maxKeyBytes)
+		}
+		c.path = append(c.path, key)
+	}
+	c.column, err = findColumn(c.table, path[0], func(t *row.Type) error {
+		if t.Name != "jsonb" {
+			return errors.New("is of type " + t.Name + ", and a path needs a jsonb column")
+		}
+		return nil
+	})
+	return err
+}
+
+// TakesElements reports whether the Op is one of the four tests of a list's elements.
+func (op Op) TakesElements() bool { return op >= Contains && op <= NotOverlaps }
+
+// ElementType returns the type of what is inside a column that a NestedTest can be about.
+func ElementType(column *row.Type) *row.Type { return cmp.Or(column.Elem, row.Scalar) }
+
+// elements binds a test of a list's elements. Its values end with NULL if that was among them, and are never none.
+func (b *binder) elements(t *condTemplate) *Cond {
+	c := &Cond{Op: t.op, Column: t.column, Values: b.values(t)}
+	if len(c.Values) == 0 { // every list contains all of these, and overlaps none; and no list overlaps NULL
+		c.Op, c.Values = choose(t.op == Contains || t.op == NotOverlaps, Overlaps, NotOverlaps), []row.Cell{nil}
+	}
+	return c
+}
+
+// nest turns tests of a column into tests of what a path leads to inside it.
+func nest(c *Cond, path []string) *Cond {
+	switch c.Op {
+	case True, False:
+		return c
+	case And, Or:
+		return c.mapParts(func(part *Cond) *Cond { return nest(part, path) })
+	}
+	nested := *c
+	nested.Op, nested.Nested = Nested, &NestedTest{path, c.Op}
+	if c.Op >= Like && c.Op <= NotILike {
+		nested.Values = []row.Cell{append(row.Cell(`"`), c.Values[0]...)} // so that all its values are of one type
+	}
+	return &nested
+}
+
+// NeedsTokens reports whether a row can pass the test only by having tokens (see row.Type.AppendToken) for its values.
+// With all set it needs one for each value, and otherwise one for any.
+func (c *Cond) NeedsTokens() (needs, all bool) {
+	if c.Op != Nested {
+		return false, false
+	}
+	op := c.Nested.Op
+	return op == Equal || op == Contains || op == In || op == Overlaps, op == Equal || op == Contains
+}
+
+func compareNested(a, b *NestedTest) int {
+	if a == nil || b == nil {
+		return compareBools(a != nil, b != nil)
+	}
+	return cmp.Or(cmp.Compare(a.Op, b.Op), slices.Compare(a.Path, b.Path))
+}
+
+// jsonBytesPerStep is how fast the text of a JSON cell is passed over.
+const jsonBytesPerStep = 8
+
+// testNested decides a Nested condition for its column's cell.
+func (c *Cond) testNested(t *row.Type, cell row.Cell, values row.Row, steps *int) bool {
+	op := c.Nested.Op
+	if t.Kind == row.Array {
+		if cell == nil {
+			return false
+		}
+		_, elements := cell.Array()
+		return testElements(op, t.Elem, elements, values, steps)
+	}
+	*steps -= len(cell) * (1 + len(c.Nested.Path)) / jsonBytesPerStep
+	part := cell.At(c.Nested.Path)
+	if op.TakesElements() {
+		elements, isList := part.Elements()
+		return isList && testElements(op, row.Scalar, elements, values, steps)
+	}
+	t, cell = row.Scalar, part.Scalar()
+	test := Cond{Op: op}
+	for len(values) > 0 {
+		var value row.Cell
+		value, values = values.Next()
+		test.Values = append(test.Values, value)
+	}
+	// A range or a pattern is unknown unless both sides are numbers, or both are strings.
+	if op >= Less && op <= GreaterEqual || op >= Like && op <= NotILike {
+		var other *row.Type
+		t, cell = row.Unwrap(cell)
+		if other, test.Values[0] = row.Unwrap(test.Values[0]); t == nil || t != other {
+			return false
+		}
+	}
+	return test.testCell(t, cell, nil, steps)
+}
+
+// testElements follows Postgres's @> and &&, for which NULL equals nothing and yet is not unknown.
+func testElements(op Op, t *row.Type, elements, values row.Row, steps *int) bool {
+	all := op == Contains || op == NotContains
+	for len(values) > 0 {
+		var value row.Cell
+		if value, values = values.Next(); (value != nil && contains(t, elements, value, steps)) != all {
+			return op == NotContains || op == Overlaps
+		}
+	}
+	return op == Contains || op == NotOverlaps
+}

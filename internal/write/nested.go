@@ -1,0 +1,52 @@
+package write
+
+import (
+	"slices"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// nested adds a test of the inside of an array or of a jsonb value.
+func (b *sqlBuilder) nested(c *query.Cond, s subject) {
+	op, t, part := c.Nested.Op, s.table.Type(c.Column), s.column(c.Column)
+	all := op == query.Contains || op == query.NotContains
+	if op == query.NotContains || op == query.NotOverlaps {
+		b.add("NOT ")
+	}
+	if t.Kind == row.Array {
+		if t.Elem.Kind == row.Int {
+			part += "::int8[]" // as its operands are
+		}
+		b.add(part, map[bool]string{true: " @> ", false: " && "}[all], b.operands(t.Elem, c.Values))
+		return
+	}
+	for _, key := range c.Nested.Path {
+		part += " -> " + b.arg(append([]byte{}, key...)) + "::text"
+	}
+	part = "nullif(" + part + ", 'null')"
+	when := func(kind, then string) string {
+		return "(CASE WHEN jsonb_typeof(" + part + ") = '" + kind + "' THEN " + then + " END)"
+	}
+	if op.TakesElements() {
+		quantifier := map[bool]string{true: "ALL(", false: "ANY("}[all]
+		b.add(when("array", "coalesce("+part+" @> "+quantifier+b.operands(row.Scalar, c.Values)+"::jsonb[]), false)"))
+		return
+	}
+	// What remains is an ordinary test, of a table whose only column is the part.
+	test, of := &query.Cond{Op: op, Values: c.Values}, row.Scalar
+	if !slices.Contains([]query.Op{query.Equal, query.NotEqual, query.In, query.NotIn, query.IsNull, query.NotNull}, op) {
+		var value row.Cell
+		switch of, value = row.Unwrap(c.Values[0]); {
+		case of == nil:
+			b.add(when("boolean", "false")) // booleans have no order
+			return
+		case of.Kind == row.Text:
+			part = when("string", part+" #>> '{}'")
+		default:
+			part = when("number", part+"::numeric")
+		}
+		test.Values = []row.Cell{value}
+	}
+	b.test(test, subject{table: &row.Table{Columns: []row.Column{{Type: *of}}}, values: []string{part}})
+}

@@ -1,0 +1,76 @@
+package check
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+)
+
+// testsInside reports whether a test is of an array's elements or of a part of a jsonb value.
+func (c *condition) testsInside() bool {
+	return c.path != nil || c.operator == "contains" || c.operator == "overlaps"
+}
+
+// inside is such a test, as docs/workloads.md gives it in SQL.
+func (x *translation) inside(c *condition, o operand) string {
+	if o.Type.Kind == "array" {
+		operator := map[string]string{"contains": " @> ", "overlaps": " && "}[c.operator]
+		list := x.list(o.Type.Elem, c.value)
+		return fmt.Sprintf("%s::%s[]%scoalesce(%s, '{NULL}')", o.plain, castType(o.Type.Elem), operator, list)
+	}
+	part := o.plain
+	for _, key := range c.path {
+		part += " -> " + quote(key) + "::text"
+	}
+	part = "nullif(" + part + ", 'null')"
+	when := func(kind, then string) string {
+		return fmt.Sprintf("(CASE WHEN jsonb_typeof(%s) = '%s' THEN %s END)", part, kind, then)
+	}
+	text := "(" + when("string", part+" #>> '{}'") + ` COLLATE "C")`
+	if strings.HasSuffix(c.operator, "like") {
+		return x.test(c, operand{&column{Type: patternType}, text, text})
+	}
+	list := "ARRAY[" + strings.Join(x.scalars(c.value), ", ") + "]::jsonb[]"
+	value := "(" + list + ")[1]"
+	switch c.operator {
+	case "contains":
+		return when("array", "coalesce("+part+" @> ALL ("+list+"), false)")
+	case "overlaps":
+		return when("array", "coalesce("+part+" @> ANY ("+list+"), false)")
+	case "in":
+		return part + " = ANY (" + list + ")"
+	case "=", "!=":
+		return part + " " + c.operator + " " + value
+	case "is":
+		return part + " IS NOT DISTINCT FROM " + value
+	case "is not":
+		return part + " IS DISTINCT FROM " + value
+	}
+	return fmt.Sprintf("CASE jsonb_typeof(%s) WHEN 'string' THEN %s %s (%[1]s #>> '{}') WHEN 'number' THEN %[4]s END",
+		value, text, c.operator, when("number", part+" "+c.operator+" "+value))
+}
+
+// scalars returns SQL for the JSON scalars that a VALUE lists, or for the one that it is.
+func (x *translation) scalars(value json.RawMessage) (sql []string) {
+	literal, name := x.resolve(nil, value)
+	var elements []json.RawMessage
+	if json.Unmarshal(literal, &elements) != nil || isNull(literal) {
+		elements = []json.RawMessage{literal}
+	}
+	for i, element := range elements {
+		from := name
+		if name == "" {
+			element, from = x.resolve(nil, element)
+		} else {
+			from = fmt.Sprint(name, " ", i)
+		}
+		text := new(string(element))
+		if isNull(element) || element[0] == '[' || element[0] == '{' {
+			if text = nil; strings.HasPrefix(from, "auth ") {
+				x.unusable++
+			}
+		}
+		sql = append(sql, x.bind(text, from, "jsonb"))
+	}
+	return sql
+}

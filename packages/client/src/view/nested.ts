@@ -1,0 +1,57 @@
+/** Tests of what is inside an array or a jsonb value. internal/query/nested.go has the same for nodes. */
+import { own } from "../ast.ts";
+import { Reader, fromText, toText, type Bytes } from "../replica/bytes.ts";
+import { sortable, type Sortable } from "../replica/decode.ts";
+import { plainDecimal } from "../replica/literal.ts";
+import type { ColumnType, Json } from "../schema.ts";
+
+/**
+ * A JSON scalar is compared as a text that starts with its type: `s` for a string, `n` for a number, `b` for a boolean.
+ * After that letter, `<` orders strings by their bytes and numbers exactly.
+ */
+function tagged(type: string, text: string): string {
+  return type + (type === "n" ? sortable({ kind: "numeric", name: "" }, plainDecimal(text) ?? "NaN") : fromText(text));
+}
+
+/** An operand of a test of a jsonb value. */
+export function scalar(literal: Json): Sortable {
+  if (literal !== null && typeof literal === "object")
+    throw new TypeError("a JSON test needs a string, a number or a boolean");
+  return literal === null ? null : tagged((typeof literal)[0]!, String(literal));
+}
+
+const token = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+
+/** What a path leads to. Its numbers have been turned into strings, lest JSON.parse round them, so both have a tag. */
+function partAt(json: Bytes, path: readonly string[]): Json {
+  const marked = toText(json).replace(token, (text) => (text[0] === '"' ? `"s${text.slice(1)}` : `"n${text}"`));
+  return path.reduce<Json>((part, key) => own(Object(part), `s${key}`) ?? null, JSON.parse(marked));
+}
+
+/** A list or an object equals no scalar. */
+function partScalar(part: Json): Sortable {
+  return typeof part === "string" ? tagged(part[0]!, part.slice(1)) : part && part !== true ? "{" : scalar(part);
+}
+
+export const scalarAt = (json: Sortable, path: readonly string[]): Sortable =>
+  json === null ? null : partScalar(partAt(json as Bytes, path));
+
+/** The elements of an array, or of the JSON list at a path. It is null for anything else. */
+export function elementsAt(type: ColumnType, cell: Sortable, path: readonly string[]): Sortable[] | null {
+  if (cell === null) return null;
+  if (!type.elem) {
+    const part = partAt(cell as Bytes, path);
+    return Array.isArray(part) ? part.map(partScalar) : null;
+  }
+  const reader = new Reader(cell as Bytes);
+  const dimensions = reader.varint();
+  let count = Math.min(dimensions, 1);
+  for (let i = 0; i < dimensions; i++) {
+    count *= reader.varint();
+    reader.varint(); // the lower bound
+  }
+  return Array.from({ length: count }, () => {
+    const element = reader.cell();
+    return element === null ? null : sortable(type.elem!, element);
+  });
+}
