@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"os"
 	"strings"
 	"testing"
@@ -108,4 +109,27 @@ INSERT INTO song VALUES ('Banana', 'a0'), ('Zebra', 'Zz'), ('apple', 'aV'), ('É
 	u.agree(first, `SELECT * FROM song ORDER BY position COLLATE "C" LIMIT 3`)
 	w.exec(`ALTER TABLE song ALTER title TYPE text COLLATE "C"`)
 	u.agree(page, pageSQL)
+}
+
+func TestArraysAndJSONPathsInQueriesAndRules(t *testing.T) {
+	t.Parallel()
+	w := start(t, app{
+		ddl: `
+CREATE TABLE doc (id int PRIMARY KEY, readers int[] NOT NULL, meta jsonb, due date);
+INSERT INTO doc SELECT n, ARRAY[n % 3, 9], jsonb_build_object('size', n % 5, 'tags', ARRAY['t' || n % 2]),
+  CASE WHEN n % 4 > 0 THEN date '2026-01-01' + n END FROM generate_series(1, 60) n;`,
+		config: `{"tables": {"doc": {}}, "rules": {"doc": {"read": ["readers", "contains", [{"auth": "sub"}]],
+			"write": [["meta", "locked"], "is not", true], "update": {"columns": ["meta", "due"]}}}}`,
+	}, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	q := u.complete(`{"from": "doc", "where": {"and": [[["meta", "size"], ">=", 2], [["meta", "tags"], "overlaps", ["t0", "new"]]]},
+		"order": [["due", "desc", "nulls last"]], "start": {"due": "2026-02-16"}, "limit": 4}`, nil)
+	const sql = `SELECT * FROM doc WHERE readers @> '{1}' AND meta->'size' >= '2' AND meta->'tags' ?| '{t0,new}'
+		AND (due <= '2026-02-16' OR due IS NULL) ORDER BY due DESC NULLS LAST, id LIMIT 4`
+	u.agree(q, sql)
+	u.save(client.Update("doc", client.Values{"id": 1, "meta": json.RawMessage(`{"size": 2.5e1, "tags": ["new"]}`)}))
+	u.agree(q, sql)
+	w.exec(`UPDATE doc SET readers = '{1}' WHERE id = 42; UPDATE doc SET meta = meta || '{"locked": true}' WHERE id = 22`)
+	u.agree(q, sql)
+	u.refuse(protocol.Forbidden, "", client.Update("doc", client.Values{"id": 22, "due": nil}))
 }

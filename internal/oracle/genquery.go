@@ -149,6 +149,9 @@ func (a *author) selective(t *Table, depth int) any {
 		}
 		return object{"exists": object{"from": child.Name, "on": on, "where": where}}
 	}
+	if t.position("j") >= 0 && a.chance(60) {
+		return a.testInside(t.column("j"))
+	}
 	c := pick(a.generator, a.orderedColumns(t)...)
 	test := []any{c.Name, "=", a.operand(&c)}
 	if a.chance(25) {

@@ -57,7 +57,7 @@ func ElementType(column *row.Type) *row.Type { return cmp.Or(column.Elem, row.Sc
 
 // elements binds a test of a list's elements. Its values end with NULL if that was among them, and are never none.
 func (b *binder) elements(t *condTemplate) *Cond {
-	c := &Cond{Op: t.op, Column: t.column, Values: b.values(t)}
+	c := &Cond{Op: t.op, Column: t.column, Values: b.values(t), claims: t.claims()}
 	if len(c.Values) == 0 { // every list contains all of these, and overlaps none; and no list overlaps NULL
 		c.Op, c.Values = choose(t.op == Contains || t.op == NotOverlaps, Overlaps, NotOverlaps), []row.Cell{nil}
 	}

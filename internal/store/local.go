@@ -44,6 +44,8 @@ func (s IndexSpec) String() string {
 	}
 	text := s.Table.Name + " (" + strings.Join(order, ", ") + ")"
 	switch {
+	case s.Trigram && len(s.Order) > 0 && s.Table.Type(s.Order[0].Column).HasTokens():
+		return text + " by contents"
 	case s.Trigram:
 		return text + " by trigrams"
 	case only != nil:
@@ -160,6 +162,9 @@ func defineLocal(spec IndexSpec, schema *row.Schema) (localIndex, bool) {
 	switch {
 	case x == nil:
 		return localIndex{}, false
+	case !spec.Trigram && (slices.ContainsFunc(x.Order, func(s row.Sort) bool { return !t.Type(s.Column).Ordered() }) ||
+		slices.ContainsFunc(x.Only, func(r row.Restriction) bool { return !t.Type(r.Column).Ordered() })):
+		return localIndex{}, false
 	case !spec.Trigram:
 		x.Order = t.TotalOrder(x.Order)
 	case len(x.Order) != 1 || len(x.Only) > 0 || !searchable(t.Type(x.Order[0].Column)):
@@ -174,7 +179,7 @@ func moveIndex(x *row.Index, to *row.Table) *row.Index {
 	move := func(place *int) bool {
 		was := &x.Table.Columns[*place]
 		*place = slices.IndexFunc(to.Columns, func(c row.Column) bool { return c.ID == was.ID && c.Type.Kind == was.Type.Kind })
-		return *place >= 0 && was.Type.Ordered()
+		return *place >= 0
 	}
 	for i := range moved.Order {
 		if !move(&moved.Order[i].Column) {

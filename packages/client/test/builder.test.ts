@@ -1,6 +1,15 @@
 import { expect, expectTypeOf, test } from "vitest";
 import { toWire } from "../src/ast.ts";
-import { claim, decodeArgs, defineRules, encodeArgs, type Answer, type Client } from "../src/index.ts";
+import {
+  claim,
+  decodeArgs,
+  defineRules,
+  defineSchema,
+  encodeArgs,
+  queries,
+  type Answer,
+  type Client,
+} from "../src/index.ts";
 import { mutators, q, schema } from "./tracker.ts";
 
 test("values travel as params, so that the text is the same for all", () => {
@@ -30,6 +39,26 @@ test("arguments keep their bigints", () => {
 test("undefined is not taken for NULL", () => {
   expect(() => q.issue.where("id", "=", undefined as never)).toThrow(/undefined/);
 });
+
+/** Checked by the compiler, and never run. */
+export function typesOfNestedTests() {
+  const id = { kind: "int", name: "int4" } as const;
+  const columns = {
+    id,
+    sizes: { kind: "array", name: "_int4", elem: id },
+    meta: { kind: "json", name: "jsonb" },
+  } as const;
+  const { post } = queries(defineSchema({ post: { key: ["id"], columns } }));
+  post.where("sizes", "contains", [1]).where("meta", "overlaps", ["a", 1]).where(["meta", "by", "id"], ">", 3);
+  // @ts-expect-error: the elements are numbers
+  post.where("sizes", "overlaps", ["1"]);
+  // @ts-expect-error: a number has no elements
+  post.where("id", "contains", [1]);
+  // @ts-expect-error: only a jsonb column has paths
+  post.where(["sizes", "0"], "=", 1);
+  // @ts-expect-error: a part is compared with a scalar
+  post.where(["meta", "by"], "=", { id: 1 });
+}
 
 /** Checked by the compiler, and never run. */
 export function types(client: Client<typeof schema, typeof mutators>) {
