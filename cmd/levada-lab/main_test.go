@@ -155,6 +155,12 @@ func TestOddWorkloadThroughARollingRestart(t *testing.T) {
 	}
 }
 
+func TestFilmsInHumanOrderWithJunctionsJSONAndIntervals(t *testing.T) {
+	if r := short(t, "--workload ../../internal/workload/testdata/films --seconds 6"); r.Check.CheckedShows == 0 {
+		t.Error("want answers that were shown to be compared with SQL")
+	}
+}
+
 // background starts a command, and returns the last word of each of its first lines.
 func background(t *testing.T, line string, lines int) (words []string) {
 	command := lab(t, line)

@@ -27,7 +27,8 @@ LATERAL (WITH RECURSIVE inside AS (
 WHERE c.relnamespace = 'public'::regnamespace AND c.relkind IN ('r', 'p')
 ORDER BY a.attnum`
 
-// syncedTypes are those that have a kind of their own in docs/protocol.md. The lab leaves out the others.
+// syncedTypes are those that have a kind of their own in docs/protocol.md. The lab leaves out generated columns,
+// and those of other types unless the workload names them.
 var syncedTypes = strings.Fields(`bool int2 int4 int8 float4 float8 numeric text varchar bpchar name citext uuid enum
 	date time timestamp timestamptz json jsonb bytea`)
 
@@ -39,7 +40,8 @@ type table struct {
 
 type column struct {
 	name, kind string
-	synced     bool // it is neither generated nor of a type that is synced as text
+	synced     bool // see syncedTypes
+	generated  bool
 }
 
 func (t *table) column(name string) *column {
@@ -49,7 +51,7 @@ func (t *table) column(name string) *column {
 	return nil
 }
 
-// Synced says, for each column of a table in order, whether it can be synced. It is nil if all can, or before Check.
+// Synced says, for each column of a table in order, whether it is synced. It is nil if all are, or before Check.
 func (w *Workload) Synced(name string) (synced []bool) {
 	if t := w.catalog[name]; t != nil && slices.ContainsFunc(t.columns, func(c column) bool { return !c.synced }) {
 		for _, c := range t.columns {
@@ -60,7 +62,7 @@ func (w *Workload) Synced(name string) (synced []bool) {
 }
 
 // Check finds the mistakes that only a database with the workload's schema shows. It changes nothing there.
-// It also learns which columns cannot be synced, and which take {"now": true} as a date or a time of day.
+// It also learns which columns are left out, and which take {"now": true} as a date or a time of day.
 func (w *Workload) Check(ctx context.Context, url string) error {
 	conn, err := connect(ctx, url)
 	if err != nil {
@@ -100,7 +102,7 @@ func readCatalog(ctx context.Context, conn *pgconn.PgConn) (map[string]*table, e
 			catalog[name] = &table{keyed: string(r[4]) == "t"}
 		}
 		catalog[name].columns = append(catalog[name].columns,
-			column{string(r[1]), kind, !generated && slices.Contains(syncedTypes, kind)})
+			column{string(r[1]), kind, !generated && slices.Contains(syncedTypes, kind), generated})
 	}
 	return catalog, result.Err
 }
@@ -114,10 +116,10 @@ func (v *validator) lookUp(n name, t *table) {
 	case n.column == "" || t == nil:
 	case t.column(n.column) == nil:
 		v.fail(n.place, "the table %q has no column %q", n.table, n.column)
-	case !t.column(n.column).synced:
-		v.fail(n.place, "the column %q of %q cannot be synced in the lab, which checks no generated column and no type "+
-			"that is synced as text",
-			n.column, n.table)
+	case t.column(n.column).generated:
+		v.fail(n.place, "the column %q of %q is generated, so the lab cannot follow it in Postgres's stream", n.column, n.table)
+	default:
+		t.column(n.column).synced = true
 	}
 }
 

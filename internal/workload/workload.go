@@ -167,7 +167,7 @@ func (w *Workload) written(table, verb string) (columns []string) {
 }
 
 // Config returns the configuration file of a node that serves the workload, and takes tokens signed with secret.
-// It declares the workload's queries. After Check, it leaves out the columns that cannot be synced.
+// It declares the workload's queries. After Check, it leaves out the columns that Synced does.
 func (w *Workload) Config(secret string) []byte {
 	tables := map[string]map[string][]string{}
 	for _, name := range w.Tables() {

@@ -72,7 +72,7 @@ func TestMistakesAreNamedWithTheirPlace(t *testing.T) {
 			`queries.denied.from: schema.sql has no table "unknown"`},
 		{manifest, `{"from": "unruled"}`, `{"from": "keyless"}`, `"keyless" has no primary key`},
 		{manifest, `["at", "desc"]`, `["At", "desc"]`, `notes.order[0]: the table "select" has no column "At"`},
-		{manifest, `["at", "desc"]`, `["took", "desc"]`, `the column "took" of "select" cannot be synced`},
+		{manifest, `["order", "desc"]`, `["twice", "desc"]`, `the column "twice" of "Order Line" is generated`},
 		{"schema.sql", `code       char(5)`, `code       chair(5)`, `schema.sql:9: ERROR: type "chair"`},
 		{"schema.sql", "END\n$body$", "END", "schema.sql:45: this $body$ is never closed"},
 		{"seed.sql", `INTO unruled`, `INTO unruly`, "seed.sql:7: ERROR"},

@@ -1,0 +1,3 @@
+CREATE INDEX ON film (title);
+CREATE INDEX ON role (actor_id);
+ANALYZE;

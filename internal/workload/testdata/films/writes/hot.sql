@@ -1,0 +1,1 @@
+UPDATE banner SET n = n + 1;
