@@ -409,11 +409,11 @@ Add each new entry at the end.
 - [501](501-equality-as-in-postgres.md) Equality as in Postgres
 - [502](502-every-column-syncs.md) Every column syncs
 - [503](503-text-in-human-order.md) Text in human order
+- [504](504-many-to-many-as-two-relations.md) Many-to-many as two relations
+- [505](505-inside-arrays-and-json.md) Inside arrays and JSON
 - [510](510-resuming-by-content.md) Resuming by content, and a position that proves its history
 - [511](511-four-doubts-traced.md) Four doubts, traced
 - [512](512-ids-that-postgres-makes.md) Ids that Postgres makes, values from mutators, and waiting for a commit
-- [504](504-many-to-many-as-two-relations.md) Many-to-many as two relations
-- [505](505-inside-arrays-and-json.md) Inside arrays and JSON
 - [530](530-write-rules-for-each-verb.md) Write rules for each verb, and columns that are protected by default
 - [531](531-a-value-too-long-to-sync.md) A value that is too long to sync
 - [532](532-what-one-user-can-put-in-the-ledger.md) What one user can put in the ledger, and the lag that came with it
