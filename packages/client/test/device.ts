@@ -11,6 +11,8 @@ interface TabOptions {
   project?: number;
   user?: number;
   cutOff?: boolean;
+  /** The app's schema leaves the ids of comments to Postgres. */
+  serial?: boolean;
   /** A global, or `locks`, that the browser is to lack. */
   without?: string;
 }
@@ -43,7 +45,7 @@ export function setUpDevice<T extends Tab>(platform: Platform<T>) {
   });
 
   /** Loads the app in a tab, or reloads it. */
-  async function load(page: T, { project = 1, user = 1, cutOff = false, without }: TabOptions = {}) {
+  async function load(page: T, { project = 1, user = 1, cutOff = false, serial, without }: TabOptions = {}) {
     await page.goto(site.url);
     if (without)
       await page.evaluate(
@@ -51,7 +53,7 @@ export function setUpDevice<T extends Tab>(platform: Platform<T>) {
         without,
       );
     const token = cutOff ? undefined : tokenFor(user);
-    await page.evaluate((options) => tab.start(options), { url: rig.addresses, user, token, project });
+    await page.evaluate((options) => tab.start(options), { url: rig.addresses, user, token, project, serial });
     return page;
   }
   /** Opens a tab, and waits until it has its project. */

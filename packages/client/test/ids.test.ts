@@ -7,7 +7,7 @@ import { afterAll, beforeAll, beforeEach, expect, expectTypeOf, onTestFinished, 
 import { WebSocket } from "ws";
 import { createMutatorHandler, toNodeHandler } from "../../server/src/index.ts";
 import { freePort } from "../../testing/dev.ts";
-import { createClient, defineMutators, defineSchema, queries, type FailedWrite } from "../src/index.ts";
+import { MAX_IDS, createClient, defineMutators, defineSchema, queries, type FailedWrite } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
 import { secret, startRig, tokenFor, type Rig } from "./rig.ts";
 
@@ -157,6 +157,20 @@ test("a write that uses the id of a rejected row is rejected too, and those afte
   await client.mutate.answer({ thread: bad.id, body: "late" }).outcome;
   expect(failed.map(({ code }) => code)).toEqual(["constraint", "missing_id", "missing_id", "missing_id"]);
   expect([shown(), await rig.saved("SELECT count(*) FROM reply")]).toEqual(["good", ["0"]]);
+});
+
+test("a queue whose results outgrow the ledger gets every id, over several sockets", async () => {
+  const { client } = await connect({ offline: true });
+  const errors = new Set<string | undefined>();
+  client.status.subscribe(({ error }) => errors.add(error?.code));
+  const ids: number[] = [];
+  const writes = Array.from({ length: 6 }, () =>
+    client.write((rows) => ids.push(...Array.from({ length: MAX_IDS }, () => rows.insert("topic", {})))),
+  );
+  client.setOffline(false);
+  await Promise.all(writes.map((write) => write.outcome));
+  expect(ids.map(client.realId)).toEqual(ids.map((_, i) => 40 + i));
+  expect(errors).toContain("write_gap");
 });
 
 test("a mutator's outcome has what it returned on the backend", async () => {

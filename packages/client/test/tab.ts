@@ -15,6 +15,9 @@ import { mutators, q, schema } from "./tracker.ts";
 
 const view = (project: number) => q.issue.where("project_id", "=", project).related("comments");
 
+const serialId = { ...schema.comment.columns.id, serial: true };
+const withSerial = { ...schema, comment: { ...schema.comment, columns: { ...schema.comment.columns, id: serialId } } };
+
 const END = Number.MAX_SAFE_INTEGER;
 
 export function makeTab(driver: StorageDriver, Socket: typeof WebSocket) {
@@ -47,13 +50,13 @@ export function makeTab(driver: StorageDriver, Socket: typeof WebSocket) {
     firstState,
     view,
     /** Without a token, it is cut off from the network. */
-    async start(options: { url: string[]; user: number; token?: string; project?: number }) {
+    async start(options: { url: string[]; user: number; token?: string; project?: number; serial?: boolean }) {
       const { url, user, token = () => new Promise<string>(() => {}), project } = options;
       tab.client = createClient({
         url,
         user,
         token,
-        schema,
+        schema: options.serial ? withSerial : schema,
         mutators,
         storage,
         WebSocket: Counted,
