@@ -11,7 +11,7 @@ A copy read the schema, and then made a temporary slot, which waits for every tr
 If that note came during the wait, the copy found its schema out of date and failed, to be tried again. Beside a transaction that stayed open for a minute, the one try used up all of the test's patience.
 
 Our earlier guess, the look at the catalog, was half of it. Hundreds of runs aimed at that did not fail, because none had the long transaction too. With one held open for 62 s, the test fails at that very step with the same message, and passes with the fix:
-the schema is now read after the slot has waited. For a user, a node's first copy beside a long transaction could have had to wait twice. `TestACopyOutlastsANoteThatComesWhileItWaitsForATransaction` covers it.
+the schema is now read after the slot has waited (`4079677`). For a user, a node's first copy beside a long transaction could have had to wait twice. `TestACopyOutlastsANoteThatComesWhileItWaitsForATransaction` covers it.
 
 ## The client that stopped without a column
 
@@ -42,7 +42,7 @@ One of five runs of 10,000 seeds [had another digest](470-a-fifth-reading.md), a
 For a moment each of the last three looked like the cause. But it was always seed 20,087,867, and that seed has two digests with no change at all: of 30 processes, 21 gave one and 9 the other. Within a process it never varies.
 
 The cause was the hashes' *order*, not a collision. The router sorts a tick's changes by their keyed hash to gather them, and a list that was hit under two hashes got its changes in that order. The rows end up the same either way, but the work does not,
-and in this seed the view was opened again under one order and not under the other. Ties are now broken by the change's place in the commit, and 60 of 60 processes agree. No test guards this, since it shows in one seed of 10,000, and only between processes.
+and in this seed the view was opened again under one order and not under the other. Ties are now broken by the change's place in the commit, and 60 of 60 processes agree (`b875441`). That router has since been replaced. Its successor keys no hash by the process, and at `9accaf3` three processes gave one digest for 3,000 new seeds. No test guards this, since it showed in one seed of 10,000, and only between processes.
 
 **The rule for any later router:** a keyed hash may decide where something is found, and never in what order work is done.
 
@@ -51,4 +51,4 @@ and in this seed the view was opened again under one order and not under the oth
 This one came from reading, and was real. Before a node rejects a write for an unknown column, it waits until it has passed Postgres's present position, so that it has heard of every migration. After a failover that lost commits, the node's version is from the lost history and can be
 beyond all that the new primary has. It took itself for caught up, and rejected a valid write for good.
 
-The node now also needs its version to come from [the present run of Postgres](510-resuming-by-content.md). Without that check, `TestAWriteMayNameAColumnThatWasAddedAfterAFailoverLostCommits` fails with `bad_write`.
+The node now also needs its version to come from [the present run of Postgres](510-resuming-by-content.md) (`4482216`). Without that check, `TestAWriteMayNameAColumnThatWasAddedAfterAFailoverLostCommits` fails with `bad_write`.

@@ -1,7 +1,7 @@
 # Ids that Postgres makes, values from mutators, and waiting for a commit
 
 **Problem.** Most existing schemas have `serial` or identity keys, and Levada could hardly be used with them. The types demanded an id. A row operation without one was saved, but showed nothing until then, and
-nobody learned the new id. A mutator without one threw. An app that kept its own API for some writes could not tell when its replica had them.
+nobody learned the new id. A mutator without one threw. An app that kept its own API for some writes could not tell when its replica had them. The answers are in `63d0b69` and `3fc7a4a`.
 
 ## Where does the id come from?
 
