@@ -186,7 +186,11 @@ func TestSchemaHasTheIndexesThatWeCanUse(t *testing.T) {
 	schema := f.tail.Epoch().Schema
 	got := map[string]bool{}
 	for _, index := range schema.Table("t").Indexes {
-		got[fmt.Sprint(index.Order)] = true
+		var sorts []string
+		for _, s := range index.Order {
+			sorts = append(sorts, fmt.Sprintf("{%d %t}", s.Column, s.Desc))
+		}
+		got[fmt.Sprint(sorts)] = true
 	}
 	want := map[string]bool{
 		"[{1 false}]": true, "[{0 true} {2 false} {1 false}]": true, "[{2 false} {1 false}]": true, "[{1 true}]": true,
