@@ -16,7 +16,7 @@ const (
 	// backlogTime is half of the time that a client gives a dial. One that is ignored asks again only after a second.
 	backlogTime = 1500 * time.Millisecond
 
-	// Go shares its cores equally among the goroutines that can run, so thousands at once would keep beats and ticks
+	// Go shares its cores equally among the goroutines that can run, so thousands at once would keep heartbeats and ticks
 	// waiting for seconds. Whatever starts them does so in batches, and then goes to the back of the queue. The rest
 	// wait in the kernel.
 	acceptBatch = 32
@@ -24,7 +24,7 @@ const (
 )
 
 // pacedListener takes connections no faster than the link has room for them. Otherwise the clients of a dead machine
-// crowd out the beats of those that are here, which then leave and come back too, until nobody is served.
+// crowd out the heartbeats of those that are here, which then leave and come back too, until nobody is served.
 //
 // Its backlog is short. The kernel ignores those that do not fit, which costs nothing; in a long one, each would be
 // taken only after its client had given up. One goroutine calls Accept.

@@ -111,36 +111,36 @@ func (l Limits) withDefaults() Limits {
 
 // patience is how long the gateway waits for each thing.
 type patience struct {
-	hello    time.Duration // from the upgrade to the end of the hello; as long again for what comes before the upgrade
-	stranger time.Duration // before a connection without a token may be closed to make room
-	message  time.Duration // from a message's first byte to its last, and for the answer to need_content
-	version  time.Duration // for the node to reach a client's version
-	epoch    time.Duration // for Postgres to confirm the epoch
-	line     time.Duration // for a turn to load
-	overhear time.Duration // between looks at the input of a client that is in line
-	turn     time.Duration // for a load, after which an idle engine is given another client
-	write    time.Duration // for a client to take writeChunk bytes
-	held     time.Duration // for frames to leave a starved node, after which their client is sent elsewhere
-	linger   time.Duration // for a client to read the last message and hang up
-	drain    time.Duration // over which a draining node sends its clients away, at most
-	move     time.Duration // for any of its clients to move, after which it closes the sockets of the rest
+	hello           time.Duration // from the upgrade to the end of the hello; as long again for what comes before the upgrade
+	unauthenticated time.Duration // before a connection without a token may be closed to make room
+	message         time.Duration // from a message's first byte to its last, and for the answer to need_content
+	version         time.Duration // for the node to reach a client's version
+	epoch           time.Duration // for Postgres to confirm the epoch
+	line            time.Duration // for a turn to load
+	readAheadGap    time.Duration // between looks at the input of a client that waits for admission
+	turn            time.Duration // for a load, after which an idle engine is given another client
+	write           time.Duration // for a client to take writeChunk bytes
+	held            time.Duration // for frames to leave a starved node, after which their client is sent elsewhere
+	linger          time.Duration // for a client to read the last message and hang up
+	drain           time.Duration // over which a draining node sends its clients away, at most
+	move            time.Duration // for any of its clients to move, after which it closes the sockets of the rest
 }
 
 var defaultPatience = patience{
-	hello: 10 * time.Second, stranger: time.Second, message: 30 * time.Second, version: 3 * time.Second,
+	hello: 10 * time.Second, unauthenticated: time.Second, message: 30 * time.Second, version: 3 * time.Second,
 	epoch: 5 * time.Second, line: 45 * time.Second, turn: 500 * time.Millisecond, write: 20 * time.Second,
-	linger: 2 * time.Second, drain: 20 * time.Second, overhear: time.Second, held: 2 * time.Second,
+	linger: 2 * time.Second, drain: 20 * time.Second, readAheadGap: time.Second, held: 2 * time.Second,
 	move: 5 * time.Second,
 }
 
 const (
-	maxHeaderBytes = 32 << 10 // of an HTTP request
-	maxStrangers   = 4096     // connections that have not shown a token yet
-	maxQueries     = 10_000   // in one message
-	opsPerWrite    = 16       // that count as one more write against the rate
-	closesPerOpen  = 1000     // likewise
-	// Messages up to smallMessageBytes are always read. The larger ones of all strangers together may take
-	// largeMessageBytes, and those of all clients as much again; beyond that, their senders are told `overloaded`.
+	maxHeaderBytes     = 32 << 10 // of an HTTP request
+	maxUnauthenticated = 4096     // connections that have not shown a token yet
+	maxQueries         = 10_000   // in one message
+	opsPerWrite        = 16       // that count as one more write against the rate
+	closesPerOpen      = 1000     // likewise
+	// Messages up to smallMessageBytes are always read. The larger ones of all unauthenticated connections may
+	// take largeMessageBytes, and those of all clients as much again; beyond that, their senders are told `overloaded`.
 	smallMessageBytes = 32 << 10
 	largeMessageBytes = 128 << 20
 	// maxEarlyMessages is how many may come between need_content and its answer.

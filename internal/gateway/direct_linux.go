@@ -11,7 +11,7 @@ import (
 const (
 	// maxUnsentBytes keeps the kernel from queuing megabytes for a slow client, whose changes are better merged.
 	maxUnsentBytes = 128 << 10
-	// deadPeerMS ends a connection whose beats go unacknowledged, which otherwise takes a quarter of an hour.
+	// deadPeerMS ends a connection whose heartbeats go unacknowledged, which otherwise takes a quarter of an hour.
 	deadPeerMS = 30_000
 	// promptWithin is how far above its least a connection's usual round trip may be, if it is to tell about the link.
 	// Many clients delay their acknowledgements by 40 ms or more. It must stay well above queueTarget, or the queue

@@ -29,7 +29,7 @@ var errDraining = protocol.Errorf(protocol.Draining, "this node is handing its c
 // If there are other nodes, each client is asked to move, and is served until it has. The sockets of those that do not
 // move are closed in the end, as all are on a node that is alone.
 func (s *Server) Drain(ctx context.Context) {
-	span := min(s.cfg.patience.drain, time.Duration(len(s.roster.startDraining()))*longestDrainGap)
+	span := min(s.cfg.patience.drain, time.Duration(len(s.sessions.startDraining()))*longestDrainGap)
 	asking, stopAsking := context.WithCancel(ctx)
 	defer stopAsking()
 	if deadline, ok := ctx.Deadline(); ok {
@@ -43,15 +43,15 @@ func (s *Server) Drain(ctx context.Context) {
 		span = 0
 	}
 	s.forEachSession(ctx, span, func(c *session) { c.socket.close(s.redirect(errDraining)) })
-	for s.roster.size() > 0 && pause(ctx, 10*time.Millisecond) {
+	for s.sessions.size() > 0 && pause(ctx, 10*time.Millisecond) {
 	}
 }
 
 // awaitDepartures returns when every client has left, or none has for a while since all were asked.
 func (s *Server) awaitDepartures(ctx context.Context, allAsked time.Time) {
-	left, progress := s.roster.size(), allAsked
+	left, progress := s.sessions.size(), allAsked
 	for left > 0 && time.Since(progress) < s.cfg.patience.move && pause(ctx, 10*time.Millisecond) {
-		if now := s.roster.size(); now < left {
+		if now := s.sessions.size(); now < left {
 			if left = now; time.Now().After(progress) {
 				progress = time.Now()
 			}
@@ -61,7 +61,7 @@ func (s *Server) awaitDepartures(ctx context.Context, allAsked time.Time) {
 
 // forEachSession visits the present sessions in a random order, spread over a span of time. It hurries once ctx ends.
 func (s *Server) forEachSession(ctx context.Context, span time.Duration, visit func(*session)) {
-	all := s.roster.appendAll(nil)
+	all := s.sessions.appendAll(nil)
 	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	start := time.Now()
 	for i, c := range all {
@@ -137,7 +137,7 @@ func (s *Server) steer(hello *protocol.Hello) *protocol.Error {
 func (s *Server) shedSlowly() {
 	for pause(s.ctx, time.Second/4) {
 		for s.toShed.Load() > 0 && pause(s.ctx, shedGap) {
-			if c := s.roster.anyOne(); c == nil {
+			if c := s.sessions.anyOne(); c == nil {
 				s.Shed(0)
 			} else if s.toShed.Add(-1) >= 0 {
 				s.askToMove(c)
@@ -158,7 +158,7 @@ func pause(ctx context.Context, d time.Duration) bool {
 }
 
 // Limit returns how many clients the node may have.
-func (s *Server) Limit() int { return s.roster.limit }
+func (s *Server) Limit() int { return s.sessions.limit }
 
 // SendTo sets what picks another node's address for each client that is sent away. Any goroutine must be able to call it.
 func (s *Server) SendTo(pick func() string) { s.elsewhere.Store(&pick) }

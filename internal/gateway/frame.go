@@ -97,8 +97,8 @@ func (f *frames) all() iter.Seq2[ws.OpCode, []byte] {
 	}
 }
 
-// appendBeat does without the JSON encoder, for the one text frame that is sent all the time.
-func appendBeat(dst []byte, beat *protocol.Beat) []byte {
+// appendHeartbeat does without the JSON encoder, for the one text frame that is sent all the time.
+func appendHeartbeat(dst []byte, beat *protocol.Beat) []byte {
 	dst = strconv.AppendInt(append(dst, `{"type":"beat","behind_ms":`...), beat.BehindMS, 10)
 	if beat.Idle {
 		dst = append(dst, `,"idle":true`...)

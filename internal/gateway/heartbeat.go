@@ -16,9 +16,9 @@ const (
 	roundSlices = 10
 	// farBehind is when a node says that it is behind even to clients that get patches.
 	farBehind = 2 * time.Second
-	// activeBeats is how many heartbeats follow a patch, or a message of the client's, at the short interval. A client
+	// quickHeartbeats is how many heartbeats follow a patch, or a message of the client's, at the short interval. A client
 	// whose rows change is hurt most by a dead node, and one that is idle would cost most to reassure.
-	activeBeats = 4
+	quickHeartbeats = 4
 
 	// A node whose frames leave lateAfter too late is about to be taken for dead by its active clients. It counts as
 	// late for lateFor afterwards, which is the time that it needs to reach them all again.
@@ -74,7 +74,7 @@ func (p heartbeatPlan) quickMS() int64 {
 type heartbeat struct {
 	rounds    int32 // the silence that the socket's last frame has promised not to exceed
 	quickLeft uint8 // heartbeats before the socket counts as idle
-	patched   bool  // until its first patch a client is patient, so a long line of arrivals needs few heartbeats
+	patched   bool  // until its first patch a client is patient, so a long queue of arrivals needs few heartbeats
 }
 
 // promise restarts the wait for the next heartbeat, as a frame has been queued. The caller holds the socket's lock.
@@ -90,7 +90,7 @@ func (s *socket) promise(idle bool) {
 func (s *socket) heard() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.heartbeat.quickLeft = activeBeats
+	s.heartbeat.quickLeft = quickHeartbeats
 	if quick := s.outbox.heartbeats.quick; s.heartbeat.patched && s.roundsLeft.Load() > quick {
 		s.heartbeat.rounds = quick
 		s.roundsLeft.Store(quick)
@@ -105,7 +105,7 @@ func (s *socket) sendHeartbeat(behind time.Duration, listening bool) {
 	beat := protocol.Beat{BehindMS: behind.Milliseconds(), Idle: s.heartbeat.quickLeft == 0 && listening}
 	s.heartbeat.quickLeft -= min(s.heartbeat.quickLeft, 1)
 	var buffer [64]byte
-	s.sendLocked(ws.OpText, appendBeat(buffer[:0], &beat), idle)
+	s.sendLocked(ws.OpText, appendHeartbeat(buffer[:0], &beat), idle)
 	s.promise(beat.Idle)
 }
 
@@ -119,7 +119,7 @@ func (s *Server) runHeartbeats() {
 	var all []*session
 	for round := 0; ; round++ {
 		clear(all)
-		all = s.roster.appendAll(all[:0])
+		all = s.sessions.appendAll(all[:0])
 		for slice := range roundSlices {
 			// A late slice makes up for lost time. On a starved node each wake-up is late, and if those delays added
 			// up, it would fall silent just when its clients must not all reconnect.
@@ -132,16 +132,16 @@ func (s *Server) runHeartbeats() {
 			now, behind := time.Now(), s.cfg.Engine.State().Behind
 			s.punctuality.note(now.Sub(processStart), max(now.Sub(due), s.outbox.delay()))
 			if slice == 0 {
-				s.outbox.effort.look(now, s.cfg.timeUsed())
+				s.outbox.cpu.noteUsage(now, s.cfg.timeUsed())
 			}
-			s.outbox.effort.wake(now)
+			s.outbox.cpu.noteWake(now)
 			toAll := behind > farBehind && round%int(plan.idle) == slice
 			beats := 0
 			for _, c := range all[len(all)*slice/roundSlices : len(all)*(slice+1)/roundSlices] {
 				c.socket.offerAgain()
 				if now.UnixMilli() >= c.expires.Load() {
 					c.socket.close(errTokenExpired)
-				} else if (c.socket.roundsLeft.Add(-1) <= 0 || toAll) && !c.socket.Busy() && !c.neglected() {
+				} else if (c.socket.roundsLeft.Add(-1) <= 0 || toAll) && !c.socket.Busy() && !c.isUnserved() {
 					c.socket.sendHeartbeat(behind, c.input.doing.Load() == listening)
 					beats++
 				}

@@ -36,7 +36,7 @@ func (c *session) arrive() error {
 			return err
 		}
 		c.share.release()
-		c.greeting = greeting{looked: true}
+		c.handshake = handshake{looked: true}
 		if hello, _, err = c.readHello(); err != nil {
 			return err
 		}
@@ -91,9 +91,9 @@ func (c *session) load(hello *protocol.Hello) (resumption, error) {
 	if err != nil {
 		return r, err
 	}
-	stopOverhearing := c.input.overhear(c.server.cfg.patience.overhear)
+	stopReadAhead := c.input.startReadAhead(c.server.cfg.patience.readAheadGap)
 	loaded, refusal := c.server.admission.takeTurn(line)
-	stopOverhearing()
+	stopReadAhead()
 	stepAside()
 	if refusal != nil {
 		return r, refusal
@@ -101,9 +101,10 @@ func (c *session) load(hello *protocol.Hello) (resumption, error) {
 	return r, c.join(hello, node, r, loaded)
 }
 
-// approach takes one of the user's places for joining, and then one at the front of the line, which stepAside gives back.
+// approach takes one of the user's places for joining, and then a place near the front of the admission queue, which
+// stepAside gives back.
 func (c *session) approach(line context.Context) (stepAside func(), refusal *protocol.Error) {
-	defer c.input.overhear(c.server.cfg.patience.overhear)()
+	defer c.input.startReadAhead(c.server.cfg.patience.readAheadGap)()
 	a := c.server.admission
 	select {
 	case c.userRates.joining <- struct{}{}:
@@ -124,7 +125,7 @@ func (c *session) readHello() (hello *protocol.Hello, preparing bool, err error)
 	if err != nil {
 		return nil, false, err
 	}
-	// Decoded JSON can be many times its text, so a stranger's is only skimmed if it is large.
+	// Decoded JSON can be many times its text, so a large hello is only skimmed until its token has been checked.
 	var first struct {
 		Type string
 		protocol.Hello
@@ -163,7 +164,7 @@ func (c *session) readHello() (hello *protocol.Hello, preparing bool, err error)
 		if err := c.authenticate(head.Token, len(text)); err != nil {
 			return nil, false, err
 		}
-		c.server.skimmed.refund(int(c.greeting.skimmed))
+		c.server.skimmed.refund(int(c.handshake.skimmed))
 	} else if c.prepared != nil {
 		if err := c.reauthenticate(head.Token); err != nil {
 			return nil, false, err
@@ -214,10 +215,10 @@ func (c *session) authenticate(token string, helloBytes int) (err error) {
 		return err
 	}
 	c.expires.Store(c.who.Expires.UnixMilli())
-	if err := c.server.roster.add(c, c.account()); err != nil {
+	if err := c.server.sessions.add(c, c.account()); err != nil {
 		return err
 	}
-	c.server.door.know(tcpOf(c.socket.conn))
+	c.server.connLimiter.markAuthenticated(tcpOf(c.socket.conn))
 	if err := c.chargeHello(helloBytes); err != nil {
 		return err
 	}
@@ -317,7 +318,7 @@ func (c *session) join(hello *protocol.Hello, node *standing, r resumption, endT
 	if c.socket.isClosed() || c.input.hungUp() {
 		return errGone
 	}
-	defer c.input.overhear(c.server.cfg.patience.overhear)()
+	defer c.input.startReadAhead(c.server.cfg.patience.readAheadGap)()
 	if c.server.cfg.Expired != nil && hello.Settled > 0 && !c.who.SignedOut {
 		c.socket.confirm = c.confirmLedgerBehind
 	}
@@ -343,7 +344,7 @@ func (c *session) join(hello *protocol.Hello, node *standing, r resumption, endT
 	c.group = joined
 	c.joined.Store(true)
 	if c.prepared == nil {
-		c.server.roster.countJoin(c.account())
+		c.server.sessions.countJoin(c.account())
 	}
 	return nil
 }
@@ -361,7 +362,7 @@ func (c *session) recorder(fence record.Fence) func(*group.Record) {
 	}
 	return func(r *group.Record) {
 		records.Put(r, fence, func() {
-			if !c.neglected() { // any frame counts as a beat
+			if !c.isUnserved() { // any frame counts as a heartbeat
 				c.socket.Send(&protocol.Stored{Step: r.Position.Step})
 			}
 		})

@@ -45,9 +45,9 @@ func TestBadInputClosesThatSocketOnly(t *testing.T) {
 		bystander, watched := r.connect(helloOf(1))
 		for name, input := range malformed {
 			t.Log(name)
-			stranger := r.dial()
-			stranger.sendBytes(input)
-			stranger.expectError(protocol.BadMessage)
+			unauthenticated := r.dial()
+			unauthenticated.sendBytes(input)
+			unauthenticated.expectError(protocol.BadMessage)
 			p, g := r.connect(helloOf(2))
 			p.sendBytes(input)
 			p.expectError(protocol.BadMessage)
@@ -61,9 +61,9 @@ func TestBadInputClosesThatSocketOnly(t *testing.T) {
 
 func TestOversizedMessagesAreRefusedUnread(t *testing.T) {
 	r := newRig(t)
-	stranger := r.dial()
-	stranger.sendBytes(promise(protocol.MaxHelloBytes + 1))
-	stranger.expectError(protocol.TooLarge)
+	unauthenticated := r.dial()
+	unauthenticated.sendBytes(promise(protocol.MaxHelloBytes + 1))
+	unauthenticated.expectError(protocol.TooLarge)
 
 	p, g := r.connect(helloOf(1))
 	const head, tail = `{"type":"close","x":"`, `"}`
@@ -127,11 +127,11 @@ func TestSilentConnectionsCannotKeepClientsOut(t *testing.T) {
 		r.connect(helloOf(2))
 		p.send(&protocol.Close{})
 		g.awaitCalls(t, 1)
-		if stats := r.Stats(); stats["connections"] > 40 || stats["strangers_evicted"] != 72-40 {
+		if stats := r.Stats(); stats["connections"] > 40 || stats["unauthenticated_evicted"] != 72-40 {
 			t.Errorf("got %v", stats)
 		}
 	}, func(cfg *Config) {
-		cfg.Limits.Connections, cfg.patience.hello, cfg.patience.stranger = 40, time.Hour, 500*time.Millisecond
+		cfg.Limits.Connections, cfg.patience.hello, cfg.patience.unauthenticated = 40, time.Hour, 500*time.Millisecond
 	})
 }
 

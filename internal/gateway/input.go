@@ -27,8 +27,8 @@ type input struct {
 	err      error
 	deadline time.Time // for reads that have to wait; set on the connection only when one does
 	applied  time.Time
-	taken    int       // bytes so far
-	heard    []heardBy // while the session was in line
+	taken    int           // bytes so far
+	heard    []arrivalMark // from reading ahead, oldest first
 	doing    atomic.Int32
 }
 
@@ -119,7 +119,7 @@ func (in *input) readDirect(fd uintptr) (ready bool) {
 		in.buffer = inputPool.Get().(*[inputBytes]byte)
 	}
 	var n int
-	if c := in.socket.carrier; c != nil {
+	if c := in.socket.tls; c != nil {
 		n, ready = c.open(fd, in.buffer[:])
 	} else {
 		n, ready = readNow(fd, in.buffer[:])

@@ -34,7 +34,7 @@ func (c *session) readText(limit int) ([]byte, error) {
 			return nil, protocol.Errorf(protocol.BadMessage, "a client's messages are text frames")
 		case header.OpCode.IsData() && header.Length > int64(limit-len(text)):
 			return nil, protocol.Errorf(protocol.TooLarge, "this message may be %d bytes long", limit)
-		case c.userRates == nil && !c.greeting.allows(header):
+		case c.userRates == nil && !c.handshake.allows(header):
 			return nil, protocol.Errorf(protocol.BadMessage, "too many short frames came before the token")
 		case !c.throttle(messages, 1):
 			return nil, errGone
@@ -76,7 +76,7 @@ func (c *session) readPayload(text []byte, header ws.Header) ([]byte, error) {
 			return nil, c.explain(err)
 		}
 		ws.Cipher(text[len(text)-n:], header.Mask, len(text)-n-start)
-		if len(text) >= messageUnit && !c.greeting.looked {
+		if len(text) >= messageUnit && !c.handshake.looked {
 			if err := c.lookForToken(text, false); err != nil {
 				return nil, err
 			}

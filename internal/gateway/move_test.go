@@ -65,7 +65,7 @@ func TestSheddingAsksThatManyAndClosesNone(t *testing.T) {
 		r.Shed(4)
 		r.await("moves_asked", 4)
 		asked := 0
-		for _, c := range r.roster.appendAll(nil) {
+		for _, c := range r.sessions.appendAll(nil) {
 			if c.askedAt.Load() != 0 && !c.socket.isClosed() {
 				asked++
 			}
@@ -176,7 +176,7 @@ func TestHeartbeatsAreQuickOnlyWhileASocketIsActive(t *testing.T) {
 			for i, seconds := range []time.Duration{1, 1, 1, 1, 1, 3, 3} {
 				var beat *protocol.Beat
 				gap := elapsed(func() { beat = expect[*protocol.Beat](p) })
-				if (gap-seconds*time.Second).Abs() > longestRound || beat.Idle != (i >= activeBeats) {
+				if (gap-seconds*time.Second).Abs() > longestRound || beat.Idle != (i >= quickHeartbeats) {
 					t.Errorf("after %s, heartbeat %d took %v and was %+v", after, i, gap, beat)
 				}
 			}

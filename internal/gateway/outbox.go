@@ -24,21 +24,21 @@ const (
 	maxProbeBytes = 1200
 )
 
-// urgency picks a lane of the outbox.
-type urgency uint8
+// priority picks one of the outbox's queues.
+type priority uint8
 
 const (
-	prompt  urgency = iota
-	inBurst         // a patch that thousands of others get at the same time
-	idle            // a frame that no user waits for
-	urgencies
+	prompt  priority = iota
+	inBurst          // a patch that thousands of others get at the same time
+	idle             // a frame that no user waits for
+	priorities
 )
 
-// outbox is the sockets that have frames to write, and the senders that write them at the node's pace.
+// outbox holds the sockets that have frames to write, and runs the senders that write them at the node's pace.
 //
-// Senders take the socket that is due first. A prompt frame is due at once, and so passes the others. One for a socket
-// that waits in another lane takes that socket's earlier frames along, in the same write. A socket is in each lane at
-// most once, which bounds the lanes.
+// It has a queue for each priority, and senders take the socket that is due first. A prompt frame is due at once, and
+// so passes the others. If its socket also waits in another queue, that socket's earlier frames leave with it, in the
+// same write. Invariant: a socket is in each queue at most once, which bounds the queues.
 type outbox struct {
 	pace         *pace
 	paceLoopback bool
@@ -54,11 +54,11 @@ type outbox struct {
 	compressing  sync.WaitGroup
 	started      time.Time
 	bursting     atomic.Bool
-	effort       effort
+	cpu          cpuMonitor
 
 	mu      sync.Mutex
 	work    sync.Cond
-	lanes   [urgencies]lane
+	queues  [priorities]sendQueue
 	awake   int // senders that are not waiting for work
 	stopped bool
 }
@@ -91,19 +91,19 @@ func (o *outbox) stop() {
 	o.compressing.Wait()
 }
 
-func (o *outbox) push(s *socket, u urgency) {
+func (o *outbox) push(s *socket, u priority) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if s.lanes&(1<<u) != 0 {
+	if s.queues&(1<<u) != 0 {
 		return
 	}
 	due := time.Since(o.started)
 	if u != prompt {
 		due += o.passing
 	}
-	s.lanes |= 1 << u
-	o.lanes[u].push(waiter{s, due, s.peer})
-	if o.awake == 0 || o.lanes[u].length()%wakeEvery == 0 {
+	s.queues |= 1 << u
+	o.queues[u].push(waiter{s, due, s.peer})
+	if o.awake == 0 || o.queues[u].length()%wakeEvery == 0 {
 		o.work.Signal()
 	}
 }
@@ -117,15 +117,15 @@ func (o *outbox) length() int {
 func (o *outbox) backlogged() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.lanes[prompt].length()+o.lanes[inBurst].length() >= burstLength
+	return o.queues[prompt].length()+o.queues[inBurst].length() >= burstLength
 }
 
-// delay returns for how long the socket that is next in any lane has been due.
+// delay returns for how long the socket that is next in any queue has been due.
 func (o *outbox) delay() (longest time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for u := range o.lanes {
-		if l := &o.lanes[u]; l.length() > 0 {
+	for u := range o.queues {
+		if l := &o.queues[u]; l.length() > 0 {
 			longest = max(longest, time.Since(o.started)-l.due())
 		}
 	}
@@ -133,7 +133,7 @@ func (o *outbox) delay() (longest time.Duration) {
 }
 
 func (o *outbox) waiting() int {
-	return o.lanes[prompt].length() + o.lanes[inBurst].length() + o.lanes[idle].length()
+	return o.queues[prompt].length() + o.queues[inBurst].length() + o.queues[idle].length()
 }
 
 // next waits for work and fills the batch. It returns how many sockets are left, or -1 when the outbox has stopped.
@@ -150,22 +150,22 @@ func (o *outbox) next(batch []*socket) (_ []*socket, left int) {
 	}
 	for batch = batch[:0]; len(batch) < sendBatch && o.waiting() > 0; {
 		u := o.dueFirst()
-		s := o.lanes[u].pop()
-		s.lanes &^= 1 << u
+		s := o.queues[u].pop()
+		s.queues &^= 1 << u
 		batch = append(batch, s)
 	}
-	o.bursting.Store(o.lanes[inBurst].length() >= burstLength)
+	o.bursting.Store(o.queues[inBurst].length() >= burstLength)
 	return batch, o.waiting()
 }
 
 // dueFirst lets a burst pass the idle frames that came just before it, most of which it will then take along.
-func (o *outbox) dueFirst() urgency {
-	first, bursting := urgencies, o.lanes[inBurst].length() > 0
-	for u := range urgencies {
-		switch l := &o.lanes[u]; {
+func (o *outbox) dueFirst() priority {
+	first, bursting := priorities, o.queues[inBurst].length() > 0
+	for u := range priorities {
+		switch l := &o.queues[u]; {
 		case l.length() == 0:
 		case u == idle && bursting && l.due() > time.Since(o.started):
-		case first == urgencies || l.due() < o.lanes[first].due():
+		case first == priorities || l.due() < o.queues[first].due():
 			first = u
 		}
 	}
@@ -183,7 +183,7 @@ func (o *outbox) runSender() {
 			}
 		}
 		// A burst may have every core, and ticks must not wait for it to be preempted. But on a busy node a yield takes
-		// far longer than a batch, so the sender then goes on for as long again, or not even beats would get out.
+		// far longer than a batch, so the sender then goes on for as long again, or not even heartbeats would get out.
 		clear(batch)
 		if len(batch) == sendBatch && time.Now().After(yieldAt) {
 			yielded := time.Now()
@@ -202,7 +202,7 @@ func (o *outbox) write(w *directWriter, batch []*socket) (pacedWrites int, sampl
 		mapped.PrefetchBehind(s.raw, 1)
 	}
 	for _, s := range batch {
-		if o.effort.starved.Load() && !s.mayWrite() {
+		if o.cpu.starved.Load() && !s.mayWrite() {
 			continue
 		}
 		f := s.take()

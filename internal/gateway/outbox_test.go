@@ -58,8 +58,8 @@ func TestABurstIsPaced(t *testing.T) {
 	}, func(cfg *Config) { cfg.Limits.FramesPerSecond = perSecond })
 }
 
-// queueOf returns an outbox with no senders, in which so many sockets wait in a lane.
-func queueOf(n int, u urgency) (*outbox, []socket) {
+// queueOf returns an outbox with no senders, in which so many sockets wait in a queue.
+func queueOf(n int, u priority) (*outbox, []socket) {
 	o, sockets := &outbox{awake: 1, passing: time.Hour, started: time.Now()}, make([]socket, n)
 	for i := range sockets {
 		o.push(&sockets[i], u)
@@ -89,17 +89,17 @@ func TestPromptFramesPassABurstWhichPassesIdleOnes(t *testing.T) {
 }
 
 func TestNothingPassesFramesThatAreOverdue(t *testing.T) {
-	for _, u := range []urgency{inBurst, idle} {
+	for _, u := range []priority{inBurst, idle} {
 		o, overdue := queueOf(1000, u)
 		o.started = o.started.Add(-2 * o.passing)
-		for sent := 0; overdue[len(overdue)-1].lanes != 0; sent += sendBatch {
+		for sent := 0; overdue[len(overdue)-1].queues != 0; sent += sendBatch {
 			for range sendBatch {
 				o.push(new(socket), prompt)
 				o.push(new(socket), inBurst)
 			}
 			o.next(nil)
 			if sent > len(overdue) {
-				t.Fatalf("later frames hold lane %d back", u)
+				t.Fatalf("later frames hold queue %d back", u)
 			}
 		}
 	}
@@ -150,7 +150,7 @@ func TestFramesThatCrowdTheSendersAreHeldOnAnyLink(t *testing.T) {
 
 func TestALongLaneGathersAddressesAndKeepsItsTimes(t *testing.T) {
 	const n, peers = 3*gathered + 100, 8
-	var l lane
+	var l sendQueue
 	sockets, places := make([]socket, n), map[*socket]int{}
 	for i := range sockets {
 		sockets[i].peer, places[&sockets[i]] = uint32(i%peers), i

@@ -12,7 +12,7 @@ import (
 )
 
 // unpreparedQueries is how many queries a client may have opened between its prepare message and its hello, and still
-// pass the line of arrivals. With more it waits again, or an empty prepare message would be a way around the line.
+// skip the admission queue. With more it waits again, or an empty prepare message would be a way around the queue.
 const unpreparedQueries = 16
 
 // preparation keeps the views of a client open while another node still serves it.
@@ -53,7 +53,7 @@ func (c *session) prepare(m *protocol.Hello) error {
 		return refusal
 	}
 	p.release, c.prepared = sync.OnceFunc(placeholder.Leave), p
-	c.server.roster.countJoin(c.account())
+	c.server.sessions.countJoin(c.account())
 	select {
 	case <-p.loaded:
 	case <-line.Done():
@@ -64,7 +64,7 @@ func (c *session) prepare(m *protocol.Hello) error {
 	return nil
 }
 
-// joinPlaceholder waits in line like any other arrival.
+// joinPlaceholder waits for admission like any other arrival.
 func (c *session) joinPlaceholder(line context.Context, a Arrival) (placeholder Group, refusal *protocol.Error) {
 	stepAside, refusal := c.approach(line)
 	if refusal != nil {

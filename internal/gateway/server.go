@@ -1,9 +1,17 @@
-// Package gateway is a node's face to its clients. It accepts their sockets, checks their tokens, admits them at the
-// pace that the engine opens views, and carries frames both ways.
+// Package gateway is the part of a node that talks to clients. It accepts their sockets, checks their tokens, admits
+// them at the pace at which the engine opens views, and carries frames both ways.
 //
-// It promises that nothing a client does or fails to do blocks the engine, or holds memory or files without bound.
-// Any goroutine may call a Server. Each socket has a session, which one goroutine at a time runs to read it; frames
-// are queued by any goroutine, and written by a few senders that all sockets share.
+// A connection passes through it in this order:
+//
+//   - The connection limiter counts it, and may close it while it has shown no token (connlimit.go).
+//   - A session reads its hello, and enters it in the session table (hello.go, handshake.go, sessions.go).
+//   - It waits in the admission queue, and then joins the engine as a group (admission.go, resume.go).
+//   - From then on its session has a goroutine only while there is input (session.go, poller_linux.go). The engine
+//     queues frames on its socket, and a few senders that all sockets share write them (socket.go, outbox.go).
+//   - The heartbeat loop visits it four times a second (heartbeat.go).
+//
+// The package promises that nothing a client does or fails to do blocks the engine, or holds memory or files without
+// bound. Any goroutine may call a Server, or queue a frame on a socket. One goroutine at a time runs a session.
 package gateway
 
 import (
@@ -26,20 +34,20 @@ import (
 
 // Server serves /sync, /ready and /live.
 type Server struct {
-	cfg       Config
-	http      *http.Server
-	door      *door
-	roster    *roster
-	admission *admission
-	epochs    *epochCheck
-	outbox    *outbox
-	poller    *poller // nil where there is none
-	counters  counters
-	claims    claimMonitor
-	accepted  atomic.Uint64
-	toSteer   atomic.Int64
-	toShed    atomic.Int64
-	elsewhere atomic.Pointer[func() string]
+	cfg         Config
+	http        *http.Server
+	connLimiter *connLimiter
+	sessions    *sessionTable
+	admission   *admission
+	epochs      *epochCheck
+	outbox      *outbox
+	poller      *poller // nil where there is none
+	counters    counters
+	claims      claimMonitor
+	accepted    atomic.Uint64
+	toSteer     atomic.Int64
+	toShed      atomic.Int64
+	elsewhere   atomic.Pointer[func() string]
 
 	punctuality    punctuality
 	unfit          atomic.Pointer[string]
@@ -47,13 +55,13 @@ type Server struct {
 
 	sharedBytes, sharedWrites            *pool
 	skimmed                              *pool // of hellos that had to be decoded to find their token, and had no good one
-	strangerBytes, clientBytes           budget
+	unauthenticatedBytes, clientBytes    budget
 	smallHello, largeHello, largeMessage sync.Mutex
 
-	ctx      context.Context
-	stop     context.CancelFunc
-	mu       sync.Mutex // orders the start of a session against Close
-	sessions sync.WaitGroup
+	ctx     context.Context
+	stop    context.CancelFunc
+	mu      sync.Mutex     // orders the start of a session against Close
+	running sync.WaitGroup // the sessions
 }
 
 // New returns a Server, which must be closed.
@@ -67,10 +75,10 @@ func New(cfg Config) *Server {
 		cfg.timeUsed = cores.TimeUsed
 	}
 	s := &Server{
-		cfg:    cfg,
-		door:   newDoor(cfg.Limits.Connections, cfg.patience.stranger),
-		roster: newRoster(cfg.Limits),
-		epochs: newEpochCheck(cfg),
+		cfg:         cfg,
+		connLimiter: newConnLimiter(cfg.Limits.Connections, cfg.patience.unauthenticated),
+		sessions:    newSessionTable(cfg.Limits),
+		epochs:      newEpochCheck(cfg),
 
 		sharedBytes: newBytePool(), sharedWrites: newWritePool(cfg.Limits), skimmed: newSkimPool(),
 	}
@@ -102,7 +110,7 @@ func New(cfg Config) *Server {
 
 // Serve takes connections from a TCP listener until Close, after which it returns nil.
 func (s *Server) Serve(l net.Listener) error {
-	l = &listener{Listener: &pacedListener{Listener: l, pace: s.outbox.pace}, door: s.door, closed: s.ctx.Done()}
+	l = &listener{Listener: &pacedListener{Listener: l, pace: s.outbox.pace}, limiter: s.connLimiter, closed: s.ctx.Done()}
 	if s.cfg.TLS != nil {
 		l = newTLSListener(l, s.cfg.TLS)
 	}
@@ -118,11 +126,11 @@ func (s *Server) Close() {
 	s.stop()
 	s.mu.Unlock()
 	_ = s.http.Close()
-	s.door.closeAll()
-	for _, c := range s.roster.startDraining() {
+	s.connLimiter.closeAll()
+	for _, c := range s.sessions.startDraining() {
 		c.socket.close(nil)
 	}
-	s.sessions.Wait()
+	s.running.Wait()
 	s.outbox.stop()
 	if s.poller != nil {
 		s.poller.close()
@@ -152,7 +160,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		_ = tcpOf(conn).Close()
 		return
 	}
-	s.sessions.Add(1)
+	s.running.Add(1)
 	c := newSession(s, conn, sourceOf(r, s.cfg.Limits.Proxies))
 	if agreed.Protocol != "" {
 		c.earlyHello = early
@@ -171,7 +179,7 @@ func (s *Server) whyNotReady(state State) string {
 	switch {
 	case !state.Ready || s.cfg.Secret() == nil:
 		return "it has no current copy"
-	case !s.roster.hasRoom():
+	case !s.sessions.hasRoom():
 		return "it is draining, or has as many clients as it may"
 	}
 	return s.Unfit()
@@ -181,7 +189,7 @@ func (s *Server) answerReady(w http.ResponseWriter, _ *http.Request) {
 	state := s.cfg.Engine.State()
 	answer := protocol.Readiness{
 		Reason: s.whyNotReady(state),
-		Epoch:  state.Epoch.ID, Version: state.Version, BehindMS: state.Behind.Milliseconds(), Clients: s.roster.size(),
+		Epoch:  state.Epoch.ID, Version: state.Version, BehindMS: state.Behind.Milliseconds(), Clients: s.sessions.size(),
 	}
 	answer.Ready = answer.Reason == ""
 	w.Header().Set("Access-Control-Allow-Origin", "*")

@@ -22,14 +22,14 @@ type session struct {
 	socket socket
 	input  input
 	polled bool
-	place  int // in the roster, counted from 1; guarded by roster.mu
+	index  int // in the session table, counted from 1; guarded by that table's lock
 	share  share
 
 	rates     [flowCount]rate
 	userRates *userRates // from the hello on
 
 	earlyHello protocol.EarlyHello // until it has been read
-	greeting   greeting
+	handshake  handshake
 	who        auth.Identity
 	source     netip.Addr   // of the client, as far as the node can tell
 	expires    atomic.Int64 // when the token does, in Unix milliseconds
@@ -44,10 +44,10 @@ type session struct {
 }
 
 func newSession(s *Server, conn net.Conn, source netip.Addr) *session {
-	c := &session{server: s, source: source, share: share{budget: &s.strangerBytes}}
+	c := &session{server: s, source: source, share: share{budget: &s.unauthenticatedBytes}}
 	c.serial = s.accepted.Add(1)
 	c.socket.init(conn, s.outbox, !s.cfg.portable)
-	c.input.socket, c.socket.neglected = &c.socket, c.neglected
+	c.input.socket, c.socket.isUnserved = &c.socket, c.isUnserved
 	return c
 }
 
@@ -138,7 +138,7 @@ func (c *session) handle(text []byte, heard time.Time) error {
 			c.group.Close(m.IDs, heard)
 		}
 	case *protocol.Write:
-		if c.who.SignedOut { // a rejection would be a row in the ledger, which strangers must not be able to fill
+		if c.who.SignedOut { // a rejection would be a row in the ledger, which nobody unknown must be able to fill
 			return errSignedOutWrite
 		}
 		if c.throttleWrites(1 + len(m.Ops)/opsPerWrite) {
@@ -228,6 +228,6 @@ func (c *session) end(cause error) {
 		c.server.poller.remove(&c.socket)
 	}
 	c.socket.hangUp(c.server.cfg.patience.linger)
-	c.server.roster.remove(c, c.account())
-	c.server.sessions.Done()
+	c.server.sessions.remove(c, c.account())
+	c.server.running.Done()
 }

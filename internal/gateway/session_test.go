@@ -104,7 +104,8 @@ func TestATokenExpiresOnALiveSocketUnlessRefreshed(t *testing.T) {
 		refreshed, kept := r.connect(soon)
 		refreshed.send(&protocol.Token{Token: helloOf(1).Token})
 		expiring, g := r.connect(later)
-		if took := elapsed(func() { expiring.expectError(protocol.TokenExpired) }); took < 4*time.Second || took > 4250*time.Millisecond {
+		took := elapsed(func() { expiring.expectError(protocol.TokenExpired) })
+		if took < 4*time.Second || took > 4250*time.Millisecond {
 			t.Errorf("a token of 4 s lasted %v", took)
 		}
 		receive(t, g.left)

@@ -49,7 +49,7 @@ func (c *session) account() string {
 	return "signed out at " + network.String()
 }
 
-// records returns where the session's record is kept, or nil. Strangers must not be able to make a node write to
+// records returns where the session's record is kept, or nil. Nobody unknown must be able to make a node write to
 // Postgres, so a signed-out client has none, and is resumed by the contents of its replica.
 func (c *session) records() *record.Store {
 	if c.who.SignedOut {

@@ -40,7 +40,7 @@ type socket struct {
 	mu        sync.Mutex
 	queued    *frames
 	flushed   chan struct{} // nil while it is open; then closed when the last frame has been written or given up
-	urgency   urgency       // of the most urgent that is queued
+	priority  priority      // of the most urgent that is queued
 	writing   bool
 	blocked   bool
 	heartbeat heartbeat
@@ -48,20 +48,20 @@ type socket struct {
 	paced      bool
 	deflate    bool // large patches are compressed; set before the engine gets the socket
 	busy       atomic.Bool
-	held       atomic.Bool  // its frames are in no lane
+	held       atomic.Bool  // mayWrite has held its frames, so it is in no queue
 	roundsLeft atomic.Int32 // of the heartbeat loop, until a heartbeat is due
-	lanes      uint8        // those of the outbox that it is in; guarded by outbox.mu
+	queues     uint8        // those of the outbox that it is in; guarded by outbox.mu
 	peer       uint32       // a hash of the address at its other end
 	outbox     *outbox
 	raw        syscall.RawConn // nil if every read and write must go through conn
-	carrier    *carrier        // if there is TLS as well as raw
+	tls        *tlsTransport   // if there is TLS as well as raw
 
-	conn       net.Conn        // below the carrier
+	conn       net.Conn        // below TLS, if that is in tls
 	ctx        context.Context // ends when the socket closes
 	cancel     context.CancelFunc
 	parked     func()                // under mu: what to run at input or a close; nil while the session runs
 	confirm    func(*protocol.Error) // if set, closes the socket of a client that the ledger seems to be behind
-	neglected  func() bool
+	isUnserved func() bool
 	descriptor int32 // guarded by poller.mu
 }
 
@@ -76,8 +76,8 @@ func (s *socket) init(conn net.Conn, o *outbox, direct bool) {
 	if direct {
 		s.raw = prepare(tcp)
 	}
-	if c := carrierOf(conn); c != nil && s.raw != nil {
-		s.conn, s.carrier, c.detached = tcp, c, true
+	if c := tlsTransportOf(conn); c != nil && s.raw != nil {
+		s.conn, s.tls, c.detached = tcp, c, true
 	}
 }
 
@@ -95,7 +95,7 @@ func (s *socket) SendPatch(frame []byte, burst bool) {
 		notice, _ := protocol.Marshal(&protocol.Large{Bytes: len(frame)}) // it holds no raw JSON
 		s.sendLocked(ws.OpText, notice, u)
 	}
-	s.heartbeat.patched, s.heartbeat.quickLeft = true, activeBeats
+	s.heartbeat.patched, s.heartbeat.quickLeft = true, quickHeartbeats
 	s.sendLocked(ws.OpBinary, frame, u)
 	if s.deflate && len(frame) >= leastCompressedBytes && s.queued != nil {
 		s.queued.compress = true
@@ -112,7 +112,7 @@ func (s *socket) Send(m protocol.Message) {
 		}
 	case *protocol.Beat:
 		var buffer [64]byte
-		s.send(ws.OpText, appendBeat(buffer[:0], m), idle)
+		s.send(ws.OpText, appendHeartbeat(buffer[:0], m), idle)
 	case *protocol.Schema:
 		s.send(ws.OpText, schemaFrame(m), prompt)
 	default:
@@ -126,13 +126,13 @@ func (s *socket) Send(m protocol.Message) {
 	}
 }
 
-func (s *socket) send(op ws.OpCode, payload []byte, u urgency) {
+func (s *socket) send(op ws.OpCode, payload []byte, u priority) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sendLocked(op, payload, u)
 }
 
-func (s *socket) sendLocked(op ws.OpCode, payload []byte, u urgency) {
+func (s *socket) sendLocked(op ws.OpCode, payload []byte, u priority) {
 	switch {
 	case s.flushed != nil:
 	case s.queued != nil && s.queued.count >= maxQueuedFrames:
@@ -142,16 +142,16 @@ func (s *socket) sendLocked(op ws.OpCode, payload []byte, u urgency) {
 	}
 }
 
-func (s *socket) queue(op ws.OpCode, payload []byte, u urgency) {
+func (s *socket) queue(op ws.OpCode, payload []byte, u priority) {
 	if s.queued == nil {
-		s.urgency = u
+		s.priority = u
 	}
 	s.queued = s.queued.withRoom(len(payload))
 	s.queued.add(op, payload)
-	if s.outbox.effort.starved.Load() && s.queued.since == 0 {
+	if s.outbox.cpu.starved.Load() && s.queued.since == 0 {
 		s.queued.since = time.Since(processStart)
 	}
-	s.urgency = min(s.urgency, u)
+	s.priority = min(s.priority, u)
 	s.promise(false)
 	s.settle()
 }
@@ -164,7 +164,7 @@ func (s *socket) settle() {
 	switch {
 	case s.writing:
 	case s.queued != nil:
-		s.outbox.push(s, s.urgency)
+		s.outbox.push(s, s.priority)
 	case s.flushed != nil:
 		close(s.flushed) // once: a closed socket queues nothing more, and so is not written again
 	}
@@ -185,8 +185,8 @@ func (s *socket) take() *frames {
 
 // write never blocks: what the connection does not take at once is left to a goroutine.
 func (s *socket) write(w *directWriter, f *frames) {
-	if s.carrier != nil {
-		if f = s.carrier.seal(f); f == nil {
+	if s.tls != nil {
+		if f = s.tls.seal(f); f == nil {
 			s.finish(errGone)
 			return
 		}

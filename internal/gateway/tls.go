@@ -13,7 +13,7 @@ const maxReplyBytes = 4 << 10
 
 var errTooManyReplies = errors.New("the client asks TLS for more answers than it is sent frames")
 
-// tlsListener puts TLS over each connection, with a carrier between the two.
+// tlsListener puts TLS over each connection, with a tlsTransport between the two.
 type tlsListener struct {
 	net.Listener
 	config *tls.Config
@@ -31,16 +31,17 @@ func (l *tlsListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &carrier{Conn: conn}
-	c.tls = tls.Server(c, l.config)
-	return c.tls, nil
+	c := &tlsTransport{Conn: conn}
+	c.conn = tls.Server(c, l.config)
+	return c.conn, nil
 }
 
-// carrier is what TLS takes for its connection. Until the upgrade it is just that. From then on it never blocks, so
-// TLS only transforms bytes, and its socket is polled and written by the senders like any other.
-type carrier struct {
+// tlsTransport is what crypto/tls takes for its network connection. Until the upgrade it only passes bytes on. From
+// then on it never blocks: TLS writes into a buffer, and reads only what has already come. TLS then merely transforms
+// bytes, and its socket is polled, and written by the senders, like any other.
+type tlsTransport struct {
 	net.Conn
-	tls *tls.Conn
+	conn *tls.Conn
 
 	detached   bool
 	descriptor uintptr // during a call of open
@@ -50,26 +51,26 @@ type carrier struct {
 	sealing bool
 }
 
-// carrierOf returns nil if the connection has no TLS.
-func carrierOf(conn net.Conn) *carrier {
+// tlsTransportOf returns nil if the connection has no TLS.
+func tlsTransportOf(conn net.Conn) *tlsTransport {
 	if secure, ok := conn.(*tls.Conn); ok {
-		return secure.NetConn().(*carrier)
+		return secure.NetConn().(*tlsTransport)
 	}
 	return nil
 }
 
 // open is like readNow. TLS reads ahead, so only a false result shows that nothing more has come.
-func (c *carrier) open(fd uintptr, buffer []byte) (n int, ready bool) {
+func (c *tlsTransport) open(fd uintptr, buffer []byte) (n int, ready bool) {
 	c.descriptor = fd
-	n, err := c.tls.Read(buffer)
+	n, err := c.conn.Read(buffer)
 	if ready = n > 0 || err != syscall.EAGAIN; !ready {
-		releaseReadBuffers(c.tls)
+		releaseReadBuffers(c.conn)
 	}
 	return n, ready
 }
 
 // Read fails with EAGAIN if nothing has come. TLS takes that for a timeout, and can go on later.
-func (c *carrier) Read(into []byte) (int, error) {
+func (c *tlsTransport) Read(into []byte) (int, error) {
 	if !c.detached {
 		return c.Conn.Read(into)
 	}
@@ -84,13 +85,13 @@ func (c *carrier) Read(into []byte) (int, error) {
 }
 
 // seal exchanges frames for their records, or for nil if TLS has failed. Only the socket's writer may call it.
-func (c *carrier) seal(plain *frames) *frames {
+func (c *tlsTransport) seal(plain *frames) *frames {
 	defer plain.release()
 	c.mu.Lock()
 	c.sealed, c.sealing = c.sealed.withRoom(len(plain.bytes)+len(plain.bytes)/512+32), true
 	c.mu.Unlock()
 
-	_, err := c.tls.Write(plain.bytes)
+	_, err := c.conn.Write(plain.bytes)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -102,7 +103,7 @@ func (c *carrier) seal(plain *frames) *frames {
 	return sealed
 }
 
-func (c *carrier) Write(record []byte) (int, error) {
+func (c *tlsTransport) Write(record []byte) (int, error) {
 	if !c.detached {
 		return c.Conn.Write(record)
 	}

@@ -65,10 +65,10 @@ func TestAnIdleSocketKeepsNoReadBufferOfTLS(t *testing.T) {
 	r := newRig(t, withTLS)
 	_, g := r.connect(helloWithQueries(1, 0, 300))
 	s := g.Socket.(*socket)
-	if s.carrier == nil {
+	if s.tls == nil {
 		t.Skip("on this system a session always waits in a read")
 	}
-	conn, kept := s.carrier.tls, -1
+	conn, kept := s.tls.conn, -1
 	eventually(t, func() bool {
 		s.mu.Lock() // which keeps a parked session from reading
 		defer s.mu.Unlock()
@@ -83,7 +83,7 @@ func TestAnIdleSocketKeepsNoReadBufferOfTLS(t *testing.T) {
 }
 
 func TestWhatTLSWritesByItselfIsBounded(t *testing.T) {
-	c, reply := &carrier{detached: true}, make([]byte, 27)
+	c, reply := &tlsTransport{detached: true}, make([]byte, 27)
 	for range 2 * maxReplyBytes / len(reply) {
 		if _, err := c.Write(reply); err != nil {
 			return

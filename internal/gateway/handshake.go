@@ -14,7 +14,8 @@ const (
 	// A token is looked for in so much of the start of a hello.
 	earlyBytes = auth.MaxTokenBytes + 4<<10
 
-	// A stranger may send so many frames that are shorter than this, such as pings.
+	// Before its token, a client may send at most shortFrames frames that are shorter than shortFrameBytes, such as
+	// pings.
 	shortFrames     = 64
 	shortFrameBytes = 1 << 10
 )
@@ -22,16 +23,19 @@ const (
 var errSkimmedEnough = overloaded(fullRetry, "this node is reading many hellos with no good token; "+
 	"to be spared the wait, send the token before any list or object")
 
-// greeting is the account of a hello. A long one costs the node little until its token has been checked, if that comes
-// early. Those whose token comes late or never share a pool, which only the bad ones use up.
-type greeting struct {
-	looked  bool // for an early token
+// handshake bounds what a hello can cost the node before its token has been checked.
+//
+// A hello may be 16 MiB long, and anybody can send one. So the node looks for the token in the first few kilobytes, and
+// if it finds a good one, charges the rest to that user. A hello whose token comes late, or never, must be decoded
+// whole. Those hellos share one rate limit, and one that turns out to be good is refunded, so only bad ones use it up.
+type handshake struct {
+	looked  bool // the search for an early token is over
 	frames  uint8
-	charged int32 // bytes, to the user
-	skimmed int32 // bytes, to the strangers' pool
+	charged int32 // bytes that have been charged to the user
+	skimmed int32 // bytes that have been charged to the shared rate limit
 }
 
-func (g *greeting) allows(frame ws.Header) bool {
+func (g *handshake) allows(frame ws.Header) bool {
 	if frame.Length < shortFrameBytes {
 		g.frames++
 	}
@@ -41,28 +45,28 @@ func (g *greeting) allows(frame ws.Header) bool {
 // lookForToken takes the start of a hello, and is given more of it for as long as that may yet hold an early token.
 func (c *session) lookForToken(text []byte, whole bool) error {
 	token, cut := earlyToken(text)
-	c.greeting.looked = whole || !cut
+	c.handshake.looked = whole || !cut
 	if token != "" {
 		return c.authenticate(token, len(text))
-	} else if c.greeting.looked && c.server.skimmed.charge(0, false) > 0 {
-		return c.keepWaiting()
+	} else if c.handshake.looked && c.server.skimmed.charge(0, false) > 0 {
+		return c.refuseSlowly()
 	}
 	return nil
 }
 
-// keepWaiting is slow to say no, so that whoever would try again at once needs a further connection for that.
-func (c *session) keepWaiting() error {
-	c.input.rest(c.server.cfg.patience.stranger / 2)
+// refuseSlowly waits before it refuses, so that an attacker who would try again at once needs a further connection.
+func (c *session) refuseSlowly() error {
+	c.input.rest(c.server.cfg.patience.unauthenticated / 2)
 	return errSkimmedEnough
 }
 
 // payForHello comes before any of it is decoded. A short one costs less than its connection did.
 func (c *session) payForHello(text []byte) error {
 	if len(text) <= messageUnit {
-		c.greeting.looked = true
+		c.handshake.looked = true
 		return nil
 	}
-	if !c.greeting.looked {
+	if !c.handshake.looked {
 		if err := c.lookForToken(text, true); err != nil {
 			return err
 		}
@@ -71,19 +75,19 @@ func (c *session) payForHello(text []byte) error {
 		return c.chargeHello(len(text))
 	}
 	if c.server.skimmed.charge(len(text), false) > 0 {
-		return c.keepWaiting()
+		return c.refuseSlowly()
 	}
-	c.greeting.skimmed = int32(len(text))
+	c.handshake.skimmed = int32(len(text))
 	return nil
 }
 
 // chargeHello charges the user for what is new of a hello that is now known to be this long.
 func (c *session) chargeHello(length int) error {
-	more := length - int(c.greeting.charged)
+	more := length - int(c.handshake.charged)
 	if more == 0 {
 		return nil
 	}
-	c.greeting.charged = int32(length)
+	c.handshake.charged = int32(length)
 	if wait := c.chargeBytes(more, false); wait > 0 {
 		return overloaded(max(wait, fullRetry), "this user has sent more than its share of what the node can read")
 	}

@@ -6,11 +6,12 @@ import (
 	"time"
 )
 
-// gathered is how many sockets of a long lane are put in order of their addresses at a time.
+// gathered is how many sockets of a long queue are sorted by their addresses at a time.
 const gathered = 1024
 
-// lane is a queue that reuses its memory. It is first in, first out, but for the order within what it has gathered.
-type lane struct {
+// sendQueue is the sockets that wait for a sender with one priority. It is first in, first out, except that each run of
+// gathered sockets is sorted by address.
+type sendQueue struct {
 	waiters []waiter
 	head    int
 	inOrder int // so many from the head on have been gathered
@@ -22,13 +23,13 @@ type waiter struct {
 	peer   uint32        // the socket's
 }
 
-func (l *lane) length() int { return len(l.waiters) - l.head }
+func (l *sendQueue) length() int { return len(l.waiters) - l.head }
 
-func (l *lane) due() time.Duration { return l.waiters[l.head].due }
+func (l *sendQueue) due() time.Duration { return l.waiters[l.head].due }
 
-func (l *lane) push(w waiter) { l.waiters = append(l.waiters, w) }
+func (l *sendQueue) push(w waiter) { l.waiters = append(l.waiters, w) }
 
-func (l *lane) pop() *socket {
+func (l *sendQueue) pop() *socket {
 	if l.inOrder == 0 && l.length() > sendBatch {
 		l.gather()
 	}
@@ -44,8 +45,8 @@ func (l *lane) pop() *socket {
 }
 
 // gather brings together the sockets that lead to one address, such as a proxy's. Packets that follow each other there
-// share wake-ups, interrupts and a tunnel's envelopes. The places keep their times, so the lane falls due as before.
-func (l *lane) gather() {
+// share wake-ups and interrupts. The due times stay where they are, so the queue falls due as before.
+func (l *sendQueue) gather() {
 	var room [gathered]waiter
 	next := l.waiters[l.head:min(l.head+gathered, len(l.waiters))]
 	sorted := room[:copy(room[:], next)]

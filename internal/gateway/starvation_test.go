@@ -61,7 +61,7 @@ func (h hearer) expectSilence(other hearer) {
 	h.beatsSoFar()
 	other.expectBeats()
 	if h.beatsSoFar() > 0 {
-		h.t.Error("a socket that the node neglects had a beat")
+		h.t.Error("a socket that the node does not serve had a beat")
 	}
 }
 
@@ -95,7 +95,7 @@ func TestAStarvedNodeVouchesForNoSocketThatItHasYetToHear(t *testing.T) {
 
 func starved(t *testing.T, test func(*testing.T, *rig)) {
 	simulated(t, func(t *testing.T, r *rig) {
-		eventually(t, r.outbox.effort.starved.Load, func() any { return "not starved" })
+		eventually(t, r.outbox.cpu.starved.Load, func() any { return "not starved" })
 		test(t, r)
 	}, func(cfg *Config) { // a heartbeat loop that comes so late is a stall each time
 		cfg.timeUsed = func() time.Duration { <-time.After(2 * stall); return 0 }
@@ -134,12 +134,12 @@ func TestAStarvedNodeHoldsPatchesTooAndThenLetsTheClientGo(t *testing.T) {
 }
 
 func TestOnlyStallsThatRecurShowANodeToBeStarved(t *testing.T) {
-	var e effort
+	var e cpuMonitor
 	now := time.Now()
 	after := func(steps int, step time.Duration) bool {
 		for range steps {
 			now = now.Add(step)
-			e.wake(now)
+			e.noteWake(now)
 		}
 		return e.starved.Load()
 	}
@@ -153,16 +153,16 @@ func TestOnlyStallsThatRecurShowANodeToBeStarved(t *testing.T) {
 }
 
 func TestEffortFollowsAFreezeAtOnce(t *testing.T) {
-	var e effort
+	var e cpuMonitor
 	now, used := time.Now(), time.Duration(0)
 	run := func(steps int, step time.Duration, cores float64) bool {
 		for range steps {
 			now, used = now.Add(step), used+time.Duration(cores*float64(step))
-			e.look(now, used)
+			e.noteUsage(now, used)
 		}
 		return e.atWork.Load()
 	}
-	if !run(8, longestRound, 0.5) || !run(8, longestRound, 8) || run(1, effortSpan, 0.01) || run(20, longestRound, 0.2) {
+	if !run(8, longestRound, 0.5) || !run(8, longestRound, 8) || run(1, usageSpan, 0.01) || run(20, longestRound, 0.2) {
 		t.Errorf("at %.2f cores, at work is %v", e.cores, e.atWork.Load())
 	}
 }

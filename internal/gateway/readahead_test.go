@@ -39,6 +39,6 @@ func TestAQueryClosedInTheLineHasItsGraceFromThen(t *testing.T) {
 			t.Errorf("then the engine had %v, the last as of %v", calls, g.closeHeard.Load())
 		}
 	}, func(cfg *Config) {
-		cfg.Limits.Loading, cfg.Beat, cfg.patience.overhear = 1, 20*time.Millisecond, time.Millisecond
+		cfg.Limits.Loading, cfg.Beat, cfg.patience.readAheadGap = 1, 20*time.Millisecond, time.Millisecond
 	})
 }

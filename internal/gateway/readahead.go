@@ -8,17 +8,18 @@ import (
 	"time"
 )
 
-const maxOverheard = 16 << 10
+const maxReadAhead = 16 << 10
 
-// heardBy says that the input had come as far as some byte by some time.
-type heardBy struct {
+// arrivalMark says that the input had come as far as some byte by some time.
+type arrivalMark struct {
 	end int
 	at  time.Time
 }
 
-// overhear notes when input comes while the session waits for something else, so that a query which is closed in the
-// line has its grace period from then. The session must call stop before it touches its input.
-func (in *input) overhear(every time.Duration) (stop func()) {
+// startReadAhead buffers input, and notes when it came, while the session waits for something else. A query that is
+// closed while its client waits for admission then has its grace period from that moment. The session must call stop
+// before it touches its input.
+func (in *input) startReadAhead(every time.Duration) (stop func()) {
 	var mu sync.Mutex
 	var timer *time.Timer
 	mu.Lock()
@@ -26,7 +27,7 @@ func (in *input) overhear(every time.Duration) (stop func()) {
 	timer = time.AfterFunc(every, func() {
 		mu.Lock()
 		defer mu.Unlock()
-		if timer != nil && len(in.unread) < maxOverheard && in.err == nil {
+		if timer != nil && len(in.unread) < maxReadAhead && in.err == nil {
 			in.readAhead()
 			timer.Reset(every)
 		}
@@ -56,7 +57,7 @@ func (in *input) readAhead() {
 	in.release()
 	in.unread = ahead
 	if end, n := in.taken+len(ahead), len(in.heard); len(ahead) > 0 && (n == 0 || in.heard[n-1].end < end) {
-		in.heard = append(in.heard, heardBy{end, time.Now()})
+		in.heard = append(in.heard, arrivalMark{end, time.Now()})
 	}
 }
 

@@ -1,0 +1,101 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A process counts as at work if it has used minWorkingCores of a core, on average over about usageSpan.
+	minWorkingCores = 1.0 / 3
+	usageSpan       = time.Second
+
+	// A process that is not at work counts as starved if it has lately been kept from running for longer than stall,
+	// more than fewStalls times.
+	stall       = 100 * time.Millisecond
+	fewStalls   = 2
+	stallCounts = 5 * time.Second // how long each stall is remembered
+)
+
+var errStarved = overloaded(overloadRetry, "this node gets too little processor time to serve its clients")
+
+// isUnserved reports whether the node must withhold this socket's heartbeats, because they would be a lie.
+//
+// A client takes a heartbeat to mean that the node is serving it. But a node that gets almost no processor time can
+// still send heartbeats while it fails to drop a closed query, or to read the message that closes one. If it is late
+// with either, and is not even at work, it stays silent. The client then goes to another node, which ends the closed
+// query too.
+//
+// A node that is at work keeps its clients, however late it is. In an overload, a migration or a huge transaction they
+// would only come back and add to the work.
+func (c *session) isUnserved() bool {
+	if c.server.outbox.cpu.atWork.Load() || !c.joined.Load() || !c.input.unheard() && !c.group.Overdue() {
+		return false
+	}
+	c.server.counters.withheld.Add(1)
+	return true
+}
+
+// mayWrite is asked only on a starved node, where any goroutine can stand still for seconds while others go on. A patch
+// counts as a heartbeat, so an unserved socket's patches are held too, and by the very goroutine that would write them.
+// A socket whose frames have waited too long is closed.
+func (s *socket) mayWrite() bool {
+	unserved := s.isUnserved != nil && s.isUnserved()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.queued == nil || s.writing || s.flushed != nil:
+		return true
+	case s.queued.since == 0:
+		s.queued.since = time.Since(processStart)
+	case time.Since(processStart)-s.queued.since > s.outbox.mostHeld:
+		s.queued = nil
+		s.closeLocked(errStarved)
+		return true
+	}
+	s.held.Store(unserved)
+	return !unserved
+}
+
+// offerAgain gives the senders the frames that mayWrite has held.
+func (s *socket) offerAgain() {
+	if s.held.Load() && s.held.Swap(false) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.queued != nil && !s.writing {
+			s.outbox.push(s, s.priority)
+		}
+	}
+}
+
+// cpuMonitor tells whether the process is at work, and whether it is starved. Only the heartbeat loop may call its
+// methods, but any goroutine may read those two answers.
+type cpuMonitor struct {
+	atWork, starved atomic.Bool
+
+	cores float64 // a running mean
+	at    time.Time
+	used  time.Duration
+
+	woke        time.Time
+	stallsCount time.Time // until when
+}
+
+func (e *cpuMonitor) noteUsage(now time.Time, used time.Duration) {
+	passed := now.Sub(e.at)
+	e.cores += (float64(used-e.used) - e.cores*float64(passed)) / float64(max(passed, usageSpan))
+	e.at, e.used = now, used
+	e.atWork.Store(e.cores >= minWorkingCores)
+}
+
+// noteWake must be called far more often than once in a stall, so that a long gap between two calls shows one.
+func (e *cpuMonitor) noteWake(now time.Time) {
+	counted := max(e.stallsCount.Sub(now), 0)
+	if !e.woke.IsZero() && now.Sub(e.woke) > stall {
+		counted = min(counted+stallCounts, 2*fewStalls*stallCounts)
+	}
+	e.woke, e.stallsCount = now, now.Add(counted)
+	if starved := counted > fewStalls*stallCounts && !e.atWork.Load(); starved != e.starved.Load() {
+		e.starved.Store(starved)
+	}
+}
