@@ -20,6 +20,11 @@ export function isConflict(error: unknown): boolean {
   return isPostgresError(error) && (error.code === "40001" || error.code === "40P01");
 }
 
+/** Postgres has cancelled a statement, or ended an idle transaction. It may do so just before the handler's own timer rings. */
+export function isTimeout(error: unknown): boolean {
+  return isPostgresError(error) && (error.code === "57014" || error.code === "25P03");
+}
+
 /** The SQLSTATEs that say more about the moment than about the write. A node uses the same for row operations. */
 const momentary = /^(08|25(?!P02)|26|28|40|53|55P03|55006|57|58|72|F0|XX)/;
 

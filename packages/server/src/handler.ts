@@ -1,6 +1,6 @@
 /** The backend's half of the contract in docs/writes.md. */
 import { decodeArgs, type Claims, type Json, type Mutators, type Schema } from "@levada/client";
-import { explain, isConflict, isRefusal, RetryLater } from "./failure.ts";
+import { explain, isConflict, isRefusal, isTimeout, RetryLater } from "./failure.ts";
 import { Session, type Pool } from "./session.ts";
 import { PostgresTransaction, isolationLevels, type Isolation } from "./transaction.ts";
 
@@ -58,7 +58,7 @@ export function createMutatorHandler<S extends Schema>(
     } catch (error) {
       report(error, write);
       // A node gives up a write that takes too long again and again, but waits out any outage.
-      return new Response("try again", { status: error instanceof TookTooLong ? 504 : 503 });
+      return new Response("try again", { status: error instanceof TookTooLong || isTimeout(error) ? 504 : 503 });
     }
     if (verdict.outcome === "done") return Response.json(verdict);
     if (!isRefusal(verdict.error)) report(verdict.error, write);

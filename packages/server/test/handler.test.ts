@@ -157,6 +157,11 @@ test.each<[string, number, Mutator<Shop, unknown>]>([
   ["RetryLater", 503, () => Promise.reject(new RetryLater())],
   ["a lost connection", 503, (tx) => void sql(tx, "SELECT pg_terminate_backend(pg_backend_pid())")],
   ["a statement that hangs", 504, (tx) => void sql(tx, "SELECT pg_sleep(600)")],
+  [
+    "a statement that Postgres cancels",
+    504,
+    (tx) => sql(tx, "SET LOCAL statement_timeout = 50").then(() => sql(tx, "SELECT pg_sleep(600)")),
+  ],
   ["a mutator that hangs", 504, () => new Promise(() => {})],
 ])("%s means retry, and frees the ledger for it", async (_, status, mutator) => {
   const same = request();
