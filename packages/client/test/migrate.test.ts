@@ -95,7 +95,8 @@ test("columns come and go on one socket, and only the queries that name them fai
 
   await rig.sql("ALTER TABLE issue RENAME stars TO points");
   await expect.poll(() => starred.current.reason?.message).toMatch(/"stars": it was renamed to "points"/);
-  expect(issue.current).toMatchObject({ data: { points: 0 }, status: "complete" });
+  // A refusal does not wait for the other queries' new views, so it may come a patch before the new schema.
+  await expect.poll(() => issue.current).toMatchObject({ data: { points: 0 }, status: "complete" });
   expect([people.current.status, people.current.data.length]).toEqual(["complete", 100]);
   expect([seen.sockets, seen.resets, seen.patches.includes("person ")]).toEqual([1, 1, false]);
 });
