@@ -11,7 +11,17 @@
 
 `partial` already means "these are the rows on the device, and more may come", so an app that knows nothing of this shows its usual loading state, and keeps the rows that it had. The query is opened again
 under a new id, because a node's late word on the old id must not be taken for the new one's. The delay is random, and doubles from 0.25 s to 10 s. It does not start anew when the query completes, or a node that
-admitted and evicted it in turn would get a tight loop. Those two numbers were chosen, not tuned.
+admitted and evicted it in turn would get a tight loop. Those two delays were chosen, not tuned.
+
+Against a node with one core, ten clients opened 100 queries that each read 100,000 rows, on a busy shared machine. Every answer was right in the end:
+
+| the node's deadline | queries refused at least once | until all were complete, in two runs |
+|---|---|---|
+| 60 s | 0 | 2.2 and 2.3 s |
+| 1 s | 50 and 60 | 2.9 and 3.0 s |
+| 0.2 s | 100 | 8.0 and 15.7 s |
+
+So retrying converges, but a deadline near a query's own cost is dear, since a refusal throws away the work done so far.
 
 The load runner's clients do not try again, so a refusal for load still counts as a miss in every run.
 
