@@ -184,7 +184,10 @@ func (h *Hub) freeMemory() {
 		}
 		var victims []victim
 		for _, g := range u.groups {
-			g.endRehearsal()
+			if g.rehearsal != nil { // the group must then move without one, since nothing else would move it
+				g.endRehearsal()
+				g.moveSoon()
+			}
 			for _, s := range g.subscriptions {
 				v := victim{s, s.weight}
 				s.views(func(view *registry.View) { v.size += view.Size() })
