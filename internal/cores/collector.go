@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
@@ -12,12 +13,18 @@ const (
 	// leastGarbage is how much may be allocated between two collections, however small the heap. A tailer keeps 3 MB,
 	// and would otherwise stop five times a second, with every commit waiting for the slowest of its threads.
 	leastGarbage = 64 << 20
-	// Govern collects at earlyShare of that room, before the runtime would, which leaves about as much garbage as there
-	// is heap. The runtime also collects every two minutes.
-	garbagePercent = 130
-	earlyShare     = 0.66
-	collectEvery   = 110 * time.Second
+	// garbagePercent is how much garbage there may be, as a share of the live heap.
+	garbagePercent = 80
+	// Govern starts each collection itself, on all cores. One that the runtime started would be stuck with as few as the
+	// process had at that moment, and would make every goroutine that allocates help with it. So while Govern runs, the
+	// runtime's own threshold is this many times further off. The runtime also collects every two minutes.
+	runtimeSlack = 4
+	collectEvery = 110 * time.Second
 )
+
+var governed atomic.Bool
+
+func garbageRoom(live uint64) uint64 { return max(live*garbagePercent/100, leastGarbage) }
 
 // SpaceCollections sets the collector's pace anew after each collection, unless the operator has set it.
 func SpaceCollections() {
@@ -27,7 +34,12 @@ func SpaceCollections() {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	const leastHeap = 4 << 20 // the runtime's own, which it scales by the percentage
-	debug.SetGCPercent(int(max(garbagePercent, 100*leastGarbage/max(live[0].Value.Uint64(), leastHeap))))
+	heap := max(live[0].Value.Uint64(), leastHeap)
+	percent := int(100 * garbageRoom(heap) / heap)
+	if governed.Load() {
+		percent *= runtimeSlack
+	}
+	debug.SetGCPercent(percent)
 	runtime.AddCleanup(new(*int), func(struct{}) { SpaceCollections() }, struct{}{})
 }
 
@@ -43,7 +55,7 @@ type heap struct {
 func newHeap() *heap {
 	return &heap{samples: []metrics.Sample{
 		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"},
-		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
+		{Name: "/gc/heap/live:bytes"},
 	}}
 }
 
@@ -53,6 +65,5 @@ func (h *heap) due(now time.Duration) bool {
 	if cycles := value(0); cycles != h.cycles {
 		h.cycles, h.allocated, h.at = cycles, value(1), now
 	}
-	room := max(float64(value(3))-float64(value(2)), leastGarbage/2)
-	return float64(value(1)-h.allocated) > earlyShare*room || now-h.at > collectEvery
+	return value(1)-h.allocated > garbageRoom(value(2)) || now-h.at > collectEvery
 }

@@ -51,6 +51,8 @@ func Govern(ctx context.Context) {
 		return
 	}
 	defer use(most)
+	governed.Store(most > 1)
+	defer governed.Store(false)
 	started, plan, heap := time.Now(), newPlan(most), newHeap()
 	alarm := time.NewTimer(lookEvery)
 	defer alarm.Stop()

@@ -59,7 +59,7 @@ func (b Budget) limits() hub.Limits {
 }
 
 func (b Budget) views(advisor *access.Advisor) registry.Config {
-	const cachedRows, routeBuckets = 1 << 18, 1 << 17
+	const cachedRows, routeBuckets = 1 << 16, 1 << 17
 	return registry.Config{Buckets: routeBuckets, Env: ivm.Env{
 		Hasher: rows.Hasher{Seed: rand.Uint64()}, Cache: rows.NewCache(cachedRows), Advisor: advisor,
 		MaxRows: cmp.Or(b.QueryRows, 50_000), MaxBytes: cmp.Or(b.QueryMiB, 64) << 20,

@@ -194,7 +194,7 @@ func (r *run) runWorker() {
 		if now := r.now(); now-since > sched.SliceTime {
 			runtime.Gosched() // the follower and the sockets share the cores with the workers
 			r.mu.Lock()
-			r.busy, since = r.busy+now-since, now
+			r.busy, since = r.busy+now-since, r.now()
 		} else {
 			r.mu.Lock()
 		}

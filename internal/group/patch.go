@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/resume"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
@@ -36,6 +37,11 @@ type Maker struct {
 func (m *Maker) Diff(p *protocol.Patch, before, after []*rows.Set) (moved int) {
 	m.changes.reset()
 	compared := 0
+	for i, set := range after {
+		if set != before[i] {
+			mapped.Prefetch(before[i], 2)
+		}
+	}
 	for i := range before {
 		if before[i] != after[i] {
 			rows.Diff(before[i], after[i], m.note)
@@ -71,10 +77,22 @@ func (m *Maker) lookFor(sets, counterparts []*rows.Set, side func(*change) **row
 			m.unsure, tables = append(m.unsure, int32(i)), tables|rows.TableBit(c.row().Table())
 		}
 	}
+	// A node has far more sets than its caches hold. Fetching them in stages lets the waits overlap.
+	const mostPrefetched = 8
+	for i := 0; i < len(sets) && tables != 0; i++ {
+		mapped.Prefetch(sets[i], 2)
+	}
+	for i := 0; i < len(sets) && tables != 0 && len(m.unsure) <= mostPrefetched; i++ {
+		for _, place := range m.unsure {
+			if c := &m.changes.list[place]; sets[i].Tables()&rows.TableBit(c.row().Table()) != 0 {
+				sets[i].Prefetch(c.hash)
+			}
+		}
+	}
 	for i := 0; i < len(sets) && tables != 0; i++ {
 		switch set := sets[i]; {
 		case counterparts[i] == nil || set.Tables()&tables == 0:
-		case set.Len() < len(m.unsure):
+		case 2*set.Len() < len(m.unsure):
 			m.count(set.Len(), 0)
 			for member := range set.All() {
 				if c := m.changes.find(member.Hash, member.Row); c != nil && *side(c) == nil {

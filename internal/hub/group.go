@@ -32,6 +32,7 @@ type Group struct {
 	replica replica
 	news    news
 	since   int64          // no patch may be made at an earlier tick
+	taken   int64          // the tick at which its slots last took their views' rows
 	awaited *registry.View // that it has asked the registry to be woken by
 	socket  group.Socket
 
@@ -55,7 +56,9 @@ type Group struct {
 	record    func(*group.Record)
 	records   recordTiming
 	drops     *Drops
-	bytes     int // of its rows, as they count against its user's limit
+	// hadLargeView says that one of its views has had over half of the rows that a query may have.
+	hadLargeView bool
+	bytes        int // of its rows, as they count against its user's limit
 }
 
 type groupState uint8

@@ -124,7 +124,7 @@ func roomForLongLists(c *Config) { c.Views.Env.MaxRows = 50_000 }
 // slowReads makes each read cost as much as so many, so that a few rows keep a core busy for long.
 func slowReads(times int) func(*Config) {
 	return func(c *Config) {
-		c.Views.ReadPrice = time.Duration(times) * sched.ReadPrice
+		c.Views.ReadPrice, c.Views.Unfiltered = time.Duration(times)*sched.ReadPrice, true
 		c.Views.Env.Tuning.SliceWork = max(int(sched.SliceTime/c.Views.ReadPrice), 1)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/levada-sync/levada/internal/group"
 	"github.com/levada-sync/levada/internal/invariants"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/registry"
@@ -33,9 +32,12 @@ type replica struct {
 //
 // Invariant: the replica's rows are the union of its slots' sent sets.
 type slot struct {
-	view *registry.View // nil if the subscription no longer has it
-	sent *rows.Set
-	of   *subscription // nil if the client is to be told that the query has ended
+	view     *registry.View     // nil if the subscription no longer has it
+	progress *registry.Progress // of that view
+	// sent is the view's rows at the tick g.taken, unless the slot is fresh: it has got this view since then.
+	sent  *rows.Set
+	fresh bool
+	of    *subscription // nil if the client is to be told that the query has ended
 }
 
 // news is what the next patch has to say besides rows.
@@ -66,9 +68,9 @@ func (g *Group) reslot(s *subscription) {
 	}
 	add := func(v *registry.View) {
 		if len(free) > 0 {
-			g.slots[free[0]].view, free = v, free[1:]
+			g.slots[free[0]], free = slot{view: v, progress: v.Progress, sent: g.slots[free[0]].sent, fresh: true, of: s}, free[1:]
 		} else {
-			g.slots = append(g.slots, slot{view: v, of: s})
+			g.slots = append(g.slots, slot{view: v, progress: v.Progress, fresh: true, of: s})
 		}
 	}
 	for _, u := range s.parts {
@@ -118,8 +120,8 @@ func (g *Group) cut() (at registry.Stamp, ok bool) {
 	}
 	span := h.views.Span(max(g.since, g.schema.Since))
 	for i := range g.slots {
-		if v := g.slots[i].view; v != nil {
-			span.Narrow(v)
+		if s := &g.slots[i]; s.view != nil {
+			span.NarrowBy(s.view, s.progress)
 		}
 	}
 	for i := 0; g.count.unanswered > g.count.unready && i < len(g.subscriptions); i++ {
@@ -174,8 +176,10 @@ func (g *Group) patchAt(at registry.Stamp) sched.Step {
 			p.patch.Queries = append(p.patch.Queries, protocol.QueryState{ID: s.id, State: protocol.Complete})
 		}
 	}
-	changed := g.takeSets(p, func(s slot) (set *rows.Set) {
-		if s.view != nil {
+	changed := g.takeSets(p, func(s *slot) (set *rows.Set) {
+		if s.view != nil && !s.fresh && s.progress.Unchanged(g.taken) {
+			return s.sent
+		} else if s.fresh = false; s.view != nil {
 			var superseded bool
 			set, superseded = s.view.Rows(at.Tick)
 			more = more || superseded || s.view.Lags()
@@ -191,7 +195,7 @@ func (g *Group) patchAt(at registry.Stamp) sched.Step {
 	if g.timing.due, g.timing.burst = 0, false; at.Tick > g.since || !more {
 		g.timing.heldSince = 0
 	}
-	p.patch.Claims, g.news.claims, g.since = g.news.claims, false, at.Tick
+	p.patch.Claims, g.news.claims, g.since, g.taken = g.news.claims, false, at.Tick, at.Tick
 	if more || len(g.news.ledger) > 0 || g.count.unanswered > g.count.unready {
 		g.awaitNews(at)
 	}
@@ -218,7 +222,7 @@ func (g *Group) awaitNews(after registry.Stamp) {
 // period ends on time even while the group cannot advance.
 func (g *Group) patchInPlace() sched.Step {
 	p := g.newPatchStep(g.replica.told, max(g.replica.position.Version, g.replica.silentlyAt))
-	g.takeSets(p, func(s slot) *rows.Set {
+	g.takeSets(p, func(s *slot) *rows.Set {
 		if s.of == nil {
 			return nil
 		}
@@ -229,29 +233,30 @@ func (g *Group) patchInPlace() sched.Step {
 }
 
 // takeSets gives each slot the rows that the client is about to be sent, and reports whether any has others than before.
-func (g *Group) takeSets(p *patchStep, next func(slot) *rows.Set) (changed bool) {
-	kept := g.slots[:0]
-	for _, s := range g.slots {
+func (g *Group) takeSets(p *patchStep, next func(*slot) *rows.Set) (changed bool) {
+	emptied := false
+	for i := range g.slots {
+		s := &g.slots[i]
 		set := next(s)
 		if set != nil || s.sent != nil {
-			p.before, p.after, changed = append(p.before, s.sent), append(p.after, set), changed || set != s.sent
+			p.before, p.after = append(p.before, s.sent), append(p.after, set)
 		}
-		if s.sent = set; s.view != nil || set != nil {
-			kept = append(kept, s)
+		if set != s.sent {
+			s.sent, changed = set, true
 		}
+		emptied = emptied || s.view == nil && set == nil
 	}
-	clear(g.slots[len(kept):])
-	g.slots = kept
+	if emptied {
+		g.slots = slices.DeleteFunc(g.slots, func(s slot) bool { return s.view == nil && s.sent == nil })
+	}
 	return changed
 }
 
 // patchStep makes one patch and sends it, without the lock.
 type patchStep struct {
 	group         *Group
-	run           *sched.Run
-	maker         group.Maker
 	before, after []*rows.Set
-	frame         []byte
+	*buffers      // only while it runs
 
 	patch   protocol.Patch
 	replica replica // before the patch, and then after it
@@ -261,6 +266,7 @@ type patchStep struct {
 	burst   bool
 
 	sent    bool
+	bytes   int
 	failure *protocol.Error
 }
 
@@ -271,7 +277,6 @@ func (g *Group) newPatchStep(schema *rollover.ClientSchema, version uint64) *pat
 		p, h.patchSteps = h.patchSteps[n], h.patchSteps[:n]
 	} else {
 		p = new(patchStep)
-		p.maker.Pause = func(rows, bytes int) { spendOnRows(p.run, rows, bytes) }
 	}
 	from := g.replica.position
 	p.group, p.replica, p.schema, p.burst = g, g.replica, schema, g.timing.burst
@@ -285,41 +290,23 @@ func (g *Group) newPatchStep(schema *rollover.ClientSchema, version uint64) *pat
 	return p
 }
 
-func patchPrice(rows, bytes int) time.Duration {
-	return time.Duration(rows)*sched.PatchRowPrice + time.Duration(bytes)*sched.KiBPrice/1024
-}
-
-// abandoned is the panic that takes a step out of a group.Maker when its group has left.
-type abandoned struct{}
-
-func spendOnRows(run *sched.Run, rows, bytes int) {
-	if !run.Spend(patchPrice(rows, bytes)) {
-		panic(abandoned{})
-	}
-}
-
-func endIfAbandoned() {
-	if cause := recover(); cause != nil && cause != (abandoned{}) {
-		panic(cause)
-	}
-}
-
 func (p *patchStep) recycle() {
-	const mostSpare, largestFrame = 128, 4 << 20
+	const mostSpare = 128
 	h := p.group.hub
 	clear(p.before)
 	clear(p.after)
-	*p = patchStep{maker: p.maker, before: p.before[:0], after: p.after[:0], frame: p.frame[:0]}
-	if len(h.patchSteps) < mostSpare && cap(p.frame) <= largestFrame {
+	*p = patchStep{before: p.before[:0], after: p.after[:0]}
+	if len(h.patchSteps) < mostSpare {
 		h.patchSteps = append(h.patchSteps, p)
 	}
 }
 
 // Run implements sched.Step.
 func (p *patchStep) Run(run *sched.Run) {
-	p.run = run
+	p.buffers = takeBuffers(run)
 	defer endIfAbandoned()
-	defer func() { run.Spent(sched.FramePrice + patchPrice(p.maker.Reset())) }()
+	defer p.release()
+	run.Spent(sched.FramePrice)
 	if p.failure = p.settleWrites(); p.failure != nil {
 		return
 	}
@@ -335,12 +322,14 @@ func (p *patchStep) Run(run *sched.Run) {
 		announcement := public
 		p.group.socket.Send(&announcement)
 	}
-	p.frame, p.sent = patch.Append(p.frame[:0]), true
+	p.frame = patch.Append(p.frame[:0])
+	p.sent, p.bytes = true, len(p.frame)
 	p.group.socket.SendPatch(p.frame, p.burst)
 	r.position = protocol.Position{Epoch: p.group.hub.config.Epoch.ID, Version: patch.Version, Step: patch.FromStep + 1}
-	r.rows = 0
-	for _, set := range p.after {
-		r.rows += set.Len()
+	for i, set := range p.after {
+		if set != p.before[i] {
+			r.rows += set.Len() - p.before[i].Len()
+		}
 	}
 	r.digest, r.schema, r.announced, r.told = patch.Digest, public.ID, public.ID, p.schema
 }
@@ -403,7 +392,7 @@ func (p *patchStep) Finish(err error) {
 		}
 		g.arrival.endLoading()
 		g.arrival = nil
-		h.Stats.countPatch(&p.patch, len(p.frame))
+		h.Stats.countPatch(&p.patch, p.bytes)
 		g.planRecord()
 	default:
 		g.replica.silentlyAt = p.patch.Version

@@ -1,7 +1,6 @@
 package hub
 
 import (
-	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -78,16 +77,12 @@ func (step *recordStep) Run(run *sched.Run) {
 		}
 	}
 	defer endIfAbandoned()
-	maker := recordMakers.Get().(*group.Maker)
-	maker.Pause = func(rows, bytes int) { spendOnRows(run, rows, bytes) }
-	maker.Keys(&step.record, step.sets)
-	run.Spent(patchPrice(maker.Reset()))
-	recordMakers.Put(maker)
+	b := takeBuffers(run)
+	defer b.release()
+	b.maker.Keys(&step.record, step.sets)
 	record := step.record // a copy, since the store of records must not keep the sets alive
 	step.group.record(&record)
 }
-
-var recordMakers = sync.Pool{New: func() any { return new(group.Maker) }}
 
 // Finish implements sched.Step. A record that fails only makes a later resume larger.
 func (step *recordStep) Finish(error) {}

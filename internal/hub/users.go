@@ -79,20 +79,23 @@ func (s *subscription) size(tick int64) (count, bytes int) {
 func (g *Group) overBudget(at registry.Stamp) bool {
 	env := &g.hub.config.Views.Env
 	hasOverHalf := func(s slot) bool {
-		if s.view == nil {
+		if s.view == nil || !s.fresh && s.progress.Unchanged(g.taken) {
 			return false
 		}
 		set, _ := s.view.Rows(at.Tick)
 		return 2*set.Len() > env.MaxRows || 2*set.Bytes() > env.MaxBytes
 	}
-	if g.count.unanswered == g.count.unready && !slices.ContainsFunc(g.slots, hasOverHalf) {
+	g.hadLargeView = g.hadLargeView || slices.ContainsFunc(g.slots, hasOverHalf)
+	if g.count.unanswered == g.count.unready && !g.hadLargeView {
 		return false
 	}
 	for _, s := range g.subscriptions {
-		if s.parts[1].View == nil || !s.complete && !s.answerable(at.Tick) {
+		if s.parts[1].View == nil || s.complete && !g.hadLargeView || !s.complete && !s.answerable(at.Tick) {
 			continue
 		}
-		if count, bytes := s.size(at.Tick); count > env.MaxRows || bytes > env.MaxBytes {
+		count, bytes := s.size(at.Tick)
+		g.hadLargeView = g.hadLargeView || 2*count > env.MaxRows || 2*bytes > env.MaxBytes
+		if count > env.MaxRows || bytes > env.MaxBytes {
 			s.refuse(env.OverBudget())
 			return true
 		}

@@ -239,7 +239,9 @@ func (r *run) watchPinned() {
 }
 
 func (s *stage) watchRoot() {
-	for _, b := range s.Routing(s.node.Source, s.routes.tooBroad) {
+	bindings := s.Routing(s.node.Source, s.routes.tooBroad && s.fresh)
+	s.routes.tooBroad = s.routes.tooBroad || s.node.Source.Busy()
+	for _, b := range bindings {
 		site := s.plan.sites[b.Cover]
 		if b.Cover.Driver == nil {
 			s.watch(site, nil, nil)
@@ -338,9 +340,11 @@ func (s *routeState) overgrown(r *run) bool {
 			return true
 		}
 	}
-	const weighingWork = 20 * slack
-	if root := r.plan.Lists[0].Source; !s.tooBroad && len(root.Covers) > 1 && r.plan.Kind != query.PersonalRows &&
-		int(s.wasted) > 4*work+weighingWork/slack*r.slack() {
+	root, bearable := r.plan.Lists[0].Source, work+8*r.slack()
+	if root.Busy() { // other views have shown that it pays
+		bearable /= 16
+	}
+	if !s.tooBroad && len(root.Covers) > 1 && r.plan.Kind != query.PersonalRows && int(s.wasted) > bearable {
 		s.tooBroad = true
 		return true
 	}

@@ -11,7 +11,10 @@ import (
 
 // Bind fills in the params and claims of a query. A claim that is missing, or not of its column's type, is NULL.
 func (t *Template) Bind(params, claims Values) (*Query, error) {
-	b := binder{params: params, claims: claims}
+	return binder{params: params, claims: claims}.bind(t)
+}
+
+func (b binder) bind(t *Template) (*Query, error) {
 	q := b.query(t.root)
 	if b.err != nil {
 		return nil, b.err
@@ -26,6 +29,7 @@ type binder struct {
 	err            error
 
 	operands operandReader
+	known    *[]knownClaim     // if set, the claims that have been parsed for this user
 	unusable int               // how many times a claim has been read and found unusable (claim.go)
 	objects  map[string]Values // the claims that hold further claims, by their full names
 }
@@ -182,7 +186,32 @@ func (b *binder) value(v operand, t *row.Type) row.Cell {
 	if v.source == fromLiteral {
 		return v.literal
 	}
-	return b.parse(v, b.text(v), t)
+	if v.source != fromClaim || b.known == nil {
+		return b.parse(v, b.text(v), t)
+	}
+	for _, k := range *b.known {
+		if k.name == v.name && k.of == t {
+			if b.operands.bytes += k.bytes; b.operands.exhausted() {
+				b.fail("%w: its values are over %d bytes", ErrShape, maxOperandBytes)
+			}
+			return b.counted(v, k.value)
+		}
+	}
+	const mostKnown = 32
+	before := b.operands.bytes
+	value := b.parse(v, b.text(v), t)
+	if b.err == nil && len(*b.known) < mostKnown {
+		*b.known = append(*b.known, knownClaim{v.name, t, value, b.operands.bytes - before})
+	}
+	return value
+}
+
+// knownClaim is a claim as a value of one column's type. Rules name the same few claims many times over.
+type knownClaim struct {
+	name  string
+	of    *row.Type
+	value row.Cell
+	bytes int // that it counts against maxOperandBytes
 }
 
 // counted returns the value of an operand, having counted it if it is an unusable claim.

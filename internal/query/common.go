@@ -81,6 +81,8 @@ func (c *Cond) needsUser() bool {
 	switch c.Op {
 	case Mention:
 		return true
+	case Equal:
+		return c.NamesUser()
 	case And:
 		return slices.ContainsFunc(c.Parts, (*Cond).needsUser)
 	case Or:

@@ -81,7 +81,7 @@ func (u *User) Compile(r Request) (*Compiled, error) {
 		return nil, errors.New("no query")
 	}
 	clear(u.params)
-	q, err := r.template.Bind(r.values(u.params), u.claims)
+	q, err := binder{params: r.values(u.params), claims: u.claims, known: &u.known}.bind(r.template)
 	if err != nil {
 		return nil, err
 	}

@@ -78,10 +78,12 @@ func (c *Cond) isClosed() bool { return c.Rule && len(c.Query.On) == 0 }
 // isGate reports whether a subquery on the rows of a table is to be a gate.
 //
 // One that joins by the table's key grants single rows, such as "it is shared with me". No two users have the same list
-// of those, and the list changes too often, so such a subquery is looked up for each row instead.
+// of those, and the list changes too often, so such a subquery is looked up for each row instead. So is one that
+// holds for some rows whoever asks, such as "its board is public, or I am on it". A change of one of those rows would
+// change every user's list at once, and a common view (common.go) shares such a query better.
 func (c *Cond) isGate(of *row.Table) bool {
 	on := c.Query.On
-	return c.isClosed() || c.Rule && len(on) == 1 && c.allClaims()&fromSubject != 0 && !NamesKey(on, of)
+	return c.isClosed() || c.Rule && len(on) == 1 && c.Query.Where.needsUser() && !NamesKey(on, of)
 }
 
 // NamesKey reports whether a join has all the key columns of the parent, so that a child has at most one parent.

@@ -79,6 +79,7 @@ type User struct {
 	*Compiler
 	claims Values
 	bound  map[*row.Table]*Cond
+	known  []knownClaim
 	params Values // of the query that is being compiled
 }
 
@@ -91,7 +92,7 @@ func (c *Compiler) For(claims Values) *User {
 func (u *User) query(q *Query, parent *scope) *Query {
 	rule := u.bound[q.Table]
 	if rule == nil {
-		rule = binder{claims: u.claims}.bindRule(u.rules.read[q.Table.ID])
+		rule = binder{claims: u.claims, known: &u.known}.bindRule(u.rules.read[q.Table.ID])
 		u.bound[q.Table] = rule
 	}
 	if u.rules.isClosedTo(u.claims, q.Table) {

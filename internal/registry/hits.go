@@ -71,12 +71,14 @@ type router struct {
 	*Registry
 	tick     *tick
 	table    *row.Table
-	views    int     // that this table's changes have given work
+	views    int // that this table's changes have given work
+	filter   ivm.Filter
+	filtered int     // hits in this tick
 	overused []*View // whose subscribers have used up their routing
 }
 
 func (r *router) route(t *tick) {
-	r.tick, r.table = t, nil
+	r.tick, r.table, r.filtered = t, nil, 0
 	r.index.Route(&t.Batch, r)
 	r.damage = cmp.Or(r.damage, t.Err)
 	for _, v := range r.overused {
@@ -117,6 +119,7 @@ func (r *router) Hit(v *View, change int) {
 	case n > 0 && v.hits[n-1].tick == t && v.hits[n-1].change == allChanges:
 	case n >= most && v.hits[n-most].tick == t:
 		v.hits = append(v.hits[:n-most], hit{tick: t, change: allChanges})
+	case v.state == current && r.inVain(v, &t.Changes[change]):
 	case v.state == current:
 		if table := t.Changes[change].Table; table != r.table {
 			r.table, r.views = table, 0
@@ -126,6 +129,14 @@ func (r *router) Hit(v *View, change int) {
 	default:
 		v.addHit(hit{tick: t, change: int32(change)})
 	}
+}
+
+// inVain reports whether a change fails a view's tests. Finding that out here takes a tenth of the time of a task. It is
+// done only for so many hits in a tick, because it holds up all else.
+func (r *router) inVain(v *View, c *store.Change) bool {
+	const mostFiltered = 2048
+	r.filtered++
+	return r.filtered <= mostFiltered && !r.config.Unfiltered && !r.filter.MayConcern(v.plan.build(), v.key.ArgsRow(), c)
 }
 
 // Passed implements route.Watcher. Passing a view by takes about a sixteenth of the time of a hit.

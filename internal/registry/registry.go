@@ -33,6 +33,8 @@ type Config struct {
 	Unshared bool
 	// Polled routes no change, and has every view look at every tick. A test uses it to reach that rare path.
 	Polled bool
+	// Unfiltered has every hit repaired, even one that plainly changes nothing. A test uses it to make repairs costly.
+	Unfiltered bool
 	// ReadPrice, if set, replaces sched.ReadPrice. A test uses it to have tiny views run in many slices.
 	ReadPrice time.Duration
 }
@@ -41,13 +43,14 @@ type Config struct {
 type Registry struct {
 	Stats Stats
 
-	config Config
-	queue  *sched.Queue
-	index  *route.Index[*View]
-	views  map[viewKey]*View
-	all    []*View // in an order that a simulation can repeat
-	plans  plans
-	ticks  ticks
+	config   Config
+	queue    *sched.Queue
+	index    *route.Index[*View]
+	views    map[viewKey]*View
+	all      []*View // in an order that a simulation can repeat
+	plans    plans
+	progress progressTable
+	ticks    ticks
 
 	aging    []agingResult // results that have been replaced, in the order in which that happened
 	caughtUp []*View       // polled views that have looked at every tick
@@ -271,7 +274,7 @@ type agingResult struct {
 
 // forget drops the ticks and results that no view or subscriber can need any more.
 func (r *Registry) forget() {
-	r.ticks.trim()
+	r.ticks.trim(r.index.Recycle)
 	reached, whole := r.ticks.kept[0].whole.Tick, r.ticks.latest().whole.Tick
 	n := 0
 	for ; n < len(r.aging); n++ {

@@ -71,9 +71,10 @@ func (ts *ticks) oldestPinned() *tick {
 	return nil
 }
 
-func (ts *ticks) trim() {
+func (ts *ticks) trim(recycle func(*route.Batch)) {
 	for len(ts.kept) > 1 && ts.kept[0].pins == 0 && ts.kept[1].pins == 0 {
 		ts.kept[0].Snapshot.Release()
+		recycle(&ts.kept[0].Batch)
 		ts.changes -= len(ts.kept[0].Changes)
 		ts.kept[0], ts.kept = nil, ts.kept[1:]
 	}
@@ -97,9 +98,12 @@ type Span struct {
 func (r *Registry) Span(from int64) Span { return Span{From: from, To: r.ticks.latest().number} }
 
 // Narrow leaves the ticks at which the view has a result. For a personal part, it must be given the shared part too.
-func (s *Span) Narrow(v *View) {
-	if s.From = max(s.From, v.since); v.through < s.To {
-		s.To, s.Slowest = v.through, v
+func (s *Span) Narrow(v *View) { s.NarrowBy(v, v.Progress) }
+
+// NarrowBy is Narrow for a caller that has the view's Progress at hand.
+func (s *Span) NarrowBy(v *View, p *Progress) {
+	if s.From = max(s.From, p.since); p.through < s.To {
+		s.To, s.Slowest = p.through, v
 	}
 }
 

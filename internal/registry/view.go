@@ -15,12 +15,10 @@ import (
 
 // View is one ivm.View, with its subscribers, the changes that it has yet to take in, and its recent results.
 type View struct {
-	// The view has a known result at every tick from since to through. Through is the tick before its first hit, and is
-	// unbounded if it has none. These fields come first, because every patch reads them for each of its group's views.
-	since, through int64
-	newest         result
-	state          state
-	class          sched.Class // of its hydration
+	*Progress
+	newest result
+	state  state
+	class  sched.Class // of its hydration
 
 	hits        []hit // sorted by tick and then by change
 	subscribers []subscription
@@ -87,7 +85,7 @@ type result struct {
 }
 
 func (r *Registry) newView(key viewKey, form query.Form, class sched.Class) *View {
-	v := &View{since: math.MaxInt64, registry: r, key: key, plan: r.plans.use(form), class: class, place: int32(len(r.all))}
+	v := &View{Progress: r.progress.take(), registry: r, key: key, plan: r.plans.use(form), class: class, place: int32(len(r.all))}
 	v.task.Job, v.size, v.created = v, viewSize+len(key.Args), r.ticks.latest().number
 	r.views[key], r.all = v, append(r.all, v)
 	if base := key.base; base != nil {
@@ -253,6 +251,7 @@ func (v *View) end(reason error) {
 	v.setState(ended)
 	r.Stats.Rows -= int64(v.newest.Rows.Len())
 	v.err, v.since, v.through, v.hits, v.older, v.newest = reason, math.MaxInt64, 0, nil, nil, result{}
+	v.Progress = r.progress.giveBack(v.Progress)
 	v.unroute()
 	v.pin(nil)
 	v.setSize(0)
@@ -300,6 +299,7 @@ func (v *View) publish(at *tick, out *ivm.Output) {
 		r.aging = append(r.aging, agingResult{v, at.number, r.queue.Now})
 	}
 
+	v.changed = at.number
 	if v.revision += uint32(bit(factChanged)); first || factChanged {
 		for _, s := range v.subscribers {
 			s.StateChanged()

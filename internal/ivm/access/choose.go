@@ -195,14 +195,22 @@ func (l *lookup) addScan(s *scan) {
 
 // count estimates the rows of a scan from a sample of its ranges.
 func (l *lookup) count(s *scan) (ranges, rows int) {
-	const samples = 8
+	const samples = 4
 	// The streams of the present path go on using the ranges and keys before these.
 	start, keys := len(l.ranges), len(l.keys)
-	l.addScan(s)
+	scale, of := 1, 1
+	if drivers := l.drivers[s.cover].rows; s.cover.Driver != nil && len(drivers) > 2*samples {
+		for i := range samples {
+			l.addRanges(s, drivers[i*len(drivers)/samples])
+		}
+		scale, of = len(drivers), samples
+	} else {
+		l.addScan(s)
+	}
 	added := l.ranges[start:]
 	defer func() { l.ranges, l.keys = l.ranges[:start], l.keys[:keys] }()
-	if s.unique || len(added) == 0 {
-		return len(added), len(added)
+	if ranges = len(added) * scale / of; s.unique || len(added) == 0 {
+		return ranges, ranges
 	}
 	n := min(len(added), samples)
 	for i := range n {
@@ -210,7 +218,7 @@ func (l *lookup) count(s *scan) (ranges, rows int) {
 		rows += l.Store.Count(s.index, r.low, r.high)
 	}
 	l.Spend(n*countWork + len(added)/4)
-	return len(added), rows * len(added) / n
+	return ranges, rows * ranges / n
 }
 
 // Path describes the access path that a lookup ended with.

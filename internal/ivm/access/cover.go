@@ -63,6 +63,7 @@ type Cover struct {
 
 	source *Source
 	scans  atomic.Pointer[scanList]
+	habit  habit // in the first of a list of covers to choose from
 }
 
 // covers returns the ways to narrow a cover by further conjuncts: by their equalities alone first, and then also by

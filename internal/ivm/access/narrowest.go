@@ -1,6 +1,8 @@
 package access
 
 import (
+	"sync/atomic"
+
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -67,25 +69,65 @@ func (r *Reader) Narrowest(s *Source, parent row.Row) []Binding {
 	}
 	l := r.begin(Request{Source: s, Parent: parent, Want: All})
 	defer l.release()
-	bindings, _ := l.narrowest(s.Covers)
+	return l.byHabit(s.Covers)
+}
+
+// Routing is Narrowest for the root of a view. A view that has been hit in vain too often asks again, with tooBroad set.
+func (r *Reader) Routing(s *Source, tooBroad bool) []Binding {
+	r.busyTable, r.reweighs = tooBroad || s.busy.Load(), tooBroad
+	bindings := r.Narrowest(s, nil)
+	r.busyTable, r.reweighs = false, false
+	if plain := len(bindings) == 1 && bindings[0].Cover == s.Covers[0]; tooBroad && !plain {
+		s.busy.Store(true)
+	}
 	return bindings
 }
 
-// Routing is Narrowest for the root of a view. Weighing the covers takes longer than most views take to hydrate, so once
-// it has chosen the source's own equalities for many views in a row, those are taken unweighed. A view that is then hit
-// in vain too often asks again, with tooBroad set.
-func (r *Reader) Routing(s *Source, tooBroad bool) []Binding {
-	const trusted = 32
-	if !tooBroad && !r.Tuning.Impatient && len(s.Covers[0].Terms) > 0 && s.plainRoutes.Load() >= trusted {
-		return []Binding{{Cover: s.Covers[0]}}
+// habit remembers which of some covers was the narrowest, and for how many views in a row. Weighing covers takes longer
+// than most views take to hydrate, so a choice that has held for long is made without that. It can only cost some hits in
+// vain, and a view that has many of those has the covers weighed again.
+type habit struct{ choice, streak atomic.Int32 }
+
+const trustedStreak = 16
+
+func (h *habit) note(choice int) {
+	if h.choice.Swap(int32(choice)) != int32(choice) {
+		h.streak.Store(0)
+	} else if h.streak.Load() < trustedStreak {
+		h.streak.Add(1)
 	}
-	bindings := r.Narrowest(s, nil)
-	if len(bindings) == 1 && bindings[0].Cover == s.Covers[0] {
-		s.plainRoutes.Store(min(s.plainRoutes.Load()+1, trusted))
-	} else {
-		s.plainRoutes.Store(0)
+}
+
+// byHabit is narrowest without the cost, which is what takes the counting.
+func (l *lookup) byHabit(covers []*Cover) (bindings []Binding) {
+	h := &covers[0].habit
+	switch c := covers[h.choice.Load()]; {
+	case len(covers) == 1:
+		return []Binding{{Cover: c}}
+	case h.streak.Load() < trustedStreak || l.reweighs || l.Tuning.Impatient:
+	case c.Branches != nil:
+		for _, branch := range c.Branches {
+			bindings = append(bindings, l.byHabit(branch)...)
+		}
+		return bindings
+	case c.Driver == nil:
+		return []Binding{{Cover: c}}
+	case l.readDriver(c, mostRoutes):
+		return []Binding{{c, l.drivers[c].rows, l.drivers[c].bindings}}
 	}
+	bindings, _ = l.narrowest(covers)
 	return bindings
+}
+
+// Busy reports whether views of the source have lately been hit in vain so often that narrower routes paid off.
+func (s *Source) Busy() bool { return s.busy.Load() }
+
+// routePrices returns routeWork and fewRows. Rows that change often make even a few of them worth a route to avoid.
+func (l *lookup) routePrices() (work, few int) {
+	if l.busyTable {
+		return 6, 8
+	}
+	return routeWork, fewRows
 }
 
 func (c *Cover) namesUser() bool {
@@ -99,7 +141,9 @@ func (c *Cover) namesUser() bool {
 
 func (l *lookup) narrowest(covers []*Cover) (best []Binding, cost int) {
 	best, cost = []Binding{{Cover: covers[0]}}, l.breadth(covers[0], unaffordable)
-	for _, c := range covers[1:] {
+	routeWork, fewRows := l.routePrices()
+	choice := 0
+	for i, c := range covers[1:] {
 		if cost <= fewRows && len(covers[0].Terms) > 0 && l.Tuning.Whim == 0 {
 			break
 		}
@@ -118,9 +162,10 @@ func (l *lookup) narrowest(covers []*Cover) (best []Binding, cost int) {
 			bindings, sum = []Binding{{c, found.rows, found.bindings}}, len(found.rows)*routeWork+l.breadth(c, cost/4)
 		}
 		if sum < cost/2 || l.Tuning.Whim != 0 && sum < cost { // the estimates are too rough to go by a small gain
-			best, cost = bindings, sum
+			best, cost, choice = bindings, sum, i+1
 		}
 	}
+	covers[0].habit.note(choice)
 	return best, cost
 }
 
@@ -133,7 +178,7 @@ func (l *lookup) breadth(c *Cover, guess int) int {
 	if len(c.Terms) == 0 && c.TokenTest() != nil {
 		return l.Store.Rows(c.source.Table) / 4 // as for an equality that was not counted
 	} else if len(c.Terms) == 0 {
-		return 4*l.Store.Rows(c.source.Table) + 4*fewRows // the table may also grow
+		return l.Store.Rows(c.source.Table) + 4*fewRows // the table may also grow
 	}
 	rows, sought := min(guess, l.Store.Rows(c.source.Table)), 0
 	for _, s := range l.scansOf(c) {

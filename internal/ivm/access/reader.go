@@ -46,9 +46,11 @@ type Reader struct {
 	// Trace, if set, is told of each lookup when it ends.
 	Trace func(*Source, Path)
 
-	steps  int // of tests, that are not yet counted in Work
-	split  row.Split
-	spares []*lookup
+	busyTable bool // while routes are being weighed for rows that change often
+	reweighs  bool // while they are weighed whatever the habit
+	steps     int  // of tests, that are not yet counted in Work
+	split     row.Split
+	spares    []*lookup
 }
 
 // Spend counts work.
@@ -131,5 +133,5 @@ func (l *lookup) run(accept func(store.Stored) bool) Outcome {
 
 // Reset lets go of everything that the reader has seen of a snapshot.
 func (r *Reader) Reset() {
-	r.Store, r.Trace, r.steps, r.split.Row = nil, nil, 0, nil
+	r.Store, r.Trace, r.steps, r.split.Row, r.busyTable, r.reweighs = nil, nil, 0, nil, false, false
 }

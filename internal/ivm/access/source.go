@@ -34,8 +34,8 @@ type Source struct {
 	rowCost int // the work that the caller spends on each row that is yielded
 
 	// What lookups have learned for the sake of later ones. It changes only how soon they count, and never an answer.
-	patience    atomic.Int32 // the work that a lookup may waste before it chooses a path
-	plainRoutes atomic.Int32 // for how many views in a row its own equalities were the best routes
+	patience atomic.Int32 // the work that a lookup may waste before it chooses a path
+	busy     atomic.Bool  // its rows change often
 }
 
 // NewSource prepares a source for a condition of a generic form. No index is read for which secret reports true.

@@ -71,6 +71,14 @@ func (x *Index[V]) addLaterKeys(b *Batch, templates []*Template) {
 	}
 }
 
+// Recycle takes the memory of a batch that is no longer needed, for the next.
+func (x *Index[V]) Recycle(b *Batch) {
+	const mostKept = 1 << 12
+	if cap(b.keys) > cap(x.spareKeys) && cap(b.keys) <= mostKept {
+		x.spareKeys, b.keys = b.keys[:0], nil
+	}
+}
+
 // Missed calls hit for each change of a batch, already routed, that has one of a view's keys. They must be sorted.
 func (x *Index[V]) Missed(b *Batch, templates []*Template, keys []Key, bounds Range, hit func(change int)) {
 	x.addLaterKeys(b, templates)

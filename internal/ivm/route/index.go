@@ -25,6 +25,7 @@ type Index[V any] struct {
 
 	templates map[string]*templateUse
 	byTable   map[*row.Table][]*templateUse
+	spareKeys []changeKey
 	serial    int // counts the templates that were ever added
 }
 
@@ -153,6 +154,7 @@ const PassedLot = 1024
 // Route tells the watcher of every view that has a key of one of a batch's changes, in the order of the changes.
 // The watcher must not add keys meanwhile.
 func (x *Index[V]) Route(b *Batch, w Watcher[V]) {
+	b.keys, x.spareKeys = x.spareKeys, nil
 	b.serial = x.serial
 	b.addKeys(x.byTable)
 	for _, k := range b.keys {

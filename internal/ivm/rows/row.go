@@ -122,28 +122,45 @@ func (h Hasher) Key(table uint32, key []byte) uint32 {
 	return uint32(h.Bytes(uint64(table), key) >> 32)
 }
 
-// Cache makes Rows, and lets views that read the same row at about the same time share one copy of it. It is a
-// direct-mapped table that forgets freely, so it needs no lock and no reference counts. Any goroutine may use it.
-type Cache struct{ slots []atomic.Pointer[Row] }
+// Cache makes Rows, and lets views that read the same row share one copy of it. It forgets freely, so it needs no lock and
+// no reference counts. Any goroutine may use it.
+//
+// Each hash has two places. A new row takes the first, and moves to the second when another view asks for it. So rows that
+// many views need are not pushed out by those that only one does.
+type Cache struct{ slots [][2]atomic.Pointer[Row] }
 
-// bytesPerSlot bounds what a Cache keeps alive: a larger row empties as many more slots as it takes their room.
+// bytesPerSlot bounds what a Cache keeps alive: a larger row empties as many more places as it takes their room.
 const bytesPerSlot = 256
 
 // NewCache returns a cache with the given number of slots, which must be a power of two.
-func NewCache(slots int) *Cache { return &Cache{make([]atomic.Pointer[Row], slots)} }
+func NewCache(slots int) *Cache { return &Cache{make([][2]atomic.Pointer[Row], slots)} }
 
 // Row returns a copy of a stored row that stays valid after its reader has closed.
 func (c *Cache) Row(t *row.Table, cells row.Row, version uint64) *Row {
-	sum, mask := protocol.Hash(t.ID, cells), uint32(len(c.slots)-1)
-	if r := c.slots[sum&mask].Load(); r != nil && r.sum == sum && r.Table() == t.ID && r.Version() == version &&
-		bytes.Equal(r.Cells(), cells) {
+	const once, again = 0, 1
+	sum := protocol.Hash(t.ID, cells)
+	slot := &c.slots[int(sum)&(len(c.slots)-1)]
+	matches := func(r *Row) bool {
+		return r != nil && r.sum == sum && r.Table() == t.ID && r.Version() == version && bytes.Equal(r.Cells(), cells)
+	}
+	if r := slot[again].Load(); matches(r) {
+		return r
+	}
+	if r := slot[once].Load(); matches(r) {
+		slot[once].Store(slot[again].Load())
+		c.put(again, r)
 		return r
 	}
 	var room [64]byte
 	r := newRow(t.ID, cells, t.AppendKey(room[:0], cells), version, sum)
-	for i := min(uint32(len(cells)/bytesPerSlot), mask); i > 0; i-- {
-		c.slots[(sum+i)&mask].Store(nil)
-	}
-	c.slots[sum&mask].Store(r)
+	c.put(once, r)
 	return r
+}
+
+func (c *Cache) put(place int, r *Row) {
+	mask := len(c.slots) - 1
+	for i := min(int(r.size)/bytesPerSlot, mask); i > 0; i-- {
+		c.slots[(int(r.sum)+i)&mask][place].Store(nil)
+	}
+	c.slots[int(r.sum)&mask][place].Store(r)
 }

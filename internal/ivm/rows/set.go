@@ -6,6 +6,8 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+
+	"github.com/levada-sync/levada/internal/mapped"
 )
 
 // Member is a row of a Set, with the number of places in the view that need it. As an argument of Apply, it is a change
@@ -25,7 +27,8 @@ type Set struct {
 	tables  uint64     // has the bit of each table id, modulo 64, that a member has or once had
 	bytes   int
 	members int32
-	shift   uint8 // a hash shifted right by this is its bucket
+	only    [1][]Member // is the buckets if there is just one, which saves an allocation and a cache miss
+	shift   uint8       // a hash shifted right by this is its bucket
 }
 
 // A set is built with about bucketSize members in a bucket, and built again when that is far off.
@@ -80,8 +83,7 @@ func (s *Set) Find(hash, table uint32, key []byte) *Row {
 		return nil
 	}
 	bucket := s.buckets[uint64(hash)>>s.shift]
-	// Hashes are spread evenly, so the rest of the hash tells nearly where in the bucket it is.
-	i := int(uint64(hash<<(32-s.shift)) * uint64(len(bucket)) >> 32)
+	i := s.guess(hash, bucket)
 	for i > 0 && bucket[i-1].Hash >= hash {
 		i--
 	}
@@ -93,16 +95,32 @@ func (s *Set) Find(hash, table uint32, key []byte) *Row {
 	return nil
 }
 
+// Prefetch starts to fetch the memory that Find will read for a hash, once the set's own fields are at hand.
+func (s *Set) Prefetch(hash uint32) {
+	if bucket := s.buckets[uint64(hash)>>s.shift]; len(bucket) > 0 {
+		mapped.Prefetch(&bucket[s.guess(hash, bucket)], 1)
+	}
+}
+
+// guess returns about where in its bucket a hash is. Hashes are spread evenly, so the rest of the hash tells that.
+func (s *Set) guess(hash uint32, bucket []Member) int {
+	return int(uint64(hash<<(32-s.shift)) * uint64(len(bucket)) >> 32)
+}
+
 // Apply returns the set with some counts changed, and reports whether a row came, went or got other cells. It reorders
 // the changes. To replace a row, take the old version away and add the new one.
 func (s *Set) Apply(changes []Member) (_ *Set, visible bool) {
 	if changes = net(changes); len(changes) == 0 {
 		return s, false
 	}
-	next := &Set{buckets: make([][]Member, 1), shift: 32}
+	next := &Set{shift: 32}
 	if s != nil {
 		*next = *s
+	}
+	if len(next.buckets) > 1 {
 		next.buckets = slices.Clone(s.buckets)
+	} else {
+		next.buckets = next.only[:]
 	}
 	for len(changes) > 0 {
 		number, n := uint64(changes[0].Hash)>>next.shift, 1
@@ -252,7 +270,9 @@ func (s *Set) flat() []Member {
 // divide lays out the members of a set that is not yet published.
 func (s *Set) divide(members []Member) {
 	width := bits.Len(uint(len(members) / (bucketSize + bucketSize/3)))
-	s.buckets, s.shift = make([][]Member, 1<<width), uint8(32-width)
+	if s.only[0], s.buckets, s.shift = nil, s.only[:], uint8(32-width); width > 0 {
+		s.buckets = make([][]Member, 1<<width)
+	}
 	for len(members) > 0 {
 		number, n := uint64(members[0].Hash)>>s.shift, 1
 		for n < len(members) && uint64(members[n].Hash)>>s.shift == number {
