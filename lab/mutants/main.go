@@ -73,7 +73,7 @@ func tryAll(ctx context.Context) error {
 				mark, verdicts = "FAIL", append(verdicts, err.Error())
 				wrong.Add(1)
 			}
-			fmt.Printf("%s %-38s %-17s %s\n", mark, m.name, m.trial, strings.Join(verdicts, "; "))
+			fmt.Printf("%s %-34s %-21s %s\n", mark, m.name, m.trial, strings.Join(verdicts, "; "))
 			return ctx.Err()
 		})
 	}
