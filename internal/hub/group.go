@@ -147,6 +147,8 @@ func (g *Group) Close(heard time.Duration, ids []uint32) {
 		case s == nil || s.expires != 0:
 		case s.state == dormant:
 			s.end()
+		case !s.complete && g.state != loading && g.news.hasEnding(id):
+			s.end() // the client has yet to hear that it was refused, and would take a drop for one before its time
 		case !s.complete && g.state != loading:
 			s.drop()
 		default:

@@ -52,6 +52,10 @@ func (n *news) addEnding(state protocol.QueryState) {
 	n.endings = append(n.endings, state)
 }
 
+func (n *news) hasEnding(id uint32) bool {
+	return slices.ContainsFunc(n.endings, func(s protocol.QueryState) bool { return s.ID == id })
+}
+
 func (g *Group) addLedger(e ledgerEntry) {
 	g.news.ledger = append(g.news.ledger, e)
 	g.sendSoon()
