@@ -49,6 +49,9 @@ func (v *View) hitAndSchedule(h hit, class sched.Class) {
 // grant to everybody then does not delay the clients whose views it misses.
 const bulkViews = 256
 
+// bulkHits is how many changes of one tick make the repair of a single view bulk work.
+const bulkHits = 32
+
 func classOf(viewsBefore int) sched.Class {
 	if viewsBefore < bulkViews {
 		return sched.Upkeep
@@ -70,16 +73,37 @@ func (v *View) feedDependents(at *tick) {
 type router struct {
 	*Registry
 	tick     *tick
-	table    *row.Table
-	views    int // that this table's changes have given work
+	woken    []wokenView
 	filter   ivm.Filter
 	filtered int     // hits in this tick
 	overused []*View // whose subscribers have used up their routing
 }
 
+// wokenView is a view that had nothing to do until a change of some table hit it.
+type wokenView struct {
+	*View
+	table *row.Table
+}
+
+// scheduleWoken comes after all hits of a tick are known, since their number tells which repairs are bulk work.
+func (r *router) scheduleWoken() {
+	var table *row.Table
+	views := 0
+	for _, w := range r.woken {
+		if w.table != table {
+			table, views = w.table, 0
+		}
+		w.scheduleAs(classOf(views))
+		views++
+	}
+	clear(r.woken)
+	r.woken = r.woken[:0]
+}
+
 func (r *router) route(t *tick) {
-	r.tick, r.table, r.filtered = t, nil, 0
+	r.tick, r.filtered = t, 0
 	r.index.Route(&t.Batch, r)
+	r.scheduleWoken()
 	r.damage = cmp.Or(r.damage, t.Err)
 	for _, v := range r.overused {
 		if v.owner != 0 {
@@ -121,11 +145,9 @@ func (r *router) Hit(v *View, change int) {
 		v.hits = append(v.hits[:n-most], hit{tick: t, change: allChanges})
 	case v.state == current && r.inVain(v, &t.Changes[change]):
 	case v.state == current:
-		if table := t.Changes[change].Table; table != r.table {
-			r.table, r.views = table, 0
-		}
-		v.hitAndSchedule(hit{tick: t, change: int32(change)}, classOf(r.views))
-		r.views++
+		v.addHit(hit{tick: t, change: int32(change)})
+		v.settle()
+		r.woken = append(r.woken, wokenView{v, t.Changes[change].Table})
 	default:
 		v.addHit(hit{tick: t, change: int32(change)})
 	}

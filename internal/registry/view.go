@@ -208,6 +208,9 @@ func (v *View) scheduleAs(class sched.Class) {
 	case v.state == empty || v.state == stale:
 		q.Add(&v.task, v.account(), v.class, q.Now)
 	case v.state == behind && !v.task.Busy():
+		if first := v.hits[0]; len(v.hits) >= bulkHits && v.hits[bulkHits-1].tick == first.tick || first.change == allChanges && !v.polled {
+			class = sched.Bulk
+		}
 		q.Add(&v.task, v.account(), class, v.hits[0].tick.arrived)
 	}
 }

@@ -3,6 +3,7 @@ package route
 import (
 	"cmp"
 	"slices"
+	"unsafe"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
@@ -36,8 +37,8 @@ type changeKey struct {
 func (k changeKey) within(r Range) bool { return !k.ranged || r.Low <= k.point && k.point <= r.High }
 
 // addKeys computes the keys of a batch under some templates.
-func (b *Batch) addKeys(byTable map[*row.Table][]*templateUse) {
-	k := keyer{batch: b}
+func (b *Batch) addKeys(byTable map[*row.Table][]*templateUse, keyed *keyedRows) {
+	k := keyer{batch: b, keyed: keyed}
 	var table *row.Table
 	var templates []*templateUse
 	for i := range b.Changes {
@@ -48,6 +49,7 @@ func (b *Batch) addKeys(byTable map[*row.Table][]*templateUse) {
 		for _, t := range templates {
 			k.add(t.Template, c, i)
 		}
+		keyed.forget()
 	}
 	if b.sorted = false; k.reader != nil {
 		b.Err = cmp.Or(b.Err, k.reader.Close())
@@ -67,7 +69,7 @@ func (x *Index[V]) addLaterKeys(b *Batch, templates []*Template) {
 		}
 	}
 	if len(byTable) > 0 {
-		b.addKeys(byTable)
+		b.addKeys(byTable, &x.keyed)
 	}
 }
 
@@ -109,11 +111,54 @@ type keyer struct {
 	batch  *Batch
 	reader store.Reader // once a template has needed a parent row
 	buffer []byte
+	keyed  *keyedRows
 
 	// The latest parent row that was looked up. Several templates mostly ask for the same one.
 	parentTable *row.Table
 	parentKey   []byte
 	parent      row.Row
+}
+
+// keyedRow remembers the join keys of a row's columns, since most of a table's templates have the same few columns.
+type keyedRow struct {
+	cells row.Split
+	keys  [][]byte // by column; nil until it is asked for
+	room  []byte
+}
+
+// keyedRows has the latest rows that were keyed: a change's old and new row, and their parents.
+type keyedRows struct {
+	rows [4]keyedRow
+	next int
+}
+
+func (ks *keyedRows) appendValues(dst []byte, t *Template, r row.Row) []byte {
+	i := 0
+	for i < len(ks.rows) && unsafe.SliceData(ks.rows[i].cells.Row) != unsafe.SliceData(r) {
+		i++
+	}
+	if i == len(ks.rows) {
+		i, ks.next = ks.next, (ks.next+1)%len(ks.rows)
+		k := &ks.rows[i]
+		k.cells.Reset(r)
+		k.keys, k.room = append(k.keys[:0], make([][]byte, len(t.Table.Columns))...), k.room[:0]
+	}
+	for _, column := range t.Columns {
+		k := &ks.rows[i]
+		if start := len(k.room); k.keys[column] == nil {
+			k.room = t.Table.Type(column).AppendJoinKey(k.room, k.cells.Cell(column))
+			k.keys[column] = k.room[start:]
+		}
+		dst = append(dst, k.keys[column]...)
+	}
+	return dst
+}
+
+// forget comes between two changes. An old table and its successor can have the very same row, under other types.
+func (ks *keyedRows) forget() {
+	for i := range ks.rows {
+		ks.rows[i].cells.Row = nil
+	}
 }
 
 // add appends the keys of a change's old and new row.
@@ -137,7 +182,7 @@ func (k *keyer) appendKeys(keys []changeKey, t *Template, r row.Row, change int3
 		k.buffer = AppendOrder(k.buffer[:0], t.Table, t.Order, r)
 		keys[start].point, keys[start].ranged = Point(k.buffer, 0), true
 	}
-	k.buffer = t.AppendValues(k.buffer[:0], r)
+	k.buffer = k.keyed.appendValues(k.buffer[:0], t, r)
 	for i := start; i < len(keys); i++ {
 		keys[i].key = t.Key(hasher, k.buffer, keys[i].key)
 	}

@@ -2,7 +2,9 @@ package route
 
 import (
 	"slices"
+	"unsafe"
 
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -25,6 +27,7 @@ type Index[V any] struct {
 
 	templates map[string]*templateUse
 	byTable   map[*row.Table][]*templateUse
+	keyed     keyedRows
 	spareKeys []changeKey
 	serial    int // counts the templates that were ever added
 }
@@ -156,9 +159,15 @@ const PassedLot = 1024
 func (x *Index[V]) Route(b *Batch, w Watcher[V]) {
 	b.keys, x.spareKeys = x.spareKeys, nil
 	b.serial = x.serial
-	b.addKeys(x.byTable)
-	for _, k := range b.keys {
-		for _, r := range x.buckets[int(k.key)&(len(x.buckets)-1)] {
+	b.addKeys(x.byTable, &x.keyed)
+	bucketOf := func(i int) *[]registration { return &x.buckets[int(b.keys[i].key)&(len(x.buckets)-1)] }
+	for i, k := range b.keys {
+		const ahead = 4 // The index is far larger than the processor's cache, so later buckets are fetched meanwhile.
+		if i+2*ahead < len(b.keys) {
+			mapped.Prefetch(bucketOf(i+2*ahead), 1)
+			mapped.Prefetch(unsafe.SliceData(*bucketOf(i + ahead)), 2)
+		}
+		for _, r := range *bucketOf(i) {
 			if r.check != uint32(k.key>>32) || !x.isLive(r.owner) {
 				continue
 			}
