@@ -1,0 +1,269 @@
+package access_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"unique"
+
+	"github.com/levada-sync/levada/internal/ivm"
+	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/ivm/route"
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/store/storetest"
+)
+
+var (
+	firstSchema = flag.Uint64("first-schema", 1, "the seed of the first schema")
+	schemaCount = flag.Uint64("schemas", 12, "how many schemas to generate")
+	outliers    = flag.Int("outliers", 0, "how many of the worst cases to print")
+)
+
+// Each schema gets so many shapes of query, and each shape so many views with other values, which share one plan.
+const shapesOfSchema, viewsOfShape = 40, 5
+
+// outcome is one view, beside the best that the reference finds for it.
+type outcome struct {
+	name             string
+	shape            uint64
+	reads, bestReads int // seeks, counts and rows
+	hasSubquery      bool
+	hits, bestHits   int // rows whose changes reach the view
+}
+
+// The aim is for 99% of views to be within three times the best. The planner misses that (journal/602), so these bounds are
+// just under what it reaches, and keep it from getting worse.
+func TestPlansAreNearlyAsGoodAsTheBest(t *testing.T) {
+	all := make([][]outcome, *schemaCount)
+	var running sync.WaitGroup
+	for i := range all {
+		running.Go(func() { all[i] = trySchema(t, *firstSchema+uint64(i)) })
+	}
+	running.Wait()
+	outcomes := slices.Concat(all...)
+	reads := func(o outcome) (int, int) { return o.reads, o.bestReads }
+	judge(t, "reads", outcomes, reads, 90, 96)
+	judge(t, "hits", outcomes, func(o outcome) (int, int) { return o.hits, o.bestHits }, 80, 90)
+	judge(t, "reads without a subquery", slices.DeleteFunc(outcomes, func(o outcome) bool { return o.hasSubquery }), reads, 93, 99)
+}
+
+// judge fails unless so many percent of views are within three times the best, and so many within a few rows more.
+func judge(t *testing.T, what string, outcomes []outcome, of func(outcome) (got, best int), wantStrict, wantLenient float64) {
+	const few = 100 // which take 40 µs to read
+	var sum, bestSum int
+	var strict, lenient float64
+	for _, o := range outcomes {
+		got, best := of(o)
+		if sum, bestSum = sum+got, bestSum+best; got <= 3*best {
+			strict += 100 / float64(len(outcomes))
+		}
+		if got <= 3*best+few {
+			lenient += 100 / float64(len(outcomes))
+		}
+	}
+	t.Logf("%s, of %d views: %.1f%% are within three times the best, and %.1f%% within %d more; in all %d, and at best %d",
+		what, len(outcomes), strict, lenient, few, sum, bestSum)
+	if strict < wantStrict || lenient < wantLenient || sum > 2*bestSum {
+		t.Errorf("that should be %v%% and %v%%, and at most twice the best; -outliers 20 shows the worst", wantStrict, wantLenient)
+	}
+
+	excess := func(o outcome) int { got, best := of(o); return 100 * got / (3*best + few) }
+	slices.SortStableFunc(outcomes, func(a, b outcome) int { return excess(b) - excess(a) })
+	shown := map[uint64]bool{}
+	for _, o := range outcomes {
+		if got, best := of(o); len(shown) < *outliers && !shown[o.shape] {
+			t.Logf("%d %s, and at best %d: %s", got, what, best, o.name)
+			shown[o.shape] = true
+		}
+	}
+}
+
+// countingReader counts each seek, count and row as one read.
+type countingReader struct {
+	store.Reader
+	reads *int
+}
+
+type countingCursor struct {
+	store.Cursor
+	reads *int
+}
+
+func (r countingReader) Get(t *row.Table, key []byte) (store.Stored, bool) {
+	*r.reads++
+	return r.Reader.Get(t, key)
+}
+
+func (r countingReader) Count(index *row.Index, low, high []byte) int {
+	*r.reads++
+	return r.Reader.Count(index, low, high)
+}
+
+func (r countingReader) Scan(index *row.Index, low, high []byte, reverse bool) store.Cursor {
+	*r.reads++
+	return countingCursor{r.Reader.Scan(index, low, high, reverse), r.reads}
+}
+
+func (c countingCursor) Next() (store.Stored, bool) {
+	found, ok := c.Cursor.Next()
+	if ok {
+		*c.reads++
+	}
+	return found, ok
+}
+
+// hitCounter counts, for each view, the changes that reach it.
+type hitCounter map[*outcome]map[int]bool
+
+func (c hitCounter) Hit(o *outcome, change int) {
+	if c[o] == nil {
+		c[o] = map[int]bool{}
+	}
+	c[o][change] = true
+}
+
+func (hitCounter) Passed(*outcome) {}
+
+func trySchema(t *testing.T, seed uint64) (outcomes []outcome) {
+	w := newWorld(seed)
+	var ops []row.Op
+	for _, table := range w.tables {
+		for _, r := range table.records {
+			ops = append(ops, storetest.IntOp(row.Insert, table.Table, r[:]...))
+		}
+	}
+	// The tick that inserts every row also serves as one change of each.
+	tick, err := storetest.Open(t, w.schema).Apply([]row.Transaction{{Version: 2, Ops: ops}})
+	if err != nil {
+		t.Error(err)
+		return nil
+	}
+	defer tick.Snapshot.Release()
+	for shape := range uint64(shapesOfSchema) {
+		plans, index := map[unique.Handle[string]]*ivm.Plan{}, route.NewIndex[*outcome](1<<10)
+		views := make([]outcome, viewsOfShape)
+		for i := range views {
+			if err := w.tryView(&views[i], 1000*seed+shape, tick.Snapshot, plans, index); err != nil {
+				t.Errorf("%v: %s", err, views[i].name)
+			}
+			views[i].name = fmt.Sprintf("schema %d, shape %d, view %d\n%s", seed, shape, i, views[i].name)
+		}
+		reached := hitCounter{}
+		index.Route(&route.Batch{Changes: tick.Changes, Snapshot: tick.Snapshot}, reached)
+		for i := range views {
+			views[i].hits = len(reached[&views[i]])
+		}
+		outcomes = append(outcomes, views...)
+	}
+	return outcomes
+}
+
+func (w *world) tryView(
+	o *outcome, shape uint64, snapshot store.Snapshot, plans map[unique.Handle[string]]*ivm.Plan, index *route.Index[*outcome],
+) error {
+	root, hidden := w.drawQuery(shape)
+	text, rules := w.texts(root, hidden)
+	o.shape, o.hasSubquery = shape, strings.Contains(text+rules, "exists")
+	if o.name = text; hidden {
+		o.name += "\nunder " + condition{exists: root.exists, either: root.either}.json()
+	}
+	compiled, err := compile(w.schema, rules, text)
+	if err != nil {
+		return err
+	}
+	paths, reader := map[string]int{}, snapshot.Reader()
+	env := &ivm.Env{Cache: rows.NewCache(1), MaxRows: math.MaxInt, MaxBytes: math.MaxInt, Tuning: ivm.Tuning{Spare: 1}}
+	if *outliers > 0 {
+		env.Trace = func(s *access.Source, p access.Path) { paths[describePath(s, p)] += p.Work }
+	}
+	hydrate := func(form query.Form) ivm.Output {
+		plan := plans[form.Key.Shape]
+		if plan == nil {
+			plan = ivm.NewPlan(form)
+			plans[form.Key.Shape] = plan
+			index.AddTemplates(plan.Templates)
+		}
+		view, owner := ivm.NewView(plan, form.Key.ArgsRow()), index.NewOwner(o)
+		out := view.Hydrate(env, ivm.Input{Snapshot: countingReader{reader, &o.reads}})
+		index.Add(owner, out.Routes.Keys)
+		index.SetRange(owner, out.Routes.Range)
+		err = errors.Join(err, out.Err)
+		return out
+	}
+	var facts []query.Fact
+	for _, gate := range compiled.Gates {
+		facts = append(facts, hydrate(gate).Fact)
+	}
+	var out ivm.Output
+	if parts, _ := compiled.Parts(facts); len(parts) > 0 {
+		out = hydrate(parts[0])
+	}
+	if err := errors.Join(err, reader.Close()); err != nil {
+		return err
+	}
+	o.bestReads, o.bestHits = root.least(reads, noParent, o.reads), root.least(hits, noParent, math.MaxInt32)
+	if *outliers > 0 {
+		o.name += fmt.Sprintf("\nwork by path: %v%s", paths, w.describeIndexes())
+	}
+
+	// A plan that reads little is worth nothing unless it finds the rows.
+	for _, r := range root.answer(noParent[0]) {
+		key := root.table.AppendKey(nil, storetest.IntRow(r[:]...))
+		if out.Rows.Find(env.Hasher.Key(root.table.ID, key), root.table.ID, key) == nil {
+			return fmt.Errorf("the view lacks the row %v", *r)
+		}
+	}
+	return nil
+}
+
+func compile(schema *row.Schema, rules, text string) (*query.Compiled, error) {
+	parsed, err := query.ParseRules(schema, []byte(rules))
+	if err != nil {
+		return nil, err
+	}
+	compiler := query.NewCompiler(schema, parsed)
+	request, err := compiler.Request([]byte(text), nil)
+	if err != nil {
+		return nil, err
+	}
+	return compiler.For(query.Values{"sub": []byte("1")}).Compile(request)
+}
+
+func describeIndex(index *row.Index) string {
+	var columns []string
+	for _, s := range index.Order {
+		columns = append(columns, columnNames[s.Column])
+	}
+	if index.Only != nil {
+		columns = append(columns, "if open")
+	}
+	return "(" + strings.Join(columns, " ") + ")"
+}
+
+func (w *world) describeIndexes() (text string) {
+	for _, t := range w.tables[1:] {
+		text += "\n" + t.Name
+		for _, index := range t.Indexes {
+			text += " " + describeIndex(index)
+		}
+	}
+	return text
+}
+
+func describePath(s *access.Source, p access.Path) string {
+	text := s.Table.Name
+	for _, leg := range p.Legs {
+		if text += describeIndex(leg.Index); leg.Driver != nil {
+			text += "from " + leg.Driver.Table.Name
+		}
+	}
+	return text
+}
