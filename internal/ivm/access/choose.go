@@ -43,6 +43,9 @@ func (l *lookup) review() {
 	} else {
 		patience.Store(patience.Load() / 2)
 		l.path, l.stale = append(l.path[:0], best.legs...), true
+		if first := best.legs[0]; len(best.legs) == 1 && first.search == nil && first.scan.cover == l.covers[0] {
+			l.covers[0].scans.Load().chosen.Store(first.scan)
+		}
 	}
 }
 
@@ -106,7 +109,7 @@ func (l *lookup) price(o option, want, matches int) int {
 	case len(o.legs) > 1:
 		return o.cost
 	}
-	rowCost, first := l.source.rowCost, o.legs[0]
+	rowCost, first := max(l.source.rowCost, l.judging/max(l.judged, 1)), o.legs[0]
 	// Matches are taken to be spread evenly, and to be as many as they can be. If the lookup is under way, that was
 	// too hopeful, and it will take at least as much again as it has taken.
 	needed := min(o.rows, int(min(float64(want)*float64(o.rows)/float64(max(matches, 1)), unaffordable)))
@@ -147,11 +150,28 @@ func (l *lookup) drivenOptions(c *Cover, options []option, bound int, readDriver
 		if !readDrivers {
 			return append(options, option{legs: []leg{{scan: l.scansOf(c)[0]}}, rows: driver.rows, cost: cost})
 		}
-		if !l.readDriver(c, min(2*l.orAny(bound), unaffordable)) {
+		if most := min(2*l.orAny(bound), unaffordable); !l.readCheapestDriver(c, driver, most) {
 			return options
 		}
 	}
 	return l.options(c, options)
+}
+
+// readCheapestDriver is readDriver for a driver whose estimate is known. If that goes by a further driver or a union, the
+// driver is read by its cheapest path. Otherwise it would yield every row with its own equalities, however few of those
+// pass its subqueries, and each of them would be a range to scan.
+func (l *lookup) readCheapestDriver(c *Cover, estimate option, most int) bool {
+	if estimate.legs[0].scan.cover == c.Driver.Covers[0] {
+		return l.readDriver(c, most)
+	}
+	inner := l.begin(Request{Source: c.Driver, Parent: l.parent, Want: All})
+	var bindings []Binding
+	for _, leg := range inner.choose(c.Driver.Covers, All, most, true).legs {
+		behind := inner.drivers[leg.scan.cover]
+		bindings = append(bindings, Binding{leg.scan.cover, behind.rows, behind.bindings})
+	}
+	inner.release()
+	return bindings != nil && l.readDriverBy(c, bindings, most)
 }
 
 // estimate returns the cheapest way to read all of another source, without reading any of it.

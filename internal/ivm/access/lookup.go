@@ -15,6 +15,8 @@ type lookup struct {
 	parent, after row.Row  // after moves on to each row that is yielded in order
 	want, most    int
 	accepted      int
+	// How many rows it has yielded, and the work that the caller has spent on those.
+	judged, judging int
 
 	began    int  // Reader.Work at its start
 	reviewAt int  // the value of Reader.Work at which the path is chosen again
@@ -61,6 +63,7 @@ func (r *Reader) begin(q Request) *lookup {
 	r.spares = r.spares[:len(r.spares)-1]
 	l.Reader, l.source, l.parent, l.after, l.want, l.most = r, q.Source, q.Parent, q.After, q.Want, q.Most
 	l.covers, l.accepted, l.began, l.stale, l.gaveUp = q.Source.Covers, 0, r.Work, false, false
+	l.judged, l.judging = 0, 0
 	if l.batch = r.Tuning.SortBatch; l.batch == 0 {
 		l.batch = 2*min(q.Want, 1<<16) + 64
 	}
@@ -97,10 +100,13 @@ func (l *lookup) spent() int { return l.Work - l.began }
 
 // start takes the most promising scan of the source's own equalities, without counting anything.
 func (l *lookup) start() {
-	for _, s := range l.scansOf(l.covers[0]) {
-		if s.usable(l.Args) {
-			l.path = append(l.path, leg{scan: s})
-			break
+	scans := l.scansOf(l.covers[0])
+	if s := l.covers[0].scans.Load().chosen.Load(); s != nil && slices.Contains(scans, s) && s.usable(l.Args) {
+		l.path = append(l.path, leg{scan: s})
+	}
+	for i := 0; i < len(scans) && len(l.path) == 0; i++ {
+		if scans[i].usable(l.Args) {
+			l.path = append(l.path, leg{scan: scans[i]})
 		}
 	}
 	if l.gaveUp = len(l.path) == 0; l.gaveUp { // a driven cover that no index serves
@@ -182,6 +188,8 @@ func (l *lookup) next() (store.Stored, bool) {
 			l.open()
 		case len(l.heap) == 0:
 			return store.Stored{}, false
+		case l.Work >= l.reviewAt && 2*l.judging > l.spent(): // judging sorted rows can cost far more than reading them did
+			l.review()
 		case l.taken:
 			top := l.heap[0]
 			if top.at++; top.at == len(top.rows) && !l.load(top) {

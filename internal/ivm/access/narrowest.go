@@ -27,7 +27,12 @@ func (l *lookup) readDriver(c *Cover, most int) bool {
 	if _, known := l.drivers[c]; known {
 		return true
 	}
-	found, until := driver{bindings: l.Narrowest(c.Driver, l.parent)}, l.Work+most
+	return l.readDriverBy(c, l.Narrowest(c.Driver, l.parent), most)
+}
+
+// readDriverBy is readDriver by some bindings of the driver.
+func (l *lookup) readDriverBy(c *Cover, bindings []Binding, most int) bool {
+	found, until := driver{bindings: bindings}, l.Work+most
 	for _, b := range found.bindings {
 		if l.Work >= until || !l.readBinding(b, until-l.Work, &found.rows) {
 			return false

@@ -40,7 +40,7 @@ type outcome struct {
 }
 
 // The aim is for 99% of views to be within three times the best. The planner misses that (journal/602), so these bounds are
-// just under what it reaches, and keep it from getting worse.
+// just under what it reaches on the default schemas, and keep it from getting worse.
 func TestPlansAreNearlyAsGoodAsTheBest(t *testing.T) {
 	all := make([][]outcome, *schemaCount)
 	var running sync.WaitGroup

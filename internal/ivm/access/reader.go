@@ -117,7 +117,9 @@ func (l *lookup) run(accept func(store.Stored) bool) Outcome {
 		if !ok {
 			break
 		}
-		if accept(found) {
+		before := l.Work
+		accepted := accept(found)
+		if l.judged, l.judging = l.judged+1, l.judging+l.Work-before; accepted {
 			if l.accepted++; l.accepted == l.want {
 				return Satisfied
 			}

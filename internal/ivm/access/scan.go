@@ -34,6 +34,8 @@ type scan struct {
 type scanList struct {
 	indexes []*row.Index
 	scans   []*scan
+	// chosen is the scan that counting has last found best. Lookups start with that, since other values mostly agree.
+	chosen atomic.Pointer[scan]
 }
 
 // scansOf returns the scans worth considering for a cover that is no union.
