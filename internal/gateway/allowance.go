@@ -14,32 +14,50 @@ type budget struct{ used atomic.Int64 }
 // share is what one session has taken of a budget.
 type share struct {
 	budget *budget
+	user   *budget // what all sessions of its user have taken; nil before the token
 	bytes  int
 }
 
-// grow reports whether there is room for that many more bytes.
+// grow reports whether there is room for that many more bytes. The second half of the clients' budget is kept for users
+// who hold little, so a user who never finishes its messages cannot keep those of others from being read.
 func (s *share) grow(bytes int) bool {
 	before := s.charged()
 	s.bytes += bytes
 	more := s.charged() - before
-	return more == 0 || s.budget.used.Add(more) <= largeMessageBytes
+	if more == 0 {
+		return true
+	}
+	most := int64(largeMessageBytes)
+	if s.user != nil && s.user.used.Add(more) > modestUserBytes {
+		most /= 2
+	}
+	return s.budget.used.Add(more) <= most
 }
 
 func (s *share) charged() int64 { return int64(max(s.bytes-smallMessageBytes, 0)) }
 
 func (s *share) release() {
-	if s.charged() > 0 {
-		s.budget.used.Add(-s.charged())
+	if charged := s.charged(); charged > 0 {
+		if s.budget.used.Add(-charged); s.user != nil {
+			s.user.used.Add(-charged)
+		}
 	}
 	s.bytes = 0
 }
 
-// moveTo reports whether the other budget has room for the share.
-func (s *share) moveTo(b *budget) bool {
+// moveTo reports whether the other budget has room for the share, as that of a user.
+func (s *share) moveTo(b, user *budget) bool {
 	bytes := s.bytes
 	s.release()
-	s.budget = b
+	s.budget, s.user = b, user
 	return s.grow(bytes)
+}
+
+// handOver empties the share, and returns the function that releases its bytes. Any goroutine may call that, more than once.
+func (s *share) handOver() (release func()) {
+	taken := *s
+	s.bytes = 0
+	return sync.OnceFunc(taken.release)
 }
 
 func errNoMemory() error {
@@ -84,7 +102,8 @@ const joiningForUser = 4
 type userRates struct {
 	mu            sync.Mutex
 	rates         [flowCount]rate
-	bytes, writes rate // its own parts of the pools
+	bytes, writes rate   // its own parts of the pools
+	large         budget // its part of the memory for large messages
 
 	joining chan struct{} // has a place for each socket that is in line, or joining the engine
 }

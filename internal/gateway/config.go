@@ -143,6 +143,8 @@ const (
 	// take largeMessageBytes, and those of all clients as much again; beyond that, their senders are told `overloaded`.
 	smallMessageBytes = 32 << 10
 	largeMessageBytes = 128 << 20
+	// A user whose large messages take more than modestUserBytes must leave half of that memory to the others.
+	modestUserBytes = protocol.MaxMessageBytes
 	// maxEarlyMessages is how many may come between need_content and its answer.
 	maxEarlyMessages = 4 * protocol.MaxPendingWrites
 )

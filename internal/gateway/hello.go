@@ -222,7 +222,7 @@ func (c *session) authenticate(token string, helloBytes int) (err error) {
 	if err := c.chargeHello(helloBytes); err != nil {
 		return err
 	}
-	if !c.share.moveTo(&c.server.clientBytes) {
+	if !c.share.moveTo(&c.server.clientBytes, &c.userRates.large) {
 		return errNoMemory()
 	}
 	return nil
@@ -326,6 +326,10 @@ func (c *session) join(hello *protocol.Hello, node *standing, r resumption, endT
 		return unavailable("this node's copy or its Postgres has changed since the welcome")
 	}
 	c.socket.deflate = hello.Deflate && !c.server.cfg.NoCompression
+	if c.share.charged() > 0 {
+		// The engine keeps what the client has said of its replica until the first patch, which may be half a minute away.
+		c.socket.releaseHello = c.share.handOver()
+	}
 	at := hello.Position
 	if node.rewound {
 		at.Epoch = "" // so that the group does not wait for a version that may never come

@@ -99,6 +99,42 @@ func TestStrangersShareABoundedMemory(t *testing.T) {
 	g.awaitCalls(t, 1)
 }
 
+func TestAUserWhoNeverFinishesItsMessagesLeavesMemoryForThoseOfOthers(t *testing.T) {
+	r := newRig(t, func(cfg *Config) { cfg.patience.message = time.Hour })
+	nearlyAll := append(promise(protocol.MaxMessageBytes), make([]byte, protocol.MaxMessageBytes-1)...)
+	const each = protocol.MaxMessageBytes - smallMessageBytes
+	for i := range int64(largeMessageBytes / 2 / each) {
+		p, _ := r.connect(helloOf(1))
+		p.sendBytes(nearlyAll)
+		r.await("large_message_bytes", (i+1)*each)
+	}
+	last, _ := r.connect(helloOf(1))
+	last.sendBytes(nearlyAll[:len(nearlyAll)/2])
+	last.expectError(protocol.Overloaded)
+	r.connect(helloOfSize(2, 1<<19))
+}
+
+func TestAReplicasContentCountsUntilItsFirstPatchOrItsEnd(t *testing.T) {
+	for _, end := range []func(*joined){
+		func(g *joined) { g.Socket.SendPatch([]byte{1}, false) },
+		func(g *joined) { g.Socket.Send(errDraining) },
+	} {
+		r := newRig(t)
+		p := r.greet(resumerOf(1))
+		expect[*protocol.Welcome](p)
+		expect[*protocol.NeedContent](p)
+		p.send(&protocol.Have{Content: protocol.NewContent(make([]uint64, 100_000))})
+		g := receive(t, r.joins)
+		g.Loaded()
+		p.send(&protocol.Close{})
+		if g.awaitCalls(t, 1); r.Stats()["large_message_bytes"] < 400_000 {
+			t.Errorf("the engine holds the content, but only %d bytes are counted", r.Stats()["large_message_bytes"])
+		}
+		end(g)
+		r.await("large_message_bytes", 0)
+	}
+}
+
 func TestSilenceHasADeadline(t *testing.T) {
 	everyWay(t, func(t *testing.T, r *rig) {
 		idle, g := r.connect(helloOf(1))

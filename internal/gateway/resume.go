@@ -98,6 +98,9 @@ func (c *session) askForContent() (_ protocol.Content, early []message, _ error)
 		if err != nil {
 			return nil, nil, err
 		}
+		if !c.input.rest(c.chargeBytes(len(text), true)) {
+			return nil, nil, errGone
+		}
 		var m struct {
 			Type string
 			protocol.Have

@@ -221,6 +221,9 @@ func (c *session) end(cause error) {
 	if c.group != nil {
 		c.group.Leave()
 	}
+	if c.socket.releaseHello != nil {
+		c.socket.releaseHello()
+	}
 	if c.prepared != nil {
 		c.prepared.release()
 	}

@@ -56,13 +56,14 @@ type socket struct {
 	raw        syscall.RawConn // nil if every read and write must go through conn
 	tls        *tlsTransport   // if there is TLS as well as raw
 
-	conn       net.Conn        // below TLS, if that is in tls
-	ctx        context.Context // ends when the socket closes
-	cancel     context.CancelFunc
-	parked     func()                // under mu: what to run at input or a close; nil while the session runs
-	confirm    func(*protocol.Error) // if set, closes the socket of a client that the ledger seems to be behind
-	isUnserved func() bool
-	descriptor int32 // guarded by poller.mu
+	conn         net.Conn        // below TLS, if that is in tls
+	ctx          context.Context // ends when the socket closes
+	cancel       context.CancelFunc
+	parked       func()                // under mu: what to run at input or a close; nil while the session runs
+	confirm      func(*protocol.Error) // if set, closes the socket of a client that the ledger seems to be behind
+	isUnserved   func() bool
+	releaseHello func() // if set, gives back the memory of a large hello; set before the engine gets the socket
+	descriptor   int32  // guarded by poller.mu
 }
 
 func (s *socket) init(conn net.Conn, o *outbox, direct bool) {
@@ -91,6 +92,9 @@ func (s *socket) SendPatch(frame []byte, burst bool) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !s.heartbeat.patched && s.releaseHello != nil {
+		s.releaseHello()
+	}
 	if s.heartbeat.patched && len(frame) >= largeFrameBytes {
 		notice, _ := protocol.Marshal(&protocol.Large{Bytes: len(frame)}) // it holds no raw JSON
 		s.sendLocked(ws.OpText, notice, u)
