@@ -75,8 +75,7 @@ type router struct {
 	tick     *tick
 	woken    []wokenView
 	filter   ivm.Filter
-	filtered int     // hits in this tick
-	overused []*View // whose subscribers have used up their routing
+	filtered int // hits in this tick
 }
 
 // wokenView is a view that had nothing to do until a change of some table hit it.
@@ -105,12 +104,6 @@ func (r *router) route(t *tick) {
 	r.index.Route(&t.Batch, r)
 	r.scheduleWoken()
 	r.damage = cmp.Or(r.damage, t.Err)
-	for _, v := range r.overused {
-		if v.owner != 0 {
-			v.startPolling()
-		}
-	}
-	r.overused = nil
 
 	// A tick lists no change of a truncated table, so no route can match.
 	for i := 0; len(t.truncated) > 0 && i < len(r.all); i++ {
@@ -133,10 +126,10 @@ func (r *router) route(t *tick) {
 // Hit implements route.Watcher.
 func (r *router) Hit(v *View, change int) {
 	const lot = 16
-	if v.hitCount++; v.hitCount%lot == 0 {
-		r.chargeRouting(v, lot)
-	}
 	r.Stats.Hits++
+	if v.hitCount++; v.hitCount%lot == 0 && !r.chargeRouting(v, lot) {
+		return
+	}
 	t, n := r.tick, len(v.hits)
 	// A view that much of a large tick hits looks at all of that tick, so that its hits take little memory.
 	switch most := max(64, len(t.Changes)/8); {
@@ -171,32 +164,34 @@ const (
 	hitBurst = 100_000
 )
 
-// chargeRouting has a view polled if none of its subscribers can pay for routing changes to it.
-func (r *router) chargeRouting(v *View, hits time.Duration) {
-	const mostAsked = 4
+// chargeRouting reports whether a view is still routed. Once all its subscribers in a row have been unable to pay, it is
+// polled instead. That begins in the middle of the tick, since one tick can have thousands of changes for each of a
+// user's thousands of views.
+func (r *router) chargeRouting(v *View, hits time.Duration) bool {
+	const mostAsked = 4 // at once; the others are asked at the next charges
 	for range min(len(v.subscribers), mostAsked) {
 		if v.subscribers[int(v.payer)%len(v.subscribers)].Account().Routing.Take(r.queue.Now, hits*hitEvery, hitBurst*hitEvery) {
-			return
+			v.unpaid = 0
+			return true
 		}
-		v.payer = (v.payer + 1) % int32(len(v.subscribers))
+		v.payer, v.unpaid = (v.payer+1)%int32(len(v.subscribers)), v.unpaid+1
 	}
-	if len(v.subscribers) <= mostAsked {
-		r.overused = append(r.overused, v)
+	if int(v.unpaid) < len(v.subscribers) {
+		return true
 	}
+	v.startPolling(r.tick)
+	return false
 }
 
 // A polled view has no routes. It looks at each tick in a task of its own, so all its cost waits in the queue like any
 // other. That is slower for the view, and is the fallback for views that would make routing slow for everybody.
 
-// startPolling is for a view that has been given its hits of the latest tick.
-func (v *View) startPolling() {
+// startPolling has a view look at the whole of the tick that is being routed, and at every later one.
+func (v *View) startPolling(t *tick) {
 	v.unroute()
-	v.polled = true
+	v.polled, v.unpaid = true, 0
 	v.registry.Stats.Polled++
-	// Its later steps register no routes and so find no missed hits. It must look at all that follows its next step.
-	if !v.task.Begun() && len(v.hits) == 0 {
-		v.poll(v.registry.ticks.latest())
-	}
+	v.hitAndSchedule(hit{tick: t, change: allChanges}, sched.Bulk)
 }
 
 // poll gives a polled view the next tick that has any change.

@@ -43,6 +43,7 @@ type View struct {
 	place      int32  // in the registry's list of all views
 	basePlace  int32  // among its base's dependents
 	payer      int32  // the subscriber that paid last
+	unpaid     int32  // how many subscribers in a row could not pay for its routing
 	size       int    // in bytes
 	holder     *sched.Account
 	skipped    time.Duration // when it last skipped ticks, or 0

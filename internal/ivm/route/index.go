@@ -11,7 +11,7 @@ import (
 // Owner identifies one view's registration in an Index. The zero Owner is none.
 //
 // The low 24 bits are a slot, and the rest count the uses of that slot. Removing an owner only ends its use of the slot,
-// so it takes constant time. Its keys are cleared out later, whenever one of their buckets is full.
+// so it takes constant time. Its keys are cleared out later, when a bucket is full or a change meets many of them.
 type Owner uint32
 
 const slotBits = 24
@@ -155,7 +155,7 @@ type Watcher[V any] interface {
 const PassedLot = 1024
 
 // Route tells the watcher of every view that has a key of one of a batch's changes, in the order of the changes.
-// The watcher must not add keys meanwhile.
+// The watcher may remove owners meanwhile, but must not add keys.
 func (x *Index[V]) Route(b *Batch, w Watcher[V]) {
 	b.keys, x.spareKeys = x.spareKeys, nil
 	b.serial = x.serial
@@ -167,12 +167,14 @@ func (x *Index[V]) Route(b *Batch, w Watcher[V]) {
 			mapped.Prefetch(bucketOf(i+2*ahead), 1)
 			mapped.Prefetch(unsafe.SliceData(*bucketOf(i + ahead)), 2)
 		}
-		for _, r := range *bucketOf(i) {
-			if r.check != uint32(k.key>>32) || !x.isLive(r.owner) {
+		bucket, removed := bucketOf(i), 0
+		for _, r := range *bucket {
+			if r.check != uint32(k.key>>32) {
 				continue
 			}
 			switch o := &x.owners[r.owner.slot()]; {
-			case !o.used:
+			case !x.isLive(r.owner) || !o.used:
+				removed++
 			case k.within(o.bounds):
 				w.Hit(o.view, int(k.change))
 			default:
@@ -180,6 +182,9 @@ func (x *Index[V]) Route(b *Batch, w Watcher[V]) {
 					w.Passed(o.view)
 				}
 			}
+		}
+		if removed > len(*bucket)/4 {
+			x.makeRoom(bucket) // or every later change would pass over them, and nobody would pay for that
 		}
 	}
 }

@@ -71,3 +71,21 @@ func TestAChangeIsLookedUpUnderABoundedNumberOfTemplates(t *testing.T) {
 		t.Error("a template that is no longer used keeps its place")
 	}
 }
+
+func TestAChangeDoesNotKeepPassingOverViewsThatHaveGone(t *testing.T) {
+	post := storetest.IntTable("post", 1, []string{"id"})
+	all, x := NewTemplate(Template{Table: post}), NewIndex[string](1)
+	x.AddTemplates([]*Template{all})
+	var owners []Owner
+	for i := range 1000 {
+		owners = append(owners, x.NewOwner("view"))
+		x.Add(owners[i], []Key{all.Key(rows.Hasher{}, nil, 0)})
+	}
+	for _, o := range owners[1:] {
+		x.RemoveOwner(o)
+	}
+	var got hits
+	if x.Route(change(post, nil, storetest.IntRow(1)), &got); len(got) != 1 || len(x.buckets[0]) != 1 {
+		t.Errorf("the change reached %d views, and the next would look at %d", len(got), len(x.buckets[0]))
+	}
+}
