@@ -13,6 +13,7 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/resume"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sched"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/store/storetest"
 	"github.com/levada-sync/levada/protocol"
@@ -198,4 +199,47 @@ func TestHiddenRowsThatAQueryPassesOverDoNotCountAgainstItsBudget(t *testing.T) 
 	d.open(`{"from": "note", "limit": 10}`, 0)
 	n.wait(0)
 	n.expect("complete queries, and rows", []int{d.complete(), d.rows()}, []int{1, 1})
+}
+
+// Each query is a view of its own, and every one of them has the key of every change.
+func TestOneCommitIsNotRoutedToEachOfAUsersViewsForEachOfItsChanges(t *testing.T) {
+	const views, changes = 200, 5000
+	for _, copies := range []int{1, 5} {
+		n := newNode(t)
+		d := n.connect(1)
+		for i := range views * copies {
+			d.open(scanAll, -i/copies)
+		}
+		n.wait(time.Second)
+		n.insert("notice", changes, func(i int) []int { return []int{i, -1000 * int(bit(i == changes-1))} })
+		atMost(t, fmt.Sprintf("hits with %d copies of each query", copies), n.stats.Hits, views*changes/8)
+		n.expect("rows, of which only the last change gives one", d.rows(), 1)
+		n.commit(n.op(row.Insert, "notice", changes, -1000))
+		n.expect("rows after a further commit", d.rows(), 2)
+	}
+}
+
+// The personal part has the same rows as the shared part, so only a look at each row tells how many the query needs.
+func TestCountingAClientsRowsHoldsTheLockForASliceAtATime(t *testing.T) {
+	const queries, notices = 200, 900
+	n := newNode(t, func(c *Config) { c.Limits.UserBytes = queries / 2 * notices * 80 })
+	n.notices(notices)
+	d := n.connect(-1)
+	for range queries {
+		d.open(`{"from": "notice", "related": {"r": {"from": "notice", "on": {"id": "id"}, "where": ["id", "!=", {"auth": "sub"}]}}}`, 0)
+	}
+	d.busy = true
+	n.wait(time.Second)
+	d.busy = false
+	n.SetTime(n.now() + time.Second)
+	n.Poll()
+	before := n.work()
+	d.group.Start()
+	if spent := n.work() - before; d.group.count.unanswered < queries || spent < sched.SliceTime || spent > 2*sched.SliceTime {
+		t.Fatalf("one start of the group's task was charged as %v, and left %d queries unanswered", spent, d.group.count.unanswered)
+	}
+	n.wait(time.Second)
+	if n.Stats.OverBudget == 0 || d.complete() < queries/3 || len(d.states) != queries {
+		t.Errorf("%d queries are complete, and %d refused", d.complete(), n.Stats.OverBudget)
+	}
 }

@@ -43,17 +43,25 @@ type slot struct {
 // news is what the next patch has to say besides rows.
 type news struct {
 	endings []protocol.QueryState // queries that were refused or dropped
+	places  map[uint32]int        // of the endings, by id; one hello can have thousands refused
 	ledger  []ledgerEntry         // the oldest first
 	claims  bool
 }
 
 func (n *news) addEnding(state protocol.QueryState) {
-	n.endings = slices.DeleteFunc(n.endings, func(s protocol.QueryState) bool { return s.ID == state.ID })
-	n.endings = append(n.endings, state)
+	if place, ok := n.places[state.ID]; ok {
+		n.endings[place] = state
+		return
+	}
+	if n.places == nil {
+		n.places = map[uint32]int{}
+	}
+	n.places[state.ID], n.endings = len(n.endings), append(n.endings, state)
 }
 
 func (n *news) hasEnding(id uint32) bool {
-	return slices.ContainsFunc(n.endings, func(s protocol.QueryState) bool { return s.ID == id })
+	_, ok := n.places[id]
+	return ok
 }
 
 func (g *Group) addLedger(e ledgerEntry) {
@@ -103,8 +111,11 @@ func (g *Group) startPatch() sched.Step {
 	}
 	g.hub.queue.Charge(g.Account(), sched.Upkeep, time.Duration(len(g.slots))*sched.CheckPrice)
 	at, ok := g.cut()
-	for ok && (g.overBudget(at) || g.overLimit(at)) { // either has then ended a query
-		at, ok = g.cut()
+	for a := (audit{Group: g}); ok && (a.overBudget(at) || a.overLimit(at)); at, ok = g.cut() {
+		if a.spend(len(g.subscriptions) + len(g.slots)); a.isSpent() {
+			g.enqueue(g.sendClass())
+			return nil
+		}
 	}
 	switch {
 	case ok:
@@ -288,7 +299,7 @@ func (g *Group) newPatchStep(schema *rollover.ClientSchema, version uint64) *pat
 		FromVersion: from.Version, FromStep: from.Step, Version: version, Digest: g.replica.digest,
 		First: g.state == loading, Queries: g.news.endings,
 	}
-	if g.news.endings = nil; g.arrival != nil {
+	if g.news.endings, g.news.places = nil, nil; g.arrival != nil {
 		p.arrival = *g.arrival
 	}
 	return p

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/registry"
 	"github.com/levada-sync/levada/internal/row"
@@ -39,6 +40,7 @@ type subscription struct {
 	revisions uint32          // the sum of the gates' revisions when the parts were chosen
 	common    *commonUse      // if it may share a common view
 	parts     [2]registry.Use // the shared part and the personal part; either may have no view
+	overlap   *rows.Overlap   // of their rows when those were last counted, if they have a table in common
 
 	weight  int           // the bytes that it is charged for, apart from its views
 	waits   time.Duration // since when it has not been ready
@@ -332,7 +334,7 @@ func (s *subscription) release() {
 	for i := range s.gates {
 		views.Release(&s.gates[i])
 	}
-	s.gates, s.compiled, s.bound = nil, nil, false
+	s.gates, s.compiled, s.overlap, s.bound = nil, nil, nil, false
 }
 
 func (s *subscription) setWeight(weight int) {

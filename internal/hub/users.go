@@ -54,9 +54,24 @@ func (us *users) leave(now time.Duration, u *user) {
 // rowOverhead is added to the size of each row that counts against a user's limit, so that tiny rows are not free.
 const rowOverhead = 64
 
+// audit checks a group's rows against the budgets, before a patch. That holds the lock, so an audit stops when it has
+// used up a slice, and the group's task queues again. The next audit finds the work that this one has done.
+type audit struct {
+	*Group
+	cost time.Duration
+}
+
+func (a *audit) spend(checks int) {
+	cost := time.Duration(checks) * sched.CheckPrice
+	a.cost += cost
+	a.hub.queue.Charge(a.Account(), a.sendClass(), cost)
+}
+
+func (a *audit) isSpent() bool { return a.cost >= sched.SliceTime }
+
 // size returns the rows that a subscription needs at a tick, and their bytes. A row that is in both parts counts once,
 // because how a query is split can depend on whether a hidden row mentions its user, and no refusal may tell that.
-func (s *subscription) size(tick int64) (count, bytes int) {
+func (a *audit) size(s *subscription, tick int64) (count, bytes int) {
 	var sets [2]*rows.Set
 	for i, u := range s.parts {
 		if u.View != nil {
@@ -64,20 +79,21 @@ func (s *subscription) size(tick int64) (count, bytes int) {
 			count, bytes = count+sets[i].Len(), bytes+sets[i].Bytes()
 		}
 	}
-	if shared, personal := sets[0], sets[1]; shared.Tables()&personal.Tables() != 0 {
-		for m := range personal.All() {
-			if shared.Find(m.Hash, m.Row.Table(), m.Row.Key()) != nil {
-				count, bytes = count-1, bytes-len(m.Row.Cells())
-			}
-		}
+	if sets[0].Tables()&sets[1].Tables() == 0 {
+		s.overlap = nil
+		return count, bytes
 	}
-	return count, bytes
+	if s.overlap == nil {
+		s.overlap = new(rows.Overlap)
+	}
+	a.spend(s.overlap.Update(sets[0], sets[1]))
+	return count - s.overlap.Len, bytes - s.overlap.Bytes
 }
 
-// overBudget ends one query whose two parts together need too many rows at a tick, and reports whether there was one.
-// A view that is too large by itself has already ended its run.
-func (g *Group) overBudget(at registry.Stamp) bool {
-	env := &g.hub.config.Views.Env
+// overBudget ends one query whose two parts together need too many rows at a tick, and reports whether there was one, or
+// may still be one when the audit is spent. A view that is too large by itself has already ended its run.
+func (a *audit) overBudget(at registry.Stamp) bool {
+	g, env := a.Group, &a.hub.config.Views.Env
 	hasOverHalf := func(s slot) bool {
 		if s.view == nil || !s.fresh && s.progress.Unchanged(g.taken) {
 			return false
@@ -93,7 +109,10 @@ func (g *Group) overBudget(at registry.Stamp) bool {
 		if s.parts[1].View == nil || s.complete && !g.hadLargeView || !s.complete && !s.answerable(at.Tick) {
 			continue
 		}
-		count, bytes := s.size(at.Tick)
+		if a.isSpent() {
+			return true
+		}
+		count, bytes := a.size(s, at.Tick)
 		g.hadLargeView = g.hadLargeView || 2*count > env.MaxRows || 2*bytes > env.MaxBytes
 		if count > env.MaxRows || bytes > env.MaxBytes {
 			s.refuse(env.OverBudget())
@@ -109,8 +128,9 @@ func (g *Group) setBytes(bytes int) {
 }
 
 // overLimit counts the rows that a patch at a tick would leave the client with. If its user would then hold too much,
-// overLimit ends one query and reports true.
-func (g *Group) overLimit(at registry.Stamp) bool {
+// overLimit ends one query and reports true. It also does when the audit is spent.
+func (a *audit) overLimit(at registry.Stamp) bool {
+	g := a.Group
 	// Adding up costs a look at every view's rows, so it is done only when queries come or go, and now and then besides.
 	const patchesBetweenCounts = 16
 	if g.count.unanswered == g.count.unready && len(g.news.endings) == 0 && g.replica.position.Step%patchesBetweenCounts != 0 {
@@ -121,7 +141,10 @@ func (g *Group) overLimit(at registry.Stamp) bool {
 		if !s.complete && !s.answerable(at.Tick) {
 			continue
 		}
-		count, bytes := s.size(at.Tick)
+		if a.isSpent() {
+			return true
+		}
+		count, bytes := a.size(s, at.Tick)
 		bytes += rowOverhead * count
 		// A new query is refused rather than one that the client already has, and a large one rather than a small one.
 		if total += bytes; bytes > 0 && (culprit == nil || culprit.complete && !s.complete ||

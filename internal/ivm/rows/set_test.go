@@ -73,6 +73,19 @@ func TestASetIsLikeAMap(t *testing.T) {
 				checkDiff(t, sets[earlier], set, models[earlier], model)
 			}
 		}
+		var overlap Overlap
+		for range steps {
+			i, j := random.IntN(steps), random.IntN(steps)
+			count, bytes := 0, 0
+			for key, m := range models[j] {
+				if models[i][key].Row != nil {
+					count, bytes = count+1, bytes+len(sets[j].Find(m.Hash, key.table, m.Row.Key()).Cells())
+				}
+			}
+			if overlap.Update(sets[i], sets[j]); overlap.Len != count || overlap.Bytes != bytes {
+				t.Fatalf("versions %d and %d share %d rows of %d bytes, and not %d of %d", i, j, count, bytes, overlap.Len, overlap.Bytes)
+			}
+		}
 		if sets[steps] != nil || sets[steps/2].Len() < ids {
 			t.Errorf("it grew to %d rows, and ended with %d", sets[steps/2].Len(), sets[steps].Len())
 		}

@@ -1,0 +1,38 @@
+package rows
+
+import "cmp"
+
+// Overlap counts the rows that two changing sets have in common. The zero Overlap is that of two empty sets.
+type Overlap struct {
+	Len   int
+	Bytes int // of the second set's versions of those rows
+
+	first, second *Set
+}
+
+// Update moves to later versions of the two sets. It looks only at the rows that differ, and returns how many those are.
+func (o *Overlap) Update(first, second *Set) (looked int) {
+	count := func(r *Row, n int) {
+		if r != nil {
+			o.Len, o.Bytes = o.Len+n, o.Bytes+n*int(r.size)
+		}
+	}
+	if o.second != nil {
+		Diff(o.first, first, func(hash uint32, old, new *Row) {
+			if looked++; old == nil {
+				count(o.second.Find(hash, new.Table(), new.Key()), 1)
+			} else if new == nil {
+				count(o.second.Find(hash, old.Table(), old.Key()), -1)
+			}
+		})
+	}
+	Diff(o.second, second, func(hash uint32, old, new *Row) {
+		looked++
+		if r := cmp.Or(old, new); first.Find(hash, r.Table(), r.Key()) != nil {
+			count(old, -1)
+			count(new, 1)
+		}
+	})
+	o.first, o.second = first, second
+	return looked
+}
