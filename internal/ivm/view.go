@@ -300,20 +300,24 @@ func (e *Env) OverBudget() error {
 }
 
 // Filter tells cheaply whether a change can concern a view, without touching the view's state.
-type Filter struct{ args, row row.Split }
+type Filter struct {
+	args, row row.Split
+	steps     query.Steps
+}
 
 // MayConcern returns false only if the change is sure to leave a view with this plan and these args as it is. It takes
 // at most a few microseconds, whatever the query and the row.
 func (f *Filter) MayConcern(p *Plan, args row.Row, c *store.Change) bool {
-	steps := 2048
+	const longestRow = 8 << 10
+	f.steps.Left = 2048
 	passes := func(n *Node, cells row.Row) bool {
 		f.row.Reset(cells)
 		return cells != nil && !slices.ContainsFunc(n.Source.Tests, func(test *query.Cond) bool {
-			return !test.TestWith(c.Table, &f.row, &f.args, &steps) && steps > 0
+			return !test.TestWith(c.Table, &f.row, &f.args, &f.steps) && f.steps.Left > 0
 		})
 	}
 	f.args.Reset(args)
-	return len(args) > 1024 || slices.ContainsFunc(p.nodes, func(n *Node) bool {
+	return len(args) > 1024 || max(len(c.Old.Row), len(c.New.Row)) > longestRow || slices.ContainsFunc(p.nodes, func(n *Node) bool {
 		return n.Query.Table == c.Table && (!n.Hidden || differ(c, n.reads)) && (passes(n, c.New.Row) || passes(n, c.Old.Row))
 	})
 }

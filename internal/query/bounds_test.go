@@ -74,9 +74,9 @@ func TestComparingALongValueIsCounted(t *testing.T) {
 		value := row.Cell(strings.Repeat("7", length))
 		var split row.Split
 		split.Reset(row.Row{}.Append(row.Cell{1}).Append(value).Append(value))
-		steps := math.MaxInt
+		steps := Steps{Left: math.MaxInt}
 		q.Where.TestWith(table, &split, nil, &steps)
-		return math.MaxInt - steps
+		return math.MaxInt - steps.Left
 	}
 	for _, column := range []string{"numeric", "citext"} {
 		for _, form := range []string{

@@ -32,7 +32,7 @@ func TestLikeAgreesWithARegularExpression(t *testing.T) {
 		if random.IntN(2) == 0 {
 			pattern, expression = "%"+pattern+"%", ".*"+expression+".*"
 		}
-		fold, flags, steps := random.IntN(2) == 0, "", math.MaxInt
+		fold, flags, steps := random.IntN(2) == 0, "", Steps{Left: math.MaxInt}
 		if fold {
 			flags = "(?i)"
 		}

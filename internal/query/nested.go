@@ -101,7 +101,7 @@ func compareNested(a, b *NestedTest) int {
 const jsonBytesPerStep = 8
 
 // testNested decides a Nested condition for its column's cell.
-func (c *Cond) testNested(t *row.Type, cell row.Cell, values row.Row, steps *int) bool {
+func (c *Cond) testNested(t *row.Type, cell row.Cell, values row.Row, steps *Steps) bool {
 	op := c.Nested.Op
 	if t.Kind == row.Array {
 		if cell == nil {
@@ -110,7 +110,9 @@ func (c *Cond) testNested(t *row.Type, cell row.Cell, values row.Row, steps *int
 		_, elements := cell.Array()
 		return testElements(op, t.Elem, elements, values, steps)
 	}
-	*steps -= len(cell) * (1 + len(c.Nested.Path)) / jsonBytesPerStep
+	if !steps.take(len(cell) * (1 + len(c.Nested.Path)) / jsonBytesPerStep) {
+		return false
+	}
 	part := cell.At(c.Nested.Path)
 	if op.TakesElements() {
 		elements, isList := part.Elements()
@@ -135,7 +137,7 @@ func (c *Cond) testNested(t *row.Type, cell row.Cell, values row.Row, steps *int
 }
 
 // testElements follows Postgres's @> and &&, for which NULL equals nothing and yet is not unknown.
-func testElements(op Op, t *row.Type, elements, values row.Row, steps *int) bool {
+func testElements(op Op, t *row.Type, elements, values row.Row, steps *Steps) bool {
 	all := op == Contains || op == NotContains
 	for len(values) > 0 {
 		var value row.Cell

@@ -116,7 +116,7 @@ func (s *scope) simplify(c *Cond) *Cond {
 		return s.detach(c)
 	}
 	if value := s.pinned(c.Column); value != nil {
-		steps := math.MaxInt
+		steps := Steps{Left: math.MaxInt}
 		return constant(c.testCell(s.table.Type(c.Column), value, nil, &steps))
 	}
 	return c

@@ -15,14 +15,36 @@ import (
 func (c *Cond) Test(t *row.Table, r row.Row) bool {
 	var split row.Split
 	split.Reset(r)
-	steps := math.MaxInt
-	return c.TestWith(t, &split, nil, &steps)
+	return c.TestWith(t, &split, nil, &Steps{Left: math.MaxInt})
+}
+
+// Steps meters a test. One test of one row can take a second, such as a long pattern that nearly matches everywhere in a
+// long text, so its caller must be able to pause it or give it up.
+type Steps struct {
+	Left int
+	// Refill, if set, is called when none is left. It must add some, or panic.
+	Refill func()
+}
+
+// take reports whether the test may go on.
+func (s *Steps) take(n int) bool {
+	s.Left -= n
+	return s.Left > 0 || s.refill()
+}
+
+func (s *Steps) refill() bool {
+	if s.Refill != nil {
+		s.Refill()
+	}
+	return s.Left > 0
 }
 
 // TestWith is Test for a condition in a plan, whose values are in the args of a Form. It counts down a step for
 // each value or character that it looks at. If none is left, its answer means nothing.
-func (c *Cond) TestWith(t *row.Table, r, args *row.Split, steps *int) bool {
-	*steps--
+func (c *Cond) TestWith(t *row.Table, r, args *row.Split, steps *Steps) bool {
+	if !steps.take(1) {
+		return false
+	}
 	switch c.Op {
 	case True, False:
 		return c.Op == True
@@ -54,7 +76,7 @@ func (c *Cond) appendValues(dst row.Row) row.Row {
 	return dst
 }
 
-func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split, steps *int) bool {
+func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split, steps *Steps) bool {
 	switch {
 	case c.Op == Nested && (c.Nested.Op == IsNull || c.Nested.Op == NotNull):
 		return c.testNested(t, cell, nil, steps)
@@ -73,7 +95,9 @@ func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split, steps *int)
 	} else {
 		value = c.Args(args).Cell(0)
 	}
-	*steps -= t.CompareCost(cell, value)
+	if !steps.take(t.CompareCost(cell, value)) {
+		return false
+	}
 	switch c.Op {
 	case Equal, NotEqual:
 		return t.Equal(cell, value) == (c.Op == Equal)
@@ -82,28 +106,30 @@ func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split, steps *int)
 	case Greater, LessEqual:
 		return (t.Compare(cell, value) > 0) == (c.Op == Greater)
 	}
-	*steps -= t.Width / 8
+	steps.Left -= t.Width / 8
 	matches := like(t.ForLike(cell), t.Fold.Apply(value), c.Op == ILike || c.Op == NotILike, steps)
 	return matches == (c.Op == Like || c.Op == ILike)
 }
 
-func contains(t *row.Type, list row.Row, cell row.Cell, steps *int) bool {
-	for len(list) > 0 && *steps > 0 {
+func contains(t *row.Type, list row.Row, cell row.Cell, steps *Steps) bool {
+	for len(list) > 0 {
 		var value row.Cell
 		value, list = list.Next()
-		if *steps -= 1 + t.CompareCost(cell, value); t.Equal(cell, value) {
+		if !steps.take(1 + t.CompareCost(cell, value)) {
+			return false
+		} else if t.Equal(cell, value) {
 			return true
 		}
 	}
 	return false
 }
 
-func (c *Cond) follows(t *row.Table, r, cursor row.Row, steps *int) bool {
+func (c *Cond) follows(t *row.Table, r, cursor row.Row, steps *Steps) bool {
 	for _, s := range c.Order {
 		var value row.Cell
 		value, cursor = cursor.Next()
 		cell := r.Cell(s.Column)
-		*steps -= t.Type(s.Column).CompareCost(cell, value)
+		steps.Left -= t.Type(s.Column).CompareCost(cell, value)
 		if order := s.Compare(t, cell, value); order != 0 {
 			return order > 0
 		}
@@ -116,9 +142,9 @@ const runeSteps, skipsPerStep = 4, 4
 
 // like matches a pattern that does not end in an escape. On a mismatch only the latest % takes more text, which is
 // enough, and bounds the work by the product of the lengths.
-func like(text, pattern []byte, fold bool, steps *int) bool {
+func like(text, pattern []byte, fold bool, steps *Steps) bool {
 	var retryText, retryPattern []byte
-	for ; len(text) > 0 && *steps > 0; *steps -= runeSteps {
+	for len(text) > 0 && steps.take(runeSteps) {
 		if len(pattern) > 0 && pattern[0] == '%' {
 			if pattern = pattern[1:]; len(pattern) == 0 {
 				return true
@@ -128,7 +154,7 @@ func like(text, pattern []byte, fold bool, steps *int) bool {
 		}
 		if retryPattern != nil && len(pattern) == len(retryPattern) {
 			rest := skipTo(text, pattern, fold)
-			text, *steps = rest, *steps-(len(text)-len(rest))/skipsPerStep
+			text, steps.Left = rest, steps.Left-(len(text)-len(rest))/skipsPerStep
 			retryText = text
 			if len(text) == 0 {
 				break

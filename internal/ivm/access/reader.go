@@ -10,10 +10,11 @@ import (
 
 // Work is counted in rows read. Everything else is priced in that unit.
 const (
-	seekWork     = 3   // to start a scan, or to get a row by its key
-	countWork    = 24  // to count a range
-	searchWork   = 128 // to ask a trigram index
-	stepsPerWork = 128 // steps of a test, as query.Cond.TestWith counts them
+	seekWork     = 3                  // to start a scan, or to get a row by its key
+	countWork    = 24                 // to count a range
+	searchWork   = 128                // to ask a trigram index
+	stepsPerWork = 128                // steps of a test, as query.Cond.TestWith counts them
+	stepsAtOnce  = 256 * stepsPerWork // that a test takes before they are counted
 )
 
 // All is the Want of a request for every row.
@@ -46,9 +47,9 @@ type Reader struct {
 	// Trace, if set, is told of each lookup when it ends.
 	Trace func(*Source, Path)
 
-	busyTable bool // while routes are being weighed for rows that change often
-	reweighs  bool // while they are weighed whatever the habit
-	steps     int  // of tests, that are not yet counted in Work
+	busyTable bool        // while routes are being weighed for rows that change often
+	reweighs  bool        // while they are weighed whatever the habit
+	meter     query.Steps // what it lacks of stepsAtOnce is not yet counted in Work
 	split     row.Split
 	spares    []*lookup
 }
@@ -65,18 +66,25 @@ func (r *Reader) Passes(t *row.Table, tests []*query.Cond, cells row.Row) bool {
 	if len(tests) == 0 {
 		return true
 	}
-	const plenty = math.MaxInt
-	passes, left := true, plenty
+	if r.meter.Refill == nil {
+		r.meter = query.Steps{Left: stepsAtOnce, Refill: r.countSteps}
+	}
+	passes := true
 	r.split.Reset(cells)
 	for i := 0; i < len(tests) && passes; i++ {
-		passes = tests[i].TestWith(t, &r.split, r.Args, &left)
+		passes = tests[i].TestWith(t, &r.split, r.Args, &r.meter)
 	}
-	if r.steps += plenty - left; r.steps >= stepsPerWork {
-		work := r.steps / stepsPerWork
-		r.steps %= stepsPerWork
-		r.Spend(work)
+	if r.meter.Left <= stepsAtOnce-stepsPerWork {
+		r.countSteps()
 	}
 	return passes
+}
+
+// countSteps turns the steps that tests have taken into work. It may pause in the middle of a long test.
+func (r *Reader) countSteps() {
+	work := (stepsAtOnce - r.meter.Left) / stepsPerWork
+	r.meter.Left += work * stepsPerWork
+	r.Spend(work)
 }
 
 // Request is one lookup.
@@ -135,5 +143,5 @@ func (l *lookup) run(accept func(store.Stored) bool) Outcome {
 
 // Reset lets go of everything that the reader has seen of a snapshot.
 func (r *Reader) Reset() {
-	r.Store, r.Trace, r.steps, r.split.Row, r.busyTable, r.reweighs = nil, nil, 0, nil, false, false
+	r.Store, r.Trace, r.meter.Left, r.split.Row, r.busyTable, r.reweighs = nil, nil, stepsAtOnce, nil, false, false
 }
