@@ -421,6 +421,13 @@ Add each new entry at the end.
 - [534](534-declared-queries.md) Declared queries
 - [535](535-signed-out-clients.md) Signed-out clients
 - [536](536-twin-databases.md) Checking from outside that a refusal tells nothing
+- [550](550-a-node-that-asks-how-the-others-are.md) A node that asks how the others are
+- [551](551-connect-first-and-disconnect-second.md) Connect first, and disconnect second
+- [552](552-silent-connections-and-hopeless-writes.md) Silent connections, and writes that cannot succeed
+- [553](553-what-a-socket-costs.md) What a socket costs, with TLS
+- [554](554-compressing-large-patches.md) Compressing large patches
+- [555](555-the-hello-in-the-upgrade.md) The hello in the upgrade request
+- [556](556-supervising-the-log-by-its-state.md) Supervising the log's server by its state, and testing it on a simulated clock
 - [560](560-an-orm-inside-a-mutator.md) An ORM inside a mutator
 - [561](561-no-rows-on-a-server-but-this-requests.md) On a server, only this request's rows
 - [562](562-storage-behind-a-small-interface.md) Storage behind a small interface

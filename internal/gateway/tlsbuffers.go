@@ -8,7 +8,7 @@ import (
 )
 
 // crypto/tls keeps its read buffers at the largest size that they ever had, and has no way to give them back. After a
-// handshake and a hello that is 8 KB for each socket, twice what all else of an idle TLS socket takes. So this file
+// handshake and a hello that is 7 KB for each socket, more than all else of an idle TLS socket takes. So this file
 // reaches for those private fields.
 //
 // If a later Go renames one of them or changes its type, it is left alone. That costs only memory, and a test fails.
