@@ -40,9 +40,10 @@ type admission struct {
 	turns      *semaphore.Weighted
 	backlogged func() bool // connected clients' patches are queuing for the link, or for a core to send them
 
-	waiting  atomic.Int64
-	loading  atomic.Int64
-	loadTime atomic.Int64 // a running mean of how long a turn lasts
+	waiting   atomic.Int64
+	behindOwn atomic.Int64 // those of the waiting that wait only for other sockets of their own user
+	loading   atomic.Int64
+	loadTime  atomic.Int64 // a running mean of how long a turn lasts
 }
 
 func newAdmission(cfg Config, backlogged func() bool) *admission {
@@ -63,6 +64,9 @@ func (a *admission) enter() *protocol.Error {
 }
 
 func (a *admission) leave() { a.waiting.Add(-1) }
+
+// competing returns how many clients wait for the node. A few users with many sockets cannot make that look like a crowd.
+func (a *admission) competing() int64 { return a.waiting.Load() - a.behindOwn.Load() }
 
 // refusal tells a client to come back when half of the present line will have gone.
 func (a *admission) refusal() *protocol.Error {
@@ -96,7 +100,7 @@ func (a *admission) takeTurn(ctx context.Context) (loaded func(), refusal *proto
 func (a *admission) giveWay(ctx context.Context) {
 	needed := func() bool {
 		behind := a.engine.State().Behind
-		return a.waiting.Load() > crowd && (a.backlogged() || behind > slightlyBehind && behind < farBehind)
+		return a.competing() > crowd && (a.backlogged() || behind > slightlyBehind && behind < farBehind)
 	}
 	for end := time.Now().Add(longestGivingWay); needed() && time.Now().Before(end) && pause(ctx, backlogReview); {
 	}

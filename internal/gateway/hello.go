@@ -106,9 +106,12 @@ func (c *session) load(hello *protocol.Hello) (resumption, error) {
 func (c *session) approach(line context.Context) (stepAside func(), refusal *protocol.Error) {
 	defer c.input.startReadAhead(c.server.cfg.patience.readAheadGap)()
 	a := c.server.admission
+	a.behindOwn.Add(1)
 	select {
 	case c.userRates.joining <- struct{}{}:
+		a.behindOwn.Add(-1)
 	case <-line.Done():
+		a.behindOwn.Add(-1)
 		return nil, a.refusal()
 	}
 	if a.front.Acquire(line, 1) != nil {

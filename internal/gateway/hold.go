@@ -27,7 +27,7 @@ const (
 func (s *Server) Hold() time.Duration {
 	now := time.Now()
 	hold := holdFor(max(s.outbox.pace.crowding(now), s.outbox.used.share(now)), s.outbox.bursting.Load())
-	if s.admission.waiting.Load() > stormLength {
+	if s.admission.competing() > stormLength {
 		return max(hold, stormHold)
 	}
 	return hold

@@ -132,6 +132,9 @@ func (c *compilation) apply() {
 	}
 	if c.err == nil && !s.complete {
 		c.err = g.makeRoom(0, s)
+		if most := g.hub.config.Limits.mostWeight(); c.err == nil && c.text != nil && g.user.weight > 2*most {
+			c.err = queriesWeighTooMuch(most) // they can weigh several times more once they are parsed
+		}
 	}
 	switch {
 	case c.err != nil:

@@ -122,6 +122,8 @@ func (g *Group) Open(queries []protocol.Query) {
 			g.fail(protocol.Errorf(protocol.Slow, "queries are opened faster than their answers are read"))
 		case len(g.subscriptions) >= most:
 			g.refuse(q.ID, tooManyQueries(most))
+		case g.user.weight > g.hub.config.Limits.mostWeight():
+			g.refuse(q.ID, queriesWeighTooMuch(g.hub.config.Limits.mostWeight()))
 		default:
 			g.subscribe(&subscription{id: q.ID, text: &q})
 		}

@@ -55,6 +55,10 @@ type Limits struct {
 	Wait      time.Duration // for which a query may wait for the node, before it is refused as overloaded
 }
 
+// mostWeight bounds one user's queries apart from their rows. They are held before any work is done for them, so unlike
+// rows they do not come at the pace that the queue allows that user.
+func (l Limits) mostWeight() int { return max(l.UserBytes/16, 4<<20) }
+
 // Hub is every group and view of one node.
 type Hub struct {
 	Stats Stats
@@ -204,6 +208,9 @@ func (h *Hub) Join(a Arrival) *Group {
 	h.readLedger(g)
 	g.Open(a.Queries)
 	g.sendSoon()
+	if g.user.Heavy(h.now()) {
+		g.arrival.endLoading()
+	}
 	return g
 }
 

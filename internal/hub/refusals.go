@@ -25,6 +25,11 @@ func tooManyQueries(most int) error {
 	return fmt.Errorf("%w: a client may have %d queries open; close some, or raise budget.queries", ivm.ErrOverBudget, most)
 }
 
+func queriesWeighTooMuch(limit int) error {
+	return fmt.Errorf("%w: this user's open queries, apart from their rows, take over %d bytes; close some, "+
+		"or raise budget.user_mib, of which that is a sixteenth", ivm.ErrOverBudget, limit)
+}
+
 func userHoldsTooMuch(limit int) error {
 	return fmt.Errorf("%w: this user's open queries together need over %d bytes; close some, give them smaller limits, "+
 		"or raise budget.user_mib", ivm.ErrOverBudget, limit)

@@ -342,5 +342,6 @@ func (s *subscription) setWeight(weight int) {
 	s.weight = weight
 	g.user.Memory += more
 	g.user.bytes += more
+	g.user.weight += more
 	g.hub.users.weight += more
 }

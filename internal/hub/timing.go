@@ -14,7 +14,7 @@ const (
 	// busyRetry is how soon a group is looked at again when its socket could not take a patch.
 	busyRetry = 20 * time.Millisecond
 	// loadingReview is how often a group that is loading is looked at, to see whether its own user is what holds it up.
-	loadingReview = 100 * time.Millisecond
+	loadingReview = 25 * time.Millisecond
 )
 
 // timing says when a group is sent its next patch.

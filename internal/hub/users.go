@@ -18,6 +18,7 @@ type user struct {
 	// bytes is the size of its queries, and of the rows that they need, counted for each group. It depends only on rows
 	// that the user may read, so a refusal that follows from it says nothing about the others.
 	bytes  int
+	weight int  // the part of bytes that is the queries themselves
 	absent bool // it is among users.absent
 }
 
