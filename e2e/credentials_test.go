@@ -34,7 +34,7 @@ func TestTheAdminPortGivesOnlyMetricsWithoutItsToken(t *testing.T) {
 	_, addr, _ := strings.Cut(node.Admin, "@")
 	w.until("the tailer serves metrics", func() bool { return status(tailer, "/metrics") == http.StatusOK })
 	for _, credentials := range []string{"", "admin:@", "admin:wrong@"} {
-		for _, path := range []string{"/", "/stats", "/status", "/recent", "/debug/pprof/heap", "/metrics/../stats"} {
+		for _, path := range []string{"/", "/stats", "/status", "/recent", "/waits", "/debug/pprof/heap", "/metrics/../stats"} {
 			if own, tailers := status(credentials+addr, path), status(credentials+tailer, path); own != 401 || tailers != 401 {
 				t.Errorf("%s with %q: the node answers %d, and the tailer %d", path, credentials, own, tailers)
 			}

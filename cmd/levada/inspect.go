@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
 	"strings"
 	"time"
@@ -66,11 +67,11 @@ func (a *adminPort) ask(ctx context.Context, method, path string, body []byte, a
 }
 
 func (a *adminPort) send(ctx context.Context, method, path string, body []byte, token string) (*http.Response, error) {
-	url := strings.TrimSuffix(a.addr, "/") + path
-	if !strings.Contains(url, "://") {
-		url = "http://" + url
+	address := strings.TrimSuffix(a.addr, "/") + path
+	if !strings.Contains(address, "://") {
+		address = "http://" + address
 	}
-	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
 	if err != nil {
 		return nil, fmt.Errorf("--admin: %w", err)
 	}
@@ -89,7 +90,7 @@ func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show the nodes, the slot and the log",
-		Long: "Show the slot, the log, and every node that answers through the log.\n" +
+		Long: "Show the slot, the log, every node that answers through the log, and the indexes that those have built.\n" +
 			"A node that is down is not listed. The exit status is 1 if anything is amiss.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -110,16 +111,23 @@ func explainCommand() *cobra.Command {
 	var user, token string
 	var claims []string
 	cmd := &cobra.Command{
-		Use:   "explain QUERY [PARAM=VALUE ...]",
-		Short: "Show a query's plan and cost, whether it is shared, and the index to add",
+		Use:   "explain [QUERY [PARAM=VALUE ...]]",
+		Short: "Show a query's plan and cost, or why a user waited",
 		Long: "Open a query on a node's copy, as one user, and show its plan, the rows that it reads and holds,\n" +
-			"whether its view is shared, and the index to add. QUERY is as for watch.\n" +
-			"The exit status is 1 if it would be refused.",
+			"whether its view is shared, and the indexes that the node has built or would build. QUERY is as for watch.\n" +
+			"The exit status is 1 if it would be refused.\n\n" +
+			"Without QUERY, show why the user of --user is waiting on that node, or last waited there.\n" +
+			"Without --user too, list the users who have waited for a second or more.",
 		Example: "  levada explain board_todo project=2\n" +
-			`  levada explain --user 17 '{"from": "todo", "order": [["title", "asc"]], "limit": 20}'`,
-		Args: cobra.MinimumNArgs(1),
+			`  levada explain --user 17 '{"from": "todo", "order": [["title", "asc"]], "limit": 20}'` + "\n" +
+			"  levada explain --user 17",
 		RunE: func(cmd *cobra.Command, args []string) error {
-			question, err := explainQuestion(args, token, append([]string{"sub=" + user}, claims...))
+			if len(args) == 0 && (token != "" || len(claims) > 0) {
+				return errors.New("--token and --claim need a QUERY; to see why a user waited, give only --user")
+			} else if len(args) == 0 {
+				return port.ask(cmd.Context(), http.MethodGet, "/waits?user="+url.QueryEscape(user), nil, new(admin.Waits))
+			}
+			question, err := explainQuestion(args, token, append([]string{"sub=" + cmp.Or(user, "1")}, claims...))
 			if err != nil {
 				return err
 			}
@@ -132,7 +140,7 @@ func explainCommand() *cobra.Command {
 		},
 	}
 	port.add(cmd)
-	cmd.Flags().StringVar(&user, "user", "1", "the sub of the user who asks")
+	cmd.Flags().StringVar(&user, "user", "", "the sub of the user (default for a query: 1)")
 	cmd.Flags().StringVar(&token, "token", "", "a JWT whose claims to use; it is not checked")
 	cmd.Flags().StringArrayVar(&claims, "claim", nil, "a further claim, as `NAME=VALUE`")
 	return cmd

@@ -1,4 +1,5 @@
-// Package admin serves an operator: metrics, profiles, the cluster's status, explanations of queries, and one page.
+// Package admin serves an operator: metrics, profiles, the cluster's status, explanations of queries and of waits,
+// and one page.
 //
 // Everything but /metrics needs the admin token, since an explanation tells about any user's rows. It only reads, and
 // asks Postgres and the other nodes only while somebody is looking. Any goroutine may use a Server.
@@ -45,6 +46,7 @@ type Config struct {
 	Phase    func() Phase  // must not wait for anything
 	Unfit    func() string // why other nodes would serve its clients better, or ""
 	Writes   func() write.Trouble
+	Indexes  func() []store.IndexStatus
 	CutOff   func(context.Context) []string // the nodes that are running, but no longer heard through the log
 	Lag      *Lag
 	Messages *Messages
@@ -63,7 +65,7 @@ type Server struct {
 	stream  *cached[*changelog.Stream]
 	status  *cached[*Status]
 
-	explaining sync.Mutex // one at a time, since each may use a query's whole budget
+	explaining sync.Mutex // one at a time, since each takes a core outside the scheduler
 }
 
 // New returns a Server. Watch must run for it to have a past, and for other nodes to know of it.
@@ -90,6 +92,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		after, _ := strconv.ParseFloat(r.FormValue("after"), 64)
 		answer(w, s.recent(after))
 	})
+	mux.HandleFunc("GET /waits", s.waits)
 	mux.HandleFunc("POST /explain", s.explain)
 	return serve(ctx, listener, requireToken(mux, s.config.Token))
 }
@@ -164,6 +167,7 @@ func (s *Server) explain(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 	default:
 		report.Subscribers = s.config.Engine.Subscribers(report.Key)
+		report.SetLocalIndexes(s.config.Indexes())
 		answer(w, report)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"unique"
 
 	"github.com/levada-sync/levada/internal/explain"
+	"github.com/levada-sync/levada/internal/hub"
 	"github.com/levada-sync/levada/internal/registry"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -35,18 +36,20 @@ type Shape struct {
 	Size    int64  `json:"size"` // in bytes
 	Refused int64  `json:"refused"`
 
-	Opens     float64 `json:"opens"` // for one second, lately
-	OpenReads float64 `json:"open_reads"`
-	TickWork  float64 `json:"tick_work"`
+	// These are for one second, lately. Work is in rows read and changes looked at.
+	Hydrations    float64 `json:"hydrations"`
+	HydrationWork float64 `json:"hydration_work"`
+	RepairWork    float64 `json:"repair_work"`
 
 	cost registry.Cost // at the last sample
 }
 
 // history is a node's recent past. Only Watch adds to it.
 type history struct {
-	mu     sync.Mutex
-	points []Point
-	shapes map[unique.Handle[string]]Shape
+	mu      sync.Mutex
+	points  []Point
+	shapes  map[unique.Handle[string]]Shape
+	indexes []explain.LocalIndex // at the last sample
 }
 
 // Watch samples the node, and answers other nodes that ask how it is, until the context ends.
@@ -65,6 +68,7 @@ func (s *Server) Watch(ctx context.Context) error {
 		}
 		stats, costs, now := s.config.Stats(), s.config.Engine.Costs(), time.Now()
 		s.history.add(s.point(stats, before, now, now.Sub(then)), costs, now.Sub(then))
+		s.history.setIndexes(explain.LocalIndexes(s.config.Indexes()))
 		before, then = stats, now
 	}
 }
@@ -113,12 +117,24 @@ func (h *history) add(p Point, costs []registry.Cost, span time.Duration) {
 		was := h.shapes[c.Form.Key.Shape]
 		shapes[c.Form.Key.Shape] = Shape{
 			Views: c.Views, Size: c.Memory, Refused: c.Failures, cost: c,
-			Opens:     blend(was.Opens, was.cost.Hydrations, c.Hydrations),
-			OpenReads: blend(was.OpenReads, was.cost.HydrationWork, c.HydrationWork),
-			TickWork:  blend(was.TickWork, was.cost.RepairWork, c.RepairWork),
+			Hydrations:    blend(was.Hydrations, was.cost.Hydrations, c.Hydrations),
+			HydrationWork: blend(was.HydrationWork, was.cost.HydrationWork, c.HydrationWork),
+			RepairWork:    blend(was.RepairWork, was.cost.RepairWork, c.RepairWork),
 		}
 	}
 	h.shapes = shapes
+}
+
+func (h *history) setIndexes(indexes []explain.LocalIndex) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.indexes = indexes
+}
+
+func (h *history) lastIndexes() []explain.LocalIndex {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.indexes
 }
 
 func (h *history) last() Point {
@@ -135,12 +151,13 @@ type Recent struct {
 	Node     NodeStatus       `json:"node"`
 	Points   []Point          `json:"points"`
 	Shapes   []Shape          `json:"shapes"` // the costliest
+	Users    []hub.UserReport `json:"users"`  // who wait, or have waited
 	Refusals []protocol.Error `json:"refusals"`
 	Messages []Message        `json:"messages"`
 }
 
 func (s *Server) recent(after float64) Recent {
-	r := Recent{Node: s.own(), Messages: s.config.Messages.list()}
+	r := Recent{Node: s.own(), Users: s.config.Engine.Users(shownUsers), Messages: s.config.Messages.list()}
 	for _, state := range s.config.Engine.Refusals() {
 		r.Refusals = append(r.Refusals, protocol.Error{Code: state.Code, Message: state.Message})
 	}
@@ -152,7 +169,7 @@ func (s *Server) recent(after float64) Recent {
 	s.history.mu.Unlock()
 
 	slices.SortFunc(r.Shapes, func(a, b Shape) int {
-		return cmp.Or(cmp.Compare(b.OpenReads+b.TickWork, a.OpenReads+a.TickWork), cmp.Compare(b.Size, a.Size))
+		return cmp.Or(cmp.Compare(b.HydrationWork+b.RepairWork, a.HydrationWork+a.RepairWork), cmp.Compare(b.Size, a.Size))
 	})
 	r.Shapes = r.Shapes[:min(len(r.Shapes), shownShapes)]
 	for i := range r.Shapes {

@@ -75,6 +75,8 @@ var metrics = []metric{
 
 	one("queries", "queries", "Open queries, with those in their grace period."),
 	one("queries_waiting", "queries_waiting", "Queries that wait for their view."),
+	by("long_waits_total", "cause", "long_waits_", "connection node_full own_work shared_work",
+		"Times that a user waited a second or more for an answer or a patch, or until a query was refused."),
 	by("queries_refused_total", "code", "refused_", "over_budget overloaded bad_query internal", "Refused queries."),
 	one("views", "views", "Running views, each shared by equal queries."),
 	one("views_polled", "views_polled", "Views that look at every tick, because routing changes to them cost too much."),

@@ -13,6 +13,8 @@ import (
 	"github.com/nats-io/nats.go"
 
 	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/explain"
+	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/upstream"
 	"github.com/levada-sync/levada/internal/write"
 )
@@ -52,6 +54,8 @@ type NodeStatus struct {
 	Unfit    string        `json:"unfit,omitempty"` // why it sends its clients to other nodes
 	Writes   write.Trouble `json:"writes"`
 	Latest   Point         `json:"latest"`
+
+	Indexes []explain.LocalIndex `json:"indexes"` // that it has built in its own copy, or wants to
 }
 
 // Status is the cluster as one node finds it.
@@ -68,7 +72,7 @@ func (s *Server) own() NodeStatus {
 	n := NodeStatus{
 		Name: s.config.Name, Build: Version(), Settings: s.config.Settings, Uptime: time.Since(s.started),
 		Phase: s.config.Phase(), Epoch: state.Epoch.ID, Version: state.Version, Behind: state.Behind,
-		Unfit: s.config.Unfit(), Writes: s.config.Writes(), Latest: s.history.last(),
+		Unfit: s.config.Unfit(), Writes: s.config.Writes(), Latest: s.history.last(), Indexes: s.history.lastIndexes(),
 	}
 	if said := s.config.Messages.list(); !state.Ready && len(said) > 0 {
 		n.Said = said[len(said)-1].Text
@@ -182,6 +186,11 @@ func (s *Status) judgeNodes() {
 		case writes.LongestWait > writeStuck:
 			s.problem("a write has waited on %s for %v: %s", n.Name, writes.LongestWait.Round(time.Second),
 				strings.Join(strings.Fields(cmp.Or(writes.LastError, "its first attempt has not ended")), " "))
+		}
+		for _, index := range n.Indexes {
+			if index.State == store.IndexFailed {
+				s.problem("%s could not build the index %s, and tries again every minute: %s", n.Name, index.Name, index.Error)
+			}
 		}
 		if n.Unfit != "" {
 			s.problem("%s is not ready, and sends its clients to other nodes: %s", n.Name, n.Unfit)

@@ -2,9 +2,12 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
+
+	"github.com/levada-sync/levada/internal/explain"
 )
 
 // String is the status for a terminal.
@@ -23,6 +26,7 @@ func (s *Status) String() string {
 	}
 	table.Flush()
 	b.WriteString("\n")
+	s.writeIndexes(&b)
 	if slot := s.Slot; slot != nil {
 		holder := "nobody reads it"
 		if slot.Holder != "" {
@@ -45,6 +49,35 @@ func (s *Status) String() string {
 		b.WriteString("\nAll is well.")
 	}
 	return b.String() + "\n"
+}
+
+// writeIndexes has one line for all the nodes on which an index is in the same state, with the largest of their costs.
+func (s *Status) writeIndexes(b *strings.Builder) {
+	type line struct {
+		explain.LocalIndex
+		nodes int
+	}
+	var lines []line
+	for _, n := range s.Nodes {
+		for _, index := range n.Indexes {
+			i := slices.IndexFunc(lines, func(l line) bool { return l.Name == index.Name && l.State == index.State })
+			if i < 0 {
+				i, lines = len(lines), append(lines, line{LocalIndex: index})
+			}
+			l := &lines[i]
+			l.nodes, l.Bytes, l.BuildTime = l.nodes+1, max(l.Bytes, index.Bytes), max(l.BuildTime, index.BuildTime)
+		}
+	}
+	if len(lines) == 0 {
+		return
+	}
+	table := tabwriter.NewWriter(b, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "LOCAL INDEX\tSTATE\tNODES\tSIZE\tBUILT IN")
+	for _, l := range lines {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%v\n", l.Name, l.State, l.nodes, Bytes(l.Bytes), brief(l.BuildTime))
+	}
+	table.Flush()
+	b.WriteString("\n")
 }
 
 // Bytes writes a size for people.

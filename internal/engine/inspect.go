@@ -46,6 +46,9 @@ func (r *run) stats(h *hub.Hub) map[string]int64 {
 	for class, work := range queue.Done {
 		stats["work_"+sched.Class(class).String()+"_us"] = work.Microseconds()
 	}
+	for _, cause := range []hub.Cause{hub.SlowConnection, hub.NodeFull, hub.OwnWork, hub.SharedWork} {
+		stats["long_waits_"+string(cause)] = h.LongWaits(cause)
+	}
 	return stats
 }
 
@@ -64,12 +67,12 @@ func (e *Engine) Subscribers(key query.Key) int {
 	return ask(e, func(_ *run, h *hub.Hub) int { return h.Views().Subscribers(key) })
 }
 
-// User says why a user waits, if it does.
+// User says why a user waits, or last waited.
 func (e *Engine) User(name string) hub.UserReport {
 	return ask(e, func(_ *run, h *hub.Hub) hub.UserReport { report, _ := h.User(name); return report })
 }
 
-// Users reports on at most so many of the users that wait, or that are far over their share.
+// Users reports on at most so many of the users that are in a long wait, or have lately been.
 func (e *Engine) Users(most int) []hub.UserReport {
 	return ask(e, func(_ *run, h *hub.Hub) []hub.UserReport { return h.Users(most) })
 }

@@ -44,6 +44,10 @@ type Report struct {
 
 	// Indexes are those that would save much reading. A node builds them in its own copy once the query is in use.
 	Indexes []string `json:"indexes"`
+	// LocalIndexes are those that the node has built for itself on the tables which the query reads.
+	LocalIndexes []LocalIndex `json:"local_indexes"`
+
+	plans []*ivm.Plan // of its views
 }
 
 // Gate is a subquery of the read rules that runs once for the user, apart from the query.
@@ -90,6 +94,7 @@ func Run(compiler *query.Compiler, snapshot store.Snapshot, env ivm.Env, q Quest
 		gate := Gate{Text: t.words.query(t.plan.Lists[0].Query), Holds: t.Fact != query.Nothing, Read: t.Work}
 		gate.Values, _ = row.Row(t.Fact).Count()
 		r.Gates, facts = append(r.Gates, gate), append(facts, t.Fact)
+		r.plans = append(r.plans, t.plan)
 	}
 	var feeds []*rows.Set
 	parts, common := compiled.Parts(facts)
@@ -101,6 +106,7 @@ func Run(compiler *query.Compiler, snapshot store.Snapshot, env ivm.Env, q Quest
 	}
 	for i, form := range parts {
 		t := r.try(&env, reader, form, feeds)
+		r.plans = append(r.plans, t.plan)
 		r.Parts = append(r.Parts, Part{Personal: i > 0 || form.NamesUser(), Steps: t.steps(), Sent: t.Rows.Len(), Memory: t.size})
 		if r.Sent, r.Bytes, feeds = r.Sent+t.Rows.Len(), r.Bytes+t.Rows.Bytes(), t.Exports; i == 0 {
 			r.Key = form.Key

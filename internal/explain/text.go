@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/levada-sync/levada/internal/store"
 )
 
 // String is the report for a terminal.
@@ -56,6 +58,14 @@ func (r *Report) String() string {
 		say("Shared: one view serves all who ask this.")
 	}
 	say("Open queries that use it on this node now: %d.", r.Subscribers)
+	for _, index := range r.LocalIndexes {
+		if mib := float64(index.Bytes) / (1 << 20); index.State == store.IndexReady {
+			say("This node has built the index %s in its own copy. It takes %.1f MiB, and took %v to build.",
+				index.Name, mib, index.BuildTime.Round(time.Millisecond))
+		} else {
+			say("This node wants the index %s, of about %.1f MiB. Its state is: %s.", index.Name, mib, index.State)
+		}
+	}
 	if len(r.Indexes) == 0 {
 		say("No index is missing.")
 	}

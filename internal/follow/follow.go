@@ -108,6 +108,9 @@ func (f *Follower) Close() error {
 // Want says which indexes to build in the copy, as store.Store.Want does.
 func (f *Follower) Want(specs []store.IndexSpec) { f.copy.Want(specs) }
 
+// IndexStatus reports on those indexes, as store.Store.IndexStatus does.
+func (f *Follower) IndexStatus() []store.IndexStatus { return f.copy.IndexStatus() }
+
 // PeerURL returns where other nodes reach Config.PeerListen, or "" if there is none.
 func (f *Follower) PeerURL() string {
 	if f.checkpointServer == nil {

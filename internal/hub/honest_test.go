@@ -125,7 +125,7 @@ func TestOnAFullNodeACostlyQueryWaitsUpToTheDeadline(t *testing.T) {
 	n.wait(time.Second)
 	id := d.open(scanAll, 0)
 	n.busyWithPatches(wait-time.Millisecond, users)
-	n.expect("answered before the deadline, and what it waits for", []any{d.answered(id)(), d.report().For},
+	n.expect("answered before the deadline, and what it waits for", []any{d.answered(id)(), d.report().Now.For},
 		[]any{false, "a query's rows to be read"})
 	n.busyWithPatches(time.Second, users)
 	n.expect("after it, and the others' refusals", []any{d.states[id].Code, n.Stats.Refusals}, []any{protocol.Overloaded, 1})

@@ -75,6 +75,7 @@ type Hub struct {
 	migrator migrator
 	bursts   bursts
 	refusals refusals
+	waits    waitLog
 
 	// patchAlarms ring when a patch is due. The alarms for other chores are many and far off, and would make that heap deep.
 	patchAlarms, choreAlarms sched.Alarms[*Group]
@@ -151,6 +152,7 @@ func (h *Hub) Compiler() *query.Compiler { return h.schemas.Latest.Compiler }
 // Poll queues the work whose time has come, and returns when more may.
 func (h *Hub) Poll() (next time.Duration) {
 	now := h.now()
+	h.noticeFullness()
 	for g, ok := h.patchAlarms.Ring(now); ok; g, ok = h.patchAlarms.Ring(now) {
 		g.enqueue(g.sendClass())
 	}

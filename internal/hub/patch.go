@@ -182,6 +182,7 @@ func (s *subscription) answerable(tick int64) bool {
 
 // patchAt takes all that a patch at a tick needs.
 func (g *Group) patchAt(at registry.Stamp) sched.Step {
+	g.endPatchWait()
 	p := g.newPatchStep(g.schema.Client, at.Version)
 	more := false // there is news of later ticks, or a view that is long overdue with its own
 	for i := 0; g.count.unanswered > g.count.unready && i < len(g.subscriptions); i++ {

@@ -108,6 +108,8 @@ func (s *subscription) become(next subscriptionState) {
 	if next.unready() && !s.state.unready() {
 		s.waits = g.hub.now()
 		g.planChores(s.waits + g.hub.config.Limits.Wait)
+	} else if s.state.unready() && !next.unready() {
+		g.endWait(s.waits, waitsFor[s.state], false)
 	}
 	s.tally(-1)
 	s.state = next

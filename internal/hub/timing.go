@@ -25,6 +25,8 @@ type timing struct {
 	burst bool
 	// awaitsTick says that it has asked the registry to be woken at the next whole tick.
 	awaitsTick bool
+	// socketWasBusy says that its socket has put off the patch that is due.
+	socketWasBusy bool
 	// heldSince is since when views that are behind have kept it from any later version, or 0.
 	heldSince time.Duration
 
@@ -96,7 +98,7 @@ func (g *Group) mayPatch() bool {
 	case at > max(h.now(), 1) && g.state == live:
 		h.patchAlarms.Set(&t.patchAlarm, at, g)
 	case g.socket.Busy():
-		t.heldSince = 0
+		t.heldSince, t.socketWasBusy = 0, true
 		h.patchAlarms.Set(&t.patchAlarm, h.now()+busyRetry, g)
 	default:
 		h.patchAlarms.Clear(&t.patchAlarm)
@@ -178,11 +180,15 @@ func (g *Group) doChores() {
 			s.views(func(v *registry.View) {
 				if v.Lags() && !slices.Contains(overdue, s) {
 					overdue = append(overdue, s)
+					g.endWait(held, forRepair, true)
 				}
 			})
 		}
 	}
 	for _, s := range overdue {
+		if s.state.unready() {
+			g.endWait(s.waits, waitsFor[s.state], true)
+		}
 		s.refuse(g.waitedTooLong())
 	}
 }

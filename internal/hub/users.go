@@ -20,6 +20,8 @@ type user struct {
 	bytes  int
 	weight int  // the part of bytes that is the queries themselves
 	absent bool // it is among users.absent
+	// lastWait is its latest long wait, if any.
+	lastWait *Wait
 }
 
 // users is everybody who has a group, or had one so lately that leaving and coming back could escape a debt.

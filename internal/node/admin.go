@@ -12,7 +12,7 @@ import (
 func (n *Node) startAdmin(s *stage) {
 	server := admin.New(admin.Config{
 		Name: n.name(), Settings: n.options.Config.Digest(), Token: n.options.AdminToken, Stats: n.Stats, Phase: n.phase,
-		Unfit: n.gateway.Unfit, Writes: n.writer.Trouble, CutOff: n.health.cutOff,
+		Unfit: n.gateway.Unfit, Writes: n.writer.Trouble, CutOff: n.health.cutOff, Indexes: n.follower.IndexStatus,
 		Lag: n.lag, Messages: &n.messages, Engine: n.engine, Upstream: n.db, Log: n.log,
 	})
 	s.start(server.Watch)

@@ -53,7 +53,7 @@ const plots = [
     least: 10,
     series: [
       ["patches", "patches", "water"],
-      ["hydrations", "views opened", "earth"],
+      ["hydrations", "hydrations", "earth"],
     ],
   },
   {
@@ -94,7 +94,7 @@ const pill = (text, good) => el("span", good ? "pill" : "pill bad", text);
 const abridge = (text) => (text.length > 240 ? `${text.slice(0, 60)} … ${text.slice(-160)}` : text);
 
 function showShapes(shapes) {
-  const most = Math.max(1, ...shapes.map((s) => s.open_reads + s.tick_work));
+  const most = Math.max(1, ...shapes.map((s) => s.hydration_work + s.repair_work));
   const part = (color, value) => {
     const bar = el("i", color);
     bar.style.width = `${(100 * value) / most}%`;
@@ -105,19 +105,55 @@ function showShapes(shapes) {
     [
       "shape",
       "",
-      el("span", "water", "to open"),
-      el("span", "earth", "to keep current"),
-      "opens",
+      el("span", "water", "to hydrate"),
+      el("span", "earth", "to repair"),
+      "hydrations",
       "views",
-      "size",
+      "memory",
       "refused",
     ],
     shapes.map((s) => [
       el("code", "", s.name),
-      el("div", "bar", part("water", s.open_reads), part("earth", s.tick_work)),
-      ...[s.open_reads, s.tick_work, s.opens, s.views, s.size].map(count),
+      el("div", "bar", part("water", s.hydration_work), part("earth", s.repair_work)),
+      ...[s.hydration_work, s.repair_work, s.hydrations, s.views].map(count),
+      bytes(s.size),
       el("span", s.refused > 0 ? "bad" : "empty", count(s.refused)),
     ]),
+  );
+}
+
+const CAUSES = {
+  connection: "its connection",
+  node_full: "the node was full",
+  own_work: "its own queries",
+  shared_work: "work for many users",
+};
+
+function showUsers(users) {
+  const rows = users
+    .filter((u) => u.now ?? u.last)
+    .map((u) => {
+      const wait = u.now && u.now.took_ns >= 1e9 ? u.now : (u.last ?? u.now);
+      return [
+        el("code", "", abridge(u.user)),
+        wait === u.now ? pill("now") : `${time(wait.ago_ns / 1e9)} ago`,
+        time(wait.took_ns / 1e9),
+        wait.for + (wait.refused ? ", and was refused" : ""),
+        CAUSES[wait.cause],
+        count(u.queries),
+        bytes(u.bytes),
+      ];
+    });
+  $("users").parentElement.hidden = rows.length === 0;
+  table("users", ["user", "when", "waited", "for", "cause", "queries", "size"], rows);
+}
+
+function showIndexes(indexes) {
+  $("indexes").parentElement.hidden = indexes.length === 0;
+  table(
+    "indexes",
+    ["index", "state", "size", "built in"],
+    indexes.map((x) => [el("code", "", x.name), pill(x.state, x.state === "ready"), bytes(x.bytes), time(x.build_ns / 1e9)]),
   );
 }
 
@@ -135,7 +171,9 @@ function showRecent(recent) {
   points = points.concat(recent.points ?? []);
   points = points.filter((p) => p.time > points.at(-1).time - KEPT_SECONDS);
   for (const draw of plots) draw(points);
+  showUsers(recent.users ?? []);
   showShapes(recent.shapes ?? []);
+  showIndexes(recent.node.indexes ?? []);
   list(
     "refusals",
     (recent.refusals ?? []).map((r) => el("li", "", pill(r.code), abridge(r.message))),
