@@ -153,7 +153,12 @@ function showIndexes(indexes) {
   table(
     "indexes",
     ["index", "state", "size", "built in"],
-    indexes.map((x) => [el("code", "", x.name), pill(x.state, x.state === "ready"), bytes(x.bytes), time(x.build_ns / 1e9)]),
+    indexes.map((x) => [
+      el("code", "", x.name),
+      pill(x.state, x.state === "ready"),
+      bytes(x.bytes),
+      time(x.build_ns / 1e9),
+    ]),
   );
 }
 
