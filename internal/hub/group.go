@@ -14,7 +14,7 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// Group is one client group on one socket.
+// Group is one client group on one socket. Package group has only the functions that make its patches.
 //
 // Events only take note and queue the group's task. When that has its turn, Start looks at all that has been noted, and
 // does the one thing that is most urgent. So any number of events cost one look.
@@ -229,7 +229,7 @@ func (g *Group) enqueue(class sched.Class) {
 	}
 }
 
-// bindingClass says how urgent it is to compile the group's queries and to hydrate their views.
+// bindingClass says how urgent it is to bind the group's queries to views: to compile them, and to hydrate those views.
 func (g *Group) bindingClass() sched.Class {
 	switch {
 	case g.state == rehearsing:
@@ -242,7 +242,8 @@ func (g *Group) bindingClass() sched.Class {
 	return sched.Bulk
 }
 
-// Start implements sched.Job.
+// Start implements sched.Job. It first brings the subscriptions and the schema up to date. It then returns the step for a
+// patch or a record if one is due, and otherwise the step that compiles queries.
 func (g *Group) Start() sched.Step {
 	if g.hub.Err() != nil {
 		return nil

@@ -28,6 +28,7 @@ type subscription struct {
 	id    uint32
 	state subscriptionState
 	// complete says that the client has been told that the query is complete. Only such a subscription has slots.
+	// It is independent of the state: a complete query whose gate changes is unready again, and the client is not told.
 	complete bool
 	// bound says that its views were chosen for the group's present claims.
 	bound bool

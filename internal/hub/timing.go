@@ -27,12 +27,14 @@ type timing struct {
 	awaitsTick bool
 	// socketWasBusy says that its socket has put off the patch that is due.
 	socketWasBusy bool
-	// heldSince is since when views that are behind have kept it from any later version, or 0.
+	// heldSince is since when views that are behind have kept it from any later version, or 0. It has nothing to do with
+	// Hub.Hold.
 	heldSince time.Duration
 
 	patchAlarm, choreAlarm sched.Alarm
 }
 
+// heldBy notes that the group waits for a view, or with nil for the next whole tick. Only a view's wait has a deadline.
 func (t *timing) heldBy(g *Group, v *registry.View) {
 	if v == nil {
 		t.heldSince = 0 // a large transaction, or the log, is not the node's doing

@@ -14,8 +14,12 @@ import (
 // The list operator is a query's filter, join, order and limit in one. It keeps each window's rows sorted, with a few
 // spare rows past the limit. When a row leaves a full window, a spare row takes its place. When the spare rows run out,
 // the window is refilled by a seek in the node's copy, starting after its last row.
+//
+// A run has two phases. First the changes insert and remove entries, and only mark their windows as unsettled. Then settle
+// refills each of those once, and decides which of its entries are within the limit, and so are shown to clients.
 
-// stage is one list while it is being run, and what the operators before it have found.
+// stage is one list while it is being run, and what the operators before it have found. It embeds the run, which embeds
+// the View and an access.Reader, so s.Each and s.Spend are the Reader's, s.plan is the View's, and s.entries is the list's.
 type stage struct {
 	*run
 	*list
@@ -30,7 +34,7 @@ type stage struct {
 	rows, bytes int // that this run has read for the list and will show
 }
 
-// demand says that a parent row has been shown (+1) or hidden (-1).
+// demand tells the list of a relation that a parent row has been shown (+1) or hidden (-1).
 type demand struct {
 	hash   uint32 // of its join value
 	count  int32
@@ -377,8 +381,8 @@ func (s *stage) limit() int {
 	return s.node.Query.Limit
 }
 
-// spare returns how many rows past the limit a window reads, so that not every row that leaves needs a refill. It keeps
-// up to twice as many.
+// spare returns how many rows past the limit a window reads, so that not every row that leaves needs a refill. Inserts
+// can bring it up to twice as many, and settle drops any beyond that.
 func (s *stage) spare() int {
 	switch {
 	case s.node.Query.Limit == query.NoLimit || s.node.Hidden:

@@ -16,7 +16,21 @@ import "github.com/levada-sync/levada/internal/store"
 //  4. It passes its findings on through the stage, never by calling another operator. A feed tells the list which
 //     parents it has. An exists tells it which rows to judge again. A list tells the run which rows it shows and hides,
 //     and the lists below it which parents they have gained and lost.
-//  5. It counts its work (run.Spend), which is where a long run may be paused or abandoned.
+//  5. It counts its work (run.Spend), which is where a long run may be paused or abandoned. Abandoning is a panic that
+//     View.execute recovers, after which the view is never repaired again, so an operator has nothing to undo.
+//  6. A client computes the query again from its replica. So an operator that decides by other rows than the result's
+//     must push those rows as evidence (see verdict), unless its Node is Hidden. Nothing in this package notices evidence
+//     that is missing; the random tests in internal/oracle do.
+//
+// The method apply is only the half of an operator that reacts to changes. Hydration calls it too, with no changes and
+// with run.fresh set, and then only the list acts: it reads its windows, and asks run.judge about each row. So a new kind
+// of subquery needs a case in run.decide, and must be able to name the list's rows that one of its changes affects.
+//
+// A stage is the scratch state of one list during one run. Whatever must outlast the run belongs in the View. The Plan and
+// its Nodes are shared between views that run at the same time, and must not be written to.
+//
+// Views are repaired on the query that package query has simplified, so a new operator must first survive that: see the
+// comment on query.Cond.
 type operator interface {
 	// apply takes in the changes of one tick.
 	apply(s *stage, changes []*store.Change)

@@ -45,7 +45,8 @@ var ErrOverBudget = errors.New("over budget")
 // ErrAbandoned is the error of a run whose Pause asked for that.
 var ErrAbandoned = errors.New("the run was abandoned")
 
-// View is one running form. After a run that ends in an error, it can only be hydrated again.
+// View is one running query.Form. It knows nothing of ticks or subscribers, which registry.View adds.
+// After a run that ends in an error, it can only be hydrated again.
 type View struct {
 	plan   *Plan
 	args   row.Row

@@ -20,7 +20,7 @@ type list struct {
 	evidence [][]*rows.Row
 
 	nextID   uint32
-	fillWork int32 // that it took to read all of the list, when that was last done
+	fillWork int32 // what reading all of the list last cost; a repair that would cost more reads it again instead
 }
 
 // window is the rows for one join value.
@@ -33,8 +33,8 @@ type window struct {
 	hash     uint32    // of the join value
 	id       uint32
 	parents  int32 // how many shown parent rows have that join value
-	complete bool
-	dirty    bool // it is among the stage's unsettled windows
+	complete bool  // the copy has no further row for it
+	dirty    bool  // it is among the stage's unsettled windows
 }
 
 type entry struct {

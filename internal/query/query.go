@@ -79,6 +79,17 @@ const (
 )
 
 // Cond is a condition on one row.
+//
+// A new field or Op has to be known in all these places. The compiler does not say when one is missed, and the result is a
+// wrong answer:
+//
+//   - compareConds, or conditions that differ only in it are taken for repeats, and one is dropped;
+//   - encoder.cond, or queries that differ only in it share one view;
+//   - the callers of exists, which rebuild a subquery from its Table, On and Where when read rules are applied, and lose
+//     anything else. So test it on a table that has a rule;
+//   - scope.go, which drops conditions that others imply, and gate.go, which takes a subquery to need only one row;
+//   - Cond.reads and ivm's appendColumns, which say what columns it depends on;
+//   - the other evaluators: both clients, the SQL of write rules (write/rule.go), and the oracle.
 type Cond struct {
 	Op     Op
 	Column int         // of a test

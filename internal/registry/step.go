@@ -31,7 +31,8 @@ type step struct {
 // A view never merges ticks: its routes at one tick depend on what it found at the tick before.
 const catchUpWithin = 250 * time.Millisecond
 
-// Start implements sched.Job.
+// Start implements sched.Job. A view that is behind is repaired for the first tick in which it has hits, unless it is so
+// far behind that hydrating it again is cheaper. Any other view is hydrated at the latest tick.
 func (v *View) Start() sched.Step {
 	r := v.registry
 	at, base := r.ticks.latest(), v.key.base
@@ -83,7 +84,7 @@ func (v *View) skipTo() *tick {
 	if v.skipped != 0 && now-v.skipped < 4*meetEvery {
 		to = ticks.wholeBefore(now.Truncate(meetEvery))
 	}
-	if to == nil || v.backlog(to.number) <= 2*int(v.fillWork) {
+	if to == nil || v.backlog(to.number) <= 2*int(v.hydrationWork) {
 		return nil
 	}
 	return to
@@ -194,6 +195,8 @@ func (s *step) Finish(err error) {
 	}
 }
 
+// apply takes in the result of a step that has succeeded. The new routes come first: ticks that arrived during the step
+// were routed without them, so register may find further hits, and settle must see those.
 func (s *step) apply() {
 	v, out := s.view, &s.out
 	if v.changesTooOften(out) {
@@ -210,7 +213,7 @@ func (s *step) apply() {
 func (s *step) count() {
 	v, stats, cost, work := s.view, &s.view.registry.Stats, &s.view.plan.Cost, int64(s.out.Work)
 	if s.hydrates {
-		v.fillWork = int32(min(work, math.MaxInt32))
+		v.hydrationWork = int32(min(work, math.MaxInt32))
 		stats.Hydrations, stats.HydrationWork = stats.Hydrations+1, stats.HydrationWork+work
 		cost.Hydrations, cost.HydrationWork = cost.Hydrations+1, cost.HydrationWork+work
 		return

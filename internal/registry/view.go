@@ -23,7 +23,7 @@ type View struct {
 	hits        []hit // sorted by tick and then by change
 	subscribers []subscription
 	task        sched.Task
-	pinned      *tick
+	pinned      *tick    // the first tick that it has yet to finish, if any; that and all later ones are kept for it
 	older       []result // results before the newest, the oldest first
 	waiters     []Waiter
 
@@ -34,22 +34,22 @@ type View struct {
 	created    int64   // the latest tick when it was first asked for
 	err        error
 
-	owner      route.Owner // 0 if it is polled, or not hydrated
-	polled     bool
-	listed     bool   // it is among the registry's caughtUp
-	hitCount   uint8  // since its routing was last charged
-	judged     bool   // some user has been looked for among its mentions
-	revision   uint32 // counts the facts of a gate
-	place      int32  // in the registry's list of all views
-	basePlace  int32  // among its base's dependents
-	payer      int32  // the subscriber that paid last
-	unpaid     int32  // how many subscribers in a row could not pay for its routing
-	size       int    // in bytes
-	holder     *sched.Account
-	skipped    time.Duration // when it last skipped ticks, or 0
-	facts      sched.Bucket  // limits how often a ValueSet's fact may change
-	fillWork   int32         // of its latest hydration
-	repairWork int32         // of its latest repair
+	owner         route.Owner // 0 if it is polled, or not hydrated
+	polled        bool
+	listed        bool           // it is among the registry's caughtUp
+	hitCount      uint8          // since its routing was last charged
+	judged        bool           // some user has been looked for among its mentions
+	revision      uint32         // counts the facts of a gate
+	place         int32          // in the registry's list of all views
+	basePlace     int32          // among its base's dependents
+	payer         int32          // the subscriber that paid last
+	unpaid        int32          // how many subscribers in a row could not pay for its routing
+	size          int            // in bytes
+	holder        *sched.Account // to which size is charged
+	skipped       time.Duration  // when it last skipped ticks, or 0
+	facts         sched.Bucket   // limits how often a ValueSet's fact may change
+	hydrationWork int32          // of its latest hydration
+	repairWork    int32          // of its latest repair
 
 	// running belongs to the view's step while that has begun.
 	running ivm.View
@@ -73,6 +73,7 @@ const (
 	ended
 )
 
+// subscription is the view's side of a Use. It is not a client's query, as package hub's type of that name is.
 type subscription struct {
 	Subscriber
 	use     *Use

@@ -5,7 +5,7 @@ import "time"
 // Account is what one user takes from a node. The zero Account is ready for use.
 type Account struct {
 	// paidUntil is when the user's own share of the processor will have paid for all the work done for it so far.
-	// None of its tasks is due before then.
+	// None of its tasks is due before then. A task that is not yet due still runs if no other is due sooner.
 	paidUntil time.Duration
 	fresh     heap[*Task] // tasks that have not begun, by their due times
 	paused    []*Task     // tasks that are part way through, the oldest first
