@@ -215,6 +215,8 @@ var guesses = []string{
 	`"related": {"r": {"from": TABLE, "where": PIN, "order": [[COL, "asc"]], "limit": 3}}`,
 	`"related": {"r": {"from": TABLE, "where": PIN, "order": [[COL, "desc"]], "after": {COL: "p"}, "limit": 1}}`,
 	`"related": {"r": {"from": TABLE, "where": PIN, "on": {COL: "guess"}}}`,
+	`"related": {"r": {"from": TABLE, "where": PIN, "on": {COL: "guess"}, "aggregate": ["count"]}}`,
+	`"related": {"r": {"from": TABLE, "where": PIN, "group": [COL], "aggregate": ["max", "id"]}}`,
 	`"where": {"not": {"exists": {"from": TABLE, "where": PIN, "on": {COL: "guess"}}}}`,
 	`"where": {"exists": {"from": TABLE, "where": {"and": [PIN, [COL, ">", "l"]]}}}`,
 }

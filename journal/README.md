@@ -439,3 +439,4 @@ Add each new entry at the end.
 - [601](601-places-in-the-line.md) A user's tasks take places in the line only as far as its credit goes
 - [602](602-how-good-the-plans-are.md) How good the plans are
 - [650](650-the-core-read-afresh.md) The core, read afresh; and remembering why a user waited
+- [610](610-aggregates-as-rows.md) Aggregates as rows of a table that Postgres does not have

@@ -202,7 +202,7 @@ func (q *openQuery) enter(state State, reason *protocol.Error) {
 	old := q.result.Reason
 	sameReason := reason == old || reason != nil && old != nil && *reason == *old
 	if q.alive() && (q.result.State != state || !sameReason) {
-		q.stale = q.stale || q.result.State == Refused
+		q.stale = q.stale || q.result.State == Refused || q.compiled != nil && q.compiled.HasAggregate
 		q.result.State, q.result.Reason, q.changed = state, reason, true
 	}
 }
@@ -240,6 +240,7 @@ func (c *Core) refreshAnswer(q *openQuery) {
 	}
 	var rows []replica.Row
 	if q.compiled != nil {
+		q.compiled.Complete = q.result.State == Complete
 		rows = c.replica.Answer(q.compiled, before)
 	}
 	q.changed = q.changed || !replica.Equal(rows, q.result.Rows)

@@ -14,19 +14,25 @@ import (
 type Values = map[string]json.RawMessage
 
 // Query is a query bound to its values and to one replica's schema. It has no rules: all rows held are readable.
-type Query struct{ root *query.Query }
+type Query struct {
+	root *query.Query
+	// HasAggregate says that its answer depends on Complete.
+	HasAggregate bool
+	// Complete says that the node has answered it, so that an aggregate for which the node has sent nothing has no rows.
+	Complete bool
+}
 
 // Compile checks a query against the replica's schema.
 func (r *Replica) Compile(text []byte, params, claims Values) (*Query, error) {
-	template, err := query.Parse(r.schema, text)
+	template, err := query.Parse(r.schema, asSent(text))
 	if err != nil {
 		return nil, err
 	}
-	root, err := template.Bind(params, claims)
+	root, err := template.Bind(paramsAsSent(params), claims)
 	if err != nil {
 		return nil, err
 	}
-	return &Query{root}, nil
+	return &Query{root: root, HasAggregate: template.HasAggregate()}, nil
 }
 
 // Answer runs a query on the rows as they are shown. Before is the same query's answer at the last Forget, or nil. A row
@@ -34,7 +40,7 @@ func (r *Replica) Compile(text []byte, params, claims Values) (*Query, error) {
 func (r *Replica) Answer(q *Query, before []Row) []Row {
 	const mostTouches = 100 // beyond that, testing each row against them costs more than it saves
 	if len(before) == 0 || len(q.root.Related) == 0 || len(r.touched) > mostTouches {
-		return r.answer(q.root, nil)
+		return r.answer(q.root, nil, q.Complete)
 	}
 	earlier := make(map[*byte][][]Row, len(before)) // a row that has not changed has the very same bytes
 	for _, shown := range before {
@@ -53,7 +59,7 @@ func (r *Replica) Answer(q *Query, before []Row) []Row {
 			if kept != nil && !reaches[j](data) {
 				rows[i].related[j] = kept[j]
 			} else {
-				rows[i].related[j] = r.answer(child.Query, data)
+				rows[i].related[j] = r.answer(child.Query, data, q.Complete)
 			}
 		}
 	}
@@ -80,9 +86,11 @@ func (r *Replica) changesReach(q *query.Query) func(parent row.Row) bool {
 	}
 }
 
-func (r *Replica) answer(q *query.Query, parent row.Row) []Row {
+func (r *Replica) answer(q *query.Query, parent row.Row, complete bool) []Row {
 	var rows []Row
-	if q.Junction {
+	if q.Aggregate != nil {
+		return r.aggregate(q, parent, complete)
+	} else if q.Junction {
 		q, rows = q.Related[0].Query, r.list(q.Related[0].Query, r.joined(q, parent)...)
 	} else {
 		rows = r.list(q, parent)
@@ -91,7 +99,7 @@ func (r *Replica) answer(q *query.Query, parent row.Row) []Row {
 		for i := range rows {
 			rows[i].related = make([][]Row, len(q.Related))
 			for j, child := range q.Related {
-				rows[i].related[j] = r.answer(child.Query, rows[i].data)
+				rows[i].related[j] = r.answer(child.Query, rows[i].data, complete)
 			}
 		}
 	}
@@ -232,7 +240,7 @@ func reads(q *query.Query, t touch) bool {
 
 // readsBelow reports whether a subquery or a relation of q could accept the row.
 func readsBelow(q *query.Query, t touch) bool {
-	return subqueryReads(q.Where, t) ||
+	return q.Aggregate != nil && t.table == row.AggregateTable || subqueryReads(q.Where, t) ||
 		slices.ContainsFunc(q.Related, func(child query.Related) bool { return reads(child.Query, t) })
 }
 

@@ -23,6 +23,8 @@ type Replica struct {
 	digest  uint32  // of the rows as shown
 	undo    []edit
 	touched []touch
+	// confirmed, if set, is a replica of the rows without the pending writes. Any change unsets it.
+	confirmed *Replica
 }
 
 type table struct {
@@ -61,6 +63,7 @@ func New(schemaText []byte) (*Replica, error) {
 			}
 		}
 	}
+	schema.Tables[row.AggregateTable] = row.Aggregates
 	return &Replica{schema: schema, tables: make([]table, len(schema.Tables))}, nil
 }
 
@@ -71,7 +74,7 @@ func (r *Replica) Inherit(old *Replica, p *protocol.Patch) {
 	for item, data := range old.Confirmed() {
 		was := old.schema.Tables[item.Table]
 		t := r.schema.Table(was.Name)
-		if !p.ByContent && r.hasTable(was.ID) {
+		if (!p.ByContent || was.ID == row.AggregateTable) && r.hasTable(was.ID) {
 			t = r.schema.Tables[was.ID]
 		}
 		unchanged := t != nil && t.ID == was.ID && t.Revision == was.Revision
@@ -103,7 +106,7 @@ func (r *Replica) keptBy(p *protocol.Patch) func(table uint32, data []byte) bool
 
 func (r *Replica) set(id uint32, key string, to row.Row) (old row.Row) {
 	t := &r.tables[id]
-	old = t.rows[key]
+	r.confirmed, old = nil, t.rows[key]
 	if bytes.Equal(old, to) {
 		return old
 	}
@@ -190,7 +193,7 @@ func (r *Replica) editAll(p *protocol.Patch) error {
 }
 
 func (r *Replica) hasTable(id uint32) bool {
-	return id != row.LedgerTable && int(id) < len(r.tables) && !r.schema.Tables[id].Hidden
+	return int(id) < len(r.tables) && !r.schema.Tables[id].Hidden
 }
 
 // Confirmed yields the rows that patches put there, without pending writes, in the order of their tables and key bytes.

@@ -18,7 +18,7 @@ type Row struct {
 	related [][]Row // in the order of query.Related
 }
 
-// Table returns the name of the row's table.
+// Table returns the name of the row's table. It is empty for the answer of an aggregate.
 func (r Row) Table() string { return r.query.Table.Name }
 
 // Bytes returns the row as the protocol encodes it. The caller must not change it.

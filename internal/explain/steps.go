@@ -98,6 +98,10 @@ func (t *trial) steps() (steps []Step) {
 
 func what(n *ivm.Node) string {
 	switch name := n.Query.Table.Name; {
+	case n.Query.Aggregate != nil:
+		return fmt.Sprintf("%s, for a %s that is sent without its rows", name, n.Query.Aggregate.Function)
+	case n.Hidden && n.Parent != nil && n.Parent.Query.Aggregate != nil:
+		return fmt.Sprintf("%s, to see if each %s counts", name, n.Parent.Query.Table.Name)
 	case n.Parent == nil && len(n.Query.On) > 0:
 		return name + ", related to the shared rows"
 	case n.Parent == nil:

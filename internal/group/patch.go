@@ -163,7 +163,7 @@ func (m *Maker) Resume(p *protocol.Patch, held resume.Held, schema *row.Schema, 
 	m.gather(after)
 	m.puts, p.Digest = m.puts[:0], 0
 	for _, c := range m.changes.list {
-		if p.Digest += c.new.Sum(); !held.Has(schema.Tables[c.new.Table()], c.new.Cells(), c.new.Version()) {
+		if p.Digest += c.new.Sum(); !held.Has(schema.SentTable(c.new.Table()), c.new.Cells(), c.new.Version()) {
 			m.put(p, c.new)
 		}
 		m.count(1, 0)

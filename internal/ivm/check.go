@@ -11,6 +11,10 @@ func (r *run) check() {
 	counts, mentions := map[string]int32{}, map[string]int32{}
 	name := func(of *rows.Row) string { return fmt.Sprint(of.Table(), of.Version(), of.Cells()) }
 	for i := range r.lists {
+		if totals := r.lists[i].totals; totals != nil {
+			r.checkTotals(&r.lists[i], func(of *rows.Row) { counts[name(of)]++ })
+			continue
+		}
 		r.checkList(r.plan.Lists[i], func(of *rows.Row) {
 			if isMention(of) {
 				mentions[string(of.Key())]++
@@ -31,6 +35,23 @@ func (r *run) check() {
 	}
 	if len(counts) != r.result.Rows.Len() || len(mentions) != r.result.Mentions.Len() {
 		panic("ivm: a row or a mention is shown, but missing from the result")
+	}
+}
+
+func (r *run) checkTotals(l *list, shows func(*rows.Row)) {
+	for _, w := range l.windows {
+		t := l.totals.byWindow[w.id]
+		if w.dirty || w.parents <= 0 || !w.complete || t.keys != nil && len(t.keys) != t.rows() {
+			panic(fmt.Sprintf("ivm: an aggregate's window is not settled: %+v", w))
+		}
+		for _, g := range t.all() {
+			if g.rows > 0 {
+				shows(g.shown)
+			}
+		}
+	}
+	if len(l.windows) != len(l.totals.byWindow) {
+		panic("ivm: a total has outlived its window")
 	}
 }
 

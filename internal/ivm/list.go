@@ -235,12 +235,15 @@ func (s *stage) setShown(i int, shown bool) {
 }
 
 func (r *run) countRow(of *rows.Row, count int32) {
-	member := rows.Member{Hash: r.env.Hasher.Key(of.Table(), of.Key()), Count: count, Row: of}
-	if isMention(of) {
+	if member := r.member(of, count); isMention(of) {
 		r.mentionDeltas = append(r.mentionDeltas, member)
 	} else {
 		r.deltas = append(r.deltas, member)
 	}
+}
+
+func (r *run) member(of *rows.Row, count int32) rows.Member {
+	return rows.Member{Hash: r.env.Hasher.Key(of.Table(), of.Key()), Count: count, Row: of}
 }
 
 // hashJoin hashes the join value of a node's parent row, or of its own row, and leaves that value in r.key. It reports

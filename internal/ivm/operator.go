@@ -3,7 +3,8 @@ package ivm
 import "github.com/levada-sync/levada/internal/store"
 
 // operator is one step of a view's pipeline. For each tick, a view runs its lists from the root down, and for each list
-// it runs three operators in turn: the feed if it has one, each exists subquery of its condition, and the list itself.
+// it runs three operators in turn: the feed if it has one, each exists subquery of its condition, and the list itself,
+// or the aggregate in its place.
 //
 // The scripts in testdata show each operator through a series of changes. Every operator keeps to these rules.
 //

@@ -5,8 +5,9 @@
 // fills it from a snapshot, and Repair takes it through one tick. Both return the view's whole result as an immutable
 // set of rows, and the routes by which the view must be told of later changes.
 //
-// Every operator keeps to the contract in operator.go. There are three: list (list.go) keeps the rows of a query or a
-// relation, exists (exists.go) decides a subquery, and feed (feed.go) joins a personal part to its shared part.
+// Every operator keeps to the contract in operator.go. There are four: list (list.go) keeps the rows of a query or a
+// relation, aggregate (aggregate.go) keeps only their count or the like,
+// exists (exists.go) decides a subquery, and feed (feed.go) joins a personal part to its shared part.
 //
 // The package has no clock, lock or goroutine. Any goroutine may use a Plan. One goroutine at a time may run a View,
 // and different views may run at the same time.
@@ -46,15 +47,16 @@ type Node struct {
 	Parent *Node // nil at a root
 	// Subqueries has the exists subqueries of the node's own condition. Related has its relations.
 	Subqueries, Related []*Node
-	// Hidden says that its rows only serve a read rule, and are never sent.
+	// Hidden says that its rows only serve a read rule or an aggregate, and are never sent.
 	Hidden bool
 
-	number   int            // in Plan.Lists, or -1 for a subquery
-	list     *Node          // the node itself, or the list whose condition this subquery is part of
-	below    []*Node        // of a list: its subqueries at any depth
-	order    []row.Sort     // in which a list keeps its rows
-	export   int            // the number of its first export
-	decides  []int          // the columns on which it depends whether a row passes, once it has passed the Source's tests
+	number  int        // in Plan.Lists, or -1 for a subquery
+	list    *Node      // the node itself, or the list whose condition this subquery is part of
+	below   []*Node    // of a list: its subqueries at any depth
+	order   []row.Sort // in which a list keeps its rows
+	export  int        // the number of its first export
+	decides []int      // the columns on which it depends whether a row passes, once it has passed the Source's tests,
+	// or what it adds to an aggregate
 	reads    []int          // those, and the columns of the tests
 	reverse  *access.Source // of a subquery: the parent's rows that one of its rows joins to
 	unjoined *access.Source // of a root of a personal part, if it is pinned: all the user's rows
@@ -79,6 +81,7 @@ func (p *Plan) isGate() bool { return p.Kind == query.AnyRow || p.Kind == query.
 
 func (p *Plan) addList(q *query.Query, parent *Node) *Node {
 	n := &Node{Query: q, Parent: parent, Hidden: p.isGate(), number: len(p.Lists), order: q.Order, export: p.exports}
+	n.Hidden = n.Hidden || q.Aggregate != nil
 	n.list, p.Lists, p.exports = n, append(p.Lists, n), p.exports+len(q.Exports)
 
 	// Rows are read in order only where the order can save reading some: for a limit, or for a cursor.
@@ -93,7 +96,8 @@ func (p *Plan) addList(q *query.Query, parent *Node) *Node {
 	if p.Kind == query.ValueSet {
 		n.reads = append(n.reads, p.gather)
 	}
-	if p.Kind == query.PersonalRows && parent == nil && n.isPinned() {
+	n.decides, n.reads = append(n.decides, q.Aggregate.Columns()...), append(n.reads, q.Aggregate.Columns()...)
+	if p.Kind == query.PersonalRows && parent == nil && n.isPinned() && q.Aggregate == nil {
 		n.unjoined = access.NewSource(q.Table, nil, conjunction(n.Source.Tests), nil, p.secret)
 	}
 	for _, r := range q.Related {

@@ -93,6 +93,9 @@ func (v *View) Size() int {
 		l := &v.lists[i]
 		size += int(unsafe.Sizeof(*l)) + cap(l.entries)*int(unsafe.Sizeof(entry{})) +
 			cap(l.windows)*int(unsafe.Sizeof(window{}))
+		if l.totals != nil {
+			size += l.totals.bytes
+		}
 	}
 	return size
 }
@@ -239,7 +242,11 @@ func (r *run) runLists() {
 		for _, sub := range n.below {
 			operator(exists{sub}).apply(s, r.in.Changes)
 		}
-		operator(s.list).apply(s, r.in.Changes)
+		if n.Query.Aggregate != nil {
+			operator(aggregate{}).apply(s, r.in.Changes)
+		} else {
+			operator(s.list).apply(s, r.in.Changes)
+		}
 	}
 	if r.in.Feeds != nil {
 		r.feeds = r.in.Feeds

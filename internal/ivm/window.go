@@ -19,6 +19,9 @@ type list struct {
 	// that has no visible subquery.
 	evidence [][]*rows.Row
 
+	// totals takes the place of the entries if the node is an aggregate.
+	totals *totals
+
 	nextID   uint32
 	fillWork int32 // what reading all of the list last cost; a repair that would cost more reads it again instead
 }

@@ -6,7 +6,9 @@ import "maps"
 
 // needs returns the rows that a query needs for one parent, some of them more than once.
 func (r *reference) needs(q object, parent *record) (rows []*record) {
-	if q["via"] != nil {
+	if q["aggregate"] != nil {
+		return nil
+	} else if q["via"] != nil {
 		junction, target := splitJunction(q)
 		q, junction["related"] = junction, object{"": target}
 	}

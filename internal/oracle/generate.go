@@ -42,6 +42,9 @@ func Generate(seed uint64) *Case {
 		g.migrations()
 	}
 	g.stalls()
+	if seed >= FirstAggregateSeed {
+		g.aggregates()
+	}
 	return g.c
 }
 

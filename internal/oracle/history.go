@@ -130,6 +130,9 @@ func (h *history) checkAnswer(v *version, o *opening, who identity, rows []repli
 	}
 	want.asked, h.asked = true, append(h.asked, want)
 	h.counts["distinct answers"]++
+	if hasAggregate(o.query) {
+		h.counts["distinct answers with aggregates"]++
+	}
 	if want.answer != "" {
 		h.counts["distinct answers with rows"]++
 	}
@@ -142,6 +145,10 @@ func (h *history) checkAnswer(v *version, o *opening, who identity, rows []repli
 func render(rows []replica.Row, label func(replica.Row) string) string {
 	texts := make([]string, len(rows))
 	for i, r := range rows {
+		if r.Table() == "" {
+			texts[i] = renderAggregate(r)
+			continue
+		}
 		texts[i] = label(r)
 		for _, name := range r.Relations() {
 			texts[i] += "(" + name + ": " + render(r.Related(name), label) + ")"
@@ -192,9 +199,13 @@ func (r *Report) Dump() []byte {
 		for _, t := range h.Tables {
 			readable = append(readable, reference.readable(t.Name)...)
 		}
+		needed := e.needs
+		if hasAggregate(e.query) { // which an engine without a node can only work out from the rows
+			needed = readable
+		}
 		checks = append(checks, object{
 			"query": e.query, "params": e.params, "claims": e.claims, "answer": e.answer,
-			"needed": rows(e.needs), "readable": rows(readable),
+			"needed": rows(needed), "readable": rows(readable),
 		})
 	}
 	cells := object{}

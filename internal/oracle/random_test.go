@@ -65,6 +65,20 @@ func (j judge) keep(c *Case, failure *Failure) {
 //
 //	go test ./internal/oracle -run RandomCases -v -timeout 0 -seeds 100000 -postgres-every 10
 func TestRandomCases(t *testing.T) {
+	if total := runSeeds(t, *firstSeed); *dumpFile == "" && !t.Failed() && *seedCount >= 500 {
+		checkReach(t, total)
+	}
+}
+
+// TestRandomAggregates runs cases in which some queries and relations are aggregates. It takes the same flags.
+func TestRandomAggregates(t *testing.T) {
+	total := runSeeds(t, FirstAggregateSeed+*firstSeed)
+	if *seedCount >= 100 && total["distinct answers with aggregates"] < total["distinct answers"]/3 {
+		t.Error("the cases have too few aggregates")
+	}
+}
+
+func runSeeds(t *testing.T, first uint64) Counts {
 	url, total := pgtest.Database(t), Counts{}
 	var next, failures atomic.Uint64
 	var mu sync.Mutex
@@ -75,7 +89,7 @@ func TestRandomCases(t *testing.T) {
 		j := judge{t, t.TempDir(), openPostgres(t, url)}
 		workers.Go(func() {
 			for n := next.Add(1) - 1; n < *seedCount && failures.Load() < maxFailures; n = next.Add(1) - 1 {
-				c := Generate(*firstSeed + n)
+				c := Generate(first + n)
 				report, failure := j.run(c, n%*postgresEvery == 0)
 				if failure != nil {
 					if failures.Add(1) <= maxFailures {
@@ -100,9 +114,8 @@ func TestRandomCases(t *testing.T) {
 		if err := os.WriteFile(*dumpFile, dumps.Bytes(), 0o644); err != nil {
 			t.Error(err)
 		}
-	} else if !t.Failed() && *seedCount >= 500 {
-		checkReach(t, total)
 	}
+	return total
 }
 
 func (total Counts) add(run Counts) {

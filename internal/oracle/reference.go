@@ -142,6 +142,9 @@ func (r *reference) results(q object, parent *record) []*record {
 
 // answer writes a result as the corpus does: "a b(name: x y)".
 func (r *reference) answer(q object, parent *record) string {
+	if q["aggregate"] != nil {
+		return r.aggregate(q, parent)
+	}
 	var rows []string
 	for _, result := range r.results(q, parent) {
 		text := result.label

@@ -1,9 +1,11 @@
 package oracle
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -151,6 +153,12 @@ func (c *simClient) checkVersion(v *version) {
 	}
 	var held []string
 	for item, cells := range c.core.Confirmed() {
+		if item.Table == row.AggregateTable { // the answers check what these rows say
+			if !slices.ContainsFunc(slices.Collect(maps.Values(c.synced)), func(o *opening) bool { return hasAggregate(o.query) }) {
+				fail("extra rows", "client %d holds an aggregate that no query needs", c.number)
+			}
+			continue
+		}
 		t := c.engine.Tables[item.Table]
 		name := label(t, withoutExtra(t, cells))
 		held = append(held, name)
@@ -187,7 +195,14 @@ func (c *simClient) openQuery(q, params object) {
 	if _, err := query.Parse(c.engine, encode(q)); errors.Is(err, query.ErrShape) {
 		return
 	}
-	id, err := c.core.Open(encode(q), rawValues(params))
+	text, values := encode(q), rawValues(params)
+	if hasAggregate(q) { // its name is a hash of its bytes, and a simulated socket does not escape them as a real one does
+		sent, _ := json.Marshal(protocol.Query{Query: text, Params: values})
+		var received protocol.Query
+		must(json.Unmarshal(sent, &received))
+		text, values = received.Query, received.Params
+	}
+	id, err := c.core.Open(text, values)
 	must(err)
 	c.open, c.openings[id] = append(c.open, id), newOpening(q, params)
 	c.act()

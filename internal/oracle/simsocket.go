@@ -107,7 +107,7 @@ func (s *socket) SendPatch(patch []byte, _ bool) {
 // keep adds the keys of the rows that a patch by content keeps.
 func (s *socket) keep(p *protocol.Patch, schema *row.Schema) {
 	for _, offered := range s.offered {
-		if t := schema.Table(offered.table); p.Keeps(s.content, protocol.Fingerprint(offered.table, offered.cells)) {
+		if t := cmp.Or(schema.Table(offered.table), row.Aggregates); p.Keeps(s.content, protocol.Fingerprint(offered.table, offered.cells)) {
 			s.sent[replica.Item{Table: t.ID, Key: string(t.AppendKey(nil, offered.cells))}] = true
 		}
 	}

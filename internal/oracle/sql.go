@@ -111,6 +111,9 @@ func (s scope) name(column any) string { return s.alias + "." + quoteName(column
 
 // answer returns an expression for the query's rows, written as reference.answer writes them.
 func (t *translator) answer(q object, parent scope) string {
+	if q["aggregate"] != nil {
+		return t.aggregate(q, parent)
+	}
 	rows, s := t.rows(q, parent)
 	text := s.alias + "." + labelColumn
 	for _, name := range names(fields(q["related"])) {

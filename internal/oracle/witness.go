@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/client/core"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -60,6 +61,9 @@ func (w *witness) checkPuts(p *protocol.Patch, v *version) {
 	h := w.history
 	needed := h.needed(v, slices.Collect(maps.Values(w.synced)), w.who)
 	for table, cells := range p.Puts.All() {
+		if table == row.AggregateTable {
+			continue
+		}
 		name := label(h.engine.Tables[table], cells)
 		if now := needed[name]; now != nil && w.held[name] != nil && (!p.First || h.born[now] <= p.FromVersion) {
 			fail("resent", "%s was sent to a client that had it", name)

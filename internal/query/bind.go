@@ -19,6 +19,9 @@ func (b binder) bind(t *Template) (*Query, error) {
 	if b.err != nil {
 		return nil, b.err
 	}
+	if t.aggregates {
+		t.nameAggregates(q, b.params)
+	}
 	return q, nil
 }
 

@@ -36,6 +36,9 @@ type anonymizer struct {
 // query returns q with a Mention for each test of the user's id, or nil if that would be of no use. Relations for which it
 // would be of no use, such as "my read mark", are left as they are, and so become the personal part.
 func (a *anonymizer) query(q *Query) *Query {
+	if q.Aggregate != nil && q.Where.allClaims()&fromSubject != 0 {
+		return nil // it has no entries to keep mentions with
+	}
 	before := *a
 	out := *q
 	if out.Where = a.cond(q.Where, q); a.unable || out.Where.needsUser() || q.Where.allClaims()&^a.shared != 0 {

@@ -82,7 +82,7 @@ func (f Form) Reads(column func(*row.Table, int) bool) bool {
 
 func (q *Query) reads(parent *row.Table, column func(*row.Table, int) bool) bool {
 	own := func(c int) bool { return column(q.Table, c) }
-	return q.Where.reads(q.Table, column) ||
+	return q.Where.reads(q.Table, column) || slices.ContainsFunc(q.Aggregate.Columns(), own) ||
 		slices.ContainsFunc(q.Order, func(s row.Sort) bool { return own(s.Column) }) ||
 		slices.ContainsFunc(q.On, func(j Join) bool { return own(j.Child) || parent != nil && column(parent, j.Parent) }) ||
 		slices.ContainsFunc(q.Exports, func(columns []int) bool { return slices.ContainsFunc(columns, own) }) ||
@@ -111,7 +111,7 @@ func essential(q *Query) *Query {
 	if q.isEssential() {
 		return q
 	}
-	out := Query{Table: q.Table, On: q.On, Where: q.Where, Order: q.Order, Limit: q.Limit}
+	out := Query{Table: q.Table, On: q.On, Where: q.Where, Order: q.Order, Limit: q.Limit, Aggregate: q.Aggregate}
 	if q.Limit == NoLimit {
 		out.Order = q.Table.Indexes[0].Order
 	}
@@ -166,6 +166,7 @@ func (e *encoder) query(q *Query) {
 		e.ints(columns...)
 	}
 	e.order(q.Order)
+	e.aggregate(q.Aggregate)
 	e.cond(q.Where)
 	for _, r := range q.Related {
 		e.query(r.Query)
@@ -201,6 +202,7 @@ type numberer struct{ slots, subqueries int }
 
 func (n *numberer) query(q *Query) *Query {
 	out := *q
+	out.Aggregate = n.aggregate(q.Aggregate)
 	out.Where, out.Related = n.cond(q.Where), nil
 	for _, r := range q.Related {
 		out.Related = append(out.Related, Related{Query: n.query(r.Query)})

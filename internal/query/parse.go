@@ -42,6 +42,8 @@ type Template struct {
 	tables []*row.Table // that it names
 	weight int
 
+	aggregates bool // it has one
+
 	compiler *Compiler // that parsed it, if any
 }
 
@@ -66,8 +68,12 @@ type parser struct {
 	operands   int
 	subqueries int
 	tests      int
+	aggregates bool
 	literals   operandReader
 }
+
+// HasAggregate reports whether the query or any of its relations is an aggregate.
+func (t *Template) HasAggregate() bool { return t.aggregates }
 
 // Parse checks a query's JSON against the schema.
 func Parse(schema *row.Schema, text []byte) (*Template, error) {
@@ -86,7 +92,7 @@ func Parse(schema *row.Schema, text []byte) (*Template, error) {
 	weight := baseWeight + len(text) + partWeight*(p.tests+p.operands)
 	return &Template{
 		Params: p.params, root: root, uses: p.uses, weight: weight,
-		text: bytes.Clone(text), schema: schema, tables: p.tables,
+		text: bytes.Clone(text), schema: schema, tables: p.tables, aggregates: p.aggregates,
 	}, nil
 }
 
@@ -116,7 +122,8 @@ func object(tree any, what string, names ...string) (map[string]any, error) {
 func sortedNames(fields map[string]any) []string { return slices.Sorted(maps.Keys(fields)) }
 
 func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, error) {
-	fields, err := object(tree, "a query", "from", "via", "on", "where", "order", "after", "start", "limit", "related")
+	fields, err := object(tree, "a query", "from", "via", "on", "where", "order", "after", "start", "limit", "related",
+		"aggregate", "group")
 	if err != nil {
 		return nil, err
 	}
@@ -145,6 +152,10 @@ func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, 
 	if q.where, err = p.where(fields, q, depth); err != nil {
 		return nil, err
 	}
+	if q.Aggregate, err = parseAggregate(fields, &q.Query, parent); err != nil {
+		return nil, err
+	}
+	p.aggregates = p.aggregates || q.Aggregate != nil
 	if fields["related"] == nil {
 		return q, nil
 	}
@@ -170,6 +181,8 @@ func (p *parser) manyToMany(fields map[string]any, parent *row.Table, depth int)
 		return nil, err
 	} else if parent == nil {
 		return nil, errors.New("via: only a subquery has a parent")
+	} else if fields["aggregate"] != nil {
+		return nil, errAggregateVia
 	}
 	junction, err := p.query(via, parent, depth)
 	if err != nil {

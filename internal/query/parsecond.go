@@ -81,6 +81,8 @@ func (p *parser) cond(tree any, t *row.Table, negated bool, depth int) (*condTem
 			q, err := p.query(tree["exists"], t, depth)
 			if err != nil {
 				return nil, fmt.Errorf("exists: %w", err)
+			} else if q.Aggregate != nil {
+				return nil, errAggregateInExists
 			}
 			if q.Junction {
 				q.where, q.related = &condTemplate{op: Exists, query: q.related[0].query, rule: p.rule}, nil

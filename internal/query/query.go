@@ -23,6 +23,9 @@ type Query struct {
 	Limit   int
 	Related []Related // sorted by name
 
+	// Aggregate, if set, is what the client gets in the place of the rows. Such a query has no Related.
+	Aggregate *Aggregate
+
 	// Junction marks the first half of a many-to-many relation. Its one Related is the second half. A node runs both as
 	// ordinary relations, and a client shows the rows of the second in the place of the junction's.
 	Junction bool

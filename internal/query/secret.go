@@ -47,6 +47,9 @@ func (s secrets) checkQuery(q, parent *queryTemplate) error {
 	for _, sort := range q.Order { // which has the cursor's columns too
 		errs = append(errs, s.checkColumn(q.Table, sort.Column))
 	}
+	for _, column := range q.Aggregate.Columns() {
+		errs = append(errs, s.checkColumn(q.Table, column))
+	}
 	for _, r := range q.related {
 		errs = append(errs, s.checkQuery(r.query, q))
 	}

@@ -204,7 +204,8 @@ func (t *Table) Complete() {
 // maxTables is as many as the header of a held row can name.
 const maxTables = 1 << 16
 
-// ParseSchema reads what Text or Public returned. The ids that the latter skips become vacancies.
+// ParseSchema reads what Text or Public returned. The latter has no ledger, so the table of aggregates takes its id,
+// and the other ids that it skips become vacancies.
 func ParseSchema(text []byte) (*Schema, error) {
 	var s Schema
 	if err := json.Unmarshal(text, &s); err != nil {
@@ -213,7 +214,7 @@ func ParseSchema(text []byte) (*Schema, error) {
 	given := s.Tables
 	s.Tables = nil
 	if len(given) == 0 || given[0] != nil && given[0].ID != LedgerTable {
-		s.Tables = append(s.Tables, Ledger())
+		s.Tables = append(s.Tables, newAggregates())
 	}
 	for _, t := range given {
 		if t == nil || int(t.ID) < len(s.Tables) || t.ID >= maxTables || !t.wellFormed() {

@@ -18,6 +18,8 @@ type lookup struct {
 	// How many rows it has yielded, and the work that the caller has spent on those.
 	judged, judging int
 
+	begins func(repeats bool) // see Request
+
 	began    int  // Reader.Work at its start
 	reviewAt int  // the value of Reader.Work at which the path is chosen again
 	stale    bool // another path has been chosen, or a sort needs more rows, so the streams have to start again
@@ -62,6 +64,7 @@ func (r *Reader) begin(q Request) *lookup {
 	l := r.spares[len(r.spares)-1]
 	r.spares = r.spares[:len(r.spares)-1]
 	l.Reader, l.source, l.parent, l.after, l.want, l.most = r, q.Source, q.Parent, q.After, q.Want, q.Most
+	l.begins = q.Begins
 	l.covers, l.accepted, l.began, l.stale, l.gaveUp = q.Source.Covers, 0, r.Work, false, false
 	l.judged, l.judging = 0, 0
 	if l.batch = r.Tuning.SortBatch; l.batch == 0 {
@@ -92,7 +95,7 @@ func (l *lookup) release() {
 		l.keys, l.ranges, l.streams = nil, nil, nil
 	}
 	l.path, l.keys, l.ranges = l.path[:0], l.keys[:0], l.ranges[:0]
-	l.drivers, l.searches, l.parent, l.after = nil, nil, nil, nil
+	l.drivers, l.searches, l.parent, l.after, l.begins = nil, nil, nil, nil, nil
 	l.spares = append(l.spares, l)
 }
 
@@ -140,6 +143,10 @@ func (l *lookup) open() {
 	}
 	for _, leg := range l.path {
 		l.addLeg(leg)
+	}
+	if l.begins != nil {
+		l.accepted = 0
+		l.begins(len(l.path) > 1)
 	}
 	// Ranges that give the order get a stream each. All the others share the last.
 	merged := 0

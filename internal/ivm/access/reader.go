@@ -94,6 +94,11 @@ type Request struct {
 	After  row.Row // if set, only rows after this one are wanted; it must itself pass the source's tests
 	Want   int     // the lookup ends when so many rows have been accepted
 	Most   int     // if not 0, the lookup gives up rather than do more work than this
+
+	// Begins, if set, is called each time that a lookup without an order starts from its first row, which it does again
+	// when it takes another path. The rows accepted before then no longer count. Unless repeats is set, each row comes at
+	// most once until the next call.
+	Begins func(repeats bool)
 }
 
 // Outcome is why a lookup ended.

@@ -27,6 +27,8 @@ export type Order = readonly Sort[];
 /** By default NULL is the largest value, as in Postgres. */
 export const nullsFirst = ([, direction, nulls]: Sort) => (nulls ? nulls === "nulls first" : direction === "desc");
 
+export type AggregateName = "count" | "sum" | "avg" | "min" | "max";
+
 export interface QueryAst {
   readonly from: string;
   /** The junction of a many-to-many relation. Its own `on` joins it to the parent, and the query's joins to it. */
@@ -39,6 +41,10 @@ export interface QueryAst {
   readonly start?: Readonly<Record<string, Operand>>;
   readonly limit?: number;
   readonly related?: Readonly<Record<string, QueryAst>>;
+  /** The answer is this value in the place of the rows. Only a count has no column, and a limit caps it. */
+  readonly aggregate?: readonly [name: AggregateName, column?: string];
+  /** The answer has the aggregate for each group of rows that are equal in these columns. */
+  readonly group?: readonly string[];
   /** The app wants the first row or `undefined`, instead of a list. Nodes are not told. */
   readonly one?: boolean;
   /** It is answered from the replica alone, and never sent to a node. */
@@ -83,7 +89,7 @@ export function totalOrder(order: Order | undefined, key: readonly string[]): Or
 
 /** Copies a query with each operand replaced, and without what only the client knows. */
 export function mapQuery(query: QueryAst, f: (operand: Operand) => Operand): QueryAst {
-  const { from, via, on, where, order, after, start, limit, related } = query;
+  const { from, via, on, where, order, after, start, limit, related, aggregate, group } = query;
   return {
     from,
     via,
@@ -94,6 +100,8 @@ export function mapQuery(query: QueryAst, f: (operand: Operand) => Operand): Que
     start: start && mapValues(start, f),
     limit,
     related: related && mapValues(related, (child) => mapQuery(child, f)),
+    aggregate,
+    group,
   };
 }
 

@@ -149,7 +149,7 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
     this.rendered = shape(
       answer
         ? { data: answer.data, status: "complete" }
-        : { data: noAnswer(query.ast.one), status: query.ast.local ? "local" : "partial" },
+        : { data: noAnswer(query.ast), status: query.ast.local ? "local" : "partial" },
     );
     if (!answer) return;
     this.#superseded = superseded.get(snapshot!) ?? new Set();

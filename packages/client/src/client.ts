@@ -200,11 +200,13 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
       rows: screen.replica.size,
       leader: group.leading,
       queries: Array.from(screen.watches.all, (watch) => watch.inspect()),
-      tables: screen.replica.tables.map((table) => ({
-        name: table.layout.name,
-        rows: table.rows.size,
-        read: (limit) => [...table.rows.values()].slice(0, limit).map((row) => table.valueOf(row)),
-      })),
+      tables: screen.replica.tables
+        .filter((table) => table.layout.id || table.rows.size)
+        .map((table) => ({
+          name: table.layout.name,
+          rows: table.rows.size,
+          read: (limit) => [...table.rows.values()].slice(0, limit).map((row) => table.valueOf(row)),
+        })),
       writes: screen.pending.map(({ body }) => contentsOf(body)),
     }),
     setOffline: (offline) => group.setOffline(offline),

@@ -19,7 +19,7 @@ function mapKeys<V>(object: Readonly<Record<string, V>>, f: (name: string) => st
 
 /** Every part of the query language that names a table or a column must be translated here, or in `sqlCondition`. */
 export function sqlQuery(schema: Schema, query: DeclarationAst, parent = ""): DeclarationAst {
-  const { from, via, on, where, order, orders, after, start, related } = query;
+  const { from, via, on, where, order, orders, after, start, related, aggregate, group } = query;
   const column = (name: string) => sqlColumn(schema, from, name);
   const sorts = (order: Order) => order.map(([name, ...rest]) => [column(name), ...rest] as const);
   return {
@@ -33,6 +33,8 @@ export function sqlQuery(schema: Schema, query: DeclarationAst, parent = ""): De
     after: after && mapKeys(after, column),
     start: start && mapKeys(start, column),
     related: related && mapValues(related, (child) => sqlQuery(schema, child, from)),
+    aggregate: aggregate?.[1] ? [aggregate[0], column(aggregate[1])] : aggregate,
+    group: group?.map(column),
   };
 }
 

@@ -345,13 +345,17 @@ export class QueryBuilder<
     return this.#with({ limit: 1, one: true }) as never;
   }
 
-  /** Gives each row a field with the rows of a relation, which `refine` may filter, order, limit and nest. */
-  related<N extends RelationName<S, T>, Q extends AnyQuery = Child<S, T, N>>(
+  /**
+   * Gives each row a field with the rows of a relation, which `refine` may filter, order, limit, nest or aggregate. The field
+   * has the relation's name unless you give another.
+   */
+  related<N extends RelationName<S, T>, Q extends AnyQuery = Child<S, T, N>, F extends string = N>(
     relation: N,
     refine?: (rows: Child<S, T, N>) => Q,
-  ): QueryBuilder<S, T, Flat<Omit<R, N> & { readonly [K in N]: Answer<Q> }>, One> {
+    field?: F,
+  ): QueryBuilder<S, T, Flat<Omit<R, F> & { readonly [K in NoInfer<F>]: Answer<Q> }>, One> {
     const child = follow(this.#schema, this.ast.from, relation, refine, true);
-    return this.#with({ related: { ...this.ast.related, [relation]: child } }) as never;
+    return this.#with({ related: { ...this.ast.related, [field ?? relation]: child } }) as never;
   }
 
   #with(change: Partial<DeclarationAst>): this {

@@ -9,7 +9,7 @@ import type { Moves, Replica } from "./replica/replica.ts";
 import type { App } from "./screen.ts";
 import type { Verdict } from "./sync/patch.ts";
 import { MAX_BODY_BYTES, bodyOf, isOverloaded, type Interest } from "./sync/queries.ts";
-import { Plan } from "./view/plan.ts";
+import { Plan, extensions } from "./view/plan.ts";
 import { View, noAnswer } from "./view/view.ts";
 
 /** Long enough for a component to mount after rendering, or to mount again, without its query closing in between. */
@@ -37,6 +37,9 @@ class Watch implements Live<Result<unknown>> {
   readonly #owner: Watches;
   /** False for a preload, which has a status but no answer. */
   readonly #answered: boolean;
+  readonly #aggregates: boolean;
+  /** It has an aggregate, and has been complete. From then on, an aggregate that the node sends nothing for has no rows. */
+  #counted = false;
   #view: View | undefined;
   #result: Result<unknown>;
   readonly #madeAt = performance.now();
@@ -50,9 +53,12 @@ class Watch implements Live<Result<unknown>> {
     this.ast = ast;
     this.wire = toWire(sqlQuery(owner.app.schema, ast));
     this.#answered = answered;
-    this.#result = { data: noAnswer(ast.one), status: "partial" };
+    this.#result = { data: noAnswer(ast), status: "partial" };
     if (fromText(bodyOf(this.wire)).length > MAX_BODY_BYTES - 32)
       this.refusal = { code: "too_large", message: "the query is over 1 MiB" };
+    this.#aggregates = this.wire.text.includes('"aggregate":[');
+    if (this.#aggregates && !extensions.aggregate)
+      this.refusal = { code: "bad_query", message: "make aggregates with @levada/client/aggregates" };
   }
 
   get current(): Result<unknown> {
@@ -72,15 +78,16 @@ class Watch implements Live<Result<unknown>> {
   /** Without moves, it starts anew. Returns whether the result changed. */
   update({ replica, claims, verdicts }: Shown, moves?: Moves): boolean {
     const started = performance.now();
-    if (!moves) this.#view = this.#answered ? compile(replica, this.ast, claims) : undefined;
-    else if (moves.size > 0) this.#view?.update(moves);
+    const verdict = this.refusal ?? verdicts[this.handle!];
+    if (this.#aggregates && verdict === true && !this.#counted) [this.#counted, moves] = [true, undefined];
+    if (!moves) this.#view = this.#answered ? compile(replica, this.ast, claims, this.#counted) : undefined;
+    else this.#view?.update(moves);
     this.#computeMs += performance.now() - started;
     const was = this.#result;
-    const verdict = this.refusal ?? verdicts[this.handle!];
     const reason = typeof verdict === "object" ? verdict : undefined;
     const refused = reason && !isOverloaded(reason);
     const status = refused ? "refused" : verdict === true ? "complete" : this.ast.local ? "local" : "partial";
-    const data = this.#view && !refused ? this.#view.answer : noAnswer(this.ast.one);
+    const data = this.#view && !refused ? this.#view.answer : noAnswer(this.ast);
     if (data === was.data && status === was.status && reason?.message === was.reason?.message) return false;
     this.#result = reason ? { data, status, reason } : { data, status };
     if (was.status === "complete" && data !== was.data) this.#changes++;
@@ -110,14 +117,15 @@ class Watch implements Live<Result<unknown>> {
 
   close(): void {
     this.handle = this.#view = undefined;
+    this.#counted = false;
   }
 }
 
 /** A query that does not fit the replica has no rows here; the node will say why. */
-function compile(replica: Replica, ast: QueryAst, claims: Claims): View | undefined {
+function compile(replica: Replica, ast: QueryAst, claims: Claims, complete: boolean): View | undefined {
   let plan: Plan;
   try {
-    plan = new Plan(replica, ast, claims);
+    plan = new Plan(replica, ast, claims, undefined, [ast, "", complete]);
   } catch {
     return undefined;
   }

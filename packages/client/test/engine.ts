@@ -4,8 +4,12 @@ import { mapQuery, own, reference, type Operand, type QueryAst } from "../src/as
 import { cell, item, splitCells, type Bytes } from "../src/replica/bytes.ts";
 import { Replica } from "../src/replica/replica.ts";
 import type { Json } from "../src/schema.ts";
-import { Plan } from "../src/view/plan.ts";
+import { compileAggregate } from "../src/view/aggregate.ts";
+import { Plan, extensions } from "../src/view/plan.ts";
 import { View } from "../src/view/view.ts";
+import { spellAggregate } from "../../testing/aggregates.ts";
+
+extensions.aggregate = compileAggregate;
 
 export type Values = Record<string, Json>;
 
@@ -77,6 +81,7 @@ export class Bench {
   }
 
   spell(query: QueryAst, answer: unknown): string {
+    if (query.aggregate) return spellAggregate(query, answer);
     const names = Object.keys(query.related ?? {}).sort();
     const spellRow = (row: Values) =>
       this.#labels.get(this.#contents(query.from, row)) +

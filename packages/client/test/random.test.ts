@@ -47,26 +47,32 @@ function run({ seed, schema, rows: cells, checks }: Case): void {
   });
 }
 
-test("random cases, answered afresh and incrementally", { timeout: 240_000 + seeds * 500 }, async ({ annotate }) => {
-  const folder = await mkdtemp(`${tmpdir()}/levada-cases-`);
-  onTestFinished(() => rm(folder, { recursive: true }));
-  const args = [
-    "test",
-    "./internal/oracle",
-    "-vet=off",
-    "-timeout=0",
-    "-run=RandomCases",
-    `-seeds=${seeds}`,
-    `-dump=${folder}/cases`,
-  ];
-  await promisify(execFile)("go", args, { cwd: root });
-  let [cases, checks] = [0, 0];
-  for await (const line of createInterface(createReadStream(`${folder}/cases`))) {
-    const next = parseExactly<Case>(line);
-    run(next);
-    cases++;
-    checks += next.checks.length;
-  }
-  expect(cases).toBe(seeds);
-  await annotate(`${cases} cases, ${checks} questions`);
-});
+const options = { timeout: 240_000 + seeds * 500 };
+
+test.for(["Cases", "Aggregates"])(
+  "Random%s, answered afresh and incrementally",
+  options,
+  async (kind, { annotate }) => {
+    const folder = await mkdtemp(`${tmpdir()}/levada-cases-`);
+    onTestFinished(() => rm(folder, { recursive: true }));
+    const args = [
+      "test",
+      "./internal/oracle",
+      "-vet=off",
+      "-timeout=0",
+      `-run=Random${kind}`,
+      `-seeds=${seeds}`,
+      `-dump=${folder}/cases`,
+    ];
+    await promisify(execFile)("go", args, { cwd: root });
+    let [cases, checks] = [0, 0];
+    for await (const line of createInterface(createReadStream(`${folder}/cases`))) {
+      const next = parseExactly<Case>(line);
+      run(next);
+      cases++;
+      checks += next.checks.length;
+    }
+    expect(cases).toBe(seeds);
+    await annotate(`${cases} cases, ${checks} questions`);
+  },
+);

@@ -10,6 +10,7 @@ import {
   totalOrder,
 } from "@levada/client";
 import type { Claims, ColumnType, ConditionAst, Json, Operand, QueryAst, Schema, Test } from "@levada/client";
+import { checkAggregate } from "@levada/client/aggregates";
 import { Parameters, Source, type Statement } from "./statement.ts";
 import { arrayText, fromJson, readingCast, toText } from "./values.ts";
 
@@ -21,6 +22,7 @@ export function select(schema: Schema, query: QueryAst, claims: Claims): Stateme
 
 /** Each row is a list: its columns in the schema's order, and then the answer of each relation. */
 export function readAnswer(schema: Schema, query: QueryAst, answer: Json): unknown {
+  if (query.aggregate) return readAggregate(schema, query, answer as Json[][]);
   const columns = Object.entries(schema[query.from]!.columns);
   const related = Object.entries(query.related ?? {});
   const rows = (answer as Json[][]).map((cells) =>
@@ -30,6 +32,29 @@ export function readAnswer(schema: Schema, query: QueryAst, answer: Json): unkno
     ]),
   );
   return query.one ? rows[0] : rows;
+}
+
+/** Each group is a list: its columns, the aggregate, and how many values that is of. */
+function readAggregate(schema: Schema, { from, aggregate, group }: QueryAst, answer: Json[][]): unknown {
+  const { columns } = schema[from]!;
+  const [name, column] = aggregate!;
+  const valueOf = ([value, count]: Json[]) => {
+    if (value === null || name === "count") return value;
+    if (name === "avg") return Number(value) / Number(count);
+    if (name === "sum") return columns[column!]!.kind === "int" ? BigInt(value as string) : value;
+    return fromJson(columns[column!]!, value!);
+  };
+  if (!group) return valueOf(answer[0]!);
+  return answer.map((cells) => ({
+    ...Object.fromEntries(group.map((name, i) => [name, fromJson(columns[name]!, cells[i]!)])),
+    [name]: valueOf(cells.slice(group.length)),
+  }));
+}
+
+/** A column in the form that `fromJson` reads. */
+function readable(rows: Source, column: string): string {
+  const type = rows.type(column);
+  return `to_json(${type.kind === "other" ? rows.printed(column) : rows.column(column) + readingCast(type)})`;
 }
 
 class Compiler {
@@ -45,11 +70,9 @@ class Compiler {
 
   answer(query: QueryAst, parent?: Source): string {
     const rows = this.#source(query);
+    if (query.aggregate ?? query.group) return this.#aggregate(query, rows, parent);
     const cells = [
-      ...Object.entries(rows.table.columns).map(
-        ([name, type]) =>
-          `to_json(${type.kind === "other" ? rows.printed(name) : rows.column(name) + readingCast(type)})`,
-      ),
+      ...Object.keys(rows.table.columns).map((name) => readable(rows, name)),
       ...Object.values(query.related ?? {}).map((child) => this.answer(child, rows)),
     ];
     for (const [column] of query.order ?? []) checkUse(column, rows.type(column), "order");
@@ -59,6 +82,23 @@ class Compiler {
     );
     const body = `${this.#from(query, rows, parent)} ORDER BY ${order.join(", ")}${this.#limit(query)}`;
     return `to_json(ARRAY(SELECT to_json(ARRAY[${cells.join(", ")}]) ${body}))`;
+  }
+
+  #aggregate(query: QueryAst, rows: Source, parent?: Source): string {
+    checkAggregate(query, (column) => rows.type(column));
+    const [name, column] = query.aggregate!;
+    const first = (of: string, direction = "ASC") =>
+      `(array_agg(${readable(rows, of)} ORDER BY ${rows.ordered(of)} ${direction} NULLS LAST))[1]`;
+    const value = !column
+      ? ["to_json(count(*))"]
+      : name === "min" || name === "max"
+        ? [first(column, name === "min" ? "ASC" : "DESC")]
+        : [`to_json(trim_scale(sum(${rows.column(column)})::numeric)::text)`, `to_json(count(${rows.column(column)}))`];
+    const cells = [...(query.group ?? []).map((of) => first(of)), ...value];
+    const by = query.group?.map((of) => rows.ordered(of)).join(", ");
+    const counted = `(SELECT * ${this.#from(query, rows, parent)}${this.#limit(query)}) AS ${rows.alias}`;
+    const groups = by ? ` GROUP BY ${by} ORDER BY ${by}` : "";
+    return `to_json(ARRAY(SELECT to_json(ARRAY[${cells.join(", ")}]) FROM ${counted}${groups}))`;
   }
 
   #source(query: QueryAst): Source {
@@ -129,6 +169,7 @@ class Compiler {
     if ("not" in condition) return `(NOT ${this.#condition(condition.not, rows)})`;
     if ("exists" in condition) {
       const child = condition.exists;
+      if (child.aggregate) throw new TypeError("an exists cannot be an aggregate");
       return `EXISTS (SELECT ${this.#from(child, this.#source(child), rows)}${this.#limit(child)})`;
     }
     const [subject, test, operand] = condition;

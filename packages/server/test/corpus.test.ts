@@ -3,6 +3,7 @@ import { readdirSync, readFileSync } from "node:fs";
 import type { ColumnSchema, Json, Kind, QueryAst, TableSchema } from "@levada/client";
 import pg from "pg";
 import { afterAll, beforeAll, expect, test } from "vitest";
+import { spellAggregate } from "../../testing/aggregates.ts";
 import { root, startDev, type Dev } from "../../testing/dev.ts";
 import { change } from "../src/change.ts";
 import { readAnswer, select } from "../src/select.ts";
@@ -101,7 +102,9 @@ class Script {
   }
 }
 
-function labels({ related = {} }: QueryAst, rows: unknown): string {
+function labels(query: QueryAst, rows: unknown): string {
+  if (query.aggregate) return spellAggregate(query, rows);
+  const { related = {} } = query;
   const names = Object.keys(related).sort();
   return (rows as Record<string, string>[])
     .map((row) => row["#"] + names.map((name) => `(${name}: ${labels(related[name]!, row[name])})`).join(""))

@@ -22,15 +22,31 @@ export interface Change {
   readonly puts: Bytes;
 }
 
+/** The table in whose rows a node sends aggregates. Every layout has it, though no node says so. */
+const aggregates = {
+  id: 0,
+  name: "levada.aggregates",
+  key: [0, 1],
+  columns: ["of", "group", "rows", "values", "value"].map((name) => ({
+    name,
+    type: { kind: name.endsWith("s") ? "int" : "bytes", name: "" },
+  })),
+};
+
 export function parseLayout(layout: string): readonly TableLayout[] {
-  return JSON.parse(layout).tables;
+  return [...JSON.parse(layout).tables, aggregates];
 }
 
 /** A layout for showing writes on a device that has never reached a node. */
 export function guessLayout(schema: Schema): string {
-  const tables = Object.entries(schema).map(([name, table], id): TableLayout => {
+  const tables = Object.entries(schema).map(([name, table], i): TableLayout => {
     const columns = Object.entries(table.columns).map(([name, type]) => ({ name, type, nullable: type.nullable }));
-    return { id, name, columns, key: table.key.map((key) => columns.findIndex((column) => column.name === key)) };
+    return {
+      id: i + 1,
+      name,
+      columns,
+      key: table.key.map((key) => columns.findIndex((column) => column.name === key)),
+    };
   });
   return JSON.stringify({ tables });
 }

@@ -17,6 +17,7 @@ const BULK_BYTES = 256 << 10;
 
 export class Replica {
   readonly layout: string;
+  readonly schema: Schema;
   /** Of the confirmed rows. */
   digest = 0;
   readonly #byNameOrId = new Map<string | number, Table>();
@@ -28,6 +29,7 @@ export class Replica {
   /** With a schema, its tables and columns go by that schema's names for them. */
   constructor(layout: string, schema: Schema = {}) {
     this.layout = layout;
+    this.schema = schema;
     this.tables = appLayout(schema, parseLayout(layout)).map((table) => new Table(table));
     for (const table of this.tables) this.#byNameOrId.set(table.layout.id, table).set(table.layout.name, table);
   }
@@ -110,8 +112,13 @@ export class Replica {
     return undone(this.#edits ?? [], read);
   }
 
+  /** Runs `read` on the rows without the guesses. */
+  asConfirmed<T>(read: () => T): T {
+    return undone(this.#guesses, read);
+  }
+
   forEachConfirmed(visit: (table: number, row: Bytes) => void): void {
-    undone(this.#guesses, () => {
+    this.asConfirmed(() => {
       for (const table of this.tables) for (const row of table.rows.values()) visit(table.layout.id, row.bytes);
     });
   }

@@ -1,9 +1,11 @@
 /** A query or subquery, checked against a replica's layout and compiled to closures. */
 import { nullsFirst, own, totalOrder, type ConditionAst, type QueryAst } from "../ast.ts";
+import { fromText } from "../replica/bytes.ts";
 import { compare, type Sortable } from "../replica/decode.ts";
 import { checkJoin, checkUse } from "../replica/equality.ts";
 import type { Move, Moves, Replica } from "../replica/replica.ts";
 import type { Row, Table } from "../replica/table.ts";
+import type { compileAggregate, Place } from "./aggregate.ts";
 import { compileTest, operandValue, type ClaimValues, type Predicate } from "./test.ts";
 
 // So few candidates are not worth building another index for.
@@ -21,6 +23,9 @@ function conjuncts(condition: ConditionAst): ConditionAst[] {
   return typeof condition === "object" && "and" in condition ? condition.and.flatMap(conjuncts) : [condition];
 }
 
+/** What only some apps load. Making an aggregate sets it. */
+export const extensions: { aggregate?: typeof compileAggregate } = {};
+
 export class Plan {
   readonly table: Table;
   /** The join: each of `columns` must equal the parent's column at the same place in `parentColumns`. */
@@ -31,6 +36,8 @@ export class Plan {
   readonly related: readonly (readonly [name: string, plan: Plan])[];
   /** It is the junction of a many-to-many relation, and shows the rows of its one relation in the place of its own. */
   readonly junction: boolean;
+  /** Set if its answer for a parent is an aggregate, and not a list. */
+  readonly aggregate: ReturnType<typeof compileAggregate> | undefined;
   /** The whole condition, but for the join. */
   readonly matches: Predicate;
   /** That part of the condition which reads no other row. */
@@ -38,17 +45,17 @@ export class Plan {
   readonly #order: readonly { column: number; sign: number; nullSign: number }[];
   readonly #equalities: (readonly [column: number, value: Sortable])[] = [];
   readonly #exists: Plan[] = [];
-  readonly #replica: Replica;
+  readonly replica: Replica;
   readonly #claims: ClaimValues;
 
   /** Throws if the query does not fit the replica. */
-  constructor(replica: Replica, query: QueryAst, claims: ClaimValues, parent?: Table) {
+  constructor(replica: Replica, query: QueryAst, claims: ClaimValues, parent?: Table, place: Place = [query, ""]) {
     const { via, ...target } = query;
     if (via) query = { ...via, one: query.one, related: { target } };
     if (via && !parent) throw new TypeError("only a subquery has a junction");
     this.junction = Boolean(via);
     const table = (this.table = replica.table(query.from));
-    this.#replica = replica;
+    this.replica = replica;
     this.#claims = claims;
     this.one = query.one ?? false;
     this.limit = query.limit ?? Infinity;
@@ -80,7 +87,11 @@ export class Plan {
     }
     this.mayMatch = all(local);
     this.matches = all([...local, ...joined]);
-    this.related = Object.entries(query.related ?? {}).map(([name, q]) => [name, new Plan(replica, q, claims, table)]);
+    this.related = Object.entries(query.related ?? {}).map(([name, q]) => [
+      name,
+      new Plan(replica, q, claims, table, via ? place : [place[0], `${place[1]}\0${fromText(name)}`, place[2]]),
+    ]);
+    this.aggregate = (target.aggregate ?? target.group) && extensions.aggregate!(this, { ...target, via }, place);
   }
 
   #condition(condition: ConditionAst, negated: boolean): Predicate {
@@ -90,8 +101,9 @@ export class Plan {
     if ("or" in condition) return (negated ? all : any)(condition.or.map((part) => this.#condition(part, negated)));
     if (!("exists" in condition)) return compileTest(this.table, condition, negated, this.#claims);
     const { via, ...target } = condition.exists;
+    if (target.aggregate) throw new TypeError("an exists cannot be an aggregate");
     const child = new Plan(
-      this.#replica,
+      this.replica,
       via ? { ...via, where: { exists: target } } : target,
       this.#claims,
       this.table,

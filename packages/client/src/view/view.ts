@@ -2,6 +2,7 @@
  * Keeps one query's answer. A change costs the windows that it touches and the lists above them. Whatever did not
  * change keeps its identity, so that a UI can skip it.
  */
+import type { QueryAst } from "../ast.ts";
 import type { Sortable } from "../replica/decode.ts";
 import type { Move, Moves } from "../replica/replica.ts";
 import { combine, type Row } from "../replica/table.ts";
@@ -30,6 +31,8 @@ interface List {
   readonly entries: Map<Row, Entry>;
   round: number;
   values: readonly object[];
+  /** The answer, if the plan is an aggregate. Its window is then empty. */
+  total: unknown;
   /** If a list is stale, so are all those above it. */
   stale: boolean;
   /** Some list below it is stale, so its entries must be looked into. */
@@ -41,6 +44,8 @@ interface Level {
   readonly plan: Plan;
   readonly lists: Map<Sortable, List>;
   readonly below: readonly Level[];
+  /** Its totals may have the effect of a pending write, which can be settled without moving any row. */
+  guessed?: boolean;
 }
 
 const empty: readonly object[] = Object.freeze([]);
@@ -57,6 +62,7 @@ function listFor(level: Level, parent: Row | undefined): List {
   let list = level.lists.get(id);
   if (!list) {
     const window = new Window(level.plan, parent);
+    level.guessed ||= level.plan.replica.mark > 0;
     level.lists.set(
       id,
       (list = {
@@ -67,6 +73,7 @@ function listFor(level: Level, parent: Row | undefined): List {
         entries: new Map(),
         round: 0,
         values: empty,
+        total: level.plan.aggregate?.(parent),
         stale: true,
         staleBelow: false,
       }),
@@ -102,10 +109,24 @@ function place({ plan, lists }: Level, affected: readonly Move[]): void {
   for (const list of shrunk) if (list.window.short) refill(list);
 }
 
+function recount(level: Level, moves: Moves, affected: readonly Move[]): void {
+  const { aggregate, replica } = level.plan;
+  if (level.guessed || affected.length > 0 || moves.has(replica.table(0))) {
+    for (const list of level.lists.values()) {
+      const total = aggregate!(list.window.parent, list.total);
+      if (Object.is(total, list.total)) continue;
+      list.total = total;
+      markStale(list);
+    }
+  }
+  level.guessed = replica.mark > 0;
+}
+
 function route(level: Level, moves: Moves): void {
   if (level.lists.size === 0) return;
   const affected = level.plan.affected(moves);
-  if (affected.length > BULK_MOVES) level.lists.forEach(refill);
+  if (level.plan.aggregate) recount(level, moves, affected);
+  else if (affected.length > BULK_MOVES) level.lists.forEach(refill);
   else if (affected.length > 0) place(level, affected);
   for (const below of level.below) route(below, moves);
 }
@@ -178,7 +199,7 @@ function answerOf(list: List, gone: Gone): unknown {
       gone.push([list, entry]);
     });
   }
-  return plan.one ? list.values[0] : list.values;
+  return plan.aggregate ? list.total : plan.one ? list.values[0] : list.values;
 }
 
 export class View {
@@ -207,4 +228,5 @@ export class View {
 }
 
 /** The answer that has no rows. */
-export const noAnswer = (one: boolean | undefined): unknown => (one ? undefined : empty);
+export const noAnswer = ({ one, aggregate, group }: QueryAst): unknown =>
+  aggregate && !group ? (aggregate[1] ? null : 0) : one ? undefined : empty;

@@ -9,12 +9,12 @@ export class Window {
   rows: Row[] = [];
   #edge: Row | undefined;
   readonly #plan: Plan;
-  readonly #parent: Row | undefined;
+  readonly parent: Row | undefined;
   readonly #capacity: number;
 
   constructor(plan: Plan, parent: Row | undefined) {
     this.#plan = plan;
-    this.#parent = parent;
+    this.parent = parent;
     this.#capacity = plan.limit + Math.max(plan.limit, LEAST_SPARE);
     this.fill();
   }
@@ -24,7 +24,8 @@ export class Window {
     const plan = this.#plan;
     this.rows = [];
     this.#edge = undefined;
-    for (const row of plan.candidates(this.#parent)) {
+    if (plan.aggregate) return;
+    for (const row of plan.candidates(this.parent)) {
       if (this.#belongs(row) && this.rows.push(row) > 2 * this.#capacity) {
         this.rows.sort(plan.compare);
         this.#trim();
@@ -58,7 +59,7 @@ export class Window {
 
   #belongs(row: Row): boolean {
     const plan = this.#plan;
-    return (!this.#edge || plan.compare(row, this.#edge) <= 0) && plan.joins(row, this.#parent) && plan.matches(row);
+    return (!this.#edge || plan.compare(row, this.#edge) <= 0) && plan.joins(row, this.parent) && plan.matches(row);
   }
 
   #trim(): void {

@@ -1,0 +1,195 @@
+package replica
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// The answer of an aggregate is the node's, from the rows of row.Aggregates, plus what the pending writes add to the
+// held rows and minus what they take from them. A write leaves the pending ones in the patch that brings the node's new
+// answer, so it is never counted twice. Until the node has answered, the held rows are aggregated.
+
+// total is the aggregate of one group.
+type total struct {
+	rows, values int64
+	sum          row.Sum
+	best         row.Cell // of a min or a max
+}
+
+type totals map[string]*total // by row.AggregateGroup
+
+func (ts totals) of(group []byte) *total {
+	if ts[string(group)] == nil {
+		ts[string(group)] = new(total)
+	}
+	return ts[string(group)]
+}
+
+// aggregate returns one row, or one for each group in the order of the grouping columns. Each has those columns, and
+// then one that is named after the function.
+func (r *Replica) aggregate(q *query.Query, parent row.Row, complete bool) []Row {
+	a, ts := q.Aggregate, r.totals(q, parent, complete)
+	if a.Group == nil {
+		ts.of(nil)
+	}
+	answer := answerQuery(q)
+	var rows []Row
+	for group, t := range ts {
+		if t.rows > 0 || a.Group == nil {
+			rows = append(rows, Row{query: answer, data: row.Row(group).Append(t.result(q))})
+		}
+	}
+	sortRows(answer, rows)
+	return rows
+}
+
+func (r *Replica) totals(q *query.Query, parent row.Row, complete bool) totals {
+	ts, sent := r.sentTotals(q, parent)
+	answered := complete || sent > 0
+	capped := q.Limit != query.NoLimit && sent >= q.Limit
+	if answered && (len(r.undo) == 0 || capped) { // nobody knows how far beyond its cap a count is
+		return ts
+	}
+	added, removed := r.matching(q, parent), map[string]bool{}
+	if answered {
+		before := r.withoutPending().matching(q, parent)
+		if len(before) == sent && !maps.Equal(before, added) {
+			clear(ts) // every row is held, so even a min whose row has gone is known
+		} else {
+			for data := range before {
+				removed[data] = !added[data]
+				delete(added, data)
+			}
+		}
+	}
+	for sign, rows := range map[int]map[string]bool{1: added, -1: removed} {
+		for data, counts := range rows {
+			if counts {
+				ts.of(q.Aggregate.AppendGroup(nil, row.Row(data))).add(q, row.Row(data), sign)
+			}
+		}
+	}
+	return ts
+}
+
+// sentTotals returns what the node has sent for a parent, and how many rows that adds up.
+func (r *Replica) sentTotals(q *query.Query, parent row.Row) (ts totals, rows int) {
+	ts = totals{}
+	of := q.AppendOf(nil, q.Aggregate.Name, parent)
+	key := row.Aggregates.Type(row.AggregateOf).AppendSortKey(nil, row.Cell(of), false)
+	for _, data := range r.groups(row.Aggregates, []int{row.AggregateOf})[string(key)] {
+		t := ts.of(data.Cell(row.AggregateGroup))
+		t.rows, t.values = data.Cell(row.AggregateRows).Int(), data.Cell(row.AggregateValues).Int()
+		if value := data.Cell(row.AggregateValue); value != nil {
+			t.take(q, row.Numeric, value, 1)
+		}
+		rows += int(t.rows)
+	}
+	return ts, rows
+}
+
+// matching returns the set of a query's own rows for a parent.
+func (r *Replica) matching(q *query.Query, parent row.Row) map[string]bool {
+	rows := map[string]bool{}
+	for _, candidate := range r.joined(q, parent) {
+		if r.holds(q.Where, q.Table, candidate) {
+			rows[string(candidate)] = true
+		}
+	}
+	return rows
+}
+
+// withoutPending returns a replica of the confirmed rows, for reading only.
+func (r *Replica) withoutPending() *Replica {
+	if r.confirmed == nil {
+		c := &Replica{schema: r.schema, tables: make([]table, len(r.tables)), undo: r.undo}
+		for id, t := range r.tables {
+			c.tables[id].rows = t.rows
+			if slices.ContainsFunc(r.undo, func(e edit) bool { return int(e.table) == id }) {
+				c.tables[id].rows = maps.Clone(t.rows)
+			}
+		}
+		c.Rewind()
+		r.confirmed = c
+	}
+	return r.confirmed
+}
+
+func (t *total) add(q *query.Query, data row.Row, sign int) {
+	t.rows += int64(sign)
+	if a := q.Aggregate; a.Function != query.Count && data.Cell(a.Column) != nil {
+		t.values += int64(sign)
+		t.take(q, q.Table.Type(a.Column).Kind, data.Cell(a.Column), sign)
+	}
+}
+
+// take adds a value, or takes it away. What is left without a min, a max, a NaN or an infinity is not known here, so
+// those stay until the node says.
+func (t *total) take(q *query.Query, kind row.Kind, value row.Cell, sign int) {
+	switch a := q.Aggregate; {
+	case a.Function == query.Min || a.Function == query.Max:
+		if sign > 0 && (t.best == nil || a.Rank(q.Table, value, t.best) < 0) {
+			t.best = value
+		}
+	case sign > 0 || kind == row.Int || value[len(value)-1] <= '9':
+		t.sum.Add(kind, value, sign)
+	}
+}
+
+func (t *total) result(q *query.Query) row.Cell {
+	switch f := q.Aggregate.Function; {
+	case f == query.Count && q.Limit != query.NoLimit:
+		return row.AppendInt(nil, min(max(t.rows, 0), int64(q.Limit)))
+	case f == query.Count:
+		return row.AppendInt(nil, max(t.rows, 0))
+	case t.values <= 0:
+		return nil
+	case f == query.Sum:
+		return t.sum.Numeric()
+	case f == query.Avg:
+		sum, _ := strconv.ParseFloat(string(t.sum.Numeric()), 64) // one that is too large becomes an infinity
+		return row.AppendFloat(nil, sum/float64(t.values))
+	}
+	return t.best
+}
+
+// answerQuery describes the rows of an aggregate's answer.
+func answerQuery(q *query.Query) *query.Query {
+	a, answer := q.Aggregate, &query.Query{Table: new(row.Table)}
+	for i, column := range a.Group {
+		answer.Table.Columns = append(answer.Table.Columns, q.Table.Columns[column])
+		answer.Order = append(answer.Order, row.Sort{Column: i})
+	}
+	value := row.Column{Name: a.Function.String(), Type: *q.Table.Type(a.Column)}
+	switch a.Function {
+	case query.Count:
+		value.Type = row.Type{Kind: row.Int, Name: "int8"}
+	case query.Sum:
+		value.Type = row.Type{Kind: row.Numeric, Name: "numeric"}
+	case query.Avg:
+		value.Type = row.Type{Kind: row.Float, Name: "float8"}
+	}
+	answer.Table.Columns = append(answer.Table.Columns, value)
+	return answer
+}
+
+// asSent spells JSON as package protocol sends it, since the name of an aggregate is a hash of those very bytes.
+func asSent(text json.RawMessage) json.RawMessage {
+	if sent, err := json.Marshal(text); err == nil {
+		return sent
+	}
+	return text
+}
+
+func paramsAsSent(params Values) Values {
+	sent := make(Values, len(params))
+	for name, value := range params {
+		sent[name] = asSent(value)
+	}
+	return sent
+}

@@ -1,0 +1,186 @@
+package ivm
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"unsafe"
+
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// totals is the state of one aggregate operator in one view.
+type totals struct {
+	byWindow map[uint32]*total // by window.id
+	bytes    int               // the sum of their sizes
+}
+
+// total is what an aggregate keeps for one window.
+//
+// Invariant: between runs, its groups add up exactly the window's rows that pass the node's condition, unless atLeast is
+// set. Then they add up some of those rows, and no fewer than the cap.
+type total struct {
+	// whole is the one group of an aggregate without grouping columns. With such columns it stays empty.
+	whole  group
+	groups map[string]*group
+	// keys has those of the rows that are counted, or is nil if a row's own columns say whether it is.
+	keys    map[string]struct{}
+	atLeast bool
+
+	extremes int      // how many values each group of a min or a max keeps
+	touched  []*group // by this run
+	// The groups that this run has begun for the aggregate, and the bytes of their keys. They count towards the budget.
+	filling, fillingBytes int
+	bytes                 int // its size when it was last settled
+}
+
+// A min or a max keeps only the values nearest to its answer, and its window is read again when all of those have gone.
+// It then keeps a share of the rows, so that over time a change costs at most rowsPerExtreme reads, whatever their number.
+const (
+	fewestExtremes = 32
+	rowsPerExtreme = 256
+)
+
+// group is the rows of a window that are equal in the grouping columns.
+type group struct {
+	key          string // row.AggregateGroup
+	rows, values int    // see row.AggregateRows and row.AggregateValues
+	sum          *row.Sum
+	// extremes has the best values, in the order of query.Aggregate.Rank. No value that it lacks ranks before its last.
+	extremes []extreme
+	clipped  bool // it may lack some
+
+	shown   *rows.Row
+	touched bool
+}
+
+type extreme struct {
+	value row.Cell
+	rows  int
+}
+
+func (t *total) group(key []byte) *group {
+	g := t.groups[string(key)]
+	if g == nil {
+		if t.groups == nil {
+			t.groups = map[string]*group{}
+		}
+		g = &group{key: string(key)}
+		t.groups[g.key] = g
+		t.filling, t.fillingBytes = t.filling+1, t.fillingBytes+len(key)
+	}
+	return g
+}
+
+func (t *total) touch(g *group) {
+	if !g.touched {
+		g.touched, t.touched = true, append(t.touched, g)
+	}
+}
+
+// all returns every group, in an order that does not depend on Go's hashing.
+func (t *total) all() []*group {
+	all := []*group{&t.whole}
+	for _, g := range t.groups {
+		all = append(all, g)
+	}
+	slices.SortFunc(all, func(a, b *group) int { return cmp.Compare(a.key, b.key) })
+	return all
+}
+
+func (t *total) rows() (n int) {
+	for _, g := range t.groups {
+		n += g.rows
+	}
+	return n + t.whole.rows
+}
+
+// empty takes every row out. Each group keeps the row that it shows, so that one which ends up the same sends nothing.
+func (t *total) empty() {
+	for _, g := range t.all() {
+		t.touch(g)
+		*g = group{key: g.key, shown: g.shown, touched: true}
+	}
+	clear(t.keys)
+}
+
+// isShort reports whether so many rows have left that the total no longer gives the answer.
+func (t *total) isShort(q *query.Query) bool {
+	return t.atLeast && t.whole.rows < q.Limit ||
+		slices.ContainsFunc(t.touched, func(g *group) bool { return g.clipped && g.values > 0 && len(g.extremes) == 0 })
+}
+
+// size estimates the total's memory, apart from the rows that it shows.
+func (t *total) size() int {
+	const perKey, perExtreme = 48, 48
+	groups := 1 + len(t.groups)
+	size := int(unsafe.Sizeof(*t)) + perKey*len(t.keys) + len(t.groups)*(perKey+int(unsafe.Sizeof(t.whole)))
+	return size + perExtreme*max(len(t.whole.extremes), min(t.extremes, groups-1)*4)
+}
+
+// add puts a row in the group, or takes it out. It returns the work beyond that of reading the row.
+func (g *group) add(q *query.Query, cells row.Row, in bool, mostExtremes int) (work int) {
+	a, sign := q.Aggregate, -1
+	if in {
+		sign = 1
+	}
+	if g.rows += sign; a.Function == query.Count {
+		return 0
+	}
+	value := cells.Cell(a.Column)
+	if value == nil {
+		return 0
+	}
+	if g.values += sign; a.Function == query.Min || a.Function == query.Max {
+		g.addExtreme(q, value, sign, mostExtremes)
+		return len(value) / bytesPerWork
+	}
+	if g.sum == nil {
+		g.sum = new(row.Sum)
+	}
+	g.sum.Add(q.Table.Type(a.Column).Kind, value, sign)
+	const digitsPerWork = 32
+	return g.sum.Digits() / digitsPerWork
+}
+
+func (g *group) addExtreme(q *query.Query, value row.Cell, sign, most int) {
+	rank := func(e extreme, value row.Cell) int { return q.Aggregate.Rank(q.Table, e.value, value) }
+	if g.values == 0 {
+		g.extremes, g.clipped = nil, false
+		return
+	}
+	if n := len(g.extremes); (g.clipped || n >= most) && (n == 0 || rank(g.extremes[n-1], value) < 0) {
+		g.clipped = true
+		return
+	}
+	i, found := slices.BinarySearchFunc(g.extremes, value, rank)
+	if !found {
+		g.extremes = slices.Insert(g.extremes, i, extreme{value: bytes.Clone(value)})
+	}
+	if g.extremes[i].rows += sign; g.extremes[i].rows == 0 {
+		g.extremes = slices.Delete(g.extremes, i, i+1)
+	} else if len(g.extremes) > most {
+		g.extremes, g.clipped = slices.Delete(g.extremes, most, len(g.extremes)), true
+	}
+}
+
+// appendCells adds the cells that follow row.AggregateOf to the group's row.
+func (g *group) appendCells(dst row.Row, q *query.Query) row.Row {
+	count := g.rows
+	if q.Limit != query.NoLimit {
+		count = min(count, q.Limit)
+	}
+	var value row.Cell
+	switch {
+	case g.values == 0:
+	case g.sum != nil:
+		value = g.sum.Numeric()
+	default:
+		value = g.extremes[0].value
+	}
+	var room [8]byte
+	dst = dst.Append(append(row.Cell{}, g.key...)).Append(row.AppendInt(room[:0], int64(count)))
+	return dst.Append(row.AppendInt(room[:0], int64(g.values))).Append(value)
+}

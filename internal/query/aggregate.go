@@ -1,0 +1,198 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Function is what an aggregate computes.
+type Function uint8
+
+// The functions. Each means what it does in SQL, and Count is count(*).
+const (
+	Count Function = iota
+	Sum
+	Avg
+	Min
+	Max
+)
+
+var functionNames = []string{"count", "sum", "avg", "min", "max"}
+
+func (f Function) String() string { return functionNames[f] }
+
+// Aggregate turns a query, or a relation, from a list of rows into one value, or into one value for each group of rows.
+// A node sends only those values, as rows of row.Aggregates. Only a count without groups can have a Limit, which caps it.
+type Aggregate struct {
+	Function Function
+	Column   int   // unless the function is Count
+	Group    []int // the columns to group by
+
+	// Name starts the key of each of its rows. It is a hash of the query as the client sent it, and of the aggregate's
+	// place there, so the client can work it out too. In a generic form it is an argument, and NameIn returns it.
+	Name []byte
+	slot int
+}
+
+// NameIn returns the Name of an aggregate of a generic form.
+func (a *Aggregate) NameIn(args *row.Split) []byte { return args.Cell(a.slot) }
+
+// Columns returns the columns that the aggregate reads.
+func (a *Aggregate) Columns() []int {
+	switch {
+	case a == nil:
+		return nil
+	case a.Function == Count:
+		return a.Group
+	}
+	return append(slices.Clip(a.Group), a.Column)
+}
+
+// AppendOf adds to dst the cell row.AggregateOf for a parent row.
+func (q *Query) AppendOf(dst row.Row, name []byte, parent row.Row) row.Row {
+	dst = append(dst, name...)
+	for _, j := range q.On {
+		dst = dst.Append(parent.Cell(j.Parent))
+	}
+	return dst
+}
+
+// AppendGroup adds to dst the cell row.AggregateGroup for a row.
+func (a *Aggregate) AppendGroup(dst, cells row.Row) row.Row {
+	for _, column := range a.Group {
+		dst = dst.Append(cells.Cell(column))
+	}
+	return dst
+}
+
+// Rank orders the values of a Min or a Max, with the result first. Equal values that are spelled differently, such as
+// 1.0 and 1.00, are ordered by their bytes, so that every node picks the same.
+func (a *Aggregate) Rank(t *row.Table, x, y row.Cell) int {
+	order := t.Type(a.Column).Compare(x, y)
+	if a.Function == Max {
+		order = -order
+	}
+	return cmp.Or(order, bytes.Compare(x, y))
+}
+
+// parseAggregate returns nil for a query that has none. The rest of q has been parsed.
+func parseAggregate(fields map[string]any, q *Query, parent *row.Table) (*Aggregate, error) {
+	if fields["aggregate"] == nil && fields["group"] == nil {
+		return nil, nil
+	}
+	a, err := parseFunction(fields["aggregate"], q.Table)
+	if err != nil {
+		return nil, fmt.Errorf("aggregate: %w", err)
+	}
+	names, ok := fields["group"].([]any)
+	if fields["group"] != nil && (!ok || len(names) == 0) {
+		return nil, errors.New("group must be a list of columns")
+	}
+	for _, name := range names {
+		column, err := findColumn(q.Table, name, func(t *row.Type) error {
+			return cmp.Or(t.CheckEquality(), t.CheckOrder(), checkOneSpelling(t))
+		})
+		if err != nil {
+			return nil, fmt.Errorf("group: %w", err)
+		} else if name == a.Function.String() || slices.Contains(a.Group, column) {
+			return nil, fmt.Errorf("group: the answer would have two fields called %q", name)
+		}
+		a.Group = append(a.Group, column)
+	}
+	for _, j := range q.On {
+		if err := cmp.Or(checkOneSpelling(q.Table.Type(j.Child)), checkOneSpelling(parent.Type(j.Parent))); err != nil {
+			return nil, fmt.Errorf("on: %s.%s %w", q.Table.Name, q.Table.Columns[j.Child].Name, err)
+		}
+	}
+	switch {
+	case fields["related"] != nil:
+		return nil, errors.New("an aggregate has no rows, so it cannot have related rows")
+	case q.Limit != NoLimit && (a.Function != Count || a.Group != nil):
+		return nil, errors.New("of the aggregates, only a count without groups can have a limit")
+	}
+	return a, nil
+}
+
+func parseFunction(tree any, t *row.Table) (a *Aggregate, err error) {
+	words, _ := tree.([]any)
+	function := slices.IndexFunc(functionNames, func(name string) bool { return len(words) > 0 && words[0] == name })
+	if function < 0 || len(words) != 1+min(function, 1) {
+		return nil, errors.New(`it must be ["count"], or "sum", "avg", "min" or "max" with a column, as in ["sum", "price"]`)
+	}
+	switch a = (&Aggregate{Function: Function(function)}); a.Function {
+	case Sum, Avg:
+		a.Column, err = findColumn(t, words[1], checkSummable)
+	case Min, Max:
+		a.Column, err = findColumn(t, words[1], (*row.Type).CheckOrder)
+	}
+	return a, err
+}
+
+func checkSummable(t *row.Type) error {
+	if t.Kind != row.Int && t.Kind != row.Numeric {
+		return fmt.Errorf("is of the type %s, and only integers and numerics can be added up exactly", t.Name)
+	}
+	return nil
+}
+
+// checkOneSpelling is for the columns whose cells go into the key of an aggregate's row.
+func checkOneSpelling(t *row.Type) error {
+	if !t.Canonical() {
+		return fmt.Errorf("is of the type %s, whose equal values can be spelled differently, "+
+			"so an aggregate cannot be grouped or joined by it", t.Name)
+	}
+	return nil
+}
+
+var (
+	errAggregateInExists = errors.New("exists: its subquery cannot be an aggregate")
+	errAggregateVia      = errors.New("via: a many-to-many relation cannot be an aggregate; aggregate its junction table instead")
+)
+
+// nameAggregates gives each aggregate of a query that has just been bound its Name.
+func (t *Template) nameAggregates(root *Query, params Values) {
+	request := bytes.Clone(t.text)
+	for _, name := range slices.Sorted(slices.Values(t.Params)) {
+		request = append(append(request, 0), params[name]...)
+	}
+	var visit func(q *Query, path string)
+	visit = func(q *Query, path string) {
+		if q.Aggregate != nil {
+			q.Aggregate = new(*q.Aggregate)
+			q.Aggregate.Name = binary.BigEndian.AppendUint64(nil, protocol.Fingerprint(path, request))
+		}
+		for _, r := range q.Related {
+			if q.Junction {
+				visit(r.Query, path)
+			} else {
+				visit(r.Query, path+"\x00"+r.Name)
+			}
+		}
+	}
+	visit(root, "")
+}
+
+func (e *encoder) aggregate(a *Aggregate) {
+	if a == nil {
+		e.ints(-1)
+		return
+	}
+	e.ints(int(a.Function), a.Column, len(a.Group))
+	e.ints(a.Group...)
+	e.args = e.args.Append(a.Name)
+}
+
+func (n *numberer) aggregate(a *Aggregate) *Aggregate {
+	if a == nil {
+		return nil
+	}
+	n.slots++
+	return &Aggregate{Function: a.Function, Column: a.Column, Group: a.Group, slot: n.slots - 1}
+}

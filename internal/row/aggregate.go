@@ -1,0 +1,119 @@
+package row
+
+import (
+	"bytes"
+	"math/big"
+	"math/bits"
+	"strings"
+)
+
+// The results of aggregates reach a client as the rows of a table that Postgres does not have, so patches, digests and
+// resuming treat them like any other rows. That table has the id of the ledger, whose own rows no client is ever sent.
+// docs/protocol.md describes its rows, under "Aggregates".
+const (
+	AggregateTable = LedgerTable
+
+	AggregateOf     = 0 // the aggregate's name, followed by the cells that join it to its parent row
+	AggregateGroup  = 1 // the cells of the grouping columns, if there are any
+	AggregateRows   = 2 // how many rows the group has; a group without any is not sent
+	AggregateValues = 3 // how many of those are not NULL in the aggregated column
+	AggregateValue  = 4 // their sum as a numeric, or the cell of the least or greatest; NULL if there is none
+)
+
+// Aggregates describes that table.
+var Aggregates = NewSchema([]*Table{newAggregates()}).Tables[AggregateTable]
+
+func newAggregates() *Table {
+	blob, count := Type{Kind: Bytes, Name: "bytea"}, Type{Kind: Int, Name: "int8"}
+	return &Table{Name: "levada.aggregates", Key: []int{AggregateOf, AggregateGroup}, Columns: []Column{
+		{Name: "of", Type: blob}, {Name: "group", Type: blob}, {Name: "rows", Type: count}, {Name: "values", Type: count},
+		{Name: "value", Type: blob, Nullable: true},
+	}}
+}
+
+// SentTable returns the table of the rows that patches send under an id.
+func (s *Schema) SentTable(id uint32) *Table {
+	if id == AggregateTable {
+		return Aggregates
+	}
+	return s.Tables[id]
+}
+
+// Sum adds up integers or numerics exactly, and can take them away again. The zero Sum is 0. It must not be copied.
+type Sum struct {
+	// Integers are added in 128 bits, which no table can overflow.
+	high int64
+	low  uint64
+	// The finite numerics add up to digits / 10^scale.
+	digits big.Int
+	scale  int
+	// The others are counted.
+	nans, infinities, minusInfinities int
+}
+
+// Add adds a cell of the kind Int or Numeric that is not NULL, or takes it away if sign is -1.
+func (s *Sum) Add(kind Kind, c Cell, sign int) {
+	switch {
+	case kind == Int:
+		v, carry := c.Int(), uint64(0)
+		if sign > 0 {
+			s.low, carry = bits.Add64(s.low, uint64(v), 0)
+		} else {
+			s.low, carry = bits.Sub64(s.low, uint64(v), 0)
+		}
+		s.high += int64(sign) * (v>>63 + int64(carry))
+	case string(c) == "NaN":
+		s.nans += sign
+	case string(c) == "Infinity":
+		s.infinities += sign
+	case string(c) == "-Infinity":
+		s.minusInfinities += sign
+	default:
+		whole, fraction, _ := bytes.Cut(c, []byte("."))
+		var term big.Int
+		term.SetString(string(whole)+string(fraction), 10)
+		if len(fraction) > s.scale {
+			shiftDigits(&s.digits, len(fraction)-s.scale)
+			s.scale = len(fraction)
+		}
+		if shiftDigits(&term, s.scale-len(fraction)); sign < 0 {
+			term.Neg(&term)
+		}
+		s.digits.Add(&s.digits, &term)
+	}
+}
+
+// shiftDigits multiplies n by a power of ten.
+func shiftDigits(n *big.Int, places int) {
+	if places > 0 {
+		n.Mul(n, new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(places)), nil))
+	}
+}
+
+// Digits is about how long the sum of the numerics is, and so what adding to it costs.
+func (s *Sum) Digits() int { return s.scale + s.digits.BitLen()/3 }
+
+// Numeric returns the sum as a numeric's cell. It has no trailing zeros after its point, so it does not depend on values
+// that have been taken away.
+func (s *Sum) Numeric() Cell {
+	switch {
+	case s.nans > 0 || s.infinities > 0 && s.minusInfinities > 0:
+		return Cell("NaN")
+	case s.infinities > 0:
+		return Cell("Infinity")
+	case s.minusInfinities > 0:
+		return Cell("-Infinity")
+	}
+	total := big.NewInt(s.high)
+	total.Lsh(total, 64).Add(total, new(big.Int).SetUint64(s.low))
+	shiftDigits(total, s.scale)
+	total.Add(total, &s.digits)
+	digits, negative := strings.CutPrefix(total.String(), "-")
+	digits = strings.Repeat("0", max(s.scale+1-len(digits), 0)) + digits
+	point := len(digits) - s.scale
+	text := strings.TrimSuffix(digits[:point]+"."+strings.TrimRight(digits[point:], "0"), ".")
+	if negative {
+		text = "-" + text
+	}
+	return Cell(text)
+}

@@ -1,0 +1,103 @@
+/**
+ * Counts, sums and the like, which stay current without their rows being synced. They are a separate import so that an app
+ * without any does not load their code.
+ *
+ *     count(q.issue.where("status", "=", 0))
+ *     q.issue.limit(50).related("comments", (comments) => count(comments), "commentCount")
+ *     sum(q.issue, "points", { by: ["assignee_id"] })
+ */
+import type { AggregateName, QueryAst } from "./ast.ts";
+import type { AnyQuery, Query, QueryBuilder, Register } from "./query.ts";
+import type { ColumnName, Flat, Row, Schema, TableName } from "./schema.ts";
+import { compileAggregate } from "./view/aggregate.ts";
+import { extensions } from "./view/plan.ts";
+
+export { checkAggregate } from "./view/aggregate.ts";
+
+/** A query whose answer is computed from its rows. It can be declared and opened, or given to `related`. */
+export interface Aggregate<Data> extends AnyQuery<Data> {
+  /** Only a type, which keeps an undeclared query from being a `Query`. */
+  readonly declared?: Register extends { anyQuery: true }
+    ? true
+    : "declare it with defineQueries, or end it with .local()";
+  /** Aggregates the rows that are on the device, and asks the node for nothing. */
+  local(): Query<Data>;
+}
+
+/** With this, the answer is a list with an entry for each group of rows that are equal in the columns `by`. */
+export interface Grouping<Column> {
+  readonly by: readonly [Column, ...Column[]];
+}
+
+type Rows<S extends Schema, T extends TableName<S>> = QueryBuilder<S, T, unknown, boolean>;
+type Value<S extends Schema, T extends TableName<S>, C> = Row<S, T>[C & keyof Row<S, T>];
+
+type ColumnsOf<S extends Schema, T extends keyof S, Kind> = {
+  [C in ColumnName<S, T>]: S[T]["columns"][C] extends { kind: Kind } ? C : never;
+}[ColumnName<S, T>];
+
+type Summable<S extends Schema, T extends keyof S> = ColumnsOf<S, T, "int" | "numeric">;
+type Ordered<S extends Schema, T extends keyof S> = Exclude<ColumnName<S, T>, ColumnsOf<S, T, "json" | "array">>;
+type Groupable<S extends Schema, T extends keyof S> = Exclude<Ordered<S, T>, ColumnsOf<S, T, "float" | "numeric">>;
+
+/** The value itself, or with groups a list whose entries have the columns `G` and the value in the field `Name`. */
+type Result<S extends Schema, T extends TableName<S>, G extends string, Name extends string, V> = Aggregate<
+  [G] extends [never] ? V : readonly Flat<{ readonly [C in G]: Value<S, T, C> } & { readonly [N in Name]: V }>[]
+>;
+
+function aggregate(rows: AnyQuery, what: readonly [AggregateName, string?], grouping: Grouping<string> | undefined) {
+  extensions.aggregate = compileAggregate;
+  const ast: QueryAst = { ...rows.ast, one: undefined, aggregate: what, group: grouping?.by };
+  return { ast, local: () => ({ ast: { ...ast, local: true } }) } as never;
+}
+
+/** The number of rows. If the query has a limit, it counts no further: with `limit(100)` you can show "99+". */
+export function count<S extends Schema, T extends TableName<S>, G extends Groupable<S, T> = never>(
+  rows: Rows<S, T>,
+  grouping?: Grouping<G>,
+): Result<S, T, NoInfer<G>, "count", number> {
+  return aggregate(rows, ["count"], grouping);
+}
+
+/** The exact sum of a column: a `bigint` for integers, a string for a `numeric`, and null if there is no value. */
+export function sum<
+  S extends Schema,
+  T extends TableName<S>,
+  C extends Summable<S, T>,
+  G extends Groupable<S, T> = never,
+>(
+  rows: Rows<S, T>,
+  column: C,
+  grouping?: Grouping<G>,
+): Result<S, T, NoInfer<G>, "sum", (C extends ColumnsOf<S, T, "int"> ? bigint : string) | null> {
+  return aggregate(rows, ["sum", column], grouping);
+}
+
+/** The exact sum of a column divided by the number of its values, or null if there is no value. */
+export function avg<S extends Schema, T extends TableName<S>, G extends Groupable<S, T> = never>(
+  rows: Rows<S, T>,
+  column: Summable<S, T>,
+  grouping?: Grouping<G>,
+): Result<S, T, NoInfer<G>, "avg", number | null> {
+  return aggregate(rows, ["avg", column], grouping);
+}
+
+/** The least value of a column, or null if there is none. */
+export function min<
+  S extends Schema,
+  T extends TableName<S>,
+  C extends Ordered<S, T>,
+  G extends Groupable<S, T> = never,
+>(rows: Rows<S, T>, column: C, grouping?: Grouping<G>): Result<S, T, NoInfer<G>, "min", Value<S, T, C> | null> {
+  return aggregate(rows, ["min", column], grouping);
+}
+
+/** The greatest value of a column, or null if there is none. */
+export function max<
+  S extends Schema,
+  T extends TableName<S>,
+  C extends Ordered<S, T>,
+  G extends Groupable<S, T> = never,
+>(rows: Rows<S, T>, column: C, grouping?: Grouping<G>): Result<S, T, NoInfer<G>, "max", Value<S, T, C> | null> {
+  return aggregate(rows, ["max", column], grouping);
+}
