@@ -17,6 +17,8 @@ type columns struct {
 	names []string // empty for a cell that means nothing
 	ids   []uint32
 	fits  map[int32]*fit // by layout; belongs to the timeline's goroutine
+	// unsummed are the names of further columns, which a row has but its content does not cover.
+	unsummed []string
 }
 
 // fit is how a client's columns lie in a layout of Postgres's.
@@ -36,6 +38,21 @@ func columnsOf(t *row.Table) *columns {
 
 func (c *columns) equal(other *columns) bool { return slices.Equal(c.names, other.names) }
 
+// since returns the columns as they apply to a row whose content was summed under older ones. A row that is kept by
+// content can gain a name for a cell that had none, or another one. Only a spot check can tell whether that cell is right.
+func (c *columns) since(old *columns) *columns {
+	common := &columns{names: slices.Clone(c.names), ids: c.ids, fits: map[int32]*fit{}}
+	for i, name := range c.names {
+		if name != "" && !slices.Contains(old.names, name) {
+			common.names[i], common.unsummed = "", append(common.unsummed, name)
+		}
+	}
+	if common.unsummed == nil {
+		return c
+	}
+	return common
+}
+
 // content takes a row that has a cell for each column.
 func (c *columns) content(data row.Row) (sum part.Content) {
 	for i, id := range c.ids {
@@ -52,7 +69,7 @@ func (t *timeline) fit(c *columns, layout int32) *fit {
 	if f := c.fits[layout]; f != nil {
 		return f
 	}
-	lacks := func(name string) bool { return !slices.Contains(c.names, name) }
+	lacks := func(name string) bool { return !slices.Contains(c.names, name) && !slices.Contains(c.unsummed, name) }
 	f := &fit{short: slices.ContainsFunc(t.layouts[layout].Synced, lacks)}
 	for _, name := range c.names {
 		if place := slices.Index(t.layouts[layout].Columns, name); place >= 0 {
@@ -119,6 +136,7 @@ func (t *timeline) stale(r *replica, until measure.Time, current bool) (commits 
 		columns, has := r.schema.columns[h.table], content{sum: h.content}
 		if old, lost := r.older[id]; lost {
 			// A sum cannot be taken apart. Once it is found right, Postgres's cells can stand in for the client's.
+			columns = columns.since(old.columns)
 			at, after := t.around(id, old.version)
 			switch {
 			case t.differs(at, old.columns, has, false):

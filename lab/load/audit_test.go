@@ -102,6 +102,34 @@ func TestRowsAreFollowedThroughMigrations(t *testing.T) {
 	}
 }
 
+// Column a is renamed to z at version 2, and back at 3. The client was sent the row in between, with a cell that had no name.
+// When it resumes by content, the row has the right bytes and is kept, so it regains the column without being sent.
+func TestARowThatIsKeptByContentMayRegainAColumn(t *testing.T) {
+	for last, blamed := range map[string]int{"a=1 b=x": 0, "a=1 b=y": 1} {
+		line := newTimeline(measure.NewTally())
+		for i, text := range []string{"a=1 b=x", "z=1 b=x", last} {
+			names, _, cells := tableOf(text)
+			line.add([]part.Commit{{
+				Version: uint64(i + 1), Layouts: []part.Layout{{Columns: names, Synced: names}},
+				Touches: []part.Touch{
+					{Row: part.NewRowID(part.TableID("t"), keyOf("k")), Op: part.Migrate, Layout: int32(i), Cells: cells}},
+			}})
+		}
+		r := serve(t, []sent{{version: 2, row: "=1 b=x"}})
+		p := &protocol.Patch{
+			First: true, FromVersion: 2, FromStep: 1, Version: 3, ByContent: true, Kept: protocol.NewBitmap(1), Digest: r.digest,
+		}
+		p.Kept.Set(0)
+		next := serve(t, []sent{{version: 3, revision: 1, row: last}}).schema
+		if _, err := r.apply(p, &node{Welcome: protocol.Welcome{Epoch: "e"}, schema: next}); err != nil {
+			t.Fatal(err)
+		}
+		if stale := line.stale(r, measure.Second(9).Start(), true); len(stale) != blamed {
+			t.Errorf("with %s in Postgres, %d commits are blamed, want %d", last, len(stale), blamed)
+		}
+	}
+}
+
 // Column a is rewritten at version 2, and again at 6. Version n is committed in second n.
 func TestAReplicaMayLackOnlyWhatAMigrationIsHiding(t *testing.T) {
 	line := newTimeline(measure.NewTally())
