@@ -48,7 +48,7 @@ export function defineQueries<S extends Schema, D extends Record<string, Declara
     const build = (param: (name: string) => Param<unknown>) =>
       declaration(new Proxy({}, { get: (_, name) => param(String(name)) }) as never).ast;
     const call = (values?: Record<string, unknown>) => ({
-      ast: build((name) => new Param({ name, call: { value: own(values, name) } })),
+      ast: build((name) => new Param({ name, call: { value: givenValue(values, name) } })),
     });
     return Object.assign(call, {
       toJSON: () =>
@@ -60,6 +60,14 @@ export function defineQueries<S extends Schema, D extends Record<string, Declara
         ),
     });
   }) as never;
+}
+
+/**
+ * Reads the field even if it is missing. A reactive object, such as Vue's `reactive({})`, tracks a read but not
+ * `Object.hasOwn`, so without the read a query would not follow a filter that is set for the first time.
+ */
+function givenValue(values: Record<string, unknown> | undefined, name: string): unknown {
+  return values?.[name] === undefined ? undefined : own(values, name);
 }
 
 /** Leaves out what only the client knows. */

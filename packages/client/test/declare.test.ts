@@ -3,6 +3,7 @@ import { execFileSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import { fileURLToPath } from "node:url";
 import { afterAll, beforeAll, beforeEach, expect, expectTypeOf, onTestFinished, test } from "vitest";
+import { computed, reactive } from "vue";
 import WebSocket from "ws";
 import { binary } from "../../testing/dev.ts";
 import { createClient, defineQueries, type Client, type Params, type Row } from "../src/index.ts";
@@ -132,3 +133,14 @@ export function types() {
     unsorted: (p: Params<{ sort: "a" | "b" }>) => q.issue.orderByChoice(p.sort, { a: [] }),
   }));
 }
+
+test("a query follows a filter that a reactive object did not have at first", () => {
+  const { issues } = defineQueries(schema, (q) => ({
+    issues: (p: Params<{ title?: string }>) => q.issue.whereGiven("title", "=", p.title),
+  }));
+  const filters = reactive<{ title?: string }>({});
+  const query = computed(() => issues(filters));
+  expect(query.value.ast).toEqual(issues().ast);
+  filters.title = "Fix the roof";
+  expect(query.value.ast).toEqual(issues({ title: "Fix the roof" }).ast);
+});
