@@ -7,6 +7,7 @@ import { sqlTable } from "./names.ts";
 import { cell, splitCells } from "./replica/bytes.ts";
 import { parseLiteral } from "./replica/literal.ts";
 import type { Replica } from "./replica/replica.ts";
+import type { Report } from "./report.ts";
 import type { ColumnSchema, Json, Schema } from "./schema.ts";
 import { Plan } from "./view/plan.ts";
 import { View } from "./view/view.ts";
@@ -43,6 +44,8 @@ export interface Guessable {
   readonly seenAt: Date;
   /** Its mutator waited for something other than the replica, and is not run again. */
   stuck?: boolean;
+  /** Its mutator has been run, so any further run is a replay. */
+  ran?: boolean;
   /** Is told what its mutator returned, after each run. */
   readonly guessed?: (value: unknown) => void;
 }
@@ -53,6 +56,7 @@ export interface Scene {
   readonly schema: Schema;
   readonly mutators: Mutators<Schema>;
   readonly ids?: SettledIds | undefined;
+  readonly report: Report;
 }
 
 /**
@@ -172,23 +176,30 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
     claims,
     read: (query) => during(() => new View(new Plan(replica, query.ast, claims)).answer as never),
   };
+  // Only the tab that made the write reports a failed guess, and only the first: a replay may fail because the rows changed.
+  const reports = write.guessed && !write.ran;
+  write.ran = true;
   return new Promise((resolve) => {
-    const end = (succeeded: boolean, value?: unknown) => {
+    const end = (value: unknown, failure?: string) => {
       if (over) return;
       over = true;
       clearTimeout(timer);
-      if (!succeeded) replica.rewind(mark);
+      if (failure !== undefined) {
+        replica.rewind(mark);
+        if (reports)
+          scene.report(`the write "${body.mutator}" is not shown yet`, { code: "no_guess", message: failure });
+      }
       write.guessed?.(value);
       resolve();
     };
     // A mutator that waits only for `tx` is done before any timer can fire.
     const timer = setTimeout(() => {
       write.stuck = true;
-      end(false);
+      end(undefined, "its mutator waits for something other than tx");
     });
     during(() => mutator(tx, decodeArgs(body.args) as never)).then(
-      (value) => end(true, value),
-      () => end(false),
+      (value) => end(value),
+      (error) => end(undefined, `its mutator threw ${error}`),
     );
   });
 }

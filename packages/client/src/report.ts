@@ -19,6 +19,8 @@ const remedies: Readonly<Record<string, string>> = {
   bad_write: "Correct the write. After a migration, run levada generate again.",
   missing_id: "An earlier write was to make that row; see why that one failed.",
   mutator: "Your mutator threw. If it was not meant to, see your backend's log.",
+  no_guess:
+    "It is still sent. On the device, tx.read finds only the rows of open queries: preload those that it needs.",
   gave_up: "The node's log has the cause. Mend that, and make the write again.",
   client_expired: "Check whether the write took effect, and make it again if not.",
   storage: "Rows are synced again by themselves. Check any write whose outcome is unknown.",

@@ -90,3 +90,21 @@ test("an overloaded query stays partial, says why, and is tried again with back-
   await expect.poll(() => closed).toContain(opened[3]!.id);
   for (const { id } of opened.slice(0, 3)) expect(closed).not.toContain(id);
 });
+
+test("a mutator that throws on the device says so once, however often it is replayed", async () => {
+  const run = vi.fn(() => Promise.reject(new Error("No such issue")));
+  /** Keeps the write pending, so that the next patch replays it. */
+  class LosesWrites extends WebSocket {
+    override send(frame: string) {
+      if (!frame.includes('"mutator"')) super.send(frame);
+    }
+  }
+  const { client, log } = connect({ mutators: { close: run }, WebSocket: LosesWrites });
+  await client.fetch(q.person.limit(1));
+  await (client.mutate as unknown as { close(): { guess: Promise<unknown> } }).close().guess;
+  await client.fetch(q.issue.limit(1));
+  expect(run.mock.calls.length).toBeGreaterThan(1);
+  expect(log.filter((line) => line.includes("no_guess"))).toEqual([
+    expect.stringMatching(/^levada: the write "close" is not shown yet .*No such issue\n.*preload/),
+  ]);
+});

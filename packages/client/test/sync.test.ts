@@ -257,7 +257,7 @@ test("an app whose schema no longer fits is told to update, and its bad query is
   await expect(client.fetch(queries(old).person.where("age", ">", 3))).rejects.toMatchObject({ code: "bad_query" });
   expect(client.status.current.outdated).toEqual({
     code: "old_schema",
-    message: "update the app: person.age is no longer synced",
+    message: "update the app: person.age is not synced",
   });
   expect(await client.fetch(queries(old).person.limit(2))).toHaveLength(2);
 });

@@ -28,7 +28,10 @@ function world() {
       return { plan, view: views.at(-1)! };
     },
     write(ops: Op[]) {
-      void guess({ replica, schema, claims: { sub: 1 }, mutators: {} }, { body: { ops }, seenAt: new Date(0) });
+      void guess(
+        { replica, schema, claims: { sub: 1 }, mutators: {}, report() {} },
+        { body: { ops }, seenAt: new Date(0) },
+      );
       const moves = replica.takeMoves();
       for (const view of views) view.update(moves);
     },

@@ -58,13 +58,14 @@ const shape = (type: ColumnType): string => `${type.kind} ${type.name === "int8"
 export function findMisfit(schema: Schema, tables: readonly TableLayout[]): string | undefined {
   for (const [name, table] of Object.entries(schema)) {
     const theirs = tables.find((t) => t.name === name);
-    if (!theirs) return `the table ${name} is no longer synced`;
+    if (!theirs) return `the table ${name} is not synced`;
     if (theirs.key.map((i) => theirs.columns[i]!.name).join() !== table.key.join()) return `${name} has another key`;
     for (const [column, type] of Object.entries(table.columns)) {
       const found = theirs.columns.find((c) => c.name === column);
-      if (!found) return `${name}.${column} is no longer synced`;
+      if (!found) return `${name}.${column} is not synced`;
       const wider = (found.nullable && !type.nullable) || found.type.labels?.some((l) => !type.labels?.includes(l));
-      if (wider || shape(found.type) !== shape(type)) return `${name}.${column} has another type`;
+      if (shape(found.type) !== shape(type)) return `${name}.${column} has another type`;
+      if (wider) return `${name}.${column} allows new values`;
     }
   }
   return undefined;
