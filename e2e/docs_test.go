@@ -104,6 +104,8 @@ func TestOperatingGuideFromRoleToUninstall(t *testing.T) {
 	w.until("all is well", func() bool { return s.run(looks[0]).status == 0 })
 	s.run(looks[1]).want(0, "seek owner = 17", "Personal")
 	s.run(w.example(guide, "--user 17")[0]+" --once").want(0, "Water the terraces")
+	pgtest.Exec(t, strings.Replace(url, "postgres@", "levada@", 1), strings.Join(w.example(guide, "GRANT USAGE"), "\n"))
+	pgtest.Exec(t, url, "SET ROLE app; PREPARE mutator AS SELECT levada.claim(''), levada.report('', '') WHERE now() IS NULL; EXECUTE mutator")
 
 	metrics, _ := w.get(s.admin, "/metrics")
 	for _, name := range find(w.file(monitoring)+w.file("docs/sizing.md")+w.file("docs/troubleshooting.md")+w.file("docs/errors.md"), `\b(levada_\w+)`) {

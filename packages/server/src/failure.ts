@@ -25,6 +25,15 @@ export function isTimeout(error: unknown): boolean {
   return isPostgresError(error) && (error.code === "57014" || error.code === "25P03");
 }
 
+/** Adds the fix to a failure of `levada.claim` that is for want of a privilege. Until that is mended, every mutator waits. */
+export function explainClaim(error: unknown): never {
+  if (!isPostgresError(error) || error.code !== "42501") throw error;
+  const grants =
+    "GRANT USAGE ON SCHEMA levada TO backend; " +
+    "GRANT EXECUTE ON FUNCTION levada.claim(text), levada.report(text, text) TO backend";
+  throw new Error(`${error.message}: as Levada's role, and with this backend's role for "backend", run ${grants}`);
+}
+
 /** The SQLSTATEs that say more about the moment than about the write. A node uses the same for row operations. */
 const momentary = /^(08|25(?!P02)|26|28|40|53|55P03|55006|57|58|72|F0|XX)/;
 

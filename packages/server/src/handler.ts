@@ -1,6 +1,6 @@
 /** The backend's half of the contract in docs/writes.md. */
 import { decodeArgs, type Claims, type Json, type Mutators, type Schema } from "@levada/client";
-import { explain, isConflict, isRefusal, isTimeout, RetryLater } from "./failure.ts";
+import { explain, explainClaim, isConflict, isRefusal, isTimeout, RetryLater } from "./failure.ts";
 import { Session, type Pool } from "./session.ts";
 import { PostgresTransaction, isolationLevels, type Isolation } from "./transaction.ts";
 
@@ -122,7 +122,9 @@ async function attempt<S extends Schema>(options: HandlerOptions<S>, call: Call,
      SET LOCAL idle_in_transaction_session_timeout = ${timeoutOf(options)};
      SET LOCAL bytea_output = hex; SET LOCAL extra_float_digits = 1`,
   );
-  const { rowCount: claimed } = await session.query("SELECT WHERE levada.claim($1::text)", [call.ticket]);
+  const { rowCount: claimed } = await session
+    .query("SELECT WHERE levada.claim($1::text)", [call.ticket])
+    .catch(explainClaim);
   if (!claimed) {
     await session.query("ROLLBACK");
     return { outcome: "done" };

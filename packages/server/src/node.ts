@@ -10,7 +10,10 @@ interface Outgoing {
   end(text: string): unknown;
 }
 
-/** Adapts a mutator handler to `node:http`, Express and their like. The body is read only once the secret is checked. */
+/**
+ * Adapts a mutator handler to `node:http`, Express and their like. The body is read only once the secret is checked.
+ * It passes on neither the URL nor the cookies, so route requests before it.
+ */
 export function toNodeHandler(handler: (request: Request) => Promise<Response>) {
   return async (incoming: Incoming, outgoing: Outgoing): Promise<void> => {
     let response: Response;

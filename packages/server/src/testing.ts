@@ -145,7 +145,8 @@ export async function startSandbox<S extends Schema, M extends Mutators<S> = {}>
     url = (await command.hear()).node;
   } catch (error) {
     await stop().catch(() => {});
-    throw error;
+    if (!String(error).includes("there is no table")) throw error;
+    throw new Error("the sandbox's database starts empty: create your tables in the option setup", { cause: error });
   }
 
   // The client's half of each mutator does nothing, so that the app's code runs just once.

@@ -214,3 +214,13 @@ test("over HTTP, only the secret is let in", async () => {
   expect(await state()).toEqual({ counted: 1, claimed: 1 });
   server.close();
 });
+
+test("a backend with a role of its own is told the grants that it lacks, and works with them", async () => {
+  await pool.query("CREATE ROLE backend; GRANT ALL ON users TO backend");
+  const own = new pg.Pool({ connectionString: dev.upstream, options: "-c role=backend" }).on("error", () => {});
+  const onError = vi.fn();
+  expect(await post(count, request(), { pool: own, onError })).toBe(503);
+  await pool.query(/GRANT .*/.exec(String(onError.mock.calls[0]![0]))![0]);
+  expect(await post(count, request(), { pool: own })).toEqual(done);
+  await own.end();
+});
