@@ -113,6 +113,7 @@ func TestInitReplacesNothingAndAllowsNothing(t *testing.T) {
 	}
 	a.run("levada status").want(0)
 	a.run("levada explain customer").want(0)
+	a.run("levada doctor").want(0, "the rules fit them")
 }
 
 func TestInitAndDevSayWhatPostgresLacks(t *testing.T) {
@@ -157,6 +158,22 @@ func TestDevKeepsTheLastGoodRulesAndRecoversFromMistakes(t *testing.T) {
 	// As an ORM resets a database. A table that has only a unique index must be applied again.
 	pgtest.Exec(t, url, "DROP TABLE coupon; CREATE TABLE coupon (code text NOT NULL UNIQUE); INSERT INTO coupon VALUES ('SUMMER')")
 	a.sees("coupon", "SUMMER")
+}
+
+func TestDevNamesAJunctionThatNobodyMayRead(t *testing.T) {
+	a, url := newCheckout(t), shopDatabase(t)
+	pgtest.Exec(t, url, `CREATE TABLE tag (id int PRIMARY KEY);
+		CREATE TABLE customer_tag (customer_id int REFERENCES customer, tag_id int REFERENCES tag, PRIMARY KEY (customer_id, tag_id))`)
+	a.env = append(a.env, "DATABASE_URL="+url)
+	a.run("levada init").want(0)
+	a.edit("levada/rules.ts", "  customer: {\n    read: false", "  customer: {\n    read: true")
+	a.edit("levada/rules.ts", "  tag: {\n    read: false", "  tag: {\n    read: true")
+	dev, greeting := a.dev("")
+	if strings.Contains(greeting, "no rule lets") {
+		t.Errorf("no query has a relation yet, but levada dev said:\n%s", greeting)
+	}
+	a.edit("levada/queries.ts", "q.customer.limit(50)", `q.customer.limit(50).related("tags")`)
+	dev.readUntil("The query customer reads customer_tag, which no rule lets anyone read")
 }
 
 func TestDevProtectsADatabaseAndItsRows(t *testing.T) {

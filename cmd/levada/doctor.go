@@ -1,23 +1,36 @@
 package main
 
 import (
+	"context"
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/levada-sync/levada/internal/doctor"
+	"github.com/levada-sync/levada/internal/project"
 )
 
 // doctorCommand takes every flag of serve, so that a node's command line can be checked as it stands.
 func doctorCommand() *cobra.Command {
 	var flags nodeFlags
 	cmd := &cobra.Command{
-		Use:   "doctor --upstream URL",
+		Use:   "doctor [--upstream URL]",
 		Short: "Check the configuration, Postgres, the log and this machine, and print fixes",
 		Long: "Check the configuration, Postgres, the log and this machine, and print fixes. Give it the flags\n" +
-			"and the environment of serve. It changes nothing, and fails if a node could not work.",
+			"and the environment of serve. It changes nothing, and fails if a node could not work.\n" +
+			"Without --upstream, it checks your project, with the database and the secrets that levada dev would use.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if flags.shared.Upstream == "" {
+				url, release, err := useProject(cmd.Context(), flags.configFile)
+				if err != nil {
+					return fmt.Errorf("give --upstream, or run this in your project: %w", err)
+				}
+				defer release()
+				flags.shared.Upstream = url
+				fmt.Print("There is no --upstream, so this checks the database and the secrets of levada dev.\n\n")
+			}
 			shared, err := flags.loadLog()
 			if err != nil {
 				return err
@@ -38,5 +51,22 @@ func doctorCommand() *cobra.Command {
 		},
 	}
 	flags.add(cmd)
+	delete(cmd.Flags().Lookup("upstream").Annotations, cobra.BashCompOneRequiredFlag)
 	return cmd
+}
+
+// useProject finds the project's database, and puts the variables of its .env files into this process's environment.
+func useProject(ctx context.Context, configFile string) (url string, release func(), err error) {
+	p, err := project.Open(configFile)
+	if err != nil {
+		return "", nil, err
+	}
+	env, err := project.ReadEnv()
+	if err != nil {
+		return "", nil, err
+	}
+	for name, value := range env {
+		_ = os.Setenv(name, value) // the doctor names any variable that is then missing
+	}
+	return findDatabase(ctx, p.SQL)
 }

@@ -30,6 +30,7 @@ type Reloader struct {
 	sql, drizzle, modules, applied watched
 	names                          *typescript.Drizzle // the outcome of drizzle
 	tables                         map[string]int64    // the OIDs of those that Postgres had at the last look; nil before the first
+	unreadable                     []string            // what noticeUnreadable found last
 }
 
 // watched is the outcome of some work, with the files that it read as they were then.
@@ -76,6 +77,7 @@ func (r *Reloader) Reload(ctx context.Context, inForce bool) error {
 	migrated := r.migrate(ctx, p)
 	generated := r.generate(ctx, p)
 	declared := r.modules.redo(slices.Concat(p.Modules, []string{ConfigFile}), func(read func(string)) error {
+		defer r.noticeUnreadable()
 		return declare(ctx, p, read)
 	})
 	if generated != nil { // running the modules may have mended the configuration
@@ -192,6 +194,65 @@ func (r *Reloader) apply(ctx context.Context) error {
 		r.Say("Applied the changes to " + strings.Join(changed, ", ") + ".")
 	}
 	return err
+}
+
+// noticeUnreadable says each of the configuration's unreadable relations once.
+func (r *Reloader) noticeUnreadable() {
+	c, err := config.LoadWithoutSecrets(ConfigFile)
+	if err != nil {
+		return // generate reports it
+	}
+	warnings := unreadableRelations(c)
+	for _, warning := range warnings {
+		if !slices.Contains(r.unreadable, warning) {
+			r.Say(warning)
+		}
+	}
+	r.unreadable = warnings
+}
+
+// unreadableRelations warns of each declared query that starts at a table which some user may read, and goes on to one
+// which nobody may. That is easy to miss for the junction of a many-to-many relation, which the query never names.
+func unreadableRelations(c *config.Config) (warnings []string) {
+	var rules map[string]struct{ Read any }
+	_ = json.Unmarshal(c.Rules, &rules) // their form is checked when they are applied
+	denied := func(table string) bool {
+		_, synced := c.Tables[table]
+		return synced && (rules[table].Read == nil || rules[table].Read == false)
+	}
+	for name, text := range c.Queries {
+		var query map[string]any
+		_ = json.Unmarshal(text, &query) // likewise
+		if start, _ := query["from"].(string); denied(start) {
+			continue
+		}
+		for _, table := range tablesIn(query) {
+			if denied(table) {
+				warnings = append(warnings, fmt.Sprintf(
+					"The query %s reads %s, which no rule lets anyone read. Until one does, the query finds no rows there.", name, table))
+			}
+		}
+	}
+	slices.Sort(warnings)
+	return slices.Compact(warnings)
+}
+
+// tablesIn returns every "from" in a part of a query's JSON.
+func tablesIn(part any) (tables []string) {
+	switch part := part.(type) {
+	case map[string]any:
+		if table, ok := part["from"].(string); ok {
+			tables = append(tables, table)
+		}
+		for _, inner := range part {
+			tables = append(tables, tablesIn(inner)...)
+		}
+	case []any:
+		for _, inner := range part {
+			tables = append(tables, tablesIn(inner)...)
+		}
+	}
+	return tables
 }
 
 // StartupSettings returns the part of a configuration that a node reads only when it starts, in a form to compare.

@@ -36,7 +36,7 @@ func (p *policy) permit(o *operation, claims query.Values) *protocol.Error {
 		}
 	}
 	if o.stored.Before.Op == query.False && o.fresh.Op == query.False {
-		return forbidden(o.number)
+		return rejectOp(o.number, protocol.Forbidden, "no write rule of %s allows it", o.table.Name)
 	}
 	if o.verb == insert {
 		return o.unwanted

@@ -61,10 +61,10 @@ var verbCases = map[string][][3]string{
 	// A verb's own rule replaces the short form, and a verb with neither is denied.
 	`{"post": {"read": true, "write": ` + isAuthor + `, "delete": false}, "seat": {"insert": true}}`: {
 		{"update post", `{"id": 1, "state": "live"}`, ""},
-		{"delete post", `{"id": 1}`, "does not allow"},
+		{"delete post", `{"id": 1}`, "no write rule of post"},
 		{"upsert seat", `{"id": 2, "role": "x"}`, ""},
 		{"upsert seat", `{"id": 1, "role": "x"}`, "does not allow"},
-		{"update seat", `{"id": 1, "role": "x"}`, "does not allow"},
+		{"update seat", `{"id": 1, "role": "x"}`, "no write rule of seat"},
 	},
 	// A user who cannot read a row cannot test a guess by writing it back.
 	`{"post": {"update": {"before": true, "columns": ["body"]}}}`: {
