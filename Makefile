@@ -50,7 +50,7 @@ test: build postgres node_modules
 
 # The race detector, on the packages that have goroutines, and then on real nodes and the lab itself through a crash and
 # every scenario. Those nodes also check their invariants. A race ends its process, which fails the run.
-SEQUENTIAL = /internal/(config|oracle|row|typescript|query|query/.*|ivm|ivm/.*|group|rollover|hub|registry|sched)$$
+SEQUENTIAL = /internal/(config|oracle|row|row/.*|typescript|query|query/.*|ivm|ivm/.*|group|rollover|hub|registry|sched)$$
 race: export CGO_ENABLED = 1
 race: export GORACE = halt_on_error=1
 race: postgres
@@ -58,9 +58,9 @@ race: postgres
 	@scripts/postgres.sh 17 >/dev/null
 	go build -race -tags invariants -o bin/race/ ./cmd/levada
 	$(GO_TEST) -race -p 3 $$(go list ./internal/... ./client/... ./lab/... | grep -Ev '$(SEQUENTIAL)')
-	$(GO_TEST) -race ./cmd/levada-lab -run 'ThroughACrash|InEveryScenario'
+	$(GO_TEST) -race -parallel 1 ./cmd/levada-lab -run 'ThroughACrash|InEveryScenario'
 
-# Plants bugs in the server, one at a time, and shows that each fires and is caught. It takes about ten minutes on 32 cores.
+# Plants bugs in the server, one at a time, and shows that each fires and is caught. It takes ten to fifteen minutes on 32 cores.
 # MUTANTS adds flags, such as -only refill or -seed 70.
 mutants: build postgres
 	TMPDIR="$$(scripts/scratch.sh)" go run ./lab/mutants $(MUTANTS)

@@ -8,8 +8,13 @@ import (
 
 // check panics unless the view's invariants hold. It runs after every run, in builds with the tag invariants.
 func (r *run) check() {
-	counts, mentions := map[string]int32{}, map[string]int32{}
-	name := func(of *rows.Row) string { return fmt.Sprint(of.Table(), of.Version(), of.Cells()) }
+	type rowVersion struct {
+		table   uint32
+		version uint64
+		cells   string
+	}
+	counts, mentions := make(map[rowVersion]int32, r.result.Rows.Len()), map[string]int32{}
+	name := func(of *rows.Row) rowVersion { return rowVersion{of.Table(), of.Version(), string(of.Cells())} }
 	for i := range r.lists {
 		if totals := r.lists[i].totals; totals != nil {
 			r.checkTotals(&r.lists[i], func(of *rows.Row) { counts[name(of)]++ })
