@@ -186,6 +186,13 @@ Many figures are from single runs on a busy machine. The entries say which.
 - **Numbers.** 200,000 random cases found no bug. So we broke the engine in 25 ways, and the random test caught 24 of them within 6,000 cases.
 - **Wrong guess.** We expected dozens of bugs in an engine that had never run. Breaking it showed what was weak in the test instead: at first, only 29% of the answers had any row. ([062](062-the-random-test.md), [080](080-checker.md))
 
+### 24. We plant bugs to test the tests
+
+- **Problem.** An outside trial planted bugs in the server, and our load runner said that no answer was wrong. Nearly all of its clients kept only hashes, and its short runs never took the rare paths.
+- **Options.** Full clients everywhere cost too much, and longer runs only make a rare path likelier. So any client may be drawn for a comparison with SQL, every replaced row is checked against Postgres's commits, and the lab forces the rare paths.
+- **Numbers.** With those checks off, a bug that withheld comments from 1% of the clients was never caught, and one that applied a write twice never even ran. With them, all 29 planted bugs are caught on three new seeds.
+- **Wrong guess.** We thought that sampling would do for stale rows. It saw 5 to 11 of about 300. ([520](520-seeing-a-wrong-row-on-any-client.md), [521](521-drills.md), [522](522-planting-bugs-through-an-overlay.md))
+
 ## Glossary
 
 The older entries use words of their own, most of which the code has since given up for the field's usual ones. [The architecture](../docs/architecture.md) has today's.
@@ -414,6 +421,12 @@ Add each new entry at the end.
 - [510](510-resuming-by-content.md) Resuming by content, and a position that proves its history
 - [511](511-four-doubts-traced.md) Four doubts, traced
 - [512](512-ids-that-postgres-makes.md) Ids that Postgres makes, values from mutators, and waiting for a commit
+- [520](520-seeing-a-wrong-row-on-any-client.md) Seeing a wrong row on any client
+- [521](521-drills.md) Drills: forcing the paths that a short run never takes
+- [522](522-planting-bugs-through-an-overlay.md) Planting bugs through an overlay
+- [523](523-timing-a-change-of-access.md) Timing a change of access, and the clients that it does not touch
+- [524](524-the-load-process-keeps-each-row-once.md) The load process keeps each row once
+- [525](525-invariants-behind-a-build-tag.md) Invariants behind a build tag
 - [530](530-write-rules-for-each-verb.md) Write rules for each verb, and columns that are protected by default
 - [531](531-a-value-too-long-to-sync.md) A value that is too long to sync
 - [532](532-what-one-user-can-put-in-the-ledger.md) What one user can put in the ledger, and the lag that came with it
