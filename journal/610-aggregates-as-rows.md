@@ -49,6 +49,21 @@ Now the rows depend only on readable rows, and the client goes by the query's st
 As methods of the builder, such as `q.issue.count()`, aggregates took the client with React from 34.0 KB gzipped to 35.7 KB, over its bound of 35. As functions in an import of their own,
 it is 34.5 KB, and an app without aggregates does not load them.
 
+## Measured
+
+One node with a million rows, on a shared machine with a load of about 100, one run each, from the TypeScript client's `fetch` to its answer:
+
+| | ms | bytes in the patch |
+|---|---|---|
+| count | 119 | 41 |
+| count in five groups | 144 | 127 |
+| sum | 91 | 55 |
+| max | 280 | 46 |
+| count capped at 100 | 11 | 39 |
+| count with a `not exists` for each row | 1,010 | 41 |
+
+The last misses the aim of 1 s: it makes a million lookups, and keeps a million keys. The cost of a change is counted and not timed, and is the same for 100 rows as for 30,000.
+
 ## Not done
 
 An aggregate whose condition names the user never uses a common view, since it has no entries to keep mentions with. Each such user has a view of their own.

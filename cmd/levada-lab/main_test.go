@@ -156,8 +156,9 @@ func TestOddWorkloadThroughARollingRestart(t *testing.T) {
 }
 
 func TestFilmsInHumanOrderWithJunctionsJSONAndIntervals(t *testing.T) {
-	if r := short(t, "--workload ../../internal/workload/testdata/films --seconds 6"); r.Check.CheckedShows == 0 {
-		t.Error("want answers that were shown to be compared with SQL")
+	r := short(t, "--workload ../../internal/workload/testdata/films --seconds 6")
+	if r.Check.CheckedShows == 0 || r.Check.CheckedAggregates == 0 {
+		t.Error("want answers that were shown, and aggregates, to be compared with SQL")
 	}
 }
 

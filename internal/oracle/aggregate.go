@@ -3,6 +3,7 @@ package oracle
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/big"
 	"slices"
 	"strconv"
@@ -67,8 +68,11 @@ func hasAggregate(q object) bool {
 	return q["aggregate"] != nil || slices.ContainsFunc(names(related), func(name string) bool { return hasAggregate(fields(related[name])) })
 }
 
+// spell writes a large float with all its digits, since Go and Postgres may shorten one differently.
 func spell(v any) string {
-	if f, ok := v.(float64); ok {
+	if f, ok := v.(float64); ok && math.Abs(f) >= 1<<53 {
+		return strconv.FormatFloat(f, 'f', 0, 64)
+	} else if ok {
 		return strconv.FormatFloat(f, 'f', -1, 64)
 	}
 	return fmt.Sprint(cmp.Or[any](v, "null"))
@@ -150,10 +154,12 @@ func fold(t *Table, aggregate []any, rows []*record) string {
 
 func (t *translator) aggregate(q object, parent scope) string {
 	rows, s := t.rows(q, parent)
+	const average = "(sum(%[1]s)::float8 / count(%[1]s))"
 	value := "count(*)"
 	if words := items(q["aggregate"]); len(words) > 1 {
 		value = fmt.Sprintf(map[any]string{
-			"sum": "trim_scale(sum(%[1]s)::numeric)", "avg": "(sum(%[1]s)::float8 / count(%[1]s))::text::numeric",
+			"sum": "trim_scale(sum(%[1]s)::numeric)",
+			"avg": "CASE WHEN abs" + average + " < 2^53 THEN " + average + "::text::numeric ELSE " + average + "::int8 END",
 			"min": "min(%[1]s)", "max": "max(%[1]s)",
 		}[words[0]], s.name(words[1]))
 	}

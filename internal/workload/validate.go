@@ -133,6 +133,16 @@ func (v *validator) query(place, parent string, value any) {
 				v.column(at, table, column)
 				v.value(at, value)
 			})
+		case "aggregate", "group":
+			names, _ := q[field].([]any)
+			if len(names) == 0 {
+				v.fail(at, "must be a list")
+			} else if field == "aggregate" {
+				names = names[1:] // a node checks the function
+			}
+			for _, column := range names {
+				v.column(at, table, column)
+			}
 		case "related":
 			v.each(at, q[field], func(at, _ string, value any) { v.query(at, table, value) })
 		default:

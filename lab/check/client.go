@@ -279,9 +279,9 @@ func (c *client) nextState(frame []byte) (*state, *protocol.Patch, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if next.digest != patch.Digest {
+	if next.wholeDigest() != patch.Digest {
 		return nil, nil, fmt.Errorf("its digest for version %d is %08x, and its rows give %08x",
-			patch.Version, patch.Digest, next.digest)
+			patch.Version, patch.Digest, next.wholeDigest())
 	}
 	next.position = protocol.Position{
 		Epoch: c.socket.epoch, History: c.socket.history, Version: patch.Version, Step: at.Step + 1,

@@ -96,6 +96,7 @@ func (x *translation) exclusions(q *query, parent source, window string) string 
 type answer struct {
 	Rows     []answerRow
 	Evidence []string
+	Totals   []total // of an aggregate, which has no Rows
 	Held     *answer // for a many-to-many relation, the answer with its junction
 }
 

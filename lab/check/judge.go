@@ -85,6 +85,7 @@ type trial struct {
 	state      *state
 	claims     map[string]json.RawMessage
 	violations []Violation
+	totals     []neededTotal
 
 	loaded *rowSet
 	places []string          // of the loaded rows, by their lab_place
@@ -120,6 +121,9 @@ func (t *trial) run(ctx context.Context) error {
 			return err
 		}
 		want.needs(needed, a)
+		if err := t.findTotals(a.query, want, a); err != nil {
+			return err
+		}
 		if got, want := local[a.text].difference(want); got != want {
 			t.violate(RightAnswers, cmp.Or(want, got),
 				"the replica answers %q where Postgres answers %q, in %s", got, want, a.text)
@@ -134,6 +138,7 @@ func (t *trial) run(ctx context.Context) error {
 	for _, tag := range slices.Sorted(maps.Keys(needed)) {
 		t.violate(OneVersion, tag, "it is missing, and needed by %s", needed[tag].text)
 	}
+	t.compareTotals(t.state.heldTotals())
 	return t.compareShows(ctx, local)
 }
 

@@ -20,6 +20,9 @@ type query struct {
 	Start   map[string]json.RawMessage
 	Limit   *int
 	Related map[string]*query
+
+	Aggregate []string // the function, and its column if it has one
+	Group     []string
 }
 
 // byJunction returns a many-to-many relation as the two ordinary ones that say which rows a replica needs for it.

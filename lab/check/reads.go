@@ -43,6 +43,9 @@ func (q *query) columns(all []Column, parent string) []Column {
 	for _, term := range q.Order {
 		all = append(all, Column{q.From, term[0]})
 	}
+	for _, name := range slices.Concat(q.Group, q.Aggregate[min(len(q.Aggregate), 1):]) {
+		all = append(all, Column{q.From, name})
+	}
 	for _, related := range q.Related {
 		all = related.columns(all, q.From)
 	}

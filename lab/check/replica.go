@@ -75,14 +75,15 @@ type rowSet = btree.Map[string, *heldRow]
 
 // state is a replica after one patch. It does not change once the next patch is applied, except to gain shows.
 type state struct {
-	client   *client
-	position protocol.Position
-	schema   schema
-	rows     *rowSet
-	digest   uint32
-	complete map[uint32]*asked
-	claims   map[string]json.RawMessage
-	settled  uint64 // the app's last write that the ledger has settled
+	client     *client
+	position   protocol.Position
+	schema     schema
+	rows       *rowSet
+	digest     uint32            // of rows
+	aggregates map[string][]byte // the rows of the table of aggregates, by key
+	complete   map[uint32]*asked
+	claims     map[string]json.RawMessage
+	settled    uint64 // the app's last write that the ledger has settled
 
 	shows    []*show
 	priority uint64 // in the sample, which keeps the lowest
@@ -145,6 +146,9 @@ func (s state) apply(patch *protocol.Patch, under schema, content protocol.Conte
 	} else if err := s.keep(patch, under, content); err != nil {
 		return nil, err
 	}
+	if err := s.applyAggregates(patch, content); err != nil {
+		return nil, err
+	}
 	deleted := map[string]bool{}
 	for id, key := range patch.Deletes.All() {
 		place := string(protocol.Items{}.Append(id, key))
@@ -155,7 +159,9 @@ func (s state) apply(patch *protocol.Patch, under schema, content protocol.Conte
 	}
 	for id, data := range patch.Puts.All() {
 		t := s.schema[id]
-		if t == nil {
+		if id == aggregateTable {
+			continue
+		} else if t == nil {
 			return nil, fmt.Errorf("it has a row of table %d, which the schema does not give to clients", id)
 		}
 		cells, err := t.cells(data)

@@ -93,6 +93,9 @@ func (s *state) violation(promise Promise, row, format string, args ...any) Viol
 }
 
 func (s *state) checkShown(sh *show, q *query, rows []history.Row) ([]shownRow, bool) {
+	if q.Aggregate != nil {
+		return nil, true
+	}
 	var shown []shownRow
 	for _, row := range rows {
 		t, cells, err := s.shownCells(q, row)

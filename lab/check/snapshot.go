@@ -98,6 +98,8 @@ func (c *spotCheck) run(ctx context.Context) error {
 	if err != nil {
 		return nonsense{err}
 	}
+	c.compareTotals(held[aggregateTable])
+	delete(held, aggregateTable)
 	for _, id := range slices.Sorted(maps.Keys(held)) {
 		if err := c.compareTable(ctx, tables[id], held[id]); err != nil {
 			return err
@@ -124,6 +126,9 @@ func (c *spotCheck) findNeeded(ctx context.Context) error {
 			return err
 		}
 		answer.needs(c.needed, a)
+		if err := c.findTotals(a.query, answer, a); err != nil {
+			return err
+		}
 		done[a.text] = true
 	}
 	return nil
@@ -133,7 +138,8 @@ func (c *spotCheck) heldByTable(tables schema) (map[uint32][]keyedHash, error) {
 	held, hashes := map[uint32][]keyedHash{}, c.snapshot.Hashes
 	for id, data := range c.snapshot.Keys.All() {
 		key, err := splitCells(data)
-		if err != nil || tables[id] == nil || len(key) != len(tables[id].key) || len(hashes) == 0 {
+		fits := id == aggregateTable && len(key) == 2 || tables[id] != nil && len(key) == len(tables[id].key)
+		if err != nil || !fits || len(hashes) == 0 {
 			return nil, fmt.Errorf("it has a malformed key of table %d", id)
 		}
 		held[id], hashes = append(held[id], keyedHash{key, hashes[0]}), hashes[1:]

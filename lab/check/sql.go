@@ -433,6 +433,9 @@ func (x *translation) cursor(q *query, s source) string {
 
 // answer returns an expression whose JSON is an answer. Evidence is left out on a replica.
 func (x *translation) answer(q *query, parent source) string {
+	if q.Aggregate != nil {
+		return x.aggregate(q, parent)
+	}
 	scan, row := x.source(q.From, false), x.source(q.From, false)
 	window, limit := scan.alias+"_window", ""
 	if q.Limit != nil {

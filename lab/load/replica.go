@@ -124,7 +124,7 @@ func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err er
 		changes = r.deleteUnkept(p)
 	}
 	for table, key := range p.Deletes.All() {
-		if table == row.LedgerTable || int(table) >= len(r.schema.Tables) {
+		if int(table) >= len(r.schema.Tables) {
 			return nil, fmt.Errorf("it deletes from table %d", table)
 		}
 		changes = r.delete(table, key, changes)
@@ -156,7 +156,7 @@ func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err er
 
 func (r *replica) fits(table uint32, data row.Row) bool {
 	cells, ok := data.Count()
-	return ok && table != row.LedgerTable && int(table) < len(r.schema.Tables) &&
+	return ok && int(table) < len(r.schema.Tables) &&
 		cells == len(r.schema.Tables[table].Columns)
 }
 
@@ -190,6 +190,8 @@ func (r *replica) carryOver(p *protocol.Patch, to *schema) map[part.RowID]change
 	return r.adopt(to, p.FromVersion, func(h *heldRow) *row.Table {
 		if !p.Keeps(content, h.fingerprint) {
 			return nil
+		} else if h.table == row.AggregateTable {
+			return to.Tables[h.table]
 		}
 		return to.Table(r.schema.Tables[h.table].Name)
 	})

@@ -29,6 +29,7 @@ var trials = map[string]trial{
 	"quaydesk-crash":   {args: quaydesk + shortCrash},
 	// A client gets its record up to ten seconds after it has loaded, and until then resumes by content.
 	"tallyboard-late-crash": {args: tallyboard + shortCrash + " --warmup 12"},
+	"films":                 {args: "--workload internal/workload/testdata/films --full-clients 12 --states 200 --warmup 1 --seconds 8 --embedded"},
 	// One client in a hundred is a full one, as in the small install, so the thin ones must notice.
 	"tallyboard-thin": {args: tallyboard + "--scale 0.002 --clients 1200 --commits 100 --full-clients 12 --states 200 " +
 		"--spot-checks 1200 --warmup 1 --seconds 10 --embedded"},

@@ -3,6 +3,8 @@ import { mapValues, toWire, type QueryAst } from "../../src/ast.ts";
 import { createClient, toLiteral, type ClientOptions, type Result, type Schema } from "../../src/index.ts";
 import type { Op } from "../../src/guess.ts";
 import { fromArray } from "../../src/replica/bytes.ts";
+import { compileAggregate } from "../../src/view/aggregate.ts";
+import { extensions } from "../../src/view/plan.ts";
 
 /** A line of a history, without its time. The kinds `event` and `problem` are for the run's report instead. */
 export type Line = { kind: string } & Record<string, unknown>;
@@ -13,7 +15,11 @@ const VERBS = ["insert", "update", "upsert", "delete"] as const;
 /** None of these is what a fault may cost. */
 const NEVER = ["bad_patch", "bad_message", "bad_resume", "write_gap"];
 
-function historyRows({ related = {} }: QueryAst, answer: unknown): object[] {
+// A workload's queries are JSON, so no function of the builder loads this.
+extensions.aggregate = compileAggregate;
+
+function historyRows({ related = {}, aggregate }: QueryAst, answer: unknown): object[] {
+  if (aggregate) return [];
   return ([answer ?? []].flat() as Record<string, unknown>[]).map((row) => ({
     values: Object.fromEntries(
       Object.entries(row).flatMap(([name, value]) => (name in related ? [] : [[name, toLiteral(value)]])),
