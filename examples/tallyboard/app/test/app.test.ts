@@ -66,6 +66,9 @@ test("two users see each other's work", async () => {
   await hers.page.getByPlaceholder("Issue title").fill("Water the plants");
   await hers.page.keyboard.press("Enter");
   await column(his, "To do").locator(".card", { hasText: "Water the plants" }).dragTo(column(his, "In review"));
+  await column(hers, "In review").getByText("Water the plants").waitFor();
+  const [inReview] = await world.sql("SELECT count(*) FROM issue WHERE project_id = 2 AND status = 2");
+  await expect.poll(() => column(hers, "In review").locator("header .faint").innerText()).toBe(inReview.count);
   await column(hers, "In review").getByText("Water the plants").click();
 
   await his.page.getByRole("link", { name: "Inbox" }).click();

@@ -3,6 +3,7 @@
  * After a change here or in rules.ts, run `npm run declare`.
  */
 import { claim, defineQueries, type Answer, type Params } from "@levada/client";
+import { count } from "@levada/client/aggregates";
 import { schema } from "./schema.ts";
 
 const me = claim("sub");
@@ -19,13 +20,14 @@ export interface IssueFilters {
 
 export const queries = defineQueries(schema, (q) => {
   // Issues, with all that a card or a row shows of one.
-  const issues = q.issue
-    .related("project")
-    .related("assignee")
-    .related("labels", (labels) => labels.related("label"));
-
-  const filtered = (p: Params<IssueFilters>) =>
+  const shown = (issues: typeof q.issue) =>
     issues
+      .related("project")
+      .related("assignee")
+      .related("labels", (labels) => labels.related("label"));
+
+  const matching = (p: Params<IssueFilters>) =>
+    q.issue
       .whereGiven("title", "ilike", p.title)
       .whereGiven("status", "in", p.statuses.max(20))
       .whereGiven("priority", "in", p.priorities.max(20))
@@ -34,12 +36,14 @@ export const queries = defineQueries(schema, (q) => {
       .whereGiven(p.assigneesOrNobody.max(100), (c, people) =>
         c.or(c.test("assignee_id", "in", people), c.test("assignee_id", "is", null)),
       );
+  const filtered = (p: Params<IssueFilters>) => shown(matching(p));
 
   const inbox = q.notification.where("person_id", "=", me).orderBy("created_at", "desc").whereExists("issue");
 
   return {
     header: q.project.where("id", "=", 1).one(),
     myProjects: q.member.where("person_id", "=", me).related("project"),
+    unreadCount: count(inbox.where("read", "=", false)),
     unread: inbox.where("read", "=", false).limit(100),
     inbox: inbox
       .related("issue", (issue) =>
@@ -78,6 +82,9 @@ export const queries = defineQueries(schema, (q) => {
         .whereGiven("status", "=", p.status)
         .orderBy("updated_at", "desc")
         .paged(p.pageSize.max(50)),
+    /** How many issues each column of a board has, however few of them it shows. */
+    boardCounts: (p: Params<IssueFilters & { project: bigint }>) =>
+      count(matching(p).where("project_id", "=", p.project), { by: ["status"] }),
     assigned: (p: Params<IssueFilters>) =>
       filtered(p).where("assignee_id", "=", me).orderBy("updated_at", "desc").paged(50),
     created: (p: Params<IssueFilters>) =>
@@ -88,7 +95,7 @@ export const queries = defineQueries(schema, (q) => {
         .orderBy("updated_at", "desc")
         .paged(50),
 
-    issue: (p: Params<{ id: bigint }>) => issues.where("id", "=", p.id).related("creator").one(),
+    issue: (p: Params<{ id: bigint }>) => shown(q.issue).where("id", "=", p.id).related("creator").one(),
     watchers: (p: Params<{ issue: bigint }>) => q.watcher.where("issue_id", "=", p.issue).related("person"),
     comments: (p: Params<{ issue: bigint }>) =>
       q.comment.where("issue_id", "=", p.issue).orderBy("created_at", "desc").related("author").paged(30),

@@ -1,4 +1,4 @@
-import { usePages } from "@levada/react";
+import { usePages, useQuery } from "@levada/react";
 import { Plus } from "lucide-react";
 import { use, useState, type DragEvent } from "react";
 import { queries, type IssueFilters } from "../data/queries.ts";
@@ -26,6 +26,7 @@ export function Board({ project, filters }: BoardProps) {
 
 function Column({ project, filters, status }: BoardProps & { status: number }) {
   const pages = usePages(queries.projectIssues({ ...filters, project, status, pageSize: 25 }));
+  const { data: counts } = useQuery(queries.boardCounts({ ...filters, project }));
   const openNewIssue = use(OpenNewIssue);
   const [target, setTarget] = useState(false);
 
@@ -50,10 +51,7 @@ function Column({ project, filters, status }: BoardProps & { status: number }) {
       <header>
         <StatusIcon status={status} />
         <h2>{statuses[status]}</h2>
-        <span className="grow faint">
-          {pages.data.length}
-          {pages.hasMore && "+"}
-        </span>
+        <span className="grow faint">{counts.find((group) => group.status === status)?.count ?? 0}</span>
         <button className="tool" aria-label="Add an issue" onClick={() => openNewIssue(status)}>
           <Plus />
         </button>

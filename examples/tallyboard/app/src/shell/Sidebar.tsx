@@ -13,7 +13,7 @@ export function Sidebar({ open, onLeave }: { open: boolean; onLeave(): void }) {
   const [path] = useLocation();
   const openNewIssue = use(OpenNewIssue);
   const { data: memberships } = useQuery(queries.myProjects);
-  const { data: fresh } = useQuery(queries.unread);
+  const { data: unread } = useQuery(queries.unreadCount);
   const { data: person } = useQuery(queries.person({ id: me }));
   const to = (section: string, tab = "") => ({
     href: section + tab,
@@ -35,7 +35,7 @@ export function Sidebar({ open, onLeave }: { open: boolean; onLeave(): void }) {
         <Link {...to("/inbox")}>
           <Inbox />
           <span className="grow">Inbox</span>
-          {fresh.length > 0 && <span className="badge">{fresh.length > 99 ? "99+" : fresh.length}</span>}
+          {unread > 0 && <span className="badge">{unread}</span>}
         </Link>
         <Link {...to("/mine/", "assigned")}>
           <CircleUser />
