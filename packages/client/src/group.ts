@@ -66,6 +66,8 @@ export class Group {
   readonly #interests = new Map<string, readonly Interest[]>();
   #connection: Connection = { connection: "connecting", behindMs: 0 };
   #offline = false;
+  /** The latest call of `setOffline` that this tab knows of, in any tab. */
+  #choice: (TabMessage & { type: "offline" }) | undefined;
   /** The number of the last stored write. */
   #last = 0;
   /** The same, for the device, once that has failed. */
@@ -97,7 +99,7 @@ export class Group {
   }
 
   setOffline(offline: boolean): void {
-    this.#tell({ type: "offline", offline });
+    this.#tell({ type: "offline", offline, at: Math.max(Date.now(), (this.#choice?.at ?? 0) + 1) });
   }
 
   refreshToken(): void {
@@ -339,6 +341,8 @@ export class Group {
       case "stored":
         return this.#look();
       case "offline":
+        if (message.at <= (this.#choice?.at ?? 0)) return;
+        this.#choice = message;
         this.#offline = message.offline;
         return this.#session?.setOffline(message.offline);
       case "refresh":
@@ -360,6 +364,7 @@ export class Group {
         if (this.#leading) return; // from a tab that has not yet learned that it lost the lead
         this.#look(); // a tab that was paused may have missed every hint
         this.#announceInterests(); // likewise the leader
+        if (this.#choice) this.#tabs?.post(this.#choice);
         return this.#showConnection(message.connection);
     }
   }

@@ -1,7 +1,8 @@
 /**
  * The tabs of one user. The one that holds a Web Lock leads, and the browser hands that on when it dies. The channel
  * between them carries nothing that must not be lost: rows and writes go through storage, and this only says to look.
- * A paused tab misses what is posted, so each tab gives its interests again whenever the leader answers an ask.
+ * A paused tab misses what is posted, so each tab gives its interests again whenever the leader answers an ask, and
+ * says again whether the app wants to be offline.
  */
 import type { Interest } from "./sync/queries.ts";
 import type { Connection } from "./sync/session.ts";
@@ -13,7 +14,8 @@ const UNANSWERED_ASKS = 3;
 export type TabMessage =
   /** From any tab. */
   | { readonly type: "stored" }
-  | { readonly type: "offline"; readonly offline: boolean }
+  /** Tabs repeat the latest that they know of, and `at` says which that is. */
+  | { readonly type: "offline"; readonly offline: boolean; readonly at: number }
   /** To the leader. */
   | { readonly type: "interests"; readonly tab: string; readonly interests: readonly Interest[] }
   | { readonly type: "ask" | "refresh" | "damaged" }

@@ -86,6 +86,25 @@ describe.each<Platform<BrowserTab>>([chromium, firefox])("tabs in $name", (platf
     expect(await leads(a)).toBe(true);
   });
 
+  test("go online again although the leader did not hear of that at first", async () => {
+    const [a, b] = [await open(), await open()];
+    await setOffline(b, true);
+    await expect.poll(() => status(a)).toMatchObject({ connection: "offline" });
+    await b.evaluate(() => {
+      const { postMessage } = BroadcastChannel.prototype;
+      BroadcastChannel.prototype.postMessage = () => {};
+      tab.client.setOffline(false);
+      BroadcastChannel.prototype.postMessage = postMessage;
+    });
+    await expect.poll(() => status(b)).toMatchObject({ connection: "online" });
+    // What one tab repeats must not undo a later choice of another's.
+    await setOffline(a, true);
+    await b.evaluate(() => tab.comment(1, 100, "unsent"));
+    await expect.poll(() => texts(a)).toContain("unsent");
+    await expect.poll(() => status(b)).toMatchObject({ connection: "offline", pendingWrites: 1 });
+    expect(await leads(a)).toBe(true);
+  });
+
   test("that die at random while all write lose no queued write, and repeat none", async () => {
     const draw = seeded(7);
     const pages = [await open(), await open(), await open()];
