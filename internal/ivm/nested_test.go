@@ -3,6 +3,7 @@ package ivm_test
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/ivm"
@@ -42,6 +43,12 @@ func TestTestsOfArraysAndJSONAreIndexedAndRouted(t *testing.T) {
 			cells = cells.Append(cell)
 		}
 		inserts = append(inserts, row.Op{Kind: row.Insert, Table: table.ID, Row: cells})
+	}
+	var huge row.Row
+	for i, format := range []string{"%.1[1]s", "[%[1]s0]", `{"days": [%[1]s0]}`} {
+		cell, err := table.Type(i).ParseJSON(fmt.Appendf(nil, format, strings.Repeat("0, ", 10_000)))
+		check(err)
+		huge = huge.Append(cell)
 	}
 	rules, err := query.ParseRules(schema, []byte(`{"post": {"read": true}}`))
 	check(err)
@@ -88,6 +95,10 @@ func TestTestsOfArraysAndJSONAreIndexedAndRouted(t *testing.T) {
 		index.Add(owner, after.Routes.Keys)
 		if index.Route(&route.Batch{Changes: tick.Changes, Snapshot: tick.Snapshot}, routed); len(routed) != want.routed {
 			t.Errorf("%s hears of %d of the inserts, and not of %d", where, len(routed), want.routed)
+		}
+		clear(routed)
+		if index.Route(&route.Batch{Changes: []store.Change{{Table: table, New: store.Stored{Row: huge}}}}, routed); !routed[0] {
+			t.Errorf("%s does not hear of a row that has too many members for a key each", where)
 		}
 	}
 }

@@ -200,8 +200,7 @@ func (r *run) appendKeys(keys []route.Key, s *site, parent, driver row.Row, abov
 			r.key = s.template.Table.Type(term.Column).AppendJoinKey(r.key, value)
 		}
 		key := s.template.Key(r.env.Hasher, r.key, above)
-		if s.tokens == nil {
-			keys = r.appendThrough(keys, s, key)
+		if keys = r.appendThrough(keys, s, key); s.tokens == nil { // with tokens, it is the key of rows that have very many
 			continue
 		}
 		_, all := s.tokens.NeedsTokens()

@@ -107,11 +107,14 @@ func (p Part) Scalar() Cell {
 }
 
 // Elements returns the elements of a list as a run of Scalar cells. It reports false for any other part.
-func (p Part) Elements() (elements Row, isList bool) {
+func (p Part) Elements() (elements Row, isList bool) { return p.elements(len(p.value.Raw)) }
+
+// elements stops once it has more than most.
+func (p Part) elements(most int) (elements Row, isList bool) {
 	if isList = p.value.IsArray(); isList {
 		p.value.ForEach(func(_, value gjson.Result) bool {
-			elements = elements.Append(Part{value}.Scalar())
-			return true
+			elements, most = elements.Append(Part{value}.Scalar()), most-1
+			return most >= 0
 		})
 	}
 	return elements, isList

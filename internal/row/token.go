@@ -1,6 +1,9 @@
 package row
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math"
+)
 
 // Arrays and jsonb values are indexed and routed by their tokens, much as Postgres's GIN indexes do it. A token stands for
 // one element of an array, or for one scalar of a jsonb value with the keys that lead to it. The elements of a JSON list
@@ -21,16 +24,17 @@ func (t *Type) AppendToken(dst []byte, path []string, member Cell) []byte {
 }
 
 // Members returns the values that have a token at one path of a cell, as a run of cells. Some of them may be NULL.
-func (t *Type) Members(c Cell, path []string) Row {
+// If there are more than most, it may leave out all but one of the further ones.
+func (t *Type) Members(c Cell, path []string, most int) Row {
 	if c != nil && t.Kind == Array {
 		_, elements := c.Array()
 		return elements
 	}
-	return c.At(path).members()
+	return c.At(path).members(most)
 }
 
-func (p Part) members() Row {
-	if elements, isList := p.Elements(); isList || p.value.IsObject() {
+func (p Part) members(most int) Row {
+	if elements, isList := p.elements(most); isList || p.value.IsObject() {
 		return elements
 	}
 	return Row(nil).Append(p.Scalar())
@@ -52,12 +56,12 @@ func (t *Type) EachToken(c Cell, visit func(token []byte)) {
 		}
 	}
 	if t.Kind == Array {
-		visitAll(nil, t.Members(c, nil))
+		visitAll(nil, t.Members(c, nil, math.MaxInt))
 		return
 	}
 	var walk func(path []string, p Part)
 	walk = func(path []string, p Part) {
-		visitAll(path, p.members())
+		visitAll(path, p.members(math.MaxInt))
 		for key, field := range p.Fields {
 			if len(path) < MaxPath {
 				walk(append(path, key), field)

@@ -171,6 +171,10 @@ func (k *keyer) add(t *Template, c *store.Change, number int) {
 	}
 }
 
+// A row has a key for each member of what an Inside names, and those are made while all else waits. So a row whose cell is
+// beyond these bounds has only the key of the template's columns, which every view of that template registers too.
+const longestInside, mostMembers = 16 << 10, 128
+
 func (k *keyer) appendKeys(keys []changeKey, t *Template, r row.Row, change int32) []changeKey {
 	if r == nil {
 		return keys
@@ -189,8 +193,15 @@ func (k *keyer) appendKeys(keys []changeKey, t *Template, r row.Row, change int3
 	if t.Inside == nil {
 		return keys
 	}
-	whole, keys := keys[start], keys[:start]
-	for rest := t.Table.Type(t.Inside.Column).Members(r.Cell(t.Inside.Column), t.Inside.Path); len(rest) > 0; {
+	whole, cell := keys[start], r.Cell(t.Inside.Column)
+	if len(cell) > longestInside {
+		return keys
+	}
+	keys = keys[:start]
+	for rest := t.Table.Type(t.Inside.Column).Members(cell, t.Inside.Path, mostMembers); len(rest) > 0; {
+		if len(keys)-start == mostMembers {
+			return append(keys[:start], whole)
+		}
 		var member row.Cell
 		member, rest = rest.Next()
 		keys = append(keys, whole)

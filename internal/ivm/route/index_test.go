@@ -2,6 +2,7 @@ package route
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
@@ -87,5 +88,19 @@ func TestAChangeDoesNotKeepPassingOverViewsThatHaveGone(t *testing.T) {
 	var got hits
 	if x.Route(change(post, nil, storetest.IntRow(1)), &got); len(got) != 1 || len(x.buckets[0]) != 1 {
 		t.Errorf("the change reached %d views, and the next would look at %d", len(got), len(x.buckets[0]))
+	}
+}
+
+func TestARowWithAHugeListHasOneKey(t *testing.T) {
+	doc := &row.Table{Columns: []row.Column{{Type: row.Type{Kind: row.JSON, Name: "jsonb"}}}}
+	byTag, x := NewTemplate(Template{Table: doc, Inside: &Inside{Path: []string{"tags"}}}), NewIndex[string](4)
+	x.AddTemplates([]*Template{byTag})
+	x.Add(x.NewOwner("view"), []Key{byTag.Key(rows.Hasher{}, nil, 0)})
+	for members, want := range map[int][2]int{mostMembers: {mostMembers, 0}, mostMembers + 1: {1, 1}, 100_000: {1, 1}} {
+		var got hits
+		b := change(doc, nil, row.Row{}.Append(row.Cell(`{"tags": [`+strings.Repeat("0, ", members-1)+`0]}`)))
+		if x.Route(b, &got); [2]int{len(b.keys), len(got)} != want {
+			t.Errorf("a list of %d has %d keys and %d hits, want %v", members, len(b.keys), len(got), want)
+		}
 	}
 }
