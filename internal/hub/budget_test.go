@@ -226,3 +226,16 @@ func TestAFullNodeRefusesAndShedsAndThenRecovers(t *testing.T) {
 	n.wait(time.Second)
 	n.expect("rows of a client that comes afterwards", d.rows(), notices)
 }
+
+func TestViewsThatArePartWayThroughCountAgainstTheNodesMemory(t *testing.T) {
+	const limit, notices = 2 << 20, 20_000
+	n := newNode(t, roomForLongLists, func(c *Config) { c.Limits.NodeBytes = limit })
+	n.notices(notices)
+	for user := range 100 {
+		n.connect(user).open(`{"from": "notice", "where": ["id", ">", {"param": "p"}]}`, -1-user)
+	}
+	before := n.reads
+	n.runUntil(func() bool { return n.Stats.Overloaded > 0 })
+	const leastRowBytes = 16
+	atMost(t, "rows read before the first query is refused", n.reads-before, limit/leastRowBytes)
+}

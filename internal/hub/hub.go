@@ -167,7 +167,13 @@ func (h *Hub) Poll() (next time.Duration) {
 func (h *Hub) Next() *sched.Run { return h.queue.Next() }
 
 // End follows each slice of a run that Next has returned.
-func (h *Hub) End(r *sched.Run) { h.queue.End(r) }
+func (h *Hub) End(r *sched.Run) {
+	job := r.Job()
+	h.queue.End(r)
+	if v, ok := job.(*registry.View); ok {
+		v.SliceEnded()
+	}
+}
 
 // Advance takes over a tick and its snapshot. It only finds out which views and groups have work, and queues that.
 func (h *Hub) Advance(t store.Tick) {

@@ -3,6 +3,7 @@ package ivm
 import (
 	"cmp"
 	"slices"
+	"unsafe"
 
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/rows"
@@ -413,6 +414,7 @@ func (s *stage) refill(w *window, from, to, passing int) int {
 		v := s.judge(n, found.Row)
 		if v.matters() {
 			s.read = append(s.read, candidate{s.copyOf(found), v})
+			s.pending += len(found.Row) + int(unsafe.Sizeof(candidate{}))
 		}
 		if !v.passes && v.matters() && s.plan.Kind == query.CommonRows {
 			s.failing++

@@ -48,12 +48,13 @@ var ErrAbandoned = errors.New("the run was abandoned")
 // View is one running query.Form. It knows nothing of ticks or subscribers, which registry.View adds.
 // After a run that ends in an error, it can only be hydrated again.
 type View struct {
-	plan   *Plan
-	args   row.Row
-	lists  []list // by Node.number
-	result Result
-	feeds  []*rows.Set // of a personal part: the exports of its shared part, as of its last run
-	routes routeState
+	plan    *Plan
+	args    row.Row
+	lists   []list // by Node.number
+	result  Result
+	feeds   []*rows.Set // of a personal part: the exports of its shared part, as of its last run
+	routes  routeState
+	pending int // while a run is under way: about the bytes of the rows that it has read for its lists
 }
 
 // Result is what a view has found at one tick. Nothing in it ever changes.
@@ -85,10 +86,11 @@ type Output struct {
 // NewView returns a view that has yet to be hydrated.
 func NewView(plan *Plan, args row.Row) View { return View{plan: plan, args: args} }
 
-// Size estimates the memory that the view holds, in bytes, as if it shared no row with another view.
+// Size estimates the memory that the view holds, in bytes, as if it shared no row with another view. It may be
+// called while a run is paused.
 func (v *View) Size() int {
 	const perRow, perRoute = 44, 12
-	size := len(v.args) + v.result.Rows.Bytes() + perRow*v.result.Rows.Len() + perRoute*int(v.routes.registered)
+	size := len(v.args) + v.pending + v.result.Rows.Bytes() + perRow*v.result.Rows.Len() + perRoute*int(v.routes.registered)
 	for i := range v.lists {
 		l := &v.lists[i]
 		size += int(unsafe.Sizeof(*l)) + cap(l.entries)*int(unsafe.Sizeof(entry{})) +
@@ -168,6 +170,7 @@ func (v *View) execute(env *Env, in Input, body func(*run)) (out Output) {
 	}()
 	body(r)
 	r.publish()
+	v.pending = 0
 	if invariants.Enabled {
 		r.check()
 	}

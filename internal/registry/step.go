@@ -171,6 +171,14 @@ func (s *step) Run(run *sched.Run) {
 	run.Spent(s.price(s.out.Work))
 }
 
+// SliceEnded follows each slice of the view's task. If that is now paused, the rows that it has read so far count as memory,
+// since every user may have several such tasks.
+func (v *View) SliceEnded() {
+	if v.task.Begun() && v.state != ended {
+		v.setSize(max(v.size, v.running.Size()+viewSize))
+	}
+}
+
 // Finish implements sched.Step.
 func (s *step) Finish(err error) {
 	v, r := s.view, s.view.registry
