@@ -18,13 +18,10 @@ type Common struct {
 	User []byte
 }
 
-// overlayOnly turns common views off, to measure the design that has shared and personal parts alone.
-const overlayOnly = true
-
 // common returns nil if the query's rows do not depend on the user's id, or depend on it for every user.
 func (c *Compiled) common(q *Query) *Common {
 	a := anonymizer{shared: q.Where.allClaims() | fromSubject}
-	if q = a.query(q); q == nil || a.user == nil || overlayOnly {
+	if q = a.query(q); q == nil || a.user == nil {
 		return nil
 	}
 	return &Common{Parts: c.forms(CommonRows, q), User: a.user}
