@@ -117,7 +117,7 @@ func (n *node) busyWithPatches(d time.Duration, users int) {
 }
 
 func TestOnAFullNodeACostlyQueryWaitsUpToTheDeadline(t *testing.T) {
-	const users, wait = 200, 5 * time.Second
+	const users, wait = 800, 5 * time.Second
 	n := newNode(t, slowReads(1000), func(c *Config) { c.Limits.Wait = wait })
 	n.notices(1000) // whose scan takes 0.4 s
 	n.crowd(users)

@@ -26,14 +26,17 @@ const (
 	SliceTime = 500 * time.Microsecond
 
 	// A user's own share is one part in usersPerCore of a core. Work beyond that is done only when no other user has
-	// any that is due sooner.
-	usersPerCore = 100
-	// credit is how much of its share a user can save up: 200 ms buys 2 ms of work at full priority.
-	credit = 200 * time.Millisecond
+	// any that is due sooner. The share must be small: if the shares of a few hundred attackers add up to all the idle
+	// cores, they never get into debt.
+	usersPerCore = 400
+	// credit is how much of its share a user can save up: 800 ms buys 2 ms of work at full priority.
+	credit = 800 * time.Millisecond
 	// mostDebt is how far ahead of its share a user is counted as being, however much idle time it has used.
-	mostDebt = 10 * time.Second
+	// It is the same for 30 ms of work as for an hour's, so that an honest user with costly views takes turns with
+	// attackers, and does not come after them.
+	mostDebt = 12 * time.Second
 	// deepDebt is the debt from which a user is no longer taken for an ordinary one that has just loaded.
-	deepDebt = 2 * time.Second
+	deepDebt = 8 * time.Second
 
 	// mostPaused bounds the tasks of one account that are part way through, since each holds memory and a snapshot.
 	mostPaused = 8

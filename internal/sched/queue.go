@@ -7,8 +7,8 @@
 // The order is by due time, as in the virtual clock algorithm for packets. Two things make a task due later:
 //
 //   - Its Class. A patch is due at once, and an arriving client's query 50 ms later.
-//   - Its user's Account. Each user has a hundredth of a core as its own. A user who has just had 5 ms of work done has
-//     used its share of the next half second, so its tasks now come after those that others queue in that time.
+//   - Its user's Account. Each user has a 400th of a core as its own. A user who has just had 5 ms of work done has
+//     used its share of the next two seconds, so its tasks now come after those that others queue in that time.
 //
 // A task that takes long runs in slices of half a millisecond, and queues again between them.
 //
