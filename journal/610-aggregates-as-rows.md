@@ -26,7 +26,8 @@ There the total keeps the keys of the rows that it has counted.
 Reusing the list operator, with its rows hidden, would have been the least code. But a list keeps a sorted slice, so a change costs time in proportion to its length.
 
 A lookup without an order may give a row twice, when it changes its path or reads a union. A list sorts such repeats away, but a count has nothing to sort. So a lookup now says
-when it begins again, and the total starts over. Only a union needs a set of keys, and only while it is read.
+when it begins again, and the total starts over. Only a union needs a set of keys, and only while it is read. Bugs planted in either step passed 600 random cases, whose tables are
+mostly too small for a lookup to change its path, so `TestARowThatALookupGivesAgainIsCountedOnce` has 30,000 rows.
 
 A **capped count** keeps a lower bound, read up to twice the cap. Changes move the bound as they would the count, and the rows are read again only if it falls below the cap.
 A **min or max** keeps its best values with their multiplicities: 32 at first, and one for every 256 rows once those have run out. So emptying a queue from its head costs at most

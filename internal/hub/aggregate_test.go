@@ -93,6 +93,16 @@ func TestACappedCountReadsLittleMoreThanItsCap(t *testing.T) {
 	atMost(t, "reads", n.readsOf(func() { d.openAsSent(ofProject(`"aggregate": ["count"], "limit": 100`), 1); n.wait(0) }), 250)
 }
 
+// The lookup begins with a scan, which finds the tag of task 5. It then starts again with a union, whose branches both have it.
+func TestARowThatALookupGivesAgainIsCountedOnce(t *testing.T) {
+	n := newNodeOf(t, openRules, trackerTables())
+	n.project(1, 30_000)
+	answer := n.connect(0).openAsSent(`{"from": "tag", "aggregate": ["count"],
+		"where": {"or": [["task", "=", {"param": "p"}], ["label", "=", {"param": "p"}]]}}`, 5)
+	atMost(t, "reads", n.readsOf(func() { n.wait(time.Minute) }), 300)
+	n.expect("the answer", answer(), `[{"count":30}]`)
+}
+
 func TestHiddenRowsAreNotCountedAndSendNothing(t *testing.T) {
 	n := newNode(t)
 	n.project(1, 5)

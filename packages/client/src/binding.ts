@@ -41,8 +41,9 @@ export function innerScope(outer: Scope | undefined, given: Partial<Scope>): Sco
   return { client, snapshot };
 }
 
+/** An aggregate of no rows is 0 or null. */
 export function isEmpty({ data }: Result<unknown>): boolean {
-  return Array.isArray(data) ? data.length === 0 : data === undefined;
+  return Array.isArray(data) ? data.length === 0 : !data;
 }
 
 /** The client has read the device, and either was told to stay offline or has failed to connect. */

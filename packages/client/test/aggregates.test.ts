@@ -3,6 +3,8 @@ import { DatabaseSync } from "@photostructure/sqlite";
 import { afterAll, beforeAll, beforeEach, expect, expectTypeOf, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
 import { avg, count, max, min, sum } from "../src/aggregates.ts";
+import { queryKey } from "../src/ast.ts";
+import { querySource } from "../src/binding.ts";
 import { createClient, defineQueries, type Answer, type Params, type Query } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
 import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
@@ -151,6 +153,12 @@ test("they survive a reload offline, with pending writes, and are right after th
   client.setOffline(false);
   await expect.poll(() => client.status.current.pendingWrites).toBe(0);
   expect(all).toEqual([301, 271]);
+});
+
+test("a server's count stays on the page while the device is offline and has no rows", async () => {
+  const { client } = await connect({ offline: true });
+  const snapshot = { user: "1", answers: { [queryKey(declared.all.ast)]: { data: 300 } } };
+  expect(querySource({ client: client as never, snapshot }, declared.all).current.data).toBe(300);
 });
 
 test("an aggregate that is not declared is refused", async () => {
