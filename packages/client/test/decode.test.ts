@@ -13,7 +13,7 @@ import { schema } from "./tracker.ts";
 
 test("a damaged patch fails to decode or fails its digest, and never hangs", () => {
   const layout = guessLayout(schema);
-  const puts = item(0, cell("\x01") + cell("Ada")) + item(0, cell("\x02") + cell("Grace"));
+  const puts = item(1, cell("\x01") + cell("Ada")) + item(1, cell("\x02") + cell("Grace"));
   const whole = new Replica(layout);
   whole.apply({ deletes: "", puts });
   const digest = String.fromCharCode(...new Uint8Array(Int32Array.of(whole.digest).buffer));
