@@ -146,7 +146,8 @@ func (l *lookup) open() {
 	}
 	if l.begins != nil {
 		l.accepted = 0
-		l.begins(len(l.path) > 1)
+		// A search for any of several values reads the rows of each value in turn, and one row may have them all.
+		l.begins(len(l.path) > 1 || slices.ContainsFunc(l.path, func(leg leg) bool { return leg.search != nil }))
 	}
 	// Ranges that give the order get a stream each. All the others share the last.
 	merged := 0
