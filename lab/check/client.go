@@ -98,6 +98,12 @@ func (c *client) take(event *history.Event) error {
 	switch event.Kind {
 	case history.Sent, history.Received:
 		return c.frame(event)
+	case history.Abandoned:
+		var hello protocol.Hello
+		if err := json.Unmarshal(event.Message, &hello); err != nil {
+			return err
+		}
+		c.resumedState(hello.Position)
 	case history.Left:
 		return c.left(event.Message)
 	case history.Dialed:
@@ -190,19 +196,27 @@ func (c *client) hello(number int, hello *protocol.Hello) {
 		claims: claims, latest: claims}
 	c.socket.open(hello.Queries, &c.queries, hello.Position.Version)
 	c.socket.hello = slices.Collect(maps.Keys(c.socket.queries))
-	if hello.Position == (protocol.Position{}) {
-		c.current = c.emptyState()
-		c.current.settled = c.base
-		return
+	if s := c.resumedState(hello.Position); s != nil {
+		c.current = s
+	} else {
+		c.socket = nil
+	}
+}
+
+// resumedState returns the state that a hello names. If the client never had it, that is a violation, and the result is nil.
+func (c *client) resumedState(position protocol.Position) *state {
+	if position == (protocol.Position{}) {
+		s := c.emptyState()
+		s.settled = c.base
+		return s
 	}
 	for _, s := range slices.Backward(c.states) {
-		if s.position == hello.Position {
-			c.current = s
-			return
+		if s.position == position {
+			return s
 		}
 	}
-	c.violate(RightPatches, "", "it resumed from %+v, where no patch had taken it", hello.Position)
-	c.socket = nil
+	c.violate(RightPatches, "", "it resumed from %+v, where no patch had taken it", position)
+	return nil
 }
 
 func (c *client) welcome(welcome *protocol.Welcome) {

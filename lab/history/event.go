@@ -34,6 +34,9 @@ const (
 	Showed   Kind = "showed"   // Watch, Step, Write, Complete, Rows: the app was given an answer
 	Ended    Kind = "ended"    // Stayed: the last event
 
+	// Abandoned is Sent for a hello that got no answer, from a tab that did not yet know that another had taken over.
+	Abandoned Kind = "abandoned" // Message
+
 	// These only explain a late end of a grace period, so a history may leave them out.
 	Left      Kind = "left"      // Message: a close that was Sent with Queued has now been written to the socket
 	Dialed    Kind = "dialed"    // Addr: the next hello goes there

@@ -16,7 +16,7 @@ export class History {
   readonly notes = { events: [] as string[], problems: [] as string[] };
   /** How many the app has made, in any tab. */
   writes = 0;
-  readonly #lines: [socket: unknown, json: string][] = [];
+  readonly #lines: [helloOn: unknown, json: string][] = [];
   /** The sockets whose hello has had no answer, each with whether an earlier socket has got a patch since. */
   readonly #unanswered = new Map<unknown, boolean>();
   readonly #shared: boolean;
@@ -35,7 +35,8 @@ export class History {
     if (kind === "event" || kind === "problem") return void this.notes[`${kind}s`].push(String(text));
     if (kind === "wrote") this.writes++;
     if (kind === "showed") line = { ...line, write: this.#shared ? this.knownAt(line as never) : this.writes };
-    if (kind === "sent" && (message as { type: string }).type === "hello") this.#unanswered.set(socket, false);
+    const isHello = kind === "sent" && (message as { type: string }).type === "hello";
+    if (isHello) this.#unanswered.set(socket, false);
     if (kind === "received" && this.#unanswered.delete(socket)) {
       this.#socket = socket;
       for (const [other, passedOver] of this.#unanswered) if (!passedOver) this.#unanswered.delete(other);
@@ -46,7 +47,7 @@ export class History {
       this.#settled[fromStep + 1] = ledger?.last ?? this.#settled[fromStep]!;
     }
     this.#lines.push([
-      socket,
+      isHello ? socket : undefined,
       JSON.stringify({ ...line, us: Math.round((performance.timeOrigin + performance.now()) * 1000) }),
     ]);
   };
@@ -57,13 +58,15 @@ export class History {
   }
 
   /**
-   * Whatever is added later is left out. So is a tab's hello that got no answer while another tab's socket went on. A
-   * leader that wakes from a freeze may send one before it learns that it was deposed, and the checker would take it
-   * for the end of the new leader's socket.
+   * Whatever is added later is left out. A tab's hello is marked as abandoned if it got no answer while another tab's
+   * socket went on. A leader that wakes from a freeze may send one before it learns that it was deposed. The checker
+   * then judges its position, but does not take it for the end of the new leader's socket.
    */
   save(path: string): Promise<void> {
     this.add({ kind: "ended", stayed: true });
-    const kept = this.#lines.filter(([socket]) => !(this.#shared && this.#unanswered.get(socket)));
-    return writeFile(`${path}.jsonl`, kept.map(([, json]) => json + "\n").join(""));
+    const lines = this.#lines.map(([helloOn, json]) =>
+      this.#shared && this.#unanswered.get(helloOn) ? JSON.stringify({ ...JSON.parse(json), kind: "abandoned" }) : json,
+    );
+    return writeFile(`${path}.jsonl`, lines.join("\n") + "\n");
   }
 }
