@@ -455,3 +455,4 @@ Add each new entry at the end.
 - [610](610-aggregates-as-rows.md) Aggregates as rows of a table that Postgres does not have
 - [640](640-a-new-users-first-app.md) A new user's first app
 - [630](630-a-review-of-the-new-engine-by-attack.md) A review of the new engine, by attacking it
+- [620](620-a-check-of-the-new-core.md) A check of the new core under faults
