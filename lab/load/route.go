@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"hash/crc32"
 	"slices"
 	"sync"
 	"time"
@@ -100,7 +101,8 @@ func (t *thin) followLink() {
 	var hello *protocol.Hello
 	if e.Greet {
 		hello = t.hello()
-		hello.Held, hello.Content = t.user.replica.offer(t.user.crowd.plan.LeanOnRecords)
+		byRecord := t.user.crowd.plan.LeanOnRecords && crc32.ChecksumIEEE([]byte(t.user.name))%2 == 0
+		hello.Held, hello.Content = t.user.replica.offer(byRecord)
 	}
 	if e.Dial != "" {
 		r.present = t.dial(e.Socket, e.Dial, "", hello)

@@ -32,7 +32,7 @@ type Shape struct {
 	FullClients   int
 	SpotChecks    int  // about how many snapshots of clients, thin or full, are compared with SQL
 	Drills        bool // force the rare paths that a short run would not take; every run with a fault does
-	LeanOnRecords bool // a thin client that has a record resumes by it, even if its content would be shorter
+	LeanOnRecords bool // half of the thin clients resume by their records, even if their content would be shorter
 	Mutators      bool // every other write of a full client is a named mutator
 	Scenarios     []string
 	ScenarioShare float64 // of the clients, for each scenario
