@@ -78,7 +78,7 @@ Many figures are from single runs on a busy machine. The entries say which.
   and chose to run the query once for a user whom no row mentions.
 - **Numbers.** A thousand members of a board make one view. On a helpdesk with rules for each row, updates of views fell from 48,000 to 7,300 a second, and cores from 2.1 to 1.2.
 - **Wrong guess.** The first version gained nothing, because nearly everyone had some one ticket shared with them. And one relation such as "seen by me" still gave its user the whole list again. ([004](004-rules-and-sharing.md), [180](180-common-views.md))
-- **Since then.** Such a relation runs as a small view of its own, beside the shared list.
+- **Since then.** Such a relation runs as a small view of its own, beside the shared list. That alone was not enough, so both ways of sharing are in use. ([581](581-shared-parts-and-common-views.md))
 
 ### 10. Plans race, because averages mislead
 
@@ -86,7 +86,7 @@ Many figures are from single runs on a busy machine. The entries say which.
 - **Options.** Copy those statistics; ask the app for hints; or try each candidate plan in turn, and remember the cheapest. We chose to try.
 - **Numbers.** Each plan may read 1,024 rows, then four times as many, until one finishes. The entry measures no alternative.
 - **Wrong guess.** We meant to build partial indexes whole, since a wider index is always correct. Finding ten incidents then walked through a giant tenant, for each client. ([003](003-plans-without-statistics.md), [390](390-three-workloads-from-the-format.md))
-- **Since then.** Replaced. Only the top of a query could race, so a subquery could read hundreds of times too much. Every operator now chooses by counts from the copy, and the node builds missing indexes.
+- **Since then.** Replaced. Only the top of a query could race, so a subquery could read hundreds of times too much. Every operator now chooses by counts from the copy, and the node builds missing indexes. ([583](583-plans-by-cost-and-our-own-indexes.md))
 
 ### 11. Text is ordered by a small collation that we ship
 
@@ -95,58 +95,66 @@ Many figures are from single runs on a busy machine. The entries say which.
 - **Numbers.** Keys would have nearly tripled the bytes of a sorted column. The table adds 3 KB to the client, and places 99.97% of names as ICU does.
 - **Wrong guess.** We assumed that Chinese characters are in order by code point, and meant to make the order an option of each query. As a property of the column, it changed no operator. ([503](503-text-in-human-order.md))
 
+### 12. One scheduler, in the place of thirty limits
+
+- **Problem.** Each way of overloading a node had its own limit, set on one schema. On other apps they refused honest users while cores were idle: 102 times in one run of a minute.
+- **Options.** Strict priorities; goroutines for each user; or one queue, in which a user who has just had much work done comes later. We built only the last, and ran six variants of its rules under attack.
+- **Numbers.** Five workloads now run with no refusal. Under attack, honest clients get commits within 0.4 s at p99, but an honest user with costly views can wait over 10 s.
+- **Wrong guess.** We gave each user a hundredth of a core. Two hundred attackers were then entitled to two cores, and honest first loads took 9 s. ([580](580-one-scheduler.md), [582](582-route-first-and-immutable-sets.md))
+- **The price.** On Tallyboard the rebuilt engine is slower than the last, and takes nearly twice the memory. ([585](585-what-the-new-engine-costs.md))
+
 ## Serving clients
 
-### 12. An idle socket has no goroutine
+### 13. An idle socket has no goroutine
 
 - **Problem.** A node holds some 15,000 sockets, nearly all idle, and each one's memory counts.
 - **Options.** A goroutine for each socket, or epoll with a goroutine only while there is input. We built both.
 - **Numbers.** With epoll, a socket takes 2.8 KB in place of 7.2, and a garbage collection 46 ms in place of 103.
 - **Wrong guess.** We expected epoll to make each message slower. It was faster: 76 µs against 107. ([040](040-sockets.md))
 
-### 13. A node finds out how fast its link is
+### 14. A node finds out how fast its link is
 
 - **Problem.** The first run on separate machines collapsed, and dropped 118,026 connections in 90 s. The nodes were well, but their machines were dropping packets. TCP cannot find that limit when each socket has one frame in flight.
 - **Options.** A fixed rate; slowing down when the interface drops packets, which is too late; or watching how soon a few writes are acknowledged. We ran all three, in that order.
 - **Numbers.** Five equal VMs settled at 60,000 to 150,000 writes a second, and each changed by half within a minute. With the last option they dropped no packets.
 - **Wrong guess.** We had calculated a safe rate from a benchmark. It was both too fast and too slow: no fixed rate is right. ([120](120-the-link-overflows.md), [210](210-a-pace-that-listens-for-the-queue.md))
 
-### 14. A node runs on as few cores as it can
+### 15. A node runs on as few cores as it can
 
 - **Problem.** The profile was flat. Then one run used half the processor time, by accident, because other programs had been let onto its cores.
 - **Options.** Remove hand-overs between goroutines by hand; tell operators to set `GOMAXPROCS`; or change that number as work comes. We tried the first, and chose the last.
 - **Numbers.** The same load took 1.05, 0.90 and 0.75 cores when Go could use three, two and one. Changing the number as needed saves 14%, and costs 2 ms at the median.
 - **Wrong guess.** We believed the profiler, which charged 12% to the scheduler. Waking a core moves work onto cold caches, and that shows as everything being slower. ([172](172-fewer-cores.md))
 
-### 15. What a client holds is recorded after it is sent
+### 16. What a client holds is recorded after it is sent
 
 - **Problem.** When a node dies, another must know what each of its clients has, so as to send only the difference.
 - **Options.** Store a record before each patch; store one now and then, and let the client make up the difference; or keep none. We built all three, and chose the second.
 - **Numbers.** Storing first took 2.8 cores where the second took 0.6. With no records, clients uploaded twice as much after a crash, and recovered as fast.
 - **Wrong guess.** We expected Postgres to give way first, and it was the node. We also expected a record to save far more than its 6 KB of upload. ([140](140-records-behind-the-patches.md), [141](141-what-a-record-is-worth.md))
 
-### 16. A returning client is resumed by what its rows contain
+### 17. A returning client is resumed by what its rows contain
 
 - **Problem.** A client came back with its version, and was sent what had changed since. But a restored Postgres uses the same versions again, which gave 88 wrong patches in one run. And after a lost slot, 77 to 98% of each replica was sent again.
 - **Options.** Versions are now trusted only within one run of the Postgres server. Otherwise the client describes its rows: by a tree of hashes, a Bloom filter, or a sorted list of short hashes. We built only the last, which needs one message.
 - **Numbers.** The list takes 34 bits a row, where a Bloom filter would need 46. In the test of a fresh copy, one row is sent in place of 99.
 - **Wrong guess.** We had relied on Postgres's system id and timeline to show a restore. Neither changes when a disk is put back. ([510](510-resuming-by-content.md))
 
-### 17. A dead machine's clients must not drown the living
+### 18. A dead machine's clients must not drown the living
 
 - **Problem.** The first silent death of one machine in five left 11,000 of 200,000 clients served. Handshakes overflowed the survivors' links, so their own clients gave up and joined the storm.
 - **Options.** We tried, in turn: accepting connections only as fast as the link has room, opening more queries at once, and sending arrivals on to nodes with shorter queues. All three stayed.
 - **Numbers.** Recovery went from 166 s to 74, then to about 20, and in the end to between 10 and 12 s.
 - **Wrong guess.** We sent the crowd to the dead: a dead node's last report showed no queue at all, so it looked the best. That cost 6 s. ([121](121-a-dead-machine-took-the-rest-with-it.md), [341](341-steering-arrivals.md))
 
-### 18. A write is one round trip, and nobody answers it
+### 19. A write is one round trip, and nobody answers it
 
 - **Problem.** A write claims its id, checks its rule, changes rows and checks again. Done plainly, that is five round trips with rows locked throughout.
 - **Options.** Those round trips, or one pipeline in which each check raises an error in Postgres. We ran both. Either way, the client learns the outcome from the log, in the same patch as the write's effects.
 - **Numbers.** One update took 165 to 204 µs, in place of 254 to 273.
 - **Wrong guess.** We expected to save four fifths, and saved about a quarter. The better reason was that a frozen node can no longer hold locks. ([050](050-a-write-in-one-round-trip.md))
 
-### 19. Browser tabs share storage, not messages
+### 20. Browser tabs share storage, not messages
 
 - **Problem.** Any tab can die between any two statements, with a write half announced or a patch half passed on.
 - **Options.** The leading tab sends patches to the others, which needs acknowledgements; a SharedWorker; or each tab shows only what it has read back from IndexedDB. We built only the last.
@@ -155,7 +163,7 @@ Many figures are from single runs on a busy machine. The entries say which.
 
 ## Safety
 
-### 20. A hidden row must not decide whether a query is refused
+### 21. A hidden row must not decide whether a query is refused
 
 - **Problem.** No hidden row is sent, but a query was refused if it took too much work, and work was done on hidden rows too. A user could build a query that is refused only if a guess is right.
 - **Options.** Add noise; punish refusals; or look at no unindexed column until the row is known to be readable. We built the last, and test it with two databases that differ only in their hidden rows.
@@ -163,14 +171,14 @@ Many figures are from single runs on a busy machine. The entries say which.
 - **Wrong guess.** We had believed that plain rules were safe. The test found a difference in 288 of its first 1,000 cases. ([114](114-a-budget-is-a-side-channel.md), [410](410-a-hidden-value-steers-nothing.md))
 - **Since then.** Replaced by something simpler: no query is refused for its work, and a budget counts only the rows that the user is sent. Time can still tell. ([536](536-twin-databases.md))
 
-### 21. An app declares its queries
+### 22. An app declares its queries
 
 - **Problem.** Indexed columns could still be guessed. An ordinary user read another tenant's reset token in 9 s.
 - **Options.** A list of exact texts; asking the app's backend, as Zero does; sending a name that the node expands; or sending the query, and matching it against templates. We built only the last, with which an old version of an app keeps working.
 - **Numbers.** One template replaces 192 exact texts for a screen with six filters and three orders. Checking a query takes 250 ns.
 - **Wrong guess.** We expected declarations alone to end guessing. A declared range or cursor still lets a user aim at hidden rows. ([534](534-declared-queries.md), [536](536-twin-databases.md))
 
-### 22. Columns that rules depend on are protected by default
+### 23. Columns that rules depend on are protected by default
 
 - **Problem.** One write rule covered every column. Under our own README's pattern, a user could set their `is_admin`.
 - **Options.** Demand a list of columns for every table; drop forbidden columns silently; or, without a list, protect each column that a rule or a key depends on. We chose the last, and `levada doctor` asks for the list.
@@ -179,14 +187,14 @@ Many figures are from single runs on a busy machine. The entries say which.
 
 ## Knowing that it is right
 
-### 23. Random tests and a checker take Postgres as the judge
+### 24. Random tests and a checker take Postgres as the judge
 
 - **Problem.** The engine and our client share ideas and some code, so their agreeing proves little. And there are too many combinations to test by hand.
 - **Options.** We built two judges. Random cases run in a simulation, against a naive reference and against Postgres. Real runs under faults are recorded, and a checker that was written from the documents alone compares them with SQL.
 - **Numbers.** 200,000 random cases found no bug. So we broke the engine in 25 ways, and the random test caught 24 of them within 6,000 cases.
 - **Wrong guess.** We expected dozens of bugs in an engine that had never run. Breaking it showed what was weak in the test instead: at first, only 29% of the answers had any row. ([062](062-the-random-test.md), [080](080-checker.md))
 
-### 24. We plant bugs to test the tests
+### 25. We plant bugs to test the tests
 
 - **Problem.** An outside trial planted bugs in the server, and our load runner said that no answer was wrong. Nearly all of its clients kept only hashes, and its short runs never took the rare paths.
 - **Options.** Full clients everywhere cost too much, and longer runs only make a rare path likelier. So any client may be drawn for a comparison with SQL, every replaced row is checked against Postgres's commits, and the lab forces the rare paths.
@@ -448,11 +456,17 @@ Add each new entry at the end.
 - [564](564-an-apps-own-names.md) An app's own names, from its Drizzle schema
 - [565](565-a-test-kit-that-judges-nothing.md) A test kit that judges nothing
 - [572](572-one-install-and-a-dev-loop.md) One install, and a loop for development
+- [580](580-one-scheduler.md) One scheduler in the place of thirty limiters
+- [581](581-shared-parts-and-common-views.md) Shared parts, and common views beside them
+- [582](582-route-first-and-immutable-sets.md) Route first, repair on all cores, and derive the reference counts
+- [583](583-plans-by-cost-and-our-own-indexes.md) Plans by counts, and indexes that pay for themselves
+- [584](584-three-unseen-workloads.md) The first runs on three workloads that the engine had not seen
+- [585](585-what-the-new-engine-costs.md) What the new engine costs on Tallyboard
 - [600](600-views-that-skip-to-the-same-ticks.md) Views that cannot keep up skip to the same ticks
 - [601](601-places-in-the-line.md) A user's tasks take places in the line only as far as its credit goes
 - [602](602-how-good-the-plans-are.md) How good the plans are
-- [650](650-the-core-read-afresh.md) The core, read afresh; and remembering why a user waited
 - [610](610-aggregates-as-rows.md) Aggregates as rows of a table that Postgres does not have
-- [640](640-a-new-users-first-app.md) A new user's first app
 - [630](630-a-review-of-the-new-engine-by-attack.md) A review of the new engine, by attacking it
 - [620](620-a-check-of-the-new-core.md) A check of the new core under faults
+- [640](640-a-new-users-first-app.md) A new user's first app
+- [650](650-the-core-read-afresh.md) The core, read afresh; and remembering why a user waited
