@@ -5,8 +5,10 @@
 # Only the race detector needs a C compiler.
 export CGO_ENABLED = 0
 
+# Go records no commit in a linked worktree, or with -buildvcs=false. The lab's reports need one.
+COMMIT ?= $(shell git describe --always --abbrev=40 --dirty --exclude='*' 2>/dev/null)
 build:
-	go build -o bin/ ./cmd/...
+	go build -ldflags '-X github.com/levada-sync/levada/internal/admin.commit=$(COMMIT)' -o bin/ ./cmd/...
 
 # Builds all that a release would publish, in bin/release, and publishes nothing. See release/README.md.
 release: node_modules

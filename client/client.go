@@ -60,7 +60,7 @@ func SignedOut(context.Context) (string, error) { return protocol.SignedOut, nil
 // results and snapshots but must not open, close or write.
 type Observer struct {
 	// Sent and Received see the frames of the socket that serves the client, and not those that prepare a hand-over.
-	Greeting     func(addr string) // comes before each hello: the frames that follow are those of a socket to addr
+	Hello        func(addr string) // comes before each hello: the frames that follow are those of a socket to addr
 	Sent         func(frame []byte)
 	Received     func(frame []byte, binary bool)
 	Applied      func(patch *protocol.Patch, to protocol.Position)
@@ -141,7 +141,7 @@ func New(options Options) (*Client, error) {
 func load(options Options) (*core.Core, error) {
 	config := core.Config{
 		Addrs: options.Addrs, Mutators: guesses(options.Mutators), RetryOverloaded: !options.NoRetry,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), GreetEarly: true,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), EarlyHello: true,
 	}
 	if options.Storage != nil {
 		state, err := options.Storage.Load()

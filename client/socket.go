@@ -78,8 +78,8 @@ func (c *Client) communicate(effects core.Effects) {
 	}
 	c.present = cmp.Or(c.sockets[effects.Socket], c.present)
 	for _, message := range effects.Send {
-		if _, hello := message.(*protocol.Hello); hello && observer.Greeting != nil {
-			observer.Greeting(c.present.addr)
+		if _, hello := message.(*protocol.Hello); hello && observer.Hello != nil {
+			observer.Hello(c.present.addr)
 		}
 		frame, _ := protocol.Marshal(message) // the core has checked all raw JSON
 		if observer.Sent != nil {

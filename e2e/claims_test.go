@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -55,5 +56,48 @@ func TestAMissingOrMistypedClaimGrantsNothingAndIsReported(t *testing.T) {
 	w.must(err)
 	if n := strings.Count(string(log), "a token lacks a claim"); n != 1 || !strings.Contains(string(log), "app.org") {
 		t.Errorf("the log tells of the missing claim %d times, want once:\n%s", n, log)
+	}
+}
+
+// Each rule lets in all but organisation 13, and guards the rows of one table, and a column and the updates of another.
+func TestAnUnusableClaimPassesNoDenialOfARowAColumnOrAWrite(t *testing.T) {
+	t.Parallel()
+	denials := []string{
+		`{"not": {"exists": {"from": "ban", "where": ["org", "=", {"auth": "org"}]}}}`,
+		`{"not": ["orgs", "contains", [{"auth": "org"}]]}`,
+		`{"not": ["orgs", "overlaps", {"auth": "orgs"}]}`,
+		`{"not": [["meta", "org"], "=", {"auth": "org"}]}`,
+		`{"not": ["id", "in", {"auth": "orgs"}]}`,
+		`["id", "is not", {"auth": "org"}]`,
+	}
+	ddl := `CREATE TABLE ban (org int8 PRIMARY KEY); INSERT INTO ban VALUES (13);`
+	tables, rules := []string{`"ban": {}`}, []string{}
+	for i, rule := range denials {
+		for _, name := range []string{fmt.Sprint("doc", i), fmt.Sprint("card", i)} {
+			ddl += fmt.Sprintf(`CREATE TABLE %s (id int8 PRIMARY KEY, orgs int8[], meta jsonb, title text, body text);
+				INSERT INTO %[1]s VALUES (13, '{13}', '{"org": 13}', '', 'text');`, name)
+			tables = append(tables, fmt.Sprintf(`%q: {}`, name))
+		}
+		rules = append(rules, fmt.Sprintf(`"doc%d": {"read": %s}, "card%[1]d": {"read": true,
+			"families": [{"columns": ["body"], "read": %[2]s}], "update": {"before": %[2]s, "columns": ["title"]}}`, i, rule))
+	}
+	config := fmt.Sprintf(`{"tables": {%s}, "rules": {%s}}`, strings.Join(tables, ","), strings.Join(rules, ","))
+	w := start(t, app{ddl, config}, devcluster.Options{})
+	for text, allowed := range map[string]bool{
+		`{"org": 7, "orgs": [7]}`: true, `{"org": 13, "orgs": [13]}`: false, `{}`: false, `{"org": null, "orgs": null}`: false,
+		`{"org": [13], "orgs": ["x"]}`: false, `{"org": {}, "orgs": [null]}`: false,
+	} {
+		var claims query.Values
+		w.must(json.Unmarshal([]byte(text), &claims))
+		u := w.connect(2, client.Options{Token: client.StaticToken(sign(2, time.Hour, claims))})
+		finds := func(query string, i int) bool { return len(u.complete(fmt.Sprintf(query, i), nil).Result().Rows) > 0 }
+		for i, rule := range denials {
+			row, column := finds(`{"from": "doc%d"}`, i), finds(`{"from": "card%d", "where": ["body", "=", "text"]}`, i)
+			err := u.write(client.Update(fmt.Sprint("card", i), client.Values{"id": 13, "title": "mine"})).Wait(w.ctx())
+			if row != allowed || column != allowed || allowed && err != nil || !allowed && codeOf(err) != protocol.Forbidden {
+				t.Errorf("under %s, %s reads the row: %v, and the column: %v. Its write ends with %v", rule, text, row, column, err)
+			}
+		}
+		u.Close()
 	}
 }

@@ -40,6 +40,12 @@ func TestTheAdminPortGivesOnlyMetricsWithoutItsToken(t *testing.T) {
 			}
 		}
 	}
+	_, log, _ := strings.Cut(w.Logs[0].Admin, "@")
+	for path, want := range map[string]int{"/healthz": 200, "/varz": 401, "/connz": 401, "/jsz": 401} {
+		if got := status(log, path); got != want {
+			t.Errorf("the log server answers %s with %d", path, got)
+		}
+	}
 	if status(addr, "/metrics") != http.StatusOK {
 		t.Error("/metrics needs credentials")
 	}

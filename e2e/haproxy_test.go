@@ -137,6 +137,34 @@ func TestClientsOfANodeThatIsCutOffAreServedElsewhereWithinFiveSeconds(t *testin
 	}
 }
 
+// The migration hides a column until its new values have come through the log, from which the first node is cut off.
+func TestAClientLacksAColumnOnlyWhileItsOnlyNodeIsCutOff(t *testing.T) {
+	s := startSeverable(t, false)
+	s.exec("ALTER TABLE note ADD stars int4 NOT NULL DEFAULT 5")
+	confined := s.connect(101, client.Options{Addrs: s.Addrs()[:1]})
+	notes := confined.open(teamNotes, confined.team())
+	confined.agree(notes, teamNotesSQL, 1)
+	before := show(notes.Result())
+
+	s.toLog.shut.Lock()
+	mend := sync.OnceFunc(s.toLog.shut.Unlock)
+	defer mend()
+	s.exec("ALTER TABLE note ALTER stars TYPE int8 USING stars + id")
+	for _, p := range s.people { // those of the first node have other addresses
+		p.agree(p.notes, teamNotesSQL, p.person%4)
+	}
+	if now := show(notes.Result()); now != before {
+		t.Fatalf("the node was not cut off: %.200s", now)
+	}
+	mend()
+	confined.agree(notes, teamNotesSQL, 1)
+	s.settled()
+	s.finish(0)
+	if resets := confined.Stats().Resets; resets > 0 {
+		t.Errorf("the column came back only with %d full resyncs", resets)
+	}
+}
+
 func TestARollingRestartBehindHAProxyDisconnectsNobody(t *testing.T) {
 	w := start(t, bank, devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 3})
 	proxy := w.startHAProxy()

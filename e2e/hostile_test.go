@@ -141,7 +141,7 @@ func pry(w *world, victim string) string {
 		hidden := row.Row{}.Append(row.AppendInt(nil, id)).Append(row.AppendInt(nil, 2)).Append(row.Cell("classified"))
 		fingerprints = append(fingerprints, protocol.Fingerprint("note", hidden))
 	}
-	content, _ := json.Marshal(protocol.NewContent(fingerprints))
+	content, _ := json.Marshal(protocol.NewContent(fingerprints, false))
 	position := fmt.Sprintf(`, "position": {"epoch": %q, "version": 1, "step": 1}`,
 		w.value("SELECT id FROM levada.epoch"))
 	claimed := w.spy(position + `, "content": ` + string(content) + `, "queries": [{"id": 1, "query": {` + theirNotes + `}}]`)

@@ -105,23 +105,47 @@ func (w *world) explained(query string) string {
 	return w.levada("explain", "--admin", w.Nodes[0].Admin, "--user", "1", query).text
 }
 
+// The rows are too few for the node to build an index of its own, and the test checks that it has none.
 func TestANewIndexIsUsedOnceItIsBuilt(t *testing.T) {
 	t.Parallel()
+	const rows, few = 2000, 100
 	w := start(t, bank, devcluster.Options{})
-	u := w.connect(1, client.Options{})
-	q := u.complete(lastNotes, nil)
-	const seeks = "in the index (team, body)"
-	if text := w.explained(lastNotes); strings.Contains(text, seeks) {
-		t.Fatal(text)
+	w.exec("INSERT INTO note SELECT n, 1, 'note ' || n FROM generate_series(401, 2400) n")
+	w.settled()
+	u, live := w.connect(1, client.Options{}), map[string]*client.Query{}
+	// openAnother returns the work that a live query took. Each has a limit of its own, and so a view of its own.
+	openAnother := func() int64 {
+		w.until("the client is on the latest schema", func() bool { return w.stat("groups_migrating") == 0 })
+		limit, before := fmt.Sprint(2+len(live)), w.stat("hydration_work")
+		live[strings.Replace(lastNotesSQL, "2", limit, 1)] = u.complete(strings.Replace(lastNotes, "2", limit, 1), nil)
+		return w.stat("hydration_work") - before
+	}
+	change := func(sql string) {
+		w.exec(sql)
+		for sql, q := range live {
+			u.agree(q, sql)
+		}
+	}
+	hasIndex := func() bool { return strings.Contains(w.explained(lastNotes), "in the index (team, body)") }
+
+	if work := openAnother(); work < rows || hasIndex() {
+		t.Fatalf("before there was an index, a query took %d units of work for %d rows", work, rows)
 	}
 	w.exec("CREATE INDEX CONCURRENTLY by_body ON note (team, body)")
-	w.until("the index is used", func() bool { return strings.Contains(w.explained(lastNotes), seeks) })
-	w.exec("INSERT INTO note VALUES (401, 1, 'zebra')")
-	u.agree(q, lastNotesSQL)
+	w.until("the node has the index", hasIndex)
+	if work := openAnother(); work > few {
+		t.Errorf("with the index, a query took %d units of work", work)
+	}
+	change("INSERT INTO note VALUES (9000, 1, 'zebra')")
 	w.exec("DROP INDEX by_body")
-	w.until("the index is not used", func() bool { return !strings.Contains(w.explained(lastNotes), seeks) })
-	w.exec("DELETE FROM note WHERE id = 401")
-	u.agree(q, lastNotesSQL)
+	w.until("the node has dropped the index", func() bool { return !hasIndex() })
+	if text := w.explained(lastNotes); strings.Contains(text, "the node's own index") {
+		t.Fatal(text)
+	}
+	if work := openAnother(); work < rows {
+		t.Errorf("after the index was dropped, a query took only %d units of work", work)
+	}
+	change("DELETE FROM note WHERE body >= 'note 99'") // each list is refilled, also the one that was read from the index
 }
 
 func TestANodeBuildsTheIndexThatAQueryLacks(t *testing.T) {
@@ -263,7 +287,7 @@ func TestKillingAnythingDuringAFillCostsOnlyTime(t *testing.T) {
 	t.Parallel()
 	slowly := func(p *devcluster.Process) {
 		if p.Role != devcluster.Log {
-			p.Args = append(p.Args, "--fill-rate", "1500")
+			p.Args = append(p.Args, "--backfill-rate", "1500")
 		}
 	}
 	w := start(t, bank, devcluster.Options{Nodes: 2, LogServers: 1, Tailers: 1, Tune: slowly})
@@ -273,7 +297,7 @@ func TestKillingAnythingDuringAFillCostsOnlyTime(t *testing.T) {
 	w.exec("ALTER TABLE note ADD luck int4 DEFAULT random() * 1000")
 	w.settled()
 	lucky := u.open(`{"from": "note", "where": ["luck", "<", 500]}`, nil)
-	u.refused(lucky, protocol.Migrating, `no synced column "luck" for now: it is being filled`)
+	u.refused(lucky, protocol.Migrating, `no synced column "luck" for now: it is being backfilled`)
 	u.save(client.Update("note", client.Values{"id": 5, "luck": 1}))
 	for i, harm := range []func(){
 		func() { w.Tailers[0].Kill(); w.restart(w.Tailers[0]) },

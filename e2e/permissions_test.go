@@ -31,7 +31,7 @@ const (
 	inOrg  = `{"exists": {"from": "member", "on": {"org": "org"}, "where": ["person", "=", {"auth": "sub"}]}}`
 )
 
-// company has only the short form of write rules, and no list of columns.
+// company has no list of columns. Its users may delete their own row, and so try to insert it again with other values.
 var company = app{
 	ddl: `
 CREATE TABLE person (id int PRIMARY KEY, name text, email text, is_admin bool NOT NULL DEFAULT false, hash text);
@@ -47,7 +47,7 @@ INSERT INTO salary VALUES (2, 99);`,
 	config: `{
 "tables": {"person": {"columns": ["id", "name", "email", "is_admin"]}, "member": {}, "doc": {}, "salary": {}},
 "rules": {
-  "person": {"read": ` + ownRow + `, "write": ` + ownRow + `},
+  "person": {"read": ` + ownRow + `, "write": ` + ownRow + `, "delete": ` + ownRow + `},
   "member": {"read": ` + inOrg + `, "write": ["person", "=", {"auth": "sub"}]},
   "doc": {"read": ` + inOrg + `, "write": ` + inOrg + `},
   "salary": {"read": {"exists": {"from": "person", "where": {"and": [` + ownRow + `, ["is_admin", "=", true]]}}}}}}`,
@@ -70,7 +70,7 @@ func TestAUserCannotWriteWhatARuleOrAKeyDependsOn(t *testing.T) {
 	u.refuse(protocol.Forbidden, `"org"`, client.Update("doc", client.Values{"id": 1, "org": 3}))
 	u.refuse(protocol.Forbidden, "sequence", client.Insert("doc", client.Values{"id": 2, "org": 1}))
 
-	u.save(client.Upsert("person", client.Values{"id": 1, "name": "Mal", "is_admin": false, "email": nil}),
+	u.save(client.Upsert("person", client.Values{"id": 1, "name": "Mallory", "is_admin": false, "email": nil}),
 		client.Update("doc", client.Values{"id": 1, "org": 1, "author": 2, "reviewer": 1, "title": "edited"}),
 		client.Insert("doc", client.Values{"id": 1 << 52, "org": 3, "author": 1}))
 	w.exec("INSERT INTO doc (org) VALUES (2)") // the app's own next id is still free
@@ -88,6 +88,60 @@ func TestAUserCannotWriteWhatARuleOrAKeyDependsOn(t *testing.T) {
 	u.refuse(protocol.Forbidden, `"title"`, client.Update("doc", client.Values{"id": 1, "title": "unlisted"}))
 }
 
+// Every table has the single "write" rule, and nothing else.
+func TestTheShortWriteRuleGrantsOnlyPlainContent(t *testing.T) {
+	t.Parallel()
+	w := start(t, app{
+		ddl: `
+CREATE TABLE person (id int PRIMARY KEY, credits int NOT NULL DEFAULT 0, is_admin bool NOT NULL DEFAULT false);
+CREATE TABLE member (org int, person int, rank text NOT NULL DEFAULT 'member', PRIMARY KEY (org, person));
+CREATE TABLE doc (id int PRIMARY KEY, org int NOT NULL, author int, "assigneeId" int, created_at timestamptz DEFAULT now(),
+                  role text, is_superuser bool, is_staff bool, title text, priority int, paid bool);
+CREATE TABLE section (id int PRIMARY KEY, doc int REFERENCES doc ON DELETE CASCADE);
+CREATE TABLE audit (id int PRIMARY KEY, section int REFERENCES section ON DELETE CASCADE);
+CREATE TABLE login (id int PRIMARY KEY, failures int NOT NULL DEFAULT 0);
+CREATE TABLE list (id int PRIMARY KEY, person int, title text);
+CREATE TABLE item (id int PRIMARY KEY, list int REFERENCES list ON DELETE CASCADE, done bool);
+INSERT INTO person VALUES (1); INSERT INTO member VALUES (1, 1); INSERT INTO login VALUES (1, 9);
+INSERT INTO doc (id, org, author) VALUES (1, 1, 2); INSERT INTO section VALUES (1, 1); INSERT INTO audit VALUES (1, 1);`,
+		config: `{
+"tables": {"person": {}, "member": {}, "doc": {}, "section": {}, "login": {"columns": ["id"]}, "list": {}, "item": {}},
+"rules": {
+  "person": {"read": ` + ownRow + `, "write": ` + ownRow + `},
+  "login": {"read": ` + ownRow + `, "write": ` + ownRow + `},
+  "member": {"read": ` + inOrg + `, "write": ` + inOrg + `},
+  "doc": {"read": ` + inOrg + `, "write": ` + inOrg + `},
+  "section": {"write": {"exists": {"from": "person", "where": {"and": [` + ownRow + `, ["is_admin", "=", true]]}}}},
+  "list": {"read": ["person", "=", {"auth": "sub"}], "write": ["person", "=", {"auth": "sub"}]},
+  "item": {"write": {"exists": {"from": "list", "on": {"id": "list"}, "where": ["person", "=", {"auth": "sub"}]}}}}}`,
+	}, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	first := client.Values{"id": 1}
+
+	u.refuse(protocol.Forbidden, `"credits"`, client.Update("person", client.Values{"id": 1, "credits": 1e9}))
+	u.refuse(protocol.Forbidden, `"rank"`, client.Update("member", client.Values{"org": 1, "person": 1, "rank": "admin"}))
+	u.refuse(protocol.Forbidden, "rules.person.insert.columns", client.Insert("person", client.Values{"id": 1, "credits": 1e9}))
+	for column, value := range (client.Values{
+		"author": 1, "assigneeId": 9, "created_at": "2001-01-01T00:00:00Z", "role": "x", "is_superuser": true, "is_staff": true,
+	}) {
+		u.refuse(protocol.Forbidden, "rules.doc.update.columns", client.Update("doc", client.Values{"id": 1, column: value}))
+	}
+	u.refuse(protocol.Forbidden, "reset its credits, is_admin", client.Delete("person", first), client.Insert("person", first))
+	u.refuse(protocol.Forbidden, "reset its unsynced columns", client.Delete("login", first), client.Insert("login", first))
+	w.exec("ALTER TABLE doc DROP role, DROP is_superuser, DROP is_staff, DROP created_at")
+	u.agree(u.complete(`{"from": "doc"}`, nil), "SELECT * FROM doc") // so the node has passed the migration
+	u.refuse(protocol.Forbidden, "cascades", client.Delete("doc", first))
+
+	u.save(client.Update("doc", client.Values{"id": 1, "author": 2, "title": "edited", "priority": 3, "paid": true}),
+		client.Insert("doc", client.Values{"id": 2, "org": 1, "author": 1, "title": "new"}),
+		client.Insert("list", client.Values{"id": 1, "person": 1, "title": "shopping"}),
+		client.Insert("item", client.Values{"id": 1, "list": 1, "done": false}),
+		client.Update("item", client.Values{"id": 1, "done": true}),
+		client.Delete("list", first))
+	w.exec("DROP TABLE audit")
+	u.save(client.Delete("doc", first))
+}
+
 func TestDoctorWarnsOfLooseWriteRules(t *testing.T) {
 	t.Parallel()
 	w := start(t, company.but(`"person": {"read"`, `"person": {"update": {"columns": ["is_admin"]}, "read"`),
@@ -95,7 +149,7 @@ func TestDoctorWarnsOfLooseWriteRules(t *testing.T) {
 	w.levada("doctor", "--upstream", w.Upstream, "--data", t.TempDir()).want(0,
 		"rules.salary.read depends on person.is_admin, and a client that may update the row",
 		"may update a row of doc chooses its reviewer, title",
-		"delete a row of person and insert it again, which resets its is_admin",
+		"deleting a row of person and inserting it again resets its name, email, is_admin",
 		"deleting a row of doc also deletes rows of audit")
 }
 
@@ -117,10 +171,20 @@ func exampleApp(t *testing.T, name string, rules any, seed string) app {
 	return app{strings.NewReplacer(":scale", "0.001", ":seed", "1").Replace(w.file(folder+"/schema.sql")) + seed, string(config)}
 }
 
+const colleaguesIssue = `INSERT INTO member VALUES (2, 1), (2, 2);
+	INSERT INTO issue (id, project_id, creator_id, title) VALUES (1, 2, 2, 't')`
+
+func TestTheShortWriteRuleKeepsAMemberFromChangingAnIssuesCreator(t *testing.T) {
+	t.Parallel()
+	u := start(t, exampleApp(t, "tallyboard", nil, colleaguesIssue), devcluster.Options{}).connect(1, client.Options{})
+	u.refuse(protocol.Forbidden, `"creator_id"`, client.Update("issue", client.Values{"id": 1, "creator_id": 777}))
+	u.refuse(protocol.Forbidden, `"assignee_id"`, client.Update("issue", client.Values{"id": 1, "assignee_id": 999}))
+	u.save(client.Update("issue", client.Values{"id": 1, "title": "renamed"}))
+}
+
 func TestTallyboardsMembersCannotForgeAnIssue(t *testing.T) {
 	t.Parallel()
-	w := start(t, exampleApp(t, "tallyboard", tallyboard.Declared().Rules, `INSERT INTO member VALUES (2, 1), (2, 2);
-		INSERT INTO issue (id, project_id, creator_id, title) VALUES (1, 2, 2, 't')`), devcluster.Options{})
+	w := start(t, exampleApp(t, "tallyboard", tallyboard.Declared().Rules, colleaguesIssue), devcluster.Options{})
 	u := w.connect(1, client.Options{})
 	issue := func(creator, assignee any) client.Op {
 		return client.Insert("issue", client.Values{
@@ -145,6 +209,7 @@ func TestQuaydesksAgentsCannotMoveToAnotherTenant(t *testing.T) {
 	u := w.connect(1, client.Options{Token: client.StaticToken(token)})
 	moved := client.Values{"id": id, "tenant": "other", "name": "IT support"}
 	u.refuse(protocol.Forbidden, `"tenant"`, client.Update("agent", moved))
-	u.refuse(protocol.Forbidden, `"tenant"`, client.Delete("agent", moved), client.Insert("agent", moved))
+	u.refuse(protocol.Forbidden, `"tenant"`, client.Insert("agent", moved))
+	u.refuse(protocol.Forbidden, "reset its tenant", client.Delete("agent", moved), client.Insert("agent", moved))
 	u.save(client.Update("agent", client.Values{"id": id, "tenant": "acme", "name": "Mal"}))
 }

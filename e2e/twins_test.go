@@ -33,10 +33,10 @@ var (
 	}
 )
 
-// The budgets that the tests reach. A client's rates are raised only so that the tests end sooner.
+// The budgets that the tests reach. There is no grace period, so that the tests end sooner.
 const (
 	twinBudget = `"budget": {"query_rows": %d, "query_mib": 1, "user_mib": 2}`
-	twinRates  = `"limits": {"opens_per_second": 100000, "messages_per_second": 100000}, "grace_s": 0`
+	twinGrace  = `"grace_s": 0`
 )
 
 // The client is person 1, of organisation 1. It may read the rows of organisation 2 while it has access to them, and
@@ -104,7 +104,7 @@ CREATE INDEX ON %[1]s (indexed); CREATE INDEX ON %[1]s (org, indexed);`, t.name)
 		panic(err)
 	}
 	return app{ddl, fmt.Sprintf(`{"tables": {%s}, "rules": {%s}, "queries": %s, %s, `+twinBudget+`}`,
-		tables, rules, declared, twinRates, queryRows)}
+		tables, rules, declared, twinGrace, queryRows)}
 }
 
 // choose returns one of two values for a column of a hidden row.

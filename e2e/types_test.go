@@ -2,12 +2,15 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/localpg"
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -111,6 +114,26 @@ INSERT INTO song VALUES ('Banana', 'a0'), ('Zebra', 'Zz'), ('apple', 'aV'), ('É
 	u.agree(page, pageSQL)
 }
 
+// The other tests' databases have the locale C, unlike most real ones.
+func TestADatabaseWhoseDefaultCollationIsNotCIsServed(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Server(t, localpg.Options{Settings: map[string]string{"fsync": "off"}})
+	url, err := server.CreateDatabase(t.Context(), "app", "template template0 locale_provider icu icu_locale 'en-US'")
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := start(t, app{
+		ddl:    `CREATE TABLE song (title text PRIMARY KEY); INSERT INTO song VALUES ('Banana'), ('Zebra'), ('apple')`,
+		config: `{"tables": {"song": {}}, "rules": {"song": {"read": true, "insert": true}}}`,
+	}, devcluster.Options{Upstream: url})
+	u := w.connect(1, client.Options{})
+	first := u.complete(`{"from": "song", "limit": 3}`, nil)
+	u.save(client.Insert("song", client.Values{"title": "Éclair"}))
+	u.agree(first, "SELECT * FROM song ORDER BY title LIMIT 3")
+	w.exec("ALTER TABLE song ADD artist text DEFAULT 'Anon'")
+	u.agree(first, "SELECT * FROM song ORDER BY title LIMIT 3")
+}
+
 func TestArraysAndJSONPathsInQueriesAndRules(t *testing.T) {
 	t.Parallel()
 	w := start(t, app{
@@ -132,4 +155,54 @@ INSERT INTO doc SELECT n, ARRAY[n % 3, 9], jsonb_build_object('size', n % 5, 'ta
 	w.exec(`UPDATE doc SET readers = '{1}' WHERE id = 42; UPDATE doc SET meta = meta || '{"locked": true}' WHERE id = 22`)
 	u.agree(q, sql)
 	u.refuse(protocol.Forbidden, "", client.Update("doc", client.Values{"id": 22, "due": nil}))
+}
+
+func TestMoneyAndSingleBytesAreTestedForEqualityInQueriesAndRules(t *testing.T) {
+	t.Parallel()
+	w := start(t, app{
+		ddl: `CREATE TABLE fare (id int PRIMARY KEY, price money, class "char");
+			INSERT INTO fare VALUES (1, 1200, 'a'), (2, 1200, '\351'), (3, 5, 'a'), (4, -5, 'x')`,
+		config: `{"tables": {"fare": {}}, "rules": {"fare": {"read": ["class", "!=", "x"], "update": {"columns": ["price"]},
+			"write": {"and": [["class", "in", ["\\351", "b"]], ["price", "!=", "$0.00"]]}}}}`,
+	}, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	q := u.complete(`{"from": "fare", "where": ["price", "in", ["$1,200.00", "-$5.00"]]}`, nil)
+	const sql = `SELECT id, price::text, class::text FROM fare WHERE price IN ('1200', '-5') AND class <> 'x' ORDER BY id`
+	u.agree(q, sql)
+	u.save(client.Update("fare", client.Values{"id": 2, "price": "-5"}))
+	w.exec("UPDATE fare SET price = 1200 WHERE id = 3")
+	u.agree(q, sql)
+	u.refuse(protocol.Forbidden, "", client.Update("fare", client.Values{"id": 1, "price": "1"}))
+	u.refuse(protocol.Forbidden, "", client.Update("fare", client.Values{"id": 2, "price": "0"}))
+}
+
+func TestARangeInsideJSONGetsAnIndexThatFollowsCommitsAndARestart(t *testing.T) {
+	t.Parallel()
+	w := start(t, app{
+		ddl: `CREATE TABLE doc (id int PRIMARY KEY, meta jsonb);
+			INSERT INTO doc SELECT n, jsonb_build_object('size', CASE n % 10 WHEN 0 THEN to_jsonb(n::text) ELSE to_jsonb(n / 4.0 - 99) END)
+			FROM generate_series(1, 40000) n`,
+		config: `{"tables": {"doc": {}}, "rules": {"doc": {"read": true}}, "grace_s": 0}`,
+	}, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	const (
+		small = `{"from": "doc", "select": [], "where": [["meta", "size"], "<=", %d], "order": [["id", "desc"]], "limit": 20}`
+		sql   = `SELECT id FROM doc WHERE jsonb_typeof(meta->'size') = 'number' AND meta->'size' <= '%d' ORDER BY id DESC LIMIT 20`
+	)
+	usesIndex := func() bool { return strings.Contains(w.explained(fmt.Sprintf(small, -97)), "index (meta.size)") }
+	open := func(most int) *client.Query {
+		return u.complete(fmt.Sprintf(small, most), nil)
+	}
+	for most := -99; most < -90; most++ {
+		u.agree(open(most), fmt.Sprintf(sql, most))
+	}
+	w.until("the node has built the index", usesIndex)
+	q := open(-90)
+	w.exec(`UPDATE doc SET meta = '{"size": -90}' WHERE id = 30000; UPDATE doc SET meta = '{"size": "-95"}' WHERE id = 35`)
+	u.agree(q, fmt.Sprintf(sql, -90))
+	u.agree(open(-89), fmt.Sprintf(sql, -89))
+	w.Nodes[0].Kill()
+	w.exec(`UPDATE doc SET meta = '{"size": -1e30}' WHERE id = 20000`)
+	w.restart(w.Nodes[0])
+	u.agree(q, fmt.Sprintf(sql, -90))
 }

@@ -11,7 +11,7 @@ const module = "github.com/levada-sync/levada/"
 
 // layers is the way of a row through a node. A package may import only those before it, and what is below its own folder.
 var layers = strings.Fields(`
-	internal/invariants internal/redact internal/mapped internal/cores protocol internal/row internal/query
+	internal/invariants internal/redact internal/mapped internal/cores internal/pghosts protocol internal/row internal/query
 	internal/upstream internal/changelog internal/store internal/follow
 	internal/ivm internal/sched internal/registry internal/rollover internal/resume internal/group internal/hub
 	internal/record internal/write internal/auth internal/gateway internal/engine

@@ -1,7 +1,7 @@
 # A thousand readers
 
 **Problem.** A thousand readers at 3,000 commits a second overloaded three 2-core log servers, with batches 5 ms apart and with 50
-([target.md](../docs/target.md#growth)). Reading the code gave four ways in which being late made more work:
+([750](750-earlier-runs-of-the-target.md#growth)). Reading the code gave four ways in which being late made more work:
 
 1. A reader dropped each live batch beyond a gap and fetched it later, so it was sent everything twice, and its gap grew while it waited.
 2. A question to the tailer that timed out became a search of the stream, which is some tens of fetches.

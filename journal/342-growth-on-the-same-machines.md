@@ -8,4 +8,4 @@ We added up each machine's own processes, since the report's totals include idle
 **Result** (`de72a9f`). Alone, they used 1.68 to 2.25 cores, and 9.55 in all. Together they used 8.93 and 9.18. Two of them used 3.93 against 3.74.
 So there is no growth that we can see. One machine differs from itself by up to 20% between runs, which is more than the bound.
 
-The first two runs measured 35 s, which the lab calls a test; the rest 60. [docs/target.md](../docs/target.md#growth) has the plot.
+The first two runs measured 35 s, which the lab calls a test; the rest 60. [750](750-earlier-runs-of-the-target.md#growth) has the plot.

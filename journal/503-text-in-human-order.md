@@ -5,7 +5,7 @@ If the two disagree about one pair, a page skips or repeats a row. No stock libr
 
 ## Sort keys from the node, or a collation that both carry
 
-We built the second. For the first we measured real keys, but did not put them in the protocol, since the last two rows decide the matter.
+We built the second. For the first we measured real keys, but did not put them in the protocol, since the last two rows decide the matter. ([701](701-text-order-built-both-ways.md) later built and ran it.)
 
 | | keys sent by the node | a small collation on both sides |
 |---|---|---|

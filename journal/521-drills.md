@@ -35,4 +35,4 @@ The same rule, that a run fails unless its path was taken, later made a test fai
 [resume by content](510-resuming-by-content.md), they chose that whenever it was shorter. In six runs of Quaydesk only 1 or 2 of the killed node's 20 clients asked, and in a seventh none did.
 
 Accepting a resume by content as proof would have been easier, and would have left the path untested. Instead, thin clients now go by their record whenever they have one, in the faults of the records only (09fd77b).
-In six more runs 9 to 12 asked. The figure also says something about records: on that workload, half a minute after loading, they served under a tenth of the clients that resumed.
+In six more runs 9 to 12 asked. These were runs of a test, which keeps no report. The figure also says something about records: on that workload, half a minute after loading, they served under a tenth of the clients that resumed.

@@ -21,7 +21,7 @@ The price is that a bug quotes the code. `make test` compiles each of them, and 
 
 ## What it showed
 
-There are 29 bugs, and [all were caught](../docs/runs/mutants.txt). Five were not at first:
+There were 29 bugs then, and all were caught, as they were in [the latest run](../docs/runs/mutants.txt), which has more. Five were not at first:
 
 | planted bug | at first | the gap, and how it was closed |
 |---|---|---|
@@ -30,6 +30,9 @@ There are 29 bugs, and [all were caught](../docs/runs/mutants.txt). Five were no
 | A user is sent a common view's earlier result, which still mentioned that user. | fired, but 2,000 random cases missed it on two seeds of three | It needs one slow view and an open at just that moment. A test now sets that up (e6e36e2). |
 | A client that resumes by its keys is not sent changed rows. | fired in one run of three | A client has no record in its first five seconds, so a short run's crash now resumes everybody by content. That bug's trial crashes later. |
 | The hot row is stale for a quarter of the clients. | not caught | Our own mistake: the planted bug only delayed a patch, and no state was ever wrong. Its repair led to [a better check](520-seeing-a-wrong-row-on-any-client.md). |
+
+The code of the outside trial's three is gone, so their heirs are planted in its place. A hidden value that steers a query is `budget-counts-hidden-rows`, another epoch is `resume-trusts-another-epoch`, and a scan that
+registers no route is `view-does-not-watch-its-driver`.
 
 **A wrong guess.** We began with 400 random cases for each trial of the simulation. One bug was first met in case 188, so 400 would have missed it now and then; the trial now has 2,000. `make test` runs 600 cases, so it is likely to
 catch such a bug, but not certain to.

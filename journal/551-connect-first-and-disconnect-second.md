@@ -39,13 +39,13 @@ in one pair of runs on a busy machine ([before](../docs/runs/quick-heartbeats-be
 A client with one address dials its spare to the very node that it suspects. If that node has only paused, it wakes to thousands of spares, and any that it answers before the client's heartbeat costs that client a sound socket.
 So a node that has been 750 ms late with its frames refuses spares for 2 s (`dc23e5c`). That also covers a pause that all nodes share.
 
-One node with 8,000 clients, no TLS, frozen for 1.7 s; five alternating runs on a busy machine, of which we keep [one before](../docs/runs/spares-before.json) and [one after](../docs/runs/spares-after.json):
+One node with 8,000 clients, no TLS, frozen for 1.7 s; five alternating runs on a busy machine:
 
 | | clients disconnected | spares refused |
 |---|---|---|
-| before | 0, 75, 94, 3, 45 | |
-| after | 0, 0, 0, 0, 0 | 4,100 to 4,700 |
+| before | [0](../docs/runs/spares-before-1.json), [75](../docs/runs/spares-before-2.json), [94](../docs/runs/spares-before-3.json), [3](../docs/runs/spares-before-4.json), [45](../docs/runs/spares-before-5.json) | |
+| after | [0](../docs/runs/spares-after-1.json), [0](../docs/runs/spares-after-2.json), [0](../docs/runs/spares-after-3.json), [0](../docs/runs/spares-after-4.json), [0](../docs/runs/spares-after-5.json) | 4,100 to 4,700 |
 
-**A wrong guess.** I made that change after a run in which 6,943 of 13,333 clients were dropped, on a machine with a load of 138 on 32 cores, and its commit message blames the spares for all of them. I could not reproduce that.
-With the node held to about 3% of its cores for 6 s, 5,700 to 6,700 of 8,000 clients left, with or without the change: they had heard nothing for 4.8 s. With about a tenth, the two runs before lost 0 and 5, and the two after 4,142 and 0.
-Of those 4,142, the node itself sent 3,822 away, as a [starved node](300-a-beat-must-mean-something.md) is meant to. With TLS and a freeze of 2.5 s the change made no difference either: 116 to 242 left, about as many as were idle and so met the 4.8 s.
+**A wrong guess.** I made that change after [a run](../docs/runs/spares-first-sign.json) in which 6,943 of 13,333 clients were dropped, on a machine with a load of 138 on 32 cores, and its commit message blames the spares for all of them. I could not reproduce that.
+With the node held to about 3% of its cores for 6 s, 5,700 to 6,700 of 8,000 clients left, with the change ([1](../docs/runs/spares-starved-after-1.json), [2](../docs/runs/spares-starved-after-2.json)) or without ([1](../docs/runs/spares-starved-before-1.json), [2](../docs/runs/spares-starved-before-2.json)): they had heard nothing for 4.8 s. With about a tenth, the two runs before lost [0](../docs/runs/spares-tenth-before-1.json) and [5](../docs/runs/spares-tenth-before-2.json), and the two after [4,142](../docs/runs/spares-tenth-after-1.json) and [0](../docs/runs/spares-tenth-after-2.json).
+Of those 4,142, the node itself sent 3,822 away, as a [starved node](300-a-beat-must-mean-something.md) is meant to. With TLS and a freeze of 2.5 s the change made no difference either: [242](../docs/runs/spares-tls-before-1.json) and [125](../docs/runs/spares-tls-before-2.json) left before it, and [200](../docs/runs/spares-tls-after-1.json) and [116](../docs/runs/spares-tls-after-2.json) after, about as many as were idle and so met the 4.8 s.

@@ -28,7 +28,7 @@ An idle socket already had no goroutine and no buffer of ours ([040](040-sockets
 
 A TLS socket now has 4.4 KB of live heap in the gateway and in TLS together, of which 1.6 KB is the cipher's tables.
 
-In two alternating pairs of runs, those buffers went from 97 and 87 MB to 2.5 and 1.5, and the node's memory for each client from 79 and [83 KB](../docs/runs/tls-buffers-before.json) to [68](../docs/runs/tls-buffers-after.json) and 73.
+In two alternating pairs of runs, those buffers went from 97 and 87 MB to 2.5 and 1.5, and the node's memory for each client from [79](../docs/runs/tls-buffers-before-2.json) and [83 KB](../docs/runs/tls-buffers-before.json) to [68](../docs/runs/tls-buffers-after.json) and [73](../docs/runs/tls-buffers-after-2.json).
 That was before the engine was rebuilt. The machine was so overloaded that three of the four runs dropped most of their clients for a while, so their times and cores say nothing, and the memory is rough.
 
 ## System calls
@@ -41,5 +41,5 @@ So this work made the node smaller, but in a cluster no faster. At this scale th
 ## Address space
 
 A node used to reserve 32 GiB of address space at its first query, and panicked there under `ulimit -v`. The views no longer live in such a reservation. What remains is the copy: half a gigabyte for each memtable, and the mapped files.
-With a limit of 16 or 4 GiB, a run with 500 clients passed. With 2 GiB the node never became ready, and read all of Postgres again for each attempt. It now tries the reservation before it does anything else, and stops with the remedy (`f1801c9`).
+With a limit of 16 or 4 GiB, a run with 500 clients passed; we kept no report of those. With 2 GiB the node never became ready, and read all of Postgres again for each attempt. It now tries the reservation before it does anything else, and stops with the remedy (`f1801c9`).
 Under any limit it warns, since a copy can outgrow one later. Strict overcommit fails the same call, but was not tried.

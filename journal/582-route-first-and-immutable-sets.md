@@ -25,5 +25,7 @@ windows. On the slice, the live heap of 1.42 GB has 471 MB of rows, 203 MB of vi
 - Garbage collection stalled commits for a second. A node [runs on as few cores as it can](172-fewer-cores.md), and a collection that the runtime began on one core stayed on one. The node now
   starts each collection itself, after it has taken all its cores (`9b021fa`). We first suspected the gathering of huge pages, but turning that off changed nothing.
 
+The figures in these two sections come from profiles and counters of runs whose reports we did not keep.
+
 **What is left.** A client whose views a large change misses should wait at most 100 ms. It waits 0.1 to 2 s, and we have not traced how much of that is Postgres's sending, applying the change to the copy, routing, or
 the link. We have not measured whether eight cores do 3.4 times the work of two. Routing, and handing out tasks, are under one lock, which will set that limit.

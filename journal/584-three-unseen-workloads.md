@@ -12,6 +12,6 @@ Each is one run of 60 s on an 8-core VM, at scale 0.5, with 6,667 clients, 3 cor
 | [Ledgerwick](../docs/runs/first-ledgerwick.json) | 215 | 43 | 78 | **329** | 9,400 | 105 | 0 | 6,366 clients had loaded after 21 minutes, and we stopped it |
 | [Quillnest](../docs/runs/first-quillnest.json) | 68 | 65 | 89 | **155** | **6,500** | **219** | 0 | it never finished loading |
 
-All three were served with no refusal and no wrong answer. **None met every bound.** The same build did worse on two workloads that we knew: Quaydesk's p99 was 404 ms, and Longview's 3.6 s.
+All three were served with no refusal and no wrong answer. **None met every bound.** The same build did worse on two workloads that we knew: Quaydesk's p99 was [404 ms](../docs/runs/first-quaydesk.json), and Longview's [3.6 s](../docs/runs/first-longview.json). The two runs that did not finish have no reports.
 
 From then on we profiled all five, so [the later figures](../docs/any-app.md) are no longer of unseen workloads. A second set of three, to test the tuning in the same way, has not been written.

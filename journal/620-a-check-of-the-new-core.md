@@ -24,7 +24,7 @@ The lab's own mistakes were these:
 | 62025 | nothing: it crashed | The recorder of the TypeScript client could not read a compressed patch. Only `make soak` runs that client under faults, so no test had noticed. | `7c64bae` |
 | 62032 | 549 violations in one browser | A leader woke from a freeze and sent a hello, which it gave up at once. The checker then ignored the real leader's socket. With that one line taken out, and the counts of writes that follow from it worked out again, the same histories had no violation. | `7c64bae`, `ee0dd0e` |
 
-Three more failures had causes that are **not mended**:
+Three more failures had causes that were **not mended** then. The first [has been since](660-checks-made-strict-again.md).
 
 - The second run of seed 62032 had a drop that seemed 5.6 s late (promise 12). The node had sent it on time: other clients had its version 6 s before the tab did. The tab was behind with its socket, since it
   records each answer of 1,000 rows before it goes on. The Go client tells the checker when it is behind, and a tab does not, so this can recur on a busy machine.
@@ -48,7 +48,7 @@ reported four wrong answers through a mistake of its own: it took a token that t
 
 Most had three nodes, 200 clients, 100 commits a second and scale 0.004, with clients that misbehave and named mutators. Those with TypeScript clients had 40 others, and Films had 60 or 120.
 A seed was run again only after a fix, or with more Go clients for its drill, and every run is listed. "Passed" is about answers. Every such run was `MISSED`, since small runs miss the bounds on cores and memory, and many also took over 8 s to recover.
-The reports of the runs that failed, and of those at `ee0dd0e`, are `docs/runs/check-SEED-COMMIT.json`.
+The reports are `docs/runs/check-SEED-COMMIT.json`; only the run that crashed has none. The second recorder's runs made no reports.
 
 | commit | seed | workload | faults | with | states: with SQL, of all | passed |
 |---|--:|---|---|---|--:|---|
@@ -117,7 +117,7 @@ That is 51 runs, of which 42 passed. The runs at `d64762b` had the lab's first f
 
 ## Tests that were replaced with the core
 
-We read the changes to fault tests and to the checkers since `18a7216`. None hides a wrong answer, and the gateway's, the log's and the lab's faults are as strict as before or stricter. Four see less than they did:
+We read the changes to fault tests and to the checkers since `18a7216`. None hides a wrong answer, and the gateway's, the log's and the lab's faults are as strict as before or stricter. Four saw less than they had. The last three have [since been made strict](660-checks-made-strict-again.md), and the first has [its own entry](671-twins-in-the-simulation.md).
 
 - **Promise 70.** The old test ran 200 cases in the simulation, and also compared times and counted work. The new ones run two long cases against real nodes, and compare patches. They cover more columns and rules, and the promise no longer
   covers time, so they fit it. But they do not assert that a common view was reached, as the old one did. Twelve seeds passed in a run of 24 that we cut short.

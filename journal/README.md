@@ -101,7 +101,8 @@ Many figures are from single runs on a busy machine. The entries say which.
 - **Options.** Strict priorities; goroutines for each user; or one queue, in which a user who has just had much work done comes later. We built only the last, and ran six variants of its rules under attack.
 - **Numbers.** Five workloads now run with no refusal. Under attack, honest clients get commits within 0.4 s at p99, but an honest user with costly views can wait over 10 s.
 - **Wrong guess.** We gave each user a hundredth of a core. Two hundred attackers were then entitled to two cores, and honest first loads took 9 s. ([580](580-one-scheduler.md), [582](582-route-first-and-immutable-sets.md))
-- **The price.** On Tallyboard the rebuilt engine is slower than the last, and takes nearly twice the memory. ([585](585-what-the-new-engine-costs.md))
+- **The price.** On Tallyboard the rebuilt engine was at first much slower than the last, and took nearly twice the memory ([585](585-what-the-new-engine-costs.md)). Most of that was garbage collection and cache misses. We have won back part of it, but not all.
+  ([586](586-the-stalls-were-garbage-collection.md), [587](587-frozen-views.md), [588](588-a-patch-that-reads-only-what-changed.md), [589](589-less-garbage.md))
 
 ## Serving clients
 
@@ -462,11 +463,59 @@ Add each new entry at the end.
 - [583](583-plans-by-cost-and-our-own-indexes.md) Plans by counts, and indexes that pay for themselves
 - [584](584-three-unseen-workloads.md) The first runs on three workloads that the engine had not seen
 - [585](585-what-the-new-engine-costs.md) What the new engine costs on Tallyboard
+- [586](586-the-stalls-were-garbage-collection.md) The stalls were garbage collection, made worse by a wait of our own
+- [587](587-frozen-views.md) Views that have nothing to do are frozen
+- [588](588-a-patch-that-reads-only-what-changed.md) A patch that reads only what has changed
+- [589](589-less-garbage.md) Less garbage, and when to collect it
+- [590](590-three-more-unseen-workloads.md) The first runs on three more workloads that the engine had not seen
+- [591](591-one-lock-and-eight-cores.md) One lock, and eight cores
+- [592](592-compiling-once-for-all-users.md) Compiling a query once for all users, built and removed
 - [600](600-views-that-skip-to-the-same-ticks.md) Views that cannot keep up skip to the same ticks
 - [601](601-places-in-the-line.md) A user's tasks take places in the line only as far as its credit goes
 - [602](602-how-good-the-plans-are.md) How good the plans are
 - [610](610-aggregates-as-rows.md) Aggregates as rows of a table that Postgres does not have
 - [630](630-a-review-of-the-new-engine-by-attack.md) A review of the new engine, by attacking it
+- [631](631-the-examples-attacked-afresh.md) The examples, attacked afresh
 - [620](620-a-check-of-the-new-core.md) A check of the new core under faults
+- [621](621-a-check-of-the-frozen-product.md) A check of the frozen product under faults
 - [640](640-a-new-users-first-app.md) A new user's first app
 - [650](650-the-core-read-afresh.md) The core, read afresh; and remembering why a user waited
+- [660](660-checks-made-strict-again.md) Five checks made strict again, and a false alarm removed
+- [661](661-the-old-cores-tests.md) What became of the old core's tests
+- [662](662-a-review-of-the-checks.md) A review of the changed checks, and a refusal that told of hidden rows
+- [670](670-what-the-short-write-rule-grants.md) What the single `write` rule grants
+- [671](671-twins-in-the-simulation.md) A thousand twin databases, in the simulation
+- [672](672-honest-users-under-attack.md) Honest users under attack
+- [673](673-the-limits-outside-the-scheduler.md) The limits outside the scheduler
+- [674](674-the-attack-scripts-again-and-three-types-split.md) The attack scripts run again, and three types split
+- [675](675-attackers-who-never-got-into-debt.md) Attackers who never got into debt
+- [680](680-changes-that-reach-a-view-in-vain.md) Changes that reach a view in vain
+- [681](681-plans-that-go-by-progress.md) Plans that go by a lookup's progress
+- [682](682-counting-against-racing.md) Choosing a plan by counts, against racing at every depth
+- [683](683-indexes-from-the-declarations.md) Indexes from the declarations
+- [684](684-from-a-changed-row-back-to-a-list.md) From a changed row back to a list
+- [685](685-an-ordinary-commit-behind-bulk-work.md) An ordinary commit behind bulk work
+- [686](686-one-registry-against-fixed-shards.md) One registry on all cores, against fixed shards
+- [687](687-reference-counts-stored-or-derived.md) Reference counts: stored, or derived from the views
+- [688](688-what-a-new-rule-and-a-migration-cost.md) What a new rule and a migration cost, on real nodes
+- [689](689-eight-cores-against-two.md) Eight cores against two, on a real node
+- [710](710-column-families-or-any-set.md) Chosen columns: families for each table, or any set for each query
+- [711](711-what-a-hidden-column-means.md) What a hidden column means, and where a row is cut into pieces
+- [700](700-search-by-words.md) Search by words
+- [701](701-text-order-built-both-ways.md) Text order built both ways, and what the client's bytes went on
+- [702](702-no-node-started-on-an-ordinary-database.md) No node started on an ordinary database
+- [703](703-the-slowest-search-and-count.md) The slowest search, and the slowest count
+- [704](704-ranges-inside-json.md) Ranges inside JSON, and two things that our tests never had
+- [705](705-checking-ids-that-postgres-makes.md) Checking ids that Postgres makes
+- [690](690-why-a-storm-fed-itself.md) Why the storm after a death fed itself
+- [691](691-a-standby-on-a-second-node.md) Opening a dead node's views afresh, against keeping them warm on a second node
+- [692](692-a-brief-content.md) A brief content, verified before the patch
+- [693](693-a-tailer-that-asks-about-its-connections.md) A tailer that asks about its connections, and what we could not measure
+- [694](694-a-probe-of-the-mutator-backend.md) A probe tells a mutator that always fails from a backend that is down
+- [750](750-earlier-runs-of-the-target.md) Earlier runs of the target
+- [751](751-earlier-runs-on-one-node.md) Earlier runs on one node
+- [752](752-distant-clients.md) Distant clients, and no gain from few addresses
+- [753](753-what-the-full-failover-showed.md) What a failover at full size showed
+- [695](695-holding-busy-clients.md) Holding the changes of busy clients
+- [696](696-the-node-outside-the-engine.md) What a node spends outside the engine
+- [697](697-neighbours-are-no-witnesses.md) Nodes on the same machine are no witnesses

@@ -78,9 +78,14 @@ func (h EarlyHello) Text() (text []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	inflating(deflated, func(from io.Reader) { text, err = io.ReadAll(io.LimitReader(from, MaxEarlyHelloBytes+1)) })
-	if len(text) > MaxEarlyHelloBytes {
+	buffer := helloBuffers.Get().(*bytes.Buffer)
+	defer helloBuffers.Put(buffer)
+	buffer.Reset()
+	inflating(deflated, func(from io.Reader) { _, err = buffer.ReadFrom(io.LimitReader(from, MaxEarlyHelloBytes+1)) })
+	if buffer.Len() > MaxEarlyHelloBytes {
 		return nil, errEarlyHelloTooLong
 	}
-	return text, err
+	return bytes.Clone(buffer.Bytes()), err
 }
+
+var helloBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}

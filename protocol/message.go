@@ -157,6 +157,16 @@ type Schema struct {
 // NeedContent asks a resuming client for the Content of its replica, because its Held is of no use.
 type NeedContent struct{}
 
+// Verify comes before the first patch of a client whose Content was brief. The node holds that patch back until the
+// client has answered Verified. A client that finds a row mistaken connects again, and gives its content in full.
+type Verify struct {
+	Kept Bitmap `json:"kept"` // as in the patch
+	Sum  []byte `json:"sum"`  // the exclusive or of the fingerprints of the rows that the node means, big-endian
+}
+
+// Verified answers Verify.
+type Verified struct{}
+
 // Stored says that the group's record is durable up to a step.
 type Stored struct {
 	Step uint64 `json:"step"`
@@ -204,6 +214,8 @@ func (*Token) messageType() string       { return "token" }
 func (*Welcome) messageType() string     { return "welcome" }
 func (*Schema) messageType() string      { return "schema" }
 func (*NeedContent) messageType() string { return "need_content" }
+func (*Verify) messageType() string      { return "verify" }
+func (*Verified) messageType() string    { return "verified" }
 func (*Stored) messageType() string      { return "stored" }
 func (*Beat) messageType() string        { return "beat" }
 func (*Error) messageType() string       { return "error" }
@@ -233,6 +245,10 @@ func newMessage(name string) Message {
 		return new(Schema)
 	case "need_content":
 		return new(NeedContent)
+	case "verify":
+		return new(Verify)
+	case "verified":
+		return new(Verified)
 	case "stored":
 		return new(Stored)
 	case "beat":

@@ -16,6 +16,7 @@ type Patch struct {
 	// are in Kept. Only a first patch can be by content, and it has no Deletes.
 	ByContent bool
 	Kept      Bitmap
+	Brief     bool // that Content was brief
 
 	FromVersion uint64
 	FromStep    uint64
@@ -57,6 +58,7 @@ const (
 	flagLedger
 	flagClaims
 	flagByContent
+	flagBrief
 )
 
 func flag(set bool, bit byte) byte {
@@ -69,7 +71,7 @@ func flag(set bool, bit byte) byte {
 // Append adds the patch's binary frame to dst.
 func (p *Patch) Append(dst []byte) []byte {
 	dst = append(dst, patchFrame, flag(p.First, flagFirst)|flag(p.Reset, flagReset)|flag(p.Ledger != nil, flagLedger)|
-		flag(p.Claims, flagClaims)|flag(p.ByContent, flagByContent))
+		flag(p.Claims, flagClaims)|flag(p.ByContent, flagByContent)|flag(p.Brief, flagBrief))
 	dst = binary.AppendUvarint(dst, p.FromVersion)
 	dst = binary.AppendUvarint(dst, p.FromStep)
 	dst = binary.AppendUvarint(dst, p.Version)
@@ -125,7 +127,7 @@ func (p *Patch) Decode(frame []byte) error {
 		}
 	}
 	if p.ByContent = flags&flagByContent != 0; p.ByContent {
-		p.Kept = r.take(r.uvarint())
+		p.Kept, p.Brief = r.take(r.uvarint()), flags&flagBrief != 0
 	}
 	p.Deletes, p.DeleteCount = r.items()
 	p.Puts, p.PutCount = r.items()

@@ -11,8 +11,8 @@ const read = (path) => readFileSync(path, "utf8");
 const tool = resolve(".tools/typedoc");
 const made = "<!-- Made from the source by make docs. Edit the comments there, not this file. -->\n";
 
-/** What these files export is for Levada's other packages, and not for apps. */
-const plumbing = /\/src\/((ast|ids)\.ts$|replica\/)/;
+/** The types of the query's JSON are not for apps. */
+const plumbing = /\/src\/ast\.ts$/;
 
 /** TypeDoc needs the compiler's JavaScript API, which TypeScript 7 lacks, so it is installed apart, with TypeScript 6. */
 async function loadTypeDoc() {
@@ -30,7 +30,8 @@ function publicModules() {
   const folders = readdirSync("packages").filter((folder) => existsSync(`packages/${folder}/package.json`));
   return folders.flatMap((folder) => {
     const { name, exports } = JSON.parse(read(`packages/${folder}/package.json`));
-    return Object.entries(typeof exports === "string" ? { ".": exports } : exports).map(([path, built]) => [
+    const modules = Object.entries(typeof exports === "string" ? { ".": exports } : exports);
+    return modules.filter(([path]) => path !== "./internal").map(([path, built]) => [
       name + path.slice(1),
       resolve("packages", folder, built.replace("dist", "src").replace(/\.js$/, ".ts")),
     ]);

@@ -24,8 +24,8 @@ type Config struct {
 	// RetryOverloaded keeps a query that a node refuses as protocol.Overloaded Partial, and opens it again with back-off.
 	// Without it that refusal is final, and a query's id is always the one in the protocol.
 	RetryOverloaded bool
-	// GreetEarly lets Send have the hello together with Dial, so that it can travel in the upgrade request.
-	GreetEarly bool
+	// EarlyHello lets Send have the hello together with Dial, so that it can travel in the upgrade request.
+	EarlyHello bool
 }
 
 // Effects is what the caller must do after an input, in the order of the fields.
@@ -93,7 +93,7 @@ type schema struct {
 func New(config Config, now time.Time) *Core {
 	c := &Core{config: config, now: now}
 	c.link = link.New(config.Addrs, config.Rand, now)
-	c.link.GreetEarly = config.GreetEarly
+	c.link.EarlyHello = config.EarlyHello
 	c.token.refreshAt = now
 	c.queries.open, c.queries.byWire = map[uint32]*openQuery{}, map[uint32]*openQuery{}
 	return c

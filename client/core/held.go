@@ -48,7 +48,7 @@ func (c *Core) offer() (*protocol.Held, protocol.Content) {
 	if c.replica == nil || c.distrust {
 		return nil, nil
 	}
-	content := c.content()
+	content := protocol.NewContent(c.fingerprints(), c.link.Brief(false))
 	if len(content) > maxContentBytes {
 		return nil, nil
 	}
@@ -76,9 +76,9 @@ func compareItems(a, b replica.Item) int {
 	return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Key, b.Key))
 }
 
-func (c *Core) content() protocol.Content {
+func (c *Core) fingerprints() []uint64 {
 	if c.replica == nil {
-		return protocol.NewContent(nil)
+		return nil
 	}
-	return c.replica.Content()
+	return c.replica.Fingerprints()
 }

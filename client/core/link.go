@@ -41,7 +41,7 @@ func (c *Core) followLink() {
 	if e.Dial != "" {
 		out.Dial = e.Dial
 	}
-	if e.Greet {
+	if e.SendHello {
 		hello := c.hello()
 		hello.Token, c.queries.unsent, c.queries.closing = c.token.offer(), nil, nil
 		hello.Held, hello.Content = c.offer()
@@ -73,6 +73,8 @@ func (c *Core) receiveError(e *protocol.Error) {
 		c.discardToken()
 	case e.Code == protocol.LedgerBehind, e.Code == protocol.ClientExpired:
 		c.newGroup(e)
+	case e.Code == protocol.NewEpoch:
+		c.tracker = tracker{since: c.position.Step} // the record is of no use in another epoch
 	case e.Action == protocol.Resync:
 		c.distrust = true
 	case c.link.MustStop(c.now, e):

@@ -55,7 +55,13 @@ func (c *Core) receiveMessage(frame []byte) error {
 			c.welcome.SchemaID, c.welcome.Schema = m.ID, m.Schema
 		}
 	case *protocol.NeedContent:
-		c.send(&protocol.Have{Content: c.content()})
+		c.send(&protocol.Have{Content: protocol.NewContent(c.fingerprints(), c.link.Brief(true))})
+	case *protocol.Verify:
+		if m.Holds(c.fingerprints()) {
+			c.send(&protocol.Verified{})
+		} else {
+			c.link.Mistaken(c.now)
+		}
 	case *protocol.Stored:
 		c.tracker.stored(m.Step, c.position.Step)
 	case *protocol.Error:
@@ -67,7 +73,7 @@ func (c *Core) receiveMessage(frame []byte) error {
 
 // receiveWelcome leaves the epoch and the schema for the first patch: until then the old rows are still shown.
 func (c *Core) receiveWelcome(w *protocol.Welcome) error {
-	if c.link.Phase() != link.Greeting || w.Client == "" || c.client != "" && w.Client != c.client {
+	if c.link.Phase() != link.Handshaking || w.Client == "" || c.client != "" && w.Client != c.client {
 		return errors.New("the node sent a welcome out of turn, or for another group")
 	}
 	if c.client == "" {

@@ -2,12 +2,15 @@ package core
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 
+	"github.com/levada-sync/levada/client/link"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -149,6 +152,35 @@ func TestAPatchByContentKeepsRowsAndPendingWritesInAnyHistory(t *testing.T) {
 	}
 }
 
+func TestAClientVerifiesABriefContentAndGivesItInFullAfterAMistake(t *testing.T) {
+	h := liveHarness(t)
+	notes := map[int64]string{}
+	for id := range int64(100) {
+		notes[id+10] = "x"
+	}
+	h.patch(protocol.Patch{}, notes)
+	h.reconnect() // a try that comes to nothing
+	hello := h.reconnect()
+	content, _ := hello.Content.Index()
+	verify := func(means uint64) Effects {
+		m := &protocol.Verify{Kept: protocol.NewBitmap(content.Len()), Sum: binary.BigEndian.AppendUint64(nil, means)}
+		place, _ := content.Find(noteFingerprint(10, "x"))
+		m.Kept.Set(place)
+		text, _ := protocol.Marshal(m)
+		h.Receive(h.now, h.last.Socket, text, false)
+		return h.take()
+	}
+	if e := verify(noteFingerprint(10, "x")); !content.Brief() || !reflect.DeepEqual(e.Send, []protocol.Message{&protocol.Verified{}}) {
+		t.Fatalf("with a content that is brief: %v, it did %+v", content.Brief(), e)
+	}
+	if e := verify(noteFingerprint(10, "y")); !errors.Is(e.Hangup, link.ErrMistaken) {
+		t.Fatalf("told of a row that it lacks, it did %+v", e)
+	}
+	if content, _ = h.reconnect().Content.Index(); content.Brief() || content.Len() != len(h.notes) {
+		t.Errorf("it then offered %d rows; briefly: %v", content.Len(), content.Brief())
+	}
+}
+
 func TestAnotherHistoryOfTheSameEpochIsNotTrusted(t *testing.T) {
 	h := liveHarness(t)
 	h.history = "h2"
@@ -178,7 +210,7 @@ func TestResumeSendsTheKeysMovedSinceStored(t *testing.T) {
 		for id, text := range h.notes {
 			fingerprints = append(fingerprints, noteFingerprint(id, text))
 		}
-		return protocol.NewContent(fingerprints)
+		return protocol.NewContent(fingerprints, false)
 	}
 	resume := func(want string) {
 		t.Helper()

@@ -20,22 +20,26 @@ const (
 	firstBackoff = 100 * time.Millisecond
 	maxBackoff   = 5 * time.Second
 	provenAfter  = time.Second // a socket that was live for this long starts the back-off anew
+	shunnedDials = 4           // that pass over a silent host; it may be the only one that works, if the client's network was at fault
 	strayFor     = time.Minute // how long the network may hold up a request
 )
 
 // ErrSilent is a reason for a Hangup, besides the node's own *protocol.Error and the socket's.
 var ErrSilent = errors.New("the node did not answer in time")
 
+// ErrMistaken is another, which Mistaken gives.
+var ErrMistaken = errors.New("the replica's brief content was not enough")
+
 // Phase is how far a socket has come.
 type Phase uint8
 
 // The phases, in the order in which a socket goes through them.
 const (
-	Waiting  Phase = iota // there is no socket: the client waits for the back-off, a token, or the app
-	Dialing               // the connection is being opened
-	Greeting              // the first message has been sent
-	Loading               // the welcome has come
-	Live                  // the first patch has been applied
+	Waiting     Phase = iota // there is no socket: the client waits for the back-off, a token, or the app
+	Dialing                  // the connection is being opened
+	Handshaking              // the first message has been sent
+	Loading                  // the welcome has come
+	Live                     // the first patch has been applied
 )
 
 // Effects is what the owner of a Link must do. It keeps its connections by number, and closes each one that is neither
@@ -43,9 +47,9 @@ const (
 type Effects struct {
 	Hangup error // the present socket has ended for this reason, and the app is disconnected
 
-	Socket uint64 // the number of the present socket, or 0; it may be the former Spare
-	Dial   string // if set, open Socket to this address
-	Greet  bool   // send a hello on Socket; if this comes with Dial, then in the upgrade request if it fits
+	Socket    uint64 // the number of the present socket, or 0; it may be the former Spare
+	Dial      string // if set, open Socket to this address
+	SendHello bool   // send a hello on Socket; if this comes with Dial, then in the upgrade request if it fits
 
 	Spare     uint64 // the number of the spare socket, or 0
 	DialSpare string // if set, open Spare to this address
@@ -54,18 +58,18 @@ type Effects struct {
 
 // socket is one connection, or the lack of one.
 type socket struct {
-	number   uint64 // 0 while Waiting
-	at       int    // the index of its address; while Waiting, that of the next dial
-	phase    Phase
-	greeted  bool      // its hello was asked for with the dial
-	deadline time.Time // when it is given up unless something comes; while Waiting, the end of the back-off
+	number      uint64 // 0 while Waiting
+	at          int    // the index of its address; while Waiting, that of the next dial
+	phase       Phase
+	helloInDial bool      // its hello was asked for with the dial
+	deadline    time.Time // when it is given up unless something comes; while Waiting, the end of the back-off
 }
 
 // Link is one client's connection to a cluster.
 type Link struct {
-	// GreetEarly has a dial come with its hello, which saves a round trip. After a dial that failed there is none, since
+	// EarlyHello has a dial come with its hello, which saves a round trip. After a dial that failed there is none, since
 	// the cause may be a proxy that refuses it.
-	GreetEarly bool
+	EarlyHello bool
 
 	addrs  []string // in Order
 	random *rand.Rand
@@ -80,7 +84,12 @@ type Link struct {
 	handedOver bool // the present socket took over from a live one, and has yet to have its first patch
 	liveSince  time.Time
 	dialFailed bool      // since the client was last live
+	outage     bool      // a try to connect has failed since then, or a node has ended an epoch
+	mistaken   bool      // a node has mistaken a row by the client's brief content since then
 	strayUntil time.Time // until when the hello of a dial that was given up may yet reach a node
+
+	shunned      string // the first host that was silent since the client last heard from its node
+	shunnedUntil uint64 // the value of dialed from which that host is tried again
 
 	beat, quickBeat time.Duration // as the last welcome gave them; quickBeat is 0 if it gave none
 }
@@ -118,6 +127,21 @@ func (l *Link) Dialed() int { return int(l.dialed) }
 // Movable reports whether a node may send the client on to another, only to even out the load.
 func (l *Link) Movable() bool { return len(l.addrs) > 1 && !l.directed }
 
+// Brief reports whether the client should describe its replica by a brief content: in a hello, or when it is asked.
+//
+// That is less than half as long, but takes another round trip, and now and then another connection. So it is for
+// outages, in which all clients upload at once and may have to try several times. It is not for an ordinary resume, nor
+// for a hand-over, which must not fail.
+func (l *Link) Brief(asked bool) bool {
+	return (asked || l.outage) && !l.mistaken && !l.handedOver
+}
+
+// Mistaken reports that the node has taken a row for another by a brief content. The client connects to it again.
+func (l *Link) Mistaken(now time.Time) {
+	l.mistaken, l.failures = true, 0
+	l.Reconnect(now, ErrMistaken)
+}
+
 // patience is how long a socket may be silent before it is given up, even if no other node can be reached.
 func (l *Link) patience() time.Duration { return l.beat * 16 / 10 }
 
@@ -148,12 +172,13 @@ func (l *Link) Tick(now time.Time, mayDial bool) {
 		l.spareFailed(now)
 	}
 	if l.present.phase != Waiting && due(l.present.deadline, now) {
+		l.shun()
 		l.Leave(now, ErrSilent)
 	}
 	if l.present.phase == Waiting && mayDial && due(l.present.deadline, now) {
 		l.present = l.newSocket(now, l.present.at)
-		l.present.greeted = l.GreetEarly && !l.dialFailed
-		l.out.Dial, l.out.Greet = l.Addr(), l.present.greeted
+		l.present.helloInDial = l.EarlyHello && !l.dialFailed
+		l.out.Dial, l.out.SendHello = l.Addr(), l.present.helloInDial
 		if l.failures == 0 && len(l.addrs) > 1 { // later dials come in crowds, and are patient
 			l.spare.suspectAt = now.Add(slowDial)
 		}
@@ -173,15 +198,15 @@ func (l *Link) Connected(now time.Time, number uint64) {
 	switch {
 	case number == l.present.number && l.present.phase == Dialing:
 		l.dropSpare()
-		l.greet(now)
+		l.beginHandshake(now)
 	case number == l.spare.number && l.spare.phase == Dialing:
 		l.spareConnected(now)
 	}
 }
 
-func (l *Link) greet(now time.Time) {
-	l.present.phase, l.present.deadline = Greeting, now.Add(l.patience())
-	l.out.Greet = l.out.Greet || !l.present.greeted
+func (l *Link) beginHandshake(now time.Time) {
+	l.present.phase, l.present.deadline = Handshaking, now.Add(l.patience())
+	l.out.SendHello = l.out.SendHello || !l.present.helloInDial
 }
 
 // Disconnected reports that a dial failed or a socket broke. News of a socket that has been left is ignored.
@@ -232,6 +257,7 @@ func (l *Link) Receive(now time.Time, message protocol.Message) {
 // MarkLive reports that the present socket's first patch has been applied.
 func (l *Link) MarkLive(now time.Time) {
 	l.present.phase, l.liveSince, l.directed, l.handedOver, l.dialFailed = Live, now, false, false, false
+	l.outage, l.mistaken = false, false
 	l.trust(now)
 }
 
@@ -244,6 +270,7 @@ func (l *Link) MustStop(now time.Time, e *protocol.Error) bool {
 // refused does what the node's last message asks for.
 func (l *Link) refused(now time.Time, e *protocol.Error) {
 	after := millis(e.RetryMS, 0, time.Minute)
+	l.outage = l.outage || e.Code == protocol.NewEpoch
 	nodeIsFine := e.Action != protocol.Retry || e.Code == protocol.Slow || e.Code == protocol.WriteGap ||
 		e.Code == protocol.TokenExpired
 	switch {
@@ -263,6 +290,24 @@ func (l *Link) suggested(host string, along int) int {
 	if i := Named(l.addrs, host); i >= 0 && i != l.present.at {
 		return i
 	}
+	return l.after(along)
+}
+
+// shun notes that the present socket has been silent, unless an earlier one was since the client was last live.
+func (l *Link) shun() {
+	if l.shunned == "" {
+		l.shunned, l.shunnedUntil = host(l.Addr()), l.dialed+shunnedDials
+	}
+}
+
+// after returns the index so many places along the list. For a few dials it passes over a host that has been silent,
+// since each of a dead machine's nodes would cost a dial's timeout.
+func (l *Link) after(along int) int {
+	for i := range l.addrs {
+		if at := (l.present.at + along + i) % len(l.addrs); l.dialed >= l.shunnedUntil || host(l.addrs[at]) != l.shunned {
+			return at
+		}
+	}
 	return (l.present.at + along) % len(l.addrs)
 }
 
@@ -272,7 +317,7 @@ func (l *Link) Reconnect(now time.Time, reason error) { l.hangUp(now, reason, l.
 // Leave ends the present socket, and goes to another node: at once, if a spare socket is on its way there.
 func (l *Link) Leave(now time.Time, reason error) {
 	spare := l.spare.socket
-	l.hangUp(now, reason, (l.present.at+1)%len(l.addrs), 0)
+	l.hangUp(now, reason, l.after(1), 0)
 	if spare.phase != Waiting {
 		l.promote(now, spare)
 	}
@@ -284,10 +329,11 @@ func (l *Link) hangUp(now time.Time, reason error, next int, after time.Duration
 		l.failures = 0
 	}
 	if l.present.phase == Dialing {
-		if l.dialFailed = true; l.present.greeted {
+		if l.dialFailed = true; l.present.helloInDial {
 			l.strayUntil = now.Add(strayFor)
 		}
 	}
+	l.outage = l.outage || l.present.phase != Live
 	backoff := min(firstBackoff<<min(l.failures, 16), maxBackoff)
 	l.failures++
 	l.present = socket{at: next, deadline: now.Add(after + l.upTo(max(backoff, after/2)))}

@@ -80,7 +80,7 @@ func TestASlowFirstDialRacesASecond(t *testing.T) {
 		if spareWins {
 			winner = r.last.Spare
 		}
-		if e := r.connected(winner); e.Socket != winner || e.Spare != 0 || !e.Greet {
+		if e := r.connected(winner); e.Socket != winner || e.Spare != 0 || !e.SendHello {
 			t.Errorf("after socket %d connected: %+v", winner, e)
 		}
 	}
@@ -97,7 +97,7 @@ func TestAnActiveClientLeavesASilentNodeAfterTwoSeconds(t *testing.T) {
 	r.until(dialsSpare)
 	spare := r.last.Spare
 	tried[r.last.DialSpare] = true
-	if e := r.connected(spare); !errors.Is(e.Hangup, ErrSilent) || e.Socket != spare || !e.Greet || len(tried) != 3 {
+	if e := r.connected(spare); !errors.Is(e.Hangup, ErrSilent) || e.Socket != spare || !e.SendHello || len(tried) != 3 {
 		t.Errorf("having tried %v: %+v", tried, e)
 	}
 }
@@ -140,7 +140,7 @@ func TestAHandOverThatFailsCostsNothing(t *testing.T) {
 	}
 	r.connected(r.say(&protocol.Move{}).Spare)
 	spare := r.last.Spare
-	if e := r.spareSays(&protocol.Prepared{}); e != (Effects{Socket: spare, Greet: true}) || !r.Online() {
+	if e := r.spareSays(&protocol.Prepared{}); e != (Effects{Socket: spare, SendHello: true}) || !r.Online() {
 		t.Fatalf("once prepared: %+v", e)
 	}
 	if r.Disconnected(r.now, spare, io.EOF); r.Take().Hangup == nil || r.Online() {
@@ -156,7 +156,7 @@ func TestTheSpareOfAHandOverTakesOverWhenTheOldNodeGoes(t *testing.T) {
 	} {
 		r := liveRig(t, "a", "b")
 		spare := r.connected(r.say(&protocol.Move{}).Spare).Spare
-		if goes(r); r.last.Hangup == nil || r.last.Socket != spare || !r.last.Greet {
+		if goes(r); r.last.Hangup == nil || r.last.Socket != spare || !r.last.SendHello {
 			t.Errorf("when the old node %s: %+v", name, r.last)
 		}
 	}
@@ -165,14 +165,14 @@ func TestTheSpareOfAHandOverTakesOverWhenTheOldNodeGoes(t *testing.T) {
 func TestADialComesWithItsHelloUnlessTheLastFailed(t *testing.T) {
 	now := time.Unix(0, 0)
 	l := New([]string{"a"}, rand.New(rand.NewPCG(1, 1)), now)
-	l.GreetEarly = true
+	l.EarlyHello = true
 	// connect returns whether the hello was asked for with the dial, and when that was through.
 	connect := func() [2]bool {
 		now = now.Add(maxBackoff)
 		l.Tick(now, true)
 		dial := l.Take()
 		l.Connected(now, dial.Socket)
-		return [2]bool{dial.Greet, l.Take().Greet}
+		return [2]bool{dial.SendHello, l.Take().SendHello}
 	}
 	early, late := [2]bool{true, false}, [2]bool{false, true}
 	replaced := protocol.Errorf(protocol.Replaced, "")
@@ -194,4 +194,47 @@ func TestADialComesWithItsHelloUnlessTheLastFailed(t *testing.T) {
 	if got := connect(); got != early {
 		t.Errorf("once it was live again: %v", got)
 	}
+}
+
+func TestAContentIsBriefInAnOutageUntilItHasBeenMistaken(t *testing.T) {
+	want := func(r *rig, when string, inHello, asked bool) {
+		t.Helper()
+		if r.Brief(false) != inHello || r.Brief(true) != asked {
+			t.Errorf("%s it is brief in a hello: %v; when asked: %v", when, r.Brief(false), r.Brief(true))
+		}
+	}
+	dial := func(r *rig) { r.until(func(e Effects) bool { return e.Dial != "" }) }
+	r := liveRig(t, "a", "b")
+	r.Disconnected(r.now, r.last.Socket, io.EOF)
+	dial(r)
+	want(r, "at the first try", false, true)
+	r.Disconnected(r.now, r.last.Socket, io.EOF)
+	dial(r)
+	want(r, "at the second", true, true)
+	r.Mistaken(r.now)
+	want(r, "after a mistake", false, false)
+
+	r = liveRig(t, "a", "b")
+	r.say(protocol.Errorf(protocol.NewEpoch, ""))
+	want(r, "in a new epoch", true, true)
+
+	r = liveRig(t, "a", "b")
+	r.connected(r.say(&protocol.Move{}).Spare)
+	r.spareSays(&protocol.Prepared{})
+	want(r, "in a hand-over", false, false)
+}
+
+func TestASilentHostsOtherNodesArePassedOverForAFewDials(t *testing.T) {
+	r := liveRig(t, "a:1", "a:2", "a:3", "b:1", "b:2", "b:3")
+	dead := host(r.Addr())
+	for dial := range shunnedDials + 2 {
+		r.until(func(e Effects) bool { return e.Dial+e.DialSpare != "" })
+		if to := r.last.Dial + r.last.DialSpare; host(to) == dead {
+			if dial < shunnedDials {
+				t.Errorf("dial %d went to %s", dial, to)
+			}
+			return
+		}
+	}
+	t.Error("the host is never tried again")
 }

@@ -10,8 +10,6 @@ const (
 	// slowDial is how long a client's first dial may take before a spare races it. On a slow network the first still
 	// wins, so a user who opens the app waits out neither a dead machine nor a short timeout.
 	slowDial = 500 * time.Millisecond
-	// missedBeats is how many quick heartbeats may be missing before a spare races the present socket.
-	missedBeats = 2
 	// spareRetry is the pause between spares that fail while the present socket stays silent.
 	spareRetry = 400 * time.Millisecond
 )
@@ -35,24 +33,27 @@ func (l *Link) trust(now time.Time) {
 	if l.spare.racing {
 		l.dropSpare()
 	}
-	l.spare.suspectAt = time.Time{}
+	if l.spare.suspectAt = (time.Time{}); l.present.phase == Live {
+		l.shunned, l.shunnedUntil = "", 0
+	}
 	l.Sent(now)
 }
 
 // Sent reports that the client has sent a message. The node then owes it a frame soon, even if it was idle.
 func (l *Link) Sent(now time.Time) {
 	if l.present.phase == Live && l.quickBeat > 0 && l.spare.suspectAt.IsZero() && !l.spare.racing {
-		l.spare.suspectAt = now.Add(missedBeats * l.quickBeat)
+		l.spare.suspectAt = now.Add(l.beat * 2 / 3) // a quick heartbeat takes under half of the long interval
 	}
 }
 
 // suspect starts a race. The spare of a hand-over joins it, and has won already if it is connected.
 func (l *Link) suspect(now time.Time) {
+	l.shun()
 	l.spare.suspectAt, l.spare.racing = time.Time{}, true
 	switch l.spare.phase {
 	case Waiting:
 		l.dialSpare(now, "")
-	case Greeting:
+	case Handshaking:
 		l.Leave(now, ErrSilent)
 	}
 }
@@ -71,7 +72,7 @@ func (l *Link) dialSpare(now time.Time, try string) {
 }
 
 func (l *Link) spareConnected(now time.Time) {
-	l.spare.phase, l.spare.deadline = Greeting, now.Add(l.patience())
+	l.spare.phase, l.spare.deadline = Handshaking, now.Add(l.patience())
 	if l.spare.racing {
 		l.Leave(now, ErrSilent)
 	} else {
@@ -81,7 +82,7 @@ func (l *Link) spareConnected(now time.Time) {
 
 // HeardOnSpare takes a text frame that Heard did not accept.
 func (l *Link) HeardOnSpare(now time.Time, number uint64, frame []byte) {
-	if number != l.spare.number || l.spare.phase != Greeting {
+	if number != l.spare.number || l.spare.phase != Handshaking {
 		return
 	}
 	l.spare.deadline = now.Add(l.patience())
@@ -97,8 +98,8 @@ func (l *Link) HeardOnSpare(now time.Time, number uint64, frame []byte) {
 // promote puts the spare in the place of the present socket.
 func (l *Link) promote(now time.Time, s socket) {
 	l.present, l.spare, l.out.Prepare = s, spare{}, false
-	if s.phase == Greeting {
-		l.greet(now)
+	if s.phase == Handshaking {
+		l.beginHandshake(now)
 	}
 }
 

@@ -97,7 +97,7 @@ func (r *Replica) sentTotals(q *query.Query, parent row.Row) (ts totals, rows in
 func (r *Replica) matching(q *query.Query, parent row.Row) map[string]bool {
 	rows := map[string]bool{}
 	for _, candidate := range r.joined(q, parent) {
-		if r.holds(q.Where, q.Table, candidate) {
+		if r.matches(q, candidate) {
 			rows[string(candidate)] = true
 		}
 	}
@@ -107,11 +107,11 @@ func (r *Replica) matching(q *query.Query, parent row.Row) map[string]bool {
 // withoutPending returns a replica of the confirmed rows, for reading only.
 func (r *Replica) withoutPending() *Replica {
 	if r.confirmed == nil {
-		c := &Replica{schema: r.schema, tables: make([]table, len(r.tables)), undo: r.undo}
+		c := &Replica{schema: r.schema, whole: r.whole, tables: make([]table, len(r.tables)), undo: r.undo}
 		for id, t := range r.tables {
-			c.tables[id].rows = t.rows
+			c.tables[id] = table{rows: t.rows, joined: t.joined}
 			if slices.ContainsFunc(r.undo, func(e edit) bool { return int(e.table) == id }) {
-				c.tables[id].rows = maps.Clone(t.rows)
+				c.tables[id] = table{rows: maps.Clone(t.rows), joined: maps.Clone(t.joined)}
 			}
 		}
 		c.Rewind()
@@ -151,12 +151,17 @@ func (t *total) result(q *query.Query) row.Cell {
 		return nil
 	case f == query.Sum:
 		return t.sum.Numeric()
+	case f == query.Avg && isWide(q.Table.Type(q.Aggregate.Column)):
+		return t.sum.Average(t.values)
 	case f == query.Avg:
-		sum, _ := strconv.ParseFloat(string(t.sum.Numeric()), 64) // one that is too large becomes an infinity
+		sum, _ := strconv.ParseFloat(string(t.sum.Numeric()), 64)
 		return row.AppendFloat(nil, sum/float64(t.values))
 	}
 	return t.best
 }
+
+// isWide reports whether a float cannot hold the type's values, so that their average is a numeric.
+func isWide(t *row.Type) bool { return t.Kind == row.Numeric || t.Name == "int8" }
 
 // answerQuery describes the rows of an aggregate's answer.
 func answerQuery(q *query.Query) *query.Query {
@@ -166,12 +171,12 @@ func answerQuery(q *query.Query) *query.Query {
 		answer.Order = append(answer.Order, row.Sort{Column: i})
 	}
 	value := row.Column{Name: a.Function.String(), Type: *q.Table.Type(a.Column)}
-	switch a.Function {
-	case query.Count:
+	switch f := a.Function; {
+	case f == query.Count:
 		value.Type = row.Type{Kind: row.Int, Name: "int8"}
-	case query.Sum:
+	case f == query.Sum, f == query.Avg && isWide(&value.Type):
 		value.Type = row.Type{Kind: row.Numeric, Name: "numeric"}
-	case query.Avg:
+	case f == query.Avg:
 		value.Type = row.Type{Kind: row.Float, Name: "float8"}
 	}
 	answer.Table.Columns = append(answer.Table.Columns, value)

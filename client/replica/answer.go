@@ -24,7 +24,7 @@ type Query struct {
 
 // Compile checks a query against the replica's schema.
 func (r *Replica) Compile(text []byte, params, claims Values) (*Query, error) {
-	template, err := query.Parse(r.schema, asSent(text))
+	template, err := query.Parse(r.whole, asSent(text))
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +111,7 @@ func (r *Replica) list(q *query.Query, parents ...row.Row) []Row {
 	var rows []Row
 	for _, parent := range parents {
 		for _, candidate := range r.joined(q, parent) {
-			if r.holds(q.Where, q.Table, candidate) {
+			if r.matches(q, candidate) {
 				rows = append(rows, Row{query: q, data: candidate})
 			}
 		}
@@ -147,6 +147,11 @@ func sortRows(q *query.Query, rows []Row) {
 	}
 }
 
+// matches reports whether a row passes a query's condition. Without a family that the query needs, it does not.
+func (r *Replica) matches(q *query.Query, data row.Row) bool {
+	return (q.Families == 0 || q.Needs()&^q.Table.FamiliesIn(data) == 0) && r.holds(q.Where, q.Table, data)
+}
+
 func (r *Replica) holds(c *query.Cond, t *row.Table, data row.Row) bool {
 	switch c.Op {
 	case query.And:
@@ -154,9 +159,7 @@ func (r *Replica) holds(c *query.Cond, t *row.Table, data row.Row) bool {
 	case query.Or:
 		return slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return r.holds(part, t, data) })
 	case query.Exists, query.NotExists:
-		found := slices.ContainsFunc(r.joined(c.Query, data), func(child row.Row) bool {
-			return r.holds(c.Query.Where, c.Query.Table, child)
-		})
+		found := slices.ContainsFunc(r.joined(c.Query, data), func(child row.Row) bool { return r.matches(c.Query, child) })
 		return found == (c.Op == query.Exists)
 	}
 	return c.Test(t, data)
@@ -172,7 +175,7 @@ type index struct {
 func (r *Replica) joined(q *query.Query, parent row.Row) []row.Row {
 	if joinsOnKey(q) {
 		key := make(row.Row, 0, 64).Append(parent.Cell(q.On[0].Parent))
-		if found := r.tables[q.Table.ID].rows[string(key)]; found != nil {
+		if found := r.rowsOf(q.Table)[string(key)]; found != nil {
 			return []row.Row{found}
 		}
 		return nil
@@ -203,12 +206,12 @@ func (r *Replica) groups(of *row.Table, columns []int) map[string][]row.Row {
 			return x.groups
 		}
 	}
-	groups := map[string][]row.Row{}
+	groups, rows := map[string][]row.Row{}, r.rowsOf(of)
 	if len(columns) == 0 {
-		groups[""] = slices.AppendSeq(make([]row.Row, 0, len(t.rows)), maps.Values(t.rows))
+		groups[""] = slices.AppendSeq(make([]row.Row, 0, len(rows)), maps.Values(rows))
 	} else {
 		var key []byte
-		for _, data := range t.rows {
+		for _, data := range rows {
 			key = appendGroupKey(key[:0], of, columns, data)
 			groups[string(key)] = append(groups[string(key)], data)
 		}

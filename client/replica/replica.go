@@ -18,9 +18,10 @@ import (
 
 // Replica holds rows as they are shown. An undo list leads back from there to the confirmed rows.
 type Replica struct {
-	schema  *row.Schema
-	tables  []table // by table id
-	digest  uint32  // of the rows as shown
+	schema  *row.Schema // as patches have it
+	whole   *row.Schema // as queries and writes name it, which differs for the tables that have column families
+	tables  []table     // by table id
+	digest  uint32      // of the rows as shown
 	undo    []edit
 	touched []touch
 	// confirmed, if set, is a replica of the rows without the pending writes. Any change unsets it.
@@ -28,8 +29,10 @@ type Replica struct {
 }
 
 type table struct {
-	rows    map[string]row.Row // by key
-	indexes []index            // made when a query needs them, and dropped when any row changes
+	rows map[string]row.Row // by key, as patches have them
+	// joined has, if the table has column families, the pieces of each row put together (pieces.go). Queries read those.
+	joined  map[string]row.Row
+	indexes []index // made when a query needs them, and dropped when any row changes
 }
 
 type edit struct {
@@ -64,7 +67,11 @@ func New(schemaText []byte) (*Replica, error) {
 		}
 	}
 	schema.Tables[row.AggregateTable] = row.Aggregates
-	return &Replica{schema: schema, tables: make([]table, len(schema.Tables))}, nil
+	whole, err := wholeSchema(schema)
+	if err != nil {
+		return nil, err
+	}
+	return &Replica{schema: schema, whole: whole, tables: make([]table, len(schema.Tables))}, nil
 }
 
 // Inherit fills a new replica with the confirmed rows that a patch keeps of one under another schema. A patch by content
@@ -84,13 +91,12 @@ func (r *Replica) Inherit(old *Replica, p *protocol.Patch) {
 	}
 }
 
-// Content describes the confirmed rows to a node that cannot trust their version.
-func (r *Replica) Content() protocol.Content {
-	var fingerprints []uint64
+// Fingerprints describes the confirmed rows, for a node that cannot trust their version.
+func (r *Replica) Fingerprints() (fingerprints []uint64) {
 	for item, data := range r.Confirmed() {
 		fingerprints = append(fingerprints, protocol.Fingerprint(r.schema.Tables[item.Table].Name, data))
 	}
-	return protocol.NewContent(fingerprints)
+	return fingerprints
 }
 
 // keptBy returns the test of which confirmed rows outlast a patch, its deletes and puts aside.
@@ -98,7 +104,7 @@ func (r *Replica) keptBy(p *protocol.Patch) func(table uint32, data []byte) bool
 	if !p.ByContent {
 		return func(uint32, []byte) bool { return true }
 	}
-	content, _ := r.Content().Index()
+	content, _ := protocol.NewContent(r.Fingerprints(), p.Brief).Index()
 	return func(table uint32, data []byte) bool {
 		return p.Keeps(content, protocol.Fingerprint(r.schema.Tables[table].Name, data))
 	}
@@ -110,21 +116,35 @@ func (r *Replica) set(id uint32, key string, to row.Row) (old row.Row) {
 	if bytes.Equal(old, to) {
 		return old
 	}
-	t.indexes = nil
-	if old != nil {
+	if t.indexes = nil; old != nil {
 		r.digest -= protocol.Hash(id, old)
-		r.touched = append(r.touched, touch{id, old})
-		delete(t.rows, key)
 	}
 	if to != nil {
 		r.digest += protocol.Hash(id, to)
-		r.touched = append(r.touched, touch{id, to})
-		if t.rows == nil {
-			t.rows = map[string]row.Row{}
+	}
+	store(&t.rows, key, to)
+	was, now := old, to
+	if whole := r.whole.Tables[id]; whole.Families() != 0 {
+		was, now = t.join(whole, key[:len(key)-familyCellSize])
+	}
+	for _, data := range []row.Row{was, now} {
+		if data != nil {
+			r.touched = append(r.touched, touch{id, data})
 		}
-		t.rows[key] = to
 	}
 	return old
+}
+
+// store puts a row in a map, or with nil takes it out.
+func store(rows *map[string]row.Row, key string, to row.Row) {
+	switch {
+	case to == nil:
+		delete(*rows, key)
+	case *rows == nil:
+		*rows = map[string]row.Row{key: to}
+	default:
+		(*rows)[key] = to
+	}
 }
 
 func (r *Replica) edit(id uint32, key string, to row.Row) {
@@ -216,7 +236,7 @@ func (r *Replica) Confirmed() iter.Seq2[Item, []byte] {
 	}
 }
 
-// Len returns the number of rows shown.
+// Len returns the number of rows shown, of which each piece counts as one.
 func (r *Replica) Len() (n int) {
 	for _, t := range r.tables {
 		n += len(t.rows)

@@ -21,14 +21,35 @@ type Row struct {
 // Table returns the name of the row's table. It is empty for the answer of an aggregate.
 func (r Row) Table() string { return r.query.Table.Name }
 
-// Bytes returns the row as the protocol encodes it. The caller must not change it.
-func (r Row) Bytes() []byte { return r.data }
+// Bytes returns the row as the protocol encodes it, with NULL in each column that it lacks. The caller must not change it.
+func (r Row) Bytes() []byte {
+	if r.query.Select == nil && r.query.Families == 0 {
+		return r.data
+	}
+	var cells row.Row
+	for i, rest := 0, r.data; i < len(r.query.Table.Columns); i++ {
+		var c row.Cell
+		if c, rest = rest.Next(); !r.has(i) {
+			c = nil
+		}
+		cells = cells.Append(c)
+	}
+	return cells
+}
 
-// Columns returns the names of the row's columns, in the table's order.
+// has reports whether the row shows a column. It lacks one that is gone, that the query did not choose, or that is hidden.
+func (r Row) has(column int) bool {
+	q, t := r.query, r.query.Table
+	return t.Columns[column].Name != "" && (q.Select == nil || slices.Contains(q.Select, column)) &&
+		(q.Families == 0 || t.FamiliesIn(r.data)&t.FamilyOf(column) != 0)
+}
+
+// Columns returns the names of the row's columns, in the table's order. If the query has a "select", those are the chosen
+// ones, with the key and the columns of the order. A column that a rule hides in this row is not among them.
 func (r Row) Columns() []string {
 	names := make([]string, 0, len(r.query.Table.Columns))
-	for _, c := range r.query.Table.Columns {
-		if c.Name != "" {
+	for i, c := range r.query.Table.Columns {
+		if r.has(i) {
 			names = append(names, c.Name)
 		}
 	}
@@ -54,7 +75,7 @@ func (r Row) Related(name string) []Row {
 	return nil
 }
 
-// Get returns a column's value, with nothing rounded. It is nil for NULL and for a column that the table lacks.
+// Get returns a column's value, with nothing rounded. It is nil for NULL and for a column that the row lacks.
 //
 //	bool                       bool
 //	int                        int64
@@ -67,7 +88,7 @@ func (r Row) Related(name string) []Row {
 //	array                      []any, nested once for each further dimension
 func (r Row) Get(column string) any {
 	i := r.query.Table.Column(column)
-	if i < 0 {
+	if i < 0 || !r.has(i) {
 		return nil
 	}
 	return value(r.query.Table.Type(i), r.data.Cell(i))
@@ -142,7 +163,7 @@ func (r Row) appendJSON(dst []byte) []byte {
 	for i, column := range r.query.Table.Columns {
 		var c row.Cell
 		c, rest = rest.Next()
-		if column.Name == "" {
+		if !r.has(i) {
 			continue
 		}
 		dst = r.query.Table.Type(i).AppendJSON(appendName(append(dst, separator), column.Name), c)
@@ -168,10 +189,13 @@ func appendName(dst []byte, name string) []byte {
 
 // Equal reports whether two answers to one query are the same.
 func Equal(a, b []Row) bool {
-	if len(a) > 0 && len(b) > 0 && a[0].query.Table != b[0].query.Table && !slices.Equal(a[0].Columns(), b[0].Columns()) {
-		return false // the same bytes may have other names
-	}
 	return slices.EqualFunc(a, b, func(x, y Row) bool {
-		return bytes.Equal(x.data, y.data) && slices.EqualFunc(x.related, y.related, Equal)
+		return x.sameColumns(y) && slices.EqualFunc(x.related, y.related, Equal)
 	})
+}
+
+// sameColumns trusts equal data only within one schema. Under another, the same bytes may have other names, or other families.
+func (r Row) sameColumns(other Row) bool {
+	return r.query.Table == other.query.Table && bytes.Equal(r.data, other.data) ||
+		bytes.Equal(r.Bytes(), other.Bytes()) && slices.Equal(r.Columns(), other.Columns())
 }

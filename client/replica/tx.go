@@ -44,7 +44,7 @@ func (tx *Tx) Query(text []byte, params Values) ([]Row, error) {
 func (tx *Tx) Apply(op protocol.Op) error {
 	r := tx.replica
 	name := cmp.Or(op.Insert, op.Update, op.Upsert, op.Delete)
-	t := r.schema.Table(name)
+	t := r.whole.Table(name)
 	if t == nil {
 		return fmt.Errorf("no table %q is synced", name)
 	}
@@ -61,17 +61,17 @@ func (tx *Tx) Apply(op protocol.Op) error {
 	old := r.find(t, next)
 	switch {
 	case old == nil && (op.Insert != "" || op.Upsert != ""):
-		r.edit(t.ID, string(t.AppendKey(nil, next)), next)
+		r.guess(t, nil, next)
 	case old == nil:
 	case op.Insert != "":
 		return fmt.Errorf("%s already has a row with this key", name)
 	case op.Delete != "":
-		r.edit(t.ID, string(t.AppendKey(nil, old)), nil)
+		r.guess(t, old, nil)
 	default:
 		for _, column := range t.Key { // an equal key can be spelled differently, and the row keeps its own
 			delete(given, column)
 		}
-		r.edit(t.ID, string(t.AppendKey(nil, old)), merge(t, old, given))
+		r.guess(t, old, merge(t, old, given))
 	}
 	return nil
 }
@@ -80,7 +80,7 @@ func (tx *Tx) Apply(op protocol.Op) error {
 func (r *Replica) find(t *row.Table, like row.Row) row.Row {
 	// An integer has one spelling. Other keys need an index, which is made anew after each change.
 	if !slices.ContainsFunc(t.Key, func(column int) bool { return t.Type(column).Kind != row.Int }) {
-		return r.tables[t.ID].rows[string(t.AppendKey(nil, like))]
+		return r.rowsOf(t)[string(t.AppendKey(nil, like))]
 	}
 	if same := r.groups(t, t.Key)[string(appendGroupKey(nil, t, t.Key, like))]; len(same) > 0 {
 		return same[0]

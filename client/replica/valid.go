@@ -15,7 +15,7 @@ func validType(t *row.Type) bool {
 }
 
 func validRow(t *row.Table, r row.Row) bool {
-	if n, ok := r.Count(); !ok || n != len(t.Columns) {
+	if n, ok := r.Count(); !ok || n != len(t.Columns) || t.Families() != 0 && len(r.Cell(n-1)) != 1 {
 		return false
 	}
 	for column := range t.Columns {

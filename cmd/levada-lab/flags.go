@@ -133,7 +133,9 @@ func (f *reportFlags) add(flags *pflag.FlagSet) {
 
 // publish returns an error if the run has not passed, or if it is strict and has missed anything.
 func (f *reportFlags) publish(r *report.Report) error {
-	r.Origin = f.origin
+	if r.Origin = f.origin; r.Origin.Commit == "" {
+		r.Warnings = append(r.Warnings, unknownCommit)
+	}
 	html := f.html
 	if name, ok := strings.CutSuffix(f.json, ".json"); ok && html == "" {
 		html = name + ".html"

@@ -155,10 +155,17 @@ func TestOddWorkloadThroughARollingRestart(t *testing.T) {
 	}
 }
 
-func TestFilmsInHumanOrderWithJunctionsJSONAndIntervals(t *testing.T) {
+func TestFilmsInHumanOrderWithJunctionsJSONIntervalsAndFamilies(t *testing.T) {
 	r := short(t, "--workload ../../internal/workload/testdata/films --seconds 6")
 	if r.Check.CheckedShows == 0 || r.Check.CheckedAggregates == 0 {
 		t.Error("want answers that were shown, and aggregates, to be compared with SQL")
+	}
+}
+
+func TestIDsThatPostgresMakesThroughACrash(t *testing.T) {
+	r := short(t, "--workload ../../internal/workload/testdata/forum --seconds 4 --fault kill-node")
+	if r.Check.CheckedIDs == 0 || r.Check.CheckedReferences == 0 || r.Check.CheckedOrphans == 0 {
+		t.Error("want the ids in outcomes, references to them, and writes that lack theirs to be checked")
 	}
 }
 

@@ -25,7 +25,7 @@ type observeFlags struct {
 	config                           observe.Config
 	listen, upstream, secret, replay string
 	nodes, spares                    []string
-	authority                        string
+	authority, standby               string
 }
 
 func observeCommand() *cobra.Command {
@@ -45,6 +45,8 @@ func observeCommand() *cobra.Command {
 	flags.StringVar(&f.listen, "listen", ":7800", "where the parts join; whoever reaches it learns the secret")
 	flags.StringVar(&f.upstream, "upstream", "",
 		"the `URL` of the app's database, for a superuser, as all parts reach it")
+	flags.StringVar(&f.standby, "standby", "",
+		"the `URL` of a synchronous standby that may take over, with the lab's slot; --upstream must then lead to it")
 	flags.StringSliceVar(&f.nodes, "addrs", nil, "each node's `host:port` for clients")
 	flags.StringSliceVar(&f.spares, "spare-addrs", nil, "the `host:port` of idle nodes that take all who lose theirs")
 	flags.StringVar(&f.authority, "nodes-ca", "",
@@ -79,7 +81,8 @@ func (f *observeFlags) observe(ctx context.Context) error {
 	if f.config.Loaders < 1 || f.config.Loaders > plan.Clients || f.config.Writers < 1 {
 		return fmt.Errorf("a run needs a writer, and from 1 to %d load processes", plan.Clients)
 	}
-	plan.Upstream, plan.Nodes, plan.Spares, plan.Secret = f.upstream, f.nodes, f.spares, f.secret
+	plan.Upstream, plan.Standby = f.upstream, f.standby
+	plan.Nodes, plan.Spares, plan.Secret = f.nodes, f.spares, f.secret
 	if f.authority != "" {
 		if plan.Authority, err = os.ReadFile(f.authority); err != nil {
 			return fmt.Errorf("--nodes-ca: %w", err)

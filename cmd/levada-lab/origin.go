@@ -2,6 +2,7 @@ package main
 
 import (
 	"debug/buildinfo"
+	"log/slog"
 	"net/url"
 	"os"
 	"os/exec"
@@ -23,18 +24,28 @@ var localFlags = []string{
 	"json", "html", "db-dir", "work-dir", "dir", "profile", "levada", "keep", "nodes-ca", "secret", "admins", "admin-token",
 }
 
+// linkedCommit finds what make build has told the linker.
+var linkedCommit = regexp.MustCompile(`/admin\.commit=([0-9a-f]+)(-dirty)?`)
+
+const unknownCommit = "the report cannot name the commit of the program that was measured; build that with make build"
+
 // originOf says how to repeat a run: its command, and the commit of the program that it measured.
 func originOf(command *cobra.Command, program string) report.Origin {
 	origin := report.Origin{
 		Command: commandLine(command), Date: time.Now().UTC().Format(time.DateOnly), Cores: runtime.NumCPU(),
 	}
+	dir := filepath.Dir(program)
 	git := func(args ...string) string {
-		output, _ := exec.Command("git", append([]string{"-C", filepath.Dir(program)}, args...)...).Output()
+		output, _ := exec.Command("git", append([]string{"-C", dir}, args...)...).Output()
 		return strings.TrimSpace(string(output)) // empty without git, or outside a checkout
 	}
 	if info, err := buildinfo.ReadFile(program); err == nil {
 		for _, setting := range info.Settings {
 			switch setting.Key {
+			case "-ldflags":
+				if stamp := linkedCommit.FindStringSubmatch(setting.Value); stamp != nil {
+					origin.Commit, origin.Modified = stamp[1], stamp[2] != ""
+				}
 			case "vcs.revision":
 				origin.Commit = setting.Value
 			case "vcs.modified":
@@ -42,11 +53,16 @@ func originOf(command *cobra.Command, program string) report.Origin {
 			}
 		}
 	}
-	if origin.Commit == "" { // Go does not stamp a program that is built in a linked worktree
+	if origin.Commit == "" { // a plain go build does not stamp a program in a linked worktree
 		origin.Commit, origin.Modified = git("rev-parse", "HEAD"), git("status", "--porcelain", "-uno") != ""
 	}
 	if origin.Commit != "" {
-		origin.Subject = git("log", "-1", "--format=%s", origin.Commit)
+		if origin.Subject = git("log", "-1", "--format=%s", origin.Commit); origin.Subject == "" {
+			dir = "." // the program may be a copy, while the run is made from the checkout
+			origin.Subject = git("log", "-1", "--format=%s", origin.Commit)
+		}
+	} else {
+		slog.Warn(unknownCommit)
 	}
 	return origin
 }

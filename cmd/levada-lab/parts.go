@@ -107,14 +107,17 @@ func monitorCommand() *cobra.Command {
 
 func markCommand() *cobra.Command {
 	var lasts time.Duration
+	var copiesAfresh bool
 	command := partCommand("mark NAME", "Tell an observed run that a fault begins now",
 		func(ctx context.Context, observer string, args []string) error {
 			if lasts < 0 {
 				return errors.New("--for must not be negative")
 			}
-			return part.Mark(ctx, observer, args[0], lasts)
+			return part.Mark(ctx, observer, args[0], lasts, copiesAfresh)
 		})
 	command.Args = cobra.ExactArgs(1)
 	command.Flags().DurationVar(&lasts, "for", 0, "how long until it is undone; the recovery is found by itself")
+	command.Flags().BoolVar(&copiesAfresh, "copies-afresh", false,
+		"the nodes must copy the database again, as after a failover that loses their slot")
 	return command
 }

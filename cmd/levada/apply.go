@@ -39,7 +39,7 @@ func applyCommand() *cobra.Command {
 			case len(changed) == 0:
 				fmt.Println("These tables, rules and queries were in force already.")
 			default:
-				fmt.Printf("Applied the changes to %s. New tables and columns appear once they are filled.\n",
+				fmt.Printf("Applied the changes to %s. New tables and columns appear once they are backfilled.\n",
 					strings.Join(changed, ", "))
 			}
 			return err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/levada-sync/levada/internal/admin"
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/config"
 	"github.com/levada-sync/levada/internal/cores"
@@ -35,8 +36,8 @@ func (f *sharedFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.shared.AdminToken, "admin-token", "",
 		"opens all of the admin port but /metrics; best set in the environment (default: a node makes one, in --data)")
 	cmd.Flags().Int64Var(&f.logMiB, "log-mib", 2048, "how much the log keeps; it must outlast a copy from Postgres")
-	cmd.Flags().IntVar(&f.shared.FillRate, "fill-rate", upstream.DefaultFillRate,
-		"the most `rows` a second that the tailer sends of a table that a migration has to fill")
+	cmd.Flags().IntVar(&f.shared.BackfillRate, "backfill-rate", upstream.DefaultBackfillRate,
+		"the most `rows` a second that the tailer sends of a table that a migration has to backfill")
 	cmd.Flags().DurationVar(&f.batchGap, "batch-gap", 5*time.Millisecond,
 		"the least time between two batches of commits; it grows by itself beyond 100 nodes")
 	cmd.Flags().BoolVar(&f.shared.NoSecondTailer, "no-second-tailer", false,
@@ -212,13 +213,14 @@ func tailerCommand() *cobra.Command {
 func logCommand() *cobra.Command {
 	var server changelog.ServerConfig
 	var cluster clusterFlags
+	var adminAddr, adminToken string
 	cmd := &cobra.Command{
 		Use:   "log --data DIR",
 		Short: "Run one of the log's JetStream servers",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			server.Secret = cluster.secret
-			var weak []error
+			weak := weakPassword("admin-token", adminToken)
 			if server.Secret == "" {
 				weak = append(weak, errors.New("without --cluster-secret, every user of this machine can read and forge rows"))
 			}
@@ -234,6 +236,15 @@ func logCommand() *cobra.Command {
 			}
 			defer running.Close()
 			slog.Info("listening for tailers and nodes", "url", running.URL())
+			if adminAddr != "" {
+				listener, err := net.Listen("tcp", adminAddr)
+				if err != nil {
+					return fmt.Errorf("--admin: %w", err)
+				}
+				if err := admin.ServeLog(cmd.Context(), listener, running.Monitor(), adminToken); cmd.Context().Err() == nil {
+					return err
+				}
+			}
 			<-cmd.Context().Done()
 			return nil
 		},
@@ -241,7 +252,8 @@ func logCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&server.Dir, "data", "", "the server's own `folder`")
 	flags.StringVar(&server.Listen, "listen", "127.0.0.1:4222", "the `address` for tailers and nodes")
-	flags.StringVar(&server.Admin, "admin", "", "the `address` of NATS's monitoring pages, such as /healthz")
+	flags.StringVar(&adminAddr, "admin", "", "the `address` of NATS's monitoring pages, such as /healthz")
+	flags.StringVar(&adminToken, "admin-token", "", "opens all of those but /healthz; best set in the environment")
 	flags.StringVar(&server.Name, "name", "", "unique among the log's servers, and the same after a restart")
 	flags.StringVar(&server.RouteListen, "route-listen", "", "the `address` for the log's other servers")
 	flags.StringSliceVar(&server.Routes, "routes", nil, "the route `addresses` of all the log's servers")

@@ -102,6 +102,11 @@ func ServeTailer(ctx context.Context, listener net.Listener, db *upstream.DB, to
 	return serve(ctx, listener, requireToken(processMux(cachedSlot(db)), token))
 }
 
+// ServeLog is the admin port of a log server, which has the pages of its monitor.
+func ServeLog(ctx context.Context, listener net.Listener, monitor http.Handler, token string) error {
+	return serve(ctx, listener, requireToken(monitor, token))
+}
+
 func processMux(slot *cached[*upstream.Slot], more ...prometheus.Collector) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(newRegistry(slot, more...), promhttp.HandlerOpts{}))

@@ -32,7 +32,7 @@ type Messages struct {
 
 // Tee returns a logger that tells both m and the one given.
 func (m *Messages) Tee(logger *slog.Logger) *slog.Logger {
-	return slog.New(slog.NewMultiHandler(logger.Handler(), keeper{m}))
+	return slog.New(slog.NewMultiHandler(logger.Handler(), messageHandler{m}))
 }
 
 func (m *Messages) list() []Message {
@@ -41,22 +41,24 @@ func (m *Messages) list() []Message {
 	return slices.Clone(m.latest)
 }
 
-type keeper struct{ *Messages }
+type messageHandler struct{ *Messages }
 
-func (keeper) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelInfo }
-func (k keeper) WithAttrs([]slog.Attr) slog.Handler             { return k }
-func (k keeper) WithGroup(string) slog.Handler                  { return k }
+func (messageHandler) Enabled(_ context.Context, level slog.Level) bool {
+	return level >= slog.LevelInfo
+}
+func (h messageHandler) WithAttrs([]slog.Attr) slog.Handler { return h }
+func (h messageHandler) WithGroup(string) slog.Handler      { return h }
 
-func (k keeper) Handle(_ context.Context, r slog.Record) error {
+func (h messageHandler) Handle(_ context.Context, r slog.Record) error {
 	text := r.Message
 	for attr := range r.Attrs {
 		text += fmt.Sprintf(" · %s: %v", attr.Key, attr.Value)
 	}
 	text = fmt.Sprintf("%.*s", longestMessage, strings.Join(strings.Fields(text), " "))
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.latest = slices.DeleteFunc(k.latest, func(m Message) bool { return m.heading == r.Message })
-	k.latest = append(k.latest[max(0, len(k.latest)+1-keptMessages):],
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.latest = slices.DeleteFunc(h.latest, func(m Message) bool { return m.heading == r.Message })
+	h.latest = append(h.latest[max(0, len(h.latest)+1-keptMessages):],
 		Message{Time: r.Time, Warning: r.Level >= slog.LevelWarn, Text: text, heading: r.Message})
 	return nil
 }

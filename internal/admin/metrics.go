@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"maps"
 	"runtime/debug"
 	"slices"
@@ -39,11 +40,12 @@ var metrics = []metric{
 	one("engine_busy_seconds_total", "engine_busy_us",
 		"Time at work of the workers that run views and groups. At a rate near engine_workers, the node is full."),
 	one("engine_workers", "engine_workers", "Workers that run views and groups: one for each core."),
+	one("busy_hold_seconds", "busy_hold_ms", "How long the changes of a client that gets many are held to share a patch."),
 	one("tasks_waiting", "tasks_waiting", "Tasks that wait for a worker."),
 	one("tasks_late_seconds", "tasks_late_ms",
 		"How long the most urgent task has been overdue. Users who are over their share cannot raise it."),
 	{name: "work_seconds_total", help: "Work done for users, as it was charged to them.", label: "class", stats: map[string]string{
-		"upkeep": "work_upkeep_us", "opening": "work_opening_us", "bulk": "work_bulk_us",
+		"upkeep": "work_upkeep_us", "awaited": "work_awaited_us", "opening": "work_opening_us", "bulk": "work_bulk_us",
 		"arriving": "work_arriving_us", "long": "work_long_us", "background": "work_background_us",
 	}},
 	one("schema", "schema", "Migrations that the node has followed in this epoch."),
@@ -67,6 +69,8 @@ var metrics = []metric{
 	one("unfit", "unfit", "1 while the node is behind or cannot reach Postgres, and another node is better off."),
 	one("moves_asked_total", "moves_asked", "Times that a client was asked to move to another node."),
 	one("handovers_total", "clients_prepared", "Clients whose views were opened here while another node served them."),
+	one("handshakes_waiting", "handshakes_waiting", "Connections that wait for their TLS handshake to be computed."),
+	one("handshakes_skipped_total", "handshakes_skipped", "TLS handshakes not computed, as their clients had given up waiting."),
 	one("spares_refused_total", "spares_refused", "Clients not taken from another socket, as this node was late or not ready."),
 	one("compression_saved_bytes_total", "saved_bytes", "Bytes that were not sent, because patches were compressed."),
 	one("beats_total", "beats", "Heartbeats sent to clients."),
@@ -99,7 +103,7 @@ var metrics = []metric{
 
 	by("writes_total", "outcome", "writes_", "saved rejected repeated", "Clients' writes, by their outcome."),
 	one("write_retries_total", "write_retries", "Attempts at a write that failed for a passing reason."),
-	one("writes_paced_total", "writes_paced", "Writes that waited because their user had too many rejected."),
+	one("writes_paced_total", "writes_paced", "Writes that waited because their user had written very long rows, or had too many rejected."),
 	one("writes_given_up_total", "writes_given_up", "Of the rejected, those that kept failing or timing out."),
 	one("write_wait_seconds", "write_wait_ms", "How long the oldest write that is being tried has waited."),
 	one("postgres_lost_seconds", "postgres_lost_ms", "Time since Postgres last answered on the writes' way. Normally under 1."),
@@ -149,13 +153,13 @@ func newRegistry(slot *cached[*upstream.Slot], more ...prometheus.Collector) *pr
 	return registry
 }
 
-// release is set by the linker, in the builds of make release.
-var release string
+// The linker sets release in the builds of make release, and commit in those of make build.
+var release, commit string
 
-// Version names this build: by its release, or else by its tag or its commit, if Go knew them.
+// Version names this build: by its release, or else by its commit or its tag, if those are known.
 func Version() string {
-	if release != "" {
-		return release
+	if release != "" || commit != "" {
+		return cmp.Or(release, commit)
 	}
 	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
 		return build.Main.Version

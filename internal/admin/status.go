@@ -51,7 +51,7 @@ type NodeStatus struct {
 	Epoch    string        `json:"epoch"`
 	Version  uint64        `json:"version"`
 	Behind   time.Duration `json:"behind_ns"`
-	Unfit    string        `json:"unfit,omitempty"` // why it sends its clients to other nodes
+	Unfit    string        `json:"unfit,omitempty"` // why it sends clients to other nodes
 	Writes   write.Trouble `json:"writes"`
 	Latest   Point         `json:"latest"`
 
@@ -193,7 +193,7 @@ func (s *Status) judgeNodes() {
 			}
 		}
 		if n.Unfit != "" {
-			s.problem("%s is not ready, and sends its clients to other nodes: %s", n.Name, n.Unfit)
+			s.problem("%s is not ready, and sends clients to other nodes: %s", n.Name, n.Unfit)
 		}
 	}
 	if slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.Settings != s.Nodes[0].Settings }) {

@@ -29,7 +29,7 @@ func EnsureToken(dataDir string) (string, error) {
 	return token, os.WriteFile(TokenFile(dataDir), []byte(token+"\n"), 0o600)
 }
 
-// requireToken lets anyone read /metrics, which names no user and no value. Everything else needs the token: as a bearer
+// requireToken lets anyone read /metrics and /healthz, which name no user and no value. All else needs the token: as a bearer
 // token, or as the password of any user, which is how a browser can give it. With no token set, nothing else is served.
 func requireToken(handler http.Handler, token string) http.Handler {
 	want := sha256.Sum256([]byte(token))
@@ -39,7 +39,7 @@ func requireToken(handler http.Handler, token string) http.Handler {
 			given = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
 		}
 		got := sha256.Sum256([]byte(given)) // so that the time to compare tells nothing, not even the length
-		if r.URL.Path == "/metrics" || token != "" && subtle.ConstantTimeCompare(got[:], want[:]) == 1 {
+		if r.URL.Path == "/metrics" || r.URL.Path == "/healthz" || token != "" && subtle.ConstantTimeCompare(got[:], want[:]) == 1 {
 			handler.ServeHTTP(w, r)
 			return
 		}

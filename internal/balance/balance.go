@@ -39,13 +39,14 @@ type Load struct {
 	Pace     int    `json:"pace,omitempty"`     // the writes a second that it has made in bursts lately, if it has had any
 	Waiting  int    `json:"waiting,omitempty"`  // of its clients, to be loaded
 	Strained bool   `json:"strained,omitempty"` // it can hardly serve the clients that it has
+	HasCopy  bool   `json:"has_copy,omitempty"` // it can serve clients, if perhaps not well
 	Open     bool   `json:"open"`               // it is ready, fresh and not draining
 }
 
 // IsNews reports whether the others should hear of a load before the next round, given the one that they know.
 func (l Load) IsNews(told Load) bool {
 	differ := func(a, b int) bool { return max(a-b, b-a) > longQueue }
-	return l.Node != told.Node || l.Open != told.Open || l.Leaving != told.Leaving ||
+	return l.Node != told.Node || l.Open != told.Open || l.HasCopy != told.HasCopy || l.Leaving != told.Leaving ||
 		differ(l.Clients, told.Clients) || differ(l.Waiting, told.Waiting)
 }
 
@@ -73,6 +74,16 @@ func (p *Peers) Gap() time.Duration { return max(shortestGap, time.Duration(len(
 
 // Hear takes the load of another node.
 func (p *Peers) Hear(load Load, now time.Time) { p.heard[load.Node] = report{load, now} }
+
+// AnyHasCopy reports whether another node could serve a client at all.
+func (p *Peers) AnyHasCopy() bool {
+	for _, r := range p.heard {
+		if r.HasCopy && !r.Leaving {
+			return true
+		}
+	}
+	return false
+}
 
 // Plan is how many clients should go elsewhere in one round.
 type Plan struct {

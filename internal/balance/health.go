@@ -16,6 +16,10 @@ const (
 	settledAfter = 2 * time.Second
 	// verdictLasts is how long a node stays unfit after it last found a better one.
 	verdictLasts = 2 * time.Second
+	// busyPatience is how long a node that is behind only because it is busy keeps its clients, while it takes no new ones.
+	// Each client that it sent away would have its views opened again on another node, which after the death of a
+	// machine is nearly as busy. One that has not caught up by then has more clients than it can serve.
+	busyPatience = 10 * time.Second
 )
 
 // Health is what a node tells another that asks it directly.
@@ -30,8 +34,16 @@ type Health struct {
 type Vitals struct {
 	Serving      bool          // it has a copy that has caught up once, and is not draining
 	Behind       time.Duration // the age of that copy's latest commit
+	Busy         bool          // it is short of processor time, or a crowd of clients is arriving
+	Stuck        bool          // it gets no commits, or finishes no tasks
 	PostgresLost time.Duration // since Postgres last answered it
 	LogLost      bool          // it has no connection to any of the log's servers
+}
+
+// Verdict says whether other nodes would serve clients better than this one. The zero Verdict says that they would not.
+type Verdict struct {
+	Reason   string // why the node is not ready, and takes no new clients
+	HandOver bool   // it must also ask the clients that it has to move
 }
 
 // Fitness decides whether other nodes would serve a node's clients better. Being behind does not show that, since all
@@ -40,9 +52,10 @@ type Vitals struct {
 type Fitness struct {
 	mine                      Vitals
 	freshSince, writableSince time.Time // zero while it is not
+	busyAt                    time.Time // when it last was; it stays behind for a while after that
 
-	reason string
-	judged time.Time // when that was last found to hold
+	verdict       Verdict
+	first, judged time.Time // when the node was first and last found to be unfit, without a break
 }
 
 // Observe takes the node's vitals. It should be called several times in freshWithin.
@@ -54,11 +67,13 @@ func (f *Fitness) Observe(mine Vitals, now time.Time) {
 			*since = now
 		}
 	}
-	f.mine = mine
+	if f.mine = mine; mine.Busy {
+		f.busyAt = now
+	}
 	keep(&f.freshSince, mine.Serving && mine.Behind < freshWithin)
 	keep(&f.writableSince, mine.PostgresLost < freshWithin)
 	if recovered := !f.freshSince.IsZero() && !f.writableSince.IsZero(); recovered || now.Sub(f.judged) > verdictLasts {
-		f.reason = ""
+		f.verdict = Verdict{}
 	}
 }
 
@@ -82,27 +97,36 @@ func (f *Fitness) InTrouble() bool { return f.mine.Serving && (f.mine.stale() ||
 // Compare takes another node's answer, and reports whether that node is better off. Being stale is worse than not
 // reaching Postgres, since a stale node settles no write either.
 func (f *Fitness) Compare(other Health, now time.Time) (better bool) {
-	switch {
+	switch behind := f.mine.Behind.Round(100 * time.Millisecond); {
 	case other.FreshFor < settledAfter:
 		return false
-	case f.mine.stale():
-		f.reason = fmt.Sprintf("it is %v behind, while another node is fresh", f.mine.Behind.Round(100*time.Millisecond))
+	case f.mine.stale() && (f.mine.Stuck || now.Sub(f.busyAt) > busyPatience):
+		f.judge(now, true, fmt.Sprintf("it is %v behind, while another node is fresh", behind))
 	case f.mine.unwritable() && other.WritableFor >= settledAfter:
-		f.reason = "it cannot reach Postgres, while another node can"
+		f.judge(now, true, "it cannot reach Postgres, while another node can")
+	case f.mine.stale():
+		hopeless := f.verdict.Reason != "" && now.Sub(f.first) >= busyPatience
+		f.judge(now, hopeless, fmt.Sprintf("it is so busy that it is %v behind, while another node is fresh", behind))
 	default:
 		return false
 	}
-	f.judged = now
 	return true
+}
+
+func (f *Fitness) judge(now time.Time, handOver bool, reason string) {
+	if f.verdict.Reason == "" {
+		f.first = now
+	}
+	f.verdict, f.judged = Verdict{reason, handOver}, now
 }
 
 // NobodyAnswered reports that all the nodes that were asked stayed silent. A node that reaches neither them, nor the
 // log, nor Postgres takes itself to be the one that is cut off.
 func (f *Fitness) NobodyAnswered(now time.Time) {
 	if f.mine.stale() && f.mine.unwritable() && f.mine.LogLost {
-		f.reason, f.judged = "it reaches neither the log, nor Postgres, nor any other node", now
+		f.judge(now, true, "it reaches neither the log, nor Postgres, nor any other node")
 	}
 }
 
-// Unfit returns why clients would be better off elsewhere, or "".
-func (f *Fitness) Unfit() string { return f.reason }
+// Verdict returns what the node should do about its clients now.
+func (f *Fitness) Verdict() Verdict { return f.verdict }

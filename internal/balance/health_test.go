@@ -29,6 +29,15 @@ func unwritableUntil(end time.Duration) course {
 
 // unfitSpan returns the first and the last moment at which a node is unfit, or zeros. Its peer is silent if nil.
 func unfitSpan(mine, peers course) (first, last time.Duration) {
+	return spanOf(func(v Verdict) bool { return v.Reason != "" }, mine, peers)
+}
+
+// handOverSpan is like unfitSpan, for the moments at which the node asks its clients to move.
+func handOverSpan(mine, peers course) (first, last time.Duration) {
+	return spanOf(func(v Verdict) bool { return v.HandOver }, mine, peers)
+}
+
+func spanOf(holds func(Verdict) bool, mine, peers course) (first, last time.Duration) {
 	var node, peer Fitness
 	for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += 100 * time.Millisecond {
 		now := time.Unix(1000, 0).Add(elapsed)
@@ -41,7 +50,7 @@ func unfitSpan(mine, peers course) (first, last time.Duration) {
 		} else if node.InTrouble() {
 			node.Compare(peer.Health("peer", now), now)
 		}
-		if node.Unfit() != "" {
+		if holds(node.Verdict()) {
 			if last = elapsed; first == 0 {
 				first = elapsed
 			}
@@ -60,8 +69,34 @@ func TestANodeIsUnfitWhileOnlyItIsInTrouble(t *testing.T) {
 		"behind, beside one without Postgres": {staleUntil(end), unwritableUntil(end)},
 		"cut off from everything":             {isolated, nil},
 	} {
-		if first, last := unfitSpan(c[0], c[1]); first != 12100*time.Millisecond || last != end {
+		if first, last := handOverSpan(c[0], c[1]); first != 12100*time.Millisecond || last != end {
 			t.Errorf("%s from %v to %v, it was unfit from %v to %v", name, troubleStarts, end, first, last)
+		}
+	}
+}
+
+func TestABusyNodeTakesNoClientsButKeepsItsOwnWhileItCatchesUp(t *testing.T) {
+	const unfitAt = 12100 * time.Millisecond
+	busy := func(stuckAt, end time.Duration) course {
+		return func(t time.Duration) Vitals {
+			return Vitals{Serving: true, Behind: lostUntil(end, t), Busy: t < unfitAt, Stuck: t >= stuckAt}
+		}
+	}
+	withoutPostgres := func(t time.Duration) Vitals {
+		return Vitals{Serving: true, Behind: lostUntil(time.Hour, t), PostgresLost: lostUntil(time.Hour, t), Busy: true}
+	}
+	for name, c := range map[string]struct {
+		mine       course
+		handOverAt time.Duration
+	}{
+		"catches up":                 {busy(time.Hour, 20*time.Second), 0},
+		"never catches up":           {busy(time.Hour, time.Hour), unfitAt + busyPatience},
+		"gets stuck":                 {busy(15*time.Second, time.Hour), 15 * time.Second},
+		"also cannot reach Postgres": {withoutPostgres, unfitAt},
+	} {
+		unfit, _ := unfitSpan(c.mine, well)
+		if handOver, _ := handOverSpan(c.mine, well); unfit != unfitAt || handOver != c.handOverAt {
+			t.Errorf("a busy node that %s was unfit from %v, and handed its clients over from %v", name, unfit, handOver)
 		}
 	}
 }

@@ -30,7 +30,7 @@ func (l *Log) Stream(ctx context.Context) (*Stream, error) {
 	if !l.general.IsConnected() {
 		return nil, errors.New("no server of the log can be reached: check --log, and that they run")
 	}
-	stream, err := l.jetStream.Stream(ctx, streamName)
+	stream, err := l.stream.jetStream.Stream(ctx, streamName)
 	if errors.Is(err, jetstream.ErrStreamNotFound) {
 		return nil, nil
 	} else if err != nil {
@@ -81,11 +81,11 @@ func (l *Log) Private() bool {
 
 // Room returns the most bytes that the account allows a new stream, or a negative number if it has no limit.
 func (l *Log) Room(ctx context.Context) (int64, error) {
-	account, err := l.jetStream.AccountInfo(ctx)
+	account, err := l.stream.jetStream.AccountInfo(ctx)
 	if err != nil || account.Limits.MaxStore <= 0 {
 		return -1, err
 	}
-	return max(0, account.Limits.MaxStore-int64(account.ReservedStore)) / int64(max(l.replicas(), 1)), nil
+	return max(0, account.Limits.MaxStore-int64(account.ReservedStore)) / int64(max(l.stream.replicas(), 1)), nil
 }
 
 // Remove deletes the stream, if it is that database's.
@@ -97,5 +97,5 @@ func (l *Log) Remove(ctx context.Context, database string) error {
 	if stream.Database != database {
 		return ErrWrongLog
 	}
-	return l.jetStream.DeleteStream(ctx, streamName)
+	return l.stream.jetStream.DeleteStream(ctx, streamName)
 }

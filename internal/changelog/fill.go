@@ -132,14 +132,14 @@ func (r *Reader) fillFromTailer(ctx context.Context) (progress bool, err error) 
 
 func (r *Reader) fillFromStream(ctx context.Context) (progress bool, err error) {
 	if r.cursor == 0 {
-		if r.cursor, err = r.log.locate(ctx, r.epoch, r.chain.version); err != nil || r.cursor == 0 {
+		if r.cursor, err = r.log.stream.locate(ctx, r.epoch, r.chain.version); err != nil || r.cursor == 0 {
 			r.cursor = 0
 			return false, err
 		}
 	}
 	// Were each small message a tick of its own, a node would gain on the tailer slowly or never.
 	for began := time.Now(); !progress || r.credit > 0 && !r.chain.full() && time.Since(began) < maxFill; {
-		m, err := r.log.from(ctx, r.epoch, r.cursor)
+		m, err := r.log.stream.from(ctx, r.epoch, r.cursor)
 		if err != nil {
 			return progress, err
 		}

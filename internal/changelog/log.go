@@ -77,7 +77,7 @@ type Log struct {
 	logger       *slog.Logger
 	failover     *failover  // for live batches and the filling of gaps
 	general      *nats.Conn // to any server, for storing and for all else
-	jetStream    jetstream.JetStream
+	stream       *durableStream
 	fetchTimeout atomic.Int64 // a time.Duration, for the next fetch
 
 	fetches, fetchedBytes, failedFetches, moves atomic.Int64
@@ -91,8 +91,6 @@ func Connect(config Config) (*Log, error) {
 	if _, err := os.Stat(config.Creds); config.Creds != "" && err != nil {
 		return nil, fmt.Errorf("--log-creds: %w", err)
 	}
-	config.MaxBytes = cmp.Or(config.MaxBytes, defaultMaxBytes)
-	config.MaxAge = cmp.Or(config.MaxAge, defaultMaxAge)
 	l := &Log{config: config, logger: cmp.Or(config.Logger, slog.Default())}
 	var err error
 	if l.general, err = l.dial(); err != nil {
@@ -102,7 +100,11 @@ func Connect(config Config) (*Log, error) {
 		l.general.Close()
 		return nil, fmt.Errorf("log: %w", err)
 	}
-	if l.jetStream, err = jetstream.New(l.general); err != nil {
+	l.stream = &durableStream{
+		fetch: l.fetch, logger: l.logger, wantedReplicas: config.Replicas,
+		maxBytes: cmp.Or(config.MaxBytes, defaultMaxBytes), maxAge: cmp.Or(config.MaxAge, defaultMaxAge),
+	}
+	if l.stream.jetStream, err = jetstream.New(l.general); err != nil {
 		l.Close()
 		return nil, fmt.Errorf("log: %w", err)
 	}

@@ -137,7 +137,7 @@ func cutPower(t *testing.T, seed uint64) {
 	confirmed := time.Since(began)
 	await(t, "every replica to have the latest", func() bool {
 		time.Sleep(100 * time.Millisecond)
-		head, err := l.head(t.Context(), "e")
+		head, err := l.stream.head(t.Context(), "e")
 		healed := err == nil && head.last+100 > slot.version()
 		for _, s := range servers {
 			last, _ := lastSequence(s.nats.Load())
@@ -181,10 +181,10 @@ func TestStreamThatTakesNothingIsReportedAndReplaced(t *testing.T) {
 		slot := &endless{began: time.Now()}
 		defer slot.tail(t, l)()
 		awaitStored(t, l, 1)
-		config, err := l.streamConfig(t.Context(), "db")
+		config, err := l.stream.config(t.Context(), "db")
 		config.Subjects = []string{"elsewhere"}
 		if err == nil {
-			_, err = l.jetStream.UpdateStream(t.Context(), config)
+			_, err = l.stream.jetStream.UpdateStream(t.Context(), config)
 		}
 		if err != nil {
 			t.Fatal(err)

@@ -108,7 +108,7 @@ func await(t *testing.T, what string, done func() bool) {
 func awaitStored(t *testing.T, l *Log, version uint64) {
 	t.Helper()
 	await(t, "the stream", func() bool {
-		head, err := l.head(t.Context(), "e")
+		head, err := l.stream.head(t.Context(), "e")
 		return err == nil && head.last >= version
 	})
 }
@@ -170,7 +170,7 @@ func TestQuietCommitGoesAtOnceAndThoseBehindItWait(t *testing.T) {
 		wantRead(t, r, commit(10, 1))
 		s.send(commit(20, 1), commit(30, 1))
 		awaitStored(t, l, 10)
-		if head, _ := l.head(t.Context(), "e"); head.last != 10 {
+		if head, _ := l.stream.head(t.Context(), "e"); head.last != 10 {
 			t.Fatalf("published through %d within the gap", head.last)
 		}
 	})
@@ -235,7 +235,7 @@ func TestTwoTailersAtOnceKeepTheStreamInOrder(t *testing.T) {
 		one.stop()
 		two.stop()
 		for m, last := (stored{}), uint64(0); last < 309; last = m.last {
-			if m, _ = l.from(t.Context(), "e", m.sequence+1); m.last <= last {
+			if m, _ = l.stream.from(t.Context(), "e", m.sequence+1); m.last <= last {
 				t.Fatalf("message %d ends at %d, after one that ends at %d", m.sequence, m.last, last)
 			}
 		}
@@ -248,7 +248,7 @@ func TestDeletedStreamIsMadeAgainFromMemory(t *testing.T) {
 		s := startScript(t, l, "e", 1, 0)
 		s.send(commit(10, 1))
 		awaitStored(t, l, 10)
-		if err := l.jetStream.DeleteStream(t.Context(), streamName); err != nil {
+		if err := l.stream.jetStream.DeleteStream(t.Context(), streamName); err != nil {
 			t.Fatal(err)
 		}
 		s.send(commit(20, 1))

@@ -53,7 +53,7 @@ func TestSecondCarriesOnAndTheNextFirstRepeatsNothing(t *testing.T) {
 		one.stop()
 		two.send(history...)
 		wantRead(t, r, history[1:]...)
-		if head, _ := l.head(t.Context(), "e"); head.last > 10 {
+		if head, _ := l.stream.head(t.Context(), "e"); head.last > 10 {
 			t.Errorf("the second stored through %d", head.last)
 		}
 		await(t, "the second to confirm its slot", func() bool { return two.confirmed.Load() == 30 })

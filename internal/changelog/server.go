@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -26,7 +27,6 @@ import (
 type ServerConfig struct {
 	Dir    string
 	Listen string // for tailers and nodes
-	Admin  string // for NATS's own monitoring, such as /healthz; none if empty
 
 	Name        string   // unique in a cluster, and the same after a restart
 	RouteListen string   // for the other servers of a cluster
@@ -124,6 +124,19 @@ func (s *Server) launch() error {
 // URL returns the address at which other processes connect.
 func (s *Server) URL() string { return s.nats.Load().ClientURL() }
 
+// Monitor returns NATS's monitoring pages, such as /healthz. They take no credentials, so the caller must guard them.
+func (s *Server) Monitor() http.Handler {
+	mux := http.NewServeMux()
+	for path, page := range map[string]func(*server.Server, http.ResponseWriter, *http.Request){
+		"/healthz": (*server.Server).HandleHealthz, "/varz": (*server.Server).HandleVarz,
+		"/jsz": (*server.Server).HandleJsz, "/raftz": (*server.Server).HandleRaftz,
+		"/connz": (*server.Server).HandleConnz, "/routez": (*server.Server).HandleRoutez,
+	} {
+		mux.HandleFunc("GET "+path, func(w http.ResponseWriter, r *http.Request) { page(s.nats.Load(), w, r) })
+	}
+	return mux
+}
+
 // Close stops the server.
 func (s *Server) Close() {
 	s.cancel()
@@ -160,11 +173,6 @@ func (c ServerConfig) options() (*server.Options, error) {
 		}
 		o.PingInterval, o.MaxPingsOut = 2*pingInterval, missedPings
 		o.TLSConfig = c.serverTLS()
-	}
-	if c.Admin != "" {
-		if o.HTTPHost, o.HTTPPort, err = c.address(c.Admin); err != nil {
-			return nil, err
-		}
 	}
 	if c.RouteListen == "" && len(c.Routes) == 0 {
 		return o, nil

@@ -99,7 +99,7 @@ func TestServerStartsAgainOnceAFullDiskHasRoom(t *testing.T) {
 	if err := first.ShutdownJetStream(); err != nil {
 		t.Fatal(err)
 	}
-	await(t, "a new server", func() bool { return s.nats.Load() != first && l.ensureStream(t.Context(), "db") == nil })
+	await(t, "a new server", func() bool { return s.nats.Load() != first && l.stream.ensure(t.Context(), "db") == nil })
 }
 
 // JetStream can lose a new stream's folder while it removes the last one's. A lone server has no other to compare with.
@@ -107,12 +107,12 @@ func TestServerStartsAgainAfterAnyFailedWrite(t *testing.T) {
 	t.Parallel()
 	s := startServer(t, ServerConfig{})
 	l, first := connect(t, Config{Server: s, MaxBytes: 100 << 10}), s.nats.Load() // so that its files are small
-	if err := errors.Join(l.ensureStream(t.Context(), "db"), os.RemoveAll(streamFolder(s))); err != nil {
+	if err := errors.Join(l.stream.ensure(t.Context(), "db"), os.RemoveAll(streamFolder(s))); err != nil {
 		t.Fatal(err)
 	}
 	await(t, "a new server to store", func() bool {
 		time.Sleep(storeGap)
-		return l.ensureStream(t.Context(), "db") == nil && storeLarge(t, l) > 0 && s.nats.Load() != first
+		return l.stream.ensure(t.Context(), "db") == nil && storeLarge(t, l) > 0 && s.nats.Load() != first
 	})
 }
 
@@ -121,7 +121,7 @@ func TestServerEmptiesItsFolderOnlyIfItCannotLoadThat(t *testing.T) {
 	t.Parallel()
 	servers, urls := startCluster(t, nil)
 	s, l := servers[0], connect(t, Config{URLs: strings.Join(urls, ",")})
-	await(t, "a stream", func() bool { return l.ensureStream(t.Context(), "db") == nil })
+	await(t, "a stream", func() bool { return l.stream.ensure(t.Context(), "db") == nil })
 	await(t, "a snapshot", func() bool {
 		s = servers[rand.N(len(servers))]
 		return s.nats.Load().JetStreamIsLeader() && s.nats.Load().JetStreamSnapshotMeta() == nil

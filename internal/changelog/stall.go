@@ -51,28 +51,28 @@ func (s *stallDetector) fail(err error, jetStreamUp bool, now time.Time) bool {
 	return true
 }
 
-func (l *Log) jetStreamUp(ctx context.Context) bool {
+func (s *durableStream) jetStreamUp(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, streamTimeout)
 	defer cancel()
-	_, err := l.jetStream.AccountInfo(ctx)
+	_, err := s.jetStream.AccountInfo(ctx)
 	return err == nil
 }
 
-// replaceStream gives up what the stream holds: a node that lacks it can take another's copy, while a stream that
+// replace gives up what the stream holds: a node that lacks it can take another's copy, while a stream that
 // stays stuck fills Postgres's disk.
-func (l *Log) replaceStream(ctx context.Context, database string, cause error) {
-	config, configErr := l.streamConfig(ctx, database)
+func (s *durableStream) replace(ctx context.Context, database string, cause error) {
+	config, configErr := s.config(ctx, database)
 	if errors.Is(configErr, ErrWrongLog) || errors.Is(configErr, jetstream.ErrStreamNotFound) {
 		return
 	}
-	l.logger.Warn("the stream is stuck, so it is replaced by an empty one", "error", cause)
+	s.logger.Warn("the stream is stuck, so it is replaced by an empty one", "error", cause)
 	ctx, cancel := context.WithTimeout(ctx, streamTimeout)
 	defer cancel()
-	err := l.jetStream.DeleteStream(ctx, streamName)
+	err := s.jetStream.DeleteStream(ctx, streamName)
 	if err == nil && configErr == nil { // an operator may have placed it
-		_, err = l.jetStream.CreateStream(ctx, l.newStream(database, config.Replicas, config.Placement))
+		_, err = s.jetStream.CreateStream(ctx, s.newConfig(database, config.Replicas, config.Placement))
 	}
 	if err != nil {
-		l.logger.Warn("replacing the stream is not known to have worked", "error", err)
+		s.logger.Warn("replacing the stream is not known to have worked", "error", err)
 	}
 }

@@ -46,8 +46,8 @@ func (s *storer) run(ctx context.Context) error {
 		if errors.Is(err, errEvicted) || errors.Is(err, ErrWrongLog) {
 			return err
 		}
-		if s.stall.fail(err, s.log.jetStreamUp(ctx), time.Now()) {
-			s.log.replaceStream(ctx, s.database, err)
+		if s.stall.fail(err, s.log.stream.jetStreamUp(ctx), time.Now()) {
+			s.log.stream.replace(ctx, s.database, err)
 		}
 		if !sleep(ctx, retryPause) {
 			return ctx.Err()
@@ -64,10 +64,10 @@ func (s *storer) run(ctx context.Context) error {
 
 // resume finds where the stream ends. It may have lost its tail, or everything, or have had more from another tailer.
 func (s *storer) resume(ctx context.Context) error {
-	if err := s.log.ensureStream(ctx, s.database); err != nil {
+	if err := s.log.stream.ensure(ctx, s.database); err != nil {
 		return err
 	}
-	head, err := s.log.head(ctx, s.epoch)
+	head, err := s.log.stream.head(ctx, s.epoch)
 	if err != nil {
 		return err
 	}
@@ -95,7 +95,7 @@ func (s *storer) storeNext(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	if s.sequence, err = s.log.store(ctx, s.epoch, s.sequence, end.version, message); err != nil {
+	if s.sequence, err = s.log.stream.store(ctx, s.epoch, s.sequence, end.version, message); err != nil {
 		return err
 	}
 	behind := end.version < latest || end.parts > 0

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strconv"
 	"time"
 
@@ -21,6 +22,19 @@ const (
 	checkTimeout  = 10 * time.Second
 )
 
+// durableStream is the JetStream stream in which the tailer stores every batch, for the nodes that are far behind. Its
+// invariant is that the messages of one epoch are in the order of their versions, which store enforces and locate relies on.
+// It keeps no state but what the servers have, so any goroutine may use it.
+type durableStream struct {
+	jetStream jetstream.JetStream
+	fetch     func(ctx context.Context, subject string, request []byte) (*nats.Msg, error) // from any server
+	logger    *slog.Logger
+
+	maxBytes       int64
+	maxAge         time.Duration
+	wantedReplicas int // 0 for the default
+}
+
 // ErrWrongLog means that the log belongs to another database.
 var ErrWrongLog = errors.New("this log carries the changes of another database: " +
 	"correct --log or --upstream, or, if that database is gone for good, delete the stream " + streamName)
@@ -31,7 +45,7 @@ func (l *Log) Check(ctx context.Context, database string) error {
 	timeout, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	for {
-		_, err := l.streamConfig(timeout, database)
+		_, err := l.stream.config(timeout, database)
 		switch {
 		case err == nil, errors.Is(err, jetstream.ErrStreamNotFound):
 			return nil
@@ -46,10 +60,11 @@ func (l *Log) Check(ctx context.Context, database string) error {
 	}
 }
 
-func (l *Log) streamConfig(ctx context.Context, database string) (jetstream.StreamConfig, error) {
+// config returns the stream's settings, or ErrWrongLog if the stream is not that database's.
+func (s *durableStream) config(ctx context.Context, database string) (jetstream.StreamConfig, error) {
 	ctx, cancel := context.WithTimeout(ctx, streamTimeout)
 	defer cancel()
-	stream, err := l.jetStream.Stream(ctx, streamName)
+	stream, err := s.jetStream.Stream(ctx, streamName)
 	if err != nil {
 		return jetstream.StreamConfig{}, err
 	}
@@ -60,39 +75,39 @@ func (l *Log) streamConfig(ctx context.Context, database string) (jetstream.Stre
 	return config, nil
 }
 
-// ensureStream creates the stream if it is missing, and gives it our retention.
-func (l *Log) ensureStream(ctx context.Context, database string) error {
-	config, err := l.streamConfig(ctx, database)
+// ensure creates the stream if it is missing, and gives it our retention.
+func (s *durableStream) ensure(ctx context.Context, database string) error {
+	config, err := s.config(ctx, database)
 	ctx, cancel := context.WithTimeout(ctx, streamTimeout)
 	defer cancel()
-	if err == nil && (config.MaxBytes != l.config.MaxBytes || config.MaxAge != l.config.MaxAge) {
-		config.MaxBytes, config.MaxAge, config.Duplicates = l.config.MaxBytes, l.config.MaxAge, 0
-		_, err = l.jetStream.UpdateStream(ctx, config)
+	if err == nil && (config.MaxBytes != s.maxBytes || config.MaxAge != s.maxAge) {
+		config.MaxBytes, config.MaxAge, config.Duplicates = s.maxBytes, s.maxAge, 0
+		_, err = s.jetStream.UpdateStream(ctx, config)
 		return err
 	}
 	if !errors.Is(err, jetstream.ErrStreamNotFound) {
 		return err
 	}
-	replicas := l.replicas()
-	if _, err = l.jetStream.CreateStream(ctx, l.newStream(database, replicas, nil)); err == nil {
-		l.logger.Info("created the log's stream", "replicas", max(replicas, 1))
+	replicas := s.replicas()
+	if _, err = s.jetStream.CreateStream(ctx, s.newConfig(database, replicas, nil)); err == nil {
+		s.logger.Info("created the log's stream", "replicas", max(replicas, 1))
 	}
 	return err
 }
 
-func (l *Log) newStream(database string, replicas int, placement *jetstream.Placement) jetstream.StreamConfig {
+func (s *durableStream) newConfig(database string, replicas int, placement *jetstream.Placement) jetstream.StreamConfig {
 	return jetstream.StreamConfig{
 		Name: streamName, Subjects: []string{storedSubject + "*"}, Metadata: map[string]string{databaseKey: database},
 		Storage: jetstream.FileStorage, Replicas: replicas, Placement: placement, AllowDirect: true,
-		MaxBytes: l.config.MaxBytes, MaxAge: l.config.MaxAge,
+		MaxBytes: s.maxBytes, MaxAge: s.maxAge,
 	}
 }
 
-func (l *Log) replicas() int {
-	if l.config.Replicas == 0 && l.general.ConnectedClusterName() != "" {
+func (s *durableStream) replicas() int {
+	if s.wantedReplicas == 0 && s.jetStream.Conn().ConnectedClusterName() != "" {
 		return 3
 	}
-	return l.config.Replicas
+	return s.wantedReplicas
 }
 
 // stored is a message of the stream. The zero value is none.
@@ -103,13 +118,13 @@ type stored struct {
 }
 
 // store appends a message if the epoch's last one still has that sequence, and returns the new one's.
-func (l *Log) store(ctx context.Context, epoch string, previous, last uint64, data []byte) (uint64, error) {
+func (s *durableStream) store(ctx context.Context, epoch string, previous, last uint64, data []byte) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, streamTimeout)
 	defer cancel()
 	message := &nats.Msg{
 		Subject: storedSubject + epoch, Data: data, Header: nats.Header{lastHeader: {strconv.FormatUint(last, 10)}},
 	}
-	ack, err := l.jetStream.PublishMsg(ctx, message,
+	ack, err := s.jetStream.PublishMsg(ctx, message,
 		jetstream.WithExpectLastSequencePerSubject(previous), jetstream.WithRetryAttempts(0))
 	if err != nil {
 		return 0, err
@@ -118,18 +133,18 @@ func (l *Log) store(ctx context.Context, epoch string, previous, last uint64, da
 }
 
 // head returns the epoch's last message.
-func (l *Log) head(ctx context.Context, epoch string) (stored, error) {
-	return l.get(ctx, fmt.Sprintf(`{"last_by_subj":%q}`, storedSubject+epoch))
+func (s *durableStream) head(ctx context.Context, epoch string) (stored, error) {
+	return s.get(ctx, fmt.Sprintf(`{"last_by_subj":%q}`, storedSubject+epoch))
 }
 
 // from returns the epoch's first message at or after a sequence.
-func (l *Log) from(ctx context.Context, epoch string, sequence uint64) (stored, error) {
-	return l.get(ctx, fmt.Sprintf(`{"seq":%d,"next_by_subj":%q}`, sequence, storedSubject+epoch))
+func (s *durableStream) from(ctx context.Context, epoch string, sequence uint64) (stored, error) {
+	return s.get(ctx, fmt.Sprintf(`{"seq":%d,"next_by_subj":%q}`, sequence, storedSubject+epoch))
 }
 
 // get asks any replica. It goes round the client library, whose handle on a stream can only be had from a leader.
-func (l *Log) get(ctx context.Context, request string) (stored, error) {
-	reply, err := l.fetch(ctx, "$JS.API.DIRECT.GET."+streamName, []byte(request))
+func (s *durableStream) get(ctx context.Context, request string) (stored, error) {
+	reply, err := s.fetch(ctx, "$JS.API.DIRECT.GET."+streamName, []byte(request))
 	if err != nil {
 		return stored{}, err
 	}
@@ -145,26 +160,26 @@ func (l *Log) get(ctx context.Context, request string) (stored, error) {
 }
 
 // locate returns the sequence from which to read for the commits after version, or 0 if the stream has none.
-func (l *Log) locate(ctx context.Context, epoch string, version uint64) (uint64, error) {
-	found, err := l.head(ctx, epoch)
+func (s *durableStream) locate(ctx context.Context, epoch string, version uint64) (uint64, error) {
+	found, err := s.head(ctx, epoch)
 	if err != nil || found.last <= version {
 		return 0, err
 	}
-	if found, err = l.firstReaching(ctx, epoch, version+1, found); err != nil {
+	if found, err = s.firstReaching(ctx, epoch, version+1, found); err != nil {
 		return 0, err
 	}
 	if b, _, damage := parseBatch(found.data); damage == nil && b.part > 0 {
-		found, err = l.firstReaching(ctx, epoch, b.after, found)
+		found, err = s.firstReaching(ctx, epoch, b.after, found)
 	}
 	return found.sequence, err
 }
 
 // firstReaching searches for the first message whose last version is at least the given one, as found's is.
-func (l *Log) firstReaching(ctx context.Context, epoch string, version uint64, found stored) (stored, error) {
+func (s *durableStream) firstReaching(ctx context.Context, epoch string, version uint64, found stored) (stored, error) {
 	// Most readers are near the end, so the search starts there, with growing steps.
 	for low, high, step := uint64(1), found.sequence, uint64(1); low < high; step = min(step*4, high) {
 		middle := high - min(step, (high-low+1)/2)
-		m, err := l.from(ctx, epoch, middle)
+		m, err := s.from(ctx, epoch, middle)
 		switch {
 		case err != nil:
 			return found, err

@@ -151,13 +151,13 @@ func (r *replica) stuck(ours, theirs uint64) bool {
 func (l *Log) compare(ctx context.Context, local *server.Server) (ours, theirs uint64, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, checkGap)
 	defer cancel()
-	head, err := l.head(ctx, "*")
+	head, err := l.stream.head(ctx, "*")
 	ours, has := lastSequence(local)
 	if err != nil || head.sequence == 0 || head.sequence == ours {
 		return 0, 0, false
 	}
 	if !has { // so it does not answer either
-		stream, err := l.jetStream.Stream(ctx, streamName)
+		stream, err := l.stream.jetStream.Stream(ctx, streamName)
 		here := func(p *jetstream.PeerInfo) bool { return p.Name == local.Name() }
 		has = err == nil && stream.CachedInfo().Cluster != nil &&
 			slices.ContainsFunc(stream.CachedInfo().Cluster.Replicas, here)

@@ -20,7 +20,7 @@ func streamFolder(s *Server) string {
 func storeLarge(t *testing.T, l *Log) uint64 {
 	ctx, cancel := context.WithTimeout(t.Context(), streamTimeout)
 	defer cancel()
-	ack, err := l.jetStream.Publish(ctx, storedSubject+"e", make([]byte, 10<<10))
+	ack, err := l.stream.jetStream.Publish(ctx, storedSubject+"e", make([]byte, 10<<10))
 	if err != nil {
 		return 0
 	}
@@ -35,7 +35,7 @@ func TestAReplicaThatCannotWriteIsReplaced(t *testing.T) {
 	l := connect(t, Config{URLs: strings.Join(urls, ","), MaxBytes: 100 << 10}) // so that its files are small
 	var leader string
 	await(t, "a stream", func() bool {
-		if l.ensureStream(t.Context(), "db") == nil {
+		if l.stream.ensure(t.Context(), "db") == nil {
 			if stream, _ := l.Stream(t.Context()); stream != nil {
 				leader = stream.Leader
 			}

@@ -124,7 +124,7 @@ func (t *tailer) checkLog(ctx context.Context) error {
 	if err := t.Log.Check(ctx, t.database); err != nil {
 		return err
 	}
-	if head, err := t.Log.head(ctx, "*"); err == nil {
+	if head, err := t.Log.stream.head(ctx, "*"); err == nil {
 		if b, _, err := parseBatch(head.data); err == nil {
 			t.monitor.saw(b.epoch, head.last)
 		}

@@ -13,18 +13,30 @@ const (
 	// leastGarbage is how much may be allocated between two collections, however small the heap. A tailer keeps 3 MB,
 	// and would otherwise stop five times a second, with every commit waiting for the slowest of its threads.
 	leastGarbage = 64 << 20
-	// garbagePercent is how much garbage there may be, as a share of the live heap.
-	garbagePercent = 80
+
+	// A collection is due when the garbage is usualPercent of the live heap. On a slow or busy machine that would leave
+	// little time between collections, so the next waits for restFactor times as long as one takes, unless the
+	// garbage reaches mostPercent. A node that is short of time thus takes more memory, and one that is not takes less.
+	usualPercent, mostPercent = 35, 75
+	restFactor                = 16
+	// Less garbage than smallGarbage is not worth a collection either, unless it is mostPercent.
+	smallGarbage = 256 << 20
+
+	// A large commit makes garbage quickly, and so would often start a collection just when its work needs every core.
+	// A collection that is due therefore waits for the burst to end, but no longer than this, and only while there is less
+	// garbage than live memory.
+	longestPutOff = 1500 * time.Millisecond
+
 	// Govern starts each collection itself, on all cores. One that the runtime started would be stuck with as few as the
 	// process had at that moment, and would make every goroutine that allocates help with it. So while Govern runs, the
-	// runtime's own threshold is this many times further off. The runtime also collects every two minutes.
-	runtimeSlack = 4
-	collectEvery = 110 * time.Second
+	// runtime's own threshold is far off. The runtime also collects every two minutes.
+	governedPercent, ungovernedPercent = 320, 80
+	collectEvery                       = 110 * time.Second
 )
 
 var governed atomic.Bool
 
-func garbageRoom(live uint64) uint64 { return max(live*garbagePercent/100, leastGarbage) }
+func garbageRoom(live, percent uint64) uint64 { return max(live*percent/100, leastGarbage) }
 
 // SpaceCollections sets the collector's pace anew after each collection, unless the operator has set it.
 func SpaceCollections() {
@@ -35,35 +47,82 @@ func SpaceCollections() {
 	metrics.Read(live)
 	const leastHeap = 4 << 20 // the runtime's own, which it scales by the percentage
 	heap := max(live[0].Value.Uint64(), leastHeap)
-	percent := int(100 * garbageRoom(heap) / heap)
+	percent := int(100 * garbageRoom(heap, ungovernedPercent) / heap)
 	if governed.Load() {
-		percent *= runtimeSlack
+		percent *= governedPercent / ungovernedPercent
 	}
 	debug.SetGCPercent(percent)
 	runtime.AddCleanup(new(*int), func(struct{}) { SpaceCollections() }, struct{}{})
 }
 
-// heap foresees the next collection.
-type heap struct {
-	samples []metrics.Sample
+// collector starts the collections.
+type collector struct {
+	samples       []metrics.Sample
+	operatorPaces bool
 
-	// At the first look after the latest one.
+	// When it began the latest one, or at the first look after one that the runtime began. On busy cores a collection
+	// takes seconds, and all that is allocated meanwhile outlives it.
 	cycles, allocated uint64
 	at                time.Duration
+	took              [2]time.Duration // the last two, of which one may have met a burst of work
+
+	putOff postponement
 }
 
-func newHeap() *heap {
-	return &heap{samples: []metrics.Sample{
-		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"},
-		{Name: "/gc/heap/live:bytes"},
+func newCollector() *collector {
+	return &collector{operatorPaces: os.Getenv("GOGC") != "", samples: []metrics.Sample{
+		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"},
 	}}
 }
 
-func (h *heap) due(now time.Duration) bool {
-	metrics.Read(h.samples)
-	value := func(i int) uint64 { return h.samples[i].Value.Uint64() }
-	if cycles := value(0); cycles != h.cycles {
-		h.cycles, h.allocated, h.at = cycles, value(1), now
+// due reports whether the caller is to call collect now. It never is if the operator has set the collector's pace.
+func (c *collector) due(now time.Duration, inBurst bool) bool {
+	if c.operatorPaces {
+		return false
 	}
-	return value(1)-h.allocated > garbageRoom(value(2)) || now-h.at > collectEvery
+	metrics.Read(c.samples)
+	cycles, allocated, live := c.samples[0].Value.Uint64(), c.samples[1].Value.Uint64(), c.samples[2].Value.Uint64()
+	if cycles != c.cycles {
+		c.cycles, c.allocated, c.at = cycles, allocated, now
+	}
+	garbage := allocated - c.allocated
+	if !isDue(garbage, live, now-c.at, min(c.took[0], c.took[1])) || c.putOff.lasts(now, inBurst && garbage < live) {
+		return false
+	}
+	c.cycles, c.allocated, c.at = cycles+1, allocated, now
+	return true
+}
+
+// postponement is when a collection that is due was first put off, or 0.
+type postponement time.Duration
+
+func (p *postponement) lasts(now time.Duration, inBurst bool) bool {
+	if *p == 0 {
+		*p = postponement(now)
+	}
+	if !inBurst || now-time.Duration(*p) >= longestPutOff {
+		*p = 0
+	}
+	return *p != 0
+}
+
+// isDue decides by the garbage and the time since the last collection began, and by how long that took.
+func isDue(garbage, live uint64, since, took time.Duration) bool {
+	return garbage > max(garbageRoom(live, usualPercent), smallGarbage) && since > restFactor*took ||
+		garbage > garbageRoom(live, mostPercent) || since > collectEvery
+}
+
+// collect also gives memory back to the system, if much of the heap is free even now that the garbage is at its most. That is
+// so after a crowd of clients has arrived. The runtime would take many minutes to notice.
+func (c *collector) collect() {
+	objects, unused, free := c.samples[3].Value.Uint64(), c.samples[4].Value.Uint64(), c.samples[5].Value.Uint64()
+	if free > max((objects+unused)/4, leastGarbage) {
+		debug.FreeOSMemory()
+		return
+	}
+	began := time.Now()
+	runtime.GC()
+	c.took[0], c.took[1] = c.took[1], time.Since(began)
 }

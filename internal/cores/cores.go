@@ -24,12 +24,15 @@ const (
 
 var (
 	most   = runtime.GOMAXPROCS(0)
-	narrow atomic.Bool // the process runs on fewer than the most
+	unused atomic.Int32 // how many fewer than the most the process runs on
 	rushes = make(chan struct{}, 1)
 )
 
 // Most returns how many cores the process may use. Size work by this, since runtime.GOMAXPROCS comes and goes.
 func Most() int { return most }
+
+// InUse returns how many cores the process runs on at present.
+func InUse() int { return most - int(unused.Load()) }
 
 // Rush says that work for every core is about to start.
 func Rush() {
@@ -37,7 +40,7 @@ func Rush() {
 	case rushes <- struct{}{}:
 	default:
 	}
-	if narrow.Load() {
+	if unused.Load() > 0 {
 		runtime.Gosched() // the caller may have the only core
 	}
 }
@@ -53,7 +56,7 @@ func Govern(ctx context.Context) {
 	defer use(most)
 	governed.Store(most > 1)
 	defer governed.Store(false)
-	started, plan, heap := time.Now(), newPlan(most), newHeap()
+	started, plan, collector := time.Now(), newPlan(most), newCollector()
 	alarm := time.NewTimer(lookEvery)
 	defer alarm.Stop()
 	for due := lookEvery; most > 1; {
@@ -68,9 +71,9 @@ func Govern(ctx context.Context) {
 			use(plan.look(now, now-due, TimeUsed()))
 		}
 		// The number cannot change during a collection, so each is started here, with all of them.
-		if heap.due(time.Since(started)) {
+		if now := time.Since(started); collector.due(now, now < plan.calmAt) {
 			use(most)
-			runtime.GC()
+			collector.collect()
 			plan.rush(time.Since(started))
 		}
 		pause := lookEvery
@@ -97,7 +100,7 @@ func keepHeapGathered(ctx context.Context) {
 
 // use stops the world for a moment, unless nothing changes.
 func use(n int) {
-	narrow.Store(n < most)
+	unused.Store(int32(most - n))
 	if n != runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(n)
 	}

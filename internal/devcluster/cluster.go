@@ -141,7 +141,7 @@ func startPostgres(ctx context.Context, options localpg.Options, database string
 	if err != nil {
 		return nil, "", err
 	}
-	url, err := server.CreateDatabase(ctx, database)
+	url, err := server.CreateCollatedDatabase(ctx, database)
 	return server, url, err
 }
 
@@ -154,8 +154,8 @@ func (c *Cluster) startLog(ctx context.Context) error {
 	listens, admins, routes := addrs[:n], addrs[n:2*n], addrs[2*n:]
 	for i, addr := range listens {
 		p := c.newProcess(Log, i)
-		p.Addr, p.Admin = addr, admins[i]
-		p.Args = []string{"--name", p.Name, "--data", p.Data, "--admin", p.Admin}
+		p.Addr, p.Admin = addr, "admin:"+c.options.AdminToken+"@"+admins[i]
+		p.Args = []string{"--name", p.Name, "--data", p.Data, "--admin", admins[i]}
 		if len(routes) > 1 {
 			p.Args = append(p.Args, "--route-listen", routes[i], "--routes", strings.Join(routes, ","))
 		}

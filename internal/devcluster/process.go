@@ -43,7 +43,7 @@ type Process struct {
 	Data    string // its folder
 	LogFile string // its output, over all its runs
 	Addr    string // where a node or a log server takes clients
-	Admin   string // what follows http:// in its URL; a node's begins with its credentials, as admin:TOKEN@
+	Admin   string // what follows http:// in its URL; it begins with the credentials, as admin:TOKEN@
 
 	// These are read at each start.
 	CPUs []int    // the only ones that it may run on; needs Linux

@@ -34,7 +34,7 @@ func (d *doctor) checkPostgres(ctx context.Context) {
 	case err != nil:
 		d.fail("%s\nstart Postgres, or give --upstream its primary, with no pooler in between", admin.OneLine(err))
 	default:
-		d.judge(d.postgres)
+		d.judge(ctx, db, d.postgres)
 		d.checkSlots(ctx, db)
 	}
 	if d.Records == "" {
@@ -47,7 +47,7 @@ func (d *doctor) checkPostgres(ctx context.Context) {
 	}
 }
 
-func (d *doctor) judge(e *upstream.Examination) {
+func (d *doctor) judge(ctx context.Context, db *upstream.DB, e *upstream.Examination) {
 	d.ok("version %s; its settings and this role's privileges will do", e.Version)
 	if d.config != nil {
 		if err := d.config.CheckRules(e.Schema); err != nil {
@@ -55,6 +55,7 @@ func (d *doctor) judge(e *upstream.Examination) {
 		} else {
 			d.ok("the tables can be synced (%s with their indexes), and the rules fit them", admin.Bytes(e.Bytes))
 			d.checkProbes(e.Schema)
+			d.checkSelects(ctx, db, e.Schema)
 			d.checkWrites(e)
 		}
 	}

@@ -17,6 +17,8 @@ var confidentialName = regexp.MustCompile(`(?i:token|secret|passw|hash|e_?mail|p
 func sensitivity(t *row.Table, column int, narrows bool) string {
 	c := t.Columns[column]
 	switch {
+	case c.Guarded:
+		return "a rule hides it"
 	case slices.Contains([]row.Kind{row.Bool, row.Enum, row.Date, row.Timestamp}, c.Type.Kind):
 		return ""
 	case !narrows && slices.Contains(t.Key, column):
@@ -37,14 +39,14 @@ func (d *doctor) checkProbes(schema *row.Schema) {
 		Secret []string
 	}
 	_ = json.Unmarshal(d.config.Rules, &rules) // there may be none
-	hidesRows := func(t *row.Table) bool {
+	hides := func(t *row.Table, column int) bool {
 		_, isConstant := rules[t.Name].Read.(bool)
-		return rules[t.Name].Read != nil && !isConstant
+		return rules[t.Name].Read != nil && (!isConstant || t.Columns[column].Guarded)
 	}
 	if d.AnyQuery {
 		for _, t := range schema.Tables[row.LedgerTable+1:] {
 			for i, c := range t.Columns {
-				if why := sensitivity(t, i, true); why != "" && hidesRows(t) && !slices.Contains(rules[t.Name].Secret, c.Name) {
+				if why := sensitivity(t, i, true); why != "" && hides(t, i) && !slices.Contains(rules[t.Name].Secret, c.Name) {
 					d.warn("with --any-query, a user can time queries to guess %s.%s in hidden rows, and %s: "+
 						"declare your queries, or, unless it is in the key, list it in rules.%[1]s.secret", t.Name, c.Name, why)
 				}
@@ -58,7 +60,7 @@ func (d *doctor) checkProbes(schema *row.Schema) {
 		if p.Narrows {
 			learns = "a hidden row's"
 		}
-		if why := sensitivity(p.Table, p.Column, p.Narrows); why != "" && hidesRows(p.Table) {
+		if why := sensitivity(p.Table, p.Column, p.Narrows); why != "" && hides(p.Table, p.Column) {
 			d.warn("by timing queries.%s, a user may learn %s %s.%s, and %s: "+
 				"if that matters, do not let clients filter or page by it (docs/security.md)",
 				p.Declaration, learns, p.Table.Name, p.Table.Columns[p.Column].Name, why)

@@ -11,10 +11,11 @@ import (
 
 // checkWrites warns of write rules that probably allow more than their author meant. The rules must fit the schema.
 func (d *doctor) checkWrites(e *upstream.Examination) {
-	rules, err := query.ParseRules(e.Schema, d.config.Rules)
+	all, err := query.ParseRules(e.Schema, d.config.Rules)
 	if err != nil {
 		return
 	}
+	rules := all.Writes
 	for _, t := range e.Schema.Tables[row.LedgerTable+1:] {
 		for _, verb := range []query.Verb{query.Insert, query.Update} {
 			if rules.Allows(t, verb) {
@@ -38,7 +39,7 @@ func columnsWhere(t *row.Table, test func(column int) bool) string {
 	return strings.Join(names, ", ")
 }
 
-func (d *doctor) checkColumns(rules *query.Rules, t *row.Table, verb query.Verb) {
+func (d *doctor) checkColumns(rules *query.WriteRules, t *row.Table, verb query.Verb) {
 	writable := func(column int) bool { return rules.Writable(t, verb, column) }
 	if names := columnsWhere(t, writable); names != "" && !rules.HasList(t, verb) {
 		d.warn("a client that may %s a row of %s chooses its %s, and any column that you add later: "+
@@ -53,21 +54,23 @@ func (d *doctor) checkColumns(rules *query.Rules, t *row.Table, verb query.Verb)
 	}
 }
 
-func (d *doctor) checkDeletes(e *upstream.Examination, rules *query.Rules, t *row.Table) {
-	reset := columnsWhere(t, func(column int) bool {
-		return rules.Dependent(t, column) != "" && !rules.Writable(t, query.Insert, column)
-	})
-	if reset == "" && d.config.Tables[t.Name].Columns != nil {
+// checkDeletes names what a delete destroys that its client could not write, whether or not the rules allow that.
+func (d *doctor) checkDeletes(e *upstream.Examination, rules *query.WriteRules, t *row.Table) {
+	advice := map[bool]string{
+		true:  ": unless that is meant, set rules.%[1]s.delete to false",
+		false: ", so such deletes are rejected: set rules.%[1]s.delete to false, or to who may do that",
+	}
+	reset := strings.Join(rules.Resets(t), ", ")
+	if listed := d.config.Tables[t.Name]; reset == "" && (listed.Columns != nil || listed.Exclude != nil) {
 		reset = "unsynced columns"
 	}
 	if reset != "" && rules.Allows(t, query.Insert) {
-		d.warn("a client can delete a row of %s and insert it again, which resets its %s: "+
-			"unless that is harmless, set rules.%[1]s.delete to false", t.Name, reset)
+		d.warn("deleting a row of %s and inserting it again resets its %s"+advice[rules.MayReset(t)], t.Name, reset)
 	}
 	for _, name := range e.Cascades[t.ID] {
 		if child := e.Schema.Table(name); child == nil || !rules.Allows(child, query.Delete) {
-			d.warn("deleting a row of %s also deletes rows of %s, which clients may not delete themselves: "+
-				"unless that is meant, set rules.%[1]s.delete to false, or remove ON DELETE CASCADE", t.Name, name)
+			d.warn("deleting a row of %s also deletes rows of %s, which clients may not delete themselves"+
+				advice[rules.HasOwnRule(t, query.Delete)], t.Name, name)
 		}
 	}
 }

@@ -44,7 +44,9 @@ func New(config Config) *Engine {
 
 // Begin implements follow.Sink.
 func (e *Engine) Begin(epoch row.Epoch, first store.Tick) {
-	e.run.Store(startRun(e.config, e.indexes, epoch, first))
+	r := startRun(e.config, e.indexes, epoch, first)
+	e.run.Store(r)
+	e.indexes.review(r)
 }
 
 // Tick implements follow.Sink.
@@ -58,7 +60,7 @@ func (e *Engine) Tick(t store.Tick) {
 	if !t.More && e.config.Applied != nil {
 		e.config.Applied(t.Oldest)
 	}
-	e.indexes.review(r.schema.Load().Epoch.Schema)
+	e.indexes.review(r)
 }
 
 // renewal is as long as a client's back-off can get. A copy that takes longer is waited for by trying again.
@@ -67,12 +69,13 @@ const renewal = 5 * time.Second
 // End implements follow.Sink.
 func (e *Engine) End(reason error) {
 	var ended *time.Time
+	told := errStopped
 	if errors.Is(reason, follow.ErrNewEpoch) {
-		ended = new(time.Now())
+		ended, told = new(time.Now()), errNewEpoch
 	}
 	e.epochEnded.Store(ended)
 	if r := e.run.Swap(nil); r != nil {
-		r.end()
+		r.end(told)
 	}
 }
 
@@ -94,5 +97,7 @@ func (e *Engine) State() gateway.State {
 	state.Version, state.Behind, state.Opening = version, e.config.Behind()+late, int(r.opening.Load())
 	slowedTicks := r.now()-time.Duration(r.slowedTicks.Load()) < overloadedBehind
 	state.Overloaded = late > overloadedBehind || slowedTicks && state.Behind > overloadedBehind
+	longAgo := int64(r.now() - overloadedBehind)
+	state.Stuck = r.ticked.Load() < longAgo || late > overloadedBehind && r.worked.Load() < longAgo
 	return state
 }

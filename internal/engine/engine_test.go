@@ -73,14 +73,14 @@ func newCounter(t *testing.T) (row.Epoch, func() store.Tick) {
 }
 
 // begin starts a run that ends with the test.
-func begin(t *testing.T, config Config, epoch row.Epoch, first store.Tick) *Engine {
+func begin(t testing.TB, config Config, epoch row.Epoch, first store.Tick) *Engine {
 	e := New(config)
 	e.Begin(epoch, store.Tick{Version: first.Version, Snapshot: first.Snapshot})
 	t.Cleanup(func() { e.End(nil) })
 	return e
 }
 
-func join(t *testing.T, e *Engine, client int, queries []protocol.Query, socket group.Socket) gateway.Group {
+func join(t testing.TB, e *Engine, client int, queries []protocol.Query, socket group.Socket) gateway.Group {
 	g, refusal := e.Join(gateway.Arrival{
 		Epoch: "test", Client: fmt.Sprint(client), User: fmt.Sprint(client), Queries: queries,
 		Socket: socket, Record: func(*group.Record) {}, Loaded: func() {},

@@ -2,26 +2,38 @@ package engine
 
 import (
 	"log/slog"
+	"runtime/debug"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/levada-sync/levada/internal/hub"
+	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
 
-// indexes passes on to the store which indexes the views have shown a need for. It outlasts each run of ticks, so a copy
-// that is taken afresh gets the same ones. Only the follower's goroutine calls it.
+// indexes tells the store which indexes to build: those that the declared queries need, and those that the views have shown
+// a need for. It outlasts each run of ticks, so a copy that is taken afresh gets the same ones.
 type indexes struct {
 	advisor access.Advisor
 	want    func([]store.IndexSpec)
 	log     *slog.Logger
+	started time.Time
+	news    atomic.Bool // the advisor wants a further index
 
-	news     atomic.Bool // the advisor wants a further index
-	started  time.Time
+	mu       sync.Mutex
 	reviewed time.Duration
 	wanted   []string
+	// The declared queries were last looked at under this schema, and need these indexes. Those only grow in number while
+	// the schema lasts, so that a table near a threshold does not have one built and dropped by turns.
+	schema     *row.Schema
+	declared   []store.IndexSpec
+	foreseeing bool
 }
 
 func newIndexes(config Config) *indexes {
@@ -30,20 +42,89 @@ func newIndexes(config Config) *indexes {
 	return x
 }
 
-// review follows each tick.
-func (x *indexes) review(schema *row.Schema) {
+// review follows each tick. It looks at the declared queries whenever the schema has changed, and also once a minute, since
+// tables grow.
+func (x *indexes) review(r *run) {
 	const reviewEvery = time.Minute
-	now := time.Since(x.started)
-	if x.want == nil || !x.news.Swap(false) && now-x.reviewed < reviewEvery {
+	if x.want == nil {
 		return
 	}
-	x.reviewed = now
-	specs := x.advisor.Wanted(now, schema)
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	schema, due := r.schema.Load().Epoch.Schema, time.Since(x.started)-x.reviewed >= reviewEvery
+	if (due || schema != x.schema) && !x.foreseeing {
+		x.foreseeing = r.do(func(h *hub.Hub) {
+			_, snapshot := h.Views().Latest()
+			compiler := h.Compiler()
+			snapshot.Retain()
+			r.running.Go(func() { x.foresee(compiler, snapshot) })
+		})
+	}
+	if x.news.Swap(false) || due {
+		x.tellStore(schema)
+	}
+}
+
+// foresee works out the indexes of the declared queries, while ticks go on. It releases the snapshot.
+func (x *indexes) foresee(compiler *query.Compiler, snapshot store.Snapshot) {
+	defer snapshot.Release()
+	schema := compiler.Schema()
+	x.mu.Lock()
+	var known []store.IndexSpec
+	if schema == x.schema {
+		known = slices.Clone(x.declared)
+	}
+	x.mu.Unlock()
+
+	specs := x.declaredIndexes(compiler, snapshot, known)
+
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.schema, x.declared, x.foreseeing = schema, specs, false
+	x.advisor.Declare(specs)
+	x.tellStore(schema)
+}
+
+// declaredIndexes adds to some indexes those that the schema's declared queries need in a snapshot.
+func (x *indexes) declaredIndexes(compiler *query.Compiler, snapshot store.Snapshot, known []store.IndexSpec) (all []store.IndexSpec) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	reader := snapshot.Reader()
+	foresight := access.Foresight{Store: reader, Specs: known}
+	defer func() {
+		if cause := recover(); cause != nil {
+			x.log.Warn("the indexes of some declared queries cannot be foreseen, and are built once those are slow", "cause", cause)
+		}
+		all, _ = foresight.Specs, reader.Close() // damage to the copy is left for a view to find
+	}()
+	declared, _ := declare.Parse(compiler.Schema(), compiler.Schema().Queries) // newCompiler has logged the error
+	for _, optional := range []bool{false, true} {
+		for _, instance := range declared.Instances() {
+			if instance.Filtered != optional {
+				continue
+			}
+			for _, form := range compiler.Examples(instance.Template) {
+				for _, source := range ivm.NewPlan(form).Sources() {
+					foresight.Add(source, form.Key.ArgsRow(), optional)
+				}
+			}
+		}
+	}
+	return foresight.Specs
+}
+
+func (x *indexes) tellStore(schema *row.Schema) {
+	x.reviewed = time.Since(x.started)
+	specs := x.advisor.Wanted(x.reviewed, schema)
 	names := make([]string, len(specs))
 	for i, spec := range specs {
-		if names[i] = spec.String(); !slices.Contains(x.wanted, names[i]) {
-			x.log.Info("building an index in this node's copy, since queries read much more without it", "index", names[i])
+		if names[i] = spec.String(); slices.Contains(x.wanted, names[i]) {
+			continue
 		}
+		why := "queries read much more without it"
+		if slices.ContainsFunc(x.declared, func(other store.IndexSpec) bool { return other.String() == names[i] }) {
+			why = "a declared query needs it"
+		}
+		x.log.Info("building an index in this node's copy, since "+why, "index", names[i])
 	}
 	if !slices.Equal(names, x.wanted) {
 		x.wanted = names

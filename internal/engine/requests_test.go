@@ -106,6 +106,9 @@ func TestANodeThatIsBehindSaysSoAndStillOpensViews(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 			overloaded = overloaded || e.State().Overloaded
+			if e.State().Stuck {
+				t.Fatal("a node that gets its work done says that it is stuck")
+			}
 		}
 		if !answered.Load() || !overloaded {
 			t.Errorf("a query was answered while patches waited: %v; it said that it was overloaded: %v", answered.Load(), overloaded)
@@ -113,6 +116,41 @@ func TestANodeThatIsBehindSaysSoAndStillOpensViews(t *testing.T) {
 		isSlow.Store(false)
 		if time.Sleep(time.Minute); e.State().Overloaded {
 			t.Error("it says so after it has caught up")
+		}
+	})
+}
+
+func TestANodeWhoseWorkersOrTicksHaveStoppedIsStuck(t *testing.T) {
+	epoch, commit := newCounter(t)
+	synctest.Test(t, func(t *testing.T) {
+		e := begin(t, Config{Gap: time.Nanosecond, Workers: 1}, epoch, commit())
+		var hangs atomic.Bool
+		freed := make(chan struct{})
+		for i := range 2 {
+			join(t, e, i, counterQuery(0, 0), listener(func(protocol.Patch) {
+				if hangs.Load() {
+					<-freed
+				}
+			}))
+		}
+		stuckAfterTicks := func() bool {
+			for range 5 {
+				e.Tick(commit())
+				time.Sleep(time.Second)
+			}
+			return e.State().Stuck
+		}
+		if stuckAfterTicks() {
+			t.Error("a node that is well says that it is stuck")
+		}
+		if hangs.Store(true); !stuckAfterTicks() {
+			t.Error("its only worker hangs, and it does not say so")
+		}
+		if close(freed); stuckAfterTicks() {
+			t.Error("it says so after the worker has gone on")
+		}
+		if time.Sleep(2 * overloadedBehind); !e.State().Stuck {
+			t.Error("it gets no ticks, and does not say so")
 		}
 	})
 }

@@ -36,9 +36,11 @@ type run struct {
 	late        atomic.Int64 // sched.Queue.Late
 	opening     atomic.Int64 // tasks that wait to open queries
 	slowedTicks atomic.Int64 // when a tick last had to wait for the workers
+	ticked      atomic.Int64 // when the last tick was taken
+	worked      atomic.Int64 // when a worker last finished a batch
 	stopped     atomic.Bool  // set under the lock
 
-	mu      sync.Mutex
+	mu      spinLock
 	hub     *hub.Hub
 	damage  error // that the hub cannot know of
 	work    sync.Cond
@@ -50,7 +52,10 @@ type run struct {
 	ticks   int64
 }
 
-var errStopped = protocol.Errorf(protocol.Unavailable, "the node is replacing its copy, or stopping")
+var (
+	errStopped  = protocol.Errorf(protocol.Unavailable, "the node is replacing its copy, or stopping")
+	errNewEpoch = protocol.Errorf(protocol.NewEpoch, "a new epoch has begun, so the node is replacing its copy")
+)
 
 func startRun(config Config, x *indexes, epoch row.Epoch, first store.Tick) *run {
 	views := config.Budget.views(&x.advisor)
@@ -73,7 +78,7 @@ func startRun(config Config, x *indexes, epoch row.Epoch, first store.Tick) *run
 func (r *run) now() time.Duration { return time.Since(r.started) }
 
 func (r *run) newCompiler(schema *row.Schema) *query.Compiler {
-	const remedy = "unless a column is only being filled, correct them and run levada apply"
+	const remedy = "unless a column is only being backfilled, correct them and run levada apply"
 	rules, err := query.RulesOf(schema)
 	if err != nil {
 		r.config.Log.Warn("some rules do not fit the schema, so their tables are closed; "+remedy, "error", err)
@@ -126,7 +131,7 @@ func (r *run) poll() {
 	// Alarms that are close together share a wake-up.
 	const leastSleep = 4 * time.Millisecond
 	if err := cmp.Or(r.damage, r.hub.Err()); err != nil && !r.stopped.Load() {
-		r.stop()
+		r.stop(errStopped)
 		r.config.Log.Error("a read of the copy failed; clients are sent away until it is replaced", "error", err)
 		if r.config.Damaged != nil {
 			r.running.Go(func() { r.config.Damaged(err) })
@@ -191,7 +196,7 @@ func (r *run) runWorker() {
 		for _, run := range batch {
 			run.Slice()
 		}
-		if now := r.now(); now-since > sched.SliceTime {
+		if now := r.now(); now-since > workerTurn(time.Duration(r.late.Load())) {
 			runtime.Gosched() // the follower and the sockets share the cores with the workers
 			r.mu.Lock()
 			r.busy, since = r.busy+now-since, r.now()
@@ -200,11 +205,21 @@ func (r *run) runWorker() {
 		}
 		r.unsure -= count(unsure)
 		r.hub.SetTime(r.now())
+		r.worked.Store(int64(r.hub.Queue().Now))
 		for i, run := range batch {
 			r.hub.End(run)
 			batch[i] = nil
 		}
 	}
+}
+
+// workerTurn returns how long a worker keeps its core before it lets the other goroutines run. Go gives each of those one
+// turn before the worker has its next. So with hundreds of connections being made, or while the collector has a third of the
+// cores, short turns would leave the workers a twentieth of the time. They are longer only while tasks are overdue, which
+// users in debt cannot bring about.
+func workerTurn(late time.Duration) time.Duration {
+	const longest = 8 * time.Millisecond // Go would end it after 10
+	return min(max(late/4, sched.SliceTime), longest)
 }
 
 func count(set bool) int {
@@ -222,22 +237,31 @@ func (r *run) takeBatch(batch []*sched.Run) []*sched.Run {
 			break
 		}
 		batch, work = append(batch, run), work+run.Expected()
-		if class := run.Class(); class != sched.Upkeep && class != sched.Bulk {
+		if class := run.Class(); class != sched.Upkeep && class != sched.Awaited && class != sched.Bulk {
 			break
 		}
 	}
 	return batch
 }
 
-// While tasks are this late, the next tick waits for the workers, but for no longer than mostTickWait. The follower then
-// puts more commits in each tick, which makes each commit cheaper, so a node that falls behind gets more efficient.
+// While tasks are over lateForTicks late, the next tick waits for the workers. The follower then puts more commits in each
+// tick, which makes each commit cheaper, so a node that falls behind gets more efficient.
 const (
 	lateForTicks = 20 * time.Millisecond
 	mostTickWait = 250 * time.Millisecond
 )
 
+// tickWait returns how long a tick may wait for tasks that are so late. It is never longer than those tasks have waited, so
+// a node that is 30 ms late during a garbage collection delays its clients by 30 ms more, and not by mostTickWait.
+func tickWait(late time.Duration) time.Duration {
+	if late <= lateForTicks {
+		return 0
+	}
+	return min(late-lateForTicks, mostTickWait)
+}
+
 func (r *run) tick(t store.Tick) {
-	for began := r.now(); time.Duration(r.late.Load()) > lateForTicks && r.now()-began < mostTickWait && !r.stopped.Load(); {
+	for began := r.now(); r.now()-began < tickWait(time.Duration(r.late.Load())) && !r.stopped.Load(); {
 		r.slowedTicks.Store(int64(r.now()))
 		time.Sleep(lateForTicks / 4)
 	}
@@ -251,6 +275,7 @@ func (r *run) tick(t store.Tick) {
 				"schema", h.Compiler().Schema().Number, "version", h.Version())
 		}
 		r.version.Store(h.Version())
+		r.ticked.Store(int64(r.now()))
 		r.ticks++
 	})
 	if !took {
@@ -259,16 +284,16 @@ func (r *run) tick(t store.Tick) {
 }
 
 // stop sends every client away, and has the workers end. The caller holds the lock.
-func (r *run) stop() {
+func (r *run) stop(reason *protocol.Error) {
 	r.stopped.Store(true)
 	r.alarm.Stop()
-	r.hub.Shutdown(errStopped)
+	r.hub.Shutdown(reason)
 	r.work.Broadcast()
 }
 
 // end returns when every snapshot has been released.
-func (r *run) end() {
-	r.do(func(*hub.Hub) { r.stop() })
+func (r *run) end(reason *protocol.Error) {
+	r.do(func(*hub.Hub) { r.stop(reason) })
 	r.running.Wait()
 	r.hub.Close()
 }

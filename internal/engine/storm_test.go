@@ -54,11 +54,15 @@ type (
 
 var errBroken = errors.New("the disk is broken")
 
-func (brokenReader) Get(*row.Table, []byte) (store.Stored, bool)                { return store.Stored{}, false }
-func (brokenReader) Scan(*row.Index, []byte, []byte, bool) store.Cursor         { return emptyCursor{} }
-func (brokenReader) Count(*row.Index, []byte, []byte) int                       { return 0 }
-func (brokenReader) Rows(*row.Table) int                                        { return 0 }
-func (brokenReader) Indexes(t *row.Table) []*row.Index                          { return t.Indexes }
+func (brokenReader) Get(*row.Table, []byte) (store.Stored, bool)        { return store.Stored{}, false }
+func (brokenReader) Scan(*row.Index, []byte, []byte, bool) store.Cursor { return emptyCursor{} }
+func (brokenReader) Count(*row.Index, []byte, []byte) int               { return 0 }
+func (brokenReader) Rows(*row.Table) int                                { return 0 }
+func (brokenReader) Indexes(t *row.Table) []*row.Index                  { return t.Indexes }
+func (brokenReader) SearchWords(*row.Table, []row.Sort, [][]byte) (store.Cursor, int, bool) {
+	return nil, 0, false
+}
+
 func (brokenReader) Search(*row.Table, int, [][]byte) (store.Cursor, int, bool) { return nil, 0, false }
 func (brokenReader) Close() error                                               { return errBroken }
 func (emptyCursor) Next() (store.Stored, bool)                                  { return store.Stored{}, false }

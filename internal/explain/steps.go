@@ -42,7 +42,7 @@ type tally struct {
 // than a few.
 const (
 	wasteFactor = 8
-	fewRows     = 200
+	fewRows     = 128
 )
 
 func (r *Report) try(env *ivm.Env, reader store.Reader, form query.Form, feeds []*rows.Set) *trial {
@@ -100,6 +100,8 @@ func what(n *ivm.Node) string {
 	switch name := n.Query.Table.Name; {
 	case n.Query.Aggregate != nil:
 		return fmt.Sprintf("%s, for a %s that is sent without its rows", name, n.Query.Aggregate.Function)
+	case n.Query.Families > row.BaseFamily && !n.Query.Families.Several():
+		return fmt.Sprintf("%s, for the column family of %s in each row", name, familyColumns(n.Query))
 	case n.Hidden && n.Parent != nil && n.Parent.Query.Aggregate != nil:
 		return fmt.Sprintf("%s, to see if each %s counts", name, n.Parent.Query.Table.Name)
 	case n.Parent == nil && len(n.Query.On) > 0:
@@ -115,8 +117,21 @@ func what(n *ivm.Node) string {
 	}
 }
 
+func familyColumns(q *query.Query) string {
+	var names []string
+	for i, c := range q.Table.Columns {
+		if q.Table.FamilyOf(i) == q.Families {
+			names = append(names, c.Name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
 func (w words) how(n *ivm.Node, path access.Path) (lines []string) {
 	q := n.Query
+	if path.Legs == nil {
+		return []string{"look among the rows that were read for it at once, which are those where " + w.cond(q.Table, q.Where)}
+	}
 	for i, leg := range path.Legs {
 		if lines = append(lines, w.leg(q.Table, leg)); i > 0 {
 			lines[i] = "and " + lines[i]
@@ -141,7 +156,9 @@ func (w words) how(n *ivm.Node, path access.Path) (lines []string) {
 }
 
 func (w words) leg(t *row.Table, leg access.Leg) string {
-	if leg.Search != nil {
+	if leg.Search != nil && leg.Search.Op == query.Search {
+		return "look up " + w.cond(t, leg.Search) + " in an index of words"
+	} else if leg.Search != nil {
 		return "look up " + w.cond(t, leg.Search) + " in a trigram index"
 	}
 	var tests []string

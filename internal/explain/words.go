@@ -82,6 +82,8 @@ func (w words) cond(t *row.Table, c *query.Cond) string {
 		return fmt.Sprintf("%s (%s)", operators[c.Op], text)
 	case query.Mention:
 		return t.Columns[c.Column].Name + " = the user"
+	case query.Search, query.NotSearch:
+		return w.search(t, c)
 	case query.After:
 		return map[bool]string{false: "after", true: "from"}[c.Inclusive] + " the cursor"
 	}
@@ -96,6 +98,16 @@ func (w words) cond(t *row.Table, c *query.Cond) string {
 		return test + " (" + w.values(t, c) + ")"
 	}
 	return test + " " + w.values(t, c)
+}
+
+// search shows the words as they are compared, such as: (title, body) has the words " crash ", " sav".
+func (w words) search(t *row.Table, c *query.Cond) string {
+	var columns []string
+	for _, s := range c.Order {
+		columns = append(columns, t.Columns[s.Column].Name)
+	}
+	verb := map[query.Op]string{query.Search: " has the words ", query.NotSearch: " lacks one of the words "}[c.Op]
+	return "(" + strings.Join(columns, ", ") + ")" + verb + w.values(t, c)
 }
 
 func (w words) values(t *row.Table, c *query.Cond) string {
@@ -127,7 +139,7 @@ func sorts(t *row.Table, order []row.Sort) string {
 	}
 	var names []string
 	for _, s := range order {
-		names = append(names, t.Columns[s.Column].Name)
+		names = append(names, t.Columns[s.Column].Name+s.Path.String())
 		if s.Desc {
 			names[len(names)-1] += " desc"
 		}

@@ -68,6 +68,11 @@ func (a *admission) leave() { a.waiting.Add(-1) }
 // competing returns how many clients wait for the node. A few users with many sockets cannot make that look like a crowd.
 func (a *admission) competing() int64 { return a.waiting.Load() - a.behindOwn.Load() }
 
+// HasCrowd reports whether far more clients are waiting to be loaded than do at ordinary times.
+func (s *Server) HasCrowd() bool {
+	return s.admission.competing()+s.counters.handshakesWaiting.Load() > crowd
+}
+
 // refusal tells a client to come back when half of the present line will have gone.
 func (a *admission) refusal() *protocol.Error {
 	waiting := a.waiting.Load()

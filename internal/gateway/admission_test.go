@@ -10,51 +10,53 @@ import (
 )
 
 func TestArrivalsGoAtTheEnginesPace(t *testing.T) {
-	r := newRig(t, func(cfg *Config) {
+	simulated(t, func(t *testing.T, r *rig) {
+		r.change(func(s *State) { s.Opening = 40 })
+		r.greet(helloOf(1))
+		r.greet(helloOf(2))
+		first, second := receive(t, r.joins), receive(t, r.joins)
+		r.await("clients_waiting", 0)
+		for user := 3; user <= 5; user++ {
+			p := r.greet(helloOf(user))
+			for beats := 0; beats < 2; {
+				if _, ok := p.message().(*protocol.Beat); ok {
+					beats++
+				}
+			}
+			if user == 3 {
+				p.Close()
+			}
+		}
+		r.await("clients_waiting", 2)
+		r.greet(helloOf(6))
+		r.await("clients_waiting", 3)
+		r.admission.loadTime.Store(int64(4 * time.Second))
+		if refusal := r.greet(helloOf(7)).expectError(protocol.Overloaded); refusal.RetryMS != 3000 {
+			t.Errorf("with a line of 6 s: %+v", refusal)
+		}
+		if len(r.joins) > 0 {
+			t.Fatal("a third client is loading")
+		}
+		first.Loaded()
+		first.Loaded()
+		if g := receive(t, r.joins); g.User != "4" || r.Stats()["clients_loading"] != 2 {
+			t.Errorf("user %s came next, with %v", g.User, r.Stats())
+		}
+		second.Loaded()
+		receive(t, r.joins)
+	}, func(cfg *Config) {
 		cfg.Limits.Loading, cfg.Limits.Waiting, cfg.patience.turn = 2, 3, time.Millisecond
 		cfg.Beat = 20 * time.Millisecond
 	})
-	r.change(func(s *State) { s.Opening = 40 })
-	r.greet(helloOf(1))
-	r.greet(helloOf(2))
-	first, second := receive(t, r.joins), receive(t, r.joins)
-	r.await("clients_waiting", 0)
-	for user := 3; user <= 5; user++ {
-		p := r.greet(helloOf(user))
-		for beats := 0; beats < 2; {
-			if _, ok := p.message().(*protocol.Beat); ok {
-				beats++
-			}
-		}
-		if user == 3 {
-			p.Close()
-		}
-	}
-	r.await("clients_waiting", 2)
-	r.greet(helloOf(6))
-	r.await("clients_waiting", 3)
-	r.admission.loadTime.Store(int64(4 * time.Second))
-	if refusal := r.greet(helloOf(7)).expectError(protocol.Overloaded); refusal.RetryMS != 3000 {
-		t.Errorf("with a line of 6 s: %+v", refusal)
-	}
-	if len(r.joins) > 0 {
-		t.Fatal("a third client is loading")
-	}
-	first.Loaded()
-	first.Loaded()
-	if g := receive(t, r.joins); g.User != "4" || r.Stats()["clients_loading"] != 2 {
-		t.Errorf("user %s came next, with %v", g.User, r.Stats())
-	}
-	second.Loaded()
-	receive(t, r.joins)
 }
 
 func TestASlowGroupDoesNotHoldUpAnIdleEngine(t *testing.T) {
-	r := newRig(t, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.turn = 1, time.Millisecond })
-	for user := range 3 {
-		r.greet(helloOf(user))
-		receive(t, r.joins)
-	}
+	simulated(t, func(t *testing.T, r *rig) {
+		for user := range 3 {
+			r.greet(helloOf(user))
+			receive(t, r.joins)
+		}
+	}, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.turn = 1, time.Millisecond })
 }
 
 func TestNoViewsAreOpenedForAClientThatHasGone(t *testing.T) {
@@ -72,12 +74,13 @@ func TestNoViewsAreOpenedForAClientThatHasGone(t *testing.T) {
 }
 
 func TestTheWaitForATurnEnds(t *testing.T) {
-	r := newRig(t, func(cfg *Config) {
+	simulated(t, func(t *testing.T, r *rig) {
+		r.greet(helloOf(1))
+		receive(t, r.joins)
+		r.greet(helloOf(2)).expectError(protocol.Overloaded)
+	}, func(cfg *Config) {
 		cfg.Limits.Loading, cfg.patience.turn, cfg.patience.line = 1, time.Hour, 200*time.Millisecond
 	})
-	r.greet(helloOf(1))
-	receive(t, r.joins)
-	r.greet(helloOf(2)).expectError(protocol.Overloaded)
 }
 
 func (r *rig) connectMany(n int) (peers []*peer, groups []*joined) {
@@ -115,51 +118,55 @@ func TestDrainingIsGradual(t *testing.T) {
 }
 
 func TestAnOverloadedNodeKeepsItsClientsAndTakesNoMore(t *testing.T) {
-	r := newRig(t, func(cfg *Config) { cfg.patience.line = 50 * time.Millisecond })
-	p, g := r.connect(helloOf(1))
-	r.change(func(s *State) { s.Overloaded = true })
-	if refusal := r.greet(helloOf(2)).expectError(protocol.Overloaded); refusal.RetryMS == 0 || len(r.joins) > 0 {
-		t.Errorf("an arrival was told %+v, and %d joined", refusal, len(r.joins))
-	}
-	p.send(&protocol.Close{IDs: []uint32{1}})
-	g.awaitCalls(t, 1)
-	r.change(func(s *State) { s.Overloaded = false })
-	r.connect(helloOf(2))
+	simulated(t, func(t *testing.T, r *rig) {
+		p, g := r.connect(helloOf(1))
+		r.change(func(s *State) { s.Overloaded = true })
+		if refusal := r.greet(helloOf(2)).expectError(protocol.Overloaded); refusal.RetryMS == 0 || len(r.joins) > 0 {
+			t.Errorf("an arrival was told %+v, and %d joined", refusal, len(r.joins))
+		}
+		p.send(&protocol.Close{IDs: []uint32{1}})
+		g.awaitCalls(t, 1)
+		r.change(func(s *State) { s.Overloaded = false })
+		r.connect(helloOf(2))
+	}, func(cfg *Config) { cfg.patience.line = 50 * time.Millisecond })
 }
 
 func TestACrowdGivesWayToABurst(t *testing.T) {
-	r, looks := newRig(t), 0
-	a := newAdmission(r.cfg, func() bool { looks++; return looks < 3 })
-	a.giveWay(context.Background())
-	if looks > 0 {
-		t.Error("a lone arrival gave way")
-	}
-	a.waiting.Store(crowd + 1)
-	a.giveWay(context.Background())
-	if looks < 2 {
-		t.Error("a crowd did not")
-	}
-	a.backlogged = func() bool { return true }
-	a.giveWay(context.Background()) // and even a link that stays full lets it in at last
+	simulated(t, func(t *testing.T, r *rig) {
+		looks := 0
+		a := newAdmission(r.cfg, func() bool { looks++; return looks < 3 })
+		a.giveWay(context.Background())
+		if looks > 0 {
+			t.Error("a lone arrival gave way")
+		}
+		a.waiting.Store(crowd + 1)
+		a.giveWay(context.Background())
+		if looks < 2 {
+			t.Error("a crowd did not")
+		}
+		a.backlogged = func() bool { return true }
+		a.giveWay(context.Background()) // and even a link that stays full lets it in at last
+	})
 }
 
 func TestOnlyArrivalsThatHaveAChoiceAreSteered(t *testing.T) {
-	r := newRig(t)
-	movable := helloOf(1)
-	movable.Movable = true
-	r.Steer(1)
-	r.connect(movable) // there is nowhere to go
+	simulated(t, func(t *testing.T, r *rig) {
+		movable := helloOf(1)
+		movable.Movable = true
+		r.Steer(1)
+		r.connect(movable) // there is nowhere to go
 
-	r.SendTo(func() string { return "other" })
-	r.Steer(1)
-	r.connect(helloOf(2))
-	if reason := r.greet(movable).expectError(protocol.Draining); reason.Try != "other" || reason.RetryMS != 0 {
-		t.Errorf("it was told %+v", reason)
-	}
-	r.connect(movable)
-	if r.Stats()["clients_steered"] != 1 {
-		t.Errorf("got %v", r.Stats())
-	}
+		r.SendTo(func() string { return "other" })
+		r.Steer(1)
+		r.connect(helloOf(2))
+		if reason := r.greet(movable).expectError(protocol.Draining); reason.Try != "other" || reason.RetryMS != 0 {
+			t.Errorf("it was told %+v", reason)
+		}
+		r.connect(movable)
+		if r.Stats()["clients_steered"] != 1 {
+			t.Errorf("got %v", r.Stats())
+		}
+	})
 }
 
 func resumerOf(user int) *protocol.Hello {
@@ -169,43 +176,46 @@ func resumerOf(user int) *protocol.Hello {
 }
 
 func TestKeysAreLookedForOnlyAtTheFrontOfTheLine(t *testing.T) {
-	r := newRig(t, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.turn = 1, time.Hour })
-	r.greet(helloOf(0))
-	loading := receive(t, r.joins)
-	for user := range frontTurns {
-		r.greet(helloOf(1 + user))
-	}
-	eventually(t, func() bool {
-		free := r.admission.front.TryAcquire(1)
-		if free {
-			r.admission.front.Release(1)
+	simulated(t, func(t *testing.T, r *rig) {
+		r.greet(helloOf(0))
+		loading := receive(t, r.joins)
+		for user := range frontTurns {
+			r.greet(helloOf(1 + user))
 		}
-		return !free
-	}, func() any { return r.Stats() })
-	last := r.greet(resumerOf(100))
-	expect[*protocol.Welcome](last)
-	if r.Stats()["resumed_by_asking"] > 0 {
-		t.Error("its keys were looked for at the back")
-	}
-	loading.Loaded()
-	expect[*protocol.NeedContent](last)
+		eventually(t, func() bool {
+			free := r.admission.front.TryAcquire(1)
+			if free {
+				r.admission.front.Release(1)
+			}
+			return !free
+		}, func() any { return r.Stats() })
+		last := r.greet(resumerOf(100))
+		expect[*protocol.Welcome](last)
+		if r.Stats()["resumed_by_asking"] > 0 {
+			t.Error("its keys were looked for at the back")
+		}
+		loading.Loaded()
+		expect[*protocol.NeedContent](last)
+	}, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.turn = 1, time.Hour })
 }
 
 func TestClientsThatOweTheirKeysHoldUpNobody(t *testing.T) {
-	r := newRig(t, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.message = 1, time.Hour })
-	for user := range 2 * frontTurns {
-		p := r.greet(resumerOf(user))
-		expect[*protocol.Welcome](p)
-		expect[*protocol.NeedContent](p)
-	}
-	r.connect(helloOf(100))
+	simulated(t, func(t *testing.T, r *rig) {
+		for user := range 2 * frontTurns {
+			p := r.greet(resumerOf(user))
+			expect[*protocol.Welcome](p)
+			expect[*protocol.NeedContent](p)
+		}
+		r.connect(helloOf(100))
+	}, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.message = 1, time.Hour })
 }
 
 func TestAnOverloadedNodeSendsArrivalsOnAtOnceIfItKnowsWhere(t *testing.T) {
-	r := newRig(t)
-	r.change(func(s *State) { s.Overloaded = true })
-	r.SendTo(func() string { return "other" })
-	if refusal := r.greet(helloOf(1)).expectError(protocol.Overloaded); refusal.Try != "other" || refusal.RetryMS >= 1000 {
-		t.Errorf("it was told %+v", refusal)
-	}
+	simulated(t, func(t *testing.T, r *rig) {
+		r.change(func(s *State) { s.Overloaded = true })
+		r.SendTo(func() string { return "other" })
+		if refusal := r.greet(helloOf(1)).expectError(protocol.Overloaded); refusal.Try != "other" || refusal.RetryMS >= 1000 {
+			t.Errorf("it was told %+v", refusal)
+		}
+	})
 }

@@ -51,13 +51,15 @@ func TestLargePatchesAreCompressedAndKeepTheirOrder(t *testing.T) {
 
 func TestPatchesAreCompressedOnlyIfBothSidesWantThat(t *testing.T) {
 	for _, clientWants := range []bool{false, true} {
-		r, hello := newRig(t, func(cfg *Config) { cfg.NoCompression = clientWants }), helloOf(1)
-		hello.Deflate = clientWants
-		p, g := r.connect(hello)
-		patch := patchOf(0, 0, 5000)
-		if g.Socket.SendPatch(patch, false); !bytes.Equal(p.frame().Payload, patch) {
-			t.Errorf("it was compressed, where the client's wish was %v", clientWants)
-		}
+		simulated(t, func(t *testing.T, r *rig) {
+			hello := helloOf(1)
+			hello.Deflate = clientWants
+			p, g := r.connect(hello)
+			patch := patchOf(0, 0, 5000)
+			if g.Socket.SendPatch(patch, false); !bytes.Equal(p.frame().Payload, patch) {
+				t.Errorf("it was compressed, where the client's wish was %v", clientWants)
+			}
+		}, func(cfg *Config) { cfg.NoCompression = clientWants })
 	}
 }
 
@@ -82,14 +84,22 @@ func TestTheCacheOfChunksIsBounded(t *testing.T) {
 		_, _ = random.Read(noise)
 		d.append(nil, noise)
 	}
-	held := 0
-	for _, generation := range []map[[32]byte][]byte{d.recent, d.older} {
-		for _, chunk := range generation {
-			held += len(chunk)
-		}
-	}
-	if held > 2*(generationBytes+2*mostChunk) {
+	if held := d.recent.bytes.Len() + d.older.bytes.Len(); held > 2*(generationBytes+2*mostChunk) {
 		t.Errorf("it holds %d bytes", held)
+	}
+}
+
+func TestChunksInUseOutliveTheirGenerationIntact(t *testing.T) {
+	var d deflater
+	shared, noise, random := patchOf(0, 0, 20_000), make([]byte, generationBytes/7), rand.NewChaCha8([32]byte{})
+	for round := range 30 {
+		before := d.compressedBytes
+		wantSamePatch(t, d.append(protocol.AppendCompressedHeader(nil, len(shared)), shared), shared)
+		if round > 0 && d.compressedBytes != before {
+			t.Fatalf("in round %d, %d bytes were compressed again", round, d.compressedBytes-before)
+		}
+		_, _ = random.Read(noise)
+		d.append(nil, noise)
 	}
 }
 

@@ -44,6 +44,8 @@ type Config struct {
 	Alone bool
 	// HasPeers, if set, reports whether another node could take this one's clients.
 	HasPeers func() bool
+	// NoneReady, if set, reports that no other node has a copy. One that has none either keeps returning clients waiting.
+	NoneReady func() bool
 
 	patience patience
 	portable bool                 // read and write as on systems other than Linux
@@ -85,12 +87,8 @@ type Limits struct {
 	Loading int `json:"loading,omitempty"`
 	Waiting int `json:"waiting,omitempty"`
 
-	// A socket that sends faster than these is read more slowly. Each may be spent ten seconds ahead. All
-	// of a user's sockets together have eight times as much.
-	OpensPerSecond    int `json:"opens_per_second,omitempty"` // queries, not messages
-	WritesPerSecond   int `json:"writes_per_second,omitempty"`
-	TokensPerSecond   int `json:"tokens_per_second,omitempty"`
-	MessagesPerSecond int `json:"messages_per_second,omitempty"` // frames of any kind, and each 8 KiB of them
+	// WritesPerSecond is shared by the users who write more than their own 5 a second. Their sockets are read more slowly.
+	WritesPerSecond int `json:"writes_per_second,omitempty"`
 }
 
 func (l Limits) withDefaults() Limits {
@@ -100,12 +98,9 @@ func (l Limits) withDefaults() Limits {
 		Connections:      min(cmp.Or(l.Connections, files), files-max(files/10, min(files/2, 1024))),
 		SocketsPerUser:   cmp.Or(l.SocketsPerUser, 256),
 		SignedOutSockets: l.SignedOutSockets, Proxies: l.Proxies,
-		Loading:           cmp.Or(l.Loading, 32),
-		Waiting:           cmp.Or(l.Waiting, 16384),
-		OpensPerSecond:    cmp.Or(l.OpensPerSecond, 50),
-		WritesPerSecond:   cmp.Or(l.WritesPerSecond, 100),
-		TokensPerSecond:   cmp.Or(l.TokensPerSecond, 2),
-		MessagesPerSecond: cmp.Or(l.MessagesPerSecond, 200),
+		Loading:         cmp.Or(l.Loading, 32),
+		Waiting:         cmp.Or(l.Waiting, 16384),
+		WritesPerSecond: cmp.Or(l.WritesPerSecond, 800),
 	}
 }
 
@@ -138,13 +133,13 @@ const (
 	maxUnauthenticated = 4096     // connections that have not shown a token yet
 	maxQueries         = 10_000   // in one message
 	opsPerWrite        = 16       // that count as one more write against the rate
-	closesPerOpen      = 1000     // likewise
 	// Messages up to smallMessageBytes are always read. The larger ones of all unauthenticated connections may
 	// take largeMessageBytes, and those of all clients as much again; beyond that, their senders are told `overloaded`.
 	smallMessageBytes = 32 << 10
 	largeMessageBytes = 128 << 20
 	// A user whose large messages take more than modestUserBytes must leave half of that memory to the others.
 	modestUserBytes = protocol.MaxMessageBytes
+	mostUserBytes   = protocol.MaxHelloBytes + modestUserBytes
 	// maxEarlyMessages is how many may come between need_content and its answer.
 	maxEarlyMessages = 4 * protocol.MaxPendingWrites
 )

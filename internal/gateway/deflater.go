@@ -14,7 +14,7 @@ const (
 	leastChunk, mostChunk = 8 << 10, 64 << 10
 	chunkBits             = 13
 
-	deflateLevel    = 2
+	deflateLevel    = 1
 	generationBytes = 4 << 20 // the cache has two generations
 )
 
@@ -39,9 +39,7 @@ var gear = func() (table [256]uint64) {
 // One goroutine at a time may use it. Its zero value is ready.
 type deflater struct {
 	writer        *flate.Writer
-	scratch       bytes.Buffer
-	recent, older map[[sha256.Size]byte][]byte // by the hash of the plain chunk
-	recentBytes   int
+	recent, older generation
 
 	compressedBytes int64 // plain bytes that were not found in the cache
 }
@@ -65,26 +63,57 @@ func chunkLength(plain []byte) int {
 	return min(len(plain), mostChunk)
 }
 
+// compress returns bytes that are valid until the next call.
 func (d *deflater) compress(chunk []byte) []byte {
 	key := sha256.Sum256(chunk)
-	if deflated, ok := d.recent[key]; ok {
+	if deflated, ok := d.recent.find(key); ok {
 		return deflated
 	}
-	deflated, ok := d.older[key]
-	if !ok {
+	if d.recent.isFull() {
+		d.recent, d.older = d.older, d.recent
+		d.recent.reset()
+	}
+	start := d.recent.bytes.Len()
+	if deflated, ok := d.older.find(key); ok {
+		d.recent.bytes.Write(deflated)
+	} else {
 		if d.writer == nil {
 			d.writer, _ = flate.NewWriter(nil, deflateLevel) // it fails only for a bad level
 		}
-		d.scratch.Reset()
-		d.writer.Reset(&d.scratch)
+		d.writer.Reset(&d.recent.bytes)
 		_, _ = d.writer.Write(chunk) // a buffer takes everything
 		_ = d.writer.Flush()         // which ends on a whole byte
-		deflated = bytes.Clone(d.scratch.Bytes())
 		d.compressedBytes += int64(len(chunk))
 	}
-	if d.recent == nil || d.recentBytes >= generationBytes {
-		d.recent, d.older, d.recentBytes = map[[sha256.Size]byte][]byte{}, d.recent, 0
+	return d.recent.add(key, start)
+}
+
+// generation is half of the cache. Its chunks lie in one buffer, which is used again, so that they are never garbage.
+type generation struct {
+	bytes  bytes.Buffer
+	chunks map[[sha256.Size]byte][2]int // where each starts and ends, by the hash of the plain chunk
+}
+
+func (g *generation) find(key [sha256.Size]byte) (deflated []byte, ok bool) {
+	at, ok := g.chunks[key]
+	return g.bytes.Bytes()[at[0]:at[1]], ok
+}
+
+// add enters the chunk that has just been written, from start on.
+func (g *generation) add(key [sha256.Size]byte, start int) []byte {
+	if g.chunks == nil {
+		g.chunks = map[[sha256.Size]byte][2]int{}
 	}
-	d.recent[key], d.recentBytes = deflated, d.recentBytes+len(deflated)+2*sha256.Size
-	return deflated
+	g.chunks[key] = [2]int{start, g.bytes.Len()}
+	return g.bytes.Bytes()[start:]
+}
+
+// isFull leaves room for a chunk that does not compress.
+func (g *generation) isFull() bool {
+	return g.bytes.Len()+2*sha256.Size*len(g.chunks) > generationBytes-2*mostChunk
+}
+
+func (g *generation) reset() {
+	g.bytes.Reset()
+	clear(g.chunks)
 }

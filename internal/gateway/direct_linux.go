@@ -69,6 +69,15 @@ func readNow(fd uintptr, buffer []byte) (n int, ready bool) {
 	return max(n, 0), err != unix.EAGAIN
 }
 
+// peerHasClosed reports whether a connection has ended, with nothing left to read.
+func peerHasClosed(conn syscall.Conn) (closed bool) {
+	raw, err := conn.SyscallConn()
+	return err == nil && raw.Control(func(fd uintptr) {
+		n, _, err := unix.Recvfrom(int(fd), make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		closed = err == nil && n == 0 || err == unix.ECONNRESET
+	}) != nil || closed
+}
+
 // inputWaits reports whether the kernel has bytes that nobody has read.
 func (s *socket) inputWaits() bool {
 	unread := 0

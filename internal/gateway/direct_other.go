@@ -11,7 +11,8 @@ import (
 func (*socket) roundTrip() (time.Duration, bool) { return 0, false }
 func (*socket) acknowledged() bool               { return false }
 
-func (*socket) inputWaits() bool { return false }
+func (*socket) inputWaits() bool      { return false }
+func peerHasClosed(syscall.Conn) bool { return false }
 
 // prepare returns nil, so that goroutines read and write every connection, and the rest of this file is never called.
 func prepare(syscall.Conn) syscall.RawConn { return nil }

@@ -93,22 +93,22 @@ func (s *Server) askToMove(c *session) {
 }
 
 // SetUnfit says why other nodes would serve clients better than this one, or with "" that they would not. An unfit node
-// is not ready, takes no clients, and asks those that it has to move. It serves them until they have, so a client with
-// nowhere to go loses nothing. One goroutine at a time may call it.
-func (s *Server) SetUnfit(reason string) {
-	was := s.Unfit()
+// is not ready, and takes no clients. With handOver it also asks those that it has to move. It serves them until they
+// have, so a client with nowhere to go loses nothing. One goroutine at a time may call it.
+func (s *Server) SetUnfit(reason string, handOver bool) {
 	s.unfit.Store(&reason)
-	switch {
-	case was == "" && reason != "":
+	switch evacuating := s.stopEvacuating != nil; {
+	case handOver && !evacuating:
 		span := unfitSpan
-		if s.cfg.Engine.State().Overloaded {
+		if state := s.cfg.Engine.State(); state.Overloaded && !state.Stuck {
 			span = overloadedSpan
 		}
 		var ctx context.Context
 		ctx, s.stopEvacuating = context.WithCancel(s.ctx)
 		go s.evacuate(ctx, span)
-	case was != "" && reason == "":
+	case !handOver && evacuating:
 		s.stopEvacuating()
+		s.stopEvacuating = nil
 	}
 }
 

@@ -32,7 +32,9 @@ type State struct {
 	Behind   time.Duration
 	// Overloaded says that it is far behind for want of time, and not because Postgres or the log has stalled.
 	Overloaded bool
-	Opening    int // views that are waiting to be opened, but for the costly ones
+	// Stuck says that it has lately had no tick, or has finished none of the tasks that are overdue.
+	Stuck   bool
+	Opening int // views that are waiting to be opened, but for the costly ones
 }
 
 // Arrival is a client whose token and id were checked, and whose version the engine has reached.

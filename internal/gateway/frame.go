@@ -27,7 +27,7 @@ type frames struct {
 // Buffers are pooled by size, each twice the last, so that none has to grow, and a small frame does not pin a large one.
 const leastFrameBytes = 512
 
-var framePools [10]sync.Pool
+var framePools [14]sync.Pool // up to 4 MiB, which holds nearly any first load
 
 // sizeClass returns the first pool whose buffers have so much room.
 func sizeClass(room int) int { return bits.Len(uint(room-1) / leastFrameBytes) }
@@ -110,4 +110,15 @@ func appendHeartbeat(dst []byte, beat *protocol.Beat) []byte {
 // it for each. The id is digits, letters and a dash.
 func schemaFrame(m *protocol.Schema) []byte {
 	return slices.Concat([]byte(`{"type":"schema","schema_id":"`+m.ID+`","schema":`), m.Schema, []byte("}"))
+}
+
+// welcomeFrame keeps the schema from the encoder for the same reason.
+func welcomeFrame(w protocol.Welcome) []byte {
+	schema := w.Schema
+	w.Schema = nil
+	text, _ := protocol.Marshal(&w) // it holds no raw JSON
+	if len(schema) == 0 {
+		return text
+	}
+	return slices.Concat(text[:len(text)-1], []byte(`,"schema":`), schema, []byte("}"))
 }

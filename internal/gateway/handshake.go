@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"encoding/json"
 	"io"
+	"time"
 
 	"github.com/gobwas/ws"
 
 	"github.com/levada-sync/levada/internal/auth"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/sched"
+	"github.com/levada-sync/levada/protocol"
 )
 
 const (
@@ -23,73 +27,169 @@ const (
 var errSkimmedEnough = overloaded(fullRetry, "this node is reading many hellos with no good token; "+
 	"to be spared the wait, send the token before any list or object")
 
-// handshake bounds what a hello can cost the node before its token has been checked.
+// handshake reads a socket's hello, and bounds what that can cost the node before its token has been checked.
 //
 // A hello may be 16 MiB long, and anybody can send one. So the node looks for the token in the first few kilobytes, and
 // if it finds a good one, charges the rest to that user. A hello whose token comes late, or never, must be decoded
 // whole. Those hellos share one rate limit, and one that turns out to be good is refunded, so only bad ones use it up.
 type handshake struct {
-	looked  bool // the search for an early token is over
-	frames  uint8
-	charged int32 // bytes that have been charged to the user
-	skimmed int32 // bytes that have been charged to the shared rate limit
+	*credentials
+	reader     *reader
+	earlyHello protocol.EarlyHello // from the upgrade request, until it has been read
+	// register is called once the token is good. It gives the reader's meter its user, or turns the socket away.
+	register func() *protocol.Error
+
+	looked bool // the search for an early token is over
+	frames int  // the short ones so far
+	hadOne bool // a prepare message has been read
 }
 
-func (g *handshake) allows(frame ws.Header) bool {
+func (h *handshake) allows(frame ws.Header) bool {
 	if frame.Length < shortFrameBytes {
-		g.frames++
+		h.frames++
 	}
-	return g.frames <= shortFrames
+	return h.frames <= shortFrames
+}
+
+func (h *handshake) authenticated() bool { return h.reader.handshake == nil }
+
+// readHello reads a hello, or if the socket has had none, a prepare message, which has the same fields.
+func (h *handshake) readHello() (hello *protocol.Hello, preparing bool, err error) {
+	text, err := h.helloText()
+	if err != nil {
+		return nil, false, err
+	}
+	skimmed, err := h.payToSkim(text)
+	if err != nil {
+		return nil, false, err
+	}
+	// Decoded JSON can be many times its text, so a large hello is only skimmed until its token has been checked.
+	var first struct {
+		Type string
+		protocol.Hello
+	}
+	var head helloHead
+	large, input := len(text) > smallMessageBytes, &h.reader.input
+	if large {
+		err = h.server.decode(input, text, &head)
+	} else {
+		err = h.server.decode(input, text, &first)
+		head = helloHead{first.Type, first.Token, first.Protocol, make([]struct{}, len(first.Queries))}
+	}
+	preparing = head.Type == "prepare" && !h.hadOne
+	if err := head.check(head.Type == "hello" || preparing, err); err != nil {
+		return nil, false, err
+	}
+	if h.hadOne {
+		err = h.renew(input.socket.ctx, head.Token, func(query.Values) {})
+	} else if !h.authenticated() {
+		if err = h.authenticate(head.Token, len(text)); err == nil {
+			h.server.pools.skimming.borrow(-float64(skimmed))
+		}
+	}
+	if h.hadOne = true; err != nil {
+		return nil, false, err
+	}
+	if !h.reader.meter.payToRead(time.Duration(len(head.Queries)) * sched.OpenPrice) {
+		return nil, false, errGone
+	}
+	if large {
+		if err := h.server.decode(input, text, &first); err != nil {
+			return nil, false, protocol.Errorf(protocol.BadMessage, "hello message: %.200s", err)
+		}
+	}
+	return &first.Hello, preparing, h.identify(first.Client)
+}
+
+// helloHead is what is read of a hello before its token is trusted.
+type helloHead struct {
+	Type, Token string
+	Protocol    int
+	Queries     []struct{}
+}
+
+// check takes the error of decoding, since a hello of another protocol may fail to decode and must be told why.
+func (head *helloHead) check(isHello bool, err error) error {
+	switch {
+	case err == errGone:
+		return err
+	case isHello && head.Protocol != protocol.Version && (err == nil || head.Protocol != 0):
+		return protocol.Errorf(protocol.OldProtocol, "this node speaks protocol %d", protocol.Version)
+	case err != nil:
+		return protocol.Errorf(protocol.BadMessage, "the first message must be a hello: %.200s", err)
+	case !isHello:
+		return protocol.Errorf(protocol.BadMessage, "the first message must be a hello")
+	case len(head.Queries) > maxQueries:
+		return errTooManyQueries
+	}
+	return nil
+}
+
+// helloText takes the hello from the upgrade request if that had one, and otherwise waits for the next message.
+func (h *handshake) helloText() ([]byte, error) {
+	h.reader.input.deadline = time.Now().Add(h.server.cfg.patience.hello)
+	if h.earlyHello == "" {
+		return h.reader.nextText(protocol.MaxHelloBytes)
+	}
+	text, err := h.earlyHello.Text()
+	if h.earlyHello = ""; err != nil {
+		return nil, protocol.Errorf(protocol.BadMessage, "the hello in the upgrade request cannot be read: %v", err)
+	}
+	h.server.counters.earlyHellos.Add(1)
+	return text, h.reader.countText(text)
 }
 
 // lookForToken takes the start of a hello, and is given more of it for as long as that may yet hold an early token.
-func (c *session) lookForToken(text []byte, whole bool) error {
+func (h *handshake) lookForToken(text []byte, whole bool) error {
 	token, cut := earlyToken(text)
-	c.handshake.looked = whole || !cut
+	h.looked = whole || !cut
 	if token != "" {
-		return c.authenticate(token, len(text))
-	} else if c.handshake.looked && c.server.skimmed.charge(0, false) > 0 {
-		return c.refuseSlowly()
+		return h.authenticate(token, len(text))
+	} else if h.looked && h.server.pools.skimming.borrow(0) > 0 {
+		return h.refuseSlowly()
 	}
 	return nil
+}
+
+// payToSkim charges the shared rate for a hello with no early token, and returns how many bytes that was for.
+// A short hello costs less than its connection did.
+func (h *handshake) payToSkim(text []byte) (skimmed int, err error) {
+	if len(text) > messageUnit && !h.authenticated() && !h.looked {
+		err = h.lookForToken(text, true)
+	}
+	switch pool := &h.server.pools.skimming; {
+	case err != nil || len(text) <= messageUnit || h.authenticated():
+		return 0, err
+	case pool.borrow(0) > 0:
+		return 0, h.refuseSlowly()
+	default:
+		pool.borrow(float64(len(text)))
+		return len(text), nil
+	}
 }
 
 // refuseSlowly waits before it refuses, so that an attacker who would try again at once needs a further connection.
-func (c *session) refuseSlowly() error {
-	c.input.rest(c.server.cfg.patience.unauthenticated / 2)
+func (h *handshake) refuseSlowly() error {
+	pause(h.reader.input.socket.ctx, h.server.cfg.patience.unauthenticated/2)
 	return errSkimmedEnough
 }
 
-// payForHello comes before any of it is decoded. A short one costs less than its connection did.
-func (c *session) payForHello(text []byte) error {
-	if len(text) <= messageUnit {
-		c.handshake.looked = true
-		return nil
+// authenticate checks the token, and charges its user for so many bytes that came before the user was known.
+func (h *handshake) authenticate(token string, bytes int) error {
+	r := h.reader
+	if err := h.accept(r.input.socket.ctx, token); err != nil {
+		return err
 	}
-	if !c.handshake.looked {
-		if err := c.lookForToken(text, true); err != nil {
-			return err
-		}
+	if err := h.register(); err != nil {
+		return err
 	}
-	if c.userRates != nil {
-		return c.chargeHello(len(text))
-	}
-	if c.server.skimmed.charge(len(text), false) > 0 {
-		return c.refuseSlowly()
-	}
-	c.handshake.skimmed = int32(len(text))
-	return nil
-}
-
-// chargeHello charges the user for what is new of a hello that is now known to be this long.
-func (c *session) chargeHello(length int) error {
-	more := length - int(c.handshake.charged)
-	if more == 0 {
-		return nil
-	}
-	c.handshake.charged = int32(length)
-	if wait := c.chargeBytes(more, false); wait > 0 {
-		return overloaded(max(wait, fullRetry), "this user has sent more than its share of what the node can read")
+	r.handshake = nil
+	h.server.connLimiter.markAuthenticated(tcpOf(r.input.socket.conn))
+	switch {
+	case !r.share.moveTo(&h.server.clientBytes, &r.meter.user.large):
+		return errNoMemory()
+	case !r.meter.payToRead(time.Duration(bytes) * sched.DecodePrice):
+		return errGone
 	}
 	return nil
 }

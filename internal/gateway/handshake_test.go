@@ -25,7 +25,7 @@ func (r *rig) greetWithTokenLast(token string, bytes int) *peer {
 
 func TestOnlyBadHellosUseUpWhatStrangersMayHaveDecoded(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
-		r.skimmed.cost *= 100_000 // so that nothing is forgiven meanwhile
+		r.pools.skimming.rate = rate{perSecond: 10, burst: 10} // so that nothing is forgiven meanwhile
 		for range 3 {
 			expect[*protocol.Welcome](r.greetWithTokenLast(helloOf(1).Token, 100<<10))
 			receive(t, r.joins).Loaded()
@@ -61,15 +61,17 @@ func TestAHelloThatHidesItsTokenIsKnownByItsFirstBytes(t *testing.T) {
 }
 
 func TestAStrangerCannotPingWithoutEnd(t *testing.T) {
-	p := newRig(t).dial()
-	p.sendBytes(bytes.Repeat(masked(ws.NewPingFrame(nil)), 10*shortFrames))
-	pongs := 0
-	for p.frame().Header.OpCode == ws.OpPong {
-		pongs++
-	}
-	if pongs != shortFrames {
-		t.Errorf("it had %d pongs", pongs)
-	}
+	simulated(t, func(t *testing.T, r *rig) {
+		p := r.dial()
+		p.sendBytes(bytes.Repeat(masked(ws.NewPingFrame(nil)), 10*shortFrames))
+		pongs := 0
+		for p.frame().Header.OpCode == ws.OpPong {
+			pongs++
+		}
+		if pongs != shortFrames {
+			t.Errorf("it had %d pongs", pongs)
+		}
+	})
 }
 
 func TestOnlyATokenNearTheStartIsFoundEarly(t *testing.T) {

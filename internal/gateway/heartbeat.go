@@ -6,6 +6,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -18,11 +19,14 @@ const (
 	farBehind = 2 * time.Second
 	// quickHeartbeats is how many heartbeats follow a patch, or a message of the client's, at the short interval. A client
 	// whose rows change is hurt most by a dead node, and one that is idle would cost most to reassure.
-	quickHeartbeats = 4
+	quickHeartbeats = 3
+	// An idle socket gets a heartbeat after idleRounds, which are 3 s, and an active one after quickRounds. The client of an
+	// active socket looks for another node after two thirds of the longer time, which leaves a late frame 600 ms.
+	idleRounds, quickRounds = 15, 7
 
 	// A node whose frames leave lateAfter too late is about to be taken for dead by its active clients. It counts as
 	// late for lateFor afterwards, which is the time that it needs to reach them all again.
-	lateAfter = 750 * time.Millisecond
+	lateAfter = 600 * time.Millisecond
 	lateFor   = 2 * time.Second
 )
 
@@ -54,8 +58,9 @@ type heartbeatPlan struct {
 }
 
 func newHeartbeatPlan(cfg Config) heartbeatPlan {
-	round := min(cfg.Beat/roundSlices, longestRound)
-	plan := heartbeatPlan{round: round, quick: int32(cfg.Beat / round / 3), idle: int32(cfg.Beat / round)}
+	round := min(cfg.Beat/idleRounds, longestRound)
+	idle := int32(cfg.Beat / round)
+	plan := heartbeatPlan{round: round, quick: idle * quickRounds / idleRounds, idle: idle}
 	if cfg.Alone {
 		plan.quick = plan.idle
 	}
@@ -77,13 +82,13 @@ type heartbeat struct {
 	patched   bool  // until its first patch a client is patient, so a long queue of arrivals needs few heartbeats
 }
 
-// promise restarts the wait for the next heartbeat, as a frame has been queued. The caller holds the socket's lock.
+// promise notes how long the silence after a frame that has been queued may be. That counts from when a sender takes the
+// frame, since until then the client is still waiting. The caller holds the socket's lock.
 func (s *socket) promise(idle bool) {
 	s.heartbeat.rounds = s.outbox.heartbeats.quick
 	if idle || !s.heartbeat.patched {
 		s.heartbeat.rounds = s.outbox.heartbeats.idle
 	}
-	s.roundsLeft.Store(s.heartbeat.rounds)
 }
 
 // heard notes a message from the client, which now expects some frame within the short interval.
@@ -98,15 +103,29 @@ func (s *socket) heard() {
 }
 
 // sendHeartbeat takes whether the socket's input is being read. If it is not, the client may have sent something that
-// has not been heard, and so must not be taken for idle.
-func (s *socket) sendHeartbeat(behind time.Duration, listening bool) {
+// has not been heard, and so must not be taken for idle. It reports whether a heartbeat was needed.
+//
+// The client of an active socket is about to look for another node, so its frame passes a burst. If that is a frame of
+// the burst itself, it serves as the heartbeat.
+func (s *socket) sendHeartbeat(behind time.Duration, listening bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	urgency := idle
+	if s.heartbeat.rounds < s.outbox.heartbeats.idle {
+		urgency = prompt
+	}
+	if s.queued != nil && behind <= farBehind {
+		s.priority = min(s.priority, urgency)
+		s.settle()
+		return false
+	}
 	beat := protocol.Beat{BehindMS: behind.Milliseconds(), Idle: s.heartbeat.quickLeft == 0 && listening}
 	s.heartbeat.quickLeft -= min(s.heartbeat.quickLeft, 1)
 	var buffer [64]byte
-	s.sendLocked(ws.OpText, appendHeartbeat(buffer[:0], &beat), idle)
+	s.sendLocked(ws.OpText, appendHeartbeat(buffer[:0], &beat), urgency)
 	s.promise(beat.Idle)
+	s.roundsLeft.Store(s.heartbeat.rounds)
+	return true
 }
 
 // runHeartbeats sends heartbeats, and closes sockets whose tokens have expired. A timer for each socket would do too,
@@ -137,13 +156,17 @@ func (s *Server) runHeartbeats() {
 			s.outbox.cpu.noteWake(now)
 			toAll := behind > farBehind && round%int(plan.idle) == slice
 			beats := 0
-			for _, c := range all[len(all)*slice/roundSlices : len(all)*(slice+1)/roundSlices] {
+			sessions := all[len(all)*slice/roundSlices : len(all)*(slice+1)/roundSlices]
+			for i, c := range sessions {
+				const ahead, lines = 6, 4 // each session is in memory that nothing has read lately
+				mapped.Prefetch(sessions[min(i+ahead, len(sessions)-1)], lines)
 				c.socket.offerAgain()
-				if now.UnixMilli() >= c.expires.Load() {
+				if c.credentials.expired(now) {
 					c.socket.close(errTokenExpired)
 				} else if (c.socket.roundsLeft.Add(-1) <= 0 || toAll) && !c.socket.Busy() && !c.isUnserved() {
-					c.socket.sendHeartbeat(behind, c.input.doing.Load() == listening)
-					beats++
+					if c.socket.sendHeartbeat(behind, c.reader.input.doing.Load() == listening) {
+						beats++
+					}
 				}
 			}
 			s.counters.beats.Add(int64(beats))

@@ -3,11 +3,9 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"errors"
 	"sync"
 	"time"
 
-	"github.com/levada-sync/levada/internal/auth"
 	"github.com/levada-sync/levada/internal/group"
 	"github.com/levada-sync/levada/internal/record"
 	"github.com/levada-sync/levada/protocol"
@@ -15,46 +13,55 @@ import (
 
 var errTooManyQueries = protocol.Errorf(protocol.TooLarge, "a message may have %d queries", maxQueries)
 
-// arrive takes a client from its upgrade into the engine. Whatever waits on the client, the log or a database comes
-// before the client's turn to load, so that a turn is spent on the engine alone.
-func (c *session) arrive() error {
+// arrival takes a client from its hello into the engine, and is then of no more use. Whatever waits on the client, the log
+// or a database comes before the client's turn to load, so that a turn is spent on the engine alone.
+type arrival struct {
+	*credentials
+	socket *socket
+	reader *reader
+	serial uint64
+
+	prepared     *preparation  // nil unless the socket began with a prepare message
+	announced    string        // the id of the welcome's schema
+	verification *verification // nil unless the client has given a brief content
+	group        Group         // once it has joined
+}
+
+// run also returns the messages that came too early to be handled.
+func (c *arrival) run(h *handshake) (early []message, err error) {
 	if c.server.cfg.Engine.State().Overloaded { // before its hello costs anything
-		return c.server.refuseOverloaded()
+		return nil, c.server.refuseOverloaded()
 	}
 	if reason := c.server.Unfit(); reason != "" {
-		return c.server.redirect(unavailable("this node is not ready: %s", reason))
+		return nil, c.server.redirect(unavailable("this node is not ready: %s", reason))
 	}
-	hello, preparing, err := c.readHello()
+	hello, preparing, err := h.readHello()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := c.server.steer(hello); err != nil {
-		return err
+		return nil, err
 	}
+	defer func() {
+		if c.prepared != nil && c.group == nil {
+			c.prepared.release()
+		}
+	}()
 	if preparing {
 		if err := c.prepare(hello); err != nil {
-			return err
+			return nil, err
 		}
-		c.share.release()
-		c.handshake = handshake{looked: true}
-		if hello, _, err = c.readHello(); err != nil {
-			return err
+		c.reader.share.release()
+		if hello, _, err = h.readHello(); err != nil {
+			return nil, err
 		}
 	}
 	r, err := c.load(hello)
-	if err != nil {
-		return err
-	}
-	for _, m := range r.early {
-		if err := c.handle(m.text, m.heard); err != nil {
-			return err
-		}
-	}
-	return nil
+	return r.early, err
 }
 
 // load welcomes a client and joins it to the engine: in its turn, unless it has had that for a prepare message.
-func (c *session) load(hello *protocol.Hello) (resumption, error) {
+func (c *arrival) load(hello *protocol.Hello) (resumption, error) {
 	prepared := c.prepared.covers(hello)
 	if !prepared {
 		if err := c.server.admission.enter(); err != nil {
@@ -85,13 +92,13 @@ func (c *session) load(hello *protocol.Hello) (resumption, error) {
 	if refusal != nil {
 		return resumption{}, refusal
 	}
-	defer func() { <-c.userRates.joining }()
+	defer func() { <-c.reader.meter.user.joining }()
 	defer stepAside()
 	r, err := c.resume(hello, node, stepAside)
 	if err != nil {
 		return r, err
 	}
-	stopReadAhead := c.input.startReadAhead(c.server.cfg.patience.readAheadGap)
+	stopReadAhead := c.reader.input.startReadAhead(c.server.cfg.patience.readAheadGap)
 	loaded, refusal := c.server.admission.takeTurn(line)
 	stopReadAhead()
 	stepAside()
@@ -103,172 +110,38 @@ func (c *session) load(hello *protocol.Hello) (resumption, error) {
 
 // approach takes one of the user's places for joining, and then a place near the front of the admission queue, which
 // stepAside gives back.
-func (c *session) approach(line context.Context) (stepAside func(), refusal *protocol.Error) {
-	defer c.input.startReadAhead(c.server.cfg.patience.readAheadGap)()
+func (c *arrival) approach(line context.Context) (stepAside func(), refusal *protocol.Error) {
+	defer c.reader.input.startReadAhead(c.server.cfg.patience.readAheadGap)()
 	a := c.server.admission
 	a.behindOwn.Add(1)
 	select {
-	case c.userRates.joining <- struct{}{}:
+	case c.reader.meter.user.joining <- struct{}{}:
 		a.behindOwn.Add(-1)
 	case <-line.Done():
 		a.behindOwn.Add(-1)
 		return nil, a.refusal()
 	}
 	if a.front.Acquire(line, 1) != nil {
-		<-c.userRates.joining
+		<-c.reader.meter.user.joining
 		return nil, a.refusal()
 	}
 	return sync.OnceFunc(func() { a.front.Release(1) }), nil
-}
-
-// readHello reads a hello, or if the socket has had none, a prepare message, which has the same fields.
-func (c *session) readHello() (hello *protocol.Hello, preparing bool, err error) {
-	c.input.deadline = time.Now().Add(c.server.cfg.patience.hello)
-	text, err := c.helloText()
-	if err != nil {
-		return nil, false, err
-	}
-	// Decoded JSON can be many times its text, so a large hello is only skimmed until its token has been checked.
-	var first struct {
-		Type string
-		protocol.Hello
-	}
-	var head struct {
-		Type, Token string
-		Protocol    int
-		Queries     []struct{}
-	}
-	large := len(text) > smallMessageBytes
-	if err := c.payForHello(text); err != nil {
-		return nil, false, err
-	}
-	if large {
-		err = c.decode(text, &head)
-	} else {
-		err = c.decode(text, &first)
-		head.Type, head.Token, head.Protocol = first.Type, first.Token, first.Protocol
-		head.Queries = make([]struct{}, len(first.Queries))
-	}
-	preparing = head.Type == "prepare" && c.prepared == nil
-	isHello := head.Type == "hello" || preparing
-	switch {
-	case err == errGone:
-		return nil, false, err
-	case isHello && head.Protocol != protocol.Version && (err == nil || head.Protocol != 0):
-		return nil, false, protocol.Errorf(protocol.OldProtocol, "this node speaks protocol %d", protocol.Version)
-	case err != nil:
-		return nil, false, protocol.Errorf(protocol.BadMessage, "the first message must be a hello: %.200s", err)
-	case !isHello:
-		return nil, false, protocol.Errorf(protocol.BadMessage, "the first message must be a hello")
-	case len(head.Queries) > maxQueries:
-		return nil, false, errTooManyQueries
-	}
-	if c.userRates == nil {
-		if err := c.authenticate(head.Token, len(text)); err != nil {
-			return nil, false, err
-		}
-		c.server.skimmed.refund(int(c.handshake.skimmed))
-	} else if c.prepared != nil {
-		if err := c.reauthenticate(head.Token); err != nil {
-			return nil, false, err
-		}
-	}
-	if large {
-		if !c.throttle(messages, len(text)/messageUnit) {
-			return nil, false, errGone
-		}
-		if err := c.decode(text, &first); err != nil {
-			return nil, false, protocol.Errorf(protocol.BadMessage, "hello message: %.200s", err)
-		}
-	}
-	return &first.Hello, preparing, c.identify(&first.Hello)
-}
-
-// helloText takes the hello from the upgrade request if that had one, and otherwise waits for the next message.
-func (c *session) helloText() ([]byte, error) {
-	if c.earlyHello == "" {
-		return c.nextText(protocol.MaxHelloBytes)
-	}
-	text, err := c.earlyHello.Text()
-	if c.earlyHello = ""; err != nil {
-		return nil, protocol.Errorf(protocol.BadMessage, "the hello in the upgrade request cannot be read: %v", err)
-	}
-	c.server.counters.earlyHellos.Add(1)
-	return text, c.countText(text)
-}
-
-// decode reads one small hello at a time, and one large. Go shares its cores equally among goroutines that can run, so
-// thousands of hellos at once would leave the engine a thousandth. It passes over one whose client has given up
-// meanwhile, or a node that fell behind would spend all its time on those.
-func (c *session) decode(text []byte, into any) error {
-	turn := &c.server.smallHello
-	if len(text) > smallMessageBytes {
-		turn = &c.server.largeHello
-	}
-	turn.Lock()
-	defer turn.Unlock()
-	if c.input.hungUp() {
-		return errGone
-	}
-	return protocol.Decode(text, into)
-}
-
-func (c *session) authenticate(token string, helloBytes int) (err error) {
-	if c.who, err = c.verify(token); err != nil {
-		return err
-	}
-	c.expires.Store(c.who.Expires.UnixMilli())
-	if err := c.server.sessions.add(c, c.account()); err != nil {
-		return err
-	}
-	c.server.connLimiter.markAuthenticated(tcpOf(c.socket.conn))
-	if err := c.chargeHello(helloBytes); err != nil {
-		return err
-	}
-	if !c.share.moveTo(&c.server.clientBytes, &c.userRates.large) {
-		return errNoMemory()
-	}
-	return nil
-}
-
-// reauthenticate takes the token of a hello that follows a prepare message. It may be a fresher one.
-func (c *session) reauthenticate(token string) error {
-	who, err := c.verifySameUser(token)
-	if err == nil {
-		c.who = who
-		c.expires.Store(who.Expires.UnixMilli())
-	}
-	return err
-}
-
-func (c *session) identify(hello *protocol.Hello) (err error) {
-	secret := c.server.cfg.Secret()
-	if secret == nil {
-		return errNotReady
-	}
-	if c.client = hello.Client; c.client == "" {
-		c.client = auth.IssueClient(secret, c.who.User, time.Now())
-	}
-	switch c.issued, err = auth.CheckClient(secret, c.who.User, c.client); {
-	case errors.Is(err, auth.ErrForeignClient):
-		return protocol.Errorf(protocol.ClientExpired, "%v", err)
-	case err != nil:
-		return protocol.Errorf(protocol.WrongUser, "%v", err)
-	}
-	return nil
 }
 
 var errNotReady = unavailable("this node is not ready")
 
 // reach waits until the node can serve a replica at that position. It takes a replica back only if Postgres says that
 // the position is in another epoch, or was lost.
-func (c *session) reach(at protocol.Position) (*standing, error) {
+func (c *arrival) reach(at protocol.Position) (*standing, error) {
 	cfg := &c.server.cfg
-	deadline := time.Now().Add(cfg.patience.version)
+	began := time.Now()
+	deadline := began.Add(cfg.patience.version)
 	for gap := 2 * time.Millisecond; ; gap = min(2*gap, 100*time.Millisecond) {
 		node := &standing{State: cfg.Engine.State(), history: cfg.History()}
 		switch {
 		case node.Renewing: // each refusal would double the client's back-off
+		case !node.Ready && at.Epoch != "" && time.Since(began) < cfg.patience.line && cfg.NoneReady != nil && cfg.NoneReady():
+			// It would only upload its hello to one node after another.
 		case !node.Ready:
 			return nil, errNotReady
 		case at.Epoch == "", at.Epoch == node.Epoch.ID && at.Version <= node.Version:
@@ -293,7 +166,7 @@ func (c *session) reach(at protocol.Position) (*standing, error) {
 	}
 }
 
-func (c *session) welcome(hello *protocol.Hello, node *standing) {
+func (c *arrival) welcome(hello *protocol.Hello, node *standing) {
 	cfg, state, plan := &c.server.cfg, &node.State, c.server.outbox.heartbeats
 	w := &protocol.Welcome{
 		Client: c.client, Epoch: state.Epoch.ID, History: node.historyName(), Rewound: node.rewound,
@@ -308,7 +181,7 @@ func (c *session) welcome(hello *protocol.Hello, node *standing) {
 }
 
 // join calls endTurn when the client has been loaded, or will not be.
-func (c *session) join(hello *protocol.Hello, node *standing, r resumption, endTurn func()) error {
+func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endTurn func()) error {
 	loaded := endTurn
 	if p := c.prepared; p != nil {
 		loaded = func() { endTurn(); go p.release() } // the real group holds the views from then on
@@ -318,38 +191,41 @@ func (c *session) join(hello *protocol.Hello, node *standing, r resumption, endT
 			loaded()
 		}
 	}()
-	if c.socket.isClosed() || c.input.hungUp() {
+	if c.socket.isClosed() || c.reader.input.hungUp() {
 		return errGone
 	}
-	defer c.input.startReadAhead(c.server.cfg.patience.readAheadGap)()
+	defer c.reader.input.startReadAhead(c.server.cfg.patience.readAheadGap)()
 	if c.server.cfg.Expired != nil && hello.Settled > 0 && !c.who.SignedOut {
-		c.socket.confirm = c.confirmLedgerBehind
+		c.socket.confirm = confirmLedgerBehind(c.socket, c.credentials)
 	}
 	if c.server.cfg.History() != node.history {
 		return unavailable("this node's copy or its Postgres has changed since the welcome")
 	}
 	c.socket.deflate = hello.Deflate && !c.server.cfg.NoCompression
-	if c.share.charged() > 0 {
+	if c.reader.share.charged() > 0 {
 		// The engine keeps what the client has said of its replica until the first patch, which may be half a minute away.
-		c.socket.releaseHello = c.share.handOver()
+		c.socket.releaseHello = c.reader.share.handOver()
 	}
 	at := hello.Position
 	if node.rewound {
 		at.Epoch = "" // so that the group does not wait for a version that may never come
+	}
+	var socket group.Socket = c.socket
+	if c.verification != nil {
+		socket = c.verification
 	}
 	joined, refusal := c.server.cfg.Engine.Join(Arrival{
 		Epoch: node.Epoch.ID, Client: c.client, User: c.account(), Claims: c.who.Claims,
 		Position: at, Held: r.held, Churn: r.churn,
 		Settled: hello.Settled, Queries: hello.Queries,
 		Schema: hello.Schema, Announced: c.announced,
-		Socket: &c.socket, Record: c.recorder(record.NextFence(r.fence, time.Now())), Loaded: loaded,
+		Socket: socket, Record: c.recorder(record.NextFence(r.fence, time.Now())), Loaded: loaded,
 		Gone: c.socket.ctx.Done(), Serial: c.serial,
 	})
 	if refusal != nil {
 		return refusal
 	}
 	c.group = joined
-	c.joined.Store(true)
 	if c.prepared == nil {
 		c.server.sessions.countJoin(c.account())
 	}
@@ -358,19 +234,20 @@ func (c *session) join(hello *protocol.Hello, node *standing, r resumption, endT
 
 // confirmLedgerBehind keeps a collected ledger row from passing for a restore, after which the client would send its
 // pending writes again. The copy cannot tell the two apart.
-func (c *session) confirmLedgerBehind(behind *protocol.Error) {
-	c.socket.close(cmp.Or(c.server.cfg.Expired(c.socket.ctx, c.who.User, c.client, c.issued), behind))
+func confirmLedgerBehind(s *socket, c *credentials) func(behind *protocol.Error) {
+	expired, user, client, issued := c.server.cfg.Expired, c.who.User, c.client, c.issued
+	return func(behind *protocol.Error) { s.close(cmp.Or(expired(s.ctx, user, client, issued), behind)) }
 }
 
-func (c *session) recorder(fence record.Fence) func(*group.Record) {
-	records := c.records()
+func (c *arrival) recorder(fence record.Fence) func(*group.Record) {
+	records, socket := c.records(), c.socket
 	if records == nil {
 		return func(*group.Record) {}
 	}
 	return func(r *group.Record) {
 		records.Put(r, fence, func() {
-			if !c.isUnserved() { // any frame counts as a heartbeat
-				c.socket.Send(&protocol.Stored{Step: r.Position.Step})
+			if !socket.isUnserved() { // any frame counts as a heartbeat
+				socket.Send(&protocol.Stored{Step: r.Position.Step})
 			}
 		})
 	}

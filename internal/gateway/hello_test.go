@@ -8,7 +8,10 @@ import (
 	"errors"
 	"net/url"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -73,7 +76,7 @@ func contentOf(letters string) protocol.Content {
 	for _, letter := range []byte(letters) {
 		fingerprints = append(fingerprints, protocol.Fingerprint("note", []byte{letter}))
 	}
-	return protocol.NewContent(fingerprints)
+	return protocol.NewContent(fingerprints, false)
 }
 
 func (g *joined) expectContent(t *testing.T, letters string) {
@@ -90,24 +93,25 @@ func (g *joined) expectContent(t *testing.T, letters string) {
 }
 
 func TestANewClientIsWelcomedAndKnownAgain(t *testing.T) {
-	r := newRig(t)
-	hello := helloOf(7)
-	hello.Queries = []protocol.Query{crowdQuery}
-	p := r.greet(hello)
-	welcome, g := expect[*protocol.Welcome](p), receive(t, r.joins)
-	if welcome.Epoch != testEpoch || welcome.Schema == nil || welcome.GraceMS != 30_000 {
-		t.Errorf("welcomed with %+v", welcome)
-	}
-	if g.Client != welcome.Client || g.User != "7" || g.Held != nil || len(g.Queries) != 1 || g.Epoch != testEpoch {
-		t.Errorf("joined as %+v", g.Arrival)
-	}
-	p.Close()
-	receive(t, g.left)
+	simulated(t, func(t *testing.T, r *rig) {
+		hello := helloOf(7)
+		hello.Queries = []protocol.Query{crowdQuery}
+		p := r.greet(hello)
+		welcome, g := expect[*protocol.Welcome](p), receive(t, r.joins)
+		if welcome.Epoch != testEpoch || welcome.Schema == nil || welcome.GraceMS != 30_000 {
+			t.Errorf("welcomed with %+v", welcome)
+		}
+		if g.Client != welcome.Client || g.User != "7" || g.Held != nil || len(g.Queries) != 1 || g.Epoch != testEpoch {
+			t.Errorf("joined as %+v", g.Arrival)
+		}
+		p.Close()
+		receive(t, g.left)
 
-	hello.Client, hello.Schema = welcome.Client, welcome.SchemaID
-	if again := expect[*protocol.Welcome](r.greet(hello)); again.Client != welcome.Client || again.Schema != nil {
-		t.Errorf("welcomed again with %+v", again)
-	}
+		hello.Client, hello.Schema = welcome.Client, welcome.SchemaID
+		if again := expect[*protocol.Welcome](r.greet(hello)); again.Client != welcome.Client || again.Schema != nil {
+			t.Errorf("welcomed again with %+v", again)
+		}
+	})
 }
 
 func TestHellosThatAreTurnedAway(t *testing.T) {
@@ -147,71 +151,134 @@ func TestHellosThatAreTurnedAway(t *testing.T) {
 }
 
 func TestAClientWaitsAtANodeWhoseEpochHasJustEnded(t *testing.T) {
-	r := newRig(t, func(cfg *Config) { cfg.Beat = 10 * time.Millisecond })
-	var ready State
-	r.change(func(s *State) { ready, *s = *s, State{Renewing: true} })
-	p := r.greet(helloOf(1))
-	r.await("clients_waiting", 1)
-	expect[*protocol.Beat](p)
-	r.change(func(s *State) { *s = ready })
-	receive(t, r.joins)
+	simulated(t, func(t *testing.T, r *rig) {
+		var ready State
+		r.change(func(s *State) { ready, *s = *s, State{Renewing: true} })
+		p := r.greet(helloOf(1))
+		r.await("clients_waiting", 1)
+		expect[*protocol.Beat](p)
+		r.change(func(s *State) { *s = ready })
+		receive(t, r.joins)
+	}, func(cfg *Config) { cfg.Beat = 10 * time.Millisecond })
+}
+
+func TestAReturningClientWaitsWhileNoNodeHasACopy(t *testing.T) {
+	var anotherIsReady atomic.Bool
+	simulated(t, func(t *testing.T, r *rig) {
+		var ready State
+		r.change(func(s *State) { ready, *s = *s, State{} })
+		r.greet(helloOf(1)).expectError(protocol.Unavailable) // it has nothing to upload again
+		hello := helloOf(1)
+		hello.Position = protocol.Position{Epoch: testEpoch, Version: testVersion}
+		r.greet(hello)
+		time.Sleep(20 * time.Second)
+		r.change(func(s *State) { *s = ready })
+		receive(t, r.joins)
+
+		r.change(func(s *State) { *s = State{} })
+		p := r.greet(hello)
+		r.await("clients_waiting", 1)
+		anotherIsReady.Store(true)
+		p.expectError(protocol.Unavailable)
+	}, func(cfg *Config) { cfg.NoneReady = func() bool { return !anotherIsReady.Load() } })
+}
+
+func TestThePatchForABriefContentIsSentOnlyOnceItIsVerified(t *testing.T) {
+	table, fingerprints := &row.Table{Name: "note"}, []uint64(nil)
+	for i := range byte(100) {
+		fingerprints = append(fingerprints, protocol.Fingerprint(table.Name, row.Row{i}))
+	}
+	simulated(t, func(t *testing.T, r *rig) {
+		resume := func() (*peer, *joined) {
+			hello := helloOf(1)
+			hello.Content = protocol.NewContent(fingerprints, true)
+			p, g := r.connect(hello)
+			g.Held.Has(table, row.Row{7}, 0)
+			g.Socket.SendPatch([]byte("first"), false)
+			if !expect[*protocol.Verify](p).Holds(fingerprints) || !g.Socket.Busy() {
+				t.Fatal("the rows are not the client's, or a second patch could pass the first")
+			}
+			return p, g
+		}
+		p, g := resume()
+		p.send(&protocol.Verified{})
+		if got := p.frame(); string(got.Payload) != "first" {
+			t.Fatalf("got %s", got.Payload)
+		}
+		if synctest.Wait(); g.Socket.Busy() {
+			t.Error("the socket stays busy")
+		}
+		p.send(&protocol.Verified{})
+		p.expectError(protocol.BadMessage)
+
+		p, _ = resume()
+		must(t, p.SetDeadline(time.Now().Add(2*defaultPatience.message)))
+		for frame := p.frame(); !strings.Contains(string(frame.Payload), string(protocol.Slow)); frame = p.frame() {
+			if frame.Header.OpCode != ws.OpText {
+				t.Fatalf("a client that has not answered got %s", frame.Payload)
+			}
+		}
+	})
 }
 
 func TestAClientAheadOfTheNodeHearsBeatsUntilItIsReached(t *testing.T) {
-	r := newRig(t, func(cfg *Config) { cfg.Beat, cfg.patience.version = 10*time.Millisecond, longWait })
-	hello := helloOf(1)
-	hello.Position = protocol.Position{Epoch: testEpoch, Version: testVersion + 1}
-	p := r.greet(hello)
-	for range 3 {
-		expect[*protocol.Beat](p)
-	}
-	if len(r.joins) > 0 {
-		t.Fatal("it joined a node that would take it back")
-	}
-	r.change(func(s *State) { s.Version++ })
-	receive(t, r.joins)
+	simulated(t, func(t *testing.T, r *rig) {
+		hello := helloOf(1)
+		hello.Position = protocol.Position{Epoch: testEpoch, Version: testVersion + 1}
+		p := r.greet(hello)
+		for range 3 {
+			expect[*protocol.Beat](p)
+		}
+		if len(r.joins) > 0 {
+			t.Fatal("it joined a node that would take it back")
+		}
+		r.change(func(s *State) { s.Version++ })
+		receive(t, r.joins)
 
+	}, func(cfg *Config) { cfg.Beat, cfg.patience.version = 10*time.Millisecond, longWait })
 }
 
 func TestAClientGoesBackOnlyIfPostgresHasLostItsVersion(t *testing.T) {
-	r := newRig(t, func(cfg *Config) { cfg.patience.version = time.Millisecond })
-	hello := resuming("", "", "", "")
-	hello.Position.Version = testVersion + 10
-	greet := func(walEnd uint64, answer error) *peer {
-		r.walEnd.Store(walEnd)
-		p := r.greet(hello)
-		receive(t, r.confirms) <- answer
-		return p
-	}
-	greet(testVersion+10, nil).expectError(protocol.Behind)
-	greet(testVersion+9, errors.New("Postgres is away")).expectError(protocol.Behind)
-	greet(testVersion-1, nil).expectError(protocol.Behind) // the node's own version was lost too
+	simulated(t, func(t *testing.T, r *rig) {
+		hello := resuming("", "", "", "")
+		hello.Position.Version = testVersion + 10
+		greet := func(walEnd uint64, answer error) *peer {
+			r.walEnd.Store(walEnd)
+			p := r.greet(hello)
+			receive(t, r.confirms) <- answer
+			return p
+		}
+		greet(testVersion+10, nil).expectError(protocol.Behind)
+		greet(testVersion+9, errors.New("Postgres is away")).expectError(protocol.Behind)
+		greet(testVersion-1, nil).expectError(protocol.Behind) // the node's own version was lost too
 
-	p := greet(testVersion+9, nil)
-	if !expect[*protocol.Welcome](p).Rewound {
-		t.Error("the welcome did not warn it")
-	}
-	expect[*protocol.NeedContent](p)
-	p.send(&protocol.Have{Content: contentOf("ab")})
-	g := receive(t, r.joins)
-	if g.expectContent(t, "ab"); g.Position.Epoch != "" {
-		t.Error("the engine would wait for the lost version")
-	}
+		p := greet(testVersion+9, nil)
+		if !expect[*protocol.Welcome](p).Rewound {
+			t.Error("the welcome did not warn it")
+		}
+		expect[*protocol.NeedContent](p)
+		p.send(&protocol.Have{Content: contentOf("ab")})
+		g := receive(t, r.joins)
+		if g.expectContent(t, "ab"); g.Position.Epoch != "" {
+			t.Error("the engine would wait for the lost version")
+		}
+	}, func(cfg *Config) { cfg.patience.version = time.Millisecond })
 }
 
 func TestAnotherEpochIsResumedOnlyOncePostgresAgrees(t *testing.T) {
-	r := newRig(t)
-	hello := resuming("", "", "", "")
-	hello.Content, hello.Position.Epoch, hello.Position.Version = contentOf("ab"), "epoch-3", 2*testVersion
-	first := r.greet(hello)
-	askedEarlier := receive(t, r.confirms)
-	second := r.greet(hello)
-	r.await("clients_waiting", 2)
-	askedEarlier <- nil
-	expect[*protocol.Welcome](first)
-	receive(t, r.joins).expectContent(t, "ab")
-	receive(t, r.confirms) <- errors.New("there is a newer one")
-	second.expectError(protocol.Unavailable)
+	simulated(t, func(t *testing.T, r *rig) {
+		hello := resuming("", "", "", "")
+		hello.Content, hello.Position.Epoch, hello.Position.Version = contentOf("ab"), "epoch-3", 2*testVersion
+		first := r.greet(hello)
+		askedEarlier := receive(t, r.confirms)
+		second := r.greet(hello)
+		r.await("clients_waiting", 2)
+		askedEarlier <- nil
+		expect[*protocol.Welcome](first)
+		receive(t, r.joins).expectContent(t, "ab")
+		receive(t, r.confirms) <- errors.New("there is a newer one")
+		second.expectError(protocol.Unavailable)
+	})
 }
 
 func TestResumingFromTheRecord(t *testing.T) {
@@ -294,13 +361,14 @@ func TestARecordIsNotUsedInAnotherEpoch(t *testing.T) {
 }
 
 func TestAClientIsSentOnIfTheHistoryChangesAfterItsWelcome(t *testing.T) {
-	r := newRig(t)
-	p := r.greet(resuming("", "", "", ""))
-	expect[*protocol.Welcome](p)
-	expect[*protocol.NeedContent](p)
-	r.history.Store(&follow.History{ID: 2})
-	p.send(&protocol.Have{Content: contentOf("")})
-	p.expectError(protocol.Unavailable)
+	simulated(t, func(t *testing.T, r *rig) {
+		p := r.greet(resuming("", "", "", ""))
+		expect[*protocol.Welcome](p)
+		expect[*protocol.NeedContent](p)
+		r.history.Store(&follow.History{ID: 2})
+		p.send(&protocol.Have{Content: contentOf("")})
+		p.expectError(protocol.Unavailable)
+	})
 }
 
 func TestResumingWithoutARecord(t *testing.T) {
@@ -349,19 +417,20 @@ func TestAHelloInTheUpgradeRequestIsAnsweredWithoutAFrame(t *testing.T) {
 }
 
 func TestAHelloInTheUpgradeRequestIsCheckedLikeAnyOther(t *testing.T) {
-	r := newRig(t)
-	var bomb bytes.Buffer
-	w, _ := flate.NewWriter(&bomb, flate.BestCompression)
-	text, _ := protocol.Marshal(helloOf(1))
-	_, _ = w.Write(append(text, bytes.Repeat([]byte(" "), 4<<20)...))
-	must(t, w.Close())
-	for offer, code := range map[string]protocol.Code{
-		protocol.OfferHello([]byte(`{"type":"hello","protocol":1,"token":"forged"}`))[1]: protocol.Unauthorized,
-		protocol.OfferHello([]byte("\xff"))[1]:                                           protocol.BadMessage,
-		"hello." + base64.RawURLEncoding.EncodeToString(bomb.Bytes()):                    protocol.BadMessage,
-		"hello.not-deflate": protocol.BadMessage,
-	} {
-		p, _ := r.dialWith(protocol.Subprotocol, offer)
-		p.expectError(code)
-	}
+	simulated(t, func(t *testing.T, r *rig) {
+		var bomb bytes.Buffer
+		w, _ := flate.NewWriter(&bomb, flate.BestCompression)
+		text, _ := protocol.Marshal(helloOf(1))
+		_, _ = w.Write(append(text, bytes.Repeat([]byte(" "), 4<<20)...))
+		must(t, w.Close())
+		for offer, code := range map[string]protocol.Code{
+			protocol.OfferHello([]byte(`{"type":"hello","protocol":1,"token":"forged"}`))[1]: protocol.Unauthorized,
+			protocol.OfferHello([]byte("\xff"))[1]:                                           protocol.BadMessage,
+			"hello." + base64.RawURLEncoding.EncodeToString(bomb.Bytes()):                    protocol.BadMessage,
+			"hello.not-deflate": protocol.BadMessage,
+		} {
+			p, _ := r.dialWith(protocol.Subprotocol, offer)
+			p.expectError(code)
+		}
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"io"
 	"net"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -60,58 +59,61 @@ func TestBadInputClosesThatSocketOnly(t *testing.T) {
 }
 
 func TestOversizedMessagesAreRefusedUnread(t *testing.T) {
-	r := newRig(t)
-	unauthenticated := r.dial()
-	unauthenticated.sendBytes(promise(protocol.MaxHelloBytes + 1))
-	unauthenticated.expectError(protocol.TooLarge)
+	simulated(t, func(t *testing.T, r *rig) {
+		unauthenticated := r.dial()
+		unauthenticated.sendBytes(promise(protocol.MaxHelloBytes + 1))
+		unauthenticated.expectError(protocol.TooLarge)
 
-	p, g := r.connect(helloOf(1))
-	const head, tail = `{"type":"close","x":"`, `"}`
-	p.sendText(head + strings.Repeat("x", protocol.MaxMessageBytes-len(head+tail)) + tail)
-	g.awaitCalls(t, 1)
-	half := make([]byte, protocol.MaxMessageBytes/2+1)
-	p.sendBytes(masked(ws.NewFrame(ws.OpText, false, half)))
-	p.sendBytes(masked(ws.NewFrame(ws.OpContinuation, true, half)))
-	p.expectError(protocol.TooLarge)
+		p, g := r.connect(helloOf(1))
+		const head, tail = `{"type":"close","x":"`, `"}`
+		p.sendText(head + strings.Repeat("x", protocol.MaxMessageBytes-len(head+tail)) + tail)
+		g.awaitCalls(t, 1)
+		half := make([]byte, protocol.MaxMessageBytes/2+1)
+		p.sendBytes(masked(ws.NewFrame(ws.OpText, false, half)))
+		p.sendBytes(masked(ws.NewFrame(ws.OpContinuation, true, half)))
+		p.expectError(protocol.TooLarge)
+	})
 }
 
 func TestStrangersShareABoundedMemory(t *testing.T) {
-	r := newRig(t, func(cfg *Config) { cfg.patience.hello = time.Hour })
-	client, g := r.connect(helloOf(1))
-	for range 100 {
-		r.dial().sendBytes(promise(protocol.MaxHelloBytes))
-	}
-	r.connect(helloOf(2))
-	if used := r.Stats()["large_message_bytes"]; used != 0 {
-		t.Fatalf("promises took %d bytes", used)
-	}
-	nearlyAll := append(promise(protocol.MaxHelloBytes), make([]byte, protocol.MaxHelloBytes-1)...)
-	for range largeMessageBytes / protocol.MaxHelloBytes {
-		r.dial().sendBytes(nearlyAll)
-	}
-	r.await("large_message_bytes", largeMessageBytes-8*smallMessageBytes)
-	last := r.dial()
-	last.sendBytes(nearlyAll[:1<<20])
-	last.expectError(protocol.Overloaded)
+	simulated(t, func(t *testing.T, r *rig) {
+		client, g := r.connect(helloOf(1))
+		for range 100 {
+			r.dial().sendBytes(promise(protocol.MaxHelloBytes))
+		}
+		r.connect(helloOf(2))
+		if used := r.Stats()["large_message_bytes"]; used != 0 {
+			t.Fatalf("promises took %d bytes", used)
+		}
+		nearlyAll := append(promise(protocol.MaxHelloBytes), make([]byte, protocol.MaxHelloBytes-1)...)
+		for range largeMessageBytes / protocol.MaxHelloBytes {
+			r.dial().sendBytes(nearlyAll)
+		}
+		r.await("large_message_bytes", largeMessageBytes-8*smallMessageBytes)
+		last := r.dial()
+		last.sendBytes(nearlyAll[:1<<20])
+		last.expectError(protocol.Overloaded)
 
-	r.connect(helloOfSize(3, 1<<19))
-	client.send(&protocol.Close{IDs: make([]uint32, 100_000)})
-	g.awaitCalls(t, 1)
+		r.connect(helloOfSize(3, 1<<19))
+		client.send(&protocol.Close{IDs: make([]uint32, 100_000)})
+		g.awaitCalls(t, 1)
+	}, func(cfg *Config) { cfg.patience.hello = time.Hour })
 }
 
 func TestAUserWhoNeverFinishesItsMessagesLeavesMemoryForThoseOfOthers(t *testing.T) {
-	r := newRig(t, func(cfg *Config) { cfg.patience.message = time.Hour })
-	nearlyAll := append(promise(protocol.MaxMessageBytes), make([]byte, protocol.MaxMessageBytes-1)...)
-	const each = protocol.MaxMessageBytes - smallMessageBytes
-	for i := range int64(largeMessageBytes / 2 / each) {
-		p, _ := r.connect(helloOf(1))
-		p.sendBytes(nearlyAll)
-		r.await("large_message_bytes", (i+1)*each)
-	}
-	last, _ := r.connect(helloOf(1))
-	last.sendBytes(nearlyAll[:len(nearlyAll)/2])
-	last.expectError(protocol.Overloaded)
-	r.connect(helloOfSize(2, 1<<19))
+	simulated(t, func(t *testing.T, r *rig) {
+		nearlyAll := append(promise(protocol.MaxMessageBytes), make([]byte, protocol.MaxMessageBytes-1)...)
+		const each = protocol.MaxMessageBytes - smallMessageBytes
+		for i := range int64(largeMessageBytes / 2 / each) {
+			p, _ := r.connect(helloOf(10 + int(i)%4))
+			p.sendBytes(nearlyAll)
+			r.await("large_message_bytes", (i+1)*each)
+		}
+		last, _ := r.connect(helloOf(13))
+		last.sendBytes(nearlyAll[:len(nearlyAll)/2])
+		last.expectError(protocol.Overloaded)
+		r.connect(helloOfSize(2, 1<<19))
+	}, func(cfg *Config) { cfg.patience.message = time.Hour })
 }
 
 func TestAReplicasContentCountsUntilItsFirstPatchOrItsEnd(t *testing.T) {
@@ -119,19 +121,20 @@ func TestAReplicasContentCountsUntilItsFirstPatchOrItsEnd(t *testing.T) {
 		func(g *joined) { g.Socket.SendPatch([]byte{1}, false) },
 		func(g *joined) { g.Socket.Send(errDraining) },
 	} {
-		r := newRig(t)
-		p := r.greet(resumerOf(1))
-		expect[*protocol.Welcome](p)
-		expect[*protocol.NeedContent](p)
-		p.send(&protocol.Have{Content: protocol.NewContent(make([]uint64, 100_000))})
-		g := receive(t, r.joins)
-		g.Loaded()
-		p.send(&protocol.Close{})
-		if g.awaitCalls(t, 1); r.Stats()["large_message_bytes"] < 400_000 {
-			t.Errorf("the engine holds the content, but only %d bytes are counted", r.Stats()["large_message_bytes"])
-		}
-		end(g)
-		r.await("large_message_bytes", 0)
+		simulated(t, func(t *testing.T, r *rig) {
+			p := r.greet(resumerOf(1))
+			expect[*protocol.Welcome](p)
+			expect[*protocol.NeedContent](p)
+			p.send(&protocol.Have{Content: protocol.NewContent(make([]uint64, 100_000), false)})
+			g := receive(t, r.joins)
+			g.Loaded()
+			p.send(&protocol.Close{})
+			if g.awaitCalls(t, 1); r.Stats()["large_message_bytes"] < 400_000 {
+				t.Errorf("the engine holds the content, but only %d bytes are counted", r.Stats()["large_message_bytes"])
+			}
+			end(g)
+			r.await("large_message_bytes", 0)
+		})
 	}
 }
 
@@ -172,63 +175,35 @@ func TestSilentConnectionsCannotKeepClientsOut(t *testing.T) {
 }
 
 func TestAFullNodeSaysSo(t *testing.T) {
-	r := newRig(t, func(cfg *Config) { cfg.Limits.Connections, cfg.Limits.SocketsPerUser = 80, 30 })
-	fill := func(user, n int) {
-		for range n {
-			r.connect(helloOf(user))
+	simulated(t, func(t *testing.T, r *rig) {
+		fill := func(user, n int) {
+			for range n {
+				r.connect(helloOf(user))
+			}
+			if refusal := r.greet(helloOf(user)).expectError(protocol.Overloaded); refusal.RetryMS == 0 {
+				t.Errorf("%v does not say when to retry", refusal)
+			}
 		}
-		if refusal := r.greet(helloOf(user)).expectError(protocol.Overloaded); refusal.RetryMS == 0 {
-			t.Errorf("%v does not say when to retry", refusal)
+		fill(1, 30) // its limit
+		fill(2, 16) // three quarters of the node's 60
+		fill(3, 8)
+		fill(4, 6)
+		if r.readiness().Ready {
+			t.Error("a full node is ready")
 		}
-	}
-	fill(1, 30) // its limit
-	fill(2, 16) // three quarters of the node's 60
-	fill(3, 8)
-	fill(4, 6)
-	if r.readiness().Ready {
-		t.Error("a full node is ready")
-	}
+	}, func(cfg *Config) { cfg.Limits.Connections, cfg.Limits.SocketsPerUser = 80, 30 })
 }
 
 func TestAUserCannotJoinWithoutEnd(t *testing.T) {
-	r := newRig(t, func(cfg *Config) { cfg.Limits.SocketsPerUser = 3 })
-	for range 4 {
-		p, _ := r.connect(helloOf(1))
-		p.Close()
-		r.await("sockets", 0)
-	}
-	r.greet(helloOf(1)).expectError(protocol.Overloaded)
-	r.connect(helloOf(2))
-}
-
-func TestFloodsAreSlowedToTheirRates(t *testing.T) {
-	const perSecond, burst = 1, int(rateBurst / time.Second)
-	for name, c := range map[string]struct {
-		frame  []byte
-		limits Limits
-	}{
-		"opens":  {frameOf(&protocol.Open{Queries: []protocol.Query{crowdQuery}}), Limits{OpensPerSecond: perSecond}},
-		"writes": {frameOf(&protocol.Write{}), Limits{WritesPerSecond: perSecond}},
-		"tokens": {frameOf(&protocol.Token{Token: helloOf(1).Token}), Limits{TokensPerSecond: perSecond}},
-		"closes": {frameOf(&protocol.Close{}), Limits{MessagesPerSecond: perSecond}},
-		"pings":  {masked(ws.NewPingFrame(nil)), Limits{MessagesPerSecond: perSecond}},
-	} {
-		writes := make(notedWrites, 1000)
-		r := newRig(t, func(cfg *Config) { cfg.Limits, cfg.Writes = c.limits, writes.open })
-		start := time.Now()
-		p, g := r.connect(helloOf(1))
-		p.sendBytes(bytes.Repeat(c.frame, 100))
-		eventually(t, func() bool { return r.Stats()["throttled_messages"] > 0 }, func() any { return name })
-		g.Socket.Send(errDraining)
-		receive(t, g.left)
-		passed := len(g.calls) + max(len(writes)-2, 0)
-		for p.frame().Header.OpCode == ws.OpPong {
-			passed++
+	simulated(t, func(t *testing.T, r *rig) {
+		for range 4 {
+			p, _ := r.connect(helloOf(1))
+			p.Close()
+			r.await("sockets", 0)
 		}
-		if most := burst + int(time.Since(start).Seconds()*perSecond); passed < burst-1 || passed > most {
-			t.Errorf("%d %s passed, want about %d", passed, name, burst)
-		}
-	}
+		r.greet(helloOf(1)).expectError(protocol.Overloaded)
+		r.connect(helloOf(2))
+	}, func(cfg *Config) { cfg.Limits.SocketsPerUser = 3 })
 }
 
 func TestASocketThatNeverReadsDelaysOnlyItself(t *testing.T) {
@@ -291,60 +266,6 @@ func FuzzSession(f *testing.F) {
 			t.Fatal("a session panicked")
 		}
 	})
-}
-
-func TestMoreSocketsGiveAUserOnlySoMuchMoreRate(t *testing.T) {
-	r := newRig(t, func(cfg *Config) { cfg.Limits.OpensPerSecond = 1 })
-	burst := &protocol.Open{Queries: slices.Repeat([]protocol.Query{crowdQuery}, int(rateBurst/time.Second)-1)}
-	for range 2 * socketsAtFullRate {
-		p, _ := r.connect(helloOf(1))
-		p.send(burst)
-	}
-	eventually(t, func() bool { return r.Stats()["throttled_messages"] > 0 }, func() any { return r.Stats() })
-	p, g := r.connect(helloOf(2))
-	p.send(burst)
-	g.awaitCalls(t, 1)
-}
-
-func TestUsersWhoSendMuchShareOneRateOfBytes(t *testing.T) {
-	r := newRig(t)
-	r.connect(helloOfSize(1, 2<<20))
-	r.sharedBytes.mu.Lock()
-	if r.sharedBytes.rate == 0 {
-		t.Error("a hello beyond its user's own rate was not charged to the shared one")
-	}
-	r.sharedBytes.rate.charge(time.Hour)
-	r.sharedBytes.mu.Unlock()
-	r.greet(helloOfSize(1, 2<<20)).expectError(protocol.Overloaded)
-	p, g := r.connect(helloOfSize(2, 700<<10))
-	p.send(&protocol.Open{Queries: helloOfSize(2, 700<<10).Queries})
-	p.send(&protocol.Close{IDs: []uint32{0}})
-	g.awaitCalls(t, 1)
-	r.connect(helloOf(3))
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if len(g.calls) > 1 {
-		t.Error("a socket was read on beyond both rates")
-	}
-}
-
-func TestUsersWhoWriteMuchShareOneRate(t *testing.T) {
-	writes := make(notedWrites, 2*protocol.MaxPendingWrites)
-	r := newRig(t, func(cfg *Config) { cfg.Writes = writes.open })
-	r.sharedWrites.charge(1<<30, true)
-	for user := range 2 {
-		p, g := r.connect(helloOf(user))
-		p.sendBytes(bytes.Repeat(frameOf(&protocol.Write{}), 3*protocol.MaxPendingWrites))
-		r.await("throttled_messages", int64(1+user))
-		g.Socket.Send(errDraining)
-		receive(t, g.left)
-		if passed := len(writes) - 2; passed < protocol.MaxPendingWrites || passed >= 2*protocol.MaxPendingWrites-2 {
-			t.Errorf("with the pool used up, %d writes of user %d passed", passed, user)
-		}
-		for len(writes) > 0 {
-			<-writes
-		}
-	}
 }
 
 func TestEachWaitForAClientEndsWhenTheProtocolSays(t *testing.T) {

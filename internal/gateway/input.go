@@ -59,13 +59,15 @@ func (in *input) wait() bool {
 	return len(in.unread) > 0
 }
 
-// rest leaves the input unread for a while. It reports false if the socket has closed.
-func (in *input) rest(length time.Duration) bool {
-	if length > 0 {
-		in.doing.Store(resting)
-		defer in.doing.Store(handling)
+// rest notes that the input is left unread on purpose, until the result is called. The client's deadline stands still meanwhile.
+func (in *input) rest() (over func()) {
+	began := time.Now()
+	in.doing.Store(resting)
+	return func() {
+		if in.doing.Store(handling); !in.deadline.IsZero() {
+			in.deadline = in.deadline.Add(time.Since(began))
+		}
 	}
-	return pause(in.socket.ctx, length)
 }
 
 // unheard reports whether the client has sent something that has yet to be handled, through no fault of its own. Any

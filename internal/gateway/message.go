@@ -5,58 +5,76 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"github.com/gobwas/ws"
 
+	"github.com/levada-sync/levada/internal/sched"
 	"github.com/levada-sync/levada/protocol"
 )
 
-// messageUnit is how many bytes of a frame count as one more message against the socket's rate.
+// messageUnit is the length up to which a message is cheap to read and to decode.
 const messageUnit = 8 << 10
 
 // errGone ends a session whose client needs no reason, or cannot be given one.
 var errGone = errors.New("the socket has closed")
 
-// readText returns the next message, which counts against the session's share until that is released. It returns nil
+// reader makes messages of a socket's frames, answers its pings, and charges for the time and the memory that they take.
+// It belongs to the session's goroutine.
+type reader struct {
+	input    input
+	meter    meter
+	share    share
+	counters *counters
+	// handshake sees each frame, and the start of the hello, for as long as the socket has shown no token.
+	handshake *handshake
+}
+
+func (r *reader) init(s *Server, socket *socket) {
+	r.input.socket, r.counters = socket, &s.counters
+	r.meter, r.share = meter{pools: &s.pools, input: &r.input}, share{budget: &s.unauthenticatedBytes}
+}
+
+// readText returns the next message, which counts against the reader's share until that is released. It returns nil
 // after a control frame that stood alone.
-func (c *session) readText(limit int) ([]byte, error) {
+func (r *reader) readText(limit int) ([]byte, error) {
 	text := []byte{}
 	for state := ws.StateServerSide; ; {
-		header, err := ws.ReadHeader(&c.input)
+		header, err := ws.ReadHeader(&r.input)
 		if err == nil {
 			err = ws.CheckHeader(header, state)
 		}
 		switch {
 		case err != nil:
-			return nil, c.explain(err)
+			return nil, r.explain(err)
 		case header.OpCode == ws.OpBinary:
 			return nil, protocol.Errorf(protocol.BadMessage, "a client's messages are text frames")
 		case header.OpCode.IsData() && header.Length > int64(limit-len(text)):
 			return nil, protocol.Errorf(protocol.TooLarge, "this message may be %d bytes long", limit)
-		case c.userRates == nil && !c.handshake.allows(header):
+		case r.handshake != nil && !r.handshake.allows(header):
 			return nil, protocol.Errorf(protocol.BadMessage, "too many short frames came before the token")
-		case !c.throttle(messages, 1):
+		case !r.meter.payToRead(sched.ReceivePrice):
 			return nil, errGone
 		case header.OpCode.IsControl():
-			if err := c.answerControl(header); err != nil || !state.Fragmented() {
+			if err := r.answerControl(header); err != nil || !state.Fragmented() {
 				return nil, err
 			}
 			continue
 		}
-		if text, err = c.readPayload(text, header); err != nil {
+		if text, err = r.readPayload(text, header); err != nil {
 			return nil, err
 		}
 		if header.Fin {
-			return text, c.countText(text)
+			return text, r.countText(text)
 		}
 		state = state.Set(ws.StateFragmented)
 	}
 }
 
-func (c *session) countText(text []byte) error {
-	c.server.counters.receivedMessages.Add(1)
-	c.server.counters.receivedBytes.Add(int64(len(text)))
+func (r *reader) countText(text []byte) error {
+	r.counters.receivedMessages.Add(1)
+	r.counters.receivedBytes.Add(int64(len(text)))
 	if !utf8.Valid(text) {
 		return protocol.Errorf(protocol.BadMessage, "a message must be UTF-8")
 	}
@@ -64,20 +82,24 @@ func (c *session) countText(text []byte) error {
 }
 
 // readPayload takes memory as the bytes come, not as the header promises them.
-func (c *session) readPayload(text []byte, header ws.Header) ([]byte, error) {
+func (r *reader) readPayload(text []byte, header ws.Header) ([]byte, error) {
+	const mostAtOnce = 1 << 20 // so that one turn at the pool is short
 	start := len(text)
 	for end := start + int(header.Length); len(text) < end; {
-		n := min(end-len(text), max(len(text), messageUnit))
-		if !c.share.grow(n) {
+		n := min(end-len(text), max(len(text), messageUnit), mostAtOnce)
+		if !r.share.grow(n) {
 			return nil, errNoMemory()
 		}
 		text = slices.Grow(text, n)[:len(text)+n]
-		if _, err := io.ReadFull(&c.input, text[len(text)-n:]); err != nil {
-			return nil, c.explain(err)
+		if _, err := io.ReadFull(&r.input, text[len(text)-n:]); err != nil {
+			return nil, r.explain(err)
 		}
 		ws.Cipher(text[len(text)-n:], header.Mask, len(text)-n-start)
-		if len(text) >= messageUnit && !c.handshake.looked {
-			if err := c.lookForToken(text, false); err != nil {
+		if !r.meter.payToRead(time.Duration(n) * sched.DecodePrice) {
+			return nil, errGone
+		}
+		if len(text) >= messageUnit && r.handshake != nil && !r.handshake.looked {
+			if err := r.handshake.lookForToken(text, false); err != nil {
 				return nil, err
 			}
 		}
@@ -85,38 +107,54 @@ func (c *session) readPayload(text []byte, header ws.Header) ([]byte, error) {
 	return text, nil
 }
 
-func (c *session) answerControl(header ws.Header) error {
+func (r *reader) answerControl(header ws.Header) error {
 	payload := make([]byte, header.Length)
-	if _, err := io.ReadFull(&c.input, payload); err != nil {
-		return c.explain(err)
+	if _, err := io.ReadFull(&r.input, payload); err != nil {
+		return r.explain(err)
 	}
 	switch header.OpCode {
 	case ws.OpClose:
 		return errGone
 	case ws.OpPing:
 		ws.Cipher(payload, header.Mask, 0)
-		c.socket.send(ws.OpPong, payload, prompt)
+		r.input.socket.send(ws.OpPong, payload, prompt)
 	}
 	return nil
 }
 
 // explain turns a failure to read into what the client is told.
-func (c *session) explain(err error) error {
+func (r *reader) explain(err error) error {
 	switch {
-	case errors.Is(c.input.err, os.ErrDeadlineExceeded):
+	case errors.Is(r.input.err, os.ErrDeadlineExceeded):
 		return protocol.Errorf(protocol.Slow, "the client took too long to send a message")
-	case c.input.err != nil:
+	case r.input.err != nil:
 		return errGone
 	}
 	return protocol.Errorf(protocol.BadMessage, "not a WebSocket frame: %v", err)
 }
 
 // nextText waits for the next message, past any control frames.
-func (c *session) nextText(limit int) (text []byte, err error) {
+func (r *reader) nextText(limit int) (text []byte, err error) {
 	for text == nil && err == nil {
-		text, err = c.readText(limit)
+		text, err = r.readText(limit)
 	}
 	return text, err
+}
+
+// decode reads one small hello at a time, and one large. Go shares its cores equally among goroutines that can run, so
+// thousands of hellos at once would leave the engine a thousandth. It passes over one whose client has given up
+// meanwhile, or a node that fell behind would spend all its time on those.
+func (s *Server) decode(from *input, text []byte, into any) error {
+	turn := &s.smallHello
+	if len(text) > smallMessageBytes {
+		turn = &s.largeHello
+	}
+	turn.Lock()
+	defer turn.Unlock()
+	if from.hungUp() {
+		return errGone
+	}
+	return protocol.Decode(text, into)
 }
 
 // parse takes large messages one at a time, for the reason that decode does.

@@ -77,19 +77,31 @@ func TestSheddingAsksThatManyAndClosesNone(t *testing.T) {
 }
 
 func TestAnUnfitNodeIsNotReadyAndAsksItsClientsToMove(t *testing.T) {
-	r := newRig(t)
-	p, _ := r.connect(helloOf(1))
-	r.SetUnfit("it is behind")
-	expect[*protocol.Move](p)
-	r.greet(helloOf(2)).expectError(protocol.Unavailable)
-	if answer := r.readiness(); answer.Ready || answer.Reason != "it is behind" {
-		t.Errorf("got %+v", answer)
-	}
-	if err := r.dialSpare(); err != ws.StatusError(503) {
-		t.Errorf("a spare socket got %v", err)
-	}
-	r.SetUnfit("")
-	r.connect(helloOf(2))
+	simulated(t, func(t *testing.T, r *rig) {
+		p, _ := r.connect(helloOf(1))
+		r.SetUnfit("it is behind", true)
+		expect[*protocol.Move](p)
+		r.greet(helloOf(2)).expectError(protocol.Unavailable)
+		if answer := r.readiness(); answer.Ready || answer.Reason != "it is behind" {
+			t.Errorf("got %+v", answer)
+		}
+		if err := r.dialSpare(); err != ws.StatusError(503) {
+			t.Errorf("a spare socket got %v", err)
+		}
+		r.SetUnfit("", false)
+		r.connect(helloOf(2))
+	})
+}
+
+func TestANodeThatIsOnlyBusyAsksNobodyToMove(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		r.connect(helloOf(1))
+		r.SetUnfit("it is busy", false)
+		r.greet(helloOf(2)).expectError(protocol.Unavailable)
+		if time.Sleep(overloadedSpan); r.readiness().Ready || r.Stats()["moves_asked"] != 0 {
+			t.Errorf("got %+v, and %v", r.readiness(), r.Stats())
+		}
+	})
 }
 
 func TestANodeThatHasJustStalledRefusesSpares(t *testing.T) {
@@ -133,50 +145,52 @@ func (r *rig) prepared(hello *protocol.Hello) (*peer, *joined) {
 }
 
 func TestAPreparedClientPassesTheLineAndFindsItsViewsOpen(t *testing.T) {
-	r := newRig(t, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.turn = 1, time.Hour })
-	p, placeholder := r.prepared(helloWithQueries(1, 0, 30))
-	cheat, _ := r.prepared(helloOf(2))
-	r.greet(helloOf(3))
-	loading := receive(t, r.joins) // and so the only turn is taken
+	simulated(t, func(t *testing.T, r *rig) {
+		p, placeholder := r.prepared(helloWithQueries(1, 0, 30))
+		cheat, _ := r.prepared(helloOf(2))
+		r.greet(helloOf(3))
+		loading := receive(t, r.joins) // and so the only turn is taken
 
-	cheat.send(helloWithQueries(2, 0, 30))
-	r.await("clients_waiting", 1)
-	p.send(helloWithQueries(1, 2, 30))
-	real := receive(t, r.joins)
-	select {
-	case <-placeholder.left:
-		t.Error("the views were let go before the real group had them")
-	default:
-	}
-	if real.User != "1" || real.Client == placeholder.Client || len(placeholder.Queries) != 30 {
-		t.Errorf("after %+v came %+v", placeholder.Arrival, real.Arrival)
-	}
-	real.Loaded()
-	receive(t, placeholder.left)
-	loading.Loaded()
+		cheat.send(helloWithQueries(2, 0, 30))
+		r.await("clients_waiting", 1)
+		p.send(helloWithQueries(1, 2, 30))
+		real := receive(t, r.joins)
+		select {
+		case <-placeholder.left:
+			t.Error("the views were let go before the real group had them")
+		default:
+		}
+		if real.User != "1" || real.Client == placeholder.Client || len(placeholder.Queries) != 30 {
+			t.Errorf("after %+v came %+v", placeholder.Arrival, real.Arrival)
+		}
+		real.Loaded()
+		receive(t, placeholder.left)
+		loading.Loaded()
+	}, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.turn = 1, time.Hour })
 }
 
 func TestAPreparedSocketIsStillOneUsersAndPreparesOnce(t *testing.T) {
-	r := newRig(t)
-	for code, next := range map[protocol.Code]protocol.Message{
-		protocol.WrongUser: helloOf(2), protocol.BadMessage: (*protocol.Prepare)(helloOf(1)),
-		protocol.Unauthorized: &protocol.Hello{Protocol: protocol.Version, Token: "forged"},
-	} {
-		p, placeholder := r.prepared(helloOf(1))
-		p.send(next)
-		p.expectError(code)
-		receive(t, placeholder.left)
-	}
+	simulated(t, func(t *testing.T, r *rig) {
+		for code, next := range map[protocol.Code]protocol.Message{
+			protocol.WrongUser: helloOf(2), protocol.BadMessage: (*protocol.Prepare)(helloOf(1)),
+			protocol.Unauthorized: &protocol.Hello{Protocol: protocol.Version, Token: "forged"},
+		} {
+			p, placeholder := r.prepared(helloOf(1))
+			p.send(next)
+			p.expectError(code)
+			receive(t, placeholder.left)
+		}
+	})
 }
 
 func TestHeartbeatsAreQuickOnlyWhileASocketIsActive(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		p, g := r.connect(helloOf(1))
 		wantBeats := func(after string) {
-			for i, seconds := range []time.Duration{1, 1, 1, 1, 1, 3, 3} {
+			for i, ms := range []time.Duration{1400, 1400, 1400, 1400, 3000, 3000} {
 				var beat *protocol.Beat
 				gap := elapsed(func() { beat = expect[*protocol.Beat](p) })
-				if (gap-seconds*time.Second).Abs() > longestRound || beat.Idle != (i >= quickHeartbeats) {
+				if (gap-ms*time.Millisecond).Abs() > longestRound || beat.Idle != (i >= quickHeartbeats) {
 					t.Errorf("after %s, heartbeat %d took %v and was %+v", after, i, gap, beat)
 				}
 			}
@@ -187,6 +201,29 @@ func TestHeartbeatsAreQuickOnlyWhileASocketIsActive(t *testing.T) {
 		p.send(&protocol.Close{})
 		wantBeats("a message")
 	}, func(cfg *Config) { cfg.Beat = 0 })
+}
+
+// The burst takes the link 2.5 s, and the last socket in it has been silent for a while before.
+func TestAnActiveSocketIsNotLeftSilentBehindABurst(t *testing.T) {
+	const n, perSecond = 1250, 500
+	simulated(t, func(t *testing.T, r *rig) {
+		_, others := r.connectMany(n)
+		p, g := r.connect(helloOf(n + 1))
+		g.Socket.SendPatch([]byte("patch"), false)
+		p.frame()
+		silence := elapsed(func() {
+			time.Sleep(time.Second)
+			for _, other := range append(others, g) {
+				other.Socket.SendPatch([]byte("hot"), true)
+			}
+			if got := p.frame().Payload; string(got) != "hot" {
+				t.Errorf("got %s", got)
+			}
+		})
+		if silence >= 2*time.Second {
+			t.Errorf("it heard nothing for %v", silence)
+		}
+	}, func(cfg *Config) { cfg.Beat, cfg.Limits.FramesPerSecond = 0, perSecond })
 }
 
 func TestANodeThatCanHaveNoPeersSendsNoQuickHeartbeats(t *testing.T) {
@@ -202,12 +239,13 @@ func TestANodeThatCanHaveNoPeersSendsNoQuickHeartbeats(t *testing.T) {
 }
 
 func TestALargePatchIsAnnounced(t *testing.T) {
-	r := newRig(t)
-	p, g := r.connect(helloOf(1))
-	large := []byte(strings.Repeat("x", largeFrameBytes))
-	g.Socket.SendPatch(large, false) // a client waits long for its first in any case
-	g.Socket.SendPatch(large, false)
-	if first, notice := p.frame(), expect[*protocol.Large](p); len(first.Payload) != len(large) || notice.Bytes != len(large) {
-		t.Errorf("after %d bytes came %+v", len(first.Payload), notice)
-	}
+	simulated(t, func(t *testing.T, r *rig) {
+		p, g := r.connect(helloOf(1))
+		large := []byte(strings.Repeat("x", largeFrameBytes))
+		g.Socket.SendPatch(large, false) // a client waits long for its first in any case
+		g.Socket.SendPatch(large, false)
+		if first, notice := p.frame(), expect[*protocol.Large](p); len(first.Payload) != len(large) || notice.Bytes != len(large) {
+			t.Errorf("after %d bytes came %+v", len(first.Payload), notice)
+		}
+	})
 }

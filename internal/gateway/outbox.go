@@ -40,21 +40,22 @@ const (
 // so passes the others. If its socket also waits in another queue, that socket's earlier frames leave with it, in the
 // same write. Invariant: a socket is in each queue at most once, which bounds the queues.
 type outbox struct {
-	pace         *pace
-	paceLoopback bool
-	patience     time.Duration // for a client to read
-	mostHeld     time.Duration
-	passing      time.Duration
-	heartbeats   heartbeatPlan
-	counters     *counters
-	compressor   *compressor
-	senders      int
-	used         duty           // of each sender, as frames are counted
-	running      sync.WaitGroup // the senders
-	compressing  sync.WaitGroup
-	started      time.Time
-	bursting     atomic.Bool
-	cpu          cpuMonitor
+	pace          *pace
+	paceLoopback  bool
+	behindProxies bool          // many sockets lead to each address, so that it pays to write to one address at a time
+	patience      time.Duration // for a client to read
+	mostHeld      time.Duration
+	passing       time.Duration
+	heartbeats    heartbeatPlan
+	counters      *counters
+	compressor    *compressor
+	senders       int
+	used          duty           // of each sender, as frames are counted
+	running       sync.WaitGroup // the senders
+	compressing   sync.WaitGroup
+	started       time.Time
+	bursting      atomic.Bool
+	cpu           cpuMonitor
 
 	mu      sync.Mutex
 	work    sync.Cond
@@ -66,7 +67,8 @@ type outbox struct {
 func newOutbox(cfg Config, paceLoopback bool, c *counters) *outbox {
 	o := &outbox{
 		pace: newPace(cfg.Limits.FramesPerSecond), paceLoopback: paceLoopback, patience: cfg.patience.write,
-		mostHeld: cfg.patience.held, heartbeats: newHeartbeatPlan(cfg),
+		behindProxies: cfg.Limits.Proxies > 0,
+		mostHeld:      cfg.patience.held, heartbeats: newHeartbeatPlan(cfg),
 		passing: min(longestPassing, cfg.Beat/4), counters: c, started: time.Now(),
 		senders: min(cores.Most(), maxSenders), compressor: newCompressor(c),
 	}
@@ -196,10 +198,10 @@ func (o *outbox) runSender() {
 func (o *outbox) write(w *directWriter, batch []*socket) (pacedWrites int, sample flight) {
 	var writes, count, bytes int
 	for _, s := range batch {
-		mapped.Prefetch(s, 2)
+		mapped.Prefetch(s, 3)
 	}
 	for _, s := range batch {
-		mapped.PrefetchBehind(s.raw, 1)
+		mapped.Fetch(s.footprint[:]...)
 	}
 	for _, s := range batch {
 		if o.cpu.starved.Load() && !s.mayWrite() {

@@ -153,7 +153,7 @@ func TestALongLaneGathersAddressesAndKeepsItsTimes(t *testing.T) {
 	var l sendQueue
 	sockets, places := make([]socket, n), map[*socket]int{}
 	for i := range sockets {
-		sockets[i].peer, places[&sockets[i]] = uint32(i%peers), i
+		sockets[i].peer, places[&sockets[i]] = uint32(1+i%peers), i
 		l.push(waiter{&sockets[i], time.Duration(i), sockets[i].peer})
 	}
 	changes, last := 0, uint32(0)

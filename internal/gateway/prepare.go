@@ -29,7 +29,7 @@ type preparation struct {
 }
 
 // prepare answers a prepare message, once the views of its queries are open.
-func (c *session) prepare(m *protocol.Hello) error {
+func (c *arrival) prepare(m *protocol.Hello) error {
 	if err := c.server.admission.enter(); err != nil {
 		return err
 	}
@@ -40,7 +40,7 @@ func (c *session) prepare(m *protocol.Hello) error {
 	}
 	line, cancel := context.WithTimeout(c.socket.ctx, c.server.cfg.patience.line)
 	defer cancel()
-	p := &preparation{socket: &c.socket, queries: map[uint64]bool{}, loaded: make(chan struct{})}
+	p := &preparation{socket: c.socket, queries: map[uint64]bool{}, loaded: make(chan struct{})}
 	for _, q := range m.Queries {
 		p.queries[hashQuery(q)] = true
 	}
@@ -65,18 +65,18 @@ func (c *session) prepare(m *protocol.Hello) error {
 }
 
 // joinPlaceholder waits for admission like any other arrival.
-func (c *session) joinPlaceholder(line context.Context, a Arrival) (placeholder Group, refusal *protocol.Error) {
+func (c *arrival) joinPlaceholder(line context.Context, a Arrival) (placeholder Group, refusal *protocol.Error) {
 	stepAside, refusal := c.approach(line)
 	if refusal != nil {
 		return nil, refusal
 	}
-	defer func() { <-c.userRates.joining }()
+	defer func() { <-c.reader.meter.user.joining }()
 	a.Loaded, refusal = c.server.admission.takeTurn(line)
 	stepAside()
 	if refusal != nil {
 		return nil, refusal
 	}
-	if refusal = unavailable("the client has gone"); !c.socket.isClosed() && !c.input.hungUp() {
+	if refusal = unavailable("the client has gone"); !c.socket.isClosed() && !c.reader.input.hungUp() {
 		placeholder, refusal = c.server.cfg.Engine.Join(a)
 	}
 	if refusal != nil {

@@ -41,7 +41,7 @@ type message struct {
 
 // resume finds out what the client holds. Its keys come from its record if its version can be trusted. Otherwise it is
 // resumed by content, which it gives in its hello or when asked.
-func (c *session) resume(hello *protocol.Hello, node *standing, stepAside func()) (r resumption, err error) {
+func (c *arrival) resume(hello *protocol.Hello, node *standing, stepAside func()) (r resumption, err error) {
 	content, counters := hello.Content, &c.server.counters
 	switch {
 	case len(content) > 0:
@@ -59,15 +59,18 @@ func (c *session) resume(hello *protocol.Hello, node *standing, stepAside func()
 			return r, err
 		}
 	}
-	var ok bool
-	if r.held, ok = resume.ByContent(content); !ok {
+	held, ok := resume.ByContent(content)
+	if !ok {
 		return r, protocol.Errorf(protocol.BadResume, "the content of the replica is malformed")
+	}
+	if r.held = held; held.NeedsVerifying() {
+		c.verification = newVerification(c.socket, held, c.server.cfg.patience.message)
 	}
 	return r, nil
 }
 
 // readRecord reports whether the group's record, amended by the hello, gives the keys that the hello has the digest of.
-func (c *session) readRecord(hello *protocol.Hello, r *resumption) bool {
+func (c *arrival) readRecord(hello *protocol.Hello, r *resumption) bool {
 	records, held := c.records(), hello.Held
 	if records == nil || hello.Client == "" {
 		return false
@@ -90,22 +93,19 @@ func (c *session) readRecord(hello *protocol.Hello, r *resumption) bool {
 }
 
 // askForContent also returns the messages that came before the answer.
-func (c *session) askForContent() (_ protocol.Content, early []message, _ error) {
+func (c *arrival) askForContent() (_ protocol.Content, early []message, _ error) {
 	c.socket.Send(&protocol.NeedContent{})
-	c.input.deadline = time.Now().Add(c.server.cfg.patience.message)
+	c.reader.input.deadline = time.Now().Add(c.server.cfg.patience.message)
 	for len(early) < maxEarlyMessages {
-		text, err := c.nextText(protocol.MaxHelloBytes)
+		text, err := c.reader.nextText(protocol.MaxHelloBytes)
 		if err != nil {
 			return nil, nil, err
-		}
-		if !c.input.rest(c.chargeBytes(len(text), true)) {
-			return nil, nil, errGone
 		}
 		var m struct {
 			Type string
 			protocol.Have
 		}
-		switch err := c.decode(text, &m); {
+		switch err := c.server.decode(&c.reader.input, text, &m); {
 		case err == errGone:
 			return nil, nil, err
 		case err != nil:
@@ -115,7 +115,7 @@ func (c *session) askForContent() (_ protocol.Content, early []message, _ error)
 		case len(text) > protocol.MaxMessageBytes:
 			return nil, nil, protocol.Errorf(protocol.TooLarge, "this message may be %d bytes long", protocol.MaxMessageBytes)
 		}
-		early = append(early, message{text, c.input.heardAt()})
+		early = append(early, message{text, c.reader.input.heardAt()})
 	}
 	return nil, nil, protocol.Errorf(protocol.BadResume, "the client did not answer need_content")
 }

@@ -9,8 +9,8 @@ import (
 // gathered is how many sockets of a long queue are sorted by their addresses at a time.
 const gathered = 1024
 
-// sendQueue is the sockets that wait for a sender with one priority. It is first in, first out, except that each run of
-// gathered sockets is sorted by address.
+// sendQueue is the sockets that wait for a sender with one priority. It is first in, first out, except that behind
+// proxies each run of gathered sockets is sorted by address.
 type sendQueue struct {
 	waiters []waiter
 	head    int
@@ -30,7 +30,7 @@ func (l *sendQueue) due() time.Duration { return l.waiters[l.head].due }
 func (l *sendQueue) push(w waiter) { l.waiters = append(l.waiters, w) }
 
 func (l *sendQueue) pop() *socket {
-	if l.inOrder == 0 && l.length() > sendBatch {
+	if l.inOrder == 0 && l.length() > sendBatch && l.waiters[l.head].peer != 0 {
 		l.gather()
 	}
 	s := l.waiters[l.head].socket

@@ -4,11 +4,12 @@
 // A connection passes through it in this order:
 //
 //   - The connection limiter counts it, and may close it while it has shown no token (connlimit.go).
-//   - A session reads its hello, and enters it in the session table (hello.go, handshake.go, sessions.go).
-//   - It waits in the admission queue, and then joins the engine as a group (admission.go, resume.go).
+//   - The handshake reads its hello, checks its credentials, and enters it in the session table (handshake.go, sessions.go).
+//   - Its arrival waits in the admission queue, and then joins the engine as a group (hello.go, admission.go, resume.go).
 //   - From then on its session has a goroutine only while there is input (session.go, poller_linux.go). The engine
 //     queues frames on its socket, and a few senders that all sockets share write them (socket.go, outbox.go).
-//   - The heartbeat loop visits it four times a second (heartbeat.go).
+//   - Its reader makes messages of its frames, and charges its user for them (message.go, quota.go, memory.go).
+//   - The heartbeat loop visits it five times a second (heartbeat.go).
 //
 // The package promises that nothing a client does or fails to do blocks the engine, or holds memory or files without
 // bound. Any goroutine may call a Server, or queue a frame on a socket. One goroutine at a time runs a session.
@@ -51,10 +52,9 @@ type Server struct {
 
 	punctuality    punctuality
 	unfit          atomic.Pointer[string]
-	stopEvacuating context.CancelFunc // belongs to the caller of SetUnfit
+	stopEvacuating context.CancelFunc // belongs to the caller of SetUnfit; nil unless clients are being handed over
 
-	sharedBytes, sharedWrites            *pool
-	skimmed                              *pool // of hellos that had to be decoded to find their token, and had no good one
+	pools                                pools
 	unauthenticatedBytes, clientBytes    budget
 	smallHello, largeHello, largeMessage sync.Mutex
 
@@ -79,9 +79,9 @@ func New(cfg Config) *Server {
 		connLimiter: newConnLimiter(cfg.Limits.Connections, cfg.patience.unauthenticated),
 		sessions:    newSessionTable(cfg.Limits),
 		epochs:      newEpochCheck(cfg),
-
-		sharedBytes: newBytePool(), sharedWrites: newWritePool(cfg.Limits), skimmed: newSkimPool(),
 	}
+	writes := float64(cfg.Limits.WritesPerSecond)
+	s.pools.reading.rate, s.pools.writing.rate, s.pools.skimming.rate = pooledReading, rate{writes, writes}, skimming
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.unfit.Store(new(string))
 	s.punctuality.notedAt.Store(int64(time.Since(processStart)))
@@ -112,7 +112,7 @@ func New(cfg Config) *Server {
 func (s *Server) Serve(l net.Listener) error {
 	l = &listener{Listener: &pacedListener{Listener: l, pace: s.outbox.pace}, limiter: s.connLimiter, closed: s.ctx.Done()}
 	if s.cfg.TLS != nil {
-		l = newTLSListener(l, s.cfg.TLS)
+		l = newTLSListener(l, s.cfg.TLS, &s.counters)
 	}
 	if err := s.http.Serve(l); !errors.Is(err, http.ErrServerClosed) && s.ctx.Err() == nil {
 		return err
@@ -162,10 +162,10 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	}
 	s.running.Add(1)
 	c := newSession(s, conn, sourceOf(r, s.cfg.Limits.Proxies))
-	if agreed.Protocol != "" {
-		c.earlyHello = early
+	if agreed.Protocol == "" {
+		early = ""
 	}
-	go c.start()
+	go c.start(s.accepted.Add(1), early)
 }
 
 // takesSpares reports whether a client that still has a socket, here or elsewhere, should give that up for a new one.

@@ -130,12 +130,13 @@ func TestAFreshTokenExtendsNothingUntilTheEngineHasItsClaims(t *testing.T) {
 }
 
 func TestABugInOneSessionSparesTheRest(t *testing.T) {
-	r := newRig(t, func(cfg *Config) { cfg.Writes = func(Writer) WriteQueue { panic("a bug") } })
-	p, g := r.connect(helloOf(1))
-	p.send(&protocol.Write{ID: 1})
-	p.expectError(protocol.Internal)
-	receive(t, g.left)
-	r.connect(helloOf(2))
+	simulated(t, func(t *testing.T, r *rig) {
+		p, g := r.connect(helloOf(1))
+		p.send(&protocol.Write{ID: 1})
+		p.expectError(protocol.Internal)
+		receive(t, g.left)
+		r.connect(helloOf(2))
+	}, func(cfg *Config) { cfg.Writes = func(Writer) WriteQueue { panic("a bug") } })
 }
 
 func (r *rig) readiness() (answer protocol.Readiness) {

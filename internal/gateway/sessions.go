@@ -8,13 +8,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/levada-sync/levada/internal/sched"
 	"github.com/levada-sync/levada/protocol"
 )
 
 const (
 	fullRetry = 2 * time.Second
-	// joinWindow is the time in which one user may join as often as it may have sockets. Each join opens views, so a
-	// client that kept reconnecting would otherwise escape the rate of opens.
+	// joinWindow is the time in which one user may join as often as it may have sockets. A join may read and write a record
+	// in Postgres, and each new socket has a little reading of its own.
 	joinWindow = 2 * time.Minute
 )
 
@@ -34,9 +35,11 @@ type sessionTable struct {
 
 type usage struct {
 	sockets int
-	joins   rate
-	rates   *userRates
+	joins   sched.Bucket
+	quota   *userQuota
 }
+
+func (u *usage) joinsOwed() time.Duration { return u.joins.Owed(time.Since(processStart)) }
 
 // newSessionTable leaves some connections over, so that a full node can still say that it is full.
 func newSessionTable(l Limits) *sessionTable {
@@ -51,7 +54,7 @@ func (t *sessionTable) add(c *session, user string) *protocol.Error {
 	defer t.mu.Unlock()
 	u, perUser := t.users[user], t.perUser
 	// The last quarter of the sockets is kept for users who have few, and so is that of the signed-out clients' share.
-	if len(t.sessions) > t.limit*3/4 || c.who.SignedOut && t.signedOut > t.signedOutLimit*3/4 {
+	if len(t.sessions) > t.limit*3/4 || c.credentials.who.SignedOut && t.signedOut > t.signedOutLimit*3/4 {
 		perUser = max(perUser/8, min(perUser, 8))
 	}
 	switch {
@@ -59,22 +62,22 @@ func (t *sessionTable) add(c *session, user string) *protocol.Error {
 		return c.server.redirect(errDraining)
 	case len(t.sessions) >= t.limit: // another node probably has room; if none has, the client's back-off grows
 		return c.server.redirect(overloaded(leastRetry, "this node has as many sockets as it may (%d)", t.limit))
-	case c.who.SignedOut && t.signedOut >= t.signedOutLimit:
+	case c.credentials.who.SignedOut && t.signedOut >= t.signedOutLimit:
 		return overloaded(fullRetry, "this node has as many signed-out clients as it may (%d)", t.signedOutLimit)
 	case u.sockets >= perUser:
 		return overloaded(fullRetry, "this user has as many sockets on this node as one may (%d)", perUser)
-	case u.joins.owed() > joinWindow:
-		return overloaded(u.joins.owed()-joinWindow+leastRetry, "this user connects too often")
+	case u.joinsOwed() > joinWindow:
+		return overloaded(u.joinsOwed()-joinWindow+leastRetry, "this user connects too often")
 	}
 	u.sockets++
-	if c.who.SignedOut {
+	if c.credentials.who.SignedOut {
 		t.signedOut++
 	}
-	if u.rates == nil {
-		u.rates = &userRates{joining: make(chan struct{}, joiningForUser)}
+	if u.quota == nil {
+		u.quota = newUserQuota()
 	}
 	t.sessions, t.users[user] = append(t.sessions, c), u
-	c.index, c.userRates = len(t.sessions), u.rates
+	c.index, c.reader.meter.user = len(t.sessions), u.quota
 	return nil
 }
 
@@ -82,7 +85,7 @@ func (t *sessionTable) countJoin(user string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	u := t.users[user]
-	u.joins.charge(joinWindow / time.Duration(t.perUser))
+	u.joins.Borrow(time.Since(processStart), joinWindow/time.Duration(t.perUser))
 	t.users[user] = u
 }
 
@@ -97,13 +100,13 @@ func (t *sessionTable) remove(c *session, user string) {
 	t.sessions, c.index = slices.Delete(t.sessions, len(t.sessions)-1, len(t.sessions)), 0
 	u := t.users[user]
 	u.sockets--
-	if c.who.SignedOut {
+	if c.credentials.who.SignedOut {
 		t.signedOut--
 	}
 	t.users[user] = u
 	if time.Since(t.swept) > joinWindow/8 {
 		t.swept = time.Now()
-		maps.DeleteFunc(t.users, func(_ string, u usage) bool { return u.sockets == 0 && u.joins.owed() == 0 })
+		maps.DeleteFunc(t.users, func(_ string, u usage) bool { return u.sockets == 0 && u.joinsOwed() == 0 })
 	}
 }
 

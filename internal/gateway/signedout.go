@@ -36,9 +36,9 @@ func (s *Server) signedOut() (auth.Identity, error) {
 	return signedOutIdentity, nil
 }
 
-// account names who is charged for all that the session takes of the node. A signed-out client could make up any number
+// account names who is charged for all that the client takes of the node. A signed-out client could make up any number
 // of names or client ids, so it is charged by its network address. Its client id is not tied to that, so it can roam.
-func (c *session) account() string {
+func (c *credentials) account() string {
 	if !c.who.SignedOut {
 		return c.who.User
 	}
@@ -49,9 +49,9 @@ func (c *session) account() string {
 	return "signed out at " + network.String()
 }
 
-// records returns where the session's record is kept, or nil. Nobody unknown must be able to make a node write to
+// records returns where the client's record is kept, or nil. Nobody unknown must be able to make a node write to
 // Postgres, so a signed-out client has none, and is resumed by the contents of its replica.
-func (c *session) records() *record.Store {
+func (c *credentials) records() *record.Store {
 	if c.who.SignedOut {
 		return nil
 	}

@@ -19,7 +19,7 @@ func TestASignedOutClientCannotChooseItsAccount(t *testing.T) {
 		{1, []string{"2001:db8:0:1ff:1:2:3:4"}, "2001:db8:0:100::"},
 	} {
 		r := &http.Request{RemoteAddr: "10.0.0.1:5000", Header: http.Header{"X-Forwarded-For": c.forwarded}}
-		s := session{who: signedOutIdentity, source: sourceOf(r, c.proxies)}
+		s := credentials{who: signedOutIdentity, source: sourceOf(r, c.proxies)}
 		if got := s.account(); got != "signed out at "+c.want {
 			t.Errorf("%q behind %d proxies is charged to %q", c.forwarded, c.proxies, got)
 		}

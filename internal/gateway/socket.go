@@ -23,8 +23,8 @@ const (
 	// maxQueuedFrames is how far a client may fall behind on frames that cannot be merged before it is `slow`.
 	maxQueuedFrames = 4096
 	writeChunk      = 32 << 10
-	// largeFrameBytes take a second at 256 kbit/s, which is the slack that a client gives a quick heartbeat.
-	largeFrameBytes = 32 << 10
+	// largeFrameBytes take half a second at 256 kbit/s, which is about the slack that a client gives a quick heartbeat.
+	largeFrameBytes = 16 << 10
 	maxLingerBytes  = 1 << 20 // that a client may still send after the last message
 )
 
@@ -51,10 +51,11 @@ type socket struct {
 	held       atomic.Bool  // mayWrite has held its frames, so it is in no queue
 	roundsLeft atomic.Int32 // of the heartbeat loop, until a heartbeat is due
 	queues     uint8        // those of the outbox that it is in; guarded by outbox.mu
-	peer       uint32       // a hash of the address at its other end
+	peer       uint32       // a hash of the address of its proxy, or zero
 	outbox     *outbox
 	raw        syscall.RawConn // nil if every read and write must go through conn
 	tls        *tlsTransport   // if there is TLS as well as raw
+	footprint  footprint
 
 	conn         net.Conn        // below TLS, if that is in tls
 	ctx          context.Context // ends when the socket closes
@@ -69,10 +70,11 @@ type socket struct {
 func (s *socket) init(conn net.Conn, o *outbox, direct bool) {
 	tcp := tcpOf(conn)
 	s.conn, s.outbox, s.paced = conn, o, o.paceLoopback || !isLoopback(tcp)
-	if peer, ok := tcp.RemoteAddr().(*net.TCPAddr); ok {
+	if peer, ok := tcp.RemoteAddr().(*net.TCPAddr); ok && o.behindProxies {
 		s.peer = uint32(maphash.Bytes(peerSeed, peer.IP))
 	}
 	s.promise(true)
+	s.roundsLeft.Store(s.heartbeat.rounds)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if direct {
 		s.raw = prepare(tcp)
@@ -80,6 +82,7 @@ func (s *socket) init(conn net.Conn, o *outbox, direct bool) {
 	if c := tlsTransportOf(conn); c != nil && s.raw != nil {
 		s.conn, s.tls, c.detached = tcp, c, true
 	}
+	s.footprint = footprintOf(s)
 }
 
 // Busy is false while frames are held, since the hold may wait for the very patch that a busy socket is not sent.
@@ -117,6 +120,8 @@ func (s *socket) Send(m protocol.Message) {
 	case *protocol.Beat:
 		var buffer [64]byte
 		s.send(ws.OpText, appendHeartbeat(buffer[:0], m), idle)
+	case *protocol.Welcome:
+		s.send(ws.OpText, welcomeFrame(*m), prompt)
 	case *protocol.Schema:
 		s.send(ws.OpText, schemaFrame(m), prompt)
 	default:

@@ -29,7 +29,7 @@ var errStarved = overloaded(overloadRetry, "this node gets too little processor 
 // A node that is at work keeps its clients, however late it is. In an overload, a migration or a huge transaction they
 // would only come back and add to the work.
 func (c *session) isUnserved() bool {
-	if c.server.outbox.cpu.atWork.Load() || !c.joined.Load() || !c.input.unheard() && !c.group.Overdue() {
+	if c.server.outbox.cpu.atWork.Load() || !c.joined.Load() || !c.reader.input.unheard() && !c.group.Overdue() {
 		return false
 	}
 	c.server.counters.withheld.Add(1)

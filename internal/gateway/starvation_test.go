@@ -67,22 +67,24 @@ func (h hearer) expectSilence(other hearer) {
 
 func TestAStarvedNodeVouchesForNoSocketThatItOwesADrop(t *testing.T) {
 	var atWork atomic.Bool
-	r := newRig(t, quickBeats(&atWork))
-	owed, other := r.hearer(1), r.hearer(2)
-	owed.expectBeats()
-	owed.overdue.Store(true)
-	owed.expectSilence(other)
-	owed.overdue.Store(false)
-	owed.expectBeats()
-	owed.overdue.Store(true)
-	atWork.Store(true)
-	owed.expectBeats()
+	simulated(t, func(t *testing.T, r *rig) {
+		owed, other := r.hearer(1), r.hearer(2)
+		owed.expectBeats()
+		owed.overdue.Store(true)
+		owed.expectSilence(other)
+		owed.overdue.Store(false)
+		owed.expectBeats()
+		owed.overdue.Store(true)
+		atWork.Store(true)
+		owed.expectBeats()
+	}, quickBeats(&atWork))
 }
 
 func TestAStarvedNodeVouchesForNoSocketThatItHasYetToHear(t *testing.T) {
 	everyWay(t, func(t *testing.T, r *rig) {
 		unheard, flooder := r.hearer(1), r.hearer(2)
-		flooder.sendBytes(bytes.Repeat(frameOf(&protocol.Open{Queries: make([]protocol.Query, 100)}), 50))
+		r.pools.reading.borrow(3600)
+		flooder.sendBytes(bytes.Repeat(frameOf(&protocol.Open{Queries: make([]protocol.Query, 100)}), 100))
 		r.await("throttled_messages", 1)
 		unheard.mu.Lock()
 		unheard.stuck = true
@@ -90,7 +92,7 @@ func TestAStarvedNodeVouchesForNoSocketThatItHasYetToHear(t *testing.T) {
 		unheard.send(&protocol.Token{Token: helloOf(1).Token})
 		unheard.awaitCalls(t, 1)
 		unheard.expectSilence(flooder)
-	}, quickBeats(new(atomic.Bool)), func(cfg *Config) { cfg.Limits.OpensPerSecond = 1 })
+	}, quickBeats(new(atomic.Bool)))
 }
 
 func starved(t *testing.T, test func(*testing.T, *rig)) {

@@ -12,10 +12,11 @@ import (
 type counters struct {
 	sentFrames, sentBytes, savedBytes          atomic.Int64
 	sentWrites, blockedWrites                  atomic.Int64
-	receivedMessages, receivedBytes, throttled atomic.Int64
+	receivedMessages, receivedBytes            atomic.Int64
 	withheld                                   atomic.Int64
 	beats, movesAsked, prepared, sparesRefused atomic.Int64
 	steered, earlyHellos                       atomic.Int64
+	handshakesWaiting, handshakesSkipped       atomic.Int64
 	resets, fromRecord, fromHello, fromAsking  atomic.Int64 // how the node learned what each arrival holds
 
 	mu     sync.Mutex
@@ -42,6 +43,8 @@ func (s *Server) Stats() map[string]int64 {
 		"unauthenticated_evicted": evicted,
 		"sockets":                 int64(s.sessions.size()),
 		"clients_waiting":         s.admission.waiting.Load(),
+		"handshakes_waiting":      c.handshakesWaiting.Load(),
+		"handshakes_skipped":      c.handshakesSkipped.Load(),
 		"clients_loading":         s.admission.loading.Load(),
 		"burst_pace":              int64(s.outbox.pace.bursts.rate(time.Now())),
 		"clients_steered":         c.steered.Load(),
@@ -56,7 +59,7 @@ func (s *Server) Stats() map[string]int64 {
 		"blocked_writes":          c.blockedWrites.Load(),
 		"received_messages":       c.receivedMessages.Load(),
 		"received_bytes":          c.receivedBytes.Load(),
-		"throttled_messages":      c.throttled.Load(),
+		"throttled_messages":      s.pools.throttled.Load(),
 		"claims_missing":          s.claims.missing.Load(),
 		"claims_mistyped":         s.claims.mistyped.Load(),
 		"beats":                   c.beats.Load(),

@@ -5,25 +5,41 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
+
+	"github.com/levada-sync/levada/internal/cores"
 )
 
 // maxReplyBytes bounds what TLS may write by itself between two of our writes, such as answers to key updates.
 const maxReplyBytes = 4 << 10
 
+// coresForHandshake is how many of the node's cores there are for each TLS handshake that may be computed at once.
+const coresForHandshake = 4
+
 var errTooManyReplies = errors.New("the client asks TLS for more answers than it is sent frames")
 
 // tlsListener puts TLS over each connection, with a tlsTransport between the two.
+//
+// It lets only a few handshakes compute their keys and signatures at once. Each takes half a millisecond, and Go shares
+// its cores equally among the goroutines that can run. So the 3,000 handshakes of a dead machine's clients would keep
+// ticks and heartbeats waiting for seconds, and the node's own clients would take it for dead too.
 type tlsListener struct {
 	net.Listener
-	config *tls.Config
+	config   *tls.Config
+	turns    chan struct{} // has an element for each handshake that is being computed
+	counters *counters
 }
 
-func newTLSListener(l net.Listener, config *tls.Config) net.Listener {
-	config = config.Clone()
-	config.NextProtos = []string{"http/1.1"}  // an HTTP/2 connection cannot be taken over
-	config.DynamicRecordSizingDisabled = true // a part of a frame is of no use to a client
-	return &tlsListener{l, config}
+func newTLSListener(l net.Listener, config *tls.Config, c *counters) *tlsListener {
+	secure := &tlsListener{
+		Listener: l, config: config.Clone(), counters: c,
+		turns: make(chan struct{}, max(cores.Most()/coresForHandshake, 1)),
+	}
+	secure.config.NextProtos = []string{"http/1.1"}  // an HTTP/2 connection cannot be taken over
+	secure.config.DynamicRecordSizingDisabled = true // a part of a frame is of no use to a client
+	secure.config.GetConfigForClient = secure.takeTurn
+	return secure
 }
 
 func (l *tlsListener) Accept() (net.Conn, error) {
@@ -31,9 +47,23 @@ func (l *tlsListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &tlsTransport{Conn: conn}
+	c := &tlsTransport{Conn: conn, listener: l}
 	c.conn = tls.Server(c, l.config)
 	return c.conn, nil
+}
+
+// takeTurn is called when a client's first message has been read, and before anything is computed for it. It passes
+// over a client that has given up meanwhile, or a node that fell behind would spend all its time on those.
+func (l *tlsListener) takeTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	c := hello.Conn.(*tlsTransport)
+	l.counters.handshakesWaiting.Add(1)
+	l.turns <- struct{}{}
+	l.counters.handshakesWaiting.Add(-1)
+	if c.hasTurn.Store(true); peerHasClosed(c.Conn.(*tcpConn)) {
+		l.counters.handshakesSkipped.Add(1)
+		return nil, errGone
+	}
+	return nil, nil
 }
 
 // tlsTransport is what crypto/tls takes for its network connection. Until the upgrade it only passes bytes on. From
@@ -43,8 +73,12 @@ type tlsTransport struct {
 	net.Conn
 	conn *tls.Conn
 
+	listener *tlsListener
+	hasTurn  atomic.Bool // its handshake has one of the listener's turns
+
 	detached   bool
-	descriptor uintptr // during a call of open
+	descriptor uintptr           // during a call of open
+	lent       *[inputBytes]byte // from readBuffers, while TLS may have input in it
 
 	mu      sync.Mutex // reading can make TLS write
 	sealed  *frames
@@ -59,12 +93,25 @@ func tlsTransportOf(conn net.Conn) *tlsTransport {
 	return nil
 }
 
+// endTurn comes before each read or write of a handshake, so that no turn is spent on waiting for a client.
+func (c *tlsTransport) endTurn() {
+	if c.hasTurn.Swap(false) {
+		<-c.listener.turns
+	}
+}
+
+func (c *tlsTransport) Close() error {
+	c.endTurn()
+	return c.Conn.Close()
+}
+
 // open is like readNow. TLS reads ahead, so only a false result shows that nothing more has come.
 func (c *tlsTransport) open(fd uintptr, buffer []byte) (n int, ready bool) {
 	c.descriptor = fd
+	c.lendReadBuffer()
 	n, err := c.conn.Read(buffer)
 	if ready = n > 0 || err != syscall.EAGAIN; !ready {
-		releaseReadBuffers(c.conn)
+		c.releaseReadBuffers()
 	}
 	return n, ready
 }
@@ -72,6 +119,7 @@ func (c *tlsTransport) open(fd uintptr, buffer []byte) (n int, ready bool) {
 // Read fails with EAGAIN if nothing has come. TLS takes that for a timeout, and can go on later.
 func (c *tlsTransport) Read(into []byte) (int, error) {
 	if !c.detached {
+		c.endTurn()
 		return c.Conn.Read(into)
 	}
 	switch n, ready := readNow(c.descriptor, into); {
@@ -105,6 +153,7 @@ func (c *tlsTransport) seal(plain *frames) *frames {
 
 func (c *tlsTransport) Write(record []byte) (int, error) {
 	if !c.detached {
+		c.endTurn()
 		return c.Conn.Write(record)
 	}
 	c.mu.Lock()

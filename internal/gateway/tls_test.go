@@ -4,11 +4,16 @@ import (
 	"crypto/tls"
 	"net"
 	"net/url"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/gobwas/ws"
 
+	"github.com/levada-sync/levada/internal/cores"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -79,6 +84,62 @@ func TestAnIdleSocketKeepsNoReadBufferOfTLS(t *testing.T) {
 	}, func() any { return "not parked" })
 	if kept > 0 {
 		t.Errorf("it keeps %d bytes", kept)
+	}
+}
+
+func TestTheFootprintOfATLSSocketReachesItsCipher(t *testing.T) {
+	r := newRig(t, withTLS)
+	_, g := r.connect(helloOf(1))
+	s := g.Socket.(*socket)
+	if s.tls == nil {
+		t.Skip("on this system a sender does not write by itself")
+	}
+	if slices.Contains(s.footprint[:], 0) {
+		t.Errorf("net or crypto/tls has changed its private fields, so mend footprint.go: %x", s.footprint)
+	}
+}
+
+// The certificate is chosen in the midst of a handshake's work, so a test can hold the handshakes up there.
+func TestACrowdsHandshakesTakeTurnsAndThoseWhoGaveUpAreSkipped(t *testing.T) {
+	const staying, leaving = 40, 10
+	var computed atomic.Int64
+	goOn := make(chan struct{})
+	r := newRig(t, withTLS, func(c *Config) {
+		certificate := c.TLS.Certificates[0]
+		c.TLS.Certificates, c.TLS.GetCertificate = nil, func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			computed.Add(1)
+			<-goOn
+			return &certificate, nil
+		}
+	})
+	release := sync.OnceFunc(func() { close(goOn) })
+	defer release()
+	turns, results := int64(max(cores.Most()/coresForHandshake, 1)), make(chan error, 1000)
+	dial := func(n, waiting int64) (conns []net.Conn) {
+		for range n {
+			tcp, err := net.Dial("tcp", r.address)
+			must(t, err)
+			t.Cleanup(func() { tcp.Close() })
+			conns = append(conns, tcp)
+			go func() {
+				results <- tls.Client(tcp, &tls.Config{RootCAs: r.cfg.TLS.RootCAs, ServerName: "127.0.0.1"}).Handshake()
+			}()
+		}
+		eventually(t, func() bool { return r.Stats()["handshakes_waiting"] == waiting && computed.Load() == turns },
+			func() any { return r.Stats() })
+		return conns
+	}
+	dial(turns+staying, staying)
+	for _, conn := range dial(leaving, staying+leaving) {
+		must(t, conn.Close())
+		<-results
+	}
+	release()
+	for range turns + staying {
+		must(t, <-results)
+	}
+	if runtime.GOOS == "linux" {
+		eventually(t, func() bool { return r.Stats()["handshakes_skipped"] == leaving }, func() any { return r.Stats() })
 	}
 }
 

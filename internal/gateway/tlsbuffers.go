@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"reflect"
+	"sync"
 	"unsafe"
 )
 
@@ -27,15 +28,33 @@ func privateField[T any](name string) func(*tls.Conn) *T {
 	return func(conn *tls.Conn) *T { return (*T)(unsafe.Add(unsafe.Pointer(conn), field.Offset)) }
 }
 
-// releaseReadBuffers frees a connection's read buffers if they are all empty. Only the connection's reader may call it,
-// between reads and after the handshake.
-func releaseReadBuffers(conn *tls.Conn) {
+// readBuffers are lent to connections while they have input. Each takes a usual message in one read.
+var readBuffers = sync.Pool{New: func() any { return new([inputBytes]byte) }}
+
+// lendReadBuffer spares the connection from growing a buffer for every message. Only its reader may call it.
+func (c *tlsTransport) lendReadBuffer() {
 	if tlsRecords == nil || tlsPlaintext == nil || tlsHandshake == nil {
 		return
 	}
-	records, plaintext, handshake := tlsRecords(conn), tlsPlaintext(conn), tlsHandshake(conn)
+	if records := tlsRecords(c.conn); records.Cap() == 0 {
+		c.lent = readBuffers.Get().(*[inputBytes]byte)
+		*records = *bytes.NewBuffer(c.lent[:0])
+	}
+}
+
+// releaseReadBuffers frees a connection's read buffers if they are all empty. Only the connection's reader may call it,
+// between reads and after the handshake.
+func (c *tlsTransport) releaseReadBuffers() {
+	if tlsRecords == nil || tlsPlaintext == nil || tlsHandshake == nil {
+		return
+	}
+	records, plaintext, handshake := tlsRecords(c.conn), tlsPlaintext(c.conn), tlsHandshake(c.conn)
 	if records.Len()+plaintext.Len()+handshake.Len() == 0 {
 		*records, *handshake = bytes.Buffer{}, bytes.Buffer{}
 		plaintext.Reset(nil)
+		if c.lent != nil {
+			readBuffers.Put(c.lent)
+			c.lent = nil
+		}
 	}
 }

@@ -3,12 +3,15 @@
 // A group's replica is the union of some immutable sets of rows, one for each of its views. Nothing is stored for each
 // row: to make a patch, a Maker compares each set that the client was last sent with that view's present set, and then
 // looks for each row that came or went in the group's other sets. The reference counts are thus derived when they are
-// needed, and a client of a shared list of 10,000 rows costs the node one pointer.
+// needed, and a client of a shared list of 10,000 rows costs the node one pointer. A Directory of a few kilobytes says in
+// which sets to look.
 //
 // Everything here is a function of its arguments. One goroutine at a time may use a Maker.
 package group
 
 import (
+	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
@@ -25,33 +28,51 @@ type Maker struct {
 
 	changes       table
 	unsure        []int32 // the changes whose row may also be in a set that has not been compared
+	looks         []look
+	directory     *Directory // during a Diff
+	place         int        // of the set that is being compared
+	came, went    []listing  // in the sets that the directory lists
 	puts, deletes protocol.Items
 	rows, bytes   int // not yet told to Pause
 }
 
+// listing is a row's entry in a Directory.
+type listing struct {
+	hash  uint32
+	place int32
+}
+
+// look is a set that may have the row of a change.
+type look struct {
+	set    *rows.Set
+	change *change
+}
+
 // Diff gives a patch the rows that take a replica from the union of some sets to the union of others. The patch's Digest
-// must be that of the first union, and becomes that of the second. Diff returns how many keys come or go.
+// and the directory must be those of the first union, and become those of the second. Diff returns how many keys come or go.
 //
-// The two lists have the same length, and the sets of each are all of one version. The work is least if each view has the
-// same place in both. The patch is valid until the Maker's next call.
-func (m *Maker) Diff(p *protocol.Patch, before, after []*rows.Set) (moved int) {
+// The sets of each side are all of one version. The patch is valid until the Maker's next call.
+func (m *Maker) Diff(p *protocol.Patch, sets *Sets, d *Directory) (moved int) {
 	m.changes.reset()
-	compared := 0
-	for i, set := range after {
-		if set != before[i] {
-			mapped.Prefetch(before[i], 2)
+	m.directory, m.came, m.went = d, m.came[:0], m.went[:0]
+	resized := false
+	for _, r := range sets.Replaced {
+		m.place, resized = r.Place, resized || isLarge(r.Old) != isLarge(sets.After[r.Place])
+		rows.Diff(r.Old, sets.After[r.Place], m.note)
+	}
+	m.lookFor(sets, before)
+	if resized || !d.fits(len(m.came)-len(m.went)) {
+		m.List(d, sets.After)
+	} else {
+		for _, l := range m.went {
+			d.remove(l.hash, int(l.place))
+		}
+		for _, l := range m.came {
+			d.add(l.hash, int(l.place))
 		}
 	}
-	for i := range before {
-		if before[i] != after[i] {
-			rows.Diff(before[i], after[i], m.note)
-			compared++
-		}
-	}
-	if len(before) > 1 && compared > 0 {
-		m.lookFor(before, after, func(c *change) **rows.Row { return &c.old })
-		m.lookFor(after, before, func(c *change) **rows.Row { return &c.new })
-	}
+	m.lookFor(sets, after)
+	m.directory = nil
 	return m.fill(p)
 }
 
@@ -59,53 +80,80 @@ func (m *Maker) note(hash uint32, old, new *rows.Row) {
 	if m.count(1, 0); old != nil && new != nil && old.SameCells(new) {
 		return
 	}
-	if old != nil {
-		m.changes.entry(hash, old).old = old
+	c := m.changes.entry(hash, cmp.Or(old, new))
+	if c.old, c.new = cmp.Or(old, c.old), cmp.Or(new, c.new); old != nil && new != nil {
+		return
 	}
-	if new != nil {
-		m.changes.entry(hash, new).new = new
+	m.directory.prefetch(hash)
+	mapped.Prefetch(cmp.Or(old, new), 1)
+	switch l := (listing{hash, int32(m.place)}); {
+	case !m.directory.lists(m.place):
+	case old == nil:
+		m.came = append(m.came, l)
+	default:
+		m.went = append(m.went, l)
 	}
 }
 
-// lookFor fills in one side of each change that lacks it, if any of that side's sets has the row. A set whose counterpart
-// is empty needs no look, since all of its rows have been noted.
-func (m *Maker) lookFor(sets, counterparts []*rows.Set, side func(*change) **rows.Row) {
-	var tables uint64
-	m.unsure = m.unsure[:0]
+// lookFor fills in one side of each change that lacks it, if any of that side's sets has the row.
+func (m *Maker) lookFor(sets *Sets, side side) {
+	m.unsure, m.looks = m.unsure[:0], m.looks[:0]
 	for i := range m.changes.list {
-		if c := &m.changes.list[i]; *side(c) == nil {
-			m.unsure, tables = append(m.unsure, int32(i)), tables|rows.TableBit(c.row().Table())
+		c := &m.changes.list[i]
+		if *c.on(side) != nil {
+			continue
 		}
-	}
-	// A node has far more sets than its caches hold. Fetching them in stages lets the waits overlap.
-	const mostPrefetched = 8
-	for i := 0; i < len(sets) && tables != 0; i++ {
-		mapped.Prefetch(sets[i], 2)
-	}
-	for i := 0; i < len(sets) && tables != 0 && len(m.unsure) <= mostPrefetched; i++ {
-		for _, place := range m.unsure {
-			if c := &m.changes.list[place]; sets[i].Tables()&rows.TableBit(c.row().Table()) != 0 {
-				sets[i].Prefetch(c.hash)
-			}
-		}
-	}
-	for i := 0; i < len(sets) && tables != 0; i++ {
-		switch set := sets[i]; {
-		case counterparts[i] == nil || set.Tables()&tables == 0:
-		case 2*set.Len() < len(m.unsure):
-			m.count(set.Len(), 0)
-			for member := range set.All() {
-				if c := m.changes.find(member.Hash, member.Row); c != nil && *side(c) == nil {
-					*side(c) = member.Row
+		m.unsure = append(m.unsure, int32(i))
+		for found := m.directory.find(c.hash); found != 0; found &= found - 1 {
+			for place := bits.TrailingZeros64(found); place < len(sets.After); place += columns {
+				if set := sets.toLookIn(place, side); set != nil {
+					mapped.Prefetch(set, 2)
+					m.looks = append(m.looks, look{set, c})
 				}
 			}
-		default:
-			m.count(len(m.unsure), 0)
-			for _, place := range m.unsure {
-				if c := &m.changes.list[place]; *side(c) == nil && set.Tables()&rows.TableBit(c.row().Table()) != 0 {
-					*side(c) = set.Find(c.hash, c.row().Table(), c.row().Key())
-				}
+		}
+		if len(m.looks) >= 32 {
+			m.takeLooks(side)
+		}
+	}
+	m.takeLooks(side)
+	for place := 0; place < len(sets.After) && m.directory.unlisted != 0 && len(m.unsure) > 0; place++ {
+		if set := sets.toLookIn(place, side); set != nil && !m.directory.lists(place) {
+			m.lookThrough(set, side)
+		}
+	}
+}
+
+// takeLooks goes over the looks twice. A node has far more sets than its caches hold, and so the waits for memory overlap.
+func (m *Maker) takeLooks(side side) {
+	for _, l := range m.looks {
+		l.set.Prefetch(l.change.hash)
+	}
+	for _, l := range m.looks {
+		if c := l.change; *c.on(side) == nil {
+			*c.on(side) = l.set.Find(c.hash, c.row().Table(), c.row().Key())
+		}
+	}
+	m.count(len(m.looks), 0)
+	clear(m.looks)
+	m.looks = m.looks[:0]
+}
+
+// lookThrough looks for all the unsure changes in one set, or for the set's rows among the changes if those are fewer.
+func (m *Maker) lookThrough(set *rows.Set, side side) {
+	if 2*set.Len() < len(m.unsure) {
+		m.count(set.Len(), 0)
+		for member := range set.All() {
+			if c := m.changes.find(member.Hash, member.Row); c != nil && *c.on(side) == nil {
+				*c.on(side) = member.Row
 			}
+		}
+		return
+	}
+	m.count(len(m.unsure), 0)
+	for _, place := range m.unsure {
+		if c := &m.changes.list[place]; *c.on(side) == nil && set.Tables()&rows.TableBit(c.row().Table()) != 0 {
+			*c.on(side) = set.Find(c.hash, c.row().Table(), c.row().Key())
 		}
 	}
 }
@@ -140,10 +188,11 @@ func (m *Maker) put(p *protocol.Patch, r *rows.Row) {
 }
 
 // Migrate is Diff for a patch under another schema, for which the client empties all tables but those that are kept.
-func (m *Maker) Migrate(p *protocol.Patch, before, after []*rows.Set, kept func(table uint32) bool) (moved int) {
-	m.gather(after)
+func (m *Maker) Migrate(p *protocol.Patch, sets *Sets, kept func(table uint32) bool) (moved int) {
+	m.gather(sets.After)
 	p.Digest = 0
-	for _, set := range before {
+	for place := range sets.After {
+		set, _ := sets.at(place)
 		for member := range set.All() {
 			if m.count(1, 0); kept(member.Row.Table()) {
 				m.changes.entry(member.Hash, member.Row).old = member.Row
@@ -159,8 +208,8 @@ func (m *Maker) Migrate(p *protocol.Patch, before, after []*rows.Set, kept func(
 }
 
 // Resume is Diff for a client that has just connected, and whose replica is described by held.
-func (m *Maker) Resume(p *protocol.Patch, held resume.Held, schema *row.Schema, after []*rows.Set) (moved int) {
-	m.gather(after)
+func (m *Maker) Resume(p *protocol.Patch, held resume.Held, schema *row.Schema, sets []*rows.Set) (moved int) {
+	m.gather(sets)
 	m.puts, p.Digest = m.puts[:0], 0
 	for _, c := range m.changes.list {
 		if p.Digest += c.new.Sum(); !held.Has(schema.SentTable(c.new.Table()), c.new.Cells(), c.new.Version()) {

@@ -16,6 +16,14 @@ func (c *change) row() *rows.Row {
 	return c.old
 }
 
+// on returns the place for the row's version on one side of the patch.
+func (c *change) on(s side) **rows.Row {
+	if s == before {
+		return &c.old
+	}
+	return &c.new
+}
+
 // table finds the change of a row by its key. It is an open-addressing hash table on the hashes that the sets already
 // have, and keeps the order of arrival, so that a simulation repeats exactly.
 type table struct {

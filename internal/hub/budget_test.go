@@ -97,6 +97,42 @@ func TestAUsersQueriesHaveABoundedWeight(t *testing.T) {
 	n.expect("bytes once they have left", []int{devices[0].report().Bytes, n.Memory()}, []int{0, 0})
 }
 
+func TestATabThatFillsItsUsersLimitsLosesItsOwnQueries(t *testing.T) {
+	for _, filler := range []string{firstNotices, `{"from": "notice", "where": ["id", "in", ` + numbers(2000) + `]}`} {
+		n := newNode(t, func(c *Config) { c.Limits.UserBytes = 8 << 20 })
+		n.notices(1000)
+		tab := n.connect(1)
+		for range 200 {
+			tab.open(filler, -1)
+			n.wait(0)
+		}
+		refusals, phone := n.Stats.Refusals, n.connect(1)
+		for i := range 5 {
+			phone.open(firstNotices, i)
+		}
+		n.wait(time.Second)
+		n.expect("the tab was refused before and after, and the phone's complete queries",
+			[]any{refusals > 0, n.Stats.Refusals > refusals, phone.complete()}, []any{true, true, 5})
+		atMost(t, "bytes of the user", phone.report().Bytes, n.config.Limits.UserBytes)
+	}
+}
+
+// A client that does not read is never answered, so none of its rows counts as sent.
+func TestAUserWhoseQueriesAreNeverAnsweredCannotFillTheNode(t *testing.T) {
+	n := newNode(t, func(c *Config) { c.Limits.UserBytes, c.Limits.NodeBytes = 1<<20, 32<<20 })
+	n.notices(1000)
+	d := n.connect(1)
+	d.busy = true
+	for i := range 500 {
+		d.open(firstNotices, -1-i)
+	}
+	most := 0
+	for n.step() {
+		most = max(most, n.Memory())
+	}
+	atMost(t, "the most bytes held", most, 6<<20)
+}
+
 func TestWhatAQueryCostsBesidesRowsIsCharged(t *testing.T) {
 	n := newNode(t)
 	n.notices(5000)

@@ -15,14 +15,14 @@ func (h *Hub) check() {
 	var queries, waiting, weight int
 	for i, client := range h.all {
 		require(client.place == i && h.groups[client.client] == client, "a group is not where the hub looks for it")
-		for _, g := range []*Group{client, client.rehearsal} {
+		for _, g := range []*Group{client, client.schema.rehearsal} {
 			if g == nil {
 				continue
 			}
 			g.check()
-			queries, waiting = queries+len(g.subscriptions), waiting+g.count.unready
-			userBytes[g.user] += g.bytes
-			for _, s := range g.subscriptions {
+			queries, waiting = queries+len(g.queries.all), waiting+g.queries.count.unready
+			userBytes[g.user] += g.usage.bytes
+			for _, s := range g.queries.all {
 				s.views(func(v *registry.View) { uses[v]++ })
 				if s.common != nil {
 					uses[s.common.watch.View]++
@@ -42,25 +42,46 @@ func (h *Hub) check() {
 
 func (g *Group) check() {
 	var counted counts
-	for i, s := range g.subscriptions {
-		require(i == 0 || g.subscriptions[i-1].id < s.id, "a group's queries are out of order")
-		require((s.expires != 0) == slices.Contains(g.closed, s), "a closed query would never be dropped")
+	for i, s := range g.queries.all {
+		require(i == 0 || g.queries.all[i-1].id < s.id, "a group's queries are out of order")
+		require((s.expires != 0) == slices.Contains(g.queries.closed, s), "a closed query would never be dropped")
 		counted.compiling += int(bit(s.state == compiling || s.state == choosing))
 		counted.unready += int(bit(s.state.unready()))
 		counted.rebinding += int(bit(s.state.unready() && s.complete))
 		counted.unanswered += int(bit(s.state != dormant && !s.complete))
-		if s.complete && s.state == ready {
-			s.views(func(v *registry.View) {
-				require(slices.ContainsFunc(g.slots, func(sl slot) bool { return sl.of == s && sl.view == v }),
-					"the client would not be sent the rows of one of its views")
-			})
+	}
+	if counted != g.queries.count {
+		panic(fmt.Sprintf("hub: a group has %+v, but says %+v", counted, g.queries.count))
+	}
+	g.patcher.slots.check(g)
+}
+
+func (ss *slots) check(g *Group) {
+	latest, _ := g.hub.views.Latest()
+	stale, listed := ss.stale(g.hub.views, nil), map[owner][]*registry.View{}
+	for i, of := range ss.owners {
+		if of == noOwner {
+			require(ss.ids[i] == 0, "a query that has ended still holds rows")
+			continue
+		}
+		s := g.queries.find(uint32(of - 1))
+		require(s != nil && s.complete, "a query that has ended still holds rows")
+		if v := g.hub.views.View(ss.ids[i]); ss.ids[i] != 0 && s.state == ready {
+			if listed[of] = append(listed[of], v); !g.unreviewed && !slices.Contains(stale, i) {
+				newest, _ := v.Rows(latest)
+				require(ss.sent[i] == newest, "a view has other rows, and its group does not know")
+			}
 		}
 	}
-	if counted != g.count {
-		panic(fmt.Sprintf("hub: a group has %+v, but says %+v", counted, g.count))
-	}
-	for _, s := range g.slots {
-		require(s.of == nil && s.view == nil || s.of != nil && s.of.complete, "a query that has ended still holds rows")
+	for _, s := range g.queries.all {
+		if s.complete && s.state == ready {
+			own := 0
+			s.views(func(v *registry.View) {
+				require(slices.Contains(listed[ownerOf(s)], v), "the client would not be sent the rows of one of its views")
+				own++
+			})
+			require(own == len(listed[ownerOf(s)]), "the client would be sent the rows of a view that it does not have")
+		}
 	}
 }
 
@@ -71,7 +92,7 @@ func (p *patchStep) check() {
 		cells string
 	}
 	union, digest := map[key]*rows.Row{}, uint32(0)
-	for _, set := range p.after {
+	for _, set := range p.sets.After {
 		for m := range set.All() {
 			k := key{m.Row.Table(), string(m.Row.Key())}
 			if union[k] == nil {

@@ -2,6 +2,7 @@ package hub
 
 import (
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/levada-sync/levada/internal/query"
@@ -41,13 +42,19 @@ type compilation struct {
 // compileLot is about the weight of the queries in one step, so that the group's patches can go between two steps.
 const compileLot = int(sched.SliceTime / sched.CompilePrice)
 
+var spareCompileSteps = sync.Pool{New: func() any { return new(compileStep) }}
+
+func (step *compileStep) recycle() {
+	clear(step.queries)
+	*step = compileStep{queries: step.queries[:0]}
+	spareCompileSteps.Put(step)
+}
+
 func (g *Group) startCompiling() sched.Step {
-	step := &compileStep{
-		group: g, generation: g.generation, compiler: g.schema.Compiler, claims: g.claims,
-		queries: make([]compilation, 0, min(g.count.compiling, 32)),
-	}
+	step := spareCompileSteps.Get().(*compileStep)
+	step.group, step.generation, step.compiler, step.claims = g, g.generation, g.schema.Compiler, g.claims
 	weight := 0
-	for _, s := range g.subscriptions {
+	for _, s := range g.queries.all {
 		if s.state != compiling && s.state != choosing || weight >= compileLot {
 			continue
 		}
@@ -105,6 +112,7 @@ func (c *compilation) run(user *query.User) (err error) {
 // Finish implements sched.Step.
 func (step *compileStep) Finish(err error) {
 	g := step.group
+	defer step.recycle()
 	if g.state == left {
 		return
 	}
@@ -123,7 +131,7 @@ func (step *compileStep) Finish(err error) {
 func (c *compilation) apply() {
 	s, g := c.of, c.of.group
 	if g.schema.Outdated() && (c.err != nil || !g.schema.Serves(c.request)) {
-		g.mustMove = true // it is compiled again under the latest schema
+		g.schema.mustMove = true // it is compiled again under the latest schema
 		return
 	}
 	if c.request.Weight() > 0 {
@@ -131,8 +139,8 @@ func (c *compilation) apply() {
 		s.setWeight(c.request.Weight())
 	}
 	if c.err == nil && !s.complete {
-		c.err = g.makeRoom(0, s)
-		if most := g.hub.config.Limits.mostWeight(); c.err == nil && c.text != nil && g.user.weight > 2*most {
+		c.err = g.user.makeRoom(g, 0, s)
+		if most := g.hub.config.Limits.mostWeight(); c.err == nil && c.text != nil && !g.user.mayWeigh(g, 2*most) {
 			c.err = queriesWeighTooMuch(most) // they can weigh several times more once they are parsed
 		}
 	}

@@ -81,8 +81,8 @@ func TestADeleteInATopFiftyReadsAFewRows(t *testing.T) {
 		most = max(most, n.readsOf(func() { n.commit(n.op(row.Delete, "task", task)) }))
 		n.expect("rows", d.rows(), 100)
 	}
-	// A refill is a seek, five rows, and one that shows that no other ties with them. The new task's tag is a seek and a row.
-	atMost(t, "reads for one delete", most, 7+2)
+	// A refill is a seek and five rows. The new task's tag is a seek and a row.
+	atMost(t, "reads for one delete", most, 6+2)
 	atMost(t, "all the work for one, on average", n.stats.RepairWork/999, 10)
 	n.expect("views hydrated: the board and its gate", n.stats.Hydrations, 2)
 }
@@ -128,17 +128,119 @@ func TestASubqueryIsDrivenFromItsSelectiveSide(t *testing.T) {
 		}
 	}
 	n.expect("rows", d.rows(), 20*(10+10))
-	n.expect("views reached by a task that none of them has", n.repairsInTheEnd(500), 0)
+	n.commit(n.op(row.Update, "task", 500, 1, 7))
+	n.expect("views reached by a task that none of them has", n.stats.Hits, 0)
 }
 
-// repairsInTheEnd changes one task of project 1 again and again, so that views which it reaches in vain find narrower
-// routes. It returns how many views the last change reached.
-func (n *node) repairsInTheEnd(task int) (repairs int64) {
-	for rank := range 600 {
-		repairs = n.stats.Repairs
-		n.commit(n.op(row.Update, "task", task, 1, 20_000+rank))
+func TestAChangedRowReachesOnlyTheListsThatItsChildrenPutItIn(t *testing.T) {
+	n := newNodeOf(t, openRules, trackerTables())
+	n.project(0, 100)
+	n.notices(100)
+	d := n.connect(0)
+	for value := range 100 {
+		d.open(`{"from": "task", "order": [["rank", "desc"]], "limit": 1, "where": {"and": [["project", "=", 1],
+			{"exists": {"from": "notice", "on": {"id": "id"}, "where": ["value", "=", {"param": "p"}]}}]}}`, value)
 	}
-	return n.stats.Repairs - repairs
+	n.wait(0)
+	n.commit(n.op(row.Update, "task", 50, 1, 2000))
+	n.expect("hits, for its old and its new place, and repairs", []int64{n.stats.Hits, n.stats.Repairs}, []int{2, 1})
+	n.expect("rows", d.rows(), 200)
+
+	// The list that had the task must hear of it, although the copy no longer shows why.
+	n.commit(n.op(row.Delete, "task", 50), n.op(row.Delete, "notice", 50))
+	n.expect("rows", d.rows(), 198)
+}
+
+func TestAChangeOfARowThatAListHasTurnedDownIsNoRepairUnlessItCouldNowPass(t *testing.T) {
+	n := newNodeOf(t, openRules, trackerTables())
+	n.project(0, 20)
+	d := n.connect(0)
+	d.open(`{"from": "task", "where": {"exists": {"from": "notice", "on": {"id": "project"}, "where": ["value", ">", 0]}}}`, 0)
+	n.commit(n.op(row.Insert, "notice", 2, 1))
+	before := n.stats.Repairs
+	n.commit(n.op(row.Update, "task", 5, 1, 500))
+	n.expect("repairs for another rank", n.stats.Repairs-before, 0)
+	n.commit(n.op(row.Update, "task", 5, 2, 500))
+	n.expect("rows after a move to the other project", d.rows(), 2)
+
+	// A row beyond the end of a list has not been judged, so it may pass although only its rank has changed.
+	d = n.connect(1)
+	d.open(`{"from": "task", "where": ["project", "=", 1], "order": [["rank", "desc"]], "limit": 2}`, 0)
+	n.commit(n.op(row.Insert, "task", 100, 1, 100))
+	n.commit(n.op(row.Update, "task", 100, 1, 101))
+	n.commit(n.op(row.Update, "task", 1, 1, 200))
+	n.expect("puts and deletes", []int{d.last.PutCount, d.last.DeleteCount}, []int{1, 1})
+}
+
+func TestViewsThatAreHitInVainFindNarrowerRoutesAndSoDoLaterOnes(t *testing.T) {
+	n := newNodeOf(t, openRules, trackerTables())
+	n.insert("task", 40, func(i int) []int { return []int{i, i, i} })
+	n.notices(300) // finding one by its value costs more than judging every task
+	const ofNotice = `{"from": "task", "where": {"exists": {"from": "notice", "on": {"id": "project"},
+		"where": ["value", "=", {"param": "p"}]}}}`
+	hitsOfAChange := func(rank int) int64 {
+		before := n.stats.Hits
+		n.commit(n.op(row.Update, "task", 30, 30, rank))
+		return n.stats.Hits - before
+	}
+	d := n.connect(0)
+	d.open(ofNotice, 1)
+	n.wait(0)
+	n.expect("hits at first", hitsOfAChange(0), 1)
+	for rank := range 400 {
+		hitsOfAChange(1 + rank)
+	}
+	d.open(ofNotice, 2)
+	n.wait(0)
+	n.expect("hits in the end, and rows", []int{int(hitsOfAChange(0)), d.rows()}, []int{0, 4})
+}
+
+func TestKeysThatAreInTheOrderOfTheListAreReadOnlyUntilItIsFull(t *testing.T) {
+	n := newNodeOf(t, openRules, trackerTables())
+	n.project(0, 20_000)
+	n.insert("tag", 200, func(i int) []int { return []int{50 * i, -1} })
+	d := n.connect(0)
+	const page = `{"from": "task", "order": [["id", "desc"]], "limit": 5, "after": {"id": {"param": "p"}},
+		"where": {"exists": {"from": "tag", "on": {"task": "id"}, "where": ["label", "=", -1]}}}`
+	// Some of the list is tried first, and then each tag is read once.
+	atMost(t, "reads", n.readsOf(func() { d.open(page, 20_000) }), 2*200)
+	atMost(t, "reads of a later page", n.readsOf(func() { d.open(page, 1000) }), 2*200)
+	n.expect("rows", d.rows(), 2*(5+5))
+}
+
+func TestALargeDriverIsNotReadWhenAnotherConditionLeavesFewRows(t *testing.T) {
+	n := newNodeOf(t, openRules, trackerTables())
+	n.insert("task", 20_000, func(i int) []int { return []int{i, i / 10, i} })
+	n.insert("tag", 5000, func(i int) []int { return []int{4 * i, 7} })
+	n.insert("notice", 1, func(int) []int { return []int{3, 1} })
+	d := n.connect(0)
+	d.open(`{"from": "task", "where": {"and": [{"exists": {"from": "tag", "on": {"task": "id"}, "where": ["label", ">", 0]}},
+		{"or": [["project", "=", 2], {"exists": {"from": "notice", "on": {"id": "project"}, "where": ["value", "=", 1]}}]}]}}`, 0)
+	atMost(t, "reads", n.readsOf(func() {}), 100)
+	n.expect("rows: five tasks with their tags, and the notice", d.rows(), 11)
+}
+
+func TestAJoinIsLookedUpOnceAndNotForEachValueOfAList(t *testing.T) {
+	tables := trackerTables()
+	tables[3] = storetest.IntTable("tag", 2, []string{"label", "task"}, []row.Sort{{Column: 1}})
+	n := newNodeOf(t, openRules, tables)
+	n.insert("task", 20, func(i int) []int { return []int{i, 1, i} })
+	n.insert("tag", 2000, func(i int) []int { return []int{-1 - i%100, 100 + i} })
+	d := n.connect(0)
+	d.open(`{"from": "task", "where": {"not": {"exists": {"from": "tag", "on": {"task": "id"},
+		"where": ["label", "in", `+numbers(100)+`]}}}}`, 0)
+	atMost(t, "reads", n.readsOf(func() {}), 3*20)
+	n.expect("rows", d.rows(), 20)
+}
+
+func TestAMergedScanStopsLookingOnceTheOthersHaveFilledTheList(t *testing.T) {
+	n := newNodeOf(t, openRules, trackerTables())
+	n.insert("task", 2000, func(i int) []int { return []int{i, 1 + i%2, i} })
+	d := n.connect(0)
+	d.open(`{"from": "task", "order": [["rank", "desc"]], "limit": 10, "where": {"and": [["project", "in", [1, 2]],
+		{"or": [["project", "<", 2], ["id", "<", {"param": "p"}]]}]}}`, 5)
+	atMost(t, "reads", n.readsOf(func() {}), 50)
+	n.expect("rows", d.rows(), 10)
 }
 
 func TestABusyClientGetsOneMergedPatchAndHoldsNothingExtra(t *testing.T) {
@@ -153,7 +255,7 @@ func TestABusyClientGetsOneMergedPatchAndHoldsNothingExtra(t *testing.T) {
 		n.commit(n.op(row.Update, "notice", 1, 2+value%100))
 	}
 	n.expect("rows and bytes held, and sets kept for the client",
-		[]int{int(n.stats.Rows), n.Memory(), len(d.group.slots)}, []int{1, memory, 1})
+		[]int{int(n.stats.Rows), n.Memory(), len(d.group.patcher.slots.ids)}, []int{1, memory, 1})
 	d.busy = false
 	n.wait(time.Second)
 	n.expect("patches and puts", []int{d.patches, d.last.PutCount}, []int{2, 1})
@@ -327,14 +429,23 @@ func TestADrivenListHearsNothingPastItsEndAndStillFollowsItsDriver(t *testing.T)
 	n.expect("rows: two tasks and the notice", d.rows(), 3)
 }
 
-func TestALongScanWithoutARivalIsReadAtMostTwice(t *testing.T) {
-	n := newNodeOf(t, openRules, trackerTables(), roomForLongLists)
-	n.insert("task", 12_000, func(i int) []int { return []int{i, 1 + i%2, i} })
-	for person := range 200 {
-		n.connect(person).open(`{"from": "task", "order": [["rank", "desc"]], "limit": 1, "where": {"or": [
-			["project", "=", 3], {"and": [["project", "=", 1], ["id", "<", {"param": "p"}]]}]}}`, 2001+2*person)
-		n.reads = 0
-		n.wait(0)
+func TestALongScanWithoutARivalIsReadOnce(t *testing.T) {
+	// The tasks from the top of the project down to the one that is wanted are 4,801, and those below its id are 2,399.
+	for _, c := range []struct {
+		test, what string
+		most       int
+	}{
+		{`{"or": [["id", "<", {"param": "p"}], ["project", "!=", 1]]}`, "reads if only the order has an index", 4801 + 8},
+		{`["id", "<", {"param": "p"}]`, "reads if the ids can be read and sorted instead", 2399 * 5 / 2},
+	} {
+		n := newNodeOf(t, openRules, trackerTables(), roomForLongLists)
+		n.insert("task", 12_000, func(i int) []int { return []int{i, 1 + i%2, i} })
+		for person := 190; person < 200; person++ {
+			n.connect(person).open(`{"from": "task", "order": [["rank", "desc"]], "limit": 1, "where": {"or": [
+				["project", "=", 3], {"and": [["project", "=", 1], `+c.test+`]}]}}`, 2001+2*person)
+			n.reads = 0
+			n.wait(0)
+		}
+		atMost(t, c.what, n.reads, c.most)
 	}
-	atMost(t, "the last one's reads, of which the tasks down to its own take 4,801", n.reads, 2*4801)
 }

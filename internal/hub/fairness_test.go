@@ -3,11 +3,13 @@ package hub
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sched"
+	"github.com/levada-sync/levada/protocol"
 )
 
 // The nodes of these tests have one core, so the time that a user waits is the work that was done before its own.
@@ -59,6 +61,24 @@ func TestAnArrivalWithACostlyQueryGivesUpItsTurn(t *testing.T) {
 	n.expect("turns ended, and patches, meanwhile", []int{d.loaded, d.patches}, []int{1, 0})
 	n.runFor(time.Second)
 	n.expect("and in the end", []int{d.loaded, d.patches}, []int{1, 1})
+}
+
+// The gateway lets 32 clients load at once, and the next in when one of those calls Loaded.
+func TestAttackersDoNotKeepTheTurnsOfArrivalsUntilTheyAreFarInDebt(t *testing.T) {
+	const attackers, turns = 100, 32
+	n := noticeBoard(t)
+	var loading []*device
+	began := n.now()
+	for person := range attackers + turns {
+		n.runUntil(func() bool {
+			loading = slices.DeleteFunc(loading, func(d *device) bool { return d.loaded > 0 })
+			return len(loading) < turns
+		})
+		loading = append(loading, n.scan(person, 50))
+	}
+	atMost(t, "the time until 100 attackers have passed through the turns", n.now()-began, 500*time.Millisecond)
+	n.wait(time.Second)
+	n.expect("groups that are loading out of turn in the end", n.outOfTurn, 0)
 }
 
 func TestANewcomerWaitsBehindLittleOfWhatManyAttackersAsk(t *testing.T) {
@@ -274,4 +294,46 @@ func TestViewsThatCannotKeepUpStillMeetAtSomeTicks(t *testing.T) {
 	}
 	atMost(t, "the longest without a patch", silence, 3*time.Second)
 	n.expect("refusals, and whether ticks were skipped", []any{n.Stats.Refusals, n.stats.Rehydrations > 100}, []any{0, true})
+}
+
+// A user has been let into a project, and their client gets no patch until the board's new view is ready.
+func TestAGroupThatIsHeldForAViewWaitsBehindLittleOfWhatAnotherUserOpens(t *testing.T) {
+	n := noticeBoard(t)
+	n.project(1, 10)
+	held := n.connect(1)
+	held.open(board, 1)
+	n.wait(time.Second)
+	n.scan(2, 100)
+	n.advance(n.op(row.Insert, "member", 1, 1))
+	atMost(t, "its wait, beside 100 scans", n.runUntil(func() bool { return held.rows() == 20 }), 2*scanCost)
+}
+
+// Nobody stands out where every user's query is costly, so none of them may be put off while the core is free.
+func TestWhereEveryUsersQueryIsCostlyNoneWaitsOnAnIdleCore(t *testing.T) {
+	n := noticeBoard(t)
+	for person := range 30 {
+		d := n.scan(person, 1)
+		atMost(t, "its wait", n.runUntil(d.answered(0)), scanCost*5/4)
+		n.expect("its query", d.states[0].State, protocol.Complete)
+	}
+}
+
+// An app whose queries are costly to open puts all its users in debt, and fills the node. Commits must still reach them.
+func TestWhereEveryUserIsInDebtForOpeningCommitsStillArriveAtOnce(t *testing.T) {
+	n := noticeBoard(t)
+	var devices []*device
+	for person := range 50 {
+		devices = append(devices, n.connect(person))
+		devices[person].open(notice, 1)
+	}
+	n.wait(time.Minute)
+	for person, d := range devices {
+		for i := range 20 {
+			d.open(scanAll, -1000*person-i)
+		}
+	}
+	n.runFor(time.Second)
+	n.advance(n.op(row.Update, "notice", 1, 7))
+	atMost(t, "the longest wait for the commit", n.slowest(devices...), 50*promptly/10)
+	n.expect("their queries still wait", n.Stats.Waiting > 500, true)
 }

@@ -152,6 +152,27 @@ func TestAGroupCutsAGracePeriodShortRatherThanRefuse(t *testing.T) {
 	n.expect("two more", []any{d.states[second].State, d.states[third].Code}, []any{protocol.Complete, protocol.OverBudget})
 }
 
+func TestAGracePeriodIsCutShortOnlyIfTheUsersBudgetIsFull(t *testing.T) {
+	openAfterClosing := func(budget int) (states []protocol.QueryState, bytes int) {
+		n := newNode(t, func(c *Config) { c.Limits.UserBytes = budget })
+		n.notices(3)
+		d := n.connect(1)
+		closed := d.open(notice, 1)
+		n.wait(time.Second)
+		d.close(closed)
+		open := d.open(notice, 2)
+		n.wait(time.Second)
+		return []protocol.QueryState{d.states[closed], d.states[open]}, d.report().Bytes
+	}
+	_, needed := openAfterClosing(1 << 20)
+	if got, _ := openAfterClosing(needed); got[0].State != protocol.Complete || got[1].State != protocol.Complete {
+		t.Errorf("with just enough room for both, the closed query and the new one are %v", got)
+	}
+	if got, _ := openAfterClosing(needed - 1); got[0].State != protocol.Dropped || got[1].State != protocol.Complete {
+		t.Errorf("with one byte less, they are %v", got)
+	}
+}
+
 func TestAGroupIsHeldOnlyForAWhile(t *testing.T) {
 	for name, c := range map[string]struct {
 		stuck  func(*sched.Run) bool

@@ -1,20 +1,19 @@
 package hub
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
-	"github.com/levada-sync/levada/internal/group"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/registry"
 	"github.com/levada-sync/levada/internal/resume"
-	"github.com/levada-sync/levada/internal/rollover"
 	"github.com/levada-sync/levada/internal/sched"
 	"github.com/levada-sync/levada/protocol"
 )
 
 // Group is one client group on one socket. Package group has only the functions that make its patches.
+//
+// It joins five parts, each with its own state: its queries (queries.go), the patcher that sends its rows (patcher.go), the
+// schema that it is on (migrate.go), what it counts against its user's limits (budget.go), and its recorder (record.go).
 //
 // Events only take note and queue the group's task. When that has its turn, Start looks at all that has been noted, and
 // does the one thing that is most urgent. So any number of events cost one look.
@@ -25,40 +24,25 @@ type Group struct {
 	state groupState
 	// unreviewed says that something has happened which may move a subscription to another state.
 	unreviewed bool
-	timing     timing
+	upkeep     sched.Client // of its user's account for repairs and patches
 
-	// slots has the views of the complete subscriptions, and the rows that the client was last sent for each.
-	slots   []slot
-	replica replica
-	news    news
-	since   int64          // no patch may be made at an earlier tick
-	taken   int64          // the tick at which its slots last took their views' rows
-	awaited *registry.View // that it has asked the registry to be woken by
-	socket  group.Socket
+	patcher  patcher
+	queries  queryTable
+	schema   groupSchema
+	usage    usage
+	recorder recorder
 
-	subscriptions []*subscription // sorted by id
-	closed        []*subscription // those in their grace period, the oldest first
-	count         counts
-
-	schema  *rollover.Version
-	checked *rollover.ClientSchema // against which its queries were last checked
-	// mustMove says that it cannot be sent any later version until it has moved to the latest schema.
-	mustMove bool
-	claims   query.Values
+	opening sched.Client // of its user's other account
+	claims  query.Values
 	// generation counts the changes of its claims or schema, each of which voids the compilations under way.
 	generation int
 
-	arrival   *arrival // until its first patch
-	rehearsal *Group   // which prepares its views for the latest schema, if any
-	client    string
-	serial    uint64 // as in an Arrival
-	place     int    // in the hub's list of groups
-	record    func(*group.Record)
-	records   recordTiming
-	drops     *Drops
-	// hadLargeView says that one of its views has had over half of the rows that a query may have.
-	hadLargeView bool
-	bytes        int // of its rows, as they count against its user's limit
+	arrival    *arrival // until its first patch
+	client     string
+	serial     uint64 // as in an Arrival
+	place      int    // in the hub's list of groups
+	drops      *Drops
+	choreAlarm sched.Alarm
 }
 
 type groupState uint8
@@ -76,9 +60,10 @@ const (
 
 // arrival is what only the first patch needs.
 type arrival struct {
-	held    resume.Held
-	settled uint64
-	loaded  func() // nil once it has been called
+	held      resume.Held
+	settled   uint64
+	loaded    func() // nil once it has been called
+	outOfTurn bool   // it has given up its turn early, and loaded now only ends its place in Hub.outOfTurn
 }
 
 func (a *arrival) endLoading() {
@@ -89,17 +74,27 @@ func (a *arrival) endLoading() {
 	}
 }
 
-// counts says how many subscriptions are in the states that hold a patch up.
-type counts struct {
-	compiling  int // that need the compiler
-	unready    int // whose views are not all known and hydrated; this includes those that are compiling
-	rebinding  int // those of the unready that the client takes for complete
-	unanswered int // that the client has not been told are complete; they may be ready
+// mostOutOfTurn keeps a crowd of honest arrivals, whose users may all be a little in debt, from all loading at once.
+const mostOutOfTurn = 256
+
+// reviewTurn has a loading group give its turn to the next arrival once its user has gone beyond its share. The queue puts
+// its work behind that arrival's anyway. Otherwise a few dozen attackers could hold every turn for seconds.
+func (g *Group) reviewTurn() {
+	switch h, a := g.hub, g.arrival; {
+	case g.user.Heavy(h.now()):
+		a.endLoading()
+	case g.state == loading && !a.outOfTurn && g.user.Debt(h.now()) > 0 && h.outOfTurn < mostOutOfTurn:
+		a.endLoading()
+		a.outOfTurn, a.loaded = true, func() { h.outOfTurn-- }
+		h.outOfTurn++
+	}
 }
 
 func (h *Hub) newGroup(u *user, claims query.Values, a *arrival) *Group {
-	g := &Group{hub: h, user: u, claims: claims, arrival: a, schema: h.schemas.Join()}
-	g.task.Job, g.checked, g.timing.sent = g, g.schema.Client, h.now()-h.config.Gap
+	g := &Group{hub: h, user: u, claims: claims, arrival: a}
+	g.opening.Account, g.upkeep.Account = &u.Account, &u.upkeep
+	g.task.Job, g.schema = g, joinSchema(h.schemas)
+	g.patcher = patcher{group: g, hub: h, timer: patchTimer{sent: h.now() - h.config.Gap}}
 	g.planChores(h.now() + loadingReview)
 	return g
 }
@@ -108,21 +103,21 @@ func (h *Hub) newGroup(u *user, claims query.Values, a *arrival) *Group {
 func (g *Group) Open(queries []protocol.Query) {
 	most := g.hub.config.Limits.Queries
 	for _, q := range queries {
-		if old := g.find(q.ID); old != nil && old.state == dormant {
+		if old := g.queries.find(q.ID); old != nil && old.state == dormant {
 			old.end() // the client has used the id again
 		}
-		for len(g.closed) > 0 && len(g.subscriptions) >= most {
-			g.closed[0].drop() // its grace period is cut short, which is better than refusing an open query
+		for len(g.queries.closed) > 0 && len(g.queries.all) >= most {
+			g.queries.closed[0].drop() // its grace period is cut short, which is better than refusing an open query
 		}
 		switch {
 		case g.state == left:
-		case g.find(q.ID) != nil:
+		case g.queries.find(q.ID) != nil:
 			g.fail(protocol.Errorf(protocol.BadMessage, "query id %d is in use", q.ID))
-		case len(g.news.endings) > 4*most:
+		case len(g.patcher.news.endings) > 4*most:
 			g.fail(protocol.Errorf(protocol.Slow, "queries are opened faster than their answers are read"))
-		case len(g.subscriptions) >= most:
+		case len(g.queries.all) >= most:
 			g.refuse(q.ID, tooManyQueries(most))
-		case g.user.weight > g.hub.config.Limits.mostWeight():
+		case !g.user.mayWeigh(g, g.hub.config.Limits.mostWeight()):
 			g.refuse(q.ID, queriesWeighTooMuch(g.hub.config.Limits.mostWeight()))
 		default:
 			g.subscribe(&subscription{id: q.ID, text: &q})
@@ -130,31 +125,20 @@ func (g *Group) Open(queries []protocol.Query) {
 	}
 }
 
-func (g *Group) search(id uint32) (int, bool) {
-	return slices.BinarySearchFunc(g.subscriptions, id, func(s *subscription, id uint32) int { return cmp.Compare(s.id, id) })
-}
-
-func (g *Group) find(id uint32) *subscription {
-	if i, found := g.search(id); found {
-		return g.subscriptions[i]
-	}
-	return nil
-}
-
 // Close starts the grace period of queries, at the time when the node heard of that. A query that has not been answered
 // is dropped at once. Close ignores ids that were refused or closed before.
 func (g *Group) Close(heard time.Duration, ids []uint32) {
 	for _, id := range ids {
-		switch s := g.find(id); {
+		switch s := g.queries.find(id); {
 		case s == nil || s.expires != 0:
 		case s.state == dormant:
 			s.end()
-		case !s.complete && g.state != loading && g.news.hasEnding(id):
+		case !s.complete && g.state != loading && g.patcher.news.hasEnding(id):
 			s.end() // the client has yet to hear that it was refused, and would take a drop for one before its time
 		case !s.complete && g.state != loading:
 			s.drop()
 		default:
-			s.expires, g.closed = max(heard+g.hub.config.Grace, 1), append(g.closed, s)
+			g.queries.close(s, heard+g.hub.config.Grace)
 			g.drops.add(s.expires)
 			g.planChores(s.expires)
 		}
@@ -166,15 +150,15 @@ func (g *Group) Refresh(claims query.Values) {
 	if g.state == left {
 		return
 	}
-	g.claims, g.news.claims = claims, true
+	g.claims, g.patcher.news.claims = claims, true
 	g.generation++
-	for _, s := range g.subscriptions {
+	for _, s := range g.queries.all {
 		if s.state != dormant {
 			s.bound = false
 			s.become(compiling)
 		}
 	}
-	g.sendSoon()
+	g.patcher.sendSoon()
 }
 
 // Leave ends a group whose socket has closed. It does nothing if the hub has ended the group itself.
@@ -186,16 +170,16 @@ func (g *Group) Leave() {
 	}
 	g.state = left
 	g.arrival.endLoading()
-	g.endRehearsal()
-	for len(g.subscriptions) > 0 {
-		g.subscriptions[len(g.subscriptions)-1].end()
+	g.hub.migrator.endRehearsal(g)
+	for len(g.queries.all) > 0 {
+		g.queries.all[len(g.queries.all)-1].end()
 	}
-	g.setBytes(0)
+	g.user.setBytes(g, 0)
 	h.queue.Cancel(&g.task)
-	h.patchAlarms.Clear(&g.timing.patchAlarm)
-	h.choreAlarms.Clear(&g.timing.choreAlarm)
-	g.slots, g.news, g.arrival = nil, news{}, nil
-	h.leaveSchema(g.schema)
+	h.patchAlarms.Clear(&g.patcher.alarm)
+	h.choreAlarms.Clear(&g.choreAlarm)
+	g.patcher.slots, g.patcher.news, g.arrival = slots{}, news{}, nil
+	h.migrator.leave(g.schema.Version)
 	if was != rehearsing {
 		h.remove(g)
 	}
@@ -203,13 +187,29 @@ func (g *Group) Leave() {
 
 func (g *Group) fail(reason *protocol.Error) {
 	if g.state != left {
-		g.socket.Send(reason)
+		g.patcher.socket.Send(reason)
 		g.Leave()
 	}
 }
 
-// Account implements registry.Subscriber.
-func (g *Group) Account() *sched.Account { return &g.user.Account }
+// Payer implements registry.Subscriber.
+func (g *Group) Payer(class sched.Class) *sched.Client {
+	if class == sched.Upkeep || class == sched.Bulk {
+		return &g.upkeep
+	}
+	return &g.opening
+}
+
+func (g *Group) charge(class sched.Class, cost time.Duration) {
+	g.hub.queue.Charge(g.Payer(class), class, cost)
+}
+
+// RowsChanged implements registry.Subscriber.
+func (g *Group) RowsChanged(view registry.ID, news registry.News) {
+	if g.patcher.slots.changed.add(view); news != registry.NoNews {
+		g.patcher.rowsChanged(news == registry.BulkNews)
+	}
+}
 
 // StateChanged implements registry.Subscriber.
 func (g *Group) StateChanged() {
@@ -217,15 +217,9 @@ func (g *Group) StateChanged() {
 	g.enqueue(g.bindingClass())
 }
 
-// Wake implements registry.Waiter.
-func (g *Group) Wake() {
-	g.awaited, g.timing.awaitsTick = nil, false
-	g.sendAt(g.hub.now())
-}
-
 func (g *Group) enqueue(class sched.Class) {
 	if g.state != left {
-		g.hub.queue.Add(&g.task, g.Account(), class, g.hub.now())
+		g.hub.queue.Add(&g.task, g.Payer(class), class, g.hub.now())
 	}
 }
 
@@ -236,7 +230,7 @@ func (g *Group) bindingClass() sched.Class {
 		return sched.Background
 	case g.state == loading:
 		return sched.Arriving
-	case g.count.unanswered > 0:
+	case g.queries.count.unanswered > 0:
 		return sched.Opening
 	}
 	return sched.Bulk
@@ -251,19 +245,19 @@ func (g *Group) Start() sched.Step {
 	if g.unreviewed {
 		g.review()
 	}
-	for g.schema.Outdated() && g.followSchema() {
+	for g.schema.Outdated() && g.hub.migrator.followSchema(g) {
 	}
-	if g.rehearsal != nil && !g.OnOldSchema() && g.count.unready == 0 {
-		g.endRehearsal() // the group itself now holds the views
+	if g.schema.rehearsal != nil && !g.OnOldSchema() && g.queries.count.unready == 0 {
+		g.hub.migrator.endRehearsal(g) // the group itself now holds the views
 	}
 	var step sched.Step
-	if g.state == rehearsing && g.count.unready == 0 {
+	if g.state == rehearsing && g.queries.count.unready == 0 {
 		g.arrival.endLoading()
 	} else if g.state != rehearsing {
-		step = g.startPatch()
+		step = g.patcher.startPatch()
 	}
 	switch {
-	case g.count.compiling == 0 || g.mustMove || g.state == left:
+	case g.queries.count.compiling == 0 || g.schema.mustMove || g.state == left:
 	case step == nil:
 		step = g.startCompiling()
 	default:
@@ -275,8 +269,8 @@ func (g *Group) Start() sched.Step {
 // review moves each subscription as far as the state of its views allows.
 func (g *Group) review() {
 	g.unreviewed = false
-	g.hub.queue.Charge(g.Account(), g.bindingClass(), time.Duration(len(g.subscriptions))*sched.CheckPrice)
-	for i := len(g.subscriptions) - 1; i >= 0; i-- { // backwards, since one may end
-		g.subscriptions[i].review()
+	g.charge(g.bindingClass(), time.Duration(len(g.queries.all))*sched.CheckPrice)
+	for i := len(g.queries.all) - 1; i >= 0; i-- { // backwards, since one may end
+		g.queries.all[i].review()
 	}
 }

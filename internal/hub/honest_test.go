@@ -107,6 +107,16 @@ func TestACostlyQueryTakesIdleCores(t *testing.T) {
 	n.expect("cores that work for the user at once", len(n.parked), cores)
 }
 
+func TestAQueryThatTakesLongerThanTheDeadlineIsAnsweredIfItNeedNotWait(t *testing.T) {
+	const wait, cost = 2 * time.Second, 10 * time.Second
+	n := newNode(t, slowReads(int(cost/1000/sched.ReadPrice)), func(c *Config) { c.Limits.Wait = wait })
+	n.notices(1000)
+	d := n.connect(1)
+	id := d.open(scanAll, 0)
+	atMost(t, "its wait", n.runUntil(d.answered(id)), cost+cost/10)
+	n.expect("its state", d.states[id].State, protocol.Complete)
+}
+
 // busyWithPatches keeps a node's one core full with the work of users who each take less than their share.
 func (n *node) busyWithPatches(d time.Duration, users int) {
 	for end := n.now() + d; n.now() < end; n.runOnce(end) {
@@ -204,6 +214,36 @@ func TestTheAdviceInEveryRefusalIsTrue(t *testing.T) {
 	}
 }
 
+// These refusals come only with hundreds of queries. Each advises having fewer, or raising budget.user_mib.
+func TestTheAdviceInRefusalsOfManyQueriesIsTrue(t *testing.T) {
+	for words, c := range map[string]struct {
+		text      string
+		userBytes int
+	}{
+		"apart from their rows":   {`{"from": "notice", "where": ["id", "in", ` + numbers(2000) + `]}`, 64 << 20},
+		"that have no answer yet": {firstNotices, 1 << 20},
+	} {
+		refusals := func(queries, userBytes int) string {
+			n := newNode(t, func(config *Config) { config.Limits.UserBytes, config.Limits.NodeBytes = userBytes, 32<<20 })
+			n.notices(1000)
+			d := n.connect(1)
+			d.busy = true
+			for i := range queries {
+				d.open(c.text, -1-i)
+				n.wait(0)
+			}
+			return fmt.Sprint(n.Refusals())
+		}
+		if told := refusals(100, c.userBytes); !strings.Contains(told, words) || !strings.Contains(told, "raise budget.user_mib") {
+			t.Errorf("the refusals are %s", told)
+		}
+		n := []string{refusals(10, c.userBytes), refusals(100, 8*c.userBytes)}
+		if n[0] != "[]" || n[1] != "[]" {
+			t.Errorf("with fewer queries, and with the setting raised, the refusals are %s", n)
+		}
+	}
+}
+
 // Each event makes work for 5,000 users. A bystander's own row changes in the same tick, and then in the next.
 func TestAChangeThatMissesAClientsViewsDoesNotHoldItUp(t *testing.T) {
 	const users = 5000
@@ -253,7 +293,6 @@ func TestAChangeThatMissesAClientsViewsDoesNotHoldItUp(t *testing.T) {
 	}
 }
 
-// News that comes within burstWindow of a burst is taken for part of it, so only a later change is sure to pass it.
 func TestALaterChangePassesTheBurstOfAHotRow(t *testing.T) {
 	n := newNode(t)
 	n.notices(2)
@@ -264,7 +303,7 @@ func TestALaterChangePassesTheBurstOfAHotRow(t *testing.T) {
 	bystander.open(notice, 0)
 	n.wait(time.Minute)
 	n.advance(n.op(row.Update, "notice", 1, 7))
-	n.runFor(2 * burstWindow)
+	n.runFor(time.Millisecond)
 	n.advance(n.op(row.Update, "notice", 0, 7))
 	atMost(t, "work before the bystander's patch", n.slowest(bystander), promptly)
 	n.expect("most of the burst still waits", n.Queue().Waiting(sched.Bulk) > 2*burstGroups, true)

@@ -201,6 +201,28 @@ func TestHiddenRowsThatAQueryPassesOverDoNotCountAgainstItsBudget(t *testing.T) 
 	n.expect("complete queries, and rows", []int{d.complete(), d.rows()}, []int{1, 1})
 }
 
+// One commit takes a user out of a project, and gives that project more tasks than the budget allows. The view of the tasks
+// is repaired before either user's gate.
+func TestRowsThatComeAsAUserLosesAccessDoNotCountAgainstItsBudget(t *testing.T) {
+	n := newNode(t, func(c *Config) { c.Views.Env.MaxRows = 100 })
+	n.project(2, 5)
+	const tasks = `{"from": "task", "where": ["project", "=", {"param": "p"}]}`
+	leaver, member := n.connect(0), n.connect(1)
+	leavers, members := leaver.open(tasks, 1), member.open(tasks, 1)
+	n.wait(time.Second)
+
+	list := leaver.group.queries.all[0].parts[0].View
+	n.stuck = func(run *sched.Run) bool { return viewWork(run) && run.Job() != list }
+	n.commit(append(n.ops(row.Insert, "task", 200, func(i int) []int { return []int{100 + i, 1, 0} }),
+		n.op(row.Delete, "member", 1, 0), n.op(row.Delete, "member", 1, 1), n.op(row.Insert, "member", 1, 1))...)
+	n.wait(time.Second)
+	n.expect("the view has failed", list.Err() != nil, true)
+	n.unstick()
+	n.wait(time.Second)
+	n.expect("the leaver's query, and its rows", []any{leaver.states[leavers].State, leaver.rows()}, []any{protocol.Complete, 0})
+	n.expect("the member's query", member.states[members].Code, protocol.OverBudget)
+}
+
 // Each query is a view of its own, and every one of them has the key of every change.
 func TestOneCommitIsNotRoutedToEachOfAUsersViewsForEachOfItsChanges(t *testing.T) {
 	const views, changes = 200, 5000
@@ -235,8 +257,8 @@ func TestCountingAClientsRowsHoldsTheLockForASliceAtATime(t *testing.T) {
 	n.Poll()
 	before := n.work()
 	d.group.Start()
-	if spent := n.work() - before; d.group.count.unanswered < queries || spent < sched.SliceTime || spent > 2*sched.SliceTime {
-		t.Fatalf("one start of the group's task was charged as %v, and left %d queries unanswered", spent, d.group.count.unanswered)
+	if spent := n.work() - before; d.group.queries.count.unanswered < queries || spent < sched.SliceTime || spent > 2*sched.SliceTime {
+		t.Fatalf("one start of the group's task was charged as %v, and left %d queries unanswered", spent, d.group.queries.count.unanswered)
 	}
 	n.wait(time.Second)
 	if n.Stats.OverBudget == 0 || d.complete() < queries/3 || len(d.states) != queries {

@@ -3,7 +3,7 @@
 // A Hub joins four parts that know nothing of each other's work: the queue of tasks (package sched), the shared views
 // (registry), the schemas that clients are on (rollover), and the making of patches (group). What it adds is two state
 // machines. A subscription (subscription.go) takes one query from its text to its views. A Group (group.go) is one task,
-// which compiles its client's queries (compile.go) and sends it patches (patch.go).
+// which compiles its client's queries (compile.go) and sends it patches (patcher.go).
 //
 // A patch is always made at one whole version, at which every one of the group's complete queries has a result. A group
 // waits only for its own views to reach that version.
@@ -59,6 +59,10 @@ type Limits struct {
 // rows they do not come at the pace that the queue allows that user.
 func (l Limits) mostWeight() int { return max(l.UserBytes/16, 4<<20) }
 
+// userMemory bounds the memory of one user's views. UserBytes alone would not, since it may count only what a client is
+// sent: not a view whose query has yet to be answered, nor any hidden row that a view has to remember.
+func (l Limits) userMemory() int { return max(4*l.UserBytes, l.NodeBytes/8) }
+
 // Hub is every group and view of one node.
 type Hub struct {
 	Stats Stats
@@ -74,6 +78,7 @@ type Hub struct {
 	users    users
 	migrator migrator
 	bursts   bursts
+	busyHold busyHold
 	refusals refusals
 	waits    waitLog
 
@@ -81,6 +86,8 @@ type Hub struct {
 	patchAlarms, choreAlarms sched.Alarms[*Group]
 
 	version    uint64 // the latest that is whole
+	searchAt   int    // the Memory at which freeMemory next looks for a user who holds too much
+	outOfTurn  int    // groups that are loading without a turn, and whose users are not far in debt
 	damage     error
 	patchSteps []*patchStep // spare ones
 }
@@ -109,7 +116,7 @@ type Arrival struct {
 // New starts at a whole version, and takes over the tick's snapshot. The Hub is to be shut down and closed.
 func New(config Config, first store.Tick) *Hub {
 	h := &Hub{config: config, groups: map[string]*Group{}, version: first.Version}
-	h.queue.Recover = config.Recover
+	h.queue.Recover, h.migrator.hub, h.waits.hub = config.Recover, h, h
 	h.views = registry.New(config.Views, &h.queue, first)
 	h.schemas = rollover.New(config.Epoch.Schema, config.Compiler)
 	return h
@@ -154,13 +161,13 @@ func (h *Hub) Poll() (next time.Duration) {
 	now := h.now()
 	h.noticeFullness()
 	for g, ok := h.patchAlarms.Ring(now); ok; g, ok = h.patchAlarms.Ring(now) {
-		g.enqueue(g.sendClass())
+		g.patcher.enqueue()
 	}
 	for g, ok := h.choreAlarms.Ring(now); ok; g, ok = h.choreAlarms.Ring(now) {
 		g.doChores()
 	}
 	h.freeMemory()
-	return h.patchAlarms.Next(h.choreAlarms.Next(h.migrator.poll(h)))
+	return h.patchAlarms.Next(h.choreAlarms.Next(h.migrator.poll()))
 }
 
 // Next returns the slice of work that is most urgent, as sched.Queue.Next does.
@@ -189,7 +196,7 @@ func (h *Hub) Advance(t store.Tick) {
 	}
 	h.followLedger(t, last+1)
 	if migrated {
-		h.migrator.begin(h)
+		h.migrator.begin()
 	}
 	if invariants.Enabled {
 		h.check()
@@ -207,18 +214,16 @@ func (h *Hub) Join(a Arrival) *Group {
 		older.fail(reason)
 	}
 	g := h.newGroup(h.users.join(a.User), a.Claims, &arrival{held: a.Held, settled: a.Settled, loaded: a.Loaded})
-	g.client, g.socket, g.serial, g.record, g.drops = a.Client, a.Socket, a.Serial, a.Record, a.Drops
-	g.replica = replica{position: a.Position, churn: a.Churn, schema: a.Schema, announced: a.Announced}
+	g.client, g.patcher.socket, g.serial, g.recorder.store, g.drops = a.Client, a.Socket, a.Serial, a.Record, a.Drops
+	g.patcher.replica = replica{position: a.Position, churn: a.Churn, schema: a.Schema, announced: a.Announced}
 	g.place, h.all, h.groups[a.Client] = len(h.all), append(h.all, g), g
 	g.user.groups = append(g.user.groups, g)
 	h.Stats.Groups++
-	g.since, _ = h.views.Latest()
+	g.patcher.since, _ = h.views.Latest()
 	h.readLedger(g)
 	g.Open(a.Queries)
-	g.sendSoon()
-	if g.user.Heavy(h.now()) {
-		g.arrival.endLoading()
-	}
+	g.patcher.sendSoon()
+	g.reviewTurn()
 	return g
 }
 
@@ -245,7 +250,7 @@ func (h *Hub) followLedger(t store.Tick, number int64) {
 		// A ledger row is deleted only to collect it, which settles nothing.
 		if c := &t.Changes[i]; c.Table.ID == row.LedgerTable && c.New.Row != nil {
 			if g := h.groups[string(c.New.Row.Cell(row.LedgerClient))]; g != nil {
-				g.addLedger(ledgerEntry{number, c.New.Row})
+				g.patcher.addLedger(ledgerEntry{number, c.New.Row})
 			}
 		}
 	}
@@ -262,6 +267,6 @@ func (h *Hub) readLedger(g *Group) {
 	ledger, reader := h.config.Epoch.Schema.Tables[row.LedgerTable], snapshot.Reader()
 	defer func() { h.damage = cmp.Or(h.damage, reader.Close()) }()
 	if found, ok := reader.Get(ledger, ledger.AppendKeySortKey(nil, row.Row{}.Append(row.Cell(g.client)))); ok {
-		g.addLedger(ledgerEntry{tick, slices.Clone(found.Row)})
+		g.patcher.addLedger(ledgerEntry{tick, slices.Clone(found.Row)})
 	}
 }

@@ -233,6 +233,35 @@ func TestChangesWaitOutTheHoldTogetherButAnswersDoNot(t *testing.T) {
 	n.expect("patches when its own hold has ended", d.patches, 4)
 }
 
+func TestOnlyAGroupThatHasJustHadAPatchWaitsOutTheBusyHold(t *testing.T) {
+	n := newNode(t)
+	n.busyHold = busyHold{hold: mostBusyHold, began: n.now() + time.Hour} // so that it is not judged again
+	n.insert("notice", 2, func(i int) []int { return []int{i, 0} })
+	d := n.connect(0)
+	d.open(notice, 0)
+	n.wait(time.Second)
+	n.commit(n.op(row.Update, "notice", 0, 1))
+	n.expect("patches after a quiet time", d.patches, 2)
+
+	n.wait(busyWithin / 2)
+	for i := range 10 {
+		n.commit(n.op(row.Update, "notice", 0, 2+i))
+		n.expect("patches during the hold", d.patches, 2)
+		n.wait(mostBusyHold / 10)
+	}
+	n.expect("patches and version after it", []any{d.patches, d.position.Version}, []any{3, n.version})
+
+	n.wait(busyWithin / 2)
+	n.commit(n.op(row.Update, "notice", 0, 0))
+	d.open(notice, 1)
+	n.wait(0)
+	n.expect("patches once a query opens", d.patches, 4)
+
+	n.wait(busyWithin)
+	n.commit(n.op(row.Update, "notice", 0, 1))
+	n.expect("patches when it is quiet again", d.patches, 5)
+}
+
 func nodeWithAHotRow(t *testing.T) *node {
 	n := newNode(t)
 	n.Hold = time.Second

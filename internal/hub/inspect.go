@@ -44,3 +44,12 @@ func bit(set bool) int64 {
 	}
 	return 0
 }
+
+// Holding returns the ids of the group's queries, and the bytes for which their rows count against its user's budget.
+// The simulation learns from it when a query has ended, which the client hears only later.
+func (g *Group) Holding() (ids []uint32, rowBytes int) {
+	for _, s := range g.queries.all {
+		ids = append(ids, s.id)
+	}
+	return ids, g.usage.bytes
+}

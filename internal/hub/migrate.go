@@ -22,9 +22,24 @@ const (
 	tellEvery, tellWithin = time.Millisecond, 3 * time.Second
 )
 
-// migrator moves the groups that are in no hurry.
+// groupSchema is the schema that a group is on. Only the migrator moves a group to another.
+type groupSchema struct {
+	*rollover.Version
+	checked *rollover.ClientSchema // against which the group's queries were last checked
+	// mustMove says that the group cannot be sent any later version until it has moved to the latest schema.
+	mustMove  bool
+	rehearsal *Group // which prepares its views for the latest schema, if any
+}
+
+func joinSchema(schemas *rollover.Versions) groupSchema {
+	latest := schemas.Join()
+	return groupSchema{Version: latest, checked: latest.Client}
+}
+
+// migrator moves groups to the latest schema: at once if they must move, and otherwise a few at a time.
 type migrator struct {
-	// paused keeps all those groups where they are. Only tests set it.
+	hub *Hub
+	// paused keeps the groups that are in no hurry where they are. Only tests set it.
 	paused     bool
 	waiting    []*Group
 	quietAt    time.Duration
@@ -32,11 +47,12 @@ type migrator struct {
 }
 
 // begin follows each tick that changes a schema.
-func (m *migrator) begin(h *Hub) {
+func (m *migrator) begin() {
+	h := m.hub
 	m.waiting, m.quietAt = slices.Clone(h.all), h.now()+quietAfter
 	for _, g := range h.all {
-		if g.rehearsal != nil && g.rehearsal.schema.Outdated() {
-			g.endRehearsal()
+		if g.schema.rehearsal != nil && g.schema.rehearsal.schema.Outdated() {
+			m.endRehearsal(g)
 		}
 		if g.schema.Ends != 0 {
 			g.planChores(g.schema.Ends)
@@ -46,7 +62,8 @@ func (m *migrator) begin(h *Hub) {
 }
 
 // poll starts further rehearsals, and returns when it next has to be called.
-func (m *migrator) poll(h *Hub) time.Duration {
+func (m *migrator) poll() time.Duration {
+	h := m.hub
 	const mostAtOnce = 64
 	now := h.now()
 	if len(m.waiting) == 0 || m.paused || h.schemas.Latest.Outdated() {
@@ -56,8 +73,8 @@ func (m *migrator) poll(h *Hub) time.Duration {
 	}
 	for i := 0; i < mostAtOnce && len(m.waiting) > 0 && m.rehearsals < mostRehearsals; i++ {
 		g := m.waiting[0]
-		if m.waiting[0], m.waiting = nil, m.waiting[1:]; g.state != left && g.schema != h.schemas.Latest && g.rehearsal == nil {
-			g.rehearse()
+		if m.waiting[0], m.waiting = nil, m.waiting[1:]; g.state != left && g.schema.Version != h.schemas.Latest && g.schema.rehearsal == nil {
+			m.rehearse(g)
 		}
 	}
 	return now + 4*time.Millisecond
@@ -70,15 +87,15 @@ func (h *Hub) KeepOldSchemas(keep bool) { h.migrator.paused = keep }
 func (h *Hub) OnOldSchemas() int { return h.schemas.Behind() }
 
 // OnOldSchema reports whether the group is one of those.
-func (g *Group) OnOldSchema() bool { return g.schema != g.hub.schemas.Latest }
+func (g *Group) OnOldSchema() bool { return g.schema.Version != g.hub.schemas.Latest }
 
-func (g *Group) rehearse() {
-	h := g.hub
-	r := h.newGroup(g.user, g.claims, &arrival{loaded: g.moveSoon})
-	r.state, g.rehearsal = rehearsing, r
-	h.migrator.rehearsals++
+func (m *migrator) rehearse(g *Group) {
+	h := m.hub
+	r := h.newGroup(g.user, g.claims, &arrival{loaded: func() { m.moveSoon(g) }})
+	r.state, g.schema.rehearsal = rehearsing, r
+	m.rehearsals++
 	h.Stats.Rehearsals++
-	for _, s := range g.subscriptions {
+	for _, s := range g.queries.all {
 		if s.state == ready && !r.schema.Compiler.Alike(s.request) {
 			r.subscribe(&subscription{id: s.id, request: s.request})
 		}
@@ -86,70 +103,69 @@ func (g *Group) rehearse() {
 	r.enqueue(sched.Background)
 }
 
-func (g *Group) endRehearsal() {
-	if r := g.rehearsal; r != nil {
-		g.rehearsal, r.arrival = nil, nil
-		g.hub.migrator.rehearsals--
+func (m *migrator) endRehearsal(g *Group) {
+	if r := g.schema.rehearsal; r != nil {
+		g.schema.rehearsal, r.arrival = nil, nil
+		m.rehearsals--
 		r.Leave()
 	}
 }
 
-func (g *Group) moveSoon() {
+func (m *migrator) moveSoon(g *Group) {
 	if g.state != left && g.schema.Outdated() {
-		g.mustMove = true
+		g.schema.mustMove = true
 		g.enqueue(sched.Bulk)
 	}
 }
 
 // followSchema is for a group whose schema is outdated. It moves the group if that is necessary and possible, and then
 // reports true, since the latest schema can be outdated too.
-func (g *Group) followSchema() (moved bool) {
-	h := g.hub
-	if g.checked != g.schema.Client {
-		g.checked = g.schema.Client
-		g.mustMove = g.mustMove || slices.ContainsFunc(g.subscriptions, func(s *subscription) bool {
+func (m *migrator) followSchema(g *Group) (moved bool) {
+	h := m.hub
+	if g.schema.checked != g.schema.Client {
+		g.schema.checked = g.schema.Client
+		g.schema.mustMove = g.schema.mustMove || slices.ContainsFunc(g.queries.all, func(s *subscription) bool {
 			// One that is compiling is checked when it has been compiled.
 			return s.state == dormant || s.state != compiling && !g.schema.Serves(s.request)
 		})
-		g.tellSchema()
+		m.tellSchema(g)
 	}
 	switch {
-	case !g.mustMove:
-	case g.schema == h.schemas.Latest:
-		g.await(nil) // the migration's transaction has not ended
+	case !g.schema.mustMove:
+	case g.schema.Version == h.schemas.Latest:
+		g.patcher.await(nil) // the migration's transaction has not ended
 	default:
-		g.move()
+		m.move(g)
 		return true
 	}
 	return false
 }
 
 // tellSchema has even an idle client told that its schema has changed, since it must stop showing what is gone.
-func (g *Group) tellSchema() {
-	if h := g.hub; g.replica.schema != g.schema.Client.Public.ID {
+func (m *migrator) tellSchema(g *Group) {
+	if h := m.hub; g.patcher.replica.schema != g.schema.Client.Public.ID {
 		apart := min(tellEvery, tellWithin/time.Duration(len(h.all)+1))
-		g.sendAt(h.now() + time.Duration(g.place)*apart)
+		g.patcher.sendAt(h.now() + time.Duration(g.place)*apart)
 	}
 }
 
-func (g *Group) move() {
-	h, old := g.hub, g.schema
-	g.schema, g.mustMove = h.schemas.Join(), false
-	g.checked = nil
+func (m *migrator) move(g *Group) {
+	h, old := m.hub, g.schema.Version
+	g.schema.Version, g.schema.mustMove, g.schema.checked = h.schemas.Join(), false, nil
 	g.generation++
-	for _, s := range g.subscriptions {
+	for _, s := range g.queries.all {
 		s.bound = s.bound && (s.state == ready || s.state == hydrating || s.state == compiling)
 		s.become(compiling)
 	}
-	if g.rehearsal == nil {
+	if g.schema.rehearsal == nil {
 		h.Stats.UnrehearsedMoves++
 	}
-	h.leaveSchema(old)
-	g.sendAt(h.now() + h.Hold)
+	m.leave(old)
+	g.patcher.sendAt(h.now() + h.Hold)
 }
 
-func (h *Hub) leaveSchema(v *rollover.Version) {
-	if h.schemas.Leave(v) {
+func (m *migrator) leave(v *rollover.Version) {
+	if h := m.hub; h.schemas.Leave(v) {
 		h.views.Retire(h.schemas.Gone)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sched"
 	"github.com/levada-sync/levada/internal/store/storetest"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -358,4 +359,73 @@ func TestAPersonalPartOnANewTableWaitsForItsBaseToReachThatTable(t *testing.T) {
 	n.wait(time.Second)
 	n.must(n.Err())
 	n.expect("rows: the tasks and a mark", late.rows(), 4)
+}
+
+// A new rule holds every group. One of them then opens a query, so its user is waiting for something.
+func TestAHeldGroupThatOpensAQueryGoesFirst(t *testing.T) {
+	n := newNode(t)
+	n.project(3, 5)
+	n.notices(300)
+	idle, asker := n.crowd(300), n.connect(1)
+	asker.open(notice, 1)
+	n.wait(time.Second)
+	next := n.Compiler().Schema().Clone()
+	next.Number++
+	tighten(next)
+	n.advance(row.Op{Kind: row.Migrate, Row: next.Text()})
+
+	id := asker.open(board, 1)
+	n.runUntil(asker.answered(id))
+	served := 0
+	for _, d := range idle {
+		served += int(bit(d.isCurrent()))
+	}
+	n.expect("its query", asker.states[id].State, protocol.Complete)
+	atMost(t, "of 300 idle clients, those served before it", served, 30)
+}
+
+// The client's socket is behind, so it still lacks a commit when a new rule holds its group.
+func TestAHeldGroupLosesNoCommitFromBeforeTheMigration(t *testing.T) {
+	n := newNode(t)
+	n.insert("notice", 3, func(i int) []int { return []int{1 + i, 7} })
+	d := n.connect(1)
+	d.open(valued, 7)
+	n.wait(time.Second)
+	d.busy = true
+	n.commit(n.op(row.Insert, "notice", 0, 7))
+	before := n.version
+	n.stuck = hydrations
+	n.migrate(tighten)
+	n.commit(n.op(row.Insert, "notice", 4, 7))
+	d.busy = false
+	n.wait(time.Second)
+	atMost(t, "its version while it is held", int64(d.position.Version), int64(before))
+	n.moveAll()
+	n.expect("current, and rows: 0 and 1", []any{d.isCurrent(), d.rows()}, []any{true, 2})
+}
+
+func TestAUserInDebtDoesNotWaitForTheRehearsalsOfOthers(t *testing.T) {
+	n := noticeBoard(t)
+	for person := range 1000 {
+		n.scan(10+person, 1)
+	}
+	n.wait(time.Minute)
+	n.migrate(func(s *row.Schema) { addColumn(s.Tables[1], 1) })
+	n.KeepOldSchemas(false)
+	n.runFor(quietAfter + 100*time.Millisecond)
+	d := n.scan(1, 50)
+	n.runUntil(func() bool { return d.complete() == 50 })
+	n.expect("most groups have yet to move", n.OnOldSchemas() > 800, true)
+}
+
+func TestAViewThatARehearsalHasBegunIsNoLongerInTheBackgroundOnceAClientAsksForIt(t *testing.T) {
+	n := noticeBoard(t)
+	n.connect(1).open(scanAll, -1)
+	n.wait(time.Minute)
+	n.migrate(func(s *row.Schema) { addColumn(s.Tables[1], 1) })
+	n.KeepOldSchemas(false)
+	n.runUntil(func() bool { return n.Queue().Done[sched.Background] > sched.SliceTime })
+	n.scan(2, 500) // who soon is in debt, but not for as long as the background waits
+	d := n.connect(3)
+	atMost(t, "the wait", n.runUntil(d.answered(d.open(scanAll, -1))), 10*scanCost)
 }

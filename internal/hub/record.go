@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -22,20 +23,21 @@ const (
 	recordEvery = time.Minute
 )
 
-// recordTiming says when a group's record is to be written.
-type recordTiming struct {
-	due  time.Duration // 0 if none is needed
-	paid time.Duration // when the group will have earned all the records that it has had
+// recorder decides when a group's record is written.
+type recorder struct {
+	store func(*group.Record)
+	due   time.Duration // 0 if none is needed
+	paid  time.Duration // when the group will have earned all the records that it has had
 }
 
-// planRecord follows each patch.
-func (g *Group) planRecord() {
-	r, now := &g.records, g.hub.now()
-	churn, from, delay := max(recordChurn, g.replica.rows/2), max(now, r.paid-recordEvery), recordDelay
+// plan follows each patch.
+func (r *recorder) plan(g *Group) {
+	now := g.hub.now()
+	churn, from, delay := max(recordChurn, g.patcher.replica.rows/2), max(now, r.paid-recordEvery), recordDelay
 	if soon := g.hub.config.RecordSoon; soon > 0 {
 		churn, from, delay = 1, now, soon
 	}
-	if r.due == 0 && g.replica.churn >= churn {
+	if r.due == 0 && g.patcher.replica.churn >= churn {
 		r.due = from + delay + time.Duration(xxhash.Sum64String(g.client)%uint64(delay))
 		g.planChores(r.due)
 	}
@@ -49,22 +51,24 @@ type recordStep struct {
 	views  []*registry.View // one for each of the record's queries, or nil
 }
 
-func (g *Group) startRecord() sched.Step {
+// isDue reports whether a record is to be written now.
+func (r *recorder) isDue(now time.Duration) bool { return r.due != 0 && r.due <= now }
+
+// start returns the step that writes the record, if one is due.
+func (r *recorder) start(g *Group) sched.Step {
 	now := g.hub.now()
-	if g.state != live || g.records.due == 0 || now < g.records.due {
+	if g.state != live || !r.isDue(now) {
 		return nil
 	}
-	g.records = recordTiming{paid: max(g.records.paid, now) + recordEvery}
-	step := &recordStep{group: g, record: group.Record{Client: g.client, Position: g.replica.position}}
-	for _, s := range g.slots {
-		step.sets = append(step.sets, s.sent)
-	}
-	for _, s := range g.subscriptions {
+	r.due, r.paid = 0, max(r.paid, now)+recordEvery
+	step := &recordStep{group: g, record: group.Record{Client: g.client, Position: g.patcher.replica.position}}
+	step.sets = slices.Clone(g.patcher.slots.sent)
+	for _, s := range g.queries.all {
 		if s.complete {
 			step.record.Queries, step.views = append(step.record.Queries, group.RecordedQuery{ID: s.id}), append(step.views, s.parts[0].View)
 		}
 	}
-	g.replica.churn = 0
+	g.patcher.replica.churn = 0
 	g.hub.Stats.Records++
 	return step
 }
@@ -81,7 +85,7 @@ func (step *recordStep) Run(run *sched.Run) {
 	defer b.release()
 	b.maker.Keys(&step.record, step.sets)
 	record := step.record // a copy, since the store of records must not keep the sets alive
-	step.group.record(&record)
+	step.group.recorder.store(&record)
 }
 
 // Finish implements sched.Step. A record that fails only makes a later resume larger.

@@ -21,6 +21,9 @@ var errOverloaded = errors.New("the node is overloaded")
 var errNoMemory = fmt.Errorf("%w: its queries hold more memory than budget.node_mib allows, and this user's hold the most; "+
 	"raise that setting or add a node", errOverloaded)
 
+var errUserMemory = fmt.Errorf("%w: this user's queries take over four times budget.user_mib of its memory, with those "+
+	"that have no answer yet; open fewer at once, or raise budget.user_mib", errOverloaded)
+
 func tooManyQueries(most int) error {
 	return fmt.Errorf("%w: a client may have %d queries open; close some, or raise budget.queries", ivm.ErrOverBudget, most)
 }
@@ -67,8 +70,7 @@ func (g *Group) refuse(id uint32, err error) {
 	}
 	g.hub.refusals.add(state)
 	g.hub.Stats.countRefusal(state.Code)
-	g.news.addEnding(state)
-	g.sendSoon()
+	g.patcher.addEnding(state, g.hub.now())
 }
 
 // refusals keeps the latest reasons for the operator, since otherwise only the client learns them.

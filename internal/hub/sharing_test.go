@@ -45,6 +45,26 @@ func TestAListWithRowsOfTheUsersOwnIsKeptOnce(t *testing.T) {
 	n.expect("and once its task is gone", []int{devices[7].rows(), devices[8].rows()}, []int{999, 999})
 }
 
+func TestARowThatEntersASharedListReachesOnlyThoseWhoHaveRowsForIt(t *testing.T) {
+	n, devices := team(t, 10, withMyMarks)
+	n.insert("tag", 300, func(i int) []int { return []int{5000 + i, 9} }) // too many to be read at the first attempt
+	for task := range 16 {
+		n.commit(n.op(row.Insert, "task", 100+task, 1, 0))
+	}
+	repairsOf := func(op row.Op) int64 {
+		before := n.stats.Repairs
+		n.commit(op)
+		return n.stats.Repairs - before
+	}
+	n.expect("views repaired for a task without marks", repairsOf(n.op(row.Insert, "task", 200, 1, 0)), 1)
+	n.expect("for one that somebody marked long ago", repairsOf(n.op(row.Insert, "task", 5000, 1, 0)), 2)
+	n.commit(n.op(row.Insert, "tag", 200, 7), n.op(row.Insert, "tag", 201, 7))
+	n.expect("for one that somebody has just marked", repairsOf(n.op(row.Insert, "task", 201, 1, 0)), 2)
+	n.expect("rows of persons 7, 8 and 9", []int{devices[7].rows(), devices[8].rows(), devices[9].rows()}, []int{31, 29, 30})
+	n.expect("views repaired when a marked task goes", repairsOf(n.op(row.Delete, "task", 200)), 2)
+	n.expect("rows of its owner", devices[7].rows(), 29)
+}
+
 func TestAListWithNoEqualityIsSharedToo(t *testing.T) {
 	n := newNodeOf(t, openRules, trackerTables())
 	n.insert("task", 20, func(i int) []int { return []int{i, 1, i} })
@@ -107,7 +127,7 @@ func TestAUserIsNeverSentACommonResultThatStillNamedThatUser(t *testing.T) {
 	named.open(`{"from": "task", "where": ["project", "=", {"param": "p"}], "order": [["rank", "asc"]], "limit": 1}`, 1)
 	n.wait(0)
 
-	slow := named.group.subscriptions[0].parts[0].View
+	slow := named.group.queries.all[0].parts[0].View
 	n.stuck = func(run *sched.Run) bool { return run.Job() == slow }
 	n.commit(n.op(row.Delete, "tag", 19, 7), n.op(row.Update, "task", 0, 1, -1))
 	id := named.open(unhidden, 1)
@@ -117,4 +137,37 @@ func TestAUserIsNeverSentACommonResultThatStillNamedThatUser(t *testing.T) {
 	n.unstick()
 	n.wait(time.Second)
 	n.expect("answered, current, and rows", []any{named.answered(id)(), named.isCurrent(), named.rows()}, []any{true, true, 11})
+}
+
+// Each tag names somebody who is not connected. It costs a repair of the common view, and the members nothing.
+func TestStrangersWhoKeepACommonViewBusyCostItsUsersNothing(t *testing.T) {
+	const tags = 500
+	n, devices := team(t, 20, unhidden)
+	patches, hydrations := n.Stats.Patches, n.stats.Hydrations
+	for i := range tags {
+		n.commit(n.op(row.Insert, "tag", 19, 1000+i))
+	}
+	atMost(t, "repairs", n.stats.Repairs, tags)
+	atMost(t, "hydrations: one for each member, if the common view is given up", n.stats.Hydrations-hydrations, 100)
+	n.expect("patches, and a member's rows", []any{n.Stats.Patches - patches, devices[0].rows()}, []int{0, 10})
+}
+
+func TestUsersDoNotAllReadAListOfAccessThatIsTooLongForEachOfThem(t *testing.T) {
+	const users, projects = 160, 200
+	n := newNodeOf(t, `{"task": {"read": `+isMember+`}}`, trackerTables())
+	n.insert("member", users*projects, func(i int) []int { return []int{i % projects, i / projects} })
+	n.insert("task", 10, func(i int) []int { return []int{i, i, i} })
+	work := func(person int) int64 {
+		before, d := n.stats.HydrationWork, n.connect(person)
+		d.open(`{"from": "task", "order": [["rank", "desc"]], "limit": 5}`, 0)
+		n.wait(time.Second)
+		n.expect("its rows", d.rows(), 5)
+		return n.stats.HydrationWork - before
+	}
+	first, tried := work(0), 0
+	for person := 1; person < users; person++ {
+		tried += int(bit(work(person) > first/2))
+	}
+	atMost(t, "users who read their projects", tried, users/5)
+	n.expect("some still try, in case theirs are few", tried > 16, true)
 }

@@ -2,9 +2,9 @@ package hub
 
 import (
 	"errors"
-	"slices"
 	"time"
 
+	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/registry"
@@ -85,8 +85,8 @@ const (
 func (s subscriptionState) unready() bool { return compiling <= s && s < ready }
 
 func (g *Group) subscribe(s *subscription) {
-	i, _ := g.search(s.id)
-	s.group, g.subscriptions = g, slices.Insert(g.subscriptions, i, s)
+	s.group = g
+	g.queries.add(s)
 	g.hub.Stats.Queries++
 	s.become(compiling)
 	if s.text != nil {
@@ -110,38 +110,16 @@ func (s *subscription) become(next subscriptionState) {
 		s.waits = g.hub.now()
 		g.planChores(s.waits + g.hub.config.Limits.Wait)
 	} else if s.state.unready() && !next.unready() {
-		g.endWait(s.waits, waitsFor[s.state], false)
+		g.hub.waits.endWait(g, s.waits, waitsFor[s.state], false)
 	}
-	s.tally(-1)
-	s.state = next
-	s.tally(1)
+	g.hub.Stats.Waiting += bit(next.unready()) - bit(s.state.unready())
+	g.queries.update(s, next, s.complete)
 	if next == compiling || next == choosing {
 		g.enqueue(g.bindingClass())
 	}
 }
 
-func (s *subscription) setComplete(complete bool) {
-	s.tally(-1)
-	s.complete = complete
-	s.tally(1)
-}
-
-func (s *subscription) tally(n int) {
-	c := &s.group.count
-	if s.state == compiling || s.state == choosing {
-		c.compiling += n
-	}
-	if s.state.unready() {
-		c.unready += n
-		s.group.hub.Stats.Waiting += int64(n)
-	}
-	if s.state.unready() && s.complete {
-		c.rebinding += n
-	}
-	if (s.state.unready() || s.state == ready) && !s.complete {
-		c.unanswered += n
-	}
-}
+func (s *subscription) setComplete(complete bool) { s.group.queries.update(s, s.state, complete) }
 
 // review moves the subscription as far as the state of its views allows.
 func (s *subscription) review() {
@@ -166,16 +144,46 @@ func (s *subscription) review() {
 		var partsReady bool
 		if partsReady, _, err = inspect(s.parts[:]); partsReady && s.state == hydrating {
 			s.becomeReady()
+		} else if errors.Is(err, ivm.ErrOverBudget) && s.awaitsChoice() {
+			return
 		}
 	}
 	if errors.Is(err, registry.ErrRetired) {
 		s.bound = false
 		s.become(compiling)
-		s.group.mustMove = s.group.mustMove || s.group.schema.Outdated()
+		s.group.schema.mustMove = s.group.schema.mustMove || s.group.schema.Outdated()
 	} else if err != nil {
 		s.refuse(err)
 	}
 }
+
+// awaitsChoice reports whether a gate or a watch has yet to reach the tick at which a part failed, and if so waits for it.
+//
+// That tick may change which views the query needs. The part has then gone by a former fact, and counted rows that the user
+// may not read. A refusal would tell of those rows, and end a query whose real answer fits.
+func (s *subscription) awaitsChoice() bool {
+	g := s.group
+	span := g.hub.views.Span(0)
+	for _, gate := range s.gates {
+		span.Narrow(gate.View)
+	}
+	if s.common != nil {
+		span.Narrow(s.common.watch.View)
+	}
+	for _, part := range s.parts {
+		if part.View != nil && part.FailedAt() > span.To {
+			s.become(hydrating)
+			g.hub.views.Await(span.Slowest, reviewer{g})
+			return true
+		}
+	}
+	return false
+}
+
+// reviewer is a registry.Waiter that has a group look at its subscriptions again.
+type reviewer struct{ *Group }
+
+func (r reviewer) Wake() { r.StateChanged() }
 
 // inspect reports whether some views are all ready, and returns the sum of their revisions and the first of their errors.
 func inspect(uses []registry.Use) (allReady bool, revisions uint32, err error) {
@@ -192,17 +200,19 @@ func inspect(uses []registry.Use) (allReady bool, revisions uint32, err error) {
 	return allReady, revisions, nil
 }
 
+// gatherTime is how long a query that is ready waits for others of its group that are not, to share their patch.
+const gatherTime = 25 * time.Millisecond
+
 func (s *subscription) becomeReady() {
 	g := s.group
 	s.become(ready)
 	switch {
 	case s.complete:
-		g.reslot(s)
-		g.sendAt(g.hub.now())
-	case g.count.unready > 0:
-		g.sendAt(g.hub.now() + gatherTime)
+		g.patcher.rebind(s)
+	case g.queries.count.unready > 0:
+		g.patcher.sendAt(g.hub.now() + gatherTime)
 	default:
-		g.sendSoon()
+		g.patcher.sendSoon()
 	}
 }
 
@@ -250,7 +260,7 @@ func (s *subscription) chooseCommon() {
 		s.setParts(c.own)
 	} else {
 		s.setParts(c.others.Parts)
-		g.since = max(g.since, since) // an earlier result may have mentioned the user
+		g.patcher.since = max(g.patcher.since, since) // an earlier result may have mentioned the user
 	}
 	if c.own, c.others = nil, nil; mentioned && !c.watch.Shared() {
 		s.unwatch() // keeping it current would cost as much as the user's own views do
@@ -289,6 +299,20 @@ func (s *subscription) views(f func(*registry.View)) {
 	}
 }
 
+// ran returns for how long a view that the subscription waits for has had a core. That time is no wait. If it counted
+// towards the deadline, a query that takes longer than Limits.Wait would be refused and tried again for ever.
+func (s *subscription) ran() (longest time.Duration) {
+	note := func(v *registry.View) {
+		if v != nil && !v.Ready() {
+			longest = max(longest, v.Ran())
+		}
+	}
+	if s.views(note); s.common != nil {
+		note(s.common.watch.View)
+	}
+	return longest
+}
+
 // refuse ends the subscription for a reason, or makes it dormant if a later schema may cure that.
 func (s *subscription) refuse(err error) {
 	g := s.group
@@ -305,9 +329,7 @@ func (s *subscription) refuse(err error) {
 func (s *subscription) drop() {
 	g := s.group
 	s.end()
-	g.news.addEnding(protocol.QueryState{ID: s.id, State: protocol.Dropped})
-	g.timing.burst = false
-	g.sendAt(g.hub.now() + g.hub.Hold)
+	g.patcher.addEnding(protocol.QueryState{ID: s.id, State: protocol.Dropped}, g.hub.now()+g.hub.Hold)
 }
 
 func (s *subscription) end() {
@@ -315,12 +337,7 @@ func (s *subscription) end() {
 	s.release()
 	s.become(ended)
 	s.setWeight(0)
-	i, _ := g.search(s.id)
-	g.subscriptions = slices.Delete(g.subscriptions, i, i+1)
-	if s.expires != 0 {
-		i := slices.Index(g.closed, s)
-		g.closed = slices.Delete(g.closed, i, i+1)
-	}
+	g.queries.remove(s)
 	g.hub.Stats.Queries--
 }
 
@@ -328,7 +345,7 @@ func (s *subscription) end() {
 func (s *subscription) release() {
 	views := s.group.hub.views
 	if s.complete && s.group.state != left {
-		s.group.vacate(s)
+		s.group.patcher.slots.vacate(s)
 	}
 	s.setComplete(false)
 	s.unwatch()
@@ -345,6 +362,17 @@ func (s *subscription) setWeight(weight int) {
 	s.weight = weight
 	g.user.Memory += more
 	g.user.bytes += more
+	g.usage.weight += more
 	g.user.weight += more
 	g.hub.users.weight += more
+}
+
+// answerable reports whether a subscription is ready but unanswered, and has all its results at a tick.
+func (s *subscription) answerable(tick int64) bool {
+	if s.state != ready || s.complete {
+		return false
+	}
+	span := registry.Span{From: tick, To: tick}
+	s.views(span.Narrow)
+	return span.From <= span.To
 }

@@ -66,6 +66,7 @@ type UserReport struct {
 
 // waitLog remembers the long waits that have ended.
 type waitLog struct {
+	hub    *Hub
 	recent []*Wait       // the oldest first
 	fullAt time.Duration // when the node was last full, or 0
 	counts map[Cause]int64
@@ -92,46 +93,41 @@ var waitsFor = [...]string{
 }
 
 // waitSince describes a wait of the group that has lasted from a time until now.
-func (g *Group) waitSince(since time.Duration, what string) *Wait {
-	h := g.hub
+func (log *waitLog) waitSince(g *Group, since time.Duration, what string) *Wait {
+	h := log.hub
 	w := &Wait{For: what, Cause: SharedWork, Took: h.now() - since, user: g.user.name, ended: h.now()}
 	switch {
-	case what == forPatch && g.timing.socketWasBusy:
+	case what == forPatch && g.patcher.timer.socketWasBusy:
 		w.Cause = SlowConnection
-	case h.waits.fullAt > since:
+	case log.fullAt > since:
 		w.Cause = NodeFull
-	case g.user.Heavy(h.now()):
+	case g.user.Heavy(h.now()) || g.user.upkeep.Heavy(h.now()):
 		w.Cause = OwnWork
 	}
 	return w
 }
 
 // patchWait returns since when a connected client has been due a patch, or 0, and what that patch waits for.
-func (g *Group) patchWait() (since time.Duration, what string) {
-	switch t := &g.timing; {
-	case g.state != live:
-	case t.heldSince != 0:
-		return t.heldSince, forRepair
-	case t.due <= g.hub.now():
-		return t.due, forPatch
+func patchWait(g *Group) (since time.Duration, what string) {
+	if g.state != live {
+		return 0, ""
 	}
-	return 0, ""
+	return g.patcher.timer.wait(g.hub.now())
 }
 
 // endPatchWait is called when the group's patch has its turn.
-func (g *Group) endPatchWait() {
-	if since, what := g.patchWait(); since != 0 {
-		g.endWait(since, what, false)
+func (log *waitLog) endPatchWait(g *Group) {
+	if since, what := patchWait(g); since != 0 {
+		log.endWait(g, since, what, false)
 	}
-	g.timing.socketWasBusy = false
 }
 
 // endWait remembers a wait that ends now, if it was long or ends in a refusal.
-func (g *Group) endWait(since time.Duration, what string, refused bool) {
-	if g.hub.now()-since < longWait && !refused || g.socket == nil { // a rehearsal has no client to keep waiting
+func (log *waitLog) endWait(g *Group, since time.Duration, what string, refused bool) {
+	if g.hub.now()-since < longWait && !refused || g.patcher.socket == nil { // a rehearsal has no client to keep waiting
 		return
 	}
-	log, w := &g.hub.waits, g.waitSince(since, what)
+	w := log.waitSince(g, since, what)
 	if last := g.user.lastWait; last != nil && since <= last.ended {
 		last.Cause, last.Took, last.ended, last.Refused = w.Cause, max(last.Took, w.Took), w.ended, last.Refused || refused
 		return
@@ -175,7 +171,7 @@ func (h *Hub) Users(most int) (reports []UserReport) {
 	}
 	var waiters []waiter
 	for _, g := range h.all {
-		if since, what := g.longestWait(); what != "" && h.now()-since >= longWait {
+		if since, what := longestWait(g); what != "" && h.now()-since >= longWait {
 			waiters = append(waiters, waiter{g.user.name, since})
 		}
 	}
@@ -193,24 +189,25 @@ func (h *Hub) Users(most int) (reports []UserReport) {
 }
 
 // longestWait returns the oldest of the group's present waits. What is empty if it has none.
-func (g *Group) longestWait() (since time.Duration, what string) {
-	for i := 0; g.count.unready > 0 && i < len(g.subscriptions); i++ {
-		if s := g.subscriptions[i]; s.state.unready() && (what == "" || s.waits < since) {
+func longestWait(g *Group) (since time.Duration, what string) {
+	for i := 0; g.queries.count.unready > 0 && i < len(g.queries.all); i++ {
+		if s := g.queries.all[i]; s.state.unready() && (what == "" || s.waits < since) {
 			since, what = s.waits, waitsFor[s.state]
 		}
 	}
-	if due, patch := g.patchWait(); due != 0 && (what == "" || due < since) {
+	if due, patch := patchWait(g); due != 0 && (what == "" || due < since) {
 		return due, patch
 	}
 	return since, what
 }
 
 func (h *Hub) report(u *user) UserReport {
-	r := UserReport{User: u.name, Clients: len(u.groups), Memory: u.Memory, Bytes: u.bytes, Debt: u.Debt(h.now()), Tasks: u.Tasks()}
+	r := UserReport{User: u.name, Clients: len(u.groups), Memory: u.Memory, Bytes: u.bytes}
+	r.Debt, r.Tasks = max(u.Debt(h.now()), u.upkeep.Debt(h.now())), u.Tasks()+u.upkeep.Tasks()
 	for _, g := range u.groups {
-		r.Queries, r.Waiting = r.Queries+len(g.subscriptions), r.Waiting+g.count.unready
-		if since, what := g.longestWait(); what != "" && (r.Now == nil || h.now()-since > r.Now.Took) {
-			r.Now = g.waitSince(since, what)
+		r.Queries, r.Waiting = r.Queries+len(g.queries.all), r.Waiting+g.queries.count.unready
+		if since, what := longestWait(g); what != "" && (r.Now == nil || h.now()-since > r.Now.Took) {
+			r.Now = h.waits.waitSince(g, since, what)
 		}
 	}
 	return r

@@ -89,17 +89,17 @@ func (s *stage) countIfPasses(cells row.Row) {
 func (s *stage) count(t *total, cells row.Row, in bool) bool {
 	q := s.node.Query
 	if t.keys != nil {
-		s.key = q.Table.AppendKey(s.key[:0], cells)
-		switch _, counted := t.keys[string(s.key)]; {
-		case counted == in:
+		s.key = q.Table.Indexes[0].AppendSortKey(s.key[:0], cells)
+		switch {
+		case t.keys.has(s.key) == in:
 			return false
 		case !in:
-			delete(t.keys, string(s.key))
+			t.keys.remove(s.key)
 		case t.whole.rows >= s.enough():
 			t.atLeast = true
 			return false
 		default:
-			t.keys[string(s.key)] = struct{}{}
+			t.keys.add(s.key)
 		}
 	}
 	g := &t.whole
@@ -155,13 +155,13 @@ func (s *stage) readTotal(w *window, t *total) {
 	// repeat, and where they are not needed later, they are kept only while a union is read.
 	needsKeys := len(n.Source.Rest) > 0
 	if t.keys = nil; needsKeys {
-		t.keys = map[string]struct{}{}
+		t.keys = new(keySet)
 	}
-	request := access.Request{Source: n.Source, Parent: w.parent.Cells(), Want: enough}
+	request := access.Request{Source: n.Source, Parent: w.parent.Cells(), Want: enough, Tally: &s.tally}
 	if !needsKeys && n.Source.Order == nil {
 		request.Begins = func(repeats bool) {
 			if t.empty(); repeats {
-				t.keys = map[string]struct{}{}
+				t.keys = new(keySet)
 			}
 		}
 	}
@@ -186,6 +186,9 @@ func (s *stage) showTotal(w *window, t *total) {
 	for _, g := range t.touched {
 		g.touched = false
 		var cells row.Row
+		if g.sum != nil {
+			s.Work += g.sum.Digits() / digitsPerWork
+		}
 		if g.rows > 0 {
 			cells = g.appendCells(row.Row(cellsRoom[:0]).Append(row.Cell(of)), q)
 		} else if g != &t.whole {

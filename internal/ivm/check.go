@@ -2,6 +2,8 @@ package ivm
 
 import (
 	"fmt"
+	"reflect"
+	"slices"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
 )
@@ -46,7 +48,7 @@ func (r *run) check() {
 func (r *run) checkTotals(l *list, shows func(*rows.Row)) {
 	for _, w := range l.windows {
 		t := l.totals.byWindow[w.id]
-		if w.dirty || w.parents <= 0 || !w.complete || t.keys != nil && len(t.keys) != t.rows() {
+		if w.dirty || w.parents <= 0 || !w.complete || t.keys != nil && t.keys.count != t.rows() {
 			panic(fmt.Sprintf("ivm: an aggregate's window is not settled: %+v", w))
 		}
 		for _, g := range t.all() {
@@ -75,7 +77,7 @@ func (r *run) checkList(n *Node, shows func(*rows.Row)) {
 			if e.passes {
 				passing++
 			}
-			if e.shown && e.passes && !n.Hidden {
+			if e.shown && e.passes && n.sendsEntries() {
 				shows(e.row)
 			}
 			for _, evidence := range l.evidenceAt(from + j) {
@@ -91,5 +93,21 @@ func (r *run) checkList(n *Node, shows func(*rows.Row)) {
 	}
 	if entries != len(l.entries) {
 		panic("ivm: an entry has outlived its window")
+	}
+}
+
+// checkFrozen panics unless thawing gives the view back, so that a field which Freeze does not know of is noticed.
+func (v *View) checkFrozen(f *Frozen) {
+	thawed := f.Thaw(v.plan, v.args, v.result)
+	sameList := func(a, b list) bool {
+		same := slices.Equal(a.windows, b.windows) && slices.Equal(a.entries, b.entries) &&
+			slices.EqualFunc(a.evidence, b.evidence, slices.Equal)
+		a.windows, a.entries, a.evidence = b.windows, b.entries, b.evidence
+		return same && reflect.DeepEqual(a, b)
+	}
+	same := slices.EqualFunc(v.lists, thawed.lists, sameList) && slices.Equal(v.routes.keys, thawed.routes.keys) &&
+		(v.lists == nil) == (thawed.lists == nil)
+	if thawed.lists, thawed.routes.keys, thawed.block = v.lists, v.routes.keys, v.block; !same || !reflect.DeepEqual(v, thawed) {
+		panic("ivm: a view is not the same after it has been frozen and thawed")
 	}
 }

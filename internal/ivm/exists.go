@@ -1,6 +1,7 @@
 package ivm
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -13,8 +14,8 @@ import (
 
 // exists is the operator for an exists or not-exists subquery. It keeps no state. To judge a parent row it looks the
 // answer up in the copy, whose indexes all views share. When one of its own rows changes, it follows the join backwards
-// to the parent rows, and has the list judge those again. This is a delta join, and it means that a search which passes
-// over 80,000 rows holds nothing for them.
+// to the parent rows (reversal.go), and has the list judge those again. This is a delta join, and it means that a search
+// which passes over 80,000 rows holds nothing for them.
 type exists struct{ node *Node }
 
 // verdict is whether a row meets a condition, and the evidence: the other rows that a client needs to come to the same
@@ -116,7 +117,7 @@ func (r *run) search(n *Node, parent row.Row) bool {
 			return false // its evidence stays, and is needed if no other row passes
 		}
 		if r.evidence = append(r.evidence[:start], r.evidence[mark:]...); !n.Hidden {
-			r.evidence = append(r.evidence, r.env.Cache.Row(n.Query.Table, found.Row, found.Version))
+			r.evidence = r.appendWitness(r.evidence, n, found)
 		} else { // any row will do, so it does not matter for whom an earlier one would have passed
 			r.keepMentions(firstMention, mentioned)
 		}
@@ -134,22 +135,24 @@ func (e exists) apply(s *stage, changes []*store.Change) {
 		}
 		s.Spend(1)
 		had, has := n.passes(&s.Reader, c.Old.Row), n.passes(&s.Reader, c.New.Row)
-		const shortList = 256
 		switch {
 		case !had && !has:
 		case !differ(c, n.reads) && n.Hidden:
 		case !differ(c, n.reads) && (len(s.entries) <= shortList || !n.toOneListRow()):
 			s.replaceEvidence(c.Table, c.New)
 		default:
-			if has {
-				s.followDriver(n, c.New.Row)
-			}
 			sameParents := had && has && !slices.ContainsFunc(n.Query.On, func(j query.Join) bool {
 				return !sameCell(c.Old.Row.Cell(j.Child), c.New.Row.Cell(j.Child))
 			})
-			if had && s.watches(n, c.Old.Row) && !s.findParents(n, c.Old.Row, until) ||
-				has && !sameParents && s.watches(n, c.New.Row) && !s.findParents(n, c.New.Row, until) {
-				s.reread = true
+			if sameParents {
+				reversal{stage: s, until: until, adds: true, admits: true, expels: true}.follow(n, c.New.Row)
+				continue
+			}
+			if had {
+				reversal{stage: s, until: until, admits: n.negated, expels: !n.negated}.follow(n, c.Old.Row)
+			}
+			if has {
+				reversal{stage: s, until: until, adds: true, admits: !n.negated, expels: n.negated}.follow(n, c.New.Row)
 			}
 		}
 	}
@@ -158,30 +161,6 @@ func (e exists) apply(s *stage, changes []*store.Change) {
 // toOneListRow reports whether a row of a subquery leads back to at most one row of its list.
 func (n *Node) toOneListRow() bool { return n == n.list || n.toOneParent && n.Parent.toOneListRow() }
 
-// findParents follows a subquery's joins backwards from one of its rows, and adds the list's rows that it comes to to
-// s.rejudge. It reports false if that would take the run's work past until, which is when reading the whole list again
-// is cheaper. A change of a project with 100,000 issues thus costs a top-50 list 50 rows.
-func (s *stage) findParents(n *Node, cells row.Row, until int) bool {
-	const judgeWork = 4
-	left := func() int { return until - s.Work - judgeWork*len(s.rejudge) }
-	if len(n.Query.On) == 0 || left() <= 0 {
-		return false
-	}
-	ok := true
-	outcome := s.Each(access.Request{Source: n.reverse, Parent: cells, Want: access.All, Most: left()}, func(p store.Stored) bool {
-		if n.Parent == n.list {
-			s.rejudge = append(s.rejudge, p)
-		} else {
-			ok = ok && s.findParents(n.Parent, p.Row, until)
-		}
-		return true
-	})
-	if outcome == access.GaveUp {
-		s.Regret(n.reverse, int(s.fillWork))
-	}
-	return ok && outcome != access.GaveUp && left() > 0
-}
-
 // replaceEvidence puts the new version of a row wherever the list has an older one as evidence.
 func (s *stage) replaceEvidence(of *row.Table, now store.Stored) {
 	var fresh *rows.Row
@@ -189,11 +168,13 @@ func (s *stage) replaceEvidence(of *row.Table, now store.Stored) {
 	s.Spend(len(s.entries) / 8)
 	for i, evidence := range s.list.evidence {
 		for j, old := range evidence {
-			if old.Table() != of.ID || string(old.Key()) != string(s.key) {
+			if old.Table() != of.ID || !bytes.HasPrefix(old.Key(), s.key) { // the key of a piece goes on with its family
 				continue
 			}
-			if fresh == nil {
-				fresh = s.env.Cache.Row(of, now.Row, now.Version)
+			if of.Families() != 0 {
+				fresh = s.keep(of, now, of.FamiliesIn(old.Cells()))
+			} else if fresh == nil {
+				fresh = s.keep(of, now, 0)
 			}
 			if evidence[j] = fresh; s.entries[i].shown {
 				s.countRow(old, -1)

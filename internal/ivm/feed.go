@@ -11,11 +11,12 @@ import (
 //
 // If the root is pinned to the user, as "my vote" is, it keeps windows only for the parents that have such a row. Its
 // one route, "vote.person_id = me", tells it of every row that could start another. So a user with 3 votes on a shared
-// list of 1,000 posts costs 3 windows.
+// list of 1,000 posts costs 3 windows. And a post that enters or leaves the list concerns only the users who have voted for
+// it, which the registry can tell without running the view (ownjoins.go).
 type feed struct{}
 
-func (feed) apply(s *stage, _ []*store.Change) {
-	if s.in.Feeds == nil {
+func (feed) apply(s *stage, changes []*store.Change) {
+	if s.noteOwnJoins(changes); s.in.Feeds == nil {
 		return
 	}
 	number := s.node.Query.Feed

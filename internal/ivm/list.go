@@ -26,13 +26,16 @@ type stage struct {
 	*list
 	node *Node
 
-	rejudge []store.Stored // rows for which a subquery may now have another answer
-	reread  bool           // too many may, so every window is to be read again
+	rejudge     []store.Stored // rows for which a subquery may now have another answer
+	rejudgesAll bool           // those include all the entries
+	reopened    bool           // the empty windows are to be read again
+	reread      bool           // too many may, so every window is to be read again
 
 	unsettled   []window // by their hashes and ids: the windows that may be short, or may show the wrong rows
 	read        []candidate
-	failing     int // rows that this run has read for the list, and keeps only for their evidence
-	rows, bytes int // that this run has read for the list and will show
+	tally       access.Tally // of the lookups that have filled its windows
+	failing     int          // rows that this run has read for the list, and keeps only for their evidence
+	rows, bytes int          // that this run has read for the list and will show
 }
 
 // demand tells the list of a relation that a parent row has been shown (+1) or hidden (-1).
@@ -90,18 +93,15 @@ func (l *list) apply(s *stage, changes []*store.Change) {
 	clear(s.unsettled)
 }
 
-// start gives a root the windows that it has from the start, and registers its routes.
+// start gives a root the windows that it has from the start.
 func (s *stage) start() {
 	switch {
 	case s.node.Parent != nil:
 	case s.plan.Kind == query.PersonalRows:
 		s.startFeed()
-	default:
-		s.watchRoot()
-		if s.fresh {
-			hash, _ := s.hashJoin(s.node, nil, true)
-			s.addWindow(0, hash, nil).parents = 1
-		}
+	case s.fresh:
+		hash, _ := s.hashJoin(s.node, nil, true)
+		s.addWindow(0, hash, nil).parents = 1
 	}
 }
 
@@ -135,12 +135,12 @@ func (s *stage) change(c *store.Change) {
 	switch {
 	case sameVerdict && !was.found:
 	case sameVerdict && n.Query.Table.Compare(n.order, c.Old.Row, c.New.Row) == 0:
-		s.replace(was.index, s.copyOf(c.New))
+		s.replace(was.index, s.entryOf(c.New))
 	case sameVerdict:
 		kept := verdict{s.entries[was.index].passes, s.evidenceAt(was.index)}
 		s.remove(w, was.index)
 		if now := s.locate(n, w, c.New.Row); now.inside {
-			s.put(w, now.index, candidate{s.copyOf(c.New), kept})
+			s.put(w, now.index, candidate{s.entryOf(c.New), kept})
 		}
 	default:
 		if was.found {
@@ -171,17 +171,9 @@ func (s *stage) judgeAgain(found store.Stored) {
 		s.remove(w, at.index)
 	}
 	if v.matters() {
-		s.put(w, at.index, candidate{s.copyOf(found), v})
+		s.put(w, at.index, candidate{s.entryOf(found), v})
 	}
 }
-
-func (s *stage) copyOf(found store.Stored) *rows.Row {
-	s.Work += len(found.Row) / bytesPerWork
-	return s.env.Cache.Row(s.node.Query.Table, found.Row, found.Version)
-}
-
-// bytesPerWork is how many bytes are copied in the time that reading a small row takes.
-const bytesPerWork = 512
 
 func (s *stage) put(w *window, i int, c candidate) {
 	s.insert(s.node, i, 1)
@@ -224,7 +216,9 @@ func (s *stage) setShown(i int, shown bool) {
 	if !e.passes || n.Hidden {
 		return
 	}
-	s.countRow(e.row, count)
+	if n.sendsEntries() {
+		s.countRow(e.row, count)
+	}
 	for _, child := range n.Related {
 		if hash, ok := s.hashJoin(child, e.row.Cells(), true); ok {
 			s.demands[child.number] = append(s.demands[child.number], demand{hash, count, e.row})
@@ -249,8 +243,14 @@ func (r *run) member(of *rows.Row, count int32) rows.Member {
 
 // hashJoin hashes the join value of a node's parent row, or of its own row, and leaves that value in r.key. It reports
 // false if the value has a NULL, which joins to nothing.
-func (r *run) hashJoin(n *Node, cells row.Row, ofParent bool) (uint32, bool) {
-	r.key = r.key[:0]
+func (r *run) hashJoin(n *Node, cells row.Row, ofParent bool) (_ uint32, joins bool) {
+	if r.key, joins = n.appendJoin(r.key[:0], cells, ofParent); !joins {
+		return 0, false
+	}
+	return r.env.Hasher.Key(0, r.key), true
+}
+
+func (n *Node) appendJoin(key []byte, cells row.Row, ofParent bool) (_ []byte, joins bool) {
 	for _, j := range n.Query.On {
 		column := j.Child
 		if ofParent {
@@ -258,11 +258,11 @@ func (r *run) hashJoin(n *Node, cells row.Row, ofParent bool) (uint32, bool) {
 		}
 		value := cells.Cell(column)
 		if value == nil {
-			return 0, false
+			return key, false
 		}
-		r.key = n.Query.Table.Type(j.Child).AppendJoinKey(r.key, value)
+		key = n.Query.Table.Type(j.Child).AppendJoinKey(key, value)
 	}
-	return r.env.Hasher.Key(0, r.key), true
+	return key, true
 }
 
 // windowOf returns the window that one of the list's own rows belongs in, or nil. It is valid until a window is added.
@@ -271,15 +271,19 @@ func (s *stage) windowOf(cells row.Row) *window {
 	if !ok {
 		return nil
 	}
-	i, found := s.find(hash, func(parent row.Row) bool {
-		return !slices.ContainsFunc(s.node.Query.On, func(j query.Join) bool {
-			return !s.node.Query.Table.Type(j.Child).Equal(cells.Cell(j.Child), parent.Cell(j.Parent))
+	return s.windowFor(s.node, hash, cells)
+}
+
+func (l *list) windowFor(n *Node, hash uint32, cells row.Row) *window {
+	i, found := l.find(hash, func(parent row.Row) bool {
+		return !slices.ContainsFunc(n.Query.On, func(j query.Join) bool {
+			return !n.Query.Table.Type(j.Child).Equal(cells.Cell(j.Child), parent.Cell(j.Parent))
 		})
 	})
 	if !found {
 		return nil
 	}
-	return &s.windows[i]
+	return &l.windows[i]
 }
 
 // findParent looks for the window of a parent row.
@@ -401,7 +405,7 @@ func (s *stage) spare() int {
 // entries it has added.
 func (s *stage) refill(w *window, from, to, passing int) int {
 	n, limit := s.node, s.limit()
-	q := access.Request{Source: n.Source, Parent: w.parent.Cells(), Want: limit}
+	q := access.Request{Source: n.Source, Parent: w.parent.Cells(), Want: limit, Tally: &s.tally}
 	if limit != access.All {
 		q.Want = limit + s.spare() - passing
 	}
@@ -410,18 +414,22 @@ func (s *stage) refill(w *window, from, to, passing int) int {
 	}
 	// A source without an order can give a row twice, so its rows are counted only once they have been sorted.
 	unordered, sortAt := n.Source.Order == nil, 1024
+	if s.plan.Kind == query.ValueSet { // which is to give up as soon as it has too many
+		sortAt = mostGathered + 1
+	}
 	outcome := s.Each(q, func(found store.Stored) bool {
-		v := s.judge(n, found.Row)
+		v, size := s.judge(n, found.Row), 0
 		if v.matters() {
-			s.read = append(s.read, candidate{s.copyOf(found), v})
-			s.pending += len(found.Row) + int(unsafe.Sizeof(candidate{}))
+			kept := s.entryOf(found)
+			s.read, size = append(s.read, candidate{kept, v}), len(kept.Cells())
+			s.pending += size + int(unsafe.Sizeof(candidate{}))
 		}
 		if !v.passes && v.matters() && s.plan.Kind == query.CommonRows {
 			s.failing++
 			s.checkMentions(s.failing - s.rows)
 		}
 		if v.passes && !unordered && passing < limit {
-			passing, s.rows, s.bytes = passing+1, s.rows+1, s.bytes+len(found.Row)
+			passing, s.rows, s.bytes = passing+1, s.rows+1, s.bytes+size
 			s.checkBudget(s.rows, s.bytes)
 		} else if unordered && len(s.read) >= sortAt {
 			s.sortRead()

@@ -37,7 +37,7 @@ func TestTestsOfArraysAndJSONAreIndexedAndRouted(t *testing.T) {
 	var inserts []row.Op
 	for n := range posts {
 		var cells row.Row
-		for i, format := range []string{"%[1]d", "[%[2]d, %[3]d]", `{"by": {"id": %[2]d.0}, "days": [%[3]d, "d%[2]d"]}`} {
+		for i, format := range []string{"%[1]d", "[%[2]d, %[3]d]", `{"by": {"id": %[2]d.0, "name": "n%[2]d"}, "days": [%[3]d, "d%[2]d"]}`} {
 			cell, err := table.Type(i).ParseJSON(fmt.Appendf(nil, format, n, n%1000, n%7))
 			check(err)
 			cells = cells.Append(cell)
@@ -59,6 +59,12 @@ func TestTestsOfArraysAndJSONAreIndexedAndRouted(t *testing.T) {
 		`[["meta", "by", "id"], "in", [500, 501, "502"]]`:               {40, 40},
 		`[["meta", "days"], "contains", ["d500", 3]]`:                   {3, 20},
 		`{"or": [["id", "=", 1], [["meta", "by", "id"], "=", 500.00]]}`: {21, 21},
+
+		// A range is routed with its ends included, and a list with a limit by the range of its order instead.
+		`[["meta", "by", "id"], ">=", 997.5]`:                                        {40, 40},
+		`{"and": [[["meta", "by", "id"], ">", 7], [["meta", "by", "id"], "<=", 9]]}`: {40, 60},
+		`[["meta", "by", "name"], "<", "n1"]`:                                        {20, 40},
+		`[["meta", "by", "id"], ">", 998], "order": [["id", "desc"]], "limit": 30`:   {20, posts},
 	} {
 		db, compiler := storetest.Open(t, schema), query.NewCompiler(schema, rules)
 		tick, err := db.Apply([]row.Transaction{{Version: 2, Ops: inserts}})

@@ -37,6 +37,7 @@ type Plan struct {
 	tables     uint64  // the rows.TableBit of each node's table
 	exports    int
 	sites      map[*access.Cover]*site // for the covers of the root, and of every driver
+	childSites map[*access.Cover]*site // for those of the root that have ChildTerms
 	secret     func(*row.Index) bool
 }
 
@@ -58,8 +59,13 @@ type Node struct {
 	decides []int      // the columns on which it depends whether a row passes, once it has passed the Source's tests,
 	// or what it adds to an aggregate
 	reads    []int          // those, and the columns of the tests
-	reverse  *access.Source // of a subquery: the parent's rows that one of its rows joins to
 	unjoined *access.Source // of a root of a personal part, if it is pinned: all the user's rows
+
+	// Of a subquery:
+	reverse        *access.Source // the parent's rows that one of its rows joins to
+	reverseInOrder *access.Source // the same in the parent's order, if that is a root with a limit and they can be many
+	seenInEntries  bool           // they can be many, and the parent is a list whose entries have the join's columns
+	negated        bool           // it lies under an odd number of negations, its own included
 
 	routing
 }
@@ -67,6 +73,7 @@ type Node struct {
 // NewPlan plans a form, and so every form with the same shape.
 func NewPlan(form query.Form) *Plan {
 	p := &Plan{Kind: form.Kind, gather: form.Gather, sites: map[*access.Cover]*site{}, secret: form.Secrets()}
+	p.childSites = map[*access.Cover]*site{}
 	for _, root := range form.Generic() {
 		p.addList(root, nil)
 	}
@@ -76,6 +83,14 @@ func NewPlan(form query.Form) *Plan {
 
 // Reads reports whether the plan may read a table. It can err towards yes.
 func (p *Plan) Reads(t *row.Table) bool { return p.tables&rows.TableBit(t.ID) != 0 }
+
+// Sources returns everything that a view of the plan may look rows up in, at its hydration or in a repair.
+func (p *Plan) Sources() (all []*access.Source) {
+	for _, n := range p.nodes {
+		all = append(all, n.Source, n.reverse, n.unjoined)
+	}
+	return slices.DeleteFunc(all, func(s *access.Source) bool { return s == nil })
+}
 
 func (p *Plan) isGate() bool { return p.Kind == query.AnyRow || p.Kind == query.ValueSet }
 
@@ -92,6 +107,7 @@ func (p *Plan) addList(q *query.Query, parent *Node) *Node {
 	} else if q.Limit != query.NoLimit && !n.Hidden {
 		readOrder = n.order
 	}
+	putCheapPartsFirst(q.Where)
 	p.addNode(n, readOrder)
 	if p.Kind == query.ValueSet {
 		n.reads = append(n.reads, p.gather)
@@ -123,6 +139,24 @@ func (p *Plan) addNode(n *Node, readOrder []row.Sort) {
 		p.addSubqueries(n, c)
 	}
 	n.reads = appendColumns(slices.Clone(n.decides), conjunction(n.Source.Tests))
+}
+
+// putCheapPartsFirst orders each and and each or of a generic condition by the number of subqueries in their parts, and returns
+// that number. In "it is in an album that is shared with me, or it is my partner's", a partner's photo then costs no lookup,
+// and the view does not hear of albums. The order changes no evidence.
+func putCheapPartsFirst(c *query.Cond) (subqueries int) {
+	if c.Query != nil {
+		return 1 + putCheapPartsFirst(c.Query.Where)
+	}
+	counts := make(map[*query.Cond]int, len(c.Parts))
+	for _, part := range c.Parts {
+		counts[part] = putCheapPartsFirst(part)
+		subqueries += counts[part]
+	}
+	if subqueries > 0 {
+		slices.SortStableFunc(c.Parts, func(a, b *query.Cond) int { return counts[a] - counts[b] })
+	}
+	return subqueries
 }
 
 // appendColumns adds the columns of its own row that a condition reads.
@@ -159,19 +193,14 @@ func (p *Plan) addSubqueries(parent *Node, c *query.Cond) {
 	}
 	q := c.Query
 	n := &Node{Query: q, Parent: parent, Hidden: parent.Hidden || c.Rule, number: -1, list: parent.list}
+	n.negated = parent.negated != (c.Op == query.NotExists)
 	parent.Subqueries, n.list.below = append(parent.Subqueries, n), append(n.list.below, n)
 	for len(p.subqueries) <= c.Subquery() {
 		p.subqueries = append(p.subqueries, nil)
 	}
 	p.subqueries[c.Subquery()] = n
 
-	backwards := make([]query.Join, len(q.On))
-	for i, j := range q.On {
-		backwards[i] = query.Join{Child: j.Parent, Parent: j.Child}
-	}
-	// Only the parent's own tests may narrow this. A parent that has just failed another subquery must still be found.
-	n.reverse = access.NewSource(parent.Query.Table, backwards, conjunction(parent.Source.Tests), nil, p.secret)
-
+	p.planReversal(n)
 	if n.Hidden {
 		p.addNode(n, nil)
 	} else {

@@ -11,7 +11,8 @@ import (
 
 // A view registers routes so that it hears of every change that could alter it. Which routes depends on the node:
 //
-//   - The root is routed by the equalities that leave the fewest rows (access.Reader.Narrowest), and by its range.
+//   - The root is routed by the equalities that leave the fewest rows (access.Reader.Routing), and by its range. Those
+//     may be the equalities of a subquery, which a changed row is given by its children (route.Children).
 //   - A node that is pinned to the user, such as "my votes", has one route, by its constants.
 //   - Any other relation has a route for each window: its constants and that window's join value.
 //   - Any other subquery that names its parent's key, such as "has the label bug", is routed through that parent. It has
@@ -42,6 +43,7 @@ type site struct {
 	template *route.Template
 	terms    []access.Term // for the template's columns; at most one is FromList
 	tokens   *query.Cond   // the test whose values are the members, if the template has an Inside
+	children *site         // whose terms are those of the children, if the template has Children
 	through  []*site       // of the subqueries that are routed through this node
 	node     *Node
 }
@@ -49,19 +51,18 @@ type site struct {
 // routeState is what a view knows of the routes that it has registered.
 type routeState struct {
 	keys   []route.Key  // sorted; all but those of windows
-	driven []drivenSite // the root's sites that have a key for each row of a driver
+	driven []drivenSite // the sites that have a key for each row of a driver
 	bounds route.Range
 
 	registered int32 // keys, since they were last replaced
 	windows    int32 // how many of them were those of live windows then
 	firstKeys  int32 // len(keys) after hydration
 
-	// wasted is the work of the repairs that have changed nothing since the view was hydrated. Once that is much, the
-	// view is hydrated again with tooBroad set, which has it look for narrower routes.
-	wasted   int32
-	tooBroad bool
+	// wasted is the work that changes have cost which reached the view in vain. Once that is much, the view is hydrated again
+	// and looks harder for narrow routes. narrowedAt is what wasted was when that last happened.
+	wasted, narrowedAt int32
 
-	drivers, nestedDrivers bool // an access path or a route relies on a driver; on the driver of a driver
+	drivers bool // an access path or a route relies on a driver
 }
 
 // slack is added to each bound that says when to start afresh, so that small views do not do that all the time.
@@ -108,17 +109,42 @@ func (p *Plan) planCovers(n *Node, source *access.Source, own bool) {
 				}
 				terms := withList(termsOf(c, access.FromTest, access.FromParent, access.FromDriver), c)
 				tokens := tokenTest(terms, c)
-				if tokens != nil {
+				if tokens != nil && tokens.Op == query.Search {
+					t.Inside = &route.Inside{Words: tokens.Order}
+				} else if tokens != nil {
 					t.Inside = &route.Inside{Column: tokens.Column, Path: tokens.Nested.Path}
 				}
 				p.sites[c] = p.newSite(n, t, terms, isRoot)
 				p.sites[c].tokens = tokens
+			}
+			if own && isRoot && c.ChildTerms() != nil {
+				p.childSites[c] = p.newChildSite(n, c)
 			}
 			if c.Driver != nil {
 				p.planCovers(p.subqueries[c.Exists.Subquery()], c.Driver, true)
 			}
 		})
 	}
+}
+
+// newChildSite makes the site by which a root is routed by a driven cover without the rows of its driver.
+func (p *Plan) newChildSite(root *Node, c *access.Cover) *site {
+	terms, childTerms, sub := termsOf(c, access.FromTest), c.ChildTerms(), c.Exists.Query
+	if !slices.ContainsFunc(childTerms, func(t access.Term) bool { return !t.Single() }) { // two lists would multiply
+		terms = withList(terms, c)
+	}
+	nulls := slices.DeleteFunc(slices.Clone(childTerms), func(t access.Term) bool { return t.Test.Op != query.IsNull })
+	children := route.NewChildren(sub.Table, sub.On, columnsOf(nulls), columnsOf(childTerms), p.secret)
+	s := p.newSite(root, route.Template{Order: root.rangeOrder(), Children: children}, terms, true)
+	s.children = &site{template: children.Template, terms: childTerms, through: s.through}
+	return s
+}
+
+func columnsOf(terms []access.Term) (columns []int) {
+	for _, term := range terms {
+		columns = append(columns, term.Column)
+	}
+	return columns
 }
 
 func termsOf(c *access.Cover, origins ...access.Origin) []access.Term {
@@ -137,8 +163,8 @@ func withList(terms []access.Term, c *access.Cover) []access.Term {
 	return slices.Insert(terms, at, list)
 }
 
-// tokenTest returns the cover's test of an array or a jsonb value that is to narrow its routes, or nil. A test that takes
-// a key for each of its values is not combined with terms that do.
+// tokenTest returns the cover's test of an array, a jsonb value or words that is to narrow its routes, or nil. A test that
+// takes a key for each of its values is not combined with terms that do.
 func tokenTest(terms []access.Term, c *access.Cover) *query.Cond {
 	test := c.TokenTest()
 	if test == nil {
@@ -156,7 +182,7 @@ func (n *Node) rangeOrder() []row.Sort {
 		return n.order
 	}
 	if i := slices.IndexFunc(n.Source.Tests, access.IsRange); i >= 0 {
-		return []row.Sort{{Column: n.Source.Tests[i].Column}}
+		return []row.Sort{access.RangeOrder(n.Source.Tests[i])}
 	}
 	return nil
 }
@@ -164,10 +190,7 @@ func (n *Node) rangeOrder() []row.Sort {
 // newSite completes a template for a node. With through set, it also makes the sites of the subqueries that are routed
 // through that node.
 func (p *Plan) newSite(n *Node, t route.Template, terms []access.Term, through bool) *site {
-	t.Table = n.Query.Table
-	for _, term := range terms {
-		t.Columns = append(t.Columns, term.Column)
-	}
+	t.Table, t.Columns = n.Query.Table, columnsOf(terms)
 	s := &site{template: route.NewTemplate(t), terms: terms, node: n}
 	p.Templates = append(p.Templates, s.template)
 	for _, sub := range n.Subqueries {
@@ -200,6 +223,9 @@ func (r *run) appendKeys(keys []route.Key, s *site, parent, driver row.Row, abov
 			r.key = s.template.Table.Type(term.Column).AppendJoinKey(r.key, value)
 		}
 		key := s.template.Key(r.env.Hasher, r.key, above)
+		if s.children != nil {
+			keys = r.appendKeys(keys, s.children, nil, nil, key)
+		}
 		if keys = r.appendThrough(keys, s, key); s.tokens == nil { // with tokens, it is the key of rows that have very many
 			continue
 		}
@@ -237,29 +263,35 @@ func (r *run) watchPinned() {
 	}
 }
 
+// watchRoot registers the routes of a root that has just been read from its start.
 func (s *stage) watchRoot() {
-	bindings := s.Routing(s.node.Source, s.routes.tooBroad && s.fresh)
-	s.routes.tooBroad = s.routes.tooBroad || s.node.Source.Busy()
-	for _, b := range bindings {
+	for _, b := range s.Routing(s.node.Source, s.tally, int(s.routes.narrowedAt)) {
 		site := s.plan.sites[b.Cover]
-		if b.Cover.Driver == nil {
+		if b.Unread {
+			site = s.plan.childSites[b.Cover]
+		}
+		if b.Cover.Driver == nil || b.Unread {
 			s.watch(site, nil, nil)
 			continue
 		}
 		for _, driver := range b.Drivers {
-			s.watch(site, nil, driver)
+			s.watch(site, nil, driver.Row)
 		}
-		if !slices.Contains(s.routes.driven, drivenSite{site, b.Cover}) {
-			s.routes.driven = append(s.routes.driven, drivenSite{site, b.Cover})
-		}
+		s.routes.addDriven(drivenSite{site, b.Cover})
 		s.watchDriver(b.Behind, nil)
 	}
 }
 
-// drivenSite is a site of the root, with the cover whose driver gives it its keys.
+// drivenSite is a site of the root or of a driver, with the cover whose driver gives it its keys.
 type drivenSite struct {
 	*site
 	cover *access.Cover
+}
+
+func (s *routeState) addDriven(d drivenSite) {
+	if !slices.Contains(s.driven, d) {
+		s.driven = append(s.driven, d)
+	}
 }
 
 // watchBindings registers the routes for a driver that an access path relies on.
@@ -280,23 +312,25 @@ func (r *run) watchDriver(bindings []access.Binding, parent row.Row) {
 			continue
 		}
 		for _, driver := range b.Drivers {
-			r.watch(site, parent, driver)
+			r.watch(site, parent, driver.Row)
 		}
-		r.routes.nestedDrivers = true
+		r.routes.addDriven(drivenSite{site, b.Cover})
 		r.watchDriver(b.Behind, parent)
 	}
 }
 
-// followDriver keeps the routes that depend on a driver current, when a subquery may have gained a row.
-func (s *stage) followDriver(n *Node, cells row.Row) {
-	if s.routes.nestedDrivers && n.Parent != n.list {
-		s.reread = true // which finds all drivers anew
-	}
+// followDriver keeps the routes that depend on a driver current, when a subquery may have gained a row. It reports false if
+// those also depend on the list's parent rows, so that only looking them up again can find them.
+func (s *stage) followDriver(n *Node, cells row.Row) bool {
 	for _, d := range s.routes.driven {
-		if s.plan.subqueries[d.cover.Exists.Subquery()] == n {
-			s.watch(d.site, nil, cells)
+		if s.plan.subqueries[d.cover.Exists.Subquery()] != n {
+			continue
+		} else if slices.ContainsFunc(d.terms, func(t access.Term) bool { return t.From == access.FromParent }) {
+			return false
 		}
+		s.watch(d.site, nil, cells)
 	}
+	return true
 }
 
 func (r *run) watchWindow(n *Node, w *window) {
@@ -316,10 +350,10 @@ func (r *run) watchJoin(n *Node, parent row.Row) {
 	}
 }
 
-// watches reports whether a changed row of a subquery may have one of that subquery's routes. The view can also be given
-// the change for the sake of another node.
+// watches reports whether the view may have looked up the join value of a subquery's row. It can also be given a change for
+// the sake of another node.
 func (r *run) watches(n *Node, cells row.Row) bool {
-	if n.byJoin == nil || r.routes.drivers {
+	if n.byJoin == nil {
 		return true
 	}
 	return slices.ContainsFunc([]*site{n.byJoin, n.byConstant}, func(s *site) bool {
@@ -329,25 +363,44 @@ func (r *run) watches(n *Node, cells row.Row) bool {
 	})
 }
 
-// overgrown reports whether the view's routes have become too costly: it is hit in vain too often, or has looked up so
-// many join values that most are likely to be stale. Hydrating it again then costs little beside what those have cost.
-func (s *routeState) overgrown(r *run) bool {
-	const lastID = 1 << 31
-	work := 0
-	for i := range r.lists {
-		if work += int(r.lists[i].fillWork); r.lists[i].nextID > lastID {
-			return true
-		}
+// The work that a change costs a view apart from its reads: if the Filter turns it away, and if it is repaired.
+const filterWork, repairWork = 2, 16
+
+func (s *routeState) waste(work int) { s.wasted = int32(min(int(s.wasted)+work, access.All)) }
+
+// tooBroad reports whether the view has been hit in vain so often that hydrating it again, to look for narrower routes,
+// costs little in comparison. Each further attempt may do more work, and waits for four times the waste.
+func (s *routeState) tooBroad(v *View, slack int) bool {
+	const lastAttempt = 1 << 14
+	root := v.plan.Lists[0].Source
+	if len(root.Covers) == 1 || v.plan.Kind == query.PersonalRows || s.narrowedAt > lastAttempt {
+		return false
 	}
-	root, bearable := r.plan.Lists[0].Source, work+8*r.slack()
-	if root.Busy() { // other views have shown that it pays
+	bearable := v.fillWork() + 8*slack
+	if root.Busy() && !slices.ContainsFunc(s.driven, func(d drivenSite) bool { return d.node.Parent == nil }) { // other views have shown that it pays
 		bearable /= 16
 	}
-	if !s.tooBroad && len(root.Covers) > 1 && r.plan.Kind != query.PersonalRows && int(s.wasted) > bearable {
-		s.tooBroad = true
+	return int(s.wasted) > max(bearable, 4*int(s.narrowedAt))
+}
+
+// fillWork returns what reading all of the view's lists last cost.
+func (v *View) fillWork() (work int) {
+	for i := range v.lists {
+		work += int(v.lists[i].fillWork)
+	}
+	return work
+}
+
+// overgrown reports whether the view's routes have become too costly: they are too broad, or it has looked up so many join
+// values that most are likely to be stale. Hydrating it again then costs little beside what those have cost.
+func (s *routeState) overgrown(r *run) bool {
+	const lastID = 1 << 31
+	if s.tooBroad(r.View, r.slack()) {
+		s.narrowedAt = s.wasted
 		return true
 	}
-	return len(s.keys) > 2*int(s.firstKeys)+r.slack()+work/16
+	return len(s.keys) > 2*int(s.firstKeys)+r.slack()+r.fillWork()/16 ||
+		slices.ContainsFunc(r.lists, func(l list) bool { return l.nextID > lastID })
 }
 
 // publishRoutes fills in the run's Routes.

@@ -26,7 +26,7 @@ type total struct {
 	whole  group
 	groups map[string]*group
 	// keys has those of the rows that are counted, or is nil if a row's own columns say whether it is.
-	keys    map[string]struct{}
+	keys    *keySet
 	atLeast bool
 
 	extremes int      // how many values each group of a min or a max keeps
@@ -103,7 +103,9 @@ func (t *total) empty() {
 		t.touch(g)
 		*g = group{key: g.key, shown: g.shown, touched: true}
 	}
-	clear(t.keys)
+	if t.keys != nil {
+		t.keys = new(keySet)
+	}
 }
 
 // isShort reports whether so many rows have left that the total no longer gives the answer.
@@ -116,7 +118,10 @@ func (t *total) isShort(q *query.Query) bool {
 func (t *total) size() int {
 	const perKey, perExtreme = 48, 48
 	groups := 1 + len(t.groups)
-	size := int(unsafe.Sizeof(*t)) + perKey*len(t.keys) + len(t.groups)*(perKey+int(unsafe.Sizeof(t.whole)))
+	size := int(unsafe.Sizeof(*t)) + len(t.groups)*(perKey+int(unsafe.Sizeof(t.whole)))
+	if t.keys != nil {
+		size += t.keys.size()
+	}
 	return size + perExtreme*max(len(t.whole.extremes), min(t.extremes, groups-1)*4)
 }
 
@@ -141,9 +146,11 @@ func (g *group) add(q *query.Query, cells row.Row, in bool, mostExtremes int) (w
 		g.sum = new(row.Sum)
 	}
 	g.sum.Add(q.Table.Type(a.Column).Kind, value, sign)
-	const digitsPerWork = 32
-	return g.sum.Digits() / digitsPerWork
+	return len(value) / digitsPerWork
 }
+
+// digitsPerWork prices adding a numeric to a sum, and printing a sum.
+const digitsPerWork = 32
 
 func (g *group) addExtreme(q *query.Query, value row.Cell, sign, most int) {
 	rank := func(e extreme, value row.Cell) int { return q.Aggregate.Rank(q.Table, e.value, value) }

@@ -53,8 +53,10 @@ type View struct {
 	lists   []list // by Node.number
 	result  Result
 	feeds   []*rows.Set // of a personal part: the exports of its shared part, as of its last run
+	own     *ownJoins   // of a personal part whose parents have changed
 	routes  routeState
-	pending int // while a run is under way: about the bytes of the rows that it has read for its lists
+	block   rows.Block // has the rows of its hydration that no other view had asked for
+	pending int        // while a run is under way: about the bytes of the rows that it has read for its lists
 }
 
 // Result is what a view has found at one tick. Nothing in it ever changes.
@@ -86,15 +88,24 @@ type Output struct {
 // NewView returns a view that has yet to be hydrated.
 func NewView(plan *Plan, args row.Row) View { return View{plan: plan, args: args} }
 
+// Reset is NewView for a View that has been frozen. It keeps the memory of the lists for the next hydration.
+func (v *View) Reset(plan *Plan, args row.Row) {
+	for i := range v.lists {
+		v.lists[i].empty()
+	}
+	*v = View{plan: plan, args: args, lists: v.lists[:0]}
+}
+
 // Size estimates the memory that the view holds, in bytes, as if it shared no row with another view. It may be
 // called while a run is paused.
 func (v *View) Size() int {
 	const perRow, perRoute = 44, 12
-	size := len(v.args) + v.pending + v.result.Rows.Bytes() + perRow*v.result.Rows.Len() + perRoute*int(v.routes.registered)
+	size := len(v.args) + v.pending + v.own.size() + perRoute*int(v.routes.registered) +
+		max(v.result.Rows.Bytes()+perRow*v.result.Rows.Len(), len(v.block))
 	for i := range v.lists {
 		l := &v.lists[i]
-		size += int(unsafe.Sizeof(*l)) + cap(l.entries)*int(unsafe.Sizeof(entry{})) +
-			cap(l.windows)*int(unsafe.Sizeof(window{}))
+		size += int(unsafe.Sizeof(*l)) + len(l.entries)*int(unsafe.Sizeof(entry{})) +
+			len(l.windows)*int(unsafe.Sizeof(window{}))
 		if l.totals != nil {
 			size += l.totals.bytes
 		}
@@ -117,6 +128,7 @@ type run struct {
 	split               row.Split // of the view's args
 	fresh               bool      // the view is being hydrated
 	stage               stage
+	packer              rows.Packer
 	out                 Output
 	newKeys, windowKeys []route.Key
 
@@ -128,6 +140,7 @@ type run struct {
 	mentionDeltas []rows.Member
 	verdicts      map[string]verdict
 	key           []byte
+	piece         row.Row
 }
 
 var runs = sync.Pool{New: func() any {
@@ -193,7 +206,7 @@ func (r *run) recycle() {
 		r.verdicts = nil
 	}
 	clear(r.verdicts)
-	r.Reset()
+	r.Reader.Reset()
 	r.View, r.in, r.out = nil, Input{}, Output{}
 	if cap(r.deltas) <= largest {
 		runs.Put(r)
@@ -205,11 +218,45 @@ func (r *run) hydrate() {
 	if r.in.Feeds != nil {
 		feeds = r.in.Feeds
 	}
-	routes := routeState{tooBroad: r.routes.tooBroad}
-	*r.View = View{plan: r.plan, args: r.args, lists: make([]list, len(r.plan.Lists)), feeds: feeds, routes: routes}
+	routes := routeState{wasted: r.routes.wasted, narrowedAt: r.routes.narrowedAt}
+	r.View.Reset(r.plan, r.args)
+	r.lists, r.feeds, r.routes = slices.Grow(r.lists, len(r.plan.Lists))[:len(r.plan.Lists)], feeds, routes
 	r.fresh, r.in.Feeds, r.in.Changes = true, nil, nil
 	r.out.Routes.Replace, r.out.RowsChanged, r.out.ExportsChanged = true, true, true
 	r.runLists()
+	r.block = r.packer.Finish(r.eachRow)
+}
+
+// copyOf returns a copy of a stored row that the view can keep.
+func (r *run) copyOf(of *row.Table, found store.Stored) *rows.Row {
+	r.Work += len(found.Row) / bytesPerWork
+	if r.fresh {
+		return r.env.Cache.PackedRow(&r.packer, of, found.Row, found.Version)
+	}
+	return r.env.Cache.Row(of, found.Row, found.Version)
+}
+
+// bytesPerWork is how many bytes are copied in the time that reading a small row takes.
+const bytesPerWork = 512
+
+// eachRow visits every pointer to a row that outlasts runLists.
+func (r *run) eachRow(visit func(**rows.Row)) {
+	for i := range r.deltas {
+		visit(&r.deltas[i].Row)
+	}
+	for _, l := range r.lists {
+		for i := range l.windows {
+			visit(&l.windows[i].parent)
+		}
+		for i := range l.entries {
+			visit(&l.entries[i].row)
+		}
+		for _, evidence := range l.evidence {
+			for i := range evidence {
+				visit(&evidence[i])
+			}
+		}
+	}
 }
 
 func (r *run) repair() {
@@ -250,9 +297,13 @@ func (r *run) runLists() {
 		} else {
 			operator(s.list).apply(s, r.in.Changes)
 		}
+		if n.Parent == nil && r.plan.Kind != query.PersonalRows && (s.fresh || s.reread) {
+			s.watchRoot()
+		}
 	}
 	if r.in.Feeds != nil {
 		r.feeds = r.in.Feeds
+		r.learnOwnJoins()
 	}
 }
 
@@ -282,9 +333,8 @@ func (r *run) publish() {
 	if r.plan.isGate() && r.lists != nil {
 		r.result.Fact = r.fact()
 	}
-	if !r.out.RowsChanged && !r.routes.tooBroad {
-		const repairWork = 8 // that any repair takes
-		r.routes.wasted = int32(min(int(r.routes.wasted)+r.Work+repairWork, access.All))
+	if !r.out.RowsChanged {
+		r.routes.waste(repairWork + r.Work)
 	}
 	r.publishRoutes()
 	r.out.Result, r.out.Work = r.result, r.Work
@@ -308,29 +358,6 @@ func (r *run) checkBudget(count, bytes int) {
 func (e *Env) OverBudget() error {
 	return fmt.Errorf("%w: the query needs over %d rows or %d bytes; give it and each of its relations a smaller "+
 		"limit, or raise budget.query_rows and budget.query_mib", ErrOverBudget, e.MaxRows, e.MaxBytes)
-}
-
-// Filter tells cheaply whether a change can concern a view, without touching the view's state.
-type Filter struct {
-	args, row row.Split
-	steps     query.Steps
-}
-
-// MayConcern returns false only if the change is sure to leave a view with this plan and these args as it is. It takes
-// at most a few microseconds, whatever the query and the row.
-func (f *Filter) MayConcern(p *Plan, args row.Row, c *store.Change) bool {
-	const longestRow = 8 << 10
-	f.steps.Left = 2048
-	passes := func(n *Node, cells row.Row) bool {
-		f.row.Reset(cells)
-		return cells != nil && !slices.ContainsFunc(n.Source.Tests, func(test *query.Cond) bool {
-			return !test.TestWith(c.Table, &f.row, &f.args, &f.steps) && f.steps.Left > 0
-		})
-	}
-	f.args.Reset(args)
-	return len(args) > 1024 || max(len(c.Old.Row), len(c.New.Row)) > longestRow || slices.ContainsFunc(p.nodes, func(n *Node) bool {
-		return n.Query.Table == c.Table && (!n.Hidden || differ(c, n.reads)) && (passes(n, c.New.Row) || passes(n, c.Old.Row))
-	})
 }
 
 func (p *Plan) concerns(r *access.Reader, c *store.Change) bool {

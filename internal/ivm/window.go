@@ -47,6 +47,13 @@ type entry struct {
 	shown  bool // the row, its evidence and its relations are counted in the view's result
 }
 
+// empty lets go of all rows, and keeps the memory that they were listed in.
+func (l *list) empty() {
+	clear(l.windows)
+	clear(l.entries)
+	*l = list{windows: l.windows[:0], entries: l.entries[:0]}
+}
+
 // find returns the place of the window with a hash whose parent matches, or else the place for such a window.
 func (l *list) find(hash uint32, matches func(parent row.Row) bool) (int, bool) {
 	i := len(l.windows)

@@ -160,15 +160,27 @@ func (s *Server) Exec(ctx context.Context, database, sql string) error {
 	return err
 }
 
-// CreateDatabase makes a database unless it exists, and returns its URL.
-func (s *Server) CreateDatabase(ctx context.Context, name string) (string, error) {
+// CreateDatabase makes a database unless it exists, and returns its URL. The options are those of CREATE DATABASE.
+func (s *Server) CreateDatabase(ctx context.Context, name string, options ...string) (string, error) {
 	const duplicateDatabase = "42P04"
-	err := s.Exec(ctx, "postgres", "create database "+pgx.Identifier{name}.Sanitize())
+	err := s.Exec(ctx, "postgres", "create database "+pgx.Identifier{name}.Sanitize()+" "+strings.Join(options, " "))
 	if failure := (interface{ SQLState() string })(nil); errors.As(err, &failure) &&
 		failure.SQLState() == duplicateDatabase {
 		err = nil
 	}
 	return s.URL(name), err
+}
+
+// HumanOrder is the options of CreateDatabase that make ICU's root collation the default.
+const HumanOrder = "template template0 locale_provider icu icu_locale 'und'"
+
+// CreateCollatedDatabase makes a database whose text sorts in human order, as it does in most production databases.
+// A Postgres without ICU gives it byte order.
+func (s *Server) CreateCollatedDatabase(ctx context.Context, name string) (string, error) {
+	if url, err := s.CreateDatabase(ctx, name, HumanOrder); err == nil {
+		return url, nil
+	}
+	return s.CreateDatabase(ctx, name)
 }
 
 // Stop ends the server for good. A temporary folder is removed; Options.Dir is left, cleanly shut down.

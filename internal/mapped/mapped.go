@@ -78,6 +78,14 @@ func As[T any](b []byte) []T {
 // Prefetch starts to bring cache lines in, from at onwards. It never faults, wherever they lie.
 func Prefetch[T any](at *T, lines int) { prefetch(uintptr(unsafe.Pointer(at)), lines) }
 
+// PrefetchSlice is Prefetch for the start of a slice, which is all of a short one.
+func PrefetchSlice[T any](s []T) {
+	const mostLines = 8
+	if len(s) > 0 {
+		Prefetch(&s[0], min(1+len(s)*int(unsafe.Sizeof(s[0]))/Line, mostLines))
+	}
+}
+
 // PrefetchBehind is Prefetch for what an interface value points to.
 func PrefetchBehind(value any, lines int) { prefetch((*[2]uintptr)(unsafe.Pointer(&value))[1], lines) }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/levada-sync/levada/internal/admin"
 )
 
-func (n *Node) startAdmin(s *stage) {
+func (n *Node) startAdmin(s *workerGroup) {
 	server := admin.New(admin.Config{
 		Name: n.name(), Settings: n.options.Config.Digest(), Token: n.options.AdminToken, Stats: n.Stats, Phase: n.phase,
 		Unfit: n.gateway.Unfit, Writes: n.writer.Trouble, CutOff: n.health.cutOff, Indexes: n.follower.IndexStatus,

@@ -17,9 +17,11 @@ import (
 const (
 	loadSubject = "levada.peer.load"
 	loadBacklog = 256 // of reports not yet read; further ones are lost, and come again
-	// greeters is about how many nodes report at once to a new one, so that it need not wait a round to know of any.
-	greeters    = 8
-	freshEnough = 2 * time.Second
+	// firstReporters is about how many nodes report at once to a new one, so that it need not wait a round to know of any.
+	firstReporters = 8
+	// firstReportTime is how soon those reports have come. checkpointTime is a round, and the time to fetch a small copy.
+	firstReportTime, checkpointTime = time.Second, 4 * time.Second
+	freshEnough                     = 2 * time.Second
 	// looksInRound is how often a node may have news of its load. A dead machine's clients fill one within a round.
 	looksInRound = 8
 	// A node that is found so far behind, or short of its link, asks for no clients for a while. Machines differ.
@@ -36,6 +38,8 @@ type balancer struct {
 	overflowing   bool
 	steered       int64 // up to the last round
 	strainedUntil time.Time
+	started       time.Time
+	hadNone       bool // at some time since the others could have reported to it, none of them had a copy
 }
 
 // advertised returns the address to which other nodes may send clients, or "" if it is not known. It never comes from
@@ -62,7 +66,7 @@ func (n *Node) balance(ctx context.Context) error {
 	}
 	defer subscription.Unsubscribe()
 
-	b := &balancer{Node: n, peers: balance.New()}
+	b := &balancer{Node: n, peers: balance.New(), started: time.Now()}
 	alarm := time.NewTimer(b.peers.Gap() / looksInRound)
 	defer alarm.Stop()
 	for looks := 0; ; {
@@ -83,12 +87,32 @@ func (n *Node) balance(ctx context.Context) error {
 }
 
 func (b *balancer) hear(load balance.Load) {
-	if isNew, known := b.health.hear(load, b.peers.Gap()); isNew && rand.N(known) < greeters {
+	if isNew, known := b.health.hear(load, b.peers.Gap()); isNew && rand.N(known) < firstReporters {
 		b.told = balance.Load{} // so that the next look has news
 	}
 	if load.Node != b.health.id {
 		b.peers.Hear(load, time.Now())
 	}
+	b.noteCopies(load.Node == b.health.id)
+}
+
+// noteCopies follows each report. Its own report shows a node that the log would also have brought it the others'.
+func (b *balancer) noteCopies(own bool) {
+	switch anyHas := b.peers.AnyHasCopy(); {
+	case anyHas && !b.hadNone:
+		b.noneReady.Store(nil) // it has only just started
+	case anyHas:
+	case own:
+		b.hadNone = b.hadNone || time.Since(b.started) > firstReportTime
+		b.noneReady.Store(new(time.Now()))
+	}
+}
+
+// noPeerIsReady reports whether no other node is known to have a copy, or none was until a moment ago. This node then
+// usually has its own within seconds, as a checkpoint, and the first node to be ready should not get everybody's clients.
+func (n *Node) noPeerIsReady() bool {
+	at := n.noneReady.Load()
+	return !n.log.Shared() || at != nil && time.Since(*at) < checkpointTime
 }
 
 func (b *balancer) look(now time.Time, round bool) {
@@ -100,7 +124,7 @@ func (b *balancer) look(now time.Time, round bool) {
 		Node: b.health.id, Name: b.name(), PeerURL: b.follower.PeerURL(), Leaving: b.draining.Load(),
 		Host: b.advertised(), Clients: int(stats["sockets"]), Waiting: int(stats["clients_waiting"]),
 		Limit: b.gateway.Limit(), Pace: int(stats["burst_pace"]),
-		Strained: now.Before(b.strainedUntil),
+		Strained: now.Before(b.strainedUntil), HasCopy: state.Ready,
 	}
 	mine.Open = state.Ready && state.Behind < freshEnough && !mine.Leaving && b.gateway.Unfit() == "" &&
 		!b.options.NoBalance

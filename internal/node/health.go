@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"sync"
 	"syscall"
@@ -92,26 +93,48 @@ func (h *health) askAll(ctx context.Context, nodes []balance.Load, take func(bal
 }
 
 // compare asks a few other nodes how they are, among them the one that was last better off.
-func (h *health) compare(ctx context.Context) {
+//
+// A machine that is cut off usually has several nodes, which still answer each other. So if there are nodes on other
+// machines, some of those are asked, and their silence alone counts. The node's own peer URL tells its machine.
+func (h *health) compare(ctx context.Context, ownURL string) {
 	h.mu.Lock()
 	nodes := slices.DeleteFunc(h.directory.Present(h.reportGap), func(l balance.Load) bool { return l.PeerURL == "" })
 	if i := slices.IndexFunc(nodes, func(l balance.Load) bool { return l.Node == h.betterPeer }); i > 0 {
 		nodes[0], nodes[i] = nodes[i], nodes[0]
 	}
 	h.mu.Unlock()
-	nodes = nodes[:min(len(nodes), peersAsked)]
+	var near, far []balance.Load
+	for _, node := range nodes {
+		if hostOf(node.PeerURL) == hostOf(ownURL) {
+			near = append(near, node)
+		} else {
+			far = append(far, node)
+		}
+	}
+	if len(far) == 0 {
+		near, far = nil, near
+	}
+	near, far = near[:min(len(near), 1)], far[:min(len(far), peersAsked)]
 	silent := 0
-	h.askAll(ctx, nodes, func(node balance.Load, answer balance.Health, err error) {
+	h.askAll(ctx, slices.Concat(far, near), func(node balance.Load, answer balance.Health, err error) {
 		switch {
 		case err == nil && h.fitness.Compare(answer, time.Now()):
 			h.betterPeer = node.Node
 		case err == nil, err == errAnotherNode, errors.Is(err, syscall.ECONNREFUSED): // the network carries answers
+		case len(near) > 0 && node.Node == near[0].Node:
 		default:
-			if silent++; silent == len(nodes) {
+			if silent++; silent == len(far) {
 				h.fitness.NobodyAnswered(time.Now())
 			}
 		}
 	})
+}
+
+func hostOf(address string) string {
+	if u, err := url.Parse(address); err == nil {
+		return u.Hostname()
+	}
+	return ""
 }
 
 // cutOff returns the names of the nodes that no longer report through the log, but still answer when asked directly.
@@ -133,6 +156,7 @@ func (n *Node) watchHealth(ctx context.Context) error {
 	var comparing sync.WaitGroup
 	defer comparing.Wait()
 	var askedAt time.Time
+	var was balance.Verdict
 	for ticks := time.Tick(vitalsGap); ; {
 		select {
 		case <-ctx.Done():
@@ -142,23 +166,27 @@ func (n *Node) watchHealth(ctx context.Context) error {
 		state, h := n.engine.State(), n.health
 		mine := balance.Vitals{
 			Serving: state.Ready && !n.draining.Load(), Behind: state.Behind,
+			Busy: state.Overloaded || n.gateway.HasCrowd(), Stuck: state.Stuck,
 			PostgresLost: n.writer.Trouble().PostgresLost, LogLost: !n.log.Connected(),
 		}
 		h.mu.Lock()
 		h.fitness.Observe(mine, time.Now())
-		reason, inTrouble := h.fitness.Unfit(), h.fitness.InTrouble()
+		verdict, inTrouble := h.fitness.Verdict(), h.fitness.InTrouble()
 		h.mu.Unlock()
 
-		switch was := n.gateway.Unfit(); {
-		case was == "" && reason != "":
-			n.options.Logger.Warn("this node is not ready, and asks its clients to move", "reason", reason)
-		case was != "" && reason == "":
+		switch {
+		case verdict.HandOver && !was.HandOver:
+			n.options.Logger.Warn("this node is not ready, and asks its clients to move", "reason", verdict.Reason)
+		case verdict.Reason != "" && was.Reason == "":
+			n.options.Logger.Warn("this node takes no new clients until it has caught up", "reason", verdict.Reason)
+		case verdict.Reason == "" && was.Reason != "":
 			n.options.Logger.Info("this node takes clients again")
 		}
-		n.gateway.SetUnfit(reason)
+		was = verdict
+		n.gateway.SetUnfit(verdict.Reason, verdict.HandOver)
 		if inTrouble && time.Since(askedAt) >= askGap {
 			askedAt = time.Now()
-			comparing.Go(func() { h.compare(ctx) })
+			comparing.Go(func() { h.compare(ctx, n.follower.PeerURL()) })
 		}
 	}
 }

@@ -48,7 +48,7 @@ type Shared struct {
 	LogMaxBytes    int64
 	BatchGap       time.Duration // zero for the default
 	NoSecondTailer bool
-	FillRate       int // zero for the default
+	BackfillRate   int // zero for the default
 	ClusterSecret  string
 	ClusterTLS     *tls.Config
 
@@ -76,13 +76,14 @@ type Options struct {
 
 // Node is one sync node.
 type Node struct {
-	options  Options
-	secret   atomic.Pointer[[]byte] // nil until Postgres has been reached
-	draining atomic.Bool
-	closers  []func()
-	lag      *admin.Lag
-	messages admin.Messages
-	health   *health
+	options   Options
+	secret    atomic.Pointer[[]byte] // nil until Postgres has been reached
+	draining  atomic.Bool
+	noneReady atomic.Pointer[time.Time] // when it last knew of no other node that has a copy
+	closers   []func()
+	lag       *admin.Lag
+	messages  admin.Messages
+	health    *health
 
 	listener, admin net.Listener
 	db              *upstream.DB
@@ -233,8 +234,9 @@ func (n *Node) openGateway() error {
 	n.gateway = gateway.New(gateway.Config{
 		Engine: n.engine, Verifier: verifier, Records: n.records, Admit: n.writer.Admit, Expired: n.writer.Expired,
 		Grace: o.Config.Grace(), Beat: o.Beat, TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
-		Alone: !n.log.Shared(), HasPeers: n.health.hasPeers, NoCompression: o.NoCompression,
-		History: n.follower.History, ConfirmEpoch: n.db.ConfirmEpoch,
+		Alone: !n.log.Shared(), HasPeers: n.health.hasPeers, NoneReady: n.noPeerIsReady,
+		NoCompression: o.NoCompression,
+		History:       n.follower.History, ConfirmEpoch: n.db.ConfirmEpoch,
 		Secret: func() []byte { return *cmp.Or(n.secret.Load(), new([]byte)) },
 		Writes: func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
 	})

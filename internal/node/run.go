@@ -20,15 +20,22 @@ import (
 	"github.com/levada-sync/levada/internal/write"
 )
 
-const installRetry = time.Second
+const installRetry, secretPatience = time.Second, time.Second
 
 // Run serves until the context ends or something fails that only the operator can mend, and then closes the node.
 // Clients leave first, and the engine outlasts the ticks that feed it.
 func (n *Node) Run(ctx context.Context) error {
 	defer n.close()
 	failure := make(chan error, 1)
-	feed := newStage(failure)
-	feed.start(func(context.Context) error { return n.gateway.Serve(n.listener) })
+	feed := newWorkerGroup(failure)
+	n.noneReady.Store(new(time.Now()))
+	feed.start(func(context.Context) error {
+		// Without the secret it could only refuse a returning client, which would then upload its hello again.
+		for end := time.Now().Add(secretPatience); n.secret.Load() == nil && time.Now().Before(end); {
+			time.Sleep(secretPatience / 100)
+		}
+		return n.gateway.Serve(n.listener)
+	})
 	n.startAdmin(feed)
 	n.options.Logger.Info("listening for clients", "addr", n.Addr())
 	feed.start(func(ctx context.Context) error { return n.follow(ctx, feed) })
@@ -44,7 +51,7 @@ func (n *Node) Run(ctx context.Context) error {
 }
 
 // follow starts the tailer only for the right database: a slot made in another would fill its disk.
-func (n *Node) follow(ctx context.Context, feed *stage) error {
+func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	o := n.options
 	identity, err := o.install(ctx, n.db)
 	if err != nil {
@@ -98,8 +105,8 @@ func RunTailer(ctx context.Context, s Shared) error {
 
 func (s Shared) database() (*upstream.DB, error) {
 	db, err := upstream.New(s.Upstream, s.Config.UpstreamTables(), s.Logger)
-	if err == nil && s.FillRate > 0 {
-		db.FillRate = s.FillRate
+	if err == nil && s.BackfillRate > 0 {
+		db.BackfillRate = s.BackfillRate
 	}
 	return db, err
 }
@@ -126,7 +133,7 @@ func (s Shared) install(ctx context.Context, db *upstream.DB) (upstream.Identity
 		if err == nil {
 			err = write.Install(ctx, s.Upstream)
 		}
-		if err == nil || errors.Is(err, upstream.ErrSetup) || errors.As(err, new(misfit)) {
+		if err == nil || errors.Is(err, upstream.ErrSetup) || errors.As(err, new(rulesError)) {
 			return identity, err
 		}
 		if err.Error() != warned && ctx.Err() == nil {
@@ -141,15 +148,15 @@ func (s Shared) install(ctx context.Context, db *upstream.DB) (upstream.Identity
 	}
 }
 
-// misfit is a mistake in the configuration's rules.
-type misfit struct{ error }
+// rulesError is a mistake in the configuration's rules.
+type rulesError struct{ error }
 
 // configure settles whose tables and rules hold. A node with its own log is the only process, so its file is the truth.
 // In a cluster the stored ones stay, or nodes with old and new files would take turns.
 func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstream.Identity) error {
 	check := func(schema *row.Schema) error {
 		if err := s.Config.CheckRules(schema); err != nil {
-			return misfit{err}
+			return rulesError{err}
 		}
 		return nil
 	}
@@ -198,20 +205,20 @@ func exists(path string) bool {
 	return err == nil
 }
 
-// stage is goroutines that are stopped together. It reports the first error from before that.
-type stage struct {
+// workerGroup is goroutines that are stopped together. It reports the first error from before that.
+type workerGroup struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 	failure chan<- error
 }
 
-func newStage(failure chan<- error) *stage {
+func newWorkerGroup(failure chan<- error) *workerGroup {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &stage{ctx: ctx, cancel: cancel, failure: failure}
+	return &workerGroup{ctx: ctx, cancel: cancel, failure: failure}
 }
 
-func (s *stage) start(run func(context.Context) error) {
+func (s *workerGroup) start(run func(context.Context) error) {
 	s.running.Go(func() {
 		if err := run(s.ctx); err != nil && s.ctx.Err() == nil {
 			select {
@@ -222,7 +229,7 @@ func (s *stage) start(run func(context.Context) error) {
 	})
 }
 
-func (s *stage) stop() {
+func (s *workerGroup) stop() {
 	s.cancel()
 	s.running.Wait()
 }

@@ -145,8 +145,15 @@ func fold(t *Table, aggregate []any, rows []*record) string {
 			special = max(special, spell(v)) // the palette has "-Infinity" and "NaN"
 		}
 	}
-	if total, _ := sum.Float64(); aggregate[0] == "avg" {
+	if total, _ := sum.Float64(); aggregate[0] == "avg" && column.Type != "int8" {
 		return spell(total / float64(len(values)))
+	} else if aggregate[0] == "avg" { // Postgres keeps 16 digits after the first group of four, or 20 if that may be 0
+		groups := (len(new(big.Int).Abs(sum.Num()).String()) - 1) / 4
+		first := new(big.Int).Quo(sum.Num(), new(big.Int).Exp(big.NewInt(10_000), big.NewInt(int64(groups)), nil))
+		if first.CmpAbs(big.NewInt(int64(len(values)))) <= 0 {
+			groups--
+		}
+		sum.SetString(sum.Quo(sum, big.NewRat(int64(len(values)), 1)).FloatString(max(16-4*groups, 0)))
 	}
 	places, _ := sum.FloatPrec()
 	return cmp.Or(special, sum.FloatString(places))
@@ -154,12 +161,15 @@ func fold(t *Table, aggregate []any, rows []*record) string {
 
 func (t *translator) aggregate(q object, parent scope) string {
 	rows, s := t.rows(q, parent)
-	const average = "(sum(%[1]s)::float8 / count(%[1]s))"
 	value := "count(*)"
 	if words := items(q["aggregate"]); len(words) > 1 {
+		average := "(sum(%[1]s)::float8 / count(%[1]s))::text::numeric"
+		if name := s.table.column(words[1]).Type; name == "int8" || name == "numeric" {
+			average = "trim_scale(avg(%[1]s))"
+		}
 		value = fmt.Sprintf(map[any]string{
 			"sum": "trim_scale(sum(%[1]s)::numeric)",
-			"avg": "CASE WHEN abs" + average + " < 2^53 THEN " + average + "::text::numeric ELSE " + average + "::int8 END",
+			"avg": average,
 			"min": "min(%[1]s)", "max": "max(%[1]s)",
 		}[words[0]], s.name(words[1]))
 	}

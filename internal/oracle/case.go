@@ -22,13 +22,15 @@ type object = map[string]any
 
 // Case is one test, whole. Any step can be left out and the rest still mean something, which lets it shrink.
 type Case struct {
-	Seed    uint64   `json:"seed,omitempty"` // that it was drawn from
-	Tables  []*Table `json:"tables"`
-	Rules   object   `json:"rules,omitempty"` // read rules, by table
-	Queries []object `json:"queries"`
-	Users   []object `json:"users"` // the first claims of each client
-	Knobs   Knobs    `json:"knobs,omitzero"`
-	Steps   []Step   `json:"steps"`
+	Seed   uint64   `json:"seed,omitempty"` // that it was drawn from
+	Tables []*Table `json:"tables"`
+	Rules  object   `json:"rules,omitempty"` // read rules, by table
+	// Families has the column families, by table.
+	Families map[string][]Family `json:"families,omitempty"`
+	Queries  []object            `json:"queries"`
+	Users    []object            `json:"users"` // the first claims of each client
+	Knobs    Knobs               `json:"knobs,omitzero"`
+	Steps    []Step              `json:"steps"`
 }
 
 // Knobs must not change what any client holds at a version.
@@ -53,12 +55,12 @@ type Knobs struct {
 	Polled   bool       `json:"polled,omitempty"`   // no change is routed
 	Slices   bool       `json:"slices,omitempty"`   // work costs so much that even tiny views run in several slices
 
-	// Budgets. With any, a query may be refused as over budget.
+	// Budgets. With either of the first two, any query may be refused as over budget. For the third, see excuse.
 	Rows      int `json:"rows,omitempty"`
 	Bytes     int `json:"bytes,omitempty"`
 	UserBytes int `json:"user_bytes,omitempty"`
 
-	// With either of these, a query may be refused as overloaded.
+	// A query may be refused as overloaded only when one of these is reached.
 	NodeBytes int `json:"node_bytes,omitempty"`
 	WaitMS    int `json:"wait_ms,omitempty"`
 }
@@ -151,7 +153,7 @@ func (c *Case) JSON() []byte {
 	var fields map[string]json.RawMessage
 	_ = json.Unmarshal(encode(c), &fields) // it was just encoded
 	var lines []string
-	for _, name := range []string{"seed", "tables", "rules", "queries", "users", "knobs", "steps"} {
+	for _, name := range []string{"seed", "tables", "rules", "families", "queries", "users", "knobs", "steps"} {
 		var items []json.RawMessage
 		text := string(fields[name])
 		if json.Unmarshal(fields[name], &items) == nil && len(items) > 1 {
@@ -340,6 +342,13 @@ func (c *Case) rulesJSON() json.RawMessage {
 				names = append(names, column.Name)
 			}
 			own["insert"], own["update"] = object{"columns": names}, object{"columns": names}
+		}
+	}
+	for name, families := range c.Families {
+		if len(families) > 0 {
+			own := object{"families": families}
+			maps.Copy(own, fields(rules[name]))
+			rules[name] = own
 		}
 	}
 	return encode(rules)

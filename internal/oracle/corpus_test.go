@@ -42,7 +42,7 @@ func readCorpus(t *testing.T, path string) *corpus {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &corpus{Case: Case{Rules: object{}}, enums: map[string][]string{}}
+	c := &corpus{Case: Case{Rules: object{}, Families: map[string][]Family{}}, enums: map[string][]string{}}
 	for i, line := range strings.Split(string(text), "\n") {
 		if err := c.read(line, i+1); err != nil {
 			t.Fatalf("%s:%d: %v", path, i+1, err)
@@ -67,6 +67,9 @@ func (c *corpus) read(line string, number int) error {
 			table.Columns = append(table.Columns, Column{name, typeName, c.enums[typeName], nullable})
 		}
 		c.Tables, c.Rules[table.Name] = append(c.Tables, table), true
+	case "family":
+		table := c.Tables[len(c.Tables)-1].Name
+		c.Families[table] = append(c.Families[table], Family{Columns: words})
 	case "row":
 		return c.readRow(words[0], rest[strings.Index(rest, "["):])
 	case "params":
@@ -102,18 +105,20 @@ func (c *corpus) readRow(name, list string) error {
 // clientAnswer gives every row to a real client, and has it answer the question.
 func (c *corpus) clientAnswer(t *testing.T, q question) string {
 	schema, now := c.schema(), time.Unix(0, 0)
-	patch, labels := protocol.Patch{First: true, Reset: true, Version: 1}, map[string]string{}
+	patch, records := protocol.Patch{First: true, Reset: true, Version: 1}, []*record{}
 	for _, inserted := range c.rows {
-		id, cells := schema.Table(inserted.table.Name).ID, inserted.new.cells
-		patch.Puts, patch.PutCount = patch.Puts.Append(id, cells), patch.PutCount+1
-		patch.Digest += protocol.Hash(id, cells)
-		labels[inserted.table.Name+string(cells)] = inserted.new.label
+		id := schema.Table(inserted.table.Name).ID
+		for _, sent := range newReference(&c.Case, nil, binding{}).sentWhole(inserted.new) {
+			patch.Puts, patch.PutCount = patch.Puts.Append(id, sent.cells), patch.PutCount+1
+			patch.Digest += protocol.Hash(id, sent.cells)
+		}
+		records = append(records, inserted.new)
 	}
-	whole, _ := replica.New(encode(schema))
+	text, id := schema.Public()
+	whole, _ := replica.New(text)
 	if _, err := whole.Compile(encode(q.query), rawValues(q.params), rawValues(q.claims)); err != nil {
 		return "error"
 	}
-	text, id := schema.Public()
 	welcome, _ := protocol.Marshal(&protocol.Welcome{Client: "c", Epoch: "e", SchemaID: id, Schema: text})
 	client := core.New(core.Config{Addrs: []string{"node"}, Rand: rand.New(rand.NewPCG(1, 1))}, now)
 	client.SetToken(now, sign(q.claims))
@@ -128,7 +133,7 @@ func (c *corpus) clientAnswer(t *testing.T, q question) string {
 	if effects.Hangup != nil {
 		t.Fatal(effects.Hangup)
 	}
-	labelOf := func(r replica.Row) string { return labels[r.Table()+string(r.Bytes())] }
+	labelOf := func(r replica.Row) string { return labelAmong(records, r) }
 	return render(effects.Changed[0].Result.Rows, labelOf)
 }
 

@@ -9,8 +9,7 @@ func (r *reference) needs(q object, parent *record) (rows []*record) {
 	if q["aggregate"] != nil {
 		return nil
 	} else if q["via"] != nil {
-		junction, target := splitJunction(q)
-		q, junction["related"] = junction, object{"": target}
+		q = junctionOf(q)
 	}
 	found := 0
 	for _, candidate := range r.joined(q, parent, r.table(q["from"]).order(q)) {
@@ -23,7 +22,7 @@ func (r *reference) needs(q object, parent *record) (rows []*record) {
 			continue
 		}
 		found++
-		rows = append(rows, candidate)
+		rows = append(rows, r.sentAsResult(q, candidate)...)
 		for _, related := range fields(q["related"]) {
 			rows = append(rows, r.needs(fields(related), candidate)...)
 		}
@@ -75,7 +74,7 @@ func (r *reference) judgeExists(q object, parent *record) (bool, []*record) {
 	for _, candidate := range r.joined(q, parent, r.table(q["from"]).order(nil)) {
 		match, evidence := r.judgeRow(q, candidate)
 		if match {
-			return true, append(evidence, candidate)
+			return true, append(evidence, r.sent(candidate, r.usedFamilies(q))...)
 		}
 		against = append(against, evidence...)
 	}

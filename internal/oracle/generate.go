@@ -42,9 +42,13 @@ func Generate(seed uint64) *Case {
 		g.migrations()
 	}
 	g.stalls()
-	if seed >= FirstAggregateSeed {
+	if seed >= FirstAggregateSeed && (seed < FirstFamilySeed || g.chance(25)) {
 		g.aggregates()
 	}
+	if seed >= FirstFamilySeed && (seed < FirstSearchSeed || g.chance(25)) {
+		g.families()
+	}
+	g.c.Knobs.Tuning.Greedy = seed >= FirstSearchSeed && g.chance(70)
 	return g.c
 }
 
@@ -150,6 +154,9 @@ func (g *generator) tables() {
 	}
 	project := pick(g, integers, integers, pick(g, orderedPalettes...))
 	others := append(some(g, 2, orderedPalettes), integers, pick(g, texts, project))
+	if g.hasSearches() {
+		others = []*palette{texts}
+	}
 	for _, name := range []string{"s", "t", "v", "w"}[:pick(g, 1, 2, 2, 3, 3, 4)] {
 		name += strconv.FormatUint(g.c.Seed, 10) // so that cases can share a database
 		t := &Table{Name: name}
@@ -161,7 +168,7 @@ func (g *generator) tables() {
 		for _, c := range t.Columns {
 			ordered = append(ordered, c.Name)
 		}
-		if g.chance(25) {
+		if g.chance(25) || g.c.Seed >= FirstNestedSeed {
 			t.Columns = append(t.Columns, g.column("j", pick(g, unorderedPalettes[0], pick(g, unorderedPalettes...))))
 		}
 		t.Columns = some(g, len(t.Columns), t.Columns)

@@ -186,6 +186,9 @@ func (a *author) query(t, parent *Table, depth int, shown bool) object {
 	if parent == nil && a.chance(25) {
 		terms = append(terms, a.selective(t, depth))
 	}
+	if i := slices.IndexFunc(t.Columns, func(c Column) bool { return c.isText() }); a.searchesOften() && i >= 0 && a.chance(70) {
+		terms = append(terms, a.search(t, &t.Columns[i]))
+	}
 	if len(terms) == 1 {
 		q["where"] = terms[0]
 	} else if len(terms) > 1 {
@@ -320,7 +323,11 @@ func (a *author) cond(t *Table, depth int) any {
 	if t.position("j") >= 0 && a.chance(35) {
 		return a.test(t.column("j"))
 	}
-	return a.test(&t.Columns[a.IntN(len(t.Columns))])
+	c := &t.Columns[a.IntN(len(t.Columns))]
+	if isQuery := a.drawn != nil; isQuery && c.isText() && a.chance(40) { // a rule cannot search
+		return a.search(t, c)
+	}
+	return a.test(c)
 }
 
 func (a *author) test(c *Column) any {

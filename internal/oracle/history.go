@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -22,7 +23,7 @@ type history struct {
 }
 
 type version struct {
-	*era
+	*schemaVersion
 	migration *Migration
 
 	commits int // that led to it
@@ -63,7 +64,7 @@ type expectation struct {
 
 func newHistory(c *Case) *history {
 	return &history{
-		model: newModel(c), versions: []*version{{era: firstEra(c), number: 1, ledger: map[string]protocol.Ledger{}}},
+		model: newModel(c), versions: []*version{{schemaVersion: firstSchemaVersion(c), number: 1, ledger: map[string]protocol.Ledger{}}},
 		born: map[*record]uint64{}, known: map[questionKey]*expectation{}, counts: Counts{},
 	}
 }
@@ -72,7 +73,7 @@ func (h *history) latest() *version { return h.versions[len(h.versions)-1] }
 
 func (h *history) add(ops []Op) *version {
 	last := h.latest()
-	v := &version{era: last.era, commits: last.commits + 1, number: last.number + 10, ledger: maps.Clone(last.ledger)}
+	v := &version{schemaVersion: last.schemaVersion, commits: last.commits + 1, number: last.number + 10, ledger: maps.Clone(last.ledger)}
 	v.db, v.changes = h.apply(last.db, ops)
 	for _, c := range v.changes {
 		h.born[c.new] = v.number
@@ -113,15 +114,10 @@ func (h *history) needed(v *version, openings []*opening, who identity) map[stri
 	return rows
 }
 
-func (h *history) labelOf(r replica.Row) string {
-	t := h.engine.Table(r.Table())
-	return label(t, withoutExtra(t, r.Bytes()))
-}
-
 // checkAnswer compares a client's answer with the reference's, which Verify will compare with Postgres's.
 func (h *history) checkAnswer(v *version, o *opening, who identity, rows []replica.Row) {
 	want := h.expect(v, o, who)
-	if got := render(rows, h.labelOf); got != want.answer {
+	if got := render(rows, func(r replica.Row) string { return labelAmong(v.db[r.Table()], r) }); got != want.answer {
 		fail("answer", "at version %d, %s for %s\n got %s\nwant %s", v.number, o.text, who.text, got, want.answer)
 	}
 	h.counts["answers"]++
@@ -133,10 +129,13 @@ func (h *history) checkAnswer(v *version, o *opening, who identity, rows []repli
 	if hasAggregate(o.query) {
 		h.counts["distinct answers with aggregates"]++
 	}
+	if strings.Contains(want.answer, "]{") {
+		h.counts["distinct answers that lack columns"]++
+	}
 	if want.answer != "" {
 		h.counts["distinct answers with rows"]++
 	}
-	if slices.ContainsFunc(want.needs, func(r *record) bool { return !strings.Contains(want.answer, r.label) }) {
+	if slices.ContainsFunc(want.needs, func(r *record) bool { return !strings.Contains(want.answer, cmp.Or(r.whole, r).label) }) {
 		h.counts["distinct answers with evidence"]++
 	}
 }
@@ -186,18 +185,25 @@ func (r *Report) Verify(ctx context.Context, pg *Postgres) *Failure {
 func (r *Report) Dump() []byte {
 	h := r.history
 	schema, _ := h.engine.Public()
-	checks := []object{}
+	checks, cells := []object{}, object{}
+	note := func(r *record) { cells[r.label] = object{"table": r.table.Name, "cells": []byte(r.cells)} }
 	for _, e := range h.asked {
+		if string(encode(e.of.Families)) != string(encode(h.Families)) {
+			continue // the dump has only the first schema
+		}
 		rows := func(records []*record) (labels []string) {
 			for _, r := range records {
+				note(r)
 				labels = append(labels, r.label)
 			}
 			return slices.Compact(slices.Sorted(slices.Values(append(labels, ""))))[1:]
 		}
 		reference := newReference(e.of, h.versions[e.commits].db, e.binding)
-		var readable []*record
+		var readable, whole []*record
 		for _, t := range h.Tables {
-			readable = append(readable, reference.readable(t.Name)...)
+			for _, r := range reference.readable(t.Name) {
+				readable, whole = append(readable, reference.sentWhole(r)...), append(whole, r)
+			}
 		}
 		needed := e.needs
 		if hasAggregate(e.query) { // which an engine without a node can only work out from the rows
@@ -205,13 +211,12 @@ func (r *Report) Dump() []byte {
 		}
 		checks = append(checks, object{
 			"query": e.query, "params": e.params, "claims": e.claims, "answer": e.answer,
-			"needed": rows(needed), "readable": rows(readable),
+			"needed": rows(needed), "readable": rows(readable), "whole": rows(whole),
 		})
 	}
-	cells := object{}
 	for r := range h.born {
 		if r != nil {
-			cells[r.label] = object{"table": r.table.Name, "cells": []byte(r.cells)}
+			note(r)
 		}
 	}
 	return encode(object{"seed": h.Seed, "schema": schema, "rows": cells, "checks": checks})

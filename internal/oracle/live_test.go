@@ -277,7 +277,7 @@ func (c *liveClient) check(p *protocol.Patch, s *client.Snapshot) {
 		for item, cells := range c.rows {
 			all = append(all, fingerprint(item, cells))
 		}
-		content, _ := protocol.NewContent(all).Index()
+		content, _ := protocol.NewContent(all, p.Brief).Index()
 		maps.DeleteFunc(c.rows, func(item replica.Item, cells row.Row) bool {
 			return !p.Keeps(content, fingerprint(item, cells))
 		})

@@ -13,10 +13,11 @@ import (
 
 // Migration is a change of one table.
 type Migration struct {
-	Table string `json:"table"`
-	Does  string `json:"does"`
-	Rule  any    `json:"rule,omitempty"`
-	After int    `json:"after,omitempty"` // so many changes of its commit
+	Table    string   `json:"table"`
+	Does     string   `json:"does"`
+	Rule     any      `json:"rule,omitempty"`
+	Families []Family `json:"families,omitempty"`
+	After    int      `json:"after,omitempty"` // so many changes of its commit
 }
 
 // What a migration does.
@@ -24,8 +25,9 @@ const (
 	addColumn    = "add" // in place of any extra column that the table has
 	dropColumn   = "drop"
 	renameColumn = "rename"
-	setRule      = "rule" // to Rule
-	tieRule      = "tie"  // or untie it: a tied rule names the extra column, and is broken without it
+	setRule      = "rule"     // to Rule
+	setFamilies  = "families" // to Families
+	tieRule      = "tie"      // or untie it: a tied rule names the extra column, and is broken without it
 	retireIndex  = "retire"
 	hideTable    = "hide" // or bring it back, with all its rows
 )
@@ -44,15 +46,15 @@ type layout struct {
 	revision uint32
 }
 
-// era is the tables and rules from one migration until the next. It is never changed.
-type era struct {
+// schemaVersion is the tables and rules from one migration until the next. It is never changed.
+type schemaVersion struct {
 	*Case
 	layouts map[string]layout
 	engine  *row.Schema
 }
 
-func firstEra(c *Case) *era {
-	e := &era{Case: c, layouts: map[string]layout{}}
+func firstSchemaVersion(c *Case) *schemaVersion {
+	e := &schemaVersion{Case: c, layouts: map[string]layout{}}
 	for _, name := range c.Knobs.Extra {
 		e.layouts[name] = layout{extra: extraName, indexed: c.Knobs.Indexed}
 	}
@@ -60,9 +62,9 @@ func firstEra(c *Case) *era {
 	return e
 }
 
-func (e *era) next(m *Migration, version uint64) *era {
+func (e *schemaVersion) next(m *Migration, version uint64) *schemaVersion {
 	c, number, l := *e.Case, e.engine.Number+1, e.layouts[m.Table]
-	next := &era{Case: &c, layouts: maps.Clone(e.layouts)}
+	next := &schemaVersion{Case: &c, layouts: maps.Clone(e.layouts)}
 	switch m.Does {
 	case addColumn:
 		l.extra, l.added, l.revision = extraName, version, number
@@ -74,6 +76,10 @@ func (e *era) next(m *Migration, version uint64) *era {
 		c.Rules = object{}
 		maps.Copy(c.Rules, e.Rules)
 		c.Rules[m.Table] = cmp.Or(m.Rule, any(false))
+	case setFamilies:
+		c.Families, l.revision = map[string][]Family{}, number
+		maps.Copy(c.Families, e.Families)
+		c.Families[m.Table] = m.Families
 	case tieRule:
 		l.tied = !l.tied
 	case retireIndex:
@@ -89,8 +95,8 @@ func (e *era) next(m *Migration, version uint64) *era {
 // extraPlace is where a table has its extra column.
 func extraPlace(t *row.Table) int { return (int(t.ID) + t.Key[0]) % (len(t.Columns) + 1) }
 
-func (e *era) build(number uint32) *row.Schema {
-	s, rules := e.schema(), Case{Rules: maps.Clone(e.Rules)}
+func (e *schemaVersion) build(number uint32) *row.Schema {
+	s, rules := e.schema(), Case{Rules: maps.Clone(e.Rules), Families: e.Families}
 	s.Number, s.Lacks = number, map[string]row.Absence{}
 	for id, t := range s.Tables {
 		l := e.layouts[t.Name]
@@ -124,7 +130,7 @@ func (e *era) build(number uint32) *row.Schema {
 	return s.Clone()
 }
 
-// addExtra gives an index only to a column of the first era: when a later one is built would depend on the clock.
+// addExtra gives an index only to a column of the first schema: when a later one is built would depend on the clock.
 func (l layout) addExtra(t *row.Table) {
 	place := extraPlace(t)
 	shift := func(column *int) {
@@ -196,7 +202,7 @@ func withoutExtra(plain *row.Table, cells row.Row) (rest row.Row) {
 
 // engineOps returns a commit as the log would have it. Toast is as for engineOp.
 func (h *history) engineOps(v *version, toast bool) (ops []row.Op) {
-	add := func(e *era, c change) {
+	add := func(e *schemaVersion, c change) {
 		op, l, plain := h.engineOp(c, toast), e.layouts[c.table.Name], h.engine.Table(c.table.Name)
 		op.Row = l.widen(plain, op.Row, cmp.Or(h.born[c.new], v.number))
 		for i, column := range op.Kept {
@@ -210,7 +216,7 @@ func (h *history) engineOps(v *version, toast bool) (ops []row.Op) {
 	}
 	m, changes := v.migration, v.changes
 	if m != nil {
-		before := h.versions[v.commits-1].era
+		before := h.versions[v.commits-1].schemaVersion
 		for range min(m.After, len(changes)) {
 			add(before, changes[0])
 			changes = changes[1:]
@@ -220,13 +226,13 @@ func (h *history) engineOps(v *version, toast bool) (ops []row.Op) {
 	refilled := func(c change) bool { return m != nil && m.Does == hideTable && c.table.Name == m.Table }
 	for _, c := range changes {
 		if !refilled(c) {
-			add(v.era, c)
+			add(v.schemaVersion, c)
 		}
 	}
 	for _, t := range h.Tables {
 		for _, r := range v.db[t.Name] {
 			if c := (change{table: t, new: r}); refilled(c) {
-				add(v.era, c)
+				add(v.schemaVersion, c)
 			}
 		}
 	}

@@ -13,6 +13,8 @@ type record struct {
 	values object
 	cells  row.Row
 	label  string // how answers and reports write it
+	engine *row.Table
+	whole  *record // of a piece, which has no values
 }
 
 // database is every row at one version, by table. It is never changed.
@@ -51,7 +53,7 @@ func (m *model) record(t *Table, values object) *record {
 		}
 		r.values[column.Name], r.cells = v, r.cells.Append(cell)
 	}
-	r.label = label(table, r.cells)
+	r.engine, r.label = table, label(table, r.cells)
 	return r
 }
 

@@ -11,6 +11,9 @@ import (
 // This file has the tests of arrays' elements and of the parts of jsonb values: how they are drawn, what the reference
 // makes of them, and their SQL.
 
+// FirstNestedSeed is the first seed whose tables all have an array or a jsonb column, and whose tests are often of ranges in that.
+const FirstNestedSeed = 4 << 32
+
 func decoded(text string) (list []any) {
 	must(decode([]byte(text), &list))
 	return list
@@ -55,7 +58,11 @@ func (a *author) testInside(c *Column) any {
 		return []any{c.Name, pick(a.generator, "contains", "overlaps"), operand}
 	}
 	path := append([]any{c.Name}, items(pick(a.generator, jsonPaths...))...)
-	switch op := pick(a.generator, "=", "=", "!=", "<", ">=", "is", "is not", "in", "like", "ilike", "contains", "overlaps"); {
+	op := pick(a.generator, "=", "=", "!=", "<", ">=", "is", "is not", "in", "like", "ilike", "contains", "overlaps")
+	if a.c.Seed >= FirstNestedSeed && a.chance(50) {
+		op = pick(a.generator, "<", "<=", ">", ">=")
+	}
+	switch {
 	case op == "in" || takesElements(op):
 		return []any{path, op, a.vary(func() any { return append([]any{}, some(a.generator, a.IntN(4), jsonScalars)...) })}
 	case strings.HasSuffix(op, "like"):

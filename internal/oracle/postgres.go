@@ -20,7 +20,8 @@ const citextSQL = "SELECT pg_advisory_xact_lock(1); CREATE EXTENSION IF NOT EXIS
 // NewPostgres takes over a connection.
 func NewPostgres(ctx context.Context, conn *pgx.Conn) (*Postgres, error) {
 	p := &Postgres{conn: conn}
-	if _, err := conn.Exec(ctx, "SET jit = off; SET timezone = 'UTC'; "+citextSQL); err != nil {
+	functions := strings.ReplaceAll(searchSQL, "CREATE FUNCTION ", "CREATE OR REPLACE FUNCTION pg_temp.")
+	if _, err := conn.Exec(ctx, "SET jit = off; SET timezone = 'UTC'; "+functions+citextSQL); err != nil {
 		return nil, err
 	}
 	err := conn.QueryRow(ctx, `SELECT quote_ident(collname) FROM pg_collation

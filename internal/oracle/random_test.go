@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -78,6 +80,31 @@ func TestRandomAggregates(t *testing.T) {
 	}
 }
 
+// TestRandomFamilies runs cases whose tables have column families, and whose queries choose columns. It takes the same flags.
+func TestRandomFamilies(t *testing.T) {
+	total := runSeeds(t, FirstFamilySeed+*firstSeed)
+	if *seedCount >= 100 && total["distinct answers that lack columns"] < total["distinct answers with rows"]/3 {
+		t.Error("too few answers lack a column")
+	}
+}
+
+// TestRandomSearches runs cases whose queries search by words. It takes the same flags.
+func TestRandomSearches(t *testing.T) {
+	if total := runSeeds(t, FirstSearchSeed+*firstSeed); *seedCount >= 100 && total["lookups by words"] == 0 {
+		t.Error("no search used an index")
+	}
+}
+
+// TestRandomNested runs cases whose queries test the insides of arrays and JSON. It takes the same flags.
+func TestRandomNested(t *testing.T) {
+	total := runSeeds(t, FirstNestedSeed+*firstSeed)
+	for _, name := range []string{"lookups by the contents of arrays and JSON", "lookups in an index of a part of JSON"} {
+		if *seedCount >= 500 && total[name] == 0 {
+			t.Errorf("no case had %s", name)
+		}
+	}
+}
+
 func runSeeds(t *testing.T, first uint64) Counts {
 	url, total := pgtest.Database(t), Counts{}
 	var next, failures atomic.Uint64
@@ -139,6 +166,7 @@ func checkReach(t *testing.T, total Counts) {
 		"lookups with a driver", "lookups by a union", "lookups that sort", "lookups in a partial index",
 		"lookups that scan backwards", "lookups in over 40 rows",
 		"queries refused by a full node", "queries refused at their deadline",
+		"queries refused for their user's budget",
 		"views with weak hashes", "views that are not shared", "views that are polled",
 		"pieces", "ticks during a task", "rehydrations", "slices of the class long", "slices of the class background",
 		"queries refused", "queries dropped", "frames lost", "crashes",
@@ -192,6 +220,43 @@ func TestSeedReplaysExactly(t *testing.T) {
 		second, again := Run(written, t.TempDir(), nil)
 		if failure != nil || again != nil || first.Digest != second.Digest || !maps.Equal(first.Counts, second.Counts) {
 			t.Fatalf("seed %d ran differently from its file: %v, %v", seed, failure, again)
+		}
+	}
+}
+
+// Each process keys its maps and some hashes anew, so only another process shows whether that steers any work.
+func TestSeedsReplayExactlyInAnotherProcess(t *testing.T) {
+	const child = "ORACLE_PRINT_DIGESTS"
+	if os.Getenv(child) != "" {
+		for n := range *seedCount {
+			seed := *firstSeed + n + n%2*FirstAggregateSeed
+			report, failure := Run(Generate(seed), t.TempDir(), nil)
+			if failure != nil {
+				t.Fatalf("seed %d: %v", seed, failure)
+			}
+			fmt.Printf("seed %d: %016x %v\n", seed, report.Digest, report.Counts)
+		}
+		return
+	}
+	var outputs [2][]string
+	var processes sync.WaitGroup
+	for i := range outputs {
+		process := exec.Command(os.Args[0], "-test.run", "^"+t.Name()+"$",
+			"-first", fmt.Sprint(*firstSeed), "-seeds", fmt.Sprint(max(*seedCount/6, 1)))
+		process.Env = append(os.Environ(), child+"=1")
+		processes.Go(func() {
+			output, err := process.Output()
+			if outputs[i] = regexp.MustCompile(`(?m)^seed .*`).FindAllString(string(output), -1); err != nil {
+				t.Errorf("%v: %.2000s", err, output[max(len(output)-2000, 0):])
+			}
+		})
+	}
+	if processes.Wait(); len(outputs[0]) == 0 || len(outputs[0]) != len(outputs[1]) {
+		t.Fatalf("the processes ran %d and %d seeds", len(outputs[0]), len(outputs[1]))
+	}
+	for i, line := range outputs[0] {
+		if line != outputs[1][i] {
+			t.Errorf("two processes differ:\n%s\n%s", line, outputs[1][i])
 		}
 	}
 }

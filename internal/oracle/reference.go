@@ -18,6 +18,7 @@ type reference struct {
 	rule  bool // it sees every row
 	shown map[string][]*record
 	found map[subquery][]*record // or deep subqueries of a large table would take hours
+	whole *reference             // for the rules of families
 }
 
 // subquery is a query, by its address, and a parent.
@@ -67,9 +68,10 @@ func (r *reference) readable(table string) []*record {
 // joined returns the readable rows of q's table that belong to the parent, in the given order.
 func (r *reference) joined(q object, parent *record, order []sorting) (rows []*record) {
 	t, parents := r.table(q["from"]), []*record{parent}
-	if via := fields(q["via"]); via != nil {
-		parents = r.joined(via, parent, nil)
+	if q["via"] != nil {
+		parents = r.joined(junctionOf(q), parent, nil)
 	}
+	used := r.usedFamilies(q)
 	for _, child := range r.readable(t.Name) {
 		belongsTo := func(parent *record) bool {
 			for name, parentName := range fields(q["on"]) {
@@ -79,7 +81,7 @@ func (r *reference) joined(q object, parent *record, order []sorting) (rows []*r
 			}
 			return true
 		}
-		if slices.ContainsFunc(parents, belongsTo) {
+		if slices.ContainsFunc(parents, belongsTo) && r.mayReadAll(child, used) {
 			rows = append(rows, child)
 		}
 	}
@@ -147,7 +149,7 @@ func (r *reference) answer(q object, parent *record) string {
 	}
 	var rows []string
 	for _, result := range r.results(q, parent) {
-		text := result.label
+		text := result.label + r.shownColumns(q, result)
 		for _, name := range names(fields(q["related"])) {
 			text += "(" + name + ": " + r.answer(fields(fields(q["related"])[name]), result) + ")"
 		}
@@ -161,6 +163,9 @@ func (r *reference) eval(cond any, on *record) truth {
 	case bool:
 		return truthOf(c)
 	case []any:
+		if c[1] == "search" {
+			return r.search(c, on)
+		}
 		if name, path, inside := subject(c); inside {
 			return r.testInside(on.table.column(name), on.values[name.(string)], path, c[1].(string), c[2])
 		}

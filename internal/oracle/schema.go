@@ -49,6 +49,7 @@ func (c *Case) schema() *row.Schema {
 		for _, name := range t.Key {
 			table.Key = append(table.Key, t.position(name))
 		}
+		table.Divide(encode(object{"families": c.Families[t.Name]}))
 		for _, index := range t.Indexes {
 			table.Indexes = append(table.Indexes, index.engineIndex(t))
 		}

@@ -26,6 +26,7 @@ type simClient struct {
 	socket *socket
 	token  string
 	disk   []byte
+	holds  []string // the labels of its rows, when those were last checked
 
 	schema, announced *row.Schema // of its rows, and of the next patch
 
@@ -77,7 +78,10 @@ func (c *simClient) act() {
 		c.socket.up = append(c.socket.up, m)
 	}
 	if e.Dial != "" {
-		c.socket = &socket{world: c.world, client: c, node: c.node, number: e.Socket, clientID: clientID(c.number)}
+		c.socket = &socket{
+			world: c.world, client: c, witness: c.witness, node: c.node, number: e.Socket, clientID: clientID(c.number),
+			queries: map[uint32]*subscribed{},
+		}
 		for item, cells := range c.core.Confirmed() {
 			c.socket.offered = append(c.socket.offered, namedRow{c.schema.Tables[item.Table].Name, cells})
 		}
@@ -114,22 +118,9 @@ func (c *simClient) checkPatch(p *protocol.Patch, outcomes []core.Outcome) {
 		p.PutCount, p.DeleteCount)
 	c.log("%s", summary)
 	fmt.Fprint(c.digest, c.now, summary)
-	tight := c.Knobs.Rows+c.Knobs.Bytes+c.Knobs.UserBytes > 0
+	c.heard.add(p)
 	for _, state := range p.Queries {
-		closedAt, closed := c.closedAt[state.ID]
-		switch {
-		// A query that was never answered has no grace period, and one may be cut short to make room for an open query.
-		case state.State == protocol.Dropped && (!closed || c.now < closedAt+grace && c.synced[state.ID] != nil && c.Knobs.UserBytes+c.Knobs.NodeBytes == 0):
-			fail("grace", "client %d: query %d was dropped early", c.number, state.ID)
-		case state.Code == protocol.Migrating && c.migrates:
-			c.counts["queries that wait for a migration"]++
-		case state.Code == protocol.Overloaded && c.Knobs.NodeBytes > 0:
-			c.counts["queries refused by a full node"]++
-		case state.Code == protocol.Overloaded && c.Knobs.WaitMS > 0:
-			c.counts["queries refused at their deadline"]++
-		case state.State == protocol.Refused && (state.Code != protocol.OverBudget || !tight):
-			fail("refused: "+string(state.Code), "%s: %s", c.openings[state.ID].text, state.Message)
-		}
+		c.checkEnding(state)
 	}
 	v := c.at(p.Version)
 	for _, outcome := range outcomes {
@@ -142,7 +133,7 @@ func (c *simClient) checkPatch(p *protocol.Patch, outcomes []core.Outcome) {
 	c.applied(p)
 	c.schema = c.announced
 	if !c.migrates && (!p.First || p.ByContent || c.socket.loaded <= p.FromVersion) {
-		c.checkPuts(p, v)
+		c.checkPuts(p, v, c.schema, c.socket.confused)
 	}
 	c.checkVersion(v)
 }
@@ -160,14 +151,16 @@ func (c *simClient) checkVersion(v *version) {
 			continue
 		}
 		t := c.engine.Tables[item.Table]
-		name := label(t, withoutExtra(t, cells))
+		name := heldLabel(t, c.schema.Tables[item.Table], cells)
 		held = append(held, name)
+		isRow := func(r *record) bool { return r.label == name || v.piece(r, 0).label == name }
 		if c.migrates {
-			if i := slices.IndexFunc(v.db[t.Name], func(r *record) bool { return r.label == name }); i >= 0 {
+			if i := slices.IndexFunc(v.db[t.Name], isRow); i >= 0 {
 				c.checkExtra(v, item.Table, cells, v.db[t.Name][i])
 			}
 		}
 	}
+	c.holds = slices.Clone(held)
 	c.checkRows(v, held)
 	if c.core.Status().Pending == 0 {
 		c.checkAnswers(v, c.open)

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/levada-sync/levada/internal/hub"
 	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/registry"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sched"
@@ -23,10 +25,13 @@ type simNode struct {
 	store  *store.Store
 	hub    *hub.Hub
 
+	advisor access.Advisor // it asks for indexes only in a greedy case, since no table is large enough
+
 	loaded uint64            // the version of its first copy, which all rows of that copy claim
 	log    []row.Transaction // yet to be applied
 	taken  []*sched.Run      // that a worker has taken, and not yet run
 	sliced []*sched.Run      // whose slice has run, and that the hub has yet to hear of
+	idleAt time.Duration     // when time last passed while it had no task
 }
 
 const plenty = 1 << 24
@@ -125,6 +130,7 @@ func (n *simNode) queue(v *version) {
 }
 
 func (n *simNode) poll() {
+	defer n.noteExcuses()()
 	n.hub.SetTime(n.now)
 	n.hub.Poll()
 	must(n.hub.Err())
@@ -135,6 +141,9 @@ func (n *simNode) tick(most int) bool {
 	count := min(most*(1+n.Knobs.Tick), n.available())
 	if count == 0 {
 		return false
+	}
+	if n.Knobs.Tuning.Greedy {
+		n.store.Want(n.advisor.Wanted(n.now, n.adopted()))
 	}
 	next, rest := store.Cut(n.log[:count])
 	tick, err := n.store.Apply(next)
@@ -156,6 +165,7 @@ func (n *simNode) tick(most int) bool {
 // A worker takes a task, runs a slice of it, and tells the hub. Anything may happen between those three.
 
 func (n *simNode) takeTask() bool {
+	defer n.noteExcuses()()
 	waiting := n.hub.Queue().Waiting()
 	if run := n.hub.Next(); run != nil {
 		n.world.log("node %d: takes a task of a %T, of the class %v", n.number, run.Job(), run.Class())
@@ -191,6 +201,7 @@ func (n *simNode) endSlice() bool {
 	i := n.rand.IntN(len(n.sliced))
 	run := n.sliced[i]
 	n.sliced = slices.Delete(n.sliced, i, i+1)
+	defer n.noteExcuses()()
 	n.hub.End(run)
 	return true
 }
@@ -237,8 +248,11 @@ func (n *simNode) notePath(source *access.Source, path access.Path) {
 	for _, leg := range path.Legs {
 		for name, has := range map[string]bool{
 			"lookups with a driver": leg.Driver != nil, "lookups that sort": leg.Sorts,
-			"lookups in a partial index":  leg.Index != nil && leg.Index.Only != nil,
-			"lookups that scan backwards": leg.Index != nil && !leg.Sorts && isBackwards(leg, source.Order),
+			"lookups by words":                           leg.Search != nil && leg.Search.Op == query.Search,
+			"lookups by the contents of arrays and JSON": leg.Search != nil && leg.Search.Op == query.Nested,
+			"lookups in an index of a part of JSON":      leg.Index != nil && slices.ContainsFunc(leg.Index.Order, hasPath),
+			"lookups in a partial index":                 leg.Index != nil && leg.Index.Only != nil,
+			"lookups that scan backwards":                leg.Index != nil && !leg.Sorts && isBackwards(leg, source.Order),
 		} {
 			if has {
 				n.counts[name]++
@@ -246,6 +260,8 @@ func (n *simNode) notePath(source *access.Source, path access.Path) {
 		}
 	}
 }
+
+func hasPath(s row.Sort) bool { return s.Path != "" }
 
 // isBackwards reports whether an order begins with the opposite of what an index has after a leg's equalities.
 func isBackwards(leg access.Leg, order []row.Sort) bool {

@@ -28,6 +28,7 @@ func (n *simNode) begin(epoch row.Epoch, version uint64) {
 	views := registry.Config{Buckets: 16, Unshared: k.Unshared, Polled: k.Polled, Env: ivm.Env{
 		Hasher: rows.Hasher{Seed: n.Seed + uint64(n.number), Distinct: k.Hashes}, Cache: rows.NewCache(64),
 		MaxRows: cmp.Or(k.Rows, plenty), MaxBytes: cmp.Or(k.Bytes, plenty), Tuning: k.Tuning, Trace: n.notePath,
+		Advisor: &n.advisor,
 	}}
 	if n.number < len(k.Spare) {
 		views.Env.Tuning.Spare = 1 + k.Spare[n.number]
@@ -79,7 +80,7 @@ func (s *socket) takeUpSchema() *row.Schema {
 
 // checkExtra fails if a client's schema names a column that is gone, or its row has a stale value there.
 func (c *simClient) checkExtra(v *version, table uint32, cells row.Row, r *record) {
-	t, plain := c.schema.Tables[table], c.engine.Tables[table]
+	t, plain := c.schema.Tables[table].Whole(), c.engine.Tables[table]
 	place, l := extraPlace(plain), v.layouts[t.Name]
 	if len(t.Columns) == len(plain.Columns) || t.Columns[place].Name == "" {
 		return

@@ -11,7 +11,6 @@ import (
 
 	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/internal/hub"
-	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/resume"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
@@ -20,24 +19,28 @@ import (
 // socket is the network between a client and a hub, and the least of a gateway that joins them.
 type socket struct {
 	*world
-	client *simClient
-	node   *simNode
-	number uint64 // as the client's core knows it
+	client  *simClient
+	witness *witness // the client's when it dialed; a reload gives it another
+	node    *simNode
+	number  uint64 // as the client's core knows it
 
 	up   []protocol.Message
 	down []frame
 	busy bool
 	cut  bool // the client has left it, and the node does not know yet
 
-	hello    *protocol.Hello // until it is joined
-	clientID string
-	claims   query.Values
-	group    *hub.Group
-	sent     keys                  // that the client holds once it has every patch
-	content  protocol.ContentIndex // that it resumed by
-	offered  []namedRow            // the replica when the socket was opened
-	step     uint64
-	loaded   uint64 // of the node that it joined
+	hello       *protocol.Hello // until it is joined
+	clientID    string
+	user        string
+	who         identity
+	queries     map[uint32]*subscribed
+	group       *hub.Group
+	sent        keys                  // that the client holds once it has every patch
+	content     protocol.ContentIndex // that it resumed by
+	offered     []namedRow            // the replica when the socket was opened
+	step        uint64
+	sentVersion uint64 // of the last patch
+	loaded      uint64 // of the node that it joined
 
 	schemaID, announced string // of the last patch, and of the next
 }
@@ -94,6 +97,10 @@ func (s *socket) SendPatch(patch []byte, _ bool) {
 	var p protocol.Patch
 	must(p.Decode(patch))
 	s.down, s.step = append(s.down, frame{bytes.Clone(patch), true}), p.FromStep+1
+	s.sentVersion = p.Version
+	for _, state := range p.Queries {
+		s.queries[state.ID].answered = state.State == protocol.Complete
+	}
 	schema := s.takeUpSchema()
 	s.sent.set(p.Deletes, false)
 	if p.ByContent {
@@ -111,6 +118,18 @@ func (s *socket) keep(p *protocol.Patch, schema *row.Schema) {
 			s.sent[replica.Item{Table: t.ID, Key: string(t.AppendKey(nil, offered.cells))}] = true
 		}
 	}
+}
+
+// confused reports whether another row of the replica has the same place as this one in the content that the client offered.
+// The protocol then has both sent again.
+func (s *socket) confused(r namedRow) bool {
+	own := protocol.Fingerprint(r.table, r.cells)
+	place, found := s.content.Find(own)
+	return !found && slices.ContainsFunc(s.offered, func(offered namedRow) bool {
+		other := protocol.Fingerprint(offered.table, offered.cells)
+		otherPlace, otherFound := s.content.Find(other)
+		return other != own && otherPlace == place && !otherFound
+	})
 }
 
 func (s *socket) deliverDown() bool {
@@ -151,12 +170,13 @@ func (s *socket) deliverUp() bool {
 	case *protocol.Have:
 		s.join(nil, m.Content, "resumes from need_content")
 	case *protocol.Open:
+		s.subscribe(m.Queries)
 		s.group.Open(m.Queries)
 	case *protocol.Close:
 		s.group.Close(s.now, m.IDs)
 	case *protocol.Token:
-		s.claims = rawValues(identify(m.Token).claims)
-		s.group.Refresh(s.claims)
+		s.who = identify(m.Token)
+		s.group.Refresh(rawValues(s.who.claims))
 	case *protocol.Write:
 		s.write(m)
 	}
@@ -176,7 +196,7 @@ func identify(token string) (who identity) {
 }
 
 func (s *socket) greet(hello *protocol.Hello) {
-	s.hello, s.claims = hello, rawValues(identify(hello.Token).claims)
+	s.hello, s.who = hello, identify(hello.Token)
 	schema, id := s.node.adopted().Public()
 	s.announce(id, schema)
 	s.Send(&protocol.Welcome{Client: s.clientID, Epoch: epoch, SchemaID: id, Schema: schema})
@@ -197,9 +217,11 @@ func (s *socket) greet(hello *protocol.Hello) {
 
 // join does not wait for the node to reach the client's version, which leaves that to the hub.
 func (s *socket) join(held keys, content protocol.Content, source string) {
-	s.schemaID = s.hello.Schema
+	claims := rawValues(s.who.claims)
+	s.schemaID, s.user = s.hello.Schema, string(claims["sub"])
+	s.subscribe(s.hello.Queries)
 	a := hub.Arrival{
-		Client: s.clientID, User: string(s.claims["sub"]), Claims: s.claims, Position: s.hello.Position,
+		Client: s.clientID, User: s.user, Claims: claims, Position: s.hello.Position,
 		Settled: s.hello.Settled, Queries: s.hello.Queries,
 		Socket: s, Record: s.takeRecord, Loaded: func() {}, Schema: s.hello.Schema, Announced: s.announced,
 	}

@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -115,7 +116,7 @@ func (t *translator) answer(q object, parent scope) string {
 		return t.aggregate(q, parent)
 	}
 	rows, s := t.rows(q, parent)
-	text := s.alias + "." + labelColumn
+	text := s.alias + "." + labelColumn + " || " + t.shownColumns(q, s)
 	for _, name := range names(fields(q["related"])) {
 		related := t.answer(fields(fields(q["related"])[name]), s)
 		text += fmt.Sprintf(" || %s || %s || ')'", quoteText("("+name+": "), related)
@@ -136,8 +137,11 @@ func (t *translator) rows(q object, parent scope) (string, scope) {
 	s := scope{t.table(q["from"]), fmt.Sprint("r", t.aliases), parent.rule}
 	terms := []string{t.cond(where(q), s), t.cursor(q, s)}
 	var junction string
-	if via := fields(q["via"]); via != nil {
-		junction, parent = t.rows(via, parent)
+	if q["via"] != nil {
+		junction, parent = t.rows(junctionOf(q), parent)
+	}
+	for _, family := range slices.Sorted(maps.Keys(t.usedFamilies(q)))[1:] {
+		terms = append(terms, t.mayRead(s, family))
 	}
 	joins := []string{"true"}
 	for _, name := range names(fields(q["on"])) {
@@ -193,6 +197,9 @@ func (t *translator) cond(cond any, s scope) string {
 	case bool:
 		return fmt.Sprint(c)
 	case []any:
+		if c[1] == "search" {
+			return t.search(c, s)
+		}
 		if name, path, inside := subject(c); inside {
 			return "(" + t.testInside(s.name(name), s.table.column(name), path, c[1].(string), c[2]) + ")"
 		}

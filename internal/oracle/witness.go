@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -53,19 +54,20 @@ func (w *witness) applied(p *protocol.Patch) {
 	}
 }
 
-// checkPuts fails if a patch has a row that the client had. Only a resume has an excuse: a row that changed back.
-func (w *witness) checkPuts(p *protocol.Patch, v *version) {
+// checkPuts fails if a patch has a row that the client had. Only a resume has an excuse: a row that changed back, or one
+// that a brief content has confused with another.
+func (w *witness) checkPuts(p *protocol.Patch, v *version, schema *row.Schema, confused func(namedRow) bool) {
 	if p.Reset {
 		return
 	}
 	h := w.history
 	needed := h.needed(v, slices.Collect(maps.Values(w.synced)), w.who)
 	for table, cells := range p.Puts.All() {
-		if table == row.AggregateTable {
+		if table == row.AggregateTable || p.Brief && confused(namedRow{schema.Tables[table].Name, cells}) {
 			continue
 		}
-		name := label(h.engine.Tables[table], cells)
-		if now := needed[name]; now != nil && w.held[name] != nil && (!p.First || h.born[now] <= p.FromVersion) {
+		name := heldLabel(h.engine.Tables[table], schema.Tables[table], cells)
+		if now := needed[name]; now != nil && w.held[name] != nil && (!p.First || h.born[cmp.Or(now.whole, now)] <= p.FromVersion) {
 			fail("resent", "%s was sent to a client that had it", name)
 		}
 	}

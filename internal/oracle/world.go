@@ -42,6 +42,8 @@ type Counts map[string]int
 type Report struct {
 	Counts Counts
 	Digest uint64 // of all that the clients were told and when; equal for two runs of one case
+	// Heard has, for each step, what the clients were told during it: without times, and however it was split into patches.
+	Heard []string
 
 	history *history
 }
@@ -57,6 +59,7 @@ type world struct {
 	records recordTable
 	events  int
 	digest  hash.Hash64
+	heard   heard // in the present step
 	trace   io.Writer
 
 	migrates bool
@@ -89,6 +92,7 @@ func Run(c *Case, dir string, trace io.Writer) (report *Report, failure *Failure
 	for i, claims := range c.Users {
 		w.addClient(i, claims)
 	}
+	var heard []string
 	for _, step := range c.Steps {
 		w.rand = rand.New(rand.NewPCG(uint64(step.Noise), 0))
 		w.log("step %s", encode(step))
@@ -98,6 +102,7 @@ func Run(c *Case, dir string, trace io.Writer) (report *Report, failure *Failure
 		} else {
 			w.stir()
 		}
+		heard = append(heard, w.takeHeard())
 	}
 	w.calm()
 	if w.lingers {
@@ -109,7 +114,7 @@ func Run(c *Case, dir string, trace io.Writer) (report *Report, failure *Failure
 	}
 	w.finish()
 	w.counts["events"] = w.events
-	return &Report{Counts: w.counts, Digest: w.digest.Sum64(), history: w.history}, nil
+	return &Report{Counts: w.counts, Digest: w.digest.Sum64(), Heard: heard, history: w.history}, nil
 }
 
 func (w *world) log(format string, args ...any) {
@@ -171,7 +176,7 @@ func (w *world) commit(step Step, settles *row.Op) *version {
 	v := w.add(step.Ops)
 	v.settles, v.migration = settles, step.Migration
 	if v.migration != nil {
-		v.era = v.next(v.migration, v.number)
+		v.schemaVersion = v.next(v.migration, v.number)
 	}
 	for _, n := range w.nodes {
 		n.queue(v)
@@ -184,6 +189,7 @@ func (w *world) noisy() bool { return w.rand.IntN(2) == 0 }
 func (w *world) pass(d time.Duration) {
 	w.now += d
 	for _, n := range w.nodes {
+		n.noteIdle()
 		n.poll()
 	}
 	for _, c := range w.clients {

@@ -194,5 +194,5 @@ func (n *numberer) aggregate(a *Aggregate) *Aggregate {
 		return nil
 	}
 	n.slots++
-	return &Aggregate{Function: a.Function, Column: a.Column, Group: a.Group, slot: n.slots - 1}
+	return &Aggregate{Function: a.Function, Column: a.Column, Group: a.Group, slot: int(n.slots) - 1}
 }

@@ -29,12 +29,14 @@ func (b binder) bind(t *Template) (*Query, error) {
 type binder struct {
 	params, claims Values
 	rule           bool
+	examples       bool // every param and claim has some value of its type (example.go)
 	err            error
 
 	operands operandReader
-	known    *[]knownClaim     // if set, the claims that have been parsed for this user
-	unusable int               // how many times a claim has been read and found unusable (claim.go)
-	objects  map[string]Values // the claims that hold further claims, by their full names
+	known    *[]knownClaim               // if set, the claims that have been parsed for this user
+	repeats  map[*condTemplate]boundPart // if set, the repeated parts of rules that have been bound for this user
+	unusable int                         // how many times a claim has been read and found unusable (claim.go)
+	objects  map[string]Values           // the claims that hold further claims, by their full names
 }
 
 func (b *binder) fail(format string, args ...any) {
@@ -46,13 +48,14 @@ func (b *binder) fail(format string, args ...any) {
 func (b *binder) query(t *queryTemplate) *Query {
 	q := t.Query
 	q.Where = b.cond(t.where)
+	q.Related = slices.Grow(q.Related, len(t.related))
 	for _, r := range t.related {
 		q.Related = append(q.Related, Related{r.name, b.query(r.query)})
 	}
 	return &q
 }
 
-func (b *binder) cond(t *condTemplate) *Cond {
+func (b *binder) newCond(t *condTemplate) *Cond {
 	if t.fixed != nil {
 		return t.fixed
 	}
@@ -86,7 +89,7 @@ func (b *binder) bindCond(t *condTemplate) *Cond {
 		if t.query.Limit == 0 {
 			where = never
 		}
-		return exists(t.op, t.rule, t.query.Table, t.query.On, where)
+		return exists(t.op, t.rule, &t.query.Query, t.query.On, where)
 	case After:
 		c := &Cond{Op: After, Order: t.order, Inclusive: t.inclusive}
 		for i, s := range t.order {
@@ -97,6 +100,8 @@ func (b *binder) bindCond(t *condTemplate) *Cond {
 		return b.membership(t)
 	case Contains, NotContains, Overlaps, NotOverlaps:
 		return b.elements(t)
+	case Search, NotSearch:
+		return b.search(t)
 	}
 	return b.comparison(t)
 }
@@ -188,12 +193,14 @@ func (b *binder) text(v operand) json.RawMessage {
 func (b *binder) value(v operand, t *row.Type) row.Cell {
 	if v.source == fromLiteral {
 		return v.literal
+	} else if b.examples {
+		return exampleOf(t)
 	}
 	if v.source != fromClaim || b.known == nil {
 		return b.parse(v, b.text(v), t)
 	}
 	for _, k := range *b.known {
-		if k.name == v.name && k.of == t {
+		if k.name == v.name && parseAlike(k.of, t) {
 			if b.operands.bytes += k.bytes; b.operands.exhausted() {
 				b.fail("%w: its values are over %d bytes", ErrShape, maxOperandBytes)
 			}
@@ -215,6 +222,12 @@ type knownClaim struct {
 	of    *row.Type
 	value row.Cell
 	bytes int // that it counts against maxOperandBytes
+}
+
+// parseAlike reports whether two types surely make the same value of any claim, as the types of all columns of user ids do.
+func parseAlike(a, b *row.Type) bool {
+	simple := a.Kind == row.Int || a.Kind == row.UUID || a.Kind == row.Text && a.Fold == b.Fold && a.Width == b.Width
+	return a == b || simple && a.Kind == b.Kind && a.Name == b.Name
 }
 
 // counted returns the value of an operand, having counted it if it is an unusable claim.
@@ -241,7 +254,7 @@ func (b *binder) parse(v operand, text []byte, t *row.Type) row.Cell {
 // list reads a param or claim for "in". A single value is a list of one.
 func (b *binder) list(v operand, t *row.Type) []row.Cell {
 	var items []json.RawMessage
-	if v.source == fromLiteral || !bytes.HasPrefix(bytes.TrimSpace(b.text(v)), []byte("[")) ||
+	if v.source == fromLiteral || b.examples || !bytes.HasPrefix(bytes.TrimSpace(b.text(v)), []byte("[")) ||
 		json.Unmarshal(b.text(v), &items) != nil {
 		return []row.Cell{b.value(v, t)}
 	}

@@ -20,11 +20,39 @@ type Common struct {
 
 // common returns nil if the query's rows do not depend on the user's id, or depend on it for every user.
 func (c *Compiled) common(q *Query) *Common {
+	if !q.namesSubject() {
+		return nil
+	}
 	a := anonymizer{shared: q.Where.allClaims() | fromSubject}
 	if q = a.query(q); q == nil || a.user == nil {
 		return nil
 	}
 	return &Common{Parts: c.forms(CommonRows, q), User: a.user}
+}
+
+func (q *Query) namesSubject() bool {
+	return q.Where.allClaims()&fromSubject != 0 ||
+		slices.ContainsFunc(q.Related, func(r Related) bool { return r.Query.namesSubject() })
+}
+
+// commonWithoutLists is for a query whose root is the same for all, but whose relations have lists that gates have gathered:
+// "the trends, each with its post unless its author blocks me". Such a relation would be every user's personal part. With
+// subqueries in the place of the lists, it is shared by all whom it does not mention, and the others lose nothing.
+func (c *Compiled) commonWithoutLists(q *Query, facts []Fact) *Common {
+	if q.Where.allClaims()&(fromSubject|fromGate) != 0 || !q.hasGatheredList() {
+		return nil
+	}
+	facts = slices.Clone(facts)
+	for i, f := range facts {
+		if f != Nothing {
+			facts[i] = Holds
+		}
+	}
+	return c.common(essential(c.secured.given(facts)))
+}
+
+func (q *Query) hasGatheredList() bool {
+	return q.Where.allClaims()&fromGate != 0 || slices.ContainsFunc(q.Related, func(r Related) bool { return r.Query.hasGatheredList() })
 }
 
 type anonymizer struct {
@@ -39,13 +67,17 @@ func (a *anonymizer) query(q *Query) *Query {
 	if q.Aggregate != nil && q.Where.allClaims()&fromSubject != 0 {
 		return nil // it has no entries to keep mentions with
 	}
+	if q.Where.allClaims()&^a.shared != 0 || q.Where.needsUser() {
+		return nil
+	}
 	before := *a
-	out := *q
-	if out.Where = a.cond(q.Where, q); a.unable || out.Where.needsUser() || q.Where.allClaims()&^a.shared != 0 {
+	where := a.cond(q.Where, q)
+	if a.unable || where.needsUser() {
 		*a = before
 		return nil
 	}
-	out.Related = slices.Clone(q.Related)
+	out := *q
+	out.Where, out.Related = where, slices.Clone(q.Related)
 	for i, r := range q.Related {
 		if child := a.query(r.Query); child != nil {
 			out.Related[i].Query = child

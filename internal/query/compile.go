@@ -105,7 +105,10 @@ func (c *Compiled) Parts(facts []Fact) (own []Form, common *Common) {
 		return nil, nil
 	}
 	q = essential(q)
-	return c.forms(SharedRows, q), c.common(q)
+	if common = c.commonWithoutLists(q, facts); common == nil {
+		common = c.common(q)
+	}
+	return c.forms(SharedRows, q), common
 }
 
 func (c *Compiled) forms(kind Kind, q *Query) []Form {

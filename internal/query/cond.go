@@ -23,6 +23,10 @@ func constant(truth bool) *Cond {
 // combine makes a canonical And or Or: flat, without constants or repeats, and sorted, which puts cheap parts first.
 func combine(op Op, parts ...*Cond) *Cond {
 	neutral := constant(op == And)
+	matters := func(p *Cond) bool { return p.Op != neutral.Op }
+	if i := slices.IndexFunc(parts, matters); i >= 0 && !slices.ContainsFunc(parts[i+1:], matters) {
+		return parts[i] // and not a copy, or every condition around it would be copied too
+	}
 	flat := make([]*Cond, 0, 16)
 	for _, p := range parts {
 		switch p.Op {
@@ -48,12 +52,12 @@ func combine(op Op, parts ...*Cond) *Cond {
 	return &Cond{Op: op, Parts: slices.Clone(flat)}
 }
 
-// exists makes a canonical Exists or NotExists.
-func exists(op Op, rule bool, table *row.Table, on []Join, where *Cond) *Cond {
+// exists makes a canonical Exists or NotExists of a subquery, with another join and condition.
+func exists(op Op, rule bool, q *Query, on []Join, where *Cond) *Cond {
 	if where.Op == False {
 		return constant(op == NotExists)
 	}
-	first := &Query{Table: table, On: on, Where: where, Order: table.Indexes[0].Order, Limit: 1}
+	first := &Query{Table: q.Table, On: on, Where: where, Order: q.Table.Indexes[0].Order, Limit: 1, Families: q.Families}
 	return &Cond{Op: op, Rule: rule, Query: first}
 }
 
@@ -102,7 +106,7 @@ func compareConds(a, b *Cond) int {
 		if c := cmp.Or(cmp.Compare(x.Table.ID, y.Table.ID), slices.CompareFunc(x.On, y.On, compareJoins)); c != 0 {
 			return c
 		}
-		return compareConds(x.Where, y.Where)
+		return cmp.Or(cmp.Compare(x.Families, y.Families), compareConds(x.Where, y.Where))
 	}
 	return cmp.Or(
 		slices.CompareFunc(a.Parts, b.Parts, compareConds),

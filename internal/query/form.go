@@ -97,21 +97,21 @@ func (c *Cond) reads(t *row.Table, column func(*row.Table, int) bool) bool {
 		return slices.ContainsFunc(c.Parts, func(part *Cond) bool { return part.reads(t, column) })
 	case Exists, NotExists:
 		return c.Query.reads(t, column)
-	case After:
+	case After, Search, NotSearch:
 		return slices.ContainsFunc(c.Order, func(s row.Sort) bool { return column(t, s.Column) })
 	}
 	return column(t, c.Column)
 }
 
 // Subquery returns the number of an Exists or NotExists in a generic form. They count from 0, parents first.
-func (c *Cond) Subquery() int { return c.slot }
+func (c *Cond) Subquery() int { return int(c.slot) }
 
 // essential leaves out what cannot change which rows a query needs.
 func essential(q *Query) *Query {
 	if q.isEssential() {
 		return q
 	}
-	out := Query{Table: q.Table, On: q.On, Where: q.Where, Order: q.Order, Limit: q.Limit, Aggregate: q.Aggregate}
+	out := Query{Table: q.Table, On: q.On, Where: q.Where, Order: q.Order, Limit: q.Limit, Aggregate: q.Aggregate, Families: q.Families}
 	if q.Limit == NoLimit {
 		out.Order = q.Table.Indexes[0].Order
 	}
@@ -157,7 +157,7 @@ func (e *encoder) order(order []row.Sort) {
 }
 
 func (e *encoder) query(q *Query) {
-	e.ints(int(q.Table.ID), q.Table.Generation, q.Limit, q.Feed, len(q.On), len(q.Related), len(q.Exports))
+	e.ints(int(q.Table.ID), q.Table.Generation, q.Limit, q.Feed<<8|int(q.Families), len(q.On), len(q.Related), len(q.Exports))
 	for _, j := range q.On {
 		e.ints(j.Child, j.Parent)
 	}
@@ -198,7 +198,7 @@ func (e *encoder) cond(c *Cond) {
 }
 
 // numberer copies a query, giving each test the slot of its values in place of the values.
-type numberer struct{ slots, subqueries int }
+type numberer struct{ slots, subqueries int32 }
 
 func (n *numberer) query(q *Query) *Query {
 	out := *q

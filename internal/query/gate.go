@@ -53,6 +53,8 @@ func (f Fact) decide(c *Cond) *Cond {
 		return c
 	}
 	test := &Cond{Op: choose(c.Op == NotExists, In, NotIn), Column: c.Query.On[0].Parent, claims: fromGate}
+	count, _ := f.cells().Count()
+	test.Values = make([]row.Cell, 0, count)
 	for rest := f.cells(); len(rest) > 0; {
 		var value row.Cell
 		value, rest = rest.Next()

@@ -20,7 +20,7 @@ type ruleName struct {
 // denies. Its table's queries are refused too, since under a negation no rows would be a wrong answer.
 func RulesOf(schema *row.Schema) (*Rules, error) {
 	r, _ := ParseRules(schema, nil)
-	r.stored, r.broken, r.readByBroken = true, map[ruleName]bool{}, map[string]bool{}
+	r.stored = true
 	var tables map[string]map[string]json.RawMessage
 	_ = json.Unmarshal(schema.Rules, &tables) // their form was checked before they were stored
 	var problems []error
@@ -34,24 +34,29 @@ func RulesOf(schema *row.Schema) (*Rules, error) {
 			if err == nil {
 				err = r.add(schema, t, kind, tree)
 			}
-			if err != nil && kind == "secret" { // the column may only have another name
+			if err != nil && (kind == "secret" || kind == "families") { // the column may only have another name
 				kind = "read"
-				delete(r.read, t.ID)
 			}
 			if err != nil {
 				r.broken[ruleName{t.ID, kind}], problems = true, append(problems, err)
-				r.readByBroken[name] = true
-				r.noteBroken(tree)
+				r.Writes.readByBroken[name] = true
+				r.Writes.noteBroken(tree)
 			}
+		}
+		if r.broken[ruleName{t.ID, "read"}] {
+			delete(r.read, t.ID)
 		}
 	}
 	return r, errors.Join(problems...)
 }
 
-// Broken returns an error that wraps row.ErrMigrating if a table's rule, such as "read", does not fit the schema.
+// brokenRules is the stored rules that do not fit the schema since a migration.
+type brokenRules map[ruleName]bool
+
+// check returns an error that wraps row.ErrMigrating if a table's rule, such as "read", does not fit the schema.
 // It is for clients, so it does not quote the rule.
-func (r *Rules) Broken(t *row.Table, kind string) error {
-	if !r.broken[ruleName{t.ID, kind}] {
+func (b brokenRules) check(t *row.Table, kind string) error {
+	if !b[ruleName{t.ID, kind}] {
 		return nil
 	}
 	return fmt.Errorf("%s is closed %w: its %s rule does not fit the schema since a migration",
@@ -60,7 +65,7 @@ func (r *Rules) Broken(t *row.Table, kind string) error {
 
 func (r *Rules) allow(t *Template) error {
 	for _, table := range t.tables {
-		if err := r.Broken(table, "read"); err != nil {
+		if err := r.broken.check(table, "read"); err != nil {
 			return err
 		}
 	}

@@ -20,6 +20,9 @@ const maxKeyBytes = 256 // of each key of a path
 
 // subject reads what a test is about: COLUMN or [COLUMN, KEY...].
 func (c *condTemplate) subject(tree, value any) (err error) {
+	if c.op.IsSearch() {
+		return c.searched(tree)
+	}
 	path, hasPath := tree.([]any)
 	if !hasPath && !c.op.TakesElements() {
 		c.column, err = findColumn(c.table, tree, c.typeCheck(value))
@@ -81,10 +84,10 @@ func nest(c *Cond, path []string) *Cond {
 }
 
 // NeedsTokens reports whether a row can pass the test only by having tokens (see row.Type.AppendToken) for its values.
-// With all set it needs one for each value, and otherwise one for any.
+// With all set it needs one for each value, and otherwise one for any. The tokens of a Search are the starts of words.
 func (c *Cond) NeedsTokens() (needs, all bool) {
 	if c.Op != Nested {
-		return false, false
+		return c.Op == Search, true
 	}
 	op := c.Nested.Op
 	return op == Equal || op == Contains || op == In || op == Overlaps, op == Equal || op == Contains

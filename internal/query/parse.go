@@ -62,6 +62,7 @@ type relatedTemplate struct {
 type parser struct {
 	schema     *row.Schema
 	rule       bool
+	ruleParts  ruleParts // nil for a query
 	tables     []*row.Table
 	params     []string
 	uses       []int
@@ -89,6 +90,7 @@ func Parse(schema *row.Schema, text []byte) (*Template, error) {
 	if err != nil {
 		return nil, err
 	}
+	root.findFamilies(true)
 	weight := baseWeight + len(text) + partWeight*(p.tests+p.operands)
 	return &Template{
 		Params: p.params, root: root, uses: p.uses, weight: weight,
@@ -123,7 +125,7 @@ func sortedNames(fields map[string]any) []string { return slices.Sorted(maps.Key
 
 func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, error) {
 	fields, err := object(tree, "a query", "from", "via", "on", "where", "order", "after", "start", "limit", "related",
-		"aggregate", "group")
+		"aggregate", "group", "select")
 	if err != nil {
 		return nil, err
 	}
@@ -154,6 +156,9 @@ func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, 
 	}
 	if q.Aggregate, err = parseAggregate(fields, &q.Query, parent); err != nil {
 		return nil, err
+	}
+	if q.Select, err = parseSelect(fields["select"], &q.Query); err != nil {
+		return nil, fmt.Errorf("select: %w", err)
 	}
 	p.aggregates = p.aggregates || q.Aggregate != nil
 	if fields["related"] == nil {

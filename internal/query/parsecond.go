@@ -26,6 +26,7 @@ type condTemplate struct {
 	rule      bool
 	fixed     *Cond // what a test with only literals always binds to
 	claim     *claimTest
+	repeated  bool // several rules have this very condition (repeats.go)
 }
 
 // operand is a literal, a param or a claim.
@@ -48,7 +49,7 @@ var tests = map[string][2]Op{
 	"=": {Equal, NotEqual}, "!=": {NotEqual, Equal}, "is": {Equal, NotEqual}, "is not": {NotEqual, Equal},
 	"<": {Less, GreaterEqual}, "<=": {LessEqual, Greater}, ">": {Greater, LessEqual}, ">=": {GreaterEqual, Less},
 	"in": {In, NotIn}, "like": {Like, NotLike}, "ilike": {ILike, NotILike},
-	"contains": {Contains, NotContains}, "overlaps": {Overlaps, NotOverlaps},
+	"contains": {Contains, NotContains}, "overlaps": {Overlaps, NotOverlaps}, "search": {Search, NotSearch},
 }
 
 func choose(negated bool, plain, negation Op) Op {
@@ -59,6 +60,14 @@ func choose(negated bool, plain, negation Op) Op {
 }
 
 func (p *parser) cond(tree any, t *row.Table, negated bool, depth int) (*condTemplate, error) {
+	c, err := p.newCond(tree, t, negated, depth)
+	if err != nil {
+		return nil, err
+	}
+	return p.ruleParts.intern(c, tree, t, negated), nil
+}
+
+func (p *parser) newCond(tree any, t *row.Table, negated bool, depth int) (*condTemplate, error) {
 	p.tests++
 	if p.tests > MaxTests || depth > MaxDepth {
 		return nil, fmt.Errorf("%w: over %d conditions, or nested over %d deep", ErrShape, MaxTests, MaxDepth)
@@ -122,6 +131,9 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 		return nil, fmt.Errorf("there is no test %.60q", name)
 	}
 	c := &condTemplate{op: choose(negated, ops[0], ops[1]), table: t, is: name == "is" || name == "is not"}
+	if c.op.IsSearch() && p.rule {
+		return nil, errors.New(`a rule cannot search by words; use "like" or "ilike"`)
+	}
 	if err := c.subject(triple[0], triple[2]); err != nil {
 		return nil, err
 	}
@@ -169,7 +181,7 @@ func (c *condTemplate) isPattern() bool { return c.op >= Like && c.op <= NotILik
 var patternType = &row.Type{Kind: row.Text, Name: "text"}
 
 func (c *condTemplate) operandType() *row.Type {
-	if c.isPattern() {
+	if c.isPattern() || c.op.IsSearch() {
 		return patternType
 	} else if c.nested {
 		return ElementType(c.table.Type(c.column))

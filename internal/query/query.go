@@ -26,6 +26,12 @@ type Query struct {
 	// Aggregate, if set, is what the client gets in the place of the rows. Such a query has no Related.
 	Aggregate *Aggregate
 
+	// Select lists the columns that an answer shows, or is nil for all. Only a client uses it.
+	Select []int
+	// Families and Chosen are none unless the table is divided into column families (family.go) and the query is no rule's.
+	// Families are then those that the query uses, and that a view keeps of its rows. Chosen are those that an answer shows.
+	Families, Chosen row.Families
+
 	// Junction marks the first half of a many-to-many relation. Its one Related is the second half. A node runs both as
 	// ordinary relations, and a client shows the rows of the second in the place of the junction's.
 	Junction bool
@@ -74,6 +80,8 @@ const (
 	NotOverlaps
 	After
 	Nested
+	Search // by words (search.go)
+	NotSearch
 	Exists
 	NotExists
 	And
@@ -88,28 +96,26 @@ const (
 //
 //   - compareConds, or conditions that differ only in it are taken for repeats, and one is dropped;
 //   - encoder.cond, or queries that differ only in it share one view;
-//   - the callers of exists, which rebuild a subquery from its Table, On and Where when read rules are applied, and lose
+//   - the callers of exists, which rebuild a subquery from the fields that matter when read rules are applied, and lose
 //     anything else. So test it on a table that has a rule;
 //   - scope.go, which drops conditions that others imply, and gate.go, which takes a subquery to need only one row;
 //   - Cond.reads and ivm's appendColumns, which say what columns it depends on;
 //   - the other evaluators: both clients, the SQL of write rules (write/rule.go), and the oracle.
 type Cond struct {
-	Op     Op
-	Column int         // of a test
-	Values []row.Cell  // one for a comparison, any number for In and NotIn, none of them NULL; for After, the cursor
-	Order  []row.Sort  // of After: the columns of the cursor
-	Nested *NestedTest // of Nested, whose Values are of the column's ElementType
-	Parts  []*Cond     // of And and Or: two or more
-	Query  *Query      // of Exists and NotExists; only its Table, On and Where matter
-
+	Op Op
 	// Inclusive makes an After also pass the rows that tie with its cursor.
 	Inclusive bool
-
 	// Rule marks an Exists or NotExists that comes from a rule, so that the rows it reads are never sent.
 	Rule bool
+	slot int32 // in a generic form: which argument holds the Values, or the number of the subquery
 
-	claims claimSet // from which the Values came
-	slot   int      // in a generic form: which argument holds the Values, or the number of the subquery
+	Column int         // of a test
+	Values []row.Cell  // one for a comparison, any number for In and NotIn, none of them NULL; a cursor; or words.Needles
+	Order  []row.Sort  // of a test that reads several columns: those of a cursor, or those that are searched
+	Nested *NestedTest // of Nested, whose Values are of the column's ElementType
+	Parts  []*Cond     // of And and Or: two or more
+	Query  *Query      // of Exists and NotExists; only its Table, On, Where and Families matter
+	claims claimSet    // from which the Values came
 }
 
 // Values are the params of a query or the claims of a token, by name.

@@ -1,38 +1,41 @@
 package query
 
 import (
-	"encoding/json"
 	"fmt"
 
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// Rules says who may read and write each table. What has no rule is denied.
+// Rules says who may read each table, and has the rules for writing beside that. What has no rule is denied.
 type Rules struct {
-	read, write map[uint32]*condTemplate
-	verbs       map[ruleName]verbRule
-	dependents  map[columnName]string // for each column that a rule reads, the path of one such rule
-	secret      secrets
-	sources     map[uint32]source // of the read rules
-	claims      []ClaimUse
-	public      []uint32 // the tables that signed-out clients may read
+	Writes *WriteRules
+
+	read     map[uint32]*condTemplate
+	families map[familyName]*condTemplate // the read rules of the guarded ones
+	secret   secrets
+	sources  map[uint32]ruleInputs // of the read rules
+	parts    ruleParts
+	claims   []ClaimUse
+	public   []uint32 // the tables that signed-out clients may read
 
 	// Stored rules may have been left behind by a migration. What no longer fits is then noted here, and denies.
-	stored       bool
-	broken       map[ruleName]bool
-	readByBroken map[string]bool // by table
+	stored bool
+	broken brokenRules
 }
 
-// source is what a read rule brings into the forms and plans of its table.
-type source struct {
+// ruleInputs is what a read rule brings into the forms and plans of its table.
+type ruleInputs struct {
 	text   string
 	tables []*row.Table // of its subqueries
 }
 
 // ParseRules checks the configuration's "rules", as docs/permissions.md describes them, against the schema.
 func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
-	r := &Rules{read: map[uint32]*condTemplate{}, write: map[uint32]*condTemplate{}, secret: secrets{}}
-	r.sources, r.verbs, r.dependents = map[uint32]source{}, map[ruleName]verbRule{}, map[columnName]string{}
+	r := &Rules{
+		read: map[uint32]*condTemplate{}, families: map[familyName]*condTemplate{}, secret: secrets{},
+		sources: map[uint32]ruleInputs{}, parts: ruleParts{}, broken: brokenRules{},
+	}
+	r.Writes = newWriteRules(r.broken)
 	if len(text) == 0 || string(text) == "null" {
 		return r, nil
 	}
@@ -49,7 +52,8 @@ func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
 		if t == nil {
 			return nil, fmt.Errorf("rules: no synced table is called %q; add it to the configuration's tables", name)
 		}
-		fields, err := object(tables[name], "rules."+name, "read", "write", "insert", "update", "delete", "secret", "public")
+		fields, err := object(tables[name], "rules."+name, "read", "write", "insert", "update", "delete", "secret", "public",
+			"families")
 		if err != nil {
 			return nil, err
 		}
@@ -58,7 +62,7 @@ func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
 				return nil, err
 			}
 		}
-		if err := r.checkVerbs(t); err != nil {
+		if err := r.Writes.checkVerbs(t); err != nil {
 			return nil, err
 		}
 	}
@@ -68,6 +72,9 @@ func ParseRules(schema *row.Schema, text []byte) (*Rules, error) {
 func (r *Rules) add(schema *row.Schema, t *row.Table, kind string, tree any) error {
 	if kind == "secret" {
 		return r.secret.parse(t, tree)
+	}
+	if kind == "families" {
+		return r.addFamilies(schema, t, tree)
 	}
 	if kind == "public" {
 		return r.parsePublic(t, tree)
@@ -81,22 +88,21 @@ func (r *Rules) add(schema *row.Schema, t *row.Table, kind string, tree any) err
 	}
 	if kind == "read" {
 		r.read[t.ID] = c
-		text, _ := json.Marshal(tree) // it came out of JSON
-		r.sources[t.ID] = source{string(text), tables}
+		r.addSource(t, tree, tables)
 	} else {
-		r.write[t.ID] = c
+		r.Writes.short[t.ID] = c
 	}
 	return nil
 }
 
 // parseRule reads one condition, and also returns the tables of its subqueries.
 func (r *Rules) parseRule(schema *row.Schema, t *row.Table, path string, tree any) (*condTemplate, []*row.Table, error) {
-	p := parser{schema: schema, rule: true}
+	p := parser{schema: schema, rule: true, ruleParts: r.parts}
 	c, err := p.cond(tree, t, false, 0)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
-	r.noteDependencies(path, t, c)
+	r.Writes.noteDependencies(path, t, c)
 	r.noteClaims(c)
 	return c, p.tables, nil
 }

@@ -13,11 +13,13 @@ type scope struct {
 	on     []Join
 	parent *scope
 	facts  []*Cond
+	room   [4]*Cond // for the first facts
 }
 
 // newScope takes as facts the tests among the conjuncts of conds, and what the parent's facts say through the join.
 func newScope(table *row.Table, on []Join, parent *scope, conds ...*Cond) *scope {
 	s := &scope{table: table, on: on, parent: parent}
+	s.facts = s.room[:0]
 	for _, c := range conds {
 		for _, part := range c.Conjuncts() {
 			if part.Local() {
@@ -44,7 +46,7 @@ func (s *scope) inherit(c *Cond) *Cond {
 		return -1
 	}
 	switch c.Op {
-	case True, False, After, Nested:
+	case True, False, After, Nested, Search, NotSearch:
 		return nil
 	case And, Or:
 		parts := make([]*Cond, len(c.Parts))
@@ -61,7 +63,7 @@ func (s *scope) inherit(c *Cond) *Cond {
 				return nil
 			}
 		}
-		return exists(c.Op, c.Rule, c.Query.Table, on, c.Query.Where)
+		return exists(c.Op, c.Rule, c.Query, on, c.Query.Where)
 	}
 	if column := joined(c.Column); column >= 0 {
 		own, parents := s.table.Type(column), s.parent.table.Type(c.Column)
@@ -124,16 +126,17 @@ func (s *scope) simplify(c *Cond) *Cond {
 
 // detach turns each join to a pinned column into a test, so that the subquery depends on less of the row, or none.
 func (s *scope) detach(c *Cond) *Cond {
-	var on []Join
-	parts := []*Cond{c.Query.Where}
+	on, parts := c.Query.On, append(make([]*Cond, 0, 4), c.Query.Where)
 	for _, j := range c.Query.On {
 		if value := s.pinned(j.Parent); value != nil {
 			parts = append(parts, equalTo(j.Child, value))
-		} else {
-			on = append(on, j)
+			on = slices.DeleteFunc(slices.Clone(on), func(other Join) bool { return other == j })
 		}
 	}
 	where := combine(And, parts...)
+	if where.Local() {
+		return c.withWhere(on, where)
+	}
 	// The subquery is given no parent: were it a gate, it would be run with none.
 	return c.withWhere(on, newScope(c.Query.Table, on, nil, where).simplifyTop(where))
 }

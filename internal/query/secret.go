@@ -63,6 +63,10 @@ func (s secrets) checkCond(c *condTemplate, of *queryTemplate) (err error) {
 	switch {
 	case c.query != nil:
 		return s.checkQuery(c.query, of)
+	case c.op.IsSearch():
+		for _, searched := range c.order {
+			err = cmp.Or(err, s.checkColumn(c.table, searched.Column))
+		}
 	case c.table != nil && c.op != After:
 		return s.checkColumn(c.table, c.column)
 	}

@@ -70,34 +70,41 @@ func (c *Cond) withWhere(on []Join, where *Cond) *Cond {
 	if where == c.Query.Where && len(on) == len(c.Query.On) {
 		return c
 	}
-	return exists(c.Op, c.Rule, c.Query.Table, on, where)
+	return exists(c.Op, c.Rule, c.Query, on, where)
 }
 
 // User compiles queries for one set of claims, on one goroutine. It keeps the rules that it has bound, which is
 // worth it for the queries of one message.
 type User struct {
 	*Compiler
-	claims Values
-	bound  map[*row.Table]*Cond
-	known  []knownClaim
-	params Values // of the query that is being compiled
+	claims  Values
+	bound   map[*row.Table]*Cond
+	known   []knownClaim
+	repeats map[*condTemplate]boundPart
+	params  Values // of the query that is being compiled
+
+	examples bool // see Compiler.Examples
 }
 
 // For returns a User with these claims.
 func (c *Compiler) For(claims Values) *User {
-	return &User{Compiler: c, claims: claims, bound: map[*row.Table]*Cond{}, params: Values{}}
+	return &User{
+		Compiler: c, claims: claims, params: Values{},
+		bound: map[*row.Table]*Cond{}, repeats: map[*condTemplate]boundPart{},
+	}
 }
 
 // query applies the read rules to every table that q names.
 func (u *User) query(q *Query, parent *scope) *Query {
 	rule := u.bound[q.Table]
 	if rule == nil {
-		rule = binder{claims: u.claims, known: &u.known}.bindRule(u.rules.read[q.Table.ID])
+		rule = u.binder().bindRule(u.rules.read[q.Table.ID])
 		u.bound[q.Table] = rule
 	}
 	if u.rules.isClosedTo(u.claims, q.Table) {
 		rule = never
 	}
+	rule = u.rules.withFamilies(rule, q.Table, q.Families, u.binder())
 	here := newScope(q.Table, q.On, parent, q.Where, rule)
 	left := here.simplifyTop(rule)
 
@@ -109,10 +116,16 @@ func (u *User) query(q *Query, parent *scope) *Query {
 		out.Where = never
 		return &out
 	}
+	out.Related = slices.Grow(out.Related, len(q.Related))
 	for _, r := range q.Related {
 		out.Related = append(out.Related, Related{r.Name, u.query(r.Query, here)})
 	}
+	out.Related = append(out.Related, u.pieces(q, here)...)
 	return &out
+}
+
+func (u *User) binder() binder {
+	return binder{claims: u.claims, known: &u.known, repeats: u.repeats, examples: u.examples}
 }
 
 func (u *User) cond(c *Cond, here *scope) *Cond {

@@ -57,6 +57,8 @@ func (c *Cond) TestWith(t *row.Table, r, args *row.Split, steps *Steps) bool {
 		return c.Op == And
 	case After:
 		return c.follows(t, r.Row, c.Args(args), steps)
+	case Search, NotSearch:
+		return c.hasWords(r, c.Args(args), steps) == (c.Op == Search)
 	}
 	return c.testCell(t.Type(c.Column), r.Cell(c.Column), args, steps)
 }
@@ -64,7 +66,7 @@ func (c *Cond) TestWith(t *row.Table, r, args *row.Split, steps *Steps) bool {
 // Args returns the values of a test, as a run of cells.
 func (c *Cond) Args(args *row.Split) row.Row {
 	if args != nil {
-		return row.Row(args.Cell(c.slot))
+		return row.Row(args.Cell(int(c.slot)))
 	}
 	return c.appendValues(nil)
 }

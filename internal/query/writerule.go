@@ -10,6 +10,26 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
+// WriteRules says who may insert, update and delete in each table, and which columns they may set. What has no rule is
+// denied. It also knows which columns any rule reads, since by default a client may not change those. Once its Rules have
+// been parsed it never changes, so any goroutine may use it.
+type WriteRules struct {
+	short      map[uint32]*condTemplate // each table's single "write" rule
+	verbs      map[ruleName]verbRule
+	dependents map[columnName]string // for each column that a rule reads, the path of one such rule
+	userTables map[uint32]bool       // in which some rule looks the user up by the primary key
+
+	broken       brokenRules
+	readByBroken map[string]bool // the tables that a broken rule may have been meant to read
+}
+
+func newWriteRules(broken brokenRules) *WriteRules {
+	return &WriteRules{
+		short: map[uint32]*condTemplate{}, verbs: map[ruleName]verbRule{}, dependents: map[columnName]string{},
+		userTables: map[uint32]bool{}, broken: broken, readByBroken: map[string]bool{},
+	}
+}
+
 // Verb is a way to change a row, named as in the configuration. An upsert is an Update or an Insert.
 type Verb string
 
@@ -28,15 +48,15 @@ var verbFields = map[Verb][]string{
 // verbRule is what the configuration says of one verb on one table.
 type verbRule struct {
 	before, after *condTemplate // nil where the table's "write" rule stands in
-	columns       map[int]bool  // nil if there is no list, and the defaults of Rules.Writable apply
+	columns       map[int]bool  // nil if there is no list, and the defaults of WriteRules.Writable apply
 }
 
 // Permission is what one user may do to a table with one verb. An insert has no row before, and a delete none after.
 type Permission struct{ Before, After *Cond }
 
 // Permission returns the conditions that a row must meet for a user to change it.
-func (r *Rules) Permission(t *row.Table, verb Verb, claims Values) Permission {
-	before, after := r.conditions(t, verb)
+func (w *WriteRules) Permission(t *row.Table, verb Verb, claims Values) Permission {
+	before, after := w.conditions(t, verb)
 	b := binder{claims: claims}
 	p := Permission{Before: b.bindRule(before)}
 	if p.After = p.Before; after != before {
@@ -46,12 +66,12 @@ func (r *Rules) Permission(t *row.Table, verb Verb, claims Values) Permission {
 }
 
 // conditions returns a verb's conditions, or nil if the verb is denied. A verb with one condition has it as both.
-func (r *Rules) conditions(t *row.Table, verb Verb) (before, after *condTemplate) {
-	if r.broken[ruleName{t.ID, string(verb)}] {
+func (w *WriteRules) conditions(t *row.Table, verb Verb) (before, after *condTemplate) {
+	if w.broken[ruleName{t.ID, string(verb)}] {
 		return nil, nil
 	}
-	own := r.verbs[ruleName{t.ID, string(verb)}]
-	before = cmp.Or(own.before, r.write[t.ID])
+	own := w.verbs[ruleName{t.ID, string(verb)}]
+	before = cmp.Or(own.before, w.short[t.ID])
 	after = cmp.Or(own.after, before)
 	if verb == Insert {
 		before = after
@@ -60,37 +80,31 @@ func (r *Rules) conditions(t *row.Table, verb Verb) (before, after *condTemplate
 }
 
 // Allows reports whether the rules let any user at all use the verb on the table.
-func (r *Rules) Allows(t *row.Table, verb Verb) bool {
-	before, after := r.conditions(t, verb)
+func (w *WriteRules) Allows(t *row.Table, verb Verb) bool {
+	before, after := w.conditions(t, verb)
 	return before != nil && before.op != False && after.op != False
 }
 
 // HasList reports whether the configuration lists the columns that the verb may write.
-func (r *Rules) HasList(t *row.Table, verb Verb) bool {
-	return r.verbs[ruleName{t.ID, string(verb)}].columns != nil
+func (w *WriteRules) HasList(t *row.Table, verb Verb) bool {
+	return w.verbs[ruleName{t.ID, string(verb)}].columns != nil
 }
 
 // Lists reports whether the configuration names a column among those that the verb may write.
-func (r *Rules) Lists(t *row.Table, verb Verb, column int) bool {
-	return r.verbs[ruleName{t.ID, string(verb)}].columns[column]
+func (w *WriteRules) Lists(t *row.Table, verb Verb, column int) bool {
+	return w.verbs[ruleName{t.ID, string(verb)}].columns[column]
 }
 
 // Writable reports whether a client may set a column in an insert, or change it in an update.
-//
-// Without a list in the configuration, an update may change no column that a rule or a key depends on. An insert may
-// set no column that a rule depends on, or a user could delete a row and insert it again with "is_admin" set. It may
-// set those that its own condition tests, such as the owner, and a primary key of one column, which only names the row.
-func (r *Rules) Writable(t *row.Table, verb Verb, column int) bool {
+func (w *WriteRules) Writable(t *row.Table, verb Verb, column int) bool {
 	inKey := slices.Contains(t.Key, column)
 	switch {
 	case verb == Update && inKey, t.Columns[column].Generated:
 		return false
-	case r.HasList(t, verb):
-		return inKey || r.Lists(t, verb, column)
-	case verb == Update:
-		return r.Dependent(t, column) == "" && !t.Columns[column].Keyed && !t.Columns[column].Serial
+	case w.HasList(t, verb):
+		return inKey || w.Lists(t, verb, column)
 	}
-	return r.Dependent(t, column) == "" || inKey && len(t.Key) == 1 || r.Tests(t, verb, column)
+	return w.writableUnlisted(t, verb, column)
 }
 
 // columnName names a column of any table of the schema.
@@ -100,13 +114,13 @@ type columnName struct {
 }
 
 // Dependent returns the path of a rule that reads the column, such as "rules.salary.read", or "" if none does.
-func (r *Rules) Dependent(t *row.Table, column int) string {
-	return r.dependents[columnName{t.ID, column}]
+func (w *WriteRules) Dependent(t *row.Table, column int) string {
+	return w.dependents[columnName{t.ID, column}]
 }
 
 // Tests reports whether a verb's condition on the new row reads that row's column, and so has a say in its value.
-func (r *Rules) Tests(t *row.Table, verb Verb, column int) (tests bool) {
-	if _, after := r.conditions(t, verb); after != nil {
+func (w *WriteRules) Tests(t *row.Table, verb Verb, column int) (tests bool) {
+	if _, after := w.conditions(t, verb); after != nil {
 		after.ownColumns(func(read int) { tests = tests || read == column })
 	}
 	return tests
@@ -122,7 +136,7 @@ func (c *condTemplate) ownColumns(visit func(column int)) {
 		for _, join := range c.query.On {
 			visit(join.Parent)
 		}
-	case c.op == After:
+	case len(c.order) > 0: // a cursor, or a search
 		for _, sort := range c.order {
 			visit(sort.Column)
 		}
@@ -132,23 +146,25 @@ func (c *condTemplate) ownColumns(visit func(column int)) {
 }
 
 // noteDependencies records every column that a rule reads, of its own table and in its subqueries.
-func (r *Rules) noteDependencies(path string, t *row.Table, c *condTemplate) {
-	note := func(t *row.Table, column int) {
-		for i, c := range t.Columns { // whoever writes what a generated column is computed from writes that too
-			if name := (columnName{t.ID, i}); i == column || slices.Contains(t.Columns[column].Sources, c.Name) {
-				r.dependents[name] = cmp.Or(r.dependents[name], path)
-			}
-		}
-	}
-	c.ownColumns(func(column int) { note(t, column) })
+func (w *WriteRules) noteDependencies(path string, t *row.Table, c *condTemplate) {
+	c.ownColumns(func(column int) { w.noteDependency(path, t, column) })
 	for _, part := range c.parts {
-		r.noteDependencies(path, t, part)
+		w.noteDependencies(path, t, part)
 	}
 	if q := c.query; q != nil {
 		for _, join := range q.On {
-			note(q.Table, join.Child)
+			w.noteDependency(path, q.Table, join.Child)
 		}
-		r.noteDependencies(path, q.Table, q.where)
+		w.noteDependencies(path, q.Table, q.where)
+		w.noteUserTable(q.Table, q.where)
+	}
+}
+
+func (w *WriteRules) noteDependency(path string, t *row.Table, column int) {
+	for i, c := range t.Columns { // whoever writes what a generated column is computed from writes that too
+		if name := (columnName{t.ID, i}); i == column || slices.Contains(t.Columns[column].Sources, c.Name) {
+			w.dependents[name] = cmp.Or(w.dependents[name], path)
+		}
 	}
 }
 
@@ -175,7 +191,7 @@ func (r *Rules) addVerb(schema *row.Schema, t *row.Table, verb Verb, tree any) (
 			return err
 		}
 	}
-	r.verbs[ruleName{t.ID, string(verb)}] = rule
+	r.Writes.verbs[ruleName{t.ID, string(verb)}] = rule
 	return nil
 }
 
@@ -197,10 +213,10 @@ func (r *Rules) parseColumns(t *row.Table, path string, tree any) (map[int]bool,
 }
 
 // checkVerbs refuses a verb that has columns or an "after" but could never be used, which must be a mistake.
-func (r *Rules) checkVerbs(t *row.Table) error {
+func (w *WriteRules) checkVerbs(t *row.Table) error {
 	for _, verb := range slices.Sorted(maps.Keys(verbFields)) {
-		_, given := r.verbs[ruleName{t.ID, string(verb)}]
-		if before, _ := r.conditions(t, verb); given && before == nil {
+		_, given := w.verbs[ruleName{t.ID, string(verb)}]
+		if before, _ := w.conditions(t, verb); given && before == nil {
 			return fmt.Errorf(`rules.%s.%s: say who may do it, in %q or in the table's "write" rule`,
 				t.Name, verb, verbFields[verb][0])
 		}
@@ -208,14 +224,14 @@ func (r *Rules) checkVerbs(t *row.Table) error {
 	return nil
 }
 
-// WritesWait returns an error that wraps row.ErrMigrating if a migration has broken a rule that writes to the table
+// Migrating returns an error that wraps row.ErrMigrating if a migration has broken a rule that writes to the table
 // depend on. That is one of its own write rules, or any rule that reads the table while the table has no list of
 // writable columns: after "is_admin" is renamed, nobody can tell which column the broken rule was meant to read.
-func (r *Rules) WritesWait(t *row.Table) error {
-	err := r.Broken(t, "write")
+func (w *WriteRules) Migrating(t *row.Table) error {
+	err := w.broken.check(t, "write")
 	for _, verb := range []Verb{Insert, Update, Delete} {
-		err = cmp.Or(err, r.Broken(t, string(verb)))
-		if verb != Delete && r.readByBroken[t.Name] && r.Allows(t, verb) && !r.HasList(t, verb) {
+		err = cmp.Or(err, w.broken.check(t, string(verb)))
+		if verb != Delete && w.readByBroken[t.Name] && w.Allows(t, verb) && !w.HasList(t, verb) {
 			err = cmp.Or(err, fmt.Errorf("%s is closed %w: a rule that reads it does not fit the schema since a migration",
 				t.Name, row.ErrMigrating))
 		}
@@ -224,18 +240,18 @@ func (r *Rules) WritesWait(t *row.Table) error {
 }
 
 // noteBroken records the tables that the subqueries of a broken rule name, going by its JSON alone.
-func (r *Rules) noteBroken(tree any) {
+func (w *WriteRules) noteBroken(tree any) {
 	switch tree := tree.(type) {
 	case []any:
 		for _, item := range tree {
-			r.noteBroken(item)
+			w.noteBroken(item)
 		}
 	case map[string]any:
 		if name, ok := tree["from"].(string); ok {
-			r.readByBroken[name] = true
+			w.readByBroken[name] = true
 		}
 		for _, field := range tree {
-			r.noteBroken(field)
+			w.noteBroken(field)
 		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/levada-sync/levada/internal/pghosts"
 )
 
 func parseURL(url string) (*pgxpool.Config, error) {
@@ -17,6 +19,7 @@ func parseURL(url string) (*pgxpool.Config, error) {
 	}
 	settings.ConnConfig.RuntimeParams["application_name"] = "levada-record"
 	settings.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary // of several hosts
+	pghosts.SkipSilent(&settings.ConnConfig.Config)
 	return settings, nil
 }
 

@@ -12,8 +12,8 @@ import (
 func (r *Registry) Check(uses map[*View]int) {
 	var counted Stats
 	pins, planViews := map[*tick]int{}, map[*plan]int64{}
-	for i, v := range r.all {
-		require(int(v.place) == i && r.views[v.key] == v, "a view is not where the registry looks for it")
+	for v := range r.views.all() {
+		require(r.View(v.id) == v && r.views.find(v.key) == v, "a view is not where the registry looks for it")
 		require(len(v.subscribers) > 0 && len(v.subscribers) == uses[v], "a view's subscribers are not those who use it")
 		v.check()
 		pins[v.pinned]++
@@ -25,7 +25,7 @@ func (r *Registry) Check(uses map[*View]int) {
 	kept := Stats{
 		Views: r.Stats.Views, Polled: r.Stats.Polled, Hydrating: r.Stats.Hydrating, Rows: r.Stats.Rows, Memory: r.Stats.Memory,
 	}
-	if counted != kept || len(r.views) != len(r.all) {
+	if counted != kept || int64(len(r.views.byHash)) > counted.Views {
 		panic(fmt.Sprintf("registry: it has %+v, but says %+v", counted, kept))
 	}
 	for p, views := range planViews {
@@ -43,8 +43,9 @@ func (v *View) check() {
 	for i, s := range v.subscribers {
 		require(s.use.View == v && int(s.use.place) == i, "a use does not lead back to its view")
 	}
+	require(v.registry.IsCurrent(v.id) == (v.state == current), "a view's bit does not say whether it is current")
 	base := v.key.base
-	require(base == nil || base.dependents[v.basePlace] == v, "a personal part is unknown to its base")
+	require(base == nil || base.extra().dependents[v.basePlace] == v, "a personal part is unknown to its base")
 	require(slices.IsSortedFunc(v.hits, compareHits), "a view's hits are out of order")
 	for _, older := range v.older {
 		require(older.from < v.newest.from, "a view's results are out of order")

@@ -15,7 +15,7 @@ import (
 // hydrating another.
 func (r *Registry) Watch(u *Use, c *query.Common, s Subscriber, class sched.Class) bool {
 	form := c.Parts[0]
-	if p := r.plans.byShape[form.Key.Shape]; p != nil && p.sharing < 0 && r.views[r.keyOf(form, nil, s)] == nil {
+	if p := r.plans.byShape[form.Key.Shape]; p != nil && p.sharing < 0 && r.views.find(r.keyOf(form, nil, s)) == nil {
 		p.sharing++
 		return false
 	}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/route"
-	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/sched"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -45,12 +45,8 @@ func (v *View) hitAndSchedule(h hit, class sched.Class) {
 	}
 }
 
-// bulkViews is how many views one table's changes can hit in a tick before the repair of further ones is bulk work. A
-// grant to everybody then does not delay the clients whose views it misses.
+// bulkViews is how many personal parts, or polled views, one tick can wake before the repair of further ones is bulk work.
 const bulkViews = 256
-
-// bulkHits is how many changes of one tick make the repair of a single view bulk work.
-const bulkHits = 32
 
 func classOf(viewsBefore int) sched.Class {
 	if viewsBefore < bulkViews {
@@ -59,12 +55,20 @@ func classOf(viewsBefore int) sched.Class {
 	return sched.Bulk
 }
 
-// feedDependents gives a shared part's new exports to its personal parts.
-func (v *View) feedDependents(at *tick) {
-	feeds := new(v.newest.Result)
-	for i, d := range v.dependents {
-		if d.state == current || d.state == behind || d.task.Begun() {
-			d.hitAndSchedule(hit{at, newFeeds, feeds}, classOf(i))
+// feedDependents gives a shared part's new exports to its personal parts. One that is current has the earlier exports, and
+// needs no repair if its user has no row for the parents that came or went.
+func (v *View) feedDependents(at *tick, earlier []*rows.Set, class sched.Class) {
+	if len(v.extra().dependents) == 0 {
+		return
+	}
+	feeds, change, woken := new(v.newest.Result), ivm.DiffFeeds(earlier, v.newest.Exports), 0
+	for _, d := range v.extras.dependents {
+		switch {
+		case d.state == current && !d.task.Begun() && d.body.running != nil && d.body.running.SkipTo(change):
+			d.stepped = true
+		case d.state == current || d.state == behind || d.task.Begun():
+			d.hitAndSchedule(hit{at, newFeeds, feeds}, max(class, classOf(woken)))
+			woken++
 		}
 	}
 }
@@ -73,42 +77,39 @@ func (v *View) feedDependents(at *tick) {
 type router struct {
 	*Registry
 	tick     *tick
-	woken    []wokenView
+	woken    []*View // that had nothing to do until this tick
+	blocked  []*View // that wait to do the bulk work of an earlier tick
+	reach    reach
 	filter   ivm.Filter
 	filtered int // hits in this tick
 }
 
-// wokenView is a view that had nothing to do until a change of some table hit it.
-type wokenView struct {
-	*View
-	table *row.Table
-}
-
-// scheduleWoken comes after all hits of a tick are known, since their number tells which repairs are bulk work.
-func (r *router) scheduleWoken() {
-	var table *row.Table
-	views := 0
-	for _, w := range r.woken {
-		if w.table != table {
-			table, views = w.table, 0
+func (r *router) route(t *tick) {
+	r.tick, r.filtered, r.filter.Hasher = t, 0, r.config.Env.Hasher
+	r.reach.reset(len(t.Changes))
+	r.index.Route(&t.Batch, r)
+	if t.bulk = r.reach.bulkChanges(t.Changes); t.bulk != nil {
+		r.queue.StartLine(sched.Bulk)
+	}
+	for _, v := range r.woken {
+		v.schedule()
+	}
+	for _, v := range r.blocked {
+		if last := v.hits[len(v.hits)-1]; last.change >= 0 && (t.bulk == nil || !t.bulk[last.change]) {
+			v.Hurry()
 		}
-		w.scheduleAs(classOf(views))
-		views++
 	}
 	clear(r.woken)
-	r.woken = r.woken[:0]
-}
-
-func (r *router) route(t *tick) {
-	r.tick, r.filtered = t, 0
-	r.index.Route(&t.Batch, r)
-	r.scheduleWoken()
+	clear(r.blocked)
+	r.woken, r.blocked = r.woken[:0], r.blocked[:0]
 	r.damage = cmp.Or(r.damage, t.Err)
 
 	// A tick lists no change of a truncated table, so no route can match.
-	for i := 0; len(t.truncated) > 0 && i < len(r.all); i++ {
-		if v := r.all[i]; v.owner != 0 && v.truncatedBy(t) {
-			v.hitAndSchedule(hit{tick: t, change: allChanges}, sched.Bulk)
+	if len(t.truncated) > 0 {
+		for v := range r.views.all() {
+			if v.owner != 0 && v.truncatedBy(t) {
+				v.hitAndSchedule(hit{tick: t, change: allChanges}, sched.Bulk)
+			}
 		}
 	}
 	if len(t.Changes)+len(t.truncated) == 0 {
@@ -124,8 +125,9 @@ func (r *router) route(t *tick) {
 }
 
 // Hit implements route.Watcher.
-func (r *router) Hit(v *View, change int) {
+func (r *router) Hit(id ID, change int) {
 	const lot = 16
+	v := r.View(id)
 	r.Stats.Hits++
 	if v.hitCount++; v.hitCount%lot == 0 && !r.chargeRouting(v, lot) {
 		return
@@ -137,25 +139,34 @@ func (r *router) Hit(v *View, change int) {
 	case n >= most && v.hits[n-most].tick == t:
 		v.hits = append(v.hits[:n-most], hit{tick: t, change: allChanges})
 	case v.state == current && r.inVain(v, &t.Changes[change]):
+		return
 	case v.state == current:
 		v.addHit(hit{tick: t, change: int32(change)})
 		v.settle()
-		r.woken = append(r.woken, wokenView{v, t.Changes[change].Table})
+		r.woken = append(r.woken, v)
 	default:
-		v.addHit(hit{tick: t, change: int32(change)})
+		if v.addHit(hit{tick: t, change: int32(change)}); v.waitsInBulk() && (n == 0 || v.hits[n-1].tick != t) {
+			r.blocked = append(r.blocked, v)
+		}
 	}
+	r.reach[change] += 1 + len(v.subscribers)
 }
 
-// inVain reports whether a change fails a view's tests. Finding that out here takes a tenth of the time of a task. It is
-// done only for so many hits in a tick, because it holds up all else.
+// inVain reports whether a change is sure to leave a view as it is. Finding that out here takes a tenth of the time of a
+// task. It is done only for so many hits in a tick, because it holds up all else.
 func (r *router) inVain(v *View, c *store.Change) bool {
 	const mostFiltered = 2048
-	r.filtered++
-	return r.filtered <= mostFiltered && !r.config.Unfiltered && !r.filter.MayConcern(v.plan.build(), v.key.ArgsRow(), c)
+	thawed := v.body.running
+	if r.filtered++; r.filtered > mostFiltered || r.config.Unfiltered ||
+		r.filter.MayConcern(v.plan.build(), v.key.ArgsRow(), thawed, c) {
+		return false
+	}
+	v.stepped = true // thawed, it can be spared more repairs
+	return thawed == nil || thawed.TurnAway()
 }
 
 // Passed implements route.Watcher. Passing a view by takes about a sixteenth of the time of a hit.
-func (r *router) Passed(v *View) { r.chargeRouting(v, route.PassedLot/16) }
+func (r *router) Passed(id ID) { r.chargeRouting(r.View(id), route.PassedLot/16) }
 
 // Each user's views may be hit once in each hitEvery, with bursts of hitBurst. That is far beyond what a client can be
 // sent, so only queries that no equality narrows on a busy table come near it.
@@ -170,7 +181,7 @@ const (
 func (r *router) chargeRouting(v *View, hits time.Duration) bool {
 	const mostAsked = 4 // at once; the others are asked at the next charges
 	for range min(len(v.subscribers), mostAsked) {
-		if v.subscribers[int(v.payer)%len(v.subscribers)].Account().Routing.Take(r.queue.Now, hits*hitEvery, hitBurst*hitEvery) {
+		if v.subscribers[int(v.payer)%len(v.subscribers)].Payer(sched.Upkeep).Routing.Take(r.queue.Now, hits*hitEvery, hitBurst*hitEvery) {
 			v.unpaid = 0
 			return true
 		}
@@ -220,7 +231,7 @@ func (v *View) register(at *tick, routes ivm.Routes, hydrated bool) {
 	}
 	if routes.Replace {
 		v.unroute()
-		v.owner = r.index.NewOwner(v)
+		v.owner = r.index.NewOwner(v.id)
 	}
 	r.index.Add(v.owner, routes.Keys)
 	r.index.SetRange(v.owner, routes.Range)

@@ -30,8 +30,10 @@ type plan struct {
 
 	routing planRouting
 	sharing int // for a common view: how well those of this shape have lately paid off
-	retired bool
-	unused  bool // it is among plans.unused
+	// tooBroad counts, for a ValueSet, how many views in a row have given up.
+	tooBroad int
+	retired  bool
+	unused   bool // it is among plans.unused
 }
 
 type planRouting uint8
@@ -76,6 +78,21 @@ func (r *Registry) releasePlan(p *plan) {
 		if oldest.unused, ps.unused = false, ps.unused[1:]; oldest.Views == 0 && !oldest.retired {
 			delete(ps.byShape, oldest.Form.Key.Shape)
 		}
+	}
+}
+
+// worthGathering reports whether a new ValueSet is to be hydrated at all. A rule such as "the product is in one of my stores"
+// has too many values for every user, and finding that out reads a thousand rows. So once several views of a plan in a row
+// have given up, most further ones do so at once. Their queries then keep the subquery, which is always right.
+func (p *plan) worthGathering() bool {
+	const patience, retryEvery = 16, 16
+	return p.Form.Kind != query.ValueSet || p.tooBroad < patience || p.tooBroad%retryEvery == 0
+}
+
+// gathered follows the first hydration of each view.
+func (p *plan) gathered(fact query.Fact) {
+	if p.tooBroad++; fact != query.Holds {
+		p.tooBroad = 0
 	}
 }
 

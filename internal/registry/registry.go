@@ -12,7 +12,6 @@ package registry
 
 import (
 	"errors"
-	"slices"
 	"time"
 	"unique"
 
@@ -43,19 +42,18 @@ type Config struct {
 type Registry struct {
 	Stats Stats
 
-	config   Config
-	queue    *sched.Queue
-	index    *route.Index[*View]
-	views    map[viewKey]*View
-	all      []*View // in an order that a simulation can repeat
-	plans    plans
-	progress progressTable
-	ticks    ticks
+	config Config
+	queue  *sched.Queue
+	index  *route.Index[ID]
+	views  viewTable
+	plans  plans
+	ticks  ticks
 
 	aging    []agingResult // results that have been replaced, in the order in which that happened
 	caughtUp []*View       // polled views that have looked at every tick
 	waiters  []Waiter      // for the next whole tick
 	reported time.Duration // when subscribers were last told of views that lag
+	freezer  freezer
 	router   router
 	steps    []*step // spare ones
 	damage   error
@@ -81,13 +79,23 @@ type viewKey struct {
 
 // Subscriber is what uses views, which is a client's group. None of its methods may call the Registry.
 type Subscriber interface {
-	// Account pays for the subscriber's views, in turn with their other subscribers.
-	Account() *sched.Account
+	// Payer pays for the subscriber's views, in turn with their other subscribers.
+	Payer(sched.Class) *sched.Client
 	// RowsChanged says that one of its views has other rows as of some tick, or has long been behind and so may have.
-	RowsChanged()
+	RowsChanged(ID, News)
 	// StateChanged says that one of its views has become ready or has failed, or that a gate has another fact.
 	StateChanged()
 }
+
+// News says what a change of a view's rows means for a client.
+type News uint8
+
+// The kinds of news.
+const (
+	NoNews   News = iota // the client has nothing to learn: only a count has changed, for example
+	OwnNews              // the client needs a patch
+	BulkNews             // so do very many others, because of the same commit
+)
 
 // Waiter is told, once, that what it gave to Await has moved on.
 type Waiter interface{ Wake() }
@@ -105,7 +113,7 @@ var ErrRetired = errors.New("a migration has removed what the view reads")
 // New starts at a whole version, and takes over the tick's snapshot.
 func New(config Config, queue *sched.Queue, first store.Tick) *Registry {
 	r := &Registry{
-		config: config, queue: queue, index: route.NewIndex[*View](config.Buckets), views: map[viewKey]*View{},
+		config: config, queue: queue, index: route.NewIndex[ID](config.Buckets), views: newViewTable(),
 		plans: plans{byShape: map[unique.Handle[string]]*plan{}},
 	}
 	r.router.Registry = r
@@ -123,18 +131,21 @@ func (r *Registry) Err() error { return r.damage }
 // released before that. If the view is new, it is hydrated by a task of the given class.
 func (r *Registry) Acquire(u *Use, form query.Form, base *View, s Subscriber, class sched.Class) {
 	key := r.keyOf(form, base, s)
-	v := r.views[key]
+	v := r.views.find(key)
 	if v == nil {
 		v = r.newView(key, form, class)
 	}
 	*u = Use{View: v, place: int32(len(v.subscribers))}
-	v.subscribers = append(v.subscribers, subscription{Subscriber: s, use: u})
+	if v.subscribers = append(v.subscribers, subscription{Subscriber: s, use: u}); cap(v.subscribers) > len(v.first) {
+		clear(v.first[:]) // or it would keep that subscriber alive
+	}
 	if v.class = min(v.class, class); u.place == 0 {
 		v.setSize(v.size)
 	}
 	if v.state != current {
+		r.queue.Foreground(&v.task, s.Payer(class), class)
 		v.schedule()
-		r.queue.Transfer(&v.task, s.Account())
+		r.queue.Transfer(&v.task, s.Payer(v.task.Class()))
 	}
 }
 
@@ -157,6 +168,7 @@ func (r *Registry) Release(u *Use) {
 	v.subscribers[last], v.subscribers = subscription{}, v.subscribers[:last]
 	if last == 0 {
 		v.end(sched.ErrCancelled)
+		r.views.removeID(v)
 	} else if u.place == 0 {
 		v.setSize(v.size)
 	}
@@ -175,7 +187,7 @@ func (r *Registry) Await(v *View, w Waiter) {
 	if v == nil {
 		r.waiters = append(r.waiters, w)
 	} else {
-		v.waiters = append(v.waiters, w)
+		v.extend().waiters = append(v.extend().waiters, w)
 	}
 }
 
@@ -197,6 +209,7 @@ func (r *Registry) Advance(t store.Tick) {
 	r.reportLag()
 	r.abandonOldTicks()
 	r.forget()
+	r.freezer.sweep()
 }
 
 // Latest returns the number of the latest tick, and its snapshot, which is valid until the next Advance.
@@ -209,7 +222,7 @@ func (r *Registry) Retire(gone func(t *row.Table, column int) bool) {
 	if !r.plans.retire(gone) {
 		return
 	}
-	for _, v := range slices.Clone(r.all) {
+	for v := range r.views.all() {
 		if v.plan.retired {
 			v.end(ErrRetired)
 		}
@@ -218,7 +231,7 @@ func (r *Registry) Retire(gone func(t *row.Table, column int) bool) {
 
 // Subscribers returns how many uses the view of a shared part or a gate has.
 func (r *Registry) Subscribers(key query.Key) int {
-	if v := r.views[viewKey{Key: key}]; v != nil {
+	if v := r.views.find(viewKey{Key: key}); v != nil {
 		return len(v.subscribers)
 	}
 	return 0
@@ -233,9 +246,9 @@ func (r *Registry) reportLag() {
 		return
 	}
 	r.reported = now
-	for _, v := range r.all {
+	for v := range r.views.all() {
 		for i := 0; v.Lags() && i < len(v.subscribers); i++ {
-			v.subscribers[i].RowsChanged()
+			v.subscribers[i].RowsChanged(v.id, OwnNews)
 		}
 	}
 }
@@ -254,7 +267,7 @@ func (r *Registry) abandonOldTicks() {
 	}
 	// Letting go of the older half keeps this pass over all views rare.
 	middle := (oldest.number + r.ticks.latest().number) / 2
-	for _, v := range r.all {
+	for v := range r.views.all() {
 		if v.pinned != nil && v.pinned.number < middle {
 			v.restart()
 		}

@@ -65,13 +65,17 @@ func (f *fixture) expect(what string, got, want any) {
 type reader struct {
 	Use
 	account                    sched.Account
+	payer                      sched.Client
 	rowChanges, states, wakeUp int
 }
 
-func (r *reader) Account() *sched.Account { return &r.account }
-func (r *reader) RowsChanged()            { r.rowChanges++ }
-func (r *reader) StateChanged()           { r.states++ }
-func (r *reader) Wake()                   { r.wakeUp++ }
+func (r *reader) Payer(sched.Class) *sched.Client {
+	r.payer.Account = &r.account
+	return &r.payer
+}
+func (r *reader) RowsChanged(_ ID, news News) { r.rowChanges += int(bit(news != NoNews)) }
+func (r *reader) StateChanged()               { r.states++ }
+func (r *reader) Wake()                       { r.wakeUp++ }
 
 func (r *reader) rowsAt(tick int64) int {
 	set, _ := r.Rows(tick)
@@ -312,7 +316,7 @@ func TestAViewThatIsHitTooOftenIsPolledAndStaysRight(t *testing.T) {
 	f.expect("their tick and rows", []any{f.cut(greedy, modest), greedy.rowsAt(tick), modest.rowsAt(tick)}, []any{tick, 1, 1})
 }
 
-func TestMostRepairsOfAChangeThatHitsVeryManyViewsAreBulkWork(t *testing.T) {
+func TestTheRepairsOfAChangeThatHitsVeryManyViewsAreBulkWork(t *testing.T) {
 	f := newFixture(t)
 	var ops []row.Op
 	for board := range 4 * bulkViews {
@@ -321,5 +325,5 @@ func TestMostRepairsOfAChangeThatHitsVeryManyViewsAreBulkWork(t *testing.T) {
 	}
 	f.work()
 	f.commit(ops...)
-	f.expect("upkeep and bulk", []int{f.queue.Waiting(sched.Upkeep), f.queue.Waiting(sched.Bulk)}, []int{bulkViews, 3 * bulkViews})
+	f.expect("upkeep and bulk", []int{f.queue.Waiting(sched.Upkeep), f.queue.Waiting(sched.Bulk)}, []int{0, 4 * bulkViews})
 }

@@ -17,8 +17,13 @@ import (
 type step struct {
 	view     *View
 	tick     *tick
+	class    sched.Class // of the work that its result causes
 	hydrates bool
-	readsAll bool // the changes are all those of the tick
+	first    bool       // it is the view's first hydration
+	last     ivm.Result // of the view's step before
+	size     int        // of the ivm.View, after the step
+	givesUp  bool       // it is a ValueSet that is not even tried
+	readsAll bool       // the changes are all those of the tick
 	in       ivm.Input
 	out      ivm.Output
 	damage   error
@@ -41,7 +46,7 @@ func (v *View) Start() sched.Step {
 			at = v.hits[0].tick
 		} else {
 			v.discard()
-			v.skipped = r.queue.Now
+			v.extend().skipped = r.queue.Now
 		}
 	}
 	if base != nil {
@@ -58,6 +63,11 @@ func (v *View) Start() sched.Step {
 
 	s := r.newStep()
 	s.view, s.tick, s.hydrates = v, at, v.state != behind || v.truncatedBy(at)
+	if s.class = sched.Upkeep; v.task.Class() == sched.Bulk || v.task.Class() == sched.Awaited {
+		s.class = sched.Bulk
+	}
+	s.first, s.last, v.stepped = v.state == empty, v.newest.Result, true
+	s.givesUp = s.first && !v.plan.worthGathering()
 	if v.state == behind {
 		s.takeHits()
 	} else if base != nil {
@@ -81,7 +91,7 @@ func (v *View) skipTo() *tick {
 		return nil
 	}
 	to := ticks.latest()
-	if v.skipped != 0 && now-v.skipped < 4*meetEvery {
+	if skipped := v.extra().skipped; skipped != 0 && now-skipped < 4*meetEvery {
 		to = ticks.wholeBefore(now.Truncate(meetEvery))
 	}
 	if to == nil || v.backlog(to.number) <= 2*int(v.hydrationWork) {
@@ -155,18 +165,22 @@ func (s *step) Run(run *sched.Run) {
 	v, plan, env := s.view, s.view.plan.build(), &s.view.registry.config.Env
 	s.run, s.in.Snapshot = run, s.tick.Snapshot.Reader()
 	defer func() { s.damage = s.in.Snapshot.Close() }()
-	switch {
+	switch args := v.key.ArgsRow(); {
+	case s.givesUp:
+		s.out = v.body.reset(plan, args).GiveUp()
 	case s.hydrates && s.in.Feeds == nil && v.key.base != nil: // after a truncation, it keeps the feeds that it has
-		s.out = v.running.Hydrate(env, s.in)
+		s.out = v.body.thaw(plan, args, s.last).Hydrate(env, s.in)
 	case s.hydrates:
-		v.running = ivm.NewView(plan, v.key.ArgsRow())
-		s.out = v.running.Hydrate(env, s.in)
+		s.out = v.body.reset(plan, args).Hydrate(env, s.in)
 	case s.readsAll:
 		run.Spent(time.Duration(len(s.tick.Changes)) * sched.CheckPrice)
 		s.in.Changes = appendChanges(s.in.Changes, s.tick, plan)
 		fallthrough
 	default:
-		s.out = v.running.Repair(env, s.in)
+		s.out = v.body.thaw(plan, args, s.last).Repair(env, s.in)
+	}
+	if s.size = v.body.running.Size(); s.first && s.out.Err == nil {
+		v.body.freezeNew()
 	}
 	run.Spent(s.price(s.out.Work))
 }
@@ -174,8 +188,8 @@ func (s *step) Run(run *sched.Run) {
 // SliceEnded follows each slice of the view's task. If that is now paused, the rows that it has read so far count as memory,
 // since every user may have several such tasks.
 func (v *View) SliceEnded() {
-	if v.task.Begun() && v.state != ended {
-		v.setSize(max(v.size, v.running.Size()+viewSize))
+	if v.task.Begun() && v.state != ended && v.body.running != nil {
+		v.setSize(max(v.size, v.body.running.Size()+viewSize))
 	}
 }
 
@@ -190,12 +204,13 @@ func (s *step) Finish(err error) {
 	r.damage = cmp.Or(r.damage, s.damage)
 	switch failure := cmp.Or(s.damage, err, s.out.Err); {
 	case v.state == ended:
-		v.running = ivm.View{}
+		v.body = body{}
 	case v.pinned != s.tick: // it was restarted meanwhile
 		v.hits = nil
 		v.schedule()
 	case failure != nil:
 		v.plan.Failures++
+		v.extend().failedAt = s.tick.number
 		v.end(failure)
 	default:
 		s.count()
@@ -208,14 +223,20 @@ func (s *step) Finish(err error) {
 func (s *step) apply() {
 	v, out := s.view, &s.out
 	if v.changesTooOften(out) {
-		*out = v.running.GiveUp()
+		*out = v.body.running.GiveUp()
+		s.size = v.body.running.Size()
+	}
+	if s.first {
+		v.plan.gathered(out.Fact)
 	}
 	v.register(s.tick, out.Routes, v.state != behind)
-	v.publish(s.tick, out)
-	v.setSize(v.running.Size() + viewSize)
+	v.publish(s.tick, out, s.class)
+	v.setSize(s.size + viewSize)
+	v.registry.freezer.add(v)
 	v.settle()
 	v.schedule()
-	wake(&v.waiters)
+	v.goOn()
+	v.wakeWaiters()
 }
 
 func (s *step) count() {

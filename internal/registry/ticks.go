@@ -22,6 +22,7 @@ type tick struct {
 	number    int64
 	whole     Stamp // this tick if it is whole, and otherwise the last before it that is
 	truncated []*row.Table
+	bulk      []bool // for each change, whether its commit is bulk work; nil if none is
 	arrived   time.Duration
 	pins      int // views for which this is the first tick that they have yet to finish
 }
@@ -98,13 +99,15 @@ type Span struct {
 func (r *Registry) Span(from int64) Span { return Span{From: from, To: r.ticks.latest().number} }
 
 // Narrow leaves the ticks at which the view has a result. For a personal part, it must be given the shared part too.
-func (s *Span) Narrow(v *View) { s.NarrowBy(v, v.Progress) }
-
-// NarrowBy is Narrow for a caller that has the view's Progress at hand.
-func (s *Span) NarrowBy(v *View, p *Progress) {
-	if s.From = max(s.From, p.since); p.through < s.To {
-		s.To, s.Slowest = p.through, v
+func (s *Span) Narrow(v *View) {
+	if s.From = max(s.From, v.since); v.through < s.To {
+		s.To, s.Slowest = v.through, v
 	}
+}
+
+// LatestIsWhole reports whether the latest tick ends at a commit.
+func (r *Registry) LatestIsWhole() bool {
+	return r.ticks.latest().whole.Tick == r.ticks.latest().number
 }
 
 // Whole returns the last whole tick in a span, if it has one.

@@ -9,14 +9,19 @@ import (
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/route"
 	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/sched"
 )
 
 // View is one ivm.View, with its subscribers, the changes that it has yet to take in, and its recent results.
 type View struct {
-	*Progress
+	// The view has a known result at every tick from since to through. Through is the tick before its first hit, and is
+	// unbounded if it has none.
+	since, through int64
+
 	newest result
+	id     ID
 	state  state
 	class  sched.Class // of its hydration
 
@@ -25,34 +30,65 @@ type View struct {
 	task        sched.Task
 	pinned      *tick    // the first tick that it has yet to finish, if any; that and all later ones are kept for it
 	older       []result // results before the newest, the oldest first
-	waiters     []Waiter
 
-	registry   *Registry
-	plan       *plan
-	key        viewKey
-	dependents []*View // personal parts that have this view as their base
-	created    int64   // the latest tick when it was first asked for
-	err        error
+	registry *Registry
+	plan     *plan
+	key      viewKey
+	created  int64   // the latest tick when it was first asked for
+	extras   *extras // nil until one of them is set
 
 	owner         route.Owner // 0 if it is polled, or not hydrated
 	polled        bool
 	listed        bool           // it is among the registry's caughtUp
 	hitCount      uint8          // since its routing was last charged
+	isThawed      bool           // it is on the list of the registry's freezer
+	stepped       bool           // since the freezer last looked at it
 	judged        bool           // some user has been looked for among its mentions
 	revision      uint32         // counts the facts of a gate
-	place         int32          // in the registry's list of all views
+	sameHash      ID             // the next in the viewTable
 	basePlace     int32          // among its base's dependents
 	payer         int32          // the subscriber that paid last
 	unpaid        int32          // how many subscribers in a row could not pay for its routing
 	size          int            // in bytes
 	holder        *sched.Account // to which size is charged
-	skipped       time.Duration  // when it last skipped ticks, or 0
-	facts         sched.Bucket   // limits how often a ValueSet's fact may change
 	hydrationWork int32          // of its latest hydration
 	repairWork    int32          // of its latest repair
 
-	// running belongs to the view's step while that has begun.
-	running ivm.View
+	body body
+	// first is the room for the first subscriber, since most views never have a second.
+	first [1]subscription
+}
+
+// extras is the state that few views need. A node has hundreds of thousands of views, so it is kept out of View.
+type extras struct {
+	waiters    []Waiter
+	dependents []*View // personal parts that have this view as their base
+	err        error
+	failedAt   int64         // the tick of the step that failed
+	skipped    time.Duration // when it last skipped ticks, or 0
+	facts      sched.Bucket  // limits how often a ValueSet's fact may change
+}
+
+// extra returns the view's extras, to be read.
+func (v *View) extra() extras {
+	if v.extras == nil {
+		return extras{}
+	}
+	return *v.extras
+}
+
+// extend returns the view's extras, to be changed.
+func (v *View) extend() *extras {
+	if v.extras == nil {
+		v.extras = new(extras)
+	}
+	return v.extras
+}
+
+func (v *View) wakeWaiters() {
+	if v.extras != nil {
+		wake(&v.extras.waiters)
+	}
 }
 
 // viewSize is the memory of a View with its places in the registry.
@@ -87,15 +123,26 @@ type result struct {
 }
 
 func (r *Registry) newView(key viewKey, form query.Form, class sched.Class) *View {
-	v := &View{Progress: r.progress.take(), registry: r, key: key, plan: r.plans.use(form), class: class, place: int32(len(r.all))}
+	v := &View{registry: r, key: key, plan: r.plans.use(form), class: class}
+	v.since = math.MaxInt64
 	v.task.Job, v.size, v.created = v, viewSize+len(key.Args), r.ticks.latest().number
-	r.views[key], r.all = v, append(r.all, v)
-	if base := key.base; base != nil {
+	v.subscribers = v.first[:0]
+	r.views.add(v)
+	if key.base != nil {
+		base := key.base.extend()
 		v.basePlace, base.dependents = int32(len(base.dependents)), append(base.dependents, v)
 	}
 	r.Stats.Views++
 	r.Stats.Hydrating++
 	return v
+}
+
+// ID returns the view's ID, or 0 for the nil View.
+func (v *View) ID() ID {
+	if v == nil {
+		return 0
+	}
+	return v.id
 }
 
 // Ready reports whether the view has been hydrated, and has not failed.
@@ -106,8 +153,14 @@ func (v *View) Lags() bool {
 	return v.state == stale || v.state == behind && v.registry.queue.Now-v.pinned.arrived > catchUpWithin
 }
 
+// Ran returns for how long the hydration or repair that is under way has had a core.
+func (v *View) Ran() time.Duration { return v.task.Ran() }
+
 // Err returns why the view has failed, or nil.
-func (v *View) Err() error { return v.err }
+func (v *View) Err() error { return v.extra().err }
+
+// FailedAt returns the tick at which a hydration or a repair failed, or 0 if none has.
+func (v *View) FailedAt() int64 { return v.extra().failedAt }
 
 // Key returns the name of the view's form.
 func (v *View) Key() query.Key { return v.key.Key }
@@ -135,6 +188,7 @@ func (v *View) setState(s state) {
 	count := func(s state) int64 { return bit(s == empty || s == stale) }
 	v.registry.Stats.Hydrating += count(s) - count(v.state)
 	v.state = s
+	v.registry.views.mark(v.id, s == current)
 }
 
 func bit(set bool) int64 {
@@ -155,18 +209,18 @@ func (v *View) setSize(size int) {
 	}
 	charge(-v.size)
 	if v.size, v.holder = size, nil; v.state != ended {
-		v.holder = v.subscribers[0].Account()
+		v.holder = v.subscribers[0].Payer(sched.Opening).Account
 	}
 	charge(size)
 }
 
 // account returns who pays for the view's next task: the subscriber that paid last, until that is in debt.
-func (v *View) account() *sched.Account {
+func (v *View) account(class sched.Class) *sched.Client {
 	const mostAsked = 64
 	now, count := v.registry.queue.Now, len(v.subscribers)
-	var best *sched.Account
+	var best *sched.Client
 	for range min(count, mostAsked) {
-		a := v.subscribers[int(v.payer)%count].Account()
+		a := v.subscribers[int(v.payer)%count].Payer(class)
 		if a.Debt(now) == 0 {
 			return a
 		}
@@ -208,12 +262,12 @@ func (v *View) scheduleAs(class sched.Class) {
 	switch {
 	case v.task.Begun():
 	case v.state == empty || v.state == stale:
-		q.Add(&v.task, v.account(), v.class, q.Now)
+		q.Add(&v.task, v.account(v.class), v.class, q.Now)
 	case v.state == behind && !v.task.Busy():
-		if first := v.hits[0]; len(v.hits) >= bulkHits && v.hits[bulkHits-1].tick == first.tick || first.change == allChanges && !v.polled {
+		if v.hasBulkWork() {
 			class = sched.Bulk
 		}
-		q.Add(&v.task, v.account(), class, v.hits[0].tick.arrived)
+		q.Add(&v.task, v.account(class), class, v.hits[0].tick.arrived)
 	}
 }
 
@@ -255,17 +309,19 @@ func (v *View) end(reason error) {
 	}
 	v.setState(ended)
 	r.Stats.Rows -= int64(v.newest.Rows.Len())
-	v.err, v.since, v.through, v.hits, v.older, v.newest = reason, math.MaxInt64, 0, nil, nil, result{}
-	v.Progress = r.progress.giveBack(v.Progress)
+	if len(v.subscribers) > 0 {
+		v.extend().err = reason
+	}
+	v.since, v.through, v.hits, v.older, v.newest = math.MaxInt64, 0, nil, nil, result{}
 	v.unroute()
 	v.pin(nil)
 	v.setSize(0)
 	if r.queue.Cancel(&v.task); !v.task.Begun() {
-		v.running = ivm.View{}
+		v.body = body{}
 	}
-	delete(r.views, v.key)
-	r.all = removeAt(r.all, v.place, func(moved *View) { moved.place = v.place })
-	if base := v.key.base; base != nil {
+	r.views.removeKey(v)
+	if v.key.base != nil {
+		base := v.key.base.extras
 		base.dependents = removeAt(base.dependents, v.basePlace, func(moved *View) { moved.basePlace = v.basePlace })
 	}
 	r.releasePlan(v.plan)
@@ -273,7 +329,7 @@ func (v *View) end(reason error) {
 	for _, s := range v.subscribers {
 		s.StateChanged()
 	}
-	wake(&v.waiters)
+	v.wakeWaiters()
 }
 
 // removeAt fills a place with the last of the views.
@@ -285,12 +341,12 @@ func removeAt(views []*View, place int32, moved func(*View)) []*View {
 	return views[:last]
 }
 
-// publish adds the result of a step at a tick, and tells whoever depends on it.
-func (v *View) publish(at *tick, out *ivm.Output) {
+// publish adds the result of a step at a tick, and tells whoever depends on it. The class is that of the step's task.
+func (v *View) publish(at *tick, out *ivm.Output, class sched.Class) {
 	r, first := v.registry, v.state == empty
 	factChanged, exportsChanged := out.Fact != v.newest.Fact, !slices.Equal(out.Exports, v.newest.Exports)
 	r.Stats.Rows += int64(out.Rows.Len() - v.newest.Rows.Len())
-	mentions := v.newest.Mentions
+	replaced, mentions, exports := !first && out.Rows != v.newest.Rows, v.newest.Mentions, v.newest.Exports
 	switch next := (result{at.number, out.Result}); {
 	case v.state != behind || factChanged:
 		v.since, v.newest, v.older = at.number, next, nil
@@ -304,21 +360,38 @@ func (v *View) publish(at *tick, out *ivm.Output) {
 		r.aging = append(r.aging, agingResult{v, at.number, r.queue.Now})
 	}
 
-	v.changed = at.number
+	news := NoNews
 	if v.revision += uint32(bit(factChanged)); first || factChanged {
 		for _, s := range v.subscribers {
 			s.StateChanged()
 		}
+	} else if out.RowsChanged && class == sched.Bulk {
+		news = BulkNews
 	} else if out.RowsChanged {
-		for _, s := range v.subscribers {
-			if s.watches == 0 {
-				s.RowsChanged()
-			}
-		}
+		news = OwnNews
+	}
+	if replaced || news != NoNews {
+		v.tellRowsChanged(news)
 	}
 	v.tellMentioned(mentions, out.Mentions)
 	if exportsChanged && out.ExportsChanged {
-		v.feedDependents(at)
+		v.feedDependents(at, exports, class)
+	}
+}
+
+// tellRowsChanged fetches each subscriber, and then its account, while it tells earlier ones. They are far apart in memory.
+func (v *View) tellRowsChanged(news News) {
+	const ahead, subscriberLines = 3, 6
+	for i, all := -2*ahead, v.subscribers; i < len(all); i++ {
+		if next := i + 2*ahead; next < len(all) {
+			mapped.PrefetchBehind(all[next].Subscriber, subscriberLines)
+		}
+		if next := i + ahead; 0 <= next && next < len(all) {
+			all[next].Payer(sched.Upkeep).Prefetch()
+		}
+		if i >= 0 && all[i].watches == 0 {
+			all[i].RowsChanged(v.id, news)
+		}
 	}
 }
 
@@ -345,5 +418,5 @@ const (
 
 func (v *View) changesTooOften(out *ivm.Output) bool {
 	return v.plan.Form.Kind == query.ValueSet && v.state != empty && out.Fact != v.newest.Fact &&
-		!v.facts.Take(v.registry.queue.Now, factEvery, factBurst*factEvery)
+		!v.extend().facts.Take(v.registry.queue.Now, factEvery, factBurst*factEvery)
 }

@@ -13,6 +13,8 @@
 package resume
 
 import (
+	"encoding/binary"
+
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -63,35 +65,48 @@ func (h *byKeys) Finish(p *protocol.Patch) int {
 }
 
 // ByContent describes a replica by the fingerprints of its rows, and reports whether those are well formed.
-func ByContent(content protocol.Content) (Held, bool) {
+func ByContent(content protocol.Content) (*Content, bool) {
 	index, ok := content.Index()
 	if !ok {
 		return nil, false
 	}
-	return &byContent{index: index, kept: protocol.NewBitmap(index.Len())}, true
+	return &Content{index: index, kept: protocol.NewBitmap(index.Len())}, true
 }
 
-type byContent struct {
+// Content is the Held that ByContent returns.
+type Content struct {
 	index  protocol.ContentIndex
 	kept   protocol.Bitmap // by place in index
+	sum    uint64          // the exclusive or of the fingerprints of the rows that are kept
 	needed int
 }
 
-// Forget does nothing, because a row that has the needed bytes is good under any schema.
-func (h *byContent) Forget(func(table uint32) bool) {}
+// NeedsVerifying reports whether the client must agree to Verify's message before it may be sent the patch.
+func (h *Content) NeedsVerifying() bool { return h.index.Brief() }
 
-func (h *byContent) Has(t *row.Table, r row.Row, _ uint64) bool {
+// Verify returns, after Finish, the message by which the client can tell whether any row was mistaken for another.
+func (h *Content) Verify() *protocol.Verify {
+	return &protocol.Verify{Kept: h.kept, Sum: binary.BigEndian.AppendUint64(nil, h.sum)}
+}
+
+// Forget does nothing, because a row that has the needed bytes is good under any schema.
+func (h *Content) Forget(func(table uint32) bool) {}
+
+// Has implements Held.
+func (h *Content) Has(t *row.Table, r row.Row, _ uint64) bool {
 	h.needed++
-	place, found := h.index.Find(protocol.Fingerprint(t.Name, r))
+	fingerprint := protocol.Fingerprint(t.Name, r)
+	place, found := h.index.Find(fingerprint)
 	if !found || h.kept.Has(place) {
 		return false
 	}
 	h.kept.Set(place)
+	h.sum ^= fingerprint
 	return true
 }
 
 // Finish counts every key as moved, since the node knows of no record that has any of them.
-func (h *byContent) Finish(p *protocol.Patch) int {
-	p.ByContent, p.Kept = true, h.kept
+func (h *Content) Finish(p *protocol.Patch) int {
+	p.ByContent, p.Kept, p.Brief = true, h.kept, h.index.Brief()
 	return h.needed
 }

@@ -1,7 +1,7 @@
 // Package rollover keeps the schemas that a node's clients are still on after migrations.
 //
 // A migration replaces some tables and leaves the others as they are. A client whose queries name nothing that was
-// removed goes on under its old schema, whose tables are read through an adapter (store.Former), while the views that it
+// removed goes on under its old schema, whose tables are read through an adapter (store.SchemaAdapter), while the views that it
 // will need under the new one are prepared. So a migration holds up only those clients whose queries or rules it changes.
 //
 // One goroutine at a time may use it. A Version's Compiler and a ClientSchema never change, and any goroutine may use them.
@@ -64,14 +64,14 @@ type Versions struct {
 	Latest *Version
 
 	all        []*Version
-	former     *store.Former
+	adapter    *store.SchemaAdapter
 	compile    func(*row.Schema) *query.Compiler
 	unfinished *row.Schema // of a migration whose transaction has not ended yet
 }
 
 // New starts at a schema. It calls compile once for that, and once for each later one. The result is to be closed.
 func New(first *row.Schema, compile func(*row.Schema) *query.Compiler) *Versions {
-	vs := &Versions{former: store.NewFormer(first), compile: compile}
+	vs := &Versions{adapter: store.NewSchemaAdapter(first), compile: compile}
 	vs.adopt(first, 0)
 	return vs
 }
@@ -82,20 +82,20 @@ func (vs *Versions) adopt(schema *row.Schema, tick int64) {
 }
 
 // Close releases the snapshots that old tables are read from.
-func (vs *Versions) Close() { vs.former.Close() }
+func (vs *Versions) Close() { vs.adapter.Close() }
 
 // Translate takes over the tick with this number, and returns it with its changes repeated for the old tables. Before is
 // the snapshot that it returned for the tick before. It reports whether any Version has changed, or a new one has come.
 func (vs *Versions) Translate(
 	now time.Duration, t store.Tick, number int64, before store.Snapshot,
 ) (_ store.Tick, changed bool, err error) {
-	t, changed, err = vs.former.Translate(t, before)
+	t, changed, err = vs.adapter.Translate(t, before)
 	if t.Schema != nil {
 		vs.unfinished = t.Schema
 	}
 	for _, v := range vs.all {
 		if changed && (t.Schema != nil || v.Outdated()) {
-			left := vs.former.Left(v.Client.Whole)
+			left := vs.adapter.Left(v.Client.Whole)
 			v.Client, v.Since, v.sieve = newClientSchema(v.Client.Whole, left), number, v.Compiler.Sieve(left)
 		}
 	}
@@ -146,7 +146,7 @@ func (vs *Versions) Behind() (clients int) {
 
 func (vs *Versions) dropUnused() {
 	vs.all = slices.DeleteFunc(vs.all, func(v *Version) bool { return v.clients == 0 && v != vs.Latest })
-	vs.former.Keep(func(t *row.Table) bool {
+	vs.adapter.Keep(func(t *row.Table) bool {
 		return slices.ContainsFunc(vs.all, func(v *Version) bool { return v.Client.Whole.Has(t) })
 	})
 }

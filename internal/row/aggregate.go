@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"math/big"
 	"math/bits"
+	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -36,7 +38,7 @@ func (s *Schema) SentTable(id uint32) *Table {
 	if id == AggregateTable {
 		return Aggregates
 	}
-	return s.Tables[id]
+	return s.Tables[id].Sent()
 }
 
 // Sum adds up integers or numerics exactly, and can take them away again. The zero Sum is 0. It must not be copied.
@@ -44,11 +46,17 @@ type Sum struct {
 	// Integers are added in 128 bits, which no table can overflow.
 	high int64
 	low  uint64
-	// The finite numerics add up to digits / 10^scale.
-	digits big.Int
-	scale  int
+	// The finite numerics are added up apart for each number of decimals, so that one value with 16,383 of them does not
+	// make all others that long. The parts are in the order of their scales, and none is 0.
+	parts []scaled
 	// The others are counted.
 	nans, infinities, minusInfinities int
+}
+
+// scaled is the number digits / 10^scale.
+type scaled struct {
+	digits *big.Int
+	scale  int
 }
 
 // Add adds a cell of the kind Int or Numeric that is not NULL, or takes it away if sign is -1.
@@ -72,14 +80,16 @@ func (s *Sum) Add(kind Kind, c Cell, sign int) {
 		whole, fraction, _ := bytes.Cut(c, []byte("."))
 		var term big.Int
 		term.SetString(string(whole)+string(fraction), 10)
-		if len(fraction) > s.scale {
-			shiftDigits(&s.digits, len(fraction)-s.scale)
-			s.scale = len(fraction)
-		}
-		if shiftDigits(&term, s.scale-len(fraction)); sign < 0 {
+		if sign < 0 {
 			term.Neg(&term)
 		}
-		s.digits.Add(&s.digits, &term)
+		i, found := slices.BinarySearchFunc(s.parts, len(fraction), func(p scaled, scale int) int { return p.scale - scale })
+		if !found {
+			s.parts = slices.Insert(s.parts, i, scaled{new(big.Int), len(fraction)})
+		}
+		if digits := s.parts[i].digits; digits.Add(digits, &term).Sign() == 0 {
+			s.parts = slices.Delete(s.parts, i, i+1)
+		}
 	}
 }
 
@@ -90,8 +100,13 @@ func shiftDigits(n *big.Int, places int) {
 	}
 }
 
-// Digits is about how long the sum of the numerics is, and so what adding to it costs.
-func (s *Sum) Digits() int { return s.scale + s.digits.BitLen()/3 }
+// Digits is about how long the sum of the numerics is, and so what Numeric costs.
+func (s *Sum) Digits() (digits int) {
+	for _, p := range s.parts {
+		digits += p.scale + p.digits.BitLen()/3
+	}
+	return digits
+}
 
 // Numeric returns the sum as a numeric's cell. It has no trailing zeros after its point, so it does not depend on values
 // that have been taken away.
@@ -106,14 +121,54 @@ func (s *Sum) Numeric() Cell {
 	}
 	total := big.NewInt(s.high)
 	total.Lsh(total, 64).Add(total, new(big.Int).SetUint64(s.low))
-	shiftDigits(total, s.scale)
-	total.Add(total, &s.digits)
+	scale := 0
+	for _, p := range s.parts {
+		shiftDigits(total, p.scale-scale)
+		total, scale = total.Add(total, p.digits), p.scale
+	}
 	digits, negative := strings.CutPrefix(total.String(), "-")
-	digits = strings.Repeat("0", max(s.scale+1-len(digits), 0)) + digits
-	point := len(digits) - s.scale
+	digits = strings.Repeat("0", max(scale+1-len(digits), 0)) + digits
+	point := len(digits) - scale
 	text := strings.TrimSuffix(digits[:point]+"."+strings.TrimRight(digits[point:], "0"), ".")
 	if negative {
 		text = "-" + text
 	}
 	return Cell(text)
+}
+
+// Average divides the sum by a positive count, and rounds as Postgres divides numerics: to at least 16 significant digits,
+// and to no fewer decimals than the sum has. The result has no trailing zeros.
+func (s *Sum) Average(count int64) Cell {
+	sum := s.Numeric()
+	quotient, finite := new(big.Rat).SetString(string(sum))
+	if !finite {
+		return sum
+	}
+	whole, fraction, _ := strings.Cut(strings.TrimPrefix(string(sum), "-"), ".")
+	weight, first := leadingGroup(whole, fraction)
+	countWeight, countFirst := leadingGroup(strconv.FormatInt(count, 10), "")
+	if weight -= countWeight; first <= countFirst {
+		weight--
+	}
+	const mostDecimals = 1000
+	text := quotient.Quo(quotient, big.NewRat(count, 1)).FloatString(min(max(16-4*weight, len(fraction)), mostDecimals))
+	if strings.Contains(text, ".") {
+		text = strings.TrimSuffix(strings.TrimRight(text, "0"), ".")
+	}
+	if text == "-0" {
+		return Cell("0")
+	}
+	return Cell(text)
+}
+
+// leadingGroup returns the place and the value of a number's first digit in base 10,000, in which Postgres keeps numerics.
+func leadingGroup(whole, fraction string) (weight int, group string) {
+	padding := -len(whole) & 3
+	digits := "000"[:padding] + whole + fraction + "000"
+	for weight = (padding+len(whole))/4 - 1; len(digits) >= 4; weight, digits = weight-1, digits[4:] {
+		if digits[:4] != "0000" {
+			return weight, digits[:4]
+		}
+	}
+	return 0, "0000"
 }

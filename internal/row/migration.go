@@ -50,8 +50,8 @@ func (s *Schema) Clone() *Schema {
 	return clone
 }
 
-// Filled returns the schema as it will be once every hidden table is served, but for the tables' ids.
-func (s *Schema) Filled() *Schema {
+// Backfilled returns the schema as it will be once every hidden table is served, but for the tables' ids.
+func (s *Schema) Backfilled() *Schema {
 	filled := s.Clone()
 	for _, t := range filled.Tables {
 		if t.Hidden && t.Name != "" {
@@ -90,7 +90,7 @@ func (x *Index) Same(y *Index) bool {
 		return p.ID == q.ID && slices.Equal(p.Type.Labels[:shared], q.Type.Labels[:shared])
 	}
 	return slices.EqualFunc(x.Order, y.Order, func(a, b Sort) bool {
-		return a.Desc == b.Desc && a.NullsLow == b.NullsLow && sameColumn(a.Column, b.Column)
+		return a.Desc == b.Desc && a.NullsLow == b.NullsLow && a.Path == b.Path && sameColumn(a.Column, b.Column)
 	}) && slices.EqualFunc(x.Only, y.Only, func(a, b Restriction) bool {
 		return sameColumn(a.Column, b.Column) && reflect.DeepEqual(a.Ranges, b.Ranges)
 	})

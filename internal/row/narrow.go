@@ -20,18 +20,19 @@ func (s *Schema) With(tables []*Table, rules json.RawMessage) *Schema {
 	return with
 }
 
-// ReadRule is texts that change with a table's read rule, its being public, and its secrets.
+// ReadRule is texts that change with a table's read rule, its being public, its families, and its secrets.
 type ReadRule struct{ Read, Secret string }
 
 // ReadRules returns each table's.
 func (s *Schema) ReadRules() map[string]ReadRule {
-	var tables map[string]struct{ Read, Secret, Public json.RawMessage }
+	var tables map[string]struct{ Read, Secret, Public, Families json.RawMessage }
 	_ = json.Unmarshal(s.Rules, &tables) // there may be none
 	texts := map[string]ReadRule{}
 	for name, rules := range tables {
 		read, _ := json.Marshal(rules.Read) // they came out of JSON
 		secret, _ := json.Marshal(rules.Secret)
-		texts[name] = ReadRule{string(read) + string(rules.Public), string(secret)}
+		families, _ := json.Marshal(rules.Families)
+		texts[name] = ReadRule{string(read) + string(rules.Public) + string(families), string(secret)}
 	}
 	return texts
 }

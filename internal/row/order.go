@@ -62,7 +62,7 @@ func (t *Table) Compare(order []Sort, a, b Row) int {
 	return 0
 }
 
-// Compare orders two cells of the Sort's column.
+// Compare orders two cells of the Sort's column. The Sort must have no Path.
 func (s Sort) Compare(t *Table, a, b Cell) int {
 	if s.Desc != (s.NullsLow && (a == nil || b == nil)) {
 		a, b = b, a
@@ -73,6 +73,8 @@ func (s Sort) Compare(t *Table, a, b Cell) int {
 // AppendKey adds bytes to dst that sort as Compare does, with all that Type.AppendSortKey promises.
 func (s Sort) AppendKey(dst []byte, t *Table, c Cell) []byte {
 	switch {
+	case s.Path != "":
+		return appendPartKey(dst, s.Path.scalarOf(c))
 	case c != nil || !s.NullsLow:
 		return t.Type(s.Column).AppendSortKey(dst, c, s.Desc)
 	case s.Desc:

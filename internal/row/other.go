@@ -34,18 +34,36 @@ func spelledLike(pattern, example string) spelling {
 	return spelling{regexp.MustCompile(`^(?:` + pattern + `)$`).MatchString, example}
 }
 
+const printedInteger = `0|-?[1-9]\d*`
+
+// rangeOf is for a range of discrete values, which Postgres prints with its lower bound and without its upper one: "[1,5]"
+// as "[1,6)", and "[1,1)" as "empty".
+func rangeOf(bound, example string) spelling {
+	syntax := regexp.MustCompile(`^(?:\(|\[(` + bound + `)),(` + bound + `)?\)$`)
+	return spelling{func(text string) bool {
+		bounds := syntax.FindStringSubmatch(text)
+		return text == "empty" || bounds != nil && (bounds[1] == "" || bounds[1] != bounds[2])
+	}, example}
+}
+
 var spellings = map[string]spelling{
-	"inet":     {func(text string) bool { return isPrintedAddress(text, false) }, "10.0.0.1 or 2001:db8::1/64"},
-	"cidr":     {func(text string) bool { return isPrintedAddress(text, true) }, "10.0.0.0/8"},
-	"macaddr":  spelledLike(`[0-9a-f]{2}(:[0-9a-f]{2}){5}`, "08:00:2b:01:02:03"),
-	"macaddr8": spelledLike(`[0-9a-f]{2}(:[0-9a-f]{2}){7}`, "08:00:2b:01:02:03:04:05"),
-	"bit":      spelledLike(`[01]*`, "0110"),
-	"varbit":   spelledLike(`[01]*`, "0110"),
-	"oid":      spelledLike(`0|[1-9]\d*`, "1259"),
-	"xid8":     spelledLike(`0|[1-9]\d*`, "1259"),
-	"pg_lsn":   spelledLike(`(0|[1-9A-F][0-9A-F]*)/(0|[1-9A-F][0-9A-F]*)`, "16/B374D848"),
-	"ltree":    spelledLike(`|[^\s.]+(\.[^\s.]+)*`, "top.science"),
-	"interval": {func(text string) bool { return intervalMicros(Cell(text)) != nil }, "1 year 2 mons 3 days 04:05:06"},
+	"inet":      {func(text string) bool { return isPrintedAddress(text, false) }, "10.0.0.1 or 2001:db8::1/64"},
+	"cidr":      {func(text string) bool { return isPrintedAddress(text, true) }, "10.0.0.0/8"},
+	"macaddr":   spelledLike(`[0-9a-f]{2}(:[0-9a-f]{2}){5}`, "08:00:2b:01:02:03"),
+	"macaddr8":  spelledLike(`[0-9a-f]{2}(:[0-9a-f]{2}){7}`, "08:00:2b:01:02:03:04:05"),
+	"bit":       spelledLike(`[01]*`, "0110"),
+	"varbit":    spelledLike(`[01]*`, "0110"),
+	"oid":       spelledLike(`0|[1-9]\d*`, "1259"),
+	"xid8":      spelledLike(`0|[1-9]\d*`, "1259"),
+	"pg_lsn":    spelledLike(`(0|[1-9A-F][0-9A-F]*)/(0|[1-9A-F][0-9A-F]*)`, "16/B374D848"),
+	"ltree":     spelledLike(`|[^\s.]+(\.[^\s.]+)*`, "top.science"),
+	"timetz":    spelledLike(`\d\d:[0-5]\d:[0-5]\d(\.\d{0,5}[1-9])?(\+00|[+-](0[1-9]|1[0-5])|[+-]\d\d:(0[1-9]|[1-5]\d))`, "13:45:00.5+02"),
+	"char":      spelledLike(`|[\x01-\x7f]|\\[23][0-7][0-7]`, "r"),
+	"money":     {isPrintedMoney, "$1,234.50"},
+	"int4range": rangeOf(printedInteger, "[1,6)"),
+	"int8range": rangeOf(printedInteger, "[1,6)"),
+	"daterange": rangeOf(`\d{4}-\d\d-\d\d|-?infinity`, "[2026-01-01,2026-02-01)"),
+	"interval":  {func(text string) bool { return intervalMicros(Cell(text)) != nil }, "1 year 2 mons 3 days 04:05:06"},
 }
 
 // ComparisonsOf returns how far the values of a base type that has no kind of its own can be compared.
@@ -67,6 +85,11 @@ func (t *Type) CheckSpelling(c Cell) error {
 	}
 	return nil
 }
+
+var moneySyntax = regexp.MustCompile(`^-?\$(0|[1-9]\d{0,2}(,\d{3})*)\.\d\d$`)
+
+// isPrintedMoney reports whether text is an amount as Postgres prints it if lc_monetary is C or en_US.
+func isPrintedMoney(text string) bool { return moneySyntax.MatchString(text) && text != "-$0.00" }
 
 // isPrintedAddress reports whether text is an inet, or a cidr, as Postgres prints it.
 func isPrintedAddress(text string, cidr bool) bool {

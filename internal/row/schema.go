@@ -63,6 +63,8 @@ type Type struct {
 	Fold Fold `json:"fold,omitempty"`
 	// Width is the n of char(n). Its cells lack the padding, which only a pattern can see.
 	Width int `json:"width,omitempty"`
+	// ElemWidth is the n of an array of char(n). It only says how large Postgres makes a value that is written.
+	ElemWidth int `json:"elem_width,omitempty"`
 	// Collation is set for text whose equality Levada cannot reproduce, and names the collation that defines it. Such a
 	// column is synced, and can be a key and be ordered by, but it cannot be tested or joined.
 	Collation string `json:"collation,omitempty"`
@@ -81,6 +83,11 @@ type Column struct {
 	Name     string `json:"name"` // empty if the column is gone, and only its cells are left
 	Type     Type   `json:"type"`
 	Nullable bool   `json:"nullable"`
+
+	// Family is the number of its column family (family.go), or 0 for the base family. Guarded says that this family has a
+	// read rule of its own.
+	Family  uint8 `json:"family,omitempty"`
+	Guarded bool  `json:"guarded,omitempty"`
 
 	// Generated says that Postgres computes it from the columns that Sources names, which need not be synced.
 	Generated bool     `json:"generated,omitempty"`
@@ -101,6 +108,9 @@ type Sort struct {
 	Desc   bool `json:"desc,omitempty"`
 	// NullsLow makes NULL the smallest value. Otherwise it is the largest, as it is by default in Postgres.
 	NullsLow bool `json:"nulls_low,omitempty"`
+	// Path, if set, orders by a part of a jsonb column, roughly and only upwards (see appendPartKey). It serves range tests of
+	// that part, in a node's own indexes and routes. No query has such an order.
+	Path Path `json:"-"`
 }
 
 // Index is an order in which the copy keeps the rows of a table.
@@ -127,14 +137,16 @@ type Table struct {
 	Indexes []*Index `json:"indexes,omitempty"` // the first is the primary key's
 
 	Revision uint32 `json:"revision,omitempty"` // the number of the schema that last changed what clients know of it
-	Birth    uint32 `json:"birth,omitempty"`    // names its stored rows, which last until it is filled anew
-	// Hidden is set while it is being filled, and then another table of its name may be the one that is served.
+	Birth    uint32 `json:"birth,omitempty"`    // names its stored rows, which last until it is backfilled anew
+	// Hidden is set while it is being backfilled, and then another table of its name may be the one that is served.
 	Hidden bool               `json:"hidden,omitempty"`
 	Lacks  map[string]Absence `json:"lacks,omitempty"` // columns, by name
 	// Generation tells it from the other tables that have had its id on this node.
 	Generation int `json:"-"`
 
-	casts *sync.Map // by source
+	casts             *sync.Map // by source
+	families, guarded Families
+	pieces            *Table // as clients are told of it, if it has families
 }
 
 // The ledger is table 0 of every schema that a node has. Clients never see it as a table.
@@ -187,6 +199,7 @@ func (t *Table) Complete() {
 			t.Columns[i].ID = uint32(i + 1)
 		}
 	}
+	t.completeFamilies()
 	given := append([]*Index{{}}, t.Indexes...)
 	t.Indexes, t.casts = nil, new(sync.Map)
 	for _, index := range given {
@@ -268,7 +281,12 @@ func (s *Schema) Public() (text json.RawMessage, id string) {
 func (t *Table) Public() *Table {
 	public := &Table{ID: t.ID, Name: t.Name, Key: t.Key, Revision: t.Revision}
 	for _, c := range t.Columns {
-		public.Columns = append(public.Columns, Column{Name: c.Name, Type: c.Type, Nullable: c.Nullable})
+		public.Columns = append(public.Columns, Column{
+			Name: c.Name, Type: c.Type, Nullable: c.Nullable, Family: c.Family, Guarded: c.Guarded,
+		})
+	}
+	if t.families != 0 {
+		public.addFamilyColumn()
 	}
 	return public
 }
@@ -288,7 +306,7 @@ func (t *Table) Type(column int) *Type { return &t.Columns[column].Type }
 func (t *Table) TotalOrder(order []Sort) []Sort {
 	total := make([]Sort, 0, len(order)+len(t.Key))
 	add := func(s Sort) {
-		if !slices.ContainsFunc(total, func(had Sort) bool { return had.Column == s.Column }) {
+		if !slices.ContainsFunc(total, func(had Sort) bool { return had.Column == s.Column && had.Path == s.Path }) {
 			total = append(total, s)
 		}
 	}

@@ -25,8 +25,8 @@ const (
 	Update
 	Delete
 	Truncate
-	Fill    // puts Row in a hidden table, whether or not that has its key
-	Migrate // Row is the text of the schema that holds from here on
+	Backfill // puts Row in a hidden table, whether or not that has its key
+	Migrate  // Row is the text of the schema that holds from here on
 )
 
 // Op is one change as Postgres reports it: without the old row, and perhaps without large values that stayed the same.

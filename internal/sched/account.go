@@ -1,15 +1,26 @@
 package sched
 
-import "time"
+import (
+	"time"
+
+	"github.com/levada-sync/levada/internal/mapped"
+)
 
 // Account is what one user takes from a node. The zero Account is ready for use.
 type Account struct {
 	// paidUntil is when the user's own share of the processor will have paid for all the work done for it so far.
 	// None of its tasks is due before then. A task that is not yet due still runs if no other is due sooner.
 	paidUntil time.Duration
-	fresh     heap[*Task] // tasks that have not begun, by their due times
-	paused    []*Task     // tasks that are part way through, the oldest first
-	place     int32       // in the queue's heap, plus one; 0 while it has no task waiting
+	// reserve is what the user may yet have done, beyond its share, ahead of the users who have spent their own reserves.
+	reserve Bucket
+	// busyWork is the work done for the user since it last had no task. Once that is more than its credit covers, the user
+	// is backlogged, and billedUntil is the time up to which its waiting has been added back to its debt.
+	busyWork, billedUntil time.Duration
+
+	clients       smallHeap[*Client] // that have a task waiting, by when their next is due
+	tasks, paused int32              // of all its clients: those that wait, and those of them that are part way through
+	place         int32              // in the queue's heap, plus one; 0 while it has no task waiting
+	counted       bool               // in Queue.backlogged
 
 	// Memory is the bytes that the node holds for this user. What several users share is counted for only one of them.
 	Memory int
@@ -25,28 +36,72 @@ func (a *Account) Debt(now time.Duration) time.Duration { return max(a.paidUntil
 func (a *Account) Heavy(now time.Duration) bool { return a.Debt(now) > deepDebt }
 
 // AsNew reports whether the user has all its credit again, so that nothing is lost by forgetting the account.
-func (a *Account) AsNew(now time.Duration) bool { return a.paidUntil <= now-credit }
+func (a *Account) AsNew(now time.Duration) bool {
+	return a.paidUntil <= now-credit && a.reserve.fullAt <= now
+}
 
 // Tasks returns how many of the account's tasks are waiting for a core.
-func (a *Account) Tasks() int { return len(a.fresh) + len(a.paused) }
+func (a *Account) Tasks() int { return int(a.tasks) }
 
 // covers reports whether the user could have so much more work done without going into debt.
 func (a *Account) covers(now, cost time.Duration) bool {
 	return max(a.paidUntil, now-credit)+cost*usersPerCore <= now
 }
 
-func (a *Account) charge(now, cost time.Duration) {
-	a.paidUntil = min(max(a.paidUntil, now-credit)+cost*usersPerCore, now+mostDebt)
+func (a *Account) backlogged() bool { return a.busyWork*usersPerCore > credit }
+
+// Client is the tasks of one of a user's clients. The account decides when the user has its turn, and the user's clients
+// share those turns by the same rule. So a tab that asks for much delays that user's other devices only a little.
+type Client struct {
+	*Account
+
+	paidUntil time.Duration    // like the account's, for this client's work alone
+	fresh     smallHeap[*Task] // tasks that have not begun, by their due times
+	paused    []*Task          // tasks that are part way through, the oldest first
+	place     int32            // in its account's heap, plus one; 0 while it has no task waiting
 }
 
-// next returns the task that the account would run now. New tasks go first, so that a user's quick query does not wait
-// for that user's slow one.
-func (a *Account) next() *Task {
+// Prefetch starts to fetch the memory of the client's account, for a task that is about to be added.
+func (c *Client) Prefetch() { mapped.Prefetch(c.Account, 2) }
+
+// owesLess reports whether a task would be due sooner for this client than for another.
+func (c *Client) owesLess(now time.Duration, other *Client) bool {
+	if c.Account != other.Account {
+		return c.Debt(now) < other.Debt(now)
+	}
+	return max(c.paidUntil, now) < other.paidUntil
+}
+
+// charge bills the client and its user. Contended says that other users are waiting for a core, and backlogged is how many
+// users are backlogged.
+func (c *Client) charge(now, cost time.Duration, contended bool, backlogged int) {
+	a, share, most := c.Account, cost*usersPerCore, now+mostDebt
+	if a.Heavy(now) {
+		var spent time.Duration
+		if contended {
+			spent = share * time.Duration(1+a.tasks)
+		}
+		if !a.reserve.Take(now, spent, reserve) {
+			most += spentDelay
+		}
+	}
+	if a.backlogged() && a.paidUntil < most-spentDelay/2 {
+		waited := min(now-a.billedUntil, cost*backloggedPerCore*time.Duration(backlogged))
+		share, a.billedUntil = share+waited, a.billedUntil+waited
+	} else {
+		a.billedUntil = now
+	}
+	a.paidUntil = min(max(a.paidUntil, now-credit)+share, most)
+	c.paidUntil = min(max(c.paidUntil, now-credit)+share, most)
+}
+
+// next returns the task that the client would run now. New tasks go first, so that a quick query does not wait for a slow one.
+func (c *Client) next() *Task {
 	switch {
-	case len(a.fresh) > 0 && len(a.paused) < mostPaused:
-		return a.fresh[0].value
-	case len(a.paused) > 0:
-		return a.paused[0]
+	case len(c.fresh.heap) > 0 && (len(c.paused) == 0 || c.Account.paused < mostPaused):
+		return c.fresh.heap[0].value
+	case len(c.paused) > 0:
+		return c.paused[0]
 	}
 	return nil
 }
@@ -59,3 +114,9 @@ func (b *Bucket) Take(now, tokens, size time.Duration) bool {
 	b.fullAt = min(max(b.fullAt, now)+tokens, now+2*size)
 	return b.fullAt-now <= size
 }
+
+// Owed returns how long the bucket will take to be full again.
+func (b *Bucket) Owed(now time.Duration) time.Duration { return max(b.fullAt-now, 0) }
+
+// Borrow takes tokens that need so long to come back, whether or not the bucket has them.
+func (b *Bucket) Borrow(now, tokens time.Duration) { b.fullAt = max(b.fullAt, now) + tokens }

@@ -52,6 +52,25 @@ func (h heap[T]) settle(i int, m member[T]) {
 	h[i], *m.place = m, int32(i+1)
 }
 
+// smallHeap is a heap that seldom has more than one member. It keeps that one in its own memory, which saves a cache miss.
+type smallHeap[T any] struct {
+	heap  heap[T]
+	first [1]member[T]
+}
+
+func (h *smallHeap[T]) set(place *int32, key time.Duration, value T) {
+	if len(h.heap) == 0 {
+		h.heap = h.first[:0]
+	}
+	h.heap.set(place, key, value)
+}
+
+func (h *smallHeap[T]) remove(place *int32) {
+	if h.heap.remove(place); len(h.heap) == 0 && cap(h.heap) > 1 {
+		*h = smallHeap[T]{}
+	}
+}
+
 // Alarms is a set of values that each fall due at some time. The zero value is empty.
 type Alarms[T any] struct{ heap heap[T] }
 

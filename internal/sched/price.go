@@ -18,6 +18,13 @@ const (
 	FramePrice    = 10 * time.Microsecond
 	PatchRowPrice = 50 * time.Nanosecond
 	KiBPrice      = 2 * time.Microsecond
+
+	// What a client sends is read before there is a task, so the gateway charges these itself: ReceivePrice for each frame,
+	// DecodePrice for each byte, OpenPrice for each query in it, and TokenPrice for checking a token.
+	ReceivePrice = 20 * time.Microsecond
+	DecodePrice  = 25 * time.Nanosecond
+	OpenPrice    = 5 * time.Microsecond
+	TokenPrice   = 200 * time.Microsecond
 )
 
 // The rules of the queue.
@@ -29,17 +36,32 @@ const (
 	// any that is due sooner. The share must be small: if the shares of a few hundred attackers add up to all the idle
 	// cores, they never get into debt.
 	usersPerCore = 400
+	// However small the share, enough users add up to all the time that a busy node has left. They would then stay out of
+	// debt, since each gets less than its share. So all backlogged users together have only one part in backloggedPerCore of
+	// a core: beyond that, the time that they spend waiting pays off none of their debt. This does not apply near mostDebt,
+	// where it would only send a user to the back of the line after each small task.
+	backloggedPerCore = 10
 	// credit is how much of its share a user can save up: 800 ms buys 2 ms of work at full priority.
 	credit = 800 * time.Millisecond
 	// mostDebt is how far ahead of its share a user is counted as being, however much idle time it has used.
-	// It is the same for 30 ms of work as for an hour's, so that an honest user with costly views takes turns with
-	// attackers, and does not come after them.
-	mostDebt = 12 * time.Second
+	// It is the same for 30 ms of work as for an hour's, so users who are that far ahead take turns.
+	mostDebt = 11 * time.Second
+	// Cost alone cannot tell an honest user's large report from an attack. But the report is a few tasks and soon over,
+	// whereas attackers keep asking, or ask for much at once. So a user who is deep in debt draws on a reserve, which buys
+	// 500 ms of work and refills at the user's share. Work draws on it only while others wait, and then once more for each
+	// further task that the user has waiting. A user who has spent it is due spentDelay later.
+	reserve    = 200 * time.Second
+	spentDelay = time.Second
 	// deepDebt is the debt from which a user is no longer taken for an ordinary one that has just loaded.
 	deepDebt = 8 * time.Second
 
 	// mostPaused bounds the tasks of one account that are part way through, since each holds memory and a snapshot.
+	// Beyond it, each of the user's clients may have one.
 	mostPaused = 8
+	// One commit can give a few milliseconds of work to each of a thousand users. In equal turns, all of those tasks would be
+	// part way through at once, each with its memory. So the slices of bulk work are longer by one SliceTime for every
+	// pausedPerSlice tasks that are paused, up to longestSlice. They never are for a user who is deep in debt.
+	pausedPerSlice, longestSlice = 8, 12 * SliceTime
 	// leastExpected is what a task in a backlog is taken to cost at least, with the patch that it leads to. Without it, a
 	// class that has run only trivial tasks so far would not spread its first backlog at all.
 	leastExpected = FramePrice
@@ -53,6 +75,7 @@ type Class uint8
 // The classes, most urgent first.
 const (
 	Upkeep     Class = iota // repairing a view, or sending a patch
+	Awaited                 // a bulk repair that an ordinary commit waits for, or that follows another of its view
 	Opening                 // a connected client's new query
 	Bulk                    // upkeep that one commit causes for very many clients at once, and reopening their views
 	Arriving                // the queries of a client that has just connected
@@ -70,11 +93,12 @@ var classes = [classCount]struct {
 	stretch time.Duration
 }{
 	Upkeep:     {"upkeep", 0, 0},
+	Awaited:    {"awaited", 0, 2},
 	Opening:    {"opening", 10 * time.Millisecond, 2},
-	Bulk:       {"bulk", 10 * time.Millisecond, 4},
+	Bulk:       {"bulk", 10 * time.Millisecond, 8},
 	Arriving:   {"arriving", 50 * time.Millisecond, 4},
 	Long:       {"long", 200 * time.Millisecond, 0},
-	Background: {"background", 5 * time.Second, 0},
+	Background: {"background", mostDebt + 2*spentDelay, 0}, // behind even the users who are deepest in debt
 }
 
 func (c Class) String() string { return classes[c].name }

@@ -8,7 +8,11 @@
 //
 //   - Its Class. A patch is due at once, and an arriving client's query 50 ms later.
 //   - Its user's Account. Each user has a 400th of a core as its own. A user who has just had 5 ms of work done has
-//     used its share of the next two seconds, so its tasks now come after those that others queue in that time.
+//     used its share of the next two seconds, so its tasks now come after those that others queue in that time. A user's
+//     turns go to its Clients by the same rule.
+//
+// A user who always has work waiting is backlogged. However many such users there are, they have only a tenth of a core as
+// their own, so they run into debt even on a node that has less left over than their shares add up to.
 //
 // A task that takes long runs in slices of half a millisecond, and queues again between them.
 //
@@ -39,12 +43,12 @@ type Step interface {
 type Task struct {
 	Job Job
 
-	account *Account
-	run     *Run // from Start to Finish
-	due     time.Duration
-	place   int32 // in its account's heap of fresh tasks
-	class   Class
-	state   taskState
+	payer *Client
+	run   *Run // from Start to Finish
+	due   time.Duration
+	place int32 // in its payer's heap of fresh tasks
+	class Class
+	state taskState
 	// again says that the task was added after it had begun, and so is to be queued in nextClass when it has finished.
 	again     bool
 	nextClass Class
@@ -62,8 +66,19 @@ const (
 // Busy reports whether the task is queued or has begun.
 func (t *Task) Busy() bool { return t.state != idle }
 
+// Class returns the class in which the task was last queued.
+func (t *Task) Class() Class { return t.class }
+
 // Begun reports whether the task is between its Start and its Finish.
 func (t *Task) Begun() bool { return t.state == running || t.state == paused }
+
+// Ran returns for how long the task has had a core since it began, or 0 if it has not begun.
+func (t *Task) Ran() time.Duration {
+	if !t.Begun() {
+		return 0
+	}
+	return t.run.ran
+}
 
 // Queue is the tasks of one node. The zero Queue is empty, and is to be closed.
 type Queue struct {
@@ -74,9 +89,11 @@ type Queue struct {
 	// Done counts the work that has been charged, for each Class.
 	Done [classCount]time.Duration
 
-	accounts heap[*Account] // that have a task waiting, by when their next is due
-	classes  [classCount]backlog
-	spare    []*Run
+	accounts   heap[*Account] // that have a task waiting, by when their next is due
+	classes    [classCount]backlog
+	paused     int // tasks
+	backlogged int // accounts, among those that have a task waiting
+	spare      []*Run
 }
 
 // backlog is the waiting tasks of one class.
@@ -88,7 +105,7 @@ type backlog struct {
 
 // Add queues a task whose cause arose at the time since. If it is queued already, it keeps the earlier due time, and the
 // account that has less debt. If it has begun, it is queued again when it has finished.
-func (q *Queue) Add(t *Task, payer *Account, class Class, since time.Duration) {
+func (q *Queue) Add(t *Task, payer *Client, class Class, since time.Duration) {
 	switch {
 	case t.Begun():
 		if !t.again || class < t.nextClass {
@@ -103,12 +120,12 @@ func (q *Queue) Add(t *Task, payer *Account, class Class, since time.Duration) {
 			due = min(due, t.due)
 			q.unlist(t)
 		}
-		t.account, t.class, t.due, t.state = payer, class, due, fresh
+		t.payer, t.class, t.due, t.state = payer, class, due, fresh
 		q.list(t)
 	}
 }
 
-func (q *Queue) dueTime(payer *Account, class Class, since time.Duration) time.Duration {
+func (q *Queue) dueTime(payer *Client, class Class, since time.Duration) time.Duration {
 	due, b := since+classes[class].delay, &q.classes[class]
 	if stretch := classes[class].stretch; stretch > 0 && !payer.Heavy(q.Now) {
 		expected := max(b.mean, leastExpected)
@@ -124,16 +141,36 @@ func (q *Queue) dueTime(payer *Account, class Class, since time.Duration) time.D
 	return due
 }
 
+// StartLine has the tasks that are added to a class from now on spread out from the present, and not behind those that wait
+// already. The two lines then share the cores.
+func (q *Queue) StartLine(class Class) { q.classes[class].lastDue = 0 }
+
 // Transfer lets another account pay for a task, if that makes it due sooner. So a user never waits for a shared view
 // because of what another user has done.
-func (q *Queue) Transfer(t *Task, payer *Account) {
+func (q *Queue) Transfer(t *Task, payer *Client) {
 	switch {
-	case t.state == idle || payer.Debt(q.Now) >= t.account.Debt(q.Now):
+	case t.state == idle || !payer.owesLess(q.Now, t.payer):
 	case t.state == running:
-		t.account = payer
+		t.payer = payer
 	default:
 		q.unlist(t)
-		t.account = payer
+		t.payer = payer
+		q.list(t)
+	}
+}
+
+// Foreground says that a client now waits for a task, in some class. If the task is in the class Background, that client takes
+// it over, since its present payer's other tasks are in the background too, and its later slices would wait behind those.
+func (q *Queue) Foreground(t *Task, payer *Client, class Class) {
+	switch {
+	case t.class != Background || class == Background:
+	case t.state == fresh:
+		q.Add(t, payer, class, q.Now)
+	case t.state == running:
+		t.payer, t.class = payer, Long
+	case t.state == paused:
+		q.unlist(t)
+		t.payer, t.class, t.due = payer, Long, q.Now+classes[Long].delay
 		q.list(t)
 	}
 }
@@ -159,10 +196,11 @@ func (q *Queue) Cancel(t *Task) {
 func (q *Queue) Next() *Run {
 	const mostEmptyStarts = 64 // so that the owner can let go of its lock now and then
 	for i := 0; i < mostEmptyStarts && len(q.accounts) > 0; i++ {
-		t := q.accounts[0].value.next()
-		t.account.charge(q.Now, TaskPrice)
+		t := q.accounts[0].value.clients.heap[0].value.next()
+		t.payer.charge(q.Now, TaskPrice, false, q.backlogged)
 		q.unlist(t)
 		if t.state = running; t.run != nil {
+			t.run.taken, t.run.slice = q.Now, q.sliceFor(t.run)
 			return t.run
 		}
 		t.run = q.newRun(t)
@@ -174,10 +212,20 @@ func (q *Queue) Next() *Run {
 	return nil
 }
 
+// sliceFor returns how long a task may run before it pauses.
+func (q *Queue) sliceFor(r *Run) time.Duration {
+	if !r.bulk || r.task.payer.Heavy(q.Now) {
+		return SliceTime
+	}
+	return min(SliceTime*time.Duration(1+q.paused/pausedPerSlice), longestSlice)
+}
+
 // End charges for a slice, and then finishes the task or queues the rest of it.
 func (q *Queue) End(r *Run) {
 	t, b := r.task, &q.classes[r.task.class]
-	q.Charge(t.account, t.class, r.cost)
+	r.ran += max(q.Now-r.taken, r.cost) // a simulated clock may not move during a slice
+	t.payer.busyWork += r.cost
+	q.Charge(t.payer, t.class, r.cost)
 	b.mean += (min(r.cost, SliceTime) + TaskPrice - b.mean) / 16
 	if r.cost = 0; r.finished || r.cancelled {
 		q.finish(r)
@@ -188,11 +236,11 @@ func (q *Queue) End(r *Run) {
 	q.list(t)
 }
 
-// Charge bills an account for work. Steps need not call it for what they have reported to Spend.
-func (q *Queue) Charge(a *Account, class Class, cost time.Duration) {
+// Charge bills a client and its user for work. Steps need not call it for what they have reported to Spend.
+func (q *Queue) Charge(c *Client, class Class, cost time.Duration) {
 	q.Done[class] += cost
-	a.charge(q.Now, cost)
-	q.reorder(a)
+	c.charge(q.Now, cost, len(q.accounts) > 1 || len(q.accounts) == 1 && c.Account.place == 0, q.backlogged)
+	q.reorder(c)
 }
 
 func (q *Queue) finish(r *Run) {
@@ -214,39 +262,56 @@ func (q *Queue) release(r *Run) {
 	q.recycle(r)
 	if t.state, t.run = idle, nil; t.again {
 		t.again = false
-		q.Add(t, t.account, t.nextClass, q.Now)
+		q.Add(t, t.payer, t.nextClass, q.Now)
+	} else if t.payer.tasks == 0 {
+		t.payer.busyWork = 0
 	}
 }
 
 func (q *Queue) list(t *Task) {
-	a := t.account
-	if q.classes[t.class].tasks++; t.state == fresh {
-		a.fresh.set(&t.place, t.due, t)
+	c := t.payer
+	q.classes[t.class].tasks++
+	if c.tasks++; t.state == fresh {
+		c.fresh.set(&t.place, t.due, t)
 	} else {
-		at, _ := slices.BinarySearchFunc(a.paused, t, func(p, t *Task) int { return int(p.run.began - t.run.began) })
-		a.paused = slices.Insert(a.paused, at, t)
+		at, _ := slices.BinarySearchFunc(c.paused, t, func(p, t *Task) int { return int(p.run.began - t.run.began) })
+		c.paused = slices.Insert(c.paused, at, t)
+		c.Account.paused++
+		q.paused++
 	}
-	q.reorder(a)
+	q.reorder(c)
 }
 
 func (q *Queue) unlist(t *Task) {
-	a := t.account
-	if q.classes[t.class].tasks--; t.state == fresh {
-		a.fresh.remove(&t.place)
+	c := t.payer
+	q.classes[t.class].tasks--
+	if c.tasks--; t.state == fresh {
+		c.fresh.remove(&t.place)
 	} else {
-		a.paused = slices.DeleteFunc(a.paused, func(p *Task) bool { return p == t })
+		c.paused = slices.DeleteFunc(c.paused, func(p *Task) bool { return p == t })
+		c.Account.paused--
+		q.paused--
 	}
-	if len(a.fresh) == 0 && cap(a.fresh) > 4 {
-		a.fresh = nil
-	}
-	q.reorder(a)
+	q.reorder(c)
 }
 
-func (q *Queue) reorder(a *Account) {
-	if t := a.next(); t != nil {
-		q.accounts.set(&a.place, max(t.due, a.paidUntil), a)
+// reorder puts a client in its place among its user's, and that user among all.
+func (q *Queue) reorder(c *Client) {
+	a := c.Account
+	if t := c.next(); t != nil {
+		a.clients.set(&c.place, max(t.due, c.paidUntil), c)
+	} else {
+		a.clients.remove(&c.place)
+	}
+	if len(a.clients.heap) > 0 {
+		q.accounts.set(&a.place, max(a.clients.heap[0].key, a.paidUntil), a)
 	} else {
 		q.accounts.remove(&a.place)
+	}
+	if counts := a.place != 0 && a.backlogged(); counts && !a.counted {
+		q.backlogged, a.counted = q.backlogged+1, true
+	} else if !counts && a.counted {
+		q.backlogged, a.counted = q.backlogged-1, false
 	}
 }
 

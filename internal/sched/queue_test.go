@@ -50,12 +50,15 @@ func (j *job) Finish(err error) {
 type core struct {
 	Queue
 	finished []*job
+	cleanup  func(func())
+	// slowness is how many times longer than its price all work takes, beyond that price.
+	slowness time.Duration
 }
 
 const cheap = 10 * time.Microsecond
 
 func newCore(t *testing.T) *core {
-	c := &core{Queue: Queue{Now: time.Hour}}
+	c := &core{Queue: Queue{Now: time.Hour}, cleanup: t.Cleanup}
 	t.Cleanup(func() {
 		for c.step() {
 		}
@@ -64,7 +67,9 @@ func newCore(t *testing.T) *core {
 	return c
 }
 
-func (c *core) add(a *Account, class Class, cost time.Duration) *job {
+func newUser() *Client { return &Client{Account: new(Account)} }
+
+func (c *core) add(a *Client, class Class, cost time.Duration) *job {
 	j := &job{core: c, cost: cost}
 	j.Job = j
 	c.Add(&j.Task, a, class, c.Now)
@@ -75,7 +80,7 @@ func (c *core) step() bool {
 	waiting := c.Waiting() > 0
 	if r := c.Next(); r != nil {
 		r.Slice()
-		c.Now += r.cost + TaskPrice
+		c.Now += (r.cost + TaskPrice) * (1 + c.slowness)
 		c.End(r)
 	}
 	return waiting
@@ -89,8 +94,8 @@ func (c *core) until(j *job) time.Duration {
 	return c.Now - began
 }
 
-func (c *core) debtor(debt time.Duration) *Account {
-	a := new(Account)
+func (c *core) debtor(debt time.Duration) *Client {
+	a := newUser()
 	c.Charge(a, Upkeep, (debt+credit)/usersPerCore)
 	return a
 }
@@ -116,11 +121,11 @@ func TestNoTaskWaitsWhileACoreIsIdle(t *testing.T) {
 
 func TestTasksRunByClassAndThenByTheAgeOfTheirCause(t *testing.T) {
 	c := newCore(t)
-	background, arriving := c.add(new(Account), Background, cheap), c.add(new(Account), Arriving, cheap)
-	opening, upkeep := c.add(new(Account), Opening, cheap), c.add(new(Account), Upkeep, cheap)
+	background, arriving := c.add(newUser(), Background, cheap), c.add(newUser(), Arriving, cheap)
+	opening, upkeep := c.add(newUser(), Opening, cheap), c.add(newUser(), Upkeep, cheap)
 	older := &job{core: c, cost: cheap}
 	older.Job = older
-	c.Add(&older.Task, new(Account), Upkeep, c.Now-time.Millisecond)
+	c.Add(&older.Task, newUser(), Upkeep, c.Now-time.Millisecond)
 	c.until(background)
 	if !slices.Equal(c.finished, []*job{older, upkeep, opening, arriving, background}) {
 		t.Error("they ran in another order")
@@ -129,13 +134,13 @@ func TestTasksRunByClassAndThenByTheAgeOfTheirCause(t *testing.T) {
 
 func TestADebtorWaitsBehindOthersButNotForEver(t *testing.T) {
 	c := newCore(t)
-	waiting, other := c.add(c.debtor(time.Second), Upkeep, cheap), c.add(new(Account), Arriving, cheap)
+	waiting, other := c.add(c.debtor(time.Second), Upkeep, cheap), c.add(newUser(), Arriving, cheap)
 	if c.until(other); waiting.runs > 0 {
 		t.Error("a debtor's urgent task came before an arriving client's")
 	}
 	began := c.Now
 	for waiting.runs == 0 { // others keep the core busy
-		c.until(c.add(new(Account), Upkeep, 400*time.Microsecond))
+		c.until(c.add(newUser(), Upkeep, 400*time.Microsecond))
 	}
 	if waited := c.Now - began; waited < 990*time.Millisecond || waited > 1010*time.Millisecond {
 		t.Errorf("with a debt of a second, it waited for %v", waited)
@@ -155,7 +160,8 @@ func TestDebtIsBoundedAndIsPaidOffByTime(t *testing.T) {
 
 func TestUsersWhoAskForMuchGetEqualShares(t *testing.T) {
 	c := newCore(t)
-	few, many := new(Account), new(Account)
+	few, many := newUser(), newUser()
+	few.reserve.fullAt, many.reserve.fullAt = c.Now+2*reserve, c.Now+2*reserve // they have done so for long
 	one := c.add(few, Opening, 50*time.Millisecond)
 	var others []*job
 	for range 100 {
@@ -171,19 +177,112 @@ func TestUsersWhoAskForMuchGetEqualShares(t *testing.T) {
 	}
 }
 
+// attack keeps the core busy with 100 users, who each have so many costly tasks waiting.
+func (c *core) attack(tasks int, d time.Duration) {
+	var jobs []*job
+	for range 100 {
+		for a, i := newUser(), 0; i < tasks; i++ {
+			jobs = append(jobs, c.add(a, Opening, time.Hour))
+		}
+	}
+	for end := c.Now + d; c.Now < end; {
+		c.step()
+	}
+	c.cleanup(func() {
+		for _, j := range jobs {
+			c.Cancel(&j.Task)
+		}
+	})
+}
+
+// With equal turns, each of these would take 100 times its cost.
+func TestOneCostlyTaskPassesUsersWhoAskForMuchOrForLong(t *testing.T) {
+	const cost = 200 * time.Millisecond
+	for tasks, attackedFor := range map[int]time.Duration{100: 5 * time.Second, 1: 2 * time.Minute} {
+		c := newCore(t)
+		honest := newUser()
+		c.until(c.add(honest, Opening, time.Second)) // on an idle core, which costs none of its reserve
+		c.attack(tasks, attackedFor)
+		if took := c.until(c.add(honest, Opening, cost)); took > 2*cost {
+			t.Errorf("beside users with %d tasks each, it took %v", tasks, took)
+		}
+	}
+}
+
+// Sockets, handshakes and the garbage collector leave the workers a fifth of a core, so the shares of 100 attackers add up
+// to more than there is. None of them can get as much as its share, and yet they must not stand level with a newcomer.
+func TestAttackersWhoseSharesAddUpToTheWholeNodeStillGoLast(t *testing.T) {
+	c := newCore(t)
+	c.slowness = 4
+	c.attack(100, 10*time.Second)
+	var took time.Duration
+	for newcomer, i := newUser(), 0; i < 20; i++ { // a first load of 8 ms, which is four times a user's credit
+		took += c.until(c.add(newcomer, Arriving, 400*time.Microsecond))
+	}
+	if took > 50*time.Millisecond {
+		t.Errorf("40 ms of this core's time took %v", took)
+	}
+	if late := c.Late(); late > 0 {
+		t.Errorf("the attackers have made the node %v late", late)
+	}
+}
+
+func TestBackloggedUsersHaveATenthOfACoreThatOthersFill(t *testing.T) {
+	for users, least := range map[int]time.Duration{1: time.Minute / 420, 400: time.Minute / 12} {
+		c := newCore(t)
+		var jobs []*job
+		for range users {
+			jobs = append(jobs, c.add(newUser(), Opening, time.Hour))
+		}
+		for end := c.Now + time.Minute; c.Now < end; {
+			c.until(c.add(newUser(), Upkeep, 400*time.Microsecond))
+		}
+		var spent time.Duration
+		for _, j := range jobs {
+			spent += j.spent
+			c.Cancel(&j.Task)
+		}
+		if spent < least || spent > 2*least || c.backlogged != 0 {
+			t.Errorf("%d users had %v of a minute, and %d are still counted", users, spent, c.backlogged)
+		}
+	}
+}
+
+func TestAUserWhoHasSpentItsReserveStillHasEqualTurns(t *testing.T) {
+	c, user := newCore(t), newUser()
+	c.attack(100, 5*time.Second)
+	c.until(c.add(user, Opening, time.Second))
+	if took := c.until(c.add(user, Opening, 10*time.Millisecond)); took < 900*time.Millisecond || took > 1200*time.Millisecond {
+		t.Errorf("10 ms of work took %v, beside 100 other users", took)
+	}
+}
+
+func TestAClientsCostlyTasksDoNotHoldUpItsUsersOtherClient(t *testing.T) {
+	c, greedy := newCore(t), newUser()
+	for range 100 {
+		c.add(greedy, Opening, 10*SliceTime)
+	}
+	for range 100 {
+		c.step()
+	}
+	if waited := c.until(c.add(&Client{Account: greedy.Account}, Arriving, cheap)); waited != cheap+TaskPrice {
+		t.Errorf("it waited for %v", waited)
+	}
+}
+
 func TestABacklogInOneClassDoesNotBlockUpkeep(t *testing.T) {
 	const cost = 100 * time.Microsecond
 	for _, class := range []Class{Opening, Bulk, Arriving} {
 		c := newCore(t)
 		for range 100 { // so that the queue knows what such tasks cost
-			c.until(c.add(new(Account), class, cost))
+			c.until(c.add(newUser(), class, cost))
 		}
 		var last *job
 		for range 5000 {
-			last = c.add(new(Account), class, cost)
+			last = c.add(newUser(), class, cost)
 		}
 		for last.runs == 0 {
-			if waited := c.until(c.add(new(Account), Upkeep, cheap)); waited > 2*cost {
+			if waited := c.until(c.add(newUser(), Upkeep, cheap)); waited > 2*cost {
 				t.Fatalf("beside a backlog of the class %v, upkeep waited for %v", class, waited)
 			}
 			for range 10 {
@@ -197,15 +296,15 @@ func TestUpkeepThatFillsTheCoreLeavesABacklogItsShare(t *testing.T) {
 	const cost, tasks = 100 * time.Microsecond, 1000
 	c := newCore(t)
 	for range 100 {
-		c.until(c.add(new(Account), Arriving, cost))
+		c.until(c.add(newUser(), Arriving, cost))
 	}
 	var last *job
 	for range tasks {
-		last = c.add(new(Account), Arriving, cost)
+		last = c.add(newUser(), Arriving, cost)
 	}
 	began := c.Now
 	for last.runs == 0 {
-		c.until(c.add(new(Account), Upkeep, cost))
+		c.until(c.add(newUser(), Upkeep, cost))
 	}
 	if took := c.Now - began; took < 4*tasks*cost || took > 5*tasks*cost {
 		t.Errorf("%v of work took %v, and should have had about a quarter of the core", tasks*cost, took)
@@ -213,7 +312,7 @@ func TestUpkeepThatFillsTheCoreLeavesABacklogItsShare(t *testing.T) {
 }
 
 func TestALongTaskRunsInSlicesAndItsUsersQuickOneGoesBetween(t *testing.T) {
-	c, a := newCore(t), new(Account)
+	c, a := newCore(t), newUser()
 	long := c.add(a, Upkeep, 10*SliceTime)
 	if c.step(); long.spent != SliceTime || !long.Begun() || c.Waiting(Long) != 1 {
 		t.Fatalf("its first slice did %v", long.spent)
@@ -227,7 +326,7 @@ func TestALongTaskRunsInSlicesAndItsUsersQuickOneGoesBetween(t *testing.T) {
 }
 
 func TestFewOfAUsersTasksArePartWayThrough(t *testing.T) {
-	c, a := newCore(t), new(Account)
+	c, a := newCore(t), newUser()
 	var jobs []*job
 	for range 5 * mostPaused {
 		jobs = append(jobs, c.add(a, Opening, 3*SliceTime))
@@ -240,7 +339,7 @@ func TestFewOfAUsersTasksArePartWayThrough(t *testing.T) {
 }
 
 func TestCancel(t *testing.T) {
-	c, a := newCore(t), new(Account)
+	c, a := newCore(t), newUser()
 	fresh := c.add(a, Upkeep, cheap)
 	if c.Cancel(&fresh.Task); c.step() || fresh.Busy() || fresh.runs > 0 {
 		t.Error("a task that had not begun was run or finished")
@@ -265,7 +364,7 @@ func TestCancel(t *testing.T) {
 }
 
 func TestATaskThatIsAddedWhileItRunsRunsOnceMoreAfterwards(t *testing.T) {
-	c, a := newCore(t), new(Account)
+	c, a := newCore(t), newUser()
 	j := c.add(a, Upkeep, cheap)
 	r := c.Next()
 	c.Add(&j.Task, a, Background, c.Now)
@@ -282,7 +381,7 @@ func TestATaskThatIsAddedWhileItRunsRunsOnceMoreAfterwards(t *testing.T) {
 func TestTransferOnlyEverMakesATaskDueSooner(t *testing.T) {
 	for _, begun := range []bool{false, true} {
 		c := newCore(t)
-		debtor, honest := c.debtor(5*time.Second), new(Account)
+		debtor, honest := c.debtor(5*time.Second), newUser()
 		shared := c.add(debtor, Opening, 2*SliceTime)
 		if begun {
 			c.step()
@@ -305,7 +404,7 @@ func TestOnlyUsersWithinTheirShareMakeTheQueueLate(t *testing.T) {
 	if c.Now += time.Second; c.Late() != 0 {
 		t.Errorf("with a debtor's task it is %v late", c.Late())
 	}
-	c.add(new(Account), Upkeep, cheap)
+	c.add(newUser(), Upkeep, cheap)
 	if c.Now += time.Second; c.Late() != time.Second {
 		t.Errorf("with another's it is %v late", c.Late())
 	}
@@ -314,9 +413,9 @@ func TestOnlyUsersWithinTheirShareMakeTheQueueLate(t *testing.T) {
 func TestAPanicEndsOnlyItsOwnStep(t *testing.T) {
 	c := newCore(t)
 	c.Recover = true
-	bad := c.add(new(Account), Upkeep, cheap)
+	bad := c.add(newUser(), Upkeep, cheap)
 	bad.panics = true
-	good := c.add(new(Account), Opening, cheap) // which runs in the same coroutine
+	good := c.add(newUser(), Opening, cheap) // which runs in the same coroutine
 	var crash *Panic
 	if c.until(good); !errors.As(bad.err, &crash) || crash.Fault() || good.runs != 1 || good.err != nil {
 		t.Errorf("they ended with %v and %v", bad.err, good.err)

@@ -31,10 +31,14 @@ type Run struct {
 	task     *Task
 	step     Step
 	began    time.Duration
+	taken    time.Duration // when a worker last took it
+	ran      time.Duration // the time that its slices have had a core
 	expected time.Duration
 	cost     time.Duration // of the present slice
+	slice    time.Duration // the cost at which it pauses
 	err      error
 
+	bulk      bool // the task began in the class Bulk
 	finished  bool // the step's Run has returned
 	cancelled bool // guarded by the owner's lock
 	abandoned bool // the step is to unwind; only set while it is paused
@@ -59,7 +63,7 @@ func (r *Run) Slice() { r.resume() }
 // Spend counts work that the step has done, and pauses it if its slice is used up. If Spend returns false, the step must
 // return without delay.
 func (r *Run) Spend(cost time.Duration) bool {
-	if r.cost += cost; r.cost >= SliceTime && !r.abandoned {
+	if r.cost += cost; r.cost >= r.slice && !r.abandoned {
 		r.expected = SliceTime
 		r.yield(struct{}{})
 	}
@@ -85,7 +89,9 @@ func (q *Queue) newRun(t *Task) *Run {
 			}
 		})
 	}
-	r.task, r.began, r.expected = t, q.Now, max(q.classes[t.class].mean, TaskPrice)
+	r.task, r.began, r.taken, r.expected = t, q.Now, q.Now, max(q.classes[t.class].mean, TaskPrice)
+	r.bulk = t.class == Bulk
+	r.slice = q.sliceFor(r)
 	return r
 }
 

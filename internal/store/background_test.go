@@ -65,7 +65,7 @@ func settle(t *testing.T, s *Store) {
 	for busy := true; busy; {
 		busy = len(e.beingCopied) > 0
 		for _, table := range e.current.layout.tables {
-			busy = busy || e.pick(table.runs, false) != nil || e.pick(table.runs, true) != nil
+			busy = busy || e.compactor.pick(table.runs, false) != nil || e.compactor.pick(table.runs, true) != nil
 		}
 		if busy {
 			e.changed.Wait()
@@ -106,11 +106,11 @@ func TestTicksGoOnWhileTheDiskIsStuck(t *testing.T) {
 	w, tune := newWorld(2), testTuning()
 	tune.flushBytes = 1 << 10
 	s, _ := openLoaded(t, w, tune, 500)
-	s.engine.files.Lock()
+	s.engine.folder.mu.Lock()
 	w.advance(t, s, 300)
 	w.checkStore(t, s)
 	stats := s.Stats()
-	s.engine.files.Unlock()
+	s.engine.folder.mu.Unlock()
 	if stats["copy_flushes"] > 0 || stats["copy_waits"] > 0 {
 		t.Fatal(stats)
 	}

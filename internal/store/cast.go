@@ -49,21 +49,21 @@ func (l *layout) upToDate(runs []*runFile) []*runFile {
 	return slices.DeleteFunc(slices.Clone(runs), behind)
 }
 
-// castSource is a scan of a layer that has another layout than its reader expects.
-type castSource struct {
-	source
+// castScan is a scan of a layer that has another layout than its reader expects.
+type castScan struct {
+	layerScan
 	cast *row.Cast
 }
 
-func (s castSource) Row() (row.Row, uint64) {
-	cells, version := s.source.Row()
+func (s castScan) Row() (row.Row, uint64) {
+	cells, version := s.layerScan.Row()
 	return s.cast.Row(cells), version
 }
 
 // withCast returns the scan itself if there is nothing to cast.
-func withCast(scan source, cast *row.Cast) source {
+func withCast(scan layerScan, cast *row.Cast) layerScan {
 	if cast == nil {
 		return scan
 	}
-	return castSource{scan, cast}
+	return castScan{scan, cast}
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"os"
 
 	"github.com/levada-sync/levada/internal/store/run"
 )
@@ -29,18 +28,19 @@ func (s *Store) Checkpoint(ctx context.Context, w io.Writer) error {
 	if err := e.sync(); err != nil && !errors.Is(err, errMidTransaction) {
 		return err
 	}
-	err = e.checkpoint(ctx, w)
+	err = e.folder.checkpoint(ctx, w)
 	if errors.Is(err, ErrDamaged) {
 		e.fail(err)
 	}
 	return err
 }
 
-func (e *engine) checkpoint(ctx context.Context, w io.Writer) error {
-	head, m, files, err := e.openSaved()
+// checkpoint writes the version that the manifest has, and checks each run against its checksum on the way.
+func (f *folder) checkpoint(ctx context.Context, w io.Writer) error {
+	head, m, files, err := f.openSaved()
 	defer func() {
-		for _, f := range files {
-			f.Close()
+		for _, file := range files {
+			file.Close()
 		}
 	}()
 	if err != nil {
@@ -50,13 +50,13 @@ func (e *engine) checkpoint(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	buffer := make([]byte, copyBuffer)
-	for i, f := range files {
+	for i, file := range files {
 		var sent run.Seal
 		for want := m.runs[i].Seal; sent != want; {
-			n, err := io.ReadFull(f, buffer[:min(copyBuffer, want.Size-sent.Size)])
+			n, err := io.ReadFull(file, buffer[:min(copyBuffer, want.Size-sent.Size)])
 			sent = run.Seal{Size: sent.Size + int64(n), Sum: run.Checksum(sent.Sum, buffer[:n])}
 			if err != nil || sent.Size == want.Size && sent != want {
-				return damaged("%s is not what was written (%v)", f.Name(), err)
+				return damaged("%s is not what was written (%v)", file.Name(), err)
 			}
 			if err := ctx.Err(); err != nil {
 				return err
@@ -67,30 +67,6 @@ func (e *engine) checkpoint(ctx context.Context, w io.Writer) error {
 		}
 	}
 	return nil
-}
-
-// openSaved returns the start of a checkpoint, and its files. Being open, they outlive their deletion.
-func (e *engine) openSaved() (head []byte, m manifest, files []*os.File, err error) {
-	e.files.Lock()
-	defer e.files.Unlock()
-	if err := e.failed(); err != nil { // once closed, the folder may hold another copy
-		return nil, m, nil, err
-	}
-	content, m, err := readManifest(e.dir)
-	if err != nil {
-		return nil, m, nil, err
-	}
-	for _, r := range m.runs {
-		f, err := os.Open(r.ID.path(e.dir))
-		if errors.Is(err, os.ErrNotExist) {
-			err = damaged("%v", err)
-		}
-		if err != nil {
-			return nil, m, files, err
-		}
-		files = append(files, f)
-	}
-	return appendSection(appendSection([]byte(checkpointMagic), e.origin.encode()), content), m, files, nil
 }
 
 func appendSection(dst, content []byte) []byte {

@@ -104,7 +104,7 @@ func (c *coalescer) add(op *row.Op, version uint64) error {
 
 func wellFormed(t *row.Table, op *row.Op) bool {
 	switch op.Kind {
-	case row.Fill:
+	case row.Backfill:
 		return t.Hidden && hasCells(op.Row, len(t.Columns))
 	case row.Insert:
 		return hasCells(op.Row, len(t.Columns))

@@ -90,7 +90,7 @@ func TestAFileCutShortWhileOpenIsAnErrorForEverybody(t *testing.T) {
 		},
 		"checkpoint": func(_ *world, s *Store) error { return s.Checkpoint(t.Context(), io.Discard) },
 		"merge": func(_ *world, s *Store) error {
-			return s.engine.merge(t.Context(), s.engine.current.layout.tables[plainTable].runs, 0)
+			return s.engine.compactor.merge(t.Context(), s.engine.current.layout.tables[plainTable].runs, 0)
 		},
 	} {
 		w := newWorld(2)

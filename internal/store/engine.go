@@ -44,23 +44,24 @@ var defaultTuning = tuning{
 
 var errClosed = errors.New("the copy was closed")
 
-// engine is an open copy, with its background goroutines. The Store replaces it whenever the copy is loaded, restored or
-// rolled back.
+// engine is an open copy: the present layout of its layers, and the three things that change that layout, which are a
+// tick, a flush and the installing of a new run. Its parts decide what else to do in the background, and keep the files.
+// The Store replaces the engine whenever the copy is loaded, restored or rolled back.
 type engine struct {
 	tuning
-	dir     string
-	origin  Origin
-	indexer *indexer
-	stop    context.CancelFunc
-	workers sync.WaitGroup
+	folder    *folder
+	compactor *compactor
+	indexer   *indexer
+	pageCache *pageCache
+	stop      context.CancelFunc
+	workers   sync.WaitGroup
 
 	version atomic.Uint64         // of the last transaction that was applied in full
 	time    atomic.Int64          // of that version, as in a manifest
 	failure atomic.Pointer[error] // once it is set, nothing more is applied or saved
 
 	// These are counted for Stats.
-	flushes, merges, waits, unindexedScans atomic.Int64
-	uncached                               atomic.Int64 // the bytes of the files that are not wholly in memory
+	flushes, waits, unindexedScans atomic.Int64
 
 	// mu guards the fields below, and is held for a whole tick. The background goroutines hold it only for moments, and
 	// never while they wait for the disk.
@@ -90,15 +91,12 @@ type engine struct {
 	// Changing current takes both mu and currentMu, so that taking a snapshot need not wait for a tick.
 	currentMu sync.Mutex
 	current   *snapshot
-
-	files    sync.Mutex     // held while the manifest is replaced and runs are deleted
-	manifest map[runID]bool // the runs that the manifest names
 }
 
 // start runs the engine on the runs of a manifest.
 func (e *engine) start(version uint64, schema *row.Schema, runs []*runFile, wanted *atomic.Pointer[indexRequest]) error {
 	e.changed.L = &e.mu
-	e.beingCopied, e.manifest, e.saved = map[layer]*[]uint64{}, map[runID]bool{}, version
+	e.beingCopied, e.saved = map[layer]*[]uint64{}, version
 	e.version.Store(version)
 	l := &layout{schema: schema, tables: make([]layers, len(schema.Tables))}
 	if err := e.renewArena(l, 0); err != nil {
@@ -106,20 +104,19 @@ func (e *engine) start(version uint64, schema *row.Schema, runs []*runFile, want
 	}
 	for _, r := range runs {
 		t := &l.tables[schema.Heir(r.Table).ID]
-		t.runs, e.manifest[r.id] = append(t.runs, r), true
+		t.runs = append(t.runs, r)
 	}
 	l.schema, e.building = l.markUnbuilt()
 	e.publish(l, 0)
 	var ctx context.Context
 	ctx, e.stop = context.WithCancel(context.Background())
 	e.indexer = newIndexer(ctx, e, wanted)
+	e.compactor, e.pageCache = &compactor{engine: e}, &pageCache{snapshot: e.snapshot, leastSize: e.smallRun}
 	e.workers.Go(e.indexer.loop)
 	e.workers.Go(func() { e.flushLoop(ctx) })
 	e.workers.Go(func() { every(ctx, e.flushEvery, e.flushIfUnsaved) })
-	e.workers.Go(func() { e.watchPageCache(ctx) })
-	e.workers.Go(func() { e.mergeLoop(ctx, false) })
-	e.workers.Go(func() { e.mergeLoop(ctx, true) })
-	e.workers.Go(func() { e.rewriteLoop(ctx) })
+	e.workers.Go(func() { every(ctx, adaptEvery, func() { e.pageCache.check(ctx) }) })
+	e.compactor.start(ctx, &e.workers)
 	return nil
 }
 
@@ -192,16 +189,15 @@ func (e *engine) failed() error {
 }
 
 func (e *engine) close() {
-	e.files.Lock() // no checkpoint may be between its test of failure and its opening of files
+	e.folder.close()
 	e.fail(errClosed)
-	e.files.Unlock()
 	e.mu.Lock()
 	e.stop()
 	e.changed.Broadcast()
 	e.mu.Unlock()
 	e.workers.Wait()
-	if _, m, err := readManifest(e.dir); err == nil && errors.Is(e.failed(), errClosed) {
-		removeStrays(e.dir, m)
+	if _, m, err := readManifest(e.folder.path); err == nil && errors.Is(e.failed(), errClosed) {
+		removeStrays(e.folder.path, m)
 	}
 
 	e.mu.Lock()

@@ -5,11 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
-	"slices"
 
-	"github.com/levada-sync/levada/internal/mapped"
 	"github.com/levada-sync/levada/internal/store/run"
 )
 
@@ -21,6 +18,19 @@ type flush struct {
 	time    int64   // of that version
 	whole   bool    // inside a transaction the runs are written but not named, so a crash forgets them
 	retired []runID // before the snapshot, so its manifest names none of them
+}
+
+// runs returns all the runs of the flush's version: those of its snapshot, and those that it has made.
+func (f *flush) runs(made []*replacement) (all []*runFile) {
+	for _, t := range f.at.layout.tables {
+		all = append(all, t.runs...)
+	}
+	for _, r := range made {
+		if r.run != nil {
+			all = append(all, r.run)
+		}
+	}
+	return all
 }
 
 var errMidTransaction = errors.New("the copy cannot be saved inside a transaction")
@@ -109,7 +119,7 @@ func (e *engine) flushLoop(ctx context.Context) {
 		kept, err := e.runFlush(ctx, f)
 		e.mu.Lock()
 		if err != nil {
-			e.fail(fmt.Errorf("save the copy in %s (if its disk is full, make room): %w", e.dir, err))
+			e.fail(fmt.Errorf("save the copy in %s (if its disk is full, make room): %w", e.folder.path, err))
 		} else if e.retired = append(e.retired, kept...); f.whole {
 			e.saved = f.version
 		}
@@ -134,7 +144,7 @@ func (e *engine) runFlush(ctx context.Context, f *flush) (kept []runID, err erro
 		if t.frozen == nil {
 			continue
 		}
-		spec, name := e.newRun(t.frozen.Table(), pace)
+		spec, name := e.folder.newRun(t.frozen.Table(), pace)
 		spec.Rows = t.frozen.Rows()
 		r, err := run.Write(spec, func(w *run.Writer) error { return t.frozen.Fill(w, f.at.tick) })
 		if err != nil {
@@ -142,9 +152,12 @@ func (e *engine) runFlush(ctx context.Context, f *flush) (kept []runID, err erro
 		}
 		made = append(made, newReplacement([]layer{t.frozen}, f.at.tick, name, r))
 	}
-	if kept, err = e.save(f, made); err != nil {
-		return nil, err
+	if f.whole {
+		if err := e.folder.save(f, f.runs(made)); err != nil {
+			return nil, err
+		}
 	}
+	kept = e.folder.remove(f.retired)
 	for _, r := range made {
 		if err := e.install(r, pace); err != nil {
 			return nil, err
@@ -158,56 +171,5 @@ func (e *engine) runFlush(ctx context.Context, f *flush) (kept []runID, err erro
 	l := e.current.layout.clone()
 	l.frozen = nil
 	e.publish(l, e.current.tick)
-	return kept, nil
-}
-
-// writeManifest replaces the manifest by one that names some runs. Their death marks can come to many megabytes, so it
-// is put together outside Go's heap.
-func (e *engine) writeManifest(f *flush, runs []*runFile) error {
-	const forEachLeaf, leastRoom = 8, 1 << 20
-	room := leastRoom
-	for _, r := range runs {
-		room += forEachLeaf * r.Leaves()
-	}
-	memory, err := mapped.Zeroes(room)
-	if err != nil {
-		return err
-	}
-	defer mapped.Free(memory)
-	return writeManifest(e.dir, appendManifest(memory[:0], f.version, f.time, f.at.layout.schema, runs, f.at.tick), e.durable)
-}
-
-// save replaces the manifest, and deletes the retired runs that it does not name.
-func (e *engine) save(f *flush, made []*replacement) (kept []runID, err error) {
-	e.files.Lock()
-	defer e.files.Unlock()
-	if f.whole {
-		var runs []*runFile
-		for _, t := range f.at.layout.tables {
-			runs = append(runs, t.runs...)
-		}
-		for _, r := range made {
-			if r.run != nil {
-				runs = append(runs, r.run)
-			}
-		}
-		if err := e.writeManifest(f, runs); err != nil {
-			return nil, err
-		}
-		clear(e.manifest)
-		for _, r := range runs {
-			e.manifest[r.id] = true
-		}
-	}
-	for _, id := range f.retired {
-		if e.manifest[id] {
-			kept = append(kept, id)
-		} else {
-			_ = os.Remove(id.path(e.dir)) // a stray file goes when the store is next opened
-		}
-	}
-	if len(f.retired) > len(kept) {
-		removeSides(e.dir, func(id runID, _ uint64) bool { return slices.Contains(f.retired, id) && !e.manifest[id] })
-	}
 	return kept, nil
 }

@@ -92,7 +92,7 @@ func (n *indexer) loop() {
 			defer n.mu.Unlock()
 			return
 		case <-n.woken:
-		case <-time.After(mergeRetry):
+		case <-time.After(diskRetry):
 		}
 		n.reconcile(true)
 	}
@@ -140,18 +140,18 @@ func (n *indexer) pass(build bool) error {
 		case err != nil:
 			status.State, status.Err = IndexFailed, fmt.Errorf("build an index of %s: %w", status.Spec, err)
 			slog.Warn("an index cannot be built, so some queries will be slow; make room on the copy's disk",
-				"dir", n.engine.dir, "err", status.Err)
+				"dir", n.engine.folder.path, "err", status.Err)
 		default:
 			cost := n.costs[local.ID]
 			cost.buildTime = cmp.Or(cost.buildTime, time.Since(started))
-			status.State, status.BuildTime, status.Bytes = IndexReady, cost.buildTime, n.engine.localBytes(local)
+			status.State, status.BuildTime, status.Bytes = IndexReady, cost.buildTime, n.localBytes(local)
 			n.wake() // its true size may be over the budget
 		}
 		report.statuses = slices.Clone(report.statuses)
 		report.statuses[i] = status
 		n.publish(report)
 	}
-	n.engine.removeUnwantedSides()
+	n.removeUnwantedSides()
 	return nil
 }
 
@@ -233,10 +233,10 @@ func (n *indexer) backfill(local localIndex, wanted *indexRequest, build bool) e
 		if r == nil {
 			return err
 		}
-		side, err := e.openSide(r, local)
+		side, err := e.folder.openSide(r, local)
 		if errors.Is(err, errNoSide) && build {
 			cores.Rush()
-			side, err = e.buildSide(r, local, min(max(cores.Most()-1, 1), mostBuilders), pace) // one core is left for ticks
+			side, err = e.folder.buildSide(r, local, min(max(cores.Most()-1, 1), mostBuilders), pace) // one core is left for ticks
 		}
 		err = e.finishSide(r, local, side, err)
 		if r.release(); err != nil {
@@ -356,15 +356,15 @@ func (e *engine) finishSide(r *runFile, local localIndex, side *run.Side, err er
 	}
 	e.mu.Unlock()
 	if replaced {
-		_ = os.Remove(r.id.sidePath(e.dir, local.ID)) // a stray file goes when the store is next opened
+		_ = os.Remove(r.id.sidePath(e.folder.path, local.ID)) // a stray file goes when the store is next opened
 		return nil
 	}
 	return err
 }
 
 // localBytes returns the size of an index's side files.
-func (e *engine) localBytes(local localIndex) (size int64) {
-	s := e.snapshot()
+func (n *indexer) localBytes(local localIndex) (size int64) {
+	s := n.engine.snapshot()
 	defer s.Release()
 	for i := range s.layout.tables {
 		size += s.layout.tables[i].sideBytes(local)
@@ -374,8 +374,8 @@ func (e *engine) localBytes(local localIndex) (size int64) {
 
 // removeUnwantedSides deletes the files that the layout's runs have for other indexes than its own, which may be from
 // an earlier process. It spares the files of other runs: a merge may be writing those.
-func (e *engine) removeUnwantedSides() {
-	s := e.snapshot()
+func (n *indexer) removeUnwantedSides() {
+	s := n.engine.snapshot()
 	defer s.Release()
 	locals := map[runID][]localIndex{}
 	for _, t := range s.layout.tables {
@@ -383,7 +383,7 @@ func (e *engine) removeUnwantedSides() {
 			locals[r.id] = t.locals
 		}
 	}
-	removeSides(e.dir, func(id runID, index uint64) bool {
+	removeSides(n.engine.folder.path, func(id runID, index uint64) bool {
 		wanted, known := locals[id]
 		return known && !slices.ContainsFunc(wanted, func(l localIndex) bool { return l.ID == index })
 	})

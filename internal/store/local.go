@@ -26,13 +26,15 @@ type IndexSpec struct {
 	// Trigram asks for an index that serves Reader.Search. Order must then be one column of text, JSON or an
 	// array, and Only empty.
 	Trigram bool
+	// Words, together with Trigram, asks for an index that serves Reader.SearchWords instead. Order is then columns of text.
+	Words bool
 }
 
 // String describes the index for people, for example "issue (team_id, updated_at desc) where state".
 func (s IndexSpec) String() string {
 	var order, only []string
 	for _, sort := range s.Order {
-		if order = append(order, s.Table.Columns[sort.Column].Name); sort.Desc {
+		if order = append(order, s.Table.Columns[sort.Column].Name+sort.Path.String()); sort.Desc {
 			order[len(order)-1] += " desc"
 		}
 		if sort.NullsLow {
@@ -44,6 +46,8 @@ func (s IndexSpec) String() string {
 	}
 	text := s.Table.Name + " (" + strings.Join(order, ", ") + ")"
 	switch {
+	case s.Words:
+		return text + " by words"
 	case s.Trigram && len(s.Order) > 0 && s.Table.Type(s.Order[0].Column).HasTokens():
 		return text + " by contents"
 	case s.Trigram:
@@ -159,18 +163,21 @@ func defineLocal(spec IndexSpec, schema *row.Schema) (localIndex, bool) {
 		return localIndex{}, false
 	}
 	x := moveIndex(&row.Index{Table: spec.Table, Order: spec.Order, Only: spec.Only}, t)
+	unordered := func(s row.Sort) bool { return t.Type(s.Column).Ordered() == (s.Path != "") }
 	switch {
 	case x == nil:
 		return localIndex{}, false
-	case !spec.Trigram && (slices.ContainsFunc(x.Order, func(s row.Sort) bool { return !t.Type(s.Column).Ordered() }) ||
+	case !spec.Trigram && (slices.ContainsFunc(x.Order, unordered) ||
 		slices.ContainsFunc(x.Only, func(r row.Restriction) bool { return !t.Type(r.Column).Ordered() })):
 		return localIndex{}, false
 	case !spec.Trigram:
 		x.Order = t.TotalOrder(x.Order)
-	case len(x.Order) != 1 || len(x.Only) > 0 || !searchable(t.Type(x.Order[0].Column)):
+	case len(x.Order) == 0 || len(x.Order) > 1 && !spec.Words || len(x.Only) > 0 || !searchable(t.Type(x.Order[0].Column)):
 		return localIndex{}, false
 	}
-	return localIndex{run.Local{ID: localID(x, spec.Trigram), Index: x, Trigram: spec.Trigram}, new(sync.Map)}, true
+	local := run.Local{Index: x, Trigram: spec.Trigram, Words: spec.Words}
+	local.ID = localID(local)
+	return localIndex{local, new(sync.Map)}, true
 }
 
 // moveIndex returns an index of the same columns in another revision of the table, or nil if one of them is not there.
@@ -195,17 +202,17 @@ func moveIndex(x *row.Index, to *row.Table) *row.Index {
 }
 
 // localID hashes everything that the bytes of a side file depend on, apart from its run.
-func localID(x *row.Index, trigram bool) uint64 {
-	const formatVersion = 1
-	hash := xxhash.New()
+func localID(l run.Local) uint64 {
+	const formatVersion = 2
+	x, hash := l.Index, xxhash.New()
 	describe := func(values ...any) { _ = json.NewEncoder(hash).Encode(values) } // none of these can fail
-	describe(formatVersion, trigram, x.Table.Name, x.Table.Birth)
+	describe(formatVersion, l.Trigram, l.Words, x.Table.Name, x.Table.Birth)
 	describeUse := func(place int, use any) {
 		c := &x.Table.Columns[place]
 		describe(c.ID, c.Type, c.Missing, use)
 	}
 	for _, s := range x.Order {
-		describeUse(s.Column, [...]bool{s.Desc, s.NullsLow})
+		describeUse(s.Column, [...]any{s.Desc, s.NullsLow, s.Path})
 	}
 	for _, r := range x.Only {
 		describeUse(r.Column, r.Ranges)
@@ -235,7 +242,7 @@ func (l localIndex) in(t *row.Table) (localIndex, bool) {
 }
 
 func (l localIndex) same(other localIndex) bool {
-	return l.Trigram == other.Trigram && l.Index.Same(other.Index)
+	return l.Trigram == other.Trigram && l.Words == other.Words && l.Index.Same(other.Index)
 }
 
 // carryLocals moves the local indexes to the tables of a layout's new schema, and drops those that cannot follow.

@@ -185,7 +185,7 @@ func TestTicksGoOnWhileAnIndexIsBuilt(t *testing.T) {
 	input.retain()
 	defer input.release()
 	must(t, os.Remove(input.id.sidePath(s.dir, local.ID)))
-	side, err := s.engine.buildSide(input, local, 1, func() error { w.advance(t, s, 5); return nil })
+	side, err := s.engine.folder.buildSide(input, local, 1, func() error { w.advance(t, s, 5); return nil })
 	must(t, err)
 	s.engine.mu.Lock()
 	input.detachUnwanted(nil)
@@ -208,7 +208,7 @@ func TestAViewCannotGoOnInTheOrderOfADroppedColumn(t *testing.T) {
 			s.Want([]IndexSpec{{Table: own.Tables[plainTable], Order: []row.Sort{{Column: 1}, {Column: 2}}}})
 			awaitIndexes(t, s)
 		}
-		before, next, former := s.Snapshot(), own.Clone(), NewFormer(own)
+		before, next, former := s.Snapshot(), own.Clone(), NewSchemaAdapter(own)
 		next.Number, next.Tables[plainTable].Columns = 1, next.Tables[plainTable].Columns[:2]
 		tick, err := s.Apply([]row.Transaction{{Version: 99, Ops: []row.Op{{Kind: row.Migrate, Row: next.Text()}}}})
 		must(t, err)

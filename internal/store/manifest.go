@@ -147,7 +147,7 @@ func openEngine(dir string, origin Origin, tune tuning, wanted *atomic.Pointer[i
 			return r.SetMarks(named.marks)
 		})
 	}
-	e := &engine{tuning: tune, dir: dir, origin: origin}
+	e := &engine{tuning: tune, folder: newFolder(dir, origin, tune, m)}
 	if err = group.Wait(); err == nil {
 		removeStrays(dir, m)
 		e.time.Store(m.time)

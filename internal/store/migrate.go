@@ -123,7 +123,7 @@ func (t *layers) lack(x *row.Index) bool {
 
 func hidden(t *row.Table) bool { return t.Hidden }
 
-// addHidden changes a table that is being filled, and so may lack any row. An update that does not carry all of such a
+// addHidden changes a table that is being backfilled, and so may lack any row. An update that does not carry all of such a
 // row is passed over: the fill has yet to bring it.
 func (c *coalescer) addHidden(t *row.Table, op *row.Op, version uint64) {
 	next := op.Row

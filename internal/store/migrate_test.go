@@ -92,7 +92,7 @@ func (w *world) checkLocalsUnder(t *testing.T, s *Store, schema *row.Schema) {
 	for _, table := range schema.Tables[1:] {
 		now := w.origin.Epoch.Schema.Tables[table.ID]
 		if slices.ContainsFunc(table.Columns, func(c row.Column) bool { return now.Column(c.Name) < 0 }) {
-			continue // the cells of a dropped column linger in older runs, and only a Former makes them consistent
+			continue // the cells of a dropped column linger in older runs, and only a SchemaAdapter makes them consistent
 		}
 		want := recast(w.rows[table.ID], now, table)
 		must(t, w.compareSearches(r, table, want))
@@ -149,7 +149,7 @@ func TestMigrationsInTheMiddleOfTransactionsMatchTheModel(t *testing.T) {
 	}
 }
 
-// runMigration also follows it under the schema before, for as long as a Former can. The changes must then add up to
+// runMigration also follows it under the schema before, for as long as a SchemaAdapter can. The changes must then add up to
 // what the last snapshot has, to the byte, and that to the model in the columns that are left.
 func runMigration(t *testing.T, w *world, s *Store) {
 	own, snapshot, replica := s.Origin().Epoch.Schema, s.Snapshot(), w.replica()
@@ -159,7 +159,7 @@ func runMigration(t *testing.T, w *world, s *Store) {
 		last.Ops = append(last.Ops, w.alter(), w.op())
 		transactions = append(transactions, w.transaction()...)
 	}
-	former := NewFormer(own)
+	former := NewSchemaAdapter(own)
 	defer former.Close()
 	applyAll(t, s, transactions, func(tick Tick) {
 		tick.Snapshot.Retain()
@@ -224,8 +224,8 @@ func TestAHiddenTableIsFilledAndThenTakesTheOthersPlace(t *testing.T) {
 		row.Op{Kind: row.Update, Table: 3, Row: cells(1, nil), Kept: []int{2}},
 		row.Op{Kind: row.Update, Table: 3, Row: cells(2, row.Cell("whole"))},
 		row.Op{Kind: row.Delete, Table: 3, Key: row.Row{}.Append(row.AppendInt(nil, 9))})
-	commit(row.Op{Kind: row.Fill, Table: 3, Row: cells(2, row.Cell("whole"))},
-		row.Op{Kind: row.Fill, Table: 3, Row: cells(3, row.Cell("large"))},
+	commit(row.Op{Kind: row.Backfill, Table: 3, Row: cells(2, row.Cell("whole"))},
+		row.Op{Kind: row.Backfill, Table: 3, Row: cells(3, row.Cell("large"))},
 		row.Op{Kind: row.Update, Table: 3, Row: cells(3, nil), Kept: []int{2}})
 	plain := w.origin.Epoch.Schema.Tables[1]
 	for _, r := range []row.Row{cells(2, row.Cell("whole")), cells(3, row.Cell("large"))} {
@@ -258,7 +258,7 @@ func TestARewriteThatIsOvertakenKeepsItsClaim(t *testing.T) {
 	passed := s.Origin().Epoch.Schema.Clone().Tables[1]
 	passed.Indexes = append(passed.Indexes, &row.Index{Order: []row.Sort{{Column: 2, Desc: true}, {Column: 1}}})
 	passed.Complete()
-	must(t, e.rewrite(t.Context(), input, passed, tick))
+	must(t, e.compactor.rewrite(t.Context(), input, passed, tick))
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.current.layout.holding(input.Run) == nil || e.beingCopied[input.Run] == nil {

@@ -7,14 +7,14 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// Former is the old-schema adapter. After a migration, some clients still have views of the tables as they were. Former
+// SchemaAdapter reads the copy under older schemas. After a migration, some clients still have views of the tables as they were. SchemaAdapter
 // translates each tick, and its snapshot, back to those old tables for as long as that gives true answers.
 //
 // A view knows a row by all its bytes, so a column that has been dropped must not seem to change. Its cells are taken
 // from the last snapshot that had the column, and are NULL in rows that were inserted later.
 //
-// One goroutine may use a Former.
-type Former struct {
+// One goroutine may use a SchemaAdapter.
+type SchemaAdapter struct {
 	latest *row.Schema
 	tables []*oldTable
 }
@@ -32,12 +32,12 @@ type lostColumns struct {
 	last    Snapshot // nil if there are none
 }
 
-// NewFormer starts at a schema. The Former is to be closed.
-func NewFormer(first *row.Schema) *Former { return &Former{latest: first} }
+// NewSchemaAdapter starts at a schema. The SchemaAdapter is to be closed.
+func NewSchemaAdapter(first *row.Schema) *SchemaAdapter { return &SchemaAdapter{latest: first} }
 
 // Keep forgets the tables that are no longer wanted.
-func (f *Former) Keep(wanted func(*row.Table) bool) {
-	f.tables = slices.DeleteFunc(f.tables, func(t *oldTable) bool {
+func (a *SchemaAdapter) Keep(wanted func(*row.Table) bool) {
+	a.tables = slices.DeleteFunc(a.tables, func(t *oldTable) bool {
 		if !wanted(t.table) {
 			t.release()
 		}
@@ -45,40 +45,40 @@ func (f *Former) Keep(wanted func(*row.Table) bool) {
 	})
 }
 
-// Close releases what the Former holds.
-func (f *Former) Close() { f.Keep(func(*row.Table) bool { return false }) }
+// Close releases what the SchemaAdapter holds.
+func (a *SchemaAdapter) Close() { a.Keep(func(*row.Table) bool { return false }) }
 
 // Left returns what is left of an earlier schema: a table that cannot go on is hidden, a column that is gone has no
 // name, and the rules are the latest.
-func (f *Former) Left(s *row.Schema) *row.Schema {
+func (a *SchemaAdapter) Left(s *row.Schema) *row.Schema {
 	tables := slices.Clone(s.Tables)
-	for _, t := range f.tables {
+	for _, t := range a.tables {
 		if hidden := *t.table; s.Has(t.table) {
 			hidden.Hidden = true
 			tables[hidden.ID] = cmp.Or(t.left, &hidden)
 		}
 	}
-	return s.With(tables, f.latest.Rules)
+	return s.With(tables, a.latest.Rules)
 }
 
 // Translate takes over a tick, and returns it with each change once more for every former table that has the row.
 // Before is what it returned for the tick before. It reports whether Left may now give less. A table that Left hides
 // must not be read any more.
-func (f *Former) Translate(t Tick, before Snapshot) (_ Tick, narrowed bool, err error) {
+func (a *SchemaAdapter) Translate(t Tick, before Snapshot) (_ Tick, narrowed bool, err error) {
 	if narrowed = t.Schema != nil; narrowed {
-		f.migrate(t.Schema, before)
+		a.migrate(t.Schema, before)
 	}
 	var losses []lostColumns
 	changes := t.Changes
 	t.Changes = slices.Clip(changes) // other readers have them too
-	for _, former := range f.tables {
+	for _, former := range a.tables {
 		if former.left == nil {
 			continue
 		}
 		cast, fits, failure := former.cast(changes)
 		// The new rows of a truncated table are not among the changes, where a misfit would show.
 		err = cmp.Or(err, failure)
-		if !fits || slices.Contains(t.Truncated, f.latest.Tables[former.table.ID]) {
+		if !fits || slices.Contains(t.Truncated, a.latest.Tables[former.table.ID]) {
 			former.left, narrowed = nil, true
 			continue
 		}
@@ -94,14 +94,14 @@ func (f *Former) Translate(t Tick, before Snapshot) (_ Tick, narrowed bool, err 
 	return t, narrowed, err
 }
 
-func (f *Former) migrate(later *row.Schema, before Snapshot) {
-	for _, t := range f.latest.Tables[row.LedgerTable+1:] {
+func (a *SchemaAdapter) migrate(later *row.Schema, before Snapshot) {
+	for _, t := range a.latest.Tables[row.LedgerTable+1:] {
 		if !t.Hidden && !later.Has(t) {
-			f.tables = append(f.tables, &oldTable{t, lostColumns{table: t}})
+			a.tables = append(a.tables, &oldTable{t, lostColumns{table: t}})
 		}
 	}
-	f.latest = later
-	for _, t := range f.tables {
+	a.latest = later
+	for _, t := range a.tables {
 		if t.left != nil {
 			t.left = t.left.Narrow(later)
 		}
@@ -260,6 +260,14 @@ func (r *oldSchemaReader) Scan(x *row.Index, low, high []byte, reverse bool) Cur
 
 func (r *oldSchemaReader) Search(t *row.Table, column int, fragments [][]byte) (Cursor, int, bool) {
 	c, estimate, ok := r.Reader.Search(t, column, fragments)
+	if p := r.restorers[t]; ok && p != nil {
+		c = &oldSchemaCursor{c, p}
+	}
+	return c, estimate, ok
+}
+
+func (r *oldSchemaReader) SearchWords(t *row.Table, columns []row.Sort, needles [][]byte) (Cursor, int, bool) {
+	c, estimate, ok := r.Reader.SearchWords(t, columns, needles)
 	if p := r.restorers[t]; ok && p != nil {
 		c = &oldSchemaCursor{c, p}
 	}

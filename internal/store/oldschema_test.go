@@ -27,7 +27,7 @@ func TestEachLostColumnAddsOnlyOneSnapshotToHold(t *testing.T) {
 		tables = append(tables, table)
 	}
 	schema := row.NewSchema(tables)
-	former, retains, holds := NewFormer(schema), 0, 1
+	former, retains, holds := NewSchemaAdapter(schema), 0, 1
 	first, snapshot := schema, Snapshot(tallied{retains: &retains, holds: &holds})
 	for i := range tableCount * dropped {
 		next := schema.Clone()

@@ -214,8 +214,8 @@ func (s *Store) Stats() map[string]int64 {
 		return map[string]int64{}
 	}
 	stats := map[string]int64{
-		"copy_flushes": e.flushes.Load(), "copy_merges": e.merges.Load(), "copy_waits": e.waits.Load(),
-		"copy_uncached_bytes": e.uncached.Load(), "copy_outdated_bytes": 0,
+		"copy_flushes": e.flushes.Load(), "copy_merges": e.compactor.merges.Load(), "copy_waits": e.waits.Load(),
+		"copy_uncached_bytes": e.pageCache.missing.Load(), "copy_outdated_bytes": 0,
 		"copy_index_bytes": 0, "copy_unindexed_scans": e.unindexedScans.Load(),
 	}
 	now := e.snapshot()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/mapped"
@@ -17,40 +18,46 @@ const (
 	leastReloadWait, mostReloadWait = 10 * time.Second, time.Hour
 )
 
-// watchPageCache follows how much of the copy the kernel keeps in memory, and reloads what it has dropped once there is
-// room. Left to page faults, the pages would take many minutes to return, and ticks would wait for the disk meanwhile.
-func (e *engine) watchPageCache(ctx context.Context) {
-	var gate reloadBackoff
-	every(ctx, adaptEvery, func() {
-		files, holds := e.largeFiles()
-		for _, h := range holds {
-			defer h.release()
+// pageCache follows how much of the copy the kernel keeps in memory, and reloads what it has dropped once there is room.
+// Left to page faults, the pages would take many minutes to return, and ticks would wait for the disk meanwhile.
+// One goroutine calls check, and any may read missing.
+type pageCache struct {
+	snapshot  func() *snapshot // returns the current one, for the caller to release
+	leastSize int64            // smaller files are not worth watching
+
+	missing atomic.Int64 // the bytes of the files that are not wholly in memory
+	backoff reloadBackoff
+}
+
+func (p *pageCache) check(ctx context.Context) {
+	files, holds := p.largeFiles()
+	for _, h := range holds {
+		defer h.release()
+	}
+	var size, missing int64
+	for _, f := range files {
+		size += f.Size()
+		if f.Adapt() {
+			missing += f.Size()
 		}
-		var size, missing int64
-		for _, f := range files {
-			size += f.Size()
-			if f.Adapt() {
-				missing += f.Size()
-			}
-		}
-		e.uncached.Store(missing)
-		if !gate.opens(time.Now(), missing > 0 && size <= mapped.Room()) {
-			return
-		}
-		for _, f := range files {
-			f.Reload(ctx)
-		}
-		gate.reloaded(time.Now())
-	})
+	}
+	p.missing.Store(missing)
+	if !p.backoff.opens(time.Now(), missing > 0 && size <= mapped.Room()) {
+		return
+	}
+	for _, f := range files {
+		f.Reload(ctx)
+	}
+	p.backoff.reloaded(time.Now())
 }
 
 // largeFiles returns the runs and side files that are worth watching, smallest first, and a hold on each, for the
 // caller to release.
-func (e *engine) largeFiles() (files []*run.Mapping, holds []*holders) {
-	s := e.snapshot()
+func (p *pageCache) largeFiles() (files []*run.Mapping, holds []*holders) {
+	s := p.snapshot()
 	defer s.Release()
 	add := func(file *run.Mapping, h *holders) {
-		if file.Size() > e.smallRun {
+		if file.Size() > p.leastSize {
 			h.retain()
 			files, holds = append(files, file), append(holds, h)
 		}

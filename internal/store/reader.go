@@ -99,8 +99,8 @@ func (r *reader) Close() error {
 	return r.err
 }
 
-// source is a scan of one layer, which stands on an entry.
-type source interface {
+// layerScan is a scan of one layer, which stands on an entry.
+type layerScan interface {
 	Next() bool
 	Key() []byte
 	Row() (row.Row, uint64)
@@ -112,9 +112,10 @@ type cursor struct {
 	spare   *cursor
 	open    bool
 	started bool
-	sign    int      // -1 in reverse
-	sources []source // those with entries left, the one whose turn it is first
-	lead    int      // how many more entries of the first source are known to come before those of the others
+	sign    int         // -1 in reverse
+	sources []layerScan // those with entries left, the one whose turn it is first
+	lead    int         // how many more entries of the first source are known to come before those of the others
+	sieve   *Sieve      // or nil
 
 	// Rows are read in batches, so that guarding against a fault in a mapped file is paid for once for each batch.
 	batch       [16]Stored
@@ -199,7 +200,7 @@ func (c *cursor) Next() (Stored, bool) {
 func (c *cursor) fill() {
 	defer run.Recover(debug.SetPanicOnFault(true), &c.reader.err)
 	want := min(max(2*c.held, 1), len(c.batch))
-	for c.given, c.held = 0, 0; c.held < want && c.advance(); c.held++ {
+	for c.given, c.held = 0, 0; c.held < want && c.advance() && c.sift(); c.held++ {
 		c.batch[c.held] = c.reader.lend(c.sources[0].Row())
 	}
 }
@@ -227,7 +228,7 @@ func (c *cursor) advance() bool {
 
 func (c *cursor) Close() {
 	if c.open {
-		c.open, c.sources, c.given = false, c.sources[:0], c.held
+		c.open, c.sources, c.given, c.sieve = false, c.sources[:0], c.held, nil
 		c.spare, c.reader.spare = c.reader.spare, c
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/run"
 )
@@ -17,11 +16,6 @@ type replacement struct {
 	tick    uint64
 	run     *runFile // nil if no row was alive
 	tried   []uint64 // the local indexes for which a side file of the run has been built, or has failed
-}
-
-func (e *engine) newRun(t *row.Table, pace func() error) (run.Spec, runID) {
-	id := newRunID()
-	return run.Spec{Path: id.path(e.dir), Table: t, Durable: e.durable, Pace: pace}, id
 }
 
 func newReplacement(sources []layer, tick uint64, id runID, made *run.Run) *replacement {
@@ -88,7 +82,7 @@ func (e *engine) addSides(r *replacement, pace func() error) error {
 		}
 		r.tried = append(r.tried, t.locals[i].ID)
 		e.mu.Unlock()
-		side, err := e.buildSide(r.run, t.locals[i], 1, pace)
+		side, err := e.folder.buildSide(r.run, t.locals[i], 1, pace)
 		e.mu.Lock()
 		if err == nil {
 			r.run.attach(side)

@@ -67,8 +67,8 @@ func (r *runFile) detachUnwanted(locals []localIndex) {
 var errNoSide = errors.New("the index has yet to be built")
 
 // openSide opens the side file that an earlier process has left. It removes one that is damaged or half written.
-func (e *engine) openSide(r *runFile, local localIndex) (*run.Side, error) {
-	path := r.id.sidePath(e.dir, local.ID)
+func (f *folder) openSide(r *runFile, local localIndex) (*run.Side, error) {
+	path := r.id.sidePath(f.path, local.ID)
 	side, err := r.OpenSide(path, local.Local)
 	if errors.Is(err, ErrDamaged) {
 		_ = os.Remove(path) // if it stays, building it anew fails and says so
@@ -78,13 +78,13 @@ func (e *engine) openSide(r *runFile, local localIndex) (*run.Side, error) {
 }
 
 // buildSide writes a run's side file for an index. An ErrDamaged is then about the run itself.
-func (e *engine) buildSide(r *runFile, local localIndex, workers int, pace func() error) (*run.Side, error) {
+func (f *folder) buildSide(r *runFile, local localIndex, workers int, pace func() error) (*run.Side, error) {
 	// A side file and its sort's scratch file together are seldom larger than the run.
-	if err := e.checkRoom(r.Size() + min(r.Size(), 2*int64(e.memtableLimit))); err != nil {
+	if err := f.checkRoom(r.Size(), r.Size()); err != nil {
 		return nil, err
 	}
 	return r.BuildSide(run.SideSpec{
-		Local: local.Local, Path: r.id.sidePath(e.dir, local.ID), Durable: e.durable, Workers: workers, Pace: pace,
+		Local: local.Local, Path: r.id.sidePath(f.path, local.ID), Durable: f.durable, Workers: workers, Pace: pace,
 	})
 }
 

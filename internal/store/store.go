@@ -11,10 +11,11 @@
 //
 //   - A flush writes the memtables to new runs, and then a manifest that names the runs of one whole version
 //     (flush.go).
-//   - A merge joins the runs of a table, and leaves out their dead rows (merge.go).
-//   - A rewrite gives a run the columns and indexes of a new schema. Until then, its rows are cast as they are read
-//     (migrate.go, rewrite.go).
+//   - The compactor merges the runs of a table, and leaves out their dead rows (compactor.go, merge.go). It also rewrites
+//     a run with the columns and indexes of a new schema. Until then, its rows are cast as they are read (migrate.go,
+//     rewrite.go).
 //   - The indexer builds the local indexes that the node wants for its queries (local.go, indexer.go).
+//   - A watcher reads the runs back into memory when the kernel has dropped them (pagecache.go).
 //
 // The package promises that a snapshot never changes, that no read returns bytes which fail their checksum, and that
 // after a crash the copy opens at the version of its last manifest, which is never in the middle of a transaction. It
@@ -74,6 +75,9 @@ type Reader interface {
 	// index in this snapshot (see Store.Want), or if no fragment has three bytes.
 	// For an array or a jsonb column, the fragments are tokens (see row.Type.AppendToken).
 	Search(t *row.Table, column int, fragments [][]byte) (c Cursor, estimate int, ok bool)
+	// SearchWords is like Search, for the rows whose words in some columns contain all of some words.Needles. It needs an
+	// index of the words of just those columns.
+	SearchWords(t *row.Table, columns []row.Sort, needles [][]byte) (c Cursor, estimate int, ok bool)
 	// Close reports the first failed read. A read that fails finds nothing, so no answer counts until Close returns nil.
 	Close() error
 }
@@ -102,7 +106,7 @@ type Tick struct {
 	More    bool      // it ends inside that transaction, so nobody may be shown its state
 
 	// Schema is set if this tick is the first under another schema, or with a further index built. The tables
-	// that it leaves alone are the very ones of the schema before; for the others, see Former.
+	// that it leaves alone are the very ones of the schema before; for the others, see SchemaAdapter.
 	Schema *row.Schema
 
 	Changes   []Change     // at most one for each key; none for a table in Truncated

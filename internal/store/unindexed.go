@@ -32,7 +32,7 @@ func scanUnindexed(lacking []layer, x *row.Index, low, high []byte, reverse bool
 }
 
 // scanPrimary starts a scan of all the live rows of a layer, and reports whether there is one.
-func scanPrimary(l layer, tick uint64) (source, bool) {
+func scanPrimary(l layer, tick uint64) (layerScan, bool) {
 	if r, ok := l.(*run.Run); ok {
 		scan := new(run.Scan)
 		return scan, scan.Start(r.Index(0), nil, pastAll, filter.Any, false, tick)
@@ -41,7 +41,7 @@ func scanPrimary(l layer, tick uint64) (source, bool) {
 	return scan, scan.Start(l.(*memtable.Table), 0, nil, pastAll, filter.Any, false, tick)
 }
 
-// sortedRows is a source whose rows were collected in advance. Next goes to the first.
+// sortedRows is a layerScan whose rows were collected in advance. Next goes to the first.
 type sortedRows struct {
 	entries []sortedRow
 	next    int

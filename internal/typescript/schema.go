@@ -76,6 +76,9 @@ func writeTable(text *bytes.Buffer, c *upstream.Catalog, d *Drizzle, t *row.Tabl
 		if column.Nullable {
 			fields += ", nullable: true"
 		}
+		if column.Guarded {
+			fields += ", guarded: true"
+		}
 		if column.Generated {
 			fields += ", generated: true"
 		}

@@ -87,7 +87,7 @@ type description struct {
 }
 
 // readShapes reads the shapes of some tables from the catalog, and whether the event trigger is there.
-func readShapes(ctx context.Context, conn *pgx.Conn, sources []source) (notes []note, triggered bool, err error) {
+func readShapes(ctx context.Context, conn *pgx.Conn, sources []wantedTable) (notes []note, triggered bool, err error) {
 	err = conn.QueryRow(ctx, `select (levada.footing()->'triggered')::bool, jsonb_agg(jsonb_build_object(
 			'wanted', wanted, 'shape', shape, 'predicates', levada.predicates((shape->>'oid')::oid)) order by place)
 		from jsonb_array_elements($1) with ordinality t(wanted, place), levada.table_shape(wanted) shape`,
@@ -130,9 +130,10 @@ func (db *DB) describe(ctx context.Context, conn *pgx.Conn) (*description, error
 
 // tableReader turns the shape of one table into its part of the schema.
 type tableReader struct {
-	source     source
+	wanted     wantedTable
 	shape      tableShape
 	predicates map[string]string // by hash
+	renamed    []string          // as in note
 	without    []int             // the numbers of columns to pass over
 
 	table    *row.Table
@@ -144,14 +145,14 @@ type tableReader struct {
 }
 
 func (n *note) read(without []int) *tableReader {
-	r := &tableReader{source: *n.Wanted, shape: n.Shape, predicates: n.Predicates, without: without}
+	r := &tableReader{wanted: *n.Wanted, shape: n.Shape, predicates: n.Predicates, renamed: n.Renamed, without: without}
 	r.read()
 	return r
 }
 
 func (r *tableReader) read() {
-	r.table = &row.Table{Name: r.source.Name}
-	switch name := r.source.quoted(); {
+	r.table = &row.Table{Name: r.wanted.Name}
+	switch name := r.wanted.quoted(); {
 	case r.shape.OID == 0:
 		r.fatal.add("there is no table %s: create it, or take it out of the configuration's tables", name)
 	case r.shape.Kind != "r" && r.shape.Kind != "p":
@@ -164,6 +165,7 @@ func (r *tableReader) read() {
 	default:
 		r.readColumns()
 		r.readKey()
+		r.table.Divide(r.wanted.Rules)
 		r.readIndexes()
 		r.checkLeaves()
 	}
@@ -173,28 +175,30 @@ func (r *tableReader) readColumns() {
 	const fix = `to silence this, name it under "exclude" in the configuration`
 	for _, c := range r.shape.Columns {
 		switch {
-		case !r.source.lists(c.Name) || slices.Contains(r.without, c.Number):
+		case !r.wanted.lists(c.Name) || slices.Contains(r.without, c.Number):
+		case slices.Contains(r.renamed, c.Name):
+			r.leftOut.add("column %q of %q is left out, since it was excluded under an earlier name: "+fix, c.Name, r.wanted.Name)
 		case c.Virtual:
-			r.leftOut.add("column %q of %q is left out, since it is generated but not stored: "+fix, c.Name, r.source.Name)
+			r.leftOut.add("column %q of %q is left out, since it is generated but not stored: "+fix, c.Name, r.wanted.Name)
 		case c.Type.printsNames():
 			r.leftOut.add("column %q of %q is left out, since a rename can change a value of type %s unseen: "+fix,
-				c.Name, r.source.Name, c.Type.Name)
+				c.Name, r.wanted.Name, c.Type.Name)
 		case c.Generated && !r.shape.emits(c.Name):
 			r.untriggered = append(r.untriggered, c.Name)
 		default:
 			keysBy := func(other columnShape) bool { return other.Keyed && slices.Contains(other.Sources, c.Name) }
 			r.table.Columns = append(r.table.Columns, row.Column{
-				Name: c.Name, Type: r.source.typeOf(c).resolve(),
+				Name: c.Name, Type: r.wanted.typeOf(c).resolve(),
 				Generated: c.Generated, Sources: c.Sources, Serial: c.Serial,
 				Nullable: c.Nullable || c.Generated, // it is NULL until its value follows, and in a client's pending insert
 				Keyed:    c.Keyed || slices.ContainsFunc(r.shape.Columns, keysBy),
 			})
 		}
 	}
-	for _, name := range slices.Concat(r.source.Columns, r.source.Exclude, r.source.ByteOrder) {
+	for _, name := range slices.Concat(r.wanted.Columns, r.wanted.Exclude, r.wanted.ByteOrder) {
 		if r.shape.named(name).Number == 0 {
 			r.mistakes.add(`%q has no column %q: take it out of "columns", "exclude" or "byte_order" in the configuration`,
-				r.source.Name, name)
+				r.wanted.Name, name)
 		}
 	}
 }
@@ -204,7 +208,7 @@ func (r *tableReader) readKey() {
 		column := r.table.Column(name)
 		if column < 0 || !r.table.Type(column).Ordered() || r.table.Columns[column].Generated {
 			r.fatal.add(`key column %q of %q must be synced, and not be JSON, an array or generated: `+
-				`sync it in the configuration, or change the primary key`, name, r.source.Name)
+				`sync it in the configuration, or change the primary key`, name, r.wanted.Name)
 		}
 		r.table.Key = append(r.table.Key, column)
 	}
@@ -214,10 +218,10 @@ func (r *tableReader) readIndexes() {
 	for _, index := range r.shape.Indexes {
 		r.addIndex(index.Order, restrictions(r.table, r.predicates[index.Predicate]))
 	}
-	for _, sorts := range r.source.Indexes {
+	for _, sorts := range r.wanted.Indexes {
 		if n := r.addIndex(sorts, nil); n < len(sorts) {
 			r.mistakes.add("an index of %q in the configuration names %q: use only synced columns, and no JSON or arrays",
-				r.source.Name, sorts[n].Column)
+				r.wanted.Name, sorts[n].Column)
 		}
 	}
 }

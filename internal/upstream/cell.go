@@ -16,13 +16,13 @@ var (
 	errNewLabel  = errors.New("an enum has a new label")
 )
 
-// wire reads Postgres's binary formats. Reading past the end gives zeros and sets short.
-type wire struct {
+// binaryReader reads Postgres's binary formats. Reading past the end gives zeros and sets short.
+type binaryReader struct {
 	rest  []byte
 	short bool
 }
 
-func (w *wire) take(n int) []byte {
+func (w *binaryReader) take(n int) []byte {
 	if uint(n) > uint(len(w.rest)) {
 		w.rest, w.short = nil, true
 		return nil
@@ -32,7 +32,7 @@ func (w *wire) take(n int) []byte {
 	return taken
 }
 
-func (w *wire) fixed(n int) []byte {
+func (w *binaryReader) fixed(n int) []byte {
 	if b := w.take(n); b != nil {
 		return b
 	}
@@ -41,20 +41,20 @@ func (w *wire) fixed(n int) []byte {
 
 var zeros [8]byte
 
-func (w *wire) byte() byte     { return w.fixed(1)[0] }
-func (w *wire) int16() int     { return int(int16(binary.BigEndian.Uint16(w.fixed(2)))) }
-func (w *wire) int32() int     { return int(int32(w.uint32())) }
-func (w *wire) uint32() uint32 { return binary.BigEndian.Uint32(w.fixed(4)) }
-func (w *wire) uint64() uint64 { return binary.BigEndian.Uint64(w.fixed(8)) }
+func (w *binaryReader) byte() byte     { return w.fixed(1)[0] }
+func (w *binaryReader) int16() int     { return int(int16(binary.BigEndian.Uint16(w.fixed(2)))) }
+func (w *binaryReader) int32() int     { return int(int32(w.uint32())) }
+func (w *binaryReader) uint32() uint32 { return binary.BigEndian.Uint32(w.fixed(4)) }
+func (w *binaryReader) uint64() uint64 { return binary.BigEndian.Uint64(w.fixed(8)) }
 
-func (w *wire) text() []byte {
+func (w *binaryReader) text() []byte {
 	text := w.take(bytes.IndexByte(w.rest, 0))
 	w.take(1)
 	return text
 }
 
 // value reads a length and that many bytes. It returns nil for NULL.
-func (w *wire) value() []byte {
+func (w *binaryReader) value() []byte {
 	switch size := w.int32(); size {
 	case -1:
 		return nil
@@ -141,7 +141,7 @@ func appendFloat(dst row.Row, value []byte) (row.Row, error) {
 // appendNumeric prints a numeric as Postgres does. It comes as groups of four decimal digits, the first of which
 // counts 10000 to the power of weight, and is shown with scale digits after the point.
 func appendNumeric(dst, value []byte) ([]byte, error) {
-	w := wire{rest: value}
+	w := binaryReader{rest: value}
 	count, weight, sign, scale := int(uint16(w.int16())), w.int16(), uint16(w.int16()), w.int16()
 	if w.short || len(w.rest) != 2*count || scale < 0 {
 		return dst, errMalformed
@@ -183,7 +183,7 @@ func appendNumeric(dst, value []byte) ([]byte, error) {
 
 func appendArray(dst row.Row, elem *row.Type, value []byte) (_ row.Row, err error) {
 	const maxDimensions = 6
-	w := wire{rest: value}
+	w := binaryReader{rest: value}
 	n := w.int32()
 	w.take(8) // whether it has NULLs, and the elements' type
 	if n < 0 || n > maxDimensions {

@@ -129,7 +129,7 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	// The state must be the snapshot's. And COPY names columns by the latest catalog, which the locks now keep still.
 	err = c.state.check(ctx, c.workers[0])
 	if err == nil && !e.triggered { // or a late note could join commits from both sides of the copy into one version
-		err = (&lookout{conn: control.conn}).vouch(ctx, &stretch{position: uint64(position) - 1}, new([]lateNote))
+		err = (&ddlPoller{conn: control.conn}).vouch(ctx, &segment{position: uint64(position) - 1}, new([]lateNote))
 	}
 	if err == nil {
 		err = c.state.check(ctx, control.conn)
@@ -141,7 +141,8 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 }
 
 // addWorker takes all its locks at once, and does not wait long: DDL that is queued behind an earlier worker's lock
-// would otherwise stop this one, and with it the app, for ever.
+// would otherwise stop this one, and with it the app, for ever. It also gives up before Postgres looks for a deadlock,
+// or a migration that locks the same tables in another order could be the one that is cancelled.
 func (c *copier) addWorker(ctx context.Context, snapshot string) error {
 	config := c.db.configure("copy", copySettings)
 	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
@@ -164,8 +165,12 @@ func (c *copier) addWorker(ctx context.Context, snapshot string) error {
 		}
 	}
 	_, err = conn.Exec(ctx, fmt.Sprintf(`begin isolation level repeatable read read only; set transaction snapshot '%s';
-		set local lock_timeout = '3s'; lock table %s in access share mode`, snapshot, strings.Join(names, ", ")))
-	if err != nil {
+		select set_config('lock_timeout', greatest(1, least(setting::int / 2, 3000))::text, true)
+			from pg_settings where name = 'deadlock_timeout';
+		lock table %s in access share mode`, snapshot, strings.Join(names, ", ")))
+	if state := sqlState(err); state == lockNotAvailable || state == deadlockDetected {
+		return fmt.Errorf("starting a copy: a table is locked, so %w", errMigrating)
+	} else if err != nil {
 		return fmt.Errorf("starting a copy: %w", err)
 	}
 	return nil

@@ -156,6 +156,32 @@ func TestCopyNoticesATruncateBetweenSnapshotAndLock(t *testing.T) {
 	}
 }
 
+// The migration holds b and then wants a, and the copy takes a and then wants b.
+func TestACopyGivesWayToAMigrationThatLocksInAnotherOrder(t *testing.T) {
+	f := follow(t, pgtest.Database(t, "create table a (id int primary key); create table b (id int primary key)"), tables("a", "b"))
+	exporter, err := pgtest.Connect(t, f.url).BeginTx(f.ctx, pgx.TxOptions{IsoLevel: pgx.RepeatableRead})
+	f.must(err)
+	var snapshot string
+	f.must(exporter.QueryRow(f.ctx, "select pg_export_snapshot()").Scan(&snapshot))
+	migration := pgtest.Connect(t, f.url)
+	_, err = migration.Exec(f.ctx, "begin; lock table b")
+	f.must(err)
+
+	c, copied := &copier{db: f.db, state: f.tail.state.Load()}, make(chan error, 1)
+	defer c.close()
+	go func() { copied <- c.addWorker(f.ctx, snapshot) }()
+	f.await("the copy has asked for b", func() bool {
+		return len(copied) > 0 || ask[bool](f, `select exists (select from pg_locks where relation = 'b'::regclass and not granted
+			and database = (select oid from pg_database where datname = current_database()))`)
+	})
+	// Each waiter looks for a deadlock once, after a second. Once the copy has looked, only the migration could find one.
+	_, err = migration.Exec(f.ctx, "select pg_sleep(1.2); lock table a")
+	if err != nil {
+		t.Error("the migration failed:", err)
+	}
+	f.wantError(<-copied, errMigrating)
+}
+
 func TestOneNodeCopiesAtATime(t *testing.T) {
 	f := newFixture(t, pgtest.Database(t), nil)
 	unlock, err := f.db.TryLockCopy(f.ctx)

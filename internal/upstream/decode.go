@@ -29,7 +29,7 @@ type decoder struct {
 	// Of the open transaction.
 	xid                 uint32
 	heartbeat, migrated bool
-	filling             bool // it is ours, so its chunk is no forgery
+	backfilling         bool // it is ours, so its chunk is no forgery
 
 	old, new tuple
 }
@@ -82,10 +82,10 @@ func newDecoder(epoch string, s *state, spool *spool, missed func(uint32, *row.T
 // decode takes one message. It returns a commit if that ends a transaction with ops or notes, or a heartbeat, so which
 // commits are versions is the same for every tailer.
 func (d *decoder) decode(message []byte) (c commit, err error) {
-	w := &wire{rest: message}
+	w := &binaryReader{rest: message}
 	switch kind := w.byte(); kind {
 	case 'B':
-		d.heartbeat, d.filling = false, false
+		d.heartbeat, d.backfilling = false, false
 		d.migrated = len(d.awaited) > 0
 		d.anticipate(w.uint64())
 		w.take(8) // its time
@@ -110,7 +110,7 @@ func (d *decoder) decode(message []byte) (c commit, err error) {
 	return c, err
 }
 
-func (d *decoder) commit(w *wire) (c commit, err error) {
+func (d *decoder) commit(w *binaryReader) (c commit, err error) {
 	if err := d.settle(); err != nil || len(d.awaited) > 0 {
 		return c, err
 	}
@@ -124,7 +124,7 @@ func (d *decoder) commit(w *wire) (c commit, err error) {
 	return c, nil
 }
 
-func (d *decoder) message(w *wire) error {
+func (d *decoder) message(w *binaryReader) error {
 	transactional := w.byte() == 1
 	w.take(8) // its position
 	switch prefix := w.text(); {
@@ -133,13 +133,13 @@ func (d *decoder) message(w *wire) error {
 		d.heartbeat = true
 	case bytes.HasPrefix(prefix, []byte(generatedPrefix)):
 		return d.generated(string(prefix), w.value())
-	case d.filling:
-		return d.chunk(string(prefix), &wire{rest: w.value()})
+	case d.backfilling:
+		return d.chunk(string(prefix), &binaryReader{rest: w.value()})
 	}
 	return nil
 }
 
-func (d *decoder) relation(w *wire) {
+func (d *decoder) relation(w *binaryReader) {
 	oid, namespace, name, identity := w.uint32(), string(w.text()), string(w.text()), w.byte()
 	r := &relation{}
 	if namespace == "levada" && name != "ledger" {
@@ -152,7 +152,7 @@ func (d *decoder) relation(w *wire) {
 	d.relations[oid] = r
 }
 
-func (d *decoder) change(kind byte, w *wire) error {
+func (d *decoder) change(kind byte, w *binaryReader) error {
 	oid := w.uint32()
 	r := d.relations[oid]
 	if r == nil {
@@ -286,7 +286,7 @@ func (t *tuple) appendCell(dst row.Row, of *row.Type, place int) (row.Row, error
 }
 
 // read reports whether the next tuple is well formed.
-func (t *tuple) read(w *wire, width int) bool {
+func (t *tuple) read(w *binaryReader, width int) bool {
 	w.take(1) // whether it is the old key, the old row or the new row
 	if w.int16() != width {
 		return false

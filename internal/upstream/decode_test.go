@@ -15,7 +15,7 @@ func fuzzSchema() (*row.Schema, *state) {
 		for i, t := range types {
 			shape.Columns = append(shape.Columns, columnShape{Name: columns[i], Number: i + 1, Type: t})
 		}
-		return note{Wanted: &source{Table: Table{Name: name}}, Shape: shape}
+		return note{Wanted: &wantedTable{Table: Table{Name: name}}, Shape: shape}
 	}
 	s := firstState([]note{
 		describe("levada.ledger", 2, []string{"client", "last", "rejected"}, base("text"), base("int8"), base("jsonb")),

@@ -2,7 +2,11 @@ package upstream
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -29,9 +33,9 @@ func (db *DB) Slots(ctx context.Context) (slots []Slot, err error) {
 	err = conn.QueryRow(ctx, `select jsonb_agg(s order by name) from (
 		select slot_name as name, slot_name = `+slotNameSQL+` as ours, wal_status = 'lost' as lost,
 			case when active then coalesce(host(client_addr), 'an unknown address') end as holder,
-			(select coalesce(host(client_addr), 'an unknown address') from pg_replication_slots twin
-				join pg_stat_activity on pid = twin.active_pid
-				where twin.slot_name = slot.slot_name || '_second') as second,
+			(select coalesce(host(client_addr), 'an unknown address') from pg_replication_slots other
+				join pg_stat_activity on pid = other.active_pid
+				where other.slot_name = slot.slot_name || '_second') as second,
 			pg_current_wal_lsn() - restart_lsn as kept_bytes,
 			greatest(0, pg_current_wal_lsn() - confirmed_flush_lsn) as unconfirmed_bytes,
 			pg_size_bytes(current_setting('max_slot_wal_keep_size')) as limit_bytes
@@ -107,4 +111,17 @@ func (db *DB) Examine(ctx context.Context) (*Examination, error) {
 		(select coalesce(clock_timestamp() - min(xact_start), '0')
 			from pg_stat_activity where backend_xid is not null)`,
 		leaves).Scan(&e.Version, &e.Bytes, &e.WALBounded, &e.FreeSlots, &e.FreeConnections, &e.OldestWrite)
+}
+
+// MeanSize returns how many bytes Postgres stores for a column of a synced table, on average over the first rows.
+func (db *DB) MeanSize(ctx context.Context, table, column string) (bytes int, err error) {
+	conn, err := db.connect(ctx, "control", settings{"lock_timeout": "2s"})
+	if err != nil {
+		return 0, explainConnect(err)
+	}
+	defer hangUp(conn)
+	from := db.sources[slices.IndexFunc(db.sources, func(s wantedTable) bool { return s.Name == table })].quoted()
+	err = conn.QueryRow(ctx, fmt.Sprintf("select coalesce(avg(coalesce(pg_column_size(c), 0)), 0)::int from (select %s c from %s limit 200) t",
+		pgx.Identifier{column}.Sanitize(), from)).Scan(&bytes)
+	return bytes, err
 }

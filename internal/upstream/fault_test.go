@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -90,6 +92,75 @@ func TestTailGivesUpOnASilentPostgres(t *testing.T) {
 	f.wantError(err, os.ErrDeadlineExceeded)
 	f.db.silence = silenceTimeout
 	f.wantSameEpoch()
+}
+
+// forgetful is a connection that a firewall may forget, after which nothing crosses it in either direction.
+type forgetful struct {
+	net.Conn
+	forgotten atomic.Bool
+}
+
+func (c *forgetful) Write(data []byte) (int, error) {
+	if c.forgotten.Load() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func (c *forgetful) Read(into []byte) (int, error) {
+	for {
+		n, err := c.Conn.Read(into)
+		if !c.forgotten.Load() || errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) {
+			return n, err
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// The stream's own patience is made so long that only asking Postgres can end these Tails.
+func TestATailEndsWhenAFirewallForgetsOneOfItsConnections(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
+	f.tail.Close()
+	f.db.silence = time.Hour
+	f.db.config.DialFunc = watching(func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+		return &forgetful{Conn: conn}, err
+	})
+	for name, connOf := range map[string]func() net.Conn{
+		"stream":     func() net.Conn { return f.tail.stream.conn },
+		"heartbeats": func() net.Conn { return f.tail.guard.beats.conn.PgConn().Conn() },
+		"watcher":    func() net.Conn { return f.tail.guard.watcher.PgConn().Conn() },
+	} {
+		f.wantSameEpoch()
+		watched(connOf()).Conn.(*forgetful).forgotten.Store(true)
+		start := time.Now()
+		_, err := f.untilFailure()
+		f.wantError(err, errSilent)
+		t.Logf("%s: %v", name, time.Since(start))
+	}
+	f.wantSameEpoch()
+}
+
+func TestAFillGoesOnAfterAFirewallHasForgottenItsConnection(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, simpleTable, "insert into t select generate_series(100, 200)"), tables("t"))
+	f.tail.Close()
+	f.db.config.DialFunc = watching(func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+		return &forgetful{Conn: conn}, err
+	})
+	f.wantSameEpoch()
+	watched(f.tail.guard.reconciler.PgConn().Conn()).Conn.(*forgetful).forgotten.Store(true)
+	f.exec("alter table t add r float8 default random()")
+	start := time.Now()
+	_, err := f.untilFailure()
+	f.wantError(err, errSilent)
+	t.Logf("given up after %v", time.Since(start))
+	f.wantSameEpoch()
+	if columns := columnsOf(f.schema.Table("t")); !strings.Contains(columns, " r") {
+		t.Errorf("the new column never came: %s", columns)
+	}
 }
 
 func followServer(t testing.TB, options localpg.Options) (*fixture, *localpg.Server) {

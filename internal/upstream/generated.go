@@ -15,7 +15,7 @@ import (
 // message becomes a second update that sets them. Nodes show only whole transactions, so nobody sees the step between.
 //
 // The trigger is part of a table's shape. While it is missing or disabled, or names other columns, the generated columns
-// are not served. The keeper then creates it, and they are filled like any new column.
+// are not served. The reconciler then creates it, and they are backfilled like any new column.
 
 // emitted describes that trigger on one leaf.
 type emitted struct {
@@ -43,7 +43,7 @@ func (t *tableShape) emits(column string) bool {
 // triggerColumns returns the columns that the table's trigger should send, or nil if it needs none.
 func (n *note) triggerColumns() (columns []string) {
 	for _, c := range n.Shape.Columns {
-		if c.Generated && !c.Virtual && !c.Type.printsNames() && n.Wanted.lists(c.Name) {
+		if c.Generated && !c.Virtual && !c.Type.printsNames() && n.Wanted.lists(c.Name) && !slices.Contains(n.Renamed, c.Name) {
 			columns = append(columns, c.Name)
 		}
 	}

@@ -22,8 +22,9 @@ type guard struct {
 	second      bool // so it records nothing
 	synchronous atomic.Bool
 
-	beats   *committer // only beat uses it
-	watcher *pgx.Conn  // only watch uses it; it never waits for a standby, so it sees why the others do
+	beats      *committer // only beat uses it
+	watcher    *pgx.Conn  // only watch uses it; it never waits for a standby, so it sees why the others do
+	reconciler *pgx.Conn  // only the reconciler uses it; nil in a second Tail
 
 	// Only the stream's reader uses these.
 	barriers    *committer
@@ -40,6 +41,13 @@ func (db *DB) openGuard(ctx context.Context, epoch *epochRow, second bool) (g *g
 		return nil, err
 	}
 	g.conns = append(g.conns, g.watcher)
+	if !second {
+		if g.reconciler, err = db.connect(ctx, "control", reconcilerSettings); err != nil {
+			g.close()
+			return nil, err
+		}
+		g.conns = append(g.conns, g.reconciler)
+	}
 	committers := []**committer{&g.barriers}
 	if !second {
 		committers = append(committers, &g.beats)

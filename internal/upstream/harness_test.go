@@ -191,7 +191,7 @@ func (c rows) apply(t *row.Table, op row.Op) error {
 	case row.Truncate:
 		maps.DeleteFunc(c, func(id rowID, _ row.Row) bool { return id.table == storage(t) })
 		return nil
-	case row.Insert, row.Fill:
+	case row.Insert, row.Backfill:
 		return c.insert(t, op.Row)
 	}
 	if op.Key == nil {

@@ -23,7 +23,7 @@ var (
 )
 
 // installVersion rises with each release that changes installSQL.
-const installVersion = 12
+const installVersion = 14
 
 // Identity is made once for a database, and outlives epochs, failovers and restores.
 type Identity struct {

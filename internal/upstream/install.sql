@@ -139,6 +139,9 @@ begin
     shape := shape || jsonb_build_object('lowered',
       lower(convert_from(decode('49c389c4b0ce91cea320c38c', 'hex'), 'UTF8') collate "default"));
   end if;
+  if t.typname = 'money' then -- its text depends on lc_monetary
+    shape := shape || jsonb_build_object('printed', (-1234.5)::money::text);
+  end if;
   return shape;
 end $$;
 
@@ -371,6 +374,19 @@ begin
   perform setval('levada.vouched', upto);
 end $$;
 
+-- The names that a table's excluded columns have in its next shape, if a migration has renamed them. A column is followed
+-- by its number, unless the table is another or has the same names in the same order: a restore can change the numbers.
+create or replace function levada.renamed(note jsonb, shape jsonb) returns jsonb
+language sql immutable set search_path = pg_catalog, pg_temp
+return case when note->'shape'->'oid' = shape->'oid'
+  and jsonb_path_query_array(note, '$.shape.columns[*].name') <> jsonb_path_query_array(shape, '$.columns[*].name') then (
+    select jsonb_agg(later->'name')
+    from jsonb_array_elements(note->'shape'->'columns') earlier
+    join jsonb_array_elements(shape->'columns') later on later->'number' = earlier->'number'
+    where (note->'wanted'->'exclude' ? (earlier->>'name') or note->'renamed' ? (earlier->>'name'))
+      and not note->'wanted'->'exclude' ? (later->>'name'))
+  else note->'renamed' end;
+
 -- Writes a table's next note. It is exact if whatever changed in the catalog did so in this very transaction.
 create or replace function levada.renote(of_name text, changes jsonb, exact boolean) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
@@ -392,6 +408,7 @@ begin
   update levada.synced set note = was || jsonb_build_object(
     'number', coalesce((was->>'number')::bigint, 0) + 1, 'at', extract(epoch from clock_timestamp())::bigint,
     'shape', shape, 'exact', exact,
+    'renamed', case when was->'wanted'->'exclude' = last->'wanted'->'exclude' then levada.renamed(last, shape) end,
     'predicates', coalesce(predicates, was->'predicates'), 'hurried', predicates is null,
     'empty', (
       select jsonb_agg(leaf->'oid') from jsonb_array_elements(shape->'leaves') leaf

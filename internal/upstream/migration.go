@@ -16,7 +16,7 @@ const (
 )
 
 // migration takes one entry from its note to the next. What the nodes already have of the table goes on being served,
-// and if that is not all that is wanted, a twin is filled.
+// and if that is not all that is wanted, a shadow table is backfilled.
 type migration struct {
 	*state
 	e         *entry
@@ -33,7 +33,7 @@ func (s *state) take(name string, next note) {
 	}
 	e.Doubted = nil
 	s.migrate(e, next, sameRows(&e.Note, &next))
-	if e.Twin != nil && e.Twin.Birth == next.Filled {
+	if e.Shadow != nil && e.Shadow.Birth == next.Filled {
 		e.promote()
 	}
 }
@@ -69,15 +69,15 @@ func (s *state) migrate(e *entry, next note, sameRows bool) {
 	}
 	whole := next.read(e.Doubted).table
 	former := slices.Concat(slices.Collect(maps.Keys(e.IDs)), e.Doubted)
-	unfilled := m.identify(whole)
-	served := m.served(whole, unfilled)
-	twin := m.twin(whole, served)
-	e.Served, e.Twin, e.Absence = served, twin, row.Absence{Reason: "it is being filled", Passing: true}
+	unserved := m.identify(whole)
+	served := m.served(whole, unserved)
+	shadow := m.shadow(whole, served)
+	e.Served, e.Shadow, e.Absence = served, shadow, row.Absence{Reason: "it is being backfilled", Passing: true}
 	m.place()
 	m.explain(whole, former)
 }
 
-// absence says why nothing of the table can be synced, if so. Clients read it; the keeper tells the operator more.
+// absence says why nothing of the table can be synced, if so. Clients read it; the reconciler tells the operator more.
 func (m *migration) absence() (_ row.Absence, absent bool) {
 	switch {
 	case m.next.Wanted == nil:
@@ -94,7 +94,7 @@ func (m *migration) absence() (_ row.Absence, absent bool) {
 
 // identify gives each column its id, which is a new one unless its cells are still good. It returns the numbers of the
 // columns whose cells the nodes neither have nor can work out.
-func (m *migration) identify(whole *row.Table) (unfilled []int) {
+func (m *migration) identify(whole *row.Table) (unserved []int) {
 	ids := map[int]uint32{}
 	for i := range whole.Columns {
 		c := &whole.Columns[i]
@@ -111,11 +111,11 @@ func (m *migration) identify(whole *row.Table) (unfilled []int) {
 		}
 		ids[shape.Number] = c.ID
 		if !known {
-			unfilled = append(unfilled, shape.Number)
+			unserved = append(unserved, shape.Number)
 		}
 	}
 	m.e.IDs = ids
-	return unfilled
+	return unserved
 }
 
 // survives reports whether a column has kept its values, and their bytes. Without the event trigger a renamed one has
@@ -177,9 +177,9 @@ func (m *migration) missing(c columnShape, t *row.Type) (_ row.Cell, known bool)
 }
 
 // served returns the table as far as the nodes have it, or nil.
-func (m *migration) served(whole *row.Table, unfilled []int) *row.Table {
+func (m *migration) served(whole *row.Table, unserved []int) *row.Table {
 	old := m.e.Served
-	r := m.next.read(slices.Concat(m.e.Doubted, unfilled))
+	r := m.next.read(slices.Concat(m.e.Doubted, unserved))
 	if old == nil || !m.sameRows || len(r.fatal) > 0 {
 		return nil
 	}
@@ -194,12 +194,12 @@ func (m *migration) served(whole *row.Table, unfilled []int) *row.Table {
 	return t
 }
 
-// twin returns the table to be filled, or nil if the served one is whole. A fill goes on if its columns are the same.
-func (m *migration) twin(whole, served *row.Table) *row.Table {
+// shadow returns the table to be backfilled, or nil if the served one is whole. A backfill goes on if its columns are the same.
+func (m *migration) shadow(whole, served *row.Table) *row.Table {
 	if served != nil && len(served.Columns) == len(whole.Columns) {
 		return nil
 	}
-	old := m.e.Twin
+	old := m.e.Shadow
 	goesOn := old != nil && m.sameRows && slices.EqualFunc(old.Columns, whole.Columns, sameColumn)
 	whole.Hidden = true
 	if goesOn && m.index(whole, old, served) {
@@ -256,10 +256,10 @@ func carry(was *row.Index, t *row.Table) *row.Index {
 	return x
 }
 
-// place gives the tables their ids. The served one's stays the same while another is filled to take its place.
+// place gives the tables their ids. The served one's stays the same while another is backfilled to take its place.
 func (m *migration) place() {
 	e, need := m.e, 1
-	if e.Twin != nil {
+	if e.Shadow != nil {
 		need = 2
 	}
 	e.Slots = e.Slots[:min(len(e.Slots), need)]
@@ -272,14 +272,14 @@ func (m *migration) place() {
 	if e.Served != nil {
 		e.Served.ID = e.Slots[0]
 	}
-	if e.Twin != nil {
-		e.Twin.ID = e.Slots[1]
+	if e.Shadow != nil {
+		e.Shadow.ID = e.Slots[1]
 	}
 }
 
-// promote has the twin take the served table's place.
+// promote has the shadow table take the served table's place.
 func (e *entry) promote() {
-	e.Served, e.Twin, e.Slots = e.Twin, nil, e.Slots[:1]
+	e.Served, e.Shadow, e.Slots = e.Shadow, nil, e.Slots[:1]
 	e.Served.ID, e.Served.Hidden = e.Slots[0], false
 	for _, c := range e.Served.Columns {
 		delete(e.Lacks, c.Name)
@@ -307,7 +307,7 @@ func (m *migration) explain(whole *row.Table, former []int) {
 	for _, c := range whole.Columns {
 		delete(lacks, c.Name)
 		if m.e.Served == nil || m.e.Served.Column(c.Name) < 0 {
-			lacks[c.Name] = row.Absence{Reason: "it is being filled, being new, of a new type, or with a value that is too long", Passing: true}
+			lacks[c.Name] = row.Absence{Reason: "it is being backfilled, because it is new, has a new type, or has a value that is too long", Passing: true}
 		}
 	}
 	m.e.Lacks = lacks

@@ -230,7 +230,7 @@ func TestFillIsExactUnderWritesAndAcrossTailers(t *testing.T) {
 		insert into t select i, (array['a', 'B', 'c'])[1 + i % 3], 'l', 0, repeat('x', 3000 * (i % 2))
 		from generate_series(1, 1500) i; create index on t (id)`)
 	f := newFixture(t, url, tables("t"))
-	f.db.FillRate = 600
+	f.db.BackfillRate = 600
 	f.install()
 	f.recopy()
 	var stop atomic.Bool

@@ -15,9 +15,9 @@ import (
 // maxValueBytes bounds a value that can be synced: the bytes of a bytea, the text of any other scalar, and the
 // arraySize of an array.
 //
-// A column with a longer value is hidden and filled again, as after a migration, while all else goes on being synced.
-// The fill waits at the row until that is changed or deleted. The stream, the fill and a first copy must agree exactly
-// on which values are too long, since a first copy leaves such rows of a hidden table to the fill: appendText and
+// A column with a longer value is hidden and backfilled again, as after a migration, while all else goes on being synced.
+// The backfill waits at the row until that is changed or deleted. The stream, the backfill and a first copy must agree exactly
+// on which values are too long, since a first copy leaves such rows of a hidden table to the backfill: appendText and
 // appendValue decide it in Go, and oversizeSQL in Postgres.
 const maxValueBytes = 32 << 20
 
@@ -122,7 +122,7 @@ func (db *DB) warnOversized(table, column string) {
 		"table", table, "column", column)
 }
 
-// Obstacle is a row at which a fill waits, because one of its values is too long to be synced.
+// Obstacle is a row at which a backfill waits, because one of its values is too long to be synced.
 type Obstacle struct {
 	Table, Column string
 	Key           []string
@@ -133,7 +133,7 @@ func (o Obstacle) String() string {
 		o.Table, o.Column, strings.Join(o.Key, ", "), errTooLarge, oversizeRemedy)
 }
 
-// Obstacles returns the rows that the current epoch's fills are waiting at.
+// Obstacles returns the rows that the current epoch's backfills are waiting at.
 func (db *DB) Obstacles(ctx context.Context) (obstacles []Obstacle, err error) {
 	conn, err := db.connect(ctx, "control", nil)
 	if err != nil {

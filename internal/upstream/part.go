@@ -45,8 +45,8 @@ func (c *copier) plan(ctx context.Context) error {
 	return nil
 }
 
-// copySQL leaves out the rows of a hidden table that have a value which is too long. No fill can have passed them, so
-// the fill will bring them once they are mended.
+// copySQL leaves out the rows of a hidden table that have a value which is too long. No backfill can have passed them, so
+// the backfill will bring them once they are mended.
 func (p part) copySQL() string {
 	t, rows := p.table, p.rows
 	if t.Hidden {
@@ -65,7 +65,7 @@ type rowWriter struct {
 
 func (r *rowWriter) Write(message []byte) (_ int, err error) {
 	const signatureAndFlags, trailer = 11 + 4, -1
-	w := wire{rest: message}
+	w := binaryReader{rest: message}
 	if !r.inBody {
 		w.take(signatureAndFlags)
 		w.value() // the header's extension

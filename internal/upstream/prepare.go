@@ -73,7 +73,7 @@ func triggerChanges(ctx context.Context, conn *pgx.Conn, notes []note) ([]string
 }
 
 // prepare makes both kinds of change, in the transaction that begins an epoch. A table whose trigger this role may not
-// create is left to the keeper, which tells the operator.
+// create is left to the reconciler, which tells the operator.
 func prepare(ctx context.Context, conn *pgx.Conn, notes []note) error {
 	if err := setIdentities(ctx, conn, notes); err != nil {
 		return err

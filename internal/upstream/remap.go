@@ -40,7 +40,7 @@ func (d *decoder) settle() error {
 func (d *decoder) ownChange(table string, kind byte) error {
 	switch values := d.new.values; {
 	case table == "fill":
-		d.filling = true
+		d.backfilling = true
 	case table == "synced" && kind == 'D':
 		return ended("a row of levada.synced was deleted")
 	case kind == 'D':
@@ -99,7 +99,7 @@ func (r *relation) places(t *row.Table, shape *tableShape) (places []int, misfit
 
 // misfit gives up a column for a value that a migration explains, or that is too long. The caller must then begin again.
 func (d *decoder) misfit(t *row.Table, column int, err error) error {
-	// Text in a fill or from the trigger does not say what its type is, so the column may have been given another.
+	// Text in a backfill or from the trigger does not say what its type is, so the column may have been given another.
 	retyped := needsText(t.Type(column)) || t.Columns[column].Generated
 	if errors.Is(err, errNeedsText) {
 		return err
@@ -112,8 +112,8 @@ func (d *decoder) misfit(t *row.Table, column int, err error) error {
 	return nil
 }
 
-// truncate has a table filled anew if only some of its partitions were truncated: the copy does not know their rows.
-func (d *decoder) truncate(w *wire) error {
+// truncate has a table backfilled anew if only some of its partitions were truncated: the copy does not know their rows.
+func (d *decoder) truncate(w *binaryReader) error {
 	if err := d.settle(); err != nil {
 		return err
 	}
@@ -140,8 +140,8 @@ func (d *decoder) truncate(w *wire) error {
 	return nil
 }
 
-// chunk reads the records that levada.fill_next made. It passes over those of a fill that has since begun again.
-func (d *decoder) chunk(prefix string, w *wire) (err error) {
+// chunk reads the records that levada.fill_next made. It passes over those of a backfill that has since begun again.
+func (d *decoder) chunk(prefix string, w *binaryReader) (err error) {
 	if err := d.settle(); err != nil {
 		return err
 	}
@@ -176,7 +176,7 @@ func (d *decoder) chunk(prefix string, w *wire) (err error) {
 		if w.short {
 			return errMalformed
 		}
-		if err := d.spool.add(row.Op{Kind: row.Fill, Table: t.ID, Row: cells}); err != nil {
+		if err := d.spool.add(row.Op{Kind: row.Backfill, Table: t.ID, Row: cells}); err != nil {
 			return err
 		}
 	}

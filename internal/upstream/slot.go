@@ -77,15 +77,15 @@ func explainSlot(err error) error {
 	return err
 }
 
-// claim is the steps from lockSlot to a slot that can be streamed in a current epoch.
-type claim struct {
+// slotClaim is the steps from lockSlot to a slot that can be streamed in a current epoch.
+type slotClaim struct {
 	db      *DB
 	conn    *pgx.Conn // from lockSlot
 	options TailOptions
 }
 
 // epoch returns the last epoch if it can go on, and otherwise mints one.
-func (c *claim) epoch(ctx context.Context) (*epochRow, error) {
+func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 	reason := "there is none yet"
 	e, err := c.db.readEpoch(ctx, c.conn)
 	if err == nil {
@@ -104,7 +104,7 @@ func (c *claim) epoch(ctx context.Context) (*epochRow, error) {
 	return c.db.checkEpoch(ctx, c.conn, id)
 }
 
-func (c *claim) whyOver(ctx context.Context, e *epochRow) (string, error) {
+func (c *slotClaim) whyOver(ctx context.Context, e *epochRow) (string, error) {
 	s, err := readSlot(ctx, c.conn, slotNameSQL)
 	switch {
 	case err != nil:
@@ -126,7 +126,7 @@ func (c *claim) whyOver(ctx context.Context, e *epochRow) (string, error) {
 }
 
 // crossFailover moves the epoch to the new timeline, if that branched off after everything known to be delivered.
-func (c *claim) crossFailover(ctx context.Context, e *epochRow) (whyNot string, err error) {
+func (c *slotClaim) crossFailover(ctx context.Context, e *epochRow) (whyNot string, err error) {
 	replication, err := c.db.connectReplication(ctx, "control", nil)
 	if err != nil {
 		return "", err
@@ -158,7 +158,7 @@ func branchPoint(history string, timeline int32) (position uint64, found bool) {
 
 // mint gives each epoch a new slot, made after its publication and its state are committed. Making a slot waits for
 // open transactions, so every commit in the stream saw both. A crash at any step leaves no epoch and at most one slot.
-func (c *claim) mint(ctx context.Context, id string) error {
+func (c *slotClaim) mint(ctx context.Context, id string) error {
 	// The mark stops a second Tail, which must not read the next publication as the last epoch's.
 	const end = "delete from levada.epoch; insert into levada.ended (reason) values ('" + replaced + "')"
 	if _, err := c.conn.Exec(ctx, end); err != nil {
@@ -197,7 +197,7 @@ func (c *claim) mint(ctx context.Context, id string) error {
 //
 // Whole tables are published, and partitions under their own names. A column list would make Postgres refuse some of
 // the app's migrations and updates, and publishing through the root would hide the TRUNCATE of one partition.
-func (c *claim) publish(ctx context.Context) (*state, error) {
+func (c *slotClaim) publish(ctx context.Context) (*state, error) {
 	notes, err := c.freshNotes(ctx)
 	if err != nil {
 		return nil, err
@@ -231,7 +231,7 @@ func (c *claim) publish(ctx context.Context) (*state, error) {
 }
 
 // freshNotes clears away the last epoch, and stores this process's configuration if Postgres has none.
-func (c *claim) freshNotes(ctx context.Context) ([]note, error) {
+func (c *slotClaim) freshNotes(ctx context.Context) ([]note, error) {
 	_, err := c.conn.Exec(ctx, `delete from levada.revision; delete from levada.fill; delete from levada.missed;
 		delete from levada.late; select levada.lock_vouched();
 		select levada.set_vouched((pg_current_wal_insert_lsn() - '0/0')::bigint);

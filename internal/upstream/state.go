@@ -19,9 +19,9 @@ import (
 // note is a row of levada.synced.
 type note struct {
 	Number     uint64
-	At         int64   // in Unix seconds
-	Wanted     *source // nil if the configuration no longer has the table
-	Applied    string  // in the ledger's note, levada.meta.applied
+	At         int64        // in Unix seconds
+	Wanted     *wantedTable // nil if the configuration no longer has the table
+	Applied    string       // in the ledger's note, levada.meta.applied
 	Shape      tableShape
 	Predicates map[string]string
 	Exact      bool     // whatever changed in the catalog since the last note did so in this note's transaction
@@ -30,6 +30,9 @@ type note struct {
 	Filled     uint32   // the birth of a hidden table that has all its rows
 	// Spoiled changes for a column, by its number, when a first copy has met a value that is too long in it.
 	Spoiled map[int]uint64 `json:",omitempty"`
+	// Renamed has the present names of the columns that were excluded under others. They stay unsynced until a
+	// configuration with another list of exclusions is applied, so that renaming "password_hash" does not publish it.
+	Renamed []string `json:",omitempty"`
 }
 
 // readNotes returns the notes of the tables that are wanted: the ledger's first, and then by name.
@@ -60,12 +63,14 @@ type state struct {
 // entry is one table of the configuration, or one that it had.
 type entry struct {
 	Note    note
-	IDs     map[int]uint32 // of the columns that are served or being filled, by their numbers in Postgres
+	IDs     map[int]uint32 // of the columns that are served or being backfilled, by their numbers in Postgres
 	Doubted []int          // columns that the stream has shown to differ from the note
 
-	Slots  []uint32   // the ids that it has taken: the served table's, and the twin's
+	Slots  []uint32   // the ids that it has taken: the served table's, and the shadow table's
 	Served *row.Table // with those columns whose cells the nodes have; nil if they lack the rows
-	Twin   *row.Table // hidden, with all the columns, while it is filled to take the other's place
+	// Shadow is hidden, and has all the columns, while it is backfilled to take the served table's place. Its JSON name
+	// is the one that databases have stored in levada.revision.
+	Shadow *row.Table `json:"Twin"`
 
 	Absence   row.Absence            // while none is served
 	Lacks     map[string]row.Absence // columns
@@ -78,7 +83,7 @@ func firstState(notes []note) *state {
 	for _, n := range notes {
 		s.take(n.Wanted.Name, n)
 		e := s.Entries[n.Wanted.Name]
-		if e.Twin != nil {
+		if e.Shadow != nil {
 			e.promote()
 			e.Served.Birth = 0
 		}
@@ -113,7 +118,7 @@ func (s *state) draft() *state {
 }
 
 func (e *entry) tables() []*row.Table {
-	return slices.DeleteFunc([]*row.Table{e.Served, e.Twin}, func(t *row.Table) bool { return t == nil })
+	return slices.DeleteFunc([]*row.Table{e.Served, e.Shadow}, func(t *row.Table) bool { return t == nil })
 }
 
 // leaves returns the relations that hold the rows of one of the schema's tables.
@@ -157,7 +162,7 @@ func (s *state) assemble() *row.Schema {
 
 // seal ends a draft, and reports whether its schema is another than the one that it began with.
 func (s *state) seal() (changed bool, err error) {
-	if ledger := s.Entries[row.Ledger().Name]; ledger.Served == nil || ledger.Twin != nil ||
+	if ledger := s.Entries[row.Ledger().Name]; ledger.Served == nil || ledger.Shadow != nil ||
 		!reflect.DeepEqual(ledger.Served.Public().Columns, row.Ledger().Public().Columns) {
 		return false, ended("the definition of levada.ledger changed")
 	}
@@ -183,7 +188,7 @@ func (s *state) seal() (changed bool, err error) {
 // sameToClients reports whether a client that has rows of one table has them as the other does.
 func sameToClients(a, b *row.Table) bool {
 	return a.ID == b.ID && a.Birth == b.Birth && slices.EqualFunc(a.Columns, b.Columns, func(x, y row.Column) bool {
-		return sameColumn(x, y) && x.Nullable == y.Nullable
+		return sameColumn(x, y) && x.Nullable == y.Nullable && x.Family == y.Family && x.Guarded == y.Guarded
 	})
 }
 

@@ -36,9 +36,9 @@ func (db *DB) Survey(ctx context.Context, names []string) ([]Candidate, error) {
 		}
 		names = slices.Sorted(maps.Keys(oids))
 	}
-	sources := make([]source, len(names))
+	sources := make([]wantedTable, len(names))
 	for i, name := range names {
-		sources[i] = newSource(Table{Name: name})
+		sources[i] = newWantedTable(Table{Name: name})
 	}
 	notes, _, err := readShapes(ctx, conn, sources)
 	candidates := make([]Candidate, len(notes))

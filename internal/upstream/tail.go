@@ -51,7 +51,7 @@ type Tail struct {
 	second  bool
 	stream  *stream
 	guard   *guard
-	lookout *lookout // nil if there is an event trigger
+	poller  *ddlPoller // nil if there is an event trigger
 
 	// As far as the stream has been decoded, which is ahead of what has been delivered.
 	state   atomic.Pointer[state]
@@ -79,7 +79,7 @@ func (db *DB) Tail(ctx context.Context, options TailOptions) (*Tail, error) {
 		return nil, err
 	}
 	t := &Tail{db: db, options: options}
-	if t.epoch, err = (&claim{db, conn, options}).epoch(ctx); err != nil {
+	if t.epoch, err = (&slotClaim{db, conn, options}).epoch(ctx); err != nil {
 		return nil, err
 	}
 	if err := t.takeSlot(ctx, conn); err != nil {
@@ -148,13 +148,15 @@ func (t *Tail) abandon() {
 func (t *Tail) run() {
 	defer close(t.done)
 	var group sync.WaitGroup
+	watch := t.watchForSilence()
+	group.Go(func() { t.fail(watch()) })
 	if !t.second {
 		group.Go(func() { t.fail(t.guard.beat(t.running)) })
-		group.Go(func() { t.fail(t.keep()) })
+		group.Go(func() { t.fail(t.reconcile()) })
 	}
 	if !t.epoch.triggered {
-		t.lookout = &lookout{conn: t.guard.barriers.conn, gathered: make(chan *stretch, 1)}
-		group.Go(func() { t.fail(t.lookout.gather(t.running, t.receive)) })
+		t.poller = &ddlPoller{conn: t.guard.barriers.conn, gathered: make(chan *segment, 1)}
+		group.Go(func() { t.fail(t.poller.gather(t.running, t.receive)) })
 	}
 	group.Go(func() { t.fail(t.guard.watch(t.running)) })
 	group.Go(func() {
@@ -211,13 +213,13 @@ func (t *Tail) read() error {
 }
 
 func (t *Tail) nextMessage(d *decoder) ([]byte, error) {
-	if t.lookout != nil {
-		return t.lookout.next(t.running, d)
+	if t.poller != nil {
+		return t.poller.next(t.running, d)
 	}
 	return t.receive(d.spool.large())
 }
 
-// receive ends the epoch at a commit that cannot be read. The lookout may call it, so it has its own connection.
+// receive ends the epoch at a commit that cannot be read. The DDL poller may call it, so it has its own connection.
 func (t *Tail) receive(bulk bool) ([]byte, error) {
 	message, err := t.stream.next(bulk)
 	if errors.Is(err, os.ErrDeadlineExceeded) {

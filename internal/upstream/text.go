@@ -17,7 +17,7 @@ import (
 )
 
 // Only Postgres can print a value of a type that we do not know, so such a value has to reach us as text. A first copy
-// and a fill ask for the text of just those columns. The replication stream has one form for all columns: it is binary
+// and a backfill ask for the text of just those columns. The replication stream has one form for all columns: it is binary
 // (cell.go) unless some synced column needs text. This file reads text as Postgres prints it under sessionSettings.
 // Both forms of a value give the same cell, or the same error.
 

@@ -79,7 +79,7 @@ func (t *trimmer) move(to io.Writer, n int) {
 }
 
 // copy keeps the next n bytes of the message, and returns a reader of them.
-func (t *trimmer) copy(n int) *wire {
+func (t *trimmer) copy(n int) *binaryReader {
 	start := t.trimmed.Len()
 	room := n
 	if start+n > maxValueBytes { // room for the rest at once, since doubling would leave several times as much garbage
@@ -89,7 +89,7 @@ func (t *trimmer) copy(n int) *wire {
 		t.trimmed.Grow(room + bytes.MinRead)
 	}
 	t.move(&t.trimmed, n)
-	return &wire{rest: t.trimmed.Bytes()[start:]}
+	return &binaryReader{rest: t.trimmed.Bytes()[start:]}
 }
 
 // value keeps a length and that many bytes, unless they are too many.

@@ -21,6 +21,7 @@ type typeShape struct {
 	Collation string // set only if it is nondeterministic
 	Collated  bool
 	Lowered   string // for citext, what the database's default collation makes of foldProbe
+	Printed   string // for money, how the database prints -1234.5
 }
 
 // foldProbe has the letters on which Postgres's ways of lowercasing differ, those of Turkish and Lithuanian included.
@@ -40,6 +41,9 @@ func (t typeShape) printsNames() bool {
 		t.Elem != nil && t.Elem.printsNames() || slices.ContainsFunc(t.Parts, typeShape.printsNames)
 }
 
+// lengthWord is what the typmod of char(n) has besides n.
+const lengthWord = 4
+
 func (t typeShape) resolve() row.Type {
 	kind, known := baseKinds[t.Name]
 	switch {
@@ -50,16 +54,21 @@ func (t typeShape) resolve() row.Type {
 		if elem.Collation = cmp.Or(elem.Collation, t.Collation); elem.Kind == row.Array { // by way of a domain
 			elem = row.Type{Kind: row.Other, Name: elem.Name}
 		}
-		return row.Type{Kind: row.Array, Name: t.Name, Elem: &elem}
+		array := row.Type{Kind: row.Array, Name: t.Name, Elem: &elem}
+		if elem.Name == "bpchar" {
+			array.ElemWidth = max(t.Modifier-lengthWord, elem.Width)
+		}
+		return array
 	case !t.Base:
 		return row.Type{Kind: row.Other, Name: t.Name}
+	case t.Name == "money" && t.Printed != "-$1,234.50": // a node could not tell whether a value is spelled as it is printed
+		return row.Type{Kind: row.Other, Name: t.Name, Namespace: t.Namespace}
 	case !known:
 		return row.Type{Kind: row.Other, Name: t.Name, Namespace: t.Namespace, Compares: row.ComparisonsOf(t.Name)}
 	}
 	resolved := row.Type{Kind: kind, Name: t.Name, Namespace: t.Namespace, Collation: t.Collation, Collated: t.Collated}
 	switch t.Name {
 	case "bpchar":
-		const lengthWord = 4 // which the typmod includes
 		resolved.Width = max(t.Modifier-lengthWord, 0)
 	case "citext":
 		if resolved.Fold = foldThatGives(t.Lowered); resolved.Fold == "" {

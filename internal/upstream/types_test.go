@@ -63,6 +63,15 @@ func TestCitextIsLowercasedAsItsDatabaseDoes(t *testing.T) {
 	}
 }
 
+func TestMoneyIsComparedOnlyWhereItsSpellingIsKnown(t *testing.T) {
+	if err := describeTable(t, pgtest.Database(t, "create table t (id int primary key, price money)")).Type(1).CheckEquality(); err != nil {
+		t.Error(err)
+	}
+	if german := (typeShape{Name: "money", Base: true, Printed: "-1.234,50 €"}).resolve(); german.CheckEquality() == nil {
+		t.Errorf("a test for $0.00 would be served, and find no row: %+v", german)
+	}
+}
+
 func TestLengthsAndCollationsAreReadThroughDomains(t *testing.T) {
 	table := describeTable(t, pgtest.Database(t, `
 		create collation loose (provider = icu, locale = 'und-u-ks-level2', deterministic = false);

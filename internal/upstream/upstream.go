@@ -25,6 +25,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/levada-sync/levada/internal/pghosts"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -61,41 +62,41 @@ type Sort struct {
 	Desc   bool   `json:"desc"`
 }
 
-// source is a Table as it is stored.
-type source struct {
+// wantedTable is a Table as it is stored.
+type wantedTable struct {
 	Table
 	Namespace string `json:"namespace"`
 	Relation  string `json:"relation"`
 }
 
-func newSource(t Table) source {
+func newWantedTable(t Table) wantedTable {
 	namespace, relation, qualified := strings.Cut(t.Name, ".")
 	if !qualified {
 		namespace, relation = "public", t.Name
 	}
 	t.Columns, t.Exclude = slices.Sorted(slices.Values(t.Columns)), slices.Sorted(slices.Values(t.Exclude))
-	return source{t, namespace, relation}
+	return wantedTable{t, namespace, relation}
 }
 
-func (s source) lists(column string) bool {
+func (s wantedTable) lists(column string) bool {
 	return (len(s.Columns) == 0 || slices.Contains(s.Columns, column)) && !slices.Contains(s.Exclude, column)
 }
 
-// typeOf returns the type that a column is synced as. The source may be nil.
-func (s *source) typeOf(c columnShape) typeShape {
+// typeOf returns the type that a column is synced as. The receiver may be nil.
+func (s *wantedTable) typeOf(c columnShape) typeShape {
 	c.Type.Collated = c.Type.Collated && (s == nil || !slices.Contains(s.ByteOrder, c.Name))
 	return c.Type
 }
 
-func (s source) quoted() string { return pgx.Identifier{s.Namespace, s.Relation}.Sanitize() }
+func (s wantedTable) quoted() string { return pgx.Identifier{s.Namespace, s.Relation}.Sanitize() }
 
 // DB is the app's database.
 type DB struct {
-	// FillRate is the most rows a second that a Tail fills hidden tables with. It is set only before any use.
-	FillRate int
+	// BackfillRate is the most rows a second that a Tail backfills hidden tables with. It is set only before any use.
+	BackfillRate int
 
 	config  *pgx.ConnConfig
-	sources []source // in the order of the schema's tables
+	sources []wantedTable // in the order of the schema's tables
 	log     *slog.Logger
 	silence time.Duration
 	// silences counts the streams that were given up as silent since one last had a commit.
@@ -103,6 +104,12 @@ type DB struct {
 	// metText is set once a binary stream has ended with errNeedsText.
 	metText atomic.Bool
 }
+
+// The SQLSTATEs of a statement that did not get a lock.
+const (
+	lockNotAvailable = "55P03"
+	deadlockDetected = "40P01"
+)
 
 // Keys of advisory locks. Their high bytes spell "levada". The next is levada.lock_vouched's.
 const (
@@ -119,17 +126,20 @@ func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
 	}
 	config := pool.ConnConfig
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, 10*time.Second)
+	pghosts.SkipSilent(&config.Config)
+	config.DialFunc = watching(config.DialFunc)
 	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
 	config.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement
 
-	ledger := Table{Name: row.Ledger().Name}
+	// The ledger is the same table on every node, whatever the default collation of the database.
+	ledger := Table{Name: row.Ledger().Name, ByteOrder: []string{row.Ledger().Columns[row.LedgerClient].Name}}
 	for _, column := range row.Ledger().Columns {
 		ledger.Columns = append(ledger.Columns, column.Name)
 	}
 	byName := slices.SortedFunc(slices.Values(tables), func(a, b Table) int { return cmp.Compare(a.Name, b.Name) })
-	db := &DB{config: config, log: cmp.Or(log, slog.Default()), silence: silenceTimeout, FillRate: DefaultFillRate}
+	db := &DB{config: config, log: cmp.Or(log, slog.Default()), silence: silenceTimeout, BackfillRate: DefaultBackfillRate}
 	for _, t := range slices.Insert(byName, row.LedgerTable, ledger) {
-		db.sources = append(db.sources, newSource(t))
+		db.sources = append(db.sources, newWantedTable(t))
 	}
 	return db, nil
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -21,8 +22,12 @@ type ClientWrite struct {
 	PerS   float64       `json:"per_s"`
 	Expect string        `json:"expect"` // "rejected" if the rules must refuse it
 	Ops    []protocol.Op `json:"ops"`
+	// Follows names an earlier kind. This one is then made straight after each write of that kind, and never alone.
+	Follows string `json:"follows"`
 
-	cells [][]*cell // of each op, by column name, so that one seed gives the same draws
+	followers   []*ClientWrite
+	temporaries []string  // the names of the temporary ids that this write and its followers introduce
+	cells       [][]*cell // of each op, by column name, so that one seed gives the same draws
 }
 
 // cell says how one column of an op gets its value. With no other field set, it is the literal.
@@ -34,6 +39,8 @@ type cell struct {
 	Words  *int      `json:"words"`
 	Now    bool      `json:"now"`
 
+	temporary string // the name of a temporary id
+
 	table, column string
 	literal       json.RawMessage
 	layout        string // of Now
@@ -42,13 +49,23 @@ type cell struct {
 // Values are a pane's params or a token's claims, by name.
 type Values = map[string]json.RawMessage
 
-func (v *validator) clientWrite(place string, write *ClientWrite, panes map[string]*Pane) {
+func (v *validator) clientWrite(place string, write *ClientWrite, earlier []*ClientWrite, panes map[string]*Pane) {
 	if write == nil || len(write.Ops) == 0 || write.PerS < 0 {
 		v.fail(place, "needs ops, and per_s must not be negative")
 		return
 	}
 	if write.Expect != "" && write.Expect != "rejected" {
 		v.fail(place+".expect", `can only be "rejected"`)
+	}
+	leader := write
+	if write.Follows != "" {
+		i := slices.IndexFunc(earlier, func(w *ClientWrite) bool { return w != nil && w.Name == write.Follows })
+		if i < 0 || earlier[i].Follows != "" || earlier[i].Pane != write.Pane || write.PerS != 0 {
+			v.fail(place+".follows", "must name an earlier write that has the same pane and follows none; leave out per_s")
+			return
+		}
+		leader = earlier[i]
+		leader.followers = append(leader.followers, write)
 	}
 	v.params = nil
 	if pane := panes[write.Pane]; pane != nil {
@@ -66,15 +83,35 @@ func (v *validator) clientWrite(place string, write *ClientWrite, panes map[stri
 			continue
 		}
 		v.names = append(v.names, name{at, tables[0], ""})
+		if op.Serial != "" {
+			id := temporaryName(op.Row[op.Serial])
+			if op.Insert == "" || id == "" || slices.Contains(leader.temporaries, id) {
+				v.fail(at+".serial", `must be a column of an insert, with the value {"temporary": NAME} and a new name`)
+			}
+			leader.temporaries = append(leader.temporaries, id)
+		}
 		var cells []*cell
 		for _, column := range slices.Sorted(maps.Keys(op.Row)) {
 			v.column(at+".row."+column, tables[0], column)
 			c := v.cell(at+".row."+column, op.Row[column])
+			if id := temporaryName(op.Row[column]); id != "" && leader.temporaries != nil {
+				if c.temporary = id; !slices.Contains(leader.temporaries, id) {
+					v.fail(at+".row."+column, "no earlier insert has the temporary id %q", id)
+				}
+			}
 			c.table, c.column = tables[0], column
 			cells = append(cells, c)
 		}
 		write.cells = append(write.cells, cells)
 	}
+}
+
+// temporaryName returns the NAME of {"temporary": NAME}, and "" for any other value.
+func temporaryName(text json.RawMessage) (name string) {
+	if object, _ := decode(text).(map[string]any); len(object) == 1 {
+		name, _ = object["temporary"].(string)
+	}
+	return name
 }
 
 // cell reads an op's value. An object that is none of the special forms is a literal for a json column.
@@ -98,8 +135,32 @@ func (v *validator) cell(place string, text json.RawMessage) *cell {
 	return c
 }
 
-// Make draws the ops of one write, by a client with these claims whose pane has these params.
+// InChain reports whether the write must be made by Chain, since it has temporary ids, has followers or is one.
+func (w *ClientWrite) InChain() bool {
+	return w.temporaries != nil || w.followers != nil || w.Follows != ""
+}
+
+// Chain draws a write and then each of its followers, with the same temporary ids.
+func (w *ClientWrite) Chain(random *rand.Rand, now time.Time, params, claims Values) iter.Seq2[*ClientWrite, []protocol.Op] {
+	return func(yield func(*ClientWrite, []protocol.Op) bool) {
+		ids := Values{}
+		for _, name := range w.temporaries {
+			ids[name] = strconv.AppendInt(nil, between(random, 5e15, 9e15-1), 10) // the range that clients take for temporary
+		}
+		for _, next := range append([]*ClientWrite{w}, w.followers...) {
+			if !yield(next, next.draw(random, now, params, claims, ids)) {
+				return
+			}
+		}
+	}
+}
+
+// Make draws the ops of one write that is not InChain, by a client with these claims whose pane has these params.
 func (w *ClientWrite) Make(random *rand.Rand, now time.Time, params, claims Values) []protocol.Op {
+	return w.draw(random, now, params, claims, nil)
+}
+
+func (w *ClientWrite) draw(random *rand.Rand, now time.Time, params, claims, temporaryIDs Values) []protocol.Op {
 	high, low := random.Uint64(), random.Uint64()
 	ops := slices.Clone(w.Ops)
 	for i := range ops {
@@ -107,6 +168,8 @@ func (w *ClientWrite) Make(random *rand.Rand, now time.Time, params, claims Valu
 		for _, c := range w.cells[i] {
 			value := c.literal
 			switch {
+			case c.temporary != "":
+				value = temporaryIDs[c.temporary]
 			case c.Param != "":
 				value = params[c.Param]
 			case c.Auth != "":

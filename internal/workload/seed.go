@@ -31,6 +31,9 @@ func (w *Workload) Fingerprint(data Data) string {
 			fmt.Fprintln(sum, step.render(nil))
 		}
 	}
+	if w.HumanOrder {
+		fmt.Fprintln(sum, "human order")
+	}
 	return fmt.Sprintf("scale-%v-seed-%d-%x", data.Scale, data.Seed, sum.Sum(nil)[:4])
 }
 

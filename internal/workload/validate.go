@@ -19,7 +19,7 @@ type validator struct {
 	params   map[string]string // of the query or write being walked; nil in a rule, which has none
 }
 
-var operators = []string{"=", "!=", "<", "<=", ">", ">=", "in", "like", "ilike", "is", "is not", "contains", "overlaps"}
+var operators = []string{"=", "!=", "<", "<=", ">", ">=", "in", "like", "ilike", "is", "is not", "contains", "overlaps", "search"}
 
 func (v *validator) fail(place, format string, args ...any) {
 	v.mistakes = append(v.mistakes, fmt.Errorf("%s: %s: %s", manifest, place, fmt.Sprintf(format, args...)))
@@ -41,6 +41,15 @@ func (w *Workload) validate() error {
 		if rule := w.Rules[table].Write; rule != nil {
 			v.cond("rules."+table+".write", table, decode(rule))
 		}
+		for i, family := range w.Rules[table].Families {
+			at := fmt.Sprintf("rules.%s.families[%d]", table, i)
+			for _, column := range family.Columns {
+				v.column(at+".columns", table, column)
+			}
+			if family.Read != nil {
+				v.cond(at+".read", table, decode(family.Read))
+			}
+		}
 	}
 	v.panes(w)
 	for i, d := range w.DirectWrites {
@@ -49,7 +58,7 @@ func (w *Workload) validate() error {
 		}
 	}
 	for i, write := range w.ClientWrites {
-		v.clientWrite(fmt.Sprintf("client_writes[%d]", i), write, w.Panes)
+		v.clientWrite(fmt.Sprintf("client_writes[%d]", i), write, w.ClientWrites[:i], w.Panes)
 	}
 	w.names = v.names
 	return errors.Join(v.mistakes...)
@@ -133,9 +142,9 @@ func (v *validator) query(place, parent string, value any) {
 				v.column(at, table, column)
 				v.value(at, value)
 			})
-		case "aggregate", "group":
-			names, _ := q[field].([]any)
-			if len(names) == 0 {
+		case "aggregate", "group", "select":
+			names, isList := q[field].([]any)
+			if !isList || len(names) == 0 && field != "select" {
 				v.fail(at, "must be a list")
 			} else if field == "aggregate" {
 				names = names[1:] // a node checks the function
@@ -206,7 +215,11 @@ func (v *validator) test(place, table string, test []any) {
 		v.value(place, test[0]) // the node checks what it is compared with
 		return
 	}
-	if path, _ := test[0].([]any); len(path) > 0 {
+	if path, _ := test[0].([]any); len(path) > 0 && test[1] == "search" {
+		for _, column := range path {
+			v.column(place, table, column)
+		}
+	} else if len(path) > 0 {
 		v.column(place, table, path[0])
 	} else {
 		v.column(place, table, test[0])

@@ -22,6 +22,7 @@ const manifest = "workload.json"
 type Workload struct {
 	Clients      int                        `json:"clients"`
 	GraceS       *float64                   `json:"grace_s"`
+	HumanOrder   bool                       `json:"human_order"` // the database's default collation is ICU's root, and not C
 	Rules        map[string]Rule            `json:"rules"`
 	Queries      map[string]json.RawMessage `json:"queries"` // compact, so that equal queries have equal text
 	Panes        map[string]*Pane           `json:"panes"`
@@ -40,6 +41,14 @@ type Workload struct {
 type Rule struct {
 	Read  json.RawMessage `json:"read,omitempty"`
 	Write json.RawMessage `json:"write,omitempty"`
+
+	Families []Family `json:"families,omitempty"`
+}
+
+// Family is columns that are sent apart from the others. If it has no condition, the table's alone applies.
+type Family struct {
+	Columns []string        `json:"columns"`
+	Read    json.RawMessage `json:"read,omitempty"`
 }
 
 // Pane is a set of queries that open and close together.
@@ -144,6 +153,12 @@ func (w *Workload) nodeRules() map[string]map[string]any {
 				rules[table][kind] = text
 			}
 		}
+		if rule.Write != nil {
+			rules[table]["delete"] = rule.Write
+		}
+		if rule.Families != nil {
+			rules[table]["families"] = rule.Families
+		}
 		for _, verb := range []string{"insert", "update"} {
 			if columns := w.written(table, verb); columns != nil && rule.Write != nil {
 				rules[table][verb] = map[string][]string{"columns": columns}
@@ -158,7 +173,11 @@ func (w *Workload) written(table, verb string) (columns []string) {
 	for _, write := range w.ClientWrites {
 		for _, op := range write.Ops {
 			if op.Upsert == table || verb == "insert" && op.Insert == table || verb == "update" && op.Update == table {
-				columns = slices.AppendSeq(columns, maps.Keys(op.Row))
+				for column := range op.Row {
+					if column != op.Serial {
+						columns = append(columns, column)
+					}
+				}
 			}
 		}
 	}

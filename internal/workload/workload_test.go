@@ -147,6 +147,25 @@ func TestClientWrites(t *testing.T) {
 	}
 }
 
+func TestAChainOfWritesSharesItsTemporaryIDs(t *testing.T) {
+	w, err := Load(os.DirFS("testdata/forum"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	random, threads := rand.New(rand.NewPCG(1, 2)), map[string]bool{}
+	for range 2 {
+		rows := map[string]Values{}
+		for write, ops := range w.ClientWrites[0].Chain(random, time.Time{}, nil, nil) {
+			rows[write.Name] = ops[0].Row
+		}
+		thread := string(rows["open"]["id"])
+		if len(thread) != 16 || threads[thread] || string(rows["quote"]["thread"]) != thread || string(rows["quote"]["id"]) == thread {
+			t.Errorf("the chain has the rows %s", rows)
+		}
+		threads[thread] = true
+	}
+}
+
 func TestDirectWritesKeepTheirTransactions(t *testing.T) {
 	w, url := seeded(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -43,7 +43,8 @@ const inTeam = `{"exists": {"from": "member", "on": {"team": "team"}, "where": [
 
 const testRules = `{
 	"member": {"read": ` + inTeam + `, "write": ` + inTeam + `, "insert": {"columns": ["team", "person"]}},
-	"doc": {"read": ` + inTeam + `, "write": ` + inTeam + `, "update": {"columns": ["team", "title", "parent"]}},
+	"doc": {"read": ` + inTeam + `, "write": ` + inTeam + `, "delete": ` + inTeam + `,
+		"update": {"columns": ["team", "title", "parent"]}},
 	"notice": {"read": true, "write": ["author", "=", {"auth": "sub"}]},
 	"event": {"write": true}, "Other.a\"b": {"write": true}, "fixed": {"read": true}}`
 

@@ -26,13 +26,12 @@ const (
 
 // backend is the app's server for named mutators. docs/writes.md is its contract.
 type backend struct {
-	url, secret  string
-	client       *http.Client
-	fresh        *http.Client                       // opens a new connection for each request
-	claimed      func(context.Context, ticket) bool // whether some transaction is running a write of that client
-	answered     atomic.Int64                       // requests that got an outcome
-	all, patient semaphore                          // as in pool
-	users        turns
+	url, secret string
+	client      *http.Client
+	fresh       *http.Client                       // opens a new connection for each request
+	claimed     func(context.Context, ticket) bool // whether some transaction is running a write of that client
+	answered    atomic.Int64                       // writes that got an outcome; probes do not count
+	*places
 }
 
 type mutatorRequest struct {
@@ -63,7 +62,7 @@ func newBackend(url, secret string) *backend {
 	}
 	return &backend{
 		url: url, secret: secret, client: newClient(true), fresh: newClient(false),
-		all: make(semaphore, backendRequests), patient: make(semaphore, backendRequests/2),
+		places:  newPlaces(backendRequests),
 		claimed: func(context.Context, ticket) bool { return false },
 	}
 }
@@ -71,19 +70,11 @@ func newBackend(url, secret string) *backend {
 // run never reports a write as saved. A backend that says "done" has used the id, so that the rejection returned here
 // finds it taken; and one that forgot to would otherwise run the same write again at every reconnect.
 func (b *backend) run(ctx context.Context, t ticket, p pending, patient bool) outcome {
-	first := b.patient
-	if !patient {
-		first = b.users.enter(p.user())
-		defer b.users.leave(p.user())
-	}
-	if err := first.acquire(ctx); err != nil {
+	leave, err := b.places.take(ctx, p.user(), patient)
+	if err != nil {
 		return outcome{retry: err}
 	}
-	defer first.release()
-	if err := b.all.acquire(ctx); err != nil {
-		return outcome{retry: err}
-	}
-	defer b.all.release()
+	defer leave()
 
 	answer, err := b.ask(ctx, t, mutatorRequest{
 		Mutator: p.write.Mutator, Args: p.write.Args, Claims: p.claims, Client: t.client, ID: t.id, Ticket: t.String(),
@@ -92,8 +83,10 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, patient bool) ou
 	case err != nil:
 		return outcome{retry: fmt.Errorf("mutator backend: %w", err)}
 	case answer.Outcome == "rejected":
+		b.answered.Add(1)
 		return outcome{rejection: protocol.Errorf(protocol.Mutator, "%s", answer.Message)}
 	case answer.Outcome == "done":
+		b.answered.Add(1)
 		return outcome{rejection: unclaimed}
 	}
 	return outcome{retry: fmt.Errorf(`mutator backend: the outcome must be "done" or "rejected", not %q`, answer.Outcome)}
@@ -162,8 +155,6 @@ func (b *backend) post(ctx context.Context, client *http.Client, body mutatorReq
 	if response.StatusCode != http.StatusOK {
 		return answer, statusError{response.StatusCode, b.url + " answered " + response.Status}
 	}
-	if err = json.Unmarshal(text, &answer); err == nil {
-		b.answered.Add(1)
-	}
+	err = json.Unmarshal(text, &answer)
 	return answer, err
 }

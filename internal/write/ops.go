@@ -50,6 +50,9 @@ type operation struct {
 	stored query.Permission // for a row that exists: that of an update or of a delete
 	fresh  *query.Cond      // for a new row
 	read   *query.Cond
+	bounds *deleteBounds // of a delete that has no rule of its own
+	// readFixed is read, and that the user may read the fixed columns, which a rule of their own may hide.
+	readFixed *query.Cond
 
 	changed  []int           // the given columns that an update sets
 	fixed    []int           // those outside the key that it may not change, which must be given as they are
@@ -323,10 +326,10 @@ func (b *opBuilder) checkStored() {
 }
 
 // refuseFixed adds the arms of a CASE that refuse a new value for a column that may not be changed. Only a user who
-// may read the row learns whether the value is new; any other is refused for naming the column at all.
+// may read those columns of the row learns whether the value is new; any other is refused for naming them at all.
 func (b *opBuilder) refuseFixed() {
 	b.add(" WHEN ")
-	b.cond(b.read, b.row)
+	b.cond(b.readFixed, b.row)
 	b.add(" IS NOT TRUE THEN ", b.refusal(b.unwritable(query.Update, b.fixed[0])))
 	for _, column := range b.fixed {
 		given := subject{table: b.table, values: b.given}
@@ -366,7 +369,7 @@ func (b *opBuilder) numberArg() string { return b.arg(strconv.AppendInt(nil, int
 
 func (b *opBuilder) returning(rule *query.Cond) {
 	b.add(" RETURNING levada.expect(")
-	b.verdict(rule, b.row, sqlOK)
+	b.verdict(rule, b.row, b.withinBounds())
 	b.add(")")
 	if b.verb != remove {
 		b.weigh()

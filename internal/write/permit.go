@@ -19,16 +19,16 @@ var nobody = &query.Cond{Op: query.False}
 func (p *policy) permit(o *operation, claims query.Values) *protocol.Error {
 	o.stored, o.fresh = query.Permission{Before: nobody, After: nobody}, nobody
 	if o.verb == remove {
-		o.stored = p.rules.Permission(o.table, query.Delete, claims)
+		o.stored = p.rules.Writes.Permission(o.table, query.Delete, claims)
 	}
 	if o.verb == insert || o.verb == upsert {
-		o.fresh = p.rules.Permission(o.table, query.Insert, claims).After
+		o.fresh = p.rules.Writes.Permission(o.table, query.Insert, claims).After
 		o.unwanted = p.checkInsert(o)
 	}
 	if o.verb == update || o.verb == upsert {
-		o.stored = p.rules.Permission(o.table, query.Update, claims)
+		o.stored = p.rules.Writes.Permission(o.table, query.Update, claims)
 		for _, column := range o.columns {
-			if p.rules.Writable(o.table, query.Update, column) {
+			if p.rules.Writes.Writable(o.table, query.Update, column) {
 				o.changed = append(o.changed, column)
 			} else if !o.isKey(column) {
 				o.fixed = append(o.fixed, column)
@@ -42,18 +42,24 @@ func (p *policy) permit(o *operation, claims query.Values) *protocol.Error {
 		return o.unwanted
 	}
 	o.read = p.rules.Read(o.table, claims)
+	if o.verb == remove {
+		return p.boundDelete(o)
+	}
+	if len(o.fixed) > 0 {
+		o.readFixed = p.rules.ReadColumns(o.table, o.fixed, claims)
+	}
 	return nil
 }
 
 // checkInsert returns why a new row may not be given the operation's columns, or nil.
 func (p *policy) checkInsert(o *operation) *protocol.Error {
-	refused := func(column int) bool { return !p.rules.Writable(o.table, query.Insert, column) }
+	refused := func(column int) bool { return !p.rules.Writes.Writable(o.table, query.Insert, column) }
 	if i := slices.IndexFunc(o.columns, refused); i >= 0 {
 		return o.unwritable(query.Insert, o.columns[i])
 	}
 	for i, column := range o.columns {
 		c := &o.table.Columns[column]
-		if !c.Serial || p.rules.Lists(o.table, query.Insert, column) {
+		if !c.Serial || p.rules.Writes.Lists(o.table, query.Insert, column) {
 			continue
 		}
 		id, err := strconv.ParseInt(string(o.values[i]), 10, 64)

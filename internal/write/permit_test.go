@@ -62,9 +62,9 @@ var verbCases = map[string][][3]string{
 	`{"post": {"read": true, "write": ` + isAuthor + `, "delete": false}, "seat": {"insert": true}}`: {
 		{"update post", `{"id": 1, "state": "live"}`, ""},
 		{"delete post", `{"id": 1}`, "no write rule of post"},
-		{"upsert seat", `{"id": 2, "role": "x"}`, ""},
-		{"upsert seat", `{"id": 1, "role": "x"}`, "does not allow"},
-		{"update seat", `{"id": 1, "role": "x"}`, "no write rule of seat"},
+		{"upsert seat", `{"id": 2, "person": 5}`, ""},
+		{"upsert seat", `{"id": 1, "person": 5}`, "does not allow"},
+		{"update seat", `{"id": 1, "person": 5}`, "no write rule of seat"},
 	},
 	// A user who cannot read a row cannot test a guess by writing it back.
 	`{"post": {"update": {"before": true, "columns": ["body"]}}}`: {

@@ -13,10 +13,11 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// policy is a schema as writes have it, and its rules. Writes run in Postgres, so they need not wait for a fill.
+// policy is a schema as writes have it, and its rules. Writes run in Postgres, so they need not wait for a backfill.
 type policy struct {
 	of, schema *row.Schema
 	rules      *query.Rules
+	deletable  []byte // as in deleteBounds
 }
 
 func (w *Writer) policyFor(schema *row.Schema) (*policy, error) {
@@ -26,8 +27,9 @@ func (w *Writer) policyFor(schema *row.Schema) (*policy, error) {
 	if p := w.policy.Load(); p != nil && p.of == schema {
 		return p, nil
 	}
-	p := &policy{of: schema, schema: schema.Filled()}
+	p := &policy{of: schema, schema: schema.Backfilled()}
 	p.rules, _ = query.RulesOf(p.schema) // the engine tells the operator of any that do not fit
+	p.deletable = deletableTables(p.schema, p.rules)
 	w.policy.Store(p)
 	return p, nil
 }
@@ -82,7 +84,7 @@ func (p *policy) awaits(ops []protocol.Op) error {
 				return absence.Explain(fmt.Errorf("table %q has no synced column %q", name, column))
 			}
 		}
-		if err := p.rules.WritesWait(t); err != nil {
+		if err := p.rules.Writes.Migrating(t); err != nil {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/levada-sync/levada/internal/pghosts"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -55,9 +56,10 @@ type statement struct {
 // attempt is one transaction.
 type attempt struct {
 	statements []statement
-	schema     *row.Schema // that they were made for, if they name the app's tables
-	patient    bool        // it has failed before, or nobody waits for it
-	user       string      // whose it is, if it is a client's
+	schema     *row.Schema  // that they were made for, if they name the app's tables
+	patient    bool         // it has failed before, or nobody waits for it
+	user       string       // whose it is, if it is a client's
+	admit      func() error // if set, may turn it away when it has its turn
 }
 
 // result is how far an attempt got.
@@ -68,15 +70,13 @@ type result struct {
 }
 
 // pool lends connections first come, first served. A socket has one write in it at a time, so sockets take turns.
-// Patient attempts share half of it, so writes that are stuck cannot keep out those that are not. So do
-// long ones. And a user has only a few of the others in it, however many sockets it has.
+// Long attempts count as patient ones.
 type pool struct {
-	config       *pgconn.Config
-	all, patient semaphore
-	users        turns
-	watchdog     *watchdog
-	roundTrips   atomic.Int64
-	replaced     atomic.Int64 // connections that had gone silent
+	config *pgconn.Config
+	*places
+	watchdog   *watchdog
+	roundTrips atomic.Int64
+	replaced   atomic.Int64 // connections that had gone silent
 
 	mu     sync.Mutex
 	idle   []*conn // the latest last, and taken first, so that spare ones age and are closed
@@ -112,6 +112,7 @@ func parseURL(url string) (*pgx.ConnConfig, error) {
 	}
 	config := pooled.ConnConfig
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
+	pghosts.SkipSilent(&config.Config)
 	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
 	config.RuntimeParams["application_name"] = applicationName
 	return config, nil
@@ -123,26 +124,23 @@ func newPool(url string, size int) (*pool, error) {
 		return nil, err
 	}
 	maps.Copy(config.RuntimeParams, sessionSettings)
-	p := &pool{config: &config.Config, all: make(semaphore, size), patient: make(semaphore, (size+1)/2)}
+	p := &pool{config: &config.Config, places: newPlaces(size)}
 	p.watchdog = newWatchdog(p)
 	return p, nil
 }
 
 // run waits for a connection while the context lasts. What it has begun it finishes, since a cut costs the connection.
 func (p *pool) run(ctx context.Context, a attempt) result {
-	first := p.patient
-	if !a.patient && len(a.statements) <= shortStatements {
-		first = p.users.enter(a.user)
-		defer p.users.leave(a.user)
-	}
-	if err := first.acquire(ctx); err != nil {
+	leave, err := p.places.take(ctx, a.user, a.patient || len(a.statements) > shortStatements)
+	if err != nil {
 		return result{err: err, failed: -1}
 	}
-	defer first.release()
-	if err := p.all.acquire(ctx); err != nil {
-		return result{err: err, failed: -1}
+	defer leave()
+	if a.admit != nil {
+		if err := a.admit(); err != nil {
+			return result{err: err, failed: -1}
+		}
 	}
-	defer p.all.release()
 
 	c, err := p.take(ctx, a.schema)
 	if err != nil {

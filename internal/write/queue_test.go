@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -160,6 +161,34 @@ func TestBackendNeedsOnlyTheDocumentedGrants(t *testing.T) {
 	f.want(claim, "false")
 	f.exec(fmt.Sprintf("SELECT levada.report('%s', '{}')", ticket{client: "a:b", issued: time.Now(), id: 1}))
 	f.exec("RESET ROLE; DROP OWNED BY backend; DROP ROLE backend")
+}
+
+// Long writes and those that have failed before share half of the pool, and a user can make either kind at will.
+func TestAUserWithManySocketsLeavesRoomForOthersLongAndRetriedWrites(t *testing.T) {
+	f := newFixture(t)
+	p, err := newPool(f.url, 4*writesForUser)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.close()
+	commit := f.begin("SELECT pg_advisory_xact_lock(7)")
+	long := append(slices.Repeat([]statement{{sql: "SET LOCAL lock_timeout = 0"}}, shortStatements),
+		statement{sql: "SELECT pg_advisory_xact_lock_shared(7)"})
+	var greedy sync.WaitGroup
+	for i := range 10 * writesForUser {
+		greedy.Go(func() { p.run(t.Context(), attempt{user: "greedy", statements: long, patient: i%2 == 0}) })
+	}
+	f.until("the greedy user's writes are running", func() bool { return len(p.all) >= writesForUser })
+	const count = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'advisory' AND datname = current_database()"
+	for seen := ""; seen != fmt.Sprint(writesForUser); {
+		r := p.run(t.Context(), attempt{user: "modest", statements: []statement{{sql: count}}, patient: true})
+		if seen = r.verdict; r.err != nil || len(seen) > 1 || seen > fmt.Sprint(writesForUser) || len(p.all) > writesForUser {
+			t.Errorf("%d of one user's writes ran at once: %v", len(p.all), r.err)
+			break
+		}
+	}
+	commit()
+	greedy.Wait()
 }
 
 func TestAUserWithManySocketsTakesOnlyAFewConnections(t *testing.T) {

@@ -4,14 +4,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"hash/maphash"
+	"errors"
+	"maps"
 	"strconv"
-	"sync/atomic"
+	"sync"
 	"time"
 	"unicode/utf8"
 
-	"golang.org/x/time/rate"
-
+	"github.com/levada-sync/levada/internal/sched"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -26,10 +26,9 @@ const (
 	// holds the rejections of a row to about 32 KiB. The results of saved writes have their own bound, maxResultBytes.
 	maxMessageBytes = 8 << 10
 
-	// A user's writes wait while it has had more than this logged for its rejections. The burst is enough for a
-	// client whose protocol.MaxPendingWrites are all rejected at once.
-	ledgerBytesPerSecond = 64 << 10
-	ledgerBurstBytes     = 4 << 20
+	// Each byte of rejections that is logged counts as so many against the user's logBytesPerSecond, since no honest client
+	// needs many. The burst is then enough for a client whose protocol.MaxPendingWrites are all rejected at once.
+	rejectionWeight = 16
 
 	// The length of a row is asked of Postgres at every so many writes, and only if more than so many are unsettled.
 	sampleEvery = 8
@@ -41,23 +40,82 @@ func ownerOf(user string) string {
 	return hex.EncodeToString(sum[:12])
 }
 
-// ledgerRates has a token bucket for each user. So that it needs no cleaning, users whose names hash alike share one;
-// only writes that are rejected, or that follow rejections, draw on it.
-type ledgerRates [4096]atomic.Pointer[rate.Limiter]
+// Every node copies each row that a write leaves behind, whole, before any client hears of a later commit. A write of 100
+// bytes can touch megabytes of rows, so the limits on what a user sends do not bound that.
+const (
+	logBytesPerSecond = 1 << 20
+	logBurstBytes     = 64 << 20
+	// leastLogBytes of rows in one write are free. The limit on writes a second bounds those.
+	leastLogBytes = 8 << 10
+)
 
-var ledgerSeed = maphash.MakeSeed()
+// logQuotas has a token bucket for each user that has lately put much in the log. Any goroutine may use it.
+type logQuotas struct {
+	mu      sync.Mutex
+	buckets map[string]sched.Bucket // by owner
+	swept   time.Duration
+}
 
-// spend waits until the owner may have so many bytes logged.
-func (w *Writer) spend(ctx context.Context, owner string, bytes int) error {
-	bucket := &w.ledgerRates[maphash.String(ledgerSeed, owner)%uint64(len(w.ledgerRates))]
-	if bucket.Load() == nil {
-		bucket.CompareAndSwap(nil, rate.NewLimiter(ledgerBytesPerSecond, ledgerBurstBytes))
+var processStart = time.Now()
+
+// charge returns for how long the owner is then over its quota.
+func (q *logQuotas) charge(owner string, bytes int) time.Duration {
+	const burst = logBurstBytes / logBytesPerSecond * time.Second
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now, bucket := time.Since(processStart), q.buckets[owner]
+	if bytes > 0 {
+		if q.buckets == nil {
+			q.buckets = map[string]sched.Bucket{}
+		} else if now-q.swept > burst {
+			q.swept = now
+			maps.DeleteFunc(q.buckets, func(_ string, b sched.Bucket) bool { return b.Owed(now) == 0 })
+		}
+		bucket.Borrow(now, time.Duration(bytes)*time.Second/logBytesPerSecond)
+		q.buckets[owner] = bucket
 	}
-	if bytes = min(bytes, ledgerBurstBytes); bucket.Load().AllowN(time.Now(), bytes) {
+	return bucket.Owed(now) - burst
+}
+
+// spend charges for so many bytes, and waits for as long as the owner is over its quota.
+func (w *Writer) spend(ctx context.Context, owner string, bytes int) error {
+	wait := w.logQuotas.charge(owner, bytes)
+	if wait <= 0 {
 		return nil
 	}
 	w.paced.Add(1)
-	return bucket.Load().WaitN(ctx, bytes)
+	select {
+	case <-time.After(wait):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+var errOverQuota = errors.New("the user has put too much in the log")
+
+// runPaced runs a write's statements once its user is within its quota, and charges for the rows that they leave behind.
+// Their size is known only afterwards, so the quota is checked at the last moment, when few of the user's writes are running.
+func (w *Writer) runPaced(ctx context.Context, t ticket, a attempt) result {
+	a.statements = append(a.statements, statement{sql: "SELECT current_setting('levada.written', true)"})
+	a.admit = func() error {
+		if w.logQuotas.charge(t.owner, 0) > 0 {
+			return errOverQuota
+		}
+		return nil
+	}
+	for {
+		r := w.pool.run(ctx, a)
+		if bytes, _ := strconv.Atoi(r.verdict); r.err == nil && bytes >= leastLogBytes { // it is empty if all rows are short
+			w.logQuotas.charge(t.owner, bytes)
+		}
+		if r.err != errOverQuota {
+			return r
+		}
+		if r.err = w.spend(ctx, t.owner, 0); r.err != nil {
+			return r
+		}
+	}
 }
 
 // unsettled is how many of a client's writes its row may hold rejections of, once this one is in it.
@@ -78,7 +136,7 @@ func (w *Writer) payForRow(ctx context.Context, t ticket, user string) error {
 		return r.err
 	}
 	bytes, _ := strconv.Atoi(r.verdict) // Postgres printed it
-	return w.spend(ctx, t.owner, sampleEvery*bytes)
+	return w.spend(ctx, t.owner, rejectionWeight*sampleEvery*bytes)
 }
 
 // payForRejection makes a rejection wait for the writes that may log it before payForRow sees it.
@@ -87,5 +145,5 @@ func (w *Writer) payForRejection(ctx context.Context, t ticket, why *protocol.Er
 		return nil
 	}
 	bytes := min(len(why.Message), utf8.UTFMax*maxRejectionRunes)
-	return w.spend(ctx, t.owner, bytes*int(min(t.unsettled(), 2*sampleEvery)))
+	return w.spend(ctx, t.owner, rejectionWeight*bytes*int(min(t.unsettled(), 2*sampleEvery)))
 }

@@ -1,10 +1,13 @@
 package write
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -43,5 +46,37 @@ func TestAnHonestBurstOfRejectionsIsNotSlowed(t *testing.T) {
 	list := f.rejections("c")
 	if last := list[len(list)-1]; w.paced.Load() > 0 || list[0].Message == "" || last.Code != protocol.Forbidden {
 		t.Errorf("%d writes were slowed; the first rejection is %v, and the last %v", w.paced.Load(), list[0], last)
+	}
+}
+
+// Each write is a few bytes long, and leaves 8 MiB of rows for every node to copy.
+func TestShortUpdatesOfLongRowsArePaced(t *testing.T) {
+	const rowBytes = 8 << 20
+	f := newFixture(t, postDDL)
+	f.exec(fmt.Sprintf("INSERT INTO post (id, body) VALUES (1, repeat('x', %d)), (2, 'short')", rowBytes))
+	w, schema := f.node(Config{}), postSchema(`{"post": {"read": true, "write": true}}`)
+	touch := func(ctx context.Context, user string, id uint64, post int) {
+		write := ops(id, fmt.Sprintf(`{"update": "post", "row": {"id": %d, "score": %d}}`, post, id))
+		w.settle(ctx, ticket{client: user, issued: time.Now(), id: id, settled: id - 1, owner: ownerOf(user), mostRows: 2},
+			pending{write: write, claims: personOne, schema: func() *row.Schema { return schema }})
+	}
+	ctx, hangUp := context.WithCancel(f.Context())
+	began := time.Now()
+	var attacker sync.WaitGroup
+	attacker.Go(func() {
+		for id := uint64(1); id <= 100 && ctx.Err() == nil; id++ {
+			touch(ctx, "attacker", id, 1)
+		}
+	})
+	f.until("the attacker has to wait, or has done", func() bool { return w.paced.Load() > 0 || w.saved.Load() == 100 })
+	hangUp()
+	attacker.Wait()
+	saved := w.saved.Load()
+	if most := (logBurstBytes+int64(time.Since(began).Seconds()*logBytesPerSecond))/rowBytes + 1; saved < 8 || saved > most {
+		t.Errorf("%d writes were saved, and the quota allows %d", saved, most)
+	}
+	paced := w.paced.Load()
+	if touch(f.Context(), "another user", 1, 1); w.saved.Load() != saved+1 || w.paced.Load() != paced {
+		t.Error("another user's write was not saved at once")
 	}
 }

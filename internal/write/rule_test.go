@@ -140,7 +140,7 @@ func (f *fixture) rule(cond any) *query.Cond {
 	if err != nil {
 		f.Fatalf("%s: %v", text, err)
 	}
-	return rules.Permission(awkward.Table("t"), query.Update, nil).Before
+	return rules.Writes.Permission(awkward.Table("t"), query.Update, nil).Before
 }
 
 func selectIDs(c *query.Cond) (string, [][]byte) {

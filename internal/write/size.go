@@ -1,6 +1,7 @@
 package write
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,6 +18,9 @@ const (
 	// In Postgres, the rows that it leaves behind may take this much together, as text. That covers padding, defaults,
 	// triggers, and a short update of a long row. It is half of the longest value that can be synced.
 	maxWrittenBytes = 16 << 20
+	// A client can pad a write until it is rejected, and so learn exactly what its rows weigh. A value that a rule may hide
+	// therefore weighs the next multiple of this, also if it is NULL.
+	hiddenLengthStep = 1 << 10
 
 	verdictTooLarge = "too_large"
 )
@@ -46,10 +50,13 @@ func growth(text []byte) (digits int) {
 }
 
 // expansion adds up what a write's values take as they were sent, and what Postgres will add to that.
-type expansion struct{ sent, grown int }
+type expansion struct{ sent, grown, padded int }
 
 // add counts a value, given as JSON and as the text that Postgres gets.
 func (e *expansion) add(t *row.Type, sent, text []byte) {
+	if t.ElemWidth > 0 { // one char(n) cannot be much over the bound, but an array of them can be gigabytes
+		e.padded += t.ElemWidth * countStrings(sent)
+	}
 	if t.Kind == row.Array {
 		t = t.Elem
 	}
@@ -67,23 +74,30 @@ func (e *expansion) add(t *row.Type, sent, text []byte) {
 }
 
 var (
-	quoting      = strings.NewReplacer(`"`, "", `\`, "")
-	word         = regexp.MustCompile(`[\w.+-]+`)
-	withExponent = regexp.MustCompile(`^[+-]?[\d.]+[eE][+-]?\d+$`)
+	// Postgres takes quotes and backslashes out of an element, and from version 16 it allows underscores in a number.
+	ignored = strings.NewReplacer(`"`, "", `\`, "", "_", "")
+	uuid    = regexp.MustCompile(`\b[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}\b`)
+	// Postgres 15 allows white space before the exponent.
+	withExponent = regexp.MustCompile(`\b[\d.]+[eE][\s\v]*[+-]?(\d+)\b`)
 )
 
-// growthInText is growth for text of an unknown syntax. It counts only whole words, so as not to take part of a UUID for
-// a number.
+// growthInText is growth for text of an unknown syntax. It passes over UUIDs, parts of which can look like numbers.
 func growthInText(text []byte) (digits int) {
-	for _, w := range word.FindAllString(quoting.Replace(string(text)), -1) {
-		if withExponent.MatchString(w) {
-			digits += growth([]byte(w))
-		}
+	plain := uuid.ReplaceAllString(ignored.Replace(string(text)), " ")
+	for _, number := range withExponent.FindAllStringSubmatch(plain, -1) {
+		digits += growth([]byte("e" + number[1]))
 	}
 	return digits
 }
 
+var jsonString = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+
+func countStrings(text []byte) int { return len(jsonString.FindAllIndex(text, -1)) }
+
 func (e *expansion) check(op int) *protocol.Error {
+	if e.padded > maxWrittenBytes {
+		return tooLarge(op)
+	}
 	if e.grown <= e.sent+spareGrowth {
 		return nil
 	}
@@ -104,14 +118,21 @@ func tooLarge(op int) *protocol.Error {
 func (b *opBuilder) weigh() {
 	var lengths []string
 	for i, c := range b.table.Columns {
+		var length string
 		switch value := b.row.column(i); {
 		case c.Type.Kind == row.Array: // each element counts for more than its text towards the longest value
-			lengths = append(lengths, "coalesce(greatest(octet_length("+value+"::text), 20::int8 * cardinality("+value+")), 0)")
+			length = "coalesce(greatest(octet_length(" + value + "::text), 20::int8 * cardinality(" + value + ")), 0)"
 		case c.Type.Kind == row.Bytes || c.Type.Name == "bpchar":
-			lengths = append(lengths, "coalesce(octet_length("+value+")::int8, 0)")
+			length = "coalesce(octet_length(" + value + ")::int8, 0)"
 		case slices.Contains([]row.Kind{row.Text, row.JSON, row.Numeric, row.Other}, c.Type.Kind):
-			lengths = append(lengths, "coalesce(octet_length("+value+"::text)::int8, 0)")
+			length = "coalesce(octet_length(" + value + "::text)::int8, 0)"
+		default:
+			continue
 		}
+		if c.Guarded {
+			length = fmt.Sprintf("(%s / %d + 1) * %[2]d", length, hiddenLengthStep)
+		}
+		lengths = append(lengths, length)
 	}
 	if len(lengths) > 0 {
 		b.add(", levada.weigh(", strings.Join(lengths, " + "), ")")

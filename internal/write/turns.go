@@ -1,9 +1,46 @@
 package write
 
-import "sync"
+import (
+	"context"
+	"sync"
+)
 
-// writesForUser is how many of one user's writes may run, or wait for a connection, at once.
+// writesForUser is how many of one user's writes may run, or wait for a connection, at once. As many patient ones may besides.
 const writesForUser = 4
+
+// places bounds the writes that run at once, in Postgres or at the mutator backend. Patient attempts share half of the places,
+// so writes that are stuck cannot keep out those that are not. A user has only a few attempts of either kind running or
+// waiting for a place, however many sockets it has. Any goroutine may use it.
+type places struct {
+	all, patient        semaphore
+	users, patientUsers turns
+}
+
+func newPlaces(size int) *places {
+	return &places{all: make(semaphore, size), patient: make(semaphore, (size+1)/2)}
+}
+
+// take waits for a place while the context lasts, and returns the function that gives it back.
+func (p *places) take(ctx context.Context, user string, patient bool) (leave func(), err error) {
+	users, shared := &p.users, []semaphore{p.all}
+	if patient {
+		users, shared = &p.patientUsers, []semaphore{p.patient, p.all}
+	}
+	needed, held := append([]semaphore{users.enter(user)}, shared...), 0
+	leave = func() {
+		for _, s := range needed[:held] {
+			s.release()
+		}
+		users.leave(user)
+	}
+	for ; held < len(needed); held++ {
+		if err := needed[held].acquire(ctx); err != nil {
+			leave()
+			return nil, err
+		}
+	}
+	return leave, nil
+}
 
 // turns has a semaphore for each user that has a write under way.
 type turns struct {

@@ -43,7 +43,7 @@ type Config struct {
 
 	Log *slog.Logger
 
-	giveUpAfter time.Duration // in place of defaultGiveUpAfter
+	giveUpAfter, giveUpAloneAfter time.Duration // in place of their defaults
 }
 
 // Writer runs the writes of all of a node's sockets.
@@ -55,8 +55,8 @@ type Writer struct {
 	policy  atomic.Pointer[policy]
 	warn    rate.Sometimes
 
-	ledgerRates ledgerRates
-	paced       atomic.Int64 // writes that waited for ledgerRates
+	logQuotas logQuotas
+	paced     atomic.Int64 // writes that waited for ledgerRates
 
 	saved, rejected, givenUp, repeated, retried, queued, queuedBytes atomic.Int64
 }
@@ -95,7 +95,7 @@ func (w *Writer) Stats() map[string]int64 {
 func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Error {
 	waiting := &wait{began: time.Now()}
 	defer register(w.pool.watchdog, w.pool.watchdog.waiting, waiting)()
-	failed := w.newFailures()
+	var failed failures
 	for wait := firstRetry; ; wait = min(2*wait, slowestRetry) {
 		patient, schema := wait > firstRetry, p.schema()
 		if schema != nil && p.write.Mutator == "" {
@@ -105,7 +105,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		if o.rejection == nil {
 			o = w.try(ctx, t, p, schema, patient)
 		}
-		if o.retry != nil && w.countFailure(ctx, &failed, p, o.retry) {
+		if o.retry != nil && w.countFailure(ctx, &failed, t, p, o.retry) {
 			o = outcome{rejection: failed.verdict}
 		}
 		if o.rejection != nil {
@@ -163,7 +163,7 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 	statements, rejection := policy.compile(t, p.write, p.claims)
 	o, misfit := outcome{rejection: rejection}, rejection != nil && rejection.Code == protocol.BadWrite
 	if rejection == nil {
-		r := w.pool.run(ctx, attempt{statements: statements, schema: policy.of, patient: patient, user: p.user()})
+		r := w.runPaced(ctx, t, attempt{statements: statements, schema: policy.of, patient: patient, user: p.user()})
 		o = judge(statements, r)
 		misfit = o.rejection != nil && misfits(r.err)
 	}

@@ -97,7 +97,7 @@ func TestASavedWriteIsWrongOnlyIfItsRuleNeverHeld(t *testing.T) {
 
 func TestAResyncNeedsACause(t *testing.T) {
 	t.Parallel()
-	held, content := new(protocol.Held), protocol.NewContent([]uint64{1})
+	held, content := new(protocol.Held), protocol.NewContent([]uint64{1}, false)
 	for name, c := range map[string]struct {
 		held     *protocol.Held
 		content  protocol.Content

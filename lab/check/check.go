@@ -61,8 +61,9 @@ type checker struct {
 	micros    []int64     // the time of each commit
 	changes   map[int]int // for each table
 	ledger    ledger
-	applied   map[uint64]uint64     // how many client writes each commit applied
-	inquiries map[uint64][]*inquiry // by commit
+	madeIDs   map[writeName][][2]string // a table and an id for each insert, as the ledger has them
+	applied   map[uint64]uint64         // how many client writes each commit applied
+	inquiries map[uint64][]*inquiry     // by commit
 
 	queries  queries
 	answers  sync.Map // a client for the identity of each query that was complete
@@ -74,7 +75,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	started := time.Now()
 	config.MaxStates = cmp.Or(config.MaxStates, defaultMaxStates)
 	config.Workers = cmp.Or(config.Workers, min(runtime.GOMAXPROCS(0), maxWorkers))
-	k := &checker{config: config, ledger: ledger{}, applied: map[uint64]uint64{}}
+	k := &checker{config: config, ledger: ledger{}, madeIDs: map[writeName][][2]string{}, applied: map[uint64]uint64{}}
 	k.findings.result.ByPromise = map[Promise]int{}
 	k.openInquiries()
 	if err := k.readCapture(); err != nil {
@@ -158,6 +159,7 @@ func (c *client) conclude() (states []*state) {
 	name := fnv.New64a()
 	name.Write([]byte(c.name))
 	lots := rand.New(rand.NewPCG(c.config.Seed, name.Sum64()))
+	c.concludeIDs()
 	epoch := ""
 	c.findings.count(func(r *Result) {
 		r.Clients++

@@ -157,7 +157,7 @@ func (s story) beSaved() {
 	case "lost delete":
 		s.commit(s.claim(false) + update)
 	case "saved with no commit":
-		s.recorder.Reported(s.last, history.Saved, "")
+		s.recorder.Reported(s.last, history.Saved, "", nil)
 		return
 	default:
 		s.commit(s.claim(false) + update + remove)

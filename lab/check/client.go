@@ -24,6 +24,7 @@ type client struct {
 	states  []*state
 	current *state
 	socket  *socket
+	tabs    tabs
 	schemas map[string]*description
 	now     time.Time
 
@@ -35,13 +36,14 @@ type client struct {
 	base      uint64 // the app's writes that came before this group's first
 	expired   bool
 	writes    []*write
+	inserters map[string]*write // by temporary id
 	watches   map[int]*asked
 	lastShown protocol.Position
 }
 
 // socket is what has been said on the client's latest socket.
 type socket struct {
-	number                 int
+	number, tab            int
 	addr                   string
 	epoch, history         string
 	content                protocol.Content // the latest that the client gave
@@ -72,12 +74,12 @@ func (c *client) violate(promise Promise, row, format string, args ...any) {
 
 func (k *checker) readClient(path string) (*client, error) {
 	c := &client{checker: k, name: strings.TrimSuffix(filepath.Base(path), history.Extension),
-		schemas: map[string]*description{}, watches: map[int]*asked{}}
+		schemas: map[string]*description{}, watches: map[int]*asked{}, inserters: map[string]*write{}}
 	c.current = c.emptyState()
 	ended := false
 	for event, err := range history.Read(path) {
 		if err == nil {
-			c.now, ended = time.UnixMicro(event.Time), event.Kind == history.Ended
+			ended = event.Kind == history.Ended
 			err = c.take(event)
 		}
 		if err != nil {
@@ -95,15 +97,14 @@ func (c *client) emptyState() *state {
 }
 
 func (c *client) take(event *history.Event) error {
+	c.now = time.UnixMicro(cmp.Or(event.Arrived, event.Time))
 	switch event.Kind {
 	case history.Sent, history.Received:
 		return c.frame(event)
-	case history.Abandoned:
-		var hello protocol.Hello
-		if err := json.Unmarshal(event.Message, &hello); err != nil {
-			return err
-		}
-		c.resumedState(hello.Position)
+	case history.Elected:
+		c.tabs.elected(event.Tab)
+	case history.Deposed:
+		c.tabs.resigned(event.Tab)
 	case history.Left:
 		return c.left(event.Message)
 	case history.Dialed:
@@ -136,8 +137,15 @@ func (c *client) frame(event *history.Event) error {
 			return err
 		}
 	}
-	if hello, ok := message.(*protocol.Hello); ok {
-		c.hello(event.Socket, hello)
+	hello, isHello := message.(*protocol.Hello)
+	if isHello {
+		c.helloFromTab(event.Tab, event.Socket)
+	}
+	if b := c.tabs.deposed[event.Socket]; b != nil {
+		defer c.follow(b)()
+	}
+	if isHello {
+		c.hello(event, hello)
 	}
 	if c.socket == nil || c.socket.number != event.Socket {
 		return nil // a client ignores a socket that it has left
@@ -190,10 +198,10 @@ func (s *socket) open(opened []protocol.Query, parser *queries, version uint64) 
 }
 
 // hello also goes back to the state that the client says it has, since it may not have kept the last patches.
-func (c *client) hello(number int, hello *protocol.Hello) {
+func (c *client) hello(event *history.Event, hello *protocol.Hello) {
 	claims := claimsOf(hello.Token)
-	c.socket = &socket{number: number, addr: c.dialed, offer: hello, content: hello.Content, queries: map[uint32]*opening{},
-		claims: claims, latest: claims}
+	c.socket = &socket{number: event.Socket, tab: event.Tab, addr: c.dialed, offer: hello, content: hello.Content,
+		queries: map[uint32]*opening{}, claims: claims, latest: claims}
 	c.socket.open(hello.Queries, &c.queries, hello.Position.Version)
 	c.socket.hello = slices.Collect(maps.Keys(c.socket.queries))
 	if s := c.resumedState(hello.Position); s != nil {
@@ -210,13 +218,11 @@ func (c *client) resumedState(position protocol.Position) *state {
 		s.settled = c.base
 		return s
 	}
-	for _, s := range slices.Backward(c.states) {
-		if s.position == position {
-			return s
-		}
+	s := c.latestState(func(s *state) bool { return s.position == position })
+	if s == nil {
+		c.violate(RightPatches, "", "it resumed from %+v, where no patch had taken it", position)
 	}
-	c.violate(RightPatches, "", "it resumed from %+v, where no patch had taken it", position)
-	return nil
+	return s
 }
 
 func (c *client) welcome(welcome *protocol.Welcome) {

@@ -205,6 +205,10 @@ func (e *effect) sameRow(other *effect) bool {
 }
 
 func (e *effect) lost() Violation {
+	if e.write.usesIDs {
+		return Violation{RealIDs, e.write.client, e.write.version, e.table.describe(e.key), fmt.Sprintf(
+			"the ledger has write %d as saved, but that commit lacks its %s with the real ids", e.write.number, e.verb)}
+	}
 	return Violation{NoneLost, e.write.client, e.write.version, e.table.describe(e.key),
 		fmt.Sprintf("the ledger has write %d as saved, but that commit lacks its %s", e.write.number, e.verb)}
 }

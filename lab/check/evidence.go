@@ -28,8 +28,8 @@ func (x *translation) evidence(c *condition, s source, truth bool) string {
 		return noEvidence
 	case c.form == formExists && truth != c.negated:
 		witness := x.source(c.query.From, false)
-		return fmt.Sprintf("(SELECT ARRAY[%s] || %s FROM %s WHERE %s %s LIMIT 1)",
-			witness.tag(), x.evidence(c.query.filter(), witness, true), x.from(witness),
+		return fmt.Sprintf("(SELECT ARRAY[%s] || %s || %s FROM %s WHERE %s %s LIMIT 1)",
+			witness.tag(), x.pieces(witness, x.uses(c.query)), x.evidence(c.query.filter(), witness, true), x.from(witness),
 			x.matching(c.query, witness, s), orderBy(x.order(nil, witness)))
 	case c.form == formExists:
 		row := x.source(c.query.From, false)

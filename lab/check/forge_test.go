@@ -173,7 +173,7 @@ func (f *forger) settle(rejected bool, rows map[string]*heldRow) {
 		ledger.Rejected, outcome = []protocol.Rejection{{ID: f.last, Code: f.code}}, history.Rejected
 	}
 	f.patch(protocol.Patch{Ledger: ledger}, rows)
-	f.recorder.Reported(f.last, outcome, "")
+	f.recorder.Reported(f.last, outcome, "", nil)
 }
 
 func (f *forger) finish() *Result {

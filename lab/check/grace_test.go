@@ -3,6 +3,9 @@ package check
 import (
 	"testing"
 	"time"
+
+	"github.com/levada-sync/levada/lab/history"
+	"github.com/levada-sync/levada/protocol"
 )
 
 // The query is closed at second 0, with a grace of 15 s. Until it is dropped, a frame comes each second.
@@ -85,6 +88,32 @@ func TestALateDropToAClientThatLagsMakesTheCheckInvalid(t *testing.T) {
 		r.CheckedStates, r.CheckedQueries, r.CheckedRows, r.FinalStates = 1, 1, 1, 1
 		if r.Passed() || r.UntimedDrops != c.untimed || r.ViolationCount != 1-c.untimed {
 			t.Errorf("%s: %v", name, r)
+		}
+	}
+}
+
+// The query is closed at second 0, with a grace of 15 s, and is still synced at a beat that the tab handles at second 22.
+func TestADropIsTimedByWhenFramesArrived(t *testing.T) {
+	t.Parallel()
+	at := func(second int64) int64 { return (1000 + second) * 1e6 }
+	for arrived, want := range map[int64]int{at(16): 0, at(21): 1, 0: 1} {
+		k := &checker{findings: findings{result: Result{ByPromise: map[Promise]int{}}}}
+		client := &client{
+			checker: k, current: &state{complete: map[uint32]*asked{1: {}}},
+			socket: &socket{patched: true, grace: 15 * time.Second, queries: map[uint32]*opening{1: {}}},
+		}
+		beat := must(protocol.Marshal(&protocol.Beat{}))
+		for _, event := range []history.Event{
+			{Kind: history.Sent, Time: at(0), Message: must(protocol.Marshal(&protocol.Close{IDs: []uint32{1}}))},
+			{Kind: history.Received, Time: at(15), Arrived: at(15), Message: beat},
+			{Kind: history.Received, Time: at(22), Arrived: arrived, Message: beat},
+		} {
+			if err := client.take(&event); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if r := &k.findings.result; r.ByPromise[GraceEnds] != want || r.UntimedDrops != 0 {
+			t.Errorf("with the last beat arriving at %d: %v", arrived, r)
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (k *checker) newJudge(ctx context.Context, e *era) (*judge, error) {
 		planSQL,
 	}
 	for _, t := range e.catalog {
-		columns := []string{"lab_place int8"}
+		columns := []string{"lab_place int8", "lab_families int4"}
 		for _, c := range t.Columns {
 			if c.Name != "" {
 				columns = append(columns, c.sql()+" "+c.Type.SQL)
@@ -129,11 +129,15 @@ func (t *trial) run(ctx context.Context) error {
 				"the replica answers %q where Postgres answers %q, in %s", got, want, a.text)
 		}
 	}
-	for _, tag := range t.tags {
-		if needed[tag] == nil && sound[tag] {
-			t.violate(OnlyNeeded, tag, "no complete query needs it")
+	for place, rowTag := range t.tags {
+		held, _ := t.loaded.Get(place)
+		for _, family := range held.families.each() {
+			tag := pieceTag(rowTag, family)
+			if needed[tag] == nil && sound[rowTag] {
+				t.violate(OnlyNeeded, tag, "no complete query needs it")
+			}
+			delete(needed, tag)
 		}
-		delete(needed, tag)
 	}
 	for _, tag := range slices.Sorted(maps.Keys(needed)) {
 		t.violate(OneVersion, tag, "it is missing, and needed by %s", needed[tag].text)
@@ -187,11 +191,13 @@ func (t *trial) load(ctx context.Context, rows *rowSet) (tables []*synced, err e
 	return tables, t.conn.SendBatch(ctx, batch).Close()
 }
 
-// columnTexts turns rows of one table into an array for each column.
+// columnTexts turns rows of one table into an array for each column, and one for the families that they have.
 func columnTexts(rows []*heldRow) ([]any, error) {
 	table := rows[0].table
 	columns := make([]pgtype.FlatArray[pgtype.Text], len(table.columns))
+	var held []int32
 	for _, row := range rows {
+		held = append(held, int32(row.families))
 		cells := row.cells()
 		for i, c := range cells {
 			text := pgtype.Text{Valid: c != nil}
@@ -208,7 +214,7 @@ func columnTexts(rows []*heldRow) ([]any, error) {
 	for i := range columns {
 		args[i] = columns[i]
 	}
-	return args, nil
+	return append(args, held), nil
 }
 
 func insertSQL(t *synced) string {
@@ -217,10 +223,10 @@ func insertSQL(t *synced) string {
 		names, arrays = append(names, c.sql()), append(arrays, fmt.Sprintf("$%d::text[]", i+1))
 		fields, casts = append(fields, fmt.Sprintf("c%d", i)), append(casts, fmt.Sprintf("c%d::%s", i, c.Type.SQL))
 	}
-	return fmt.Sprintf("INSERT INTO %s AS r (%s, lab_place) SELECT %s, n + $%d "+
-		"FROM unnest(%s) WITH ORDINALITY u (%s, n) RETURNING lab_place, %s",
-		replicaTable(t.table), strings.Join(names, ", "), strings.Join(casts, ", "), len(t.columns)+1,
-		strings.Join(arrays, ", "), strings.Join(fields, ", "), source{table: t.table, alias: "r"}.tag())
+	return fmt.Sprintf("INSERT INTO %s AS r (%s, lab_families, lab_place) SELECT %s, families, n + $%d "+
+		"FROM unnest(%s, $%d::int4[]) WITH ORDINALITY u (%s, families, n) RETURNING lab_place, %s",
+		replicaTable(t.table), strings.Join(names, ", "), strings.Join(casts, ", "), len(t.columns)+2,
+		strings.Join(arrays, ", "), len(t.columns)+1, strings.Join(fields, ", "), source{table: t.table, alias: "r"}.tag())
 }
 
 // compareRows checks each loaded row against Postgres's, and returns the tags of those that it found no fault with.
@@ -263,9 +269,14 @@ func (t *trial) compareRows(ctx context.Context, tables []*synced) (map[string]b
 func (x *translation) faultyRows(t *synced) string {
 	real := x.source(t.Name, false)
 	var got, want, sameKey []string
+	readable := []string{x.readable(real)}
 	for i, c := range t.columns {
 		got = append(got, "r."+c.sql()+`::text COLLATE "C"`)
-		want = append(want, real.alias+"."+c.sql()+`::text COLLATE "C"`)
+		held := fmt.Sprintf("r.lab_families & %d <> 0", t.familyOf(i))
+		want = append(want, fmt.Sprintf(`CASE WHEN %s THEN %s.%s::text END COLLATE "C"`, held, real.alias, c.sql()))
+		if family := x.rules[t.Name].familyOf(c.Name); family&x.rules[t.Name].guarded() != 0 {
+			readable = append(readable, fmt.Sprintf("(NOT %s OR %s)", held, x.has(real, family)))
+		}
 		if slices.Contains(t.key, i) {
 			sameKey = append(sameKey, fmt.Sprintf("%s.%s::%s = r.%[2]s", real.alias, c.sql(), c.Type.SQL))
 		}
@@ -273,7 +284,7 @@ func (x *translation) faultyRows(t *synced) string {
 	return fmt.Sprintf("SELECT r.lab_place, ARRAY[%s], p.want, p.readable IS TRUE FROM %s r LEFT JOIN LATERAL "+
 		"(SELECT ARRAY[%s] AS want, %s AS readable FROM %s WHERE %s OFFSET 0) p ON true "+
 		"WHERE p.readable IS NOT TRUE OR p.want <> ARRAY[%[1]s]", strings.Join(got, ", "), replicaTable(t.table),
-		strings.Join(want, ", "), x.readable(real), x.from(real), strings.Join(sameKey, " AND "))
+		strings.Join(want, ", "), strings.Join(readable, " AND "), x.from(real), strings.Join(sameKey, " AND "))
 }
 
 func differentColumns(t *synced, got, want []*string) string {

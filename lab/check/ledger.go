@@ -16,6 +16,7 @@ type claim struct {
 	version     uint64
 	after, last uint64
 	rejected    []protocol.Rejection
+	listed      protocol.Ledger // all the entries of its row, also of earlier writes
 }
 
 // ledger is every client's claims in commit order, as Postgres's history has them.
@@ -62,6 +63,7 @@ func (k *checker) readLedger(tx *transaction) error {
 			return fmt.Errorf("the ledger of %s: %w", group, err)
 		}
 		next.version = tx.End
+		k.readMadeIDs(group, &next.listed)
 		switch {
 		case next.last > next.after:
 			k.ledger[group] = append(k.ledger[group], next)
@@ -109,11 +111,10 @@ func (k *checker) checkMutators(tx *transaction) {
 func parseClaim(t *table, c *change, after uint64) (claim, error) {
 	last, err := strconv.ParseUint(c.Values[t.position("last")], 10, 64)
 	next := claim{after: after, last: last}
-	var listed protocol.Ledger
 	if position := t.position("rejected"); err == nil && c.Marks[position] == markText {
-		err = listed.AddEntries([]byte(c.Values[position]))
+		err = next.listed.AddEntries([]byte(c.Values[position]))
 	}
-	for _, r := range listed.Rejected {
+	for _, r := range next.listed.Rejected {
 		if r.ID > after && r.ID <= last {
 			next.rejected = append(next.rejected, r)
 		}
@@ -135,6 +136,9 @@ type write struct {
 	rejected bool   // by that commit
 	code     protocol.Code
 	sent     *sending
+
+	realIDs map[string]string // by the temporary ids of its inserts, if it was saved
+	usesIDs bool              // it has a temporary id, of its own or of an earlier write
 }
 
 func (c *client) wrote(event *history.Event) error {
@@ -143,16 +147,18 @@ func (c *client) wrote(event *history.Event) error {
 	}
 	c.writes = append(c.writes, &write{client: c.name, number: event.Write, ops: event.Ops,
 		mutator: event.Mutator, expectRejected: event.ExpectRejected, micros: event.Time})
+	c.noteTemporaryIDs(c.writes[len(c.writes)-1])
 	return nil
 }
 
 func (c *client) sentWrite(sent *protocol.Write) {
 	number := c.base + sent.ID
-	if sent.ID == 0 || number > uint64(len(c.writes)) || !c.writes[number-1].is(sent) {
+	if sent.ID == 0 || number > uint64(len(c.writes)) || !c.writes[number-1].usesIDs && !c.writes[number-1].is(sent) {
 		c.violate(InOrder, "", "what it sent as write id %d is not the app's write %d", sent.ID, number)
 		return
 	}
 	w := c.writes[number-1]
+	orphan := w.usesIDs && c.checkSentIDs(w, sent)
 	for _, claims := range []map[string]json.RawMessage{c.socket.claims, c.socket.latest} {
 		w.sentUnder(sending{version: c.current.position.Version, micros: c.now.UnixMicro(), claims: claims,
 			schema: c.socket.schema})
@@ -165,7 +171,11 @@ func (c *client) sentWrite(sent *protocol.Write) {
 		c.violate(AtMostOnce, "", "write %d was applied at %d, and as a new group at %d", number, w.version, version)
 	}
 	w.version, w.rejected, w.code = version, rejected, code
-	if w.expectRejected && !rejected {
+	if orphan { // its id was used up by a barrier
+		w.rejected, w.code = true, missingID
+	}
+	c.takeRealIDs(w, sent.ID)
+	if w.expectRejected && !w.rejected {
 		c.findings.add(Violation{WriteRulesHold, c.name, version, w.firstRow(),
 			fmt.Sprintf("write %d was applied", number)})
 	}
@@ -243,6 +253,8 @@ func (c *client) reported(event *history.Event) error {
 	case w.number > c.current.settled:
 		c.violate(SettledByLedger, w.firstRow(),
 			"write %d was reported %s before a patch settled it", w.number, w.outcome)
+	default:
+		c.checkReportedIDs(w, event)
 	}
 	return nil
 }

@@ -19,6 +19,7 @@ type query struct {
 	After   map[string]json.RawMessage
 	Start   map[string]json.RawMessage
 	Limit   *int
+	Select  []string
 	Related map[string]*query
 
 	Aggregate []string // the function, and its column if it has one
@@ -28,7 +29,7 @@ type query struct {
 // byJunction returns a many-to-many relation as the two ordinary ones that say which rows a replica needs for it.
 func (q *query) byJunction() (junction, target *query) {
 	junction, target = new(*q.Via), new(*q)
-	junction.Related, target.Via = map[string]*query{"": target}, nil
+	junction.Select, junction.Related, target.Via = []string{}, map[string]*query{"": target}, nil
 	return junction, target
 }
 
@@ -149,6 +150,7 @@ func (c *condition) UnmarshalJSON(data []byte) error {
 type rule struct {
 	Read, Write *condition
 	Secret      []string
+	Families    []family
 }
 
 func parseRules(data json.RawMessage) (map[string]rule, error) {

@@ -10,7 +10,7 @@ import (
 // Column names one.
 type Column struct{ Table, Name string }
 
-// Readers lists the columns that are tested, joined or ordered by.
+// Readers lists the columns that are chosen, hidden, tested, joined or ordered by.
 type Readers struct{ Queries, ReadRules, WriteRules []Column }
 
 // ReadersOf takes the rules and the queries of a workload.
@@ -18,6 +18,7 @@ func ReadersOf(rules json.RawMessage, texts map[string]json.RawMessage) (r Reade
 	parsed, err := parseRules(rules)
 	for table, rule := range parsed {
 		r.ReadRules, r.WriteRules = rule.Read.columns(r.ReadRules, table), rule.Write.columns(r.WriteRules, table)
+		r.ReadRules = rule.familyColumns(r.ReadRules, table)
 	}
 	for text := range maps.Values(texts) {
 		if a := new(queries).ask(text, nil); a.err == nil {
@@ -33,6 +34,17 @@ func ReadersOf(rules json.RawMessage, texts map[string]json.RawMessage) (r Reade
 	return r, err
 }
 
+// familyColumns adds the columns of the guarded families, and those that their rules read.
+func (r rule) familyColumns(all []Column, table string) []Column {
+	for _, f := range r.Families {
+		for i := 0; f.Read != nil && i < len(f.Columns); i++ {
+			all = append(all, Column{table, f.Columns[i]})
+		}
+		all = f.Read.columns(all, table)
+	}
+	return all
+}
+
 func (q *query) columns(all []Column, parent string) []Column {
 	if q.Via != nil {
 		q, _ = q.byJunction()
@@ -43,7 +55,7 @@ func (q *query) columns(all []Column, parent string) []Column {
 	for _, term := range q.Order {
 		all = append(all, Column{q.From, term[0]})
 	}
-	for _, name := range slices.Concat(q.Group, q.Aggregate[min(len(q.Aggregate), 1):]) {
+	for _, name := range slices.Concat(q.Select, q.Group, q.Aggregate[min(len(q.Aggregate), 1):]) {
 		all = append(all, Column{q.From, name})
 	}
 	for _, related := range q.Related {
@@ -56,6 +68,10 @@ func (c *condition) columns(all []Column, table string) []Column {
 	switch {
 	case c == nil:
 		return all
+	case c.operator == "search":
+		for _, name := range c.searched() {
+			all = append(all, Column{table, name})
+		}
 	case c.form == formTest:
 		return append(all, Column{table, c.column})
 	case c.form == formExists:

@@ -108,6 +108,10 @@ func (e *era) needs(q *query, withRules bool) (all []Column) {
 	for i, named := 0, len(tables); withRules && i < named; i++ {
 		r := e.rules[tables[i]]
 		all, tables = r.Read.columns(all, tables[i]), r.Read.tables(tables)
+		all = r.familyColumns(all, tables[i])
+		for _, f := range r.Families {
+			tables = f.Read.tables(tables)
+		}
 		for _, secret := range r.Secret {
 			all = append(all, Column{tables[i], secret})
 		}

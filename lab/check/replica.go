@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,8 +15,9 @@ import (
 
 // heldRow is a row on a client. It never changes, so states share it.
 type heldRow struct {
-	table *synced
-	data  []byte
+	table    *synced
+	data     []byte
+	families families // that are held
 }
 
 func (t *synced) cells(data []byte) ([]cell, error) {
@@ -90,6 +92,8 @@ type state struct {
 	// checkAt is the version that the state must equal: its own, or for a last state, the last commit.
 	checkAt uint64
 	final   bool
+
+	ofDeposedTab bool // it came on the socket of a tab that had lost the lead
 }
 
 // adopt empties the tables that a new schema has revised or lost.
@@ -102,10 +106,9 @@ func (s *state) adopt(next schema) {
 		places, rows := s.rows.KeyValues()
 		for i, row := range rows {
 			if row.table.id == old.id && kept {
-				s.rows.Set(places[i], &heldRow{next[old.id], row.data})
+				s.rows.Set(places[i], &heldRow{next[old.id], row.data, row.families})
 			} else if row.table.id == old.id {
-				s.rows.Delete(places[i])
-				s.digest -= protocol.Hash(old.id, row.data)
+				s.set(places[i], nil)
 			}
 		}
 	}
@@ -118,21 +121,70 @@ func (s *state) keep(patch *protocol.Patch, next schema, content protocol.Conten
 	rows := s.rows.Values()
 	s.rows, s.digest, s.schema = newRowSet(), 0, next
 	for _, row := range rows {
-		if !patch.Keeps(index, protocol.Fingerprint(row.table.Name, row.data)) {
-			continue
+		for _, piece := range row.pieces() {
+			if !patch.Keeps(index, protocol.Fingerprint(row.table.Name, piece)) {
+				continue
+			}
+			t, err := next.named(row.table.Name)
+			if err == nil {
+				err = s.put(t, piece, nil)
+			}
+			if err != nil {
+				return err
+			}
 		}
-		t, err := next.named(row.table.Name)
-		if err != nil {
-			return err
-		}
-		cells, err := t.cells(row.data)
-		if err != nil {
-			return err
-		}
-		s.rows.Set(t.place(cells), &heldRow{t, row.data})
-		s.digest += protocol.Hash(t.id, row.data)
 	}
 	return nil
+}
+
+// set puts a row in its place, or with nil takes it out.
+func (s *state) set(place string, row *heldRow) {
+	var old *heldRow
+	if row == nil {
+		old, _ = s.rows.Delete(place)
+	} else {
+		old, _ = s.rows.Set(place, row)
+	}
+	for _, piece := range old.pieces() {
+		s.digest -= protocol.Hash(old.table.id, piece)
+	}
+	for _, piece := range row.pieces() {
+		s.digest += protocol.Hash(row.table.id, piece)
+	}
+}
+
+// put takes a row or a piece. Deleted has what the same patch has deleted, by place.
+func (s *state) put(t *synced, piece []byte, deleted map[string]families) error {
+	data, family, err := t.splitPiece(piece)
+	if err != nil {
+		return err
+	}
+	cells, err := t.cells(data)
+	if err != nil {
+		return err
+	}
+	place := t.place(cells)
+	if deleted[place]&family != 0 {
+		return errors.New("it both deletes and puts " + t.describeRow(cells))
+	} else if !bytes.Equal(t.mix(data, family, nil).data, data) {
+		return errors.New("a piece has a cell of another family, in " + t.describeRow(cells))
+	}
+	older, _ := s.rows.Get(place)
+	s.set(place, t.mix(data, family, older))
+	return nil
+}
+
+// delete takes out a row or a piece, and notes that in deleted.
+func (s *state) delete(t *synced, key []byte, deleted map[string]families) error {
+	key, family, err := t.splitPiece(key)
+	place := string(protocol.Items{}.Append(t.id, key))
+	if old, _ := s.rows.Get(place); old != nil && old.families&^family != 0 {
+		s.set(place, t.mix(old.data, old.families&^family, nil))
+	} else {
+		s.set(place, nil)
+	}
+	deleted[place] |= family
+	return err
 }
 
 // apply returns the state with a patch's rows and schema, and nothing else of it.
@@ -149,13 +201,13 @@ func (s state) apply(patch *protocol.Patch, under schema, content protocol.Conte
 	if err := s.applyAggregates(patch, content); err != nil {
 		return nil, err
 	}
-	deleted := map[string]bool{}
+	deleted := map[string]families{}
 	for id, key := range patch.Deletes.All() {
-		place := string(protocol.Items{}.Append(id, key))
-		if old, ok := s.rows.Delete(place); ok {
-			s.digest -= protocol.Hash(id, old.data)
+		if t := s.schema[id]; t != nil {
+			if err := s.delete(t, key, deleted); err != nil {
+				return nil, err
+			}
 		}
-		deleted[place] = true
 	}
 	for id, data := range patch.Puts.All() {
 		t := s.schema[id]
@@ -164,18 +216,9 @@ func (s state) apply(patch *protocol.Patch, under schema, content protocol.Conte
 		} else if t == nil {
 			return nil, fmt.Errorf("it has a row of table %d, which the schema does not give to clients", id)
 		}
-		cells, err := t.cells(data)
-		if err != nil {
+		if err := s.put(t, data, deleted); err != nil {
 			return nil, err
 		}
-		place := t.place(cells)
-		if deleted[place] {
-			return nil, errors.New("it both deletes and puts " + t.describeRow(cells))
-		}
-		if old, ok := s.rows.Set(place, &heldRow{t, data}); ok {
-			s.digest -= protocol.Hash(id, old.data)
-		}
-		s.digest += protocol.Hash(id, data)
 	}
 	return &s, nil
 }
@@ -257,7 +300,11 @@ func (s schema) run(ops []protocol.Op, rows *rowSet) error {
 		for _, c := range cells {
 			data = appendCell(data, c)
 		}
-		rows.Set(place, &heldRow{t, data})
+		held := t.all()
+		if older != nil && verb != "insert" {
+			held = older.families
+		}
+		rows.Set(place, t.mix(data, held, nil))
 	}
 	return nil
 }

@@ -29,7 +29,9 @@ const (
 	WriteRulesHold    Promise = 21
 	Converges         Promise = 22
 	QueriesAnswered   Promise = 23
+	OneLeader         Promise = 57
 	NoNeedlessNo      Promise = 69
+	RealIDs           Promise = 75
 
 	// Only the load can see these two broken.
 	OwnClientID    Promise = 25
@@ -55,7 +57,9 @@ var promiseNames = map[Promise]string{
 	WriteRulesHold:    "a write that the rules forbid is rejected",
 	Converges:         "every client converges",
 	QueriesAnswered:   "a query's state is told, and told truly",
+	OneLeader:         "only the leading tab has a socket",
 	NoNeedlessNo:      "no rejection, refusal or resync is needless",
+	RealIDs:           "a temporary id becomes the id that Postgres made",
 }
 
 func (p Promise) String() string { return fmt.Sprintf("promise %d (%s)", int(p), promiseNames[p]) }
@@ -109,6 +113,12 @@ type Result struct {
 	Refusals          int `json:"refusals"`
 	CheckedRefusals   int `json:"checked_refusals"`
 
+	// CheckedIDs counts the ids that Postgres made and an outcome gave. CheckedReferences counts the values of saved writes
+	// that were the temporary id of an earlier write, and CheckedOrphans the writes that used that of a row that was not saved.
+	CheckedIDs        int `json:"checked_ids,omitempty"`
+	CheckedReferences int `json:"checked_references,omitempty"`
+	CheckedOrphans    int `json:"checked_orphans,omitempty"`
+
 	// Gap says why Postgres's history ended early. Of the states beyond it, only position and digest were checked.
 	Gap             string `json:"gap,omitempty"`
 	StatesBeyondGap int    `json:"states_beyond_gap,omitempty"`
@@ -155,6 +165,10 @@ func (r *Result) String() string {
 		r.CheckedWrites,
 		r.CheckedSaves, r.CheckedWrites-r.RejectedWrites,
 		r.CheckedRejections, r.RejectedWrites, r.CheckedRefusals, r.Refusals, r.Seconds)
+	if r.CheckedIDs > 0 {
+		fmt.Fprintf(&b, "\n%d ids that Postgres made, %d references to them from later writes, %d writes that lacked theirs",
+			r.CheckedIDs, r.CheckedReferences, r.CheckedOrphans)
+	}
 	if reason := r.Shortcoming(); reason != "" {
 		b.WriteString("\nnot a valid check: " + reason)
 	}

@@ -12,8 +12,9 @@ type synced struct {
 	id       uint32
 	revision uint64
 	columns  []*column
-	key      []int // positions in columns
-	nameless []int // the places in a row of cells that the schema says are no column's, and that no app is shown
+	key      []int      // positions in columns
+	nameless []int      // the places in a row of cells that the schema says are no column's, and that no app is shown
+	families []families // of each cell of a row, if the table has column families
 }
 
 type schema map[uint32]*synced
@@ -24,8 +25,9 @@ type describedTable struct {
 	Name     string
 	Key      []int
 	Columns  []struct {
-		Name string
-		Type struct{ Kind string }
+		Name   string
+		Type   struct{ Kind string }
+		Family uint8
 	}
 }
 
@@ -52,6 +54,9 @@ func (d describedTable) match(tables catalog) (*synced, error) {
 		return nil, err
 	}
 	s := &synced{table: t, id: d.ID, revision: d.Revision}
+	if s.families, err = d.undivide(); err != nil {
+		return nil, err
+	}
 	for place, c := range d.Columns {
 		if c.Name == "" {
 			s.nameless = append(s.nameless, place)

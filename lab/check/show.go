@@ -33,7 +33,7 @@ func (c *client) showed(event *history.Event) error {
 		return nil
 	}
 	c.findings.count(func(r *Result) { r.RecordedShows++ })
-	s := c.stateAt(event.Step)
+	s := c.latestState(func(s *state) bool { return s.position.Step == event.Step })
 	if s == nil && event.Step == 0 {
 		return nil // only its own writes, before any patch
 	}
@@ -57,7 +57,9 @@ func (c *client) showed(event *history.Event) error {
 		case w.isOpaque():
 			return nil
 		default:
-			shown.pending = append(shown.pending, w)
+			if known := c.withRealIDs(w, s.settled); !known.orphan {
+				shown.pending = append(shown.pending, known.write)
+			}
 		}
 	}
 	if len(shown.pending) > 0 {
@@ -66,15 +68,6 @@ func (c *client) showed(event *history.Event) error {
 	var ok bool
 	if shown.shown, ok = s.checkShown(shown, a.query, event.Rows); ok {
 		s.shows = append(s.shows, shown)
-	}
-	return nil
-}
-
-func (c *client) stateAt(step uint64) *state {
-	for _, s := range slices.Backward(c.states) {
-		if s.position.Step == step {
-			return s
-		}
 	}
 	return nil
 }
@@ -113,7 +106,7 @@ func (s *state) checkShown(sh *show, q *query, rows []history.Row) ([]shownRow, 
 			}
 		}
 		held, _ := sh.rows.Get(next.place)
-		if held == nil || !bytes.Equal(held.data, row.Cells) && !t.isShownAs(held.cells(), q, row, cells) {
+		if held == nil || !(q.Select == nil && bytes.Equal(held.data, row.Cells)) && !t.isShownAs(held.shownBy(q), q, row, cells) {
 			s.client.findings.add(s.misshown(sh, t, cells, "unlike its replica and pending writes"))
 			return nil, false
 		}
@@ -161,7 +154,7 @@ func (t *synced) isShownAs(held []cell, q *query, row history.Row, shown []cell)
 // placesShownAs finds a shown row whose key the app could not see.
 func (t *synced) placesShownAs(rows *rowSet, q *query, row history.Row, shown []cell) (places []string) {
 	rows.Scan(func(place string, held *heldRow) bool {
-		if held.table.id == t.id && t.isShownAs(held.cells(), q, row, shown) {
+		if held.table.id == t.id && t.isShownAs(held.shownBy(q), q, row, shown) {
 			places = append(places, place)
 		}
 		return true

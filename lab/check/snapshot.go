@@ -54,6 +54,12 @@ type keyedHash struct {
 	hash uint32
 }
 
+// part is a table, or one column family of it.
+type part struct {
+	table  uint32
+	family families
+}
+
 func (j *judge) spotCheck(ctx context.Context, s *history.Snapshot) ([]Violation, error) {
 	// A trial takes from its state only what names a violation.
 	named := &state{
@@ -98,11 +104,14 @@ func (c *spotCheck) run(ctx context.Context) error {
 	if err != nil {
 		return nonsense{err}
 	}
-	c.compareTotals(held[aggregateTable])
-	delete(held, aggregateTable)
-	for _, id := range slices.Sorted(maps.Keys(held)) {
-		if err := c.compareTable(ctx, tables[id], held[id]); err != nil {
-			return err
+	c.compareTotals(held[part{aggregateTable, 1}])
+	for _, id := range slices.Sorted(maps.Keys(tables)) {
+		for _, family := range tables[id].all().each() {
+			if rows := held[part{id, family}]; rows == nil {
+				continue
+			} else if err := c.compareTable(ctx, tables[id], family, rows); err != nil {
+				return err
+			}
 		}
 	}
 	for _, tag := range slices.Sorted(maps.Keys(c.needed)) {
@@ -134,23 +143,29 @@ func (c *spotCheck) findNeeded(ctx context.Context) error {
 	return nil
 }
 
-func (c *spotCheck) heldByTable(tables schema) (map[uint32][]keyedHash, error) {
-	held, hashes := map[uint32][]keyedHash{}, c.snapshot.Hashes
+func (c *spotCheck) heldByTable(tables schema) (_ map[part][]keyedHash, err error) {
+	held, hashes := map[part][]keyedHash{}, c.snapshot.Hashes
 	for id, data := range c.snapshot.Keys.All() {
+		of := part{id, 1}
+		if t := tables[id]; t != nil {
+			if data, of.family, err = t.splitPiece(data); err != nil {
+				return nil, err
+			}
+		}
 		key, err := splitCells(data)
 		fits := id == aggregateTable && len(key) == 2 || tables[id] != nil && len(key) == len(tables[id].key)
 		if err != nil || !fits || len(hashes) == 0 {
 			return nil, fmt.Errorf("it has a malformed key of table %d", id)
 		}
-		held[id], hashes = append(held[id], keyedHash{key, hashes[0]}), hashes[1:]
+		held[of], hashes = append(held[of], keyedHash{key, hashes[0]}), hashes[1:]
 	}
 	return held, nil
 }
 
 // compareTable reads Postgres's row for each held key, as text, and encodes it as the protocol would.
-func (c *spotCheck) compareTable(ctx context.Context, t *synced, held []keyedHash) error {
+func (c *spotCheck) compareTable(ctx context.Context, t *synced, family families, held []keyedHash) error {
 	x := c.translation(&asked{}, c.claims, false)
-	sql, err := x.rowsByKey(t, held)
+	sql, err := x.rowsByKey(t, family, held)
 	if err != nil {
 		return nonsense{err}
 	}
@@ -158,7 +173,7 @@ func (c *spotCheck) compareTable(ctx context.Context, t *synced, held []keyedHas
 	defer rows.Close()
 	for i := 0; rows.Next(); i++ {
 		values := rows.RawValues()
-		tag, readable, texts := string(values[0]), string(values[1]), values[2:]
+		tag, readable, texts := pieceTag(string(values[0]), family), string(values[1]), values[2:]
 		switch {
 		case readable == "":
 			c.violate(OneVersion, tag, "Postgres has no such row at this version")
@@ -168,7 +183,7 @@ func (c *spotCheck) compareTable(ctx context.Context, t *synced, held []keyedHas
 			c.violate(OnlyNeeded, tag, "no complete query needs it")
 		case len(t.nameless) > 0: // its hash covers a cell that Postgres no longer has
 		default:
-			if hash, err := t.hashOf(texts); err != nil {
+			if hash, err := t.hashOf(texts, family); err != nil {
 				return fmt.Errorf("%s: %w", tag, err)
 			} else if hash != held[i].hash {
 				c.violate(OneVersion, tag, "its values are not those that Postgres has")
@@ -181,13 +196,18 @@ func (c *spotCheck) compareTable(ctx context.Context, t *synced, held []keyedHas
 
 // rowsByKey selects, for each key in order, the row's tag, whether the user may read it, and its columns. All but the
 // tag are NULL if there is no such row.
-func (x *translation) rowsByKey(t *synced, held []keyedHash) (string, error) {
+func (x *translation) rowsByKey(t *synced, family families, held []keyedHash) (string, error) {
 	real := x.source(t.Name, false)
 	readable := x.readable(real)
 	var columns, arrays, fields, key, sameKey []string
-	for _, c := range t.columns {
+	var ruled families // as the rules have them, whatever the node's schema says
+	for i, c := range t.columns {
 		columns = append(columns, real.alias+"."+c.sql())
+		if t.familyOf(i)&family != 0 {
+			ruled |= x.rules[t.Name].familyOf(c.Name)
+		}
 	}
+	readable = "(" + readable + " AND " + x.has(real, ruled) + ")"
 	for i, position := range t.key {
 		c, texts := t.columns[position], make(pgtype.FlatArray[string], len(held))
 		for n, row := range held {
@@ -207,8 +227,8 @@ func (x *translation) rowsByKey(t *synced, held []keyedHash) (string, error) {
 		readable, strings.Join(columns, ", "), x.from(real), strings.Join(sameKey, " AND ")), x.err
 }
 
-// hashOf takes a row's columns as Postgres prints them, with nil for NULL.
-func (t *synced) hashOf(texts [][]byte) (uint32, error) {
+// hashOf takes a row's columns as Postgres prints them, with nil for NULL. It hashes the row, or one piece of it.
+func (t *synced) hashOf(texts [][]byte, family families) (uint32, error) {
 	var data []byte
 	for i, text := range texts {
 		var value cell
@@ -220,5 +240,5 @@ func (t *synced) hashOf(texts [][]byte) (uint32, error) {
 		}
 		data = appendCell(data, value)
 	}
-	return protocol.Hash(t.id, data), nil
+	return protocol.Hash(t.id, t.mix(data, family, nil).pieces()[0]), nil
 }

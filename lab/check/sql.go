@@ -289,7 +289,9 @@ func (x *translation) condition(c *condition, s source) string {
 	before := x.unusable
 	switch c.form {
 	case formTest:
-		if o := x.operand(s, c.column); c.testsInside() {
+		if o := x.operand(s, c.column); c.operator == "search" {
+			sql = x.search(c, s)
+		} else if c.testsInside() {
 			sql = x.inside(c, o)
 		} else {
 			sql = x.test(c, o)
@@ -341,7 +343,7 @@ func (x *translation) joined(q *query, s, parent source) string {
 		return fmt.Sprintf("EXISTS (SELECT FROM %s WHERE %s AND %s)",
 			x.from(between), x.joined(junction, between, parent), x.joined(target, s, between))
 	}
-	parts := []string{x.readable(s)}
+	parts := []string{x.readable(s), x.has(s, x.uses(q))}
 	for _, name := range slices.Sorted(maps.Keys(q.On)) {
 		if parent.table != nil {
 			parts = append(parts, x.operand(s, name).plain+" = "+x.operand(parent, q.On[name]).plain)
@@ -446,16 +448,20 @@ func (x *translation) answer(q *query, parent source) string {
 		related = append(related, x.answer(q.Related[name], row))
 	}
 	included, excluded, held := noEvidence, noEvidence, "NULL"
-	if !x.onReplica && q.Via != nil {
+	matching, shown := x.matching(q, scan, parent), x.shows(q, scan.table)
+	if x.onReplica {
+		matching += " AND " + x.has(scan, shown&^x.rules[q.From].guarded())
+	} else if q.Via != nil {
 		junction, _ := q.byJunction()
 		held = x.answer(junction, parent)
-	} else if !x.onReplica {
-		included, excluded = x.evidence(q.filter(), row, true), x.exclusions(q, parent, window)
+	} else {
+		included = x.evidence(q.filter(), row, true) + " || " + x.pieces(row, x.uses(q)|shown)
+		excluded = x.exclusions(q, parent, window)
 	}
 	rows := fmt.Sprintf(
 		"SELECT json_agg(json_build_object('tag', %s, 'evidence', %s, 'related', ARRAY[%s]::json[]) %s) FROM %s %s",
 		row.tag(), included, strings.Join(related, ", "), orderBy(x.order(q.Order, row)), window, row.alias)
 	return fmt.Sprintf(
 		"(WITH %s AS (SELECT * FROM %s WHERE %s %s%s) SELECT json_build_object('rows', (%s), 'evidence', %s, 'held', %s))",
-		window, x.from(scan), x.matching(q, scan, parent), orderBy(x.order(q.Order, scan)), limit, rows, excluded, held)
+		window, x.from(scan), matching, orderBy(x.order(q.Order, scan)), limit, rows, excluded, held)
 }

@@ -170,7 +170,11 @@ func (s Source) seed(ctx context.Context, dir string) error {
 	if err != nil {
 		return err
 	}
-	url, err := server.CreateDatabase(ctx, Name)
+	var options []string
+	if s.Workload.HumanOrder {
+		options = []string{localpg.HumanOrder}
+	}
+	url, err := server.CreateDatabase(ctx, Name, options...)
 	if err == nil {
 		err = s.Workload.Seed(ctx, url, s.Data, s.Log)
 	}

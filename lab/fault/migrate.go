@@ -255,7 +255,7 @@ func (m *migration) make(ctx context.Context, next move) error {
 
 func (m *migration) unnoticed(w report.Window) error {
 	if m.alone && w.Clients > 0 {
-		return fmt.Errorf("none but to cost %d clients their sockets", w.Clients)
+		return fmt.Errorf("it cost %d clients their sockets", w.Clients)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/lab/report"
 )
 
 // noticed is how long a node must be silent for its clients to be sure to leave it, in seconds.
@@ -168,23 +169,33 @@ func rollingRestart(ctx context.Context, s *Stage) error {
 			return err
 		}
 		others := slices.Delete(slices.Clone(s.Nodes), i, i+1)
-		hasClients, drained := s.served(ctx, node) >= leastClients, s.handedOver()
-		if len(others) == 0 {
-			if drained = nil; hasClients {
-				drained = droppedClients
-			}
+		hasClients, handedOver := s.served(ctx, node) >= leastClients, false
+		drained := func(w report.Window) error {
+			return judgeDrain(w, hasClients, handedOver, s.alone && len(others) > 0)
 		}
 		err := s.Injure(ctx, at, "restart "+node.Name, drained, func() error {
 			before := stat(ctx, "clients_prepared", others...)
 			err := revive(ctx, node)
-			if err == nil && s.alone && hasClients && len(others) > 0 && stat(ctx, "clients_prepared", others...) == before {
-				return errors.New("no client was handed over")
-			}
+			handedOver = stat(ctx, "clients_prepared", others...) > before
 			return err
 		})
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// judgeDrain is the proof of a restart. If the node had clients, they must have felt it. Where another node is sure to be
+// well, they must have been handed over, and none disconnected. Otherwise either will do.
+func judgeDrain(w report.Window, hadClients, handedOver, anotherIsWell bool) error {
+	switch {
+	case anotherIsWell && hadClients && !handedOver:
+		return errors.New("no client was handed over")
+	case anotherIsWell:
+		return droppedNobody(w)
+	case hadClients && !handedOver:
+		return droppedClients(w)
 	}
 	return nil
 }

@@ -27,15 +27,16 @@ type Kind string
 // The kinds. A frame is recorded before it is sent or applied, and a write before it is shown or sent.
 const (
 	Sent     Kind = "sent"     // Socket, Message
-	Received Kind = "received" // Socket, and Message or Patch
+	Received Kind = "received" // Socket, Message or Patch, and perhaps Arrived
 	Wrote    Kind = "wrote"    // Write, Ops, Mutator, ExpectRejected: the app made a write
-	Reported Kind = "reported" // Write, Outcome, Code: the app was told what became of it
+	Reported Kind = "reported" // Write, Outcome, Code, IDs: the app was told what became of it
 	Watched  Kind = "watched"  // Watch, Query, Params: the app asked a query
 	Showed   Kind = "showed"   // Watch, Step, Write, Complete, Rows: the app was given an answer
 	Ended    Kind = "ended"    // Stayed: the last event
 
-	// Abandoned is Sent for a hello that got no answer, from a tab that did not yet know that another had taken over.
-	Abandoned Kind = "abandoned" // Message
+	// A history that browser tabs share has these, and each hello in it names its Tab.
+	Elected Kind = "elected" // Tab: the browser has granted it the leader's lock
+	Deposed Kind = "deposed" // Tab: the browser has told it that another tab took that lock
 
 	// These only explain a late end of a grace period, so a history may leave them out.
 	Left      Kind = "left"      // Message: a close that was Sent with Queued has now been written to the socket
@@ -64,16 +65,21 @@ type Event struct {
 	Patch   []byte          `json:"patch,omitempty"`   // a binary frame, in base64
 	Addr    string          `json:"addr,omitempty"`
 	Queued  bool            `json:"queued,omitempty"` // a close is on its way only from its Left on
+	Tab     int             `json:"tab,omitempty"`    // any number but 0; a tab that is reloaded gets another
+	// Arrived is when a frame reached the client's machine, if that is known. The node is then timed by it, and not by
+	// when a busy client got to the frame.
+	Arrived int64 `json:"arrived_us,omitempty"`
 
 	// Write counts the app's writes from 1. It equals the protocol's write id until the client becomes a new group.
 	// In Showed it is the last write that had been made when the answer was computed.
 	// With a Mutator, Ops may say all that it does, on the client and in Postgres. Its effects are then checked.
-	Write          uint64        `json:"write,omitempty"`
-	Ops            []protocol.Op `json:"ops,omitempty"`
-	Mutator        string        `json:"mutator,omitempty"`
-	ExpectRejected bool          `json:"expect_rejected,omitempty"`
-	Outcome        Outcome       `json:"outcome,omitempty"`
-	Code           protocol.Code `json:"code,omitempty"`
+	Write          uint64          `json:"write,omitempty"`
+	Ops            []protocol.Op   `json:"ops,omitempty"`
+	Mutator        string          `json:"mutator,omitempty"`
+	ExpectRejected bool            `json:"expect_rejected,omitempty"`
+	Outcome        Outcome         `json:"outcome,omitempty"`
+	Code           protocol.Code   `json:"code,omitempty"`
+	IDs            map[int64]int64 `json:"ids,omitempty"` // that Postgres made, by the temporary ids that stood for them
 
 	Watch    int                        `json:"watch,omitempty"` // the recorder's own number, not the protocol's id
 	Query    json.RawMessage            `json:"query,omitempty"`

@@ -76,8 +76,8 @@ func (r *Recorder) Wrote(write uint64, mutator string, ops []protocol.Op, expect
 }
 
 // Reported records what the app was told about a write.
-func (r *Recorder) Reported(write uint64, outcome Outcome, code protocol.Code) {
-	r.record(&Event{Kind: Reported, Write: write, Outcome: outcome, Code: code})
+func (r *Recorder) Reported(write uint64, outcome Outcome, code protocol.Code, ids map[int64]int64) {
+	r.record(&Event{Kind: Reported, Write: write, Outcome: outcome, Code: code, IDs: ids})
 }
 
 // Watched gives a number to a query that the app asks, for Showed to refer to.

@@ -32,6 +32,7 @@ const (
 func (c *crowd) act(ctx context.Context) {
 	share := float64(len(c.seats)) / float64(c.plan.Clients)
 	var actors sync.WaitGroup
+	c.timeline.attack.begin(c.clock.Now(), c.users())
 	for i, write := range c.workload.ClientWrites {
 		if rate := c.plan.ClientRates[i] * share; rate > 0 {
 			actors.Go(func() { c.write(ctx, write, rate, uint64(i)) })

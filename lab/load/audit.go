@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -17,8 +18,9 @@ type columns struct {
 	names []string // empty for a cell that means nothing
 	ids   []uint32
 	fits  map[int32]*fit // by layout; belongs to the timeline's goroutine
-	// unsummed are the names of further columns, which a row has but its content does not cover.
-	unsummed []string
+
+	pieces map[row.Families]*columns // of each piece, if the table has column families
+	whole  *columns                  // of a piece: its table's
 }
 
 // fit is how a client's columns lie in a layout of Postgres's.
@@ -33,43 +35,57 @@ func columnsOf(t *row.Table) *columns {
 	for _, column := range t.Columns {
 		c.names, c.ids = append(c.names, column.Name), append(c.ids, part.ColumnID(column.Name))
 	}
+	if t.Families() != 0 {
+		c.pieces = map[row.Families]*columns{}
+	}
+	for family := range t.Families().Each() {
+		c.pieces[family] = c.only(func(place int) bool { return t.FamilyOf(place) == family || slices.Contains(t.Key, place) })
+		c.pieces[family].whole = c
+	}
 	return c
 }
 
 func (c *columns) equal(other *columns) bool { return slices.Equal(c.names, other.names) }
 
-// since returns the columns as they apply to a row whose content was summed under older ones. A row that is kept by
-// content can gain a name for a cell that had none, or another one. Only a spot check can tell whether that cell is right.
-func (c *columns) since(old *columns) *columns {
-	common := &columns{names: slices.Clone(c.names), ids: c.ids, fits: map[int32]*fit{}}
-	for i, name := range c.names {
-		if name != "" && !slices.Contains(old.names, name) {
-			common.names[i], common.unsummed = "", append(common.unsummed, name)
+// only returns the columns with no names but those at the places that keep accepts.
+func (c *columns) only(keep func(place int) bool) *columns {
+	some := &columns{names: slices.Clone(c.names), ids: c.ids, fits: map[int32]*fit{}}
+	for i := range some.names {
+		if !keep(i) {
+			some.names[i] = ""
 		}
 	}
-	if common.unsummed == nil {
-		return c
-	}
-	return common
+	return some
 }
 
-// content takes a row that has a cell for each column.
-func (c *columns) content(data row.Row) (sum part.Content) {
+// namesMoreThan reports whether a cell has a name that it did not have under older columns of the same row.
+func (c *columns) namesMoreThan(old *columns, place int) bool {
+	return c.names[place] != "" && (place >= len(old.names) || c.names[place] != old.names[place])
+}
+
+// content takes a row that has a cell for each column. It sums the named cells by their names, and all by their places.
+func (c *columns) content(data row.Row) (byName, byPlace part.Content) {
 	for i, id := range c.ids {
 		_, rest := data.Next()
+		cell := part.CellContent(id, data[:len(data)-len(rest)])
 		if c.names[i] != "" {
-			sum += part.CellContent(id, data[:len(data)-len(rest)])
+			byName += cell
 		}
-		data = rest
+		byPlace, data = byPlace+c.atPlace(cell, i), rest
 	}
-	return sum
+	return byName, byPlace
+}
+
+// atPlace turns the content of a column's cell into one that depends on the column's place, and not on its name.
+func (c *columns) atPlace(cell part.Content, place int) part.Content {
+	return part.Content(rehash(uint32(cell), c.ids[place], uint32(place)))
 }
 
 func (t *timeline) fit(c *columns, layout int32) *fit {
 	if f := c.fits[layout]; f != nil {
 		return f
 	}
-	lacks := func(name string) bool { return !slices.Contains(c.names, name) && !slices.Contains(c.unsummed, name) }
+	lacks := func(name string) bool { return !slices.Contains(cmp.Or(c.whole, c).names, name) }
 	f := &fit{short: slices.ContainsFunc(t.layouts[layout].Synced, lacks)}
 	for _, name := range c.names {
 		if place := slices.Index(t.layouts[layout].Columns, name); place >= 0 {
@@ -127,27 +143,18 @@ func (t *timeline) around(row part.RowID, version uint64) (at, after int32) {
 // which makes the row wrong, or else the last of all, if that was by a time and so should have arrived.
 func (t *timeline) stale(r *replica, until measure.Time, current bool) (commits []commit) {
 	for ref := range r.rows.all() {
-		h := ref.row()
-		id := h.id
+		h, named := ref.row(), r.schema.named(ref)
+		id := named.row
 		last := t.last(id)
 		if last < 0 {
 			continue
 		}
-		columns, has := r.schema.columns[h.table], content{sum: h.content}
-		if old, lost := r.older[id]; lost {
-			// A sum cannot be taken apart. Once it is found right, Postgres's cells can stand in for the client's.
-			columns = columns.since(old.columns)
-			at, after := t.around(id, old.version)
-			switch {
-			case t.differs(at, old.columns, has, false):
-				commits = append(commits, t.commits[t.touches[at].commit])
+		columns, has := named.columns, content{sum: h.content}
+		if old, lost := r.older[h.id]; lost {
+			var wrong int32
+			if has, wrong = t.carried(h, id, old, columns); wrong >= 0 {
+				commits = append(commits, t.commits[t.touches[wrong].commit])
 				continue
-			case at >= 0:
-				has = t.content(at, columns)
-			case t.touches[after].op == part.Migrate:
-				has = t.content(after, columns)
-			default:
-				has.unknown = true
 			}
 		}
 		if at, _ := t.around(id, r.position.Version); t.differs(at, columns, has, false) {
@@ -157,6 +164,51 @@ func (t *timeline) stale(r *replica, until measure.Time, current bool) (commits 
 		}
 	}
 	return commits
+}
+
+// carried returns the content that a row has under its present columns, although it was summed under older ones. A sum
+// cannot be taken apart, but once it is found right, Postgres's cells can stand in for the client's. If it is not right,
+// wrong is the touch that shows so, and otherwise -1.
+func (t *timeline) carried(h *heldRow, id part.RowID, old older, now *columns) (has content, wrong int32) {
+	at, after := t.around(id, old.version)
+	if t.differs(at, old.columns, content{sum: h.content}, false) {
+		return has, at
+	}
+	if old.keptAs != nil {
+		// A resume by content gave names to cells that the sum does not cover. Those are taken from that version.
+		kept, _ := t.around(id, old.keptAt)
+		if t.differsByPlace(kept, old.keptAs, h.byPlace) {
+			return has, kept
+		} else if kept < 0 {
+			return content{unknown: true}, -1
+		}
+		regained := func(i int) bool {
+			return i < len(old.keptAs.names) && old.keptAs.namesMoreThan(old.columns, i) && now.names[i] == old.keptAs.names[i]
+		}
+		has = t.content(kept, now.only(regained))
+		now = now.only(func(i int) bool { return !regained(i) })
+	}
+	if at < 0 && t.touches[after].op == part.Migrate {
+		at = after
+	} else if at < 0 {
+		return content{unknown: true}, -1
+	}
+	rest := t.content(at, now)
+	return content{sum: has.sum + rest.sum, deleted: has.deleted || rest.deleted, unknown: has.unknown || rest.unknown}, -1
+}
+
+// differsByPlace says that a touch certainly left a row with other cells than a client has. That can be told only if
+// every cell has a name, since Postgres has nothing to compare with one that has none.
+func (t *timeline) differsByPlace(i int32, c *columns, byPlace part.Content) bool {
+	if i < 0 || t.touches[i].cells < 0 {
+		return false
+	}
+	touched := t.touches[i]
+	places := t.fit(c, touched.layout).places
+	for own, place := range places {
+		byPlace -= c.atPlace(t.cells[touched.cells+place], own)
+	}
+	return len(places) == len(c.names) && byPlace != 0
 }
 
 // auditReplaced looks at each row that a patch replaced or deleted, and checks that the client had it as Postgres did at the
@@ -192,19 +244,23 @@ func (t *timeline) audit(u *user, stayed bool) {
 	}
 	var missed []commit
 	var lacked []string
+	var owed *commit
+	// What seems wrong may follow from a commit that the client has, and the lab's slot has yet to deliver.
 	for known := stayed; ; measure.Sleep(c.ctx, 100*time.Millisecond) {
 		t.call(c.ctx, func() {
 			known = known || len(t.commits) == 0 || t.reached(u.replica.position.Version)
-			missed, lacked = t.stale(&u.replica, until, stayed), t.wronglyLacked(u.terms)
+			missed, lacked, owed = t.stale(&u.replica, until, stayed), t.wronglyLacked(u.terms), t.owedColumn(u, until)
 		})
-		if known || len(missed)+len(lacked) == 0 || c.ctx.Err() != nil {
+		if known || len(missed)+len(lacked) == 0 && owed == nil || c.ctx.Err() != nil {
 			break
 		}
 	}
 	for _, column := range lacked {
 		c.violation(u, check.OneVersion, "a schema lacked a column that no migration was hiding", column)
 	}
-	t.auditLastSchema(u, until)
+	if owed != nil {
+		c.miss(measure.NeverArrived, owed.time, "a column that other clients had")
+	}
 	for _, m := range missed {
 		detail := fmt.Sprintf("it was changed at version %d, and the replica is at %+v", m.version, u.replica.position)
 		if m.version <= u.replica.position.Version {
@@ -216,18 +272,14 @@ func (t *timeline) audit(u *user, stayed bool) {
 	}
 }
 
-// auditLastSchema finds a column that never came back, also of a table of which the user holds no row.
-func (t *timeline) auditLastSchema(u *user, until measure.Time) {
+// owedColumn finds a column that never came back, also of a table of which the user holds no row.
+func (t *timeline) owedColumn(u *user, until measure.Time) *commit {
 	if len(u.terms) == 0 {
-		return
+		return nil
 	}
 	var all []*schema
 	for _, s := range u.crowd.schemas.Range {
 		all = append(all, s.(*schema))
 	}
-	t.call(u.crowd.ctx, func() {
-		if owed := t.overdueColumn(u.terms[len(u.terms)-1], all, until); owed != nil {
-			u.crowd.miss(measure.NeverArrived, owed.time, "a column that other clients had")
-		}
-	})
+	return t.overdueColumn(u.terms[len(u.terms)-1], all, until)
 }

@@ -5,7 +5,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/lab/measure"
@@ -102,12 +104,29 @@ func TestRowsAreFollowedThroughMigrations(t *testing.T) {
 	}
 }
 
-// Column a is renamed to z at version 2, and back at 3. The client was sent the row in between, with a cell that had no name.
-// When it resumes by content, the row has the right bytes and is kept, so it regains the column without being sent.
+// Column a is renamed to z at version 2, and back at 3. The client was sent the row in between, mostly with a cell that had
+// no name. When it resumes by content at 3, a row with the right bytes is kept, and regains the column without being sent.
+// It then gets a patch to version 4 that has no row.
 func TestARowThatIsKeptByContentMayRegainAColumn(t *testing.T) {
-	for last, blamed := range map[string]int{"a=1 b=x": 0, "a=1 b=y": 1} {
+	const hidden, same = "=1 b=x", "a=1 b=x"
+	for name, c := range map[string]struct {
+		sent, resumed string // as the client has the row at versions 2 and 3
+		third, fourth string // as Postgres has it
+		live          bool   // the schema changes on a live socket, and not in a resume by content
+		blamed        uint64
+	}{
+		"kept rightly":                   {sent: hidden, resumed: same, third: same, fourth: same},
+		"kept through a rename":          {sent: "z=1 b=x", resumed: same, third: same, fourth: same},
+		"kept beside a dropped column":   {sent: "=1 b=x =0", resumed: "a=1 b=x =0", third: same, fourth: same},
+		"another cell differs":           {sent: hidden, resumed: same, third: "a=1 b=y", fourth: "a=1 b=y", blamed: 3},
+		"the regained cell differs":      {sent: hidden, resumed: same, third: "a=2 b=x", fourth: "a=2 b=x", blamed: 3},
+		"the renamed cell differs":       {sent: "z=1 b=x", resumed: same, third: "a=2 b=x", fourth: "a=2 b=x", blamed: 3},
+		"its later change is lost":       {sent: hidden, resumed: same, third: same, fourth: "a=2 b=x", blamed: 4},
+		"lost beside a dropped column":   {sent: "=1 b=x =0", resumed: "a=1 b=x =0", third: same, fourth: "a=2 b=x", blamed: 4},
+		"regained with no resume at all": {sent: hidden, resumed: same, third: same, fourth: same, live: true, blamed: 4},
+	} {
 		line := newTimeline(measure.NewTally())
-		for i, text := range []string{"a=1 b=x", "z=1 b=x", last} {
+		for i, text := range []string{same, "z=1 b=x", c.third, c.fourth} {
 			names, _, cells := tableOf(text)
 			line.add([]part.Commit{{
 				Version: uint64(i + 1), Layouts: []part.Layout{{Columns: names, Synced: names}},
@@ -115,17 +134,24 @@ func TestARowThatIsKeptByContentMayRegainAColumn(t *testing.T) {
 					{Row: part.NewRowID(part.TableID("t"), keyOf("k")), Op: part.Migrate, Layout: int32(i), Cells: cells}},
 			}})
 		}
-		r := serve(t, []sent{{version: 2, row: "=1 b=x"}})
-		p := &protocol.Patch{
-			First: true, FromVersion: 2, FromStep: 1, Version: 3, ByContent: true, Kept: protocol.NewBitmap(1), Digest: r.digest,
+		r := serve(t, []sent{{version: 2, row: c.sent}})
+		resume := &protocol.Patch{FromVersion: 2, FromStep: 1, Version: 3, Digest: r.digest}
+		if !c.live {
+			resume.First, resume.ByContent, resume.Kept = true, true, protocol.NewBitmap(1)
+			resume.Kept.Set(0)
 		}
-		p.Kept.Set(0)
-		next := serve(t, []sent{{version: 3, revision: 1, row: last}}).schema
-		if _, err := r.apply(p, &node{Welcome: protocol.Welcome{Epoch: "e"}, schema: next}); err != nil {
-			t.Fatal(err)
+		next := &node{Welcome: protocol.Welcome{Epoch: "e"}, schema: serve(t, []sent{{version: 3, row: c.resumed}}).schema}
+		for _, p := range []*protocol.Patch{resume, {FromVersion: 3, FromStep: 2, Version: 4, Digest: r.digest}} {
+			if _, err := r.apply(p, next); err != nil {
+				t.Fatal(err)
+			}
 		}
-		if stale := line.stale(r, measure.Second(9).Start(), true); len(stale) != blamed {
-			t.Errorf("with %s in Postgres, %d commits are blamed, want %d", last, len(stale), blamed)
+		var blamed uint64
+		for _, commit := range line.stale(r, measure.Second(9).Start(), true) {
+			blamed = commit.version
+		}
+		if blamed != c.blamed {
+			t.Errorf("%s: version %d is blamed, want %d", name, blamed, c.blamed)
 		}
 	}
 }
@@ -169,6 +195,37 @@ func TestAReplicaMayLackOnlyWhatAMigrationIsHiding(t *testing.T) {
 		if wrong != c.wrong || (owed != nil) != c.isOverdue {
 			t.Errorf("%s: wrong is %q, and overdue %v", name, wrong, owed)
 		}
+	}
+}
+
+// Column a is hidden at version 2, and another client has it again at 3. It is hidden once more at 6, of which the lab's
+// slot has not heard when a client leaves that never had it.
+func TestAClientThatIsAheadOfTheLabsSlotIsJudgedOnceThatHasCaughtUp(t *testing.T) {
+	for version, misses := range map[uint64]int64{4: 1, 6: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			c := &crowd{ctx: t.Context(), clock: measure.NewClock(), tally: measure.NewTally()}
+			line := newTimeline(c.tally)
+			go line.run(c.ctx, nil)
+			deliver := func(version, altered uint64) {
+				table := part.Table{Name: "t", Version: version, Synced: map[string]uint64{"a": altered}}
+				line.call(c.ctx, func() { line.add([]part.Commit{{Version: version, Tables: []part.Table{table}}}) })
+			}
+			deliver(2, 2)
+			deliver(4, 2)
+			other := serve(t, []sent{{version: 3, row: "a=1"}})
+			c.schemas.Store("other", served(nil, other.schema, other.position)[0].schema)
+			u := &user{crowd: c, replica: *serve(t, []sent{{version: version, row: "=1"}})}
+			u.terms = served(nil, u.replica.schema, u.replica.position)
+
+			var leaving sync.WaitGroup
+			leaving.Go(func() { line.audit(u, false) })
+			synctest.Wait()
+			deliver(6, 6)
+			leaving.Wait()
+			if got := c.tally.Total(always, measure.NeverArrived); got != misses {
+				t.Errorf("a client at version %d has %d misses, want %d", version, got, misses)
+			}
+		})
 	}
 }
 

@@ -23,11 +23,18 @@ func pick[T any](among []T) T { return among[rand.N(len(among))] }
 
 // column draws the name of one of a kind, or else that of the key's first.
 func column(t *row.Table, kind row.Kind) string {
-	fit := slices.DeleteFunc(slices.Clone(t.Columns), func(c row.Column) bool { return c.Type.Kind != kind })
-	if len(fit) == 0 {
+	name, fits := "", 0
+	for i := range t.Columns {
+		if c := &t.Columns[i]; c.Type.Kind == kind {
+			if fits++; rand.N(fits) == 0 {
+				name = c.Name
+			}
+		}
+	}
+	if fits == 0 {
 		return t.Columns[t.Key[0]].Name
 	}
-	return pick(fit).Name
+	return name
 }
 
 // prying returns a query that reaches from one table into any other, whatever the user may read of either.
@@ -103,7 +110,7 @@ func lurk(ctx context.Context, u *user) {
 		return
 	}
 	has := func(t *row.Table, kind row.Kind) bool { return t.Type(t.Column(column(t, kind))).Kind == kind }
-	tables := slices.DeleteFunc(slices.Clone(schema.Tables[1:]), func(t *row.Table) bool {
+	tables := slices.DeleteFunc(slices.Clone(schema.queried), func(t *row.Table) bool {
 		return len(t.Key) == 0 || !has(t, row.Timestamp) || !has(t, row.Text)
 	})
 	for len(tables) > 0 && ctx.Err() == nil {

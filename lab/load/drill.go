@@ -226,7 +226,7 @@ func (l *losses) patched(p *protocol.Patch, s *schema) {
 	}
 	for table, key := range p.Deletes.All() {
 		if !slices.ContainsFunc(l.grants, func(g grant) bool { return g.table == s.Tables[table].Name }) {
-			l.rows = append(l.rows, part.NewRowID(s.tableIDs[table], key))
+			l.rows = append(l.rows, s.nameOf(table, key).row)
 		}
 	}
 }

@@ -68,7 +68,7 @@ func newFull(u *user) (f *full, err error) {
 		Mutators: map[string]client.Mutator{backend.Apply: guess, backend.Refuse: guess},
 		Observer: client.Observer{
 			Sent: f.sent, Received: f.received, Applied: f.applied, Shown: f.shown, Settled: f.settled,
-			Greeting: f.greeting, Disconnected: f.disconnected,
+			Hello: f.beforeHello, Disconnected: f.disconnected,
 		},
 	})
 	return f, err
@@ -134,9 +134,10 @@ func (f *full) close(ids []uint32) {
 	}
 }
 
-func (f *full) write(ops []protocol.Op, expectRejected bool) error {
+func (f *full) write(ops []protocol.Op, kind *workload.ClientWrite) error {
 	f.writes++
-	if f.user.crowd.plan.Mutators && f.user.random.IntN(2) == 0 {
+	expectRejected := kind.Expect != ""
+	if f.user.crowd.plan.Mutators && !kind.InChain() && f.user.random.IntN(2) == 0 {
 		return f.mutate(ops, expectRejected)
 	}
 	raw := make([]client.Op, len(ops))
@@ -196,8 +197,8 @@ func (f *full) tellAll() {
 	}
 }
 
-// greeting starts a socket in the history. One that prepares a hand-over is not in it until then.
-func (f *full) greeting(addr string) {
+// beforeHello starts a socket in the history. One that prepares a hand-over is not in it until then.
+func (f *full) beforeHello(addr string) {
 	f.socket, f.answered = f.socket+1, false
 	f.greeted.Store(&addr)
 	f.setServed(false)
@@ -274,7 +275,7 @@ func (f *full) settled(outcome client.Outcome) {
 	} else if ok {
 		result, code = history.Rejected, rejection.Code
 	}
-	f.recorder.Reported(outcome.Ref, result, code)
+	f.recorder.Reported(outcome.Ref, result, code, outcome.IDs)
 	f.tell(func(at measure.Time) { f.user.settled(code, at) })
 }
 

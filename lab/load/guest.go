@@ -55,6 +55,10 @@ func (c *crowd) inviteGuests(ctx context.Context, command string) (*guests, erro
 	if command == "" {
 		return g, nil
 	}
+	tap, err := startTap(ctx, c.dialer)
+	if err != nil {
+		return nil, err
+	}
 	g.program = exec.CommandContext(ctx, "sh", "-c", "exec "+command)
 	g.program.Stderr = os.Stderr
 	in, inErr := g.program.StdinPipe()
@@ -67,7 +71,7 @@ func (c *crowd) inviteGuests(ctx context.Context, command string) (*guests, erro
 		u := &user{crowd: c, name: fmt.Sprintf("guest-%d", i), who: host.who, claims: host.claims}
 		g.all = append(g.all, guest{u, map[string]workload.Values{}})
 		g.send(order{"do": "join", "guest": u.name, "token": u.token(), "nodes": c.plan.Nodes, "folder": c.histories,
-			"seed": g.random.Int32()})
+			"tap": tap, "seed": g.random.Int32()})
 		for _, pane := range c.paneNames {
 			g.navigate(g.all[i], pane)
 		}
@@ -133,7 +137,7 @@ func (g *guests) act(ctx context.Context) {
 			return
 		}
 		kind := writes[g.random.IntN(len(writes))]
-		if params, has := actor.params[kind.Pane]; has || kind.Pane == "" {
+		if params, has := actor.params[kind.Pane]; (has || kind.Pane == "") && !kind.InChain() {
 			ops := kind.Make(g.random, time.UnixMicro(int64(c.clock.Now())), params, actor.claims)
 			g.send(order{"do": "write", "guest": actor.name, "ops": ops, "expect_rejected": kind.Expect != ""})
 		}

@@ -54,7 +54,7 @@ func attack(ctx context.Context, u *user) {
 		return
 	}
 	nodes := u.crowd.plan.Nodes
-	a := &attacker{user: u, addr: nodes[rand.N(len(nodes))], tables: schema.Tables[1:]}
+	a := &attacker{user: u, addr: nodes[rand.N(len(nodes))], tables: schema.queried}
 	a.greet(ctx, a.hello(a.bombs(100)), true)
 	for turn := rand.N(len(attacks)); ctx.Err() == nil; turn++ {
 		ctx, cancel := context.WithTimeout(ctx, attackLength)
@@ -192,9 +192,9 @@ func (a *attacker) flood(ctx context.Context, queries int, message func(n int) p
 		}
 	}
 	for n := 1; measure.Sleep(ctx, attackGap); n++ {
-		m := message(n)
+		frame := compileMessage(message(n)) // once, since the attackers share their process with the clients that are timed
 		for _, s := range sockets {
-			s.send(m)
+			s.sendBytes(frame)
 		}
 	}
 }

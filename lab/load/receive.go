@@ -50,7 +50,7 @@ func (u *user) patched(p *protocol.Patch, from *node, at measure.Time) error {
 		}
 		u.crowd.timeline.deliver(delivery{
 			from: p.FromVersion, to: p.Version, at: at, arrived: u.arrival.due, changes: changes,
-			wait: u.commitWait(p), claims: u.who.Claims, queries: u.queries,
+			wait: u.commitWait(p), claims: u.who.Claims, sub: u.claims["sub"], queries: u.queries,
 			client: u.name, continues: continues, onlyCommits: continues && len(p.Queries) == 0 && !p.Claims,
 			reloaded: had != nil && had.id != from.schema.id && p.PutCount > len(changes),
 		})

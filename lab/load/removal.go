@@ -113,13 +113,13 @@ func (u *user) fullLists() (lists []fullList) {
 		if limit == 0 || len(rows) < limit || u.replica.schema == nil {
 			continue
 		}
-		at := slices.IndexFunc(u.replica.schema.Tables, func(t *row.Table) bool {
+		at := slices.IndexFunc(u.replica.schema.queried, func(t *row.Table) bool {
 			return t.Name == rows[0].Table() && !t.Hidden
 		})
 		if at < 0 {
 			continue
 		}
-		list := fullList{removal: removal{table: rows[0].Table()}, query: queries[id], table: u.replica.schema.Tables[at]}
+		list := fullList{removal: removal{table: rows[0].Table()}, query: queries[id], table: u.replica.schema.queried[at]}
 		for _, shown := range rows {
 			key := list.keyOf(shown)
 			list.matches, list.keys = append(list.matches, key), append(list.keys, fmt.Sprintf("%s", key))

@@ -23,10 +23,35 @@ type schema struct {
 	*row.Schema
 	id       string
 	text     json.RawMessage // as the node sent it
+	queried  []*row.Table    // the app's tables as queries name them, without the column that tells pieces apart
 	tableIDs []uint64
 	salts    []uint64 // by table; random, so that equal bytes in another table or schema have another identity
 	columns  []*columns
 	first    atomic.Uint64 // the earliest version at which a client had it, or 0
+}
+
+// name is how the lab knows a row, or a piece of one, that a replica holds.
+type name struct {
+	row     part.RowID // in Postgres, which has no pieces
+	columns *columns   // that it has
+}
+
+// nameOf takes the key of a row or a piece. The key of a piece ends with a cell of one byte, which is its column family.
+func (s *schema) nameOf(table uint32, key []byte) name {
+	all := s.columns[table]
+	if n := len(key) - 2; all.pieces != nil && n > 0 && all.pieces[row.Families(key[n+1])] != nil {
+		return name{part.NewRowID(s.tableIDs[table], key[:n]), all.pieces[row.Families(key[n+1])]}
+	}
+	return name{part.NewRowID(s.tableIDs[table], key), all}
+}
+
+// named is nameOf for a row that is held. It spares a whole row the hashing of its key.
+func (s *schema) named(ref rowRef) name {
+	h := ref.row()
+	if all := s.columns[h.table]; all.pieces == nil {
+		return name{h.id, all}
+	}
+	return s.nameOf(h.table, ref.key())
 }
 
 // node is what a socket's welcome said.
@@ -51,6 +76,9 @@ func (c *crowd) welcomed(w *protocol.Welcome) (*node, error) {
 	for _, t := range parsed.Tables {
 		s.tableIDs, s.columns = append(s.tableIDs, part.TableID(t.Name)), append(s.columns, columnsOf(t))
 		s.salts = append(s.salts, rand.Uint64())
+	}
+	for _, t := range parsed.Tables[row.AggregateTable+1:] {
+		s.queried = append(s.queried, t.Whole())
 	}
 	known, _ := c.schemas.LoadOrStore(w.SchemaID, s)
 	n.schema = known.(*schema)
@@ -88,6 +116,11 @@ const usualItemBytes = 8
 type older struct {
 	columns *columns
 	version uint64
+
+	// A resume by content keeps a row for its bytes, and so can give a name to a cell that had none, or another one.
+	// keptAs is the columns of the latest resume that did, or nil, and keptAt is the version that it led to.
+	keptAs *columns
+	keptAt uint64
 }
 
 // change is a row of a patch.
@@ -137,8 +170,8 @@ func (r *replica) apply(p *protocol.Patch, from *node) (changes []change, err er
 		if !r.fits(table, data) {
 			return nil, fmt.Errorf("it puts a malformed row in table %d", table)
 		}
-		c := r.put(table, data)
-		if was, had := emptied[c.row]; had && was.was == r.rows.get(c.row).row().content {
+		c, held := r.put(table, data)
+		if was, had := emptied[held]; had && was.was == r.rows.get(held).row().content {
 			continue
 		} else if had {
 			c = was
@@ -169,7 +202,7 @@ func (r *replica) checkStart(p *protocol.Patch, from *node) error {
 
 // deleteUnkept deletes the rows that a patch by content neither keeps nor puts again.
 func (r *replica) deleteUnkept(p *protocol.Patch) (changes []change) {
-	content, _ := r.content().Index()
+	content, _ := r.content(p.Brief).Index()
 	replaced := map[part.RowID]bool{}
 	for table, data := range p.Puts.All() {
 		if r.fits(table, data) {
@@ -186,8 +219,8 @@ func (r *replica) deleteUnkept(p *protocol.Patch) (changes []change) {
 
 // carryOver takes the rows that a patch by content keeps to another schema, and returns what the others were.
 func (r *replica) carryOver(p *protocol.Patch, to *schema) map[part.RowID]change {
-	content, _ := r.content().Index()
-	return r.adopt(to, p.FromVersion, func(h *heldRow) *row.Table {
+	content, _ := r.content(p.Brief).Index()
+	emptied := r.adopt(to, p.FromVersion, func(h *heldRow) *row.Table {
 		if !p.Keeps(content, h.fingerprint) {
 			return nil
 		} else if h.table == row.AggregateTable {
@@ -195,6 +228,16 @@ func (r *replica) carryOver(p *protocol.Patch, to *schema) map[part.RowID]change
 		}
 		return to.Table(r.schema.Tables[h.table].Name)
 	})
+	for id, old := range r.older {
+		now := to.named(r.rows.get(id)).columns
+		for place := range now.names {
+			if now.namesMoreThan(old.columns, place) && now.namesMoreThan(cmp.Or(old.keptAs, old.columns), place) {
+				old.keptAs, old.keptAt = now, p.Version
+				r.older[id] = old
+			}
+		}
+	}
+	return emptied
 }
 
 // migrate empties the tables that another schema has changed, and returns what their rows were.
@@ -222,12 +265,14 @@ func (r *replica) adopt(to *schema, version uint64, heir func(*heldRow) *row.Tab
 			emptied[id] = r.retire(r.rows.remove(id))
 			continue
 		}
-		if had := r.schema.columns[h.table]; r.older[h.id].columns == nil && !had.equal(to.columns[t.ID]) {
-			r.older[h.id] = older{had, version}
+		had := r.schema.named(ref).columns
+		if r.older[h.id].columns == nil && !had.equal(to.nameOf(t.ID, ref.key()).columns) {
+			r.older[h.id] = older{columns: had, version: version}
 		}
 		if t.ID != h.table { // a new epoch numbers the tables afresh
 			moved := heldRow{
-				id: h.id, fingerprint: h.fingerprint, term: rehash(h.term, h.table, t.ID), content: h.content, table: t.ID,
+				id: h.id, fingerprint: h.fingerprint, term: rehash(h.term, h.table, t.ID), content: h.content,
+				byPlace: h.byPlace, table: t.ID,
 			}
 			key := ref.key()
 			r.digest += moved.term - h.term
@@ -251,8 +296,8 @@ func rehash(term, from, to uint32) uint32 {
 func (r *replica) retire(ref rowRef) change {
 	defer ref.release()
 	h := ref.row()
-	former := r.older[h.id].columns
-	c := change{row: h.id, was: h.content, columns: cmp.Or(former, r.schema.columns[h.table]), older: former != nil}
+	former, named := r.older[h.id].columns, r.schema.named(ref)
+	c := change{row: named.row, was: h.content, columns: cmp.Or(former, named.columns), older: former != nil}
 	delete(r.older, h.id)
 	r.digest -= h.term
 	return c
@@ -267,21 +312,23 @@ func (r *replica) delete(table uint32, key []byte, changes []change) []change {
 	return append(changes, r.retire(old))
 }
 
-func (r *replica) put(table uint32, data row.Row) change {
+// put returns the change, and the id under which the replica holds the row.
+func (r *replica) put(table uint32, data row.Row) (change, part.RowID) {
 	ref := holdRow(xxhash.Sum64(data)^r.schema.salts[table], func() (heldRow, []byte) {
 		t := r.schema.Tables[table]
 		r.scratch = t.AppendKey(r.scratch[:0], data)
+		content, byPlace := r.schema.nameOf(table, r.scratch).columns.content(data)
 		return heldRow{
 			id: part.NewRowID(r.schema.tableIDs[table], r.scratch), fingerprint: protocol.Fingerprint(t.Name, data),
-			term: protocol.Hash(table, data), content: r.schema.columns[table].content(data), table: table,
+			term: protocol.Hash(table, data), content: content, byPlace: byPlace, table: table,
 		}, r.scratch
 	})
 	r.digest += ref.row().term
 	if old := r.rows.put(ref); old != 0 {
-		return r.retire(old)
+		return r.retire(old), ref.row().id
 	}
 	r.moved(table, ref.key())
-	return change{row: ref.row().id}
+	return change{row: r.schema.named(ref).row}, ref.row().id
 }
 
 func (r *replica) moved(table uint32, key []byte) {
@@ -320,26 +367,30 @@ func (r *replica) recorded(step uint64) {
 	r.moves = nil
 }
 
-func (r *replica) content() protocol.Content {
+func (r *replica) content(brief bool) protocol.Content {
+	return protocol.NewContent(r.fingerprints(), brief)
+}
+
+func (r *replica) fingerprints() []uint64 {
 	fingerprints := make([]uint64, 0, r.rows.len)
 	for ref := range r.rows.all() {
 		fingerprints = append(fingerprints, ref.row().fingerprint)
 	}
-	return protocol.NewContent(fingerprints)
+	return fingerprints
 }
 
 // offer describes the replica for a hello, in the shorter of two ways, as the real clients do. With byRecord, it goes by
 // the record whenever there is one.
-func (r *replica) offer(byRecord bool) (*protocol.Held, protocol.Content) {
+func (r *replica) offer(byRecord, brief bool) (*protocol.Held, protocol.Content) {
 	if r.schema == nil {
 		return nil, nil
 	}
 	if r.stored == r.since {
-		if held := r.held(); byRecord || len(held.Gained)+len(held.Lost) <= protocol.ContentSize(r.rows.len) {
+		if held := r.held(); byRecord || len(held.Gained)+len(held.Lost) <= protocol.ContentSize(r.rows.len, brief) {
 			return held, nil
 		}
 	}
-	return nil, r.content()
+	return nil, r.content(brief)
 }
 
 func (r *replica) held() *protocol.Held {

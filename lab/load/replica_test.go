@@ -93,7 +93,7 @@ func TestRowsKeptByContentFollowTheirTableToAnotherID(t *testing.T) {
 		First: true, FromVersion: 10, FromStep: 1, Version: 5, ByContent: true, Kept: protocol.NewBitmap(2),
 		Digest: protocol.Hash(3, rowOf("a", "1")),
 	}
-	content, _ := r.content().Index()
+	content, _ := r.content(false).Index()
 	place, _ := content.Find(protocol.Fingerprint(s.node.schema.Tables[1].Name, rowOf("a", "1")))
 	p.Kept.Set(place)
 	if _, err := r.apply(p, next); err != nil || r.held().Digest != protocol.Hash(3, keyOf("a")) {

@@ -41,7 +41,7 @@ func (t *thin) start() {
 	u, r := t.user, &t.route
 	plan := u.crowd.plan
 	r.Link = link.New(plan.Nodes, u.random, time.Now())
-	r.GreetEarly = true
+	r.EarlyHello = true
 	if plan.FirstShare > 0 {
 		at := slices.Index(r.Addrs(), plan.Nodes[0])
 		if u.random.Float64() >= plan.FirstShare {
@@ -99,14 +99,14 @@ func (t *thin) followLink() {
 	}
 	r.present, r.spare = present, spare
 	var hello *protocol.Hello
-	if e.Greet {
+	if e.SendHello {
 		hello = t.hello()
 		byRecord := t.user.crowd.plan.LeanOnRecords && crc32.ChecksumIEEE([]byte(t.user.name))%2 == 0
-		hello.Held, hello.Content = t.user.replica.offer(byRecord)
+		hello.Held, hello.Content = t.user.replica.offer(byRecord, r.Brief(false))
 	}
 	if e.Dial != "" {
 		r.present = t.dial(e.Socket, e.Dial, "", hello)
-	} else if e.Greet {
+	} else if e.SendHello {
 		r.present.greeted = true
 		r.present.socket.send(hello)
 	}
@@ -209,6 +209,9 @@ func (t *thin) takeError(e *protocol.Error) {
 	if e.Action == protocol.Resync {
 		t.user.replica.forget()
 		t.user.crowd.miss(measure.Resynced, t.user.crowd.clock.Now(), e.Code)
+	}
+	if e.Code == protocol.NewEpoch {
+		t.user.replica.stored = 0 // the record is of no use in another epoch
 	}
 	if e.Code == protocol.LedgerBehind || e.Code == protocol.ClientExpired {
 		t.newGroup(e.Code)

@@ -20,6 +20,7 @@ type heldRow struct {
 	fingerprint uint64 // for resuming by content
 	term        uint32 // in the digest
 	content     part.Content
+	byPlace     part.Content // like content, but of all cells, and whatever their names
 	table       uint32
 	holders     uint32 // the shard's lock guards it
 	keyLength   uint32

@@ -27,6 +27,7 @@ type scenario struct {
 	mayBeRefused bool
 	thinOnly     bool
 	throttled    bool
+	attacks      bool // it loads the node from its user's account
 }
 
 const (
@@ -51,9 +52,9 @@ var scenarios = map[string]*scenario{
 	SlowReaders:       {play: readSlowly, proof: trickled, throttled: true},
 	"expiring-tokens": {play: expireTokens, proof: renewed, resumed: renewed, tokenLife: 3 * time.Second},
 	"over-budget":     {play: askTooMuch, proof: overBudget, mayBeRefused: true, thinOnly: true},
-	Lurking:           {play: lurk, proof: lurked, mayBeRefused: true, thinOnly: true},
+	Lurking:           {play: lurk, proof: lurked, attacks: true, mayBeRefused: true, thinOnly: true},
 	Strangers:         {play: knock, proof: knocked, thinOnly: true},
-	Hostile:           {play: attack, proof: attacked, mayBeRefused: true},
+	Hostile:           {play: attack, proof: attacked, attacks: true, mayBeRefused: true},
 }
 
 // Scenarios lists the names that a Shape may have.
@@ -161,7 +162,7 @@ func keepAsking(
 		u.mu.Lock()
 		var ids []uint32
 		if s := u.replica.schema; s != nil {
-			ids = u.open([]json.RawMessage{next(s.Tables[1:])}, nil)
+			ids = u.open([]json.RawMessage{next(s.queried)}, nil)
 		}
 		for _, id := range ids {
 			u.opening[id] = opening{due: u.crowd.clock.Now(), answer: answer}

@@ -36,7 +36,8 @@ type socket struct {
 	readAt atomic.Int64 // when bytes last came, since processStart
 
 	mu      sync.Mutex
-	unsent  []byte
+	unsent  net.Buffers // frames, which other sockets may share
+	backlog int         // their bytes
 	sending bool
 }
 
@@ -131,17 +132,23 @@ func (s *socket) control(header ws.Header) error {
 	return err
 }
 
-func (s *socket) send(m protocol.Message) {
+func compileFrame(frame ws.Frame) []byte { return ws.MustCompileFrame(ws.MaskFrameInPlace(frame)) }
+
+func compileMessage(m protocol.Message) []byte {
 	text, _ := protocol.Marshal(m) // all raw JSON in it has been decoded once
-	s.sendFrame(ws.NewTextFrame(text))
+	return compileFrame(ws.NewTextFrame(text))
 }
 
-// sendFrame leaves the writing to a goroutine that lives only while there is something to write, so that a node that
+func (s *socket) send(m protocol.Message) { s.sendBytes(compileMessage(m)) }
+
+func (s *socket) sendFrame(frame ws.Frame) { s.sendBytes(compileFrame(frame)) }
+
+// sendBytes leaves the writing to a goroutine that lives only while there is something to write, so that a node that
 // holds one socket back holds up no other.
-func (s *socket) sendFrame(frame ws.Frame) {
+func (s *socket) sendBytes(frame []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.unsent = append(s.unsent, ws.MustCompileFrame(ws.MaskFrameInPlace(frame))...); len(s.unsent) > maxUnsent {
+	if s.unsent, s.backlog = append(s.unsent, frame), s.backlog+len(frame); s.backlog > maxUnsent {
 		s.close()
 	}
 	if !s.sending {
@@ -155,12 +162,12 @@ func (s *socket) flush() {
 	for {
 		s.mu.Lock()
 		frames := s.unsent
-		s.unsent, s.sending = nil, frames != nil
+		s.unsent, s.backlog, s.sending = nil, 0, frames != nil
 		s.mu.Unlock()
 		if frames == nil {
 			return
 		}
-		_, _ = s.conn.Write(frames)
+		_, _ = frames.WriteTo(s.conn)
 	}
 }
 

@@ -76,7 +76,7 @@ func (t *thin) send(m protocol.Message) {
 	}
 }
 
-func (t *thin) write(ops []protocol.Op, _ bool) error {
+func (t *thin) write(ops []protocol.Op, _ *workload.ClientWrite) error {
 	t.writes = append(t.writes, ops)
 	t.sendWrites()
 	return nil
@@ -113,8 +113,14 @@ func (t *thin) takeMessage(message protocol.Message) (err error) {
 	case *protocol.Schema:
 		t.node, err = t.user.crowd.told(t.node, m)
 	case *protocol.NeedContent:
-		t.socket.send(&protocol.Have{Content: t.user.replica.content()})
+		t.socket.send(&protocol.Have{Content: t.user.replica.content(t.route.Brief(true))})
 		t.user.crowd.tally.Event("a node had no use of a record, and asked for the content")
+	case *protocol.Verify:
+		if m.Holds(t.user.replica.fingerprints()) {
+			t.socket.send(&protocol.Verified{})
+		} else {
+			t.route.Mistaken(time.Now())
+		}
 	case *protocol.Stored:
 		t.user.replica.recorded(m.Step)
 	case *protocol.Move:

@@ -27,6 +27,7 @@ const (
 // slot has reached its version, so the users never do. The wait is bounded by the observer, which ends a run whose
 // slot has failed.
 type timeline struct {
+	attack     attackAccounts
 	tally      *measure.Tally
 	violations violations
 	calls      chan func()
@@ -78,6 +79,7 @@ type delivery struct {
 	reloaded    bool // a migration had it send a table again
 	continues   bool // it follows another patch on the same socket, under the same schema
 	client      string
+	sub         []byte // of its user
 	claims      json.RawMessage
 	queries     []protocol.Query // that the client had open or in their grace period
 }
@@ -233,6 +235,9 @@ func (t *timeline) sample(d delivery) {
 			continue
 		}
 		t.tally.Waited(wait, c.time, d.at)
+		if wait == measure.Commit || wait == measure.HotCommit {
+			t.attack.waited(t.tally, d.sub, c.time, d.at)
+		}
 		if wait != measure.StrictCommit && wait != measure.OddCommit {
 			c.delivered(d.at)
 		}

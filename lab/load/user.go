@@ -21,7 +21,7 @@ type device interface {
 	start()
 	open(queries []json.RawMessage, params workload.Values) (ids []uint32)
 	close(ids []uint32)
-	write(ops []protocol.Op, expectRejected bool) error
+	write(ops []protocol.Op, kind *workload.ClientWrite) error
 	refreshToken()
 	addr() string // of its latest socket
 	end() bool    // reports whether it has a node; if so, what befalls it from now on does not count
@@ -179,15 +179,20 @@ func (u *user) write(kind *workload.ClientWrite, due measure.Time) bool {
 	if u.retired || u.arrival.loaded != nil || p == nil && kind.Pane != "" {
 		return false
 	}
+	// A thin device knows nothing of temporary ids.
+	if _, isFull := u.device.(*full); kind.Follows != "" || kind.InChain() && !isFull {
+		return false
+	}
 	var params workload.Values
 	if p != nil {
 		params = p.params
 	}
-	ops := kind.Make(u.random, time.UnixMicro(int64(u.crowd.clock.Now())), params, u.claims)
-	if err := u.device.write(ops, kind.Expect != ""); err != nil {
-		u.crowd.miss(measure.NeverSettled, due, err)
-	} else {
-		u.writing = append(u.writing, writing{due, kind})
+	for kind, ops := range kind.Chain(u.random, time.UnixMicro(int64(u.crowd.clock.Now())), params, u.claims) {
+		if err := u.device.write(ops, kind); err != nil {
+			u.crowd.miss(measure.NeverSettled, due, err)
+		} else {
+			u.writing = append(u.writing, writing{due, kind})
+		}
 	}
 	return true
 }
@@ -280,6 +285,7 @@ func (u *user) countUnanswered() {
 func (u *user) waited(wait measure.Wait, from, until measure.Time) {
 	if u.scenario == nil {
 		u.crowd.tally.Waited(wait, from, until)
+		u.crowd.timeline.attack.waited(u.crowd.tally, u.claims["sub"], from, until)
 	}
 }
 

@@ -81,10 +81,12 @@ func (o *observer) idleHeap(ctx context.Context) (total int64) {
 	return total
 }
 
-// profile takes the CPU over the measured seconds, and the rest at their end, while the clients are still there.
+// profile takes the CPU over the measured seconds, and the rest at their end, while the clients are still there. The heap is
+// also taken at their start, so that pprof -base shows what was allocated in them.
 func (o *observer) profile(ctx context.Context, admin, name string) {
 	for _, profile := range [][2]string{
-		{"cpu", fmt.Sprint("profile?seconds=", o.Plan.Seconds)}, {"heap", "heap"}, {"goroutine", "goroutine"},
+		{"heap-before", "heap"}, {"cpu", fmt.Sprint("profile?seconds=", o.Plan.Seconds)},
+		{"heap", "heap"}, {"goroutine", "goroutine"},
 	} {
 		patience := time.Duration(o.Plan.Seconds)*time.Second + time.Minute
 		err := get(ctx, admin, "/debug/pprof/"+profile[1], patience, func(body io.Reader) error {

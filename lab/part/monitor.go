@@ -58,8 +58,8 @@ func flagValue(args []string, flag string, pid int) string {
 	return fmt.Sprint(pid)
 }
 
-// Mark tells the observer that a fault begins now, and is undone after so long.
-func Mark(ctx context.Context, observer, name string, lasts time.Duration) error {
+// Mark tells the observer that a fault begins now, and is undone after so long. See Fault for copiesAfresh.
+func Mark(ctx context.Context, observer, name string, lasts time.Duration, copiesAfresh bool) error {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
 	ctx, link, err := Join(ctx, observer, Marker)
@@ -67,7 +67,7 @@ func Mark(ctx context.Context, observer, name string, lasts time.Duration) error
 		return err
 	}
 	now := link.Clock.Now()
-	err = link.Send(News{Fault: &Fault{Name: name, From: now, To: now.Add(lasts)}})
+	err = link.Send(News{Fault: &Fault{Name: name, From: now, To: now.Add(lasts), CopiesAfresh: copiesAfresh}})
 	<-ctx.Done() // the observer hangs up once it has the mark
 	return err
 }

@@ -125,7 +125,7 @@ func (b *builder) waits() {
 		r.FirstLoadMS = r.RampLoadMS
 		b.warn("no client was replaced, so first_load_ms is of those that loaded before the writes began")
 	}
-	r.HotRowMS = b.hotRow(b.calm)
+	r.HotRowMS, r.HotDeliveryMS = b.hotRow(b.calm), b.calmWaits(measure.HotCommit)
 	r.BystanderMS = summarize(b.Tally.Sum(b.calmOrMigrating, measure.Bystander))
 	for _, reach := range b.Tally.Hot {
 		r.HotRowClients = max(r.HotRowClients, reach.Clients)

@@ -53,8 +53,9 @@ type Report struct {
 	FirstLoadMS         Waits `json:"first_load_ms"`
 	RampLoadMS          Waits `json:"ramp_load_ms"`
 	UnhealthyCommitMS   Waits `json:"unhealthy_commit_ms"`
-	HotRowMS            Waits `json:"hot_row_ms"`   // one sample for each commit: its last client
-	BystanderMS         Waits `json:"bystander_ms"` // one sample for each large change: its slowest untouched client
+	HotRowMS            Waits `json:"hot_row_ms"`      // one sample for each commit: its last client
+	BystanderMS         Waits `json:"bystander_ms"`    // one sample for each large change: its slowest untouched client
+	HotDeliveryMS       Waits `json:"hot_delivery_ms"` // one sample for each client that such a commit reached
 	HotRowClients       int   `json:"hot_row_clients"`
 
 	Misses       int64                   `json:"misses"` // those in failure windows too
@@ -93,7 +94,8 @@ type Origin struct {
 	Subject  string `json:"subject"`  // of that commit
 	Modified bool   `json:"modified"` // the checkout had changes beyond that commit
 	Date     string `json:"date"`
-	Cores    int    `json:"cores"` // that the lab could use
+	Cores    int    `json:"cores"`          // that the lab could use
+	Note     string `json:"note,omitempty"` // added by hand to a kept report, if the commit was not recorded
 }
 
 // Phase is where some of the time of a whole run went.

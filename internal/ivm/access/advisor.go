@@ -16,7 +16,8 @@ import (
 //
 // A lookup that has read far more than it found reports that waste, together with the indexes that would have served it
 // best. An index is wanted once the recent waste that is laid to it exceeds the cost of building it, and until it has
-// gone unused for a day. So the node builds what its real traffic needs, and nothing for a query that is fast enough.
+// gone unused for a day. So the node builds what its real traffic needs, and nothing for a query that is fast enough. It
+// also builds, before there is any traffic, the indexes that the declared queries cannot do without.
 //
 // Any goroutine may use an Advisor. The nil Advisor ignores all reports.
 type Advisor struct {
@@ -25,6 +26,7 @@ type Advisor struct {
 
 	mu         sync.Mutex
 	candidates map[string]*candidate
+	declared   []store.IndexSpec
 	reviewed   time.Duration
 }
 
@@ -48,9 +50,9 @@ const (
 )
 
 func specName(s store.IndexSpec) string {
-	name := fmt.Sprint(s.Table.Name, s.Trigram)
+	name := fmt.Sprint(s.Table.Name, s.Trigram, s.Words)
 	for _, column := range s.Order {
-		name += fmt.Sprint(" ", s.Table.Columns[column.Column].ID, column.Desc, column.NullsLow)
+		name += fmt.Sprintf(" %d %t %t %q", s.Table.Columns[column.Column].ID, column.Desc, column.NullsLow, string(column.Path))
 	}
 	return name
 }
@@ -58,6 +60,9 @@ func specName(s store.IndexSpec) string {
 // Regret reports work that would have been saved if a source had the indexes that it lacks.
 func (r *Reader) Regret(s *Source, waste int) {
 	a := r.Advisor
+	if r.Tuning.Greedy {
+		waste = painfulWaste
+	}
 	if a == nil || waste < leastWaste {
 		return
 	}
@@ -92,11 +97,12 @@ func (a *Advisor) add(spec store.IndexSpec, waste float64, rows int) {
 	}
 }
 
-// Adopt wants indexes that the copy already has, as after a restart, until they have gone unused for a day.
-func (a *Advisor) Adopt(specs []store.IndexSpec) {
-	for _, spec := range specs {
-		a.add(spec, leastBuild, 0)
-	}
+// Declare replaces the indexes that the app's declared queries need (see Foresight). They are wanted for as long as they are
+// declared, whether they are used or not, but after those whose worth traffic has shown.
+func (a *Advisor) Declare(specs []store.IndexSpec) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.declared = specs
 }
 
 // Wanted returns the indexes that the node should have, the most valuable first. Now is any clock that only grows.
@@ -123,6 +129,11 @@ func (a *Advisor) Wanted(now time.Duration, schema *row.Schema) (specs []store.I
 	})
 	for _, c := range wanted {
 		specs = append(specs, c.spec)
+	}
+	for _, spec := range a.declared {
+		if spec, fits := carryOver(spec, schema); fits {
+			specs = appendSpec(specs, spec)
+		}
 	}
 	return specs
 }
@@ -157,95 +168,14 @@ func (a *Advisor) usage(index *row.Index) *atomic.Bool {
 	return nil
 }
 
-func (a *Advisor) searched(t *row.Table, column int) {
+func (a *Advisor) searched(spec store.IndexSpec) {
 	if a == nil {
 		return
 	}
-	name := specName(trigrams(t, column))
+	name := specName(spec)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if c := a.candidates[name]; c != nil {
 		c.used.Store(true)
 	}
-}
-
-func trigrams(t *row.Table, column int) store.IndexSpec {
-	return store.IndexSpec{Table: t, Order: []row.Sort{{Column: column}}, Trigram: true}
-}
-
-// Missing returns the indexes that would serve the source's covers and their drivers, and that the snapshot lacks.
-func (s *Source) Missing(r *Reader) (specs []store.IndexSpec) {
-	add := func(spec store.IndexSpec) {
-		same := func(other store.IndexSpec) bool {
-			return other.Table == spec.Table && other.Trigram == spec.Trigram && slices.Equal(other.Order, spec.Order)
-		}
-		if !s.secret(&row.Index{Table: spec.Table, Order: spec.Order}) && !slices.ContainsFunc(specs, same) {
-			specs = append(specs, spec)
-		}
-	}
-	for _, cover := range s.Covers {
-		cover.Walk(func(c *Cover) {
-			if ideal := c.ideal(); ideal != nil && !r.serves(c, ideal) {
-				add(store.IndexSpec{Table: s.Table, Order: ideal.index.Order})
-			}
-			for _, test := range c.Tests {
-				if isSearch(test) && s.maySearch(test.Column) && !r.canSearch(s.Table, test.Column) {
-					add(trigrams(s.Table, test.Column))
-				}
-			}
-			if c.Driver != nil {
-				for _, spec := range c.Driver.Missing(r) {
-					add(spec)
-				}
-			}
-		})
-	}
-	return specs
-}
-
-func (r *Reader) canSearch(t *row.Table, column int) bool {
-	cursor, _, ok := r.Store.Search(t, column, [][]byte{[]byte("\x01\x01\x01")})
-	if ok {
-		cursor.Close()
-	}
-	return ok
-}
-
-// ideal returns the scan of the best index that a cover could have: its equalities, and then its order or else a column
-// that it bounds. It returns nil if no index would help.
-func (c *Cover) ideal() *scan {
-	const mostColumns = 4
-	terms := slices.Clone(c.Terms)
-	slices.SortStableFunc(terms, func(a, b Term) int { return cmp.Compare(a.rank(), b.rank()) })
-	var order []row.Sort
-	for _, t := range terms[:min(len(terms), mostColumns)] {
-		order = append(order, row.Sort{Column: t.Column})
-	}
-	if i := slices.IndexFunc(c.Tests, IsRange); c.source.Order == nil && i >= 0 {
-		order = append(order, row.Sort{Column: c.Tests[i].Column})
-	}
-	if order = append(order, c.source.Order...); len(order) == 0 {
-		return nil
-	}
-	return newScan(c, &row.Index{Table: c.source.Table, Order: c.source.Table.TotalOrder(order), Number: -1})
-}
-
-// rank puts the columns of joins first in an index, so that other queries can use it too, and lists last.
-func (t Term) rank() int {
-	switch {
-	case t.From == FromList:
-		return 2
-	case t.From == FromTest:
-		return 1
-	}
-	return 0
-}
-
-// serves reports whether the snapshot has an index that is about as good for a cover as its ideal one.
-func (r *Reader) serves(c *Cover, ideal *scan) bool {
-	return slices.ContainsFunc(r.scansOf(c), func(s *scan) bool {
-		return s.unique || s.usable(r.Args) && len(s.prefix)+len(s.index.Only) >= len(ideal.prefix) &&
-			(c.source.Order == nil && len(s.bounds) >= len(ideal.bounds) ||
-				c.source.Order != nil && (s.complete || len(s.gives) >= max(len(ideal.gives)-len(c.source.Table.Key), 1)))
-	})
 }

@@ -30,6 +30,27 @@ type Term struct {
 // Single reports whether the term has only one value throughout a lookup.
 func (t Term) Single() bool { return t.From == FromTest || t.From == FromParent }
 
+func (t Term) joins() bool { return t.From == FromParent || t.From == FromDriver }
+
+// selective reports whether a term is likely to leave a small part of a table, as "project_id = 7" does. A test such as
+// "deleted_at is null" or "status = open" is not.
+func (t Term) selective(of *row.Table) bool {
+	kind := of.Type(t.Column).Kind
+	return kind != row.Bool && kind != row.Enum && (t.Test == nil || t.Test.Op != query.IsNull)
+}
+
+// isSelective reports whether a cover has a selective term or a search of its own, or by its driver, or in every branch.
+func (c *Cover) isSelective() bool {
+	switch {
+	case c.Branches != nil:
+		isBroad := func(covers []*Cover) bool { return !slices.ContainsFunc(covers, (*Cover).isSelective) }
+		return !slices.ContainsFunc(c.Branches, isBroad)
+	case c.Driver != nil:
+		return slices.ContainsFunc(c.Driver.Covers, (*Cover).isSelective)
+	}
+	return slices.ContainsFunc(c.Terms, func(t Term) bool { return t.selective(c.source.Table) }) || slices.ContainsFunc(c.Tests, isSearch)
+}
+
 // Value returns the value of a term that is not FromList. Other is the parent's row, or the driver's.
 func (t Term) Value(args *row.Split, other row.Row) row.Cell {
 	switch {
@@ -57,13 +78,17 @@ type Cover struct {
 
 	Driver *Source
 	Exists *query.Cond // that Driver stands for
+	// inherited is what the cover's own terms say of the join columns, restated for the Driver's table.
+	inherited []Term
+	// allOrNone says that constants fix the whole join, as in "project_id = 7 and its project is open". The driver then adds no
+	// term, but if it has no row then neither has the cover.
+	allOrNone bool
 
 	// Branches has, for each branch of a union, the covers to choose from. A union's own Terms are not used.
 	Branches [][]*Cover
 
 	source *Source
 	scans  atomic.Pointer[scanList]
-	habit  habit // in the first of a list of covers to choose from
 }
 
 // covers returns the ways to narrow a cover by further conjuncts: by their equalities alone first, and then also by
@@ -107,6 +132,8 @@ func (c *Cover) add(t Term) {
 		c.Terms = append(c.Terms, t)
 	case had.From == FromList && t.From != FromList:
 		*had = t
+	case had.From == FromParent && t.From == FromTest && t.Test.Op == query.Equal: // routes by constants then have it too
+		*had = t
 	}
 }
 
@@ -119,22 +146,22 @@ func (c *Cover) term(column int) *Term {
 	return nil
 }
 
-// driven returns nil if the subquery would add no term.
+// driven returns nil if the subquery would narrow nothing.
 func (s *Source) driven(plain *Cover, exists *query.Cond) *Cover {
 	sub := exists.Query
 	out := &Cover{source: s, Terms: slices.Clone(plain.Terms), Tests: plain.Tests, Exists: exists}
-	var inherited []Term // what is known of a join column holds on both sides, as for the tenant in a composite key
-	for _, j := range sub.On {
+	for _, j := range sub.On { // what is known of a join column holds on both sides, as for the tenant in a composite key
 		if known := plain.term(j.Parent); known != nil && known.From != FromDriver {
-			inherited = append(inherited, Term{Column: j.Child, From: known.From, Test: known.Test, Other: known.Other})
+			out.inherited = append(out.inherited, Term{Column: j.Child, From: known.From, Test: known.Test, Other: known.Other})
 		}
 		out.add(Term{Column: j.Parent, From: FromDriver, Other: j.Child})
 	}
-	if !slices.ContainsFunc(out.Terms, func(t Term) bool { return t.From == FromDriver }) {
+	out.allOrNone = !slices.ContainsFunc(out.Terms, func(t Term) bool { return t.From == FromDriver })
+	if out.allOrNone && (len(sub.On) == 0 || slices.ContainsFunc(out.inherited, func(t Term) bool { return t.From != FromTest })) {
 		return nil
 	}
 	slices.SortFunc(out.Terms, byColumn)
-	out.Driver = newSource(sub.Table, inherited, sub.Where, nil, s.secret)
+	out.Driver = newSource(sub.Table, out.inherited, sub.Where, nil, s.secret)
 	return out
 }
 

@@ -36,11 +36,19 @@ type outcome struct {
 	shape            uint64
 	reads, bestReads int // seeks, counts and rows
 	hasSubquery      bool
-	hits, bestHits   int // rows whose changes reach the view
+	hits, bestHits   int        // rows whose changes reach the view
+	repairs          int        // those of the hits that get past the ivm.Filter
+	views            []hydrated // its own, and its gates
 }
 
-// The aim is for 99% of views to be within three times the best. The planner misses that (journal/602), so these bounds are
-// just under what it reaches on the default schemas, and keep it from getting worse.
+type hydrated struct {
+	*ivm.View
+	plan *ivm.Plan
+	args row.Row
+}
+
+// Of all views, 99% must be within three times the best. The routes miss that, and their bounds only keep them from getting
+// worse. journal/681 has the figures for schemas on which nothing was tuned.
 func TestPlansAreNearlyAsGoodAsTheBest(t *testing.T) {
 	all := make([][]outcome, *schemaCount)
 	var running sync.WaitGroup
@@ -50,9 +58,10 @@ func TestPlansAreNearlyAsGoodAsTheBest(t *testing.T) {
 	running.Wait()
 	outcomes := slices.Concat(all...)
 	reads := func(o outcome) (int, int) { return o.reads, o.bestReads }
-	judge(t, "reads", outcomes, reads, 90, 96)
-	judge(t, "hits", outcomes, func(o outcome) (int, int) { return o.hits, o.bestHits }, 80, 90)
-	judge(t, "reads without a subquery", slices.DeleteFunc(outcomes, func(o outcome) bool { return o.hasSubquery }), reads, 93, 99)
+	judge(t, "reads", outcomes, reads, 99, 99.5)
+	judge(t, "hits", outcomes, func(o outcome) (int, int) { return o.hits, o.bestHits }, 91, 96)
+	judge(t, "repairs", outcomes, func(o outcome) (int, int) { return o.repairs, o.bestHits }, 94, 97)
+	judge(t, "reads without a subquery", slices.DeleteFunc(outcomes, func(o outcome) bool { return o.hasSubquery }), reads, 99, 99.9)
 }
 
 // judge fails unless so many percent of views are within three times the best, and so many within a few rows more.
@@ -156,10 +165,17 @@ func trySchema(t *testing.T, seed uint64) (outcomes []outcome) {
 			}
 			views[i].name = fmt.Sprintf("schema %d, shape %d, view %d\n%s", seed, shape, i, views[i].name)
 		}
-		reached := hitCounter{}
+		reached, filter := hitCounter{}, new(ivm.Filter)
 		index.Route(&route.Batch{Changes: tick.Changes, Snapshot: tick.Snapshot}, reached)
 		for i := range views {
-			views[i].hits = len(reached[&views[i]])
+			o := &views[i]
+			for change := range reached[o] {
+				concerns := func(v hydrated) bool { return filter.MayConcern(v.plan, v.args, v.View, &tick.Changes[change]) }
+				if o.hits++; slices.ContainsFunc(o.views, concerns) {
+					o.repairs++
+				}
+			}
+			o.views = nil
 		}
 		outcomes = append(outcomes, views...)
 	}
@@ -193,6 +209,7 @@ func (w *world) tryView(
 		}
 		view, owner := ivm.NewView(plan, form.Key.ArgsRow()), index.NewOwner(o)
 		out := view.Hydrate(env, ivm.Input{Snapshot: countingReader{reader, &o.reads}})
+		o.views = append(o.views, hydrated{&view, plan, form.Key.ArgsRow()})
 		index.Add(owner, out.Routes.Keys)
 		index.SetRange(owner, out.Routes.Range)
 		err = errors.Join(err, out.Err)

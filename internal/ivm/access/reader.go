@@ -10,11 +10,12 @@ import (
 
 // Work is counted in rows read. Everything else is priced in that unit.
 const (
-	seekWork     = 3                  // to start a scan, or to get a row by its key
-	countWork    = 24                 // to count a range
-	searchWork   = 128                // to ask a trigram index
-	stepsPerWork = 128                // steps of a test, as query.Cond.TestWith counts them
-	stepsAtOnce  = 256 * stepsPerWork // that a test takes before they are counted
+	seekWork      = 3                  // to start a scan, or to get a row by its key
+	countWork     = 6                  // to count a range
+	searchWork    = 128                // to ask a trigram index
+	passedPerWork = 16                 // entries of an index that a store.Sieve passes over
+	stepsPerWork  = 128                // steps of a test, as query.Cond.TestWith counts them
+	stepsAtOnce   = 256 * stepsPerWork // that a test takes before they are counted
 )
 
 // All is the Want of a request for every row.
@@ -26,6 +27,8 @@ type Tuning struct {
 	Impatient bool `json:"impatient,omitempty"`
 	// Whim, if it is not 0, replaces each estimate of cost by a number drawn from it, so that every path gets taken.
 	Whim uint64 `json:"whim,omitempty"`
+	// Greedy has the Advisor want every index that any lookup lacks.
+	Greedy bool `json:"greedy,omitempty"`
 	// SortBatch is how many rows a sort first keeps.
 	SortBatch int `json:"sort_batch,omitempty"`
 }
@@ -47,11 +50,10 @@ type Reader struct {
 	// Trace, if set, is told of each lookup when it ends.
 	Trace func(*Source, Path)
 
-	busyTable bool        // while routes are being weighed for rows that change often
-	reweighs  bool        // while they are weighed whatever the habit
-	meter     query.Steps // what it lacks of stepsAtOnce is not yet counted in Work
-	split     row.Split
-	spares    []*lookup
+	drivers drivers
+	meter   query.Steps // what it lacks of stepsAtOnce is not yet counted in Work
+	split   row.Split
+	spares  []*lookup
 }
 
 // Spend counts work.
@@ -99,7 +101,12 @@ type Request struct {
 	// when it takes another path. The rows accepted before then no longer count. Unless repeats is set, each row comes at
 	// most once until the next call.
 	Begins func(repeats bool)
+	// Tally, if set, has what the lookup read and accepted added to it.
+	Tally *Tally
 }
+
+// Tally counts rows, and the lookups that ended on a union.
+type Tally struct{ Read, Accepted, Unions int }
 
 // Outcome is why a lookup ended.
 type Outcome uint8
@@ -119,34 +126,25 @@ func (r *Reader) Each(q Request, accept func(store.Stored) bool) Outcome {
 			return Exhausted
 		}
 	}
+	if d := r.drivers.answering(q.Source, q.Parent, r.Args); d != nil {
+		return d.each(r, q, accept)
+	}
 	l := r.begin(q)
 	defer l.end()
 	return l.run(accept)
 }
 
-func (l *lookup) run(accept func(store.Stored) bool) Outcome {
-	for l.start(); !l.gaveUp; {
-		found, ok := l.next()
-		if !ok {
-			break
-		}
-		before := l.Work
-		accepted := accept(found)
-		if l.judged, l.judging = l.judged+1, l.judging+l.Work-before; accepted {
-			if l.accepted++; l.accepted == l.want {
-				return Satisfied
-			}
-			// No path could have found this row for much less, so that work is no reason to look for another.
-			l.reviewAt = l.limit(l.reviewAt + 2*(l.source.rowCost+1))
-		}
-	}
-	if l.gaveUp {
-		return GaveUp
-	}
-	return Exhausted
-}
-
 // Reset lets go of everything that the reader has seen of a snapshot.
 func (r *Reader) Reset() {
-	r.Store, r.Trace, r.meter.Left, r.split.Row, r.busyTable, r.reweighs = nil, nil, stepsAtOnce, nil, false, false
+	for _, d := range r.drivers {
+		d.recycle()
+	}
+	clear(r.drivers)
+	r.Store, r.Trace, r.meter.Left, r.split.Row, r.drivers = nil, nil, stepsAtOnce, nil, r.drivers[:0]
+}
+
+// whim returns the next of the numbers from 0 to 15 that Tuning.Whim gives.
+func (r *Reader) whim() int {
+	r.Tuning.Whim = r.Tuning.Whim*6364136223846793005 + 1442695040888963407 | 1
+	return int(r.Tuning.Whim >> 60)
 }

@@ -1,7 +1,6 @@
 package access
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"sync/atomic"
@@ -12,11 +11,16 @@ import (
 
 // scan is how one index serves one cover.
 type scan struct {
-	cover  *Cover
-	index  *row.Index
-	prefix []Term        // the values of the index's leading columns
-	bounds []*query.Cond // on the column after those
-	unique bool          // the prefix is the whole primary key
+	cover      *Cover
+	index      *row.Index
+	prefix     []Term        // the values of the index's leading columns
+	bounds     []*query.Cond // on the column after those
+	multiplies bool          // the prefix has several lists, and may be used only if those are short
+	unique     bool          // the prefix is the whole primary key
+
+	// along is set if the scan is unique, and the source's order is that of the keys, as in "id is one of these, by id". Its
+	// ranges are then read one after another. It is the scan of the same index by only the leading values that are single.
+	along *scan
 
 	// gives is the columns after the prefix that follow the source's order, with the source's directions. Rows that tie
 	// in them have to be sorted, unless complete says that none can.
@@ -26,6 +30,8 @@ type scan struct {
 	// A scan can start at a given row if the order's columns before gives have one value in all rows. It can start at
 	// the query's cursor only if there are no such columns, since the cursor might have another value there.
 	seeksRow, seeksCursor bool
+	// ordersAll says that the rows of a range which fail the tests come in the order of gives too.
+	ordersAll bool
 
 	used *atomic.Bool // tells the Advisor that an index which it asked for is in use; nil for Postgres's own
 }
@@ -38,60 +44,124 @@ type scanList struct {
 	chosen atomic.Pointer[scan]
 }
 
+// first returns the scan to start with when nothing has been counted, or nil if none can be used.
+func (list *scanList) first(args *row.Split) *scan {
+	if s := list.chosen.Load(); s != nil && s.usable(args) {
+		return s
+	}
+	for _, s := range list.scans {
+		if s.usable(args) {
+			return s
+		}
+	}
+	return nil
+}
+
 // scansOf returns the scans worth considering for a cover that is no union.
-func (r *Reader) scansOf(c *Cover) []*scan {
+func (r *Reader) scansOf(c *Cover) *scanList {
 	indexes := r.Store.Indexes(c.source.Table)
 	if known := c.scans.Load(); known != nil && slices.Equal(known.indexes, indexes) {
-		return known.scans
+		return known
 	}
 	list := &scanList{indexes: indexes}
 	for i, index := range indexes {
-		s := newScan(c, index)
-		drives := slices.ContainsFunc(s.prefix, func(t Term) bool { return t.From == FromDriver })
-		switch {
-		case c.source.secret(index), c.Driver != nil && !drives:
-		case i == 0 || len(s.prefix)+len(s.bounds)+len(s.gives)+len(index.Only) > 0:
-			s.used = r.Advisor.usage(index)
-			list.scans = append(list.scans, s)
+		for _, s := range newScans(c, index) {
+			drives := slices.ContainsFunc(s.prefix, func(t Term) bool { return t.From == FromDriver })
+			switch {
+			case c.source.secret(index), c.Driver != nil && !drives && !c.allOrNone:
+			case i == 0 || len(s.prefix)+len(s.bounds)+len(s.gives)+len(index.Only) > 0:
+				s.used = r.Advisor.usage(index)
+				list.scans = append(list.scans, s)
+			}
 		}
 	}
 	slices.SortStableFunc(list.scans, func(a, b *scan) int { return cmp.Compare(b.promise(), a.promise()) })
+	list.scans = withoutDominated(list.scans)
 	c.scans.Store(list)
-	return list.scans
+	return list
 }
 
-func newScan(c *Cover, index *row.Index) *scan {
-	s, t, lists := &scan{cover: c, index: index}, c.source.Table, 0
+// withoutDominated leaves out the scans that could never be the cheapest, so that no lookup has to count them.
+func withoutDominated(scans []*scan) (kept []*scan) {
+	for _, s := range scans {
+		if !slices.ContainsFunc(kept, func(better *scan) bool { return better.dominates(s) }) {
+			kept = append(slices.DeleteFunc(kept, s.dominates), s)
+		}
+	}
+	return kept
+}
+
+// dominates reports whether a scan is as good as another for any values: it can always be used, reads no row that the other
+// does not, makes no further seeks for a list, and gives as much of the order.
+func (s *scan) dominates(other *scan) bool {
+	lacks := func(in *scan, t Term) bool { return !slices.Contains(in.prefix, t) }
+	switch {
+	case s.index.Only != nil, s.multiplies,
+		slices.ContainsFunc(s.prefix, func(t Term) bool { return t.From == FromList && lacks(other, t) }):
+		return false
+	case s.unique && !slices.ContainsFunc(s.prefix, func(t Term) bool { return t.From == FromList }):
+		return true
+	}
+	return other.index.Only == nil && !other.unique && !slices.ContainsFunc(other.prefix, func(t Term) bool { return lacks(s, t) }) &&
+		(other.bounds == nil || slices.Equal(s.bounds, other.bounds)) &&
+		(s.complete || !other.complete && len(s.gives) >= len(other.gives))
+}
+
+// newScans returns the ways in which an index can serve a cover. They differ in how many of the cover's lists they seek by,
+// since each list multiplies the ranges to scan.
+func newScans(c *Cover, index *row.Index) (scans []*scan) {
+	var prefix []Term
+	lists, multiplies := 0, false
 	for _, column := range index.Order {
 		term := c.term(column.Column)
-		if term == nil {
+		if term == nil || column.Path != "" {
 			break
 		}
-		// Each list multiplies the ranges to scan, so a second one is taken only if its type has few values.
-		if kind := t.Type(term.Column).Kind; term.From == FromList {
-			if lists++; lists > 2 || lists == 2 && kind != row.Enum && kind != row.Bool {
-				break
+		if kind := index.Table.Type(term.Column).Kind; term.From == FromList {
+			// A join often leaves fewer rows than a list has values. And two lists are taken for granted only if the second
+			// is of a type with few values.
+			lists++
+			further := lists > 2 || lists == 2 && kind != row.Enum && kind != row.Bool
+			if further && !multiplies || lists == 1 && slices.ContainsFunc(prefix, Term.joins) {
+				scans = append(scans, newScan(c, index, slices.Clip(prefix), multiplies))
 			}
+			multiplies = multiplies || further
 		}
-		s.prefix = append(s.prefix, *term)
+		prefix = append(prefix, *term)
 	}
-	rest := index.Order[len(s.prefix):]
-	if len(rest) == 0 {
-		s.unique, s.complete = index.Number == 0, true
+	return append(scans, newScan(c, index, prefix, multiplies))
+}
+
+func newScan(c *Cover, index *row.Index, prefix []Term, multiplies bool) *scan {
+	s := &scan{cover: c, index: index, prefix: prefix, multiplies: multiplies}
+	if len(s.prefix) < len(index.Order) {
+		s.matchRest()
 		return s
 	}
-	for _, test := range c.Tests {
-		if test.Column == rest[0].Column && (IsRange(test) || test.Op == query.NotNull) {
+	varies := slices.IndexFunc(s.prefix, func(t Term) bool { return !t.Single() })
+	if s.unique, s.complete = index.Number == 0, varies < 0; varies >= 0 && s.unique {
+		along := &scan{cover: c, index: index, prefix: s.prefix[:varies]}
+		if along.matchRest(); along.complete && len(along.gives) == len(s.prefix)-varies {
+			s.along, s.complete = along, true
+		}
+	}
+	return s
+}
+
+// matchRest finds what the index's columns after the prefix are good for.
+func (s *scan) matchRest() {
+	rest := s.index.Order[len(s.prefix):]
+	for _, test := range s.cover.Tests {
+		if bounds(test, rest[0]) || test.Op == query.NotNull && test.Column == rest[0].Column && rest[0].Path == "" {
 			s.bounds = append(s.bounds, test)
 		}
 	}
 	s.matchOrder(rest)
-	return s
 }
 
 // matchOrder finds how much of the source's order the index's columns after the prefix give.
 func (s *scan) matchOrder(rest []row.Sort) {
-	s.seeksRow, s.seeksCursor = true, true
+	s.seeksRow, s.seeksCursor, s.ordersAll = true, true, true
 	for _, wanted := range s.cover.source.Order {
 		term := s.cover.term(wanted.Column)
 		inPrefix := slices.ContainsFunc(s.prefix, func(t Term) bool { return t.Column == wanted.Column })
@@ -103,6 +173,7 @@ func (s *scan) matchOrder(rest []row.Sort) {
 		case inPrefix || term != nil && term.Single():
 			// A branch of a union fixes a column only for its own rows, and the row to start at may be another's.
 			s.seeksRow, s.seeksCursor = s.seeksRow && term.Single() && s.cover.source.fixes(wanted.Column), false
+			s.ordersAll = s.ordersAll && inPrefix
 		default:
 			return
 		}
@@ -118,17 +189,20 @@ func (s *Source) fixes(column int) bool {
 // promise ranks scans without counting anything.
 func (s *scan) promise() int {
 	score := 2*min(len(s.bounds), 1) + 3*min(len(s.gives), 1) + min(len(s.index.Only), 1)
+	joins := slices.ContainsFunc(s.prefix, Term.joins)
 	for _, t := range s.prefix {
 		switch kind := s.index.Table.Type(t.Column).Kind; {
-		case t.From == FromParent || t.From == FromDriver:
+		case t.joins():
 			score += 12
+		case t.From == FromList && joins: // a join mostly leaves fewer rows than the list has values, and each value is a seek
+			score -= 4
 		case kind == row.Bool || kind == row.Enum:
 			score += 4
 		default:
 			score += 8
 		}
 	}
-	if s.unique {
+	if s.unique && !(joins && slices.ContainsFunc(s.prefix, func(t Term) bool { return t.From == FromList })) {
 		score += 1000
 	}
 	return score
@@ -137,8 +211,17 @@ func (s *scan) promise() int {
 // streams reports whether the scan can yield its first rows without reading all of its range.
 func (s *scan) streams() bool { return s.complete || s.gives != nil }
 
-// usable reports whether a partial index has every row of the cover, given the values of the tests.
+// usable reports whether the scan can be used for the values of the tests: a partial index must have every row of the cover.
 func (s *scan) usable(args *row.Split) bool {
+	const mostRanges = 256
+	for i, ranges := 0, 1; s.multiplies && i < len(s.prefix); i++ {
+		if t := s.prefix[i]; t.From == FromList {
+			values, _ := t.Test.Args(args).Count()
+			if ranges *= values; ranges > mostRanges {
+				return false
+			}
+		}
+	}
 	for _, only := range s.index.Only {
 		if !s.cover.implies(only, args) {
 			return false
@@ -180,102 +263,4 @@ func appendCells(cells []row.Cell, list row.Row) []row.Cell {
 		cells = append(cells, c)
 	}
 	return cells
-}
-
-// keyRange is one range of an index to read. For a unique scan, low is the key.
-type keyRange struct {
-	scan      *scan
-	low, high []byte
-	search    *query.Cond // if set, the range is the candidates that a trigram index finds for this pattern
-}
-
-// pastAll is greater than the first byte of every value's sort key.
-const pastAll = 0xff
-
-// addRanges appends to l.ranges one range for each combination of the prefix's values, for one row of the driver.
-func (l *lookup) addRanges(s *scan, driver row.Row) {
-	l.addRangesFrom(s, driver, 0, l.room[:0])
-}
-
-func (l *lookup) addRangesFrom(s *scan, driver row.Row, i int, key []byte) {
-	for ; i < len(s.prefix); i++ {
-		term, column, other := &s.prefix[i], s.index.Order[i], l.parent
-		switch term.From {
-		case FromList:
-			for list := term.Test.Args(l.Args); len(list) > 0; {
-				var value row.Cell
-				value, list = list.Next()
-				l.addRangesFrom(s, driver, i+1, column.AppendKey(key, s.index.Table, value))
-			}
-			return
-		case FromDriver:
-			other = driver
-		}
-		value := term.Value(l.Args, other)
-		if value == nil && term.From != FromTest {
-			return
-		}
-		key = column.AppendKey(key, s.index.Table, value)
-	}
-	r := keyRange{scan: s, low: l.keep(key)}
-	if !s.unique {
-		r.high = l.keep(append(key, pastAll))
-		l.narrow(&r, key)
-	}
-	if s.unique || bytes.Compare(r.low, r.high) < 0 {
-		l.ranges = append(l.ranges, r)
-	}
-}
-
-// narrow applies the scan's bounds, the query's cursor and the row to start after.
-func (l *lookup) narrow(r *keyRange, prefix []byte) {
-	s, t := r.scan, r.scan.index.Table
-	for _, test := range s.bounds {
-		column := s.index.Order[len(s.prefix)]
-		bound := func(value row.Cell) []byte { return column.AppendKey(prefix, t, value) }
-		l.cut(r, bound(nil), column.Desc != column.NullsLow, true) // NULL passes none of these tests
-		if test.Op != query.NotNull {
-			strict := test.Op == query.Less || test.Op == query.Greater
-			l.cut(r, bound(test.Args(l.Args).Cell(0)), isUpperBound(test) == column.Desc, strict)
-		}
-	}
-	if s.gives == nil {
-		return
-	}
-	if l.after != nil && s.seeksRow {
-		key := prefix
-		for _, column := range s.index.Order[len(s.prefix):][:len(s.gives)] {
-			key = column.AppendKey(key, t, l.after.Cell(column.Column))
-		}
-		l.cut(r, key, !s.reverse, false)
-	}
-	if cursor := l.source.cursor(); cursor != nil && s.seeksCursor {
-		key, values := prefix, cursor.Args(l.Args)
-		for _, column := range s.index.Order[len(s.prefix):][:min(len(s.gives), len(cursor.Order))] {
-			var value row.Cell
-			value, values = values.Next()
-			key = column.AppendKey(key, t, value)
-		}
-		l.cut(r, key, !s.reverse, len(values) == 0 && !cursor.Inclusive)
-	}
-}
-
-// cut removes from a range the keys below a key, or else those above it. If strict, it also removes those that start
-// with that key.
-func (l *lookup) cut(r *keyRange, key []byte, below, strict bool) {
-	if below == strict {
-		key = append(key, pastAll)
-	}
-	switch {
-	case below && bytes.Compare(key, r.low) > 0:
-		r.low = l.keep(key)
-	case !below && bytes.Compare(key, r.high) < 0:
-		r.high = l.keep(key)
-	}
-}
-
-// keep copies a key into memory that lasts as long as the lookup.
-func (l *lookup) keep(key []byte) []byte {
-	l.keys = append(l.keys, key...)
-	return l.keys[len(l.keys)-len(key) : len(l.keys) : len(l.keys)]
 }

@@ -1,6 +1,8 @@
 package access
 
 import (
+	"slices"
+
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
@@ -14,15 +16,31 @@ type search struct {
 	ok     bool // there is such an index, and the pattern has enough literal text
 }
 
+// searcher keeps the searches of one lookup, so that taking a path need not repeat the search that priced it.
+type searcher struct {
+	*Reader
+	source   *Source
+	searches []search
+}
+
+func (l *searcher) close() {
+	for _, s := range l.searches {
+		if s.cursor != nil {
+			s.cursor.Close()
+		}
+	}
+	l.searches = nil
+}
+
 // searchFor asks the trigram index of a test's column, unless this lookup already has.
-func (l *lookup) searchFor(test *query.Cond) *search {
+func (l *searcher) searchFor(test *query.Cond) *search {
 	for i := range l.searches {
 		if l.searches[i].test == test {
 			return &l.searches[i]
 		}
 	}
 	s := search{test: test}
-	if l.source.maySearch(test.Column) {
+	if l.source.maySearch(test) {
 		s.cursor, s.rows, s.ok = l.candidates(test)
 	}
 	l.searches = append(l.searches, s)
@@ -30,7 +48,16 @@ func (l *lookup) searchFor(test *query.Cond) *search {
 }
 
 // candidates makes one search for each way in which a row can pass a test.
-func (l *lookup) candidates(test *query.Cond) (_ store.Cursor, rows int, ok bool) {
+func (l *searcher) candidates(test *query.Cond) (_ store.Cursor, rows int, ok bool) {
+	if test.Op == query.Search {
+		var needles [][]byte
+		for _, needle := range appendCells(nil, test.Args(l.Args)) {
+			needles = append(needles, needle)
+		}
+		cursor, n, ok := l.Store.SearchWords(l.source.Table, test.Order, needles)
+		l.Spend(searchWork + n/16)
+		return cursor, n, ok
+	}
 	var all chain
 	for _, wanted := range alternatives(l.source.Table, test, l.Args) {
 		cursor, n, ok := l.Store.Search(l.source.Table, test.Column, wanted)
@@ -39,6 +66,9 @@ func (l *lookup) candidates(test *query.Cond) (_ store.Cursor, rows int, ok bool
 		}
 		all, rows = append(all, cursor), rows+n
 		l.Spend(searchWork + n/16)
+	}
+	if len(all) == 1 {
+		return all[0], rows, true
 	}
 	return &all, rows, true
 }
@@ -79,7 +109,7 @@ func (c *chain) Close() {
 }
 
 // takeSearch returns the candidates for a test that searchFor has found an index for.
-func (l *lookup) takeSearch(test *query.Cond) store.Cursor {
+func (l *searcher) takeSearch(test *query.Cond) store.Cursor {
 	s := l.searchFor(test)
 	cursor := s.cursor
 	if s.cursor = nil; cursor == nil { // the lookup has started again
@@ -88,10 +118,57 @@ func (l *lookup) takeSearch(test *query.Cond) store.Cursor {
 	return cursor
 }
 
-// maySearch reports whether a trigram index on a column would be right, and allowed.
-func (s *Source) maySearch(column int) bool {
-	t := s.Table.Type(column)
-	return (t.PlainText() || t.HasTokens()) && !s.secret(&row.Index{Table: s.Table, Order: []row.Sort{{Column: column}}})
+// sieve returns a sieve of the narrowest search that all the source's rows must pass, once a scan has read so many rows
+// that they cost about as much as making one. Until then it returns nil.
+func (l *searcher) sieve(read int) *store.Sieve {
+	var best *search
+	for i := range l.searches {
+		s := &l.searches[i]
+		if s.cursor != nil && slices.Contains(l.source.Tests, s.test) && (best == nil || s.rows < best.rows) {
+			best = s
+		}
+	}
+	if best == nil {
+		return nil
+	}
+	// Making it reads each leaf of the primary index that has a candidate, and a leaf costs about half as much as a row.
+	const rowsPerLeaf = 32
+	cost := min(best.rows, l.Store.Rows(l.source.Table)/rowsPerLeaf) / 2
+	if read <= cost && l.Tuning.Whim == 0 {
+		return nil
+	}
+	l.Spend(cost)
+	l.Advisor.searched(indexFor(l.source.Table, best.test))
+	return store.NewSieve(l.takeSearch(best.test))
+}
+
+// indexFor returns the index that finds the candidates for a test.
+func indexFor(t *row.Table, test *query.Cond) store.IndexSpec {
+	if test.Op == query.Search {
+		return store.IndexSpec{Table: t, Order: test.Order, Trigram: true, Words: true}
+	}
+	return store.IndexSpec{Table: t, Order: []row.Sort{{Column: test.Column}}, Trigram: true}
+}
+
+// maySearch reports whether that index would be right, and allowed.
+func (s *Source) maySearch(test *query.Cond) bool {
+	t := s.Table.Type(test.Column)
+	return (test.Op == query.Search || t.PlainText() || t.HasTokens()) &&
+		!s.secret(&row.Index{Table: s.Table, Order: indexFor(s.Table, test).Order})
+}
+
+// canSearch reports whether the snapshot has that index.
+func (r *Reader) canSearch(t *row.Table, test *query.Cond) (ok bool) {
+	var cursor store.Cursor
+	if absent := [][]byte{[]byte(" \x01\x01\x01")}; test.Op == query.Search {
+		cursor, _, ok = r.Store.SearchWords(t, test.Order, absent)
+	} else {
+		cursor, _, ok = r.Store.Search(t, test.Column, absent)
+	}
+	if ok {
+		cursor.Close()
+	}
+	return ok
 }
 
 // fragments returns the pieces of literal text in a pattern of like.

@@ -1,12 +1,20 @@
 // Package access finds rows in the node's copy: those of one table that pass some tests, in some order. It is the
 // planner. Every operator of a view, at any depth, reads through it, and so every operator gets its access path by cost.
 //
-// A Source is prepared once for each operator of a plan. It lists the covers, which are the different sets of
-// equalities by which all the wanted rows can be found (cover.go). Each lookup starts with the index scan that looks
-// best without any counting (scan.go), which nearly always ends at once. A lookup that has read more than it should
-// asks the copy for counts, compares every cover on every index (choose.go), and does so again each time that its work
-// has doubled. So a wrong estimate costs a small multiple of the best path. Work that a missing index would have saved
-// is reported to the Advisor, which has the node build that index (advisor.go).
+// A Source is prepared once for each operator of a plan. It lists the covers, which are the different sets of equalities
+// by which all the wanted rows can be found (cover.go), and for each cover the indexes that serve it (scan.go). An access path
+// is one such scan, or one for each branch of a union. The parts that run a path each have their own state:
+//
+//   - A lookup (lookup.go) is one call of Reader.Each. It starts on the path that looks best without any counting, which
+//     nearly always ends at once. Whenever it has wasted more than it should, it asks its planner for a better path.
+//   - The planner (planner.go) prices paths, from the copy's counts and from the lookup's progress so far. So a wrong
+//     estimate costs a small multiple of the best path.
+//   - A rangeBuilder (ranges.go) turns a path into ranges of keys, and a merger (merge.go) reads those in order.
+//   - A driver (driver.go) is the driving side of a semi-join. A Reader reads it at most once.
+//
+// Afterwards, Reader.Routing (routing.go) chooses the covers by which the view hears of changes. Work that a missing index
+// would have saved is reported to the Advisor, which has the node build that index (advisor.go, ideal.go). Foresight
+// finds the indexes that the declared queries need before any has run (foresight.go).
 //
 // Any goroutine may use a Source. A Reader belongs to one goroutine.
 package access
@@ -30,12 +38,29 @@ type Source struct {
 	// Covers has the source's own equalities first, and then the alternatives.
 	Covers []*Cover
 
+	where   *query.Cond // which a subquery's source has in common with the drivers that stand for it
 	secret  func(*row.Index) bool
 	rowCost int // the work that the caller spends on each row that is yielded
 
-	// What lookups have learned for the sake of later ones. It changes only how soon they count, and never an answer.
-	patience atomic.Int32 // the work that a lookup may waste before it chooses a path
-	busy     atomic.Bool  // its rows change often
+	learned learned
+}
+
+// learned is what the lookups of a source have found out for the sake of later ones. It never changes an answer.
+type learned struct {
+	// patience is the further work that a lookup may waste before it counts. If it is negative, a lookup counts first.
+	patience  atomic.Int32
+	glances   atomic.Uint32 // lookups since one at the drivers last paid off
+	routeWork atomic.Int32  // that a view may spend on a driver for the sake of its routes; see Reader.Routing
+}
+
+// counted notes whether a lookup's first review, which took so much work, has found a better path.
+func (l *learned) counted(paidOff bool, work int) {
+	const mostPatience = 256
+	if patience := l.patience.Load(); paidOff {
+		l.patience.Store(-1)
+	} else {
+		l.patience.Store(min((max(patience, 0)+int32(min(work, mostPatience)))/2, mostPatience))
+	}
 }
 
 // NewSource prepares a source for a condition of a generic form. No index is read for which secret reports true.
@@ -52,7 +77,7 @@ func NewSource(
 }
 
 func newSource(t *row.Table, terms []Term, where *query.Cond, order []row.Sort, secret func(*row.Index) bool) *Source {
-	s := &Source{Table: t, Order: order, secret: secret}
+	s := &Source{Table: t, Order: order, where: where, secret: secret}
 	for _, c := range where.Conjuncts() {
 		if c.Local() {
 			s.Tests = append(s.Tests, c)
@@ -79,8 +104,16 @@ func (s *Source) cursor() *query.Cond {
 func (s *Source) Bounds(order []row.Sort, args *row.Split) (low, high []byte) {
 	first := order[0]
 	for _, c := range s.Tests {
-		switch lower, upper := c.Op == query.Greater || c.Op == query.GreaterEqual, isUpperBound(c); {
-		case c.Op == query.After && c.Order[0] == first, c.Column == first.Column && (lower || upper):
+		switch lower := !isUpperBound(c); {
+		case first.Path != "" && bounds(c, first):
+			from, to := row.PartBounds(c.Args(args).Cell(0), !lower)
+			if lower || low == nil {
+				low = from
+			}
+			if !lower || high == nil {
+				high = to
+			}
+		case c.Op == query.After && c.Order[0] == first, bounds(c, first):
 			key := first.AppendKey(nil, s.Table, c.Args(args).Cell(0))
 			if c.Op == query.After || lower != first.Desc {
 				low = key
@@ -92,9 +125,32 @@ func (s *Source) Bounds(order []row.Sort, args *row.Split) (low, high []byte) {
 	return low, high
 }
 
-func isUpperBound(c *query.Cond) bool { return c.Op == query.Less || c.Op == query.LessEqual }
+// comparison returns what a test does with its column, or with the part of it that it is about.
+func comparison(c *query.Cond) query.Op {
+	if c.Op == query.Nested {
+		return c.Nested.Op
+	}
+	return c.Op
+}
 
-// IsRange reports whether a test bounds its column from above or below.
+func isUpperBound(c *query.Cond) bool {
+	return comparison(c) == query.Less || comparison(c) == query.LessEqual
+}
+
+// IsRange reports whether a test bounds its column, or a part of that, from above or below.
 func IsRange(c *query.Cond) bool {
-	return isUpperBound(c) || c.Op == query.Greater || c.Op == query.GreaterEqual
+	return isUpperBound(c) || comparison(c) == query.Greater || comparison(c) == query.GreaterEqual
+}
+
+// RangeOrder returns the order in which the rows that pass a range test lie together.
+func RangeOrder(c *query.Cond) row.Sort {
+	if c.Op == query.Nested {
+		return row.Sort{Column: c.Column, Path: row.NewPath(c.Nested.Path)}
+	}
+	return row.Sort{Column: c.Column}
+}
+
+// bounds reports whether a test is a range of what one column of an order goes by.
+func bounds(c *query.Cond, by row.Sort) bool {
+	return IsRange(c) && c.Column == by.Column && RangeOrder(c).Path == by.Path
 }

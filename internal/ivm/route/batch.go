@@ -36,9 +36,9 @@ type changeKey struct {
 
 func (k changeKey) within(r Range) bool { return !k.ranged || r.Low <= k.point && k.point <= r.High }
 
-// addKeys computes the keys of a batch under some templates.
-func (b *Batch) addKeys(byTable map[*row.Table][]*templateUse, keyed *keyedRows) {
-	k := keyer{batch: b, keyed: keyed}
+// addKeys computes the keys of a batch under some templates. If isRegistered is nil, no children are read.
+func (b *Batch) addKeys(byTable map[*row.Table][]*templateUse, keyed *keyedRows, isRegistered func(Key) bool) {
+	k := keyer{batch: b, keyed: keyed, isRegistered: isRegistered}
 	var table *row.Table
 	var templates []*templateUse
 	for i := range b.Changes {
@@ -69,15 +69,15 @@ func (x *Index[V]) addLaterKeys(b *Batch, templates []*Template) {
 		}
 	}
 	if len(byTable) > 0 {
-		b.addKeys(byTable, &x.keyed)
+		b.addKeys(byTable, &x.keyed, nil)
 	}
 }
 
 // Recycle takes the memory of a batch that is no longer needed, for the next.
 func (x *Index[V]) Recycle(b *Batch) {
-	const mostKept = 1 << 12
-	if cap(b.keys) > cap(x.spareKeys) && cap(b.keys) <= mostKept {
-		x.spareKeys, b.keys = b.keys[:0], nil
+	const mostSpare, largest = 16, 1 << 14
+	if len(x.spareKeys) < mostSpare && cap(b.keys) > 0 && cap(b.keys) <= largest {
+		x.spareKeys, b.keys = append(x.spareKeys, b.keys[:0]), nil
 	}
 }
 
@@ -109,9 +109,14 @@ func (x *Index[V]) Missed(b *Batch, templates []*Template, keys []Key, bounds Ra
 // keyer computes the keys of changes.
 type keyer struct {
 	batch  *Batch
-	reader store.Reader // once a template has needed a parent row
+	reader store.Reader // once a template has needed another row
 	buffer []byte
 	keyed  *keyedRows
+
+	wordKeys []Key // of the row that is being split by words
+
+	isRegistered func(Key) bool
+	children     *childFinder
 
 	// The latest parent row that was looked up. Several templates mostly ask for the same one.
 	parentTable *row.Table
@@ -175,6 +180,11 @@ func (k *keyer) add(t *Template, c *store.Change, number int) {
 // beyond these bounds has only the key of the template's columns, which every view of that template registers too.
 const longestInside, mostMembers = 16 << 10, 128
 
+// hasPoint reports whether a row is routed by its place in the template's Order. A part of a long value is not looked for.
+func (t *Template) hasPoint(r row.Row) bool {
+	return t.Order != nil && (t.Order[0].Path == "" || len(r.Cell(t.Order[0].Column)) <= longestInside)
+}
+
 func (k *keyer) appendKeys(keys []changeKey, t *Template, r row.Row, change int32) []changeKey {
 	if r == nil {
 		return keys
@@ -182,7 +192,7 @@ func (k *keyer) appendKeys(keys []changeKey, t *Template, r row.Row, change int3
 	start, hasher := len(keys), k.batch.Hasher
 	if t.Parent != nil {
 		keys = k.appendKeys(keys, t.Parent, k.parentOf(t, r), change)
-	} else if keys = append(keys, changeKey{change: change}); t.Order != nil {
+	} else if keys = append(keys, changeKey{change: change}); t.hasPoint(r) {
 		k.buffer = AppendOrder(k.buffer[:0], t.Table, t.Order, r)
 		keys[start].point, keys[start].ranged = Point(k.buffer, 0), true
 	}
@@ -190,8 +200,13 @@ func (k *keyer) appendKeys(keys []changeKey, t *Template, r row.Row, change int3
 	for i := start; i < len(keys); i++ {
 		keys[i].key = t.Key(hasher, k.buffer, keys[i].key)
 	}
+	if t.Children != nil {
+		return k.splitByChildren(keys, t.Children, r)
+	}
 	if t.Inside == nil {
 		return keys
+	} else if t.Inside.Words != nil {
+		return k.splitByWords(keys, t, r)
 	}
 	whole, cell := keys[start], r.Cell(t.Inside.Column)
 	if len(cell) > longestInside {
@@ -219,11 +234,15 @@ func (k *keyer) parentOf(t *Template, child row.Row) row.Row {
 		k.buffer = table.Type(column).AppendSortKey(k.buffer, child.Cell(j.Child), false)
 	}
 	if table != k.parentTable || !slices.Equal(k.buffer, k.parentKey) {
-		if k.reader == nil {
-			k.reader = k.batch.Snapshot.Reader()
-		}
-		found, _ := k.reader.Get(table, k.buffer)
+		found, _ := k.store().Get(table, k.buffer)
 		k.parentTable, k.parentKey, k.parent = table, append(k.parentKey[:0], k.buffer...), found.Row
 	}
 	return k.parent
+}
+
+func (k *keyer) store() store.Reader {
+	if k.reader == nil {
+		k.reader = k.batch.Snapshot.Reader()
+	}
+	return k.reader
 }

@@ -28,7 +28,7 @@ type Index[V any] struct {
 	templates map[string]*templateUse
 	byTable   map[*row.Table][]*templateUse
 	keyed     keyedRows
-	spareKeys []changeKey
+	spareKeys [][]changeKey
 	serial    int // counts the templates that were ever added
 }
 
@@ -143,6 +143,12 @@ func (x *Index[V]) makeRoom(bucket *[]registration) {
 	*bucket = live
 }
 
+func (x *Index[V]) isRegistered(key Key) bool {
+	return slices.ContainsFunc(x.buckets[int(key)&(len(x.buckets)-1)], func(r registration) bool {
+		return r.check == uint32(key>>32) && x.isLive(r.owner)
+	})
+}
+
 // Watcher receives what an Index finds.
 type Watcher[V any] interface {
 	// Hit says that a view has the key of a change. It may be called more than once for one change.
@@ -157,9 +163,11 @@ const PassedLot = 1024
 // Route tells the watcher of every view that has a key of one of a batch's changes, in the order of the changes.
 // The watcher may remove owners meanwhile, but must not add keys.
 func (x *Index[V]) Route(b *Batch, w Watcher[V]) {
-	b.keys, x.spareKeys = x.spareKeys, nil
+	if last := len(x.spareKeys) - 1; last >= 0 {
+		b.keys, x.spareKeys[last], x.spareKeys = x.spareKeys[last], nil, x.spareKeys[:last]
+	}
 	b.serial = x.serial
-	b.addKeys(x.byTable, &x.keyed)
+	b.addKeys(x.byTable, &x.keyed, x.isRegistered)
 	bucketOf := func(i int) *[]registration { return &x.buckets[int(b.keys[i].key)&(len(x.buckets)-1)] }
 	for i, k := range b.keys {
 		const ahead = 4 // The index is far larger than the processor's cache, so later buckets are fetched meanwhile.

@@ -35,6 +35,9 @@ type Template struct {
 	// A view of "the posts with the tag go" then hears only of those. A template with a Parent has none.
 	Inside *Inside
 
+	// Children, if set, gives a row one key for each of its children. A template with a Parent or an Inside has none.
+	Children *Children
+
 	// Order, if set, gives each row a Point. A view is then told only of the rows whose points are in its Range, so
 	// that a top-50 list does not hear of changes far below its last row.
 	Order []row.Sort
@@ -43,17 +46,24 @@ type Template struct {
 	salt uint64
 }
 
-// Inside names an array, or a path in a jsonb column.
+// Inside names an array, a path in a jsonb column, or the columns of a search by words (words.go).
 type Inside struct {
 	Column int
 	Path   []string
+	Words  []row.Sort
 }
 
 // NewTemplate completes a template.
 func NewTemplate(t Template) *Template {
 	t.name = fmt.Sprint(t.Table.ID, ".", t.Table.Generation, t.Columns, t.Order, t.On)
+	if t.Order != nil {
+		t.name += fmt.Sprintf("%q", string(t.Order[0].Path))
+	}
 	if t.Inside != nil {
-		t.name += fmt.Sprintf("%d%q", t.Inside.Column, t.Inside.Path)
+		t.name += fmt.Sprintf("%d%q%v", t.Inside.Column, t.Inside.Path, t.Inside.Words)
+	}
+	if t.Children != nil {
+		t.name += ">" + t.Children.Template.name + ";"
 	}
 	if t.Parent != nil {
 		t.name += "<" + t.Parent.name
@@ -70,6 +80,9 @@ func (t *Template) Key(h rows.Hasher, values []byte, parent Key) Key {
 
 // MemberKey returns the key for one member of what Inside names, given the key for the template's columns.
 func (t *Template) MemberKey(h rows.Hasher, member row.Cell, columns Key) Key {
+	if t.Inside.Words != nil {
+		return t.Key(h, needleToken(member), columns)
+	}
 	var room [64]byte
 	return t.Key(h, t.Table.Type(t.Inside.Column).AppendToken(room[:0], nil, member), columns)
 }

@@ -9,14 +9,12 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
-	"sync/atomic"
 	"unsafe"
 
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/protocol"
 )
 
-// Row is one version of one row, copied out of the node's store. A node holds millions, so each is a single object with
+// Row is one version of one row, copied out of the node's store. A node holds millions, so each is one run of bytes with
 // no pointer in it: this header, then the cells, and then the key if the cells do not start with it.
 type Row struct {
 	size    uint32    // of the cells
@@ -28,25 +26,35 @@ type Row struct {
 
 const headerSize = int(unsafe.Sizeof(Row{}))
 
-func newRow(table uint32, cells, key row.Row, version uint64, sum uint32) *Row {
-	inline := len(key) > 0 && len(key) <= math.MaxUint16 && bytes.HasPrefix(cells, key)
-	size := headerSize + len(cells)
-	if !inline {
-		size += 4 + len(key)
+func keyIsInline(cells, key row.Row) bool {
+	return len(key) > 0 && len(key) <= math.MaxUint16 && bytes.HasPrefix(cells, key)
+}
+
+// sizeOf returns the bytes that a Row takes.
+func sizeOf(cells, key row.Row) int {
+	if keyIsInline(cells, key) {
+		return headerSize + len(cells)
 	}
-	block := append(make([]byte, headerSize, size), cells...)
-	r := (*Row)(unsafe.Pointer(unsafe.SliceData(block)))
+	return headerSize + len(cells) + 4 + len(key)
+}
+
+// newRow makes a Row in some memory, whose length is sizeOf the row.
+func newRow(memory []byte, table uint32, cells, key row.Row, version uint64, sum uint32) *Row {
+	r := (*Row)(unsafe.Pointer(unsafe.SliceData(memory)))
 	*r = Row{uint32(len(cells)), sum, [2]uint32{uint32(version), uint32(version >> 32)}, uint16(table), 0}
-	if inline {
+	if rest := memory[headerSize+copy(memory[headerSize:], cells):]; len(rest) == 0 {
 		r.keySize = uint16(len(key))
 	} else {
-		_ = append(binary.LittleEndian.AppendUint32(block, uint32(len(key))), key...) // the block has the room
+		binary.LittleEndian.PutUint32(rest, uint32(len(key)))
+		copy(rest[4:], key)
 	}
 	return r
 }
 
 // Tuple returns a row that belongs to no table, and is known by the given key. Join values are kept in a Set this way.
-func Tuple(cells row.Row, key []byte) *Row { return newRow(0, cells, key, 0, 0) }
+func Tuple(cells row.Row, key []byte) *Row {
+	return newRow(make([]byte, sizeOf(cells, key)), 0, cells, key, 0, 0)
+}
 
 func (r *Row) bytes(offset, size int) []byte {
 	if size == 0 {
@@ -120,47 +128,4 @@ func (h Hasher) Bytes(salt uint64, b []byte) uint64 {
 // Key returns the hash under which a Set keeps the row with this table and key.
 func (h Hasher) Key(table uint32, key []byte) uint32 {
 	return uint32(h.Bytes(uint64(table), key) >> 32)
-}
-
-// Cache makes Rows, and lets views that read the same row share one copy of it. It forgets freely, so it needs no lock and
-// no reference counts. Any goroutine may use it.
-//
-// Each hash has two places. A new row takes the first, and moves to the second when another view asks for it. So rows that
-// many views need are not pushed out by those that only one does.
-type Cache struct{ slots [][2]atomic.Pointer[Row] }
-
-// bytesPerSlot bounds what a Cache keeps alive: a larger row empties as many more places as it takes their room.
-const bytesPerSlot = 256
-
-// NewCache returns a cache with the given number of slots, which must be a power of two.
-func NewCache(slots int) *Cache { return &Cache{make([][2]atomic.Pointer[Row], slots)} }
-
-// Row returns a copy of a stored row that stays valid after its reader has closed.
-func (c *Cache) Row(t *row.Table, cells row.Row, version uint64) *Row {
-	const once, again = 0, 1
-	sum := protocol.Hash(t.ID, cells)
-	slot := &c.slots[int(sum)&(len(c.slots)-1)]
-	matches := func(r *Row) bool {
-		return r != nil && r.sum == sum && r.Table() == t.ID && r.Version() == version && bytes.Equal(r.Cells(), cells)
-	}
-	if r := slot[again].Load(); matches(r) {
-		return r
-	}
-	if r := slot[once].Load(); matches(r) {
-		slot[once].Store(slot[again].Load())
-		c.put(again, r)
-		return r
-	}
-	var room [64]byte
-	r := newRow(t.ID, cells, t.AppendKey(room[:0], cells), version, sum)
-	c.put(once, r)
-	return r
-}
-
-func (c *Cache) put(place int, r *Row) {
-	mask := len(c.slots) - 1
-	for i := min(int(r.size)/bytesPerSlot, mask); i > 0; i-- {
-		c.slots[(int(r.sum)+i)&mask][place].Store(nil)
-	}
-	c.slots[int(r.sum)&mask][place].Store(r)
 }

@@ -47,6 +47,7 @@ type declaration struct {
 type candidates struct {
 	query        *queryNode
 	declarations []*declaration
+	always       bool // the first of them matches whatever the params are
 }
 
 // Parse reads {"NAME": DECLARATION}, and checks each declaration against the schema.
@@ -94,6 +95,9 @@ func (s *Set) Check(text []byte, params query.Values) (name string, err error) {
 	if len(found.declarations) == 0 {
 		return "", fmt.Errorf("%w: add it to the app's declared queries, and run levada apply", ErrUndeclared)
 	}
+	if found.always {
+		return found.declarations[0].name, nil
+	}
 	for _, d := range found.declarations {
 		m := matcher{params: params}
 		if m.query(d.pattern, found.query) {
@@ -127,6 +131,8 @@ func (s *Set) candidatesFor(text []byte) *candidates {
 		}
 	}
 	if len(found.declarations) > 0 { // undeclared queries must not push the app's own out of the cache
+		var m matcher
+		found.always = m.query(found.declarations[0].pattern, found.query) && !m.readParams
 		s.remember(text, found)
 	}
 	return found

@@ -13,6 +13,7 @@ type Instance struct {
 	Name     string // of the declaration
 	Text     []byte // an ordinary query, with the greatest limit and no cursor of a page
 	Template *query.Template
+	Filtered bool // it has some optional filter
 }
 
 // Instances returns representative instances of every declaration. In each of its orders, a declaration is taken
@@ -33,7 +34,7 @@ func instancesOf(schema *row.Schema, name string, tree any) ([]Instance, error) 
 	var instances []Instance
 	seen := map[string]bool{}
 	for order := range max(all.orders, 1) {
-		for _, keep := range filters {
+		for i, keep := range filters {
 			e := expansion{keep: keep, order: order}
 			text := canonical(e.expand(tree))
 			if seen[text] {
@@ -44,7 +45,7 @@ func instancesOf(schema *row.Schema, name string, tree any) ([]Instance, error) 
 			if err != nil {
 				return nil, err
 			}
-			instances = append(instances, Instance{name, []byte(text), template})
+			instances = append(instances, Instance{name, []byte(text), template, i > 0})
 		}
 	}
 	return instances, nil

@@ -12,12 +12,18 @@ const maxSteps = 10_000
 
 // matcher compares one query of a client with one declaration. In its methods, want is the declared side.
 type matcher struct {
-	params    query.Values
-	anyParams bool // the params are not known, and may be taken to have whatever value is wanted
+	params     query.Values
+	anyParams  bool // the params are not known, and may be taken to have whatever value is wanted
+	readParams bool // some step has depended on the value of a param
 
 	// bound is what the client gave for each declared param so far. A param that is declared twice has one value.
 	bound []binding
 	steps int
+}
+
+func (m *matcher) param(name string) []byte {
+	m.readParams = true
+	return m.params[name]
 }
 
 type binding struct {
@@ -114,7 +120,7 @@ func (m *matcher) operand(want, got *operand) bool {
 	switch {
 	case want.isParam:
 		return m.bind(want, got)
-	case got.isParam && (m.anyParams || want.json != "" && want.json == string(m.params[got.param])):
+	case got.isParam && (m.anyParams || want.json != "" && want.json == string(m.param(got.param))):
 		return true
 	}
 	if got = m.resolve(got); want.isList && got.isList {
@@ -139,7 +145,7 @@ func (m *matcher) bind(want, got *operand) bool {
 
 // sameValue compares two operands of the client's.
 func (m *matcher) sameValue(a, b *operand) bool {
-	if a.isParam && b.isParam && string(m.params[a.param]) == string(m.params[b.param]) {
+	if a.isParam && b.isParam && (a.param == b.param || string(m.param(a.param)) == string(m.param(b.param))) {
 		return true
 	}
 	a, b = m.resolve(a), m.resolve(b)
@@ -153,7 +159,7 @@ func (m *matcher) resolve(o *operand) *operand {
 		return o
 	}
 	const bytesPerStep = 128
-	text := m.params[o.param]
+	text := m.param(o.param)
 	m.steps += len(text) / bytesPerStep
 	tree, err := decode(text)
 	if err != nil {

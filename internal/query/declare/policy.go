@@ -40,7 +40,15 @@ func (s *Set) Policy(anyQuery bool, log *slog.Logger) func(text []byte, params q
 		logged[hash] = true
 		return true
 	}
+	hasLoggedEnough := func() bool {
+		mu.Lock()
+		defer mu.Unlock()
+		return len(logged) == maxLoggedQueries
+	}
 	return func(text []byte, params query.Values) error {
+		if anyQuery && hasLoggedEnough() { // the check would change nothing, and takes as long as compiling does
+			return nil
+		}
 		err := ErrUndeclared
 		if !anyQuery || s.Len() > 0 {
 			_, err = s.Check(text, params)

@@ -82,7 +82,15 @@ func (f *probeFinder) query(tree any) {
 
 func (f *probeFinder) cond(t *row.Table, tree any) {
 	if test, ok := tree.([]any); ok && len(test) == 3 && hasParam(test[2]) {
-		f.add(t, test[0], !slices.Contains([]any{"=", "!=", "in", "is", "is not"}, test[1]))
+		columns, isList := test[0].([]any)
+		if !isList {
+			columns = test[:1]
+		} else if test[1] != "search" { // it is a path, which starts with its column
+			columns = columns[:min(len(columns), 1)]
+		}
+		for _, column := range columns {
+			f.add(t, column, !slices.Contains([]any{"=", "!=", "in", "is", "is not"}, test[1]))
+		}
 	}
 	switch name, inner := onlyField(tree); name {
 	case "exists":

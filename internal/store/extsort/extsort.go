@@ -24,6 +24,10 @@ const blockSize = 64 << 10
 type Batch struct {
 	data  []byte
 	items []item
+
+	// A node sorts while it serves clients, so each spill uses the memory of the last, and leaves the collector nothing.
+	packed bytes.Buffer
+	packer *s2.Writer
 }
 
 // item carries the start of its key, which settles most comparisons without a visit to the data.
@@ -43,9 +47,18 @@ func headOf(key []byte) [2]uint64 {
 
 // Add copies a pair into the batch, and returns the memory that this took.
 func (b *Batch) Add(key, value []byte) int {
+	b.items, b.data = withRoom(b.items, 1), withRoom(b.data, len(key)+len(value))
 	b.items = append(b.items, item{headOf(key), len(b.data), uint32(len(key)), uint32(len(value))})
 	b.data = append(append(b.data, key...), value...)
 	return len(key) + len(value) + itemSize
+}
+
+// withRoom doubles a slice that is full. Append grows a large one by a quarter, which allocates five times its final size.
+func withRoom[T any](s []T, more int) []T {
+	if len(s)+more <= cap(s) {
+		return s
+	}
+	return slices.Grow(s, max(more, len(s)))
 }
 
 func (b *Batch) sort() {
@@ -61,8 +74,12 @@ func (b *Batch) sort() {
 }
 
 func (b *Batch) encode() ([]byte, error) {
-	var packed bytes.Buffer
-	w := s2.NewWriter(&packed, s2.WriterConcurrency(1), s2.WriterBlockSize(blockSize))
+	if b.packer == nil {
+		b.packer = s2.NewWriter(nil, s2.WriterConcurrency(1), s2.WriterBlockSize(blockSize))
+	}
+	w := b.packer
+	b.packed.Reset()
+	w.Reset(&b.packed)
 	var pair []byte
 	for _, it := range b.items {
 		pair = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(pair[:0], it.key), it.value)
@@ -72,7 +89,7 @@ func (b *Batch) encode() ([]byte, error) {
 		}
 	}
 	err := w.Close()
-	return packed.Bytes(), err
+	return b.packed.Bytes(), err
 }
 
 // Sorter collects spills. Any goroutine may spill; then one merges.

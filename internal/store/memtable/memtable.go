@@ -166,7 +166,7 @@ func (a *Arena) NewTable(table *row.Table, locals []run.Local) *Table {
 	t := &Table{arena: a, table: table, locals: locals, orders: slices.Clip(table.Indexes)}
 	for _, local := range locals {
 		if local.Trigram {
-			t.texts = append(t.texts, &textIndex{id: local.ID, index: local.Index})
+			t.texts = append(t.texts, &textIndex{Local: local})
 			a.reserved += blockBytes
 		} else {
 			t.orders, t.localIDs = append(t.orders, local.Index), append(t.localIDs, local.ID)
@@ -184,7 +184,7 @@ func (t *Table) Local(id uint64) int {
 	if i := slices.Index(t.localIDs, id); i >= 0 {
 		return len(t.table.Indexes) + i
 	}
-	return slices.IndexFunc(t.texts, func(x *textIndex) bool { return x.id == id })
+	return slices.IndexFunc(t.texts, func(x *textIndex) bool { return x.ID == id })
 }
 
 // Table returns the table whose cells and indexes its rows have.

@@ -6,14 +6,14 @@ import (
 	"unsafe"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/run"
 	"github.com/levada-sync/levada/internal/store/trigram"
 )
 
 // textIndex is a trigram index of a memtable: a chain of blocks, newest first, in the order in which rows were inserted.
 // An insert only sets bits in the newest block, and a search reads one word of each block for each of its trigrams.
 type textIndex struct {
-	id     uint64
-	index  *row.Index
+	run.Local
 	newest atomic.Uint32 // the place of a block, or 0
 }
 
@@ -35,7 +35,7 @@ type block struct {
 func (a *Arena) block(at place) *block { return (*block)(unsafe.Pointer(&a.words[at])) }
 
 func (a *Arena) addText(x *textIndex, record place, cells row.Row) {
-	if a.trigrams = trigram.AppendCell(a.trigrams[:0], x.index.Table, x.index.Order[0].Column, cells); len(a.trigrams) == 0 {
+	if a.trigrams = x.AppendHashes(a.trigrams[:0], cells); len(a.trigrams) == 0 {
 		return
 	}
 	at := x.newest.Load()

@@ -26,6 +26,16 @@ type Local struct {
 	Index *row.Index
 	// Trigram says that this is no order, but an index of the trigrams in the first column of Index.Order.
 	Trigram bool
+	// Words, together with Trigram, says that it has the words of all the columns of Index.Order instead.
+	Words bool
+}
+
+// AppendHashes adds to dst what a Trigram index lists a row under, repeats included.
+func (l Local) AppendHashes(dst []trigram.Hash, r row.Row) []trigram.Hash {
+	if l.Words {
+		return trigram.AppendWords(dst, l.Index.Order, r)
+	}
+	return trigram.AppendCell(dst, l.Index.Table, l.Index.Order[0].Column, r)
 }
 
 // Side is one local index of one run, in a file beside the run's.
@@ -230,7 +240,7 @@ func (r *Run) EstimateSide(local Local) (size int64, err error) {
 	for number := 0; number < leaves && err == nil; number += groups(leaves, sampleLeaves) {
 		err = r.eachRow(spec, number, number+1, func(_ int, _ Ref, cells row.Row) error {
 			if rows++; local.Trigram {
-				hashes := trigram.AppendCell(nil, local.Index.Table, local.Index.Order[0].Column, cells)
+				hashes := local.AppendHashes(nil, cells)
 				slices.Sort(hashes)
 				for _, h := range slices.Compact(hashes) {
 					having[h]++

@@ -77,10 +77,10 @@ func (b *chunkBuilder) collect(r *Run, spec SideSpec, c *chunk) error {
 	if buckets := 1 << c.bucketBits; len(b.lists) != buckets {
 		b.lists, b.next = make([][]byte, buckets), make([]uint32, buckets)
 	}
-	first, column := int(c.firstLeaf), spec.Index.Order[0].Column
+	first := int(c.firstLeaf)
 	return r.eachRow(spec, first, first+int(c.leaves), func(position int, _ Ref, cells row.Row) error {
 		next := uint32(position-first*leafEntries) + 1
-		b.hashes = trigram.AppendCell(b.hashes[:0], spec.Index.Table, column, cells)
+		b.hashes = spec.AppendHashes(b.hashes[:0], cells)
 		for _, h := range b.hashes {
 			if bucket := h.Bucket(uint(c.bucketBits)); b.next[bucket] != next {
 				b.lists[bucket] = binary.AppendUvarint(b.lists[bucket], uint64(next-b.next[bucket]))
@@ -189,6 +189,9 @@ func (s *Search) Start(side *Side, hashes []trigram.Hash, tick uint64) (rows int
 	}
 	return rows
 }
+
+// Reset lets go of the run, and keeps the search's own memory for the next Start.
+func (s *Search) Reset() { s.scan, s.found, s.next = Scan{}, s.found[:0], 0 }
 
 // intersect leaves in s.matches the rows of a chunk that its shortest lists agree on, and reports whether there are any.
 func (s *Search) intersect(side *Side, c chunk, hashes []trigram.Hash) bool {

@@ -30,7 +30,7 @@ export interface Grouping<Column> {
 }
 
 type Rows<S extends Schema, T extends TableName<S>> = QueryBuilder<S, T, unknown, boolean>;
-type Value<S extends Schema, T extends TableName<S>, C> = Row<S, T>[C & keyof Row<S, T>];
+type Value<S extends Schema, T extends TableName<S>, C> = Exclude<Row<S, T>[C & keyof Row<S, T>], undefined>;
 
 type ColumnsOf<S extends Schema, T extends keyof S, Kind> = {
   [C in ColumnName<S, T>]: S[T]["columns"][C] extends { kind: Kind } ? C : never;
@@ -47,7 +47,7 @@ type Result<S extends Schema, T extends TableName<S>, G extends string, Name ext
 
 function aggregate(rows: AnyQuery, what: readonly [AggregateName, string?], grouping: Grouping<string> | undefined) {
   extensions.aggregate = compileAggregate;
-  const ast: QueryAst = { ...rows.ast, one: undefined, aggregate: what, group: grouping?.by };
+  const ast: QueryAst = { ...rows.ast, one: undefined, select: undefined, aggregate: what, group: grouping?.by };
   return { ast, local: () => ({ ast: { ...ast, local: true } }) } as never;
 }
 
@@ -73,12 +73,20 @@ export function sum<
   return aggregate(rows, ["sum", column], grouping);
 }
 
-/** The exact sum of a column divided by the number of its values, or null if there is no value. */
-export function avg<S extends Schema, T extends TableName<S>, G extends Groupable<S, T> = never>(
+/**
+ * The average of a column, or null if there is no value. For a `bigint` or a `numeric` it is a string with the digits that
+ * Postgres's `avg` gives, and for a smaller integer it is a number.
+ */
+export function avg<
+  S extends Schema,
+  T extends TableName<S>,
+  C extends Summable<S, T>,
+  G extends Groupable<S, T> = never,
+>(
   rows: Rows<S, T>,
-  column: Summable<S, T>,
+  column: C,
   grouping?: Grouping<G>,
-): Result<S, T, NoInfer<G>, "avg", number | null> {
+): Result<S, T, NoInfer<G>, "avg", (Value<S, T, C> extends number | null ? number : string) | null> {
   return aggregate(rows, ["avg", column], grouping);
 }
 

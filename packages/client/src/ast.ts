@@ -3,9 +3,9 @@ import { Param, valueOrReference } from "./param.ts";
 import type { Json } from "./schema.ts";
 
 export type Test =
-  "=" | "!=" | "<" | "<=" | ">" | ">=" | "in" | "like" | "ilike" | "is" | "is not" | "contains" | "overlaps";
+  "=" | "!=" | "<" | "<=" | ">" | ">=" | "in" | "like" | "ilike" | "is" | "is not" | "contains" | "overlaps" | "search";
 
-/** What a test is about: a column, or a jsonb column and the keys that lead to a part of it. */
+/** What a test is about: a column, a jsonb column and the keys that lead to a part of it, or the columns of a search. */
 export type Subject = string | readonly [column: string, ...keys: string[]];
 
 /** A literal, a list of them for `in`, `{auth: CLAIM}`, or on the wire `{param: NAME}`. */
@@ -41,6 +41,8 @@ export interface QueryAst {
   readonly start?: Readonly<Record<string, Operand>>;
   readonly limit?: number;
   readonly related?: Readonly<Record<string, QueryAst>>;
+  /** The rows have only these columns, the key and the columns of the order. */
+  readonly select?: readonly string[];
   /** The answer is this value in the place of the rows. Only a count has no column, and a limit caps it. */
   readonly aggregate?: readonly [name: AggregateName, column?: string];
   /** The answer has the aggregate for each group of rows that are equal in these columns. */
@@ -87,47 +89,8 @@ export function totalOrder(order: Order | undefined, key: readonly string[]): Or
   return all.filter(([column], i) => all.findIndex(([other]) => other === column) === i);
 }
 
-/** Copies a query with each operand replaced, and without what only the client knows. */
-export function mapQuery(query: QueryAst, f: (operand: Operand) => Operand): QueryAst {
-  const { from, via, on, where, order, after, start, limit, related, aggregate, group } = query;
-  return {
-    from,
-    via,
-    on,
-    where: where && mapCondition(where, f),
-    order,
-    after: after && mapValues(after, f),
-    start: start && mapValues(start, f),
-    limit,
-    related: related && mapValues(related, (child) => mapQuery(child, f)),
-    aggregate,
-    group,
-  };
-}
-
-export function mapCondition(condition: ConditionAst, f: (operand: Operand) => Operand): ConditionAst {
-  if (typeof condition === "boolean") return condition;
-  if ("and" in condition) return { and: condition.and.map((part) => mapCondition(part, f)) };
-  if ("or" in condition) return { or: condition.or.map((part) => mapCondition(part, f)) };
-  if ("not" in condition) return { not: mapCondition(condition.not, f) };
-  if ("exists" in condition) return { exists: mapQuery(condition.exists, f) };
-  return [condition[0], condition[1], f(condition[2])];
-}
-
 /** Equal for two queries that were built in the same way, also in different processes. */
 export const queryKey = (query: QueryAst): string => JSON.stringify(query);
-
-export function toWire(query: QueryAst): WireQuery {
-  const params: Record<string, Operand> = {};
-  let count = 0;
-  const fixed = mapQuery(query, (operand) => {
-    if (operand === null || reference(operand, "auth") !== undefined) return operand;
-    const param = `p${count++}`;
-    params[param] = operand;
-    return { param };
-  });
-  return { text: JSON.stringify(fixed), params: JSON.stringify(params) };
-}
 
 /** Spells a value as the protocol's JSON does, losing no digit. */
 export function toLiteral(value: unknown): Json {

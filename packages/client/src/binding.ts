@@ -112,7 +112,7 @@ export function gettersFor<T extends object>(read: () => T, fields: readonly (ke
 }
 
 export const resultFields = ["data", "status", "reason"] as const;
-export const pagedFields = [...resultFields, "hasMore"] as const;
+export const pagedFields = ["data", "status", "reason", "hasMore"] as const;
 
 const starting: Status = { connection: "connecting", behindMs: 0, pendingWrites: 0, storage: "loading" };
 

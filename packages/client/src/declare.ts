@@ -1,5 +1,5 @@
 /** An app's declared queries and its rules. `levada declare` writes them into the configuration. */
-import { mapCondition, mapValues, own, type ConditionAst, type DeclarationAst, type QueryAst } from "./ast.ts";
+import { mapValues, own, type ConditionAst } from "./ast.ts";
 import { sqlColumn, sqlCondition, sqlQuery, sqlTable } from "./names.ts";
 import { Param } from "./param.ts";
 import { Conditions, queries, type AnyQuery, type Queries, type Query } from "./query.ts";
@@ -43,22 +43,15 @@ export function defineQueries<S extends Schema, D extends Record<string, Declara
 ): { readonly [N in keyof D]: Declared<D[N]> } {
   return mapValues(declare(queries(schema)), (declaration) => {
     if (typeof declaration !== "function") {
-      return { ast: declaration.ast, toJSON: () => toDeclaration(sqlQuery(schema, declaration.ast)) };
+      return { ast: declaration.ast, toJSON: () => sqlQuery(schema, declaration.ast) };
     }
     const build = (param: (name: string) => Param<unknown>) =>
       declaration(new Proxy({}, { get: (_, name) => param(String(name)) }) as never).ast;
     const call = (values?: Record<string, unknown>) => ({
       ast: build((name) => new Param({ name, call: { value: givenValue(values, name) } })),
     });
-    return Object.assign(call, {
-      toJSON: () =>
-        toDeclaration(
-          sqlQuery(
-            schema,
-            build((name) => new Param({ name })),
-          ),
-        ),
-    });
+    const declared = () => build((name) => new Param({ name }));
+    return Object.assign(call, { toJSON: () => sqlQuery(schema, declared()) });
   }) as never;
 }
 
@@ -70,26 +63,6 @@ function givenValue(values: Record<string, unknown> | undefined, name: string): 
   return values?.[name] === undefined ? undefined : own(values, name);
 }
 
-/** Leaves out what only the client knows. */
-function toDeclaration(query: DeclarationAst): QueryAst {
-  return {
-    ...query,
-    one: undefined,
-    local: undefined,
-    where: query.where && declaredCondition(query.where),
-    related: query.related && mapValues(query.related, toDeclaration),
-  };
-}
-
-function declaredCondition(condition: ConditionAst): ConditionAst {
-  if (typeof condition === "boolean" || Array.isArray(condition)) return condition;
-  return mapValues(condition as Record<string, unknown>, (inner, name) => {
-    if (name === "exists") return toDeclaration(inner as QueryAst);
-    const isList = name === "and" || name === "or";
-    return isList ? (inner as ConditionAst[]).map(declaredCondition) : declaredCondition(inner as ConditionAst);
-  }) as never;
-}
-
 type Rule<S extends Schema, T extends TableName<S>> = boolean | ((c: Conditions<S, T>) => ConditionAst);
 
 /** Who may read and write one table. A missing rule denies. */
@@ -99,6 +72,11 @@ export interface TableRules<S extends Schema, T extends TableName<S>> {
   readonly public?: boolean;
   /** Columns that are sent, but that no query may test, join or order by. */
   readonly secret?: readonly ColumnName<S, T>[];
+  /**
+   * Groups of columns that are sent apart from the rest of the row, and only for the queries that need them. A family with a
+   * `read` rule is hidden in the rows that fail it.
+   */
+  readonly families?: readonly { readonly columns: readonly ColumnName<S, T>[]; readonly read?: Rule<S, T> }[];
   /** The condition of each verb that gives none of its own. */
   readonly write?: Rule<S, T>;
   /** `columns` lists all that an insert may set, besides the primary key. */
@@ -118,10 +96,12 @@ export function defineRules<S extends Schema>(
   const tables = Object.entries(rules as Record<string, object>).map(([table, fields]) => {
     const toJson = (field: unknown): unknown => {
       if (typeof field === "function") {
-        const condition = mapCondition(field(new Conditions(schema, table)), (value) => value);
+        const condition = field(new Conditions(schema, table));
+        if (condition === undefined) throw new TypeError(`a rule of ${table} returns no condition`);
         return sqlCondition(schema, table, condition);
       }
-      if (Array.isArray(field)) return field.map((column) => sqlColumn(schema, table, column));
+      if (Array.isArray(field)) return field.map(toJson);
+      if (typeof field === "string") return sqlColumn(schema, table, field);
       return typeof field === "object" && field !== null ? mapValues(field as Record<string, unknown>, toJson) : field;
     };
     return [sqlTable(schema, table), toJson(fields)];

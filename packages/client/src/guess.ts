@@ -140,6 +140,7 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
     if (given.has(at)) return given.get(at)!;
     return before ? before[at]! : parseLiteral(column.type, standIn(own(own(schema, name)?.columns, column.name), now));
   });
+  if (table.families && !old) cells[cells.length - 1] = String.fromCharCode(table.families);
   replica.guess(table, id, table.parse(cells.map(cell).join("")));
 }
 

@@ -3,7 +3,16 @@
  * every answer use the app's names. Whatever is sent to a node or stored uses Postgres's, and is translated here.
  * A name that the schema does not have is left as it is, for the node to judge.
  */
-import { mapValues, own, type DeclarationAst, type Order } from "./ast.ts";
+import {
+  mapValues,
+  own,
+  reference,
+  type DeclarationAst,
+  type Operand,
+  type Order,
+  type QueryAst,
+  type WireQuery,
+} from "./ast.ts";
 import type { WriteBody } from "./guess.ts";
 import type { TableLayout } from "./replica/layout.ts";
 import type { Schema } from "./schema.ts";
@@ -17,40 +26,60 @@ function mapKeys<V>(object: Readonly<Record<string, V>>, f: (name: string) => st
   return Object.fromEntries(Object.entries(object).map(([name, value]) => [f(name), value]));
 }
 
-/** Every part of the query language that names a table or a column must be translated here, or in `sqlCondition`. */
-export function sqlQuery(schema: Schema, query: DeclarationAst, parent = ""): DeclarationAst {
-  const { from, via, on, where, order, orders, after, start, related, aggregate, group } = query;
+type MapOperand = (operand: Operand) => Operand;
+const unchanged: MapOperand = (operand) => operand;
+
+/**
+ * Copies a query as nodes know it: with Postgres's names, without what only the client knows, and with `f` applied to
+ * each operand. Every part of the query language must be copied here, or in `sqlCondition`.
+ */
+export function sqlQuery(schema: Schema, query: DeclarationAst, f = unchanged, parent = ""): DeclarationAst {
+  const { from, via, on, where, order, orders, after, start, limit, paged, related, aggregate, group } = query;
   const column = (name: string) => sqlColumn(schema, from, name);
   const sorts = (order: Order) => order.map(([name, ...rest]) => [column(name), ...rest] as const);
   return {
-    ...query,
     from: sqlTable(schema, from),
-    via: via && sqlQuery(schema, via, parent),
+    via: via && sqlQuery(schema, via, f, parent),
     on: on && mapValues(mapKeys(on, column), (name) => sqlColumn(schema, via?.from ?? parent, name)),
-    where: sqlCondition(schema, from, where),
+    where: sqlCondition(schema, from, where, f),
     order: order && sorts(order),
     orders: orders?.map(sorts),
-    after: after && mapKeys(after, column),
-    start: start && mapKeys(start, column),
-    related: related && mapValues(related, (child) => sqlQuery(schema, child, from)),
+    after: after && mapValues(mapKeys(after, column), f),
+    start: start && mapValues(mapKeys(start, column), f),
+    limit,
+    paged,
+    related: related && mapValues(related, (child) => sqlQuery(schema, child, f, from)),
     aggregate: aggregate?.[1] ? [aggregate[0], column(aggregate[1])] : aggregate,
     group: group?.map(column),
+    select: query.select?.map(column),
   };
 }
 
-export function sqlCondition<C>(schema: Schema, table: string, condition: C): C {
+export function sqlCondition<C>(schema: Schema, table: string, condition: C, f = unchanged): C {
   if (typeof condition !== "object") return condition;
+  const column = (name: unknown) => (typeof name === "string" ? sqlColumn(schema, table, name) : name); // or a claim
   if (Array.isArray(condition)) {
-    const [subject, ...rest] = condition;
-    // A path starts with a column, as a test does.
-    const ofPath = Array.isArray(subject) ? sqlCondition(schema, table, subject) : subject;
-    return [typeof subject === "string" ? sqlColumn(schema, table, subject) : ofPath, ...rest] as C;
+    const [subject, test, operand] = condition;
+    const part = (name: unknown, i: number) => (i === 0 || test === "search" ? column(name) : name); // or a key of a path
+    return [Array.isArray(subject) ? subject.map(part) : column(subject), test, f(operand)] as C;
   }
-  const inner = (part: unknown) => sqlCondition(schema, table, part);
+  const inner = (part: unknown) => sqlCondition(schema, table, part, f);
   return mapValues(condition as Record<string, unknown>, (part, name) => {
-    if (name === "exists") return sqlQuery(schema, part as DeclarationAst, table);
+    if (name === "exists") return sqlQuery(schema, part as DeclarationAst, f, table);
     return name === "and" || name === "or" ? (part as unknown[]).map(inner) : inner(part);
   }) as C;
+}
+
+export function toWire(schema: Schema, query: QueryAst): WireQuery {
+  const params: Record<string, Operand> = {};
+  let count = 0;
+  const fixed = sqlQuery(schema, query, (operand) => {
+    if (operand === null || reference(operand, "auth") !== undefined) return operand;
+    const param = `p${count++}`;
+    params[param] = operand;
+    return { param };
+  });
+  return { text: JSON.stringify({ ...fixed, paged: undefined }), params: JSON.stringify(params) };
 }
 
 export function sqlWrite(schema: Schema, body: WriteBody): WriteBody {

@@ -113,6 +113,17 @@ type Path<S extends Schema, T extends keyof S> = readonly [
   ...string[],
 ];
 
+type TextColumn<S extends Schema, T extends keyof S> = {
+  [C in ColumnName<S, T>]: S[T]["columns"][C] extends { kind: "text" } ? C : never;
+}[ColumnName<S, T>];
+
+/** What a search by words looks in: one text column, or several. */
+type Searched<S extends Schema, T extends keyof S> =
+  TextColumn<S, T> | readonly [TextColumn<S, T>, ...TextColumn<S, T>[]];
+
+/** The tests other than a search, which is alone in taking several columns. */
+type Comparison = Exclude<Test, "search">;
+
 type Sorts<S extends Schema, T extends keyof S> = readonly Sort<Ordered<S, T>>[];
 type Cursor<S extends Schema, T extends keyof S> = {
   readonly [C in Ordered<S, T>]?: Input<S[T]["columns"][C]> | Param<Input<S[T]["columns"][C]>>;
@@ -137,10 +148,16 @@ export class Conditions<S extends Schema, T extends TableName<S>> {
     this.#table = table;
   }
 
+  /** Searches by words: `c.test(["title", "body"], "search", "quick bro")`. */
+  test(columns: Searched<S, T>, test: "search", text: string | Claim | Param<string>): ConditionAst;
   /** Compares a part of a jsonb column with a value: `c.test(["meta", "size"], ">", 3)`. */
-  test<Op extends Test>(path: Path<S, T>, test: Op, value: PartOperands<Op> | Param<PartOperands<Op>>): ConditionAst;
+  test<Op extends Comparison>(
+    path: Path<S, T>,
+    test: Op,
+    value: PartOperands<Op> | Param<PartOperands<Op>>,
+  ): ConditionAst;
   /** Compares a column with a value. Only `is` and `is not` can find NULL. */
-  test<C extends ColumnName<S, T>, Op extends Test>(
+  test<C extends ColumnName<S, T>, Op extends Comparison>(
     column: C,
     test: Op,
     value: Compared<S[T]["columns"][C], Op>,
@@ -154,7 +171,11 @@ export class Conditions<S extends Schema, T extends TableName<S>> {
    * a claim that is a list. Only a rule may do this.
    */
   claim(name: string, test: "in", values: readonly string[] | readonly number[]): ConditionAst;
-  claim(name: string, test: Exclude<Test, "in" | "is" | "is not" | "overlaps">, value: ClaimConstant): ConditionAst;
+  claim(
+    name: string,
+    test: Exclude<Comparison, "in" | "is" | "is not" | "overlaps">,
+    value: ClaimConstant,
+  ): ConditionAst;
   claim(name: string, test: string, value: unknown): ConditionAst {
     return [claim(name), test, value] as never; // no client evaluates a rule, so the type leaves this form out
   }
@@ -216,12 +237,14 @@ export class QueryBuilder<
   }
 
   /** Keeps the rows that pass a test, or any condition. Several calls must all hold. */
-  where<C extends ColumnName<S, T>, Op extends Test>(
+  where<C extends ColumnName<S, T>, Op extends Comparison>(
     column: C,
     test: Op,
     value: Compared<S[T]["columns"][C], Op>,
   ): this;
-  where<Op extends Test>(path: Path<S, T>, test: Op, value: PartOperands<Op> | Param<PartOperands<Op>>): this;
+  where<Op extends Comparison>(path: Path<S, T>, test: Op, value: PartOperands<Op> | Param<PartOperands<Op>>): this;
+  /** Keeps the rows that have all the words of a text, in any case and with any accents. The last may be a prefix. */
+  where(columns: Searched<S, T>, test: "search", text: string | Claim | Param<string>): this;
   where(condition: (c: Conditions<S, T>) => ConditionAst): this;
   where(first: Subject | ((c: Conditions<S, T>) => ConditionAst), test?: Test, value?: unknown): this {
     const next: ConditionAst =
@@ -234,12 +257,13 @@ export class QueryBuilder<
   }
 
   /** In a declaration: a filter that applies only if the caller gives the param, so that it is not `undefined`. */
-  whereGiven<C extends ColumnName<S, T>, Op extends Test>(
+  whereGiven<C extends ColumnName<S, T>, Op extends Comparison>(
     column: C,
     test: Op,
     value: Param<Operands<S[T]["columns"][C], Op>, true>,
   ): this;
-  whereGiven<Op extends Test>(path: Path<S, T>, test: Op, value: Param<PartOperands<Op>, true>): this;
+  whereGiven<Op extends Comparison>(path: Path<S, T>, test: Op, value: Param<PartOperands<Op>, true>): this;
+  whereGiven(columns: Searched<S, T>, test: "search", text: Param<string, true>): this;
   whereGiven<V>(param: Param<V, true>, condition: (c: Conditions<S, T>, given: Param<V>) => ConditionAst): this;
   whereGiven(first: Subject | Param<unknown, true>, second: unknown, third?: Param<unknown, true>): this {
     const param = first instanceof Param ? first : third!;
@@ -338,6 +362,16 @@ export class QueryBuilder<
    */
   local(): Query<One extends true ? R | undefined : readonly R[]> {
     return { ast: { ...this.ast, local: true } };
+  }
+
+  /**
+   * Keeps only these columns, the key, and the columns of the order. A column family that the query neither selects nor
+   * uses is not sent to the device.
+   */
+  select<C extends ColumnName<S, T> & keyof R>(
+    ...columns: C[]
+  ): QueryBuilder<S, T, Flat<Omit<R, Exclude<ColumnName<S, T>, C | S[T]["key"][number]>>>, One> {
+    return this.#with({ select: columns }) as never;
   }
 
   /** Gives the first row or `undefined`, instead of a list. */

@@ -43,6 +43,8 @@ export interface ColumnSchema extends ColumnType {
   /** The column's name in Postgres, if the app calls it otherwise. */
   readonly sqlName?: string;
   readonly nullable?: boolean;
+  /** A rule may hide the column in a row that the user can read. The row then lacks it. */
+  readonly guarded?: boolean;
   /** Postgres computes the column, so a write leaves it out. It is null in a pending insert. */
   readonly generated?: boolean;
   /** It is in the key, and is `serial` or an identity. An insert that leaves it out is shown under a temporary id. */
@@ -188,8 +190,10 @@ export type Value<C> = Present<C> | Null<C>;
 /** What may be written to a column, or compared with it. */
 export type Input<C> = Value<C> | AlsoAccepted<C>;
 
+type Hidden<C> = C extends { guarded: true } ? undefined : never;
+
 export type Row<S extends Schema, T extends keyof S> = {
-  readonly [C in keyof S[T]["columns"]]: Value<S[T]["columns"][C]>;
+  readonly [C in keyof S[T]["columns"]]: Value<S[T]["columns"][C]> | Hidden<S[T]["columns"][C]>;
 } & {};
 
 type Inputs<S extends Schema, T extends keyof S> = { [C in keyof S[T]["columns"]]: Input<S[T]["columns"][C]> };

@@ -1,9 +1,9 @@
 /** The queries that this tab has open. */
 import type { InspectedQuery, Live, Result } from "./api.ts";
-import { queryKey, toWire, type QueryAst, type WireQuery } from "./ast.ts";
+import { queryKey, type QueryAst, type WireQuery } from "./ast.ts";
 import { callEach, listen } from "./live.ts";
 import type { Claims } from "./mutators.ts";
-import { sqlQuery } from "./names.ts";
+import { toWire } from "./names.ts";
 import { fromText } from "./replica/bytes.ts";
 import type { Moves, Replica } from "./replica/replica.ts";
 import type { App } from "./screen.ts";
@@ -51,7 +51,7 @@ class Watch implements Live<Result<unknown>> {
     this.#owner = owner;
     this.key = key;
     this.ast = ast;
-    this.wire = toWire(sqlQuery(owner.app.schema, ast));
+    this.wire = toWire(owner.app.schema, ast);
     this.#answered = answered;
     this.#result = { data: noAnswer(ast), status: "partial" };
     if (fromText(bodyOf(this.wire)).length > MAX_BODY_BYTES - 32)

@@ -5,7 +5,7 @@ import { WebSocket } from "ws";
 import { avg, count, max, min, sum } from "../src/aggregates.ts";
 import { queryKey } from "../src/ast.ts";
 import { querySource } from "../src/binding.ts";
-import { createClient, defineQueries, type Answer, type Params, type Query } from "../src/index.ts";
+import { createClient, defineQueries, queries, type Answer, type Params, type Query } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
 import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
 import { schema } from "./tracker.ts";
@@ -62,6 +62,8 @@ async function connect({ db = new DatabaseSync(":memory:"), offline = false } = 
 const newIssue = (id: bigint, project_id = 1n) => ({ id, project_id, status: 2, title: "new" });
 
 test("each answer has its type", () => {
+  expectTypeOf(avg(queries(schema).issue, "id").types?.answer).toEqualTypeOf<string | null | undefined>();
+  expectTypeOf<Answer<typeof declared.avg>>().toEqualTypeOf<number | null>();
   expectTypeOf<Answer<typeof declared.all>>().toEqualTypeOf<number>();
   expectTypeOf<Answer<typeof declared.sum>>().toEqualTypeOf<bigint | null>();
   expectTypeOf<Answer<typeof declared.oldest>>().toEqualTypeOf<string | null>();

@@ -1,5 +1,5 @@
 import { expect, expectTypeOf, test } from "vitest";
-import { toWire } from "../src/ast.ts";
+import { toWire } from "../src/names.ts";
 import {
   claim,
   decodeArgs,
@@ -14,7 +14,7 @@ import { mutators, q, schema } from "./tracker.ts";
 
 test("values travel as params, so that the text is the same for all", () => {
   const board = (project: bigint, statuses: number[]) =>
-    toWire(q.issue.where("project_id", "=", project).where("status", "in", statuses).related("assignee").ast);
+    toWire(schema, q.issue.where("project_id", "=", project).where("status", "in", statuses).related("assignee").ast);
   expect(board(1n, [0]).text).toBe(board(2n, [1, 2]).text);
   expect(board(2n ** 60n, [1, 2]).params).toBe('{"p0":"1152921504606846976","p1":[1,2]}');
   expect(board(1n, []).text).not.toContain('"one"');
@@ -90,6 +90,19 @@ export function types(client: Client<typeof schema, typeof mutators>) {
   q.issue.where("assignee_id", "=", null);
   // @ts-expect-error like needs text
   q.issue.where("status", "like", "1%");
+  q.issue.where(["title"], "search", "").where((c) => c.not(c.test("title", "search", "")));
+  // @ts-expect-error a search needs text columns
+  q.issue.where(["title", "status"], "search", "");
+  // @ts-expect-error a search needs a text
+  q.issue.where("title", "search", 1);
   // @ts-expect-error no such relation
   q.person.related("comments");
 }
+
+// JSON would leave such a rule out, and a family without a rule hides nothing.
+test("a rule that returns nothing is refused", () => {
+  const read = (() => {}) as never;
+  expect(() => defineRules(schema, { issue: { read: true, families: [{ columns: ["title"], read }] } })).toThrow(
+    "a rule of issue returns no condition",
+  );
+});

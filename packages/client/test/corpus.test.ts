@@ -23,8 +23,8 @@ const kinds: Record<string, Kind> = {
 
 function typeOf(name: string, enums: Map<string, string[]>): ColumnType {
   if (name.endsWith("[]")) return { kind: "array", name, elem: typeOf(name.slice(0, -2), enums) };
-  if (name === "interval" || name === "inet")
-    return { kind: "other", name, compares: name === "inet" ? "equality" : "order" };
+  if (["interval", "inet", "int4range", "daterange", "timetz", "money"].includes(name))
+    return { kind: "other", name, compares: name === "interval" ? "order" : "equality" };
   if (name === "tsvector") return { kind: "other", name };
   if (name === "prose") return { kind: "text", name: "text", collated: true };
   if (name === "citext") return { kind: "text", name, fold: "ascii" };
@@ -48,6 +48,14 @@ function parseTable(id: number, [name, ...words]: string[], enums: Map<string, s
   };
 }
 
+function withFamily(table: TableLayout, names: string[]): TableLayout {
+  const family = 1 + Math.max(...table.columns.map((column) => column.family ?? 0));
+  const columns = table.columns.map((column) => (names.includes(column.name) ? { ...column, family } : column));
+  if (family > 1) return { ...table, columns };
+  const last = { name: "", type: { kind: "int", name: "int2" } } as const;
+  return { ...table, columns: [...columns, last], key: [...table.key, columns.length] };
+}
+
 const folder = `${root}testdata/corpus/`;
 
 test.each(readdirSync(folder).filter((file) => file.endsWith(".txt")))("%s", (file) => {
@@ -58,7 +66,13 @@ test.each(readdirSync(folder).filter((file) => file.endsWith(".txt")))("%s", (fi
   let bench: Bench | undefined;
   let query = "";
   const answer = () => {
-    if (!bench) (bench = new Bench({ tables }, rows)).change([], [...rows.values()]);
+    if (!bench) {
+      const made = (bench = new Bench({ tables }, rows));
+      made.change(
+        [],
+        [...rows.values()].flatMap((row) => made.pieces(row)),
+      );
+    }
     try {
       const ast = withParams(JSON.parse(query), bound["params"]!);
       return bench.spell(ast, bench.once(ast, bound["claims"]!).answer);
@@ -71,6 +85,7 @@ test.each(readdirSync(folder).filter((file) => file.endsWith(".txt")))("%s", (fi
     const rest = words.join(" ");
     if (verb === "enum") enums.set(words[0]!, words.slice(1));
     else if (verb === "table") tables.push(parseTable(tables.length + 1, words, enums));
+    else if (verb === "family") tables.push(withFamily(tables.pop()!, words));
     else if (verb === "params" || verb === "claims") bound[verb] = JSON.parse(rest);
     else if (verb === "query") query = rest;
     else if (verb === "=>") expect.soft(answer(), query).toBe(rest);

@@ -1,3 +1,4 @@
+import { runInNewContext } from "node:vm";
 import { expect, test } from "vitest";
 import { cell, item, varint } from "../src/replica/bytes.ts";
 import { appValue, sortable } from "../src/replica/decode.ts";
@@ -7,6 +8,7 @@ import { Replica } from "../src/replica/replica.ts";
 import { Held } from "../src/sync/held.ts";
 import { decodePatch } from "../src/sync/patch.ts";
 import { claimsOf } from "../src/sync/token.ts";
+import { average } from "../src/view/aggregate.ts";
 import { like } from "../src/view/like.ts";
 import { seeded } from "./engine.ts";
 import { schema } from "./tracker.ts";
@@ -77,3 +79,17 @@ test("a claim that a double cannot hold keeps its digits", () => {
 test("a pattern with many wildcards does not backtrack", () => {
   expect(like(`${"%a".repeat(100)}%b`, false)("a".repeat(100_000))).toBe(false);
 });
+
+// Any user who may write a number can write this one, and other users' devices then compare it. A pattern that starts again
+// at each zero takes 8 billion steps for it. The test has thirty of each, which then take twelve minutes, and otherwise a second.
+test("a number with a long run of zeros does not backtrack", () => {
+  const numeric = { kind: "numeric", name: "numeric" } as const;
+  const long = `1${"0".repeat(131_070)}1`;
+  const interruptibly = (work: () => void) => runInNewContext("work()", { work }, { timeout: 100_000 });
+  interruptibly(() => {
+    for (let i = 0; i < 30; i++) {
+      expect(sortable(numeric, long)! > sortable(numeric, "2")!).toBe(true);
+      expect(average(numeric, long, 1) === long).toBe(true);
+    }
+  });
+}, 120_000);

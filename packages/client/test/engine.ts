@@ -1,6 +1,7 @@
 /** Runs queries in the protocol's JSON on a bare replica, and spells answers as the corpus does. */
 import { inspect } from "node:util";
-import { mapQuery, own, reference, type Operand, type QueryAst } from "../src/ast.ts";
+import { own, reference, type Operand, type QueryAst } from "../src/ast.ts";
+import { sqlQuery } from "../src/names.ts";
 import { cell, item, splitCells, type Bytes } from "../src/replica/bytes.ts";
 import { Replica } from "../src/replica/replica.ts";
 import type { Json } from "../src/schema.ts";
@@ -8,6 +9,7 @@ import { compileAggregate } from "../src/view/aggregate.ts";
 import { Plan, extensions } from "../src/view/plan.ts";
 import { View } from "../src/view/view.ts";
 import { spellAggregate } from "../../testing/aggregates.ts";
+import { spellColumns } from "../../testing/columns.ts";
 
 extensions.aggregate = compileAggregate;
 
@@ -26,7 +28,7 @@ export function withParams(query: QueryAst, params: Values): QueryAst {
     if (name !== undefined && own(params, name) === undefined) throw new Error(`the param ${name} is missing`);
     return name === undefined ? operand : params[name]!;
   };
-  return mapQuery(query, fill);
+  return sqlQuery({}, query, fill);
 }
 
 /** Quotes the numbers that a double would round, as the client does when it sends them. */
@@ -39,22 +41,43 @@ export function parseExactly<T>(line: string): T {
 export class Bench {
   readonly replica: Replica;
   readonly #views: View[] = [];
-  readonly #labels = new Map<string, string>();
-  readonly #texts = new WeakMap<object, string>();
+  /** Each whole row, with its value as `#cells` writes it. */
+  readonly #wholes = new Map<string, { table: string; cells: (string | undefined)[] }>();
+  readonly #texts = new WeakMap<object, (string | undefined)[]>();
 
   constructor(layout: object, rows: ReadonlyMap<string, Labelled>) {
     this.replica = new Replica(JSON.stringify(layout));
     this.replica.takeMoves();
-    for (const [label, { table: name, bytes }] of rows) {
-      const table = this.replica.table(name);
-      this.#labels.set(this.#contents(name, table.valueOf(table.parse(bytes))), label);
+    for (const [label, row] of rows) {
+      const table = this.replica.table(row.table);
+      if (table.families && splitCells(row.bytes).length === table.types.length) continue; // it is a piece
+      this.#wholes.set(label, { table: row.table, cells: this.#cells(row.table, table.valueOf(this.#joined(row))) });
     }
   }
 
-  #contents(table: string, value: object): string {
+  #joined({ table: name, bytes }: Labelled) {
+    const table = this.replica.table(name);
+    return table.parse(table.families ? bytes + cell(String.fromCharCode(table.families)) : bytes);
+  }
+
+  /** What a node sends of a whole row. */
+  pieces(row: Labelled): Labelled[] {
+    return this.replica
+      .table(row.table)
+      .pieces(this.#joined(row))
+      .map((bytes) => ({ table: row.table, bytes }));
+  }
+
+  #columns(table: string): string[] {
+    return this.replica.table(table).layout.columns.flatMap(({ name }) => name || []);
+  }
+
+  /** Writes each column of a value, with `undefined` for those that it lacks. */
+  #cells(table: string, value: object): (string | undefined)[] {
     if (!this.#texts.has(value)) {
-      const cells = this.replica.table(table).layout.columns.map(({ name }) => own(value as Values, name));
-      this.#texts.set(value, table + inspect(cells, { depth: null }));
+      const spell = (name: string) =>
+        Object.hasOwn(value, name) ? inspect(own(value as Values, name), { depth: null }) : undefined;
+      this.#texts.set(value, this.#columns(table).map(spell));
     }
     return this.#texts.get(value)!;
   }
@@ -71,7 +94,10 @@ export class Bench {
 
   change(deletes: readonly Labelled[], puts: readonly Labelled[]): void {
     const layout = ({ table }: Labelled) => this.replica.table(table).layout;
-    const key = (row: Labelled) => layout(row).key.map((column) => cell(splitCells(row.bytes)[column]!));
+    const key = (row: Labelled) => [
+      ...layout(row).key.map((column) => cell(splitCells(row.bytes)[column]!)),
+      this.replica.table(row.table).families ? row.bytes.slice(-2) : "",
+    ];
     this.replica.apply({
       deletes: deletes.map((row) => item(layout(row).id, key(row).join(""))).join(""),
       puts: puts.map((row) => item(layout(row).id, row.bytes)).join(""),
@@ -80,12 +106,19 @@ export class Bench {
     for (const view of this.#views) view.update(moves);
   }
 
-  spell(query: QueryAst, answer: unknown): string {
+  /** A row gets the first of the labels whose row it equals in the columns that it has. */
+  spell(query: QueryAst, answer: unknown, labels = [...this.#wholes.keys()]): string {
     if (query.aggregate) return spellAggregate(query, answer);
     const names = Object.keys(query.related ?? {}).sort();
+    const labelOf = (row: Values) =>
+      labels.find((label) => {
+        const { table, cells } = this.#wholes.get(label)!;
+        return table === query.from && this.#cells(table, row).every((c, i) => c === undefined || c === cells[i]);
+      });
     const spellRow = (row: Values) =>
-      this.#labels.get(this.#contents(query.from, row)) +
-      names.map((name) => `(${name}: ${this.spell(query.related![name]!, row[name])})`).join("");
+      labelOf(row) +
+      spellColumns(this.#columns(query.from), row) +
+      names.map((name) => `(${name}: ${this.spell(query.related![name]!, row[name], labels)})`).join("");
     return (answer as Values[]).map(spellRow).join(" ");
   }
 }

@@ -28,7 +28,7 @@ function dial(addresses = ["a:1", "b:1"]) {
   const ends: unknown[] = [];
   const link: Link = new Link(addresses, Socket as never, {
     wanted: () => true,
-    greetsEarly: false,
+    earlyHello: false,
     hello: () => "hello",
     prepare: () => "prepare",
     received: (frame) => (frame === "idle" ? link.markIdle() : frame === "large" ? link.markLarge(320_000) : undefined),
@@ -164,4 +164,13 @@ test("a hand-over keeps the old socket until the next node is prepared, and the 
   expect([first.closed, sockets[2]!.sent, link.online, ends]).toEqual([true, ["prepare", "hello"], true, []]);
   sockets[2]!.onclose!();
   expect([link.online, ends.length]).toEqual([false, 1]);
+});
+
+test("a silent host's other nodes are passed over for a few dials", () => {
+  const { link, sockets, answer } = dial(["a:1", "a:2", "a:3", "b:1", "b:2", "b:3"]);
+  const dead = new URL(answer().url).hostname;
+  link.markLive();
+  timeUntil(() => sockets.length === 7);
+  const returned = sockets.slice(1).findIndex((socket) => new URL(socket.url).hostname === dead);
+  expect(returned).toBeGreaterThanOrEqual(4);
 });

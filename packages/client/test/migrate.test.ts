@@ -1,9 +1,10 @@
 /** Migrations, against a real node and a real Postgres. */
 import { inflateRawSync } from "node:zlib";
 import pg from "pg";
-import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import { createClient, defineSchema, queries } from "../src/index.ts";
+import { Held } from "../src/sync/held.ts";
 import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
 import { schema as tracker } from "./tracker.ts";
 
@@ -148,4 +149,22 @@ test("a new epoch resends only the rows that differ, whatever ids it gives the t
     expect(client.inspect().position.epoch).not.toBe(epoch);
     expect([people.current.data.length, seen.resets, seen.patches.includes("person ")]).toEqual([99 - round, 1, false]);
   }
+});
+
+test("a client that sees its epoch end is resumed by a brief content", async () => {
+  const { client, seen, watch } = connect();
+  const people = watch(q.person);
+  await expect.poll(() => people.current.status).toBe("complete");
+  const count = people.current.data.length;
+  const verify = vi.spyOn(Held.prototype, "verify").mockReturnValueOnce(false); // as if the node had mistaken a row
+  for (const round of [1, 2]) {
+    const before = client.inspect().position.epoch;
+    seen.patches = "";
+    await rig.sql("INSERT INTO levada.ended (reason) VALUES ('a test')");
+    await expect.poll(() => client.inspect().position.epoch).not.toBe(before);
+    expect(verify).toHaveBeenCalledTimes(round);
+    expect([people.current.data.length, seen.resets, seen.patches.includes("person ")]).toEqual([count, 1, false]);
+  }
+  expect(verify).toHaveLastReturnedWith(true);
+  verify.mockRestore();
 });

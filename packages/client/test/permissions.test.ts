@@ -20,7 +20,8 @@ const rows = `
   INSERT INTO doc (id, team_id) VALUES (1, 1), (2, 2), (3, 2);
   INSERT INTO share VALUES (2, 2);
   INSERT INTO invoice VALUES (1, 'acme'), (2, 'other');
-  INSERT INTO post VALUES (1, 1, true), (2, 1, false);`;
+  INSERT INTO post VALUES (1, 1, true), (2, 1, false);
+  INSERT INTO employee VALUES (1, 'Ann', 100), (2, 'Bob', 200);`;
 
 let rig: Rig, folder: Awaited<ReturnType<typeof scratchFolder>>, schema: Schema;
 
@@ -34,6 +35,7 @@ beforeAll(async () => {
   const levada = (...args: string[]) => execFileSync(binary, [...args, "--upstream", rig.upstream], { cwd: rig.files });
   levada("generate", "--out", `${folder.path}/schema.ts`);
   levada("apply", "--from", `${folder.path}/rules.ts`);
+  levada("generate", "--out", `${folder.path}/schema.ts`); // which now knows the columns that a rule hides
   ({ schema } = await import(`${folder.path}/schema.ts`));
 });
 
@@ -95,6 +97,12 @@ test("claims name a tenant and a role", async () => {
   expect(await signIn(1, { role: "support" }).reads("invoice")).toEqual([1, 2]);
   expect(await signIn(1, { tenant: "acme" }).tries(...pay)).toBe("forbidden");
   expect(await signIn(1, { tenant: "acme", role: "billing" }).tries(...pay)).toBe("saved");
+});
+
+test("a salary is for its employee and for the payroll", async () => {
+  expect(schema["employee"]!.columns["salary"]).toMatchObject({ guarded: true });
+  expect(await signIn(1).reads("employee", "salary")).toEqual([100, undefined]);
+  expect(await signIn(3, { role: "payroll" }).reads("employee", "salary")).toEqual([100, 200]);
 });
 
 test("a visitor reads only published posts", async () => {

@@ -16,7 +16,15 @@ interface Case {
   seed: number;
   schema: object;
   rows: Record<string, { table: string; cells: string }>;
-  checks: { query: QueryAst; params: Values; claims: Values; answer: string; needed: string[]; readable: string[] }[];
+  checks: {
+    query: QueryAst;
+    params: Values;
+    claims: Values;
+    answer: string;
+    needed: string[];
+    readable: string[];
+    whole: string[];
+  }[];
 }
 
 /** Every query is open from the start, so each answer is also reached by changes from all the replicas before it. */
@@ -27,6 +35,7 @@ function run({ seed, schema, rows: cells, checks }: Case): void {
   const bench = new Bench(schema, rows);
   const asts = checks.map((check) => withParams(check.query, check.params ?? {}));
   const views = checks.map((check, i) => bench.keep(asts[i]!, check.claims ?? {}));
+  const divided = bench.replica.tables.some((table) => table.families);
   let held: string[] = [];
   checks.forEach((check, i) => {
     const [ast, view] = [asts[i]!, views[i]!];
@@ -38,10 +47,11 @@ function run({ seed, schema, rows: cells, checks }: Case): void {
       bench.change(only(held, labels), only(labels, held));
       held = labels;
       const fresh = bench.once(ast, check.claims ?? {});
-      expect(bench.spell(ast, fresh.answer), context).toBe(check.answer);
-      expect(bench.spell(ast, view.answer), `kept, ${context}`).toBe(check.answer);
+      expect(bench.spell(ast, fresh.answer, check.whole), context).toBe(check.answer);
+      expect(bench.spell(ast, view.answer, check.whole), `kept, ${context}`).toBe(check.answer);
       expect(view.size, `lists left behind, ${context}`).toBe(fresh.size);
-      expect(view.answer, `identity, ${context}`).toBe(before ?? view.answer);
+      // A row gets a new value when a further piece of it arrives.
+      if (!divided) expect(view.answer, `identity, ${context}`).toBe(before ?? view.answer);
       before = view.answer;
     }
   });
@@ -49,7 +59,7 @@ function run({ seed, schema, rows: cells, checks }: Case): void {
 
 const options = { timeout: 240_000 + seeds * 500 };
 
-test.for(["Cases", "Aggregates"])(
+test.for(["Cases", "Aggregates", "Families", "Searches"])(
   "Random%s, answered afresh and incrementally",
   options,
   async (kind, { annotate }) => {

@@ -1,5 +1,6 @@
 /** The four row operations, each as one statement. An insert returns its serial column, if it has one, as `id`. */
-import { serialColumn, toLiteral, type Json, type Schema } from "@levada/client";
+import type { Json, Schema } from "@levada/client";
+import { serialColumn, toLiteral } from "@levada/client/internal";
 import { Parameters, Source, type Statement } from "./statement.ts";
 import { toText } from "./values.ts";
 

@@ -1,6 +1,8 @@
 /** A query as one SELECT, which gives the answer that a client with every row would. */
 import {
+  average,
   checkJoin,
+  checkSearch,
   checkTest,
   checkUse,
   claimLiterals,
@@ -8,7 +10,8 @@ import {
   nullsFirst,
   takesElements,
   totalOrder,
-} from "@levada/client";
+  words,
+} from "@levada/client/internal";
 import type { Claims, ColumnType, ConditionAst, Json, Operand, QueryAst, Schema, Test } from "@levada/client";
 import { checkAggregate } from "@levada/client/aggregates";
 import { Parameters, Source, type Statement } from "./statement.ts";
@@ -20,14 +23,21 @@ export function select(schema: Schema, query: QueryAst, claims: Claims): Stateme
   return { text: `SELECT ${compiler.answer(query)}::text AS answer`, values: compiler.parameters.values };
 }
 
+/** The columns that a query's rows have, in the schema's order. */
+function shownColumns(schema: Schema, { from, select, order }: QueryAst): string[] {
+  const { columns, key } = schema[from]!;
+  const ordered = totalOrder(order, key).map(([name]) => name);
+  return Object.keys(columns).filter((name) => !select || select.includes(name) || ordered.includes(name));
+}
+
 /** Each row is a list: its columns in the schema's order, and then the answer of each relation. */
 export function readAnswer(schema: Schema, query: QueryAst, answer: Json): unknown {
   if (query.aggregate) return readAggregate(schema, query, answer as Json[][]);
-  const columns = Object.entries(schema[query.from]!.columns);
+  const columns = shownColumns(schema, query);
   const related = Object.entries(query.related ?? {});
   const rows = (answer as Json[][]).map((cells) =>
     Object.fromEntries([
-      ...columns.map(([name, type], i) => [name, fromJson(type, cells[i]!)]),
+      ...columns.map((name, i) => [name, fromJson(schema[query.from]!.columns[name]!, cells[i]!)]),
       ...related.map(([name, child], i) => [name, readAnswer(schema, child, cells[columns.length + i]!)]),
     ]),
   );
@@ -40,7 +50,7 @@ function readAggregate(schema: Schema, { from, aggregate, group }: QueryAst, ans
   const [name, column] = aggregate!;
   const valueOf = ([value, count]: Json[]) => {
     if (value === null || name === "count") return value;
-    if (name === "avg") return Number(value) / Number(count);
+    if (name === "avg") return average(columns[column!]!, value as string, Number(count));
     if (name === "sum") return columns[column!]!.kind === "int" ? BigInt(value as string) : value;
     return fromJson(columns[column!]!, value!);
   };
@@ -71,8 +81,9 @@ class Compiler {
   answer(query: QueryAst, parent?: Source): string {
     const rows = this.#source(query);
     if (query.aggregate ?? query.group) return this.#aggregate(query, rows, parent);
+    query.select?.forEach((name) => rows.type(name)); // which throws if there is no such column
     const cells = [
-      ...Object.keys(rows.table.columns).map((name) => readable(rows, name)),
+      ...shownColumns(this.#schema, query).map((name) => readable(rows, name)),
       ...Object.values(query.related ?? {}).map((child) => this.answer(child, rows)),
     ];
     for (const [column] of query.order ?? []) checkUse(column, rows.type(column), "order");
@@ -173,6 +184,7 @@ class Compiler {
       return `EXISTS (SELECT ${this.#from(child, this.#source(child), rows)}${this.#limit(child)})`;
     }
     const [subject, test, operand] = condition;
+    if (test === "search") return `(${this.#search(rows, [subject].flat(), operand)})`;
     const [column, ...path] = [subject].flat() as [string, ...string[]];
     const checked = ofCursor ? rows.type(column) : checkTest(subject, rows.type(column), test, operand);
     const type = test.endsWith("like") ? { ...checked, fold: rows.type(column).fold } : checked;
@@ -183,6 +195,33 @@ class Compiler {
     if (column === subject && !takesElements(test)) return `(${this.#test(rows, column, type, test, literal)})`;
     const part = [rows.column(column), ...path.map((key) => `${this.parameters.add(key)}::text`)].join(" -> ");
     return `(${this.#partTest(`nullif(${part}, 'null')`, test, literal)})`;
+  }
+
+  /** The SQL of docs/search.md, but lowercasing only the letters of the search, so that it needs no collation. */
+  #search(rows: Source, columns: string[], operand: Operand): string {
+    const type = checkSearch(columns, (column) => rows.type(column));
+    const search = toText(type, this.#resolve(type, operand));
+    if (search === null) return "NULL::bool";
+    const needles = words.needles(search);
+    const text = (value: string) => `${this.parameters.add(value)}::text`;
+    // Postgres spells some escapes in another way.
+    const pattern = ({ source }: RegExp) =>
+      text(source.replace(/\\u\{(\w+)\}|\\x(\w\w)/g, (_, a, b) => "\\U" + (a ?? b).padStart(8, "0")));
+    const replace = (given: string, found: RegExp, by: string) =>
+      `regexp_replace(${given}, ${pattern(found)}, ${text(by)}, 'g')`;
+    const [, capitals, smalls] = fold(needles.join("") + Object.keys(words.respelled).join(""));
+
+    let has = `concat(' ', concat_ws(' ', ${columns.map((column) => rows.column(column)).join(", ")}), ' ') COLLATE "C"`;
+    has = `normalize(${replace(replace(has, words.separators, " "), /[^ -~]/, "\\&\u034f")}, NFKD)`;
+    has = replace(`translate(${has}, ${text(capitals)}, ${text(smalls)})`, words.accents, "");
+    for (const [letter, plain] of Object.entries(words.respelled)) has = `replace(${has}, '${letter}', '${plain}')`;
+    has = replace(replace(has, words.ideographs, " \\& "), words.separators, " ");
+    return `${has} LIKE ALL (${this.parameters.add(
+      arrayText(
+        type,
+        needles.map((needle) => `%${needle}%`),
+      ),
+    )}::text[])`;
   }
 
   #arrayTest(array: string, element: ColumnType, test: Test, literal: Json): string {

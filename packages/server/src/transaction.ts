@@ -1,14 +1,6 @@
 /** A mutator's `tx` on the backend. It sees every row: neither read rules nor write rules apply. */
-import {
-  MAX_IDS,
-  encodeArgs,
-  readId,
-  serialColumn,
-  type AnyQuery,
-  type Claims,
-  type Schema,
-  type Transaction,
-} from "@levada/client";
+import { encodeArgs, type AnyQuery, type Claims, type Schema, type Transaction } from "@levada/client";
+import { MAX_IDS, readId, serialColumn } from "@levada/client/internal";
 import { change, type Verb } from "./change.ts";
 import { readAnswer, select } from "./select.ts";
 import type { QueryConfig, QueryResult, Session } from "./session.ts";

@@ -4,6 +4,7 @@ import type { ColumnSchema, Json, Kind, QueryAst, TableSchema } from "@levada/cl
 import pg from "pg";
 import { afterAll, beforeAll, expect, test } from "vitest";
 import { spellAggregate } from "../../testing/aggregates.ts";
+import { spellColumns } from "../../testing/columns.ts";
 import { root, startDev, type Dev } from "../../testing/dev.ts";
 import { change } from "../src/change.ts";
 import { readAnswer, select } from "../src/select.ts";
@@ -51,8 +52,8 @@ class Script {
 
   type(name: string): ColumnSchema {
     if (name.endsWith("[]")) return { kind: "array", name, elem: this.type(name.slice(0, -2)) };
-    if (name === "interval" || name === "inet")
-      return { kind: "other", name, compares: name === "inet" ? "equality" : "order" };
+    if (["interval", "inet", "int4range", "daterange", "timetz", "money"].includes(name))
+      return { kind: "other", name, compares: name === "interval" ? "order" : "equality" };
     if (name === "tsvector") return { kind: "other", name };
     if (name === "prose") return { kind: "text", name: "text", collated: true };
     if (name === "citext") return { kind: "text", name, fold: "ascii", namespace: "extensions" };
@@ -87,14 +88,15 @@ class Script {
   async answer(text: string): Promise<string> {
     await db.query("SAVEPOINT query");
     try {
-      const bind = (_: string, value: { param?: string } | null) => {
+      const bind = (name: string, value: { param?: string } | null) => {
+        if (name === "select" && Array.isArray(value)) return [...value, "#"];
         if (value?.param === undefined) return value;
         if (!(value.param in this.params)) throw new Error("the builder has no parameters, so it cannot lack one");
         return this.params[value.param];
       };
       const query = JSON.parse(text, bind) as QueryAst;
       const { rows } = await db.query(select(this.schema, query, this.claims));
-      return labels(query, readAnswer(this.schema, query, JSON.parse(rows[0].answer)));
+      return labels(this.schema, query, readAnswer(this.schema, query, JSON.parse(rows[0].answer)));
     } catch {
       await db.query("ROLLBACK TO query");
       return "error";
@@ -102,12 +104,18 @@ class Script {
   }
 }
 
-function labels(query: QueryAst, rows: unknown): string {
+function labels(schema: Script["schema"], query: QueryAst, rows: unknown): string {
   if (query.aggregate) return spellAggregate(query, rows);
   const { related = {} } = query;
   const names = Object.keys(related).sort();
+  const columns = Object.keys(schema[query.from]!.columns).slice(0, -1);
   return (rows as Record<string, string>[])
-    .map((row) => row["#"] + names.map((name) => `(${name}: ${labels(related[name]!, row[name])})`).join(""))
+    .map(
+      (row) =>
+        row["#"] +
+        spellColumns(columns, row) +
+        names.map((name) => `(${name}: ${labels(schema, related[name]!, row[name])})`).join(""),
+    )
     .join(" ");
 }
 

@@ -8,7 +8,7 @@ export const schema = defineSchema({
     columns: {
       id: { kind: "uuid", name: "uuid", default: true },
       person_id: { kind: "int", name: "int8" },
-      title: { kind: "text", name: "text" },
+      title: { kind: "text", name: "text", collated: true },
       done: { kind: "bool", name: "bool", default: { value: false } },
     },
   },

@@ -75,6 +75,9 @@ test("two users see each other's work", async () => {
   await hers.pick(/^Assignee/, "Ben Lindqvist");
   await hers.comment("They look thirsty");
   await expect.poll(() => his.page.getByText("Ada Okafor: They look thirsty").count()).toBe(2);
+  const unread = () => world.sql("SELECT count(*) FROM notification WHERE person_id = 2 AND NOT read");
+  const badge = () => his.page.getByRole("link", { name: "Inbox" }).locator(".badge").innerText();
+  await expect.poll(async () => (await badge()) === (await unread())[0].count).toBe(true);
   await his.page.getByText("Water the plants").first().click();
   await his.comment("Done");
   await expect.poll(hers.comments).toEqual(["Done", "They look thirsty"]);
@@ -87,20 +90,36 @@ test("two users see each other's work", async () => {
   await his.page.getByText("This issue was deleted").waitFor();
 });
 
+// The rules let any member write an issue's updated_at, and a Date cannot hold every time that Postgres can.
+test("a time that a Date cannot hold does not blank the board", async () => {
+  const { id } = await newIssue("Out of time");
+  onTestFinished(async () => void (await world.sql("DELETE FROM issue WHERE id = $1", id)));
+  await world.sql("UPDATE issue SET updated_at = 'infinity' WHERE id = $1", id);
+  const tab = await Tab.open(await newDevice(), ada, "/project/2/board");
+  await tab.page.getByText("Out of time").waitFor();
+});
+
 test("a filtered list scrolls to its end, and is Postgres's answer", async () => {
   const tab = await Tab.open(await newDevice(), ada, "/project/2/list");
   await tab.pick("Filter by label", "Feature");
   await tab.page.keyboard.press("Escape");
-  await tab.page.getByRole("searchbox").fill("THE ");
-  const answer = await world.sql(`SELECT id FROM issue JOIN issue_label ON issue_id = id
-    WHERE project_id = 2 AND label_id = 21 AND title ILIKE '%the %' ORDER BY updated_at DESC, id`);
-  expect(answer.length).toBeGreaterThan(100);
-
   const scrolled = async () => {
     await tab.page.locator("main .scroll").evaluate((list) => list.scrollTo(0, list.scrollHeight));
     return tab.issues();
   };
-  await expect.poll(scrolled).toEqual(answer.map(({ id }) => id));
+  for (const { text, patterns, fullPages } of [
+    { text: "THE", patterns: ["\\mthe"], fullPages: 2 },
+    { text: "THÉ s", patterns: ["\\mthe\\M", "\\ms"], fullPages: 1 },
+  ]) {
+    await tab.page.getByRole("searchbox").fill(text);
+    const answer = await world.sql(
+      `SELECT id FROM issue JOIN issue_label ON issue_id = id
+      WHERE project_id = 2 AND label_id = 21 AND title ~* ALL ($1) ORDER BY updated_at DESC, id`,
+      patterns,
+    );
+    expect(answer.length).toBeGreaterThan(50 * fullPages);
+    await expect.poll(scrolled).toEqual(answer.map(({ id }) => id));
+  }
 });
 
 test("two tabs share one socket and their pending writes, and either may die", async () => {

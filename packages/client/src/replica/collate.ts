@@ -1,9 +1,29 @@
 /** Text in human order, exactly as nodes have it. internal/row/collate/collate.go explains the algorithm. */
-import { toText, type Bytes } from "./bytes.ts";
-import { table } from "./collation.ts";
+import { toArray, toText, type Bytes } from "./bytes.ts";
+import { packedTable } from "./collation.ts";
 
-const starts = Array.from(table.runs, (c) => c.codePointAt(0)!);
-const spellings = new Map(table.spellings.split("|").map((spelling) => [spelling[0], spelling.slice(1)]));
+/**
+ * The table is packed, which halves its size after gzip. Each character is a number, whose last digit is one of the 64
+ * from "#" on, and whose other digits are of the 28 from "c" on. Its lowest bit says whether the character is near the
+ * last one or the one before that, and the rest is the distance from there, in zigzag.
+ */
+function unpack(packed: string): string {
+  const points = [0, 0];
+  let leading = 0;
+  for (const digit of toArray(packed)) {
+    if (digit >= 99) leading = leading * 28 + digit - 99;
+    else {
+      const n = leading * 64 + digit - 35;
+      points.push(points.at(-1 - (n & 1))! + (n & 2 ? ~(n >> 2) : n >> 2));
+      leading = 0;
+    }
+  }
+  return String.fromCodePoint(...points.slice(2));
+}
+
+const [runs, accents, spelled] = packedTable.map(unpack) as [string, string, string];
+const starts = Array.from(runs, (c) => c.codePointAt(0)!);
+const spellings = new Map(spelled.split("|").map((spelling) => [spelling[0], spelling.slice(1)]));
 
 /** The characters that have the same case and decomposition in all recent versions of Unicode. */
 const isStable = (c: string) => !/[\u1c80-\u1c8f\u2c00-\u2fff\u32ff-\uabff\ud7a4-\uf8ff\ufff0-\uffff]/.test(c);
@@ -16,7 +36,7 @@ function spell(c: string, upper: boolean): Weights[] {
   const lower = point > 0x30a0 && point < 0x30f7 ? String.fromCharCode(point - 0x60) : c.toLowerCase();
   const parts = spellings.get(c) ?? (!isStable(c) ? c : lower === c ? c.normalize("NFKD") : lower);
   if (parts !== c) return [...parts].flatMap((part) => spell(part, upper || (lower !== c && !spellings.has(c))));
-  const accent = table.accents.indexOf(c);
+  const accent = accents.indexOf(c);
   if (accent >= 0) return [["", String.fromCharCode(accent + 2), ""]];
   const start = Math.max(...starts.filter((first) => first <= point));
   const letter = String.fromCharCode(starts.indexOf(start) + 1, (point - start) >> 16, point - start);

@@ -49,7 +49,7 @@ function sortableNumeric(text: string): string {
   const [whole = "", fraction = ""] = text.replace("-", "").split(".");
   const digits = (whole + fraction).replace(/^0+/, "");
   if (digits === "") return "2";
-  const magnitude = String(500_000 + digits.length - fraction.length) + digits.replace(/0+$/, "");
+  const magnitude = String(500_000 + digits.length - fraction.length) + digits.replace(/(?<!0)0+$/, "");
   return text[0] === "-" ? `1${magnitude.replace(/\d/g, (digit) => String(9 - Number(digit)))}~` : `3${magnitude}`;
 }
 

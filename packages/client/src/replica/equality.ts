@@ -39,6 +39,14 @@ export function checkTest(subject: Subject, type: ColumnType, test: Test, operan
   return test.endsWith("like") ? { kind: "text", name: "text" } : type;
 }
 
+/** Throws unless the columns can be searched by words. Returns the type of the search's text. */
+export function checkSearch(columns: readonly string[], typeOf: (column: string) => ColumnType): ColumnType {
+  if (columns.length === 0 || columns.some((column) => typeOf(column).kind !== "text")) {
+    throw new TypeError(`a search needs text columns, and has [${columns}]`);
+  }
+  return { kind: "text", name: "text" };
+}
+
 /** Throws unless the two columns have one meaning of equality. */
 export function checkJoin(column: string, type: ColumnType, parentColumn: string, parent: ColumnType): void {
   checkUse(column, type, "=");

@@ -8,8 +8,19 @@ export interface TableLayout {
   readonly revision?: number;
   readonly name: string;
   readonly key: readonly number[];
-  /** One whose name is empty is gone, and its cells mean nothing. */
-  readonly columns: readonly { readonly name: string; readonly type: ColumnType; readonly nullable?: boolean }[];
+  /** If any has a family, the rows come in pieces. The last column then names the piece's family, and ends the key. */
+  readonly columns: readonly ColumnLayout[];
+}
+
+export interface ColumnLayout {
+  /** If it is empty, the column is never shown. */
+  readonly name: string;
+  readonly type: ColumnType;
+  readonly nullable?: boolean;
+  /** The number of its column family, unless it is in the base family. */
+  readonly family?: number;
+  /** That family has a read rule of its own. */
+  readonly guarded?: boolean;
 }
 
 /** Takes a replica from one position to the next. Deletes come first. */
@@ -63,7 +74,10 @@ export function findMisfit(schema: Schema, tables: readonly TableLayout[]): stri
     for (const [column, type] of Object.entries(table.columns)) {
       const found = theirs.columns.find((c) => c.name === column);
       if (!found) return `${name}.${column} is not synced`;
-      const wider = (found.nullable && !type.nullable) || found.type.labels?.some((l) => !type.labels?.includes(l));
+      const wider =
+        (found.nullable && !type.nullable) ||
+        (found.guarded && !type.guarded) ||
+        found.type.labels?.some((l) => !type.labels?.includes(l));
       if (shape(found.type) !== shape(type)) return `${name}.${column} has another type`;
       if (wider) return `${name}.${column} allows new values`;
     }

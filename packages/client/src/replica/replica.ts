@@ -53,19 +53,24 @@ export class Replica {
     }
     forEachItem(deletes, (id, key) => {
       const table = this.table(id);
-      this.#confirm(table, table.idOfKey(key), undefined);
+      const rowId = table.idOfKey(table.families ? key.slice(0, -2) : key);
+      const old = table.families ? table.rows.get(rowId) : undefined;
+      const left = table.held(old) & ~key.charCodeAt(key.length - 1);
+      this.#confirm(table, rowId, left ? table.parse(table.join(old!.bytes, left)) : undefined);
     });
     forEachItem(puts, (id, bytes) => {
       const table = this.table(id);
       const row = table.parse(layout ? bytes : detach(bytes));
-      this.#confirm(table, table.idOf(row), row);
+      const rowId = table.idOf(row);
+      const old = table.families && table.rows.get(rowId);
+      this.#confirm(table, rowId, old ? table.parse(table.join(bytes, table.held(row), old)) : row);
     });
   }
 
   #confirm(table: Table, id: Sortable, row: Row | undefined): void {
     const old = this.#edit(table, id, row);
-    if (old) this.digest = (this.digest - hash(table.layout.id, old.bytes)) | 0;
-    if (row) this.digest = (this.digest + hash(table.layout.id, row.bytes)) | 0;
+    for (const bytes of table.pieces(old)) this.digest = (this.digest - hash(table.layout.id, bytes)) | 0;
+    for (const bytes of table.pieces(row)) this.digest = (this.digest + hash(table.layout.id, bytes)) | 0;
   }
 
   #edit(table: Table, id: Sortable, row: Row | undefined): Row | undefined {
@@ -119,7 +124,8 @@ export class Replica {
 
   forEachConfirmed(visit: (table: number, row: Bytes) => void): void {
     this.asConfirmed(() => {
-      for (const table of this.tables) for (const row of table.rows.values()) visit(table.layout.id, row.bytes);
+      for (const table of this.tables)
+        for (const row of table.rows.values()) for (const bytes of table.pieces(row)) visit(table.layout.id, bytes);
     });
   }
 }

@@ -1,6 +1,11 @@
-/** One table's rows, with a hash index on each column that a query has looked rows up by. */
+/**
+ * One table's rows, with a hash index on each column that a query has looked rows up by.
+ *
+ * A row of a table with column families arrives as one piece for each family, and is kept as all its held pieces joined.
+ * The last cell of a piece or of such a row is a set of families: those whose cells it has. Bit n stands for family n.
+ */
 import type { ColumnType } from "../schema.ts";
-import { Reader, splitCells, type Bytes } from "./bytes.ts";
+import { Reader, cell, splitCells, type Bytes } from "./bytes.ts";
 import { appValue, sortable, type Sortable } from "./decode.ts";
 import type { TableLayout } from "./layout.ts";
 
@@ -57,9 +62,36 @@ export class Table {
   /** By column. Any may be dropped at any time, and is built again when it is wanted. */
   readonly indexes = new Map<number, Index>();
 
+  /** The set of all its column families, which is empty unless it is divided. */
+  readonly families: number;
+
   constructor(layout: TableLayout) {
-    this.layout = layout;
+    this.families = layout.columns.reduce((all, { family }) => (family ? all | (1 << family) | 1 : all), 0);
+    this.layout = this.families ? { ...layout, key: layout.key.slice(0, -1) } : layout;
     this.types = layout.columns.map((column) => column.type);
+  }
+
+  /** The set that has only a column's family, or none if the table is not divided. */
+  familyOf(column: number): number {
+    return (1 << this.layout.columns[column]!.family!) & this.families;
+  }
+
+  /** The families that a row has. */
+  held(row: Row | undefined): number {
+    return this.families && this.families & (row?.cells.at(-1) as number);
+  }
+
+  /** Returns the row with the key and some families from `bytes`, and all others from an older row. */
+  join(bytes: Bytes, families: number, older?: Row): Bytes {
+    const [taken, kept] = [splitCells(bytes).slice(0, -1), splitCells(older?.bytes ?? "")];
+    const cells = taken.map((c, i) => (this.familyOf(i) & families || this.layout.key.includes(i) ? c : kept[i]));
+    return [...cells, String.fromCharCode(families | this.held(older))].map((c) => cell(c ?? null)).join("");
+  }
+
+  /** What a node has sent of a row: the row itself, or its pieces. */
+  pieces(row: Row | undefined): Bytes[] {
+    if (!row || !this.families) return row ? [row.bytes] : [];
+    return [1, 2, 4, 8, 16, 32, 64].flatMap((family) => (this.held(row) & family ? this.join(row.bytes, family) : []));
   }
 
   column(name: string): number {
@@ -85,12 +117,18 @@ export class Table {
   }
 
   valueOf(row: Row): object {
-    return (row.value ??= Object.fromEntries(
+    return (row.value ??= this.pick(row));
+  }
+
+  /** Makes a new value with some of a row's columns, or all. It lacks those whose family is not held. */
+  pick(row: Row, columns?: readonly number[]): object {
+    return Object.fromEntries(
       splitCells(row.bytes).flatMap((bytes, i) => {
         const { name } = this.layout.columns[i]!;
-        return name ? [[name, appValue(this.types[i]!, bytes)]] : [];
+        const shown = name && (columns?.includes(i) ?? true) && !(this.familyOf(i) & ~this.held(row));
+        return shown ? [[name, appValue(this.types[i]!, bytes)]] : [];
       }),
-    ));
+    );
   }
 
   /** Puts or removes a row, and returns the one that was there. */

@@ -1,6 +1,6 @@
 /**
- * Describes a replica's rows in 34 bits each, for a node that cannot trust the replica's version. The node answers with
- * a bitmap of the rows to keep. docs/protocol.md specifies the bytes, under "Resuming".
+ * Describes a replica's rows in 34 bits each, or if brief in about 14, for a node that cannot trust the replica's version.
+ * The node answers with a bitmap of the rows to keep. docs/protocol.md specifies the bytes, under "Resuming".
  */
 import { fromArray, mix, varint, type Bytes } from "../replica/bytes.ts";
 
@@ -24,22 +24,24 @@ export function fingerprint(table: Bytes, row: Bytes): Fingerprint {
   return [mix((high + low) | 0) >>> 0, low >>> 0];
 }
 
+const checkBits = (rows: number, brief: boolean) => (brief && rows >= 64 ? Math.max(34 - Math.clz32(rows), 12) : 32);
+
 /** About how many bytes describe so many rows. */
-export const contentSize = (rows: number): number => Math.ceil(rows * 4.25);
+export const contentSize = (rows: number, brief: boolean): number => (rows * (2 + checkBits(rows, brief))) / 8;
 
 /** Returns the bytes to send, and `order`: for each place in them, the index of its fingerprint. */
-export function encodeContent(fingerprints: readonly Fingerprint[]): { bytes: Bytes; order: number[] } {
+export function encodeContent(fingerprints: readonly Fingerprint[], brief: boolean): { bytes: Bytes; order: number[] } {
   const n = fingerprints.length;
+  const width = checkBits(n, brief);
   const bucket = (i: number) => fingerprints[i]![0] % n;
-  const check = (i: number) => fingerprints[i]![1];
+  const check = (i: number) => fingerprints[i]![1] % 2 ** width;
   const order = Array.from(fingerprints.keys()).sort((a, b) => bucket(a) - bucket(b) || check(a) - check(b));
   const sizes = Math.ceil(n / 4);
-  const bytes = new Uint8Array(sizes + 4 * n);
-  const view = new DataView(bytes.buffer);
+  const bytes = new Uint8Array(sizes + Math.ceil((n * width) / 8));
+  const set = (bit: number) => (bytes[bit >> 3]! |= 1 << (bit & 7));
   order.forEach((i, place) => {
-    const bit = place + bucket(i); // each earlier row has taken one bit, and so has each earlier bucket
-    bytes[bit >> 3]! |= 1 << (bit & 7);
-    view.setUint32(sizes + 4 * place, check(i), true);
+    set(place + bucket(i)); // each earlier row has taken one bit, and so has each earlier bucket
+    for (let bit = 0, low = check(i); bit < width; bit++) if ((low >>> bit) & 1) set(8 * sizes + place * width + bit);
   });
   return { bytes: varint(n) + fromArray(bytes), order };
 }

@@ -4,7 +4,7 @@
  */
 import { Reader, cell, detach, forEachItem, fromText, hash, item, splitCells, type Bytes } from "../replica/bytes.ts";
 import { parseLayout, type Change, type TableLayout } from "../replica/layout.ts";
-import { contentSize, encodeContent, fingerprint, hasBit } from "./content.ts";
+import { contentSize, encodeContent, fingerprint, hasBit, type Fingerprint } from "./content.ts";
 
 // With this many more moved keys than rows, sending the content is shorter.
 const TRACKING_SLACK = 256;
@@ -94,44 +94,58 @@ export class Held {
     this.#recorded = false;
   }
 
-  /** Returns the content's bytes, and the keys of the rows in the order of their places there. */
-  #content(): { bytes: Bytes; keys: Bytes[] } {
-    const rows = [...this.#rows];
+  /** Returns the content's bytes, and its rows in the order of their places there. */
+  #content(brief: boolean): { bytes: Bytes; rows: { key: Bytes; print: Fingerprint }[] } {
+    const rows = Array.from(this.#rows, ([key, row]) => ({
+      key,
+      print: fingerprint(fromText(this.#tableOf(key).name), row),
+    }));
     const { bytes, order } = encodeContent(
-      rows.map(([key, row]) => fingerprint(fromText(this.#tableOf(key).name), row)),
+      rows.map((row) => row.print),
+      brief,
     );
-    return { bytes, keys: order.map((i) => rows[i]![0]) };
+    return { bytes, rows: order.map((i) => rows[i]!) };
   }
 
   /** In base64. */
-  content(): string {
-    return btoa(this.#content().bytes);
+  content(brief: boolean): string {
+    return btoa(this.#content(brief).bytes);
+  }
+
+  /** Whether the rows that a node has matched to a brief content are the replica's own. */
+  verify(kept: Bytes, sum: Bytes): boolean {
+    const rest = new DataView(Uint8Array.from(sum, (byte) => byte.charCodeAt(0)).buffer);
+    let [high, low] = [rest.getInt32(0), rest.getInt32(4)];
+    this.#content(true).rows.forEach(({ print }, place) => {
+      if (hasBit(kept, place)) [high, low] = [high ^ print[0], low ^ print[1]];
+    });
+    return (high | low) === 0;
   }
 
   /** Returns the deletes by which an ordinary patch would do what one by content does, under the same layout. */
-  deletesFor(kept: Bytes, puts: Bytes): Bytes {
-    const unkept = new Set(this.#content().keys.filter((_, place) => !hasBit(kept, place)));
+  deletesFor(kept: Bytes, brief: boolean, puts: Bytes): Bytes {
+    const unkept = new Set(this.#content(brief).rows.flatMap(({ key }, place) => (hasBit(kept, place) ? [] : key)));
     forEachItem(puts, (table, row) => unkept.delete(this.#keyOf(table, row)));
     return [...unkept].join("");
   }
 
   /** Returns the rows that a patch by content keeps under another layout, where a table may have another id. */
-  carryOver(kept: Bytes, layout: string, step: number): Held {
+  carryOver(kept: Bytes, brief: boolean, layout: string, step: number): Held {
     const next = new Held(layout, step);
     const ids = new Map(parseLayout(layout).map((table) => [table.name, table.id]));
-    this.#content().keys.forEach((key, place) => {
+    this.#content(brief).rows.forEach(({ key }, place) => {
       if (hasBit(kept, place)) next.put(ids.get(this.#tableOf(key).name)!, this.#rows.get(key)!);
     });
     return next;
   }
 
   /** Describes the replica for a hello, in the shorter of two ways. With neither, the hello asks for a reset. */
-  offer(): { held?: object; content?: string } {
-    const size = contentSize(this.#rows.size);
+  offer(brief: boolean): { held?: object; content?: string } {
+    const size = contentSize(this.#rows.size, brief);
     if (size > MAX_CONTENT_BYTES) return {};
     const list = (held: boolean) => [...this.#moved.keys()].filter((key) => this.#rows.has(key) === held).join("");
     const [gained, lost] = [list(true), list(false)];
-    if (!this.#recorded || gained.length + lost.length > size) return { content: this.content() };
+    if (!this.#recorded || gained.length + lost.length > size) return { content: this.content(brief) };
     let digest = 0;
     for (const key of this.#rows.keys())
       forEachItem(key, (table, cells) => (digest = (digest + hash(table, cells)) >>> 0));

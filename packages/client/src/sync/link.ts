@@ -13,8 +13,8 @@ import { Wire } from "./wire.ts";
 const DIAL_MS = 3000;
 // After this long, a spare races a client's first dial. On a slow network the first still wins.
 const SLOW_DIAL_MS = 500;
-// A spare races the present socket once this many quick heartbeats are missing, and another follows one that fails.
-const MISSED_BEATS = 2;
+// A spare races an active socket that has been silent for this share of a beat, and another follows one that fails.
+const SUSPECT_BEATS = 2 / 3;
 const SPARE_RETRY_MS = 400;
 // The slowest link on which a frame that the node has announced as large is waited for: 256 kbit/s.
 const LEAST_BYTES_PER_MS = 32;
@@ -23,6 +23,8 @@ const FIRST_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 5000;
 // A socket that was live for this long starts the back-off anew.
 const PROVEN_MS = 1000;
+// So many dials pass over a silent host. It may be the only one that works, if the client's network was at fault.
+const SHUNNED_DIALS = 4;
 // After a pause of this thread, the timer comes before the frames that are waiting. They get this long.
 const LAST_CALL_MS = 50;
 
@@ -35,7 +37,7 @@ export interface LinkListener {
   /** False while there is no point in dialing; `dial` must be called when that ends. */
   wanted(): boolean;
   /** Whether to ask for the hello before a dial, so that it can travel in the upgrade request. */
-  readonly greetsEarly: boolean;
+  readonly earlyHello: boolean;
   /** Returns the hello, which starts the conversation anew. After a hand-over this comes without `ended`. */
   hello(): string;
   /** Returns the message that has the next node open the client's views. */
@@ -49,6 +51,8 @@ function baseUrl(address: string): string {
   return (address.includes("://") ? address.replace(/^ws/, "http") : `http://${address}`).replace(/(\/sync)?\/?$/, "");
 }
 
+const hostOf = (url = "") => url.replace(/:\d+(\/.*)?$/, "");
+
 /**
  * Random, so that the clients of a dead node spread over the rest. Where it can, it puts another host next: a dead
  * machine would cost a dial's timeout for each of its nodes.
@@ -56,9 +60,8 @@ function baseUrl(address: string): string {
 function dialingOrder(urls: readonly string[]): string[] {
   const left = [...urls];
   const order: string[] = [];
-  const host = (url = "") => url.replace(/:\d+(\/.*)?$/, "");
   while (left.length > 0) {
-    const elsewhere = left.filter((url) => host(url) !== host(order.at(-1)));
+    const elsewhere = left.filter((url) => hostOf(url) !== hostOf(order.at(-1)));
     const choices = elsewhere.length > 0 ? elsewhere : left;
     order.push(...left.splice(left.indexOf(choices[Math.floor(between(0, choices.length))]!), 1));
   }
@@ -68,7 +71,7 @@ function dialingOrder(urls: readonly string[]): string[] {
 interface Connection {
   readonly wire: Wire;
   /** Its hello was made before the dial, and the wire sends it. */
-  readonly greeted: boolean;
+  readonly helloInDial: boolean;
   /** The index of its address. */
   readonly at: number;
   open: boolean;
@@ -90,6 +93,8 @@ export class Link {
   #spare: Connection | undefined;
   #racing = false;
   #spareFailures = 0;
+  /** The first host that was silent since the client last heard from its node, and how many more dials pass over it. */
+  #shunned: { host: string; dials: number } | undefined;
   /** When to start a race. */
   #suspectAt = Infinity;
   #backoffEnds = Infinity;
@@ -107,6 +112,10 @@ export class Link {
   #dialFailed = false;
   /** A node has named another since the client was last live. */
   #directed = false;
+  /** A try to connect has failed since the client was last live, or a node has ended an epoch. */
+  #outage = false;
+  /** A node has mistaken a row by the client's brief content since then. */
+  #mistaken = false;
   /**
    * A browser shows nothing of a frame until all has come, so a long patch on a slow network looks like silence.
    * Each socket that falls silent while loading doubles the patience of the next.
@@ -134,6 +143,22 @@ export class Link {
     return this.urls.length > 1 && !this.#directed;
   }
 
+  /**
+   * Whether to describe the replica by a brief content, in a hello or when asked. That is less than half as long, but
+   * takes another round trip, and now and then another connection. So it is for outages, in which all clients upload at
+   * once and may have to try several times. It is not for an ordinary resume, nor for a hand-over, which must not fail.
+   */
+  brief(asked: boolean): boolean {
+    return (asked || this.#outage) && !this.#mistaken && !this.#handedOver;
+  }
+
+  /** The node has taken a row for another by a brief content. The client connects to it again. */
+  mistaken(): void {
+    this.#mistaken = true;
+    this.#failures = 0;
+    this.hangUp(undefined);
+  }
+
   get patienceMs(): number {
     return this.beatMs * 1.6 * this.#stretch;
   }
@@ -143,7 +168,7 @@ export class Link {
     if (this.#present || (this.#backoffEnds < Infinity && !skipBackoff) || !this.#listener.wanted()) return;
     this.#backoffEnds = Infinity;
     try {
-      const early = this.#listener.greetsEarly && !this.#dialFailed;
+      const early = this.#listener.earlyHello && !this.#dialFailed;
       this.#present = this.#connect(this.at, "", early ? this.#listener.hello() : undefined);
     } catch (error) {
       return this.hangUp({ code: "unavailable", message: String(error) }, true);
@@ -154,6 +179,7 @@ export class Link {
   }
 
   #connect(at: number, query: string, hello?: string): Connection {
+    if (this.#shunned) this.#shunned.dials--;
     const wire = new Wire(this.#Socket, `${this.urls[at]!.replace(/^http/, "ws")}/sync${query}`, hello, {
       opened: () => this.#opened(connection),
       received: (frame) => (connection === this.#spare ? this.#heardOnSpare(frame) : this.#heard(frame)),
@@ -162,7 +188,7 @@ export class Link {
         connection === this.#spare ? this.#spareFailed() : this.hangUp(broken, !this.live || !!this.#spare),
     });
     const deadline = performance.now() + DIAL_MS * this.#stretch;
-    const connection: Connection = { wire, greeted: hello !== undefined, at, open: false, deadline };
+    const connection: Connection = { wire, helloInDial: hello !== undefined, at, open: false, deadline };
     return connection;
   }
 
@@ -171,16 +197,16 @@ export class Link {
     connection.deadline = performance.now() + this.patienceMs;
     if (connection === this.#present) {
       this.#endRace();
-      this.#greet();
+      this.#beginHandshake();
     } else if (this.#racing) this.hangUp(silent, true);
     else connection.wire.send(this.#listener.prepare());
   }
 
-  #greet(): void {
+  #beginHandshake(): void {
     this.#answered = false;
     this.#present!.deadline = performance.now() + this.patienceMs;
     this.#setTimer();
-    if (!this.#present!.greeted) this.send(this.#listener.hello());
+    if (!this.#present!.helloInDial) this.send(this.#listener.hello());
   }
 
   #heard(frame: string | ArrayBuffer): void {
@@ -192,6 +218,7 @@ export class Link {
     // The wait starts only now, since a large patch keeps this thread busy.
     const start = performance.now() + this.#next.extraMs;
     this.#answered = true;
+    if (this.live) this.#shunned = undefined;
     present.deadline = start + this.patienceMs;
     this.#suspectAt = Infinity;
     if (!this.#next.idle) this.#expectFrame(start);
@@ -210,7 +237,7 @@ export class Link {
 
   #expectFrame(from: number): void {
     if (this.live && this.quickBeatMs && this.#suspectAt === Infinity && !this.#racing) {
-      this.#suspectAt = from + MISSED_BEATS * this.quickBeatMs;
+      this.#suspectAt = from + SUSPECT_BEATS * this.beatMs;
     }
   }
 
@@ -225,7 +252,7 @@ export class Link {
   markLive(): void {
     this.#liveSince = performance.now();
     this.#stretch = 1;
-    this.#directed = this.#handedOver = this.#dialFailed = false;
+    this.#directed = this.#handedOver = this.#dialFailed = this.#outage = this.#mistaken = false;
   }
 
   /** Returns the index of a host that a node suggests, but only if it is another of the app's own addresses. */
@@ -233,6 +260,16 @@ export class Link {
     if (host) this.#directed = true;
     const at = this.urls.findIndex((url) => url.split("/")[2] === host);
     return at < 0 || at === this.at ? undefined : at;
+  }
+
+  #shun(): void {
+    this.#shunned ??= { host: hostOf(this.urls[this.at]), dials: SHUNNED_DIALS };
+  }
+
+  /** The index so many places along the list, but past a silent host, each of whose nodes would cost a dial's timeout. */
+  #after(along: number): number {
+    const [shunned, next] = [this.#shunned, this.urls.map((_, i) => (this.at + along + i) % this.urls.length)];
+    return next.find((at) => !shunned || shunned.dials <= 0 || hostOf(this.urls[at]) !== shunned.host) ?? next[0]!;
   }
 
   /** Starts a hand-over, unless one is under way. If it fails, the client stays until it is asked again. */
@@ -244,7 +281,7 @@ export class Link {
   #dialSpare(host?: string): void {
     const along = 1 + (this.#spareFailures % Math.max(this.urls.length - 1, 1));
     try {
-      this.#spare = this.#connect(this.#suggested(host) ?? (this.at + along) % this.urls.length, "?spare");
+      this.#spare = this.#connect(this.#suggested(host) ?? this.#after(along), "?spare");
     } catch {
       this.#spareFailed();
     }
@@ -254,6 +291,7 @@ export class Link {
   #startRace(): void {
     this.#suspectAt = Infinity;
     this.#racing = true;
+    this.#shun();
     if (!this.#spare) this.#dialSpare();
     else if (this.#spare.open) this.hangUp(silent, true);
   }
@@ -280,7 +318,7 @@ export class Link {
     this.#present = spare;
     this.at = spare.at;
     this.#backoffEnds = Infinity;
-    if (spare.open) this.#greet();
+    if (spare.open) this.#beginHandshake();
     else this.#setTimer();
   }
 
@@ -299,11 +337,12 @@ export class Link {
   hangUp(reason: Problem | undefined, elsewhere = false, afterMs = 0, suggested?: string): void {
     if (performance.now() - (this.#liveSince ?? Infinity) >= PROVEN_MS) this.#failures = 0;
     if (this.#present && !this.#present.open) this.#dialFailed = true;
+    if ((this.#present && !this.live) || reason?.code === "new_epoch") this.#outage = true;
     const backoff = Math.min(FIRST_BACKOFF_MS * 2 ** this.#failures++, MAX_BACKOFF_MS);
     const spare = elsewhere ? this.#spare : undefined;
     if (spare) this.#spare = undefined;
     this.stop();
-    if (elsewhere) this.at = this.#suggested(suggested) ?? (this.at + 1) % this.urls.length;
+    if (elsewhere) this.at = this.#suggested(suggested) ?? this.#after(1);
     this.#backoffEnds = performance.now() + afterMs + between(0, Math.max(backoff, afterMs / 2));
     this.#setTimer();
     this.#listener.ended(reason);
@@ -348,6 +387,7 @@ export class Link {
     if (this.#spare && this.#spare.deadline <= now) this.#spareFailed();
     if (this.#present && this.#present.deadline <= now) {
       if (this.#present.open && this.#answered && !this.live) this.#stretch = Math.min(this.#stretch * 2, 64);
+      this.#shun();
       this.hangUp(silent, true);
     }
     if (this.#suspectAt <= now) this.#startRace();

@@ -17,6 +17,8 @@ export interface Patch {
   readonly ledger: Ledger | undefined;
   /** Set if the patch is by content: a bitmap of the places of the only rows that the replica keeps. */
   readonly kept: Bytes | undefined;
+  /** Those places are in a brief content. */
+  readonly brief: boolean;
   readonly deletes: Bytes;
   readonly puts: Bytes;
 }
@@ -56,6 +58,7 @@ export function decodePatch(frame: Bytes): Patch {
     first: (flags & 1) !== 0,
     reset: (flags & 2) !== 0,
     claims: (flags & 8) !== 0,
+    brief: (flags & 32) !== 0,
     fromVersion: r.varint(),
     fromStep: r.varint(),
     version: r.varint(),

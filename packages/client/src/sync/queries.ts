@@ -82,7 +82,7 @@ export class SyncedQueries {
   }
 
   /** The list for a hello, as JSON. */
-  greet(): string {
+  forHello(): string {
     this.#closing = [];
     return `[${[...this.#open.values()].filter(isAlive).map(offer)}]`;
   }

@@ -68,6 +68,7 @@ type NodeMessage =
   | ({ type: "welcome" } & Welcome)
   | ({ type: "schema" } & Pick<Welcome, "schema_id" | "schema">)
   | { type: "need_content" }
+  | { type: "verify"; kept: string; sum: string }
   | { type: "stored"; step: number }
   | { type: "beat"; behind_ms: number; idle?: boolean }
   | { type: "large"; bytes: number }
@@ -123,7 +124,7 @@ export class Session {
     this.#link = new Link(config.urls, config.Socket, {
       wanted: () =>
         !this.#offline && !this.#stopped && !!this.#tokens.current && this.#unstoredBytes <= MAX_UNSTORED_BYTES,
-      greetsEarly: canDeflate(),
+      earlyHello: canDeflate(),
       hello: () => this.#hello(),
       prepare: () => this.#introduce({ type: "prepare", token: this.#tokens.current }, this.#queries.list()),
       received: (frame) => this.#receive(frame),
@@ -261,8 +262,8 @@ export class Session {
 
   #hello(): string {
     this.#welcome = this.#beat = undefined;
-    const hello = { type: "hello", token: this.#offerToken(), ...this.#held?.offer() };
-    return this.#introduce(hello, this.#queries.greet());
+    const hello = { type: "hello", token: this.#offerToken(), ...this.#held?.offer(this.#link.brief(false)) };
+    return this.#introduce(hello, this.#queries.forHello());
   }
 
   /** Completes a hello or a prepare message. The token comes before any list, as a node under attack asks. */
@@ -316,7 +317,10 @@ export class Session {
         this.#welcome &&= { ...this.#welcome, schema_id: message.schema_id, schema: message.schema };
         return;
       case "need_content":
-        return this.#send({ type: "have", content: this.#held?.content() });
+        return this.#send({ type: "have", content: this.#held?.content(this.#link.brief(true)) });
+      case "verify":
+        if (this.#held?.verify(atob(message.kept), atob(message.sum))) return this.#send({ type: "verified" });
+        return this.#link.mistaken();
       case "stored":
         return message.step <= this.#state.position.step ? this.#held?.recordStored(message.step) : undefined;
       case "beat":
@@ -352,6 +356,7 @@ export class Session {
       this.#replacedAt = performance.now();
       return this.#link.hangUp(error, false, REPLACED_WAIT_MS);
     }
+    if (code === "new_epoch") this.#held?.forgetRecord(this.#state.position.step);
     if (error.code === "token_expired") this.#tokens.discard();
     else if (error.code === "ledger_behind") this.#newGroup(this.retiring ? error : undefined);
     else if (error.code === "client_expired") this.#newGroup(error);
@@ -415,7 +420,7 @@ export class Session {
   }
 
   /** Throws unless the patch fits. */
-  #applyRows({ first, reset, fromVersion, fromStep, version, digest, kept, deletes, puts }: Patch): Change {
+  #applyRows({ first, reset, fromVersion, fromStep, version, digest, kept, brief, deletes, puts }: Patch): Change {
     const { position: at, schemaId } = this.#state;
     const welcome = this.#welcome;
     if (!welcome || first === this.#link.live) throw new Error("a patch out of turn");
@@ -427,13 +432,14 @@ export class Session {
     if (!reset && welcome.schema_id !== schemaId) {
       // What is stored and shown is all the rows, as after a reset, so that no tab needs the old layout to read them.
       const [old, layout, step] = [this.#held!, JSON.stringify(welcome.schema), fromStep + 1];
-      const held = (this.#held = kept === undefined ? old.migrate(layout, step) : old.carryOver(kept, layout, step));
+      const held = (this.#held =
+        kept === undefined ? old.migrate(layout, step) : old.carryOver(kept, brief, layout, step));
       held.apply({ deletes, puts }, step, digest);
       return held.snapshot();
     }
     const layout = !reset ? undefined : welcome.schema ? JSON.stringify(welcome.schema) : this.#held!.layout;
     if (layout) this.#held = new Held(layout, fromStep + 1);
-    const change = { layout, deletes: kept === undefined ? deletes : this.#held!.deletesFor(kept, puts), puts };
+    const change = { layout, deletes: kept === undefined ? deletes : this.#held!.deletesFor(kept, brief, puts), puts };
     this.#held!.apply(change, fromStep + 1, digest);
     return change;
   }

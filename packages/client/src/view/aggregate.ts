@@ -3,8 +3,8 @@
  * them. A write stops being pending in the patch that brings the node's new answer, so it is never counted twice. Until the
  * node has answered, the held rows are aggregated. docs/protocol.md describes the node's rows, under "Aggregates".
  */
-import { toWire, type QueryAst } from "../ast.ts";
-import { sqlQuery } from "../names.ts";
+import type { QueryAst } from "../ast.ts";
+import { toWire } from "../names.ts";
 import { cell, fromText, splitCells, type Bytes } from "../replica/bytes.ts";
 import { appValue, compare, sortable } from "../replica/decode.ts";
 import { checkUse } from "../replica/equality.ts";
@@ -28,7 +28,7 @@ interface Total {
 
 /** The start of the key of each of an aggregate's rows: a hash of its place and of the query as the node gets it. */
 function nameOf({ schema }: Replica, [root, path]: Place): Bytes {
-  const { text, params } = toWire(sqlQuery(schema, root));
+  const { text, params } = toWire(schema, root);
   const values = Object.entries(JSON.parse(params)).sort(([a], [b]) => (a < b ? -1 : 1));
   const halves = fingerprint(path, fromText([text, ...values.map(([, value]) => JSON.stringify(value))].join("\0")));
   return String.fromCharCode(...halves.flatMap((half) => [24, 16, 8, 0].map((shift) => (half >> shift) & 255)));
@@ -44,9 +44,40 @@ function addUp(terms: readonly Term[]): string {
     else special += Number(text);
   }
   if (special !== 0) return String(special);
-  const digits = String(sum < 0 ? -sum : sum).padStart(scale + 1, "0");
+  return decimal(sum, scale);
+}
+
+/** Spells a number that has so many decimals, without trailing zeros. */
+function decimal(units: bigint, scale: number): string {
+  const digits = String(units < 0 ? -units : units).padStart(scale + 1, "0");
   const point = digits.length - scale;
-  return `${sum < 0 ? "-" : ""}${digits.slice(0, point)}.${digits.slice(point)}`.replace(/\.?0*$/, "");
+  return `${units < 0 ? "-" : ""}${digits.slice(0, point)}.${digits.slice(point)}`.replace(/\.0*$|(?<!0)0+$/, "");
+}
+
+/** The place and the value of a number's first digit in base 10,000, in which Postgres keeps numerics. */
+function leadingGroup(whole: string, fraction = ""): [weight: number, group: number] {
+  const padding = "0".repeat(-whole.length & 3);
+  const groups = `${padding}${whole}${fraction}000`.match(/..../g)!.map(Number);
+  const at = groups.findIndex(Boolean);
+  return at < 0 ? [0, 0] : [(padding.length + whole.length) / 4 - 1 - at, groups[at]!];
+}
+
+/**
+ * Divides a sum. For a type that a number cannot hold, it gives a decimal that is rounded as Postgres divides numerics: to
+ * at least 16 significant digits, and to no fewer decimals than the sum has.
+ */
+export function average(type: ColumnType, sum: string, count: number): number | string {
+  if (type.kind === "int" && type.name !== "int8") return Number(sum) / count;
+  if (!/\d/.test(sum)) return sum;
+  const [whole, fraction = ""] = sum.replace("-", "").split(".") as [string, string?];
+  const [[weight, first], [countWeight, countFirst]] = [leadingGroup(whole, fraction), leadingGroup(String(count))];
+  const scale = Math.min(
+    Math.max(16 - 4 * (weight - countWeight - Number(first <= countFirst)), fraction.length),
+    1000,
+  );
+  const divisor = BigInt(count) * 10n ** BigInt(fraction.length);
+  const rounded = (2n * BigInt(whole + fraction) * 10n ** BigInt(scale) + divisor) / (2n * divisor);
+  return decimal(sum[0] === "-" ? -rounded : rounded, scale);
 }
 
 const compareCells = (type: ColumnType, a: Bytes | null, b: Bytes | null) =>
@@ -66,6 +97,7 @@ export function checkAggregate(query: QueryAst, typeOf: (column: string) => Colu
       : !column || !(adds ? /int|numeric/.test(typeOf(column).kind) : /^(min|max)$/.test(name!))) ||
     [...group, ...Object.keys(on)].map(typeOf).some(spelledManyWays) ||
     query.related ||
+    query.select ||
     (query.limit !== undefined && (column || query.group))
   )
     throw new TypeError("there is no such aggregate");
@@ -85,7 +117,7 @@ export function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
   const valueOf = ({ rows, values, terms }: Total): unknown => {
     if (name === "count") return Math.max(Math.min(rows, limit), 0);
     if (values <= 0) return null;
-    if (name === "avg") return Number(addUp(terms)) / values;
+    if (name === "avg") return average(type, addUp(terms), values);
     if (adds) return (type.kind === "int" ? BigInt : String)(addUp(terms));
     // What is left without a min or a max is not known here, so it stays until the node says.
     const candidates = terms.flatMap(([value, sign]) => (sign > 0 ? value : []));

@@ -36,6 +36,8 @@ export class Plan {
   readonly related: readonly (readonly [name: string, plan: Plan])[];
   /** It is the junction of a many-to-many relation, and shows the rows of its one relation in the place of its own. */
   readonly junction: boolean;
+  /** The columns that its rows show, unless that is all. */
+  readonly select: readonly number[] | undefined;
   /** Set if its answer for a parent is an aggregate, and not a list. */
   readonly aggregate: ReturnType<typeof compileAggregate> | undefined;
   /** The whole condition, but for the join. */
@@ -45,13 +47,15 @@ export class Plan {
   readonly #order: readonly { column: number; sign: number; nullSign: number }[];
   readonly #equalities: (readonly [column: number, value: Sortable])[] = [];
   readonly #exists: Plan[] = [];
+  /** The column families without which a held row is none of its rows: those that it uses, and the unguarded that it shows. */
+  #needs = 0;
   readonly replica: Replica;
   readonly #claims: ClaimValues;
 
   /** Throws if the query does not fit the replica. */
   constructor(replica: Replica, query: QueryAst, claims: ClaimValues, parent?: Table, place: Place = [query, ""]) {
     const { via, ...target } = query;
-    if (via) query = { ...via, one: query.one, related: { target } };
+    if (via) query = { ...via, one: query.one, related: { target }, select: [] };
     if (via && !parent) throw new TypeError("only a subquery has a junction");
     this.junction = Boolean(via);
     const table = (this.table = replica.table(query.from));
@@ -61,7 +65,7 @@ export class Plan {
     this.limit = query.limit ?? Infinity;
     if (this.limit < 0 || this.limit !== Math.floor(this.limit)) throw new TypeError("a limit is a whole number");
     for (const [name, parentName] of Object.entries(query.on ?? {})) {
-      const [column, parentColumn] = [table.column(name), parent!.column(parentName)];
+      const [column, parentColumn] = [this.#use(name), parent!.column(parentName)];
       checkJoin(name, table.types[column]!, parentName, parent!.types[parentColumn]!);
       this.columns.push(column);
       this.parentColumns.push(parentColumn);
@@ -69,12 +73,13 @@ export class Plan {
     const key = table.layout.key.map((column) => table.layout.columns[column]!.name);
     for (const [name] of query.order ?? []) checkUse(name, table.types[table.column(name)]!, "order"); // a key of any type can break ties
     this.#order = totalOrder(query.order, key).map((sort) => ({
-      column: table.column(sort[0]),
+      column: this.#use(sort[0]),
       sign: sort[1] === "desc" ? -1 : 1,
       nullSign: nullsFirst(sort) ? -1 : 1,
     }));
     if (query.after && query.start) throw new TypeError("give either after or start");
     const local = this.#cursor(query.after ?? query.start ?? {}, query.start ? 0 : 1);
+    if (table.families) local.push((row) => !(this.#needs & ~table.held(row)));
     const joined: Predicate[] = [];
     for (const part of conjuncts(query.where ?? { and: [] })) {
       const subqueries = this.#exists.length;
@@ -92,6 +97,20 @@ export class Plan {
       new Plan(replica, q, claims, table, via ? place : [place[0], `${place[1]}\0${fromText(name)}`, place[2]]),
     ]);
     this.aggregate = (target.aggregate ?? target.group) && extensions.aggregate!(this, { ...target, via }, place);
+    this.select = query.select?.map((name) => table.column(name)).concat(this.#order.map(({ column }) => column));
+    const joinedBy = [...this.#exists, ...this.related.map(([, plan]) => plan)].flatMap((plan) => plan.parentColumns);
+    table.layout.columns.forEach(({ name, guarded }, column) => {
+      const aggregated = query.aggregate?.[1] === name || query.group?.includes(name);
+      const shown = !guarded && !this.aggregate && (this.select?.includes(column) ?? true);
+      if (aggregated || shown || joinedBy.includes(column)) this.#needs |= table.familyOf(column);
+    });
+  }
+
+  /** Finds a column that decides which rows the answer has, or their order. */
+  #use(name: string): number {
+    const column = this.table.column(name);
+    this.#needs |= this.table.familyOf(column);
+    return column;
   }
 
   #condition(condition: ConditionAst, negated: boolean): Predicate {
@@ -99,12 +118,16 @@ export class Plan {
     if ("not" in condition) return this.#condition(condition.not, !negated);
     if ("and" in condition) return (negated ? any : all)(condition.and.map((part) => this.#condition(part, negated)));
     if ("or" in condition) return (negated ? all : any)(condition.or.map((part) => this.#condition(part, negated)));
-    if (!("exists" in condition)) return compileTest(this.table, condition, negated, this.#claims);
+    if (!("exists" in condition)) {
+      // The subject of a search is its columns. Any other is a column, perhaps with a path.
+      for (const name of [condition[0]].flat().slice(0, condition[1] === "search" ? Infinity : 1)) this.#use(name);
+      return compileTest(this.table, condition, negated, this.#claims);
+    }
     const { via, ...target } = condition.exists;
     if (target.aggregate) throw new TypeError("an exists cannot be an aggregate");
     const child = new Plan(
       this.replica,
-      via ? { ...via, where: { exists: target } } : target,
+      { ...(via ? { ...via, where: { exists: target } } : target), select: [] },
       this.#claims,
       this.table,
     );

@@ -1,13 +1,14 @@
 /** Tests of a row's own columns. With negations pushed down to them, "unknown" can be treated as false. */
 import { reference, type Operand, type Subject, type Test } from "../ast.ts";
-import { toText } from "../replica/bytes.ts";
+import { splitCells, toText } from "../replica/bytes.ts";
 import { compare, sortable, type Sortable } from "../replica/decode.ts";
-import { checkTest, foldCase, takesElements } from "../replica/equality.ts";
+import { checkSearch, checkTest, foldCase, takesElements } from "../replica/equality.ts";
 import { claimLiterals, parseLiteral } from "../replica/literal.ts";
 import type { Row, Table } from "../replica/table.ts";
 import type { ColumnType, Json } from "../schema.ts";
 import { like } from "./like.ts";
 import { elementsAt, scalar, scalarAt } from "./nested.ts";
+import { hasWords } from "./words.ts";
 
 export type Predicate = (row: Row) => boolean;
 export type ClaimValues = Readonly<Record<string, Json>>;
@@ -58,6 +59,23 @@ function comparison(test: Test, value: Present, type: ColumnType): (cell: Presen
   }
 }
 
+function compileSearch(
+  table: Table,
+  names: string[],
+  operand: Operand,
+  negated: boolean,
+  claims: ClaimValues,
+): Predicate {
+  const type = checkSearch(names, (name) => table.types[table.column(name)]!);
+  const [columns, text] = [names.map((name) => table.column(name)), operandValue(type, operand, claims)];
+  if (text === null) return () => false;
+  const matches = hasWords(toText(text as string));
+  return ({ bytes }) => {
+    const cells = splitCells(bytes); // as they are spelled, since the row's own cells have citext in lower case
+    return matches(toText(columns.map((column) => cells[column]).join(" "))) !== negated;
+  };
+}
+
 export function compileTest(
   table: Table,
   [subject, test, operand]: readonly [Subject, Test, Operand],
@@ -65,6 +83,7 @@ export function compileTest(
   claims: ClaimValues,
 ): Predicate {
   const [name, ...path] = [subject].flat();
+  if (test === "search") return compileSearch(table, [subject].flat(), operand, negated, claims);
   const column = table.column(name!);
   const columnType = table.types[column]!;
   const type = checkTest(subject, columnType, test, operand);

@@ -153,8 +153,8 @@ function newEntry(list: List, row: Row): Entry {
 type Gone = [List, Entry][];
 
 function valueOf(list: List, row: Row, gone: Gone): object {
-  const { table, related } = list.level.plan;
-  if (related.length === 0) return table.valueOf(row);
+  const { table, related, select } = list.level.plan;
+  if (related.length === 0 && !select) return table.valueOf(row);
   const entry = list.entries.get(row) ?? newEntry(list, row);
   entry.round = list.round;
   if (entry.value && !list.staleBelow) return entry.value;
@@ -164,7 +164,7 @@ function valueOf(list: List, row: Row, gone: Gone): object {
     entry.answers[i] = answer;
   }
   return (entry.value ??= {
-    ...table.valueOf(row),
+    ...(select ? table.pick(row, select) : table.valueOf(row)),
     ...Object.fromEntries(related.map(([name], i) => [name, entry.answers[i]])),
   });
 }

@@ -3,6 +3,22 @@ import { DeviceStorage } from "../../src/storage/device.ts";
 import { indexedDBStorage } from "../../src/storage/indexeddb.ts";
 import { recordedClient, type Line, type Recorded, type RecordedOptions } from "./recorded.ts";
 
+/** Records who leads as the browser grants it, so that the checker need not take the client's word. */
+function recordLeadership(record: (line: Line) => void) {
+  const request = navigator.locks.request.bind(navigator.locks) as (...args: unknown[]) => Promise<unknown>;
+  navigator.locks.request = ((name: string, options: unknown, lead: () => unknown) => {
+    if (!name.endsWith(" leader")) return request(name, options, ...(lead ? [lead] : []));
+    let granted = false;
+    const held = request(name, options, () => {
+      granted = true;
+      record({ kind: "elected" });
+      return lead();
+    });
+    held.catch(() => granted && record({ kind: "deposed" }));
+    return held;
+  }) as never;
+}
+
 const guest = {
   app: undefined as unknown as Recorded,
 
@@ -13,6 +29,7 @@ const guest = {
       request.open("POST", recorder, false);
       request.send(JSON.stringify(line));
     };
+    recordLeadership(record);
     guest.app = recordedClient(options, WebSocket, record, first);
   },
 

@@ -16,11 +16,11 @@ export class History {
   readonly notes = { events: [] as string[], problems: [] as string[] };
   /** How many the app has made, in any tab. */
   writes = 0;
-  readonly #lines: [helloOn: unknown, json: string][] = [];
-  /** The sockets whose hello has had no answer, each with whether an earlier socket has got a patch since. */
-  readonly #unanswered = new Map<unknown, boolean>();
+  readonly #lines: string[] = [];
   readonly #shared: boolean;
-  /** That of the last hello that was answered. A leader that was frozen may wake to frames on an earlier one. */
+  /** The tabs that take themselves for the leader. The last is right. */
+  #leaders: unknown[] = [];
+  /** That of the leader's last hello. A leader that was frozen may wake to frames on an earlier one. */
   #socket: unknown;
   /** By step. */
   readonly #settled = [0];
@@ -31,25 +31,19 @@ export class History {
   }
 
   readonly add = (line: Line): void => {
-    const { kind, socket, message, patch, text } = line;
+    const { kind, tab, socket, message, patch, text } = line;
     if (kind === "event" || kind === "problem") return void this.notes[`${kind}s`].push(String(text));
     if (kind === "wrote") this.writes++;
     if (kind === "showed") line = { ...line, write: this.#shared ? this.knownAt(line as never) : this.writes };
+    if (kind === "elected") this.#leaders.push(tab);
+    if (kind === "deposed") this.#leaders = this.#leaders.filter((other) => other !== tab);
     const isHello = kind === "sent" && (message as { type: string }).type === "hello";
-    if (isHello) this.#unanswered.set(socket, false);
-    if (kind === "received" && this.#unanswered.delete(socket)) {
-      this.#socket = socket;
-      for (const [other, passedOver] of this.#unanswered) if (!passedOver) this.#unanswered.delete(other);
-    }
+    if (isHello && tab === this.#leaders.at(-1)) this.#socket = socket;
     if (patch && socket === this.#socket) {
-      for (const other of this.#unanswered.keys()) this.#unanswered.set(other, true);
       const { fromStep, ledger } = readPatch(String(patch));
       this.#settled[fromStep + 1] = ledger?.last ?? this.#settled[fromStep]!;
     }
-    this.#lines.push([
-      isHello ? socket : undefined,
-      JSON.stringify({ ...line, us: Math.round((performance.timeOrigin + performance.now()) * 1000) }),
-    ]);
+    this.#lines.push(JSON.stringify({ ...line, us: Math.round((performance.timeOrigin + performance.now()) * 1000) }));
   };
 
   /** The last write that a tab knows of. */
@@ -57,16 +51,9 @@ export class History {
     return this.#settled[step]! + pending;
   }
 
-  /**
-   * Whatever is added later is left out. A tab's hello is marked as abandoned if it got no answer while another tab's
-   * socket went on. A leader that wakes from a freeze may send one before it learns that it was deposed. The checker
-   * then judges its position, but does not take it for the end of the new leader's socket.
-   */
+  /** Whatever is added later is left out. */
   save(path: string): Promise<void> {
     this.add({ kind: "ended", stayed: true });
-    const lines = this.#lines.map(([helloOn, json]) =>
-      this.#shared && this.#unanswered.get(helloOn) ? JSON.stringify({ ...JSON.parse(json), kind: "abandoned" }) : json,
-    );
-    return writeFile(`${path}.jsonl`, lines.join("\n") + "\n");
+    return writeFile(`${path}.jsonl`, this.#lines.join("\n") + "\n");
   }
 }

@@ -19,14 +19,14 @@ const IN_CHROMIUM = 3;
 const OFFLINE_ONE_IN = 40;
 const LONGEST_OFFLINE = 10;
 
-type Join = { do: "join"; guest: string; token: string; nodes: string[]; folder: string; seed: number };
+type Join = { do: "join"; guest: string; token: string; nodes: string[]; tap: string; folder: string; seed: number };
 type Act =
   | { do: "open"; guest: string; pane: string; queries: QueryAst[]; params: Values | null }
   | { do: "write"; guest: string; ops: Op[]; expect_rejected: boolean };
 
 /** An app's schema, as a node describes it. Each column may be null, so that a guess leaves out what the checker does. */
-async function askSchema({ nodes, token }: Join): Promise<Schema> {
-  const socket = new WebSocket(`ws://${nodes[0]}/sync`);
+async function askSchema({ nodes, tap, token }: Join): Promise<Schema> {
+  const socket = new WebSocket(`ws://${tap}/${nodes[0]}/sync`);
   await once(socket, "open");
   socket.send(JSON.stringify({ type: "hello", protocol: 1, token, queries: [] }));
   const tables = await new Promise<TableLayout[]>((resolve, reject) => {
@@ -38,8 +38,9 @@ async function askSchema({ nodes, token }: Join): Promise<Schema> {
   });
   socket.close();
   return mapValues(Object.fromEntries(tables.map((table) => [table.name, table])), ({ key, columns }) => ({
-    key: key.map((at) => columns[at]!.name),
-    columns: Object.fromEntries(columns.map(({ name, type }) => [name, { ...type, nullable: true }])),
+    // The key of a table with families ends with a column that has no name, and that no app has.
+    key: key.map((at) => columns[at]!.name).filter(Boolean),
+    columns: Object.fromEntries(columns.map(({ name, type, guarded }) => [name, { ...type, nullable: true, guarded }])),
   }));
 }
 
@@ -101,7 +102,8 @@ let schema: Schema | undefined;
 
 async function join(order: Join) {
   schema ??= await askSchema(order);
-  const options = { url: order.nodes, schema, token: order.token, user: String(claimsOf(order.token)!.sub) };
+  const { nodes: url, tap, token } = order;
+  const options = { url, tap, schema, token, user: String(claimsOf(token)!.sub) };
   const draw = seeded(order.seed);
   const guest =
     seats.size < IN_CHROMIUM

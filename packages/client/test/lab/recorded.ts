@@ -1,6 +1,7 @@
 /** A client that tells all that lab/history records, through nothing but its public face. It runs in Node and in a tab. */
-import { mapValues, toWire, type QueryAst } from "../../src/ast.ts";
-import { createClient, toLiteral, type ClientOptions, type Result, type Schema } from "../../src/index.ts";
+import { mapValues, toLiteral, type QueryAst } from "../../src/ast.ts";
+import { toWire } from "../../src/names.ts";
+import { createClient, type ClientOptions, type Result, type Schema } from "../../src/index.ts";
 import type { Op } from "../../src/guess.ts";
 import { fromArray } from "../../src/replica/bytes.ts";
 import { compileAggregate } from "../../src/view/aggregate.ts";
@@ -9,7 +10,10 @@ import { extensions } from "../../src/view/plan.ts";
 /** A line of a history, without its time. The kinds `event` and `problem` are for the run's report instead. */
 export type Line = { kind: string } & Record<string, unknown>;
 
-export type RecordedOptions = Pick<ClientOptions<Schema>, "url" | "schema" | "user" | "token">;
+export type RecordedOptions = Pick<ClientOptions<Schema>, "url" | "schema" | "user" | "token"> & {
+  /** The address of the lab's relay, which says when each frame arrived. See lab/load/tap.go. */
+  tap?: string;
+};
 
 const VERBS = ["insert", "update", "upsert", "delete"] as const;
 /** None of these is what a fault may cost. */
@@ -28,24 +32,37 @@ function historyRows({ related = {}, aggregate }: QueryAst, answer: unknown): ob
   }));
 }
 
-function recordedSocket(Base: typeof WebSocket, nextNumber: () => number, record: (line: Line) => void) {
+function recordedSocket(Base: typeof WebSocket, nextNumber: () => number, record: (line: Line) => void, tap?: string) {
   return class extends Base {
     readonly #socket = nextNumber();
+    readonly #addr: string;
+    #listener: ((event: MessageEvent) => void) | null = null;
 
     /** It offers no subprotocol, so that the hello passes through `send`. */
     constructor(url: string) {
-      super(url);
-      this.addEventListener("message", ({ data }) => {
-        if (!this.onmessage) return;
-        const text = typeof data === "string";
-        const body = text ? { message: JSON.parse(data) } : { patch: btoa(fromArray(new Uint8Array(data))) };
-        record({ kind: "received", socket: this.#socket, ...body });
+      super(tap ? url.replace("://", `://${tap}/`) : url);
+      this.#addr = new URL(url).host;
+      let stamp: object | undefined;
+      this.addEventListener("message", (event) => {
+        const { data } = event;
+        const message = typeof data === "string" ? JSON.parse(data) : undefined;
+        if (message?.arrived_us) return void (stamp = message);
+        if (!this.#listener) return;
+        const body = message ? { message } : { patch: btoa(fromArray(new Uint8Array(data))) };
+        record({ kind: "received", socket: this.#socket, ...stamp, ...body });
+        this.#listener(event);
+      });
+      // The client's listener is called from the one above, so that it never sees a stamp.
+      Object.defineProperty(this, "onmessage", {
+        set: (listener) => {
+          this.#listener = listener;
+        },
       });
     }
 
     override send(frame: string) {
       const message = JSON.parse(frame);
-      if (message.type === "hello") record({ kind: "dialed", addr: new URL(this.url).host });
+      if (message.type === "hello") record({ kind: "dialed", addr: this.#addr });
       record({ kind: "sent", socket: this.#socket, message });
       super.send(frame);
     }
@@ -53,9 +70,14 @@ function recordedSocket(Base: typeof WebSocket, nextNumber: () => number, record
 }
 
 /** Sockets and watches are numbered from after `first`, so that a tab's several lives can share a history. */
-export function recordedClient(options: RecordedOptions, Base: unknown, record: (line: Line) => void, first = 0) {
+export function recordedClient(
+  { tap, ...options }: RecordedOptions,
+  Base: unknown,
+  record: (line: Line) => void,
+  first = 0,
+) {
   let numbered = first;
-  const WebSocket = recordedSocket(Base as never, () => ++numbered, record);
+  const WebSocket = recordedSocket(Base as never, () => ++numbered, record, tap);
   const client = createClient({ ...options, WebSocket, connectOnServer: true });
   const panes = new Map<string, (() => void)[]>();
   const place = () => ({ step: client.inspect().position.step, pending: client.status.current.pendingWrites });
@@ -71,7 +93,7 @@ export function recordedClient(options: RecordedOptions, Base: unknown, record: 
   });
 
   function watch(ast: QueryAst) {
-    const [watch, { text, params }, live] = [++numbered, toWire(ast), client.watch({ ast })];
+    const [watch, { text, params }, live] = [++numbered, toWire({}, ast), client.watch({ ast })];
     record({ kind: "watched", watch, query: JSON.parse(text), params: JSON.parse(params) });
     const show = ({ data, status }: Result<unknown>) =>
       record({ kind: "showed", watch, ...place(), complete: status === "complete", rows: historyRows(ast, data) });

@@ -15,7 +15,7 @@ import { until, type Draw, type Guest } from "./guest.ts";
 import { History } from "./history.ts";
 import type { Line, RecordedOptions } from "./recorded.ts";
 
-const OF_THE_GROUP = ["dialed", "sent", "received", "wrote"];
+const OF_THE_GROUP = ["dialed", "sent", "received", "wrote", "elected", "deposed"];
 const NUMBERS_OF_A_LIFE = 100_000;
 const UPSET_ONE_IN = 12;
 const UPSETS = ["reloaded", "reloaded", "closed", "crashed", "frozen"] as const;
@@ -66,7 +66,9 @@ export class TabsGuest implements Guest {
 
   #record(life: number, line: Line) {
     const from = this.#tabs.find((tab) => tab.life === life);
-    if (from) for (const { add } of OF_THE_GROUP.includes(line.kind) ? this.histories : [from.history]) add(line);
+    if (!from) return;
+    if (!OF_THE_GROUP.includes(line.kind)) return from.history.add(line);
+    for (const { add } of this.histories) add({ ...line, tab: life });
   }
 
   async #load(tab: Tab) {
@@ -102,7 +104,14 @@ export class TabsGuest implements Guest {
   async write(ops: readonly Op[], expectRejected: boolean) {
     const { page, history } = this.#anyTab();
     const knowsAll = async () => history.knownAt(await page.evaluate(() => guest.app.place())) === history.writes;
-    if (!(await until(knowsAll))) throw new Error(`a tab never learned of write ${history.writes}`);
+    if (!(await until(knowsAll))) {
+      const state = await page.evaluate(() => {
+        const { client, place } = guest.app;
+        return { ...place(), ...client.status.current, leader: client.inspect().leader };
+      });
+      const told = `it knows of ${history.knownAt(state)}, by ${JSON.stringify(state)}`;
+      throw new Error(`a tab never learned of write ${history.writes}: ${told}`);
+    }
     const write = JSON.stringify([history.writes + 1, ops, expectRejected]);
     const queued = await page.evaluate((json) => guest.app.write(...(JSON.parse(json) as [1, [], true])).queued, write);
     if (!queued) throw new Error(`write ${history.writes} was not stored`);

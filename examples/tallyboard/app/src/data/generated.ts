@@ -11,7 +11,7 @@ export const schema = defineSchema({
       project_id: { kind: "int", name: "int8" },
       author_id: { kind: "int", name: "int8" },
       created_at: { kind: "timestamp", name: "timestamptz", default: true },
-      body: { kind: "text", name: "text" },
+      body: { kind: "text", name: "text", collated: true },
     },
   },
   issue: {
@@ -25,7 +25,7 @@ export const schema = defineSchema({
       updated_at: { kind: "timestamp", name: "timestamptz", default: true },
       status: { kind: "int", name: "int2", default: { value: 0 } },
       priority: { kind: "int", name: "int2", default: { value: 0 } },
-      title: { kind: "text", name: "text" },
+      title: { kind: "text", name: "text", collated: true },
     },
   },
   issue_label: {
@@ -40,7 +40,7 @@ export const schema = defineSchema({
     columns: {
       id: { kind: "int", name: "int8" },
       project_id: { kind: "int", name: "int8" },
-      name: { kind: "text", name: "text" },
+      name: { kind: "text", name: "text", collated: true },
     },
   },
   member: {
@@ -48,7 +48,7 @@ export const schema = defineSchema({
     columns: {
       project_id: { kind: "int", name: "int8" },
       person_id: { kind: "int", name: "int8" },
-      role: { kind: "text", name: "text", default: { value: "member" } },
+      role: { kind: "text", name: "text", collated: true, default: { value: "member" } },
     },
   },
   milestone: {
@@ -56,7 +56,7 @@ export const schema = defineSchema({
     columns: {
       id: { kind: "int", name: "int8" },
       project_id: { kind: "int", name: "int8" },
-      name: { kind: "text", name: "text" },
+      name: { kind: "text", name: "text", collated: true },
       due_at: { kind: "timestamp", name: "timestamptz", nullable: true },
     },
   },
@@ -74,16 +74,16 @@ export const schema = defineSchema({
     key: ["id"],
     columns: {
       id: { kind: "int", name: "int8" },
-      name: { kind: "text", name: "text" },
-      avatar: { kind: "text", name: "text", nullable: true },
+      name: { kind: "text", name: "text", collated: true },
+      avatar: { kind: "text", name: "text", collated: true, nullable: true },
     },
   },
   project: {
     key: ["id"],
     columns: {
       id: { kind: "int", name: "int8" },
-      name: { kind: "text", name: "text" },
-      headline: { kind: "text", name: "text" },
+      name: { kind: "text", name: "text", collated: true },
+      headline: { kind: "text", name: "text", collated: true },
       public: { kind: "bool", name: "bool", default: { value: false } },
       updated_at: { kind: "timestamp", name: "timestamptz", default: true },
     },

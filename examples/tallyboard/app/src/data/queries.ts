@@ -10,7 +10,7 @@ const me = claim("sub");
 
 /** What the filter bar can ask for. A filter that is left out does not apply. */
 export interface IssueFilters {
-  title?: string;
+  words?: string;
   statuses?: number[];
   priorities?: number[];
   labels?: bigint[];
@@ -28,7 +28,7 @@ export const queries = defineQueries(schema, (q) => {
 
   const matching = (p: Params<IssueFilters>) =>
     q.issue
-      .whereGiven("title", "ilike", p.title)
+      .whereGiven("title", "search", p.words)
       .whereGiven("status", "in", p.statuses.max(20))
       .whereGiven("priority", "in", p.priorities.max(20))
       .whereGiven(p.labels.max(100), (c, labels) => c.exists("labels", (rows) => rows.where("label_id", "in", labels)))
@@ -58,7 +58,7 @@ export const queries = defineQueries(schema, (q) => {
     members: (p: Params<{ project: bigint; name: string }>) =>
       q.person
         .whereExists("memberships", (memberships) => memberships.where("project_id", "=", p.project))
-        .where("name", "ilike", p.name)
+        .where("name", "search", p.name)
         .limit(20),
 
     project: (p: Params<{ id: bigint }>) =>
@@ -103,6 +103,3 @@ export const queries = defineQueries(schema, (q) => {
 });
 
 export type ShownIssue = Answer<typeof queries.projectIssues>[number];
-
-/** The pattern for `ilike` that finds these very characters anywhere. */
-export const containing = (text: string) => `%${text.replace(/[\\%_]/g, "\\$&")}%`;

@@ -3,7 +3,7 @@ import { useQuery } from "@levada/react";
 import { CircleDashed, Search, SignalHigh, Tag, User, X } from "lucide-react";
 import type { ReactNode } from "react";
 import { useSearchParams } from "wouter";
-import { containing, queries, type IssueFilters } from "../data/queries.ts";
+import { queries, type IssueFilters } from "../data/queries.ts";
 import { priorities, statuses } from "../data/schema.ts";
 import { Picker } from "../ui/Picker.tsx";
 import { LabelMenu, PersonMenu, PriorityMenu, StatusMenu } from "./menus.tsx";
@@ -36,7 +36,7 @@ export function useIssueFilters(): IssueFilters {
   const unlessEmpty = <T,>(list: T[]) => (list.length > 0 ? list : undefined);
   const people = assignee.filter((id) => id !== null);
   return {
-    title: text ? containing(text) : undefined,
+    words: text || undefined,
     statuses: unlessEmpty(status),
     priorities: unlessEmpty(priority),
     labels: unlessEmpty(label),
@@ -87,6 +87,7 @@ export function Filters({ project, board }: { project?: bigint; board?: boolean 
           type="search"
           aria-label="Search titles"
           placeholder="Search"
+          maxLength={64}
           value={text}
           onChange={(event) => search(event.target.value)}
         />

@@ -1,7 +1,7 @@
 import { useQuery } from "@levada/react";
 import { useState } from "react";
 import { me } from "../data/client.ts";
-import { containing, queries } from "../data/queries.ts";
+import { queries } from "../data/queries.ts";
 import { priorities, statuses } from "../data/schema.ts";
 import { Avatar, LabelDot, PriorityIcon, StatusIcon } from "../ui/badges.tsx";
 import { Menu } from "../ui/Picker.tsx";
@@ -31,7 +31,7 @@ export function LabelMenu({ project, ...props }: Props<bigint> & { project: bigi
 /** A project can have thousands of members. Each keystroke is a new query, answered at once from those already held. */
 export function PersonMenu({ project, ...props }: Props<bigint | null> & { project: bigint }) {
   const [search, setSearch] = useState("");
-  const { data: people } = useQuery(queries.members({ project, name: containing(search) }));
+  const { data: people } = useQuery(queries.members({ project, name: search }));
   const choices = people.map((person) => ({
     name: person.id === me ? `${person.name} (you)` : person.name,
     value: person.id,

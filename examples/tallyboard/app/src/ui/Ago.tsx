@@ -12,6 +12,8 @@ export const day = new Intl.DateTimeFormat("en", { month: "short", day: "numeric
 
 function ago(time: Date): string {
   const minutes = Math.floor((Date.now() - time.getTime()) / 60_000);
+  // Any member can write a time that a Date cannot hold, such as "infinity", and formatting that would throw.
+  if (Number.isNaN(minutes)) return "some time";
   if (minutes < 1) return "just now";
   if (minutes < 60) return `${minutes}m ago`;
   if (minutes < 24 * 60) return `${Math.floor(minutes / 60)}h ago`;

@@ -1,0 +1,99 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// These tests are about the ways round a hidden column: another name for it, a value that is computed from it, and its length.
+
+func TestAnExcludedColumnStaysUnsyncedWhenItIsRenamed(t *testing.T) {
+	t.Parallel()
+	logins := app{
+		ddl:    `CREATE TABLE login (id int PRIMARY KEY, hash text); INSERT INTO login VALUES (1, 'secret')`,
+		config: `{"tables": {"login": {"exclude": ["hash"]}}, "rules": {"login": {"read": true}}}`,
+	}
+	w := start(t, logins, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	all := u.complete(`{"from": "login"}`, nil)
+
+	// Each migration also adds a column that needs a backfill, which would bring the renamed one with it.
+	showsOnly := func(migration, added, columns string) {
+		t.Helper()
+		w.exec(migration + "; ALTER TABLE login ADD " + added + " int DEFAULT (random() * 0)::int")
+		u.await("the backfill has ended", func(s *client.Snapshot) bool {
+			return strings.Contains(show(s.Results[all.ID()]), added)
+		})
+		if got := show(all.Result()); strings.Contains(got, "secret") {
+			t.Fatalf("after %s, the client has %s", migration, got)
+		}
+		u.agree(all, "SELECT "+columns+" FROM login")
+	}
+	showsOnly("ALTER TABLE login RENAME hash TO digest", "one", "id, one")
+	showsOnly("ALTER TABLE login RENAME digest TO old_hash; ALTER TABLE login ADD hash text", "two", "id, one, two")
+	showsOnly("DELETE FROM levada.epoch", "three", "id, one, two, three")
+
+	w.apply(logins.but(`["hash"]`, `["hash", "one"]`))
+	u.agree(all, "SELECT id, old_hash, two, three FROM login")
+}
+
+func TestAColumnThatIsComputedFromAHiddenOneIsHiddenWithIt(t *testing.T) {
+	t.Parallel()
+	taxed := newsroom
+	taxed.ddl += "; ALTER TABLE staff ADD tax int GENERATED ALWAYS AS (salary / 2) STORED"
+	w := start(t, taxed, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	bob := u.complete(`{"from": "staff", "where": ["id", "=", 2]}`, nil)
+	if got := show(bob.Result()); got != canonical([]byte(`[{"id": 2, "name": "Bob"}]`)) {
+		t.Fatalf("Ann sees %s", got)
+	}
+
+	w.exec("ALTER TABLE staff ADD yearly int GENERATED ALWAYS AS (salary * 12) STORED")
+	const ann = `{"id": 1, "name": "Ann", "salary": 100, "tax": 50, "yearly": 1200}`
+	staff := u.open(allStaff, nil)
+	u.shows(staff, `[`+ann+`, {"id": 2, "name": "Bob"}]`)
+
+	w.apply(taxed.but(`[{"columns": ["salary"]`, `[{"columns": ["tax"], "read": true}, {"columns": ["salary"]`))
+	u.shows(staff, `[`+ann+`, {"id": 2, "name": "Bob", "tax": 100}]`)
+}
+
+// The rows of one write may take 16 MiB together. The client pads a write up to that bound, with updates of a row whose
+// hidden column it wants to measure.
+func TestTheBoundOnAWriteDoesNotTellTheLengthOfAHiddenValue(t *testing.T) {
+	t.Parallel()
+	w := start(t, app{
+		ddl: `CREATE TABLE patient (id int PRIMARY KEY, seen int, notes text, diagnosis text);
+			INSERT INTO patient SELECT n, 0, repeat('x', 1 << 20), diagnosis
+			FROM unnest(ARRAY[NULL, 'flu', 'a much longer word']) WITH ORDINALITY t(diagnosis, n);
+			INSERT INTO patient VALUES (9, 0, '', NULL)`,
+		config: `{"tables": {"patient": {}}, "rules": {"patient": {"read": true, "update": {"before": true, "columns": ["seen", "notes"]},
+			"families": [{"columns": ["diagnosis"], "read": false}]}}}`,
+	}, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	fits := func(patient, padding int) bool {
+		ops := []client.Op{client.Update("patient", client.Values{"id": 9, "notes": strings.Repeat("x", padding)})}
+		for range 15 {
+			ops = append(ops, client.Update("patient", client.Values{"id": patient, "seen": 1}))
+		}
+		ops = append(ops, client.Update("patient", client.Values{"id": 9, "seen": 1}),
+			client.Update("patient", client.Values{"id": 99})) // so that nothing is saved, or paced
+		return codeOf(u.write(ops...).Wait(w.ctx())) == protocol.NotFound
+	}
+	most, tooMuch := 0, 1<<19+1
+	for step := 1; tooMuch-most > 1; step *= 2 {
+		if padding := max(tooMuch-step, (most+tooMuch)/2); fits(1, padding) {
+			most = padding
+		} else {
+			tooMuch = padding
+		}
+	}
+	for patient := 1; patient <= 3; patient++ {
+		if !fits(patient, most) || fits(patient, tooMuch) {
+			t.Errorf("the bound is not at %d bytes of padding for patient %d, as it is for one with no diagnosis", most, patient)
+		}
+	}
+}

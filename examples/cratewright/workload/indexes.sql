@@ -1,0 +1,42 @@
+SET maintenance_work_mem = '1GB';
+
+-- What the ORM makes: an index for each reference. In a table with soft deletes it covers only the live rows.
+CREATE INDEX ON role (store_id);
+CREATE INDEX ON store_user (user_id);
+CREATE INDEX ON store_user (role_id);
+CREATE INDEX ON location_user (user_id);
+CREATE INDEX ON product_category_product (product_category_id);
+CREATE INDEX ON price (currency_code);
+CREATE INDEX ON inventory_level (location_id);
+CREATE INDEX ON event (store_id);
+CREATE INDEX ON event (resource_type, resource_id);
+CREATE INDEX ON notification (receiver_id);
+CREATE INDEX ON stock_location (store_id) WHERE deleted_at IS NULL;
+CREATE INDEX ON product_category (store_id) WHERE deleted_at IS NULL;
+CREATE INDEX ON product_category (parent_category_id) WHERE deleted_at IS NULL;
+CREATE INDEX ON product (store_id) WHERE deleted_at IS NULL;
+CREATE INDEX ON product_variant (product_id) WHERE deleted_at IS NULL;
+CREATE INDEX ON promotion (store_id) WHERE deleted_at IS NULL;
+CREATE INDEX ON "order" (store_id) WHERE deleted_at IS NULL;
+CREATE INDEX ON "order" (customer_id) WHERE deleted_at IS NULL;
+CREATE INDEX ON "order" (location_id) WHERE deleted_at IS NULL;
+CREATE INDEX ON "order" (display_id) WHERE deleted_at IS NULL;
+CREATE INDEX ON order_line_item (order_id) WHERE deleted_at IS NULL;
+CREATE INDEX ON order_line_item (variant_id) WHERE deleted_at IS NULL;
+CREATE INDEX ON payment (order_id) WHERE deleted_at IS NULL;
+CREATE INDEX ON fulfillment (order_id) WHERE deleted_at IS NULL;
+CREATE INDEX ON fulfillment (location_id) WHERE deleted_at IS NULL;
+CREATE INDEX ON note (resource_type, resource_id) WHERE deleted_at IS NULL;
+CREATE INDEX ON note (author_id) WHERE deleted_at IS NULL;
+CREATE UNIQUE INDEX ON "user" (email) WHERE deleted_at IS NULL;
+CREATE UNIQUE INDEX ON customer (store_id, email) WHERE deleted_at IS NULL;
+CREATE UNIQUE INDEX ON product_variant (sku) WHERE deleted_at IS NULL;
+CREATE INDEX ON product (deleted_at) WHERE deleted_at IS NOT NULL;
+CREATE INDEX ON product_variant (deleted_at) WHERE deleted_at IS NOT NULL;
+CREATE INDEX ON customer (deleted_at) WHERE deleted_at IS NOT NULL;
+CREATE INDEX ON "order" (deleted_at) WHERE deleted_at IS NOT NULL;
+CREATE INDEX ON order_line_item (deleted_at) WHERE deleted_at IS NOT NULL;
+CREATE INDEX ON payment (deleted_at) WHERE deleted_at IS NOT NULL;
+CREATE INDEX ON fulfillment (deleted_at) WHERE deleted_at IS NOT NULL;
+
+VACUUM ANALYZE;

@@ -1,0 +1,1 @@
+../workload/indexes.sql

@@ -1,0 +1,1 @@
+../workload/seed.sql

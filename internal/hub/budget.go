@@ -1,0 +1,211 @@
+package hub
+
+import (
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/registry"
+	"github.com/levada-sync/levada/internal/sched"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// usage is what one group counts against the limits of its user.
+//
+// Invariant: a user's bytes are the sum of the bytes and weights of its groups, and its weight that of their weights.
+type usage struct {
+	bytes   int       // of the group's rows
+	weight  int       // of its queries
+	counted lastCount // of those bytes
+	// hadLargeView says that one of its views has had over half of the rows that a query may have.
+	hadLargeView bool
+}
+
+// Adding up a group's rows costs a look at every view, so it is done only when queries come or go, and after so many
+// patches besides.
+const patchesBetweenCounts = 16
+
+// lastCount says how out of date the count of a group's bytes may be. That decides which refusal a query gets, so it must not
+// depend on hidden rows. They can decide whether a refusal is sent with a commit's rows or in a patch ahead of them, so the
+// replica's step will not do.
+type lastCount struct {
+	version uint64
+	patches int // that have had rows of a later version
+}
+
+func (c *lastCount) sent(p *protocol.Patch) {
+	if p.Version > c.version && p.PutCount+p.DeleteCount > 0 {
+		c.patches++
+	}
+}
+
+// rowOverhead is added to the size of each row that counts against a user's limit, so that tiny rows are not free.
+const rowOverhead = 64
+
+// audit checks a group's rows against the budgets, before a patch. That holds the lock, so an audit stops when it has
+// used up a slice, and the group's task queues again. The next audit finds the work that this one has done.
+type audit struct {
+	group *Group
+	cost  time.Duration
+}
+
+func (a *audit) spend(checks int) {
+	cost := time.Duration(checks) * sched.CheckPrice
+	a.cost += cost
+	a.group.charge(a.group.patcher.sendClass(), cost)
+}
+
+func (a *audit) isSpent() bool { return a.cost >= sched.SliceTime }
+
+// size returns the rows that a subscription needs at a tick, and their bytes. A row that is in both parts counts once,
+// because how a query is split can depend on whether a hidden row mentions its user, and no refusal may tell that.
+func (a *audit) size(s *subscription, tick int64) (count, bytes int) {
+	var sets [2]*rows.Set
+	for i, u := range s.parts {
+		if u.View != nil {
+			sets[i], _ = u.Rows(tick)
+			count, bytes = count+sets[i].Len(), bytes+sets[i].Bytes()
+		}
+	}
+	if sets[0].Tables()&sets[1].Tables() == 0 {
+		s.overlap = nil
+		return count, bytes
+	}
+	if s.overlap == nil {
+		s.overlap = new(rows.Overlap)
+	}
+	a.spend(s.overlap.Update(sets[0], sets[1]))
+	return count - s.overlap.Len, bytes - s.overlap.Bytes
+}
+
+// overBudget ends one query whose two parts together need too many rows at a tick, and reports whether there was one, or
+// may still be one when the audit is spent. A view that is too large by itself has already ended its run.
+func (a *audit) overBudget(at registry.Stamp) bool {
+	g, env := a.group, &a.group.hub.config.Views.Env
+	hasOverHalf := func(set *rows.Set) bool { return 2*set.Len() > env.MaxRows || 2*set.Bytes() > env.MaxBytes }
+	g.usage.hadLargeView = g.usage.hadLargeView || g.patcher.slots.anyStale(g.hub.views, at.Tick, hasOverHalf)
+	if !g.queries.mayAnswer() && !g.usage.hadLargeView {
+		return false
+	}
+	for _, s := range g.queries.all {
+		if s.parts[1].View == nil || s.complete && !g.usage.hadLargeView || !s.complete && !s.answerable(at.Tick) {
+			continue
+		}
+		if a.isSpent() {
+			return true
+		}
+		count, bytes := a.size(s, at.Tick)
+		g.usage.hadLargeView = g.usage.hadLargeView || 2*count > env.MaxRows || 2*bytes > env.MaxBytes
+		if count > env.MaxRows || bytes > env.MaxBytes {
+			s.refuse(env.OverBudget())
+			return true
+		}
+	}
+	return false
+}
+
+func (u *user) setBytes(g *Group, bytes int) {
+	u.bytes += bytes - g.usage.bytes
+	g.usage.bytes = bytes
+}
+
+// overLimit counts the rows that a patch at a tick would leave the client with. If its user would then hold too much,
+// overLimit ends one query and reports true. It also does when the audit is spent.
+func (a *audit) overLimit(at registry.Stamp) bool {
+	g := a.group
+	if !g.queries.mayAnswer() && len(g.patcher.news.endings) == 0 && g.usage.counted.patches < patchesBetweenCounts {
+		return false
+	}
+	total, culprit, culpritBytes := 0, (*subscription)(nil), 0
+	for _, s := range g.queries.all {
+		if !s.complete && !s.answerable(at.Tick) {
+			continue
+		}
+		if a.isSpent() {
+			return true
+		}
+		count, bytes := a.size(s, at.Tick)
+		bytes += rowOverhead * count
+		// A new query is refused rather than one that the client already has, and a large one rather than a small one.
+		if total += bytes; bytes > 0 && (culprit == nil || culprit.complete && !s.complete ||
+			culprit.complete == s.complete && bytes > culpritBytes) {
+			culprit, culpritBytes = s, bytes
+		}
+	}
+	closed := len(g.queries.closed)
+	if total > g.usage.bytes {
+		if err := g.user.makeRoom(g, total-g.usage.bytes, culprit); len(g.queries.closed) < closed {
+			return true
+		} else if err != nil {
+			culprit.refuse(err)
+			return true
+		}
+	}
+	g.user.setBytes(g, total)
+	g.usage.counted = lastCount{version: at.Version}
+	return false
+}
+
+// makeRoom returns an error unless the user may hold so many more bytes for a subscription. If it may not, but the group
+// has another query in its grace period, that is dropped first. So are those of the user's other groups.
+func (u *user) makeRoom(g *Group, more int, needy *subscription) error {
+	limit := g.hub.config.Limits.UserBytes
+	for i := 0; u.bytes+more > limit && g.state != rehearsing && i < len(u.groups); i++ {
+		for other := u.groups[i]; other != g && len(other.queries.closed) > 0 && u.bytes+more > limit; {
+			u.dropOldest(other)
+		}
+	}
+	for u.bytes+more > limit && u.takeFromLargest(g, held, more, userHoldsTooMuch(limit)) {
+	}
+	if u.bytes+more <= limit {
+		return nil
+	}
+	if i := slices.IndexFunc(g.queries.closed, func(s *subscription) bool { return s != needy }); i >= 0 {
+		g.queries.closed[i].drop()
+		return nil
+	}
+	return userHoldsTooMuch(limit)
+}
+
+// held returns the group's part of what counts against Limits.UserBytes.
+func held(g *Group) int { return g.usage.bytes + g.usage.weight }
+
+// takeFromLargest ends the largest query of the user's largest client, by some measure, if that client has over twice
+// what this one would have with so much more. So a tab that fills its user's limit does not lock out the other devices.
+func (u *user) takeFromLargest(g *Group, measure func(*Group) int, more int, reason error) bool {
+	if g.state == rehearsing {
+		return false
+	}
+	other := slices.MaxFunc(u.groups, func(a, b *Group) int { return measure(a) - measure(b) })
+	if measure(other) <= 2*(measure(g)+more) || len(other.queries.all) == 0 {
+		return false
+	}
+	sent := other.patcher.slots.bytes()
+	largest := slices.MaxFunc(other.queries.all, func(a, b *subscription) int { return a.weight + sent[ownerOf(a)] - b.weight - sent[ownerOf(b)] })
+	if u.forgetRows(largest); largest.expires != 0 {
+		largest.drop()
+	} else {
+		largest.refuse(reason)
+	}
+	return true
+}
+
+// dropOldest cuts the oldest grace period short.
+func (u *user) dropOldest(g *Group) {
+	u.forgetRows(g.queries.closed[0])
+	g.queries.closed[0].drop()
+}
+
+// forgetRows frees the bytes of a subscription that is about to end, without waiting for the group's next patch.
+func (u *user) forgetRows(ending *subscription) {
+	g := ending.group
+	u.setBytes(g, max(g.usage.bytes-g.patcher.slots.bytes()[ownerOf(ending)], 0))
+}
+
+// mayWeigh reports whether the user's queries, apart from their rows, weigh no more than a limit, or can be made to.
+func (u *user) mayWeigh(g *Group, most int) bool {
+	weight := func(g *Group) int { return g.usage.weight }
+	for u.weight > most && u.takeFromLargest(g, weight, 0, queriesWeighTooMuch(g.hub.config.Limits.mostWeight())) {
+	}
+	return u.weight <= most
+}

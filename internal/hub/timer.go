@@ -1,0 +1,96 @@
+package hub
+
+import "time"
+
+// patchTimer says when a group is sent its next patch, and since when it has waited for the node. It has no clock.
+type patchTimer struct {
+	due  time.Duration // 0 if the group has no news
+	sent time.Duration // when it was last sent a patch
+	news time.Duration // when busyHold last counted news of the group
+	// heldSince is since when views that are behind have kept the group from any later version, or 0. It has nothing to do
+	// with Hub.Hold.
+	heldSince time.Duration
+
+	// burst says that all its news came to very many groups at once. Patches of other news may then pass this one.
+	burst bool
+	// excused says that something other than the node has put off the patch that is due, and socketWasBusy that the
+	// group's socket has.
+	excused, socketWasBusy bool
+}
+
+// dueBy makes the patch due at a time, unless it is due sooner already.
+func (t *patchTimer) dueBy(at time.Duration) {
+	if at = max(at, 1); t.due == 0 || at < t.due {
+		t.due = at
+	}
+}
+
+// earliest returns when the patch that is due may be sent, if patches must be a gap apart.
+func (t *patchTimer) earliest(gap time.Duration) time.Duration { return max(t.due, t.sent+gap) }
+
+// busyWithin is how soon after a patch further news shows that the group is busy. Yet more is then likely to come during a
+// short hold, whereas the patch of a quiet group would only be late.
+const busyWithin = 150 * time.Millisecond
+
+// isBusy is asked when news comes. A group that already has some is busy too.
+func (t *patchTimer) isBusy(now time.Duration) bool { return t.due != 0 || now-t.sent < busyWithin }
+
+// heldByView notes that the patch waits for a repair, and reports whether that wait has just begun.
+func (t *patchTimer) heldByView(now time.Duration) (begun bool) {
+	if t.heldSince != 0 {
+		return false
+	}
+	if t.heldSince = max(now, 1); t.due != 0 && !t.excused {
+		t.heldSince = min(t.heldSince, t.due) // the group's own task may have waited long behind those of its views
+	}
+	return true
+}
+
+// heldByTick notes that the patch waits for the next whole tick. A large transaction, or the log, is not the node's doing.
+func (t *patchTimer) heldByTick() { t.heldSince, t.excused = 0, true }
+
+// heldBySocket notes that the socket could not take the patch.
+func (t *patchTimer) heldBySocket() { t.heldSince, t.excused, t.socketWasBusy = 0, true, true }
+
+// taken notes that a patch has taken all the news. Unblocked says that it has come to a later tick, or that none is awaited.
+func (t *patchTimer) taken(unblocked bool) {
+	if t.due, t.burst, t.excused, t.socketWasBusy = 0, false, false, false; unblocked {
+		t.heldSince = 0
+	}
+}
+
+// wait returns since when a patch has been due, or 0, and what it waits for.
+func (t *patchTimer) wait(now time.Duration) (since time.Duration, what string) {
+	switch {
+	case t.heldSince != 0:
+		return t.heldSince, forRepair
+	case t.due <= now:
+		return t.due, forPatch
+	}
+	return 0, ""
+}
+
+// bursts notices when very many groups get news at once, as they do from a row that nearly everybody has.
+type bursts struct {
+	began     time.Duration // the present window
+	groups    int           // that have got news in it
+	crowdedAt time.Duration // when a window last had too many
+	afterCalm bool          // no window had for a hold before that
+}
+
+const (
+	burstWindow = 20 * time.Millisecond
+	burstGroups = 2048
+)
+
+// sudden takes note of one more group, and reports whether that is beyond burstGroups in a short time. A crowd that comes
+// within a hold of the last one is not sudden: it is the usual load, and is held like any other news.
+func (b *bursts) sudden(now, hold time.Duration) bool {
+	if now-b.began > burstWindow {
+		b.began, b.groups = now, 0
+	}
+	if b.groups++; b.groups == burstGroups {
+		b.afterCalm, b.crowdedAt = now-b.crowdedAt >= hold, now
+	}
+	return b.groups >= burstGroups && b.afterCalm
+}

@@ -1,0 +1,83 @@
+package ivm
+
+import (
+	"slices"
+
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// Filter tells cheaply whether a change that has one of a view's routes can concern that view. Routes go by equalities and
+// by one range. The filter goes by all the tests of a row, by which columns have changed, and by the rows that the view holds.
+// It reads nothing from the copy.
+type Filter struct {
+	Hasher rows.Hasher
+
+	args, row row.Split
+	steps     query.Steps
+	key       []byte
+}
+
+// MayConcern returns false only if a repair with the change is sure to leave a view with this plan and these args as it is.
+// It takes at most a few microseconds, whatever the query and the row. If the view itself is given, then it must be at the
+// tick before the change, and must not be running.
+func (f *Filter) MayConcern(p *Plan, args row.Row, v *View, c *store.Change) bool {
+	const longestArgs, longestRow = 1 << 10, 8 << 10
+	if len(args) > longestArgs || max(len(c.Old.Row), len(c.New.Row)) > longestRow {
+		return true
+	}
+	f.steps.Left = 2048
+	f.args.Reset(args)
+	return slices.ContainsFunc(p.nodes, func(n *Node) bool { return n.Query.Table == c.Table && f.concerns(v, n, c) })
+}
+
+// TurnAway notes that the Filter has found a change to be in vain, which has cost something too. It reports false if that has
+// happened so often that the view should be repaired all the same, since a repair can look for narrower routes.
+func (v *View) TurnAway() bool {
+	v.routes.waste(filterWork)
+	return v.lists == nil || !v.routes.tooBroad(v, slack)
+}
+
+func (f *Filter) concerns(v *View, n *Node, c *store.Change) bool {
+	if n.Hidden && !differ(c, n.reads) {
+		return false
+	}
+	had, has := f.passes(n, c.Old.Row), f.passes(n, c.New.Row)
+	switch {
+	case !had && !has:
+		return false
+	// A personal part may yet be given other parents for an earlier tick, so its windows say nothing about this one.
+	case n.number < 0, v == nil, v.lists == nil, n.Query.Aggregate != nil, v.plan.Kind == query.PersonalRows, f.steps.Left <= 0:
+		return true
+	}
+	// This follows stage.change.
+	var was position
+	if had {
+		was = f.locate(v, n, c.Old.Row)
+	}
+	sameVerdict := was.inside && !differ(c, n.decides)
+	return was.found || has && !sameVerdict && f.locate(v, n, c.New.Row).inside
+}
+
+// passes errs towards yes once the tests have taken too long.
+func (f *Filter) passes(n *Node, cells row.Row) bool {
+	f.row.Reset(cells)
+	return cells != nil && !slices.ContainsFunc(n.Source.Tests, func(test *query.Cond) bool {
+		return !test.TestWith(n.Query.Table, &f.row, &f.args, &f.steps) && f.steps.Left > 0
+	})
+}
+
+// locate returns where a row is in a list. It is nowhere if it has no window.
+func (f *Filter) locate(v *View, n *Node, cells row.Row) position {
+	var joins bool
+	if f.key, joins = n.appendJoin(f.key[:0], cells, false); !joins {
+		return position{}
+	}
+	l := &v.lists[n.number]
+	if w := l.windowFor(n, f.Hasher.Key(0, f.key), cells); w != nil {
+		return l.locate(n, w, cells)
+	}
+	return position{}
+}

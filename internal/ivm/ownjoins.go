@@ -1,0 +1,128 @@
+package ivm
+
+import (
+	"math/bits"
+	"slices"
+	"unsafe"
+
+	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// ownJoins is a filter of the join values for which a personal part's user has rows, such as the ids of all the posts
+// that the user has voted for. When a post enters or leaves a list that 5,000 users share, the filter spares nearly all of
+// their personal parts a repair. A view makes its filter only once its parents have changed, so quiet lists pay nothing.
+type ownJoins struct {
+	// prints is sorted. Invariant: if complete is set, it has the fingerprint of every row that passes the tests of a pinned
+	// root. It may have others, since nothing is taken out.
+	prints   []uint16
+	complete bool
+	fed      uint32 // repairs for other parents, while it was not complete
+}
+
+// mostOwnJoins bounds a filter. At that size it takes 8 KB, and lets one parent in 16 through in vain.
+const mostOwnJoins = 4096
+
+func fingerprint(feed int, hash uint32) uint16 { return uint16(hash) + uint16(feed) }
+
+func (o *ownJoins) size() int {
+	if o == nil {
+		return 0
+	}
+	return int(unsafe.Sizeof(*o)) + 2*cap(o.prints)
+}
+
+// learnOwnJoins follows a repair for other parents. It tries to make the filter after 1, 2, 4 and so on of those, each time
+// with about as much work as they have taken, so a user with very many rows costs at most twice what no filter would.
+func (r *run) learnOwnJoins() {
+	const leastWork, workOfARepair = 64, 16
+	if !slices.ContainsFunc(r.plan.Lists, func(n *Node) bool { return n.unjoined != nil }) {
+		return
+	}
+	if r.own == nil {
+		r.own = new(ownJoins)
+	}
+	if r.own.fed++; r.own.complete || bits.OnesCount32(r.own.fed) != 1 {
+		return
+	}
+	var prints []uint16
+	most := min(leastWork+workOfARepair*int(r.own.fed), mostOwnJoins)
+	for _, n := range r.plan.Lists {
+		add := func(found store.Stored) bool {
+			if hash, ok := r.hashJoin(n, found.Row, false); ok {
+				prints = append(prints, fingerprint(n.Query.Feed, hash))
+			}
+			return true
+		}
+		if n.unjoined != nil && r.Each(access.Request{Source: n.unjoined, Want: access.All, Most: most}, add) == access.GaveUp {
+			return
+		}
+	}
+	slices.Sort(prints)
+	*r.own = ownJoins{prints: slices.Clone(slices.Compact(prints)), complete: true}
+}
+
+// noteOwnJoins keeps the filter complete. A pinned root is routed by its constants, so it is given every new row of the user's.
+func (s *stage) noteOwnJoins(changes []*store.Change) {
+	n, o := s.node, s.own
+	if o == nil || n.unjoined == nil {
+		return
+	}
+	for _, c := range changes {
+		if !o.complete || c.Table != n.Query.Table || !n.passes(&s.Reader, c.New.Row) {
+			continue
+		}
+		hash, joins := s.hashJoin(n, c.New.Row, false)
+		i, found := slices.BinarySearch(o.prints, fingerprint(n.Query.Feed, hash))
+		switch {
+		case found || !joins:
+		case len(o.prints) >= mostOwnJoins:
+			*o = ownJoins{}
+		default:
+			o.prints = slices.Insert(o.prints, i, fingerprint(n.Query.Feed, hash))
+		}
+	}
+}
+
+// FeedChange is how the exports of a shared part have changed.
+type FeedChange struct {
+	after   []*rows.Set
+	feeds   uint64   // has the bit of each export that has changed, modulo 64
+	prints  []uint16 // of the join values that came or went
+	tooMany bool     // to be worth looking for
+}
+
+// DiffFeeds compares two results of one shared part.
+func DiffFeeds(before, after []*rows.Set) *FeedChange {
+	const mostPrints = 64
+	c := &FeedChange{after: after, tooMany: len(before) != len(after)}
+	for feed := 0; feed < len(after) && !c.tooMany; feed++ {
+		rows.Diff(before[feed], after[feed], func(hash uint32, old, new *rows.Row) {
+			if c.tooMany = len(c.prints) == mostPrints; (old == nil || new == nil) && !c.tooMany {
+				c.feeds, c.prints = c.feeds|1<<(feed%64), append(c.prints, fingerprint(feed, hash))
+			}
+		})
+	}
+	return c
+}
+
+// SkipTo gives a personal part its new parents without a repair, if they are sure to leave its result as it is. It
+// reports whether it has. The view must have the parents from before the change, and must not be running.
+func (v *View) SkipTo(c *FeedChange) bool {
+	if c.tooMany {
+		return false
+	}
+	for _, n := range v.plan.Lists {
+		if n.Parent == nil && c.feeds&(1<<(n.Query.Feed%64)) != 0 && (n.unjoined == nil || v.own == nil || !v.own.complete) {
+			return false
+		}
+	}
+	for i := 0; v.own != nil && i < len(c.prints); i++ {
+		if _, found := slices.BinarySearch(v.own.prints, c.prints[i]); found {
+			return false
+		}
+	}
+	v.feeds = c.after
+	return true
+}

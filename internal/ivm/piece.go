@@ -1,0 +1,40 @@
+package ivm
+
+import (
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// A view reads whole rows from the copy, and judges those. But of a table that is divided into column families, it keeps only
+// the families that the node's query uses (query/family.go). So no set that a view publishes has a cell that the user may
+// not read, and no budget counts one.
+
+// sendsEntries reports whether the entries of a list are what its clients are sent. A list that uses several families keeps
+// those together, to sort and join by, and has a relation for each piece.
+func (n *Node) sendsEntries() bool { return !n.Hidden && !n.Query.Families.Several() }
+
+// keep returns a copy of a stored row, with only some of its families unless those are none.
+func (r *run) keep(t *row.Table, found store.Stored, families row.Families) *rows.Row {
+	if families == 0 {
+		return r.copyOf(t, found)
+	}
+	r.piece = t.AppendPiece(r.piece[:0], found.Row, families)
+	return r.copyOf(t.Sent(), store.Stored{Row: r.piece, Version: found.Version})
+}
+
+// entryOf returns what the list keeps of a stored row.
+func (s *stage) entryOf(found store.Stored) *rows.Row {
+	return s.keep(s.node.Query.Table, found, s.node.Query.Families)
+}
+
+// appendWitness adds what a client needs of a row that satisfies a subquery: the row, or each piece that the subquery uses.
+func (r *run) appendWitness(evidence []*rows.Row, n *Node, found store.Stored) []*rows.Row {
+	if n.Query.Families == 0 {
+		return append(evidence, r.keep(n.Query.Table, found, 0))
+	}
+	for family := range n.Query.Families.Each() {
+		evidence = append(evidence, r.keep(n.Query.Table, found, family))
+	}
+	return evidence
+}

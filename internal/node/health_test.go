@@ -1,0 +1,51 @@
+package node
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/balance"
+)
+
+// network carries a request to the node that has its address, and loses any other.
+type network map[string]*health
+
+func (n network) RoundTrip(r *http.Request) (*http.Response, error) {
+	if n[r.URL.Host] == nil {
+		return nil, os.ErrDeadlineExceeded
+	}
+	w := httptest.NewRecorder()
+	n[r.URL.Host].ServeHTTP(w, r)
+	return w.Result(), nil
+}
+
+func TestNodesOnTheSameMachineDoNotShowThatItHasANetwork(t *testing.T) {
+	for name, c := range map[string]struct {
+		answering, silent []string
+		cutOff            bool
+	}{
+		"its machine is cut off":                 {[]string{"a:2", "a:3"}, []string{"b:1", "b:2", "b:3"}, true},
+		"all have lost the log and Postgres":     {[]string{"a:2", "b:1", "b:2"}, []string{"a:3", "c:1"}, false},
+		"so they have, and share one machine":    {[]string{"a:2"}, []string{"a:3"}, false},
+		"it alone is cut off on the one machine": {nil, []string{"a:2", "a:3"}, true},
+	} {
+		peers := network{}
+		h := &health{id: "a:1", client: &http.Client{Transport: peers}}
+		for _, address := range c.answering {
+			peers[address] = &health{id: address}
+		}
+		for _, address := range append(c.answering, c.silent...) {
+			h.hear(balance.Load{Node: address, PeerURL: "http://" + address}, time.Hour)
+		}
+		for range 20 { // the nodes to ask are drawn at random
+			h.fitness = balance.Fitness{}
+			h.fitness.Observe(balance.Vitals{Serving: true, Behind: time.Minute, PostgresLost: time.Minute, LogLost: true}, time.Now())
+			if h.compare(t.Context(), "http://a:1"); h.fitness.Verdict().HandOver != c.cutOff {
+				t.Fatalf("%s: the verdict is %+v", name, h.fitness.Verdict())
+			}
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package oracle
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/store/storetest"
+)
+
+// A compiler remembers what it has worked out for earlier requests. This draws many for each query of a case, from so few
+// values that params, claims and literals often collide, and compiles each with a used compiler and with a new one.
+func TestWhatACompilerRemembersChangesNoForm(t *testing.T) {
+	compiled, seeds := 0, *seedCount/6
+	for seed := *firstSeed; seed < *firstSeed+seeds; seed++ {
+		g := newGenerator(seed)
+		schema := g.c.schema()
+		rules, err := query.ParseRules(schema, g.c.rulesJSON())
+		if err != nil {
+			t.Fatal(err)
+		}
+		used, users := query.NewCompiler(schema, rules), map[string]*query.User{}
+		for i := range 40 * len(g.c.Queries) {
+			n := i % len(g.c.Queries)
+			text, params, claims := encode(g.c.Queries[n]), drawParams(g.params[n]), g.claims(g.valueOf(integers))
+			who := string(encode(claims))
+			if users[who] == nil {
+				users[who] = used.For(rawValues(claims))
+			}
+			got := formsOf(users[who], text, params, uint64(i))
+			if want := formsOf(query.NewCompiler(schema, rules).For(rawValues(claims)), text, params, uint64(i)); got != want {
+				t.Fatalf("seed %d: the forms differ for %s\nwith %s and %s", seed, text, encode(params), who)
+			}
+			if got != "" {
+				compiled++
+			}
+		}
+	}
+	if compiled < 40*int(seeds) {
+		t.Errorf("only %d requests could be compiled", compiled)
+	}
+}
+
+// formsOf describes a request's gates, and its views if those find nothing, if they hold, and for some facts that are drawn
+// from a seed. It is empty for a refusal.
+func formsOf(user *query.User, text []byte, params object, seed uint64) (keys string) {
+	request, err := user.Request(text, rawValues(params))
+	if err != nil {
+		return ""
+	}
+	c, err := user.Compile(request)
+	if err != nil {
+		return ""
+	}
+	forms, random := c.Gates, rand.New(rand.NewPCG(seed, 1))
+	for _, facts := range [][]query.Fact{
+		slices.Repeat([]query.Fact{query.Nothing}, len(c.Gates)), slices.Repeat([]query.Fact{query.Holds}, len(c.Gates)),
+		drawFacts(random, c.Gates), drawFacts(random, c.Gates),
+	} {
+		own, common := c.Parts(facts)
+		if forms = slices.Concat(forms, own); common != nil {
+			forms, keys = append(forms, common.Parts...), keys+string(common.User)
+		}
+	}
+	for _, form := range forms {
+		keys += fmt.Sprintf("%q %q;", form.Key.Shape.Value(), form.Key.Args)
+	}
+	return "forms: " + keys
+}
+
+// drawFacts gives the gates that gather values short lists of small numbers, which often equal each other or a param.
+func drawFacts(random *rand.Rand, gates []query.Form) (facts []query.Fact) {
+	for _, gate := range gates {
+		fact := query.Holds
+		if gate.Kind == query.ValueSet {
+			first := random.IntN(4)
+			fact = query.Fact(storetest.IntRow([]int{first, first + 1 + random.IntN(2)}[:1+random.IntN(2)]...))
+		}
+		facts = append(facts, fact)
+	}
+	return facts
+}

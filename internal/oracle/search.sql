@@ -1,0 +1,22 @@
+CREATE FUNCTION search_words(t text) RETURNS text[] IMMUTABLE STRICT LANGUAGE plpgsql AS $$
+DECLARE
+  separators text := '[\u0001-/:-@[-`{-\u00ac\u00ae-\u00bf\u00d7\u00f7\u0589\u05be\u060c\u061b\u061f\u06d4'
+    '\u0964\u0965\u1361-\u1368\u1c80-\u1cbf\u2000-\u2c5f\u2e00-\u303f\u30fb\ua700-\ua7ff\uab30-\uab6f'
+    '\ufe00-\ufe6f\U00010000-\U0001ffff\U0002f800-\U0002ffff]+';
+BEGIN
+  t := regexp_replace(t COLLATE "C", separators, ' ', 'g');
+  -- Decompose each character by itself, and lowercase it.
+  t := normalize(regexp_replace(t COLLATE "C", '[^ -~]', '\&' || chr(847), 'g'), NFKD);
+  t := lower(t COLLATE "und-x-icu");
+  -- Drop the accents, and spell the letters that do not decompose.
+  t := regexp_replace(t COLLATE "C", '[\u00ad\u0300-\u036f\u0591-\u05c7\u0640\u064b-\u065f\u0670\ufeff]', '', 'g');
+  t := translate(replace(replace(replace(t, 'ß', 'ss'), 'æ', 'ae'), 'œ', 'oe'), 'ðđħıłøς', 'ddhiloσ');
+  -- Each ideograph is a word.
+  t := regexp_replace(t COLLATE "C", '[\u3400-\u9fff\U00020000-\U0003ffff]', ' \& ', 'g');
+  RETURN array_remove(regexp_split_to_array(t COLLATE "C", separators), '');
+END $$;
+
+CREATE FUNCTION search_matches(has text[], wanted text[]) RETURNS boolean IMMUTABLE STRICT LANGUAGE sql AS $$
+  SELECT cardinality(wanted) = 0 OR has @> trim_array(wanted, least(cardinality(wanted), 1))
+    AND EXISTS (SELECT FROM unnest(has) word WHERE starts_with(word, wanted[cardinality(wanted)]))
+$$;

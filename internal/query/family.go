@@ -1,0 +1,227 @@
+package query
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// A table that is divided into column families (row/family.go) is queried as if each family were a table of its own,
+// with the same key and with its own read rule.
+//
+//   - A family that a query uses, because it tests, orders by, joins on or aggregates one of its columns, is joined as by
+//     an inner join. The query has only the rows in which the user may read that family, so a hidden value can steer
+//     no answer. The client is sent the family too, since it runs the query again.
+//   - A family that a query only chooses is joined as by a left join. It becomes a relation from each row to itself,
+//     under the family's rule. So gates, common views and personal parts serve it as they do any relation: a list of
+//     people is kept once for all users, whoever may see whose salary.
+
+// familyName names one family of one table.
+type familyName struct {
+	table  uint32
+	family row.Families
+}
+
+// addFamilies reads [{"columns": [COLUMN], "read": COND}].
+func (r *Rules) addFamilies(schema *row.Schema, t *row.Table, tree any) error {
+	path := fmt.Sprintf("rules.%s.families", t.Name)
+	list, ok := tree.([]any)
+	if !ok || len(list) > row.MaxFamilies {
+		return fmt.Errorf(`%s: give a list of at most %d, as in [{"columns": ["body"]}]`, path, row.MaxFamilies)
+	}
+	var taken []int
+	for i, item := range list {
+		fields, err := object(item, path+": each", "columns", "read")
+		if err != nil {
+			return err
+		}
+		name := familyName{t.ID, row.BaseFamily << (i + 1)}
+		columns, err := r.parseFamily(t, name.family, fields, &taken)
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		if _, guarded := fields["read"]; !guarded {
+			continue
+		}
+		rule, tables, err := r.parseRule(schema, t, path, fields["read"])
+		if err != nil {
+			return err
+		}
+		r.families[name] = rule
+		r.addSource(t, item, tables)
+		for _, column := range columns { // so that nobody overwrites what they cannot see, unless a list allows it
+			r.Writes.noteDependency(path, t, column)
+		}
+	}
+	for i, c := range t.Columns {
+		if !c.Guarded && t.GuardedSources(i) != 0 && !slices.Contains(t.Key, i) {
+			return fmt.Errorf(`%s: %s is computed from a column that a rule hides: put it in a family with a "read" rule, `+
+				`which may be true`, path, c.Name)
+		}
+	}
+	return nil
+}
+
+// parseFamily returns a family's columns, and adds them to those that are taken. It passes over a column that a migration
+// has taken away, unless the family has a rule: the column may only have another name, under which all could read it.
+func (r *Rules) parseFamily(t *row.Table, family row.Families, fields map[string]any, taken *[]int) (columns []int, _ error) {
+	names, _ := fields["columns"].([]any)
+	if len(names) == 0 {
+		return nil, errors.New("each needs a list of columns")
+	}
+	guarded := fields["read"] != nil
+	for _, name := range names {
+		column, err := findColumn(t, name, nil)
+		switch {
+		case err != nil && r.stored && !guarded:
+			continue
+		case err != nil:
+			return nil, err
+		case slices.Contains(t.Key, column):
+			return nil, fmt.Errorf("%s is part of the key, which every family has", name)
+		case slices.Contains(*taken, column):
+			return nil, fmt.Errorf("%s is named twice", name)
+		case r.stored && (t.FamilyOf(column) != family || t.Columns[column].Guarded != guarded):
+			return nil, fmt.Errorf("the schema has %s in another family", name)
+		}
+		columns, *taken = append(columns, column), append(*taken, column)
+	}
+	return columns, nil
+}
+
+// addSource notes a rule, or a part of one, that decides what may be read of a table.
+func (r *Rules) addSource(t *row.Table, tree any, tables []*row.Table) {
+	text, _ := json.Marshal(tree) // it came out of JSON
+	had := r.sources[t.ID]
+	r.sources[t.ID] = ruleInputs{had.text + string(text), append(had.tables, tables...)}
+}
+
+// ReadColumns returns the condition on which a user may read some columns of a row.
+func (r *Rules) ReadColumns(t *row.Table, columns []int, claims Values) *Cond {
+	var families row.Families
+	for _, column := range columns {
+		families |= t.FamilyOf(column)
+	}
+	return r.withFamilies(r.Read(t, claims), t, families, binder{claims: claims})
+}
+
+// withFamilies adds to a condition that the user may read some families of the row.
+func (r *Rules) withFamilies(c *Cond, t *row.Table, families row.Families, b binder) *Cond {
+	for family := range (families & t.Guarded()).Each() {
+		c = combine(And, c, b.bindRule(r.families[familyName{t.ID, family}]))
+	}
+	return c
+}
+
+// parseSelect returns the columns that an answer shows, in the table's order, or nil for all. The key and the columns of the
+// order are always among them, so that any row of an answer can serve as a cursor.
+func parseSelect(tree any, q *Query) (columns []int, _ error) {
+	if tree == nil {
+		return nil, nil
+	}
+	names, ok := tree.([]any)
+	if !ok {
+		return nil, errors.New("it must be a list of columns")
+	} else if q.Aggregate != nil {
+		return nil, errors.New("an aggregate has no rows, so it has no columns to choose")
+	}
+	for _, name := range names {
+		column, err := findColumn(q.Table, name, nil)
+		if err != nil {
+			return nil, err
+		}
+		columns = append(columns, column)
+	}
+	for _, s := range q.Order {
+		columns = append(columns, s.Column)
+	}
+	slices.Sort(columns)
+	return slices.Compact(columns), nil
+}
+
+// findFamilies fills in Families and Chosen, for a query that is not part of a rule and for all that it has. A rule reads
+// whole rows. What counts is the query as it is written, because that is all that a client has to go by.
+func (q *queryTemplate) findFamilies(shown bool) {
+	use := func(column int) { q.Families |= q.Table.FamilyOf(column) & q.Table.Families() }
+	q.where.ownColumns(use)
+	q.where.findFamilies()
+	for _, s := range q.Order { // which has the key, and so the base family
+		use(s.Column)
+	}
+	for _, j := range q.On {
+		use(j.Child)
+	}
+	for _, column := range q.Aggregate.Columns() {
+		use(column)
+	}
+	for _, r := range q.related {
+		r.query.findFamilies(shown)
+		for _, j := range r.query.On {
+			use(j.Parent)
+		}
+	}
+	if !shown || q.Junction || q.Aggregate != nil {
+		return
+	}
+	if q.Select == nil {
+		q.Chosen = q.Table.Families()
+	}
+	for _, column := range q.Select {
+		q.Chosen |= q.Table.FamilyOf(column) & q.Table.Families()
+	}
+}
+
+func (c *condTemplate) findFamilies() {
+	for _, part := range c.parts {
+		part.findFamilies()
+	}
+	if c.query != nil {
+		c.query.findFamilies(false)
+	}
+}
+
+// pieces returns the relations that send the pieces of a query's rows. A list that uses only the base family sends that
+// piece itself. Here is what is known of those rows.
+func (u *User) pieces(q *Query, here *scope) (relations []Related) {
+	wanted := q.Families | q.Chosen
+	if q.Aggregate != nil || !wanted.Several() {
+		return nil
+	} else if !q.Families.Several() {
+		wanted &^= row.BaseFamily
+	}
+	var on []Join
+	for _, column := range slices.Sorted(slices.Values(q.Table.Key)) {
+		on = append(on, Join{Child: column, Parent: column})
+	}
+	for family := range wanted.Each() {
+		rule := u.rules.withFamilies(always, q.Table, family&^q.Families, u.binder())
+		relations = append(relations, Related{Query: &Query{
+			Table: q.Table, On: on, Where: here.simplify(rule), Order: q.Table.Indexes[0].Order, Limit: NoLimit, Families: family,
+		}})
+	}
+	return relations
+}
+
+// Needs returns the families without which a client cannot count a row that it holds as one of the query's. A guarded family
+// that is only chosen is not among them, since its absence may mean that it is hidden.
+func (q *Query) Needs() row.Families { return q.Families | q.Chosen&^q.Table.Guarded() }
+
+// Unshown visits each column of the base family that some part of the query leaves out of its select and does not test.
+// A client is sent those for nothing.
+func (t *Template) Unshown(visit func(t *row.Table, column int)) { t.root.unshown(visit) }
+
+func (q *queryTemplate) unshown(visit func(t *row.Table, column int)) {
+	needed := slices.Clone(q.Select)
+	q.where.ownColumns(func(column int) { needed = append(needed, column) })
+	for column, c := range q.Table.Columns {
+		if q.Select != nil && c.Family == 0 && !slices.Contains(needed, column) {
+			visit(q.Table, column)
+		}
+	}
+	for _, r := range q.related {
+		r.query.unshown(visit)
+	}
+}

@@ -1,0 +1,18 @@
+package query
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestARuleCannotSearchAndASearchIsShort(t *testing.T) {
+	c := testCompiler(t)
+	_, err := ParseRules(c.schema, []byte(`{"task": {"read": {"not": ["rank", "search", {"auth": "name"}]}}}`))
+	if err == nil || !strings.Contains(err.Error(), "a rule cannot search") {
+		t.Errorf("a rule with a search: %v", err)
+	}
+	_, err = compile(c, `{"from": "task", "where": ["rank", "search", "`+strings.Repeat("a ", MaxPattern)+`"]}`, "ann")
+	if err == nil || !strings.Contains(err.Error(), "the text of a search is over") {
+		t.Errorf("a long search: %v", err)
+	}
+}

@@ -1,0 +1,157 @@
+// Package words says what the words of a text are, for a search by words. "L'Été, STRAẞE 5" has the words l, ete, strasse
+// and 5. packages/client/src/view/words.ts finds exactly the same words, and so does the SQL in docs/search.md.
+//
+// The classes of characters are fixed ranges and not Unicode's categories, because those differ between the versions of
+// Unicode that Go, each browser and Postgres have. For the same reason, the few blocks that still gain cases and
+// decompositions count as separators.
+//
+// Any goroutine may use the package.
+package words
+
+import (
+	"bytes"
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+const (
+	// separators are spaces, punctuation, symbols and emoji.
+	separators = "[\x00-/:-@[-`{-\u00ac\u00ae-\u00bf\u00d7\u00f7\u0589\u05be\u060c\u061b\u061f\u06d4\u0964\u0965\u1361-\u1368" +
+		"\u1c80-\u1cbf\u2000-\u2c5f\u2e00-\u303f\u30fb\ua700-\ua7ff\uab30-\uab6f\ufe00-\ufe6f" +
+		"\U00010000-\U0001ffff\U0002f800-\U0002ffff]+"
+	// accents are ignored. They include the vowel points of Hebrew and Arabic, and the soft hyphen.
+	accents = "[\u00ad\u0300-\u036f\u0591-\u05c7\u0640\u064b-\u065f\u0670\ufeff]"
+	// ideographs are each a word, since Chinese and Japanese have no spaces.
+	ideographs = "[\u3400-\u9fff\U00020000-\U0003ffff]"
+)
+
+// respelled lists the letters that Unicode does not decompose, each with the plain ones that people type for it.
+var respelled = []string{
+	"ß", "ss", "æ", "ae", "œ", "oe", "ð", "d", "đ", "d", "ħ", "h", "ı", "i", "ł", "l", "ø", "o", "ς", "σ",
+}
+
+// folder has what each character stands for in a word. A space stands for the end of a word.
+type folder struct {
+	separators, accents, ideographs *regexp.Regexp
+	respell                         *strings.Replacer
+
+	// pages has the characters in blocks of 256. Most nodes never meet most blocks, so each is made when it is first needed.
+	pages [(unicode.MaxRune + 1) >> 8]struct {
+		once  sync.Once
+		folds *[256]string
+	}
+}
+
+var loaded = sync.OnceValue(func() *folder {
+	compile := regexp.MustCompile
+	return &folder{
+		separators: compile(separators), accents: compile(accents), ideographs: compile(ideographs),
+		respell: strings.NewReplacer(respelled...),
+	}
+})
+
+func (f *folder) fold(c rune) string {
+	page := &f.pages[c>>8]
+	page.once.Do(func() {
+		page.folds = new([256]string)
+		for i := range page.folds {
+			text := norm.NFKD.String(f.separators.ReplaceAllString(string(c&^0xff+rune(i)), " "))
+			text = f.respell.Replace(f.accents.ReplaceAllString(strings.ToLower(text), ""))
+			page.folds[i] = f.separators.ReplaceAllString(f.ideographs.ReplaceAllString(text, " $0 "), " ")
+		}
+	})
+	return page.folds[c&0xff]
+}
+
+var foldASCII = func() (table [utf8.RuneSelf]byte) {
+	for b := range table {
+		if table[b] = ' '; unicode.IsLetter(rune(b)) || unicode.IsDigit(rune(b)) {
+			table[b] = byte(unicode.ToLower(rune(b)))
+		}
+	}
+	return table
+}()
+
+// List is words with one space before, between and after them, as in " l ete ". With no words it is " ".
+type List []byte
+
+// Append adds the words of a text to a list, which may be empty.
+func (l List) Append(text []byte) List {
+	if len(l) == 0 {
+		l = append(l, ' ')
+	}
+	for f := loaded(); len(text) > 0; {
+		if text[0] < utf8.RuneSelf {
+			l, text = l.appendASCII(text)
+			continue
+		}
+		c, size := utf8.DecodeRune(text)
+		for _, b := range []byte(f.fold(c)) {
+			if b != ' ' || l[len(l)-1] != ' ' {
+				l = append(l, b)
+			}
+		}
+		text = text[size:]
+	}
+	if l[len(l)-1] != ' ' {
+		l = append(l, ' ')
+	}
+	return l
+}
+
+// appendASCII takes a text up to its first character that is not ASCII, and returns the rest.
+func (l List) appendASCII(text []byte) (_ List, rest []byte) {
+	end, last := len(l), l[len(l)-1]
+	l = slices.Grow(l, len(text))[:end+len(text)]
+	for i, b := range text {
+		if b >= utf8.RuneSelf {
+			return l[:end], text[i:]
+		}
+		b = foldASCII[b]
+		if l[end] = b; b != ' ' || last != ' ' {
+			end++
+		}
+		last = b
+	}
+	return l[:end], nil
+}
+
+// OfRow returns the words of some columns of a row. It uses room's memory if that is enough.
+func OfRow(room []byte, r row.Row, columns []row.Sort) List {
+	l := List(room[:0])
+	for _, c := range columns {
+		l = l.Append(r.Cell(c.Column))
+	}
+	return l
+}
+
+// Starts yields the rest of the list from the start of each word: "l ete " and "ete ".
+func (l List) Starts(yield func([]byte) bool) {
+	for rest := l[1:]; len(rest) > 0 && yield(rest); {
+		rest = rest[bytes.IndexByte(rest, ' ')+1:]
+	}
+}
+
+// Needles returns what a List must contain, byte for byte, to match a search. For "Quick bro" they are " quick " and
+// " bro". The longest, which is likeliest to be rare, comes first. Searches that mean the same have the same needles.
+func Needles(search []byte) (needles []row.Cell) {
+	l := List(nil).Append(search)
+	for rest := l[:len(l)-1]; len(rest) > 0; {
+		end := bytes.IndexByte(rest[1:], ' ') + 1
+		if end == 0 {
+			end = len(rest)
+		}
+		needles, rest = append(needles, row.Cell(rest[:min(end+1, len(rest))])), rest[end:]
+	}
+	slices.SortFunc(needles, func(a, b row.Cell) int { return cmp.Or(len(b)-len(a), bytes.Compare(a, b)) })
+	return slices.CompactFunc(needles, func(a, b row.Cell) bool { return bytes.Equal(a, b) })
+}

@@ -1,0 +1,130 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	diskRetry = time.Minute // after background work has failed, most likely on a full disk
+	manyRuns  = 8           // runs in one table, at which compaction stops sparing the processor
+)
+
+// compactor replaces runs by better ones in the background: by a merge (merge.go), or by a rewrite after a migration
+// (rewrite.go). It decides which runs, and how fast. The engine installs the result.
+//
+// Its invariant is that a run is the input of at most one compaction. The inputs are claimed in the engine's beingCopied
+// before the work begins, and only the goroutine that claimed them gives them up.
+type compactor struct {
+	engine *engine
+	merges atomic.Int64 // counted for Stats
+}
+
+// compaction is one merge or rewrite.
+type compaction struct {
+	inputs []*runFile
+	large  bool // the inputs' disk space is to be freed before the next compaction begins
+	// do writes a run with the rows that the inputs had alive at a tick, and installs it.
+	do      func(ctx context.Context, tick uint64) error
+	warning string // for the operator, if do fails
+}
+
+// start runs small merges, large merges and rewrites, on one goroutine each. So a small merge never waits for a large one,
+// and merges need room on the disk for a second copy of the largest table at most.
+func (c *compactor) start(ctx context.Context, workers *sync.WaitGroup) {
+	workers.Go(func() { c.loop(ctx, func() *compaction { return c.nextMerge(false) }) })
+	workers.Go(func() { c.loop(ctx, func() *compaction { return c.nextMerge(true) }) })
+	workers.Go(func() { c.loop(ctx, c.nextRewrite) })
+}
+
+// loop does one compaction after another until the engine stops. It calls next with the engine's lock.
+func (c *compactor) loop(ctx context.Context, next func() *compaction) {
+	e := c.engine
+	for {
+		work, tick := c.claim(ctx, next)
+		if work == nil {
+			return
+		}
+		err := work.do(ctx, tick)
+		c.release(work)
+		switch {
+		case err == nil && work.large:
+			_ = e.sync() // a failure comes out in the next tick
+		case errors.Is(err, ErrDamaged):
+			e.fail(err)
+		case err != nil && !errors.Is(err, errOvertaken) && ctx.Err() == nil:
+			slog.Warn(work.warning+"; make room on its disk", "dir", e.folder.path, "err", err)
+			select {
+			case <-ctx.Done():
+			case <-time.After(diskRetry):
+			}
+		}
+	}
+}
+
+// claim waits until there is a compaction to do, and claims its inputs. It returns nil when the engine stops.
+func (c *compactor) claim(ctx context.Context, next func() *compaction) (work *compaction, tick uint64) {
+	e := c.engine
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for ; ctx.Err() == nil && e.failed() == nil; e.changed.Wait() {
+		if work = next(); work != nil {
+			for _, r := range work.inputs {
+				r.retain()
+				e.beingCopied[r.Run] = new([]uint64)
+			}
+			return work, e.current.tick
+		}
+	}
+	return nil, 0
+}
+
+func (c *compactor) release(work *compaction) {
+	e := c.engine
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, r := range work.inputs {
+		delete(e.beingCopied, r.Run)
+		r.release()
+	}
+	e.changed.Broadcast()
+}
+
+// prepare checks that the disk has room for a run with the live rows of some inputs. It returns the function that paces
+// the writing of that run, and whether the run will be its table's largest.
+//
+// The pace keeps a long compaction to about a third of a core, in slices too short for a tick to notice, unless runs pile
+// up. It gives up before the disk is full, as other nodes may be merging on it too.
+func (c *compactor) prepare(ctx context.Context, inputs []*runFile) (pace func() error, largest bool, err error) {
+	const slice = 2 * time.Millisecond
+	e := c.engine
+	var size int64
+	e.mu.Lock()
+	for _, r := range inputs {
+		size += liveBytes(r)
+	}
+	largest = e.current.layout.hasLargest(inputs)
+	e.mu.Unlock()
+	rested := time.Now()
+	pace = func() error {
+		runtime.Gosched()
+		if time.Since(rested) < slice {
+			return ctx.Err()
+		}
+		s := e.snapshot()
+		t := s.layout.holding(inputs[0].Run)
+		s.Release()
+		if t == nil || len(t.runs) < manyRuns {
+			time.Sleep(2 * slice)
+		}
+		rested = time.Now()
+		return cmp.Or(ctx.Err(), e.folder.checkRoom(size, 0))
+	}
+	return pace, largest, e.folder.checkRoom(size, size)
+}

@@ -1,0 +1,135 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/levada-sync/levada/internal/mapped"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/run"
+)
+
+// folder is the files of an open copy: its manifest, its runs and their side files. It knows nothing of ticks or layouts.
+//
+// Its invariant is that every run which the manifest names is on the disk. Any goroutine may use it, and none holds the
+// engine's lock while it does, so a slow disk delays no tick.
+type folder struct {
+	path    string
+	origin  Origin
+	durable bool // files are synced to the disk
+	// flushRoom is the most that flushes may need of the disk while a merge is running.
+	flushRoom int64
+
+	mu     sync.Mutex     // held while the manifest is replaced, and while runs are deleted or opened for a checkpoint
+	named  map[runID]bool // the runs that the manifest names
+	closed bool           // the path may now hold another copy
+}
+
+func newFolder(path string, origin Origin, tune tuning, m manifest) *folder {
+	f := &folder{
+		path: path, origin: origin, durable: tune.durable, flushRoom: 2 * int64(tune.memtableLimit), named: map[runID]bool{},
+	}
+	for _, r := range m.runs {
+		f.named[r.ID] = true
+	}
+	return f
+}
+
+// newRun names the file of a new run.
+func (f *folder) newRun(t *row.Table, pace func() error) (run.Spec, runID) {
+	id := newRunID()
+	return run.Spec{Path: id.path(f.path), Table: t, Durable: f.durable, Pace: pace}, id
+}
+
+// checkRoom keeps background work, which can wait, from filling the disk under a flush, which cannot. The work makes a
+// file of at most size bytes, and has yet to write remaining of them.
+func (f *folder) checkRoom(size, remaining int64) error {
+	var disk unix.Statfs_t
+	if err := unix.Statfs(f.path, &disk); err != nil {
+		return err
+	}
+	if need, free := remaining+min(size, f.flushRoom), int64(disk.Bavail)*int64(disk.Bsize); free < need {
+		return fmt.Errorf("merging needs %d bytes, and %d are free", need, free)
+	}
+	return nil
+}
+
+// save replaces the manifest by one that names some runs, as they were at a flush. Their death marks can come to many
+// megabytes, so the manifest is put together outside Go's heap.
+func (f *folder) save(as *flush, runs []*runFile) error {
+	const forEachLeaf, leastRoom = 8, 1 << 20
+	room := leastRoom
+	for _, r := range runs {
+		room += forEachLeaf * r.Leaves()
+	}
+	memory, err := mapped.Zeroes(room)
+	if err != nil {
+		return err
+	}
+	defer mapped.Free(memory)
+	content := appendManifest(memory[:0], as.version, as.time, as.at.layout.schema, runs, as.at.tick)
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err := writeManifest(f.path, content, f.durable); err != nil {
+		return err
+	}
+	clear(f.named)
+	for _, r := range runs {
+		f.named[r.id] = true
+	}
+	return nil
+}
+
+// remove deletes some runs with their side files. It keeps those that the manifest still names, and returns them.
+func (f *folder) remove(ids []runID) (kept []runID) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, id := range ids {
+		if f.named[id] {
+			kept = append(kept, id)
+		} else {
+			_ = os.Remove(id.path(f.path)) // a stray file goes when the store is next opened
+		}
+	}
+	if len(ids) > len(kept) {
+		removeSides(f.path, func(id runID, _ uint64) bool { return slices.Contains(ids, id) && !f.named[id] })
+	}
+	return kept
+}
+
+// openSaved returns the start of a checkpoint, and its files. Being open, they outlive their deletion.
+func (f *folder) openSaved() (head []byte, m manifest, files []*os.File, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed {
+		return nil, m, nil, errClosed
+	}
+	content, m, err := readManifest(f.path)
+	if err != nil {
+		return nil, m, nil, err
+	}
+	for _, r := range m.runs {
+		file, err := os.Open(r.ID.path(f.path))
+		if errors.Is(err, os.ErrNotExist) {
+			err = damaged("%v", err)
+		}
+		if err != nil {
+			return nil, m, files, err
+		}
+		files = append(files, file)
+	}
+	return appendSection(appendSection([]byte(checkpointMagic), f.origin.encode()), content), m, files, nil
+}
+
+// close makes every later checkpoint fail. Those that have opened their files go on.
+func (f *folder) close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.closed = true
+}

@@ -1,0 +1,126 @@
+package upstream
+
+import (
+	"errors"
+	"time"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// DefaultBackfillRate takes about a tenth of a core on each node, for narrow rows.
+const DefaultBackfillRate = 20_000
+
+const (
+	// A chunk is small enough to travel as any other commit does, and to keep its rows locked for milliseconds.
+	chunkBytes    = 128 << 10
+	mostInChunk   = 1000
+	firstInChunk  = 16
+	progressEvery = 10 * time.Second
+)
+
+// backfill is what the reconciler knows of one hidden table's backfill. How far it has come is in Postgres, in the
+// table levada.fill.
+type backfill struct {
+	name   string
+	birth  uint32
+	most   int // rows in the next chunk
+	rows   int64
+	logged time.Time
+	done   bool
+}
+
+// backfill sends the next chunk of an entry's shadow table down the WAL, and waits until it has come back and the rate allows the
+// next. So it goes no faster than the log takes it, and holds nothing in memory.
+func (r *reconciler) backfill(s *state, e *entry) (moved bool, err error) {
+	f, err := r.backfillOf(s, e.Shadow)
+	if err != nil || f.done {
+		return false, err
+	}
+	var count, size int
+	var atEnd bool
+	var position uint64
+	var obstacle *Obstacle
+	began := time.Now()
+	err = r.conn.QueryRow(r.running, "select * from levada.fill_next($1, $2, $3, $4, $5, $6, $7, $8)",
+		r.epoch.ID, f.birth, f.name, e.Note.Shape.OID, selectList(e.Shadow), e.Note.Shape.Key, f.most, oversizeSQL(e.Shadow)).
+		Scan(&count, &size, &atEnd, &position, &obstacle)
+	if err != nil {
+		f.most = max(f.most/2, 1) // fewer rows are less often locked, and never too large
+		return false, err
+	}
+	if obstacle != nil {
+		r.try("backfill "+f.name, errors.New(obstacle.String()))
+		return false, nil
+	}
+	f.most = max(1, min(2*f.most, f.most*chunkBytes/max(size, 1), mostInChunk, r.db.BackfillRate/10))
+	f.rows += int64(count)
+	if time.Since(f.logged) > progressEvery {
+		r.db.log.Info("backfilling a table, which stays hidden until then", "table", f.name, "rows_by_this_tailer", f.rows)
+		f.logged = time.Now()
+	}
+	if atEnd {
+		return true, r.finish(f)
+	}
+	r.awaitDecoded(position)
+	r.pause(time.Duration(count)*time.Second/time.Duration(r.db.BackfillRate) - time.Since(began))
+	return true, nil
+}
+
+// backfillOf clears away the backfills that the state has left behind, when it begins another.
+func (r *reconciler) backfillOf(s *state, shadow *row.Table) (*backfill, error) {
+	if f := r.backfills[shadow.Birth]; f != nil {
+		return f, nil
+	}
+	_, err := r.conn.Exec(r.running, `
+		with over as (delete from levada.fill where epoch = $1 and birth <= $2 and birth <> all ($3::int8[]))
+		delete from levada.missed using levada.epoch e where e.id = $1 and birth <= $2 and birth <> all ($3::int8[])`,
+		r.epoch.ID, s.Serial, hiddenBirths(s.schema))
+	if err != nil {
+		return nil, err
+	}
+	r.backfills[shadow.Birth] = &backfill{name: shadow.Name, birth: shadow.Birth, most: firstInChunk}
+	return r.backfills[shadow.Birth], nil
+}
+
+// finish notes that the table is whole, unless some row was missed. All that were missed before the last chunk are
+// known once the stream is past it; and a table that lacks no row then lacks none later.
+func (r *reconciler) finish(f *backfill) error {
+	var position uint64
+	if err := r.conn.QueryRow(r.running, "select pg_current_wal_insert_lsn() - '0/0'").Scan(&position); err != nil {
+		return err
+	}
+	r.awaitDecoded(position)
+	tag, err := r.conn.Exec(r.running, `
+		with whole as (
+			delete from levada.fill using levada.epoch e where e.id = $1 and epoch = $1 and birth = $2 and ended
+				and not exists (select from levada.missed where birth = $2) returning name)
+		select levada.renote(name, jsonb_build_object('filled', $2::int8), false) from whole`, r.epoch.ID, f.birth)
+	if f.done = err == nil && tag.RowsAffected() > 0; f.done {
+		r.db.log.Info("backfilled a table", "table", f.name)
+	}
+	return err
+}
+
+func (r *reconciler) awaitDecoded(position uint64) {
+	for r.decoded.Load() < position && r.running.Err() == nil {
+		r.pause(time.Millisecond)
+	}
+}
+
+// missed has the backfill read a row again. It comes before the commit that moved the row counts as decoded.
+func (t *Tail) missed(xid uint32, table *row.Table, key row.Row) error {
+	if t.second {
+		return nil
+	}
+	texts := make([]string, len(table.Key))
+	for i, column := range table.Key {
+		texts[i] = table.Type(column).Text(key.Cell(i))
+	}
+	// Any sooner, the backfill would find no row under the key, and never look again.
+	if err := t.guard.awaitVisible(t.running, xid); err != nil {
+		return err
+	}
+	_, err := t.guard.barriers.conn.Exec(t.running,
+		"insert into levada.missed (birth, key) values ($1, $2)", table.Birth, texts)
+	return err
+}

@@ -1,0 +1,3 @@
+CREATE INDEX ON thread (board, id);
+CREATE INDEX ON reply (thread, id);
+ANALYZE;

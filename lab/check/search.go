@@ -1,0 +1,39 @@
+package check
+
+import (
+	"fmt"
+	"strings"
+)
+
+// searched returns the columns of a search by words, which are listed where another test has its path.
+func (c *condition) searched() []string { return append([]string{c.column}, c.path...) }
+
+// search is a search by words, as docs/search.md gives it in SQL, but as one expression.
+func (x *translation) search(c *condition, s source) string {
+	var columns []string
+	for _, name := range c.searched() {
+		columns = append(columns, x.operand(s, name).plain)
+	}
+	text, _ := x.value(patternType, c.value)
+	return fmt.Sprintf(`(' ' || %s || ' ' LIKE ALL ((SELECT string_to_array('%% ' || replace(%s, ' ', ' %%,%% ') || '%%', ','))::text[]))`,
+		wordsOf("concat_ws(' ', "+strings.Join(columns, ", ")+")"), wordsOf(text))
+}
+
+// wordsOf gives the words of a text, with one space between them.
+func wordsOf(text string) string {
+	const separators = `[\u0001-/:-@[-\u0060{-\u00ac\u00ae-\u00bf\u00d7\u00f7\u0589\u05be\u060c\u061b\u061f\u06d4\u0964\u0965` +
+		`\u1361-\u1368\u1c80-\u1cbf\u2000-\u2c5f\u2e00-\u303f\u30fb\ua700-\ua7ff\uab30-\uab6f\ufe00-\ufe6f` +
+		`\U00010000-\U0001ffff\U0002f800-\U0002ffff]+`
+	for _, step := range []string{
+		`regexp_replace(% COLLATE "C", '` + separators + `', ' ', 'g')`,
+		`normalize(regexp_replace(%, '[^ -~]', '\&' || chr(847), 'g'), NFKD)`,
+		`lower(% COLLATE "und-x-icu") COLLATE "C"`,
+		`regexp_replace(%, '[\u00ad\u0300-\u036f\u0591-\u05c7\u0640\u064b-\u065f\u0670\ufeff]', '', 'g')`,
+		`translate(replace(replace(replace(%, 'ß', 'ss'), 'æ', 'ae'), 'œ', 'oe'), 'ðđħıłøς', 'ddhiloσ')`,
+		`regexp_replace(%, '[\u3400-\u9fff\U00020000-\U0003ffff]', ' \& ', 'g')`,
+		`btrim(regexp_replace(%, '` + separators + `', ' ', 'g'))`,
+	} {
+		text = strings.Replace(step, "%", text, 1)
+	}
+	return text
+}

@@ -1,0 +1,7 @@
+/** What `@levada/server` shares with the client, so that both give a query one meaning. Apps must not rely on it. */
+export { nullsFirst, toLiteral, totalOrder } from "./ast.ts";
+export { MAX_IDS, readId, serialColumn } from "./ids.ts";
+export { checkJoin, checkSearch, checkTest, checkUse, foldCase, takesElements } from "./replica/equality.ts";
+export { claimLiterals } from "./replica/literal.ts";
+export * as words from "./view/words.ts";
+export { average } from "./view/aggregate.ts";

@@ -1,0 +1,56 @@
+/** A search by words, exactly as nodes have it. internal/row/words/words.go explains the classes of characters. */
+
+export const separators =
+  // oxlint-disable-next-line no-misleading-character-class -- it is matched against single characters
+  /[\0-/:-@[-`{-\xac\xae-\xbf\xd7\xf7\u0589\u05be\u060c\u061b\u061f\u06d4\u0964\u0965\u1361-\u1368\u1c80-\u1cbf\u2000-\u2c5f\u2e00-\u303f\u30fb\ua700-\ua7ff\uab30-\uab6f\ufe00-\ufe6f\u{10000}-\u{1ffff}\u{2f800}-\u{2ffff}]+/gu;
+export const accents = /[\u0300-\u036f\u0591-\u05c7\u064b-\u065f\u0670\u0640\xad\ufeff]/gu;
+export const ideographs = /[\u3400-\u9fff\u{20000}-\u{3ffff}]/gu;
+export const respelled: Readonly<Record<string, string>> = {
+  ß: "ss",
+  æ: "ae",
+  œ: "oe",
+  ð: "d",
+  đ: "d",
+  ħ: "h",
+  ı: "i",
+  ł: "l",
+  ø: "o",
+  ς: "σ",
+};
+
+const beyondAscii = /[^\0-\x7f]/gu;
+
+function fold(c: string): string {
+  return c
+    .replace(separators, " ")
+    .normalize("NFKD")
+    .toLowerCase()
+    .replace(accents, "")
+    .replace(beyondAscii, (letter) => respelled[letter] ?? letter)
+    .replace(ideographs, " $& ");
+}
+
+const folded = new Map<string, string>();
+
+const foldAll = (text: string) =>
+  text.replace(beyondAscii, (c) => folded.get(c) ?? folded.set(c, fold(c)).get(c)!).toLowerCase();
+
+/** Gives the words with one space before, between and after them: `" l ete "` for `"L'Été"`. */
+export const words = (text: string): string => ` ${foldAll(text)} `.replace(separators, " ");
+
+/** What the words of a row must contain to match a search: `" quick "` and `" bro"` for `"Quick bro"`. */
+export function needles(search: string): string[] {
+  const wanted = words(search).split(" ").slice(1, -1);
+  return wanted.map((word, i) => (i < wanted.length - 1 ? ` ${word} ` : ` ${word}`));
+}
+
+/** Compiles a search. Splitting a text takes most of the time, so one that lacks a word's letters is not split. */
+export function hasWords(search: string): (text: string) => boolean {
+  const wanted = needles(search);
+  return (text) => {
+    const plain = foldAll(text);
+    return (
+      wanted.every((needle) => plain.includes(needle.trim())) && wanted.every((needle) => words(text).includes(needle))
+    );
+  };
+}
