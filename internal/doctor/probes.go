@@ -25,7 +25,7 @@ func sensitivity(t *row.Table, column int, narrows bool) string {
 		return ""
 	case confidentialName.MatchString(c.Name):
 		return "its name suggests a secret or personal data"
-	case narrows && c.Keyed && c.Type.Kind == row.Text:
+	case narrows && (c.Keyed || slices.Contains(t.Key, column)) && c.Type.Kind == row.Text:
 		return "it identifies a row"
 	}
 	return ""

@@ -98,7 +98,8 @@ type Column struct {
 	Missing Cell   `json:"missing,omitzero"` // its value in the rows that were stored before it was added
 
 	// Clients may write these columns less freely than others, unless the configuration lists them.
-	Keyed  bool `json:"keyed,omitempty"`  // it is in a foreign key, or in a unique index other than the primary key
+	// A column of the table's key is never Keyed: no update can change it, and REINDEX briefly gives it a second index.
+	Keyed  bool `json:"keyed,omitempty"`  // it is in a foreign key or a unique index
 	Serial bool `json:"serial,omitempty"` // Postgres takes its default from a sequence
 }
 

@@ -187,11 +187,12 @@ func (r *tableReader) readColumns() {
 			r.untriggered = append(r.untriggered, c.Name)
 		default:
 			keysBy := func(other columnShape) bool { return other.Keyed && slices.Contains(other.Sources, c.Name) }
+			keyed := c.Keyed || slices.ContainsFunc(r.shape.Columns, keysBy)
 			r.table.Columns = append(r.table.Columns, row.Column{
 				Name: c.Name, Type: r.wanted.typeOf(c).resolve(),
 				Generated: c.Generated, Sources: c.Sources, Serial: c.Serial,
 				Nullable: c.Nullable || c.Generated, // it is NULL until its value follows, and in a client's pending insert
-				Keyed:    c.Keyed || slices.ContainsFunc(r.shape.Columns, keysBy),
+				Keyed:    keyed && !slices.Contains(r.shape.Key, c.Name),
 			})
 		}
 	}

@@ -64,7 +64,9 @@ export class Plan {
     this.one = query.one ?? false;
     this.limit = query.limit ?? Infinity;
     if (this.limit < 0 || this.limit !== Math.floor(this.limit)) throw new TypeError("a limit is a whole number");
-    for (const [name, parentName] of Object.entries(query.on ?? {})) {
+    // A node keys an aggregate's row by the join's values, in the order of the child's columns in its table.
+    const joins = Object.entries(query.on ?? {}).sort(([a], [b]) => table.column(a) - table.column(b));
+    for (const [name, parentName] of joins) {
       const [column, parentColumn] = [this.#use(name), parent!.column(parentName)];
       checkJoin(name, table.types[column]!, parentName, parent!.types[parentColumn]!);
       this.columns.push(column);
