@@ -1,6 +1,6 @@
 # Each target installs what it needs into the checkout. Only Go and Node have to be there.
 
-.PHONY: build release registry dev test race mutants soak docs lint postgres
+.PHONY: build release registry dev test race mutants soak check docs lint postgres
 
 # Only the race detector needs a C compiler.
 export CGO_ENABLED = 0
@@ -70,6 +70,11 @@ mutants: build postgres
 # Every fault on both example workloads, for about an hour. SOAK adds flags, such as --seed 2 or a larger --scale.
 soak: build postgres node_modules
 	scripts/soak.sh $(SOAK)
+
+# Checks each promise from outside, against real processes under faults, in about 13 minutes. See lab/blackbox/README.md.
+SEED ?= 1
+check: node_modules
+	node lab/blackbox/all.mjs $(SEED)
 
 # Writes docs/api and llms.txt again. Run it after a change to an exported name, its comment, or the list of pages.
 docs: node_modules

@@ -1,0 +1,76 @@
+#!/usr/bin/env node
+// The standard pass, from the project's root: `all.mjs SEED`, or `all.mjs SEED plants` to see that each planted bug is caught.
+// CHECK_JOBS runs go at once, on the ports from CHECK_PORT, a hundred for each.
+import { spawn, spawnSync } from "node:child_process";
+import { chmodSync, mkdtempSync, openSync, readFileSync, rmSync } from "node:fs";
+import { availableParallelism, tmpdir } from "node:os";
+import { fileURLToPath } from "node:url";
+
+const RUN = fileURLToPath(new URL("run", import.meta.url));
+const seed = Number(process.argv[2] ?? 1), plants = process.argv[3] === "plants";
+const jobs = Number(process.env.CHECK_JOBS ?? Math.min(Math.max(availableParallelism() >> 2, 2), 4)), port = Number(process.env.CHECK_PORT ?? 22000);
+
+// Each run has its flags, and then its version of Postgres. Its seed decides on the event trigger and on the tailers.
+const MIGRATIONS = "add-column,drop-column,rename-column,rewrite-column,rewrite-key,rewrite-rule-column,rewrite-members,index,apply-rules,reword-rules,apply-queries";
+const RUNS = [
+  ["--reloads --seconds 110 --in-order --faults drain-node,rolling-restart,old-node-disk,wipe-node,wipe-records,drop-slot,greedy-queries,apply-queries,apply-rules,roll-back-postgres,long-silence-node-log"],
+  ["--reloads --seconds 95 --overlap 2"],
+  ["--seconds 95 --overlap 2 --standby sync --tls --faults failover,failover,kill-standby,silence-standby,end-sessions,crash-postgres,kill-tailer,kill-node,old-node-disk,wipe-node,renew-cert,apply-rules", "17"],
+  ["--reloads --seconds 95 --overlap 3 --balancer least"],
+  ["--reloads --seconds 95 --overlap 2 --standby async --faults failover,roll-back-postgres,roll-back-postgres-unseen,roll-back-everything,roll-back-some,vanish-node,drop-slot,old-disks,old-node-disks,wipe-everything,wipe-records,isolate-node"],
+  [`--reloads --seconds 95 --overlap 3 --faults ${MIGRATIONS},kill-node,drain-node,old-node-disk,kill-tailer,pause-tailer,silence-node-log,crash-postgres`],
+  ["--reloads --seconds 80 --overlap 2 --alone"],
+  ["--seconds 80 --overlap 3 --chain 2 --any-query --async"],
+  ["--seconds 30 --calm 3 --clients 12 --standby async --faults failover"],
+];
+// This one has the machine to itself, and goes first.
+const CROWD = ["--clients 200 --workers 5 --seconds 45 --calm 15 --in-order --faults kill-node,drain-node,wipe-node,kill-all-nodes"];
+const SMALL = "--seconds 12 --clients 12 --calm 3";
+const PLANTS = {
+  "late-row": "one-version", "late-aggregate": "aggregates one-version", "lost-delete": "only-needed-rows", "false-save": "saved-means-committed", zombie: "rejected-shown", "bad-digest": "no-wrong-patch",
+  double: "at-most-once", leak: "only-readable-rows", slow: "within-a-second", "wrong-id": "real-ids", "early-catch-up": "catch-up", "stale-claims": "only-readable-rows", resend: "no-needless-resync", "lost-save": "saved-is-kept",
+  "needless-epoch": "keeps-the-epoch",
+};
+
+// The promises of PROMISES.md that each verdict covers.
+const COVERS = {
+  "saved-means-committed": "B1 1 3 18 28 32", "at-most-once": "B1 2 31 D3 D29", "saved-is-kept": "B1 B15 3 39", "in-order": "19", "one-version": "B2 B9 B10 B13 4 5 13 23 24 35 36 37 46 52 60 61 63 66 D15",
+  "only-forward": "B2 6", "within-a-second": "B3 7", "no-wrong-patch": "B3 B12 8", "rejected-shown": "B4 9", "rejected-has-no-effect": "20 D6", "right-outcome": "21 27 30 61 62 69",
+  "refused-alone": "B5 10", "no-needless-refusal": "46 69 71 77", "declared-only": "71 D23", "no-needless-resync": "B8 B11 16 69", "keeps-the-epoch": "45 69", "only-needed-rows": "B11 B14 11",
+  "only-readable-rows": "17 24 61 D11 D12", aggregates: "79", pages: "60", "real-ids": "75 D4 D5", "catch-up": "76", "hands-over": "34", "caught-up-first": "B15 D22", convergence: "22 26 41 65 D14 D16 D17 D18 D21",
+  "no-crash": "B15", storage: "59", harness: "none: the check doubts its own record",
+};
+
+const runs = plants
+  ? Object.keys(PLANTS).map((name) => [`${SMALL} --plant ${name} ${name === "lost-save" ? "--standby sync --faults failover --seconds 20" : "--faults none"}`, undefined, PLANTS[name]])
+  : [CROWD, ...RUNS];
+for (const version of new Set(runs.map((run) => run[1] ?? ""))) {
+  if (spawnSync(RUN, ["--prepare"], { stdio: "inherit", env: { ...process.env, CHECK_PG: version } }).status !== 0) process.exit(2);
+}
+
+const dir = mkdtempSync(`${tmpdir()}/promises-`), broken = {}, children = new Set();
+chmodSync(dir, 0o755); // for Postgres's own user
+let next = 0, failed = 0, unjudged = 0;
+for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => (children.forEach((child) => child.kill()), process.exit(2)));
+
+async function lane(k, end = runs.length) {
+  while (next < end) {
+    const i = next++, [flags, version = "", caughtBy] = runs[i], out = `${dir}/${i}`, args = `--seed ${seed + i} ${flags}`, log = openSync(`${out}.txt`, "w");
+    const child = spawn(RUN, [...args.split(" "), "--port", port + 100 * k, "--out", out], { stdio: ["ignore", log, log], env: { ...process.env, CHECK_PG: version, CHECK_BUILT: "1" } });
+    children.add(child);
+    const status = await new Promise((resolve) => child.on("exit", resolve));
+    const figures = status < 2 && status !== null ? JSON.parse(readFileSync(`${out}/result.json`)).figures : undefined, names = Object.keys(figures?.broken ?? {});
+    const good = figures && (plants ? caughtBy.split(" ").some((name) => names.includes(name)) : names.length === 0);
+    for (const name of names) (broken[name] ??= []).push(seed + i);
+    if (good) rmSync(out, { recursive: true }); else if (figures) failed++; else unjudged++;
+    const said = !figures ? "COULD NOT RUN" : plants ? `${good ? "caught" : "NOT CAUGHT"} (${names.join(", ")})` : good ? "held" : `BROKEN ${names.join(", ")}`;
+    console.log(`${said}: ${figures ? `${figures.states} states, ${figures.faults} faults; ` : ""}${version && `CHECK_PG=${version} `}run ${args}${good ? "" : `; see ${out}.txt`}`);
+  }
+}
+
+lane(0, plants ? 0 : 1).then(() => Promise.all(Array.from({ length: jobs }, (_, k) => lane(k)))).then(() => {
+  if (!plants) for (const name in COVERS) console.log(`${(broken[name] ? "BROKEN" : "held").padEnd(8)}${name.padEnd(24)}promises ${COVERS[name]}${broken[name] ? `; seeds ${broken[name].join(", ")}` : ""}`);
+  console.log(`${runs.length - failed - unjudged} of ${runs.length} runs ${plants ? "caught their bug" : "held"}${unjudged ? `, and ${unjudged} could not run` : ""}`);
+  if (!failed && !unjudged) rmSync(dir, { recursive: true });
+  process.exit(failed ? 1 : unjudged ? 2 : 0);
+});
