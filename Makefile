@@ -1,6 +1,6 @@
 # Each target installs what it needs into the checkout. Only Go and Node have to be there.
 
-.PHONY: build release registry dev test race mutants soak check docs lint postgres
+.PHONY: build release registry dev test race known mutants soak check docs lint postgres
 
 # Only the race detector needs a C compiler.
 export CGO_ENABLED = 0
@@ -34,9 +34,9 @@ dev: build postgres node_modules
 # built without it, as it is shipped.
 TIMED = /internal/(changelog|engine|follow|gateway|node|record|upstream|write)$$
 GO_TEST = TMPDIR="$$(scripts/scratch.sh)" go test -tags invariants -vet off -timeout 9m -count 1
-test: export LEVADA_TEST_BINARY = $(CURDIR)/bin/levada
+test known: export LEVADA_TEST_BINARY = $(CURDIR)/bin/levada
 race: export LEVADA_TEST_BINARY = $(CURDIR)/bin/race/levada
-test race mutants: export LEVADA_PG_TEMPLATES = $(CURDIR)/.tools/postgres-templates
+test race known mutants: export LEVADA_PG_TEMPLATES = $(CURDIR)/.tools/postgres-templates
 test: build postgres node_modules
 	@scripts/postgres.sh 17 >/dev/null
 	@scripts/chromium.sh >/dev/null
@@ -62,6 +62,14 @@ race: postgres
 	$(GO_TEST) -race -p 3 $$(go list ./internal/... ./client/... ./lab/... | grep -Ev '$(SEQUENTIAL)')
 	$(GO_TEST) -race -parallel 1 ./cmd/levada-lab -run 'ThroughACrash|InEveryScenario'
 
+# The tests of the open bugs, which are expected to fail. KNOWN chooses some, by ID or by area: make known KNOWN='E3 U'.
+# If a tool cannot be fetched, only the tests that need it fail, "for another reason".
+known: export CHECK_CACHE ?= /tmp/levada-check-$(shell id -u)
+known: build postgres node_modules
+	@npm run --silent build
+	-@CHECK_BUILT=1 lab/blackbox/run --prepare
+	TMPDIR="$$(scripts/scratch.sh)" go run ./lab/known $(KNOWN)
+
 # Plants bugs in the server, one at a time, and shows that each fires and is caught. It takes ten to fifteen minutes on 32 cores.
 # MUTANTS adds flags, such as -only refill or -seed 70.
 mutants: build postgres
@@ -85,6 +93,8 @@ lint: node_modules
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)); \
 		test -z "$$unformatted" || { echo "run gofmt -w on: $$unformatted"; exit 1; }
 	go vet -tags invariants ./...
+	go vet -tags invariants,knownbugs ./...
+	go run ./lab/known -check
 	go tool staticcheck -tags invariants ./...
 	npm run lint
 

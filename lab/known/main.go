@@ -1,0 +1,51 @@
+// Command known runs the tests of the bugs that are still open, which are expected to fail. See CONTRIBUTING.md.
+//
+// What a test does never fails the command, since many of these bugs show only by chance or under load. It fails only
+// if the list is wrong: a test does not exist or build, or README.md does not have the same bugs.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+)
+
+func main() {
+	check := flag.Bool("check", false, "only check the list against the tests' files and README.md")
+	flag.Usage = func() {
+		fmt.Fprintln(os.Stderr, "usage, from the project's root: known [-check] [ID or area's letter]...")
+	}
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := run(ctx, *check, flag.Args()); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context, checkOnly bool, names []string) error {
+	bugs, err := readList(os.DirFS("."))
+	if err != nil || checkOnly {
+		return err
+	}
+	for _, name := range names {
+		if !slices.ContainsFunc(bugs, func(b bug) bool { return b.isNamed(name) }) {
+			return fmt.Errorf("%s has no bug or area %s", listFile, name)
+		}
+	}
+	if len(names) > 0 {
+		bugs = slices.DeleteFunc(bugs, func(b bug) bool { return !slices.ContainsFunc(names, b.isNamed) })
+	}
+	if err := build(ctx, bugs); err != nil {
+		return err
+	}
+	count := runAll(ctx, bugs)
+	fmt.Printf("Known bugs: %d. %d show, %d did not show this time, and %d failed for another reason. Outputs are in %s.\n",
+		len(bugs), count[shows], count[didNotShow], count[otherFailure], outputDir)
+	return ctx.Err()
+}
