@@ -67,6 +67,7 @@ race: postgres
 known: export CHECK_CACHE ?= /tmp/levada-check-$(shell id -u)
 known: build postgres node_modules
 	@npm run --silent build
+	-@for major in 15 17 18; do scripts/postgres.sh $$major >/dev/null; done
 	-@CHECK_BUILT=1 lab/blackbox/run --prepare
 	TMPDIR="$$(scripts/scratch.sh)" go run ./lab/known $(KNOWN)
 

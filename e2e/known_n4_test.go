@@ -1,0 +1,48 @@
+//go:build knownbugs
+
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/localpg"
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+)
+
+func TestAPartitionCanBeAddedBesideAGeneratedColumn(t *testing.T) {
+	for _, c := range []struct{ name, column string }{
+		{"control", "total int"},
+		{"generated", "total int GENERATED ALWAYS AS (amount * 2) STORED"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			asApp, asLevada := deployPartitioned(t,
+				"CREATE TABLE sale (id int, month int, amount int, "+c.column+", PRIMARY KEY (id, month)) PARTITION BY LIST (month)",
+				"CREATE TABLE sale_1 PARTITION OF sale FOR VALUES IN (1)")
+			w := start(t, app{config: `{"tables": {"sale": {}}, "rules": {"sale": {"read": true}}}`}, devcluster.Options{Upstream: asLevada})
+			pgtest.Exec(t, asLevada, strings.Join(w.example("docs/deploying.md", "GRANT USAGE"), "\n"))
+			conn := pgtest.Connect(t, asApp)
+			for _, sql := range []string{
+				"CREATE TABLE sale_2 PARTITION OF sale FOR VALUES IN (2)",
+				"CREATE TABLE sale_3 (LIKE sale INCLUDING ALL); ALTER TABLE sale ATTACH PARTITION sale_3 FOR VALUES IN (3)",
+			} {
+				if _, err := conn.Exec(t.Context(), sql); err != nil {
+					t.Errorf("%s: %v", sql, err)
+				}
+			}
+		})
+	}
+}
+
+// deployPartitioned makes the database and the two roles of docs/deploying.md, and has the role app run the app's migrations.
+// It returns the URLs of the roles app and levada.
+func deployPartitioned(t *testing.T, migrations ...string) (asApp, asLevada string) {
+	server := pgtest.Server(t, localpg.Options{})
+	pgtest.Exec(t, server.URL("postgres"), "CREATE ROLE app LOGIN", "CREATE DATABASE app OWNER app")
+	url := server.URL("app")
+	pgtest.Exec(t, url, (&world{T: t}).example("docs/deploying.md", "CREATE ROLE")...)
+	asApp, asLevada = strings.Replace(url, "postgres@", "app@", 1), strings.Replace(url, "postgres@", "levada@", 1)
+	pgtest.Exec(t, asApp, migrations...)
+	return asApp, asLevada
+}

@@ -1,0 +1,31 @@
+//go:build knownbugs
+
+package check
+
+import (
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+// A client is a minute behind with its socket when it closes a query. The patches that it reads next were made before the
+// node heard of that, and one of them answers the query again after a migration.
+func TestALaggingClientsClosedQueryIsRemembered(t *testing.T) {
+	closed := time.Unix(1000, 0)
+	for _, after := range []time.Duration{10 * time.Second, 40 * time.Second} {
+		q := &opening{asked: &asked{query: new(query)}, closed: closing{sent: closed, heard: closed}}
+		c := &client{checker: &checker{eras: []*era{{}}, findings: findings{result: Result{ByPromise: map[Promise]int{}}}},
+			current: &state{complete: map[uint32]*asked{1: q.asked}},
+			socket:  &socket{grace: 30 * time.Second, patched: true, queries: map[uint32]*opening{1: q}}}
+		for c.now = closed; c.now.Before(closed.Add(after)); c.now = c.now.Add(time.Second) {
+			c.lagged = c.now
+			c.socket.clock.patch(c.now.Add(-time.Minute))
+			c.checkGrace(false)
+		}
+		c.takeQueries(&protocol.Patch{Queries: []protocol.QueryState{{ID: 1, State: protocol.Complete}}}, c.current)
+		if r := c.findings.result; len(r.ByPromise) > 0 {
+			t.Errorf("read %v after the close, a patch from before the close is blamed: %v", after, r.Violations)
+		}
+	}
+}

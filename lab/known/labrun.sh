@@ -1,0 +1,20 @@
+# Sourced by the scripts that show a bug by a run of the lab. They exit 1 while the bug shows, and 2 if the run was not valid.
+scratch=$(mktemp -d) && chmod 755 "$scratch" && trap 'rm -rf "$scratch"' EXIT
+
+# run_lab runs the lab with these flags, and keeps its logs and its report in $scratch.
+run_lab() {
+	bin/levada-lab run "$@" --work-dir "$scratch" --keep --json "$scratch/run.json" >"$scratch/out" 2>&1
+	grep -E '^(recovery|generators|PASSED|MISSED|FAILED)' "$scratch/out" | cut -c1-240
+	[ -s "$scratch/run.json" ] || invalid "it made no report"
+}
+
+invalid() {
+	tail -n 5 "$scratch/out"
+	echo "the run was not valid: $1"
+	exit 2
+}
+
+# report prints a JavaScript expression over the run's report, r.
+report() { node -p "const r = require('$scratch/run.json'); String($1)"; }
+
+node_logs() { cat "$scratch"/levada-lab-*/node*.log; }
