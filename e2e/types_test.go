@@ -114,11 +114,18 @@ INSERT INTO song VALUES ('Banana', 'a0'), ('Zebra', 'Zz'), ('apple', 'aV'), ('É
 	u.agree(page, pageSQL)
 }
 
-// The other tests' databases have the locale C, unlike most real ones.
-func TestADatabaseWhoseDefaultCollationIsNotCIsServed(t *testing.T) {
+func TestADatabaseIsServedWhateverItsDefaultCollation(t *testing.T) {
 	t.Parallel()
-	server := pgtest.Server(t, localpg.Options{Settings: map[string]string{"fsync": "off"}})
-	url, err := server.CreateDatabase(t.Context(), "app", "template template0 locale_provider icu icu_locale 'en-US'")
+	for name, options := range map[string]string{
+		"C": localpg.ByteOrder, "C.utf8": "template template0 locale_provider libc locale 'C.utf8'", "en-US": "",
+	} {
+		t.Run(name, func(t *testing.T) { serveDatabase(t, options) })
+	}
+}
+
+func serveDatabase(t *testing.T, options string) {
+	t.Parallel()
+	url, err := pgtest.Server(t, localpg.Options{}).CreateDatabase(t.Context(), "app", options)
 	if err != nil {
 		t.Fatal(err)
 	}

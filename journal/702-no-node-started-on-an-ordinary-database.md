@@ -10,7 +10,7 @@ We gave the private database ICU's root collation, and **then no node started.**
 Since [text has a human order](503-text-in-human-order.md), a column's collation is part of its type. The ledger's key is `text` with the database's default collation, so in any database whose default is not C, such as `en_US.UTF-8`, the ledger
 no longer matched the definition that nodes have. That is most databases. `fd1b7c7` always syncs that column in byte order.
 
-No test saw it, because every test's Postgres was made with `--locale=C`, and the tests of human order named a collation on single columns. `TestADatabaseWhoseDefaultCollationIsNotCIsServed` now has an ICU default. We also ran the
+No test saw it, because every test's Postgres was made with `--locale=C`, and the tests of human order named a collation on single columns. `TestADatabaseIsServedWhateverItsDefaultCollation` now has an ICU default. We also ran the
 end-to-end tests of writes, rules, types, resuming and migrations once on such a database, and they passed. The lab's databases still have the locale C, so **no measurement under load includes the cost of collation keys in indexes.**
 
 ## An average was not SQL's

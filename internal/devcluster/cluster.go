@@ -141,7 +141,7 @@ func startPostgres(ctx context.Context, options localpg.Options, database string
 	if err != nil {
 		return nil, "", err
 	}
-	url, err := server.CreateCollatedDatabase(ctx, database)
+	url, err := server.CreateDatabase(ctx, database)
 	return server, url, err
 }
 

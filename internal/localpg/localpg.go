@@ -171,17 +171,11 @@ func (s *Server) CreateDatabase(ctx context.Context, name string, options ...str
 	return s.URL(name), err
 }
 
-// HumanOrder is the options of CreateDatabase that make ICU's root collation the default.
-const HumanOrder = "template template0 locale_provider icu icu_locale 'und'"
-
-// CreateCollatedDatabase makes a database whose text sorts in human order, as it does in most production databases.
-// A Postgres without ICU gives it byte order.
-func (s *Server) CreateCollatedDatabase(ctx context.Context, name string) (string, error) {
-	if url, err := s.CreateDatabase(ctx, name, HumanOrder); err == nil {
-		return url, nil
-	}
-	return s.CreateDatabase(ctx, name)
-}
+// Options of CreateDatabase for a default collation other than the server's, which is ICU's en-US.
+const (
+	HumanOrder = "template template0 locale_provider icu icu_locale 'und'"
+	ByteOrder  = "template template0 locale_provider libc locale 'C'"
+)
 
 // Stop ends the server for good. A temporary folder is removed; Options.Dir is left, cleanly shut down.
 func (s *Server) Stop() error {

@@ -122,3 +122,13 @@ func TestServersThatStartAtOnceLeaveOneTemplateForTheNext(t *testing.T) {
 		t.Fatalf("the next server is no copy of either, and the templates are %v", left)
 	}
 }
+
+func TestTheTestsServersAreOrdinaryOnes(t *testing.T) {
+	var english, utc bool
+	const sql = "select 'apple' < 'Banana' and 'École' ilike 'école', extract(timezone from now()) = 0"
+	if err := pgtest.Connect(t, pgtest.Database(t)).QueryRow(t.Context(), sql).Scan(&english, &utc); err != nil {
+		t.Fatal(err)
+	} else if !english || utc {
+		t.Errorf("text is as in English: %v; the time zone is UTC: %v", english, utc)
+	}
+}

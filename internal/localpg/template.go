@@ -1,12 +1,14 @@
 package localpg
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // templatesVariable names a folder that keeps what initdb makes, since a copy costs a tenth as much. It is for tests:
@@ -22,7 +24,7 @@ func (s *Server) initialize(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("postgres --version: %w", err)
 	}
-	template := filepath.Join(templates, fmt.Sprintf("%.8x", sha256.Sum256(version)))
+	template := filepath.Join(templates, fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(version, cluster, english))))
 	if _, err := os.Stat(template); err == nil {
 		return s.copyTree(template, s.DataDir(), nil, nil)
 	}
@@ -32,10 +34,23 @@ func (s *Server) initialize(ctx context.Context) error {
 	return s.saveAs(template)
 }
 
+// The arguments of initdb. Text sorts as in English, as it does in most real databases. That order is ICU's, since a
+// machine need have no locale of the C library but C.
+var (
+	cluster = []string{"--username=postgres", "--auth=trust", "--encoding=UTF8", "--locale=C", "--no-sync"}
+	english = []string{"--locale-provider=icu", "--icu-locale=en-US"}
+)
+
 func (s *Server) initdb(ctx context.Context) error {
-	initdb := s.command(ctx, "initdb", "--pgdata", s.DataDir(), "--username=postgres", "--auth=trust",
-		"--encoding=UTF8", "--locale=C", "--no-sync")
-	if output, err := initdb.CombinedOutput(); err != nil {
+	run := func(locale []string) ([]byte, error) {
+		return s.command(ctx, "initdb", slices.Concat([]string{"--pgdata", s.DataDir()}, cluster, locale)...).
+			CombinedOutput()
+	}
+	output, err := run(english)
+	if bytes.Contains(output, []byte("ICU is not supported")) {
+		output, err = run(nil)
+	}
+	if err != nil {
 		return fmt.Errorf("initdb: %w\n%s", err, output)
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/levada-sync/levada/client/core"
 	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/internal/localpg"
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -142,7 +143,7 @@ func TestCorpus(t *testing.T) {
 	if len(paths) == 0 {
 		t.Fatal("the corpus is missing")
 	}
-	pg := openPostgres(t, pgtest.Database(t))
+	pg := openPostgres(t, pgtest.DatabaseWith(t, localpg.ByteOrder))
 	for _, path := range paths {
 		c := readCorpus(t, path)
 		if len(c.expected) != len(c.questions) {

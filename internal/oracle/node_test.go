@@ -15,6 +15,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/auth"
 	"github.com/levada-sync/levada/internal/config"
+	"github.com/levada-sync/levada/internal/localpg"
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/node"
 )
@@ -61,7 +62,7 @@ func runOnNode(t *testing.T, cases []*Case, total Counts) {
 			all.Rules[name] = rule
 		}
 	}
-	url := pgtest.Database(t, citextSQL, strings.Join(slices.Concat(createSQL(all.Tables, ""), indexSQL(all.Tables)), ";"))
+	url := pgtest.DatabaseWith(t, localpg.ByteOrder, citextSQL, strings.Join(slices.Concat(createSQL(all.Tables, ""), indexSQL(all.Tables)), ";"))
 	runs := make([]*liveRun, len(cases))
 	for i, c := range cases {
 		runs[i] = &liveRun{t: t, history: newHistory(c), conn: pgtest.Connect(t, url)}
@@ -79,7 +80,7 @@ func runOnNode(t *testing.T, cases []*Case, total Counts) {
 		defer reindex(t, n, url, all.Tables, total)()
 	}
 	running.Wait()
-	pg := openPostgres(t, pgtest.Database(t))
+	pg := openPostgres(t, pgtest.DatabaseWith(t, localpg.ByteOrder))
 	for _, r := range runs {
 		if failure := (&Report{Counts: r.counts, history: r.history}).Verify(t.Context(), pg); failure != nil {
 			t.Errorf("seed %d: %v", r.Seed, failure)

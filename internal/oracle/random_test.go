@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/levada-sync/levada/internal/localpg"
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
 )
 
@@ -106,7 +107,7 @@ func TestRandomNested(t *testing.T) {
 }
 
 func runSeeds(t *testing.T, first uint64) Counts {
-	url, total := pgtest.Database(t), Counts{}
+	url, total := pgtest.DatabaseWith(t, localpg.ByteOrder), Counts{}
 	var next, failures atomic.Uint64
 	var mu sync.Mutex
 	var dumps bytes.Buffer
@@ -188,7 +189,7 @@ func TestKeptCases(t *testing.T) {
 	if len(paths) == 0 {
 		t.Fatal("no case is kept")
 	}
-	pg := openPostgres(t, pgtest.Database(t))
+	pg := openPostgres(t, pgtest.DatabaseWith(t, localpg.ByteOrder))
 	for _, path := range paths {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".json"), func(t *testing.T) {
 			text, err := os.ReadFile(path)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/internal/localpg"
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/row/words"
 )
@@ -28,7 +29,7 @@ func TestEveryCharacterIsSplitIntoWordsAsTheDocumentedSQLSplitsIt(t *testing.T) 
 		}
 		texts = append(texts, string(text))
 	}
-	rows, _ := openPostgres(t, pgtest.Database(t, "")).conn.Query(t.Context(),
+	rows, _ := openPostgres(t, pgtest.DatabaseWith(t, localpg.ByteOrder, "")).conn.Query(t.Context(),
 		"SELECT array_to_string(pg_temp.search_words(t), ' ') FROM unnest($1::text[]) t", texts)
 	answers, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil || len(answers) != len(texts) {

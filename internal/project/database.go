@@ -31,7 +31,7 @@ func StartDatabase(ctx context.Context, dir string, port int) (*PrivateDatabase,
 	if err != nil {
 		return nil, err
 	}
-	url, err := server.CreateCollatedDatabase(ctx, "app")
+	url, err := server.CreateDatabase(ctx, "app")
 	if err != nil {
 		return nil, errors.Join(err, server.Stop())
 	}

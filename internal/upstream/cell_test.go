@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/internal/localpg"
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -165,8 +166,8 @@ func TestEveryFormOfAValueAgreesOnWhetherItIsTooLong(t *testing.T) {
 }
 
 func checkTypes(t *testing.T, typeCases []typeCase) {
-	url := pgtest.Database(t, customTypes)
-	conn := pgtest.Connect(t, url+"&intervalstyle=postgres&extra_float_digits=1")
+	url := pgtest.DatabaseWith(t, localpg.ByteOrder, customTypes)                              // the texts are random, and ICU has more rules than we
+	conn := pgtest.Connect(t, url+"&intervalstyle=postgres&extra_float_digits=1&timezone=UTC") // as text is synced
 	var names []string
 	for _, c := range typeCases {
 		names = append(names, "of."+c.name)

@@ -69,6 +69,13 @@ func TestLosingTheFootingStartsAnEpoch(t *testing.T) {
 	}
 }
 
+// Taken for a migration, this would be waited out for ever.
+func TestAChangedLedgerIsNamedAsTheReason(t *testing.T) {
+	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
+	f.exec("alter event trigger levada_ddl disable", "alter table levada.ledger alter rejected drop not null")
+	f.wantError(f.tail.state.Load().check(f.ctx, pgtest.Connect(t, f.url)), ErrEpochEnded, "levada.ledger")
+}
+
 func TestLostSlotOrPublicationStartsAnEpoch(t *testing.T) {
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
 	for _, loss := range []string{"select pg_drop_replication_slot(" + slotNameSQL + ")", "drop publication levada"} {

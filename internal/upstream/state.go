@@ -214,10 +214,11 @@ func (s *state) check(ctx context.Context, conn *pgx.Conn) error {
 		}
 		draft.take(name, notes[name])
 	}
-	if changed, err := draft.seal(); changed || err != nil {
+	changed, err := draft.seal()
+	if changed {
 		return errMigrating
 	}
-	return nil
+	return err
 }
 
 // recallState finds the state at the Tail's start. The tailer that confirmed that version had recorded it first.

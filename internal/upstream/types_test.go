@@ -36,8 +36,8 @@ func TestCitextIsLowercasedAsItsDatabaseDoes(t *testing.T) {
 		options string
 		want    row.Fold
 	}{
-		"plain":   {"", row.FoldASCII},
-		"libc":    {"locale 'C.utf8'", row.FoldSimple},
+		"plain":   {"locale_provider libc locale 'C'", row.FoldASCII},
+		"libc":    {"locale_provider libc locale 'C.utf8'", row.FoldSimple},
 		"icu":     {"locale_provider icu icu_locale 'en-US'", row.FoldFull},
 		"turkish": {"locale_provider icu icu_locale 'tr-TR'", ""},
 	} {
@@ -79,7 +79,8 @@ func TestLengthsAndCollationsAreReadThroughDomains(t *testing.T) {
 		create table t (a handle primary key, b text collate loose, c handle collate "C", d text collate "und-x-icu",
 			e char(5), f code, g bpchar)`))
 	for i, want := range []row.Type{
-		{Collation: "loose", Collated: true}, {Collation: "loose", Collated: true}, {}, {Collated: true}, {Width: 5}, {Width: 3}, {},
+		{Collation: "loose", Collated: true}, {Collation: "loose", Collated: true}, {}, {Collated: true},
+		{Width: 5, Collated: true}, {Width: 3, Collated: true}, {Collated: true},
 	} {
 		if got := table.Type(i); got.Collation != want.Collation || got.Width != want.Width || got.Collated != want.Collated {
 			t.Errorf("column %s has the type %+v", table.Columns[i].Name, got)

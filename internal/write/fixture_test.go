@@ -53,7 +53,7 @@ var testTypes = map[string]row.Type{
 	"float8": {Kind: row.Float, Name: "float8"}, "numeric": {Kind: row.Numeric, Name: "numeric"},
 	"json": {Kind: row.JSON, Name: "json"},
 	"int2": {Kind: row.Int, Name: "int2"}, "char(8)": {Kind: row.Text, Name: "bpchar", Width: 8},
-	"citext":    {Kind: row.Text, Name: "citext", Fold: row.FoldASCII, Namespace: "extensions"},
+	"citext":    {Kind: row.Text, Name: "citext", Fold: row.FoldFull, Namespace: "extensions"},
 	"timestamp": {Kind: row.Timestamp, Name: "timestamp"}, "timestamptz": {Kind: row.Timestamp, Name: "timestamptz"},
 	"mood": {Kind: row.Enum, Name: "mood", Labels: []string{"sad", "fine", "happy"}},
 }

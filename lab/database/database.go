@@ -170,11 +170,11 @@ func (s Source) seed(ctx context.Context, dir string) error {
 	if err != nil {
 		return err
 	}
-	var options []string
+	order := localpg.ByteOrder
 	if s.Workload.HumanOrder {
-		options = []string{localpg.HumanOrder}
+		order = localpg.HumanOrder
 	}
-	url, err := server.CreateDatabase(ctx, Name, options...)
+	url, err := server.CreateDatabase(ctx, Name, order)
 	if err == nil {
 		err = s.Workload.Seed(ctx, url, s.Data, s.Log)
 	}

@@ -7,6 +7,7 @@ import { existsSync, readFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
+import pg from "pg";
 import { chromium } from "playwright-core";
 import { keepLogs, keepOutput, keepPages } from "./clues.ts";
 import { shakePages } from "./shake.ts";
@@ -94,9 +95,15 @@ export async function startDev({ nodes = 0, scale = 0.0005, traffic = false, mut
   const greeting = dev.output();
   const files = /files +(\S+)/.exec(greeting)![1]!;
   keepLogs(files);
+  const upstream = /postgres +(\S+)/.exec(greeting)![1]!;
+  const db = new pg.Client(upstream);
+  await db.connect();
+  // As in the Go tests, nothing may pass only because the server is in UTC.
+  await db.query("ALTER ROLE ALL SET timezone = 'Pacific/Marquesas'");
+  await db.end();
   return {
     ...dev,
-    upstream: /postgres +(\S+)/.exec(greeting)![1]!,
+    upstream,
     files,
     nodes: [...greeting.matchAll(/ws:\/\/(\S+)\/sync .* pid (\d+)/g)].map(([, addr, pid]) => ({
       addr: addr!,

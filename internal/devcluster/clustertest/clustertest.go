@@ -4,6 +4,7 @@ package clustertest
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/devcluster"
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
 )
 
 const startPatience = 3 * time.Minute
@@ -51,6 +53,9 @@ func Binary(t testing.TB) string {
 func Start(t testing.TB, options devcluster.Options) *devcluster.Cluster {
 	t.Helper()
 	options.Binary = Binary(t)
+	settings := map[string]string{"timezone": pgtest.TimeZone}
+	maps.Copy(settings, options.Postgres.Settings)
+	options.Postgres.Settings = settings
 	ctx, cancel := context.WithTimeout(t.Context(), startPatience)
 	defer cancel()
 	cluster, err := devcluster.Start(ctx, options)

@@ -42,8 +42,12 @@ func Main(m *testing.M) {
 	os.Exit(code)
 }
 
+// TimeZone is that of the tests' servers. It differs from UTC by hours and minutes, and often by a day, all year round.
+const TimeZone = "Pacific/Marquesas"
+
 func start(options localpg.Options) (*localpg.Server, error) {
-	settings := map[string]string{"fsync": "off", "full_page_writes": "off", "shared_buffers": "64MB"}
+	settings := map[string]string{"fsync": "off", "full_page_writes": "off", "shared_buffers": "64MB",
+		"timezone": TimeZone}
 	maps.Copy(settings, options.Settings)
 	options.Settings = settings
 	return localpg.Start(context.Background(), options)
@@ -52,6 +56,12 @@ func start(options localpg.Options) (*localpg.Server, error) {
 // Database makes an empty database on the shared server, runs the statements in it, and returns its URL.
 // The database and its slots are dropped when the test ends.
 func Database(t testing.TB, statements ...string) string {
+	t.Helper()
+	return DatabaseWith(t, "", statements...)
+}
+
+// DatabaseWith is Database with options of CREATE DATABASE, such as localpg.ByteOrder.
+func DatabaseWith(t testing.TB, options string, statements ...string) string {
 	t.Helper()
 	if !inMain {
 		t.Fatal("pgtest: add `func TestMain(m *testing.M) { pgtest.Main(m) }` to this package")
@@ -65,7 +75,7 @@ func Database(t testing.TB, statements ...string) string {
 	tenants.active++
 	tenants.Unlock()
 	t.Cleanup(func() { release(server, name) })
-	url, err := server.CreateDatabase(t.Context(), name)
+	url, err := server.CreateDatabase(t.Context(), name, options)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -26,7 +26,11 @@ let collation: string;
 
 beforeAll(async () => {
   dev = await startDev();
-  db = new pg.Client(dev.upstream.replace("/app", "/postgres"));
+  db = new pg.Client(dev.upstream);
+  await db.connect();
+  await db.query("CREATE DATABASE corpus TEMPLATE template0 LOCALE_PROVIDER libc LOCALE 'C'"); // as the corpus expects
+  await db.end();
+  db = new pg.Client(dev.upstream.replace("/app", "/corpus"));
   await db.connect();
   await db.query("SET timezone = 'Asia/Kathmandu'; SET datestyle = German");
   await db.query("CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions"); // not in the search path
