@@ -1,6 +1,7 @@
 # Two nodes of one core each, with 4,400 clients a core as in the target, lose their epoch. The bug shows if the new copy takes
 # far longer than the first, which had no clients beside it, while each client is refused again and again.
 . lab/known/labrun.sh
+on_cores 10 15
 run_lab --workload examples/tallyboard/workload --scale 0.05 --clients 8800 --commits 150 --nodes 2 --node-cores 1 --tls \
 	--fault lose-slot --seconds 10 --warmup 3 --states 10 --spot-checks 10 --full-clients 5 --load-processes 2
 set -- $(node_logs | sort | sed -n 's/.*copied from Postgres.* took=//p' |

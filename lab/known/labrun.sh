@@ -1,6 +1,14 @@
 # Sourced by the scripts that show a bug by a run of the lab. They exit 1 while the bug shows, and 2 if the run was not valid.
 scratch=$(mktemp -d) && chmod 755 "$scratch" && trap 'rm -rf "$scratch"' EXIT
 
+# on_cores FIRST LAST keeps the script to those of the machine's cores, if it has them. The lab pins its nodes to the highest
+# cores that it may use, so runs at the same time would otherwise share them.
+on_cores() {
+	local list=$(sed -n 's/^Cpus_allowed_list:\s*//p' /proc/self/status 2>/dev/null)
+	local all=($(for range in ${list//,/ }; do seq "${range%-*}" "${range#*-}"; done))
+	[ "${#all[@]}" -le "$2" ] || taskset -pc "$(echo "${all[@]:$1:$2-$1+1}" | tr ' ' ,)" $$ >/dev/null
+}
+
 # run_lab runs the lab with these flags, and keeps its logs and its report in $scratch.
 run_lab() {
 	bin/levada-lab run "$@" --work-dir "$scratch" --keep --json "$scratch/run.json" >"$scratch/out" 2>&1

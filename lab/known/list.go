@@ -18,8 +18,8 @@ type bug struct {
 	id    string
 	path  string   // a Go package's folder, or the file of any other test
 	tests []string // the Go tests to run in that package; empty for any other kind
-	cores int      // how many cores the test keeps busy
-	gib   int      // how much memory it may take
+	cores int      // how many cores the test keeps busy; 0 if it mostly waits
+	gib   int      // how much memory it may take; 0 if under 1 GiB
 	proof *regexp.Regexp
 }
 
@@ -60,11 +60,9 @@ func parse(line string) (bug, error) {
 	if m == nil {
 		return bug{}, errors.New("want: ID TEST [cores=N] [gib=N] PATTERN")
 	}
-	atLeastOne := func(digits string) int {
-		n, _ := strconv.Atoi(digits)
-		return max(n, 1)
-	}
-	b := bug{id: m[1], path: m[2], cores: atLeastOne(m[4]), gib: atLeastOne(m[5])}
+	b := bug{id: m[1], path: m[2]}
+	b.cores, _ = strconv.Atoi(m[4])
+	b.gib, _ = strconv.Atoi(m[5])
 	if m[3] != "" {
 		b.tests = strings.Split(m[3], ",")
 	}

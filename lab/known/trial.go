@@ -74,9 +74,9 @@ func build(ctx context.Context, bugs []bug) error {
 
 // runAll runs as many tests at once as the machine has room for, and prints each verdict as it comes.
 func runAll(ctx context.Context, bugs []bug) map[verdict]int {
-	// Most tests mostly wait, so there is room for more than the cores that they claim.
-	allCores, allGiB := max(2*runtime.NumCPU(), 8), max(availableGiB()/2, 1)
-	cores, memory := semaphore.NewWeighted(int64(allCores)), semaphore.NewWeighted(int64(allGiB))
+	// Cores are given out in thirds, of which a test that mostly waits takes one.
+	allThirds, allGiB := 3*max(runtime.NumCPU(), 3), max(availableGiB()/2, 1)
+	thirds, memory := semaphore.NewWeighted(int64(allThirds)), semaphore.NewWeighted(int64(allGiB))
 	var (
 		running sync.WaitGroup
 		mu      sync.Mutex
@@ -85,12 +85,12 @@ func runAll(ctx context.Context, bugs []bug) map[verdict]int {
 	// The heavy tests are also the long ones, so they begin first.
 	slices.SortStableFunc(bugs, func(a, b bug) int { return cmp.Compare(b.cores, a.cores) })
 	for _, b := range bugs {
-		needCores, needGiB := int64(min(b.cores, allCores)), int64(min(b.gib, allGiB))
-		if cores.Acquire(ctx, needCores) != nil || memory.Acquire(ctx, needGiB) != nil {
+		needThirds, needGiB := int64(min(max(3*b.cores, 1), allThirds)), int64(min(max(b.gib, 1), allGiB))
+		if thirds.Acquire(ctx, needThirds) != nil || memory.Acquire(ctx, needGiB) != nil {
 			break
 		}
 		running.Go(func() {
-			defer cores.Release(needCores)
+			defer thirds.Release(needThirds)
 			defer memory.Release(needGiB)
 			began := time.Now()
 			v, detail := b.judge(b.try(ctx))
