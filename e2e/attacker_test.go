@@ -43,7 +43,11 @@ type attackerSocket struct {
 }
 
 func (w *world) attackerSocket(ctx context.Context) *attackerSocket {
-	s, _ := w.greeted(attackerID)
+	return w.socketOf(ctx, attackerID)
+}
+
+func (w *world) socketOf(ctx context.Context, person int) *attackerSocket {
+	s, _ := w.greeted(person)
 	h := &attackerSocket{conn: s.conn, ctx: ctx, settled: make(chan uint64, 1<<16)}
 	go func() {
 		defer close(h.settled)

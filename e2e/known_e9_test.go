@@ -23,7 +23,8 @@ func anonymousNodeMiB(w *world) int {
 	return kib >> 10
 }
 
-// One user makes 100 tiny writes, each of which touches 12 of its own rows of 800 KB. That is within every limit.
+// The app's backend makes 100 tiny updates, as a user's mutator would, each of which touches 12 rows of 800 KB. A client's
+// own row operations would be paced, but these are not.
 func TestChangesKeptForASlowViewAreBounded(t *testing.T) {
 	const writes, rows, mostMiB = 100, 12, 1500
 	for name, slow := range map[string]bool{"control: no view is slow": false, "one view of that user is slow": true} {
@@ -46,11 +47,8 @@ func TestChangesKeptForASlowViewAreBounded(t *testing.T) {
 			}
 			began, before, peak := time.Now(), anonymousNodeMiB(w), 0
 			for n := range writes {
-				var touch []client.Op
-				for id := 1000; id < 1000+rows; id++ {
-					touch = append(touch, client.Update("note", client.Values{"id": id, "n": n}))
-				}
-				u.save(touch...)
+				w.exec(fmt.Sprintf("UPDATE note SET n = %d WHERE id >= 1000", n))
+				w.must(u.CatchUp(w.ctx()))
 				peak = max(peak, anonymousNodeMiB(w)-before)
 			}
 			t.Logf("the node grew by %d MiB in %v, and counts %d MiB for views",

@@ -23,7 +23,7 @@ func entriesMatching(limit int) string {
 }
 
 // helloThatNeverReads sends pings in the middle of its hello, and reads no pong. So its socket is blocked before its first patch.
-func (w *world) helloThatNeverReads() {
+func (w *world) helloThatNeverReads(person int) {
 	dialer := net.Dialer{Control: func(_, _ string, c syscall.RawConn) error {
 		return c.Control(func(fd uintptr) { // so that the kernel buffers little
 			_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 1)
@@ -36,14 +36,14 @@ func (w *world) helloThatNeverReads() {
 	frame := func(op ws.OpCode, last bool, text string) []byte {
 		return ws.MustCompileFrame(ws.MaskFrame(ws.NewFrame(op, last, []byte(text))))
 	}
-	frames := frame(ws.OpText, false, strings.TrimSuffix(hello(attackerID, ""), "}")+strings.Repeat(" ", 9000))
+	frames := frame(ws.OpText, false, strings.TrimSuffix(hello(person, ""), "}")+strings.Repeat(" ", 9000))
 	for range 850 {
 		frames = append(frames, frame(ws.OpPing, true, strings.Repeat("p", 125))...)
 	}
 	go conn.Write(append(frames, frame(ws.OpContinuation, true, "}")...))
 }
 
-// One account has costly searches of its own rows waiting. Another has 33 sockets that do not read.
+// One account has costly searches of its own rows waiting. Another 33 accounts each have a socket that does not read.
 func TestBlockedSocketsKeepNoTurnToLoad(t *testing.T) {
 	for _, c := range []struct {
 		name          string
@@ -64,7 +64,7 @@ func TestBlockedSocketsKeepNoTurnToLoad(t *testing.T) {
 				time.Sleep(time.Second)
 			}
 			for i := 0; c.stuck && i < 33; i++ {
-				w.helloThatNeverReads()
+				w.helloThatNeverReads(1000 + i)
 			}
 			worst := time.Duration(0)
 			for person, end := 1, time.Now().Add(12*time.Second); time.Now().Before(end); person++ {

@@ -12,7 +12,8 @@ import (
 	"github.com/levada-sync/levada/internal/devcluster"
 )
 
-// One user sends one message of just under 1 MiB on each of 64 sockets.
+// Each of 64 accounts sends one message of just under 1 MiB. One account may have only 17 such messages
+// in the node at once, which take over 400 MiB.
 func TestWritesThatWaitAreNotKeptDecoded(t *testing.T) {
 	const sockets, mostMiB = 64, 1024 // eight times what all large messages together are allowed
 	w := start(t, privateEntries, devcluster.Options{})
@@ -20,8 +21,8 @@ func TestWritesThatWaitAreNotKeptDecoded(t *testing.T) {
 	ops := strings.Repeat(`{},`, (1<<20-100)/3)
 	text := []byte(`{"type":"write","id":1,"ops":[` + ops + `{}]}`)
 	var all []*attackerSocket
-	for range sockets {
-		all = append(all, w.attackerSocket(t.Context()))
+	for i := range sockets {
+		all = append(all, w.socketOf(t.Context(), attackerID+i))
 	}
 	for _, h := range all {
 		_ = h.conn.Write(w.ctx(), websocket.MessageText, text) // the node may refuse it
@@ -33,6 +34,6 @@ func TestWritesThatWaitAreNotKeptDecoded(t *testing.T) {
 	}
 	t.Logf("the node had %d MiB before, %d at most, and %d after 15 s", before, peak, w.nodeStatusMiB("RssAnon"))
 	if peak-before > mostMiB {
-		t.Errorf("%d messages of one user, of 1 MiB each, took %d MiB of the node's memory", sockets, peak-before)
+		t.Errorf("%d messages of as many users, of 1 MiB each, took %d MiB of the node's memory", sockets, peak-before)
 	}
 }

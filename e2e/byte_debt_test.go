@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package e2e
 
 import (
@@ -20,6 +18,7 @@ import (
 
 // For 15 s one user answers need_content with long messages, and hangs up. Then it goes away for good.
 func TestOneUsersByteDebtIsItsOwn(t *testing.T) {
+	t.Parallel()
 	const attack, limit = 15 * time.Second, 40 * time.Second
 	w := start(t, privateEntries, devcluster.Options{})
 	// Each saves three entries of 400 KB, and then stars one.

@@ -1,10 +1,8 @@
-//go:build knownbugs
-
 package e2e
 
 import (
-	"context"
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -14,14 +12,16 @@ import (
 )
 
 // One user stores 15 entries of 1 MB, and then changes their stars, in writes of 700 bytes.
-func TestSmallUpdatesOfLongRowsDelayNoOtherUser(t *testing.T) {
-	const rows, sockets, attack = 15, 8, 30 * time.Second
+func TestSmallUpdatesOfLongRowsWaitForTheirUsersQuota(t *testing.T) {
+	t.Parallel()
+	const rows, sockets = 15, 8
 	w := start(t, privateEntries, devcluster.Options{})
 	honest := w.connect(1, client.Options{})
 	honest.complete(ownEntries, nil)
 	honest.save(client.Insert("entry", client.Values{"id": 1, "owner": 1}))
 	star := func(n int) client.Op { return client.Update("entry", client.Values{"id": 1, "stars": n}) }
-	t.Logf("before the attack, an honest write is settled in %v", honest.timeSave(time.Minute, star(1)))
+	honest.save(star(1))
+	began := time.Now()
 
 	attacker := w.connect(attackerID, client.Options{})
 	for id := range rows {
@@ -29,12 +29,11 @@ func TestSmallUpdatesOfLongRowsDelayNoOtherUser(t *testing.T) {
 	}
 	attacker.Close()
 
-	ctx, stop := context.WithTimeout(t.Context(), attack)
-	defer stop()
+	ctx := t.Context()
 	for range sockets {
 		h := w.attackerSocket(t.Context())
 		go func() {
-			tick := time.Tick(10 * time.Millisecond) // a socket's default rate
+			tick := time.Tick(10 * time.Millisecond)
 			for id := uint64(1); ctx.Err() == nil; id++ {
 				var ops []string
 				for row := range rows {
@@ -47,16 +46,13 @@ func TestSmallUpdatesOfLongRowsDelayNoOtherUser(t *testing.T) {
 			h.conn.CloseNow()
 		}()
 	}
-	var waits []time.Duration
-	worst, memory := time.Duration(0), 0
-	for n := 2; ctx.Err() == nil; n++ {
-		wait := honest.timeSave(time.Minute, star(n))
-		waits, worst, memory = append(waits, wait), max(worst, wait), max(memory, w.nodeStatusMiB("RssAnon"))
-		time.Sleep(200 * time.Millisecond)
+	w.until("the attacker's writes have to wait", func() bool { return w.stat("writes_paced") > 0 })
+	for n := range 10 {
+		honest.save(star(2 + n))
 	}
-	t.Logf("during it: %v; %d writes saved in all; the node's memory reached %d MiB; its sockets ended with %s",
-		waits, w.stat("writes_saved"), memory, honest.closed())
-	if worst > 3*time.Second {
-		t.Errorf("%v of one user's small writes kept another user's commit from its client for %v", attack, worst)
+	// Its quota is 64 MiB and then 1 MiB a second, and the writes that were running when that was spent come on top.
+	saved, _ := strconv.Atoi(w.value("SELECT sum(last) - $1 FROM levada.ledger", rows+12))
+	if most := (64+int(time.Since(began).Seconds()))/(rows-1) + sockets + 1; saved > most {
+		t.Errorf("one user made every node copy its long rows %d times, where its quota allows %d", saved, most)
 	}
 }

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package e2e
 
 import (
@@ -12,6 +10,7 @@ import (
 
 // One user, within every limit, sends writes that lock two of its own rows in opposite orders.
 func TestDeadlockingWritesHoldUpNoOtherUser(t *testing.T) {
+	t.Parallel()
 	w := start(t, bank, devcluster.Options{})
 	touch := func(ids ...int) (ops []client.Op) {
 		for _, id := range ids {

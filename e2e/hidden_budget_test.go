@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package e2e
 
 import (
@@ -14,6 +12,7 @@ import (
 // Each user may read the 20 accounts of its own team, and a query may have 30 rows. One commit takes the user out of 40 other
 // teams, which had no accounts, and gives one of those 20. So the answer has the same 20 rows before and after.
 func TestHiddenRowsRefuseNoQuery(t *testing.T) {
+	t.Parallel()
 	const tries, all = 20, `{"from": "account"}`
 	w := start(t, bank.with("budget", `{"query_rows": 30}`), devcluster.Options{})
 	refused := map[int]int{}

@@ -1,0 +1,12 @@
+# S3. One user ran up everybody's debt of bytes
+
+**How it showed.** One user sent long messages and hung up, for 15 s. After it had gone, an honest user's writes of 1.2 MB took 39 s, and a large hello was refused.
+
+**Cause.** A sender borrowed a whole message from the shared rate, however far that was in debt, and the debt stayed when it hung up.
+
+**Fix.** A user borrows on one socket at a time, for at most 1 MiB, and a socket that closes gives back what it has not waited for (`meter.pay` in internal/gateway).
+This was done before the test was adopted.
+
+**Test.** `TestOneUsersByteDebtIsItsOwn`, which failed at b9051ec, and `TestAUserWhoHangsUpLeavesNoDebtInThePool`.
+
+**Cost.** None that was measured.
