@@ -40,3 +40,25 @@ All other verdicts held. Q2 did not show.
 
 One small run had seed 270105, 16 clients and five faults of nodes, beside four others and at a load of 75. The three verdicts held, through 27 resumes by content.
 It **failed** `no-crash`, since the proxy's port was taken again, and `within-a-second`, with 1,140 ms.
+
+## Seed 270105 at `58aefd2`: five runs of ten held
+
+The product is that of `2716f0f`, and only the check's reader differs. The pass had a network namespace, and again four runs at once on eight cores, at a load of 30 to 50.
+
+| seed | states | faults | outcome | p99 without faults, ms | `harness_loop_p99_ms` |
+|--:|--:|--:|---|--:|--:|
+| 270105 | 230,167 | 6 | held | 53 | 22 |
+| 270106 | 86,715 | 11 | **`within-a-second`** | 1,152 | 118 |
+| 270107 | 52,284 | 14 | **`within-a-second`** | 1,909 | 80 |
+| 270108 | 92,379 | 10 | held | 400 | 142 |
+| 270109 | 41,223 | 15 | **`within-a-second`** | 2,417 | 437 |
+| 270110 | 48,255 | 12 | **`saved-is-kept`**, 65 times (U15) | 371 | 52 |
+| 270111 | 61,911 | 30 | held | 865 | 105 |
+| 270112 | 36,680 | 12 | held | 229 | 33 |
+| 270113 | 34,432 | 18 | held | 509 | 230 |
+| 270114 | 7,792 | 6 | **`saved-is-kept`**, once (U15) | 61 | 7 |
+
+The three verdicts that go by `wire.mjs` held in every run, and so did `no-crash`.
+
+To tell whose fault `within-a-second` is, we ran the first ten seconds of two of those seeds again, one at a time, with `--reloads --seconds 10 --faults none`. Both held: 270106 with a p99 of 65 ms, and 270107 with 300 ms.
+So the likely cause is that four runs shared eight cores. These two do not replace the failed runs, and 270109 was not tried alone. Give each run more than two cores on a busy machine, with a lower `CHECK_JOBS`.
