@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/run"
 )
 
@@ -49,12 +50,22 @@ func liveBytes(r *runFile) int64 {
 	return int64(float64(r.Seal.Size) * float64(r.Rows()-r.Dead()) / float64(r.Rows()))
 }
 
+func labelCount(t *row.Table) (labels int) {
+	for _, c := range t.Columns {
+		labels += len(c.Type.Labels)
+	}
+	return labels
+}
+
 func (c *compactor) merge(ctx context.Context, inputs []*runFile, tick uint64) error {
 	pace, largest, err := c.prepare(ctx, inputs)
 	if err != nil {
 		return err
 	}
-	spec, id := c.engine.folder.newRun(inputs[0].Table, pace)
+	// The inputs have the same cells and indexes, but an enum may have gained labels between their revisions of the table.
+	// The merged run needs a revision that knows every label in its rows.
+	latest := slices.MaxFunc(inputs, func(a, b *runFile) int { return labelCount(a.Table) - labelCount(b.Table) })
+	spec, id := c.engine.folder.newRun(latest.Table, pace)
 	spec.Largest = largest
 	var runs []*run.Run
 	var sources []layer

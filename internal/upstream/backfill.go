@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -27,6 +28,10 @@ type backfill struct {
 	rows   int64
 	logged time.Time
 	done   bool
+	// writers are the transactions that were writing the table when this tailer came to the backfill, and are still open.
+	// It is nil until they have been looked for.
+	writers []string
+	since   time.Time
 }
 
 // backfill sends the next chunk of an entry's shadow table down the WAL, and waits until it has come back and the rate allows the
@@ -34,6 +39,9 @@ type backfill struct {
 func (r *reconciler) backfill(s *state, e *entry) (moved bool, err error) {
 	f, err := r.backfillOf(s, e.Shadow)
 	if err != nil || f.done {
+		return false, err
+	}
+	if err := r.outlastWriters(f, &e.Note.Shape); err != nil || len(f.writers) > 0 {
 		return false, err
 	}
 	var count, size int
@@ -66,6 +74,31 @@ func (r *reconciler) backfill(s *state, e *entry) (moved bool, err error) {
 	return true, nil
 }
 
+// outlastWriters takes the transactions that have ended out of f.writers. No chunk may be read until all have, since it
+// could not see their inserts, and the stream may not make up for that. A commit can come before the shadow table's birth
+// in the stream and be visible only later. And a row that was written before an ALTER TYPE comes in the old type's text.
+func (r *reconciler) outlastWriters(f *backfill, shape *tableShape) error {
+	if f.writers != nil && len(f.writers) == 0 {
+		return nil
+	}
+	var leaves []uint32
+	for _, leaf := range shape.Leaves {
+		leaves = append(leaves, leaf.OID)
+	}
+	var processes string
+	err := r.conn.QueryRow(r.running, `
+		select coalesce(array_agg(distinct virtualtransaction), '{}'),
+			coalesce(string_agg(distinct coalesce(pid::text, 'a prepared transaction'), ', '), '')
+		from pg_locks where database = (select oid from pg_database where datname = current_database())
+			and relation = any ($1) and mode = 'RowExclusiveLock' and granted
+			and ($2::text[] is null or virtualtransaction = any ($2))`, leaves, f.writers).Scan(&f.writers, &processes)
+	if err == nil && len(f.writers) > 0 && time.Since(f.since) > progressEvery {
+		return fmt.Errorf("it begins once the transactions that were writing the table have ended: "+
+			"commit them, or end their processes (%s)", processes)
+	}
+	return err
+}
+
 // backfillOf clears away the backfills that the state has left behind, when it begins another.
 func (r *reconciler) backfillOf(s *state, shadow *row.Table) (*backfill, error) {
 	if f := r.backfills[shadow.Birth]; f != nil {
@@ -78,7 +111,7 @@ func (r *reconciler) backfillOf(s *state, shadow *row.Table) (*backfill, error) 
 	if err != nil {
 		return nil, err
 	}
-	r.backfills[shadow.Birth] = &backfill{name: shadow.Name, birth: shadow.Birth, most: firstInChunk}
+	r.backfills[shadow.Birth] = &backfill{name: shadow.Name, birth: shadow.Birth, most: firstInChunk, since: time.Now()}
 	return r.backfills[shadow.Birth], nil
 }
 

@@ -14,6 +14,7 @@ import (
 type tableShape struct {
 	OID       uint32 // 0 if there is no such table
 	Kind      string // pg_class.relkind
+	Catalog   uint32 // the file of pg_attribute, in which the cells' slots are
 	Published uint32 // the OID of its membership of the publication, or 0
 	Columns   []columnShape
 	Key       []string
@@ -71,10 +72,16 @@ type leafShape struct {
 	Emitted  *emitted // nil unless the trigger for generated columns is on it, and fires always
 	File     uint32
 	Cells    map[string]cellShape // by column
+
+	// Of a partition, which the stream leaves out while it is detached or unlogged.
+	Trace     string // the transactions that attached it and its ancestors
+	Unwatched bool   // there is no event trigger, so a new file is the only sign that it has been unlogged
 }
 
 type cellShape struct {
 	Stamp   string
+	Slot    string // where its row is in the catalog; empty if it has a default
+	Place   int    // among the columns in the stream, from 1; 0 if it is generated
 	Missing string // an array of the one value, as Postgres prints it; empty for NULL
 }
 
@@ -177,7 +184,8 @@ func (r *tableReader) readColumns() {
 		switch {
 		case !r.wanted.lists(c.Name) || slices.Contains(r.without, c.Number):
 		case slices.Contains(r.renamed, c.Name):
-			r.leftOut.add("column %q of %q is left out, since it was excluded under an earlier name: "+fix, c.Name, r.wanted.Name)
+			r.leftOut.add("column %q of %q is left out, since it may be an excluded one under another name: "+
+				`correct the table's "exclude" in the configuration, and run levada apply`, c.Name, r.wanted.Name)
 		case c.Virtual:
 			r.leftOut.add("column %q of %q is left out, since it is generated but not stored: "+fix, c.Name, r.wanted.Name)
 		case c.Type.printsNames():

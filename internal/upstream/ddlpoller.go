@@ -124,7 +124,7 @@ func (d *decoder) anticipate(position uint64) {
 	for ; len(d.late) > 0 && d.late[0].Since < position; d.late = d.late[1:] {
 		if l := d.late[0]; l.Note.Number > d.lastNote(l.Name) {
 			if len(d.awaited) == 0 {
-				d.awaited, d.lastSure = map[string]uint64{}, d.state.Serial
+				d.awaited, d.sure = map[string]uint64{}, d.state
 			}
 			d.awaited[l.Name] = l.Note.Number
 			d.drafted().take(l.Name, l.Note)
@@ -146,8 +146,11 @@ func (d *decoder) takeNote(name string, n note) {
 		return
 	} else if ok {
 		delete(d.awaited, name)
-		if e := d.drafted().Entries[name]; e.Shadow != nil && e.Shadow.Birth > d.lastSure {
+		if e := d.drafted().Entries[name]; e.Shadow != nil && e.Shadow.Birth > d.sure.Serial {
 			e.Shadow = nil
+		}
+		if len(d.awaited) == 0 {
+			d.sure = nil
 		}
 	}
 	d.drafted().take(name, n)

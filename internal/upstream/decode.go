@@ -22,9 +22,9 @@ type decoder struct {
 	oversized func(table, column string)
 
 	// Without the event trigger.
-	late     []lateNote        // that have yet to be looked at, in order
-	awaited  map[string]uint64 // the numbers of notes that were taken before their place in the stream, by table
-	lastSure uint32            // the state's Serial before the first of them
+	late    []lateNote        // that have yet to be looked at, in order
+	awaited map[string]uint64 // the numbers of notes that were taken before their place in the stream, by table
+	sure    *state            // the state before the first of them; nil if there are none
 
 	// Of the open transaction.
 	xid                 uint32

@@ -21,6 +21,7 @@ import (
 type emitted struct {
 	Arguments []byte // the names of the columns that it sends, each ended by a zero byte
 	Prefix    string // of its messages
+	Trace     string // the transaction that last made or enabled it
 }
 
 func (e *emitted) columns() []string {

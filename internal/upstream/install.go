@@ -23,7 +23,7 @@ var (
 )
 
 // installVersion rises with each release that changes installSQL.
-const installVersion = 14
+const installVersion = 15
 
 // Identity is made once for a database, and outlives epochs, failovers and restores.
 type Identity struct {
@@ -106,7 +106,9 @@ func (db *DB) Apply(ctx context.Context, check func(*row.Schema) error) (changed
 const createTriggerSQL = "CREATE EVENT TRIGGER levada_ddl ON ddl_command_end EXECUTE FUNCTION levada.after_ddl(); " +
 	"ALTER EVENT TRIGGER levada_ddl ENABLE ALWAYS; " +
 	"CREATE EVENT TRIGGER levada_drop ON sql_drop EXECUTE FUNCTION levada.after_ddl(); " +
-	"ALTER EVENT TRIGGER levada_drop ENABLE ALWAYS"
+	"ALTER EVENT TRIGGER levada_drop ENABLE ALWAYS; " +
+	"CREATE EVENT TRIGGER levada_start ON ddl_command_start WHEN TAG IN ('ALTER TABLE') " +
+	"EXECUTE FUNCTION levada.after_ddl(); ALTER EVENT TRIGGER levada_start ENABLE ALWAYS"
 
 func explainConnect(err error) error {
 	const badAuthorization, unknownDatabase = "28", "3D000"

@@ -43,7 +43,7 @@ create table if not exists levada.synced (
   note jsonb not null
 );
 
--- The relations of each note's shape: the table, its partitions and their indexes. The event triggers look here.
+-- The relations of each note's shape, as levada.depended_on has them. The event triggers and levada.vouch look here.
 create table if not exists levada.watched (
   relation oid,
   name     text references levada.synced on delete cascade,
@@ -120,12 +120,15 @@ begin
   if t.typtype = 'd' then
     return levada.type_shape(t.typbasetype) || levada.modifiers(t.typtypmod, 0);
   elsif t.typtype = 'e' then
-    return jsonb_build_object('name', t.typname, 'enum', true,
-      'labels', (select jsonb_agg(enumlabel order by enumsortorder) from pg_enum where enumtypid = type));
+    return (
+      select jsonb_build_object('name', t.typname, 'enum', true, 'labels', jsonb_agg(enumlabel order by enumsortorder),
+        'traces', jsonb_object_agg(enumlabel, xmin::text))
+      from pg_enum where enumtypid = type);
   elsif t.typsend = 'array_send'::regproc and t.typdelim = ',' then
     return jsonb_build_object('name', t.typname, 'elem', levada.type_shape(t.typelem));
   elsif t.typtype in ('c', 'r', 'm') then -- a composite type, a range or a multirange
-    return jsonb_build_object('name', t.typname, 'parts', (
+    return jsonb_build_object('name', t.typname, 'relation', nullif(t.typrelid, 0)::bigint,
+      'numbered', (select relnatts from pg_class where oid = t.typrelid), 'parts', (
       select jsonb_agg(levada.type_shape(part) order by place) from (
         select attnum, atttypid from pg_attribute where attrelid = t.typrelid and attnum > 0 and not attisdropped
         union all select 0, rngsubtype from pg_range where type in (rngtypid, rngmultitypid)) parts(place, part)));
@@ -147,7 +150,7 @@ end $$;
 
 -- For each column of a leaf, a stamp that ALTER COLUMN ... TYPE changes, and the value of rows that are older than the
 -- column. USING can change every value and leave the type alone, but it changes both the stamp and the leaf's file.
--- TRUNCATE, VACUUM FULL and SET DEFAULT change only one of them.
+-- TRUNCATE, VACUUM FULL and SET DEFAULT change only one of them. The slot tells two changes in one transaction apart.
 create or replace function levada.cells(leaf oid) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp
   set datestyle = 'ISO' set timezone = 'UTC' set intervalstyle = 'postgres' set extra_float_digits = 1
@@ -155,10 +158,21 @@ language plpgsql stable set search_path = pg_catalog, pg_temp
 begin
   return (
     select jsonb_object_agg(attname, jsonb_strip_nulls(jsonb_build_object(
-      'stamp', coalesce(d.oid::text, a.xmin::text || a.ctid::text),
+      'stamp', coalesce(d.oid::text, a.xmin::text), 'slot', case when d.oid is null then a.ctid::text end,
+      'place', case when attgenerated = '' then place end,
       'missing', case when atthasmissing then attmissingval::text end)))
-    from pg_attribute a left join pg_attrdef d on (adrelid, adnum) = (attrelid, attnum)
-    where attrelid = leaf and attnum > 0 and not attisdropped);
+    from (
+      select xmin, ctid, *, count(*) filter (where attgenerated = '') over (order by attnum) place
+      from pg_attribute where attrelid = leaf and attnum > 0 and not attisdropped) a
+    left join pg_attrdef d on (adrelid, adnum) = (attrelid, attnum));
+end $$;
+
+-- Whether a column can hold NULL. Postgres 18 sets attnotnull also for a constraint that old rows have yet to pass.
+create or replace function levada.nullable(relation oid, number smallint, declared_not_null boolean) returns boolean
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return not declared_not_null or exists (
+    select from pg_constraint where conrelid = relation and contype = 'n' and not convalidated and conkey[1] = number);
 end $$;
 
 -- The indexes that could identify a table's rows in the stream: unique at all times, over whole columns that are not null.
@@ -169,7 +183,7 @@ begin
   where indrelid = relation and indisunique and indimmediate and (indisprimary or indisreplident or (
     indisvalid and indpred is null and indexprs is null and not exists (
       select from pg_attribute where attrelid = relation and attnum = any (indkey[0:indnkeyatts - 1])
-        and (not attnotnull or attgenerated <> ''))));
+        and (levada.nullable(relation, attnum, attnotnull) or attgenerated <> ''))));
 end $$;
 
 -- Makes the unique index on these columns the replica identity of a relation that has none. Without one, Postgres would
@@ -231,23 +245,38 @@ begin
 end $$;
 revoke all on function levada.emit_generated from public;
 
+-- Whether the event triggers note each migration in its own transaction.
+create or replace function levada.triggered() returns boolean
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return (select count(*) = 2 from pg_event_trigger where evtname in ('levada_ddl', 'levada_start') and evtenabled = 'A');
+end $$;
+
 -- The relations that hold a table's rows: itself, or its partitions.
+--
+-- A partition can be written unseen while it is detached or unlogged, and that can be undone before anybody looks. But
+-- it leaves a trace: a new row in pg_inherits, or a new file. The event trigger notes SET UNLOGGED by itself.
 create or replace function levada.leaves(root oid) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
 begin
   return (
-    with recursive tree(oid) as (
-      select root union select inhrelid from pg_inherits join tree on inhparent = tree.oid where not inhdetachpending)
+    with recursive tree(oid, links) as (
+      select root, null::text
+      union select inhrelid, concat(links, i.xmin, ' ') from pg_inherits i join tree on inhparent = tree.oid
+      where not inhdetachpending)
     select coalesce(jsonb_agg(jsonb_build_object(
       'oid', c.oid::bigint,
       'name', format('%I.%I', n.nspname, c.relname),
       'logged', c.relkind = 'r' and c.relpersistence = 'p',
       'file', c.relfilenode::bigint,
+      'trace', links,
+      'unwatched', links is not null and not levada.triggered(),
       'cells', levada.cells(c.oid),
       'full', c.relreplident = 'f',
       'default', c.relreplident = 'd',
       'emitted', (
-        select jsonb_build_object('arguments', encode(tgargs, 'base64'), 'prefix', levada.generated_prefix())
+        select jsonb_build_object('arguments', encode(tgargs, 'base64'), 'prefix', levada.generated_prefix(),
+          'trace', xmin::text)
         from pg_trigger where tgrelid = c.oid and tgname = 'levada_generated' and tgenabled = 'A'),
       'identity', (
         select jsonb_agg(attname order by attname) from pg_index
@@ -316,6 +345,7 @@ begin
     select jsonb_build_object(
       'oid', c.oid::bigint,
       'kind', c.relkind,
+      'catalog', pg_relation_filenode('pg_attribute')::bigint,
       'published', (
         select r.oid::bigint from pg_publication_rel r join pg_publication p on p.oid = prpubid
         where pubname = 'levada' and prrelid = c.oid and prqual is null and prattrs is null),
@@ -324,7 +354,8 @@ begin
           'name', attname, 'number', attnum, 'oid', atttypid::bigint,
           'type', levada.type_shape(atttypid) || levada.modifiers(atttypmod, attcollation),
           'keyed', levada.keyed(attrelid, attnum), 'serial', attidentity <> '' or levada.serial(attrelid, attnum),
-          'nullable', not attnotnull, 'generated', attgenerated <> '', 'virtual', attgenerated = 'v',
+          'nullable', levada.nullable(attrelid, attnum, attnotnull),
+          'generated', attgenerated <> '', 'virtual', attgenerated = 'v',
           'sources', case when attgenerated <> '' then levada.sources(attrelid, attnum) end) order by attnum)
         from pg_attribute where attrelid = c.oid and attnum > 0 and not attisdropped),
       'key', (
@@ -338,6 +369,13 @@ begin
     from pg_namespace n join pg_class c on c.relnamespace = n.oid
     where n.nspname = (wanted->>'namespace')::name and c.relname = (wanted->>'relation')::name), '{}');
 end $$;
+
+-- The relations that a shape was read from: those of levada.relations, and the composite types inside its columns.
+create or replace function levada.depended_on(shape jsonb) returns oid[]
+language sql immutable set search_path = pg_catalog, pg_temp
+return array(
+  select r::text::oid from jsonb_path_query(shape, '$.relations[*]') r
+  union select r::text::oid from jsonb_path_query(shape, '$.columns.**.relation ? (@ != null)') r order by 1);
 
 -- By hash. Unlike the functions above, this locks the table.
 create or replace function levada.predicates(root oid) returns jsonb
@@ -374,18 +412,37 @@ begin
   perform setval('levada.vouched', upto);
 end $$;
 
--- The names that a table's excluded columns have in its next shape, if a migration has renamed them. A column is followed
--- by its number, unless the table is another or has the same names in the same order: a restore can change the numbers.
-create or replace function levada.renamed(note jsonb, shape jsonb) returns jsonb
+-- The columns of a note's shape that are kept from clients, by the name that they have or by one that they had.
+create or replace function levada.withheld(note jsonb) returns setof jsonb
+language sql immutable set search_path = pg_catalog, pg_temp as $$
+  select c from jsonb_path_query(note, '$.shape.columns[*]') c
+  where note->'wanted'->'exclude' ? (c->>'name') or note->'renamed' ? (c->>'name')
+$$;
+
+-- If an excluded column has gone, with its table or alone, any new column may have taken over its values. Until the table
+-- again has every excluded name, only the columns that were synced before are cleared. It is null if all are.
+create or replace function levada.cleared(note jsonb, shape jsonb) returns jsonb
 language sql immutable set search_path = pg_catalog, pg_temp
-return case when note->'shape'->'oid' = shape->'oid'
-  and jsonb_path_query_array(note, '$.shape.columns[*].name') <> jsonb_path_query_array(shape, '$.columns[*].name') then (
-    select jsonb_agg(later->'name')
-    from jsonb_array_elements(note->'shape'->'columns') earlier
-    join jsonb_array_elements(shape->'columns') later on later->'number' = earlier->'number'
-    where (note->'wanted'->'exclude' ? (earlier->>'name') or note->'renamed' ? (earlier->>'name'))
-      and not note->'wanted'->'exclude' ? (later->>'name'))
-  else note->'renamed' end;
+return case
+  when jsonb_path_query_array(shape, '$.columns[*].name') @> (note->'wanted'->'exclude') then null
+  when note->'cleared' <> 'null' then note->'cleared'
+  when exists (
+    select from levada.withheld(note) c where note->'shape'->'oid' is distinct from shape->'oid'
+      or not shape->'columns' @> jsonb_build_array(jsonb_build_object('number', c->'number')))
+  then jsonb_path_query_array(note, '$.shape.columns[*].name') - array(select c->>'name' from levada.withheld(note) c) end;
+
+-- The names that a table's excluded columns have, or may have, in its next shape. A column is followed by its number,
+-- unless the table is another or has the same names in the same order: a restore can change the numbers.
+drop function if exists levada.renamed;
+create function levada.renamed(note jsonb, shape jsonb, cleared jsonb) returns jsonb
+language sql immutable set search_path = pg_catalog, pg_temp
+return case when not shape ? 'columns' then note->'renamed' else (
+  select jsonb_agg(later->'name') from jsonb_path_query(shape, '$.columns[*]') later
+  where not note->'wanted'->'exclude' ? (later->>'name') and (not cleared ? (later->>'name') or case
+    when note->'shape'->'oid' = shape->'oid'
+      and jsonb_path_query_array(note, '$.shape.columns[*].name') <> jsonb_path_query_array(shape, '$.columns[*].name')
+    then later->'number' in (select c->'number' from levada.withheld(note) c)
+    else note->'renamed' ? (later->>'name') end)) end;
 
 -- Writes a table's next note. It is exact if whatever changed in the catalog did so in this very transaction.
 create or replace function levada.renote(of_name text, changes jsonb, exact boolean) returns void
@@ -396,6 +453,8 @@ declare
   was jsonb;
   shape jsonb;
   predicates jsonb;
+  cleared jsonb;
+  renamed jsonb;
   late boolean;
 begin
   select levada.lock_vouched() into since from levada.epoch where not (footing->'triggered')::bool and not exact;
@@ -403,21 +462,24 @@ begin
   -- Only now, since whoever had the lock may have changed it; and both in one snapshot.
   select levada.table_shape(was->'wanted'), since is not null and levada.table_shape(last->'wanted') <> last->'shape'
   into shape, late;
-  predicates := case when since is null then coalesce(levada.predicates((shape->>'oid')::oid), '{}')
-                     else levada.predicates_at_once((shape->>'oid')::oid) end;
+  -- Whoever has locked the table may be waiting for the note's row, so to wait for the table could be a deadlock.
+  predicates := levada.predicates_at_once((shape->>'oid')::oid);
+  if was->'wanted'->'exclude' = last->'wanted'->'exclude' then
+    cleared := levada.cleared(last, shape);
+    renamed := levada.renamed(last, shape, cleared);
+  end if;
   update levada.synced set note = was || jsonb_build_object(
     'number', coalesce((was->>'number')::bigint, 0) + 1, 'at', extract(epoch from clock_timestamp())::bigint,
-    'shape', shape, 'exact', exact,
-    'renamed', case when was->'wanted'->'exclude' = last->'wanted'->'exclude' then levada.renamed(last, shape) end,
+    'shape', shape, 'exact', exact, 'cleared', cleared, 'renamed', renamed,
     'predicates', coalesce(predicates, was->'predicates'), 'hurried', predicates is null,
     'empty', (
       select jsonb_agg(leaf->'oid') from jsonb_array_elements(shape->'leaves') leaf
       where case when exact and not was->'shape'->'leaves' @> jsonb_build_array(jsonb_build_object('oid', leaf->'oid'))
             then pg_relation_size((leaf->>'oid')::oid) = 0 end))
   where name = of_name;
-  if last->'shape'->'relations' is distinct from shape->'relations' then
+  if levada.depended_on(last->'shape') <> levada.depended_on(shape) then
     delete from levada.watched where name = of_name;
-    insert into levada.watched select r::oid, of_name from jsonb_array_elements_text(shape->'relations') r;
+    insert into levada.watched select unnest(levada.depended_on(shape)), of_name;
   end if;
   insert into levada.late
   select pg_current_wal_insert_lsn() - '0/0', since, name, note from levada.synced where name = of_name and late;
@@ -450,6 +512,18 @@ begin
     union all select xmin from pg_enum) catalog(made));
 end $$;
 
+-- The transactions that may be migrations of these relations, and whose commits are in the WAL but wait for a standby.
+-- One that has changed no published row is not in the stream.
+create or replace function levada.committing(watched oid[]) returns oid[]
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  return case when current_setting('synchronous_standby_names') <> '' then array(
+    select backend_xid::text::oid from pg_stat_activity
+    where wait_event = 'SyncRep' and datname = current_database() and backend_xid is not null and pid in (
+      select pid from pg_locks where mode not in ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')
+        and (locktype = 'relation' and (relation = any (watched) or watched is null) or classid = 'pg_type'::regclass))) end;
+end $$;
+
 -- Notes every migration that these transactions may have followed, and then lets commits up to a position be delivered.
 -- If the stamp has changed it returns all late notes, and the stamp and the relations for the next call.
 -- If it had to make a note it vouches for nothing, and returns a stamp of 0 to be called again.
@@ -459,6 +533,7 @@ declare
   reached bigint;
 begin
   -- A commit can be streamed before a snapshot shows it, and it may be the migration's own. Its id lacks the high bits.
+  xids := xids || levada.committing(watched);
   while exists (
     select from pg_current_snapshot() now, cast(pg_snapshot_xmax(now)::text as bigint) next, unnest(xids) xid
     where not pg_visible_in_snapshot((next + ((xid::bigint - next) << 32 >> 32))::text::xid8, now))
@@ -471,7 +546,7 @@ begin
   end if;
   if levada.stamp(watched) is distinct from stamp then
     with recursive tree(oid) as (
-      select (note->'shape'->>'oid')::oid from levada.synced where note->'shape' ? 'oid'
+      select relation from levada.watched join pg_class c on c.oid = relation and relkind not in ('i', 'I')
       union select inhrelid from pg_inherits join tree on inhparent = tree.oid)
     select oids, levada.stamp(oids) into watched, stamp from (select array_agg(oid) from tree) t(oids);
     perform levada.note();
@@ -510,7 +585,7 @@ end $$;
 create or replace function levada.footing() returns jsonb
 language sql stable set search_path = pg_catalog, pg_temp
 return jsonb_build_object(
-  'triggered', exists (select from pg_event_trigger where evtname = 'levada_ddl' and evtenabled = 'A'),
+  'triggered', levada.triggered(),
   'publication', (
     select jsonb_build_array(p.oid, p.xmin::text, (
       select jsonb_agg(r.oid order by r.oid) from pg_publication_rel r

@@ -33,7 +33,13 @@ func (s *state) take(name string, next note) {
 	}
 	e.Doubted = nil
 	s.migrate(e, next, sameRows(&e.Note, &next))
-	if e.Shadow != nil && e.Shadow.Birth == next.Filled {
+	e.Outrun = false
+	switch {
+	case e.Shadow == nil || e.Shadow.Birth != next.Filled:
+	case e.StaleKeys:
+		e.StaleKeys = false
+		s.refill(name)
+	default:
 		e.promote()
 	}
 }
@@ -53,18 +59,31 @@ func (s *state) refill(name string) { s.migrate(s.Entries[name], s.Entries[name]
 func sameRows(was, next *note) bool {
 	a, b := &was.Shape, &next.Shape
 	sameKey := slices.EqualFunc(a.Key, b.Key, func(x, y string) bool { return a.named(x).Number == b.named(y).Number })
-	gone := func(l leafShape) bool { return b.leaf(l.OID) == nil }
+	gone := func(l leafShape) bool {
+		now := b.leaf(l.OID)
+		return now == nil || now.Trace != l.Trace || now.Unwatched && now.File != l.File && !rewritten(a, b, now)
+	}
 	brought := func(l leafShape) bool { return a.leaf(l.OID) == nil && !slices.Contains(next.Empty, l.OID) }
 	return a.OID == b.OID && a.Published == b.Published && sameKey &&
 		!slices.ContainsFunc(a.Leaves, gone) && !slices.ContainsFunc(b.Leaves, brought)
 }
 
+// rewritten reports whether a leaf's new file is explained by a column that has another type, or that was added with a
+// default which had to be computed for each row.
+func rewritten(was, now *tableShape, leaf *leafShape) bool {
+	return slices.ContainsFunc(now.Columns, func(c columnShape) bool {
+		old, had := was.numbered(c.Number)
+		cell := leaf.Cells[c.Name]
+		return had && old.OID != c.OID || !had && cell.Slot == "" && cell.Missing == ""
+	})
+}
+
 func (s *state) migrate(e *entry, next note, sameRows bool) {
 	was := e.Note
 	m := migration{state: s, e: e, was: &was, next: &next, sameRows: sameRows}
-	e.Note = next
+	e.Note, e.StaleKeys = next, e.StaleKeys || m.reprintsKey()
 	if absence, absent := m.absence(); absent {
-		*e = entry{Note: next, Doubted: e.Doubted, Absence: absence}
+		*e = entry{Note: next, Doubted: e.Doubted, StaleKeys: e.StaleKeys, Absence: absence}
 		return
 	}
 	whole := next.read(e.Doubted).table
@@ -75,6 +94,16 @@ func (s *state) migrate(e *entry, next note, sameRows bool) {
 	e.Served, e.Shadow, e.Absence = served, shadow, row.Absence{Reason: "it is being backfilled", Passing: true}
 	m.place()
 	m.explain(whole, former)
+}
+
+// reprintsKey reports whether ALTER TYPE has changed the text of the table's keys. That locks no table, so a writer that
+// was open may yet commit rows under their old keys, which a backfill would not replace.
+func (m *migration) reprintsKey() bool {
+	return slices.ContainsFunc(m.next.Shape.Key, func(name string) bool {
+		now := m.next.Shape.named(name)
+		was, _ := m.was.Shape.numbered(now.Number)
+		return was.OID == now.OID && (now.Type.Enum || now.Type.Parts != nil) && !sameCells(was.Type, now.Type)
+	})
 }
 
 // absence says why nothing of the table can be synced, if so. Clients read it; the reconciler tells the operator more.
@@ -128,8 +157,14 @@ func (m *migration) survives(c columnShape) bool {
 	}
 	return !slices.ContainsFunc(m.next.Shape.Leaves, func(l leafShape) bool {
 		was := m.was.Shape.leaf(l.OID)
-		return was != nil && was.File != l.File && was.Cells[old.Name].Stamp != l.Cells[c.Name].Stamp
+		return was != nil && (was.File != l.File && m.altered(was.Cells[old.Name], l.Cells[c.Name]) ||
+			c.Generated && !m.next.Exact && !reflect.DeepEqual(was.Emitted, l.Emitted)) // it may have been off meanwhile
 	})
+}
+
+// altered reports whether a column's row in the catalog is another. A VACUUM FULL of the catalog only moves the rows.
+func (m *migration) altered(was, now cellShape) bool {
+	return was.Stamp != now.Stamp || was.Slot != now.Slot && m.was.Shape.Catalog == m.next.Shape.Catalog
 }
 
 // sameCells reports whether values that Postgres leaves alone as their type changes are the same cells afterwards, with
@@ -144,13 +179,14 @@ func sameCells(was, now typeShape) bool {
 		return reflect.DeepEqual(was, now)
 	}
 	kept := slices.DeleteFunc(slices.Clone(b.Labels), func(l string) bool { return !slices.Contains(a.Labels, l) })
-	return a.Kind == b.Kind && a.Fold == b.Fold && a.Collated == b.Collated &&
+	renamed := func(label string) bool { return was.Traces[label] != now.Traces[label] } // perhaps there and back
+	return !slices.ContainsFunc(kept, renamed) && a.Kind == b.Kind && a.Fold == b.Fold && a.Collated == b.Collated &&
 		(a.Name == "bpchar") == (b.Name == "bpchar") && slices.Equal(kept, a.Labels)
 }
 
 // missing returns the one value that a column has in every row, if it was added just now and without a rewrite.
 func (m *migration) missing(c columnShape, t *row.Type) (_ row.Cell, known bool) {
-	if _, old := m.was.Shape.numbered(c.Number); old || !m.next.Exact {
+	if _, old := m.was.Shape.numbered(c.Number); old || !m.next.Exact || m.e.Outrun {
 		return nil, false
 	}
 	var array string

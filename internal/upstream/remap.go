@@ -75,8 +75,12 @@ func (d *decoder) remap(oid uint32, r *relation) error {
 			}
 			places, misfits := r.places(t, &e.Note.Shape)
 			r.targets = append(r.targets, &target{table: t, places: places})
-			if len(misfits) > 0 {
+			if misfits = append(misfits, d.displaced(t, oid, places)...); len(misfits) > 0 {
 				d.drafted().doubt(t.Name, misfits)
+			}
+			unknown := func(c streamColumn) bool { return e.Note.Shape.named(c.name).Number == 0 }
+			if !e.Outrun && slices.ContainsFunc(r.columns, unknown) {
+				d.drafted().Entries[t.Name].Outrun = true
 			}
 		}
 	}
@@ -95,6 +99,24 @@ func (r *relation) places(t *row.Table, shape *tableShape) (places []int, misfit
 		}
 	}
 	return places, misfits
+}
+
+// displaced returns the columns whose names the stream has in other places than a note does. Another column may then have
+// the name, by a rename that was undone before any look. While a late note is awaited, the note before it counts too.
+func (d *decoder) displaced(t *row.Table, oid uint32, places []int) (names []string) {
+	for i, c := range t.Columns {
+		agrees := func(s *state) bool {
+			if s == nil || s.Entries[t.Name] == nil {
+				return false
+			}
+			leaf := s.Entries[t.Name].Note.Shape.leaf(oid)
+			return leaf != nil && leaf.Cells[c.Name].Place == places[i]+1
+		}
+		if places[i] >= 0 && !agrees(d.state) && !agrees(d.sure) {
+			names = append(names, c.Name)
+		}
+	}
+	return names
 }
 
 // misfit gives up a column for a value that a migration explains, or that is too long. The caller must then begin again.

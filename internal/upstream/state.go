@@ -30,8 +30,8 @@ type note struct {
 	Filled     uint32   // the birth of a hidden table that has all its rows
 	// Spoiled changes for a column, by its number, when a first copy has met a value that is too long in it.
 	Spoiled map[int]uint64 `json:",omitempty"`
-	// Renamed has the present names of the columns that were excluded under others. They stay unsynced until a
-	// configuration with another list of exclusions is applied, so that renaming "password_hash" does not publish it.
+	// Renamed has the present names of the columns that were, or may have been, excluded under others. They stay
+	// unsynced until another list of exclusions is applied, so that renaming "password_hash" does not publish it.
 	Renamed []string `json:",omitempty"`
 }
 
@@ -65,6 +65,12 @@ type entry struct {
 	Note    note
 	IDs     map[int]uint32 // of the columns that are served or being backfilled, by their numbers in Postgres
 	Doubted []int          // columns that the stream has shown to differ from the note
+	// Outrun says that rows have been written with a column that the note lacks, as by an event trigger of the app's
+	// that fires before ours. That column's default is then not its value in every row.
+	Outrun bool `json:",omitempty"`
+	// StaleKeys says that the next backfill to end may have left rows under keys that Postgres now prints otherwise. It
+	// has outlasted the writers of those, so another is made, which is right.
+	StaleKeys bool `json:",omitempty"`
 
 	Slots  []uint32   // the ids that it has taken: the served table's, and the shadow table's
 	Served *row.Table // with those columns whose cells the nodes have; nil if they lack the rows

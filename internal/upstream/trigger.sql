@@ -117,18 +117,34 @@ begin
     union all select name from levada.synced where name = any (names)) end;
 end $$;
 
+-- DETACH PARTITION ... CONCURRENTLY takes effect in a first transaction, at whose end no event trigger fires. So the
+-- command's start puts a row here, and that row's deferred trigger makes the note just before that transaction commits.
+create unlogged table if not exists levada.detaching ();
+
+create or replace function levada.after_detach() returns trigger
+language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
+begin
+  delete from levada.detaching;
+  perform levada.note_tables(levada.tables_near(array(select inhparent from pg_inherits where inhdetachpending)));
+  return null;
+exception when others then
+  insert into levada.ended (reason) values ('a migration could not be noted: ' || sqlerrm);
+  return null;
+end $$;
+revoke all on function levada.after_detach from public;
+
 create or replace function levada.after_ddl() returns event_trigger
 language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
 declare
   names text[];
 begin
-  if tg_event = 'ddl_command_end' then
-    names := levada.tables_altered(tg_tag);
-  elsif exists (select from pg_event_trigger where evtname = 'levada_ddl' and evtenabled = 'A') then
-    names := levada.tables_dropped_from();
-  else
+  if not levada.triggered() then
     return; -- the tailers look for migrations themselves, and expect no exact notes
+  elsif tg_event = 'ddl_command_start' then
+    insert into levada.detaching select where current_query() ~* 'detach.*concurrently';
+    return;
   end if;
+  names := case when tg_event = 'sql_drop' then levada.tables_dropped_from() else levada.tables_altered(tg_tag) end;
   if names = '{}' then
     return;
   elsif names is null then
@@ -149,6 +165,15 @@ end $$;
 
 do $$
 begin
+  if not exists (select from pg_trigger where tgrelid = 'levada.detaching'::regclass) then
+    create constraint trigger at_commit after insert on levada.detaching initially deferred
+      for each row execute function levada.after_detach();
+    alter table levada.detaching enable always trigger at_commit;
+  end if;
+end $$;
+
+do $$
+begin
   if not exists (select from pg_event_trigger where evtname = 'levada_ddl') then
     create event trigger levada_ddl on ddl_command_end execute function levada.after_ddl();
     alter event trigger levada_ddl enable always;
@@ -156,6 +181,10 @@ begin
   if not exists (select from pg_event_trigger where evtname = 'levada_drop') then
     create event trigger levada_drop on sql_drop execute function levada.after_ddl();
     alter event trigger levada_drop enable always;
+  end if;
+  if not exists (select from pg_event_trigger where evtname = 'levada_start') then
+    create event trigger levada_start on ddl_command_start when tag in ('ALTER TABLE') execute function levada.after_ddl();
+    alter event trigger levada_start enable always;
   end if;
 exception when insufficient_privilege then
   null; -- levada.footing says so, and the tailers then call levada.vouch

@@ -17,6 +17,10 @@ type typeShape struct {
 	Elem       *typeShape
 	Parts      []typeShape // the fields of a composite type, or the bounds' type of a range
 
+	// These show a change that was undone, or that left the type looking as it did.
+	Traces   map[string]string `json:",omitempty"` // for each label, the transaction that last named it
+	Numbered int               `json:",omitempty"` // how many fields a composite type has ever had
+
 	Modifier  int    // the typmod, or 0 for none
 	Collation string // set only if it is nondeterministic
 	Collated  bool

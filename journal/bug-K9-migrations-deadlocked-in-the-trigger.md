@@ -1,0 +1,13 @@
+# K9. Two migrations of one table could deadlock in the event trigger
+
+**How it showed.** One of them failed to make its note, which ended the epoch.
+
+**Cause.** The trigger held the note's row and waited for the table, to print the predicates of its partial indexes. The other migration held the table and waited for the row.
+
+**Fix.** A note never waits for the table. It keeps the former predicates, and the reconciler makes another note a second later, as it already did without the event trigger.
+
+**Test.** `TestTwoMigrationsOfOneTableAtOnceEndNoEpoch`.
+
+**Cost.** A new partial index may be built as a whole one first.
+
+**What is left.** A migration holds the note's row until it commits. So two transactions that alter the same tables in opposite orders can still deadlock, even if their own locks would not conflict.

@@ -1,0 +1,17 @@
+# U8. Without the event trigger, a migration that was undone left wrong rows
+
+**How it showed.** Detaching a partition, changing it and attaching it again, in one transaction, left the old rows on every node for ever. So did loading a partition unlogged, and swapping the names of two
+columns or labels around an update.
+
+**Cause.** Only the catalog before and after was compared, and the two were alike.
+
+**Fix.** A shape now has the traces that such a migration leaves: the transaction that attached each partition, that named each label, and that enabled the trigger for generated columns, and a partition's file.
+What has another trace is backfilled. Swapped columns are found in the stream, which lists the columns in their order. A column's own row in the catalog was no use for that, since `SET DEFAULT` and `GRANT`
+change it too.
+
+**Test.** `TestAMigrationThatIsUndoneInItsTransactionIsFollowed`. `TestDroppingAColumnHidesNoOtherWithoutTheEventTrigger` guards against a needless backfill.
+
+**Cost.** Without the event trigger, `VACUUM FULL`, `CLUSTER` or `TRUNCATE` of a partition has its table backfilled, and a further generated column has the other generated ones backfilled.
+
+**What is left.** Backfilling after every new file of a partition failed `TestHarmlessDDLChangesNoSchema`, so a file that a new or retyped column explains does not count. An unlogged load between the same two looks is
+then missed, unless that column is synced. A partition that came and went leaves no trace: the final rows are right, but the versions between lack its rows.
