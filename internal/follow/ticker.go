@@ -3,6 +3,7 @@ package follow
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/levada-sync/levada/internal/changelog"
@@ -26,7 +27,7 @@ type ticker struct {
 	epoch         string
 	loaded        uint64 // as in a History
 	reader        *changelog.Reader
-	rest          []row.Transaction // read, and kept from the last tick because of a migration
+	rest          []row.Transaction // read, and kept from the last tick because of a migration or of its size
 	needsRollback bool              // the copy is inside a transaction, or failed to apply one
 	compared      time.Time
 }
@@ -73,6 +74,7 @@ func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
 	t.history.Store(&History{ID: t.reader.History(), Loaded: t.loaded})
 	transactions, t.rest = store.Cut(transactions)
 	tick, err := t.copy.Apply(transactions)
+	t.rest, tick.Rest = slices.Concat(tick.Rest, t.rest), nil
 	t.applied.Add(1)
 	t.needsRollback = err != nil || tick.More
 	return tick, began, err

@@ -10,6 +10,10 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
+// maxTickBytes bounds the stored rows that one tick reads. The log bounds only the ops, and an op of a few bytes can
+// delete a row of megabytes, or change one cell of it.
+const maxTickBytes = 32 << 20
+
 // coalescer reduces the operations of a tick to one edit for each key. For example, an insert and two updates of a row
 // become one insert, and an insert and a delete become nothing. It does not change the copy, so a tick that fails
 // leaves no trace.
@@ -22,36 +26,42 @@ type coalescer struct {
 	places    map[string]int // a table's id and a sort key, to a place in edits
 	truncated []*row.Table
 	key       []byte
+	read      int // bytes of the old rows in edits
 }
 
 // coalesce returns the tick without its snapshot, and leaves the edits in c.edits. The version is the last whole one
-// before the transactions.
-func (c *coalescer) coalesce(before *reader, version uint64, transactions []row.Transaction) (Tick, error) {
+// before the transactions. It also returns those of them that are in the tick.
+func (c *coalescer) coalesce(before *reader, version uint64, all []row.Transaction) (Tick, []row.Transaction, error) {
 	const reusable = 1 << 10 // clearing a map takes as long as it ever was large
 	if c.places == nil || len(c.edits) > reusable {
 		c.places, c.edits = map[string]int{}, nil
 	}
 	clear(c.places)
 	clear(c.edits)
-	c.before, c.edits, c.truncated = before, c.edits[:0], nil
+	c.before, c.edits, c.truncated, c.read = before, c.edits[:0], nil, 0
 
-	if len(transactions) == 0 {
-		return Tick{}, errors.New("a tick needs a transaction")
+	if len(all) == 0 {
+		return Tick{}, nil, errors.New("a tick needs a transaction")
 	}
-	prefetched := 0
-	for number, t := range transactions {
+	prefetched, transactions, rest := 0, all, []row.Transaction(nil)
+taking:
+	for number, t := range all {
 		if !t.More && t.Version <= version {
-			return Tick{}, fmt.Errorf("version %d does not follow the copy's %d", t.Version, version)
+			return Tick{}, nil, fmt.Errorf("version %d does not follow the copy's %d", t.Version, version)
 		}
 		// A piece may not know where its commit ends. No version lies between, so any stamp past the last will do.
 		stamp := max(t.Version, version+1)
 		for i := range t.Ops {
+			if c.read > maxTickBytes {
+				transactions, rest = cutBefore(all, number, i)
+				break taking
+			}
 			prefetched--
 			if prefetched <= 0 {
-				prefetched = c.prefetcher.prefetch(before.snapshot.layout, transactions[number:], i)
+				prefetched = c.prefetcher.prefetch(before.snapshot.layout, all[number:], i)
 			}
 			if err := c.add(&t.Ops[i], stamp); err != nil {
-				return Tick{}, fmt.Errorf("at version %d: %w", t.Version, err)
+				return Tick{}, nil, fmt.Errorf("at version %d: %w", t.Version, err)
 			}
 		}
 		if !t.More {
@@ -61,8 +71,8 @@ func (c *coalescer) coalesce(before *reader, version uint64, transactions []row.
 	last := transactions[len(transactions)-1]
 	return Tick{
 		Version: last.Version, Time: last.Time, Oldest: transactions[0].Time, More: last.More,
-		Changes: c.changes(), Truncated: slices.DeleteFunc(slices.Clone(c.truncated), hidden),
-	}, nil
+		Changes: c.changes(), Truncated: slices.DeleteFunc(slices.Clone(c.truncated), hidden), Rest: rest,
+	}, transactions, nil
 }
 
 func (c *coalescer) add(op *row.Op, version uint64) error {
@@ -135,7 +145,7 @@ func (c *coalescer) find(t *row.Table, key, whole row.Row) *Change {
 		var old Stored
 		if !slices.Contains(c.truncated, t) {
 			old, _ = c.before.Get(t, c.key[idSize:])
-			old.Row = bytes.Clone(old.Row)
+			old.Row, c.read = bytes.Clone(old.Row), c.read+len(old.Row)
 		}
 		place = len(c.edits)
 		c.places[string(c.key)] = place

@@ -224,7 +224,7 @@ func (e *engine) apply(transactions []row.Transaction) (Tick, error) {
 	e.coalescer.schema = e.current.layout.schema
 	var tick Tick
 	err = run.Guard(func() (err error) {
-		tick, err = e.coalescer.coalesce(before, e.version.Load(), transactions)
+		tick, transactions, err = e.coalescer.coalesce(before, e.version.Load(), transactions)
 		return err
 	})
 	err = cmp.Or(before.Close(), err)

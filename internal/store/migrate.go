@@ -16,13 +16,21 @@ func Cut(all []row.Transaction) (next, rest []row.Transaction) {
 			case i > 0:
 				return all[:i], all[i:]
 			default:
-				head, rest := t, slices.Clone(all)
-				head.Ops, head.More, rest[0].Ops = t.Ops[:j], true, t.Ops[j:]
-				return []row.Transaction{head}, rest
+				return cutBefore(all, 0, j)
 			}
 		}
 	}
 	return all, nil
+}
+
+// cutBefore splits transactions before one op of one of them.
+func cutBefore(all []row.Transaction, number, op int) (head, rest []row.Transaction) {
+	if op == 0 {
+		return all[:number], all[number:]
+	}
+	head, rest = slices.Clone(all[:number+1]), slices.Clone(all[number:])
+	head[number].Ops, head[number].More, rest[0].Ops = all[number].Ops[:op], true, all[number].Ops[op:]
+	return head, rest
 }
 
 // migrate takes a Migrate off the front of the transactions and makes it, or else brings built indexes into use. It

@@ -112,4 +112,7 @@ type Tick struct {
 	Changes   []Change     // at most one for each key; none for a table in Truncated
 	Truncated []*row.Table // anything in these may have changed
 	Snapshot  Snapshot     // the receiver releases it
+
+	// Rest is what Apply left for its next call, because the tick had changed as many bytes of rows as one may.
+	Rest []row.Transaction
 }

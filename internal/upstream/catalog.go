@@ -68,7 +68,8 @@ type leafShape struct {
 	Logged   bool
 	Full     bool     // the stream has the whole old row
 	Identity []string // or else these columns of it
-	Default  bool     // its replica identity is its primary key, if it has one
+	Default  bool     // its replica identity is its primary key, if it has one; or an index that has been dropped
+	Barred   bool     // its replica identity has a generated column, so Postgres 18 refuses its updates while it is published
 	Emitted  *emitted // nil unless the trigger for generated columns is on it, and fires always
 	File     uint32
 	Cells    map[string]cellShape // by column
@@ -258,8 +259,11 @@ func (r *tableReader) checkLeaves() {
 			r.fatal.add("%s is unlogged or foreign, so it is not in the WAL: run ALTER TABLE %[1]s SET LOGGED",
 				leaf.Name)
 		} else if leaf.lacksIdentity() {
-			r.fatal.add("%s has no primary key: add one, or run levada apply, which makes its unique index on (%s) "+
-				"its replica identity", leaf.Name, strings.Join(r.shape.Key, ", "))
+			r.fatal.add("%s has no replica identity: it is given one in a few seconds, and is then synced by its key (%s)",
+				leaf.Name, strings.Join(r.shape.Key, ", "))
+		} else if leaf.Barred {
+			r.fatal.add("while it is published, Postgres would refuse updates of %s, whose replica identity has a "+
+				"generated column: run ALTER TABLE %[1]s REPLICA IDENTITY DEFAULT", leaf.Name)
 		} else if !leaf.Full && slices.ContainsFunc(r.shape.Key, missing) {
 			r.fatal.add("the replica identity of %s lacks its key (%s): run ALTER TABLE %[1]s REPLICA IDENTITY DEFAULT",
 				leaf.Name, strings.Join(r.shape.Key, ", "))

@@ -153,11 +153,6 @@ func (c *copier) addWorker(ctx context.Context, snapshot string) error {
 		return err
 	}
 	c.workers = append(c.workers, conn)
-	if majorVersion(conn) >= 17 {
-		if _, err := conn.Exec(ctx, "set transaction_timeout = 0"); err != nil {
-			return err
-		}
-	}
 	var names []string
 	for _, t := range c.state.schema.Tables {
 		for _, leaf := range c.state.leaves(t) {
@@ -182,7 +177,7 @@ func (c *copier) work(ctx context.Context, worker int) error {
 	for p, ok := c.nextPart(); ok; p, ok = c.nextPart() {
 		rows.table, rows.inBody = p.table, false
 		tag, err := c.workers[worker].PgConn().CopyTo(ctx, rows, p.copySQL())
-		if errors.Is(err, errTooLarge) || unprintable(err) {
+		if errors.Is(err, errTooLarge) || unprintable(err) || unconvertible(err) {
 			err = errors.Join(err, c.hideOversized(ctx, p))
 		}
 		if err != nil {

@@ -202,6 +202,10 @@ func (db *DB) Uninstall(ctx context.Context, first func(database string) error) 
 	if err == nil {
 		err = dropSlot(ctx, conn)
 	}
+	if err == nil { // the publication goes in the same transaction, or Postgres would refuse the tables' updates
+		_, err = conn.Exec(ctx, `drop publication if exists levada; do $$ begin
+			if to_regproc('levada.reset_identities') is not null then perform levada.reset_identities(); end if; end $$`)
+	}
 	if err == nil {
 		_, err = conn.Exec(ctx, "drop schema if exists levada cascade; drop publication if exists levada")
 	}

@@ -186,16 +186,44 @@ begin
         and (levada.nullable(relation, attnum, attnotnull) or attgenerated <> ''))));
 end $$;
 
--- Makes the unique index on these columns the replica identity of a relation that has none. Without one, Postgres would
--- refuse the app's updates once the relation is published.
+-- The relations whose replica identity Levada has set, so that uninstalling can put it back.
+create table if not exists levada.identified (relation regclass primary key);
+
+-- Whether Postgres refuses updates of a published relation if its replica identity has one of these columns, as from
+-- version 18 it does for a generated one. Null stands for all its columns.
+create or replace function levada.bars_identity(leaf oid, numbers smallint[]) returns boolean
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return current_setting('server_version_num')::int >= 180000 and exists (
+    select from pg_attribute where attrelid = leaf and attgenerated <> '' and not attisdropped
+      and (numbers is null or attnum = any (numbers)));
+end $$;
+
+-- Gives a replica identity to a relation that has none, but has a key on these columns. Without one, Postgres would
+-- refuse the app's updates once the relation is published. The whole row is better than the key's index, which a
+-- migration can drop, or outdo with a primary key.
 create or replace function levada.set_identity(leaf oid, key text[]) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set lock_timeout = '1500ms' as $$
 begin
-  execute format('alter table %s replica identity using index %I', leaf::regclass, (
-    select relname from levada.keys(leaf) join pg_class on oid = indexrelid
-    where key = array(select attname::text from generate_series(0, indnkeyatts - 1) i
-                      join pg_attribute on attrelid = leaf and attnum = indkey[i] order by i)
-    order by relname limit 1));
+  insert into levada.identified values (leaf) on conflict do nothing;
+  execute format('alter table %s replica identity %s', leaf::regclass, case
+    when exists (select from levada.keys(leaf) where indisprimary) then 'default'
+    when not levada.bars_identity(leaf, null) then 'full'
+    else format('using index %I', (
+      select relname from levada.keys(leaf) join pg_class on oid = indexrelid
+      where key = array(select attname::text from generate_series(0, indnkeyatts - 1) i
+                        join pg_attribute on attrelid = leaf and attnum = indkey[i] order by i)
+      order by relname limit 1)) end);
+end $$;
+
+create or replace function levada.reset_identities() returns void
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  leaf regclass;
+begin
+  for leaf in select relation from levada.identified join pg_class on oid = relation and relreplident in ('f', 'i') loop
+    execute format('alter table %s replica identity default', leaf);
+  end loop;
 end $$;
 
 -- The names of the columns that a generated column is computed from.
@@ -273,7 +301,10 @@ begin
       'unwatched', links is not null and not levada.triggered(),
       'cells', levada.cells(c.oid),
       'full', c.relreplident = 'f',
-      'default', c.relreplident = 'd',
+      'default', c.relreplident = 'd' or c.relreplident = 'i' and not exists (
+        select from pg_index where indrelid = c.oid and indisreplident),
+      'barred', c.relreplident in ('f', 'i') and levada.bars_identity(c.oid, case when c.relreplident = 'i' then coalesce(
+        (select indkey::int2[] from pg_index where indrelid = c.oid and indisreplident), '{}') end),
       'emitted', (
         select jsonb_build_object('arguments', encode(tgargs, 'base64'), 'prefix', levada.generated_prefix(),
           'trace', xmin::text)
@@ -599,11 +630,12 @@ language sql stable set search_path = pg_catalog, pg_temp
 return case when levada.footing() <> e.footing then 'the publication or the event trigger changed' end;
 
 -- How many bytes Postgres prints for a value. It cannot print a jsonb that would take over 1 GB, which counts as that.
+-- So does a text that it cannot convert to UTF-8.
 create or replace function levada.printed_bytes(value anyelement) returns bigint
 language plpgsql stable strict as $$
 begin
   return pg_catalog.length(pg_catalog.convert_to(pg_catalog.format('%s', value), 'UTF8'));
-exception when program_limit_exceeded or internal_error then
+exception when program_limit_exceeded or internal_error or character_not_in_repertoire or untranslatable_character then
   return 1 << 30;
 end $$;
 
@@ -685,7 +717,8 @@ begin
       chunk := chunk || coalesce(its_row, '');
     end loop;
   exception when sqlstate 'LV002' then
-    update levada.fill f set obstacle = sqlerrm::jsonb || jsonb_build_object('table', of_name)
+    update levada.fill f set obstacle = sqlerrm::jsonb || jsonb_build_object(
+      'table', of_name, 'converted', getdatabaseencoding() <> 'UTF8')
     where (epoch, birth) = (of_epoch, of_birth) returning f.obstacle into obstacle;
     return;
   end;

@@ -90,8 +90,24 @@ func unprintable(err error) bool {
 		strings.HasPrefix(failure.Message, "invalid memory alloc request size"))
 }
 
-// reasonTooLong ends an epoch: the slot would fail at that commit for ever, and only a new one starts past it.
-const reasonTooLong = "a commit has a row that is too long to read, or a value that is over 1 GB as text"
+// unconvertible reports whether Postgres failed because a text has bytes for which UTF-8 has no character. That can happen
+// only in a database of another encoding. Such a value is treated as one that is too long.
+func unconvertible(err error) bool {
+	const notInRepertoire, untranslatable = "22021", "22P05"
+	return sqlState(err) == notInRepertoire || sqlState(err) == untranslatable
+}
+
+// whyUnreadable returns the reason to end an epoch for an error of its stream, or "". The slot would fail at that commit
+// for ever, and only a new one starts past it.
+func whyUnreadable(err error) string {
+	switch {
+	case unprintable(err) || errors.Is(err, errRowTooLong):
+		return "a commit has a row that is too long to read, or a value that is over 1 GB as text"
+	case unconvertible(err):
+		return "a commit has a text that Postgres cannot convert to UTF-8: correct that row, and whatever wrote it"
+	}
+	return ""
+}
 
 // hideOversized has the column hidden that keeps a part from being copied, so that the next copy succeeds without it.
 func (c *copier) hideOversized(ctx context.Context, p part) error {
@@ -118,7 +134,7 @@ func (c *copier) hideOversized(ctx context.Context, p part) error {
 const oversizeRemedy = `shorten the value, delete its row, or name the column under "exclude" in the configuration`
 
 func (db *DB) warnOversized(table, column string) {
-	db.log.Warn(fmt.Sprintf("%v, so its column is hidden from clients for now: %s", errTooLarge, oversizeRemedy),
+	db.log.Warn(fmt.Sprintf("%v, or cannot be converted to UTF-8, so its column is hidden from clients for now: %s", errTooLarge, oversizeRemedy),
 		"table", table, "column", column)
 }
 
@@ -126,11 +142,16 @@ func (db *DB) warnOversized(table, column string) {
 type Obstacle struct {
 	Table, Column string
 	Key           []string
+	Converted     bool // the database is not in UTF-8, so the value may instead be one that cannot be converted
 }
 
 func (o Obstacle) String() string {
+	cause := errTooLarge.Error()
+	if o.Converted {
+		cause += ", or has bytes that cannot be converted to UTF-8 and must be corrected"
+	}
 	return fmt.Sprintf("%s.%s is hidden from clients, because in the row with the key (%s) %v: %s",
-		o.Table, o.Column, strings.Join(o.Key, ", "), errTooLarge, oversizeRemedy)
+		o.Table, o.Column, strings.Join(o.Key, ", "), cause, oversizeRemedy)
 }
 
 // Obstacles returns the rows that the current epoch's backfills are waiting at.

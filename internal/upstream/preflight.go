@@ -91,14 +91,6 @@ func checkRelations(ctx context.Context, conn *pgx.Conn, tables ...tableShape) e
 		select format('row-level security hides rows of %s: run ALTER ROLE %I BYPASSRLS, and let read rules hide them',
 			oid::regclass, current_user)
 		from pg_class where oid = any ($2) and row_security_active(oid)
-		union
-		select format('once it is published, Postgres would refuse updates of %s, '
-			'whose replica identity has a generated column: run ALTER TABLE %1$s REPLICA IDENTITY DEFAULT',
-			oid::regclass)
-		from pg_class c where oid = any ($2) and current_setting('server_version_num')::int >= 180000 and exists (
-			select from pg_attribute where attrelid = c.oid and attgenerated <> '' and not attisdropped
-			and (relreplident = 'f'
-				or attnum in (select unnest(indkey) from pg_index where indrelid = c.oid and indisreplident)))
 		order by 1`, roots, leaves)
 	problems, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {

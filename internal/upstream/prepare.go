@@ -29,9 +29,8 @@ func (n *note) prepared() *note {
 	return &later
 }
 
-// setIdentities gives the tables that have only a unique index that index as their replica identity. It is done when an
-// epoch begins and when a configuration is applied, and never in answer to a migration, which may be only halfway
-// through replacing a primary key.
+// setIdentities gives a replica identity to the tables that have a key but none. It is done when an epoch begins, when a
+// configuration is applied, and some seconds after a migration.
 func setIdentities(ctx context.Context, conn *pgx.Conn, notes []note) error {
 	for _, n := range notes {
 		for _, leaf := range n.Shape.Leaves {
@@ -66,10 +65,13 @@ func triggerChanges(ctx context.Context, conn *pgx.Conn, notes []note) ([]string
 				alter table %[1]s enable always trigger levada_generated`, n.Wanted.quoted(), strings.Join(columns, ", ")))
 		}
 	}
+	// Postgres copies the trigger to a new partition only for a role that may run its function.
 	rows, _ := conn.Query(ctx, `select format('drop trigger %I on %s', tgname, tgrelid::regclass) from pg_trigger
-		where tgfoid = 'levada.emit_generated'::regproc and tgparentid = 0 and tgrelid <> all ($1)`, needed)
-	drops, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	return append(drops, changes...), err
+		where tgfoid = 'levada.emit_generated'::regproc and tgparentid = 0 and tgrelid <> all ($1)
+		union select format('grant execute on function levada.emit_generated to %s', relowner::regrole) from pg_class
+		where oid = any ($1) and not has_function_privilege(relowner, 'levada.emit_generated'::regproc, 'execute')`, needed)
+	first, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	return append(first, changes...), err
 }
 
 // prepare makes both kinds of change, in the transaction that begins an epoch. A table whose trigger this role may not

@@ -33,9 +33,10 @@ type reconciler struct {
 	backfills map[uint32]*backfill // by birth
 	warned    map[string]time.Time
 
-	compared  time.Time
-	published *state    // for which the publication was last looked at
-	publishAt time.Time // when to look again even so; zero for never
+	compared   time.Time
+	identifyAt time.Time // when to set the replica identities that are lacking; zero while none is
+	published  *state    // for which the publication was last looked at
+	publishAt  time.Time // when to look again even so; zero for never
 }
 
 // reconcilerSettings are those of the reconciler's connection.
@@ -48,6 +49,7 @@ func (t *Tail) reconcile() error {
 	for {
 		s := t.state.Load()
 		r.try("compare the catalog", r.compare(s))
+		r.try("set a replica identity", r.identify(s))
 		r.try("change the publication", r.publish(s))
 		for until := time.Now().Add(reconcileInterval); time.Now().Before(until) && t.running.Err() == nil; {
 			if !r.backfillAll(t.state.Load()) {
@@ -108,6 +110,28 @@ func (e *entry) nextNote() (due int64, waits bool) {
 	}
 	retired := e.Served != nil && slices.ContainsFunc(e.Served.Indexes, func(x *row.Index) bool { return x.Retired })
 	return e.RetiredAt + retiredFor, retired
+}
+
+// identify lets a table lack a replica identity for a while first: a migration may be only halfway through replacing its
+// primary key.
+func (r *reconciler) identify(s *state) error {
+	lacking := slices.ContainsFunc(slices.Collect(maps.Values(s.Entries)), func(e *entry) bool {
+		return slices.ContainsFunc(e.Note.Shape.Leaves, func(l leafShape) bool { return l.lacksIdentity() })
+	})
+	due := !r.identifyAt.IsZero() && time.Now().After(r.identifyAt)
+	if !lacking {
+		r.identifyAt = time.Time{}
+	} else if due || r.identifyAt.IsZero() {
+		r.identifyAt = time.Now().Add(publishRetry)
+	}
+	if !lacking || !due {
+		return nil
+	}
+	notes, err := readNotes(r.running, r.conn)
+	if err != nil {
+		return err
+	}
+	return setIdentities(r.running, r.conn, notes)
 }
 
 // publish goes by the latest notes, since the state may be an old one that is being replayed. A table that has lost its

@@ -217,6 +217,8 @@ func (s *state) check(ctx context.Context, conn *pgx.Conn) error {
 	for _, name := range slices.Sorted(maps.Keys(notes)) {
 		if e := s.Entries[name]; e == nil || e.Note.Number != notes[name].Number {
 			return fmt.Errorf("%w of %s", errMigrating, name)
+		} else if e.mayLackATruncation(notes[name].Shape) {
+			return fmt.Errorf("%w of a partition of %s", errMigrating, name)
 		}
 		draft.take(name, notes[name])
 	}
@@ -225,6 +227,14 @@ func (s *state) check(ctx context.Context, conn *pgx.Conn) error {
 		return errMigrating
 	}
 	return err
+}
+
+// mayLackATruncation reports whether a partition has a new file since the entry's note. If it was truncated, the stream
+// makes a new schema of that with no note, and only a later note shows that the tailer has come so far.
+func (e *entry) mayLackATruncation(now tableShape) bool {
+	return len(now.Leaves) > 1 && !slices.EqualFunc(e.Note.Shape.Leaves, now.Leaves, func(a, b leafShape) bool {
+		return a.File == b.File
+	})
 }
 
 // recallState finds the state at the Tail's start. The tailer that confirmed that version had recorded it first.

@@ -19,9 +19,10 @@ const (
 	holderTimeout  = "3s" // and after this much, the lock from one that is about to take the slot
 	statusInterval = 250 * time.Millisecond
 	silenceTimeout = 10 * time.Second // after this much silence, we give Postgres up; every status asks for a reply
-	// Postgres is also silent while it prints a huge value, and would start on it again for each new stream. So each
-	// silence in a row doubles our patience, up to so many times.
-	mostDoublings = 3
+	// Postgres is also silent while it prints a huge value, or before version 16 decodes a table's rewrite, and would start
+	// again for each new stream. So each silence in a row doubles our patience, up to so many times, which makes 11 hours.
+	// A stream that is really gone is found sooner, by watchForSilence.
+	mostDoublings = 12
 	closeTimeout  = time.Second
 
 	// Postgres sends each row by itself, and is slowed by a reader that takes each by itself. Inside a large

@@ -225,9 +225,13 @@ func (t *Tail) receive(bulk bool) ([]byte, error) {
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		t.db.silences.Add(1)
 	} else if err == nil && message[0] == 'C' {
-		t.db.silences.Store(0)
+		t.db.passed(message)
+	} else if sqlState(err) == undefinedFunction && !t.db.metText.Swap(true) {
+		// An array or a composite type has a binary form even if its parts have none, and Postgres encodes every column.
+		return nil, errors.Join(errNeedsText, err)
 	}
-	if !unprintable(err) && !errors.Is(err, errRowTooLong) || t.second {
+	reason := whyUnreadable(err)
+	if reason == "" || t.second {
 		return message, err
 	}
 	conn, failure := t.db.connect(t.running, "control", nil)
@@ -235,7 +239,17 @@ func (t *Tail) receive(bulk bool) ([]byte, error) {
 		return nil, errors.Join(err, failure)
 	}
 	defer hangUp(conn)
-	return nil, errors.Join(ended(reasonTooLong), err, endEpoch(t.running, conn, t.epoch.ID, reasonTooLong))
+	return nil, errors.Join(ended("%s", reason), err, endEpoch(t.running, conn, t.epoch.ID, reason))
+}
+
+// passed takes note of a commit's message.
+func (db *DB) passed(commit []byte) {
+	w := binaryReader{rest: commit}
+	w.take(1 + 1) // its kind and its flags
+	if position := w.uint64(); position > db.furthest.Load() {
+		db.furthest.Store(position)
+		db.silences.Store(0)
+	}
 }
 
 // endEpoch writes down an end that perhaps only the stream shows, before the slot is let go.

@@ -2,9 +2,9 @@
 -- find out from the command which tables it can have changed, and look at those alone.
 -- What they miss, the tailer's comparison of the whole catalog finds within seconds.
 
--- Takes a published table out of the publication if it has lost its replica identity, since Postgres would refuse
--- every update of it, also those that the migration needs in order to make the next key. The tailer publishes the
--- table again once it has a key.
+-- Takes a published table out of the publication if it has lost its replica identity, or has one that Postgres bars.
+-- Postgres would refuse every update of it, also those that the migration needs in order to make the next key. The tailer
+-- publishes the table again once it has a key.
 create or replace function levada.unpublish_keyless(of_name text) returns void
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
@@ -12,13 +12,27 @@ declare
 begin
   select (shape->>'oid')::oid into root from levada.synced, jsonb_extract_path(note, 'shape') shape
   where name = of_name and name <> 'levada.ledger' and shape->'published' <> 'null'
-    and shape->'leaves' @> '[{"full": false, "identity": null}]';
+    and (shape->'leaves' @> '[{"full": false, "identity": null}]' or shape->'leaves' @> '[{"barred": true}]');
   if found then
     execute format('alter publication levada drop table only %s', root);
     perform levada.note_tables(array[of_name]);
   end if;
 exception when insufficient_privilege then
   null; -- another role owns the publication, and the tailer will do it
+end $$;
+
+-- A partition does not inherit a replica identity. A new one gets its own at once if Levada has had to give one to the
+-- others, so that the table is neither unpublished nor hidden.
+create or replace function levada.identify_partitions(of_name text) returns void
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  perform levada.set_identity((leaf->>'oid')::oid, array(select jsonb_array_elements_text(note->'shape'->'key')))
+  from levada.synced, jsonb_array_elements(levada.leaves((note->'shape'->>'oid')::oid)) leaf
+  where name = of_name and leaf @> '{"default": true, "identity": null, "logged": true}'
+    and (leaf->>'oid')::oid <> all (levada.depended_on(note->'shape'))
+    and exists (select from levada.identified where relation = any (levada.depended_on(note->'shape')));
+exception when others then
+  null; -- the tailer will do it, or say why it cannot
 end $$;
 
 -- Notes those of these tables whose catalog has changed in this transaction.
@@ -31,6 +45,7 @@ begin
     select name from levada.synced where name = any (names) and levada.table_shape(note->'wanted') <> note->'shape'
     order by name
   loop
+    perform levada.identify_partitions(changed);
     perform levada.renote(changed, '{}', true), levada.unpublish_keyless(changed);
   end loop;
 end $$;

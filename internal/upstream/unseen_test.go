@@ -286,3 +286,14 @@ func TestTwoMigrationsOfOneTableAtOnceEndNoEpoch(t *testing.T) {
 	f.verify()
 	f.wantSameEpoch()
 }
+
+// A copy with the schema before would take the backfill's rows for those of a table that it lacks.
+func TestACopyWaitsForTheTailerToFollowATruncatedPartition(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, partitioned), partitionedColumns)
+	f.tail.Close()
+	f.exec("truncate t1")
+	_, _, _, err := f.snapshot()
+	f.wantError(err, errMigrating)
+	f.wantSameEpoch()
+}

@@ -99,8 +99,10 @@ type DB struct {
 	sources []wantedTable // in the order of the schema's tables
 	log     *slog.Logger
 	silence time.Duration
-	// silences counts the streams that were given up as silent since one last had a commit.
+	// silences counts the streams that were given up as silent since one last got further than all before it, which is to
+	// the commit at furthest. Each stream begins by giving again the commits that were not confirmed.
 	silences atomic.Uint32
+	furthest atomic.Uint64
 	// metText is set once a binary stream has ended with errNeedsText.
 	metText atomic.Bool
 }
@@ -129,6 +131,7 @@ func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
 	pghosts.SkipSilent(&config.Config)
 	config.DialFunc = watching(config.DialFunc)
 	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	config.AfterConnect = liftTransactionTimeout
 	config.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement
 
 	// The ledger is the same table on every node, whatever the default collation of the database.
@@ -165,6 +168,15 @@ var sessionSettings = settings{
 	"jit":                                 "off",
 }
 
+// liftTransactionTimeout does for one more setting what sessionSettings does. Postgres before 17 would refuse its name at
+// the start of a session. It would also end a stream, since each commit is decoded in a transaction.
+func liftTransactionTimeout(ctx context.Context, conn *pgconn.PgConn) error {
+	if majorVersionOf(conn) < 17 {
+		return nil
+	}
+	return conn.Exec(ctx, "set transaction_timeout = 0").Close()
+}
+
 func (db *DB) configure(purpose string, extra settings) *pgx.ConnConfig {
 	config := db.config.Copy()
 	maps.Copy(config.RuntimeParams, sessionSettings)
@@ -187,8 +199,10 @@ func (db *DB) connectReplication(ctx context.Context, purpose string, extra sett
 	return pgconn.ConnectConfig(ctx, db.configureReplication(purpose, extra))
 }
 
-func majorVersion(conn *pgx.Conn) (major int) {
-	_, _ = fmt.Sscanf(conn.PgConn().ParameterStatus("server_version"), "%d", &major)
+func majorVersion(conn *pgx.Conn) int { return majorVersionOf(conn.PgConn()) }
+
+func majorVersionOf(conn *pgconn.PgConn) (major int) {
+	_, _ = fmt.Sscanf(conn.ParameterStatus("server_version"), "%d", &major)
 	return major
 }
 
@@ -202,6 +216,7 @@ func hangUp(conn interface{ Close(context.Context) error }) {
 const (
 	insufficientPrivilege = "42501"
 	undefinedTable        = "42P01"
+	undefinedFunction     = "42883"
 	duplicateObject       = "42710"
 	objectInUse           = "55006"
 	limitExceeded         = "53400"

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package e2e
 
 import (
@@ -11,8 +9,8 @@ import (
 func TestAnUndecodableValueDoesNotStopSync(t *testing.T) {
 	for name, c := range map[string]struct{ database, typeOfU, value string }{
 		"control":                 {"", "text", "'é'"},
-		"SQL_ASCII":               {"ENCODING 'SQL_ASCII'", "text", "left('é', 1)"},
-		"WIN1252":                 {"ENCODING 'WIN1252'", "text", "chr(129)"},
+		"SQL_ASCII":               {"LOCALE_PROVIDER libc LOCALE 'C' ENCODING 'SQL_ASCII'", "text", "left('é', 1)"},
+		"WIN1252":                 {"LOCALE_PROVIDER libc LOCALE 'C' ENCODING 'WIN1252'", "text", "chr(129)"},
 		"array of aclitem":        {"", "aclitem[]", "'{postgres=r/postgres}'"},
 		"array of an extension's": {"", "isbn13[]", "'{978-0-393-04002-9}'"},
 	} {

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/levada-sync/levada/internal/localpg"
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
 )
@@ -35,5 +37,37 @@ func TestAColumnIsNullableUntilItsConstraintIsValidated(t *testing.T) {
 	f.verify()
 	if f.schema.Table("t").Columns[1].Nullable {
 		t.Fatal("it is nullable after the validation")
+	}
+}
+
+func TestATableWhoseUpdatesPostgresWouldRefuseIsHiddenUntilItIsMended(t *testing.T) {
+	t.Parallel()
+	f := follow(t, onPostgres(t, "18", "create table t (id int not null unique, v text); insert into t values (1, 'a')"), tables("t"))
+	f.exec("alter table t add g int generated always as (2 * id) stored", "update t set v = 'b'")
+	f.catchUp()
+	if f.schema.Table("t") != nil {
+		t.Fatal("it is served")
+	}
+	f.exec("alter table t replica identity default")
+	f.await("it is served", func() bool { f.catchUp(); return columnsOf(f.schema.Table("t")) == "id v g" })
+	f.exec("update t set v = 'c'")
+	f.verify()
+}
+
+func TestNoSessionHasTheDatabasesTransactionTimeout(t *testing.T) {
+	t.Parallel()
+	f := follow(t, onPostgres(t, "17", simpleTable, "alter database postgres set transaction_timeout = '1h'"), tables("t"))
+	stream, err := f.db.connectReplication(f.ctx, "tailer", nil)
+	f.must(err)
+	defer hangUp(stream)
+	control, err := f.db.connect(f.ctx, "control", nil)
+	f.must(err)
+	defer hangUp(control)
+	for _, conn := range []*pgconn.PgConn{stream, control.PgConn()} {
+		results, err := conn.Exec(f.ctx, "show transaction_timeout").ReadAll()
+		f.must(err)
+		if timeout := string(results[0].Rows[0][0]); timeout != "0" {
+			t.Errorf("the timeout is %s", timeout)
+		}
 	}
 }

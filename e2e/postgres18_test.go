@@ -1,10 +1,7 @@
-//go:build knownbugs
-
 package e2e
 
 import (
 	"testing"
-	"time"
 )
 
 // Postgres 18 refuses to update a published table whose replica identity has a generated column that is not published.
@@ -22,10 +19,10 @@ func TestAGeneratedColumnLeavesUpdatesWorkingOnPostgres18(t *testing.T) {
 			w := startInDatabase(t, a, postgresOfVersion(t, c.major), "", true)
 			w.exec(c.migration)
 			_, atOnce := w.db.Exec(w.ctx(), "UPDATE t SET v = 'b'")
-			time.Sleep(12 * time.Second)
+			w.until("the tailer has seen the migration", func() bool { return w.value("SELECT count(*) > 1 FROM levada.revision") == "true" })
 			_, later := w.db.Exec(w.ctx(), "DELETE FROM t")
 			if atOnce != nil || later != nil {
-				t.Errorf("%s: the app's own update ended with %v, and its delete 12 s later with %v", name, atOnce, later)
+				t.Errorf("%s: the app's own update ended with %v, and its later delete with %v", name, atOnce, later)
 			}
 		})
 	}

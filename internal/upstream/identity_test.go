@@ -1,0 +1,36 @@
+package upstream
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+)
+
+func TestANewPartitionOfATableWithoutAPrimaryKeyIsGivenAnIdentity(t *testing.T) {
+	t.Parallel()
+	const ddl = `create table t (id int not null unique, v text) partition by range (id);
+		create table t1 partition of t for values from (0) to (9); insert into t values (1, 'a')`
+	for _, triggered := range []bool{true, false} {
+		t.Run(fmt.Sprint("triggered=", triggered), func(t *testing.T) {
+			t.Parallel()
+			f := followAs(t, pgtest.Database(t), triggered, ddl, tables("t"))
+			f.exec("create table t2 partition of t for values from (9) to (20); insert into t values (10, 'a')")
+			if !triggered {
+				f.awaitSQL("relreplident = 'f' from pg_class where relname = 't2'")
+			}
+			f.exec("update t set v = 'b'")
+			f.await("it is served", func() bool { f.catchUp(); return f.schema.Table("t") != nil })
+			f.verify()
+			if len(f.copy) != 2 || triggered && f.schema.Number != 0 {
+				t.Fatalf("the copy has %d rows, after %d schemas", len(f.copy), f.schema.Number)
+			}
+
+			f.tail.Close()
+			f.must(f.db.Uninstall(f.ctx, func(string) error { return nil }))
+			if !ask[bool](f, "select bool_and(relreplident = 'd') from pg_class where relname in ('t1', 't2')") {
+				t.Fatal("uninstalling left a replica identity")
+			}
+		})
+	}
+}

@@ -1,0 +1,13 @@
+# U11. A table whose key is a unique index stayed hidden after a migration
+
+**How it showed.** After it got a partition, a primary key or a new copy of its index, its queries were `migrating` for good.
+
+**Cause.** Levada made the index its replica identity, and only when an epoch began or a configuration was applied. A new partition has no identity, and that of a dropped or outdone index is of no use.
+
+**Fix.** Such a table gets `REPLICA IDENTITY FULL`, which suits any key. The event trigger gives it to a new partition at once. The reconciler gives an identity to any relation that has lacked one for five seconds.
+
+**Test.** `TestATableKeyedByAUniqueIndexSurvivesMigrations`, `TestANewPartitionOfATableWithoutAPrimaryKeyIsGivenAnIdentity`.
+
+**Cost.** Updates and deletes of such a table log the whole old row. A table that spends five seconds between two primary keys, and has another unique index, is left with `FULL`.
+
+**What is left.** On Postgres 18 a table with a generated column cannot have `FULL`, so it still gets the index. If it then gets a primary key on other columns, it is hidden until the statement in the log is run.
