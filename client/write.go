@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -50,9 +51,10 @@ func InsertNew(table, column string, row Values) (Op, TemporaryID) {
 
 func insertAs(id TemporaryID, table, column string, row Values) Op {
 	op := newOp(protocol.Op{Insert: table, Serial: column}, row)
-	if op.err == nil {
-		op.op.Row[column] = strconv.AppendInt(nil, int64(id), 10)
+	if op.err != nil {
+		op.op.Row = map[string]json.RawMessage{} // Write still needs the id, to refuse the writes that use it
 	}
+	op.op.Row[column] = strconv.AppendInt(nil, int64(id), 10)
 	return op
 }
 
@@ -86,11 +88,13 @@ type Write struct {
 // When it returns, the write is in Storage.
 func (c *Client) Write(ops ...Op) (*Write, error) {
 	raw := make([]protocol.Op, len(ops))
+	var err error
 	for i, op := range ops {
-		if op.err != nil {
-			return nil, op.err
-		}
-		raw[i] = op.op
+		raw[i], err = op.op, cmp.Or(err, op.err)
+	}
+	if err != nil {
+		c.tell(func(time.Time) { c.core.Refuse(raw) })
+		return nil, err
 	}
 	return c.track(func() (uint64, error) { return c.core.Write(raw) })
 }

@@ -25,7 +25,30 @@ const (
 	maxRememberedIDs = 10_000
 )
 
-var temporaryID = regexp.MustCompile(`\b[5-8]\d{15}\b`)
+var (
+	temporaryID = regexp.MustCompile(`^[5-8]\d{15}$`)
+	longNumber  = regexp.MustCompile(`\d{16}`)
+	// jsonToken matches an escape, a quote, or a run of digits.
+	jsonToken = regexp.MustCompile(`\\u....|\\.|"|\d+`)
+)
+
+// replaceIDs passes through replace each run of digits in some JSON that could be a temporary id. In a string it may
+// touch anything but another digit. The digits of an escape do not count, nor do the decimals of a number.
+func replaceIDs(text []byte, replace func(id []byte) []byte) []byte {
+	if !longNumber.Match(text) {
+		return text
+	}
+	var replaced []byte
+	done, quoted := 0, false
+	for _, at := range jsonToken.FindAllIndex(text, -1) {
+		token := text[at[0]:at[1]]
+		quoted = quoted != (token[0] == '"')
+		if temporaryID.Match(token) && (quoted || at[0] == 0 || text[at[0]-1] != '.') {
+			replaced, done = append(append(replaced, text[done:at[0]]...), replace(token)...), at[1]
+		}
+	}
+	return append(replaced, text[done:]...)
+}
 
 // ErrMissingID rejects a write that uses the temporary id of a row that was not saved.
 var ErrMissingID = &protocol.Error{Code: "missing_id", Message: "it uses the id of a row that was not saved"}
@@ -78,7 +101,7 @@ func (w *pendingWrite) introduceOps() error {
 			continue
 		}
 		id := op.Row[op.Serial]
-		if len(temporaryID.Find(id)) != len(id) || len(id) == 0 {
+		if !temporaryID.Match(id) {
 			return errors.New("a serial column needs a temporary id")
 		}
 		w.introduce(op.Insert, string(id))
@@ -88,15 +111,13 @@ func (w *pendingWrite) introduceOps() error {
 
 // rewrite passes each number of the write that may be a temporary id through replace.
 func (w *pendingWrite) rewrite(replace func(id []byte) []byte) {
-	if temporaryID.Match(w.Args) {
-		w.Args = temporaryID.ReplaceAllFunc(w.Args, replace)
-	}
+	w.Args = replaceIDs(w.Args, replace)
 	for _, op := range w.Ops {
 		for column, value := range op.Row {
-			if column == op.Serial || !temporaryID.Match(value) {
+			if column == op.Serial {
 				continue
 			}
-			if replaced := temporaryID.ReplaceAllFunc(value, replace); !bytes.Equal(replaced, value) {
+			if replaced := replaceIDs(value, replace); !bytes.Equal(replaced, value) {
 				op.Row[column] = replaced // a write that was sent, and so shares this map with a message, never changes
 			}
 		}
@@ -154,6 +175,38 @@ func (ws *writes) learn(w *pendingWrite, result protocol.Result) (ids map[int64]
 	return ids
 }
 
+// Refuse notes that some operations were not made into a write, so that a write which uses one of their temporary ids
+// is rejected. They may still be written later.
+func (c *Core) Refuse(ops []protocol.Op) {
+	ws := &c.writes
+	for _, op := range ops {
+		id := op.Row[op.Serial]
+		if _, settled := ws.realIDs[string(id)]; op.Serial != "" && temporaryID.Match(id) && !settled {
+			ws.remember(madeID{Temporary: string(id)})
+			c.out.Save = true
+		}
+	}
+	ws.forgetOldIDs()
+}
+
+// retry forgets that the temporary ids of a new write stood for no row, if an earlier try was refused or rejected.
+func (ws *writes) retry(w *pendingWrite) {
+	before := len(ws.realIDs)
+	for _, ids := range w.Temporary {
+		for _, id := range ids {
+			if ws.realIDs[id] == "" {
+				delete(ws.realIDs, id)
+			}
+		}
+	}
+	if len(ws.realIDs) < before {
+		ws.madeIDs = slices.DeleteFunc(ws.madeIDs, func(id madeID) bool {
+			_, kept := ws.realIDs[id.Temporary]
+			return !kept
+		})
+	}
+}
+
 func (ws *writes) remember(id madeID) {
 	if ws.realIDs == nil {
 		ws.realIDs = map[string]string{}
@@ -166,6 +219,10 @@ func (ws *writes) passOnIDs() {
 	for i := range ws.pending {
 		ws.resolve(&ws.pending[i])
 	}
+	ws.forgetOldIDs()
+}
+
+func (ws *writes) forgetOldIDs() {
 	for len(ws.madeIDs) > maxRememberedIDs {
 		delete(ws.realIDs, ws.madeIDs[0].Temporary)
 		ws.madeIDs = ws.madeIDs[1:]

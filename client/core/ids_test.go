@@ -83,3 +83,39 @@ func TestAGuessGetsTheSameIDsInEachRunAndTheyFollowTheirTable(t *testing.T) {
 		t.Errorf("the guess had the ids %v, and the outcome is %+v", runs, o)
 	}
 }
+
+func TestAnIDIsFoundBesideLettersAndEscapesButNotInDecimals(t *testing.T) {
+	for text, want := range map[string]string{
+		`"a:\n#"`: `"a:\n7"`, `"\u003e#\u003c"`: `"\u003e7\u003c"`, `"note_#_small"`: `"note_7_small"`,
+		`"1.#.2"`: `"1.7.2"`, `["\\",#,"\"",0.#]`: `["\\",7,"\"",0.#]`, `"1#"`: `"1#"`, `#`: `7`,
+	} {
+		text, want = strings.ReplaceAll(text, "#", temporary), strings.ReplaceAll(want, "#", temporary)
+		if got := replaceIDs([]byte(text), func([]byte) []byte { return []byte("7") }); string(got) != want {
+			t.Errorf("%s became %s, want %s", text, got, want)
+		}
+	}
+	h := liveHarness(t)
+	h.write(newNote)
+	h.write(`{"update": "note", "row": {"id": 1, "text": "note_` + temporary + `"}}`)
+	h.sent("")
+	h.patch(savedWith(1, "note", "3"), map[int64]string{3: "new"})
+	h.sentText(`"note_3"`)
+}
+
+func TestTheIDOfARefusedInsertIsMissingUntilTheInsertIsTriedAgain(t *testing.T) {
+	h := liveHarness(t)
+	var insert protocol.Op
+	if err := json.Unmarshal([]byte(strings.Replace(newNote, "new", strings.Repeat("x", 2<<20), 1)), &insert); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := h.Write([]protocol.Op{insert}); err == nil {
+		t.Fatal("a write of 2 MiB was taken")
+	}
+	h.write(editNote)
+	h.sentText(`[{"id":1,"barrier":true}]`)
+
+	h.write(newNote)
+	h.write(editNote)
+	h.patch(savedWith(2, "note", "3"), map[int64]string{3: "new"})
+	h.sentText(`{"id":3,"text":"see 3"}`)
+}

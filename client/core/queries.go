@@ -2,10 +2,12 @@ package core
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/levada-sync/levada/client/link"
 	"github.com/levada-sync/levada/client/replica"
@@ -86,13 +88,26 @@ func (c *Core) Open(text json.RawMessage, params replica.Values) (id uint32, err
 	return q.ID, nil
 }
 
+// maxJSONDepth is how deeply a node's decoder lets a message be nested.
+const maxJSONDepth = 10_000
+
 // measure refuses what would make a node close the socket.
 func measure(body any) (int, error) {
 	text, err := json.Marshal(body)
 	if len(text) > maxBodyBytes {
 		return 0, protocol.Errorf(protocol.TooLarge, "%d bytes is over the limit of %d", len(text), maxBodyBytes)
 	}
-	return len(text), err
+	if err != nil {
+		return 0, err
+	}
+	// json.Marshal passes on a RawMessage as it is, and counts its depth alone. A message adds up to two levels.
+	if !utf8.Valid(text) {
+		return 0, errors.New("its JSON is not UTF-8")
+	}
+	if len(text) > maxJSONDepth && !json.Valid(slices.Concat([]byte("[["), text, []byte("]]"))) {
+		return 0, errors.New("its JSON is nested too deeply")
+	}
+	return len(text), nil
 }
 
 // Close ends a query. Its rows stay in the replica for the node's grace period.

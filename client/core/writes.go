@@ -64,6 +64,11 @@ type pendingWrite struct {
 
 // Write shows row operations at once, and sends them as one transaction.
 func (c *Core) Write(ops []protocol.Op) (ref uint64, err error) {
+	defer func() {
+		if err != nil {
+			c.Refuse(ops)
+		}
+	}()
 	if len(ops) == 0 {
 		return 0, errors.New("write: it has no operations")
 	}
@@ -94,6 +99,7 @@ func (c *Core) add(w pendingWrite) (uint64, error) {
 	}
 	c.writes.lastRef++
 	w.Ref = c.writes.lastRef
+	c.writes.retry(&w)
 	c.writes.resolve(&w)
 	c.writes.pending, c.out.Save = append(c.writes.pending, w), true
 	c.show(&c.writes.pending[len(c.writes.pending)-1])

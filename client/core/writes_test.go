@@ -187,3 +187,16 @@ func TestLedgerAheadOfAnOldBackupSavesNothing(t *testing.T) {
 	h.settled("[]")
 	h.sent("write 5 settled 4")
 }
+
+func TestJSONForWhichANodeWouldCloseTheSocketIsRefused(t *testing.T) {
+	h := liveHarness(t)
+	for _, text := range []string{"\"caf\xe9\"", strings.Repeat("[", 9999) + strings.Repeat("]", 9999)} {
+		value := json.RawMessage(text)
+		_, wrote := h.Write([]protocol.Op{{Insert: "note", Row: map[string]json.RawMessage{"text": value}}})
+		_, mutated := h.Mutate("any", value)
+		_, opened := h.Open(value, nil)
+		if wrote == nil || mutated == nil || opened == nil {
+			t.Errorf("%.10q: the errors of a write, a mutator and a query are %v, %v, %v", text, wrote, mutated, opened)
+		}
+	}
+}

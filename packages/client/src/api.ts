@@ -74,7 +74,8 @@ export interface Pages<R> extends Live<PagedResult<R>> {
 export interface Snapshot {
   /** A client of any other user ignores the snapshot. */
   readonly user: string;
-  readonly answers: Readonly<Record<string, { readonly data: unknown }>>;
+  /** Each has the position at which it was read. A client that is past that position ignores it. */
+  readonly answers: Readonly<Record<string, { readonly data: unknown; readonly position?: Inspection["position"] }>>;
 }
 
 /** `unknown` is rare: the write may or may not be applied, and this client will not learn which. */
@@ -182,7 +183,10 @@ export interface Client<S extends Schema = Schema, M = {}> extends RowChanger<S,
   pages<R>(query: Query<readonly R[]>): Pages<R>;
 
   insert<T extends TableName<S>>(table: T, row: Insert<S, T>): Insertion<Id<S, T>>;
-  /** Makes one write of several row operations, which are saved or rejected together. */
+  /**
+   * Makes one write of several row operations, which are saved or rejected together. The function must make them all
+   * before it returns. If it is async, this throws and nothing is written.
+   */
   write(operations: (rows: RowWriter<S>) => void): Write;
   /** Runs a named mutator here at once, and then on the app's backend. */
   readonly mutate: { readonly [N in keyof M]: (...args: ArgsOf<M[N]>) => Mutation<ValueOf<M[N]>> };

@@ -5,8 +5,20 @@
  * hydration, and depends only on the request's snapshot. `current` is live. A binding must read nothing but `rendered`
  * on a server: a client there may be shared by all requests, so its rows must never reach a page.
  */
-import type { Client, FailedWrite, Live, Outcome, PagedResult, Result, Snapshot, Status, Write } from "./api.ts";
+import type {
+  Client,
+  FailedWrite,
+  Inspection,
+  Live,
+  Outcome,
+  PagedResult,
+  Result,
+  Snapshot,
+  Status,
+  Write,
+} from "./api.ts";
 import { own, queryKey } from "./ast.ts";
+import { callEach, listen } from "./live.ts";
 import { isServer } from "./platform.ts";
 import type { Query } from "./query.ts";
 import { noAnswer } from "./view/view.ts";
@@ -14,7 +26,7 @@ import { noAnswer } from "./view/view.ts";
 export { queryKey };
 
 /** What a binding needs of a client, whatever its schema. */
-export type AnyClient = Pick<Client, "user" | "watch" | "pages" | "preload" | "status" | "onFailedWrite">;
+export type AnyClient = Pick<Client, "user" | "watch" | "pages" | "preload" | "status" | "onFailedWrite" | "inspect">;
 
 /** What a provider gives to the components below it. */
 export interface Scope {
@@ -105,6 +117,29 @@ export function reusing<Q extends Query | undefined, S>(
   };
 }
 
+/**
+ * For frameworks that may run an effect as soon as a signal is set. The client changes all its values before it calls
+ * any listener, so with a signal for each source, an effect would see a new value beside a cached old one. Here all
+ * sources share one signal, which `track` reads and `fire` sets, and the first listener that is called sets it for all.
+ */
+export function sharedSignal(track: () => void, fire: () => void) {
+  let readSinceFired = new WeakMap<Source<unknown>, unknown>();
+  return {
+    read<T>(source: Source<T>): T {
+      track();
+      const value = source.current;
+      readSinceFired.set(source, value);
+      return value;
+    },
+    /** To be called when a source may have changed. */
+    check(source: Source<unknown>): void {
+      if (!readSinceFired.has(source) || readSinceFired.get(source) === source.current) return;
+      readSinceFired = new WeakMap();
+      fire();
+    },
+  };
+}
+
 /** An object whose fields read from the latest value, so that a framework can track each access. */
 export function gettersFor<T extends object>(read: () => T, fields: readonly (keyof T)[]): T {
   const getters = fields.map((field) => [field, { get: () => read()[field], enumerable: true }]);
@@ -129,8 +164,11 @@ export function statusSource({ client: { status } }: Scope): Source<Status> {
 /** For each snapshot, the queries that have gone live. They never go back to it, even in a new component. */
 const superseded = new WeakMap<Snapshot, Set<string>>();
 
+/** The listeners of sources that still show a snapshot. They leave it before any other source tells of later rows. */
+const onSnapshots = new Set<() => void>();
+
 /**
- * Shows the snapshot's answer until the client has a better one. Rows from the device are not better while the client is
+ * Shows the snapshot's answer until the client has a better one, or is past it. Rows from the device are not better while the client is
  * still connecting: they are from an earlier visit, and the page would flicker back in time.
  */
 class HandOver<T extends Result<unknown>> implements Source<T> {
@@ -140,6 +178,7 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
   readonly #key: string;
   /** The snapshot's entry in `superseded`. Unset if the snapshot has no answer to this query. */
   readonly #superseded: Set<string> | undefined;
+  readonly #position: Inspection["position"] | undefined;
   #live: Live<T> | undefined;
 
   constructor({ client, snapshot }: Scope, query: Query, open: () => Live<T>, shape: (result: Result<unknown>) => T) {
@@ -153,6 +192,7 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
         : { data: noAnswer(query.ast), status: query.ast.local ? "local" : "partial" },
     );
     if (!answer) return;
+    this.#position = answer.position;
     this.#superseded = superseded.get(snapshot!) ?? new Set();
     superseded.set(snapshot!, this.#superseded);
   }
@@ -161,16 +201,33 @@ class HandOver<T extends Result<unknown>> implements Source<T> {
     const live = (this.#live ??= this.#open()).current;
     if (!this.#superseded || this.#superseded.has(this.#key)) return live;
     const status = this.#client.status.current;
-    const hasItsOwn = isDisconnected(status) && (!isEmpty(live) || status.pendingWrites > 0);
-    if (live.status === "partial" && status.connection !== "stopped" && !hasItsOwn) return this.rendered;
+    const online = status.connection === "online";
+    const hasItsOwn =
+      status.pendingWrites > 0 ? online || isDisconnected(status) : isDisconnected(status) && !isEmpty(live);
+    if (live.status === "partial" && status.connection !== "stopped" && !hasItsOwn) {
+      const { epoch, version } = this.#client.inspect().position;
+      // Versions of two epochs cannot be compared, but what a node has sent this page is the later.
+      const past =
+        epoch === this.#position?.epoch ? version > this.#position.version : online || this.#superseded.size > 0;
+      if (!past) return this.rendered;
+    }
     this.#superseded.add(this.#key);
     return live;
   }
 
   readonly subscribe = (listener: (value: T) => void) => {
     let told = this.current;
-    const tell = () => told !== this.current && listener((told = this.current));
-    const stops = [this.#live!.subscribe(tell), this.#superseded && this.#client.status.subscribe(tell)];
+    const tell = () => {
+      if (told === this.current) return;
+      leave?.();
+      listener((told = this.current));
+    };
+    const leave = this.#superseded && told === this.rendered ? listen(onSnapshots, tell) : undefined;
+    const stops = [
+      this.#live!.subscribe(() => (callEach(onSnapshots, () => {}), tell())),
+      leave && this.#client.status.subscribe(tell),
+      leave,
+    ];
     return () => stops.forEach((stop) => stop?.());
   };
 }

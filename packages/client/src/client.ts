@@ -12,10 +12,10 @@ import {
 import { mapValues } from "./ast.ts";
 import { Group } from "./group.ts";
 import { contentsOf, insertedId, rowWriter, type Op, type WriteBody } from "./guess.ts";
-import { idsOf, newBlock, readId, serialColumn, withRealIds } from "./ids.ts";
+import { blockName, blockOf, idsIn, idsOf, newBlock, readId, serialColumn, wasGiven, withRealIds } from "./ids.ts";
 import { listen } from "./live.ts";
 import { decodeArgs, encodeArgs, type Mutators } from "./mutators.ts";
-import { sqlWrite } from "./names.ts";
+import { sqlTable, sqlWrite } from "./names.ts";
 import { PagedList } from "./pages.ts";
 import { isServer, onServer } from "./platform.ts";
 import { fromText } from "./replica/bytes.ts";
@@ -68,7 +68,9 @@ function startGroup(options: ClientOptions<Schema, Mutators<Schema>>): Group {
 
 function refusal(group: Group, json: string): Problem | undefined {
   if (group.screen.signedOut) return { code: "forbidden", message: "a signed-out client cannot write" };
-  if (fromText(json).length > MAX_BODY_BYTES) return { code: "too_large", message: "a write may have at most 1 MiB" };
+  // A real id can be four characters longer than the temporary one.
+  if (fromText(json).length + 4 * idsIn(json).length > MAX_BODY_BYTES)
+    return { code: "too_large", message: "a write may have at most 1 MiB" };
   if (group.screen.pending.length < MAX_PENDING_WRITES) return group.ended;
   return { code: "too_many_writes", message: `${MAX_PENDING_WRITES} writes are pending; wait for some to be settled` };
 }
@@ -80,10 +82,24 @@ interface Submission {
   readonly guessed?: (value: unknown) => void;
 }
 
+/** The blocks whose ids a write uses. This is known now; later, a forgotten id would pass for any other number. */
+function usesOf({ screen }: Group, body: WriteBody): number[] | undefined {
+  const uses = new Set<number>();
+  let pending: Set<number | undefined> | undefined;
+  for (const id of idsIn(JSON.stringify(body))) {
+    const block = blockOf(id);
+    if (block === body.block) continue;
+    pending ??= new Set(screen.pending.map((write) => write.body.block));
+    if (wasGiven(Number(id)) || pending.has(block) || screen.state.ids?.[block]) uses.add(blockName(block));
+  }
+  return uses.size > 0 ? [...uses] : undefined;
+}
+
 function submit(group: Group, schema: Schema, { body, saved, guessed }: Submission): Write {
   if (body.ops?.length === 0 && !body.barrier) {
     return { queued: Promise.resolve(true), outcome: Promise.resolve({ status: "saved" }) };
   }
+  body = { ...body, uses: usesOf(group, body) };
   const json = JSON.stringify(sqlWrite(schema, body));
   // The copy keeps the guess from following objects that the app goes on to change.
   const copy: WriteBody = JSON.parse(JSON.stringify(body));
@@ -110,11 +126,25 @@ function submit(group: Group, schema: Schema, { body, saved, guessed }: Submissi
 
 /** The methods of a client that make writes. */
 function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
-  const hasSerials = Object.keys(schema).some((table) => serialColumn(schema, table) !== undefined);
+  const tables = Object.keys(schema).flatMap((table) => (serialColumn(schema, table) ? sqlTable(schema, table) : []));
   /** Returns the body of the row operations that `operations` makes. */
-  function collect(operations: (rows: ReturnType<typeof rowWriter>) => void) {
+  function collect(operations: (rows: ReturnType<typeof rowWriter>) => unknown) {
     const [ops, block] = [[] as Op[], newBlock()];
-    operations(rowWriter(schema, idsOf(block), (op) => insertedId(schema, ops[ops.push(op()) - 1]!)));
+    const late = "client.write needs all its operations at once: await before the call, or use a mutator";
+    let over = false;
+    const rows = rowWriter(schema, idsOf({ block }), (op) => {
+      if (over) throw new TypeError(late);
+      return insertedId(schema, ops[ops.push(op()) - 1]!);
+    });
+    try {
+      const returned = operations(rows) as Partial<Promise<unknown>> | undefined;
+      if (typeof returned?.then === "function") {
+        returned.then(undefined, () => {}); // its later operations throw the same error
+        throw new TypeError(late);
+      }
+    } finally {
+      over = true;
+    }
     return { ops, block: ops.some((op) => op.serial) ? block : undefined };
   }
   const write = (operations: Parameters<typeof collect>[0]) => submit(group, schema, { body: collect(operations) });
@@ -135,7 +165,7 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
     mutate: mapValues(mutators, (_, mutator) => (args: unknown) => {
       let guessed!: (value: unknown) => void;
       const guess = new Promise((resolve) => (guessed = resolve));
-      const body = { mutator, args: encodeArgs(args), block: hasSerials ? newBlock() : undefined };
+      const body = { mutator, args: encodeArgs(args), ...(tables.length > 0 && { block: newBlock(), tables }) };
       const saved: Submission["saved"] = ({ value }) =>
         value === undefined ? undefined : { value: decodeArgs(value) };
       return { ...submit(group, schema, { body, saved, guessed }), guess };

@@ -10,12 +10,13 @@ import { reversed, sqlWrite } from "./names.ts";
 import { fromText } from "./replica/bytes.ts";
 import type { Schema } from "./schema.ts";
 import { Screen, type App, type PendingWrite } from "./screen.ts";
-import { DeviceStorage } from "./storage/device.ts";
+import { DeviceStorage, isFull } from "./storage/device.ts";
 import type { StorageDriver } from "./storage/driver.ts";
 import {
   MemoryStorage,
   OUTCOMES_KEPT,
   firstState,
+  type GroupState,
   type News,
   type Request,
   type Settlement,
@@ -70,8 +71,8 @@ export class Group {
   #choice: (TabMessage & { type: "offline" }) | undefined;
   /** The number of the last stored write. */
   #last = 0;
-  /** The same, for the device, once that has failed. */
-  #lastOnDevice = 0;
+  /** What was left on the device when it failed: its state, its last write, and whether it still has rows. */
+  #left: { readonly state: GroupState; readonly last: number; rows: boolean } | undefined;
   /** The step at which this tab last asked the leader to rewrite the rows. If that did not help, asking again will not. */
   #askedForRowsAt: number | undefined;
   /** Another tab may have stored something. */
@@ -133,7 +134,9 @@ export class Group {
     if (!driver) return;
     try {
       if (shared && !navigator.locks) throw new Error("Web Locks are missing; they need HTTPS or localhost");
-      this.#device = new DeviceStorage(await driver.open(name, () => void this.close(loggedOut)));
+      const open = () => driver.open(name, () => void this.close(loggedOut));
+      // After a logout, opening the database again would make it anew.
+      this.#device = new DeviceStorage(await open(), () => (this.ended === loggedOut ? Promise.reject() : open()));
       this.#tabs = shared
         ? await Tabs.join(name, this.#tab, {
             heard: (message) => this.#hear(message),
@@ -180,7 +183,7 @@ export class Group {
     const adding = screen.pending.filter((write) => write.number === undefined);
     if (this.ended && adding.length === 0) return;
     // Another tab has taken over the device's writes from this one, which was retiring.
-    if (!this.#leading && this.#storage !== this.#device) this.#goAlone();
+    if (!this.#leading && this.#left) this.#goAlone();
     // A new leader starts from what it reads after it has won, since the last one may have committed until then.
     const electing = this.#leading && !this.#session;
     const session = this.#session;
@@ -200,11 +203,12 @@ export class Group {
       if (this.ended) return;
       news = await this.#fallBack(error, request);
     }
-    if (this.#storage !== this.#device) await this.#leaveDevice(settled, news.state.settled);
+    if (this.#storage !== this.#device) await this.#leaveDevice(news, settled);
     // A tab that joins sends its interests, which leads to a commit; so a leader that knows of none need not speak.
     else if (adding.length > 0 || (request.commit && this.#interests.size > 0)) this.#tabs!.post({ type: "stored" });
     await screen.whenIdle(() => this.#show(news, adding));
-    if (news.conflict) this.#resign();
+    // A session knows only its own commits. After another leader's, it would send writes by a state that is out of date.
+    if (news.conflict || news.state.commits !== (request.commit?.state.commits ?? commits)) this.#resign();
     if (this.#session) this.#session.stored(news.state);
     else if (electing) await screen.whenIdle(() => this.#startSession(news));
     else if (this.#leading && !this.ended) this.#wake();
@@ -254,11 +258,11 @@ export class Group {
     const { state } = this.screen;
     this.#reportStorage(error);
     this.#tabs!.mute();
-    this.#interests.clear();
-    if ((error as Error | undefined)?.name !== "QuotaExceededError") void this.#device!.dropRows();
-    if (this.#session && state.client && state.client === (request.commit?.state ?? state).client) {
+    this.#left = { state, last: this.#last, rows: isFull(error) };
+    if (!this.#left.rows) await this.#device!.dropRows();
+    if (state.client && state.client === this.#session?.client) {
       this.#storage = new MemoryStorage(state);
-      this.#session.retire((this.#lastOnDevice = this.#last));
+      this.#session.retire(this.#last);
       return this.#storage.exchange(request);
     }
     this.#goAlone();
@@ -269,15 +273,27 @@ export class Group {
   #goAlone(): void {
     this.#resign();
     this.#leaveTabs();
-    this.#storage = new MemoryStorage({ ...this.screen.state, client: "", sent: this.#last });
+    // The writes that were made since the failure are this tab's alone, and it has sent none of them.
+    const { state } = this.screen;
+    const sent = Math.max(this.#left!.last, state.settled);
+    this.#storage = new MemoryStorage({ ...state, client: "", sent, offset: state.settled });
     this.#leading = true;
   }
 
-  /** While a session retires, the writes that it settles are taken off the device, so that a reload shows none. */
-  async #leaveDevice(settledBefore: number, settled: number): Promise<void> {
+  /** Before news from memory is shown, takes off the device what it outdates, so that a reload cannot bring that back. */
+  async #leaveDevice({ state, changes }: News, settledBefore: number): Promise<void> {
+    const left = this.#left;
+    if (!left) return;
+    if (left.rows && changes.length > 0) {
+      left.rows = false;
+      await this.#device!.dropRows();
+    }
     if (!this.#tabs) return;
-    if (settled > settledBefore) await this.#device?.dropWrites(settledBefore, Math.min(settled, this.#lastOnDevice));
-    if (settled >= this.#lastOnDevice) this.#leaveTabs();
+    if (state.settled > settledBefore) {
+      const sent = Math.max(Math.min(state.sent, left.last), left.state.sent);
+      await this.#device!.dropWrites(left.state, Math.min(state.settled, left.last), { sent, ids: state.ids });
+    }
+    if (state.settled >= left.last) this.#leaveTabs();
   }
 
   #leaveTabs(): void {
@@ -313,6 +329,9 @@ export class Group {
       offline: this.#offline,
       wake: () => this.#wake(),
       report: (connection) => {
+        // A retiring session would now have the ledger forget outcomes that the other tabs could learn nowhere else.
+        if (connection.error?.code === "write_gap" && this.#session?.retiring && this.#interests.size > 0)
+          return this.#lead(false);
         if (!differ(this.#connection, connection)) return;
         this.#tabs?.post({ type: "connection", connection });
         this.#showConnection(connection);
@@ -325,7 +344,7 @@ export class Group {
 
   #announceInterests(): void {
     const own = this.screen.watches.interests;
-    if (this.#session) this.#session.setInterests([own, ...this.#interests.values()].flat());
+    if (this.#session) this.#session.setInterests(this.#left ? own : [own, ...this.#interests.values()].flat());
     else this.#tabs?.post({ type: "interests", tab: this.#tab, interests: own });
   }
 

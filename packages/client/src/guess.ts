@@ -1,7 +1,7 @@
 /** Lays a pending write on the replica. A guess that fails shows nothing and settles nothing: only the ledger does. */
 import type { WriteContents } from "./api.ts";
-import { own, toLiteral } from "./ast.ts";
-import { idsOf, readId, serialColumn, withRealIds, type SettledIds } from "./ids.ts";
+import { mapValues, own, toLiteral } from "./ast.ts";
+import { idsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
 import { decodeArgs, type Claims, type Mutators, type RowWriter, type Transaction } from "./mutators.ts";
 import { sqlTable } from "./names.ts";
 import { cell, splitCells } from "./replica/bytes.ts";
@@ -25,8 +25,12 @@ export interface WriteBody {
   readonly mutator?: string;
   readonly args?: Json;
   readonly barrier?: boolean;
-  /** The block of its temporary ids, if it may have any. A node ignores this. */
+  /** The block of its temporary ids, if it may have any. A node ignores this and what follows. */
   readonly block?: number;
+  /** The tables in which its mutator can make ids, as Postgres names them. */
+  readonly tables?: readonly string[];
+  /** The names of the blocks of other writes whose ids it uses. It is not sent unless their real ids are known. */
+  readonly uses?: readonly number[];
 }
 
 /** A write as the app is shown it. */
@@ -64,7 +68,7 @@ export interface Scene {
  */
 export function rowWriter<Returns>(
   schema: Schema,
-  newId: (table: string) => number,
+  newId: NewId,
   run: (op: () => Op) => Returns,
 ): Record<Verb, (table: string, row: object) => Returns> {
   const verb = (name: string) => (table: string, row: object) =>
@@ -144,6 +148,13 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
   replica.guess(table, id, table.parse(cells.map(cell).join("")));
 }
 
+/** The replica shares its values with all queries. A mutator gets its own, which it may change, as on the backend. */
+function copyOf(value: unknown): unknown {
+  if (value instanceof Uint8Array) return value.slice();
+  if (Array.isArray(value)) return value.map(copyOf);
+  return value && typeof value === "object" ? mapValues(value as Record<string, unknown>, copyOf) : value;
+}
+
 /** Returns a promise, which never rejects, if the guess is not done at once. Nothing else may edit the replica till then. */
 export function guess(scene: Scene, write: Guessable): Promise<void> | undefined {
   const { replica, claims } = scene;
@@ -172,10 +183,10 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
     return insertedId(scene.schema, op) as never;
   };
   const tx: Transaction<Schema> = {
-    ...rowWriter(scene.schema, idsOf(body.block ?? 0), (op) => during(() => apply(op()))),
+    ...rowWriter(scene.schema, idsOf(body), (op) => during(() => apply(op()))),
     location: "client",
-    claims,
-    read: (query) => during(() => new View(new Plan(replica, query.ast, claims)).answer as never),
+    claims: copyOf(claims) as Claims,
+    read: (query) => during(() => copyOf(new View(new Plan(replica, query.ast, claims)).answer) as never),
   };
   // Only the tab that made the write reports a failed guess, and only the first: a replay may fail because the rows changed.
   const reports = write.guessed && !write.ran;

@@ -13,12 +13,14 @@ import type { Schema } from "./schema.ts";
 /** How many ids one write may have Postgres make. */
 export const MAX_IDS = 1000;
 const BLOCK = 1e6;
-const TEMPORARY = /\b[5-8]\d{15}\b/g;
+const SLOTS = BLOCK / MAX_IDS;
+/** At least so many of the ids that this page has given out are known for what they are. */
+const GIVEN_KEPT = 50_000;
 
 /** The real ids of one write, in decimal, by the temporary ones. */
 export type RealIds = Readonly<Record<string, string>>;
 
-/** What became of the ids of settled writes, by block, oldest first. A write that was not saved has null. */
+/** What became of the ids of settled writes, by block, oldest first. A write none of whose ids stands for a row has null. */
 export type SettledIds = Readonly<Record<string, RealIds | null>>;
 
 // Tabs do not agree on their blocks. Each starts at one of two billion places.
@@ -26,27 +28,71 @@ let lastBlock = 5e15 + Math.floor(Math.random() * 2e9) * BLOCK;
 
 export const newBlock = (): number => (lastBlock += BLOCK);
 
-const blockOf = (id: string): number => Number(id) - (Number(id) % BLOCK);
+export const blockOf = (id: string): number => Number(id) - (Number(id) % BLOCK);
 
-/** The blocks that the numbers in some JSON would be in, if they are temporary ids. */
-export const blocksIn = (json: string): number[] => (json.match(TEMPORARY) ?? []).map(blockOf);
+/** A short name for a block, which does not itself look like a temporary id. */
+export const blockName = (block: number): number => block / BLOCK;
+export const namedBlock = (name: number): number => name * BLOCK;
 
-/** Returns the function that gives a write's next temporary id, for a table as Postgres names it. */
-export function idsOf(block: number): (table: string) => number {
-  const counts: number[] = [];
+// The ids that this page has given out, and their blocks: the latest, and those before them.
+let [given, givenBefore] = [new Set<number>(), new Set<number>()];
+
+/** Whether this page has given out an id, or any id of a block. */
+export const wasGiven = (id: number): boolean => given.has(id) || givenBefore.has(id);
+
+/**
+ * Passes through `replace` each run of digits in some JSON that could be a temporary id. In a string it may touch
+ * anything but another digit. The digits of an escape do not count, nor do the decimals of a number.
+ */
+function replaceIds(json: string, replace: (id: string) => string): string {
+  if (!/\d{16}/.test(json)) return json;
+  let quoted = false;
+  return json.replace(/\\u....|\\.|"|\d+/g, (token, at: number) => {
+    if (token === '"') quoted = !quoted;
+    return /^[5-8]\d{15}$/.test(token) && (quoted || json[at - 1] !== ".") ? replace(token) : token;
+  });
+}
+
+/** The numbers in some JSON that could be temporary ids. */
+export function idsIn(json: string): string[] {
+  const ids: string[] = [];
+  replaceIds(json, (id) => (ids.push(id), id));
+  return ids;
+}
+
+/** Returns a write's next temporary id, for a table as Postgres names it. */
+export type NewId = (table: string) => number;
+
+/**
+ * Each table has a slot of its own in the block: the first free one from its hash. `tables` take theirs first, so those
+ * do not depend on the order of the inserts, in which a mutator's runs here and on the backend may differ.
+ */
+export function idsOf({ block = 0, tables = [] }: { block?: number; tables?: readonly string[] }): NewId {
+  const slots = new Map<string, number>();
+  const counts = new Map<number, number>();
   return (table) => {
-    const slot = (hash(0, fromText(table)) >>> 0) % (BLOCK / MAX_IDS);
-    const count = counts[slot] ?? 0;
+    for (const name of slots.size > 0 ? [table] : [...tables, table]) {
+      if (slots.has(name) || slots.size === SLOTS) continue;
+      let slot = (hash(0, fromText(name)) >>> 0) % SLOTS;
+      while (counts.has(slot)) slot = (slot + 1) % SLOTS;
+      slots.set(name, slot);
+      counts.set(slot, 0);
+    }
+    const slot = slots.get(table)!;
+    const count = counts.get(slot) ?? MAX_IDS;
     if (count === MAX_IDS) throw new RangeError(`a write may have Postgres make ${MAX_IDS} ids`);
-    counts[slot] = count + 1;
-    return block + slot * MAX_IDS + count;
+    counts.set(slot, count + 1);
+    const id = block + slot * MAX_IDS + count;
+    if (given.size > 2 * GIVEN_KEPT) [given, givenBefore] = [new Set(), given];
+    given.add(block).add(id);
+    return id;
   };
 }
 
 /** Puts the real ids in some JSON. Returns undefined if it has the temporary id of a row that was not saved. */
 export function withRealIds(json: string, settled: SettledIds = {}): string | undefined {
   let missing = false;
-  const replaced = json.replace(TEMPORARY, (id) => {
+  const replaced = replaceIds(json, (id) => {
     const ids = settled[blockOf(id)];
     missing ||= ids !== undefined && !ids?.[id];
     return ids?.[id] ?? id;

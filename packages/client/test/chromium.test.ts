@@ -78,6 +78,45 @@ describe("storage", () => {
     expect(await applied()).toEqual(["1", "2"]);
   });
 
+  test("whose connection is lost brings back no rejected write at a reload", async () => {
+    const page = await open();
+    await page.evaluate(() => {
+      IDBDatabase.prototype.transaction = new Proxy(IDBDatabase.prototype.transaction, {
+        apply: (begin, db, args) => Reflect.apply(begin, (Object.assign(globalThis, { db }), db), args),
+      });
+    });
+    await setOffline(page, true);
+    expect(await page.evaluate(() => tab.comment(1, 100, "forged", 2))).toBe(true);
+    // A browser does this when its storage process ends. The data is unharmed, and a new connection works.
+    await page.evaluate(() => (globalThis as unknown as { db: IDBDatabase }).db.close());
+    await setOffline(page, false);
+    await expect.poll(() => outcomes(page)).toEqual(["rejected"]);
+    await load(page, { cutOff: true });
+    expect([await texts(page), (await status(page)).pendingWrites]).toEqual([[], 0]);
+  });
+
+  test("that is full loses no write that the leader has in memory, when another tab takes the lead", async () => {
+    const page = await blank();
+    await limitStorage(page, 300_000);
+    await drained(await load(page));
+    const other = await load(await blank());
+    await drained(other);
+    await setOffline(page, true);
+    await expect.poll(() => status(other)).toMatchObject({ connection: "offline" });
+    const queued = await page.evaluate(async () => {
+      const noise = Array.from({ length: 60_000 }, () => Math.random().toString(36).slice(2)).join("");
+      return [await tab.comment(1, 100, "queued"), await tab.comment(2, 100, noise), await tab.comment(3, 100, "last")];
+    });
+    expect(queued).toEqual([true, false, false]);
+    await expect.poll(() => outcomes(page)).toEqual(["unknown"]);
+    for (const each of [page, other]) await setOffline(each, false);
+    for (const each of [page, other]) await drained(each);
+    expect([await outcomes(page), (await applied()).sort()]).toEqual([
+      ["unknown", "saved", "saved"],
+      ["1", "2", "3"],
+    ]);
+  });
+
   test("that is full before the first rows come leaves a tab working, which still hears of a logout", async () => {
     await rig().sql(
       "INSERT INTO comment SELECT n, 700, 1, md5(n::text) || md5((-n)::text) FROM generate_series(1, 9000) n",

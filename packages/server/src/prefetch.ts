@@ -23,7 +23,7 @@ export interface PrefetchOptions<S extends Schema> extends Pick<
  */
 export async function prefetch<S extends Schema>(options: PrefetchOptions<S>): Promise<Snapshot> {
   const { url, schema, user, token, WebSocket, headers, queries, timeoutMs = 2000 } = options;
-  const answers: Record<string, { data: unknown }> = {};
+  const answers: Record<string, Snapshot["answers"][string]> = {};
   const snapshot = { user: String(user ?? ""), answers };
   if (user !== null && !headers.get("cookie") && !headers.get("authorization")) return snapshot;
 
@@ -47,7 +47,7 @@ export async function prefetch<S extends Schema>(options: PrefetchOptions<S>): P
   await Promise.all(
     queries.map((query) =>
       client.fetch(query).then(
-        (data) => (answers[queryKey(query.ast)] = { data }),
+        (data) => (answers[queryKey(query.ast)] = { data, position: client.inspect().position }),
         ({ code, message }) =>
           console.warn(
             `levada: a query of ${query.ast.from} was not prefetched: ${code === "closed" ? trouble : message}`,

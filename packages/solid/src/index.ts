@@ -16,6 +16,7 @@ import {
   querySource,
   resultFields,
   reusing,
+  sharedSignal,
   startsLive,
   statusSource,
   type Scope,
@@ -77,13 +78,17 @@ export function useClient(): Accessor<AppClient> {
   return () => scope().client as AppClient;
 }
 
+const changes = sharedSignal(...createSignal(undefined, { equals: false }));
+
 function useSource<T>(scope: Accessor<Scope>, getSource: Accessor<Source<T>>): Accessor<T> {
   const [live, setLive] = createSignal(startsLive(untrack(scope)));
   onMount(() => void setLive(true));
-  const [changed, setChanged] = createSignal(undefined, { equals: false });
   const source = createMemo(getSource);
-  createMemo(() => live() && onCleanup(source().subscribe(() => setChanged())));
-  return createMemo(() => (changed(), live() ? source().current : source().rendered));
+  createMemo(() => {
+    const followed = source();
+    if (live()) onCleanup(followed.subscribe(() => changes.check(followed)));
+  });
+  return createMemo(() => (live() ? changes.read(source()) : source().rendered));
 }
 
 /** Answers a query at once, and follows it. `undefined` skips it. */

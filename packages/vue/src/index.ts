@@ -14,6 +14,7 @@ import {
   querySource,
   resultFields,
   reusing,
+  sharedSignal,
   startsLive,
   statusSource,
   type Scope,
@@ -84,19 +85,25 @@ export function useClient(): ComputedRef<AppClient> {
   return computed(() => scope().client as AppClient);
 }
 
+const changed = shallowRef();
+const changes = sharedSignal(
+  () => changed.value,
+  () => triggerRef(changed),
+);
+
 function useSource<T>(scope: () => Scope, getSource: () => Source<T>): ComputedRef<T> {
   // Outside a component, as in a store, nothing hydrates and nothing is ever mounted.
   const component = getCurrentInstance();
   const live = shallowRef(startsLive(component ? scope() : { client: scope().client }));
   if (component) onMounted(() => (live.value = true));
   const source = computed(getSource);
-  const changed = shallowRef();
   watchEffect((onCleanup) => {
     if (!live.value) return;
-    onCleanup(source.value.subscribe(() => triggerRef(changed)));
-    triggerRef(changed); // Vue runs this effect late, so the value may have been read and have changed since
+    const followed = source.value;
+    onCleanup(followed.subscribe(() => changes.check(followed)));
+    changes.check(followed); // Vue runs this effect late, so the value may have been read and have changed since
   });
-  return computed(() => (changed.value, live.value ? source.value.current : source.value.rendered));
+  return computed(() => (live.value ? changes.read(source.value) : source.value.rendered));
 }
 
 function refsOf<T>(value: ComputedRef<T>, fields: readonly (keyof T)[]): Refs<T> {

@@ -29,11 +29,15 @@ function isState(stored: unknown): stored is GroupState {
   return sameShape(stored, firstState);
 }
 
-export class DeviceStorage implements Storage {
-  readonly #db: StorageDatabase;
+export const isFull = (error: unknown) => (error as Error | undefined)?.name === "QuotaExceededError";
 
-  constructor(db: StorageDatabase) {
+export class DeviceStorage implements Storage {
+  #db: StorageDatabase;
+  readonly #reopen: (() => Promise<StorageDatabase>) | undefined;
+
+  constructor(db: StorageDatabase, reopen?: () => Promise<StorageDatabase>) {
     this.#db = db;
+    this.#reopen = reopen;
   }
 
   close(): void {
@@ -52,14 +56,38 @@ export class DeviceStorage implements Storage {
     return this.#db.transaction(mode, (tx) => readAndWrite(request, tx));
   }
 
-  /** Removes the rows, which could not be read, so that the next load fetches them again. */
+  /** Removes the rows, which are unreadable or out of date, so that the next load fetches them again. */
   async dropRows(): Promise<void> {
-    await this.#db.transaction("write", (tx) => tx.delete("log", 0, END)).catch(() => {});
+    await this.#tidy((tx) => tx.delete("log", 0, END));
   }
 
-  /** Removes writes that were settled after storage had failed. Deleting often works when nothing else does. */
-  async dropWrites(after: number, upTo: number): Promise<void> {
-    await this.#db.transaction("durable write", (tx) => tx.delete("writes", after, upTo)).catch(() => {});
+  /**
+   * Removes the writes up to a number, which were settled after storage had failed in the state `failed`. Deleting often
+   * works when nothing else does. If there is room then, the device also learns what the remaining writes need.
+   */
+  async dropWrites(failed: GroupState, upTo: number, needed: Pick<GroupState, "sent" | "ids">): Promise<void> {
+    const drop = (note: boolean) => async (tx: StorageTransaction) => {
+      const stored = (await tx.get("meta", "state")) as GroupState | undefined;
+      // The database may have been cleared, and have another group's writes by now. Another leader may have stored outcomes.
+      if (stored?.client !== failed.client) return;
+      tx.delete("writes", stored.settled, upTo);
+      if (note && stored.commits === failed.commits) tx.put("meta", "state", { ...stored, ...needed });
+    };
+    if (!(await this.#tidy(drop(true)))) await this.#tidy(drop(false));
+  }
+
+  /** Runs a transaction after a failure, on a new connection if the old one is lost. Returns whether it committed. */
+  async #tidy(work: (tx: StorageTransaction) => unknown, again = false): Promise<boolean> {
+    try {
+      if (again) {
+        this.#db.close();
+        this.#db = await this.#reopen!();
+      }
+      await this.#db.transaction("durable write", work);
+      return true;
+    } catch (error) {
+      return !again && !isFull(error) && this.#tidy(work, true);
+    }
   }
 }
 

@@ -3,25 +3,30 @@
  * them, and a write's id is its number less the state's `offset`. So any tab that sends a write gives it the same id.
  */
 import type { Problem } from "../api.ts";
-import { blocksIn, idsOf, withRealIds, type RealIds, type SettledIds } from "../ids.ts";
+import type { WriteBody } from "../guess.ts";
+import { blockOf, idsIn, idsOf, namedBlock, wasGiven, withRealIds, type RealIds, type SettledIds } from "../ids.ts";
 import type { PendingWrite } from "../screen.ts";
 import { OUTCOMES_KEPT, type GroupState, type Settlement } from "../storage/storage.ts";
 import type { Ledger } from "./patch.ts";
 
 const MAX_IN_FLIGHT = 256;
-/** Stands in for a write that is damaged, or lacks an id. It must still use up its own id, and the node rejects this. */
-const LOST_WRITE = '{"ops":[{"delete":"(a write that was damaged on the device)","row":{}}]}';
+/** A write that cannot be sent must still use up its id. The node rejects this in its place, and quotes the reason. */
+const standIn = (reason: string) => `{"ops":[{"delete":"${reason}","row":{}}]}`;
+const DAMAGED = "(a write that was damaged on the device)";
+const LACKS_ID = "(a write that lacks an id)";
 /** The temporary ids of so many settled writes can still be used. While writes are pending, those of `OUTCOMES_KEPT` can. */
 const BLOCKS_KEPT = 500;
 
 const missingId: Problem = { code: "missing_id", message: "it uses the id of a row that was not saved" };
 
+const hasAny = (ids: RealIds | null) => Object.keys(ids ?? {}).length > 0;
+
 /** Reads the result of a saved write. A backend may have written it, and whatever it says, the write is saved. */
-function readResult(text: string, block = 0): Settlement {
+function readResult(text: string, body: WriteBody = {}): Settlement {
   const ids: Record<string, string> = {};
   try {
     const { ids: made = [], value } = JSON.parse(text);
-    const next = idsOf(block);
+    const next = idsOf(body);
     for (const [table, id] of made) ids[next(table)] = String(BigInt(id));
     return { status: "saved", ids, value };
   } catch {
@@ -39,7 +44,7 @@ export interface StoredWrites {
 export class Outbox {
   /** Not yet stored, by number. */
   outcomes = new Map<number, Settlement>();
-  /** Set once storage has failed: the last write that it has, and the last outcome. See `Session.retire`. */
+  /** Set once storage has failed: the last write that it has, and the last outcome that the ledger may forget. See `Session.retire`. */
   retiring: { readonly last: number; readonly settled: number } | undefined;
   readonly #state: GroupState;
   readonly #writes: StoredWrites;
@@ -81,11 +86,12 @@ export class Outbox {
     if (stored.client !== this.#state.client) return messages;
     const upTo = Math.min(stored.sent, this.retiring?.last ?? this.#writes.last());
     for (let number = Math.max(this.#sentHere, this.#state.settled) + 1; number <= upTo; number++) {
-      const json = this.#write(number)?.json ?? LOST_WRITE;
+      const { json = standIn(DAMAGED), body: { uses } = {} } = this.#write(number) ?? {};
       if (this.#awaitsId(number, json)) break;
-      const body = withRealIds(json, this.#state.ids) ?? LOST_WRITE;
+      const { ids } = this.#state;
+      const body = (uses ?? []).every((name) => ids?.[namedBlock(name)]) && withRealIds(json, ids);
       messages.push(
-        `{"type":"write","id":${number - stored.offset},"settled":${this.acknowledged(stored)},${body.slice(1)}`,
+        `{"type":"write","id":${number - stored.offset},"settled":${this.acknowledged(stored)},${(body || standIn(LACKS_ID)).slice(1)}`,
       );
       this.#sentHere = number;
     }
@@ -98,7 +104,7 @@ export class Outbox {
 
   /** Whether a write uses a temporary id of an earlier one that is not yet settled. */
   #awaitsId(number: number, json: string): boolean {
-    const blocks = new Set<number | undefined>(blocksIn(json));
+    const blocks = new Set<number | undefined>(idsIn(json).map(blockOf));
     const makes = (write: PendingWrite) =>
       write.number! > this.#state.settled && write.number! < number && blocks.has(write.body.block);
     return blocks.size > 0 && this.#writes.pending().some(makes);
@@ -110,11 +116,13 @@ export class Outbox {
     const fresh = this.#writes.pending().flatMap(({ number, body }): [number, RealIds | null][] => {
       if (!body.block || !(number! > after && number! <= state.settled)) return [];
       const outcome = this.outcomes.get(number!);
-      return [[body.block, outcome && outcome.status !== "saved" ? null : (outcome?.ids ?? {})]];
+      const ids = outcome && outcome.status !== "saved" ? null : (outcome?.ids ?? {});
+      // A guess may have given out ids for rows that the backend did not make.
+      return [[body.block, hasAny(ids) || !wasGiven(body.block) ? ids : null]];
     });
     if (fresh.length === 0) return;
     const all = [...Object.entries(state.ids ?? {}), ...fresh];
-    const worthKeeping = ([, ids]: (typeof all)[number]) => !ids || Object.keys(ids).length > 0;
+    const worthKeeping = ([, ids]: (typeof all)[number]) => !ids || hasAny(ids);
     const idle = state.settled >= this.#writes.last();
     const kept = idle ? all.filter(worthKeeping).slice(-BLOCKS_KEPT) : all.slice(-OUTCOMES_KEPT);
     state.ids = kept.length > 0 ? (Object.fromEntries(kept) as SettledIds) : undefined;
@@ -138,9 +146,8 @@ export class Outbox {
   }
 
   #outcomeOf(number: number, entry: Problem): Settlement {
-    const { json = "", body } = this.#write(number) ?? {};
-    if (entry.code === "saved") return readResult(entry.message, body?.block);
-    return { status: "rejected", ...(withRealIds(json, this.#state.ids) === undefined ? missingId : entry) };
+    if (entry.code === "saved") return readResult(entry.message, this.#write(number)?.body);
+    return { status: "rejected", ...(entry.message.includes(LACKS_ID) ? missingId : entry) };
   }
 
   /** Gives up writes that cannot be sent again without the risk of applying them twice. */

@@ -189,6 +189,11 @@ export class Session {
     this.#finishRetiring();
   }
 
+  /** The group's id, which may not be stored yet. */
+  get client(): string {
+    return this.#state.client;
+  }
+
   get retiring(): boolean {
     return this.#outbox.retiring !== undefined;
   }
@@ -356,6 +361,8 @@ export class Session {
       this.#replacedAt = performance.now();
       return this.#link.hangUp(error, false, REPLACED_WAIT_MS);
     }
+    // The ledger is full of outcomes that the device could not store. They have been reported, so it may forget them.
+    if (code === "write_gap") this.#outbox.retiring &&= { ...this.#outbox.retiring, settled: this.#stored.settled };
     if (code === "new_epoch") this.#held?.forgetRecord(this.#state.position.step);
     if (error.code === "token_expired") this.#tokens.discard();
     else if (error.code === "ledger_behind") this.#newGroup(this.retiring ? error : undefined);

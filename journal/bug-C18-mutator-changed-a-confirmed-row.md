@@ -1,0 +1,13 @@
+# C18. A rejected mutator stayed in the row
+
+**How it showed.** A mutator pushed a tag onto an array that it had read. It was rejected, and queries still showed the tag.
+
+**Cause.** `tx.read` gave the very objects that the replica keeps for each row and that queries show.
+
+**Fix.** `tx.read` and `tx.claims` give deep copies. The Go client already copied its values.
+
+**Test.** packages/client/test/isolation.test.ts.
+
+**Cost.** Each read of a mutator copies its answer.
+
+**What lost, and what remains.** Freezing the values would not protect a `Uint8Array`, and would make a mutator throw here that works on the backend.

@@ -1,0 +1,15 @@
+# C9. A snapshot brought back old rows
+
+**How it showed.** A prefetched query that was first shown after a write had been saved had the server's older rows, as `complete`.
+
+**Cause.** Each query left the snapshot only when its own answer came, whatever version the client had reached.
+
+**Fix.** Each answer of a snapshot has its position. It is ignored once the replica is past that, or the client is online with pending writes. Sources
+that still show a snapshot leave it before any other source tells of later rows.
+
+**Test.** packages/client/test/snapshot.test.ts.
+
+**Cost.** A query that opens after the client has passed its snapshot is `partial` for a round trip, and may be empty meanwhile.
+
+**What lost, and what remains.** Ignoring every snapshot once the client is online is simpler, but would make `prefetch` useless on a navigation and
+in a second tab.

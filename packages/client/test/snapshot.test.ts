@@ -1,0 +1,69 @@
+/** Once a client is online at a later version, no component is shown a snapshot's older rows as `complete`. */
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { WebSocket } from "ws";
+import { prefetch } from "../../server/src/index.ts";
+import { querySource } from "../src/binding.ts";
+import { createClient } from "../src/index.ts";
+import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
+import { q, schema } from "./tracker.ts";
+
+let rig: Rig;
+beforeAll(async () => void (rig = await startRig({ sql: someIssues })));
+afterAll(() => rig.stop());
+
+/** A page prefetches a list, which it shows at once, and a panel, which the user opens later. */
+async function loadPage(project: number) {
+  const list = q.issue.where("project_id", "=", project);
+  const panel = q.issue.where("id", "=", project * 100);
+  const options = { url: rig.addresses, schema, user: 1, token: tokenFor(1), WebSocket };
+  const snapshot = await prefetch({ ...options, headers: new Headers({ cookie: "a" }), queries: [list, panel] });
+  const client = createClient({ ...options, connectOnServer: true, log() {} });
+  onTestFinished(() => client.close());
+  await client.fetch(list);
+  /** What `useQuery` does in every binding. */
+  const mount = (query: typeof list) => {
+    const source = querySource({ client, snapshot }, query);
+    source.subscribe(() => {});
+    return () => ({ ...source.current, data: (source.current.data as { title: string }[]).map((row) => row.title) });
+  };
+  mount(list);
+  return { client, id: project * 100, openPanel: () => mount(panel) };
+}
+
+test("a panel that was open all along follows a write", async () => {
+  const { client, id, openPanel } = await loadPage(1);
+  const panel = openPanel();
+  await client.catchUp();
+  await client.update("issue", { id, title: "renamed" }).outcome;
+  expect(panel().data).toEqual(["renamed"]);
+});
+
+test("a panel that is opened after a saved write shows that write", async () => {
+  const { client, id, openPanel } = await loadPage(2);
+  expect(await client.update("issue", { id, title: "renamed" }).outcome).toEqual({ status: "saved" });
+  expect(openPanel()()).toMatchObject({ data: ["renamed"] });
+});
+
+test("offline, a panel does not bring back a row whose deletion was saved", async () => {
+  const { client, id, openPanel } = await loadPage(3);
+  expect(await client.delete("issue", { id }).outcome).toEqual({ status: "saved" });
+  client.setOffline(true);
+  expect(openPanel()()).toMatchObject({ data: [] });
+});
+
+test("a panel that is opened beside a pending write shows that write", async () => {
+  const { client, id, openPanel } = await loadPage(4);
+  client.update("issue", { id, title: "renamed" });
+  expect(openPanel()()).toMatchObject({ data: ["renamed"] });
+});
+
+test("a snapshot that comes with a navigation is shown to a client that is not past it", async () => {
+  const { client } = await loadPage(5);
+  const [query, headers] = [q.issue.where("project_id", "=", 6), new Headers({ cookie: "a" })];
+  const options = { url: rig.addresses, schema, user: 1, token: tokenFor(1), WebSocket };
+  await rig.sql("UPDATE issue SET title = 'later' WHERE id = 600");
+  await rig.caughtUp();
+  const snapshot = await prefetch({ ...options, headers, queries: [query] });
+  client.setOffline(true);
+  expect(querySource({ client, snapshot }, query).current).toMatchObject({ status: "complete", data: { length: 30 } });
+});

@@ -1,0 +1,155 @@
+/** No temporary id reaches Postgres, and each stands for its own row: in texts, after refusals, and across reloads. */
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { DatabaseSync } from "@photostructure/sqlite";
+import pg from "pg";
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { WebSocket } from "ws";
+import { createMutatorHandler, toNodeHandler } from "../../server/src/index.ts";
+import { freePort } from "../../testing/dev.ts";
+import { idsIn } from "../src/ids.ts";
+import { createClient, defineMutators, defineSchema, queries, type FailedWrite } from "../src/index.ts";
+import { sqliteStorage } from "../src/sqlite.ts";
+import { secret, startRig, tokenFor, type Rig } from "./rig.ts";
+
+const table = {
+  key: ["id"],
+  columns: { id: { kind: "int", name: "int8", serial: true, default: true }, name: { kind: "text", name: "text" } },
+} as const;
+// The names `members` and `audit_log` hash to the same slot.
+const schema = defineSchema({ members: table, audit_log: table, note: table });
+const mutators = defineMutators(schema, {
+  async invite(tx, name: string) {
+    if (tx.location === "server") await tx.insert("audit_log", { name });
+    return await tx.insert("members", { name });
+  },
+  async findOrCreate(tx, name: string) {
+    const found = await tx.read(queries(schema).members.where("name", "=", name).one());
+    return found ? found.id : await tx.insert("members", { name });
+  },
+});
+
+let rig: Rig;
+beforeAll(async () => {
+  const [port, names] = [await freePort(), Object.keys(schema)];
+  const create = (name: string) => `CREATE TABLE ${name} (id bigserial PRIMARY KEY, name text CHECK (name <> 'bad'));`;
+  rig = await startRig({
+    sql: `${names.map(create).join("")} INSERT INTO members (name) VALUES ('Ada'), ('Grace');`,
+    more: names,
+    config: { mutators: { url: `http://127.0.0.1:${port}/`, secret } },
+  });
+  const pool = new pg.Pool({ connectionString: rig.upstream }).on("error", () => {});
+  const backend = createServer(toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret })));
+  await once(backend.listen(port, "127.0.0.1"), "listening");
+  return () => (backend.close(), pool.end());
+});
+afterAll(() => rig.stop());
+
+/** After `die`, the page stores nothing more. A frame that has the text `loses` never leaves it. */
+function connect({ db = new DatabaseSync(":memory:"), loses = "\0" } = {}) {
+  const [sent, failed] = [[] as string[], [] as FailedWrite[]];
+  let dead = false;
+  class Socket extends WebSocket {
+    override send(frame: string) {
+      sent.push(String(frame));
+      if (!frame.includes(loses)) super.send(frame);
+    }
+  }
+  const storage = sqliteStorage((sql, params) => (dead ? new Promise(() => {}) : db.prepare(sql).all(...params)));
+  const options = { url: rig.addresses, user: 1, token: tokenFor(1), WebSocket: Socket, connectOnServer: true };
+  const client = createClient({ ...options, schema, mutators, storage, log() {} });
+  client.onFailedWrite((write) => failed.push(write));
+  onTestFinished(() => void client.close());
+  return { client, sent, failed, die: () => (dead = true) };
+}
+
+const missing = { status: "rejected", code: "missing_id" };
+const lastNote = () => rig.saved("SELECT name FROM note ORDER BY id DESC LIMIT 1");
+
+test.each(["of:\n#", "id\t#", "\u0001#", "note_#", "uploads/#_small.png", "1.#.2", "\\u#", '"#"'])(
+  "an id is replaced in the text %j",
+  async (text) => {
+    const { client } = connect();
+    const first = client.insert("note", { name: "first" });
+    await client.insert("note", { name: text.replace("#", String(first.id)) }).outcome;
+    expect(await lastNote()).toEqual([text.replace("#", String(client.realId(first.id)))]);
+    expect(client.realId(first.id)).not.toBe(first.id);
+  },
+);
+
+test("the decimals of a number are no id", () => {
+  expect(idsIn('["\\\\",0.5123456789012345,"\\"",6123456789012345]')).toEqual(["6123456789012345"]);
+});
+
+test("the id of a row that only the guess made is missing, also after a reload", async () => {
+  const db = new DatabaseSync(":memory:");
+  const { client } = connect({ db });
+  const write = client.mutate.findOrCreate("Ada");
+  const name = String(await write.guess);
+  expect(await write.outcome).toMatchObject({ status: "saved" });
+  expect(await client.insert("note", { name }).outcome).toMatchObject(missing);
+  await client.close();
+  expect(await connect({ db }).client.insert("note", { name }).outcome).toMatchObject(missing);
+});
+
+test("the id of an insert that was refused on the spot, or never made, is missing", async () => {
+  const { client } = connect();
+  const ids = [client.insert("note", { name: "x".repeat(2 << 20) }).id];
+  const giveUp = () =>
+    client.write((rows) => {
+      ids.push(rows.insert("note", { name: "never" }));
+      throw new Error("no");
+    });
+  expect(giveUp).toThrow("no");
+  for (const id of ids) expect(await client.insert("note", { name: `see ${id}` }).outcome).toMatchObject(missing);
+});
+
+test("an id that the client has forgotten is missing, and a number that only looks like one is saved", async () => {
+  const { client } = connect();
+  const first = client.insert("note", { name: "first" });
+  await Promise.all(Array.from({ length: 500 }, () => client.insert("note", { name: "bad" }).outcome));
+  expect(await client.insert("note", { name: `see ${first.id}` }).outcome).toMatchObject(missing);
+  await client.insert("note", { name: "card 5105105105105100" }).outcome;
+  expect(await lastNote()).toEqual(["card 5105105105105100"]);
+});
+
+test("two tables whose names have the same hash keep their ids apart", async () => {
+  const { client } = connect();
+  const id = (await client.mutate.invite("Typo").guess)!;
+  expect(await client.delete("members", { id }).outcome).toEqual({ status: "saved" });
+  expect(await rig.saved("SELECT name FROM members ORDER BY id")).toEqual(["Ada", "Grace"]);
+});
+
+test("a queued write gets its real id after storage has filled up and the app is reloaded", async () => {
+  const db = new DatabaseSync(":memory:");
+  const { client } = connect({ db, loses: "linked to" });
+  await client.catchUp();
+  client.setOffline(true);
+  const first = client.insert("note", { name: "first" });
+  expect(await client.insert("note", { name: `linked to ${first.id}` }).queued).toBe(true);
+  db.exec("PRAGMA max_page_count = 1"); // the file may not grow any more
+  expect(await client.insert("note", { name: "x".repeat(100_000) }).queued).toBe(false);
+  client.setOffline(false);
+  expect(await first.outcome).toMatchObject({ status: "saved" });
+  await client.close();
+
+  db.exec("PRAGMA max_page_count = 1000000");
+  await connect({ db }).client.catchUp();
+  expect(await lastNote()).toEqual([`linked to ${client.realId(first.id)}`]);
+});
+
+test("a write that used a rejected row's id is `missing_id`, also if one ledger settles both after a reload", async () => {
+  const db = new DatabaseSync(":memory:");
+  const { client, sent, die } = connect({ db });
+  await client.catchUp();
+  const bad = client.insert("note", { name: "bad" });
+  await client.insert("note", { name: `see ${bad.id}` }).queued;
+  die();
+  await expect.poll(() => sent.filter((frame) => frame.includes('"type":"write"')).length).toBe(3);
+  const both = "SELECT count(*) FROM levada.ledger WHERE rejected::text LIKE '%constraint%' AND last = 3";
+  await expect.poll(() => rig.saved(both)).not.toEqual(["0"]);
+  await rig.caughtUp();
+  void client.close();
+  const { failed } = connect({ db });
+  await expect.poll(() => failed.map(({ code }) => code)).toEqual(["constraint", "missing_id"]);
+});
