@@ -17,6 +17,9 @@ import (
 // messageUnit is the length up to which a message is cheap to read and to decode.
 const messageUnit = 8 << 10
 
+// steadyBytes is how much of a long message earns its sender more time.
+const steadyBytes = 32 << 10
+
 // errGone ends a session whose client needs no reason, or cannot be given one.
 var errGone = errors.New("the socket has closed")
 
@@ -29,10 +32,13 @@ type reader struct {
 	counters *counters
 	// handshake sees each frame, and the start of the hello, for as long as the socket has shown no token.
 	handshake *handshake
+	// renewal is the time that each steadyBytes earn, and renewedAt is input.taken when they last did.
+	renewal   time.Duration
+	renewedAt int
 }
 
 func (r *reader) init(s *Server, socket *socket) {
-	r.input.socket, r.counters = socket, &s.counters
+	r.input.socket, r.counters, r.renewal = socket, &s.counters, s.cfg.patience.hello
 	r.meter, r.share = meter{pools: &s.pools, input: &r.input}, share{budget: &s.unauthenticatedBytes}
 }
 
@@ -91,7 +97,7 @@ func (r *reader) readPayload(text []byte, header ws.Header) ([]byte, error) {
 			return nil, errNoMemory()
 		}
 		text = slices.Grow(text, n)[:len(text)+n]
-		if _, err := io.ReadFull(&r.input, text[len(text)-n:]); err != nil {
+		if err := r.readSteadily(text[len(text)-n:]); err != nil {
 			return nil, r.explain(err)
 		}
 		ws.Cipher(text[len(text)-n:], header.Mask, len(text)-n-start)
@@ -105,6 +111,25 @@ func (r *reader) readPayload(text []byte, header ws.Header) ([]byte, error) {
 		}
 	}
 	return text, nil
+}
+
+// readSteadily fills p. A client that has shown a good token is not cut off for as long as its bytes keep coming, or one
+// with a slow uplink could never send a long message, however often it tried.
+func (r *reader) readSteadily(p []byte) error {
+	in := &r.input
+	for part := range slices.Chunk(p, messageUnit) {
+		if _, err := io.ReadFull(in, part); err != nil {
+			return err
+		}
+		if len(part) < messageUnit || r.handshake != nil || in.taken-r.renewedAt < steadyBytes {
+			continue
+		}
+		r.renewedAt = in.taken
+		if later := time.Now().Add(r.renewal); later.After(in.deadline) {
+			in.deadline = later
+		}
+	}
+	return nil
 }
 
 func (r *reader) answerControl(header ws.Header) error {

@@ -144,3 +144,19 @@ func TestABarrierOnlyMovesTheLedger(t *testing.T) {
 	}
 	f.want("SELECT last FROM levada.ledger", "1")
 }
+
+// A client sends protocol.MaxPendingWrites ahead, so its row always has that many results that it has yet to acknowledge.
+func TestAQueueOfInsertsWithGeneratedIDsIsNotSlowed(t *testing.T) {
+	f := newFixture(t, threadDDL)
+	w, schema := f.node(Config{}), threadSchema()
+	for id := uint64(1); id <= 2*protocol.MaxPendingWrites && w.paced.Load() == 0; id++ {
+		write := ops(id, `{"insert": "thread", "serial": "id", "row": {"id": 5000000000000001, "author": 1}}`)
+		write.Settled = id - min(id, protocol.MaxPendingWrites)
+		if code, _ := f.send(w, schema, write); code != "" {
+			t.Fatalf("write %d gave %q", id, code)
+		}
+	}
+	if w.paced.Load() > 0 || w.saved.Load() != 2*protocol.MaxPendingWrites {
+		t.Errorf("%d writes were slowed, and %d saved", w.paced.Load(), w.saved.Load())
+	}
+}

@@ -129,14 +129,17 @@ func (w *Writer) payForRow(ctx context.Context, t ticket, user string) error {
 		return nil
 	}
 	r := w.pool.run(ctx, attempt{user: user, statements: []statement{{
-		sql:  "SELECT octet_length(rejected::text) FROM levada.ledger WHERE client = $1 AND rejected <> '[]'",
-		args: [][]byte{[]byte(t.client)},
+		// The results of saved writes count only once. An honest client has one for each write that it sends ahead.
+		sql: `SELECT octet_length(rejected::text) +
+			$2::int * octet_length(jsonb_path_query_array(rejected, '$[*] ? (@.code != "saved")')::text)
+			FROM levada.ledger WHERE client = $1 AND rejected <> '[]'`,
+		args: [][]byte{[]byte(t.client), strconv.AppendInt(nil, rejectionWeight-1, 10)},
 	}}})
 	if r.err != nil || r.verdict == "" {
 		return r.err
 	}
 	bytes, _ := strconv.Atoi(r.verdict) // Postgres printed it
-	return w.spend(ctx, t.owner, rejectionWeight*sampleEvery*bytes)
+	return w.spend(ctx, t.owner, sampleEvery*bytes)
 }
 
 // payForRejection makes a rejection wait for the writes that may log it before payForRow sees it.

@@ -13,7 +13,6 @@ import { mapValues } from "./ast.ts";
 import { Group } from "./group.ts";
 import { contentsOf, insertedId, rowWriter, type Op, type WriteBody } from "./guess.ts";
 import { blockName, blockOf, idsIn, idsOf, newBlock, readId, serialColumn, wasGiven, withRealIds } from "./ids.ts";
-import { listen } from "./live.ts";
 import { decodeArgs, encodeArgs, type Mutators } from "./mutators.ts";
 import { sqlTable, sqlWrite } from "./names.ts";
 import { PagedList } from "./pages.ts";
@@ -196,6 +195,9 @@ function hold(group: Group, live: Live<Result<unknown>>) {
   return { decided, release };
 }
 
+/** By a client's `close`, which an app's wrapper passes on. */
+const groups = new WeakMap<object, Group>();
+
 /** Starts a client for one user. Make one for each tab, outside any component, and a new one when the user changes. */
 export function createClient<S extends Schema, M extends Mutators<S> = {}>(options: ClientOptions<S, M>): Client<S, M> {
   const { schema } = options;
@@ -221,7 +223,7 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
       Client,
       keyof ReturnType<typeof writer>
     >),
-    onFailedWrite: (listener) => listen(screen.failureListeners, listener),
+    onFailedWrite: (listener) => screen.onFailedWrite(listener),
 
     status: screen.status,
     loaded: group.loaded,
@@ -244,12 +246,14 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
     close: () => group.close({ code: "closed", message: "the client was closed" }),
     logout: () => group.logout(),
   };
+  groups.set(client.close, group);
   return client as never;
 }
 
 /**
  * Returns a function that gives the signed-in user's client, and can be called in every render. It makes the client on
- * the first call, and closes it when it is called for another user. On a server, nothing is kept between calls.
+ * the first call, and closes it when it is called for another user. Once `close` or `logout` has resolved, it makes a
+ * new one. On a server, nothing is kept between calls.
  */
 export function clientPerUser<
   User extends string | number | bigint | null,
@@ -259,7 +263,7 @@ export function clientPerUser<
   let kept: C | undefined;
   return (user, ...rest) => {
     if (isServer()) return make(user, ...rest);
-    if (kept?.user !== String(user ?? "")) {
+    if (kept?.user !== String(user ?? "") || groups.get(kept.close)?.replaceable) {
       void kept?.close();
       kept = make(user, ...rest);
     }

@@ -5,8 +5,9 @@
  */
 import type { Problem } from "./api.ts";
 import type { WriteBody } from "./guess.ts";
-import { differ } from "./live.ts";
+import { differ, throwLater } from "./live.ts";
 import { reversed, sqlWrite } from "./names.ts";
+import { isServer } from "./platform.ts";
 import { fromText } from "./replica/bytes.ts";
 import type { Schema } from "./schema.ts";
 import { Screen, type App, type PendingWrite } from "./screen.ts";
@@ -16,6 +17,7 @@ import {
   MemoryStorage,
   OUTCOMES_KEPT,
   firstState,
+  type Failure,
   type GroupState,
   type News,
   type Request,
@@ -34,6 +36,12 @@ export interface GroupConfig extends App, SessionConfig {
 }
 
 const loggedOut: Problem = { code: "logged_out", message: "the user logged out" };
+/** After another tab's logout, this is the time that the app has to stop asking for the user's client. */
+const SIGN_OUT_MS = 2000;
+
+/** Every client in a browser hears of a logout here, also one that has no database, or has lost it. */
+const logoutChannel = (name: string) =>
+  isServer() || !globalThis.BroadcastChannel ? undefined : new BroadcastChannel(`${name} logout`);
 
 /** A stored write that a node would close the socket for must not be sent, or it would be for ever. */
 function readWrite(fromSql: Schema, number: number, json: string | undefined): PendingWrite {
@@ -80,18 +88,28 @@ export class Group {
   #wanted = false;
   #loop: Promise<void> | undefined;
   #closing: Promise<void> | undefined;
+  #fromSql: Schema | undefined;
+  #replaceableAt = Infinity;
+  readonly #logouts: BroadcastChannel | undefined;
   readonly #retryNow = () => this.#session?.retryNow();
 
   constructor(config: GroupConfig) {
     this.#config = config;
     this.screen = new Screen(config, this.#tab, () => this.#announceInterests());
     globalThis.addEventListener?.("online", this.#retryNow);
-    this.loaded = this.#open().then(() => this.#trade());
+    this.#logouts = logoutChannel(config.name);
+    this.#logouts?.addEventListener("message", () => void this.close(loggedOut));
+    this.loaded = this.#open().then(() => this.#trade().catch(throwLater));
     this.#loop = this.loaded.then(() => this.#work());
   }
 
   get leading(): boolean {
     return this.#leading;
+  }
+
+  /** It has ended, and a new client of its user would not undo a logout that is still under way. */
+  get replaceable(): boolean {
+    return performance.now() >= this.#replaceableAt;
   }
 
   write(write: PendingWrite): void {
@@ -113,18 +131,25 @@ export class Group {
   }
 
   async logout(): Promise<void> {
-    await this.close(loggedOut);
-    await this.#config.driver?.wipe(this.#config.name);
+    const { name, driver } = this.#config;
+    const [closed, others] = [this.close(loggedOut), logoutChannel(name)];
+    others?.postMessage(0);
+    others?.close();
+    await closed;
+    await driver?.wipe(name);
+    this.#replaceableAt = 0;
   }
 
   async #close(reason: Problem): Promise<void> {
     this.ended = reason;
     globalThis.removeEventListener?.("online", this.#retryNow);
+    this.#logouts?.close();
     this.#resign();
     await this.#loop;
     this.#tabs?.close();
     this.#device?.close();
     await this.screen.whenIdle(() => this.screen.end(reason, reason === loggedOut));
+    this.#replaceableAt = reason === loggedOut ? performance.now() + SIGN_OUT_MS : 0;
   }
 
   async #open(): Promise<void> {
@@ -173,7 +198,7 @@ export class Group {
   }
 
   async #work(): Promise<void> {
-    while (this.#wanted) await this.#trade();
+    while (this.#wanted) await this.#trade().catch(throwLater);
     this.#loop = undefined;
   }
 
@@ -194,6 +219,7 @@ export class Group {
       commit: session?.take(adding.length),
       look: this.#hinted,
       wantQueries: electing,
+      jsonOf: (number) => screen.pending.find((write) => write.number === number)?.json,
     };
     this.#hinted = false;
     let news: News;
@@ -212,6 +238,10 @@ export class Group {
     if (this.#session) this.#session.stored(news.state);
     else if (electing) await screen.whenIdle(() => this.#startSession(news));
     else if (this.#leading && !this.ended) this.#wake();
+    if (this.#storage !== this.#device) return;
+    const failures = [...news.outcomes].filter(([, { status }]) => status !== "saved");
+    const told = news.untold ? failures.filter(([number]) => news.untold!.has(number)) : failures;
+    if (told.length > 0) await screen.whenIdle(() => this.#device!.markTold(told));
   }
 
   #show(news: News, added: readonly PendingWrite[]): void {
@@ -223,10 +253,13 @@ export class Group {
       write.promises?.queued(durable);
     });
     this.#last = last;
+    for (const [number, json] of news.untold ?? []) {
+      if (screen.pending.some((write) => write.number === number)) continue;
+      screen.reportMissed(this.#read(number, json).body, news.outcomes.get(number) as Failure);
+    }
     if (news.writes.size > 0) {
       const place = (write: PendingWrite) => write.number ?? last + 1;
-      const fromSql = reversed(this.#config.schema);
-      const theirs = Array.from(news.writes, ([number, json]) => readWrite(fromSql, number, json));
+      const theirs = Array.from(news.writes, ([number, json]) => this.#read(number, json));
       screen.pending = [...screen.pending, ...theirs].sort((a, b) => place(a) - place(b));
       screen.rebase();
     }
@@ -239,6 +272,10 @@ export class Group {
     if (!screen.advance(state, news.changes) || news.damaged) this.#repair();
     screen.status.set({ storage: durable ? "device" : "memory" });
     screen.show();
+  }
+
+  #read(number: number, json: string | undefined): PendingWrite {
+    return readWrite((this.#fromSql ??= reversed(this.#config.schema)), number, json);
   }
 
   #repair(): void {

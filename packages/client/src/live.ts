@@ -1,14 +1,19 @@
 import type { Live } from "./api.ts";
 
+/** Reports an error as uncaught, without ending what is under way. */
+export function throwLater(error: unknown): void {
+  queueMicrotask(() => {
+    throw error;
+  });
+}
+
 /** Calls each listener. One that throws is reported as an uncaught error, and stops neither the others nor sync. */
 export function callEach<T>(listeners: ReadonlySet<(value: T) => void>, value: () => T): void {
   for (const listener of Array.from(listeners)) {
     try {
       if (listeners.has(listener)) listener(value());
     } catch (error) {
-      queueMicrotask(() => {
-        throw error;
-      });
+      throwLater(error);
     }
   }
 }

@@ -52,12 +52,28 @@ export function defineMutators<S extends Schema, M extends Mutators<S>>(_schema:
   return mutators;
 }
 
-/** Turns a mutator's arguments into the JSON that the backend is sent. A bigint becomes `{"$bigint": "123"}`. */
+/** Renames the fields `$bigint`, `$$bigint` and so on, if a value has any. */
+function escaping(value: unknown, rename: (name: string) => string): unknown {
+  const special = (name: string) => /^\$+bigint$/.test(name);
+  if (!value || typeof value !== "object" || Array.isArray(value) || !Object.keys(value).some(special)) return value;
+  return Object.fromEntries(Object.entries(value).map(([name, v]) => [special(name) ? rename(name) : name, v]));
+}
+
+/**
+ * Turns a mutator's arguments into the JSON that the backend is sent. A bigint becomes `{"$bigint": "123"}`, and a field
+ * of the app's own that is named so gets a further `$`.
+ */
 export function encodeArgs(args: unknown): Json {
-  return JSON.parse(JSON.stringify(args ?? null, (_, v) => (typeof v === "bigint" ? { $bigint: String(v) } : v)));
+  const encode = (_: string, v: unknown) =>
+    typeof v === "bigint" ? { $bigint: String(v) } : escaping(v, (name) => `$${name}`);
+  return JSON.parse(JSON.stringify(args ?? null, encode));
 }
 
 /** Undoes `encodeArgs`. */
 export function decodeArgs(args: Json | undefined): unknown {
-  return JSON.parse(JSON.stringify(args ?? null), (_, v) => (typeof v?.$bigint === "string" ? BigInt(v.$bigint) : v));
+  return JSON.parse(JSON.stringify(args ?? null), (_, v) =>
+    typeof v?.$bigint === "string" && /^-?\d+$/.test(v.$bigint)
+      ? BigInt(v.$bigint)
+      : escaping(v, (name) => name.replace("$$", "$")),
+  );
 }

@@ -4,7 +4,7 @@
  */
 import type { FailedWrite, Problem, Status } from "./api.ts";
 import { contentsOf, guess, nameOf, type Guessable, type WriteBody } from "./guess.ts";
-import { LiveRecord, callEach } from "./live.ts";
+import { LiveRecord, callEach, listen } from "./live.ts";
 import type { Claims, Mutators } from "./mutators.ts";
 import { findMisfit, guessLayout, type Change } from "./replica/layout.ts";
 import { Replica } from "./replica/replica.ts";
@@ -37,7 +37,6 @@ export class Screen {
     pendingWrites: 0,
     storage: "loading",
   });
-  readonly failureListeners = new Set<(write: FailedWrite) => void>();
   readonly watches: Watches;
   replica: Replica;
   /** The replica holds just the rows of `state`. Otherwise it holds none, or those of a state that was lost. */
@@ -46,6 +45,9 @@ export class Screen {
   /** Those that are stored, in order, and then this tab's that are not yet. */
   pending: PendingWrite[] = [];
   readonly #app: App;
+  readonly #failureListeners = new Set<(write: FailedWrite) => void>();
+  /** Writes that failed before this page, and that wait for its first listener. */
+  readonly #missed: FailedWrite[] = [];
   #claims: Claims;
   #ended = false;
   /** So many pending writes are laid on the replica. */
@@ -92,10 +94,12 @@ export class Screen {
       this.sound = false;
       return true;
     }
-    try {
-      for (const change of changes) this.#apply(change);
-    } catch {
-      this.sound = false;
+    for (const change of changes) {
+      try {
+        this.#apply(change);
+      } catch {
+        this.sound = false; // until a later change has all the rows
+      }
     }
     if (this.sound && this.replica.digest === state.digest) return true;
     this.#empty();
@@ -138,7 +142,7 @@ export class Screen {
     this.#ended = true;
     for (const write of this.pending) write.promises?.queued(false);
     this.settle(this.pending.length, () => ({ status: "unknown", ...reason }));
-    this.failureListeners.clear();
+    this.#failureListeners.clear();
     if (wipe) this.#empty();
     this.status.set({ connection: "stopped", error: reason });
     this.show();
@@ -171,9 +175,23 @@ export class Screen {
     }
   }
 
+  onFailedWrite(listener: (write: FailedWrite) => void): () => void {
+    queueMicrotask(() => {
+      if (this.#failureListeners.size === 0) return;
+      for (const write of this.#missed.splice(0)) callEach(this.#failureListeners, () => write);
+    });
+    return listen(this.#failureListeners, listener);
+  }
+
+  /** Reports a write whose failure was stored by a page that did not live to tell of it. */
+  reportMissed(body: WriteBody, failure: Failure): void {
+    if (this.#failureListeners.size === 0) this.#missed.push({ ...failure, ...contentsOf(body) });
+    this.report(body, failure);
+  }
+
   report(body: WriteBody, failure: Failure): void {
     const what = failure.status === "rejected" ? "was rejected" : "may not have been saved";
     this.#app.report(`the write "${nameOf(body)}" ${what}`, failure);
-    callEach(this.failureListeners, () => ({ ...failure, ...contentsOf(body) }));
+    callEach(this.#failureListeners, () => ({ ...failure, ...contentsOf(body) }));
   }
 }

@@ -8,8 +8,13 @@ import type { Interest } from "./sync/queries.ts";
 import type { Connection } from "./sync/session.ts";
 
 // A tab that is in view asks this often whether the leader is awake, and takes over after so many asks without a word.
+// That the leader is stuck does not count as one.
 const ASK_MS = 2000;
 const UNANSWERED_ASKS = 3;
+
+/** The leader cannot connect, for a reason that another tab may not have, with its own token and its own code. */
+const isStuck = ({ connection, error }: Connection) =>
+  connection === "stopped" || (connection === "connecting" && /^(token_expired|unauthorized)$/.test(error?.code ?? ""));
 
 export type TabMessage =
   /** From any tab. */
@@ -44,13 +49,18 @@ export class Tabs {
   #queued = new AbortController();
   #leading = false;
   #unanswered = 0;
+  /** This tab has led since the group was last online, and was stuck too. Two such tabs must not take turns for ever. */
+  #tried = false;
 
   private constructor(name: string, listener: TabListener) {
     this.#name = name;
     this.#listener = listener;
     this.#channel = new BroadcastChannel(name);
     this.#channel.onmessage = ({ data }: MessageEvent<TabMessage>) => {
-      if (data.type === "connection") this.#unanswered = 0;
+      if (data.type === "connection") {
+        if (data.connection.connection === "online") this.#tried = false;
+        if (this.#tried || !isStuck(data.connection)) this.#unanswered = 0;
+      }
       listener.heard(data);
     };
   }
@@ -67,6 +77,7 @@ export class Tabs {
   }
 
   post(message: TabMessage): void {
+    if (message.type === "connection") this.#tried = isStuck(message.connection);
     if (this.#channel.onmessage) this.#channel.postMessage(message);
   }
 

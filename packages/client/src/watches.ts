@@ -41,6 +41,8 @@ class Watch implements Live<Result<unknown>> {
   /** It has an aggregate, and has been complete. From then on, an aggregate that the node sends nothing for has no rows. */
   #counted = false;
   #view: View | undefined;
+  /** The view threw, and is made anew at the next update. */
+  #failed = false;
   #result: Result<unknown>;
   readonly #madeAt = performance.now();
   #waitedMs: number | undefined;
@@ -78,10 +80,16 @@ class Watch implements Live<Result<unknown>> {
   /** Without moves, it starts anew. Returns whether the result changed. */
   update({ replica, claims, verdicts }: Shown, moves?: Moves): boolean {
     const started = performance.now();
-    const verdict = this.refusal ?? verdicts[this.handle!];
+    let verdict = this.refusal ?? verdicts[this.handle!];
     if (this.#aggregates && verdict === true && !this.#counted) [this.#counted, moves] = [true, undefined];
-    if (!moves) this.#view = this.#answered ? compile(replica, this.ast, claims, this.#counted) : undefined;
-    else this.#view?.update(moves);
+    try {
+      if (moves && !this.#failed) this.#view?.update(moves);
+      else this.#view = this.#answered ? compile(replica, this.ast, claims, this.#counted) : undefined;
+      this.#failed = false;
+    } catch (error) {
+      this.#failed = true;
+      verdict = { code: "bad_query", message: `this device cannot answer it on its present rows: ${error}` };
+    }
     this.#computeMs += performance.now() - started;
     const was = this.#result;
     const reason = typeof verdict === "object" ? verdict : undefined;

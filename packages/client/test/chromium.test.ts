@@ -2,6 +2,7 @@
 import { describe, expect, test } from "vitest";
 import { drained, hang, leads, outcomes, setOffline, shown, status, texts, setUpDevice } from "./device.ts";
 import { chromium } from "./platforms.ts";
+import { tokenFor } from "./rig.ts";
 
 const { open, load, blank, origin, rig, applied, limitStorage } = setUpDevice(chromium);
 
@@ -55,6 +56,55 @@ describe("tabs", () => {
       .poll(() => shown(a))
       .toMatchObject({ status: "complete", texts: expect.arrayContaining(["while it hung"]) });
     expect(await a.evaluate(() => tab.everStopped)).toBe(false);
+  });
+});
+
+describe("a leader that cannot connect", () => {
+  test.each([
+    ["wrong_user", tokenFor(2)],
+    ["token_expired", tokenFor(1, {}, -3600)],
+  ])("for %s gives way to a tab with a good token", async (code, token) => {
+    const old = await blank();
+    await old.goto(origin());
+    await old.evaluate((options) => tab.start(options), { url: rig().addresses, user: 1, token });
+    await expect.poll(() => status(old)).toMatchObject({ error: { code } });
+    const page = await load(await blank());
+    await page.evaluate(() => tab.comment(1, 100, "from the new tab"));
+    await expect.poll(() => outcomes(page)).toEqual(["saved"]);
+  });
+});
+
+describe("a logout", () => {
+  test.each(["has lost its database", "has no Web Locks"])("ends a tab that %s", async (how) => {
+    const without = how.includes("Web Locks") ? "locks" : undefined;
+    const [a, b] = [await open({ without }), await open({ without })];
+    if (!without) {
+      const cdp = await a.context().newCDPSession(a);
+      await cdp.send("Storage.clearDataForOrigin", { origin: origin(), storageTypes: "indexeddb" });
+    }
+    await a.evaluate(() => tab.client.logout());
+    await expect.poll(async () => [(await status(b)).connection, (await shown(b)).issues]).toEqual(["stopped", 0]);
+  });
+
+  test("has clientPerUser make a new client, but only once it is over", async () => {
+    const page = await blank();
+    await page.goto(origin());
+    const seen = await page.evaluate(
+      async (options) => {
+        const clientFor = tab.clientPerUser((user: number) => (void tab.start({ ...options, user }), tab.client));
+        const first = clientFor(1);
+        await first.catchUp();
+        const meanwhile: boolean[] = [];
+        first.status.subscribe(() => meanwhile.push(clientFor(1) === first));
+        await first.logout();
+        const second = clientFor(1);
+        const write = await second.update("issue", { id: 100, title: "back again" }).outcome;
+        await second.close();
+        return [[...new Set(meanwhile)], write.status, clientFor(1) === second];
+      },
+      { url: rig().addresses, user: 1, token: tokenFor(1) },
+    );
+    expect(seen).toEqual([[true], "saved", false]);
   });
 });
 

@@ -1,5 +1,13 @@
 /** Reads one user's answers from a node, for a page that a server is rendering for that user's request. */
-import { createClient, type ClientOptions, type Query, type Schema, type Snapshot } from "@levada/client";
+import {
+  createClient,
+  type Client,
+  type ClientOptions,
+  type Query,
+  type Schema,
+  type Snapshot,
+  type Status,
+} from "@levada/client";
 import { queryKey } from "@levada/client/binding";
 
 export interface PrefetchOptions<S extends Schema> extends Pick<
@@ -17,45 +25,69 @@ export interface PrefetchOptions<S extends Schema> extends Pick<
   readonly timeoutMs?: number;
 }
 
+/** A node lets one address join about twice a second, so the signed-out requests of this long share one client. */
+const SHARED_MS = 2000;
+
+/** A client, which is closed when the last of those who hold it lets go. */
+interface Lease {
+  readonly client: Client;
+  holders: number;
+}
+
+/** The signed-out clients that further requests may use, by schema and address. Their rows are public. */
+const shared = new WeakMap<Schema, Map<string, Lease>>();
+
+const release = async (lease: Lease) => void (--lease.holders === 0 && (await lease.client.close()));
+
+function leaseClient({ url, schema, user, token, WebSocket }: PrefetchOptions<Schema>): Lease {
+  const connect = () =>
+    createClient({ url, schema, user, token, WebSocket, connectOnServer: true, storage: "memory", log() {} });
+  if (user !== null) return { client: connect(), holders: 1 };
+  const [leases, key] = [shared.get(schema) ?? new Map<string, Lease>(), String(url)];
+  if (!leases.has(key)) {
+    const lease = { client: connect(), holders: 1 };
+    shared.set(schema, leases.set(key, lease));
+    setTimeout(() => (leases.delete(key), void release(lease)), SHARED_MS);
+  }
+  const lease = leases.get(key)!;
+  lease.holders++;
+  return lease;
+}
+
 /**
  * Returns a snapshot for the provider of any framework. The node applies the user's read rules. A query
- * that is refused or late is left out with a warning, and the browser then loads it. Nothing outlives the call.
+ * that is refused or late is left out with a warning, and the browser then loads it. Nothing of a signed-in user
+ * outlives the call. Signed-out calls share one connection for two seconds.
  */
 export async function prefetch<S extends Schema>(options: PrefetchOptions<S>): Promise<Snapshot> {
-  const { url, schema, user, token, WebSocket, headers, queries, timeoutMs = 2000 } = options;
+  const { user, headers, queries, timeoutMs = 2000 } = options;
   const answers: Record<string, Snapshot["answers"][string]> = {};
   const snapshot = { user: String(user ?? ""), answers };
   if (user !== null && !headers.get("cookie") && !headers.get("authorization")) return snapshot;
 
-  const client = createClient({
-    url,
-    schema,
-    user,
-    token,
-    WebSocket,
-    connectOnServer: true,
-    storage: "memory",
-    log() {},
-  });
+  const lease = leaseClient(options);
+  const { client } = lease;
   let trouble = `no node answered within ${timeoutMs} ms`;
-  const stop = client.status.subscribe(({ connection, error }) => {
+  let giveUp!: () => void;
+  const givenUp = new Promise<never>((_, reject) => (giveUp = () => reject(new Error(trouble))));
+  givenUp.catch(() => {}); // there may be no query that waits for it
+  const follow = ({ connection, error }: Status) => {
     if (error) trouble = error.message;
-    if (connection === "stopped") void end();
-  });
-  const end = () => (stop(), client.close());
-  const timer = setTimeout(end, timeoutMs);
+    if (connection === "stopped") giveUp();
+  };
+  follow(client.status.current);
+  const stop = client.status.subscribe(follow);
+  const timer = setTimeout(giveUp, timeoutMs);
   await Promise.all(
     queries.map((query) =>
-      client.fetch(query).then(
+      Promise.race([client.fetch(query), givenUp]).then(
         (data) => (answers[queryKey(query.ast)] = { data, position: client.inspect().position }),
-        ({ code, message }) =>
-          console.warn(
-            `levada: a query of ${query.ast.from} was not prefetched: ${code === "closed" ? trouble : message}`,
-          ),
+        ({ message }) => console.warn(`levada: a query of ${query.ast.from} was not prefetched: ${message}`),
       ),
     ),
   );
   clearTimeout(timer);
-  await end();
+  stop();
+  await release(lease);
   return snapshot;
 }

@@ -1,4 +1,5 @@
 /** Storage on the device, through any driver. Each exchange is one transaction over three stores: `meta`, `log` and `writes`. */
+import { hash } from "../replica/bytes.ts";
 import type { Change } from "../replica/layout.ts";
 import type { StorageDatabase, StorageTransaction } from "./driver.ts";
 import {
@@ -21,12 +22,21 @@ interface LogEntry {
   readonly snapshot: Change | undefined;
 }
 
+const checksum = (state: object) => hash(0, JSON.stringify({ ...state, check: undefined }));
+
+/** The checksum names its commit, since a tab with an older client passes it on unchanged to later states. */
+function putState(tx: StorageTransaction, state: GroupState): void {
+  tx.put("meta", "state", { ...state, check: [state.commits, checksum(state)] });
+}
+
 function isState(stored: unknown): stored is GroupState {
   const sameShape = (a: unknown, b: unknown): boolean =>
     typeof a === typeof b &&
     a !== null &&
     (typeof b !== "object" || Object.entries(b!).every(([k, v]) => sameShape((a as never)[k], v)));
-  return sameShape(stored, firstState);
+  if (!sameShape(stored, firstState)) return false;
+  const { commits, check } = stored as GroupState & { check?: number[] };
+  return check?.[0] !== commits || check[1] === checksum(stored!);
 }
 
 export const isFull = (error: unknown) => (error as Error | undefined)?.name === "QuotaExceededError";
@@ -56,6 +66,12 @@ export class DeviceStorage implements Storage {
     return this.#db.transaction(mode, (tx) => readAndWrite(request, tx));
   }
 
+  /** Removes the contents of failed writes that have been reported. If that fails, the next load reports them again. */
+  async markTold(outcomes: readonly (readonly [number, Settlement])[]): Promise<void> {
+    const mark = (tx: StorageTransaction) => outcomes.forEach((outcome) => tx.put("writes", outcome[0], outcome));
+    await this.#db.transaction("write", mark).catch(() => {});
+  }
+
   /** Removes the rows, which are unreadable or out of date, so that the next load fetches them again. */
   async dropRows(): Promise<void> {
     await this.#tidy((tx) => tx.delete("log", 0, END));
@@ -67,11 +83,11 @@ export class DeviceStorage implements Storage {
    */
   async dropWrites(failed: GroupState, upTo: number, needed: Pick<GroupState, "sent" | "ids">): Promise<void> {
     const drop = (note: boolean) => async (tx: StorageTransaction) => {
-      const stored = (await tx.get("meta", "state")) as GroupState | undefined;
+      const stored = await tx.get("meta", "state");
       // The database may have been cleared, and have another group's writes by now. Another leader may have stored outcomes.
-      if (stored?.client !== failed.client) return;
+      if (!isState(stored) || stored.client !== failed.client) return;
       tx.delete("writes", stored.settled, upTo);
-      if (note && stored.commits === failed.commits) tx.put("meta", "state", { ...stored, ...needed });
+      if (note && stored.commits === failed.commits) putState(tx, { ...stored, ...needed });
     };
     if (!(await this.#tidy(drop(true)))) await this.#tidy(drop(false));
   }
@@ -92,9 +108,10 @@ export class DeviceStorage implements Storage {
 }
 
 /** The way of most patches. Its writes do not wait for its one read, which aborts them if another tab has committed. */
-async function justCommit({ seen }: Request, commit: Commit, tx: StorageTransaction): Promise<News> {
+async function justCommit(request: Request, commit: Commit, tx: StorageTransaction): Promise<News> {
+  const { seen } = request;
   const before = tx.get("meta", "state") as Promise<GroupState>;
-  write(commit, seen.settled, tx);
+  write(request, commit, seen.settled, tx);
   if ((await before).commits !== seen.commits) throw new Error("another tab has committed");
   return { ...commit, writes: new Map(), last: seen.last };
 }
@@ -107,10 +124,10 @@ async function readAndWrite(request: Request, tx: StorageTransaction): Promise<N
   const last = news.last + adds.length;
   if (adds.length > 0) tx.put("meta", "last", last);
   if (!commit || conflict) return { ...news, last, conflict };
-  write(commit, news.state.settled, tx);
+  write(request, commit, news.state.settled, tx);
   const behind = seen.commits < news.state.commits;
   const changes = commit.snapshot && behind ? [commit.snapshot] : [...news.changes, ...commit.changes];
-  return { ...news, last, state: commit.state, changes, outcomes: commit.outcomes, damaged: false };
+  return { ...news, last, state: commit.state, changes, outcomes: commit.outcomes, untold: undefined, damaged: false };
 }
 
 async function read({ seen, wantQueries }: Request, tx: StorageTransaction): Promise<News> {
@@ -131,10 +148,14 @@ async function read({ seen, wantQueries }: Request, tx: StorageTransaction): Pro
   for (const [number, body] of writes) {
     if (number > state.settled) pending.set(number, typeof body === "string" ? body : undefined);
   }
-  const outcomes = new Map<number, Settlement>();
+  const [outcomes, untold] = [new Map<number, Settlement>(), new Map<number, string>()];
   if (state.settled > seen.settled) {
     const ended = await tx.range("writes", seen.settled, state.settled);
-    for (const [, record] of ended) if (Array.isArray(record)) outcomes.set(record[0], record[1]);
+    for (const [number, record] of ended) {
+      if (!Array.isArray(record) || !record[1]) continue;
+      outcomes.set(number, record[1]);
+      if (record[2]) untold.set(number, record[2]);
+    }
   }
   return {
     state,
@@ -142,6 +163,7 @@ async function read({ seen, wantQueries }: Request, tx: StorageTransaction): Pro
       ? entries.flatMap((e) => (e?.snapshot && e.commit !== seen.commits + 1 ? e.snapshot : e?.changes))
       : [],
     outcomes,
+    untold,
     writes: pending,
     last,
     queries: Array.isArray(queries) ? queries.filter(isQuery) : [],
@@ -157,9 +179,9 @@ function isQuery(body: string): boolean {
   }
 }
 
-function write(commit: Commit, settledBefore: number, tx: StorageTransaction): void {
+function write({ jsonOf }: Request, commit: Commit, settledBefore: number, tx: StorageTransaction): void {
   const { state, changes, snapshot } = commit;
-  tx.put("meta", "state", state);
+  putState(tx, state);
   if (commit.queries) tx.put("meta", "queries", commit.queries);
   if (snapshot || changes[0]?.layout) tx.delete("log", 0, END);
   if (snapshot || changes.length > 0) {
@@ -169,5 +191,7 @@ function write(commit: Commit, settledBefore: number, tx: StorageTransaction): v
   // An outcome takes its write's place, so no tab and no reload can find one without the other having gone.
   tx.delete("writes", settledBefore, state.settled);
   tx.delete("writes", 0, state.settled - OUTCOMES_KEPT);
-  for (const outcome of commit.outcomes) tx.put("writes", outcome[0], outcome);
+  for (const [number, outcome] of commit.outcomes) {
+    tx.put("writes", number, [number, outcome, outcome.status !== "saved" && jsonOf?.(number)]);
+  }
 }

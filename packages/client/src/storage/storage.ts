@@ -75,6 +75,8 @@ export interface Request {
   /** False if the tab has had no hint that another has stored anything. */
   readonly look: boolean;
   readonly wantQueries: boolean;
+  /** Gives a pending write. One that has failed stays with its outcome until some tab has reported it. */
+  readonly jsonOf?: (number: number) => string | undefined;
 }
 
 /** All that the tab had not seen, its own request included. */
@@ -82,6 +84,8 @@ export interface News {
   readonly state: GroupState;
   readonly changes: readonly Change[];
   readonly outcomes: ReadonlyMap<number, Settlement>;
+  /** Those failed writes among the outcomes that no tab is known to have reported. Unset if that is all of them. */
+  readonly untold?: ReadonlyMap<number, string> | undefined;
   /** Pending writes that other tabs added, by number. One that is damaged has no body. */
   readonly writes: ReadonlyMap<number, string | undefined>;
   /** The number of the last write. Those of the request are the last. */

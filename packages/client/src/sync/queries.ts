@@ -84,7 +84,8 @@ export class SyncedQueries {
   /** The list for a hello, as JSON. */
   forHello(): string {
     this.#closing = [];
-    return `[${[...this.#open.values()].filter(isAlive).map(offer)}]`;
+    // A node that is short of budget refuses the last ones, so those that are only inherited come last.
+    return `[${[...new Set([...this.#handles.values(), ...this.#open.values()])].filter(isAlive).map(offer)}]`;
   }
 
   /** The same list for a prepare message, which changes nothing on the present socket. */
@@ -117,6 +118,9 @@ export class SyncedQueries {
       if (!isAlive(opening) || !(first || queries.has(opening.id))) continue;
       opening.verdict = queries.get(opening.id);
       if (isOverloaded(opening.verdict)) this.#retryLater(opening);
+      // Inherited queries may have taken its room, and they are about to be closed.
+      if (this.#inherited.size > 0 && Object(opening.verdict).code === "over_budget")
+        Object.assign(opening, { id: ++this.#lastId, sent: false, verdict: undefined });
     }
     this.#inherited = new Set();
     this.#closeUnwanted();

@@ -9,7 +9,8 @@ export function like(pattern: string, ignoreCase: boolean): (text: string) => bo
     else pieces[pieces.length - 1] += token === "_" ? "." : `\\u{${[...token].pop()!.codePointAt(0)!.toString(16)}}`;
   }
   pieces[pieces.length - 1] += "$";
-  const finders = pieces.map((piece, i) => new RegExp(piece, i === 0 ? "suy" : "sug"));
+  const counted = (piece: string) => piece.replace(/\.+/g, (dots) => `.{${dots.length}}`); // a long run would not compile
+  const finders = pieces.map((piece, i) => new RegExp(counted(piece), i === 0 ? "suy" : "sug"));
   return (given) => {
     const text = ignoreCase ? lower(given) : given;
     let at = 0;

@@ -20,11 +20,17 @@ export function scalar(literal: Json): Sortable {
   return literal === null ? null : tagged((typeof literal)[0]!, String(literal));
 }
 
-const token = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+/** An escape, a quote or a number. A pattern for a whole string would overflow the stack on one with many escapes. */
+const token = /\\.|"|-?\d[\d.eE+-]*/g;
 
 /** What a path leads to. Its numbers have been turned into strings, lest JSON.parse round them, so both have a tag. */
 function partAt(json: Bytes, path: readonly string[]): Json {
-  const marked = toText(json).replace(token, (text) => (text[0] === '"' ? `"s${text.slice(1)}` : `"n${text}"`));
+  let quoted = false;
+  const marked = toText(json).replace(token, (text) => {
+    if (text !== '"') return quoted ? text : `"n${text}"`;
+    quoted = !quoted;
+    return quoted ? '"s' : text;
+  });
   return path.reduce<Json>((part, key) => own(Object(part), `s${key}`) ?? null, JSON.parse(marked));
 }
 

@@ -1,0 +1,11 @@
+# C16. One changed letter in the stored state stopped every load
+
+**How it showed.** With a letter of the group's id or of the claims changed, the client stopped at every load, in place of starting anew.
+
+**Cause.** Only the types of the state's fields were checked.
+
+**Fix.** The state is stored with a checksum, and a mismatch counts as damage. A state without one, from an older client, is accepted.
+
+**Test.** packages/client/test/reload.test.ts.
+
+**Cost.** Each commit hashes the state, with the real ids that it remembers.

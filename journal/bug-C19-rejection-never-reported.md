@@ -1,0 +1,16 @@
+# C19. A rejection that was stored as the app died was never reported
+
+**How it showed.** The app died between the commit that stored a rejection and its report. After the reload the write was gone, and `onFailedWrite`
+heard nothing.
+
+**Cause.** The outcome replaced the write, and a tab reported only the writes that it had seen pending.
+
+**Fix.** A failed write's contents stay with its outcome until some tab has reported it. A tab that finds such a record reports it, and keeps it for
+its first listener if it has none yet.
+
+**Test.** packages/client/test/reload.test.ts.
+
+**Cost.** One more transaction after each exchange that settles a failed write. If the app dies just after the report, the next load reports the write
+again.
+
+**What lost, and what remains.** The Go client still has this window, between `Storage.Save` and `Observer.Settled`.
