@@ -184,8 +184,8 @@ func (s *Status) judgeNodes() {
 		case writes.PostgresLost > postgresLost:
 			s.problem("%s has not reached Postgres for %v, so it saves no write", n.Name, writes.PostgresLost.Round(time.Second))
 		case writes.LongestWait > writeStuck:
-			s.problem("a write has waited on %s for %v: %s", n.Name, writes.LongestWait.Round(time.Second),
-				strings.Join(strings.Fields(cmp.Or(writes.LastError, "its first attempt has not ended")), " "))
+			s.problem("a write has waited on %s for %v: %s. It is %s", n.Name, writes.LongestWait.Round(time.Second),
+				strings.Join(strings.Fields(cmp.Or(writes.LastError, "its first attempt has not ended")), " "), writes.Write)
 		}
 		for _, index := range n.Indexes {
 			if index.State == store.IndexFailed {

@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
+	"sync/atomic"
 	"time"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/levada-sync/levada/protocol"
 )
@@ -18,76 +16,80 @@ import (
 const (
 	mostOwnFailures    = 3
 	defaultGiveUpAfter = 30 * time.Second
-	// A probe runs none of the app's mutators, so it cannot tell one bad write from a deployment that broke them all.
-	// When probes are the only sign that the backend is well, the operator gets this long to roll a deployment back.
+	// Some failures look the same for one bad write and for a deployment that broke them all. If no other write has gone
+	// through meanwhile, the operator gets this long to roll a deployment back.
 	defaultGiveUpAloneAfter = 10 * time.Minute
+
+	unprobedErrors = 3 // a write's first few errors at the backend are not worth a probe
 )
 
 // probeMutator is the name in a probe's request. A backend that follows the contract never gets as far as looking it up.
 const probeMutator = "levada.probe"
 
-// ownFailure is an error that is the write's fault, since whatever ran it is up. An outage is never one: a write waits
-// out any number of those, as it does deadlocks and locks that others hold.
+// ownFailure is an error that is the write's fault, since whatever ran it is up and nothing was in its way. An outage is
+// never one: a write waits out any number of those, as it does deadlocks and locks that others hold.
 type ownFailure struct {
 	error
-	told  string // to the client, which must not see the error's own text
-	alone bool   // only probes have shown that the backend is well
+	told      string // to the client, which must not see the error's own text
+	anybodys  bool   // a bad deployment would give it to every write
+	toldAlone string // in place of told, if there is a difference when no other write has gone through
 }
 
 func (f ownFailure) Unwrap() error { return f.error }
 
-// failures counts the own failures of one write.
-type failures struct {
-	count   int
-	first   time.Time
-	verdict *protocol.Error // set once the write is given up
-	backend backendSigns
+// latestStart is when the latest attempt began, of those that have come to an outcome. An attempt that was under way
+// when an outage began says nothing about the time after, so it is the start that counts and not the end.
+type latestStart struct{ atomic.Int64 }
+
+func (l *latestStart) note(began time.Time) {
+	for old := l.Load(); old < began.UnixNano() && !l.CompareAndSwap(old, began.UnixNano()); {
+		old = l.Load()
+	}
 }
 
-// backendSigns is what one write has seen of the backend's health since the backend first answered it with an error.
-type backendSigns struct {
-	failed      bool  // there has been such an error
-	answered    int64 // how many writes the backend had answered at the latest error
-	othersRan   bool  // that number has grown since the first error
-	probePassed bool  // right after the latest error
+func (l *latestStart) after(t time.Time) bool { return l.Load() > t.UnixNano() }
+
+// failures is the record of one write's failed attempts.
+type failures struct {
+	all           int
+	first, latest time.Time
+
+	own     int           // since the backend was last found unwell
+	ownTime time.Duration // that those took, from the end of the first; other failures in between add nothing
+	verdict *protocol.Error
+
+	holder         string // the transaction that had the client's claim when the latest request to the backend ended
+	timeoutsBefore int64  // the backend's count at the first failure, plus this write's own timeouts since then
 }
 
 // countFailure takes the error of an attempt, and reports whether the write is now given up.
 func (w *Writer) countFailure(ctx context.Context, f *failures, t ticket, p pending, err error) bool {
-	if p.write.Mutator != "" {
-		err = w.blameMutator(ctx, &f.backend, t, p, err)
+	previous := f.latest
+	if f.all, f.latest = f.all+1, time.Now(); f.all == 1 {
+		f.first = f.latest
+	}
+	others := &w.succeeded
+	if failed, ok := errors.AsType[failedRequest](err); ok {
+		others, err = &w.backend.answered, w.backend.blame(ctx, f, t, p, failed, previous)
 	}
 	own, ok := errors.AsType[ownFailure](err)
 	if !ok {
 		return false
 	}
-	if f.count++; f.count == 1 {
-		f.first = time.Now()
+	if f.own++; f.own > 1 {
+		f.ownTime += f.latest.Sub(previous)
 	}
 	patience := cmp.Or(w.config.giveUpAfter, defaultGiveUpAfter)
-	if own.alone {
-		patience = cmp.Or(w.config.giveUpAloneAfter, defaultGiveUpAloneAfter)
+	if own.anybodys && !others.after(f.first) {
+		patience, own.told = cmp.Or(w.config.giveUpAloneAfter, defaultGiveUpAloneAfter), cmp.Or(own.toldAlone, own.told)
 	}
-	if f.count < mostOwnFailures || time.Since(f.first) < patience {
+	if f.own < mostOwnFailures || f.ownTime < patience {
 		return false
 	}
-	f.verdict = protocol.Errorf(protocol.GaveUp, "it was tried %d times, and %s", f.count, own.told)
+	f.verdict = protocol.Errorf(protocol.GaveUp, "it was tried %d times, and %s", f.all, own.told)
 	w.givenUp.Add(1)
-	w.log.Warn("gave up a write that kept failing", "mutator", p.write.Mutator, "error", err)
+	w.log.Warn("gave up a write that kept failing", "write", describe(t, p), "error", err)
 	return true
-}
-
-// blameStatement marks an error that Postgres raised in one of the write's own statements, and that more time is
-// unlikely to cure.
-func blameStatement(err error) error {
-	switch failure, _ := errors.AsType[*pgconn.PgError](err); {
-	case failure == nil || failure.SeverityUnlocalized != "ERROR":
-	case failure.Code == "57014":
-		return ownFailure{error: err, told: "took too long in Postgres"}
-	case class(failure) == "XX", slices.Contains([]string{"53200", "53400"}, failure.Code):
-		return ownFailure{error: err, told: "failed in Postgres (SQLSTATE " + failure.Code + "); its log says why"}
-	}
-	return err
 }
 
 // statusError is an answer of the backend's with a status other than 200.
@@ -98,75 +100,79 @@ type statusError struct {
 
 func (e statusError) Error() string { return e.text }
 
-// blameMutator marks the error of a request to the backend if the backend is well otherwise.
-//
-// A request that times out is to blame if the backend and Postgres both answer. One that is answered with an error is
-// judged by blameForError.
-func (w *Writer) blameMutator(ctx context.Context, signs *backendSigns, t ticket, p pending, err error) error {
-	status, refused := errors.AsType[statusError](err)
+// failedRequest is a request to the backend that came to no outcome, and what Postgres showed of it meanwhile.
+type failedRequest struct {
+	error
+	seen activity
+}
+
+func (f failedRequest) Error() string { return "mutator backend: " + f.seen.explain(f.error).Error() }
+func (f failedRequest) Unwrap() error { return f.error }
+
+// blame marks a failed request as the write's own fault, if nothing was in its way in Postgres and the backend is well
+// right after it. A status such as 500 or 504 does not tell: backends give those in an outage too.
+func (b *backend) blame(ctx context.Context, f *failures, t ticket, p pending, err failedRequest, previous time.Time) error {
+	status, _ := errors.AsType[statusError](err)
+	timedOut := status.status == http.StatusGatewayTimeout || errors.Is(err, context.DeadlineExceeded)
+	if f.all == 1 {
+		f.timeoutsBefore = b.timeouts.Load()
+	}
+	if timedOut {
+		b.timeouts.Add(1)
+		f.timeoutsBefore++
+	}
+	behindItself := err.seen.holder != "" && err.seen.holder == f.holder // an earlier attempt has yet to end
+	f.holder = cmp.Or(err.seen.holder, f.holder)
+
 	switch {
-	case refused && status.status == http.StatusRequestEntityTooLarge:
+	case status.status == http.StatusRequestEntityTooLarge:
 		return ownFailure{error: err, told: "is too large for the backend"}
-	case refused && !unavailable(status.status):
-		return w.backend.blameForError(ctx, signs, t, p, err)
-	case errors.Is(err, context.DeadlineExceeded), refused && status.status == http.StatusGatewayTimeout:
-		if w.Trouble().PostgresLost < probeGap+probeTimeout && w.backend.isUp(ctx) {
-			return ownFailure{error: err, told: "took too long in the backend"}
-		}
-	}
-	return err
-}
-
-// blameForError marks an error such as 500, which a backend may give both for a bad write and when it has lost its
-// database. Each failure needs evidence of its own that the backend was well: either it has run another write since the
-// previous failure, or it passed a probe both before and after this failure.
-func (b *backend) blameForError(ctx context.Context, signs *backendSigns, t ticket, p pending, err error) error {
-	before := *signs
-	signs.failed, signs.answered = true, b.answered.Load()
-	othersRan := before.failed && signs.answered > before.answered
-	signs.othersRan = before.othersRan || othersRan
-	signs.probePassed = before.failed && !othersRan && b.probe(ctx, t, p) // a single error is not worth a probe
-	switch {
-	case !othersRan && !(before.probePassed && signs.probePassed):
+	case unavailable(status.status), behindItself, err.seen.hindered(), !timedOut && f.all <= unprobedErrors:
 		return err
-	case signs.othersRan:
-		return ownFailure{error: err, told: "the backend failed on it while it ran others; the backend's log says why"}
 	}
-	return ownFailure{error: err, told: "the backend failed on it although it was up; the backend's log says why", alone: true}
+	switch b.probe(ctx, t, p) {
+	case "done":
+	case "rejected": // the backend looks mutators up before it claims, so only others' writes show that it is well
+		if !b.answered.after(previous) {
+			return err
+		}
+	default:
+		f.own, f.ownTime = 0, 0
+		return err
+	}
+	switch {
+	case timedOut:
+		return ownFailure{error: err, told: "took too long in the backend", anybodys: b.timeouts.Load() > f.timeoutsBefore}
+	case errors.Is(err, errAnswerTooLong):
+		return ownFailure{error: err, told: "the backend's answer to it is too long"}
+	}
+	return ownFailure{
+		error: err, anybodys: true,
+		told:      "the backend failed on it while it ran others; the backend's log says why",
+		toldAlone: "the backend failed on it although it was up; the backend's log says why",
+	}
 }
 
-// probe reports whether the backend accepts our secret and can call levada.claim. It posts a write with id 0, which is
-// never a client's next, so that the claim fails and the backend must answer "done" without running anything.
-func (b *backend) probe(ctx context.Context, t ticket, p pending) bool {
+// probe returns "done" if the backend accepts our secret and can promptly call levada.claim. It posts a write with id 0,
+// which is never a client's next, so that the claim fails and the backend must give that outcome without running
+// anything. It names a client of its own, so as not to wait for an attempt that the backend is still running.
+func (b *backend) probe(ctx context.Context, t ticket, p pending) (outcome string) {
 	if b.all.acquire(ctx) != nil {
-		return false
+		return ""
 	}
 	defer b.all.release()
 	ctx, cancel := context.WithTimeout(ctx, hedgeAfter)
 	defer cancel()
-	t.id = 0
+	t.id, t.client = 0, t.client+".probe"
 	answer, err := b.post(ctx, b.client,
 		mutatorRequest{Mutator: probeMutator, Claims: p.claims, Client: t.client, Ticket: t.String()})
-	return err == nil && answer.Outcome == "done"
+	if err != nil {
+		return ""
+	}
+	return answer.Outcome
 }
 
-// unavailable reports whether a status is one with which a proxy or a server says that it cannot serve anybody now.
+// unavailable reports whether a status is one with which a proxy or a server asks for patience.
 func unavailable(status int) bool {
-	return status == http.StatusTooManyRequests || status >= http.StatusBadGateway && status <= http.StatusGatewayTimeout
-}
-
-// isUp asks with a method that the backend need not know. Any answer of its own will do.
-func (b *backend) isUp(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, hedgeAfter)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodOptions, b.url, nil)
-	if err != nil {
-		return false
-	}
-	response, err := b.fresh.Do(request)
-	if err != nil {
-		return false
-	}
-	_ = response.Body.Close()
-	return !unavailable(response.StatusCode)
+	return status == http.StatusTooManyRequests || status == http.StatusBadGateway || status == http.StatusServiceUnavailable
 }

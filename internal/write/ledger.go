@@ -6,14 +6,17 @@ import (
 	"crypto/sha256"
 	_ "embed"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
+	"unicode"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/levada-sync/levada/protocol"
 )
@@ -52,6 +55,7 @@ func Install(ctx context.Context, url string) error {
 		"{{most_written}}", strconv.Itoa(maxWrittenBytes),
 		"{{most_message_bytes}}", strconv.Itoa(maxMessageBytes),
 		"{{most_result_bytes}}", strconv.Itoa(maxResultBytes),
+		"{{backend_timeout_ms}}", strconv.FormatInt(backendTimeout.Milliseconds(), 10),
 		"{{verdict_state}}", verdictState,
 	).Replace(ledgerSQL)
 	stamp := fmt.Sprintf("%x", sha256.Sum256([]byte(sql)))
@@ -127,14 +131,22 @@ func (t ticket) reject(why *protocol.Error) statement {
 	return statement{sql: "SELECT " + advanceSQL, args: t.arguments(rejection)}
 }
 
-// claimed reports whether a transaction is holding the lock that levada.advance takes for the ticket's client.
-func (w *Writer) claimed(ctx context.Context, t ticket) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	return w.pool.run(ctx, attempt{patient: true, statements: []statement{{
-		sql:  "SELECT NOT pg_try_advisory_xact_lock(x'6c657661'::int, hashtext($1))",
-		args: [][]byte{[]byte(t.client)},
-	}}}).verdict == "t"
+// untranslatable reports whether Postgres refused a text because the database's encoding lacks one of its characters.
+func untranslatable(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && (class(failure) == "22" || class(failure) == "0A")
+}
+
+func toASCII(r rune) rune {
+	switch {
+	case r <= unicode.MaxASCII:
+		return r
+	case r == '‘', r == '’':
+		return '\''
+	case r == '“', r == '”':
+		return '"'
+	}
+	return '?'
 }
 
 // refusal turns a verdict of levada.advance into the error that closes the socket, or nil if the id has been used.

@@ -156,14 +156,29 @@ BEGIN
   RETURN parts;
 END $$;
 
+-- limit_time has Postgres end a backend's transaction once the node has stopped waiting for it. The transaction holds its
+-- client's lock, so a backend that froze or lost its power would otherwise stop that client's writes for good.
+-- Shorter limits stay as they are. Postgres has transaction_timeout from version 17.
+CREATE OR REPLACE FUNCTION levada.limit_time() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  most CONSTANT int := coalesce(nullif(current_setting('levada.timeout_ms', true), '')::int, {{backend_timeout_ms}});
+BEGIN
+  PERFORM set_config(name, most::text, true)
+  FROM unnest(ARRAY['idle_in_transaction_session_timeout', 'statement_timeout', 'transaction_timeout']) AS name
+  WHERE current_setting(name, true)::interval NOT BETWEEN interval '1 ms' AND most * interval '1 ms';
+END $$;
+
 -- claim and report are all that an app's backend needs, and all that it may call.
 CREATE OR REPLACE FUNCTION levada.claim(ticket text) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   parts CONSTANT text[] := levada.read_ticket(ticket);
 BEGIN
-  RETURN levada.advance(
-    parts[6], parts[1]::bigint, parts[2]::bigint, parts[3]::bigint, NULL, parts[5], parts[4]::int) = 'ok';
+  IF levada.advance(parts[6], parts[1]::bigint, parts[2]::bigint, parts[3]::bigint, NULL, parts[5], parts[4]::int) <> 'ok' THEN
+    RETURN false;
+  END IF;
+  PERFORM levada.limit_time();
+  RETURN true;
 END $$;
 
 CREATE OR REPLACE FUNCTION levada.report(ticket text, result text) RETURNS void

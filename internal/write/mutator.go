@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"regexp"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -28,9 +31,10 @@ const (
 type backend struct {
 	url, secret string
 	client      *http.Client
-	fresh       *http.Client                       // opens a new connection for each request
-	claimed     func(context.Context, ticket) bool // whether some transaction is running a write of that client
-	answered    atomic.Int64                       // writes that got an outcome; probes do not count
+	fresh       *http.Client // opens a new connection for each request
+	watchdog    *watchdog
+	answered    latestStart  // of the writes that got an outcome; probes do not count
+	timeouts    atomic.Int64 // of requests
 	*places
 }
 
@@ -41,6 +45,26 @@ type mutatorRequest struct {
 	Client  string          `json:"client"`
 	ID      uint64          `json:"id"`
 	Ticket  string          `json:"ticket"`
+	Exact   string          `json:"exact,omitempty"`
+}
+
+var sixteenDigits = regexp.MustCompile(`\d{16}`)
+
+// exact repeats the claims and the arguments as a string, if they have a number that a double may not hold. A JavaScript
+// framework rounds such a number before the backend's own code sees the request.
+func exact(p pending) string {
+	text, _ := json.Marshal(map[string]any{"claims": p.claims, "args": p.write.Args}) // post reports the same error
+	if !sixteenDigits.Match(text) {
+		return ""
+	}
+	tokens := json.NewDecoder(bytes.NewReader(text))
+	tokens.UseNumber()
+	for token, err := tokens.Token(); err == nil; token, err = tokens.Token() {
+		if n, ok := token.(json.Number); ok && !strings.ContainsAny(string(n), ".eE") && sixteenDigits.MatchString(string(n)) {
+			return string(text)
+		}
+	}
+	return ""
 }
 
 type mutatorAnswer struct {
@@ -62,8 +86,7 @@ func newBackend(url, secret string) *backend {
 	}
 	return &backend{
 		url: url, secret: secret, client: newClient(true), fresh: newClient(false),
-		places:  newPlaces(backendRequests),
-		claimed: func(context.Context, ticket) bool { return false },
+		places: newPlaces(backendRequests), watchdog: newWatchdog(nil), // which sees nothing, until a Writer gives its own
 	}
 }
 
@@ -76,21 +99,23 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, patient bool) ou
 	}
 	defer leave()
 
-	answer, err := b.ask(ctx, t, mutatorRequest{
+	r := &request{watched: watched{began: time.Now()}, client: t.client}
+	defer register(b.watchdog, b.watchdog.requests, r)()
+	answer, err := b.ask(ctx, r, mutatorRequest{
 		Mutator: p.write.Mutator, Args: p.write.Args, Claims: p.claims, Client: t.client, ID: t.id, Ticket: t.String(),
+		Exact: exact(p),
 	})
-	switch {
-	case err != nil:
-		return outcome{retry: fmt.Errorf("mutator backend: %w", err)}
-	case answer.Outcome == "rejected":
-		b.answered.Add(1)
-		return outcome{rejection: protocol.Errorf(protocol.Mutator, "%s", answer.Message)}
-	case answer.Outcome == "done":
-		b.answered.Add(1)
-		return outcome{rejection: unclaimed}
+	if err != nil {
+		return outcome{retry: failedRequest{err, locked(b.watchdog, &r.seen)}}
 	}
-	return outcome{retry: fmt.Errorf(`mutator backend: the outcome must be "done" or "rejected", not %q`, answer.Outcome)}
+	b.answered.note(r.began)
+	if answer.Outcome == "rejected" {
+		return outcome{rejection: protocol.Errorf(protocol.Mutator, "%s", answer.Message)}
+	}
+	return outcome{rejection: unclaimed}
 }
+
+var errAnswerTooLong = errors.New("the answer is longer than 1 MiB")
 
 var unclaimed = protocol.Errorf(protocol.Mutator, "the backend answered done, but did not commit levada.claim(ticket)")
 
@@ -99,7 +124,7 @@ var unclaimed = protocol.Errorf(protocol.Mutator, "the backend answered done, bu
 // HTTP cannot tell such a connection from a slow mutator, but Postgres can: a backend that is at work has claimed the
 // write's id. If it has not, the request goes out again on a new connection, and the first answer counts. The ledger
 // lets only one of the two take effect.
-func (b *backend) ask(ctx context.Context, t ticket, body mutatorRequest) (mutatorAnswer, error) {
+func (b *backend) ask(ctx context.Context, sent *request, body mutatorRequest) (mutatorAnswer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type reply struct {
@@ -125,7 +150,7 @@ func (b *backend) ask(ctx context.Context, t ticket, body mutatorRequest) (mutat
 				return r.answer, nil
 			}
 		case <-ticks:
-			if hedge == nil && !b.claimed(ctx, t) {
+			if hedge == nil && !locked(b.watchdog, &sent.claimed) {
 				hedge = post(b.fresh)
 			}
 		}
@@ -155,6 +180,11 @@ func (b *backend) post(ctx context.Context, client *http.Client, body mutatorReq
 	if response.StatusCode != http.StatusOK {
 		return answer, statusError{response.StatusCode, b.url + " answered " + response.Status}
 	}
-	err = json.Unmarshal(text, &answer)
+	if len(text) == maxAnswerBytes {
+		return answer, errAnswerTooLong
+	}
+	if err = json.Unmarshal(text, &answer); err == nil && answer.Outcome != "done" && answer.Outcome != "rejected" {
+		err = fmt.Errorf(`the outcome must be "done" or "rejected", not %q`, answer.Outcome)
+	}
 	return answer, err
 }

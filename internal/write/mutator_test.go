@@ -43,3 +43,14 @@ func TestAUserWithManySocketsTakesOnlyAFewRequestsToTheBackend(t *testing.T) {
 	cancel()
 	greedy.Wait()
 }
+
+func TestARequestRepeatsLongIntegersAsText(t *testing.T) {
+	for args, want := range map[string]string{
+		`[7, "1234567890123456789", 0.1234567890123456789]`: "",
+		`[1234567890123456789]`:                             `{"args":[1234567890123456789],"claims":{"sub":1}}`,
+	} {
+		if got := exact(pending{write: &protocol.Write{Args: json.RawMessage(args)}, claims: personOne}); got != want {
+			t.Errorf("%s gives %q", args, got)
+		}
+	}
+}

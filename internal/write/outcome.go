@@ -36,9 +36,13 @@ func judge(statements []statement, r result) outcome {
 	if r.err == nil {
 		return outcome{}
 	}
+	if r.overran {
+		return outcome{retry: ownFailure{error: r.err, told: "took too long in Postgres"}}
+	}
 	if r.failed < 0 || !errors.As(r.err, &failure) || transient(failure) {
-		if r.failed > 0 {
-			return outcome{retry: blameStatement(r.err)}
+		if failure != nil && r.failed > 0 && suspicious(failure) {
+			told := "failed in Postgres (SQLSTATE " + failure.Code + "); its log says why"
+			return outcome{retry: ownFailure{error: r.err, told: told, anybodys: true}}
 		}
 		return outcome{retry: r.err}
 	}
@@ -72,17 +76,31 @@ func judge(statements []statement, r result) outcome {
 	return outcome{rejection: explain(op, failure)}
 }
 
-// transient reports whether an error says more about the moment than about the write.
+// transient reports whether an error may say more about the moment than about the write.
+// packages/server/src/failure.ts judges a mutator's errors in the same way as this function and the next.
 func transient(failure *pgconn.PgError) bool {
 	if strings.HasPrefix(failure.Message, "invalid memory alloc request size") {
 		return false // a value that would take over 1 GB, which Postgres reports as an internal error
 	}
 	switch class(failure) {
-	case "08", "25", "26", "28", "40", "53", "57", "58", "72", "F0", "XX":
-		return true
+	case "08", "26", "40", "53", "57", "58", "72", "F0", "XX":
+		return failure.Code != "08P01" && failure.Code != "40002" || failure.SeverityUnlocalized != "ERROR"
 	}
-	return failure.Code == "55P03" || failure.Code == "55006" || failure.SeverityUnlocalized != "ERROR"
+	return slices.Contains([]string{"25006", "42P05", "55006", "55P03"}, failure.Code) ||
+		failure.SeverityUnlocalized != "ERROR"
 }
+
+// suspicious reports whether a transient error of one of the write's own statements is its fault, if it keeps coming.
+// That holds for what the app's triggers raise, but never for a lock. The claim has just shown that the server takes writes.
+func suspicious(failure *pgconn.PgError) bool {
+	if failure.SeverityUnlocalized != "ERROR" || failure.Code == "55P03" || failure.Code == "40P01" {
+		return false
+	}
+	return raised(failure) || slices.Contains([]string{"25006", "26000", "42P05", "53200", "53400", "55006", "XX000"}, failure.Code)
+}
+
+// raised reports whether an error comes from PL/pgSQL's RAISE, which may give it any code.
+func raised(failure *pgconn.PgError) bool { return failure.Routine == "exec_stmt_raise" }
 
 // misfits reports whether Postgres could not run a statement at all, as after a migration.
 func misfits(err error) bool {

@@ -27,6 +27,7 @@ const (
 	connectTimeout = 3 * time.Second
 	idleTime       = time.Minute
 	maxPrepared    = 256 // on one connection
+	maxPrepares    = 8   // in one attempt, since each takes a round trip
 
 	shortStatements = 100
 )
@@ -59,6 +60,7 @@ type attempt struct {
 	schema     *row.Schema  // that they were made for, if they name the app's tables
 	patient    bool         // it has failed before, or nobody waits for it
 	user       string       // whose it is, if it is a client's
+	silences   int          // how often it has been cut off as silent
 	admit      func() error // if set, may turn it away when it has its turn
 }
 
@@ -67,12 +69,14 @@ type result struct {
 	err     error
 	failed  int    // the statement that gave err; one past the last for the commit; -1 if nothing was sent
 	verdict string // of the last statement that succeeded
+	overran bool   // it used up the time for a statement or for an attempt, with nothing in its way
 }
 
 // pool lends connections first come, first served. A socket has one write in it at a time, so sockets take turns.
 // Long attempts count as patient ones.
 type pool struct {
-	config *pgconn.Config
+	config  *pgconn.Config
+	timeout time.Duration // of an attempt
 	*places
 	watchdog   *watchdog
 	roundTrips atomic.Int64
@@ -124,7 +128,7 @@ func newPool(url string, size int) (*pool, error) {
 		return nil, err
 	}
 	maps.Copy(config.RuntimeParams, sessionSettings)
-	p := &pool{config: &config.Config, places: newPlaces(size)}
+	p := &pool{config: &config.Config, timeout: attemptTimeout, places: newPlaces(size)}
 	p.watchdog = newWatchdog(p)
 	return p, nil
 }
@@ -147,18 +151,47 @@ func (p *pool) run(ctx context.Context, a attempt) result {
 		return result{err: err, failed: -1}
 	}
 	defer p.give(c)
-	_ = c.Conn().SetDeadline(time.Now().Add(attemptTimeout)) // on a closed connection, what follows fails too
-	landed := p.watchdog.watch(c)
-	r := p.exec(c, a.statements)
-	landed()
-	var refused *pgconn.PgError
-	if r.err != nil && !errors.As(r.err, &refused) {
+	r := p.fly(c, a)
+	if refused, ok := errors.AsType[*pgconn.PgError](r.err); r.err != nil && (!ok || spoilsConnection(refused)) {
 		c.close()
 	}
 	if c.IsClosed() {
 		p.closeIdle(time.Now()) // whatever ended this one has probably ended them all
 	}
 	return r
+}
+
+// fly runs an attempt under the watchdog's eyes, and adds what that saw to a failure.
+func (p *pool) fly(c *conn, a attempt) result {
+	f := newFlight(c, a)
+	began := f.began
+	deadline := began.Add(p.timeout + f.silence - suspectAfter)
+	_ = c.Conn().SetDeadline(deadline) // on a closed connection, what follows fails too
+	landed := register(p.watchdog, p.watchdog.inFlight, f)
+	r := p.exec(f, a.statements)
+	landed()
+	if r.err == nil {
+		return r
+	}
+	seen := locked(p.watchdog, &f.seen)
+	switch failure, refused := errors.AsType[*pgconn.PgError](r.err); {
+	case locked(p.watchdog, &f.ended):
+		r.err = errSilent
+	case seen.hindered():
+		r.err = seen.explain(r.err)
+	case refused: // an operator's pg_cancel_backend has the same code as the timeout, but comes sooner
+		limit, _ := time.ParseDuration(p.config.RuntimeParams["statement_timeout"])
+		r.overran = failure.Code == "57014" && r.failed > 0 && time.Since(began) >= limit
+	default:
+		r.overran = seen.worked > 0 && !time.Now().Before(deadline)
+	}
+	return r
+}
+
+// spoilsConnection reports whether an error would come again on the same connection, but perhaps not on a new one: its
+// prepared statements are not those that we think, or its server has become read-only.
+func spoilsConnection(failure *pgconn.PgError) bool {
+	return !raised(failure) && slices.Contains([]string{"26000", "42P05", "25006"}, failure.Code)
 }
 
 func (p *pool) take(ctx context.Context, schema *row.Schema) (*conn, error) {
@@ -202,11 +235,13 @@ func (p *pool) give(c *conn) {
 
 // exec sends all statements at once. With no BEGIN, they are one transaction that commits at their end, or is rolled
 // back at the first error.
-func (p *pool) exec(c *conn, statements []statement) result {
+func (p *pool) exec(f *flight, statements []statement) result {
 	var batch pgconn.Batch
+	c := f.conn
+	room := min(len(c.prepared)+maxPrepares, maxPrepared)
 	for i, s := range statements {
 		name, ok := c.prepared[s.sql]
-		if !ok && len(c.prepared) >= maxPrepared {
+		if !ok && len(c.prepared) >= room {
 			batch.ExecParams(s.sql, s.args, nil, nil, nil)
 			continue
 		}
@@ -217,6 +252,7 @@ func (p *pool) exec(c *conn, statements []statement) result {
 				return result{err: err, failed: i}
 			}
 			c.prepared[s.sql] = name
+			p.watchdog.heard(f)
 		}
 		batch.ExecPrepared(name, s.args, nil, nil)
 	}

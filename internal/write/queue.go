@@ -42,6 +42,8 @@ type pending struct {
 	claims query.Values
 	schema func() *row.Schema
 	bytes  int
+
+	silences int // how often an attempt at it has been cut off as silent
 }
 
 func (p pending) user() string { return string(p.claims["sub"]) }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -17,17 +16,21 @@ const (
 	// An attempt that has had no answer for suspectAfter is looked into. If Postgres is not at work on it at two probes
 	// in a row, its connection is replaced.
 	suspectAfter = 2 * time.Second
+	// A long write on a slow link looks silent while it is on its way. So each time that it is cut off it gets twice as
+	// long, until that is enough at this many bytes a second.
+	slowestLink = 8 << 10
 )
 
 // Trouble is what holds up a node's writes.
 type Trouble struct {
 	PostgresLost time.Duration `json:"postgres_lost_ns"`     // since it last answered; under a second is normal
 	LongestWait  time.Duration `json:"longest_wait_ns"`      // of the writes that are being tried
-	LastError    string        `json:"last_error,omitempty"` // of the one that has waited longest
+	Write        string        `json:"write,omitempty"`      // names the one that has waited longest
+	LastError    string        `json:"last_error,omitempty"` // of that one
 }
 
 // watchdog asks Postgres twice a second whether it is there, on a connection of its own, and ends the pool's
-// connections that have gone silent.
+// connections that have gone silent. It also notes the activity of slow attempts, by which their failures are judged.
 //
 // A timeout could not do that. A write may take 15 s, and a proxy or a firewall that has lost a connection may still
 // acknowledge packets. Postgres, however, can say whether a connection's process is working or waiting for its client.
@@ -38,25 +41,42 @@ type watchdog struct {
 	mu       sync.Mutex
 	answered time.Time
 	inFlight map[*flight]struct{}
+	requests map[*request]struct{}
 	waiting  map[*wait]struct{}
 }
 
-// flight is an attempt that has been sent.
+// watched is an attempt of either kind. Its fields are guarded by watchdog.mu.
+type watched struct {
+	began time.Time
+	seen  activity
+}
+
+func (w *watched) age() time.Duration { return time.Since(w.began) }
+
+// flight is an attempt that has been sent on one of the pool's connections.
 type flight struct {
+	watched
 	conn    *conn
 	pid     string
-	began   time.Time
-	doubted bool // at the last probe; only run may use it
+	silence time.Duration // for which it may wait for its client
+	ended   bool          // as silent; guarded by watchdog.mu
+	doubted bool          // at the last probe; only run may use it
 }
+
+var errSilent = errors.New("the connection to Postgres went silent")
 
 // wait is a write from its first attempt to its last.
 type wait struct {
 	began time.Time
+	name  func() string
 	err   error // guarded by watchdog.mu
 }
 
 func newWatchdog(p *pool) *watchdog {
-	return &watchdog{pool: p, answered: time.Now(), inFlight: map[*flight]struct{}{}, waiting: map[*wait]struct{}{}}
+	return &watchdog{
+		pool: p, answered: time.Now(),
+		inFlight: map[*flight]struct{}{}, requests: map[*request]struct{}{}, waiting: map[*wait]struct{}{},
+	}
 }
 
 // register keeps an entry in one of the watchdog's sets until the returned function is called.
@@ -71,8 +91,32 @@ func register[T comparable](d *watchdog, set map[T]struct{}, entry T) (done func
 	}
 }
 
-func (d *watchdog) watch(c *conn) (done func()) {
-	return register(d, d.inFlight, &flight{conn: c, pid: strconv.FormatUint(uint64(c.PID()), 10), began: time.Now()})
+func newFlight(c *conn, a attempt) *flight {
+	bytes := 0
+	for _, s := range a.statements {
+		bytes += len(s.sql)
+		for _, arg := range s.args {
+			bytes += len(arg)
+		}
+	}
+	return &flight{
+		watched: watched{began: time.Now()}, conn: c, pid: strconv.FormatUint(uint64(c.PID()), 10),
+		silence: min(suspectAfter<<min(a.silences, 8), suspectAfter+time.Duration(bytes/slowestLink)*time.Second),
+	}
+}
+
+// heard notes that Postgres has answered a part of the attempt, so that silence counts from now.
+func (d *watchdog) heard(f *flight) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f.began = time.Now()
+}
+
+// locked returns a copy of what the watchdog may be changing.
+func locked[T any](d *watchdog, field *T) T {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return *field
 }
 
 func (d *watchdog) failed(w *wait, err error) {
@@ -87,11 +131,16 @@ func (w *Writer) Trouble() Trouble {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	t := Trouble{PostgresLost: time.Since(d.answered)}
+	var longest *wait
 	for write := range d.waiting {
-		if waited := time.Since(write.began); waited > t.LongestWait {
-			if t.LongestWait, t.LastError = waited, ""; write.err != nil {
-				t.LastError = write.err.Error()
-			}
+		if longest == nil || write.began.Before(longest.began) {
+			longest = write
+		}
+	}
+	if longest != nil {
+		t.LongestWait, t.Write = time.Since(longest.began), longest.name()
+		if longest.err != nil {
+			t.LastError = longest.err.Error()
 		}
 	}
 	return t
@@ -101,6 +150,7 @@ func (d *watchdog) run(ctx context.Context) {
 	defer d.disconnect()
 	for ticks := time.Tick(probeGap); ; {
 		d.probe(ctx)
+		d.lookAtRequests(ctx)
 		select {
 		case <-ctx.Done():
 			return
@@ -110,8 +160,8 @@ func (d *watchdog) run(ctx context.Context) {
 }
 
 func (d *watchdog) probe(ctx context.Context) {
-	suspects := d.suspects()
-	working, err := d.working(ctx, suspects)
+	suspects := olderThan(d, d.inFlight, suspectAfter)
+	waits, err := d.waitsOf(ctx, suspects)
 	if _, refused := errors.AsType[*pgconn.PgError](err); refused || ctx.Err() != nil {
 		return // as when it has no connection to spare, which says nothing about the others
 	}
@@ -119,7 +169,14 @@ func (d *watchdog) probe(ctx context.Context) {
 		d.pool.closeIdle(time.Now()) // whatever ended this connection has probably ended them all
 	}
 	for _, f := range suspects {
-		silent := !working[f.pid]
+		waitsFor, exists := waits[f.pid]
+		if !exists {
+			waitsFor = waitsForPostgres
+		}
+		d.mu.Lock()
+		f.seen.see(waitsFor)
+		silent := !exists || waitsFor == waitsForNode && f.age() >= f.silence
+		d.mu.Unlock()
 		if silent && f.doubted {
 			d.end(ctx, f)
 		}
@@ -127,19 +184,22 @@ func (d *watchdog) probe(ctx context.Context) {
 	}
 }
 
-func (d *watchdog) suspects() (suspects []*flight) {
+func olderThan[T interface {
+	comparable
+	age() time.Duration
+}](d *watchdog, set map[T]struct{}, age time.Duration) (old []T) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for f := range d.inFlight {
-		if time.Since(f.began) >= suspectAfter {
-			suspects = append(suspects, f)
+	for entry := range set {
+		if entry.age() >= age {
+			old = append(old, entry)
 		}
 	}
-	return suspects
+	return old
 }
 
-// working returns the ids of the suspects' processes that exist and do not wait for their client.
-func (d *watchdog) working(ctx context.Context, suspects []*flight) (map[string]bool, error) {
+// query connects if it has to.
+func (d *watchdog) query(ctx context.Context, sql string, args ...[]byte) ([][][]byte, error) {
 	if d.conn == nil {
 		conn, err := pgconn.ConnectConfig(ctx, d.pool.config)
 		if err != nil {
@@ -147,38 +207,17 @@ func (d *watchdog) working(ctx context.Context, suspects []*flight) (map[string]
 		}
 		d.conn = conn
 	}
-	sql := "SELECT 0"
-	if len(suspects) > 0 {
-		pids := make([]string, len(suspects))
-		for i, f := range suspects {
-			pids[i] = f.pid
-		}
-		sql = "SELECT pid FROM pg_stat_activity WHERE wait_event_type IS DISTINCT FROM 'Client' AND pid IN (" +
-			strings.Join(pids, ",") + ")"
-	}
-	rows, err := d.query(ctx, sql)
-	if err != nil {
-		return nil, err
-	}
-	d.mu.Lock()
-	d.answered = time.Now()
-	d.mu.Unlock()
-	working := map[string]bool{}
-	for _, row := range rows {
-		working[string(row[0])] = true
-	}
-	return working, nil
-}
-
-func (d *watchdog) query(ctx context.Context, sql string) ([][][]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	results, err := d.conn.Exec(ctx, sql).ReadAll()
-	if err != nil {
+	result := d.conn.ExecParams(ctx, sql, args, nil, nil, nil).Read()
+	if result.Err != nil {
 		d.disconnect()
-		return nil, err
+		return nil, result.Err
 	}
-	return results[0].Rows, nil
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.answered = time.Now()
+	return result.Rows, nil
 }
 
 // end interrupts an attempt that is still in flight. It also ends its process, which may be holding the lock on the
@@ -187,6 +226,7 @@ func (d *watchdog) end(ctx context.Context, f *flight) {
 	d.mu.Lock()
 	_, still := d.inFlight[f]
 	if still {
+		f.ended = true
 		_ = f.conn.Conn().Close() // the attempt reports the error
 	}
 	d.mu.Unlock()

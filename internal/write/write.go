@@ -9,8 +9,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -55,6 +57,8 @@ type Writer struct {
 	policy  atomic.Pointer[policy]
 	warn    rate.Sometimes
 
+	succeeded latestStart // of the writes that were saved
+
 	logQuotas logQuotas
 	paced     atomic.Int64 // writes that waited for ledgerRates
 
@@ -71,7 +75,7 @@ func New(config Config) (*Writer, error) {
 	w.warn.Interval = warnEvery
 	if config.MutatorURL != "" {
 		w.backend = newBackend(config.MutatorURL, config.MutatorSecret)
-		w.backend.claimed = w.claimed
+		w.backend.watchdog = pool.watchdog
 	}
 	return w, nil
 }
@@ -93,17 +97,22 @@ func (w *Writer) Stats() map[string]int64 {
 
 // settle returns nil once the ledger has the write's id or the context has ended, or why the socket must close.
 func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Error {
-	waiting := &wait{began: time.Now()}
+	waiting := &wait{began: time.Now(), name: describer(t, p)}
 	defer register(w.pool.watchdog, w.pool.watchdog.waiting, waiting)()
 	var failed failures
 	for wait := firstRetry; ; wait = min(2*wait, slowestRetry) {
-		patient, schema := wait > firstRetry, p.schema()
+		began, patient, schema := time.Now(), wait > firstRetry, p.schema()
 		if schema != nil && p.write.Mutator == "" {
 			t.applied = []byte(schema.Applied)
 		}
 		o := outcome{rejection: failed.verdict}
 		if o.rejection == nil {
 			o = w.try(ctx, t, p, schema, patient)
+		}
+		if o == (outcome{}) || o.rejection == unclaimed {
+			w.succeeded.note(began)
+		} else if errors.Is(o.retry, errSilent) {
+			p.silences++
 		}
 		if o.retry != nil && w.countFailure(ctx, &failed, t, p, o.retry) {
 			o = outcome{rejection: failed.verdict}
@@ -127,7 +136,9 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		}
 		w.retried.Add(1)
 		w.pool.watchdog.failed(waiting, o.retry)
-		w.warn.Do(func() { w.log.Warn("a write failed for now, and will be tried again", "error", o.retry) })
+		w.warn.Do(func() {
+			w.log.Warn("a write failed for now, and will be tried again", "write", describe(t, p), "error", o.retry)
+		})
 		select {
 		case <-ctx.Done():
 			return nil
@@ -135,6 +146,17 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		}
 	}
 }
+
+// describe names a write for the operator. A client chose the mutator's name, so that is quoted and cut short.
+func describe(t ticket, p pending) string {
+	what := fmt.Sprintf("%d operations", len(p.write.Ops))
+	if p.write.Mutator != "" {
+		what = fmt.Sprintf("mutator %.60q", p.write.Mutator)
+	}
+	return fmt.Sprintf("write %d of user %.60s, client %s (%s)", t.id, p.user(), t.client, what)
+}
+
+func describer(t ticket, p pending) func() string { return func() string { return describe(t, p) } }
 
 func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schema, patient bool) outcome {
 	if !patient {
@@ -163,7 +185,9 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 	statements, rejection := policy.compile(t, p.write, p.claims)
 	o, misfit := outcome{rejection: rejection}, rejection != nil && rejection.Code == protocol.BadWrite
 	if rejection == nil {
-		r := w.runPaced(ctx, t, attempt{statements: statements, schema: policy.of, patient: patient, user: p.user()})
+		r := w.runPaced(ctx, t, attempt{
+			statements: statements, schema: policy.of, patient: patient, user: p.user(), silences: p.silences,
+		})
 		o = judge(statements, r)
 		misfit = o.rejection != nil && misfits(r.err)
 	}
@@ -182,6 +206,10 @@ func (w *Writer) reject(ctx context.Context, t ticket, why *protocol.Error, a at
 	}
 	a.statements = []statement{t.reject(why)}
 	r := w.pool.run(ctx, a)
+	if untranslatable(r.err) {
+		a.statements = []statement{t.reject(protocol.Errorf(why.Code, "%s", strings.Map(toASCII, why.Message)))}
+		r = w.pool.run(ctx, a)
+	}
 	switch {
 	case r.err != nil:
 		return outcome{retry: r.err}

@@ -6,9 +6,14 @@ export class RetryLater extends Error {
   override readonly name = "RetryLater";
 }
 
+/** The mutator ran out of time. */
+export class TookTooLong extends RetryLater {}
+
 interface PostgresError extends Error {
   readonly code: string;
+  readonly severity: string;
   readonly constraint?: string;
+  readonly routine?: string;
 }
 
 function isPostgresError(error: unknown): error is PostgresError {
@@ -20,9 +25,14 @@ export function isConflict(error: unknown): boolean {
   return isPostgresError(error) && (error.code === "40001" || error.code === "40P01");
 }
 
-/** Postgres has cancelled a statement, or ended an idle transaction. It may do so just before the handler's own timer rings. */
+/**
+ * Postgres may end a statement or a transaction just before the handler's own timer rings. Prisma has a timer too, for
+ * its transactions. An operator's `pg_cancel_backend` is no timeout.
+ */
 export function isTimeout(error: unknown): boolean {
-  return isPostgresError(error) && (error.code === "57014" || error.code === "25P03");
+  if (isPostgresError(error))
+    return /^(57014|25P03|25P04)$/.test(error.code) && !error.message.includes("user request");
+  return error instanceof TookTooLong || (error instanceof Error && "code" in error && error.code === "P2028");
 }
 
 /** Adds the fix to a failure of `levada.claim` that is for want of a privilege. Until that is mended, every mutator waits. */
@@ -34,15 +44,30 @@ export function explainClaim(error: unknown): never {
   throw new Error(`${error.message}: as Levada's role, and with this backend's role for "backend", run ${grants}`);
 }
 
-/** The SQLSTATEs that say more about the moment than about the write. A node uses the same for row operations. */
-const momentary = /^(08|25(?!P02)|26|28|40|53|55P03|55006|57|58|72|F0|XX)/;
+/** The SQLSTATEs that may say more about the moment than about the write. A node uses the same for row operations. */
+const momentary = /^(08(?!P01)|25006|25P03|25P04|26|40(?!002)|42P05|53|55P03|55006|57|58|72|F0|XX)/;
+
+/** Those of them that are the write's fault if they keep coming while other writes go through. */
+const suspicious = /^(25006|26000|42P05|53200|53400|55006|XX000)$/;
 
 /**
- * Judges an error of the connection. One that does not come from Postgres means that Postgres was not reached, unless it is
+ * The status for an error of a mutator that has begun. A node waits out any number of 503s. It counts the others against
+ * the write, once it has found the backend well, and gives up after some.
+ */
+export function statusOf(error: unknown, connected: boolean): 500 | 503 | 504 {
+  if (isTimeout(error)) return 504;
+  if (!isPostgresError(error)) return connected && !(error instanceof RetryLater) ? 500 : 503;
+  const raised = error.routine === "exec_stmt_raise" && !/^(55P03|40P01)$/.test(error.code);
+  return raised || suspicious.test(error.code) ? 500 : 503;
+}
+
+/**
+ * Judges an error of the connection. One that does not come from Postgres may mean that Postgres was not reached, unless it is
  * a `TypeError`, which the driver gives for a value that it cannot send.
  */
 export function isMomentary(error: unknown): boolean {
-  return isPostgresError(error) ? momentary.test(error.code) : !(error instanceof TypeError);
+  if (!isPostgresError(error)) return !(error instanceof TypeError);
+  return momentary.test(error.code) || error.severity === "FATAL";
 }
 
 /** The mutator said no. Anything else is a bug or a constraint, and its text may quote rows or code. */

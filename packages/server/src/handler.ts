@@ -1,6 +1,8 @@
 /** The backend's half of the contract in docs/writes.md. */
-import { decodeArgs, type Claims, type Json, type Mutators, type Schema } from "@levada/client";
-import { explain, explainClaim, isConflict, isRefusal, isTimeout, RetryLater } from "./failure.ts";
+import { decodeArgs, type Mutators, type Schema } from "@levada/client";
+import { readCall, type Call } from "./call.ts";
+import { explain, explainClaim, isConflict, isRefusal, isTimeout } from "./failure.ts";
+import { RetryLater, statusOf, TookTooLong } from "./failure.ts";
 import { Session, type Pool } from "./session.ts";
 import { PostgresTransaction, isolationLevels, type Isolation } from "./transaction.ts";
 
@@ -13,25 +15,24 @@ export interface HandlerOptions<S extends Schema> {
   readonly secret: string;
   /** With `repeatable read`, the default, a mutator that changes a row that it read never loses another's change. */
   readonly isolation?: Isolation;
-  /** After this long, the transaction is given up and the node sends the write again, until it gives up. By default 20 s. */
+  /** After this long, the mutator is rolled back and the node sends the write again, until it gives up. By default 20 s. */
   readonly timeoutMs?: number;
   /** Hears of each failure but a mutator's own refusal. By default, `console.error`. */
   readonly onError?: (error: unknown, write: { mutator: string; client: string; id: number }) => void;
 }
 
-interface Call {
-  readonly mutator: string;
-  readonly args?: Json;
-  readonly claims: Claims;
-  readonly client: string;
-  readonly id: number;
-  readonly ticket: string;
-}
-
 type Verdict = { outcome: "done" } | { outcome: "rejected"; message: string; error: unknown };
+
+const defaultIsolation = "repeatable read";
 
 /** Beyond these the node tries again, which frees the connection meanwhile. */
 const mostAttempts = 5;
+
+/** A mutator that waits longer for a lock frees its connection, and the node sends it again. */
+const lockTimeoutMs = 2000;
+
+/** A node keeps only the first 200 characters of a message, and reads only so much of an answer. */
+const longestMessage = 1000;
 
 /** Returns the handler of the nodes' `mutators.url`, for any server that speaks `Request` and `Response`. */
 export function createMutatorHandler<S extends Schema>(
@@ -47,22 +48,22 @@ export function createMutatorHandler<S extends Schema>(
     if (!sameText(request.headers.get("authorization") ?? "", `Bearer ${options.secret}`)) {
       return new Response("the secret is not the one in this backend's options", { status: 401 });
     }
-    const call = (await request.json().catch(() => null)) as Call | null;
-    if (typeof call?.mutator !== "string" || typeof call.ticket !== "string") {
+    const call = readCall(await request.text().catch(() => ""));
+    if (!call) {
       return new Response("post a write, as a Levada node does", { status: 400 });
     }
     const write = { mutator: call.mutator, client: call.client, id: call.id };
     let verdict: Verdict;
+    let used: Session | undefined;
     try {
-      verdict = await inSession(options, (session) => decide(options, call, session));
+      verdict = await inSession(options, (session, restart) => decide(options, call, (used = session), restart));
     } catch (error) {
       report(error, write);
-      // A node gives up a write that takes too long again and again, but waits out any outage.
-      return new Response("try again", { status: error instanceof TookTooLong || isTimeout(error) ? 504 : 503 });
+      return new Response("try again", { status: used?.claimed ? statusOf(error, used.connected) : 503 });
     }
     if (verdict.outcome === "done") return Response.json(verdict);
     if (!isRefusal(verdict.error)) report(verdict.error, write);
-    return Response.json({ outcome: "rejected", message: verdict.message });
+    return Response.json({ outcome: "rejected", message: verdict.message.slice(0, longestMessage) });
   };
 }
 
@@ -75,23 +76,30 @@ function sameText(given: string, secret: string): boolean {
 
 const timeoutOf = (options: { timeoutMs?: number }) => Math.ceil(options.timeoutMs ?? 20_000);
 
-class TookTooLong extends RetryLater {}
-
-/** A mutator that hangs holds its client's ledger row, so its connection is closed under it. */
-async function inSession<T>(options: { pool: Pool; timeoutMs?: number }, work: (session: Session) => Promise<T>) {
+/**
+ * A mutator that hangs holds its client's ledger row, so its connection is closed under it. The work restarts the clock
+ * when the mutator begins, so that time in the pool's line is not taken from it.
+ */
+async function inSession<T>(
+  options: { pool: Pool; timeoutMs?: number },
+  work: (session: Session, restart: () => void) => Promise<T>,
+) {
   let timer: ReturnType<typeof setTimeout> | undefined;
+  let restart!: () => void;
   const late = new Promise<never>((_, reject) => {
-    timer = setTimeout(() => {
-      reject(new (started ? TookTooLong : RetryLater)(`not done in ${timeoutOf(options)} ms`));
-    }, timeoutOf(options));
+    restart = () => {
+      clearTimeout(timer);
+      timer = setTimeout(() => reject(new TookTooLong(`not done in ${timeoutOf(options)} ms`)), timeoutOf(options));
+    };
   });
+  restart();
   const opening = (async () => new Session(await options.pool.connect()))();
   let started = false;
   let clean = false;
   try {
     const session = await Promise.race([opening, late]);
     started = true;
-    const result = await Promise.race([work(session), late]);
+    const result = await Promise.race([work(session, restart), late]);
     clean = true;
     return result;
   } finally {
@@ -100,10 +108,18 @@ async function inSession<T>(options: { pool: Pool; timeoutMs?: number }, work: (
   }
 }
 
-async function decide<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session): Promise<Verdict> {
+async function decide<S extends Schema>(
+  options: HandlerOptions<S>,
+  call: Call,
+  session: Session,
+  restartClock: () => void,
+): Promise<Verdict> {
   for (let attempts = 1; ; attempts++) {
     try {
-      return await attempt(options, call, session);
+      const encoding = await claim(options, call, session);
+      if (encoding === undefined) return { outcome: "done" };
+      if (attempts === 1) restartClock();
+      return await attempt(options, call, session, encoding);
     } catch (error) {
       if (!isConflict(error) || attempts === mostAttempts) throw error;
       await session.query("ROLLBACK");
@@ -112,36 +128,57 @@ async function decide<S extends Schema>(options: HandlerOptions<S>, call: Call, 
   }
 }
 
-/** Ends its transaction and gives a verdict, or throws if the write must be tried again. */
-async function attempt<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session): Promise<Verdict> {
-  const { isolation = "repeatable read" } = options;
+/** Begins the transaction, and returns the database's encoding. Returns nothing, and ends it, if the write is not the next. */
+async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, session: Session) {
+  const timeout = timeoutOf(options);
+  session.claimed = false;
   // Postgres keeps the time too, in case this process freezes.
   await session.query(
-    `BEGIN ISOLATION LEVEL ${isolation};
-     SET LOCAL statement_timeout = ${timeoutOf(options)};
-     SET LOCAL idle_in_transaction_session_timeout = ${timeoutOf(options)};
+    `BEGIN ISOLATION LEVEL ${options.isolation ?? defaultIsolation};
+     SET LOCAL statement_timeout = ${timeout};
+     SET LOCAL idle_in_transaction_session_timeout = ${timeout};
+     SET LOCAL levada.timeout_ms = ${timeout};
      SET LOCAL bytea_output = hex; SET LOCAL extra_float_digits = 1`,
   );
-  const { rowCount: claimed } = await session
-    .query("SELECT WHERE levada.claim($1::text)", [call.ticket])
+  const { rows } = await session
+    .query(
+      `SELECT current_setting('server_encoding') AS encoding, set_config('lock_timeout', $2::text, true)
+       WHERE levada.claim($1::text)`,
+      [call.ticket, String(Math.min(lockTimeoutMs, Math.ceil(timeout / 2)))],
+    )
     .catch(explainClaim);
-  if (!claimed) {
-    await session.query("ROLLBACK");
-    return { outcome: "done" };
-  }
+  session.claimed = rows.length > 0;
+  if (!session.claimed) await session.query("ROLLBACK");
+  return rows[0]?.encoding as string | undefined;
+}
+
+/** Spells JSON so that a database of any encoding can store it. */
+const inAscii = (json: string) =>
+  json.replace(/[\x80-\uffff]/g, (c) => `\\u${c.charCodeAt(0).toString(16).padStart(4, "0")}`);
+
+/** Ends the transaction and gives a verdict, or throws if the write must be tried again. */
+async function attempt<S extends Schema>(
+  options: HandlerOptions<S>,
+  call: Call,
+  session: Session,
+  encoding: string,
+): Promise<Verdict> {
   try {
     if (!Object.hasOwn(options.mutators, call.mutator)) throw new Error(`there is no mutator called ${call.mutator}`);
-    const tx = new PostgresTransaction(options.schema, session, call.claims, isolation);
+    const tx = new PostgresTransaction(options.schema, session, call.claims, options.isolation ?? defaultIsolation);
     const result = await tx.run(() => options.mutators[call.mutator]!(tx, decodeArgs(call.args) as never));
 
     // A mutator may have caught the error that aborted its transaction, and then COMMIT would quietly roll back.
     if (session.trouble ?? session.lastError) throw session.lastError;
-    if (result) await session.query("SELECT levada.report($1::text, $2::text)", [call.ticket, result]);
+    if (result) {
+      const text = encoding === "UTF8" ? result : inAscii(result);
+      await session.query("SELECT levada.report($1::text, $2::text)", [call.ticket, text]);
+    }
     await session.query("COMMIT");
     return { outcome: "done" };
   } catch (error) {
     if (session.trouble) throw session.trouble;
-    if (error instanceof RetryLater) throw error;
+    if (error instanceof RetryLater || isTimeout(error)) throw error;
     // An ORM throws an error of its own in the place of Postgres's, which alone names the constraint.
     const message = explain(isRefusal(error) ? error : (session.lastError ?? error));
     await session.query("ROLLBACK");

@@ -10,6 +10,7 @@ export interface QueryResult {
 /** A statement with options for the driver, such as how to parse its rows. They are passed on unread. */
 export interface QueryConfig {
   readonly text: string;
+  readonly queryMode?: string;
 }
 
 /** What is needed of a `pg.PoolClient`. */
@@ -35,12 +36,17 @@ export class Session {
   trouble: unknown;
   /** The error that last aborted the transaction. */
   lastError: unknown;
+  /** The write's id has been claimed, so what goes wrong may be the mutator's fault. */
+  claimed = false;
+  /** The driver has not reported the connection as lost. */
+  connected = true;
+  readonly #lost = () => void (this.connected = false);
   #connection: Connection | undefined;
   #queue: Promise<unknown> = Promise.resolve();
 
   constructor(connection: Connection) {
     this.#connection = connection;
-    connection.on("error", ignore);
+    connection.on("error", this.#lost);
   }
 
   query(query: string | QueryConfig, values?: unknown[]): Promise<QueryResult> {
@@ -67,7 +73,7 @@ export class Session {
     this.#connection?.release(!clean);
     // A pool would raise a discarded connection's last words, such as Postgres's own timeout, as an error of its own.
     if (!clean) this.#connection?.removeAllListeners("error").on("error", ignore);
-    else this.#connection?.off("error", ignore);
+    else this.#connection?.off("error", this.#lost);
     this.#connection = undefined;
   }
 }

@@ -2,6 +2,8 @@
 import { encodeArgs, type AnyQuery, type Claims, type Schema, type Transaction } from "@levada/client";
 import { MAX_IDS, readId, serialColumn } from "@levada/client/internal";
 import { change, type Verb } from "./change.ts";
+import { Savepoints, type Origin } from "./savepoints.ts";
+import { split, type Command } from "./script.ts";
 import { readAnswer, select } from "./select.ts";
 import type { QueryConfig, QueryResult, Session } from "./session.ts";
 
@@ -11,17 +13,58 @@ export type Isolation = (typeof isolationLevels)[number];
 
 const leftOut = (row: object, column: string) => (row as Record<string, unknown>)[column] === undefined;
 
+/** A connection that a library has taken from `poolOf`. */
+export interface Borrower {
+  /** Stands for the library's transaction, from its BEGIN to its end. */
+  transaction?: object;
+}
+
+/** The promise of an operation, which knows whether the mutator would hear of its failure. */
+class Operation<T> extends Promise<T> {
+  /** Shared with the promises that `then` makes of this one. */
+  attention = { handled: false };
+
+  override then<A = T, B = never>(
+    fulfilled?: ((value: T) => A | PromiseLike<A>) | null,
+    rejected?: ((reason: unknown) => B | PromiseLike<B>) | null,
+  ): Promise<A | B> {
+    if (rejected) this.attention.handled = true;
+    return Object.assign(super.then(fulfilled, rejected), { attention: this.attention });
+  }
+}
+
+const undoneByAnother =
+  "a rollback to a savepoint has also undone what another part of the mutator did meanwhile: run the two one after the other";
+
+const ignore = () => {};
+const noResult: QueryResult = { command: "", rowCount: null, rows: [] };
+
+/** Taken now, so that a test's fake timers do not stop it. */
+const nextTurn: (callback: () => void) => unknown = globalThis.setImmediate ?? setTimeout;
+
+/**
+ * Only the handler may begin or end the transaction, since the write must commit together with its entry in the ledger.
+ * So the transactions that a mutator or a library makes join that one. They are not made savepoints, because two that ran
+ * at once on the one connection could then undo each other's work.
+ */
 export class PostgresTransaction implements Transaction<Schema> {
   readonly location = "server";
   readonly claims: Claims;
   readonly isolation: Isolation;
   readonly #schema: Schema;
   readonly #session: Session;
+  readonly #savepoints = new Savepoints();
   readonly #running = new Set<Promise<unknown>>();
+  readonly #failures: { error: unknown; attention: { handled: boolean } }[] = [];
+  /** The libraries' transactions that have yet to end. */
+  readonly #open = new Set<object>();
   /** A table and an id, for each row whose id Postgres has made. */
   readonly #ids: [string, string][] = [];
   #finished = false;
-  #rollbackOnly = false;
+  #asked = 0;
+  #queue: Promise<unknown> = Promise.resolve();
+  /** Why the write must fail, even if its mutator goes on and returns. */
+  #doom: TypeError | undefined;
 
   constructor(schema: Schema, session: Session, claims: Claims, isolation: Isolation) {
     this.#schema = schema;
@@ -31,83 +74,137 @@ export class PostgresTransaction implements Transaction<Schema> {
   }
 
   read<Data>({ ast }: AnyQuery<Data>): Promise<Data> {
-    return this.#start(
-      () => select(this.#schema, ast, this.claims),
-      ({ rows }) => readAnswer(this.#schema, ast, JSON.parse(rows[0]!.answer as string)) as Data,
-    );
+    const { text, values } = select(this.#schema, ast, this.claims);
+    return this.#start(async () => {
+      const { rows } = await this.#session.query(text, values);
+      return readAnswer(this.#schema, ast, JSON.parse(rows[0]!.answer as string)) as Data;
+    });
   }
 
   readonly insert = (table: string, row: object): Promise<never> =>
-    this.#start(
-      () => change(this.#schema, "insert", table, row),
-      ({ rows: [inserted] }) => {
-        const serial = serialColumn(this.#schema, table);
-        if (serial === undefined) return undefined as never;
-        if (!inserted) throw new TypeError(`a trigger dropped the new row of ${table}, so it has no id`);
-        if (leftOut(row, serial) && this.#ids.length < MAX_IDS) {
-          this.#ids.push([this.#schema[table]!.sqlName ?? table, inserted.id as string]);
-        }
-        return readId(this.#schema, table, inserted.id) as never;
-      },
-    );
+    this.#change("insert", table, row, ({ rows: [inserted] }) => {
+      const serial = serialColumn(this.#schema, table);
+      if (serial === undefined) return undefined as never;
+      if (!inserted) throw new TypeError(`a trigger dropped the new row of ${table}, so it has no id`);
+      if (leftOut(row, serial) && this.#ids.length < MAX_IDS) {
+        this.#ids.push([this.#schema[table]!.sqlName ?? table, inserted.id as string]);
+      }
+      return readId(this.#schema, table, inserted.id) as never;
+    });
   readonly update = this.#operation("update");
   readonly upsert = this.#operation("upsert");
   readonly delete = this.#operation("delete");
 
   #operation(verb: Verb) {
     return (table: string, row: object): Promise<void> =>
-      this.#start(
-        () => change(this.#schema, verb, table, row),
-        ({ rowCount }) => {
-          if (verb === "update" && rowCount === 0) throw new Error(`there is no such row in ${table}`);
-        },
-      );
-  }
-
-  sql(text: string, values: unknown[]): Promise<QueryResult["rows"]> {
-    return this.#start(
-      () => ({ text, values }),
-      ({ rows }) => rows,
-    );
-  }
-
-  query(text: string | QueryConfig, values: unknown[] | undefined): Promise<QueryResult> {
-    return this.#start(
-      () => ({ text, values }),
-      (result) => result,
-    );
-  }
-
-  /** Makes the write fail even if its mutator goes on and returns. */
-  setRollbackOnly(): void {
-    this.#rollbackOnly = true;
+      this.#change(verb, table, row, ({ rowCount }) => {
+        if (verb === "update" && rowCount === 0) throw new Error(`there is no such row in ${table}`);
+      });
   }
 
   /** A mistake in making the statement is thrown at once, so that it fails the mutator even without an `await`. */
-  #start<T>(
-    make: () => { text: string | QueryConfig; values?: unknown[] },
-    read: (result: QueryResult) => T,
-  ): Promise<T> {
-    if (this.#finished) throw new TypeError("tx was used after its mutator had returned: an await is missing");
-    const { text, values } = make();
-    const result = this.#session.query(text, values).then(read);
-    const forget = () => this.#running.delete(result);
-    this.#running.add(result);
-    result.then(forget, forget);
+  #change<T>(verb: Verb, table: string, row: object, read: (result: QueryResult) => T): Promise<T> {
+    const { text, values } = change(this.#schema, verb, table, row);
+    return this.#start(async (number) => {
+      this.#savepoints.ran({ owner: undefined, number });
+      return read(await this.#session.query(text, values));
+    });
+  }
+
+  sql(text: string, values: unknown[]): Promise<QueryResult["rows"]> {
+    return this.#start(async (number) => (await this.#script({ text }, values, undefined, number)).at(-1)?.rows ?? []);
+  }
+
+  /** Gives a list of results for a text of several statements, as the driver does. */
+  query(query: string | QueryConfig, values: unknown[] | undefined, borrower?: Borrower) {
+    if (typeof query === "object" && "submit" in query)
+      throw new TypeError("a mutator cannot use a cursor or a stream");
+    const config = typeof query === "string" ? { text: query } : query;
+    return this.#start(async (number) => {
+      const results = await this.#script(config, values, borrower, number);
+      return results.length > 1 ? results : (results[0] ?? noResult);
+    });
+  }
+
+  /** Sends each statement by the extended protocol, which takes only one. So Postgres refuses what was split wrongly. */
+  async #script(config: QueryConfig, values: unknown[] | undefined, borrower: Borrower | undefined, number: number) {
+    const results: QueryResult[] = [];
+    for (const command of split(config.text)) {
+      const send = () => this.#session.query({ ...config, text: command.text, queryMode: "extended" }, values);
+      const origin = { owner: borrower?.transaction, number };
+      results.push(this.#joins(command, borrower) ? noResult : await this.#send(command, origin, send));
+    }
+    return results;
+  }
+
+  /** Stands in for a statement that would begin or end a transaction, and returns false for any other. */
+  #joins({ kind, words }: Command, borrower: Borrower | undefined): boolean {
+    if (kind === "prepare") throw (this.#doom ??= new TypeError("a mutator cannot prepare its transaction"));
+    if (kind === "begin" || kind === "configure") {
+      const asked = isolationLevels.findLast((level) => words.includes(level)) ?? this.isolation;
+      if (isolationLevels.indexOf(asked) > isolationLevels.indexOf(this.isolation)) {
+        const fix = `give createMutatorHandler the option isolation: "${asked}"`;
+        throw new TypeError(`a mutator runs at ${this.isolation}: ${fix}`);
+      }
+      if (kind === "begin" && borrower) this.#open.add((borrower.transaction ??= {}));
+      return true;
+    }
+    if (kind !== "commit" && kind !== "rollback") return false;
+    if (kind === "rollback") {
+      this.#doom ??= new TypeError("a transaction inside the mutator rolled back, which undoes the whole write");
+    }
+    if (borrower?.transaction) {
+      this.#open.delete(borrower.transaction);
+      borrower.transaction = undefined;
+    }
+    return true;
+  }
+
+  async #send({ kind, name }: Command, origin: Origin, send: () => Promise<QueryResult>): Promise<QueryResult> {
+    if (kind === "other") this.#savepoints.ran(origin);
+    const result = await send();
+    if (kind === "savepoint") this.#savepoints.add(name, { ...origin, number: this.#asked }, this.#ids.length);
+    if (kind === "release") this.#savepoints.release(name);
+    if (kind === "undo") {
+      const ids = this.#savepoints.undo(name, origin);
+      if (ids !== undefined) this.#ids.length = ids;
+      else this.#doom ??= new TypeError(undoneByAnother);
+    }
     return result;
+  }
+
+  /** Runs operations one at a time, in the order in which they were asked for. */
+  #start<T>(work: (number: number) => Promise<T>): Promise<T> {
+    if (this.#finished) throw new TypeError("tx was used after its mutator had returned: an await is missing");
+    const number = ++this.#asked;
+    const result = this.#queue.then(() => work(number));
+    const operation = new Operation<T>((resolve) => resolve(result));
+    Promise.prototype.then.call(operation, undefined, ignore); // its failure is the write's, and not the process's
+    this.#running.add(result);
+    this.#queue = result
+      .catch((error: unknown) => this.#failures.push({ error, attention: operation.attention }))
+      .then(() => this.#running.delete(result));
+    return operation;
   }
 
   /** Runs a mutator, and then waits for any operations that it did not wait for. Returns the result for `levada.report`, if any. */
   async run(mutator: () => unknown): Promise<string | undefined> {
     try {
       const value = await mutator();
-      while (this.#running.size > 0) await Promise.all(this.#running);
-      if (this.#rollbackOnly)
-        throw new TypeError("a transaction inside the mutator rolled back, which undoes the whole write");
+      do {
+        await Promise.all(this.#running);
+        await new Promise<void>((resolve) => nextTurn(resolve)); // a library may begin a statement a little after its call
+      } while (this.#running.size > 0);
+      const unheard = this.#failures.find(({ attention }) => !attention.handled);
+      if (unheard) throw unheard.error;
+      if (this.#doom) throw this.#doom;
+      if (this.#open.size > 0)
+        throw new TypeError("a transaction inside the mutator has not ended: an await is missing");
       if (value === undefined && this.#ids.length === 0) return undefined;
       return JSON.stringify({ ids: this.#ids, value: value === undefined ? undefined : encodeArgs(value) });
     } finally {
       this.#finished = true;
+      await this.#queue; // or what is left of it would run after the handler's ROLLBACK, and commit by itself
     }
   }
 }

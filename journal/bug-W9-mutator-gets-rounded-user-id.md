@@ -1,0 +1,14 @@
+# W9. A mutator was given a rounded user id
+
+**How it showed.** With 64-bit numbers as `sub`, a mutator's ownership check let one user edit another's comment.
+
+**Cause.** The handler, or the framework before it, parsed the node's request into doubles.
+
+**Fix.** The handler reads long integers exactly: as strings in claims, as the client has them, and as bigints in arguments. Since Express may have parsed the body already, the node repeats both in the string `exact`.
+Quoting them in the node lost, since it would change their type for backends in other languages.
+
+**Test.** `long-claims.test.ts`, "long integers reach the mutator exactly" in `atomicity.test.ts`, and `TestARequestRepeatsLongIntegersAsText`.
+
+**Cost.** Such a request is twice as long.
+
+**What is left.** An argument whose digits are just what JavaScript prints for a double stays that double, since a TypeScript client may have sent it.

@@ -1,0 +1,34 @@
+/** Reads a node's request, without rounding its long integers. */
+import type { Claims, Json } from "@levada/client";
+
+export interface Call {
+  readonly mutator: string;
+  readonly args?: Json;
+  readonly claims: Claims;
+  readonly client: string;
+  readonly id: number;
+  readonly ticket: string;
+  /** The claims and the arguments again, as a text that a framework's parser has left alone. Only if they have a long integer. */
+  readonly exact?: string;
+}
+
+/** Returns nothing if the text is not a write. */
+export function readCall(text: string): Call | undefined {
+  try {
+    const call = JSON.parse(text) as Call;
+    if (typeof call.mutator !== "string" || typeof call.ticket !== "string") return undefined;
+    const exact = call.exact ?? text;
+    if (!/\d{16}/.test(exact)) return call;
+    const { claims } = parse(exact, (digits) => `"${digits}"`);
+    // A JavaScript client's own large number comes back as it was.
+    const { args } = parse(exact, (digits) => (String(Number(digits)) === digits ? digits : `{"$bigint":"${digits}"}`));
+    return { ...call, claims, args };
+  } catch {
+    return undefined;
+  }
+}
+
+function parse(text: string, long: (digits: string) => string): Call {
+  const isLong = (token: string) => /^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token));
+  return JSON.parse(text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g, (t) => (isLong(t) ? long(t) : t)));
+}

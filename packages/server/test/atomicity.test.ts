@@ -1,0 +1,233 @@
+/** Whatever a mutator sends or forgets to await, its write is saved whole or not at all, and only its own faults end it. */
+import { randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
+import type { Mutator } from "@levada/client";
+import { drizzle, type NodePgDatabase } from "drizzle-orm/node-postgres";
+import { Kysely, PostgresDialect } from "kysely";
+import pg from "pg";
+import { afterAll, beforeAll, beforeEach, describe, expect, onTestFinished, test } from "vitest";
+import { schema } from "../../../internal/typescript/testdata/shop.ts";
+import { root, secret, startDev, type Dev } from "../../testing/dev.ts";
+import { createMutatorHandler, sql, type HandlerOptions } from "../src/index.ts";
+import { poolOf } from "../src/orm.ts";
+
+type Shop = typeof schema;
+type It = Mutator<Shop, any>;
+
+let dev: Dev;
+let pool: pg.Pool;
+
+beforeAll(async () => {
+  dev = await startDev();
+  pool = new pg.Pool({ connectionString: dev.upstream }).on("error", () => {});
+  await pool.query(readFileSync(`${root}internal/typescript/testdata/shop.sql`, "utf8"));
+  await pool.query("CREATE TABLE outbox (message text); CREATE TABLE ticket (id serial PRIMARY KEY)");
+});
+beforeEach(async () => void (await pool.query("DELETE FROM outbox; DELETE FROM levada.ledger")));
+afterAll(() => pool?.end().finally(() => dev.stop()));
+
+/** Returns the answer to a client's first write, or the status if there is none. */
+async function post(it: It, options: Partial<HandlerOptions<Shop>> = {}, fields = '"claims": {"sub": 1}') {
+  const client = randomUUID();
+  const ticket = `1:0:${Math.floor(Date.now() / 1000)}:${client}`;
+  const body = `{"mutator": "it", "client": "${client}", "id": 1, "ticket": "${ticket}", ${fields}}`;
+  const handler = createMutatorHandler({ schema, mutators: { it }, pool, secret, onError() {}, ...options });
+  const init = { method: "POST", headers: { authorization: `Bearer ${secret}` }, body };
+  const response = await handler(new Request("http://backend/", init));
+  return response.ok ? response.json() : response.status;
+}
+
+/** Gives a write's outcome and what Postgres has afterwards, and checks that the ledger agrees. */
+async function effect(it: It) {
+  const { outcome } = await post(it);
+  expect((await pool.query("SELECT FROM levada.ledger")).rowCount).toBe(outcome === "done" ? 1 : 0);
+  const { rows } = await pool.query("SELECT message FROM outbox ORDER BY 1");
+  return `${outcome}: ${rows.map((row) => row.message)}`;
+}
+
+const add = (message: string) => `INSERT INTO outbox VALUES ('${message}')`;
+const ways: Record<string, (tx: Parameters<It>[0], text: string) => Promise<unknown>> = {
+  sql,
+  pool: (tx, text) => poolOf(tx).query(text),
+};
+
+describe.each(Object.entries(ways))("through %s", (_, send) => {
+  const sending =
+    (texts: string[]): It =>
+    async (tx) => {
+      for (const text of texts) await send(tx, text);
+    };
+
+  test.each([
+    [["BEGIN", add("a"), "COMMIT"]],
+    [[`BEGIN; ${add("a")}; COMMIT`]],
+    [[add("a"), "COMMIT /*traceparent='00-1'*/"]],
+    [[add("a"), "-- now\nEND AND CHAIN"]],
+  ])("%j commits nothing by itself", async (texts) => {
+    const refusing: It = async (tx) => {
+      await sending(texts)(tx, {});
+      throw new Error("Not today");
+    };
+    expect(await effect(refusing)).toBe("rejected: ");
+    expect(await effect(sending(texts))).toBe("done: a");
+  });
+
+  test.each([
+    [[add("a"), "ROLLBACK", add("b")]],
+    [[`${add("a")}; ROLLBACK AND CHAIN; ${add("b")}`]],
+    [[add("a"), "PREPARE TRANSACTION 'x'"]],
+    [["SET LOCAL standard_conforming_strings = off", String.raw`${add("a")}; SELECT '\''; COMMIT; SELECT 1/0 --'`]],
+  ])("%j rejects the write, and leaves nothing", async (texts) => {
+    expect(await effect(sending(texts))).toBe("rejected: ");
+  });
+});
+
+describe("a savepoint", () => {
+  const addIfGood = (db: NodePgDatabase, item: string, meanwhile?: () => unknown) =>
+    db.transaction((outer) =>
+      outer
+        .transaction(async (inner) => {
+          await inner.execute(add(item));
+          await meanwhile?.();
+          if (item === "bad") throw new Error("skip it");
+        })
+        .catch(() => {}),
+    );
+
+  test("undoes its own part, in one transaction after another", async () => {
+    const it: It = async (tx) => {
+      for (const item of ["good", "bad", "fine"]) await addIfGood(drizzle(poolOf(tx)), item);
+    };
+    expect(await effect(it)).toBe("done: fine,good");
+  });
+
+  test("may be released beside another's", async () => {
+    const it: It = (tx) => Promise.all(["good", "fine"].map((item) => addIfGood(drizzle(poolOf(tx)), item)));
+    expect(await effect(it)).toBe("done: fine,good");
+  });
+
+  test.each<[string, It]>([
+    ["another transaction", (tx) => Promise.all(["good", "bad"].map((item) => addIfGood(drizzle(poolOf(tx)), item)))],
+    ["a plain statement", (tx) => addIfGood(drizzle(poolOf(tx)), "bad", () => sql(tx, add("good")))],
+    ["an operation", (tx) => addIfGood(drizzle(poolOf(tx)), "bad", () => tx.insert("users", { id: 7 }))],
+    [
+      "what was begun beside it",
+      (tx) => Promise.all([sql(tx, "SAVEPOINT a").then(() => sql(tx, "ROLLBACK TO a")), sql(tx, add("good"))]),
+    ],
+  ])("rejects the write if it undoes %s", async (_, it) => {
+    expect(await effect(it)).toBe("rejected: ");
+  });
+
+  test("takes back the ids of the rows that it undoes", async () => {
+    const tickets = { ticket: { key: ["id"], columns: { id: { kind: "int", serial: true } } } };
+    const it: It = async (tx) => {
+      await sql(tx, "SAVEPOINT a");
+      await tx.insert("ticket" as never, {} as never);
+      await sql(tx, "ROLLBACK TO a");
+      await tx.insert("ticket" as never, {} as never);
+    };
+    expect(await post(it, { schema: tickets as never })).toEqual({ outcome: "done" });
+    const { rows } = await pool.query("SELECT rejected->0->>'message' AS result FROM levada.ledger");
+    expect(JSON.parse(rows[0].result).ids).toEqual([["ticket", "2"]]);
+  });
+});
+
+describe("what the mutator does not await", () => {
+  const missing = { id: 404, name: "" };
+
+  test.each<[string, It]>([
+    ["an update of a missing row", (tx) => tx.update("users", missing)],
+    ["a value that cannot be sent", (tx) => sql(tx, "SELECT $1::json", [{ n: 1n }])],
+  ])("rejects the write if it fails: %s", async (_, failing) => {
+    const it: It = async (tx) => {
+      void failing(tx, {});
+      await sql(tx, add("the other half"));
+    };
+    expect(await effect(it)).toBe("rejected: ");
+  });
+
+  test("is part of the write, although a library begins it late", async () => {
+    const it: It = (tx) => {
+      const db = new Kysely<any>({ dialect: new PostgresDialect({ pool: poolOf(tx) }) });
+      void db.insertInto("outbox").values({ message: "late" }).execute();
+    };
+    expect(await effect(it)).toBe("done: late");
+  });
+
+  test("rejects the write if it is half of a library's transaction", async () => {
+    const it: It = (tx) =>
+      void drizzle(poolOf(tx)).transaction((inner) => inner.execute(add("half")).then(() => new Promise(() => {})));
+    expect(await effect(it)).toBe("rejected: ");
+  });
+
+  test("unlike a failure that it catches", async () => {
+    const it: It = async (tx) => {
+      try {
+        await tx.update("users", missing);
+      } catch {
+        await sql(tx, add("instead"));
+      }
+    };
+    expect(await effect(it)).toBe("done: instead");
+  });
+});
+
+describe("the node is told to wait", () => {
+  test("for another's lock", async () => {
+    const other = await pool.connect();
+    onTestFinished(() => other.query("ROLLBACK").then(() => other.release()));
+    await other.query("BEGIN; LOCK outbox");
+    expect(await post((tx) => sql(tx, add("a")))).toBe(503);
+  });
+
+  test("if the time ran out before the mutator began", async () => {
+    const stalled = async () => Object.assign(await pool.connect(), { query: () => new Promise<never>(() => {}) });
+    expect(await post(() => {}, { pool: { connect: stalled }, timeoutMs: 500 })).toBe(503);
+  });
+
+  test("if an operator cancelled a statement", async () => {
+    expect(await post((tx) => sql(tx, "SELECT pg_cancel_backend(pg_backend_pid()), pg_sleep(60)"))).toBe(503);
+  });
+});
+
+const raise = (code: string) => `DO $$ BEGIN RAISE 'no' USING ERRCODE = '${code}'; END $$`;
+const unsendable = {
+  toPostgres() {
+    throw new RangeError();
+  },
+};
+
+test.each<[string, It, unknown]>([
+  ["a missing value", (tx) => sql(tx, "SELECT $1::int, $2::int", [1]), "rejected"],
+  ["class 28", (tx) => sql(tx, raise("28000")), "rejected"],
+  ["a trigger's own conflict", (tx) => sql(tx, raise("40001")), 500],
+  ["an internal error", (tx) => sql(tx, raise("XX000")), 500],
+  ["an error of the driver", (tx) => sql(tx, "SELECT $1::text", [unsendable]), 500],
+  ["Prisma's limit on a transaction", () => Promise.reject(Object.assign(new Error(), { code: "P2028" })), 504],
+])("%s can end a write", async (_, it, expected) => {
+  const answer = await post(it);
+  expect(answer.outcome ?? answer).toBe(expected);
+});
+
+test("a long refusal is cut to what a node will read", async () => {
+  const { message } = await post(() => Promise.reject(new Error("no".repeat(1 << 20))));
+  expect(message.length).toBeLessThan(10_000);
+});
+
+describe("long integers reach the mutator exactly", () => {
+  const long = '"claims": {"sub": 1234567890123456789, "teams": [7, -9007199254740993], "note": "\\"9007199254740993"}';
+  const fields = `${long}, "args": [1234567890123456789, 1700000000000000000, 0.12345678901234568]`;
+  const rounded = JSON.stringify({ ...JSON.parse(`{${fields}}`), exact: `{${fields}}` }).slice(1, -1);
+
+  test.each([
+    ["from the request's text", fields],
+    ["after a framework has parsed it", rounded],
+  ])("%s", async (_, text) => {
+    let seen;
+    await post((tx, args) => void (seen = [tx.claims, args]), {}, text);
+    expect(seen).toEqual([
+      { sub: "1234567890123456789", teams: [7, "-9007199254740993"], note: '"9007199254740993' },
+      [1234567890123456789n, 1.7e18, 0.12345678901234568],
+    ]);
+  });
+});
