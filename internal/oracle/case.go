@@ -55,6 +55,11 @@ type Knobs struct {
 	Polled   bool       `json:"polled,omitempty"`   // no change is routed
 	Slices   bool       `json:"slices,omitempty"`   // work costs so much that even tiny views run in several slices
 
+	Starve      int `json:"starve,omitempty"`       // of so many slices of views, one stands still for up to some seconds
+	KeptMS      int `json:"kept_ms,omitempty"`      // for how long ticks are kept for a view that is behind
+	KeptChanges int `json:"kept_changes,omitempty"` // and how many changes
+	KeptBytes   int `json:"kept_bytes,omitempty"`
+
 	// Budgets. With either of the first two, any query may be refused as over budget. For the third, see excuse.
 	Rows      int `json:"rows,omitempty"`
 	Bytes     int `json:"bytes,omitempty"`
@@ -108,6 +113,8 @@ type Step struct {
 	Stall     *Stall     `json:"stall,omitempty"`     // likewise
 	// Noise seeds the delays, reorderings and losses that follow the step. Without it, all work is then finished.
 	Noise uint32 `json:"noise,omitempty"`
+	// Pace, with Noise, has all work finished but what is starved, and then so many milliseconds pass.
+	Pace int `json:"pace,omitempty"`
 }
 
 // What a step does.

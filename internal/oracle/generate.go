@@ -31,7 +31,9 @@ type generator struct {
 // Generate returns the same case for the same seed.
 func Generate(seed uint64) *Case {
 	g := newGenerator(seed)
-	g.knobs()
+	if g.knobs(); seed >= FirstLagSeed {
+		return g.lagging()
+	}
 	g.steps()
 	g.c.Knobs.Tick, g.c.Knobs.RecordMS = pick(g, 0, 0, 2, 100), pick(g, 0, 1, 10, 10, 200)
 	for after, n := 0, pick(g, 0, 0, 1, 3, 10); n > 0; n-- {
@@ -56,7 +58,7 @@ func Generate(seed uint64) *Case {
 func newGenerator(seed uint64) *generator {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 1)), c: &Case{Seed: seed}, domains: map[*palette][]any{}}
 	g.narrow, g.large = g.chance(20), g.chance(4)
-	g.personal = !g.narrow && g.chance(25)
+	g.personal = !g.narrow && (g.chance(25) || seed >= FirstLagSeed && g.chance(50))
 	g.tables()
 	g.rules()
 	g.populate()

@@ -106,6 +106,18 @@ func TestRandomNested(t *testing.T) {
 	}
 }
 
+// TestRandomLags runs cases in which commits keep coming while single views stand still for seconds. It takes the same flags.
+func TestRandomLags(t *testing.T) {
+	total := runSeeds(t, FirstLagSeed+*firstSeed)
+	for _, name := range []string{
+		"views that skip ticks", "views that lose their ticks", "personal parts", "slices that stand still for over a second",
+	} {
+		if *seedCount >= 100 && total[name] < total["seeds"]/2 {
+			t.Errorf("%d cases had only %d %s", total["seeds"], total[name], name)
+		}
+	}
+}
+
 func runSeeds(t *testing.T, first uint64) Counts {
 	url, total := pgtest.DatabaseWith(t, localpg.ByteOrder), Counts{}
 	var next, failures atomic.Uint64

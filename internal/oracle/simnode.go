@@ -32,12 +32,14 @@ type simNode struct {
 	taken  []*sched.Run      // that a worker has taken, and not yet run
 	sliced []*sched.Run      // whose slice has run, and that the hub has yet to hear of
 	idleAt time.Duration     // when time last passed while it had no task
+
+	starved map[*sched.Run]time.Duration // of those that are taken: until when they stand still
 }
 
 const plenty = 1 << 24
 
 func (w *world) addNode(number int, dir string) {
-	n := &simNode{world: w, number: number}
+	n := &simNode{world: w, number: number, starved: map[*sched.Run]time.Duration{}}
 	var err error
 	n.dir, err = os.MkdirTemp(dir, "node")
 	must(err)
@@ -92,6 +94,7 @@ func (n *simNode) crash(from *version) {
 func (n *simNode) stop() {
 	n.hub.Shutdown(protocol.Errorf(protocol.Draining, "the node is gone"))
 	stalled := n.stalled
+	clear(n.starved)
 	for n.stalled = nil; n.runSlice() || n.endSlice(); {
 	}
 	n.stalled = stalled
@@ -170,6 +173,7 @@ func (n *simNode) takeTask() bool {
 	if run := n.hub.Next(); run != nil {
 		n.world.log("node %d: takes a task of a %T, of the class %v", n.number, run.Job(), run.Class())
 		n.taken = append(n.taken, run)
+		n.starve(run)
 		n.counts["slices of the class "+run.Class().String()]++
 	}
 	return waiting > 0
@@ -177,6 +181,9 @@ func (n *simNode) takeTask() bool {
 
 // runnable reports whether a slice may run. In a stall, hydrations may stand still, and repairs too.
 func (n *simNode) runnable(run *sched.Run) bool {
+	if n.starves && n.now < n.starved[run] {
+		return false
+	}
 	_, ofView := run.Job().(*registry.View)
 	return n.stalled == nil || !n.stalled.Shut || !ofView || run.Class() == sched.Upkeep && !n.stalled.Rough
 }
@@ -186,6 +193,7 @@ func (n *simNode) runSlice() bool {
 	for i := range n.taken {
 		if run := n.taken[(first+i)%len(n.taken)]; n.runnable(run) {
 			n.taken = slices.DeleteFunc(n.taken, func(r *sched.Run) bool { return r == run })
+			delete(n.starved, run)
 			run.Slice()
 			n.sliced = append(n.sliced, run)
 			return true
@@ -220,6 +228,7 @@ func (n *simNode) count() {
 	for name, count := range map[string]int64{
 		"rehearsals": groups.Rehearsals, "groups that a migration held": groups.UnrehearsedMoves,
 		"patches in place": groups.PatchesInPlace, "rehydrations": views.Rehydrations, "repairs": views.Repairs,
+		"views that skip ticks": views.Skips, "views that lose their ticks": views.Restarts,
 		"vain repairs": views.VainRepairs, "work of hydrations": views.HydrationWork, "work of repairs": views.RepairWork,
 	} {
 		n.counts[name] += int(count)

@@ -33,6 +33,7 @@ func (n *simNode) begin(epoch row.Epoch, version uint64) {
 	if n.number < len(k.Spare) {
 		views.Env.Tuning.Spare = 1 + k.Spare[n.number]
 	}
+	views.Kept = registry.Kept{For: time.Duration(k.KeptMS) * time.Millisecond, Changes: k.KeptChanges, Bytes: k.KeptBytes}
 	if k.Slices {
 		views.ReadPrice = sched.SliceTime / 16
 	}

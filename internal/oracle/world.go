@@ -64,6 +64,7 @@ type world struct {
 
 	migrates bool
 	stalled  *Stall
+	starves  bool                   // the slices that are starved stand still
 	lingers  bool                   // groups stay on their old schemas for as long as they can
 	schemas  map[string]*row.Schema // that clients were told, by id
 }
@@ -97,9 +98,12 @@ func Run(c *Case, dir string, trace io.Writer) (report *Report, failure *Failure
 		w.rand = rand.New(rand.NewPCG(uint64(step.Noise), 0))
 		w.log("step %s", encode(step))
 		w.do(step)
-		if step.Noise == 0 {
+		switch {
+		case step.Noise == 0:
 			w.calm()
-		} else {
+		case step.Pace > 0:
+			w.pace(step)
+		default:
 			w.stir()
 		}
 		heard = append(heard, w.takeHeard())

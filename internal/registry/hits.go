@@ -73,6 +73,17 @@ func (v *View) feedDependents(at *tick, earlier []*rows.Set, class sched.Class) 
 	}
 }
 
+// feedAfter gives a personal part that is being hydrated at a tick the exports that its base has found since. It hears of
+// those that the base has yet to find from feedDependents.
+func (v *View) feedAfter(at *tick) {
+	base := v.key.base
+	for _, later := range append(slices.Clip(base.older), base.newest) {
+		if later.from > at.number {
+			v.addHit(hit{v.registry.ticks.at(later.from), newFeeds, new(later.Result)})
+		}
+	}
+}
+
 // router finds the views that a new tick concerns.
 type router struct {
 	*Registry

@@ -11,6 +11,7 @@
 package registry
 
 import (
+	"cmp"
 	"errors"
 	"time"
 	"unique"
@@ -28,6 +29,8 @@ type Config struct {
 	Env ivm.Env
 	// Buckets is the size of the predicate index, a power of two.
 	Buckets int
+	// Kept bounds the ticks that are kept for views that are behind.
+	Kept Kept
 	// Unshared gives each subscriber views of its own. A test uses it to show that sharing changes no answer.
 	Unshared bool
 	// Polled routes no change, and has every view look at every tick. A test uses it to reach that rare path.
@@ -66,6 +69,7 @@ type Stats struct {
 
 	Hydrations, HydrationWork int64
 	Rehydrations              int64 // of the hydrations: those of a view that had fallen behind
+	Skips, Restarts           int64 // of those: because that was cheaper than its repairs, and because of Config.Kept
 	Repairs, RepairWork       int64
 	VainRepairs               int64 // of the repairs: those that changed nothing
 	Hits                      int64
@@ -116,7 +120,7 @@ func New(config Config, queue *sched.Queue, first store.Tick) *Registry {
 		config: config, queue: queue, index: route.NewIndex[ID](config.Buckets), views: newViewTable(),
 		plans: plans{byShape: map[unique.Handle[string]]*plan{}},
 	}
-	r.router.Registry = r
+	r.router.Registry, r.config.Kept = r, config.Kept.withDefaults()
 	r.ticks.add(first, config.Env.Hasher, queue.Now)
 	return r
 }
@@ -253,16 +257,22 @@ func (r *Registry) reportLag() {
 	}
 }
 
-// A view that is far behind keeps every later tick in memory. Beyond either of these bounds it lets go of them, and is
-// hydrated again when it has its turn.
-const (
-	mostBehind      = time.Minute
-	mostKeptChanges = 1 << 20
-)
+// Kept bounds the memory of ticks. A view that is behind keeps every later tick, with the old and new rows of all its
+// changes, in whatever table. Beyond any of these bounds it lets go of them, and is hydrated again when it has its turn.
+// A field that is zero takes its default.
+type Kept struct {
+	For     time.Duration
+	Changes int
+	Bytes   int
+}
+
+func (k Kept) withDefaults() Kept {
+	return Kept{For: cmp.Or(k.For, time.Minute), Changes: cmp.Or(k.Changes, 1<<20), Bytes: cmp.Or(k.Bytes, 256<<20)}
+}
 
 func (r *Registry) abandonOldTicks() {
-	oldest := r.ticks.oldestPinned()
-	if oldest == nil || r.queue.Now-oldest.arrived < mostBehind && r.ticks.changes < mostKeptChanges {
+	oldest, most := r.ticks.oldestPinned(), &r.config.Kept
+	if oldest == nil || r.queue.Now-oldest.arrived < most.For && r.ticks.changes < most.Changes && r.ticks.bytes < most.Bytes {
 		return
 	}
 	// Letting go of the older half keeps this pass over all views rare.
@@ -270,6 +280,7 @@ func (r *Registry) abandonOldTicks() {
 	for v := range r.views.all() {
 		if v.pinned != nil && v.pinned.number < middle {
 			v.restart()
+			r.Stats.Restarts++
 		}
 	}
 }

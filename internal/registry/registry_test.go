@@ -247,7 +247,7 @@ func TestAViewThatNeverRunsLetsGoOfOldTicks(t *testing.T) {
 		}
 		var latest int64
 		for id := 1; id < 90; id++ {
-			f.queue.Now += mostBehind / 10
+			f.queue.Now += time.Minute / 10
 			if latest = f.commit(f.post(id, 1)); f.held > 15 {
 				t.Fatalf("%d snapshots are held", f.held)
 			}

@@ -47,6 +47,7 @@ func (v *View) Start() sched.Step {
 		} else {
 			v.discard()
 			v.extend().skipped = r.queue.Now
+			r.Stats.Skips++
 		}
 	}
 	if base != nil {
@@ -72,6 +73,7 @@ func (v *View) Start() sched.Step {
 		s.takeHits()
 	} else if base != nil {
 		s.in.Feeds = base.resultAt(at.number).Exports
+		v.feedAfter(at)
 	}
 	v.pin(at)
 	at.Snapshot.Retain()

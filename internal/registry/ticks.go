@@ -24,15 +24,18 @@ type tick struct {
 	truncated []*row.Table
 	bulk      []bool // for each change, whether its commit is bulk work; nil if none is
 	arrived   time.Duration
+	bytes     int // of the old and new rows of its changes
 	pins      int // views for which this is the first tick that they have yet to finish
 }
 
 // ticks is the recent ticks, without a gap.
 //
-// Invariant: it has the latest tick, every tick that is pinned, and the one before each of those.
+// Invariant: it has the latest tick and every tick that is pinned. It also has the one before a pinned tick, unless that
+// was gone when the pin was made: a view may be hydrated at the oldest tick, and give its personal parts a hit there.
 type ticks struct {
-	kept    []*tick
-	changes int // in all of them
+	kept           []*tick
+	before         Stamp // the last whole tick before those
+	changes, bytes int   // in all that are kept
 }
 
 func (ts *ticks) add(t store.Tick, hasher rows.Hasher, now time.Duration) *tick {
@@ -46,13 +49,24 @@ func (ts *ticks) add(t store.Tick, hasher rows.Hasher, now time.Duration) *tick 
 	if !t.More {
 		added.whole = Stamp{added.number, t.Version}
 	}
-	ts.kept, ts.changes = append(ts.kept, added), ts.changes+len(t.Changes)
+	for i := range t.Changes {
+		added.bytes += len(t.Changes[i].Old.Row) + len(t.Changes[i].New.Row)
+	}
+	ts.kept, ts.changes, ts.bytes = append(ts.kept, added), ts.changes+len(t.Changes), ts.bytes+added.bytes
 	return added
 }
 
 func (ts *ticks) latest() *tick { return ts.kept[len(ts.kept)-1] }
 
 func (ts *ticks) at(number int64) *tick { return ts.kept[number-ts.kept[0].number] }
+
+// wholeAt returns the last whole tick up to a number, which may be that of the tick before the oldest.
+func (ts *ticks) wholeAt(number int64) Stamp {
+	if number == ts.kept[0].number-1 {
+		return ts.before
+	}
+	return ts.at(number).whole
+}
 
 func (ts *ticks) after(t *tick) []*tick { return ts.kept[t.number-ts.kept[0].number+1:] }
 
@@ -76,7 +90,7 @@ func (ts *ticks) trim(recycle func(*route.Batch)) {
 	for len(ts.kept) > 1 && ts.kept[0].pins == 0 && ts.kept[1].pins == 0 {
 		ts.kept[0].Snapshot.Release()
 		recycle(&ts.kept[0].Batch)
-		ts.changes -= len(ts.kept[0].Changes)
+		ts.before, ts.changes, ts.bytes = ts.kept[0].whole, ts.changes-len(ts.kept[0].Changes), ts.bytes-ts.kept[0].bytes
 		ts.kept[0], ts.kept = nil, ts.kept[1:]
 	}
 }
@@ -115,6 +129,6 @@ func (r *Registry) Whole(s Span) (Stamp, bool) {
 	if s.To < s.From {
 		return Stamp{}, false
 	}
-	whole := r.ticks.at(s.To).whole
+	whole := r.ticks.wholeAt(s.To)
 	return whole, whole.Tick >= s.From
 }

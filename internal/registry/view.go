@@ -352,7 +352,7 @@ func (v *View) publish(at *tick, out *ivm.Output, class sched.Class) {
 		v.since, v.newest, v.older = at.number, next, nil
 	case out.Rows == v.newest.Rows && !exportsChanged && out.Mentions == mentions:
 		return
-	case v.newest.from > r.ticks.at(at.number-1).whole.Tick && v.since < v.newest.from:
+	case v.newest.from > r.ticks.wholeAt(at.number-1).Tick && v.since < v.newest.from:
 		v.newest = next // the one before it was inside the same transaction
 		r.aging = append(r.aging, agingResult{v, at.number, r.queue.Now})
 	default:
