@@ -40,8 +40,9 @@ func combine(op Op, parts ...*Cond) *Cond {
 		}
 	}
 	// Of two equal tests, the one whose value came from a claim is kept, because that tells the planner whose rows it finds.
+	// A rule's test is kept before that, because it must not wait for the rest of the rule as a client's costly one does.
 	slices.SortFunc(flat, func(a, b *Cond) int {
-		return cmp.Or(compareConds(a, b), cmp.Compare(b.claims, a.claims))
+		return cmp.Or(compareConds(a, b), compareBools(a.Costly(), b.Costly()), cmp.Compare(b.claims, a.claims))
 	})
 	switch flat = slices.CompactFunc(flat, sameCond); len(flat) {
 	case 0:

@@ -174,7 +174,7 @@ func (e *encoder) query(q *Query) {
 }
 
 func (e *encoder) cond(c *Cond) {
-	e.ints(int(c.Op), int(bit(c.Rule)|bit(c.NamesUser())<<1|bit(c.FromAccess())<<2|bit(c.Inclusive)<<3), c.Column, len(c.Parts))
+	e.ints(int(c.Op), int(bit(c.Rule)|bit(c.NamesUser())<<1|bit(c.FromAccess())<<2|bit(c.Inclusive)<<3|bit(c.costly)<<4), c.Column, len(c.Parts))
 	if c.Op == Nested {
 		e.ints(int(c.Nested.Op), len(c.Nested.Path))
 		for _, key := range c.Nested.Path {

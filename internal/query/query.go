@@ -107,7 +107,9 @@ type Cond struct {
 	Inclusive bool
 	// Rule marks an Exists or NotExists that comes from a rule, so that the rows it reads are never sent.
 	Rule bool
-	slot int32 // in a generic form: which argument holds the Values, or the number of the subquery
+	// costly marks a test whose cost the client chooses (costly.go). It changes no answer, so compareConds ignores it.
+	costly bool
+	slot   int32 // in a generic form: which argument holds the Values, or the number of the subquery
 
 	Column int         // of a test
 	Values []row.Cell  // one for a comparison, any number for In and NotIn, none of them NULL; a cursor; or words.Needles

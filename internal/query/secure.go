@@ -107,6 +107,11 @@ func (u *User) query(q *Query, parent *scope) *Query {
 	rule = u.rules.withFamilies(rule, q.Table, q.Families, u.binder())
 	here := newScope(q.Table, q.On, parent, q.Where, rule)
 	left := here.simplifyTop(rule)
+	if q.Where.hasCostlyTest() {
+		// The rule must be decided before that test, so neither the test nor a parent row may stand in for the rule. A node
+		// also reads rows before it knows their parents: when they change, and when they drive a lookup.
+		left = newScope(q.Table, nil, nil, q.Where.withoutCostlyParts(), rule).simplifyTop(rule)
+	}
 
 	// Only now is the rule a fact, or it would prove itself. What follows matters only for rows that meet it.
 	here.facts = append(here.facts, rule.Conjuncts()...)
@@ -130,7 +135,11 @@ func (u *User) binder() binder {
 
 func (u *User) cond(c *Cond, here *scope) *Cond {
 	switch {
-	case c.Local():
+	case c.isCostlyTest():
+		marked := *c
+		marked.costly = true
+		return &marked
+	case c.Local() && !c.hasCostlyTest():
 		return c
 	case c.Query == nil:
 		return c.mapParts(func(p *Cond) *Cond { return u.cond(p, here) })

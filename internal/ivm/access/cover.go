@@ -75,6 +75,8 @@ func (t Term) Value(args *row.Split, other row.Row) row.Cell {
 type Cover struct {
 	Terms []Term        // at most one for each column, sorted by column
 	Tests []*query.Cond // that every row in the cover passes
+	// checked has those of the Tests that a lookup runs, in that order. It yields some rows outside the cover if that is not all.
+	checked []*query.Cond
 
 	Driver *Source
 	Exists *query.Cond // that Driver stands for
@@ -107,6 +109,7 @@ func (s *Source) covers(outer *Cover, conjuncts []*query.Cond) []*Cover {
 		}
 	}
 	slices.SortFunc(plain.Terms, byColumn)
+	plain.checked = slices.DeleteFunc(query.RulesFirst(plain.Tests), func(c *query.Cond) bool { return !s.checks(c) })
 	all := []*Cover{plain}
 	for _, c := range conjuncts {
 		var alternative *Cover
@@ -149,7 +152,7 @@ func (c *Cover) term(column int) *Term {
 // driven returns nil if the subquery would narrow nothing.
 func (s *Source) driven(plain *Cover, exists *query.Cond) *Cover {
 	sub := exists.Query
-	out := &Cover{source: s, Terms: slices.Clone(plain.Terms), Tests: plain.Tests, Exists: exists}
+	out := &Cover{source: s, Terms: slices.Clone(plain.Terms), Tests: plain.Tests, checked: plain.checked, Exists: exists}
 	for _, j := range sub.On { // what is known of a join column holds on both sides, as for the tenant in a composite key
 		if known := plain.term(j.Parent); known != nil && known.From != FromDriver {
 			out.inherited = append(out.inherited, Term{Column: j.Child, From: known.From, Test: known.Test, Other: known.Other})

@@ -134,7 +134,7 @@ func (l *lookup) start() bool {
 // hasChoice reports whether the source may have more than one access path.
 func (l *lookup) hasChoice() bool {
 	s := l.Source
-	return len(s.Covers) > 1 || len(l.scansOf(s.Covers[0]).scans) > 1 || slices.ContainsFunc(s.Tests, isSearch)
+	return len(s.Covers) > 1 || len(l.scansOf(s.Covers[0]).scans) > 1 || slices.ContainsFunc(s.Covers[0].Tests, isSearch)
 }
 
 // never is a value that Reader.Work does not reach.

@@ -236,7 +236,7 @@ func (m *merger) sort(s *stream) {
 // wants tests a row that a stream has just read.
 func (m *merger) wants(s *stream, cells row.Row) bool {
 	return m.source.joins(cells, m.parent) && (m.after == nil || m.compare(cells, m.after) > 0) &&
-		m.reader.Passes(m.source.Table, s.ranges[0].scan.cover.Tests, cells)
+		m.reader.Passes(m.source.Table, s.ranges[0].scan.cover.checked, cells)
 }
 
 // readOn returns a stream's next row, whatever it is, which is from s.ranges[0]. It returns no row at the end, or when

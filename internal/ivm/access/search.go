@@ -124,7 +124,7 @@ func (l *searcher) sieve(read int) *store.Sieve {
 	var best *search
 	for i := range l.searches {
 		s := &l.searches[i]
-		if s.cursor != nil && slices.Contains(l.source.Tests, s.test) && (best == nil || s.rows < best.rows) {
+		if s.cursor != nil && slices.Contains(l.source.Covers[0].Tests, s.test) && (best == nil || s.rows < best.rows) {
 			best = s
 		}
 	}

@@ -31,7 +31,7 @@ import (
 type Source struct {
 	Table *row.Table
 	Join  []query.Join
-	Tests []*query.Cond // the conjuncts that the row alone decides; every row that a lookup yields passes them
+	Tests []*query.Cond // conjuncts that the row alone decides; every row that a lookup yields passes them
 	Rest  []*query.Cond // the other conjuncts; the caller decides them, but a lookup may skip rows that must fail them
 	Order []row.Sort    // total; nil if rows are wanted in any order
 
@@ -40,7 +40,8 @@ type Source struct {
 
 	where   *query.Cond // which a subquery's source has in common with the drivers that stand for it
 	secret  func(*row.Index) bool
-	rowCost int // the work that the caller spends on each row that is yielded
+	guarded bool // a subquery decides which rows are hidden, so every costly test is among the Rest
+	rowCost int  // the work that the caller spends on each row that is yielded
 
 	learned learned
 }
@@ -78,16 +79,21 @@ func NewSource(
 
 func newSource(t *row.Table, terms []Term, where *query.Cond, order []row.Sort, secret func(*row.Index) bool) *Source {
 	s := &Source{Table: t, Order: order, where: where, secret: secret}
-	for _, c := range where.Conjuncts() {
-		if c.Local() {
+	conjuncts := query.RulesFirst(where.Conjuncts())
+	s.guarded = slices.ContainsFunc(conjuncts, (*query.Cond).Guards)
+	for _, c := range conjuncts {
+		if s.checks(c) {
 			s.Tests = append(s.Tests, c)
 		} else {
-			s.Rest, s.rowCost = append(s.Rest, c), s.rowCost+seekWork+1
+			s.Rest, s.rowCost = append(s.Rest, c), s.rowCost+count(!c.Local())*(seekWork+1)
 		}
 	}
 	s.Covers = s.covers(&Cover{source: s, Terms: terms}, where.Conjuncts())
 	return s
 }
+
+// checks reports whether a lookup runs a condition on the rows that it reads, or leaves that to its caller.
+func (s *Source) checks(c *query.Cond) bool { return c.Local() && !(s.guarded && c.Costly()) }
 
 // cursor returns the After test that a scan in the source's order can seek to, or nil.
 func (s *Source) cursor() *query.Cond {

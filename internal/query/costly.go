@@ -1,0 +1,64 @@
+package query
+
+import "slices"
+
+// A client chooses what some tests cost. The pattern "%GUESS%____…#" takes a microsecond on a text without the guess, and
+// milliseconds on one that has it. If such a test ran on a hidden row, the time of an empty answer would spell that row out.
+// So a costly test runs on a row only after the whole read rule has passed it.
+
+// mostCheapValues is the length up to which a list costs about as much as reading a row does.
+const mostCheapValues = 16
+
+// isCostlyTest reports whether a condition is one test, whose cost grows with the values that it was given.
+func (c *Cond) isCostlyTest() bool {
+	switch c.Op {
+	case Like, NotLike, ILike, NotILike, Search, NotSearch:
+		return true
+	case In, NotIn:
+		return len(c.Values) > mostCheapValues
+	case Nested: // each value is looked for in all of an array
+		return len(c.Values) > 1
+	}
+	return false
+}
+
+func (c *Cond) anywhere(is func(*Cond) bool) bool {
+	return is(c) || slices.ContainsFunc(c.Parts, func(p *Cond) bool { return p.anywhere(is) }) ||
+		c.Query != nil && c.Query.Where.anywhere(is)
+}
+
+// hasCostlyTest is for a client's condition, before the rules are applied to it.
+func (c *Cond) hasCostlyTest() bool { return c.anywhere((*Cond).isCostlyTest) }
+
+func (c *Cond) withoutCostlyParts() *Cond {
+	return combine(And, slices.DeleteFunc(slices.Clone(c.Conjuncts()), (*Cond).hasCostlyTest)...)
+}
+
+// Costly reports whether a condition of a form has, at any depth, a test whose cost the client chooses.
+func (c *Cond) Costly() bool { return c.anywhere(func(c *Cond) bool { return c.costly }) }
+
+// Guards reports whether a condition has, at any depth, a part of a rule that the row alone does not decide.
+func (c *Cond) Guards() bool {
+	return c.anywhere(func(c *Cond) bool { return c.Rule || c.Op == Mention })
+}
+
+// RulesFirst returns conjuncts in an order in which whatever can find a row to be hidden comes before any costly test.
+func RulesFirst(conjuncts []*Cond) []*Cond {
+	ordered := slices.Clone(conjuncts)
+	if !slices.ContainsFunc(conjuncts, (*Cond).Costly) {
+		return ordered
+	}
+	rank := func(c *Cond) int {
+		switch costly, guards := c.Costly(), c.Guards(); {
+		case !costly && (guards || c.Local()):
+			return 0
+		case guards:
+			return 1
+		case c.Local():
+			return 2
+		}
+		return 3
+	}
+	slices.SortStableFunc(ordered, func(a, b *Cond) int { return rank(a) - rank(b) })
+	return ordered
+}
