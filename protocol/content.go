@@ -10,7 +10,7 @@ import (
 
 // Fingerprint identifies a row by its table's name and its bytes. It does not depend on any version, table id or
 // schema, so it means the same in every history of the database. It is unrelated to Hash, so that a patch's digest
-// exposes two rows that were mistaken for each other.
+// exposes two rows that were mistaken for each other by chance. Against rows that were made to be mistaken, use a Salt.
 //
 // It is 64-bit FNV-1a, which a client without 64-bit integers can compute quickly. The two halves are then mixed into
 // each other, because FNV leaves the last bytes of its input in only a few bits.
@@ -33,7 +33,8 @@ func Fingerprint(table string, row []byte) uint64 {
 //
 // The n rows are put in n buckets by the high half of their fingerprints, and ordered within a bucket by their checks.
 // A row's place is its index in that order. The encoding is a varint n; then for each bucket a 1 bit for each of its
-// rows and a 0 bit; and then, from the next whole byte on, the n checks, each with its lowest bit first.
+// rows and a 0 bit; and then, from the next whole byte on, the n checks, each with its lowest bit first. If the
+// fingerprints have a Salt, that comes last, in 8 little-endian bytes.
 //
 // A check is the low half of the fingerprint, so a row that the replica lacks matches one that it has with a chance of 1
 // in 2^32, whatever the size of the replica. A brief content has only the lowest bits of each check, and is less than
@@ -78,6 +79,8 @@ func bucketOf(fingerprint uint64, buckets int) int {
 
 // ContentIndex finds rows in a Content.
 type ContentIndex struct {
+	Salt Salt // of the fingerprints
+
 	starts []uint32 // the place of each bucket's first row, and then the number of rows
 	checks []byte
 	width  int // of a check, in bits
@@ -91,12 +94,16 @@ func (c Content) Index() (ContentIndex, bool) {
 		return ContentIndex{}, false
 	}
 	n := int(count)
+	var salt Salt
+	if size := len(r.rest) - saltSize; size == ContentSize(n, false) || size == ContentSize(n, true) {
+		salt, r.rest = Salt(binary.LittleEndian.Uint64(r.rest[size:])), r.rest[:size]
+	}
 	brief := len(r.rest) != ContentSize(n, false)
 	if len(r.rest) != ContentSize(n, brief) {
 		return ContentIndex{}, false
 	}
 	sizes := Bitmap(r.take(uint64(bitmapBytes(2 * n))))
-	x := ContentIndex{starts: make([]uint32, 1, n+1), checks: r.rest, width: checkBits(n, brief)}
+	x := ContentIndex{Salt: salt, starts: make([]uint32, 1, n+1), checks: r.rest, width: checkBits(n, brief)}
 	rows := uint32(0)
 	for bit := range 2 * n {
 		if sizes.Has(bit) {

@@ -70,6 +70,7 @@ type Core struct {
 	position protocol.Position
 	schema   schema
 	replica  *replica.Replica // nil before the first patch
+	salt     protocol.Salt    // of every content that it sends
 	claims   replica.Values   // that the replica's rows follow
 	tracker  tracker
 	distrust bool // the replica is not offered for a resume, until a patch has reset it
@@ -92,7 +93,7 @@ type schema struct {
 // New returns the client of a new group.
 func New(config Config, now time.Time) *Core {
 	c := &Core{config: config, now: now}
-	c.link = link.New(config.Addrs, config.Rand, now)
+	c.link, c.salt = link.New(config.Addrs, config.Rand, now), protocol.Salt(config.Rand.Uint64()|1)
 	c.link.EarlyHello = config.EarlyHello
 	c.token.refreshAt = now
 	c.queries.open, c.queries.byWire = map[uint32]*openQuery{}, map[uint32]*openQuery{}

@@ -48,7 +48,7 @@ func (c *Core) offer() (*protocol.Held, protocol.Content) {
 	if c.replica == nil || c.distrust {
 		return nil, nil
 	}
-	content := protocol.NewContent(c.fingerprints(), c.link.Brief(false))
+	content := c.salt.NewContent(c.fingerprints(), c.link.Brief(false))
 	if len(content) > maxContentBytes {
 		return nil, nil
 	}
@@ -66,7 +66,7 @@ func (c *Core) offer() (*protocol.Held, protocol.Content) {
 	for _, item := range slices.SortedFunc(maps.Keys(lost), compareItems) {
 		held.Lost = held.Lost.Append(item.Table, []byte(item.Key))
 	}
-	if len(held.Gained)+len(held.Lost) > len(content) {
+	if len(held.Gained)+len(held.Lost) > protocol.ContentSize(c.replica.Len(), c.link.Brief(false)) {
 		return nil, content
 	}
 	return held, nil

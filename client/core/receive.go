@@ -55,7 +55,7 @@ func (c *Core) receiveMessage(frame []byte) error {
 			c.welcome.SchemaID, c.welcome.Schema = m.ID, m.Schema
 		}
 	case *protocol.NeedContent:
-		c.send(&protocol.Have{Content: protocol.NewContent(c.fingerprints(), c.link.Brief(true))})
+		c.send(&protocol.Have{Content: c.salt.NewContent(c.fingerprints(), c.link.Brief(true))})
 	case *protocol.Verify:
 		if m.Holds(c.fingerprints()) {
 			c.send(&protocol.Verified{})
@@ -142,7 +142,7 @@ func (c *Core) applyRows(p *protocol.Patch) error {
 	if err != nil {
 		return err
 	}
-	if !p.Reset {
+	if fresh.Salt = c.salt; !p.Reset {
 		fresh.Inherit(c.replica, p)
 	}
 	if _, err := fresh.Apply(&protocol.Patch{Deletes: p.Deletes, Puts: p.Puts, Digest: p.Digest}); err != nil {

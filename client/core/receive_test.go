@@ -120,8 +120,8 @@ func TestANewEpochKeepsNoRowByItsVersion(t *testing.T) {
 	}
 }
 
-func noteFingerprint(id int64, text string) uint64 {
-	return protocol.Fingerprint("note", key(id).Append(row.Cell(text)))
+func (h *harness) noteFingerprint(id int64, text string) uint64 {
+	return h.salt.Fingerprint("note", key(id).Append(row.Cell(text)))
 }
 
 // keeping returns a first patch by content, which keeps these notes of those that the hello offered.
@@ -130,7 +130,7 @@ func (h *harness) keeping(hello *protocol.Hello, ids ...int64) protocol.Patch {
 	p := protocol.Patch{First: true, Queries: complete(1), ByContent: true, Kept: protocol.NewBitmap(content.Len())}
 	maps.DeleteFunc(h.notes, func(id int64, _ string) bool { return !slices.Contains(ids, id) })
 	for id, text := range h.notes {
-		place, found := content.Find(noteFingerprint(id, text))
+		place, found := content.Find(h.noteFingerprint(id, text))
 		if !found {
 			h.t.Fatalf("note %d was not offered", id)
 		}
@@ -164,16 +164,16 @@ func TestAClientVerifiesABriefContentAndGivesItInFullAfterAMistake(t *testing.T)
 	content, _ := hello.Content.Index()
 	verify := func(means uint64) Effects {
 		m := &protocol.Verify{Kept: protocol.NewBitmap(content.Len()), Sum: binary.BigEndian.AppendUint64(nil, means)}
-		place, _ := content.Find(noteFingerprint(10, "x"))
+		place, _ := content.Find(h.noteFingerprint(10, "x"))
 		m.Kept.Set(place)
 		text, _ := protocol.Marshal(m)
 		h.Receive(h.now, h.last.Socket, text, false)
 		return h.take()
 	}
-	if e := verify(noteFingerprint(10, "x")); !content.Brief() || !reflect.DeepEqual(e.Send, []protocol.Message{&protocol.Verified{}}) {
+	if e := verify(h.noteFingerprint(10, "x")); !content.Brief() || !reflect.DeepEqual(e.Send, []protocol.Message{&protocol.Verified{}}) {
 		t.Fatalf("with a content that is brief: %v, it did %+v", content.Brief(), e)
 	}
-	if e := verify(noteFingerprint(10, "y")); !errors.Is(e.Hangup, link.ErrMistaken) {
+	if e := verify(h.noteFingerprint(10, "y")); !errors.Is(e.Hangup, link.ErrMistaken) {
 		t.Fatalf("told of a row that it lacks, it did %+v", e)
 	}
 	if content, _ = h.reconnect().Content.Index(); content.Brief() || content.Len() != len(h.notes) {
@@ -208,9 +208,9 @@ func TestResumeSendsTheKeysMovedSinceStored(t *testing.T) {
 	content := func() protocol.Content {
 		var fingerprints []uint64
 		for id, text := range h.notes {
-			fingerprints = append(fingerprints, noteFingerprint(id, text))
+			fingerprints = append(fingerprints, h.noteFingerprint(id, text))
 		}
-		return protocol.NewContent(fingerprints, false)
+		return h.salt.NewContent(fingerprints, false)
 	}
 	resume := func(want string) {
 		t.Helper()

@@ -68,6 +68,7 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	}
 	if restored, err := replica.New(s.Schema); err == nil {
 		if _, err := restored.Apply(&protocol.Patch{Puts: s.Rows, Digest: s.Digest}); err == nil {
+			restored.Salt = c.salt
 			c.replica, c.schema = restored, schema{s.SchemaID, s.Schema}
 		}
 	}

@@ -18,6 +18,9 @@ import (
 
 // Replica holds rows as they are shown. An undo list leads back from there to the confirmed rows.
 type Replica struct {
+	// Salt keys the fingerprints. It must not change between a content and the patch that answers it.
+	Salt protocol.Salt
+
 	schema  *row.Schema // as patches have it
 	whole   *row.Schema // as queries and writes name it, which differs for the tables that have column families
 	tables  []table     // by table id
@@ -94,7 +97,7 @@ func (r *Replica) Inherit(old *Replica, p *protocol.Patch) {
 // Fingerprints describes the confirmed rows, for a node that cannot trust their version.
 func (r *Replica) Fingerprints() (fingerprints []uint64) {
 	for item, data := range r.Confirmed() {
-		fingerprints = append(fingerprints, protocol.Fingerprint(r.schema.Tables[item.Table].Name, data))
+		fingerprints = append(fingerprints, r.Salt.Fingerprint(r.schema.Tables[item.Table].Name, data))
 	}
 	return fingerprints
 }
@@ -106,7 +109,7 @@ func (r *Replica) keptBy(p *protocol.Patch) func(table uint32, data []byte) bool
 	}
 	content, _ := protocol.NewContent(r.Fingerprints(), p.Brief).Index()
 	return func(table uint32, data []byte) bool {
-		return p.Keeps(content, protocol.Fingerprint(r.schema.Tables[table].Name, data))
+		return p.Keeps(content, r.Salt.Fingerprint(r.schema.Tables[table].Name, data))
 	}
 }
 

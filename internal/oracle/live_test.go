@@ -34,6 +34,7 @@ type liveRun struct {
 
 // liveClient is a real client, and what its observer has seen.
 type liveClient struct {
+	salt protocol.Salt // of its latest content
 	*liveRun
 	*witness
 	options client.Options
@@ -239,7 +240,7 @@ func (c *liveClient) observer() client.Observer {
 	return client.Observer{
 		Sent: func(frame []byte) {
 			message, _ := protocol.Unmarshal(frame)
-			c.locked(func() { c.sent(message) })
+			c.locked(func() { c.sent(message); c.noteSalt(message) })
 		},
 		Received: func(frame []byte, _ bool) {
 			message, _ := protocol.Unmarshal(frame)
@@ -260,6 +261,19 @@ func (c *liveClient) observer() client.Observer {
 	}
 }
 
+func (c *liveClient) noteSalt(message protocol.Message) {
+	var content protocol.Content
+	switch m := message.(type) {
+	case *protocol.Hello:
+		content = m.Content
+	case *protocol.Have:
+		content = m.Content
+	}
+	if index, ok := content.Index(); ok {
+		c.salt = index.Salt
+	}
+}
+
 func (c *liveClient) learnTables(welcome *protocol.Welcome) {
 	schema, err := row.ParseSchema(welcome.Schema)
 	must(err)
@@ -271,7 +285,7 @@ func (c *liveClient) learnTables(welcome *protocol.Welcome) {
 func (c *liveClient) check(p *protocol.Patch, s *client.Snapshot) {
 	if p.ByContent {
 		fingerprint := func(item replica.Item, cells row.Row) uint64 {
-			return protocol.Fingerprint(c.tableIDs[item.Table].Name, cells)
+			return c.salt.Fingerprint(c.tableIDs[item.Table].Name, cells)
 		}
 		var all []uint64
 		for item, cells := range c.rows {

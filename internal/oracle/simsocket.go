@@ -114,7 +114,7 @@ func (s *socket) SendPatch(patch []byte, _ bool) {
 // keep adds the keys of the rows that a patch by content keeps.
 func (s *socket) keep(p *protocol.Patch, schema *row.Schema) {
 	for _, offered := range s.offered {
-		if t := cmp.Or(schema.Table(offered.table), row.Aggregates); p.Keeps(s.content, protocol.Fingerprint(offered.table, offered.cells)) {
+		if t := cmp.Or(schema.Table(offered.table), row.Aggregates); p.Keeps(s.content, s.content.Salt.Fingerprint(offered.table, offered.cells)) {
 			s.sent[replica.Item{Table: t.ID, Key: string(t.AppendKey(nil, offered.cells))}] = true
 		}
 	}
@@ -123,10 +123,10 @@ func (s *socket) keep(p *protocol.Patch, schema *row.Schema) {
 // confused reports whether another row of the replica has the same place as this one in the content that the client offered.
 // The protocol then has both sent again.
 func (s *socket) confused(r namedRow) bool {
-	own := protocol.Fingerprint(r.table, r.cells)
+	own := s.content.Salt.Fingerprint(r.table, r.cells)
 	place, found := s.content.Find(own)
 	return !found && slices.ContainsFunc(s.offered, func(offered namedRow) bool {
-		other := protocol.Fingerprint(offered.table, offered.cells)
+		other := s.content.Salt.Fingerprint(offered.table, offered.cells)
 		otherPlace, otherFound := s.content.Find(other)
 		return other != own && otherPlace == place && !otherFound
 	})

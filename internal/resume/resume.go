@@ -95,7 +95,7 @@ func (h *Content) Forget(func(table uint32) bool) {}
 // Has implements Held.
 func (h *Content) Has(t *row.Table, r row.Row, _ uint64) bool {
 	h.needed++
-	fingerprint := protocol.Fingerprint(t.Name, r)
+	fingerprint := h.index.Salt.Fingerprint(t.Name, r)
 	place, found := h.index.Find(fingerprint)
 	if !found || h.kept.Has(place) {
 		return false

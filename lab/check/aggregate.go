@@ -37,7 +37,7 @@ func (s *state) applyAggregates(patch *protocol.Patch, content protocol.Content)
 	if patch.ByContent {
 		index, _ := content.Index()
 		maps.DeleteFunc(s.aggregates, func(_ string, data []byte) bool {
-			return !patch.Keeps(index, protocol.Fingerprint(aggregateTableName, data))
+			return !patch.Keeps(index, index.Salt.Fingerprint(aggregateTableName, data))
 		})
 	}
 	for id, key := range patch.Deletes.All() {

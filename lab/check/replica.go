@@ -122,7 +122,7 @@ func (s *state) keep(patch *protocol.Patch, next schema, content protocol.Conten
 	s.rows, s.digest, s.schema = newRowSet(), 0, next
 	for _, row := range rows {
 		for _, piece := range row.pieces() {
-			if !patch.Keeps(index, protocol.Fingerprint(row.table.Name, piece)) {
+			if !patch.Keeps(index, index.Salt.Fingerprint(row.table.Name, piece)) {
 				continue
 			}
 			t, err := next.named(row.table.Name)

@@ -1,12 +1,30 @@
 import { createHash } from "node:crypto";
 import { expect, test } from "vitest";
 import { fromText } from "../src/replica/bytes.ts";
-import { encodeContent, fingerprint } from "../src/sync/content.ts";
+import { encodeContent, fingerprint, saltedFingerprint } from "../src/sync/content.ts";
+import { Held } from "../src/sync/held.ts";
 
 test("a replica's content has the bytes that the Go package gives", () => {
   const rows = [fingerprint("note", "\x02\x01"), fingerprint("note", "\x02\x02\xff"), fingerprint(fromText("é"), "")];
   expect(rows[0]).toEqual([0x8e0abe75, 0x218fce6b]);
   expect(Buffer.from(encodeContent(rows, false).bytes, "latin1").toString("hex")).toBe("03136bce8f212a4bf82bd4c98d8a");
+});
+
+test("so has a salted one", () => {
+  const salt = "\x00\x01\x02\x03\x04\x05\x06\x07";
+  expect(saltedFingerprint(salt, "", "")).toEqual([0x157338f8, 0x122455be]);
+  const rows = Array.from({ length: 9 }, (_, n) =>
+    saltedFingerprint(salt, "notes".slice(0, n % 6), "\x02\x01\xffabcde".slice(0, n)),
+  );
+  expect(Buffer.from(encodeContent(rows, false).bytes + salt, "latin1").toString("hex")).toBe(
+    "092d3501b9256c4cbce5e2a8c5d66addbe552412ca88ed64fdb15b7a0d457c2c8d8125707f39ac420001020304050607",
+  );
+});
+
+test("each replica has a salt of its own", () => {
+  const [one, other] = [0, 1].map(() => atob(new Held('{"tables":[]}', 0).content(false)));
+  expect(one).toHaveLength(9);
+  expect(one).not.toBe(other);
 });
 
 test.each([

@@ -24,6 +24,57 @@ export function fingerprint(table: Bytes, row: Bytes): Fingerprint {
   return [mix((high + low) | 0) >>> 0, low >>> 0];
 }
 
+/**
+ * HalfSipHash-2-4 of the same bytes, with a key of 8 bytes that only the node is told. Unlike FNV, it lets nobody prepare
+ * two versions of a row that would be taken for each other.
+ */
+export function saltedFingerprint(salt: Bytes, table: Bytes, row: Bytes): Fingerprint {
+  let a = wordAt(salt, 0);
+  let d = wordAt(salt, 4);
+  let b = d ^ 0xee;
+  let c = a ^ 0x6c796765;
+  d ^= 0x74656462;
+  const rounds = (n: number) => {
+    while (n--) {
+      a = (a + b) | 0;
+      b = rotate(b, 5) ^ a;
+      c = (c + d) | 0;
+      d = rotate(d, 8) ^ c;
+      a = (rotate(a, 16) + d) | 0;
+      d = rotate(d, 7) ^ a;
+      c = (c + b) | 0;
+      b = rotate(b, 13) ^ c;
+      c = rotate(c, 16);
+    }
+    return (b ^ d) >>> 0;
+  };
+  const bytes = `${table}\0${row}`;
+  for (let i = 0; i <= bytes.length; i += 4) {
+    const word = wordAt(bytes, i) | (i + 4 > bytes.length ? bytes.length << 24 : 0);
+    d ^= word;
+    rounds(2);
+    a ^= word;
+  }
+  c ^= 0xee;
+  const low = rounds(4);
+  b ^= 0xdd;
+  return [rounds(4), low];
+}
+
+export function newSalt(): Bytes {
+  const salt = Uint8Array.from({ length: 8 }, () => Math.random() * 256); // React Native has nothing better
+  return fromArray(globalThis.crypto?.getRandomValues(salt) ?? salt);
+}
+
+/** Little-endian. A byte past the end is NaN, which counts as 0. */
+const wordAt = (bytes: Bytes, i: number) =>
+  bytes.charCodeAt(i) |
+  (bytes.charCodeAt(i + 1) << 8) |
+  (bytes.charCodeAt(i + 2) << 16) |
+  (bytes.charCodeAt(i + 3) << 24);
+
+const rotate = (word: number, by: number) => (word << by) | (word >>> (32 - by));
+
 const checkBits = (rows: number, brief: boolean) => (brief && rows >= 64 ? Math.max(34 - Math.clz32(rows), 12) : 32);
 
 /** About how many bytes describe so many rows. */

@@ -4,7 +4,7 @@
  */
 import { Reader, cell, detach, forEachItem, fromText, hash, item, splitCells, type Bytes } from "../replica/bytes.ts";
 import { parseLayout, type Change, type TableLayout } from "../replica/layout.ts";
-import { contentSize, encodeContent, fingerprint, hasBit, type Fingerprint } from "./content.ts";
+import { contentSize, encodeContent, hasBit, newSalt, saltedFingerprint, type Fingerprint } from "./content.ts";
 
 // With this many more moved keys than rows, sending the content is shorter.
 const TRACKING_SLACK = 256;
@@ -19,6 +19,7 @@ export class Held {
   /** By the item that holds the row's key. */
   readonly #rows = new Map<Bytes, Bytes>();
   #digest = 0;
+  readonly #salt = newSalt();
   /** The last step at which each key entered or left, for all that did after the step `#since`. */
   readonly #moved = new Map<Bytes, number>();
   #since: number;
@@ -98,13 +99,13 @@ export class Held {
   #content(brief: boolean): { bytes: Bytes; rows: { key: Bytes; print: Fingerprint }[] } {
     const rows = Array.from(this.#rows, ([key, row]) => ({
       key,
-      print: fingerprint(fromText(this.#tableOf(key).name), row),
+      print: saltedFingerprint(this.#salt, fromText(this.#tableOf(key).name), row),
     }));
     const { bytes, order } = encodeContent(
       rows.map((row) => row.print),
       brief,
     );
-    return { bytes, rows: order.map((i) => rows[i]!) };
+    return { bytes: bytes + this.#salt, rows: order.map((i) => rows[i]!) };
   }
 
   /** In base64. */
