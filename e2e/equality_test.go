@@ -71,7 +71,12 @@ func TestEqualityFollowsAColumnThroughMigrations(t *testing.T) {
 	if !strings.Contains(reason, `person.handle is compared by the collation "loose"`) {
 		t.Errorf("a test under a nondeterministic collation is refused with %q", reason)
 	}
-	u.agree(u.complete(`{"from": "person", "order": [["handle", "desc"]]}`, nil), "SELECT * FROM person ORDER BY handle DESC")
+	byHandle := u.open(`{"from": "person", "order": [["handle", "desc"]]}`, nil)
+	u.refused(byHandle, protocol.BadQuery, "text_order")
+	w.apply(mailingList.with("text_order", `"levada"`))
+	w.settled()
+	byHandle = u.complete(`{"from": "person", "order": [["handle", "desc"]], "limit": 9}`, nil)
+	u.agree(byHandle, "SELECT * FROM person ORDER BY handle DESC")
 
 	// Neither of these rewrites the table, and yet each changes what = means.
 	const annie = `{"from": "person", "where": ["nick", "=", "ANNIE"]}`

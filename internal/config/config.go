@@ -39,6 +39,7 @@ const (
 type Config struct {
 	Auth       auth.Config                `json:"auth"`
 	Tables     map[string]Table           `json:"tables"`
+	TextOrder  string                     `json:"text_order"` // postgresOrder, which is the default, or levadaOrder
 	Rules      json.RawMessage            `json:"rules"`
 	Queries    map[string]json.RawMessage `json:"queries"` // the declared ones; nil if the file has no such setting
 	GraceS     float64                    `json:"grace_s"`
@@ -52,6 +53,12 @@ type Config struct {
 
 	file *file
 }
+
+// The values of text_order, which decides about the columns whose order in Postgres Levada cannot reproduce.
+const (
+	postgresOrder = "postgres" // a query that depends on that order is refused
+	levadaOrder   = "levada"   // it is answered in Levada's order
+)
 
 // Table says how much of a table is synced.
 type Table struct {
@@ -108,7 +115,8 @@ func Parse(name string, text []byte, lookupEnv func(string) (string, bool)) (*Co
 	if err := errors.Join(mistakes...); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(c.checkAuth(), c.checkTables(), c.checkQueries(), c.checkMutators(), c.checkBounds()); err != nil {
+	if err := errors.Join(c.checkAuth(), c.checkTables(), c.checkTextOrder(), c.checkQueries(), c.checkMutators(),
+		c.checkBounds()); err != nil {
 		return nil, err
 	}
 	return c, nil
@@ -132,6 +140,13 @@ func (c *Config) checkAuth() error {
 		return c.file.mistake("auth", `give either "secret", for HS256 tokens, or "jwks_url"`)
 	}
 	return c.checkURL("auth.jwks_url", c.Auth.JWKSURL)
+}
+
+func (c *Config) checkTextOrder() error {
+	if c.TextOrder != "" && c.TextOrder != postgresOrder && c.TextOrder != levadaOrder {
+		return c.file.mistake("text_order", "give %q or %q", postgresOrder, levadaOrder)
+	}
+	return nil
 }
 
 func (c *Config) checkMutators() error {
@@ -248,6 +263,7 @@ func (c *Config) UpstreamTables() []upstream.Table {
 	_ = json.Unmarshal(c.Rules, &rules) // CheckRules judges their form
 	for name, t := range c.Tables {
 		table := upstream.Table{Name: name, Columns: t.Columns, Exclude: t.Exclude, ByteOrder: t.ByteOrder, Rules: rules[name]}
+		table.LevadaOrder = c.TextOrder == levadaOrder
 		table.Queries = maps.Clone(c.Queries)
 		maps.DeleteFunc(table.Queries, func(_ string, q json.RawMessage) bool { return rootTable(q) != name })
 		for _, index := range t.Indexes {

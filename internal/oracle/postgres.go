@@ -8,10 +8,9 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// Postgres answers a case's queries in a real database, and leaves nothing behind there.
+// Postgres answers a case's queries in a real database, whose default collation must be C, and leaves nothing behind.
 type Postgres struct {
-	conn    *pgx.Conn
-	folding string
+	conn *pgx.Conn
 }
 
 // citextSQL puts the type where any search path finds it. Several connections may run it at once.
@@ -23,11 +22,6 @@ func NewPostgres(ctx context.Context, conn *pgx.Conn) (*Postgres, error) {
 	functions := strings.ReplaceAll(searchSQL, "CREATE FUNCTION ", "CREATE OR REPLACE FUNCTION pg_temp.")
 	if _, err := conn.Exec(ctx, "SET jit = off; SET timezone = 'UTC'; "+functions+citextSQL); err != nil {
 		return nil, err
-	}
-	err := conn.QueryRow(ctx, `SELECT quote_ident(collname) FROM pg_collation
-		WHERE collname IN ('pg_c_utf8', 'C.utf8', 'en_US.utf8', 'en_US.UTF-8') ORDER BY collname DESC`).Scan(&p.folding)
-	if err != nil {
-		return nil, fmt.Errorf("ilike needs Postgres 17, or the locale C.utf8 or en_US.UTF-8: %w", err)
 	}
 	return p, nil
 }
@@ -41,7 +35,7 @@ type question struct {
 }
 
 func (p *Postgres) selectSQL(q question) string {
-	t := translator{Case: q.of, binding: q.binding, folding: p.folding}
+	t := translator{Case: q.of, binding: q.binding}
 	return "SELECT " + t.answer(q.query, scope{})
 }
 

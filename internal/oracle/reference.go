@@ -7,6 +7,11 @@ import (
 	"strings"
 	"sync"
 	"unicode"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/language"
+
+	"github.com/levada-sync/levada/internal/row"
 	"unsafe"
 )
 
@@ -210,8 +215,7 @@ func (r *reference) test(column *Column, have any, op string, operand any) truth
 	case op == "like":
 		return truthOf(likeExpression(want.(string)).MatchString(have.(string)))
 	case op == "ilike":
-		lower := func(v any) string { return strings.Map(unicode.ToLower, v.(string)) }
-		return r.test(column, lower(have), "like", lower(want))
+		return r.test(column, column.lowered(have.(string)), "like", column.lowered(want.(string)))
 	}
 	c := column.compare(have, want)
 	switch op {
@@ -221,6 +225,18 @@ func (r *reference) test(column *Column, have any, op string, operand any) truth
 		return truthOf(c != 0)
 	}
 	return truthOf(strings.Contains(op, [...]string{"<", "=", ">"}[c+1]))
+}
+
+func (c *Column) lowered(text string) string {
+	if c.lower() == row.FoldFull {
+		return cases.Lower(language.Und).String(text)
+	}
+	return strings.Map(func(r rune) rune {
+		if c.lower() == row.FoldASCII && r > unicode.MaxASCII {
+			return r
+		}
+		return unicode.ToLower(r)
+	}, text)
 }
 
 var likeExpressions sync.Map

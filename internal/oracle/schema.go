@@ -14,6 +14,18 @@ var kinds = map[string]row.Kind{
 	"timestamp": row.Timestamp, "timestamptz": row.Timestamp, "jsonb": row.JSON, "bytea": row.Bytes,
 }
 
+// lower is how the column's collation lowercases. Each way has a type: prose has ICU's root collation, text has C.utf8,
+// and all others have the database's, which is C.
+func (c Column) lower() row.Fold {
+	switch {
+	case c.Type == "prose":
+		return row.FoldFull
+	case c.Type == "jsonb" || c.Type == "citext" || c.Type == "varchar" || strings.HasPrefix(c.Type, "char("):
+		return row.FoldASCII
+	}
+	return ""
+}
+
 func (c Column) engineType() row.Type {
 	if elem, ok := strings.CutSuffix(c.Type, "[]"); ok {
 		return row.Type{Kind: row.Array, Name: "_" + elem, Elem: &row.Type{Kind: kinds[elem], Name: elem}}
@@ -22,19 +34,19 @@ func (c Column) engineType() row.Type {
 		return row.Type{Kind: row.Enum, Name: c.Type, Labels: c.Labels}
 	}
 	if c.Type == "prose" {
-		return row.Type{Kind: row.Text, Name: "text", Collated: true}
+		return row.Type{Kind: row.Text, Name: "text", Collated: true, Lower: c.lower()}
 	}
 	if c.Type == "citext" {
-		return row.Type{Kind: row.Text, Name: c.Type, Fold: row.FoldASCII} // the tests' databases have the locale C
+		return row.Type{Kind: row.Text, Name: c.Type, Fold: row.FoldASCII, Lower: c.lower()}
 	}
 	if _, known := kinds[c.Type]; !known && !strings.HasPrefix(c.Type, "char(") {
 		return row.Type{Kind: row.Other, Name: c.Type, Compares: row.ComparisonsOf(c.Type)}
 	}
 	if width, ok := strings.CutPrefix(c.Type, "char("); ok {
 		n, _ := strconv.Atoi(strings.TrimSuffix(width, ")"))
-		return row.Type{Kind: row.Text, Name: "bpchar", Width: n}
+		return row.Type{Kind: row.Text, Name: "bpchar", Width: n, Lower: c.lower()}
 	}
-	return row.Type{Kind: kinds[c.Type], Name: c.Type}
+	return row.Type{Kind: kinds[c.Type], Name: c.Type, Lower: c.lower()}
 }
 
 // schema returns the tables as the engine knows them.

@@ -47,8 +47,8 @@ func createSQL(tables []*Table, persistence string) (statements []string) {
 				statements = append(statements, fmt.Sprintf("CREATE TYPE %s AS ENUM (%s)", c.Type, labels))
 			}
 			column := quoteName(c.Name) + " " + c.Type
-			if c.Type == "text" || c.Type == "varchar" {
-				column += ` COLLATE "C"`
+			if c.Type == "text" {
+				column += ` COLLATE "C.utf8"`
 			}
 			if !c.Nullable {
 				column += " NOT NULL"
@@ -97,7 +97,6 @@ func changeSQL(c change) string {
 type translator struct {
 	*Case
 	binding
-	folding string // a collation that lowercases by Unicode's simple mapping
 	aliases int
 }
 
@@ -241,8 +240,6 @@ func (t *translator) test(name string, column *Column, op string, operand any) s
 		return name + " IS NOT DISTINCT FROM " + value
 	case "is not":
 		return name + " IS DISTINCT FROM " + value
-	case "ilike":
-		return fmt.Sprintf("lower(%s COLLATE %[3]s) LIKE lower(%[2]s COLLATE %[3]s)", name, value, t.folding)
 	}
 	return name + " " + op + " " + value
 }

@@ -165,7 +165,7 @@ func render(ctx context.Context, o InitOptions, dir string, tables []table) (map
 	var synced []upstream.Table
 	for i, t := range tables {
 		tables[i].AppName, tables[i].Owner = names.Table(t.Name), names.Column(t.Name, t.Owner)
-		synced = append(synced, upstream.Table{Name: t.Name, Exclude: t.Exclude})
+		synced = append(synced, upstream.Table{Name: t.Name, Exclude: t.Exclude, LevadaOrder: true})
 	}
 	types, err := Describe(ctx, o.Upstream, synced, names)
 	if err != nil {

@@ -97,7 +97,7 @@ func parseAggregate(fields map[string]any, q *Query, parent *row.Table) (*Aggreg
 	}
 	for _, name := range names {
 		column, err := findColumn(q.Table, name, func(t *row.Type) error {
-			return cmp.Or(t.CheckEquality(), t.CheckOrder(), checkOneSpelling(t))
+			return cmp.Or(t.CheckEquality(), t.CheckGroup(), checkOneSpelling(t))
 		})
 		if err != nil {
 			return nil, fmt.Errorf("group: %w", err)

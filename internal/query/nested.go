@@ -121,6 +121,7 @@ func (c *Cond) testNested(t *row.Type, cell row.Cell, values row.Row, steps *Ste
 		elements, isList := part.Elements()
 		return isList && testElements(op, row.Scalar, elements, values, steps)
 	}
+	lower := t.Lower
 	t, cell = row.Scalar, part.Scalar()
 	test := Cond{Op: op}
 	for len(values) > 0 {
@@ -135,6 +136,9 @@ func (c *Cond) testNested(t *row.Type, cell row.Cell, values row.Row, steps *Ste
 		if other, test.Values[0] = row.Unwrap(test.Values[0]); t == nil || t != other {
 			return false
 		}
+	}
+	if op.ignoresCase() {
+		t = &row.Type{Kind: row.Text, Lower: lower}
 	}
 	return test.testCell(t, cell, nil, steps)
 }

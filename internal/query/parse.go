@@ -71,6 +71,7 @@ type parser struct {
 	tests      int
 	aggregates bool
 	literals   operandReader
+	tied       *row.Table // set within a condition that holds only for rows of this table that tie on some column
 }
 
 // HasAggregate reports whether the query or any of its relations is an aggregate.
@@ -237,11 +238,15 @@ func (p *parser) cursor(tree any, q *queryTemplate) (*condTemplate, error) {
 		return &condTemplate{op: True}, nil
 	}
 	c := &condTemplate{op: After, table: q.Table, order: q.Order[:min(len(fields), len(q.Order))]}
-	for _, s := range c.order {
+	for i, s := range c.order {
 		if value, ok := fields[q.Table.Columns[s.Column].Name]; ok {
 			// A key of any type breaks ties, but the SQL of a write rule could not follow that order.
 			if err := q.Table.Type(s.Column).CheckRange(); err != nil && p.rule {
 				return nil, fmt.Errorf("%s %w", q.Table.Columns[s.Column].Name, err)
+			}
+			// A key that comes first breaks no ties: the cursor is a range of it.
+			if t := q.Table.Type(s.Column); i == 0 && t.Unmatched != "" {
+				return nil, fmt.Errorf("%s.%s %w", q.Table.Name, q.Table.Columns[s.Column].Name, t.CheckOrder())
 			}
 			v, err := p.operand(value, q.Table.Type(s.Column))
 			if err != nil {

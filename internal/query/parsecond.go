@@ -11,22 +11,23 @@ import (
 
 // condTemplate is a condition with its negations pushed down and its values still open.
 type condTemplate struct {
-	op        Op
-	table     *row.Table
-	column    int
-	operands  []operand
-	list      bool // the one operand is a param or claim that holds a whole list
-	is        bool // an Equal or NotEqual for which NULL is a value like any other
-	nested    bool // it tests the inside of its column: its elements, or what path leads to
-	path      []string
-	order     []row.Sort
-	inclusive bool
-	parts     []*condTemplate
-	query     *queryTemplate
-	rule      bool
-	fixed     *Cond // what a test with only literals always binds to
-	claim     *claimTest
-	repeated  bool // several rules have this very condition (repeats.go)
+	op         Op
+	table      *row.Table
+	column     int
+	operands   []operand
+	list       bool // the one operand is a param or claim that holds a whole list
+	is         bool // an Equal or NotEqual for which NULL is a value like any other
+	nested     bool // it tests the inside of its column: its elements, or what path leads to
+	breaksTies bool // see parser.breaksTies
+	path       []string
+	order      []row.Sort
+	inclusive  bool
+	parts      []*condTemplate
+	query      *queryTemplate
+	rule       bool
+	fixed      *Cond // what a test with only literals always binds to
+	claim      *claimTest
+	repeated   bool // several rules have this very condition (repeats.go)
 }
 
 // operand is a literal, a param or a claim.
@@ -108,6 +109,10 @@ func (p *parser) parts(op Op, tree any, t *row.Table, negated bool, depth int) (
 		return nil, errors.New("and and or take a list")
 	}
 	c := &condTemplate{op: op}
+	if op == Or && !p.rule && isAmongTies(list) {
+		defer func(was *row.Table) { p.tied = was }(p.tied)
+		p.tied = t
+	}
 	for _, item := range list {
 		part, err := p.cond(item, t, negated, depth+1)
 		if err != nil {
@@ -116,6 +121,22 @@ func (p *parser) parts(op Op, tree any, t *row.Table, negated bool, depth int) (
 		c.parts = append(c.parts, part)
 	}
 	return c, nil
+}
+
+// isAmongTies reports whether the parts of an or are "column is not value" and one more, which then matters only for
+// the rows that tie on that column. That is how a client ends a page with a row: it goes on to test the key.
+func isAmongTies(parts []any) bool {
+	if len(parts) != 2 {
+		return false
+	}
+	first, _ := parts[0].([]any)
+	return len(first) == 3 && first[1] == "is not"
+}
+
+// breaksTies reports whether a test is that of a text key at the end of a page. As in a cursor, any order will do.
+func (p *parser) breaksTies(t *row.Table, test string, column any) bool {
+	name, _ := column.(string)
+	return p.tied == t && test == "<=" && slices.Contains(t.Key, t.Column(name)) && t.Type(t.Column(name)).Kind == row.Text
 }
 
 func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, error) {
@@ -134,8 +155,12 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 	if c.op.IsSearch() && p.rule {
 		return nil, errors.New(`a rule cannot search by words; use "like" or "ilike"`)
 	}
+	c.breaksTies = p.breaksTies(t, name, triple[0])
 	if err := c.subject(triple[0], triple[2]); err != nil {
 		return nil, err
+	}
+	if err := t.Type(c.column).CheckIgnoringCase(); err != nil && c.op.ignoresCase() {
+		return nil, fmt.Errorf("%s.%s %w", t.Name, t.Columns[c.column].Name, err)
 	}
 	values, takesList := triple[2:], name == "in" || c.op.TakesElements()
 	if list, ok := triple[2].([]any); ok && takesList {
@@ -170,13 +195,15 @@ func (c *condTemplate) typeCheck(value any) func(*row.Type) error {
 		return nil
 	case c.isPattern():
 		return (*row.Type).CheckLike
-	case c.op >= Less && c.op <= GreaterEqual:
+	case c.op >= Less && c.op <= GreaterEqual && !c.breaksTies:
 		return (*row.Type).CheckRange
 	}
 	return (*row.Type).CheckEquality
 }
 
 func (c *condTemplate) isPattern() bool { return c.op >= Like && c.op <= NotILike }
+
+func (op Op) ignoresCase() bool { return op == ILike || op == NotILike }
 
 var patternType = &row.Type{Kind: row.Text, Name: "text"}
 

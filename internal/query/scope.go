@@ -69,6 +69,8 @@ func (s *scope) inherit(c *Cond) *Cond {
 		own, parents := s.table.Type(column), s.parent.table.Type(c.Column)
 		if c.Op >= Like && c.Op <= NotILike && own.Width != parents.Width {
 			return nil // the two are equal but for their padding, which a pattern sees
+		} else if c.Op.ignoresCase() && own.Lower != parents.Lower {
+			return nil
 		} else if c.Op >= Less && c.Op <= GreaterEqual && own.Collated != parents.Collated {
 			return nil
 		}

@@ -109,8 +109,25 @@ func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split, steps *Step
 		return (t.Compare(cell, value) > 0) == (c.Op == Greater)
 	}
 	steps.Left -= t.Width / 8
-	matches := like(t.ForLike(cell), t.Fold.Apply(value), c.Op == ILike || c.Op == NotILike, steps)
-	return matches == (c.Op == Like || c.Op == ILike)
+	text, pattern, fold := t.ForLike(cell), t.Fold.Apply(value), false
+	if c.Op.ignoresCase() && t.Fold == "" {
+		text, pattern, fold = lowered(t.IgnoringCase(), text, pattern, steps)
+	}
+	return like(text, pattern, fold, steps) == (c.Op == Like || c.Op == ILike)
+}
+
+// lowered prepares the two sides of an ilike. The function like can apply Unicode's simple mapping as it goes, so they
+// are copied in lower case only where that mapping would be the wrong one. Otherwise fold says to apply it.
+func lowered(by row.Fold, text, pattern row.Cell, steps *Steps) (_, _ row.Cell, fold bool) {
+	if by == row.FoldSimple {
+		return text, pattern, true
+	}
+	steps.Left -= (len(text) + len(pattern)) / scannedPerStep
+	if by.IsSimpleFor(text) && by.IsSimpleFor(pattern) {
+		return text, pattern, true
+	}
+	steps.Left -= (len(text) + len(pattern)) * runeSteps
+	return by.Apply(text), by.Apply(pattern), false
 }
 
 func contains(t *row.Type, list row.Row, cell row.Cell, steps *Steps) bool {
@@ -140,7 +157,7 @@ func (c *Cond) follows(t *row.Table, r, cursor row.Row, steps *Steps) bool {
 }
 
 // A step is the time of comparing one value of a list.
-const runeSteps, skipsPerStep = 4, 4
+const runeSteps, skipsPerStep, scannedPerStep = 4, 4, 64
 
 // like matches a pattern that does not end in an escape. On a mismatch only the latest % takes more text, which is
 // enough, and bounds the work by the product of the lengths.

@@ -3,6 +3,7 @@ package row
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"unicode/utf8"
@@ -14,7 +15,7 @@ import (
 )
 
 // Fold is a way of lowercasing text. Postgres compares citext after lowercasing it by the database's default collation,
-// so which way applies depends on the database.
+// so which way applies depends on the database. For ilike it goes by the column's collation.
 type Fold string
 
 // The ways in which Postgres lowercases. The zero Fold leaves text as it is.
@@ -22,6 +23,7 @@ const (
 	FoldASCII  Fold = "ascii"  // only A to Z: the locale C
 	FoldSimple Fold = "simple" // Unicode's mapping of single characters: the C library's UTF-8 locales
 	FoldFull   Fold = "full"   // Unicode's full mapping, with a dot kept on İ and a final sigma: ICU
+	FoldOther  Fold = "other"  // a way that Levada does not have, such as Turkish; only for Type.Lower
 )
 
 // Apply returns text in lower case. It returns the same slice if there is plainly nothing to change.
@@ -40,6 +42,14 @@ func (f Fold) Apply(text Cell) Cell {
 		return bytes.ToLower(text)
 	}
 	return cases.Lower(language.Und).Bytes(text)
+}
+
+// IsSimpleFor reports whether the Fold surely makes of a text what FoldSimple does. It is quick.
+func (f Fold) IsSimpleFor(text Cell) bool {
+	if f == FoldFull {
+		return !bytes.Contains(text, []byte("İ")) && !bytes.Contains(text, []byte("Σ"))
+	}
+	return f == FoldSimple || utf8.RuneCount(text) == len(text)
 }
 
 func lowerASCII(b byte) byte {
@@ -93,6 +103,9 @@ func (t *Type) ForLike(c Cell) Cell {
 	return t.Fold.Apply(c)
 }
 
+// IgnoringCase returns how ilike lowercases the text and the pattern.
+func (t *Type) IgnoringCase() Fold { return cmp.Or(t.Fold, t.Lower, FoldSimple) }
+
 // PlainText reports whether the type is text that a pattern matches byte for byte.
 func (t *Type) PlainText() bool { return t.Kind == Text && t.Fold == "" && t.Name != "bpchar" }
 
@@ -109,10 +122,20 @@ func (t *Type) PrefixRange(prefix Cell) (low, high Cell) {
 }
 
 // The checks below return why a use of a column is refused, as the end of a sentence that starts with its name. What
-// they allow gives the answer that Postgres gives, except that every collation but "C" is taken for ICU's root.
+// they allow gives the answer that Postgres gives, unless the configuration has asked for another order of text.
 
-// CheckOrder is for ordering by a column.
+// CheckOrder is for ordering by a column, and for its min and max.
 func (t *Type) CheckOrder() error {
+	if t.Unmatched != "" {
+		return fmt.Errorf(`is ordered by the locale %q, which Levada cannot reproduce: to sort it in Levada's own order `+
+			`(apple, Banana, Éclair), set "text_order": "levada" in the configuration; to sort it by its bytes, list it `+
+			`under its table's "byte_order"`, t.Unmatched)
+	}
+	return t.CheckGroup()
+}
+
+// CheckGroup is for grouping by a column. SQL gives groups in no certain order, so any order of text will do.
+func (t *Type) CheckGroup() error {
 	if t.Compares == ByEquality {
 		return fmt.Errorf("is of type %s, which can be tested for equality but has no order in Levada", t.Name)
 	} else if !t.Ordered() || t.Kind == Other && t.Compares == "" {
@@ -129,21 +152,32 @@ func (t *Type) CheckEquality() error {
 	} else if t.Compares == ByEquality {
 		return nil
 	}
-	return t.CheckOrder()
+	return t.CheckGroup()
 }
 
 // CheckRange is for <, <=, > and >=.
-func (t *Type) CheckRange() error { return cmp.Or(t.CheckOrder(), t.CheckEquality()) }
+func (t *Type) CheckRange() error { return cmp.Or(t.CheckEquality(), t.CheckOrder()) }
 
-// CheckLike is for like and ilike.
+// CheckLike is for like and ilike. The second must pass CheckIgnoringCase too.
 func (t *Type) CheckLike() error {
 	switch {
 	case t.Kind != Text:
 		return fmt.Errorf("is of type %s, and a pattern needs a text column", t.Name)
 	case t.Name == "bpchar" && t.Width == 0:
 		return fmt.Errorf("is a %s with no length, whose trailing spaces a pattern would see but are not synced", t.Name)
+	case t.Fold != "": // every pattern of citext ignores case
+		return cmp.Or(t.CheckEquality(), t.CheckIgnoringCase())
 	}
 	return t.CheckEquality()
+}
+
+// CheckIgnoringCase is for ilike, on text or on a part of a jsonb value.
+func (t *Type) CheckIgnoringCase() error {
+	if t.Lower == FoldOther {
+		return errors.New("is lowercased by its collation in a way that Levada cannot reproduce: " +
+			"keep lower(...) in a generated column of the type text, and test that with like")
+	}
+	return nil
 }
 
 // CheckElements is for contains and overlaps.

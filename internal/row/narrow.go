@@ -104,7 +104,8 @@ func (t *Type) admits(later *Type) bool {
 	if t.Elem != nil {
 		return t.Name == later.Name && slices.Equal(t.Elem.Labels, later.Elem.Labels)
 	}
-	return t.Name == later.Name && t.Width == later.Width && t.Collation == later.Collation
+	return t.Name == later.Name && t.Width == later.Width && t.Collation == later.Collation &&
+		t.Unmatched == later.Unmatched && t.Lower == later.Lower
 }
 
 // Fits reports whether a row of the table, which was cast from a later one, has no NULL and no label that is new.

@@ -59,6 +59,11 @@ type Type struct {
 
 	// Collated is set for text that is in human order (package collate). Other text is in the order of its bytes.
 	Collated bool `json:"collated,omitempty"`
+	// Unmatched is set for text that Postgres puts in another order than Levada does, and names the locale of that order.
+	// Such a column can break ties, but a query cannot ask for its order. The configuration can take the mark away.
+	Unmatched string `json:"unmatched,omitempty"`
+	// Lower is how ilike lowercases text, or the strings in a jsonb value. It is empty for FoldSimple.
+	Lower Fold `json:"lower,omitempty"`
 	// Fold is set for citext, whose values are compared and ordered as if they were lowercased in this way.
 	Fold Fold `json:"fold,omitempty"`
 	// Width is the n of char(n). Its cells lack the padding, which only a pattern can see.
@@ -66,7 +71,7 @@ type Type struct {
 	// ElemWidth is the n of an array of char(n). It only says how large Postgres makes a value that is written.
 	ElemWidth int `json:"elem_width,omitempty"`
 	// Collation is set for text whose equality Levada cannot reproduce, and names the collation that defines it. Such a
-	// column is synced, and can be a key and be ordered by, but it cannot be tested or joined.
+	// column is synced, and can be a key, but it cannot be tested or joined.
 	Collation string `json:"collation,omitempty"`
 	// Compares is for the kind Other.
 	Compares Comparisons `json:"compares,omitempty"`

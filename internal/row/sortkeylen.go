@@ -1,6 +1,19 @@
 package row
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/levada-sync/levada/internal/row/collate"
+)
+
+// MaxSortKeyLen returns at most how many bytes AppendSortKey adds for a cell, without making the key.
+func (t *Type) MaxSortKeyLen(c Cell) int {
+	const spare = 16
+	if t.Collated {
+		return collate.MaxKeyLen(t.Fold.Apply(c)) + spare
+	}
+	return 2*len(c) + spare
+}
 
 // SortKeyLen returns the length of the value that AppendSortKey put at the start of key, or 0 if key ends inside it.
 // It takes any bytes, and its answer depends on none past that length.

@@ -1,6 +1,9 @@
 package row
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestSortKeyLenFindsTheEndOfEachValue(t *testing.T) {
 	for kind, cells := range map[Kind][]Cell{
@@ -26,6 +29,17 @@ func TestSortKeyLenFindsTheEndOfEachValue(t *testing.T) {
 					}
 				}
 			}
+		}
+	}
+}
+
+func TestNoCharacterHasALongerKeyThanIsAllowedFor(t *testing.T) {
+	text := Type{Kind: Text, Collated: true}
+	var key []byte
+	for c := rune(1); c < 0x21000; c++ {
+		cell := Cell(strings.Repeat(string(c), 20) + "A") // a capital at the end keeps the key's cases from being trimmed
+		if key = text.AppendSortKey(key[:0], cell, false); len(key) > text.MaxSortKeyLen(cell) {
+			t.Fatalf("the key of %+q has %d bytes, not %d", cell, len(key), text.MaxSortKeyLen(cell))
 		}
 	}
 }

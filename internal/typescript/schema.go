@@ -99,6 +99,8 @@ func writeTable(text *bytes.Buffer, c *upstream.Catalog, d *Drizzle, t *row.Tabl
 	text.WriteString("    },\n  },\n")
 }
 
+// typeFields leaves out Lower. A client has that from its node before it has any row, a backend leaves ilike to
+// Postgres, and the module would differ between a developer's database and one that has the C library's en_US.
 func typeFields(t *row.Type) string {
 	fields := fmt.Sprintf("kind: %s, name: %s", Quote(t.Kind.String()), Quote(t.Name))
 	switch t.Kind {
@@ -111,7 +113,8 @@ func typeFields(t *row.Type) string {
 		fields += ", collated: true"
 	}
 	for _, trait := range [][2]string{
-		{"fold", string(t.Fold)}, {"collation", t.Collation}, {"compares", string(t.Compares)}, {"namespace", t.Namespace},
+		{"unmatched", t.Unmatched}, {"fold", string(t.Fold)}, {"collation", t.Collation},
+		{"compares", string(t.Compares)}, {"namespace", t.Namespace},
 	} {
 		if trait[1] != "" {
 			fields += ", " + trait[0] + ": " + Quote(trait[1])

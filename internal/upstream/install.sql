@@ -98,10 +98,31 @@ create table if not exists levada.ended (
 -- The functions that describe tables read only catalog rows, never the catalog caches, so that they answer for the
 -- caller's snapshot. They take no locks on the app's tables.
 
--- What a column or a domain adds to its type: a length, and a collation under which different bytes can be equal.
+-- What decides how a collation orders and lowercases text; locale.go judges it. The catalog's columns for that differ
+-- between versions of Postgres, so its rows are read as JSON.
+create or replace function levada.locale(collation_oid oid) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+declare
+  c jsonb := (select to_jsonb(l) from pg_collation l where oid = collation_oid);
+  prefix text := 'coll';
+  name text;
+begin
+  if c is null then
+    return null;
+  elsif c->>'collprovider' = 'd' then
+    select to_jsonb(d), 'dat' into c, prefix from pg_database d where datname = current_database();
+  end if;
+  name := coalesce(c->>(prefix || 'locale'), c->>(prefix || 'iculocale'));
+  return jsonb_build_object('provider', coalesce(c->>'collprovider', c->>'datlocprovider'),
+    'order', coalesce(name, c->>(prefix || 'collate')), 'letters', coalesce(name, c->>(prefix || 'ctype')),
+    'rules', c->>(prefix || 'icurules'), 'encoding', getdatabaseencoding());
+end $$;
+
+-- What a column or a domain adds to its type: a length, and a collation, which is named if different bytes can be equal.
 create or replace function levada.modifiers(modifier int, collation_oid oid) returns jsonb
 language sql stable set search_path = pg_catalog, pg_temp
 return jsonb_strip_nulls(jsonb_build_object('modifier', nullif(modifier, -1),
+  'locale', case when collation_oid <> 0 then levada.locale(collation_oid) end,
   'collation', (select collname from pg_collation where oid = collation_oid and not collisdeterministic),
   -- Text is in human order unless Postgres orders it by bytes, or lacks the collation that SQL would need to follow us.
   'collated', (
@@ -141,6 +162,9 @@ begin
   if t.typname = 'citext' and getdatabaseencoding() = 'UTF8' then
     shape := shape || jsonb_build_object('lowered',
       lower(convert_from(decode('49c389c4b0ce91cea320c38c', 'hex'), 'UTF8') collate "default"));
+  end if;
+  if t.typname = 'jsonb' then -- the text of its strings has the default collation
+    shape := shape || jsonb_build_object('locale', jsonb_strip_nulls(levada.locale(100)));
   end if;
   if t.typname = 'money' then -- its text depends on lc_monetary
     shape := shape || jsonb_build_object('printed', (-1234.5)::money::text);

@@ -175,7 +175,7 @@ func sameCells(was, now typeShape) bool {
 		return sameCells(*was.Elem, *now.Elem)
 	}
 	if a.Kind == row.Other || a.Kind == row.Array { // its text can change with any part of it
-		was.Modifier, now.Modifier = 0, 0
+		was.Modifier, now.Modifier, was.OwnOrder = 0, 0, now.OwnOrder
 		return reflect.DeepEqual(was, now)
 	}
 	kept := slices.DeleteFunc(slices.Clone(b.Labels), func(l string) bool { return !slices.Contains(a.Labels, l) })

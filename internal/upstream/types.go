@@ -24,8 +24,12 @@ type typeShape struct {
 	Modifier  int    // the typmod, or 0 for none
 	Collation string // set only if it is nondeterministic
 	Collated  bool
+	Locale    locale `json:",omitzero"`
 	Lowered   string // for citext, what the database's default collation makes of foldProbe
 	Printed   string // for money, how the database prints -1234.5
+
+	// OwnOrder says that the configuration asks for Levada's order of this text, whatever Postgres's is.
+	OwnOrder bool `json:"-"`
 }
 
 // foldProbe has the letters on which Postgres's ways of lowercasing differ, those of Turkish and Lithuanian included.
@@ -71,12 +75,18 @@ func (t typeShape) resolve() row.Type {
 		return row.Type{Kind: row.Other, Name: t.Name, Namespace: t.Namespace, Compares: row.ComparisonsOf(t.Name)}
 	}
 	resolved := row.Type{Kind: kind, Name: t.Name, Namespace: t.Namespace, Collation: t.Collation, Collated: t.Collated}
+	resolved.Lower = t.Locale.lower()
+	if kind == row.Text && !t.OwnOrder { // a nondeterministic collation ties texts that Levada tells apart
+		resolved.Unmatched = cmp.Or(t.Locale.unmatched(t.Collated), t.Collation)
+	}
 	switch t.Name {
 	case "bpchar":
 		resolved.Width = max(t.Modifier-lengthWord, 0)
 	case "citext":
 		if resolved.Fold = foldThatGives(t.Lowered); resolved.Fold == "" {
 			resolved.Collation = "default"
+		} else if resolved.Fold != cmp.Or(resolved.Lower, row.FoldSimple) {
+			resolved.Lower = row.FoldOther // its patterns go by the column's collation, and all else by the database's
 		}
 	}
 	return resolved

@@ -49,7 +49,9 @@ type Table struct {
 	Exclude []string `json:"exclude,omitempty"` // columns that are not synced
 	// ByteOrder names text columns that are ordered by their bytes, whatever their collation.
 	ByteOrder []string `json:"byte_order,omitempty"`
-	Indexes   [][]Sort `json:"indexes,omitempty"` // beside those that Postgres has
+	// LevadaOrder asks for Levada's order of text in the columns whose own order it cannot reproduce.
+	LevadaOrder bool     `json:"levada_order,omitempty"`
+	Indexes     [][]Sort `json:"indexes,omitempty"` // beside those that Postgres has
 
 	Rules json.RawMessage `json:"rules,omitempty"`
 	// Queries are the declared queries that select from this table, by name.
@@ -84,7 +86,15 @@ func (s wantedTable) lists(column string) bool {
 
 // typeOf returns the type that a column is synced as. The receiver may be nil.
 func (s *wantedTable) typeOf(c columnShape) typeShape {
-	c.Type.Collated = c.Type.Collated && (s == nil || !slices.Contains(s.ByteOrder, c.Name))
+	switch {
+	case s == nil:
+	case s.Name == row.Ledger().Name: // it is the same table on every node, whatever the database's default collation
+		c.Type.Collated, c.Type.Locale = false, locale{}
+	case slices.Contains(s.ByteOrder, c.Name):
+		c.Type.Collated, c.Type.OwnOrder = false, true
+	default:
+		c.Type.OwnOrder = s.LevadaOrder
+	}
 	return c.Type
 }
 
@@ -134,8 +144,7 @@ func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
 	config.AfterConnect = liftTransactionTimeout
 	config.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement
 
-	// The ledger is the same table on every node, whatever the default collation of the database.
-	ledger := Table{Name: row.Ledger().Name, ByteOrder: []string{row.Ledger().Columns[row.LedgerClient].Name}}
+	ledger := Table{Name: row.Ledger().Name}
 	for _, column := range row.Ledger().Columns {
 		ledger.Columns = append(ledger.Columns, column.Name)
 	}

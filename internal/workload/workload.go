@@ -197,7 +197,8 @@ func (w *Workload) Config(secret string) []byte {
 			}
 		}
 	}
-	config := map[string]any{"auth": map[string]string{"secret": secret}, "tables": tables, "rules": w.nodeRules()}
+	config := map[string]any{"auth": map[string]string{"secret": secret}, "tables": tables, "rules": w.nodeRules(),
+		"text_order": "levada"}
 	if w.Queries != nil {
 		config["queries"] = w.Queries
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unicode"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -125,7 +124,7 @@ func (b *sqlBuilder) equal(s subject, column int, other func(exact bool) string)
 
 var operators = map[query.Op]string{
 	query.NotEqual: " <> ", query.Less: " < ", query.LessEqual: " <= ", query.Greater: " > ", query.GreaterEqual: " >= ",
-	query.Like: " LIKE ", query.NotLike: " NOT LIKE ", query.ILike: " ~ ", query.NotILike: " !~ ",
+	query.Like: " LIKE ", query.NotLike: " NOT LIKE ", query.ILike: " ILIKE ", query.NotILike: " NOT ILIKE ",
 	query.IsNull: " IS NULL", query.NotNull: " IS NOT NULL", query.And: " AND ", query.Or: " OR ",
 	query.Exists: "EXISTS", query.NotExists: "NOT EXISTS", query.True: "true", query.False: "false",
 }
@@ -173,8 +172,8 @@ func (b *sqlBuilder) test(c *query.Cond, s subject) {
 		b.add(s.exact(c.Column), exactOperator(t, " <> "), "ALL(", b.operands(t, c.Values), ")")
 	case query.Like, query.NotLike:
 		b.add(s.forLike(c.Column), operators[c.Op], b.operand(t, c.Values[0]))
-	case query.ILike, query.NotILike:
-		b.add(s.forLike(c.Column), operators[c.Op], b.arg(caseless(string(t.Fold.Apply(c.Values[0])))))
+	case query.ILike, query.NotILike: // in the column's own collation, as on nodes
+		b.add(s.column(c.Column), operators[c.Op], b.arg(cellText(t, c.Values[0])))
 	default:
 		b.add(s.ordered(c.Column), exactOperator(t, operators[c.Op]), b.operand(t, c.Values[0]))
 	}
@@ -243,42 +242,6 @@ func arrayText(t *row.Type, cells []row.Cell) []byte {
 		}
 	}
 	return []byte("{" + strings.Join(elements, ",") + "}")
-}
-
-// caseless turns an ilike pattern into a regular expression that lists each letter's cases, because Postgres's own
-// folding depends on the database's locale.
-func caseless(pattern string) []byte {
-	re, escaped := []byte("^"), false
-	for _, r := range pattern {
-		switch {
-		case !escaped && r == '\\':
-			escaped = true
-			continue
-		case !escaped && r == '%':
-			re = append(re, ".*"...)
-		case !escaped && r == '_':
-			re = append(re, '.')
-		default:
-			re = appendCases(re, unicode.ToLower(r))
-		}
-		escaped = false
-	}
-	return append(re, '$')
-}
-
-func appendCases(re []byte, lower rune) []byte {
-	cases := []rune{lower, 'İ'} // the one letter that lowercases to another without folding to it
-	for r := unicode.SimpleFold(lower); r != lower; r = unicode.SimpleFold(r) {
-		cases = append(cases, r)
-	}
-	re = append(re, '[')
-	for _, r := range cases {
-		if unicode.ToLower(r) == lower {
-			digits := strconv.FormatInt(int64(r), 16)
-			re = append(append(re, `\U00000000`[:10-len(digits)]...), digits...)
-		}
-	}
-	return append(re, ']')
 }
 
 // needs reports whether a condition reads any column of its row for which lacking is true.

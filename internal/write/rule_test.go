@@ -31,10 +31,11 @@ var (
 	}
 )
 
-// withTraits puts a column in human order, and adds the columns that have parts.
+// withTraits puts a column in human order, gives text its way of lowercasing, and adds the columns that have parts.
 func withTraits(t *row.Table) *row.Table {
 	t.Type(t.Column("padded")).Collated = true
-	t.Columns = append(t.Columns, row.Column{Name: "doc", Type: row.Type{Kind: row.JSON, Name: "jsonb"}},
+	t.Type(t.Column("padded")).Lower, t.Type(t.Column("sorted")).Lower = row.FoldFull, row.FoldFull
+	t.Columns = append(t.Columns, row.Column{Name: "doc", Type: row.Type{Kind: row.JSON, Name: "jsonb", Lower: row.FoldFull}},
 		row.Column{Name: "sizes", Type: row.Type{Kind: row.Array, Elem: &row.Type{Kind: row.Int, Name: "int2"}}},
 		row.Column{Name: "emails", Type: row.Type{Kind: row.Array, Elem: t.Type(t.Column("folded"))}})
 	return t

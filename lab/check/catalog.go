@@ -18,7 +18,8 @@ type valueType struct {
 	SQL  string // for a cast; it has no length or precision, so it never rounds
 	Elem *valueType
 
-	Collated bool // its column's collation is not by bytes
+	Collated  bool   // its column's collation is not by bytes
+	Collation string // its column's, as SQL names it
 }
 
 type column struct {
@@ -82,6 +83,7 @@ SELECT n.nspname, c.relname, a.attname, a.attnum, a.atttypid, format_type(a.attt
        EXISTS (SELECT FROM pg_collation l, pg_database d WHERE l.oid = a.attcollation AND d.datname = current_database()
          AND CASE l.collprovider WHEN 'd' THEN d.datlocprovider::text || d.datcollate
              ELSE l.collprovider::text || coalesce(l.collcollate, '') END !~* '^(b|c(C|POSIX)([.]|$))'),
+       coalesce(nullif(a.attcollation, 0)::regcollation::text, ''),
        coalesce(array_position(k.conkey, a.attnum), 0), cardinality(k.conkey),
        EXISTS (SELECT FROM pg_trigger g WHERE g.tgrelid = c.oid AND NOT g.tgisinternal AND g.tgtype & 3 = 3)
 FROM pg_class c
@@ -100,6 +102,7 @@ func loadCatalog(ctx context.Context, conn *pgx.Conn) (catalog, error) {
 	var (
 		tables             catalog
 		schema, name       string
+		collation          string
 		c                  column
 		oid                uint32
 		keyPlace, keyLen   int
@@ -107,7 +110,8 @@ func loadCatalog(ctx context.Context, conn *pgx.Conn) (catalog, error) {
 	)
 	rows, _ := conn.Query(ctx, columnsSQL)
 	_, err = pgx.ForEachRow(rows, []any{&schema, &name, &c.Name, &c.Number, &oid, &c.Declared, &c.NotNull,
-		&c.Generated, &c.Identity, &c.DefaultCollation, &collated, &keyPlace, &keyLen, &rewrites}, func() error {
+		&c.Generated, &c.Identity, &c.DefaultCollation, &collated, &collation,
+		&keyPlace, &keyLen, &rewrites}, func() error {
 		quoted := pgx.Identifier{schema, name}.Sanitize()
 		if len(tables) == 0 || tables[len(tables)-1].SQL != quoted {
 			if schema != "public" {
@@ -121,7 +125,7 @@ func loadCatalog(ctx context.Context, conn *pgx.Conn) (catalog, error) {
 			t.Key[keyPlace-1] = len(t.Columns)
 		}
 		added.Type = types.resolve(oid)
-		added.Type.Collated = collated
+		added.Type.Collated, added.Type.Collation = collated, collation
 		t.Columns = append(t.Columns, &added)
 		return nil
 	})

@@ -13,7 +13,7 @@ import (
 // Parents p have children c, which have grandchildren g. The rules hide c(20).
 const familySQL = `
 CREATE TYPE size AS ENUM ('small', 'large', 'huge');
-CREATE TABLE p (id int PRIMARY KEY, n int, name text COLLATE "POSIX", size size);
+CREATE TABLE p (id int PRIMARY KEY, n int, name text COLLATE "C.utf8", size size);
 CREATE EXTENSION citext;
 ALTER TABLE p ADD email citext, ADD code char(3);
 CREATE TABLE c (id int PRIMARY KEY, p int, ok bool);

@@ -1,13 +1,13 @@
 package check
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
-	"unicode"
 )
 
 // translation writes one SQL statement for one query. Parameters and claims become arguments, so that Postgres plans
@@ -222,37 +222,10 @@ func (x *translation) list(t *valueType, value json.RawMessage) string {
 	return x.bind(new("{"+strings.Join(parts, ",")+"}"), name, castType(t)+"[]")
 }
 
-// capitals has, for each character, the others that Unicode's simple mapping lowercases to it.
-var capitals = func() map[rune][]rune {
-	capitals := map[rune][]rune{}
-	for _, span := range unicode.CaseRanges {
-		for r := rune(span.Lo); r <= rune(span.Hi); r++ {
-			if lower := unicode.ToLower(r); lower != r {
-				capitals[lower] = append(capitals[lower], r)
-			}
-		}
-	}
-	return capitals
-}()
-
-// ilike depends on no locale: it lowercases just those characters that could then match one of the pattern's.
+// ilike goes by the column's own collation. A part of a jsonb value has the default one.
 func (x *translation) ilike(o operand, value json.RawMessage) string {
-	literal, name := x.resolve(patternType, value)
-	text := x.text(patternType, literal)
-	if text == nil {
-		return "NULL::bool"
-	}
-	pattern := strings.Map(unicode.ToLower, *text)
-	var from, to []rune
-	for _, lower := range slices.Compact(slices.Sorted(slices.Values([]rune(pattern)))) {
-		for _, capital := range capitals[lower] {
-			from, to = append(from, capital), append(to, lower)
-		}
-	}
-	return fmt.Sprintf(`translate(%s, %s, %s) COLLATE "C" LIKE %s`, o.forLike(o.plain),
-		x.bind(new(string(from)), "capitals of "+name+string(value), "text"),
-		x.bind(new(string(to)), "smalls of "+name+string(value), "text"),
-		x.bind(&pattern, "pattern of "+name+string(value), "text"))
+	pattern, _ := x.value(patternType, value)
+	return "(" + o.forLike(o.plain) + ") COLLATE " + cmp.Or(o.Type.Collation, `"default"`) + " ILIKE " + pattern
 }
 
 func (x *translation) test(c *condition, o operand) string {

@@ -189,6 +189,22 @@ func AppendKey(dst, text []byte) []byte {
 	return trim(dst, start, separator)
 }
 
+// MaxKeyLen returns at most how many bytes AppendKey adds for a text. One character can stand for 18 letters, so no
+// small multiple of the text's length will do.
+func MaxKeyLen(text []byte) int {
+	const separators, forEachElement = 3, 6
+	if utf8.RuneCount(text) == len(text) && utf8.Valid(text) { // ASCII, which has letters and cases but no accents
+		return 2*len(text) + separators
+	}
+	t, elements := loaded(), 0
+	for _, c := range string(text) {
+		if elements++; c <= 0xffff {
+			elements += max(len(t.of(c))-1, 0)
+		}
+	}
+	return forEachElement*elements + len(text) + separators
+}
+
 func trim(key []byte, start int, weight byte) []byte {
 	for len(key) > start && key[len(key)-1] == weight {
 		key = key[:len(key)-1]

@@ -109,11 +109,14 @@ func (t *Table) Need(cells row.Row) int { return Need(t.table, t.locals, cells) 
 func nodeNeed(x *row.Index, cells row.Row) int {
 	const small, forEachColumn, forEachNode = 1 << 10, 16, 4*levels + 32
 	need := forEachNode + forEachColumn*len(x.Order)
-	if len(cells) <= small {
-		return need + 2*len(cells)
+	short := len(cells) <= small
+	if short {
+		need += 2 * len(cells) // enough for all its columns, unless they are in human order
 	}
 	for _, s := range x.Order {
-		need += 2 * len(cells.Cell(s.Column))
+		if t := x.Table.Type(s.Column); !short || t.Collated && cells != nil {
+			need += t.MaxSortKeyLen(cells.Cell(s.Column))
+		}
 	}
 	return need
 }
@@ -121,7 +124,9 @@ func nodeNeed(x *row.Index, cells row.Row) int {
 // take returns zeroed bytes that start at a multiple of 8.
 func (a *Arena) take(size int) place {
 	at := a.used
-	a.used += (size + 7) &^ 7
+	if a.used += (size + 7) &^ 7; a.used > len(a.bytes) {
+		panic(fmt.Sprintf("memtable: %d bytes were taken of an arena of %d, so Need was too low", a.used, len(a.bytes)))
+	}
 	return place(at / 4)
 }
 

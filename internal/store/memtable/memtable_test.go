@@ -52,3 +52,25 @@ func TestNeedIsNeverTooLittle(t *testing.T) {
 		}
 	}
 }
+
+// In human order one character can take 22 times its bytes in a key.
+func TestNeedIsEnoughForTextInHumanOrder(t *testing.T) {
+	for _, fold := range []row.Fold{"", row.FoldFull} {
+		a, _ := newTable(t)
+		text := row.Type{Kind: row.Text, Collated: true, Fold: fold}
+		table := a.NewTable(row.NewSchema([]*row.Table{row.Ledger(), {
+			Key: []int{0}, Columns: []row.Column{{Type: row.Type{Kind: row.Int}}, {Type: text}},
+			Indexes: []*row.Index{{Order: []row.Sort{{Column: 1}}}, {Order: []row.Sort{{Column: 1, Desc: true}}}},
+		}}).Tables[1], nil)
+		for i, piece := range []string{"", "aA", "İ", "Я", "中", "각", "\ufdfa", "😀"} {
+			for _, times := range []int{1, 300, 5000} {
+				cells := row.Row(nil).Append(row.AppendInt(nil, int64(10*times+i))).Append(row.Cell(strings.Repeat(piece, times)))
+				before := a.Used()
+				table.Insert(cells, 1, 1)
+				if took := a.Used() - before; took > table.Need(cells) {
+					t.Errorf("%d times %q took %d bytes, not %d", times, piece, took, table.Need(cells))
+				}
+			}
+		}
+	}
+}

@@ -27,6 +27,10 @@ export interface ColumnType {
   readonly elem?: ColumnType;
   /** Text that is in human order, as under ICU's root collation. Other text is in the order of its UTF-8 bytes. */
   readonly collated?: boolean;
+  /** Names a locale whose order Levada cannot reproduce. A query cannot ask for the order of such a column. */
+  readonly unmatched?: string;
+  /** How `ilike` lowercases the text, unless by Unicode's simple mapping. Only a node says this. It refuses `ilike` for `other`. */
+  readonly lower?: "ascii" | "full" | "other";
   /** For citext: how its database lowercases values to compare them. */
   readonly fold?: "ascii" | "simple" | "full";
   /** The n of `char(n)`. Values lack the padding, which only a pattern can see. */

@@ -26,9 +26,10 @@ function typeOf(name: string, enums: Map<string, string[]>): ColumnType {
   if (["interval", "inet", "int4range", "daterange", "timetz", "money"].includes(name))
     return { kind: "other", name, compares: name === "interval" ? "order" : "equality" };
   if (name === "tsvector") return { kind: "other", name };
-  if (name === "prose") return { kind: "text", name: "text", collated: true };
+  if (name === "prose") return { kind: "text", name: "text", collated: true, lower: "full" };
   if (name === "citext") return { kind: "text", name, fold: "ascii" };
-  if (name.startsWith("char(")) return { kind: "text", name: "bpchar", width: parseInt(name.slice(5)) };
+  if (name.startsWith("char(")) return { kind: "text", name: "bpchar", width: parseInt(name.slice(5)), lower: "ascii" };
+  if (name === "varchar" || name === "jsonb") return { kind: kinds[name]!, name, lower: "ascii" };
   return enums.has(name)
     ? { kind: "enum", name, labels: enums.get(name) }
     : { kind: kinds[name] ?? (name as Kind), name };

@@ -77,7 +77,7 @@ test("a claim that a double cannot hold keeps its digits", () => {
 });
 
 test("a pattern with many wildcards does not backtrack", () => {
-  expect(like(`${"%a".repeat(100)}%b`, false)("a".repeat(100_000))).toBe(false);
+  expect(like(`${"%a".repeat(100)}%b`)("a".repeat(100_000))).toBe(false);
 });
 
 // Any user who may write a number can write this one, and other users' devices then compare it. A pattern that starts again

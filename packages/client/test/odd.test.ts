@@ -38,7 +38,7 @@ test("a field named $bigint passes through a mutator's arguments and result as i
 });
 
 test("a pattern may have 8,000 underscores", () => {
-  expect([8000, 7999].map((n) => like("_".repeat(8000), false)("é".repeat(n)))).toEqual([true, false]);
+  expect([8000, 7999].map((n) => like("_".repeat(8000))("é".repeat(n)))).toEqual([true, false]);
 });
 
 test("a path of JSON is tested in a value with millions of escapes", async () => {

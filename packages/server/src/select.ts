@@ -86,7 +86,7 @@ class Compiler {
       ...shownColumns(this.#schema, query).map((name) => readable(rows, name)),
       ...Object.values(query.related ?? {}).map((child) => this.answer(child, rows)),
     ];
-    for (const [column] of query.order ?? []) checkUse(column, rows.type(column), "order");
+    for (const [column] of query.order ?? []) checkOrder(column, rows.type(column));
     const order = totalOrder(query.order, rows.table.key).map(
       (sort) =>
         `${rows.ordered(sort[0])} ${sort[1] === "desc" ? "DESC" : "ASC"} NULLS ${nullsFirst(sort) ? "FIRST" : "LAST"}`,
@@ -98,6 +98,7 @@ class Compiler {
   #aggregate(query: QueryAst, rows: Source, parent?: Source): string {
     checkAggregate(query, (column) => rows.type(column));
     const [name, column] = query.aggregate!;
+    if (column) checkOrder(column, rows.type(column));
     const first = (of: string, direction = "ASC") =>
       `(array_agg(${readable(rows, of)} ORDER BY ${rows.ordered(of)} ${direction} NULLS LAST))[1]`;
     const value = !column
@@ -157,6 +158,8 @@ class Compiler {
     if (leading.length < given || leading.some(([column]) => !Object.hasOwn(after, column))) {
       throw new TypeError("a cursor names a leading part of the order");
     }
+    const [[first] = []] = leading; // a key that comes first breaks no ties: the cursor is a range of it
+    if (first && rows.type(first).unmatched) checkOrder(first, rows.type(first));
     return leading.reduceRight<ConditionAst>(
       (rest, sort) => {
         const [column, direction] = sort;
@@ -171,9 +174,9 @@ class Compiler {
     );
   }
 
-  #condition(condition: ConditionAst, rows: Source, ofCursor = false): string {
+  #condition(condition: ConditionAst, rows: Source, ofCursor = false, tied = false): string {
     const joined = (parts: readonly ConditionAst[], word: string, ifNone: string) =>
-      `(${parts.map((part) => this.#condition(part, rows, ofCursor)).join(word) || ifNone})`;
+      `(${parts.map((part) => this.#condition(part, rows, ofCursor, tied || isAmongTies(condition))).join(word) || ifNone})`;
     if (typeof condition === "boolean") return String(condition);
     if ("and" in condition) return joined(condition.and, " AND ", "true");
     if ("or" in condition) return joined(condition.or, " OR ", "false");
@@ -187,6 +190,8 @@ class Compiler {
     if (test === "search") return `(${this.#search(rows, [subject].flat(), operand)})`;
     const [column, ...path] = [subject].flat() as [string, ...string[]];
     const checked = ofCursor ? rows.type(column) : checkTest(subject, rows.type(column), test, operand);
+    const breaksTies = ofCursor || (tied && test === "<=" && rows.table.key.includes(column));
+    if (!breaksTies && /[<>]/.test(test) && column === subject) checkOrder(column, checked);
     const type = test.endsWith("like") ? { ...checked, fold: rows.type(column).fold } : checked;
     const literal = this.#resolve(type, operand, test === "in" || takesElements(test));
     if (takesElements(test) && literal !== null && !Array.isArray(literal)) throw new TypeError(`${test} needs a list`);
@@ -209,7 +214,7 @@ class Compiler {
       text(source.replace(/\\u\{(\w+)\}|\\x(\w\w)/g, (_, a, b) => "\\U" + (a ?? b).padStart(8, "0")));
     const replace = (given: string, found: RegExp, by: string) =>
       `regexp_replace(${given}, ${pattern(found)}, ${text(by)}, 'g')`;
-    const [, capitals, smalls] = fold(needles.join("") + Object.keys(words.respelled).join(""));
+    const [capitals, smalls] = fold(needles.join("") + Object.keys(words.respelled).join(""));
 
     let has = `concat(' ', concat_ws(' ', ${columns.map((column) => rows.column(column)).join(", ")}), ' ') COLLATE "C"`;
     has = `normalize(${replace(replace(has, words.separators, " "), /[^ -~]/, "\\&\u034f")}, NFKD)`;
@@ -245,8 +250,9 @@ class Compiler {
     if (test === "!=") return `${part} != ALL${list()}`;
     if (test === "is" || test === "is not")
       return `${part} IS ${test === "is" ? "NOT " : ""}DISTINCT FROM ${list()}[1]`;
-    const text = `(${when("string", `${part} #>> '{}'`)} COLLATE "C")`;
-    if (test === "like" || test === "ilike") return this.#like(text, { kind: "text", name: "text" }, test, literal);
+    const string = when("string", `${part} #>> '{}'`);
+    const text = `(${string} COLLATE "C")`;
+    if (test === "like" || test === "ilike") return this.#like(string, { kind: "text", name: "text" }, test, literal);
     if (!["<", "<=", ">", ">="].includes(test)) throw new TypeError(`there is no test called ${String(test)}`);
     if (typeof literal === "string") return `${text} ${test} ${this.parameters.add(literal)}`;
     const number = this.parameters.add(typeof literal === "number" ? String(literal) : null);
@@ -257,9 +263,7 @@ class Compiler {
     if (typeof literal === "string" && literal.replace(/\\./gs, "").endsWith("\\")) {
       throw new TypeError("a pattern must not end with a lone backslash");
     }
-    if (test === "like" || literal === null) return `${text} LIKE ${this.parameters.add(toText(type, literal))}`;
-    const [pattern, from, to] = fold(toText(type, literal)!).map((part) => this.parameters.add(part));
-    return `translate(${text}, ${from}, ${to}) LIKE ${pattern}`;
+    return `${text} ${test} ${this.parameters.add(toText(type, literal))}`;
   }
 
   #resolve(type: ColumnType, operand: Operand, list = false): Json {
@@ -295,11 +299,29 @@ class Compiler {
         return rows.equals(column, () => `ANY(${this.parameters.add(list)}${type.kind === "int" ? "::int8[]" : ""})`);
       }
       case "like":
-      case "ilike":
         return this.#like(rows.forLike(column), type, test, literal);
+      case "ilike": // in the column's own collation, as on nodes
+        return this.#like(rows.column(column), type, test, given);
       default:
         throw new TypeError(`there is no test called ${String(test)}`);
     }
+  }
+}
+
+/** Whether it is "column is not value, or REST". That is how `through` comes to the key, for which any order will do. */
+function isAmongTies(condition: ConditionAst): boolean {
+  if (typeof condition !== "object" || !("or" in condition)) return false;
+  return condition.or.length === 2 && Array.isArray(condition.or[0]) && condition.or[0][1] === "is not";
+}
+
+/** Throws unless the column has an order, and that order is Postgres's or the one that the configuration asks for. */
+function checkOrder(column: string, type: ColumnType): void {
+  checkUse(column, type, "order");
+  if (type.unmatched) {
+    throw new TypeError(
+      `${column} is ordered by the locale ${type.unmatched}, which Levada cannot reproduce: set "text_order": "levada" ` +
+        `in the configuration, or list the column under its table's "byte_order"`,
+    );
   }
 }
 
@@ -309,12 +331,12 @@ const lower = (character: string) => String.fromCodePoint(character.toLowerCase(
 const lastCased = 0x1ffff;
 let capitals: [capital: string, small: string][] | undefined;
 
-/** Lowercases a pattern, and lists the capitals of its letters, because Postgres's `lower` depends on the locale. */
-function fold(text: string): [pattern: string, from: string, to: string] {
+/** Lists the capitals of a text's letters, because Postgres's `lower` depends on the locale. */
+function fold(text: string): [from: string, to: string] {
   capitals ??= Array.from({ length: lastCased }, (_, point) => String.fromCodePoint(point))
     .filter((character) => lower(character) !== character)
     .map((capital) => [capital, lower(capital)]);
   const pattern = Array.from(text, lower).join("");
   const pairs = capitals.filter(([, small]) => pattern.includes(small));
-  return [pattern, pairs.map((pair) => pair[0]).join(""), pairs.map((pair) => pair[1]).join("")];
+  return [pairs.map((pair) => pair[0]).join(""), pairs.map((pair) => pair[1]).join("")];
 }

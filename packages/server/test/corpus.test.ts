@@ -1,6 +1,6 @@
 /** The backend must answer a query as the clients do, so it runs their corpus, on text columns of another collation. */
 import { readdirSync, readFileSync } from "node:fs";
-import type { ColumnSchema, Json, Kind, QueryAst, TableSchema } from "@levada/client";
+import { queries, type ColumnSchema, type Json, type Kind, type QueryAst, type TableSchema } from "@levada/client";
 import pg from "pg";
 import { afterAll, beforeAll, expect, test } from "vitest";
 import { spellAggregate } from "../../testing/aggregates.ts";
@@ -53,13 +53,20 @@ class Script {
   table = "";
   params: Record<string, Json> = {};
   claims = { sub: 0 };
+  /** Only `ilike` goes by a column's own collation. A file without it has ICU's everywhere, which must not matter. */
+  ignoresCase = false;
+
+  collation(type: ColumnSchema): string {
+    if (type.collated || !this.ignoresCase) return collation;
+    return type.name === "text" ? `"C.utf8"` : `"C"`;
+  }
 
   type(name: string): ColumnSchema {
     if (name.endsWith("[]")) return { kind: "array", name, elem: this.type(name.slice(0, -2)) };
     if (["interval", "inet", "int4range", "daterange", "timetz", "money"].includes(name))
       return { kind: "other", name, compares: name === "interval" ? "order" : "equality" };
     if (name === "tsvector") return { kind: "other", name };
-    if (name === "prose") return { kind: "text", name: "text", collated: true };
+    if (name === "prose") return { kind: "text", name: "text", collated: true, lower: "full" };
     if (name === "citext") return { kind: "text", name, fold: "ascii", namespace: "extensions" };
     if (name.startsWith("char(")) return { kind: "text", name: "bpchar", width: parseInt(name.slice(5)) };
     return { kind: this.enums.has(name) ? "enum" : (kinds.find(([is]) => is.test(name))?.[1] ?? (name as Kind)), name };
@@ -77,7 +84,8 @@ class Script {
       return [column!, this.type(type!)] as const;
     });
     const definitions = columns.map(
-      ([column, type]) => `${quote(column)} ${sqlType(type)} ${type.kind === "text" ? `COLLATE ${collation}` : ""}`,
+      ([column, type]) =>
+        `${quote(column)} ${sqlType(type)} ${type.kind === "text" ? `COLLATE ${this.collation(type)}` : ""}`,
     );
     this.schema[(this.table = name!)] = { key, columns: Object.fromEntries(columns) };
     await db.query(`CREATE TABLE ${quote(name!)} (${definitions.join()}, PRIMARY KEY (${key.map(quote).join()}))`);
@@ -127,7 +135,9 @@ test.each(readdirSync(folder).filter((name) => name.endsWith(".txt")))("%s", asy
   const script = new Script();
   let query = "";
   await db.query("ROLLBACK; BEGIN");
-  for (const line of readFileSync(folder + file, "utf8").split("\n")) {
+  const text = readFileSync(folder + file, "utf8");
+  script.ignoresCase = text.includes('"ilike"');
+  for (const line of text.split("\n")) {
     const [word, ...words] = line.split(" ");
     const rest = words.join(" ");
     if (word === "enum") await script.declareEnum(words);
@@ -138,6 +148,19 @@ test.each(readdirSync(folder).filter((name) => name.endsWith(".txt")))("%s", asy
     if (word === "=>") expect.soft(await script.answer(query), query).toBe(rest);
   }
   expect(query).not.toBe("");
+});
+
+test("an order of text that Levada cannot match is refused, but it may break ties", () => {
+  const text = { kind: "text", name: "text", collated: true, unmatched: "sv-SE" } as const;
+  const schema = { band: { key: ["code"], columns: { code: text, n: { kind: "int", name: "int4" } } } } as const;
+  const sql = (query: Omit<QueryAst, "from">) => () => select(schema, { from: "band", ...query }, { sub: 0 });
+  expect(sql({ order: [["code", "asc"]] })).toThrow("text_order");
+  expect(sql({ where: ["code", "<=", "B"] })).toThrow("text_order");
+  expect(sql({ after: { code: "B" } })).toThrow("text_order");
+  expect(sql({ aggregate: ["max", "code"] })).toThrow("text_order");
+  expect(sql({ aggregate: ["count"], group: ["code"] })).not.toThrow();
+  const byN = queries(schema).band.orderBy("n");
+  expect(sql(byN.after({ n: 1, code: "B" }).through({ n: 2, code: "A" }).ast)).not.toThrow();
 });
 
 test.each<[string, Json, unknown?]>([

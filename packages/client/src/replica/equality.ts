@@ -2,14 +2,14 @@
 import type { Subject, Test } from "../ast.ts";
 import type { ColumnType } from "../schema.ts";
 
-/** Unicode's simple mapping. JavaScript's is the full one, which differs for these two letters alone. */
-export const simpleLower = (text: string) => text.replaceAll("İ", "i").replaceAll("Σ", "σ").toLowerCase();
+/** Lowercases text in one of Postgres's ways. JavaScript's is the full mapping, which differs from the simple one for two letters. */
+export function lowerCase(way: string | undefined, text: string): string {
+  if (way === "ascii") return text.replace(/[A-Z]+/g, (capitals) => capitals.toLowerCase());
+  return way ? (way === "simple" ? text.replaceAll("İ", "i").replaceAll("Σ", "σ") : text).toLowerCase() : text;
+}
 
 /** Lowercases citext as its database does, and leaves any other text alone. */
-export function foldCase({ fold }: ColumnType, text: string): string {
-  if (fold === "ascii") return text.replace(/[A-Z]+/g, (capitals) => capitals.toLowerCase());
-  return fold === "simple" ? simpleLower(text) : fold ? text.toLowerCase() : text;
-}
+export const foldCase = (type: ColumnType, text: string) => lowerCase(type.fold, text);
 
 /** Throws unless a column of the type may be tested in that way, or ordered by. */
 export function checkUse(column: string, type: ColumnType, use: Test | "order"): void {

@@ -1,9 +1,7 @@
-import { simpleLower as lower } from "../replica/equality.ts";
-
 /** Compiles a pattern. The pieces between its `%` are found one after another, so nothing ever backtracks. */
-export function like(pattern: string, ignoreCase: boolean): (text: string) => boolean {
+export function like(pattern: string): (text: string) => boolean {
   const pieces = [""];
-  for (const [token] of (ignoreCase ? lower(pattern) : pattern).matchAll(/\\?./gsu)) {
+  for (const [token] of pattern.matchAll(/\\?./gsu)) {
     if (token === "\\") throw new TypeError("a pattern must not end with a backslash");
     if (token === "%") pieces.push("");
     else pieces[pieces.length - 1] += token === "_" ? "." : `\\u{${[...token].pop()!.codePointAt(0)!.toString(16)}}`;
@@ -11,8 +9,7 @@ export function like(pattern: string, ignoreCase: boolean): (text: string) => bo
   pieces[pieces.length - 1] += "$";
   const counted = (piece: string) => piece.replace(/\.+/g, (dots) => `.{${dots.length}}`); // a long run would not compile
   const finders = pieces.map((piece, i) => new RegExp(counted(piece), i === 0 ? "suy" : "sug"));
-  return (given) => {
-    const text = ignoreCase ? lower(given) : given;
+  return (text) => {
     let at = 0;
     return finders.every((finder) => {
       finder.lastIndex = at;

@@ -2,7 +2,7 @@
 import { reference, type Operand, type Subject, type Test } from "../ast.ts";
 import { splitCells, toText } from "../replica/bytes.ts";
 import { compare, sortable, type Sortable } from "../replica/decode.ts";
-import { checkSearch, checkTest, foldCase, takesElements } from "../replica/equality.ts";
+import { checkSearch, checkTest, lowerCase, takesElements } from "../replica/equality.ts";
 import { claimLiterals, parseLiteral } from "../replica/literal.ts";
 import type { Row, Table } from "../replica/table.ts";
 import type { ColumnType, Json } from "../schema.ts";
@@ -48,9 +48,10 @@ function comparison(test: Test, value: Present, type: ColumnType): (cell: Presen
       return (cell) => compare(type, cell, value) >= 0;
     case "like":
     case "ilike": {
-      const matches = like(foldCase(type, toText(value as string)), test === "ilike");
+      const way = type.fold ?? (test === "ilike" ? (type.lower ?? "simple") : undefined);
+      const matches = like(lowerCase(way, toText(value as string)));
       return (cell) => {
-        const text = toText(cell as string);
+        const text = lowerCase(way, toText(cell as string));
         return matches(type.width ? text + " ".repeat(Math.max(type.width - [...text].length, 0)) : text);
       };
     }

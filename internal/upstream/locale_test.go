@@ -1,0 +1,79 @@
+package upstream
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/localpg"
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// telling has texts that many languages put in an order of their own.
+var telling = []string{
+	"a b", "a-c", "aa", "Aa", "ab", "AB", "å", "ä", "æ", "az", "b", "ch", "cs", "cz", "ç", "č", "côte", "coté", "d", "dz",
+	"ea", "é", "h", "I", "ı", "İ", "ij", "iz", "k", "ll", "lz", "ñ", "nz", "ö", "oz", "ø", "ß", "st", "š", "sz", "ü", "uz",
+	"v", "wa", "vz", "y", "z", "ž", "10", "9", "ΟΔΟΣ", "Ì", "я", "й", "ა", "א", "ب", "क", "ก", "가", "あ", "中",
+}
+
+func TestEveryCollationOfPostgresIsMatchedOrRefused(t *testing.T) {
+	f := follow(t, pgtest.Database(t, `
+		create collation counting (provider = icu, locale = 'en-u-kn-true');
+		create collation phonebook (provider = icu, locale = 'de@collation=phonebook');
+		create collation capitals_first (provider = icu, locale = 'und-u-kf-upper')`), nil)
+	conn := pgtest.Connect(t, f.url)
+	rows, _ := conn.Query(f.ctx, `select oid::regcollation::text, levada.type_shape('text'::regtype) || levada.modifiers(-1, oid)
+		from pg_collation where collencoding in (-1, pg_char_to_encoding('UTF8'))`)
+	collations, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
+		Name  string
+		Shape typeShape
+	}])
+	f.must(err)
+	served := map[string]bool{}
+	for _, c := range collations {
+		of := c.Shape.resolve()
+		var sorted, lowered []string
+		f.must(conn.QueryRow(f.ctx, fmt.Sprintf(`select array(select x from unnest($1::text[]) x order by x collate %s),
+			array(select lower(x collate %[1]s) from unnest($1::text[]) x)`, c.Name), telling).Scan(&sorted, &lowered))
+		served[c.Name] = of.CheckOrder() == nil
+		if served[c.Name] && !slices.IsSortedFunc(sorted, func(a, b string) int { return of.Compare(row.Cell(a), row.Cell(b)) }) {
+			t.Errorf("%s is not refused, and has the order %q", c.Name, sorted)
+		}
+		for i, text := range telling {
+			if got := of.IgnoringCase().Apply(row.Cell(text)); of.CheckIgnoringCase() == nil && string(got) != lowered[i] {
+				t.Errorf("%s lowercases %q to %q, and Levada to %q", c.Name, text, lowered[i], got)
+			}
+		}
+	}
+	for _, name := range []string{`"default"`, `"C"`, `"C.utf8"`, `"und-x-icu"`, `"en-GB-x-icu"`, `"de-DE-x-icu"`, `"fr-x-icu"`} {
+		if !served[name] {
+			t.Errorf("the order of %s is refused", name)
+		}
+	}
+}
+
+// A machine need not have these locales, so they are given as the catalog would have them.
+func TestLocalesOfTheCLibraryHaveAnOrderOfTheirOwn(t *testing.T) {
+	for name, lower := range map[string]row.Fold{
+		"en_US.UTF-8": "", "en_US.utf8": "", "English_United States.1252": "", "tr_TR.UTF-8": row.FoldOther,
+	} {
+		shape := typeShape{Name: "text", Base: true, Collated: true,
+			Locale: locale{Provider: providerLibc, Order: name, Letters: name, Encoding: "UTF8"}}
+		if got := shape.resolve(); got.Unmatched != name || got.Lower != lower {
+			t.Errorf("%s: the type is %+v", name, got)
+		}
+	}
+}
+
+// In WIN1252 the euro sign comes before é, and in UTF-8 after it.
+func TestByteOrderIsMatchedOnlyInAnEncodingThatSortsAsUnicodeDoes(t *testing.T) {
+	for encoding, want := range map[string]string{"WIN1252": "C.WIN1252", "LATIN1": "", "UTF8": ""} {
+		url := pgtest.DatabaseWith(t, localpg.ByteOrder+" encoding '"+encoding+"'", "create table t (name text primary key)")
+		if got := describeTable(t, url).Type(0); got.Unmatched != want || got.Lower != row.FoldASCII {
+			t.Errorf("%s: the type is %+v", encoding, got)
+		}
+	}
+}
