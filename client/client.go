@@ -20,6 +20,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,7 +66,7 @@ type Observer struct {
 	Received     func(frame []byte, binary bool)
 	Applied      func(patch *protocol.Patch, to protocol.Position)
 	Shown        func(s *Snapshot, changed []uint32) // after each patch, and whenever else a result changes
-	Settled      func(Outcome)                       // also for writes that an earlier Client left in Storage
+	Settled      func(Outcome)                       // also for an earlier Client's writes; after a crash, a failure may come twice
 	Disconnected func(addr string, reason error)     // not for a hand-over
 }
 
@@ -191,18 +192,35 @@ func (c *Client) step(input func(now time.Time) error) error {
 	c.core.Tick(now)
 	err := input(now)
 	effects := c.core.Take()
-	if effects.Save && c.options.Storage != nil {
-		if err := c.options.Storage.Save(c.core.Save()); err != nil {
-			c.end(fmt.Errorf("client: stopped, since its state could not be stored: %w", err))
-			return context.Cause(c.ctx)
-		}
+	// Only an observer hears of the writes of an earlier Client, so only for one are failures kept until they are told.
+	var untold []Outcome
+	if c.options.Observer.Settled != nil && slices.ContainsFunc(effects.Settled, func(o Outcome) bool { return o.Err != nil }) {
+		untold = effects.Settled
+	}
+	if effects.Save && !c.save(untold) {
+		return context.Cause(c.ctx)
 	}
 	c.communicate(effects)
 	c.show(effects)
+	if untold != nil && !c.save(nil) {
+		return err // the client has ended, but a write that this step made is stored
+	}
 	if deadline := c.core.Deadline(); !deadline.IsZero() {
 		c.timer.Reset(time.Until(deadline))
 	}
 	return err
+}
+
+// save stores the state, or ends the client and returns false.
+func (c *Client) save(untold []Outcome) bool {
+	if c.options.Storage == nil {
+		return true
+	}
+	err := c.options.Storage.Save(c.core.SaveUntold(untold))
+	if err != nil {
+		c.end(fmt.Errorf("client: stopped, since its state could not be stored: %w", err))
+	}
+	return err == nil
 }
 
 // tell is step for news, which a client that has ended no longer needs.
@@ -212,7 +230,7 @@ func (c *Client) tell(news func(now time.Time)) {
 
 func (c *Client) show(effects core.Effects) {
 	old, status, observer := c.Snapshot(), c.core.Status(), &c.options.Observer
-	if status == old.Status && len(effects.Changed) == 0 && len(old.Results) == len(c.queries) {
+	if status == old.Status && len(effects.Changed)+len(effects.Settled) == 0 && len(old.Results) == len(c.queries) {
 		return
 	}
 	next := &Snapshot{Status: status, Results: old.Results, next: make(chan struct{})}

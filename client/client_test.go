@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -145,6 +146,39 @@ func TestRejectionIsStoredBeforeItIsReported(t *testing.T) {
 	}
 	if hello := (<-peers).load(0); hello.Client != "c" || hello.Settled != 1 || hello.Position.Step != 2 {
 		t.Fatalf("%+v", hello)
+	}
+}
+
+func TestARejectionThatWasStoredJustBeforeACrashIsReportedAfterIt(t *testing.T) {
+	addrs, peers := listen(t, 1)
+	file, atCrash := File(filepath.Join(t.TempDir(), "state")), File(filepath.Join(t.TempDir(), "state"))
+	c := start(t, Options{Addrs: addrs, Storage: file, Observer: Observer{Settled: func(Outcome) {
+		state, _ := file.Load()
+		_ = atCrash.Save(state)
+	}}})
+	node := <-peers
+	node.load(0)
+	waitLive(t, c)
+	w, _ := c.Write(Delete("note", Values{"id": 1}))
+	node.read()
+	node.patch(protocol.Patch{
+		FromVersion: 5, FromStep: 1, Version: 6, Digest: protocol.Hash(1, row.Row{}.Append(row.Cell{1})),
+		Ledger: &protocol.Ledger{Last: 1, Rejected: []protocol.Rejection{{ID: 1, Code: protocol.Forbidden}}},
+	})
+	want := fmt.Sprint([]any{w.Ref(), w.Wait(deadline(t))})
+	c.Close()
+
+	told := func(storage Storage) string {
+		var all []any
+		c := start(t, Options{Addrs: addrs, Storage: storage, Observer: Observer{Settled: func(o Outcome) {
+			all = append(all, o.Ref, o.Err)
+		}}})
+		c.RefreshToken() // any step reports
+		c.Close()
+		return fmt.Sprint(all)
+	}
+	if first, second, clean := told(atCrash), told(atCrash), told(file); first != want || second != "[]" || clean != "[]" {
+		t.Errorf("after a crash it told %s, want %s; then %s; and without a crash %s", first, want, second, clean)
 	}
 }
 

@@ -9,3 +9,6 @@
 **Test.** packages/client/test/reload.test.ts.
 
 **Cost.** Each commit hashes the state, with the real ids that it remembers.
+
+**The Go client** now has a checksum over its id and the numbering of its writes, and refuses a state that does not match, as it does any other damage.
+`TestAStateWhoseNumberingIsDamagedIsRefused` shows that.

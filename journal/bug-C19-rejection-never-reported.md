@@ -13,4 +13,5 @@ its first listener if it has none yet.
 **Cost.** One more transaction after each exchange that settles a failed write. If the app dies just after the report, the next load reports the write
 again.
 
-**What lost, and what remains.** The Go client still has this window, between `Storage.Save` and `Observer.Settled`.
+**The Go client** had the same window, between `Storage.Save` and `Observer.Settled`. With such an observer, it now saves a failure with the state, and
+saves again once it has told of it. `TestARejectionThatWasStoredJustBeforeACrashIsReportedAfterIt` shows that.

@@ -2,7 +2,9 @@ package core
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"time"
 
 	"github.com/levada-sync/levada/client/replica"
@@ -28,14 +30,48 @@ type saved struct {
 	LastRef uint64         `json:"last_ref"`
 	Pending []pendingWrite `json:"pending,omitempty"`
 	MadeIDs []madeID       `json:"made_ids,omitempty"`
+	User    string         `json:"user,omitempty"`
+	Untold  []failure      `json:"untold,omitempty"`
+	Check   uint32         `json:"check,omitempty"` // zero in the state of an older client
+}
+
+// checksum covers what numbers the writes. With a wrong digit there, a node would take a new write for an old one.
+func (s *saved) checksum() uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%q %d %d", s.Client, s.Settled, s.Sent))
+}
+
+// failure is the Outcome of a write that was not saved.
+type failure struct {
+	Ref       uint64          `json:"ref"`
+	Client    string          `json:"client"`
+	ID        uint64          `json:"id"`
+	Rejection *protocol.Error `json:"rejection,omitempty"` // nil if the outcome is unknown
+}
+
+func (f failure) outcome() Outcome {
+	if f.Rejection == nil {
+		return Outcome{Ref: f.Ref, Client: f.Client, ID: f.ID, Err: ErrUnknown}
+	}
+	return Outcome{Ref: f.Ref, Client: f.Client, ID: f.ID, Err: f.Rejection}
 }
 
 // Save returns the client's id, replica, position and pending writes, for Restore.
-func (c *Core) Save() []byte {
+func (c *Core) Save() []byte { return c.SaveUntold(nil) }
+
+// SaveUntold is Save for a driver that has yet to report some outcomes. A client that is restored from this state has
+// the failures among them in its first Effects, so that a crash cannot hide one. Save again once they are reported.
+func (c *Core) SaveUntold(outcomes []Outcome) []byte {
 	s := saved{
 		Format: savedFormat, Client: c.client, Position: c.position, SchemaID: c.schema.id, Schema: c.schema.text,
 		Claims: c.claims, Settled: c.writes.settled, Sent: c.writes.sentEver, LastRef: c.writes.lastRef,
-		Pending: c.writes.pending, MadeIDs: c.writes.madeIDs,
+		Pending: c.writes.pending, MadeIDs: c.writes.madeIDs, User: c.token.user,
+	}
+	s.Check = s.checksum()
+	for _, o := range outcomes {
+		if f := (failure{Ref: o.Ref, Client: o.Client, ID: o.ID}); o.Err != nil {
+			errors.As(o.Err, &f.Rejection)
+			s.Untold = append(s.Untold, f)
+		}
 	}
 	for item, data := range c.Confirmed() {
 		s.Rows = s.Rows.Append(item.Table, data)
@@ -54,7 +90,14 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	if s.Format != savedFormat || s.Sent < 0 || s.Sent > len(s.Pending) {
 		return nil, fmt.Errorf("the saved state is not in format %d; remove it to start as a new group", savedFormat)
 	}
+	if s.Check != 0 && s.Check != s.checksum() {
+		return nil, errors.New("the saved state is damaged; remove it to start as a new group")
+	}
 	c := New(config, now)
+	c.token.user = s.User
+	for _, f := range s.Untold {
+		c.out.Settled = append(c.out.Settled, f.outcome())
+	}
 	c.client, c.position, c.claims, c.tracker.since = s.Client, s.Position, s.Claims, s.Position.Step
 	c.writes = writes{pending: s.Pending, settled: s.Settled, sentEver: s.Sent, lastRef: s.LastRef}
 	for _, id := range s.MadeIDs {

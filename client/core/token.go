@@ -22,6 +22,7 @@ type token struct {
 	text      string    // empty while a fresh one is needed
 	refreshAt time.Time // zero while the app is being asked, or if the token never expires
 	failures  int
+	user      string // the "sub" of the tokens under which the pending writes were made, once there has been one
 
 	offered string // the last one sent on the present socket
 	// unanswered is set until a patch follows the offered token. No other is sent meanwhile, since a patch does not
@@ -39,6 +40,15 @@ func (c *Core) SetToken(now time.Time, text string) {
 	if text == "" {
 		c.TokenFailed(now)
 		return
+	}
+	// A node refuses another user's token on a live socket. But the next hello may have no id, or one that has expired.
+	if user := strings.Trim(string(claimsOf(text)["sub"]), `"`); !c.live() && user != "" && user != c.token.user {
+		if c.token.user != "" && len(c.writes.pending) > 0 {
+			c.stopped = protocol.Errorf(protocol.WrongUser,
+				"the pending writes are those of the user %s; give each user a Storage of their own", c.token.user)
+			return
+		}
+		c.token.user, c.out.Save = user, c.out.Save || len(c.writes.pending) > 0
 	}
 	c.now, c.token.text, c.token.failures, c.token.refreshAt = now, text, 0, time.Time{}
 	var expiry float64

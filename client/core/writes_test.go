@@ -200,3 +200,27 @@ func TestJSONForWhichANodeWouldCloseTheSocketIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAStateWhoseNumberingIsDamagedIsRefused(t *testing.T) {
+	h := liveHarness(t)
+	damaged := bytes.Replace(h.Save(), []byte(`"settled":0`), []byte(`"settled":1`), 1)
+	if _, err := Restore(testConfig(), h.now, damaged); err == nil {
+		t.Error("it was restored")
+	}
+}
+
+func TestWritesThatNoNodeHasSeenAreNotSentAsAnotherUser(t *testing.T) {
+	h := liveHarness(t)
+	h.Core = New(testConfig(), h.now)
+	h.SetToken(h.now, jwt(`{"sub": 1}`))
+	h.write(`{"delete": "note", "row": {"id": 1}}`)
+	for sub, stops := range map[string]bool{`2`: true, `"1"`: false} {
+		c, err := Restore(testConfig(), h.now, h.disk)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if c.SetToken(h.now, jwt(`{"sub": `+sub+`}`)); (c.Status().Stopped != nil) != stops || c.mayDial() == stops {
+			t.Errorf("with a token of the user %s, it has stopped with %v", sub, c.Status().Stopped)
+		}
+	}
+}

@@ -78,6 +78,7 @@ export class Tabs {
 
   post(message: TabMessage): void {
     if (message.type === "connection") this.#tried = isStuck(message.connection);
+    if (message.type === "refresh") this.#tried = false; // the app may have a good token now
     if (this.#channel.onmessage) this.#channel.postMessage(message);
   }
 
