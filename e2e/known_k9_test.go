@@ -3,10 +3,7 @@
 package e2e
 
 import (
-	"fmt"
-	"sync"
 	"testing"
-	"time"
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/devcluster"
@@ -25,23 +22,5 @@ func TestAnInsertThatLeavesOutWhatItsRuleReadsIsToldOfItsConstraint(t *testing.T
 	u.refuse(protocol.Constraint, "", client.Insert("post", client.Values{"id": 2, "title": "", "draft": true}))
 	if err := u.write(client.Insert("post", client.Values{"id": 3, "title": ""})).Wait(w.ctx()); codeOf(err) != protocol.Constraint {
 		t.Errorf("an allowed insert that breaks a constraint is told %v", err)
-	}
-}
-
-// Creating an index takes a lock that lets another be created at the same time. Whether they deadlock is a matter of chance.
-func TestTwoMigrationsOfOneTableAtOnceKeepTheEpoch(t *testing.T) {
-	w := start(t, openTables("CREATE TABLE t (id int PRIMARY KEY, v text)", "t"), devcluster.Options{})
-	holder, epoch := w.holdTable(`{"from": "t"}`), w.value(theEpoch)
-	var migrations sync.WaitGroup
-	for n, migration := range []string{"CREATE INDEX ON t (v)", "CREATE UNIQUE INDEX ON t (v)"} {
-		migrations.Go(func() {
-			_, err := w.db.Exec(t.Context(), fmt.Sprintf(`BEGIN ISOLATION LEVEL REPEATABLE READ; LOCK t IN SHARE MODE;
-				SELECT pg_sleep(%d); %s; COMMIT`, 1+n, migration))
-			t.Logf("%s: %v", migration, err)
-		})
-	}
-	migrations.Wait()
-	if holder.commitMark(30*time.Second) == nil || w.value(theEpoch) != epoch {
-		t.Error("two migrations at once ended the epoch")
 	}
 }

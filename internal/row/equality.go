@@ -8,49 +8,8 @@ import (
 	"slices"
 	"unicode/utf8"
 
-	"golang.org/x/text/cases"
-	"golang.org/x/text/language"
-
 	"github.com/levada-sync/levada/internal/row/collate"
 )
-
-// Fold is a way of lowercasing text. Postgres compares citext after lowercasing it by the database's default collation,
-// so which way applies depends on the database. For ilike it goes by the column's collation.
-type Fold string
-
-// The ways in which Postgres lowercases. The zero Fold leaves text as it is.
-const (
-	FoldASCII  Fold = "ascii"  // only A to Z: the locale C
-	FoldSimple Fold = "simple" // Unicode's mapping of single characters: the C library's UTF-8 locales
-	FoldFull   Fold = "full"   // Unicode's full mapping, with a dot kept on İ and a final sigma: ICU
-	FoldOther  Fold = "other"  // a way that Levada does not have, such as Turkish; only for Type.Lower
-)
-
-// Apply returns text in lower case. It returns the same slice if there is plainly nothing to change.
-func (f Fold) Apply(text Cell) Cell {
-	changeable := func(b byte) bool { return lowerASCII(b) != b || b >= utf8.RuneSelf && f != FoldASCII }
-	switch {
-	case f == "" || !slices.ContainsFunc(text, changeable):
-		return text
-	case f == FoldASCII:
-		lower := make(Cell, len(text))
-		for i, b := range text {
-			lower[i] = lowerASCII(b)
-		}
-		return lower
-	case f == FoldSimple || !bytes.ContainsAny(text, "İΣ"):
-		return bytes.ToLower(text)
-	}
-	return cases.Lower(language.Und).Bytes(text)
-}
-
-// IsSimpleFor reports whether the Fold surely makes of a text what FoldSimple does. It is quick.
-func (f Fold) IsSimpleFor(text Cell) bool {
-	if f == FoldFull {
-		return !bytes.Contains(text, []byte("İ")) && !bytes.Contains(text, []byte("Σ"))
-	}
-	return f == FoldSimple || utf8.RuneCount(text) == len(text)
-}
 
 func lowerASCII(b byte) byte {
 	if 'A' <= b && b <= 'Z' {

@@ -95,6 +95,13 @@ create table if not exists levada.ended (
   reason text not null
 );
 
+-- A row here says that a table's migration could not be noted, so the table is hidden until its next note. It is published,
+-- and is deleted again at once.
+create table if not exists levada.unnoted (
+  id   uuid primary key default gen_random_uuid(),
+  name text not null
+);
+
 -- The functions that describe tables read only catalog rows, never the catalog caches, so that they answer for the
 -- caller's snapshot. They take no locks on the app's tables.
 
@@ -158,10 +165,11 @@ begin
   if t.typnamespace <> 11 then -- pg_catalog
     shape := shape || jsonb_build_object('namespace', (select nspname from pg_namespace where oid = t.typnamespace));
   end if;
-  -- citext compares values as the default collation lowercases them. This is foldProbe in types.go.
+  -- citext compares values as the default collation lowercases them. These are foldProbe and newCapitals in types.go.
   if t.typname = 'citext' and getdatabaseencoding() = 'UTF8' then
     shape := shape || jsonb_build_object('lowered',
-      lower(convert_from(decode('49c389c4b0ce91cea320c38c', 'hex'), 'UTF8') collate "default"));
+      lower(convert_from(decode('49c389c4b0ce91cea320c38c', 'hex'), 'UTF8') collate "default"),
+      'newer', lower(convert_from(decode('cdb0d4a4d4a6e18387cdbfea9eb4ea9eaee1b290ea9ebaea9f87e2b0af', 'hex'), 'UTF8') collate "default"));
   end if;
   if t.typname = 'jsonb' then -- the text of its strings has the default collation
     shape := shape || jsonb_build_object('locale', jsonb_strip_nulls(levada.locale(100)));

@@ -48,6 +48,10 @@ func (d *decoder) ownChange(table string, kind byte) error {
 		return errMalformed
 	case table == "ended" && kind == 'I':
 		return ended("%s", values[1])
+	case table == "unnoted":
+		if e := d.drafted().Entries[string(values[1])]; e != nil {
+			d.draft.doubt(string(values[1]), e.Note.Shape.Key) // without which nothing of the table is served
+		}
 	case table == "synced":
 		var n note
 		if err := json.Unmarshal(bytes.TrimPrefix(values[1], []byte{1}), &n); err != nil { // a binary jsonb starts so

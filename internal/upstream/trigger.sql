@@ -46,7 +46,12 @@ begin
     order by name
   loop
     perform levada.identify_partitions(changed);
-    perform levada.renote(changed, '{}', true), levada.unpublish_keyless(changed);
+    begin
+      perform levada.renote(changed, '{}', true), levada.unpublish_keyless(changed);
+    exception when serialization_failure or deadlock_detected or lock_not_available then -- another migration has the note
+      insert into levada.unnoted (name) values (changed);
+      delete from levada.unnoted;
+    end;
   end loop;
 end $$;
 

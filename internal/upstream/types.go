@@ -26,6 +26,7 @@ type typeShape struct {
 	Collated  bool
 	Locale    locale `json:",omitzero"`
 	Lowered   string // for citext, what the database's default collation makes of foldProbe
+	Newer     string `json:",omitempty"` // and of newCapitals
 	Printed   string // for money, how the database prints -1234.5
 
 	// OwnOrder says that the configuration asks for Levada's order of this text, whatever Postgres's is.
@@ -34,6 +35,15 @@ type typeShape struct {
 
 // foldProbe has the letters on which Postgres's ways of lowercasing differ, those of Turkish and Lithuanian included.
 const foldProbe = "IÉİΑΣ Ì"
+
+// newCapitals has a capital from each version of Unicode that brought any, with the version before that one.
+var newCapitals = []struct {
+	letter rune
+	before string
+}{
+	{0x0370, "5.0.0"}, {0x0524, "5.1.0"}, {0x0526, "5.2.0"}, {0x10c7, "6.0.0"}, {0x037f, "6.3.0"}, {0xa7b4, "7.0.0"},
+	{0xa7ae, "8.0.0"}, {0x1c90, "10.0.0"}, {0xa7ba, "11.0.0"}, {0xa7c7, "12.0.0"}, {0x2c2f, "13.0.0"},
+}
 
 var baseKinds = map[string]row.Kind{
 	"bool": row.Bool, "int2": row.Int, "int4": row.Int, "int8": row.Int, "float4": row.Float, "float8": row.Float,
@@ -88,6 +98,7 @@ func (t typeShape) resolve() row.Type {
 		} else if resolved.Fold != cmp.Or(resolved.Lower, row.FoldSimple) {
 			resolved.Lower = row.FoldOther // its patterns go by the column's collation, and all else by the database's
 		}
+		resolved.Fold = asOldAs(resolved.Fold, t.Newer)
 	}
 	return resolved
 }
@@ -100,4 +111,14 @@ func foldThatGives(lowered string) row.Fold {
 		}
 	}
 	return ""
+}
+
+// asOldAs returns a Fold as it is in the version of Unicode that makes this text of newCapitals.
+func asOldAs(fold row.Fold, newer string) row.Fold {
+	for _, capital := range newCapitals {
+		if (fold == row.FoldSimple || fold == row.FoldFull) && strings.ContainsRune(newer, capital.letter) {
+			return fold.AsOf(capital.before)
+		}
+	}
+	return fold
 }

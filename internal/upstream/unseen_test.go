@@ -297,3 +297,25 @@ func TestACopyWaitsForTheTailerToFollowATruncatedPartition(t *testing.T) {
 	f.wantError(err, errMigrating)
 	f.wantSameEpoch()
 }
+
+// The second's snapshot is older than the first's note, so it cannot write its own.
+func TestAMigrationThatCannotBeNotedCostsOnlyItsTable(t *testing.T) {
+	t.Parallel()
+	f := followOwnServer(t, true, migrated, migratedTables)
+	second := pgtest.Connect(t, f.url)
+	_, err := second.Exec(f.ctx, "begin isolation level repeatable read; select 1")
+	f.must(err)
+	f.exec("create index on m (n)")
+	f.tail.Close()
+	_, err = second.Exec(f.ctx, "alter table m alter n type int using n + 1; commit")
+	f.must(err)
+	f.wantHidden("m", "n")
+	if f.schema.Table("t") == nil {
+		t.Fatal("another table is hidden")
+	}
+	f.verify()
+	if served := columnsOf(f.schema.Table("m")); served != "id n v mood" {
+		t.Fatalf("%q are served", served)
+	}
+	f.wantSameEpoch()
+}

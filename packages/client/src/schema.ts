@@ -31,8 +31,8 @@ export interface ColumnType {
   readonly unmatched?: string;
   /** How `ilike` lowercases the text, unless by Unicode's simple mapping. Only a node says this. It refuses `ilike` for `other`. */
   readonly lower?: "ascii" | "full" | "other";
-  /** For citext: how its database lowercases values to compare them. */
-  readonly fold?: "ascii" | "simple" | "full";
+  /** For citext: how its database lowercases values (`ascii`, `simple` or `full`), and after a space any capitals that it keeps. */
+  readonly fold?: string;
   /** The n of `char(n)`. Values lack the padding, which only a pattern can see. */
   readonly width?: number;
   /** Names a collation whose equality Levada cannot reproduce. Such a column cannot be tested or joined. */

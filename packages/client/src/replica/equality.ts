@@ -4,6 +4,10 @@ import type { ColumnType } from "../schema.ts";
 
 /** Lowercases text in one of Postgres's ways. JavaScript's is the full mapping, which differs from the simple one for two letters. */
 export function lowerCase(way: string | undefined, text: string): string {
+  if (way?.includes(" ")) {
+    const [plain, kept] = way.split(" ");
+    return text.replace(new RegExp(`[^${kept}]+`, "gu"), (part) => lowerCase(plain, part));
+  }
   if (way === "ascii") return text.replace(/[A-Z]+/g, (capitals) => capitals.toLowerCase());
   return way ? (way === "simple" ? text.replaceAll("İ", "i").replaceAll("Σ", "σ") : text).toLowerCase() : text;
 }
