@@ -99,7 +99,7 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 		c.out.Settled = append(c.out.Settled, f.outcome())
 	}
 	c.client, c.position, c.claims, c.tracker.since = s.Client, s.Position, s.Claims, s.Position.Step
-	c.writes = writes{pending: s.Pending, settled: s.Settled, sentEver: s.Sent, lastRef: s.LastRef}
+	c.writes = writes{pending: s.Pending, settled: s.Settled, sentEver: s.Sent, restored: len(s.Pending), lastRef: s.LastRef}
 	for _, id := range s.MadeIDs {
 		c.writes.remember(id)
 	}

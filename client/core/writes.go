@@ -41,6 +41,7 @@ type writes struct {
 	settled  uint64
 	lastRef  uint64
 	sentEver int // so many of pending may have reached a node
+	restored int // so many of pending came from storage, which may be a backup from before they were sent
 	sentHere int // so many were sent on the present socket
 
 	lastID  int64             // the last temporary id that a guess was given
@@ -155,8 +156,10 @@ func (c *Core) settle(ledger *protocol.Ledger) {
 		return
 	}
 	if ledger.Last-ws.settled > uint64(ws.sentEver) {
-		// Something else wrote under this client's id, so the ledger's ids are not those of these writes.
-		c.finish(ws.sentEver, nil, fmt.Errorf("%w: this client's saved state is older than its ledger", ErrUnknown))
+		// Something else wrote under this client's id, so the ledger's ids need not be those of these writes. But it may have
+		// been this client, since the state was saved, and then with these very writes.
+		doubtful := max(ws.sentEver, int(min(uint64(ws.restored), ledger.Last-ws.settled)))
+		c.finish(doubtful, nil, fmt.Errorf("%w: this client's saved state is older than its ledger", ErrUnknown))
 		ws.settled = ledger.Last
 		return
 	}
@@ -183,7 +186,7 @@ func (c *Core) finish(n int, ledger *protocol.Ledger, unknown error) {
 		c.out.Settled = append(c.out.Settled, outcome)
 	}
 	ws.pending = slices.Delete(ws.pending, 0, n)
-	ws.sentEver, ws.sentHere = ws.sentEver-n, max(ws.sentHere-n, 0)
+	ws.sentEver, ws.sentHere, ws.restored = max(ws.sentEver-n, 0), max(ws.sentHere-n, 0), max(ws.restored-n, 0)
 	if len(ws.madeIDs) > remembered {
 		ws.passOnIDs()
 	}

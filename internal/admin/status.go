@@ -60,10 +60,11 @@ type NodeStatus struct {
 
 // Status is the cluster as one node finds it.
 type Status struct {
-	Nodes    []NodeStatus      `json:"nodes"`
-	Slot     *upstream.Slot    `json:"slot"`
-	Stream   *changelog.Stream `json:"stream"`
-	Problems []string          `json:"problems"`
+	Nodes    []NodeStatus       `json:"nodes"`
+	Slot     *upstream.Slot     `json:"slot"`
+	Standbys *upstream.Standbys `json:"standbys"`
+	Stream   *changelog.Stream  `json:"stream"`
+	Problems []string           `json:"problems"`
 }
 
 // own never waits for the engine, so a node that is stuck still answers.
@@ -124,6 +125,11 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 	asking.Go(func() { status.Stream, logErr = s.stream.get() })
 	var obstacles []upstream.Obstacle
 	asking.Go(func() { obstacles, _ = s.config.Upstream.Obstacles(ctx) }) // the slot's error says as much as this one
+	asking.Go(func() {
+		if standbys, err := s.config.Upstream.Standbys(ctx); err == nil { // likewise
+			status.Standbys = standbys
+		}
+	})
 	var cutOff []string
 	if s.config.Log.Shared() {
 		asking.Go(func() { cutOff = s.config.CutOff(ctx) })
@@ -161,6 +167,8 @@ func (s *Status) judgeSources(postgresErr, logErr error) {
 	switch {
 	case logErr != nil:
 		s.problem("%v", logErr)
+	case s.Standbys != nil && s.Standbys.Obstacle() != "":
+		s.problem("%s", s.Standbys.Obstacle())
 	case s.Stream == nil:
 		s.problem("the log has no stream yet; if that lasts, the tailer's output says why")
 	case s.Stream.Stalled() && s.Slot != nil && s.Slot.Holder != "":

@@ -38,6 +38,9 @@ func (s *Status) String() string {
 		fmt.Fprintf(&b, "slot  %s, %s; keeps %s of WAL, %s of it unconfirmed\n",
 			slot.Name, holder, Bytes(slot.Kept), Bytes(slot.Unconfirmed))
 	}
+	if s.Standbys != nil {
+		fmt.Fprintf(&b, "wait  %v\n", s.Standbys)
+	}
 	if log := s.Stream; log != nil {
 		fmt.Fprintf(&b, "log   %s of %s, which is the last %v; copies: %d\n",
 			Bytes(log.Bytes), Bytes(log.MaxBytes), log.Span.Round(time.Second), log.Replicas)

@@ -51,6 +51,9 @@ type Config struct {
 	Mutators   Mutators                   `json:"mutators"`
 	Project    Project                    `json:"project"`
 
+	// FailoverMayLoseWrites chooses availability: commits are delivered without waiting for an asynchronous standby.
+	FailoverMayLoseWrites bool `json:"failover_may_lose_writes"`
+
 	file *file
 }
 

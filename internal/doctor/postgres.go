@@ -36,6 +36,7 @@ func (d *doctor) checkPostgres(ctx context.Context) {
 	default:
 		d.judge(ctx, db, d.postgres)
 		d.checkSlots(ctx, db)
+		d.checkStandbys(ctx, db)
 	}
 	if d.Records == "" {
 		return
@@ -108,5 +109,19 @@ func (d *doctor) checkSlots(ctx context.Context, db *upstream.DB) {
 	if d.postgres.FreeSlots < need {
 		d.fail("%d more slots are needed, and %d are free: drop unused ones, or raise max_replication_slots",
 			need, d.postgres.FreeSlots)
+	}
+}
+
+func (d *doctor) checkStandbys(ctx context.Context, db *upstream.DB) {
+	db.FailoverMayLoseWrites = d.config != nil && d.config.FailoverMayLoseWrites
+	switch standbys, err := db.Standbys(ctx); {
+	case err != nil:
+		d.fail("cannot read pg_stat_replication: %s", admin.OneLine(err))
+	case standbys.Obstacle() != "":
+		d.fail("%s", standbys.Obstacle())
+	case standbys.MayLose && !standbys.Synchronous:
+		d.warn("%v\na failover can take back writes that were reported saved: accept that, or remove the setting", standbys)
+	default:
+		d.ok("%v", standbys)
 	}
 }

@@ -94,15 +94,15 @@ func (f *Follower) superseded(ctx context.Context, epoch string) bool {
 	return err == nil && current.ID != epoch
 }
 
-// walEnd returns a position that no commit so far is past, and compares the clocks.
-func (f *Follower) walEnd(ctx context.Context) (uint64, error) {
+// walEnd returns a position that no commit so far is past, and the history that it is in. It also compares the clocks.
+func (f *Follower) walEnd(ctx context.Context) (position, history uint64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	position, theirs, err := f.config.Upstream.Now(ctx)
+	now, err := f.config.Upstream.Now(ctx)
 	if err == nil {
-		f.clock.compare(theirs, time.Now())
+		f.clock.compare(now.Clock, time.Now())
 	}
-	return position, err
+	return now.Position, now.History, err
 }
 
 // copyPostgres replaces the copy by a snapshot, whose version is not a commit.

@@ -87,9 +87,9 @@ func (t *ticker) catchUp(ctx context.Context) (store.Tick, error) {
 	defer stop()
 	go t.reportProgress(reporting)
 	for before := time.Duration(1<<63 - 1); ; {
-		var target uint64
+		var target, history uint64
 		err := t.retry(ctx, func(ctx context.Context) (err error) {
-			target, err = t.walEnd(ctx)
+			target, history, err = t.walEnd(ctx)
 			return err
 		})
 		if err != nil {
@@ -104,6 +104,13 @@ func (t *ticker) catchUp(ctx context.Context) (store.Tick, error) {
 			tick.Snapshot.Release()
 			t.reached(tick)
 		}
+		if t.reader.History() != history {
+			// These commits were made before Postgres last started, and it may have lost them: the log outlives a restore.
+			if err := t.checkVersion(ctx, tick.Version); err != nil {
+				return store.Tick{}, err
+			}
+			continue
+		}
 		took := time.Since(began)
 		if took < caughtUp || took > before {
 			t.logger.Info("the copy is current", "epoch", t.epoch, "version", tick.Version)
@@ -111,6 +118,13 @@ func (t *ticker) catchUp(ctx context.Context) (store.Tick, error) {
 		}
 		before = took
 	}
+}
+
+// checkVersion fails, and ends the epoch, if Postgres has not come as far as a version of the copy.
+func (t *ticker) checkVersion(ctx context.Context, version uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	return t.config.Upstream.CheckVersion(ctx, t.epoch, version)
 }
 
 func (t *ticker) reportProgress(ctx context.Context) {

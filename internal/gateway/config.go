@@ -37,9 +37,9 @@ type Config struct {
 
 	// Admit, if set, may turn away a client that brings an id, given when that was issued.
 	Admit func(ctx context.Context, client string, issued time.Time) *protocol.Error
-	// Expired, if set, is asked before a client is told that the ledger is behind it, and may give another reason.
-	Expired func(ctx context.Context, user, client string, issued time.Time) *protocol.Error
-
+	// Retire, if set, is called before a client is told that the ledger is behind the write that it has seen settled.
+	// It returns what to tell the client.
+	Retire func(ctx context.Context, w Writer, settled uint64) *protocol.Error
 	// Alone says that there can be no other node. Its clients get no quick heartbeats, as they have nowhere to go.
 	Alone bool
 	// HasPeers, if set, reports whether another node could take this one's clients.

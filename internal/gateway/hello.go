@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -195,8 +194,8 @@ func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endT
 		return errGone
 	}
 	defer c.reader.input.startReadAhead(c.server.cfg.patience.readAheadGap)()
-	if c.server.cfg.Expired != nil && hello.Settled > 0 && !c.who.SignedOut {
-		c.socket.confirm = confirmLedgerBehind(c.socket, c.credentials)
+	if c.server.cfg.Retire != nil && hello.Settled > 0 && !c.who.SignedOut {
+		c.socket.confirm = confirmLedgerBehind(c.socket, c.credentials, hello.Settled)
 	}
 	if c.server.cfg.History() != node.history {
 		return unavailable("this node's copy or its Postgres has changed since the welcome")
@@ -232,11 +231,11 @@ func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endT
 	return nil
 }
 
-// confirmLedgerBehind keeps a collected ledger row from passing for a restore, after which the client would send its
-// pending writes again. The copy cannot tell the two apart.
-func confirmLedgerBehind(s *socket, c *credentials) func(behind *protocol.Error) {
-	expired, user, client, issued := c.server.cfg.Expired, c.who.User, c.client, c.issued
-	return func(behind *protocol.Error) { s.close(cmp.Or(expired(s.ctx, user, client, issued), behind)) }
+// confirmLedgerBehind leaves it to Postgres whether the ledger is behind a client, which would then send its pending
+// writes again. The copy may be stale, and cannot tell a restore from a ledger row that was collected.
+func confirmLedgerBehind(s *socket, c *credentials, settled uint64) func() {
+	retire, w := c.server.cfg.Retire, Writer{Client: c.client, User: c.who.User, Issued: c.issued}
+	return func() { s.close(retire(s.ctx, w, settled)) }
 }
 
 func (c *arrival) recorder(fence record.Fence) func(*group.Record) {

@@ -60,8 +60,8 @@ type socket struct {
 	conn         net.Conn        // below TLS, if that is in tls
 	ctx          context.Context // ends when the socket closes
 	cancel       context.CancelFunc
-	parked       func()                // under mu: what to run at input or a close; nil while the session runs
-	confirm      func(*protocol.Error) // if set, closes the socket of a client that the ledger seems to be behind
+	parked       func() // under mu: what to run at input or a close; nil while the session runs
+	confirm      func() // if set, closes the socket of a client that the ledger seems to be behind
 	isUnserved   func() bool
 	releaseHello func() // if set, gives back the memory of a large hello; set before the engine gets the socket
 	descriptor   int32  // guarded by poller.mu
@@ -113,7 +113,7 @@ func (s *socket) Send(m protocol.Message) {
 	switch m := m.(type) {
 	case *protocol.Error:
 		if m.Code == protocol.LedgerBehind && s.confirm != nil {
-			go s.confirm(m)
+			go s.confirm()
 		} else {
 			s.close(m)
 		}

@@ -207,6 +207,7 @@ func (n *Node) openStores() (err error) {
 		MutatorURL:     o.Config.Mutators.URL, MutatorSecret: o.Config.Mutators.Secret,
 		Retention: time.Duration(o.Config.LedgerS * float64(time.Second)),
 		Reached:   func() (_, _ uint64) { return n.follower.History().ID, n.engine.State().Version },
+		History:   func() uint64 { return n.follower.History().ID },
 	})
 	if err != nil {
 		return err
@@ -232,7 +233,10 @@ func (n *Node) openGateway() error {
 		Applied: func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },
 	})
 	n.gateway = gateway.New(gateway.Config{
-		Engine: n.engine, Verifier: verifier, Records: n.records, Admit: n.writer.Admit, Expired: n.writer.Expired,
+		Engine: n.engine, Verifier: verifier, Records: n.records, Admit: n.writer.Admit,
+		Retire: func(ctx context.Context, w gateway.Writer, settled uint64) *protocol.Error {
+			return n.writer.Retire(ctx, write.Socket(w), settled)
+		},
 		Grace: o.Config.Grace(), Beat: o.Beat, TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
 		Alone: !n.log.Shared(), HasPeers: n.health.hasPeers, NoneReady: n.noPeerIsReady,
 		NoCompression: o.NoCompression,

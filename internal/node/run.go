@@ -105,10 +105,14 @@ func RunTailer(ctx context.Context, s Shared) error {
 
 func (s Shared) database() (*upstream.DB, error) {
 	db, err := upstream.New(s.Upstream, s.Config.UpstreamTables(), s.Logger)
-	if err == nil && s.BackfillRate > 0 {
+	if err != nil {
+		return nil, err
+	}
+	if s.BackfillRate > 0 {
 		db.BackfillRate = s.BackfillRate
 	}
-	return db, err
+	db.FailoverMayLoseWrites = s.Config.FailoverMayLoseWrites
+	return db, nil
 }
 
 func (s Shared) tailerConfig(log *changelog.Log, db *upstream.DB) changelog.TailerConfig {

@@ -28,10 +28,15 @@ var errSilent = errors.New("this host did not answer the last attempt, so the ot
 // SkipSilent has the connections of a configuration pass over a silent host at once, until that answers a dial in the
 // background. It does nothing if there is only one host.
 func SkipSilent(config *pgconn.Config) {
-	isOther := func(f *pgconn.FallbackConfig) bool { return f.Host != config.Host || f.Port != config.Port }
-	if slices.ContainsFunc(config.Fallbacks, isOther) {
+	if Several(config) {
 		config.DialFunc = (&dialer{next: config.DialFunc, silent: map[string]bool{}}).dial
 	}
+}
+
+// Several reports whether a configuration has more than one host.
+func Several(config *pgconn.Config) bool {
+	isOther := func(f *pgconn.FallbackConfig) bool { return f.Host != config.Host || f.Port != config.Port }
+	return slices.ContainsFunc(config.Fallbacks, isOther)
 }
 
 type dialer struct {

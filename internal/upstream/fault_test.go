@@ -372,6 +372,9 @@ func TestFailoverSlotKeepsTheEpochUnlessCommitsWereLost(t *testing.T) {
 	}
 
 	f, primary, standby = followWithFailoverSlot(t)
+	f.tail.Close()
+	f.db.FailoverMayLoseWrites = true
+	f.wantSameEpoch()
 	standby.Kill()
 	f.set("synchronous_standby_names", "") // as a cluster manager does when it loses the standby
 	f.exec("insert into t values (666)")

@@ -1,26 +1,35 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/pghosts"
 )
 
 const (
 	heartbeatInterval = 250 * time.Millisecond
 	watchInterval     = 250 * time.Millisecond
-	barrierGap        = 2 * time.Millisecond // at least, so that barriers add at most 500 commits a second
+	barrierGap        = 2 * time.Millisecond   // at least, so that barriers add at most 500 commits a second
+	slowestLook       = 100 * time.Millisecond // between two looks at standbys that are keeping a commit waiting
+	tellOfWaitAfter   = 5 * time.Second
+	tellOfWaitEvery   = time.Minute
+	addressInterval   = 2 * time.Second
 )
 
 // guard does for a Tail what the stream cannot: it commits heartbeats, checks the epoch's footing, and holds
-// commits back until the synchronous standbys have them. Its connections are never renewed, so they cannot end up on
+// commits back until the standbys have them. Its connections are never renewed, so they cannot end up on
 // another server than the stream's.
 type guard struct {
-	epoch       *epochRow
-	second      bool // so it records nothing
-	synchronous atomic.Bool
+	db       *DB
+	epoch    *epochRow
+	second   bool                     // so it records nothing
+	standbys atomic.Pointer[Standbys] // as watch last found them
 
 	beats      *committer // only beat uses it
 	watcher    *pgx.Conn  // only watch uses it; it never waits for a standby, so it sees why the others do
@@ -34,13 +43,16 @@ type guard struct {
 	conns []*pgx.Conn // all of the above
 }
 
-func (db *DB) openGuard(ctx context.Context, epoch *epochRow, second bool) (g *guard, err error) {
-	g = &guard{epoch: epoch, second: second}
-	g.synchronous.Store(true) // until watch has found out
+func (db *DB) openGuard(ctx context.Context, epoch *epochRow, second bool) (_ *guard, err error) {
+	g := &guard{db: db, epoch: epoch, second: second}
 	if g.watcher, err = db.connect(ctx, "control", settings{"synchronous_commit": "local"}); err != nil {
 		return nil, err
 	}
 	g.conns = append(g.conns, g.watcher)
+	if err := g.followStandbys(ctx); err != nil {
+		g.close()
+		return nil, err
+	}
 	if !second {
 		if g.reconciler, err = db.connect(ctx, "control", reconcilerSettings); err != nil {
 			g.close()
@@ -91,7 +103,7 @@ func (g *guard) beat(ctx context.Context) error {
 	})
 }
 
-// watch follows the setting for synchronous standbys, and the epoch's footing.
+// watch follows the standbys, and the epoch's footing.
 func (g *guard) watch(ctx context.Context) error {
 	recorded := g.epoch.synchronous
 	return repeat(ctx, watchInterval, func() error {
@@ -99,7 +111,9 @@ func (g *guard) watch(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		g.synchronous.Store(synchronous)
+		if err := g.followStandbys(ctx); err != nil {
+			return err
+		}
 		if synchronous != recorded && !g.second {
 			recorded = synchronous
 			_, err = g.watcher.Exec(ctx,
@@ -118,18 +132,82 @@ func (g *guard) watch(ctx context.Context) error {
 	})
 }
 
-// awaitStandbys returns once a failover could not take the version back. A barrier covers every commit made before it.
+func (g *guard) followStandbys(ctx context.Context) error {
+	if !g.second {
+		if err := recordStandbys(ctx, g.watcher); err != nil {
+			return err
+		}
+	}
+	standbys, err := g.db.readStandbys(ctx, g.watcher, standbysSQL)
+	if err == nil {
+		g.standbys.Store(standbys)
+	}
+	return err
+}
+
+// errMoved ends a Tail, so that the next one reads the server that new connections reach.
+var errMoved = errors.New("the upstream's address now leads to another Postgres server")
+
+// watchAddress notices that the database's name has moved to a new primary while the old one runs on.
+//
+// Of several hosts, a new connection may reach a former primary that has come back by mistake. That one is not followed.
+func (g *guard) watchAddress(ctx context.Context) error {
+	several := pghosts.Several(&g.db.config.Config)
+	return repeat(ctx, addressInterval, func() error {
+		ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
+		defer cancel()
+		conn, err := g.db.connect(ctx, "control", nil)
+		if err != nil {
+			return nil // which shows no other server
+		}
+		defer hangUp(conn)
+		var history uint64
+		var timeline int32
+		err = conn.QueryRow(ctx, "select "+HistorySQL+", "+timelineSQL).Scan(&history, &timeline)
+		if err != nil || history == g.epoch.history || several && timeline < g.epoch.nowTimeline {
+			return nil
+		}
+		return errMoved
+	})
+}
+
+// awaitStandbys returns once a failover could not take the version back.
 func (g *guard) awaitStandbys(ctx context.Context, version uint64) (err error) {
 	gap := barrierGap
 	if g.second {
 		gap = secondPause
 	}
-	for version > g.safe && g.synchronous.Load() && err == nil {
-		time.Sleep(time.Until(g.lastBarrier.Add(gap)))
+	began := time.Now()
+	for tellAt := tellOfWaitAfter; version > g.safe && g.standbys.Load().awaited() && err == nil; {
+		waited := time.Since(began)
+		if s := g.standbys.Load(); waited > tellAt && !g.second {
+			tellAt += tellOfWaitEvery
+			g.db.log.Warn(cmp.Or(s.Obstacle(), s.String()), "waited", waited.Round(time.Second))
+		}
+		time.Sleep(time.Until(g.lastBarrier.Add(max(gap, min(waited/4, slowestLook)))))
 		g.lastBarrier = time.Now()
-		g.safe, err = g.barriers.commit(ctx, barrierPrefix)
+		g.safe, err = g.replicated(ctx)
 	}
 	return err
+}
+
+// replicated returns a position up to which the standbys have the WAL. A barrier covers every commit made before it.
+func (g *guard) replicated(ctx context.Context) (uint64, error) {
+	if g.standbys.Load().Synchronous {
+		safe, err := g.barriers.commit(ctx, barrierPrefix)
+		if err != nil {
+			return 0, err
+		}
+		// The barrier also returns when a cluster manager gives up on the standby, and empties the setting.
+		if still, err := hasStandbys(ctx, g.barriers.conn); still || err != nil {
+			return safe, err
+		}
+	}
+	standbys, err := g.db.readStandbys(ctx, g.barriers.conn, standbysSQL)
+	if err != nil || standbys.Synchronous {
+		return 0, err
+	}
+	return standbys.flushed(), nil
 }
 
 // awaitVisible returns once snapshots show a transaction of the stream, which Postgres can send before they do.

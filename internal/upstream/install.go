@@ -23,7 +23,7 @@ var (
 )
 
 // installVersion rises with each release that changes installSQL.
-const installVersion = 15
+const installVersion = 16
 
 // Identity is made once for a database, and outlives epochs, failovers and restores.
 type Identity struct {

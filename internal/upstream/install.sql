@@ -21,6 +21,16 @@ create table if not exists levada.ledger (
 -- A hash of the client's user, who may have only so many rows.
 alter table levada.ledger add if not exists owner text;
 create index if not exists ledger_owner on levada.ledger (owner);
+-- The client has been told that the ledger is behind it, and has gone on under another id. This one takes no more writes.
+alter table levada.ledger add if not exists retired boolean not null default false;
+
+-- The primary's standbys, also those that are away. Delete the row of one that has no slot and is gone for good.
+create table if not exists levada.standby (
+  name     text, -- of its slot; without one, its application_name
+  slot     boolean,
+  timeline text, -- the system and the timeline of the primary that it followed
+  primary key (name, slot, timeline)
+);
 
 -- An epoch was made by the functions that this file replaces.
 drop table if exists levada.epoch cascade;

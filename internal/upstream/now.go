@@ -16,13 +16,23 @@ func (db *DB) History(ctx context.Context) (history uint64, err error) {
 	return history, err
 }
 
-// Now returns a position that no commit so far is past, and the time by Postgres's clock.
-func (db *DB) Now(ctx context.Context) (position uint64, clock time.Time, err error) {
+// Moment is how Postgres stands.
+type Moment struct {
+	Position  uint64    // that no commit so far is past
+	History   uint64    // as Tail.History
+	Clock     time.Time // by Postgres's clock
+	Confirmed uint64    // the version up to which a tailer has had a log store the commits; 0 without a slot
+}
+
+// Now returns the present Moment. It needs nothing that Install makes.
+func (db *DB) Now(ctx context.Context) (m Moment, err error) {
 	conn, err := db.connect(ctx, "control", nil)
 	if err != nil {
-		return 0, clock, err
+		return m, err
 	}
 	defer hangUp(conn)
-	err = conn.QueryRow(ctx, "select pg_current_wal_insert_lsn() - '0/0', clock_timestamp()").Scan(&position, &clock)
-	return position, clock, err
+	err = conn.QueryRow(ctx, `select pg_current_wal_insert_lsn() - '0/0', `+HistorySQL+`, clock_timestamp(),
+		coalesce((select confirmed_flush_lsn - '0/0' from pg_replication_slots where slot_name = `+slotNameSQL+`), 0)`).
+		Scan(&m.Position, &m.History, &m.Clock, &m.Confirmed)
+	return m, err
 }

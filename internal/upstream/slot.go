@@ -93,7 +93,10 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 			return e, nil
 		}
 	}
-	if err != nil && !errors.Is(err, ErrNoEpoch) {
+	if errors.Is(err, ErrNoEpoch) {
+		err = presumeStandbys(ctx, c.conn)
+	}
+	if err != nil {
 		return nil, err
 	}
 	id := newID()

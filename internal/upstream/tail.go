@@ -159,6 +159,7 @@ func (t *Tail) run() {
 		group.Go(func() { t.fail(t.poller.gather(t.running, t.receive)) })
 	}
 	group.Go(func() { t.fail(t.guard.watch(t.running)) })
+	group.Go(func() { t.fail(t.guard.watchAddress(t.running)) })
 	group.Go(func() {
 		t.fail(t.report())
 		t.stream.release()

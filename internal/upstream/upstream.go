@@ -104,6 +104,8 @@ func (s wantedTable) quoted() string { return pgx.Identifier{s.Namespace, s.Rela
 type DB struct {
 	// BackfillRate is the most rows a second that a Tail backfills hidden tables with. It is set only before any use.
 	BackfillRate int
+	// FailoverMayLoseWrites has a Tail wait for no standby but a synchronous one. It too is set only before any use.
+	FailoverMayLoseWrites bool
 
 	config  *pgx.ConnConfig
 	sources []wantedTable // in the order of the schema's tables

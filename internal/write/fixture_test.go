@@ -21,7 +21,7 @@ const testDDL = `
 CREATE SCHEMA levada;
 CREATE TABLE levada.meta AS SELECT '' AS applied;
 CREATE TABLE levada.ledger (client text PRIMARY KEY, last bigint NOT NULL, rejected jsonb NOT NULL DEFAULT '[]',
-                            touched timestamptz NOT NULL DEFAULT now(), owner text);
+                            touched timestamptz NOT NULL DEFAULT now(), owner text, retired boolean NOT NULL DEFAULT false);
 CREATE TABLE member (team int8, person int8, PRIMARY KEY (team, person));
 CREATE TABLE doc (id int8 PRIMARY KEY, team int8 NOT NULL DEFAULT 2, title varchar(20) NOT NULL, secret text,
                   parent int8 REFERENCES doc DEFERRABLE INITIALLY DEFERRED, UNIQUE (team, title));

@@ -195,20 +195,12 @@ func (r result) admission() *protocol.Error {
 	return nil
 }
 
-// Expired returns nil if a client's ledger row is sure not to have been collected, by any node.
-func (w *Writer) Expired(ctx context.Context, user, client string, issued time.Time) *protocol.Error {
-	result := w.pool.run(ctx, attempt{user: client, statements: []statement{{
-		sql:  `SELECT 'ok' WHERE NOT levada.forgotten($2, $3) OR EXISTS (SELECT FROM levada.ledger WHERE client = $1)`,
-		args: [][]byte{[]byte(client), strconv.AppendInt(nil, issued.Unix(), 10), []byte(ownerOf(user))},
-	}}})
-	return result.admission()
-}
-
-// Run watches for silent connections, closes idle ones, and collects old ledger rows, until the context ends.
+// Run watches for silent connections and lost writes, closes idle connections, and collects old ledger rows, until the context ends.
 func (w *Writer) Run(ctx context.Context) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { w.pool.watchdog.run(ctx) })
+	watching.Go(func() { w.watchHistory(ctx) })
 	idle := time.NewTicker(idleTime)
 	defer idle.Stop()
 	collectEvery := min(w.retention()/collectsInRetention, 24*time.Hour)

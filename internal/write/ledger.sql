@@ -56,7 +56,7 @@ BEGIN
                  || CASE WHEN rejection IS NULL THEN '[]'
                          WHEN {{most_message_bytes}} > octet_length(jsonb_path_query_array(rejected, reasons, known)::text)
                          THEN rejection ELSE rejection #- '{0,message}' END
-  WHERE client = who AND last = id - 1
+  WHERE client = who AND last = id - 1 AND NOT retired
     AND (rejection IS NULL OR {{most_rejections}} > jsonb_array_length(jsonb_path_query_array(rejected, unseen, known)))
     AND {{most_result_bytes}} / 2 > octet_length(jsonb_path_query_array(rejected, results, known)::text);
   IF FOUND THEN
@@ -92,10 +92,35 @@ BEGIN
   RETURN CASE
     WHEN reached IS NULL AND expired THEN 'client_expired'
     WHEN id <= reached THEN 'repeat'
-    WHEN settled > coalesce(reached, 0) THEN 'ledger_behind'
+    WHEN settled > coalesce(reached, 0) OR (SELECT retired FROM levada.ledger WHERE client = who) THEN 'ledger_behind'
     WHEN id = reached + 1 THEN 'unacknowledged'
     ELSE 'write_gap'
   END;
+END $$;
+
+-- retire ends a client id whose settled writes Postgres has lost, so that the client can send its pending writes again under
+-- another: whoever still holds them under this one can no longer apply them. It returns what to tell the client.
+CREATE OR REPLACE FUNCTION levada.retire(who text, settled bigint, issued bigint, whose text, most_rows int)
+RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  reached bigint;
+  ended   boolean;
+BEGIN
+  PERFORM pg_advisory_xact_lock(x'6c657661'::int, hashtext(who));
+  SELECT last, retired INTO reached, ended FROM levada.ledger WHERE client = who FOR UPDATE;
+  IF reached IS NULL AND levada.forgotten(issued, whose) THEN
+    RETURN 'client_expired';
+  ELSIF settled <= coalesce(reached, 0) THEN
+    -- Whoever comes with a retired id and has lost nothing has an old state, whose writes may since have been sent again.
+    RETURN CASE WHEN ended THEN 'client_expired' ELSE 'ok' END;
+  END IF;
+  INSERT INTO levada.ledger AS l (client, last, touched, owner, retired)
+  VALUES (who, 0, greatest(to_timestamp(issued), now()), whose, true)
+  ON CONFLICT (client) DO UPDATE SET retired = true, touched = greatest(l.touched, now()) WHERE NOT l.retired;
+  IF reached IS NULL THEN
+    PERFORM levada.evict(whose, most_rows, who);
+  END IF;
+  RETURN 'ledger_behind';
 END $$;
 
 -- expect ends the transaction unless the verdict lets the write go on. That is what allows a node to send a whole
@@ -189,4 +214,4 @@ BEGIN
   PERFORM levada.keep_result(parts[6], parts[1]::bigint, result);
 END $$;
 
-REVOKE ALL ON FUNCTION levada.advance, levada.evict, levada.keep_result, levada.claim(text), levada.report FROM PUBLIC;
+REVOKE ALL ON FUNCTION levada.advance, levada.retire, levada.evict, levada.keep_result, levada.claim(text), levada.report FROM PUBLIC;

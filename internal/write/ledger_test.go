@@ -200,7 +200,8 @@ func TestWritesOutOfStepCloseTheSocket(t *testing.T) {
 			}
 		}
 	}
-	f.want(ledgered, "1 []")
+	f.want("SELECT string_agg(concat_ws(' ', client, last, rejected, retired), ', ' ORDER BY client) FROM levada.ledger",
+		"c 1 [] t, new 0 [] t")
 }
 
 func TestCollectedClientIsRefused(t *testing.T) {

@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/internal/upstream"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -40,27 +38,8 @@ func (w *Writer) confirm(ctx context.Context, p pending, used *policy) error {
 	if w.config.Reached == nil {
 		return nil
 	}
-	r := w.pool.run(ctx, attempt{user: p.user(), statements: []statement{{
-		sql: "SELECT " + upstream.HistorySQL + " || ' ' || (pg_current_wal_insert_lsn() - '0/0')",
-	}}})
-	var history, now uint64
-	_, err := fmt.Sscan(r.verdict, &history, &now)
-	if err = cmp.Or(r.err, err); err != nil {
+	if err := w.awaitLog(ctx, p.user(), func() bool { return p.schema() != used.of }); err != nil {
 		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
-	// After a failover or a restore, the node's version may be a lost one that is beyond all that Postgres now has.
-	passed := func() bool {
-		from, version := w.config.Reached()
-		return from == history && version > now
-	}
-	for !passed() && p.schema() == used.of {
-		select {
-		case <-time.After(firstRetry):
-		case <-ctx.Done():
-			return errors.New("the node is behind, and may have missed a migration")
-		}
 	}
 	if p.schema() != used.of {
 		return errors.New("it met a migration")

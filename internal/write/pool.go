@@ -77,6 +77,7 @@ type result struct {
 type pool struct {
 	config  *pgconn.Config
 	timeout time.Duration // of an attempt
+	history func() uint64 // as in Config
 	*places
 	watchdog   *watchdog
 	roundTrips atomic.Int64
@@ -90,6 +91,7 @@ type pool struct {
 type conn struct {
 	*pgconn.PgConn
 	prepared map[string]string // names, by SQL
+	history  uint64            // of the server; 0 until it has been asked
 	schema   *row.Schema
 	used     time.Time
 }
@@ -129,6 +131,7 @@ func newPool(url string, size int) (*pool, error) {
 	}
 	maps.Copy(config.RuntimeParams, sessionSettings)
 	p := &pool{config: &config.Config, timeout: attemptTimeout, places: newPlaces(size)}
+	p.history = func() uint64 { return 0 }
 	p.watchdog = newWatchdog(p)
 	return p, nil
 }
@@ -202,6 +205,11 @@ func (p *pool) take(ctx context.Context, schema *row.Schema) (*conn, error) {
 	}
 	p.mu.Unlock()
 
+	history := p.history()
+	if c != nil && c.history != 0 && c.history != history {
+		c.close()
+		c = nil
+	}
 	// A prepared statement keeps the types of its arguments, so it must not outlive its schema.
 	if c != nil && (len(c.prepared) >= maxPrepared || schema != nil && c.schema != nil && c.schema != schema) {
 		c.close()
@@ -213,6 +221,10 @@ func (p *pool) take(ctx context.Context, schema *row.Schema) (*conn, error) {
 			return nil, err
 		}
 		c = &conn{PgConn: fresh, prepared: map[string]string{}}
+	}
+	if err := p.expectHistory(ctx, c, history); err != nil {
+		c.close()
+		return nil, err
 	}
 	if schema != nil {
 		c.schema = schema

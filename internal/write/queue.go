@@ -106,6 +106,7 @@ func (q *Queue) close() (wasOpen bool) {
 	}
 	q.writer.queued.Add(-int64(len(q.waiting)))
 	q.writer.queuedBytes.Add(-int64(q.bytes))
+	q.writer.finished.forget(q)
 	wasOpen, q.closed, q.waiting, q.bytes = !q.closed, true, nil, 0
 	return wasOpen
 }
@@ -149,7 +150,21 @@ func (q *Queue) settle(ctx context.Context, p pending) *protocol.Error {
 	if p.write.ID == 0 || p.write.ID > math.MaxInt64 || p.write.Settled > math.MaxInt64 {
 		return protocol.Errorf(protocol.BadMessage, "write ids count from 1, and stay below 2^63")
 	}
-	t := ticket{client: q.socket.Client, issued: q.socket.Issued, id: p.write.ID, settled: p.write.Settled}
-	t.owner, t.mostRows = ownerOf(q.socket.User), max(leastUserRows, 4*q.writer.config.SocketsPerUser)
-	return q.writer.settle(ctx, t, p)
+	history := q.writer.pool.history()
+	refusal := q.writer.settle(ctx, q.writer.ticket(q.socket, p.write.ID, p.write.Settled), p)
+	if refusal != nil && refusal.Code == protocol.LedgerBehind {
+		return q.writer.Retire(ctx, q.socket, p.write.Settled)
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if refusal == nil && !q.closed {
+		q.writer.finished.note(q, finishedWrite{p.write.ID, history})
+	}
+	return refusal
+}
+
+func (w *Writer) ticket(s Socket, id, settled uint64) ticket {
+	t := ticket{client: s.Client, issued: s.Issued, id: id, settled: settled}
+	t.owner, t.mostRows = ownerOf(s.User), max(leastUserRows, 4*w.config.SocketsPerUser)
+	return t
 }

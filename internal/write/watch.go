@@ -35,8 +35,9 @@ type Trouble struct {
 // A timeout could not do that. A write may take 15 s, and a proxy or a firewall that has lost a connection may still
 // acknowledge packets. Postgres, however, can say whether a connection's process is working or waiting for its client.
 type watchdog struct {
-	pool *pool
-	conn *pgconn.PgConn // nil while it has none; only run may use it
+	pool    *pool
+	conn    *pgconn.PgConn // nil while it has none; only run may use it
+	history uint64         // the node's when conn was made; after a change, the pool's connections may be to another server
 
 	mu       sync.Mutex
 	answered time.Time
@@ -200,6 +201,10 @@ func olderThan[T interface {
 
 // query connects if it has to.
 func (d *watchdog) query(ctx context.Context, sql string, args ...[]byte) ([][][]byte, error) {
+	if history := d.pool.history(); history != d.history {
+		d.disconnect()
+		d.history = history
+	}
 	if d.conn == nil {
 		conn, err := pgconn.ConnectConfig(ctx, d.pool.config)
 		if err != nil {

@@ -42,6 +42,8 @@ type Config struct {
 	// Reached returns how far the node has come, if it follows the log: a version, and the run of Postgres that delivered
 	// it, as upstream.HistorySQL names that. The schemas of the node's sockets are at least as new.
 	Reached func() (history, version uint64)
+	// History, if set, returns that run of Postgres, or 0 before there is one. Writes go to no other.
+	History func() uint64
 
 	Log *slog.Logger
 
@@ -58,6 +60,7 @@ type Writer struct {
 	warn    rate.Sometimes
 
 	succeeded latestStart // of the writes that were saved
+	finished  finishedWrites
 
 	logQuotas logQuotas
 	paced     atomic.Int64 // writes that waited for ledgerRates
@@ -72,6 +75,9 @@ func New(config Config) (*Writer, error) {
 		return nil, err
 	}
 	w := &Writer{config: config, log: cmp.Or(config.Log, slog.Default()), pool: pool}
+	if config.History != nil {
+		pool.history = config.History
+	}
 	w.warn.Interval = warnEvery
 	if config.MutatorURL != "" {
 		w.backend = newBackend(config.MutatorURL, config.MutatorSecret)
@@ -172,6 +178,9 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 	case p.write.Mutator != "":
 		if rejection := checkArgs(p.write.Args); rejection != nil {
 			return outcome{rejection: rejection}
+		}
+		if err := w.checkHistory(ctx, p.user(), patient); err != nil {
+			return outcome{retry: err}
 		}
 		return w.backend.run(ctx, t, p, patient)
 	}

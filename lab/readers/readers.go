@@ -95,12 +95,12 @@ func (r *run) locate(ctx context.Context) error {
 	r.epoch = epoch.ID
 	for range clockReadings {
 		asked := time.Now()
-		version, now, err := r.Upstream.Now(ctx)
+		now, err := r.Upstream.Now(ctx)
 		if err != nil {
 			return err
 		}
-		r.clock.Adjust(asked, time.Now(), measure.Time(now.UnixMicro()), 0)
-		r.version, r.from = version, now.Add(r.Warmup)
+		r.clock.Adjust(asked, time.Now(), measure.Time(now.Clock.UnixMicro()), 0)
+		r.version, r.from = now.Position, now.Clock.Add(r.Warmup)
 	}
 	r.to = r.from.Add(r.Measured)
 	return nil

@@ -1,0 +1,154 @@
+package upstream
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// A standby is a server that has caught up with this primary over physical replication. It stays one while it is away,
+// since a failover may be about to go to it, so the table levada.standby remembers it. It stops being one when the
+// operator drops its slot or deletes its row. A row holds only for one timeline, so a promoted primary starts with none.
+//
+// One that is still being seeded does not count, or adding a standby would stop all delivery for hours. Nor do programs
+// that take backups or archive the WAL. Those replay nothing, and a role that may not see that goes by their names.
+//
+// Any role can see how far a slot has come. For a standby without one, it needs pg_read_all_stats.
+const (
+	thisTimelineSQL = `(` + systemIDSQL + ` || '/' || ` + timelineSQL + `)`
+
+	standbysSQL = `
+	with sender as (
+		select case when not temporary then slot_name::text else r.application_name end as name,
+			coalesce(not temporary, false) as slot, coalesce(flush_lsn, restart_lsn) as flushed, r.state,
+			r.application_name ~* 'backup|receive_?(wal|xlog)' and replay_lsn is null
+				or r.pid in (select pid from pg_stat_progress_basebackup) as archives,
+			replay_lsn is not null or r.state is null as may_replay
+		from pg_stat_replication r join pg_stat_activity a using (pid) left join pg_replication_slots on active_pid = r.pid
+		where a.datid is null),
+	known as (
+		select name, slot from levada.standby where timeline = ` + thisTimelineSQL + `
+			and (not slot or name in (select slot_name from pg_replication_slots))
+		except select name, slot from sender where archives and slot
+		union select name, slot from sender where may_replay and not archives
+			and (state = 'streaming' or coalesce(pg_current_wal_lsn() - flushed < 16 << 20, state is null)))
+	select name, slot, count(sender.name) > 0 as connected,
+		coalesce(max(flushed) - '0/0', 0) as flushed,
+		coalesce(greatest(0, pg_current_wal_lsn() - max(flushed)), 0) as behind_bytes
+	from known left join (select * from sender where not archives) sender using (name, slot) group by name, slot`
+)
+
+// Standby is a server to which the primary could fail over.
+type Standby struct {
+	Name      string `json:"name"` // of its slot; without one, its application_name
+	Slot      bool   `json:"slot"`
+	Connected bool   `json:"connected"`
+	Flushed   uint64 `json:"flushed"` // how far it has the WAL; 0 if it is away, or this role may not see that
+	Behind    int64  `json:"behind_bytes"`
+}
+
+// Standbys says what a commit waits for before it is delivered.
+type Standbys struct {
+	Synchronous bool      `json:"synchronous"`     // Postgres itself says which of them must have a commit
+	MayLose     bool      `json:"may_lose_writes"` // as DB.FailoverMayLoseWrites
+	List        []Standby `json:"list"`
+}
+
+// Standbys returns those of the primary. It changes nothing, and does not need Install to have run.
+func (db *DB) Standbys(ctx context.Context) (*Standbys, error) {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return nil, err
+	}
+	defer hangUp(conn)
+	s, err := db.readStandbys(ctx, conn, standbysSQL)
+	if sqlState(err) == undefinedTable {
+		unrecorded := `(select slot_name::text as name, true as slot, ` + thisTimelineSQL + ` as timeline ` + idleSlotsSQL + `) s`
+		return db.readStandbys(ctx, conn, strings.Replace(standbysSQL, "levada.standby", unrecorded, 1))
+	}
+	return s, err
+}
+
+func (db *DB) readStandbys(ctx context.Context, conn *pgx.Conn, sql string) (*Standbys, error) {
+	s := &Standbys{MayLose: db.FailoverMayLoseWrites}
+	return s, conn.QueryRow(ctx, `select current_setting('synchronous_standby_names') <> '',
+		coalesce(jsonb_agg(s order by name), '[]') from (`+sql+`) s`).Scan(&s.Synchronous, &s.List)
+}
+
+// recordStandbys makes levada.standby say who the standbys are now. It writes nothing if that has not changed.
+func recordStandbys(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, `with now as (select name, slot, `+thisTimelineSQL+` as timeline from (`+standbysSQL+`) s),
+		gone as (delete from levada.standby where (name, slot, timeline) not in (select * from now))
+		insert into levada.standby select * from now except select * from levada.standby on conflict do nothing`)
+	return err
+}
+
+const idleSlotsSQL = `from pg_replication_slots where slot_type = 'physical' and not active and restart_lsn is not null`
+
+// presumeStandbys is for Levada's first start. It has not seen who used the slots, so it takes each for a standby's.
+func presumeStandbys(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx,
+		`insert into levada.standby select slot_name, true, `+thisTimelineSQL+` `+idleSlotsSQL+` on conflict do nothing`)
+	return err
+}
+
+// awaited reports whether commits wait at all.
+func (s *Standbys) awaited() bool { return s.Synchronous || len(s.List) > 0 && !s.MayLose }
+
+// flushed returns how far the most advanced standby has the WAL.
+func (s *Standbys) flushed() (position uint64) {
+	for _, standby := range s.List {
+		position = max(position, standby.Flushed)
+	}
+	return position
+}
+
+// String says what commits wait for.
+func (s *Standbys) String() string {
+	var each []string
+	for _, standby := range s.List {
+		switch {
+		case !standby.Connected:
+			each = append(each, standby.Name+" is away")
+		case standby.Flushed == 0:
+			each = append(each, standby.Name+" is connected")
+		default:
+			each = append(each, fmt.Sprintf("%s lacks %d bytes", standby.Name, standby.Behind))
+		}
+	}
+	switch list := strings.Join(each, ", "); {
+	case s.Synchronous:
+		return strings.TrimSuffix("commits are delivered once the synchronous standbys have them: "+list, ": ")
+	case s.MayLose:
+		return strings.TrimSuffix("commits wait for no standby, since failover_may_lose_writes is set: "+list, ": ")
+	case len(s.List) == 0:
+		return "Postgres has no standby, so commits are delivered at once"
+	default:
+		return "commits are delivered once a standby has them: " + list
+	}
+}
+
+// Obstacle says why no commit can be delivered for now, and what to do about it. It is empty if commits can be.
+func (s *Standbys) Obstacle() string {
+	if s.Synchronous || !s.awaited() || s.flushed() > 0 {
+		return ""
+	}
+	const otherwise = `, or set "failover_may_lose_writes" in the configuration`
+	if i := slices.IndexFunc(s.List, func(s Standby) bool { return s.Connected }); i >= 0 {
+		return fmt.Sprintf("no commit reaches a client, since this role may not see how far the standby %q has come: "+
+			"GRANT pg_read_all_stats to it, give the standby a slot"+otherwise, s.List[i].Name)
+	}
+	var removals []string
+	for _, standby := range s.List {
+		removal := "DELETE FROM levada.standby WHERE name = '%s'"
+		if standby.Slot {
+			removal = "SELECT pg_drop_replication_slot('%s')"
+		}
+		removals = append(removals, fmt.Sprintf(removal, strings.ReplaceAll(standby.Name, "'", "''")))
+	}
+	return "no commit reaches a client while every standby is away, since a failover would lose it: bring one back; " +
+		"or if they are gone for good, run " + strings.Join(removals, "; ") + otherwise
+}

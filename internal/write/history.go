@@ -1,0 +1,196 @@
+package write
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/levada-sync/levada/internal/upstream"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// Postgres can lose commits whenever its history changes, in a crash, a failover or a restore. Three rules keep that from
+// repeating or stranding a write:
+//
+//   - A node writes only in the history that its copy follows. If delivered commits were lost, it gets there only with
+//     a new copy, and has then closed its sockets and dropped their writes.
+//   - A write that was committed and lost before it was delivered is asked of its client again.
+//   - A client whose settled writes were lost goes on under a new id only once the old id is retired.
+
+var errOtherHistory = errors.New("the database has restarted or been replaced, and this node has yet to follow it")
+
+// expectHistory fails unless the connection is to that run of Postgres. Any will do for 0.
+func (p *pool) expectHistory(ctx context.Context, c *conn, history uint64) error {
+	if history == 0 || c.history == history {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	p.roundTrips.Add(1)
+	results, err := c.Exec(ctx, "SELECT "+upstream.HistorySQL).ReadAll()
+	if err == nil {
+		c.history, err = strconv.ParseUint(string(results[0].Rows[0][0]), 10, 64)
+	}
+	if err == nil && c.history != history {
+		return errOtherHistory
+	}
+	return err
+}
+
+// checkHistory does for a mutator, which runs on the backend's connection, what the pool does for other writes. It spares
+// the first attempt, whose client has only just sent it.
+func (w *Writer) checkHistory(ctx context.Context, user string, again bool) error {
+	if !again || w.pool.history() == 0 {
+		return nil
+	}
+	return w.pool.run(ctx, attempt{user: user, patient: true, statements: []statement{{sql: "SELECT 1"}}}).err
+}
+
+// awaitLog returns nil once the node has passed every commit made so far, or there is no more need to wait.
+func (w *Writer) awaitLog(ctx context.Context, user string, needless func() bool) error {
+	if w.config.Reached == nil {
+		return nil
+	}
+	r := w.pool.run(ctx, attempt{user: user, statements: []statement{{
+		sql: "SELECT " + upstream.HistorySQL + " || ' ' || (pg_current_wal_insert_lsn() - '0/0')",
+	}}})
+	var history, now uint64
+	_, err := fmt.Sscan(r.verdict, &history, &now)
+	if err = cmp.Or(r.err, err); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	// After a failover or a restore, the node's version may be a lost one that is beyond all that Postgres now has.
+	passed := func() bool {
+		from, version := w.config.Reached()
+		return from == history && version > now
+	}
+	for !passed() && !needless() {
+		select {
+		case <-time.After(firstRetry):
+		case <-ctx.Done():
+			return errors.New("the node is behind, and may have missed a migration")
+		}
+	}
+	return nil
+}
+
+// Retire ends a client's id, if the ledger lacks the write that the client has seen settled. It returns what to tell the
+// client, which is LedgerBehind only once no write can be applied under that id any more, not even after a failover.
+func (w *Writer) Retire(ctx context.Context, s Socket, settled uint64) *protocol.Error {
+	t := w.ticket(s, 0, min(settled, math.MaxInt64))
+	r := w.pool.run(ctx, attempt{user: s.User, statements: []statement{{
+		sql: "SELECT levada.retire($1, $2, $3, $4, $5)",
+		args: [][]byte{
+			[]byte(t.client), strconv.AppendUint(nil, t.settled, 10), strconv.AppendInt(nil, t.issued.Unix(), 10),
+			[]byte(t.owner), strconv.AppendInt(nil, int64(t.mostRows), 10),
+		},
+	}}})
+	if r.err == nil && r.verdict == string(protocol.LedgerBehind) {
+		r.err = w.awaitLog(ctx, s.User, func() bool { return false })
+	}
+	switch {
+	case r.err != nil:
+		return protocol.Errorf(protocol.Unavailable, "this node cannot confirm that the database was restored")
+	case r.verdict == verdictOK:
+		return protocol.Errorf(protocol.Behind, "this node has yet to hear of writes that the database has")
+	}
+	return t.refusal(r.verdict)
+}
+
+// finishedWrite is the last write of a socket that Postgres was found to have.
+type finishedWrite struct {
+	id      uint64
+	history uint64 // the node's when the write began
+}
+
+// finishedWrites has one for each open queue that has finished any. Any goroutine may use it.
+type finishedWrites struct {
+	mu   sync.Mutex
+	last map[*Queue]finishedWrite
+}
+
+func (f *finishedWrites) note(q *Queue, write finishedWrite) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.last == nil {
+		f.last = map[*Queue]finishedWrite{}
+	}
+	f.last[q] = write
+}
+
+func (f *finishedWrites) forget(q *Queue) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.last, q)
+}
+
+// outside returns those that were begun in another history.
+func (f *finishedWrites) outside(history uint64) (queues []*Queue, writes []finishedWrite) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for q, write := range f.last {
+		if write.history != history {
+			queues, writes = append(queues, q), append(writes, write)
+		}
+	}
+	return queues, writes
+}
+
+// confirm notes that a write is in this history too.
+func (f *finishedWrites) confirm(q *Queue, write finishedWrite, history uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.last[q] == write {
+		f.last[q] = finishedWrite{write.id, history}
+	}
+}
+
+func (w *Writer) watchHistory(ctx context.Context) {
+	for ticks := time.Tick(probeGap); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			w.closeStranded(ctx)
+		}
+	}
+}
+
+// closeStranded closes each socket whose last write is not in the history that the node now follows. Its client would wait
+// for that write for ever, and sends it again only on a new socket. After a failure, the next call finds the same writes.
+func (w *Writer) closeStranded(ctx context.Context) {
+	history := w.pool.history()
+	queues, writes := w.finished.outside(history)
+	if len(queues) == 0 {
+		return
+	}
+	clients := make([]string, len(queues))
+	for i, q := range queues {
+		clients[i] = q.socket.Client
+	}
+	list, _ := json.Marshal(clients) // cannot fail
+	r := w.pool.run(ctx, attempt{patient: true, statements: []statement{{
+		sql: `SELECT json_agg(coalesce(last, 0) ORDER BY place)
+			FROM json_array_elements_text($1) WITH ORDINALITY c(client, place) LEFT JOIN levada.ledger USING (client)`,
+		args: [][]byte{list},
+	}}})
+	var reached []uint64
+	if r.err != nil || json.Unmarshal([]byte(r.verdict), &reached) != nil {
+		return
+	}
+	for i, q := range queues {
+		if reached[i] >= writes[i].id {
+			w.finished.confirm(q, writes[i], history)
+		} else if q.close() {
+			q.socket.Fail(protocol.Errorf(protocol.Unavailable, "the database has lost a write that was under way: send it again"))
+		}
+	}
+}

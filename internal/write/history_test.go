@@ -1,0 +1,76 @@
+package write
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/upstream"
+	"github.com/levada-sync/levada/protocol"
+)
+
+func TestARetiredIDTakesNoMoreWrites(t *testing.T) {
+	f := newFixture(t)
+	w := f.node(Config{})
+	retire := func(client string, settled uint64, want protocol.Code) {
+		t.Helper()
+		if got := w.Retire(t.Context(), Socket{Client: client, User: "1", Issued: time.Now()}, settled); got.Code != want {
+			t.Errorf("%s, which has seen %d settled, is told %v", client, settled, got)
+		}
+	}
+	f.settle(w, "c", time.Now(), event(1))
+	retire("c", 1, protocol.Behind) // only the node's copy was behind
+	f.settle(w, "c", time.Now(), event(2))
+
+	for client, next := range map[string]uint64{"c": 3, "without a row": 1} {
+		retire(client, next, protocol.LedgerBehind)
+		if code := f.settle(w, client, time.Now(), event(next)); code == "" {
+			t.Errorf("a node that still had write %d of %s applied it", next, client)
+		}
+		retire(client, next, protocol.LedgerBehind) // the client did not hear it the first time
+		retire(client, next-1, protocol.ClientExpired)
+	}
+	f.want("SELECT string_agg(last::text, ' ' ORDER BY client) FROM levada.ledger", "2 0")
+}
+
+// followed returns the history of the fixture's Postgres, and a node that follows what the test says.
+func (f *fixture) followed() (w *Writer, real uint64, node *atomic.Uint64) {
+	if err := pgtest.Connect(f, f.url).QueryRow(f.Context(), "SELECT "+upstream.HistorySQL).Scan(&real); err != nil {
+		f.Fatal(err)
+	}
+	node = new(atomic.Uint64)
+	node.Store(real)
+	return f.node(Config{History: node.Load}), real, node
+}
+
+func TestANodeWritesOnlyInTheHistoryThatItFollows(t *testing.T) {
+	f := newFixture(t)
+	w, real, node := f.followed()
+	f.settle(w, "c", time.Now(), event(1))
+	node.Store(real + 1)
+	if r := w.pool.run(t.Context(), attempt{statements: []statement{{sql: "SELECT 1"}}}); !errors.Is(r.err, errOtherHistory) {
+		t.Errorf("got %+v", r)
+	}
+	node.Store(real)
+	f.settle(w, "c", time.Now(), event(2))
+	f.want(ledgered, "2 []")
+}
+
+func TestOnlyASocketWhoseWriteWasLostIsClosed(t *testing.T) {
+	f := newFixture(t)
+	w, real, _ := f.followed()
+	f.settle(w, "kept", time.Now(), event(1))
+	kept, keptFailed := f.open(w, "kept")
+	lost, lostFailed := f.open(w, "lost")
+	w.finished.note(kept, finishedWrite{1, real - 1})
+	w.finished.note(lost, finishedWrite{1, real - 1})
+	w.closeStranded(t.Context())
+	if got := <-lostFailed; got.Code != protocol.Unavailable || len(keptFailed) > 0 {
+		t.Errorf("one socket got %v, and the other %d errors", got, len(keptFailed))
+	}
+	if queues, _ := w.finished.outside(real); len(queues) > 0 {
+		t.Error("Postgres would be asked again")
+	}
+}

@@ -1,0 +1,11 @@
+# W20. The node that first had a write applied it again
+
+**How it showed.** As [P2](bug-P2-write-applied-twice-after-ledger-behind.md), with a restore in place of a failover.
+
+**Cause.** The same.
+
+**Fix.** The same.
+
+**Test.** `TestAWriteCannotBeAppliedUnderAnIDThatItsClientHasLeft`.
+
+**Cost.** None beyond that.
