@@ -154,14 +154,23 @@ func (d *dev) startDatabase(ctx context.Context) (*project.PrivateDatabase, erro
 // refuseIfInUse protects a database that another Levada serves. Rules are stored in Postgres, so each save would change
 // them for that installation's users too.
 func refuseIfInUse(ctx context.Context, db *upstream.DB) error {
-	slots, err := db.Slots(ctx)
-	for _, slot := range slots {
-		if slot.Ours && slot.Holder != "" {
-			return fmt.Errorf("another Levada, at %s, is serving this database, and levada dev would change its rules: "+
-				"stop it, or use a database of your own", slot.Holder)
-		}
+	err := db.Alone(ctx, time.Second, func() error { return nil })
+	if errors.Is(err, upstream.ErrSlotBusy) || errors.Is(err, upstream.ErrInUse) {
+		return fmt.Errorf("another Levada%s is serving this database, and levada dev would change its rules: "+
+			"stop it, or use a database of your own", slotHolder(ctx, db))
 	}
 	return err
+}
+
+// slotHolder says where the slot's holder is, as in ", at 10.0.0.7,". It returns "" if that is not known.
+func slotHolder(ctx context.Context, db *upstream.DB) string {
+	slots, _ := db.Slots(ctx)
+	for _, slot := range slots {
+		if slot.Ours && slot.Holder != "" {
+			return ", at " + slot.Holder + ","
+		}
+	}
+	return ""
 }
 
 // dropSlot keeps a developer who does not come back from filling their database's disk with WAL.

@@ -12,6 +12,7 @@ import (
 	"github.com/levada-sync/levada/internal/node"
 	"github.com/levada-sync/levada/internal/record"
 	"github.com/levada-sync/levada/internal/upstream"
+	"github.com/levada-sync/levada/internal/write"
 )
 
 func uninstallCommand() *cobra.Command {
@@ -20,9 +21,9 @@ func uninstallCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "uninstall --upstream URL",
 		Short: "Remove all that Levada put into Postgres",
-		Long: "Remove Levada's slot, publication, event trigger and schema, with the ledger and whatever of yours\n" +
-			"refers to that schema; with --records, the records; and with --log, the stream. Stop every node and\n" +
-			"tailer first. Do it when you stop using Levada: a slot that nobody reads keeps WAL.",
+		Long: "Remove Levada's slot, publication, triggers and schema, with the ledger; with --records, the records;\n" +
+			"and with --log, the stream. It removes nothing if an object of yours is in that schema or refers to it.\n" +
+			"Stop every node and tailer first. Do it when you stop using Levada: a slot that nobody reads keeps WAL.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			shared, err := flags.loadLog()
@@ -55,7 +56,7 @@ func uninstall(ctx context.Context, shared node.Shared, records string) error {
 		}
 		defer log.Close()
 		return log.Remove(ctx, database)
-	})
+	}, write.Script(), record.Script())
 	if errors.Is(err, upstream.ErrSlotBusy) {
 		return errors.New("a tailer still holds the slot: stop every node and tailer first")
 	}

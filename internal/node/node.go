@@ -78,6 +78,7 @@ type Options struct {
 type Node struct {
 	options   Options
 	secret    atomic.Pointer[[]byte] // nil until Postgres has been reached
+	installed chan struct{}          // closed once the database has proved to be this node's
 	draining  atomic.Bool
 	noneReady atomic.Pointer[time.Time] // when it last knew of no other node that has a copy
 	closers   []func()
@@ -101,7 +102,7 @@ func Open(options Options) (*Node, error) {
 	if options.Log == "" && options.NoTailer {
 		return nil, errors.New("--no-tailer needs --log: nothing else would fill the embedded log")
 	}
-	n := &Node{options: options, lag: admin.NewLag()}
+	n := &Node{options: options, lag: admin.NewLag(), installed: make(chan struct{})}
 	n.health = &health{id: rand.Text(), client: &http.Client{
 		Timeout:   askTimeout,
 		Transport: &http.Transport{TLSClientConfig: options.ClusterTLS.Clone(), IdleConnTimeout: 10 * askGap},
@@ -190,7 +191,7 @@ func (n *Node) openCopy() (err error) {
 func (n *Node) openStores() (err error) {
 	o := n.options
 	n.records, err = record.Open(record.Config{
-		URL: cmp.Or(o.Records, o.Upstream), Log: o.Logger,
+		URL: cmp.Or(o.Records, o.Upstream), Log: o.Logger, CollectAfter: n.installed,
 		Retention: time.Duration(o.Config.RecordsS * float64(time.Second)), MostBytes: o.Config.RecordsMiB << 20,
 	})
 	if err != nil {

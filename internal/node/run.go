@@ -20,7 +20,12 @@ import (
 	"github.com/levada-sync/levada/internal/write"
 )
 
-const installRetry, secretPatience = time.Second, time.Second
+const (
+	installRetry, secretPatience = time.Second, time.Second
+
+	// predecessorPatience is how long a node without a shared log waits for the process that it replaces to leave.
+	predecessorPatience = 10 * time.Second
+)
 
 // Run serves until the context ends or something fails that only the operator can mend, and then closes the node.
 // Clients leave first, and the engine outlasts the ticks that feed it.
@@ -53,13 +58,11 @@ func (n *Node) Run(ctx context.Context) error {
 // follow starts the tailer only for the right database: a slot made in another would fill its disk.
 func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	o := n.options
-	identity, err := o.install(ctx, n.db)
+	identity, err := o.install(ctx, n.db, n.follower.Check)
 	if err != nil {
 		return err
 	}
-	if err := n.follower.Check(ctx, identity.Database); err != nil {
-		return err
-	}
+	close(n.installed)
 	n.secret.Store(&identity.Secret)
 	if !o.NoTailer {
 		tailer := o.tailerConfig(n.log, n.db)
@@ -94,7 +97,7 @@ func RunTailer(ctx context.Context, s Shared) error {
 		return err
 	}
 	defer log.Close()
-	if _, err = s.install(ctx, db); err == nil {
+	if _, err = s.install(ctx, db, nil); err == nil {
 		err = changelog.RunTailer(ctx, s.tailerConfig(log, db))
 	}
 	if ctx.Err() != nil {
@@ -127,17 +130,25 @@ func (s Shared) LogConfig() changelog.Config {
 	}
 }
 
-// install waits for Postgres, and fails on whatever is wrong with it or with the configuration.
-func (s Shared) install(ctx context.Context, db *upstream.DB) (upstream.Identity, error) {
+// install waits for Postgres, and fails on whatever is wrong with it or with the configuration. A process that belongs
+// to another database, as check tells if there is one, fails before it has changed what other processes go by.
+func (s Shared) install(
+	ctx context.Context, db *upstream.DB, check func(ctx context.Context, database string) error,
+) (upstream.Identity, error) {
 	for warned := ""; ; {
 		identity, err := db.Install(ctx)
+		if err == nil && check != nil {
+			if err := check(ctx, identity.Database); err != nil {
+				return identity, err
+			}
+		}
 		if err == nil {
 			err = s.configure(ctx, db, identity)
 		}
 		if err == nil {
 			err = write.Install(ctx, s.Upstream)
 		}
-		if err == nil || errors.Is(err, upstream.ErrSetup) || errors.As(err, new(rulesError)) {
+		if err == nil || errors.Is(err, upstream.ErrSetup) || errors.As(err, new(rulesError)) || errors.Is(err, errNotAlone) {
 			return identity, err
 		}
 		if err.Error() != warned && ctx.Err() == nil {
@@ -152,11 +163,14 @@ func (s Shared) install(ctx context.Context, db *upstream.DB) (upstream.Identity
 	}
 }
 
+var errNotAlone = errors.New("another process is serving this database under other tables or rules, which stay in " +
+	"force: stop it first, or give this node its --log; levada apply changes the rules of running nodes")
+
 // rulesError is a mistake in the configuration's rules.
 type rulesError struct{ error }
 
-// configure settles whose tables and rules hold. A node with its own log is the only process, so its file is the truth.
-// In a cluster the stored ones stay, or nodes with old and new files would take turns.
+// configure settles whose tables and rules hold. A node with its own log must be the only process, and then its file is
+// the truth. In a cluster the stored ones stay, or nodes with old and new files would take turns.
 func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstream.Identity) error {
 	check := func(schema *row.Schema) error {
 		if err := s.Config.CheckRules(schema); err != nil {
@@ -169,9 +183,15 @@ func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstrea
 		return check(identity.Schema)
 	case !identity.Differs:
 	case s.Log == "":
-		changed, err := db.Apply(ctx, check)
-		if err == nil {
-			s.Logger.Info("applied the configuration's tables and rules", "changed", changed)
+		err := db.Alone(ctx, predecessorPatience, func() error {
+			changed, err := db.Apply(ctx, check)
+			if err == nil {
+				s.Logger.Info("applied the configuration's tables and rules", "changed", changed)
+			}
+			return err
+		})
+		if errors.Is(err, upstream.ErrSlotBusy) || errors.Is(err, upstream.ErrInUse) {
+			return fmt.Errorf("%w (%w)", errNotAlone, err)
 		}
 		return err
 	default:

@@ -46,6 +46,9 @@ func Examine(ctx context.Context, url string) error {
 	return err
 }
 
+// Script returns the SQL that makes the table of records.
+func Script() string { return installSQL }
+
 // Uninstall drops the table of records, and its schema unless that holds something else.
 func Uninstall(ctx context.Context, url string) error {
 	return execOnce(ctx, url, `DO $$ BEGIN

@@ -23,6 +23,9 @@ type Config struct {
 	Retention time.Duration // of a record that is not rewritten; 7 days by default
 	MostBytes int64         // of the table; 4 GiB by default
 	Log       *slog.Logger
+
+	// CollectAfter, if set, is closed once the database is known to be the right one. No record is deleted before.
+	CollectAfter <-chan struct{}
 }
 
 // Fence orders the sockets that have served a group: what one with a higher fence has stored, no other overwrites.
@@ -72,7 +75,15 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s.running.Go(func() { s.writeBehind(ctx) })
 	s.running.Go(func() { s.answerReads(ctx) })
-	s.running.Go(func() { s.collect(ctx, cmp.Or(cfg.Retention, 7*24*time.Hour), cmp.Or(cfg.MostBytes, 4<<30)) })
+	s.running.Go(func() {
+		if cfg.CollectAfter != nil {
+			select {
+			case <-cfg.CollectAfter:
+			case <-ctx.Done():
+			}
+		}
+		s.collect(ctx, cmp.Or(cfg.Retention, 7*24*time.Hour), cmp.Or(cfg.MostBytes, 4<<30))
+	})
 	return s, nil
 }
 

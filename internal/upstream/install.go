@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	_ "embed"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -126,7 +125,11 @@ func install(ctx context.Context, conn *pgx.Conn) error {
 		if _, err := tx.Exec(ctx, "select pg_advisory_xact_lock($1)", installLock); err != nil {
 			return err
 		}
-		if version, err := installedVersion(ctx, conn); err != nil || version >= installVersion {
+		version, err := installedVersion(ctx, conn)
+		if err == nil && version == 0 {
+			err = checkSchemaIsFree(ctx, conn)
+		}
+		if err != nil || version >= installVersion {
 			return err
 		}
 		if _, err := tx.Exec(ctx, installSQL); err != nil {
@@ -134,7 +137,7 @@ func install(ctx context.Context, conn *pgx.Conn) error {
 		}
 		secret := make([]byte, 32)
 		rand.Read(secret)
-		_, err := tx.Exec(ctx, `insert into levada.meta (version, database, secret) values ($1, $2, $3)
+		_, err = tx.Exec(ctx, `insert into levada.meta (version, database, secret) values ($1, $2, $3)
 			on conflict (one) do update set version = excluded.version`, installVersion, newID(), secret)
 		return err
 	})
@@ -179,52 +182,4 @@ func explainMissing(err error) error {
 		return setupError("the schema levada is missing: start Levada again, which installs it")
 	}
 	return err
-}
-
-// Uninstall removes the slot, the publication, the event trigger, and the schema levada with the ledger and any
-// records. It removes nothing while a tailer runs (ErrSlotBusy) or a node is connected. Otherwise it begins by giving
-// Identity.Database to first, unless nothing is installed.
-func (db *DB) Uninstall(ctx context.Context, first func(database string) error) error {
-	conn, err := db.lockSlot(ctx)
-	if err != nil {
-		return err
-	}
-	defer unlockAll(conn)
-	if err := awaitAlone(ctx, conn); err != nil {
-		return err
-	}
-	identity, err := readIdentity(ctx, conn)
-	if err == nil {
-		err = first(identity.Database)
-	} else if errors.Is(err, ErrSetup) {
-		err = nil
-	}
-	if err == nil {
-		err = dropSlot(ctx, conn)
-	}
-	if err == nil { // the publication goes in the same transaction, or Postgres would refuse the tables' updates
-		_, err = conn.Exec(ctx, `drop publication if exists levada; do $$ begin
-			if to_regproc('levada.reset_identities') is not null then perform levada.reset_identities(); end if; end $$`)
-	}
-	if err == nil {
-		_, err = conn.Exec(ctx, "drop schema if exists levada cascade; drop publication if exists levada")
-	}
-	return err
-}
-
-// awaitAlone fails if a node is connected, since it would make its table of records again. The sessions of one that
-// has just stopped take a moment to end.
-func awaitAlone(ctx context.Context, conn *pgx.Conn) error {
-	const attempts = 20
-	var others *string
-	for range attempts {
-		err := conn.QueryRow(ctx, `select string_agg(distinct coalesce(host(client_addr), 'this machine'), ', ')
-			from pg_stat_activity, pg_sleep(0.1)
-			where datname = current_database() and application_name like 'levada-%' and pid <> pg_backend_pid()`).
-			Scan(&others)
-		if err != nil || others == nil {
-			return err
-		}
-	}
-	return fmt.Errorf("a node is still connected, from %s: stop every node and tailer first", *others)
 }

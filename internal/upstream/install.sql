@@ -3,6 +3,13 @@
 
 create schema if not exists levada;
 
+-- pg_dump reads every table and sequence, and the database's owner must still be able to run it.
+grant usage on schema levada to pg_database_owner;
+grant select on all tables in schema levada to pg_database_owner;
+grant select on all sequences in schema levada to pg_database_owner;
+alter default privileges in schema levada grant select on tables to pg_database_owner;
+alter default privileges in schema levada grant select on sequences to pg_database_owner;
+
 create table if not exists levada.meta (
   one      boolean primary key default true check (one),
   version  int not null,

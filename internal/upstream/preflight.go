@@ -52,6 +52,33 @@ func (db *DB) checkServer(ctx context.Context, conn *pgx.Conn) error {
 	return setupError(problems...)
 }
 
+// checkSchemaIsFree comes before the first installation, which must neither take over the app's tables nor hide them.
+// Postgres's default search path begins with the schema that has the role's name. So if the app's role is called
+// levada, it would find Levada's tables before its own, and make its new ones among them.
+func checkSchemaIsFree(ctx context.Context, conn *pgx.Conn) error {
+	rows, _ := conn.Query(ctx, `
+		select format('the schema levada has the table %s, and Levada needs that schema for itself: '
+			'run ALTER SCHEMA levada RENAME TO another name', min(relname))
+		from pg_class where relnamespace = to_regnamespace('levada') and relkind in ('r', 'p') and relname <> 'record'
+		having count(*) > 0
+		union all
+		select format('the role levada owns %s, and would take the schema levada for its own: '
+			'run ALTER ROLE levada SET search_path = public', min(oid::regclass::text))
+		from pg_class
+		where relowner = to_regrole('levada') and relkind in ('r', 'p') and relpersistence <> 't'
+			and relnamespace::regnamespace::text not in ('levada', 'pg_catalog', 'information_schema')
+			and not exists (
+				select from pg_db_role_setting, unnest(setconfig) setting
+				where setrole in (0, relowner) and setting ~ '^search_path=' and setting !~ '[$]user'
+					and setdatabase in (0, (select oid from pg_database where datname = current_database())))
+		having count(*) > 0`)
+	problems, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return err
+	}
+	return setupError(problems...)
+}
+
 // countsAsStandby reports whether Postgres could take the tailer's confirmations for a standby's.
 func countsAsStandby(names string) bool {
 	for name := range strings.FieldsFuncSeq(names, func(r rune) bool { return strings.ContainsRune(`(), "`, r) }) {

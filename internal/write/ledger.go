@@ -46,6 +46,9 @@ const (
 //go:embed ledger.sql
 var ledgerSQL string
 
+// Script returns the template of the SQL that Install runs, which names all that Install makes.
+func Script() string { return ledgerSQL }
+
 // Install makes the ledger's functions, unless they are already as this version wants them.
 // The schema levada, its ledger and levada.meta must exist.
 func Install(ctx context.Context, url string) error {

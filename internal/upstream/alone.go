@@ -1,0 +1,53 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// ErrInUse says that a node or a tailer of another process is connected to the database.
+var ErrInUse = errors.New("a node is still connected")
+
+// Alone runs a change that would harm any other Levada on this database. It waits up to patience for those to leave,
+// and then fails with ErrSlotBusy or ErrInUse. No tailer can take the slot while the change runs.
+func (db *DB) Alone(ctx context.Context, patience time.Duration, change func() error) error {
+	for end := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+		conn, err := db.lockAlone(ctx)
+		if err == nil {
+			defer unlockAll(conn)
+			return change()
+		}
+		if !errors.Is(err, ErrSlotBusy) && !errors.Is(err, ErrInUse) || time.Now().After(end) {
+			return err
+		}
+	}
+}
+
+// lockAlone is lockSlot, and also fails if a node is connected: a cluster goes on serving while it has no tailer. The
+// sessions of a node that has just stopped take a moment to end.
+func (db *DB) lockAlone(ctx context.Context) (*pgx.Conn, error) {
+	conn, err := db.lockSlot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	const attempts = 20
+	var others *string
+	for range attempts {
+		err = conn.QueryRow(ctx, `select string_agg(distinct coalesce(host(client_addr), 'this machine'), ', ')
+			from pg_stat_activity, pg_sleep(0.1)
+			where datname = current_database() and application_name like 'levada-%' and pid <> pg_backend_pid()`).
+			Scan(&others)
+		if err != nil {
+			break
+		} else if others == nil {
+			return conn, nil
+		}
+		err = fmt.Errorf("%w, from %s: stop every node and tailer first", ErrInUse, *others)
+	}
+	unlockAll(conn)
+	return nil, err
+}

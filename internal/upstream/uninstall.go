@@ -1,0 +1,82 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// Uninstall removes the slot, the publication, the triggers, and the schema levada with all that this package and the
+// other scripts have made in it. It removes nothing while a tailer runs (ErrSlotBusy) or a node is connected, or if
+// anything else is in the schema or depends on it. Otherwise it begins by giving Identity.Database to first, unless
+// nothing is installed.
+func (db *DB) Uninstall(ctx context.Context, first func(database string) error, otherScripts ...string) error {
+	conn, err := db.lockAlone(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlockAll(conn)
+	drop, err := dropSQL(ctx, conn, installSQL+strings.Join(otherScripts, "\n"))
+	if err != nil {
+		return err
+	}
+	// The log and the slot cannot be brought back, so they go only after a trial of the rest.
+	if _, err := conn.Exec(ctx, "begin; "+drop+"; rollback"); err != nil {
+		_, _ = conn.Exec(ctx, "rollback")
+		return explainDependents(err)
+	}
+	identity, err := readIdentity(ctx, conn)
+	if err == nil {
+		err = first(identity.Database)
+	} else if errors.Is(err, ErrSetup) {
+		err = nil
+	}
+	if err == nil {
+		err = dropSlot(ctx, conn)
+	}
+	if err == nil {
+		_, err = conn.Exec(ctx, drop)
+	}
+	return explainDependents(err)
+}
+
+var qualifiedName = regexp.MustCompile(`\blevada\.(\w+)`)
+
+// dropSQL returns the statements that drop the objects of the schema levada that a script names, and then the schema.
+// Only the functions of Levada's triggers take anything with them, so Postgres refuses if the app would lose an object.
+func dropSQL(ctx context.Context, conn *pgx.Conn, script string) (sql string, err error) {
+	var names []string
+	for _, match := range qualifiedName.FindAllStringSubmatch(script, -1) {
+		names = append(names, match[1])
+	}
+	err = conn.QueryRow(ctx, `
+		with function as (
+			select oid::regprocedure::text as name, prorettype in ('trigger'::regtype, 'event_trigger'::regtype) as fired
+			from pg_proc where pronamespace = to_regnamespace('levada') and proname = any ($1)),
+		relation as (
+			select oid::regclass::text as name, relkind
+			from pg_class where relnamespace = to_regnamespace('levada') and relname = any ($1))
+		select concat_ws('; ',
+			'drop publication if exists levada', -- first, or Postgres would refuse updates of the tables without an identity
+			(select 'select ' || name from function where name = 'levada.reset_identities()'),
+			(select 'drop function ' || string_agg(name, ', ') || ' cascade' from function where fired),
+			(select 'drop function ' || string_agg(name, ', ') from function where not fired),
+			(select 'drop table ' || string_agg(name, ', ') from relation where relkind = 'r'),
+			(select 'drop sequence if exists ' || string_agg(name, ', ') from relation where relkind = 'S'),
+			'drop schema if exists levada')`, names).Scan(&sql)
+	return sql, err
+}
+
+func explainDependents(err error) error {
+	const dependentObjects = "2BP01"
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == dependentObjects {
+		return fmt.Errorf("objects that are not Levada's would go with it; move them to another schema, or drop them, "+
+			"and try again:\n%s", failure.Detail)
+	}
+	return err
+}
