@@ -180,7 +180,7 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 		c.operands = append(c.operands, v)
 	}
 	if !slices.ContainsFunc(c.operands, func(v operand) bool { return v.source != fromLiteral }) {
-		var b binder
+		b := binder{rule: p.rule}
 		c.fixed = b.cond(c)
 		c.operands = nil // they are most of what a long list would keep
 		return c, b.err

@@ -67,7 +67,8 @@ func TestPostgresMakesIDsThatLaterOperationsUse(t *testing.T) {
 		{"no such column", `{"insert": "thread", "serial": "x", "row": {"id": $A}}`, "serial or identity"},
 		{"an upsert", `{"upsert": "thread", "serial": "id", "row": {"id": $A, "author": 1}}`, "only an insert"},
 		{"a row that a trigger drops",
-			`{"insert": "thread", "serial": "id", "row": {"id": $A, "author": 1, "title": "swallowed"}}`, "bad_write"},
+			`{"insert": "thread", "serial": "id", "row": {"id": $A, "author": 1, "title": "swallowed"}}`,
+			"constraint: op 1: a trigger skipped it"},
 	} {
 		write := ops(uint64(i+1), temporary.Replace(c.ops))
 		write.Settled = write.ID - 1

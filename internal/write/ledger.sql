@@ -133,6 +133,56 @@ BEGIN
   RAISE EXCEPTION USING ERRCODE = '{{verdict_state}}', MESSAGE = 'levada: ' || verdict;
 END $$;
 
+-- path_of returns the search path that a role has in this database, without the schema levada. The session's usual path
+-- comes first if it was set for Levada's own role, since the app may run as another role than its tables' owner.
+CREATE OR REPLACE FUNCTION levada.path_of(who regrole, usual text) RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  me   CONSTANT oid := to_regrole(quote_ident(session_user));
+  path CONSTANT text := coalesce((
+    SELECT CASE WHEN setrole <> me THEN substr(setting, length('search_path=') + 1) END
+    FROM pg_db_role_setting, unnest(setconfig) setting
+    WHERE setrole IN (me, who) AND starts_with(setting, 'search_path=')
+      AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+    ORDER BY setrole <> me, setdatabase = 0 LIMIT 1), usual);
+BEGIN
+  RETURN (
+    SELECT coalesce(string_agg(name, ', ' ORDER BY place), '')
+    FROM regexp_matches(path, '(?:"[^"]*")+|[^,[:space:]]+', 'g') WITH ORDINALITY AS parts (part, place),
+      LATERAL (SELECT CASE WHEN part[1] IN ('"$user"', '$user') THEN who::text ELSE part[1] END) AS named (name)
+    WHERE name NOT IN ('levada', '"levada"'));
+END $$;
+
+-- enter ends the transaction if the first of the tables has other types than the node knows, or if policies would hide
+-- rows of any of them. Its lock keeps the types as they are. It leaves the search path as that table's owner has it.
+CREATE OR REPLACE FUNCTION levada.enter(tables jsonb, types jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  usual   text;
+  written regclass;
+BEGIN
+  SET LOCAL search_path TO DEFAULT;
+  usual := pg_catalog.current_setting('search_path');
+  SET LOCAL search_path = pg_catalog, pg_temp;
+  EXECUTE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', (tables->>0)::regclass);
+  written := (tables->>0)::regclass;
+  IF EXISTS (SELECT FROM jsonb_array_elements_text(tables) name WHERE row_security_active(name)) THEN
+    PERFORM levada.expect('row_security');
+  END IF;
+  -- A value that was meant for one built-in type can pass for another, and be rounded. Any other mismatch is an error.
+  -- Built-in types have ids below 10000. The listed changes keep the meaning of every value.
+  IF EXISTS (
+    WITH RECURSIVE typed (known, type) AS (
+      SELECT types->>attname, atttypid FROM pg_attribute WHERE attrelid = written AND attnum > 0 AND types ? attname
+      UNION ALL
+      SELECT known, (SELECT typbasetype FROM pg_type WHERE oid = type) FROM typed WHERE type >= 10000)
+    SELECT FROM typed, LATERAL (SELECT (SELECT typname::text FROM pg_type WHERE oid = type)) AS now (name)
+    WHERE type < 10000 AND name <> known AND (known, name) NOT IN (
+      ('text', 'varchar'), ('varchar', 'text'), ('int8', 'int4'), ('int8', 'int2')))
+  THEN
+    PERFORM levada.expect('retyped');
+  END IF;
+  PERFORM set_config('search_path', levada.path_of((SELECT relowner FROM pg_class WHERE oid = written), usual), true);
+END $$;
+
 -- weigh counts a written row, and ends the transaction once its rows are too large together. A message cannot hold
 -- enough operations for the small ones to matter.
 CREATE OR REPLACE FUNCTION levada.weigh(bytes bigint) RETURNS void LANGUAGE plpgsql AS $$

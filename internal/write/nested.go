@@ -18,7 +18,9 @@ func (b *sqlBuilder) nested(c *query.Cond, s subject) {
 		if t.Elem.Kind == row.Int {
 			part += "::int8[]" // as its operands are
 		}
-		b.add(part, map[bool]string{true: " @> ", false: " && "}[all], b.operands(t.Elem, c.Values))
+		// The CASE gives the operands the column's type. Without one, ltree[] would meet an operator of ltree's own.
+		b.add(part, map[bool]string{true: " @> ", false: " && "}[all],
+			"CASE WHEN false THEN ", part, " ELSE ", b.operands(t.Elem, c.Values), " END")
 		return
 	}
 	for _, key := range c.Nested.Path {

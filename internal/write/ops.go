@@ -17,8 +17,12 @@ const (
 	verdictOK     = "ok"
 	verdictRepeat = "repeat"
 	verdictStale  = "stale"
-	// The rule needs a default, so the new row can be checked only after Postgres has accepted it. Until then the user
-	// may be anybody, and no error may say more than a failed rule would.
+	// The row that the statement's snapshot shows was gone once its lock was free.
+	verdictRaced = "raced"
+	// A BEFORE trigger returned NULL, and left the row without the change.
+	verdictSkipped = "skipped"
+	// The rule needs a default or a generated value, so the row can be checked only after Postgres has accepted it. Until
+	// then the user may be anybody, and no error may say more than a failed rule would.
 	verdictUnchecked = "unchecked"
 	// The rule holds, but a column may not be written. The place of the reason in statement.refusals follows.
 	verdictRefusal = "refusal "
@@ -65,9 +69,10 @@ func (p *policy) compile(t ticket, write *protocol.Write, claims query.Values) (
 	if len(ops) == 0 && !write.Barrier {
 		return nil, protocol.Errorf(protocol.BadWrite, "a write needs ops or a mutator")
 	}
-	statements := append(make([]statement, 0, 1+2*len(ops)), t.claim())
+	statements := append(make([]statement, 0, 2+3*len(ops)), t.claim())
 	var size expansion
 	var ids temporaryIDs
+	var last *operation
 	for i, op := range ops {
 		o, rejection := p.parse(i+1, op, &size)
 		if rejection == nil {
@@ -79,7 +84,10 @@ func (p *policy) compile(t ticket, write *protocol.Write, claims query.Values) (
 		if rejection != nil {
 			return nil, rejection
 		}
-		statements = o.appendStatements(statements)
+		if last == nil || last.table != o.table || last.verb != o.verb {
+			statements = append(statements, o.enter())
+		}
+		statements, last = o.appendStatements(statements), o
 	}
 	if len(ids.inserted) > 0 {
 		statements = append(statements, ids.report(t))
@@ -142,6 +150,12 @@ func (o *operation) isKey(column int) bool { return slices.Contains(o.table.Key,
 func (o *operation) lacks(column int) bool { return !slices.Contains(o.columns, column) }
 func (o *operation) changes() bool         { return len(o.changed) > 0 }
 
+// regenerates reports whether a column is generated from one that the operation changes.
+func (o *operation) regenerates(column int) bool {
+	sources := o.table.Columns[column].Sources
+	return slices.ContainsFunc(o.changed, func(c int) bool { return slices.Contains(sources, o.table.Columns[c].Name) })
+}
+
 func (o *operation) readsOwnTable() bool {
 	return o.verb != remove && (reads(o.stored.After, o.table) || reads(o.fresh, o.table))
 }
@@ -149,7 +163,7 @@ func (o *operation) readsOwnTable() bool {
 // appendStatements adds a check and then the change. The check comes first, and covers the new values, because a
 // constraint that failed earlier would tell a stranger about other rows. The change checks once more what was stored.
 func (o *operation) appendStatements(statements []statement) []statement {
-	steps := append(make([]func(*opBuilder), 0, 3), (*opBuilder).check)
+	steps := append(make([]func(*opBuilder), 0, 4), (*opBuilder).check)
 	switch {
 	case o.verb == insert:
 		steps = append(steps, (*opBuilder).insert)
@@ -159,6 +173,9 @@ func (o *operation) appendStatements(statements []statement) []statement {
 		steps = append(steps, (*opBuilder).remove)
 	case o.changes():
 		steps = append(steps, (*opBuilder).update)
+	}
+	if len(steps) > 1 {
+		steps = append(steps, (*opBuilder).checkSkipped)
 	}
 	if o.readsOwnTable() {
 		steps = append(steps, (*opBuilder).checkAfter)
@@ -256,45 +273,76 @@ func (b *opBuilder) refusal(why *protocol.Error) string {
 	return "'" + verdictRefusal + strconv.Itoa(len(b.refusals)-1) + "'"
 }
 
-// check gives a row that the user can neither write nor read the verdict of a missing row.
+// check gives a row that the user can neither write nor read the verdict of a missing row. It locks a row that exists.
 func (b *opBuilder) check() {
-	b.add("SELECT levada.expect(")
+	b.add("SELECT levada.expect(CASE WHEN ", noteRow("''"), " = '' THEN ")
 	switch {
 	case b.verb == insert:
-		b.checkFresh()
-	case b.verb == remove && !needs(b.stored.Before, b.lacks):
-		b.verdict(b.stored.Before, b.proposed(b.stored.Before, b.columns), sqlOK)
+		b.checkFresh(b.unwanted)
+	case b.verb == remove && !needs(b.stored.Before, b.lacks): // the key decides, and a missing row is no error
+		b.add("CASE WHEN ")
+		b.cond(b.stored.Before, b.proposed(b.stored.Before, b.columns))
+		b.add(" THEN ")
+		b.lockOr(func() { b.add(sqlOK) }, func() { b.add(sqlOK) })
+		b.add(" ELSE 'forbidden' END")
+	case b.verb == upsert:
+		b.lockOr(b.checkStored, b.checkUpsertedFresh)
 	default:
-		b.add("coalesce((SELECT ")
-		b.checkStored()
-		b.add(" FROM ", b.name, " r")
-		b.whereKey()
-		if b.verb != remove { // a delete returns the row as it was, and is checked on that
-			b.add(" FOR NO KEY UPDATE")
-		}
-		b.add("), ")
-		if b.verb == upsert {
-			b.checkFresh()
-		} else {
-			b.add("'not_found'")
-		}
-		b.add(")")
+		b.lockOr(b.checkStored, func() { b.add("'not_found'") })
 	}
+	b.add(" END)")
+}
+
+// lockOr adds the verdict on the row r, which it locks, or else the verdict on a missing row.
+func (b *opBuilder) lockOr(stored, missing func()) {
+	b.add("coalesce((SELECT ")
+	b.onceNoted(stored)
+	b.fromRow()
+	b.add(" FOR NO KEY UPDATE), (SELECT '", verdictRaced, "'")
+	b.fromRow()
+	b.add("), ")
+	missing()
 	b.add(")")
 }
 
-// checkFresh adds the verdict on inserting the given values.
-func (b *opBuilder) checkFresh() {
+func (b *opBuilder) fromRow() {
+	b.add(" FROM ", b.name, " r")
+	b.whereKey()
+}
+
+// checkFresh adds the verdict on inserting the given values. unwanted, if set, is why their columns do not suit an insert.
+func (b *opBuilder) checkFresh(unwanted *protocol.Error) {
 	switch decidable := !needs(b.fresh, b.lacks); {
-	case decidable && b.unwanted != nil:
-		b.verdict(b.fresh, b.proposed(b.fresh, b.columns), b.refusal(b.unwanted))
+	case decidable && unwanted != nil:
+		b.verdict(b.fresh, b.proposed(b.fresh, b.columns), b.refusal(unwanted))
 	case decidable:
 		b.verdict(b.fresh, b.proposed(b.fresh, b.columns), sqlOK)
-	case b.unwanted != nil:
+	case unwanted != nil:
 		b.add("'forbidden'")
 	default:
 		b.add("'unchecked'")
 	}
+}
+
+// checkUpsertedFresh is checkFresh for an upsert. Postgres refuses a statement that could insert into a column that is
+// GENERATED ALWAYS AS IDENTITY, even if the row exists. So the upsert overrides that, and a new row is refused here.
+func (b *opBuilder) checkUpsertedFresh() {
+	var serial []row.Cell
+	for _, column := range b.columns {
+		if c := b.table.Columns[column]; c.Serial {
+			serial = append(serial, row.Cell(c.Name))
+		}
+	}
+	if len(serial) == 0 || b.unwanted != nil {
+		b.checkFresh(b.unwanted)
+		return
+	}
+	b.add("CASE WHEN EXISTS (SELECT FROM pg_catalog.pg_attribute WHERE attidentity = 'a' AND attrelid = ",
+		b.arg([]byte(b.name)), "::text::regclass::oid AND attname = ANY(", b.arg(arrayText(&row.Type{Kind: row.Text}, serial)), ")) THEN ")
+	b.checkFresh(rejectOp(b.number, protocol.BadWrite, "a generated column cannot be written"))
+	b.add(" ELSE ")
+	b.checkFresh(nil)
+	b.add(" END")
 }
 
 // checkStored adds the verdict on changing the row r.
@@ -308,7 +356,9 @@ func (b *opBuilder) checkStored() {
 		b.add(" ELSE ")
 	}
 	after := b.stored.After
-	if after != b.stored.Before || needs(after, func(column int) bool { return slices.Contains(b.changed, column) }) {
+	if needs(after, b.regenerates) {
+		b.add("'unchecked'")
+	} else if after != b.stored.Before || needs(after, func(column int) bool { return slices.Contains(b.changed, column) }) {
 		b.verdict(after, b.proposed(after, b.changed), sqlOK)
 	} else {
 		b.add(sqlOK)
@@ -332,14 +382,18 @@ func (b *opBuilder) refuseFixed() {
 	b.cond(b.readFixed, b.row)
 	b.add(" IS NOT TRUE THEN ", b.refusal(b.unwritable(query.Update, b.fixed[0])))
 	for _, column := range b.fixed {
-		given := subject{table: b.table, values: b.given}
-		b.value(column)
-		was, now := b.row.exact(column), given.exact(column)
-		if !b.table.Type(column).Ordered() { // json has no equality, in an array or alone
-			was, now = "to_jsonb("+was+")", "to_jsonb("+now+")"
-		}
-		b.add(" WHEN ", was, " IS DISTINCT FROM ", now, " THEN ", b.refusal(b.unwritable(query.Update, column)))
+		b.add(" WHEN ", b.differs(column), " THEN ", b.refusal(b.unwritable(query.Update, column)))
 	}
+}
+
+// differs returns the test of whether the row r has another value in a column than the given one.
+func (b *opBuilder) differs(column int) string {
+	b.value(column)
+	was, now := b.row.exact(column), subject{table: b.table, values: b.given}.exact(column)
+	if !b.table.Type(column).Ordered() { // json has no equality, in an array or alone
+		was, now = "to_jsonb("+was+")", "to_jsonb("+now+")"
+	}
+	return was + " IS DISTINCT FROM " + now
 }
 
 // updatedSetting holds, until the transaction ends, the number of the last upsert that found its row.
@@ -360,8 +414,7 @@ func (b *opBuilder) checkAfter() {
 		b.verdict(b.fresh, b.row, sqlOK)
 		b.add(" END")
 	}
-	b.add(" FROM ", b.name, " r")
-	b.whereKey()
+	b.fromRow()
 	b.add("), 'forbidden'))")
 }
 
@@ -370,7 +423,7 @@ func (b *opBuilder) numberArg() string { return b.arg(strconv.AppendInt(nil, int
 func (b *opBuilder) returning(rule *query.Cond) {
 	b.add(" RETURNING levada.expect(")
 	b.verdict(rule, b.row, b.withinBounds())
-	b.add(")")
+	b.add("), ", noteRow(rowWritten))
 	if b.verb != remove {
 		b.weigh()
 	}
@@ -389,7 +442,11 @@ func (b *opBuilder) insertValues() {
 	}
 	b.add("(")
 	b.list(b.columns, ", ", b.columnName)
-	b.add(") SELECT ")
+	b.add(")")
+	if b.verb == upsert {
+		b.add(" OVERRIDING SYSTEM VALUE")
+	}
+	b.add(" SELECT ")
 	b.list(b.columns, ", ", b.value)
 }
 
@@ -412,49 +469,47 @@ func (b *opBuilder) remove() {
 	b.returning(b.stored.Before)
 }
 
-// upsert updates first, so that a row that exists need not be given whole. A row that appeared since the check was
-// not locked by it, so both ways to an update test the rule again. A row that appears during this very statement is
+// upsert updates a row that exists, which therefore need not be given whole. A row that appeared since the check was
+// not locked by it, so both ways to a stored row test the rule again. A row that appears during this very statement is
 // returned as an inserted one is, and so must pass the rule for inserts as well.
 func (b *opBuilder) upsert() {
-	b.add("WITH found AS (")
+	b.add("WITH found AS (SELECT levada.expect(")
+	b.onceNoted(b.checkStored)
+	b.add(")")
+	b.noteUpdated()
+	b.fromRow()
+	b.add(" FOR NO KEY UPDATE)")
 	if b.changes() {
-		b.add("UPDATE ", b.name, " AS r")
+		b.add(", changed AS (UPDATE ", b.name, " AS r")
 		b.set()
 		b.whereKey()
-		b.add(" AND ")
-		b.checkStored()
-		b.add(" = ", sqlOK)
+		b.add(" AND EXISTS (SELECT FROM found)")
 		b.returning(b.stored.After)
-		b.noteUpdated(", ")
-	} else {
-		b.add("SELECT ")
-		b.noteUpdated("")
-		b.add(" FROM ", b.name, " r")
-		b.whereKey()
+		b.add(")")
 	}
-	b.add(") ")
+	if b.unwanted != nil || b.fresh.Op == query.False { // so the check has found the row, and locked it
+		b.add(" SELECT NULL FROM found")
+		return
+	}
+	b.add(" ")
 	b.insertValues()
 	b.add(" WHERE NOT EXISTS (SELECT FROM found) ON CONFLICT (")
 	b.list(b.table.Key, ", ", b.columnName)
+	b.add(") DO UPDATE")
 	if b.changes() {
-		b.add(") DO UPDATE")
 		b.set()
-		b.add(" WHERE levada.expect(")
-		b.checkStored()
-		b.add(") = ", sqlOK)
-	} else {
-		b.add(") DO NOTHING")
+	} else { // this is never done, but unlike DO NOTHING it locks the row and shows it to the rule
+		b.add(" SET ", b.columnName(b.table.Key[0]), " = DEFAULT")
 	}
-	if b.unwanted != nil {
-		b.returning(nobody)
-	} else {
-		b.returning(b.fresh)
-	}
+	b.add(" WHERE (levada.expect(")
+	b.onceNoted(b.checkStored)
+	b.add(") IS NULL) <> ", strconv.FormatBool(b.changes()))
+	b.returning(b.fresh)
 }
 
 // noteUpdated tells checkAfter, if there will be one, which of an upsert's two rules applies.
-func (b *opBuilder) noteUpdated(separator string) {
+func (b *opBuilder) noteUpdated() {
 	if b.readsOwnTable() {
-		b.add(separator, "set_config(", updatedSetting, ", ", b.numberArg(), ", true)")
+		b.add(", set_config(", updatedSetting, ", ", b.numberArg(), ", true)")
 	}
 }

@@ -56,6 +56,9 @@ func judge(statements []statement, r result) outcome {
 		}
 		return outcome{ledger: verdict}
 	}
+	if why := passingVerdicts[verdict]; why != nil {
+		return outcome{retry: why}
+	}
 	op := 0 // a deferred constraint fails at the commit, which belongs to no operation
 	if r.failed < len(statements) {
 		op = statements[r.failed].op
@@ -68,6 +71,8 @@ func judge(statements []statement, r result) outcome {
 	switch {
 	case verdict == string(protocol.Forbidden), r.verdict == verdictUnchecked:
 		return outcome{rejection: forbidden(op)}
+	case verdict == verdictSkipped:
+		return outcome{rejection: rejectOp(op, protocol.Constraint, "a trigger skipped it")}
 	case verdict == verdictTooLarge:
 		return outcome{rejection: tooLarge(op)}
 	case verdict == string(protocol.NotFound):

@@ -38,7 +38,7 @@ var sessionSettings = map[string]string{
 	"statement_timeout":             "15s",
 	"default_transaction_isolation": "read committed",
 	"client_encoding":               "UTF8",
-	"TimeZone":                      "UTC",
+	"array_nulls":                   "on",
 	"jit":                           "off",
 	"tcp_keepalives_idle":           "10",
 	"tcp_keepalives_interval":       "2",
