@@ -20,7 +20,7 @@ CREATE TABLE band (code text COLLATE "sv-SE-x-icu" PRIMARY KEY, n int, english t
   unpunctuated text COLLATE unpunctuated);
 INSERT INTO band SELECT n, length(n) % 2, n, n, n
 FROM unnest(ARRAY['A Cor Do Som', 'Aaron', 'Åberg', 'Berg', 'eels', 'Östlund', 'Zorn']) n;`,
-	config: `{"tables": {"band": {}}, "rules": {"band": {"read": true, "write": true}}}`,
+	config: `{"tables": {"band": {}}, "rules": {"band": {"read": true}}}`,
 }
 
 // usesOfOrder has the queries that depend on the order of the column %[1]s, each with its SQL under the collation %[2]s.
@@ -119,7 +119,7 @@ INSERT INTO word (bytes, simple, icu, padded, folded, doc, turkish, torn) SELECT
 FROM unnest(ARRAY['Crash', 'école', 'ÉCOLE', 'ΟΔΟΣ', 'οδος', 'οδοσ', 'İstanbul', 'istanbul', 'ISPARTA', 'ısparta']) w;
 CREATE TABLE road (id int PRIMARY KEY, name text);`,
 		config: `{"tables": {"word": {}, "road": {}}, "rules": {"word": {"read": true},
-			"road": {"read": ["name", "ilike", "οδος"], "insert": ["name", "ilike", "οδος"]}}}`,
+			"road": {"read": ["name", "ilike", "οδος"], "insert": {"after": ["name", "ilike", "οδος"], "columns": ["name"]}}}}`,
 	}, devcluster.Options{})
 	u := w.connect(1, client.Options{})
 	const all = "SELECT id, bytes, simple, icu, padded::text, folded, doc, turkish, torn FROM word WHERE "

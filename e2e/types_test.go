@@ -213,3 +213,14 @@ func TestARangeInsideJSONGetsAnIndexThatFollowsCommitsAndARestart(t *testing.T) 
 	w.restart(w.Nodes[0])
 	u.agree(q, fmt.Sprintf(sql, -90))
 }
+
+func TestANullInAnArrayIsSavedAsOneWhateverTheDatabaseSets(t *testing.T) {
+	t.Parallel()
+	w := start(t, app{
+		ddl:    `CREATE TABLE post (id int PRIMARY KEY, tags text[]); ALTER DATABASE app SET array_nulls = off`,
+		config: `{"tables": {"post": {}}, "rules": {"post": {"read": true, "insert": {"after": true, "columns": ["tags"]}}}}`,
+	}, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	u.save(client.Insert("post", client.Values{"id": 1, "tags": []any{nil, "NULL"}}))
+	u.agree(u.open(`{"from": "post"}`, nil), "SELECT 1 AS id, ARRAY[NULL, 'NULL'] AS tags")
+}

@@ -138,6 +138,7 @@ func TestTooManyGroupsAreOverBudget(t *testing.T) {
 	id := d.open(`{"from": "notice", "group": ["value"], "aggregate": ["count"]}`, nil)
 	n.wait(time.Minute)
 	n.expect("refusal", d.states[id].Code, protocol.OverBudget)
+	n.expect("the advice fits", strings.Contains(d.states[id].Message, "No limit bounds the groups of notice"), true)
 }
 
 func TestASecretColumnCannotBeAggregated(t *testing.T) {

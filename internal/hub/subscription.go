@@ -322,6 +322,9 @@ func (s *subscription) refuse(err error) {
 	} else {
 		s.end()
 	}
+	if errors.Is(err, ivm.ErrTooManyRows) {
+		err = s.request.ExplainSize(err)
+	}
 	g.refuse(s.id, err)
 }
 

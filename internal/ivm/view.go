@@ -42,6 +42,9 @@ type Tuning struct {
 // ErrOverBudget is wrapped by the error of a view that needs too many rows.
 var ErrOverBudget = errors.New("over budget")
 
+// ErrTooManyRows is the ErrOverBudget of a query that is too large by itself.
+var ErrTooManyRows = fmt.Errorf("%w", ErrOverBudget)
+
 // ErrAbandoned is the error of a run whose Pause asked for that.
 var ErrAbandoned = errors.New("the run was abandoned")
 
@@ -357,7 +360,7 @@ func (r *run) checkBudget(count, bytes int) {
 // reached first depends on the access path, and so on hidden rows.
 func (e *Env) OverBudget() error {
 	return fmt.Errorf("%w: the query needs over %d rows or %d bytes; give it and each of its relations a smaller "+
-		"limit, or raise budget.query_rows and budget.query_mib", ErrOverBudget, e.MaxRows, e.MaxBytes)
+		"limit, or raise budget.query_rows and budget.query_mib", ErrTooManyRows, e.MaxRows, e.MaxBytes)
 }
 
 func (p *Plan) concerns(r *access.Reader, c *store.Change) bool {

@@ -15,6 +15,29 @@ type Request struct {
 	weight   int
 }
 
+// ExplainSize adds to the error of a query that needs too many rows what a limit cannot do for it. That depends on the
+// query alone, so it tells nothing of hidden rows.
+func (r Request) ExplainSize(err error) error {
+	if r.template == nil {
+		return err
+	}
+	return r.template.root.explainSize("", err)
+}
+
+func (q *queryTemplate) explainSize(name string, err error) error {
+	if q.Junction {
+		err = fmt.Errorf("%w. No limit bounds the many-to-many relation %.60q, which needs all of a row's junction rows: "+
+			"start from the other side, with whereExists", err, name)
+	} else if q.Aggregate != nil && q.Aggregate.Group != nil {
+		err = fmt.Errorf("%w. No limit bounds the groups of %s: filter its rows, or group them by fewer columns",
+			err, q.Table.Name)
+	}
+	for _, r := range q.related {
+		err = r.query.explainSize(r.name, err)
+	}
+	return err
+}
+
 // Compiler turns the queries of one schema into forms.
 type Compiler struct {
 	// Policy, if set, says why a client may not open a query. It is set only before any use.

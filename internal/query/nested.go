@@ -16,8 +16,6 @@ type NestedTest struct {
 	Op   Op       // a test of that part, or of the array
 }
 
-const maxKeyBytes = 256 // of each key of a path
-
 // subject reads what a test is about: COLUMN or [COLUMN, KEY...].
 func (c *condTemplate) subject(tree, value any) (err error) {
 	if c.op.IsSearch() {
@@ -38,8 +36,8 @@ func (c *condTemplate) subject(tree, value any) (err error) {
 	}
 	for _, item := range path[1:] {
 		key, isText := item.(string)
-		if !isText || len(key) > maxKeyBytes || slices.Contains([]byte(key), 0) {
-			return fmt.Errorf("each key of a path must be a text of up to %d bytes", maxKeyBytes)
+		if !isText || len(key) > row.MaxKeyBytes || slices.Contains([]byte(key), 0) {
+			return fmt.Errorf("each key of a path must be a text of up to %d bytes", row.MaxKeyBytes)
 		}
 		c.path = append(c.path, key)
 	}

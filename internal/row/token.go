@@ -18,9 +18,13 @@ func (t *Type) AppendToken(dst []byte, path []string, member Cell) []byte {
 		return t.Elem.AppendSortKey(dst, member, false)
 	}
 	for _, key := range path {
-		dst = append(binary.AppendUvarint(dst, uint64(len(key)+1)), key...)
+		dst = appendPathKey(dst, key)
 	}
 	return append(append(dst, 0), member...)
+}
+
+func appendPathKey(dst []byte, key string) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(key)+1)), key...)
 }
 
 // Members returns the values that have a token at one path of a cell, as a run of cells. Some of them may be NULL.
@@ -40,18 +44,23 @@ func (p Part) members(most int) Row {
 	return Row(nil).Append(p.Scalar())
 }
 
-// MaxPath is the most keys that a path into a jsonb value may have.
-const MaxPath = 16
+// A path into a jsonb value may have so many keys, each of so many bytes.
+const MaxPath, MaxKeyBytes = 16, 256
 
-// EachToken visits all the tokens of a cell. A token's bytes last only until visit returns.
-func (t *Type) EachToken(c Cell, visit func(token []byte)) {
-	var token []byte
-	visitAll := func(path []string, members Row) {
+// EachToken visits those tokens of a cell that a query can ask for. A path can be long, and be shared by a great many
+// tokens, so each token comes in two parts: visitEnd gets what follows the start that visitStart last got.
+// The bytes of a part last only until its function returns.
+func (t *Type) EachToken(c Cell, visitStart, visitEnd func(part []byte)) {
+	var end []byte
+	visitAll := func(start []byte, members Row) {
+		if len(members) > 0 {
+			visitStart(start)
+		}
 		for len(members) > 0 {
 			var member Cell
 			if member, members = members.Next(); member != nil {
-				token = t.AppendToken(token[:0], path, member)
-				visit(token)
+				end = t.AppendToken(end[:0], nil, member)
+				visitEnd(end)
 			}
 		}
 	}
@@ -59,14 +68,17 @@ func (t *Type) EachToken(c Cell, visit func(token []byte)) {
 		visitAll(nil, t.Members(c, nil, math.MaxInt))
 		return
 	}
-	var walk func(path []string, p Part)
-	walk = func(path []string, p Part) {
+	var path []byte
+	var walk func(p Part, depth int)
+	walk = func(p Part, depth int) {
 		visitAll(path, p.members(math.MaxInt))
+		length := len(path)
 		for key, field := range p.Fields {
-			if len(path) < MaxPath {
-				walk(append(path, key), field)
+			if depth < MaxPath && len(key) <= MaxKeyBytes {
+				path = appendPathKey(path[:length], key)
+				walk(field, depth+1)
 			}
 		}
 	}
-	walk(nil, c.At(nil))
+	walk(c.At(nil), 0)
 }

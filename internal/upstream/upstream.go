@@ -166,6 +166,7 @@ var sessionSettings = settings{
 	"datestyle":                           "ISO",
 	"intervalstyle":                       "postgres",
 	"extra_float_digits":                  "1",
+	"array_nulls":                         "on",
 	"bytea_output":                        "hex",
 	"timezone":                            "UTC",
 	"search_path":                         "pg_catalog, pg_temp",

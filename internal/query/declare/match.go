@@ -73,9 +73,10 @@ func (m *matcher) cond(want, got *condNode) (ok bool) {
 	before := len(m.bound)
 	switch {
 	case want.kind == "and" && got.kind == "and":
-		ok = m.conjuncts(want.parts, got.parts)
+		// The builder keeps the declared order, and that leaves far fewer ways to pair filters wrongly.
+		ok = m.conjuncts(want.parts, got.parts, 1) || len(got.parts) > 1 && m.conjuncts(want.parts, got.parts, len(got.parts))
 	case want.kind == "and":
-		ok = m.conjuncts(want.parts, []*condNode{got})
+		ok = m.conjuncts(want.parts, []*condNode{got}, 1)
 	case want.kind != got.kind:
 	case want.query != nil:
 		ok = m.query(want.query, got.query)
@@ -90,23 +91,45 @@ func (m *matcher) cond(want, got *condNode) (ok bool) {
 	return ok
 }
 
-// conjuncts pairs each of the client's filters with a declared one, in any order, leaving over only optional ones.
-func (m *matcher) conjuncts(want, got []*condNode) bool {
+// conjuncts pairs each of the client's filters with a declared one, leaving over only optional ones. A declared filter
+// is tried against the client's next few, as many as reach says.
+func (m *matcher) conjuncts(want, got []*condNode, reach int) bool {
 	if len(want) == 0 || m.steps > maxSteps {
 		return len(want) == 0 && len(got) == 0
 	}
 	before := len(m.bound)
-	for i := range got {
-		if m.cond(want[0], got[i]) && m.conjuncts(want[1:], without(got, i)) {
+	for i := range min(reach, len(got)) {
+		if m.cond(want[0], got[i]) && m.conjuncts(want[1:], without(got, i), reach) {
 			return true
 		}
 		m.bound = m.bound[:before]
 	}
-	if want[0].optional && m.conjuncts(want[1:], got) {
+	// An optional "and" reaches here as separate filters of the client's.
+	if want[0].kind == "and" && m.conjuncts(slices.Concat(want[0].parts, want[1:]), got, reach) {
 		return true
 	}
-	// An optional "and" reaches here as separate filters of the client's.
-	return want[0].kind == "and" && m.conjuncts(slices.Concat(want[0].parts, want[1:]), got)
+	// Once a filter of the client's is sure to be left over, trying each subset of the rest would use up the steps.
+	leftOver := func(filter *condNode) bool { return !anyResembles(want[1:], filter) }
+	return want[0].optional && !slices.ContainsFunc(got, leftOver) && m.conjuncts(want[1:], got, reach)
+}
+
+func anyResembles(want []*condNode, got *condNode) bool {
+	return slices.ContainsFunc(want, func(w *condNode) bool { return resembles(w, got) })
+}
+
+// resembles reports whether a client's condition could match a declared one, or a part of a declared "and", given the
+// right values.
+func resembles(want, got *condNode) bool {
+	switch {
+	case want.kind == "and":
+		return got.kind == "and" || anyResembles(want.parts, got)
+	case want.kind != got.kind:
+		return false
+	case want.query != nil:
+		return want.query.fixed == got.query.fixed && (want.query.paged ||
+			!slices.ContainsFunc(got.query.where.parts, func(part *condNode) bool { return !resembles(want.query.where, part) }))
+	}
+	return slices.EqualFunc(want.parts, got.parts, resembles)
 }
 
 func without(parts []*condNode, i int) []*condNode {
@@ -126,7 +149,7 @@ func (m *matcher) operand(want, got *operand) bool {
 	if got = m.resolve(got); want.isList && got.isList {
 		return slices.EqualFunc(want.items, got.items, m.operand)
 	}
-	return !want.isList && !got.isList && want.constant == got.constant
+	return !want.isList && !got.isList && (want.constant == got.constant || want.number != "" && want.number == got.number)
 }
 
 func (m *matcher) bind(want, got *operand) bool {

@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math/big"
 	"slices"
+	"strings"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -56,6 +58,7 @@ type operand struct {
 	items  []*operand
 
 	constant string // equal for equal constants
+	number   string // a number without its exponent, as a declaration has it once Postgres has stored it
 	json     string // a literal as it was written, which spares decoding a param that is written the same way
 }
 
@@ -284,9 +287,22 @@ func literal(tree any) *operand {
 	o := &operand{json: canonical(tree)}
 	if number, ok := tree.(json.Number); ok { // 7 and "7" are the same value to a column that takes both
 		o.constant = canonical(number.String())
+		o.number = withoutExponent(number.String())
 	}
 	o.constant = cmp.Or(o.constant, o.json)
 	return o
+}
+
+// withoutExponent writes out a number such as 1e-7, unless it is far beyond what a float holds.
+func withoutExponent(number string) string {
+	const longest, exponentDigits = 32, 3
+	_, exponent, found := strings.Cut(strings.ToLower(number), "e")
+	if !found || len(number) > longest || len(strings.TrimLeft(exponent, "+-")) > exponentDigits {
+		return number
+	}
+	exact, _ := new(big.Rat).SetString(number) // it came out of JSON
+	decimals, _ := exact.FloatPrec()
+	return exact.FloatString(decimals)
 }
 
 func listOf(items []any, read func(any) *operand) *operand {

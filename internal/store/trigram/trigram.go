@@ -58,20 +58,27 @@ func AppendCell(dst []Hash, t *row.Table, column int, r row.Row) []Hash {
 		return Append(dst, r.Cell(column))
 	}
 	hashes := dst // so that dst stays off the heap for text
-	t.Type(column).EachToken(r.Cell(column), func(token []byte) { hashes = appendToken(hashes, token) })
+	var started xxhash.Digest
+	t.Type(column).EachToken(r.Cell(column), func(start []byte) {
+		started.Reset()
+		_, _ = started.Write(start) // it cannot fail
+	}, func(end []byte) {
+		token := started
+		_, _ = token.Write(end)
+		hashes = appendToken(hashes, token.Sum64())
+	})
 	return hashes
 }
 
 // appendToken adds two hashes, since a table of buckets uses so few bits of each that one would find many other rows.
-func appendToken(dst []Hash, token []byte) []Hash {
-	sum := xxhash.Sum64(token)
+func appendToken(dst []Hash, sum uint64) []Hash {
 	return append(dst, Hash(sum), Hash(sum>>16))
 }
 
 // OfTokens returns the distinct hashes of a value that has all of some tokens.
 func OfTokens(tokens [][]byte) (hashes []Hash) {
 	for _, token := range tokens {
-		hashes = appendToken(hashes, token)
+		hashes = appendToken(hashes, xxhash.Sum64(token))
 	}
 	slices.Sort(hashes)
 	return slices.Compact(hashes)

@@ -38,7 +38,7 @@ class Watch implements Live<Result<unknown>> {
   /** False for a preload, which has a status but no answer. */
   readonly #answered: boolean;
   readonly #aggregates: boolean;
-  /** It has an aggregate, and has been complete. From then on, an aggregate that the node sends nothing for has no rows. */
+  /** It has an aggregate, and has been complete since it was last refused. Meanwhile, an aggregate that the node sends nothing for has no rows. */
   #counted = false;
   #view: View | undefined;
   /** The view threw, and is made anew at the next update. */
@@ -81,7 +81,8 @@ class Watch implements Live<Result<unknown>> {
   update({ replica, claims, verdicts }: Shown, moves?: Moves): boolean {
     const started = performance.now();
     let verdict = this.refusal ?? verdicts[this.handle!];
-    if (this.#aggregates && verdict === true && !this.#counted) [this.#counted, moves] = [true, undefined];
+    const counted = this.#aggregates && (verdict ? verdict === true : this.#counted);
+    if (counted !== this.#counted) [this.#counted, moves] = [counted, undefined];
     try {
       if (moves && !this.#failed) this.#view?.update(moves);
       else this.#view = this.#answered ? compile(replica, this.ast, claims, this.#counted) : undefined;

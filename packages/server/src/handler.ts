@@ -138,7 +138,7 @@ async function claim<S extends Schema>(options: HandlerOptions<S>, call: Call, s
      SET LOCAL statement_timeout = ${timeout};
      SET LOCAL idle_in_transaction_session_timeout = ${timeout};
      SET LOCAL levada.timeout_ms = ${timeout};
-     SET LOCAL bytea_output = hex; SET LOCAL extra_float_digits = 1`,
+     SET LOCAL bytea_output = hex; SET LOCAL extra_float_digits = 1; SET LOCAL array_nulls = on`,
   );
   const { rows } = await session
     .query(

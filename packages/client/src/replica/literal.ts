@@ -113,7 +113,9 @@ export function claimLiterals(type: ColumnType, claims: Json, name: string, list
     const bytes = literal === null ? undefined : literalBytes(type, literal);
     if (bytes === undefined) return null;
     if (name !== "sub") return literal;
-    const spelling = String(appValue(type, bytes));
-    return spelling === String(literal) && !(type.kind === "numeric" && /\.\d*0$/.test(spelling)) ? literal : null;
+    const spelling = String(type.kind === "bytes" ? literal : appValue(type, bytes));
+    const respelled =
+      type.kind === "numeric" ? /\.\d*0$/.test(spelling) : type.kind === "bytes" && /[A-F]/.test(spelling);
+    return spelling === String(literal) && !respelled ? literal : null;
   });
 }

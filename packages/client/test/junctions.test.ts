@@ -11,7 +11,7 @@ const sql = `
   INSERT INTO post_tag SELECT id, 1 FROM post WHERE id <= 10 UNION ALL SELECT id, 2 FROM post;`;
 
 // Tag 1 has ten posts, and is the control. Tag 2 has 26,000.
-test("a query of two rows is answered, or its refusal does not ask for a smaller limit", async () => {
+test("a many-to-many relation that is over budget is refused with advice that works", async () => {
   const { q, connect } = await startWorld(sql, ["tag", "post", "post_tag"]);
   const client = connect();
   const firstPost = (tag: number) =>
@@ -20,7 +20,9 @@ test("a query of two rows is answered, or its refusal does not ask for a smaller
       .limit(1)
       .related("posts", (posts: any) => posts.limit(1));
   expect(await client.fetch(firstPost(1))).toEqual([{ id: 1, posts: [{ id: 1 }] }]);
-  const answer = await client.fetch(firstPost(2)).catch((refusal: Error) => refusal.message);
-  if (typeof answer !== "string") expect(answer).toEqual([{ id: 2, posts: [{ id: 1 }] }]);
-  else if (/smaller limit/.test(answer)) expect(answer).toMatch(/many-to-many|junction|other side/);
+  await expect(client.fetch(firstPost(2))).rejects.toThrow(
+    /many-to-many relation "posts".*other side, with whereExists/,
+  );
+  const fromTheOtherSide = q.post.whereExists("tags", (tags: any) => tags.where("id", "=", 2)).limit(1);
+  expect(await client.fetch(fromTheOtherSide)).toEqual([{ id: 1 }]);
 });
