@@ -56,6 +56,7 @@ func delayedPostgres(t *testing.T, target string, delay time.Duration) string {
 
 // Postgres is 30 ms away. An import leaves out each row's empty cells, so its 150 rows name different columns.
 func TestAWriteOfManyShapesSurvivesADistantPostgres(t *testing.T) {
+	t.Parallel()
 	server := pgtest.Server(t, localpg.Options{Settings: map[string]string{"fsync": "off"}})
 	upstream, _ := url.Parse(server.URL("postgres"))
 	upstream.Host = delayedPostgres(t, upstream.Host, 30*time.Millisecond)

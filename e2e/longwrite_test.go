@@ -12,6 +12,7 @@ import (
 
 // Each delete takes 25 ms, as one does whose foreign key has no index. No statement comes near the 15 s timeout.
 func TestAWriteOfOver20SecondsEnds(t *testing.T) {
+	t.Parallel()
 	w := start(t, app{
 		ddl: `CREATE TABLE item (id int PRIMARY KEY);
 			INSERT INTO item SELECT generate_series(1, 2000);

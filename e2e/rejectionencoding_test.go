@@ -20,6 +20,7 @@ import (
 
 // The backend refuses every write, with its argument as the message.
 func TestARejectionIsStoredWhateverTheEncoding(t *testing.T) {
+	t.Parallel()
 	backend := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		var request struct{ Args string }
 		_ = json.NewDecoder(r.Body).Decode(&request)

@@ -20,6 +20,7 @@ import (
 // The backend follows docs/writes.md. One of its instances freezes, or loses its power, in the midst of one request, so
 // Postgres hears nothing more on that connection. All later requests are served by instances that are well.
 func TestASilentBackendGivesUpTheLedgersLock(t *testing.T) {
+	t.Parallel()
 	var w *world
 	var frozen atomic.Bool
 	backend := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
