@@ -7,6 +7,8 @@
 **Fix.** A user borrows on one socket at a time, for at most 1 MiB, and a socket that closes gives back what it has not waited for (`meter.pay` in internal/gateway).
 This was done before the test was adopted.
 
+The rate of writes had the same flaw: one write of many operations put it seconds in debt, which every other busy writer waited out. A user now borrows 300 ms of a pool at a time (`TestALongWriteDelaysOtherWritersOnlyBriefly`).
+
 **Test.** `TestOneUsersByteDebtIsItsOwn`, which failed at b9051ec, and `TestAUserWhoHangsUpLeavesNoDebtInThePool`.
 
 **Cost.** None that was measured.

@@ -6,9 +6,8 @@
 
 **Fix.** The handler reads long integers exactly: as strings in claims, as the client has them, and as bigints in arguments. Since Express may have parsed the body already, the node repeats both in the string `exact`.
 Quoting them in the node lost, since it would change their type for backends in other languages.
+A TypeScript client's large double is printed like an integer, and must stay a number. So the Go client marks its writes with `bigints`.
 
 **Test.** `long-claims.test.ts`, "long integers reach the mutator exactly" in `atomicity.test.ts`, and `TestARequestRepeatsLongIntegersAsText`.
 
 **Cost.** Such a request is twice as long.
-
-**What is left.** An argument whose digits are just what JavaScript prints for a double stays that double, since a TypeScript client may have sent it.

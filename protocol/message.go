@@ -92,6 +92,8 @@ type Write struct {
 	Ops     []Op            `json:"ops,omitempty"`
 	Mutator string          `json:"mutator,omitempty"`
 	Args    json.RawMessage `json:"args,omitempty"`
+	// Bigints says that a long integer in Args is meant digit for digit. A JavaScript client's is a double that it has printed.
+	Bigints bool `json:"bigints,omitempty"`
 	// Barrier allows a write with no operations. The patch that settles it has every commit made before it was sent.
 	Barrier bool `json:"barrier,omitempty"`
 }
@@ -300,6 +302,18 @@ func Unmarshal(frame []byte) (Message, error) {
 // Decode reads JSON as leniently as encoding/json, but in one pass. Hellos are most of what a node reads when it takes
 // over another's clients.
 func Decode(text []byte, into any) error { return jsonv2.Unmarshal(text, into, lenient) }
+
+// Count decodes a list into its length, and keeps nothing of it. A field that a message gives twice counts twice, as
+// decoding both would take the memory of both.
+type Count int
+
+// UnmarshalJSONFrom adds the length of a list of objects.
+func (c *Count) UnmarshalJSONFrom(from *jsontext.Decoder) error {
+	var list []struct{}
+	err := jsonv2.UnmarshalDecode(from, &list)
+	*c += Count(len(list))
+	return err
+}
 
 var lenient = jsonv2.JoinOptions(
 	jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true), jsonv2.MatchCaseInsensitiveNames(true))

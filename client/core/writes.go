@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"github.com/levada-sync/levada/client/replica"
@@ -80,6 +81,8 @@ func (c *Core) Write(ops []protocol.Op) (ref uint64, err error) {
 	return c.add(w)
 }
 
+var sixteenDigits = regexp.MustCompile(`\d{16}`)
+
 // Barrier sends a write that changes nothing. When it is settled, the replica has every commit made before this call.
 func (c *Core) Barrier() (ref uint64, err error) { return c.add(pendingWrite{Barrier: true}) }
 
@@ -142,7 +145,7 @@ func (c *Core) sendWrites() {
 		}
 		c.send(&protocol.Write{
 			ID: ws.settled + 1 + uint64(ws.sentHere), Settled: ws.settled,
-			Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Barrier: w.Barrier,
+			Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Bigints: sixteenDigits.Match(w.Args), Barrier: w.Barrier,
 		})
 	}
 	if ws.sentHere > ws.sentEver {

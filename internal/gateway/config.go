@@ -37,6 +37,8 @@ type Config struct {
 
 	// Admit, if set, may turn away a client that brings an id, given when that was issued.
 	Admit func(ctx context.Context, client string, issued time.Time) *protocol.Error
+	// AdmitEvery, if set, is how often Admit is asked again about each client that stays connected.
+	AdmitEvery time.Duration
 	// Retire, if set, is called before a client is told that the ledger is behind the write that it has seen settled.
 	// It returns what to tell the client.
 	Retire func(ctx context.Context, w Writer, settled uint64) *protocol.Error
@@ -129,10 +131,11 @@ var defaultPatience = patience{
 }
 
 const (
-	maxHeaderBytes     = 32 << 10 // of an HTTP request
-	maxUnauthenticated = 4096     // connections that have not shown a token yet
-	maxQueries         = 10_000   // in one message
-	opsPerWrite        = 16       // that count as one more write against the rate
+	maxHeaderBytes     = 32 << 10                                                          // of an HTTP request
+	maxUnauthenticated = 4096                                                              // connections that have not shown a token yet
+	maxQueries         = 10_000                                                            // in one message
+	maxOps             = protocol.MaxMessageBytes / protocol.Count(len(`{"insert":"t"},`)) // no more real ones fit in a message
+	opsPerWrite        = 16                                                                // that count as one more write against the rate
 	// Messages up to smallMessageBytes are always read. The larger ones of all unauthenticated connections may
 	// take largeMessageBytes, and those of all clients as much again; beyond that, their senders are told `overloaded`.
 	smallMessageBytes = 32 << 10

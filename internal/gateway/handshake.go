@@ -74,7 +74,7 @@ func (h *handshake) readHello() (hello *protocol.Hello, preparing bool, err erro
 		err = h.server.decode(input, text, &head)
 	} else {
 		err = h.server.decode(input, text, &first)
-		head = helloHead{first.Type, first.Token, first.Protocol, make([]struct{}, len(first.Queries))}
+		head = helloHead{first.Type, first.Token, first.Protocol, protocol.Count(len(first.Queries))}
 	}
 	preparing = head.Type == "prepare" && !h.hadOne
 	if err := head.check(head.Type == "hello" || preparing, err); err != nil {
@@ -90,7 +90,7 @@ func (h *handshake) readHello() (hello *protocol.Hello, preparing bool, err erro
 	if h.hadOne = true; err != nil {
 		return nil, false, err
 	}
-	if !h.reader.meter.payToRead(time.Duration(len(head.Queries)) * sched.OpenPrice) {
+	if !h.reader.meter.payToRead(time.Duration(head.Queries) * sched.OpenPrice) {
 		return nil, false, errGone
 	}
 	if large {
@@ -105,7 +105,7 @@ func (h *handshake) readHello() (hello *protocol.Hello, preparing bool, err erro
 type helloHead struct {
 	Type, Token string
 	Protocol    int
-	Queries     []struct{}
+	Queries     protocol.Count
 }
 
 // check takes the error of decoding, since a hello of another protocol may fail to decode and must be told why.
@@ -119,7 +119,7 @@ func (head *helloHead) check(isHello bool, err error) error {
 		return protocol.Errorf(protocol.BadMessage, "the first message must be a hello: %.200s", err)
 	case !isHello:
 		return protocol.Errorf(protocol.BadMessage, "the first message must be a hello")
-	case len(head.Queries) > maxQueries:
+	case head.Queries > maxQueries:
 		return errTooManyQueries
 	}
 	return nil

@@ -194,3 +194,30 @@ func (s *Server) parse(text []byte) (protocol.Message, error) {
 	}
 	return m, nil
 }
+
+// outline is as much of a message as its price depends on.
+type outline struct {
+	Type         string
+	Queries, Ops protocol.Count
+}
+
+// outlineOf is empty for a message that costs only its bytes.
+func outlineOf(m protocol.Message) outline {
+	switch m := m.(type) {
+	case *protocol.Open:
+		return outline{Type: "open", Queries: protocol.Count(len(m.Queries))}
+	case *protocol.Write:
+		return outline{Type: "write", Ops: protocol.Count(len(m.Ops))}
+	}
+	return outline{}
+}
+
+// skim reads the outline of a large message, and keeps nothing else of it.
+func (s *Server) skim(text []byte) (head outline, err error) {
+	s.largeMessage.Lock()
+	defer s.largeMessage.Unlock()
+	if err := protocol.Decode(text, &head); err != nil {
+		return head, protocol.Errorf(protocol.BadMessage, "%.200s", err)
+	}
+	return head, nil
+}

@@ -72,6 +72,10 @@ type pools struct {
 	throttled                  atomic.Int64 // how often a socket has had to wait for one
 }
 
+// longestLoan is how much of a pool's time one user borrows at once. Everybody who comes later waits for that, and a
+// write of many operations would otherwise take seconds.
+const longestLoan = 300 * time.Millisecond
+
 // joiningForUser keeps a user with many sockets from filling the line ahead of everyone else.
 const joiningForUser = 4
 
@@ -122,13 +126,18 @@ func (m *meter) pay(own rate, bucket *sched.Bucket, shared *pool, tokens float64
 	case <-ctx.Done():
 		return false
 	}
-	wait := shared.borrow(tokens)
-	if wait > 0 {
-		m.pools.throttled.Add(1)
-	}
-	if !pause(ctx, wait) {
-		shared.borrow(-tokens) // or a user could keep the pool overdrawn by hanging up, without ever waiting
-		return false
+	for throttled := false; tokens > 0; {
+		slice := min(tokens, shared.rate.perSecond*longestLoan.Seconds())
+		wait := shared.borrow(slice)
+		if wait > 0 && !throttled {
+			throttled = true
+			m.pools.throttled.Add(1)
+		}
+		if !pause(ctx, wait) {
+			shared.borrow(-slice) // or a user could keep the pool overdrawn by hanging up, without ever waiting
+			return false
+		}
+		tokens -= slice
 	}
 	return true
 }

@@ -105,7 +105,26 @@ func New(cfg Config) *Server {
 	s.http.SetKeepAlivesEnabled(false)
 	go s.shedSlowly()
 	go s.runHeartbeats()
+	if cfg.AdmitEvery > 0 {
+		go s.readmit()
+	}
 	return s
+}
+
+// readmit does for the clients that stay connected what a hello does. That keeps a client's ledger row, or has the client
+// take a new id while it is idle. It would otherwise hear that its id had expired only from a write, and lose that write.
+func (s *Server) readmit() {
+	for pause(s.ctx, s.cfg.AdmitEvery) {
+		for _, c := range s.sessions.appendAll(nil) {
+			if !c.joined.Load() || c.signedOut {
+				continue
+			}
+			refusal := s.cfg.Admit(s.ctx, c.credentials.client, c.credentials.issued)
+			if refusal != nil && refusal.Code == protocol.ClientExpired {
+				c.socket.close(refusal)
+			}
+		}
+	}
 }
 
 // Serve takes connections from a TCP listener until Close, after which it returns nil.

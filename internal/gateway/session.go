@@ -25,6 +25,7 @@ type session struct {
 
 	group        Group
 	joined       atomic.Bool // from then on any goroutine may read group
+	signedOut    bool        // a copy, which any goroutine may read from then on too
 	writes       WriteQueue
 	verification *verification // as in the arrival
 	askedAt      atomic.Int64  // when it was last asked to move, since processStart; 0 if never
@@ -49,7 +50,7 @@ func (c *session) arrive(serial uint64, hello protocol.EarlyHello) error {
 	if err != nil {
 		return err
 	}
-	c.group, c.verification = a.group, a.verification
+	c.group, c.verification, c.signedOut = a.group, a.verification, c.credentials.who.SignedOut
 	c.joined.Store(true)
 	for _, m := range early {
 		if err := c.handle(m.text, m.heard); err != nil {
@@ -122,28 +123,64 @@ func (c *session) receive() error {
 	return c.handle(text, c.reader.input.heardAt())
 }
 
-func (c *session) handle(text []byte, heard time.Time) error {
+// pay charges for a message's queries or operations, and refuses one that has too many.
+func (c *session) pay(m outline) error {
+	paid := true
+	switch {
+	case m.Type == "open" && m.Queries > maxQueries:
+		return errTooManyQueries
+	case m.Type == "open":
+		paid = c.reader.meter.payToRead(time.Duration(m.Queries) * sched.OpenPrice)
+	case m.Type != "write":
+	case c.credentials.who.SignedOut: // a rejection would be a row in the ledger, which nobody unknown must be able to fill
+		return errSignedOutWrite
+	case m.Ops > maxOps:
+		return protocol.Errorf(protocol.TooLarge, "a write may have %d operations", maxOps)
+	default:
+		paid = c.reader.meter.payToWrite(1 + int(m.Ops)/opsPerWrite)
+	}
+	if !paid {
+		return errGone
+	}
+	return nil
+}
+
+// decodePaid returns a message once it has been paid for. Decoded, it can take many times its text, so a large one waits
+// for its user's rate as a text, which counts against the user's memory.
+func (c *session) decodePaid(text []byte) (protocol.Message, error) {
+	if len(text) <= messageUnit {
+		m, err := c.server.parse(text)
+		if err != nil {
+			return nil, err
+		}
+		return m, c.pay(outlineOf(m))
+	}
+	head, err := c.server.skim(text)
+	if err == nil {
+		err = c.pay(head)
+	}
+	if err != nil {
+		return nil, err
+	}
 	m, err := c.server.parse(text)
+	if err == nil && outlineOf(m).Type != "" && outlineOf(m).Type != head.Type {
+		return nil, protocol.Errorf(protocol.BadMessage, "a message has one type")
+	}
+	return m, err
+}
+
+func (c *session) handle(text []byte, heard time.Time) error {
+	m, err := c.decodePaid(text)
 	if err != nil {
 		return err
 	}
 	switch m := m.(type) {
 	case *protocol.Open:
-		if len(m.Queries) > maxQueries {
-			return errTooManyQueries
-		}
-		if c.reader.meter.payToRead(time.Duration(len(m.Queries)) * sched.OpenPrice) {
-			c.group.Open(m.Queries)
-		}
+		c.group.Open(m.Queries)
 	case *protocol.Close:
 		c.group.Close(m.IDs, heard)
 	case *protocol.Write:
-		if c.credentials.who.SignedOut { // a rejection would be a row in the ledger, which nobody unknown must be able to fill
-			return errSignedOutWrite
-		}
-		if c.reader.meter.payToWrite(1 + len(m.Ops)/opsPerWrite) {
-			c.write(m)
-		}
+		c.write(m)
 	case *protocol.Token:
 		if c.reader.meter.payToRead(sched.TokenPrice) {
 			return c.credentials.renew(c.socket.ctx, m.Token, c.group.Refresh)

@@ -6,6 +6,7 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // activity is what the watchdog has seen of one attempt in Postgres, at a look every probeGap. It tells an attempt that
@@ -14,8 +15,19 @@ type activity struct {
 	worked, waited int    // looks
 	waiting        bool   // at the latest look
 	waitedFor      string // the last time that it waited
-	holder         string // of a mutator: the transaction that was last seen to have the client's claim
+	claims
 }
+
+// claims is what has been seen of the transactions that claimed one mutator's write. Each attempt begins with what the one
+// before it saw, since a backend may go on with a request that the node has stopped waiting for.
+type claims struct {
+	holder       string    // the transaction that was last seen to have the claim
+	workingSince time.Time // since when that has waited for nothing
+	longHolder   string    // the latest that did so for longWork
+}
+
+// longWork is nearly all of the 20 s that a backend commonly allows a mutator.
+const longWork = 18 * time.Second
 
 // see notes one look. An attempt that waits for nothing is at work.
 func (a *activity) see(waitsFor string) {
@@ -111,18 +123,22 @@ func (d *watchdog) lookAtRequests(ctx context.Context) {
 		case claim == nil:
 			r.claimed = false
 		default:
-			r.seen.seeHolder(string(claim[1]))
-			r.seen.see(string(claim[2]))
+			r.seen.seeClaim(string(claim[1]), string(claim[2]), d.longWork)
 			r.claimed = true
 		}
 	}
 }
 
-// seeHolder notes who has the claim. If another had it before, the time so far went to an earlier attempt, or to one that
+// seeClaim notes who has the claim. If another had it before, the time so far went to an earlier attempt, or to one that
 // lost a conflict.
-func (a *activity) seeHolder(holder string) {
-	if a.holder != "" && a.holder != holder {
+func (a *activity) seeClaim(holder, waitsFor string, longWork time.Duration) {
+	if a.holder != holder {
 		a.worked, a.waited, a.waitedFor = 0, a.waited+a.worked, "an earlier attempt"
 	}
-	a.holder = holder
+	if a.holder != holder || waitsFor != "" {
+		a.holder, a.workingSince = holder, time.Now()
+	}
+	if a.see(waitsFor); time.Since(a.workingSince) >= longWork {
+		a.longHolder = holder
+	}
 }

@@ -147,6 +147,20 @@ func TestAMutatorThatIsAtWorkWhenItsTimeRunsOutIsGivenUp(t *testing.T) {
 	f.wantGivenUp("c", "took too long in the backend")
 }
 
+// Writes that hang can fill the backend, so that no probe gets through for as long as they are tried.
+func TestAMutatorThatHasHadItsFullTimeIsGivenUpAlthoughTheBackendIsTooBusyForAProbe(t *testing.T) {
+	f := newFixture(t)
+	w := f.backendOf(hasty, http.StatusGatewayTimeout, func(w http.ResponseWriter, r mutatorRequest) bool {
+		if r.ID == 0 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return r.ID == 0
+	})
+	w.pool.watchdog.longWork = probeGap / 2
+	f.submitSQL(w, "c", "SET LOCAL statement_timeout = '3s'; SELECT pg_sleep(600)")
+	f.wantGivenUp("c", "took too long in the backend")
+}
+
 func TestAnAnswerThatIsTooLongEndsItsWrite(t *testing.T) {
 	f := newFixture(t)
 	w := f.backendOf(Config{giveUpAfter: time.Nanosecond}, 0, func(w http.ResponseWriter, r mutatorRequest) bool {

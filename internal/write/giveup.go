@@ -58,7 +58,8 @@ type failures struct {
 	ownTime time.Duration // that those took, from the end of the first; other failures in between add nothing
 	verdict *protocol.Error
 
-	holder         string // the transaction that had the client's claim when the latest request to the backend ended
+	claims         claims // as the latest request to the backend left them
+	ranLong        bool   // one of its own failures needed no probe
 	timeoutsBefore int64  // the backend's count at the first failure, plus this write's own timeouts since then
 }
 
@@ -121,12 +122,18 @@ func (b *backend) blame(ctx context.Context, f *failures, t ticket, p pending, e
 		b.timeouts.Add(1)
 		f.timeoutsBefore++
 	}
-	behindItself := err.seen.holder != "" && err.seen.holder == f.holder // an earlier attempt has yet to end
-	f.holder = cmp.Or(err.seen.holder, f.holder)
+	before := f.claims
+	f.claims = err.seen.claims
+	behindItself := err.seen.worked > 0 && f.claims.holder == before.holder // an earlier attempt has yet to end
+	tooSlow := ownFailure{error: err, told: "took too long in the backend", anybodys: b.timeouts.Load() > f.timeoutsBefore}
 
 	switch {
 	case status.status == http.StatusRequestEntityTooLarge:
 		return ownFailure{error: err, told: "is too large for the backend"}
+	case timedOut && f.claims.longHolder != before.longHolder:
+		// It has had its full time. A probe might fail, since a few such writes can take all of the backend's connections.
+		f.ranLong = true
+		return tooSlow
 	case unavailable(status.status), behindItself, err.seen.hindered(), !timedOut && f.all <= unprobedErrors:
 		return err
 	}
@@ -137,12 +144,14 @@ func (b *backend) blame(ctx context.Context, f *failures, t ticket, p pending, e
 			return err
 		}
 	default:
-		f.own, f.ownTime = 0, 0
+		if !f.ranLong {
+			f.own, f.ownTime = 0, 0
+		}
 		return err
 	}
 	switch {
 	case timedOut:
-		return ownFailure{error: err, told: "took too long in the backend", anybodys: b.timeouts.Load() > f.timeoutsBefore}
+		return tooSlow
 	case errors.Is(err, errAnswerTooLong):
 		return ownFailure{error: err, told: "the backend's answer to it is too long"}
 	}

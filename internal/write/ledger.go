@@ -35,6 +35,10 @@ const (
 func (w *Writer) retention() time.Duration { return cmp.Or(w.config.Retention, LongestRetention) }
 func (w *Writer) admitAge() time.Duration  { return w.retention() / longestDays * 90 }
 
+// AdmitEvery is how often Admit must be asked about a client that stays connected. Several such times fit between
+// admitAge and the retention, so Postgres may be down for a few.
+func (w *Writer) AdmitEvery() time.Duration { return w.retention() / longestDays }
+
 const (
 	maxRejections     = 2 * protocol.MaxPendingWrites // in one ledger row, not yet acknowledged
 	maxRejectionRunes = 200

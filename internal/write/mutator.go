@@ -53,7 +53,11 @@ var sixteenDigits = regexp.MustCompile(`\d{16}`)
 // exact repeats the claims and the arguments as a string, if they have a number that a double may not hold. A JavaScript
 // framework rounds such a number before the backend's own code sees the request.
 func exact(p pending) string {
-	text, _ := json.Marshal(map[string]any{"claims": p.claims, "args": p.write.Args}) // post reports the same error
+	fields := map[string]any{"claims": p.claims, "args": p.write.Args}
+	if p.write.Bigints {
+		fields["bigints"] = true
+	}
+	text, _ := json.Marshal(fields) // post reports the same error
 	if !sixteenDigits.Match(text) {
 		return ""
 	}
@@ -99,7 +103,7 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, patient bool) ou
 	}
 	defer leave()
 
-	r := &request{watched: watched{began: time.Now()}, client: t.client}
+	r := &request{watched: watched{began: time.Now(), seen: activity{claims: p.earlier}}, client: t.client}
 	defer register(b.watchdog, b.watchdog.requests, r)()
 	answer, err := b.ask(ctx, r, mutatorRequest{
 		Mutator: p.write.Mutator, Args: p.write.Args, Claims: p.claims, Client: t.client, ID: t.id, Ticket: t.String(),

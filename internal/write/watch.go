@@ -35,9 +35,10 @@ type Trouble struct {
 // A timeout could not do that. A write may take 15 s, and a proxy or a firewall that has lost a connection may still
 // acknowledge packets. Postgres, however, can say whether a connection's process is working or waiting for its client.
 type watchdog struct {
-	pool    *pool
-	conn    *pgconn.PgConn // nil while it has none; only run may use it
-	history uint64         // the node's when conn was made; after a change, the pool's connections may be to another server
+	pool     *pool
+	longWork time.Duration
+	conn     *pgconn.PgConn // nil while it has none; only run may use it
+	history  uint64         // the node's when conn was made; after a change, the pool's connections may be to another server
 
 	mu       sync.Mutex
 	answered time.Time
@@ -75,7 +76,7 @@ type wait struct {
 
 func newWatchdog(p *pool) *watchdog {
 	return &watchdog{
-		pool: p, answered: time.Now(),
+		pool: p, longWork: longWork, answered: time.Now(),
 		inFlight: map[*flight]struct{}{}, requests: map[*request]struct{}{}, waiting: map[*wait]struct{}{},
 	}
 }

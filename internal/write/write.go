@@ -123,6 +123,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		if o.retry != nil && w.countFailure(ctx, &failed, t, p, o.retry) {
 			o = outcome{rejection: failed.verdict}
 		}
+		p.earlier = failed.claims
 		if o.rejection != nil {
 			o = w.reject(ctx, t, o.rejection, attempt{patient: patient, user: p.user()})
 		} else if o == (outcome{}) {

@@ -10,6 +10,8 @@ export interface Call {
   readonly ticket: string;
   /** The claims and the arguments again, as a text that a framework's parser has left alone. Only if they have a long integer. */
   readonly exact?: string;
+  /** Inside `exact`: the client is not one of JavaScript, so no long integer of its arguments is a double. */
+  readonly bigints?: boolean;
 }
 
 /** Returns nothing if the text is not a write. */
@@ -19,9 +21,9 @@ export function readCall(text: string): Call | undefined {
     if (typeof call.mutator !== "string" || typeof call.ticket !== "string") return undefined;
     const exact = call.exact ?? text;
     if (!/\d{16}/.test(exact)) return call;
-    const { claims } = parse(exact, (digits) => `"${digits}"`);
-    // A JavaScript client's own large number comes back as it was.
-    const { args } = parse(exact, (digits) => (String(Number(digits)) === digits ? digits : `{"$bigint":"${digits}"}`));
+    const { claims, bigints } = parse(exact, (digits) => `"${digits}"`);
+    const isDouble = (digits: string) => !bigints && String(Number(digits)) === digits;
+    const { args } = parse(exact, (digits) => (isDouble(digits) ? digits : `{"$bigint":"${digits}"}`));
     return { ...call, claims, args };
   } catch {
     return undefined;

@@ -18,9 +18,10 @@ import { Parameters, Source, type Statement } from "./statement.ts";
 import { arrayText, fromJson, readingCast, toText } from "./values.ts";
 
 /** The statement gives one row, whose `answer` is for `readAnswer`. */
-export function select(schema: Schema, query: QueryAst, claims: Claims): Statement {
+export function select(schema: Schema, query: QueryAst, claims: Claims): Statement & { styled: boolean } {
   const compiler = new Compiler(schema, claims);
-  return { text: `SELECT ${compiler.answer(query)}::text AS answer`, values: compiler.parameters.values };
+  const text = `SELECT ${compiler.answer(query)}::text AS answer`;
+  return { text, values: compiler.parameters.values, styled: compiler.sources.some((source) => source.styled) };
 }
 
 /** The columns that a query's rows have, in the schema's order. */
@@ -69,9 +70,9 @@ function readable(rows: Source, column: string): string {
 
 class Compiler {
   readonly parameters = new Parameters();
+  readonly sources: Source[] = [];
   readonly #schema: Schema;
   readonly #claims: Claims;
-  #aliases = 0;
 
   constructor(schema: Schema, claims: Claims) {
     this.#schema = schema;
@@ -114,7 +115,9 @@ class Compiler {
   }
 
   #source(query: QueryAst): Source {
-    return new Source(this.#schema, query.from, `t${this.#aliases++}`);
+    const source = new Source(this.#schema, query.from, `t${this.sources.length}`);
+    this.sources.push(source);
+    return source;
   }
 
   #limit({ limit }: QueryAst): string {

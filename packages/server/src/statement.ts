@@ -21,6 +21,8 @@ export class Source {
   readonly table: TableSchema;
   readonly name: string;
   readonly alias: string;
+  /** Some column has been used whose text may depend on the session's styles and time zone, as an interval's or a range's does. */
+  styled = false;
 
   constructor(schema: Schema, name: string, alias = "t") {
     if (!Object.hasOwn(schema, name)) throw new TypeError(`the schema has no table ${name}`);
@@ -37,7 +39,9 @@ export class Source {
 
   type(column: string): ColumnSchema {
     if (!Object.hasOwn(this.table.columns, column)) throw new TypeError(`${this.name} has no column ${column}`);
-    return this.table.columns[column]!;
+    const type = this.table.columns[column]!;
+    this.styled ||= (type.elem ?? type).kind === "other";
+    return type;
   }
 
   /** A column's name in SQL, without its table. */

@@ -36,6 +36,9 @@ class Operation<T> extends Promise<T> {
 const undoneByAnother =
   "a rollback to a savepoint has also undone what another part of the mutator did meanwhile: run the two one after the other";
 
+/** How values are printed for the nodes, and so for clients. */
+const nodeStyles = ["ISO", "postgres", "UTC"];
+
 const ignore = () => {};
 const noResult: QueryResult = { command: "", rowCount: null, rows: [] };
 
@@ -74,11 +77,23 @@ export class PostgresTransaction implements Transaction<Schema> {
   }
 
   read<Data>({ ast }: AnyQuery<Data>): Promise<Data> {
-    const { text, values } = select(this.#schema, ast, this.claims);
+    const { text, values, styled } = select(this.#schema, ast, this.claims);
     return this.#start(async () => {
+      const before = styled && (await this.#setStyles(nodeStyles));
       const { rows } = await this.#session.query(text, values);
+      if (before) await this.#setStyles(before);
       return readAnswer(this.#schema, ast, JSON.parse(rows[0]!.answer as string)) as Data;
     });
+  }
+
+  /** Returns the styles that it has replaced, which the app's own SQL and defaults must get back. */
+  async #setStyles(styles: unknown[]): Promise<unknown[]> {
+    const { rows } = await this.#session.query(
+      `SELECT current_setting(name) AS before, set_config(name, value, true)
+       FROM unnest('{DateStyle,IntervalStyle,TimeZone}'::text[], $1::text[]) AS style (name, value)`,
+      [styles],
+    );
+    return rows.map((row) => row.before);
   }
 
   readonly insert = (table: string, row: object): Promise<never> =>

@@ -230,4 +230,32 @@ describe("long integers reach the mutator exactly", () => {
       [1234567890123456789n, 1.7e18, 0.12345678901234568],
     ]);
   });
+
+  test("also those of a Go client that look like a printed double", async () => {
+    let seen;
+    const exact = JSON.stringify('{"claims": {"sub": 1}, "args": 1234567890123456800, "bigints": true}');
+    await post((_tx, args) => void (seen = args), {}, `"claims": {"sub": 1}, "exact": ${exact}`);
+    expect(seen).toBe(1234567890123456800n);
+  });
+});
+
+test("tx.read prints values as clients get them, and leaves the session's styles to the app", async () => {
+  await pool.query(`CREATE TABLE stay (id int PRIMARY KEY, length interval, period tstzrange);
+    INSERT INTO stay VALUES (1, '1 day 02:00', '[2026-01-31 10:00Z,)')`);
+  const other = (name: string) => ({ kind: "other", name });
+  const columns = { id: { kind: "int" }, length: other("interval"), period: other("tstzrange") };
+  let seen;
+  const it: It = async (tx) => {
+    await sql(
+      tx,
+      "SET LOCAL DateStyle = German; SET LOCAL IntervalStyle = iso_8601; SET LOCAL TimeZone = 'Asia/Tokyo'",
+    );
+    const read = await tx.read({ ast: { from: "stay" } } as never);
+    seen = [read, await sql(tx, "SELECT length::text, lower(period)::text FROM stay")];
+  };
+  await post(it, { schema: { stay: { key: ["id"], columns } } as never });
+  expect(seen).toEqual([
+    [{ id: 1, length: "1 day 02:00:00", period: '["2026-01-31 10:00:00+00",)' }],
+    [{ length: "P1DT2H", lower: "31.01.2026 19:00:00 JST" }],
+  ]);
 });
