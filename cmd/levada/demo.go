@@ -75,6 +75,7 @@ func (d *demo) run(ctx context.Context) error {
 		return err
 	}
 	fmt.Println("Starting Postgres, loading Tallyboard and copying it …")
+	options.Stalled = reportStall
 	cluster, err := devcluster.Start(ctx, options)
 	if err != nil {
 		return err

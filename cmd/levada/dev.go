@@ -230,6 +230,7 @@ func (d *dev) startNode(ctx context.Context) (err error) {
 		p.Env, p.Args = append(p.Env, d.settings.env...), append(p.Args, "--config", project.ConfigFile, "--write-connections", "4")
 		_ = os.Remove(p.LogFile) // so that it has only this run's messages
 	}
+	o.Stalled = reportStall
 	fmt.Println("Copying your tables …")
 	d.cluster, err = devcluster.Start(ctx, o)
 	return err

@@ -49,6 +49,11 @@ func runBeside(ctx context.Context, command []string, env ...string) error {
 	return nil
 }
 
+// reportStall prints why a node that is starting is not ready yet.
+func reportStall(message string) {
+	fmt.Fprintln(os.Stderr, "The node is not ready yet, and says:", message)
+}
+
 // followLog gives each line of a node's log file, from an offset on, to report, until the context ends.
 func followLog(ctx context.Context, logFile string, offset int64, report func(line string)) {
 	file, err := os.Open(logFile)

@@ -81,6 +81,7 @@ func runSandbox(ctx context.Context, server string) (err error) {
 	if o.Binary, err = os.Executable(); err != nil {
 		return err
 	}
+	o.Stalled = reportStall
 	cluster, err := devcluster.Start(ctx, o)
 	if err != nil {
 		return err

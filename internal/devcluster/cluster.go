@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,6 +41,9 @@ type Options struct {
 	Postgres localpg.Options // for that private one
 	// Prepare runs once Postgres answers and before anything else starts: the place to load tables.
 	Prepare func(ctx context.Context, upstream string) error
+
+	// Stalled, if set, is given the first node's last message every few seconds while Start waits, if that is a new one.
+	Stalled func(message string)
 
 	Records         string // the URL of a running record database; by default the app's database is used
 	SeparateRecords bool   // start a second private Postgres for records instead
@@ -79,10 +83,36 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.WaitReady(ctx); err != nil {
+	waiting, done := context.WithCancel(ctx)
+	var telling sync.WaitGroup
+	if options.Stalled != nil {
+		telling.Go(func() { tellLastMessage(waiting, c.Nodes[0], options.Stalled) })
+	}
+	err = c.WaitReady(ctx)
+	done()
+	telling.Wait()
+	if err != nil {
 		return nil, errors.Join(err, c.Stop())
 	}
 	return c, nil
+}
+
+// tellLastMessage goes by messages of every level, since a wait for open transactions is no warning.
+func tellLastMessage(ctx context.Context, p *Process, tell func(message string)) {
+	const gap = 5 * time.Second
+	for told := ""; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(gap):
+		}
+		output := strings.TrimSpace(p.Output())
+		_, message, _ := strings.Cut(output[strings.LastIndexByte(output, '\n')+1:], " msg=")
+		if message != told && message != "" {
+			told = message
+			tell(message)
+		}
+	}
 }
 
 // Launch is Start without the wait for the nodes.

@@ -100,11 +100,20 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 		return nil, err
 	}
 	id := newID()
-	c.db.log.Info("starting a new epoch, once the transactions now open have ended", "epoch", id, "reason", reason)
+	c.db.log.Info("starting a new epoch, once the transactions now open have ended", "epoch", id, "reason", reason,
+		"open", openTransactions(ctx, c.conn))
 	if err := c.mint(ctx, id); err != nil {
 		return nil, err
 	}
 	return c.db.checkEpoch(ctx, c.conn, id)
+}
+
+// openTransactions names the oldest of the transactions, in any database, that a new slot would wait for.
+func openTransactions(ctx context.Context, conn *pgx.Conn) (list string) {
+	_ = conn.QueryRow(ctx, `select array_to_string(array(
+		select format('process %s in the database %s', pid, datname) from pg_stat_activity
+		where backend_xid is not null order by age(backend_xid) desc limit 3), ', ')`).Scan(&list) // it is only a hint
+	return list
 }
 
 func (c *slotClaim) whyOver(ctx context.Context, e *epochRow) (string, error) {

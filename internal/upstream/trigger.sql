@@ -72,7 +72,7 @@ begin
     union all
     select name from levada.synced where name = any (array(
       select unnest(array[relname::text, (select nspname from pg_namespace n where n.oid = relnamespace) || '.' || relname])
-      from pg_class where oid = any (relations))));
+      from pg_class where oid = any (relations) and relpersistence <> 't')));
 end $$;
 
 -- The relations that have a column of one of these types, or of a domain or an array made from one.
@@ -131,7 +131,7 @@ begin
   select array_agg(objid) filter (where classid = 'pg_class'::regclass),
          array_agg(address_names[2]) || array_agg(address_names[1] || '.' || address_names[2]),
          bool_or(object_type like 'publication%')
-  into relations, names, published from pg_event_trigger_dropped_objects();
+  into relations, names, published from pg_event_trigger_dropped_objects() where not is_temporary;
   return case when published is not true then array(
     select name from levada.watched where relation = any (relations)
     union all select name from levada.synced where name = any (names)) end;
@@ -142,7 +142,7 @@ end $$;
 create unlogged table if not exists levada.detaching ();
 
 create or replace function levada.after_detach() returns trigger
-language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
+language plpgsql security definer set search_path = pg_catalog, pg_temp set quote_all_identifiers = off as $$
 begin
   delete from levada.detaching;
   perform levada.note_tables(levada.tables_near(array(select inhparent from pg_inherits where inhdetachpending)));
@@ -153,8 +153,9 @@ exception when others then
 end $$;
 revoke all on function levada.after_detach from public;
 
+-- Any role can fire this, with settings of its own choice. None of them may change how a shape is printed.
 create or replace function levada.after_ddl() returns event_trigger
-language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
+language plpgsql security definer set search_path = pg_catalog, pg_temp set quote_all_identifiers = off as $$
 declare
   names text[];
 begin

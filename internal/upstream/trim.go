@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
 )
 
@@ -107,6 +108,28 @@ func (t *trimmer) value(most int) {
 	t.move(io.Discard, size)
 }
 
+// maxPrefixBytes is more than the prefix of any of Levada's logical messages has. Any role may send one with a longer.
+const maxPrefixBytes = 1 << 10
+
+// text keeps and returns the start of a string that ends with a zero byte.
+func (t *trimmer) text(most int) (kept []byte) {
+	for t.err == nil {
+		part, err := t.from.ReadSlice(0)
+		if t.unread -= len(part); t.unread < 0 {
+			t.err = errMalformed
+		} else if !errors.Is(err, bufio.ErrBufferFull) {
+			t.err = err
+		}
+		part = bytes.TrimSuffix(part, []byte{0})
+		if kept = append(kept, part[:min(len(part), most-len(kept))]...); err == nil {
+			break
+		}
+	}
+	t.trimmed.Write(kept)
+	t.trimmed.WriteByte(0)
+	return kept
+}
+
 // trimChange rewrites a message of the replication stream.
 func trimChange(t *trimmer) {
 	const walHeader = 1 + 3*8
@@ -126,10 +149,7 @@ func trimChange(t *trimmer) {
 		}
 	case 'M':
 		t.copy(1 + 8)
-		var prefix []byte
-		for b := t.copy(1).byte(); b != 0; b = t.copy(1).byte() {
-			prefix = append(prefix, b)
-		}
+		prefix := t.text(maxPrefixBytes)
 		if !bytes.HasPrefix(prefix, []byte("levada.fill ")) { // levada.fill_next has bounded that
 			t.value(maxValueBytes)
 		}

@@ -177,6 +177,7 @@ var sessionSettings = settings{
 	"idle_session_timeout":                "0",
 	"idle_in_transaction_session_timeout": "10s", // a frozen process must not keep locks
 	"row_security":                        "off", // fail instead of leaving rows out
+	"quote_all_identifiers":               "off",
 	"jit":                                 "off",
 }
 

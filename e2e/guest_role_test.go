@@ -1,12 +1,8 @@
-//go:build knownbugs
-
 package e2e
 
 import (
-	"context"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -16,14 +12,17 @@ import (
 
 // The role "guest" may log in, and has been granted nothing. Each case is what it runs, in one session after another.
 func TestAGuestRoleLeavesTheEpochAlone(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name     string
 		sessions []string
 	}{
-		{"the control", []string{"BEGIN; CREATE TEMP TABLE note ()", "SET lock_timeout = '50ms'; CREATE TEMP TABLE note ()"}},
 		{"two temporary tables", []string{
 			"BEGIN; SET quote_all_identifiers = on; CREATE TEMP TABLE note ()",
 			"SET quote_all_identifiers = on; SET lock_timeout = '50ms'; CREATE TEMP TABLE note ()"}},
+		{"two commands that may concern any table", []string{
+			"BEGIN; SET quote_all_identifiers = on; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC",
+			"SET quote_all_identifiers = on; SET lock_timeout = '50ms'; ALTER DEFAULT PRIVILEGES GRANT USAGE ON TYPES TO postgres"}},
 		{"one long message", []string{"SELECT pg_logical_emit_message(false, repeat('x', 300000000), 'y')"}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -31,7 +30,7 @@ func TestAGuestRoleLeavesTheEpochAlone(t *testing.T) {
 			w.exec("CREATE ROLE guest LOGIN")
 			u := w.connect(1, client.Options{})
 			u.complete(teamNotes, u.team())
-			const epoch = "SELECT id FROM levada.epoch"
+			const epoch = "SELECT (id, (SELECT count(*) FROM levada.revision)) FROM levada.epoch"
 			before := w.value(epoch)
 			var sessions []*pgx.Conn
 			for _, sql := range c.sessions {
@@ -45,12 +44,9 @@ func TestAGuestRoleLeavesTheEpochAlone(t *testing.T) {
 			for _, conn := range sessions {
 				w.must(conn.Close(w.ctx()))
 			}
-			began := time.Now()
-			ctx, cancel := context.WithTimeout(t.Context(), 70*time.Second)
-			defer cancel()
-			err := u.CatchUp(ctx)
+			err := u.CatchUp(w.ctx())
 			if after := w.value(epoch); after != before || err != nil {
-				t.Errorf("the guest ended the epoch %s, and a client waited %v for a commit (%v)", before, time.Since(began).Round(time.Second/10), err)
+				t.Errorf("the epoch and the number of its schemas went from %s to %s (%v)", before, after, err)
 			}
 		})
 	}

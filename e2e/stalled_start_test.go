@@ -1,22 +1,19 @@
-//go:build knownbugs
-
 package e2e
 
 import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/levada-sync/levada/internal/localpg"
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
 )
 
 func TestDevShowsWhyItsNodeDoesNotStart(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ name, sql, words string }{
-		{"control", "SELECT", "Ctrl-C"},
-		{"one free slot", "SELECT pg_create_physical_replication_slot('s' || n) FROM generate_series(1, 4) n", "slot"},
-		{"an open transaction in another database", "BEGIN; SELECT pg_current_xact_id()", "transaction"},
+		{"one free slot", "SELECT pg_create_physical_replication_slot('s' || n) FROM generate_series(1, 4) n", "max_replication_slots"},
+		{"an open transaction in another database", "BEGIN; SELECT pg_current_xact_id()", "in the database postgres"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			a := newCheckout(t)
@@ -34,12 +31,7 @@ func TestDevShowsWhyItsNodeDoesNotStart(t *testing.T) {
 			a.must(dev.Start())
 			defer dev.Wait()
 			defer dev.Process.Signal(os.Interrupt)
-			for began := time.Now(); time.Since(began) < 45*time.Second; time.Sleep(200 * time.Millisecond) {
-				if said := a.read("said").text; strings.Contains(said, c.words) || strings.Contains(said, "Ctrl-C") {
-					return
-				}
-			}
-			t.Errorf("after 45 s, all that levada dev has said is:\n%s", a.read("said").text)
+			a.until("levada dev has said why", func() bool { return strings.Contains(a.read("said").text, c.words) })
 		})
 	}
 }

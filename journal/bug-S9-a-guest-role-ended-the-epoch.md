@@ -1,0 +1,13 @@
+# S9. A Postgres role with no grants could end the epoch
+
+**How it showed.** Two sessions of such a role made a temporary table with a synced table's name, under `quote_all_identifiers`. Or one sent a logical message with a prefix of 300 MB. Either made every node copy the database again.
+
+**Cause.** The event trigger runs under its caller's settings, and that one changed how a table's shape is printed. It also took a temporary table for the synced one. The tailer kept a message's prefix without a bound, and then took it for a row that is too long.
+
+**Fix.** The triggers and Levada's own sessions set `quote_all_identifiers` themselves, and the triggers pass over temporary tables. The tailer keeps only the first KiB of a long message's prefix.
+
+**Test.** `TestAGuestRoleLeavesTheEpochAlone`.
+
+**Cost.** None.
+
+**What is left.** A forged message that begins like a backfill's is still read whole before it is ignored, so it takes twice its size in memory for a moment. Revoke `EXECUTE` on `pg_logical_emit_message` from roles that you do not trust.
