@@ -7,7 +7,7 @@ columns or labels around an update.
 
 **Fix.** A shape now has the traces that such a migration leaves: the transaction that attached each partition, that named each label, and that enabled the trigger for generated columns, and a partition's file.
 What has another trace is backfilled. Swapped columns are found in the stream, which lists the columns in their order. A column's own row in the catalog was no use for that, since `SET DEFAULT` and `GRANT`
-change it too.
+change it too. It does serve for a generated column, which is not in the stream.
 
 **Test.** `TestAMigrationThatIsUndoneInItsTransactionIsFollowed`. `TestDroppingAColumnHidesNoOtherWithoutTheEventTrigger` guards against a needless backfill.
 

@@ -83,6 +83,10 @@ func (b *binder) bindCond(t *condTemplate) *Cond {
 		for _, p := range t.parts {
 			parts = append(parts, b.cond(p))
 		}
+		if t.op == Or && !b.rule && isBoundOrNull(parts) && t.parts[0].table != nil &&
+			!t.parts[0].table.Columns[parts[0].Column].Nullable {
+			return parts[0] // which is one range of an index
+		}
 		return combine(t.op, parts...)
 	case Exists, NotExists:
 		where := b.cond(t.query.where)
@@ -104,6 +108,12 @@ func (b *binder) bindCond(t *condTemplate) *Cond {
 		return b.search(t)
 	}
 	return b.comparison(t)
+}
+
+// isBoundOrNull reports whether the parts of an Or are those with which a client ends a page: "up to this value, or null".
+func isBoundOrNull(parts []*Cond) bool {
+	return len(parts) == 2 && (parts[0].Op == LessEqual || parts[0].Op == GreaterEqual) &&
+		parts[1].Op == IsNull && parts[0].Column == parts[1].Column
 }
 
 func (b *binder) comparison(t *condTemplate) *Cond {

@@ -89,3 +89,10 @@ func TestComparingALongValueIsCounted(t *testing.T) {
 		}
 	}
 }
+
+func TestTheEndOfAPageIsOneRangeIfItsColumnHasNoNull(t *testing.T) {
+	q, err := bindText(`{"from": "t", "where": {"or": [["float", ">=", 5], ["float", "is", null]]}}`, "0")
+	if err != nil || q.Where.Op != GreaterEqual {
+		t.Fatalf("got %+v, %v", q, err)
+	}
+}

@@ -83,6 +83,7 @@ type cellShape struct {
 	Stamp   string
 	Slot    string // where its row is in the catalog; empty if it has a default
 	Place   int    // among the columns in the stream, from 1; 0 if it is generated
+	Trace   string // of a generated column, the transaction that last named or altered it
 	Missing string // an array of the one value, as Postgres prints it; empty for NULL
 }
 

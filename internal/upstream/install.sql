@@ -203,12 +203,12 @@ end $$;
 create or replace function levada.cells(leaf oid) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp
   set datestyle = 'ISO' set timezone = 'UTC' set intervalstyle = 'postgres' set extra_float_digits = 1
-  set bytea_output = 'hex' as $$
+  set bytea_output = 'hex' set lc_monetary from current as $$
 begin
   return (
     select jsonb_object_agg(attname, jsonb_strip_nulls(jsonb_build_object(
       'stamp', coalesce(d.oid::text, a.xmin::text), 'slot', case when d.oid is null then a.ctid::text end,
-      'place', case when attgenerated = '' then place end,
+      'place', case when attgenerated = '' then place end, 'trace', case when attgenerated <> '' then a.xmin::text end,
       'missing', case when atthasmissing then attmissingval::text end)))
     from (
       select xmin, ctid, *, count(*) filter (where attgenerated = '') over (order by attnum) place
@@ -296,7 +296,7 @@ end $$;
 create or replace function levada.emit_generated() returns trigger
 language plpgsql security definer set search_path = pg_catalog, pg_temp set row_security = off
   set datestyle = 'ISO' set timezone = 'UTC' set intervalstyle = 'postgres' set extra_float_digits = 1
-  set bytea_output = 'hex' as $$
+  set bytea_output = 'hex' set lc_monetary from current as $$
 declare
   name text;
   fields text[];
@@ -321,6 +321,25 @@ begin
   return null;
 end $$;
 revoke all on function levada.emit_generated from public;
+
+-- Two functions print values in the app's sessions, and must print money as a tailer's sessions do. No locale would suit
+-- every database, so each tailer gives them its own.
+create or replace function levada.adopt_locale() returns void
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  if not (select proconfig @> array['lc_monetary=' || current_setting('lc_monetary')]
+          from pg_proc where oid = 'levada.cells'::regproc) then
+    alter function levada.cells set lc_monetary from current;
+    alter function levada.emit_generated set lc_monetary from current;
+  end if;
+end $$;
+
+-- A trigger's arguments are in the database's encoding, and each ends with a zero byte, which no conversion takes.
+create or replace function levada.in_utf8(arguments bytea) returns bytea
+language sql stable set search_path = pg_catalog, pg_temp
+return (
+  select string_agg(convert(decode(hex[1], 'hex'), getdatabaseencoding(), 'UTF8') || '\x00'::bytea, '' order by place)
+  from regexp_matches(encode(arguments, 'hex'), '((?:[^0].|0[^0])*)00', 'g') with ordinality argument(hex, place));
 
 -- Whether the event triggers note each migration in its own transaction.
 create or replace function levada.triggered() returns boolean
@@ -355,7 +374,7 @@ begin
       'barred', c.relreplident in ('f', 'i') and levada.bars_identity(c.oid, case when c.relreplident = 'i' then coalesce(
         (select indkey::int2[] from pg_index where indrelid = c.oid and indisreplident), '{}') end),
       'emitted', (
-        select jsonb_build_object('arguments', encode(tgargs, 'base64'), 'prefix', levada.generated_prefix(),
+        select jsonb_build_object('arguments', encode(levada.in_utf8(tgargs), 'base64'), 'prefix', levada.generated_prefix(),
           'trace', xmin::text)
         from pg_trigger where tgrelid = c.oid and tgname = 'levada_generated' and tgenabled = 'A'),
       'identity', (

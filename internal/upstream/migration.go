@@ -157,8 +157,13 @@ func (m *migration) survives(c columnShape) bool {
 	}
 	return !slices.ContainsFunc(m.next.Shape.Leaves, func(l leafShape) bool {
 		was := m.was.Shape.leaf(l.OID)
-		return was != nil && (was.File != l.File && m.altered(was.Cells[old.Name], l.Cells[c.Name]) ||
-			c.Generated && !m.next.Exact && !reflect.DeepEqual(was.Emitted, l.Emitted)) // it may have been off meanwhile
+		if was == nil {
+			return false
+		}
+		before, now := was.Cells[old.Name], l.Cells[c.Name]
+		// Between two looks, a generated column's trigger may have been off, or have sent another column under its name.
+		unsent := c.Generated && !m.next.Exact && (before.Trace != now.Trace || !reflect.DeepEqual(was.Emitted, l.Emitted))
+		return unsent || was.File != l.File && m.altered(before, now)
 	})
 }
 

@@ -46,6 +46,8 @@ func (t *Tail) reconcile() error {
 	r := &reconciler{
 		Tail: t, conn: t.guard.reconciler, backfills: map[uint32]*backfill{}, warned: map[string]time.Time{}, compared: time.Now(),
 	}
+	_, err := r.conn.Exec(t.running, "select levada.adopt_locale()")
+	r.try("follow lc_monetary", err)
 	for {
 		s := t.state.Load()
 		r.try("compare the catalog", r.compare(s))

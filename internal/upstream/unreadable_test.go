@@ -77,3 +77,17 @@ func TestPatienceKeepsGrowingWhileStreamsFallSilentAtOnePlace(t *testing.T) {
 		}
 	}
 }
+
+func TestAGeneratedColumnMayHaveAnyNameInAnyEncoding(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Server(t, localpg.Options{})
+	pgtest.Exec(t, server.URL("postgres"),
+		"create database app template template0 locale_provider libc locale 'C' encoding WIN1252")
+	f := followAs(t, server.URL("app"), true,
+		`create table t (id int primary key, U&"\20AC0p" int generated always as (2 * id) stored)`, tables("t"))
+	if served := columnsOf(f.schema.Table("t")); served != "id €0p" {
+		t.Fatalf("%q are served", served)
+	}
+	f.exec("insert into t values (1)")
+	f.verify()
+}

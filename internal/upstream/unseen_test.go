@@ -72,6 +72,8 @@ func TestAMigrationThatIsUndoneInItsTransactionIsFollowed(t *testing.T) {
 				labels + "update t set id = id;" + labels,
 				"alter table t disable trigger levada_generated; update t set n = 7;" +
 					"alter table t enable always trigger levada_generated",
+				strings.NewReplacer(" a ", " g ", " a;", " g;", " b ", " h ", " b;", " h;").
+					Replace(columns + "update t set n = 8;" + columns),
 				"alter type pair add attribute y int; update c set id = id; alter type pair drop attribute y",
 			} {
 				t.Log(migration)

@@ -322,12 +322,13 @@ export class QueryBuilder<
 
   /** Ends with a row: keeps just those that `after` would leave out. Call it after `orderBy`. */
   through(cursor: Cursor<S, T>): this {
-    const columns = this.#schema[this.ast.from]!.columns;
+    const { key } = this.#schema[this.ast.from]!;
     let rest: ConditionAst = true;
     for (const [sort, value] of this.#cursor(cursor).reverse()) {
       const [column, direction] = sort;
+      // The app's schema may be older than a DROP NOT NULL, so it is for the node to know which columns have no NULL.
       const orNull = (test: Test): ConditionAst =>
-        nullsFirst(sort) && columns[column]?.nullable
+        nullsFirst(sort) && !key.includes(column)
           ? {
               or: [
                 [column, test, value],

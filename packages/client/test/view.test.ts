@@ -100,6 +100,12 @@ test("deleting the top row of a top-50 scans once in 50 times, and other changes
   expect(view.answer).toEqual(w.all("issue").slice(0, 50));
 });
 
+test("through keeps the NULLs of a column that the app's schema takes for NOT NULL", () => {
+  expect(schema.issue.columns.title).not.toHaveProperty("nullable");
+  const { ast } = q.issue.orderBy("title", "desc").through({ title: "m" });
+  expect(JSON.stringify(ast.where)).toContain('["title","is",null]');
+});
+
 test("through keeps just what after leaves out, with NULLs and in either direction", () => {
   const w = world();
   w.write(Array.from({ length: 24 }, (_, id) => putIssue(id, id % 3, id % 4 || null)));
