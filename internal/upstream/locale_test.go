@@ -77,3 +77,30 @@ func TestByteOrderIsMatchedOnlyInAnEncodingThatSortsAsUnicodeDoes(t *testing.T) 
 		}
 	}
 }
+
+// outOfOrder returns the neighbours in Postgres's root order that Levada has the other way round.
+func outOfOrder(t *testing.T, texts []string) (pairs [][2]string) {
+	const sql = `select array(select x from unnest($1::text[]) x order by x collate "und-x-icu")`
+	if err := pgtest.Connect(t, pgtest.Database(t)).QueryRow(t.Context(), sql, texts).Scan(&texts); err != nil {
+		t.Fatal(err)
+	}
+	human := row.Type{Kind: row.Text, Collated: true}
+	for i := 1; i < len(texts); i++ {
+		if human.Compare(row.Cell(texts[i-1]), row.Cell(texts[i])) > 0 {
+			pairs = append(pairs, [2]string{texts[i-1], texts[i]})
+		}
+	}
+	return pairs
+}
+
+// These are all from Unicode 10 or before, so that any ICU knows them.
+func TestEmojiAndCommonSymbolsHaveTheirPlacesInTheRootOrder(t *testing.T) {
+	texts := []string{"a", "Z", "1", "$", "!", "+", "❤️ x", "👍🏽 x", "👨‍👩‍👧 x", "🇸🇪 x", "🇩🇪 x", "1️⃣ x"}
+	for _, c := range "⭐⭕⬆⬛✅❌❓❗✨⚡⚠☀☕⌚⏰⏳▶◀★♥✓➡➕➖→↩⇒∞≈≠√∑‼…‰‹›†•₹₽₩₿€№™℃" +
+		"🀄🃏🌍🍕🎉🎬🏠🐛👍💡💰📌📝🔥🔒😀😂🙏🚀🛒🤔🥇🦄🧠" {
+		texts = append(texts, string(c)+" x")
+	}
+	if pairs := outOfOrder(t, texts); pairs != nil {
+		t.Errorf("Postgres has these the other way round: %q", pairs)
+	}
+}
