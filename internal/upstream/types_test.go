@@ -45,7 +45,8 @@ func TestCitextIsLowercasedAsItsDatabaseDoes(t *testing.T) {
 		pgtest.Exec(t, server, "create database "+name+" template template0 "+c.options)
 		pgtest.Exec(t, url, "create extension citext; create table t (email citext primary key)")
 		of := describeTable(t, url).Type(0)
-		if refused := of.CheckEquality() != nil; of.Fold != c.want || refused != (c.want == "") ||
+		way, _, _ := strings.Cut(string(of.Fold), " ") // an old ICU adds the capitals that it lacks
+		if refused := of.CheckEquality() != nil; row.Fold(way) != c.want || refused != (c.want == "") ||
 			of.Collated != strings.Contains(c.options, "icu") {
 			t.Errorf("%s: the type is %+v", name, of)
 		}
