@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -101,11 +102,20 @@ func TestClientsBehindALoadBalancer(t *testing.T) {
 	c.finish(0)
 }
 
+// The node loses Postgres too. Otherwise it would learn there that it is stale, and turn every client away.
 func TestNodeCutOffFromTheLog(t *testing.T) {
 	t.Parallel()
-	var toLog *valve
+	var toLog, toPostgres *valve
 	w := start(t, bank, devcluster.Options{
 		LogServers: 1, Tailers: 1, Nodes: 2,
+		Tune: func(p *devcluster.Process) {
+			if p.Name == "node0" {
+				upstream, _ := url.Parse(p.Args[1])
+				toPostgres = newValve(t, upstream.Host)
+				upstream.Host = toPostgres.Addr().String()
+				p.Args[1] = upstream.String()
+			}
+		},
 		ViaLog: func(p *devcluster.Process, servers []string) []string {
 			if p.Name != "node0" {
 				return servers
@@ -117,7 +127,8 @@ func TestNodeCutOffFromTheLog(t *testing.T) {
 	stale, fresh := w.Nodes[0], w.Nodes[1]
 	c := w.gather(24, nil)
 	toLog.shut.Lock()
-	reopen := sync.OnceFunc(toLog.shut.Unlock)
+	toPostgres.shut.Lock()
+	reopen := sync.OnceFunc(func() { toLog.shut.Unlock(); toPostgres.shut.Unlock() })
 	defer reopen()
 	c.current() // so its clients have moved
 

@@ -38,6 +38,7 @@ type Vitals struct {
 	Stuck        bool          // it gets no commits, or finishes no tasks
 	PostgresLost time.Duration // since Postgres last answered it
 	LogLost      bool          // it has no connection to any of the log's servers
+	Outdated     string        // why Postgres shows that its being behind is its own fault, if it does
 }
 
 // Verdict says whether other nodes would serve clients better than this one. The zero Verdict says that they would not.
@@ -74,6 +75,9 @@ func (f *Fitness) Observe(mine Vitals, now time.Time) {
 	keep(&f.writableSince, mine.PostgresLost < freshWithin)
 	if recovered := !f.freshSince.IsZero() && !f.writableSince.IsZero(); recovered || now.Sub(f.judged) > verdictLasts {
 		f.verdict = Verdict{}
+	}
+	if mine.Serving && mine.Outdated != "" {
+		f.judge(now, true, mine.Outdated)
 	}
 }
 

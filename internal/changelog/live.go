@@ -51,6 +51,9 @@ func (b *live) keepalive() bool { return b.after == b.last }
 // may use it.
 type tailerMonitor struct {
 	mu sync.Mutex
+	// current is the epoch that Postgres was last known to be in, if any. The batches of another are not progress: their
+	// tailer reads a copy of the database, or a former primary.
+	current string
 	tailerStatus
 }
 
@@ -70,9 +73,12 @@ type tailerStatus struct {
 }
 
 func (h *tailerMonitor) hear(b *live) {
-	h.saw(b.epoch, b.last)
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.current != "" && b.epoch != h.current {
+		return
+	}
+	h.note(b.epoch, b.last)
 	now, first := time.Now(), &h.first
 	if strings.HasPrefix(b.address, secondPrefix) {
 		h.second = now
@@ -90,6 +96,16 @@ func (h *tailerMonitor) hear(b *live) {
 func (h *tailerMonitor) saw(epoch string, version uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.note(epoch, version)
+}
+
+func (h *tailerMonitor) expect(epoch string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.current = epoch
+}
+
+func (h *tailerMonitor) note(epoch string, version uint64) {
 	if version > 0 && (epoch != h.epoch || version > h.version) {
 		h.epoch, h.version = epoch, version
 	}

@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
@@ -90,6 +91,14 @@ func (s *Server) launch() error {
 	options, err := s.config.options()
 	if err != nil {
 		return err
+	}
+	// Without its index, JetStream checks every record, as it does after a crash. With it, it would believe a damaged
+	// sequence number, and take memory for each message up to that.
+	indexes, _ := fs.Glob(os.DirFS(s.config.Dir), server.JetStreamStoreDir+"/*/streams/"+streamName+"/msgs/index.db")
+	for _, index := range indexes {
+		if err := os.Remove(filepath.Join(s.config.Dir, index)); err != nil {
+			return err
+		}
 	}
 	next, err := server.NewServer(options)
 	if err != nil {

@@ -118,7 +118,7 @@ func (s *Server) empty() error {
 func hasRoom(dir string) bool {
 	probe := filepath.Join(dir, "room.probe")
 	defer os.Remove(probe)
-	return os.WriteFile(probe, make([]byte, roomNeeded), 0o600) == nil
+	return os.MkdirAll(dir, 0o700) == nil && os.WriteFile(probe, make([]byte, roomNeeded), 0o600) == nil
 }
 
 // replica watches one server's copy of the stream.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,9 @@ type TailerConfig struct {
 	BatchGap time.Duration // the least time between two batches that are not full; 5 ms by default
 	NoSecond bool          // never be the second tailer
 	SpoolDir string        // where a large transaction waits for its commit; by default the temporary folder
+
+	// Repair, if set, is called when a Postgres that has worked is found to be set up wrongly, as after a restore.
+	Repair func(context.Context) error
 }
 
 type tailer struct {
@@ -49,10 +53,12 @@ type tailer struct {
 	holding atomic.Bool
 
 	// Only the goroutine that stands by for the slot uses these.
-	database string
-	busyFrom time.Time // since when the slot has been taken, and the log silent
-	worked   bool      // Postgres has accepted it at some time, and so was set up properly
-	held     bool      // it has held the slot at some time
+	database  string
+	busyFrom  time.Time // since when the slot has been taken, and the log silent
+	looked    time.Time // when evictHolder last looked at the slot
+	confirmed uint64    // how far that had then been confirmed
+	worked    bool      // Postgres has accepted it at some time, and so was set up properly
+	held      bool      // it has held the slot at some time
 }
 
 // RunTailer stands by for the slot, and publishes its commits whenever it holds it, until the context ends. Meanwhile
@@ -84,9 +90,14 @@ func (t *tailer) runFirst(ctx context.Context) error {
 		if err == nil {
 			err = t.hold(ctx)
 		}
-		switch err = t.classifyBusy(err); {
+		if errors.Is(err, upstream.ErrSetup) && t.worked && t.Repair != nil {
+			err = cmp.Or(t.Repair(ctx), err)
+		}
+		switch err = t.classifyBusy(ctx, err); {
 		case ctx.Err() != nil:
 			return nil
+		case errors.Is(err, ErrTailerElsewhere) && t.Log.Shared() && t.evictHolder(ctx):
+			continue
 		case errors.Is(err, ErrTailerElsewhere) && !t.Log.Shared() && !t.held:
 			return err
 		case errors.Is(err, ErrWrongLog), errors.Is(err, upstream.ErrSetup) && !t.worked:
@@ -104,7 +115,7 @@ func (t *tailer) runFirst(ctx context.Context) error {
 }
 
 // classifyBusy tells a holder of the slot that publishes in some other log from one that is starting or has just died.
-func (t *tailer) classifyBusy(err error) error {
+func (t *tailer) classifyBusy(ctx context.Context, err error) error {
 	switch {
 	case !errors.Is(err, upstream.ErrSlotBusy):
 		t.busyFrom = time.Time{}
@@ -116,12 +127,47 @@ func (t *tailer) classifyBusy(err error) error {
 	return err
 }
 
+// evictHolder takes the slot from a holder that is not heard here and has stored nothing since the last call, if this
+// process could store. That holder is cut off together with a minority of the log's servers, which still echo it.
+func (t *tailer) evictHolder(ctx context.Context) bool {
+	if time.Since(t.looked) < foreignHolderTimeout/2 || !t.Log.stream.jetStreamUp(ctx) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, foreignHolderTimeout)
+	defer cancel()
+	confirmed, evicted, err := t.Upstream.EvictHolder(ctx, t.confirmed)
+	if t.looked, t.confirmed = time.Now(), confirmed; evicted && err == nil {
+		t.Log.logger.Warn("taking the slot from a tailer that is cut off from most of the log")
+	}
+	return evicted
+}
+
+// refuseCopy fails if the database is a copy of one that is still being synced through this log. After a restore or a
+// move, the original's tailer has stopped, or does within seconds.
+func (t *tailer) refuseCopy(ctx context.Context) error {
+	if !t.Log.Shared() {
+		return nil
+	}
+	for began := time.Now(); time.Since(began) < foreignHolderTimeout; {
+		if copied, err := t.Upstream.Copied(ctx); !copied || err != nil {
+			return err
+		}
+		if !sleep(ctx, 2*standbySilence) || time.Since(t.monitor.get().first.advanced) > 2*standbySilence {
+			return ctx.Err()
+		}
+	}
+	return fmt.Errorf("this database is a copy of one that is still being synced, so %w", ErrWrongLog)
+}
+
 // checkLog keeps a tailer from publishing in another database's log, and learns how far that has come.
 func (t *tailer) checkLog(ctx context.Context) error {
 	if err := t.identify(ctx); err != nil {
 		return err
 	}
 	if err := t.Log.Check(ctx, t.database); err != nil {
+		return err
+	}
+	if err := t.refuseCopy(ctx); err != nil {
 		return err
 	}
 	if head, err := t.Log.stream.head(ctx, "*"); err == nil {
@@ -168,10 +214,14 @@ func (t *tailer) hold(ctx context.Context) error {
 	}
 	options := t.options()
 	tail, err := t.Upstream.Tail(ctx, options)
+	if busy, ok := errors.AsType[*upstream.BusyError](err); ok {
+		t.monitor.expect(busy.Epoch)
+	}
 	if err != nil {
 		return err
 	}
 	defer tail.Close()
+	t.monitor.expect(tail.Epoch().ID)
 	if tail.Epoch().ID != options.SeenEpoch { // a known epoch is of the known database
 		if err := t.identify(ctx); err != nil {
 			return err

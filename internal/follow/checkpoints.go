@@ -70,6 +70,9 @@ type offering struct {
 	transfers  sync.WaitGroup
 }
 
+// nonceHeader shows that an answer is from the node that made the offer, and not from whatever else has its address.
+const nonceHeader = "Levada-Nonce"
+
 func credential(secret []byte, clusterSecret, nonce string) string {
 	mac := hmac.New(sha256.New, secret)
 	fmt.Fprintf(mac, "levada checkpoint %s %s", nonce, clusterSecret)
@@ -153,6 +156,7 @@ func (s *checkpointServer) answer(question *nats.Msg) {
 }
 
 func (s *checkpointServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set(nonceHeader, s.nonce)
 	o, status := s.admit(r)
 	if o == nil {
 		http.Error(w, http.StatusText(status), status)

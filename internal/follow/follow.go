@@ -2,7 +2,7 @@
 //
 // It continues from the disk when it can. Otherwise it takes a checkpoint from another node, or a copy from Postgres.
 // A Sink sees a copy only after it has caught up, and only at versions that are commits. While Postgres or the log is
-// down, ticks merely stop. Run belongs to one goroutine; Behind, History, ReportDamage and Stats are for any.
+// down, ticks merely stop. Run belongs to one goroutine; Behind, Outdated, History, ReportDamage and Stats are for any.
 package follow
 
 import (
@@ -47,6 +47,9 @@ type Config struct {
 	CheckpointRate int                     // bytes a second given to another node, 100 MiB by default
 	Idle           func() bool             // if set, reports that the node has no clients for that rate to protect
 
+	// Identified, if set, is told the installation's secret before each run of ticks. A restore can bring another.
+	Identified func(secret []byte)
+
 	Logger *slog.Logger
 }
 
@@ -72,7 +75,8 @@ type Follower struct {
 	mu        sync.Mutex
 	interrupt context.CancelCauseFunc // ends the run of ticks, if there is one
 
-	history atomic.Pointer[History]
+	history  atomic.Pointer[History]
+	outdated atomic.Pointer[finding]
 
 	version, applied, postgresCopies, checkpoints, gaps atomic.Int64
 }
@@ -222,7 +226,11 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 	f.mu.Unlock()
 	began := time.Now()
 	sink.Begin(f.copy.Origin().Epoch, first)
+	var watching sync.WaitGroup
+	watching.Go(func() { t.watchStall(ctx) })
+	defer watching.Wait()
 	err = t.feed(ctx, sink)
+	interrupt(nil)
 	sink.End(err)
 	return time.Since(began), err
 }

@@ -176,7 +176,7 @@ func TestPrivateLogIsRefusedBesideAnotherTailer(t *testing.T) {
 }
 
 // Postgres says nothing when a slot has been moved past commits that nobody has read.
-func TestSlotMovedByAnotherHandIsAGap(t *testing.T) {
+func TestSlotMovedByAnotherHandStartsANewEpoch(t *testing.T) {
 	w := newWorld(t, 1)
 	nodes := []*node{w.current(), w.current()}
 	w.tailers[0].kill()
@@ -186,7 +186,7 @@ func TestSlotMovedByAnotherHandIsAGap(t *testing.T) {
 	w.number("select count(pg_replication_slot_advance(slot_name, pg_current_wal_lsn()))" + slot)
 	w.addTailer()
 	for _, n := range nodes {
-		if s := n.awaitCount(skipped); len(s.ends) != 1 || !errors.Is(s.ends[0], changelog.ErrGap) {
+		if s := n.awaitCount(skipped); len(s.ends) != 1 || !errors.Is(s.ends[0], ErrNewEpoch) {
 			t.Errorf("ended for %v", s.ends)
 		}
 	}

@@ -57,6 +57,9 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 	if err := f.Check(ctx, identity.Database); err != nil {
 		return nil, err
 	}
+	if f.config.Identified != nil {
+		f.config.Identified(identity.Secret)
+	}
 	current := &postgresState{origin: store.Origin{Database: identity.Database}, secret: identity.Secret}
 	return current, f.retry(ctx, func(ctx context.Context) (err error) {
 		if current.origin.History, err = db.History(ctx); err != nil {

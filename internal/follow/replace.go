@@ -88,7 +88,7 @@ func (r *replacement) step(ctx context.Context) (releaseCopyLock func(), obstacl
 	switch {
 	case r.fetchAny(ctx, offers):
 		return func() {}, nil, nil
-	case r.outdated(ctx):
+	case r.epochEnded(ctx):
 		return nil, nil, ErrNewEpoch
 	case len(offers) > 0:
 		return nil, errBusy, nil
@@ -122,8 +122,8 @@ func (f *Follower) newReplacement(current *postgresState, why error) (_ *replace
 	return r, err
 }
 
-// outdated reports whether the epoch that is sought has ended. It asks Postgres only now and then.
-func (r *replacement) outdated(ctx context.Context) bool {
+// epochEnded reports whether the epoch that is sought has ended. It asks Postgres only now and then.
+func (r *replacement) epochEnded(ctx context.Context) bool {
 	if !r.ended && time.Since(r.checked) > epochCheckGap {
 		r.ended, r.checked = r.superseded(ctx, r.current.origin.Epoch.ID), time.Now()
 	}
@@ -214,7 +214,7 @@ func (r *replacement) fetch(ctx context.Context, o offer) error {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusServiceUnavailable {
+	if response.StatusCode == http.StatusServiceUnavailable && response.Header.Get(nonceHeader) == o.Nonce {
 		return errBusy
 	} else if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("it answered %s", response.Status)

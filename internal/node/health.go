@@ -92,7 +92,8 @@ func (h *health) askAll(ctx context.Context, nodes []balance.Load, take func(bal
 	asking.Wait()
 }
 
-// compare asks a few other nodes how they are, among them the one that was last better off.
+// compare asks a few other nodes how they are, among them the one that was last better off. One that has been restarted
+// has another id, which this node cannot have heard if it is cut off from the log, and its answer counts all the same.
 //
 // A machine that is cut off usually has several nodes, which still answer each other. So if there are nodes on other
 // machines, some of those are asked, and their silence alone counts. The node's own peer URL tells its machine.
@@ -118,7 +119,7 @@ func (h *health) compare(ctx context.Context, ownURL string) {
 	silent := 0
 	h.askAll(ctx, slices.Concat(far, near), func(node balance.Load, answer balance.Health, err error) {
 		switch {
-		case err == nil && h.fitness.Compare(answer, time.Now()):
+		case (err == nil || err == errAnotherNode) && h.fitness.Compare(answer, time.Now()):
 			h.betterPeer = node.Node
 		case err == nil, err == errAnotherNode, errors.Is(err, syscall.ECONNREFUSED): // the network carries answers
 		case len(near) > 0 && node.Node == near[0].Node:
@@ -168,6 +169,7 @@ func (n *Node) watchHealth(ctx context.Context) error {
 			Serving: state.Ready && !n.draining.Load(), Behind: state.Behind,
 			Busy: state.Overloaded || n.gateway.HasCrowd(), Stuck: state.Stuck,
 			PostgresLost: n.writer.Trouble().PostgresLost, LogLost: !n.log.Connected(),
+			Outdated: n.follower.Outdated(),
 		}
 		h.mu.Lock()
 		h.fitness.Observe(mine, time.Now())

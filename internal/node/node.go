@@ -175,6 +175,7 @@ func (n *Node) openCopy() (err error) {
 		Dir: filepath.Join(o.Data, "copy"), Upstream: n.db, Log: n.log, Logger: o.Logger,
 		PeerListen: o.PeerListen, PeerAdvertise: o.PeerAdvertise, Secret: o.ClusterSecret, TLS: o.ClusterTLS,
 		PeerRoutes: map[string]http.Handler{healthPath: n.health},
+		Identified: func(secret []byte) { n.secret.Store(&secret) },
 		Idle:       func() bool { return n.gateway.Stats()["sockets"] == 0 },
 	})
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -41,6 +42,7 @@ func (n *Node) Run(ctx context.Context) error {
 		}
 		return n.gateway.Serve(n.listener)
 	})
+	feed.start(func(ctx context.Context) error { return watchFolder(ctx, n.options.Data) })
 	n.startAdmin(feed)
 	n.options.Logger.Info("listening for clients", "addr", n.Addr())
 	feed.start(func(ctx context.Context) error { return n.follow(ctx, feed) })
@@ -58,9 +60,17 @@ func (n *Node) Run(ctx context.Context) error {
 // follow starts the tailer only for the right database: a slot made in another would fill its disk.
 func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	o := n.options
+	note := filepath.Join(o.Data, "upstream") // "ADDRESS DATABASE"
+	text, _ := os.ReadFile(note)              // a new folder has none
+	if database, ok := strings.CutPrefix(string(text), n.db.Address()+" "); ok && database != "" {
+		n.db.Remember(database)
+	}
 	identity, err := o.install(ctx, n.db, n.follower.Check)
 	if err != nil {
 		return err
+	}
+	if now := n.db.Address() + " " + identity.Database; now != string(text) {
+		_ = os.WriteFile(note, []byte(now), 0o600) // without it, such a restore only needs the folder to be emptied
 	}
 	close(n.installed)
 	n.secret.Store(&identity.Secret)
@@ -71,8 +81,8 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	}
 	if o.Log != "" {
 		feed.start(n.balance)
-		feed.start(n.watchHealth)
 	}
+	feed.start(n.watchHealth)
 	feed.start(func(ctx context.Context) error { n.writer.Run(ctx); return nil })
 	return n.follower.Run(ctx, n.engine)
 }
@@ -119,7 +129,20 @@ func (s Shared) database() (*upstream.DB, error) {
 }
 
 func (s Shared) tailerConfig(log *changelog.Log, db *upstream.DB) changelog.TailerConfig {
-	return changelog.TailerConfig{Log: log, Upstream: db, BatchGap: s.BatchGap, NoSecond: s.NoSecondTailer}
+	return changelog.TailerConfig{
+		Log: log, Upstream: db, BatchGap: s.BatchGap, NoSecond: s.NoSecondTailer,
+		Repair: func(ctx context.Context) error { return s.reinstall(ctx, db) },
+	}
+}
+
+// reinstall follows a restore of a backup that lacks the schema levada.
+func (s Shared) reinstall(ctx context.Context, db *upstream.DB) error {
+	if awaits, err := db.AwaitsInstall(ctx); !awaits {
+		return err
+	}
+	s.Logger.Warn("the schema levada is gone, as after a restore; installing it again, with this process's tables and rules")
+	_, err := s.install(ctx, db, nil)
+	return err
 }
 
 // LogConfig says how to reach the log.
@@ -147,6 +170,9 @@ func (s Shared) install(
 		}
 		if err == nil {
 			err = write.Install(ctx, s.Upstream)
+		}
+		if err == nil {
+			db.Remember(identity.Database)
 		}
 		if err == nil || errors.Is(err, upstream.ErrSetup) || errors.As(err, new(rulesError)) || errors.Is(err, errNotAlone) {
 			return identity, err
@@ -222,6 +248,22 @@ func lockFolder(dir string) (unlock func(), err error) {
 		}
 	}
 	return func() { lock.Close() }, nil
+}
+
+// watchFolder fails once the folder has been emptied. Its locks are then gone, and the copy and the log can
+// save nothing, while a new process starts afresh by itself.
+func watchFolder(ctx context.Context, dir string) error {
+	lock := filepath.Join(dir, "lock")
+	for ticks := time.Tick(time.Second); ; {
+		if _, err := os.Stat(lock); errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("the data folder %s was emptied while this node ran: start it again", dir)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticks:
+		}
+	}
 }
 
 func exists(path string) bool {

@@ -46,7 +46,7 @@ func (db *DB) readEpoch(ctx context.Context, conn *pgx.Conn) (*epochRow, error) 
 		select id, (select state from levada.revision order by version desc limit 1),
 			(footing->'triggered')::bool, timeline, synchronous, coalesce(
 			case when (system_id, slot) <> (`+systemIDSQL+`, `+slotNameSQL+`)
-				then 'the database was restored or copied' end,
+				then '`+reasonCopied+`' end,
 			(select min(reason) from levada.ended), levada.drift(e), ''),
 			`+timelineSQL+`, pg_current_wal_insert_lsn() - '0/0', `+HistorySQL+`
 		from levada.epoch e where id is not null`).
@@ -80,6 +80,22 @@ func (db *DB) CurrentEpoch(ctx context.Context) (row.Epoch, error) {
 		return row.Epoch{}, errUndecided
 	}
 	return e.Epoch, nil
+}
+
+const reasonCopied = "the database was restored or copied"
+
+// Copied reports whether the last epoch was minted in another database, of which this one is a copy.
+func (db *DB) Copied(ctx context.Context) (bool, error) {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return false, err
+	}
+	defer hangUp(conn)
+	e, err := db.readEpoch(ctx, conn)
+	if errors.Is(err, ErrNoEpoch) {
+		return false, nil
+	}
+	return err == nil && e.ended == reasonCopied, err
 }
 
 // replaced is why an epoch ended whose row is gone, whoever is the first to notice.

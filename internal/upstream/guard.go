@@ -103,15 +103,15 @@ func (g *guard) beat(ctx context.Context) error {
 	})
 }
 
-// watch follows the standbys, and the epoch's footing.
-func (g *guard) watch(ctx context.Context) error {
+// watch follows the standbys, and the epoch's footing. It lends its connection to also.
+func (g *guard) watch(ctx context.Context, also func(context.Context, *pgx.Conn) error) error {
 	recorded := g.epoch.synchronous
 	return repeat(ctx, watchInterval, func() error {
 		synchronous, err := hasStandbys(ctx, g.watcher)
 		if err != nil {
 			return err
 		}
-		if err := g.followStandbys(ctx); err != nil {
+		if err := cmp.Or(g.followStandbys(ctx), also(ctx, g.watcher)); err != nil {
 			return err
 		}
 		if synchronous != recorded && !g.second {

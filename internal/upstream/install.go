@@ -22,7 +22,7 @@ var (
 )
 
 // installVersion rises with each release that changes installSQL.
-const installVersion = 17
+const installVersion = 18
 
 // Identity is made once for a database, and outlives epochs, failovers and restores.
 type Identity struct {
@@ -46,7 +46,7 @@ func (db *DB) Install(ctx context.Context) (Identity, error) {
 	if err := db.checkServer(ctx, conn); err != nil {
 		return Identity{}, err
 	}
-	if err := install(ctx, conn); err != nil {
+	if err := db.install(ctx, conn); err != nil {
 		return Identity{}, err
 	}
 	identity, err := readIdentity(ctx, conn)
@@ -84,7 +84,7 @@ func (db *DB) Apply(ctx context.Context, check func(*row.Schema) error) (changed
 		return nil, explainConnect(err)
 	}
 	defer hangUp(conn)
-	if err := install(ctx, conn); err != nil {
+	if err := db.install(ctx, conn); err != nil {
 		return nil, err
 	}
 	described, err := db.describe(ctx, conn)
@@ -117,7 +117,7 @@ func explainConnect(err error) error {
 	return err
 }
 
-func install(ctx context.Context, conn *pgx.Conn) error {
+func (db *DB) install(ctx context.Context, conn *pgx.Conn) error {
 	if version, err := installedVersion(ctx, conn); err != nil || version >= installVersion {
 		return err
 	}
@@ -138,7 +138,7 @@ func install(ctx context.Context, conn *pgx.Conn) error {
 		secret := make([]byte, 32)
 		rand.Read(secret)
 		_, err = tx.Exec(ctx, `insert into levada.meta (version, database, secret) values ($1, $2, $3)
-			on conflict (one) do update set version = excluded.version`, installVersion, newID(), secret)
+			on conflict (one) do update set version = excluded.version`, installVersion, db.databaseID(), secret)
 		return err
 	})
 }
@@ -179,7 +179,7 @@ func readIdentity(ctx context.Context, conn *pgx.Conn) (id Identity, err error) 
 
 func explainMissing(err error) error {
 	if sqlState(err) == undefinedTable {
-		return setupError("the schema levada is missing: start Levada again, which installs it")
+		return setupError("the schema levada is missing: a tailer installs it once every synced table is there")
 	}
 	return err
 }

@@ -71,6 +71,9 @@ create table if not exists levada.watched (
 -- A sequence leaves no dead rows, and an unlogged one needs no flush. A crash puts it back to 0.
 create unlogged sequence if not exists levada.vouched minvalue 0;
 
+-- No tailer has confirmed the slot past this position. If the slot is further on, somebody else has moved it.
+create sequence if not exists levada.confirmed minvalue 0;
+
 -- Without the event trigger: the notes that came after their migrations, each of which was made after since.
 create table if not exists levada.late (
   noted bigint not null, -- a position in the note's transaction

@@ -29,6 +29,25 @@ func readSlot(ctx context.Context, conn *pgx.Conn, nameSQL string) (s slot, err 
 	return s, err
 }
 
+// BusyError is an ErrSlotBusy that says in which epoch the slot's holder is. That is empty while it mints one.
+type BusyError struct{ Epoch string }
+
+func (*BusyError) Error() string { return ErrSlotBusy.Error() }
+func (*BusyError) Unwrap() error { return ErrSlotBusy }
+
+// EvictHolder ends the stream of the slot's holder if the slot is still confirmed only so far. It returns how far it is.
+func (db *DB) EvictHolder(ctx context.Context, ifAt uint64) (confirmed uint64, evicted bool, _ error) {
+	conn, err := db.connect(ctx, "control", nil)
+	if err != nil {
+		return 0, false, err
+	}
+	defer hangUp(conn)
+	err = conn.QueryRow(ctx, `select at, case when at = $1 and active then pg_terminate_backend(active_pid, 1000) else false end
+		from pg_replication_slots, cast(confirmed_flush_lsn - '0/0' as bigint) at where slot_name = `+slotNameSQL, ifAt).
+		Scan(&confirmed, &evicted)
+	return confirmed, evicted, err
+}
+
 // lockSlot returns a session that alone may drop, make or take the slot, which nobody holds. Only a streaming
 // connection can hold a slot, so this lock covers the steps before; Postgres takes it from a process that freezes.
 func (db *DB) lockSlot(ctx context.Context) (*pgx.Conn, error) {
@@ -44,7 +63,9 @@ func (db *DB) lockSlot(ctx context.Context) (*pgx.Conn, error) {
 		s, err = readSlot(ctx, conn, slotNameSQL)
 	}
 	if err == nil && (!locked || s.Holder != 0) {
-		err = ErrSlotBusy
+		busy := new(BusyError)
+		_ = conn.QueryRow(ctx, "select id from levada.epoch").Scan(&busy.Epoch) // there may be none
+		err = busy
 	}
 	if err != nil {
 		unlockAll(conn)
@@ -130,11 +151,21 @@ func (c *slotClaim) whyOver(ctx context.Context, e *epochRow) (string, error) {
 	case c.options.seen(e.ID) > e.walEnd:
 		return reasonForked, nil
 	case e.timeline == e.nowTimeline:
-		return "", nil
+		return c.whySkipped(ctx)
 	case !s.Failover || !e.synchronous:
 		return "Postgres failed over to a standby that may lack delivered commits", nil
 	}
 	return c.crossFailover(ctx, e)
+}
+
+const slotPositionSQL = `(select (confirmed_flush_lsn - '0/0')::bigint from pg_replication_slots
+	where slot_name = ` + slotNameSQL + `)`
+
+// whySkipped finds a slot that has been advanced, or dropped and made again. What it has passed over may include notes.
+func (c *slotClaim) whySkipped(ctx context.Context) (reason string, err error) {
+	err = c.conn.QueryRow(ctx, `select case when `+slotPositionSQL+` > last_value
+		then 'the slot was moved past commits that no tailer had read' else '' end from levada.confirmed`).Scan(&reason)
+	return reason, err
 }
 
 // crossFailover moves the epoch to the new timeline, if that branched off after everything known to be delivered.
@@ -152,7 +183,8 @@ func (c *slotClaim) crossFailover(ctx context.Context, e *epochRow) (whyNot stri
 		return reasonForked, nil
 	}
 	c.db.log.Info("the epoch goes on after a failover", "epoch", e.ID, "timeline", e.nowTimeline)
-	_, err = c.conn.Exec(ctx, "update levada.epoch set timeline = $1", e.nowTimeline)
+	_, err = c.conn.Exec(ctx, "update levada.epoch set timeline = $1 where setval('levada.confirmed', "+slotPositionSQL+") > 0",
+		e.nowTimeline)
 	return "", err
 }
 
@@ -201,7 +233,7 @@ func (c *slotClaim) mint(ctx context.Context, id string) error {
 	} else if err != nil {
 		return err
 	}
-	_, err = c.conn.Exec(ctx, "update levada.epoch set id = $1", id)
+	_, err = c.conn.Exec(ctx, "update levada.epoch set id = $1 where setval('levada.confirmed', "+slotPositionSQL+") > 0", id)
 	return err
 }
 

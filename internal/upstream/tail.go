@@ -61,6 +61,7 @@ type Tail struct {
 	room      *semaphore.Weighted  // for the bytes in queue
 	delivered atomic.Uint64
 	confirmed atomic.Uint64
+	recorded  atomic.Uint64 // in levada.confirmed; the slot is told no more
 
 	running context.Context // its cause is why the Tail failed
 	fail    context.CancelCauseFunc
@@ -158,7 +159,7 @@ func (t *Tail) run() {
 		t.poller = &ddlPoller{conn: t.guard.barriers.conn, gathered: make(chan *segment, 1)}
 		group.Go(func() { t.fail(t.poller.gather(t.running, t.receive)) })
 	}
-	group.Go(func() { t.fail(t.guard.watch(t.running)) })
+	group.Go(func() { t.fail(t.guard.watch(t.running, t.recordConfirmed)) })
 	group.Go(func() { t.fail(t.guard.watchAddress(t.running)) })
 	group.Go(func() {
 		t.fail(t.report())
@@ -172,8 +173,40 @@ func (t *Tail) run() {
 }
 
 func (t *Tail) report() error {
-	send := func() error { return t.stream.sendStatus(t.confirmed.Load()) }
-	return cmp.Or(repeat(t.running, statusInterval, send), send())
+	send := func() error {
+		if t.second {
+			return t.stream.sendStatus(t.confirmed.Load())
+		}
+		return t.stream.sendStatus(max(t.start, t.recorded.Load()))
+	}
+	err := repeat(t.running, statusInterval, send)
+	if !t.second && errors.Is(context.Cause(t.running), errClosed) {
+		t.recordLast()
+	}
+	return cmp.Or(err, send())
+}
+
+// recordConfirmed notes in Postgres how far the slot is about to be confirmed, for whySkipped.
+func (t *Tail) recordConfirmed(ctx context.Context, conn *pgx.Conn) error {
+	confirmed := t.confirmed.Load()
+	if t.second || confirmed <= max(t.start, t.recorded.Load()) {
+		return nil
+	}
+	_, err := conn.Exec(ctx, "select setval('levada.confirmed', greatest(last_value, $1)) from levada.confirmed", confirmed)
+	if err == nil {
+		t.recorded.Store(confirmed)
+	}
+	return err
+}
+
+// recordLast only spares the next Tail some repeats, so it may fail.
+func (t *Tail) recordLast() {
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	if conn, err := t.db.connect(ctx, "control", settings{"synchronous_commit": "local"}); err == nil {
+		defer hangUp(conn)
+		_ = t.recordConfirmed(ctx, conn)
+	}
 }
 
 func (t *Tail) read() error {

@@ -113,8 +113,9 @@ type DB struct {
 	silence time.Duration
 	// silences counts the streams that were given up as silent since one last got further than all before it, which is to
 	// the commit at furthest. Each stream begins by giving again the commits that were not confirmed.
-	silences atomic.Uint32
-	furthest atomic.Uint64
+	silences   atomic.Uint32
+	furthest   atomic.Uint64
+	remembered atomic.Pointer[string] // see Remember
 	// metText is set once a binary stream has ended with errNeedsText.
 	metText atomic.Bool
 }

@@ -110,6 +110,8 @@ export class Link {
   #failures = 0;
   /** A dial has failed since the client was last live. The cause may be a proxy that refuses a hello in a header. */
   #dialFailed = false;
+  /** When it last gave up a dial with a hello in it, which may yet reach a node and replace the next socket. */
+  strayAt = -Infinity;
   /** A node has named another since the client was last live. */
   #directed = false;
   /** A try to connect has failed since the client was last live, or a node has ended an epoch. */
@@ -352,6 +354,7 @@ export class Link {
 
   /** Nothing that the sockets still bring is heard. */
   stop(): void {
+    if (this.#present?.helloInDial && !this.#present.open) this.strayAt = performance.now();
     this.#present?.wire.close();
     this.#spare?.wire.close();
     clearTimeout(this.#timer?.id);

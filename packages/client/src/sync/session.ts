@@ -357,7 +357,8 @@ export class Session {
   #receiveError({ code, message, action, retry_ms, try: suggested }: NodeError): void {
     const error = { code, message };
     let elsewhere = false;
-    if (code === "replaced" && performance.now() - this.#replacedAt > REPLACED_AGAIN_MS) {
+    const recent = (at: number) => performance.now() - at <= REPLACED_AGAIN_MS;
+    if (code === "replaced" && (!recent(this.#replacedAt) || recent(this.#link.strayAt))) {
       this.#replacedAt = performance.now();
       return this.#link.hangUp(error, false, REPLACED_WAIT_MS);
     }

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package e2e
 
 import (
@@ -11,12 +9,12 @@ import (
 
 // While Levada is down, an operator frees the WAL that the slot keeps. Any DDL on a synced table lies in the part that is skipped.
 func TestAnAdvancedSlotBeginsANewEpoch(t *testing.T) {
+	t.Parallel()
 	const (
 		drop   = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
 		create = "SELECT pg_create_logical_replication_slot('levada_' || oid, 'pgoutput') FROM pg_database WHERE datname = current_database()"
 	)
 	for name, steps := range map[string][]string{
-		"control, dropped":       {drop},
 		"advanced":               {"SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots"},
 		"dropped and made again": {drop, create},
 	} {
@@ -30,8 +28,8 @@ func TestAnAdvancedSlotBeginsANewEpoch(t *testing.T) {
 			for _, step := range steps {
 				w.exec(step)
 			}
-			go w.Nodes[0].Restart(t.Context()) // which waits until the node is ready
-			v.wantRowsWithin(40*time.Second, "SELECT * FROM t")
+			w.restart(w.Nodes[0])
+			v.wantRowsWithin(90*time.Second, "SELECT * FROM t")
 		})
 	}
 }

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package e2e
 
 import (
@@ -19,6 +17,7 @@ import (
 // One bit of the embedded log changes while the process is stopped. A record in JetStream's file is its
 // length (4 bytes), its sequence (8), its time (8), its subject's length (2), and then the subject.
 func TestOneWrongBitInTheLogDoesNotStopAStart(t *testing.T) {
+	t.Parallel()
 	for name, offset := range map[string]int{"control: in a record's subject": 24, "in a record's sequence": 9} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
