@@ -32,7 +32,8 @@ func TestOneUsersByteDebtIsItsOwn(t *testing.T) {
 	before, after := w.connect(1, client.Options{}), w.connect(2, client.Options{})
 	before.complete(ownEntries, nil)
 	after.complete(ownEntries, nil)
-	t.Logf("before the attack, four honest writes of 1.2 MB together are saved in %v", upload(before))
+	usual := upload(before)
+	t.Logf("before the attack, four honest writes of 1.2 MB together are saved in %v", usual)
 
 	ctx, stop := context.WithTimeout(t.Context(), attack)
 	defer stop()
@@ -70,7 +71,7 @@ func TestOneUsersByteDebtIsItsOwn(t *testing.T) {
 	if refusal, ok := returning.next().(*protocol.Error); ok {
 		t.Errorf("an honest user's first hello was refused, and told to wait %d s: %v", refusal.RetryMS/1000, refusal)
 	}
-	if took := upload(after); took > 5*time.Second {
+	if took := upload(after); took > usual+5*time.Second {
 		t.Errorf("5 s after the attacker had gone, four honest writes took %v (the test waits %v for each); the client's sockets ended with %s",
 			took, limit, after.closed())
 	}

@@ -1,7 +1,7 @@
 # The hot row, with the target's 5,000 clients for each core of a node. The miss was measured with 150,000 clients on five
 # machines. One core's share of those often gets the row in time.
 . lab/known/labrun.sh
-on_cores 21 24
+on_cores 17 21
 run_lab --workload examples/tallyboard/workload --scale 0.025 --clients 5000 --node-cores 1 --tls \
 	--seconds 30 --warmup 3 --states 10 --spot-checks 10 --full-clients 5
 $(report 'r.generators.load_lag_ms.p99 < 250') || invalid "the lab itself was short of cores"

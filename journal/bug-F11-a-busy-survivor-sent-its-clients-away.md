@@ -1,0 +1,12 @@
+# F11. A busy survivor sent its own clients away
+
+**How it showed.** A node that was 2 s behind because of a dead node's crowd asked all its own clients to move, in two runs of four. That made recovery 10 s longer.
+
+**Cause.** `Fitness.Compare` took any fresh node for better, and did not ask why this one was behind.
+
+**Fix.** A node that is behind only because it is busy takes no new clients, but keeps its own for 10 s (`busyPatience` in internal/balance). The fix is older than this entry.
+In one more run of the first case, no node asked its clients to move. Recovery still took 47 s there, on eight busy cores where the run wants ten idle ones.
+
+**Test.** `TestABusyNodeTakesNoClientsButKeepsItsOwnWhileItCatchesUp` fails without the fix. The run showed the bug only by chance, and so is no test.
+
+**Cost.** The clients of a node that really has too many stay on it 10 s longer.
