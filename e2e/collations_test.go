@@ -98,6 +98,7 @@ func TestTextWhoseOrderIsRefusedIsStillTestedGroupedAndPagedThrough(t *testing.T
 func TestARuleOrADeclarationCannotDependOnAnOrderThatIsRefused(t *testing.T) {
 	t.Parallel()
 	w := start(t, bands, devcluster.Options{})
+	w.apply(bands.with("queries", `{"all": {"from": "band", "order": [["n", "asc"]], "limit": 2, "paged": true}}`))
 	ranged := bands
 	ranged.config = strings.Replace(bands.config, `"read": true`, `"read": ["swedish", "<", "B"]`, 1)
 	for _, a := range []app{ranged, bands.with("queries", `{"all": {"from": "band", "order": [["swedish", "asc"]]}}`)} {
