@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -274,6 +275,24 @@ func TestAnErrorThatKeepsComingEndsItsWriteOnceAnotherHasGoneThrough(t *testing.
 			f.wantGivenUp("c", code)
 		})
 	}
+}
+
+func TestAWriteIsGivenUpAlthoughItsClientReconnectsAfterEachFailure(t *testing.T) {
+	f := newFixture(t, raising("XX000"))
+	w := f.node(hasty)
+	for range 3 * mostOwnFailures {
+		ctx, hangUp := context.WithCancel(t.Context())
+		attempts := 0
+		schema := func() *row.Schema { // which is asked for at the start of each attempt
+			if attempts++; attempts == 2 {
+				hangUp()
+			}
+			return testSchema
+		}
+		w.settle(ctx, ticket{client: "c", issued: time.Now(), id: 1}, pending{write: event(1), claims: personOne, schema: schema})
+		hangUp()
+	}
+	f.want(ledgered, "1 [1]")
 }
 
 func TestAConnectionThatHasBecomeReadOnlyIsReplaced(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -63,8 +64,51 @@ type failures struct {
 	timeoutsBefore int64  // the backend's count at the first failure, plus this write's own timeouts since then
 }
 
+// mostInterrupted bounds the records that are kept. Losing one only makes its write's count start again.
+const mostInterrupted = 10_000
+
+// interruptedWrites keeps the failures of writes whose sockets have closed. A client that reconnects more often than it
+// takes to give a write up would otherwise never be rid of that write. Any goroutine may use it.
+type interruptedWrites struct {
+	mu       sync.Mutex
+	byClient map[string]interruptedWrite
+}
+
+type interruptedWrite struct {
+	id uint64
+	failures
+}
+
+func (s *interruptedWrites) keep(t ticket, f failures) {
+	if f.own == 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.byClient == nil || len(s.byClient) >= mostInterrupted {
+		s.byClient = map[string]interruptedWrite{}
+	}
+	s.byClient[t.client] = interruptedWrite{t.id, f}
+}
+
+// take returns a write's failures so far. The time for which its client was away does not count as theirs.
+func (s *interruptedWrites) take(t ticket) failures {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	kept := s.byClient[t.client]
+	if kept.id != t.id {
+		return failures{}
+	}
+	delete(s.byClient, t.client)
+	kept.latest, kept.verdict = time.Now(), nil
+	return kept.failures
+}
+
 // countFailure takes the error of an attempt, and reports whether the write is now given up.
 func (w *Writer) countFailure(ctx context.Context, f *failures, t ticket, p pending, err error) bool {
+	if f.all == 0 {
+		*f = w.interrupted.take(t)
+	}
 	previous := f.latest
 	if f.all, f.latest = f.all+1, time.Now(); f.all == 1 {
 		f.first = f.latest
@@ -144,7 +188,7 @@ func (b *backend) blame(ctx context.Context, f *failures, t ticket, p pending, e
 			return err
 		}
 	default:
-		if !f.ranLong {
+		if !f.ranLong && ctx.Err() == nil {
 			f.own, f.ownTime = 0, 0
 		}
 		return err

@@ -59,8 +59,9 @@ type Writer struct {
 	policy  atomic.Pointer[policy]
 	warn    rate.Sometimes
 
-	succeeded latestStart // of the writes that were saved
-	finished  finishedWrites
+	succeeded   latestStart // of the writes that were saved
+	finished    finishedWrites
+	interrupted interruptedWrites
 
 	logQuotas logQuotas
 	paced     atomic.Int64 // writes that waited for ledgerRates
@@ -106,6 +107,11 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 	waiting := &wait{began: time.Now(), name: describer(t, p)}
 	defer register(w.pool.watchdog, w.pool.watchdog.waiting, waiting)()
 	var failed failures
+	defer func() {
+		if ctx.Err() != nil {
+			w.interrupted.keep(t, failed)
+		}
+	}()
 	for wait := firstRetry; ; wait = min(2*wait, slowestRetry) {
 		began, patient, schema := time.Now(), wait > firstRetry, p.schema()
 		if schema != nil && p.write.Mutator == "" {
@@ -120,7 +126,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		} else if errors.Is(o.retry, errSilent) {
 			p.silences++
 		}
-		if o.retry != nil && w.countFailure(ctx, &failed, t, p, o.retry) {
+		if o.retry != nil && ctx.Err() == nil && w.countFailure(ctx, &failed, t, p, o.retry) {
 			o = outcome{rejection: failed.verdict}
 		}
 		p.earlier = failed.claims
