@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -8,10 +9,12 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/internal/row"
 )
 
 // Values are a query's params or a row's columns, by name. Each goes through json.Marshal, except that []byte is a
 // bytea, a time.Duration is a time of day, and floats may be NaN or infinite. Give a date as "2026-01-31".
+// A json.RawMessage is written to a JSON column exactly as it is, so its null is JSON's. SQL's NULL is nil.
 type Values map[string]any
 
 func (v Values) literals() (replica.Values, error) {
@@ -24,6 +27,45 @@ func (v Values) literals() (replica.Values, error) {
 		literals[name] = text
 	}
 	return literals, nil
+}
+
+// written is literals for the columns of a write.
+func (v Values) written() (replica.Values, error) {
+	exact := make(Values, len(v))
+	for name, value := range v {
+		exact[name] = spelled(value)
+	}
+	return exact.literals()
+}
+
+// spelled puts JSON in the form {"$json": TEXT} where it would otherwise be stored as something else.
+func spelled(value any) any {
+	sent, err := json.Marshal(literal(value))
+	if err != nil {
+		return value // literals reports it
+	}
+	text := exactText(value)
+	raw, _ := value.(json.RawMessage)
+	if _, lookalike := row.SpelledJSON(sent); lookalike || string(raw) == "null" || !bytes.Equal(text, sent) {
+		return map[string]string{"$json": string(text)}
+	}
+	return json.RawMessage(sent)
+}
+
+// exactText is json.Marshal for a value that marshals, but leaves a json.RawMessage as it is, also in a list.
+func exactText(value any) []byte {
+	if raw, _ := value.(json.RawMessage); raw != nil {
+		return raw
+	}
+	if list, _ := value.([]any); list != nil {
+		items := make([][]byte, len(list))
+		for i, item := range list {
+			items[i] = exactText(item)
+		}
+		return fmt.Appendf(nil, "[%s]", bytes.Join(items, []byte(",")))
+	}
+	text, _ := json.Marshal(literal(value))
+	return text
 }
 
 func literal(value any) any {

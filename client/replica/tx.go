@@ -95,7 +95,7 @@ func parseCells(t *row.Table, literals Values) (map[int]row.Cell, error) {
 		if column < 0 {
 			return nil, fmt.Errorf("%s has no synced column %q", t.Name, name)
 		}
-		cell, err := t.Type(column).ParseJSON(literal)
+		cell, err := t.Type(column).ParseJSON(t.Type(column).Written(literal))
 		if err != nil {
 			return nil, fmt.Errorf("%s.%s: %w", t.Name, name, err)
 		}

@@ -38,6 +38,11 @@ func (t *Type) parseJSON(raw []byte) (Cell, error) {
 	case t.Name == Scalar.Name:
 		return parseScalar(raw)
 	case t.Kind == JSON && json.Valid(raw):
+		if text, ok := SpelledJSON(raw); ok {
+			if raw = text; !json.Valid(raw) {
+				return nil, errLiteral
+			}
+		}
 		return bytes.Clone(raw), nil
 	case t.Kind == Array:
 		return t.parseArray(raw)
@@ -57,6 +62,30 @@ func (t *Type) parseJSON(raw []byte) (Cell, error) {
 		return t.parseString(string(raw))
 	}
 	return nil, errLiteral
+}
+
+// SpelledJSON returns the text in a literal of the form {"$json": TEXT}. That form carries what a value within a message
+// cannot: white space, the digits that a client's parser would round, and a JSON null that is not SQL's NULL.
+func SpelledJSON(literal []byte) (text []byte, ok bool) {
+	rest, isObject := bytes.CutPrefix(bytes.TrimSpace(literal), []byte("{"))
+	if !isObject || !bytes.HasPrefix(bytes.TrimSpace(rest), []byte(`"$json"`)) {
+		return nil, false
+	}
+	var fields map[string]any
+	if json.Unmarshal(literal, &fields) != nil || len(fields) != 1 {
+		return nil, false
+	}
+	s, ok := fields["$json"].(string)
+	return []byte(s), ok
+}
+
+// Written returns the literal that a write's value is for the type. A client that does not know a column's type may spell
+// out any literal, and only a JSON column takes that as more than the literal itself.
+func (t *Type) Written(value []byte) []byte {
+	if text, ok := SpelledJSON(value); ok && t.Kind != JSON && json.Valid(text) {
+		return text
+	}
+	return value
 }
 
 func isPlainString(raw []byte) bool {

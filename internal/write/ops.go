@@ -122,12 +122,13 @@ func (p *policy) parse(number int, op protocol.Op, size *expansion) (*operation,
 		if !given || o.verb == remove && !o.isKey(i) {
 			continue
 		}
+		raw = column.Type.Written(raw)
 		cell, err := column.Type.ParseJSON(raw)
 		if err != nil {
 			return bad("column %q: %v", column.Name, err)
 		}
 		text := cellText(&column.Type, cell)
-		size.add(&column.Type, raw, text)
+		size.add(&column.Type, unwrapped(&column.Type, raw, cell), text)
 		o.columns, o.values = append(o.columns, i), append(o.values, text)
 	}
 	return o, size.check(number)
@@ -431,7 +432,7 @@ func (b *opBuilder) returning(rule *query.Cond) {
 
 func (b *opBuilder) set() {
 	b.add(" SET ")
-	b.list(b.changed, ", ", func(column int) string { return b.columnName(column) + " = " + b.value(column) })
+	b.list(b.changed, ", ", func(column int) string { return b.columnName(column) + " = " + b.assigned(column) })
 }
 
 func (b *opBuilder) insertValues() {

@@ -52,6 +52,23 @@ func growth(text []byte) (digits int) {
 // expansion adds up what a write's values take as they were sent, and what Postgres will add to that.
 type expansion struct{ sent, grown, padded int }
 
+// unwrapped returns a literal as Postgres will parse it, so that no exponent hides in the string of a {"$json": TEXT}.
+func unwrapped(t *row.Type, literal []byte, cell row.Cell) []byte {
+	switch {
+	case cell != nil && t.Kind == row.JSON:
+		return cell
+	case cell != nil && t.Kind == row.Array && t.Elem.Kind == row.JSON:
+		var texts []byte
+		for _, elements := cell.Array(); len(elements) > 0; {
+			var element row.Cell
+			element, elements = elements.Next()
+			texts = append(append(texts, element...), ',')
+		}
+		return texts
+	}
+	return literal
+}
+
 // add counts a value, given as JSON and as the text that Postgres gets.
 func (e *expansion) add(t *row.Type, sent, text []byte) {
 	if t.ElemWidth > 0 { // one char(n) cannot be much over the bound, but an array of them can be gigabytes

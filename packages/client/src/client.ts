@@ -131,7 +131,7 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
     const [ops, block] = [[] as Op[], newBlock()];
     const late = "client.write needs all its operations at once: await before the call, or use a mutator";
     let over = false;
-    const rows = rowWriter(schema, idsOf({ block }), (op) => {
+    const rows = rowWriter(schema, group.screen.replica, idsOf({ block }), (op) => {
       if (over) throw new TypeError(late);
       return insertedId(schema, ops[ops.push(op()) - 1]!);
     });

@@ -4,8 +4,9 @@ import { mapValues, own, toLiteral } from "./ast.ts";
 import { idsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
 import { decodeArgs, type Claims, type Mutators, type RowWriter, type Transaction } from "./mutators.ts";
 import { sqlTable } from "./names.ts";
-import { cell, splitCells } from "./replica/bytes.ts";
-import { parseLiteral } from "./replica/literal.ts";
+import { cell, splitCells, toText } from "./replica/bytes.ts";
+import { longNumber } from "./replica/json.ts";
+import { parseLiteral, writtenLiteral } from "./replica/literal.ts";
 import type { Replica } from "./replica/replica.ts";
 import type { Report } from "./report.ts";
 import type { ColumnSchema, Json, Schema } from "./schema.ts";
@@ -63,11 +64,26 @@ export interface Scene {
   readonly report: Report;
 }
 
+/** The text of a JSON column as the device last had it, in the row that has the same key as the given one. */
+function textBefore(replica: Replica, name: string, row: object, column: string): string | undefined {
+  try {
+    const table = replica.table(name);
+    const key = table.layout.key.map((at) =>
+      cell(parseLiteral(table.types[at]!, toLiteral(own(row as Op["row"], table.layout.columns[at]!.name)))),
+    );
+    const bytes = splitCells(table.lastKnown(table.idOfKey(key.join(""))) ?? "")[table.column(column)];
+    return bytes ? toText(bytes) : undefined;
+  } catch {
+    return undefined; // the row has no key yet, or does not fit the replica; a node will say if that is wrong
+  }
+}
+
 /**
  * The four row operations, each of which hands its `Op` to `run`. `newId` gives a temporary id for a table as Postgres names it.
  */
 export function rowWriter<Returns>(
   schema: Schema,
+  replica: Replica,
   newId: NewId,
   run: (op: () => Op) => Returns,
 ): Record<Verb, (table: string, row: object) => Returns> {
@@ -84,7 +100,13 @@ export function rowWriter<Returns>(
           (name !== "delete" || key?.includes(column))
         );
       });
-      const literals = Object.fromEntries(given.map(([column, value]) => [column, toLiteral(value)]));
+      const literals = Object.fromEntries(
+        given.map(([column, value]) => {
+          const type = own(columns, column);
+          const before = type?.kind === "json" ? textBefore(replica, table, row, column) : undefined;
+          return [column, writtenLiteral(type, value, before)];
+        }),
+      );
       const serial = name === "insert" ? serialColumn(schema, table) : undefined;
       if (serial === undefined || Object.hasOwn(literals, serial)) return { [name]: table, row: literals };
       return { insert: table, row: { ...literals, [serial]: newId(sqlTable(schema, table)) }, serial };
@@ -152,7 +174,8 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
 function copyOf(value: unknown): unknown {
   if (value instanceof Uint8Array) return value.slice();
   if (Array.isArray(value)) return value.map(copyOf);
-  return value && typeof value === "object" ? mapValues(value as Record<string, unknown>, copyOf) : value;
+  if (!value || typeof value !== "object" || longNumber(value)) return value;
+  return mapValues(value as Record<string, unknown>, copyOf);
 }
 
 /** Returns a promise, which never rejects, if the guess is not done at once. Nothing else may edit the replica till then. */
@@ -183,7 +206,7 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
     return insertedId(scene.schema, op) as never;
   };
   const tx: Transaction<Schema> = {
-    ...rowWriter(scene.schema, idsOf(body), (op) => during(() => apply(op()))),
+    ...rowWriter(scene.schema, replica, idsOf(body), (op) => during(() => apply(op()))),
     location: "client",
     claims: copyOf(claims) as Claims,
     read: (query) => during(() => copyOf(new View(new Plan(replica, query.ast, claims)).answer) as never),

@@ -2,6 +2,7 @@
 export { nullsFirst, toLiteral, totalOrder } from "./ast.ts";
 export { MAX_IDS, readId, serialColumn } from "./ids.ts";
 export { checkJoin, checkSearch, checkTest, checkUse, foldCase, takesElements } from "./replica/equality.ts";
-export { claimLiterals } from "./replica/literal.ts";
+export { literalText, parseJson } from "./replica/json.ts";
+export { claimLiterals, writtenLiteral } from "./replica/literal.ts";
 export * as words from "./view/words.ts";
 export { average } from "./view/aggregate.ts";

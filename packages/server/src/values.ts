@@ -1,10 +1,18 @@
 /** Values on their way to and from Postgres. Both ways they are text, so no driver's parser can round them. */
-import type { ColumnType, Json } from "@levada/client";
+import type { ColumnType, Json, Schema } from "@levada/client";
+import { literalText, parseJson } from "@levada/client/internal";
+
+/** The texts of the JSON that a transaction has read, by `jsonPlace`, so that it can write back what it does not change. */
+export type JsonTexts = Map<string, string>;
+
+export function jsonPlace(schema: Schema, table: string, row: object, column: string): string {
+  return JSON.stringify([table, column, ...schema[table]!.key.map((name) => String((row as never)[name]))]);
+}
 
 /** Postgres's input for a literal. Arguments come from clients, so a literal of another type is an error. */
 export function toText(type: ColumnType, literal: Json): string | null {
   if (literal === null) return null;
-  const text = type.kind === "json" ? JSON.stringify(literal) : plainText(type, literal);
+  const text = type.kind === "json" ? literalText(literal) : plainText(type, literal);
   if (text === undefined) throw new TypeError(`${JSON.stringify(literal).slice(0, 60)} is not a valid ${type.name}`);
   return text;
 }
@@ -72,6 +80,7 @@ export function readingCast(type: ColumnType): string {
   switch ((type.elem ?? type).kind) {
     case "float":
     case "int":
+    case "json":
     case "numeric":
     case "text":
       return `::text${list}`;
@@ -84,7 +93,7 @@ export function readingCast(type: ColumnType): string {
 
 /** Turns what `to_json` made of a value into what the client would show. */
 export function fromJson(type: ColumnType, json: Json): unknown {
-  if (json === null || type.kind === "json") return json;
+  if (json === null) return json;
   if (Array.isArray(json)) return json.map((element) => fromJson(type.elem ?? type, element));
   const text = json as string;
   switch (type.kind) {
@@ -92,6 +101,8 @@ export function fromJson(type: ColumnType, json: Json): unknown {
       return type.name === "int8" ? BigInt(text) : Number(text);
     case "float":
       return Number(text);
+    case "json":
+      return parseJson(text);
     case "bytes":
       return Uint8Array.from(text.slice(2).match(/../g) ?? [], (pair) => parseInt(pair, 16));
     case "time":

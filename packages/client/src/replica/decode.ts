@@ -3,6 +3,7 @@ import type { ColumnType } from "../schema.ts";
 import { Reader, fromArray, fromText, toArray, toText, type Bytes } from "./bytes.ts";
 import { collationKey } from "./collate.ts";
 import { foldCase } from "./equality.ts";
+import { parseJson } from "./json.ts";
 import { formatTime, intervalMicros } from "./time.ts";
 
 /** A cell in a form for which `===` and `compare` agree with Postgres, among cells of one kind. */
@@ -105,7 +106,7 @@ export function appValue(type: ColumnType, bytes: Bytes | null): unknown {
         .join("")
         .replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
     case "json":
-      return JSON.parse(toText(bytes));
+      return parseJson(toText(bytes));
     case "bytes":
       return toArray(bytes);
     case "array":

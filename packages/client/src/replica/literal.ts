@@ -1,8 +1,9 @@
 /** From a JSON literal to a cell's bytes: exactly, or not at all. */
-import { findClaim } from "../ast.ts";
+import { findClaim, toLiteral } from "../ast.ts";
 import type { ColumnType, Json } from "../schema.ts";
 import { cell, fromArray, fromText, varint, type Bytes } from "./bytes.ts";
 import { appValue } from "./decode.ts";
+import { jsonText, literalText, textLiteral } from "./json.ts";
 import { parseTime } from "./time.ts";
 
 const notFinite = /^(NaN|-?Infinity)$/;
@@ -82,7 +83,7 @@ function textBytes(type: ColumnType, text: string): Bytes | undefined {
 function literalBytes(type: ColumnType, literal: Json): Bytes | undefined {
   switch (type.kind) {
     case "json":
-      return fromText(JSON.stringify(literal));
+      return fromText(literalText(literal));
     case "array":
       return Array.isArray(literal) ? arrayBytes(type.elem!, literal) : undefined;
     case "bool":
@@ -100,6 +101,15 @@ export function parseLiteral(type: ColumnType, literal: Json): Bytes | null {
   const bytes = literal === null ? null : literalBytes(type, literal);
   if (bytes === undefined) throw new TypeError(`${JSON.stringify(literal).slice(0, 60)} is not a valid ${type.name}`);
   return bytes;
+}
+
+/** The literal that writes a value to a column. `before` is the text of the JSON that it replaces, if that is known. */
+export function writtenLiteral(type: ColumnType | undefined, value: unknown, before?: string): Json {
+  if (type?.kind === "json") return textLiteral(jsonText(type, value, before));
+  const element = type?.elem;
+  if (element && Array.isArray(value))
+    return value.map((part) => writtenLiteral(element.kind !== "json" && Array.isArray(part) ? type : element, part));
+  return type?.kind === "float" && Object.is(value, -0) ? "-0" : toLiteral(value);
 }
 
 /**

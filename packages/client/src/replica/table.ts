@@ -5,7 +5,7 @@
  * The last cell of a piece or of such a row is a set of families: those whose cells it has. Bit n stands for family n.
  */
 import type { ColumnType } from "../schema.ts";
-import { Reader, cell, splitCells, type Bytes } from "./bytes.ts";
+import { Reader, cell, detach, splitCells, type Bytes } from "./bytes.ts";
 import { appValue, sortable, type Sortable } from "./decode.ts";
 import type { TableLayout } from "./layout.ts";
 
@@ -15,6 +15,8 @@ export interface Row {
   readonly cells: readonly Sortable[];
   /** What the app reads, made when it first does. Most rows of a large replica are never shown. */
   value: object | undefined;
+  /** The app has read it, or some of its columns. */
+  read: boolean;
 }
 
 /** One value that is equal for two rows just if these cells are. */
@@ -53,6 +55,9 @@ function removeFrom(index: Index, value: Sortable, row: Row): void {
   if (rows.length === 0) index.delete(value);
 }
 
+/** How many bytes a table keeps of rows that it no longer holds. */
+const DEPARTED_BYTES = 1 << 20;
+
 const none: readonly Row[] = [];
 
 export class Table {
@@ -61,6 +66,10 @@ export class Table {
   readonly rows = new Map<Sortable, Row>();
   /** By column. Any may be dropped at any time, and is built again when it is wanted. */
   readonly indexes = new Map<number, Index>();
+
+  /** Rows with JSON that have left, oldest first. The app may still have one, as in a form, and save it back. */
+  readonly #departed = new Map<Sortable, Bytes>();
+  #departedBytes = 0;
 
   /** The set of all its column families, which is empty unless it is divided. */
   readonly families: number;
@@ -101,7 +110,7 @@ export class Table {
   }
 
   parse(bytes: Bytes): Row {
-    return { bytes, cells: readCells(this.types, bytes), value: undefined };
+    return { bytes, cells: readCells(this.types, bytes), value: undefined, read: false };
   }
 
   idOf(row: Row): Sortable {
@@ -122,6 +131,7 @@ export class Table {
 
   /** Makes a new value with some of a row's columns, or all. It lacks those whose family is not held. */
   pick(row: Row, columns?: readonly number[]): object {
+    row.read = true;
     return Object.fromEntries(
       splitCells(row.bytes).flatMap((bytes, i) => {
         const { name } = this.layout.columns[i]!;
@@ -141,6 +151,23 @@ export class Table {
       if (row) addTo(index, row.cells[column]!, row);
     }
     return old;
+  }
+
+  /** Notes a confirmed row that is no longer held. */
+  depart(id: Sortable, { bytes, read }: Row): void {
+    if (!read || !this.types.some(({ kind }) => kind === "json")) return;
+    const forget = (key: Sortable) => {
+      this.#departedBytes -= this.#departed.get(key)?.length ?? 0;
+      this.#departed.delete(key);
+    };
+    forget(id);
+    while (this.#departedBytes > DEPARTED_BYTES) forget(this.#departed.keys().next().value!);
+    this.#departed.set(typeof id === "string" ? detach(id) : id, detach(bytes));
+    this.#departedBytes += bytes.length;
+  }
+
+  lastKnown(id: Sortable): Bytes | undefined {
+    return this.rows.get(id)?.bytes ?? this.#departed.get(id);
   }
 
   /** The rows whose column equals the value, in no order. NULL equals nothing. */

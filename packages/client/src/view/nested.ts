@@ -2,6 +2,7 @@
 import { own } from "../ast.ts";
 import { Reader, fromText, toText, type Bytes } from "../replica/bytes.ts";
 import { sortable, type Sortable } from "../replica/decode.ts";
+import { parseTagged } from "../replica/json.ts";
 import { plainDecimal } from "../replica/literal.ts";
 import type { ColumnType, Json } from "../schema.ts";
 
@@ -20,19 +21,9 @@ export function scalar(literal: Json): Sortable {
   return literal === null ? null : tagged((typeof literal)[0]!, String(literal));
 }
 
-/** An escape, a quote or a number. A pattern for a whole string would overflow the stack on one with many escapes. */
-const token = /\\.|"|-?\d[\d.eE+-]*/g;
-
-/** What a path leads to. Its numbers have been turned into strings, lest JSON.parse round them, so both have a tag. */
-function partAt(json: Bytes, path: readonly string[]): Json {
-  let quoted = false;
-  const marked = toText(json).replace(token, (text) => {
-    if (text !== '"') return quoted ? text : `"n${text}"`;
-    quoted = !quoted;
-    return quoted ? '"s' : text;
-  });
-  return path.reduce<Json>((part, key) => own(Object(part), `s${key}`) ?? null, JSON.parse(marked));
-}
+/** What a path leads to, with its numbers and strings tagged. */
+const partAt = (json: Bytes, path: readonly string[]): Json =>
+  path.reduce<Json>((part, key) => own(Object(part), `s${key}`) ?? null, parseTagged(toText(json)));
 
 /** A list or an object equals no scalar. */
 function partScalar(part: Json): Sortable {

@@ -1,0 +1,121 @@
+/**
+ * JSON values between Postgres's text and the app. JavaScript keeps less than the text says: not every digit of a number,
+ * nor the zero of 19.90, nor the difference between `null` and SQL's NULL. None of that may be lost by saving what was read.
+ */
+import { own } from "../ast.ts";
+import type { ColumnType, Json } from "../schema.ts";
+
+/** An escape, a quote or a number. A pattern for a whole string would overflow the stack on one with many escapes. */
+const token = /\\.|"|-?\d[\d.eE+-]*/g;
+
+/** Passes each number in some JSON through `replace`, and starts each string with `tag`. */
+function replaceNumbers(text: string, replace: (number: string) => string, tag = ""): string {
+  let quoted = false;
+  return text.replace(token, (found) => {
+    if (found !== '"') return quoted ? found : replace(found);
+    quoted = !quoted;
+    return quoted ? found + tag : found;
+  });
+}
+
+/** Keeps each number's spelling, as a string that starts with `n`. Strings and names start with `s`. */
+export const parseTagged = (text: string): Json => JSON.parse(replaceNumbers(text, (number) => `"n${number}"`, "s"));
+
+const numeral = /^-?(0|[1-9]\d*)(?:\.(\d+))?(?:e([+-]?\d+))?$/i;
+
+/** The same for all spellings of one magnitude. */
+function magnitude(number: string): string {
+  const [, whole = "NaN", fraction = "", exponent = 0] = numeral.exec(number) ?? [];
+  const digits = (whole + fraction).replace(/^0+/, "");
+  return digits && `${digits.replace(/(?<!0)0+$/, "")}e${digits.length - fraction.length + Number(exponent)}`;
+}
+
+const fitsDouble = (number: string) => magnitude(number) === magnitude(String(Number(number)));
+
+/** The digits of a value that stands for a number which a double would round. */
+export function longNumber(value: object): string | undefined {
+  const { $number: digits } = value as { $number?: unknown };
+  const shaped = typeof digits === "string" && Object.keys(value).length === 1 && numeral.test(digits);
+  return shaped && !fitsDouble(digits) ? digits : undefined;
+}
+
+/** How the text had each list and object of a value in which JavaScript would spell some number differently. */
+const spellings = new WeakMap<object, Json>();
+
+/** A number that a double would round becomes `{ $number: DIGITS }`, which is JSON itself and so survives any copying. */
+export function parseJson(text: string): Json {
+  let respelled = false;
+  const exact = replaceNumbers(text, (number) => {
+    if (String(Number(number)) === number) return number;
+    respelled = true;
+    return fitsDouble(number) ? number : `{"$number":"${number}"}`;
+  });
+  const value: Json = JSON.parse(exact);
+  // A queue, since JSON can be nested more deeply than calls.
+  const parts: [Json, Json][] = respelled ? [[value, parseTagged(text)]] : [];
+  for (const [part, tagged] of parts) {
+    if (!part || typeof part !== "object") continue;
+    spellings.set(part, tagged);
+    if (typeof tagged === "string") Object.defineProperty(part, "toString", { value: () => tagged.slice(1) });
+    else for (const [name, inner] of Object.entries(part)) parts.push([inner, inside(tagged, name)!]);
+  }
+  return value;
+}
+
+const inside = (tagged: Json | undefined, name: string) =>
+  own<Json>(Object(tagged), Array.isArray(tagged) ? name : `s${name}`);
+
+/** Is `JSON.stringify`, but for long numbers, and for what is as in `tagged`, which keeps that spelling. */
+function spell(given: unknown, tagged: Json | undefined): string | undefined {
+  if (typeof given === "bigint") return String(given);
+  const { toJSON } = Object(given);
+  const value: unknown = typeof toJSON === "function" ? toJSON.call(given) : given;
+  if (!value || typeof value !== "object") {
+    const before = typeof tagged === "string" && tagged[0] === "n" ? tagged.slice(1) : "";
+    return before && Object.is(Number(before), value) && fitsDouble(before) ? before : JSON.stringify(value);
+  }
+  const was = spellings.get(value) ?? tagged;
+  if (Array.isArray(value))
+    return `[${Array.from(value, (part, i) => spell(part, inside(was, String(i))) ?? "null").join()}]`;
+  const digits = longNumber(value);
+  if (digits && inside(was, "$number") === undefined) {
+    // Postgres writes an exponent out, so a few bytes of a mutator's arguments could otherwise become gigabytes.
+    if (was === `n${digits}` || Math.abs(Number(numeral.exec(digits)![3] ?? 0)) <= digits.length) return digits;
+    throw new TypeError(`write ${digits} without an exponent`);
+  }
+  const names = Object.keys(value);
+  if (names.length === 0) return JSON.stringify(value); // it may be a boxed value, or a date that is not valid
+  // JavaScript puts the names that are whole numbers first, so then the order is not the app's choice.
+  const before = /^\d+$/.test(names[0]!) ? Object.keys(Object(was)).map((name) => name.slice(1)) : [];
+  const fields = [...new Set([...before, ...names])].flatMap((name) => {
+    const text = spell(own(value as Record<string, unknown>, name), inside(was, name));
+    return text === undefined ? [] : `${JSON.stringify(name)}:${text}`;
+  });
+  return `{${fields.join()}}`;
+}
+
+/**
+ * The text to store for a value, or null for SQL's NULL. `before` is the text that it replaces, if that is known. What
+ * reads the same as there stays as it was, and so does a JSON `null`.
+ */
+export function jsonText(type: ColumnType, value: unknown, before?: string): string | null {
+  const tagged = before === undefined ? undefined : parseTagged(before);
+  if (value === null && tagged !== null) return null;
+  const text = spell(value, tagged);
+  if (text === undefined) throw new TypeError(`a ${typeof value} is not a valid ${type.name}`);
+  // Only `json` keeps white space, escapes and repeated names.
+  return type.name === "json" && before && text === spell(parseJson(before), tagged) ? before : text;
+}
+
+/** The text that a literal of the protocol stands for. */
+export function literalText(literal: Json): string {
+  const { $json: text } = literal as { $json?: Json };
+  return typeof text === "string" && Object.keys(literal!).length === 1 ? text : JSON.stringify(literal);
+}
+
+/** The literal for a text: the value itself where that says all, and otherwise `{ $json: TEXT }`. */
+export function textLiteral(text: string | null): Json {
+  if (text === null) return null;
+  const value: Json = JSON.parse(text);
+  return value !== null && literalText(value) === text ? value : { $json: text };
+}

@@ -1,0 +1,113 @@
+/** Saving back what was read changes nothing in Postgres, from a client or from a mutator on the backend. */
+import { once } from "node:events";
+import { createServer } from "node:http";
+import pg from "pg";
+import { expect, onTestFinished, test } from "vitest";
+import { secret } from "../../client/test/rig.ts";
+import { startWorld } from "../../client/test/world.ts";
+import { freePort } from "../../testing/dev.ts";
+import { createMutatorHandler, toNodeHandler } from "../src/index.ts";
+
+const numbers = `"id": 1234567890123456789, "rate": 0.12345678901234567891, "price": 19.90, "huge": 1e400, "one": 1.0`;
+const sql = String.raw`
+  CREATE DOMAIN notes AS jsonb;
+  CREATE TABLE doc (id int PRIMARY KEY, title text NOT NULL DEFAULT 'old', meta jsonb, needed jsonb NOT NULL DEFAULT 'null',
+    raw json, ratio float8, ratios float8[], bounded int[], grid jsonb[], raws json[], padded bpchar, notes notes);
+  INSERT INTO doc (id, meta, raw, notes) VALUES
+    (1, '{${numbers}, "lines": [{"at": 1.50}, {"at": 2.50}]}', '{"b": -0, "2": 1E2, ${numbers}}', '[1.0]'),
+    (2, 'null', ' null', 'null'),
+    (3, NULL, NULL, NULL),
+    (4, '12345678901234567890', '{"a":1,  "a":"\u0000\u00e9"}', '"x"'),
+    (5, '{"$json": "1"}', '{"$number":"12345678901234567890"}', '{"__proto__": 1.0, "toJSON": 1}');
+  UPDATE doc SET ratio = '-0', ratios = '{-0,NaN}', bounded = '[0:1]={1,2}', padded = 'a  ',
+    grid = '{{1.0,"null"},{NULL,12345678901234567890}}', raws = ARRAY['{"b": 1,  "1": 2}'::json, 'null'] WHERE id = 1;`;
+
+async function start() {
+  const port = await freePort();
+  const world = await startWorld(sql, ["doc"], { mutators: { url: `http://127.0.0.1:${port}`, secret } });
+  const { rig, schema, q } = world;
+  const doc = (id: number) => q.doc.where("id", "=", id).one();
+  const mutators = {
+    save: (tx: any, { verb, row }: any) => tx[verb]("doc", row),
+    retitle: async (tx: any, { verb, id }: any) => tx[verb]("doc", { ...(await tx.read(doc(id))), title: "new" }),
+    edit: async (tx: any) => tx.update("doc", edited(await tx.read(doc(1)))),
+  };
+  const pool = new pg.Pool({ connectionString: rig.upstream }).on("error", () => {});
+  const server = createServer(toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret })));
+  await once(server.listen(port, "127.0.0.1"), "listening");
+  onTestFinished(() => (server.close().closeAllConnections(), pool.end()));
+  const all = "meta, needed, raw, ratio, ratios, bounded, grid, raws, format('%s|', padded), notes";
+  const stored = (columns = all) => rig.saved(`SELECT ROW(${columns})::text FROM doc ORDER BY id`);
+  return { ...world, client: world.connect({ mutators }), doc, stored, all };
+}
+
+const saved = async (write: any) => expect(await write.outcome).toMatchObject({ status: "saved" });
+
+const edited = ({ id, meta, raw }: any) => ({
+  id,
+  meta: { ...meta, lines: meta.lines.slice(1), theme: "light" },
+  raw: { ...raw, theme: "light" },
+});
+
+test("a row that is saved back keeps every value", async () => {
+  const { q, client, stored, all } = await start();
+  const before = await stored();
+  const rows = await client.fetch(q.doc);
+  for (const verb of ["update", "upsert"]) {
+    for (const row of rows) await saved(client[verb]("doc", { ...structuredClone(row), title: verb }));
+    expect(await stored(), verb).toEqual(before);
+    for (const { id } of rows) await saved(client.mutate.retitle({ verb, id }));
+    expect(await stored(), `tx.${verb}`).toEqual(before);
+  }
+  // The backend has not read this row, and the arguments do not have the text of a `json` column.
+  const columns = all.replace("raw, ratio, ratios, ", "");
+  const others = await stored(columns);
+  for (const { raw: _, needed, ...row } of rows) {
+    await saved(client.mutate.save({ verb: "update", row: { ...row, needed } }));
+    await saved(client.mutate.save({ verb: "upsert", row }));
+  }
+  expect(await stored(columns)).toEqual(others);
+});
+
+test.for(["client", "backend"])("changing one field on the %s keeps the others", async (where) => {
+  const { rig, client, doc } = await start();
+  const expected = await rig.sql(`SELECT (meta #- '{lines,0}' || '{"theme": "light"}')::text FROM doc WHERE id = 1`);
+  await saved(where === "client" ? client.update("doc", edited(await client.fetch(doc(1)))) : client.mutate.edit());
+  expect(await rig.saved("SELECT meta::text FROM doc WHERE id = 1")).toEqual(expected);
+  expect(await rig.saved("SELECT raw::text FROM doc WHERE id = 1")).toEqual([
+    `{"b":-0,"2":1E2,${numbers.replaceAll(" ", "")},"theme":"light"}`,
+  ]);
+});
+
+test("long numbers are read and written with all their digits, and changes are still made", async () => {
+  const { rig, client, doc } = await start();
+  const live = client.watch(doc(1));
+  live.subscribe(() => {});
+  const { meta } = await client.fetch(doc(1));
+  expect(meta).toMatchObject({ id: { $number: "1234567890123456789" }, price: 19.9, one: 1 });
+  expect([BigInt(meta.id), `${meta.rate}`]).toEqual([1234567890123456789n, "0.12345678901234567891"]);
+
+  const change = { meta: [meta.id, 2n ** 70n], raw: null, bounded: [1, 3], grid: [meta.id], raws: [], padded: "b" };
+  const write = client.update("doc", { id: 1, ...change });
+  expect(live.current.data.meta).toEqual([meta.id, { $number: String(2n ** 70n) }]);
+  await saved(write);
+  await saved(client.mutate.save({ verb: "update", row: { id: 4, ...change } }));
+  const text = "concat_ws(' ', meta, raw IS NULL, bounded, grid, raws, padded)";
+  expect(await rig.saved(`SELECT DISTINCT ${text} FROM doc WHERE id IN (1, 4)`)).toEqual([
+    `[1234567890123456789, ${2n ** 70n}] t {1,3} {1234567890123456789} {} b`,
+  ]);
+  expect(() => client.update("doc", { id: 1, meta: [{ $number: "1e131071" }] })).toThrow("without an exponent");
+});
+
+test("a row that has left the device is still saved back as it was", async () => {
+  const { rig, q, client } = await start();
+  const live = client.watch(q.doc.where("title", "=", "old"));
+  live.subscribe(() => {});
+  const rows = await client.fetch(q.doc.where("title", "=", "old"));
+  const stored = () => rig.saved("SELECT ROW(meta, raw)::text FROM doc ORDER BY id");
+  const before = await stored();
+  await rig.sql("UPDATE doc SET title = 'gone'");
+  await expect.poll(() => live.current.data).toEqual([]);
+  for (const row of rows) await saved(client.update("doc", { ...structuredClone(row), title: "new" }));
+  expect(await stored()).toEqual(before);
+});
