@@ -3,8 +3,8 @@ package replica
 import (
 	"encoding/json"
 	"maps"
+	"math/big"
 	"slices"
-	"strconv"
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -32,8 +32,8 @@ func (ts totals) of(group []byte) *total {
 
 // aggregate returns one row, or one for each group in the order of the grouping columns. Each has those columns, and
 // then one that is named after the function.
-func (r *Replica) aggregate(q *query.Query, parent row.Row, complete bool) []Row {
-	a, ts := q.Aggregate, r.totals(q, parent, complete)
+func (r *Replica) aggregate(q *query.Query, parent row.Row, whole *Query) []Row {
+	a, ts := q.Aggregate, r.totals(q, parent, whole)
 	if a.Group == nil {
 		ts.of(nil)
 	}
@@ -48,9 +48,9 @@ func (r *Replica) aggregate(q *query.Query, parent row.Row, complete bool) []Row
 	return rows
 }
 
-func (r *Replica) totals(q *query.Query, parent row.Row, complete bool) totals {
+func (r *Replica) totals(q *query.Query, parent row.Row, whole *Query) totals {
 	ts, sent := r.sentTotals(q, parent)
-	answered := complete || sent > 0
+	answered := whole.Complete || sent > 0 // the node sends nothing for an aggregate of no rows
 	capped := q.Limit != query.NoLimit && sent >= q.Limit
 	if answered && (len(r.undo) == 0 || capped) { // nobody knows how far beyond its cap a count is
 		return ts
@@ -58,6 +58,9 @@ func (r *Replica) totals(q *query.Query, parent row.Row, complete bool) totals {
 	added, removed := r.matching(q, parent), map[string]bool{}
 	if answered {
 		before := r.withoutPending().matching(q, parent)
+		if sent == 0 && len(before) > 0 && !r.isConfirmed(q, parent, whole) {
+			clear(before) // so the held rows are aggregated
+		}
 		if len(before) == sent && !maps.Equal(before, added) {
 			clear(ts) // every row is held, so even a min whose row has gone is known
 		} else {
@@ -75,6 +78,38 @@ func (r *Replica) totals(q *query.Query, parent row.Row, complete bool) totals {
 		}
 	}
 	return ts
+}
+
+// isConfirmed reports whether the node's answer has a parent, or another that joins the same rows. For one that only a
+// pending write has brought in, the node has sent nothing because it was not asked.
+func (r *Replica) isConfirmed(q *query.Query, parent row.Row, whole *Query) bool {
+	if whole.confirmed == nil {
+		whole.confirmed = map[aggregateOf]bool{}
+		r.withoutPending().noteParents(whole.root, nil, whole.confirmed)
+	}
+	answered := whole.confirmed[aggregateOf{q, string(q.AppendOf(nil, nil, parent))}]
+	whole.unanswered = whole.unanswered || !answered
+	return answered
+}
+
+// aggregateOf is an aggregate with the values that join it to a parent.
+type aggregateOf struct {
+	query *query.Query
+	join  string
+}
+
+// noteParents adds to the set each aggregate in the answer to q, for each of its parents.
+func (r *Replica) noteParents(q *query.Query, parent row.Row, set map[aggregateOf]bool) {
+	if q.Aggregate != nil {
+		set[aggregateOf{q, string(q.AppendOf(nil, nil, parent))}] = true
+		return
+	}
+	q, rows := r.shown(q, parent)
+	for _, shown := range rows {
+		for _, child := range q.Related {
+			r.noteParents(child.Query, shown.data, set)
+		}
+	}
 }
 
 // sentTotals returns what the node has sent for a parent, and how many rows that adds up.
@@ -154,8 +189,9 @@ func (t *total) result(q *query.Query) row.Cell {
 	case f == query.Avg && isWide(q.Table.Type(q.Aggregate.Column)):
 		return t.sum.Average(t.values)
 	case f == query.Avg:
-		sum, _ := strconv.ParseFloat(string(t.sum.Numeric()), 64)
-		return row.AppendFloat(nil, sum/float64(t.values))
+		sum, _ := new(big.Rat).SetString(string(t.sum.Numeric())) // which may be more than a float holds
+		average, _ := sum.Quo(sum, big.NewRat(t.values, 1)).Float64()
+		return row.AppendFloat(nil, average)
 	}
 	return t.best
 }

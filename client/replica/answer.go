@@ -20,6 +20,11 @@ type Query struct {
 	HasAggregate bool
 	// Complete says that the node has answered it, so that an aggregate for which the node has sent nothing has no rows.
 	Complete bool
+
+	// confirmed has the aggregates that the node has answered. Each Answer works it out anew, if it needs it.
+	confirmed map[aggregateOf]bool
+	// unanswered says that the last answer had another aggregate, which the node can answer without sending a row.
+	unanswered bool
 }
 
 // Compile checks a query against the replica's schema.
@@ -39,8 +44,10 @@ func (r *Replica) Compile(text []byte, params, claims Values) (*Query, error) {
 // of it keeps the related lists that no change can have reached, so one change in a long list costs little.
 func (r *Replica) Answer(q *Query, before []Row) []Row {
 	const mostTouches = 100 // beyond that, testing each row against them costs more than it saves
-	if len(before) == 0 || len(q.root.Related) == 0 || len(r.touched) > mostTouches {
-		return r.answer(q.root, nil, q.Complete)
+	reusable := len(before) > 0 && !q.unanswered
+	q.confirmed, q.unanswered = nil, false
+	if !reusable || len(q.root.Related) == 0 || len(r.touched) > mostTouches {
+		return r.answer(q.root, nil, q)
 	}
 	earlier := make(map[*byte][][]Row, len(before)) // a row that has not changed has the very same bytes
 	for _, shown := range before {
@@ -59,7 +66,7 @@ func (r *Replica) Answer(q *Query, before []Row) []Row {
 			if kept != nil && !reaches[j](data) {
 				rows[i].related[j] = kept[j]
 			} else {
-				rows[i].related[j] = r.answer(child.Query, data, q.Complete)
+				rows[i].related[j] = r.answer(child.Query, data, q)
 			}
 		}
 	}
@@ -86,24 +93,29 @@ func (r *Replica) changesReach(q *query.Query) func(parent row.Row) bool {
 	}
 }
 
-func (r *Replica) answer(q *query.Query, parent row.Row, complete bool) []Row {
-	var rows []Row
+// answer runs q, which is a part of the whole query.
+func (r *Replica) answer(q *query.Query, parent row.Row, whole *Query) []Row {
 	if q.Aggregate != nil {
-		return r.aggregate(q, parent, complete)
-	} else if q.Junction {
-		q, rows = q.Related[0].Query, r.list(q.Related[0].Query, r.joined(q, parent)...)
-	} else {
-		rows = r.list(q, parent)
+		return r.aggregate(q, parent, whole)
 	}
+	q, rows := r.shown(q, parent)
 	if len(q.Related) > 0 {
 		for i := range rows {
 			rows[i].related = make([][]Row, len(q.Related))
 			for j, child := range q.Related {
-				rows[i].related[j] = r.answer(child.Query, rows[i].data, complete)
+				rows[i].related[j] = r.answer(child.Query, rows[i].data, whole)
 			}
 		}
 	}
 	return rows
+}
+
+// shown returns the rows that q shows for a parent, and the query that they are of: for a junction, the one beyond it.
+func (r *Replica) shown(q *query.Query, parent row.Row) (*query.Query, []Row) {
+	if q.Junction {
+		return q.Related[0].Query, r.list(q.Related[0].Query, r.joined(q, parent)...)
+	}
+	return q, r.list(q, parent)
 }
 
 // list returns a query's own rows that belong to any of the parents, each once and in order.

@@ -6,16 +6,19 @@
 import type { QueryAst } from "../ast.ts";
 import { toWire } from "../names.ts";
 import { cell, fromText, splitCells, type Bytes } from "../replica/bytes.ts";
-import { appValue, compare, sortable } from "../replica/decode.ts";
+import { appValue, compare, sortable, type Sortable } from "../replica/decode.ts";
 import { checkUse } from "../replica/equality.ts";
 import type { Replica } from "../replica/replica.ts";
-import type { Row } from "../replica/table.ts";
+import { combine, type Row } from "../replica/table.ts";
 import type { ColumnType } from "../schema.ts";
 import { fingerprint } from "../sync/content.ts";
 import type { Plan } from "./plan.ts";
 
-/** Where a subquery is: the whole query, the relations that lead to it, and whether the node has answered that query. */
-export type Place = readonly [root: QueryAst, path: Bytes, complete?: boolean];
+/**
+ * Where a subquery is: the whole query, the relations that lead to it, whether the node has answered that query, and the
+ * plans above it, from the root down.
+ */
+export type Place = readonly [root: QueryAst, path: Bytes, complete?: boolean, above?: readonly Plan[]];
 
 /** A value that is added, with the sign 1, or taken away. For a sum it is a number's text, and otherwise a cell. */
 type Term = readonly [value: Bytes, sign: number];
@@ -67,7 +70,8 @@ function leadingGroup(whole: string, fraction = ""): [weight: number, group: num
  * at least 16 significant digits, and to no fewer decimals than the sum has.
  */
 export function average(type: ColumnType, sum: string, count: number): number | string {
-  if (type.kind === "int" && type.name !== "int8") return Number(sum) / count;
+  // The sum may be more than a double holds, and the quotient must be rounded only once.
+  if (type.kind === "int" && type.name !== "int8") return Number(`${(BigInt(sum) * 10n ** 80n) / BigInt(count)}e-80`);
   if (!/\d/.test(sum)) return sum;
   const [whole, fraction = ""] = sum.replace("-", "").split(".") as [string, string?];
   const [[weight, first], [countWeight, countFirst]] = [leadingGroup(whole, fraction), leadingGroup(String(count))];
@@ -103,6 +107,37 @@ export function checkAggregate(query: QueryAst, typeOf: (column: string) => Colu
     throw new TypeError("there is no such aggregate");
 }
 
+/** A plan's own rows for a parent, in no order and beyond any limit. */
+const rowsFor = (plan: Plan, parent: Row | undefined): Row[] =>
+  [...plan.candidates(parent)].filter((row) => plan.joins(row, parent) && plan.matches(row));
+
+/** The rows that an answer has of the last of these plans, each of which is a relation of the one before. */
+function rowsShown(plans: readonly Plan[]): (Row | undefined)[] {
+  // The parents that share one list: a single row, or all of a junction's rows for one parent.
+  let lists: (Row | undefined)[][] = [[undefined]];
+  for (const plan of plans) {
+    const next = lists.map((parents) =>
+      [...new Set(parents.flatMap((parent) => rowsFor(plan, parent)))].sort(plan.compare).slice(0, plan.limit),
+    );
+    lists = plan.junction ? next : [...new Set(next.flat())].map((row) => [row]);
+  }
+  return lists.flat();
+}
+
+/**
+ * Returns a test of whether the node's answer has a parent, or another that joins the same rows. For one that only a
+ * pending write has brought in, the node has sent nothing because it was not asked.
+ */
+function confirmedParents({ replica, parentColumns }: Plan, [, , , above = []]: Place) {
+  const join = (parent: Row | undefined) => combine(parent?.cells ?? [], parentColumns);
+  let confirmed: { digest: number; joins: Set<Sortable> } | undefined;
+  return (parent: Row | undefined): boolean => {
+    if (confirmed?.digest !== replica.digest)
+      confirmed = { digest: replica.digest, joins: new Set(replica.asConfirmed(() => rowsShown(above)).map(join)) };
+    return confirmed.joins.has(join(parent));
+  };
+}
+
 /** Returns the function that answers an aggregate for a parent row. An answer that is as before keeps its identity. */
 export function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
   const { replica, table, limit } = plan;
@@ -113,6 +148,7 @@ export function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
   const by = group?.map((name) => table.column(name)) ?? [];
   const adds = name === "sum" || name === "avg";
   const ownName = nameOf(replica, place);
+  const isConfirmed = confirmedParents(plan, place);
 
   const valueOf = ({ rows, values, terms }: Total): unknown => {
     if (name === "count") return Math.max(Math.min(rows, limit), 0);
@@ -142,8 +178,7 @@ export function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
       const term = adds && value !== null ? String(appValue(type, value)) : value;
       add(by.map((at) => cell(cells[at]!)).join(""), sign, sign, term);
     };
-    const matching = () =>
-      new Set([...plan.candidates(parent)].filter((row) => plan.joins(row, parent) && plan.matches(row)));
+    const matching = () => new Set(rowsFor(plan, parent));
 
     const joinCells = plan.parentColumns.map((at) => cell(splitCells(parent!.bytes)[at]!));
     const sent = replica.table(0).find(0, ownName + joinCells.join(""));
@@ -153,6 +188,7 @@ export function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
     const guessing = replica.mark > 0 && sentRows < limit;
     const shown = guessing || !answered ? matching() : new Set<Row>();
     const before = guessing && answered ? replica.asConfirmed(matching) : new Set<Row>();
+    if (sentRows === 0 && before.size > 0 && !isConfirmed(parent)) before.clear(); // so the held rows are aggregated
     const removed = [...before].filter((row) => !shown.has(row));
     // If every row is held, even a min whose row has gone is known.
     if (removed.length > 0 && before.size === sentRows) before.clear();

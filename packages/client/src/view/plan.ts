@@ -94,9 +94,15 @@ export class Plan {
     }
     this.mayMatch = all(local);
     this.matches = all([...local, ...joined]);
+    const [root, path, complete, above = []] = place;
     this.related = Object.entries(query.related ?? {}).map(([name, q]) => [
       name,
-      new Plan(replica, q, claims, table, via ? place : [place[0], `${place[1]}\0${fromText(name)}`, place[2]]),
+      new Plan(replica, q, claims, table, [
+        root,
+        via ? path : `${path}\0${fromText(name)}`,
+        complete,
+        [...above, this],
+      ]),
     ]);
     this.aggregate = (target.aggregate ?? target.group) && extensions.aggregate!(this, { ...target, via }, place);
     this.select = query.select?.map((name) => table.column(name)).concat(this.#order.map(({ column }) => column));

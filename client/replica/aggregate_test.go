@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// confirm makes the pending writes part of the confirmed rows, as a patch does for which the node has no aggregate to send.
+func (b board) confirm() { b.undo, b.confirmed = nil, nil }
+
+func TestAParentThatAPendingWriteBringsInIsCountedFromTheHeldRows(t *testing.T) {
+	b := newBoard(t, 0)
+	for id := 1; id <= 3; id++ {
+		b.write(protocol.Op{Insert: "post"}, id, 0, 0)
+		b.write(protocol.Op{Insert: "comment"}, id, id, 7)
+	}
+	b.confirm()
+	// The node has found person 7, whom the device lacks, and so has sent nothing for the first two posts.
+	q, err := b.Compile([]byte(`{"from": "post", "limit": 2, "related": {"orphans": {"from": "comment", "on": {"post": "id"},
+		"where": {"not": {"exists": {"from": "person", "on": {"id": "by"}}}}, "aggregate": ["count"]}}}`), nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	q.Complete = true
+	var answer []Row
+	expect := func(want string) {
+		t.Helper()
+		answer = b.Answer(q, answer)
+		b.Forget()
+		var got []any
+		for _, post := range answer {
+			got = append(got, post.Get("id"), post.Related("orphans")[0].Get("count"))
+		}
+		if fmt.Sprint(got) != want {
+			t.Errorf("the posts and their counts are %v, want %s", got, want)
+		}
+	}
+	expect("[1 0 2 0]")
+	b.write(protocol.Op{Delete: "post"}, 1, 0, 0)
+	expect("[2 0 3 1]")
+	b.confirm()
+	expect("[2 0 3 0]")
+}
+
+func TestTheAverageOfIntegersIsRoundedOnce(t *testing.T) {
+	r, err := New([]byte(`{"tables": [{"id": 1, "name": "t", "key": [0], "columns": [{"name": "n", "type": {"kind": "int", "name": "int4"}}]}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	q, err := r.Compile([]byte(`{"from": "t", "aggregate": ["avg", "n"]}`), nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for rows := int64(5_000_001); rows < 5_000_020; rows++ { // which add up to more than a float holds
+		all := total{rows: rows, values: rows}
+		all.sum.Add(row.Int, row.AppendInt(nil, math.MaxInt32*rows), 1)
+		if got := value(&row.Type{Kind: row.Float, Name: "float8"}, all.result(q.root)); got != float64(math.MaxInt32) {
+			t.Errorf("the average of %d rows is %v", rows, got)
+		}
+	}
+}
