@@ -120,7 +120,7 @@ test(
         const pending = shown(writer); // nothing has been sent yet
         for (const write of writes) expect(await write.outcome).toEqual({ status: "saved" });
         await reader.catchUp();
-        const answers = await rig.saved(`SELECT unnest(ARRAY[${queries.map((ast) => inSQL(ast))}])`);
+        const answers = await rig.saved(`SET jit = off; SELECT unnest(ARRAY[${queries.map((ast) => inSQL(ast))}])`);
         for (const [when, all] of Object.entries({ reader: shown(reader), saved: shown(writer), pending })) {
           queries.forEach((ast, i) => expect(all[i], `${when}, seed ${seed}: ${JSON.stringify(ast)}`).toBe(answers[i]));
         }
