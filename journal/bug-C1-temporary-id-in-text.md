@@ -5,12 +5,13 @@
 **Cause.** Ids were found in the write's JSON by a pattern with word boundaries. There is none after a letter or `_`, and an escape such as `\n` ends
 in a letter.
 
-**Fix.** Both clients scan the JSON for escapes, quotes and runs of digits. In a string, any run of exactly 16 digits may be an id. Outside one, the
-decimals of a number are not. The TypeScript client also counts the longest real ids when it checks a write's size.
+**Fix.** Both clients scan the JSON for escapes, quotes and runs of digits. In a string an id may touch anything, also other digits, as in `%20${id}`.
+Outside one, the decimals of a number are no id. The TypeScript client also counts the longest real ids when it checks a write's size.
 
 **Test.** packages/client/test/temporary.test.ts, and `TestAnIDIsFoundBesideLettersAndEscapesButNotInDecimals`.
 
 **Cost.** None that we know of.
 
-**What lost, and what remains.** An id that touches another digit is not found. Searching inside longer runs would reject writes with long numbers or
-hexadecimal data by chance.
+**What lost, and what remains.** Inside a longer run of digits, the TypeScript client counts only ids that the page has given out, or that have a real
+id. Going by blocks there would reject writes with long numbers by chance. So it misses an id among digits that is still pending and was made by
+another page's row operation, or by the same write.

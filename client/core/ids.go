@@ -20,6 +20,7 @@ import (
 const (
 	leastTemporaryID = 5_000_000_000_000_000
 	temporaryIDs     = 4_000_000_000_000_000
+	idDigits         = 16
 
 	// maxRememberedIDs is how many temporary ids of settled writes can still be used.
 	maxRememberedIDs = 10_000
@@ -32,8 +33,8 @@ var (
 	jsonToken = regexp.MustCompile(`\\u....|\\.|"|\d+`)
 )
 
-// replaceIDs passes through replace each run of digits in some JSON that could be a temporary id. In a string it may
-// touch anything but another digit. The digits of an escape do not count, nor do the decimals of a number.
+// replaceIDs passes through replace all that could be a temporary id in some JSON: a whole number, or any 16 digits of a
+// string. The digits of an escape do not count.
 func replaceIDs(text []byte, replace func(id []byte) []byte) []byte {
 	if !longNumber.Match(text) {
 		return text
@@ -43,8 +44,17 @@ func replaceIDs(text []byte, replace func(id []byte) []byte) []byte {
 	for _, at := range jsonToken.FindAllIndex(text, -1) {
 		token := text[at[0]:at[1]]
 		quoted = quoted != (token[0] == '"')
-		if temporaryID.Match(token) && (quoted || at[0] == 0 || text[at[0]-1] != '.') {
-			replaced, done = append(append(replaced, text[done:at[0]]...), replace(token)...), at[1]
+		if !quoted && (len(token) != idDigits || at[0] > 0 && text[at[0]-1] == '.') {
+			continue
+		}
+		for from := at[0]; from+idDigits <= at[1]; from++ {
+			id := text[from : from+idDigits]
+			if from < done || !temporaryID.Match(id) {
+				continue
+			}
+			if real := replace(id); !bytes.Equal(real, id) {
+				replaced, done = append(append(replaced, text[done:from]...), real...), from+idDigits
+			}
 		}
 	}
 	return append(replaced, text[done:]...)

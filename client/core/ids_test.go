@@ -87,10 +87,11 @@ func TestAGuessGetsTheSameIDsInEachRunAndTheyFollowTheirTable(t *testing.T) {
 func TestAnIDIsFoundBesideLettersAndEscapesButNotInDecimals(t *testing.T) {
 	for text, want := range map[string]string{
 		`"a:\n#"`: `"a:\n7"`, `"\u003e#\u003c"`: `"\u003e7\u003c"`, `"note_#_small"`: `"note_7_small"`,
-		`"1.#.2"`: `"1.7.2"`, `["\\",#,"\"",0.#]`: `["\\",7,"\"",0.#]`, `"1#"`: `"1#"`, `#`: `7`,
+		`"1.#.2"`: `"1.7.2"`, `["\\",#,"\"",0.#]`: `["\\",7,"\"",0.#]`, `"%20##1"`: `"%20771"`, `1#`: `1#`, `#`: `7`,
 	} {
 		text, want = strings.ReplaceAll(text, "#", temporary), strings.ReplaceAll(want, "#", temporary)
-		if got := replaceIDs([]byte(text), func([]byte) []byte { return []byte("7") }); string(got) != want {
+		real := func(id []byte) []byte { return []byte(strings.Replace(string(id), temporary, "7", 1)) }
+		if got := replaceIDs([]byte(text), real); string(got) != want {
 			t.Errorf("%s became %s, want %s", text, got, want)
 		}
 	}

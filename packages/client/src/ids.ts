@@ -41,15 +41,24 @@ let [given, givenBefore] = [new Set<number>(), new Set<number>()];
 export const wasGiven = (id: number): boolean => given.has(id) || givenBefore.has(id);
 
 /**
- * Passes through `replace` each run of digits in some JSON that could be a temporary id. In a string it may touch
- * anything but another digit. The digits of an escape do not count, nor do the decimals of a number.
+ * Passes through `replace` each run of digits in some JSON that could be a temporary id. The digits of an escape do not
+ * count, nor do the decimals of a number. A longer run in a string has many such parts, so there only those count that
+ * are known to be ids.
  */
-function replaceIds(json: string, replace: (id: string) => string): string {
+function replaceIds(json: string, replace: (id: string) => string, settled?: SettledIds): string {
   if (!/\d{16}/.test(json)) return json;
   let quoted = false;
   return json.replace(/\\u....|\\.|"|\d+/g, (token, at: number) => {
     if (token === '"') quoted = !quoted;
-    return /^[5-8]\d{15}$/.test(token) && (quoted || json[at - 1] !== ".") ? replace(token) : token;
+    if (/^[5-8]\d{15}$/.test(token)) return quoted || json[at - 1] !== "." ? replace(token) : token;
+    let [replaced, done] = ["", 0];
+    for (let from = 0; quoted && from + 16 <= token.length; from++) {
+      const id = token.slice(from, from + 16);
+      if (from < done || !(wasGiven(Number(id)) || settled?.[blockOf(id)]?.[id])) continue;
+      replaced += token.slice(done, from) + replace(id);
+      done = from + 16;
+    }
+    return replaced + token.slice(done);
   });
 }
 
@@ -92,11 +101,12 @@ export function idsOf({ block = 0, tables = [] }: { block?: number; tables?: rea
 /** Puts the real ids in some JSON. Returns undefined if it has the temporary id of a row that was not saved. */
 export function withRealIds(json: string, settled: SettledIds = {}): string | undefined {
   let missing = false;
-  const replaced = replaceIds(json, (id) => {
+  const real = (id: string) => {
     const ids = settled[blockOf(id)];
     missing ||= ids !== undefined && !ids?.[id];
     return ids?.[id] ?? id;
-  });
+  };
+  const replaced = replaceIds(json, real, settled);
   return missing ? undefined : replaced;
 }
 

@@ -37,8 +37,8 @@ test("a field named $bigint passes through a mutator's arguments and result as i
   expect(decodeArgs({ $bigint: "red" }), "from a backend that does not escape it").toEqual({ $bigint: "red" });
 });
 
-test("a pattern may have 8,000 underscores", () => {
-  expect([8000, 7999].map((n) => like("_".repeat(8000))("é".repeat(n)))).toEqual([true, false]);
+test("a pattern may have 50,000 underscores", () => {
+  expect([50_000, 49_999].map((n) => like("_".repeat(50_000))("é".repeat(n)))).toEqual([true, false]);
 });
 
 test("a path of JSON is tested in a value with millions of escapes", async () => {

@@ -66,13 +66,13 @@ function connect({ db = new DatabaseSync(":memory:"), loses = "\0" } = {}) {
 const missing = { status: "rejected", code: "missing_id" };
 const lastNote = () => rig.saved("SELECT name FROM note ORDER BY id DESC LIMIT 1");
 
-test.each(["of:\n#", "id\t#", "\u0001#", "note_#", "uploads/#_small.png", "1.#.2", "\\u#", '"#"'])(
+test.each(["of:\n#", "id\t#", "\u0001#", "note_#", "uploads/#_small.png", "1.#.2", "see%20#", "55##7", "\\u#", '"#"'])(
   "an id is replaced in the text %j",
   async (text) => {
     const { client } = connect();
     const first = client.insert("note", { name: "first" });
-    await client.insert("note", { name: text.replace("#", String(first.id)) }).outcome;
-    expect(await lastNote()).toEqual([text.replace("#", String(client.realId(first.id)))]);
+    await client.insert("note", { name: text.replaceAll("#", String(first.id)) }).outcome;
+    expect(await lastNote()).toEqual([text.replaceAll("#", String(client.realId(first.id)))]);
     expect(client.realId(first.id)).not.toBe(first.id);
   },
 );
@@ -101,7 +101,7 @@ test("the id of an insert that was refused on the spot, or never made, is missin
       throw new Error("no");
     });
   expect(giveUp).toThrow("no");
-  for (const id of ids) expect(await client.insert("note", { name: `see ${id}` }).outcome).toMatchObject(missing);
+  for (const id of ids) expect(await client.insert("note", { name: `%20${id}` }).outcome).toMatchObject(missing);
 });
 
 test("an id that the client has forgotten is missing, and a number that only looks like one is saved", async () => {

@@ -86,10 +86,10 @@ export class Outbox {
     if (stored.client !== this.#state.client) return messages;
     const upTo = Math.min(stored.sent, this.retiring?.last ?? this.#writes.last());
     for (let number = Math.max(this.#sentHere, this.#state.settled) + 1; number <= upTo; number++) {
-      const { json = standIn(DAMAGED), body: { uses } = {} } = this.#write(number) ?? {};
-      if (this.#awaitsId(number, json)) break;
+      const { json = standIn(DAMAGED), body: { uses = [] } = {} } = this.#write(number) ?? {};
+      if (this.#awaitsId(number, [...uses.map(namedBlock), ...idsIn(json).map(blockOf)])) break;
       const { ids } = this.#state;
-      const body = (uses ?? []).every((name) => ids?.[namedBlock(name)]) && withRealIds(json, ids);
+      const body = uses.every((name) => ids?.[namedBlock(name)]) && withRealIds(json, ids);
       messages.push(
         `{"type":"write","id":${number - stored.offset},"settled":${this.acknowledged(stored)},${(body || standIn(LACKS_ID)).slice(1)}`,
       );
@@ -103,8 +103,8 @@ export class Outbox {
   }
 
   /** Whether a write uses a temporary id of an earlier one that is not yet settled. */
-  #awaitsId(number: number, json: string): boolean {
-    const blocks = new Set<number | undefined>(idsIn(json).map(blockOf));
+  #awaitsId(number: number, used: readonly number[]): boolean {
+    const blocks = new Set<number | undefined>(used);
     const makes = (write: PendingWrite) =>
       write.number! > this.#state.settled && write.number! < number && blocks.has(write.body.block);
     return blocks.size > 0 && this.#writes.pending().some(makes);
