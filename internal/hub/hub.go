@@ -247,8 +247,8 @@ type ledgerEntry struct {
 // followLedger gives each group its ledger row, if the tick changed it.
 func (h *Hub) followLedger(t store.Tick, number int64) {
 	for i := range t.Changes {
-		// A ledger row is deleted only to collect it, which settles nothing.
-		if c := &t.Changes[i]; c.Table.ID == row.LedgerTable && c.New.Row != nil {
+		// A ledger row is deleted only to collect it, which settles nothing. Nor does one that is made only to retire an id.
+		if c := &t.Changes[i]; c.Table.ID == row.LedgerTable && c.New.Row != nil && c.New.Row.Cell(row.LedgerLast).Int() > 0 {
 			if g := h.groups[string(c.New.Row.Cell(row.LedgerClient))]; g != nil {
 				g.patcher.addLedger(ledgerEntry{number, c.New.Row})
 			}
